@@ -1,0 +1,243 @@
+package protocol
+
+import (
+	"errors"
+	"fmt"
+
+	"google.golang.org/protobuf/encoding/protowire"
+)
+
+// Messages are Protocol Buffers, as declared in rebound.proto. They are coded
+// by hand because a report must decode without allocating.
+
+var errMalformed = errors.New("malformed message")
+
+// AppendReport appends the encoding of r to b.
+func AppendReport(b []byte, r *Report) []byte {
+	b = appendUint(b, 1, r.Sequence)
+	b = appendUint(b, 2, r.At)
+	b = appendUint(b, 3, r.Held)
+	b = appendUint(b, 4, r.Declined)
+	b = appendUint(b, 5, r.Mode)
+	b = appendUint(b, 6, protowire.EncodeZigZag(int64(r.Power)))
+	b = appendUint(b, 7, r.Drawn)
+	b = appendUint(b, 8, r.Supplied)
+	b = appendUint(b, 9, protowire.EncodeZigZag(int64(r.Indoor)))
+	b = appendUint(b, 10, protowire.EncodeZigZag(int64(r.Setpoint)))
+	b = appendUint(b, 11, r.Stored)
+	b = appendUint(b, 12, r.Reserve)
+	b = appendUint(b, 13, protowire.EncodeZigZag(int64(r.HomeLoad)))
+	b = appendUint(b, 14, r.AskTime)
+	for _, note := range r.Notes {
+		var room [64]byte
+		n := appendUint(room[:0], 1, note.Number)
+		n = appendUint(n, 2, note.Kind)
+		n = appendUint(n, 3, note.At)
+		n = appendUint(n, 4, note.Plan)
+		n = appendUint(n, 5, note.Until)
+		b = appendBytes(b, 15, n)
+	}
+	return b
+}
+
+// DecodeReport overwrites r with the report in b. It reuses the array behind r.Notes.
+func DecodeReport(b []byte, r *Report) error {
+	*r = Report{Notes: r.Notes[:0]}
+	f := fieldsOf(b)
+	for f.next() {
+		switch f.number {
+		case 1:
+			r.Sequence = f.value
+		case 2:
+			r.At = Instant(f.value)
+		case 3:
+			r.Held = Version(f.value)
+		case 4:
+			r.Declined = Version(f.value)
+		case 5:
+			r.Mode = Mode(f.value)
+		case 6:
+			r.Power = Watts(protowire.DecodeZigZag(f.value))
+		case 7:
+			r.Drawn = WattHours(f.value)
+		case 8:
+			r.Supplied = WattHours(f.value)
+		case 9:
+			r.Indoor = CentiC(protowire.DecodeZigZag(f.value))
+		case 10:
+			r.Setpoint = CentiC(protowire.DecodeZigZag(f.value))
+		case 11:
+			r.Stored = WattHours(f.value)
+		case 12:
+			r.Reserve = WattHours(f.value)
+		case 13:
+			r.HomeLoad = Watts(protowire.DecodeZigZag(f.value))
+		case 14:
+			r.AskTime = f.value
+		case 15:
+			if len(r.Notes) == MaxNotes {
+				return fmt.Errorf("report has more than %d notes", MaxNotes)
+			}
+			note, err := decodeNote(f.bytes)
+			if err != nil {
+				return err
+			}
+			r.Notes = append(r.Notes, note)
+		}
+	}
+	return f.err
+}
+
+func decodeNote(b []byte) (Note, error) {
+	var note Note
+	f := fieldsOf(b)
+	for f.next() {
+		switch f.number {
+		case 1:
+			note.Number = uint32(f.value)
+		case 2:
+			note.Kind = NoteKind(f.value)
+		case 3:
+			note.At = Instant(f.value)
+		case 4:
+			note.Plan = Version(f.value)
+		case 5:
+			note.Until = Minute(f.value)
+		}
+	}
+	return note, f.err
+}
+
+// AppendDownlink appends the encoding of d to b.
+func AppendDownlink(b []byte, d *Downlink) []byte {
+	if d.Plan != nil {
+		var room [512]byte
+		b = appendBytes(b, 1, AppendPlan(room[:0], d.Plan))
+	}
+	b = appendUint(b, 2, d.Time)
+	b = appendUint(b, 3, d.TimeEcho)
+	return appendUint(b, 4, d.Recorded)
+}
+
+// DecodeDownlink returns the downlink in b. Its plan, if any, is valid.
+func DecodeDownlink(b []byte) (Downlink, error) {
+	var d Downlink
+	f := fieldsOf(b)
+	for f.next() {
+		switch f.number {
+		case 1:
+			d.Plan, f.err = DecodePlan(f.bytes)
+		case 2:
+			d.Time = Instant(f.value)
+		case 3:
+			d.TimeEcho = f.value
+		case 4:
+			d.Recorded = uint32(f.value)
+		}
+	}
+	return d, f.err
+}
+
+// AppendPlan appends the encoding of p to b.
+func AppendPlan(b []byte, p *Plan) []byte {
+	b = appendUint(b, 1, p.Version)
+	if len(p.Events) > 0 {
+		var room [5 * MaxEvents]byte
+		packed := room[:0]
+		for _, event := range p.Events {
+			packed = protowire.AppendVarint(packed, uint64(event))
+		}
+		b = appendBytes(b, 2, packed)
+	}
+	b = appendUint(b, 3, p.AdoptBy)
+	b = appendUint(b, 4, p.CutEnd)
+	b = appendUint(b, 5, p.Restart)
+	b = appendSchedule(b, 6, p.Caps)
+	b = appendSchedule(b, 7, p.Discharge)
+	b = appendUint(b, 8, p.Boost)
+	b = appendUint(b, 9, p.BoostUntil)
+	b = appendUint(b, 10, p.FloorBelow)
+	b = appendUint(b, 11, p.Reserve)
+	b = appendUint(b, 12, p.Fallback.Wait)
+	b = appendUint(b, 13, p.Fallback.On)
+	b = appendUint(b, 14, p.Fallback.Period)
+	return appendUint(b, 15, p.Fallback.Until)
+}
+
+// DecodePlan returns the plan in b, if it is valid.
+func DecodePlan(b []byte) (*Plan, error) {
+	p := new(Plan)
+	f := fieldsOf(b)
+	for f.next() {
+		switch f.number {
+		case 1:
+			p.Version = Version(f.value)
+		case 2:
+			for len(f.bytes) > 0 && f.err == nil {
+				p.Events = append(p.Events, EventID(f.varint(&f.bytes)))
+			}
+		case 3:
+			p.AdoptBy = Minute(f.value)
+		case 4:
+			p.CutEnd = Minute(f.value)
+		case 5:
+			p.Restart = Minute(f.value)
+		case 6:
+			p.Caps = f.schedule()
+		case 7:
+			p.Discharge = f.schedule()
+		case 8:
+			p.Boost = CentiC(f.value)
+		case 9:
+			p.BoostUntil = Minute(f.value)
+		case 10:
+			p.FloorBelow = CentiC(f.value)
+		case 11:
+			p.Reserve = WattHours(f.value)
+		case 12:
+			p.Fallback.Wait = Minute(f.value)
+		case 13:
+			p.Fallback.On = Minute(f.value)
+		case 14:
+			p.Fallback.Period = Minute(f.value)
+		case 15:
+			p.Fallback.Until = Minute(f.value)
+		}
+	}
+	if f.err != nil {
+		return nil, f.err
+	}
+	if err := p.Validate(); err != nil {
+		return nil, err
+	}
+	return p, nil
+}
+
+// appendSchedule packs each step as two numbers: the minutes since the step
+// before (since 1970 for the first), and its watts plus one, so Free is zero.
+func appendSchedule(b []byte, number protowire.Number, s Schedule) []byte {
+	if len(s) == 0 {
+		return b
+	}
+	var room [256]byte
+	packed, previous := room[:0], Minute(0)
+	for _, step := range s {
+		packed = protowire.AppendVarint(packed, uint64(step.From-previous))
+		packed = protowire.AppendVarint(packed, uint64(step.Watts+1))
+		previous = step.From
+	}
+	return appendBytes(b, number, packed)
+}
+
+func (f *fields) schedule() Schedule {
+	numbers := 0
+	for _, c := range f.bytes {
+		numbers += int(^c >> 7)
+	}
+	s, from := make(Schedule, 0, numbers/2), Minute(0)
+	for len(f.bytes) > 0 && f.err == nil {
+		from += Minute(f.varint(&f.bytes))
+		s = append(s, Step{from, Watts(f.varint(&f.bytes)) - 1})
+	}
+	return s
+}

@@ -1,0 +1,88 @@
+package protocol
+
+// Limits on messages.
+const (
+	MaxMessageBytes = 4096
+	MaxNotes        = 16 // in one report
+)
+
+// UpTopic returns the MQTT topic on which a device publishes reports.
+func UpTopic(deviceID string) string { return "v1/" + deviceID + "/up" }
+
+// DownTopic returns the MQTT topic on which a device receives downlinks.
+func DownTopic(deviceID string) string { return "v1/" + deviceID + "/down" }
+
+// Mode says what governs a device at the moment.
+type Mode uint8
+
+// The modes.
+const (
+	ModeNormal   Mode = iota // no plan applies to this minute
+	ModePlan                 // within the plan's cap
+	ModeFloor                // heating at the comfort floor
+	ModeOverride             // the resident has overridden the plan
+	ModeFallback             // holding a plan with no clock
+)
+
+// Report is everything that a device says. It is sent every ten seconds, and
+// at once when the device stores or declines a plan. It is also the acknowledgement.
+type Report struct {
+	// Sequence rises with each report, across reboots, so that late ones can be told apart.
+	Sequence uint64 `json:"sequence"`
+	// At is the device's time, or zero if it has no clock.
+	At Instant `json:"at,omitempty"`
+	// Held is the version in durable storage. The device will never act on a lower one.
+	Held Version `json:"held,omitempty"`
+	// Declined is the highest version that came too late. The device will never adopt it or a lower one.
+	Declined Version `json:"declined,omitempty"`
+	Mode     Mode    `json:"mode,omitempty"`
+	// Power is the present draw; a discharging battery's is negative.
+	Power Watts `json:"power,omitempty"`
+	// Drawn and Supplied are lifetime totals, so a gap loses detail but no energy.
+	Drawn    WattHours `json:"drawn,omitempty"`
+	Supplied WattHours `json:"supplied,omitempty"`
+	// Indoor and Setpoint (the resident's, without boost) come from heating devices.
+	Indoor   CentiC `json:"indoor,omitempty"`
+	Setpoint CentiC `json:"setpoint,omitempty"`
+	// Stored, Reserve (the resident's) and HomeLoad (all else in the home) come from batteries.
+	Stored   WattHours `json:"stored,omitempty"`
+	Reserve  WattHours `json:"reserve,omitempty"`
+	HomeLoad Watts     `json:"home_load,omitempty"`
+	// AskTime, if not zero, asks for the time. The answer echoes it.
+	AskTime uint64 `json:"ask_time,omitempty"`
+	// Notes are the oldest ones not yet recorded, in order and without gaps.
+	Notes []Note `json:"notes,omitempty"`
+}
+
+// NoteKind says what a note is about.
+type NoteKind uint8
+
+// The kinds of note.
+const (
+	NoteOverride NoteKind = iota + 1 // the resident overrode the plan, until Until
+	NoteFloorRun                     // heating began at the comfort floor
+	NoteFallback                     // the device lost its clock while it held a plan
+	NoteHeld                         // the plan first took effect
+	NoteRestart                      // recovery began
+	NotePowerCut                     // the device was without power from At until Until
+)
+
+// Note is something a device did that the record must hold exactly once.
+type Note struct {
+	Number uint32   `json:"number"` // from 1, without gaps
+	Kind   NoteKind `json:"kind"`
+	At     Instant  `json:"at"`   // zero if the device could not tell
+	Plan   Version  `json:"plan"` // held at the time
+	Until  Minute   `json:"until,omitempty"`
+}
+
+// Downlink is everything that a dispatcher says. Each part is optional, and
+// any downlink may be lost, repeated or late without harm.
+type Downlink struct {
+	Plan *Plan `json:"plan,omitempty"`
+	// Time is the dispatcher's clock when it answered the report whose AskTime was TimeEcho.
+	Time     Instant `json:"time,omitempty"`
+	TimeEcho uint64  `json:"time_echo,omitempty"`
+	// Recorded is the number of the last note that is durably recorded.
+	Recorded uint32 `json:"recorded,omitempty"`
+}

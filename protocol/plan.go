@@ -1,0 +1,101 @@
+package protocol
+
+import (
+	"errors"
+	"fmt"
+)
+
+// Bounds on a plan, so that a small device can always store one.
+const (
+	MaxSteps         = 96 // in each schedule
+	MaxEvents        = 8
+	Horizon   Minute = 24 * 60 // from AdoptBy to the end
+)
+
+// Plan tells one device what it may draw, in absolute time, until its home has
+// recovered. It is complete in itself, and never changes once issued.
+type Plan struct {
+	Version Version   `json:"version"`
+	Events  []EventID `json:"events,omitempty"`
+	// AdoptBy: a device declines the plan unless it is sure that this minute has not begun.
+	AdoptBy Minute `json:"adopt_by"`
+	// CutEnd is the end of the last cut that the plan serves.
+	CutEnd Minute `json:"cut_end"`
+	// Restart is the restart slot. No cap from CutEnd until then is above zero.
+	Restart Minute `json:"restart"`
+	// Caps limits what the device draws, backup strips included. For a battery it limits charging.
+	// A plan with no caps releases the device.
+	Caps Schedule `json:"caps,omitempty"`
+	// Discharge is the most that a battery should supply to cover its home's load.
+	Discharge Schedule `json:"discharge,omitempty"`
+	// Boost raises the setpoint by Boost until BoostUntil, in minutes that have a cap.
+	Boost      CentiC `json:"boost,omitempty"`
+	BoostUntil Minute `json:"boost_until,omitempty"`
+	// FloorBelow is the comfort floor, as a distance below the resident's setpoint.
+	FloorBelow CentiC `json:"floor_below,omitempty"`
+	// Reserve is the charge that a battery keeps, unless its resident keeps more.
+	Reserve  WattHours `json:"reserve,omitempty"`
+	Fallback Fallback  `json:"fallback"`
+}
+
+// Fallback is what a device does when it holds the plan and has no clock. Its
+// minutes count from the loss of the clock. A battery rests until Until.
+type Fallback struct {
+	Wait   Minute `json:"wait"`   // hold this long; it differs among neighbours, which sets each one's phase
+	On     Minute `json:"on"`     // then heat, without strips, for this long
+	Period Minute `json:"period"` // in every period of this length
+	Until  Minute `json:"until"`  // and heat normally from here on
+}
+
+// End returns the minute from which the plan no longer applies.
+func (p *Plan) End() Minute { return max(p.Caps.End(), p.Discharge.End()) }
+
+// RestartLoad returns the most that the device can draw under the plan.
+func (p *Plan) RestartLoad() Watts { return p.Caps.Peak() }
+
+// Validate reports why a device could not follow p, if it could not.
+func (p *Plan) Validate() error {
+	switch f := p.Fallback; {
+	case p.Version == 0:
+		return errors.New("plan has no version")
+	case len(p.Events) > MaxEvents:
+		return fmt.Errorf("plan serves %d events; the limit is %d", len(p.Events), MaxEvents)
+	case p.AdoptBy <= 0:
+		return errors.New("plan has no adopt-by time")
+	case p.End() > p.AdoptBy+Horizon:
+		return errors.New("plan ends more than 24 hours after its adopt-by time")
+	case p.FloorBelow < 0 || p.Reserve < 0 || p.Boost < 0:
+		return errors.New("plan has a negative floor, reserve or boost")
+	case f.Wait < 0 || f.On < 0 || f.On > f.Period || f.Until < f.Wait || f.Until > 2*Horizon:
+		return errors.New("plan's fallback needs 0 <= on <= period and 0 <= wait <= until <= 48 hours")
+	}
+	if err := p.Caps.validate(); err != nil {
+		return fmt.Errorf("plan's caps: %w", err)
+	}
+	if err := p.Discharge.validate(); err != nil {
+		return fmt.Errorf("plan's discharge: %w", err)
+	}
+	for i, step := range p.Caps {
+		if step.Watts > 0 && max(step.From, p.CutEnd) < min(p.Caps[i+1].From, p.Restart) {
+			return errors.New("plan allows recovery before its restart slot")
+		}
+	}
+	return nil
+}
+
+func (s Schedule) validate() error {
+	if len(s) > MaxSteps {
+		return fmt.Errorf("%d steps; the limit is %d", len(s), MaxSteps)
+	}
+	previous := Step{Watts: Free}
+	for i, step := range s {
+		if step.From <= previous.From || step.Watts < Free || step.Watts == previous.Watts {
+			return fmt.Errorf("step %d is out of order, negative, or changes nothing", i)
+		}
+		previous = step
+	}
+	if previous.Watts != Free {
+		return errors.New("the last step must free the device")
+	}
+	return nil
+}
