@@ -1,0 +1,142 @@
+package device
+
+import (
+	"math"
+
+	"northmere.example/rebound/protocol"
+)
+
+// unlimited is the cap of a device that no plan restrains.
+const unlimited protocol.Watts = math.MaxInt32
+
+// govern sets the mode for the coming tick, and returns the most that the device may draw in it.
+// fallbackDraw is what it may draw in the on part of a no-clock duty cycle.
+func (f *Follower) govern(timer protocol.Millis, fallbackDraw protocol.Watts) protocol.Watts {
+	if f.unsaved {
+		f.save()
+	}
+	m := &f.memory
+	f.mode = protocol.ModeNormal
+	if m.Plan == nil && m.OverrideUntil == 0 {
+		return unlimited
+	}
+	if f.clock.known {
+		f.expire(timer)
+	}
+	switch {
+	case m.OverrideUntil != 0:
+		f.mode = protocol.ModeOverride
+		return unlimited
+	case m.Plan == nil:
+		return unlimited
+	case !f.clock.known:
+		return f.fallbackCap(timer, fallbackDraw)
+	}
+	limit := f.capFor(timer, f.tick)
+	if limit != unlimited {
+		f.mode = protocol.ModePlan
+		if !m.Engaged {
+			m.Engaged = true
+			f.note(timer, protocol.Note{Kind: protocol.NoteHeld})
+			f.save()
+		}
+	}
+	return limit
+}
+
+// expire drops what has surely ended, so that losing the clock later cannot bring it back.
+func (f *Follower) expire(timer protocol.Millis) {
+	m := &f.memory
+	earliest, _ := f.clock.bounds(timer)
+	overrideEnded := m.OverrideUntil != 0 && earliest >= m.OverrideUntil.Start()
+	planEnded := m.Plan != nil && !f.caps.restrains(earliest) && earliest >= m.Plan.End().Start()
+	if overrideEnded {
+		m.OverrideUntil = 0
+	}
+	if planEnded {
+		m.Plan, m.Engaged = nil, false
+	}
+	if overrideEnded || planEnded || m.Clockless != 0 {
+		m.Clockless = 0
+		f.save()
+	}
+}
+
+// capFor returns the lowest cap in any minute that the next d could touch,
+// given the clock's error. That makes the device start late and stop early.
+func (f *Follower) capFor(timer, d protocol.Millis) protocol.Watts {
+	earliest, latest := f.clock.bounds(timer)
+	return f.caps.lowest(f.memory.Plan, earliest, latest.Add(d))
+}
+
+// fallbackCap applies the plan's no-clock rule, by the time that has passed with no clock.
+func (f *Follower) fallbackCap(timer protocol.Millis, draw protocol.Watts) protocol.Watts {
+	m, rule := &f.memory, f.memory.Plan.Fallback
+	before := m.Clockless
+	elapsed := protocol.Minute(before / protocol.OneMinute)
+	if elapsed >= rule.Until {
+		return unlimited
+	}
+	f.mode = protocol.ModeFallback
+	m.Clockless += max(timer-f.fallback, 1)
+	f.fallback = timer
+	if before == 0 {
+		f.note(timer, protocol.Note{Kind: protocol.NoteFallback})
+	}
+	if before == 0 || before/protocol.OneMinute != m.Clockless/protocol.OneMinute {
+		f.save()
+	}
+	if elapsed < rule.Wait || rule.Period == 0 || (elapsed-rule.Wait)%rule.Period >= rule.On {
+		return 0
+	}
+	return draw
+}
+
+// noteRestart records the first draw after each cut.
+func (f *Follower) noteRestart(timer protocol.Millis) {
+	m := &f.memory
+	if f.mode != protocol.ModePlan || m.RestartedAfter == m.Plan.CutEnd || f.clock.now(timer).Minute() < m.Plan.CutEnd {
+		return
+	}
+	m.RestartedAfter = m.Plan.CutEnd
+	f.note(timer, protocol.Note{Kind: protocol.NoteRestart})
+	f.save()
+}
+
+// cursor remembers the step of the caps that was last in force, as most ticks fall within it.
+type cursor struct {
+	from, until protocol.Instant
+	limit       protocol.Watts
+}
+
+func (c *cursor) restrains(t protocol.Instant) bool { return t < c.until && c.limit != unlimited }
+
+func (c *cursor) lowest(plan *protocol.Plan, from, through protocol.Instant) protocol.Watts {
+	if c.from <= from && through < c.until {
+		return c.limit
+	}
+	caps := plan.Caps
+	i := caps.Index(from.Minute())
+	*c = cursor{until: math.MaxInt64, limit: unlimited}
+	if i >= 0 {
+		c.from, c.limit = caps[i].From.Start(), limitOf(caps[i])
+	}
+	if i+1 < len(caps) {
+		c.until = caps[i+1].From.Start()
+	}
+	lowest := c.limit
+	for _, step := range caps[i+1:] {
+		if step.From.Start() > through {
+			break
+		}
+		lowest = min(lowest, limitOf(step))
+	}
+	return lowest
+}
+
+func limitOf(step protocol.Step) protocol.Watts {
+	if step.Watts == protocol.Free {
+		return unlimited
+	}
+	return step.Watts
+}

@@ -1,0 +1,90 @@
+package device
+
+import "northmere.example/rebound/protocol"
+
+const (
+	// A timer gains or loses at most one part in this many (125 ppm).
+	driftDivisor = 8000
+	// A device asks for the time in every report until it has an answer, then
+	// often while its error is above goodError, and otherwise seldom.
+	goodError = 3 * protocol.Second
+	askOften  = protocol.OneMinute
+	askSeldom = 30 * protocol.OneMinute
+	// A question holds the boot count above the timer's 40 bits (34 years), so
+	// that an answer needs no state to match, and one from before a reboot is ignored.
+	timerBits = 40
+)
+
+// clock keeps the time as an interval that is sure to contain the dispatcher's.
+type clock struct {
+	// When the timer read at, the time was between earliest and latest.
+	at               protocol.Millis
+	earliest, latest protocol.Instant
+	known            bool
+	// confirmed is set by the first answer. A real-time clock can be minutes
+	// off without knowing, so it is trusted to follow a plan but not to adopt one.
+	confirmed bool
+	hurried   bool
+	booted    protocol.Millis
+	nextAsk   protocol.Millis
+}
+
+func newClock(boot Boot) clock {
+	return clock{
+		at: boot.Timer, booted: boot.Timer, nextAsk: boot.Timer, known: boot.Clock != 0,
+		earliest: boot.Clock.Add(-boot.ClockError), latest: boot.Clock.Add(boot.ClockError),
+	}
+}
+
+func (c *clock) bounds(timer protocol.Millis) (earliest, latest protocol.Instant) {
+	elapsed := timer - c.at
+	drift := elapsed / driftDivisor
+	return c.earliest.Add(elapsed - drift), c.latest.Add(elapsed + drift)
+}
+
+// now returns the best guess, or zero.
+func (c *clock) now(timer protocol.Millis) protocol.Instant {
+	if !c.known {
+		return 0
+	}
+	return ((c.earliest + c.latest) / 2).Add(timer - c.at)
+}
+
+// ask returns the question to put in a report, or zero.
+func (c *clock) ask(timer protocol.Millis, boots uint32) uint64 {
+	if timer < c.nextAsk {
+		return 0
+	}
+	return uint64(boots)<<timerBits | uint64(timer-c.booted)
+}
+
+// hurry reports, once in a boot, that a plan is waiting for the time.
+func (c *clock) hurry() bool {
+	first := !c.confirmed && !c.hurried
+	c.hurried = true
+	return first
+}
+
+// answer takes the dispatcher's time, which was read between the question and now.
+func (c *clock) answer(timer protocol.Millis, boots uint32, echo uint64, time protocol.Instant) bool {
+	roundTrip := timer - c.booted - protocol.Millis(echo&(1<<timerBits-1))
+	if echo>>timerBits != uint64(boots)<<timerBits>>timerBits || roundTrip < 0 {
+		return false
+	}
+	earliest, latest := time, time.Add(roundTrip+roundTrip/driftDivisor+1)
+	if c.confirmed {
+		oldEarliest, oldLatest := c.bounds(timer)
+		if earliest <= oldLatest && oldEarliest <= latest {
+			earliest, latest = max(earliest, oldEarliest), min(latest, oldLatest)
+		} else {
+			// Two answers disagree, so one server's clock was wrong. Cover both until a third settles it.
+			earliest, latest = min(earliest, oldEarliest), max(latest, oldLatest)
+		}
+	}
+	c.at, c.earliest, c.latest, c.known, c.confirmed = timer, earliest, latest, true, true
+	c.nextAsk = timer + askSeldom
+	if latest.Sub(earliest) > 2*goodError {
+		c.nextAsk = timer + askOften
+	}
+	return true
+}

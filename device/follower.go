@@ -1,0 +1,142 @@
+// Package device follows dispatch plans on a thermostat, heat pump or battery.
+//
+// The logic has no clock, network or goroutine of its own. Its host:
+//
+//   - starts a Heater or a Battery with what its Store last saved;
+//   - calls Step at least once every Boot.Tick, and drives the equipment as told;
+//   - passes each downlink to Receive, and sends a report at once if that says so;
+//   - calls FillReport every ten seconds, adds its measurements, and sends the result;
+//   - calls Override when a resident asks for normal service.
+//
+// Every call takes the reading of a timer that never runs backwards within one
+// boot. Nothing here depends on being connected, so losing contact changes nothing.
+// Values are not safe for concurrent use.
+package device
+
+import (
+	"fmt"
+
+	"northmere.example/rebound/protocol"
+)
+
+// Boot is what a device knows when it starts.
+type Boot struct {
+	Timer protocol.Millis
+	// Tick is the longest time between calls of Step. The device stops that much earlier.
+	Tick   protocol.Millis
+	Store  Store
+	Memory Memory // as last saved; zero on a new device
+	// Clock is the real-time clock, or zero if it was lost. ClockError bounds its error.
+	Clock      protocol.Instant
+	ClockError protocol.Millis
+	// PowerLost, if not zero, is when the mains failed before this start.
+	PowerLost protocol.Instant
+}
+
+// Follower is the part that every kind of device shares: which plan it holds,
+// what time it is, and what it has yet to tell the dispatcher.
+type Follower struct {
+	clock    clock
+	tick     protocol.Millis
+	caps     cursor
+	mode     protocol.Mode
+	unsaved  bool // memory is ahead of the store
+	reports  uint32
+	memory   Memory
+	store    Store
+	offered  *protocol.Plan // arrived before the dispatcher confirmed the time
+	undated  []undatedNote
+	fallback protocol.Millis // the timer when memory.Clockless was last advanced
+}
+
+func newFollower(boot Boot) (Follower, error) {
+	if boot.Tick <= 0 || boot.Store == nil {
+		return Follower{}, fmt.Errorf("device: Boot needs a Store and a positive Tick")
+	}
+	f := Follower{clock: newClock(boot), tick: boot.Tick, memory: boot.Memory.clone(), store: boot.Store, fallback: boot.Timer}
+	f.memory.Boots++
+	if boot.PowerLost != 0 && len(f.memory.Notes) < maxPowerCutNotes {
+		f.note(boot.Timer, protocol.Note{Kind: protocol.NotePowerCut, At: boot.PowerLost})
+	}
+	if err := f.store.Save(&f.memory); err != nil {
+		return Follower{}, fmt.Errorf("device: saving at start: %w", err)
+	}
+	return f, nil
+}
+
+// Held returns the highest version that the device has stored.
+func (f *Follower) Held() protocol.Version { return f.memory.Held }
+
+// Plan returns the plan that the device follows, or nil if it has none or that has ended.
+func (f *Follower) Plan() *protocol.Plan { return f.memory.Plan }
+
+// Mode returns what governed the last Step.
+func (f *Follower) Mode() protocol.Mode { return f.mode }
+
+// Receive takes a downlink, whose plan must be valid, as DecodeDownlink ensures.
+// It reports whether to send a report now rather than at the usual time.
+func (f *Follower) Receive(timer protocol.Millis, d *protocol.Downlink) (reportNow bool) {
+	if d.Time != 0 && f.clock.answer(timer, f.memory.Boots, d.TimeEcho, d.Time) {
+		f.dateNotes(timer)
+	}
+	f.forgetNotes(d.Recorded)
+	if p := d.Plan; p != nil {
+		newest := max(f.memory.Held, f.memory.Declined)
+		if p.Version <= newest {
+			reportNow = p.Version == newest // a repeat means that the acknowledgement was lost
+		} else if f.offered == nil || p.Version > f.offered.Version {
+			f.offered = p
+			reportNow = f.clock.hurry()
+		}
+	}
+	if f.offered != nil && f.clock.confirmed {
+		reportNow = f.decide(timer) || reportNow
+	}
+	return reportNow
+}
+
+// decide adopts or declines the offered plan. Either takes effect only once it
+// is durable, since the dispatcher frees headroom on hearing of it.
+func (f *Follower) decide(timer protocol.Millis) bool {
+	plan, next := f.offered, f.memory
+	f.offered = nil
+	if _, latest := f.clock.bounds(timer); latest.Minute() < plan.AdoptBy {
+		next.Held, next.Plan = plan.Version, plan
+	} else {
+		next.Declined = plan.Version
+	}
+	if f.store.Save(&next) != nil {
+		return false // the dispatcher repeats the plan
+	}
+	f.memory, f.caps, f.unsaved = next, cursor{}, false
+	return true
+}
+
+// Override frees the device at once, until the given minute or the end of its
+// plan, whichever is later. Newer plans do not end it. It reports whether
+// there was anything to override; if so, send a report now.
+func (f *Follower) Override(timer protocol.Millis, until protocol.Minute) bool {
+	if plan := f.memory.Plan; plan != nil {
+		until = max(until, plan.End())
+	}
+	if until <= f.memory.OverrideUntil {
+		return false
+	}
+	f.memory.OverrideUntil = until
+	f.note(timer, protocol.Note{Kind: protocol.NoteOverride, Until: until})
+	f.save()
+	return true
+}
+
+// FillReport sets every field of r that is not a measurement. r.Notes is valid until the next call on f.
+func (f *Follower) FillReport(timer protocol.Millis, r *protocol.Report) {
+	f.reports++
+	r.Sequence = uint64(f.memory.Boots)<<32 | uint64(f.reports)
+	r.At = f.clock.now(timer)
+	r.Held, r.Declined, r.Mode = f.memory.Held, f.memory.Declined, f.mode
+	r.AskTime = f.clock.ask(timer, f.memory.Boots)
+	r.Notes = f.reportableNotes()
+}
+
+// save stores the memory. A failure must not stop the heating, so the next Step tries again.
+func (f *Follower) save() { f.unsaved = f.store.Save(&f.memory) != nil }

@@ -1,0 +1,109 @@
+package device
+
+import "northmere.example/rebound/protocol"
+
+const (
+	// A floor run lasts until the house is this far above the floor.
+	floorRise protocol.CentiC = 30
+	// Strips join a floor run once the house has cooled this much with the compressor on.
+	floorSlip protocol.CentiC = 10
+)
+
+// Heater is a thermostat that follows plans.
+type Heater struct {
+	Thermostat Thermostat
+	floor      floorRun
+	Follower
+}
+
+type floorRun struct {
+	active, strips bool
+	warmest        protocol.CentiC // since the compressor started
+}
+
+// NewHeater starts a heating device. After its first boot it rests first, as it may just have been running.
+func NewHeater(spec HeaterSpec, boot Boot) (Heater, error) {
+	follower, err := newFollower(boot)
+	thermostat := Thermostat{Spec: spec, settles: boot.Timer}
+	if boot.Memory.Boots > 0 {
+		thermostat.settles += spec.MinRest
+	}
+	return Heater{Thermostat: thermostat, Follower: follower}, err
+}
+
+// Step returns what to run until the next call.
+func (h *Heater) Step(timer protocol.Millis, room Room) Stages {
+	t := &h.Thermostat
+	limit := h.govern(timer, t.Spec.Rated)
+	if limit == unlimited {
+		h.floor = floorRun{}
+		if !t.Running && h.mode == protocol.ModeNormal && !h.runFits(timer) {
+			t.sense(room.Indoor, room.Setpoint)
+			return Stages{} // the cut is about to begin
+		}
+		return t.Step(timer, room)
+	}
+	if limit < t.Spec.Rated {
+		t.Calling = true // so that the next turn is used, unless the house is fully warm
+	}
+	t.sense(room.Indoor, room.Setpoint+h.boost(timer))
+	if stages, atFloor := h.keepFloor(timer, room, limit); atFloor {
+		return stages
+	}
+	switch {
+	case limit < t.Spec.Rated:
+		// The cap outranks the minimum run, which only a plan that arrives in mid-run can cut short.
+		t.run(timer, false)
+	case timer >= t.settles:
+		t.run(timer, t.Calling && (t.Running || h.runFits(timer)))
+	}
+	if t.Running {
+		h.noteRestart(timer)
+	}
+	return Stages{Main: t.Running, Strips: t.Running && h.mayUseStrips(room, limit)}
+}
+
+// runFits reports whether a minimum run that starts now stays within the caps.
+func (h *Heater) runFits(timer protocol.Millis) bool {
+	spec := &h.Thermostat.Spec
+	return h.memory.Plan == nil || !h.clock.known || h.capFor(timer, max(spec.MinRun, h.tick)) >= spec.Rated
+}
+
+func (h *Heater) mayUseStrips(room Room, limit protocol.Watts) bool {
+	t := &h.Thermostat
+	return t.wantsStrips(room) && limit >= t.Spec.Rated+t.Spec.Strips
+}
+
+func (h *Heater) boost(timer protocol.Millis) protocol.CentiC {
+	if plan := h.memory.Plan; plan.Boost > 0 && h.clock.known && h.clock.now(timer).Minute() < plan.BoostUntil {
+		return plan.Boost
+	}
+	return 0
+}
+
+// keepFloor heats, whatever the cap, from the comfort floor until a little above it.
+func (h *Heater) keepFloor(timer protocol.Millis, room Room, limit protocol.Watts) (Stages, bool) {
+	t, run := &h.Thermostat, &h.floor
+	floor := room.Setpoint - h.memory.Plan.FloorBelow
+	switch {
+	case !run.active && room.Indoor <= floor:
+		*run = floorRun{active: true, warmest: room.Indoor}
+		h.note(timer, protocol.Note{Kind: protocol.NoteFloorRun})
+		h.save()
+	case run.active && room.Indoor >= floor+floorRise && timer >= t.settles:
+		*run = floorRun{}
+	}
+	if !run.active {
+		return Stages{}, false
+	}
+	h.mode = protocol.ModeFloor
+	if !t.Running || room.Indoor > run.warmest {
+		run.warmest = room.Indoor
+	}
+	if timer >= t.settles {
+		t.run(timer, true)
+	}
+	// Strips only hold the floor; the compressor does the rest.
+	run.strips = t.Spec.Strips > 0 && room.Indoor < floor+floorRise && (run.strips || room.Indoor <= run.warmest-floorSlip)
+	return Stages{Main: t.Running, Strips: t.Running && (run.strips || h.mayUseStrips(room, limit))}, true
+}

@@ -1,0 +1,46 @@
+package device
+
+import (
+	"slices"
+
+	"northmere.example/rebound/protocol"
+)
+
+// Memory is everything that must survive a reboot.
+type Memory struct {
+	Boots    uint32           `json:"boots"`
+	Held     protocol.Version `json:"held"`
+	Declined protocol.Version `json:"declined"`
+	// Plan has version Held. It is nil once it has ended.
+	Plan          *protocol.Plan  `json:"plan"`
+	OverrideUntil protocol.Minute `json:"override_until"`
+	// Clockless is how long the fallback has run.
+	Clockless protocol.Millis `json:"clockless"`
+	// Engaged and RestartedAfter keep NoteHeld and NoteRestart from being made twice.
+	Engaged        bool            `json:"engaged"`
+	RestartedAfter protocol.Minute `json:"restarted_after"`
+	// Notes are those not known to be recorded. The newest has the number LastNote.
+	Notes    []protocol.Note `json:"notes"`
+	LastNote uint32          `json:"last_note"`
+}
+
+func (m *Memory) clone() Memory {
+	c := *m
+	c.Notes = slices.Clone(m.Notes)
+	return c
+}
+
+// Store keeps a device's Memory.
+type Store interface {
+	// Save returns nil only when m would survive a power cut. It must not keep m or m.Notes.
+	Save(m *Memory) error
+}
+
+// RAMStore is a Store for tests and simulations. Its Memory is what was last saved.
+type RAMStore struct{ Memory Memory }
+
+// Save implements Store.
+func (s *RAMStore) Save(m *Memory) error {
+	s.Memory = m.clone()
+	return nil
+}

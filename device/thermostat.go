@@ -1,0 +1,74 @@
+package device
+
+import "northmere.example/rebound/protocol"
+
+// HeaterSpec describes heating equipment that is either on or off.
+type HeaterSpec struct {
+	Rated  protocol.Watts // compressor, heater or blower
+	Strips protocol.Watts // backup heat, on top of Rated
+	// Deadband is the whole band, centred on the setpoint.
+	Deadband protocol.CentiC
+	// StripsBelow is how far below the setpoint the strips join in.
+	StripsBelow     protocol.CentiC
+	MinRun, MinRest protocol.Millis
+}
+
+// Room is what a thermostat senses.
+type Room struct{ Indoor, Setpoint protocol.CentiC }
+
+// Stages says what to run.
+type Stages struct{ Main, Strips bool }
+
+// Draw returns the power that s takes.
+func (spec *HeaterSpec) Draw(s Stages) protocol.Watts {
+	var draw protocol.Watts
+	if s.Main {
+		draw += spec.Rated
+	}
+	if s.Strips {
+		draw += spec.Strips
+	}
+	return draw
+}
+
+// Thermostat is ordinary heating control, which knows nothing of plans.
+type Thermostat struct {
+	Spec HeaterSpec
+	// Running is whether the main stage is on. Set it, with Calling, to start in mid-cycle.
+	Running bool
+	// Calling is set at the bottom of the deadband, and cleared at the top.
+	Calling bool
+	settles protocol.Millis // the timer when the present minimum run or rest ends
+}
+
+// Step returns what to run until the next call.
+func (t *Thermostat) Step(timer protocol.Millis, room Room) Stages {
+	t.sense(room.Indoor, room.Setpoint)
+	if timer >= t.settles {
+		t.run(timer, t.Calling)
+	}
+	return Stages{Main: t.Running, Strips: t.Running && t.wantsStrips(room)}
+}
+
+func (t *Thermostat) sense(indoor, setpoint protocol.CentiC) {
+	switch twice := 2 * (indoor - setpoint); {
+	case twice <= -t.Spec.Deadband:
+		t.Calling = true
+	case twice >= t.Spec.Deadband:
+		t.Calling = false
+	}
+}
+
+func (t *Thermostat) wantsStrips(room Room) bool {
+	return t.Spec.Strips > 0 && room.Indoor <= room.Setpoint-t.Spec.StripsBelow
+}
+
+func (t *Thermostat) run(timer protocol.Millis, on bool) {
+	if on == t.Running {
+		return
+	}
+	t.Running, t.settles = on, timer+t.Spec.MinRest
+	if on {
+		t.settles = timer + t.Spec.MinRun
+	}
+}
