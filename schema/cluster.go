@@ -1,0 +1,96 @@
+package schema
+
+import "time"
+
+// HealthState sums up a cluster as one server sees it.
+type HealthState string
+
+// The states.
+const (
+	Healthy  HealthState = "healthy"
+	Degraded HealthState = "degraded" // it works, with a server or a shard's owner missing
+	Down     HealthState = "down"     // this server cannot answer: it is gated or sees no majority
+)
+
+// Health is one server's view of the cluster.
+type Health struct {
+	State     HealthState `json:"state" enum:"healthy,degraded,down"`
+	Server    string      `json:"server"`
+	Servers   int         `json:"servers"`
+	ServersUp int         `json:"servers_up"`
+	Problems  []string    `json:"problems,omitempty"`
+}
+
+// Cluster lists the servers and who owns each shard.
+type Cluster struct {
+	Health     Health   `json:"health"`
+	Generation uint32   `json:"generation" doc:"Raised by each restore from backup."`
+	Members    []Member `json:"members"`
+	Shards     []Shard  `json:"shards"`
+}
+
+// Member is one server.
+type Member struct {
+	Name    string `json:"name"`
+	Address string `json:"address" doc:"For other servers."`
+	Version string `json:"version,omitempty"`
+
+	Up       bool `json:"up"`
+	Voter    bool `json:"voter" doc:"False while it catches up as a learner."`
+	Gated    bool `json:"gated,omitempty" doc:"Started, and not yet known to have caught up."`
+	Draining bool `json:"draining,omitempty"`
+	Control  bool `json:"control,omitempty" doc:"Leads the group that holds events and operators."`
+
+	Shards       int `json:"shards"`
+	Transformers int `json:"transformers"`
+
+	CertificateExpires time.Time `json:"certificate_expires,omitzero"`
+}
+
+// Shard is a set of transformers with one owner.
+type Shard struct {
+	ID           int      `json:"id"`
+	Owner        string   `json:"owner,omitempty"`
+	Epoch        uint64   `json:"epoch"`
+	Transformers int      `json:"transformers"`
+	Homes        int      `json:"homes"`
+	Feeders      []string `json:"feeders,omitempty"`
+}
+
+// NewMember names a node that is about to join.
+type NewMember struct {
+	Name    string `json:"name" minLength:"1" maxLength:"64"`
+	Address string `json:"address,omitempty" doc:"host:port at which other servers will reach it."`
+	Gateway bool   `json:"gateway,omitempty" doc:"It holds device connections only."`
+}
+
+// Invitation is the secret with which a new node joins.
+type Invitation struct {
+	Name  string `json:"name"`
+	Token string `json:"token"`
+}
+
+// ShardMove hands shards to another owner.
+type ShardMove struct {
+	Shards []int  `json:"shards,omitempty" doc:"If absent, those that hold the scope."`
+	Scope  Scope  `json:"scope,omitempty"`
+	To     string `json:"to,omitempty" doc:"If absent, each goes to some other server."`
+}
+
+// SafeToStop says whether the cluster can do without a server now.
+type SafeToStop struct {
+	Server string `json:"server"`
+	Safe   bool   `json:"safe"`
+	Reason string `json:"reason"`
+}
+
+// ClockStart starts the clock of a cluster that was founded for simulation.
+type ClockStart struct {
+	Origin time.Time `json:"origin" doc:"The real time at which it begins to run."`
+}
+
+// Fault makes the answering server of a simulation misbehave.
+type Fault struct {
+	ClockStepS float64  `json:"clock_step_s,omitempty" doc:"Steps its clock."`
+	FsyncMs    *float64 `json:"fsync_ms,omitempty" doc:"Delays each sync; 0 ends that."`
+}

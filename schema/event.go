@@ -1,0 +1,182 @@
+package schema
+
+import (
+	"time"
+
+	"northmere.example/rebound/protocol"
+)
+
+// Scope lists region and feeder names. Empty means the whole fleet.
+type Scope []string
+
+// Call asks for an event.
+type Call struct {
+	RequestID string    `json:"request_id" minLength:"1" maxLength:"128" doc:"Chosen by the caller. A retry with the same id makes no second event."`
+	Name      string    `json:"name,omitempty" maxLength:"128"`
+	Scope     Scope     `json:"scope,omitempty" maxItems:"4096" doc:"Region and feeder names. Empty means the whole fleet."`
+	Start     time.Time `json:"start" doc:"On a whole minute."`
+
+	DurationMin  int     `json:"duration_min" minimum:"1" maximum:"720"`
+	AskKWPerHome float64 `json:"ask_kw_per_home" exclusiveMinimum:"0" maximum:"100" doc:"Over all enrolled homes in scope."`
+	MinKWPerHome float64 `json:"min_kw_per_home,omitempty" minimum:"0" maximum:"100" doc:"Below this the event is refused whole."`
+
+	ReboundCeilingPct float64 `json:"rebound_ceiling_pct,omitempty" minimum:"0" maximum:"1000" doc:"Each feeder's limit in recovery, against its no-event peak. Absent means 100."`
+}
+
+// Decision is the answer to a call.
+type Decision string
+
+// The decisions.
+const (
+	Pending    Decision = "pending"
+	Admitted   Decision = "admitted"
+	ScaledDown Decision = "scaled_down"
+	Refused    Decision = "refused"
+)
+
+// Phase says how far an event has come.
+type Phase string
+
+// The phases. A refused event is Ended from the first.
+const (
+	Reserving  Phase = "reserving"
+	Scheduled  Phase = "scheduled"
+	Cutting    Phase = "cutting"
+	Recovering Phase = "recovering"
+	Ended      Phase = "ended"
+)
+
+// Event is a call, its answer and its changes.
+type Event struct {
+	ID       protocol.EventID `json:"id"`
+	Call     Call             `json:"call"`
+	CalledBy string           `json:"called_by"`
+	CalledAt time.Time        `json:"called_at"`
+
+	Decision Decision `json:"decision" enum:"pending,admitted,scaled_down,refused"`
+	Reason   string   `json:"reason,omitempty" doc:"Why it was scaled down or refused, in one sentence."`
+	Phase    Phase    `json:"phase" enum:"reserving,scheduled,cutting,recovering,ended"`
+
+	End       time.Time `json:"end" doc:"The end of the cut, after all changes."`
+	Cancelled bool      `json:"cancelled,omitempty"`
+	Revision  int       `json:"revision" doc:"1 for the call; each change adds 1."`
+
+	Homes             int     `json:"homes" doc:"Enrolled homes in scope."`
+	AskedKW           float64 `json:"asked_kw"`
+	AdmittedKW        float64 `json:"admitted_kw" doc:"A promise, net of expected overrides and silent devices."`
+	AdmittedKWPerHome float64 `json:"admitted_kw_per_home"`
+
+	Changes []Change `json:"changes,omitempty"`
+	Limits  []Limit  `json:"limits,omitempty" doc:"In the answer to a call, and in an event's limits."`
+}
+
+// Limit says why a transformer gives less than it was asked for.
+type Limit struct {
+	Transformer string  `json:"transformer"`
+	Feeder      string  `json:"feeder"`
+	AskedKW     float64 `json:"asked_kw"`
+	OfferedKW   float64 `json:"offered_kw"`
+	Reason      string  `json:"reason" doc:"The limit that bound, in a few fixed words."`
+	Detail      string  `json:"detail,omitempty"`
+}
+
+// ChangeRequest extends, shortens or cancels an event.
+type ChangeRequest struct {
+	RequestID string `json:"request_id" minLength:"1" maxLength:"128" doc:"A retry with the same id makes no second change."`
+	ByMin     int    `json:"by_min,omitempty" minimum:"-720" maximum:"720" doc:"Moves the end of the cut; negative shortens."`
+	Cancel    bool   `json:"cancel,omitempty"`
+	DryRun    bool   `json:"dry_run,omitempty" doc:"Give the consequences and change nothing."`
+}
+
+// Change is an acknowledged ChangeRequest.
+type Change struct {
+	RequestID  string    `json:"request_id"`
+	By         string    `json:"by"`
+	At         time.Time `json:"at"`
+	ByMin      int       `json:"by_min,omitempty"`
+	Cancel     bool      `json:"cancel,omitempty"`
+	End        time.Time `json:"end"`
+	AdmittedKW float64   `json:"admitted_kw,omitempty" doc:"Promised for the minutes that an extension adds."`
+}
+
+// ChangeResult gives the consequences of a change, made or only considered.
+type ChangeResult struct {
+	Event       Event     `json:"event" doc:"As it stands, or would stand, after the change."`
+	DryRun      bool      `json:"dry_run,omitempty"`
+	BookedKW    float64   `json:"booked_kw" doc:"Firm in the added minutes with the plans booked so far."`
+	MovingKW    float64   `json:"moving_kw" doc:"Expected on top, as acknowledgements let restart slots move."`
+	Homes       int       `json:"homes" doc:"Homes whose plans change."`
+	RecoveredBy time.Time `json:"recovered_by,omitzero" doc:"When the last plan ends."`
+}
+
+// EventStatus is an event as it runs.
+type EventStatus struct {
+	Event Event     `json:"event"`
+	AsOf  time.Time `json:"as_of"`
+
+	Homes   HomeCounts   `json:"homes"`
+	Devices DeviceCounts `json:"devices"`
+
+	BookedKW    float64   `json:"booked_kw" doc:"Firm in the rest of the cut with the plans booked so far."`
+	MovingKW    float64   `json:"moving_kw"`
+	AtRiskKW    float64   `json:"at_risk_kw"`
+	RecoveredBy time.Time `json:"recovered_by,omitzero"`
+
+	MissingShards int `json:"missing_shards,omitempty" doc:"Shards that did not answer, and are left out."`
+}
+
+// HomeCounts counts the homes in an event. All but Planned are parts of Planned, and may overlap.
+type HomeCounts struct {
+	Planned    int `json:"planned"`
+	Armed      int `json:"armed" doc:"Have acknowledged a plan for the event."`
+	Silent     int `json:"silent"`
+	Overriding int `json:"overriding"`
+	AtFloor    int `json:"at_floor"`
+	Held       int `json:"held" doc:"Still under a plan."`
+}
+
+// DeviceCounts counts the devices in an event.
+type DeviceCounts struct {
+	Planned int `json:"planned"`
+	Armed   int `json:"armed"`
+	Current int `json:"current" doc:"Hold their newest plan."`
+}
+
+// PreviewRequest asks how much an event could give. Nothing is reserved.
+type PreviewRequest struct {
+	Scope        Scope     `json:"scope,omitempty" maxItems:"4096"`
+	Start        time.Time `json:"start"`
+	DurationsMin []int     `json:"durations_min" minItems:"1" maxItems:"8"`
+
+	AskKWPerHome      float64 `json:"ask_kw_per_home,omitempty" minimum:"0" maximum:"100" doc:"Absent means all that can be had."`
+	ReboundCeilingPct float64 `json:"rebound_ceiling_pct,omitempty" minimum:"0" maximum:"1000"`
+}
+
+// Preview answers a PreviewRequest, with one offer for each duration.
+type Preview struct {
+	AsOf          time.Time `json:"as_of"`
+	Start         time.Time `json:"start"`
+	Homes         int       `json:"homes" doc:"Enrolled homes in scope."`
+	Offers        []Offer   `json:"offers"`
+	MissingShards int       `json:"missing_shards,omitempty"`
+}
+
+// Offer is what an event of one length would give.
+type Offer struct {
+	DurationMin   int       `json:"duration_min"`
+	FirmKW        float64   `json:"firm_kw"`
+	FirmKWPerHome float64   `json:"firm_kw_per_home"`
+	PlannedHomes  int       `json:"planned_homes"`
+	RecoveredBy   time.Time `json:"recovered_by,omitzero"`
+
+	Load    []LoadPoint    `json:"load,omitempty" doc:"Every 15 minutes, through recovery."`
+	Limited map[string]int `json:"limited,omitempty" doc:"Transformers by the reason that bound."`
+	Limits  []Limit        `json:"limits,omitempty" doc:"The transformers that fall shortest, at most 100."`
+}
+
+// LoadPoint is the forecast mean load of a scope in the 15 minutes from At.
+type LoadPoint struct {
+	At          time.Time `json:"at"`
+	BaselineKW  float64   `json:"baseline_kw" doc:"With no event."`
+	PredictedKW float64   `json:"predicted_kw"`
+}

@@ -1,0 +1,71 @@
+package schema
+
+import (
+	"time"
+
+	"northmere.example/rebound/protocol"
+)
+
+// Home is one home's enrolment and present state.
+type Home struct {
+	ID          string `json:"id"`
+	Transformer string `json:"transformer"`
+	Feeder      string `json:"feeder"`
+
+	FloorBelowC float64   `json:"floor_below_c"`
+	Medical     bool      `json:"medical,omitempty"`
+	OptOutFrom  time.Time `json:"opt_out_from,omitzero"`
+	OptOutUntil time.Time `json:"opt_out_until,omitzero"`
+	Unenrolled  bool      `json:"unenrolled,omitempty"`
+
+	Devices []DeviceState `json:"devices"`
+}
+
+// DeviceState is what the dispatcher knows of one device.
+type DeviceState struct {
+	ID      string  `json:"id"`
+	Home    string  `json:"home"`
+	Kind    string  `json:"kind" enum:"heat_pump,resistance,furnace,battery"`
+	RatedKW float64 `json:"rated_kw"`
+
+	LastReport time.Time     `json:"last_report,omitzero"`
+	Silent     bool          `json:"silent,omitempty"`
+	Mode       protocol.Mode `json:"mode" doc:"0 normal, 1 under a plan, 2 at the comfort floor, 3 overridden, 4 without a clock."`
+	PowerKW    float64       `json:"power_kw"`
+	IndoorC    float64       `json:"indoor_c,omitempty"`
+	SetpointC  float64       `json:"setpoint_c,omitempty"`
+	StoredKWh  float64       `json:"stored_kwh,omitempty"`
+
+	Held  protocol.Version `json:"held,omitempty" doc:"The last version acknowledged."`
+	Plans []protocol.Plan  `json:"plans,omitempty" doc:"Every plan that it may hold, oldest first."`
+}
+
+// Story is a home's record in plain words, oldest first.
+type Story struct {
+	Home  Home        `json:"home"`
+	Lines []StoryLine `json:"lines"`
+}
+
+// StoryLine is one sentence of a Story.
+type StoryLine struct {
+	At   time.Time `json:"at"`
+	Kind EntryKind `json:"kind"`
+	Text string    `json:"text"`
+}
+
+// Release frees a home from its plans now. It is recorded as an override.
+type Release struct {
+	RequestID string `json:"request_id" minLength:"1" maxLength:"128"`
+	Reason    string `json:"reason,omitempty" maxLength:"500"`
+}
+
+// Move corrects the transformer that a home is behind.
+type Move struct {
+	Transformer string `json:"transformer" minLength:"1"`
+}
+
+// OptOut keeps a home out of events that overlap a span. With neither time it ends the opt-out.
+type OptOut struct {
+	From  time.Time `json:"from,omitzero"`
+	Until time.Time `json:"until,omitzero"`
+}

@@ -1,0 +1,88 @@
+package schema
+
+import (
+	"slices"
+	"time"
+)
+
+// Role says what an operator may do. Each includes those before it.
+type Role string
+
+// The roles.
+const (
+	RoleViewer   Role = "viewer"   // reads and previews
+	RoleOperator Role = "operator" // runs events, acts on homes and transformers, sends feeds
+	RoleAdmin    Role = "admin"    // changes the fleet, credentials, operators and the cluster
+)
+
+// Allows reports whether r includes needed.
+func (r Role) Allows(needed Role) bool {
+	order := []Role{RoleViewer, RoleOperator, RoleAdmin}
+	rank := slices.Index(order, needed)
+	return rank >= 0 && slices.Index(order, r) >= rank
+}
+
+// Operator is a named person or system.
+type Operator struct {
+	Name string `json:"name" minLength:"1" maxLength:"64"`
+	Role Role   `json:"role" enum:"viewer,operator,admin"`
+}
+
+// OperatorToken is an operator with a fresh credential. The token is shown only once.
+type OperatorToken struct {
+	Operator
+	Token string `json:"token"`
+}
+
+// Settings are the cluster's options.
+type Settings struct {
+	TimeZone      string `json:"time_zone" doc:"An IANA name, for display and for imported times without a zone."`
+	AlarmWebhook  string `json:"alarm_webhook,omitempty" maxLength:"2048" doc:"A URL that is sent each new alarm as JSON."`
+	RetentionDays int    `json:"retention_days,omitempty" minimum:"0" doc:"How long the record is kept. Absent means for ever."`
+}
+
+// Freeze stops or resumes the issuing of new plans. Devices follow the plans that they hold.
+type Freeze struct {
+	Frozen bool   `json:"frozen"`
+	Reason string `json:"reason,omitempty" maxLength:"500"`
+}
+
+// Status is the fleet and the cluster at a glance.
+type Status struct {
+	Now      time.Time `json:"now"`
+	TimeZone string    `json:"time_zone"`
+	Speed    float64   `json:"speed,omitempty" doc:"How much faster than real time a simulation's clock runs."`
+	Health   Health    `json:"health"`
+	Freeze   Freeze    `json:"freeze"`
+
+	AsOf         time.Time `json:"as_of,omitzero" doc:"The age of the figures below."`
+	Transformers int       `json:"transformers"`
+	Homes        int       `json:"homes"`
+	Devices      int       `json:"devices"`
+	Reporting    int       `json:"reporting" doc:"Devices that are not silent."`
+	LoadKW       float64   `json:"load_kw"`
+	AtRiskKW     float64   `json:"at_risk_kw"`
+}
+
+// Severity ranks alarms.
+type Severity string
+
+// The severities.
+const (
+	Warning  Severity = "warning"
+	Critical Severity = "critical"
+)
+
+// Alarm is a condition that needs an operator's eye. It lasts as long as the condition.
+type Alarm struct {
+	ID          string    `json:"id" doc:"Stable while the condition lasts."`
+	Code        string    `json:"code" doc:"The kind of condition, such as at_risk or meter_stale."`
+	Severity    Severity  `json:"severity" enum:"warning,critical"`
+	Feeder      string    `json:"feeder,omitempty"`
+	Transformer string    `json:"transformer,omitempty"`
+	Message     string    `json:"message"`
+	Since       time.Time `json:"since,omitzero"`
+
+	AcknowledgedBy string    `json:"acknowledged_by,omitempty"`
+	AcknowledgedAt time.Time `json:"acknowledged_at,omitzero"`
+}

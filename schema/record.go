@@ -1,0 +1,76 @@
+package schema
+
+import (
+	"time"
+
+	"northmere.example/rebound/protocol"
+)
+
+// RecordQuery selects entries of the record. With a home and an event, it
+// selects that home's part in the event. With neither, operators' actions.
+type RecordQuery struct {
+	Event protocol.EventID `query:"event"`
+	Home  string           `query:"home"`
+}
+
+// EntryKind says what an Entry records.
+type EntryKind string
+
+// The kinds of entry.
+const (
+	EntryAction   EntryKind = "action"   // an operator did something
+	EntryPlan     EntryKind = "plan"     // a plan was released to a device
+	EntryAck      EntryKind = "ack"      // the device stored plan Version
+	EntryDecline  EntryKind = "decline"  // plan Version reached the device too late
+	EntryNote     EntryKind = "note"     // the device did something, such as take an override
+	EntryHeadroom EntryKind = "headroom" // a transformer's headroom was committed
+)
+
+// Entry is one fact in the append-only record. Entries about one transformer
+// come in the order committed; there is no order across transformers.
+type Entry struct {
+	Kind   EntryKind          `json:"kind"`
+	At     time.Time          `json:"at" doc:"When it was committed. A note also has the time that it happened."`
+	Events []protocol.EventID `json:"events,omitempty"`
+
+	Transformer string `json:"transformer,omitempty"`
+	Home        string `json:"home,omitempty"`
+	Device      string `json:"device,omitempty"`
+
+	Action   *Action           `json:"action,omitempty"`
+	Plan     *protocol.Plan    `json:"plan,omitempty"`
+	Version  protocol.Version  `json:"version,omitempty"`
+	Note     *protocol.Note    `json:"note,omitempty"`
+	Headroom protocol.Schedule `json:"headroom,omitempty" doc:"Watts by minute. It replaces earlier headroom from its first step on."`
+}
+
+// Action is something that an operator did.
+type Action struct {
+	Operator  string `json:"operator" doc:"From the credential."`
+	Verb      Verb   `json:"verb"`
+	RequestID string `json:"request_id,omitempty"`
+	Detail    string `json:"detail,omitempty" doc:"What was asked and answered, in words."`
+}
+
+// Verb names a kind of Action.
+type Verb string
+
+// The verbs.
+const (
+	VerbCall     Verb = "call"
+	VerbExtend   Verb = "extend"
+	VerbShorten  Verb = "shorten"
+	VerbCancel   Verb = "cancel"
+	VerbShed     Verb = "shed"
+	VerbDerate   Verb = "derate"
+	VerbRelease  Verb = "release" // an override made on the resident's behalf
+	VerbMove     Verb = "move"
+	VerbUnenrol  Verb = "unenrol"
+	VerbOptOut   Verb = "opt_out"
+	VerbRevoke   Verb = "revoke"
+	VerbReset    Verb = "reset"
+	VerbFreeze   Verb = "freeze"
+	VerbUnfreeze Verb = "unfreeze"
+	VerbImport   Verb = "import"
+	VerbAdmin    Verb = "admin" // operators, settings and membership
+)

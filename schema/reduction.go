@@ -1,0 +1,65 @@
+package schema
+
+import (
+	"time"
+
+	"northmere.example/rebound/protocol"
+)
+
+// ReductionQuery narrows a reduction report to one feeder or transformer. The zero value is the whole event.
+type ReductionQuery struct {
+	Feeder      string `query:"feeder"`
+	Transformer string `query:"transformer"`
+}
+
+// Reduction reports what an event has delivered.
+type Reduction struct {
+	Event protocol.EventID `json:"event"`
+	AsOf  time.Time        `json:"as_of" doc:"The oldest data in the report is from this moment."`
+	Homes int              `json:"homes"`
+
+	MeanKW     float64 `json:"mean_kw" doc:"Over the cut so far."`
+	FirmKW     float64 `json:"firm_kw" doc:"In the cut's worst 15 minutes so far."`
+	CutKWh     float64 `json:"cut_kwh"`
+	ReboundKWh float64 `json:"rebound_kwh" doc:"Drawn above the baseline since the cut ended."`
+
+	Points []ReductionPoint `json:"points"`
+	Parts  []ReductionPart  `json:"parts,omitempty" doc:"By feeder, or by transformer in a feeder's report."`
+
+	MissingShards int `json:"missing_shards,omitempty"`
+}
+
+// ReductionPoint holds means over the Minutes from At. A negative reduction is rebound.
+type ReductionPoint struct {
+	At            time.Time `json:"at"`
+	Minutes       int       `json:"minutes"`
+	BaselineKW    float64   `json:"baseline_kw"`
+	ActualKW      float64   `json:"actual_kw"`
+	ReductionKW   float64   `json:"reduction_kw"`
+	ErrorKW       float64   `json:"error_kw" doc:"Half the width of the error band."`
+	UnconfirmedKW float64   `json:"unconfirmed_kw" doc:"The part of the reduction that silent devices have yet to confirm."`
+}
+
+// ReductionPart is one feeder's or transformer's share of a Reduction.
+type ReductionPart struct {
+	Name       string  `json:"name"`
+	Homes      int     `json:"homes"`
+	MeanKW     float64 `json:"mean_kw"`
+	ReboundKWh float64 `json:"rebound_kwh"`
+}
+
+// Settlement is what one home gave in one event.
+type Settlement struct {
+	Event       protocol.EventID `json:"event"`
+	Home        string           `json:"home"`
+	Transformer string           `json:"transformer"`
+
+	BaselineKWh  float64 `json:"baseline_kwh"`
+	ActualKWh    float64 `json:"actual_kwh"`
+	ReductionKWh float64 `json:"reduction_kwh"`
+	ReboundKWh   float64 `json:"rebound_kwh"`
+
+	Overrode    bool `json:"overrode"`
+	Unconfirmed bool `json:"unconfirmed" doc:"A device has not reported since the cut ended."`
+	Final       bool `json:"final" doc:"False while the figures are provisional."`
+}
