@@ -1,0 +1,180 @@
+package ledger
+
+import (
+	"slices"
+
+	"northmere.example/rebound/protocol"
+)
+
+// Draft is a ledger's sums, minute by minute, on which new plans can be tried.
+// Plans that Try accepts one by one, Bookkeeper.Book accepts together. A draft
+// never changes its ledger, and reuses its memory when opened again.
+type Draft struct {
+	// From is the minute of the first element of Room and Granted.
+	From protocol.Minute
+	// Room is available less granted less allowance. It is negative where the
+	// transformer is expected to pass its limit. Read it; Try changes it.
+	Room []protocol.Watts
+	// Granted is the sum of the devices' charges.
+	Granted []protocol.Watts
+
+	ledger   *Ledger
+	headroom Headroom
+	normal   []protocol.Watts
+	tried    []*protocol.Plan // by account
+	old, new []Span
+	changes  []change
+}
+
+// change is what one new plan adds to the sums in a run of minutes, as offsets from Draft.From.
+type change struct {
+	from, until   protocol.Minute
+	granted, load protocol.Watts
+}
+
+// Open works out the sums of l from now until the given minute, under a
+// forecast. Normal is in the order of l.Accounts; nil means the committed figures.
+func (d *Draft) Open(l *Ledger, h Headroom, normal []protocol.Watts, now, until protocol.Minute) {
+	d.From, d.ledger, d.headroom, d.normal = now, l, h, normal
+	d.tried = zeroed(d.tried, len(l.Accounts))
+	// Steps are entered as differences and summed once, so the cost is in steps, not in devices times minutes.
+	n := int(max(0, until-now))
+	room, granted := zeroed(d.Room, n+1), zeroed(d.Granted, n+1)
+	for m := max(now, h.From); m < min(until, h.Until()); {
+		next := min(until, m+Block-(m-h.From)%Block)
+		available := h.Available(m)
+		room[m-now] += available
+		room[next-now] -= available
+		m = next
+	}
+	for i := range l.Accounts {
+		d.old = l.Accounts[i].AppendCharge(d.old[:0], nil, now, until)
+		normal := d.Normal(i)
+		for _, span := range d.old {
+			load := span.Load(normal)
+			room[span.From-now] -= load
+			room[span.Until-now] += load
+			granted[span.From-now] += span.Granted
+			granted[span.Until-now] -= span.Granted
+		}
+	}
+	var roomSum, grantedSum protocol.Watts
+	d.Room, d.Granted = room[:n], granted[:n]
+	for i := range d.Room {
+		roomSum += room[i]
+		grantedSum += granted[i]
+		room[i], granted[i] = roomSum, grantedSum
+	}
+}
+
+func zeroed[T any](s []T, n int) []T {
+	s = slices.Grow(s[:0], n)[:n]
+	clear(s)
+	return s
+}
+
+// Until returns the minute after the last one covered.
+func (d *Draft) Until() protocol.Minute { return d.From + protocol.Minute(len(d.Room)) }
+
+// Normal returns the normal draw that the draft assumes for an account.
+func (d *Draft) Normal(account int) protocol.Watts {
+	if d.normal == nil {
+		return d.ledger.Accounts[account].Normal
+	}
+	return d.normal[account]
+}
+
+// Wanted returns the headroom in minute m, which the draft must cover.
+func (d *Draft) Wanted(m protocol.Minute) protocol.Watts {
+	return max(0, d.Room[m-d.From]+d.Granted[m-d.From])
+}
+
+// Allowance returns what is set aside in minute m for devices that may have no cap.
+func (d *Draft) Allowance(m protocol.Minute) protocol.Watts {
+	return d.headroom.Available(m) - d.Room[m-d.From] - d.Granted[m-d.From]
+}
+
+// AtRisk returns how much of what is granted in minute m no longer fits.
+func (d *Draft) AtRisk(m protocol.Minute) protocol.Watts {
+	return max(0, d.Granted[m-d.From]-d.Wanted(m))
+}
+
+// AppendCharge appends an account's charge over the draft's minutes, with any plan tried for it.
+func (d *Draft) AppendCharge(spans []Span, account int) []Span {
+	return d.ledger.Accounts[account].AppendCharge(spans, d.tried[account], d.From, d.Until())
+}
+
+// Tried returns the plan that Try last accepted for an account, or nil.
+func (d *Draft) Tried(account int) *protocol.Plan { return d.tried[account] }
+
+// Try adds p as an account's next plan if it fits, in place of any tried
+// before. If not, it returns the first minute that lacks room and changes
+// nothing. It reads only p's schedules and restart slot, and keeps p.
+func (d *Draft) Try(account int, p *protocol.Plan) (full protocol.Minute, fits bool) {
+	if p.End() > d.Until() {
+		return d.Until(), false
+	}
+	previous := d.tried[account]
+	d.Undo(account)
+	d.compare(account, p)
+	for _, c := range d.changes {
+		for i := c.from; i < c.until; i++ {
+			if d.Room[i] < c.load && d.Granted[i]+c.granted > 0 {
+				d.restore(account, previous)
+				return d.From + i, false
+			}
+		}
+	}
+	d.add(1)
+	d.tried[account] = p
+	return 0, true
+}
+
+// Undo takes back the plan tried for an account, if any.
+func (d *Draft) Undo(account int) {
+	if p := d.tried[account]; p != nil {
+		d.compare(account, p)
+		d.add(-1)
+		d.tried[account] = nil
+	}
+}
+
+func (d *Draft) restore(account int, p *protocol.Plan) {
+	if p != nil {
+		d.compare(account, p)
+		d.add(1)
+		d.tried[account] = p
+	}
+}
+
+// compare lists the minutes in which p would raise an account's charge. One more plan never lowers it.
+func (d *Draft) compare(account int, p *protocol.Plan) {
+	a, normal := &d.ledger.Accounts[account], d.Normal(account)
+	d.old = a.AppendCharge(d.old[:0], nil, d.From, d.Until())
+	d.new = a.AppendCharge(d.new[:0], p, d.From, d.Until())
+	d.changes = d.changes[:0]
+	for i, j, from := 0, 0, d.From; from < d.Until(); {
+		was, is := d.old[i], d.new[j]
+		until := min(was.Until, is.Until)
+		c := change{from - d.From, until - d.From, is.Granted - was.Granted, is.Load(normal) - was.Load(normal)}
+		if c.granted > 0 || c.load > 0 {
+			d.changes = append(d.changes, c)
+		}
+		if was.Until == until {
+			i++
+		}
+		if is.Until == until {
+			j++
+		}
+		from = until
+	}
+}
+
+func (d *Draft) add(sign protocol.Watts) {
+	for _, c := range d.changes {
+		for i := c.from; i < c.until; i++ {
+			d.Room[i] -= sign * c.load
+			d.Granted[i] += sign * c.granted
+		}
+	}
+}
