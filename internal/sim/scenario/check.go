@@ -1,0 +1,215 @@
+package scenario
+
+import (
+	"cmp"
+	"fmt"
+	"maps"
+	"slices"
+	"strings"
+	"time"
+
+	"northmere.example/rebound/protocol"
+)
+
+// Limits on a run, after scaling.
+const (
+	MaxHomes        = 50_000_000
+	MaxTransformers = 10_000_000
+	MaxDays         = 366
+)
+
+// checker finds the faults that lie between keys, and works out what follows from them.
+type checker struct {
+	*Scenario
+	*decoder
+	folder string
+}
+
+func (c checker) check() error {
+	for _, check := range []func() error{c.checkRun, c.checkWeather, c.checkHomeModel, c.checkFeeders, c.checkTimeline} {
+		if err := check(); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func nextWholeMinute(at protocol.Instant) protocol.Instant {
+	return at.Add(protocol.OneMinute - 1).Minute().Start()
+}
+
+func (c checker) checkRun() (err error) {
+	if c.Location, err = time.LoadLocation(c.Run.TimeZone); err != nil || c.Run.TimeZone == "Local" {
+		return c.errorAt("run.time_zone", "%q is not a time zone such as America/New_York", c.Run.TimeZone)
+	}
+	c.Start, c.End = c.Instant(c.Run.Start).Minute().Start(), nextWholeMinute(c.Instant(c.Run.End))
+	if c.End <= c.Start || c.End.Sub(c.Start) > MaxDays*24*protocol.Hour {
+		return c.errorAt("run.end", "%s must be after the start, %s, by at most %d days", c.Run.End, c.Run.Start, MaxDays)
+	}
+	return nil
+}
+
+func (c checker) checkWeather() error {
+	for _, name := range slices.Sorted(maps.Keys(c.Weather.Zones)) {
+		zone := c.Weather.Zones[name]
+		if err := zone.resolve(c.Scenario, c.folder); err != nil {
+			return c.errorAt("weather.outdoor_c_by_zone."+name, "%v", err)
+		}
+		c.Weather.Zones[name] = zone
+	}
+	return nil
+}
+
+func (c checker) checkHomeModel() (err error) {
+	model := &c.HomeModel
+	if model.Cars != nil && len(model.Cars.StartsBetween) != 2 {
+		return c.errorAt("home_model.uncontrolled_ev.starts_between", "expected two times, such as [d1 17:00, d1 21:00]")
+	}
+	if model.BaseLoadCSV != "" {
+		if model.Profiles, err = readProfiles(c.folder, model.BaseLoadCSV); err != nil {
+			return c.errorAt("home_model.base_load_csv", "%s: %v", model.BaseLoadCSV, err)
+		}
+	}
+	return nil
+}
+
+func (c checker) checkFeeders() error {
+	if len(c.Grid.Feeders) == 0 {
+		return c.errorAt("grid.feeders", "a scenario needs at least one feeder")
+	}
+	for i := range c.Grid.Feeders {
+		feeder, path := &c.Grid.Feeders[i], fmt.Sprintf("grid.feeders.%d.", i)
+		feeder.WeatherZone = cmp.Or(feeder.WeatherZone, "default")
+		feeder.UnenrolledMix = cmp.Or(feeder.UnenrolledMix, feeder.HomeMix)
+		feeder.CellularPct = cmp.Or(feeder.CellularPct, &c.Links.CellularPct)
+		feeder.UnreachablePct = cmp.Or(feeder.UnreachablePct, &c.Links.UnreachablePct)
+		if feeder.Name == "" || feeder.Name == "all" || feeder.Region == "all" {
+			return c.errorAt(path+"name", "a feeder needs a name, and neither it nor its region may be called all")
+		}
+		if _, ok := c.Weather.Zones[feeder.WeatherZone]; !ok {
+			return c.errorAt(path+"weather_zone", "%s", unknown("weather zone", feeder.WeatherZone, c.Weather.Zones))
+		}
+		if err := cmp.Or(c.checkMix(path+"home_mix", feeder.HomeMix), c.checkMix(path+"unenrolled_home_mix", feeder.UnenrolledMix)); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func unknown[V any](kind, name string, known map[string]V) string {
+	return fmt.Sprintf("there is no %s %q; choose from %s", kind, name, strings.Join(slices.Sorted(maps.Keys(known)), ", "))
+}
+
+func (c checker) checkMix(path, name string) error {
+	mix, ok := c.HomeMixes[name]
+	if !ok {
+		return c.errorAt(path, "%s", unknown("home mix", name, c.HomeMixes))
+	}
+	if !mix.whole() {
+		return c.errorAt("home_mixes_pct."+name, "the shares add up to %g, not 100", mix.Total())
+	}
+	for _, typeName := range mix.Types() {
+		homeType, ok := c.HomeTypes[typeName]
+		if !ok {
+			return c.errorAt("home_mixes_pct."+name+"."+typeName, "%s", unknown("home type", typeName, c.HomeTypes))
+		}
+		if problem := homeType.problem(); problem != "" {
+			return c.errorAt("home_types."+typeName, "%s", problem)
+		}
+	}
+	return nil
+}
+
+func (t HomeType) problem() string {
+	heaters := 0
+	for _, size := range []Number{t.HeatPumpKW, t.ResistanceKW, t.FurnaceKW} {
+		if size.Mean() > 0 {
+			heaters++
+		}
+	}
+	switch {
+	case heaters > 1:
+		return "give only one of heat_pump_kw, resistance_heat_kw and furnace_heat_kw"
+	case heaters == 0 && t.BatteryKWh.Mean() == 0:
+		return "give heat_pump_kw, resistance_heat_kw, furnace_heat_kw or battery_kwh"
+	case t.StripKW.Mean() > 0 && t.HeatPumpKW.Mean() == 0:
+		return "backup_strip_kw needs heat_pump_kw"
+	case t.FurnaceKW.Mean() > 0 && t.BlowerKW.Mean() == 0:
+		return "furnace_heat_kw needs blower_kw"
+	case t.BatteryKWh.Mean() > 0 && t.BatteryKW.Mean() == 0:
+		return "battery_kwh needs battery_kw"
+	}
+	return ""
+}
+
+func (c checker) checkTimeline() error {
+	byID := map[string]*Step{}
+	for i := range c.Timeline {
+		step := &c.Timeline[i]
+		if _, taken := byID[step.ID]; taken {
+			return &Error{step.Line, "id", fmt.Sprintf("%q is already the id of another step", step.ID)}
+		}
+		if step.ID != "" {
+			byID[step.ID] = step
+		}
+	}
+	for _, step := range c.Timeline {
+		first := &step
+		for hops := 0; first.At.After != ""; hops++ {
+			after := first.At.After
+			if first = byID[after]; first == nil || hops > len(byID) {
+				return &Error{step.Line, "at", fmt.Sprintf("no step with the id %q comes before this one", after)}
+			}
+		}
+		if c.Instant(first.At.Time) < c.Start {
+			return &Error{first.Line, "at", fmt.Sprintf("%s is before the run's start, %s", first.At.Time, c.Run.Start)}
+		}
+	}
+	return nil
+}
+
+// checkScaled checks what depends on the scale: the size of the run and the names of split feeders.
+func (c checker) checkScaled() error {
+	var transformers, homes, enrolled float64
+	for _, feeder := range c.Grid.Feeders {
+		transformers += float64(feeder.Split) // each part has a name, even if it is left empty
+		for _, class := range feeder.Transformers {
+			transformers += float64(class.Count)
+			homes += float64(class.Count) * float64(class.HomesEach+feeder.Unenrolled)
+			enrolled += float64(class.Count) * float64(class.HomesEach)
+		}
+	}
+	if enrolled == 0 || homes > MaxHomes || transformers > MaxTransformers {
+		return c.errorAt("grid.feeders", "a run needs from 1 to %d homes, on at most %d transformers", MaxHomes, MaxTransformers)
+	}
+	feeders, names := map[string]bool{}, map[string]bool{}
+	for i, feeder := range c.Grid.Feeders {
+		for _, name := range feeder.Names() {
+			if feeders[name] {
+				return c.errorAt(fmt.Sprintf("grid.feeders.%d.name", i), "two feeders are called %q", name)
+			}
+			feeders[name], names[name] = true, true
+		}
+		names[feeder.Name], names[cmp.Or(feeder.Region, feeder.Name)] = true, true
+	}
+	for _, step := range c.Timeline {
+		for _, name := range slices.Concat(step.Scope, step.Which.Scope) {
+			if !names[name] && step.Expect != "error" {
+				return &Error{step.Line, "scope", fmt.Sprintf("there is no region or feeder %q", name)}
+			}
+		}
+	}
+	return nil
+}
+
+// Names returns the names of the feeders that f is split into: oak-1, oak-2 and so on, or just oak.
+func (f *Feeder) Names() []string {
+	if f.Split <= 1 {
+		return []string{f.Name}
+	}
+	names := make([]string, f.Split)
+	for i := range names {
+		names[i] = fmt.Sprintf("%s-%d", f.Name, i+1)
+	}
+	return names
+}

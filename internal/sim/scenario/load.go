@@ -1,0 +1,115 @@
+package scenario
+
+import (
+	"cmp"
+	"fmt"
+	"math"
+	"path/filepath"
+	"strings"
+
+	"go.yaml.in/yaml/v3"
+
+	"northmere.example/rebound/scenarios"
+)
+
+const maxFileBytes = 8 << 20
+
+// Options change a scenario as it is read. The zero value changes nothing.
+type Options struct {
+	Seed  *int64
+	Scale float64 // multiplies transformer counts, feeder splits and the timeline's counts of devices and homes
+	Speed float64 // replaces run.clock_speedup_x
+	Until string  // a time at which to stop early
+}
+
+// Load reads and checks a scenario file.
+func Load(path string, options Options) (*Scenario, error) {
+	text, err := readAtMost(path, maxFileBytes)
+	if err != nil {
+		return nil, &Error{Problem: err.Error()}
+	}
+	s, err := Parse(text, filepath.Dir(path), options)
+	if err != nil {
+		return nil, fmt.Errorf("%s: %w", path, err)
+	}
+	s.Name = cmp.Or(s.Name, strings.TrimSuffix(filepath.Base(path), filepath.Ext(path)))
+	return s, nil
+}
+
+// Parse checks a scenario's text. Paths in it are relative to folder. Any error is an *Error.
+func Parse(text []byte, folder string, options Options) (*Scenario, error) {
+	s := &Scenario{}
+	if _, err := overlay(s, scenarios.Defaults); err != nil {
+		panic("scenario: defaults.yaml: " + err.Error())
+	}
+	d, err := overlay(s, text)
+	if err != nil {
+		return nil, err
+	}
+	c := checker{s, d, folder}
+	if err := c.check(); err != nil {
+		return nil, err
+	}
+	if err := s.apply(options); err != nil {
+		return nil, err
+	}
+	if err := c.checkScaled(); err != nil {
+		return nil, err
+	}
+	return s, nil
+}
+
+func overlay(s *Scenario, text []byte) (*decoder, error) {
+	var document yaml.Node
+	if err := yaml.Unmarshal(text, &document); err != nil {
+		return nil, &Error{Problem: strings.TrimPrefix(err.Error(), "yaml: ")}
+	}
+	if len(document.Content) == 0 {
+		return nil, &Error{Problem: "the file is empty; a scenario needs at least grid.feeders"}
+	}
+	d := &decoder{lines: map[string]int{}}
+	return d, d.value(document.Content[0], "").into(s)
+}
+
+func (s *Scenario) apply(options Options) error {
+	if options.Seed != nil {
+		s.Seed = *options.Seed
+	}
+	if !(options.Speed >= 0 && options.Speed <= 100000) {
+		return &Error{Key: "--speed", Problem: "use a number above 0, up to 100000"}
+	}
+	s.Run.Speedup = cmp.Or(options.Speed, s.Run.Speedup)
+	if !(options.Scale >= 0 && options.Scale <= 1e6) {
+		return &Error{Key: "--scale", Problem: "use a number above 0, up to 1000000"}
+	}
+	s.scale(cmp.Or(options.Scale, 1))
+	if options.Until == "" {
+		return nil
+	}
+	until, err := ParseTime(options.Until)
+	if err != nil {
+		return &Error{Key: "--until", Problem: err.Error()}
+	}
+	if s.End = min(s.End, nextWholeMinute(s.Instant(until))); s.End <= s.Start {
+		return &Error{Key: "--until", Problem: fmt.Sprintf("%s is not after the run's start, %s", until, s.Run.Start)}
+	}
+	return nil
+}
+
+func (s *Scenario) scale(by float64) {
+	// The allowance keeps 15,000 times 0.02 from rounding up to 301.
+	scale := func(count *int) { *count = int(math.Ceil(float64(*count) * by * (1 - 1e-12))) }
+	for i := range s.Grid.Feeders {
+		feeder := &s.Grid.Feeders[i]
+		if feeder.Split > 0 {
+			scale(&feeder.Split)
+		}
+		for j := range feeder.Transformers {
+			scale(&feeder.Transformers[j].Count)
+		}
+	}
+	for i := range s.Timeline {
+		scale(&s.Timeline[i].Devices)
+		scale(&s.Timeline[i].Homes)
+	}
+}

@@ -1,0 +1,180 @@
+// Package scenario reads the files that describe a simulated run: the grid, its
+// homes and links, the weather, and a timeline of calls and faults.
+// docs/simulator.md is the reference for the format.
+//
+// A field's `key` tag is its name in the file, and its `range` tag gives the
+// least and greatest values accepted.
+package scenario
+
+import (
+	"time"
+
+	"northmere.example/rebound/protocol"
+)
+
+// Scenario is a checked scenario file, with defaults filled in.
+type Scenario struct {
+	Name      string              `key:"name"`
+	Seed      int64               `key:"seed"`
+	Run       Run                 `key:"run"`
+	Weather   Weather             `key:"weather"`
+	Grid      Grid                `key:"grid"`
+	HomeMixes map[string]Mix      `key:"home_mixes_pct"`
+	HomeTypes map[string]HomeType `key:"home_types"`
+	HomeModel HomeModel           `key:"home_model"`
+	Links     Links               `key:"links"`
+	Clocks    Clocks              `key:"device_clocks"`
+	Residents Residents           `key:"residents"`
+	Timeline  []Step              `key:"timeline"`
+
+	// Start and End bound the run, on whole minutes. End is before Run.End if the run is cut short.
+	Start, End protocol.Instant
+	// Location is the time zone of the file's times.
+	Location *time.Location
+}
+
+// Run says when the run takes place, and on how many servers.
+type Run struct {
+	Start    Time    `key:"start"`
+	End      Time    `key:"end"`
+	Date     Date    `key:"date"` // of day 1
+	TimeZone string  `key:"time_zone"`
+	Speedup  float64 `key:"clock_speedup_x" range:"0.01,100000"`
+	Servers  int     `key:"servers" range:"1,99"`
+}
+
+// Weather is the true outdoor temperature, and how wrong its forecast is.
+type Weather struct {
+	Zones    map[string]Zone `key:"outdoor_c_by_zone"`
+	TooWarmC float64         `key:"forecast_too_warm_by_c" range:"-50,50"`
+}
+
+// Grid describes the transformers and their meters.
+type Grid struct {
+	LimitX        float64  `key:"limit_x_nameplate" range:"0.01,10"`
+	PowerFactor   float64  `key:"power_factor" range:"0.1,1"`
+	WrongHomesPct float64  `key:"pct_of_homes_on_wrong_transformer" range:"0,100"`
+	Meters        Meters   `key:"meters"`
+	Feeders       []Feeder `key:"feeders"`
+}
+
+// Meters describes the transformers' meters.
+type Meters struct {
+	IntervalS  float64 `key:"interval_s" range:"1,86400"`
+	LagS       Number  `key:"lag_s" range:"0,604800"`
+	NoisePct   Number  `key:"noise_pct" range:"0,100"`
+	MissingPct float64 `key:"pct_of_transformers_without_meter" range:"0,100"`
+}
+
+// Feeder describes one feeder, or several alike.
+type Feeder struct {
+	Name           string             `key:"name" required:"true"`
+	Region         string             `key:"region"`
+	WeatherZone    string             `key:"weather_zone"`
+	HomeMix        string             `key:"home_mix" required:"true"`
+	Transformers   []TransformerClass `key:"transformers" required:"true"`
+	Split          int                `key:"split_into_feeders" range:"1,1000000"`
+	CellularPct    *float64           `key:"cellular_pct" range:"0,100"`
+	UnreachablePct *float64           `key:"unreachable_pct_at_any_time" range:"0,100"`
+	Unenrolled     int                `key:"unenrolled_homes_per_transformer" range:"0,10000"`
+	UnenrolledMix  string             `key:"unenrolled_home_mix"`
+}
+
+// TransformerClass is a number of like transformers.
+type TransformerClass struct {
+	Count     int     `key:"count" required:"true" range:"0,10000000"`
+	KVA       float64 `key:"kva" required:"true" range:"0.1,100000"`
+	HomesEach int     `key:"homes_each" required:"true" range:"0,10000"`
+}
+
+// HomeType is the equipment of one type of home: one kind of heating, a battery, or both.
+type HomeType struct {
+	HeatPumpKW   Number `key:"heat_pump_kw" range:"0,1000"`
+	MinOffS      Number `key:"compressor_min_off_s" range:"0,7200"`
+	MinOnS       Number `key:"compressor_min_on_s" range:"0,7200"`
+	StripKW      Number `key:"backup_strip_kw" range:"0,1000"`
+	StripsBelowC Number `key:"strips_on_when_c_below_active_setpoint" range:"0,30"`
+	ResistanceKW Number `key:"resistance_heat_kw" range:"0,1000"`
+	HeatLossX    Number `key:"heat_loss_x" range:"0.001,100"`
+	BlowerKW     Number `key:"blower_kw" range:"0,1000"`
+	FurnaceKW    Number `key:"furnace_heat_kw" range:"0,10000"`
+
+	BatteryKWh          Number `key:"battery_kwh" range:"0,10000"`
+	BatteryKW           Number `key:"battery_kw" range:"0,1000"`
+	BatteryStartPct     Number `key:"battery_start_pct" range:"0,100"`
+	BatteryReservePct   Number `key:"battery_reserve_pct" range:"0,100"`
+	BatteryRoundTripPct Number `key:"battery_round_trip_pct" range:"1,100"`
+	BatteryMayExport    bool   `key:"battery_may_export"`
+}
+
+// HomeModel describes the buildings and their other load.
+type HomeModel struct {
+	HeatLossKWPerC  Number `key:"heat_loss_kw_per_c" range:"0.0001,100"`
+	CapacityKWhPerC Number `key:"heat_capacity_kwh_per_c" range:"0.01,10000"`
+	SetpointC       Number `key:"setpoint_c" range:"0,40"`
+	DeadbandC       Number `key:"deadband_total_c" range:"0,10"`
+	FloorBelowC     Number `key:"comfort_floor_c_below_setpoint" range:"0,30"`
+	COP             Table  `key:"heat_pump_cop_by_outdoor_c" range:"0,20"`
+	BaseLoadKW      Number `key:"base_load_kw" range:"0,1000"`
+	BaseLoadByHour  Table  `key:"base_load_x_by_hour" range:"0,100"`
+	NoisePct        Number `key:"base_load_minute_noise_pct" range:"0,1000"`
+	HeatsHomePct    Number `key:"base_load_pct_that_heats_home" range:"0,100"`
+	BaseLoadCSV     string `key:"base_load_csv"`
+	Mass            *Mass  `key:"mass"`
+	Cars            *Cars  `key:"uncontrolled_ev"`
+
+	// Profiles holds the columns of BaseLoadCSV: kW by minute from the start of day 1, repeating.
+	Profiles [][]float32
+}
+
+// Mass is a second thermal node: walls and furniture, which exchange heat with the air.
+type Mass struct {
+	KWhPerC        Number `key:"kwh_per_c" required:"true" range:"0.01,10000"`
+	CouplingKWPerC Number `key:"coupling_kw_per_c" required:"true" range:"0,1000"`
+}
+
+// Cars describes electric cars that charge once a day, whatever the dispatcher wants.
+type Cars struct {
+	HomesPct      float64 `key:"pct_of_homes" required:"true" range:"0,100"`
+	KW            Number  `key:"kw" required:"true" range:"0.01,1000"`
+	StartsBetween []Time  `key:"starts_between" required:"true"`
+	KWh           Number  `key:"kwh" required:"true" range:"0,1000"`
+}
+
+// Links describes the devices' connections.
+type Links struct {
+	ReportIntervalS Number  `key:"report_interval_s" range:"0.1,86400"`
+	CellularPct     float64 `key:"cellular_pct" range:"0,100"`
+	UnreachablePct  float64 `key:"unreachable_pct_at_any_time" range:"0,100"`
+	SpellS          Number  `key:"unreachable_spell_s" range:"0,10000000"`
+	DelayS          struct {
+		WiFi     Quantiles `key:"wifi" range:"0,86400"`
+		Cellular Quantiles `key:"cellular" range:"0,86400"`
+	} `key:"one_way_delay_s"`
+	LossPct struct {
+		WiFi     Number `key:"wifi" range:"0,100"`
+		Cellular Number `key:"cellular" range:"0,100"`
+	} `key:"message_loss_pct"`
+	DuplicatePct Number `key:"duplicate_pct" range:"0,100"`
+	ReorderPct   Number `key:"reorder_pct" range:"0,100"`
+}
+
+// Clocks describes the errors of the devices' clocks.
+type Clocks struct {
+	OffsetS  Number    `key:"offset_s" range:"-1e9,1e9"`
+	DriftPPM Number    `key:"drift_ppm" range:"-100000,100000"`
+	Outliers *Outliers `key:"outliers"`
+}
+
+// Outliers are devices whose clocks are further off than the rest.
+type Outliers struct {
+	DevicesPct float64 `key:"pct_of_devices" required:"true" range:"0,100"`
+	OffsetS    Number  `key:"offset_s" required:"true" range:"-1e9,1e9"`
+}
+
+// Residents describes how often people override a plan.
+type Residents struct {
+	OverridePctPerHour Number `key:"override_pct_per_event_hour" range:"0,10000"`
+	WhenColdX          Number `key:"override_rate_x_when_2c_below_setpoint" range:"0,1000"`
+	PerFurtherDayX     Number `key:"override_rate_x_per_further_day" range:"0,1000"`
+}
