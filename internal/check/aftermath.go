@@ -1,0 +1,162 @@
+package check
+
+import (
+	"maps"
+	"math"
+	"slices"
+
+	"northmere.example/rebound/protocol"
+)
+
+// Limits of the guards on what an event leaves behind.
+const (
+	overloadWatch       protocol.Minute = 120 // after the last plan ends
+	overloadOverTwins                   = 1.05
+	maxOverloadedShare                  = 0.01
+	reboundTolerancePct                 = 3
+	debtDue             protocol.Minute = 9 * 60
+	maxDebtC                            = 0.25
+	maxBatteryDebtPct                   = 5
+)
+
+func (c *conclusion) judgeTransformers() {
+	charts, worst := &c.result.Charts, math.Inf(-1)
+	from := c.run.End
+	for _, e := range c.events {
+		from = min(from, e.start)
+	}
+	for _, truth := range c.tally.Truths {
+		load, limit, twins := kilowatts(truth.Load).rolling(), c.limits(truth), make([]series, len(truth.Twins))
+		for i, twin := range truth.Twins {
+			twins[i] = kilowatts(twin).rolling()
+		}
+		if slices.ContainsFunc(c.events, func(e *event) bool { return c.addsOverload(e, truth, load, limit, twins) }) {
+			if c.result.AddedOverloadTransformers++; len(c.result.Overloaded) < maxFindings {
+				c.result.Overloaded = append(c.result.Overloaded, truth.Transformer)
+			}
+		}
+		if c.index(from) >= len(load) {
+			continue
+		}
+		peak := c.peakPct(load, limit, from)
+		charts.PeakPcts, charts.TwinPeakPcts = append(charts.PeakPcts, peak), append(charts.TwinPeakPcts, c.peakPct(twins[0], limit, from))
+		if peak > worst {
+			worst, c.result.WorstLoadPct = peak, measured(peak)
+			charts.WorstTransformer, charts.WorstLoad, charts.WorstTwin, charts.WorstLimit = truth.Transformer, load, twins[0], limit
+		}
+	}
+	slices.Sort(charts.PeakPcts)
+	slices.Sort(charts.TwinPeakPcts)
+	if n := c.result.AddedOverloadTransformers; n > 1 && float64(n) > maxOverloadedShare*float64(len(c.tally.Truths)) {
+		c.fail("added_overload", "%d of %d transformers", n, len(c.tally.Truths))
+	}
+}
+
+// limits returns the transformer's limit in kW, averaged over the same windows as its load.
+func (c *conclusion) limits(truth *Truth) series {
+	limit := c.newSeries()
+	for i := range limit {
+		limit[i] = protocol.Schedule(truth.Limit).At(c.run.Start + protocol.Minute(i)).KW()
+	}
+	return limit.rolling()
+}
+
+func (c *conclusion) peakPct(load, limit series, from protocol.Minute) float64 {
+	peak := 0.0
+	for i := max(c.index(from), 0); i < min(len(load), len(limit)); i++ {
+		peak = max(peak, 100*load[i]/max(limit[i], 0.001))
+	}
+	return peak
+}
+
+// addsOverload takes rolling means. A yardstick has no plans, so it is watched to the end of the run.
+func (c *conclusion) addsOverload(e *event, truth *Truth, load, limit series, twins []series) bool {
+	if !e.ran() || !e.covers(truth.Feeder) {
+		return false
+	}
+	until := c.run.End
+	if c.run.Strategy == StrategyLedger {
+		until = max(c.tally.LastPlanEnds[truth.Transformer], e.end) + overloadWatch
+	}
+	if until >= c.run.End && c.stoppedEarly() {
+		c.skip("added_overload")
+	}
+	twinPeak := math.Inf(-1)
+	for _, twin := range twins {
+		twinPeak = max(twinPeak, c.during(twin, e.start, c.run.End).highest())
+	}
+	limit = c.during(limit, e.start, until)
+	for i, kw := range c.during(load, e.start, until-window+1) {
+		if kw > limit[i] && kw > overloadOverTwins*twinPeak {
+			return true
+		}
+	}
+	return false
+}
+
+// judgeFeeders reports the worst of the feeders that the guard covers, or of all if none is that large.
+func (c *conclusion) judgeFeeders() {
+	var large, all series
+	for _, name := range slices.Sorted(maps.Keys(c.feeders)) {
+		feeder := c.feeders[name]
+		from, ceiling := c.run.End, 100.0
+		for _, e := range c.events {
+			if e.ran() && e.covers(name) {
+				from, ceiling = min(from, e.end), max(ceiling, e.call.CeilingPct)
+				if c.stoppedEarly() || e.end+window > c.run.End {
+					c.skip("feeder_rebound")
+				}
+			}
+		}
+		twinPeak := feeder.twin.rolling().highest()
+		if from+window > c.run.End || twinPeak <= 0 {
+			continue
+		}
+		pct := 100 * c.during(feeder.load, from, c.run.End).rolling().highest() / twinPeak
+		if all = append(all, pct); feeder.homes < minHomesToJudge {
+			continue
+		}
+		if large = append(large, pct); pct > ceiling+reboundTolerancePct {
+			c.fail("feeder_rebound", "%s reached %.1f%% of its no-event peak", name, pct)
+		}
+	}
+	if len(large) > 0 {
+		all = large
+	}
+	if len(all) > 0 {
+		c.result.WorstFeederReboundPct = measured(all.highest())
+	}
+}
+
+// judgeDebt averages over the homes that any event covered.
+func (c *conclusion) judgeDebt() {
+	var lastEnd protocol.Minute
+	covered := map[string]bool{}
+	for _, e := range c.events {
+		if e.ran() {
+			lastEnd = max(lastEnd, e.end)
+			for _, feeder := range e.call.Feeders {
+				covered[feeder] = true
+			}
+		}
+	}
+	var homes, heat, battery, capacity float64
+	for _, truth := range c.tally.Truths {
+		if covered[truth.Feeder] {
+			homes, heat = homes+float64(truth.Homes), heat+truth.HeatDebt.C()
+			battery, capacity = battery+float64(truth.BatteryDebt), capacity+float64(truth.BatteryCapacity)
+		}
+	}
+	if homes == 0 {
+		return
+	}
+	heat, battery = heat/homes, 100*battery/max(capacity, 1)
+	c.result.EndDebtC, c.result.EndBatteryDebtPct = measured(heat), measured(battery)
+	switch {
+	case lastEnd+debtDue > c.run.PlannedEnd:
+	case c.stoppedEarly():
+		c.skip("debt")
+	case heat > maxDebtC || battery > maxBatteryDebtPct:
+		c.fail("debt", "homes ended %.2f °C and batteries %.1f%% below their twins", heat, battery)
+	}
+}
