@@ -1,0 +1,165 @@
+package forecast
+
+import (
+	"northmere.example/rebound/internal/grid"
+	"northmere.example/rebound/protocol"
+)
+
+const (
+	usualSetpoint protocol.CentiC = 2050
+	// A report's own time is believed unless it is in the future or older than this.
+	oldestReport = 15 * protocol.OneMinute
+	// Delays of two minutes are normal, so a device is silent only after longer.
+	silentAfter = 150 * protocol.Second
+	// A device whose sequence has gone back is believed after this long: it has been reset.
+	resetAfter = 10 * protocol.OneMinute
+	// A house is back to its old habits this long after a plan last governed it.
+	settleTime = 2 * protocol.Hour
+)
+
+// Reading is a device's newest report.
+type Reading struct {
+	// At is when it was made, by the dispatcher's clock if the device's is missing or wrong. It is zero if there is none.
+	At              protocol.Instant
+	Drawn, Supplied protocol.WattHours
+	Power           protocol.Watts
+	Mode            protocol.Mode
+	// The last of each kind of note that explains a draw which the plan does not.
+	OverrodeAt, FloorRunAt, PowerCutAt, PowerBackAt protocol.Minute
+}
+
+// PossibleEnergy reports whether a lifetime total can have risen by this much
+// in the time given. It cannot if the device was reset or its report is damaged.
+func PossibleEnergy(rise protocol.WattHours, most protocol.Watts, during protocol.Millis) bool {
+	// Generous, as nameplates are approximate and so are the times of reports.
+	return rise >= 0 && float32(rise) <= 2*float32(most)*hours(during+silentAfter)
+}
+
+// device is one enrolled device. The fields that each report writes come first, to share a cache line.
+type device struct {
+	sequence uint64
+	heard    protocol.Instant
+	Reading
+	indoor, setpoint protocol.CentiC
+	homeLoad         protocol.Watts
+	stored, reserve  protocol.WattHours
+
+	plant       plant
+	transformer *transformer // nil if the slot is not in use
+	id, home    string
+
+	sweptAt     protocol.Instant   // At, as of the last sweep
+	sweptEnergy protocol.WattHours // Drawn less Supplied, at that time
+	sweptMode   protocol.Mode
+	disturbed   protocol.Instant // when it was last known to be under a plan or without power
+
+	// Of a heater:
+	lesson                     checkpoint // where its next lesson begins
+	evidence                   evidence
+	house                      house
+	normalError, capacityError float32
+	normal                     float32 // watts, now
+	shadow                     shadow
+
+	// Of a battery:
+	partner   grid.Slot // its home's heater, if paired
+	paired    bool
+	resting   protocol.WattHours
+	household mean // its home's load, against the section's typical home
+}
+
+// Observe stores a report, unless a newer one has been seen.
+func (m *Models) Observe(slot grid.Slot, now protocol.Instant, r *protocol.Report) {
+	if int(slot) >= len(m.devices) {
+		return
+	}
+	d := &m.devices[slot]
+	if r.Sequence <= d.sequence && now.Sub(d.heard) < resetAfter {
+		return
+	}
+	at := r.At
+	if at > now || now.Sub(at) > oldestReport {
+		at = now
+	}
+	d.sequence, d.heard, d.At = r.Sequence, now, max(at, d.At)
+	d.Drawn, d.Supplied, d.Power, d.Mode = r.Drawn, r.Supplied, r.Power, r.Mode
+	d.stored, d.reserve, d.homeLoad = r.Stored, r.Reserve, r.HomeLoad
+	if habitable(r.Indoor) && habitable(r.Setpoint) {
+		d.indoor, d.setpoint = r.Indoor, r.Setpoint
+	}
+	for i := range r.Notes {
+		d.takeNote(&r.Notes[i], now)
+	}
+}
+
+// habitable tells a room's temperature from a missing or broken sensor's.
+func habitable(t protocol.CentiC) bool { return t > 0 && t < 4500 }
+
+func (d *device) takeNote(note *protocol.Note, now protocol.Instant) {
+	if note.At <= 0 || note.At > now.Add(oldestReport) {
+		return
+	}
+	switch at := note.At.Minute(); note.Kind {
+	case protocol.NoteOverride:
+		d.OverrodeAt = at
+	case protocol.NoteFloorRun:
+		d.FloorRunAt = at
+	case protocol.NotePowerCut:
+		d.PowerCutAt, d.PowerBackAt = at, min(max(note.Until, at), now.Minute()+1)
+		d.disturbed = now
+	}
+}
+
+func (d *device) silent(now protocol.Instant) bool { return now.Sub(d.heard) > silentAfter }
+
+// undisturbed reports whether the device has been living its ordinary life since the given time.
+func (d *device) undisturbed(since protocol.Instant) bool {
+	return d.Mode == protocol.ModeNormal && since.Sub(d.disturbed) > settleTime
+}
+
+// recentPower returns the mean draw since the last sweep, or failing that the last one reported.
+func (d *device) recentPower() float32 {
+	power := float32(d.Power)
+	if during := d.At.Sub(d.sweptAt); during >= 30*protocol.Second && during <= silentAfter {
+		power = float32(d.Drawn-d.Supplied-d.sweptEnergy) / hours(during)
+	}
+	least, most := d.plant.least(), d.plant.most()
+	return min(max(power, 1.5*least), 1.5*most)
+}
+
+// watchBattery learns the resting charge, and the home's load from its battery's view of it.
+func (d *device) watchBattery(now protocol.Instant, devices []device, typicalHome float32) {
+	if d.undisturbed(now) && d.Power == 0 {
+		d.resting = d.stored
+	}
+	d.resting = max(d.resting, d.stored)
+	load := float32(d.homeLoad)
+	if d.paired {
+		if devices[d.partner].silent(now) {
+			return
+		}
+		load -= float32(devices[d.partner].Power)
+	}
+	if typicalHome > 0 {
+		const memory = 6 * 60 // minutes
+		d.household.add(min(max(load/typicalHome, 0), 10), memory)
+	}
+}
+
+func hours(d protocol.Millis) float32 { return float32(d) * (1 / float32(protocol.Hour)) }
+
+// mean is a running mean that, once full, slowly forgets.
+type mean struct{ value, count float32 }
+
+func (m *mean) add(x, memory float32) {
+	m.count = min(m.count+1, memory)
+	m.value += (x - m.value) / m.count
+}
+
+// or returns the mean, or a default if there is none.
+func (m mean) or(otherwise float32) float32 {
+	if m.count == 0 {
+		return otherwise
+	}
+	return m.value
+}

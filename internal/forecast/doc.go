@@ -1,0 +1,19 @@
+// Package forecast learns what a shard's homes and transformers will draw, from
+// what a utility can see: nameplates, history, weather, meters and reports.
+//
+// Four things are learned:
+//
+//   - Each house: how fast its heater warms it and how fast it loses heat (house.go).
+//     That gives its normal draw, its debt and its time to the floor.
+//   - Each weather zone of a section: how wrong the weather forecast is, and how
+//     much household activity warms the homes at each hour (zone.go).
+//   - Each transformer: the load that is not enrolled, and its error (other.go).
+//   - Each section: the load there would be with no event (shadow.go), and how
+//     often residents override.
+//
+// A house learns only while no plan has touched it for some hours, so an event
+// never teaches the baseline that it is measured against.
+//
+// The package is pure: it has no clock, I/O or goroutine. A Models is not safe
+// for concurrent use. Observe only stores a report; Tick does the learning.
+package forecast

@@ -1,0 +1,199 @@
+package forecast
+
+import (
+	"slices"
+
+	"northmere.example/rebound/internal/grid"
+	"northmere.example/rebound/protocol"
+)
+
+// series is a history in whole hours. Only the hours marked known have a value.
+type series struct {
+	value []float32
+	known []bool
+}
+
+// past is one transformer's history, in whole hours from start.
+type past struct {
+	history *grid.History
+	start   protocol.Minute
+	outdoor []float32
+	air     []air
+}
+
+// LearnHistory learns from a transformer's past, which it does not keep. The
+// transformer, its devices and the weather of those days must be set first.
+// Hours already imported for the transformer are skipped, so a repeat changes nothing.
+func (m *Models) LearnHistory(h *grid.History) {
+	t := m.transformers[h.Transformer]
+	if t == nil || h.Interval <= 0 {
+		return
+	}
+	p := newPast(h, t)
+	if len(p.air) == 0 {
+		return
+	}
+	other := hourly(p, h.Load, 1)
+	gains := make([]survey, len(p.air))
+	for _, slot := range t.slots {
+		d := &m.devices[slot]
+		var power series
+		if i := slices.IndexFunc(h.Devices, func(row grid.DeviceHistory) bool { return row.Device == d.id }); i >= 0 {
+			power = hourly(p, h.Devices[i].Power, 1)
+			power.dropOutside(2*d.plant.least(), 2*d.plant.most())
+			if d.plant.heats() {
+				indoor := hourly(p, h.Devices[i].Indoor, 0.01)
+				indoor.dropOutside(1, 45)
+				d.learnHistory(p, power, indoor, gains)
+			}
+		}
+		other.subtract(power)
+	}
+	for hour, outdoor := range p.outdoor {
+		ofDay := hourOf(p.start + protocol.Minute(60*hour))
+		if other.known[hour] {
+			t.other.add(ofDay, outdoor, other.value[hour], 1, profileDays)
+		}
+		if seen := gains[hour]; seen.perDegree > 0 {
+			t.zone.gains.add(ofDay, outdoor, -seen.excess/seen.perDegree, seen.homes, unlimited)
+		}
+	}
+	t.importedUntil = p.start + protocol.Minute(60*len(p.air))
+	t.section.prepared = false
+}
+
+const unlimited = 1e9
+
+func newPast(h *grid.History, t *transformer) *past {
+	length := len(h.Load)
+	for _, d := range h.Devices {
+		length = max(length, len(d.Power))
+	}
+	end := h.Start + protocol.Minute(length)*h.Interval
+	p := &past{history: h, start: (max(h.Start, t.importedUntil, end-2*profileDays*hoursPerDay*60) + 59) / 60 * 60}
+	for m := p.start; m+60 <= end; m += 60 {
+		outdoor := t.zone.forecastAt(m + 30)
+		p.outdoor, p.air = append(p.outdoor, outdoor), append(p.air, newAir(outdoor, usualGain))
+	}
+	return p
+}
+
+// hourly averages one of a history's series into hours, and scales it. An hour with any part missing is unknown.
+func hourly[T ~int32](p *past, values []T, scale float32) series {
+	s := series{value: make([]float32, len(p.air)), known: make([]bool, len(p.air))}
+	interval := p.history.Interval
+	for hour := range s.value {
+		from := p.start + protocol.Minute(60*hour) - p.history.Start
+		var sum float32
+		m := from
+		for i := int(from / interval); m < from+60 && i < len(values) && values[i] != grid.Missing; i++ {
+			next := min(protocol.Minute(i+1)*interval, from+60)
+			sum, m = sum+float32(values[i])*float32(next-m), next
+		}
+		s.value[hour], s.known[hour] = sum*scale/60, m == from+60
+	}
+	return s
+}
+
+func (s series) dropOutside(least, most float32) {
+	for i, value := range s.value {
+		s.known[i] = s.known[i] && value >= least && value <= most
+	}
+}
+
+// subtract takes away the hours that the other series has. Any that it lacks stay in, which errs toward more load.
+func (s series) subtract(other series) {
+	for i, known := range other.known {
+		if known {
+			s.value[i] -= other.value[i]
+		}
+	}
+}
+
+func (s series) knownAround(i int) bool { return s.known[i-1] && s.known[i] && s.known[i+1] }
+
+// learnHistory gives a house two pieces of evidence: its loss, from the heat it
+// used over all the hours, and its warming, from how its temperature followed
+// the heater. It adds what each hour needed beyond that to gains.
+func (d *device) learnHistory(p *past, power, indoor series, gains []survey) {
+	heat, lift := make([]float32, len(p.air)), make([]float32, len(p.air))
+	var heatSum, liftSum, hoursSeen float32
+	for i, a := range p.air {
+		if !power.known[i] {
+			continue
+		}
+		inside := celsius(d.setpoint)
+		if indoor.known[i] {
+			inside = indoor.value[i]
+		}
+		heat[i], lift[i] = d.plant.heat(power.value[i], a), max(inside-a.balance, 0)
+		heatSum, liftSum, hoursSeen = heatSum+heat[i], liftSum+lift[i], hoursSeen+1
+	}
+	const leastLift = 3 // degrees; milder days say nothing of heating
+	if liftSum <= leastLift*hoursSeen {
+		return
+	}
+	fitted := house{loss: heatSum / liftSum}
+	warming, warmingError := fitWarming(fitted.loss, heat, lift, power, indoor)
+	fitted.warming = warming
+	scale := warming
+	if warming > 0 {
+		d.evidence.add(1, 0, warming, warmingError*warming)
+	} else {
+		scale = typicalHouse(d.plant.kind).warming
+	}
+	// The house ended within about a degree of where it began, and its days differ a little from today.
+	const dayError = 0.015
+	d.evidence.add(heatSum, liftSum, 0, 0.5+dayError*scale*heatSum)
+	if d.heard == 0 {
+		d.guessSetpoint(indoor)
+	}
+
+	for i := 1; i < len(heat)-1; i++ {
+		if !power.knownAround(i) {
+			continue
+		}
+		excess := heat[i] - fitted.loss*lift[i]
+		if warming > 0 && indoor.knownAround(i) {
+			surplus, rise := aroundHour(i, fitted.loss, heat, lift, indoor)
+			excess = surplus - rise/warming
+		}
+		output := d.plant.output(p.air[i])
+		gains[i].add(excess/output, fitted.loss/output)
+	}
+}
+
+// aroundHour returns the spare heat and the rise in temperature, each per hour,
+// around hour i. Simpson's rule makes hourly means of the two comparable.
+func aroundHour(i int, loss float32, heat, lift []float32, indoor series) (surplus, rise float32) {
+	surplus = (heat[i-1] + 4*heat[i] + heat[i+1] - loss*(lift[i-1]+4*lift[i]+lift[i+1])) / 6
+	return surplus, (indoor.value[i+1] - indoor.value[i-1]) / 2
+}
+
+// fitWarming regresses rise on spare heat. It returns zero if hourly means cannot show the house's cycles.
+func fitWarming(loss float32, heat, lift []float32, power, indoor series) (warming, relativeError float32) {
+	var xx, xy, yy, count float32
+	for i := 1; i < len(heat)-1; i++ {
+		if power.knownAround(i) && indoor.knownAround(i) {
+			x, y := aroundHour(i, loss, heat, lift, indoor)
+			xx, xy, yy, count = xx+x*x, xy+x*y, yy+y*y, count+1
+		}
+	}
+	const fewestHours, leastFit = 12, 0.6
+	if count < fewestHours || xy <= 0 || xy*xy < leastFit*xx*yy {
+		return 0, 0
+	}
+	return xy / xx, 0.1 + 1 - xy*xy/(xx*yy)
+}
+
+// guessSetpoint takes a home's mean temperature as its setpoint, until it reports.
+func (d *device) guessSetpoint(indoor series) {
+	var usual mean
+	for i, known := range indoor.known {
+		if known {
+			usual.add(indoor.value[i], unlimited)
+		}
+	}
+	d.setpoint = protocol.CentiC(100 * usual.or(celsius(usualSetpoint)))
+	d.indoor = d.setpoint
+}

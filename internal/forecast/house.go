@@ -1,0 +1,159 @@
+package forecast
+
+import (
+	"math"
+
+	"northmere.example/rebound/internal/grid"
+)
+
+// A house obeys
+//
+//	rise in temperature = warming x (heat - loss x lift)
+//
+// where heat is in hours of its heater's rated draw, multiplied by the heat that
+// each watt gives, and lift is the degree-hours by which it stood above the
+// balance temperature. Only electricity and temperature are observed, so the
+// two numbers describe house and heater together, and no efficiency rating is needed.
+type house struct {
+	warming float32 // degrees per unit of heat
+	loss    float32 // heat per degree-hour
+}
+
+// air is the outdoor condition that houses feel.
+type air struct {
+	// balance is the indoor temperature that needs no heating: outdoors, plus what people and appliances add.
+	balance float32
+	// cop is a typical heat pump's heat per watt, and perCOP its inverse.
+	cop, perCOP float32
+}
+
+// newAir uses a typical single-speed heat pump's efficiency, from NREL's OCHRE
+// curves. Only its shape matters, but for homes with backup strips.
+func newAir(outdoor, gain float32) air {
+	const ratedCOP, ratedAt = 3.3, 8.3
+	below := max(ratedAt-outdoor, -10)
+	perCOP := min((1+0.014*below+0.00045*below*below)/ratedCOP, 1)
+	return air{balance: outdoor + gain, cop: 1 / perCOP, perCOP: perCOP}
+}
+
+// copSlope is about the share of its efficiency that a heat pump loses for each degree colder.
+const copSlope = 0.02
+
+// plant is a device's nameplate.
+type plant struct {
+	kind          grid.Kind
+	rated, strips float32
+}
+
+func (p plant) heats() bool { return p.kind < grid.Battery }
+
+func (p plant) most() float32 { return p.rated + p.strips }
+
+func (p plant) least() float32 {
+	if p.kind == grid.Battery {
+		return -p.rated
+	}
+	return 0
+}
+
+// output returns the heat that an hour at rated power gives.
+func (p plant) output(a air) float32 {
+	if p.kind == grid.HeatPump {
+		return a.cop
+	}
+	return 1
+}
+
+// heat returns the heat per hour at a mean draw. What exceeds the rating went to strips.
+func (p plant) heat(watts float32, a air) float32 {
+	if p.strips > 0 && watts > p.rated {
+		return p.output(a) + (watts-p.rated)/p.rated
+	}
+	return watts / p.rated * p.output(a)
+}
+
+// duty returns the share of the time that the main stage must run to hold a temperature. It may exceed 1.
+func (p plant) duty(h house, indoor float32, a air) float32 {
+	need := h.loss * (indoor - a.balance)
+	if p.kind == grid.HeatPump {
+		need *= a.perCOP
+	}
+	return need
+}
+
+// normal returns the mean draw that holds a setpoint.
+func (p plant) normal(h house, setpoint float32, a air) float32 {
+	duty := p.duty(h, setpoint, a)
+	switch {
+	case duty <= 0:
+		return 0
+	case duty <= 1:
+		return duty * p.rated
+	}
+	// Thermostats call for strips only once the house has sagged by two or three Fahrenheit.
+	const sag = 1.5
+	short := (h.loss*(setpoint-sag-a.balance) - p.output(a)) * p.rated
+	return p.rated + min(max(short, 0), p.strips)
+}
+
+// typicalHouse is the guess for a heater of which nothing is known, nor of its
+// neighbours: sized to run flat out 45 degrees above the balance temperature,
+// and warming its house by about a degree an hour.
+func typicalHouse(kind grid.Kind) house {
+	const designLift = 45
+	output := plant{kind: kind}.output(newAir(-25, 0))
+	return house{warming: 1 / output, loss: output / designLift}
+}
+
+// How much neighbours differ, as standard deviations relative to their mean.
+const (
+	capacitySpread = 0.4
+	lossSpread     = 0.3
+)
+
+// evidence is what has been seen of one house: the normal equations for
+// rise = warming x heat - cooling x lift, each term weighted by its precision.
+// Kept apart from any prior, it lets a house borrow from its neighbours as they learn.
+type evidence struct {
+	heatHeat, heatLift, liftLift float64
+	heatRise, liftRise           float64
+}
+
+// add takes one observation, whose rise has the given standard deviation.
+func (e *evidence) add(heat, lift, rise, deviation float32) {
+	h, l, r := float64(heat/deviation), float64(lift/deviation), float64(rise/deviation)
+	e.heatHeat += h * h
+	e.heatLift += h * l
+	e.liftLift += l * l
+	e.heatRise += h * r
+	e.liftRise += l * r
+}
+
+// fade keeps only a share of the evidence.
+func (e *evidence) fade(keep float64) {
+	*e = evidence{e.heatHeat * keep, e.heatLift * keep, e.liftLift * keep, e.heatRise * keep, e.liftRise * keep}
+}
+
+func (e *evidence) empty() bool { return e.heatHeat == 0 && e.liftLift == 0 }
+
+// solve returns the likeliest house given the evidence and a neighbourhood's
+// mean, with the relative errors of its loss and its warming.
+func (e *evidence) solve(prior house) (h house, lossError, warmingError float32) {
+	// The unknowns are warming and cooling as multiples of the prior's. A light
+	// house both warms and cools fast, so the prior ties them: their difference
+	// has lossSpread, and the first has capacitySpread.
+	const tie, anchor = 1 / (lossSpread * lossSpread), 1 / (capacitySpread * capacitySpread)
+	w, c := float64(prior.warming), float64(prior.warming*prior.loss)
+	ww, wc, cc := e.heatHeat*w*w+anchor+tie, -e.heatLift*w*c-tie, e.liftLift*c*c+tie
+	forW, forC := e.heatRise*w+anchor, -e.liftRise*c
+	inverse := 1 / (ww*cc - wc*wc)
+	warming := min(max((cc*forW-wc*forC)*inverse, 0.1), 20)
+	ratio := min(max((ww*forC-wc*forW)*inverse/warming, 0.01), 10)
+
+	// The floors stand for what the model leaves out.
+	const leastError = 0.02
+	lossVariance := (ww/(ratio*ratio) + 2*wc/ratio + cc) * inverse
+	lossError = float32(min(math.Sqrt(max(lossVariance, 0))/warming+leastError, 1))
+	warmingError = float32(min(math.Sqrt(max(cc*inverse, 0))/warming+leastError, 1))
+	return house{warming: float32(warming) * prior.warming, loss: float32(ratio) * prior.loss}, lossError, warmingError
+}

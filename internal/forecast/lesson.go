@@ -1,0 +1,123 @@
+package forecast
+
+import (
+	"northmere.example/rebound/internal/grid"
+	"northmere.example/rebound/protocol"
+)
+
+const (
+	// lessonMinutes is how often houses learn.
+	lessonMinutes protocol.Minute = 5
+	// lessonNoise is the error in one lesson's rise in temperature, in degrees.
+	// A coarse sensor's is larger, but cancels from one lesson to the next.
+	lessonNoise = 0.012
+	// Evidence fades over about a week.
+	lessonKeep = 1 - float64(lessonMinutes)/(7*24*60)
+	// Only a house known this well can tell the weather from its own habits.
+	wellKnown = 0.1
+)
+
+// checkpoint is a heater's reading at the start of a lesson.
+type checkpoint struct {
+	at     protocol.Instant
+	drawn  protocol.WattHours
+	indoor protocol.CentiC
+}
+
+// lesson is what a house did over a few undisturbed minutes.
+type lesson struct{ hours, watts, indoor, rise float32 }
+
+// pendingLesson returns what the house has done since its checkpoint, if that can be learned from.
+func (d *device) pendingLesson() (lesson, bool) {
+	during, energy := d.At.Sub(d.lesson.at), d.Drawn-d.lesson.drawn
+	if during < 2*protocol.OneMinute || during > 30*protocol.OneMinute ||
+		!d.undisturbed(d.lesson.at) || !PossibleEnergy(energy, protocol.Watts(d.plant.most()), during) {
+		return lesson{}, false
+	}
+	l := lesson{hours: hours(during), indoor: celsius(d.indoor+d.lesson.indoor) / 2, rise: celsius(d.indoor - d.lesson.indoor)}
+	l.watts = float32(energy) / l.hours
+	const fastestRise = 30 // degrees an hour; beyond it the sensor is at fault
+	return l, max(l.rise, -l.rise) <= fastestRise*l.hours
+}
+
+// surveyInto adds the heat that the house needed beyond its model. Heat that
+// only warmed it does not count, so it matters little whether it happened to be on.
+func (d *device) surveyInto(s *survey, l lesson, a air) {
+	output := d.plant.output(a)
+	needed := (d.plant.heat(l.watts, a) - l.rise/l.hours/d.house.warming) / output
+	duty := d.plant.duty(d.house, l.indoor, a)
+	perDegree := d.house.loss / output
+	if d.plant.kind == grid.HeatPump {
+		perDegree += copSlope * duty
+	}
+	s.add(needed-duty, perDegree)
+}
+
+func (d *device) study(l lesson, a air) {
+	heat, lift := d.plant.heat(l.watts, a)*l.hours, (l.indoor-a.balance)*l.hours
+	// An open window or a sunlit sensor should not rewrite the house.
+	const surprising = 0.25 // degrees
+	miss := l.rise - d.house.warming*(heat-d.house.loss*lift)
+	d.evidence.fade(lessonKeep)
+	d.evidence.add(heat, lift, l.rise, lessonNoise*max(1, miss*miss/(surprising*surprising)))
+}
+
+// learn gives each house its lesson. The weather is corrected first, from the
+// models as they stood, or else each house would take the error for its own.
+func (s *section) learn(now protocol.Instant) {
+	middle := now.Minute() - lessonMinutes/2 - 1
+	for _, z := range s.zones {
+		var seen survey
+		a := z.air(middle)
+		s.eachHeater(z, func(d *device) {
+			if l, ok := d.pendingLesson(); ok && d.normalError < wellKnown {
+				d.surveyInto(&seen, l, a)
+			}
+		})
+		z.correct(seen, middle)
+		a = z.air(middle)
+		s.eachHeater(z, func(d *device) {
+			if l, ok := d.pendingLesson(); ok {
+				d.study(l, a)
+			}
+			if d.At.Sub(d.lesson.at) >= 2*protocol.OneMinute {
+				d.lesson = checkpoint{at: d.At, drawn: d.Drawn, indoor: d.indoor}
+			}
+		})
+		s.fitHouses(z, now)
+	}
+	if now.Minute()%60 < lessonMinutes {
+		s.prepared = false // time to refit the daily curves
+	}
+}
+
+// fitHouses solves each house, and then takes their mean as the zone's typical house.
+func (s *section) fitHouses(z *zone, now protocol.Instant) {
+	var sums [grid.Battery]struct{ houses, warming, loss, heard, heat, lift float32 }
+	a := z.air(now.Minute())
+	s.eachHeater(z, func(d *device) {
+		d.house, d.normalError, d.capacityError = d.evidence.solve(z.typical[d.plant.kind])
+		sum := &sums[d.plant.kind]
+		if !d.evidence.empty() {
+			sum.houses, sum.warming, sum.loss = sum.houses+1, sum.warming+d.house.warming, sum.loss+d.house.loss
+		}
+		if !d.silent(now) && d.undisturbed(now) {
+			sum.heard++
+			sum.heat += d.plant.heat(min(max(float32(d.Power), 0), d.plant.most()), a)
+			sum.lift += celsius(d.indoor) - a.balance
+		}
+	})
+	for kind, sum := range sums {
+		const guessWeight = 2 // houses
+		guess := typicalHouse(grid.Kind(kind))
+		if sum.houses == 0 && sum.lift > 5*sum.heard {
+			// Before any lesson, the share of heaters running gives their mean duty.
+			const usualLift = 30
+			guess.loss = (sum.heat + guessWeight*guess.loss*usualLift) / (sum.lift + guessWeight*usualLift)
+		}
+		z.typical[kind] = house{
+			warming: (sum.warming + guessWeight*guess.warming) / (sum.houses + guessWeight),
+			loss:    (sum.loss + guessWeight*guess.loss) / (sum.houses + guessWeight),
+		}
+	}
+}

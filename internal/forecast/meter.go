@@ -1,0 +1,87 @@
+package forecast
+
+import (
+	"northmere.example/rebound/internal/grid"
+	"northmere.example/rebound/protocol"
+)
+
+const (
+	// drawMinutes is how long the devices' draw is kept for a reading to be compared with: an hourly meter's interval and some lag.
+	drawMinutes = 80
+	// A meter that gives the same value this many times running is frozen.
+	frozenRepeats = 2
+)
+
+// enrolledDraw bounds what a transformer's enrolled devices drew in one minute.
+// The bounds meet if every device was heard.
+type enrolledDraw struct {
+	minute      protocol.Minute
+	least, most float32
+}
+
+// meter is a transformer's meter, and what is needed to judge its readings.
+type meter struct {
+	// The newest reading, and whether it has yet to be learned from.
+	end      protocol.Instant
+	interval protocol.Millis
+	load     protocol.Watts
+	unread   bool
+
+	repeats int32
+	dark    bool
+	// trustedAt is the end of the last reading that was learned from, and trusted its value.
+	trustedAt protocol.Instant
+	trusted   protocol.Watts
+
+	draws [drawMinutes]enrolledDraw
+}
+
+func (m *meter) take(now protocol.Instant, r grid.MeterReading, limit protocol.Watts) {
+	// A derated transformer can carry many times its limit.
+	impossible := max(20*float64(limit), 1e6)
+	if r.End <= m.end || r.End > now.Add(silentAfter) || r.Interval <= 0 || max(float64(r.Load), -float64(r.Load)) > impossible {
+		return
+	}
+	m.repeats++
+	if r.Load != m.load || m.end == 0 {
+		m.repeats = 0
+	}
+	m.end, m.interval, m.load, m.unread = r.End, min(r.Interval, protocol.Hour), r.Load, true
+}
+
+func (m *meter) noteDraw(minute protocol.Minute, draw enrolledDraw) {
+	draw.minute = minute
+	m.draws[minute%drawMinutes] = draw
+}
+
+// drawDuring returns the bounds on the devices' mean draw during the newest
+// reading, or false if they were not watched for most of it.
+func (m *meter) drawDuring() (least, most float32, known bool) {
+	until := m.end.Add(30 * protocol.Second).Minute()
+	length := max(protocol.Minute(m.interval/protocol.OneMinute), 1)
+	var seen protocol.Minute
+	for minute := max(until-length, 0); minute < until; minute++ {
+		if draw := m.draws[minute%drawMinutes]; draw.minute == minute {
+			least, most, seen = least+draw.least, most+draw.most, seen+1
+		}
+	}
+	if 4*seen < 3*length {
+		return 0, 0, false
+	}
+	return least / float32(seen), most / float32(seen), true
+}
+
+func (m *meter) state(now protocol.Instant) MeterState {
+	patience := 2*m.interval + 3*protocol.OneMinute
+	switch {
+	case m.end == 0:
+		return MeterMissing
+	case m.dark && now.Sub(m.end) <= patience:
+		return MeterDark
+	case m.repeats >= frozenRepeats:
+		return MeterFrozen
+	case now.Sub(m.trustedAt) > patience:
+		return MeterStale
+	}
+	return MeterLive
+}

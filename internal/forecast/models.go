@@ -1,0 +1,184 @@
+package forecast
+
+import (
+	"slices"
+
+	"northmere.example/rebound/internal/grid"
+	"northmere.example/rebound/protocol"
+)
+
+// Models holds everything learned about one shard. Within a shard, a feeder's name identifies a section.
+type Models struct {
+	devices      []device // by slot
+	sections     []*section
+	transformers map[string]*transformer
+	weather      map[string]*grid.Weather
+	swept        protocol.Minute // when Tick last did its work
+}
+
+// Held returns the last plan that a device acknowledged, or nil.
+type Held func(grid.Slot) *protocol.Plan
+
+// New returns models that know nothing.
+func New() *Models {
+	return &Models{transformers: map[string]*transformer{}, weather: map[string]*grid.Weather{}}
+}
+
+// SetWeather replaces a zone's past and forecast temperatures, and keeps the points.
+func (m *Models) SetWeather(w grid.Weather) {
+	*m.weatherOf(w.Zone) = w
+	for _, s := range m.sections {
+		s.prepared = false
+	}
+}
+
+func (m *Models) weatherOf(zone string) *grid.Weather {
+	if m.weather[zone] == nil {
+		m.weather[zone] = &grid.Weather{Zone: zone}
+	}
+	return m.weather[zone]
+}
+
+func (m *Models) section(feeder string) *section {
+	for _, s := range m.sections {
+		if s.feeder == feeder {
+			return s
+		}
+	}
+	return nil
+}
+
+// SetTransformer adds a transformer, or changes one and keeps what was learned about it.
+func (m *Models) SetTransformer(row grid.Transformer) {
+	s := m.section(row.Feeder)
+	if s == nil {
+		s = &section{feeder: row.Feeder, models: m}
+		m.sections = append(m.sections, s)
+	}
+	t := m.transformers[row.ID]
+	if t == nil {
+		t = &transformer{id: row.ID}
+		m.transformers[row.ID] = t
+	}
+	if t.section != s {
+		t.leaveSection()
+		t.section, s.transformers = s, append(s.transformers, t)
+	}
+	t.limit, t.otherHomes, t.zone = row.Limit, row.OtherHomes, s.zone(row.WeatherZone)
+	s.prepared = false
+}
+
+// RemoveTransformer forgets a transformer and its devices.
+func (m *Models) RemoveTransformer(id string) {
+	t := m.transformers[id]
+	if t == nil {
+		return
+	}
+	for _, slot := range t.slots {
+		m.devices[slot] = device{}
+	}
+	t.leaveSection()
+	delete(m.transformers, id)
+}
+
+// SetDevice enrols a device on a transformer that was set earlier. For a device
+// already enrolled it changes the nameplate or the transformer, and keeps the
+// model unless the heater itself has changed.
+func (m *Models) SetDevice(slot grid.Slot, transformerID string, row grid.Device) {
+	t := m.transformers[transformerID]
+	if t == nil {
+		return
+	}
+	for int(slot) >= len(m.devices) {
+		m.devices = append(m.devices, device{})
+	}
+	d := &m.devices[slot]
+	plant := plant{kind: row.Kind, rated: max(float32(row.Rated), 1), strips: float32(row.Strips)}
+	if d.transformer != t {
+		m.detach(slot)
+		t.slots = append(t.slots, slot)
+	}
+	if d.plant != plant {
+		*d = device{plant: plant, indoor: usualSetpoint, setpoint: usualSetpoint}
+	}
+	d.id, d.home, d.transformer = row.ID, row.Home, t
+	t.section.prepared = false
+}
+
+// RemoveDevice forgets a device. A heater stays in its house, so its normal draw becomes other load.
+func (m *Models) RemoveDevice(slot grid.Slot) {
+	if int(slot) >= len(m.devices) {
+		return
+	}
+	if d := &m.devices[slot]; d.transformer != nil {
+		d.transformer.unenrolled += d.normal
+	}
+	m.detach(slot)
+	m.devices[slot] = device{}
+}
+
+func (m *Models) detach(slot grid.Slot) {
+	if t := m.devices[slot].transformer; t != nil {
+		t.slots = slices.DeleteFunc(t.slots, func(s grid.Slot) bool { return s == slot })
+		t.section.prepared = false
+	}
+}
+
+// ObserveMeter takes a transformer's reading. One that is old, repeated or impossible is ignored.
+func (m *Models) ObserveMeter(now protocol.Instant, reading grid.MeterReading) {
+	if t := m.transformers[reading.Transformer]; t != nil {
+		t.meter.take(now, reading, t.limit)
+	}
+}
+
+// Tick learns from what has been observed. It works once a minute, and may be called more often.
+func (m *Models) Tick(now protocol.Instant, held Held) {
+	last := m.swept
+	if now.Minute() <= last {
+		return
+	}
+	m.swept = now.Minute()
+	for _, s := range m.sections {
+		s.sweep(now, held)
+		if m.swept/lessonMinutes != last/lessonMinutes {
+			s.learn(now)
+		}
+	}
+}
+
+// Sample is what measurement needs to know about one device at the last Tick.
+type Sample struct {
+	Reading
+	Slot        grid.Slot
+	Transformer string
+	Battery     bool
+	// Rated is its compressor's, heater's or inverter's draw, and Most includes backup strips.
+	Rated, Most protocol.Watts
+	// Normal is its present mean draw with no event, and NormalError one standard deviation of that.
+	Normal, NormalError float32
+	// HomeLoad is what a battery would have to supply to cover its home, less the heater.
+	HomeLoad protocol.Watts
+	// Dark means that its transformer's meter shows a power cut.
+	Dark bool
+}
+
+// Samples visits each device of a feeder's section, transformer by transformer.
+// The sample is reused between calls.
+func (m *Models) Samples(feeder string, visit func(*Sample)) {
+	s := m.section(feeder)
+	if s == nil {
+		return
+	}
+	var sample Sample
+	for _, t := range s.transformers {
+		sample.Transformer, sample.Dark = t.id, t.meter.state(m.swept.Start()) == MeterDark
+		for _, slot := range t.slots {
+			d := &m.devices[slot]
+			sample.Reading, sample.Slot, sample.Battery = d.Reading, slot, d.plant.kind == grid.Battery
+			sample.Rated, sample.Most = protocol.Watts(d.plant.rated), protocol.Watts(d.plant.most())
+			sample.Normal, sample.NormalError = d.normal, d.normal*d.normalError
+			sample.HomeLoad = protocol.Watts(d.household.or(1) * s.perHome)
+			visit(&sample)
+		}
+	}
+}

@@ -1,0 +1,247 @@
+package forecast
+
+import (
+	"math"
+
+	"northmere.example/rebound/internal/grid"
+	"northmere.example/rebound/protocol"
+)
+
+// A forecast is a list of quarter-hour blocks. It begins with the block that
+// holds the present, and so takes one more than a day's worth to reach 24 hours ahead.
+const (
+	BlockMinutes protocol.Minute = 15
+	BlockCount                   = int(protocol.Horizon/BlockMinutes) + 1
+)
+
+// Blocks holds the mean power in each block from an Outlook's Start.
+type Blocks [BlockCount]protocol.Watts
+
+// blockIndex returns the block that holds minute m, or the nearest one.
+func blockIndex(start, m protocol.Minute) int {
+	return min(max(int((m-start)/BlockMinutes), 0), BlockCount-1)
+}
+
+// Outlook is what one section is expected to do in the next 24 hours. It is a
+// copy: later learning does not change it, and any goroutine may read it.
+type Outlook struct {
+	Start        protocol.Minute // of the first block; a multiple of BlockMinutes
+	Transformers []Transformer   // in order of enrolment
+	// Other is the sum of the transformers' Other.
+	Other Blocks
+	// Load is the section's whole load had no event been called.
+	Load Blocks
+	// PassedPeak is the highest no-event load of the last 12 hours.
+	PassedPeak protocol.Watts
+	// OverrideRate is the share of homes expected to override in each hour of a cut.
+	OverrideRate float64
+	// Colder is how much colder than its weather forecast the homes show it to be.
+	Colder protocol.CentiC
+}
+
+// Block returns the index of the block that holds minute m, or the nearest one.
+func (o *Outlook) Block(m protocol.Minute) int { return blockIndex(o.Start, m) }
+
+// Peak returns the highest no-event load from 12 hours ago until the given
+// minute. It is the default ceiling on recovery.
+func (o *Outlook) Peak(until protocol.Minute) protocol.Watts {
+	peak := o.PassedPeak
+	for _, load := range o.Load[:o.Block(until)+1] {
+		peak = max(peak, load)
+	}
+	return peak
+}
+
+// MeterState says how far a transformer's meter can be trusted.
+type MeterState uint8
+
+// The states of a meter.
+const (
+	MeterMissing MeterState = iota // it has never been read
+	MeterLive
+	MeterStale  // its readings have stopped, or contradict the devices
+	MeterFrozen // it keeps repeating one value
+	MeterDark   // it reads nothing and the devices are silent: a power cut
+)
+
+func (s MeterState) String() string {
+	return [...]string{"missing", "live", "stale", "frozen", "dark"}[s]
+}
+
+// Transformer is the outlook for one transformer.
+type Transformer struct {
+	ID    string
+	Limit protocol.Watts
+	Meter MeterState
+	// Other is the expected load of everything but the enrolled devices.
+	Other Blocks
+	// Error is one standard deviation of Other.
+	Error Blocks
+	// Metered is the meter's last usable reading, for the interval that ended at MeteredAt.
+	Metered   protocol.Watts
+	MeteredAt protocol.Instant
+	Heaters   []Heater
+	Batteries []Battery
+}
+
+// Heater is the model and present state of one heating device and its house.
+// Energy is electric and supposes that backup strips stay off.
+type Heater struct {
+	Slot grid.Slot
+	// Heard is when its last report arrived, or zero. With none, it is taken to be at its setpoint.
+	Heard            protocol.Instant
+	Mode             protocol.Mode
+	Power            protocol.Watts
+	Indoor, Setpoint protocol.CentiC
+	// Deadband is the whole swing of its thermostat, centred on Setpoint.
+	Deadband protocol.CentiC
+	// NormalError and CapacityError are one standard deviation of Normal and of
+	// Capacity, as shares of them. Both are about 0.3 for a home that is new.
+	NormalError, CapacityError float32
+
+	house   house
+	plant   plant
+	climate *climate
+}
+
+// Normal returns the mean draw in minute m with no event, over a whole
+// thermostat cycle. It includes strips if the compressor cannot keep up.
+func (h *Heater) Normal(m protocol.Minute) protocol.Watts {
+	return protocol.Watts(h.normal(m))
+}
+
+func (h *Heater) normal(m protocol.Minute) float32 {
+	return h.plant.normal(h.house, celsius(h.Setpoint), h.climate.at(m))
+}
+
+// NormalEnergy returns the sum of Normal over the minutes from one until another.
+func (h *Heater) NormalEnergy(from, until protocol.Minute) protocol.WattHours {
+	var wattMinutes float32
+	for from < until {
+		next := min(until, (from/BlockMinutes+1)*BlockMinutes)
+		wattMinutes += h.normal(from) * float32(next-from)
+		from = next
+	}
+	return protocol.WattHours(wattMinutes / 60)
+}
+
+// Capacity returns the watt-hours above Normal that warm the house by one degree
+// in minute m. Drawing P, it warms by (P - Normal) / Capacity degrees an hour.
+func (h *Heater) Capacity(m protocol.Minute) float32 {
+	return h.plant.rated / (h.house.warming * h.plant.output(h.climate.at(m)))
+}
+
+// Leak returns the share of a debt that is forgiven each hour, because a cooler house loses less heat.
+func (h *Heater) Leak() float32 { return h.house.warming * h.house.loss }
+
+// Debt returns the energy above Normal that would bring the house back to its
+// setpoint now. It is negative for a house that is warmer.
+func (h *Heater) Debt() protocol.WattHours {
+	return protocol.WattHours(celsius(h.Setpoint-h.Indoor) * h.Capacity(h.climate.start))
+}
+
+// TimeToFloor returns how long the house can go unheated from minute m, starting
+// at Indoor, until it is floorBelow under its setpoint. It is at most 24 hours.
+func (h *Heater) TimeToFloor(m protocol.Minute, floorBelow protocol.CentiC) protocol.Minute {
+	outside := h.climate.at(m).balance
+	now, floor := celsius(h.Indoor)-outside, celsius(h.Setpoint-floorBelow)-outside
+	switch {
+	case now <= floor:
+		return 0
+	case floor <= 0:
+		return protocol.Horizon
+	}
+	hours := math.Log(float64(now/floor)) / float64(h.Leak())
+	return protocol.Minute(min(60*hours, float64(protocol.Horizon)))
+}
+
+// Battery is the present state of one battery.
+type Battery struct {
+	Slot  grid.Slot
+	Heard protocol.Instant // zero if never, and then its charge is unknown and given as zero
+	Mode  protocol.Mode
+	Power protocol.Watts
+	// Resting is the charge it keeps with no event, and will recharge to. Reserve is its resident's.
+	Stored, Resting, Reserve protocol.WattHours
+
+	household float32 // as a share of the section's other load
+	section   *Outlook
+}
+
+// HomeLoad returns its home's expected load in minute m, less the heating device.
+func (b *Battery) HomeLoad(m protocol.Minute) protocol.Watts {
+	if b.section == nil {
+		return 0
+	}
+	return protocol.Watts(b.household * float32(b.section.Other[b.section.Block(m)]))
+}
+
+func celsius(t protocol.CentiC) float32 { return float32(t) / 100 }
+
+// climate is one zone's air in each block of an Outlook.
+type climate struct {
+	start   protocol.Minute
+	air     [BlockCount]air
+	outdoor [BlockCount]float32
+}
+
+func (c *climate) at(m protocol.Minute) air { return c.air[blockIndex(c.start, m)] }
+
+// Outlook forecasts a feeder's section. An unknown feeder has no transformers.
+func (m *Models) Outlook(feeder string, now protocol.Instant) *Outlook {
+	o := &Outlook{Start: now.Minute() - now.Minute()%BlockMinutes}
+	s := m.section(feeder)
+	if s == nil {
+		return o
+	}
+	s.prepare(now)
+	o.PassedPeak, o.OverrideRate = s.passed.peak(now.Minute()), s.overrides.rate()
+	o.Transformers = make([]Transformer, len(s.transformers))
+	climates := make([]climate, len(s.zones))
+	for i, z := range s.zones {
+		climates[i] = z.climate(o.Start)
+		o.Colder += protocol.CentiC(100 * z.colder / float32(len(s.zones)))
+	}
+	for i, t := range s.transformers {
+		view := &o.Transformers[i]
+		t.forecast(view, now, &climates[t.zone.index])
+		for block, other := range view.Other {
+			o.Other[block] += other
+		}
+	}
+	var heating [BlockCount]float32
+	heaters, size := make([]Heater, 0, s.deviceCount()), max(s.size(), 1)
+	for i, t := range s.transformers {
+		view, climate, first := &o.Transformers[i], &climates[t.zone.index], len(heaters)
+		for _, slot := range t.slots {
+			d := &m.devices[slot]
+			if d.plant.kind == grid.Battery {
+				view.Batteries = append(view.Batteries, d.battery(slot, o, size))
+				continue
+			}
+			heaters = append(heaters, d.heater(slot, t.zone, climate))
+			d.addNoEventLoad(&heating, climate, t.zone.deadband(), now.Minute())
+		}
+		view.Heaters = heaters[first:len(heaters):len(heaters)]
+	}
+	for block := range o.Load {
+		o.Load[block] = o.Other[block] + protocol.Watts(heating[block])
+	}
+	return o
+}
+
+func (d *device) heater(slot grid.Slot, z *zone, climate *climate) Heater {
+	return Heater{
+		Slot: slot, Heard: d.heard, Mode: d.Mode, Power: d.Power,
+		Indoor: d.indoor, Setpoint: d.setpoint, Deadband: protocol.CentiC(100 * z.deadband()),
+		NormalError: d.normalError, CapacityError: d.capacityError,
+		house: d.house, plant: d.plant, climate: climate,
+	}
+}
+
+func (d *device) battery(slot grid.Slot, o *Outlook, sectionSize float32) Battery {
+	b := Battery{Slot: slot, Heard: d.heard, Mode: d.Mode, Power: d.Power, section: o}
+	b.Stored, b.Reserve, b.Resting = d.stored, d.reserve, max(d.resting, d.stored)
+	b.household = d.household.or(1) / sectionSize
+	return b
+}

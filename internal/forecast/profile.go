@@ -1,0 +1,74 @@
+package forecast
+
+import "northmere.example/rebound/protocol"
+
+const (
+	hoursPerDay = 24
+	// profileDays is about how many days a profile remembers.
+	profileDays = 14
+)
+
+// hourOf returns the hour of the day, in UTC, that holds m.
+func hourOf(m protocol.Minute) int { return int(m/60%hoursPerDay+hoursPerDay) % hoursPerDay }
+
+// profile learns a quantity that follows the hour of the day and the outdoor
+// temperature: a mean for each hour, and one slope for them all.
+type profile struct {
+	hours [hoursPerDay]struct{ weight, outdoor, value float32 } // means
+	// Sums of products of the departures from those means, and their degrees of freedom.
+	outdoorOutdoor, outdoorValue, valueValue, freedom float32
+}
+
+// add takes one hour's mean, keeping at most the given weight for each hour of the day.
+func (p *profile) add(hour int, outdoor, value, weight, memory float32) {
+	h := &p.hours[hour]
+	if h.weight > 0 {
+		share := h.weight * weight / (h.weight + weight)
+		dx, dy := outdoor-h.outdoor, value-h.value
+		keep := min(1, memory*hoursPerDay/(p.freedom+weight))
+		p.outdoorOutdoor = keep * (p.outdoorOutdoor + share*dx*dx)
+		p.outdoorValue = keep * (p.outdoorValue + share*dx*dy)
+		p.valueValue = keep * (p.valueValue + share*dy*dy)
+		p.freedom = keep * (p.freedom + weight)
+	}
+	h.weight = max(min(h.weight+weight, memory), weight)
+	h.outdoor += (outdoor - h.outdoor) * weight / h.weight
+	h.value += (value - h.value) * weight / h.weight
+}
+
+// slope returns the change for each degree warmer. It leans to prior as much as
+// the given sum of squared temperature departures would.
+func (p *profile) slope(prior, strength float32) float32 {
+	return (p.outdoorValue + prior*strength) / (p.outdoorOutdoor + strength)
+}
+
+// variance returns the variance of an hour's mean about the fit, or zero if no hour has been seen twice.
+func (p *profile) variance(slope float32) float32 {
+	return max(p.valueValue-2*slope*p.outdoorValue+slope*slope*p.outdoorOutdoor, 0) / max(p.freedom, 1)
+}
+
+// atFreezing returns an hour's value at 0 °C, and whether that hour has been seen.
+func (p *profile) atFreezing(hour int, slope float32) (float32, bool) {
+	h := p.hours[hour]
+	return h.value - slope*h.outdoor, h.weight > 0
+}
+
+// curve is a smooth day: a value at the middle of each hour, and straight lines between.
+type curve [hoursPerDay]float32
+
+// curveThrough returns the curve that has about the given mean in each hour.
+// Joining the means themselves would shave the evening peak.
+func curveThrough(means *[hoursPerDay]float32) (c curve) {
+	for h, value := range means {
+		bend := means[(h+hoursPerDay-1)%hoursPerDay] - 2*value + means[(h+1)%hoursPerDay]
+		c[h] = value - bend/6
+	}
+	return c
+}
+
+// at returns the value in minute m.
+func (c *curve) at(m protocol.Minute) float32 {
+	m += hoursPerDay*60 - 30
+	hour := hourOf(m)
+	return c[hour] + (c[(hour+1)%hoursPerDay]-c[hour])*(float32(m%60)+0.5)/60
+}

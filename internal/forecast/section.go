@@ -1,0 +1,182 @@
+package forecast
+
+import (
+	"northmere.example/rebound/internal/grid"
+	"northmere.example/rebound/protocol"
+)
+
+// section is the transformers of one feeder in this shard.
+type section struct {
+	feeder       string
+	models       *Models
+	transformers []*transformer
+	zones        []*zone
+
+	passed    passedLoad
+	overrides overrides
+	sweptAt   protocol.Instant
+	perHome   float32 // other load now, for each unit of size
+	// prepared is false if the fits must be made again before they are used.
+	prepared bool
+}
+
+func (s *section) zone(name string) *zone {
+	for _, z := range s.zones {
+		if z.weather.Zone == name {
+			return z
+		}
+	}
+	s.zones = append(s.zones, newZone(s.models.weatherOf(name), len(s.zones)))
+	return s.zones[len(s.zones)-1]
+}
+
+func (s *section) eachHeater(z *zone, visit func(*device)) {
+	for _, t := range s.transformers {
+		if t.zone != z {
+			continue
+		}
+		for _, slot := range t.slots {
+			if d := &s.models.devices[slot]; d.plant.heats() {
+				visit(d)
+			}
+		}
+	}
+}
+
+func (s *section) deviceCount() (n int) {
+	for _, t := range s.transformers {
+		n += len(t.slots)
+	}
+	return n
+}
+
+func (s *section) size() (size float32) {
+	for _, t := range s.transformers {
+		size += t.size()
+	}
+	return size
+}
+
+// prepare fits everything again after a change to the fleet, its history or the weather.
+func (s *section) prepare(now protocol.Instant) {
+	if s.prepared {
+		return
+	}
+	s.prepared = true
+	for _, z := range s.zones {
+		z.fitGains()
+		// Houses and their mean depend on each other, and settle in a few rounds.
+		for range 3 {
+			s.fitHouses(z, now)
+		}
+	}
+	heaters := map[string]grid.Slot{}
+	for _, t := range s.transformers {
+		s.pairDevices(t, heaters)
+	}
+	s.fitOtherLoad()
+}
+
+// sweep takes in the minute's reports and meter readings.
+func (s *section) sweep(now protocol.Instant, held Held) {
+	s.prepare(now)
+	elapsed := hours(min(now.Sub(s.sweptAt), protocol.Hour))
+	s.sweptAt = now
+	for _, z := range s.zones {
+		z.now, z.outdoorNow = z.air(now.Minute()), z.outdoor(now.Minute())
+	}
+	var other, heating float32
+	for _, t := range s.transformers {
+		heating += s.sweepDevices(t, now, elapsed, held)
+		t.readMeter(now)
+		other += t.otherNow(now)
+	}
+	s.perHome = other / max(s.size(), 1)
+	s.passed.add(now.Minute()-1, other+heating)
+}
+
+// sweepDevices notes what a transformer's devices drew, and returns what they would have drawn with no event.
+func (s *section) sweepDevices(t *transformer, now protocol.Instant, elapsed float32, held Held) (noEvent float32) {
+	var draw enrolledDraw
+	for _, slot := range t.slots {
+		d := &s.models.devices[slot]
+		silent := d.silent(now)
+		if silent {
+			draw.least, draw.most = draw.least+d.plant.least(), draw.most+d.plant.most()
+		} else {
+			power := d.recentPower()
+			draw.least, draw.most = draw.least+power, draw.most+power
+		}
+		if d.Mode != protocol.ModeNormal {
+			d.disturbed = now
+		}
+		if d.plant.heats() {
+			noEvent += s.sweepHeater(d, now, elapsed)
+			if !silent && d.sweptMode != protocol.ModeNormal {
+				s.overrides.watch(d, held(slot), elapsed)
+			}
+		} else if !silent {
+			d.watchBattery(now, s.models.devices, s.perHome)
+		}
+		d.sweptAt, d.sweptEnergy, d.sweptMode = d.At, d.Drawn-d.Supplied, d.Mode
+	}
+	t.meter.noteDraw(now.Minute()-1, draw)
+	return noEvent
+}
+
+// sweepHeater returns what the heater would have drawn since the last sweep with no event.
+func (s *section) sweepHeater(d *device, now protocol.Instant, elapsed float32) float32 {
+	z := d.transformer.zone
+	d.normal = d.plant.normal(d.house, celsius(d.setpoint), z.now)
+	if d.At == d.sweptAt || !d.undisturbed(now) {
+		return d.noEventDraw(&d.shadow, elapsed, z.now, z.deadband())
+	}
+	before := d.shadow
+	d.copyIntoShadow()
+	if offset := d.shadow.offset; before.known && before.slip == 0 && before.on != d.shadow.on && max(offset, -offset) < 2 {
+		const memory = 1000
+		z.switches.add(max(offset, -offset, before.offset, -before.offset), memory)
+	}
+	return d.recentPower()
+}
+
+// pairDevices counts a transformer's homes, and finds the heater in each battery's home.
+func (s *section) pairDevices(t *transformer, heaters map[string]grid.Slot) {
+	clear(heaters)
+	for _, slot := range t.slots {
+		if d := &s.models.devices[slot]; d.plant.heats() {
+			heaters[d.home] = slot
+		}
+	}
+	t.homes = int32(len(heaters))
+	for _, slot := range t.slots {
+		if d := &s.models.devices[slot]; !d.plant.heats() {
+			if d.partner, d.paired = heaters[d.home]; !d.paired {
+				t.homes++
+			}
+		}
+	}
+}
+
+// overrides counts overrides against the hours that homes have spent in a cut.
+type overrides struct{ count, hours float64 }
+
+func (o *overrides) watch(d *device, plan *protocol.Plan, elapsed float32) {
+	if plan == nil || d.At.Minute() > plan.CutEnd || d.sweptMode == protocol.ModeOverride {
+		return
+	}
+	o.hours += float64(elapsed)
+	if d.Mode == protocol.ModeOverride {
+		o.count++
+	}
+	// Residents tire as a cold snap wears on, so only the last few hundred overrides count.
+	if o.count > 400 {
+		o.count, o.hours = o.count/2, o.hours/2
+	}
+}
+
+// rate starts from a cautious guess, which a few hundred home-hours outweigh.
+func (o *overrides) rate() float64 {
+	const guess, guessHours = 0.06, 200
+	return (o.count + guess*guessHours) / (o.hours + guessHours)
+}

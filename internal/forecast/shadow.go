@@ -1,0 +1,109 @@
+package forecast
+
+import "northmere.example/rebound/protocol"
+
+// shadow is the thermostat as it would be with no event. A cycle can last hours,
+// so which heaters happen to be on moves a feeder's peak by a percent or two.
+// While a home is undisturbed its shadow copies it; after that it runs on the
+// model, and is believed less with each cycle until only the mean draw is left.
+type shadow struct {
+	offset float32 // degrees above the setpoint
+	on     bool
+	// slip is how far its timing may be out, in half-cycles.
+	slip float32
+	// known is false for a heater that has not been seen undisturbed, or does not simply switch on and off.
+	known bool
+}
+
+const lostSlip = 1 // from here on the shadow's phase means nothing
+
+// belief returns the weight of the shadow's own draw against the mean draw.
+func (s *shadow) belief() float32 {
+	if !s.known || s.slip >= lostSlip {
+		return 0
+	}
+	rest := 1 - s.slip*s.slip
+	return rest * rest * rest * rest
+}
+
+// run advances the shadow, and returns the share of the time that it was on.
+// At a duty of one it would warm at full speed, in degrees an hour.
+func (s *shadow) run(hours, duty, fullSpeed, deadband, modelError float32) float32 {
+	var onFor float32
+	for left := hours; left > 0 && s.slip < lostSlip; {
+		speed, room := duty*fullSpeed, deadband/2+s.offset
+		if s.on {
+			speed, room = fullSpeed-speed, deadband/2-s.offset
+		}
+		span, switches := left, speed > 0 && speed*left > room
+		if switches {
+			span = max(room, 0) / speed
+		}
+		travel := speed * span
+		s.slip += modelError * max(travel, -travel) / deadband
+		if s.on {
+			onFor, s.offset = onFor+span, s.offset+travel
+		} else {
+			s.offset -= travel
+		}
+		s.on, left = s.on != switches, left-span
+	}
+	return onFor / hours
+}
+
+// copyIntoShadow sets the shadow to the heater's present state.
+func (d *device) copyIntoShadow() {
+	share := float32(d.Power) / d.plant.rated
+	d.shadow = shadow{offset: celsius(d.indoor - d.setpoint), on: share > 0.5, known: share < 0.1 || share > 0.8}
+}
+
+// noEventDraw advances a shadow of the heater, and returns its likeliest mean draw meanwhile.
+func (d *device) noEventDraw(s *shadow, hours float32, a air, deadband float32) float32 {
+	setpoint := celsius(d.setpoint)
+	normal, belief := d.plant.normal(d.house, setpoint, a), s.belief()
+	if belief == 0 || normal > d.plant.rated {
+		return normal
+	}
+	duty, fullSpeed := d.plant.duty(d.house, setpoint+s.offset, a), d.house.warming*d.plant.output(a)
+	on := s.run(hours, duty, fullSpeed, deadband, d.capacityError+d.normalError)
+	if s.slip >= lostSlip {
+		return normal
+	}
+	return normal + belief*(on*d.plant.rated-normal)
+}
+
+// addNoEventLoad adds the heater's draw with no event to each block.
+func (d *device) addNoEventLoad(load *[BlockCount]float32, c *climate, deadband float32, now protocol.Minute) {
+	s, block := d.shadow, 0
+	for minutes := c.start + BlockMinutes - now; block < BlockCount && s.belief() > 0; block, minutes = block+1, BlockMinutes {
+		load[block] += d.noEventDraw(&s, float32(minutes)/60, c.air[block], deadband)
+	}
+	for setpoint := celsius(d.setpoint); block < BlockCount; block++ {
+		load[block] += d.plant.normal(d.house, setpoint, c.air[block])
+	}
+}
+
+// passedLoad remembers a section's mean no-event load in each block of the last 12 hours.
+type passedLoad [12 * 60 / BlockMinutes]struct {
+	start protocol.Minute
+	load  mean
+}
+
+func (p *passedLoad) add(m protocol.Minute, watts float32) {
+	block := &p[int(m/BlockMinutes)%len(p)]
+	if start := m - m%BlockMinutes; block.start != start {
+		block.start, block.load = start, mean{}
+	}
+	block.load.add(watts, float32(BlockMinutes))
+}
+
+func (p *passedLoad) peak(now protocol.Minute) protocol.Watts {
+	var peak float32
+	for _, block := range p {
+		const fewestMinutes = 10 // a shorter mean could overstate the quarter hour's
+		if block.load.count >= fewestMinutes && now-block.start <= protocol.Minute(len(p))*BlockMinutes {
+			peak = max(peak, block.load.value)
+		}
+	}
+	return protocol.Watts(peak)
+}

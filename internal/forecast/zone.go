@@ -1,0 +1,130 @@
+package forecast
+
+import (
+	"northmere.example/rebound/internal/grid"
+	"northmere.example/rebound/protocol"
+)
+
+const (
+	// usualGain is the degrees that people and appliances add, by the degree-day convention.
+	usualGain = 3
+	// unknownOutdoor stands in for missing weather, until the homes correct it.
+	unknownOutdoor = -5
+	// A weather forecast is wrong by about forecastError degrees, which changes by about forecastDrift in an hour.
+	forecastError = 2.5
+	forecastDrift = 0.5
+	mostColder    = 25
+)
+
+// zone is the part of a section that shares a weather forecast.
+type zone struct {
+	weather *grid.Weather
+	index   int // in the section
+
+	// colder is how far the outdoor temperature, as the homes feel it, is below the forecast.
+	colder, colderVariance float32
+	usualColder            mean // over the last day or so
+	// gains holds the degrees of free heat above usualGain.
+	gains     profile
+	gainCurve curve
+	gainSlope float32
+	// switches is how far from their setpoints thermostats switch.
+	switches mean
+	// typical is the mean house of each kind of heater.
+	typical [grid.Battery]house
+
+	// As of the last sweep:
+	now        air
+	outdoorNow float32
+}
+
+func newZone(weather *grid.Weather, index int) *zone {
+	z := &zone{weather: weather, index: index, colderVariance: forecastError * forecastError}
+	for kind := range z.typical {
+		z.typical[kind] = typicalHouse(grid.Kind(kind))
+	}
+	return z
+}
+
+// forecastAt returns the weather feed's temperature.
+func (z *zone) forecastAt(m protocol.Minute) float32 {
+	if outdoor, known := z.weather.At(m); known {
+		return min(max(celsius(outdoor), -70), 60)
+	}
+	return unknownOutdoor
+}
+
+func (z *zone) outdoor(m protocol.Minute) float32 { return z.forecastAt(m) - z.colder }
+
+func (z *zone) air(m protocol.Minute) air {
+	outdoor := z.outdoor(m)
+	return newAir(outdoor, z.gain(m, outdoor))
+}
+
+func (z *zone) gain(m protocol.Minute, outdoor float32) float32 {
+	return usualGain + z.gainCurve.at(m) + z.gainSlope*outdoor
+}
+
+func (z *zone) climate(start protocol.Minute) climate {
+	c := climate{start: start}
+	for block := range c.air {
+		middle := middleOf(start, block)
+		c.air[block], c.outdoor[block] = z.air(middle), z.outdoor(middle)
+	}
+	return c
+}
+
+func middleOf(start protocol.Minute, block int) protocol.Minute {
+	return start + protocol.Minute(block)*BlockMinutes + BlockMinutes/2
+}
+
+// deadband returns the whole swing of the zone's thermostats.
+func (z *zone) deadband() float32 { return max(2*z.switches.or(0.5), 0.1) }
+
+// fitGains turns the gains seen so far into a curve.
+func (z *zone) fitGains() {
+	// Weights are in homes. It takes a few thousand home-hours a few degrees apart to move the slope.
+	const slopeStrength = 20_000
+	z.gainSlope = min(max(z.gains.slope(0, slopeStrength), -0.5), 0.5)
+	var means [hoursPerDay]float32
+	for hour, seen := range z.gains.hours {
+		// An hour seen in few homes says little, as each home is either on or off.
+		const doubt = 50
+		means[hour] = seen.value*seen.weight/(seen.weight+doubt) - z.gainSlope*seen.outdoor
+	}
+	z.gainCurve = curveThrough(&means)
+}
+
+// survey sums, over homes, the heat that each needed beyond its model, and how
+// much more each would need if it were one degree colder. Both are in duty.
+type survey struct{ homes, excess, excessSquared, perDegree float32 }
+
+func (s *survey) add(excess, perDegree float32) {
+	excess = min(max(excess, -2), 2)
+	s.homes++
+	s.excess += excess
+	s.excessSquared += excess * excess
+	s.perDegree += perDegree
+}
+
+// correct moves the zone's temperature toward what a survey shows, by a Kalman filter.
+func (z *zone) correct(s survey, now protocol.Minute) {
+	const perLesson = float32(lessonMinutes) / 60
+	z.colderVariance = min(z.colderVariance+forecastDrift*forecastDrift*perLesson, forecastError*forecastError)
+	const fewestHomes = 10
+	if s.homes < fewestHomes {
+		return
+	}
+	// One lesson's errors are mostly the models', and come again in the next.
+	const repeated = 3
+	variance := repeated*s.excessSquared/(s.perDegree*s.perDegree) + 0.001
+	trust := z.colderVariance / (z.colderVariance + variance)
+	z.colder = min(max(z.colder+trust*s.excess/s.perDegree, -mostColder), mostColder)
+	z.colderVariance *= 1 - trust
+
+	// What departs from the day's usual error is put down to the hour.
+	z.usualColder.add(z.colder, hoursPerDay/perLesson)
+	outdoor := z.outdoor(now)
+	gain := z.gain(now, outdoor) - usualGain - (z.colder - z.usualColder.value)
+	z.gains.add(hourOf(now), outdoor, gain, s.homes*perLesson, s.homes*profileDays)
+}
