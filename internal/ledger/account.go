@@ -119,7 +119,7 @@ func (a *Account) Admits(p *protocol.Plan, now protocol.Minute) error {
 		return errors.New("a reserved plan cannot be built upon")
 	case p.Version <= a.Issued:
 		return fmt.Errorf("version %d is not above %d, which was issued", p.Version, a.Issued)
-	case p.End() > now+Reach || p.Restart > max(p.End(), now):
+	case max(p.End(), p.AdoptBy) > now+Reach || p.Restart > max(p.End(), now):
 		return errors.New("plan ends more than 48 hours from now, or before its restart slot")
 	case p.RestartLoad() > MaxCap:
 		return fmt.Errorf("plan has a cap above %d W", MaxCap)
@@ -191,14 +191,19 @@ func (a *Account) Acknowledge(held, declined protocol.Version) bool {
 }
 
 // Expire forgets plans that ended by minute m. One that follows a plan still in
-// force is kept, because the device may have yet to receive it.
+// force is kept, and so is one that can still be adopted: the device may have yet to receive it.
 func (a *Account) Expire(m protocol.Minute) {
-	for len(a.released()) > 0 && a.Plans[0].End() <= m {
+	for a.Expires(m) {
 		a.Plans = a.Plans[1:]
 	}
 	if len(a.Plans) == 0 {
 		a.Plans = nil
 	}
+}
+
+// Expires reports whether Expire would forget anything.
+func (a *Account) Expires(m protocol.Minute) bool {
+	return len(a.released()) > 0 && max(a.Plans[0].End(), a.Plans[0].AdoptBy) <= m
 }
 
 // Code implements wire.Coder.

@@ -1,0 +1,104 @@
+package shard
+
+import (
+	"fmt"
+
+	"northmere.example/rebound/internal/grid"
+	"northmere.example/rebound/internal/ledger"
+	"northmere.example/rebound/internal/wire"
+	"northmere.example/rebound/protocol"
+	"northmere.example/rebound/schema"
+)
+
+// MoveOut is the first half of moving a home to another shard. This shard gives
+// it no more plans, and goes on charging for those it may hold until they end.
+// The result carries a handover for MoveIn, and a repeat gives it again.
+type MoveOut struct{ Home string }
+
+// MoveIn is the second half.
+type MoveIn struct {
+	// Home is the home's row, with its new transformer.
+	Home     grid.Home
+	Handover []byte
+}
+
+// handover is all that a shard knows of a home's devices: above all their
+// version counters, and every plan they may hold.
+type handover struct{ travellers []traveller }
+
+type traveller struct {
+	device  Device
+	account ledger.Account
+}
+
+func (m *MoveOut) apply(a *applier) error {
+	home := a.FindHome(m.Home)
+	if home == nil {
+		return schema.Errorf(schema.NotFound, "home %q is not in this shard", m.Home)
+	}
+	var h handover
+	for _, slot := range home.Devices {
+		if a.Account(slot) != nil {
+			device := a.Devices[slot]
+			h.travellers = append(h.travellers, traveller{device, a.remove(slot)})
+		}
+	}
+	if home.Standing != Gone {
+		home.Standing, home.Handover = Gone, wire.Append(nil, &h)
+		a.changed(home.Behind())
+	}
+	a.result.Handover = home.Handover
+	return nil
+}
+
+func (m *MoveIn) apply(a *applier) error {
+	var h handover
+	if err := wire.Decode(m.Handover, &h); err != nil {
+		return fmt.Errorf("handover of home %q: %w", m.Home.ID, err)
+	}
+	if err := a.checkReferences(&grid.Fleet{Homes: []grid.Home{m.Home}}); err != nil {
+		return err
+	}
+	if home := a.FindHome(m.Home.ID); home != nil && home.Standing == Enrolled {
+		return nil
+	}
+	a.putHome(m.Home)
+	home := a.FindHome(m.Home.ID)
+	for _, t := range h.travellers {
+		slot := a.slotFor(t.device.ID)
+		a.Devices[slot], home.Devices[placeOf(t.device.Kind)] = t.device, slot
+		a.open(slot, home.Behind(), t.account)
+		for _, plan := range t.account.Plans {
+			a.adopt(slot, plan, plan.Version <= t.account.Held)
+		}
+	}
+	return nil
+}
+
+// adopt counts a device that arrives with a plan as part of that plan's events.
+func (a *applier) adopt(slot grid.Slot, plan *protocol.Plan, armed bool) {
+	a.mention(plan.Events, func(e *Event) {
+		e.Planned.add(slot)
+		e.PlansEnd = max(e.PlansEnd, plan.End())
+		if armed {
+			e.Armed.add(slot)
+		}
+	})
+}
+
+func (h *handover) Code(c *wire.Codec) {
+	codeFormat(c)
+	wire.Slice(c, &h.travellers, func(c *wire.Codec, t *traveller) {
+		t.device.Code(c)
+		t.account.Code(c)
+	})
+}
+
+// Code implements wire.Coder.
+func (m *MoveOut) Code(c *wire.Codec) { wire.String(c, &m.Home) }
+
+// Code implements wire.Coder.
+func (m *MoveIn) Code(c *wire.Codec) {
+	m.Home.Code(c)
+	wire.Bytes(c, &m.Handover)
+}

@@ -1,0 +1,127 @@
+package shard
+
+import (
+	"slices"
+
+	"northmere.example/rebound/internal/grid"
+	"northmere.example/rebound/internal/ledger"
+	"northmere.example/rebound/internal/record"
+	"northmere.example/rebound/internal/wire"
+	"northmere.example/rebound/protocol"
+)
+
+// Reports commits the parts of devices' reports that must last. Only an owner makes one.
+type Reports struct{ Statements []Statement }
+
+// Statement is what one device said it holds, and has done.
+type Statement struct {
+	Slot grid.Slot
+	// Serial is that of its credential. What it said before a factory reset is void after it.
+	Serial         uint32
+	Held, Declined protocol.Version
+	Notes          []protocol.Note
+}
+
+func (r *Reports) apply(a *applier) error {
+	for i := range r.Statements {
+		s := &r.Statements[i]
+		account := a.Account(s.Slot)
+		if account == nil || a.Devices[s.Slot].Serial != s.Serial {
+			continue
+		}
+		a.acknowledge(account, s)
+		for _, note := range s.Notes {
+			a.note(s.Slot, note)
+		}
+		a.result.Devices = append(a.result.Devices, s.Slot)
+	}
+	return nil
+}
+
+// Learns reports whether committing what a device says it holds would change the state.
+func (s *State) Learns(slot grid.Slot, held, declined protocol.Version) bool {
+	if d := &s.Devices[slot]; d.UnsureUntil != 0 {
+		return s.reassures(d, held)
+	}
+	return s.Account(slot).Learns(held, declined)
+}
+
+// reassures reports whether a device that holds the given version holds nothing that a restore lost.
+func (s *State) reassures(d *Device, held protocol.Version) bool {
+	return held <= d.Known || held.Generation() == s.Generation && held <= s.Transformers[d.Transformer].Ledger.Accounts[d.Account].Issued
+}
+
+func (a *applier) acknowledge(account *ledger.Account, s *Statement) {
+	d := &a.Devices[s.Slot]
+	if d.UnsureUntil != 0 {
+		if !a.reassures(d, s.Held) {
+			return
+		}
+		d.UnsureUntil, d.Known = 0, 0
+	}
+	before := *account
+	if !account.Acknowledge(s.Held, s.Declined) {
+		return
+	}
+	if events, ours := d.eventsOf(s.Held); ours && s.Held > before.Held {
+		a.mention(events, func(e *Event) { e.Armed.add(s.Slot) })
+		a.record(d, record.Entry{Kind: record.Acknowledged, Events: events, Version: s.Held})
+	}
+	if s.Declined > s.Held && declinedAny(&before, s) {
+		events, _ := d.eventsOf(s.Declined)
+		a.mention(events, nil)
+		a.record(d, record.Entry{Kind: record.Declined, Events: events, Version: s.Declined})
+	}
+	if home := a.FindHome(d.Home); len(home.Transformers) > 1 {
+		a.acknowledgeDeparted(home, s)
+	}
+}
+
+func declinedAny(account *ledger.Account, s *Statement) bool {
+	return slices.ContainsFunc(account.Plans, func(p *protocol.Plan) bool { return s.Held < p.Version && p.Version <= s.Declined })
+}
+
+// acknowledgeDeparted stops charging a home's former transformers once it holds a plan booked on its new one.
+func (a *applier) acknowledgeDeparted(home *Home, s *Statement) {
+	for _, former := range home.Transformers {
+		accounts := a.Transformers[former].Ledger.Accounts
+		for i := range accounts {
+			if left := &accounts[i]; left.Departed && left.Slot == s.Slot && s.Held > left.Issued {
+				left.Plans = nil
+			}
+		}
+	}
+}
+
+// note records a note unless it is a repeat. A device sends its oldest unrecorded
+// notes first, so a gap can only be notes that a restore from backup lost.
+func (a *applier) note(slot grid.Slot, note protocol.Note) {
+	d := &a.Devices[slot]
+	if note.Number <= d.Recorded {
+		return
+	}
+	d.Recorded = note.Number
+	events, _ := d.eventsOf(note.Plan)
+	a.mention(events, nil)
+	if note.Kind == protocol.NoteOverride {
+		a.override(slot, events, min(note.Until, a.now+ledger.Reach))
+	}
+	a.record(d, record.Entry{Kind: record.Noted, Events: events, Note: note})
+}
+
+func (a *applier) override(slot grid.Slot, events []protocol.EventID, until protocol.Minute) {
+	d := &a.Devices[slot]
+	d.OverriddenUntil = max(d.OverriddenUntil, until)
+	a.mention(events, func(e *Event) { e.Overrode.add(slot) })
+}
+
+// Code implements wire.Coder.
+func (r *Reports) Code(c *wire.Codec) {
+	wire.Slice(c, &r.Statements, func(c *wire.Codec, s *Statement) {
+		wire.Int(c, &s.Slot)
+		wire.Int(c, &s.Serial)
+		wire.Int(c, &s.Held)
+		wire.Int(c, &s.Declined)
+		wire.Slice(c, &s.Notes, record.CodeNote)
+	})
+}
