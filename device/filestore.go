@@ -6,7 +6,8 @@ import (
 	"fmt"
 	"io/fs"
 	"os"
-	"path/filepath"
+
+	"northmere.example/rebound/internal/durable"
 )
 
 // FileStore is the path of a file that holds a Memory. A power cut leaves the old contents or the new.
@@ -33,19 +34,9 @@ func (s FileStore) Load() (Memory, error) {
 
 // Save implements Store.
 func (s FileStore) Save(m *Memory) error {
-	file, err := os.OpenFile(string(s)+".new", os.O_WRONLY|os.O_CREATE|os.O_TRUNC, 0o600)
+	data, err := json.Marshal(m)
 	if err != nil {
 		return err
 	}
-	if err := errors.Join(json.NewEncoder(file).Encode(m), file.Sync(), file.Close()); err != nil {
-		return err
-	}
-	if err := os.Rename(file.Name(), string(s)); err != nil {
-		return err
-	}
-	dir, err := os.Open(filepath.Dir(string(s)))
-	if err != nil {
-		return err
-	}
-	return errors.Join(dir.Sync(), dir.Close())
+	return durable.WriteFile(string(s), data)
 }
