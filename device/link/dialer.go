@@ -1,0 +1,115 @@
+// Package link keeps a device connected to its dispatcher. It speaks MQTT 5
+// over TLS to one of several gateways, and moves on to another, after a random
+// wait, whenever the connection fails. It carries payloads and knows nothing of
+// plans: package protocol codes them, and package device follows them.
+//
+// A connected link has no goroutine, so one process can hold tens of thousands.
+package link
+
+import (
+	"context"
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"net"
+	"sync"
+	"time"
+
+	"northmere.example/rebound/internal/readiness"
+	"northmere.example/rebound/protocol"
+)
+
+const (
+	defaultKeepAlive = time.Minute
+	// A gateway admits only so many handshakes, so a process with many links takes them in turn.
+	maxDials = 128
+)
+
+// Config says how to reach a dispatcher.
+type Config struct {
+	// Gateways are host:port addresses. Each link starts at a random one.
+	Gateways []string
+	// TLS must trust the cluster's certificate authority. Without a ServerName, the gateway's host is expected.
+	TLS *tls.Config
+	// KeepAlive is the silence after which a link tests its connection, which then has half as long
+	// to answer. Zero means one minute.
+	KeepAlive time.Duration
+	// Dial, if set, replaces the plain TCP dial, for example to choose a source address.
+	// The connection must have a file descriptor, as a *net.TCPConn does.
+	Dial func(ctx context.Context, network, address string) (net.Conn, error)
+}
+
+// Dialer opens links. All the links of a process should share one.
+type Dialer struct {
+	config   Config
+	gateways []gateway
+	poller   *readiness.Poller
+	dials    chan struct{}
+	ctx      context.Context
+	cancel   context.CancelFunc
+
+	// attempts is held for reading by each attempt to connect, so that Close can wait for them.
+	attempts sync.RWMutex
+}
+
+type gateway struct {
+	address string
+	tls     *tls.Config
+}
+
+// NewDialer checks a configuration. It makes no connection.
+func NewDialer(config Config) (*Dialer, error) {
+	if len(config.Gateways) == 0 || config.TLS == nil {
+		return nil, errors.New("link: give at least one gateway address, and a TLS configuration that trusts the cluster")
+	}
+	if config.KeepAlive == 0 {
+		config.KeepAlive = defaultKeepAlive
+	}
+	if config.KeepAlive < 5*time.Second || config.KeepAlive > time.Hour {
+		return nil, fmt.Errorf("link: a keep-alive of %v is not between five seconds and an hour", config.KeepAlive)
+	}
+	if config.Dial == nil {
+		config.Dial = (&net.Dialer{KeepAlive: -1}).DialContext
+	}
+	d := &Dialer{config: config, poller: readiness.New(nil), dials: make(chan struct{}, maxDials)}
+	for _, address := range config.Gateways {
+		host, _, err := net.SplitHostPort(address)
+		if err != nil {
+			return nil, fmt.Errorf("link: a gateway is given as host:port: %w", err)
+		}
+		d.gateways = append(d.gateways, gateway{address, tlsFor(host, config.TLS)})
+	}
+	d.ctx, d.cancel = context.WithCancel(context.Background())
+	return d, nil
+}
+
+func tlsFor(host string, base *tls.Config) *tls.Config {
+	config := base.Clone()
+	if config.ServerName == "" {
+		config.ServerName = host
+	}
+	if config.CurvePreferences == nil {
+		// A post-quantum key share would add 2 KB to each handshake on a metered link.
+		config.CurvePreferences = []tls.CurveID{tls.X25519, tls.CurveP256}
+	}
+	return config
+}
+
+// Open returns a link for one device, and starts connecting it in the background.
+func (d *Dialer) Open(device, password string, handler Handler) *Link {
+	l := &Link{
+		dialer: d, device: device, password: password, upTopic: protocol.UpTopic(device),
+		handler: handler, gateway: rand.IntN(len(d.gateways)),
+	}
+	go l.connect()
+	return l
+}
+
+// Close ends every link. No handler is called after it returns, so a handler must not call it.
+func (d *Dialer) Close() {
+	d.cancel()
+	d.attempts.Lock()
+	defer d.attempts.Unlock()
+	d.poller.Close()
+}

@@ -1,0 +1,127 @@
+package link
+
+import (
+	"errors"
+	"fmt"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"northmere.example/rebound/internal/mqtt"
+	"northmere.example/rebound/internal/readiness"
+)
+
+var errSilent = errors.New("link: the gateway stopped answering")
+
+// session is one connection. It implements readiness.Handler, and its times count from began.
+type session struct {
+	link  *Link
+	conn  *readiness.Conn
+	began time.Time
+	up    atomic.Bool
+
+	keepAlive time.Duration
+	// answered is when the gateway last answered a ping or the subscription, which proves both directions.
+	answered time.Duration
+	// wantPing is set a little before a ping is due, so that it can share a write with a report.
+	wantPing atomic.Bool
+	asked    bool
+}
+
+func newSession(l *Link, conn *readiness.Conn) *session {
+	return &session{link: l, conn: conn, began: time.Now(), keepAlive: l.dialer.config.KeepAlive}
+}
+
+var packetBuffers = sync.Pool{New: func() any { return new([mqtt.MaxPacketBytes]byte) }}
+
+func (s *session) publish(payload []byte) error {
+	room := packetBuffers.Get().(*[mqtt.MaxPacketBytes]byte)
+	defer packetBuffers.Put(room)
+	packets := mqtt.AppendPublish(room[:0], s.link.upTopic, 0, payload)
+	if s.wantPing.CompareAndSwap(true, false) {
+		packets = mqtt.AppendEmpty(packets, mqtt.TypePingreq)
+	}
+	return s.conn.Send(packets)
+}
+
+func (s *session) Receive(data []byte, now time.Time) (int, error) {
+	return mqtt.Each(data, func(p mqtt.Packet) error { return s.handle(p, now) })
+}
+
+func (s *session) handle(p mqtt.Packet, now time.Time) error {
+	switch p.Type {
+	case mqtt.TypePublish:
+		publish, err := mqtt.ParsePublish(p)
+		if receive := s.link.handler.Receive; err == nil && receive != nil && s.current() {
+			receive(publish.Payload)
+		}
+		return err
+	case mqtt.TypePingresp:
+		s.answered, s.asked = now.Sub(s.began), false
+		return nil
+	case mqtt.TypeConnack:
+		return s.connack(p)
+	case mqtt.TypeSuback:
+		s.answered = now.Sub(s.began)
+		return s.suback(p)
+	case mqtt.TypeDisconnect:
+		reason, _ := mqtt.ParseDisconnect(p)
+		return fmt.Errorf("link: the gateway closed the connection: %w", reason)
+	}
+	return fmt.Errorf("link: the gateway sent an unexpected packet of type %d", p.Type)
+}
+
+func (s *session) current() bool { return s.link.present() == s }
+
+func (s *session) connack(p mqtt.Packet) error {
+	connack, err := mqtt.ParseConnack(p)
+	switch {
+	case err != nil:
+		return err
+	case connack.Reason == mqtt.BadCredentials, connack.Reason == mqtt.NotAuthorized:
+		return ErrRefused
+	case connack.Reason.Failed():
+		return fmt.Errorf("link: the gateway refused the connection: %w", connack.Reason)
+	case connack.KeepAliveSeconds != 0:
+		s.keepAlive = min(s.keepAlive, time.Duration(connack.KeepAliveSeconds)*time.Second)
+	}
+	return nil
+}
+
+func (s *session) suback(p mqtt.Packet) error {
+	reason, err := mqtt.ParseSuback(p)
+	switch {
+	case err != nil:
+		return err
+	case reason.Failed():
+		return fmt.Errorf("link: the gateway refused the subscription: %w", reason)
+	}
+	if !s.up.Swap(true) && s.link.handler.Up != nil && s.current() {
+		s.link.handler.Up()
+	}
+	return nil
+}
+
+func (s *session) Tick(now time.Time) {
+	switch quiet := now.Sub(s.began) - s.answered; {
+	case !s.up.Load():
+		if quiet > connectTimeout {
+			s.conn.Close(errSilent)
+		}
+	case quiet >= s.keepAlive*3/4 && !s.asked:
+		s.asked = true
+		s.wantPing.Store(true)
+	case quiet >= s.keepAlive && s.wantPing.CompareAndSwap(true, false):
+		_ = s.conn.Send(mqtt.AppendEmpty(nil, mqtt.TypePingreq)) // a failure comes back through Closed
+	case quiet > s.keepAlive*3/2+readiness.TickInterval:
+		s.conn.Close(errSilent)
+	}
+}
+
+func (s *session) Closed(cause error) {
+	lasted := time.Duration(0)
+	if s.up.Swap(false) {
+		lasted = time.Since(s.began)
+	}
+	s.link.lost(cause, lasted)
+}

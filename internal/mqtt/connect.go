@@ -1,0 +1,123 @@
+package mqtt
+
+import "encoding/binary"
+
+const version = 5
+
+// The connect flags, from section 3.1.2.3.
+const (
+	flagReserved   = 0x01
+	flagCleanStart = 0x02
+	flagWill       = 0x04
+	flagWillQoS    = 0x18
+	flagWillRetain = 0x20
+	flagPassword   = 0x40
+	flagUserName   = 0x80
+)
+
+// Connect opens a connection.
+type Connect struct {
+	ClientID, UserName, Password string
+	KeepAliveSeconds             uint16
+	// MaximumPacketSize is the most that the client will take, or zero for no limit.
+	MaximumPacketSize uint32
+	// WillTopic is empty unless the client left a will. AppendConnect leaves none.
+	WillTopic string
+	// Version is the protocol level that the client spoke. AppendConnect speaks 5.
+	Version byte
+}
+
+// AppendConnect appends a CONNECT for a clean start.
+func AppendConnect(b []byte, c Connect) []byte {
+	body := append(appendString(nil, "MQTT"), version, flagUserName|flagPassword|flagCleanStart)
+	body = binary.BigEndian.AppendUint16(body, c.KeepAliveSeconds)
+	var properties []byte
+	if c.MaximumPacketSize != 0 {
+		properties = binary.BigEndian.AppendUint32([]byte{maximumPacketSize}, c.MaximumPacketSize)
+	}
+	body = appendSized(body, properties)
+	return appendPacket(b, TypeConnect, appendString(appendString(appendString(body, c.ClientID), c.UserName), c.Password))
+}
+
+// ParseConnect parses a connection's first packet. Version is set even with an error.
+func ParseConnect(p Packet) (Connect, error) {
+	r := reader{rest: p.Body}
+	r.require(p.Type == TypeConnect, ProtocolError) // [MQTT-3.1.0-1]
+	name := string(r.text())
+	c := Connect{Version: r.byte()}
+	r.require(name == "MQTT" && c.Version == version, UnsupportedVersion)
+	flags := r.byte()
+	r.require(flags&flagReserved == 0, MalformedPacket) // [MQTT-3.1.2-3]
+	c.KeepAliveSeconds = r.uint16()
+	properties := r.properties(connectProperties)
+	r.require(!properties.present.has(authenticationMethod), BadAuthenticationMethod)
+	r.require(!properties.present.has(authenticationData), ProtocolError)
+	c.MaximumPacketSize = properties.maximumPacketSize
+	c.ClientID = string(r.text())
+	c.WillTopic = r.will(flags)
+	if flags&flagUserName != 0 {
+		c.UserName = string(r.text())
+	}
+	if flags&flagPassword != 0 {
+		c.Password = string(r.binary())
+	}
+	return c, r.finish()
+}
+
+func (r *reader) will(flags byte) (topic string) {
+	if flags&flagWill == 0 {
+		r.require(flags&(flagWillQoS|flagWillRetain) == 0, MalformedPacket) // [MQTT-3.1.2-11], [MQTT-3.1.2-13]
+		return ""
+	}
+	r.delivery(flags&flagWillQoS>>3, flags&flagWillRetain != 0)
+	r.properties(willProperties)
+	topic = string(r.topicName())
+	r.binary()
+	return topic
+}
+
+// Connack answers a Connect.
+type Connack struct {
+	Reason Reason
+	// KeepAliveSeconds, if not zero, replaces the client's.
+	KeepAliveSeconds uint16
+	// AssignedClientID is for a client that gave none. ParseConnack skips it.
+	AssignedClientID string
+}
+
+// AppendConnack appends a CONNACK. One that accepts also declares the limits of this package:
+// no sessions, QoS 2, retained messages, wildcards, subscription identifiers or shared subscriptions.
+func AppendConnack(b []byte, c Connack) []byte {
+	var properties []byte
+	if !c.Reason.Failed() {
+		properties = binary.BigEndian.AppendUint32([]byte{
+			sessionExpiry, 0, 0, 0, 0, maximumQoS, 1, retainAvailable, 0,
+			wildcardsAvailable, 0, subscriptionIDsAvailable, 0, sharingAvailable, 0, maximumPacketSize,
+		}, MaxPacketBytes)
+	}
+	if c.KeepAliveSeconds != 0 {
+		properties = binary.BigEndian.AppendUint16(append(properties, serverKeepAlive), c.KeepAliveSeconds)
+	}
+	if c.AssignedClientID != "" {
+		properties = appendString(append(properties, assignedClientID), c.AssignedClientID)
+	}
+	return appendPacket(b, TypeConnack, appendSized([]byte{0, byte(c.Reason)}, properties))
+}
+
+// AppendRefusal appends the CONNACK that refuses c, in a form that a client of MQTT 3 can read too.
+func AppendRefusal(b []byte, c Connect, reason Reason) []byte {
+	if reason == UnsupportedVersion && c.Version < version {
+		const unacceptableProtocolVersion = 1
+		return appendPacket(b, TypeConnack, []byte{0, unacceptableProtocolVersion})
+	}
+	return AppendConnack(b, Connack{Reason: reason})
+}
+
+// ParseConnack parses a CONNACK.
+func ParseConnack(p Packet) (Connack, error) {
+	r := reader{rest: p.Body}
+	r.require(r.byte() == 0, ProtocolError) // a clean start finds no session
+	c := Connack{Reason: Reason(r.byte())}
+	c.KeepAliveSeconds = r.properties(connackProperties).serverKeepAlive
+	return c, r.finish()
+}

@@ -1,0 +1,96 @@
+package readiness
+
+import (
+	"net"
+	"sync/atomic"
+	"time"
+)
+
+const (
+	// loopSize is how many descriptors share a loop: few enough that their acknowledgements of a plan are read in 0.2 s.
+	loopSize = 1 << 15
+	// A turn serves at most this many connections, each with one read, so a flood cannot starve the rest.
+	turnSize  = 1024
+	readBytes = 16 << 10
+	idleWait  = 100 * time.Millisecond
+)
+
+// loop serves one range of descriptors. Only its goroutine reads or closes them.
+type loop struct {
+	queue     *kernelQueue
+	afterTurn func(time.Time, time.Duration)
+	stopping  atomic.Bool
+	count     atomic.Int64
+	conns     [loopSize]atomic.Pointer[Conn]
+
+	encrypted, plain [readBytes]byte
+}
+
+func newLoop(afterTurn func(time.Time, time.Duration)) (*loop, error) {
+	queue, err := newKernelQueue()
+	return &loop{queue: queue, afterTurn: afterTurn}, err
+}
+
+func (l *loop) add(c *Conn) error {
+	fd := c.socket.fd
+	if err := l.queue.watch(fd); err != nil {
+		return err
+	}
+	// Until this store the loop skips the descriptor, which stays ready.
+	l.count.Add(1)
+	l.conns[fd%loopSize].Store(c)
+	return nil
+}
+
+func (l *loop) run() {
+	defer l.queue.close()
+	var ready []int
+	for lastTick := time.Now(); !l.stopping.Load(); {
+		ready = l.queue.wait(ready[:0], idleWait)
+		now := time.Now()
+		for _, fd := range ready {
+			l.serve(fd, now)
+		}
+		// A full turn means a backlog: silence proves nothing yet, and there is no time to rest.
+		caughtUp := len(ready) < turnSize
+		if since := now.Sub(lastTick); caughtUp && since >= TickInterval || since >= 10*TickInterval {
+			lastTick = now
+			l.each(func(c *Conn) { c.handler.Tick(now) })
+		}
+		rest := min(maxRest, time.Duration(l.count.Load())*restPerConnection)
+		l.afterTurn(now, rest)
+		if caughtUp {
+			time.Sleep(rest)
+		}
+	}
+	l.each(func(c *Conn) { l.remove(c, net.ErrClosed) })
+}
+
+func (l *loop) serve(fd int, now time.Time) {
+	c := l.conns[fd%loopSize].Load()
+	if c == nil {
+		return
+	}
+	err := c.socket.fill(l.encrypted[:])
+	if err == nil {
+		err = c.decrypt(l.plain[:], now)
+	}
+	if err != nil {
+		l.remove(c, err)
+	}
+}
+
+func (l *loop) remove(c *Conn, cause error) {
+	l.conns[c.socket.fd%loopSize].Store(nil)
+	l.count.Add(-1)
+	l.queue.unwatch(c.socket.fd)
+	c.finish(cause)
+}
+
+func (l *loop) each(visit func(*Conn)) {
+	for i := range l.conns {
+		if c := l.conns[i].Load(); c != nil {
+			visit(c)
+		}
+	}
+}

@@ -1,0 +1,98 @@
+// Package readiness holds many mostly idle TLS connections cheaply. After its
+// handshake a connection leaves the Go runtime's poller, and has no goroutine
+// and no buffer of its own beyond those of crypto/tls. One loop reads thousands.
+//
+// A wake-up costs more than the message that caused it, so a loop rests between
+// turns and lets messages gather: one microsecond for each connection it holds,
+// and never more than 25 ms. That delay is the price of this package.
+package readiness
+
+import (
+	"net"
+	"sync"
+	"time"
+)
+
+const (
+	restPerConnection = time.Microsecond
+	maxRest           = 25 * time.Millisecond
+	// TickInterval is about how often each handler's Tick is called.
+	TickInterval = time.Second
+)
+
+// Handler serves one connection. Its methods are called one at a time, and must not block.
+type Handler interface {
+	// Receive gets the bytes that it has not yet used, and returns how many it
+	// now has. It must not keep data, and must bound how much it leaves unused.
+	Receive(data []byte, now time.Time) (used int, err error)
+	// Tick is for timeouts.
+	Tick(now time.Time)
+	// Closed is the last call. Its cause is the first error, or the one given to Close.
+	Closed(cause error)
+}
+
+// Poller serves attached connections.
+type Poller struct {
+	afterTurn func(now time.Time, rest time.Duration)
+	running   sync.WaitGroup
+
+	mu     sync.Mutex
+	loops  map[int]*loop
+	closed bool
+}
+
+// New returns a poller. If afterTurn is not nil, each loop calls it when it has
+// served a batch, and when idle, with the time for which that loop rests between turns.
+func New(afterTurn func(now time.Time, rest time.Duration)) *Poller {
+	if afterTurn == nil {
+		afterTurn = func(time.Time, time.Duration) {}
+	}
+	return &Poller{afterTurn: afterTurn, loops: map[int]*loop{}}
+}
+
+// Attach hands a connection to a handler once its handshake is over. The
+// handler's Closed is always called in the end, perhaps before Attach returns.
+func (p *Poller) Attach(c *Conn, handler Handler) {
+	c.handler = handler
+	if err := p.attach(c); err != nil {
+		c.finish(err)
+	}
+}
+
+func (p *Poller) attach(c *Conn) error {
+	if err := c.socket.detach(); err != nil {
+		return err
+	}
+	// The read that ended the handshake may have brought more than was asked for.
+	var room [512]byte
+	if err := c.decrypt(room[:], time.Now()); err != nil {
+		return err
+	}
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if p.closed {
+		return net.ErrClosed
+	}
+	// The system hands out the lowest free descriptor, so loops fill one after another.
+	number := c.socket.fd / loopSize
+	if p.loops[number] == nil {
+		l, err := newLoop(p.afterTurn)
+		if err != nil {
+			return err
+		}
+		p.loops[number] = l
+		p.running.Go(l.run)
+	}
+	return p.loops[number].add(c)
+}
+
+// Close closes every connection, and returns when their handlers have been told.
+func (p *Poller) Close() {
+	p.mu.Lock()
+	p.closed = true
+	for _, l := range p.loops {
+		l.stopping.Store(true)
+	}
+	p.mu.Unlock()
+	p.running.Wait()
+}
