@@ -84,6 +84,18 @@ type SafeToStop struct {
 	Reason string `json:"reason"`
 }
 
+// ForceGate lets a gated server go on without servers that are missing.
+type ForceGate struct {
+	AcceptLoss bool `json:"accept_loss,omitempty" doc:"Writes that only the missing servers hold are lost. Without this, nothing changes."`
+}
+
+// Gate is the state of one server's start-up gate.
+type Gate struct {
+	Server  string   `json:"server"`
+	Open    bool     `json:"open"`
+	Missing []string `json:"missing,omitempty" doc:"The servers that it waits to hear from."`
+}
+
 // ClockStart starts the clock of a cluster that was founded for simulation.
 type ClockStart struct {
 	Origin time.Time `json:"origin" doc:"The real time at which it begins to run."`
@@ -93,4 +105,6 @@ type ClockStart struct {
 type Fault struct {
 	ClockStepS float64  `json:"clock_step_s,omitempty" doc:"Steps its clock."`
 	FsyncMs    *float64 `json:"fsync_ms,omitempty" doc:"Delays each sync; 0 ends that."`
+
+	Block *[]string `json:"block,omitempty" doc:"The servers to which it stops sending. An empty list heals."`
 }

@@ -18,6 +18,17 @@ type Feeder struct {
 	Homes        int    `json:"homes"`
 }
 
+// ImportOptions say how to read imported CSV files.
+type ImportOptions struct {
+	DryRun bool     `query:"dry_run" doc:"Check and compare, and change nothing."`
+	Map    []string `query:"map,explode" doc:"table.column=Header takes a column from under another header."`
+	Set    []string `query:"set,explode" doc:"table.column=value fills a column that the file lacks."`
+
+	TimeZone  string `query:"time_zone" doc:"For times without an offset: an IANA name, or an offset such as -05:00."`
+	DateOrder string `query:"date_order" enum:"mdy,dmy" doc:"For dates such as 01/02/2027."`
+	Decimal   string `query:"decimal" enum:"point,comma" doc:"For numbers such as 1,250."`
+}
+
 // ImportResult says what a fleet import changed, or would change. Rows that
 // the files do not mention stay as they are.
 type ImportResult struct {
@@ -27,6 +38,8 @@ type ImportResult struct {
 	Devices      Diff `json:"devices"`
 
 	Changes []RowChange `json:"changes,omitempty" doc:"The first 100 rows that differ from the enrolled ones."`
+
+	IgnoredColumns []string `json:"ignored_columns,omitempty"`
 }
 
 // Diff counts one table's rows by what an import does to them.
@@ -47,6 +60,8 @@ type RowChange struct {
 type Accepted struct {
 	DryRun   bool `json:"dry_run,omitempty"`
 	Readings int  `json:"readings"`
+
+	IgnoredColumns []string `json:"ignored_columns,omitempty"`
 }
 
 // MeterReading is a transformer's mean load over the interval that ended at End.

@@ -51,6 +51,8 @@ type StoryLine struct {
 	At   time.Time `json:"at"`
 	Kind EntryKind `json:"kind"`
 	Text string    `json:"text"`
+
+	Override bool `json:"override,omitempty" doc:"By the resident, or by an operator on their behalf."`
 }
 
 // Release frees a home from its plans now. It is recorded as an override.

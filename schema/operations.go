@@ -36,7 +36,7 @@ type OperatorToken struct {
 
 // Settings are the cluster's options.
 type Settings struct {
-	TimeZone      string `json:"time_zone" doc:"An IANA name, for display and for imported times without a zone."`
+	TimeZone      string `json:"time_zone" doc:"An IANA name. The console and the CLI show times in it."`
 	AlarmWebhook  string `json:"alarm_webhook,omitempty" maxLength:"2048" doc:"A URL that is sent each new alarm as JSON."`
 	RetentionDays int    `json:"retention_days,omitempty" minimum:"0" doc:"How long the record is kept. Absent means for ever."`
 }

@@ -1,0 +1,39 @@
+// Package localtime turns what a wall clock shows into a moment, without
+// guessing on the days that have 23 or 25 hours.
+package localtime
+
+import (
+	"fmt"
+	"time"
+)
+
+// Zone loads an IANA zone. It refuses "Local", which would differ from host to host.
+func Zone(name string) (*time.Location, error) {
+	zone, err := time.LoadLocation(name)
+	if err != nil || name == "" || zone == time.Local {
+		return nil, fmt.Errorf("%q is not a time zone; give a name such as America/New_York", name)
+	}
+	return zone, nil
+}
+
+// Resolve returns the moment at which clocks in zone show the date and time
+// that wall has in UTC. Its error continues a sentence about the time.
+func Resolve(wall time.Time, zone *time.Location) (time.Time, error) {
+	var found []time.Time
+	// The offsets a day either side are the only ones that can apply.
+	for _, side := range []time.Duration{-24 * time.Hour, 24 * time.Hour} {
+		_, offset := wall.Add(side).In(zone).Zone()
+		at := wall.Add(-time.Duration(offset) * time.Second).In(zone)
+		if _, actual := at.Zone(); actual == offset && (len(found) == 0 || !found[0].Equal(at)) {
+			found = append(found, at)
+		}
+	}
+	switch len(found) {
+	case 0:
+		return time.Time{}, fmt.Errorf("does not exist in %s, whose clocks go forward then; correct it or add its offset", zone)
+	case 1:
+		return found[0], nil
+	}
+	return time.Time{}, fmt.Errorf("happens twice in %s, whose clocks go back then; add its offset, %s or %s",
+		zone, found[0].Format("-07:00"), found[1].Format("-07:00"))
+}
