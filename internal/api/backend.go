@@ -34,7 +34,7 @@ type Fleet interface {
 	// ImportFleet adds and updates rows, all or nothing. Each row is sound by
 	// itself and ids are unique within a table. The backend checks references
 	// and that a home has at most one heater and one battery, and reports faults
-	// as schema.RowError with Table and ID.
+	// as schema.RowError with Table and ID. A home with no opt-out keeps the one it has.
 	ImportFleet(ctx context.Context, by string, fleet grid.Fleet, dryRun bool) (schema.ImportResult, error)
 	// TransformersOf returns each device's transformer, or "" for an unknown device.
 	TransformersOf(ctx context.Context, devices []string) ([]string, error)
@@ -119,6 +119,8 @@ type Cluster interface {
 	RemoveMember(ctx context.Context, by, name string) error
 	MoveShards(ctx context.Context, by string, move schema.ShardMove) error
 	SafeToStop(ctx context.Context, name string) (schema.SafeToStop, error)
+	// ForceGate acts on this server, and works while it is gated. Without acceptLoss it only reports.
+	ForceGate(ctx context.Context, by string, acceptLoss bool) (schema.Gate, error)
 	Backup(ctx context.Context, by string, to io.Writer) error
 	RotateCertificates(ctx context.Context, by string) error
 

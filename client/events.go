@@ -1,0 +1,85 @@
+package client
+
+import (
+	"cmp"
+	"context"
+	"io"
+
+	"northmere.example/rebound/protocol"
+	"northmere.example/rebound/schema"
+)
+
+// Format is the form of an export.
+type Format string
+
+// The formats.
+const (
+	CSV       Format = "csv"
+	JSONLines Format = "jsonl"
+)
+
+// Preview asks how much an event could give, and reserves nothing.
+func (c *Client) Preview(ctx context.Context, preview schema.PreviewRequest) (schema.Preview, error) {
+	return fetch[schema.Preview](ctx, c, post(pathOf("previews"), preview).slowly())
+}
+
+// Call calls an event and returns its decision. A refusal is a decision, not an error.
+func (c *Client) Call(ctx context.Context, call schema.Call) (schema.Event, error) {
+	call.RequestID = cmp.Or(call.RequestID, NewRequestID())
+	return fetch[schema.Event](ctx, c, post(pathOf("events"), call))
+}
+
+// Change extends, shortens or cancels an event, or with DryRun says what that would do.
+func (c *Client) Change(ctx context.Context, id protocol.EventID, change schema.ChangeRequest) (schema.ChangeResult, error) {
+	change.RequestID = cmp.Or(change.RequestID, NewRequestID())
+	return fetch[schema.ChangeResult](ctx, c, post(pathOf("events", id, "changes"), change))
+}
+
+// Events lists all events, newest first.
+func (c *Client) Events(ctx context.Context) ([]schema.Event, error) {
+	return fetch[[]schema.Event](ctx, c, get(pathOf("events"), nil))
+}
+
+// EventStatus returns an event as it runs.
+func (c *Client) EventStatus(ctx context.Context, id protocol.EventID) (schema.EventStatus, error) {
+	return fetch[schema.EventStatus](ctx, c, get(pathOf("events", id), nil))
+}
+
+// EventLimits says why each transformer that was scaled down or refused was.
+func (c *Client) EventLimits(ctx context.Context, id protocol.EventID) ([]schema.Limit, error) {
+	return fetch[[]schema.Limit](ctx, c, get(pathOf("events", id, "limits"), nil))
+}
+
+// Reduction reports what an event has delivered.
+func (c *Client) Reduction(ctx context.Context, id protocol.EventID, query schema.ReductionQuery) (schema.Reduction, error) {
+	narrow := parameters("feeder", query.Feeder, "transformer", query.Transformer)
+	return fetch[schema.Reduction](ctx, c, get(pathOf("events", id, "reduction"), narrow))
+}
+
+// Settlement yields what each home gave in an event.
+func (c *Client) Settlement(ctx context.Context, id protocol.EventID, yield func(schema.Settlement) error) error {
+	return each(ctx, c, settlementRequest(id, JSONLines), yield)
+}
+
+// ExportSettlement writes an event's settlement to w.
+func (c *Client) ExportSettlement(ctx context.Context, id protocol.EventID, format Format, w io.Writer) error {
+	return c.copyTo(ctx, settlementRequest(id, format), w)
+}
+
+func settlementRequest(id protocol.EventID, format Format) request {
+	return get(pathOf("events", id, "settlement"), parameters("format", format))
+}
+
+// Record yields entries of the record.
+func (c *Client) Record(ctx context.Context, query schema.RecordQuery, yield func(schema.Entry) error) error {
+	return each(ctx, c, recordRequest(query, JSONLines), yield)
+}
+
+// ExportRecord writes entries of the record to w.
+func (c *Client) ExportRecord(ctx context.Context, query schema.RecordQuery, format Format, w io.Writer) error {
+	return c.copyTo(ctx, recordRequest(query, format), w)
+}
+
+func recordRequest(query schema.RecordQuery, format Format) request {
+	return get(pathOf("record"), parameters("event", query.Event, "home", query.Home, "format", format))
+}

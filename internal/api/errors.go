@@ -1,0 +1,87 @@
+package api
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"net/http"
+	"strings"
+
+	"github.com/danielgtaylor/huma/v2"
+
+	"northmere.example/rebound/schema"
+)
+
+var statusByCode = map[schema.Code]int{
+	schema.Invalid:         http.StatusBadRequest,
+	schema.Unauthenticated: http.StatusUnauthorized,
+	schema.Forbidden:       http.StatusForbidden,
+	schema.NotFound:        http.StatusNotFound,
+	schema.Conflict:        http.StatusConflict,
+	schema.TooLarge:        http.StatusRequestEntityTooLarge,
+	schema.Unavailable:     http.StatusServiceUnavailable,
+	schema.Internal:        http.StatusInternalServerError,
+}
+
+// maxDetails bounds how many faults of one request's form are spelt out.
+const maxDetails = 10
+
+// problem is a schema.Error that knows its HTTP status.
+type problem schema.Error
+
+func (p *problem) Error() string  { return p.Message }
+func (p *problem) GetStatus() int { return statusByCode[p.Code] }
+
+// huma finds faults in a request's form itself, and has only this global hook to word them.
+func init() {
+	huma.NewError = func(status int, message string, faults ...error) huma.StatusError {
+		code := schema.Invalid
+		for known, knownStatus := range statusByCode {
+			if knownStatus == status {
+				code = known
+			}
+		}
+		var details []string
+		for _, fault := range faults[:min(len(faults), maxDetails)] {
+			details = append(details, describe(fault))
+		}
+		if len(details) > 0 {
+			message = strings.Join(details, "; ")
+		}
+		return &problem{Code: code, Message: message}
+	}
+}
+
+// describe names a fault's place and leaves out the value, which may be the whole body.
+func describe(fault error) string {
+	if detail, ok := errors.AsType[*huma.ErrorDetail](fault); ok {
+		return strings.TrimPrefix(detail.Location, "body.") + ": " + detail.Message
+	}
+	return fault.Error()
+}
+
+// problemOf returns what the caller may know of err.
+func (s *service) problemOf(err error) *problem {
+	if public, ok := errors.AsType[*schema.Error](err); ok {
+		return (*problem)(public)
+	}
+	if errors.Is(err, context.DeadlineExceeded) || errors.Is(err, context.Canceled) {
+		return &problem{Code: schema.Unavailable, Message: "the cluster did not answer in time; repeat the request"}
+	}
+	s.log.Error("request failed", "error", err)
+	return &problem{Code: schema.Internal, Message: "the server failed; its log has the cause"}
+}
+
+func (s *service) writeError(w http.ResponseWriter, err error) {
+	problem := s.problemOf(err)
+	if problem.Code == schema.Unauthenticated {
+		w.Header().Set("WWW-Authenticate", "Bearer")
+	}
+	writeJSON(w, problem.GetStatus(), problem)
+}
+
+func writeJSON(w http.ResponseWriter, status int, value any) {
+	w.Header().Set("Content-Type", "application/json")
+	w.WriteHeader(status)
+	_ = json.NewEncoder(w).Encode(value) // fails only if the caller has gone
+}

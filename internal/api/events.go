@@ -1,0 +1,73 @@
+package api
+
+import (
+	"context"
+
+	"northmere.example/rebound/protocol"
+	"northmere.example/rebound/schema"
+)
+
+// EventPath names an event. Like the other shared parameters, it is exported so that huma can fill it.
+type EventPath struct {
+	Event protocol.EventID `path:"event" minimum:"1"`
+}
+
+type changeInput struct {
+	EventPath
+	Body schema.ChangeRequest
+}
+
+type reductionInput struct {
+	EventPath
+	schema.ReductionQuery
+}
+
+type settlementInput struct {
+	EventPath
+	Export
+}
+
+type recordInput struct {
+	schema.RecordQuery
+	Export
+}
+
+func (s *service) routeEvents() {
+	answer(s, operation("POST /v1/previews", schema.RoleViewer, "preview", "Ask how much an event could give"),
+		func(ctx context.Context, in *body[schema.PreviewRequest]) (schema.Preview, error) {
+			return s.backend.Preview(ctx, in.Body)
+		})
+	answer(s, operation("POST /v1/events", schema.RoleOperator, "call", "Call an event"),
+		func(ctx context.Context, in *body[schema.Call]) (schema.Event, error) {
+			return s.backend.Call(ctx, caller(ctx), in.Body)
+		})
+	answer(s, operation("POST /v1/events/{event}/changes", schema.RoleOperator, "change", "Extend, shorten or cancel an event"), s.change)
+	list(s, operation("GET /v1/events", schema.RoleViewer, "events", "List events, newest first"), plain(s.backend.Events))
+	answer(s, operation("GET /v1/events/{event}", schema.RoleViewer, "event-status", "Read an event as it runs"),
+		func(ctx context.Context, in *EventPath) (schema.EventStatus, error) {
+			return s.backend.EventStatus(ctx, in.Event)
+		})
+	list(s, operation("GET /v1/events/{event}/limits", schema.RoleViewer, "event-limits", "List the transformers that gave less than asked"),
+		func(ctx context.Context, in *EventPath) ([]schema.Limit, error) {
+			return s.backend.EventLimits(ctx, in.Event)
+		})
+	answer(s, operation("GET /v1/events/{event}/reduction", schema.RoleViewer, "reduction", "Report what an event has delivered"),
+		func(ctx context.Context, in *reductionInput) (schema.Reduction, error) {
+			return s.backend.Reduction(ctx, in.Event, in.ReductionQuery)
+		})
+	export(s, operation("GET /v1/events/{event}/settlement", schema.RoleViewer, "settlement", "Export what each home gave"), settlementSheet,
+		func(ctx context.Context, in *settlementInput, yield func(schema.Settlement) error) error {
+			return s.backend.Settlement(ctx, in.Event, yield)
+		})
+	export(s, operation("GET /v1/record", schema.RoleViewer, "record", "Export the record of an event, a home, or operators' actions"), recordSheet,
+		func(ctx context.Context, in *recordInput, yield func(schema.Entry) error) error {
+			return s.backend.Record(ctx, in.RecordQuery, yield)
+		})
+}
+
+func (s *service) change(ctx context.Context, in *changeInput) (schema.ChangeResult, error) {
+	if in.Body.Cancel == (in.Body.ByMin != 0) {
+		return schema.ChangeResult{}, schema.Errorf(schema.Invalid, "give either cancel or a by_min other than 0")
+	}
+	return s.backend.Change(ctx, caller(ctx), in.Event, in.Body)
+}

@@ -1,0 +1,70 @@
+package api
+
+import (
+	"context"
+	"time"
+
+	"northmere.example/rebound/schema"
+)
+
+// maxLedgerSpan bounds the minutes in one answer.
+const maxLedgerSpan = 72 * time.Hour
+
+// TransformerPath names a transformer.
+type TransformerPath struct {
+	Transformer string `path:"transformer"`
+}
+
+type transformerInput[T any] struct {
+	TransformerPath
+	Body T
+}
+
+type ledgerInput struct {
+	TransformerPath
+	schema.Span
+}
+
+type heatingInput struct {
+	Transformer string `query:"transformer" doc:"Absent means all."`
+	Export
+}
+
+func (s *service) routeTransformers() {
+	list(s, operation("GET /v1/transformers", schema.RoleViewer, "transformers", "List transformers, worst first"),
+		func(ctx context.Context, in *schema.TransformerQuery) ([]schema.Transformer, error) {
+			return s.backend.Transformers(ctx, *in)
+		})
+	answer(s, operation("GET /v1/transformers/{transformer}/ledger", schema.RoleViewer, "ledger", "Read a transformer's bookings by minute"), s.ledger)
+	act(s, operation("POST /v1/transformers/{transformer}/derate", schema.RoleOperator, "derate", "Set a transformer's limit"), s.derate)
+	answer(s, operation("POST /v1/transformers/{transformer}/shed", schema.RoleOperator, "shed", "Cut all that can be cut on a transformer now"),
+		func(ctx context.Context, in *transformerInput[schema.Shed]) (schema.Event, error) {
+			return s.backend.Shed(ctx, caller(ctx), in.Transformer, in.Body)
+		})
+	export(s, operation("GET /v1/heating", schema.RoleViewer, "heating", "Export hot spots, loss of life and proposed winter ratings"), heatingSheet,
+		func(ctx context.Context, in *heatingInput, yield func(schema.Heating) error) error {
+			return s.backend.Heating(ctx, in.Transformer, yield)
+		})
+}
+
+func (s *service) ledger(ctx context.Context, in *ledgerInput) (schema.Ledger, error) {
+	from, until := in.From, in.Until
+	if from.IsZero() {
+		from = s.backend.Now()
+	}
+	if until.IsZero() {
+		until = s.backend.Now()
+	}
+	backwards := !in.From.IsZero() && !in.Until.IsZero() && !until.After(from)
+	if backwards || until.Sub(from) > maxLedgerSpan {
+		return schema.Ledger{}, schema.Errorf(schema.Invalid, "until must be after from, by at most %.0f hours", maxLedgerSpan.Hours())
+	}
+	return s.backend.Ledger(ctx, in.Transformer, in.Span)
+}
+
+func (s *service) derate(ctx context.Context, in *transformerInput[schema.Derate]) error {
+	if (in.Body.LimitKW > 0) == (in.Body.PctOfBefore > 0) {
+		return schema.Errorf(schema.Invalid, "give either limit_kw or pct_of_before, above 0")
+	}
+	return s.backend.Derate(ctx, caller(ctx), in.Transformer, in.Body)
+}

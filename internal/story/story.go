@@ -1,0 +1,203 @@
+// Package story puts the record into plain words, for an operator who has a resident on the telephone.
+package story
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+	"time"
+
+	"northmere.example/rebound/protocol"
+	"northmere.example/rebound/schema"
+)
+
+// Teller words entries, with times in Zone. It calls Devices by their kind, and any other by its id.
+type Teller struct {
+	Zone    *time.Location
+	Devices []schema.DeviceState
+}
+
+// Tell returns one home's entries in the order in which things happened, with
+// the calls and changes of the events that they mention.
+func (t Teller) Tell(entries []schema.Entry, events []schema.Event) []schema.StoryLine {
+	lines := []schema.StoryLine{}
+	mentioned := map[protocol.EventID]bool{}
+	for _, entry := range entries {
+		for _, id := range entry.Events {
+			mentioned[id] = true
+		}
+	}
+	for _, event := range events {
+		if mentioned[event.ID] {
+			lines = append(lines, t.eventLines(event)...)
+		}
+	}
+	for _, entry := range entries {
+		// An action on no home in particular is a call or a change, and is told already.
+		if entry.Kind != schema.EntryHeadroom && (entry.Kind != schema.EntryAction || entry.Home != "") {
+			lines = append(lines, t.Line(entry))
+		}
+	}
+	slices.SortStableFunc(lines, func(a, b schema.StoryLine) int { return a.At.Compare(b.At) })
+	return lines
+}
+
+func (t Teller) eventLines(event schema.Event) []schema.StoryLine {
+	name := fmt.Sprintf("event %d", event.ID)
+	if event.Call.Name != "" {
+		name += " (" + event.Call.Name + ")"
+	}
+	end := event.Call.Start.Add(time.Duration(event.Call.DurationMin) * time.Minute)
+	lines := []schema.StoryLine{{
+		At: event.CalledAt, Kind: schema.EntryAction,
+		Text: fmt.Sprintf("%s called %s, from %s to %s.", event.CalledBy, name, t.clock(event.Call.Start), t.clock(end)),
+	}}
+	for _, change := range event.Changes {
+		text := fmt.Sprintf("%s extended %s by %d minutes, to %s.", change.By, name, change.ByMin, t.clock(change.End))
+		switch {
+		case change.Cancel:
+			text = fmt.Sprintf("%s cancelled %s.", change.By, name)
+		case change.ByMin < 0:
+			text = fmt.Sprintf("%s shortened %s by %d minutes, to %s.", change.By, name, -change.ByMin, t.clock(change.End))
+		}
+		lines = append(lines, schema.StoryLine{At: change.At, Kind: schema.EntryAction, Text: text})
+	}
+	return lines
+}
+
+// Line words one entry. A note is dated when it happened, if its device knew.
+func (t Teller) Line(entry schema.Entry) schema.StoryLine {
+	line := schema.StoryLine{At: entry.At, Kind: entry.Kind, Override: KindOf(entry) == kindOverride}
+	device := t.device(entry.Device)
+	switch {
+	case entry.Action != nil:
+		line.Text = describeAction(*entry.Action)
+	case entry.Plan != nil:
+		line.Text = fmt.Sprintf("Plan %s was issued to %s: %s.", version(entry.Plan.Version), device, t.describePlan(entry.Plan))
+	case entry.Note != nil && entry.Note.At == 0:
+		line.Text = t.describeNote(*entry.Note, device) + " The device had no clock; this is when it was recorded."
+	case entry.Note != nil:
+		line.At, line.Text = entry.Note.At.Time(), t.describeNote(*entry.Note, device)
+	case entry.Kind == schema.EntryAck:
+		line.Text = fmt.Sprintf("Plan %s was stored and acknowledged by %s.", version(entry.Version), device)
+	case entry.Kind == schema.EntryDecline:
+		line.Text = fmt.Sprintf("Plan %s reached %s too late, and was declined.", version(entry.Version), device)
+	case entry.Kind == schema.EntryHeadroom:
+		line.Text = fmt.Sprintf("Headroom of up to %.1f kW was committed.", entry.Headroom.Peak().KW())
+	}
+	return line
+}
+
+const kindOverride = "override"
+
+var noteKinds = map[protocol.NoteKind]string{
+	protocol.NoteOverride: kindOverride, protocol.NoteFloorRun: "floor_run", protocol.NoteFallback: "fallback",
+	protocol.NoteHeld: "held", protocol.NoteRestart: "restart", protocol.NotePowerCut: "power_cut",
+}
+
+// KindOf names an entry more closely than its kind does: by its note's kind or its action's verb.
+func KindOf(entry schema.Entry) string {
+	switch {
+	case entry.Action != nil && entry.Action.Verb == schema.VerbRelease:
+		return kindOverride
+	case entry.Action != nil:
+		return string(entry.Action.Verb)
+	case entry.Note != nil && noteKinds[entry.Note.Kind] != "":
+		return noteKinds[entry.Note.Kind]
+	}
+	return string(entry.Kind)
+}
+
+var deeds = map[schema.Verb]string{
+	schema.VerbCall:     "called an event",
+	schema.VerbExtend:   "extended an event",
+	schema.VerbShorten:  "shortened an event",
+	schema.VerbCancel:   "cancelled an event",
+	schema.VerbShed:     "shed a transformer",
+	schema.VerbDerate:   "changed a transformer's limit",
+	schema.VerbRelease:  "released the home from its plans, as an override",
+	schema.VerbMove:     "moved the home to another transformer",
+	schema.VerbUnenrol:  "unenrolled the home",
+	schema.VerbOptOut:   "changed the home's opt-out",
+	schema.VerbRevoke:   "revoked a device's password",
+	schema.VerbReset:    "reset a device",
+	schema.VerbFreeze:   "froze new plans",
+	schema.VerbUnfreeze: "allowed new plans again",
+	schema.VerbImport:   "imported data",
+}
+
+func describeAction(action schema.Action) string {
+	deed, known := deeds[action.Verb]
+	if !known {
+		deed = "made a change"
+	}
+	if action.Detail != "" {
+		deed += ": " + strings.TrimSuffix(action.Detail, ".")
+	}
+	return action.Operator + " " + deed + "."
+}
+
+func (t Teller) describeNote(note protocol.Note, device string) string {
+	switch note.Kind {
+	case protocol.NoteOverride:
+		if note.Until == 0 {
+			return fmt.Sprintf("The resident overrode the plan, which freed %s.", device)
+		}
+		return fmt.Sprintf("The resident overrode the plan, which freed %s until %s.", device, t.minute(note.Until))
+	case protocol.NoteFloorRun:
+		return fmt.Sprintf("The house cooled to its comfort floor, so %s ran.", device)
+	case protocol.NoteFallback:
+		return fmt.Sprintf("With its clock lost, %s went over to its fallback cycle.", device)
+	case protocol.NoteHeld:
+		return fmt.Sprintf("Plan %s took effect on %s.", version(note.Plan), device)
+	case protocol.NoteRestart:
+		return fmt.Sprintf("Recovery began on %s.", device)
+	case protocol.NotePowerCut:
+		return fmt.Sprintf("A power cut stopped %s until %s.", device, t.minute(note.Until))
+	}
+	return fmt.Sprintf("A note of kind %d came from %s.", note.Kind, device)
+}
+
+func (t Teller) describePlan(plan *protocol.Plan) string {
+	if len(plan.Caps) == 0 && len(plan.Discharge) == 0 {
+		return "run normally"
+	}
+	var parts []string
+	if plan.Boost > 0 {
+		parts = append(parts, fmt.Sprintf("preheat by %.1f °C until %s", plan.Boost.C(), t.minute(plan.BoostUntil)))
+	}
+	if peak := plan.Discharge.Peak(); peak > 0 {
+		parts = append(parts, fmt.Sprintf("supply the home with up to %.1f kW until %s", peak.KW(), t.minute(plan.CutEnd)))
+	}
+	if held := slices.IndexFunc(plan.Caps, func(step protocol.Step) bool { return step.Watts == 0 }); held >= 0 {
+		parts = append(parts, "hold back from "+t.minute(plan.Caps[held].From))
+	}
+	if plan.Restart > 0 && plan.Restart < plan.End() {
+		parts = append(parts, fmt.Sprintf("recover from %s at up to %.1f kW", t.minute(plan.Restart), plan.RestartLoad().KW()))
+	}
+	return strings.Join(append(parts, "run normally from "+t.minute(plan.End())), ", ")
+}
+
+var deviceWords = map[string]string{
+	"heat_pump": "the heat pump", "resistance": "the electric heating", "furnace": "the furnace", "battery": "the battery",
+}
+
+func (t Teller) device(id string) string {
+	for _, device := range t.Devices {
+		if word, known := deviceWords[device.Kind]; known && device.ID == id {
+			return word
+		}
+	}
+	return "device " + id
+}
+
+// version counts plans as people do, and names the generation only after a restore.
+func version(v protocol.Version) string {
+	if v.Generation() > 1 {
+		return fmt.Sprintf("%d.%d", v.Generation(), uint32(v))
+	}
+	return fmt.Sprint(uint32(v))
+}
+
+func (t Teller) clock(at time.Time) string       { return at.In(t.Zone).Format("15:04 MST") }
+func (t Teller) minute(m protocol.Minute) string { return t.clock(m.Start().Time()) }
