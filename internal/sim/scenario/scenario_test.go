@@ -11,6 +11,7 @@ import (
 	"testing"
 
 	"northmere.example/rebound/internal/sim/chance"
+	"northmere.example/rebound/internal/sim/timed"
 	"northmere.example/rebound/protocol"
 	"northmere.example/rebound/scenarios"
 )
@@ -134,7 +135,7 @@ func TestAgendaFollowsAcknowledgements(t *testing.T) {
 - {at: d1 17:00, id: first, do: add_server}`, "", Options{})
 	agenda := NewAgenda(s)
 	var order []int
-	for now := agenda.Next(); now != Never; now = agenda.Next() {
+	for now := agenda.Next(); now != timed.Never; now = agenda.Next() {
 		step, _ := agenda.Take(now)
 		order = append(order, step)
 		agenda.Acknowledge(step, now+1)

@@ -1,0 +1,217 @@
+package world
+
+import (
+	"slices"
+
+	"northmere.example/rebound/internal/check"
+	"northmere.example/rebound/protocol"
+)
+
+const (
+	// wheelSpan is how far ahead the wheel reaches. Anything later waits on the queue of events.
+	wheelSpan = 160 * protocol.Second
+	// maxBuffered bounds what a device keeps while its link is down.
+	maxBuffered = 1000
+	// probe is a request for the time that no device would make, so it ignores the answer.
+	// The answer shows when a server has heard a device that is back from a cut.
+	probe = 1<<63 + 1
+)
+
+// uplink is a report on its way.
+type uplink struct {
+	port   Port
+	made   protocol.Instant
+	report protocol.Report
+}
+
+func newUplink(port Port, made protocol.Instant, r *protocol.Report) uplink {
+	u := uplink{port, made, *r}
+	u.report.Notes = slices.Clone(r.Notes)
+	return u
+}
+
+// reportWheel times routine reports to the nearest grain. They are nearly all of
+// a run's messages, and a ring of buckets costs far less for each than a heap.
+type reportWheel struct {
+	grain   protocol.Millis
+	next    protocol.Instant // when buckets[first] is due
+	first   int
+	buckets []bucket
+}
+
+type bucket struct {
+	reporters []Port
+	arrivals  []uplink
+}
+
+func newReportWheel(start protocol.Instant, grain protocol.Millis) reportWheel {
+	return reportWheel{grain: grain, next: start, buckets: make([]bucket, wheelSpan/grain)}
+}
+
+func (w *reportWheel) grains(d protocol.Millis) int32 { return int32(max((d+w.grain/2)/w.grain, 1)) }
+
+func (w *reportWheel) ahead(grains int32) *bucket {
+	i := w.first + int(grains)
+	if i >= len(w.buckets) {
+		i -= len(w.buckets)
+	}
+	return &w.buckets[i]
+}
+
+// addReporter grows the ring for a device that reports seldom, so call it only before the wheel turns.
+func (w *reportWheel) addReporter(phase, period int32, port Port) {
+	if missing := int(period) + 1 - len(w.buckets); missing > 0 {
+		w.buckets = append(w.buckets, make([]bucket, missing)...)
+	}
+	w.buckets[phase].reporters = append(w.buckets[phase].reporters, port)
+}
+
+// turnWheel delivers the delayed reports that are due, and has the devices whose turn it is make theirs.
+func (p *Partition) turnWheel() {
+	w := &p.reports
+	due := &w.buckets[w.first]
+	for i := range due.arrivals {
+		u := &due.arrivals[i]
+		p.arrive(&p.nodes[u.port], &u.report, u.made)
+	}
+	for _, port := range due.reporters {
+		n := &p.nodes[port]
+		later := w.ahead(n.period)
+		later.reporters = append(later.reporters, port)
+		if n.up {
+			p.transmit(n, p.makeReport(n), p.now, true)
+		} else if n.special && !n.off && n.bufferFrom != 0 && p.now >= n.bufferFrom && len(n.buffered) < maxBuffered {
+			n.buffered = append(n.buffered, newUplink(port, p.now, p.makeReport(n)))
+		}
+	}
+	due.reporters, due.arrivals = due.reporters[:0], due.arrivals[:0]
+	w.first, w.next = (w.first+1)%len(w.buckets), w.next.Add(w.grain)
+}
+
+func (p *Partition) makeReport(n *node) *protocol.Report {
+	r := &p.report
+	*r = protocol.Report{}
+	n.follower.FillReport(p.timerOf(n), r)
+	p.measurements(n, r)
+	return r
+}
+
+func (p *Partition) reportNow(n *node) {
+	if n.up {
+		p.transmit(n, p.makeReport(n), p.now, false)
+	}
+}
+
+// transmit puts a report on its device's link. Only turnWheel sends routine ones.
+func (p *Partition) transmit(n *node, r *protocol.Report, made protocol.Instant, routine bool) {
+	f := p.drawFate(&n.link)
+	if n.special {
+		f.lost = p.tamper(n, r) || f.lost
+	}
+	if r.Held > n.acknowledged {
+		n.acknowledged, routine = r.Held, false
+		p.note(n, check.Entry{
+			Kind: check.Acknowledged, Version: r.Held,
+			Clean: !f.lost && n.troubled < p.lastCall, Delay: p.now.Sub(n.offeredAt) + f.delay,
+		})
+	}
+	if f.lost {
+		return
+	}
+	if f.echo != 0 {
+		p.carry(n, r, made, f.echo, routine)
+	}
+	p.carry(n, r, made, f.delay, routine)
+}
+
+// tamper applies the timeline's interest in a device's reports, and says whether this one is to be lost.
+func (p *Partition) tamper(n *node, r *protocol.Report) (lose bool) {
+	if n.catchUp.pending && r.AskTime == 0 {
+		r.AskTime = probe
+	}
+	losing := p.now < n.acksLostUntil
+	n.special = losing || n.catchUp.pending
+	return losing && max(r.Held, r.Declined) > n.acksLostAbove
+}
+
+func (p *Partition) carry(n *node, r *protocol.Report, made protocol.Instant, delay protocol.Millis, routine bool) {
+	switch w := &p.reports; {
+	case routine && delay <= w.grain/2:
+		p.arrive(n, r, made)
+	case routine && delay < wheelSpan-2*w.grain:
+		later := w.ahead(w.grains(delay))
+		later.arrivals = append(later.arrivals, newUplink(n.port, made, r))
+	default:
+		p.events.Add(p.now.Add(delay), event{do: (*Partition).arriveLate, port: n.port, uplink: new(newUplink(n.port, made, r))})
+	}
+}
+
+func (p *Partition) arriveLate(n *node, e *event) { p.arrive(n, &e.uplink.report, e.uplink.made) }
+
+func (p *Partition) arrive(n *node, r *protocol.Report, made protocol.Instant) {
+	if n.special && n.catchUp.returned != 0 && n.catchUp.asked == 0 && made >= n.catchUp.returned {
+		n.catchUp.asked = p.now
+	}
+	if p.network.Uplink(p.now, n.port, r) {
+		n.contact.Delivered(made)
+	}
+}
+
+// Send puts a downlink on a device's link. It keeps d.Plan, which must not change.
+func (p *Partition) Send(now protocol.Instant, to Port, d protocol.Downlink) {
+	n := &p.nodes[to]
+	if d.Plan != nil && d.Plan.Version > n.offered {
+		n.offered, n.offeredAt = d.Plan.Version, now
+	}
+	if !n.up {
+		return
+	}
+	if c := &n.catchUp; c.asked != 0 && c.answered == 0 && n.broughtUpToDateBy(&d) {
+		c.answered = now
+	}
+	f := p.drawFate(&n.link)
+	if f.lost {
+		if d.Plan != nil {
+			n.troubled = now
+		}
+		return
+	}
+	arrival := event{do: (*Partition).receive, port: to, downlink: d}
+	p.events.Add(now.Add(f.delay), arrival)
+	if f.echo != 0 {
+		p.events.Add(now.Add(f.echo), arrival)
+	}
+}
+
+func (n *node) broughtUpToDateBy(d *protocol.Downlink) bool {
+	if d.Plan != nil {
+		return d.Plan.Version >= n.offered
+	}
+	return d.TimeEcho != 0 && n.newestDecided() >= n.offered
+}
+
+func (n *node) newestDecided() protocol.Version {
+	return max(n.store.Memory.Held, n.store.Memory.Declined)
+}
+
+func (p *Partition) receive(n *node, e *event) {
+	d := &e.downlink
+	if !n.up {
+		return
+	}
+	if c := &n.catchUp; c.answered != 0 && n.broughtUpToDateBy(d) {
+		p.note(n, check.Entry{Kind: check.Current, Delay: p.now.Sub(c.returned) - c.answered.Sub(c.asked)})
+		*c = catchUp{}
+	}
+	if d.Recorded != 0 {
+		p.note(n, check.Entry{Kind: check.Told, Note: protocol.Note{Number: d.Recorded}})
+	}
+	if old := &n.oldPlans; d.Plan != nil && old[0] == nil {
+		*old = [3]*protocol.Plan{d.Plan, d.Plan, d.Plan}
+	} else if d.Plan != nil && d.Plan.Version > old[2].Version {
+		old[1], old[2] = old[2], d.Plan
+	}
+	if n.follower.Receive(p.timerOf(n), d) {
+		p.reportNow(n)
+	}
+}
