@@ -17,6 +17,8 @@ type Reduction struct {
 	Event protocol.EventID `json:"event"`
 	AsOf  time.Time        `json:"as_of" doc:"The oldest data in the report is from this moment."`
 	Homes int              `json:"homes"`
+	Start time.Time        `json:"start"`
+	End   time.Time        `json:"end" doc:"Of the cut. The points go on for 12 hours more."`
 
 	MeanKW     float64 `json:"mean_kw" doc:"Over the cut so far."`
 	FirmKW     float64 `json:"firm_kw" doc:"In the cut's worst 15 minutes so far."`

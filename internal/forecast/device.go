@@ -24,7 +24,7 @@ type Reading struct {
 	Drawn, Supplied protocol.WattHours
 	Power           protocol.Watts
 	Mode            protocol.Mode
-	// The last of each kind of note that explains a draw which the plan does not.
+	// The latest news of each kind of note that explains a draw which the plan does not.
 	OverrodeAt, FloorRunAt, PowerCutAt, PowerBackAt protocol.Minute
 }
 
@@ -87,7 +87,7 @@ func (m *Models) Observe(slot grid.Slot, now protocol.Instant, r *protocol.Repor
 	if habitable(r.Indoor) && habitable(r.Setpoint) {
 		d.indoor, d.setpoint = r.Indoor, r.Setpoint
 	}
-	for i := range r.Notes {
+	for i := len(r.Notes) - 1; i >= 0; i-- { // so that the oldest of each kind is kept
 		d.takeNote(&r.Notes[i], now)
 	}
 }

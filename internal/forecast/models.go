@@ -146,12 +146,22 @@ func (m *Models) Tick(now protocol.Instant, held Held) {
 	}
 }
 
+// OverrideRate returns the share of a section's homes expected to override in each hour of a cut.
+func (m *Models) OverrideRate(feeder string) float64 {
+	if s := m.section(feeder); s != nil {
+		return s.overrides.rate()
+	}
+	return 0
+}
+
 // Sample is what measurement needs to know about one device at the last Tick.
 type Sample struct {
 	Reading
-	Slot        grid.Slot
-	Transformer string
-	Battery     bool
+	Slot              grid.Slot
+	Home, Transformer string
+	// First is true of one device in each home.
+	First   bool
+	Battery bool
 	// Rated is its compressor's, heater's or inverter's draw, and Most includes backup strips.
 	Rated, Most protocol.Watts
 	// Normal is its present mean draw with no event, and NormalError one standard deviation of that.
@@ -175,6 +185,7 @@ func (m *Models) Samples(feeder string, visit func(*Sample)) {
 		for _, slot := range t.slots {
 			d := &m.devices[slot]
 			sample.Reading, sample.Slot, sample.Battery = d.Reading, slot, d.plant.kind == grid.Battery
+			sample.Home, sample.First = d.home, !d.paired
 			sample.Rated, sample.Most = protocol.Watts(d.plant.rated), protocol.Watts(d.plant.most())
 			sample.Normal, sample.NormalError = d.normal, d.normal*d.normalError
 			sample.HomeLoad = protocol.Watts(d.household.or(1) * s.perHome)

@@ -12,6 +12,8 @@ import (
 const (
 	BlockMinutes protocol.Minute = 15
 	BlockCount                   = int(protocol.Horizon/BlockMinutes) + 1
+	// PassedBlocks is how many past blocks are remembered: 12 hours.
+	PassedBlocks = 48
 )
 
 // Blocks holds the mean power in each block from an Outlook's Start.
@@ -31,8 +33,8 @@ type Outlook struct {
 	Other Blocks
 	// Load is the section's whole load had no event been called.
 	Load Blocks
-	// PassedPeak is the highest no-event load of the last 12 hours.
-	PassedPeak protocol.Watts
+	// Passed is the no-event load in the blocks before Start, newest first. It is zero where unknown.
+	Passed [PassedBlocks]protocol.Watts
 	// OverrideRate is the share of homes expected to override in each hour of a cut.
 	OverrideRate float64
 	// Colder is how much colder than its weather forecast the homes show it to be.
@@ -42,12 +44,16 @@ type Outlook struct {
 // Block returns the index of the block that holds minute m, or the nearest one.
 func (o *Outlook) Block(m protocol.Minute) int { return blockIndex(o.Start, m) }
 
-// Peak returns the highest no-event load from 12 hours ago until the given
-// minute. It is the default ceiling on recovery.
-func (o *Outlook) Peak(until protocol.Minute) protocol.Watts {
-	peak := o.PassedPeak
-	for _, load := range o.Load[:o.Block(until)+1] {
-		peak = max(peak, load)
+// Peak returns the highest no-event load in the blocks that hold the minutes from
+// one through another, past or future. It is the default ceiling on recovery.
+func (o *Outlook) Peak(from, through protocol.Minute) (peak protocol.Watts) {
+	for age, load := range o.Passed {
+		if end := o.Start - protocol.Minute(age)*BlockMinutes; end > from && end-BlockMinutes <= through {
+			peak = max(peak, load)
+		}
+	}
+	for block := o.Block(from); through >= o.Start && block <= o.Block(through); block++ {
+		peak = max(peak, o.Load[block])
 	}
 	return peak
 }
@@ -195,7 +201,7 @@ func (m *Models) Outlook(feeder string, now protocol.Instant) *Outlook {
 		return o
 	}
 	s.prepare(now)
-	o.PassedPeak, o.OverrideRate = s.passed.peak(now.Minute()), s.overrides.rate()
+	o.Passed, o.OverrideRate = s.passed.before(o.Start), s.overrides.rate()
 	o.Transformers = make([]Transformer, len(s.transformers))
 	climates := make([]climate, len(s.zones))
 	for i, z := range s.zones {

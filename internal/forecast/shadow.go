@@ -84,7 +84,7 @@ func (d *device) addNoEventLoad(load *[BlockCount]float32, c *climate, deadband 
 }
 
 // passedLoad remembers a section's mean no-event load in each block of the last 12 hours.
-type passedLoad [12 * 60 / BlockMinutes]struct {
+type passedLoad [PassedBlocks + 1]struct {
 	start protocol.Minute
 	load  mean
 }
@@ -97,13 +97,13 @@ func (p *passedLoad) add(m protocol.Minute, watts float32) {
 	block.load.add(watts, float32(BlockMinutes))
 }
 
-func (p *passedLoad) peak(now protocol.Minute) protocol.Watts {
-	var peak float32
+// before returns the blocks before start, newest first.
+func (p *passedLoad) before(start protocol.Minute) (loads [PassedBlocks]protocol.Watts) {
 	for _, block := range p {
 		const fewestMinutes = 10 // a shorter mean could overstate the quarter hour's
-		if block.load.count >= fewestMinutes && now-block.start <= protocol.Minute(len(p))*BlockMinutes {
-			peak = max(peak, block.load.value)
+		if age := int((start-block.start)/BlockMinutes) - 1; block.load.count >= fewestMinutes && age >= 0 && age < PassedBlocks {
+			loads[age] = protocol.Watts(block.load.value)
 		}
 	}
-	return protocol.Watts(peak)
+	return loads
 }
