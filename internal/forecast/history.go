@@ -34,6 +34,7 @@ func (m *Models) LearnHistory(h *grid.History) {
 		return
 	}
 	other := hourly(p, h.Load, 1)
+	t.meter.remember(p, other)
 	gains := make([]survey, len(p.air))
 	for _, slot := range t.slots {
 		d := &m.devices[slot]
@@ -63,6 +64,16 @@ func (m *Models) LearnHistory(h *grid.History) {
 }
 
 const unlimited = 1e9
+
+// remember keeps a history's last day, for a meter that has no readings of its own yet.
+func (m *meter) remember(p *past, load series) {
+	hoursKnown := protocol.Minute(len(p.air))
+	for minute := 60 * max(hoursKnown-hoursPerDay, 0); minute < 60*hoursKnown && m.end == 0; minute++ {
+		if load.known[minute/60] {
+			m.day.add(p.start+minute, load.value[minute/60])
+		}
+	}
+}
 
 func newPast(h *grid.History, t *transformer) *past {
 	length := len(h.Load)

@@ -34,6 +34,12 @@ type meter struct {
 	trusted   protocol.Watts
 
 	draws [drawMinutes]enrolledDraw
+	// The readings, for display.
+	minutes [drawMinutes]struct {
+		minute protocol.Minute
+		load   protocol.Watts
+	}
+	day dayOfLoad
 }
 
 func (m *meter) take(now protocol.Instant, r grid.MeterReading, limit protocol.Watts) {
@@ -47,6 +53,19 @@ func (m *meter) take(now protocol.Instant, r grid.MeterReading, limit protocol.W
 		m.repeats = 0
 	}
 	m.end, m.interval, m.load, m.unread = r.End, min(r.Interval, protocol.Hour), r.Load, true
+	if m.repeats >= frozenRepeats && r.Load != 0 {
+		return
+	}
+	for minute, until := m.span(); minute < until; minute++ {
+		m.minutes[minute%drawMinutes].minute, m.minutes[minute%drawMinutes].load = minute, r.Load
+		m.day.add(minute, float32(r.Load))
+	}
+}
+
+// span returns the minutes that the newest reading covers.
+func (m *meter) span() (from, until protocol.Minute) {
+	until = m.end.Add(30 * protocol.Second).Minute()
+	return max(until-max(protocol.Minute(m.interval/protocol.OneMinute), 1), 0), until
 }
 
 func (m *meter) noteDraw(minute protocol.Minute, draw enrolledDraw) {
@@ -57,15 +76,14 @@ func (m *meter) noteDraw(minute protocol.Minute, draw enrolledDraw) {
 // drawDuring returns the bounds on the devices' mean draw during the newest
 // reading, or false if they were not watched for most of it.
 func (m *meter) drawDuring() (least, most float32, known bool) {
-	until := m.end.Add(30 * protocol.Second).Minute()
-	length := max(protocol.Minute(m.interval/protocol.OneMinute), 1)
+	from, until := m.span()
 	var seen protocol.Minute
-	for minute := max(until-length, 0); minute < until; minute++ {
+	for minute := from; minute < until; minute++ {
 		if draw := m.draws[minute%drawMinutes]; draw.minute == minute {
 			least, most, seen = least+draw.least, most+draw.most, seen+1
 		}
 	}
-	if 4*seen < 3*length {
+	if seen == 0 || 4*seen < 3*(until-from) {
 		return 0, 0, false
 	}
 	return least / float32(seen), most / float32(seen), true

@@ -201,7 +201,10 @@ func (m *Models) Outlook(feeder string, now protocol.Instant) *Outlook {
 		return o
 	}
 	s.prepare(now)
-	o.Passed, o.OverrideRate = s.passed.before(o.Start), s.overrides.rate()
+	o.OverrideRate = s.overrides.rate()
+	for age := range o.Passed {
+		o.Passed[age], _ = s.passed.at(o.Start - protocol.Minute(age+1)*BlockMinutes)
+	}
 	o.Transformers = make([]Transformer, len(s.transformers))
 	climates := make([]climate, len(s.zones))
 	for i, z := range s.zones {

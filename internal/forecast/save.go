@@ -5,6 +5,7 @@ import (
 
 	"northmere.example/rebound/internal/grid"
 	"northmere.example/rebound/internal/wire"
+	"northmere.example/rebound/protocol"
 )
 
 // Feeders returns the names of the sections, in order of enrolment.
@@ -105,9 +106,20 @@ func (s *section) code(c *wire.Codec) {
 	wire.Float32(c, &s.perHome)
 	wire.Float64(c, &s.overrides.count)
 	wire.Float64(c, &s.overrides.hours)
-	for i := range s.passed {
-		wire.Int(c, &s.passed[i].start)
-		s.passed[i].load.code(c)
+	s.passed.code(c)
+}
+
+// code keeps whole watts and minutes, and each block's start as a step from the last, to stay small.
+func (d *dayOfLoad) code(c *wire.Codec) {
+	var last protocol.Minute
+	for i := range d {
+		step, load, count := d[i].start-last, int64(d[i].load.value), int8(d[i].load.count)
+		wire.Int(c, &step)
+		wire.Int(c, &load)
+		wire.Int(c, &count)
+		if last += step; c.Reading() {
+			d[i].start, d[i].load = last, mean{value: float32(load), count: float32(count)}
+		}
 	}
 }
 
@@ -134,6 +146,7 @@ func (t *transformer) code(c *wire.Codec) {
 	wire.Int(c, &m.repeats)
 	wire.Int(c, &m.trustedAt)
 	wire.Int(c, &m.trusted)
+	m.day.code(c)
 }
 
 func (d *device) code(c *wire.Codec) {

@@ -12,7 +12,7 @@ type section struct {
 	transformers []*transformer
 	zones        []*zone
 
-	passed    passedLoad
+	passed    dayOfLoad // with no event
 	overrides overrides
 	sweptAt   protocol.Instant
 	perHome   float32 // other load now, for each unit of size

@@ -82,28 +82,3 @@ func (d *device) addNoEventLoad(load *[BlockCount]float32, c *climate, deadband 
 		load[block] += d.plant.normal(d.house, setpoint, c.air[block])
 	}
 }
-
-// passedLoad remembers a section's mean no-event load in each block of the last 12 hours.
-type passedLoad [PassedBlocks + 1]struct {
-	start protocol.Minute
-	load  mean
-}
-
-func (p *passedLoad) add(m protocol.Minute, watts float32) {
-	block := &p[int(m/BlockMinutes)%len(p)]
-	if start := m - m%BlockMinutes; block.start != start {
-		block.start, block.load = start, mean{}
-	}
-	block.load.add(watts, float32(BlockMinutes))
-}
-
-// before returns the blocks before start, newest first.
-func (p *passedLoad) before(start protocol.Minute) (loads [PassedBlocks]protocol.Watts) {
-	for _, block := range p {
-		const fewestMinutes = 10 // a shorter mean could overstate the quarter hour's
-		if age := int((start-block.start)/BlockMinutes) - 1; block.load.count >= fewestMinutes && age >= 0 && age < PassedBlocks {
-			loads[age] = protocol.Watts(block.load.value)
-		}
-	}
-	return loads
-}

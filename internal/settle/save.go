@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"northmere.example/rebound/internal/wire"
+	"northmere.example/rebound/protocol"
 )
 
 // Save encodes a section's totals together with how far each device is booked,
@@ -31,6 +32,33 @@ func (b *Book) Restore(encoded []byte) error {
 		b.index(restored, e)
 	}
 	return nil
+}
+
+// Archive encodes one section's part of a final event, for Open. It returns nil if there is no such part.
+func (b *Book) Archive(id protocol.EventID, feeder string) []byte {
+	s := b.sheet(feeder)
+	if s == nil || s.account(id) == nil || !s.account(id).final {
+		return nil
+	}
+	part := sheet{feeder: feeder, through: s.through, accounts: []*account{s.account(id)}}
+	for _, e := range s.entries {
+		if s.account(id).covers(e.transformer) {
+			rows := slices.DeleteFunc(slices.Clone(e.rows), func(r row) bool { return r.event != id })
+			part.entries = append(part.entries, &entry{home: e.home, transformer: e.transformer, first: e.first, rows: rows})
+		}
+	}
+	return wire.Append(nil, &part)
+}
+
+// Open returns a book of archived parts of one event. Its Reduction and Settlements need no plans, so held may be nil.
+func Open(archives ...[]byte) (*Book, error) {
+	b := New(nil)
+	for _, archive := range archives {
+		if err := b.Restore(archive); err != nil {
+			return nil, err
+		}
+	}
+	return b, nil
 }
 
 // pointers codes a list of pointers, none of them nil.
