@@ -1,0 +1,25 @@
+package operator
+
+import (
+	"northmere.example/rebound/internal/check"
+	"northmere.example/rebound/protocol"
+	"northmere.example/rebound/schema"
+)
+
+// Evidence turns an entry of the dispatcher's record into one for the judge, if it is of a kind that the judge reads.
+func Evidence(entry schema.Entry) (check.Entry, bool) {
+	evidence := check.Entry{At: protocol.InstantOf(entry.At), Device: entry.Device}
+	switch entry.Kind {
+	case schema.EntryPlan:
+		evidence.Kind, evidence.Version = check.RecordedPlan, entry.Plan.Version
+	case schema.EntryAck:
+		evidence.Kind, evidence.Version = check.RecordedAck, entry.Version
+	case schema.EntryNote:
+		evidence.Kind, evidence.Note = check.RecordedNote, *entry.Note
+	case schema.EntryHeadroom:
+		evidence.Kind, evidence.Transformer, evidence.Schedule = check.Headroom, entry.Transformer, entry.Headroom
+	default:
+		return check.Entry{}, false
+	}
+	return evidence, true
+}
