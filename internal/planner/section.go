@@ -1,6 +1,7 @@
 package planner
 
 import (
+	"northmere.example/rebound/internal/forecast"
 	"northmere.example/rebound/internal/grid"
 	"northmere.example/rebound/internal/ledger"
 	"northmere.example/rebound/protocol"
@@ -13,10 +14,13 @@ type Section interface {
 	Len() int
 	// Read fills in the transformer at a position. It may reuse into.Homes.
 	Read(position int, into *Transformer)
+	// Outlook returns a fresh forecast for the section.
+	Outlook() *forecast.Outlook
 }
 
 // Transformer is what is known of one transformer. The planner changes nothing that it points to.
 type Transformer struct {
+	ID     string
 	Limit  protocol.Watts
 	Ledger *ledger.Ledger
 	Homes  []Home
@@ -55,8 +59,8 @@ type Device struct {
 type Order struct {
 	Event      protocol.EventID
 	Start, End protocol.Minute
-	// Ask is the reduction wanted from this section.
-	Ask protocol.Watts
+	// Ask is the reduction wanted from this section, and Promised the Firm of its latest offer.
+	Ask, Promised protocol.Watts
 	// CeilingPct bounds recovery, as a percentage of the section's no-event peak. Zero means 100.
 	CeilingPct int32
 	// Only lists the positions of the transformers in scope, in rising order. Nil means all.

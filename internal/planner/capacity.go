@@ -1,0 +1,321 @@
+package planner
+
+import (
+	"slices"
+
+	"northmere.example/rebound/protocol"
+)
+
+var (
+	// Homes should be within recoveredDroop of their setpoints by recoveryHours after a
+	// cut, and all but settledDroop of the debt should be repaid by settledHours.
+	recoveryHours = tune("recoveryHours", 5.5)
+	settledHours  = tune("settledHours", 9)
+	settledDroop  = tune("settledDroop", 0.15)
+	// overshoot is how much more than was asked a cut aims for, against error in its forecast.
+	overshoot = tune("overshoot", 1.06)
+	// endStretch lets the cut run a little deeper than its last step can, in case that was underrated.
+	endStretch = tune("endStretch", 1.03)
+	// ceilingSigmas is how far below the ceiling recovery aims, in standard deviations of the section's load.
+	ceilingSigmas = tune("ceilingSigmas", 1)
+	// promiseShare is the part of the expected reduction that is promised.
+	promiseShare = tune("promiseShare", 0.95)
+)
+
+const (
+	recoveredDroop = 0.5
+	// leastDroop is the shallowest cut that is worth a plan.
+	leastDroop = 0.3
+	// fullDuty is the most of the time that a heater can be counted on to have a turn.
+	fullDuty = 0.97
+	// peakWindow is how long before and after a cut the no-event peak is looked for.
+	peakWindow protocol.Minute = 120
+)
+
+// recoveryCeiling returns the most that the section should draw in each step outside a cut.
+func (r *round) recoveryCeiling() []float32 {
+	var pct int32
+	for _, o := range r.orders {
+		pct = max(pct, o.CeilingPct)
+	}
+	if pct == 0 {
+		pct = 100
+	}
+	var variance float32
+	for i := range r.sites {
+		for j := range r.sites[i].heaters {
+			h := &r.sites[i].heaters[j]
+			variance += h.allowance * most(0, h.rated-h.allowance)
+		}
+	}
+	ceiling := r.series()
+	for k, step := range r.steps {
+		until := step.until
+		if step.cut != nil {
+			until = max(until, step.cut.end+peakWindow)
+		}
+		peak := kW(r.forecast.Peak(until)) * float32(pct) / 100
+		// A ceiling under the no-event load would be a second cut.
+		ceiling[k] = most(peak-ceilingSigmas*sqrt(variance), r.baseline[k])
+	}
+	return ceiling
+}
+
+// capacity is what some homes could give to the rest of a cut, before overrides.
+type capacity struct {
+	// heat and charge are the kWh that heaters and batteries could give.
+	heat, charge float32
+	// last is the reduction that they could hold in the last step, and rebound what it would turn into if all overrode.
+	last, rebound float32
+	// covered is the mean load that batteries could cover.
+	covered float32
+	// owed is the kWh that houses would owe at the end, and drained the kWh that batteries would.
+	owed, drained float32
+	// allowed is the kWh that houses would owe if each were as cold as is allowed.
+	allowed float32
+	// mass is the kWh in one degree of every house that takes part, and leak that times the share forgiven each hour.
+	mass, leak float32
+}
+
+func (c *capacity) add(d capacity) {
+	c.heat, c.charge, c.last, c.rebound = c.heat+d.heat, c.charge+d.charge, c.last+d.last, c.rebound+d.rebound
+	c.covered, c.owed, c.drained = c.covered+d.covered, c.owed+d.owed, c.drained+d.drained
+	c.allowed, c.mass, c.leak = c.allowed+d.allowed, c.mass+d.mass, c.leak+d.leak
+}
+
+// sizeCut decides, at step k, how cold each home may be when a cut ends, and how deep the cut can be.
+func (r *round) sizeCut(c *cut, k int) {
+	if !r.local {
+		r.guide.furnaces = false
+	}
+	whole := r.enlist(c, k)
+	if r.local {
+		return
+	}
+	level := r.level(c, k, whole)
+	if level < r.steps[c.last].ask*overshoot && !r.feederBound {
+		r.guide.furnaces = true
+		whole = r.enlist(c, k)
+		level = r.level(c, k, whole)
+	}
+	var deepest float32
+	for j := k; j <= c.last; j++ {
+		step := &r.steps[j]
+		if aim := most(least(step.ask*overshoot, level), step.promised/promiseShare); step.ask > 0 {
+			r.ceiling[j] = r.baseline[j] - aim
+			deepest = most(deepest, aim)
+		}
+	}
+	r.guide.batteryShare, r.guide.evenness = 1, 1
+	if deepest > 0 && whole.covered > 0 {
+		r.guide.batteryShare = least(1, 0.9*deepest/whole.covered)
+		r.guide.evenness = clamp(2*whole.covered/deepest-0.5, 0, 1)
+	}
+}
+
+// enlist sets what is allowed of every device, and returns their capacity.
+func (r *round) enlist(c *cut, k int) (whole capacity) {
+	for i := range r.sites {
+		s := &r.sites[i]
+		own := r.enlistSite(s, c, k, 1)
+		if share := r.repayable(c, own, s.spare); share < 1 {
+			if r.forcedDebt(s, c, k) > share*own.owed+leastDroop*own.mass && !s.holds() {
+				share = 0
+			}
+			own = r.enlistSite(s, c, k, share*own.owed/most(own.allowed, 1e-3))
+			s.bound = BoundHeadroom
+		}
+		whole.add(own)
+	}
+	return whole
+}
+
+// spare returns the room above its homes' normal draw that a transformer can give out in turns.
+func (s *site) spare(k int) float32 {
+	// On average, half a turn is too little to use.
+	return s.available[k] - (s.baseline[k] - s.other[k]) - s.meanTurn/2
+}
+
+// forcedDebt returns the kWh that a site's homes would be denied for lack of room, if held from step k to the end of a cut.
+func (r *round) forcedDebt(s *site, c *cut, k int) (denied float32) {
+	for j := k; j <= c.last; j++ {
+		denied = most(0, denied-s.spare(j)*r.steps[j].hours)
+	}
+	return denied
+}
+
+// holds reports whether any of a site's heaters is under a cap.
+func (s *site) holds() bool {
+	return slices.ContainsFunc(s.heaters, func(h heater) bool { return h.held })
+}
+
+// enlistSite sets what is allowed of a site's devices, as a share of what their own comfort allows.
+func (r *round) enlistSite(s *site, c *cut, k int, share float32) (sum capacity) {
+	s.bound = BoundDevices
+	if !s.inScope.has(k) && !s.inScope.has(c.last) {
+		share = 0
+	}
+	var comfortable, limited int
+	for i := range s.heaters {
+		h := &s.heaters[i]
+		if h.allowed = 0; !h.available(c) || h.furnace && !r.guide.furnaces && !h.held && !s.shed.has(k) {
+			continue
+		}
+		if allowed := share * r.allowedDroop(h, c); allowed >= leastDroop {
+			h.allowed = allowed
+			own, whole := r.heaterCapacity(h, c, k)
+			if sum.add(own); whole {
+				comfortable++
+				continue
+			}
+		}
+		limited++
+	}
+	for i := range s.batteries {
+		b := &s.batteries[i]
+		if b.enlisted = share > 0 && b.available(c); b.enlisted {
+			sum.add(r.batteryCapacity(b, c, k))
+		}
+	}
+	switch {
+	case 2*(comfortable+limited) < len(s.Homes):
+	case limited > comfortable:
+		s.bound = BoundComfort
+	default:
+		s.bound = BoundLoad
+	}
+	return sum
+}
+
+// available reports whether a device can be counted on in a cut.
+func (m *member) available(c *cut) bool {
+	return !m.overriding && m.enrolled(c.start, c.end) && (m.movable || m.following.held.has(c.last))
+}
+
+// allowedDroop returns the droop at the end of a cut that is comfortable, and that the heater can make good in time.
+func (r *round) allowedDroop(h *heater, c *cut) float32 {
+	var gain float32
+	for j := c.last + 1; j < len(r.steps) && hours(r.steps[j].from-c.end) < recoveryHours; j++ {
+		gain += (fullDuty*h.rated - h.normal[j]) * r.steps[j].hours
+	}
+	if gain <= 0 {
+		return 0
+	}
+	return least(h.deepest, (recoveredDroop+gain/h.capacity)*(1+h.leak*recoveryHours/2))
+}
+
+// heaterCapacity returns what a heater could give, and whether it could stay off throughout.
+func (r *round) heaterCapacity(h *heater, c *cut, k int) (own capacity, whole bool) {
+	var normal float32
+	for j := k; j <= c.last; j++ {
+		normal += h.normal[j] * r.steps[j].hours
+	}
+	length := hours(c.end - r.steps[k].from)
+	coasted := h.coasted(normal/length, length)
+	droop := least(coasted, most(h.allowed, h.droop))
+	return capacity{
+		heat:    normal - (coasted-droop)*h.capacity,
+		last:    h.normal[c.last],
+		rebound: most(0, h.rated-h.normal[c.last]),
+		owed:    droop * h.capacity,
+		allowed: h.allowed * h.capacity,
+		mass:    h.capacity,
+		leak:    h.capacity * h.leak,
+	}, coasted <= h.allowed
+}
+
+func (r *round) batteryCapacity(b *battery, c *cut, k int) capacity {
+	b.needed = 0
+	for j := k; j <= c.last; j++ {
+		b.needed += b.homeLoad[j] * r.steps[j].hours
+	}
+	length := hours(c.end - r.steps[k].from)
+	covered := least(b.usable(), b.needed)
+	// Beyond its home's load, it can only run the heater some of the time.
+	charge := least(b.usable(), (covered+b.usable())/2)
+	return capacity{
+		charge:  charge,
+		covered: covered / length,
+		last:    least(b.homeLoad[c.last], b.usable()/r.steps[c.last].hours),
+		drained: b.deficit() + charge/b.efficiency,
+	}
+}
+
+// repayable returns the share of the debt in a capacity that spare room can repay in time.
+func (r *round) repayable(c *cut, debt capacity, spare func(k int) float32) float32 {
+	if debt.mass+debt.drained == 0 {
+		return 1
+	}
+	var byRecovery, bySettled, repaid, lowest float32
+	for j := c.last + 1; j < len(r.steps); j++ {
+		since := hours(r.steps[j].from - c.end)
+		if since >= settledHours {
+			break
+		}
+		repaid += spare(j) * r.steps[j].hours
+		lowest, bySettled = least(lowest, repaid), repaid
+		if since < recoveryHours {
+			byRecovery = repaid
+		}
+	}
+	// While it is being repaid, a debt is half as large on average, and so is what is forgiven of it.
+	leak := debt.leak / most(debt.mass, 1e-3) / 2
+	owed := most(debt.owed, 1e-3)
+	return clamp(min(
+		(byRecovery+(recoveredDroop-holdSwing)*debt.mass)*(1+leak*recoveryHours)/owed,
+		(bySettled+settledDroop*debt.mass)/(owed/(1+leak*settledHours)+debt.drained),
+		1+lowest/owed, // room may be short at first, and homes then go on cooling
+	), 0, 1)
+}
+
+// level returns the deepest flat cut that a capacity and the ceiling on recovery allow.
+func (r *round) level(c *cut, k int, whole capacity) float32 {
+	overridden := least(1, r.forecast.overrideRate()*hours(c.end-r.steps[k].from))
+	overridden -= overridden * overridden / 2
+	// Homes outside the cut, such as those that have overridden, may still be making up heat.
+	power := whole.last*(1-overridden) - whole.rebound*overridden - r.stray(c)
+
+	share := r.repayable(c, whole, func(j int) float32 { return r.ceiling[j] - r.baseline[j] })
+	energy := (whole.heat+whole.charge)*(1-overridden/2) - (1-share)*(whole.owed+whole.drained)
+	energy -= (whole.rebound*overridden/2 + r.stray(c)) * hours(c.end-r.steps[k].from)
+	level := r.fill(c, k, energy)
+	r.feederBound = share < 1 && level < power
+	if r.steps[c.last].ask*overshoot <= power {
+		return level
+	}
+	return least(level, power*endStretch)
+}
+
+// stray returns what homes that have overridden will draw above normal at the end of a cut.
+func (r *round) stray(c *cut) (extra float32) {
+	for i := range r.sites {
+		for j := range r.sites[i].heaters {
+			h := &r.sites[i].heaters[j]
+			if surplus := h.rated - h.normal[c.last]; h.overriding && h.on && (h.droop+h.band)*h.capacity > surplus*hours(c.end-r.steps[c.first].from) {
+				extra += most(0, surplus)
+			}
+		}
+	}
+	return extra
+}
+
+// fill returns the highest level at which the asks from step k on, each cut off at that level, take the given energy.
+func (r *round) fill(c *cut, k int, energy float32) float32 {
+	var low, high float32
+	for j := k; j <= c.last; j++ {
+		high = most(high, r.steps[j].ask*overshoot)
+	}
+	high *= 2
+	for range 20 {
+		level, used := (low+high)/2, float32(0)
+		for j := k; j <= c.last; j++ {
+			used += least(level, r.steps[j].ask*overshoot) * r.steps[j].hours
+		}
+		if used > energy {
+			high = level
+		} else {
+			low = level
+		}
+	}
+	return low
+}

@@ -1,0 +1,118 @@
+package planner
+
+import (
+	"cmp"
+	"slices"
+)
+
+var (
+	// materialHarm is the harm for each home that new plans must save to be worth sending.
+	materialHarm = tune("materialHarm", 0.08)
+	// The section's load may stray this far from the ideal, as a share of its no-event load,
+	// before plans are replaced. Too little cut and too much rebound matter most.
+	overTolerance  = tune("overTolerance", 0.004)
+	underTolerance = tune("underTolerance", 0.025)
+	// Tolerances double for every toleranceHours ahead, because forecasts will change before then.
+	toleranceHours = tune("toleranceHours", 2)
+)
+
+func (s *site) gainsMaterially() bool {
+	return s.following.harm-s.ideal.harm > materialHarm*float32(len(s.Homes))
+}
+
+// members yields what is kept of each of a site's devices.
+func (s *site) members(yield func(*member) bool) {
+	for i := range s.heaters {
+		if !yield(&s.heaters[i].member) {
+			return
+		}
+	}
+	for i := range s.batteries {
+		if !yield(&s.batteries[i].member) {
+			return
+		}
+	}
+}
+
+// fixAllButStale leaves only the devices with stale plans movable.
+func (s *site) fixAllButStale() {
+	for m := range s.members {
+		m.movable = m.movable && m.stale
+	}
+}
+
+// outdated reports whether the orders have changed under any plan that could be replaced.
+func (s *site) outdated() bool {
+	for m := range s.members {
+		if m.movable && m.stale && m.plan != nil {
+			return true
+		}
+	}
+	return false
+}
+
+// choose says for each site whether its ideal should replace its plans. Sites go
+// first for their own sake, and then as many more as bring the section's load near the ideal.
+func (r *round) choose(rested func(*site) bool) []bool {
+	chosen := make([]bool, len(r.sites))
+	load := r.total(func(s *site) []float32 { return s.following.load })
+	ideal := r.total(func(s *site) []float32 { return s.ideal.load })
+	take := func(i int) {
+		chosen[i] = true
+		for k := range load {
+			load[k] += r.sites[i].ideal.load[k] - r.sites[i].following.load[k]
+		}
+	}
+	var others []int
+	for i := range r.sites {
+		switch s := &r.sites[i]; {
+		case s.outdated() || rested(s) && s.gainsMaterially():
+			take(i)
+		case rested(s):
+			others = append(others, i)
+		}
+	}
+	low, high := r.band(ideal)
+	gains := make([]float32, len(r.sites))
+	// The most helpful go first. What helps changes as they are taken, so they are ranked a few times.
+	for batch := len(others)/8 + 1; len(others) > 0 && straying(load, low, high, nil) > 0; others = others[min(batch, len(others)):] {
+		before := straying(load, low, high, nil)
+		for _, i := range others {
+			gains[i] = before - straying(load, low, high, &r.sites[i])
+		}
+		slices.SortStableFunc(others, func(a, b int) int { return cmp.Compare(gains[b], gains[a]) })
+		for _, i := range others[:min(batch, len(others))] {
+			if straying(load, low, high, &r.sites[i]) < straying(load, low, high, nil) {
+				take(i)
+			}
+		}
+	}
+	return chosen
+}
+
+// band returns the range in which the section's load is as good as the ideal.
+func (r *round) band(ideal []float32) (low, high []float32) {
+	low, high = r.series(), r.series()
+	for k, step := range r.steps {
+		scale := r.baseline[k] * (1 + hours(step.from-r.steps[0].from)/toleranceHours)
+		high[k] = most(ideal[k], r.ceiling[k]) + overTolerance*scale
+		// Where the ceiling does not bind, drawing less costs nothing but what harm counts.
+		if low[k] = -scale; ideal[k] > r.ceiling[k]-overTolerance*scale {
+			low[k] = r.ceiling[k] - underTolerance*scale
+		}
+	}
+	return low, high
+}
+
+// straying measures how far a load would lie outside a band if a site, which may be nil, took its ideal.
+func straying(load, low, high []float32, s *site) (sum float32) {
+	for k := 1; k < len(load); k++ {
+		x := load[k]
+		if s != nil {
+			x += s.ideal.load[k] - s.following.load[k]
+		}
+		excess := most(0, most(x-high[k], low[k]-x))
+		sum += excess * excess
+	}
+	return sum
+}

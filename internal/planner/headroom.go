@@ -1,0 +1,76 @@
+package planner
+
+import (
+	"math"
+
+	"northmere.example/rebound/internal/ledger"
+	"northmere.example/rebound/protocol"
+)
+
+var (
+	// reserveSigmas is how many standard deviations of unbooked load the reserve covers.
+	reserveSigmas = tune("reserveSigmas", 2.5)
+	// overrideHours is how long an overriding home goes on drawing more than its turns.
+	overrideHours = tune("overrideHours", 4)
+)
+
+const (
+	// briefShare is the part of a short burst, such as strips or a battery's
+	// refill after an override, that is present in any one quarter of an hour.
+	briefShare = 0.25
+)
+
+// setHeadroom works out a site's headroom, and what it leaves available in each step.
+//
+// The reserve covers error in the forecast of other load, and the overrides
+// that have yet to happen. Those that have happened are simulated.
+func (r *round) setHeadroom(s *site) {
+	var surge, surgeSquared float32 // what overrides would add, if every home made one
+	for i := range s.heaters {
+		h := &s.heaters[i]
+		extra := most(0, h.rated-h.allowance) + briefShare*h.strips
+		if h.battery != nil {
+			extra += briefShare * h.battery.rated
+		}
+		surge, surgeSquared = surge+extra, surgeSquared+extra*extra
+	}
+	room := &s.headroom
+	room.Limit, room.From = s.Limit, r.steps[0].from/ledger.Block*ledger.Block
+	room.Other, room.Reserve = room.Other[:0], room.Reserve[:0]
+	for i, share := range r.overriding {
+		block := r.forecast.block(room.From + protocol.Minute(i)*ledger.Block)
+		forecastError := kW(s.outlook.Error[block])
+		reserve := share*surge + reserveSigmas*sqrt(forecastError*forecastError+share*(1-share)*surgeSquared)
+		room.Other, room.Reserve = append(room.Other, s.outlook.Other[block]), append(room.Reserve, watts(reserve))
+	}
+	for k := range r.steps {
+		available := s.Limit
+		for m, until := r.boundary(k, s.phase), r.boundary(k+1, s.phase); m < until; m += ledger.Block - m%ledger.Block {
+			available = min(available, room.Available(m))
+		}
+		s.available[k] = kW(available)
+	}
+}
+
+// overridingShares returns, for each block of headroom, the share of homes that
+// will have overridden from now on and still be making up their heat.
+func (r *round) overridingShares() []float32 {
+	var shares []float32
+	var share, peak float32
+	for m := r.steps[0].from / ledger.Block * ledger.Block; m <= r.end() && len(shares) <= int(ledger.Reach/ledger.Block); m += ledger.Block {
+		var cutting protocol.Minute
+		for _, c := range r.cuts {
+			cutting += max(0, min(c.end, m+ledger.Block)-max(c.start, m, r.steps[0].from))
+		}
+		if cutting > 0 {
+			share += (1 - share) * r.forecast.overrideRate() * hours(cutting)
+			peak = share
+		} else {
+			share = most(0, share-peak*hours(ledger.Block)/overrideHours)
+		}
+		shares = append(shares, share)
+	}
+	return shares
+}
+
+func sqrt(x float32) float32 { return float32(math.Sqrt(float64(x))) }

@@ -1,0 +1,134 @@
+package planner
+
+const (
+	// stripsDroop is about where thermostats call for backup strips. A colder
+	// house would triple its draw if its resident overrode.
+	stripsDroop = 1.5
+	// noticedDroop is about where residents notice the cold, and override more often.
+	noticedDroop = 1.95
+	// floorClearance keeps plans off the comfort floor, whose runs are not booked.
+	floorClearance = 0.5
+	// stripsEfficiency is the heat from a watt of strips, against a watt of compressor.
+	stripsEfficiency = 0.4
+	// settleHours is how fast a thermostat whose phase can no longer be foreseen is taken to settle.
+	settleHours = 1.5
+)
+
+// heater is a heating device and its house.
+type heater struct {
+	member
+	rated, strips   float32
+	minRun, minRest float32
+	capacity        float32 // kWh that warm the house by one degree
+	leak            float32 // share of a debt that is forgiven each hour
+	band            float32 // half the thermostat's swing
+	floor           float32 // droop at which it heats whatever the cap
+	deepest         float32 // droop that no plan aims beyond
+	favour          float32 // degrees added to its claim, for what it has borne before
+	furnace         bool
+	battery         *battery  // in the same home, if any
+	normal          []float32 // mean draw with no event, by step
+
+	initial heaterState
+	heaterState
+}
+
+// heaterState is what a simulation changes.
+type heaterState struct {
+	droop   float32 // degrees below the setpoint
+	allowed float32 // the most droop wanted at the end of the cut; zero if it is not to take part
+	held    bool    // under a cap
+	on      bool    // drawing, or free to
+	settles float32 // hours left of a minimum run or rest
+	// switches counts a free thermostat's changes. After two, its phase is anyone's guess.
+	switches int8
+	// The rest describe the chance that its resident has overridden since the simulation began.
+	overridden float32
+	owed       float32 // expected kWh that it then takes back at full power
+}
+
+// runFree advances a thermostat that is under no cap, and returns its mean draw.
+func (h *heater) runFree(normal, hours float32) float32 {
+	h.held = false
+	if normal >= h.rated {
+		return normal // flat out, with strips if it has them
+	}
+	if h.switches >= 2 {
+		draw := clamp(normal+h.droop*h.capacity/most(hours, settleHours), 0, h.rated)
+		h.warm(draw, normal, hours)
+		return draw
+	}
+	var draw, strips float32
+	if h.on {
+		draw = h.untilWarm(normal, hours, h.band)
+		strips = clamp((h.droop-stripsDroop)*h.capacity/hours/stripsEfficiency, 0, h.strips)
+	} else {
+		draw = h.rated * clamp(1-(h.band-h.droop)*h.capacity/(normal*hours+1e-6), 0, 1)
+	}
+	if h.on && draw < h.rated || !h.on && draw > 0 {
+		h.on = !h.on
+		h.switches++
+	}
+	h.warm(draw+strips*stripsEfficiency, normal, hours)
+	return draw + strips
+}
+
+// untilWarm returns the mean draw of a run that stops at the given height above the setpoint.
+func (h *heater) untilWarm(normal, hours, top float32) float32 {
+	return clamp(normal+(h.droop+top)*h.capacity/hours, 0, h.rated)
+}
+
+// atFloor returns the mean draw that the comfort floor forces on a house with no turn.
+func (h *heater) atFloor(normal, hours float32) float32 {
+	return clamp(normal-(h.floor-h.droop)*h.capacity/hours, 0, h.rated)
+}
+
+// heldDraw returns the mean draw under a cap, with or without a turn.
+func (h *heater) heldDraw(turn bool, normal, hours, boost float32) float32 {
+	if turn {
+		return h.untilWarm(normal, hours, h.band+boost)
+	}
+	return h.atFloor(normal, hours)
+}
+
+// runHeld advances a house under a cap, given its heldDraw.
+func (h *heater) runHeld(turn bool, draw, normal, hours float32) {
+	if turn != h.on {
+		h.on, h.settles = turn, h.minRest
+		if turn {
+			h.settles = h.minRun
+		}
+	}
+	h.settles -= hours
+	h.held, h.switches = true, 0
+	h.warm(draw, normal, hours)
+}
+
+// release ends a plan. A thermostat that has been held back goes on to the top of its swing.
+func (h *heater) release() {
+	h.held, h.on, h.switches = false, h.droop > -h.band, 0
+}
+
+func (h *heater) warm(draw, normal, hours float32) {
+	h.droop += ((normal-draw)/h.capacity - h.leak*h.droop) * hours
+}
+
+// overrides advances the chance of an override, at the given rate an hour, and
+// returns the expected draw of that possibility. Any other draw counts for 1 - h.overridden.
+func (h *heater) overrides(rate, normal, hours float32) float32 {
+	if rate == 0 && h.overridden == 0 {
+		return 0
+	}
+	fresh := (1 - h.overridden) * rate * hours
+	h.overridden += fresh
+	h.owed += fresh * most(0, h.droop+h.band) * h.capacity
+	// Those who override in this step do so half way through, on average.
+	repaid := least(h.owed, (h.overridden-fresh/2)*most(0, h.rated-normal)*hours)
+	h.owed -= repaid
+	return h.overridden*normal + repaid/hours
+}
+
+// coasted returns the droop after the given hours with no heat.
+func (h *heater) coasted(normal, hours float32) float32 {
+	return h.droop + (normal/h.capacity-h.leak*h.droop)*hours*(1-h.leak*hours/2)
+}

@@ -1,0 +1,384 @@
+package planner
+
+var (
+	// releaseDroop is the droop below which a home has caught up, and may be released.
+	releaseDroop = tune("releaseDroop", 0.2)
+	// A recovered home that awaits release is kept within holdSwing of its setpoint.
+	holdSwing = tune("holdSwing", 0.2)
+	// keepRunning favours a turn in progress, for fewer and longer turns.
+	keepRunning = tune("keepRunning", 0.4)
+	// keepBooked favours a turn that is already booked, so that replans change little.
+	keepBooked = tune("keepBooked", 0.1)
+	// slowHours favours homes that warm slowly, by what they would gain in this time.
+	slowHours = tune("slowHours", 0.5)
+	// batteryClaim ranks an empty battery against heaters: it waits until homes are nearly warm.
+	batteryClaim = tune("batteryClaim", 0.3)
+	// freeSigmas is the margin kept for thermostats whose phase is unknown, in standard deviations.
+	freeSigmas = tune("freeSigmas", 1)
+	// releaseHours is the least time over which a transformer's homes are released. It is
+	// about a thermostat's cycle, so that they leave in different phases and make no echo.
+	releaseHours = tune("releaseHours", 4)
+)
+
+const (
+	releaseSpread = 240
+	// nearlyWarm is how close to the top of its swing a house is no longer worth a turn.
+	nearlyWarm = 0.08
+	// coveredDroop is the droop at the end of a cut above which spare battery energy is spent on heat.
+	coveredDroop = 0.8
+)
+
+// simulate runs the sites forward. With replan, devices that can be moved get
+// new turns, and the result is each site's ideal. Without, all follow their plans.
+func (r *round) simulate(replan bool) {
+	for i := range r.sites {
+		r.sites[i].reset(replan)
+	}
+	for k := range r.steps {
+		deciding := replan && k > 0
+		if deciding && r.steps[k].cutting && r.steps[k].cut.first == k {
+			r.sizeCut(r.steps[k].cut, k)
+		}
+		r.auction.reset()
+		var firm float32
+		for i := range r.sites {
+			firm += r.openStep(&r.sites[i], k, deciding)
+		}
+		if deciding {
+			r.clearAuction(k, firm)
+		}
+		for i := range r.sites {
+			r.closeStep(&r.sites[i], k, deciding)
+		}
+	}
+}
+
+func (s *site) reset(replan bool) {
+	if s.result = &s.following; replan {
+		s.result = &s.ideal
+	}
+	s.result.harm = 0
+	// Transformers start out of step with each other, so that small ones do not all release at once.
+	s.releases = float32(s.position*7%10) / 10
+	for i := range s.heaters {
+		s.heaters[i].heaterState, s.heaters[i].ideal = s.heaters[i].initial, turns{}
+	}
+	for i := range s.batteries {
+		s.batteries[i].batteryState, s.batteries[i].ideal = s.batteries[i].initial, turns{}
+	}
+}
+
+// usage is what a site's devices take of its room in one step, before any new turn.
+type usage struct {
+	booked   float32 // as the ledger counts
+	drawn    float32 // if every turn is used, and free thermostats do as foreseen
+	variance float32 // of the thermostats that cannot be foreseen
+	held     int
+}
+
+// openStep advances the devices that get no new turns, collects the others' bids
+// that fit the transformer, and returns the site's expected load if every bid loses.
+func (r *round) openStep(s *site, k int, deciding bool) float32 {
+	var use usage
+	s.bids = s.bids[:0]
+	s.result.load[k] = s.other[k]
+	idle := float32(0)
+	for i := range s.batteries {
+		r.openBattery(s, i, k, deciding, &use)
+	}
+	for i := range s.heaters {
+		idle += r.openHeater(s, i, k, deciding, &use)
+	}
+	for i := range s.batteries {
+		b := &s.batteries[i]
+		idle -= (1 - b.overridden) * b.supply(b.homeLoad[k]+b.heating, r.steps[k].hours)
+	}
+	use.drawn += freeSigmas * sqrt(use.variance)
+	s.room, s.bookable, s.holding = s.available[k]-use.drawn, s.available[k]-use.booked, use.held
+	if deciding {
+		s.admitBids()
+		r.auction.enter(s.bids)
+	}
+	return s.result.load[k] + idle
+}
+
+// overrideRate returns the share of held homes that override in each hour of step k.
+func (r *round) overrideRate(s *site, k int) float32 {
+	if s.inScope.has(k) {
+		return r.forecast.overrideRate()
+	}
+	return 0
+}
+
+// openHeater returns the heater's expected draw without a turn if it is to be decided, and otherwise advances it.
+func (r *round) openHeater(s *site, i, k int, deciding bool, use *usage) float32 {
+	h, hours := &s.heaters[i], r.steps[k].hours
+	normal := h.normal[k]
+	h.deciding = deciding && h.movable && (h.held || h.allowed > 0 && s.inScope.has(k))
+	held := h.deciding || !h.overriding && h.following.held.has(k) && (!deciding || !h.movable)
+	var rate float32
+	if held {
+		rate = r.overrideRate(s, k)
+		use.held++
+	}
+	s.result.load[k] += h.overrides(rate, normal, hours)
+
+	var draw float32
+	switch {
+	case h.deciding:
+		draw = h.atFloor(normal, hours)
+		use.drawn += draw
+		if h.unplanned {
+			use.booked += h.allowance
+		}
+		r.bidForHeat(s, i, k, draw)
+	case held:
+		turn := h.following.on.has(k)
+		draw = h.heldDraw(turn, normal, hours, 0)
+		r.hold(s, h, k, turn, draw)
+		use.drawn += most(draw, h.capIn(k, h.rated))
+		use.booked += h.bookedIn(k, h.rated)
+	default:
+		if h.held {
+			s.result.harm += earlyEndHours * most(0, h.droop-recoveredDroop)
+			h.release()
+		}
+		if h.switches >= 2 {
+			use.variance += normal * most(0, h.rated-normal)
+		}
+		draw = h.runFree(normal, hours)
+		s.result.load[k] += (1 - h.overridden) * draw
+		use.drawn += draw
+		if h.movable {
+			use.booked += h.allowance
+		} else {
+			use.booked += h.bookedIn(k, h.rated)
+		}
+	}
+	if h.battery != nil {
+		h.battery.heating = draw
+	}
+	if h.deciding {
+		return (1 - h.overridden) * draw
+	}
+	return 0
+}
+
+// hold advances a heater under a cap.
+func (r *round) hold(s *site, h *heater, k int, turn bool, draw float32) {
+	step := &r.steps[k]
+	h.runHeld(turn, draw, h.normal[k], step.hours)
+	s.result.load[k] += (1 - h.overridden) * draw
+	s.result.harm += most(0, h.droop-r.tolerated(h, step)) * step.hours
+}
+
+// capIn returns the cap of the plan that it follows, for a device whose turns have the given size.
+func (m *member) capIn(k int, turn float32) float32 {
+	if m.following.on.has(k) {
+		return turn
+	}
+	return 0
+}
+
+// bookedIn returns what the ledger charges for the plan that it follows.
+func (m *member) bookedIn(k int, turn float32) float32 {
+	if m.unplanned || !m.following.held.has(k) {
+		return most(m.allowance, m.capIn(k, turn))
+	}
+	return m.capIn(k, turn)
+}
+
+// bidForHeat enters a heater's claim to a turn, if it wants one. Idle is its draw without.
+func (r *round) bidForHeat(s *site, i, k int, idle float32) {
+	h, step := &s.heaters[i], &r.steps[k]
+	normal := h.normal[k]
+	var claim float32
+	switch {
+	case h.settles > 0 && !h.on:
+		return
+	case h.settles > 0:
+		claim = mustRun
+	case h.droop < nearlyWarm-h.band:
+		return
+	case s.inScope.has(k) && h.allowed > 0:
+		if claim = h.coasted(normal, hours(step.cut.end-step.from)) - h.allowed; s.shed.has(k) && h.droop < h.deepest {
+			return
+		}
+	case s.inScope.has(k):
+		claim = mustRun // still recovering from an earlier cut, and unfit for this one
+	case h.droop < -holdSwing || !h.on && h.droop < holdSwing && s.releases < 1:
+		return
+	default:
+		claim = h.droop + slowHours*(normal/h.rated-0.5)*h.rated/h.capacity
+	}
+	claim += h.favour
+	if h.on {
+		claim += keepRunning
+	}
+	if h.following.on.has(k) {
+		claim += keepBooked
+	}
+	extra := h.untilWarm(normal, step.hours, h.band) - idle
+	if b := h.battery; b != nil && b.limit > 0 {
+		covered := b.supply(b.homeLoad[k]+idle+extra, step.hours) - b.supply(b.homeLoad[k]+idle, step.hours)
+		if extra -= covered; extra < covered/4 && h.coasted(normal, hours(step.cut.end-step.from)) > coveredDroop {
+			claim = mustRun
+		}
+	}
+	charge := h.rated
+	if h.unplanned {
+		charge = most(0, h.rated-h.allowance)
+	}
+	s.bids = append(s.bids, bid{claim: claim, expected: (1 - h.overridden) * extra, drawn: h.rated - idle, booked: charge, device: int32(i)})
+}
+
+func (r *round) openBattery(s *site, i, k int, deciding bool, use *usage) {
+	b, step := &s.batteries[i], &r.steps[k]
+	cutting := b.enlisted && s.inScope.has(k)
+	b.deciding = deciding && b.movable && (b.held || cutting)
+	b.limit, b.heating = 0, 0
+	switch {
+	case b.deciding && cutting:
+		b.held = true
+		b.limit = b.ration(k, step.hours, r.guide.batteryShare, r.guide.evenness)
+	case b.deciding && s.inScope.has(k):
+	case b.deciding && b.deficit() == 0 && b.spare <= 0:
+		b.held, b.deciding = false, false
+	case b.deciding:
+		claim := batteryClaim * (1 + b.deficit()/b.resting) / 2
+		if b.on {
+			claim += keepRunning / 2
+		}
+		if b.following.on.has(k) {
+			claim += keepBooked
+		}
+		expected := (1 - b.overridden) * b.recharge(b.charging, step.hours)
+		s.bids = append(s.bids, bid{claim: claim, expected: expected, drawn: b.charging, booked: b.charging, device: int32(i), battery: true})
+	case b.plan != nil && (!deciding || !b.movable):
+		use.booked += b.capIn(k, b.charging)
+		use.drawn += b.capIn(k, b.charging)
+		if !b.overriding {
+			b.limit = most(0, kW(b.plan.Discharge.At(step.middle())))
+		}
+	}
+}
+
+// closeStep advances the devices that were bidding, and the batteries, which follow their homes' load.
+func (r *round) closeStep(s *site, k int, deciding bool) {
+	for i := range s.bids {
+		if b := &s.bids[i]; r.auction.wins(b) {
+			s.room -= b.drawn
+			if b.battery {
+				s.batteries[b.device].ideal.on.add(k)
+			} else {
+				s.heaters[b.device].ideal.on.add(k)
+			}
+		}
+	}
+	step := &r.steps[k]
+	if deciding {
+		r.closeHeaters(s, k)
+	}
+	for i := range s.batteries {
+		r.closeBattery(s, &s.batteries[i], k, deciding)
+	}
+	if s.holding > 0 && s.room < 0 {
+		s.result.harm += overloadWeight * least(-s.room, s.capped(k, deciding)) * step.hours
+	}
+}
+
+// capped returns the sum of the caps in a step: the most that a replan could withdraw.
+func (s *site) capped(k int, deciding bool) (sum float32) {
+	for i := range s.heaters {
+		if h := &s.heaters[i]; h.held && h.on && h.movable && !deciding {
+			sum += h.rated
+		}
+	}
+	return sum
+}
+
+func (r *round) closeHeaters(s *site, k int) {
+	step := &r.steps[k]
+	var warmest *heater
+	// At the horizon plans must end, so the last homes go whether or not they are warm.
+	forced := hours(r.end()-step.from) < releaseHours
+	for i := range s.heaters {
+		h := &s.heaters[i]
+		if !h.deciding {
+			continue
+		}
+		turn := h.ideal.on.has(k)
+		draw := h.heldDraw(turn, h.normal[k], step.hours, 0)
+		h.ideal.held.add(k)
+		r.hold(s, h, k, turn, draw)
+		if h.battery != nil {
+			h.battery.heating = draw
+		}
+	}
+	if step.cutting || step.ahead() && hours(step.cut.start-step.from) < releaseHours {
+		return
+	}
+	s.releases += float32(len(s.heaters)) * step.hours / releaseHours
+	for ; s.releases >= 1; s.releases-- {
+		warmest = nil
+		for i := range s.heaters {
+			h := &s.heaters[i]
+			caughtUp := h.droop < releaseDroop && (h.on || h.droop < -holdSwing)
+			if h.deciding && h.held && (caughtUp || forced) && (warmest == nil || h.droop < warmest.droop) {
+				warmest = h
+			}
+		}
+		if warmest == nil {
+			s.releases = 1
+			break
+		}
+		warmest.release()
+	}
+}
+
+func (r *round) closeBattery(s *site, b *battery, k int, deciding bool) {
+	step := &r.steps[k]
+	wasHeld := b.held
+	switch {
+	case b.deciding:
+		b.ideal.held.add(k)
+		b.on = b.ideal.on.has(k)
+	case deciding && b.movable:
+		b.held, b.on = false, false
+	default:
+		b.held, b.on = b.following.held.has(k) && !b.overriding, b.following.on.has(k)
+	}
+	if deciding && b.movable {
+		b.limits[k] = b.limit
+	}
+	var draw, rate float32
+	switch {
+	case !b.held:
+		if wasHeld {
+			s.result.harm += earlyRefillWeight * b.deficit()
+		}
+		draw = b.recharge(b.rated, step.hours)
+	case b.on:
+		draw = b.recharge(b.charging, step.hours)
+		b.spare -= (b.charging - draw) * step.hours
+	default:
+		rate = r.overrideRate(s, k)
+	}
+	s.result.load[k] += b.run(b.supply(b.homeLoad[k]+b.heating, step.hours), draw, rate, step.hours)
+}
+
+// The weights of harm, against one home being one degree too cold for an hour.
+const (
+	earlyEndHours     = 3   // a degree still owed when a plan ends
+	earlyRefillWeight = 0.3 // a kWh that a battery lacks when its plan ends
+	overloadWeight    = 0.5 // a kWh booked into the reserve
+)
+
+// tolerated returns the droop that does no harm: the deepest during a cut, falling to recoveredDroop by the deadline.
+func (r *round) tolerated(h *heater, step *step) float32 {
+	if step.cut == nil {
+		return recoveredDroop
+	}
+	left := clamp(1-hours(step.until-step.cut.end)/recoveryHours, 0, 1)
+	return recoveredDroop + left*most(0, h.deepest-recoveredDroop)
+}

@@ -1,0 +1,207 @@
+package planner
+
+import (
+	"slices"
+
+	"northmere.example/rebound/protocol"
+)
+
+const (
+	// lead is the time allowed for a new plan to reach its device. Delays of two minutes are normal.
+	lead protocol.Minute = 3
+	// A turn is a whole number of steps. Steps are longer where nothing needs fine control.
+	fineStep, coarseStep, idleStep protocol.Minute = 15, 30, 120
+	// fineMargin is how far fine steps reach from the present, and on either side of a cut.
+	fineMargin protocol.Minute = 120
+	// longestRecovery is how long after a cut its plans may last.
+	longestRecovery protocol.Minute = 18 * 60
+	// phases is the number of minutes over which transformers spread their changes of turn.
+	phases = 5
+	// maxSteps bounds a timeline, and is the size of a stepSet.
+	maxSteps = 128
+)
+
+// stepSet is a set of a timeline's steps.
+type stepSet [maxSteps / 64]uint64
+
+func (s *stepSet) add(k int)      { s[k>>6&1] |= 1 << (k & 63) }
+func (s *stepSet) has(k int) bool { return s[k>>6&1]>>(k&63)&1 == 1 }
+
+// step is one interval of a timeline.
+type step struct {
+	from, until protocol.Minute
+	hours       float32
+	// sharp means that it begins at the same minute on every transformer.
+	sharp bool
+	// cut is the cut under way or next to come, or else the last. It is nil if all were cancelled.
+	cut *cut
+	// cutting means that the step lies within cut.
+	cutting bool
+	// ask and promised are summed over the orders in force, in kW.
+	ask, promised float32
+}
+
+// cut is an unbroken period in which some order is in force.
+type cut struct {
+	start, end protocol.Minute
+	// first and last are the steps that remain of it. If it is over, last is below first.
+	first, last int
+}
+
+// timeline divides the future into steps. Step 0 runs from now until new plans can take effect.
+// Boundaries fall on multiples of the step, so that successive replans line up.
+type timeline struct {
+	steps []step
+	cuts  []cut
+}
+
+func newTimeline(now protocol.Minute, orders []Order) timeline {
+	t := timeline{cuts: mergeCuts(orders)}
+	origin := now + lead
+	edges := []protocol.Minute{origin}
+	for _, o := range orders {
+		if o.Start < o.End {
+			edges = append(edges, max(origin, o.Start), max(origin, o.End))
+		}
+	}
+	slices.Sort(edges)
+	edges = slices.Compact(edges)
+
+	t.add(now, origin, true, orders)
+	for from, end := origin, t.horizon(origin); from < end && len(t.steps) < maxSteps; {
+		sharp := len(edges) > 0 && edges[0] == from
+		if sharp {
+			edges = edges[1:]
+		}
+		// A step must outlast the phases, and a compressor's shortest run.
+		stride := t.stride(now, from)
+		until := (from + 2*phases + stride - 1) / stride * stride
+		if len(edges) > 0 && edges[0] < until+2*phases {
+			until = edges[0]
+		}
+		t.add(from, until, sharp, orders)
+		from = until
+	}
+	return t
+}
+
+func mergeCuts(orders []Order) []cut {
+	var cuts []cut
+	for _, o := range orders {
+		if o.Start < o.End {
+			cuts = append(cuts, cut{start: o.Start, end: o.End, last: -1})
+		}
+	}
+	slices.SortFunc(cuts, func(a, b cut) int { return int(a.start - b.start) })
+	merged := cuts[:0]
+	for _, c := range cuts {
+		if n := len(merged); n > 0 && c.start <= merged[n-1].end {
+			merged[n-1].end = max(merged[n-1].end, c.end)
+		} else {
+			merged = append(merged, c)
+		}
+	}
+	return merged
+}
+
+// horizon returns the minute by which every plan must end.
+func (t *timeline) horizon(origin protocol.Minute) protocol.Minute {
+	begins := origin
+	if len(t.cuts) > 0 {
+		begins = max(origin, t.cuts[0].start-fineMargin)
+	}
+	end := max(t.cutEnd()+longestRecovery, origin+2*releaseSpread)
+	return min(end, begins+protocol.Horizon-idleStep, origin+2*protocol.Horizon-2*idleStep)
+}
+
+func (t *timeline) stride(now, from protocol.Minute) protocol.Minute {
+	for _, c := range t.cuts {
+		if c.start-fineMargin <= from && from < c.end+fineMargin {
+			return fineStep
+		}
+	}
+	switch {
+	case len(t.cuts) > 0 && from+idleStep+fineMargin < t.cuts[0].start:
+		return idleStep
+	case from < now+fineMargin:
+		return fineStep
+	}
+	return coarseStep
+}
+
+func (t *timeline) add(from, until protocol.Minute, sharp bool, orders []Order) {
+	s := step{from: from, until: until, hours: hours(until - from), sharp: sharp}
+	for i := range t.cuts {
+		if s.cut = &t.cuts[i]; from < s.cut.end {
+			break
+		}
+	}
+	for _, o := range orders {
+		if o.Start <= from && from < o.End {
+			s.cutting = true
+			s.ask += kW(o.Ask)
+			s.promised += kW(o.Promised)
+		}
+	}
+	if k := len(t.steps); s.cutting && k > 0 {
+		if s.cut.last < 0 {
+			s.cut.first = k
+		}
+		s.cut.last = k
+	}
+	t.steps = append(t.steps, s)
+}
+
+// cutEnd returns the end of the last cut, or zero if there is none.
+func (t *timeline) cutEnd() protocol.Minute {
+	if len(t.cuts) == 0 {
+		return 0
+	}
+	return t.cuts[len(t.cuts)-1].end
+}
+
+// origin returns the first minute that a new plan may change.
+func (t *timeline) origin() protocol.Minute { return t.steps[0].until }
+
+func (t *timeline) end() protocol.Minute { return t.steps[len(t.steps)-1].until }
+
+// boundary returns the minute at which step k begins on a transformer with the given phase.
+func (t *timeline) boundary(k int, phase protocol.Minute) protocol.Minute {
+	switch {
+	case k == len(t.steps):
+		return t.end()
+	case t.steps[k].sharp:
+		return t.steps[k].from
+	}
+	return t.steps[k].from + phase
+}
+
+func (s *step) middle() protocol.Minute { return (s.from + s.until) / 2 }
+
+// ahead reports whether a cut is under way or still to come.
+func (s *step) ahead() bool { return s.cut != nil && s.from < s.cut.end }
+
+// Inside the planner, power is in kW, energy in kWh, time in hours and temperature in degrees.
+
+func kW(w protocol.Watts) float32          { return float32(w) / 1000 }
+func kWh(e protocol.WattHours) float32     { return float32(e) / 1000 }
+func watts(kW float32) protocol.Watts      { return protocol.Watts(kW*1000 + 0.5) }
+func hours(length protocol.Minute) float32 { return float32(length) / 60 }
+func degrees(t protocol.CentiC) float32    { return float32(t) / 100 }
+
+// least and most are min and max without the care for NaN, which costs a third of a simulation.
+func least(a, b float32) float32 {
+	if a < b {
+		return a
+	}
+	return b
+}
+
+func most(a, b float32) float32 {
+	if a > b {
+		return a
+	}
+	return b
+}
+
+func clamp(x, low, high float32) float32 { return most(low, least(x, high)) }
