@@ -28,8 +28,8 @@ const (
 	leastDroop = 0.3
 	// fullDuty is the most of the time that a heater can be counted on to have a turn.
 	fullDuty = 0.97
-	// peakWindow is how long before and after a cut the no-event peak is looked for.
-	peakWindow protocol.Minute = 120
+	// The no-event peak is looked for from peakBefore the first cut until peakAfter the last, or the step if that is later.
+	peakBefore, peakAfter protocol.Minute = 60, 120
 )
 
 // recoveryCeiling returns the most that the section should draw in each step outside a cut.
@@ -50,11 +50,11 @@ func (r *round) recoveryCeiling() []float32 {
 	}
 	ceiling := r.series()
 	for k, step := range r.steps {
-		until := step.until
+		from, until := r.steps[0].from, step.until
 		if step.cut != nil {
-			until = max(until, step.cut.end+peakWindow)
+			from, until = r.cuts[0].start-peakBefore, max(until, step.cut.end+peakAfter)
 		}
-		peak := kW(r.forecast.Peak(until)) * float32(pct) / 100
+		peak := kW(r.forecast.Peak(from, until)) * float32(pct) / 100
 		// A ceiling under the no-event load would be a second cut.
 		ceiling[k] = most(peak-ceilingSigmas*sqrt(variance), r.baseline[k])
 	}

@@ -23,7 +23,7 @@ import (
 const (
 	// roundInterval is the time between whole rounds.
 	roundInterval = 10 * protocol.OneMinute
-	// settling is the pause after a new event, in which its first plans are acknowledged.
+	// settling is the pause after a new event or a new owner, in which acknowledgements and reports come in.
 	settling = 40 * protocol.Second
 	// restInterval is the least time between replans of a transformer, unless orders or limits change.
 	restInterval = 19 * protocol.OneMinute
@@ -98,9 +98,9 @@ func (p *Planner) noteOrders(now protocol.Instant, orders []Order) {
 	for _, o := range orders {
 		i := slices.IndexFunc(p.orders, func(seen Order) bool { return seen.Event == o.Event })
 		switch {
-		case i < 0 && !o.Shed && now.Minute() < o.Start:
+		case i < 0:
 			added = true
-		case i < 0 || p.orders[i].Start != o.Start || p.orders[i].End != o.End || p.orders[i].Ask != o.Ask:
+		case p.orders[i].Start != o.Start || p.orders[i].End != o.End || p.orders[i].Ask != o.Ask:
 			revised = true
 		}
 	}
@@ -225,7 +225,7 @@ func (p *Planner) wave(now protocol.Instant, position int) (proposal Proposal, s
 
 // hasNewcomer reports whether the transformer in p.view has a device in reach whose plan is stale.
 func (p *Planner) hasNewcomer(now protocol.Minute, position int) bool {
-	served := servedBy(p.orders, position)
+	served := servedBy(p.orders, position, now)
 	for d := range p.view.devices {
 		account := &p.view.Ledger.Accounts[d.Account]
 		if d.reachable(account, now) && served.outdates(expectedPlan(account, now), now+lead) {

@@ -106,7 +106,7 @@ func (r *round) load(s *site, position int) bool {
 }
 
 func (s *site) applyOrders(r *round) {
-	s.served, s.inScope, s.shed = servedBy(r.orders, s.position), stepSet{}, stepSet{}
+	s.served, s.inScope, s.shed = servedBy(r.orders, s.position, r.now.Minute()), stepSet{}, stepSet{}
 	for i := range r.orders {
 		o := &r.orders[i]
 		if !o.covers(s.position) {
@@ -129,10 +129,16 @@ type served struct {
 	cutEnd protocol.Minute
 }
 
-func servedBy(orders []Order, position int) (s served) {
+func servedBy(orders []Order, position int, now protocol.Minute) (s served) {
 	for i := range orders {
 		if o := &orders[i]; o.Start < o.End && o.covers(position) {
-			s.events, s.cutEnd = append(s.events, o.Event), max(s.cutEnd, o.End)
+			s.cutEnd = max(s.cutEnd, o.End)
+		}
+	}
+	for i := range orders {
+		// Plans stop naming an event long past, so that it can be closed.
+		if o := &orders[i]; o.Start < o.End && o.covers(position) && o.End > min(now, s.cutEnd)-releaseSpread {
+			s.events = append(s.events, o.Event)
 		}
 	}
 	slices.Sort(s.events)
