@@ -1,6 +1,9 @@
 package schema
 
-import "time"
+import (
+	"slices"
+	"time"
+)
 
 // Fleet sums up what is enrolled.
 type Fleet struct {
@@ -8,6 +11,17 @@ type Fleet struct {
 	Homes        int      `json:"homes"`
 	Devices      int      `json:"devices"`
 	Feeders      []Feeder `json:"feeders"`
+}
+
+// HomesIn counts the enrolled homes in a scope.
+func (f Fleet) HomesIn(scope Scope) int {
+	homes := 0
+	for _, feeder := range f.Feeders {
+		if len(scope) == 0 || slices.Contains(scope, feeder.Name) || slices.Contains(scope, feeder.Region) {
+			homes += feeder.Homes
+		}
+	}
+	return homes
 }
 
 // Feeder sums up one feeder.

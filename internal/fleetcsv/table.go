@@ -32,6 +32,9 @@ var tables = map[string]table{
 	schema.TableWeather:       weatherTable,
 }
 
+// Columns lists a table's columns.
+func Columns(tableName string) []string { return slices.Clone(tables[tableName].columns) }
+
 const (
 	// maxLinesAboveHeader leaves room for a report's title and notes.
 	maxLinesAboveHeader = 20

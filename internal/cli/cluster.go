@@ -1,0 +1,140 @@
+package cli
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"io"
+	"strings"
+
+	"github.com/spf13/cobra"
+
+	"northmere.example/rebound/schema"
+)
+
+func init() {
+	register(groupAdmin, func() *cobra.Command {
+		return family("cluster", "Inspect, grow, shrink and back up the cluster",
+			remote(&cobra.Command{Use: "show", Short: "List the servers"}, showCluster),
+			remote(&cobra.Command{Use: "shards", Short: "List the shards and their owners"}, showShards),
+			onMember("safe-to-stop", "Ask whether a server can be stopped now; the exit status is 0 only if so", askSafeToStop),
+			onMember("drain", "Move all ownership off a server, and keep it off", func(s *session, name string) error {
+				return s.done(s.DrainMember(s.ctx, name, true), "%s is draining. It still votes.", name)
+			}),
+			onMember("resume", "Let a drained server own shards again", func(s *session, name string) error {
+				return s.done(s.DrainMember(s.ctx, name, false), "%s may own shards again.", name)
+			}),
+			confirming(onMember("remove", "Remove a server for good", removeMember)),
+			newAddMemberCommand(), newMoveShardsCommand(), newForceGateCommand(),
+			remote(&cobra.Command{Use: "backup FILE", Short: "Save a backup, which holds the cluster's secrets"}, backUp),
+			remote(&cobra.Command{Use: "rotate-certificates", Short: "Give every node a fresh certificate"}, func(s *session, _ []string) error {
+				return s.done(s.RotateCertificates(s.ctx), "Nodes are taking fresh certificates.")
+			}),
+		)
+	})
+}
+
+// onMember makes a command whose argument names a server.
+func onMember(verb, short string, run func(s *session, name string) error) *cobra.Command {
+	command := remote(&cobra.Command{Use: verb + " SERVER", Short: short}, func(s *session, args []string) error { return run(s, args[0]) })
+	return completing(command, func(s *session) ([]string, error) {
+		cluster, err := s.Cluster(s.ctx)
+		var names []string
+		for _, member := range cluster.Members {
+			names = append(names, member.Name)
+		}
+		return names, err
+	})
+}
+
+func showCluster(s *session, _ []string) error {
+	cluster, err := s.Cluster(s.ctx)
+	return s.show(cluster, err, func(p page) {
+		writeHealth(p, cluster.Health)
+		p.gap()
+		p.heading("SERVER", "ADDRESS", "SHARDS", "TRANSFORMERS", "VERSION", "CERTIFICATE ENDS", "STATE")
+		for _, m := range cluster.Members {
+			state := marks(map[string]bool{"down": !m.Up, "learner": !m.Voter, "gated": m.Gated, "draining": m.Draining, "leads control": m.Control})
+			p.row(m.Name, m.Address, m.Shards, m.Transformers, cmp.Or(m.Version, "-"), s.format(m.CertificateExpires, "2 Jan 2006"), cmp.Or(state, "up"))
+		}
+	})
+}
+
+func showShards(s *session, _ []string) error {
+	cluster, err := s.Cluster(s.ctx)
+	return s.show(cluster.Shards, err, func(p page) {
+		p.heading("SHARD", "OWNER", "EPOCH", "TRANSFORMERS", "HOMES", "FEEDERS")
+		for _, shard := range cluster.Shards {
+			p.row(shard.ID, cmp.Or(shard.Owner, "none"), shard.Epoch, shard.Transformers, shard.Homes, strings.Join(shard.Feeders, ", "))
+		}
+	})
+}
+
+func askSafeToStop(s *session, name string) error {
+	answer, err := s.SafeToStop(s.ctx, name)
+	err = s.show(answer, err, func(p page) { p.row(answer.Reason) })
+	if err == nil && !answer.Safe {
+		return fmt.Errorf("it is not safe to stop %s", name)
+	}
+	return err
+}
+
+func removeMember(s *session, name string) error {
+	if err := s.confirmThat("%s will leave the cluster for good. Its machine can return only by joining with an empty disk.", name); err != nil {
+		return err
+	}
+	return s.done(s.RemoveMember(s.ctx, name), "%s is being removed. Stop it once 'rebound cluster show' no longer lists it.", name)
+}
+
+func newAddMemberCommand() *cobra.Command {
+	var member schema.NewMember
+	command := remote(&cobra.Command{Use: "add NAME", Short: "Print the invitation that 'rebound join' needs on a new node"}, func(s *session, args []string) error {
+		member.Name = args[0]
+		invitation, err := s.AddMember(s.ctx, member)
+		return s.show(invitation, err, func(p page) { p.row(invitation.Token) })
+	})
+	command.Flags().StringVar(&member.Address, "address", "", "`host:port` at which other servers will reach it")
+	command.Flags().BoolVar(&member.Gateway, "gateway", false, "it holds device connections only")
+	return command
+}
+
+func newMoveShardsCommand() *cobra.Command {
+	var move schema.ShardMove
+	command := remote(&cobra.Command{Use: "move-shards", Short: "Hand shards to another owner"}, func(s *session, _ []string) error {
+		return s.done(s.MoveShards(s.ctx, move), "The shards are moving. 'rebound cluster shards' shows their owners.")
+	})
+	scopeFlag(command, &move.Scope)
+	command.Flags().IntSliceVar(&move.Shards, "shards", nil, "shard `numbers` (default those that hold the scope)")
+	command.Flags().StringVar(&move.To, "to", "", "the new `owner` (default any other server)")
+	return command
+}
+
+func newForceGateCommand() *cobra.Command {
+	var force schema.ForceGate
+	command := remote(&cobra.Command{Use: "force-gate", Short: "Let one gated server, named with --server, go on without servers that are missing"},
+		func(s *session, _ []string) error {
+			if len(s.config.Servers) != 1 {
+				return errors.New("this acts on one server; name it with --server URL")
+			}
+			gate, err := s.ForceGate(s.ctx, force)
+			return s.show(gate, err, func(p page) {
+				switch {
+				case gate.Open:
+					p.line("The gate of %s is open.", gate.Server)
+				case force.AcceptLoss:
+					p.line("%s no longer waits for missing servers. Do the same on each other gated server.", gate.Server)
+				default:
+					p.line("%s is waiting for: %s.", gate.Server, cmp.Or(strings.Join(gate.Missing, ", "), "a majority to elect a leader"))
+					p.line("Without them, acknowledged writes that only they hold are lost. Devices follow their plans meanwhile.")
+					p.line("Bring them back if you can. If not, repeat this with --accept-loss.")
+				}
+			})
+		})
+	command.Flags().BoolVar(&force.AcceptLoss, "accept-loss", false, "go on, losing what only the missing servers hold")
+	return command
+}
+
+func backUp(s *session, args []string) error {
+	err := saveWhole(args[0], func(w io.Writer) error { return s.Backup(s.ctx, w) })
+	return s.done(err, "The backup is in %s. It holds the cluster's secrets.", args[0])
+}

@@ -1,0 +1,112 @@
+package cli
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"net/url"
+	"slices"
+
+	"github.com/spf13/cobra"
+
+	"northmere.example/rebound/schema"
+)
+
+func init() {
+	register(groupOperate, func() *cobra.Command {
+		return remote(&cobra.Command{Use: "status", Short: "Show the fleet and the cluster at a glance"}, showStatus)
+	})
+	register(groupOperate, func() *cobra.Command {
+		return remote(&cobra.Command{Use: "console", Short: "Print a link that opens the web console as you"}, showConsoleLink)
+	})
+	register(groupOperate, func() *cobra.Command {
+		return family("alarm", "List and acknowledge alarms",
+			timed(&cobra.Command{Use: "list", Short: "List the present alarms, by feeder"}, listAlarms), newAcknowledgeCommand())
+	})
+	register(groupOperate, func() *cobra.Command {
+		return newFreezeCommand(true, "freeze", "Issue no new plans; devices follow the ones they hold", "New plans are frozen.")
+	})
+	register(groupOperate, func() *cobra.Command {
+		return newFreezeCommand(false, "unfreeze", "Issue plans again", "Plans are being issued again.")
+	})
+}
+
+func showStatus(s *session, _ []string) error {
+	status, err := s.readClock()
+	return s.show(status, err, func(p page) {
+		now := s.local(status.Now)
+		if status.Speed != 0 {
+			now += fmt.Sprintf(" (simulated, at %g times real speed)", status.Speed)
+		}
+		p.row("Time", now)
+		writeHealth(p, status.Health)
+		p.row("Fleet", grouped.Sprintf("%d homes behind %d transformers", status.Homes, status.Transformers))
+		p.row("Devices", grouped.Sprintf("%d of %d reporting", status.Reporting, status.Devices))
+		p.row("Load", power(status.LoadKW)+", "+s.age(status.AsOf))
+		p.row("At risk", power(status.AtRiskKW))
+		if status.Freeze.Frozen {
+			p.row("Frozen", cmp.Or(status.Freeze.Reason, "no new plans are issued"))
+		}
+	})
+}
+
+func writeHealth(p page, health schema.Health) {
+	p.row("Cluster", fmt.Sprintf("%s, %d of %d servers up, as %s sees it", health.State, health.ServersUp, health.Servers, health.Server))
+	for _, problem := range health.Problems {
+		p.row("Problem", problem)
+	}
+}
+
+func showConsoleLink(s *session, _ []string) error {
+	_, err := s.Me(s.ctx)
+	// Browsers send no fragment to the server, and the console takes it out of the address at once.
+	link := s.Server() + "/#token=" + url.QueryEscape(s.config.Token)
+	return s.show(map[string]string{"url": link}, err, func(p page) { p.row(link) })
+}
+
+func listAlarms(s *session, _ []string) error {
+	alarms, err := s.Alarms(s.ctx)
+	slices.SortStableFunc(alarms, func(a, b schema.Alarm) int { return cmp.Compare(a.Feeder, b.Feeder) })
+	return s.show(alarms, err, func(p page) {
+		if len(alarms) == 0 {
+			p.line("There are no alarms.")
+			return
+		}
+		p.heading("FEEDER", "ALARM", "SEVERITY", "SINCE", "SEEN BY", "MESSAGE")
+		for _, alarm := range alarms {
+			p.row(cmp.Or(alarm.Feeder, "-"), alarm.ID, alarm.Severity, s.local(alarm.Since), cmp.Or(alarm.AcknowledgedBy, "-"), alarm.Message)
+		}
+	})
+}
+
+func newAcknowledgeCommand() *cobra.Command {
+	var feeder string
+	command := remote(&cobra.Command{Use: "ack [ALARM...]", Short: "Mark alarms as seen"}, func(s *session, ids []string) error {
+		if feeder != "" {
+			alarms, err := s.Alarms(s.ctx)
+			if err != nil {
+				return err
+			}
+			for _, alarm := range alarms {
+				if alarm.Feeder == feeder {
+					ids = append(ids, alarm.ID)
+				}
+			}
+		}
+		if len(ids) == 0 {
+			return errors.New("name alarms from 'rebound alarm list', or with --feeder a feeder that has some")
+		}
+		return s.done(s.AcknowledgeAlarms(s.ctx, ids), "Alarms acknowledged: %d.", len(ids))
+	})
+	command.Flags().StringVar(&feeder, "feeder", "", "all of this feeder's")
+	return command
+}
+
+func newFreezeCommand(frozen bool, use, short, outcome string) *cobra.Command {
+	freeze := schema.Freeze{Frozen: frozen}
+	command := remote(&cobra.Command{Use: use, Short: short}, func(s *session, _ []string) error {
+		return s.done(s.SetFreeze(s.ctx, freeze), "%s", outcome)
+	})
+	command.Flags().StringVar(&freeze.Reason, "reason", "", "for the record")
+	return command
+}

@@ -1,0 +1,163 @@
+package cli
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"io"
+	"strings"
+
+	"github.com/spf13/cobra"
+
+	"northmere.example/rebound/client"
+	"northmere.example/rebound/protocol"
+	"northmere.example/rebound/schema"
+)
+
+func init() {
+	register(groupOperate, func() *cobra.Command {
+		return family("transformer", "Read ledgers, derate and shed",
+			newTransformerListCommand(), newLedgerCommand(), newDerateCommand(), newShedCommand(),
+			exporting(remote(&cobra.Command{Use: "heating [TRANSFORMER]", Short: "Export hot spots, loss of life and proposed winter ratings"}, exportHeating)),
+		)
+	})
+}
+
+func newTransformerListCommand() *cobra.Command {
+	var query schema.TransformerQuery
+	var event string
+	command := timed(&cobra.Command{Use: "list", Short: "List transformers, worst first"}, func(s *session, _ []string) (err error) {
+		if query.Event, err = s.findEvent(event); err != nil {
+			return err
+		}
+		transformers, err := s.Transformers(s.ctx, query)
+		return s.show(transformers, err, func(p page) { s.writeTransformers(p, transformers...) })
+	})
+	command.Flags().StringVar(&query.Feeder, "feeder", "", "only this feeder")
+	command.Flags().StringVar(&event, "event", "", "only those in this event")
+	command.Flags().IntVar(&query.Limit, "limit", 20, "how many")
+	return command
+}
+
+func (s *session) writeTransformers(p page, transformers ...schema.Transformer) {
+	p.heading("TRANSFORMER", "FEEDER", "HOMES", "LIMIT KW", "LOAD KW", "PEAK KW", "METER", "NOTES")
+	for _, t := range transformers {
+		p.row(t.ID, t.Feeder, t.Homes, t.LimitKW, t.LoadKW, t.PeakKW, s.age(t.MeterAt), marks(map[string]bool{
+			fmt.Sprintf("at risk by %.1f kW for %d min", t.AtRiskKW, t.AtRiskMin): t.AtRiskKW > 0,
+			"over its limit with no event":                                        t.OverWithoutEvent,
+			"stale meter":                                                         t.MeterStale,
+		}))
+	}
+}
+
+func newLedgerCommand() *cobra.Command {
+	var from, until string
+	command := timed(&cobra.Command{Use: "ledger TRANSFORMER", Short: "Show a transformer's bookings by minute, and each device's turns"},
+		func(s *session, args []string) error {
+			span, err := s.span(from, until)
+			if err != nil {
+				return err
+			}
+			ledger, err := s.Ledger(s.ctx, args[0], span)
+			return s.show(ledger, err, func(p page) { s.writeLedger(p, ledger) })
+		})
+	command.Flags().StringVar(&from, "from", "", "`time` (default an hour ago)")
+	command.Flags().StringVar(&until, "until", "", "`time` (default the end of the last plan)")
+	return command
+}
+
+func (s *session) span(from, until string) (schema.Span, error) {
+	first, fromErr := s.moment(from)
+	last, untilErr := s.moment(until)
+	return schema.Span{From: first, Until: last}, errors.Join(fromErr, untilErr)
+}
+
+func (s *session) writeLedger(p page, ledger schema.Ledger) {
+	s.writeTransformers(p, ledger.Transformer)
+	p.gap()
+	p.line("In kW. A minute that is the same as the one before is left out.")
+	p.heading("FROM", "LIMIT", "OTHER", "RESERVE", "ALLOWANCE", "HEADROOM", "GRANTED", "AT RISK", "METER")
+	var previous schema.LedgerMinute
+	for _, m := range ledger.Minutes {
+		if previous.At = m.At; m == previous {
+			continue
+		}
+		previous = m
+		var meter any = "-"
+		if m.MeterKW != nil {
+			meter = *m.MeterKW
+		}
+		p.row(s.local(m.At), m.LimitKW, m.OtherKW, m.ReserveKW, m.AllowanceKW, m.HeadroomKW, m.GrantedKW, m.AtRiskKW, meter)
+	}
+	p.gap()
+	s.writeDevices(p, ledger.Devices)
+}
+
+var modeNames = map[protocol.Mode]string{
+	protocol.ModeNormal: "normal", protocol.ModePlan: "under a plan", protocol.ModeFloor: "at the floor",
+	protocol.ModeOverride: "overridden", protocol.ModeFallback: "no clock",
+}
+
+func (s *session) writeDevices(p page, devices []schema.DeviceState) {
+	p.heading("DEVICE", "HOME", "KIND", "HEARD", "MODE", "KW", "INDOOR °C", "TURNS OF ITS NEWEST PLAN")
+	for _, d := range devices {
+		var indoor any = "-"
+		if d.IndoorC != 0 {
+			indoor = d.IndoorC
+		}
+		p.row(d.ID, d.Home, d.Kind, s.age(d.LastReport), modeNames[d.Mode], d.PowerKW, indoor, s.turns(d))
+	}
+}
+
+func (s *session) turns(device schema.DeviceState) string {
+	if len(device.Plans) == 0 {
+		return "no plan"
+	}
+	plan := device.Plans[len(device.Plans)-1]
+	clock := func(m protocol.Minute) string { return s.format(m.Start().Time(), "15:04") }
+	var turns []string
+	for i, step := range plan.Caps {
+		if step.Watts > 0 {
+			turns = append(turns, clock(step.From)+"-"+clock(plan.Caps[i+1].From))
+		}
+	}
+	if plan.Version != device.Held {
+		turns = append(turns, "(not yet acknowledged)")
+	}
+	return cmp.Or(strings.Join(turns, " "), "none")
+}
+
+func newDerateCommand() *cobra.Command {
+	var derate schema.Derate
+	command := remote(&cobra.Command{Use: "derate TRANSFORMER", Short: "Set a transformer's limit"}, func(s *session, args []string) error {
+		err := s.Derate(s.ctx, args[0], derate)
+		return s.done(howToRepeat(err, derate.RequestID), "The limit of %s is changed. Its ledger shows anything that is now at risk.", args[0])
+	})
+	command.Flags().Float64Var(&derate.LimitKW, "limit-kw", 0, "the new limit")
+	command.Flags().Float64Var(&derate.PctOfBefore, "pct", 0, "the new limit, as a percentage of the present one")
+	command.MarkFlagsOneRequired("limit-kw", "pct")
+	return requestIDFlag(command, &derate.RequestID)
+}
+
+func newShedCommand() *cobra.Command {
+	var shed schema.Shed
+	var length string
+	command := timed(&cobra.Command{Use: "shed TRANSFORMER", Short: "Cut all that can be cut on one transformer, now"},
+		func(s *session, args []string) (err error) {
+			if shed.DurationMin, err = parseMinutes(length); err != nil {
+				return err
+			}
+			if err := s.confirmThat("Every home on %s that can be held back will be, for %d minutes from now.", args[0], shed.DurationMin); err != nil {
+				return err
+			}
+			event, err := s.Shed(s.ctx, args[0], shed)
+			return s.showDecision(event, howToRepeat(err, shed.RequestID))
+		})
+	command.Flags().StringVar(&length, "for", "1h", "`length`")
+	return confirming(requestIDFlag(command, &shed.RequestID))
+}
+
+func exportHeating(s *session, args []string) error {
+	transformer := strings.Join(args, "")
+	return s.export(func(format client.Format, w io.Writer) error { return s.ExportHeating(s.ctx, transformer, format, w) })
+}
