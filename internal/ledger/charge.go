@@ -54,6 +54,37 @@ func (a *Account) AppendCharge(spans []Span, next *protocol.Plan, now, until pro
 	return spans
 }
 
+// Raises reports whether p, as one more plan that may be held, would add to the
+// device's charge in any minute from now on. One that does not always fits.
+func (a *Account) Raises(p *protocol.Plan, now protocol.Minute) bool {
+	before, after := a.AppendCharge(nil, nil, now, Never), a.AppendCharge(nil, p, now, Never)
+	return len(appendChanges(nil, before, after, a.Normal)) > 0
+}
+
+// change is what one more plan adds to a device's charge in a run of minutes.
+type change struct {
+	from, until   protocol.Minute
+	granted, load protocol.Watts
+}
+
+// appendChanges compares two charges over the same minutes. One more plan never lowers a charge.
+func appendChanges(changes []change, before, after []Span, normal protocol.Watts) []change {
+	for len(before) > 0 {
+		was, is := before[0], after[0]
+		c := change{max(was.From, is.From), min(was.Until, is.Until), is.Granted - was.Granted, is.Load(normal) - was.Load(normal)}
+		if c.granted > 0 || c.load > 0 {
+			changes = append(changes, c)
+		}
+		if was.Until == c.until {
+			before = before[1:]
+		}
+		if is.Until == c.until {
+			after = after[1:]
+		}
+	}
+	return changes
+}
+
 // cursor walks a schedule forwards.
 type cursor struct {
 	rest protocol.Schedule

@@ -26,12 +26,6 @@ type Draft struct {
 	changes  []change
 }
 
-// change is what one new plan adds to the sums in a run of minutes, as offsets from Draft.From.
-type change struct {
-	from, until   protocol.Minute
-	granted, load protocol.Watts
-}
-
 // Open works out the sums of l from now until the given minute, under a
 // forecast. Normal is in the order of l.Accounts; nil means the committed figures.
 func (d *Draft) Open(l *Ledger, h Headroom, normal []protocol.Watts, now, until protocol.Minute) {
@@ -118,7 +112,7 @@ func (d *Draft) Try(account int, p *protocol.Plan) (full protocol.Minute, fits b
 	d.Undo(account)
 	d.compare(account, p)
 	for _, c := range d.changes {
-		for i := c.from; i < c.until; i++ {
+		for i := c.from - d.From; i < c.until-d.From; i++ {
 			if d.Room[i] < c.load && d.Granted[i]+c.granted > 0 {
 				d.restore(account, previous)
 				return d.From + i, false
@@ -147,32 +141,17 @@ func (d *Draft) restore(account int, p *protocol.Plan) {
 	}
 }
 
-// compare lists the minutes in which p would raise an account's charge. One more plan never lowers it.
+// compare lists the minutes in which p would raise an account's charge.
 func (d *Draft) compare(account int, p *protocol.Plan) {
 	a, normal := &d.ledger.Accounts[account], d.Normal(account)
 	d.old = a.AppendCharge(d.old[:0], nil, d.From, d.Until())
 	d.new = a.AppendCharge(d.new[:0], p, d.From, d.Until())
-	d.changes = d.changes[:0]
-	for i, j, from := 0, 0, d.From; from < d.Until(); {
-		was, is := d.old[i], d.new[j]
-		until := min(was.Until, is.Until)
-		c := change{from - d.From, until - d.From, is.Granted - was.Granted, is.Load(normal) - was.Load(normal)}
-		if c.granted > 0 || c.load > 0 {
-			d.changes = append(d.changes, c)
-		}
-		if was.Until == until {
-			i++
-		}
-		if is.Until == until {
-			j++
-		}
-		from = until
-	}
+	d.changes = appendChanges(d.changes[:0], d.old, d.new, normal)
 }
 
 func (d *Draft) add(sign protocol.Watts) {
 	for _, c := range d.changes {
-		for i := c.from; i < c.until; i++ {
+		for i := c.from - d.From; i < c.until-d.From; i++ {
 			d.Room[i] -= sign * c.load
 			d.Granted[i] += sign * c.granted
 		}

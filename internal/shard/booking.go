@@ -23,16 +23,20 @@ type Book struct {
 	Basis uint64
 	// Events lists those that the booking is for.
 	Events []protocol.EventID
-	// Reserve, if not nil, makes this the section's offer to an undecided event, and holds its plans back.
-	Reserve *Reservation
+	// Promise, if not nil, sets the section's share of an event.
+	Promise *Promise
 	Parts   []Part
 }
 
-// Reservation is an order, and a section's offer to it.
-type Reservation struct {
+// Promise is an order, and what a section will give to it.
+type Promise struct {
 	Order Order
 	Share Share
+	// Reserve says that the event is undecided, so the booking's plans are held back.
+	Reserve bool
 }
+
+func (b *Book) reserves() bool { return b.Promise != nil && b.Promise.Reserve }
 
 // Part is one transformer's booking.
 type Part struct {
@@ -47,10 +51,13 @@ func (b *Book) apply(a *applier) error {
 		return err
 	}
 	var share *Share
-	if b.Reserve != nil {
-		e := a.event(&b.Reserve.Order)
-		e.Shares = append(e.Shares, b.Reserve.Share)
-		share = &e.Shares[len(e.Shares)-1]
+	if b.Promise != nil {
+		e := a.event(&b.Promise.Order)
+		if e.Share(b.Section) == nil {
+			e.Shares = append(e.Shares, Share{Section: b.Section})
+		}
+		share = e.Share(b.Section)
+		*share = b.Promise.Share
 		share.Section = b.Section
 	}
 	a.mention(b.Events, nil)
@@ -58,7 +65,7 @@ func (b *Book) apply(a *applier) error {
 		part := &b.Parts[i]
 		if err := b.enter(a, part); err != nil {
 			a.result.Refused = append(a.result.Refused, Refusal{part.Transformer, err})
-			if share != nil {
+			if b.reserves() {
 				share.withdraw(part)
 			}
 		}
@@ -73,8 +80,9 @@ func (b *Book) check(a *applier) error {
 	if a.Frozen || b.Basis != a.Sections[b.Section].Basis || a.ReservedFor(b.Section) != 0 {
 		return ErrStale
 	}
-	if b.Reserve != nil {
-		if e := a.Event(b.Reserve.Order.Event); e != nil && e.Stage != Reserving {
+	if b.Promise != nil {
+		e := a.Event(b.Promise.Order.Event)
+		if undecided := e == nil || e.Stage == Reserving; undecided != b.Promise.Reserve || !undecided && e.Stage == Aborted {
 			return ErrStale
 		}
 	}
@@ -94,14 +102,14 @@ func (b *Book) enter(a *applier, part *Part) error {
 	if err := a.mayBook(t, booking); err != nil {
 		return err
 	}
-	committed, err := a.bookkeeper.Book(&t.Ledger, booking, a.now, b.Reserve != nil)
+	committed, err := a.bookkeeper.Book(&t.Ledger, booking, a.now, b.reserves())
 	if err != nil {
 		return err
 	}
 	block := a.block(part.Transformer)
 	block.Headroom = &record.Headroom{Events: b.Events, Committed: committed, Forecast: booking.Headroom}
-	if b.Reserve != nil {
-		t.ReservedFor = b.Reserve.Order.Event
+	if b.reserves() {
+		t.ReservedFor = b.Promise.Order.Event
 		return nil
 	}
 	block.Entries = slices.Grow(block.Entries, len(booking.Grants))
@@ -220,7 +228,7 @@ func (b *Book) Code(c *wire.Codec) {
 	wire.Int(c, &b.Section)
 	wire.Int(c, &b.Basis)
 	wire.Slice(c, &b.Events, wire.Int)
-	wire.Optional(c, &b.Reserve)
+	wire.Optional(c, &b.Promise)
 	wire.Slice(c, &b.Parts, func(c *wire.Codec, p *Part) {
 		wire.Int(c, &p.Transformer)
 		wire.Int(c, &p.Asked)
@@ -230,9 +238,10 @@ func (b *Book) Code(c *wire.Codec) {
 }
 
 // Code implements wire.Coder.
-func (r *Reservation) Code(c *wire.Codec) {
-	r.Order.Code(c)
-	r.Share.Code(c)
+func (p *Promise) Code(c *wire.Codec) {
+	p.Order.Code(c)
+	p.Share.Code(c)
+	wire.Bool(c, &p.Reserve)
 }
 
 // Code implements wire.Coder.

@@ -51,7 +51,7 @@ const (
 type Event struct {
 	Order
 	Stage Stage
-	// Shares holds what each section offered, in the order reserved.
+	// Shares holds what each section last promised.
 	Shares []Share
 	// PlansEnd is when the last plan released for it ends.
 	PlansEnd protocol.Minute
@@ -66,8 +66,10 @@ type Event struct {
 // Share is what one section promised to an event.
 type Share struct {
 	Section int32
-	Homes   int32
-	Firm    protocol.Watts
+	// Firm is promised until End, under the given revision of the order.
+	Revision int32
+	End      protocol.Minute
+	Firm     protocol.Watts
 	// Limits is kept only until the decision, so that a new owner can repeat the offer.
 	Limits []Limit
 }
@@ -79,7 +81,7 @@ type Limit struct {
 	Reason      string
 }
 
-// Share returns a section's share, or nil if it reserved nothing.
+// Share returns a section's share, or nil if it has promised nothing.
 func (e *Event) Share(section int32) *Share {
 	for i := range e.Shares {
 		if e.Shares[i].Section == section {
@@ -186,7 +188,8 @@ func (e *Event) Code(c *wire.Codec) {
 // Code implements wire.Coder.
 func (s *Share) Code(c *wire.Codec) {
 	wire.Int(c, &s.Section)
-	wire.Int(c, &s.Homes)
+	wire.Int(c, &s.Revision)
+	wire.Int(c, &s.End)
 	wire.Int(c, &s.Firm)
 	wire.Slice(c, &s.Limits, func(c *wire.Codec, l *Limit) {
 		wire.Int(c, &l.Transformer)

@@ -1,0 +1,77 @@
+package owner
+
+import (
+	"slices"
+
+	"northmere.example/rebound/internal/grid"
+	"northmere.example/rebound/protocol"
+)
+
+const (
+	// A plan is repeated after firstRetry, and then after twice as long each time, up to longestRetry.
+	firstRetry   = 4 * protocol.Second
+	longestRetry = 256 * protocol.Second
+	// answerGap spares a device that sends a backlog of reports from getting its plan once for each.
+	answerGap = 2 * protocol.Second
+)
+
+// delivery is the state of one device's offered plan.
+type delivery struct {
+	issuedAt, sentAt, answeredAt protocol.Instant
+	retry                        protocol.Millis
+	listed                       bool // in mailbag.waiting
+}
+
+// offer pushes a device's newest released plan, if the device has not answered it and it is new to this owner.
+// Only committed state is read here, which is why no plan can leave before its booking is durable.
+func (o *Owner) offer(slot grid.Slot) {
+	c := &o.contacts[slot]
+	c.held = unseen
+	var plan *protocol.Plan
+	if account := o.state.Account(slot); account != nil {
+		if plan = account.Newest(); plan != nil && plan.Version <= account.Held {
+			plan = nil
+		}
+	}
+	if plan == c.offered {
+		return
+	}
+	if c.offered = plan; plan == nil {
+		return
+	}
+	c.issuedAt, c.sentAt, c.answeredAt, c.retry = o.now, o.now, 0, firstRetry
+	o.send(slot, protocol.Downlink{Plan: plan})
+	if !c.listed {
+		c.listed, o.mail.waiting = true, append(o.mail.waiting, slot)
+	}
+}
+
+// planFor returns the plan with which to answer a report, if the report is behind.
+func (o *Owner) planFor(c *contact, r *protocol.Report) *protocol.Plan {
+	if c.offered == nil || max(r.Held, r.Declined) >= c.offered.Version || !o.elapsed(c.answeredAt, answerGap) {
+		return nil
+	}
+	c.sentAt, c.answeredAt = o.now, o.now
+	return c.offered
+}
+
+// resend repeats plans that are still unanswered. It repeats one that is too
+// late to adopt as well, because only the device's refusal can free its minutes.
+func (o *Owner) resend() {
+	o.mail.waiting = slices.DeleteFunc(o.mail.waiting, func(slot grid.Slot) bool {
+		c := &o.contacts[slot]
+		if c.offered != nil && o.elapsed(c.sentAt, c.retry) {
+			c.sentAt, c.retry = o.now, min(2*c.retry, longestRetry)
+			o.send(slot, protocol.Downlink{Plan: c.offered})
+		}
+		c.listed = c.offered != nil
+		return !c.listed
+	})
+}
+
+func (o *Owner) send(slot grid.Slot, d protocol.Downlink) {
+	if d.Plan != nil {
+		o.stats.PlansSent++
+	}
+	o.effects.Downlinks = append(o.effects.Downlinks, Downlink{slot, d})
+}

@@ -1,0 +1,86 @@
+package owner
+
+import (
+	"errors"
+	"slices"
+
+	"northmere.example/rebound/internal/grid"
+	"northmere.example/rebound/internal/shard"
+	"northmere.example/rebound/protocol"
+)
+
+const (
+	saveEvery  = 15 * protocol.OneMinute
+	sweepEvery = 10 * protocol.OneMinute
+)
+
+// upkeep learns from the last minute, saves what has been learned, and has the shard forget what has ended.
+func (o *Owner) upkeep() {
+	if o.suspect {
+		return
+	}
+	if minute := o.now.Minute(); minute != o.minute {
+		o.minute = minute
+		o.followEvents()
+		o.models.Tick(o.now, o.held)
+		o.traceLedgers()
+	}
+	for _, s := range o.sections {
+		if o.elapsed(s.savedAt, saveEvery) {
+			s.save(nil)
+			break
+		}
+	}
+	if o.elapsed(o.sweptAt, sweepEvery) && len(o.state.Transformers) > 0 {
+		o.sweptAt = o.now
+		o.propose(&shard.Sweep{}, nil)
+	}
+}
+
+// held returns the last plan that a device acknowledged, or nil.
+func (o *Owner) held(slot grid.Slot) *protocol.Plan {
+	if account := o.state.Account(slot); account != nil {
+		return account.Acknowledged()
+	}
+	return nil
+}
+
+func (s *section) save(done func(*shard.Result)) {
+	o := s.owner
+	s.savedAt = o.now
+	o.propose(&shard.Learn{Section: s.index, Models: o.models.Save(s.stored().Feeder)}, done)
+}
+
+// restoreLearning takes up what the last owner saved. Without it the models
+// start again from cautious defaults, which is safe but worth an alarm.
+func (o *Owner) restoreLearning() {
+	for _, section := range o.state.Sections {
+		o.modelsLost = errors.Join(o.modelsLost, o.models.Restore(section.Models))
+	}
+}
+
+// learnHistory answers once the models of every section that learned something are committed.
+func (o *Owner) learnHistory(id uint64, history []grid.History) {
+	var sections []*section
+	for i := range history {
+		if t, ok := o.state.FindTransformer(history[i].Transformer); ok {
+			o.models.LearnHistory(&history[i])
+			if s := o.sections[o.state.Transformers[t].Section]; !slices.Contains(sections, s) {
+				sections = append(sections, s)
+			}
+		}
+	}
+	if len(sections) == 0 {
+		o.reply(id, Reply{}, nil)
+	}
+	var failure error
+	left := len(sections)
+	for _, s := range sections {
+		s.save(func(result *shard.Result) {
+			failure = errors.Join(failure, result.Err)
+			if left--; left == 0 {
+				o.reply(id, Reply{}, failure)
+			}
+		})
+	}
+}

@@ -1,0 +1,75 @@
+package owner
+
+import (
+	"northmere.example/rebound/internal/grid"
+	"northmere.example/rebound/internal/ledger"
+	"northmere.example/rebound/protocol"
+	"northmere.example/rebound/schema"
+)
+
+// traceMinutes is how far back the ledger view reaches. Earlier minutes are in the record.
+const traceMinutes = 64
+
+// trace is a transformer's last hour as this owner saw it. A ledger forgets a minute once it has passed.
+type trace [traceMinutes]window
+
+// window is one minute of a ledger.
+type window struct {
+	minute                                    protocol.Minute
+	booked, metered                           bool
+	limit, other, reserve, allowance, granted protocol.Watts
+	meter                                     protocol.Watts
+}
+
+// at returns the window for minute m, clearing whatever older minute had its place.
+func (t *trace) at(m protocol.Minute) *window {
+	w := &t[m%traceMinutes]
+	if w.minute != m {
+		*w = window{minute: m}
+	}
+	return w
+}
+
+func (t *trace) meter(now protocol.Instant, reading grid.MeterReading) {
+	last := (reading.End - 1).Minute()
+	if reading.End <= 0 || reading.End > now.Add(protocol.OneMinute) {
+		return
+	}
+	for m := max(reading.End.Add(-reading.Interval).Minute(), now.Minute()-traceMinutes+2, 0); m <= last; m++ {
+		w := t.at(m)
+		w.meter, w.metered = reading.Load, true
+	}
+}
+
+// fill copies minute m of a draft.
+func (w *window) fill(d *ledger.Draft, h *ledger.Headroom, m protocol.Minute) {
+	w.other, w.reserve, w.booked = h.Parts(m)
+	w.limit, w.allowance, w.granted = h.Limit, d.Allowance(m), d.Granted[m-d.From]
+}
+
+func (w *window) public(limit protocol.Watts) schema.LedgerMinute {
+	minute := schema.LedgerMinute{At: w.minute.Start().Time(), LimitKW: limit.KW(), GrantedKW: w.granted.KW()}
+	var wanted protocol.Watts
+	if w.booked {
+		wanted = max(0, w.limit-w.other-w.reserve-w.allowance)
+		minute.LimitKW, minute.OtherKW, minute.ReserveKW, minute.AllowanceKW = w.limit.KW(), w.other.KW(), w.reserve.KW(), w.allowance.KW()
+	}
+	minute.HeadroomKW, minute.AtRiskKW = max(wanted, w.granted).KW(), max(0, w.granted-wanted).KW()
+	if w.metered {
+		minute.MeterKW = new(w.meter.KW())
+	}
+	return minute
+}
+
+// traceLedgers notes the minute that has just begun, while there is an event.
+func (o *Owner) traceLedgers() {
+	if len(o.active) == 0 {
+		return
+	}
+	for i, t := range o.state.Transformers {
+		if l := &t.Ledger; l.Headroom.Until() > o.minute {
+			o.draft.Open(l, l.Headroom, nil, o.minute, o.minute+1)
+			o.transformers[i].trace.at(o.minute).fill(&o.draft, &l.Headroom, o.minute)
+		}
+	}
+}
