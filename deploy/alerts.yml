@@ -1,0 +1,48 @@
+# Prometheus alert rules. docs/runbooks.md has a section for each runbook label.
+groups:
+- name: rebound
+  rules:
+  - alert: ReboundNoMajority
+    expr: max(rebound_ready{role="server"}) == 0 or absent(rebound_ready{role="server"})
+    for: 30s
+    labels: {severity: critical, runbook: no-majority}
+    annotations: {summary: No server can answer. Devices follow the plans that they hold.}
+  - alert: ReboundServerDown
+    expr: min(rebound_servers - rebound_servers_up) > 0
+    for: 2m
+    labels: {severity: warning, runbook: a-server-is-down}
+    annotations: {summary: "{{ $value }} servers are down or have not caught up."}
+  - alert: ReboundShardWithoutOwner
+    expr: min(rebound_shards_without_owner) > 0
+    for: 30s
+    labels: {severity: critical, runbook: no-majority}
+    annotations: {summary: "{{ $value }} shards have no owner."}
+  - alert: ReboundClockDisagrees
+    expr: rebound_clock_agrees == 0 and on(instance) rebound_ready == 1
+    for: 30s
+    labels: {severity: critical, runbook: a-clock-is-wrong}
+    annotations: {summary: "The clock of {{ $labels.instance }} disagrees with its peers."}
+  - alert: ReboundDiskFilling
+    expr: rebound_disk_free_bytes < 5e9 or predict_linear(rebound_disk_free_bytes[6h], 3 * 86400) < 0
+    for: 10m
+    labels: {severity: warning, runbook: a-disk-is-full}
+    annotations: {summary: "The disk of {{ $labels.instance }} is nearly full, or will be in three days."}
+  - alert: ReboundCertificateExpiring
+    expr: rebound_certificate_expiry_timestamp_seconds - time() < 30 * 86400
+    labels: {severity: warning, runbook: a-certificate-is-expiring}
+    annotations: {summary: "The certificate of {{ $labels.instance }} runs out within 30 days."}
+  - alert: ReboundLoadAtRisk
+    expr: sum(rebound_at_risk_watts) > 0
+    for: 5m
+    labels: {severity: warning, runbook: load-is-at-risk}
+    annotations: {summary: "{{ $value }} W of grants exceed headroom that has fallen, and cannot be withdrawn."}
+  - alert: ReboundDevicesSilent
+    expr: sum(rebound_devices_reporting) < 0.8 * sum(rebound_devices)
+    for: 5m
+    labels: {severity: warning, runbook: many-devices-are-silent}
+    annotations: {summary: More than a fifth of the devices are silent.}
+  - alert: ReboundSheddingAcknowledgements
+    expr: sum(rate(rebound_dropped_total{reason="urgent_shed"}[5m])) > 0
+    for: 5m
+    labels: {severity: warning, runbook: the-cluster-is-overloaded}
+    annotations: {summary: Acknowledgements are being dropped for want of capacity.}
