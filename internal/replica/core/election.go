@@ -1,0 +1,137 @@
+package core
+
+import (
+	"slices"
+
+	"go.etcd.io/raft/v3"
+	pb "go.etcd.io/raft/v3/raftpb"
+)
+
+const (
+	// turn is how long each server in line has to win before the next one stands.
+	turn = 3
+	// maxBackOff caps the doublings of the wait for an election under way.
+	maxBackOff = 4
+)
+
+// election is a group's timer and ballot box.
+//
+// Raft's own timer is not used. It picks a winner at random from a source that
+// cannot be seeded, so votes split and leaders bunch up. Here the survivors
+// stand in a line that they all work out alike and that differs by group.
+type election struct {
+	// heard is when the leader last spoke in this group.
+	heard ticks
+	// due is when to stand next, if there is no leader by then.
+	due ticks
+	// rounds counts the terms that have begun since there was a leader.
+	rounds int
+	votes  []heldVote
+}
+
+type heldVote struct {
+	from        ServerID
+	incarnation uint64
+	message     *pb.Message
+	checked     bool
+}
+
+// restartElection resets the timer. If a vote is under way it waits for that,
+// and longer each time, since votes wait for disks that may be slow.
+func (g *group) restartElection(underWay bool) {
+	e := &g.election
+	e.heard, e.votes = g.core.now, nil
+	// The first tick lets the others notice the loss too.
+	e.due = g.core.now + 1 + turn*g.placeInLine()
+	if underWay {
+		e.due += minPatience << min(e.rounds, maxBackOff)
+		e.rounds++
+	} else if g.leader != 0 {
+		e.rounds = 0
+	}
+}
+
+// placeInLine returns how many servers should stand before this one. Servers
+// that would rather not lead stand after all the others.
+func (g *group) placeInLine() ticks {
+	c, voters := g.core, g.configuration.Voters
+	line := slices.DeleteFunc(slices.Clone(voters), func(id ServerID) bool { return !c.reachable(id) })
+	at := slices.Index(line, c.self.ID)
+	if at < 0 {
+		return 0
+	}
+	first := int(g.id)
+	if len(line) < len(voters) {
+		first /= len(voters) // a lost server's groups are len(voters) apart
+	}
+	place := (at + len(line) - first%len(line)) % len(line)
+	if c.open() && !c.fit(c.self.ID) {
+		place += len(line)
+	}
+	return ticks(place)
+}
+
+func (g *group) tickElection() {
+	c, e := g.core, &g.election
+	if g.leader != 0 {
+		if p := c.peer(g.leader); !p.connected || c.now-e.heard >= c.patienceWith(p) {
+			must(g.node.ForgetLeader())
+		}
+		return
+	}
+	if c.now < e.due || !g.gate.open || !slices.Contains(g.configuration.Voters, c.self.ID) {
+		return
+	}
+	// This is a pre-vote, which disturbs nobody and can be repeated freely.
+	e.due, e.votes = c.now+turn+ticks(c.random.IntN(2*turn)), nil
+	must(g.node.Campaign())
+}
+
+// collectVote holds votes back until they make a majority, and then checks
+// that no voter has restarted since it voted.
+//
+// Otherwise a voter could vote, lose its disk's tail, and pass its gate on the
+// word of servers that have yet to hear of this election. It would go on
+// helping the old leader to commit while its forgotten vote elects a new one.
+// After the check, the whole majority is known to have been in the new term
+// before any of it restarted, so every later gate hears of that term.
+func (g *group) collectVote(from *peer, m *pb.Message) {
+	e := &g.election
+	needed := majority(len(g.configuration.Voters)) - 1
+	if g.role != raft.StateCandidate || m.GetTerm() != g.term || len(e.votes) >= needed ||
+		!slices.Contains(g.configuration.Voters, from.id) ||
+		slices.ContainsFunc(e.votes, func(v heldVote) bool { return v.from == from.id }) {
+		return
+	}
+	e.votes = append(e.votes, heldVote{from: from.id, incarnation: from.incarnation, message: m})
+	if len(e.votes) == needed {
+		for _, vote := range e.votes {
+			g.sendCheck(g.core.peer(vote.from), VoteCheck{Group: g.id, Term: g.term})
+		}
+	}
+}
+
+func (g *group) sendCheck(to *peer, check VoteCheck) {
+	envelope := g.core.envelope(to, 0)
+	envelope.Checks = append(envelope.Checks, check)
+}
+
+func (g *group) receiveCheck(from *peer, check VoteCheck) {
+	if !check.Echo {
+		check.Echo = true
+		g.sendCheck(from, check)
+		return
+	}
+	votes := g.election.votes
+	for i := range votes {
+		if v := &votes[i]; check.Term == g.term && v.from == from.id && v.incarnation == from.incarnation {
+			v.checked = true
+		}
+	}
+	if slices.ContainsFunc(votes, func(v heldVote) bool { return !v.checked }) {
+		return
+	}
+	for _, vote := range votes {
+		g.step(vote.message)
+	}
+}

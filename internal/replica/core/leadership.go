@@ -1,0 +1,225 @@
+package core
+
+import (
+	"fmt"
+	"slices"
+
+	"go.etcd.io/raft/v3"
+	"go.etcd.io/raft/v3/tracker"
+)
+
+const (
+	// MaxEntryBytes is the size of the largest proposal.
+	MaxEntryBytes = 64 << 20
+	// maxPendingBytes and maxPending bound what a group has accepted and not yet applied.
+	maxPendingBytes = 2 * MaxEntryBytes
+	maxPending      = 1 << 14
+
+	// handOverLimit is how long proposals wait for a transfer of leadership before it is given up.
+	handOverLimit = second
+	// settleTime is how long a leader, or a returned server, is left alone before leaders are evened out.
+	settleTime = 10 * second
+	// pauseLimit is the longest that a backup holds proposals back.
+	pauseLimit = 2 * second
+)
+
+// Done receives a proposal's result on its group's applier.
+type Done func(result any, err error)
+
+type proposal struct {
+	data  []byte
+	done  Done
+	index uint64 // once it is in the log
+}
+
+// leadership is the state of one term as leader.
+type leadership struct {
+	since ticks
+	// established means that all entries of earlier terms have gone to the applier.
+	established bool
+	// logged proposals are in the log, in order. held ones wait for a pause or a transfer to end.
+	logged, held []proposal
+	pendingBytes int
+
+	successor     ServerID // during a transfer
+	handOverUntil ticks
+	// reconfiguring is the index of the last change of configuration proposed.
+	reconfiguring uint64
+}
+
+func (g *group) established() bool { return g.leadership != nil && g.leadership.established }
+
+// Propose appends data to a group's log, if this server leads it in the given
+// term; zero means any. Proposals are applied in the order made. done is
+// called exactly once, unless the server stops first.
+func (c *Core) Propose(id GroupID, term uint64, data []byte, done Done) {
+	g := c.groups[id]
+	l := g.leadership
+	switch {
+	case len(data) == 0 || len(data) > MaxEntryBytes:
+		g.refuse(done, fmt.Errorf("a proposal of %d bytes is outside the limits of 1 to %d", len(data), MaxEntryBytes))
+	case !g.established() || (term != 0 && term != g.term):
+		g.refuse(done, ErrNotLeader)
+	case l.pendingBytes+len(data) > maxPendingBytes || len(l.logged)+len(l.held) >= maxPending:
+		g.refuse(done, ErrBusy)
+	default:
+		l.pendingBytes += len(data)
+		l.held = append(l.held, proposal{data: data, done: done})
+		g.logHeld()
+	}
+}
+
+func (g *group) refuse(done Done, err error) {
+	g.queue(Task{then: func() { done(nil, err) }})
+}
+
+func (g *group) logHeld() {
+	l := g.leadership
+	if l.successor != 0 || g.core.now < g.core.pausedUntil {
+		return
+	}
+	for _, p := range l.held {
+		must(g.node.Propose(p.data))
+		p.index = g.last.Index + 1
+		l.logged = append(l.logged, p)
+		g.advance()
+	}
+	l.held = nil
+}
+
+// takeThrough returns the proposals that committed with the entries up to index.
+func (l *leadership) takeThrough(index uint64) []proposal {
+	n := 0
+	for ; n < len(l.logged) && l.logged[n].index <= index; n++ {
+		l.pendingBytes -= len(l.logged[n].data)
+	}
+	taken := slices.Clone(l.logged[:n])
+	clear(l.logged[:n])
+	l.logged = l.logged[n:]
+	return taken
+}
+
+func (g *group) endLeadership() {
+	l := g.leadership
+	if l == nil {
+		return
+	}
+	g.leadership = nil
+	if l.established {
+		g.queue(Task{follow: true})
+	}
+	for _, p := range l.logged {
+		g.refuse(p.done, ErrUnknownOutcome)
+	}
+	for _, p := range l.held {
+		g.refuse(p.done, ErrNotLeader)
+	}
+}
+
+func (g *group) tickLeadership() {
+	l := g.leadership
+	if l == nil {
+		return
+	}
+	if l.successor != 0 && g.core.now >= l.handOverUntil {
+		l.successor = 0
+		g.node.TransferLeader(g.core.self.ID) // which calls a transfer off
+	}
+	g.continueHandOver()
+	g.logHeld()
+}
+
+// Transfer starts to hand a group that this server leads to another voter.
+func (c *Core) Transfer(id GroupID, to ServerID) error {
+	g := c.groups[id]
+	switch {
+	case g.leadership == nil:
+		return ErrNotLeader
+	case to == c.self.ID:
+		return nil
+	case !slices.Contains(g.configuration.Voters, to) || !c.fit(to):
+		return fmt.Errorf("server %d cannot lead now: it must be a reachable voter that has caught up and is not draining", to)
+	}
+	if l := g.leadership; l.successor == 0 {
+		l.successor, l.handOverUntil = to, c.now+handOverLimit
+		g.continueHandOver()
+	}
+	return nil
+}
+
+// continueHandOver first lets proposals in flight commit, so that their
+// outcome is known. It stops waiting halfway, in case the disk is the trouble.
+func (g *group) continueHandOver() {
+	l := g.leadership
+	if l != nil && l.successor != 0 && (len(l.logged) == 0 || g.core.now >= l.handOverUntil-handOverLimit/2) {
+		g.node.TransferLeader(l.successor)
+		g.advance()
+	}
+}
+
+// Resign makes this server give up its groups, and lead only if nobody else can.
+func (c *Core) Resign() { c.resigned = true }
+
+// Pause asks every leader to hold proposals back for a moment, or to resume.
+func (c *Core) Pause(on bool) {
+	c.pausedUntil, c.pausingUntil = 0, 0
+	if on {
+		c.pausedUntil, c.pausingUntil = c.now+pauseLimit, c.now+pauseLimit
+	}
+}
+
+// balance gives away every group if this server should not lead, and otherwise
+// one group if it has two more than a peer. A move costs the new leader its
+// soft state, so servers take turns and nothing moves until it has settled.
+func (c *Core) balance() {
+	load := map[ServerID]int{}
+	for _, g := range c.groups {
+		if l := g.leadership; l != nil && l.successor != 0 {
+			load[l.successor]++
+		} else {
+			load[g.leader]++
+		}
+	}
+	unfit := c.open() && !c.fit(c.self.ID)
+	if !unfit && (c.now/(second/5))%5 != ticks(c.self.ID%5) {
+		return
+	}
+	for _, g := range c.groups {
+		if !g.established() || g.leadership.successor != 0 {
+			continue
+		}
+		to := g.leastLoaded(load)
+		if to == 0 {
+			continue
+		}
+		settled := c.now-max(g.leadership.since, c.peer(to).fitSince) >= settleTime
+		if unfit || (settled && load[c.self.ID] > load[to]+1) {
+			must(c.Transfer(g.id, to))
+			load[to]++
+			if !unfit {
+				return
+			}
+		}
+	}
+}
+
+// leastLoaded returns the fit, caught-up follower that leads fewest groups, or zero.
+func (g *group) leastLoaded(load map[ServerID]int) (best ServerID) {
+	for _, id := range g.configuration.Voters {
+		if id != g.core.self.ID && g.core.fit(id) && g.keepsUp(id) && (best == 0 || load[id] < load[best]) {
+			best = id
+		}
+	}
+	return best
+}
+
+// keepsUp reports whether a follower is being sent entries as they come.
+func (g *group) keepsUp(follower ServerID) (yes bool) {
+	const slack = 64
+	g.node.WithProgress(func(id uint64, _ raft.ProgressType, progress tracker.Progress) {
+		if id == follower {
+			yes = progress.State == tracker.StateReplicate && progress.Match+slack >= g.commit
+		}
+	})
+	return yes
+}

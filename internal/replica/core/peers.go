@@ -1,0 +1,156 @@
+package core
+
+import (
+	"cmp"
+	"slices"
+	"time"
+)
+
+const (
+	beaconEvery = 2
+	// minPatience is five missed heartbeats, and leaves half a second to elect.
+	minPatience = second / 2
+	maxPatience = 4 * second
+	// stallLimit is how long one write may take before this server stops leading.
+	stallLimit = 3 * second
+)
+
+// patience is how long silence must last to be taken for death. It grows when
+// a shorter silence proves harmless, as on a machine short of CPU, and shrinks
+// by a tick a second.
+type patience struct {
+	peak ticks
+	at   ticks
+}
+
+func (p patience) get(now ticks) ticks { return max(minPatience, p.peak-(now-p.at)/second) }
+
+// survive records a silence that ended. A very long one was an outage, and teaches nothing.
+func (p *patience) survive(silence, now ticks) {
+	if wanted := min(3*silence, maxPatience); silence < maxPatience && wanted > p.get(now) {
+		*p = patience{peak: wanted, at: now}
+	}
+}
+
+// peer is what this run knows of another server.
+type peer struct {
+	id          ServerID
+	address     string
+	incarnation uint64
+	// heard is when its last envelope came. It means nothing unless connected.
+	heard     ticks
+	connected bool
+	patience  patience
+	beacon    Beacon
+	fitSince  ticks
+	// word is its latest account of every group, kept while this server is gated.
+	word   []Standing
+	outbox [Lanes]*Envelope
+}
+
+// peer returns the record of a server, making one if need be.
+func (c *Core) peer(id ServerID) *peer {
+	at, found := slices.BinarySearchFunc(c.peers, id, func(p *peer, id ServerID) int { return cmp.Compare(p.id, id) })
+	if !found {
+		c.peers = slices.Insert(c.peers, at, &peer{id: id})
+	}
+	return c.peers[at]
+}
+
+// admit notes that a server has spoken, and returns nil if it must be ignored.
+func (c *Core) admit(from Sender, to ServerID, beacon *Beacon) *peer {
+	if from.Cluster != c.self.Cluster || to != c.self.ID || from.ID == c.self.ID {
+		return nil
+	}
+	if c.roster.Removed(from.ID) {
+		if beacon != nil {
+			dismissal := &Envelope{From: c.self, To: from.ID, Dismissed: true}
+			c.effects.Send = append(c.effects.Send, Outbound{Address: beacon.Address, Envelope: dismissal})
+		}
+		return nil
+	}
+	p := c.peer(from.ID)
+	if p.incarnation != from.Incarnation {
+		p.incarnation, p.beacon = from.Incarnation, Beacon{Gated: true}
+		for _, g := range c.groups {
+			g.forgetProgress(p.id)
+		}
+	} else if p.connected {
+		p.patience.survive(c.now-p.heard, c.now)
+	}
+	p.heard, p.connected = c.now, true
+	return p
+}
+
+func (c *Core) hearBeacon(p *peer, beacon *Beacon) {
+	if !p.beacon.Fit {
+		p.fitSince = c.now
+	}
+	c.effects.Changed = c.effects.Changed || p.beacon != *beacon
+	if beacon.Pause {
+		c.pausedUntil = c.now + second/2
+	}
+	p.beacon, p.address = *beacon, beacon.Address
+	if beacon.Gated {
+		c.giveWord(p)
+	}
+}
+
+func (c *Core) tickPeers() {
+	if c.now%beaconEvery != 1 {
+		return
+	}
+	beacon := &Beacon{Address: c.address, Gated: !c.open(), Fit: c.fit(c.self.ID), Pause: c.now < c.pausingUntil}
+	for _, p := range c.peers {
+		c.envelope(p, 0).Beacon = beacon
+	}
+}
+
+// Disconnected reports that a peer's connection has broken. That is how a
+// killed process shows, well before its silence does. A false alarm costs
+// nothing: the others will refuse to replace a leader that they still hear.
+func (c *Core) Disconnected(from Sender) {
+	for _, p := range c.peers {
+		if p.id == from.ID && p.incarnation == from.Incarnation {
+			p.connected = false
+		}
+	}
+}
+
+// Starved reports that the host went without running for a time. Its peers
+// may share the machine or the load, so it grows patient with all of them.
+func (c *Core) Starved(d time.Duration) {
+	c.patience.survive(min(ticks(d/TickInterval), maxPatience-1), c.now)
+}
+
+func (c *Core) patienceWith(p *peer) ticks {
+	return max(c.patience.get(c.now), p.patience.get(c.now))
+}
+
+func (c *Core) reachable(id ServerID) bool {
+	if id == c.self.ID {
+		return true
+	}
+	p := c.peer(id)
+	return p.connected && c.now-p.heard < c.patienceWith(p)
+}
+
+// ready reports whether a server is reachable and through its gate.
+func (c *Core) ready(id ServerID) bool {
+	if id == c.self.ID {
+		return c.open()
+	}
+	return c.reachable(id) && !c.peer(id).beacon.Gated
+}
+
+// fit reports whether a server is a good choice of leader.
+func (c *Core) fit(id ServerID) bool {
+	if member := c.roster.byID(id); member == nil || member.Stage != Voting || member.Draining || !c.ready(id) {
+		return false
+	}
+	if id != c.self.ID {
+		return c.peer(id).beacon.Fit
+	}
+	stalled := c.writing != nil && c.now-c.writeBegan > stallLimit
+	return !c.resigned && !stalled
+}

@@ -1,0 +1,69 @@
+package core
+
+import "slices"
+
+// Status is a picture of the cluster from one server. It shares nothing that the Core will change.
+type Status struct {
+	Self ServerID
+	// Ready means that the start-up gate is open in every group.
+	Ready bool
+	// Waiting names the servers whose word would open the gate if there were no leader.
+	Waiting []string
+	// Established means that the cluster has held an election, so it is too late to found it.
+	Established bool
+	Members     []MemberStatus
+	// Groups are the host's. RosterLeader leads the one more that holds Members.
+	Groups       []GroupStatus
+	RosterLeader ServerID
+}
+
+// MemberStatus is a member as one server sees it.
+type MemberStatus struct {
+	Member
+	Reachable bool
+	// Ready means reachable, and through its gate.
+	Ready bool
+	// Fit means ready, and able and willing to lead.
+	Fit bool
+}
+
+// GroupStatus is one server's replica of a group.
+type GroupStatus struct {
+	// Leader is zero when none is known.
+	Leader                ServerID
+	Term, Commit, Applied uint64
+	Voters                []ServerID
+}
+
+// Status returns the present picture.
+func (c *Core) Status() Status {
+	roster := c.rosterGroup()
+	status := Status{Self: c.self.ID, Ready: c.open(), RosterLeader: roster.leader}
+	var awaited []ServerID
+	for _, g := range c.groups {
+		if g.gate.floor == nil {
+			_, missing := g.floorFromAll()
+			awaited = append(awaited, missing...)
+		}
+		status.Established = status.Established || g.leader != 0
+		if g != roster {
+			status.Groups = append(status.Groups, GroupStatus{
+				Leader: g.leader, Term: g.term, Commit: g.commit, Applied: g.applied, Voters: g.configuration.Voters,
+			})
+		}
+	}
+	// The roster starts in term 1 even when the other groups come from a backup.
+	status.Established = status.Established || roster.term != 1
+	for _, m := range c.roster.Members {
+		if m.ID == c.self.ID {
+			m.Address = c.address
+		} else {
+			m.Address = c.peer(m.ID).address
+		}
+		status.Members = append(status.Members, MemberStatus{Member: m, Reachable: c.reachable(m.ID), Ready: c.ready(m.ID), Fit: c.fit(m.ID)})
+		if slices.Contains(awaited, m.ID) {
+			status.Waiting = append(status.Waiting, m.Name)
+		}
+	}
+	return status
+}

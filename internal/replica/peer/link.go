@@ -1,0 +1,178 @@
+package peer
+
+import (
+	"bufio"
+	"context"
+	"io"
+	"net/http"
+	"strconv"
+	"sync"
+	"time"
+
+	"northmere.example/rebound/internal/replica/core"
+	"northmere.example/rebound/internal/replica/frame"
+)
+
+const (
+	// laneDepth bounds a lane's queue. Raft's flow control bounds the bytes in it.
+	laneDepth   = 1024
+	bufferBytes = 64 << 10
+	redialDelay = 100 * time.Millisecond
+	// linkIdle is how long a link outlives its last use.
+	linkIdle = time.Minute
+)
+
+// link is the traffic to one address.
+type link struct {
+	transport *Transport
+	address   string
+	lanes     [core.Lanes]chan *core.Envelope
+	ctx       context.Context
+	used      time.Time // guarded by transport.mu
+
+	mu sync.Mutex
+	// current ends whenever a probe goes unanswered. Streams and calls end with
+	// it, because TCP would wait minutes for a machine that has lost power.
+	current    context.Context
+	endCurrent context.CancelFunc
+	samples    []Clock // the latest few, oldest first
+}
+
+func (t *Transport) link(address string) *link {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	l := t.links[address]
+	if l == nil {
+		l = t.newLink(address)
+		t.links[address] = l
+	}
+	l.used = time.Now()
+	return l
+}
+
+func (t *Transport) newLink(address string) *link {
+	ctx, cancel := context.WithCancel(t.ctx)
+	l := &link{transport: t, address: address, ctx: ctx}
+	l.current, l.endCurrent = context.WithCancel(ctx)
+	for lane := range l.lanes {
+		l.lanes[lane] = make(chan *core.Envelope, laneDepth)
+	}
+	if ctx.Err() != nil {
+		cancel()
+		return l
+	}
+	for lane := range l.lanes {
+		t.running.Go(func() { l.keepStreaming(lane) })
+	}
+	t.running.Go(func() {
+		defer cancel()
+		for ctx.Err() == nil && !t.retire(l) {
+			l.probe()
+		}
+	})
+	return l
+}
+
+// retire forgets a link if it is idle.
+func (t *Transport) retire(l *link) bool {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	if time.Since(l.used) < linkIdle {
+		return false
+	}
+	delete(t.links, l.address)
+	return true
+}
+
+func (l *link) session() context.Context {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return l.current
+}
+
+func (l *link) endSession() {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.endCurrent()
+	l.current, l.endCurrent = context.WithCancel(l.ctx)
+	l.samples = nil
+	// Idle connections to this address are as dead as the busy ones.
+	l.transport.client.CloseIdleConnections()
+}
+
+// Send queues an envelope without blocking. It drops it if the lane is full or down.
+func (t *Transport) Send(out core.Outbound) {
+	select {
+	case t.link(out.Address).lanes[out.Lane] <- out.Envelope:
+	default:
+	}
+}
+
+func (l *link) keepStreaming(lane int) {
+	queue := l.lanes[lane]
+	for {
+		select {
+		case first := <-queue:
+			l.stream(lane, first)
+		case <-l.ctx.Done():
+			return
+		}
+		for range len(queue) {
+			<-queue
+		}
+		sleep(l.ctx, redialDelay)
+	}
+}
+
+// stream sends a lane as the body of one request, until that breaks.
+func (l *link) stream(lane int, first *core.Envelope) {
+	ctx, cancel := context.WithCancel(l.session())
+	defer cancel()
+	write := func(w io.Writer) error {
+		buffered := bufio.NewWriterSize(w, bufferBytes)
+		for next := first; ; {
+			err := frame.Write(buffered, next)
+			if err == nil && len(l.lanes[lane]) == 0 {
+				err = buffered.Flush()
+			}
+			if err != nil {
+				return err
+			}
+			select {
+			case next = <-l.lanes[lane]:
+			case <-ctx.Done():
+				return ctx.Err()
+			}
+		}
+	}
+	err := piped(write, func(body io.Reader) error {
+		defer cancel()
+		_, err := l.transport.post(ctx, l.address, "/lane/"+strconv.Itoa(lane), body)
+		return err
+	})
+	l.transport.config.Log.Debug("stream to a peer ended", "address", l.address, "lane", lane, "error", err)
+}
+
+func (t *Transport) serveLane(_ http.ResponseWriter, r *http.Request) {
+	body := bufio.NewReaderSize(r.Body, bufferBytes)
+	var sender core.Sender
+	for {
+		envelope := new(core.Envelope)
+		if frame.Read(body, envelope) != nil {
+			break
+		}
+		sender = envelope.From
+		t.config.Receive(envelope)
+	}
+	if r.PathValue("lane") == "0" {
+		t.config.Disconnected(sender)
+	}
+	panic(http.ErrAbortHandler) // a stream has no reply, and its connection no further use
+}
+
+func sleep(ctx context.Context, d time.Duration) {
+	select {
+	case <-time.After(d):
+	case <-ctx.Done():
+	}
+}

@@ -1,0 +1,103 @@
+package store
+
+import (
+	"errors"
+	"fmt"
+	"log/slog"
+	"os"
+
+	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/vfs"
+)
+
+// Pebble is the KV of a real server.
+type Pebble struct{ db *pebble.DB }
+
+// OpenPebble opens or creates the database in dir.
+func OpenPebble(fs vfs.FS, dir string, log *slog.Logger) (*Pebble, error) {
+	db, err := pebble.Open(dir, &pebble.Options{
+		FS:     fs,
+		Logger: pebbleLogger{log},
+		// Older formats take damage in the middle of the write-ahead log for its end.
+		FormatMajorVersion: pebble.FormatTableFormatV6,
+		CacheSize:          64 << 20,
+		// A burst is absorbed in memory and level 0, and compacted afterwards.
+		MemTableSize:                32 << 20,
+		MemTableStopWritesThreshold: 8,
+		L0StopWritesThreshold:       1000,
+	})
+	if pebble.IsCorruptionError(err) {
+		return nil, fmt.Errorf("%w: %w", ErrDamaged, err)
+	} else if err != nil {
+		return nil, err
+	}
+	// A new database's first write-ahead log predates the format. Flushing starts another.
+	if err := db.Flush(); err != nil {
+		return nil, errors.Join(err, db.Close())
+	}
+	return &Pebble{db: db}, nil
+}
+
+// Close closes the database. Every View must have been closed.
+func (p *Pebble) Close() error { return p.db.Close() }
+
+// NewBatch implements KV.
+func (p *Pebble) NewBatch() Batch { return &pebbleBatch{batch: p.db.NewBatch()} }
+
+// View implements KV.
+func (p *Pebble) View() View { return pebbleView{p.db.NewSnapshot()} }
+
+type pebbleBatch struct {
+	batch *pebble.Batch
+	err   error
+}
+
+func (b *pebbleBatch) Put(key, value []byte) {
+	b.err = errors.Join(b.err, b.batch.Set(key, value, nil))
+}
+
+func (b *pebbleBatch) DeleteRange(from, until []byte) {
+	b.err = errors.Join(b.err, b.batch.DeleteRange(from, until, nil))
+}
+
+func (b *pebbleBatch) Commit(sync bool) error {
+	defer b.batch.Close()
+	if b.err != nil {
+		return b.err
+	}
+	return b.batch.Commit(&pebble.WriteOptions{Sync: sync})
+}
+
+type pebbleView struct{ snapshot *pebble.Snapshot }
+
+func (v pebbleView) Scan(from, until []byte, visit func(key, value []byte) bool) error {
+	iterator, err := v.snapshot.NewIter(&pebble.IterOptions{LowerBound: from, UpperBound: until})
+	if err != nil {
+		return err
+	}
+	for valid := iterator.First(); valid; valid = iterator.Next() {
+		if value, err := iterator.ValueAndErr(); err != nil || !visit(iterator.Key(), value) {
+			break
+		}
+	}
+	return iterator.Close() // reports any error met on the way
+}
+
+func (v pebbleView) Close() { v.snapshot.Close() }
+
+type pebbleLogger struct{ log *slog.Logger }
+
+func (l pebbleLogger) Infof(format string, args ...any) {
+	l.log.Debug("storage", "detail", fmt.Sprintf(format, args...))
+}
+
+func (l pebbleLogger) Errorf(format string, args ...any) {
+	l.log.Error("storage", "detail", fmt.Sprintf(format, args...))
+}
+
+// Fatalf must not return: Pebble would report the failed write as done.
+func (l pebbleLogger) Fatalf(format string, args ...any) {
+	l.log.Error("stopping because the disk failed: if it is full, make room and restart; if it is damaged, restart with an empty data directory",
+		"detail", fmt.Sprintf(format, args...))
+	os.Exit(1)
+}
