@@ -121,6 +121,7 @@ func (o *Owner) followEvents() {
 			o.recent = append(o.recent, e)
 		}
 	}
+	o.measureEvents()
 }
 
 // touch asks the planner to look at a transformer again.

@@ -31,7 +31,7 @@ func (o *Owner) Request(now protocol.Instant, r *Request) {
 	case len(o.jobs)+len(o.proposals) >= maxOpen:
 		o.reply(r.ID, Reply{}, schema.Errorf(schema.Unavailable, "the shard has too many requests in hand; try again"))
 	case r.Change != nil:
-		o.change(r.ID, r.Change)
+		o.change(r.ID, r.Change, r.Sequence)
 	case r.Reserve != nil:
 		o.jobs = append(o.jobs, &job{o.reserve(r.Reserve), r.ID})
 	case r.Preview != nil:
@@ -69,19 +69,20 @@ func (o *Owner) advanceJobs() (worked bool) {
 	return worked
 }
 
-func (o *Owner) change(id uint64, change shard.Change) {
+func (o *Owner) change(id uint64, change shard.Change, sequence uint64) {
 	switch change.(type) {
 	case *shard.Book, *shard.Reports, *shard.Learn, *shard.Fence, *shard.Sweep:
 		o.reply(id, Reply{}, schema.Errorf(schema.Internal, "only a shard's owner can make a change of kind %T", change))
 		return
 	}
-	o.propose(change, func(result *shard.Result) {
+	command := o.propose(change, func(result *shard.Result) {
 		if revise, ok := change.(*shard.Revise); ok && result.Err == nil {
 			o.jobs = append(o.jobs, &job{o.revised(revise.Order.Event), id})
 			return
 		}
 		o.reply(id, Reply{Handover: result.Handover}, result.Err)
 	})
+	command.Sequence = sequence
 }
 
 // reserve books each section in an order's scope. The offer is read back from

@@ -11,6 +11,7 @@ import (
 
 const (
 	saveEvery  = 15 * protocol.OneMinute
+	totalEvery = 5 * protocol.OneMinute // while an event is on
 	sweepEvery = 10 * protocol.OneMinute
 )
 
@@ -23,11 +24,17 @@ func (o *Owner) upkeep() {
 		o.minute = minute
 		o.followEvents()
 		o.models.Tick(o.now, o.held)
+		o.book.Tick(o.now, o.held)
+		o.archiveEvents()
 		o.traceLedgers()
 	}
 	for _, s := range o.sections {
 		if o.elapsed(s.savedAt, saveEvery) {
 			s.save(nil)
+			break
+		}
+		if len(o.active) > 0 && o.elapsed(s.totalledAt, totalEvery) {
+			s.saveTotals(&shard.Learn{}, nil)
 			break
 		}
 	}
@@ -45,17 +52,24 @@ func (o *Owner) held(slot grid.Slot) *protocol.Plan {
 	return nil
 }
 
+// save commits a section's models and totals.
 func (s *section) save(done func(*shard.Result)) {
-	o := s.owner
-	s.savedAt = o.now
-	o.propose(&shard.Learn{Section: s.index, Models: o.models.Save(s.stored().Feeder)}, done)
+	s.savedAt = s.owner.now
+	s.saveTotals(&shard.Learn{Models: s.owner.models.Save(s.stored().Feeder)}, done)
+}
+
+// saveTotals adds a section's totals to learn, and proposes it.
+func (s *section) saveTotals(learn *shard.Learn, done func(*shard.Result)) {
+	s.totalledAt = s.owner.now
+	learn.Section, learn.Totals = s.index, s.owner.book.Save(s.stored().Feeder)
+	s.owner.propose(learn, done)
 }
 
 // restoreLearning takes up what the last owner saved. Without it the models
 // start again from cautious defaults, which is safe but worth an alarm.
 func (o *Owner) restoreLearning() {
 	for _, section := range o.state.Sections {
-		o.modelsLost = errors.Join(o.modelsLost, o.models.Restore(section.Models))
+		o.modelsLost = errors.Join(o.modelsLost, o.models.Restore(section.Models), o.book.Restore(section.Totals))
 	}
 }
 

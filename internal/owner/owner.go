@@ -22,6 +22,7 @@ import (
 	"northmere.example/rebound/internal/forecast"
 	"northmere.example/rebound/internal/grid"
 	"northmere.example/rebound/internal/ledger"
+	"northmere.example/rebound/internal/settle"
 	"northmere.example/rebound/internal/shard"
 	"northmere.example/rebound/protocol"
 )
@@ -38,6 +39,7 @@ type Owner struct {
 	transformers []transformer
 	sections     []*section
 	models       *forecast.Models
+	book         *settle.Book
 	// active lists the released events whose cut or plans have yet to end, and recent those of the last days.
 	active, recent []*shard.Event
 
@@ -86,6 +88,7 @@ var errDropped = errors.New("the log did not take the command")
 // New takes over a shard in the given term.
 func New(state *shard.State, term uint64, now protocol.Instant) *Owner {
 	o := &Owner{state: state, epoch: term, started: now, now: now, sweptAt: now, models: forecast.New()}
+	o.book = settle.New(o.models)
 	o.setWeather()
 	all := shard.Result{Transformers: make([]int32, len(state.Transformers)), Devices: make([]grid.Slot, len(state.Devices))}
 	for i := range all.Transformers {
@@ -96,8 +99,8 @@ func New(state *shard.State, term uint64, now protocol.Instant) *Owner {
 	}
 	o.followFleet(&all)
 	o.followDevices(all.Devices)
-	o.followEvents()
 	o.restoreLearning()
+	o.followEvents()
 	return o
 }
 
@@ -121,10 +124,7 @@ func (o *Owner) Take() Effects {
 
 // Meter takes a transformer's reading. Readings for other shards are ignored.
 func (o *Owner) Meter(now protocol.Instant, reading grid.MeterReading) {
-	if t, ok := o.state.FindTransformer(reading.Transformer); ok {
-		o.models.ObserveMeter(now, reading)
-		o.transformers[t].trace.meter(now, reading)
-	}
+	o.models.ObserveMeter(now, reading)
 }
 
 // Tick does what is due, but plans at most one section, so that one booking
@@ -149,14 +149,16 @@ func (o *Owner) elapsed(t protocol.Instant, d protocol.Millis) bool {
 }
 
 // propose puts a change to the log. Done, if not nil, is called once with the result, whether or not it took effect.
-func (o *Owner) propose(change shard.Change, done func(*shard.Result)) {
+func (o *Owner) propose(change shard.Change, done func(*shard.Result)) *shard.Command {
 	at := o.now
 	if o.suspect && o.state.Clock != 0 {
 		at = o.state.Clock // a doubtful clock must not make any minute pass
 	}
 	o.proposed++
-	o.effects.Proposals = append(o.effects.Proposals, &shard.Command{Epoch: o.epoch, Number: o.proposed, At: at, Change: change})
+	command := &shard.Command{Epoch: o.epoch, Number: o.proposed, At: at, Change: change}
+	o.effects.Proposals = append(o.effects.Proposals, command)
 	o.proposals = append(o.proposals, proposal{o.proposed, done})
+	return command
 }
 
 // Applied takes the result of each command, straight after Apply.

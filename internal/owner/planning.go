@@ -90,7 +90,9 @@ func (s *section) promise(order *shard.Order, reserve bool) {
 	orders := append(s.released(order.Event), planner.Order{Event: order.Event})
 	s.urgent = true
 	s.book(orders, offer.Proposals, &shard.Promise{Order: *order, Share: share, Reserve: reserve}, offer.Shares)
-	s.plannedAt, s.urgent = s.owner.now, false
+	// Arming comes first. The totals are saved once the event's meters have had their first reading.
+	now := s.owner.now
+	s.plannedAt, s.totalledAt, s.urgent = now, now.Add(protocol.OneMinute-totalEvery), false
 }
 
 // limits lists the transformers that give less than they were asked for.

@@ -21,6 +21,8 @@ type Request struct {
 	// a MoveOut has a Handover. The reply to a Revise has an Offer, and comes
 	// once the first plans under the new order are booked.
 	Change shard.Change
+	// Sequence goes with Change, as shard.Command.Sequence.
+	Sequence uint64
 	// Reserve books plans for an undecided event. The reply has an Offer.
 	Reserve *shard.Order
 	// Preview works out an Offer, and books nothing. If the order's event is
@@ -66,8 +68,7 @@ type Query struct {
 	Ledger       *LedgerQuery
 	Home         string
 	Reduction    *ReductionQuery
-	// Settlement gives the homes' provisional figures. Final ones are in the record.
-	Settlement protocol.EventID
+	Settlement   protocol.EventID
 	// Heating names a transformer, or is empty for all.
 	Heating *string
 }
@@ -95,12 +96,16 @@ type View struct {
 	Reduction    *schema.Reduction    `json:",omitempty"`
 	Settlement   []schema.Settlement  `json:",omitempty"`
 	Heating      []schema.Heating     `json:",omitempty"`
+	// Archived, in place of a Reduction or Settlement, says that the event's
+	// figures are final and have moved to the record. OpenArchive reads them.
+	Archived bool `json:",omitempty"`
 }
 
 // Code implements wire.Coder.
 func (r *Request) Code(c *wire.Codec) {
 	wire.Int(c, &r.ID)
 	shard.CodeChange(c, &r.Change)
+	wire.Int(c, &r.Sequence)
 	wire.Optional(c, &r.Reserve)
 	wire.Optional(c, &r.Preview)
 	wire.Structs(c, &r.History)

@@ -18,8 +18,8 @@ type section struct {
 	// booking is true while one is in flight. Plans are made only on applied state.
 	booking bool
 	// urgent asks for a replan without waiting for its turn.
-	urgent             bool
-	plannedAt, savedAt protocol.Instant
+	urgent                         bool
+	plannedAt, savedAt, totalledAt protocol.Instant
 	// failedAt is when the log last lost or refused a booking for no reason of ours.
 	failedAt protocol.Instant
 }

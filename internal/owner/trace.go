@@ -1,7 +1,6 @@
 package owner
 
 import (
-	"northmere.example/rebound/internal/grid"
 	"northmere.example/rebound/internal/ledger"
 	"northmere.example/rebound/protocol"
 	"northmere.example/rebound/schema"
@@ -10,39 +9,20 @@ import (
 // traceMinutes is how far back the ledger view reaches. Earlier minutes are in the record.
 const traceMinutes = 64
 
-// trace is a transformer's last hour as this owner saw it. A ledger forgets a minute once it has passed.
+// trace is a transformer's last hour as this owner saw it, by minute modulo its
+// length. A ledger forgets a minute once it has passed.
 type trace [traceMinutes]window
 
 // window is one minute of a ledger.
 type window struct {
 	minute                                    protocol.Minute
-	booked, metered                           bool
+	booked                                    bool
 	limit, other, reserve, allowance, granted protocol.Watts
-	meter                                     protocol.Watts
-}
-
-// at returns the window for minute m, clearing whatever older minute had its place.
-func (t *trace) at(m protocol.Minute) *window {
-	w := &t[m%traceMinutes]
-	if w.minute != m {
-		*w = window{minute: m}
-	}
-	return w
-}
-
-func (t *trace) meter(now protocol.Instant, reading grid.MeterReading) {
-	last := (reading.End - 1).Minute()
-	if reading.End <= 0 || reading.End > now.Add(protocol.OneMinute) {
-		return
-	}
-	for m := max(reading.End.Add(-reading.Interval).Minute(), now.Minute()-traceMinutes+2, 0); m <= last; m++ {
-		w := t.at(m)
-		w.meter, w.metered = reading.Load, true
-	}
 }
 
 // fill copies minute m of a draft.
 func (w *window) fill(d *ledger.Draft, h *ledger.Headroom, m protocol.Minute) {
+	w.minute = m
 	w.other, w.reserve, w.booked = h.Parts(m)
 	w.limit, w.allowance, w.granted = h.Limit, d.Allowance(m), d.Granted[m-d.From]
 }
@@ -55,9 +35,6 @@ func (w *window) public(limit protocol.Watts) schema.LedgerMinute {
 		minute.LimitKW, minute.OtherKW, minute.ReserveKW, minute.AllowanceKW = w.limit.KW(), w.other.KW(), w.reserve.KW(), w.allowance.KW()
 	}
 	minute.HeadroomKW, minute.AtRiskKW = max(wanted, w.granted).KW(), max(0, w.granted-wanted).KW()
-	if w.metered {
-		minute.MeterKW = new(w.meter.KW())
-	}
 	return minute
 }
 
@@ -69,7 +46,7 @@ func (o *Owner) traceLedgers() {
 	for i, t := range o.state.Transformers {
 		if l := &t.Ledger; l.Headroom.Until() > o.minute {
 			o.draft.Open(l, l.Headroom, nil, o.minute, o.minute+1)
-			o.transformers[i].trace.at(o.minute).fill(&o.draft, &l.Headroom, o.minute)
+			o.transformers[i].trace[o.minute%traceMinutes].fill(&o.draft, &l.Headroom, o.minute)
 		}
 	}
 }

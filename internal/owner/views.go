@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"northmere.example/rebound/internal/grid"
+	"northmere.example/rebound/internal/heating"
 	"northmere.example/rebound/internal/ledger"
 	"northmere.example/rebound/internal/shard"
 	"northmere.example/rebound/protocol"
@@ -28,6 +29,12 @@ func (o *Owner) view(q *Query) (*View, error) {
 		view.Ledger, err = o.ledgerView(q.Ledger)
 	case q.Home != "":
 		view.Home, err = o.homeView(q.Home)
+	case q.Reduction != nil:
+		o.reductionView(q.Reduction, &view)
+	case q.Settlement != 0:
+		view.Settlement, view.Archived = o.book.Settlements(q.Settlement, o.held), o.archived(q.Settlement)
+	case q.Heating != nil:
+		view.Heating, err = o.heatingView(*q.Heating)
 	default:
 		err = schema.Errorf(schema.Invalid, "the query selects no view")
 	}
@@ -137,10 +144,14 @@ func (o *Owner) ledgerView(q *LedgerQuery) (*schema.Ledger, error) {
 		}
 		if m >= now {
 			w.fill(&o.draft, &t.Ledger.Headroom, m)
-		} else if !w.booked && !w.metered {
-			continue
 		}
-		view.Minutes = append(view.Minutes, w.public(t.Limit))
+		minute := w.public(t.Limit)
+		if load, read := o.models.Metered(t.ID, m); read && m < now {
+			minute.MeterKW = new(load.KW())
+		}
+		if m >= now || w.booked || minute.MeterKW != nil {
+			view.Minutes = append(view.Minutes, minute)
+		}
 	}
 	for i := range t.Ledger.Accounts {
 		if account := &t.Ledger.Accounts[i]; !account.Departed || account.End() > now {
@@ -156,6 +167,22 @@ func within(t time.Time, otherwise, now protocol.Minute) protocol.Minute {
 		return otherwise
 	}
 	return min(max(protocol.InstantOf(t), (now-traceMinutes).Start()), (now + ledger.Reach).Start()).Minute()
+}
+
+func (o *Owner) heatingView(id string) ([]schema.Heating, error) {
+	transformers := o.state.Transformers
+	if id != "" {
+		i, ok := o.state.FindTransformer(id)
+		if !ok {
+			return nil, schema.Errorf(schema.NotFound, "no transformer is named %q", id)
+		}
+		transformers = transformers[i : i+1]
+	}
+	reports := make([]schema.Heating, len(transformers))
+	for i, t := range transformers {
+		reports[i] = heating.Report(t.Transformer, o.models.Day(t.ID, o.now))
+	}
+	return reports, nil
 }
 
 func (o *Owner) homeView(id string) (*schema.Home, error) {

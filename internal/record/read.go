@@ -21,8 +21,9 @@ type Selection struct {
 	First, Last Day
 	// Event, if not zero, selects only the entries that belong to it.
 	Event protocol.EventID
-	// Home, if not empty, selects only its entries, which lie under Transformers.
-	Home         string
+	// Home, if not empty, selects only its entries.
+	Home string
+	// Transformers, if not nil, selects only the blocks with these numbers.
 	Transformers []uint32
 }
 
@@ -38,7 +39,7 @@ func (s *Selection) Read(scan Scanner, yield func(schema.Entry) error) error {
 		}
 		return s.Expand(&block, yield)
 	}
-	if s.Home == "" {
+	if s.Transformers == nil {
 		return scan(appendDay(nil, historyTable, s.First), appendDay(nil, historyTable, s.Last+1), visit)
 	}
 	for day := s.First; day <= s.Last; day++ {

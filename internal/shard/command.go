@@ -1,6 +1,7 @@
 package shard
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"reflect"
@@ -24,6 +25,10 @@ var (
 type Command struct {
 	// Epoch is the term in which its owner took over. Number counts that owner's commands.
 	Epoch, Number uint64
+	// Sequence, if not zero, is the change's place among those that the control
+	// group sends. One that arrives after a later one is void, so that a deposed
+	// coordinator's delayed repeat cannot undo anything.
+	Sequence uint64
 	// At is the owner's time. No other clock ever reaches the state.
 	At     protocol.Instant
 	Change Change
@@ -67,6 +72,7 @@ func (command *Command) Code(c *wire.Codec) {
 	codeFormat(c)
 	wire.Int(c, &command.Epoch)
 	wire.Int(c, &command.Number)
+	wire.Int(c, &command.Sequence)
 	wire.Int(c, &command.At)
 	CodeChange(c, &command.Change)
 }
@@ -77,6 +83,9 @@ func codeFormat(c *wire.Codec) {
 		c.Fail(fmt.Errorf("shard data has format %d, and this release reads format %d", format, Format))
 	}
 }
+
+// ErrOvertaken means that a later change from the control group has been applied.
+var ErrOvertaken = errors.New("a later change has been applied")
 
 // Result is what applying a command did.
 type Result struct {
@@ -114,13 +123,22 @@ func (s *State) Apply(command *Command, term, index uint64) *Result {
 		a.result.Err = ErrFenced
 	case command.Change == nil:
 		a.result.Err = errors.New("the command is empty")
+	case s.overtaken(command):
+		a.result.Err = ErrOvertaken
 	default:
 		a.result.Err = command.Change.apply(&a)
 	}
 	if a.result.Err == nil {
-		s.Clock = command.At
+		s.Clock, s.Sequence = command.At, cmp.Or(command.Sequence, s.Sequence)
 	}
 	return a.result
+}
+
+func (s *State) overtaken(command *Command) bool {
+	if restore, ok := command.Change.(*Restore); ok && restore.Generation > s.Generation {
+		return false // the control group's count went back to that of its own backup
+	}
+	return command.Sequence != 0 && command.Sequence < s.Sequence
 }
 
 // applier is one run of Apply.

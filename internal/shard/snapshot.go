@@ -10,6 +10,7 @@ func (s *State) Code(c *wire.Codec) {
 	wire.Int(c, &s.Generation)
 	wire.Bool(c, &s.Frozen)
 	wire.Int(c, &s.Clock)
+	wire.Int(c, &s.Sequence)
 	wire.Int(c, &s.FirstDay)
 	wire.Int(c, &s.LastDay)
 	wire.Int(c, &s.RetentionDays)

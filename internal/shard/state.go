@@ -27,6 +27,8 @@ type State struct {
 	Frozen bool
 	// Clock is the time of the last command.
 	Clock protocol.Instant
+	// Sequence is that of the last change from the control group.
+	Sequence uint64
 	// FirstDay and LastDay bound the record. RetentionDays of zero keeps it for ever.
 	FirstDay, LastDay record.Day
 	RetentionDays     int32
@@ -221,21 +223,21 @@ func (s *State) NextVersion(a *ledger.Account) protocol.Version {
 	return max(a.Issued+1, protocol.FirstVersion(s.Generation))
 }
 
-// Select returns the part of the record that concerns an event, a home, or that home in that event.
-func (s *State) Select(event protocol.EventID, home string) record.Selection {
+// Select returns the part of the record that concerns an event, a home and a
+// transformer. Any of them may be left out. One that is unknown here selects nothing.
+func (s *State) Select(event protocol.EventID, home, transformer string) record.Selection {
 	selection := record.Selection{First: s.FirstDay, Last: s.LastDay, Event: event, Home: home}
-	if event != 0 {
-		e := s.Event(event)
-		if e == nil {
-			return record.Selection{}
-		}
+	e, h := s.Event(event), s.FindHome(home)
+	only, known := s.transformers[transformer]
+	if event != 0 && e == nil || home != "" && h == nil || transformer != "" && !known {
+		return record.Selection{}
+	}
+	if e != nil {
 		selection.First, selection.Last = e.FirstDay, e.LastDay
 	}
-	if home != "" {
-		h := s.FindHome(home)
-		if h == nil {
-			return record.Selection{}
-		}
+	if transformer != "" {
+		selection.Transformers = []uint32{uint32(only)}
+	} else if home != "" {
 		for _, t := range h.Transformers {
 			selection.Transformers = append(selection.Transformers, uint32(t))
 		}

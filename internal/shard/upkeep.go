@@ -47,7 +47,7 @@ func (w *SetWeather) apply(a *applier) error {
 // Learn saves what an owner has learned about a section, for the next owner. Only an owner makes one.
 type Learn struct {
 	Section int32
-	// Each of these is left as it was if empty.
+	// Models, if empty, is left as it was.
 	Models, Totals []byte
 	// Finals are settlements that will change no more, and move to the record.
 	Finals []Final
@@ -67,9 +67,7 @@ func (l *Learn) apply(a *applier) error {
 	if len(l.Models) > 0 {
 		section.Models = l.Models
 	}
-	if len(l.Totals) > 0 {
-		section.Totals = l.Totals
-	}
+	section.Totals = l.Totals
 	for _, final := range l.Finals {
 		if e := a.Event(final.Event); e != nil && !slices.Contains(e.Settled, l.Section) {
 			e.Settled = append(e.Settled, l.Section)
