@@ -1,0 +1,8 @@
+# The power fails for 40 minutes of the event.
+grid:
+  limit_x_nameplate: 1.3
+  feeders:
+  - {name: elm, weather_zone: default, home_mix: typical, transformers: [{count: 60, kva: 50, homes_each: 20}]}
+timeline:
+- {at: d1 16:50, do: call_event, event: E1, start: d1 17:00, duration_min: 180, ask_kw_per_home: 1}
+- {at: d1 17:40, do: grid_outage, scope: all, for_min: 40, links_return_after_s: 120}
