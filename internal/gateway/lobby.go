@@ -55,7 +55,7 @@ func (l *lobby) enter(conn *net.TCPConn) *visitor {
 	}
 	v := &visitor{TCPConn: conn, lobby: l, arrived: time.Now()}
 	v.place = l.visitors.PushBack(v)
-	conn.SetDeadline(v.arrived.Add(loginTimeout))
+	_ = conn.SetDeadline(v.arrived.Add(loginTimeout)) // a dead socket fails its first read too
 	return v
 }
 

@@ -63,7 +63,9 @@ func (r *registry) add(s *session) (displaced []*session, err error) {
 	r.count += 1 - len(displaced)
 	r.devices[s.grant.Route], s.device = d, d
 	d.sessions = append(slices.Clip(kept), s)
-	d.announce()
+	if len(kept) == 0 || len(displaced) > 0 { // otherwise the owner would learn nothing, and resend for nothing
+		d.announce()
+	}
 	return displaced, nil
 }
 

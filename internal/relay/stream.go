@@ -61,7 +61,9 @@ func (s *stream) write(ctx context.Context, collect func([]byte) []byte) error {
 	var frames []byte
 	for {
 		frames = collect(frames[:0])
-		s.conn.SetWriteDeadline(time.Now().Add(silenceLimit))
+		if err := s.conn.SetWriteDeadline(time.Now().Add(silenceLimit)); err != nil {
+			return err
+		}
 		if _, err := s.conn.Write(frames); err != nil {
 			return err
 		}
@@ -82,7 +84,9 @@ func (s *stream) read(receive func([]byte) error) error {
 	var header [frameHeader]byte
 	var body bytes.Buffer // grows with what arrives, not with what a header claims
 	for {
-		s.conn.SetReadDeadline(time.Now().Add(silenceLimit))
+		if err := s.conn.SetReadDeadline(time.Now().Add(silenceLimit)); err != nil {
+			return err
+		}
 		if _, err := io.ReadFull(s.conn, header[:]); err != nil {
 			return err
 		}

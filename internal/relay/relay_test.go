@@ -1,0 +1,73 @@
+package relay
+
+import (
+	"errors"
+	"io"
+	"net"
+	"testing"
+
+	"northmere.example/rebound/internal/grid"
+	"northmere.example/rebound/internal/wire"
+	"northmere.example/rebound/protocol"
+)
+
+// The relay is tested end to end in package gateway. These tests cover its bounds.
+
+func TestTelemetryIsShedBeforeAcknowledgements(t *testing.T) {
+	var drops Drops
+	c := Dial(Upstream{}, nil, &drops)
+	defer c.Close()
+	grant, payload := Grant{Route: grid.Route{Shard: 1}}, make([]byte, 60)
+	fill := func(urgent bool) (taken int) {
+		for c.Report(grant, payload, urgent) {
+			taken += parcelHeader + len(payload)
+		}
+		return taken
+	}
+	routine, urgent := fill(false), fill(true)
+	if slack := parcelHeader + len(payload); routine > maxRoutineBytes+slack || urgent < maxUrgentBytes || urgent > maxUrgentBytes+slack {
+		t.Errorf("queued %d bytes of telemetry, then %d of acknowledgements", routine, urgent)
+	}
+	if got := drops.Counts(); got[DropTelemetryShed] != 1 || got[DropUrgentShed] != 1 {
+		t.Errorf("counted %v", got)
+	}
+}
+
+func TestAStalledGatewayHasABoundedBacklog(t *testing.T) {
+	hub := NewHub(nil, "")
+	gateway := &gatewayStream{stream: newStream(nil), hub: hub}
+	payload := make([]byte, protocol.MaxMessageBytes)
+	for range maxDownlinkBytes / len(payload) * 2 {
+		gateway.send(grid.Route{}, payload)
+	}
+	if frame := gateway.collect(nil); len(frame) > maxFrameBytes || hub.Stats().Drops[DropGatewayBehind] == 0 {
+		t.Errorf("a frame of %d bytes, and drops %v", len(frame), hub.Stats().Drops)
+	}
+}
+
+func TestAnOversizedFrameEndsTheStream(t *testing.T) {
+	near, far := net.Pipe()
+	go func() {
+		_, _ = far.Write([]byte{frameVersion, 0xff, 0xff, 0xff, 0xff})
+		far.Close()
+	}()
+	if err := newStream(near).read(nil); err == nil || errors.Is(err, io.EOF) {
+		t.Errorf("got %v", err)
+	}
+}
+
+func FuzzFrames(f *testing.F) {
+	batch := parcels(nil).with(Grant{}, protocol.AppendReport(nil, &protocol.Report{Held: 1}))
+	f.Add(wire.Append(nil, &upward{Logins: []login{{1, "d", "p"}}, Presence: []presence{{}}, Urgent: batch}))
+	f.Add(wire.Append(nil, &downward{Status: &status{Servers: []string{"a"}}, Downlinks: batch}))
+	f.Fuzz(func(t *testing.T, frame []byte) {
+		_ = wire.Decode(frame, new(downward))
+		var message upward
+		_ = wire.Decode(frame, &message)
+		visited := 0
+		Reports{parcels: message.Urgent}.Each(func(Grant) bool { return true }, func(grid.Slot, *protocol.Report) { visited++ })
+		if visited > len(frame)/parcelHeader {
+			t.Errorf("%d reports from %d bytes", visited, len(frame))
+		}
+	})
+}
