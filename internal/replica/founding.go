@@ -19,6 +19,7 @@ import (
 )
 
 const (
+	listenFirst     = 400 * time.Millisecond
 	foundingRetry   = 100 * time.Millisecond
 	foundingTimeout = 10 * time.Second
 	// foundingPatience is how long a server waits for the others before it says so in its log.
@@ -65,6 +66,10 @@ func (n *Node) obtainIdentity() (store.Identity, error) {
 		return store.Identity{}, err
 	}
 	self := core.Member{Name: n.config.Name, Address: n.config.Address, Token: rand.Uint64() | 1}
+	// A cluster that has grown since its founding may still be calling this address.
+	if founding != nil && !n.pause(listenFirst) {
+		return store.Identity{}, n.Err()
+	}
 	for warned := time.Now(); ; {
 		identity, changes, err := n.foundOrJoin(founding, &self)
 		if err == nil {
@@ -138,6 +143,10 @@ func (n *Node) foundOrJoin(founding *founding, self *core.Member) (store.Identit
 	ctx, cancel := context.WithTimeout(n.ctx, foundingTimeout)
 	defer cancel()
 	others := slices.DeleteFunc(slices.Clone(n.config.Founders), func(f Founder) bool { return f.Name == self.Name })
+	founders := len(others)
+	if caller := n.caller.Load(); caller != nil {
+		others = append(others, Founder{Name: *caller, Address: *caller})
+	}
 	answers, errs := make([]introduction, len(others)), make([]error, len(others))
 	var asking sync.WaitGroup
 	for i, other := range others {
@@ -152,12 +161,12 @@ func (n *Node) foundOrJoin(founding *founding, self *core.Member) (store.Identit
 	if founding == nil {
 		return store.Identity{}, nil, errors.Join(append(errs, errors.New("the founders have not formed a cluster yet"))...)
 	}
-	for i, answer := range answers {
+	for i, answer := range answers[:founders] {
 		if errs[i] == nil && (answer.Cluster != founding.identity.Cluster || answer.Groups != founding.identity.Groups) {
 			errs[i] = fmt.Errorf("%s is still reading its backup, or has other founders, groups or backup than this server", others[i].Name)
 		}
 	}
-	return founding.identity, founding.changes, errors.Join(errs...)
+	return founding.identity, founding.changes, errors.Join(errs[:founders]...)
 }
 
 // join asks the first willing member for a new identity.

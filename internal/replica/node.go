@@ -30,6 +30,8 @@ type Node struct {
 	appliers []*core.Applier
 	picture  atomic.Pointer[picture]
 	cluster  atomic.Uint64
+	// caller is the address of a server that has called this one while its disk was empty.
+	caller   atomic.Pointer[string]
 	diskFree atomic.Uint64
 
 	ctx     context.Context // ends when the node stops, with the reason as its cause
@@ -62,7 +64,7 @@ func Open(config Config) (_ *Node, err error) {
 	n.transport = peer.New(peer.Config{
 		Listener: config.Listener, ServerTLS: config.ServerTLS, ClientTLS: config.ClientTLS,
 		Dial: config.Dial, Now: config.Now, Log: config.Log,
-		Receive:      func(e *core.Envelope) { _ = n.post(func(c *core.Core) { c.Receive(e) }) },
+		Receive:      n.receive,
 		Disconnected: func(from core.Sender) { _ = n.post(func(c *core.Core) { c.Disconnected(from) }) },
 		Handlers:     n.handlers(),
 	})
@@ -181,6 +183,12 @@ func (n *Node) post(input func(*core.Core)) error {
 		return nil
 	case <-n.Done():
 		return n.Err()
+	}
+}
+
+func (n *Node) receive(e *core.Envelope) {
+	if err := n.post(func(c *core.Core) { c.Receive(e) }); err != nil && e.Beacon != nil {
+		n.caller.Store(&e.Beacon.Address)
 	}
 }
 

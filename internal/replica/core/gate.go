@@ -107,7 +107,9 @@ func (c *Core) Emptied(name, address string) {
 // considerGate looks for a floor. It goes on looking until the gate opens,
 // because the only log that reached an earlier floor may have been lost since.
 func (g *group) considerGate() {
-	if g.gate.open || g.replaying() {
+	// A disk that knows of no other server may predate them, so they get a moment to call.
+	alone := len(g.configuration.Voters) == 1 && g.core.now < minPatience
+	if g.gate.open || g.replaying() || alone {
 		return
 	}
 	if f, ok := g.floorFromLeader(); ok {

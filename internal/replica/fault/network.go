@@ -13,13 +13,18 @@ import (
 // It cuts only what its own server starts. Raft's messages always travel on the
 // sender's connection, so blocking on one side makes a one-way partition.
 type Network struct {
+	// Underlying makes the real connections.
+	Underlying func(ctx context.Context, network, address string) (net.Conn, error)
+
 	mu          sync.Mutex
 	blocked     []string
 	connections map[*connection]struct{}
 }
 
 // NewNetwork returns a network in which nothing is blocked.
-func NewNetwork() *Network { return &Network{connections: map[*connection]struct{}{}} }
+func NewNetwork() *Network {
+	return &Network{Underlying: new(net.Dialer).DialContext, connections: map[*connection]struct{}{}}
+}
 
 // Block drops all traffic to the given addresses from now on, and restores it to all others.
 func (n *Network) Block(addresses ...string) {
@@ -39,7 +44,7 @@ func (n *Network) Block(addresses ...string) {
 
 // Dial has the signature of net.Dialer.DialContext.
 func (n *Network) Dial(ctx context.Context, network, address string) (net.Conn, error) {
-	conn, err := new(net.Dialer).DialContext(ctx, network, address)
+	conn, err := n.Underlying(ctx, network, address)
 	if err != nil {
 		return nil, err
 	}
