@@ -7,10 +7,12 @@ import (
 )
 
 // RecordQuery selects entries of the record. With a home and an event, it
-// selects that home's part in the event. With neither, operators' actions.
+// selects that home's part in the event. With nothing, operators' actions.
 type RecordQuery struct {
 	Event protocol.EventID `query:"event"`
 	Home  string           `query:"home"`
+
+	Transformer string `query:"transformer" doc:"Every entry about this transformer. It cannot be given with a home or an event."`
 }
 
 // EntryKind says what an Entry records.

@@ -10,12 +10,13 @@ import (
 	"github.com/danielgtaylor/huma/v2"
 	"github.com/danielgtaylor/huma/v2/adapters/humago"
 
+	"northmere.example/rebound/internal/openadr"
 	"northmere.example/rebound/schema"
 )
 
 // Limits on request bodies. A route that names none has huma's megabyte.
 const (
-	maxFeedBytes   = 32 << 20
+	maxBulkBytes   = 32 << 20
 	maxImportBytes = 1 << 30
 	bodyTimeout    = time.Minute
 )
@@ -43,6 +44,7 @@ func New(backend Backend, log *slog.Logger) http.Handler {
 	s.routeOperations()
 	s.routeCluster()
 	s.routeHealth(mux)
+	mux.Handle(openadr.Root+"/", openadr.New(backend, s))
 	mux.HandleFunc("/v1/", func(w http.ResponseWriter, r *http.Request) {
 		s.writeError(w, schema.Errorf(schema.NotFound, "there is no route %s %.200s; /openapi.json lists them", r.Method, r.URL.Path))
 	})
@@ -79,8 +81,9 @@ func operation(route string, role schema.Role, id, summary string) huma.Operatio
 	}
 }
 
-func withBodyLimit(op huma.Operation, bytes int64) huma.Operation {
-	op.MaxBodyBytes = bytes
+// bulky lets a route take a body that names every transformer or device.
+func bulky(op huma.Operation) huma.Operation {
+	op.MaxBodyBytes = maxBulkBytes
 	return op
 }
 
@@ -89,25 +92,26 @@ type operatorKey struct{}
 // authorize runs before any body is read. An operation with no role admits no one.
 func (s *service) authorize(ctx huma.Context, next func(huma.Context)) {
 	request, w := humago.Unwrap(ctx)
-	operator, err := s.authenticate(request)
+	needed, _ := ctx.Operation().Extensions[roleExtension].(schema.Role)
+	operator, err := s.Admit(request, needed)
 	if err != nil {
 		s.writeError(w, err)
-		return
-	}
-	needed, _ := ctx.Operation().Extensions[roleExtension].(schema.Role)
-	if !operator.Role.Allows(needed) {
-		s.writeError(w, schema.Errorf(schema.Forbidden, "%s has the role %s, and this needs %s; ask an admin", operator.Name, operator.Role, needed))
 		return
 	}
 	next(huma.WithValue(ctx, operatorKey{}, operator))
 }
 
-func (s *service) authenticate(request *http.Request) (schema.Operator, error) {
+// Admit returns the sender of a request, if their role includes the one needed.
+func (s *service) Admit(request *http.Request, needed schema.Role) (schema.Operator, error) {
 	scheme, token, _ := strings.Cut(request.Header.Get("Authorization"), " ")
 	if !strings.EqualFold(scheme, "Bearer") || token == "" {
 		return schema.Operator{}, schema.Errorf(schema.Unauthenticated, "send an operator's token in the header Authorization: Bearer TOKEN")
 	}
-	return s.backend.Authenticate(request.Context(), token)
+	operator, err := s.backend.Authenticate(request.Context(), token)
+	if err == nil && !operator.Role.Allows(needed) {
+		err = schema.Errorf(schema.Forbidden, "%s has the role %s, and this needs %s; ask an admin", operator.Name, operator.Role, needed)
+	}
+	return operator, err
 }
 
 func operatorOf(ctx context.Context) schema.Operator {

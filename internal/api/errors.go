@@ -72,6 +72,12 @@ func (s *service) problemOf(err error) *problem {
 	return &problem{Code: schema.Internal, Message: "the server failed; its log has the cause"}
 }
 
+// Explain returns the status and the words with which to answer a failure.
+func (s *service) Explain(err error) (status int, message string) {
+	problem := s.problemOf(err)
+	return problem.GetStatus(), problem.Message
+}
+
 func (s *service) writeError(w http.ResponseWriter, err error) {
 	problem := s.problemOf(err)
 	if problem.Code == schema.Unauthenticated {

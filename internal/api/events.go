@@ -59,8 +59,11 @@ func (s *service) routeEvents() {
 		func(ctx context.Context, in *settlementInput, yield func(schema.Settlement) error) error {
 			return s.backend.Settlement(ctx, in.Event, yield)
 		})
-	export(s, operation("GET /v1/record", schema.RoleViewer, "record", "Export the record of an event, a home, or operators' actions"), recordSheet,
+	export(s, operation("GET /v1/record", schema.RoleViewer, "record", "Export the record of an event, a home, a transformer or operators' actions"), recordSheet,
 		func(ctx context.Context, in *recordInput, yield func(schema.Entry) error) error {
+			if in.Transformer != "" && (in.Home != "" || in.Event != 0) {
+				return schema.Errorf(schema.Invalid, "give transformer by itself, without home or event")
+			}
 			return s.backend.Record(ctx, in.RecordQuery, yield)
 		})
 }

@@ -20,10 +20,10 @@ type credentialsInput struct {
 
 func (s *service) routeFleet() {
 	answer(s, operation("GET /v1/fleet", schema.RoleViewer, "fleet", "Sum up what is enrolled"), plain(s.backend.Fleet))
-	answer(s, withBodyLimit(operation("POST /v1/feeds/meters", schema.RoleOperator, "feed-meters", "Send transformer meter readings"), maxFeedBytes), s.feedMeters)
-	act(s, withBodyLimit(operation("POST /v1/feeds/weather", schema.RoleOperator, "feed-weather", "Send observed and forecast temperatures"), maxFeedBytes), s.feedWeather)
+	answer(s, bulky(operation("POST /v1/feeds/meters", schema.RoleOperator, "feed-meters", "Send transformer meter readings")), s.feedMeters)
+	act(s, bulky(operation("POST /v1/feeds/weather", schema.RoleOperator, "feed-weather", "Send observed and forecast temperatures")), s.feedWeather)
 
-	export(s, withBodyLimit(operation("POST /v1/credentials", schema.RoleAdmin, "credentials", "Export devices' credentials"), maxFeedBytes), credentialSheet,
+	export(s, bulky(operation("POST /v1/credentials", schema.RoleAdmin, "credentials", "Export devices' credentials")), credentialSheet,
 		func(ctx context.Context, in *credentialsInput, yield func(schema.Credential) error) error {
 			return s.backend.Credentials(ctx, in.Body, yield)
 		})

@@ -230,7 +230,7 @@ func exportSettlement(s *session, id protocol.EventID, _ []string) error {
 func newRecordCommand() *cobra.Command {
 	var query schema.RecordQuery
 	var event string
-	command := remote(&cobra.Command{Use: "record", Short: "Export the record of an event, a home, or operators' actions, as CSV or JSON Lines"},
+	command := remote(&cobra.Command{Use: "record", Short: "Export the record of an event, a home, a transformer or operators' actions, as CSV or JSON Lines"},
 		func(s *session, _ []string) (err error) {
 			if query.Event, err = s.findEvent(event); err != nil {
 				return err
@@ -239,5 +239,6 @@ func newRecordCommand() *cobra.Command {
 		})
 	command.Flags().StringVar(&event, "event", "", "an event's number or name")
 	command.Flags().StringVar(&query.Home, "home", "", "a home's id")
+	command.Flags().StringVar(&query.Transformer, "transformer", "", "a transformer's id")
 	return exporting(command)
 }

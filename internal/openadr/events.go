@@ -1,0 +1,241 @@
+package openadr
+
+import (
+	"cmp"
+	"context"
+	"crypto/sha256"
+	"encoding/json"
+	"fmt"
+	"slices"
+	"strings"
+	"time"
+	"unicode/utf8"
+
+	"northmere.example/rebound/schema"
+)
+
+const (
+	// eventPrefix is followed by the request id of the call that the document led to.
+	eventPrefix = "openadr/events/"
+	// immediateNotice is the time that devices are given to store a plan for an event that starts "now".
+	immediateNotice = 3 * time.Minute
+	// honouredShare of a setpoint must be admitted. The rest allows for rounding in the plans.
+	honouredShare = 0.99
+)
+
+// linked is what a client last sent, and the dispatcher's event that came of it.
+type linked struct {
+	sent   eventRequest
+	actual schema.Event
+}
+
+func (l linked) key() string { return eventPrefix + l.actual.Call.RequestID }
+
+func (l linked) signal() signal {
+	asked, _ := signalOf(l.sent, l.actual.Call.Start) // checked before it was stored
+	return asked
+}
+
+// view is the event as sent, with its span put right if it started "now" or has been changed elsewhere.
+func (l linked) view() event {
+	view := event{metadata{fmt.Sprint(l.actual.ID), l.actual.CalledAt, l.actual.CalledAt, "EVENT"}, l.sent}
+	if n := len(l.actual.Changes); n > 0 {
+		view.Modified = l.actual.Changes[n-1].At
+	}
+	asked, _ := signalOf(l.sent, time.Unix(0, 0)) // no event starts then
+	if start := l.actual.Call.Start; asked.value > 0 && (!asked.start.Equal(start) || !asked.end.Equal(l.actual.End)) {
+		view.Duration, view.Period = "", periodOf(start, max(l.actual.End.Sub(start), 0))
+		view.Intervals = []interval{{Payloads: []valuesMap{payloadOf(asked.payload, asked.value)}}}
+	}
+	return view
+}
+
+// events returns those that were called through OpenADR and not deleted, oldest first.
+func (s *server) events(ctx context.Context) ([]linked, error) {
+	documents, err := load[eventRequest](ctx, s.backend, eventPrefix)
+	if err != nil {
+		return nil, err
+	}
+	all, err := s.backend.Events(ctx)
+	var events []linked
+	for _, actual := range slices.Backward(all) {
+		if sent, ok := documents[eventPrefix+actual.Call.RequestID]; ok && actual.Decision != schema.Refused {
+			events = append(events, linked{sent, actual})
+		}
+	}
+	return events, err
+}
+
+func (s *server) event(ctx context.Context, id string) (linked, error) {
+	events, err := s.events(ctx)
+	if i := slices.IndexFunc(events, func(e linked) bool { return fmt.Sprint(e.actual.ID) == id }); i >= 0 {
+		return events[i], nil
+	}
+	return linked{}, cmp.Or[error](err, schema.Errorf(schema.NotFound, "there is no event %.130q", id))
+}
+
+func (s *server) searchEvents(ctx context.Context, r request) ([]event, error) {
+	events, err := s.events(ctx)
+	if err != nil {
+		return nil, err
+	}
+	var found []event
+	for _, e := range events {
+		timely := r.URL.Query().Get("active") != "true" || s.isOpen(e.actual)
+		if timely && r.matches("programID", e.sent.ProgramID) && r.matches("targets", e.sent.Targets...) {
+			found = append(found, e.view())
+		}
+	}
+	return page(r, found)
+}
+
+// isOpen reports whether some of an event's cut is still to come.
+func (s *server) isOpen(e schema.Event) bool {
+	return e.Decision != schema.Refused && !e.Cancelled && e.End.After(s.backend.Now())
+}
+
+func (s *server) readEvent(ctx context.Context, r request) (event, error) {
+	found, err := s.event(ctx, r.PathValue("id"))
+	return found.view(), err
+}
+
+func (s *server) createEvent(ctx context.Context, r request) (event, error) {
+	var created linked
+	if err := r.decode(&created.sent); err != nil {
+		return event{}, err
+	}
+	call, err := s.callFor(ctx, created.sent)
+	if err != nil {
+		return event{}, err
+	}
+	if call, err = s.identify(ctx, call, created.sent); err != nil {
+		return event{}, err
+	}
+	// Stored first: a crash in between must leave an unused document, never an event that its caller cannot see.
+	if err := s.store(ctx, r.by, eventPrefix+call.RequestID, created.sent); err != nil {
+		return event{}, err
+	}
+	if created.actual, err = s.backend.Call(ctx, r.by, call); err == nil && created.actual.Decision == schema.Refused {
+		err = schema.Errorf(schema.Conflict, "the event was refused, and no home is affected: %s", created.actual.Reason)
+	}
+	if schema.CodeOf(err) == schema.Invalid || created.actual.Decision == schema.Refused {
+		_ = s.backend.PutDocument(ctx, r.by, eventPrefix+call.RequestID, nil) // one that stays is never listed
+	}
+	return created.view(), err
+}
+
+// callFor translates an event. Targets are its scope, and default to its program's.
+func (s *server) callFor(ctx context.Context, sent eventRequest) (schema.Call, error) {
+	asked, err := signalOf(sent, s.backend.Now().Add(immediateNotice).Truncate(time.Minute))
+	switch {
+	case err != nil:
+		return schema.Call{}, err
+	case asked.value == 0:
+		return schema.Call{}, invalid("the event asks for nothing; give it an interval with a duration and a value above 0")
+	case utf8.RuneCountInString(sent.Name) > maxNameLength:
+		return schema.Call{}, invalid("eventName may have %d characters", maxNameLength)
+	}
+	program, err := s.program(ctx, sent.ProgramID)
+	if schema.CodeOf(err) == schema.NotFound {
+		err = invalid("programID: %v", err)
+	}
+	if err != nil {
+		return schema.Call{}, err
+	}
+	call := schema.Call{Name: sent.Name, Scope: sent.Targets, Start: asked.start, DurationMin: int(asked.end.Sub(asked.start).Minutes())}
+	if len(call.Scope) == 0 {
+		call.Scope = program.Targets
+	}
+	homes, err := s.homesIn(ctx, call.Scope)
+	call.AskKWPerHome = asked.value * kwPerHomePerLevel
+	if asked.payload == payloadRelative {
+		// The standard has no answer that means "less than you asked", so a setpoint is met or refused.
+		call.AskKWPerHome = asked.value / float64(max(homes, 1))
+		call.MinKWPerHome = honouredShare * call.AskKWPerHome
+	}
+	return call, err
+}
+
+// identify gives a call its request id. The standard has none, and overlapping
+// asks add up, so the same body counts as a retry while its event is open.
+func (s *server) identify(ctx context.Context, call schema.Call, sent eventRequest) (schema.Call, error) {
+	body, err := json.Marshal(sent)
+	if err != nil {
+		return call, err
+	}
+	digest := sha256.Sum256(body)
+	prefix := fmt.Sprintf("openadr-%x-", digest[:12])
+	all, err := s.backend.Events(ctx)
+	earlier := 0
+	for _, e := range all {
+		if strings.HasPrefix(e.Call.RequestID, prefix) {
+			if s.isOpen(e) {
+				return e.Call, nil
+			}
+			earlier++
+		}
+	}
+	call.RequestID = fmt.Sprint(prefix, earlier+1)
+	return call, err
+}
+
+func (s *server) updateEvent(ctx context.Context, r request) (event, error) {
+	current, err := s.event(ctx, r.PathValue("id"))
+	if err != nil {
+		return event{}, err
+	}
+	var sent eventRequest
+	if err := r.decode(&sent); err != nil {
+		return event{}, err
+	}
+	change, err := current.changeTo(sent)
+	if err != nil {
+		return event{}, err
+	}
+	if current.actual, err = s.apply(ctx, r.by, current.actual, change); err != nil {
+		return event{}, err
+	}
+	current.sent = sent
+	return current.view(), s.store(ctx, r.by, current.key(), sent)
+}
+
+// changeTo returns the change that turns the event into sent, which may be none.
+func (l linked) changeTo(sent eventRequest) (schema.ChangeRequest, error) {
+	was := l.signal()
+	asked, err := signalOf(sent, l.actual.Call.Start)
+	zeroed := becameZero(l.sent.Duration, sent.Duration) ||
+		l.sent.Period != nil && sent.Period != nil && becameZero(l.sent.Period.Duration, sent.Period.Duration)
+	switch {
+	case sent.ProgramID != l.sent.ProgramID:
+		return schema.ChangeRequest{}, invalid("programID must stay %s", l.sent.ProgramID)
+	case zeroed || err == nil && asked.value == 0:
+		return schema.ChangeRequest{Cancel: true}, nil
+	case err != nil:
+		return schema.ChangeRequest{}, err
+	case asked.payload != was.payload || asked.value != was.value || !asked.start.Equal(was.start) || !slices.Equal(sent.Targets, l.sent.Targets):
+		return schema.ChangeRequest{}, schema.Errorf(schema.Conflict, "only an event's end can change; delete it and create another")
+	}
+	return schema.ChangeRequest{ByMin: int(asked.end.Sub(l.actual.End).Minutes())}, nil
+}
+
+// apply makes a change, unless there is nothing left for it to do.
+func (s *server) apply(ctx context.Context, by string, e schema.Event, change schema.ChangeRequest) (schema.Event, error) {
+	if change.ByMin == 0 && (!change.Cancel || !s.isOpen(e)) {
+		return e, nil
+	}
+	// Two copies of one update see the same revision, and so make one change.
+	change.RequestID = fmt.Sprintf("openadr-%d-%d-%d", e.ID, e.Revision, change.ByMin)
+	result, err := s.backend.Change(ctx, by, e.ID, change)
+	return result.Event, err
+}
+
+func (s *server) deleteEvent(ctx context.Context, r request) (event, error) {
+	deleted, err := s.event(ctx, r.PathValue("id"))
+	if err != nil {
+		return event{}, err
+	}
+	if _, err := s.apply(ctx, r.by, deleted.actual, schema.ChangeRequest{Cancel: true}); err != nil {
+		return event{}, err
+	}
+	return deleted.view(), s.backend.PutDocument(ctx, r.by, deleted.key(), nil)
+}

@@ -1,0 +1,192 @@
+// Package openadr lets a utility's existing systems call events over OpenADR
+// 3.1. The dispatcher is the server (the VTN), and those systems are its
+// business logic: they write programs and events, and read reports.
+//
+// The dispatcher's own events stay the truth. This package stores only what a
+// client sent, and joins the two on every read, so that a change made in the
+// control room shows here too.
+package openadr
+
+import (
+	"cmp"
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"net/http"
+	"slices"
+	"strconv"
+	"time"
+
+	"northmere.example/rebound/protocol"
+	"northmere.example/rebound/schema"
+)
+
+// Root is the path under which the handler serves.
+const Root = "/openadr3/3.1.0"
+
+const (
+	maxBodyBytes = 32 << 10
+	maxPage      = 50
+)
+
+// Backend is the part of the dispatcher that OpenADR uses. api.Backend documents it.
+type Backend interface {
+	Now() time.Time
+	Authenticate(ctx context.Context, token string) (schema.Operator, error)
+	Fleet(ctx context.Context) (schema.Fleet, error)
+	Call(ctx context.Context, by string, call schema.Call) (schema.Event, error)
+	Change(ctx context.Context, by string, id protocol.EventID, change schema.ChangeRequest) (schema.ChangeResult, error)
+	Events(ctx context.Context) ([]schema.Event, error)
+	Reduction(ctx context.Context, id protocol.EventID, query schema.ReductionQuery) (schema.Reduction, error)
+	Documents(ctx context.Context, prefix string) (map[string][]byte, error)
+	PutDocument(ctx context.Context, by, key string, value []byte) error
+}
+
+// Gatekeeper applies the same roles, and hides the same causes, as the operator API.
+type Gatekeeper interface {
+	Admit(request *http.Request, needed schema.Role) (schema.Operator, error)
+	Explain(err error) (status int, message string)
+}
+
+type server struct {
+	backend    Backend
+	gatekeeper Gatekeeper
+	mux        *http.ServeMux
+}
+
+// request is an admitted HTTP request.
+type request struct {
+	*http.Request
+	by string
+}
+
+// New returns the handler of everything under Root.
+func New(backend Backend, gatekeeper Gatekeeper) http.Handler {
+	s := &server{backend, gatekeeper, http.NewServeMux()}
+	s.mux.HandleFunc("GET "+Root+"/auth/server", describeAuth)
+	s.mux.HandleFunc("POST "+Root+"/auth/token", s.issueToken)
+
+	route(s, http.MethodGet, "/programs", s.searchPrograms)
+	route(s, http.MethodPost, "/programs", s.createProgram)
+	route(s, http.MethodGet, "/programs/{id}", s.readProgram)
+	route(s, http.MethodPut, "/programs/{id}", s.updateProgram)
+	route(s, http.MethodDelete, "/programs/{id}", s.deleteProgram)
+
+	route(s, http.MethodGet, "/events", s.searchEvents)
+	route(s, http.MethodPost, "/events", s.createEvent)
+	route(s, http.MethodGet, "/events/{id}", s.readEvent)
+	route(s, http.MethodPut, "/events/{id}", s.updateEvent)
+	route(s, http.MethodDelete, "/events/{id}", s.deleteEvent)
+
+	route(s, http.MethodGet, "/reports", s.searchReports)
+	route(s, http.MethodGet, "/reports/{id}", s.readReport)
+
+	s.mux.HandleFunc("/", func(w http.ResponseWriter, r *http.Request) {
+		if _, err := gatekeeper.Admit(r, schema.RoleViewer); err != nil {
+			s.fail(w, err)
+			return
+		}
+		writeProblem(w, http.StatusNotImplemented, "this server offers programs, events, and reports to read")
+	})
+	return http.MaxBytesHandler(s.mux, maxBodyBytes)
+}
+
+// route adds a route that viewers may use if it reads, and operators if it writes.
+func route[Out any](s *server, method, path string, handle func(context.Context, request) (Out, error)) {
+	role, status := schema.RoleOperator, http.StatusOK
+	switch method {
+	case http.MethodGet:
+		role = schema.RoleViewer
+	case http.MethodPost:
+		status = http.StatusCreated
+	}
+	s.mux.HandleFunc(method+" "+Root+path, func(w http.ResponseWriter, r *http.Request) {
+		operator, err := s.gatekeeper.Admit(r, role)
+		if err != nil {
+			s.fail(w, err)
+			return
+		}
+		out, err := handle(r.Context(), request{r, operator.Name})
+		if err != nil {
+			s.fail(w, err)
+			return
+		}
+		write(w, status, out)
+	})
+}
+
+func (s *server) fail(w http.ResponseWriter, err error) {
+	status, message := s.gatekeeper.Explain(err)
+	writeProblem(w, status, message)
+}
+
+func writeProblem(w http.ResponseWriter, status int, detail string) {
+	if status == http.StatusUnauthorized {
+		w.Header().Set("WWW-Authenticate", "Bearer")
+	}
+	write(w, status, map[string]any{"title": http.StatusText(status), "status": status, "detail": detail})
+}
+
+func write(w http.ResponseWriter, status int, value any) {
+	w.Header().Set("Content-Type", "application/json")
+	w.WriteHeader(status)
+	_ = json.NewEncoder(w).Encode(value) // fails only if the caller has gone
+}
+
+func invalid(format string, args ...any) error { return schema.Errorf(schema.Invalid, format, args...) }
+
+// decode reads the body. It ignores unknown properties, with which the standard lets clients extend it.
+func (r request) decode(into any) error {
+	err := json.NewDecoder(r.Body).Decode(into)
+	if _, tooLarge := errors.AsType[*http.MaxBytesError](err); tooLarge {
+		return schema.Errorf(schema.TooLarge, "a body may have %d KiB", maxBodyBytes>>10)
+	}
+	if err != nil {
+		return invalid("the body does not match the standard: %v", err)
+	}
+	return nil
+}
+
+// matches reports whether a search parameter is absent or names one of values.
+func (r request) matches(parameter string, values ...string) bool {
+	wanted := r.URL.Query()[parameter]
+	return len(wanted) == 0 || slices.ContainsFunc(values, func(value string) bool { return slices.Contains(wanted, value) })
+}
+
+// page applies the parameters skip and limit. The result is never nil.
+func page[T any](r request, all []T) ([]T, error) {
+	query := r.URL.Query()
+	skip, skipErr := strconv.Atoi(cmp.Or(query.Get("skip"), "0"))
+	limit, limitErr := strconv.Atoi(cmp.Or(query.Get("limit"), strconv.Itoa(maxPage)))
+	if skipErr != nil || limitErr != nil || skip < 0 || limit < 0 || limit > maxPage {
+		return nil, invalid("skip must be 0 or more, and limit from 0 to %d", maxPage)
+	}
+	rest := all[min(skip, len(all)):]
+	return append([]T{}, rest[:min(limit, len(rest))]...), nil
+}
+
+// load returns the stored documents under a prefix, by key.
+func load[T any](ctx context.Context, backend Backend, prefix string) (map[string]T, error) {
+	stored, err := backend.Documents(ctx, prefix)
+	if err != nil {
+		return nil, err
+	}
+	documents := make(map[string]T, len(stored))
+	for key, data := range stored {
+		var document T
+		if err := json.Unmarshal(data, &document); err != nil {
+			return nil, fmt.Errorf("document %s: %w", key, err)
+		}
+		documents[key] = document
+	}
+	return documents, nil
+}
+
+func (s *server) store(ctx context.Context, by, key string, document any) error {
+	data, err := json.Marshal(document)
+	if err != nil {
+		return err
+	}
+	return s.backend.PutDocument(ctx, by, key, data)
+}
