@@ -111,11 +111,16 @@ func (n *Node) Drain(ctx context.Context, name string, draining bool) error {
 
 // Resign hands this server's groups to the others, ahead of a planned stop.
 func (n *Node) Resign(ctx context.Context) error {
-	if err := n.post((*core.Core).Resign); err != nil {
+	if err := n.usable(); err != nil {
 		return err
 	}
+	n.resigned.Store(true)
 	return n.awaitRelief(ctx, n.ID())
 }
+
+// SetWilling sets whether this server wants to lead. While it does not, it
+// hands its groups on, and leads only if no other server can.
+func (n *Node) SetWilling(willing bool) { n.unwilling.Store(!willing) }
 
 // awaitRelief waits until others lead every group, or no other server is able to.
 func (n *Node) awaitRelief(ctx context.Context, id ServerID) error {

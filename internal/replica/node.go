@@ -33,6 +33,8 @@ type Node struct {
 	// caller is the address of a server that has called this one while its disk was empty.
 	caller   atomic.Pointer[string]
 	diskFree atomic.Uint64
+	// Either of these has the core give up its groups. resigned is for good.
+	unwilling, resigned atomic.Bool
 
 	ctx     context.Context // ends when the node stops, with the reason as its cause
 	stop    context.CancelCauseFunc

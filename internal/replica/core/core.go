@@ -57,7 +57,7 @@ type Core struct {
 	patience patience
 	// pausedUntil and pausingUntil end a backup's pause, and this server's request for one.
 	pausedUntil, pausingUntil ticks
-	resigned, dismissed       bool
+	unwilling, dismissed      bool
 	shipments                 int
 	lastRead                  uint64
 

@@ -157,8 +157,9 @@ func (g *group) continueHandOver() {
 	}
 }
 
-// Resign makes this server give up its groups, and lead only if nobody else can.
-func (c *Core) Resign() { c.resigned = true }
+// SetWilling sets whether this server wants to lead. While it does not, it
+// gives up its groups, and leads only if nobody else can.
+func (c *Core) SetWilling(willing bool) { c.unwilling = !willing }
 
 // Pause asks every leader to hold proposals back for a moment, or to resume.
 func (c *Core) Pause(on bool) {

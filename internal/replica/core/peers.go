@@ -152,5 +152,5 @@ func (c *Core) fit(id ServerID) bool {
 		return c.peer(id).beacon.Fit
 	}
 	stalled := c.writing != nil && c.now-c.writeBegan > stallLimit
-	return !c.resigned && !stalled
+	return !c.unwilling && !stalled
 }

@@ -148,7 +148,7 @@ func (t *Transport) serveCall(handler Handler) http.HandlerFunc {
 			w.WriteHeader(http.StatusConflict)
 			reply = []byte(err.Error())
 		}
-		w.Write(reply)
+		_, _ = w.Write(reply) // the caller sees the failure
 	}
 }
 
