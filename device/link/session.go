@@ -102,20 +102,26 @@ func (s *session) suback(p mqtt.Packet) error {
 	return nil
 }
 
-func (s *session) Tick(now time.Time) {
-	switch quiet := now.Sub(s.began) - s.answered; {
+func (s *session) Tick(now time.Time) time.Duration {
+	quiet := now.Sub(s.began) - s.answered
+	switch {
 	case !s.up.Load():
 		if quiet > connectTimeout {
 			s.conn.Close(errSilent)
 		}
-	case quiet >= s.keepAlive*3/4 && !s.asked:
+	case quiet < s.keepAlive*3/4:
+		return s.keepAlive*3/4 - quiet
+	case !s.asked:
 		s.asked = true
 		s.wantPing.Store(true)
-	case quiet >= s.keepAlive && s.wantPing.CompareAndSwap(true, false):
+		return s.keepAlive - quiet
+	case s.wantPing.CompareAndSwap(true, false):
 		_ = s.conn.Send(mqtt.AppendEmpty(nil, mqtt.TypePingreq)) // a failure comes back through Closed
-	case quiet > s.keepAlive*3/2+readiness.TickInterval:
+		return s.keepAlive / 2
+	case quiet >= s.keepAlive*3/2:
 		s.conn.Close(errSilent)
 	}
+	return readiness.TickInterval
 }
 
 func (s *session) Closed(cause error) {

@@ -174,13 +174,16 @@ func (s *session) deliver(payload []byte) {
 }
 
 // Tick implements readiness.Handler.
-func (s *session) Tick(now time.Time) {
-	switch age := now.Sub(s.began); {
-	case age-s.heard > s.patience:
+func (s *session) Tick(now time.Time) time.Duration {
+	age := now.Sub(s.began)
+	left := s.heard + s.patience - age
+	switch {
+	case left < 0:
 		s.end(mqtt.KeepAliveTimeout)
 	case s.stranded(age):
 		s.end(mqtt.UseAnotherServer)
 	}
+	return min(left, strandedAfter)
 }
 
 func (s *session) stranded(age time.Duration) bool {

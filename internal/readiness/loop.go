@@ -22,13 +22,16 @@ type loop struct {
 	stopping  atomic.Bool
 	count     atomic.Int64
 	conns     [loopSize]atomic.Pointer[Conn]
+	// tickDue counts from started. It is kept here so that a sweep touches few connections.
+	tickDue [loopSize]time.Duration
+	started time.Time
 
 	encrypted, plain [readBytes]byte
 }
 
 func newLoop(afterTurn func(time.Time, time.Duration)) (*loop, error) {
 	queue, err := newKernelQueue()
-	return &loop{queue: queue, afterTurn: afterTurn}, err
+	return &loop{queue: queue, afterTurn: afterTurn, started: time.Now()}, err
 }
 
 func (l *loop) add(c *Conn) error {
@@ -55,7 +58,7 @@ func (l *loop) run() {
 		caughtUp := len(ready) < turnSize
 		if since := now.Sub(lastTick); caughtUp && since >= TickInterval || since >= 10*TickInterval {
 			lastTick = now
-			l.each(func(c *Conn) { c.handler.Tick(now) })
+			l.tick(now)
 		}
 		rest := min(maxRest, time.Duration(l.count.Load())*restPerConnection)
 		l.afterTurn(now, rest)
@@ -63,7 +66,11 @@ func (l *loop) run() {
 			time.Sleep(rest)
 		}
 	}
-	l.each(func(c *Conn) { l.remove(c, net.ErrClosed) })
+	for i := range l.conns {
+		if c := l.conns[i].Load(); c != nil {
+			l.remove(c, net.ErrClosed)
+		}
+	}
 }
 
 func (l *loop) serve(fd int, now time.Time) {
@@ -82,15 +89,17 @@ func (l *loop) serve(fd int, now time.Time) {
 
 func (l *loop) remove(c *Conn, cause error) {
 	l.conns[c.socket.fd%loopSize].Store(nil)
+	l.tickDue[c.socket.fd%loopSize] = 0
 	l.count.Add(-1)
 	l.queue.unwatch(c.socket.fd)
 	c.finish(cause)
 }
 
-func (l *loop) each(visit func(*Conn)) {
+func (l *loop) tick(now time.Time) {
+	elapsed := now.Sub(l.started)
 	for i := range l.conns {
-		if c := l.conns[i].Load(); c != nil {
-			visit(c)
+		if c := l.conns[i].Load(); c != nil && l.tickDue[i] <= elapsed {
+			l.tickDue[i] = elapsed + c.handler.Tick(now)
 		}
 	}
 }

@@ -3,8 +3,8 @@
 // and no buffer of its own beyond those of crypto/tls. One loop reads thousands.
 //
 // A wake-up costs more than the message that caused it, so a loop rests between
-// turns and lets messages gather: one microsecond for each connection it holds,
-// and never more than 25 ms. That delay is the price of this package.
+// turns and lets messages gather: three microseconds for each connection it holds,
+// and never more than 60 ms. That delay is the price of this package.
 package readiness
 
 import (
@@ -14,9 +14,9 @@ import (
 )
 
 const (
-	restPerConnection = time.Microsecond
-	maxRest           = 25 * time.Millisecond
-	// TickInterval is about how often each handler's Tick is called.
+	restPerConnection = 3 * time.Microsecond
+	maxRest           = 60 * time.Millisecond
+	// TickInterval is the precision of calls to Tick.
 	TickInterval = time.Second
 )
 
@@ -25,8 +25,8 @@ type Handler interface {
 	// Receive gets the bytes that it has not yet used, and returns how many it
 	// now has. It must not keep data, and must bound how much it leaves unused.
 	Receive(data []byte, now time.Time) (used int, err error)
-	// Tick is for timeouts.
-	Tick(now time.Time)
+	// Tick is for timeouts. It is first called soon after Attach, and returns how long until the next call.
+	Tick(now time.Time) time.Duration
 	// Closed is the last call. Its cause is the first error, or the one given to Close.
 	Closed(cause error)
 }

@@ -67,7 +67,7 @@ func (s *socket) fill(room []byte) error {
 	if s.cause != nil {
 		return s.cause
 	}
-	switch n, err := unix.Read(s.fd, room); {
+	switch n, err := read(s.fd, room); {
 	case errors.Is(err, unix.EAGAIN), errors.Is(err, unix.EINTR):
 	case err != nil:
 		return err
@@ -101,7 +101,7 @@ func (s *socket) Write(b []byte) (int, error) {
 	if s.fd < 0 {
 		return 0, net.ErrClosed
 	}
-	n, err := unix.Write(s.fd, b)
+	n, err := write(s.fd, b)
 	if errors.Is(err, unix.EAGAIN) || err == nil && n < len(b) {
 		err = ErrSlowPeer
 	}

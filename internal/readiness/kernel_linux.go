@@ -3,6 +3,7 @@ package readiness
 import (
 	"os"
 	"time"
+	"unsafe"
 
 	"golang.org/x/sys/unix"
 )
@@ -27,7 +28,11 @@ func (q *kernelQueue) unwatch(fd int) { _ = unix.EpollCtl(q.fd, unix.EPOLL_CTL_D
 
 // wait appends the descriptors that can be read.
 func (q *kernelQueue) wait(ready []int, timeout time.Duration) []int {
-	n, _ := unix.EpollWait(q.fd, q.events[:], int(timeout.Milliseconds())) // only a signal can fail it
+	found, _, errno := unix.RawSyscall6(unix.SYS_EPOLL_PWAIT, uintptr(q.fd), uintptr(unsafe.Pointer(&q.events)), turnSize, 0, 0, 0)
+	n := int(found)
+	if n == 0 || errno != 0 {
+		n, _ = unix.EpollWait(q.fd, q.events[:], int(timeout.Milliseconds())) // only a signal can fail it
+	}
 	for i := range n {
 		ready = append(ready, int(q.events[i].Fd))
 	}
@@ -35,3 +40,17 @@ func (q *kernelQueue) wait(ready []int, timeout time.Duration) []int {
 }
 
 func (q *kernelQueue) close() { unix.Close(q.fd) }
+
+// Calls that cannot block are made raw. An ordinary one wakes the runtime's
+// monitor thread, which then polls every 20 µs for as long as the turn lasts.
+
+func read(fd int, b []byte) (int, error)  { return transfer(unix.SYS_READ, fd, b) }
+func write(fd int, b []byte) (int, error) { return transfer(unix.SYS_WRITE, fd, b) }
+
+func transfer(call uintptr, fd int, b []byte) (int, error) {
+	n, _, errno := unix.RawSyscall(call, uintptr(fd), uintptr(unsafe.Pointer(unsafe.SliceData(b))), uintptr(len(b)))
+	if errno != 0 {
+		return 0, errno
+	}
+	return int(n), nil
+}
