@@ -85,6 +85,8 @@ func summarize(scores []score, s setup) {
 	line("  from mean draws alone", func(s score) float64 { return s.meanPeak })
 	line("peak error at the cut's end, %", func(s score) float64 { return s.peakAtEnd })
 	line("colder than forecast, C", func(s score) float64 { return s.colder })
+	line("cooling: bias", func(s score) float64 { return s.coolingBias })
+	line("  error in one home", func(s score) float64 { return s.coolingError })
 	line("true reduction, kW a home", func(s score) float64 { return s.reduction })
 	line("bias of the report, kW a home", func(s score) float64 { return s.bias })
 	line("worst report error over guard: provisional", func(s score) float64 { return s.provisional })

@@ -23,8 +23,10 @@ type score struct {
 	provisional, final, heldOut float64
 	bias, reduction             float64 // means over the cut, in kW a home
 	outsideBand                 float64 // share of the cut's minutes
-	colder                      float64
-	others                      []otherLoad
+	// The error in each held home's predicted cooling over the cut, as a share of the mean cooling.
+	coolingBias, coolingError float64
+	colder                    float64
+	others                    []otherLoad
 }
 
 // otherLoad is one transformer's worst quarter hour of recovery, as forecast at the call.
@@ -35,6 +37,7 @@ type otherLoad struct {
 
 func (t *trial) score() score {
 	s := score{colder: t.atCall.Colder.C(), others: t.otherLoads()}
+	s.coolingBias, s.coolingError = t.coolingError()
 	first := t.world.Start.Minute()
 	minutes := len(t.truths[0].Load)
 	twin, cut := make([]float64, minutes), make([]float64, minutes)
@@ -66,6 +69,24 @@ func (t *trial) score() score {
 		}
 	}
 	return s
+}
+
+// coolingError judges the models at the call by the first part of the cut.
+func (t *trial) coolingError() (bias, spread float64) {
+	var homes, cooling float64
+	for i, transformer := range t.atCall.Transformers {
+		for j, model := range transformer.Heaters {
+			before, after := t.atStart.Transformers[i].Heaters[j], t.later.Transformers[i].Heaters[j]
+			heard := t.start.Start().Sub(before.Heard) < protocol.OneMinute && (t.start+coolingMinutes).Start().Sub(after.Heard) < protocol.OneMinute
+			if !heard || after.Mode != protocol.ModePlan || after.Setpoint-after.Indoor > 200 {
+				continue
+			}
+			predicted := float64(model.NormalEnergy(t.start, t.start+coolingMinutes)) / float64(model.Capacity(t.start))
+			cooled := (before.Indoor - after.Indoor).C()
+			homes, cooling, bias, spread = homes+1, cooling+cooled, bias+predicted-cooled, spread+(predicted-cooled)*(predicted-cooled)
+		}
+	}
+	return bias / cooling, math.Sqrt(spread*homes) / cooling
 }
 
 func meanPeak(o *forecast.Outlook, last protocol.Minute) (peak float64) {
@@ -148,17 +169,21 @@ func (t *trial) heldOutReduction() []float64 {
 
 // otherLoads compares each transformer's other load, in the six hours after the cut, with the forecast at the call.
 func (t *trial) otherLoads() []otherLoad {
+	// The true other load is the same in any run, and one with perfect links shows it.
+	perfect := *t.world.Scenario
+	perfect.Links.UnreachablePct, perfect.Timeline = 0, perfect.Timeline[:1]
+	known := runTrial(world.New(&perfect), t.feeder, setup{noHistory: true})
 	loads := make([]otherLoad, len(t.truths))
 	first := t.world.Start.Minute()
 	for m := t.end; m < min(t.end+360, t.world.End.Minute()-60); m += forecast.BlockMinutes {
 		block := int((m - first) / forecast.BlockMinutes)
 		enrolled := make([]float64, len(loads))
-		for _, d := range t.devices {
+		for _, d := range known.devices {
 			if block+1 < len(d.energy) {
 				enrolled[d.transformer] += 4 * (d.energy[block+1] - d.energy[block])
 			}
 		}
-		for i, truth := range t.truths {
+		for i, truth := range known.truths {
 			other, view := -enrolled[i], &t.atCall.Transformers[i]
 			for _, load := range truth.Load[block*window:][:window] {
 				other += float64(load) / float64(window)

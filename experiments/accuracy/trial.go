@@ -12,8 +12,9 @@ import (
 )
 
 const (
-	feeder = "trial"
-	event  = protocol.EventID(1)
+	coolingMinutes = 80
+	feeder         = "trial"
+	event          = protocol.EventID(1)
 )
 
 // setup says how a trial treats the scenario's first event.
@@ -28,6 +29,7 @@ type setup struct {
 type trial struct {
 	setup
 	world     *world.World
+	feeder    *world.Feeder
 	partition *world.Partition
 	models    *forecast.Models
 	book      *settle.Book
@@ -37,8 +39,8 @@ type trial struct {
 	truths           []*check.Truth
 
 	// What was said at the call, at the end of the cut, and at the end of the run.
-	atCall, atEnd      *forecast.Outlook
-	provisional, final schema.Reduction
+	atCall, atStart, later, atEnd *forecast.Outlook
+	provisional, final            schema.Reduction
 }
 
 type device struct {
@@ -54,7 +56,7 @@ type device struct {
 }
 
 func runTrial(w *world.World, f *world.Feeder, s setup) *trial {
-	t := &trial{setup: s, world: w, models: forecast.New()}
+	t := &trial{setup: s, world: w, feeder: f, models: forecast.New()}
 	t.book = settle.New(t.models)
 	var transformers []int
 	for i := f.First; i < f.End; i++ {
@@ -122,6 +124,10 @@ func (t *trial) minute(m protocol.Minute) {
 		t.atCall = t.models.Outlook(feeder, now)
 		t.book.SetEvent(settle.Event{ID: event, Feeder: feeder, Start: t.start, End: t.end})
 		t.makePlans()
+	case t.start:
+		t.atStart = t.models.Outlook(feeder, now)
+	case t.start + coolingMinutes:
+		t.later = t.models.Outlook(feeder, now)
 	case t.end:
 		t.atEnd = t.models.Outlook(feeder, now)
 		t.provisional, _ = t.book.Reduction(event, schema.ReductionQuery{}, t.held)

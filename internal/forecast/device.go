@@ -55,6 +55,7 @@ type device struct {
 
 	// Of a heater:
 	lesson                     checkpoint // where its next lesson begins
+	rest                       float32    // minutes that its compressor must
 	evidence                   evidence
 	house                      house
 	normalError, capacityError float32
@@ -125,6 +126,28 @@ func (d *device) recentPower() float32 {
 	}
 	least, most := d.plant.least(), d.plant.most()
 	return min(max(power, 1.5*least), 1.5*most)
+}
+
+// likelyPower guesses what a silent device drew in the last minute.
+func (d *device) likelyPower(now protocol.Instant, plan *protocol.Plan) float32 {
+	last := min(max(float32(d.Power), d.plant.least()), d.plant.most())
+	if plan != nil && d.Mode != protocol.ModeOverride && d.Mode != protocol.ModeFloor {
+		limit, discharge := plan.Caps.At(now.Minute()-1), plan.Discharge.At(now.Minute()-1)
+		switch {
+		case discharge > 0:
+			return min(last, 0)
+		case limit != protocol.Free && !d.plant.heats():
+			return min(float32(limit), d.plant.rated)
+		case float32(limit) >= d.plant.rated:
+			return d.plant.rated
+		case limit != protocol.Free:
+			return 0
+		}
+	}
+	if now.Sub(d.heard) < 20*protocol.OneMinute {
+		return last
+	}
+	return d.normal
 }
 
 // watchBattery learns the resting charge, and the home's load from its battery's view of it.

@@ -175,9 +175,10 @@ func (d *device) learnHistory(p *past, power, indoor series, gains []survey) {
 }
 
 // aroundHour returns the spare heat and the rise in temperature, each per hour,
-// around hour i. Simpson's rule makes hourly means of the two comparable.
+// around hour i. The weights smooth the heat as much as taking a difference of
+// hourly means smooths the rise, for cycles of three to five hours.
 func aroundHour(i int, loss float32, heat, lift []float32, indoor series) (surplus, rise float32) {
-	surplus = (heat[i-1] + 4*heat[i] + heat[i+1] - loss*(lift[i-1]+4*lift[i]+lift[i+1])) / 6
+	surplus = (heat[i-1] + 3*heat[i] + heat[i+1] - loss*(lift[i-1]+3*lift[i]+lift[i+1])) / 5
 	return surplus, (indoor.value[i+1] - indoor.value[i-1]) / 2
 }
 

@@ -10,7 +10,9 @@ const (
 	lessonMinutes protocol.Minute = 5
 	// lessonNoise is the error in one lesson's rise in temperature, in degrees.
 	// A coarse sensor's is larger, but cancels from one lesson to the next.
-	lessonNoise = 0.012
+	lessonNoise = 0.008
+	// A miss of more degrees than this is put down to an open window or a sunlit sensor.
+	surprising = 0.3
 	// Evidence fades over about a week.
 	lessonKeep = 1 - float64(lessonMinutes)/(7*24*60)
 	// Only a house known this well can tell the weather from its own habits.
@@ -40,24 +42,26 @@ func (d *device) pendingLesson() (lesson, bool) {
 	return l, max(l.rise, -l.rise) <= fastestRise*l.hours
 }
 
-// surveyInto adds the heat that the house needed beyond its model. Heat that
-// only warmed it does not count, so it matters little whether it happened to be on.
-func (d *device) surveyInto(s *survey, l lesson, a air) {
-	output := d.plant.output(a)
-	needed := (d.plant.heat(l.watts, a) - l.rise/l.hours/d.house.warming) / output
-	duty := d.plant.duty(d.house, l.indoor, a)
-	perDegree := d.house.loss / output
+// miss returns how much more the house warmed than its model says.
+func (d *device) miss(l lesson, a air) float32 {
+	return l.rise - l.hours*d.house.warming*(d.plant.heat(l.watts, a)-d.house.loss*(l.indoor-a.balance))
+}
+
+// surveyInto adds how far the house fell short of its model. Heat that warmed it
+// is accounted for, so it matters little whether it happened to be on. The sum is
+// kept linear in each house's model: dividing by a noisy estimate would bias it.
+func (d *device) surveyInto(s *survey, l lesson, a air, typical house) {
+	fullRise := l.hours * typical.warming * d.plant.output(a)
+	perDegree := d.house.loss
 	if d.plant.kind == grid.HeatPump {
-		perDegree += copSlope * duty
+		perDegree += copSlope * d.house.loss * (l.indoor - a.balance)
 	}
-	s.add(needed-duty, perDegree)
+	s.add(-min(max(d.miss(l, a), -surprising), surprising)/fullRise, l.hours*d.house.warming*perDegree/fullRise)
 }
 
 func (d *device) study(l lesson, a air) {
 	heat, lift := d.plant.heat(l.watts, a)*l.hours, (l.indoor-a.balance)*l.hours
-	// An open window or a sunlit sensor should not rewrite the house.
-	const surprising = 0.25 // degrees
-	miss := l.rise - d.house.warming*(heat-d.house.loss*lift)
+	miss := d.miss(l, a)
 	d.evidence.fade(lessonKeep)
 	d.evidence.add(heat, lift, l.rise, lessonNoise*max(1, miss*miss/(surprising*surprising)))
 }
@@ -71,7 +75,7 @@ func (s *section) learn(now protocol.Instant) {
 		a := z.air(middle)
 		s.eachHeater(z, func(d *device) {
 			if l, ok := d.pendingLesson(); ok && d.normalError < wellKnown {
-				d.surveyInto(&seen, l, a)
+				d.surveyInto(&seen, l, a, z.typical[d.plant.kind])
 			}
 		})
 		z.correct(seen, middle)

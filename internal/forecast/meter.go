@@ -12,11 +12,15 @@ const (
 	frozenRepeats = 2
 )
 
-// enrolledDraw bounds what a transformer's enrolled devices drew in one minute.
-// The bounds meet if every device was heard.
+// enrolledDraw is what a transformer's enrolled devices drew in one minute. The
+// three figures agree if every device was heard.
 type enrolledDraw struct {
-	minute      protocol.Minute
-	least, most float32
+	minute              protocol.Minute
+	least, likely, most float32
+}
+
+func (d *enrolledDraw) add(least, likely, most float32) {
+	d.least, d.likely, d.most = d.least+least, d.likely+likely, d.most+most
 }
 
 // meter is a transformer's meter, and what is needed to judge its readings.
@@ -73,20 +77,21 @@ func (m *meter) noteDraw(minute protocol.Minute, draw enrolledDraw) {
 	m.draws[minute%drawMinutes] = draw
 }
 
-// drawDuring returns the bounds on the devices' mean draw during the newest
-// reading, or false if they were not watched for most of it.
-func (m *meter) drawDuring() (least, most float32, known bool) {
+// drawDuring returns the devices' mean draw during the newest reading, or false if they were not watched for most of it.
+func (m *meter) drawDuring() (enrolledDraw, bool) {
 	from, until := m.span()
-	var seen protocol.Minute
+	var sum enrolledDraw
+	var seen float32
 	for minute := from; minute < until; minute++ {
 		if draw := m.draws[minute%drawMinutes]; draw.minute == minute {
-			least, most, seen = least+draw.least, most+draw.most, seen+1
+			sum.add(draw.least, draw.likely, draw.most)
+			seen++
 		}
 	}
-	if seen == 0 || 4*seen < 3*(until-from) {
-		return 0, 0, false
+	if seen == 0 || seen < 0.75*float32(until-from) {
+		return enrolledDraw{}, false
 	}
-	return least / float32(seen), most / float32(seen), true
+	return enrolledDraw{least: sum.least / seen, likely: sum.likely / seen, most: sum.most / seen}, true
 }
 
 func (m *meter) state(now protocol.Instant) MeterState {

@@ -102,6 +102,7 @@ func (m *Models) SetDevice(slot grid.Slot, transformerID string, row grid.Device
 		*d = device{plant: plant, indoor: usualSetpoint, setpoint: usualSetpoint}
 	}
 	d.id, d.home, d.transformer = row.ID, row.Home, t
+	d.rest = 60 * hours(row.MinRest)
 	t.section.prepared = false
 }
 
@@ -166,6 +167,8 @@ type Sample struct {
 	Rated, Most protocol.Watts
 	// Normal is its present mean draw with no event, and NormalError one standard deviation of that.
 	Normal, NormalError float32
+	// NoEvent is a heater's thermostat as it would be with no event.
+	NoEvent Thermostat
 	// HomeLoad is what a battery would have to supply to cover its home, less the heater.
 	HomeLoad protocol.Watts
 	// Dark means that its transformer's meter shows a power cut.
@@ -188,6 +191,7 @@ func (m *Models) Samples(feeder string, visit func(*Sample)) {
 			sample.Home, sample.First = d.home, !d.paired
 			sample.Rated, sample.Most = protocol.Watts(d.plant.rated), protocol.Watts(d.plant.most())
 			sample.Normal, sample.NormalError = d.normal, d.normal*d.normalError
+			sample.NoEvent = d.thermostat(t.zone)
 			sample.HomeLoad = protocol.Watts(d.household.or(1) * s.perHome)
 			visit(&sample)
 		}

@@ -13,43 +13,58 @@ func hourOf(m protocol.Minute) int { return int(m/60%hoursPerDay+hoursPerDay) % 
 
 // profile learns a quantity that follows the hour of the day and the outdoor
 // temperature: a mean for each hour, and one slope for them all.
-type profile struct {
-	hours [hoursPerDay]struct{ weight, outdoor, value float32 } // means
-	// Sums of products of the departures from those means, and their degrees of freedom.
-	outdoorOutdoor, outdoorValue, valueValue, freedom float32
+type profile [hoursPerDay]profileHour
+
+type profileHour struct {
+	weight, outdoor, value float32 // the last two are means
+	scatter
+}
+
+// scatter holds sums of products of departures from the means, and their degrees of freedom.
+type scatter struct{ outdoorOutdoor, outdoorValue, valueValue, freedom float32 }
+
+func (s *scatter) add(other scatter, keep float32) {
+	s.outdoorOutdoor = keep * (s.outdoorOutdoor + other.outdoorOutdoor)
+	s.outdoorValue = keep * (s.outdoorValue + other.outdoorValue)
+	s.valueValue = keep * (s.valueValue + other.valueValue)
+	s.freedom = keep * (s.freedom + other.freedom)
+}
+
+// slope returns the change for each degree warmer. It leans to prior as much as
+// the given sum of squared temperature departures would.
+func (s scatter) slope(prior, strength float32) float32 {
+	return (s.outdoorValue + prior*strength) / (s.outdoorOutdoor + strength)
+}
+
+// variance returns the variance about the fit, or zero if no hour has been seen twice.
+func (s scatter) variance(slope float32) float32 {
+	return max(s.valueValue-2*slope*s.outdoorValue+slope*slope*s.outdoorOutdoor, 0) / max(s.freedom, 1)
 }
 
 // add takes one hour's mean, keeping at most the given weight for each hour of the day.
 func (p *profile) add(hour int, outdoor, value, weight, memory float32) {
-	h := &p.hours[hour]
+	h := &p[hour]
 	if h.weight > 0 {
 		share := h.weight * weight / (h.weight + weight)
 		dx, dy := outdoor-h.outdoor, value-h.value
-		keep := min(1, memory*hoursPerDay/(p.freedom+weight))
-		p.outdoorOutdoor = keep * (p.outdoorOutdoor + share*dx*dx)
-		p.outdoorValue = keep * (p.outdoorValue + share*dx*dy)
-		p.valueValue = keep * (p.valueValue + share*dy*dy)
-		p.freedom = keep * (p.freedom + weight)
+		h.add(scatter{share * dx * dx, share * dx * dy, share * dy * dy, weight}, min(1, memory/(h.freedom+weight)))
 	}
 	h.weight = max(min(h.weight+weight, memory), weight)
 	h.outdoor += (outdoor - h.outdoor) * weight / h.weight
 	h.value += (value - h.value) * weight / h.weight
 }
 
-// slope returns the change for each degree warmer. It leans to prior as much as
-// the given sum of squared temperature departures would.
-func (p *profile) slope(prior, strength float32) float32 {
-	return (p.outdoorValue + prior*strength) / (p.outdoorOutdoor + strength)
-}
-
-// variance returns the variance of an hour's mean about the fit, or zero if no hour has been seen twice.
-func (p *profile) variance(slope float32) float32 {
-	return max(p.valueValue-2*slope*p.outdoorValue+slope*slope*p.outdoorOutdoor, 0) / max(p.freedom, 1)
+// pooled returns the scatter of all the hours together.
+func (p *profile) pooled() (sum scatter) {
+	for i := range p {
+		sum.add(p[i].scatter, 1)
+	}
+	return sum
 }
 
 // atFreezing returns an hour's value at 0 °C, and whether that hour has been seen.
 func (p *profile) atFreezing(hour int, slope float32) (float32, bool) {
-	h := p.hours[hour]
+	h := p[hour]
 	return h.value - slope*h.outdoor, h.weight > 0
 }
 

@@ -138,7 +138,7 @@ func (t *transformer) code(c *wire.Codec) {
 	t.swing.code(c)
 	wire.Int(c, &t.importedUntil)
 	wire.Int(c, &t.hour.start)
-	floats(c, &t.hour.minutes, &t.hour.load, &t.quick, &t.slow, &t.unenrolled)
+	floats(c, &t.hour.minutes, &t.hour.load, &t.level, &t.quick, &t.slow, &t.unenrolled)
 	m := &t.meter
 	wire.Int(c, &m.end)
 	wire.Int(c, &m.interval)
@@ -167,16 +167,20 @@ func (d *device) code(c *wire.Codec) {
 	for _, sum := range [...]*float64{&e.heatHeat, &e.heatLift, &e.liftLift, &e.heatRise, &e.liftRise} {
 		wire.Float64(c, sum)
 	}
-	floats(c, &d.shadow.offset, &d.shadow.slip)
-	wire.Bool(c, &d.shadow.on)
-	wire.Bool(c, &d.shadow.known)
+	d.shadow.code(c)
+}
+
+func (s *shadow) code(c *wire.Codec) {
+	floats(c, &s.offset, &s.slip)
+	wire.Bool(c, &s.on)
+	wire.Bool(c, &s.known)
 }
 
 func (p *profile) code(c *wire.Codec) {
-	for i := range p.hours {
-		floats(c, &p.hours[i].weight, &p.hours[i].outdoor, &p.hours[i].value)
+	for i := range p {
+		h := &p[i]
+		floats(c, &h.weight, &h.outdoor, &h.value, &h.outdoorOutdoor, &h.outdoorValue, &h.valueValue, &h.freedom)
 	}
-	floats(c, &p.outdoorOutdoor, &p.outdoorValue, &p.valueValue, &p.freedom)
 }
 
 func (m *mean) code(c *wire.Codec) { floats(c, &m.value, &m.count) }

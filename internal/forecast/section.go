@@ -65,6 +65,7 @@ func (s *section) prepare(now protocol.Instant) {
 	s.prepared = true
 	for _, z := range s.zones {
 		z.fitGains()
+		z.outdoorNow = z.outdoor(now.Minute())
 		// Houses and their mean depend on each other, and settle in a few rounds.
 		for range 3 {
 			s.fitHouses(z, now)
@@ -102,10 +103,10 @@ func (s *section) sweepDevices(t *transformer, now protocol.Instant, elapsed flo
 		d := &s.models.devices[slot]
 		silent := d.silent(now)
 		if silent {
-			draw.least, draw.most = draw.least+d.plant.least(), draw.most+d.plant.most()
+			draw.add(d.plant.least(), d.likelyPower(now, held(slot)), d.plant.most())
 		} else {
 			power := d.recentPower()
-			draw.least, draw.most = draw.least+power, draw.most+power
+			draw.add(power, power, power)
 		}
 		if d.Mode != protocol.ModeNormal {
 			d.disturbed = now

@@ -1,6 +1,9 @@
 package forecast
 
-import "northmere.example/rebound/protocol"
+import (
+	"northmere.example/rebound/internal/wire"
+	"northmere.example/rebound/protocol"
+)
 
 // shadow is the thermostat as it would be with no event. A cycle can last hours,
 // so which heaters happen to be on moves a feeder's peak by a percent or two.
@@ -40,7 +43,9 @@ func (s *shadow) run(hours, duty, fullSpeed, deadband, modelError float32) float
 			span = max(room, 0) / speed
 		}
 		travel := speed * span
-		s.slip += modelError * max(travel, -travel) / deadband
+		if s.offset > -deadband { // far below the deadband there is no doubt that it is on
+			s.slip += modelError * max(travel, -travel) / deadband
+		}
 		if s.on {
 			onFor, s.offset = onFor+span, s.offset+travel
 		} else {
@@ -81,4 +86,47 @@ func (d *device) addNoEventLoad(load *[BlockCount]float32, c *climate, deadband 
 	for setpoint := celsius(d.setpoint); block < BlockCount; block++ {
 		load[block] += d.plant.normal(d.house, setpoint, c.air[block])
 	}
+}
+
+// Thermostat is a copy of a heater's shadow that can be run on its own, to
+// follow what a home would have done through a power cut and after it.
+type Thermostat struct {
+	shadow                    shadow
+	duty, fullSpeed, deadband float32
+	// The minutes that its compressor must rest, and how many of them are left.
+	rest, resting float32
+}
+
+func (d *device) thermostat(z *zone) Thermostat {
+	return Thermostat{d.shadow, d.normal / d.plant.rated, d.house.warming * d.plant.output(z.now), z.deadband(), d.rest, 0}
+}
+
+// Unpowered lets the house cool. A thermostat that has lost power comes
+// back not calling for heat, and rests its compressor first.
+func (t *Thermostat) Unpowered(minutes float32) {
+	const withoutAppliances = 1.1 // it loses their heat too
+	t.shadow = shadow{offset: t.shadow.offset - withoutAppliances*t.duty*t.fullSpeed*minutes/60, known: true}
+	t.resting = t.rest
+}
+
+// Run returns the likeliest share of the minutes that the heater is on. Once
+// the house is as likely to be anywhere in its cycle, it reports false.
+func (t *Thermostat) Run(minutes float32) (share float32, known bool) {
+	const modelError = 0.1
+	belief := t.shadow.belief()
+	if belief == 0 || t.duty <= 0 || t.duty >= 1 {
+		return 0, false
+	}
+	if t.resting > 0 {
+		t.resting, t.shadow.offset = t.resting-minutes, t.shadow.offset-t.duty*t.fullSpeed*minutes/60
+		return 0, true
+	}
+	on := t.shadow.run(minutes/60, t.duty, t.fullSpeed, t.deadband, modelError)
+	return t.duty + belief*(on-t.duty), true
+}
+
+// Code implements wire.Coder.
+func (t *Thermostat) Code(c *wire.Codec) {
+	t.shadow.code(c)
+	floats(c, &t.duty, &t.fullSpeed, &t.deadband, &t.rest, &t.resting)
 }

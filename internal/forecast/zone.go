@@ -85,9 +85,9 @@ func (z *zone) deadband() float32 { return max(2*z.switches.or(0.5), 0.1) }
 func (z *zone) fitGains() {
 	// Weights are in homes. It takes a few thousand home-hours a few degrees apart to move the slope.
 	const slopeStrength = 20_000
-	z.gainSlope = min(max(z.gains.slope(0, slopeStrength), -0.5), 0.5)
+	z.gainSlope = min(max(z.gains.pooled().slope(0, slopeStrength), -0.5), 0.5)
 	var means [hoursPerDay]float32
-	for hour, seen := range z.gains.hours {
+	for hour, seen := range z.gains {
 		// An hour seen in few homes says little, as each home is either on or off.
 		const doubt = 50
 		means[hour] = seen.value*seen.weight/(seen.weight+doubt) - z.gainSlope*seen.outdoor
@@ -100,7 +100,6 @@ func (z *zone) fitGains() {
 type survey struct{ homes, excess, excessSquared, perDegree float32 }
 
 func (s *survey) add(excess, perDegree float32) {
-	excess = min(max(excess, -2), 2)
 	s.homes++
 	s.excess += excess
 	s.excessSquared += excess * excess

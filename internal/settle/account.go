@@ -197,8 +197,8 @@ func (b *Book) estimate(s *sheet, a *account, held forecast.Held, d *draft) {
 			spare.rows = append(spare.rows[:0], e.rows...)
 			p.entry = &spare
 		}
-		g, owed := gap{entry: e, sample: sample, plan: held(e.slot), until: until}, e.owed
-		g.estimate(&owed, &p, overrideRate)
+		g, twin := gap{entry: e, sample: sample, plan: held(e.slot), until: until}, e.twin
+		g.estimate(&twin, &p, overrideRate)
 		if d != nil && d.rows != nil {
 			d.rows[e] = *spare.row(a.ID)
 		}

@@ -151,6 +151,7 @@ func (b *Book) entry(s *sheet, sample *forecast.Sample) *entry {
 		}
 	}
 	e := &entry{slot: sample.Slot, home: sample.Home, transformer: sample.Transformer, first: sample.First, at: from.Start(), normal: sample.Normal}
+	e.twin.thermostat = sample.NoEvent
 	if sample.At != 0 && sample.At <= e.at {
 		e.moveTo(sample)
 	}

@@ -25,10 +25,16 @@ type entry struct {
 	normal          float32 // watts, then
 	// Its transformer's meter last showed a power cut in these minutes.
 	darkFrom, darkUntil protocol.Minute
-	// owed is the heat, in watt-minutes, that a power cut would have left to make up with no event.
-	owed float32
+	twin                twin
 
 	rows []row
+}
+
+// twin is the home as it would be with no event. It matters only after a power
+// cut, when homes that have all cooled together do not draw their normal mean.
+type twin struct {
+	thermostat forecast.Thermostat
+	afterCut   bool
 }
 
 // row is one device's part in one event. Energy is in watt-minutes.
@@ -76,6 +82,9 @@ func (e *entry) watch(sample *forecast.Sample, s *sheet, held forecast.Held) {
 
 func (e *entry) moveTo(sample *forecast.Sample) {
 	e.at, e.counted, e.drawn, e.supplied, e.normal = sample.At, true, sample.Drawn, sample.Supplied, sample.Normal
+	if !e.twin.afterCut {
+		e.twin.thermostat = sample.NoEvent
+	}
 }
 
 // advance books the energy up to a new report.
@@ -89,14 +98,14 @@ func (e *entry) advance(sample *forecast.Sample, held forecast.Held, p *poster) 
 		watts := float32(drawn-supplied) * float32(protocol.Hour) / float32(during)
 		for m := e.at.Minute(); m.Start() < g.until; m++ {
 			part := g.part(m)
-			p.post(m, part, g.baseline(m, part, &e.owed), watts, confirmed)
+			p.post(m, part, g.baseline(m, part, &e.twin), watts, confirmed)
 		}
 	case measured:
 		g.plan = held(e.slot)
 		g.fill(60*float32(drawn), 60*float32(supplied), p)
 	default:
 		g.plan = held(e.slot)
-		g.estimate(&e.owed, p, 0)
+		g.estimate(&e.twin, p, 0)
 	}
 	e.moveTo(sample)
 }
@@ -128,20 +137,20 @@ func (g *gap) normalAt(m protocol.Minute) float32 {
 	return g.normal + (g.sample.Normal-g.normal)*max(float32(m.Start()-g.at), 0)/float32(g.until-g.at)
 }
 
-// baseline returns the draw with no event. That is nothing during a power cut,
-// and flat out afterwards until the heat that is owed has been made up.
-func (g *gap) baseline(m protocol.Minute, part float32, owed *float32) float32 {
-	normal := g.normalAt(m)
+// baseline returns the draw with no event in part of minute m, and takes the twin through it.
+func (g *gap) baseline(m protocol.Minute, part float32, t *twin) float32 {
 	if g.powerCut(m) {
-		*owed += normal * part
+		t.thermostat.Unpowered(part)
+		t.afterCut = true
 		return 0
 	}
-	if *owed <= 0 {
-		return normal
+	if t.afterCut {
+		var share float32
+		if share, t.afterCut = t.thermostat.Run(part); t.afterCut {
+			return share * float32(g.sample.Rated)
+		}
 	}
-	extra := min(max(float32(g.sample.Rated)-normal, 0), *owed/part)
-	*owed -= max(extra, normal/10) * part
-	return normal + extra
+	return g.normalAt(m)
 }
 
 // expected returns what the device probably drew and supplied in minute m, going by its plan and its notes.
@@ -198,7 +207,7 @@ func (g *gap) fill(drawn, supplied float32, p *poster) {
 			watts = stretch(draw, expectedDraw, drawn, powered) - stretch(supply, expectedSupply, supplied, powered)
 		}
 		part := g.part(m)
-		p.post(m, part, g.baseline(m, part, &g.owed), watts, confirmed)
+		p.post(m, part, g.baseline(m, part, &g.twin), watts, confirmed)
 	}
 }
 
@@ -215,7 +224,7 @@ func stretch(power, expected, measured, minutes float32) float32 {
 
 // estimate posts what the device has probably done, allowing for the chance,
 // at the given rate an hour, that its resident has since overridden.
-func (g *gap) estimate(owed *float32, p *poster, overrideRate float32) {
+func (g *gap) estimate(t *twin, p *poster, overrideRate float32) {
 	certainty := unconfirmed
 	if g.until.Sub(g.at) <= usualDelay {
 		certainty = confirmed
@@ -223,7 +232,7 @@ func (g *gap) estimate(owed *float32, p *poster, overrideRate float32) {
 	var overridden float32
 	for m := g.first(); m.Start() < g.until; m++ {
 		part := g.part(m)
-		baseline := g.baseline(m, part, owed)
+		baseline := g.baseline(m, part, t)
 		draw, supply := g.expected(m)
 		watts := draw - supply
 		switch {

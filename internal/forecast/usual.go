@@ -1,0 +1,129 @@
+package forecast
+
+import (
+	"slices"
+
+	"northmere.example/rebound/internal/grid"
+)
+
+const (
+	// With nothing to go on, a home is taken to draw what a large one does on a winter evening.
+	unknownHomeWatts = 1500
+	// Of a home's own load: how far its level differs from its neighbours', and how much it swings in a quarter hour.
+	levelSpread = 0.5
+	swingSpread = 0.4
+	// dailySpread is how far a neighbourhood's load in an hour not yet seen may be from its load now.
+	dailySpread = 0.4
+	// A load that comes in steps varies more by the quarter hour than the hourly means show.
+	quarterHourVariance = 1.3
+	// slopeStrength is the squared degrees that outweigh a prior slope: a day or two of changing weather.
+	slopeStrength = 100
+)
+
+// neighbourhood is a section's other load, which stands in where a transformer's own is unknown.
+type neighbourhood struct {
+	// Sums over the transformers that have seen each hour. The load is at 0 °C.
+	load, size, variance [hoursPerDay]float32
+	meanVariance         float32 // over the hours
+	slope                float32 // for each unit of size
+}
+
+// fitOtherLoad fits each transformer's usual load and its variance.
+func (s *section) fitOtherLoad() {
+	var n neighbourhood
+	var sum scatter
+	for _, t := range s.transformers {
+		own := t.other.pooled()
+		sum.add(scatter{outdoorValue: own.outdoorValue, outdoorOutdoor: own.outdoorOutdoor * t.size()}, 1)
+	}
+	n.slope = sum.slope(0, slopeStrength*max(s.size(), 1)/10)
+	for _, t := range s.transformers {
+		t.slope = t.other.pooled().slope(n.slope*t.size(), slopeStrength)
+		for hour := range hoursPerDay {
+			if load, seen := t.other.atFreezing(hour, t.slope); seen {
+				variance := t.other[hour].variance(t.slope)
+				n.load[hour], n.size[hour], n.variance[hour] = n.load[hour]+load, n.size[hour]+t.size(), n.variance[hour]+variance
+				n.meanVariance += variance / hoursPerDay
+			}
+		}
+	}
+	for _, z := range s.zones {
+		guess := s.guessHousehold(z)
+		for _, t := range s.transformers {
+			if t.zone == z {
+				t.fit(&n, &guess)
+			}
+		}
+	}
+}
+
+// guessHousehold returns a home's load in each hour for a section with no meter.
+// Appliances warm a house, so their draw must fall at night by at least as much as the free heat does.
+func (s *section) guessHousehold(z *zone) (watts [hoursPerDay]float32) {
+	var perDegree mean
+	s.eachHeater(z, func(d *device) {
+		if d.plant.kind != grid.Furnace {
+			perDegree.add(d.house.loss*d.plant.rated, unlimited)
+		}
+	})
+	const mostFall = 0.4 * unknownHomeWatts // sunshine is free heat too
+	most := slices.Max(z.gainCurve[:])
+	for hour, gain := range z.gainCurve {
+		watts[hour] = unknownHomeWatts - min(perDegree.value*(most-gain), mostFall)
+	}
+	return watts
+}
+
+// fit takes each hour's load from the best that there is: the transformer's own
+// past, its neighbours', its meter now, or a guess.
+func (t *transformer) fit(n *neighbourhood, guess *[hoursPerDay]float32) {
+	var means [hoursPerDay]float32
+	size, learned := max(t.size(), 1), t.other.pooled().variance(t.slope)
+	for hour := range means {
+		load, seen := t.other.atFreezing(hour, t.slope)
+		switch {
+		case seen:
+			t.variance[hour] = t.ownVariance(n, hour, learned)
+		case n.size[hour] > 0:
+			load = n.load[hour] / n.size[hour] * size
+			t.variance[hour] = t.guessVariance((load+t.slope*t.zone.outdoorNow)/size) + n.variance[hour]/n.size[hour]*size
+		case t.meter.trustedAt != 0:
+			load = t.level - t.slope*t.zone.outdoorNow
+			spread := max(dailySpread*t.level, (unknownHomeWatts*size-t.level)/2)
+			t.variance[hour] = spread*spread + t.guessVariance(t.level/size)
+		default:
+			load = guess[hour] * size
+			t.variance[hour] = t.guessVariance(unknownHomeWatts)
+		}
+		means[hour] = load
+	}
+	t.usual = curveThrough(&means)
+	if now := t.section.sweptAt.Minute(); t.meter.trustedAt != 0 && t.other[hourOf(now)].weight == 0 {
+		// The curve is borrowed, so all that the meter says against it will last.
+		t.quick = t.level - t.usualLoad(now, t.zone.outdoorNow)
+		t.slow = t.quick
+	}
+}
+
+// ownVariance is the variance of an hour that the transformer has seen. A few days say little
+// of one hour, so its variance over all hours is shared out as its neighbours' is: cars charge in the evening.
+func (t *transformer) ownVariance(n *neighbourhood, hour int, learned float32) float32 {
+	own := &t.other[hour]
+	if n.meanVariance > 0 {
+		learned *= n.variance[hour] / n.meanVariance
+	}
+	const borrowedDays = 12
+	learned = (learned*borrowedDays + own.variance(t.slope)*own.freedom) / (borrowedDays + own.freedom)
+	// Until the meter has shown its swings within the hour, suppose the usual ones.
+	unseen := swingSpread * swingSpread * own.value * own.value / max(t.size(), 1) / (1 + t.swing.count/120)
+	// An hour seen on few days may be far from its true mean.
+	few := t.guessVariance(own.value/max(t.size(), 1)) / (own.weight * own.weight * own.weight)
+	return quarterHourVariance*learned*(1+1/own.weight) + unseen + few
+}
+
+// guessVariance is the variance of a load that is guessed from the number of homes.
+// Homes differ independently, so it grows with their number.
+func (t *transformer) guessVariance(perHome float32) float32 {
+	squares := float32(t.homes + unenrolledSize*unenrolledSize*t.otherHomes)
+	return (levelSpread*levelSpread + swingSpread*swingSpread) * perHome * perHome * max(squares, 1)
+}
