@@ -54,7 +54,10 @@ func (n *Node) serveIntroduce(_ context.Context, caller *core.Member) (wire.Code
 
 func (n *Node) serveJoin(ctx context.Context, joiner *core.Member) (wire.Coder, error) {
 	member, err := n.amend(ctx, core.Amendment{Action: core.Join, Member: *joiner})
-	return &member, err
+	if err != nil {
+		return nil, err
+	}
+	return request(ctx, n, func(c *core.Core, reply func(wire.Coder, error)) { reply(new(c.IdentityFor(member)), nil) })
 }
 
 // obtainIdentity makes an empty disk part of a cluster. It founds one only
@@ -181,9 +184,9 @@ func (n *Node) join(ctx context.Context, self *core.Member, others []Founder, an
 		if n.config.RestoreFrom != "" && answer.Cluster != n.cluster.Load() {
 			return store.Identity{}, mismatchError{fmt.Errorf("%s already belongs to a cluster; a backup can be restored only when every founder's directory is empty", others[i].Name)}
 		}
-		var member core.Member
-		if err = n.call(ctx, others[i].Address, callJoin, self, &member); err == nil {
-			return store.Identity{Cluster: answer.Cluster, Server: member.ID, Name: self.Name, Groups: answer.Groups}, nil
+		var identity store.Identity
+		if err = n.call(ctx, others[i].Address, callJoin, self, &identity); err == nil {
+			return identity, nil
 		}
 	}
 	return store.Identity{}, err

@@ -103,6 +103,9 @@ func Start(config Config, disk *store.Store, machines []StateMachine) (*Core, []
 		random:   rand.New(rand.NewPCG(config.Incarnation, config.Identity.Server)),
 		lastRead: config.Incarnation >> 1, // so that an answer meant for an earlier run matches nothing
 	}
+	for _, contact := range config.Identity.Contacts {
+		c.peer(contact.Server).address = contact.Address
+	}
 	var appliers []*Applier
 	for id, machine := range append(machines[:len(machines):len(machines)], new(rosterMachine)) {
 		saved, err := disk.Load(GroupID(id))

@@ -157,7 +157,19 @@ func (g *group) floorFromAll() (f floor, missing []ServerID) {
 			newest = s.Configuration
 		}
 	}
-	return f, slices.DeleteFunc(slices.Clone(newest.Voters), func(id ServerID) bool { return slices.Contains(heard, id) })
+	return f, slices.DeleteFunc(slices.Clone(newest.Voters), func(id ServerID) bool {
+		return slices.Contains(heard, id) || g.core.vanished(id)
+	})
+}
+
+// vanished reports whether a voter can have nothing to say: every group has
+// removed it, or a server that joined later speaks from its address.
+func (c *Core) vanished(id ServerID) bool {
+	if c.roster.Removed(id) {
+		return true
+	}
+	address := c.peer(id).address
+	return slices.ContainsFunc(c.peers, func(p *peer) bool { return p.id > id && p.word != nil && p.address == address })
 }
 
 // setFloor adopts a floor. Any one is enough, so a later one only ever lowers the log to reach.

@@ -33,6 +33,18 @@ func Found(founders []Member, checkpoints []*store.Checkpoint) []store.Change {
 	return changes
 }
 
+// IdentityFor returns what a member that has just joined should store.
+func (c *Core) IdentityFor(joiner Member) store.Identity {
+	identity := store.Identity{Cluster: c.self.Cluster, Server: joiner.ID, Name: joiner.Name, Groups: len(c.groups) - 1}
+	identity.Contacts = append(identity.Contacts, store.Contact{Server: c.self.ID, Address: c.address})
+	for _, p := range c.peers {
+		if p.id < joiner.ID && p.address != joiner.Address {
+			identity.Contacts = append(identity.Contacts, store.Contact{Server: p.id, Address: p.address})
+		}
+	}
+	return identity
+}
+
 func (c *Core) rosterGroup() *group { return c.groups[len(c.groups)-1] }
 
 func (c *Core) setRoster(roster Roster) {

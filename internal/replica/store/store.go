@@ -72,6 +72,20 @@ type Identity struct {
 	Server  uint64
 	Name    string
 	Groups  int
+	// Contacts are the members that a server was told of when it joined.
+	Contacts []Contact
+}
+
+// Contact is a server and where to find it.
+type Contact struct {
+	Server  uint64
+	Address string
+}
+
+// Code implements wire.Coder.
+func (k *Contact) Code(c *wire.Codec) {
+	wire.Int(c, &k.Server)
+	wire.String(c, &k.Address)
 }
 
 // Code implements wire.Coder.
@@ -80,6 +94,7 @@ func (i *Identity) Code(c *wire.Codec) {
 	wire.Int(c, &i.Server)
 	wire.String(c, &i.Name)
 	wire.Int(c, &i.Groups)
+	wire.Structs(c, &i.Contacts)
 }
 
 // Store is one server's replicated data. It is safe for concurrent use.
