@@ -116,6 +116,17 @@ func (k *Bookkeeper) Book(l *Ledger, b *Booking, now protocol.Minute, reserved b
 	return committed, nil
 }
 
+// Standing returns the headroom that a booking of no new plans would commit.
+func (k *Bookkeeper) Standing(l *Ledger, now protocol.Minute) protocol.Schedule {
+	k.after.Open(l, l.Headroom, nil, now, horizon(max(l.End(), l.Headroom.Until()), now))
+	committed, _ := commit(&k.after, &k.after) // nothing rises, so nothing is refused
+	return committed
+}
+
+// horizon returns the minute before which sums must be worked out, for plans
+// that end by until. A restart slot may be the very minute in which its plan ends.
+func horizon(until, now protocol.Minute) protocol.Minute { return min(max(until, now), now+Reach) + 1 }
+
 // commit applies the booking rule to the sums before and after a booking.
 func commit(before, after *Draft) (protocol.Schedule, error) {
 	var room [256]protocol.Step
@@ -141,7 +152,7 @@ func (l *Ledger) checkShape(b *Booking, now protocol.Minute) (protocol.Minute, e
 	if len(b.Normal) != len(l.Accounts) || slices.ContainsFunc(b.Normal, outOfRange) {
 		return 0, fmt.Errorf("booking needs a normal draw from 0 to %d W for each of %d accounts", MaxWatts, len(l.Accounts))
 	}
-	until, previous := max(now, l.End(), b.Headroom.Until()), -1
+	until, previous := max(l.End(), b.Headroom.Until()), -1
 	for _, g := range b.Grants {
 		if g.Account <= previous || g.Account >= len(l.Accounts) || g.Plan == nil {
 			return 0, fmt.Errorf("grant for account %d is unknown, out of order or empty", g.Account)
@@ -151,8 +162,7 @@ func (l *Ledger) checkShape(b *Booking, now protocol.Minute) (protocol.Minute, e
 		}
 		until, previous = max(until, g.Plan.End()), g.Account
 	}
-	// A restart slot may be the very minute in which its plan ends.
-	return min(until, now+Reach) + 1, nil
+	return horizon(until, now), nil
 }
 
 // Code implements wire.Coder.

@@ -87,7 +87,7 @@ func (s *section) promise(order *shard.Order, reserve bool) {
 	if reserve {
 		share.Limits = s.limits(&offer)
 	}
-	orders := append(s.released(order.Event), planner.Order{Event: order.Event})
+	orders := append(s.released(order.Event), planner.Order{Event: order.Event, End: order.End})
 	s.urgent = true
 	s.book(orders, offer.Proposals, &shard.Promise{Order: *order, Share: share, Reserve: reserve}, offer.Shares)
 	// Arming comes first. The totals are saved once the event's meters have had their first reading.
@@ -112,8 +112,9 @@ func (s *section) book(orders []planner.Order, proposals []planner.Proposal, pro
 		return
 	}
 	book := &shard.Book{Section: s.index, Basis: s.stored().Basis, Promise: promise, Parts: make([]shard.Part, len(proposals))}
+	var cutEnd protocol.Minute
 	for _, order := range orders {
-		book.Events = append(book.Events, order.Event)
+		book.Events, cutEnd = append(book.Events, order.Event), max(cutEnd, order.End)
 	}
 	offered := make([]planner.Share, len(s.members))
 	for _, share := range shares {
@@ -122,7 +123,7 @@ func (s *section) book(orders []planner.Order, proposals []planner.Proposal, pro
 	for i, p := range proposals {
 		part := &book.Parts[i]
 		*part = shard.Part{Transformer: s.members[p.Transformer], Asked: offered[p.Transformer].Asked, Firm: offered[p.Transformer].Firm, Booking: p.Booking}
-		part.Booking.Grants = s.issue(&s.owner.state.Transformers[part.Transformer].Ledger, p.Booking.Grants)
+		part.Booking.Grants = s.issue(&s.owner.state.Transformers[part.Transformer].Ledger, p.Booking.Grants, cutEnd)
 	}
 	slices.SortFunc(book.Parts, func(a, b shard.Part) int { return cmp.Compare(a.Transformer, b.Transformer) })
 	s.booking = true
@@ -130,20 +131,31 @@ func (s *section) book(orders []planner.Order, proposals []planner.Proposal, pro
 }
 
 // issue gives plans their versions and adopt-by times, and leaves out those that
-// a device cannot be given. What remains of a booking that fits still fits.
-func (s *section) issue(l *ledger.Ledger, grants []ledger.Grant) []ledger.Grant {
-	o, now := s.owner, s.owner.now.Minute()
+// a device must not be given. What remains of a booking that fits still fits.
+func (s *section) issue(l *ledger.Ledger, grants []ledger.Grant, cutEnd protocol.Minute) []ledger.Grant {
+	o, proposed := s.owner, len(grants)
 	slices.SortFunc(grants, func(a, b ledger.Grant) int { return a.Account - b.Account })
-	return slices.DeleteFunc(grants, func(g ledger.Grant) bool {
+	grants = slices.DeleteFunc(grants, func(g ledger.Grant) bool {
 		account := &l.Accounts[g.Account]
-		c := &o.contacts[account.Slot]
-		g.Plan.Version = max(o.state.NextVersion(account), c.highest+1)
-		g.Plan.AdoptBy = min(g.Plan.AdoptBy, account.AdoptBy(g.Plan, now))
-		if g.Plan.AdoptBy <= now {
-			return true
-		}
-		return account.Pending() >= maxPending && (account.Raises(g.Plan, now) || !s.urgent && !o.elapsed(c.issuedAt, loweringEvery))
+		g.Plan.Version = max(o.state.NextVersion(account), o.contacts[account.Slot].highest+1)
+		g.Plan.AdoptBy = min(g.Plan.AdoptBy, account.AdoptBy(g.Plan, o.now.Minute()))
+		return !s.mayIssue(account, g.Plan, cutEnd)
 	})
+	o.stats.PlansWithheld += uint64(proposed - len(grants))
+	return grants
+}
+
+func (s *section) mayIssue(account *ledger.Account, plan *protocol.Plan, cutEnd protocol.Minute) bool {
+	o, now := s.owner, s.owner.now.Minute()
+	switch {
+	case account.Admits(plan, now) != nil:
+		return false // an invalid plan must not even reach the log, where no replica could decode it
+	case plan.End() > max(cutEnd+protocol.Horizon, account.End()) || o.state.Intrudes(account, plan):
+		return false // whatever a planner thinks, an event lets go of every home within a day of its cut
+	case account.Pending() >= maxPending:
+		return !account.Raises(plan, now) && (s.urgent || o.elapsed(o.contacts[account.Slot].issuedAt, loweringEvery))
+	}
+	return true
 }
 
 // booked takes a booking's result. Whatever was not entered is planned again.

@@ -88,15 +88,16 @@ func (o *Owner) takeVersions(slot grid.Slot, c *contact, r *protocol.Report) {
 	if v := max(r.Held, r.Declined); v.Generation() == o.state.Generation && uint32(v) <= math.MaxInt32 {
 		c.highest = max(c.highest, v)
 	}
-	if o.state.Learns(slot, r.Held, r.Declined) {
+	switch {
+	case o.state.Learns(slot, r.Held, r.Declined):
 		s := o.statement(slot, c, r)
 		if r.Held >= s.Held && r.Declined >= s.Declined || !o.state.Learns(slot, s.Held, s.Declined) {
 			s.Held, s.Declined = r.Held, r.Declined
 		}
-	} else if o.state.Devices[slot].UnsureUntil == 0 {
-		c.held, c.declined = r.Held, r.Declined
-	} else {
+	case o.state.Devices[slot].UnsureUntil != 0:
 		o.considerFence(slot, c, r)
+	default:
+		c.held, c.declined = r.Held, r.Declined
 	}
 }
 

@@ -130,11 +130,24 @@ func (a *applier) mayBook(t *Transformer, booking *ledger.Booking) error {
 		return errors.New("since the restore, some device has not said which plan it holds")
 	}
 	for _, g := range booking.Grants {
-		if g.Plan != nil && g.Plan.Version.Generation() != a.Generation {
+		if g.Plan == nil || g.Account < 0 || g.Account >= len(t.Ledger.Accounts) {
+			continue // the ledger refuses it
+		}
+		if g.Plan.Version.Generation() != a.Generation {
 			return fmt.Errorf("plan is of generation %d, not %d", g.Plan.Version.Generation(), a.Generation)
+		}
+		if a.Intrudes(&t.Ledger.Accounts[g.Account], g.Plan) {
+			return errors.New("plan would hold a medically excluded or unenrolled home for longer than it is held already")
 		}
 	}
 	return nil
+}
+
+// Intrudes reports whether a plan would begin or prolong the holding of a home
+// that must not be held. Such a home may only be brought out of the plans it has.
+func (s *State) Intrudes(account *ledger.Account, plan *protocol.Plan) bool {
+	d := &s.Devices[account.Slot]
+	return plan.End() > account.End() && (d.Standing != Enrolled || s.Homes[d.home].Medical)
 }
 
 func (s *Share) withdraw(part *Part) {

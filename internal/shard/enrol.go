@@ -5,6 +5,7 @@ import (
 
 	"northmere.example/rebound/internal/grid"
 	"northmere.example/rebound/internal/ledger"
+	"northmere.example/rebound/internal/record"
 	"northmere.example/rebound/internal/wire"
 	"northmere.example/rebound/schema"
 )
@@ -126,7 +127,7 @@ func (a *applier) putDevice(row grid.Device) {
 	if *place != slot && a.Account(*place) != nil {
 		a.retire(*place)
 	}
-	d.Device, *place = row, slot
+	d.Device, d.home, *place = row, a.homes[row.Home], slot
 	switch {
 	case d.Standing == Gone:
 		a.open(slot, home.Behind(), ledger.Account{Issued: d.Issued})
@@ -151,7 +152,7 @@ func (a *applier) slotFor(id string) grid.Slot {
 }
 
 // open gives a device an account on a transformer. Plans that it brings along
-// are a fact, not a grant: they are charged whether or not they fit.
+// are a fact, not a grant: they are charged, and at risk if they do not fit.
 func (a *applier) open(slot grid.Slot, transformer int32, account ledger.Account) {
 	l, d := &a.Transformers[transformer].Ledger, &a.Devices[slot]
 	account.Slot = slot
@@ -163,6 +164,9 @@ func (a *applier) open(slot grid.Slot, transformer int32, account ledger.Account
 	d.Transformer, d.Account, d.Issued = transformer, int32(i), 0
 	a.changed(transformer)
 	a.result.Devices = append(a.result.Devices, slot)
+	if newest := account.Newest(); newest != nil && account.End() > a.now {
+		a.block(transformer).Headroom = &record.Headroom{Events: newest.Events, Committed: a.bookkeeper.Standing(l, a.now), Forecast: l.Headroom}
+	}
 }
 
 // depart freezes a device's account, and returns a copy to take along. Both

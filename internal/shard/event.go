@@ -118,6 +118,7 @@ func (a *applier) event(order *Order) *Event {
 	i, ok := a.searchEvents(order.Event)
 	if !ok {
 		a.Events = slices.Insert(a.Events, i, &Event{Order: *order})
+		widen(&a.FirstDay, &a.LastDay, a.at)
 		widen(&a.Events[i].FirstDay, &a.Events[i].LastDay, a.at)
 	}
 	return a.Events[i]

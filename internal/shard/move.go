@@ -66,6 +66,7 @@ func (m *MoveIn) apply(a *applier) error {
 	home := a.FindHome(m.Home.ID)
 	for _, t := range h.travellers {
 		slot := a.slotFor(t.device.ID)
+		t.device.home = a.homes[home.ID]
 		a.Devices[slot], home.Devices[placeOf(t.device.Kind)] = t.device, slot
 		a.open(slot, home.Behind(), t.account)
 		for _, plan := range t.account.Plans {

@@ -57,6 +57,9 @@ func (a *applier) acknowledge(account *ledger.Account, s *Statement) {
 		if !a.reassures(d, s.Held) {
 			return
 		}
+		if s.Declined > account.Issued { // it declined a plan that the restore lost, and so every known one
+			s = &Statement{Slot: s.Slot, Held: s.Held, Declined: d.Known}
+		}
 		d.UnsureUntil, d.Known = 0, 0
 	}
 	before := *account
@@ -72,7 +75,7 @@ func (a *applier) acknowledge(account *ledger.Account, s *Statement) {
 		a.mention(events, nil)
 		a.record(d, record.Entry{Kind: record.Declined, Events: events, Version: s.Declined})
 	}
-	if home := a.FindHome(d.Home); len(home.Transformers) > 1 {
+	if home := &a.Homes[d.home]; len(home.Transformers) > 1 {
 		a.acknowledgeDeparted(home, s)
 	}
 }

@@ -106,6 +106,7 @@ type Device struct {
 	// Transformer and Account locate its account, unless it is Gone.
 	Transformer, Account int32
 	Papers
+	home int32 // the position of its home, rebuilt after a snapshot
 }
 
 // Papers is what goes with a device wherever it is enrolled.
@@ -171,7 +172,8 @@ func (s *State) index() {
 	}
 	s.slots = make(map[string]grid.Slot, len(s.Devices))
 	for i := range s.Devices {
-		s.slots[s.Devices[i].ID] = grid.Slot(i)
+		d := &s.Devices[i]
+		s.slots[d.ID], d.home = grid.Slot(i), s.homes[d.Home]
 	}
 }
 
