@@ -35,7 +35,7 @@ type Config struct {
 	// KeepAlive is the silence after which a link tests its connection, which then has half as long
 	// to answer. Zero means one minute.
 	KeepAlive time.Duration
-	// Dial, if set, replaces the plain TCP dial, for example to choose a source address.
+	// Dial, if set, replaces the plain TCP dial, for example with DialFrom.
 	// The connection must have a file descriptor, as a *net.TCPConn does.
 	Dial func(ctx context.Context, network, address string) (net.Conn, error)
 }
@@ -70,7 +70,7 @@ func NewDialer(config Config) (*Dialer, error) {
 		return nil, fmt.Errorf("link: a keep-alive of %v is not between five seconds and an hour", config.KeepAlive)
 	}
 	if config.Dial == nil {
-		config.Dial = (&net.Dialer{KeepAlive: -1}).DialContext
+		config.Dial = DialFrom(nil)
 	}
 	d := &Dialer{config: config, poller: readiness.New(nil), dials: make(chan struct{}, maxDials)}
 	for _, address := range config.Gateways {
@@ -82,6 +82,17 @@ func NewDialer(config Config) (*Dialer, error) {
 	}
 	d.ctx, d.cancel = context.WithCancel(context.Background())
 	return d, nil
+}
+
+// DialFrom returns a Config.Dial that connects from a local address, or from any if it is nil.
+// An address has ports for about 28,000 links to one gateway. Simulators should
+// not use the address that servers listen on, as they would leave it no free port.
+func DialFrom(source net.IP) func(ctx context.Context, network, address string) (net.Conn, error) {
+	dialer := &net.Dialer{KeepAlive: -1, Control: sharePorts} // MQTT has a keep-alive of its own
+	if source != nil {
+		dialer.LocalAddr = &net.TCPAddr{IP: source}
+	}
+	return dialer.DialContext
 }
 
 func tlsFor(host string, base *tls.Config) *tls.Config {

@@ -12,6 +12,7 @@ import (
 	"os/user"
 	"path/filepath"
 	"runtime"
+	"runtime/debug"
 	"runtime/pprof"
 	"strings"
 	"time"
@@ -54,6 +55,7 @@ func run(program string, arguments ...string) {
 }
 
 func runGateway(dir, server string) {
+	debug.SetGCPercent(gateway.GCPercent)
 	credentials := rig.Must(identity.Load(dir))
 	g := rig.Must(gateway.Start(gateway.Config{
 		Address: "127.0.0.1:0", TLS: credentials.PublicTLS(), Upstream: relay.Upstream{Servers: []string{server}, TLS: credentials.DialTLS()},
@@ -91,7 +93,7 @@ func startBroker(dir string) (*rig.Process, string) {
 	free := rig.Must(net.Listen("tcp", "127.0.0.1:0"))
 	address := free.Addr().(*net.TCPAddr)
 	free.Close()
-	broker := rig.Start(*threads, "mosquitto", "-c", write("broker.conf", fmt.Sprintf( //nolint:misspell // the program's name
+	broker := rig.Start(*threads, "mosquitto", "-c", write("broker.conf", fmt.Sprintf(
 		"user %s\nlog_dest none\nmax_queued_messages 0\nset_tcp_nodelay true\npassword_file %s\nacl_file %s\nlistener %d 127.0.0.1\ncertfile %s\nkeyfile %[5]s\n",
 		rig.Must(user.Current()).Username, passwordFile, access, address.Port, filepath.Join(dir, identity.NodeFile))))
 	time.Sleep(2 * time.Second) // to read its passwords

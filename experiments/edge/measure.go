@@ -7,6 +7,7 @@ import (
 	"log"
 	"os"
 	"path/filepath"
+	"runtime/pprof"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -53,7 +54,11 @@ func measure(design string) (r result) {
 	defer dialer.Close()
 
 	empty := rig.ResidentKiB(t.edge.Process.Pid)
+	if *profiles != "" {
+		rig.Check(pprof.StartCPUProfile(rig.Must(os.Create(filepath.Join(*profiles, "devices-connecting.cpu")))))
+	}
 	r.connect = t.cost(*devices, func() { t.connect(dialer) })
+	pprof.StopCPUProfile()
 	log.Printf("a connect cost the device %.0f µs", r.connect.devices)
 	t.report(1, 1) // so that nothing of the handshakes is left to pay for
 	profile := *profiles != "" && design != "broker"

@@ -23,6 +23,10 @@ import (
 // Telemetry waits for this many of the loop's rests, so that a write to a server carries dozens of reports.
 const telemetryRests = 10
 
+// GCPercent is the garbage collector's setting for a process that is only a gateway. Its
+// garbage comes from handshakes, and by default a surge would leave it holding twice what it needs.
+const GCPercent = 50
+
 // Config describes a gateway.
 type Config struct {
 	// Address is where devices connect.

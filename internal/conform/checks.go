@@ -1,0 +1,205 @@
+package conform
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+
+	"northmere.example/rebound/protocol"
+)
+
+var checks = []struct {
+	name    string
+	handsOn bool
+	run     func(*exam) error
+}{
+	{"connects, subscribes and asks the time", false, (*exam).connects},
+	{"decides nothing until it is told the time", false, (*exam).waitsForTime},
+	{"adopts a plan and acknowledges it at once", false, (*exam).adopts},
+	{"keeps the dispatcher's time", false, (*exam).keepsTime},
+	{"draws nothing under a cap of zero", false, (*exam).holds},
+	{"repeats a note until it is recorded", false, (*exam).repeatsNotes},
+	{"ignores an older plan", false, (*exam).ignoresOlder},
+	{"ignores an invalid plan", false, (*exam).ignoresInvalid},
+	{"declines a late plan and keeps its own", false, (*exam).declinesLate},
+	{"ignores a plan below one it declined", false, (*exam).ignoresBelowDeclined},
+	{"reconnects, still holding", false, (*exam).reconnects},
+	{"keeps its plan through a power cut", true, (*exam).survivesReboot},
+	{"ends a hold on its own timer, and not early", false, (*exam).endsOnTime},
+	{"obeys and reports an override", true, (*exam).obeysOverride},
+}
+
+// release returns a plan with no caps. Versions are spaced, so that there are unused ones below each.
+func (e *exam) release() *protocol.Plan {
+	e.issued += 10
+	return &protocol.Plan{Version: e.issued, AdoptBy: e.Now().Minute() + 10}
+}
+
+// hold returns a plan that allows nothing from now until a minute, with a floor too low to interfere.
+func (e *exam) hold(until protocol.Minute) *protocol.Plan {
+	p := e.release()
+	p.Caps = protocol.Schedule{{From: e.Now().Minute() - 1}, {From: until, Watts: protocol.Free}}
+	p.CutEnd, p.Restart, p.FloorBelow = until, until, 3000
+	p.Fallback = protocol.Fallback{Wait: 30, Until: 30}
+	return p
+}
+
+func (e *exam) offer(p *protocol.Plan) { e.Send(&protocol.Downlink{Plan: p}) }
+
+func (e *exam) adopt(p *protocol.Plan) error {
+	e.offer(p)
+	e.holding = p
+	return e.await(atOnce, fmt.Sprintf("with held = %d", p.Version), func(r *protocol.Report) bool { return r.Held == p.Version })
+}
+
+func (e *exam) isHolding(r *protocol.Report) bool {
+	return r.Held == e.holding.Version && r.Mode == protocol.ModePlan && r.Power <= 0
+}
+
+func (e *exam) stillHolding(r *protocol.Report) error {
+	if !e.isHolding(r) {
+		return fmt.Errorf("it should still hold plan %d, in plan mode and drawing nothing, but reported %s", e.holding.Version, describe(r))
+	}
+	return nil
+}
+
+func (e *exam) keepsHolding() error { return e.watch(e.Now().Add(atOnce), e.stillHolding) }
+
+func asksTime(r *protocol.Report) bool { return r.AskTime != 0 }
+
+func (e *exam) connects() error {
+	if !e.AwaitSubscription(e.Now().Add(byHand)) {
+		return errors.New("it did not log in and subscribe to its down topic; check the address, authority, id and password")
+	}
+	err := e.await(reportGap, "with ask_time (start the device after this command)", asksTime)
+	e.issued = max(e.last.Held, e.last.Declined)
+	return err
+}
+
+func (e *exam) waitsForTime() error {
+	p := e.release()
+	e.offer(p)
+	return e.watch(e.Now().Add(atOnce), func(r *protocol.Report) error {
+		if max(r.Held, r.Declined) >= p.Version {
+			return errors.New("it adopted or declined a plan on its own clock, which may be minutes off")
+		}
+		return nil
+	})
+}
+
+func (e *exam) adopts() error {
+	e.tellsTime = true
+	if err := e.await(reportGap, "with ask_time", asksTime); err != nil {
+		return err
+	}
+	return e.adopt(e.hold(e.Now().Minute() + 30))
+}
+
+func (e *exam) keepsTime() error {
+	if off := e.last.At.Sub(e.Now()); max(off, -off) > atOnce {
+		return fmt.Errorf("its clock read %v at %v", e.last.At.Time(), e.Now().Time())
+	}
+	return nil
+}
+
+func (e *exam) holds() error {
+	return e.await(2*reportGap, "in plan mode and drawing nothing", e.isHolding)
+}
+
+func hasNote(kind protocol.NoteKind) func(*protocol.Report) bool {
+	return func(r *protocol.Report) bool {
+		return slices.ContainsFunc(r.Notes, func(n protocol.Note) bool { return n.Kind == kind })
+	}
+}
+
+func (e *exam) repeatsNotes() error {
+	for _, wanted := range []string{"with a Held note", "that repeats the Held note"} {
+		if err := e.await(reportGap, wanted, hasNote(protocol.NoteHeld)); err != nil {
+			return err
+		}
+		e.recordNote = true
+	}
+	return e.await(2*reportGap, "without the recorded notes", func(r *protocol.Report) bool { return len(r.Notes) == 0 })
+}
+
+func (e *exam) ignoresOlder() error {
+	p := e.release()
+	p.Version = e.holding.Version - 1
+	e.offer(p)
+	return e.keepsHolding()
+}
+
+func (e *exam) ignoresInvalid() error {
+	p := e.hold(e.Now().Minute() + 30)
+	p.Caps = p.Caps[:1] // a hold that never ends
+	e.offer(p)
+	return e.keepsHolding()
+}
+
+func (e *exam) declinesLate() error {
+	p := e.release()
+	p.AdoptBy = e.Now().Minute() - 1
+	e.offer(p)
+	err := e.await(atOnce, fmt.Sprintf("with declined = %d", p.Version), func(r *protocol.Report) bool { return r.Declined == p.Version })
+	if err != nil {
+		return err
+	}
+	return e.keepsHolding()
+}
+
+func (e *exam) ignoresBelowDeclined() error {
+	p := e.release()
+	p.Version = e.last.Declined - 1
+	e.offer(p)
+	return e.keepsHolding()
+}
+
+func (e *exam) reconnects() error {
+	e.Disconnect()
+	if !e.AwaitSubscription(e.Now().Add(protocol.OneMinute)) {
+		return errors.New("it did not connect and subscribe again within a minute")
+	}
+	return e.keepsHolding()
+}
+
+func (e *exam) survivesReboot() error {
+	e.ask("cut the device's power, then restore it")
+	if !e.AwaitSubscription(e.Now().Add(byHand)) {
+		return errors.New("it did not come back within five minutes")
+	}
+	if err := e.await(byHand, "with ask_time", asksTime); err != nil {
+		return err
+	}
+	if e.last.Power > 0 {
+		return fmt.Errorf("it drew %d W on starting", e.last.Power)
+	}
+	return e.holds()
+}
+
+func (e *exam) endsOnTime() error {
+	end := e.Now().Add(2*reportGap).Minute() + 1
+	if err := e.adopt(e.hold(end)); err != nil {
+		return err
+	}
+	err := e.watch(end.Start(), func(r *protocol.Report) error {
+		if e.Now() >= end.Start() {
+			return nil
+		}
+		return e.stillHolding(r)
+	})
+	if err != nil || e.last.Mode == protocol.ModeNormal {
+		return err
+	}
+	return e.await(2*reportGap, "in normal mode", func(r *protocol.Report) bool { return r.Mode == protocol.ModeNormal })
+}
+
+func (e *exam) obeysOverride() error {
+	if err := e.adopt(e.hold(e.Now().Add(byHand).Minute() + 2)); err != nil {
+		return err
+	}
+	e.ask("press the device's override")
+	if err := e.await(byHand, "with an Override note", hasNote(protocol.NoteOverride)); err != nil {
+		return err
+	}
+	return e.await(reportGap, "in override mode", func(r *protocol.Report) bool { return r.Mode == protocol.ModeOverride })
+}

@@ -1,0 +1,131 @@
+package conform
+
+import (
+	"slices"
+	"strings"
+	"testing"
+
+	"northmere.example/rebound/device"
+	"northmere.example/rebound/protocol"
+)
+
+// fault is a bug planted around the real device logic.
+type fault struct {
+	downlink func(*thermostat, *protocol.Downlink)
+	report   func(*protocol.Report)
+	reboot   func(*device.Memory)
+}
+
+// thermostat is a Subject in virtual time, in a cold room.
+type thermostat struct {
+	fault
+	heater     device.Heater
+	store      device.RAMStore
+	timer, due protocol.Millis
+	power      protocol.Watts
+}
+
+var spec = device.HeaterSpec{Rated: 3000, Deadband: 100}
+
+func (d *thermostat) boot() {
+	d.heater, _ = device.NewHeater(spec, device.Boot{Timer: d.timer, Tick: protocol.Second, Store: &d.store, Memory: d.store.Memory})
+}
+
+func (d *thermostat) byHand(action string) {
+	if strings.Contains(action, "override") {
+		d.heater.Override(d.timer, 0)
+		return
+	}
+	if d.reboot != nil {
+		d.reboot(&d.store.Memory)
+	}
+	d.boot()
+}
+
+func (d *thermostat) Now() protocol.Instant                   { return protocol.Instant(1_800_000_007_000).Add(d.timer) }
+func (d *thermostat) AwaitSubscription(protocol.Instant) bool { return true }
+func (d *thermostat) Disconnect()                             {}
+
+func (d *thermostat) Next(by protocol.Instant) *protocol.Report {
+	for d.Now() < by {
+		d.timer += protocol.Second
+		d.power = spec.Draw(d.heater.Step(d.timer, device.Room{Indoor: 1900, Setpoint: 2100}))
+		if d.timer >= d.due {
+			d.due = d.timer + 10*protocol.Second
+			r := &protocol.Report{Power: d.power}
+			d.heater.FillReport(d.timer, r)
+			r.Notes = slices.Clone(r.Notes)
+			if d.report != nil {
+				d.report(r)
+			}
+			return r
+		}
+	}
+	return nil
+}
+
+func (d *thermostat) Send(sent *protocol.Downlink) {
+	downlink, err := protocol.DecodeDownlink(protocol.AppendDownlink(nil, sent))
+	if err != nil {
+		return
+	}
+	if d.downlink != nil {
+		d.downlink(d, &downlink)
+	}
+	if d.heater.Receive(d.timer, &downlink) {
+		d.due = d.timer
+	}
+}
+
+func examine(f fault) (passed bool, first Result) {
+	d := &thermostat{fault: f}
+	d.boot()
+	passed = Run(d, Options{Ask: d.byHand, Progress: func(r Result) {
+		if r.Outcome != Passed && first.Check == "" {
+			first = r
+		}
+	}})
+	return passed, first
+}
+
+func TestTheReferenceDevicePassesEveryCheck(t *testing.T) {
+	if passed, first := examine(fault{}); !passed || first.Check != "" {
+		t.Errorf("%+v", first)
+	}
+}
+
+func onPlan(change func(*thermostat, *protocol.Plan)) fault {
+	return fault{downlink: func(d *thermostat, downlink *protocol.Downlink) {
+		if downlink.Plan != nil {
+			change(d, downlink.Plan)
+		}
+	}}
+}
+
+func TestEachPlantedBugFailsItsCheck(t *testing.T) {
+	for check, f := range map[string]fault{
+		"decides nothing until it is told the time": {downlink: func(d *thermostat, downlink *protocol.Downlink) {
+			downlink.Time, downlink.TimeEcho = d.Now(), 1<<40|uint64(d.timer)
+		}},
+		"keeps the dispatcher's time":            {report: func(r *protocol.Report) { r.At += 60_000 }},
+		"draws nothing under a cap of zero":      {report: func(r *protocol.Report) { r.Power = 3000 }},
+		"repeats a note until it is recorded":    {downlink: func(_ *thermostat, downlink *protocol.Downlink) { downlink.Recorded = 0 }},
+		"ignores an older plan":                  onPlan(func(d *thermostat, p *protocol.Plan) { p.Version = max(p.Version, d.heater.Held()+1) }),
+		"declines a late plan and keeps its own": onPlan(func(d *thermostat, p *protocol.Plan) { p.AdoptBy = d.Now().Minute() + 5 }),
+		"keeps its plan through a power cut":     {reboot: func(m *device.Memory) { m.Plan = nil }},
+		"ends a hold on its own timer, and not early": onPlan(func(_ *thermostat, p *protocol.Plan) {
+			if len(p.Caps) == 2 {
+				p.Caps[1].From--
+			}
+		}),
+		"obeys and reports an override": {report: func(r *protocol.Report) {
+			if r.Mode == protocol.ModeOverride {
+				r.Mode = protocol.ModePlan
+			}
+		}},
+	} {
+		if passed, first := examine(f); passed || first.Check != check {
+			t.Errorf("the bug for %q gave %+v", check, first)
+		}
+	}
+}
