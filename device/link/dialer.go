@@ -108,6 +108,7 @@ func tlsFor(host string, base *tls.Config) *tls.Config {
 }
 
 // Open returns a link for one device, and starts connecting it in the background.
+// The handler may be called before Open returns.
 func (d *Dialer) Open(device, password string, handler Handler) *Link {
 	l := &Link{
 		dialer: d, device: device, password: password, upTopic: protocol.UpTopic(device),

@@ -57,6 +57,7 @@ type Link struct {
 
 	mu      sync.Mutex
 	session *session // nil between attempts
+	retry   *time.Timer
 	closed  bool
 }
 
@@ -169,7 +170,18 @@ func (l *Link) lost(cause error, lasted time.Duration) {
 	ceiling := retryCeiling(l.failures, gateways, errors.Is(cause, ErrRefused))
 	l.failures++
 	l.gateway = another(l.gateway, gateways)
-	time.AfterFunc(rand.N(ceiling), l.connect)
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.retry = time.AfterFunc(rand.N(ceiling), l.connect)
+}
+
+// Hurry cuts short the wait for the next attempt. Call it when the device's network comes back.
+func (l *Link) Hurry() {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if l.retry != nil && l.retry.Stop() {
+		l.retry.Reset(rand.N(firstCeiling))
+	}
 }
 
 // another picks at random, so that a failed gateway's devices do not all descend on its neighbour.

@@ -1,10 +1,14 @@
 package link
 
 import (
+	"context"
 	"crypto/tls"
 	"errors"
 	"io"
+	"net"
+	"sync/atomic"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	edge "northmere.example/rebound/internal/gateway"
@@ -144,4 +148,26 @@ func TestRetriesSlowDownToALimit(t *testing.T) {
 			t.Errorf("%+v: got %v", test, got)
 		}
 	}
+}
+
+func TestHurryCutsShortALongWait(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var attempts atomic.Int64
+		d := must(NewDialer(Config{Gateways: []string{"gateway:1"}, TLS: &tls.Config{}, Dial: func(context.Context, string, string) (net.Conn, error) {
+			attempts.Add(1)
+			return nil, errors.New("no network")
+		}}))
+		defer d.Close()
+		l := d.Open("d", "p", Handler{})
+		for range 20 {
+			time.Sleep(time.Minute)
+			synctest.Wait()
+			before := attempts.Load()
+			l.Hurry()
+			time.Sleep(firstCeiling)
+			if attempts.Load() == before {
+				t.Fatal("no attempt followed")
+			}
+		}
+	})
 }

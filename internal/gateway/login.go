@@ -16,10 +16,14 @@ import (
 const (
 	// A device that asks for no keep-alive, or a longer one, is given this.
 	maxKeepAliveSeconds = 300
-	acceptPause         = 50 * time.Millisecond
+	// With no server in reach, only one caller in this long is given a handshake and told so.
+	// Otherwise a whole fleet's retries would take the processors just as the servers come back.
+	apologyInterval = 100 * time.Millisecond
+	acceptPause     = 50 * time.Millisecond
 )
 
 func (g *Gateway) accept() {
+	var apologised time.Time
 	for {
 		conn, err := g.listener.AcceptTCP()
 		if errors.Is(err, net.ErrClosed) {
@@ -29,6 +33,14 @@ func (g *Gateway) accept() {
 			g.drops.Add(DropAcceptFailed, 1)
 			time.Sleep(acceptPause)
 			continue
+		}
+		if g.relay.Servers() == 0 {
+			if time.Since(apologised) < apologyInterval {
+				g.count(mqtt.ServerUnavailable)
+				conn.Close()
+				continue
+			}
+			apologised = time.Now()
 		}
 		if v := g.lobby.enter(conn); v != nil {
 			g.running.Go(func() { g.welcome(v) })

@@ -5,10 +5,13 @@ import (
 	"io"
 	"net"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"northmere.example/rebound/internal/gateway/gatewaytest"
+	"northmere.example/rebound/internal/grid"
 	"northmere.example/rebound/internal/mqtt"
+	"northmere.example/rebound/internal/relay"
 	"northmere.example/rebound/protocol"
 )
 
@@ -121,4 +124,28 @@ func TestIdleSocketsAreBoundedAndCannotLockDevicesOut(t *testing.T) {
 	}
 	time.Sleep(lobbyPatience)
 	r.logIn(r.Gateway, 1)
+}
+
+func TestStrandedDevicesAreSentAwayGradually(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		g := &Gateway{relay: relay.Dial(relay.Upstream{}, nil, new(relay.Drops))}
+		defer g.relay.Close()
+		g.relay.Announce(relay.Grant{}, true)
+		began, devices := time.Now(), 640
+		for _, step := range []struct {
+			wait        time.Duration
+			least, most int
+		}{{strandedAfter, 0, 0}, {strandedSpread / 2, devices / 3, devices * 2 / 3}, {strandedSpread / 2, devices, devices}} {
+			time.Sleep(step.wait)
+			stranded := 0
+			for slot := range grid.Slot(devices) {
+				if s := (&session{gateway: g, grant: relay.Grant{Route: grid.Route{Slot: slot}}}); s.stranded(time.Since(began)) {
+					stranded++
+				}
+			}
+			if stranded < step.least || stranded > step.most {
+				t.Errorf("after %v, %d of %d devices are sent away", time.Since(began), stranded, devices)
+			}
+		}
+	})
 }

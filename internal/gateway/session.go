@@ -18,7 +18,7 @@ import (
 // and spread out, in case the owner is gone for everyone.
 const (
 	strandedAfter  = 15 * time.Second
-	strandedSpread = 45 * time.Second
+	strandedSpread = 105 * time.Second
 )
 
 // session is one connection of a device that has logged in. It implements readiness.Handler.
