@@ -36,11 +36,25 @@ func (o *Owner) offer(slot grid.Slot) {
 	if plan == c.offered {
 		return
 	}
-	if c.offered = plan; plan == nil {
-		return
+	if c.offered = plan; plan != nil {
+		c.issuedAt, c.answeredAt = o.now, 0
+		o.push(slot)
 	}
-	c.issuedAt, c.sentAt, c.answeredAt, c.retry = o.now, o.now, 0, firstRetry
-	o.send(slot, protocol.Downlink{Plan: plan})
+}
+
+// Reachable says that a device has begun to listen. It is sent any plan that it has yet to answer.
+func (o *Owner) Reachable(now protocol.Instant, slot grid.Slot) {
+	if int(slot) < len(o.contacts) && o.contacts[slot].offered != nil {
+		o.now, o.contacts[slot].answeredAt = now, now
+		o.push(slot)
+	}
+}
+
+// push sends a device's offered plan, and starts its back-off afresh.
+func (o *Owner) push(slot grid.Slot) {
+	c := &o.contacts[slot]
+	c.sentAt, c.retry = o.now, firstRetry
+	o.send(slot, protocol.Downlink{Plan: c.offered})
 	if !c.listed {
 		c.listed, o.mail.waiting = true, append(o.mail.waiting, slot)
 	}

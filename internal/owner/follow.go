@@ -115,7 +115,7 @@ func (o *Owner) followEvents() {
 	for _, e := range o.state.Events {
 		switch {
 		case e.Stage != shard.Released:
-		case max(e.End, e.PlansEnd) > now:
+		case e.End > now || e.PlansEnd > now && e.End+protocol.Horizon > now:
 			o.active = append(o.active, e)
 		case e.End+burdenMemory > now:
 			o.recent = append(o.recent, e)

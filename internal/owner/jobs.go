@@ -28,14 +28,14 @@ func (o *Owner) Request(now protocol.Instant, r *Request) {
 	case r.Query != nil:
 		view, err := o.view(r.Query)
 		o.reply(r.ID, Reply{View: view}, err)
-	case len(o.jobs)+len(o.proposals) >= maxOpen:
+	case len(o.jobs)+len(o.previews)+len(o.proposals) >= maxOpen:
 		o.reply(r.ID, Reply{}, schema.Errorf(schema.Unavailable, "the shard has too many requests in hand; try again"))
 	case r.Change != nil:
 		o.change(r.ID, r.Change, r.Sequence)
 	case r.Reserve != nil:
 		o.jobs = append(o.jobs, &job{o.reserve(r.Reserve), r.ID})
 	case r.Preview != nil:
-		o.jobs = append(o.jobs, &job{o.preview(r.Preview), r.ID})
+		o.previews = append(o.previews, &job{o.preview(r.Preview), r.ID})
 	default:
 		o.learnHistory(r.ID, r.History)
 	}
@@ -54,9 +54,9 @@ func (o *Owner) reply(id uint64, reply Reply, err error) {
 	o.effects.Replies = append(o.effects.Replies, reply)
 }
 
-// advanceJobs steps the jobs, oldest first, until one does heavy work. It reports whether one did.
-func (o *Owner) advanceJobs() (worked bool) {
-	o.jobs = slices.DeleteFunc(o.jobs, func(j *job) bool {
+// advance steps some jobs, oldest first, until one does heavy work. It reports whether one did.
+func (o *Owner) advance(jobs *[]*job) (worked bool) {
+	*jobs = slices.DeleteFunc(*jobs, func(j *job) bool {
 		if worked {
 			return false
 		}

@@ -43,12 +43,13 @@ type Owner struct {
 	// active lists the released events whose cut or plans have yet to end, and recent those of the last days.
 	active, recent []*shard.Event
 
-	mail      mailbag
-	jobs      []*job
-	proposals []proposal // in flight, in order
-	proposed  uint64
-	survey    survey
-	draft     ledger.Draft
+	mail mailbag
+	// Previews wait apart from other jobs, so that they never delay a call.
+	jobs, previews []*job
+	proposals      []proposal // in flight, in order
+	proposed       uint64
+	survey         survey
+	draft          ledger.Draft
 
 	secondAt, sweptAt protocol.Instant
 	minute            protocol.Minute
@@ -134,15 +135,12 @@ func (o *Owner) Meter(now protocol.Instant, reading grid.MeterReading) {
 func (o *Owner) Tick(now protocol.Instant) (more bool) {
 	o.now = now
 	o.postMail()
-	if o.advanceJobs() {
-		return true
-	}
 	if o.elapsed(o.secondAt, protocol.Second) {
 		o.secondAt = now
 		o.resend()
 		o.upkeep()
 	}
-	return o.replan()
+	return o.advance(&o.jobs) || o.advance(&o.previews) || o.replan()
 }
 
 // elapsed reports whether d has passed since t. If the clock has been set back by that much, so it has.

@@ -31,6 +31,19 @@ func TestPlanIsRepeatedWithBackOff(t *testing.T) {
 	}
 }
 
+func TestReconnectingDeviceGetsItsPlanAtOnce(t *testing.T) {
+	r := newRig(t, 1, 20)
+	r.each(func(h *home) { h.deaf = true })
+	r.call(1)
+	r.each(func(h *home) {
+		h.deaf = false
+		r.owner.Reachable(r.now, r.slot(h))
+	})
+	if r.settle(); r.armed() == 0 || r.armed() != len(r.sent) {
+		t.Errorf("%d of %d homes are armed", r.armed(), len(r.sent))
+	}
+}
+
 func TestLatePlanIsDeclinedAndReplaced(t *testing.T) {
 	r := newRig(t, 1, 20)
 	r.each(func(h *home) { h.deaf = true })
@@ -218,8 +231,15 @@ func TestFactoryResetStartsNotesAgain(t *testing.T) {
 	h := r.held()
 	h.store = device.RAMStore{}
 	r.boot(h)
+	h.deaf = true
+	if r.run(7); !r.alarmed("device_forgot", "t0") {
+		t.Error("no alarm for a device that lost its storage")
+	}
+	h.deaf = false
 	r.change(&shard.Revoke{Device: h.device, Serial: 1, Reset: true})
-	r.run(5)
+	if r.run(5); r.alarmed("device_forgot", "t0") {
+		t.Error("the alarm outlasted the reset")
+	}
 	h.heater.Override(r.timer(), r.minute(60))
 	r.run(1)
 	if !slices.ContainsFunc(r.entries(0, h.id, schema.EntryNote), func(e schema.Entry) bool { return e.Note.Kind == protocol.NoteOverride }) {

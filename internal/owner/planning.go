@@ -70,12 +70,12 @@ func (s *section) catchUp(e *shard.Event) {
 	}
 	share := shard.Share{Revision: e.Revision, End: e.End}
 	if before != nil {
-		if share.Firm = before.Firm; e.End > before.End {
+		if share = before.Revised(&e.Order); e.End > before.End {
 			share.Firm = s.offer(&e.Order).Firm
 		}
 	}
 	orders := s.released(0)
-	orders[slices.IndexFunc(orders, func(order planner.Order) bool { return order.Event == e.Event })].Promised = share.Firm
+	setPromise(&orders[slices.IndexFunc(orders, func(order planner.Order) bool { return order.Event == e.Event })], &share)
 	s.urgent = true
 	s.book(orders, s.planner.Replan(o.now, s, orders), &shard.Promise{Order: e.Order, Share: share}, nil)
 }

@@ -1,6 +1,7 @@
 package owner
 
 import (
+	"cmp"
 	"math"
 	"slices"
 
@@ -28,10 +29,12 @@ type contact struct {
 
 	delivery
 	// highest is the highest version that it claims to have seen, which may be from another enrolment.
-	highest   protocol.Version
-	statement int32 // one more than its position in the mailbag, or zero
-	noteHour  int32
-	notes     int32 // taken in that hour
+	highest protocol.Version
+	// behindSince is when its reports began to name less than it has acknowledged, or zero.
+	behindSince protocol.Instant
+	statement   int32 // one more than its position in the mailbag, or zero
+	noteHour    int32
+	notes       int32 // taken in that hour
 }
 
 // mailbag gathers what devices have said while the last batch is being committed.
@@ -88,6 +91,8 @@ func (o *Owner) takeVersions(slot grid.Slot, c *contact, r *protocol.Report) {
 	if v := max(r.Held, r.Declined); v.Generation() == o.state.Generation && uint32(v) <= math.MaxInt32 {
 		c.highest = max(c.highest, v)
 	}
+	behindSince := c.behindSince
+	c.behindSince = 0
 	switch {
 	case o.state.Learns(slot, r.Held, r.Declined):
 		s := o.statement(slot, c, r)
@@ -96,6 +101,8 @@ func (o *Owner) takeVersions(slot grid.Slot, c *contact, r *protocol.Report) {
 		}
 	case o.state.Devices[slot].UnsureUntil != 0:
 		o.considerFence(slot, c, r)
+	case r.Held < o.state.Account(slot).Held:
+		c.held, c.behindSince = unseen, cmp.Or(behindSince, o.now)
 	default:
 		c.held, c.declined = r.Held, r.Declined
 	}
@@ -178,6 +185,12 @@ func (o *Owner) forgetCredential(slots []grid.Slot, reset bool) {
 			o.models.ResetDevice(slot)
 		}
 	}
+}
+
+// forgetful reports whether a device has denied its own acknowledgement for longer than any report is delayed.
+func (o *Owner) forgetful(slot grid.Slot) bool {
+	c := &o.contacts[slot]
+	return c.behindSince != 0 && c.heard.Sub(c.behindSince) > 5*protocol.OneMinute && o.state.Account(slot) != nil
 }
 
 // silent reports whether a device is known to be out of touch. A new owner gives each one time to be heard.

@@ -103,11 +103,17 @@ func (s *section) order(order *shard.Order) (planned planner.Order, homes int) {
 	planned.Ask = protocol.Watts(min(int64(order.AskPerHome)*int64(homes), mostAsked))
 	if e := o.state.Event(order.Event); e != nil {
 		if share := e.Share(s.index); share != nil {
-			planned.Promised = share.Firm
+			current := *share
+			if share.Revision < order.Revision {
+				current = share.Revised(order)
+			}
+			setPromise(&planned, &current)
 		}
 	}
 	return planned, homes
 }
+
+func setPromise(order *planner.Order, share *shard.Share) { order.Promised = share.Firm }
 
 // released returns the orders in force on the section, but for one event.
 func (s *section) released(except protocol.EventID) []planner.Order {

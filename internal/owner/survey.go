@@ -4,6 +4,7 @@ import (
 	"fmt"
 
 	"northmere.example/rebound/internal/forecast"
+	"northmere.example/rebound/internal/grid"
 	"northmere.example/rebound/internal/ledger"
 	"northmere.example/rebound/protocol"
 	"northmere.example/rebound/schema"
@@ -124,6 +125,15 @@ func (o *Owner) alarms() []schema.Alarm {
 		}
 		if o.state.Unsure(o.state.Transformers[i], o.now.Minute()) {
 			raise("restore_pending", schema.Warning, "Nothing is granted here until every device has said which plan it holds, or 48 hours after the restore.")
+		}
+	}
+	for slot := range grid.Slot(len(o.contacts)) {
+		if d := &o.state.Devices[slot]; o.forgetful(slot) {
+			t := o.state.Transformers[d.Transformer]
+			alarms = append(alarms, schema.Alarm{
+				ID: "device_forgot:" + d.ID, Code: "device_forgot", Severity: schema.Warning, Feeder: t.Feeder, Transformer: t.ID,
+				Message: fmt.Sprintf("Device %s has lost a plan that it acknowledged. Record a factory reset for it, or its notes will be taken for repeats.", d.ID),
+			})
 		}
 	}
 	if o.modelsLost != nil && len(s.transformers) > 0 {

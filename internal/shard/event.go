@@ -70,8 +70,27 @@ type Share struct {
 	Revision int32
 	End      protocol.Minute
 	Firm     protocol.Watts
+	// Earlier is what was promised, minute by minute, before the last extension. It stands in place of Firm.
+	Earlier protocol.Schedule
 	// Limits is kept only until the decision, so that a new owner can repeat the offer.
 	Limits []Limit
+}
+
+// Revised returns the share under a revision of its order, with nothing yet promised for any minutes that adds.
+func (s *Share) Revised(order *Order) Share {
+	revised := Share{Section: s.Section, Revision: order.Revision, End: order.End, Firm: s.Firm}
+	kept := min(s.End, order.End)
+	for _, step := range slices.Clone(s.Earlier).Then(max(s.Earlier.End(), order.Start), s.Firm) {
+		if step.From < kept {
+			revised.Earlier = append(revised.Earlier, step)
+		}
+	}
+	if revised.Earlier = revised.Earlier.Then(kept, protocol.Free); order.End > s.End {
+		revised.Firm = 0
+	} else if n := len(revised.Earlier); n > 0 {
+		revised.Firm = revised.Earlier[n-2].Watts
+	}
+	return revised
 }
 
 // Limit says why a transformer offers less than it was asked for.
@@ -192,6 +211,10 @@ func (s *Share) Code(c *wire.Codec) {
 	wire.Int(c, &s.Revision)
 	wire.Int(c, &s.End)
 	wire.Int(c, &s.Firm)
+	wire.Slice(c, &s.Earlier, func(c *wire.Codec, step *protocol.Step) {
+		wire.Int(c, &step.From)
+		wire.Int(c, &step.Watts)
+	})
 	wire.Slice(c, &s.Limits, func(c *wire.Codec, l *Limit) {
 		wire.Int(c, &l.Transformer)
 		wire.Int(c, &l.Asked)

@@ -142,6 +142,22 @@ func TestRefusedBookingLowersTheOffer(t *testing.T) {
 	}
 }
 
+func TestExtensionKeepsWhatWasPromisedForEarlierMinutes(t *testing.T) {
+	share := shard.Share{End: 200, Firm: 900}
+	for _, step := range []struct {
+		end           protocol.Minute
+		kept, offered protocol.Watts
+	}{{260, 0, 500}, {300, 0, 200}, {230, 500, 500}, {280, 0, 100}} {
+		if share = share.Revised(&shard.Order{Start: 100, End: step.end}); share.Firm != step.kept {
+			t.Fatalf("until %d: %d W is promised at the end, want %d", step.end, share.Firm, step.kept)
+		}
+		share.Firm = step.offered
+	}
+	if want := (protocol.Schedule{{From: 100, Watts: 900}, {From: 200, Watts: 500}, {From: 230, Watts: protocol.Free}}); !slices.Equal(share.Earlier, want) {
+		t.Errorf("got %v, want %v", share.Earlier, want)
+	}
+}
+
 func TestBookingPlannedBeforeAChangeIsRefused(t *testing.T) {
 	for name, change := range map[string]shard.Change{
 		"derating":    &shard.Enrol{Fleet: grid.Fleet{Transformers: []grid.Transformer{{ID: "t", Feeder: "elm", Limit: pump - 1}}}},
