@@ -31,7 +31,7 @@ func newConformCommand() *cobra.Command {
 			"The device's heating is held off during the test. The exit status is 1 if a check fails.",
 		RunE: func(command *cobra.Command, _ []string) error { return runConform(command, flags) },
 	}
-	command.Flags().StringVar(&flags.dir, "dir", "conform-data", "where to keep the certificate authority and the password between runs")
+	command.Flags().StringVar(&flags.dir, "dir", "rebound-conform", "where to keep the certificate authority and the password between runs")
 	command.Flags().StringVar(&flags.listen, "listen", "127.0.0.1:8883", "address for the device to connect to")
 	command.Flags().StringSliceVar(&flags.hosts, "host", []string{"localhost", "127.0.0.1"}, "names and addresses by which the device knows this machine")
 	command.Flags().BoolVar(&flags.handsOn, "hands-on", false, "also ask for a power cut and an override, which a person performs")
