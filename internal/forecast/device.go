@@ -24,6 +24,8 @@ type Reading struct {
 	Drawn, Supplied protocol.WattHours
 	Power           protocol.Watts
 	Mode            protocol.Mode
+	// Clockless means that the device did not know the time, and so may be holding back notes that it cannot date.
+	Clockless bool
 	// The latest news of each kind of note that explains a draw which the plan does not.
 	OverrodeAt, FloorRunAt, PowerCutAt, PowerBackAt protocol.Minute
 }
@@ -84,6 +86,7 @@ func (m *Models) Observe(slot grid.Slot, now protocol.Instant, r *protocol.Repor
 	}
 	d.sequence, d.heard, d.At = r.Sequence, now, max(at, d.At)
 	d.Drawn, d.Supplied, d.Power, d.Mode = r.Drawn, r.Supplied, r.Power, r.Mode
+	d.Clockless = r.At == 0
 	d.stored, d.reserve, d.homeLoad = r.Stored, r.Reserve, r.HomeLoad
 	if habitable(r.Indoor) && habitable(r.Setpoint) {
 		d.indoor, d.setpoint = r.Indoor, r.Setpoint
@@ -106,7 +109,7 @@ func (d *device) takeNote(note *protocol.Note, now protocol.Instant) {
 	case protocol.NoteFloorRun:
 		d.FloorRunAt = at
 	case protocol.NotePowerCut:
-		d.PowerCutAt, d.PowerBackAt = at, min(max(note.Until, at), now.Minute()+1)
+		d.PowerCutAt, d.PowerBackAt = at, min(max(note.Until-1, at), now.Minute()) // it came back within the note's last minute
 		d.disturbed = now
 	}
 }

@@ -175,27 +175,31 @@ func (d *device) learnHistory(p *past, power, indoor series, gains []survey) {
 }
 
 // aroundHour returns the spare heat and the rise in temperature, each per hour,
-// around hour i. The weights smooth the heat as much as taking a difference of
-// hourly means smooths the rise, for cycles of three to five hours.
+// around hour i.
 func aroundHour(i int, loss float32, heat, lift []float32, indoor series) (surplus, rise float32) {
-	surplus = (heat[i-1] + 3*heat[i] + heat[i+1] - loss*(lift[i-1]+3*lift[i]+lift[i+1])) / 5
+	surplus = blur(heat[i-1], heat[i], heat[i+1]) - loss*blur(lift[i-1], lift[i], lift[i+1])
 	return surplus, (indoor.value[i+1] - indoor.value[i-1]) / 2
 }
 
+// blur smooths hourly means as much as taking their difference smooths a rise, for cycles of three to five hours.
+func blur(before, hour, after float32) float32 { return (before + 3*hour + after) / 5 }
+
 // fitWarming regresses rise on spare heat. It returns zero if hourly means cannot show the house's cycles.
 func fitWarming(loss float32, heat, lift []float32, power, indoor series) (warming, relativeError float32) {
-	var xx, xy, yy, count float32
+	var xx, xy, yy, raw, count float32
 	for i := 1; i < len(heat)-1; i++ {
 		if power.knownAround(i) && indoor.knownAround(i) {
 			x, y := aroundHour(i, loss, heat, lift, indoor)
 			xx, xy, yy, count = xx+x*x, xy+x*y, yy+y*y, count+1
+			raw += (heat[i] - loss*lift[i]) * (heat[i] - loss*lift[i])
 		}
 	}
-	const fewestHours, leastFit = 12, 0.6
-	if count < fewestHours || xy <= 0 || xy*xy < leastFit*xx*yy {
+	// If smoothing leaves little of the heater's swings, its cycle is too short for hours to show.
+	const fewestHours, leastFit, leastLeft = 12, 0.6, 0.1
+	if count < fewestHours || xy <= 0 || xx < leastLeft*raw || xy*xy < leastFit*xx*yy {
 		return 0, 0
 	}
-	return xy / xx, 0.1 + 1 - xy*xy/(xx*yy)
+	return xy / xx, 0.03*raw/xx + 0.05 + 1 - xy*xy/(xx*yy)
 }
 
 // guessSetpoint takes a home's mean temperature as its setpoint, until it reports.

@@ -52,7 +52,7 @@ func (m *Models) section(feeder string) *section {
 func (m *Models) SetTransformer(row grid.Transformer) {
 	s := m.section(row.Feeder)
 	if s == nil {
-		s = &section{feeder: row.Feeder, models: m}
+		s = &section{feeder: row.Feeder, models: m, overrides: guessedOverrides}
 		m.sections = append(m.sections, s)
 	}
 	t := m.transformers[row.ID]
@@ -111,15 +111,15 @@ func (m *Models) RemoveDevice(slot grid.Slot) {
 	if int(slot) >= len(m.devices) {
 		return
 	}
-	if d := &m.devices[slot]; d.transformer != nil {
-		d.transformer.unenrolled += d.normal
-	}
 	m.detach(slot)
 	m.devices[slot] = device{}
 }
 
+// detach takes a device off its transformer, whose other load rises by the device's normal
+// draw. Either the heater is still there unenrolled, or it never was and was wrongly subtracted.
 func (m *Models) detach(slot grid.Slot) {
 	if t := m.devices[slot].transformer; t != nil {
+		t.raise(m.devices[slot].normal)
 		t.slots = slices.DeleteFunc(t.slots, func(s grid.Slot) bool { return s == slot })
 		t.section.prepared = false
 	}

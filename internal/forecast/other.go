@@ -37,10 +37,14 @@ type transformer struct {
 		start         protocol.Minute
 		minutes, load float32
 	} // the hour that is being read
-	level       float32 // watts, over the last few minutes
+	// anchor is the usual load at the last reading, from which quick and slow depart.
+	anchor struct {
+		minute         protocol.Minute
+		outdoor, usual float32
+	}
 	quick, slow float32 // watts above the usual
 	swing       mean    // of the square of quick
-	unenrolled  float32 // heaters that have left and that the meter has yet to show
+	departed    float32 // the draw of heaters that have left the programme
 
 	// What has been fitted to it.
 	usual    curve // at 0 °C
@@ -57,6 +61,19 @@ func (t *transformer) leaveSection() {
 
 // size is the number of enrolled homes that would have as much other load.
 func (t *transformer) size() float32 { return float32(t.homes + unenrolledSize*t.otherHomes) }
+
+// level is the load at the last few readings.
+func (t *transformer) level() float32 { return t.anchor.usual + t.quick }
+
+// raise adds a lasting load.
+func (t *transformer) raise(watts float32) {
+	t.departed, t.anchor.usual = t.departed+watts, t.anchor.usual+watts
+	for hour := range t.other {
+		if t.other[hour].weight > 0 {
+			t.other[hour].value += watts
+		}
+	}
+}
 
 func (t *transformer) usualLoad(m protocol.Minute, outdoor float32) float32 {
 	return t.usual.at(m) + t.slope*outdoor
@@ -93,16 +110,14 @@ func (t *transformer) learnLoad(now protocol.Instant, other float32) {
 	usual := t.usualLoad(middle, t.zone.outdoorNow)
 	first := m.trustedAt == 0
 	m.trustedAt, m.trusted = min(m.end, now), m.load
+	t.anchor.minute, t.anchor.outdoor, t.anchor.usual = middle, t.zone.outdoorNow, usual
 	if first && t.other[hourOf(middle)].weight == 0 {
-		t.level, t.section.prepared = other, false // what was usual was only a guess
+		t.quick, t.slow, t.section.prepared = other-usual, other-usual, false // what was usual was only a guess
 		return
 	}
 
-	quickShare := minutes / (minutes + quickMinutes)
-	t.level += (other - t.level) * quickShare
-	t.quick += (other - usual - t.quick) * quickShare
+	t.quick += (other - usual - t.quick) * minutes / (minutes + quickMinutes)
 	t.slow += (other - usual - t.slow) * minutes / (minutes + slowMinutes)
-	t.unenrolled *= 1 - quickShare
 	surprise := t.quick - t.slow
 	t.swing.add(surprise*surprise, 3*hoursPerDay*60/max(minutes, 1))
 	t.addToHour(middle, other, minutes)
@@ -114,6 +129,7 @@ func (t *transformer) addToHour(m protocol.Minute, other, minutes float32) {
 	if start := m - m%60; start != h.start {
 		if h.minutes >= 30 {
 			t.other.add(hourOf(h.start), t.zone.outdoor(h.start+30), h.load/h.minutes, 1, profileDays)
+			t.section.prepared = false
 		}
 		h.start, h.minutes, h.load = start, 0, 0
 	}
@@ -133,7 +149,7 @@ func (t *transformer) departures(now protocol.Instant) (quick, slow float32) {
 
 func (t *transformer) otherNow(now protocol.Instant) float32 {
 	quick, slow := t.departures(now)
-	return t.usualLoad(now.Minute()-1, t.zone.outdoorNow) + quick + slow + t.unenrolled
+	return t.usualLoad(now.Minute()-1, t.zone.outdoorNow) + quick + slow
 }
 
 // forecast fills in all of a transformer's outlook but its devices.
@@ -150,7 +166,7 @@ func (t *transformer) forecast(view *Transformer, now protocol.Instant, c *clima
 	for block := range view.Other {
 		middle := middleOf(c.start, block)
 		usual := t.usualLoad(middle, c.outdoor[block])
-		view.Other[block] = protocol.Watts(usual + quick + slow + t.unenrolled)
+		view.Other[block] = protocol.Watts(usual + quick + slow)
 		lapsed := max(surge-quick-slow, 0) / 2
 		variance := t.variance[hourOf(middle)] + swing + commonError*commonError*usual*usual + lapsed*lapsed
 		view.Error[block] = protocol.Watts(math.Sqrt(float64(variance)))

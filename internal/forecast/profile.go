@@ -1,6 +1,10 @@
 package forecast
 
-import "northmere.example/rebound/protocol"
+import (
+	"math"
+
+	"northmere.example/rebound/protocol"
+)
 
 const (
 	hoursPerDay = 24
@@ -77,6 +81,21 @@ func curveThrough(means *[hoursPerDay]float32) (c curve) {
 	for h, value := range means {
 		bend := means[(h+hoursPerDay-1)%hoursPerDay] - 2*value + means[(h+1)%hoursPerDay]
 		c[h] = value - bend/6
+	}
+	return c
+}
+
+// slowCurve returns the means without any swing faster than six hours, which is where the cycles of heaters lie.
+func slowCurve(means *[hoursPerDay]float32) (c curve) {
+	const harmonics = 4
+	for apart := range hoursPerDay {
+		weight := 1.0
+		for k := 1; k <= harmonics; k++ {
+			weight += 2 * math.Cos(2*math.Pi*float64(k*apart)/hoursPerDay)
+		}
+		for h := range c {
+			c[h] += float32(weight/hoursPerDay) * means[(h+apart)%hoursPerDay]
+		}
 	}
 	return c
 }

@@ -138,7 +138,8 @@ func (t *transformer) code(c *wire.Codec) {
 	t.swing.code(c)
 	wire.Int(c, &t.importedUntil)
 	wire.Int(c, &t.hour.start)
-	floats(c, &t.hour.minutes, &t.hour.load, &t.level, &t.quick, &t.slow, &t.unenrolled)
+	wire.Int(c, &t.anchor.minute)
+	floats(c, &t.hour.minutes, &t.hour.load, &t.anchor.outdoor, &t.anchor.usual, &t.quick, &t.slow, &t.departed)
 	m := &t.meter
 	wire.Int(c, &m.end)
 	wire.Int(c, &m.interval)

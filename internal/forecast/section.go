@@ -63,19 +63,20 @@ func (s *section) prepare(now protocol.Instant) {
 		return
 	}
 	s.prepared = true
+	heaters := map[string]grid.Slot{}
+	for _, t := range s.transformers {
+		s.pairDevices(t, heaters)
+	}
+	n := s.fitNeighbourhood()
 	for _, z := range s.zones {
-		z.fitGains()
+		z.fitGains(n.day())
 		z.outdoorNow = z.outdoor(now.Minute())
 		// Houses and their mean depend on each other, and settle in a few rounds.
 		for range 3 {
 			s.fitHouses(z, now)
 		}
 	}
-	heaters := map[string]grid.Slot{}
-	for _, t := range s.transformers {
-		s.pairDevices(t, heaters)
-	}
-	s.fitOtherLoad()
+	s.fitOtherLoad(n)
 }
 
 // sweep takes in the minute's reports and meter readings.
@@ -176,8 +177,7 @@ func (o *overrides) watch(d *device, plan *protocol.Plan, elapsed float32) {
 	}
 }
 
-// rate starts from a cautious guess, which a few hundred home-hours outweigh.
-func (o *overrides) rate() float64 {
-	const guess, guessHours = 0.06, 200
-	return (o.count + guess*guessHours) / (o.hours + guessHours)
-}
+// guessedOverrides is a cautious 6% an hour, which a few hundred home-hours outweigh.
+var guessedOverrides = overrides{count: 12, hours: 200}
+
+func (o *overrides) rate() float64 { return o.count / o.hours }

@@ -79,8 +79,9 @@ func (d *device) noEventDraw(s *shadow, hours float32, a air, deadband float32) 
 
 // addNoEventLoad adds the heater's draw with no event to each block.
 func (d *device) addNoEventLoad(load *[BlockCount]float32, c *climate, deadband float32, now protocol.Minute) {
+	const followed = 24 // blocks; following it further is slow and gains little
 	s, block := d.shadow, 0
-	for minutes := c.start + BlockMinutes - now; block < BlockCount && s.belief() > 0; block, minutes = block+1, BlockMinutes {
+	for minutes := c.start + BlockMinutes - now; block < followed && s.belief() > 0; block, minutes = block+1, BlockMinutes {
 		load[block] += d.noEventDraw(&s, float32(minutes)/60, c.air[block], deadband)
 	}
 	for setpoint := celsius(d.setpoint); block < BlockCount; block++ {

@@ -28,9 +28,18 @@ type neighbourhood struct {
 	slope                float32 // for each unit of size
 }
 
-// fitOtherLoad fits each transformer's usual load and its variance.
-func (s *section) fitOtherLoad() {
-	var n neighbourhood
+// day returns the load for each unit of size, or zeros until every hour has been seen.
+func (n *neighbourhood) day() *[hoursPerDay]float32 {
+	var day [hoursPerDay]float32
+	for hour := 0; hour < hoursPerDay && !slices.Contains(n.size[:], 0); hour++ {
+		day[hour] = n.load[hour] / n.size[hour]
+	}
+	return &day
+}
+
+// fitNeighbourhood sums the section's other load, and fits each transformer's slope on the way.
+func (s *section) fitNeighbourhood() *neighbourhood {
+	n := new(neighbourhood)
 	var sum scatter
 	for _, t := range s.transformers {
 		own := t.other.pooled()
@@ -47,11 +56,16 @@ func (s *section) fitOtherLoad() {
 			}
 		}
 	}
+	return n
+}
+
+// fitOtherLoad fits each transformer's usual load and its variance.
+func (s *section) fitOtherLoad(n *neighbourhood) {
 	for _, z := range s.zones {
 		guess := s.guessHousehold(z)
 		for _, t := range s.transformers {
 			if t.zone == z {
-				t.fit(&n, &guess)
+				t.fit(n, &guess)
 			}
 		}
 	}
@@ -85,23 +99,23 @@ func (t *transformer) fit(n *neighbourhood, guess *[hoursPerDay]float32) {
 		case seen:
 			t.variance[hour] = t.ownVariance(n, hour, learned)
 		case n.size[hour] > 0:
-			load = n.load[hour] / n.size[hour] * size
+			load = n.load[hour]/n.size[hour]*size + t.departed
 			t.variance[hour] = t.guessVariance((load+t.slope*t.zone.outdoorNow)/size) + n.variance[hour]/n.size[hour]*size
 		case t.meter.trustedAt != 0:
-			load = t.level - t.slope*t.zone.outdoorNow
-			spread := max(dailySpread*t.level, (unknownHomeWatts*size-t.level)/2)
-			t.variance[hour] = spread*spread + t.guessVariance(t.level/size)
+			load = t.level() - t.slope*t.zone.outdoorNow
+			spread := max(dailySpread*t.level(), (unknownHomeWatts*size-t.level())/2)
+			t.variance[hour] = spread*spread + t.guessVariance(t.level()/size)
 		default:
-			load = guess[hour] * size
+			load = guess[hour]*size + t.departed
 			t.variance[hour] = t.guessVariance(unknownHomeWatts)
 		}
 		means[hour] = load
 	}
 	t.usual = curveThrough(&means)
-	if now := t.section.sweptAt.Minute(); t.meter.trustedAt != 0 && t.other[hourOf(now)].weight == 0 {
-		// The curve is borrowed, so all that the meter says against it will last.
-		t.quick = t.level - t.usualLoad(now, t.zone.outdoorNow)
-		t.slow = t.quick
+	if a := &t.anchor; a.minute != 0 {
+		// What the curve has taken up of the meter's departure must not be counted twice.
+		shift := t.usualLoad(a.minute, a.outdoor) - a.usual
+		t.quick, t.slow, a.usual = t.quick-shift, t.slow-shift, a.usual+shift
 	}
 }
 

@@ -81,8 +81,10 @@ func middleOf(start protocol.Minute, block int) protocol.Minute {
 // deadband returns the whole swing of the zone's thermostats.
 func (z *zone) deadband() float32 { return max(2*z.switches.or(0.5), 0.1) }
 
-// fitGains turns the gains seen so far into a curve.
-func (z *zone) fitGains() {
+// fitGains turns the gains seen so far into a curve. They are noisy, as heaters
+// cycle, so only their slow swings are kept. The detail comes from the section's
+// other load by the hour, much of which is the appliances that give the heat.
+func (z *zone) fitGains(other *[hoursPerDay]float32) {
 	// Weights are in homes. It takes a few thousand home-hours a few degrees apart to move the slope.
 	const slopeStrength = 20_000
 	z.gainSlope = min(max(z.gains.pooled().slope(0, slopeStrength), -0.5), 0.5)
@@ -92,7 +94,24 @@ func (z *zone) fitGains() {
 		const doubt = 50
 		means[hour] = seen.value*seen.weight/(seen.weight+doubt) - z.gainSlope*seen.outdoor
 	}
-	z.gainCurve = curveThrough(&means)
+	var mean, together, alone float32
+	var blurred [hoursPerDay]float32 // as history's gains are
+	for hour := range other {
+		blurred[hour] = blur(other[(hour+hoursPerDay-1)%hoursPerDay], other[hour], other[(hour+1)%hoursPerDay])
+		mean += other[hour] / hoursPerDay
+	}
+	for hour, load := range blurred {
+		together, alone = together+(load-mean)*means[hour], alone+(load-mean)*(load-mean)
+	}
+	// A load that hardly varies explains nothing.
+	perWatt := max(together, 0) / (alone + 0.05*mean*mean + 1)
+	for hour, load := range blurred {
+		means[hour] -= perWatt * load
+	}
+	z.gainCurve = slowCurve(&means)
+	for hour, load := range curveThrough(other) {
+		z.gainCurve[hour] += perWatt * load
+	}
 }
 
 // survey sums, over homes, the heat that each needed beyond its model, and how
@@ -116,7 +135,7 @@ func (z *zone) correct(s survey, now protocol.Minute) {
 	}
 	// One lesson's errors are mostly the models', and come again in the next.
 	const repeated = 3
-	variance := repeated*s.excessSquared/(s.perDegree*s.perDegree) + 0.001
+	variance := repeated*max(s.excessSquared-s.excess*s.excess/s.homes, 0)/(s.perDegree*s.perDegree) + 0.001
 	trust := z.colderVariance / (z.colderVariance + variance)
 	z.colder = min(max(z.colder+trust*s.excess/s.perDegree, -mostColder), mostColder)
 	z.colderVariance *= 1 - trust

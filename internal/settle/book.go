@@ -122,7 +122,7 @@ func (b *Book) tickSheet(s *sheet, held forecast.Held) {
 	b.source.Samples(s.feeder, func(sample *forecast.Sample) {
 		e := b.entry(s, sample)
 		e.watch(sample, s, held)
-		if sample.At > e.at {
+		if e.ready(sample) {
 			p.begin(e, sample)
 			e.advance(sample, held, &p)
 		}

@@ -25,6 +25,7 @@ type entry struct {
 	normal          float32 // watts, then
 	// Its transformer's meter last showed a power cut in these minutes.
 	darkFrom, darkUntil protocol.Minute
+	waits               uint8
 	twin                twin
 
 	rows []row
@@ -87,6 +88,21 @@ func (e *entry) moveTo(sample *forecast.Sample) {
 	}
 }
 
+// ready reports whether there is new energy to book. A device that returns with no
+// clock is given a few minutes to get the time, and to say whether it lost power.
+func (e *entry) ready(sample *forecast.Sample) bool {
+	const mostWaits = 5
+	if sample.At <= e.at {
+		return false
+	}
+	if sample.Clockless && sample.At.Sub(e.at) > shortGap && e.waits < mostWaits {
+		e.waits++
+		return false
+	}
+	e.waits = 0
+	return true
+}
+
 // advance books the energy up to a new report.
 func (e *entry) advance(sample *forecast.Sample, held forecast.Held, p *poster) {
 	during := sample.At.Sub(e.at)
@@ -129,7 +145,10 @@ func (g *gap) part(m protocol.Minute) float32 {
 }
 
 func (g *gap) powerCut(m protocol.Minute) bool {
-	return m >= g.darkFrom && m < g.darkUntil || m >= g.sample.PowerCutAt && m < g.sample.PowerBackAt
+	if s := g.sample; s.PowerBackAt > max(g.darkFrom, g.at.Minute()) {
+		return m >= s.PowerCutAt && m < s.PowerBackAt // the device knows better than the meter
+	}
+	return m >= g.darkFrom && m < g.darkUntil
 }
 
 // normalAt returns the normal draw, which moves steadily from one end of the gap to the other.
