@@ -81,5 +81,5 @@ func (c *Client) ExportRecord(ctx context.Context, query schema.RecordQuery, for
 }
 
 func recordRequest(query schema.RecordQuery, format Format) request {
-	return get(pathOf("record"), parameters("event", query.Event, "home", query.Home, "transformer", query.Transformer, "format", format))
+	return get(pathOf("record"), parameters("event", query.Event, "home", query.Home, "transformer", query.Transformer, "kind", query.Kind, "format", format))
 }

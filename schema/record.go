@@ -13,6 +13,9 @@ type RecordQuery struct {
 	Home  string           `query:"home"`
 
 	Transformer string `query:"transformer" doc:"Every entry about this transformer. It cannot be given with a home or an event."`
+
+	// Kind is applied by the API, so a backend may ignore it.
+	Kind string `query:"kind" enum:"action,plan,ack,decline,note,headroom,override,floor_run,fallback,held,restart,power_cut" doc:"Only entries of this kind, or notes of this kind."`
 }
 
 // EntryKind says what an Entry records.

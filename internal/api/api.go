@@ -10,6 +10,7 @@ import (
 	"github.com/danielgtaylor/huma/v2"
 	"github.com/danielgtaylor/huma/v2/adapters/humago"
 
+	"northmere.example/rebound/internal/console"
 	"northmere.example/rebound/internal/openadr"
 	"northmere.example/rebound/schema"
 )
@@ -45,6 +46,7 @@ func New(backend Backend, log *slog.Logger) http.Handler {
 	s.routeCluster()
 	s.routeHealth(mux)
 	mux.Handle(openadr.Root+"/", openadr.New(backend, s))
+	mux.Handle("/", console.Handler())
 	mux.HandleFunc("/v1/", func(w http.ResponseWriter, r *http.Request) {
 		s.writeError(w, schema.Errorf(schema.NotFound, "there is no route %s %.200s; /openapi.json lists them", r.Method, r.URL.Path))
 	})

@@ -3,6 +3,7 @@ package api
 import (
 	"context"
 
+	"northmere.example/rebound/internal/story"
 	"northmere.example/rebound/protocol"
 	"northmere.example/rebound/schema"
 )
@@ -59,13 +60,19 @@ func (s *service) routeEvents() {
 		func(ctx context.Context, in *settlementInput, yield func(schema.Settlement) error) error {
 			return s.backend.Settlement(ctx, in.Event, yield)
 		})
-	export(s, operation("GET /v1/record", schema.RoleViewer, "record", "Export the record of an event, a home, a transformer or operators' actions"), recordSheet,
-		func(ctx context.Context, in *recordInput, yield func(schema.Entry) error) error {
-			if in.Transformer != "" && (in.Home != "" || in.Event != 0) {
-				return schema.Errorf(schema.Invalid, "give transformer by itself, without home or event")
-			}
-			return s.backend.Record(ctx, in.RecordQuery, yield)
-		})
+	export(s, operation("GET /v1/record", schema.RoleViewer, "record", "Export the record of an event, a home, a transformer or operators' actions"), recordSheet, s.record)
+}
+
+func (s *service) record(ctx context.Context, in *recordInput, yield func(schema.Entry) error) error {
+	if in.Transformer != "" && (in.Home != "" || in.Event != 0) {
+		return schema.Errorf(schema.Invalid, "give transformer by itself, without home or event")
+	}
+	return s.backend.Record(ctx, in.RecordQuery, func(entry schema.Entry) error {
+		if in.Kind != "" && in.Kind != string(entry.Kind) && in.Kind != story.KindOf(entry) {
+			return nil
+		}
+		return yield(entry)
+	})
 }
 
 func (s *service) change(ctx context.Context, in *changeInput) (schema.ChangeResult, error) {

@@ -240,5 +240,6 @@ func newRecordCommand() *cobra.Command {
 	command.Flags().StringVar(&event, "event", "", "an event's number or name")
 	command.Flags().StringVar(&query.Home, "home", "", "a home's id")
 	command.Flags().StringVar(&query.Transformer, "transformer", "", "a transformer's id")
+	command.Flags().StringVar(&query.Kind, "kind", "", "only entries of this kind, such as override, plan, ack or action")
 	return exporting(command)
 }

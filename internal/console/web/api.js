@@ -1,0 +1,106 @@
+// The operator API. The token lives only as long as the tab.
+
+const answerTimeoutMs = 30_000;
+
+export class Refusal extends Error {
+  /** @param {string} code @param {string} message */
+  constructor(code, message) {
+    super(message);
+    this.code = code;
+  }
+}
+
+export const token = {
+  get: () => sessionStorage.getItem('token'),
+  set: (/** @type {string} */ value) => sessionStorage.setItem('token', value),
+  forget: () => sessionStorage.removeItem('token'),
+};
+
+/** Escapes what is put into a path or a query. @param {TemplateStringsArray} parts @param {(string | number)[]} values */
+export function path(parts, ...values) {
+  return String.raw(parts, ...values.map(encodeURIComponent));
+}
+
+/** @param {string} method @param {string} target @param {unknown} [body] @param {AbortSignal} [signal] */
+async function request(method, target, body, signal) {
+  const headers = { Authorization: `Bearer ${token.get()}`, 'Content-Type': 'application/json' };
+  const response = await fetch(`/v1${target}`, { method, headers, body: JSON.stringify(body), signal }).catch(() => {
+    throw new Refusal('unavailable', 'this server does not answer');
+  });
+  if (response.ok) return response;
+  const problem = await response.json().catch(() => ({ code: 'unavailable', message: response.statusText }));
+  throw new Refusal(problem.code, problem.message);
+}
+
+/** @param {string} method @param {string} target @param {unknown} [body] */
+async function call(method, target, body) {
+  const response = await request(method, target, body, AbortSignal.timeout(answerTimeoutMs));
+  return response.status === 204 ? undefined : response.json();
+}
+
+/** @type {() => Promise<API.Operator>} */
+export const me = () => call('GET', '/me');
+/** @type {() => Promise<API.Status>} */
+export const status = () => call('GET', '/status');
+/** @type {() => Promise<API.Fleet>} */
+export const fleet = () => call('GET', '/fleet');
+/** @type {() => Promise<API.Cluster>} */
+export const cluster = () => call('GET', '/cluster');
+/** @type {(freeze: API.Freeze) => Promise<void>} */
+export const setFreeze = freeze => call('PUT', '/freeze', freeze);
+/** @type {() => Promise<API.Alarm[]>} */
+export const alarms = () => call('GET', '/alarms');
+/** @type {(ids: string[]) => Promise<void>} */
+export const acknowledge = ids => call('POST', '/alarms/acknowledge', ids);
+
+/** @type {(preview: API.PreviewRequest) => Promise<API.Preview>} */
+export const preview = preview => call('POST', '/previews', preview);
+/** @type {(event: API.Call) => Promise<API.Event>} */
+export const callEvent = event => call('POST', '/events', event);
+/** @type {(id: number, change: API.ChangeRequest) => Promise<API.ChangeResult>} */
+export const changeEvent = (id, change) => call('POST', path`/events/${id}/changes`, change);
+/** @type {() => Promise<API.Event[]>} */
+export const events = () => call('GET', '/events');
+/** @type {(id: string) => Promise<API.EventStatus>} */
+export const eventStatus = id => call('GET', path`/events/${id}`);
+/** @type {(id: string) => Promise<API.Reduction>} */
+export const reduction = id => call('GET', path`/events/${id}/reduction`);
+
+/** @type {(query: {feeder?: string, event?: string, limit: number}) => Promise<API.Transformer[]>} */
+export const transformers = ({ feeder = '', event = '', limit }) => call('GET', path`/transformers?feeder=${feeder}&event=${event}&limit=${limit}`);
+/** @type {(id: string) => Promise<API.Ledger>} */
+export const ledger = id => call('GET', path`/transformers/${id}/ledger`);
+/** @type {(id: string, derate: API.Derate) => Promise<void>} */
+export const derate = (id, derate) => call('POST', path`/transformers/${id}/derate`, derate);
+/** @type {(id: string, shed: API.Shed) => Promise<API.Event>} */
+export const shed = (id, shed) => call('POST', path`/transformers/${id}/shed`, shed);
+
+/** @type {(home: string, event: string) => Promise<API.Story>} */
+export const story = (home, event) => call('GET', path`/homes/${home}/story?event=${event}`);
+/** @type {(home: string, release: API.Release) => Promise<void>} */
+export const release = (home, release) => call('POST', path`/homes/${home}/release`, release);
+
+/**
+ * Reads the start of the record, which may be far too long to read whole.
+ * @param {string} event @param {string} kind @param {number} most
+ * @returns {Promise<API.Entry[]>}
+ */
+export async function firstEntries(event, kind, most) {
+  const response = await request('GET', path`/record?event=${event}&kind=${kind}`);
+  const reader = /** @type {ReadableStream} */ (response.body).pipeThrough(new TextDecoderStream()).getReader();
+  let text = '';
+  for (let chunk = await reader.read(); !chunk.done; chunk = await reader.read()) {
+    text += chunk.value;
+    if (text.split('\n').length > most) await reader.cancel();
+  }
+  return text.split('\n').slice(0, -1).slice(0, most).map(line => JSON.parse(line));
+}
+
+/** Saves an export, once all of it has arrived. @param {string} target @param {string} name */
+export async function download(target, name) {
+  const link = document.createElement('a');
+  link.href = URL.createObjectURL(await (await request('GET', target)).blob());
+  link.download = name;
+  link.click();
+  URL.revokeObjectURL(link.href);
+}

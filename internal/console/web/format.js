@@ -1,0 +1,73 @@
+// Numbers and times for people. Times are always in the cluster's zone.
+
+import { now, zone } from './session.js';
+
+export const minuteMs = 60_000;
+const dayMs = 24 * 60 * minuteMs;
+
+/** @param {number} value */
+export function number(value, digits = 0) {
+  const rounded = Number(value.toFixed(digits)) + 0; // adding zero turns -0 into 0
+  return rounded.toLocaleString('en', { minimumFractionDigits: digits, maximumFractionDigits: digits });
+}
+
+/** Writes kW as MW, to about three figures. @param {number} kw */
+export function mw(kw) {
+  const size = Math.abs(kw);
+  return `${number(kw / 1000, size >= 10_000 ? 1 : size >= 1000 ? 2 : size === 0 ? 0 : 3)} MW`;
+}
+
+/** @param {number} value */
+export const kw = value => `${number(value, 1)} kW`;
+/** @param {number} value */
+export const perHome = value => `${number(value, 2)} kW a home`;
+/** @param {number} part @param {number} whole */
+export const percent = (part, whole) => (whole > 0 ? `${number((100 * part) / whole)}%` : '–');
+/** @param {string} code */
+export const words = code => code.replaceAll('_', ' ');
+
+/** @param {number} minutes */
+export function length(minutes) {
+  const [hours, rest] = [Math.floor(minutes / 60), Math.round(minutes % 60)];
+  return [hours && `${hours} h`, (rest || !hours) && `${rest} min`].filter(Boolean).join(' ');
+}
+
+/** @param {Intl.DateTimeFormatOptions} options */
+function timeFormat(options) {
+  /** @type {Map<string, Intl.DateTimeFormat>} */
+  const byZone = new Map();
+  return (/** @type {string | number | undefined} */ at) => {
+    if (!at) return '–';
+    const format = byZone.get(zone()) ?? new Intl.DateTimeFormat('en-US', { timeZone: zone(), hourCycle: 'h23', ...options });
+    byZone.set(zone(), format);
+    return format.format(new Date(at));
+  };
+}
+
+export const clock = timeFormat({ hour: '2-digit', minute: '2-digit' });
+export const clockToSecond = timeFormat({ hour: '2-digit', minute: '2-digit', second: '2-digit', timeZoneName: 'short' });
+export const day = timeFormat({ weekday: 'short', day: 'numeric', month: 'short' });
+export const moment = timeFormat({ day: 'numeric', month: 'short', hour: '2-digit', minute: '2-digit', timeZoneName: 'short' });
+const offsetName = timeFormat({ timeZoneName: 'longOffset' });
+
+/** @param {string | undefined} at */
+export function age(at) {
+  if (!at) return 'never';
+  const seconds = Math.max(0, (now() - Date.parse(at)) / 1000);
+  return `${seconds < 100 ? `${number(seconds)} s` : length(Math.floor(seconds / 60))} ago`;
+}
+
+/** The zone's offset from UTC at a moment, in milliseconds. @param {number} at */
+export function offsetAt(at) {
+  const [, sign = '+', hours = 0, minutes = 0] = /GMT([-+])(\d\d):(\d\d)/.exec(offsetName(at)) ?? [];
+  return (sign === '-' ? -1 : 1) * (Number(hours) * 60 + Number(minutes)) * minuteMs;
+}
+
+/** Reads a wall-clock time, and refuses one that a change of clocks skips or repeats. @param {string} typed */
+export function parseLocal(typed) {
+  const wall = Date.parse(`${typed}Z`);
+  const offsets = new Set([offsetAt(wall - dayMs), offsetAt(wall + dayMs)]);
+  const found = [...offsets].filter(offset => offsetAt(wall - offset) === offset);
+  if (found.length !== 1) throw new Error(`the clocks in ${zone()} change then; choose another start, or give its offset on the command line`);
+  return wall - found[0];
+}

@@ -1,0 +1,57 @@
+// What every screen shows: load, local time, the data's age and the cluster's health.
+
+import { token } from './api.js';
+import { h } from './dom.js';
+import { age, clockToSecond, day, mw } from './format.js';
+import { now, session } from './session.js';
+
+const tabs = /** @type {const} */ ([
+  ['/', 'Events', /^(#\/?)?$|^#\/events/],
+  ['/plan', 'Plan and call', /^#\/plan/],
+  ['/transformers', 'Transformers', /^#\/transformers/],
+  ['/record', 'Record', /^#\/(record|homes)/],
+  ['/cluster', 'Cluster', /^#\/cluster/],
+]);
+
+const healthTones = { healthy: 'good', degraded: 'warning', down: 'critical' };
+const staleDataMs = 5 * 60_000;
+const lostContactMs = 10_000;
+
+const lostContact = () => performance.now() - session.statusAt > lostContactMs;
+
+/** @param {string} label @param {string} value */
+const readout = (label, value, tone = '') => h(`div.readout.${tone}`, {}, h('div.label', {}, label), h('div', {}, value));
+
+function signOut() {
+  token.forget();
+  location.reload();
+}
+
+export function header() {
+  const brand = h('a.brand', { href: '#/' }, h('img', { src: 'icon.svg', alt: '' }), 'rebound');
+  const { status, operator } = session;
+  if (!status || !operator) return brand;
+  const { health } = status;
+  return [
+    brand,
+    h('nav', {}, tabs.map(([route, text, pattern]) => h('a', { href: `#${route}`, 'aria-current': pattern.test(location.hash) && 'page' }, text))),
+    readout('Fleet load', mw(status.load_kw)),
+    readout(`${day(now())}${status.speed ? ` · simulated ×${status.speed}` : ''}`, clockToSecond(now())),
+    readout('Data from', age(status.as_of), status.as_of && now() - Date.parse(status.as_of) > staleDataMs ? 'warning' : ''),
+    lostContact()
+      ? readout('Cluster', 'no contact', 'critical')
+      : readout('Cluster', `${health.state} · ${health.servers_up} of ${health.servers}`, healthTones[health.state]),
+    h('button.readout', { onclick: signOut, title: 'Sign out' }, h('div.label', {}, `${operator.role} · sign out`), operator.name),
+  ];
+}
+
+/** @param {string} failure why the screen could not be refreshed, if it could not */
+export function banners(failure) {
+  const { status } = session;
+  return [
+    (failure || (status && lostContact())) && h('div.banner.critical', {}, h('b', {}, 'What you see is not current. '), failure,
+      ' Devices go on following their plans. Every server has this console.'),
+    status?.freeze.frozen && h('div.banner.warning', {}, h('b', {}, 'New plans are frozen. '), status.freeze.reason),
+    status?.health.problems?.length ? h('div.banner.warning', {}, status.health.problems.join(' · ')) : null,
+  ];
+}

@@ -1,0 +1,116 @@
+// The frame around every screen: signing in, routes, and refreshing.
+
+import * as api from './api.js';
+import { byID, h, update } from './dom.js';
+import { banners, header } from './header.js';
+import { cluster } from './screens/cluster.js';
+import { event } from './screens/event.js';
+import { home } from './screens/home.js';
+import { ledger } from './screens/ledger.js';
+import { overview } from './screens/overview.js';
+import { plan } from './screens/plan.js';
+import { record } from './screens/record.js';
+import { transformers } from './screens/transformers.js';
+import { session } from './session.js';
+import { empty, explain, field } from './widgets.js';
+
+/** @typedef {(query: URLSearchParams, id: string) => Promise<import('./dom.js').Content>} Screen */
+
+const refreshMs = 2000;
+
+/** A live screen is redrawn all the time; the others ask costly questions, once. @type {[RegExp, Screen, 'live'?][]} */
+const routes = [
+  [/^\/plan$/, plan],
+  [/^\/record$/, record],
+  [/^\/events\/(.+)$/, event, 'live'],
+  [/^\/homes\/(.+)$/, home, 'live'],
+  [/^\/transformers\/(.+)$/, ledger, 'live'],
+  [/^\/transformers$/, transformers, 'live'],
+  [/^\/cluster$/, cluster, 'live'],
+];
+
+/** What last went wrong with the status and with the screen. What is shown is old while there is one. */
+const failures = { status: '', screen: '' };
+/** Counts drawings, so that a slow one cannot overwrite a later one. */
+let drawing = 0;
+
+function drawFrame() {
+  update(byID('header'), header());
+  update(byID('banners'), banners(failures.status || failures.screen));
+}
+
+async function readStatus() {
+  try {
+    session.operator ??= await api.me();
+    Object.assign(session, { status: await api.status(), statusAt: performance.now() });
+    failures.status = '';
+  } catch (error) {
+    failures.status = explain(error);
+    if (error instanceof api.Refusal && error.code === 'unauthenticated') signIn(failures.status);
+  }
+  drawFrame();
+}
+
+async function watchStatus() {
+  if (api.token.get()) await readStatus();
+  setTimeout(watchStatus, refreshMs);
+}
+
+async function drawScreen() {
+  if (!api.token.get()) return;
+  const mine = ++drawing;
+  const [route, query] = location.hash.slice(1).split('?');
+  const [pattern, screen, live] = routes.find(([pattern]) => pattern.test(route)) ?? [/^/, overview, 'live'];
+  let again = Boolean(live);
+  try {
+    const content = await screen(new URLSearchParams(query), decodeURIComponent(pattern.exec(route)?.[1] ?? ''));
+    if (mine !== drawing) return;
+    update(byID('screen'), content);
+    failures.screen = '';
+  } catch (error) {
+    if (mine !== drawing) return;
+    again = error instanceof api.Refusal && error.code === 'unavailable';
+    failures.screen = again ? explain(error) : '';
+    if (!again) update(byID('screen'), h('p.problem', {}, explain(error)));
+  }
+  drawFrame();
+  if (again) setTimeout(() => mine === drawing && drawScreen(), refreshMs);
+}
+
+async function navigate() {
+  if (location.hash.startsWith('#token=')) {
+    api.token.set(decodeURIComponent(location.hash.slice('#token='.length)));
+    session.operator = undefined;
+    history.replaceState(null, '', '#/');
+  }
+  if (!api.token.get()) return signIn('');
+  drawing++;
+  byID('screen').replaceChildren(empty('Loading…'));
+  if (!session.operator) await readStatus();
+  drawFrame();
+  drawScreen();
+}
+
+/** @param {string} problem */
+function signIn(problem) {
+  drawing++;
+  api.token.forget();
+  session.operator = session.status = undefined;
+  failures.status = failures.screen = '';
+  const input = /** @type {HTMLInputElement} */ (h('input', { type: 'password', name: 'token', required: true, autocomplete: 'current-password' }));
+  const onsubmit = (/** @type {Event} */ event) => {
+    event.preventDefault();
+    api.token.set(input.value.trim());
+    navigate();
+  };
+  byID('screen').replaceChildren(h('form.panel.sign-in', { onsubmit },
+    h('h1', {}, 'Sign in'), field('Your token', input), h('p.problem', {}, problem), h('button.primary', {}, 'Sign in'),
+    h('p.muted', {}, 'It is in your profile. ', h('code', {}, 'rebound console'), ' prints a link that signs you in.')));
+  input.focus();
+  drawFrame();
+}
+
+addEventListener('hashchange', navigate);
+addEventListener('refresh', () => readStatus().then(drawScreen));
+setInterval(drawFrame, 1000);
+navigate().then(() => setTimeout(watchStatus, refreshMs));

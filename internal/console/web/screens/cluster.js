@@ -1,0 +1,35 @@
+// The servers, and who owns each shard.
+
+import * as api from '../api.js';
+import { h } from '../dom.js';
+import { number } from '../format.js';
+import { badge, heading, panel, table } from '../widgets.js';
+
+export async function cluster() {
+  const { health, members, shards, generation } = await api.cluster();
+  return [
+    heading('Cluster', `As ${health.server} sees it · generation ${generation}`),
+    panel('Servers', `${health.servers_up} of ${health.servers} up`, table(members, {
+      Server: member => member.name,
+      State: member => [
+        member.up ? badge('up', 'good') : badge('down', 'critical'),
+        !member.voter && badge('learner', 'warning'),
+        member.gated && badge('gated', 'warning'),
+        member.draining && badge('draining', 'warning'),
+        member.control && badge('leads control')],
+      Address: member => member.address,
+      '#Shards': member => member.shards,
+      '#Transformers': member => number(member.transformers),
+      Version: member => member.version ?? '–',
+      'Certificate ends': member => member.certificate_expires?.slice(0, 10) ?? '–',
+    })),
+    panel('Shards', '', table(shards, {
+      '#Shard': shard => shard.id,
+      Owner: shard => shard.owner ?? badge('none', 'critical'),
+      '#Epoch': shard => shard.epoch,
+      '#Transformers': shard => number(shard.transformers),
+      '#Homes': shard => number(shard.homes),
+      Feeders: shard => h('span.prose', {}, shard.feeders?.join(', ')),
+    })),
+  ];
+}

@@ -1,0 +1,60 @@
+// One home: its devices now, and its story in plain words.
+
+import * as api from '../api.js';
+import { h } from '../dom.js';
+import { age, clock, kw, minuteMs, moment, number, words } from '../format.js';
+import { now } from '../session.js';
+import { badge, confirmAction, control, empty, exportButtons, field, heading, link, panel, table, transformerLink } from '../widgets.js';
+
+/** By the protocol's number. @type {[string, import('../widgets.js').Tone][]} */
+const modes = [['normal', ''], ['under a plan', 'active'], ['at the comfort floor', 'warning'], ['overridden', 'warning'], ['no clock', 'warning']];
+
+/** @param {URLSearchParams} query @param {string} id */
+export async function home(query, id) {
+  const event = query.get('event') ?? '';
+  const { home, lines } = await api.story(id, event);
+  const optedOut = Date.parse(home.opt_out_until ?? '') > now();
+  return [
+    heading([
+      `Home ${home.id}`,
+      home.medical && badge('medically excluded', 'warning'),
+      home.unenrolled && badge('unenrolled'),
+      optedOut && badge(`opted out until ${moment(home.opt_out_until)}`)],
+    ['Transformer ', transformerLink(home.transformer), ` · feeder ${home.feeder} · comfort floor ${number(home.floor_below_c, 1)} °C below the setpoint`],
+    control('button.release', 'Release this home…', () => release(home))),
+    panel('Devices', '', table(home.devices, {
+      Device: device => device.id,
+      Kind: device => words(device.kind),
+      State: device => [badge(...modes[device.mode] ?? ['unknown', '']), device.silent && badge('silent', 'warning')],
+      Heard: device => age(device.last_report),
+      '#Power': device => kw(device.power_kw),
+      '#Reading': reading,
+      '#Restart slot': device => clock((device.plans?.at(-1)?.restart ?? 0) * minuteMs),
+    }, 'No devices are enrolled.')),
+    panel(event ? `Its story in event ${event}` : 'Its story',
+      [event !== '' && link(api.path`/homes/${id}`, 'All events'), ...exportButtons(api.path`/record?home=${id}&event=${event}&`, 'record-home')],
+      lines?.length
+        ? h('ol.story', {}, lines.map(line => h(`li.${line.override ? 'override' : line.kind}`, {}, h('time', {}, moment(line.at)), h('span', {}, line.text))))
+        : empty('Nothing is recorded for this home.')),
+  ];
+}
+
+/** @param {API.DeviceState} device */
+function reading({ indoor_c, setpoint_c, stored_kwh }) {
+  if (indoor_c) return `${number(indoor_c, 1)} °C, set to ${number(setpoint_c ?? 0, 1)}`;
+  return stored_kwh ? `${number(stored_kwh, 1)} kWh stored` : '–';
+}
+
+/** @param {API.Home} home */
+function release(home) {
+  const reason = /** @type {HTMLInputElement} */ (h('input', { maxlength: 500, onchange: event => event.stopPropagation() }));
+  confirmAction({
+    title: `Release home ${home.id}`,
+    fields: field('Reason, for the record', reason),
+    prepare: async (_, requestID) => ({
+      consequences: h('p', {}, 'Its devices run normally as soon as they hear of it, and this is recorded as an override. If they are silent, the resident can override at the device.'),
+      verb: 'Release',
+      act: () => api.release(home.id, { request_id: requestID, reason: reason.value }),
+    }),
+  });
+}

@@ -1,0 +1,55 @@
+// The first screen: events, the worst transformers and alarms.
+
+import * as api from '../api.js';
+import { h } from '../dom.js';
+import { clock, moment, mw, number, percent } from '../format.js';
+import { session } from '../session.js';
+import { confirmAction, control, field, heading, link, panel, table, tile } from '../widgets.js';
+import { alarmPanel, eventBadges, eventName, scopeName, transformerTable } from './shared.js';
+
+const mostEvents = 50;
+
+export async function overview() {
+  const [events, worst, alarms] = await Promise.all([api.events(), api.transformers({ limit: 10 }), api.alarms()]);
+  const status = session.status ?? await api.status();
+  const cutting = events.filter(event => event.phase === 'cutting');
+  const { frozen } = status.freeze;
+  return [
+    heading('Events', `${number(status.homes)} homes behind ${number(status.transformers)} transformers`,
+      control('button', frozen ? 'Unfreeze' : 'Freeze new plans', () => freeze(!frozen)),
+      h('a.button.primary', { href: '#/plan' }, 'Plan an event')),
+    h('div.tiles', {},
+      tile('Fleet load', mw(status.load_kw), 'at the transformers'),
+      tile('Being cut', mw(cutting.reduce((sum, event) => sum + event.admitted_kw, 0)), 'admitted for now'),
+      tile('Devices reporting', percent(status.reporting, status.devices), `${number(status.reporting)} of ${number(status.devices)}`),
+      tile('At risk', mw(status.at_risk_kw), 'granted above headroom that has fallen', status.at_risk_kw > 0 ? 'critical' : '')),
+    panel('Latest events', '', table(events.slice(0, mostEvents), {
+      Event: event => link(`/events/${event.id}`, eventName(event)),
+      State: eventBadges,
+      Scope: event => h('span.prose', {}, scopeName(event.call.scope)),
+      Cut: event => `${moment(event.call.start)} to ${clock(event.end)}`,
+      '#Homes': event => number(event.homes),
+      '#Asked': event => mw(event.asked_kw),
+      '#Admitted': event => mw(event.admitted_kw),
+      'Called by': event => event.called_by,
+    }, status.homes ? 'No event has been called.' : ['No homes are enrolled. Load them with ', h('code', {}, 'rebound fleet import'), '.'])),
+    h('div.columns', {}, panel('Worst transformers', link('/transformers', 'More'), transformerTable(worst)), alarmPanel(alarms)),
+  ];
+}
+
+/** @param {boolean} frozen */
+function freeze(frozen) {
+  const reason = /** @type {HTMLInputElement} */ (h('input', { maxlength: 500, onchange: event => event.stopPropagation() }));
+  confirmAction({
+    title: frozen ? 'Freeze new plans' : 'Issue plans again',
+    fields: field('Reason, for the record', reason),
+    grave: frozen,
+    prepare: async () => ({
+      consequences: h('p', {}, frozen
+        ? 'No new plan is issued until you unfreeze. Every device goes on following the plan that it holds, so a running event is not stopped.'
+        : 'Events can be called, and homes are replanned again.'),
+      verb: frozen ? 'Freeze' : 'Unfreeze',
+      act: () => api.setFreeze({ frozen, reason: reason.value }),
+    }),
+  });
+}

@@ -1,0 +1,29 @@
+// What every screen knows: who is signed in, and the cluster's clock and zone.
+
+export const session = {
+  /** @type {API.Operator | undefined} */
+  operator: undefined,
+  /** @type {API.Status | undefined} */
+  status: undefined,
+  /** When status arrived, by performance.now(). */
+  statusAt: 0,
+};
+
+/** The cluster's time in milliseconds. The browser's own clock is never trusted. */
+export function now() {
+  if (!session.status) return NaN;
+  return Date.parse(session.status.now) + (performance.now() - session.statusAt) * (session.status.speed || 1);
+}
+
+export function zone() {
+  return session.status?.time_zone || 'UTC';
+}
+
+export function mayOperate() {
+  return session.operator !== undefined && session.operator.role !== 'viewer';
+}
+
+/** Asks for the screen to be drawn again now. */
+export function refresh() {
+  dispatchEvent(new Event('refresh'));
+}

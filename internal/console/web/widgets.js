@@ -1,0 +1,169 @@
+// The parts that screens are made of.
+
+import * as api from './api.js';
+import { h, svg, update } from './dom.js';
+import { mayOperate, refresh } from './session.js';
+
+/** @typedef {import('./dom.js').Content} Content */
+/** @typedef {'' | 'good' | 'warning' | 'critical' | 'active'} Tone */
+
+/** @param {Content} title @param {Content} subtitle @param {Content[]} actions */
+export function heading(title, subtitle, ...actions) {
+  return h('div.heading', {}, h('div', {}, h('h1', {}, title), h('p.muted', {}, subtitle)), h('div.actions', {}, ...actions));
+}
+
+/** @param {string} title @param {Content} aside @param {Content[]} content */
+export function panel(title, aside, ...content) {
+  return h('section.panel', {}, h('div.panel-title', {}, h('h2', {}, title), h('div.muted.actions', {}, aside)), ...content);
+}
+
+/** @param {string} label @param {string} value @param {Content} note @param {Tone} tone */
+export function tile(label, value, note = '', tone = '') {
+  return h(`div.tile.${tone}`, {}, h('div.label', {}, label), h('div.value', {}, value), h('div.muted', {}, note));
+}
+
+/** @param {string} text @param {Tone} tone */
+export const badge = (text, tone = '') => h(`span.badge.${tone}`, {}, text);
+/** @param {Content[]} content */
+export const empty = (...content) => h('p.empty', {}, ...content);
+/** @param {string} route @param {Content} text */
+export const link = (route, text) => h('a', { href: `#${route}` }, text);
+/** @param {string} id */
+export const transformerLink = id => link(api.path`/transformers/${id}`, id);
+/** @param {string} id */
+export const homeLink = id => link(api.path`/homes/${id}`, id);
+/** @param {string} label @param {Content} control */
+export const field = (label, control) => h('label', {}, h('span.label', {}, label), control);
+
+/** @param {string} name @param {[string | number, string][]} choices @param {string | number} chosen */
+export function select(name, choices, chosen) {
+  return h('select', { name }, choices.map(([value, text]) => h('option', { value, selected: String(value) === String(chosen) }, text)));
+}
+
+/** A form that leads to a route with its fields as the query. @param {string} name @param {string} route @param {Content[]} content */
+export function search(name, route, ...content) {
+  /** @param {SubmitEvent & {target: HTMLFormElement}} event */
+  const onsubmit = event => {
+    event.preventDefault();
+    const fields = [...new FormData(event.target)].map(([key, value]) => [key, String(value).trim()]);
+    const target = `#${route}?${new URLSearchParams(fields.filter(([, value]) => value))}`;
+    if (location.hash === target) refresh();
+    else location.hash = target;
+  };
+  return h(name, { onsubmit }, ...content);
+}
+
+/** A button that changes something, and so is not for viewers. @param {string} name @param {string} text @param {() => unknown} onclick */
+export function control(name, text, onclick) {
+  return h(name, { type: 'button', onclick, disabled: !mayOperate(), title: mayOperate() ? undefined : 'Needs the role operator' }, text);
+}
+
+/**
+ * A table. A title that starts with # marks a column of numbers.
+ * @template Row
+ * @param {Row[] | null | undefined} rows @param {Record<string, (row: Row) => Content>} columns @param {Content} ifNone
+ */
+export function table(rows, columns, ifNone = 'None.') {
+  if (!rows?.length) return empty(ifNone);
+  const titles = Object.keys(columns);
+  const style = (/** @type {string} */ title) => (title.startsWith('#') ? 'number' : '');
+  return h('div.scroll', {}, h('table', {},
+    h('thead', {}, h('tr', {}, titles.map(title => h(`th.${style(title)}`, {}, title.replace('#', ''))))),
+    h('tbody', {}, rows.map(row => h('tr', {}, titles.map(title => h(`td.${style(title)}`, {}, columns[title](row))))))));
+}
+
+/** @param {Record<string, Content>} pairs */
+export function facts(pairs) {
+  return h('dl', {}, Object.entries(pairs).map(([name, value]) => value !== false && [h('dt', {}, name), h('dd', {}, value)]));
+}
+
+/** A small bar, with a mark at 1. @param {number} share @param {Tone} tone */
+export function gauge(share, tone) {
+  const full = 56;
+  return svg('svg.gauge', { viewBox: '0 0 80 10', 'aria-hidden': 'true' },
+    svg('rect.track', { width: 80, height: 6, y: 2, rx: 3 }),
+    svg(`rect.level.${tone}`, { width: Math.max(0, Math.min(80, share * full)), height: 6, y: 2, rx: 3 }),
+    svg('rect.mark', { x: full, width: 1, height: 10 }));
+}
+
+/** @param {unknown} error */
+export function explain(error) {
+  const message = error instanceof Error ? error.message : String(error);
+  return `${message[0].toUpperCase()}${message.slice(1).replace(/\.$/, '')}.`;
+}
+
+/** Buttons that save an export in each format. @param {string} target ends in ? or & @param {string} name */
+export function exportButtons(target, name) {
+  return Object.entries({ csv: 'CSV', jsonl: 'JSON Lines' }).map(([format, text]) => {
+    const save = () => api.download(`${target}format=${format}`, `${name}.${format}`);
+    return h('button.small', { type: 'button', onclick: busyWith(save) }, text);
+  });
+}
+
+/** Wraps a click handler, so that the button waits for it and a failure is shown. @param {() => Promise<unknown>} work */
+export function busyWith(work) {
+  return async (/** @type {{currentTarget: HTMLButtonElement} | void} */ event) => {
+    const button = event?.currentTarget;
+    button?.toggleAttribute('disabled', true);
+    await work().catch(error => alert(explain(error)));
+    button?.toggleAttribute('disabled', false);
+  };
+}
+
+/**
+ * Shows an action's consequences, and carries it out only if the operator confirms them.
+ * Trying again after a failure repeats the request id, so the action happens once at most.
+ * @param {object} dialog
+ * @param {string} dialog.title
+ * @param {Content} [dialog.fields] changing one works out the consequences again
+ * @param {boolean} [dialog.grave]
+ * @param {(values: Record<string, string>, requestID: string) => Promise<{consequences: Content, verb: string, act: () => Promise<unknown>}>} dialog.prepare
+ */
+export function confirmAction({ title, fields, grave, prepare }) {
+  const [outcome, problem] = [h('div.consequences'), h('p.problem', { role: 'alert' })];
+  const go = h(grave ? 'button.confirm.grave' : 'button.confirm.primary', { type: 'button', disabled: true }, 'Confirm');
+  const back = h('button', { type: 'button', autofocus: true, onclick: () => dialog.close() }, 'Go back');
+  const form = /** @type {HTMLFormElement} */ (h('form', { onchange: consider, onsubmit: event => event.preventDefault() }, fields));
+  const dialog = /** @type {HTMLDialogElement} */ (h('dialog', { onclose: () => dialog.remove() },
+    h('h2', {}, title), form, outcome, problem, h('div.actions', {}, back, go)));
+  let latest = '';
+
+  async function consider() {
+    const requestID = (latest = crypto.randomUUID());
+    go.toggleAttribute('disabled', true);
+    problem.replaceChildren();
+    update(outcome, empty('Working out the consequences…'));
+    try {
+      const values = Object.fromEntries([...new FormData(form)].map(([name, value]) => [name, String(value)]));
+      const { consequences, verb, act } = await prepare(values, requestID);
+      if (requestID !== latest) return;
+      update(outcome, consequences);
+      update(go, verb);
+      go.onclick = () => carryOut(act);
+      go.toggleAttribute('disabled', false);
+    } catch (error) {
+      if (requestID !== latest) return;
+      outcome.replaceChildren();
+      update(problem, explain(error));
+    }
+  }
+
+  /** @param {() => Promise<unknown>} act */
+  async function carryOut(act) {
+    go.toggleAttribute('disabled', true);
+    try {
+      await act();
+      dialog.close();
+      refresh();
+    } catch (error) {
+      const unknown = error instanceof api.Refusal && error.code === 'unavailable';
+      form.inert = unknown;
+      update(problem, explain(error), unknown && ' It may have taken effect. Confirming again is safe.');
+      go.toggleAttribute('disabled', false);
+    }
+  }
+
+  document.body.append(dialog);
+  dialog.showModal();
+  consider();
+}
