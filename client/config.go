@@ -5,6 +5,8 @@ import (
 	"fmt"
 	"os"
 	"time"
+
+	"northmere.example/rebound/internal/durable"
 )
 
 // Config says how to reach a cluster and who is calling. Saved as JSON it is a
@@ -42,5 +44,5 @@ func (c Config) Save(path string) error {
 	if err != nil {
 		return err
 	}
-	return os.WriteFile(path, append(data, '\n'), 0o600)
+	return durable.WriteFile(path, append(data, '\n'))
 }

@@ -1,0 +1,37 @@
+package cli
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+	"time"
+	_ "time/tzdata"
+)
+
+func TestTypedTimes(t *testing.T) {
+	zone, err := time.LoadLocation("America/New_York")
+	if err != nil {
+		t.Fatal(err)
+	}
+	// The evening before the clocks go back. In UTC it is the next day already.
+	now := time.Date(2027, 11, 6, 21, 15, 20, 0, zone).UTC()
+	for typed, want := range map[string]string{
+		"+10m":                   "2027-11-06T21:26:00-04:00",
+		"21:15":                  "2027-11-06T21:15:00-04:00",
+		"tomorrow 17:30":         "2027-11-07T17:30:00-05:00",
+		"2027-11-08":             "2027-11-08T00:00:00-05:00",
+		"2027-11-07T01:30-05:00": "2027-11-07T01:30:00-05:00",
+		"2027-11-07T12:00:00Z":   "2027-11-07T07:00:00-05:00",
+		"tomorrow 01:30":         "happens twice",
+		"5pm":                    "is not a time",
+	} {
+		at, err := parseMoment(typed, now, zone)
+		got := fmt.Sprint(err)
+		if err == nil {
+			got = at.In(zone).Format(time.RFC3339)
+		}
+		if !strings.Contains(got, want) {
+			t.Errorf("%s: got %s, want %s", typed, got, want)
+		}
+	}
+}
