@@ -3,7 +3,7 @@ groups:
 - name: rebound
   rules:
   - alert: ReboundNoMajority
-    expr: max(rebound_ready{role="server"}) == 0 or absent(rebound_ready{role="server"})
+    expr: max(rebound_ready) == 0 or absent(rebound_ready)
     for: 30s
     labels: {severity: critical, runbook: no-majority}
     annotations: {summary: No server can answer. Devices follow the plans that they hold.}
@@ -13,10 +13,10 @@ groups:
     labels: {severity: warning, runbook: a-server-is-down}
     annotations: {summary: "{{ $value }} servers are down or have not caught up."}
   - alert: ReboundShardWithoutOwner
-    expr: min(rebound_shards_without_owner) > 0
+    expr: min(rebound_groups_without_leader) > 0
     for: 30s
     labels: {severity: critical, runbook: no-majority}
-    annotations: {summary: "{{ $value }} shards have no owner."}
+    annotations: {summary: "{{ $value }} groups have no leader."}
   - alert: ReboundClockDisagrees
     expr: rebound_clock_agrees == 0 and on(instance) rebound_ready == 1
     for: 30s

@@ -43,7 +43,8 @@ func (s *State) Actions(query schema.RecordQuery, served []protocol.EventID) []s
 		everything := query == schema.RecordQuery{}
 		ofEvent := a.event != 0 && (a.event == query.Event || query.Event == 0 && slices.Contains(served, a.event))
 		ofHome := a.home != "" && a.home == query.Home
-		if !everything && !ofEvent && !ofHome {
+		ofTransformer := a.transformer != "" && a.transformer == query.Transformer
+		if !everything && !ofEvent && !ofHome && !ofTransformer {
 			continue
 		}
 		entry := schema.Entry{

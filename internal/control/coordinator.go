@@ -93,7 +93,7 @@ func (k *Coordinator) Step(now protocol.Instant, timer protocol.Millis) Effects 
 	for i := range k.lines {
 		to := grid.Shard(i + 1)
 		if head := k.state.head(to); head != nil && !head.waiting {
-			k.ask(to, subject{delivery: head.number}, owner.Request{Change: head.change}, timer)
+			k.ask(to, subject{delivery: head.number}, owner.Request{Sequence: head.number, Change: head.change}, timer)
 		}
 	}
 	if e != nil {

@@ -147,7 +147,7 @@ func (e *event) view(now protocol.Instant) schema.Event {
 	for _, r := range e.revisions[1:] {
 		change := schema.Change{RequestID: r.requestID, By: r.by, At: r.at.Time(), ByMin: int(r.byMin), Cancel: r.cancel, End: r.end.Start().Time()}
 		if r.byMin > 0 {
-			change.AdmittedKW = min(kilowatts(r.yield.FirmWatts), view.AdmittedKW)
+			change.AdmittedKW = min(kilowatts(r.yield.FirmWatts+r.yield.MovingWatts), view.AdmittedKW)
 		}
 		view.Changes = append(view.Changes, change)
 	}

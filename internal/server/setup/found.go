@@ -6,11 +6,11 @@ import (
 	"os"
 	"path/filepath"
 	"regexp"
-	"time"
 
 	"northmere.example/rebound/client"
 	"northmere.example/rebound/internal/durable"
 	"northmere.example/rebound/internal/identity"
+	"northmere.example/rebound/internal/localtime"
 )
 
 // Bounds and defaults of a new cluster.
@@ -36,33 +36,41 @@ type Founder struct {
 // Found makes a cluster in dir, which must be empty: a directory for each
 // server, named after it, and the first administrator's profile, which it also returns.
 func Found(dir string, cluster Cluster, founders []Founder) (client.Config, error) {
-	if err := checkFounding(dir, cluster, founders); err != nil {
-		return client.Config{}, err
-	}
 	authority, err := identity.NewAuthority("rebound")
 	if err != nil {
 		return client.Config{}, err
 	}
-	profile := client.Config{Token: identity.NewToken(), CAPEM: string(authority.CertificatePEM())}
-	devices, firstAdmin := identity.NewSecret(), identity.HashToken(profile.Token)
-	secrets := Secrets{Authority: authority.PrivatePEM(), Devices: devices[:], FirstAdmin: firstAdmin[:]}
+	devices := identity.NewSecret()
+	return found(dir, cluster, Secrets{Authority: authority.PrivatePEM(), Devices: devices[:]}, founders, func(string) error { return nil })
+}
+
+// found calls furnish with each server's directory. The profile goes last, so a cluster that has one is complete.
+func found(dir string, cluster Cluster, secrets Secrets, founders []Founder, furnish func(serverDir string) error) (client.Config, error) {
+	if err := checkFounding(dir, cluster, founders); err != nil {
+		return client.Config{}, err
+	}
+	profile := client.Config{Token: identity.NewToken()}
+	firstAdmin := identity.HashToken(profile.Token)
+	secrets.FirstAdmin = firstAdmin[:]
 	var contacts []Contact
 	for _, f := range founders {
 		contacts = append(contacts, Contact{f.Name, f.Peer, f.Relay})
 		profile.Servers = append(profile.Servers, "https://"+f.API)
 	}
 	for _, f := range founders {
-		config := Config{Name: f.Name, Role: identity.Server, Addresses: f.Addresses, ListenHost: f.ListenHost, Servers: contacts, Cluster: cluster}
-		node, err := secrets.Issue(config)
+		node, err := secrets.Issue(Config{Name: f.Name, Role: identity.Server, Addresses: f.Addresses, ListenHost: f.ListenHost, Servers: contacts, Cluster: cluster})
 		if err != nil {
 			return client.Config{}, err
 		}
-		node.Secrets.FirstAdmin = secrets.FirstAdmin
+		node.Secrets, profile.CAPEM = &secrets, string(node.Bundle.Authority)
 		if err := node.Save(filepath.Join(dir, f.Name)); err != nil {
 			return client.Config{}, err
 		}
+		if err := furnish(filepath.Join(dir, f.Name)); err != nil {
+			return client.Config{}, err
+		}
 	}
-	if err := durable.WriteFile(filepath.Join(dir, identity.AuthorityFile), authority.CertificatePEM()); err != nil {
+	if err := durable.WriteFile(filepath.Join(dir, identity.AuthorityFile), []byte(profile.CAPEM)); err != nil {
 		return client.Config{}, err
 	}
 	return profile, profile.Save(filepath.Join(dir, ProfileFile))
@@ -78,8 +86,8 @@ func checkFounding(dir string, cluster Cluster, founders []Founder) error {
 	if len(founders) < 1 || len(founders) > maxFounders {
 		return fmt.Errorf("a cluster is founded with 1 to %d servers, not %d", maxFounders, len(founders))
 	}
-	if _, err := time.LoadLocation(cluster.TimeZone); err != nil || cluster.TimeZone == "" || cluster.TimeZone == "Local" {
-		return fmt.Errorf("%q is not a time zone; give an IANA name such as America/New_York", cluster.TimeZone)
+	if _, err := localtime.Zone(cluster.TimeZone); err != nil {
+		return err
 	}
 	taken := map[string]bool{}
 	for _, f := range founders {

@@ -4,6 +4,7 @@
 //	secrets.json   the authority's key and the devices' secret; servers only
 //	ca.pem         the authority's certificate
 //	node.pem       the node's certificate and key
+//	restore.bin    a backup's data, until the cluster has been founded from it
 //	store/         the replicated data; servers only
 package setup
 
@@ -18,6 +19,7 @@ import (
 	"path/filepath"
 	"slices"
 	"strconv"
+	"time"
 
 	"northmere.example/rebound/internal/clock"
 	"northmere.example/rebound/internal/durable"
@@ -74,6 +76,8 @@ type Secrets struct {
 	Devices   []byte `json:"devices"`
 	// FirstAdmin is the hash of the token that a new cluster starts with. Only founders have it.
 	FirstAdmin []byte `json:"first_admin,omitempty"`
+	// RestoredAt is when the founders were made from a backup, if they were.
+	RestoredAt time.Time `json:"restored_at,omitzero"`
 }
 
 // Node is everything in a node's directory but its store.

@@ -1,0 +1,157 @@
+package backend
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"strings"
+	"time"
+
+	"northmere.example/rebound/internal/control"
+	"northmere.example/rebound/internal/replica"
+	"northmere.example/rebound/internal/server/host"
+	"northmere.example/rebound/schema"
+)
+
+const certificateWarning = 30 * 24 * time.Hour
+
+// Health implements api.Cluster.
+func (b *Backend) Health() schema.Health {
+	status := b.Host.Node.Status()
+	health := schema.Health{State: schema.Healthy, Server: b.Config.Name, Servers: len(status.Members)}
+	problem := func(state schema.HealthState, format string, args ...any) {
+		if health.State != schema.Down {
+			health.State = state
+		}
+		health.Problems = append(health.Problems, fmt.Sprintf(format, args...))
+	}
+	voters, ready := countVoters(status, "")
+	switch {
+	case status.Self == 0:
+		problem(schema.Down, "this server is waiting for the others, to found or join a cluster")
+	case !status.Ready && len(status.Waiting) > 0:
+		problem(schema.Down, "this server is behind its start-up gate, and waits for a leader or for %s", strings.Join(status.Waiting, ", "))
+	case !status.Ready || !b.Host.Ready():
+		problem(schema.Down, "this server is catching up")
+	case ready <= voters/2:
+		problem(schema.Down, "only %d of %d servers are up and within reach, which is no majority", ready, voters)
+	}
+	for _, m := range status.Members {
+		switch {
+		case !m.Reachable:
+			problem(schema.Degraded, "%s is out of reach", m.Name)
+		case !m.Ready:
+			problem(schema.Degraded, "%s has not caught up", m.Name)
+		default:
+			if health.ServersUp++; m.Stage != replica.Voting {
+				problem(schema.Degraded, "%s is %v", m.Name, m.Stage)
+			}
+		}
+	}
+	if n := Leaderless(status); n > 0 && health.State != schema.Down {
+		problem(schema.Degraded, "%d groups have no leader", n)
+	}
+	if !b.Host.Clock.Trusted() {
+		problem(schema.Degraded, "this server's clock has jumped or disagrees with its peers'")
+	}
+	return health
+}
+
+// Leaderless counts the groups for which a server knows no leader.
+func Leaderless(status replica.Status) (n int) {
+	for _, g := range status.Groups {
+		if g.Leader == 0 {
+			n++
+		}
+	}
+	return n
+}
+
+// countVoters returns how many members vote, and how many of those are ready, leaving out one by name.
+func countVoters(status replica.Status, without string) (voters, ready int) {
+	for _, m := range status.Members {
+		if slices.Contains(status.Groups[host.ControlGroup].Voters, m.ID) {
+			if voters++; m.Ready && m.Name != without {
+				ready++
+			}
+		}
+	}
+	return voters, ready
+}
+
+// SafeToStop implements api.Cluster.
+func (b *Backend) SafeToStop(ctx context.Context, name string) (schema.SafeToStop, error) {
+	if err := b.Host.Sync(ctx, host.ControlGroup); err != nil {
+		return schema.SafeToStop{}, err
+	}
+	status := b.Host.Node.Status()
+	if _, err := member(status, name); err != nil {
+		return schema.SafeToStop{}, err
+	}
+	voters, ready := countVoters(status, name)
+	verdict := schema.SafeToStop{Server: name, Safe: ready > voters/2}
+	verdict.Reason = fmt.Sprintf("%d of %d servers would be left up, and a majority is %d", ready, voters, voters/2+1)
+	for _, m := range status.Members {
+		if verdict.Safe && m.Stage != replica.Voting && m.Name != name {
+			verdict.Safe, verdict.Reason = false, fmt.Sprintf("%s is still %v, so the majority is changing", m.Name, m.Stage)
+		}
+	}
+	return verdict, nil
+}
+
+// member returns the newest member with a name. An older one is on its way out.
+func member(status replica.Status, name string) (replica.MemberStatus, error) {
+	for _, m := range slices.Backward(status.Members) {
+		if m.Name == name {
+			return m, nil
+		}
+	}
+	return replica.MemberStatus{}, schema.Errorf(schema.NotFound, "no server is named %q", name)
+}
+
+// Cluster implements api.Cluster. It is this server's view, so that a cluster with no majority can be inspected.
+func (b *Backend) Cluster(context.Context) (schema.Cluster, error) {
+	status, cluster := b.Host.Node.Status(), schema.Cluster{Health: b.Health(), Members: []schema.Member{}}
+	b.Host.PeekControl(func(s *control.State) { cluster.Generation, cluster.Shards = s.Generation(), s.Directory.Placement() })
+	for _, m := range status.Members {
+		said := b.Host.Description(m.ID)
+		row := schema.Member{
+			Name: m.Name, Address: m.Address, Version: said.Version,
+			Up: m.Reachable, Voter: m.Stage == replica.Voting, Gated: m.Reachable && !m.Ready, Draining: m.Draining,
+			Control: status.Groups[host.ControlGroup].Leader == m.ID,
+		}
+		if said.CertificateExpires != 0 {
+			row.CertificateExpires = said.CertificateExpires.Time()
+		}
+		for i := range cluster.Shards {
+			shard := &cluster.Shards[i]
+			if shard.Epoch = status.Groups[shard.ID].Term; status.Groups[shard.ID].Leader == m.ID {
+				shard.Owner = m.Name
+				row.Shards++
+				row.Transformers += shard.Transformers
+			}
+		}
+		cluster.Members = append(cluster.Members, row)
+	}
+	return cluster, nil
+}
+
+func (b *Backend) serverAlarms() (alarms []schema.Alarm) {
+	for _, m := range b.Host.Node.Status().Members {
+		raise := func(code, format string, args ...any) {
+			alarms = append(alarms, schema.Alarm{ID: code + ":" + m.Name, Code: code, Severity: schema.Warning, Message: fmt.Sprintf(format, args...)})
+		}
+		said := b.Host.Description(m.ID)
+		if !m.Ready {
+			raise("server_down", "Server %s is out of reach, or has not caught up.", m.Name)
+			continue
+		}
+		if said.ClockDoubted {
+			raise("clock_wrong", "The clock of server %s disagrees with its peers', so it grants nothing.", m.Name)
+		}
+		if expires := said.CertificateExpires.Time(); said.CertificateExpires != 0 && time.Until(expires) < certificateWarning {
+			raise("certificate_expiring", "The certificate of server %s runs out on %s.", m.Name, expires.Format(time.DateOnly))
+		}
+	}
+	return alarms
+}

@@ -1,0 +1,73 @@
+package host
+
+import (
+	"northmere.example/rebound/internal/control"
+	"northmere.example/rebound/internal/grid"
+	"northmere.example/rebound/internal/owner"
+	"northmere.example/rebound/internal/relay"
+	"northmere.example/rebound/internal/shard"
+	"northmere.example/rebound/protocol"
+)
+
+// devices is the host as a relay.Cluster.
+type devices struct{ *Host }
+
+// Authenticate needs no barrier: the owner checks each grant again against its own state.
+func (d devices) Authenticate(device, password string) (grant relay.Grant, err error) {
+	if !d.Ready() {
+		return grant, relay.ErrUnavailable
+	}
+	var settled, enrolled bool
+	d.PeekControl(func(s *control.State) {
+		_, grant.Shard, err = s.Directory.Device(device)
+		settled = s.DeliveredThrough(s.Queued())
+	})
+	if err != nil {
+		return grant, relay.ErrRefused
+	}
+	d.PeekShard(grant.Shard, func(s *shard.State) { grant.Slot, grant.Serial, enrolled = s.Lookup(device) })
+	switch {
+	case !enrolled && !settled:
+		return grant, relay.ErrUnavailable // it may be on its way to this shard
+	case !enrolled || !d.config.Devices.CheckDevice(device, grant.Serial, password):
+		return grant, relay.ErrRefused
+	}
+	return grant, nil
+}
+
+func (d devices) Valid(grant relay.Grant) (valid bool) {
+	if g := d.group(grant.Shard); g != nil {
+		d.PeekShard(grant.Shard, func(*shard.State) { valid = g.valid(grant) })
+	}
+	return valid
+}
+
+func (d devices) Reports(batch relay.Reports) bool {
+	g := d.group(batch.Shard)
+	if g == nil {
+		return false
+	}
+	if batch.Urgent {
+		return post(g.urgent, batch)
+	}
+	return post(g.telemetry, batch)
+}
+
+// Subscribed may be dropped when the queue is full, because the device's next report prompts the same.
+func (d devices) Subscribed(id grid.Shard, slots []grid.Slot) {
+	if g := d.group(id); g != nil {
+		post(g.inputs, func(o *owner.Owner, now protocol.Instant) {
+			for i := 0; o != nil && i < len(slots); i++ {
+				o.Reachable(now, slots[i])
+			}
+		})
+	}
+}
+
+// group returns a shard's group, or nil if a peer named one that does not exist.
+func (h *Host) group(id grid.Shard) *shardGroup {
+	if id < 1 || int(id) > len(h.shards) {
+		return nil
+	}
+	return h.shards[id-1]
+}

@@ -1,0 +1,196 @@
+package host
+
+import (
+	"context"
+	"crypto/rand"
+	"errors"
+	"time"
+
+	"northmere.example/rebound/internal/control"
+	"northmere.example/rebound/internal/grid"
+	"northmere.example/rebound/internal/owner"
+	"northmere.example/rebound/internal/replica"
+	"northmere.example/rebound/internal/wire"
+	"northmere.example/rebound/schema"
+)
+
+const (
+	retryPause = 20 * time.Millisecond
+	// patience is how long a request is repeated after it first fails. It outlasts an
+	// election, and leaves a client whose server is cut off the time to try another.
+	patience = 4 * time.Second
+)
+
+// ErrNotReady is the answer of a server that is behind its start-up gate.
+var ErrNotReady = schema.Errorf(schema.Unavailable, "this server has not caught up with its cluster yet; try another")
+
+// call is a request to another server. One field besides Shard is set, or none to ask for its Description.
+type call struct {
+	Shard    grid.Shard
+	Command  *control.Command
+	Request  *owner.Request
+	Readings []grid.MeterReading
+	Renew    bool
+}
+
+// answer is the reply to a call.
+type answer struct {
+	// Err has an empty code on success.
+	Err         schema.Error
+	Outcome     control.Outcome
+	Reply       *owner.Reply
+	Description *Description
+}
+
+// Submit commits a control command, on whichever server leads. It takes effect
+// once at most, however often it has to be repeated on the way.
+func (h *Host) Submit(ctx context.Context, command control.Command) (control.Outcome, error) {
+	if command.RequestID == "" {
+		command.RequestID = rand.Text()
+	}
+	a, err := h.callLeader(ctx, ControlGroup, &call{Command: &command})
+	return a.Outcome, err
+}
+
+// Ask has a shard's owner answer a request. A refusal is the error, and not part of the reply.
+func (h *Host) Ask(ctx context.Context, id grid.Shard, request owner.Request) (*owner.Reply, error) {
+	a, err := h.callLeader(ctx, replica.GroupID(id), &call{Shard: id, Request: &request})
+	return a.Reply, err
+}
+
+// Meter gives readings, of which there must be some, to a shard's owner.
+func (h *Host) Meter(ctx context.Context, id grid.Shard, readings []grid.MeterReading) error {
+	_, err := h.callLeader(ctx, replica.GroupID(id), &call{Shard: id, Readings: readings})
+	return err
+}
+
+// RenewCertificate has a server replace its certificate.
+func (h *Host) RenewCertificate(ctx context.Context, server replica.ServerID) error {
+	_, err := h.call(ctx, server, &call{Renew: true})
+	return err
+}
+
+func (h *Host) callLeader(ctx context.Context, group replica.GroupID, c *call) (a answer, err error) {
+	err = h.retry(ctx, func() error {
+		leader := h.Node.Leader(group)
+		if leader == 0 {
+			return schema.Errorf(schema.Unavailable, "this server cannot reach a majority of the cluster; try another")
+		}
+		// A leader that is paused or cut off never answers, so stop waiting once it is replaced.
+		attempt, cancel := context.WithCancel(ctx)
+		defer cancel()
+		go func() {
+			defer cancel()
+			for changed := h.Node.Changed(); h.Node.Leader(group) == leader && pause(attempt, time.Second, changed); {
+				changed = h.Node.Changed()
+			}
+		}()
+		a, err = h.call(attempt, leader, c)
+		return err
+	})
+	return a, err
+}
+
+// retry repeats an attempt through a change of leader. Its error is a *schema.Error.
+func (h *Host) retry(ctx context.Context, attempt func() error) error {
+	if !h.Ready() {
+		return ErrNotReady
+	}
+	var giveUp time.Time
+	for {
+		changed := h.Node.Changed()
+		err := attempt()
+		if err == nil {
+			return nil
+		}
+		if giveUp.IsZero() {
+			giveUp = time.Now().Add(patience)
+		}
+		if failure := public(err); failure.Code != schema.Unavailable || time.Now().After(giveUp) || !pause(ctx, retryPause, changed) {
+			return failure
+		}
+	}
+}
+
+// public returns an error as an operator should see it. One from the log or the network is worth a retry.
+func public(err error) *schema.Error {
+	if known, ok := errors.AsType[*schema.Error](err); ok {
+		return known
+	}
+	return schema.Errorf(schema.Unavailable, "the cluster did not answer: %v", err)
+}
+
+func (h *Host) call(ctx context.Context, to replica.ServerID, c *call) (a answer, err error) {
+	if to == h.Node.ID() {
+		return h.serve(ctx, c)
+	}
+	encoded, err := h.Node.Call(ctx, to, wire.Append(nil, c))
+	if err != nil {
+		return a, err
+	}
+	if err := wire.Decode(encoded, &a); err != nil {
+		return a, schema.Errorf(schema.Internal, "server %d gave an answer that this one cannot read: %v", to, err)
+	}
+	if a.Err.Code != "" {
+		return a, &a.Err
+	}
+	return a, nil
+}
+
+// handle answers another server.
+func (h *Host) handle(ctx context.Context, request []byte) ([]byte, error) {
+	select {
+	case <-h.opened:
+	default:
+		return nil, ErrNotReady
+	}
+	var c call
+	if err := wire.Decode(request, &c); err != nil {
+		return nil, err
+	}
+	a, err := h.serve(ctx, &c)
+	if err != nil {
+		a.Err = *public(err)
+	}
+	return wire.Append(nil, &a), nil
+}
+
+func (h *Host) serve(ctx context.Context, c *call) (a answer, err error) {
+	switch g := h.group(c.Shard); {
+	case c.Renew:
+		err = h.config.RenewCertificate()
+	case c.Command != nil:
+		a.Outcome, err = h.control.propose(ctx, *c.Command)
+	case g == nil:
+		a.Description = new(h.config.Describe())
+		a.Description.ClockDoubted = !h.Clock.Trusted()
+	case !h.Ready():
+		err = ErrNotReady
+	case c.Request != nil:
+		a.Reply, err = g.request(ctx, *c.Request)
+	default:
+		err = g.meter(c.Readings)
+	}
+	return a, err
+}
+
+func (k *call) Code(c *wire.Codec) {
+	wire.Int(c, &k.Shard)
+	wire.Optional(c, &k.Command)
+	wire.Optional(c, &k.Request)
+	wire.Structs(c, &k.Readings)
+	wire.Bool(c, &k.Renew)
+}
+
+func (a *answer) Code(c *wire.Codec) {
+	wire.String(c, &a.Err.Code)
+	wire.String(c, &a.Err.Message)
+	wire.Slice(c, &a.Err.Rows, func(c *wire.Codec, row *schema.RowError) {
+		wire.String(c, &row.Table)
+		wire.String(c, &row.ID)
+		wire.String(c, &row.Message)
+	})
+	a.Outcome.Code(c)
+	wire.Optional(c, &a.Reply)
+	wire.Optional(c, &a.Description)
+}

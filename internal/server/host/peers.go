@@ -1,0 +1,94 @@
+package host
+
+import (
+	"context"
+	"slices"
+	"sync"
+	"time"
+
+	"northmere.example/rebound/internal/replica"
+	"northmere.example/rebound/internal/wire"
+	"northmere.example/rebound/protocol"
+)
+
+const (
+	describeEvery   = 2 * time.Second
+	describeTimeout = time.Second
+)
+
+// Description is what a server tells its peers about itself, beyond what the roster holds.
+type Description struct {
+	Relay              string
+	Version            string
+	CertificateExpires protocol.Instant
+	ClockDoubted       bool
+}
+
+// peers holds the latest description of each member.
+type peers struct {
+	mu    sync.Mutex
+	known map[replica.ServerID]Description
+}
+
+// Description returns what a member last said of itself, or the zero value.
+func (h *Host) Description(of replica.ServerID) Description {
+	h.peers.mu.Lock()
+	defer h.peers.mu.Unlock()
+	return h.peers.known[of]
+}
+
+// watchPeers keeps gateways told of every server's relay, so that they find servers that joined after them.
+func (h *Host) watchPeers(ctx context.Context) {
+	var offered []string
+	for changed := h.Node.Changed(); ctx.Err() == nil; changed = h.Node.Changed() {
+		relays, complete := h.DescribeAll(ctx)
+		if !complete {
+			relays = append(relays, h.config.Relays...)
+		}
+		slices.Sort(relays)
+		if relays = slices.Compact(relays); !slices.Equal(relays, offered) {
+			offered = relays
+			h.Hub.SetCluster(relays, h.config.Clock.Speed)
+		}
+		pause(ctx, describeEvery, changed)
+		pause(ctx, describeEvery/10, nil) // leaders change in bursts
+	}
+}
+
+// DescribeAll asks every member within reach for its description. It returns
+// the relay addresses now known, and whether they are those of all members.
+func (h *Host) DescribeAll(ctx context.Context) (relays []string, complete bool) {
+	ctx, cancel := context.WithTimeout(ctx, describeTimeout)
+	defer cancel()
+	members := h.Node.Status().Members
+	descriptions := make([]Description, len(members))
+	var asking sync.WaitGroup
+	for i, m := range members {
+		if descriptions[i] = h.Description(m.ID); m.Reachable {
+			asking.Go(func() {
+				if a, err := h.call(ctx, m.ID, &call{}); err == nil {
+					descriptions[i] = *a.Description
+				}
+			})
+		}
+	}
+	asking.Wait()
+	known := map[replica.ServerID]Description{}
+	for i, d := range descriptions {
+		if d.Relay != "" {
+			known[members[i].ID], relays = d, append(relays, d.Relay)
+		}
+	}
+	h.peers.mu.Lock()
+	defer h.peers.mu.Unlock()
+	h.peers.known = known
+	return relays, len(members) > 0 && len(relays) == len(members)
+}
+
+// Code implements wire.Coder.
+func (d *Description) Code(c *wire.Codec) {
+	wire.String(c, &d.Relay)
+	wire.String(c, &d.Version)
+	wire.Int(c, &d.CertificateExpires)
+	wire.Bool(c, &d.ClockDoubted)
+}

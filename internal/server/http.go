@@ -1,0 +1,71 @@
+package server
+
+import (
+	"context"
+	"errors"
+	"log/slog"
+	"net/http"
+	"net/http/pprof"
+	"strings"
+	"time"
+
+	"northmere.example/rebound/internal/server/backend"
+	"northmere.example/rebound/schema"
+)
+
+const (
+	profilesPath   = "/debug/pprof/"
+	headerTimeout  = 10 * time.Second
+	idleTimeout    = 2 * time.Minute
+	maxHeaderBytes = 64 << 10
+	// requestGrace is how long a stop waits for requests in hand. Their callers then repeat them elsewhere.
+	requestGrace = 2 * time.Second
+)
+
+// serveHTTP serves routes over TLS on the node's API address, until stop is called.
+func (n *node) serveHTTP(routes http.Handler) (stop func(), err error) {
+	listener, err := n.listen(n.config.API, "operators")
+	if err != nil {
+		return nil, err
+	}
+	web := &http.Server{
+		Handler: routes, TLSConfig: n.credentials.PublicTLS(), ErrorLog: slog.NewLogLogger(n.log.Handler(), slog.LevelDebug),
+		ReadHeaderTimeout: headerTimeout, IdleTimeout: idleTimeout, MaxHeaderBytes: maxHeaderBytes,
+	}
+	go func() {
+		if err := web.ServeTLS(listener, "", ""); !errors.Is(err, http.ErrServerClosed) {
+			n.log.Error("stopped serving HTTP", "error", err)
+		}
+	}()
+	return func() {
+		ctx, cancel := context.WithTimeout(context.Background(), requestGrace)
+		defer cancel()
+		if web.Shutdown(ctx) != nil {
+			web.Close()
+		}
+	}, nil
+}
+
+// requireRole guards a route outside the operator API with the same tokens.
+func requireRole(b *backend.Backend, role schema.Role, next http.Handler) http.Handler {
+	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		operator, err := b.Authenticate(r.Context(), strings.TrimPrefix(r.Header.Get("Authorization"), "Bearer "))
+		switch {
+		case err != nil:
+			w.Header().Set("WWW-Authenticate", "Bearer")
+			http.Error(w, "send an operator's token in the header Authorization: Bearer TOKEN", http.StatusUnauthorized)
+		case !operator.Role.Allows(role):
+			http.Error(w, "this needs the role "+string(role), http.StatusForbidden)
+		default:
+			next.ServeHTTP(w, r)
+		}
+	})
+}
+
+func profiles() http.Handler {
+	routes := http.NewServeMux()
+	routes.HandleFunc(profilesPath, pprof.Index)
+	routes.HandleFunc(profilesPath+"profile", pprof.Profile)
+	routes.HandleFunc(profilesPath+"trace", pprof.Trace)
+	return routes
+}

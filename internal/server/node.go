@@ -1,0 +1,98 @@
+package server
+
+import (
+	"context"
+	"fmt"
+	"log/slog"
+	"net/http"
+	"runtime/debug"
+
+	"northmere.example/rebound/internal/gateway"
+	"northmere.example/rebound/internal/identity"
+	"northmere.example/rebound/internal/relay"
+	"northmere.example/rebound/internal/server/setup"
+)
+
+// node is what servers and gateways have in common.
+type node struct {
+	dir         string
+	config      setup.Config
+	credentials *identity.Credentials
+	log         *slog.Logger
+}
+
+func loadNode(dir string, role identity.NodeRole, log *slog.Logger) (*node, error) {
+	config, err := setup.LoadConfig(dir)
+	if err != nil {
+		return nil, err
+	}
+	if config.Role != role {
+		return nil, fmt.Errorf("%s belongs to a %s; run 'rebound %[2]s' on it", dir, config.Role)
+	}
+	credentials, err := identity.Load(dir)
+	if err != nil {
+		return nil, err
+	}
+	log = log.With("node", config.Name)
+	log.Info("starting", "role", role, "version", Version(), "simulation", config.Cluster.Clock.Simulated())
+	return &node{dir, config, credentials, log}, nil
+}
+
+// Version names this build.
+func Version() string {
+	if info, ok := debug.ReadBuildInfo(); ok {
+		return info.Main.Version
+	}
+	return "unknown"
+}
+
+func (n *node) relays() (addresses []string) {
+	for _, contact := range n.config.Servers {
+		if contact.Relay != "" {
+			addresses = append(addresses, contact.Relay)
+		}
+	}
+	return addresses
+}
+
+// startGateway starts the node's gateway. On a server it reaches local through memory.
+func (n *node) startGateway(local *relay.Hub) (*gateway.Gateway, error) {
+	return gateway.Start(gateway.Config{
+		Address: n.config.Bind(n.config.MQTT), TLS: n.credentials.PublicTLS(),
+		Upstream: relay.Upstream{Servers: n.relays(), TLS: n.credentials.DialTLS(), Local: local},
+	})
+}
+
+// RunGateway runs the gateway in dir until ctx ends. A gateway cannot check an
+// operator's token, so over HTTP it serves only its health and its own counters.
+func RunGateway(ctx context.Context, dir string, log *slog.Logger) error {
+	n, err := loadNode(dir, identity.Gateway, log)
+	if err != nil {
+		return err
+	}
+	debug.SetGCPercent(gateway.GCPercent)
+	devices, err := n.startGateway(nil)
+	if err != nil {
+		return err
+	}
+	defer devices.Close()
+	routes := http.NewServeMux()
+	routes.HandleFunc("GET /healthz", func(http.ResponseWriter, *http.Request) {})
+	routes.HandleFunc("GET /readyz", func(w http.ResponseWriter, _ *http.Request) {
+		if devices.Stats().Servers == 0 {
+			http.Error(w, "no server is within reach", http.StatusServiceUnavailable)
+		}
+	})
+	routes.Handle("GET /metrics", n.metrics(devices))
+	if n.config.Cluster.Clock.Simulated() {
+		routes.Handle(profilesPath, profiles())
+	}
+	stopHTTP, err := n.serveHTTP(routes)
+	if err != nil {
+		return err
+	}
+	defer stopHTTP()
+	n.log.Info("listening for devices", "mqtt", n.config.MQTT, "most", devices.Stats().MaxConnections)
+	<-ctx.Done()
+	return nil
+}
