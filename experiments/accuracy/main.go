@@ -26,13 +26,14 @@ func main() {
 	sensor := flag.Int("sensor", 1, "thermostats' step, in hundredths of a degree")
 	scale := flag.Float64("scale", 1, "multiplies the fleet")
 	seeds := flag.Int64("seeds", 1, "run this many seeds")
+	firstSeed := flag.Int64("first-seed", 0, "starting from this one")
 	each := flag.Bool("each", false, "print every feeder")
 	flag.Parse()
 	s.sensor = protocol.CentiC(*sensor)
 	for _, path := range flag.Args() {
 		var scores []score
 		var worlds []*world.World
-		for seed := range *seeds {
+		for seed := *firstSeed; seed < *firstSeed+*seeds; seed++ {
 			file, err := scenario.Load(path, scenario.Options{Scale: *scale, Seed: &seed})
 			if err != nil {
 				log.Fatal(err)
@@ -87,6 +88,7 @@ func summarize(scores []score, s setup) {
 	line("colder than forecast, C", func(s score) float64 { return s.colder })
 	line("cooling: bias", func(s score) float64 { return s.coolingBias })
 	line("  error in one home", func(s score) float64 { return s.coolingError })
+	line("debt shown over energy withheld", func(s score) float64 { return s.debt })
 	line("true reduction, kW a home", func(s score) float64 { return s.reduction })
 	line("bias of the report, kW a home", func(s score) float64 { return s.bias })
 	line("worst report error over guard: provisional", func(s score) float64 { return s.provisional })

@@ -25,8 +25,10 @@ type score struct {
 	outsideBand                 float64 // share of the cut's minutes
 	// The error in each held home's predicted cooling over the cut, as a share of the mean cooling.
 	coolingBias, coolingError float64
-	colder                    float64
-	others                    []otherLoad
+	// debt is the heat debt that the models show as the cut ends, over the energy that homes truly went without.
+	debt   float64
+	colder float64
+	others []otherLoad
 }
 
 // otherLoad is one transformer's worst quarter hour of recovery, as forecast at the call.
@@ -38,6 +40,7 @@ type otherLoad struct {
 func (t *trial) score() score {
 	s := score{colder: t.atCall.Colder.C(), others: t.otherLoads()}
 	s.coolingBias, s.coolingError = t.coolingError()
+	s.debt = t.debtShown()
 	first := t.world.Start.Minute()
 	minutes := len(t.truths[0].Load)
 	twin, cut := make([]float64, minutes), make([]float64, minutes)
@@ -87,6 +90,22 @@ func (t *trial) coolingError() (bias, spread float64) {
 		}
 	}
 	return bias / cooling, math.Sqrt(spread*homes) / cooling
+}
+
+func (t *trial) debtShown() float64 {
+	var shown, withheld float64
+	first := t.world.Start.Minute()
+	from, until := int((t.start-first)/forecast.BlockMinutes), int((t.end-first)/forecast.BlockMinutes)
+	for i, transformer := range t.atEnd.Transformers {
+		for j, heater := range transformer.Heaters {
+			if energy := t.devices[heater.Slot].energy; until < len(energy) && heater.Mode == protocol.ModePlan {
+				shown += float64(heater.Debt())
+				before := &t.atStart.Transformers[i].Heaters[j]
+				withheld += float64(before.Debt()+before.NormalEnergy(t.start, t.end)) - (energy[until] - energy[from])
+			}
+		}
+	}
+	return shown / withheld
 }
 
 func meanPeak(o *forecast.Outlook, last protocol.Minute) (peak float64) {

@@ -58,6 +58,7 @@ type device struct {
 	// Of a heater:
 	lesson                     checkpoint // where its next lesson begins
 	rest                       float32    // minutes that its compressor must
+	depth                      depth
 	evidence                   evidence
 	house                      house
 	normalError, capacityError float32

@@ -11,8 +11,8 @@
 //   - Each section: the load there would be with no event (shadow.go), and how
 //     often residents override.
 //
-// A house learns only while no plan has touched it for some hours, so an event
-// never teaches the baseline that it is measured against.
+// A house learns its normal draw only while no plan has touched it for some
+// hours, so an event never teaches the baseline that it is measured against.
 //
 // The package is pure: it has no clock, I/O or goroutine. A Models is not safe
 // for concurrent use. Observe only stores a report; Tick does the learning.

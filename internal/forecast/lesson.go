@@ -26,14 +26,20 @@ type checkpoint struct {
 	indoor protocol.CentiC
 }
 
-// lesson is what a house did over a few undisturbed minutes.
+// lesson is what a house did over a few minutes.
 type lesson struct{ hours, watts, indoor, rise float32 }
 
-// pendingLesson returns what the house has done since its checkpoint, if that can be learned from.
+// pendingLesson returns what the house has done since its checkpoint, if that was its ordinary life and is fresh.
 func (d *device) pendingLesson() (lesson, bool) {
+	if !d.undisturbed(d.lesson.at) || d.At.Sub(d.lesson.at) > 30*protocol.OneMinute {
+		return lesson{}, false
+	}
+	return d.sinceCheckpoint()
+}
+
+func (d *device) sinceCheckpoint() (lesson, bool) {
 	during, energy := d.At.Sub(d.lesson.at), d.Drawn-d.lesson.drawn
-	if during < 2*protocol.OneMinute || during > 30*protocol.OneMinute ||
-		!d.undisturbed(d.lesson.at) || !PossibleEnergy(energy, protocol.Watts(d.plant.most()), during) {
+	if during < 2*protocol.OneMinute || during > 3*protocol.Hour || !PossibleEnergy(energy, protocol.Watts(d.plant.most()), during) {
 		return lesson{}, false
 	}
 	l := lesson{hours: hours(during), indoor: celsius(d.indoor+d.lesson.indoor) / 2, rise: celsius(d.indoor - d.lesson.indoor)}
@@ -62,8 +68,28 @@ func (d *device) surveyInto(s *survey, l lesson, a air, typical house) {
 func (d *device) study(l lesson, a air) {
 	heat, lift := d.plant.heat(l.watts, a)*l.hours, (l.indoor-a.balance)*l.hours
 	miss := d.miss(l, a)
+	d.depth = depth{warming: d.depth.warming}
 	d.evidence.fade(lessonKeep)
 	d.evidence.add(heat, lift, l.rise, lessonNoise*max(1, miss*miss/(surprising*surprising)))
+}
+
+// depth is what a cut shows of a house. Its thermostat's short cycles only stir
+// the air, but a long cut draws on the walls too, so a heavy house holds several
+// times the heat that its cycles suggest. This is all that an event teaches.
+type depth struct {
+	// Since the cut began: the heat that the house has given up, and the degrees it has cooled, now and at most.
+	spent, cooled, coldest float32
+	warming                float32 // at the coldest point of its last cut; zero if it has had none
+}
+
+func (d *device) plumb(l lesson, a air) {
+	p := &d.depth
+	p.spent += l.hours * (d.house.loss*(l.indoor-a.balance) - d.plant.heat(l.watts, a))
+	p.cooled -= l.rise
+	const enough = 0.8 // degrees
+	if p.cooled > max(p.coldest, enough) && p.spent > 0 {
+		p.coldest, p.warming = p.cooled, min(max(p.cooled/p.spent, d.house.warming/5), 2*d.house.warming)
+	}
 }
 
 // learn gives each house its lesson. The weather is corrected first, from the
@@ -83,6 +109,8 @@ func (s *section) learn(now protocol.Instant) {
 		s.eachHeater(z, func(d *device) {
 			if l, ok := d.pendingLesson(); ok {
 				d.study(l, a)
+			} else if l, ok := d.sinceCheckpoint(); ok && !d.undisturbed(d.lesson.at) {
+				d.plumb(l, a)
 			}
 			if d.At.Sub(d.lesson.at) >= 2*protocol.OneMinute {
 				d.lesson = checkpoint{at: d.At, drawn: d.Drawn, indoor: d.indoor}

@@ -157,7 +157,7 @@ func (t *transformer) forecast(view *Transformer, now protocol.Instant, c *clima
 	view.ID, view.Limit, view.Meter = t.id, t.limit, t.meter.state(now)
 	view.Metered, view.MeteredAt = t.meter.trusted, t.meter.trustedAt
 	quick, slow := t.departures(now)
-	// A surge that has begun may or may not end as expected.
+	// A surge that has begun may not end as expected, and a lull may end at once.
 	surge := max(quick+slow, 0)
 	swing := t.swing.value
 	if view.Meter != MeterLive {
@@ -167,7 +167,7 @@ func (t *transformer) forecast(view *Transformer, now protocol.Instant, c *clima
 		middle := middleOf(c.start, block)
 		usual := t.usualLoad(middle, c.outdoor[block])
 		view.Other[block] = protocol.Watts(usual + quick + slow)
-		lapsed := max(surge-quick-slow, 0) / 2
+		lapsed := (max(surge-quick-slow, 0) - min(quick, 0)) / 2
 		variance := t.variance[hourOf(middle)] + swing + commonError*commonError*usual*usual + lapsed*lapsed
 		view.Error[block] = protocol.Watts(math.Sqrt(float64(variance)))
 		quick *= 1 - float32(BlockMinutes)/quickLasts

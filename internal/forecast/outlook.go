@@ -1,6 +1,7 @@
 package forecast
 
 import (
+	"cmp"
 	"math"
 
 	"northmere.example/rebound/internal/grid"
@@ -244,7 +245,7 @@ func (d *device) heater(slot grid.Slot, z *zone, climate *climate) Heater {
 		Slot: slot, Heard: d.heard, Mode: d.Mode, Power: d.Power,
 		Indoor: d.indoor, Setpoint: d.setpoint, Deadband: protocol.CentiC(100 * z.deadband()),
 		NormalError: d.normalError, CapacityError: d.capacityError,
-		house: d.house, plant: d.plant, climate: climate,
+		house: house{warming: cmp.Or(d.depth.warming, d.house.warming), loss: d.house.loss}, plant: d.plant, climate: climate,
 	}
 }
 
