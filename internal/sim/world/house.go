@@ -160,8 +160,11 @@ func (h *plainHouse) restart(timer protocol.Millis) {
 
 // Prospect is what a home would give if its heating went off and its battery covered its load.
 type Prospect struct {
-	Devices []Device
-	KW      float64
+	Devices    []Device
+	KW         float64
+	FloorBelow protocol.CentiC
+	// Cover is the discharge limit under which its battery covers the home's load.
+	Cover protocol.Watts
 }
 
 // Prospects returns, for each enrolled home on a transformer, its expected cut in minute m.
@@ -170,8 +173,13 @@ func (w *World) Prospects(t int, m protocol.Minute) []Prospect {
 	c := w.conditions(w.feederOf(t).climate, w.withinRun(m))
 	var prospects []Prospect
 	for home, traits := range w.homesOn(t) {
-		kw := traits.duty(&c)*traits.heater.Rated.KW() + min(traits.meanBaseKW(&c), traits.battery.spec.Rated.KW())
-		prospects = append(prospects, Prospect{traits.devices(home), kw})
+		cover := traits.battery.spec.Rated
+		covered := min(watts(traits.meanBaseKW(&c)), cover)
+		if traits.battery.spec.MayExport {
+			cover = covered
+		}
+		kw := traits.duty(&c)*traits.heater.Rated.KW() + covered.KW()
+		prospects = append(prospects, Prospect{traits.devices(home), kw, traits.floorBelow, cover})
 	}
 	return prospects
 }

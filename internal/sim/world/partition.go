@@ -122,14 +122,17 @@ func (p *Partition) PortOf(d Device) (Port, bool) {
 // Connected reports whether a device's link is up.
 func (p *Partition) Connected(port Port) bool { return p.nodes[port].up }
 
-// Next returns when the partition next has something to do.
+// Next returns when the partition next has something to do, or timed.Never if that is not before the run's end.
 func (p *Partition) Next() protocol.Instant {
-	return min(p.nextTick, p.events.Next(), p.reports.next, p.readings.Next())
+	if next := min(p.nextTick, p.events.Next(), p.reports.next, p.readings.Next()); next < p.world.End {
+		return next
+	}
+	return timed.Never
 }
 
-// Advance does everything that is due up to and including the moment to, but not at or after the run's end.
+// Advance does everything that is due up to and including the moment to.
 func (p *Partition) Advance(to protocol.Instant) {
-	for next := p.Next(); next <= to && next < p.world.End; next = p.Next() {
+	for next := p.Next(); next <= to && next != timed.Never; next = p.Next() {
 		p.now = max(p.now, next)
 		switch next {
 		case p.nextTick:

@@ -122,6 +122,9 @@ func (w *World) misplaceHomes() {
 	}
 }
 
+// Strays returns the homes that the utility's map wrongly puts on a transformer.
+func (w *World) Strays(transformer int) []int { return w.strays[transformer] }
+
 // TransformerOf returns the transformer that truly serves a home.
 func (w *World) TransformerOf(home int) int {
 	return sort.Search(len(w.Transformers), func(t int) bool { return w.Transformers[t].FirstHome > home }) - 1

@@ -1,0 +1,202 @@
+package virtual
+
+import (
+	"northmere.example/rebound/internal/check"
+	"northmere.example/rebound/internal/grid"
+	"northmere.example/rebound/internal/owner"
+	"northmere.example/rebound/internal/record"
+	"northmere.example/rebound/internal/shard"
+	"northmere.example/rebound/internal/sim/operator"
+	"northmere.example/rebound/internal/sim/timed"
+	"northmere.example/rebound/internal/sim/world"
+	"northmere.example/rebound/protocol"
+	"northmere.example/rebound/schema"
+)
+
+// shardHost runs one shard's state and its owner, as a server would.
+type shardHost struct {
+	number grid.Shard
+	state  *shard.State
+	index  uint64
+	log    commitLog[*shard.Command]
+
+	// The cluster sets lead while the cell is at rest, and the host follows when it next works.
+	lead, following lead
+	owner           *owner.Owner // nil while there is none
+	tickAt          protocol.Instant
+	poked           bool // there has been input since the last tick
+
+	requests []*owner.Request
+	replies  []owner.Reply
+
+	gateway *gateway
+	devices []deviceRoute // by slot
+}
+
+type deviceRoute struct {
+	port world.Port
+	sent protocol.Version // the last plan logged as sent
+}
+
+// wake has the host work at the given moment, or sooner.
+func (h *shardHost) wake(at protocol.Instant) { h.tickAt = min(h.tickAt, at) }
+
+func (h *shardHost) next() protocol.Instant { return min(h.tickAt, h.log.next()) }
+
+func (h *shardHost) work(now protocol.Instant) {
+	if !h.poked && h.next() > now {
+		return
+	}
+	if h.following != h.lead {
+		h.changeOwner(now)
+	}
+	if h.poked, h.tickAt = false, timed.Never; h.owner == nil {
+		return
+	}
+	clock := now.Add(h.following.skew)
+	for h.log.next() <= now {
+		h.owner.Applied(clock, h.apply(now, h.log.take()))
+	}
+	for _, request := range h.requests {
+		h.owner.Request(clock, request)
+	}
+	h.requests, h.tickAt = nil, now.Add(protocol.Second)
+	if more := h.owner.Tick(clock); more {
+		h.tickAt = now.Add(h.gateway.pace)
+	}
+	effects := h.owner.Take()
+	for _, command := range effects.Proposals {
+		h.log.propose(now, command)
+	}
+	for _, downlink := range effects.Downlinks {
+		h.send(now, downlink)
+	}
+	h.replies = append(h.replies, effects.Replies...)
+}
+
+// changeOwner drops the owner with all its soft state, and builds the next from the replicated state alone.
+func (h *shardHost) changeOwner(now protocol.Instant) {
+	for _, command := range h.log.interrupt() {
+		h.apply(now, command)
+	}
+	if h.following, h.owner = h.lead, nil; h.lead.term != 0 {
+		h.owner = owner.New(h.state, h.lead.term, now.Add(h.lead.skew))
+	}
+}
+
+// apply also shows the judge what the command added to the record.
+func (h *shardHost) apply(now protocol.Instant, command *shard.Command) *shard.Result {
+	h.index++
+	result := h.state.Apply(command, h.following.term, h.index)
+	h.route(result.Devices)
+	h.route(result.Disconnect)
+	var everything record.Selection
+	for i := range result.Record.Blocks {
+		_ = everything.Expand(&result.Record.Blocks[i], func(entry schema.Entry) error { // which fails only if this does
+			if evidence, ok := operator.Evidence(entry); ok {
+				evidence.At = now
+				h.gateway.log(evidence)
+			}
+			return nil
+		})
+	}
+	return result
+}
+
+// route points the gateway at the devices that have come to this shard, and away from those of slots that have gone.
+func (h *shardHost) route(slots []grid.Slot) {
+	routes := h.gateway.routes
+	if len(routes) == 0 {
+		return
+	}
+	for slot := len(h.devices); slot < len(h.state.Devices); slot++ {
+		device, _ := world.ParseDevice(h.state.Devices[slot].ID)
+		port, here := h.gateway.partition.PortOf(device)
+		if !here {
+			panic("virtual: " + device.ID() + " is enrolled in a shard outside its cell")
+		}
+		h.devices, routes[port] = append(h.devices, deviceRoute{port: port}), route{h, grid.Slot(slot)}
+	}
+	for _, slot := range slots {
+		if to := &routes[h.devices[slot].port]; h.state.Devices[slot].Standing != shard.Gone {
+			*to = route{h, slot}
+		} else if *to == (route{h, slot}) {
+			*to = route{}
+		}
+	}
+}
+
+func (h *shardHost) send(now protocol.Instant, downlink owner.Downlink) {
+	to := &h.devices[downlink.Slot]
+	if plan := downlink.Plan; plan != nil && plan.Version != to.sent {
+		device := &h.state.Devices[downlink.Slot]
+		if err := plan.Validate(); err != nil {
+			panic("virtual: " + device.ID + " was sent a plan that no device would decode: " + err.Error())
+		}
+		to.sent = plan.Version
+		h.gateway.log(check.Entry{At: now, Kind: check.Sent, Device: device.ID, Transformer: h.state.Transformers[device.Transformer].ID, Plan: plan})
+	}
+	h.gateway.partition.Send(now, to.port, downlink.Downlink)
+}
+
+// gateway is the product's service in one cell: it joins the cell's devices to their shards.
+type gateway struct {
+	*cell
+	shards []*shardHost
+	routes []route // by port
+	// pace is how long an owner takes over one piece of work, such as planning a section.
+	pace protocol.Millis
+}
+
+type route struct {
+	shard *shardHost // nil if the device is not enrolled
+	slot  grid.Slot
+}
+
+func (g *gateway) open(c *cell) {
+	g.cell, g.routes = c, make([]route, c.partition.Ports())
+	for _, h := range g.shards {
+		h.gateway = g
+		h.route(nil)
+	}
+}
+
+func (g *gateway) log(entry check.Entry) { g.judge.Add(entry) }
+
+// Uplink implements world.Network.
+func (g *gateway) Uplink(now protocol.Instant, from world.Port, report *protocol.Report) bool {
+	to := g.routes[from]
+	h := to.shard
+	if h == nil || h.owner == nil || h.lead != h.following {
+		return false
+	}
+	h.owner.Report(now.Add(h.following.skew), to.slot, report)
+	h.poked = true
+	return true
+}
+
+// Meters implements world.Network.
+func (g *gateway) Meters(now protocol.Instant, readings []grid.MeterReading) {
+	for _, h := range g.shards {
+		for i := 0; h.owner != nil && i < len(readings); i++ {
+			h.owner.Meter(now.Add(h.following.skew), readings[i])
+		}
+	}
+}
+
+// Connection implements world.Network. An owner knows of a device only through its reports.
+func (g *gateway) Connection(protocol.Instant, world.Port, world.Change) {}
+
+func (g *gateway) work(now protocol.Instant) {
+	for _, h := range g.shards {
+		h.work(now)
+	}
+}
+
+func (g *gateway) next() protocol.Instant {
+	next := timed.Never
+	for _, h := range g.shards {
+		next = min(next, h.next())
+	}
+	return next
+}
