@@ -61,7 +61,9 @@ func newProduct(s *simulation) *product {
 		state: control.New(shardCount), log: commitLog[controlEntry]{chance: root.For(0)}, open: map[uint64]openRequest{},
 	}
 	for number := 1; number <= shardCount; number++ {
-		p.shards = append(p.shards, &shardHost{number: grid.Shard(number), state: shard.New(), log: commitLog[*shard.Command]{chance: root.For(number)}})
+		p.shards = append(p.shards, &shardHost{
+			number: grid.Shard(number), state: shard.New(), tickAt: s.now, log: commitLog[*shard.Command]{chance: root.For(number)},
+		})
 	}
 	return p
 }
