@@ -15,6 +15,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"northmere.example/rebound/internal/check"
+	"northmere.example/rebound/internal/sim/live"
 	"northmere.example/rebound/internal/sim/report"
 	"northmere.example/rebound/internal/sim/scenario"
 	"northmere.example/rebound/internal/sim/virtual"
@@ -25,11 +26,12 @@ import (
 func init() { register(groupSimulate, newSimCommand) }
 
 // simCommands holds the constructors of the sim command's subcommands.
-var simCommands = []func() *cobra.Command{newSimRunCommand}
+var simCommands = []func() *cobra.Command{newSimRunCommand, newSimCheckCommand, newSimLoadCommand, newSimMergeCommand}
 
 // simModes holds the ways to run a scenario, by the name that --mode gives.
 var simModes = map[string]func(context.Context, *world.World, *simRun) (*check.Run, *check.Result, error){
 	virtual.Mode: runVirtual,
+	live.Mode:    runLive,
 }
 
 func newSimCommand() *cobra.Command {
@@ -46,6 +48,7 @@ type simRun struct {
 	history             bool
 	seed                int64
 	scenario            scenario.Options
+	live                liveFlags
 	stderr              io.Writer
 }
 
@@ -68,6 +71,7 @@ func newSimRunCommand() *cobra.Command {
 	set.Float64Var(&flags.scenario.Speed, "speed", 0, "in live mode, replace the scenario's clock_speedup_x")
 	set.StringVar(&flags.scenario.Until, "until", "", "stop early, at a time such as 'd1 18:00'")
 	set.BoolVar(&flags.history, "history", false, "also write the raw record, which 'rebound sim check' judges")
+	flags.live.declare(set)
 	return command
 }
 
@@ -81,6 +85,9 @@ func (r *simRun) run(command *cobra.Command, args []string) error {
 	s, err := scenario.Load(args[0], r.scenario)
 	if err != nil {
 		return exitError{2, err}
+	}
+	if r.live.part != "" {
+		return r.runPart(command, world.New(s))
 	}
 	if err := errors.Join(os.MkdirAll(r.out, 0o755), check.ClearHistory(r.out)); err != nil {
 		return exitError{2, fmt.Errorf("--out: %w", err)}
@@ -114,6 +121,10 @@ func presentRun(stdout io.Writer, out string, run *check.Run, result *check.Resu
 	}
 	report.Summary(stdout, result)
 	fmt.Fprintf(stdout, "Charts: %s\n", filepath.Join(out, report.PageName))
+	return verdict(result)
+}
+
+func verdict(result *check.Result) error {
 	if !result.PromisesHeld() {
 		return errors.New("a promise was broken")
 	}

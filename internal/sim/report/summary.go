@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"io"
 	"strings"
+	"text/tabwriter"
 
 	"northmere.example/rebound/internal/check"
 )
@@ -58,4 +59,21 @@ func list(names []string) string {
 		return "none"
 	}
 	return strings.Join(names, ", ")
+}
+
+// Compare prints the worst transformer load of each run, side by side.
+func Compare(w io.Writer, runs ...Yardstick) {
+	table := tabwriter.NewWriter(w, 0, 0, 3, ' ', 0)
+	fmt.Fprintln(table, "\tkW delivered\tworst transformer\tadded overload")
+	for _, run := range runs {
+		r, delivered := run.Result, 0.0
+		for _, e := range r.Events {
+			if e.Firm != nil {
+				delivered = max(delivered, *e.Firm*float64(r.Homes))
+			}
+		}
+		fmt.Fprintf(table, "%s\t%.0f\t%s of its limit\t%d of %d transformers\n",
+			run.Name, delivered, figure("%.0f%%", r.WorstLoadPct), r.AddedOverloadTransformers, r.Transformers)
+	}
+	table.Flush()
 }

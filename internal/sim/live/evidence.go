@@ -1,0 +1,115 @@
+package live
+
+import (
+	"cmp"
+	"context"
+	"maps"
+	"reflect"
+	"slices"
+
+	"northmere.example/rebound/internal/check"
+	"northmere.example/rebound/internal/sim/operator"
+	"northmere.example/rebound/internal/sim/world"
+	"northmere.example/rebound/protocol"
+	"northmere.example/rebound/schema"
+)
+
+// evidence joins a street's own log with the dispatcher's record.
+type evidence struct {
+	*street
+	// acknowledged holds when each device first told of each version.
+	acknowledged map[deviceVersion]protocol.Instant
+	inRecord     map[deviceVersion]bool
+	recorded     []check.Entry
+}
+
+type deviceVersion struct {
+	device  string
+	version protocol.Version
+}
+
+func (s *street) judge(ctx context.Context, judge *check.Judge) (*check.Tally, error) {
+	e := evidence{street: s, acknowledged: map[deviceVersion]protocol.Instant{}, inRecord: map[deviceVersion]bool{}}
+	for _, entry := range s.log {
+		if entry.Kind == check.Acknowledged || entry.Kind == check.Declined {
+			e.acknowledged[deviceVersion{entry.Device, entry.Version}] = entry.At
+		}
+	}
+	ledgers := map[string]bool{}
+	for _, t := range s.transformers {
+		ledgers[world.TransformerID(t)] = true
+	}
+	for _, home := range s.part.world.Fleet(s.transformers).Homes {
+		ledgers[home.Transformer] = true // where the utility's map puts it
+	}
+	for _, transformer := range slices.Sorted(maps.Keys(ledgers)) {
+		if err := e.readRecord(ctx, transformer); err != nil {
+			return nil, err
+		}
+	}
+	e.addUnrecordedPlans()
+	slices.SortStableFunc(s.log, func(a, b check.Entry) int { return cmp.Compare(a.At, b.At) })
+	s.log = append(s.log, e.recorded...)
+	s.homes.Finish()
+	for _, entry := range s.log {
+		judge.Add(entry)
+	}
+	return judge.Finish()
+}
+
+// readRecord logs one transformer's bookings. Every released plan counts as sent, since
+// one that went to a dead connection cannot be seen from here.
+//
+// A server's clock and this machine's can differ by more than a message takes,
+// so times are moved as little as keeps cause before effect: a booking follows
+// the acknowledgements committed before it, and precedes the arrival of its plans.
+func (e *evidence) readRecord(ctx context.Context, transformer string) error {
+	var bookings []check.Entry
+	var after protocol.Instant
+	err := e.part.admin.Record(ctx, schema.RecordQuery{Transformer: transformer}, func(entry schema.Entry) error {
+		port, ours := e.portOf(entry.Device)
+		after = max(after, protocol.InstantOf(entry.At), e.acknowledged[deviceVersion{entry.Device, entry.Version}])
+		fact, known := operator.Evidence(entry)
+		switch {
+		case known && fact.Kind == check.Headroom:
+			fact.At = after
+			bookings = append(bookings, fact)
+		case !known || !ours:
+		case fact.Kind != check.RecordedPlan:
+			e.recorded = append(e.recorded, fact)
+		default:
+			if came := e.lines[port].find(fact.Version); came == nil || reflect.DeepEqual(came.plan, entry.Plan) {
+				e.inRecord[deviceVersion{entry.Device, fact.Version}] = true
+				e.recorded = append(e.recorded, fact)
+				bookings = append(bookings, check.Entry{At: after, Kind: check.Sent, Transformer: transformer, Device: entry.Device, Plan: entry.Plan})
+			}
+		}
+		return nil
+	})
+	before := protocol.Instant(1 << 62)
+	for i, booking := range slices.Backward(bookings) {
+		if port, ours := e.portOf(booking.Device); ours {
+			if came := e.lines[port].find(booking.Plan.Version); came != nil {
+				before = min(before, came.at-1)
+			}
+		}
+		before = min(before, booking.At)
+		bookings[i].At = before
+	}
+	// The cluster goes on planning while its record is read.
+	e.log = append(e.log, slices.DeleteFunc(bookings, func(b check.Entry) bool { return b.At >= e.part.world.End })...)
+	return err
+}
+
+// addUnrecordedPlans logs the plans that arrived and are missing from the record, or differ there.
+func (e *evidence) addUnrecordedPlans() {
+	for port := range e.lines {
+		d := e.homes.Device(world.Port(port))
+		for _, came := range e.lines[port].arrived {
+			if !e.inRecord[deviceVersion{d.ID(), came.plan.Version}] {
+				transformer := world.TransformerID(e.part.world.TransformerOf(d.Home()))
+				e.log = append(e.log, check.Entry{At: came.at - 1, Kind: check.Sent, Transformer: transformer, Device: d.ID(), Plan: came.plan})
+			}
+		}
+	}
+}

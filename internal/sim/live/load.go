@@ -1,0 +1,82 @@
+package live
+
+import (
+	"context"
+	"fmt"
+	"runtime"
+	"slices"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"northmere.example/rebound/client"
+	"northmere.example/rebound/internal/fleetcsv"
+	"northmere.example/rebound/internal/grid"
+	"northmere.example/rebound/internal/sim/world"
+	"northmere.example/rebound/schema"
+)
+
+const (
+	// A large fleet gets fewer hours of history, to keep the upload to minutes.
+	maxHistoryRows        = 15_000_000
+	minHistoryIntervals   = 24
+	transformersPerUpload = 100
+)
+
+// Load gives a cluster what a utility has before a run: the fleet, the forecast and some history.
+func Load(ctx context.Context, w *world.World, profile client.Config) error {
+	admin, err := client.New(patiently(profile))
+	if err != nil {
+		return err
+	}
+	defer admin.Close()
+	status, err := admin.Status(ctx)
+	if err != nil {
+		return err
+	}
+	if !status.Now.Equal(w.Start.Time()) {
+		return fmt.Errorf("the cluster's clock must stand at the start of the run: found it with 'rebound init --simulate-from %s --speed %g'",
+			w.Start.Time().Format(time.RFC3339), w.Run.Speedup)
+	}
+	all := w.Part(0, 1)
+	if _, err := admin.ImportFleet(ctx, fleetcsv.WriteFleet(w.Fleet(all)), schema.ImportOptions{}); err != nil {
+		return fmt.Errorf("loading the fleet: %w", err)
+	}
+	if _, err := admin.ImportWeather(ctx, fleetcsv.WriteWeather(w.Forecast()), schema.ImportOptions{}); err != nil {
+		return fmt.Errorf("loading the weather: %w", err)
+	}
+	intervals := max(maxHistoryRows/max(w.Homes, 1), minHistoryIntervals)
+	group, ctx := errgroup.WithContext(ctx)
+	group.SetLimit(runtime.GOMAXPROCS(0))
+	for transformers := range slices.Chunk(all, transformersPerUpload) {
+		group.Go(func() error {
+			var histories []grid.History
+			for _, t := range transformers {
+				histories = append(histories, latest(w.History(t), intervals))
+			}
+			if _, err := admin.ImportHistory(ctx, fleetcsv.WriteHistory(histories), schema.ImportOptions{}); err != nil {
+				return fmt.Errorf("loading history: %w", err)
+			}
+			return nil
+		})
+	}
+	return group.Wait()
+}
+
+// latest returns the last intervals of h.
+func latest(h grid.History, intervals int) grid.History {
+	length := len(h.Load)
+	for _, d := range h.Devices {
+		length = max(length, len(d.Power))
+	}
+	drop := max(length-intervals, 0)
+	for range drop {
+		h.Start += h.Interval
+	}
+	h.Load = h.Load[min(drop, len(h.Load)):]
+	for i := range h.Devices {
+		d := &h.Devices[i]
+		d.Power, d.Indoor = d.Power[min(drop, len(d.Power)):], d.Indoor[min(drop, len(d.Indoor)):]
+	}
+	return h
+}

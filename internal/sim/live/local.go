@@ -1,0 +1,166 @@
+package live
+
+import (
+	"bufio"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"slices"
+	"strings"
+	"time"
+
+	"northmere.example/rebound/internal/check"
+	"northmere.example/rebound/internal/server/local"
+	"northmere.example/rebound/internal/sim/world"
+)
+
+const (
+	// These keep each process under 20,000 open files, with room for batteries, second connections and a lost server.
+	homesPerPart    = 13_000
+	homesPerGateway = 13_000
+	startMargin     = 300 * time.Millisecond
+	// Ready is the line with which a part that waits for its start time says that its devices are connected.
+	Ready = "ready"
+)
+
+// Local says how to run a whole scenario on this machine.
+type Local struct {
+	Out      string
+	History  bool
+	Progress io.Writer
+	// PartCommand is a command line that runs this scenario. The flags that make it one part are added.
+	PartCommand []string
+	// Cluster may set the program, a prefix, the environment and the number of shards.
+	Cluster local.Options
+	// Started, if set, is called when the clock is about to run.
+	Started func(*local.Cluster)
+	// Finished, if set, is called after the run, while the cluster is still up.
+	Finished func(*local.Cluster, *check.Run, []*check.Tally) error
+}
+
+// RunLocal starts a cluster, loads it, and plays the whole scenario. Server logs stay in Out/cluster.
+func RunLocal(ctx context.Context, w *world.World, options Local) (*check.Run, []*check.Tally, error) {
+	cluster, err := startCluster(ctx, w, options)
+	if err != nil {
+		return nil, nil, err
+	}
+	defer func() {
+		cluster.Close()
+		for _, p := range cluster.Nodes() {
+			_ = errors.Join(os.RemoveAll(p.Dir), os.RemoveAll(oldDisk(p))) // a leftover is harmless, and the next run clears it
+		}
+	}()
+	began := time.Now()
+	if err := Load(ctx, w, cluster.Profile); err != nil {
+		return nil, nil, err
+	}
+	fmt.Fprintf(options.Progress, "Loaded %d homes on %d transformers, with history, in %.1f s\n", w.Homes, len(w.Transformers), time.Since(began).Seconds())
+	lead := &part{world: w, servers: newServers(cluster), Part: Part{
+		Count: 1 + (w.Homes-1)/homesPerPart, Profile: cluster.Profile, Out: options.Out, History: options.History, Progress: options.Progress,
+	}}
+	for _, p := range cluster.Nodes() {
+		lead.Gateways = append(lead.Gateways, p.MQTT)
+	}
+	if err := lead.servers.keepOldDisks(w.Timeline); err != nil {
+		return nil, nil, err
+	}
+	run, tallies, err := lead.runWithOthers(ctx, options)
+	if err == nil && options.Finished != nil {
+		err = options.Finished(cluster, run, tallies)
+	}
+	return run, tallies, err
+}
+
+func startCluster(ctx context.Context, w *world.World, options Local) (*local.Cluster, error) {
+	spec := options.Cluster
+	spec.Dir, spec.Servers, spec.TimeZone, spec.Clock = filepath.Join(options.Out, "cluster"), w.Run.Servers, w.Run.TimeZone, ClockFor(w)
+	spec.Gateways = max(1+(w.Homes-1)/homesPerGateway-(spec.Servers+1)/2, 0)
+	if err := clearCluster(spec.Dir); err != nil {
+		return nil, err
+	}
+	cluster, err := local.Start(ctx, spec)
+	if err == nil {
+		fmt.Fprintf(options.Progress, "Started %d server and %d gateway processes; their logs are in %s\n", spec.Servers, spec.Gateways, spec.Dir)
+	}
+	return cluster, err
+}
+
+// clearCluster empties dir, provided that an earlier run made it. It could be someone's real cluster.
+func clearCluster(dir string) error {
+	marker := filepath.Join(dir, "simulated")
+	if _, err := os.Stat(dir); err == nil {
+		if _, err := os.Stat(marker); err != nil {
+			return fmt.Errorf("%s was not made by a simulation; move it, or choose another --out", dir)
+		}
+	}
+	return errors.Join(os.RemoveAll(dir), os.MkdirAll(dir, 0o700), os.WriteFile(marker, nil, 0o600))
+}
+
+// runWithOthers plays part 0, and every other part in a process of its own.
+func (p *part) runWithOthers(ctx context.Context, options Local) (*check.Run, []*check.Tally, error) {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	others := make([]*partProcess, p.Count-1)
+	for i := range others {
+		var err error
+		if others[i], err = p.spawn(ctx, options.PartCommand, i+1); err != nil {
+			return nil, nil, err
+		}
+	}
+	p.Start = func() (time.Time, error) {
+		for _, other := range others {
+			if line, _ := other.said.ReadString('\n'); strings.TrimSpace(line) != Ready {
+				return time.Time{}, fmt.Errorf("a part failed to start: %w", other.Wait())
+			}
+		}
+		if options.Started != nil {
+			options.Started(p.servers.cluster)
+		}
+		origin := time.Now().Add(startMargin + time.Duration(len(others))*startMargin/10)
+		for _, other := range others {
+			fmt.Fprintln(other.told, origin.Format(time.RFC3339Nano))
+		}
+		return origin, nil
+	}
+	run, tally, err := p.run(ctx)
+	if err != nil {
+		return nil, nil, err
+	}
+	for _, other := range others {
+		if err := other.Wait(); err != nil {
+			return nil, nil, fmt.Errorf("a part failed: %w", err)
+		}
+	}
+	if err := SavePart(p.Part, run, tally); err != nil {
+		return nil, nil, err
+	}
+	defer os.RemoveAll(filepath.Join(p.Out, partsDir))
+	return MergeParts(p.Out)
+}
+
+type partProcess struct {
+	*exec.Cmd
+	told io.Writer
+	said *bufio.Reader
+}
+
+func (p *part) spawn(ctx context.Context, command []string, index int) (*partProcess, error) {
+	line := slices.Concat(command, []string{
+		"--part", fmt.Sprintf("%d/%d", index+1, p.Count), "--profile", p.servers.cluster.ProfilePath(),
+		"--gateways", strings.Join(p.Gateways, ","), "--start-at", "-",
+	})
+	process := exec.CommandContext(ctx, line[0], line[1:]...)
+	process.Stderr = os.Stderr
+	// Dozens of parts share the machine with the cluster that is being timed.
+	process.Env = append(os.Environ(), "GOMAXPROCS=2")
+	told, inErr := process.StdinPipe()
+	said, outErr := process.StdoutPipe()
+	if err := errors.Join(inErr, outErr); err != nil {
+		return nil, err
+	}
+	return &partProcess{process, told, bufio.NewReader(said)}, process.Start()
+}
