@@ -64,9 +64,9 @@ func (r *Reader) addTransformer(row *row) {
 	limitKW := row.optionalNumber("limit_kw", bounds{0.001, maxLimitOverNameplate * nameplateKW}, nameplateKW)
 	r.fleet.Transformers = append(r.fleet.Transformers, grid.Transformer{
 		ID:          id,
-		Feeder:      row.name("feeder"),
-		Region:      row.optionalName("region", ""),
-		WeatherZone: row.optionalName("weather_zone", defaultZone),
+		Feeder:      row.group("feeder", row.name("feeder")),
+		Region:      row.group("region", row.optionalName("region", "")),
+		WeatherZone: row.group("weather_zone", row.optionalName("weather_zone", defaultZone)),
 		Nameplate:   scaled[protocol.Watts](nameplateKW, 1000),
 		Limit:       scaled[protocol.Watts](limitKW, 1000),
 		OtherHomes:  int32(otherHomes),

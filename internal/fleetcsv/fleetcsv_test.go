@@ -106,8 +106,10 @@ func TestFaultsNameTheLineAndTheFix(t *testing.T) {
 		{"transformers", transformers + "T1,f,50,\n\nT1,f,25,\n", "line 4 (T1): this transformer_id is also on line 2"},
 		{"transformers", transformers + "T1,f,\"1,250\",\n", "give the option decimal"},
 		{"transformers", "transformer_id;feeder;kva\nT1;f;1.250\n", "give the option decimal"},
-		{"transformers", transformers + "T1,f,37,5,40\n", "it has 5 cells and the header has 4"},
-		{"transformers", transformers + "T1,f,50\n", "it has 3 cells and the header has 4"},
+		{"transformers", transformers + "T1,f,37,5,40\n", "the header has 4 cells and this row has 5"},
+		{"transformers", transformers + "T1,f,50\n", "the header has 4 cells and this row has 3"},
+		{"transformers", transformers + "T1,Mill Road,50,\nT2,MILL\u00a0ROAD,50,\n", `"MILL ROAD" is spelt "Mill Road" above`},
+		{"transformers", "transformer_id,feeder,kva\rT1,f,50\r", "no LF or CRLF ending"},
 		{"transformers", transformers + "T1,f,50 kVA,\n", "is not a number"},
 		{"transformers", transformers + "T1,f,Inf,\n", "it must be from"},
 		{"transformers", transformers + "T1,f,50,60000\n", "limit_kw is 60000"},
@@ -138,6 +140,7 @@ func TestTimesAreRightOrRefused(t *testing.T) {
 		{"2027-07-18 17:30", newYork, "", "2027-07-18 21:30"},
 		{"2027-01-18 24:00", "-05:00", "", "2027-01-19 05:00"},
 		{"1/18/2027 12:30 AM", "UTC", "", "2027-01-18 00:30"},
+		{"02-JAN-2027 17:30", "UTC", "", "2027-01-02 17:30"},
 		{"02.01.2027 17:30", "UTC", "", "2027-01-02 17:30"},
 		{"01/02/27 5:30:00 PM", "UTC", "dmy", "2027-02-01 17:30"},
 		{"2027-03-14 03:00", newYork, "", "2027-03-14 07:00"},
@@ -170,12 +173,16 @@ func TestHistoryJoinsSeriesOfDifferentIntervals(t *testing.T) {
 	got, err := readHistory(fleetcsv.Files{
 		"meter_history": []byte("transformer_id,interval_end,load_kw\n" +
 			"t,2027-01-18 01:30Z,30\nt,2027-01-18 00:30Z,10\nt,2027-01-18 00:30Z,10\nt,2027-01-18 02:00Z,NA\n"),
-		"device_history": []byte("device_id,interval_end,power_kw\nd,2027-01-18 00:15Z,1\nd,2027-01-18 00:30Z,3\nd,2027-01-18 00:45Z,0.5\n"),
+		"device_history": []byte("device_id,interval_end,power_kw\nd,2027-01-18 00:15Z,1\nd,2027-01-18 00:30Z,3\nd,2027-01-18 00:45Z,0.5\n" +
+			"d-lone,2027-01-18 01:00Z,1\n"),
 	})
 	want := []grid.History{{
 		Transformer: "t", Start: minute("2027-01-18 00:00"), Interval: 30,
-		Load:    []protocol.Watts{10_000, grid.Missing, 30_000, grid.Missing},
-		Devices: []grid.DeviceHistory{{Device: "d", Power: []protocol.Watts{2000, 500, grid.Missing, grid.Missing}}},
+		Load: []protocol.Watts{10_000, grid.Missing, 30_000, grid.Missing},
+		Devices: []grid.DeviceHistory{
+			{Device: "d", Power: []protocol.Watts{2000, 500, grid.Missing, grid.Missing}},
+			{Device: "d-lone", Power: []protocol.Watts{grid.Missing, 1000, grid.Missing, grid.Missing}},
+		},
 	}}
 	if err != nil || !reflect.DeepEqual(got, want) {
 		t.Fatalf("got %+v, %v", got, err)

@@ -115,8 +115,7 @@ type frame struct {
 	count           int
 }
 
-// frameOf returns the finest frame that every series can fill. Each series' own
-// interval is the longest that divides both its gaps and the hour.
+// frameOf returns the finest frame that every series can fill.
 func frameOf(series [][]sample) frame {
 	var interval, coarsest protocol.Minute = 1, 0
 	var first, last, anchor protocol.Minute
@@ -124,10 +123,7 @@ func frameOf(series [][]sample) frame {
 		if len(samples) == 0 {
 			continue
 		}
-		own := hour
-		for _, s := range samples {
-			own = gcd(own, s.at-samples[0].at)
-		}
+		own := intervalOf(samples)
 		interval = interval * own / gcd(interval, own)
 		if own > coarsest {
 			coarsest, anchor = own, samples[0].at
@@ -139,6 +135,19 @@ func frameOf(series [][]sample) frame {
 	}
 	start := anchor - ((anchor-first)/interval+1)*interval
 	return frame{start, interval, int((last-start-1)/interval) + 1}
+}
+
+// intervalOf returns the longest interval that divides both a series' gaps and
+// the hour. A lone reading has no gaps, and must not coarsen its neighbours.
+func intervalOf(samples []sample) protocol.Minute {
+	if len(samples) == 1 {
+		return 1
+	}
+	interval := hour
+	for _, s := range samples {
+		interval = gcd(interval, s.at-samples[0].at)
+	}
+	return interval
 }
 
 func gcd(a, b protocol.Minute) protocol.Minute {

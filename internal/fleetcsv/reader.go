@@ -26,11 +26,12 @@ type Reader struct {
 	faults  []schema.RowError
 	faulty  int
 
-	fleet   grid.Fleet
-	lines   map[string]map[string]int // by table and id, the first line that named it
-	meters  map[string][]sample
-	devices map[string][]sample
-	weather map[string][]sample
+	fleet     grid.Fleet
+	lines     map[string]map[string]int // by table and id, the first line that named it
+	spellings map[[2]string]string      // by column and loosely spelt name, the first spelling
+	meters    map[string][]sample
+	devices   map[string][]sample
+	weather   map[string][]sample
 }
 
 type columnKey struct{ table, column string }
@@ -38,13 +39,14 @@ type columnKey struct{ table, column string }
 // NewReader returns a Reader, or says which option is wrong.
 func NewReader(options schema.ImportOptions) (*Reader, error) {
 	r := &Reader{
-		decimal: options.Decimal,
-		times:   timeParser{order: options.DateOrder, seen: map[string]time.Time{}},
-		read:    map[string]bool{},
-		lines:   map[string]map[string]int{},
-		meters:  map[string][]sample{},
-		devices: map[string][]sample{},
-		weather: map[string][]sample{},
+		decimal:   options.Decimal,
+		times:     timeParser{order: options.DateOrder, seen: map[string]time.Time{}},
+		read:      map[string]bool{},
+		lines:     map[string]map[string]int{},
+		spellings: map[[2]string]string{},
+		meters:    map[string][]sample{},
+		devices:   map[string][]sample{},
+		weather:   map[string][]sample{},
 	}
 	var err error
 	if r.headers, err = parseAssignments("map", options.Map); err != nil {

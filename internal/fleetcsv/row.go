@@ -7,6 +7,8 @@ import (
 	"unicode"
 	"unicode/utf8"
 
+	"golang.org/x/text/unicode/norm"
+
 	"northmere.example/rebound/protocol"
 )
 
@@ -36,7 +38,10 @@ func (r *row) fail(format string, args ...any) {
 	if !r.failed {
 		r.failed = true
 		id := r.text(r.key)
-		r.reader.fault(r.table, r.line, strings.ToValidUTF8(id[:min(len(id), maxNameBytes)], ""), format, args...)
+		if len(id) > maxNameBytes || strings.ContainsFunc(id, invisible) {
+			id = ""
+		}
+		r.reader.fault(r.table, r.line, id, format, args...)
 	}
 }
 
@@ -55,7 +60,7 @@ var roundedID = regexp.MustCompile(`^\d[.,]\d+E\+\d+$`)
 
 // optionalName returns an id or a name, or otherwise if it is blank.
 func (r *row) optionalName(column, otherwise string) string {
-	name := unguard(r.text(column))
+	name := norm.NFC.String(strings.ReplaceAll(unguard(r.text(column)), "\u00a0", " "))
 	switch {
 	case name == "":
 		return otherwise
@@ -77,6 +82,18 @@ func (r *row) name(column string) string {
 	name := r.optionalName(column, "")
 	if name == "" {
 		r.fail("%s is empty", column)
+	}
+	return name
+}
+
+// group passes on the name of a feeder, region or zone. A second spelling of one
+// is refused, because it would split the group and a scope would miss a part.
+func (r *row) group(column, name string) string {
+	key := [2]string{column, strings.ToLower(strings.TrimSuffix(norm.NFKC.String(name), "."))}
+	if first, seen := r.reader.spellings[key]; !seen {
+		r.reader.spellings[key] = name
+	} else if first != name {
+		r.fail("%s %q is spelt %q above; use one spelling", column, name, first)
 	}
 	return name
 }

@@ -23,7 +23,7 @@ var weatherTable = table{
 	columns:  []string{"zone", "time", "temp_c"},
 	required: []string{"time", "temp_c"},
 	add: func(r *Reader, row *row) {
-		zone := row.optionalName("zone", defaultZone)
+		zone := row.group("zone", row.optionalName("zone", defaultZone))
 		addSample(r.weather, zone, row, sample{at: row.minute("time"), temperature: row.reading("temp_c", bounds{-70, 60}, 100)})
 	},
 }

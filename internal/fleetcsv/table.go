@@ -2,6 +2,7 @@ package fleetcsv
 
 import (
 	"bufio"
+	"bytes"
 	"encoding/csv"
 	"errors"
 	"fmt"
@@ -78,14 +79,14 @@ func (r *Reader) findHeader(tableName string, table table, text *bufio.Reader) (
 	var fewestMissing []string
 	for number := 1; number <= maxLinesAboveHeader+1; number++ {
 		line, err := text.ReadSlice('\n')
-		if errors.Is(err, bufio.ErrBufferFull) {
-			break
+		if errors.Is(err, bufio.ErrBufferFull) || bytes.ContainsRune(bytes.TrimSpace(line), '\r') {
+			return header{}, schema.Errorf(schema.Invalid, "%s: line %d has no LF or CRLF ending; save the file as CSV UTF-8", tableName, number)
 		}
 		if err != nil && !errors.Is(err, io.EOF) {
 			return header{}, err
 		}
 		for _, separator := range separators {
-			cells, _ := newCSV(strings.NewReader(string(line)), separator).Read()
+			cells, _ := newCSV(bytes.NewReader(line), separator).Read()
 			missing := r.missingColumns(tableName, table, cells)
 			if len(missing) == 0 && len(cells) > 0 {
 				return header{number, separator, cells}, nil
@@ -192,7 +193,7 @@ func (r *Reader) readRows(table table, header header, row *row, text io.Reader) 
 		row.cells, row.line, row.failed = cells, header.line+line, false
 		// A stray or lost separator would shift values into the wrong columns.
 		if len(cells) < width || filledWidth(cells) > len(header.cells) {
-			row.fail("it has %d cells and the header has %d", len(cells), width)
+			row.fail("the header has %d cells and this row has %d", width, len(cells))
 			continue
 		}
 		table.add(r, row)

@@ -21,6 +21,7 @@ var (
 	errAmbiguousDate = errors.New("could be month first or day first; give the option date_order as mdy or dmy")
 	errSeconds       = errors.New("is not on a whole minute")
 
+	namedMonth  = regexp.MustCompile(`^(\d{1,2})[- ]([A-Za-z]{3})[- ](\d{4})(.*)`)
 	timePattern = regexp.MustCompile(`(?i)^(\d{1,4})([-/.])(\d{1,2})[-/.](\d{1,4})(?:T|,? +)` +
 		`(\d{1,2}):(\d\d)(?::(\d\d(?:[.,]\d+)?))?[\s\x{202f}]*([AP]M)? *(Z|UTC|GMT|[-+]\d\d(?::?\d\d)?)?$`)
 )
@@ -44,6 +45,11 @@ func (p timeParser) parse(text string) (time.Time, error) {
 }
 
 func (p timeParser) parseAnew(text string) (time.Time, error) {
+	if named := namedMonth.FindStringSubmatch(text); named != nil {
+		if day, err := time.Parse("2 Jan 2006", strings.Join(named[1:4], " ")); err == nil {
+			text = day.Format(time.DateOnly) + named[4]
+		}
+	}
 	parts := timePattern.FindStringSubmatch(text)
 	if parts == nil {
 		return time.Time{}, errNotTime
