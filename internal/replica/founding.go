@@ -45,7 +45,7 @@ func (i *introduction) Code(c *wire.Codec) {
 func (n *Node) serveIntroduce(_ context.Context, caller *core.Member) (wire.Coder, error) {
 	established := n.picture.Load().Established
 	if established {
-		if err := n.post(func(c *core.Core) { c.Emptied(caller.Name, caller.Address) }); err != nil {
+		if err := n.post(func(c *core.Core) { c.Emptied(*caller) }); err != nil {
 			return nil, err
 		}
 	}

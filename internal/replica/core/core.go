@@ -56,10 +56,10 @@ type Core struct {
 	// patience is the least silence after which any leader is given up.
 	patience patience
 	// pausedUntil and pausingUntil end a backup's pause, and this server's request for one.
-	pausedUntil, pausingUntil ticks
-	unwilling, dismissed      bool
-	shipments                 int
-	lastRead                  uint64
+	pausedUntil, pausingUntil     ticks
+	unwilling, leaving, dismissed bool
+	shipments                     int
+	lastRead                      uint64
 
 	queued     Write  // waits for writing to end
 	writing    *Write // with the host
@@ -165,7 +165,7 @@ func (c *Core) Receive(e *Envelope) {
 	if p == nil {
 		return
 	}
-	c.dismissed = c.dismissed || e.Dismissed
+	c.leaving, c.dismissed = c.leaving || e.Leaving, c.dismissed || e.Dismissed
 	if e.Word != nil {
 		c.hearWord(p, e.Word)
 	}

@@ -85,21 +85,27 @@ func (c *Core) giveWord(to *peer) {
 	for _, g := range c.groups {
 		word.Groups = append(word.Groups, g.standing())
 	}
+	for _, p := range c.peers {
+		if c.replaced(p) {
+			word.Replaced = append(word.Replaced, p.id)
+		}
+	}
 	c.envelope(to, 0).Word = word
 }
 
 func (c *Core) hearWord(from *peer, word *Word) {
 	if word.For == c.self.Incarnation && len(word.Groups) == len(c.groups) {
-		from.word = word.Groups
+		from.word = word
 	}
 }
 
-// Emptied reports that a server with an empty disk is asking to join under a
-// member's name and address. That is the member's word that it holds nothing.
-func (c *Core) Emptied(name, address string) {
-	for _, m := range c.roster.Members {
-		if m.Name == name && m.Address == address && m.ID != c.self.ID && !c.reachable(m.ID) {
-			c.peer(m.ID).word = make([]Standing, len(c.groups))
+// Emptied reports that a server with an empty disk is asking to join. That is
+// the word of any member that had its address: it holds nothing any more.
+func (c *Core) Emptied(joiner Member) {
+	for _, p := range c.peers {
+		itself := c.roster.byID(p.id) != nil && c.roster.byID(p.id).Token == joiner.Token
+		if p.address == joiner.Address && !itself && !c.reachable(p.id) {
+			p.emptied = true
 		}
 	}
 }
@@ -114,20 +120,21 @@ func (g *group) considerGate() {
 	}
 	if f, ok := g.floorFromLeader(); ok {
 		g.setFloor(f)
-	} else if f, missing := g.floorFromAll(); len(missing) == 0 && f.log.Index > 0 {
-		g.setFloor(f)
+	}
+	if v := g.canvass(); v.quorate && len(v.missing) == 0 {
+		g.setFloor(v.floor())
 	}
 }
 
 func (g *group) floorFromLeader() (best floor, found bool) {
 	for _, p := range g.core.peers {
-		if p.word == nil || !p.word[g.id].Leading {
+		if p.word == nil || !p.word.Groups[g.id].Leading {
 			continue
 		}
-		leader := p.word[g.id]
+		leader := p.word.Groups[g.id]
 		backers := 0
 		for _, voter := range g.core.peers {
-			if voter.word != nil && voter.word[g.id].Open && voter.word[g.id].Term <= leader.Term &&
+			if voter.word != nil && voter.word.Groups[g.id].Open && voter.word.Groups[g.id].Term <= leader.Term &&
 				slices.Contains(leader.Configuration.Voters, voter.id) {
 				backers++
 			}
@@ -139,37 +146,60 @@ func (g *group) floorFromLeader() (best floor, found bool) {
 	return best, found
 }
 
-// floorFromAll returns the highest term and log heard of, and the voters not heard.
-func (g *group) floorFromAll() (f floor, missing []ServerID) {
-	f = floor{term: g.term, log: g.last}
-	newest := g.configuration
-	heard := []ServerID{g.core.self.ID}
-	for _, p := range g.core.peers {
-		if p.word == nil {
-			continue
-		}
-		s := p.word[g.id]
-		heard, f.term = append(heard, p.id), max(f.term, s.Term)
-		if s.Last.Compare(f.log) > 0 {
-			f.log = s.Last
-		}
-		if s.Configuration.Index > newest.Index {
-			newest = s.Configuration
+// canvass is what a gated server has heard of one group, its own standing included.
+type canvass struct {
+	standings map[ServerID]Standing
+	// voters are those of the newest configuration heard of. Of them, missing
+	// have yet to speak, and the rest have either spoken or vanished.
+	voters, missing []ServerID
+	// quorate means that a majority has spoken. Without one, the configuration
+	// may be an old disk's, and its voters gone only because they were replaced.
+	quorate bool
+}
+
+func (g *group) canvass() canvass {
+	c, newest := g.core, g.configuration
+	standings := map[ServerID]Standing{c.self.ID: g.standing()}
+	for _, p := range c.peers {
+		if p.word != nil && !c.vanished(p.id) {
+			s := p.word.Groups[g.id]
+			if standings[p.id] = s; s.Configuration.Index > newest.Index {
+				newest = s.Configuration
+			}
 		}
 	}
-	return f, slices.DeleteFunc(slices.Clone(newest.Voters), func(id ServerID) bool {
-		return slices.Contains(heard, id) || g.core.vanished(id)
+	silent := slices.DeleteFunc(slices.Clone(newest.Voters), func(id ServerID) bool {
+		_, spoke := standings[id]
+		return spoke
+	})
+	quorate := len(newest.Voters)-len(silent) >= majority(len(newest.Voters))
+	return canvass{standings: standings, voters: newest.Voters, quorate: quorate, missing: slices.DeleteFunc(silent, c.vanished)}
+}
+
+// floor returns the highest term heard of, and the highest log of a voter. A
+// learner's may be higher still, but could never win an election.
+func (v *canvass) floor() (f floor) {
+	for id, s := range v.standings {
+		f.term = max(f.term, s.Term)
+		if slices.Contains(v.voters, id) && s.Last.Compare(f.log) > 0 {
+			f.log = s.Last
+		}
+	}
+	return f
+}
+
+// replaced reports whether a peer's address now belongs to an empty disk, or to a server that joined later.
+func (c *Core) replaced(old *peer) bool {
+	return old.emptied || slices.ContainsFunc(c.peers, func(p *peer) bool {
+		return p.id > old.id && p.word != nil && p.address == old.address
 	})
 }
 
-// vanished reports whether a voter can have nothing to say: every group has
-// removed it, or a server that joined later speaks from its address.
+// vanished reports whether a server can have nothing to say, as far as this one or its peers know.
 func (c *Core) vanished(id ServerID) bool {
-	if c.roster.Removed(id) {
-		return true
-	}
-	address := c.peer(id).address
-	return slices.ContainsFunc(c.peers, func(p *peer) bool { return p.id > id && p.word != nil && p.address == address })
+	return c.roster.Removed(id) || slices.ContainsFunc(c.peers, func(p *peer) bool {
+		return (p.id == id && c.replaced(p)) || (p.word != nil && slices.Contains(p.word.Replaced, id))
+	})
 }
 
 // setFloor adopts a floor. Any one is enough, so a later one only ever lowers the log to reach.
@@ -228,16 +258,14 @@ func (c *Core) ForceGate() (missing []ServerID, err error) {
 	}
 	gated := slices.DeleteFunc(slices.Clone(c.groups), func(g *group) bool { return g.gate.open })
 	for _, g := range gated {
-		_, absent := g.floorFromAll()
-		if voters := len(g.configuration.Voters); g.replaying() || (voters > 0 && voters-len(absent) < majority(voters)) {
+		if g.replaying() || !g.canvass().quorate {
 			return nil, errors.New("fewer than a majority of the servers have answered, so no leader could be elected; start more of them, or restore a backup")
 		}
-		missing = append(missing, absent...)
 	}
 	for _, g := range gated {
-		if f, _ := g.floorFromAll(); f.log.Index > 0 {
-			g.setFloor(f)
-		}
+		v := g.canvass()
+		missing = append(missing, v.missing...)
+		g.setFloor(v.floor())
 	}
 	slices.Sort(missing)
 	return slices.Compact(missing), nil

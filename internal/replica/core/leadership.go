@@ -140,11 +140,15 @@ func (c *Core) Transfer(id GroupID, to ServerID) error {
 	case !slices.Contains(g.configuration.Voters, to) || !c.fit(to):
 		return fmt.Errorf("server %d cannot lead now: it must be a reachable voter that has caught up and is not draining", to)
 	}
+	g.beginHandOver(to)
+	return nil
+}
+
+func (g *group) beginHandOver(to ServerID) {
 	if l := g.leadership; l.successor == 0 {
-		l.successor, l.handOverUntil = to, c.now+handOverLimit
+		l.successor, l.handOverUntil = to, g.core.now+handOverLimit
 		g.continueHandOver()
 	}
-	return nil
 }
 
 // continueHandOver first lets proposals in flight commit, so that their
@@ -181,7 +185,7 @@ func (c *Core) balance() {
 			load[g.leader]++
 		}
 	}
-	unfit := c.open() && !c.fit(c.self.ID)
+	unfit := !c.fit(c.self.ID)
 	if !unfit && (c.now/(second/5))%5 != ticks(c.self.ID%5) {
 		return
 	}
@@ -189,13 +193,16 @@ func (c *Core) balance() {
 		if !g.established() || g.leadership.successor != 0 {
 			continue
 		}
-		to := g.leastLoaded(load)
+		to := g.leastLoaded(load, c.fit)
+		if to == 0 && c.leaving { // it cannot leave while it leads
+			to = g.leastLoaded(load, func(id ServerID) bool { return c.ready(id) && !c.roster.unwanted(id) })
+		}
 		if to == 0 {
 			continue
 		}
 		settled := c.now-max(g.leadership.since, c.peer(to).fitSince) >= settleTime
 		if unfit || (settled && load[c.self.ID] > load[to]+1) {
-			must(c.Transfer(g.id, to))
+			g.beginHandOver(to)
 			load[to]++
 			if !unfit {
 				return
@@ -204,10 +211,10 @@ func (c *Core) balance() {
 	}
 }
 
-// leastLoaded returns the fit, caught-up follower that leads fewest groups, or zero.
-func (g *group) leastLoaded(load map[ServerID]int) (best ServerID) {
+// leastLoaded returns the suitable, caught-up follower that leads fewest groups, or zero.
+func (g *group) leastLoaded(load map[ServerID]int, suitable func(ServerID) bool) (best ServerID) {
 	for _, id := range g.configuration.Voters {
-		if id != g.core.self.ID && g.core.fit(id) && g.keepsUp(id) && (best == 0 || load[id] < load[best]) {
+		if id != g.core.self.ID && suitable(id) && g.keepsUp(id) && (best == 0 || load[id] < load[best]) {
 			best = id
 		}
 	}

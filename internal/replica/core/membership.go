@@ -59,6 +59,7 @@ func (c *Core) setRoster(roster Roster) {
 			p.address = m.Address
 		}
 	}
+	c.leaving = c.leaving || roster.unwanted(c.self.ID)
 	c.dismissed = c.dismissed || roster.Removed(c.self.ID)
 }
 
@@ -96,6 +97,9 @@ func (c *Core) vet(a Amendment) error {
 
 // canSpare reports whether a group would have a working majority without a server.
 func (c *Core) canSpare(g *group, leaver ServerID) bool {
+	if !c.reachable(leaver) {
+		return true // it is no help now, and without it the majority is no larger
+	}
 	voters, working := 0, 0
 	for _, id := range g.configuration.Voters {
 		if id != leaver {
@@ -146,9 +150,7 @@ func (g *group) has(id ServerID) bool {
 func (g *group) nextChange() *pb.ConfChange {
 	c := g.core
 	for _, id := range slices.Concat(g.configuration.Learners, g.configuration.Voters) {
-		member := c.roster.byID(id)
-		unwanted := c.roster.Removed(id) || (member != nil && member.Stage == Leaving)
-		if unwanted && id != c.self.ID && c.canSpare(g, id) {
+		if c.roster.unwanted(id) && id != c.self.ID && c.canSpare(g, id) {
 			return confChange(pb.ConfChangeRemoveNode, id)
 		}
 	}

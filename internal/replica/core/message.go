@@ -40,8 +40,9 @@ type Envelope struct {
 	Beacon   *Beacon
 	Word     *Word
 	Checks   []VoteCheck
-	// Dismissed tells the receiver that it has been removed from the cluster.
-	Dismissed bool
+	// Leaving and Dismissed tell the receiver that its removal has begun, and
+	// ended. Its own copy of the roster may have been cut off before either.
+	Leaving, Dismissed bool
 }
 
 // Code implements wire.Coder.
@@ -52,6 +53,7 @@ func (e *Envelope) Code(c *wire.Codec) {
 	wire.Optional(c, &e.Beacon)
 	wire.Optional(c, &e.Word)
 	wire.Structs(c, &e.Checks)
+	wire.Bool(c, &e.Leaving)
 	wire.Bool(c, &e.Dismissed)
 }
 
@@ -104,12 +106,15 @@ type Word struct {
 	// For is the incarnation that asked, which proves the word to be later than its start.
 	For    uint64
 	Groups []Standing
+	// Replaced are servers whose disks are known to be gone.
+	Replaced []ServerID
 }
 
 // Code implements wire.Coder.
 func (w *Word) Code(c *wire.Codec) {
 	wire.Int(c, &w.For)
 	wire.Structs(c, &w.Groups)
+	wire.Slice(c, &w.Replaced, wire.Int)
 }
 
 // Standing is where a server is in one group.

@@ -43,9 +43,11 @@ type peer struct {
 	patience  patience
 	beacon    Beacon
 	fitSince  ticks
-	// word is its latest account of every group, kept while this server is gated.
-	word   []Standing
-	outbox [Lanes]*Envelope
+	// word is its latest account of itself since this server started.
+	word *Word
+	// emptied means that a server with an empty disk has called from its address.
+	emptied bool
+	outbox  [Lanes]*Envelope
 }
 
 // peer returns the record of a server, making one if need be.
@@ -78,7 +80,7 @@ func (c *Core) admit(from Sender, to ServerID, beacon *Beacon) *peer {
 	} else if p.connected {
 		p.patience.survive(c.now-p.heard, c.now)
 	}
-	p.heard, p.connected = c.now, true
+	p.heard, p.connected, p.emptied = c.now, true, false
 	return p
 }
 
@@ -102,7 +104,8 @@ func (c *Core) tickPeers() {
 	}
 	beacon := &Beacon{Address: c.address, Gated: !c.open(), Fit: c.fit(c.self.ID), Pause: c.now < c.pausingUntil}
 	for _, p := range c.peers {
-		c.envelope(p, 0).Beacon = beacon
+		envelope := c.envelope(p, 0)
+		envelope.Beacon, envelope.Leaving = beacon, c.roster.unwanted(p.id)
 	}
 }
 
@@ -152,5 +155,5 @@ func (c *Core) fit(id ServerID) bool {
 		return c.peer(id).beacon.Fit
 	}
 	stalled := c.writing != nil && c.now-c.writeBegan > stallLimit
-	return !c.unwilling && !stalled
+	return !c.unwilling && !c.leaving && !stalled
 }

@@ -70,6 +70,12 @@ func (r *Roster) byID(id ServerID) *Member {
 // Removed reports whether a server was a member and no longer is.
 func (r *Roster) Removed(id ServerID) bool { return id <= r.LastID && r.byID(id) == nil }
 
+// unwanted reports whether a server is leaving or has left.
+func (r *Roster) unwanted(id ServerID) bool {
+	m := r.byID(id)
+	return r.Removed(id) || (m != nil && m.Stage == Leaving)
+}
+
 // Action is a kind of Amendment.
 type Action uint8
 

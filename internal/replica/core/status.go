@@ -41,9 +41,8 @@ func (c *Core) Status() Status {
 	status := Status{Self: c.self.ID, Ready: c.open(), RosterLeader: roster.leader}
 	var awaited []ServerID
 	for _, g := range c.groups {
-		if g.gate.floor == nil {
-			_, missing := g.floorFromAll()
-			awaited = append(awaited, missing...)
+		if !g.gate.open && g.leader == 0 {
+			awaited = append(awaited, g.canvass().missing...)
 		}
 		status.Established = status.Established || g.leader != 0
 		if g != roster {
