@@ -34,10 +34,12 @@ type workload interface {
 	groups() int
 	// machine makes a group's empty state machine for a process that is starting.
 	machine(p *process, group core.GroupID) core.StateMachine
-	// start begins the work, and returns how long faults should go on.
+	// start begins the work, and returns until when faults should go on.
 	start() millis
 	// finished is asked repeatedly once the faults have stopped and the cluster has recovered.
 	finished() bool
+	// conclude makes the last checks, once all replicas agree.
+	conclude()
 }
 
 // Result describes a run that passed.
@@ -89,18 +91,23 @@ func Run(seed uint64, trace io.Writer) (_ Result, err error) {
 			err = fmt.Errorf("seed %d, at %d ms: panic: %v\n%s", seed, s.now, cause, debug.Stack())
 		}
 	}()
-	s.workload = newLogs(s)
+	if seed%4 == 0 {
+		s.workload = newFleet(s)
+	} else {
+		s.workload = newLogs(s)
+	}
 	s.checkpointBytes = pick(s, 1<<10, 8<<10, 64<<10)
 	s.network, s.monitor = newNetwork(s), newMonitor(s)
 	s.found(pick(s, 3, 3, 5, 5, 5))
-	s.faults.start(s)
 
 	stormEnd := s.workload.start()
+	s.faults.start(s)
 	s.runUntil(func() bool { return s.now >= stormEnd })
 	s.faults.stop()
 	s.demand("recovery", s.recovered)
 	s.demand("the end of the work", s.workload.finished)
 	s.demand("agreement among all replicas", s.monitor.converged)
+	s.workload.conclude()
 	return Result{Digest: s.monitor.digest, Counts: s.counts}, nil
 }
 
@@ -175,9 +182,14 @@ func (s *simulation) describe() (text string) {
 	for _, m := range s.inService() {
 		if m.process == nil {
 			text += m.name + ": not running\n"
-		} else {
-			text += fmt.Sprintf("%s: %+v\n", m.name, m.process.core.Status())
+			continue
 		}
+		status := m.process.core.Status()
+		text += fmt.Sprintf("%s: id %d, ready %v, waiting for %v, groups %v, members", m.name, status.Self, status.Ready, status.Waiting, status.Groups)
+		for _, member := range status.Members {
+			text += fmt.Sprintf(" %s/%d/%v", member.Name, member.ID, member.Stage)
+		}
+		text += "\n"
 	}
 	return text
 }

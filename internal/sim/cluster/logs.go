@@ -72,6 +72,8 @@ func (l *logs) finished() bool {
 	return len(l.finishes) == l.count
 }
 
+func (l *logs) conclude() {}
+
 // tally sums proposals. It writes, overwrites and deletes rows, to exercise their replay.
 type tally struct {
 	logs       *logs

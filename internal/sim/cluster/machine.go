@@ -95,7 +95,7 @@ func (m *machine) keepJoining(self *core.Member) {
 			if m.joining != self {
 				return
 			}
-			p.core.Emptied(self.Name, self.Address)
+			p.core.Emptied(*self)
 			p.core.Amend(core.Amendment{Action: core.Join, Member: *self}, func(member core.Member, err error) {
 				if err == nil {
 					identity := p.core.IdentityFor(member)

@@ -41,6 +41,8 @@ type watched struct {
 	process *process
 	group   core.GroupID
 	count   int // of entries applied
+	// first means that no replica had applied the latest entry before this one.
+	first   bool
 	leading bool
 }
 
@@ -50,14 +52,14 @@ func (m *monitor) watch(p *process, group core.GroupID, machine core.StateMachin
 
 func (w *watched) Apply(e core.Entry, rows core.Rows) any {
 	this := applied{e.Term, e.Index, crc64.Checksum(e.Data, checksums)}
-	if w.count == len(w.entries) {
+	if w.first = w.count == len(w.entries); w.first {
 		w.entries = append(w.entries, this)
 		m := &w.process.monitor
 		m.digest = m.digest*1099511628211 + this.checksum + uint64(m.now)
 		m.counts["entry"]++
-	} else if first := w.entries[w.count]; first != this {
+	} else if other := w.entries[w.count]; other != this {
 		fail("a committed change was lost: %s applied entry %d of term %d in group %d, in place of entry %d of term %d",
-			w.process.name, e.Index, e.Term, w.group, first.index, first.term)
+			w.process.name, e.Index, e.Term, w.group, other.index, other.term)
 	}
 	w.count++
 	return w.StateMachine.Apply(e, rows)

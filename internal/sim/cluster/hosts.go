@@ -1,0 +1,227 @@
+package cluster
+
+import (
+	"errors"
+
+	"northmere.example/rebound/internal/check"
+	"northmere.example/rebound/internal/control"
+	"northmere.example/rebound/internal/grid"
+	"northmere.example/rebound/internal/owner"
+	"northmere.example/rebound/internal/record"
+	"northmere.example/rebound/internal/replica/core"
+	"northmere.example/rebound/internal/shard"
+	"northmere.example/rebound/internal/sim/operator"
+	"northmere.example/rebound/internal/sim/world"
+	"northmere.example/rebound/internal/wire"
+	"northmere.example/rebound/protocol"
+	"northmere.example/rebound/schema"
+)
+
+// controlHost is the control group on one server, with its coordinator while that leads.
+type controlHost struct {
+	fleet       *fleet
+	process     *process
+	state       *control.State
+	term        uint64
+	coordinator *control.Coordinator
+}
+
+// decision is the result of a control command.
+type decision struct {
+	outcome control.Outcome
+	err     error
+}
+
+func newControlHost(f *fleet, p *process) *controlHost {
+	return &controlHost{fleet: f, process: p, state: control.New(shardCount)}
+}
+
+func (h *controlHost) Apply(e core.Entry, _ core.Rows) any {
+	var command control.Command
+	must(wire.Decode(e.Data, &command))
+	outcome, err := h.state.Apply(&command)
+	return decision{outcome, err}
+}
+
+func (h *controlHost) Snapshot() []byte { return wire.Append(nil, h.state) }
+
+func (h *controlHost) Restore(state []byte) error {
+	h.state = new(control.State)
+	return wire.Decode(state, h.state)
+}
+
+func (h *controlHost) Lead(term uint64) {
+	h.term, h.coordinator = term, control.NewCoordinator(h.state)
+}
+func (h *controlHost) Follow() { h.coordinator = nil }
+
+func (h *controlHost) work() {
+	f, p, coordinator := h.fleet, h.process, h.coordinator
+	if coordinator == nil {
+		return
+	}
+	effects := coordinator.Step(f.clock(), f.now)
+	for _, command := range effects.Proposals {
+		p.core.Propose(0, h.term, wire.Append(nil, command), func(any, error) {})
+	}
+	for _, request := range effects.Requests {
+		f.ask(p, request.Shard, request.Request, func(reply *owner.Reply) {
+			if h.coordinator == coordinator {
+				coordinator.Reply(f.clock(), f.now, request.Shard, reply)
+			}
+		})
+	}
+}
+
+var errNoOwner = schema.Errorf(schema.Unavailable, "the shard has no owner here")
+
+// ask sends a request to the server that from takes for a shard's leader. The reply may never come.
+func (f *fleet) ask(from *process, to grid.Shard, request *owner.Request, answer func(*owner.Reply)) {
+	id, encoded := request.ID, wire.Append(nil, request)
+	leader := from.core.Status().Groups[to].Leader
+	for _, p := range f.processes() {
+		if p.id != leader {
+			continue
+		}
+		f.network.call(from.machine, p.machine, callLane, func(q *process) {
+			q.shard(to).request(encoded, func(reply owner.Reply) {
+				reply.ID = id
+				f.network.carry(q.machine, from.machine, callLane, func() { from.input(func() { answer(&reply) }) })
+			})
+		})
+		return
+	}
+	answer(&owner.Reply{ID: id, Err: errNoOwner})
+}
+
+// shardHost is one shard on one server, with its owner while that leads.
+type shardHost struct {
+	fleet   *fleet
+	process *process
+	number  grid.Shard
+	state   *shard.State
+	term    uint64
+	owner   *owner.Owner
+	// answers has an element for each request of this term, which is nil once it is answered.
+	answers []func(owner.Reply)
+}
+
+func newShardHost(f *fleet, p *process, number grid.Shard) *shardHost {
+	return &shardHost{fleet: f, process: p, number: number, state: shard.New()}
+}
+
+type recordRows struct{ core.Rows }
+
+func (r recordRows) Set(key, value []byte) { r.Put(key, value) }
+
+func (h *shardHost) Apply(e core.Entry, rows core.Rows) any {
+	command := new(shard.Command)
+	must(wire.Decode(e.Data, command))
+	result := h.state.Apply(command, e.Term, e.Index)
+	result.Record.WriteTo(recordRows{rows})
+	if h.process.watched[h.number].first {
+		h.announceHeadroom(result)
+	}
+	if h.owner != nil {
+		h.owner.Applied(h.fleet.clock(), result)
+		h.flush()
+	}
+	return nil
+}
+
+// announceHeadroom tells the judge the committed headroom, at the moment that any server first learns of it.
+func (h *shardHost) announceHeadroom(result *shard.Result) {
+	var everything record.Selection
+	for i := range result.Record.Blocks {
+		must(everything.Expand(&result.Record.Blocks[i], func(entry schema.Entry) error {
+			if evidence, ok := operator.Evidence(entry); ok && evidence.Kind == check.Headroom {
+				evidence.At = h.fleet.clock()
+				h.fleet.judge.Add(evidence)
+			}
+			return nil
+		}))
+	}
+}
+
+func (h *shardHost) Snapshot() []byte { return wire.Append(nil, h.state) }
+
+func (h *shardHost) Restore(state []byte) error {
+	h.state = new(shard.State)
+	return wire.Decode(state, h.state)
+}
+
+func (h *shardHost) Lead(term uint64) {
+	h.term, h.owner = term, owner.New(h.state, term, h.fleet.clock())
+}
+
+func (h *shardHost) Follow() {
+	for _, answer := range h.answers {
+		if answer != nil {
+			answer(owner.Reply{Err: errNoOwner})
+		}
+	}
+	h.owner, h.answers = nil, nil
+}
+
+func (h *shardHost) request(encoded []byte, answer func(owner.Reply)) {
+	if h.owner == nil {
+		answer(owner.Reply{Err: errNoOwner})
+		return
+	}
+	request := new(owner.Request)
+	must(wire.Decode(encoded, request))
+	h.answers = append(h.answers, answer)
+	request.ID = uint64(len(h.answers))
+	h.owner.Request(h.fleet.clock(), request)
+}
+
+// report passes a device's report to the owner, unless the device is not this shard's.
+func (h *shardHost) report(device string, report *protocol.Report) bool {
+	slot, _, ok := h.state.Lookup(device)
+	if ok {
+		h.process.input(func() {
+			if h.owner != nil {
+				h.owner.Report(h.fleet.clock(), slot, report)
+			}
+		})
+	}
+	return ok
+}
+
+func (h *shardHost) work() {
+	if h.owner != nil {
+		h.owner.Tick(h.fleet.clock())
+		h.flush()
+	}
+}
+
+func (h *shardHost) flush() {
+	proposer := h.owner
+	effects := proposer.Take()
+	for _, command := range effects.Proposals {
+		h.process.core.Propose(core.GroupID(h.number), h.term, wire.Append(nil, command), func(_ any, err error) {
+			if err != nil && !errors.Is(err, core.ErrUnknownOutcome) && h.owner == proposer {
+				proposer.Dropped(h.fleet.clock(), command)
+			}
+		})
+	}
+	for _, downlink := range effects.Downlinks {
+		h.send(downlink)
+	}
+	for _, reply := range effects.Replies {
+		h.answers[reply.ID-1](reply)
+		h.answers[reply.ID-1] = nil
+	}
+}
+
+func (h *shardHost) send(downlink owner.Downlink) {
+	f, device := h.fleet, &h.state.Devices[downlink.Slot]
+	if plan := downlink.Plan; plan != nil {
+		must(plan.Validate())
+		transformer := h.state.Transformers[device.Transformer].ID
+		f.judge.Add(check.Entry{At: f.clock(), Kind: check.Sent, Device: device.ID, Transformer: transformer, Plan: plan})
+	}
+	id, _ := world.ParseDevice(device.ID)
+	port, _ := f.homes.PortOf(id)
+	f.homes.Send(f.clock(), port, downlink.Downlink)
+}
