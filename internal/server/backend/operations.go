@@ -15,11 +15,14 @@ import (
 // glancePatience bounds the wait for other servers in answers that must come even without them.
 const glancePatience = 2 * time.Second
 
+// tokenPatience bounds the wait to learn whether a token has changed.
+const tokenPatience = time.Second
+
 // Authenticate implements api.Operations. While there is a majority it sees every acknowledged change of a token.
 func (b *Backend) Authenticate(ctx context.Context, token string) (operator schema.Operator, err error) {
 	current := false
 	if b.Health().State != schema.Down {
-		ctx, cancel := context.WithTimeout(ctx, glancePatience)
+		ctx, cancel := context.WithTimeout(ctx, tokenPatience)
 		defer cancel()
 		current = b.Host.Sync(ctx, host.ControlGroup) == nil
 	}

@@ -18,7 +18,7 @@ const (
 	retryPause = 20 * time.Millisecond
 	// patience is how long a request is repeated after it first fails. It outlasts an
 	// election, and leaves a client whose server is cut off the time to try another.
-	patience = 4 * time.Second
+	patience = 3 * time.Second
 )
 
 // ErrNotReady is the answer of a server that is behind its start-up gate.
@@ -71,35 +71,25 @@ func (h *Host) RenewCertificate(ctx context.Context, server replica.ServerID) er
 }
 
 func (h *Host) callLeader(ctx context.Context, group replica.GroupID, c *call) (a answer, err error) {
-	err = h.retry(ctx, func() error {
-		leader := h.Node.Leader(group)
-		if leader == 0 {
-			return schema.Errorf(schema.Unavailable, "this server cannot reach a majority of the cluster; try another")
-		}
-		// A leader that is paused or cut off never answers, so stop waiting once it is replaced.
-		attempt, cancel := context.WithCancel(ctx)
-		defer cancel()
-		go func() {
-			defer cancel()
-			for changed := h.Node.Changed(); h.Node.Leader(group) == leader && pause(attempt, time.Second, changed); {
-				changed = h.Node.Changed()
-			}
-		}()
-		a, err = h.call(attempt, leader, c)
+	err = h.withLeader(ctx, group, func(ctx context.Context, leader replica.ServerID) error {
+		a, err = h.call(ctx, leader, c)
 		return err
 	})
 	return a, err
 }
 
-// retry repeats an attempt through a change of leader. Its error is a *schema.Error.
-func (h *Host) retry(ctx context.Context, attempt func() error) error {
+// attempt is one try at something that needs a group's leader.
+type attempt func(ctx context.Context, leader replica.ServerID) error
+
+// withLeader repeats an attempt through a change of leader. Its error is a *schema.Error.
+func (h *Host) withLeader(ctx context.Context, group replica.GroupID, try attempt) error {
 	if !h.Ready() {
 		return ErrNotReady
 	}
 	var giveUp time.Time
 	for {
 		changed := h.Node.Changed()
-		err := attempt()
+		err := h.whileLeading(ctx, group, try)
 		if err == nil {
 			return nil
 		}
@@ -110,6 +100,24 @@ func (h *Host) retry(ctx context.Context, attempt func() error) error {
 			return failure
 		}
 	}
+}
+
+// whileLeading makes one attempt. A leader that is paused or cut off never answers, so it ends once that one is replaced.
+func (h *Host) whileLeading(ctx context.Context, group replica.GroupID, try attempt) error {
+	changed := h.Node.Changed()
+	leader := h.Node.Leader(group)
+	if leader == 0 {
+		return schema.Errorf(schema.Unavailable, "this server cannot reach a majority of the cluster; try another")
+	}
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	go func() {
+		defer cancel()
+		for h.Node.Leader(group) == leader && pause(ctx, time.Second, changed) {
+			changed = h.Node.Changed()
+		}
+	}()
+	return try(ctx, leader)
 }
 
 // public returns an error as an operator should see it. One from the log or the network is worth a retry.

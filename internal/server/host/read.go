@@ -16,7 +16,7 @@ import (
 
 // Sync waits until this server's replica of a group holds everything acknowledged before the call.
 func (h *Host) Sync(ctx context.Context, group replica.GroupID) error {
-	return h.retry(ctx, func() error { return h.Node.Barrier(ctx, group) })
+	return h.withLeader(ctx, group, func(ctx context.Context, _ replica.ServerID) error { return h.Node.Barrier(ctx, group) })
 }
 
 // PeekControl shows the control state as this server has it, which may be stale. Read must be quick and only read.

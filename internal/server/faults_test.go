@@ -1,0 +1,152 @@
+package server_test
+
+import (
+	"os"
+	"path/filepath"
+	"slices"
+	"testing"
+	"time"
+
+	"northmere.example/rebound/internal/server/local"
+	"northmere.example/rebound/internal/server/setup"
+	"northmere.example/rebound/schema"
+)
+
+func leadsControl(m schema.Member) bool { return m.Control }
+
+func without(servers []*local.Process, lost ...*local.Process) []*local.Process {
+	return slices.DeleteFunc(servers, func(p *local.Process) bool { return slices.Contains(lost, p) })
+}
+
+func (u *utility) destroy(p *local.Process) {
+	p.Kill()
+	u.check(os.RemoveAll(p.StoreDir()))
+}
+
+func TestAcknowledgedEventsSurviveTheLossOfAnyMinority(t *testing.T) {
+	t.Parallel()
+	u := simulated(t, 5)
+	u.load()
+	// The worst two to lose: the one that decides the event, and one that owns part of it.
+	leader := u.member(leadsControl)
+	owner := u.member(func(m schema.Member) bool { return m.Name != leader.Name && m.Transformers > 0 })
+	survivors := without(u.Servers(), leader, owner)
+	u.connect(survivors...)
+
+	first := u.call(u.via(leader), smallCall("first"))
+	changed := must(u.via(owner).Change(u.ctx, first.ID, schema.ChangeRequest{RequestID: "shorter", ByMin: -10}))(t)
+	u.destroy(leader)
+	u.destroy(owner)
+
+	for _, p := range survivors {
+		events := must(u.via(p).Events(u.ctx))(t)
+		if len(events) != 1 || events[0].AdmittedKW != first.AdmittedKW || !events[0].End.Equal(changed.Event.End) {
+			t.Fatalf("%s has %+v, and the operator was told %+v", p.Name, events, changed.Event)
+		}
+	}
+	u.awaitArmed(first.ID)
+	next := smallCall("next")
+	next.Start = first.End.Add(8 * time.Hour)
+	u.call(u.admin, next)
+}
+
+func TestAWholeClusterPowerLossNeedsEveryServerOrAnAdmin(t *testing.T) {
+	t.Parallel()
+	u := simulated(t, 3)
+	u.load()
+	u.connect(u.Servers()...)
+	event := u.call(u.admin, smallCall("first"))
+	u.Close()
+
+	servers := u.Servers()
+	u.check(servers[0].Start())
+	u.check(servers[1].Start())
+	one := u.via(servers[0])
+	u.eventually("the gate waits for the third server", func() bool {
+		gate := must(one.ForceGate(u.ctx, schema.ForceGate{}))(t)
+		return !gate.Open && slices.Equal(gate.Missing, []string{servers[2].Name})
+	})
+	_, err := u.once(servers[0], u.Profile.Token).Events(u.ctx)
+	u.expect(schema.Unavailable, err)
+	if status := must(one.Status(u.ctx))(t); status.Health.State != schema.Down {
+		t.Errorf("a gated server's health is %+v", status.Health)
+	}
+	must(one.ForceGate(u.ctx, schema.ForceGate{AcceptLoss: true}))(t)
+	if events := must(one.Events(u.ctx))(t); len(events) != 1 || events[0].AdmittedKW != event.AdmittedKW {
+		t.Errorf("got %+v, and the operator was told %+v", events, event)
+	}
+}
+
+func TestAServerThatIsCutOffGivesNoStaleAnswer(t *testing.T) {
+	t.Parallel()
+	u := simulated(t, 3)
+	u.load()
+	u.connect(u.Servers()...)
+	deposed := u.member(leadsControl)
+	rest := without(u.Servers(), deposed)
+	alone := u.once(deposed, u.Profile.Token)
+	u.check(alone.MoveShards(u.ctx, schema.ShardMove{To: deposed.Name}))
+	for _, p := range rest {
+		u.check(u.via(p).InjectFault(u.ctx, schema.Fault{Block: &[]string{deposed.Name}}))
+	}
+	u.check(alone.InjectFault(u.ctx, schema.Fault{Block: &[]string{rest[0].Name, rest[1].Name}}))
+
+	u.check(u.via(rest...).Derate(u.ctx, "f0-t0", schema.Derate{RequestID: "derate", LimitKW: 60}))
+	_, err := alone.Ledger(u.ctx, "f0-t0", schema.Span{})
+	u.expect(schema.Unavailable, err)
+
+	for _, p := range u.Servers() {
+		u.check(u.via(p).InjectFault(u.ctx, schema.Fault{Block: &[]string{}}))
+	}
+	if got := must(u.via(deposed).Ledger(u.ctx, "f0-t0", schema.Span{}))(t).Transformer.LimitKW; got != 60 {
+		t.Errorf("after the partition the limit is %g kW", got)
+	}
+}
+
+func TestAServerWhoseClockJumpsGivesUpItsShards(t *testing.T) {
+	t.Parallel()
+	u := simulated(t, 3)
+	u.load()
+	u.connect(u.Servers()...)
+	wrong := u.member(func(m schema.Member) bool { return m.Shards > 0 })
+	u.check(u.via(wrong).InjectFault(u.ctx, schema.Fault{ClockStepS: 7200}))
+	u.member(func(m schema.Member) bool { return m.Name == wrong.Name && m.Shards == 0 && !m.Control })
+	status := must(u.via(wrong).Status(u.ctx))(t)
+	if status.Health.State != schema.Degraded || status.Now.After(evening.Add(time.Hour)) {
+		t.Errorf("it says that it is %v, and its health is %+v", status.Now, status.Health)
+	}
+	u.awaitArmed(u.call(u.via(wrong), smallCall("first")).ID)
+}
+
+func TestARestoreKeepsTheRecordAndRaisesTheGeneration(t *testing.T) {
+	t.Parallel()
+	old := simulated(t, 1)
+	old.load()
+	old.connect(old.Servers()...)
+	event := old.call(old.admin, smallCall("first", "f0"))
+	old.awaitArmed(event.ID)
+	plans := old.record(schema.RecordQuery{Event: event.ID})[schema.EntryPlan]
+	backup := must(os.Create(filepath.Join(t.TempDir(), "backup")))(t)
+	old.check(old.admin.Backup(old.ctx, backup))
+	old.check(backup.Close())
+	old.Close()
+
+	dir := filepath.Join(t.TempDir(), "restored")
+	must(setup.Restore(dir, backup.Name(), []setup.Founder{{Name: "spare", Addresses: old.Servers()[0].Addresses}}))(t)
+	u := start(t, local.Options{Dir: dir})
+	if u.Profile.CAPEM != old.Profile.CAPEM {
+		t.Error("devices would not trust the restored cluster")
+	}
+	if got := u.record(schema.RecordQuery{Event: event.ID})[schema.EntryPlan]; len(got) < len(plans) {
+		t.Errorf("the record has %d plans, and had %d", len(got), len(plans))
+	}
+	u.connect(u.Servers()...)
+	u.eventually("every device on f1 has said what it holds", func() bool {
+		return !slices.ContainsFunc(must(u.admin.Alarms(u.ctx))(t), func(a schema.Alarm) bool { return a.Code == "restore_pending" && a.Feeder == "f1" })
+	})
+	next := u.call(u.admin, smallCall("next", "f1"))
+	generation := must(u.admin.Cluster(u.ctx))(t).Generation
+	if plan := u.record(schema.RecordQuery{Event: next.ID})[schema.EntryPlan][0]; generation == 0 || plan.Version.Generation() != generation {
+		t.Errorf("a new plan is of generation %d, and the cluster of %d", plan.Version.Generation(), generation)
+	}
+}
