@@ -91,7 +91,7 @@ func startCluster(ctx context.Context, w *world.World, options Local) (*local.Cl
 
 // clearCluster empties dir, provided that an earlier run made it. It could be someone's real cluster.
 func clearCluster(dir string) error {
-	marker := filepath.Join(dir, "simulated")
+	marker := dir + ".simulated"
 	if _, err := os.Stat(dir); err == nil {
 		if _, err := os.Stat(marker); err != nil {
 			return fmt.Errorf("%s was not made by a simulation; move it, or choose another --out", dir)
