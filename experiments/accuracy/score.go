@@ -190,7 +190,10 @@ func (t *trial) heldOutReduction() []float64 {
 func (t *trial) otherLoads() []otherLoad {
 	// The true other load is the same in any run, and one with perfect links shows it.
 	perfect := *t.world.Scenario
-	perfect.Links.UnreachablePct, perfect.Timeline = 0, perfect.Timeline[:1]
+	perfect.Timeline, perfect.Grid.Feeders = perfect.Timeline[:1], slices.Clone(perfect.Grid.Feeders)
+	for i := range perfect.Grid.Feeders {
+		perfect.Grid.Feeders[i].UnreachablePct = new(0.0)
+	}
 	known := runTrial(world.New(&perfect), t.feeder, setup{noHistory: true})
 	loads := make([]otherLoad, len(t.truths))
 	first := t.world.Start.Minute()

@@ -132,8 +132,8 @@ func (d *device) recentPower() float32 {
 	return min(max(power, 1.5*least), 1.5*most)
 }
 
-// likelyPower guesses what a silent device drew in the last minute.
-func (d *device) likelyPower(now protocol.Instant, plan *protocol.Plan) float32 {
+// likelyPower guesses what a silent device drew in the last minute, given what its shadow did.
+func (d *device) likelyPower(now protocol.Instant, plan *protocol.Plan, shadowed float32) float32 {
 	last := min(max(float32(d.Power), d.plant.least()), d.plant.most())
 	if plan != nil && d.Mode != protocol.ModeOverride && d.Mode != protocol.ModeFloor {
 		limit, discharge := plan.Caps.At(now.Minute()-1), plan.Discharge.At(now.Minute()-1)
@@ -148,10 +148,10 @@ func (d *device) likelyPower(now protocol.Instant, plan *protocol.Plan) float32 
 			return 0
 		}
 	}
-	if now.Sub(d.heard) < 20*protocol.OneMinute {
+	if !d.undisturbed(now) && now.Sub(d.heard) < 20*protocol.OneMinute {
 		return last
 	}
-	return d.normal
+	return shadowed
 }
 
 // watchBattery learns the resting charge, and the home's load from its battery's view of it.

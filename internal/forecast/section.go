@@ -102,23 +102,24 @@ func (s *section) sweepDevices(t *transformer, now protocol.Instant, elapsed flo
 	var draw enrolledDraw
 	for _, slot := range t.slots {
 		d := &s.models.devices[slot]
-		silent := d.silent(now)
-		if silent {
-			draw.add(d.plant.least(), d.likelyPower(now, held(slot)), d.plant.most())
-		} else {
-			power := d.recentPower()
-			draw.add(power, power, power)
-		}
 		if d.Mode != protocol.ModeNormal {
 			d.disturbed = now
 		}
+		var shadowed float32
 		if d.plant.heats() {
-			noEvent += s.sweepHeater(d, now, elapsed)
-			if !silent && d.sweptMode != protocol.ModeNormal {
+			shadowed = s.sweepHeater(d, now, elapsed)
+			noEvent += shadowed
+		}
+		if d.silent(now) {
+			draw.add(d.plant.least(), d.likelyPower(now, held(slot), shadowed), d.plant.most())
+		} else {
+			power := d.recentPower()
+			draw.add(power, power, power)
+			if !d.plant.heats() {
+				d.watchBattery(now, s.models.devices, s.perHome)
+			} else if d.sweptMode != protocol.ModeNormal {
 				s.overrides.watch(d, held(slot), elapsed)
 			}
-		} else if !silent {
-			d.watchBattery(now, s.models.devices, s.perHome)
 		}
 		d.sweptAt, d.sweptEnergy, d.sweptMode = d.At, d.Drawn-d.Supplied, d.Mode
 	}
