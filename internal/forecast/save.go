@@ -17,6 +17,14 @@ func (m *Models) Feeders() []string {
 	return names
 }
 
+// AsOf returns when a section last learned, or zero. After Restore, that is the age of what was saved.
+func (m *Models) AsOf(feeder string) protocol.Instant {
+	if s := m.section(feeder); s != nil {
+		return s.sweptAt
+	}
+	return 0
+}
+
 // Save encodes what has been learned about a feeder's section, or returns nil if there is none.
 func (m *Models) Save(feeder string) []byte {
 	if m.section(feeder) == nil {
