@@ -1,6 +1,8 @@
 package forecast
 
 import (
+	"cmp"
+
 	"northmere.example/rebound/internal/grid"
 	"northmere.example/rebound/protocol"
 )
@@ -45,6 +47,8 @@ type device struct {
 	indoor, setpoint protocol.CentiC
 	homeLoad         protocol.Watts
 	stored, reserve  protocol.WattHours
+	// drift is the degrees, or a battery's watt-hours, that it has probably gained since it fell silent.
+	drift float32
 
 	plant       plant
 	transformer *transformer // nil if the slot is not in use
@@ -87,7 +91,7 @@ func (m *Models) Observe(slot grid.Slot, now protocol.Instant, r *protocol.Repor
 	}
 	d.sequence, d.heard, d.At = r.Sequence, now, max(at, d.At)
 	d.Drawn, d.Supplied, d.Power, d.Mode = r.Drawn, r.Supplied, r.Power, r.Mode
-	d.Clockless = r.At == 0
+	d.Clockless, d.drift = r.At == 0, 0
 	d.stored, d.reserve, d.homeLoad = r.Stored, r.Reserve, r.HomeLoad
 	if habitable(r.Indoor) && habitable(r.Setpoint) {
 		d.indoor, d.setpoint = r.Indoor, r.Setpoint
@@ -152,6 +156,31 @@ func (d *device) likelyPower(now protocol.Instant, plan *protocol.Plan, shadowed
 		return last
 	}
 	return shadowed
+}
+
+// coast carries a silent device's state forward, given what it probably drew.
+func (d *device) coast(watts, hours float32, plan *protocol.Plan) {
+	if d.heard == 0 {
+		return
+	}
+	if !d.plant.heats() {
+		d.drift = min(max(d.drift+watts*hours, float32(min(d.reserve-d.stored, 0))), float32(max(d.resting-d.stored, 0)))
+		return
+	}
+	z, indoor := d.transformer.zone, celsius(d.indoor)
+	d.drift += hours * d.deepHouse().warming * (d.plant.heat(watts, z.now) - d.house.loss*(indoor+d.drift-z.now.balance))
+	// Its thermostat keeps it between the floor and the top of its swing.
+	below := z.deadband() / 2
+	if plan != nil {
+		below = max(below, celsius(plan.FloorBelow))
+	}
+	offset := celsius(d.indoor - d.setpoint)
+	d.drift = min(max(d.drift, min(-below-offset, 0)), max(z.deadband()/2-offset, 0))
+}
+
+// deepHouse is the house as a long cut finds it.
+func (d *device) deepHouse() house {
+	return house{warming: cmp.Or(d.depth.warming, d.house.warming), loss: d.house.loss}
 }
 
 // watchBattery learns the resting charge, and the home's load from its battery's view of it.

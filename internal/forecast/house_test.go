@@ -68,6 +68,20 @@ func TestACutLeavesTheBaselineAloneAndBuildsDebt(t *testing.T) {
 	}
 }
 
+func TestASilentHomeIsTakenToFollowItsPlan(t *testing.T) {
+	s := newStreet(20)
+	s.LearnHistory(s.history())
+	s.run(120)
+	start := s.now.Minute()
+	s.plan = &protocol.Plan{CutEnd: start + 90, FloorBelow: 500, Caps: protocol.Schedule{}.Then(start, 0).Then(start+90, protocol.Free)}
+	s.run(10)
+	s.silent = true
+	s.run(80)
+	for i, heater := range s.view().Heaters {
+		near(t, "indoor temperature", heater.Indoor.C(), s.homes[i].indoor, 0.15)
+	}
+}
+
 func TestThePeakKnowsWhichHeatersWillBeOn(t *testing.T) {
 	s := newStreet(200)
 	s.LearnHistory(s.history())

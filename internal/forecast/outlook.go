@@ -1,7 +1,6 @@
 package forecast
 
 import (
-	"cmp"
 	"math"
 
 	"northmere.example/rebound/internal/grid"
@@ -96,9 +95,10 @@ type Transformer struct {
 type Heater struct {
 	Slot grid.Slot
 	// Heard is when its last report arrived, or zero. With none, it is taken to be at its setpoint.
-	Heard            protocol.Instant
-	Mode             protocol.Mode
-	Power            protocol.Watts
+	Heard protocol.Instant
+	Mode  protocol.Mode
+	Power protocol.Watts
+	// For a silent device, Indoor is carried forward to now by the plan that it holds.
 	Indoor, Setpoint protocol.CentiC
 	// Deadband is the whole swing of its thermostat, centred on Setpoint.
 	Deadband protocol.CentiC
@@ -169,6 +169,7 @@ type Battery struct {
 	Mode  protocol.Mode
 	Power protocol.Watts
 	// Resting is the charge it keeps with no event, and will recharge to. Reserve is its resident's.
+	// For a silent battery, Stored is carried forward to now by the plan that it holds.
 	Stored, Resting, Reserve protocol.WattHours
 
 	household float32 // as a share of the section's other load
@@ -243,15 +244,15 @@ func (m *Models) Outlook(feeder string, now protocol.Instant) *Outlook {
 func (d *device) heater(slot grid.Slot, z *zone, climate *climate) Heater {
 	return Heater{
 		Slot: slot, Heard: d.heard, Mode: d.Mode, Power: d.Power,
-		Indoor: d.indoor, Setpoint: d.setpoint, Deadband: protocol.CentiC(100 * z.deadband()),
+		Indoor: d.indoor + protocol.CentiC(100*d.drift), Setpoint: d.setpoint, Deadband: protocol.CentiC(100 * z.deadband()),
 		NormalError: d.normalError, CapacityError: d.capacityError,
-		house: house{warming: cmp.Or(d.depth.warming, d.house.warming), loss: d.house.loss}, plant: d.plant, climate: climate,
+		house: d.deepHouse(), plant: d.plant, climate: climate,
 	}
 }
 
 func (d *device) battery(slot grid.Slot, o *Outlook, sectionSize float32) Battery {
 	b := Battery{Slot: slot, Heard: d.heard, Mode: d.Mode, Power: d.Power, section: o}
-	b.Stored, b.Reserve, b.Resting = d.stored, d.reserve, max(d.resting, d.stored)
+	b.Stored, b.Reserve, b.Resting = d.stored+protocol.WattHours(d.drift), d.reserve, max(d.resting, d.stored)
 	b.household = d.household.or(1) / sectionSize
 	return b
 }

@@ -163,6 +163,7 @@ func (d *device) code(c *wire.Codec) {
 	wire.Int(c, &d.disturbed)
 	wire.Int(c, &d.Mode)
 	wire.Int(c, &d.Power)
+	wire.Float32(c, &d.drift)
 	if !d.plant.heats() {
 		wire.Int(c, &d.stored)
 		wire.Int(c, &d.reserve)

@@ -111,7 +111,10 @@ func (s *section) sweepDevices(t *transformer, now protocol.Instant, elapsed flo
 			noEvent += shadowed
 		}
 		if d.silent(now) {
-			draw.add(d.plant.least(), d.likelyPower(now, held(slot), shadowed), d.plant.most())
+			plan := held(slot)
+			power := d.likelyPower(now, plan, shadowed)
+			draw.add(d.plant.least(), power, d.plant.most())
+			d.coast(power, elapsed, plan)
 		} else {
 			power := d.recentPower()
 			draw.add(power, power, power)
