@@ -93,8 +93,8 @@ func (p *Partition) drawFate(l *link) fate {
 	return f
 }
 
-func (p *Partition) startLink(n *node, feeder *Feeder) {
-	spec, root := &p.world.Links, p.world.deviceChance(n.id)
+func (p *Partition) startLink(n *node, site *site) {
+	spec, feeder, root := &p.world.Links, site.feeder, p.world.deviceChance(n.id)
 	s := root.Named("link")
 	odds := func(pct scenario.Number) uint32 { return uint32(pct.Draw(&s) / 100 * (1 << faultBits)) }
 	delays, loss := &p.delays[0], spec.LossPct.WiFi
@@ -107,7 +107,9 @@ func (p *Partition) startLink(n *node, feeder *Feeder) {
 		period:    p.reports.grains(scenario.Seconds(spec.ReportIntervalS.Draw(&s))),
 		linkState: &linkState{spells: root.Named("spells"), unreachablePct: *feeder.Spec.UnreachablePct},
 	}
-	p.reports.addReporter(int32(s.Below(int(n.period))), n.period, n.port)
+	// A transformer's devices report within a second of each other, which keeps the simulator's memory reads in order.
+	turn, second := p.world.chance.Named("reports").For(site.number), int(p.reports.grains(protocol.Second))
+	p.reports.addReporter(int32(turn.Below(int(n.period))+s.Below(second))%n.period, n.period, n.port)
 	p.startSpells(n)
 	n.up = !n.inSpell
 }

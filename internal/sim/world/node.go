@@ -83,7 +83,7 @@ func (p *Partition) startNode(n *node, d Device, h *home, s *site) {
 		n.store.clockOffset = scenario.Seconds(outliers.OffsetS.Draw(&stream))
 	}
 	p.boot(n)
-	p.startLink(n, s.feeder)
+	p.startLink(n, s)
 }
 
 // boot starts a device's logic afresh from what it stored.
