@@ -17,6 +17,8 @@ type Directory struct {
 	transformers table[transformerRow, *transformerRow]
 	homes        table[homeRow, *homeRow]
 	devices      table[deviceRow, *deviceRow]
+	// enrolledDevices counts those in the sockets of enrolled homes.
+	enrolledDevices int
 }
 
 type transformerRow struct {
@@ -39,7 +41,7 @@ type homeRow struct {
 	grid.Home
 	// devices holds the ids of the heater and the battery, by socketOf.
 	devices [2]string
-	// An unenrolled home stays known, since its devices may still hold plans.
+	// An unenrolled home has empty sockets. It stays known, since its devices may still hold plans.
 	unenrolled bool
 }
 
@@ -153,7 +155,7 @@ func (d *Directory) DevicesIn(reach Reach) []string {
 	var ids []string
 	for i := range d.homes.rows {
 		h := &d.homes.rows[i]
-		if h.unenrolled || !reach.Covers(d.transformers.get(h.Transformer).Feeder) {
+		if !reach.Covers(d.transformers.get(h.Transformer).Feeder) {
 			continue
 		}
 		for _, id := range h.devices {
@@ -167,7 +169,7 @@ func (d *Directory) DevicesIn(reach Reach) []string {
 
 // Summary counts what is enrolled, by feeder.
 func (d *Directory) Summary() schema.Fleet {
-	fleet := schema.Fleet{Transformers: len(d.transformers.rows), Feeders: []schema.Feeder{}}
+	fleet := schema.Fleet{Transformers: len(d.transformers.rows), Devices: d.enrolledDevices, Feeders: []schema.Feeder{}}
 	feeders := map[string]schema.Feeder{}
 	for _, t := range d.transformers.rows {
 		f := feeders[t.Feeder]
@@ -176,13 +178,6 @@ func (d *Directory) Summary() schema.Fleet {
 	}
 	for _, name := range slices.Sorted(maps.Keys(feeders)) {
 		fleet.Feeders = append(fleet.Feeders, feeders[name])
-	}
-	for i := range d.homes.rows {
-		for _, id := range d.homes.rows[i].devices {
-			if id != "" && !d.homes.rows[i].unenrolled {
-				fleet.Devices++
-			}
-		}
 	}
 	return fleet
 }
@@ -210,6 +205,7 @@ func (d *Directory) Code(c *wire.Codec) {
 	d.transformers.Code(c)
 	d.homes.Code(c)
 	d.devices.Code(c)
+	wire.Int(c, &d.enrolledDevices)
 }
 
 func (t *transformerRow) key() string { return t.ID }

@@ -89,8 +89,7 @@ func (u *Unenrol) apply(s *State, c *Command) (Outcome, error) {
 	if err != nil || s.Directory.homes.get(u.Home).unenrolled {
 		return Outcome{}, err
 	}
-	s.Directory.homes.get(u.Home).unenrolled = true
-	s.Directory.transformers.get(home.Transformer).homes--
+	s.Directory.unenrol(u.Home)
 	s.send(c, to, &shard.Unenrol{Home: u.Home})
 	s.note(c, action{verb: schema.VerbUnenrol, home: u.Home, transformer: home.Transformer})
 	return Outcome{}, nil

@@ -187,9 +187,24 @@ func (d *Directory) putHome(h grid.Home) (from, to grid.Shard) {
 
 func (d *Directory) putDevice(device grid.Device) grid.Shard {
 	home := d.homes.get(device.Home)
-	home.devices[socketOf(device.Kind)], device.Home = device.ID, home.ID
+	socket := &home.devices[socketOf(device.Kind)]
+	if *socket == "" {
+		d.enrolledDevices++
+	}
+	*socket, device.Home = device.ID, home.ID
 	d.devices.put(deviceRow{device})
 	return d.transformers.get(home.Transformer).shard
+}
+
+func (d *Directory) unenrol(id string) {
+	home := d.homes.get(id)
+	for _, device := range home.devices {
+		if device != "" {
+			d.enrolledDevices--
+		}
+	}
+	home.unenrolled, home.devices = true, [2]string{}
+	d.transformers.get(home.Transformer).homes--
 }
 
 // SetWeather replaces each zone's points from the first given to the last.
