@@ -87,6 +87,7 @@ func (r *round) choose(rested func(*site) bool) []bool {
 			}
 		}
 	}
+	trace(r, "round", chosen)
 	return chosen
 }
 

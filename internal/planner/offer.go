@@ -16,6 +16,7 @@ func (p *Planner) Offer(now protocol.Instant, section Section, released []Order,
 	r.addAll()
 	r.simulate(true)
 	load := r.total(func(s *site) []float32 { return s.ideal.load })
+	trace(r, "offer", nil)
 
 	offer := Offer{Baseline: r.schedule(r.baseline), Load: r.schedule(load)}
 	worst, firm := r.worstStep(&order, load)

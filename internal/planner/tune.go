@@ -1,3 +1,5 @@
 package planner
 
-func tune(_ string, value float32) float32 { return value }
+var trace = func(*round, string, []bool) {}
+
+func tune(name string, value float32) float32 { return value }
