@@ -189,7 +189,7 @@ func (r *round) enlistSite(s *site, c *cut, k int, share float32) (sum capacity)
 
 // available reports whether a device can be counted on in a cut.
 func (m *member) available(c *cut) bool {
-	return !m.overriding && m.enrolled(c.start, c.end) && (m.movable || m.following.held.has(c.last))
+	return !m.overriding && !m.excluded && (m.movable || m.following.held.has(c.last))
 }
 
 // allowedDroop returns the droop at the end of a cut that is comfortable, and that the heater can make good in time.

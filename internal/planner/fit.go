@@ -7,46 +7,72 @@ import (
 	"northmere.example/rebound/protocol"
 )
 
-// maxTrims bounds the work spent on fitting one plan.
-const maxTrims = 100
+const (
+	// maxTrims bounds the work spent on fitting one plan.
+	maxTrims = 100
+	// A turn that begins within imminent of the origin cannot wait for a later wave.
+	imminent protocol.Minute = 10
+)
 
 // fitter adapts wishes to what a ledger can take now.
 //
 // A device is charged for its old plan and its new one until it acknowledges,
 // so a wish that fits once everyone has answered may not fit yet. The fitter
 // grants what it can of it. What that gives up frees room for the next wave.
+//
+// Moving a restart slot needs room in every minute between the two slots, and a
+// full ledger has none. So slots go first, and while one is waiting, nobody adds
+// turns in its way unless they are about to begin. Each wave then frees more room.
 type fitter struct {
 	*ledger.Draft
 	accounts    []ledger.Account
 	now, origin protocol.Minute
+	// The slots that are waiting to move need these minutes.
+	keptFrom, keptUntil protocol.Minute
+}
+
+// attempt is a wish on its way into the ledger.
+type attempt struct {
+	wish
+	// next is the plan to grant. It is nil if the device can take none now.
+	next, old *protocol.Plan
+	// whole means that next is all that was wished.
+	whole bool
 }
 
 // fit returns the grants that come closest to the wishes under the booking's forecast, and the wishes not fully met.
 func fit(draft *ledger.Draft, l *ledger.Ledger, b *ledger.Booking, wishes []wish, now protocol.Minute) (grants []ledger.Grant, left []wish) {
 	draft.Open(l, b.Headroom, b.Normal, now, min(now+ledger.Reach, max(b.Headroom.Until(), l.End()+1)))
-	f := fitter{Draft: draft, accounts: l.Accounts, now: now, origin: now + lead}
-	met := make([]bool, len(wishes))
+	f := fitter{Draft: draft, accounts: l.Accounts, now: now, origin: now + lead, keptFrom: ledger.Never}
+	attempts := make([]attempt, len(wishes))
 	for i, w := range wishes {
-		met[i] = f.fitTurns(w)
-	}
-	// Naming a later slot changes nothing that a device does, so it takes the room that is left.
-	for i, w := range wishes {
-		if !f.nameSlot(w.account) || !met[i] {
-			left = append(left, w)
+		if attempts[i] = f.begin(w); attempts[i].next != nil {
+			f.chooseSlot(&attempts[i])
 		}
-		if plan := f.Tried(w.account); plan != nil && f.finish(w.account, plan) {
-			grants = append(grants, ledger.Grant{Account: w.account, Plan: plan})
+	}
+	for i := range attempts {
+		if attempts[i].next != nil {
+			f.fitTurns(&attempts[i])
+		}
+	}
+	grants = make([]ledger.Grant, 0, len(wishes))
+	for i := range attempts {
+		a := &attempts[i]
+		if a.next != nil && f.finish(a) {
+			grants = append(grants, ledger.Grant{Account: a.account, Plan: a.next})
+		}
+		if !a.whole {
+			left = append(left, a.wish)
 		}
 	}
 	slices.SortFunc(grants, func(a, b ledger.Grant) int { return a.Account - b.Account })
 	return grants, left
 }
 
-// fitTurns tries as much of a wish as fits, and reports whether that was all of it.
-func (f *fitter) fitTurns(w wish) bool {
+// begin joins a wish to the plan that its device follows until the origin.
+func (f *fitter) begin(w wish) attempt {
 	account := &f.accounts[w.account]
-	old := expectedPlan(account, f.now)
-	plan := *w.plan
+	plan, old := *w.plan, expectedPlan(account, f.now)
 	if old == nil {
 		plan.Caps, plan.Discharge = f.splice(nil, plan.Caps), f.splice(nil, plan.Discharge)
 	} else {
@@ -58,21 +84,80 @@ func (f *fitter) fitTurns(w wish) bool {
 		}
 	}
 	if account.AdoptBy(&plan, f.now) < f.origin {
-		return false // plans that it may hold already differ, and only a report can settle which it has
+		return attempt{wish: w} // plans that it may hold already differ, and only a report can settle which it has
 	}
-	whole := f.chooseSlot(w.account, &plan, old)
-	for range maxTrims {
-		full, fits := f.Try(w.account, &plan)
-		if fits {
-			return whole
+	return attempt{wish: w, next: &plan, old: old, whole: true}
+}
+
+// chooseSlot names the restart slot nearest to the plan's first turn that the ledger allows, and removes any turn before it.
+func (f *fitter) chooseSlot(a *attempt) {
+	plan, old := a.next, a.old
+	wanted := firstTurn(plan, plan.CutEnd)
+	if plan.Restart = wanted; old == nil {
+		return
+	}
+	// A slot that is early does no harm, unless an extension has left it inside the cut.
+	plan.Restart = old.Restart
+	if wanted >= old.Restart && (old.Restart >= plan.CutEnd || plan.CutEnd <= f.origin) || plan.Caps.Peak() == 0 {
+		return
+	}
+	// A probe with the old caps asks about the move alone, and holds its place.
+	for slot := wanted; slot != plan.Restart; {
+		probe := protocol.Plan{Restart: slot}
+		probe.Caps = rewrite(old.Caps, slot, slot+1, func(protocol.Minute, protocol.Watts) protocol.Watts { return plan.RestartLoad() })
+		full, fits := f.Try(a.account, &probe)
+		switch {
+		case fits:
+			plan.Restart = slot
+		case slot < old.Restart:
+			slot = min(old.Restart, firstTurn(plan, max(full+1, slot+fineStep)))
+		case slot > plan.CutEnd:
+			slot = plan.CutEnd
+		default:
+			slot = old.Restart
 		}
-		trimmed := trim(plan.Caps, old, full)
+	}
+	if plan.Restart > wanted {
+		plan.Caps = rewrite(plan.Caps, wanted, plan.Restart, func(_ protocol.Minute, limit protocol.Watts) protocol.Watts { return min(limit, 0) })
+		f.keptFrom, f.keptUntil = min(f.keptFrom, wanted), max(f.keptUntil, plan.Restart+1)
+	}
+	if plan.Restart < plan.CutEnd {
+		f.keptFrom, f.keptUntil = min(f.keptFrom, plan.Restart), max(f.keptUntil, plan.CutEnd+1)
+	}
+	a.whole = plan.CutEnd <= plan.Restart && plan.Restart <= wanted
+}
+
+// fitTurns tries as many of a plan's turns as fit.
+func (f *fitter) fitTurns(a *attempt) {
+	plan := a.next
+	if from := max(f.keptFrom, f.origin+imminent); from < f.keptUntil && a.old != nil {
+		until := f.keptUntil
+		if plan.Restart < a.old.Restart {
+			from = max(from, a.old.Restart) // it has paid for the minutes before
+		}
+		if from < until {
+			kept := withoutAdditions(plan.Caps, a.old, from, until)
+			plan.Caps, a.whole = kept, a.whole && slices.Equal(kept, plan.Caps)
+		}
+	}
+	for range maxTrims {
+		if plan.End() <= f.now {
+			plan.Restart = min(plan.Restart, f.now)
+		} else if a.old != nil && plan.Caps.Peak() == 0 {
+			plan.Restart = min(a.old.Restart, plan.End())
+		}
+		full, fits := f.Try(a.account, plan)
+		if fits {
+			return
+		}
+		trimmed := trim(plan.Caps, a.old, full)
 		if slices.Equal(trimmed, plan.Caps) || len(trimmed) > protocol.MaxSteps {
 			break
 		}
-		plan.Caps, whole = trimmed, false
+		plan.Caps, a.whole = trimmed, false
 	}
-	return false
+	f.Undo(a.account)
+	a.next, a.whole = nil, false
 }
 
 // splice returns a schedule that is old from now until the origin, and next from then on.
@@ -88,30 +173,6 @@ func (f *fitter) splice(old, next protocol.Schedule) protocol.Schedule {
 	return append(result, next[next.Index(f.origin)+1:]...)
 }
 
-// chooseSlot names the earliest restart slot that the plan needs and the ledger
-// allows, and removes any turn before it. It reports whether there was none.
-func (f *fitter) chooseSlot(account int, plan, old *protocol.Plan) bool {
-	wanted := firstTurn(plan, plan.CutEnd)
-	if plan.Restart = wanted; old == nil {
-		return true
-	}
-	// Moving a slot is charged from the earlier through the later. A probe with the old caps asks about that alone.
-	probe := protocol.Plan{Caps: old.Caps, Restart: wanted}
-	for probe.Restart < old.Restart {
-		full, fits := f.Try(account, &probe)
-		if fits {
-			f.Undo(account)
-			break
-		}
-		probe.Restart = firstTurn(plan, max(full+1, probe.Restart+fineStep))
-	}
-	if plan.Restart = min(probe.Restart, old.Restart); plan.Restart <= wanted {
-		return true
-	}
-	plan.Caps = rewrite(plan.Caps, wanted, plan.Restart, func(protocol.Minute, protocol.Watts) protocol.Watts { return 0 })
-	return false
-}
-
 // firstTurn returns the first minute, from the given one on, in which a plan lets its device draw.
 func firstTurn(plan *protocol.Plan, from protocol.Minute) protocol.Minute {
 	if plan.Caps.At(from) > 0 || from >= plan.Caps.End() {
@@ -125,40 +186,31 @@ func firstTurn(plan *protocol.Plan, from protocol.Minute) protocol.Minute {
 	return plan.Caps.End()
 }
 
-// nameSlot moves the slot of the plan tried for an account up to its first turn, and reports whether it is there.
-func (f *fitter) nameSlot(account int) bool {
-	plan := f.Tried(account)
-	if plan == nil {
-		return true
-	}
-	slot := firstTurn(plan, plan.CutEnd)
-	restarted := plan.Restart >= plan.CutEnd && plan.Restart < f.origin
-	if slot == plan.Restart || restarted || len(plan.Caps) == 0 {
-		return true
-	}
-	moved := *plan
-	moved.Restart = slot
-	_, fits := f.Try(account, &moved)
-	return fits
-}
-
-// finish sets a plan's adopt-by time, and reports whether it is valid and worth sending.
-func (f *fitter) finish(index int, plan *protocol.Plan) bool {
-	account := &f.accounts[index]
-	plan.AdoptBy = account.AdoptBy(plan, f.now)
-	if plan.AdoptBy == ledger.Never {
-		old := account.Newest()
-		if old == nil || old.Restart == plan.Restart && old.CutEnd == plan.CutEnd && slices.Equal(old.Events, plan.Events) {
+// finish completes a plan that fits, and reports whether it is valid and worth sending.
+func (f *fitter) finish(a *attempt) bool {
+	account := &f.accounts[a.account]
+	a.next.AdoptBy = account.AdoptBy(a.next, f.now)
+	if a.next.AdoptBy == ledger.Never {
+		if a.old == nil || a.old.Restart == a.next.Restart && a.old.CutEnd == a.next.CutEnd && slices.Equal(a.old.Events, a.next.Events) {
 			return false
 		}
-		plan.AdoptBy = f.origin
+		a.next.AdoptBy = f.origin
 	}
-	check := *plan
+	// The slot follows a first turn that has become later, if there is room to spare.
+	restarted := a.next.CutEnd <= a.next.Restart && a.next.Restart < f.origin || a.next.CutEnd < f.origin && a.old != nil && a.old.Restart < f.origin
+	if slot := firstTurn(a.next, a.next.CutEnd); slot > a.next.Restart && !restarted && a.next.End() >= slot {
+		moved := *a.next
+		moved.Restart = slot
+		if _, fits := f.Try(a.account, &moved); fits {
+			a.next = &moved
+		}
+	}
+	check := *a.next
 	check.Version = account.Issued + 1
 	return account.Admits(&check, f.now) == nil
 }
 
-// trim gives up what caps add to an old plan, which may be nil, in the quarter of an hour around a minute that is full.
+// trim gives up what caps add to an old plan in the quarter of an hour around a minute that is full.
 func trim(caps protocol.Schedule, old *protocol.Plan, full protocol.Minute) protocol.Schedule {
 	from, until := full, (full/ledger.Block+1)*ledger.Block
 	if i := caps.Index(full); i >= 0 && i+1 < len(caps) {
@@ -170,6 +222,11 @@ func trim(caps protocol.Schedule, old *protocol.Plan, full protocol.Minute) prot
 			until = caps[i+1].From
 		}
 	}
+	return withoutAdditions(caps, old, from, until)
+}
+
+// withoutAdditions returns caps less what they add to an old plan, which may be nil, in a range of minutes.
+func withoutAdditions(caps protocol.Schedule, old *protocol.Plan, from, until protocol.Minute) protocol.Schedule {
 	return rewrite(caps, from, until, func(m protocol.Minute, wanted protocol.Watts) protocol.Watts {
 		held := protocol.Free
 		if old != nil {

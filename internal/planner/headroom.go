@@ -73,4 +73,18 @@ func (r *round) overridingShares() []float32 {
 	return shares
 }
 
+// headroomFell reports whether a site with plans in force has much less room, in the next hour, than was last committed.
+func (s *site) headroomFell(now protocol.Minute) bool {
+	committed := &s.Ledger.Headroom
+	if s.Ledger.End() <= now {
+		return false
+	}
+	for m := now; m < now+60; m += ledger.Block {
+		if committed.Available(m)-s.headroom.Available(m) > s.Limit/20 {
+			return true
+		}
+	}
+	return s.Limit != committed.Limit
+}
+
 func sqrt(x float32) float32 { return float32(math.Sqrt(float64(x))) }

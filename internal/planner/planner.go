@@ -127,7 +127,7 @@ func (p *Planner) replanSection(now protocol.Instant, section Section) (proposal
 	for i, replace := range r.choose(rested) {
 		s := &r.sites[i]
 		if changed {
-			p.notes[s.position].left = nil
+			p.notes[s.position].left, p.notes[s.position].slots = nil, nil
 		}
 		proposals = p.propose(proposals, r, s, replace)
 	}
@@ -171,6 +171,10 @@ func (p *Planner) propose(proposals []Proposal, r *round, s *site, all bool) []P
 	n := &p.notes[s.position]
 	n.limit, n.overrides = s.Limit, countOverrides(&s.Transformer, r.now.Minute())
 	wishes := r.wishes(s, func(m *member) bool { return all || m.stale })
+	fell := s.headroomFell(r.now.Minute())
+	if len(wishes) == 0 && !fell {
+		return proposals
+	}
 	proposal, left := r.book(s, wishes)
 	if all {
 		n.replanned, n.left, n.slots = r.now, nil, nil
@@ -180,10 +184,12 @@ func (p *Planner) propose(proposals []Proposal, r *round, s *site, all bool) []P
 			n.left, n.slots, n.waves = append(n.left, w), append(n.slots, slot), 1
 		}
 	}
-	if len(proposal.Booking.Grants) == 0 {
+	// Headroom that has fallen is committed even with no plan, so that operators see what is at risk.
+	if len(proposal.Booking.Grants) > 0 {
+		n.waved = r.now
+	} else if !fell {
 		return proposals
 	}
-	n.waved = r.now
 	return append(proposals, proposal)
 }
 
@@ -226,9 +232,9 @@ func (p *Planner) wave(now protocol.Instant, position int) (proposal Proposal, s
 // hasNewcomer reports whether the transformer in p.view has a device in reach whose plan is stale.
 func (p *Planner) hasNewcomer(now protocol.Minute, position int) bool {
 	served := servedBy(p.orders, position, now)
-	for d := range p.view.devices {
+	for home, d := range p.view.devices {
 		account := &p.view.Ledger.Accounts[d.Account]
-		if d.reachable(account, now) && served.outdates(expectedPlan(account, now), now+lead) {
+		if d.reachable(account, now) && served.outdates(expectedPlan(account, now), home.Enrolment, now+lead) {
 			return true
 		}
 	}
@@ -236,7 +242,7 @@ func (p *Planner) hasNewcomer(now protocol.Minute, position int) bool {
 }
 
 func countOverrides(t *Transformer, now protocol.Minute) (count int) {
-	for d := range t.devices {
+	for _, d := range t.devices {
 		if d.overriding(now) {
 			count++
 		}
@@ -245,10 +251,10 @@ func countOverrides(t *Transformer, now protocol.Minute) (count int) {
 }
 
 // devices yields every device of the transformer's homes.
-func (t *Transformer) devices(yield func(*Device) bool) {
+func (t *Transformer) devices(yield func(*Home, *Device) bool) {
 	for i := range t.Homes {
 		for _, d := range [...]*Device{&t.Homes[i].Heating, &t.Homes[i].Battery} {
-			if d.Nameplate != nil && !yield(d) {
+			if d.Nameplate != nil && !yield(&t.Homes[i], d) {
 				return
 			}
 		}
@@ -257,7 +263,7 @@ func (t *Transformer) devices(yield func(*Device) bool) {
 
 // device returns the device with an account. One that has left the transformer is taken to be silent.
 func (t *Transformer) device(account int) *Device {
-	for d := range t.devices {
+	for _, d := range t.devices {
 		if d.Account == account {
 			return d
 		}

@@ -47,11 +47,14 @@ func (r *round) wishes(s *site, include func(*member) bool) []wish {
 // render writes a device's ideal turns as a plan, which leaves the time before the origin to fit.
 func (r *round) render(s *site, m *member, turn protocol.Watts) *protocol.Plan {
 	plan := &protocol.Plan{Events: s.events, CutEnd: s.cutEnd}
+	if m.excluded {
+		plan.Events, plan.CutEnd = nil, 0
+	}
 	stagger := protocol.Minute(m.index % staggerMinutes)
 	shortest := protocol.Minute(m.nameplate.MinRun/protocol.OneMinute) + 1
 	var room [protocol.MaxSteps]protocol.Step
 	caps, last := protocol.Schedule(room[:0]), protocol.Free
-	restarted := m.plan != nil && m.plan.Restart < r.origin() && m.plan.CutEnd >= s.cutEnd
+	restarted := m.plan != nil && m.plan.Restart < r.origin() && m.plan.CutEnd >= plan.CutEnd
 	// Some steps are kept in hand for fit, which adds the present and may split turns.
 	for k := 1; k <= len(r.steps) && (last != protocol.Free || len(caps) < protocol.MaxSteps*3/4); k++ {
 		limit := protocol.Free
@@ -67,11 +70,11 @@ func (r *round) render(s *site, m *member, turn protocol.Watts) *protocol.Plan {
 		}
 		from := r.boundary(k, s.phase)
 		switch {
-		case limit > 0 && from >= s.cutEnd && !restarted:
+		case limit > 0 && from >= plan.CutEnd && !restarted:
 			caps, restarted = caps.Then(from, 0), true
 			from += max(0, min(stagger, r.boundary(k+1, s.phase)-from-shortest))
 		case limit == protocol.Free && len(caps) > 0:
-			from = max(from-stagger, caps[len(caps)-1].From+1, min(from, s.cutEnd))
+			from = max(from-stagger, caps[len(caps)-1].From+1, min(from, plan.CutEnd))
 		}
 		caps, last = caps.Then(from, limit), limit
 	}
@@ -103,9 +106,6 @@ func (r *round) renderDischarge(s *site, b *battery) protocol.Schedule {
 
 // book fits the wishes for a site into its ledger.
 func (r *round) book(s *site, wishes []wish) (proposal Proposal, left []wish) {
-	if len(wishes) == 0 {
-		return Proposal{}, nil
-	}
 	booking := ledger.Booking{Headroom: s.headroom, Normal: make([]protocol.Watts, len(s.Ledger.Accounts))}
 	booking.Headroom.Other, booking.Headroom.Reserve = slices.Clone(s.headroom.Other), slices.Clone(s.headroom.Reserve)
 	for i := range s.Ledger.Accounts {
@@ -114,6 +114,8 @@ func (r *round) book(s *site, wishes []wish) (proposal Proposal, left []wish) {
 	for i := range s.heaters {
 		booking.Normal[s.heaters[i].account] = protocol.Watts(s.heaters[i].allowance * 1000)
 	}
-	booking.Grants, left = fit(&r.draft, s.Ledger, &booking, wishes, r.now.Minute())
+	if len(wishes) > 0 {
+		booking.Grants, left = fit(&r.draft, s.Ledger, &booking, wishes, r.now.Minute())
+	}
 	return Proposal{Transformer: s.position, Booking: booking}, left
 }

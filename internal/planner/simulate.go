@@ -196,7 +196,7 @@ func (r *round) bidForHeat(s *site, i, k int, idle float32) {
 	switch {
 	case h.settles > 0 && !h.on:
 		return
-	case h.settles > 0:
+	case h.settles > 0 || h.excluded:
 		claim = mustRun
 	case h.droop < nearlyWarm-h.band:
 		return
@@ -241,7 +241,7 @@ func (r *round) openBattery(s *site, i, k int, deciding bool, use *usage) {
 	case b.deciding && cutting:
 		b.held = true
 		b.limit = b.ration(k, step.hours, r.guide.batteryShare, r.guide.evenness)
-	case b.deciding && s.inScope.has(k):
+	case b.deciding && s.inScope.has(k) && !b.excluded:
 	case b.deciding && b.deficit() == 0 && b.spare <= 0:
 		b.held, b.deciding = false, false
 	case b.deciding:
@@ -313,6 +313,9 @@ func (r *round) closeHeaters(s *site, k int) {
 		r.hold(s, h, k, turn, draw)
 		if h.battery != nil {
 			h.battery.heating = draw
+		}
+		if h.excluded && h.droop < releaseDroop {
+			h.release()
 		}
 	}
 	if step.cutting || step.ahead() && hours(step.cut.start-step.from) < releaseHours {

@@ -72,7 +72,8 @@ type member struct {
 	ideal turns
 	// movable means that it can be given a new plan, and stale that its plan does not match the orders.
 	movable, stale bool
-	overriding     bool
+	// excluded means that its home must be left out of the cut, and brought out if it is held.
+	overriding, excluded bool
 	// deciding means that its turn in the present step of a simulation is open.
 	deciding bool
 	// allowance is what the ledger sets aside wherever it may have no cap.
@@ -273,7 +274,8 @@ func (r *round) newMember(s *site, index int, d *Device) member {
 	}
 	acknowledged := account.Acknowledged()
 	m.unplanned = acknowledged == nil || acknowledged.End() <= now
-	m.stale = s.outdates(m.plan, r.origin()) || m.plan != nil && !m.enrolled(r.origin(), s.cutEnd)
+	m.excluded = !enrolled(m.enrolment, r.origin(), max(s.cutEnd, r.origin()+1))
+	m.stale = s.outdates(m.plan, m.enrolment, r.origin())
 	m.movable = d.reachable(account, now) && (account.Pending() == 0 || m.stale)
 	if m.plan != nil {
 		m.following = r.turnsOf(m.plan.Caps, s.phase)
@@ -282,20 +284,16 @@ func (r *round) newMember(s *site, index int, d *Device) member {
 }
 
 // enrolled reports whether the resident lets the device be held between two minutes.
-func (m *member) enrolled(from, until protocol.Minute) bool {
-	home := m.enrolment
+func enrolled(home *grid.Home, from, until protocol.Minute) bool {
 	return !home.Medical && (home.OptOutUntil <= from || home.OptOutFrom >= until)
 }
 
 // outdates reports whether the orders have changed since a plan was made. The plan may be nil.
-func (s served) outdates(plan *protocol.Plan, origin protocol.Minute) bool {
-	if plan == nil {
-		return s.cutEnd > origin
+func (s served) outdates(plan *protocol.Plan, home *grid.Home, origin protocol.Minute) bool {
+	if s.cutEnd <= origin || !enrolled(home, origin, s.cutEnd) {
+		return plan != nil && plan.CutEnd > origin
 	}
-	if s.cutEnd > origin {
-		return plan.CutEnd != s.cutEnd || !slices.Contains(plan.Events, s.events[len(s.events)-1])
-	}
-	return plan.CutEnd > origin
+	return plan == nil || plan.CutEnd != s.cutEnd || !slices.Contains(plan.Events, s.events[len(s.events)-1])
 }
 
 // expectedPlan returns the plan that a device will most likely follow, or nil if none is in force.
