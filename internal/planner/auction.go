@@ -66,6 +66,10 @@ func (a *auction) clear(room float32) {
 	}
 }
 
+func (a *auction) claimAtBar() float32 {
+	return lowestClaim + float32(a.bar)*(mustRun-lowestClaim)/claimGrades
+}
+
 func (a *auction) wins(b *bid) bool {
 	if grade := b.grade(); grade != a.bar {
 		return grade > a.bar

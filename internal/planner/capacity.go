@@ -125,7 +125,9 @@ func (r *round) enlist(c *cut, k int) (whole capacity) {
 			own = r.enlistSite(s, c, k, share*own.owed/most(own.allowed, 1e-3))
 			s.bound = BoundHeadroom
 		}
-		whole.add(own)
+		if whole.add(own); r.cautious {
+			r.shortenFirstPlans(s, c, k, own)
+		}
 	}
 	return whole
 }

@@ -8,6 +8,8 @@ import (
 var (
 	// materialHarm is the harm for each home that new plans must save to be worth sending.
 	materialHarm = tune("materialHarm", 0.08)
+	// materialOverload is the overload that calls for new plans at once, in hours at the limit.
+	materialOverload = tune("materialOverload", 0.01)
 	// The section's load may stray this far from the ideal, as a share of its no-event load,
 	// before plans are replaced. Too little cut and too much rebound matter most.
 	overTolerance  = tune("overTolerance", 0.004)
@@ -19,6 +21,8 @@ var (
 func (s *site) gainsMaterially() bool {
 	return s.following.harm-s.ideal.harm > materialHarm*float32(len(s.Homes))
 }
+
+func (s *site) overloaded() bool { return s.following.overload > materialOverload*kW(s.Limit) }
 
 // members yields what is kept of each of a site's devices.
 func (s *site) members(yield func(*member) bool) {
@@ -66,7 +70,7 @@ func (r *round) choose(rested func(*site) bool) []bool {
 	var others []int
 	for i := range r.sites {
 		switch s := &r.sites[i]; {
-		case s.outdated() || rested(s) && s.gainsMaterially():
+		case s.outdated() || s.overloaded() || rested(s) && s.gainsMaterially():
 			take(i)
 		case rested(s):
 			others = append(others, i)

@@ -1,5 +1,7 @@
 package planner
 
+import "northmere.example/rebound/protocol"
+
 const (
 	// stripsDroop is about where thermostats call for backup strips. A colder
 	// house would triple its draw if its resident overrode.
@@ -35,11 +37,12 @@ type heater struct {
 
 // heaterState is what a simulation changes.
 type heaterState struct {
-	droop   float32 // degrees below the setpoint
-	allowed float32 // the most droop wanted at the end of the cut; zero if it is not to take part
-	held    bool    // under a cap
-	on      bool    // drawing, or free to
-	settles float32 // hours left of a minimum run or rest
+	droop   float32         // degrees below the setpoint
+	allowed float32         // the most droop wanted at the end of the cut; zero if it is not to take part
+	brief   protocol.Minute // if not zero, when its first plan is to end; see shortenFirstPlans
+	held    bool            // under a cap
+	on      bool            // drawing, or free to
+	settles float32         // hours left of a minimum run or rest
 	// switches counts a free thermostat's changes. After two, its phase is anyone's guess.
 	switches int8
 	// The rest describe the chance that its resident has overridden since the simulation began.

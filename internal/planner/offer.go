@@ -14,22 +14,25 @@ func (p *Planner) Offer(now protocol.Instant, section Section, released []Order,
 	r := newRound(now, section, append(slices.Clip(released), order), section.Outlook())
 	defer r.close()
 	r.addAll()
-	r.simulate(true)
-	load := r.total(func(s *site) []float32 { return s.ideal.load })
-	trace(r, "offer", nil)
 
-	offer := Offer{Baseline: r.schedule(r.baseline), Load: r.schedule(load)}
-	worst, firm := r.worstStep(&order, load)
-	if worst > 0 && order.Shed {
-		offer.Firm = watts(most(0, firm) * promiseShare)
-	} else if worst > 0 {
-		offer.Firm = min(order.Ask, watts(most(0, firm)*promiseShare))
+	// The promise rests on the plans that will be held once the first ones are acknowledged.
+	steps := 1
+	for steps < len(r.steps) && r.steps[steps].from < order.End {
+		steps++
 	}
+	r.simulateSteps(true, steps)
+	load := r.total(func(s *site) []float32 { return s.ideal.load })
+	offer := Offer{Firm: r.promise(&order, load), Baseline: r.schedule(r.baseline)}
 	offer.Shares = r.shares(&order, offer.Firm)
-	if offer.Firm == 0 && !order.Shed {
-		offer.Load = offer.Baseline
+	if offer.Load = offer.Baseline; offer.Firm == 0 && !order.Shed {
 		return offer
 	}
+
+	r.cautious = true
+	r.simulate(true)
+	trace(r, "offer", nil)
+	copy(load[steps:], r.total(func(s *site) []float32 { return s.ideal.load })[steps:])
+	offer.Load = r.schedule(load)
 	for i := range r.sites {
 		if s := &r.sites[i]; order.covers(s.position) {
 			if proposal, _ := r.book(s, r.wishes(s, everyone)); len(proposal.Booking.Grants) > 0 {
@@ -42,20 +45,53 @@ func (p *Planner) Offer(now protocol.Instant, section Section, released []Order,
 
 func everyone(*member) bool { return true }
 
-// worstStep returns the step in which an order gets least, once the others have what
-// they were promised, and the kW that it gets then. The step is 0 if the order has none.
-func (r *round) worstStep(order *Order, load []float32) (worst int, firm float32) {
-	firm = math.MaxFloat32
+// promise returns what an order can be promised: most of what it gets in its worst step, once the others have theirs.
+func (r *round) promise(order *Order, load []float32) protocol.Watts {
+	firm := float32(math.MaxFloat32)
 	for k := 1; k < len(r.steps); k++ {
-		step := &r.steps[k]
-		if step.from < order.Start || step.from >= order.End {
-			continue
-		}
-		if reduction := r.baseline[k] - load[k] - step.promised/promiseShare; reduction < firm {
-			worst, firm = k, reduction
+		if step := &r.steps[k]; order.Start <= step.from && step.from < order.End {
+			firm = least(firm, (r.baseline[k]-load[k])*promiseShare-step.promised)
 		}
 	}
-	return worst, firm
+	switch {
+	case firm == math.MaxFloat32 || firm < 0:
+		return 0
+	case order.Shed:
+		return watts(firm)
+	}
+	return min(watts(firm), order.Ask)
+}
+
+// shortenFirstPlans picks the heaters whose first plan will end during the cut, which begins at step k.
+//
+// Until a device acknowledges, the ledger charges it its normal draw even while it is to
+// be off. On a tight transformer that leaves too few turns to bring every home back, and
+// plans like that would not be safe as the last. So only as many as can be served get a
+// whole plan. The rest are held for a while, and get theirs when the room has been freed.
+func (r *round) shortenFirstPlans(s *site, c *cut, k int, debt capacity) {
+	var turns, normal, length float32 // kWh in the time allowed to settle
+	for j := c.last + 1; j < len(r.steps) && hours(r.steps[j].from-c.end) < settledHours; j++ {
+		turns += most(0, s.spare(j)) * r.steps[j].hours
+		length += r.steps[j].hours
+	}
+	var rated float32
+	var unplanned []*heater
+	for i := range s.heaters {
+		h := &s.heaters[i]
+		if h.brief = 0; h.allowed > 0 && h.movable && h.unplanned {
+			unplanned, normal, rated = append(unplanned, h), normal+h.allowance, rated+h.rated
+		}
+	}
+	if rated <= normal {
+		return
+	}
+	// A turn takes only the part of its power that the allowance does not cover.
+	share := turns * rated / (rated - normal) / (normal*length + debt.owed)
+	short := unplanned[min(len(unplanned), int(share*float32(len(unplanned))+0.5)):]
+	from := r.steps[k].from
+	for i, h := range short {
+		h.brief = from + 1 + (c.end-from)*protocol.Minute(i+1)/protocol.Minute(len(short)+1)
+	}
 }
 
 // shares divides a promise among the transformers in scope, by what each gives over the order's length.

@@ -157,7 +157,8 @@ func (p *Planner) attend(proposals []Proposal, now protocol.Instant, section Sec
 	s := &r.sites[0]
 	if upset {
 		r.simulate(false)
-		if r.simulate(true); s.gainsMaterially() {
+		if s.overloaded() || s.Limit > n.limit {
+			r.simulate(true)
 			return p.propose(proposals, r, s, true)
 		}
 	}

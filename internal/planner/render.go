@@ -28,6 +28,9 @@ func (r *round) wishes(s *site, include func(*member) bool) []wish {
 	for i := range s.heaters {
 		if h := &s.heaters[i]; h.movable && include(&h.member) && (h.plan != nil || h.ideal.held != stepSet{}) {
 			plan := r.render(s, &h.member, h.nameplate.Rated)
+			if h.brief > 0 {
+				plan.CutEnd = min(plan.CutEnd, plan.End())
+			}
 			plan.FloorBelow = h.enrolment.FloorBelow
 			plan.Fallback.On, plan.Fallback.Period = fallbackCycle(h)
 			result = append(result, wish{h.account, plan})
@@ -73,8 +76,8 @@ func (r *round) render(s *site, m *member, turn protocol.Watts) *protocol.Plan {
 		case limit > 0 && from >= plan.CutEnd && !restarted:
 			caps, restarted = caps.Then(from, 0), true
 			from += max(0, min(stagger, r.boundary(k+1, s.phase)-from-shortest))
-		case limit == protocol.Free && len(caps) > 0:
-			from = max(from-stagger, caps[len(caps)-1].From+1, min(from, plan.CutEnd))
+		case limit == protocol.Free && len(caps) > 0 && from != plan.CutEnd:
+			from = max(from-stagger, caps[len(caps)-1].From+1)
 		}
 		caps, last = caps.Then(from, limit), limit
 	}

@@ -13,6 +13,10 @@ var (
 	slowHours = tune("slowHours", 0.5)
 	// batteryClaim ranks an empty battery against heaters: it waits until homes are nearly warm.
 	batteryClaim = tune("batteryClaim", 0.3)
+	// overloadTolerance is how far booked turns may stray into the reserve, as a share of the limit, before it counts.
+	overloadTolerance = tune("overloadTolerance", 0.03)
+	// releaseBar is the auction's bar, in degrees, above which others are too cold for anyone to be released.
+	releaseBar = tune("releaseBar", 0.55)
 	// freeSigmas is the margin kept for thermostats whose phase is unknown, in standard deviations.
 	freeSigmas = tune("freeSigmas", 1)
 	// releaseHours is the least time over which a transformer's homes are released. It is
@@ -30,11 +34,13 @@ const (
 
 // simulate runs the sites forward. With replan, devices that can be moved get
 // new turns, and the result is each site's ideal. Without, all follow their plans.
-func (r *round) simulate(replan bool) {
+func (r *round) simulate(replan bool) { r.simulateSteps(replan, len(r.steps)) }
+
+func (r *round) simulateSteps(replan bool, steps int) {
 	for i := range r.sites {
 		r.sites[i].reset(replan)
 	}
-	for k := range r.steps {
+	for k := range steps {
 		deciding := replan && k > 0
 		if deciding && r.steps[k].cutting && r.steps[k].cut.first == k {
 			r.sizeCut(r.steps[k].cut, k)
@@ -57,7 +63,7 @@ func (s *site) reset(replan bool) {
 	if s.result = &s.following; replan {
 		s.result = &s.ideal
 	}
-	s.result.harm = 0
+	s.result.harm, s.result.overload = 0, 0
 	// Transformers start out of step with each other, so that small ones do not all release at once.
 	s.releases = float32(s.position*7%10) / 10
 	for i := range s.heaters {
@@ -73,7 +79,6 @@ type usage struct {
 	booked   float32 // as the ledger counts
 	drawn    float32 // if every turn is used, and free thermostats do as foreseen
 	variance float32 // of the thermostats that cannot be foreseen
-	held     int
 }
 
 // openStep advances the devices that get no new turns, collects the others' bids
@@ -94,7 +99,7 @@ func (r *round) openStep(s *site, k int, deciding bool) float32 {
 		idle -= (1 - b.overridden) * b.supply(b.homeLoad[k]+b.heating, r.steps[k].hours)
 	}
 	use.drawn += freeSigmas * sqrt(use.variance)
-	s.room, s.bookable, s.holding = s.available[k]-use.drawn, s.available[k]-use.booked, use.held
+	s.room, s.bookable = s.available[k]-use.drawn, s.available[k]-use.booked
 	if deciding {
 		s.admitBids()
 		r.auction.enter(s.bids)
@@ -119,7 +124,6 @@ func (r *round) openHeater(s *site, i, k int, deciding bool, use *usage) float32
 	var rate float32
 	if held {
 		rate = r.overrideRate(s, k)
-		use.held++
 	}
 	s.result.load[k] += h.overrides(rate, normal, hours)
 
@@ -128,7 +132,7 @@ func (r *round) openHeater(s *site, i, k int, deciding bool, use *usage) float32
 	case h.deciding:
 		draw = h.atFloor(normal, hours)
 		use.drawn += draw
-		if h.unplanned {
+		if h.unplanned && r.cautious {
 			use.booked += h.allowance
 		}
 		r.bidForHeat(s, i, k, draw)
@@ -194,7 +198,7 @@ func (r *round) bidForHeat(s *site, i, k int, idle float32) {
 	normal := h.normal[k]
 	var claim float32
 	switch {
-	case h.settles > 0 && !h.on:
+	case h.settles > 0 && !h.on || h.brief > 0:
 		return
 	case h.settles > 0 || h.excluded:
 		claim = mustRun
@@ -226,7 +230,7 @@ func (r *round) bidForHeat(s *site, i, k int, idle float32) {
 		}
 	}
 	charge := h.rated
-	if h.unplanned {
+	if h.unplanned && r.cautious {
 		charge = most(0, h.rated-h.allowance)
 	}
 	s.bids = append(s.bids, bid{claim: claim, expected: (1 - h.overridden) * extra, drawn: h.rated - idle, booked: charge, device: int32(i)})
@@ -282,16 +286,22 @@ func (r *round) closeStep(s *site, k int, deciding bool) {
 	for i := range s.batteries {
 		r.closeBattery(s, &s.batteries[i], k, deciding)
 	}
-	if s.holding > 0 && s.room < 0 {
-		s.result.harm += overloadWeight * least(-s.room, s.capped(k, deciding)) * step.hours
+	if over := -s.room - overloadTolerance*kW(s.Limit); over > 0 && !deciding {
+		// What is far ahead may look different by then.
+		s.result.overload += least(over, s.withdrawable()) * step.hours / (1 + hours(step.from-r.steps[0].from))
 	}
 }
 
-// capped returns the sum of the caps in a step: the most that a replan could withdraw.
-func (s *site) capped(k int, deciding bool) (sum float32) {
+// withdrawable returns the sum of the turns in the present step that a replan could take back.
+func (s *site) withdrawable() (sum float32) {
 	for i := range s.heaters {
-		if h := &s.heaters[i]; h.held && h.on && h.movable && !deciding {
+		if h := &s.heaters[i]; h.held && h.on && h.movable {
 			sum += h.rated
+		}
+	}
+	for i := range s.batteries {
+		if b := &s.batteries[i]; b.held && b.on && b.movable {
+			sum += b.charging
 		}
 	}
 	return sum
@@ -314,11 +324,15 @@ func (r *round) closeHeaters(s *site, k int) {
 		if h.battery != nil {
 			h.battery.heating = draw
 		}
-		if h.excluded && h.droop < releaseDroop {
+		if h.excluded && h.droop < releaseDroop || h.brief > 0 && step.until >= h.brief {
 			h.release()
+			h.allowed = 0
 		}
 	}
 	if step.cutting || step.ahead() && hours(step.cut.start-step.from) < releaseHours {
+		return
+	}
+	if r.auction.claimAtBar() > releaseBar && !forced {
 		return
 	}
 	s.releases += float32(len(s.heaters)) * step.hours / releaseHours
@@ -374,7 +388,6 @@ func (r *round) closeBattery(s *site, b *battery, k int, deciding bool) {
 const (
 	earlyEndHours     = 3   // a degree still owed when a plan ends
 	earlyRefillWeight = 0.3 // a kWh that a battery lacks when its plan ends
-	overloadWeight    = 0.5 // a kWh booked into the reserve
 )
 
 // tolerated returns the droop that does no harm: the deepest during a cut, falling to recoveredDroop by the deadline.

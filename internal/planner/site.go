@@ -49,15 +49,16 @@ type site struct {
 	bids   []bid
 	// room and bookable are what is left of available in this step, as drawn and as the ledger counts.
 	room, bookable float32
-	holding        int     // heaters under a cap in this step
 	releases       float32 // homes that may now be released
 }
 
 // outcome is what a simulation expects of a site.
 type outcome struct {
 	load []float32 // by step
-	// harm weighs cold homes, plans that end too soon, and load over the limit, in degree-hours.
+	// harm weighs cold homes and plans that end too soon, in degree-hours.
 	harm float32
+	// overload is the kWh of turns that no longer fit, counting the near future most.
+	overload float32
 }
 
 // member is what the planner keeps of any device.
