@@ -41,7 +41,13 @@ type batteryState struct {
 func (b *battery) usable() float32 { return most(0, b.stored-b.reserve) }
 
 // deficit returns the energy that it must draw to be full again.
-func (b *battery) deficit() float32 { return most(0, b.resting-b.stored) / b.efficiency }
+func (b *battery) deficit() float32 {
+	const full = 0.01 // kWh; readings are rounded
+	if b.resting-b.stored < full {
+		return 0
+	}
+	return (b.resting - b.stored) / b.efficiency
+}
 
 // ration returns the most that the battery should supply in one step of a cut.
 //
@@ -74,12 +80,21 @@ func (b *battery) supply(load, hours float32) float32 {
 // recharge returns its mean draw under a cap.
 func (b *battery) recharge(limit, hours float32) float32 { return least(limit, b.deficit()/hours) }
 
-// run advances the battery by a step in which it supplies or draws, and returns
-// its expected draw, given the rate of overrides an hour.
-func (b *battery) run(supply, draw, overrideRate, hours float32) float32 {
-	fresh := (1 - b.overridden) * overrideRate * hours
-	b.overridden += fresh
-	refill := fresh * b.deficit() / hours
+// run advances the battery by step k and returns its expected draw, given the rate of overrides an hour.
+func (b *battery) run(k int, overrideRate, hours float32) float32 {
+	var draw, refill float32
+	switch {
+	case !b.held:
+		draw = b.recharge(b.rated, hours)
+	case b.on:
+		draw = b.recharge(b.charging, hours)
+		b.spare -= (b.charging - draw) * hours
+	default:
+		fresh := (1 - b.overridden) * overrideRate * hours
+		b.overridden += fresh
+		refill = fresh * b.deficit() / hours
+	}
+	supply := b.supply(b.homeLoad[k]+b.heating, hours)
 	b.stored += (draw*b.efficiency - supply) * hours
 	b.spare += supply * hours * rechargeMargin
 	return (1-b.overridden)*(draw-supply) + refill

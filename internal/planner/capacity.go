@@ -13,7 +13,7 @@ var (
 	settledHours  = tune("settledHours", 9)
 	settledDroop  = tune("settledDroop", 0.15)
 	// overshoot is how much more than was asked a cut aims for, against error in its forecast.
-	overshoot = tune("overshoot", 1.06)
+	overshoot = tune("overshoot", 1.07)
 	// endStretch lets the cut run a little deeper than its last step can, in case that was underrated.
 	endStretch = tune("endStretch", 1.03)
 	// ceilingSigmas is how far below the ceiling recovery aims, in standard deviations of the section's load.

@@ -95,8 +95,9 @@ func (r *round) openStep(s *site, k int, deciding bool) float32 {
 		idle += r.openHeater(s, i, k, deciding, &use)
 	}
 	for i := range s.batteries {
-		b := &s.batteries[i]
-		idle -= (1 - b.overridden) * b.supply(b.homeLoad[k]+b.heating, r.steps[k].hours)
+		trial := s.batteries[i].batteryState
+		idle += s.batteries[i].run(k, r.overrideRate(s, k), r.steps[k].hours)
+		s.batteries[i].batteryState = trial
 	}
 	use.drawn += freeSigmas * sqrt(use.variance)
 	s.room, s.bookable = s.available[k]-use.drawn, s.available[k]-use.booked
@@ -236,21 +237,29 @@ func (r *round) bidForHeat(s *site, i, k int, idle float32) {
 	s.bids = append(s.bids, bid{claim: claim, expected: (1 - h.overridden) * extra, drawn: h.rated - idle, booked: charge, device: int32(i)})
 }
 
+// openBattery sets what a battery may supply in step k, and enters its bid to recharge if it has one.
 func (r *round) openBattery(s *site, i, k int, deciding bool, use *usage) {
 	b, step := &s.batteries[i], &r.steps[k]
-	cutting := b.enlisted && s.inScope.has(k)
-	b.deciding = deciding && b.movable && (b.held || cutting)
-	b.limit, b.heating = 0, 0
+	wasHeld, wasOn := b.held, b.on
+	b.limit, b.heating, b.on = 0, 0, false
+	b.deciding = deciding && b.movable
 	switch {
-	case b.deciding && cutting:
-		b.held = true
-		b.limit = b.ration(k, step.hours, r.guide.batteryShare, r.guide.evenness)
-	case b.deciding && s.inScope.has(k) && !b.excluded:
-	case b.deciding && b.deficit() == 0 && b.spare <= 0:
-		b.held, b.deciding = false, false
-	case b.deciding:
+	case !b.deciding:
+		b.held, b.on = b.following.held.has(k) && !b.overriding, b.following.on.has(k)
+		use.booked += b.capIn(k, b.charging)
+		use.drawn += b.capIn(k, b.charging)
+		if b.held {
+			b.limit = most(0, kW(b.plan.Discharge.At(step.middle())))
+		} else if wasHeld {
+			s.result.harm += earlyRefillWeight * b.deficit()
+		}
+	case b.enlisted && s.inScope.has(k):
+		b.held, b.limit = true, b.ration(k, step.hours, r.guide.batteryShare, r.guide.evenness)
+	case b.deficit() == 0 && b.spare <= 0:
+		b.held = false
+	case b.held && (!s.inScope.has(k) || b.excluded):
 		claim := batteryClaim * (1 + b.deficit()/b.resting) / 2
-		if b.on {
+		if wasOn {
 			claim += keepRunning / 2
 		}
 		if b.following.on.has(k) {
@@ -258,12 +267,6 @@ func (r *round) openBattery(s *site, i, k int, deciding bool, use *usage) {
 		}
 		expected := (1 - b.overridden) * b.recharge(b.charging, step.hours)
 		s.bids = append(s.bids, bid{claim: claim, expected: expected, drawn: b.charging, booked: b.charging, device: int32(i), battery: true})
-	case b.plan != nil && (!deciding || !b.movable):
-		use.booked += b.capIn(k, b.charging)
-		use.drawn += b.capIn(k, b.charging)
-		if !b.overriding {
-			b.limit = most(0, kW(b.plan.Discharge.At(step.middle())))
-		}
 	}
 }
 
@@ -284,7 +287,7 @@ func (r *round) closeStep(s *site, k int, deciding bool) {
 		r.closeHeaters(s, k)
 	}
 	for i := range s.batteries {
-		r.closeBattery(s, &s.batteries[i], k, deciding)
+		r.closeBattery(s, &s.batteries[i], k)
 	}
 	if over := -s.room - overloadTolerance*kW(s.Limit); over > 0 && !deciding {
 		// What is far ahead may look different by then.
@@ -353,35 +356,13 @@ func (r *round) closeHeaters(s *site, k int) {
 	}
 }
 
-func (r *round) closeBattery(s *site, b *battery, k int, deciding bool) {
-	step := &r.steps[k]
-	wasHeld := b.held
-	switch {
-	case b.deciding:
-		b.ideal.held.add(k)
-		b.on = b.ideal.on.has(k)
-	case deciding && b.movable:
-		b.held, b.on = false, false
-	default:
-		b.held, b.on = b.following.held.has(k) && !b.overriding, b.following.on.has(k)
-	}
-	if deciding && b.movable {
-		b.limits[k] = b.limit
-	}
-	var draw, rate float32
-	switch {
-	case !b.held:
-		if wasHeld {
-			s.result.harm += earlyRefillWeight * b.deficit()
+func (r *round) closeBattery(s *site, b *battery, k int) {
+	if b.deciding {
+		if b.on, b.limits[k] = b.ideal.on.has(k), b.limit; b.held {
+			b.ideal.held.add(k)
 		}
-		draw = b.recharge(b.rated, step.hours)
-	case b.on:
-		draw = b.recharge(b.charging, step.hours)
-		b.spare -= (b.charging - draw) * step.hours
-	default:
-		rate = r.overrideRate(s, k)
 	}
-	s.result.load[k] += b.run(b.supply(b.homeLoad[k]+b.heating, step.hours), draw, rate, step.hours)
+	s.result.load[k] += b.run(k, r.overrideRate(s, k), r.steps[k].hours)
 }
 
 // The weights of harm, against one home being one degree too cold for an hour.
