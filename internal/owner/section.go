@@ -113,7 +113,9 @@ func (s *section) order(order *shard.Order) (planned planner.Order, homes int) {
 	return planned, homes
 }
 
-func setPromise(order *planner.Order, share *shard.Share) { order.Promised = share.Firm }
+func setPromise(order *planner.Order, share *shard.Share) {
+	order.Promised, order.Earlier = share.Firm, share.Earlier
+}
 
 // released returns the orders in force on the section, but for one event.
 func (s *section) released(except protocol.EventID) []planner.Order {

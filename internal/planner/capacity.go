@@ -14,12 +14,14 @@ var (
 	settledDroop  = tune("settledDroop", 0.15)
 	// overshoot is how much more than was asked a cut aims for, against error in its forecast.
 	overshoot = tune("overshoot", 1.07)
-	// endStretch lets the cut run a little deeper than its last step can, in case that was underrated.
-	endStretch = tune("endStretch", 1.03)
-	// ceilingSigmas is how far below the ceiling recovery aims, in standard deviations of the section's load.
-	ceilingSigmas = tune("ceilingSigmas", 1)
+	// endStretch lets the cut run a little deeper than its last step is expected to, by this share
+	// for each hour left. Silent devices return, and the first guess at overrides is cautious.
+	endStretch = tune("endStretch", 0.04)
+	// Recovery aims at the ceiling. On a small feeder, whose load is noisy, it aims lower, so
+	// that ceilingSigmas standard deviations would pass the ceiling by no more than ceilingPlay.
+	ceilingSigmas, ceilingPlay = tune("ceilingSigmas", 2.2), tune("ceilingPlay", 0.025)
 	// promiseShare is the part of the expected reduction that is promised.
-	promiseShare = tune("promiseShare", 0.95)
+	promiseShare = tune("promiseShare", 0.96)
 )
 
 const (
@@ -56,7 +58,7 @@ func (r *round) recoveryCeiling() []float32 {
 		}
 		peak := kW(r.forecast.Peak(from, until)) * float32(pct) / 100
 		// A ceiling under the no-event load would be a second cut.
-		ceiling[k] = most(peak-ceilingSigmas*sqrt(variance), r.baseline[k])
+		ceiling[k] = most(least(peak, peak*(1+ceilingPlay)-ceilingSigmas*sqrt(variance)), r.baseline[k])
 	}
 	return ceiling
 }
@@ -101,7 +103,7 @@ func (r *round) sizeCut(c *cut, k int) {
 	var deepest float32
 	for j := k; j <= c.last; j++ {
 		step := &r.steps[j]
-		if aim := most(least(step.ask*overshoot, level), step.promised/promiseShare); step.ask > 0 {
+		if aim := step.aim(level); step.ask > 0 {
 			r.ceiling[j] = r.baseline[j] - aim
 			deepest = most(deepest, aim)
 		}
@@ -111,6 +113,11 @@ func (r *round) sizeCut(c *cut, k int) {
 		r.guide.batteryShare = least(1, 0.9*deepest/whole.covered)
 		r.guide.evenness = clamp(2*whole.covered/deepest-0.5, 0, 1)
 	}
+}
+
+// aim returns the reduction to plan for, if the cut can be as deep as level. A promise outranks the level.
+func (s *step) aim(level float32) float32 {
+	return most(least(s.ask*overshoot, level), s.promised/promiseShare)
 }
 
 // enlist sets what is allowed of every device, and returns their capacity.
@@ -285,7 +292,7 @@ func (r *round) level(c *cut, k int, whole capacity) float32 {
 	if r.steps[c.last].ask*overshoot <= power {
 		return level
 	}
-	return least(level, power*endStretch)
+	return least(level, power*(1+endStretch*hours(c.end-r.steps[k].from)))
 }
 
 // stray returns what homes that have overridden will draw above normal at the end of a cut.
@@ -311,7 +318,7 @@ func (r *round) fill(c *cut, k int, energy float32) float32 {
 	for range 20 {
 		level, used := (low+high)/2, float32(0)
 		for j := k; j <= c.last; j++ {
-			used += least(level, r.steps[j].ask*overshoot) * r.steps[j].hours
+			used += r.steps[j].aim(level) * r.steps[j].hours
 		}
 		if used > energy {
 			high = level

@@ -42,7 +42,10 @@ type heaterState struct {
 	brief   protocol.Minute // if not zero, when its first plan is to end; see shortenFirstPlans
 	held    bool            // under a cap
 	on      bool            // drawing, or free to
-	settles float32         // hours left of a minimum run or rest
+	// satisfied means that its thermostat has stopped calling for heat. It calls again at the
+	// bottom of its swing, or once it has been held, so a turn that only goes on is wasted.
+	satisfied bool
+	settles   float32 // hours left of a minimum run or rest
 	// switches counts a free thermostat's changes. After two, its phase is anyone's guess.
 	switches int8
 	// The rest describe the chance that its resident has overridden since the simulation began.
@@ -66,12 +69,13 @@ func (h *heater) runFree(normal, hours float32) float32 {
 		draw = h.untilWarm(normal, hours, h.band)
 		strips = clamp((h.droop-stripsDroop)*h.capacity/hours/stripsEfficiency, 0, h.strips)
 	} else {
-		draw = h.rated * clamp(1-(h.band-h.droop)*h.capacity/(normal*hours+1e-6), 0, 1)
+		draw = h.afterCooling(normal, hours)
 	}
 	if h.on && draw < h.rated || !h.on && draw > 0 {
 		h.on = !h.on
 		h.switches++
 	}
+	h.satisfied = !h.on
 	h.warm(draw+strips*stripsEfficiency, normal, hours)
 	return draw + strips
 }
@@ -81,15 +85,23 @@ func (h *heater) untilWarm(normal, hours, top float32) float32 {
 	return clamp(normal+(h.droop+top)*h.capacity/hours, 0, h.rated)
 }
 
+// afterCooling returns the mean draw of a thermostat that starts at the bottom of its swing.
+func (h *heater) afterCooling(normal, hours float32) float32 {
+	return h.rated * clamp(1-(h.band-h.droop)*h.capacity/(normal*hours+1e-6), 0, 1)
+}
+
 // atFloor returns the mean draw that the comfort floor forces on a house with no turn.
 func (h *heater) atFloor(normal, hours float32) float32 {
 	return clamp(normal-(h.floor-h.droop)*h.capacity/hours, 0, h.rated)
 }
 
 // heldDraw returns the mean draw under a cap, with or without a turn.
-func (h *heater) heldDraw(turn bool, normal, hours, boost float32) float32 {
+func (h *heater) heldDraw(turn bool, normal, hours float32) float32 {
+	if turn && h.satisfied {
+		return h.afterCooling(normal, hours)
+	}
 	if turn {
-		return h.untilWarm(normal, hours, h.band+boost)
+		return h.untilWarm(normal, hours, h.band)
 	}
 	return h.atFloor(normal, hours)
 }
@@ -103,13 +115,14 @@ func (h *heater) runHeld(turn bool, draw, normal, hours float32) {
 		}
 	}
 	h.settles -= hours
+	h.satisfied = turn && (draw == 0 || !h.satisfied && draw < h.rated)
 	h.held, h.switches = true, 0
 	h.warm(draw, normal, hours)
 }
 
 // release ends a plan. A thermostat that has been held back goes on to the top of its swing.
 func (h *heater) release() {
-	h.held, h.on, h.switches = false, h.droop > -h.band, 0
+	h.held, h.on, h.switches = false, !h.satisfied, 0
 }
 
 func (h *heater) warm(draw, normal, hours float32) {

@@ -49,7 +49,7 @@ func everyone(*member) bool { return true }
 func (r *round) promise(order *Order, load []float32) protocol.Watts {
 	firm := float32(math.MaxFloat32)
 	for k := 1; k < len(r.steps); k++ {
-		if step := &r.steps[k]; order.Start <= step.from && step.from < order.End {
+		if step := &r.steps[k]; max(order.Start, order.Earlier.End()) <= step.from && step.from < order.End {
 			firm = least(firm, (r.baseline[k]-load[k])*promiseShare-step.promised)
 		}
 	}

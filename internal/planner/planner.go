@@ -28,7 +28,7 @@ const (
 	// restInterval is the least time between replans of a transformer, unless orders or limits change.
 	restInterval = 19 * protocol.OneMinute
 	// A replan reaches a device in at most maxWaves plans, at least waveInterval apart.
-	maxWaves     = 8
+	maxWaves     = 16
 	waveInterval = 30 * protocol.Second
 )
 

@@ -61,6 +61,8 @@ type Order struct {
 	Start, End protocol.Minute
 	// Ask is the reduction wanted from this section, and Promised the Firm of its latest offer.
 	Ask, Promised protocol.Watts
+	// Earlier is what was promised before the event was extended. Promised applies where it is Free.
+	Earlier protocol.Schedule
 	// CeilingPct bounds recovery, as a percentage of the section's no-event peak. Zero means 100.
 	CeilingPct int32
 	// Only lists the positions of the transformers in scope, in rising order. Nil means all.

@@ -6,17 +6,17 @@ var (
 	// A recovered home that awaits release is kept within holdSwing of its setpoint.
 	holdSwing = tune("holdSwing", 0.2)
 	// keepRunning favours a turn in progress, for fewer and longer turns.
-	keepRunning = tune("keepRunning", 0.4)
+	keepRunning = tune("keepRunning", 0.3)
 	// keepBooked favours a turn that is already booked, so that replans change little.
 	keepBooked = tune("keepBooked", 0.1)
 	// slowHours favours homes that warm slowly, by what they would gain in this time.
-	slowHours = tune("slowHours", 0.5)
+	slowHours = tune("slowHours", 0)
 	// batteryClaim ranks an empty battery against heaters: it waits until homes are nearly warm.
-	batteryClaim = tune("batteryClaim", 0.3)
+	batteryClaim = tune("batteryClaim", 0.55)
 	// overloadTolerance is how far booked turns may stray into the reserve, as a share of the limit, before it counts.
 	overloadTolerance = tune("overloadTolerance", 0.03)
 	// releaseBar is the auction's bar, in degrees, above which others are too cold for anyone to be released.
-	releaseBar = tune("releaseBar", 0.55)
+	releaseBar = tune("releaseBar", 0.3)
 	// freeSigmas is the margin kept for thermostats whose phase is unknown, in standard deviations.
 	freeSigmas = tune("freeSigmas", 1)
 	// releaseHours is the least time over which a transformer's homes are released. It is
@@ -139,7 +139,7 @@ func (r *round) openHeater(s *site, i, k int, deciding bool, use *usage) float32
 		r.bidForHeat(s, i, k, draw)
 	case held:
 		turn := h.following.on.has(k)
-		draw = h.heldDraw(turn, normal, hours, 0)
+		draw = h.heldDraw(turn, normal, hours)
 		r.hold(s, h, k, turn, draw)
 		use.drawn += most(draw, h.capIn(k, h.rated))
 		use.booked += h.bookedIn(k, h.rated)
@@ -199,7 +199,7 @@ func (r *round) bidForHeat(s *site, i, k int, idle float32) {
 	normal := h.normal[k]
 	var claim float32
 	switch {
-	case h.settles > 0 && !h.on || h.brief > 0:
+	case h.settles > 0 && !h.on || h.satisfied || h.brief > 0:
 		return
 	case h.settles > 0 || h.excluded:
 		claim = mustRun
@@ -314,14 +314,15 @@ func (r *round) closeHeaters(s *site, k int) {
 	step := &r.steps[k]
 	var warmest *heater
 	// At the horizon plans must end, so the last homes go whether or not they are warm.
-	forced := hours(r.end()-step.from) < releaseHours
+	left := hours(min(r.end(), r.cutEnd()+longestRecovery) - step.from)
+	forced := left < releaseHours
 	for i := range s.heaters {
 		h := &s.heaters[i]
 		if !h.deciding {
 			continue
 		}
 		turn := h.ideal.on.has(k)
-		draw := h.heldDraw(turn, h.normal[k], step.hours, 0)
+		draw := h.heldDraw(turn, h.normal[k], step.hours)
 		h.ideal.held.add(k)
 		r.hold(s, h, k, turn, draw)
 		if h.battery != nil {
@@ -338,7 +339,7 @@ func (r *round) closeHeaters(s *site, k int) {
 	if r.auction.claimAtBar() > releaseBar && !forced {
 		return
 	}
-	s.releases += float32(len(s.heaters)) * step.hours / releaseHours
+	s.releases += float32(len(s.heaters)) * step.hours / clamp(left, step.hours, releaseHours)
 	for ; s.releases >= 1; s.releases-- {
 		warmest = nil
 		for i := range s.heaters {

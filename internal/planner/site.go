@@ -225,6 +225,7 @@ func (r *round) newHeater(s *site, index int, model *forecast.Heater) heater {
 		indoor, setpoint, power = d.Indoor, d.Setpoint, d.Power
 	}
 	h.initial = heaterState{droop: degrees(setpoint - indoor), on: power > 0, held: h.following.held.has(0)}
+	h.initial.satisfied = power == 0 && h.initial.droop < h.band && (!h.initial.held || h.following.on.has(0) && h.initial.droop < 0)
 	if !r.fresh(d) && !h.overriding {
 		h.initial.switches = 2
 	}
@@ -337,6 +338,13 @@ func (t *timeline) turnsOf(caps protocol.Schedule, phase protocol.Minute) turns 
 		}
 	}
 	return result
+}
+
+func (o *Order) promisedAt(m protocol.Minute) protocol.Watts {
+	if earlier := o.Earlier.At(m); earlier != protocol.Free {
+		return earlier
+	}
+	return o.Promised
 }
 
 func (o *Order) covers(position int) bool {

@@ -61,7 +61,7 @@ func newTimeline(now protocol.Minute, orders []Order) timeline {
 	edges := []protocol.Minute{origin}
 	for _, o := range orders {
 		if o.Start < o.End {
-			edges = append(edges, max(origin, o.Start), max(origin, o.End))
+			edges = append(edges, max(origin, o.Start), max(origin, o.End), max(origin, min(o.Earlier.End(), o.End)))
 		}
 	}
 	slices.Sort(edges)
@@ -110,7 +110,7 @@ func (t *timeline) horizon(origin protocol.Minute) protocol.Minute {
 	if len(t.cuts) > 0 {
 		begins = max(origin, t.cuts[0].start-fineMargin)
 	}
-	end := max(t.cutEnd()+longestRecovery, origin+2*releaseSpread)
+	end := max(t.cutEnd()+longestRecovery, origin+idleStep)
 	return min(end, begins+protocol.Horizon-idleStep, origin+2*protocol.Horizon-2*idleStep)
 }
 
@@ -140,7 +140,7 @@ func (t *timeline) add(from, until protocol.Minute, sharp bool, orders []Order) 
 		if o.Start <= from && from < o.End {
 			s.cutting = true
 			s.ask += kW(o.Ask)
-			s.promised += kW(o.Promised)
+			s.promised += kW(o.promisedAt(from))
 		}
 	}
 	if k := len(t.steps); s.cutting && k > 0 {
