@@ -26,9 +26,10 @@ type delivery struct {
 // Only committed state is read here, which is why no plan can leave before its booking is durable.
 func (o *Owner) offer(slot grid.Slot) {
 	c := &o.contacts[slot]
-	c.held = unseen
+	c.held, c.acknowledged = unseen, nil
 	var plan *protocol.Plan
 	if account := o.state.Account(slot); account != nil {
+		c.acknowledged = account.Acknowledged()
 		if plan = account.Newest(); plan != nil && plan.Version <= account.Held {
 			plan = nil
 		}

@@ -17,7 +17,9 @@ type transformer struct {
 	position int     // in its section
 	homes    []int32 // positions in State.Homes, of all but the Gone
 	enrolled int
-	trace    trace
+	// trace holds as far as tracedUntil, which a change to the ledger resets.
+	tracedUntil protocol.Minute
+	trace       trace
 }
 
 // follow brings the soft state up to date with an applied command.
@@ -59,6 +61,7 @@ func (o *Owner) followFleet(result *shard.Result) {
 	for _, t := range result.Transformers {
 		o.models.SetTransformer(s.Transformers[t].Transformer)
 		o.touch(t)
+		o.transformers[t].tracedUntil = 0
 		o.sections[s.Transformers[t].Section].urgent = true
 	}
 	for _, slot := range result.Devices {
@@ -105,6 +108,7 @@ func (o *Owner) listHomes() {
 func (o *Owner) followDevices(slots []grid.Slot) {
 	for _, slot := range slots {
 		o.offer(slot)
+		o.transformers[o.state.Devices[slot].Transformer].tracedUntil = 0
 	}
 }
 

@@ -45,12 +45,7 @@ func (o *Owner) upkeep() {
 }
 
 // held returns the last plan that a device acknowledged, or nil.
-func (o *Owner) held(slot grid.Slot) *protocol.Plan {
-	if account := o.state.Account(slot); account != nil {
-		return account.Acknowledged()
-	}
-	return nil
-}
+func (o *Owner) held(slot grid.Slot) *protocol.Plan { return o.contacts[slot].acknowledged }
 
 // save commits a section's models and totals.
 func (s *section) save(done func(*shard.Result)) {

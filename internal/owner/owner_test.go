@@ -187,6 +187,26 @@ func TestWhatCannotBeWithdrawnShowsAsAtRisk(t *testing.T) {
 	}
 }
 
+func TestLedgerViewRemembersTheLastHour(t *testing.T) {
+	r := newRig(t, 1, 20)
+	r.call(1)
+	query := owner.Query{Ledger: &owner.LedgerQuery{Transformer: "t0"}}
+	seen := map[int64]float64{}
+	for range 100 {
+		r.run(1)
+		for _, m := range r.view(query).Ledger.Minutes {
+			if granted, past := seen[m.At.Unix()]; m.At.Equal(r.now.Time()) {
+				seen[m.At.Unix()] = m.GrantedKW
+			} else if past && m.GrantedKW != granted {
+				t.Fatalf("%v showed %g kW granted at the time, and shows %g kW now", m.At, granted, m.GrantedKW)
+			}
+		}
+	}
+	if first := r.view(query).Ledger.Minutes[0].At; !first.Equal(r.minute(-60).Start().Time()) {
+		t.Errorf("at %v the view begins at %v", r.now.Time(), first)
+	}
+}
+
 func TestEventStatusCountsHomes(t *testing.T) {
 	r := newRig(t, 2, 20)
 	r.call(1)

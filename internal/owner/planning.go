@@ -167,6 +167,9 @@ func (s *section) booked(book *shard.Book, result *shard.Result) {
 		o.touch(refusal.Transformer)
 	}
 	if result.Err == nil {
+		for i := range book.Parts {
+			o.transformers[book.Parts[i].Transformer].tracedUntil = 0
+		}
 		return
 	}
 	if s.urgent = true; !errors.Is(result.Err, shard.ErrStale) {

@@ -26,6 +26,8 @@ type contact struct {
 	held, declined protocol.Version
 	// offered is the released plan that the device has yet to answer, or nil.
 	offered *protocol.Plan
+	// acknowledged is its account's, kept here because every device's is read each minute.
+	acknowledged *protocol.Plan
 
 	delivery
 	// highest is the highest version that it claims to have seen, which may be from another enrolment.

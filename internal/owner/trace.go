@@ -6,8 +6,13 @@ import (
 	"northmere.example/rebound/schema"
 )
 
-// traceMinutes is how far back the ledger view reaches. Earlier minutes are in the record.
-const traceMinutes = 64
+const (
+	// traceBehind is how far back the ledger view reaches. Earlier minutes are in the record.
+	traceBehind = 60
+	// A ledger is traced traceAhead at a time, and again if it changes, as reading its plans costs more than summing them.
+	traceAhead   = 20
+	traceMinutes = traceBehind + traceAhead
+)
 
 // trace is a transformer's last hour as this owner saw it, by minute modulo its
 // length. A ledger forgets a minute once it has passed.
@@ -43,10 +48,14 @@ func (o *Owner) traceLedgers() {
 	if len(o.active) == 0 {
 		return
 	}
-	for i, t := range o.state.Transformers {
-		if l := &t.Ledger; l.Headroom.Until() > o.minute {
-			o.draft.Open(l, l.Headroom, nil, o.minute, o.minute+1)
-			o.transformers[i].trace[o.minute%traceMinutes].fill(&o.draft, &l.Headroom, o.minute)
+	for i := range o.transformers {
+		t := &o.transformers[i]
+		if l := &o.state.Transformers[i].Ledger; t.tracedUntil <= o.minute && l.Headroom.Until() > o.minute {
+			t.tracedUntil = o.minute + traceAhead
+			o.draft.Open(l, l.Headroom, nil, o.minute, t.tracedUntil)
+			for m := o.minute; m < t.tracedUntil; m++ {
+				t.trace[m%traceMinutes].fill(&o.draft, &l.Headroom, m)
+			}
 		}
 	}
 }

@@ -135,7 +135,7 @@ func (o *Owner) ledgerView(q *LedgerQuery) (*schema.Ledger, error) {
 	}
 	t, now := o.state.Transformers[index], o.now.Minute()
 	view := &schema.Ledger{Transformer: o.surveyed().transformers[index], AsOf: o.now.Time(), Minutes: []schema.LedgerMinute{}, Devices: []schema.DeviceState{}}
-	from, until := within(q.Span.From, now-60, now), within(q.Span.Until, max(t.Ledger.End(), now+1), now)
+	from, until := within(q.Span.From, now-traceBehind, now), within(q.Span.Until, max(t.Ledger.End(), now+1), now)
 	o.draft.Open(&t.Ledger, t.Ledger.Headroom, nil, now, until)
 	for m := from; m < until; m++ {
 		w := window{minute: m}
@@ -166,7 +166,7 @@ func within(t time.Time, otherwise, now protocol.Minute) protocol.Minute {
 	if t.IsZero() {
 		return otherwise
 	}
-	return min(max(protocol.InstantOf(t), (now-traceMinutes).Start()), (now + ledger.Reach).Start()).Minute()
+	return min(max(protocol.InstantOf(t), (now-traceBehind).Start()), (now + ledger.Reach).Start()).Minute()
 }
 
 func (o *Owner) heatingView(id string) ([]schema.Heating, error) {
