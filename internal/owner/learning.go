@@ -13,6 +13,8 @@ const (
 	saveEvery  = 15 * protocol.OneMinute
 	totalEvery = 5 * protocol.OneMinute // while an event is on
 	sweepEvery = 10 * protocol.OneMinute
+	// firstHearing is how long it takes for most devices to report.
+	firstHearing = 15 * protocol.Second
 )
 
 // upkeep learns from the last minute, saves what has been learned, and has the shard forget what has ended.
@@ -22,20 +24,14 @@ func (o *Owner) upkeep() {
 	}
 	if minute := o.now.Minute(); minute != o.minute {
 		o.minute = minute
-		o.followEvents()
-		o.models.Tick(o.now, o.held)
-		o.book.Tick(o.now, o.held)
-		o.archiveEvents()
-		o.traceLedgers()
+		o.learnMinute()
 	}
-	for _, s := range o.sections {
-		if o.elapsed(s.savedAt, saveEvery) {
+	// One section at a time, so that saving never holds up the log.
+	if i := slices.IndexFunc(o.sections, func(s *section) bool { return s.modelsDue || s.totalsDue }); i >= 0 {
+		if s := o.sections[i]; s.modelsDue {
 			s.save(nil)
-			break
-		}
-		if len(o.active) > 0 && o.elapsed(s.totalledAt, totalEvery) {
+		} else {
 			s.saveTotals(&shard.Learn{}, nil)
-			break
 		}
 	}
 	if o.elapsed(o.sweptAt, sweepEvery) && len(o.state.Transformers) > 0 {
@@ -44,18 +40,33 @@ func (o *Owner) upkeep() {
 	}
 }
 
+func (o *Owner) learnMinute() {
+	o.followEvents()
+	o.models.Tick(o.now, o.held)
+	o.book.Tick(o.now, o.held)
+	o.archiveEvents()
+	o.traceLedgers()
+	// A new owner saves as soon as it has heard from the devices. Were it to wait
+	// a whole period, a shard that moves every few minutes would never save at all.
+	if o.elapsed(o.started, firstHearing) {
+		for _, s := range o.sections {
+			s.modelsDue, s.totalsDue = o.elapsed(s.savedAt, saveEvery), len(o.active) > 0 && o.elapsed(s.totalledAt, totalEvery)
+		}
+	}
+}
+
 // held returns the last plan that a device acknowledged, or nil.
 func (o *Owner) held(slot grid.Slot) *protocol.Plan { return o.contacts[slot].acknowledged }
 
 // save commits a section's models and totals.
 func (s *section) save(done func(*shard.Result)) {
-	s.savedAt = s.owner.now
+	s.savedAt, s.modelsDue = s.owner.now.Minute().Start(), false
 	s.saveTotals(&shard.Learn{Models: s.owner.models.Save(s.stored().Feeder)}, done)
 }
 
 // saveTotals adds a section's totals to learn, and proposes it.
 func (s *section) saveTotals(learn *shard.Learn, done func(*shard.Result)) {
-	s.totalledAt = s.owner.now
+	s.totalledAt, s.totalsDue = s.owner.now.Minute().Start(), false
 	learn.Section, learn.Totals = s.index, s.owner.book.Save(s.stored().Feeder)
 	s.owner.propose(learn, done)
 }
@@ -63,8 +74,10 @@ func (s *section) saveTotals(learn *shard.Learn, done func(*shard.Result)) {
 // restoreLearning takes up what the last owner saved. Without it the models
 // start again from cautious defaults, which is safe but worth an alarm.
 func (o *Owner) restoreLearning() {
-	for _, section := range o.state.Sections {
-		o.modelsLost = errors.Join(o.modelsLost, o.models.Restore(section.Models), o.book.Restore(section.Totals))
+	for _, s := range o.sections {
+		stored := s.stored()
+		o.modelsLost = errors.Join(o.modelsLost, o.models.Restore(stored.Models), o.book.Restore(stored.Totals))
+		s.savedAt = o.models.AsOf(stored.Feeder)
 	}
 }
 

@@ -90,7 +90,7 @@ var errDropped = errors.New("the log did not take the command")
 
 // New takes over a shard in the given term.
 func New(state *shard.State, term uint64, now protocol.Instant) *Owner {
-	o := &Owner{state: state, epoch: term, started: now, now: now, sweptAt: now, models: forecast.New()}
+	o := &Owner{state: state, epoch: term, started: now, now: now, sweptAt: now.Add(firstHearing - sweepEvery), models: forecast.New()}
 	o.book = settle.New(o.models)
 	o.setWeather()
 	all := shard.Result{Transformers: make([]int32, len(state.Transformers)), Devices: make([]grid.Slot, len(state.Devices))}

@@ -90,9 +90,7 @@ func (s *section) promise(order *shard.Order, reserve bool) {
 	orders := append(s.released(order.Event), planner.Order{Event: order.Event, End: order.End})
 	s.urgent = true
 	s.book(orders, offer.Proposals, &shard.Promise{Order: *order, Share: share, Reserve: reserve}, offer.Shares)
-	// Arming comes first. The totals are saved once the event's meters have had their first reading.
-	now := s.owner.now
-	s.plannedAt, s.totalledAt, s.urgent = now, now.Add(protocol.OneMinute-totalEvery), false
+	s.plannedAt, s.totalledAt, s.urgent = s.owner.now, 0, false
 }
 
 // limits lists the transformers that give less than they were asked for.

@@ -20,6 +20,7 @@ type section struct {
 	// urgent asks for a replan without waiting for its turn.
 	urgent                         bool
 	plannedAt, savedAt, totalledAt protocol.Instant
+	modelsDue, totalsDue           bool
 	// failedAt is when the log last lost or refused a booking for no reason of ours.
 	failedAt protocol.Instant
 }
