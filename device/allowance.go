@@ -49,7 +49,7 @@ func (f *Follower) expire(timer protocol.Millis) {
 	m := &f.memory
 	earliest, _ := f.clock.bounds(timer)
 	overrideEnded := m.OverrideUntil != 0 && earliest >= m.OverrideUntil.Start()
-	planEnded := m.Plan != nil && !f.caps.restrains(earliest) && earliest >= m.Plan.End().Start()
+	planEnded := m.Plan != nil && earliest >= f.terms.end.Start()
 	if overrideEnded {
 		m.OverrideUntil = 0
 	}
@@ -95,12 +95,26 @@ func (f *Follower) fallbackCap(timer protocol.Millis, draw protocol.Watts) proto
 // noteRestart records the first draw after each cut.
 func (f *Follower) noteRestart(timer protocol.Millis) {
 	m := &f.memory
-	if f.mode != protocol.ModePlan || m.RestartedAfter == m.Plan.CutEnd || f.clock.now(timer).Minute() < m.Plan.CutEnd {
+	if f.mode != protocol.ModePlan || m.RestartedAfter == f.terms.cutEnd || f.clock.now(timer).Minute() < f.terms.cutEnd {
 		return
 	}
-	m.RestartedAfter = m.Plan.CutEnd
+	m.RestartedAfter = f.terms.cutEnd
 	f.note(timer, protocol.Note{Kind: protocol.NoteRestart})
 	f.save()
+}
+
+// terms are the parts of the plan that every tick reads. Keeping them beside the
+// rest of the device spares a simulator of many devices a cache miss for each.
+type terms struct {
+	end, cutEnd, dischargeEnd, boostUntil protocol.Minute
+	boost, floorBelow                     protocol.CentiC
+}
+
+func termsOf(p *protocol.Plan) terms {
+	if p == nil {
+		return terms{}
+	}
+	return terms{p.End(), p.CutEnd, p.Discharge.End(), p.BoostUntil, p.Boost, p.FloorBelow}
 }
 
 // cursor remembers the step of the caps that was last in force, as most ticks fall within it.
@@ -108,8 +122,6 @@ type cursor struct {
 	from, until protocol.Instant
 	limit       protocol.Watts
 }
-
-func (c *cursor) restrains(t protocol.Instant) bool { return t < c.until && c.limit != unlimited }
 
 func (c *cursor) lowest(plan *protocol.Plan, from, through protocol.Instant) protocol.Watts {
 	if c.from <= from && through < c.until {

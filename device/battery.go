@@ -44,7 +44,7 @@ func (b *Battery) Step(timer protocol.Millis, charge Charge) protocol.Watts {
 
 func (b *Battery) supply(timer protocol.Millis, charge Charge) protocol.Watts {
 	plan := b.memory.Plan
-	if plan == nil || !b.clock.known || b.mode == protocol.ModeOverride {
+	if plan == nil || !b.clock.known || b.mode == protocol.ModeOverride || b.clock.now(timer).Minute() >= b.terms.dischargeEnd {
 		return 0
 	}
 	// One watt-hour is held back because Stored is rounded.

@@ -39,6 +39,7 @@ type Follower struct {
 	clock    clock
 	tick     protocol.Millis
 	caps     cursor
+	terms    terms // of memory.Plan, if that is not nil
 	mode     protocol.Mode
 	unsaved  bool // memory is ahead of the store
 	reports  uint32
@@ -54,6 +55,7 @@ func newFollower(boot Boot) (Follower, error) {
 		return Follower{}, fmt.Errorf("device: Boot needs a Store and a positive Tick")
 	}
 	f := Follower{clock: newClock(boot), tick: boot.Tick, memory: boot.Memory.clone(), store: boot.Store, fallback: boot.Timer}
+	f.terms = termsOf(f.memory.Plan)
 	f.memory.Boots++
 	if boot.PowerLost != 0 && len(f.memory.Notes) < maxPowerCutNotes {
 		f.note(boot.Timer, protocol.Note{Kind: protocol.NotePowerCut, At: boot.PowerLost})
@@ -108,7 +110,7 @@ func (f *Follower) decide(timer protocol.Millis) bool {
 	if f.store.Save(&next) != nil {
 		return false // the dispatcher repeats the plan
 	}
-	f.memory, f.caps, f.unsaved = next, cursor{}, false
+	f.memory, f.caps, f.terms, f.unsaved = next, cursor{}, termsOf(next.Plan), false
 	return true
 }
 

@@ -75,8 +75,8 @@ func (h *Heater) mayUseStrips(room Room, limit protocol.Watts) bool {
 }
 
 func (h *Heater) boost(timer protocol.Millis) protocol.CentiC {
-	if plan := h.memory.Plan; plan.Boost > 0 && h.clock.known && h.clock.now(timer).Minute() < plan.BoostUntil {
-		return plan.Boost
+	if h.terms.boost > 0 && h.clock.known && h.clock.now(timer).Minute() < h.terms.boostUntil {
+		return h.terms.boost
 	}
 	return 0
 }
@@ -84,7 +84,7 @@ func (h *Heater) boost(timer protocol.Millis) protocol.CentiC {
 // keepFloor heats, whatever the cap, from the comfort floor until a little above it.
 func (h *Heater) keepFloor(timer protocol.Millis, room Room, limit protocol.Watts) (Stages, bool) {
 	t, run := &h.Thermostat, &h.floor
-	floor := room.Setpoint - h.memory.Plan.FloorBelow
+	floor := room.Setpoint - h.terms.floorBelow
 	switch {
 	case !run.active && room.Indoor <= floor:
 		*run = floorRun{active: true, warmest: room.Indoor}

@@ -134,7 +134,7 @@ func (p *Partition) draw(n *node, power protocol.Watts) {
 		mode = protocol.ModeNormal
 	}
 	if mode == protocol.ModePlan {
-		version = n.follower.Plan().Version
+		version = n.follower.Held()
 	}
 	if version != n.version || version != 0 && max(power, 0) != max(n.power, 0) {
 		p.note(n, check.Entry{Kind: check.Drew, Watts: max(power, 0), Mode: mode, Version: n.follower.Held()})
