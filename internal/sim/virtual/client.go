@@ -16,8 +16,9 @@ import (
 const (
 	// patience is how long a client waits for a server that is working on its request.
 	patience = 30 * protocol.Second
-	// minorityTimeout is how long a server that has no majority takes to say so.
-	minorityTimeout = 5 * protocol.Second
+	// serverPatience is how long a server waits for a majority, an owner or a delivery, as a real one does.
+	serverPatience = 3 * protocol.Second
+	retryPause     = protocol.Second / 10
 )
 
 var errUnavailable = schema.Errorf(schema.Unavailable, "no server with a majority answered")
@@ -66,7 +67,7 @@ func (c *client) wait(done func() bool) error {
 // commit puts a command through the control group's log.
 func (c *client) commit(command *control.Command) (outcome control.Outcome, err error) {
 	if c.server != nil && !c.working() {
-		c.Sleep(minorityTimeout)
+		c.Sleep(serverPatience)
 		return outcome, errUnavailable
 	}
 	if err := c.wait(func() bool { return c.coordinator != nil }); err != nil {
@@ -81,25 +82,32 @@ func (c *client) commit(command *control.Command) (outcome control.Outcome, err 
 	return outcome, err
 }
 
-// deliver commits a command, and waits until the shards have committed what follows from it.
+// deliver commits a command, and gives the shards a while to follow. The command is durable without them.
 func (c *client) deliver(command *control.Command) (control.Outcome, error) {
 	outcome, err := c.commit(command)
 	if err != nil {
 		return outcome, err
 	}
-	mark := c.state.Queued()
-	return outcome, c.wait(func() bool { return c.state.DeliveredThrough(mark) })
+	mark, giveUp := c.state.Queued(), c.now.Add(serverPatience)
+	return outcome, c.wait(func() bool { return c.state.DeliveredThrough(mark) || c.now >= giveUp })
 }
 
-// gather asks each of some shards, and returns a reply from each.
+// gather returns a reply from each of some shards. For a while it repeats a request to one that has no owner.
 func (c *client) gather(shards []grid.Shard, request func(grid.Shard) owner.Request) []owner.Reply {
-	replies, missing := make([]owner.Reply, len(shards)), len(shards)
-	for i, to := range shards {
-		replies[i].Err = errUnavailable
-		c.ask(to, request(to), func(reply owner.Reply) { replies[i], missing = reply, missing-1 })
+	replies := slices.Repeat([]owner.Reply{{Err: errUnavailable}}, len(shards))
+	unanswered := func(reply owner.Reply) bool { return reply.Err != nil && reply.Err.Code == schema.Unavailable }
+	for giveUp := c.now.Add(serverPatience); ; {
+		open := 0
+		for i, to := range shards {
+			if unanswered(replies[i]) {
+				open++
+				c.ask(to, request(to), func(reply owner.Reply) { replies[i], open = reply, open-1 })
+			}
+		}
+		if c.wait(func() bool { return open == 0 }) != nil || !slices.ContainsFunc(replies, unanswered) || c.now >= giveUp || !c.Sleep(retryPause) {
+			return slices.Clone(replies)
+		}
 	}
-	_ = c.wait(func() bool { return missing == 0 }) // a reply that never came says so itself
-	return slices.Clone(replies)
 }
 
 // Call implements operator.Client.
@@ -139,13 +147,25 @@ func (c *client) Reduction(_ context.Context, id protocol.EventID, query schema.
 	}
 	ask := owner.Request{Query: &owner.Query{Reduction: &owner.ReductionQuery{Event: id, ReductionQuery: query}}}
 	var parts []schema.Reduction
-	for _, reply := range c.gather(shards, func(grid.Shard) owner.Request { return ask }) {
-		if reply.Err == nil {
+	var missing int
+	for i, reply := range c.gather(shards, func(grid.Shard) owner.Request { return ask }) {
+		switch {
+		case reply.Err != nil:
+			missing++
+		case reply.View.Archived:
+			book, err := settle.Open(c.shards[shards[i]-1].settlements[id]...)
+			if err != nil {
+				return schema.Reduction{}, err
+			}
+			if part, ok := book.Reduction(id, query, nil); ok {
+				parts = append(parts, part)
+			}
+		case reply.View.Reduction != nil:
 			parts = append(parts, *reply.View.Reduction)
 		}
 	}
 	report := settle.Merge(parts...)
-	report.MissingShards = len(shards) - len(parts)
+	report.MissingShards = missing
 	return report, nil
 }
 

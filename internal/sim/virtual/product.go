@@ -9,7 +9,6 @@ import (
 	"northmere.example/rebound/internal/control"
 	"northmere.example/rebound/internal/grid"
 	"northmere.example/rebound/internal/owner"
-	"northmere.example/rebound/internal/shard"
 	"northmere.example/rebound/internal/sim/chance"
 	"northmere.example/rebound/internal/sim/operator"
 	"northmere.example/rebound/protocol"
@@ -61,9 +60,7 @@ func newProduct(s *simulation) *product {
 		state: control.New(shardCount), log: commitLog[controlEntry]{chance: root.For(0)}, open: map[uint64]openRequest{},
 	}
 	for number := 1; number <= shardCount; number++ {
-		p.shards = append(p.shards, &shardHost{
-			number: grid.Shard(number), state: shard.New(), tickAt: s.now, log: commitLog[*shard.Command]{chance: root.For(number)},
-		})
+		p.shards = append(p.shards, newShardHost(grid.Shard(number), s.now, root.For(number)))
 	}
 	return p
 }

@@ -6,6 +6,7 @@ import (
 	"northmere.example/rebound/internal/owner"
 	"northmere.example/rebound/internal/record"
 	"northmere.example/rebound/internal/shard"
+	"northmere.example/rebound/internal/sim/chance"
 	"northmere.example/rebound/internal/sim/operator"
 	"northmere.example/rebound/internal/sim/timed"
 	"northmere.example/rebound/internal/sim/world"
@@ -19,6 +20,8 @@ type shardHost struct {
 	state  *shard.State
 	index  uint64
 	log    commitLog[*shard.Command]
+	// settlements is the only part of the record that is kept. The judge sees the rest as it is written.
+	settlements map[protocol.EventID][][]byte
 
 	// The cluster sets lead while the cell is at rest, and the host follows when it next works.
 	lead, following lead
@@ -36,6 +39,13 @@ type shardHost struct {
 type deviceRoute struct {
 	port world.Port
 	sent protocol.Version // the last plan logged as sent
+}
+
+func newShardHost(number grid.Shard, now protocol.Instant, stream chance.Stream) *shardHost {
+	return &shardHost{
+		number: number, state: shard.New(), tickAt: now,
+		log: commitLog[*shard.Command]{chance: stream}, settlements: map[protocol.EventID][][]byte{},
+	}
 }
 
 // wake has the host work at the given moment, or sooner.
@@ -90,6 +100,9 @@ func (h *shardHost) apply(now protocol.Instant, command *shard.Command) *shard.R
 	result := h.state.Apply(command, h.following.term, h.index)
 	h.route(result.Devices)
 	h.route(result.Disconnect)
+	for _, final := range result.Record.Settlements {
+		h.settlements[final.Event] = append(h.settlements[final.Event], final.Figures)
+	}
 	var everything record.Selection
 	for i := range result.Record.Blocks {
 		_ = everything.Expand(&result.Record.Blocks[i], func(entry schema.Entry) error { // which fails only if this does

@@ -1,7 +1,9 @@
 package virtual
 
 import (
+	"fmt"
 	"iter"
+	"runtime/debug"
 	"slices"
 
 	"northmere.example/rebound/internal/sim/timed"
@@ -32,6 +34,11 @@ func (t *tasks) Now() protocol.Instant { return t.now }
 func (t *tasks) Go(f func()) {
 	added := &task{wake: t.now}
 	added.resume, added.stop = iter.Pull(func(yield func(struct{}) bool) {
+		defer func() {
+			if cause := recover(); cause != nil {
+				panic(fmt.Sprintf("%v\n\n%s", cause, debug.Stack())) // or iter.Pull would show only the resumer's stack
+			}
+		}()
 		added.yield = yield
 		f()
 	})
