@@ -375,6 +375,7 @@ func BenchmarkReport(b *testing.B) {
 func BenchmarkApply(b *testing.B) {
 	r := newRig(b, 1000, 20)
 	snapshot, order := wire.Append(nil, r.state), r.order(1)
+	order.End, order.CeilingPct = order.Start+180, 130 // so that recovery takes many turns
 	var log [][]byte
 	r.stalled = true
 	for _, request := range []owner.Request{{Reserve: &order}, {Change: &shard.Release{Order: order}}} {
@@ -392,19 +393,23 @@ func BenchmarkApply(b *testing.B) {
 		}
 		rows = rowCounter{}
 		b.StartTimer()
-		for i, entry := range log {
-			var command shard.Command
-			if err := wire.Decode(entry, &command); err != nil {
-				b.Fatal(err)
-			}
-			state.Apply(&command, r.term, uint64(i)).Record.WriteTo(&rows)
-		}
+		replay(b, state, log, r.term, &rows)
 	}
 	homes := float64(len(r.homes))
 	b.ReportMetric(float64(b.Elapsed().Nanoseconds())/float64(b.N)/homes, "ns/home")
 	b.ReportMetric(float64(len(slices.Concat(log...)))/homes, "log-B/home")
 	b.ReportMetric(float64(rows.bytes)/homes, "record-B/home")
 	b.ReportMetric(float64(rows.count)/homes, "rows/home")
+}
+
+func replay(b *testing.B, state *shard.State, log [][]byte, term uint64, rows record.Writer) {
+	for i, entry := range log {
+		var command shard.Command
+		if err := wire.Decode(entry, &command); err != nil {
+			b.Fatal(err)
+		}
+		state.Apply(&command, term, uint64(i)).Record.WriteTo(rows)
+	}
 }
 
 type rowCounter struct{ count, bytes int }

@@ -176,6 +176,7 @@ func (r *Release) apply(a *applier) error {
 	e := a.event(&r.Order)
 	if e.Stage == Reserving {
 		e.Order = r.Order
+		a.expect(len(a.Devices))
 		a.decide(e, Released, func(account *ledger.Account) {
 			if plan := account.Release(); plan != nil {
 				a.release(account.Slot, plan)

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"reflect"
+	"slices"
 
 	"northmere.example/rebound/internal/grid"
 	"northmere.example/rebound/internal/record"
@@ -148,8 +149,12 @@ type applier struct {
 	at     protocol.Instant
 	now    protocol.Minute
 	index  uint64
-	blocks map[int32]int // positions in result.Record.Blocks, by transformer
+	blocks map[int32]int  // positions in result.Record.Blocks, by transformer
+	spare  []record.Entry // room for the entries of the next block
 }
+
+// expect makes room for about n entries in the record, which the blocks then share.
+func (a *applier) expect(n int) { a.spare = make([]record.Entry, 0, n) }
 
 // block returns this entry's block of the record for a transformer. It is valid until the next call.
 func (a *applier) block(transformer int32) *record.Block {
@@ -163,8 +168,14 @@ func (a *applier) block(transformer int32) *record.Block {
 			a.blocks = map[int32]int{}
 			widen(&a.FirstDay, &a.LastDay, a.at)
 		}
-		i, a.blocks[transformer] = len(*blocks), len(*blocks)
-		*blocks = append(*blocks, record.Block{Number: uint32(transformer), Index: a.index, At: a.at, Transformer: a.Transformers[transformer].ID})
+		if i = len(*blocks); i > 0 {
+			last := &(*blocks)[i-1]
+			last.Entries, a.spare = slices.Clip(last.Entries), last.Entries[len(last.Entries):]
+		}
+		a.blocks[transformer] = i
+		*blocks = append(*blocks, record.Block{
+			Number: uint32(transformer), Index: a.index, At: a.at, Transformer: a.Transformers[transformer].ID, Entries: a.spare,
+		})
 	}
 	return &(*blocks)[i]
 }

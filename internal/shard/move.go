@@ -36,19 +36,28 @@ func (m *MoveOut) apply(a *applier) error {
 	if home == nil {
 		return schema.Errorf(schema.NotFound, "home %q is not in this shard", m.Home)
 	}
-	var h handover
-	for _, slot := range home.Devices {
-		if a.Account(slot) != nil {
-			device := a.Devices[slot]
-			h.travellers = append(h.travellers, traveller{device, a.remove(slot)})
-		}
-	}
 	if home.Standing != Gone {
+		var h handover
+		for _, slot := range home.Devices {
+			if slot != NoDevice {
+				h.travellers = append(h.travellers, a.pack(slot))
+			}
+		}
 		home.Standing, home.Handover = Gone, wire.Append(nil, &h)
 		a.changed(home.Behind())
 	}
 	a.result.Handover = home.Handover
 	return nil
+}
+
+// pack takes a device out of the shard. One that is Gone already still has
+// papers, without which a revoked password would work again on its return.
+func (a *applier) pack(slot grid.Slot) traveller {
+	t := traveller{device: a.Devices[slot]}
+	if t.device.Standing != Gone {
+		t.account = a.remove(slot)
+	}
+	return t
 }
 
 func (m *MoveIn) apply(a *applier) error {
@@ -68,6 +77,9 @@ func (m *MoveIn) apply(a *applier) error {
 		slot := a.slotFor(t.device.ID)
 		t.device.home = a.homes[home.ID]
 		a.Devices[slot], home.Devices[placeOf(t.device.Kind)] = t.device, slot
+		if t.device.Standing == Gone {
+			continue
+		}
 		a.open(slot, home.Behind(), t.account)
 		for _, plan := range t.account.Plans {
 			a.adopt(slot, plan, plan.Version <= t.account.Held)

@@ -23,6 +23,7 @@ type Statement struct {
 }
 
 func (r *Reports) apply(a *applier) error {
+	a.expect(len(r.Statements))
 	for i := range r.Statements {
 		s := &r.Statements[i]
 		account := a.Account(s.Slot)

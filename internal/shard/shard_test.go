@@ -244,6 +244,18 @@ func TestMoveBetweenShardsHandsOverCounterAndPlans(t *testing.T) {
 	}
 }
 
+func TestRevocationOutlastsUnenrolmentAndAMove(t *testing.T) {
+	from, to := newReplica(t), &replica{T: t, State: shard.New(), at: now}
+	from.must(&shard.Revoke{Device: "a", Serial: 3})
+	from.must(&shard.Unenrol{Home: "a"})
+	to.must(&shard.Enrol{Fleet: grid.Fleet{Transformers: []grid.Transformer{{ID: "v", Feeder: "oak", Limit: pump}}}})
+	to.must(&shard.MoveIn{Home: grid.Home{ID: "a", Transformer: "v"}, Handover: from.must(&shard.MoveOut{Home: "a"}).Handover})
+	to.must(&shard.Enrol{Fleet: grid.Fleet{Devices: []grid.Device{from.Devices[0].Device}}})
+	if _, serial, _ := to.Lookup("a"); serial != 3 {
+		t.Errorf("the serial is %d", serial)
+	}
+}
+
 func TestDelayedRepeatCannotUndoALaterChange(t *testing.T) {
 	r := newReplica(t)
 	for _, sequence := range []uint64{7, 8, 7} {
