@@ -195,6 +195,9 @@ func (s *server) updateEvent(ctx context.Context, r request) (event, error) {
 	if current.actual, err = s.apply(ctx, r.by, current.actual, change); err != nil {
 		return event{}, err
 	}
+	if change.Cancel {
+		return current.view(), nil // it keeps its level, and its span now ends at the cancel
+	}
 	current.sent = sent
 	return current.view(), s.store(ctx, r.by, current.key(), sent)
 }
@@ -203,12 +206,10 @@ func (s *server) updateEvent(ctx context.Context, r request) (event, error) {
 func (l linked) changeTo(sent eventRequest) (schema.ChangeRequest, error) {
 	was := l.signal()
 	asked, err := signalOf(sent, l.actual.Call.Start)
-	zeroed := becameZero(l.sent.Duration, sent.Duration) ||
-		l.sent.Period != nil && sent.Period != nil && becameZero(l.sent.Period.Duration, sent.Period.Duration)
 	switch {
 	case sent.ProgramID != l.sent.ProgramID:
 		return schema.ChangeRequest{}, invalid("programID must stay %s", l.sent.ProgramID)
-	case zeroed || err == nil && asked.value == 0:
+	case l.sent.zeroedBy(sent) || err == nil && asked.value == 0:
 		return schema.ChangeRequest{Cancel: true}, nil
 	case err != nil:
 		return schema.ChangeRequest{}, err

@@ -150,9 +150,14 @@ func parseDuration(text string) (time.Duration, error) {
 	return length, nil
 }
 
-// becameZero reports whether an update sets to zero a duration that was above it.
-func becameZero(before, after string) bool {
-	was, _ := parseDuration(before)
-	is, err := parseDuration(after)
-	return was > 0 && err == nil && is == 0
+// zeroedBy reports whether an update sets one of the event's own durations to zero.
+// A client that sent the default, PT0S, from the first means nothing by it.
+func (e eventRequest) zeroedBy(update eventRequest) bool {
+	periodDuration := func(e eventRequest) string { return cmp.Or(e.Period, &period{}).Duration }
+	return isZero(update.Duration) && !isZero(e.Duration) || isZero(periodDuration(update)) && !isZero(periodDuration(e))
+}
+
+func isZero(duration string) bool {
+	length, err := parseDuration(duration)
+	return err == nil && length == 0
 }

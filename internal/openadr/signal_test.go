@@ -1,0 +1,89 @@
+package openadr
+
+import (
+	"encoding/json"
+	"fmt"
+	"strings"
+	"testing"
+	"time"
+
+	"northmere.example/rebound/schema"
+)
+
+var halfPastFive = time.Date(2027, 1, 18, 17, 30, 0, 0, time.UTC)
+
+// body returns an event with an interval for each SIMPLE level, and more properties.
+func body(t *testing.T, start, each string, levels []float64, more string) (e eventRequest) {
+	t.Helper()
+	for i, level := range levels {
+		e.Intervals = append(e.Intervals, interval{ID: int32(i), Payloads: []valuesMap{payloadOf(payloadSimple, level)}})
+	}
+	e.Period = &period{Start: start, Duration: each}
+	if err := json.Unmarshal([]byte("{"+more+"}"), &e); err != nil {
+		t.Fatal(err)
+	}
+	return e
+}
+
+func TestWhatCanBeHonoured(t *testing.T) {
+	const start = "2027-01-18T17:30:00Z"
+	const setpoint = `"intervals": [{"id": 0, "payloads": [{"type": "DISPATCH_SETPOINT_RELATIVE", "values": [500]}]}]`
+	for _, c := range []struct {
+		start, each string
+		levels      []float64
+		more, want  string
+	}{
+		{start, "PT3H", []float64{2}, "", "2 from 17:30 to 20:30"},
+		{start, "P0Y0M0DT0H30M0S", []float64{0, 1, 1, 0}, `"duration": "PT2H"`, "1 from 18:00 to 19:00"},
+		{"0001-01-01", "PT3600S", []float64{3}, `"duration": "PT0S"`, "3 from 17:00 to 18:00"},
+		{start, "PT1H", nil, setpoint + `, "payloadDescriptors": [{"payloadType": "DISPATCH_SETPOINT_RELATIVE", "units": "KW"}]`, "500 from 17:30 to 18:30"},
+		{start, "PT1H", nil, setpoint, "with the units KW"},
+		{start, "PT1H", []float64{1, 2}, "", "one level"},
+		{start, "PT1H", []float64{1, 0, 1}, "", "unbroken"},
+		{start, "PT1H", []float64{1.5}, "", "0, 1, 2 or 3"},
+		{start, "PT1H", []float64{1}, `"duration": "P9999Y"`, "cannot be repeated"},
+		{start, "P9999Y", []float64{1}, "", "12 hours at most"},
+		{start, "P1M", []float64{1}, "", "12 hours at most"},
+		{start, "PT90S", []float64{1}, "", "whole minutes"},
+		{"2027-01-18T17:30:00", "PT1H", []float64{1}, "", "start must be"},
+		{start, "PT1H", []float64{1}, `"reportDescriptors": [{"payloadType": "STORAGE_CHARGE_LEVEL"}]`, "no other can be asked for"},
+	} {
+		asked, err := signalOf(body(t, c.start, c.each, c.levels, c.more), halfPastFive.Add(-30*time.Minute))
+		got := fmt.Sprintf("%g from %s to %s", asked.value, asked.start.Format("15:04"), asked.end.Format("15:04"))
+		if err != nil {
+			got = err.Error()
+		}
+		if !strings.Contains(got, c.want) {
+			t.Errorf("%+v: got %s", c, got)
+		}
+	}
+}
+
+func TestAnUpdateIsMeasuredFromTheEventAsItStands(t *testing.T) {
+	const start = "2027-01-18T17:30:00Z"
+	// The control room has extended it from two hours to two and a half.
+	current := linked{
+		sent:   body(t, start, "PT2H", []float64{2}, ""),
+		actual: schema.Event{Call: schema.Call{Start: halfPastFive}, End: halfPastFive.Add(150 * time.Minute)},
+	}
+	if change, err := current.changeTo(current.view().eventRequest); err != nil || change != (schema.ChangeRequest{}) {
+		t.Errorf("writing back what was read gave %+v, %v", change, err)
+	}
+	for name, c := range map[string]struct {
+		sent eventRequest
+		want schema.ChangeRequest
+		code schema.Code
+	}{
+		"longer":        {sent: body(t, start, "PT3H", []float64{2}, ""), want: schema.ChangeRequest{ByMin: 30}},
+		"zeroed tail":   {sent: body(t, start, "PT1H", []float64{2, 0}, ""), want: schema.ChangeRequest{ByMin: -90}},
+		"zero level":    {sent: body(t, start, "PT2H", []float64{0}, ""), want: schema.ChangeRequest{Cancel: true}},
+		"zero period":   {sent: body(t, "0001-01-01", "PT0S", []float64{2}, ""), want: schema.ChangeRequest{Cancel: true}},
+		"zero duration": {sent: body(t, start, "PT2H", []float64{2}, `"duration": "PT0S"`), want: schema.ChangeRequest{Cancel: true}},
+		"other level":   {sent: body(t, start, "PT2H", []float64{3}, ""), code: schema.Conflict},
+		"other targets": {sent: body(t, start, "PT2H", []float64{2}, `"targets": ["east"]`), code: schema.Conflict},
+	} {
+		if change, err := current.changeTo(c.sent); change != c.want || schema.CodeOf(err) != c.code {
+			t.Errorf("%s: got %+v, %v", name, change, err)
+		}
+	}
+}
