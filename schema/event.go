@@ -76,8 +76,24 @@ type Limit struct {
 	Feeder      string  `json:"feeder"`
 	AskedKW     float64 `json:"asked_kw"`
 	OfferedKW   float64 `json:"offered_kw"`
-	Reason      string  `json:"reason" doc:"The limit that bound, in a few fixed words."`
-	Detail      string  `json:"detail,omitempty"`
+	Reason      string  `json:"reason" doc:"The limit that bound, as a stable code."`
+	Detail      string  `json:"detail,omitempty" doc:"The same in words."`
+}
+
+var reasonWords = map[string]string{
+	"load":                 "all the load that can be cut is being cut",
+	"comfort":              "homes would grow too cold, or catch up too late",
+	"transformer_headroom": "the transformer lacks the room to repay a deeper cut",
+	"feeder_ceiling":       "a deeper cut would give the feeder a new peak",
+	"devices_unavailable":  "devices are silent, overridden, opted out or excluded",
+}
+
+// ExplainReason puts a Limit's Reason into words.
+func ExplainReason(reason string) string {
+	if words, known := reasonWords[reason]; known {
+		return words
+	}
+	return reason
 }
 
 // ChangeRequest extends, shortens or cancels an event.

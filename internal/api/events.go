@@ -1,7 +1,9 @@
 package api
 
 import (
+	"cmp"
 	"context"
+	"slices"
 
 	"northmere.example/rebound/internal/story"
 	"northmere.example/rebound/protocol"
@@ -36,11 +38,17 @@ type recordInput struct {
 func (s *service) routeEvents() {
 	answer(s, operation("POST /v1/previews", schema.RoleViewer, "preview", "Ask how much an event could give"),
 		func(ctx context.Context, in *body[schema.PreviewRequest]) (schema.Preview, error) {
-			return s.backend.Preview(ctx, in.Body)
+			preview, err := s.backend.Preview(ctx, in.Body)
+			for i, offer := range preview.Offers {
+				preview.Offers[i].Limits = explained(offer.Limits)
+			}
+			return preview, err
 		})
 	answer(s, operation("POST /v1/events", schema.RoleOperator, "call", "Call an event"),
 		func(ctx context.Context, in *body[schema.Call]) (schema.Event, error) {
-			return s.backend.Call(ctx, caller(ctx), in.Body)
+			event, err := s.backend.Call(ctx, caller(ctx), in.Body)
+			event.Limits = explained(event.Limits)
+			return event, err
 		})
 	answer(s, operation("POST /v1/events/{event}/changes", schema.RoleOperator, "change", "Extend, shorten or cancel an event"), s.change)
 	list(s, operation("GET /v1/events", schema.RoleViewer, "events", "List events, newest first"), plain(s.backend.Events))
@@ -50,7 +58,8 @@ func (s *service) routeEvents() {
 		})
 	list(s, operation("GET /v1/events/{event}/limits", schema.RoleViewer, "event-limits", "List the transformers that gave less than asked"),
 		func(ctx context.Context, in *EventPath) ([]schema.Limit, error) {
-			return s.backend.EventLimits(ctx, in.Event)
+			limits, err := s.backend.EventLimits(ctx, in.Event)
+			return explained(limits), err
 		})
 	answer(s, operation("GET /v1/events/{event}/reduction", schema.RoleViewer, "reduction", "Report what an event has delivered"),
 		func(ctx context.Context, in *reductionInput) (schema.Reduction, error) {
@@ -61,6 +70,15 @@ func (s *service) routeEvents() {
 			return s.backend.Settlement(ctx, in.Event, yield)
 		})
 	export(s, operation("GET /v1/record", schema.RoleViewer, "record", "Export the record of an event, a home, a transformer or operators' actions"), recordSheet, s.record)
+}
+
+// explained adds the words for each reason. They are not worth storing with every transformer.
+func explained(limits []schema.Limit) []schema.Limit {
+	limits = slices.Clone(limits) // the backend may share them
+	for i, limit := range limits {
+		limits[i].Detail = cmp.Or(limit.Detail, schema.ExplainReason(limit.Reason))
+	}
+	return limits
 }
 
 func (s *service) record(ctx context.Context, in *recordInput, yield func(schema.Entry) error) error {

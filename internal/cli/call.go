@@ -52,11 +52,11 @@ const ceilingHelp = "each feeder's limit in recovery, against its no-event peak 
 
 func (s *session) writePreview(p page, preview schema.Preview) {
 	p.line("From %s, over %d enrolled homes:", s.local(preview.Start), preview.Homes)
-	p.heading("LENGTH", "FIRM", "KW/HOME", "HOMES", "RECOVERED BY", "MOST OFTEN LIMITED BY")
+	p.heading("LENGTH", "FIRM", "KW/HOME", "HOMES", "LAST PLAN ENDS", "COMMONEST LIMIT")
 	for _, offer := range preview.Offers {
 		limit := "-"
 		if reasons := commonestFirst(offer.Limited); len(reasons) > 0 {
-			limit = grouped.Sprintf("%s (%d transformers)", reasons[0], offer.Limited[reasons[0]])
+			limit = grouped.Sprintf("on %d transformers, %s", offer.Limited[reasons[0]], schema.ExplainReason(reasons[0]))
 		}
 		p.row(fmt.Sprintf("%d min", offer.DurationMin), power(offer.FirmKW), perHome(offer.FirmKWPerHome), offer.PlannedHomes, s.local(offer.RecoveredBy), limit)
 	}
@@ -157,7 +157,7 @@ func (s *session) showDecision(event schema.Event, err error) error {
 			limited[limit.Reason]++
 		}
 		for _, reason := range commonestFirst(limited) {
-			p.row("Limited", grouped.Sprintf("%d transformers: %s", limited[reason], reason))
+			p.row("Limited", grouped.Sprintf("on %d transformers, %s", limited[reason], schema.ExplainReason(reason)))
 		}
 	})
 	if err == nil && event.Decision == schema.Refused {
@@ -217,5 +217,5 @@ func (s *session) writeChange(p page, change schema.ChangeRequest, result schema
 		p.row("Still moving", power(result.MovingKW))
 	}
 	p.row("Homes replanned", result.Homes)
-	p.row("Recovered by", s.local(result.RecoveredBy))
+	p.row("Last plan ends", s.local(result.RecoveredBy))
 }

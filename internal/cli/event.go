@@ -126,7 +126,7 @@ func showEvent(s *session, id protocol.EventID, _ []string) error {
 		p.row("At risk", power(status.AtRiskKW))
 		p.row("Homes", grouped.Sprintf("%d planned, %d armed, %d silent, %d overriding, %d at the floor, %d still held",
 			homes.Planned, homes.Armed, homes.Silent, homes.Overriding, homes.AtFloor, homes.Held))
-		p.row("Recovered by", s.local(status.RecoveredBy))
+		p.row("Last plan ends", s.local(status.RecoveredBy))
 		p.missing(status.MissingShards)
 	})
 }
@@ -136,7 +136,7 @@ func showLimits(s *session, id protocol.EventID, _ []string) error {
 	return s.show(limits, err, func(p page) {
 		p.heading("TRANSFORMER", "FEEDER", "ASKED KW", "OFFERED KW", "REASON")
 		for _, limit := range limits {
-			p.row(limit.Transformer, limit.Feeder, limit.AskedKW, limit.OfferedKW, limit.Reason, limit.Detail)
+			p.row(limit.Transformer, limit.Feeder, limit.AskedKW, limit.OfferedKW, limit.Detail)
 		}
 	})
 }

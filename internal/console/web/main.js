@@ -97,7 +97,7 @@ function signIn(problem) {
   api.token.forget();
   session.operator = session.status = undefined;
   failures.status = failures.screen = '';
-  const input = /** @type {HTMLInputElement} */ (h('input', { type: 'password', name: 'token', required: true, autocomplete: 'current-password' }));
+  const input = /** @type {HTMLInputElement} */ (h('input', { type: 'password', name: 'token', required: true, autocomplete: 'one-time-code' }));
   const onsubmit = (/** @type {Event} */ event) => {
     event.preventDefault();
     api.token.set(input.value.trim());

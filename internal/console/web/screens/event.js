@@ -31,17 +31,19 @@ export async function event(_, id) {
     h('div.tiles', {}, powerTiles(status, reduction), homeTiles(status)),
     charts(status, reduction),
     h('div.columns', {}, panel('Worst transformers', link(`/transformers?event=${event.id}`, 'More'), transformerTable(worst)), alarmPanel(alarms)),
-    h('div.columns', {}, feederPanel(reduction), historyPanel(status)),
+    h('div.columns', {}, feederPanel(event, reduction), historyPanel(status)),
   ];
 }
 
+/** @param {API.Event} event @param {API.Reduction} reduction */
+const isMeasured = (event, reduction) => Boolean(reduction.points?.some(point => Date.parse(point.at) >= Date.parse(event.call.start)));
+
 /** @param {API.EventStatus} status @param {API.Reduction} reduction */
 function powerTiles({ event, at_risk_kw }, reduction) {
-  const measured = Boolean(reduction.points?.some(point => Date.parse(point.at) >= Date.parse(event.call.start)));
   return [
     tile('Asked', mw(event.asked_kw), perHome(event.call.ask_kw_per_home)),
     tile('Admitted', mw(event.admitted_kw), perHome(event.admitted_kw_per_home)),
-    measured
+    isMeasured(event, reduction)
       ? tile('Delivered', mw(reduction.mean_kw), `worst ${mw(reduction.firm_kw)}`, reduction.mean_kw < promisedShare * event.admitted_kw ? 'warning' : 'active')
       : tile('Delivered', '–', 'not measured yet'),
     tile('At risk', mw(at_risk_kw), 'above headroom', at_risk_kw > 0 ? 'critical' : ''),
@@ -95,15 +97,15 @@ function charts({ event, recovered_by }, reduction) {
     panel('Reduction and rebound', legend(cut), timeChart({ unit: 'MW', span, shaded, series: cut, share: 0.5, height: 240 })));
 }
 
-/** @param {API.Reduction} reduction */
-function feederPanel(reduction) {
-  return panel('By feeder', `measured ${age(reduction.points?.length ? reduction.as_of : undefined)}`, h('div.scroll.short', {}, table(reduction.parts, {
+/** @param {API.Event} event @param {API.Reduction} reduction */
+function feederPanel(event, reduction) {
+  return panel('By feeder', isMeasured(event, reduction) && `measured ${age(reduction.as_of)}`, h('div.scroll.short', {}, table(isMeasured(event, reduction) ? reduction.parts : [], {
     Feeder: part => link(api.path`/transformers?feeder=${part.name}`, part.name),
     '#Homes': part => number(part.homes),
     '#Delivered': part => mw(part.mean_kw),
     '#kW a home': part => number(part.mean_kw / Math.max(part.homes, 1), 2),
     '#Rebound': part => `${number(part.rebound_kwh / 1000, 2)} MWh`,
-  }, 'Nothing is measured before the start.')));
+  }, 'Nothing is measured yet.')));
 }
 
 /** @param {API.EventStatus} status */
@@ -114,7 +116,7 @@ function historyPanel({ event, moving_kw, recovered_by }) {
       at, by, what: cancel ? 'Cancelled' : `${by_min > 0 ? 'Extended' : 'Shortened'} by ${length(Math.abs(by_min))}`,
     })),
   ];
-  return panel('Orders', [moving_kw > 0 && `${mw(moving_kw)} still moving · `, `recovered by ${moment(recovered_by)}`],
+  return panel('Orders', [moving_kw > 0 && `${mw(moving_kw)} still moving · `, `last plan ends ${moment(recovered_by)}`],
     table(orders, { When: order => moment(order.at), Who: order => order.by, What: order => order.what }));
 }
 
@@ -130,7 +132,7 @@ async function prepareChange(event, change, verb) {
         'Booked at once': extending && mw(result.booked_kw),
         'As restart slots move': extending && `${mw(result.moving_kw)} more`,
         'Homes replanned': number(result.homes),
-        'Recovered by': moment(result.recovered_by),
+        'Last plan ends': moment(result.recovered_by),
       }),
       h('p.muted', {}, 'Homes restart in turns, not together. One that cannot be reached follows the plan that it holds.')],
     verb,

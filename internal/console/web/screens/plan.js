@@ -3,7 +3,7 @@
 import * as api from '../api.js';
 import { columnChart, legend, timeChart } from '../chart.js';
 import { h } from '../dom.js';
-import { clock, kw, length, minuteMs, moment, mw, number, parseLocal, perHome } from '../format.js';
+import { clock, kw, length, minuteMs, moment, mw, number, parseLocal, perHome, words } from '../format.js';
 import { now, zone } from '../session.js';
 import { confirmAction, control, empty, explain, facts, field, heading, panel, search, table, tile, transformerLink } from '../widgets.js';
 import { incomplete, scopeName } from './shared.js';
@@ -83,7 +83,7 @@ async function outlook(query, form) {
     h('div.tiles', {},
       tile(`Firm for ${length(form.minutes)}`, mw(offer.firm_kw), perHome(offer.firm_kw_per_home), offer.firm_kw_per_home < 0.99 * ask ? 'warning' : 'active'),
       tile('Homes given a plan', number(offer.planned_homes), `of ${number(available.homes)} in scope`),
-      tile('Recovered by', clock(offer.recovered_by), `for a start at ${moment(available.start)}`),
+      tile('Cut from', clock(available.start), `last plan ends ${moment(offer.recovered_by)}`),
       h('div.tile.centred', { id: 'call' }, ask > 0 ? control('button.primary.large', 'Call this event…', () => call(form, ask)) : 'Nothing is available.')),
     h('div.columns.even', {},
       panel('Available against length', 'firm in every 15 minutes', columnChart(available.offers.map(each => ({
@@ -111,12 +111,12 @@ function loadPanel(offer, start) {
 
 /** @param {API.Offer} offer */
 function limitPanel(offer) {
-  const reasons = Object.entries(offer.limited ?? {}).sort(([, a], [, b]) => b - a).map(([reason, count]) => `${reason}: ${number(count)}`);
+  const reasons = Object.entries(offer.limited ?? {}).sort(([, a], [, b]) => b - a).map(([reason, count]) => `${words(reason)}: ${number(count)}`);
   return panel('Limiting transformers', reasons.join(' · '), h('div.scroll.short', {}, table(offer.limits, {
     Transformer: limit => transformerLink(limit.transformer),
     Feeder: limit => limit.feeder,
     '#Offers': limit => kw(limit.offered_kw),
-    Reason: limit => h('span.prose', {}, limit.reason, ' ', h('span.muted', {}, limit.detail)),
+    Reason: limit => h('span.prose', {}, limit.detail),
   }, 'Every transformer can give its share.')));
 }
 
@@ -138,7 +138,7 @@ function call(form, ask) {
           Asked: `${mw(ask * homes)} (${perHome(ask)})`,
           Expected: `${mw(chosen.firm_kw)} from ${number(chosen.planned_homes)} homes`,
           'Refused below': form.least > 0 && mw(form.least * homes),
-          'Recovered by': moment(chosen.recovered_by),
+          'Last plan ends': moment(chosen.recovered_by),
         }),
         verb: `Call ${mw(ask * homes)} from ${number(homes)} homes`,
         act: async () => { location.hash = `#/events/${(await api.callEvent(request)).id}`; },
