@@ -18,7 +18,7 @@ const (
 	election                       = protocol.Second // and up to as much again
 	restartCatchUp                 = 10 * protocol.Second
 	fullCatchUp                    = 60 * protocol.Second // from an empty or old disk
-	// A server whose clock is further than this from most others' owns nothing.
+	// Two servers' clocks agree if they are no further apart than this.
 	clockTolerance = 2 * protocol.Second
 )
 
@@ -42,9 +42,11 @@ type server struct {
 	// Until apartUntil it reaches only servers on the same side.
 	side       int
 	apartUntil protocol.Instant
-	skew       protocol.Millis
-	fsync      protocol.Millis
-	slowUntil  protocol.Instant
+	// Its wall clock is off by stepped, and the time that it gives by skew.
+	stepped, skew protocol.Millis
+	doubted       bool
+	fsync         protocol.Millis
+	slowUntil     protocol.Instant
 }
 
 // seat is the ownership of one group.
@@ -80,6 +82,7 @@ func (c *cluster) advance(now protocol.Instant) {
 	}
 	before := len(c.eligible())
 	c.findMajority()
+	c.compareClocks()
 	eligible := c.eligible()
 	for i := range c.seats {
 		switch s := &c.seats[i]; {
@@ -126,33 +129,39 @@ func (c *cluster) findMajority() {
 	}
 }
 
-// eligible returns the servers that may own a group.
-func (c *cluster) eligible() []*server {
-	usual := c.median(func(s *server) protocol.Millis { return s.skew })
-	return slices.DeleteFunc(slices.Clone(c.working), func(s *server) bool { return max(s.skew-usual, usual-s.skew) > clockTolerance })
+// compareClocks has each server trust its wall clock, and follow it, only while a majority agrees with it.
+func (c *cluster) compareClocks() {
+	for _, s := range c.working {
+		agreeing := 0
+		for _, peer := range c.working {
+			if max(s.stepped-peer.stepped, peer.stepped-s.stepped) <= clockTolerance {
+				agreeing++
+			}
+		}
+		if s.doubted = 2*agreeing <= len(c.servers); !s.doubted {
+			s.skew = s.stepped
+		}
+	}
 }
 
-// median returns the least value that a majority of the servers do not exceed, counting only those that work.
-func (c *cluster) median(value func(*server) protocol.Millis) protocol.Millis {
-	var values []protocol.Millis
-	for _, s := range c.working {
-		values = append(values, value(s))
+// eligible returns the servers that may own a group. One that doubts its clock does so only if all do.
+func (c *cluster) eligible() []*server {
+	if trusted := slices.DeleteFunc(slices.Clone(c.working), func(s *server) bool { return s.doubted }); len(trusted) > 0 {
+		return trusted
 	}
-	if len(values) == 0 {
-		return 0
-	}
-	slices.Sort(values)
-	return values[min(len(c.servers)/2, len(values)-1)]
+	return slices.Clone(c.working)
 }
 
 // commitDelay returns the time from a proposal until a majority has synced it.
 func (c *cluster) commitDelay() protocol.Millis {
-	return 2*hop + c.median(func(s *server) protocol.Millis {
+	syncs := slices.Repeat([]protocol.Millis{usualSync}, len(c.servers))
+	for i, s := range c.working {
 		if c.now < s.slowUntil {
-			return max(s.fsync, usualSync)
+			syncs[i] = max(s.fsync, usualSync)
 		}
-		return usualSync
-	})
+	}
+	slices.Sort(syncs[:len(c.working)])
+	return 2*hop + syncs[len(c.servers)/2]
 }
 
 func (c *cluster) seatsOf(s *server) (count int) {
@@ -190,7 +199,7 @@ func (c *cluster) move(group int) {
 // heal gives every group an owner at once, so that the record can be read after the run.
 func (c *cluster) heal() {
 	for _, s := range c.servers {
-		*s = server{skew: s.skew}
+		*s = server{stepped: s.stepped, skew: s.skew}
 	}
 	for i := range c.seats {
 		c.seats[i].fillAt = c.now

@@ -29,7 +29,7 @@ func (c *cluster) perform(step *scenario.Step, inScope []int) error {
 		c.after(scenario.Seconds(step.ForS), nil)
 	case scenario.StepServerClock:
 		for _, s := range chosen {
-			s.skew += scenario.Seconds(step.ByS)
+			s.stepped += scenario.Seconds(step.ByS)
 		}
 	case scenario.SlowDisk:
 		d := scenario.Minutes(step.ForMin.Draw(&c.chance))

@@ -9,15 +9,16 @@ import (
 // lead is what a group's host needs to know of its seat. The zero value means that it has no owner.
 type lead struct {
 	term uint64
-	// skew is the error of the owner's clock.
-	skew protocol.Millis
+	// skew is the error of the owner's clock, and doubted says that its peers do not agree with it.
+	skew    protocol.Millis
+	doubted bool
 }
 
 func (s seat) lead() lead {
 	if s.owner == nil {
 		return lead{}
 	}
-	return lead{s.term, s.owner.skew}
+	return lead{s.term, s.owner.skew, s.owner.doubted}
 }
 
 // commitLog holds a group's proposals until they commit, which they do in order.

@@ -91,6 +91,7 @@ func (h *shardHost) changeOwner(now protocol.Instant) {
 	}
 	if h.following, h.owner = h.lead, nil; h.lead.term != 0 {
 		h.owner = owner.New(h.state, h.lead.term, now.Add(h.lead.skew))
+		h.owner.TrustClock(!h.lead.doubted)
 	}
 }
 
