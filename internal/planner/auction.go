@@ -74,7 +74,7 @@ func (a *auction) wins(b *bid) bool {
 	if grade := b.grade(); grade != a.bar {
 		return grade > a.bar
 	}
-	if a.left < b.expected/2 {
+	if a.left < b.expected {
 		return false
 	}
 	a.left -= b.expected
@@ -98,6 +98,6 @@ type guide struct {
 	bars protocol.Schedule
 	// batteryShare and evenness are arguments of battery.ration.
 	batteryShare, evenness float32
-	// furnaces means that their blowers are needed too.
-	furnaces bool
+	// reach is the rank below which devices are asked to take part.
+	reach float32
 }

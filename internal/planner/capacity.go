@@ -1,6 +1,7 @@
 package planner
 
 import (
+	"math"
 	"slices"
 
 	"northmere.example/rebound/protocol"
@@ -16,10 +17,12 @@ var (
 	overshoot = tune("overshoot", 1.07)
 	// endStretch lets the cut run a little deeper than its last step is expected to, by this share
 	// for each hour left. Silent devices return, and the first guess at overrides is cautious.
-	endStretch = tune("endStretch", 0.04)
+	endStretch = tune("endStretch", 0.02)
 	// Recovery aims at the ceiling. On a small feeder, whose load is noisy, it aims lower, so
 	// that ceilingSigmas standard deviations would pass the ceiling by no more than ceilingPlay.
 	ceilingSigmas, ceilingPlay = tune("ceilingSigmas", 2.2), tune("ceilingPlay", 0.025)
+	// likelyOverrides is the share of the forecast rate of overrides, which errs high, that the depth of a cut reckons with.
+	likelyOverrides = tune("likelyOverrides", 0.75)
 	// promiseShare is the part of the expected reduction that is promised.
 	promiseShare = tune("promiseShare", 0.96)
 )
@@ -28,6 +31,10 @@ const (
 	recoveredDroop = 0.5
 	// leastDroop is the shallowest cut that is worth a plan.
 	leastDroop = 0.3
+	// Enough homes are asked that they could give this many times the ask.
+	firstMargin, laterMargin = 2, 1.4
+	// passingSilence is the share of devices that is out of touch at any time, and soon back.
+	passingSilence = 0.05
 	// fullDuty is the most of the time that a heater can be counted on to have a turn.
 	fullDuty = 0.97
 	// The no-event peak is looked for from peakBefore the first cut until peakAfter the last, or the step if that is later.
@@ -87,16 +94,28 @@ func (c *capacity) add(d capacity) {
 
 // sizeCut decides, at step k, how cold each home may be when a cut ends, and how deep the cut can be.
 func (r *round) sizeCut(c *cut, k int) {
-	if !r.local {
-		r.guide.furnaces = false
-	}
-	whole := r.enlist(c, k)
 	if r.local {
+		r.enlist(c, k)
 		return
 	}
+	r.guide.reach = 1
+	whole := r.enlist(c, k)
 	level := r.level(c, k, whole)
-	if level < r.steps[c.last].ask*overshoot && !r.feederBound {
-		r.guide.furnaces = true
+	var ask float32
+	for j := k; j <= c.last; j++ {
+		ask = most(ask, r.steps[j].aim(math.MaxFloat32))
+	}
+	// The margin is wider at the call, so that few homes are drawn in later.
+	margin := float32(laterMargin)
+	if r.first {
+		margin = firstMargin
+	}
+	if level < ask && !r.feederBound {
+		r.guide.reach = 2
+	} else if ask*margin < level {
+		r.guide.reach = ask * margin / level
+	}
+	if r.guide.reach != 1 {
 		whole = r.enlist(c, k)
 		level = r.level(c, k, whole)
 	}
@@ -167,7 +186,11 @@ func (r *round) enlistSite(s *site, c *cut, k int, share float32) (sum capacity)
 	var comfortable, limited int
 	for i := range s.heaters {
 		h := &s.heaters[i]
-		if h.allowed = 0; !h.available(c) || h.furnace && !r.guide.furnaces && !h.held && !s.shed.has(k) {
+		if h.allowed = 0; !h.available(c) {
+			continue
+		}
+		if !r.calledOn(s, &h.member, k) {
+			comfortable++
 			continue
 		}
 		if allowed := share * r.allowedDroop(h, c); allowed >= leastDroop {
@@ -182,7 +205,7 @@ func (r *round) enlistSite(s *site, c *cut, k int, share float32) (sum capacity)
 	}
 	for i := range s.batteries {
 		b := &s.batteries[i]
-		if b.enlisted = share > 0 && b.available(c); b.enlisted {
+		if b.enlisted = share > 0 && b.available(c) && r.calledOn(s, &b.member, k); b.enlisted {
 			sum.add(r.batteryCapacity(b, c, k))
 		}
 	}
@@ -199,6 +222,11 @@ func (r *round) enlistSite(s *site, c *cut, k int, share float32) (sum capacity)
 // available reports whether a device can be counted on in a cut.
 func (m *member) available(c *cut) bool {
 	return !m.overriding && !m.excluded && (m.movable || m.following.held.has(c.last))
+}
+
+// calledOn reports whether a device is among those needed for the cut in step k.
+func (r *round) calledOn(s *site, m *member, k int) bool {
+	return m.rank < r.guide.reach || m.following.held.has(k) || s.shed.has(k)
 }
 
 // allowedDroop returns the droop at the end of a cut that is comfortable, and that the heater can make good in time.
@@ -279,20 +307,36 @@ func (r *round) repayable(c *cut, debt capacity, spare func(k int) float32) floa
 
 // level returns the deepest flat cut that a capacity and the ceiling on recovery allow.
 func (r *round) level(c *cut, k int, whole capacity) float32 {
-	overridden := least(1, r.forecast.overrideRate()*hours(c.end-r.steps[k].from))
-	overridden -= overridden * overridden / 2
-	// Homes outside the cut, such as those that have overridden, may still be making up heat.
-	power := whole.last*(1-overridden) - whole.rebound*overridden - r.stray(c)
-
+	length, stray := hours(c.end-r.steps[k].from), r.stray(c)
 	share := r.repayable(c, whole, func(j int) float32 { return r.ceiling[j] - r.baseline[j] })
-	energy := (whole.heat+whole.charge)*(1-overridden/2) - (1-share)*(whole.owed+whole.drained)
-	energy -= (whole.rebound*overridden/2 + r.stray(c)) * hours(c.end-r.steps[k].from)
-	level := r.fill(c, k, energy)
-	r.feederBound = share < 1 && level < power
-	if r.steps[c.last].ask*overshoot <= power {
-		return level
+	// limits returns the power that could be held at the end, and the level that the energy allows.
+	limits := func(overrideRate, turnout float32) (power, level float32) {
+		overridden := 1 - float32(math.Exp(-float64(overrideRate*length)))
+		power = turnout*(whole.last*(1-overridden)-whole.rebound*overridden) - stray
+		energy := turnout*(whole.heat+whole.charge)*(1-overridden/2) - (1-share)*(whole.owed+whole.drained)
+		return power, r.fill(c, k, energy-(whole.rebound*overridden/2+stray)*length)
 	}
-	return least(level, power*(1+endStretch*hours(c.end-r.steps[k].from)))
+	_, r.safeLevel = limits(r.forecast.overrideRate(), 1)
+	power, level := limits(r.forecast.overrideRate()*likelyOverrides, 1+least(r.awaited(), passingSilence))
+	r.feederBound = share < 1 && level < power
+	if r.steps[c.last].ask*overshoot <= power && r.steps[k].ask > r.steps[c.last].ask {
+		return level // the end asks for less, and does not limit what comes before
+	}
+	return least(level, power*(1+endStretch*length))
+}
+
+// awaited returns the share of heaters that would have a plan if they were not silent.
+func (r *round) awaited() float32 {
+	var silent, all float32
+	for i := range r.sites {
+		for j := range r.sites[i].heaters {
+			if h := &r.sites[i].heaters[j]; h.silent && h.plan == nil {
+				silent++
+			}
+			all++
+		}
+	}
+	return silent / most(all, 1)
 }
 
 // stray returns what homes that have overridden will draw above normal at the end of a cut.
@@ -308,14 +352,19 @@ func (r *round) stray(c *cut) (extra float32) {
 	return extra
 }
 
-// fill returns the highest level at which the asks from step k on, each cut off at that level, take the given energy.
+// fill returns the highest level that the given energy can sustain from step k on. Steps
+// that ask for less, or were promised more, are reckoned in proportion.
 func (r *round) fill(c *cut, k int, energy float32) float32 {
-	var low, high float32
+	var deepest, asked float32
 	for j := k; j <= c.last; j++ {
-		high = most(high, r.steps[j].ask*overshoot)
+		aim := r.steps[j].aim(math.MaxFloat32)
+		deepest, asked = most(deepest, aim), asked+aim*r.steps[j].hours
 	}
-	high *= 2
-	for range 20 {
+	if asked <= energy {
+		return deepest * energy / most(asked, 1e-3)
+	}
+	low, high := float32(0), deepest
+	for range 16 {
 		level, used := (low+high)/2, float32(0)
 		for j := k; j <= c.last; j++ {
 			used += r.steps[j].aim(level) * r.steps[j].hours

@@ -22,8 +22,10 @@ const (
 
 // setHeadroom works out a site's headroom, and what it leaves available in each step.
 //
-// The reserve covers error in the forecast of other load, and the overrides
-// that have yet to happen. Those that have happened are simulated.
+// The reserve covers error in the forecast of other load, and the overrides that are
+// expected; those that have happened are simulated. Below that, plans keep a margin for
+// a run of bad luck in overrides, which is also the slack in which replans move.
+// With first plans, the allowances of the homes that are off stand in for the overrides.
 func (r *round) setHeadroom(s *site) {
 	var surge, surgeSquared float32 // what overrides would add, if every home made one
 	for i := range s.heaters {
@@ -36,19 +38,25 @@ func (r *round) setHeadroom(s *site) {
 	}
 	room := &s.headroom
 	room.Limit, room.From = s.Limit, r.steps[0].from/ledger.Block*ledger.Block
-	room.Other, room.Reserve = room.Other[:0], room.Reserve[:0]
+	room.Other, room.Reserve, r.margins = room.Other[:0], room.Reserve[:0], r.margins[:0]
 	for i, share := range r.overriding {
 		block := r.forecast.block(room.From + protocol.Minute(i)*ledger.Block)
 		forecastError := kW(s.outlook.Error[block])
-		reserve := share*surge + reserveSigmas*sqrt(forecastError*forecastError+share*(1-share)*surgeSquared)
+		whole := share*surge + reserveSigmas*sqrt(forecastError*forecastError+share*(1-share)*surgeSquared)
+		reserve := reserveSigmas * forecastError
+		if !r.first {
+			reserve += share * surge
+		}
 		room.Other, room.Reserve = append(room.Other, s.outlook.Other[block]), append(room.Reserve, watts(reserve))
+		r.margins = append(r.margins, whole-reserve)
 	}
 	for k := range r.steps {
-		available := s.Limit
+		s.available[k], s.grantable[k] = math.MaxFloat32, math.MaxFloat32
 		for m, until := r.boundary(k, s.phase), r.boundary(k+1, s.phase); m < until; m += ledger.Block - m%ledger.Block {
-			available = min(available, room.Available(m))
+			grantable := kW(room.Available(m))
+			s.grantable[k] = least(s.grantable[k], grantable)
+			s.available[k] = least(s.available[k], grantable-r.margins[min(int((m-room.From)/ledger.Block), len(r.margins)-1)])
 		}
-		s.available[k] = kW(available)
 	}
 }
 

@@ -21,13 +21,12 @@ type heater struct {
 	member
 	rated, strips   float32
 	minRun, minRest float32
-	capacity        float32 // kWh that warm the house by one degree
-	leak            float32 // share of a debt that is forgiven each hour
-	band            float32 // half the thermostat's swing
-	floor           float32 // droop at which it heats whatever the cap
-	deepest         float32 // droop that no plan aims beyond
-	favour          float32 // degrees added to its claim, for what it has borne before
-	furnace         bool
+	capacity        float32   // kWh that warm the house by one degree
+	leak            float32   // share of a debt that is forgiven each hour
+	band            float32   // half the thermostat's swing
+	floor           float32   // droop at which it heats whatever the cap
+	deepest         float32   // droop that no plan aims beyond
+	favour          float32   // degrees added to its claim, for what it has borne before
 	battery         *battery  // in the same home, if any
 	normal          []float32 // mean draw with no event, by step
 

@@ -13,6 +13,7 @@ func (p *Planner) Offer(now protocol.Instant, section Section, released []Order,
 	order.Promised = 0
 	r := newRound(now, section, append(slices.Clip(released), order), section.Outlook())
 	defer r.close()
+	r.first = true
 	r.addAll()
 
 	// The promise rests on the plans that will be held once the first ones are acknowledged.
@@ -50,7 +51,11 @@ func (r *round) promise(order *Order, load []float32) protocol.Watts {
 	firm := float32(math.MaxFloat32)
 	for k := 1; k < len(r.steps); k++ {
 		if step := &r.steps[k]; max(order.Start, order.Earlier.End()) <= step.from && step.from < order.End {
-			firm = least(firm, (r.baseline[k]-load[k])*promiseShare-step.promised)
+			reduction := r.baseline[k] - load[k]
+			if !order.Shed {
+				reduction = least(reduction, r.safeLevel)
+			}
+			firm = least(firm, reduction*promiseShare-step.promised)
 		}
 	}
 	switch {
@@ -69,9 +74,9 @@ func (r *round) promise(order *Order, load []float32) protocol.Watts {
 // plans like that would not be safe as the last. So only as many as can be served get a
 // whole plan. The rest are held for a while, and get theirs when the room has been freed.
 func (r *round) shortenFirstPlans(s *site, c *cut, k int, debt capacity) {
-	var turns, normal, length float32 // kWh in the time allowed to settle
-	for j := c.last + 1; j < len(r.steps) && hours(r.steps[j].from-c.end) < settledHours; j++ {
-		turns += most(0, s.spare(j)) * r.steps[j].hours
+	var turns, normal, length float32 // kWh in the time allowed to recover
+	for j := c.last + 1; j < len(r.steps) && hours(r.steps[j].from-c.end) < recoveryHours; j++ {
+		turns += most(0, s.spare(j)+s.grantable[j]-s.available[j]) * r.steps[j].hours
 		length += r.steps[j].hours
 	}
 	var rated float32
@@ -86,7 +91,7 @@ func (r *round) shortenFirstPlans(s *site, c *cut, k int, debt capacity) {
 		return
 	}
 	// A turn takes only the part of its power that the allowance does not cover.
-	share := turns * rated / (rated - normal) / (normal*length + debt.owed)
+	share := turns * rated / (rated - normal) / (normal*length + debt.owed*2/3)
 	short := unplanned[min(len(unplanned), int(share*float32(len(unplanned))+0.5)):]
 	from := r.steps[k].from
 	for i, h := range short {

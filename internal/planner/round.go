@@ -23,17 +23,21 @@ type round struct {
 	// guide steers the sites. A whole round works it out, and a local one borrows it.
 	guide guide
 	local bool
+	// first means that the round makes an event's first plans.
+	first bool
 	// cautious means that new plans must fit beside the allowance of every device that has none yet.
 	cautious bool
 	// For a whole round, by step, in kW: the section's load with no event, and the most that it should draw.
 	baseline, ceiling []float32
 	// feederBound means that the ceiling on recovery limited the cut.
 	feederBound bool
+	// safeLevel is the deepest cut that could be repaid even if overrides are as many as feared.
+	safeLevel float32
 
 	// Working memory.
-	floats  []float32
-	auction auction
-	draft   ledger.Draft
+	floats, margins []float32
+	auction         auction
+	draft           ledger.Draft
 }
 
 // Rounds are pooled because one holds megabytes, and a shard has many sections but plans one at a time.
@@ -49,6 +53,7 @@ func newRound(now protocol.Instant, section Section, orders []Order, forecast *f
 		forecast: outlook{forecast},
 		sites:    r.sites[:0],
 		floats:   r.floats[:0],
+		margins:  r.margins,
 		draft:    r.draft,
 	}
 	r.overriding = r.overridingShares()

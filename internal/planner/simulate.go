@@ -16,7 +16,8 @@ var (
 	// overloadTolerance is how far booked turns may stray into the reserve, as a share of the limit, before it counts.
 	overloadTolerance = tune("overloadTolerance", 0.03)
 	// releaseBar is the auction's bar, in degrees, above which others are too cold for anyone to be released.
-	releaseBar = tune("releaseBar", 0.3)
+	releaseBar  = tune("releaseBar", 0.3)
+	lateRelease = tune("lateRelease", 0.25)
 	// freeSigmas is the margin kept for thermostats whose phase is unknown, in standard deviations.
 	freeSigmas = tune("freeSigmas", 1)
 	// releaseHours is the least time over which a transformer's homes are released. It is
@@ -100,7 +101,7 @@ func (r *round) openStep(s *site, k int, deciding bool) float32 {
 		s.batteries[i].batteryState = trial
 	}
 	use.drawn += freeSigmas * sqrt(use.variance)
-	s.room, s.bookable = s.available[k]-use.drawn, s.available[k]-use.booked
+	s.room, s.bookable = s.available[k]-use.drawn, s.grantable[k]-use.booked
 	if deciding {
 		s.admitBids()
 		r.auction.enter(s.bids)
@@ -224,7 +225,7 @@ func (r *round) bidForHeat(s *site, i, k int, idle float32) {
 		claim += keepBooked
 	}
 	extra := h.untilWarm(normal, step.hours, h.band) - idle
-	if b := h.battery; b != nil && b.limit > 0 {
+	if b := h.battery; b != nil && b.limit > 0 && s.inScope.has(k) {
 		covered := b.supply(b.homeLoad[k]+idle+extra, step.hours) - b.supply(b.homeLoad[k]+idle, step.hours)
 		if extra -= covered; extra < covered/4 && h.coasted(normal, hours(step.cut.end-step.from)) > coveredDroop {
 			claim = mustRun
@@ -340,11 +341,13 @@ func (r *round) closeHeaters(s *site, k int) {
 		return
 	}
 	s.releases += float32(len(s.heaters)) * step.hours / clamp(left, step.hours, releaseHours)
+	// A house that is still behind long after the rest is one whose heater can hardly keep up, plan or no plan.
+	warmEnough := releaseDroop + lateRelease*most(0, hours(step.from-s.cutEnd)-settledHours)
 	for ; s.releases >= 1; s.releases-- {
 		warmest = nil
 		for i := range s.heaters {
 			h := &s.heaters[i]
-			caughtUp := h.droop < releaseDroop && (h.on || h.droop < -holdSwing)
+			caughtUp := h.droop < warmEnough && (h.on || h.droop < -holdSwing)
 			if h.deciding && h.held && (caughtUp || forced) && (warmest == nil || h.droop < warmest.droop) {
 				warmest = h
 			}

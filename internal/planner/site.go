@@ -38,6 +38,7 @@ type site struct {
 	// By step, in kW.
 	other     []float32 // load that is not enrolled
 	available []float32 // what enrolled devices may draw together
+	grantable []float32 // what the ledger will let them be charged, which is a little more
 	baseline  []float32 // whole load with no event
 
 	// following and ideal are what is expected under the plans now held, and under new ones.
@@ -66,6 +67,8 @@ type member struct {
 	account int
 	// index is its place among the site's homes, which staggers its times.
 	index int
+	// rank, from 0 to 2, is how late it is asked when not everyone is needed.
+	rank float32
 	// plan is the one that it is expected to follow, if any, and following is that plan by step.
 	plan      *protocol.Plan
 	following turns
@@ -75,6 +78,7 @@ type member struct {
 	movable, stale bool
 	// excluded means that its home must be left out of the cut, and brought out if it is held.
 	overriding, excluded bool
+	silent               bool
 	// deciding means that its turn in the present step of a simulation is open.
 	deciding bool
 	// allowance is what the ledger sets aside wherever it may have no cap.
@@ -96,7 +100,7 @@ func (r *round) load(s *site, position int) bool {
 		return false
 	}
 	s.applyOrders(r)
-	s.other, s.available, s.baseline = r.series(), r.series(), r.series()
+	s.other, s.available, s.grantable, s.baseline = r.series(), r.series(), r.series(), r.series()
 	s.following.load, s.ideal.load = r.series(), r.series()
 	for k := range r.steps {
 		s.other[k] = r.forecast.mean(&s.outlook.Other, &r.steps[k])
@@ -129,6 +133,17 @@ func (s *site) applyOrders(r *round) {
 type served struct {
 	events []protocol.EventID // in rising order
 	cutEnd protocol.Minute
+}
+
+// lot returns a device's draw, from 0 to 1, for the newest event. Steps of the golden
+// ratio spread both neighbours and successive events as evenly as can be.
+func (s served) lot(slot grid.Slot) float32 {
+	const goldenStep = 0x9E3779B9
+	n := uint32(slot)
+	if len(s.events) > 0 {
+		n += uint32(s.events[len(s.events)-1])
+	}
+	return float32(n*goldenStep>>16) / (1 << 16)
 }
 
 func servedBy(orders []Order, position int, now protocol.Minute) (s served) {
@@ -166,7 +181,10 @@ func (r *round) loadHomes(s *site) {
 		if model := findHeater(s, &home.Heating); model != nil {
 			h := r.newHeater(s, i, model)
 			h.battery = homeBattery
-			h.favour = fullFavour * clamp((float32(home.Burden)-meanBurden)/fullBurden, -1, 1)
+			burden := clamp((float32(home.Burden)-meanBurden)/fullBurden, -1, 1)
+			if h.favour, h.rank = fullFavour*burden, clamp(h.rank+burden/2, 0, 0.999); h.nameplate.Kind == grid.Furnace {
+				h.rank++ // much cold for little power
+			}
 			s.heaters = append(s.heaters, h)
 			s.meanTurn += (h.rated - s.meanTurn) / float32(len(s.heaters))
 		}
@@ -206,7 +224,6 @@ func (r *round) newHeater(s *site, index int, model *forecast.Heater) heater {
 		leak:     model.Leak(),
 		band:     degrees(model.Deadband) / 2,
 		floor:    degrees(s.Homes[index].Enrolment.FloorBelow),
-		furnace:  d.Nameplate.Kind == grid.Furnace,
 		normal:   r.series(),
 	}
 	h.deepest = least(noticedDroop, most(h.floor-floorClearance, h.floor*0.7))
@@ -248,6 +265,7 @@ func (r *round) newBattery(s *site, index int, model *forecast.Battery) battery 
 	for k := range r.steps {
 		b.homeLoad[k] = kW(model.HomeLoad(r.forecast.sameTime(r.steps[k].middle())))
 	}
+	b.rank /= 2 // nobody feels a battery
 	if b.resting == 0 {
 		b.resting = unknownCharge * kWh(d.Nameplate.Capacity)
 	}
@@ -271,6 +289,8 @@ func (r *round) newMember(s *site, index int, d *Device) member {
 		index:      index,
 		plan:       expectedPlan(account, now),
 		overriding: d.overriding(now),
+		silent:     d.Silent,
+		rank:       s.lot(account.Slot),
 		enrolment:  s.Homes[index].Enrolment,
 		nameplate:  d.Nameplate,
 	}
