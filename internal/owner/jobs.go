@@ -95,6 +95,8 @@ func (o *Owner) reserve(order *shard.Order) func() (bool, *Reply) {
 			return false, &Reply{Err: schema.Errorf(schema.Conflict, "event %d was refused", order.Event)}
 		case e != nil && e.Stage == shard.Released:
 			return false, &Reply{Offer: o.reserved(order)}
+		case e != nil && e.AskPerHome != order.AskPerHome:
+			return false, &Reply{Err: schema.Errorf(schema.Unavailable, "event %d is being reserved for another ask", order.Event)}
 		case o.state.Frozen:
 			return false, &Reply{Err: schema.Errorf(schema.Conflict, "new plans are frozen; unfreeze them and call again")}
 		case o.suspect:

@@ -13,9 +13,12 @@ import (
 func (o *Owner) reserved(order *shard.Order) *Offer {
 	offer, e := new(Offer), o.state.Event(order.Event)
 	for _, s := range o.covered(order) {
-		_, homes := s.order(order)
+		asked, homes := s.order(order)
 		offer.Homes += homes
 		if share := e.Share(s.index); share != nil {
+			if share.Firm >= asked.Ask-asked.Ask/100 {
+				offer.RoomyHomes += homes
+			}
 			offer.Firm += share.Firm
 			offer.Limits = o.appendLimits(offer.Limits, share.Limits)
 		}

@@ -17,7 +17,7 @@ type Request struct {
 	// ID is the caller's. The reply echoes it.
 	ID uint64
 	// Change is one of shard.Enrol, Unenrol, MoveOut, MoveIn, Revoke, SetWeather,
-	// Freeze, Retain, Restore, Release, Abort, Revise or FreeHome. The reply to
+	// Freeze, Retain, Restore, Unreserve, Release, Abort, Revise or FreeHome. The reply to
 	// a MoveOut has a Handover. The reply to a Revise has an Offer, and comes
 	// once the first plans under the new order are booked.
 	Change shard.Change
@@ -48,6 +48,8 @@ type Reply struct {
 type Offer struct {
 	// Homes counts the enrolled homes in scope, and PlannedHomes those that get a new plan.
 	Homes, PlannedHomes int
+	// RoomyHomes, in a reservation, counts the homes of the sections that give all they were asked for, and so might give more.
+	RoomyHomes int
 	// Firm is the reduction promised for every 15 minutes. After a revision, it is
 	// what is booked so far, and Moving is what should follow as restart slots move.
 	Firm, Moving protocol.Watts

@@ -36,6 +36,14 @@ type Promise struct {
 	Reserve bool
 }
 
+// answers reports whether p was made for an event as it stands. The event is nil if the shard has not heard of it.
+func (p *Promise) answers(e *Event) bool {
+	if p.Reserve {
+		return e == nil || e.Stage == Reserving && e.AskPerHome == p.Order.AskPerHome
+	}
+	return e != nil && e.Stage == Released
+}
+
 func (b *Book) reserves() bool { return b.Promise != nil && b.Promise.Reserve }
 
 // Part is one transformer's booking.
@@ -80,11 +88,8 @@ func (b *Book) check(a *applier) error {
 	if a.Frozen || b.Basis != a.Sections[b.Section].Basis || a.ReservedFor(b.Section) != 0 {
 		return ErrStale
 	}
-	if b.Promise != nil {
-		e := a.Event(b.Promise.Order.Event)
-		if undecided := e == nil || e.Stage == Reserving; undecided != b.Promise.Reserve || !undecided && e.Stage == Aborted {
-			return ErrStale
-		}
+	if b.Promise != nil && !b.Promise.answers(a.Event(b.Promise.Order.Event)) {
+		return ErrStale
 	}
 	previous := int32(-1)
 	for i := range b.Parts {
@@ -197,6 +202,21 @@ func (r *Abort) apply(a *applier) error {
 	return nil
 }
 
+// Unreserve frees an undecided event's reserved plans, so that it can be reserved
+// again with a higher ask. It is void unless the ask is higher, so a repeat is harmless.
+type Unreserve struct {
+	Event      protocol.EventID
+	AskPerHome protocol.Watts
+}
+
+func (u *Unreserve) apply(a *applier) error {
+	if e := a.Event(u.Event); e != nil && e.Stage == Reserving && u.AskPerHome > e.AskPerHome {
+		a.decide(e, Reserving, (*ledger.Account).Abort)
+		e.Shares, e.AskPerHome = nil, u.AskPerHome
+	}
+	return nil
+}
+
 // decide ends an event's reservation, and calls settle for each account in the ledgers that it held.
 func (a *applier) decide(e *Event, stage Stage, settle func(*ledger.Account)) {
 	e.Stage = stage
@@ -266,3 +286,9 @@ func (r *Abort) Code(c *wire.Codec) { wire.Int(c, &r.Event) }
 
 // Code implements wire.Coder.
 func (r *Revise) Code(c *wire.Codec) { r.Order.Code(c) }
+
+// Code implements wire.Coder.
+func (u *Unreserve) Code(c *wire.Codec) {
+	wire.Int(c, &u.Event)
+	wire.Int(c, &u.AskPerHome)
+}

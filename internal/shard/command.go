@@ -46,7 +46,7 @@ type Change interface {
 // changes gives each kind its stored number. Only ever add to the end.
 var changes = []Change{
 	nil, &Enrol{}, &Unenrol{}, &MoveOut{}, &MoveIn{}, &Revoke{}, &SetWeather{}, &Freeze{}, &Retain{}, &Restore{},
-	&Book{}, &Release{}, &Abort{}, &Revise{}, &FreeHome{}, &Fence{}, &Reports{}, &Learn{}, &Sweep{},
+	&Book{}, &Release{}, &Abort{}, &Revise{}, &FreeHome{}, &Fence{}, &Reports{}, &Learn{}, &Sweep{}, &Unreserve{},
 }
 
 // CodeChange codes a change of any kind, or nil.
