@@ -19,12 +19,12 @@ const (
 
 // upkeep learns from the last minute, saves what has been learned, and has the shard forget what has ended.
 func (o *Owner) upkeep() {
-	if o.suspect {
-		return
-	}
 	if minute := o.now.Minute(); minute != o.minute {
-		o.minute = minute
-		o.learnMinute()
+		// Reports must go on while the peers doubt this clock, but not on a clock that the devices contradict too.
+		if o.minute = minute; !o.suspect || o.witnesses > 0 {
+			o.learnMinute()
+		}
+		o.witnesses = 0
 	}
 	// One section at a time, so that saving never holds up the log.
 	if i := slices.IndexFunc(o.sections, func(s *section) bool { return s.modelsDue || s.totalsDue }); i >= 0 {
@@ -34,7 +34,7 @@ func (o *Owner) upkeep() {
 			s.saveTotals(&shard.Learn{}, nil)
 		}
 	}
-	if o.elapsed(o.sweptAt, sweepEvery) && len(o.state.Transformers) > 0 {
+	if !o.suspect && o.elapsed(o.sweptAt, sweepEvery) && len(o.state.Transformers) > 0 {
 		o.sweptAt = o.now
 		o.propose(&shard.Sweep{}, nil)
 	}

@@ -34,6 +34,8 @@ type Owner struct {
 	started protocol.Instant
 	now     protocol.Instant // of the call in progress
 	suspect bool             // the host doubts its clock
+	// witnesses is how many more of this minute's reports bear a doubted clock out than contradict it.
+	witnesses int
 
 	contacts     []contact // by slot
 	transformers []transformer
@@ -109,7 +111,7 @@ func New(state *shard.State, term uint64, now protocol.Instant) *Owner {
 
 // TrustClock says whether this server's clock agrees with its peers'. While it
 // does not, the owner books nothing and tells no device the time, but still
-// serves released plans and commits what devices report.
+// serves released plans, and commits and measures what devices report.
 func (o *Owner) TrustClock(trusted bool) { o.suspect = !trusted }
 
 // Stats returns the owner's counters.

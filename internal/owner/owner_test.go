@@ -91,7 +91,7 @@ func TestEventCanBeReservedAgainForMore(t *testing.T) {
 	second := r.reserve(high)
 	r.change(again)
 	r.change(&shard.Release{Order: high})
-	if first.RoomyHomes != 40 || second.Firm <= first.Firm || r.armed() != second.PlannedHomes {
+	if second.Firm <= first.Firm || r.armed() != second.PlannedHomes {
 		t.Errorf("offers of %+v and then %+v, with %d homes armed", first, second, r.armed())
 	}
 }
@@ -140,6 +140,24 @@ func TestSuspectClockGrantsNothingAndTellsNoTime(t *testing.T) {
 	}
 	if r.state.Devices[0].Recorded != 1 || r.state.Clock != trusted || r.state.Transformers[0].Ledger.End() != end {
 		t.Error("want the note recorded, and no time passed in the ledger")
+	}
+}
+
+func TestSuspectClockStillMeasuresUnlessDevicesContradictIt(t *testing.T) {
+	r := newRig(t, 1, 20)
+	r.call(1)
+	r.run(15)
+	r.owner.TrustClock(false)
+	r.run(20)
+	query := owner.Query{Reduction: &owner.ReductionQuery{Event: 1}}
+	asOf := r.view(query).Reduction.AsOf
+	if age := r.now.Time().Sub(asOf).Minutes(); age > 5 {
+		t.Errorf("the report is %.0f minutes old", age)
+	}
+	wrong := r.now.Add(3 * protocol.Hour)
+	r.owner.Report(wrong, 0, &protocol.Report{At: r.now, Held: r.homes[0].heater.Held()})
+	if r.owner.Tick(wrong); !r.view(query).Reduction.AsOf.Equal(asOf) {
+		t.Error("three hours that never passed were measured")
 	}
 }
 

@@ -60,10 +60,22 @@ func (o *Owner) Report(now protocol.Instant, slot grid.Slot, r *protocol.Report)
 		o.touch(o.state.Devices[slot].Transformer)
 	}
 	c.heard = now
+	if o.suspect && r.At != 0 {
+		o.witness(now.Sub(r.At))
+	}
 	o.models.Observe(slot, now, r)
 	if r.Held != c.held || r.Declined != c.declined || c.offered != nil || r.AskTime != 0 || len(r.Notes) > 0 {
 		o.now = now
 		o.answer(slot, c, r)
+	}
+}
+
+// witness counts a report of the given age for or against the owner's clock.
+func (o *Owner) witness(age protocol.Millis) {
+	if -protocol.OneMinute < age && age < 2*protocol.OneMinute {
+		o.witnesses++
+	} else {
+		o.witnesses--
 	}
 }
 
