@@ -193,7 +193,7 @@ func (t Teller) device(id string) string {
 
 // version counts plans as people do, and names the generation only after a restore.
 func version(v protocol.Version) string {
-	if v.Generation() > 1 {
+	if v.Generation() > 0 {
 		return fmt.Sprintf("%d.%d", v.Generation(), uint32(v))
 	}
 	return fmt.Sprint(uint32(v))

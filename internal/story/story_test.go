@@ -15,7 +15,7 @@ func TestAnOfflineOverrideIsToldWhenItHappened(t *testing.T) {
 	start := protocol.InstantOf(time.Date(2027, 1, 18, 17, 30, 0, 0, zone)).Minute()
 	at := func(offset protocol.Minute) time.Time { return (start + offset).Start().Time() }
 	plan := &protocol.Plan{
-		Version: protocol.FirstVersion(1), CutEnd: start + 120, Restart: start + 135,
+		Version: protocol.FirstVersion(0), CutEnd: start + 120, Restart: start + 135,
 		Caps: protocol.Schedule{}.Then(start, 0).Then(start+135, 3000).Then(start+300, protocol.Free),
 	}
 	inEvent := []protocol.EventID{1}

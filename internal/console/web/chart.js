@@ -9,6 +9,7 @@ import { now } from './session.js';
 /** @typedef {{name: string, look: string, steps: Step[], area?: boolean, smooth?: boolean}} Series */
 
 const margin = { left: 64, right: 12, top: 22, bottom: 24 };
+const mostStrips = 180;
 
 /** The drawing width of a chart that takes a share of the screen, so that its text is drawn at about its true size. */
 const widthOf = (/** @type {number} */ share) => Math.max(520, Math.min(innerWidth, 1900) * (innerWidth < 1100 ? 1 : share) - 80);
@@ -76,7 +77,26 @@ export function timeChart({ unit, span, series, share, height = 280, shaded, lef
       svg(value === 0 ? 'line.zero' : 'line.grid', { x1: left, x2: width - margin.right, y1: y(value), y2: y(value) }),
       svg('text.end', { x: left - 8, y: y(value) + 4 }, number(value, digits))])),
     timeAxis(span, x, bottom),
-    series.map(s => svg(`path.${s.area ? 'area' : 'line'}.${s.look}`, { d: outline(s, x, y) }, svg('title', {}, s.name))));
+    series.map(s => svg(`path.${s.area ? 'area' : 'line'}.${s.look}`, { d: outline(s, x, y) })),
+    readings(span, series, x, bottom, value => `${number(value, digits + 1)} ${unit}`));
+}
+
+/**
+ * Strips that give each series' value when pointed at.
+ * @param {Span} span @param {Series[]} series @param {(at: number) => number} x @param {number} bottom @param {(value: number) => string} write
+ */
+function readings(span, series, x, bottom, write) {
+  const step = minuteMs * Math.ceil((span.until - span.from) / minuteMs / mostStrips);
+  const strips = [];
+  for (let at = span.from; at < span.until; at += step) {
+    const values = series.flatMap(({ name, steps, area }) => {
+      const found = steps.find(s => s.from <= at && at < s.until);
+      return found ? `${name}: ${write(found.value - (area ? found.low ?? 0 : 0))}` : [];
+    });
+    strips.push(svg('rect.strip', { x: x(at), width: x(at + step) - x(at), y: margin.top, height: bottom - margin.top },
+      svg('title', {}, [clock(at), ...values].join('\n'))));
+  }
+  return svg('g', {}, strips);
 }
 
 /** The margin that lanes keep for their labels. */

@@ -53,12 +53,15 @@ export function update(parent, ...content) {
   fresh.forEach((node, i) => {
     const old = present[i];
     if (!old) parent.append(node);
-    else if (old.nodeName !== node.nodeName) old.replaceWith(node);
+    else if (identity(old) !== identity(node)) old.replaceWith(node);
     else if (old instanceof Element && node instanceof Element) updateElement(old, node);
     else if (old.nodeValue !== node.nodeValue) old.nodeValue = node.nodeValue;
   });
   present.slice(fresh.length).forEach(node => node.remove());
 }
+
+/** An element with a data-key is never made to stand for something else. @param {Node} node */
+const identity = node => `${node.nodeName} ${node instanceof Element && node.getAttribute('data-key')}`;
 
 /** @param {Element} old @param {Element} fresh */
 function updateElement(old, fresh) {

@@ -5,7 +5,7 @@ import { legend, timeChart } from '../chart.js';
 import { h } from '../dom.js';
 import { age, clock, length, minuteMs, moment, mw, number, percent, perHome } from '../format.js';
 import { now } from '../session.js';
-import { confirmAction, control, facts, field, heading, link, panel, select, table, tile } from '../widgets.js';
+import { confirmAction, control, empty, facts, field, heading, link, panel, select, table, tile } from '../widgets.js';
 import { alarmPanel, eventBadges, eventName, incomplete, scopeName, transformerTable } from './shared.js';
 
 const lengthsOfChange = [15, 30, 60, 90, 120];
@@ -26,7 +26,7 @@ export async function event(_, id) {
         control('button.shorten', 'Shorten…', () => move(event, -1)),
         control('button.extend', 'Extend…', () => move(event, 1)),
         control('button.cancel.grave', 'Cancel event…', () => cancel(event))]),
-    h('p.note', {}, event.reason),
+    h('p.remark', {}, event.reason),
     incomplete(status.missing_shards || reduction.missing_shards),
     h('div.tiles', {}, powerTiles(status, reduction), homeTiles(status)),
     charts(status, reduction),
@@ -84,16 +84,20 @@ function charts({ event, recovered_by }, reduction) {
   ];
   const cut = [
     { name: 'Error band', look: 'band', area: true, steps: steps(p => p.reduction_kw + p.error_kw, p => p.reduction_kw - p.error_kw) },
-    { name: 'Unconfirmed', look: 'reserve', area: true, steps: steps(p => p.unconfirmed_kw) },
+    { name: 'Unconfirmed', look: 'reserve', area: true, steps: steps(p => Math.max(0, p.unconfirmed_kw)) },
     { name: 'Admitted', look: 'headroom', steps: promises(event) },
     { name: 'Delivered', look: 'actual', steps: steps(p => p.reduction_kw) },
   ];
   const shaded = { from: Date.parse(event.call.start), until: Date.parse(event.end) };
   const measuredUntil = load[0].steps.at(-1)?.until ?? 0;
   const ahead = Math.min(recovered_by ? Date.parse(recovered_by) : 0, now() + 60 * minuteMs);
-  const span = { from: Math.min(shaded.from, load[0].steps[0]?.from ?? Infinity) - 15 * minuteMs, until: Math.max(shaded.from + 60 * minuteMs, shaded.until + 30 * minuteMs, measuredUntil, ahead) };
+  const span = {
+    from: Math.min(shaded.from, load[0].steps[0]?.from ?? Infinity) - 15 * minuteMs,
+    until: Math.max(shaded.from + 60 * minuteMs, shaded.until + 30 * minuteMs, measuredUntil, ahead),
+  };
   return h('div.columns.even', {},
-    panel('Load against the baseline', legend(load), timeChart({ unit: 'MW', span, shaded, series: load, share: 0.5, height: 240 })),
+    panel('Enrolled devices against their baseline', legend(load),
+      measuredUntil ? timeChart({ unit: 'MW', span, shaded, series: load, share: 0.5, height: 240 }) : empty('Nothing is measured yet.')),
     panel('Reduction and rebound', legend(cut), timeChart({ unit: 'MW', span, shaded, series: cut, share: 0.5, height: 240 })));
 }
 
@@ -129,8 +133,8 @@ async function prepareChange(event, change, verb) {
       facts({
         'Cut ends': `${moment(result.event.end)}, not ${clock(event.end)}`,
         'Given up': !extending && `${mw(event.admitted_kw)} of reduction`,
-        'Booked at once': extending && mw(result.booked_kw),
-        'As restart slots move': extending && `${mw(result.moving_kw)} more`,
+        'In the added minutes': extending && `${mw(result.booked_kw + result.moving_kw)} expected`,
+        'Booked at once': extending && `${mw(result.booked_kw)}, and the rest as homes acknowledge`,
         'Homes replanned': number(result.homes),
         'Last plan ends': moment(result.recovered_by),
       }),

@@ -35,9 +35,9 @@ export async function record(query) {
       h('span.grow'),
       event !== '' && h('div.actions', {}, h('span.muted', {}, 'Settlement'), exportButtons(api.path`/events/${event}/settlement?`, `settlement-${event}`))),
     panel(event ? `Event ${event}` : 'Operators’ actions',
-      [entries.length === most && `The first ${most}. Export all as`, ...exportButtons(api.path`/record?event=${event}&kind=${kind}&`, `record${event && `-${event}`}`)],
-      table(entries, {
-        When: entry => moment(entry.note?.at || entry.at),
+      [entries.length === most && `Only ${most} are shown. Export all as`, ...exportButtons(api.path`/record?event=${event}&kind=${kind}&`, `record${event && `-${event}`}`)],
+      table(entries.toSorted((a, b) => happenedAt(a) - happenedAt(b)), {
+        When: entry => moment(happenedAt(entry)),
         Home: entry => (entry.home ? homeLink(entry.home) : '–'),
         Transformer: entry => (entry.transformer ? transformerLink(entry.transformer) : '–'),
         Who: entry => entry.action?.operator ?? entry.device ?? '–',
@@ -45,6 +45,9 @@ export async function record(query) {
       }, 'Nothing of this kind is recorded.')),
   ];
 }
+
+/** @param {API.Entry} entry */
+const happenedAt = entry => entry.note?.at || Date.parse(entry.at);
 
 /** @param {API.Entry} entry */
 function summary({ kind, action, plan, note, headroom }) {

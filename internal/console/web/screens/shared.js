@@ -60,8 +60,8 @@ export function transformerTable(transformers, detailed = false) {
 /** @param {API.Alarm[]} alarms */
 const unseen = alarms => alarms.filter(alarm => !alarm.acknowledged_by);
 
-/** @param {API.Alarm[]} alarms */
-const urgency = alarms => unseen(alarms).reduce((sum, alarm) => sum + (alarm.severity === 'critical' ? 1e6 : 1), 0);
+/** Only three ranks, so that rows do not move under the pointer as counts change. @param {API.Alarm[]} alarms */
+const urgency = alarms => Number(unseen(alarms).length > 0) + Number(unseen(alarms).some(alarm => alarm.severity === 'critical'));
 
 /** @param {string} text @param {API.Alarm[]} alarms */
 function acknowledgeButton(text, alarms) {
@@ -74,8 +74,8 @@ function alarmGroup([feeder, alarms]) {
   const kinds = [...Map.groupBy(alarms, alarm => alarm.code)].map(([code, alike]) =>
     badge(`${number(alike.length)} ${words(code)}`, unseen(alike).length ? alike[0].severity : ''));
   const shown = alarms.toSorted((a, b) => urgency([b]) - urgency([a])).slice(0, mostAlarmsAFeeder);
-  return h('details.alarms', {},
-    h('summary', {}, h('b', {}, feeder), h('span.grow', {}, kinds), acknowledgeButton('Acknowledge', alarms)),
+  return h('details.alarms', { 'data-key': feeder },
+    h('summary', {}, h('b', {}, feeder || 'Cluster'), h('span.grow', {}, kinds), acknowledgeButton('Acknowledge', alarms)),
     table(shown, {
       Since: alarm => clock(alarm.since),
       Transformer: alarm => (alarm.transformer ? transformerLink(alarm.transformer) : '–'),
@@ -87,7 +87,7 @@ function alarmGroup([feeder, alarms]) {
 
 /** Alarms by feeder, the most urgent first. @param {API.Alarm[]} alarms */
 export function alarmPanel(alarms) {
-  const groups = [...Map.groupBy(alarms, alarm => alarm.feeder ?? 'Cluster')]
+  const groups = [...Map.groupBy(alarms, alarm => alarm.feeder ?? '')]
     .sort(([a, these], [b, those]) => urgency(those) - urgency(these) || a.localeCompare(b));
   return panel('Alarms', `${number(unseen(alarms).length)} to acknowledge`,
     h('div.scroll.short', {}, groups.slice(0, mostFeeders).map(alarmGroup),
