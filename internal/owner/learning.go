@@ -20,8 +20,7 @@ const (
 // upkeep learns from the last minute, saves what has been learned, and has the shard forget what has ended.
 func (o *Owner) upkeep() {
 	if minute := o.now.Minute(); minute != o.minute {
-		// Reports must go on while the peers doubt this clock, but not on a clock that the devices contradict too.
-		if o.minute = minute; !o.suspect || o.witnesses > 0 {
+		if o.minute = minute; o.clockServesToMeasure() {
 			o.learnMinute()
 		}
 		o.witnesses = 0
@@ -40,7 +39,14 @@ func (o *Owner) upkeep() {
 	}
 }
 
+// clockServesToMeasure lets reports go on while the peers doubt this clock, if the devices bear it
+// out. With no word from them, as in a power cut, it must at least follow on from the last minute measured.
+func (o *Owner) clockServesToMeasure() bool {
+	return !o.suspect || o.witnesses > 0 || o.witnesses == 0 && !o.elapsed(max(o.learnedAt, o.state.Clock), 2*saveEvery)
+}
+
 func (o *Owner) learnMinute() {
+	o.learnedAt = o.now
 	o.followEvents()
 	o.models.Tick(o.now, o.held)
 	o.book.Tick(o.now, o.held)
@@ -78,6 +84,7 @@ func (o *Owner) restoreLearning() {
 		stored := s.stored()
 		o.modelsLost = errors.Join(o.modelsLost, o.models.Restore(stored.Models), o.book.Restore(stored.Totals))
 		s.savedAt = o.models.AsOf(stored.Feeder)
+		o.learnedAt = max(o.learnedAt, s.savedAt)
 	}
 }
 

@@ -53,8 +53,8 @@ type Owner struct {
 	survey         survey
 	draft          ledger.Draft
 
-	secondAt, sweptAt protocol.Instant
-	minute            protocol.Minute
+	secondAt, learnedAt, sweptAt protocol.Instant
+	minute                       protocol.Minute
 	// modelsLost is why saved models could not be read, if they could not.
 	modelsLost error
 
