@@ -26,7 +26,7 @@ import (
 func init() { register(groupSimulate, newSimCommand) }
 
 // simCommands holds the constructors of the sim command's subcommands.
-var simCommands = []func() *cobra.Command{newSimRunCommand, newSimCheckCommand, newSimLoadCommand, newSimMergeCommand}
+var simCommands = []func() *cobra.Command{newSimRunCommand, newSimBenchCommand, newSimCheckCommand, newSimLoadCommand, newSimMergeCommand}
 
 // simModes holds the ways to run a scenario, by the name that --mode gives.
 var simModes = map[string]func(context.Context, *world.World, *simRun) (*check.Run, *check.Result, error){

@@ -29,12 +29,25 @@ type liveFlags struct {
 }
 
 func (f *liveFlags) declare(set *pflag.FlagSet) {
-	set.StringVar(&f.serverCPUs, "server-cpus", "", "in live mode, hold servers and gateways to these CPUs, such as 0-19 (needs taskset)")
-	set.IntVar(&f.shards, "shards", 0, "in live mode, the number of shards to found the cluster with")
+	f.declareCluster(set)
 	set.StringVar(&f.part, "part", "", "play part I/N, from 1, against a cluster that is already up; part 1 is also the operator")
 	set.StringVar(&f.profile, "profile", "", "with --part, an administrator's profile for the cluster")
 	set.StringSliceVar(&f.gateways, "gateways", nil, "with --part, the host:port of each gateway")
 	set.StringVar(&f.startAt, "start-at", "", "with --part, the real time at which the run begins (RFC 3339), or - to read it from standard input")
+}
+
+func (f *liveFlags) declareCluster(set *pflag.FlagSet) {
+	set.StringVar(&f.serverCPUs, "server-cpus", "", "hold a live run's servers and gateways to these CPUs, such as 0-19 (needs taskset)")
+	set.IntVar(&f.shards, "shards", 0, "the number of shards to found a live run's cluster with")
+}
+
+// cluster returns what the flags say of a local cluster.
+func (f *liveFlags) cluster() local.Options {
+	options := local.Options{Shards: f.shards}
+	if f.serverCPUs != "" {
+		options.Prefix = []string{"taskset", "-c", f.serverCPUs}
+	}
+	return options
 }
 
 func runLive(ctx context.Context, w *world.World, r *simRun) (*check.Run, *check.Result, error) {
@@ -48,10 +61,7 @@ func runLive(ctx context.Context, w *world.World, r *simRun) (*check.Run, *check
 	}
 	options := live.Local{
 		Out: r.out, History: r.history, Progress: r.stderr,
-		PartCommand: append([]string{self}, os.Args[1:]...), Cluster: local.Options{Shards: r.live.shards},
-	}
-	if r.live.serverCPUs != "" {
-		options.Cluster.Prefix = []string{"taskset", "-c", r.live.serverCPUs}
+		PartCommand: append([]string{self}, os.Args[1:]...), Cluster: r.live.cluster(),
 	}
 	run, tallies, err := live.RunLocal(ctx, w, options)
 	if err != nil {
@@ -110,7 +120,8 @@ func newSimLoadCommand() *cobra.Command {
 			if err := errors.Join(scenarioErr, profileErr); err != nil {
 				return exitError{2, err}
 			}
-			return live.Load(command.Context(), world.New(s), config)
+			_, err := live.Load(command.Context(), world.New(s), config)
+			return err
 		},
 	}
 	command.Flags().StringVar(&profile, "profile", "", "an administrator's profile for the cluster")

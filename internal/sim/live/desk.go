@@ -106,7 +106,7 @@ func (d *desk) close(ctx context.Context, agenda *scenario.Agenda) (*check.Run, 
 func (d *desk) watchMajority() {
 	var since protocol.Instant
 	for running := true; running; {
-		running = pause(d.during, healthEvery)
+		running = Pause(d.during, healthEvery)
 		lost := d.servers != nil && !d.servers.majorityUp()
 		if !lost && (since != 0 || d.servers == nil) {
 			_, err := d.client(operator.Name, d.urls("any")).Health(d.during)
@@ -139,7 +139,7 @@ func (d *desk) showProgress() {
 func (d *desk) Now() protocol.Instant { return d.clock.Now() }
 
 // Sleep implements operator.Host.
-func (d *desk) Sleep(duration protocol.Millis) bool { return pause(d.during, d.clock.Real(duration)) }
+func (d *desk) Sleep(duration protocol.Millis) bool { return Pause(d.during, d.clock.Real(duration)) }
 
 // Go implements operator.Host.
 func (d *desk) Go(f func()) { d.tasks.Go(f) }

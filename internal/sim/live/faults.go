@@ -191,7 +191,7 @@ func (d *desk) moveShards(index int) error {
 func (d *desk) persist(request func(context.Context) error) error {
 	for {
 		err := request(d.during)
-		if schema.CodeOf(err) != schema.Unavailable || !pause(d.during, 100*time.Millisecond) {
+		if schema.CodeOf(err) != schema.Unavailable || !Pause(d.during, 100*time.Millisecond) {
 			return err
 		}
 	}

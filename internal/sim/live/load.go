@@ -23,32 +23,38 @@ const (
 	transformersPerUpload = 100
 )
 
-// Load gives a cluster what a utility has before a run: the fleet, the forecast and some history.
-func Load(ctx context.Context, w *world.World, profile client.Config) error {
+// Load gives a cluster what a utility has before a run: the fleet, the forecast
+// and some history. It returns how long the import of the fleet took.
+func Load(ctx context.Context, w *world.World, profile client.Config) (time.Duration, error) {
 	admin, err := client.New(patiently(profile))
 	if err != nil {
-		return err
+		return 0, err
 	}
 	defer admin.Close()
 	status, err := admin.Status(ctx)
 	if err != nil {
-		return err
+		return 0, err
 	}
 	if !status.Now.Equal(w.Start.Time()) {
-		return fmt.Errorf("the cluster's clock must stand at the start of the run: found it with 'rebound init --simulate-from %s --speed %g'",
+		return 0, fmt.Errorf("the cluster's clock must stand at the start of the run: found it with 'rebound init --simulate-from %s --speed %g'",
 			w.Start.Time().Format(time.RFC3339), w.Run.Speedup)
 	}
-	all := w.Part(0, 1)
-	if _, err := admin.ImportFleet(ctx, fleetcsv.WriteFleet(w.Fleet(all)), schema.ImportOptions{}); err != nil {
-		return fmt.Errorf("loading the fleet: %w", err)
+	files, began := fleetcsv.WriteFleet(w.Fleet(w.Part(0, 1))), time.Now()
+	if _, err := admin.ImportFleet(ctx, files, schema.ImportOptions{}); err != nil {
+		return 0, fmt.Errorf("loading the fleet: %w", err)
 	}
+	took := time.Since(began)
 	if _, err := admin.ImportWeather(ctx, fleetcsv.WriteWeather(w.Forecast()), schema.ImportOptions{}); err != nil {
-		return fmt.Errorf("loading the weather: %w", err)
+		return 0, fmt.Errorf("loading the weather: %w", err)
 	}
+	return took, loadHistory(ctx, w, admin)
+}
+
+func loadHistory(ctx context.Context, w *world.World, admin *client.Client) error {
 	intervals := max(maxHistoryRows/max(w.Homes, 1), minHistoryIntervals)
 	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(runtime.GOMAXPROCS(0))
-	for transformers := range slices.Chunk(all, transformersPerUpload) {
+	for transformers := range slices.Chunk(w.Part(0, 1), transformersPerUpload) {
 		group.Go(func() error {
 			var histories []grid.History
 			for _, t := range transformers {

@@ -14,6 +14,7 @@ import (
 	"time"
 
 	"northmere.example/rebound/internal/check"
+	"northmere.example/rebound/internal/clock"
 	"northmere.example/rebound/internal/server/local"
 	"northmere.example/rebound/internal/sim/world"
 )
@@ -38,8 +39,18 @@ type Local struct {
 	Cluster local.Options
 	// Started, if set, is called when the clock is about to run.
 	Started func(*local.Cluster)
+	// Watch, if set, runs beside the scenario. Its context ends with the run.
+	Watch func(context.Context, Stage)
 	// Finished, if set, is called after the run, while the cluster is still up.
 	Finished func(*local.Cluster, *check.Run, []*check.Tally) error
+}
+
+// Stage is a local run whose clock has been set going.
+type Stage struct {
+	Cluster *local.Cluster
+	Clock   clock.Clock
+	// Import is how long the cluster took to import the fleet.
+	Import time.Duration
 }
 
 // RunLocal starts a cluster, loads it, and plays the whole scenario. Server logs stay in Out/cluster.
@@ -55,7 +66,8 @@ func RunLocal(ctx context.Context, w *world.World, options Local) (*check.Run, [
 		}
 	}()
 	began := time.Now()
-	if err := Load(ctx, w, cluster.Profile); err != nil {
+	imported, err := Load(ctx, w, cluster.Profile)
+	if err != nil {
 		return nil, nil, err
 	}
 	fmt.Fprintf(options.Progress, "Loaded %d homes on %d transformers, with history, in %.1f s\n", w.Homes, len(w.Transformers), time.Since(began).Seconds())
@@ -64,6 +76,9 @@ func RunLocal(ctx context.Context, w *world.World, options Local) (*check.Run, [
 	}}
 	for _, p := range cluster.Nodes() {
 		lead.Gateways = append(lead.Gateways, p.MQTT)
+	}
+	if options.Watch != nil {
+		lead.watch = func(ctx context.Context) { options.Watch(ctx, Stage{cluster, lead.clock, imported}) }
 	}
 	if err := lead.servers.keepOldDisks(w.Timeline); err != nil {
 		return nil, nil, err
@@ -111,12 +126,14 @@ func (p *part) runWithOthers(ctx context.Context, options Local) (*check.Run, []
 			return nil, nil, err
 		}
 	}
+	began := time.Now()
 	p.Start = func() (time.Time, error) {
 		for _, other := range others {
 			if line, _ := other.said.ReadString('\n'); strings.TrimSpace(line) != Ready {
 				return time.Time{}, fmt.Errorf("a part failed to start: %w", other.Wait())
 			}
 		}
+		fmt.Fprintf(p.Progress, "Connected the devices, from %d processes, in %.1f s\n", p.Count, time.Since(began).Seconds())
 		if options.Started != nil {
 			options.Started(p.servers.cluster)
 		}

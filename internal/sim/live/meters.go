@@ -40,7 +40,7 @@ func (f *meterFeed) run(ctx context.Context, profile client.Config, c clock.Cloc
 		return // the part has already made a client from this profile
 	}
 	defer api.Close()
-	for pause(ctx, c.Real(feedEvery)) {
+	for Pause(ctx, c.Real(feedEvery)) {
 		f.mu.Lock()
 		readings := f.waiting
 		f.waiting = nil

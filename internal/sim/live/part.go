@@ -59,6 +59,8 @@ type part struct {
 	meters  *meterFeed
 	// servers is nil unless this process started the cluster.
 	servers *servers
+	// watch, if set, runs for as long as the scenario does.
+	watch func(context.Context)
 }
 
 // RunPart plays one part to the end of the run. Only part 0 returns a Run.
@@ -148,6 +150,9 @@ func (p *part) play(ctx context.Context, room *desk) (*check.Run, error) {
 		tasks.Go(func() { s.run(ctx) })
 	}
 	tasks.Go(func() { p.meters.run(during, p.Profile, p.clock) })
+	if p.watch != nil {
+		tasks.Go(func() { p.watch(during) })
+	}
 	if room != nil {
 		room.open(during)
 	}

@@ -90,7 +90,7 @@ func (s *street) connect(ctx context.Context) error {
 	defer cancel()
 	for port := range s.lines {
 		for l := s.lines[port].link; l != nil && !l.Connected(); {
-			if !pause(ctx, 50*time.Millisecond) {
+			if !Pause(ctx, 50*time.Millisecond) {
 				return fmt.Errorf("%s could not connect to a gateway: %w", ids[port], ctx.Err())
 			}
 		}
@@ -153,9 +153,9 @@ func (s *street) apply(due protocol.Instant, step int) {
 
 func (s *street) run(ctx context.Context) {
 	s.listening.Store(true)
-	pause(ctx, time.Until(s.part.clock.Origin))
+	Pause(ctx, time.Until(s.part.clock.Origin))
 	var tasks []func()
-	for now := s.part.world.Start; now < s.part.world.End && pause(ctx, pace); {
+	for now := s.part.world.Start; now < s.part.world.End && Pause(ctx, pace); {
 		now = s.part.clock.Now()
 		s.mu.Lock()
 		tasks, s.inbox = s.inbox, tasks[:0]
@@ -219,8 +219,8 @@ func (s *street) Meters(_ protocol.Instant, readings []grid.MeterReading) {
 	s.part.meters.add(readings)
 }
 
-// pause waits for d, and reports whether ctx is still live.
-func pause(ctx context.Context, d time.Duration) bool {
+// Pause waits for d, and reports whether ctx is still live.
+func Pause(ctx context.Context, d time.Duration) bool {
 	select {
 	case <-ctx.Done():
 		return false

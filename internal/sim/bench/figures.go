@@ -1,0 +1,101 @@
+package bench
+
+import (
+	"encoding/json"
+	"fmt"
+	"io"
+	"os"
+	"path/filepath"
+	"slices"
+	"text/tabwriter"
+)
+
+// FileName is where Save puts the figures.
+const FileName = "bench.json"
+
+// measure is one thing to measure, and its target if it has one.
+type measure struct {
+	Name   string  `json:"name"`
+	Unit   string  `json:"unit"`
+	Target float64 `json:"target,omitempty"`
+}
+
+var (
+	armed         = measure{"Call to armed, p99", "s", 1.5}
+	armedWithKill = measure{"The same with a server killed", "s", 5}
+	reconnect     = measure{"Link back to current plan, p99", "s", 5}
+	rejoin        = measure{"Link back to armed for a missed event, p99", "s", 60}
+	ownerlessKill = measure{"No owner after a kill", "s", 1}
+	ownerlessMove = measure{"No owner in a planned move", "s", 0.1}
+	reportCPU     = measure{"CPU a report, all nodes", "µs", 8}
+	gatewayCPU    = measure{"CPU a report, gateways alone", "µs", 0}
+	gatewayMemory = measure{"Gateway memory a device", "KiB", 7}
+	serverMemory  = measure{"One server's memory a home", "KiB", 0}
+	reportAge     = measure{"Reduction report age", "s", 60}
+	preview       = measure{"Fleet-wide preview", "s", 1}
+	homeRecord    = measure{"One home's record", "s", 0.1}
+	killedVotes   = measure{"A killed server voting again", "s", 10}
+	emptyVotes    = measure{"An empty server voting", "s", 60}
+	fleetImport   = measure{"Importing the fleet", "s", 0}
+
+	measures = []measure{
+		armed, armedWithKill, reconnect, rejoin, ownerlessKill, ownerlessMove, reportCPU, gatewayCPU,
+		gatewayMemory, serverMemory, reportAge, preview, homeRecord, killedVotes, emptyVotes, fleetImport,
+	}
+)
+
+// Figures is what a benchmark found.
+type Figures struct {
+	Figures []Figure `json:"figures"`
+	// Dropped counts what the nodes that are still up have shed or refused, by reason.
+	Dropped map[string]float64 `json:"dropped"`
+	// Problems lists the wrong and missing answers.
+	Problems []string `json:"problems"`
+}
+
+// Figure holds every sample of one measure. It has none if the scenario gave no occasion.
+type Figure struct {
+	measure
+	Samples []float64 `json:"samples"`
+}
+
+func (b *bench) figures() *Figures {
+	f := &Figures{Dropped: b.dropped, Problems: b.problems}
+	for _, m := range measures {
+		f.Figures = append(f.Figures, Figure{m, b.samples[m]})
+	}
+	return f
+}
+
+// Save writes the figures in dir.
+func (f *Figures) Save(dir string) error {
+	data, err := json.MarshalIndent(f, "", "  ")
+	if err != nil {
+		return err
+	}
+	return os.WriteFile(filepath.Join(dir, FileName), append(data, '\n'), 0o644)
+}
+
+// Print shows the worst sample of each figure.
+func (f *Figures) Print(w io.Writer) {
+	table := tabwriter.NewWriter(w, 0, 0, 2, ' ', 0)
+	fmt.Fprintln(table, "\tworst\tof\ttarget")
+	for _, figure := range f.Figures {
+		if len(figure.Samples) == 0 {
+			fmt.Fprintf(table, "%s\t-\t0\t\n", figure.Name)
+			continue
+		}
+		worst, verdict := slices.Max(figure.Samples), ""
+		if figure.Target != 0 {
+			if verdict = fmt.Sprint(figure.Target); worst > figure.Target {
+				verdict += " MISSED"
+			}
+		}
+		fmt.Fprintf(table, "%s\t%.3g %s\t%d\t%s\n", figure.Name, worst, figure.Unit, len(figure.Samples), verdict)
+	}
+	table.Flush()
+	fmt.Fprintln(w, "Dropped:", f.Dropped)
+	for _, problem := range f.Problems {
+		fmt.Fprintln(w, "WRONG", problem)
+	}
+}
