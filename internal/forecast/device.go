@@ -42,6 +42,7 @@ func PossibleEnergy(rise protocol.WattHours, most protocol.Watts, during protoco
 // device is one enrolled device. The fields that each report writes come first, to share a cache line.
 type device struct {
 	sequence uint64
+	boots    uint32 // the high half of the sequence
 	heard    protocol.Instant
 	Reading
 	indoor, setpoint protocol.CentiC
@@ -89,6 +90,9 @@ func (m *Models) Observe(slot grid.Slot, now protocol.Instant, r *protocol.Repor
 	if at > now || now.Sub(at) > oldestReport {
 		at = now
 	}
+	if boots := uint32(r.Sequence >> 32); boots != d.boots {
+		d.noteBoot(boots, at)
+	}
 	d.sequence, d.heard, d.At = r.Sequence, now, max(at, d.At)
 	d.Drawn, d.Supplied, d.Power, d.Mode = r.Drawn, r.Supplied, r.Power, r.Mode
 	d.Clockless, d.drift = r.At == 0, 0
@@ -99,6 +103,20 @@ func (m *Models) Observe(slot grid.Slot, now protocol.Instant, r *protocol.Repor
 	for i := len(r.Notes) - 1; i >= 0; i-- { // so that the oldest of each kind is kept
 		d.takeNote(&r.Notes[i], now)
 	}
+}
+
+// noteBoot takes a leap in the sequence for a restart. The heater was off
+// meanwhile, event or no event, so that time counts as a power cut.
+func (d *device) noteBoot(boots uint32, at protocol.Instant) {
+	if d.heard != 0 {
+		const longest = 15 // minutes; a longer silence is more likely the link's
+		d.PowerCutAt = max(d.At.Add(15*protocol.Second).Minute(), at.Minute()-longest)
+		if d.At == 0 { // a new owner does not know when it stopped
+			d.PowerCutAt = at.Minute() - 1
+		}
+		d.PowerBackAt, d.shadow.on = max(at.Minute(), d.PowerCutAt+1), false
+	}
+	d.boots = boots
 }
 
 // habitable tells a room's temperature from a missing or broken sensor's.

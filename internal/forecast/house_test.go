@@ -145,6 +145,15 @@ func TestLateReportsAreIgnoredUntilAReset(t *testing.T) {
 	}
 }
 
+func TestARestartCountsAsAShortPowerCut(t *testing.T) {
+	s := newStreet(1)
+	s.Observe(0, s.now, &protocol.Report{Sequence: 1<<32 | 9})
+	s.Observe(0, s.now.Add(3*protocol.OneMinute), &protocol.Report{Sequence: 2<<32 | 1})
+	if got := s.Latest(0); got.PowerCutAt != dawn || got.PowerBackAt != dawn+3 {
+		t.Errorf("it was off from minute %d until %d, want 0 until 3", got.PowerCutAt-dawn, got.PowerBackAt-dawn)
+	}
+}
+
 func TestOneDevicesNonsenseDoesNotSpoilItsNeighbours(t *testing.T) {
 	s := newStreet(100)
 	s.SetDevice(100, "T", grid.Device{ID: "bad", Home: "bad", Kind: grid.Resistance, Rated: heaterWatts})

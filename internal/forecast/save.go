@@ -160,6 +160,7 @@ func (t *transformer) code(c *wire.Codec) {
 
 func (d *device) code(c *wire.Codec) {
 	wire.Int(c, &d.heard)
+	wire.Int(c, &d.boots)
 	wire.Int(c, &d.disturbed)
 	wire.Int(c, &d.Mode)
 	wire.Int(c, &d.Power)
