@@ -64,6 +64,7 @@ type device struct {
 	lesson                     checkpoint // where its next lesson begins
 	rest                       float32    // minutes that its compressor must
 	depth                      depth
+	inertia                    inertia
 	evidence                   evidence
 	house                      house
 	normalError, capacityError float32

@@ -190,7 +190,7 @@ func (m *Models) Samples(feeder string, visit func(*Sample)) {
 			sample.Reading, sample.Slot, sample.Battery = d.Reading, slot, d.plant.kind == grid.Battery
 			sample.Home, sample.First = d.home, !d.paired
 			sample.Rated, sample.Most = protocol.Watts(d.plant.rated), protocol.Watts(d.plant.most())
-			sample.Normal, sample.NormalError = d.normal, d.normal*d.normalError
+			sample.Normal, sample.NormalError = d.normal+d.inertia.on*d.plant.rated, d.normal*d.normalError
 			sample.NoEvent = d.thermostat(t.zone)
 			sample.HomeLoad = protocol.Watts(d.household.or(1) * s.perHome)
 			visit(&sample)

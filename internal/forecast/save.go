@@ -178,7 +178,7 @@ func (d *device) code(c *wire.Codec) {
 	for _, sum := range [...]*float64{&e.heatHeat, &e.heatLift, &e.liftLift, &e.heatRise, &e.liftRise} {
 		wire.Float64(c, sum)
 	}
-	floats(c, &d.depth.spent, &d.depth.cooled, &d.depth.coldest, &d.depth.warming)
+	floats(c, &d.depth.spent, &d.depth.cooled, &d.depth.coldest, &d.depth.warming, &d.inertia.on, &d.inertia.warmth)
 	d.shadow.code(c)
 }
 

@@ -85,7 +85,7 @@ func (s *section) sweep(now protocol.Instant, held Held) {
 	elapsed := hours(min(now.Sub(s.sweptAt), protocol.Hour))
 	s.sweptAt = now
 	for _, z := range s.zones {
-		z.now, z.outdoorNow = z.air(now.Minute()), z.outdoor(now.Minute())
+		z.now, z.minuteAgo, z.outdoorNow = z.air(now.Minute()), z.air(now.Minute()-1), z.outdoor(now.Minute())
 	}
 	var other, heating float32
 	for _, t := range s.transformers {
@@ -134,6 +134,9 @@ func (s *section) sweepDevices(t *transformer, now protocol.Instant, elapsed flo
 func (s *section) sweepHeater(d *device, now protocol.Instant, elapsed float32) float32 {
 	z := d.transformer.zone
 	d.normal = d.plant.normal(d.house, celsius(d.setpoint), z.now)
+	duty := d.normal / d.plant.rated
+	rise := (duty - d.plant.normal(d.house, celsius(d.setpoint), z.minuteAgo)/d.plant.rated) * 60 * elapsed
+	d.inertia.run(elapsed, duty, rise, d.house.warming*d.plant.output(z.now)/z.deadband())
 	if d.At == d.sweptAt || !d.undisturbed(now) {
 		return d.noEventDraw(&d.shadow, elapsed, z.now, z.deadband())
 	}

@@ -1,6 +1,8 @@
 package forecast
 
 import (
+	"math"
+
 	"northmere.example/rebound/internal/wire"
 	"northmere.example/rebound/protocol"
 )
@@ -87,6 +89,27 @@ func (d *device) addNoEventLoad(load *[BlockCount]float32, c *climate, deadband 
 	for setpoint := celsius(d.setpoint); block < BlockCount; block++ {
 		load[block] += d.plant.normal(d.house, setpoint, c.air[block])
 	}
+}
+
+// inertia is how far the chance that a heater is on trails its duty. When the need
+// for heat rises, no thermostat switches at once: houses first cool a little,
+// and then make it up. Over all its possible phases, a thermostat therefore
+// behaves as a damped spring with the period of its cycle.
+type inertia struct {
+	on     float32 // the chance that it is on, less its duty
+	warmth float32 // its mean temperature above the setpoint, in deadbands
+}
+
+// run takes the spring through some hours in which the duty rose by the given amount.
+func (i *inertia) run(hours, duty, rise, deadbandsAnHour float32) {
+	step := hours * deadbandsAnHour
+	if duty <= 0 || duty >= 1 || step > 0.5 {
+		*i = inertia{} // it does not cycle, or too quickly to trail
+		return
+	}
+	swing := 2 * math.Pi * duty * (1 - duty)
+	i.on = min(max(i.on-rise-step*(i.on+swing*swing*i.warmth), -duty), 1-duty)
+	i.warmth += step * i.on
 }
 
 // Thermostat is a copy of a heater's shadow that can be run on its own, to

@@ -34,8 +34,8 @@ type zone struct {
 	typical [grid.Battery]house
 
 	// As of the last sweep:
-	now        air
-	outdoorNow float32
+	now, minuteAgo air
+	outdoorNow     float32
 }
 
 func newZone(weather *grid.Weather, index int) *zone {
