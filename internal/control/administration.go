@@ -8,7 +8,6 @@ import (
 
 	"northmere.example/rebound/internal/shard"
 	"northmere.example/rebound/internal/wire"
-	"northmere.example/rebound/protocol"
 	"northmere.example/rebound/schema"
 )
 
@@ -119,52 +118,6 @@ func (n *SetSettings) apply(s *State, c *Command) (Outcome, error) {
 // Settings returns the cluster's options.
 func (s *State) Settings() schema.Settings { return s.settings.Settings }
 
-// AcknowledgeAlarms marks alarms as seen.
-type AcknowledgeAlarms struct{ IDs []string }
-
-type acknowledgement struct {
-	alarm string
-	by    string
-	at    protocol.Instant
-}
-
-func (a *AcknowledgeAlarms) apply(s *State, c *Command) (Outcome, error) {
-	for _, id := range a.IDs {
-		if s.acknowledged.get(id) == nil {
-			s.acknowledged.put(acknowledgement{id, c.By, c.At})
-		}
-	}
-	return Outcome{}, nil
-}
-
-// ClearAlarms forgets the acknowledgements of alarms that have ended, so that one that returns is new again.
-type ClearAlarms struct{ IDs []string }
-
-func (a *ClearAlarms) apply(s *State, _ *Command) (Outcome, error) {
-	for _, id := range a.IDs {
-		s.acknowledged.remove(id)
-	}
-	return Outcome{}, nil
-}
-
-// MarkAcknowledged fills in who has acknowledged each of the present alarms.
-// It returns the acknowledged alarms that are not among them.
-func (s *State) MarkAcknowledged(alarms []schema.Alarm) (ended []string) {
-	present := make(map[string]bool, len(alarms))
-	for i := range alarms {
-		present[alarms[i].ID] = true
-		if a := s.acknowledged.get(alarms[i].ID); a != nil {
-			alarms[i].AcknowledgedBy, alarms[i].AcknowledgedAt = a.by, a.at.Time()
-		}
-	}
-	for _, a := range s.acknowledged.rows {
-		if !present[a.alarm] {
-			ended = append(ended, a.alarm)
-		}
-	}
-	return ended
-}
-
 // PutDocument stores a value for another part of the program. An empty value deletes the key.
 type PutDocument struct {
 	Key   string
@@ -196,9 +149,8 @@ func (s *State) Documents(prefix string) map[string][]byte {
 	return found
 }
 
-func (p *PutOperator) key() string     { return p.Name }
-func (p *PutDocument) key() string     { return p.Key }
-func (a *acknowledgement) key() string { return a.alarm }
+func (p *PutOperator) key() string { return p.Name }
+func (p *PutDocument) key() string { return p.Key }
 
 // Code implements wire.Coder.
 func (p *PutOperator) Code(c *wire.Codec) {
@@ -224,19 +176,7 @@ func (n *SetSettings) Code(c *wire.Codec) {
 }
 
 // Code implements wire.Coder.
-func (a *AcknowledgeAlarms) Code(c *wire.Codec) { wire.Slice(c, &a.IDs, wire.String) }
-
-// Code implements wire.Coder.
-func (a *ClearAlarms) Code(c *wire.Codec) { wire.Slice(c, &a.IDs, wire.String) }
-
-// Code implements wire.Coder.
 func (p *PutDocument) Code(c *wire.Codec) {
 	wire.String(c, &p.Key)
 	wire.Bytes(c, &p.Value)
-}
-
-func (a *acknowledgement) Code(c *wire.Codec) {
-	wire.String(c, &a.alarm)
-	wire.String(c, &a.by)
-	wire.Int(c, &a.at)
 }

@@ -66,7 +66,7 @@ func (k *Call) apply(s *State, c *Command) (Outcome, error) {
 	})
 	row := action{verb: schema.VerbShed, event: order.Event, transformer: k.Shed, detail: fmt.Sprintf("for %d minutes", k.DurationMin)}
 	if k.Shed == "" {
-		row.verb, row.detail = schema.VerbCall, fmt.Sprintf("%g kW a home from %s, for %d minutes from %v",
+		row.verb, row.detail = schema.VerbCall, fmt.Sprintf("%.3f kW a home from %s, for %d minutes from %v",
 			k.AskKWPerHome, cmp.Or(strings.Join(k.Scope, ", "), "the whole fleet"), k.DurationMin, readable(order.Start))
 	}
 	s.note(c, row)
@@ -132,6 +132,8 @@ func (s *State) pending() *event {
 // Decide settles the oldest pending event from the shards' offers. Only the coordinator makes one.
 type Decide struct {
 	Event protocol.EventID
+	// Round counts the raises before the offers. Those of an earlier round are void.
+	Round int
 	Yield Yield
 	// Missing counts the shards that made no offer in time. They promise nothing.
 	Missing int
@@ -144,7 +146,7 @@ type Limits []schema.Limit
 
 func (d *Decide) apply(s *State, c *Command) (Outcome, error) {
 	e := s.pending()
-	if e == nil || e.order.Event != d.Event {
+	if e == nil || e.order.Event != d.Event || e.raises != d.Round {
 		return Outcome{}, nil
 	}
 	e.decision, e.reason = d.judge(e, s.freeze.Frozen, c.At.Minute())
@@ -153,7 +155,7 @@ func (d *Decide) apply(s *State, c *Command) (Outcome, error) {
 		verdict = &shard.Release{Order: e.order}
 		yield := &e.revision(1).yield
 		if *yield = d.Yield; e.order.Shed == "" {
-			yield.FirmWatts = min(yield.FirmWatts, e.askedWatts())
+			yield.FirmWatts = min(yield.FirmWatts, e.round().askedWatts())
 		}
 	}
 	for _, to := range e.shards {
@@ -162,7 +164,7 @@ func (d *Decide) apply(s *State, c *Command) (Outcome, error) {
 	// The call's row in the record gains its answer.
 	for i := len(s.actions) - 1; i >= 0; i-- {
 		if row := &s.actions[i]; row.event == d.Event {
-			row.detail += fmt.Sprintf("; %s, with %g kW promised", strings.ReplaceAll(string(e.decision), "_", " "), kilowatts(e.revision(1).yield.FirmWatts))
+			row.detail += fmt.Sprintf("; %s, with %.1f kW promised", strings.ReplaceAll(string(e.decision), "_", " "), kilowatts(e.revision(1).yield.FirmWatts))
 			break
 		}
 	}
@@ -170,7 +172,7 @@ func (d *Decide) apply(s *State, c *Command) (Outcome, error) {
 }
 
 func (d *Decide) judge(e *event, frozen bool, now protocol.Minute) (schema.Decision, string) {
-	firm, minimum := d.Yield.FirmWatts, int64(Watts(e.call.MinKWPerHome))*int64(e.homes)
+	firm, minimum := d.Yield.FirmWatts, e.round().minimumWatts()
 	perHome := kilowatts(firm) / float64(e.homes)
 	switch {
 	case frozen:
@@ -180,9 +182,9 @@ func (d *Decide) judge(e *event, frozen bool, now protocol.Minute) (schema.Decis
 	case firm <= 0 && (e.order.Shed == "" || d.Yield.PlannedHomes == 0):
 		return schema.Refused, "No reduction can be promised" + d.causes()
 	case firm < minimum:
-		return schema.Refused, fmt.Sprintf("Only %.3f kW a home can be promised, below the minimum of %g", perHome, e.call.MinKWPerHome) + d.causes()
-	case firm*1000 < e.askedWatts()*wholeAskPerMille:
-		return schema.ScaledDown, fmt.Sprintf("Only %.3f of the %g kW a home can be promised", perHome, e.call.AskKWPerHome) + d.causes()
+		return schema.Refused, fmt.Sprintf("Only %.3f kW a home can be promised, below the minimum of %.3f", perHome, e.call.MinKWPerHome) + d.causes()
+	case firm*1000 < e.round().askedWatts()*wholeAskPerMille:
+		return schema.ScaledDown, fmt.Sprintf("Only %.3f of the %.3f kW a home can be promised", perHome, e.call.AskKWPerHome) + d.causes()
 	}
 	return schema.Admitted, ""
 }
@@ -192,7 +194,7 @@ func (d *Decide) causes() string {
 	counts := d.Limits.ByReason()
 	var parts []string
 	for _, reason := range slices.SortedFunc(maps.Keys(counts), func(a, b string) int { return cmp.Or(counts[b]-counts[a], cmp.Compare(a, b)) }) {
-		parts = append(parts, fmt.Sprintf("%s limits %d transformers", strings.ReplaceAll(reason, "_", " "), counts[reason]))
+		parts = append(parts, fmt.Sprintf("on %d transformers, %s", counts[reason], schema.ExplainReason(reason)))
 	}
 	if d.Missing > 0 {
 		parts = append(parts, fmt.Sprintf("%d shards made no offer in time", d.Missing))
@@ -200,7 +202,7 @@ func (d *Decide) causes() string {
 	if len(parts) == 0 {
 		return "."
 	}
-	return ": " + strings.Join(parts, ", ") + "."
+	return ": " + strings.Join(parts, "; ") + "."
 }
 
 // ByReason counts the transformers that each reason limited.
@@ -231,6 +233,7 @@ func (k *Call) Code(c *wire.Codec) {
 // Code implements wire.Coder.
 func (d *Decide) Code(c *wire.Codec) {
 	wire.Int(c, &d.Event)
+	wire.Int(c, &d.Round)
 	d.Yield.Code(c)
 	wire.Int(c, &d.Missing)
 	d.Limits.Code(c)

@@ -2,11 +2,13 @@ package control_test
 
 import (
 	"bytes"
+	"slices"
 	"strings"
 	"testing"
 	"time"
 
 	"northmere.example/rebound/internal/control"
+	"northmere.example/rebound/internal/grid"
 	"northmere.example/rebound/internal/owner"
 	"northmere.example/rebound/internal/shard"
 	"northmere.example/rebound/internal/wire"
@@ -29,6 +31,30 @@ func TestAnAdmissionIsFinishedAfterACrashAtAnyStep(t *testing.T) {
 			c.Errorf("got %+v, want all of 3 kW admitted", event)
 		}
 		c.expectStage(1, shard.Released)
+	})
+}
+
+func TestFeedersWithRoomMakeUpForATightOneAfterACrashAtAnyStep(t *testing.T) {
+	atEveryStep(t, func(c *cluster) {
+		excluded := grid.Fleet{Homes: town(1, 1).Homes}
+		for i := range excluded.Homes {
+			excluded.Homes[i].Medical = true
+		}
+		c.do(&control.Import{Fleet: excluded})
+		call := smallCall("first")
+		call.MinKWPerHome = 0.09
+		c.must(control.CallCommand("ann", call))
+	}, func(c *cluster) {
+		if event := c.event(1); event.Decision != schema.Admitted || event.AskedKW != 3 {
+			c.Errorf("with one feeder of three excluded, got %+v", event)
+		}
+		var promised protocol.Watts
+		for _, s := range c.shards {
+			promised += s.state.Event(1).Share(0).Firm
+		}
+		if promised.KW() < c.event(1).AdmittedKW {
+			c.Errorf("the shards have promised only %d W", promised)
+		}
 	})
 }
 
@@ -113,7 +139,7 @@ func TestLateRepeatsFromADeposedCoordinatorUndoNothing(t *testing.T) {
 	}
 	c.do(&control.SetFreeze{})
 	c.do(&control.Derate{Transformer: "f0-t0", PctOfBefore: 80})
-	for _, request := range c.sent {
+	for _, request := range slices.Backward(c.sent) {
 		c.request(request, func(owner.Reply) {})
 		c.settle()
 	}
@@ -179,6 +205,18 @@ func TestChangesMoveTheEndWithinTheRules(t *testing.T) {
 				t.Error("a shard outside the scope has heard of the event")
 			}
 		})
+	}
+}
+
+func TestASecondCancellationIsRecordedAndChangesNothing(t *testing.T) {
+	c := loaded(t)
+	id := c.call(smallCall("first")).ID
+	for _, by := range []string{"ann", "bob"} {
+		c.must(control.ReviseCommand(by, id, schema.ChangeRequest{RequestID: by, Cancel: true}))
+	}
+	actions := c.state.Actions(schema.RecordQuery{Event: id}, nil)
+	if last := actions[len(actions)-1].Action; last.Operator != "bob" || last.Verb != schema.VerbCancel || c.event(id).Revision != 2 {
+		t.Errorf("the last action is %+v, and the event %+v", last, c.event(id))
 	}
 }
 

@@ -36,7 +36,8 @@ type Change interface {
 var changes = []Change{
 	&Found{}, &Call{}, &Decide{}, &Revise{}, &Delivered{}, &Stage{}, &Import{}, &SetWeather{}, &Derate{},
 	&MoveHome{}, &OptOut{}, &Unenrol{}, &FreeHome{}, &Revoke{}, &SetFreeze{}, &SetSettings{}, &PutOperator{},
-	&RemoveOperator{}, &AcknowledgeAlarms{}, &ClearAlarms{}, &PutDocument{}, &Note{}, &StartClock{}, &Sweep{},
+	&RemoveOperator{}, &AcknowledgeAlarms{}, &TrackAlarms{}, &PutDocument{}, &Note{}, &StartClock{}, &Sweep{},
+	&Raise{},
 }
 
 // Outcome names what a command made, where that is an event or a revision of one.

@@ -30,8 +30,8 @@ const (
 type Coordinator struct {
 	state *State
 	lines []line // by shard, less one
-	// admitting is the event whose offers are being gathered, since the timer read began.
-	admitting protocol.EventID
+	// admitting is the reservation whose offers are being gathered, since the timer read began.
+	admitting subject
 	began     protocol.Millis
 	// decideAt and sweepAt are the timer readings from which each may be proposed again.
 	decideAt, sweepAt protocol.Millis
@@ -55,7 +55,10 @@ type line struct {
 type subject struct {
 	delivery uint64
 	reserve  protocol.EventID
+	round    int
 }
+
+func (e *event) reservation() subject { return subject{reserve: e.order.Event, round: e.raises} }
 
 // Effects is what a coordinator wants done. Any of it may be lost.
 type Effects struct {
@@ -84,8 +87,8 @@ func (k *Coordinator) Idle() bool {
 // every RetryAfter or so unless Idle. timer is any reading that never goes back.
 func (k *Coordinator) Step(now protocol.Instant, timer protocol.Millis) Effects {
 	e := k.state.pending()
-	if e != nil && e.order.Event != k.admitting {
-		k.admitting, k.began, k.decideAt = e.order.Event, timer, timer
+	if e != nil && e.reservation() != k.admitting {
+		k.admitting, k.began, k.decideAt = e.reservation(), timer, timer
 		for i := range k.lines {
 			k.lines[i].offered, k.lines[i].offer = false, nil
 		}
@@ -119,7 +122,7 @@ func (k *Coordinator) admit(e *event, now protocol.Instant, timer protocol.Milli
 		case !hopeless && k.state.head(to) == nil:
 			// An empty outbox means that the shard has every earlier import, forecast and event.
 			order := e.order
-			k.ask(to, subject{reserve: order.Event}, owner.Request{Reserve: &order}, timer)
+			k.ask(to, e.reservation(), owner.Request{Reserve: &order}, timer)
 		}
 	}
 	deadline := offerDeadline
@@ -129,17 +132,26 @@ func (k *Coordinator) admit(e *event, now protocol.Instant, timer protocol.Milli
 	if timer < k.decideAt || !hopeless && answered < len(e.shards) && timer-k.began < deadline {
 		return
 	}
-	decide := &Decide{Event: e.order.Event}
+	k.decideAt = timer + lostAfter
+	k.propose(now, k.conclude(e))
+}
+
+// conclude sums the offers into a decision, or into a raise if that could do better.
+func (k *Coordinator) conclude(e *event) Change {
+	decide, round := &Decide{Event: e.order.Event, Round: e.raises}, e.round()
 	for _, to := range e.shards {
 		if offer := k.lines[to-1].offer; offer != nil {
 			decide.Yield.add(YieldOf(offer))
-			decide.Limits = append(decide.Limits, offer.Limits...)
+			decide.Limits = append(decide.Limits, round.Restate(offer.Limits)...)
 		} else {
 			decide.Missing++
 		}
 	}
-	k.decideAt = timer + lostAfter
-	k.propose(now, decide)
+	// Another round would wait for a missing shard all over again.
+	if next, ok := round.Next(decide.Yield); ok && decide.Missing == 0 {
+		return &Raise{Event: e.order.Event, Round: e.raises, AskPerHome: next.AskPerHome}
+	}
+	return decide
 }
 
 // ask sends a request, unless the same one is already in flight.
@@ -173,7 +185,7 @@ func (k *Coordinator) Reply(now protocol.Instant, timer protocol.Millis, from gr
 		}
 		l.dueAt = timer + lostAfter
 		k.propose(now, delivered)
-	case l.subject.reserve == k.admitting && !l.offered:
+	case l.subject == k.admitting && !l.offered:
 		l.offered, l.offer = true, reply.Offer
 	}
 }

@@ -15,9 +15,10 @@ import (
 
 // event is a call, its answer and its changes.
 type event struct {
-	// order is the call as the shards get it. Later revisions differ only in their end.
-	order shard.Order
-	call  Call
+	// order is the call as the shards get it, with the ask of the last of its raises. Later revisions differ only in their end.
+	order  shard.Order
+	raises int
+	call   Call
 	// shards and homes are what the scope held when the event was called.
 	shards []grid.Shard
 	homes  int
@@ -40,9 +41,9 @@ type revision struct {
 
 // Yield sums shards' offers to one order. A fleet's watts can pass the range of protocol.Watts.
 type Yield struct {
-	FirmWatts, MovingWatts int64
-	PlannedHomes           int
-	RecoveredBy            protocol.Minute
+	FirmWatts, MovingWatts   int64
+	PlannedHomes, RoomyHomes int
+	RecoveredBy              protocol.Minute
 }
 
 // YieldOf sums offers, any of which may be nil.
@@ -50,7 +51,7 @@ func YieldOf(offers ...*owner.Offer) Yield {
 	var sum Yield
 	for _, o := range offers {
 		if o != nil {
-			sum.add(Yield{int64(o.Firm), int64(o.Moving), o.PlannedHomes, o.RecoveredBy})
+			sum.add(Yield{int64(o.Firm), int64(o.Moving), o.PlannedHomes, o.RoomyHomes, o.RecoveredBy})
 		}
 	}
 	return sum
@@ -60,6 +61,7 @@ func (y *Yield) add(other Yield) {
 	y.FirmWatts += other.FirmWatts
 	y.MovingWatts += other.MovingWatts
 	y.PlannedHomes += other.PlannedHomes
+	y.RoomyHomes += other.RoomyHomes
 	y.RecoveredBy = max(y.RecoveredBy, other.RecoveredBy)
 }
 
@@ -141,7 +143,7 @@ func (e *event) view(now protocol.Instant) schema.Event {
 		ID: e.order.Event, Call: e.call.Call, CalledBy: called.by, CalledAt: called.at.Time(),
 		Decision: e.decision, Reason: e.reason, Phase: e.phase(now.Minute()),
 		End: e.latest().end.Start().Time(), Cancelled: e.cancelled(), Revision: len(e.revisions),
-		Homes: e.homes, AskedKW: kilowatts(e.askedWatts()), AdmittedKW: kilowatts(called.yield.FirmWatts),
+		Homes: e.homes, AskedKW: kilowatts(e.round().askedWatts()), AdmittedKW: kilowatts(called.yield.FirmWatts),
 	}
 	view.AdmittedKWPerHome = view.AdmittedKW / float64(max(e.homes, 1))
 	for _, r := range e.revisions[1:] {
@@ -153,8 +155,6 @@ func (e *event) view(now protocol.Instant) schema.Event {
 	}
 	return view
 }
-
-func (e *event) askedWatts() int64 { return int64(e.order.AskPerHome) * int64(e.homes) }
 
 // phase goes by the recovery that the shards last foresaw. Replanning may move it a little.
 func (e *event) phase(now protocol.Minute) schema.Phase {
@@ -180,11 +180,13 @@ func (y *Yield) Code(c *wire.Codec) {
 	wire.Int(c, &y.FirmWatts)
 	wire.Int(c, &y.MovingWatts)
 	wire.Int(c, &y.PlannedHomes)
+	wire.Int(c, &y.RoomyHomes)
 	wire.Int(c, &y.RecoveredBy)
 }
 
 func (e *event) Code(c *wire.Codec) {
 	e.order.Code(c)
+	wire.Int(c, &e.raises)
 	e.call.Code(c)
 	wire.Slice(c, &e.shards, wire.Int)
 	wire.Int(c, &e.homes)

@@ -39,15 +39,18 @@ func (r *Revise) apply(s *State, c *Command) (Outcome, error) {
 		for _, to := range e.shards {
 			s.send(c, to, &shard.Revise{Order: order})
 		}
-		verb := schema.VerbShorten
-		switch {
-		case r.Cancel:
-			verb = schema.VerbCancel
-		case r.ByMin > 0:
-			verb = schema.VerbExtend
-		}
-		s.note(c, action{verb: verb, event: r.Event, detail: fmt.Sprintf("the cut ends at %v instead of %v", readable(order.End), readable(before.End))})
 	}
+	row := action{verb: schema.VerbShorten, event: r.Event, detail: fmt.Sprintf("the cut ends at %v instead of %v", readable(order.End), readable(before.End))}
+	switch {
+	case r.Cancel:
+		row.verb = schema.VerbCancel
+	case r.ByMin > 0:
+		row.verb = schema.VerbExtend
+	}
+	if order.End == before.End {
+		row.detail = fmt.Sprintf("the end of the cut stays at %v", readable(order.End))
+	}
+	s.note(c, row)
 	return Outcome{Event: r.Event, Revision: order.Revision}, nil
 }
 

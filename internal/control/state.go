@@ -11,6 +11,7 @@
 //
 //	record    a Call enters this log, as pending
 //	reserve   each shard books plans, holds them back, and makes an offer
+//	          (if some feeders fall short while others have room, a Raise repeats this with a higher ask)
 //	decide    a Decide enters this log, with the sum of the offers
 //	release   each shard serves its plans; or aborts, and no home notices
 //
@@ -52,11 +53,11 @@ type State struct {
 	outboxes  outboxes
 	staged    []staging
 
-	requests     table[request, *request]
-	actions      []action
-	operators    table[PutOperator, *PutOperator]
-	acknowledged table[acknowledgement, *acknowledgement]
-	documents    table[PutDocument, *PutDocument]
+	requests  table[request, *request]
+	actions   []action
+	operators table[PutOperator, *PutOperator]
+	alarms    table[alarm, *alarm]
+	documents table[PutDocument, *PutDocument]
 }
 
 // New returns the state of an empty cluster with the given number of shards.
@@ -151,7 +152,7 @@ func (s *State) Code(c *wire.Codec) {
 	s.requests.Code(c)
 	wire.Structs(c, &s.actions)
 	s.operators.Code(c)
-	s.acknowledged.Code(c)
+	s.alarms.Code(c)
 	s.documents.Code(c)
 }
 

@@ -20,9 +20,11 @@ import (
 )
 
 const (
-	alarmCheck     = 10 * protocol.Second
-	webhookTimeout = 10 * time.Second
-	alarmsPerPost  = 500
+	alarmCheck = 30 * protocol.Second
+	// shortestAlarmCheck keeps a sped-up clock from spending the servers on surveys.
+	shortestAlarmCheck = 3 * time.Second
+	webhookTimeout     = 10 * time.Second
+	alarmsPerPost      = 500
 )
 
 // Alarms implements api.Operations. The critical ones come first.
@@ -31,15 +33,15 @@ func (b *Backend) Alarms(ctx context.Context) ([]schema.Alarm, error) {
 	return alarms, err
 }
 
-// alarms also lists acknowledged alarms that are known to have ended.
-func (b *Backend) alarms(ctx context.Context) (alarms []schema.Alarm, ended []string, err error) {
+// alarms also says which are known to have begun or ended since they were last tracked.
+func (b *Backend) alarms(ctx context.Context) (alarms []schema.Alarm, news control.TrackAlarms, err error) {
 	reach, err := b.reach(ctx, nil)
 	if err != nil {
-		return nil, nil, err
+		return nil, news, err
 	}
 	replies, missing, err := b.gather(ctx, reach.Shards, owner.Request{Query: &owner.Query{Alarms: true}})
 	if err != nil {
-		return nil, nil, err
+		return nil, news, err
 	}
 	alarms = b.serverAlarms()
 	if missing > 0 {
@@ -52,11 +54,11 @@ func (b *Backend) alarms(ctx context.Context) (alarms []schema.Alarm, ended []st
 	slices.SortFunc(alarms, func(a, b schema.Alarm) int {
 		return cmp.Or(cmp.Compare(a.Severity, b.Severity), cmp.Compare(a.Feeder, b.Feeder), cmp.Compare(a.ID, b.ID))
 	})
-	b.Host.PeekControl(func(s *control.State) { ended = s.MarkAcknowledged(alarms) })
+	b.Host.PeekControl(func(s *control.State) { news = s.Annotate(alarms, b.Host.Clock.Now()) })
 	if missing > 0 {
-		ended = nil
+		news.Ended = nil
 	}
-	return alarms, ended, nil
+	return alarms, news, nil
 }
 
 // AcknowledgeAlarms implements api.Operations. It passes over alarms that have ended.
@@ -75,12 +77,12 @@ func (b *Backend) AcknowledgeAlarms(ctx context.Context, by string, ids []string
 	return b.change(ctx, by, &control.AcknowledgeAlarms{IDs: present})
 }
 
-// WatchAlarms runs until ctx ends. While this server leads the control group it posts new
-// alarms to the webhook, and forgets the acknowledgements of those that have ended.
+// WatchAlarms runs until ctx ends. While this server leads the control group it
+// records which alarms have begun and ended, and posts new ones to the webhook.
 // A new leader does not know what the last one posted, so an alarm may be posted twice.
 func (b *Backend) WatchAlarms(ctx context.Context) {
 	var posted map[string]bool
-	ticker := time.NewTicker(max(b.Config.Cluster.Clock.Real(alarmCheck), time.Second))
+	ticker := time.NewTicker(max(b.Config.Cluster.Clock.Real(alarmCheck), shortestAlarmCheck))
 	defer ticker.Stop()
 	for {
 		select {
@@ -88,26 +90,26 @@ func (b *Backend) WatchAlarms(ctx context.Context) {
 		case <-ctx.Done():
 			return
 		}
-		var webhook string
-		var acknowledged bool
-		b.Host.PeekControl(func(s *control.State) {
-			webhook, acknowledged = s.Settings().AlarmWebhook, len(s.MarkAcknowledged(nil)) > 0
-		})
-		if !b.Host.Ready() || b.Host.Node.Leader(host.ControlGroup) != b.Host.Node.ID() || webhook == "" && !acknowledged {
+		var err error
+		if !b.Host.Ready() || b.Host.Node.Leader(host.ControlGroup) != b.Host.Node.ID() {
 			posted = nil
-			continue
-		}
-		alarms, ended, err := b.alarms(ctx)
-		if err == nil && len(ended) > 0 {
-			err = b.change(ctx, "", &control.ClearAlarms{IDs: ended})
-		}
-		if err == nil && webhook != "" {
-			posted, err = postNew(ctx, webhook, alarms, posted)
-		}
-		if err != nil && ctx.Err() == nil {
+		} else if posted, err = b.passOnAlarms(ctx, posted); err != nil && ctx.Err() == nil {
 			b.Log.Warn("could not pass on the alarms; will try again", "error", err)
 		}
 	}
+}
+
+func (b *Backend) passOnAlarms(ctx context.Context, posted map[string]bool) (map[string]bool, error) {
+	alarms, news, err := b.alarms(ctx)
+	if err == nil && len(news.Raised)+len(news.Ended) > 0 {
+		err = b.change(ctx, "", &news)
+	}
+	var webhook string
+	b.Host.PeekControl(func(s *control.State) { webhook = s.Settings().AlarmWebhook })
+	if err != nil || webhook == "" {
+		return posted, err
+	}
+	return postNew(ctx, webhook, alarms, posted)
 }
 
 // postNew posts the alarms that are neither acknowledged nor posted already, and returns which of the present ones have been posted.

@@ -1,10 +1,7 @@
 package backend
 
 import (
-	"cmp"
 	"context"
-	"math"
-	"slices"
 	"time"
 
 	"northmere.example/rebound/internal/control"
@@ -15,13 +12,8 @@ import (
 	"northmere.example/rebound/schema"
 )
 
-const (
-	// decisionPatience is how long a call waits for its decision. Repeating the call goes on waiting.
-	decisionPatience = time.Minute
-	// unboundedAsk, in kW a home, is more than any home can give.
-	unboundedAsk  = 100
-	previewLimits = 100
-)
+// decisionPatience is how long a call waits for its decision. Repeating the call goes on waiting.
+const decisionPatience = time.Minute
 
 // Call implements api.Events.
 func (b *Backend) Call(ctx context.Context, by string, call schema.Call) (schema.Event, error) {
@@ -95,56 +87,6 @@ func yieldOf(replies []shardReply) control.Yield {
 		offers[i] = r.Offer
 	}
 	return control.YieldOf(offers...)
-}
-
-// Preview implements api.Events.
-func (b *Backend) Preview(ctx context.Context, request schema.PreviewRequest) (schema.Preview, error) {
-	preview := schema.Preview{AsOf: b.Now(), Start: request.Start}
-	call := schema.Call{
-		Scope: request.Scope, Start: request.Start,
-		AskKWPerHome: cmp.Or(request.AskKWPerHome, unboundedAsk), ReboundCeilingPct: request.ReboundCeilingPct,
-	}
-	for _, call.DurationMin = range request.DurationsMin {
-		var reach control.Reach
-		order, err := read(ctx, b, func(s *control.State) (order shard.Order, err error) {
-			order, reach, err = s.OrderFor(control.Call{Call: call}, protocol.InstantOf(preview.AsOf))
-			return order, err
-		})
-		if err != nil {
-			return schema.Preview{}, err
-		}
-		replies, missing, err := b.gather(ctx, reach.Shards, owner.Request{Preview: &order})
-		if err != nil {
-			return schema.Preview{}, err
-		}
-		preview.Homes, preview.MissingShards = reach.Homes, max(preview.MissingShards, missing)
-		preview.Offers = append(preview.Offers, mergeOffers(call, reach.Homes, replies))
-	}
-	return preview, nil
-}
-
-func mergeOffers(call schema.Call, homes int, replies []shardReply) schema.Offer {
-	yield := yieldOf(replies)
-	offer := schema.Offer{DurationMin: call.DurationMin, PlannedHomes: yield.PlannedHomes}
-	offer.FirmKW = math.Min(float64(yield.FirmWatts)/1000, call.AskKWPerHome*float64(homes))
-	offer.FirmKWPerHome = offer.FirmKW / float64(homes)
-	if yield.RecoveredBy != 0 {
-		offer.RecoveredBy = yield.RecoveredBy.Start().Time()
-	}
-	var limits control.Limits
-	for _, r := range replies {
-		limits = append(limits, r.Offer.Limits...)
-		for i, point := range r.Offer.Load {
-			if i == len(offer.Load) {
-				offer.Load = append(offer.Load, schema.LoadPoint{At: point.At})
-			}
-			offer.Load[i].BaselineKW += point.BaselineKW
-			offer.Load[i].PredictedKW += point.PredictedKW
-		}
-	}
-	slices.SortStableFunc(limits, func(a, b schema.Limit) int { return cmp.Compare(a.OfferedKW/a.AskedKW, b.OfferedKW/b.AskedKW) })
-	offer.Limited, offer.Limits = limits.ByReason(), limits[:min(len(limits), previewLimits)]
-	return offer
 }
 
 // Events implements api.Events.
