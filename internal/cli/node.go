@@ -44,7 +44,8 @@ func nodeCommand(use, short, defaultDir string, run func(context.Context, string
 			if asJSON {
 				handler = slog.NewJSONHandler(command.ErrOrStderr(), options)
 			}
-			err := run(ctx, dir, slog.New(handler))
+			slog.SetDefault(slog.New(handler))
+			err := run(ctx, dir, slog.Default())
 			if errors.Is(err, server.ErrRemoved) {
 				return exitError{statusRemoved, err}
 			}
