@@ -3,8 +3,10 @@ package device
 import "northmere.example/rebound/protocol"
 
 const (
-	// A timer gains or loses at most one part in this many (125 ppm).
-	driftDivisor = 8000
+	// usualDriftPPM bounds the error of an ordinary crystal.
+	usualDriftPPM = 125
+	// A real-time clock that was last found further off than this is no better than none.
+	uselessError = 30 * protocol.OneMinute
 	// A device asks for the time in every report until it has an answer, then
 	// often while its error is above goodError, and otherwise seldom.
 	goodError = 3 * protocol.Second
@@ -27,18 +29,37 @@ type clock struct {
 	hurried   bool
 	booted    protocol.Millis
 	nextAsk   protocol.Millis
+	driftPPM  protocol.Millis
+	// realTime is what the real-time clock read at boot, or zero, and claimedError how good it claimed to be.
+	realTime     protocol.Instant
+	claimedError protocol.Millis
 }
 
 func newClock(boot Boot) clock {
+	doubt := boot.Memory.ClockDoubt
 	return clock{
-		at: boot.Timer, booted: boot.Timer, nextAsk: boot.Timer, known: boot.Clock != 0,
-		earliest: boot.Clock.Add(-boot.ClockError), latest: boot.Clock.Add(boot.ClockError),
+		at: boot.Timer, booted: boot.Timer, nextAsk: boot.Timer, known: boot.Clock != 0 && doubt <= uselessError,
+		earliest: boot.Clock.Add(-boot.ClockError - doubt), latest: boot.Clock.Add(boot.ClockError + doubt),
+		driftPPM: protocol.Millis(max(boot.DriftPPM, usualDriftPPM)), realTime: boot.Clock, claimedError: boot.ClockError,
 	}
+}
+
+// drift returns the most that the timer can gain or lose in d.
+func (c *clock) drift(d protocol.Millis) protocol.Millis { return d * c.driftPPM / 1_000_000 }
+
+// doubt returns how far off the real-time clock may be, by the confirmed time, if that is more than it claims.
+func (c *clock) doubt(timer protocol.Millis) protocol.Millis {
+	earliest, latest := c.bounds(timer)
+	reading := c.realTime.Add(timer - c.booted)
+	if off := max(reading.Sub(earliest), latest.Sub(reading)); off > c.claimedError {
+		return off
+	}
+	return 0
 }
 
 func (c *clock) bounds(timer protocol.Millis) (earliest, latest protocol.Instant) {
 	elapsed := timer - c.at
-	drift := elapsed / driftDivisor
+	drift := c.drift(elapsed)
 	return c.earliest.Add(elapsed - drift), c.latest.Add(elapsed + drift)
 }
 
@@ -71,7 +92,7 @@ func (c *clock) answer(timer protocol.Millis, boots uint32, echo uint64, time pr
 	if echo>>timerBits != uint64(boots)<<timerBits>>timerBits || roundTrip < 0 {
 		return false
 	}
-	earliest, latest := time, time.Add(roundTrip+roundTrip/driftDivisor+1)
+	earliest, latest := time, time.Add(roundTrip+c.drift(roundTrip)+1)
 	if c.confirmed {
 		oldEarliest, oldLatest := c.bounds(timer)
 		if earliest <= oldLatest && oldEarliest <= latest {

@@ -190,6 +190,18 @@ func TestNeverDrawsOutsideItsMinutesWhateverTheClockAndDelays(t *testing.T) {
 	}
 }
 
+func TestAllowsAfterARebootForAClockThatProvedWrong(t *testing.T) {
+	const fast = 6 * protocol.OneMinute
+	r := &rig{T: t}
+	r.boot(r.now().Add(fast))
+	r.sync(0, 0)
+	r.offer(plan(1, 60))
+	r.runUntil(20, chilly)
+	r.boot(r.now().Add(fast))
+	r.expectUntil(60, chilly, 0)
+	r.expectUntil(70, chilly, 3000)
+}
+
 func TestSkipsATurnShorterThanItsMinimumRun(t *testing.T) {
 	r := newRig(t)
 	r.offer(plan(1, 86))

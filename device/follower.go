@@ -29,6 +29,8 @@ type Boot struct {
 	// Clock is the real-time clock, or zero if it was lost. ClockError bounds its error.
 	Clock      protocol.Instant
 	ClockError protocol.Millis
+	// DriftPPM bounds the timer's error, if that can be more than 125 parts in a million.
+	DriftPPM int
 	// PowerLost, if not zero, is when the mains failed before this start.
 	PowerLost protocol.Instant
 }
@@ -80,6 +82,7 @@ func (f *Follower) Mode() protocol.Mode { return f.mode }
 func (f *Follower) Receive(timer protocol.Millis, d *protocol.Downlink) (reportNow bool) {
 	if d.Time != 0 && f.clock.answer(timer, f.memory.Boots, d.TimeEcho, d.Time) {
 		f.dateNotes(timer)
+		f.rememberDoubt(timer)
 	}
 	f.forgetNotes(d.Recorded)
 	if p := d.Plan; p != nil {
@@ -95,6 +98,19 @@ func (f *Follower) Receive(timer protocol.Millis, d *protocol.Downlink) (reportN
 		reportNow = f.decide(timer) || reportNow
 	}
 	return reportNow
+}
+
+// rememberDoubt stores how wrong the real-time clock has proved to be. After a
+// reboot the plan runs on that clock until the dispatcher answers, which may be never.
+func (f *Follower) rememberDoubt(timer protocol.Millis) {
+	if f.clock.realTime == 0 {
+		return
+	}
+	// Small changes are not worth a write: the claimed error is added at boot, and covers them.
+	if doubt, stored := f.clock.doubt(timer), f.memory.ClockDoubt; doubt > stored+f.clock.claimedError/2 || doubt < stored/2 {
+		f.memory.ClockDoubt = doubt
+		f.save()
+	}
 }
 
 // decide adopts or declines the offered plan. Either takes effect only once it

@@ -14,6 +14,8 @@ type Memory struct {
 	// Plan has version Held. It is nil once it has ended.
 	Plan          *protocol.Plan  `json:"plan"`
 	OverrideUntil protocol.Minute `json:"override_until"`
+	// ClockDoubt is how far off the real-time clock was last found to be, if that was more than it claimed.
+	ClockDoubt protocol.Millis `json:"clock_doubt"`
 	// Clockless is how long the fallback has run.
 	Clockless protocol.Millis `json:"clockless"`
 	// Engaged and RestartedAfter keep NoteHeld and NoteRestart from being made twice.

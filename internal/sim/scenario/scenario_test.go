@@ -18,9 +18,9 @@ import (
 
 const oneFeeder = "grid:\n  feeders: [{name: elm, home_mix: typical, transformers: [{count: 2, kva: 50, homes_each: 20}]}]\n"
 
-func mustParse(t *testing.T, text, folder string, options Options) *Scenario {
+func mustParse(t *testing.T, text, folder string) *Scenario {
 	t.Helper()
-	s, err := Parse([]byte(text), folder, options)
+	s, err := Parse([]byte(text), folder, Options{})
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -46,7 +46,7 @@ home_types:
   quick: {<<: *big, compressor_min_on_s: 60}
 home_mixes_pct: {typical: {baseboard: 100}, electric: {heat_pump: 60, baseboard: 0}}
 home_model: {heat_pump_cop_by_outdoor_c: {0: 3, -10: 2}, heat_loss_kw_per_c: {uniform: [0.1, 0.3]}}
-`, "", Options{})
+`, "")
 	got := []float64{
 		s.HomeTypes["heat_pump"].HeatPumpKW.Mean(), s.HomeTypes["heat_pump"].MinOffS.Mean(), s.HomeTypes["quick"].HeatPumpKW.Mean(),
 		s.HomeMixes["typical"]["heat_pump"], s.HomeMixes["electric"]["heat_pump_strips"],
@@ -86,7 +86,7 @@ func TestErrorsNameTheLine(t *testing.T) {
 }
 
 func TestLocalTimesCrossAClockChange(t *testing.T) {
-	s := mustParse(t, oneFeeder+"run: {date: 2027-03-13, start: d1 16:00, end: d2 16:00}", "", Options{})
+	s := mustParse(t, oneFeeder+"run: {date: 2027-03-13, start: d1 16:00, end: d2 16:00}", "")
 	if got := s.End.Sub(s.Start); got != 23*protocol.Hour {
 		t.Errorf("the run lasts %v, want 23 hours", got.Duration())
 	}
@@ -107,7 +107,7 @@ func TestDataFiles(t *testing.T) {
 			t.Fatal(err)
 		}
 	}
-	s := mustParse(t, oneFeeder+"home_model: {base_load_csv: loads.csv}\nweather: {outdoor_c_by_zone: {default: {csv: weather.csv, from: 2018-01-06}}}", folder, Options{})
+	s := mustParse(t, oneFeeder+"home_model: {base_load_csv: loads.csv}\nweather: {outdoor_c_by_zone: {default: {csv: weather.csv, from: 2018-01-06}}}", folder)
 	if got := s.Weather.Zones["default"].Outdoor.At(float64(s.Start.Minute())); got != -14 {
 		t.Errorf("it is %v C at 16:00, want -14", got)
 	}
@@ -117,7 +117,7 @@ func TestDataFiles(t *testing.T) {
 }
 
 func TestLognormalDraws(t *testing.T) {
-	number, stream := mustParse(t, oneFeeder, "", Options{}).HomeModel.BaseLoadKW, chance.New(1)
+	number, stream := mustParse(t, oneFeeder, "").HomeModel.BaseLoadKW, chance.New(1)
 	const draws = 200_000
 	var sum float64
 	for range draws {
@@ -132,7 +132,7 @@ func TestAgendaFollowsAcknowledgements(t *testing.T) {
 	s := mustParse(t, oneFeeder+`timeline:
 - {at: d1 18:00, do: add_server}
 - {at: {after: first}, do: add_server}
-- {at: d1 17:00, id: first, do: add_server}`, "", Options{})
+- {at: d1 17:00, id: first, do: add_server}`, "")
 	agenda := NewAgenda(s)
 	var order []int
 	for now := agenda.Next(); now != timed.Never; now = agenda.Next() {

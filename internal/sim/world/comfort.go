@@ -23,15 +23,18 @@ type comfort struct {
 	breached  bool // in the present episode
 }
 
-// watchHeating does not ask the device what mode it thinks it is in.
+// watchHeating goes by the house's temperature and the resident's wishes, not by what the device believes of them.
 func (p *Partition) watchHeating(h *home, stages device.Stages) {
 	c, spec := &h.comfort, &h.heater.Thermostat.Spec
 	if stages.Main || h.heating.off {
 		c.idleSince = p.now
 	}
 	overriding, dueBelow := p.now < h.overrideUntil, c.floor
-	if overriding {
-		dueBelow = h.setpoint.C() - spec.Deadband.C()/2
+	if bandBottom := h.setpoint.C() - spec.Deadband.C()/2; overriding {
+		dueBelow = bandBottom
+	} else if h.heating.mode == protocol.ModeOverride {
+		// The device ends an override a little late, and a floor may lie inside the deadband.
+		dueBelow = min(dueBelow, bandBottom)
 	}
 	if h.air >= dueBelow-sensorErrorC || h.heating.off || !h.underPlanAt(p.now.Minute()) {
 		c.slipping, c.breached = false, false

@@ -2,6 +2,7 @@ package world
 
 import (
 	"fmt"
+	"math"
 
 	"northmere.example/rebound/device"
 	"northmere.example/rebound/internal/check"
@@ -10,8 +11,12 @@ import (
 	"northmere.example/rebound/protocol"
 )
 
-// claimedClockError is the least that a device allows for the error of its real-time clock.
-const claimedClockError = 30 * protocol.Second
+const (
+	// claimedClockError is the least that a device allows for the error of its real-time clock.
+	claimedClockError = 30 * protocol.Second
+	// A crystal's data sheet allows this many times its true drift.
+	driftMargin = 1.2
+)
 
 // node is the hardware around one device's logic: its supply, timer, flash memory and link.
 type node struct {
@@ -90,6 +95,7 @@ func (p *Partition) startNode(n *node, d Device, h *home, s *site) {
 func (p *Partition) boot(n *node) {
 	f, h := n.store, n.home
 	boot := device.Boot{Timer: p.timerOf(n), Tick: tick, Store: f, Memory: f.Memory, PowerLost: f.mainsLost}
+	boot.DriftPPM = int(math.Ceil(math.Abs(n.timer.drift) * 1e6 * driftMargin))
 	if !f.clockLost {
 		boot.Clock, boot.ClockError = p.world.Start.Add(boot.Timer+f.clockOffset), f.clockError
 	}
