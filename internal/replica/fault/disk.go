@@ -62,13 +62,28 @@ type volatileFile struct {
 	vfs.File
 	disk     *Disk
 	mu       sync.Mutex
-	unsynced []byte
+	unsynced []*chunk // all full but the last
 }
+
+// chunk is a pooled buffer, so that a burst of writes is copied once and its memory then let go.
+type chunk struct {
+	bytes [256 << 10]byte
+	used  int
+}
+
+var chunks = sync.Pool{New: func() any { return new(chunk) }}
 
 func (f *volatileFile) Write(b []byte) (int, error) {
 	f.mu.Lock()
 	defer f.mu.Unlock()
-	f.unsynced = append(f.unsynced, b...)
+	for rest := b; len(rest) > 0; {
+		if n := len(f.unsynced); n == 0 || f.unsynced[n-1].used == len(chunk{}.bytes) {
+			f.unsynced = append(f.unsynced, chunks.Get().(*chunk))
+		}
+		last := f.unsynced[len(f.unsynced)-1]
+		copied := copy(last.bytes[last.used:], rest)
+		last.used, rest = last.used+copied, rest[copied:]
+	}
 	return len(b), nil
 }
 
@@ -94,10 +109,16 @@ func (f *volatileFile) sync(underlying func() error) error {
 	return underlying()
 }
 
-func (f *volatileFile) writeBack() error {
+func (f *volatileFile) writeBack() (err error) {
 	f.mu.Lock()
 	defer f.mu.Unlock()
-	_, err := f.File.Write(f.unsynced)
-	f.unsynced = f.unsynced[:0]
+	for _, c := range f.unsynced {
+		if err == nil {
+			_, err = f.File.Write(c.bytes[:c.used])
+		}
+		c.used = 0
+		chunks.Put(c)
+	}
+	f.unsynced = nil
 	return err
 }

@@ -27,6 +27,8 @@ const (
 	second = protocol.Second
 	// recoveryLimit is how long the cluster has to recover once the faults stop.
 	recoveryLimit = 120 * second
+	// maxSteps is several times what the longest sound run takes.
+	maxSteps = 2_000_000
 )
 
 // workload is what runs on the cluster.
@@ -65,6 +67,7 @@ func must(err error) {
 type simulation struct {
 	random *rand.Rand
 	now    millis
+	steps  int
 	events timed.Queue[func()]
 	trace  io.Writer // nil for none
 	counts map[string]int
@@ -80,38 +83,52 @@ type simulation struct {
 // Run simulates one seed, and describes its steps to trace unless that is nil.
 // One seed in four runs the dispatcher on a small fleet. The others run plain
 // logs, which leaves more of their time for faults in replication.
-func Run(seed uint64, trace io.Writer) (_ Result, err error) {
-	s := &simulation{random: rand.New(rand.NewPCG(seed, 0)), trace: trace, counts: map[string]int{}}
+func Run(seed uint64, trace io.Writer) (Result, error) {
+	s := newSimulation(seed, trace)
+	err := s.guard(func() {
+		if servers := pick(s, 3, 3, 5, 5, 5); seed%4 == 0 {
+			s.assemble(newFleet(s), servers)
+		} else {
+			s.assemble(newLogs(s), servers)
+		}
+		stormEnd := s.workload.start()
+		s.faults.start(s)
+		s.runUntil(func() bool { return s.now >= stormEnd })
+		s.faults.stop()
+		s.demand("recovery", s.recovered)
+		s.demand("the end of the work", s.workload.finished)
+		s.demand("agreement among all replicas", s.monitor.converged)
+		s.workload.conclude()
+	})
+	if err != nil {
+		return Result{}, fmt.Errorf("seed %d, %w", seed, err)
+	}
+	return Result{Digest: s.monitor.digest, Counts: s.counts}, nil
+}
+
+func newSimulation(seed uint64, trace io.Writer) *simulation {
+	return &simulation{random: rand.New(rand.NewPCG(seed, 0)), trace: trace, counts: map[string]int{}}
+}
+
+// guard turns a failed check, or a panic in the code under test, into an error.
+func (s *simulation) guard(run func()) (err error) {
 	defer func() {
 		switch cause := recover().(type) {
 		case nil:
 		case violation:
-			err = fmt.Errorf("seed %d, at %d ms: %s", seed, s.now, cause)
+			err = fmt.Errorf("at %d ms: %s", s.now, cause)
 		default:
-			err = fmt.Errorf("seed %d, at %d ms: panic: %v\n%s", seed, s.now, cause, debug.Stack())
+			err = fmt.Errorf("at %d ms: panic: %v\n%s", s.now, cause, debug.Stack())
 		}
 	}()
-	if seed%4 == 0 {
-		s.workload = newFleet(s)
-	} else {
-		s.workload = newLogs(s)
-	}
-	s.checkpointBytes = pick(s, 1<<10, 8<<10, 64<<10)
-	s.network, s.monitor = newNetwork(s), newMonitor(s)
-	s.found(pick(s, 3, 3, 5, 5, 5))
-
-	stormEnd := s.workload.start()
-	s.faults.start(s)
-	s.runUntil(func() bool { return s.now >= stormEnd })
-	s.faults.stop()
-	s.demand("recovery", s.recovered)
-	s.demand("the end of the work", s.workload.finished)
-	s.demand("agreement among all replicas", s.monitor.converged)
-	s.workload.conclude()
-	return Result{Digest: s.monitor.digest, Counts: s.counts}, nil
+	run()
+	return nil
 }
 
-func (s *simulation) found(servers int) {
+// assemble founds a cluster and starts its servers.
+func (s *simulation) assemble(w workload, servers int) {
+	s.workload, s.checkpointBytes = w, pick(s, 1<<10, 8<<10, 64<<10)
+	s.network, s.monitor = newNetwork(s), newMonitor(s)
 	var founders []core.Member
 	for range servers {
 		m := s.addMachine()
@@ -140,6 +157,9 @@ func (s *simulation) every(mean millis, event func()) {
 
 func (s *simulation) runUntil(done func() bool) {
 	for !done() {
+		if s.steps++; s.steps > maxSteps {
+			fail("no progress: the cluster is busy without end\n%s", s.describe())
+		}
 		s.now = millis(s.events.Next())
 		s.events.Take()()
 	}

@@ -115,7 +115,7 @@ func (f *fleet) audit() {
 	tally, err := f.judge.Finish()
 	must(err)
 	if tally.Violations != (check.Violations{}) {
-		fail("a promise was broken: %+v\n%s", tally.Violations, strings.Join(tally.Findings, "\n"))
+		fail("a promise was broken: %s\n%+v", strings.Join(tally.Findings, "\n"), tally.Violations)
 	}
 }
 

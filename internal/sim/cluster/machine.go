@@ -198,7 +198,7 @@ func (p *process) keepTicking(interval millis) {
 func (p *process) dispatch() {
 	effects := p.core.Effects()
 	for _, out := range effects.Send {
-		p.network.call(p.machine, p.machineAt(out.Address), out.Lane, func(q *process) { q.core.Receive(out.Envelope) })
+		p.network.send(p.machine, out)
 	}
 	if effects.Write != nil {
 		p.write(effects.Write)

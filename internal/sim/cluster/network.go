@@ -13,6 +13,8 @@ type network struct {
 	slow map[route]bool
 	// clear is when each lane's last message arrives. Only stragglers leave their order.
 	clear map[lane]millis
+	// divert, if set, may take an envelope out of the network, to deliver it when it likes.
+	divert func(from, to *machine, e *core.Envelope, deliver func()) (taken bool)
 }
 
 type route struct{ from, to *machine }
@@ -59,11 +61,21 @@ func (n *network) carry(from, to *machine, number int, arrive func()) {
 
 // call runs arrive on whichever process the machine has when the message gets there.
 func (n *network) call(from, to *machine, number int, arrive func(*process)) {
-	n.carry(from, to, number, func() {
-		if p := to.process; p != nil {
-			p.input(func() { arrive(p) })
-		}
-	})
+	n.carry(from, to, number, func() { to.deliver(arrive) })
+}
+
+func (m *machine) deliver(arrive func(*process)) {
+	if p := m.process; p != nil {
+		p.input(func() { arrive(p) })
+	}
+}
+
+func (n *network) send(from *machine, out core.Outbound) {
+	to := n.machineAt(out.Address)
+	deliver := func() { to.deliver(func(p *process) { p.core.Receive(out.Envelope) }) }
+	if n.divert == nil || !n.divert(from, to, out.Envelope, deliver) {
+		n.carry(from, to, out.Lane, deliver)
+	}
 }
 
 func (n *network) heal() {

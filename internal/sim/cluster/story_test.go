@@ -1,0 +1,142 @@
+package cluster
+
+import (
+	"slices"
+	"testing"
+
+	pb "go.etcd.io/raft/v3/raftpb"
+
+	"northmere.example/rebound/internal/replica/core"
+)
+
+// These stories script failures that are too rare for random faults to find. The monitor judges them.
+
+type story struct {
+	*simulation
+	logs *logs
+}
+
+func tell(t *testing.T, servers int, script func(story)) {
+	s := newSimulation(1, t.Output())
+	if err := s.guard(func() {
+		l := newLogs(s)
+		l.count = 1
+		s.assemble(l, servers)
+		s.network.latency, s.network.loss, s.network.repeats, s.network.stragglers = 1, 0, 0, 0
+		s.demand("a cluster", s.recovered)
+		script(story{s, l})
+		s.network.heal()
+		s.network.divert = nil
+		l.start()
+		s.demand("recovery", s.recovered)
+		s.demand("a write and a read", l.finished)
+		s.demand("agreement", s.monitor.converged)
+	}); err != nil {
+		t.Fatal(err)
+	}
+}
+
+func (s story) leader() (leader *machine) {
+	s.demand("a leader", func() bool {
+		at := slices.IndexFunc(s.processes(), func(p *process) bool { return p.watched[0].leading })
+		if at >= 0 {
+			leader = s.processes()[at].machine
+		}
+		return at >= 0
+	})
+	return leader
+}
+
+func (s story) others(than ...*machine) []*machine {
+	return slices.DeleteFunc(s.inService(), func(m *machine) bool { return slices.Contains(than, m) })
+}
+
+// connectOnly cuts every route but those within each of the given sets.
+func (s story) connectOnly(sets ...[]*machine) {
+	for _, from := range s.machines {
+		for _, to := range s.machines {
+			s.network.cut[route{from, to}] = !slices.ContainsFunc(sets, func(set []*machine) bool {
+				return slices.Contains(set, from) && slices.Contains(set, to)
+			})
+		}
+	}
+}
+
+func (s story) commit(leader *machine) {
+	p := leader.process
+	p.input(func() { s.logs.propose(p, 0) })
+	s.demand("a commit", func() bool { return s.logs.applied[s.logs.proposed] })
+}
+
+func (s story) wait(d millis) {
+	until := s.now + d
+	s.runUntil(func() bool { return s.now >= until })
+}
+
+func restartOnOldDisk(m *machine, batches int) {
+	m.halt(true)
+	m.disk.rewind(batches)
+	m.boot()
+}
+
+func TestAnOldDiskAndALaggardCannotElectALeader(t *testing.T) {
+	tell(t, 3, func(s story) {
+		leader := s.leader()
+		forgetful, laggard := s.others(leader)[0], s.others(leader)[1]
+		before := len(forgetful.disk.history)
+		s.connectOnly([]*machine{leader, forgetful})
+		s.commit(leader)
+
+		s.connectOnly([]*machine{forgetful, laggard})
+		restartOnOldDisk(forgetful, before)
+		s.wait(10 * second)
+	})
+}
+
+func TestAForgottenVoteElectsNobody(t *testing.T) {
+	tell(t, 5, func(s story) {
+		leader := s.leader()
+		loyal, rebels := s.others(leader)[0], s.others(leader)[1:]
+		before := map[*machine]int{}
+		for _, m := range rebels {
+			before[m] = len(m.disk.history)
+		}
+
+		// Three servers lose the leader. One stands, and one votes. The request to the third is delayed.
+		var candidate, forgetful, late *machine
+		var delayed func()
+		voted := false
+		s.network.divert = func(from, to *machine, e *core.Envelope, deliver func()) bool {
+			for _, m := range e.Messages {
+				switch {
+				case m.Group != 0:
+				case m.Raft.GetType() == pb.MsgVoteResp:
+					voted, forgetful = true, from
+				case m.Raft.GetType() == pb.MsgVote && slices.Contains(rebels, to) && late == nil:
+					candidate, late, delayed = from, to, deliver
+					return true
+				}
+			}
+			return false
+		}
+		s.connectOnly([]*machine{leader, loyal}, rebels)
+		s.runUntil(func() bool { return voted })
+		s.wait(2)
+		candidate.process.pause(5 * second)
+
+		// The voter forgets, passes its gate, and helps the old leader to commit.
+		s.connectOnly(s.others(candidate))
+		restartOnOldDisk(forgetful, before[forgetful])
+		s.demand("the gate", func() bool { return forgetful.process.core.Status().Groups[0].Leader != 0 })
+		s.connectOnly([]*machine{leader, loyal, forgetful}, []*machine{candidate, late})
+		s.commit(leader)
+
+		// The delayed request arrives, and gives the candidate three votes of five.
+		s.wait(2 * second)
+		delayed()
+		s.runUntil(func() bool { return s.now >= candidate.process.pausedUntil })
+		s.wait(second / 10)
+		s.connectOnly(s.others(leader))
+		s.wait(5 * second)
+	})
+}
