@@ -1,6 +1,11 @@
 package planner
 
-import "northmere.example/rebound/protocol"
+import (
+	"cmp"
+	"slices"
+
+	"northmere.example/rebound/protocol"
+)
 
 const (
 	// Claims are in degrees, and are told apart to one part in claimGrades of this range.
@@ -28,17 +33,21 @@ func (s *site) admitBids() {
 	for i := range s.bids {
 		drawn, booked = drawn+s.bids[i].drawn, booked+s.bids[i].booked
 	}
-	for len(s.bids) > 0 && (drawn > s.room || booked > s.bookable) {
-		weakest, last := 0, len(s.bids)-1
-		for i := range s.bids {
-			if s.bids[i].claim < s.bids[weakest].claim {
-				weakest = i
-			}
-		}
-		drawn, booked = drawn-s.bids[weakest].drawn, booked-s.bids[weakest].booked
-		s.bids[weakest] = s.bids[last]
-		s.bids = s.bids[:last]
+	s.refused = lowestClaim
+	if drawn <= s.room && booked <= s.bookable {
+		return
 	}
+	slices.SortStableFunc(s.bids, func(a, b bid) int { return cmp.Compare(b.claim, a.claim) })
+	drawn, booked = 0, 0
+	kept := s.bids[:0]
+	for _, b := range s.bids {
+		if drawn+b.drawn <= s.room && booked+b.booked <= s.bookable {
+			kept, drawn, booked = append(kept, b), drawn+b.drawn, booked+b.booked
+		} else {
+			s.refused = most(s.refused, b.claim)
+		}
+	}
+	s.bids = kept
 }
 
 // auction shares what the section may draw in one step among the strongest
@@ -98,6 +107,8 @@ type guide struct {
 	bars protocol.Schedule
 	// batteryShare and evenness are arguments of battery.ration.
 	batteryShare, evenness float32
+	// level is the depth, in kW, at which the present cut began, if that is known.
+	level float32
 	// reach is the rank below which devices are asked to take part.
 	reach float32
 }

@@ -30,6 +30,7 @@ type battery struct {
 type batteryState struct {
 	stored     float32
 	spare      float32 // kWh of turns still to book once it is expected to be full
+	kept       float32 // charge that it is to keep, as no more could be put back in time
 	needed     float32 // kWh that its home will draw in the rest of the cut
 	limit      float32 // most that it may supply in this step
 	heating    float32 // what its home's heater draws in this step
@@ -39,6 +40,8 @@ type batteryState struct {
 }
 
 func (b *battery) usable() float32 { return most(0, b.stored-b.reserve) }
+
+func (b *battery) spendable() float32 { return most(0, b.stored-b.kept) }
 
 // deficit returns the energy that it must draw to be full again.
 func (b *battery) deficit() float32 {
@@ -57,9 +60,9 @@ func (b *battery) deficit() float32 {
 // step gets anyway. Share is below 1 if batteries alone could give more than was asked.
 func (b *battery) ration(k int, hours, share, evenness float32) float32 {
 	load := b.homeLoad[k]
-	fair := load * b.usable() / (b.needed*loadMargin + 1e-3)
+	fair := load * b.spendable() / (b.needed*loadMargin + 1e-3)
 	b.needed = most(0, b.needed-load*hours)
-	limit := most((b.usable()-b.needed*loadMargin)/hours, fair*evenness)
+	limit := most((b.spendable()-b.needed*loadMargin)/hours, fair*evenness)
 	switch {
 	case share < 1:
 		limit = least(limit, load*share)

@@ -23,6 +23,8 @@ var (
 	ceilingSigmas, ceilingPlay = tune("ceilingSigmas", 2.2), tune("ceilingPlay", 0.025)
 	// likelyOverrides is the share of the forecast rate of overrides, which errs high, that the depth of a cut reckons with.
 	likelyOverrides = tune("likelyOverrides", 0.75)
+	// deepening is how much deeper than it began a cut may become.
+	deepening = tune("deepening", 1.04)
 	// promiseShare is the part of the expected reduction that is promised.
 	promiseShare = tune("promiseShare", 0.96)
 )
@@ -119,6 +121,12 @@ func (r *round) sizeCut(c *cut, k int) {
 		whole = r.enlist(c, k)
 		level = r.level(c, k, whole)
 	}
+	// Firm power is the worst quarter of an hour, so a cut that deepens as it goes only adds debt.
+	if k == 1 && r.guide.level > 0 && c.start < r.steps[0].from {
+		level = least(level, r.guide.level*deepening)
+	} else if c == r.steps[1].cut {
+		r.guide.level = level
+	}
 	var deepest float32
 	for j := k; j <= c.last; j++ {
 		step := &r.steps[j]
@@ -143,12 +151,12 @@ func (s *step) aim(level float32) float32 {
 func (r *round) enlist(c *cut, k int) (whole capacity) {
 	for i := range r.sites {
 		s := &r.sites[i]
-		own := r.enlistSite(s, c, k, 1)
+		own := r.enlistSite(s, c, k, 1, 1)
 		if share := r.repayable(c, own, s.spare); share < 1 {
 			if r.forcedDebt(s, c, k) > share*own.owed+leastDroop*own.mass && !s.holds() {
 				share = 0
 			}
-			own = r.enlistSite(s, c, k, share*own.owed/most(own.allowed, 1e-3))
+			own = r.enlistSite(s, c, k, share*own.owed/most(own.allowed, 1e-3), share)
 			s.bound = BoundHeadroom
 		}
 		if whole.add(own); r.cautious {
@@ -178,10 +186,10 @@ func (s *site) holds() bool {
 }
 
 // enlistSite sets what is allowed of a site's devices, as a share of what their own comfort allows.
-func (r *round) enlistSite(s *site, c *cut, k int, share float32) (sum capacity) {
+func (r *round) enlistSite(s *site, c *cut, k int, share, batteryShare float32) (sum capacity) {
 	s.bound = BoundDevices
 	if !s.inScope.has(k) && !s.inScope.has(c.last) {
-		share = 0
+		share, batteryShare = 0, 0
 	}
 	var comfortable, limited int
 	for i := range s.heaters {
@@ -205,8 +213,8 @@ func (r *round) enlistSite(s *site, c *cut, k int, share float32) (sum capacity)
 	}
 	for i := range s.batteries {
 		b := &s.batteries[i]
-		if b.enlisted = share > 0 && b.available(c) && r.calledOn(s, &b.member, k); b.enlisted {
-			sum.add(r.batteryCapacity(b, c, k))
+		if b.enlisted = batteryShare > 0 && b.available(c) && r.calledOn(s, &b.member, k); b.enlisted {
+			sum.add(r.batteryCapacity(b, c, k, batteryShare))
 		}
 	}
 	switch {
@@ -232,13 +240,13 @@ func (r *round) calledOn(s *site, m *member, k int) bool {
 // allowedDroop returns the droop at the end of a cut that is comfortable, and that the heater can make good in time.
 func (r *round) allowedDroop(h *heater, c *cut) float32 {
 	var gain float32
-	for j := c.last + 1; j < len(r.steps) && hours(r.steps[j].from-c.end) < recoveryHours; j++ {
+	for j := c.last + 1; j < len(r.steps) && r.steps[j].middle() < c.due; j++ {
 		gain += (fullDuty*h.rated - h.normal[j]) * r.steps[j].hours
 	}
 	if gain <= 0 {
 		return 0
 	}
-	return least(h.deepest, (recoveredDroop+gain/h.capacity)*(1+h.leak*recoveryHours/2))
+	return least(h.deepest, (recoveredDroop+gain/h.capacity)*(1+h.leak*hours(c.due-c.end)/2))
 }
 
 // heaterCapacity returns what a heater could give, and whether it could stay off throughout.
@@ -261,19 +269,19 @@ func (r *round) heaterCapacity(h *heater, c *cut, k int) (own capacity, whole bo
 	}, coasted <= h.allowed
 }
 
-func (r *round) batteryCapacity(b *battery, c *cut, k int) capacity {
-	b.needed = 0
+func (r *round) batteryCapacity(b *battery, c *cut, k int, share float32) capacity {
+	b.needed, b.kept = 0, b.resting-share*(b.resting-b.reserve)
 	for j := k; j <= c.last; j++ {
 		b.needed += b.homeLoad[j] * r.steps[j].hours
 	}
 	length := hours(c.end - r.steps[k].from)
-	covered := least(b.usable(), b.needed)
+	covered := least(b.spendable(), b.needed)
 	// Beyond its home's load, it can only run the heater some of the time.
-	charge := least(b.usable(), (covered+b.usable())/2)
+	charge := (covered + b.spendable()) / 2
 	return capacity{
 		charge:  charge,
 		covered: covered / length,
-		last:    least(b.homeLoad[c.last], b.usable()/r.steps[c.last].hours),
+		last:    least(b.homeLoad[c.last], b.spendable()/r.steps[c.last].hours),
 		drained: b.deficit() + charge/b.efficiency,
 	}
 }
@@ -291,7 +299,7 @@ func (r *round) repayable(c *cut, debt capacity, spare func(k int) float32) floa
 		}
 		repaid += spare(j) * r.steps[j].hours
 		lowest, bySettled = least(lowest, repaid), repaid
-		if since < recoveryHours {
+		if r.steps[j].middle() < c.due {
 			byRecovery = repaid
 		}
 	}
@@ -299,7 +307,7 @@ func (r *round) repayable(c *cut, debt capacity, spare func(k int) float32) floa
 	leak := debt.leak / most(debt.mass, 1e-3) / 2
 	owed := most(debt.owed, 1e-3)
 	return clamp(min(
-		(byRecovery+(recoveredDroop-holdSwing)*debt.mass)*(1+leak*recoveryHours)/owed,
+		(byRecovery+(recoveredDroop-holdSwing)*debt.mass)*(1+leak*hours(c.due-c.end))/owed,
 		(bySettled+settledDroop*debt.mass)/(owed/(1+leak*settledHours)+debt.drained),
 		1+lowest/owed, // room may be short at first, and homes then go on cooling
 	), 0, 1)

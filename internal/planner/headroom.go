@@ -10,6 +10,9 @@ import (
 var (
 	// reserveSigmas is how many standard deviations of unbooked load the reserve covers.
 	reserveSigmas = tune("reserveSigmas", 2.5)
+	leastSigmas   = tune("leastSigmas", 0.5)
+	peakSigmas    = tune("peakSigmas", 1.3)
+	normalSigmas  = tune("normalSigmas", 1)
 	// overrideHours is how long an overriding home goes on drawing more than its turns.
 	overrideHours = tune("overrideHours", 4)
 )
@@ -20,35 +23,89 @@ const (
 	briefShare = 0.25
 )
 
-// setHeadroom works out a site's headroom, and what it leaves available in each step.
-//
-// The reserve covers error in the forecast of other load, and the overrides that are
-// expected; those that have happened are simulated. Below that, plans keep a margin for
-// a run of bad luck in overrides, which is also the slack in which replans move.
-// With first plans, the allowances of the homes that are off stand in for the overrides.
-func (r *round) setHeadroom(s *site) {
-	var surge, surgeSquared float32 // what overrides would add, if every home made one
+// exposure is how a site's load can stray from its forecast, in kW.
+type exposure struct {
+	// surge is what overrides would add if every home made one, and surgeSquared the sum of each home's square.
+	surge, surgeSquared float32
+	// swing is one standard deviation of its thermostats' load with no event.
+	swing float32
+	// usualPeak is a load that it would very likely reach with no event.
+	usualPeak float32
+}
+
+func (r *round) exposure(s *site) (e exposure) {
 	for i := range s.heaters {
 		h := &s.heaters[i]
 		extra := most(0, h.rated-h.allowance) + briefShare*h.strips
 		if h.battery != nil {
 			extra += briefShare * h.battery.rated
 		}
-		surge, surgeSquared = surge+extra, surgeSquared+extra*extra
+		e.surge, e.surgeSquared = e.surge+extra, e.surgeSquared+extra*extra
+		e.swing += h.allowance * most(0, h.rated-h.allowance)
 	}
-	room := &s.headroom
+	e.swing = sqrt(e.swing)
+	e.usualPeak = r.usualPeak(s) + peakSigmas*e.swing
+	return e
+}
+
+// usualPeak returns a site's highest expected load with no event, from the first cut until recovery is due.
+func (r *round) usualPeak(s *site) (peak float32) {
+	if len(r.cuts) == 0 {
+		return 0
+	}
+	for k := range r.steps {
+		if step := &r.steps[k]; step.until > r.cuts[0].start && step.from < r.cuts[len(r.cuts)-1].due {
+			peak = most(peak, s.baseline[k])
+		}
+	}
+	// A peak that has passed is known only for the section.
+	if now := r.steps[0].from; r.cuts[0].start < now {
+		rise := kW(r.forecast.Peak(r.cuts[0].start, now)) / most(kW(r.forecast.Load[0]), 1)
+		peak = most(peak, s.baseline[0]*least(rise, 1.5))
+	}
+	return peak
+}
+
+// room returns what enrolled devices may draw together, and the reserve to commit, given
+// the forecast of other load and its error, their normal draw, and the share that overrides.
+//
+// The aim is to add no overload. Any one of three things is enough for that: the load stays
+// under the limit; it stays under the peak that the transformer would reach anyway; or the
+// devices draw little more than they would anyway, whatever the other load does. The last two
+// only ever shrink the reserve. Nothing is granted that is expected to pass the limit.
+func (e *exposure) room(limit, other, otherError, normal, overriding float32) (available, reserve float32) {
+	expected, variance := overriding*e.surge, overriding*(1-overriding)*e.surgeSquared
+	available = most(
+		most(limit, e.usualPeak)-other-reserveSigmas*sqrt(otherError*otherError+variance),
+		normal+normalSigmas*e.swing-reserveSigmas*sqrt(variance),
+	)
+	available = least(available, limit-other-leastSigmas*sqrt(otherError*otherError+variance)) - expected
+	return available, least(expected+reserveSigmas*otherError, limit-other-available)
+}
+
+// setHeadroom works out a site's headroom, and what it leaves available in each step.
+//
+// The reserve covers error in the forecast of other load, and the overrides that are
+// expected; those that have happened are simulated. Below that, plans keep a margin for
+// a run of bad luck in overrides, which is also the slack in which replans move.
+func (r *round) setHeadroom(s *site) {
+	e, room := r.exposure(s), &s.headroom
 	room.Limit, room.From = s.Limit, r.steps[0].from/ledger.Block*ledger.Block
 	room.Other, room.Reserve, r.margins = room.Other[:0], room.Reserve[:0], r.margins[:0]
+	k := 0
 	for i, share := range r.overriding {
-		block := r.forecast.block(room.From + protocol.Minute(i)*ledger.Block)
-		forecastError := kW(s.outlook.Error[block])
-		whole := share*surge + reserveSigmas*sqrt(forecastError*forecastError+share*(1-share)*surgeSquared)
-		reserve := reserveSigmas * forecastError
-		if !r.first {
-			reserve += share * surge
+		from := room.From + protocol.Minute(i)*ledger.Block
+		for k+1 < len(r.steps) && r.steps[k].until <= from {
+			k++
 		}
-		room.Other, room.Reserve = append(room.Other, s.outlook.Other[block]), append(room.Reserve, watts(reserve))
-		r.margins = append(r.margins, whole-reserve)
+		block := r.forecast.block(from)
+		other := s.outlook.Other[block]
+		available, reserve := e.room(kW(s.Limit), kW(other), kW(s.outlook.Error[block]), s.baseline[k]-s.other[k], share)
+		if r.first {
+			reserve = most(0, reserve-share*e.surge) // the allowances of homes that are off stand in for overrides
+		}
+		room.Other, room.Reserve = append(room.Other, other), append(room.Reserve, watts(reserve))
+		r.margins = append(r.margins, kW(s.Limit-other)-reserve-available)
 	}
 	for k := range r.steps {
 		s.available[k], s.grantable[k] = math.MaxFloat32, math.MaxFloat32

@@ -75,7 +75,7 @@ func (r *round) promise(order *Order, load []float32) protocol.Watts {
 // whole plan. The rest are held for a while, and get theirs when the room has been freed.
 func (r *round) shortenFirstPlans(s *site, c *cut, k int, debt capacity) {
 	var turns, normal, length float32 // kWh in the time allowed to recover
-	for j := c.last + 1; j < len(r.steps) && hours(r.steps[j].from-c.end) < recoveryHours; j++ {
+	for j := c.last + 1; j < len(r.steps) && r.steps[j].middle() < c.due; j++ {
 		turns += most(0, s.spare(j)+s.grantable[j]-s.available[j]) * r.steps[j].hours
 		length += r.steps[j].hours
 	}

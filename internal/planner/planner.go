@@ -119,6 +119,9 @@ func (p *Planner) replanSection(now protocol.Instant, section Section) (proposal
 	p.outlook, p.nextRound = section.Outlook(), now.Add(roundInterval)
 	r := newRound(now, section, p.orders, p.outlook)
 	defer r.close()
+	if !changed {
+		r.guide.level = p.guide.level
+	}
 	r.addAll()
 	r.simulate(false)
 	r.simulate(true)

@@ -16,8 +16,9 @@ var (
 	// overloadTolerance is how far booked turns may stray into the reserve, as a share of the limit, before it counts.
 	overloadTolerance = tune("overloadTolerance", 0.03)
 	// releaseBar is the auction's bar, in degrees, above which others are too cold for anyone to be released.
-	releaseBar  = tune("releaseBar", 0.3)
-	lateRelease = tune("lateRelease", 0.25)
+	releaseBar                     = tune("releaseBar", 0.3)
+	lateRelease                    = tune("lateRelease", 0.25)
+	batteryAgeing, batteryPatience = tune("batteryAgeing", 0.1), tune("batteryPatience", 5)
 	// freeSigmas is the margin kept for thermostats whose phase is unknown, in standard deviations.
 	freeSigmas = tune("freeSigmas", 1)
 	// releaseHours is the least time over which a transformer's homes are released. It is
@@ -64,7 +65,7 @@ func (s *site) reset(replan bool) {
 	if s.result = &s.following; replan {
 		s.result = &s.ideal
 	}
-	s.result.harm, s.result.overload = 0, 0
+	*s.result = outcome{load: s.result.load}
 	// Transformers start out of step with each other, so that small ones do not all release at once.
 	s.releases = float32(s.position*7%10) / 10
 	for i := range s.heaters {
@@ -176,6 +177,9 @@ func (r *round) hold(s *site, h *heater, k int, turn bool, draw float32) {
 	h.runHeld(turn, draw, h.normal[k], step.hours)
 	s.result.load[k] += (1 - h.overridden) * draw
 	s.result.harm += most(0, h.droop-r.tolerated(h, step)) * step.hours
+	if c := step.cut; c != nil && step.from < c.due && c.due <= step.until {
+		s.result.cold += clamp(h.droop-recoveredDroop, 0, 1) * (1 - h.overridden)
+	}
 }
 
 // capIn returns the cap of the plan that it follows, for a device whose turns have the given size.
@@ -260,6 +264,7 @@ func (r *round) openBattery(s *site, i, k int, deciding bool, use *usage) {
 		b.held = false
 	case b.held && (!s.inScope.has(k) || b.excluded):
 		claim := batteryClaim * (1 + b.deficit()/b.resting) / 2
+		claim += batteryAgeing * most(0, hours(step.from-s.cutEnd)-batteryPatience)
 		if wasOn {
 			claim += keepRunning / 2
 		}
@@ -337,7 +342,7 @@ func (r *round) closeHeaters(s *site, k int) {
 	if step.cutting || step.ahead() && hours(step.cut.start-step.from) < releaseHours {
 		return
 	}
-	if r.auction.claimAtBar() > releaseBar && !forced {
+	if most(r.auction.claimAtBar(), s.refused) > releaseBar && !forced {
 		return
 	}
 	s.releases += float32(len(s.heaters)) * step.hours / clamp(left, step.hours, releaseHours)
@@ -380,6 +385,6 @@ func (r *round) tolerated(h *heater, step *step) float32 {
 	if step.cut == nil {
 		return recoveredDroop
 	}
-	left := clamp(1-hours(step.until-step.cut.end)/recoveryHours, 0, 1)
+	left := clamp(1-hours(step.until-step.cut.end)/hours(step.cut.due-step.cut.end), 0, 1)
 	return recoveredDroop + left*most(0, h.deepest-recoveredDroop)
 }

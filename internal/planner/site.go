@@ -50,6 +50,7 @@ type site struct {
 	bids   []bid
 	// room and bookable are what is left of available in this step, as drawn and as the ledger counts.
 	room, bookable float32
+	refused        float32 // the strongest claim that it had no room for in this step
 	releases       float32 // homes that may now be released
 }
 
@@ -60,6 +61,8 @@ type outcome struct {
 	harm float32
 	// overload is the kWh of turns that no longer fit, counting the near future most.
 	overload float32
+	// cold is the number of homes that are likely to be noticeably cold when recovery is due.
+	cold float32
 }
 
 // member is what the planner keeps of any device.

@@ -13,8 +13,8 @@ const (
 	fineStep, coarseStep, idleStep protocol.Minute = 15, 30, 120
 	// fineMargin is how far fine steps reach from the present, and on either side of a cut.
 	fineMargin protocol.Minute = 120
-	// longestRecovery is how long after a cut its plans may last.
-	longestRecovery protocol.Minute = 18 * 60
+	// Recovery is given at least shortestRecovery, and its plans end within longestRecovery of the cut.
+	shortestRecovery, longestRecovery protocol.Minute = 2 * 60, 18 * 60
 	// phases is the number of minutes over which transformers spread their changes of turn.
 	phases = 5
 	// maxSteps bounds a timeline, and is the size of a stepSet.
@@ -44,6 +44,8 @@ type step struct {
 // cut is an unbroken period in which some order is in force.
 type cut struct {
 	start, end protocol.Minute
+	// due is when homes should have recovered. It counts from the end of the first order in the cut.
+	due protocol.Minute
 	// first and last are the steps that remain of it. If it is over, last is below first.
 	first, last int
 }
@@ -89,14 +91,16 @@ func mergeCuts(orders []Order) []cut {
 	var cuts []cut
 	for _, o := range orders {
 		if o.Start < o.End {
-			cuts = append(cuts, cut{start: o.Start, end: o.End, last: -1})
+			cuts = append(cuts, cut{start: o.Start, end: o.End, due: o.End + protocol.Minute(60*recoveryHours), last: -1})
 		}
 	}
 	slices.SortFunc(cuts, func(a, b cut) int { return int(a.start - b.start) })
 	merged := cuts[:0]
 	for _, c := range cuts {
 		if n := len(merged); n > 0 && c.start <= merged[n-1].end {
-			merged[n-1].end = max(merged[n-1].end, c.end)
+			last := &merged[n-1]
+			last.end = max(last.end, c.end)
+			last.due = max(min(last.due, c.due), last.end+shortestRecovery)
 		} else {
 			merged = append(merged, c)
 		}
