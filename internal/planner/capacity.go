@@ -37,6 +37,9 @@ const (
 	firstMargin, laterMargin = 2, 1.4
 	// passingSilence is the share of devices that is out of touch at any time, and soon back.
 	passingSilence = 0.05
+	// Below smallFeeder homes, the peak with no event is set by thermostats that happen to
+	// be on together, and lies about coincidenceSigmas standard deviations above the mean's.
+	smallFeeder, coincidenceSigmas = 800, 1.5
 	// fullDuty is the most of the time that a heater can be counted on to have a turn.
 	fullDuty = 0.97
 	// The no-event peak is looked for from peakBefore the first cut until peakAfter the last, or the step if that is later.
@@ -52,13 +55,7 @@ func (r *round) recoveryCeiling() []float32 {
 	if pct == 0 {
 		pct = 100
 	}
-	var variance float32
-	for i := range r.sites {
-		for j := range r.sites[i].heaters {
-			h := &r.sites[i].heaters[j]
-			variance += h.allowance * most(0, h.rated-h.allowance)
-		}
-	}
+	swing, homes := r.swing()
 	ceiling := r.series()
 	for k, step := range r.steps {
 		from, until := r.steps[0].from, step.until
@@ -66,10 +63,23 @@ func (r *round) recoveryCeiling() []float32 {
 			from, until = r.cuts[0].start-peakBefore, max(until, step.cut.end+peakAfter)
 		}
 		peak := kW(r.forecast.Peak(from, until)) * float32(pct) / 100
+		if homes < smallFeeder {
+			peak += coincidenceSigmas * swing
+		} else {
+			peak = least(peak, peak*(1+ceilingPlay)-ceilingSigmas*swing)
+		}
 		// A ceiling under the no-event load would be a second cut.
-		ceiling[k] = most(least(peak, peak*(1+ceilingPlay)-ceilingSigmas*sqrt(variance)), r.baseline[k])
+		ceiling[k] = most(peak, r.baseline[k])
 	}
 	return ceiling
+}
+
+// swing returns one standard deviation of the section's load with no event, from thermostats being on or off, and its number of homes.
+func (r *round) swing() (kW float32, homes int) {
+	for i := range r.sites {
+		kW, homes = kW+r.sites[i].swing*r.sites[i].swing, homes+len(r.sites[i].Homes)
+	}
+	return sqrt(kW), homes
 }
 
 // capacity is what some homes could give to the rest of a cut, before overrides.
@@ -112,10 +122,12 @@ func (r *round) sizeCut(c *cut, k int) {
 	if r.first {
 		margin = firstMargin
 	}
-	if level < ask && !r.feederBound {
+	// Those who are held must also make up for the swings of those who are not.
+	swing, _ := r.swing()
+	if wanted := margin * (ask + swing); wanted < level {
+		r.guide.reach = wanted / level
+	} else if level < ask && !r.feederBound {
 		r.guide.reach = 2
-	} else if ask*margin < level {
-		r.guide.reach = ask * margin / level
 	}
 	if r.guide.reach != 1 {
 		whole = r.enlist(c, k)

@@ -91,8 +91,8 @@ func (r *round) shortenFirstPlans(s *site, c *cut, k int, debt capacity) {
 		return
 	}
 	// A turn takes only the part of its power that the allowance does not cover.
-	share := turns * rated / (rated - normal) / (normal*length + debt.owed*2/3)
-	short := unplanned[min(len(unplanned), int(share*float32(len(unplanned))+0.5)):]
+	share := turns * rated / (rated - normal) / most(normal*length+debt.owed*2/3, 1e-3)
+	short := unplanned[int(clamp(share, 0, 1)*float32(len(unplanned))+0.5):]
 	from := r.steps[k].from
 	for i, h := range short {
 		h.brief = from + 1 + (c.end-from)*protocol.Minute(i+1)/protocol.Minute(len(short)+1)

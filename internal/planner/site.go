@@ -29,6 +29,7 @@ type site struct {
 	heaters   []heater
 	batteries []battery
 	meanTurn  float32 // kW
+	swing     float32 // as in exposure
 	served
 	// inScope and shed are the steps in which an order applies to it, and asks for all it has.
 	inScope, shed stepSet
