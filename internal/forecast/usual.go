@@ -107,7 +107,7 @@ func (t *transformer) fit(n *neighbourhood, guess *[hoursPerDay]float32) {
 			t.variance[hour] = spread*spread + t.guessVariance(t.level()/size)
 		default:
 			load = guess[hour]*size + t.departed
-			t.variance[hour] = t.guessVariance(unknownHomeWatts)
+			t.variance[hour] = t.guessVariance(guess[hour])
 		}
 		means[hour] = load
 	}
