@@ -1,8 +1,6 @@
 package forecast
 
 import (
-	"cmp"
-
 	"northmere.example/rebound/internal/grid"
 	"northmere.example/rebound/protocol"
 )
@@ -11,8 +9,6 @@ const (
 	usualSetpoint protocol.CentiC = 2050
 	// A report's own time is believed unless it is in the future or older than this.
 	oldestReport = 15 * protocol.OneMinute
-	// Delays of two minutes are normal, so a device is silent only after longer.
-	silentAfter = 150 * protocol.Second
 	// A device whose sequence has gone back is believed after this long: it has been reset.
 	resetAfter = 10 * protocol.OneMinute
 	// A house is back to its old habits this long after a plan last governed it.
@@ -36,7 +32,7 @@ type Reading struct {
 // in the time given. It cannot if the device was reset or its report is damaged.
 func PossibleEnergy(rise protocol.WattHours, most protocol.Watts, during protocol.Millis) bool {
 	// Generous, as nameplates are approximate and so are the times of reports.
-	return rise >= 0 && float32(rise) <= 2*float32(most)*hours(during+silentAfter)
+	return rise >= 0 && float32(rise) <= 2*float32(most)*hours(during+SilentAfter)
 }
 
 // device is one enrolled device. The fields that each report writes come first, to share a cache line.
@@ -48,6 +44,7 @@ type device struct {
 	indoor, setpoint protocol.CentiC
 	homeLoad         protocol.Watts
 	stored, reserve  protocol.WattHours
+	capacity         protocol.WattHours // from the nameplate, which bounds those two
 	// drift is the degrees, or a battery's watt-hours, that it has probably gained since it fell silent.
 	drift float32
 
@@ -62,7 +59,7 @@ type device struct {
 
 	// Of a heater:
 	lesson                     checkpoint // where its next lesson begins
-	rest                       float32    // minutes that its compressor must
+	rest                       float32    // minutes for which its compressor rests between runs
 	depth                      depth
 	inertia                    inertia
 	evidence                   evidence
@@ -97,7 +94,7 @@ func (m *Models) Observe(slot grid.Slot, now protocol.Instant, r *protocol.Repor
 	d.sequence, d.heard, d.At = r.Sequence, now, max(at, d.At)
 	d.Drawn, d.Supplied, d.Power, d.Mode = r.Drawn, r.Supplied, r.Power, r.Mode
 	d.Clockless, d.drift = r.At == 0, 0
-	d.stored, d.reserve, d.homeLoad = r.Stored, r.Reserve, r.HomeLoad
+	d.stored, d.reserve, d.homeLoad = min(max(r.Stored, 0), d.capacity), min(max(r.Reserve, 0), d.capacity), r.HomeLoad
 	if habitable(r.Indoor) && habitable(r.Setpoint) {
 		d.indoor, d.setpoint = r.Indoor, r.Setpoint
 	}
@@ -109,7 +106,7 @@ func (m *Models) Observe(slot grid.Slot, now protocol.Instant, r *protocol.Repor
 // noteBoot takes a leap in the sequence for a restart. The heater was off
 // meanwhile, event or no event, so that time counts as a power cut.
 func (d *device) noteBoot(boots uint32, at protocol.Instant) {
-	if d.heard != 0 {
+	if d.heard != 0 && boots > d.boots {
 		const longest = 15 // minutes; a longer silence is more likely the link's
 		d.PowerCutAt = max(d.At.Add(15*protocol.Second).Minute(), at.Minute()-longest)
 		if d.At == 0 { // a new owner does not know when it stopped
@@ -138,8 +135,6 @@ func (d *device) takeNote(note *protocol.Note, now protocol.Instant) {
 	}
 }
 
-func (d *device) silent(now protocol.Instant) bool { return now.Sub(d.heard) > silentAfter }
-
 // undisturbed reports whether the device has been living its ordinary life since the given time.
 func (d *device) undisturbed(since protocol.Instant) bool {
 	return d.Mode == protocol.ModeNormal && since.Sub(d.disturbed) > settleTime
@@ -148,58 +143,11 @@ func (d *device) undisturbed(since protocol.Instant) bool {
 // recentPower returns the mean draw since the last sweep, or failing that the last one reported.
 func (d *device) recentPower() float32 {
 	power := float32(d.Power)
-	if during := d.At.Sub(d.sweptAt); during >= 30*protocol.Second && during <= silentAfter {
+	if during := d.At.Sub(d.sweptAt); during >= 30*protocol.Second && during <= SilentAfter {
 		power = float32(d.Drawn-d.Supplied-d.sweptEnergy) / hours(during)
 	}
 	least, most := d.plant.least(), d.plant.most()
 	return min(max(power, 1.5*least), 1.5*most)
-}
-
-// likelyPower guesses what a silent device drew in the last minute, given what its shadow did.
-func (d *device) likelyPower(now protocol.Instant, plan *protocol.Plan, shadowed float32) float32 {
-	last := min(max(float32(d.Power), d.plant.least()), d.plant.most())
-	if plan != nil && d.Mode != protocol.ModeOverride && d.Mode != protocol.ModeFloor {
-		limit, discharge := plan.Caps.At(now.Minute()-1), plan.Discharge.At(now.Minute()-1)
-		switch {
-		case discharge > 0:
-			return min(last, 0)
-		case limit != protocol.Free && !d.plant.heats():
-			return min(float32(limit), d.plant.rated)
-		case float32(limit) >= d.plant.rated:
-			return d.plant.rated
-		case limit != protocol.Free:
-			return 0
-		}
-	}
-	if !d.undisturbed(now) && now.Sub(d.heard) < 20*protocol.OneMinute {
-		return last
-	}
-	return shadowed
-}
-
-// coast carries a silent device's state forward, given what it probably drew.
-func (d *device) coast(watts, hours float32, plan *protocol.Plan) {
-	if d.heard == 0 {
-		return
-	}
-	if !d.plant.heats() {
-		d.drift = min(max(d.drift+watts*hours, float32(min(d.reserve-d.stored, 0))), float32(max(d.resting-d.stored, 0)))
-		return
-	}
-	z, indoor := d.transformer.zone, celsius(d.indoor)
-	d.drift += hours * d.deepHouse().warming * (d.plant.heat(watts, z.now) - d.house.loss*(indoor+d.drift-z.now.balance))
-	// Its thermostat keeps it between the floor and the top of its swing.
-	below := z.deadband() / 2
-	if plan != nil {
-		below = max(below, celsius(plan.FloorBelow))
-	}
-	offset := celsius(d.indoor - d.setpoint)
-	d.drift = min(max(d.drift, min(-below-offset, 0)), max(z.deadband()/2-offset, 0))
-}
-
-// deepHouse is the house as a long cut finds it.
-func (d *device) deepHouse() house {
-	return house{warming: cmp.Or(d.depth.warming, d.house.warming), loss: d.house.loss}
 }
 
 // watchBattery learns the resting charge, and the home's load from its battery's view of it.
@@ -222,19 +170,3 @@ func (d *device) watchBattery(now protocol.Instant, devices []device, typicalHom
 }
 
 func hours(d protocol.Millis) float32 { return float32(d) * (1 / float32(protocol.Hour)) }
-
-// mean is a running mean that, once full, slowly forgets.
-type mean struct{ value, count float32 }
-
-func (m *mean) add(x, memory float32) {
-	m.count = min(m.count+1, memory)
-	m.value += (x - m.value) / m.count
-}
-
-// or returns the mean, or a default if there is none.
-func (m mean) or(otherwise float32) float32 {
-	if m.count == 0 {
-		return otherwise
-	}
-	return m.value
-}

@@ -4,12 +4,12 @@
 // Four things are learned:
 //
 //   - Each house: how fast its heater warms it and how fast it loses heat (house.go).
-//     That gives its normal draw, its debt and its time to the floor.
+//     That gives its normal draw, its debt and how fast a cut cools it.
 //   - Each weather zone of a section: how wrong the weather forecast is, and how
 //     much household activity warms the homes at each hour (zone.go).
 //   - Each transformer: the load that is not enrolled, and its error (other.go).
 //   - Each section: the load there would be with no event (shadow.go), and how
-//     often residents override.
+//     often residents override (overrides.go).
 //
 // A house learns its normal draw only while no plan has touched it for some
 // hours, so an event never teaches the baseline that it is measured against.

@@ -63,8 +63,8 @@ func TestACutLeavesTheBaselineAloneAndBuildsDebt(t *testing.T) {
 		near(t, "normal draw", float64(heater.Normal(start+120)), float64(before[i].Normal(start+120)), 20)
 		debt := (20 - h.indoor) * h.wattHoursPerC
 		near(t, "debt", float64(heater.Debt()), debt, 0.12*debt)
-		floor := protocol.CentiC(100 * (20 - h.indoor))
-		near(t, "minutes to get this cold", float64(before[i].TimeToFloor(start, floor)), 120, 15)
+		cooling := float64(before[i].NormalEnergy(start, start+120)) / float64(before[i].Capacity(start))
+		near(t, "cooling foreseen", cooling, before[i].Indoor.C()-h.indoor, 0.15*cooling)
 	}
 }
 
@@ -120,7 +120,7 @@ func TestOverrideRateIsLearned(t *testing.T) {
 
 func TestABatteryRemembersItsRestingCharge(t *testing.T) {
 	s := newStreet(1)
-	s.SetDevice(1, "T", grid.Device{ID: "B", Home: "H0", Kind: grid.Battery, Rated: 5000})
+	s.SetDevice(1, "T", grid.Device{ID: "B", Home: "H0", Kind: grid.Battery, Rated: 5000, Capacity: 10_000})
 	for minute, report := range []protocol.Report{{Stored: 8000}, {Stored: 7000, Power: -2000, Mode: protocol.ModePlan}, {Stored: 5000, Mode: protocol.ModePlan}} {
 		report.Sequence = uint64(minute + 1)
 		s.Observe(1, s.now, &report)

@@ -73,25 +73,6 @@ func (d *device) study(l lesson, a air) {
 	d.evidence.add(heat, lift, l.rise, lessonNoise*max(1, miss*miss/(surprising*surprising)))
 }
 
-// depth is what a cut shows of a house. Its thermostat's short cycles only stir
-// the air, but a long cut draws on the walls too, so a heavy house holds several
-// times the heat that its cycles suggest. This is all that an event teaches.
-type depth struct {
-	// Since the cut began: the heat that the house has given up, and the degrees it has cooled, now and at most.
-	spent, cooled, coldest float32
-	warming                float32 // at the coldest point of its last cut; zero if it has had none
-}
-
-func (d *device) plumb(l lesson, a air) {
-	p := &d.depth
-	p.spent += l.hours * (d.house.loss*(l.indoor-a.balance) - d.plant.heat(l.watts, a))
-	p.cooled -= l.rise
-	const enough = 0.8 // degrees
-	if p.cooled > max(p.coldest, enough) && p.spent > 0 {
-		p.coldest, p.warming = p.cooled, min(max(p.cooled/p.spent, d.house.warming/5), 2*d.house.warming)
-	}
-}
-
 // learn gives each house its lesson. The weather is corrected first, from the
 // models as they stood, or else each house would take the error for its own.
 func (s *section) learn(now protocol.Instant) {

@@ -49,7 +49,7 @@ type meter struct {
 func (m *meter) take(now protocol.Instant, r grid.MeterReading, limit protocol.Watts) {
 	// A derated transformer can carry many times its limit.
 	impossible := max(20*float64(limit), 1e6)
-	if r.End <= m.end || r.End > now.Add(silentAfter) || r.Interval <= 0 || max(float64(r.Load), -float64(r.Load)) > impossible {
+	if r.End <= m.end || r.End > now.Add(SilentAfter) || r.Interval <= 0 || max(float64(r.Load), -float64(r.Load)) > impossible {
 		return
 	}
 	m.repeats++

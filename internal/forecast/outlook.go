@@ -1,8 +1,6 @@
 package forecast
 
 import (
-	"math"
-
 	"northmere.example/rebound/internal/grid"
 	"northmere.example/rebound/protocol"
 )
@@ -145,21 +143,6 @@ func (h *Heater) Leak() float32 { return h.house.warming * h.house.loss }
 // setpoint now. It is negative for a house that is warmer.
 func (h *Heater) Debt() protocol.WattHours {
 	return protocol.WattHours(celsius(h.Setpoint-h.Indoor) * h.Capacity(h.climate.start))
-}
-
-// TimeToFloor returns how long the house can go unheated from minute m, starting
-// at Indoor, until it is floorBelow under its setpoint. It is at most 24 hours.
-func (h *Heater) TimeToFloor(m protocol.Minute, floorBelow protocol.CentiC) protocol.Minute {
-	outside := h.climate.at(m).balance
-	now, floor := celsius(h.Indoor)-outside, celsius(h.Setpoint-floorBelow)-outside
-	switch {
-	case now <= floor:
-		return 0
-	case floor <= 0:
-		return protocol.Horizon
-	}
-	hours := math.Log(float64(now/floor)) / float64(h.Leak())
-	return protocol.Minute(min(60*hours, float64(protocol.Horizon)))
 }
 
 // Battery is the present state of one battery.

@@ -106,3 +106,19 @@ func (c *curve) at(m protocol.Minute) float32 {
 	hour := hourOf(m)
 	return c[hour] + (c[(hour+1)%hoursPerDay]-c[hour])*(float32(m%60)+0.5)/60
 }
+
+// mean is a running mean that, once full, slowly forgets.
+type mean struct{ value, count float32 }
+
+func (m *mean) add(x, memory float32) {
+	m.count = min(m.count+1, memory)
+	m.value += (x - m.value) / m.count
+}
+
+// or returns the mean, or a default if there is none.
+func (m mean) or(otherwise float32) float32 {
+	if m.count == 0 {
+		return otherwise
+	}
+	return m.value
+}

@@ -8,15 +8,6 @@ import (
 	"northmere.example/rebound/protocol"
 )
 
-// Feeders returns the names of the sections, in order of enrolment.
-func (m *Models) Feeders() []string {
-	names := make([]string, len(m.sections))
-	for i, s := range m.sections {
-		names[i] = s.feeder
-	}
-	return names
-}
-
 // AsOf returns when a section last learned, or zero. After Restore, that is the age of what was saved.
 func (m *Models) AsOf(feeder string) protocol.Instant {
 	if s := m.section(feeder); s != nil {

@@ -1,0 +1,49 @@
+package forecast
+
+import (
+	"northmere.example/rebound/internal/grid"
+	"northmere.example/rebound/protocol"
+)
+
+// Sample is what measurement needs to know about one device at the last Tick.
+type Sample struct {
+	Reading
+	Slot              grid.Slot
+	Home, Transformer string
+	// First is true of one device in each home.
+	First   bool
+	Battery bool
+	// Rated is its compressor's, heater's or inverter's draw, and Most includes backup strips.
+	Rated, Most protocol.Watts
+	// Normal is its present mean draw with no event, and NormalError one standard deviation of that.
+	Normal, NormalError float32
+	// NoEvent is a heater's thermostat as it would be with no event.
+	NoEvent Thermostat
+	// HomeLoad is what a battery would have to supply to cover its home, less the heater.
+	HomeLoad protocol.Watts
+	// Dark means that its transformer's meter shows a power cut.
+	Dark bool
+}
+
+// Samples visits each device of a feeder's section, transformer by transformer.
+// The sample is reused between calls.
+func (m *Models) Samples(feeder string, visit func(*Sample)) {
+	s := m.section(feeder)
+	if s == nil {
+		return
+	}
+	var sample Sample
+	for _, t := range s.transformers {
+		sample.Transformer, sample.Dark = t.id, t.meter.state(m.swept.Start()) == MeterDark
+		for _, slot := range t.slots {
+			d := &m.devices[slot]
+			sample.Reading, sample.Slot, sample.Battery = d.Reading, slot, d.plant.kind == grid.Battery
+			sample.Home, sample.First = d.home, !d.paired
+			sample.Rated, sample.Most = protocol.Watts(d.plant.rated), protocol.Watts(d.plant.most())
+			sample.Normal, sample.NormalError = d.normal+d.inertia.on*d.plant.rated, d.normal*d.normalError
+			sample.NoEvent = d.thermostat(t.zone)
+			sample.HomeLoad = protocol.Watts(d.household.or(1) * s.perHome)
+			visit(&sample)
+		}
+	}
+}
