@@ -32,7 +32,7 @@ func TestEventDeliversAboutWhatWasAsked(t *testing.T) {
 }
 
 func TestTooLargeAnAskIsScaledDownToWhatIsDelivered(t *testing.T) {
-	s := newStreet(t, 20, roomy, 7)
+	s := newStreet(t, smallFeeder/20, roomy, 7)
 	order := s.order(10, 180, 3000)
 	offer := s.call(order)
 	promised := float64(offer.Firm) / float64(s.homes())

@@ -9,8 +9,7 @@ var (
 	keepRunning = tune("keepRunning", 0.3)
 	// keepBooked favours a turn that is already booked, so that replans change little.
 	keepBooked = tune("keepBooked", 0.1)
-	// slowHours favours homes that warm slowly, by what they would gain in this time.
-	slowHours = tune("slowHours", 0)
+	hurry, hurryDroop = tune("hurry", 1), tune("hurryDroop", 0.1)
 	// batteryClaim ranks an empty battery against heaters: it waits until homes are nearly warm.
 	batteryClaim = tune("batteryClaim", 0.55)
 	// overloadTolerance is how far booked turns may stray into the reserve, as a share of the limit, before it counts.
@@ -219,7 +218,11 @@ func (r *round) bidForHeat(s *site, i, k int, idle float32) {
 	case h.droop < -holdSwing || !h.on && h.droop < holdSwing && s.releases < 1:
 		return
 	default:
-		claim = h.droop + slowHours*(normal/h.rated-0.5)*h.rated/h.capacity
+		claim = h.droop
+		// A house that warms slowly cannot wait for its turn to come.
+		if c := step.cut; c != nil && h.droop-(h.rated-normal)/h.capacity*most(0, hours(c.due-step.from)) > hurryDroop && step.from < c.due {
+			claim += hurry
+		}
 	}
 	claim += h.favour
 	if h.on {
