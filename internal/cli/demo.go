@@ -86,7 +86,7 @@ func runLivingFleet(ctx context.Context, stdout io.Writer, out string) error {
 	}
 	_, _, err = live.RunLocal(ctx, w, live.Local{Out: out, Progress: stdout, Started: func(cluster *local.Cluster) {
 		fmt.Fprintf(stdout, "\nThe clock runs %g times as fast as life. Press Ctrl-C to stop.\n", w.Run.Speedup)
-		fmt.Fprintf(stdout, "Console: %s (its certificate is the cluster's own)\nToken:   %s\n", cluster.Profile.Servers[0], cluster.Profile.Token)
+		fmt.Fprintf(stdout, "Console: %s/#token=%s (its certificate is the cluster's own)\n", cluster.Profile.Servers[0], cluster.Profile.Token)
 		fmt.Fprintf(stdout, "CLI:     %s status --profile %s\n\n", os.Args[0], cluster.ProfilePath())
 	}})
 	if ctx.Err() == nil {
