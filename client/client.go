@@ -29,8 +29,10 @@ import (
 )
 
 const (
-	// slowAttempt replaces the attempt timeout for imports and changes of membership.
-	slowAttempt = 15 * time.Minute
+	// Some requests are long work, which an early retry would only add to.
+	previewAttempt = time.Minute
+	slowAttempt    = 15 * time.Minute
+
 	firstPause  = 50 * time.Millisecond
 	longPause   = time.Second
 	maxErrorLen = 1 << 20
@@ -146,10 +148,7 @@ func (c *Client) tryEach(ctx context.Context, r request) error {
 func (c *Client) attempt(ctx context.Context, server string, r request) error {
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
-	timeout := c.config.AttemptTimeout
-	if r.slow {
-		timeout = slowAttempt
-	}
+	timeout := max(c.config.AttemptTimeout, r.timeout)
 	timer := time.AfterFunc(timeout, func() { cancel(fmt.Errorf("no answer in %v", timeout)) })
 	defer timer.Stop()
 

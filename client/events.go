@@ -20,7 +20,7 @@ const (
 
 // Preview asks how much an event could give, and reserves nothing.
 func (c *Client) Preview(ctx context.Context, preview schema.PreviewRequest) (schema.Preview, error) {
-	return fetch[schema.Preview](ctx, c, post(pathOf("previews"), preview).slowly())
+	return fetch[schema.Preview](ctx, c, post(pathOf("previews"), preview).within(previewAttempt))
 }
 
 // Call calls an event and returns its decision. A refusal is a decision, not an error.
@@ -81,5 +81,10 @@ func (c *Client) ExportRecord(ctx context.Context, query schema.RecordQuery, for
 }
 
 func recordRequest(query schema.RecordQuery, format Format) request {
-	return get(pathOf("record"), parameters("event", query.Event, "home", query.Home, "transformer", query.Transformer, "kind", query.Kind, "format", format))
+	r := get(pathOf("record"), parameters(
+		"event", query.Event, "home", query.Home, "transformer", query.Transformer, "kind", query.Kind, "format", format))
+	if query.Kind != "" {
+		return r.within(slowAttempt) // the server may read far before it has anything to send
+	}
+	return r
 }

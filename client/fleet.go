@@ -45,7 +45,7 @@ func importRequest(what string, files map[string][]byte, options schema.ImportOp
 		"time_zone", options.TimeZone, "date_order", options.DateOrder, "decimal", options.Decimal)
 	return request{
 		method: http.MethodPost, path: pathOf("imports", what), query: query,
-		upload: upload.Bytes(), contentType: parts.FormDataContentType(), slow: true,
+		upload: upload.Bytes(), contentType: parts.FormDataContentType(), timeout: slowAttempt,
 	}
 }
 

@@ -42,7 +42,7 @@ func (c *Client) ExportHeating(ctx context.Context, transformer string, format F
 }
 
 func heatingRequest(transformer string, format Format) request {
-	return get(pathOf("heating"), parameters("transformer", transformer, "format", format)).slowly()
+	return get(pathOf("heating"), parameters("transformer", transformer, "format", format)).within(slowAttempt)
 }
 
 // Home returns a home's enrolment and present state.

@@ -103,7 +103,7 @@ func (c *Client) ForceGate(ctx context.Context, force schema.ForceGate) (schema.
 
 // Backup writes a backup of the whole cluster to w. It holds the cluster's secrets.
 func (c *Client) Backup(ctx context.Context, w io.Writer) error {
-	return c.copyTo(ctx, post(pathOf("cluster", "backup"), nil).slowly(), w)
+	return c.copyTo(ctx, post(pathOf("cluster", "backup"), nil).within(slowAttempt), w)
 }
 
 // RotateCertificates has every node take a fresh certificate.

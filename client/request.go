@@ -22,7 +22,7 @@ type request struct {
 	body         any    // sent as JSON, unless upload is set
 	upload       []byte // sent as contentType
 	contentType  string
-	slow         bool
+	timeout      time.Duration // for the answer to begin, if longer than the configured one
 	// partial takes the body of a successful answer that cannot be taken twice.
 	// If it is nil, the answer is decoded into result, unless that is nil too.
 	partial func(io.Reader) error
@@ -84,8 +84,8 @@ func put(path string, body any) request {
 
 func remove(path string) request { return request{method: http.MethodDelete, path: path} }
 
-func (r request) slowly() request {
-	r.slow = true
+func (r request) within(timeout time.Duration) request {
+	r.timeout = timeout
 	return r
 }
 

@@ -6,7 +6,7 @@ import { h } from '../dom.js';
 import { age, clock, length, minuteMs, moment, mw, number, percent, perHome } from '../format.js';
 import { now } from '../session.js';
 import { confirmAction, control, empty, facts, field, heading, link, panel, select, table, tile } from '../widgets.js';
-import { alarmPanel, eventBadges, eventName, incomplete, scopeName, transformerTable } from './shared.js';
+import { alarmPanel, eventBadges, eventName, incomplete, promises, scopeName, transformerTable } from './shared.js';
 
 const lengthsOfChange = [15, 30, 60, 90, 120];
 /** Delivery under this share of what was admitted is flagged. */
@@ -58,18 +58,6 @@ function homeTiles({ event, homes }) {
     tile('Overriding', number(homes.overriding), link(`/record?event=${event.id}&kind=override`, 'find them')),
     tile('Still held', number(homes.held), `${number(homes.at_floor)} at the floor`),
   ];
-}
-
-/** What was admitted, for the call and for each extension. @param {API.Event} event */
-function promises(event) {
-  const start = Date.parse(event.call.start);
-  let steps = [{ from: start, until: start + event.call.duration_min * minuteMs, value: event.admitted_kw / 1000 }];
-  for (const change of event.changes ?? []) {
-    const end = Date.parse(change.end);
-    steps.push({ from: steps.at(-1)?.until ?? start, until: end, value: (change.admitted_kw ?? 0) / 1000 });
-    steps = steps.filter(step => step.from < end).map(step => ({ ...step, until: Math.min(step.until, end) }));
-  }
-  return steps;
 }
 
 /** @param {API.EventStatus} status @param {API.Reduction} reduction */

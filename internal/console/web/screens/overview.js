@@ -3,16 +3,17 @@
 import * as api from '../api.js';
 import { h } from '../dom.js';
 import { clock, moment, mw, number, percent } from '../format.js';
-import { session } from '../session.js';
+import { now, session } from '../session.js';
 import { confirmAction, control, field, heading, link, panel, table, tile } from '../widgets.js';
-import { alarmPanel, eventBadges, eventName, scopeName, transformerTable } from './shared.js';
+import { alarmPanel, eventBadges, eventName, promises, scopeName, transformerTable } from './shared.js';
 
 const mostEvents = 50;
+const fewReporting = 0.8;
 
 export async function overview() {
   const [events, worst, alarms] = await Promise.all([api.events(), api.transformers({ limit: 10 }), api.alarms()]);
   const status = session.status ?? await api.status();
-  const cutting = events.filter(event => event.phase === 'cutting');
+  const promised = events.flatMap(promises).filter(step => step.from <= now() && now() < step.until);
   const { frozen } = status.freeze;
   return [
     heading('Events', `${number(status.homes)} homes behind ${number(status.transformers)} transformers`,
@@ -20,8 +21,9 @@ export async function overview() {
       h('a.button.primary', { href: '#/plan' }, 'Plan an event')),
     h('div.tiles', {},
       tile('Fleet load', mw(status.load_kw), 'at the transformers'),
-      tile('Being cut', mw(cutting.reduce((sum, event) => sum + event.admitted_kw, 0)), 'admitted for now'),
-      tile('Devices reporting', percent(status.reporting, status.devices), `${number(status.reporting)} of ${number(status.devices)}`),
+      tile('Being cut', mw(promised.reduce((sum, step) => sum + 1000 * step.value, 0)), 'admitted for now'),
+      tile('Devices reporting', percent(status.reporting, status.devices), `${number(status.reporting)} of ${number(status.devices)}`,
+        status.reporting < fewReporting * status.devices ? 'warning' : ''),
       tile('At risk', mw(status.at_risk_kw), 'granted above headroom that has fallen', status.at_risk_kw > 0 ? 'critical' : '')),
     panel('Latest events', '', table(events.slice(0, mostEvents), {
       Event: event => link(`/events/${event.id}`, eventName(event)),
