@@ -41,12 +41,16 @@ func showStatus(s *session, _ []string) error {
 		p.row("Time", now)
 		writeHealth(p, status.Health)
 		p.row("Fleet", grouped.Sprintf("%d homes behind %d transformers", status.Homes, status.Transformers))
-		p.row("Devices", grouped.Sprintf("%d of %d reporting", status.Reporting, status.Devices))
-		p.row("Load", power(status.LoadKW)+", "+s.age(status.AsOf))
-		p.row("At risk", power(status.AtRiskKW))
 		if status.Freeze.Frozen {
 			p.row("Frozen", cmp.Or(status.Freeze.Reason, "no new plans are issued"))
 		}
+		if status.AsOf.IsZero() {
+			p.row("Load", "unknown")
+			return
+		}
+		p.row("Devices", grouped.Sprintf("%d of %d reporting", status.Reporting, status.Devices))
+		p.row("Load", power(status.LoadKW)+", "+s.age(status.AsOf))
+		p.row("At risk", power(status.AtRiskKW))
 	})
 }
 

@@ -35,9 +35,10 @@ export function header() {
   return [
     brand,
     h('nav', {}, tabs.map(([route, text, pattern]) => h('a', { href: `#${route}`, 'aria-current': pattern.test(location.hash) && 'page' }, text))),
-    readout('Fleet load', mw(status.load_kw)),
+    readout('Fleet load', status.as_of ? mw(status.load_kw) : 'unknown'),
     readout(`${day(now())}${status.speed ? ` · simulated ×${status.speed}` : ''}`, clockToSecond(now())),
-    readout('Data from', age(status.as_of), status.as_of && now() - Date.parse(status.as_of) > staleDataMs ? 'warning' : ''),
+    readout('Data from', status.as_of ? age(status.as_of) : 'none',
+      status.as_of && now() - Date.parse(status.as_of) > staleDataMs ? 'warning' : ''),
     lostContact()
       ? readout('Cluster', 'no contact', 'critical')
       : readout('Cluster', `${health.state} · ${health.servers_up} of ${health.servers}`, healthTones[health.state]),
