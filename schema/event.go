@@ -53,6 +53,8 @@ type Event struct {
 	CalledBy string           `json:"called_by"`
 	CalledAt time.Time        `json:"called_at"`
 
+	Shed string `json:"shed,omitempty" doc:"The transformer, if the event sheds one. Its call then has no scope and no ask."`
+
 	Decision Decision `json:"decision" enum:"pending,admitted,scaled_down,refused"`
 	Reason   string   `json:"reason,omitempty" doc:"Why it was scaled down or refused, in one sentence."`
 	Phase    Phase    `json:"phase" enum:"reserving,scheduled,cutting,recovering,ended"`

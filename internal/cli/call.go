@@ -150,16 +150,7 @@ func (s *session) writeCallConsequences(w io.Writer, call schema.Call) error {
 
 // showDecision prints the answer to a call, and fails if it was a refusal.
 func (s *session) showDecision(event schema.Event, err error) error {
-	err = s.show(event, err, func(p page) {
-		s.writeEvent(p, event)
-		limited := map[string]int{}
-		for _, limit := range event.Limits {
-			limited[limit.Reason]++
-		}
-		for _, reason := range commonestFirst(limited) {
-			p.row("Limited", grouped.Sprintf("on %d transformers, %s", limited[reason], schema.ExplainReason(reason)))
-		}
-	})
+	err = s.show(event, err, func(p page) { s.writeEvent(p, event) })
 	if err == nil && event.Decision == schema.Refused {
 		return exitError{statusRefused, fmt.Errorf("event %d was refused, and no home is affected", event.ID)}
 	}

@@ -104,9 +104,11 @@ func (s *session) writeEvent(p page, event schema.Event) {
 		p.row("Reason", event.Reason)
 	}
 	p.row("Called", s.local(event.CalledAt)+" by "+event.CalledBy)
-	p.row("Scope", grouped.Sprintf("%s, %d homes", cmp.Or(strings.Join(event.Call.Scope, ", "), "whole fleet"), event.Homes))
+	p.row("Scope", grouped.Sprintf("%s, %d homes", cmp.Or(event.Shed, strings.Join(event.Call.Scope, ", "), "whole fleet"), event.Homes))
 	p.row("Cut", s.local(event.Call.Start)+" to "+s.local(event.End))
-	p.row("Asked", fmt.Sprintf("%s (%s kW a home)", power(event.AskedKW), perHome(event.Call.AskKWPerHome)))
+	if event.Shed == "" {
+		p.row("Asked", fmt.Sprintf("%s (%s kW a home)", power(event.AskedKW), perHome(event.Call.AskKWPerHome)))
+	}
 	p.row("Admitted", fmt.Sprintf("%s (%s kW a home)", power(event.AdmittedKW), perHome(event.AdmittedKWPerHome)))
 	for _, change := range event.Changes {
 		what := fmt.Sprintf("%+d min", change.ByMin)

@@ -20,7 +20,7 @@ export async function event(_, id) {
   const open = !event.cancelled && (event.phase === 'scheduled' || event.phase === 'cutting');
   return [
     heading([eventName(event), eventBadges(event)].flat(),
-      `${moment(event.call.start)} to ${clock(event.end)} · ${scopeName(event.call.scope)}, ${number(event.homes)} homes · called by ${event.called_by}`,
+      `${moment(event.call.start)} to ${clock(event.end)} · ${event.shed ?? scopeName(event.call.scope)}, ${number(event.homes)} homes · called by ${event.called_by}`,
       h('a.button', { href: `#/record?event=${event.id}` }, 'Record'),
       open && [
         control('button.shorten', 'Shorten…', () => move(event, -1)),
@@ -41,7 +41,7 @@ const isMeasured = (event, reduction) => Boolean(reduction.points?.some(point =>
 /** @param {API.EventStatus} status @param {API.Reduction} reduction */
 function powerTiles({ event, at_risk_kw }, reduction) {
   return [
-    tile('Asked', mw(event.asked_kw), perHome(event.call.ask_kw_per_home)),
+    event.shed ? tile('Asked', 'all', 'that can be shed') : tile('Asked', mw(event.asked_kw), perHome(event.call.ask_kw_per_home)),
     tile('Admitted', mw(event.admitted_kw), perHome(event.admitted_kw_per_home)),
     isMeasured(event, reduction)
       ? tile('Delivered', mw(reduction.mean_kw), `worst ${mw(reduction.firm_kw)}`, reduction.mean_kw < promisedShare * event.admitted_kw ? 'warning' : 'active')

@@ -28,10 +28,10 @@ export async function overview() {
     panel('Latest events', '', table(events.slice(0, mostEvents), {
       Event: event => link(`/events/${event.id}`, eventName(event)),
       State: eventBadges,
-      Scope: event => h('span.prose', {}, scopeName(event.call.scope)),
+      Scope: event => h('span.prose', {}, event.shed ?? scopeName(event.call.scope)),
       Cut: event => `${moment(event.call.start)} to ${clock(event.end)}`,
       '#Homes': event => number(event.homes),
-      '#Asked': event => mw(event.asked_kw),
+      '#Asked': event => (event.shed ? 'all' : mw(event.asked_kw)),
       '#Admitted': event => mw(event.admitted_kw),
       'Called by': event => event.called_by,
     }, status.homes ? 'No event has been called.' : ['No homes are enrolled. Load them with ', h('code', {}, 'rebound fleet import'), '.'])),
