@@ -12,8 +12,11 @@ import (
 	"go.yaml.in/yaml/v3"
 )
 
-// maxValues bounds the values read from one file, which aliases could otherwise multiply.
-const maxValues = 1_000_000
+// These bound the work of reading one file, which aliases could otherwise multiply.
+const (
+	maxValues = 1_000_000
+	maxMerges = 16
+)
 
 // Error says what is wrong with a scenario, and on which line, if one is to blame.
 type Error struct {
@@ -47,6 +50,7 @@ type value struct {
 	path     string
 	least    float64
 	greatest float64
+	merges   int // how many "<<" led here
 }
 
 // selfDecoder is a type with a form of its own in the file.
@@ -57,7 +61,7 @@ func (d *decoder) value(node *yaml.Node, path string) value {
 	if node.Kind == yaml.AliasNode {
 		node = node.Alias
 	}
-	return value{node, d, path, math.Inf(-1), math.Inf(1)}
+	return value{node, d, path, math.Inf(-1), math.Inf(1), 0}
 }
 
 // errorAt blames the line of path, or of its nearest parent that the file names.
@@ -109,8 +113,8 @@ func (v value) entries() ([]entry, error) {
 			continue
 		}
 		base := v.decoder.value(pair[1], v.path).within(v.least, v.greatest)
-		if base.Line > key.Line || base.Node == v.Node || v.decoder.values > maxValues {
-			return nil, v.errorf("<< must name an earlier mapping")
+		if base.merges = v.merges + 1; base.merges > maxMerges {
+			return nil, v.errorf("<< goes round in a circle, or more than %d deep", maxMerges)
 		}
 		var err error
 		if merged, err = base.entries(); err != nil {

@@ -76,7 +76,8 @@ func TestErrorsNameTheLine(t *testing.T) {
 		"timeline: [{at: d1 17:00, do: kill_servers, which: {pick: oldest}}]":           "not one of",
 		"timeline: [{at: d1 17:00, do: extend_event, event: E1, operator: someone}]":    `"by_min" is missing`,
 		"weather: {outdoor_c_by_zone: {default: {csv: missing.csv, from: 2018-01-06}}}": "missing.csv",
-		"home_types: &types {loop: {<<: *types}}":                                       "",
+		"home_types: &types {loop: {<<: *types}}":                                       "unknown key",
+		"home_types: {a: &a {<<: {<<: *a}}}":                                            "circle",
 	} {
 		_, err := Parse([]byte(oneFeeder+text), t.TempDir(), Options{})
 		if fault, ok := errors.AsType[*Error](err); !ok || fault.Line != 3 || !strings.Contains(err.Error(), want) {

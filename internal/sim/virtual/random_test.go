@@ -12,7 +12,9 @@ import (
 // randomGrid and randomSteps are templates: <3..9> is a number in that range, and <a|b> is one of the words.
 const randomGrid = `
 run: {start: d1 16:00, end: d2 02:00, servers: <3|5>}
-weather: {forecast_too_warm_by_c: <-2..3>}
+weather:
+  outdoor_c_by_zone: {default: [{at: d1 14:00, c: <-18..12>}, {at: d2 02:00, c: <-24..6>}]}
+  forecast_too_warm_by_c: <-2..3>
 grid:
   limit_x_nameplate: <1.0|1.3>
   pct_of_homes_on_wrong_transformer: <0|0|10>
@@ -23,7 +25,16 @@ grid:
   - {name: quarry, region: west, home_mix: electric, cellular_pct: 80, unreachable_pct_at_any_time: <5..25>,
      transformers: [{count: 2, kva: 75, homes_each: <10..21>}]}
   - {name: meadow, home_mix: new_build, transformers: [{count: 2, kva: 50, homes_each: <8..20>}]}
-device_clocks: {outliers: {pct_of_devices: <0|5>, offset_s: {uniform: [-400, 400]}}}
+home_types:
+  heat_pump_battery: {battery_may_export: <true|false>, battery_kwh: <5..20>}
+  heat_pump: {heat_pump_kw: {uniform: [2, <3..6>]}, compressor_min_on_s: <0|300|900>, compressor_min_off_s: <0|300|600>}
+home_model:
+  heat_capacity_kwh_per_c: {uniform: [<1..4>, <4..10>]}
+  deadband_total_c: <0.5|1|1|2>
+  comfort_floor_c_below_setpoint: <1|2.5|2.5|4>
+  uncontrolled_ev: {pct_of_homes: <0|0|20>, kw: 7, kwh: 15, starts_between: [d1 17:00, d1 22:00]}
+links: {report_interval_s: <10|10|30>}
+device_clocks: {drift_ppm: {uniform: [-<20..300>, <20..300>]}, outliers: {pct_of_devices: <0|5>, offset_s: {uniform: [-400, 400]}}}
 residents: {override_pct_per_event_hour: <2..12>}
 timeline:
 `
