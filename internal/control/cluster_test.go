@@ -186,7 +186,15 @@ func (c *cluster) request(request control.Request, answer func(owner.Reply)) {
 	c.serve(s)
 }
 
+// hear has every device report, since nothing is promised for one that never has.
+func (c *cluster) hear(s *testShard) {
+	for slot := range grid.Slot(len(s.state.Devices)) {
+		s.owner.Report(c.now, slot, &protocol.Report{Sequence: 1, Power: protocol.Watts(slot % 2 * 3000), Indoor: 2050, Setpoint: 2050})
+	}
+}
+
 func (c *cluster) serve(s *testShard) {
+	c.hear(s)
 	for s.owner.Tick(c.now) {
 	}
 	effects, term, open := s.owner.Take(), s.term, s.open

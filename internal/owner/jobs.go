@@ -154,8 +154,8 @@ func (o *Owner) preview(order *shard.Order) func() (bool, *Reply) {
 
 func (s *section) preview(order *shard.Order, total *Offer) {
 	o, offer := s.owner, s.offer(order)
-	_, homes := s.order(order)
-	total.Homes += homes
+	asked, homes := s.order(order)
+	total.addHomes(homes, asked.Ask, offer.Firm)
 	total.Limits = o.appendLimits(total.Limits, s.limits(&offer))
 	if e := o.state.Event(order.Event); e != nil && e.Stage == shard.Released {
 		total.Moving += offer.Firm

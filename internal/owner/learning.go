@@ -35,7 +35,7 @@ func (o *Owner) upkeep() {
 	}
 	if !o.suspect && o.elapsed(o.sweptAt, sweepEvery) && len(o.state.Transformers) > 0 {
 		o.sweptAt = o.now
-		o.propose(&shard.Sweep{}, nil)
+		o.propose(&shard.Sweep{ReportGap: o.reportGap}, nil)
 	}
 }
 

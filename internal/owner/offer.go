@@ -1,6 +1,7 @@
 package owner
 
 import (
+	"cmp"
 	"slices"
 
 	"northmere.example/rebound/internal/grid"
@@ -14,14 +15,10 @@ func (o *Owner) reserved(order *shard.Order) *Offer {
 	offer, e := new(Offer), o.state.Event(order.Event)
 	for _, s := range o.covered(order) {
 		asked, homes := s.order(order)
-		offer.Homes += homes
-		if share := e.Share(s.index); share != nil {
-			if share.Firm >= asked.Ask-asked.Ask/100 {
-				offer.RoomyHomes += homes
-			}
-			offer.Firm += share.Firm
-			offer.Limits = o.appendLimits(offer.Limits, share.Limits)
-		}
+		share := cmp.Or(e.Share(s.index), new(shard.Share))
+		offer.addHomes(homes, asked.Ask, share.Firm)
+		offer.Firm += share.Firm
+		offer.Limits = o.appendLimits(offer.Limits, share.Limits)
 		for _, t := range s.members {
 			offer.PlannedHomes += o.countHomes(t, func(slot grid.Slot) bool {
 				account := o.state.Account(slot)
@@ -31,6 +28,13 @@ func (o *Owner) reserved(order *shard.Order) *Offer {
 		}
 	}
 	return offer
+}
+
+// addHomes counts the homes of a section that was asked for so much, and gives so much.
+func (offer *Offer) addHomes(homes int, asked, firm protocol.Watts) {
+	if offer.Homes += homes; firm >= asked-asked/100 {
+		offer.RoomyHomes += homes
+	}
 }
 
 // progress says how much of what is promised to an event rests on plans that

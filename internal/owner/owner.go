@@ -18,6 +18,7 @@ package owner
 
 import (
 	"errors"
+	"slices"
 
 	"northmere.example/rebound/internal/forecast"
 	"northmere.example/rebound/internal/grid"
@@ -52,6 +53,11 @@ type Owner struct {
 	proposed       uint64
 	survey         survey
 	draft          ledger.Draft
+
+	// reportGap is the usual time between a device's reports.
+	reportGap protocol.Millis
+	// inheritedReports says that the saved models have heard from some device.
+	inheritedReports bool
 
 	secondAt, learnedAt, sweptAt protocol.Instant
 	minute                       protocol.Minute
@@ -93,7 +99,7 @@ var errDropped = errors.New("the log did not take the command")
 // New takes over a shard in the given term.
 func New(state *shard.State, term uint64, now protocol.Instant) *Owner {
 	o := &Owner{state: state, epoch: term, started: now, now: now, sweptAt: now.Add(firstHearing - sweepEvery), models: forecast.New()}
-	o.book = settle.New(o.models)
+	o.book, o.reportGap = settle.New(o.models), max(state.ReportGap, usualReportGap)
 	o.setWeather()
 	all := shard.Result{Transformers: make([]int32, len(state.Transformers)), Devices: make([]grid.Slot, len(state.Devices))}
 	for i := range all.Transformers {
@@ -105,6 +111,7 @@ func New(state *shard.State, term uint64, now protocol.Instant) *Owner {
 	o.followFleet(&all)
 	o.followDevices(all.Devices)
 	o.restoreLearning()
+	o.inheritedReports = slices.ContainsFunc(all.Devices, func(slot grid.Slot) bool { return o.models.Latest(slot).Heard != 0 })
 	o.followEvents()
 	return o
 }

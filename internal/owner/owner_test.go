@@ -257,6 +257,32 @@ func TestEventStatusCountsHomes(t *testing.T) {
 	}
 }
 
+func TestSilenceFollowsTheUsualReportInterval(t *testing.T) {
+	r := newRig(t, 1, 20)
+	for step := range 60 {
+		for i, h := range r.homes {
+			if h.mute = i%5 != step%5; !h.mute {
+				r.report(h)
+			}
+			h.mute = true
+		}
+		r.run(1)
+	}
+	if reporting := r.view(owner.Query{Status: true}).Status.Reporting; reporting != 20 {
+		t.Errorf("%d of 20 devices that report every five minutes count as reporting", reporting)
+	}
+}
+
+func TestNothingIsPromisedForDevicesThatNeverReported(t *testing.T) {
+	r := newRig(t, 1, 20)
+	r.follower.Sections[0].Models, r.state.Sections[0].Models = nil, nil
+	r.failOver()
+	order := r.order(1)
+	if offer := r.ask(owner.Request{Preview: &order}).Offer; offer.Firm != 0 {
+		t.Errorf("%d W is on offer", offer.Firm)
+	}
+}
+
 func TestUnenrolledHomeStaysChargedUntilItsPlanEnds(t *testing.T) {
 	r := newRig(t, 1, 20)
 	r.call(1)

@@ -11,8 +11,6 @@ import (
 )
 
 const (
-	// silentAfter is how long a device may go unheard before plans stop counting on it.
-	silentAfter = protocol.OneMinute
 	// notesAnHour bounds what one device can add to the record. The rest wait on the device.
 	notesAnHour = 240
 	// unseen is a version that no honest report names.
@@ -56,8 +54,12 @@ func (o *Owner) Report(now protocol.Instant, slot grid.Slot, r *protocol.Report)
 	}
 	o.stats.Reports++
 	c := &o.contacts[slot]
-	if now.Sub(max(c.heard, o.started)) >= silentAfter {
+	gap := now.Sub(c.heard)
+	if gap >= o.silentAfter() {
 		o.touch(o.state.Devices[slot].Transformer)
+	}
+	if c.heard != 0 && c.offered == nil {
+		o.noteGap(gap)
 	}
 	c.heard = now
 	if o.suspect && r.At != 0 {
@@ -205,9 +207,4 @@ func (o *Owner) forgetCredential(slots []grid.Slot, reset bool) {
 func (o *Owner) forgetful(slot grid.Slot) bool {
 	c := &o.contacts[slot]
 	return c.behindSince != 0 && c.heard.Sub(c.behindSince) > 5*protocol.OneMinute && o.state.Account(slot) != nil
-}
-
-// silent reports whether a device is known to be out of touch. A new owner gives each one time to be heard.
-func (o *Owner) silent(slot grid.Slot) bool {
-	return o.now.Sub(max(o.contacts[slot].heard, o.started)) >= silentAfter
 }

@@ -48,7 +48,7 @@ type Reply struct {
 type Offer struct {
 	// Homes counts the enrolled homes in scope, and PlannedHomes those that get a new plan.
 	Homes, PlannedHomes int
-	// RoomyHomes, in a reservation, counts the homes of the sections that give all they were asked for, and so might give more.
+	// RoomyHomes counts the homes of the sections that give all they were asked for, and so might give more.
 	RoomyHomes int
 	// Firm is the reduction promised for every 15 minutes. After a revision, it is
 	// what is booked so far, and Moving is what should follow as restart slots move.

@@ -78,7 +78,11 @@ func (o *Owner) describe(index int32, outlook *forecast.Outlook, expected *forec
 func estimatedLoad(outlook *forecast.Outlook, t *forecast.Transformer, now protocol.Minute) protocol.Watts {
 	load := t.Other[outlook.Block(now)]
 	for i := range t.Heaters {
-		load += t.Heaters[i].Power
+		if h := &t.Heaters[i]; h.Heard == 0 {
+			load += h.Normal(now)
+		} else {
+			load += h.Power
+		}
 	}
 	for i := range t.Batteries {
 		load += t.Batteries[i].Power

@@ -315,7 +315,7 @@ func TestEveryChangeSurvivesEncoding(t *testing.T) {
 	for _, change := range []shard.Change{
 		book, &shard.Release{Order: order}, &shard.Revise{Order: order}, &shard.Abort{Event: 1}, &shard.Unenrol{Home: "a"},
 		&shard.MoveOut{Home: "a"}, &shard.MoveIn{Home: grid.Home{ID: "a"}, Handover: []byte{1}}, &shard.Revoke{Device: "a", Serial: 1, Reset: true},
-		&shard.Freeze{Frozen: true}, &shard.Retain{Days: 1}, &shard.Restore{Generation: 1}, &shard.Fence{Slots: []grid.Slot{1}}, &shard.Sweep{},
+		&shard.Freeze{Frozen: true}, &shard.Retain{Days: 1}, &shard.Restore{Generation: 1}, &shard.Fence{Slots: []grid.Slot{1}}, &shard.Sweep{ReportGap: 1},
 		&shard.Unreserve{Event: 1, AskPerHome: 2},
 		&shard.FreeHome{Home: "a", Action: record.Action{Operator: "b", RequestID: "c", Reason: "d"}},
 		&shard.Learn{Section: 1, Models: []byte{2}, Totals: []byte{3}, Finals: []shard.Final{{Event: 4, Figures: []byte{5}}}},

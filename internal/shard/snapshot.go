@@ -11,6 +11,7 @@ func (s *State) Code(c *wire.Codec) {
 	wire.Bool(c, &s.Frozen)
 	wire.Int(c, &s.Clock)
 	wire.Int(c, &s.Sequence)
+	wire.Int(c, &s.ReportGap)
 	wire.Int(c, &s.FirstDay)
 	wire.Int(c, &s.LastDay)
 	wire.Int(c, &s.RetentionDays)

@@ -29,6 +29,8 @@ type State struct {
 	Clock protocol.Instant
 	// Sequence is that of the last change from the control group.
 	Sequence uint64
+	// ReportGap is the usual time between a device's reports, as an owner last saw it.
+	ReportGap protocol.Millis
 	// FirstDay and LastDay bound the record. RetentionDays of zero keeps it for ever.
 	FirstDay, LastDay record.Day
 	RetentionDays     int32

@@ -88,9 +88,13 @@ func (r *Retain) apply(a *applier) error {
 
 // Sweep forgets what has ended: plans, devices that have left, and the record
 // past its retention. It frees no charge that time had not freed already.
-type Sweep struct{}
+type Sweep struct {
+	// ReportGap is kept for the next owner.
+	ReportGap protocol.Millis
+}
 
-func (*Sweep) apply(a *applier) error {
+func (s *Sweep) apply(a *applier) error {
+	a.ReportGap = s.ReportGap
 	// Going by the earlier of two commands' times, one wild clock reading erases nothing.
 	at := min(a.at, a.Clock)
 	for i := range a.Transformers {
@@ -179,4 +183,4 @@ func (l *Learn) Code(c *wire.Codec) {
 func (r *Retain) Code(c *wire.Codec) { wire.Int(c, &r.Days) }
 
 // Code implements wire.Coder.
-func (*Sweep) Code(*wire.Codec) {}
+func (s *Sweep) Code(c *wire.Codec) { wire.Int(c, &s.ReportGap) }

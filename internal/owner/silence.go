@@ -1,0 +1,36 @@
+package owner
+
+import (
+	"northmere.example/rebound/internal/grid"
+	"northmere.example/rebound/protocol"
+)
+
+const (
+	usualReportGap   = 10 * protocol.Second
+	longestReportGap = 15 * protocol.OneMinute
+)
+
+// noteGap follows the median time between one device's reports, by stepping a little towards each sample.
+func (o *Owner) noteGap(gap protocol.Millis) {
+	if step := o.reportGap / 32; gap > o.reportGap {
+		o.reportGap = min(o.reportGap+step, longestReportGap)
+	} else {
+		o.reportGap = max(o.reportGap-step, usualReportGap)
+	}
+}
+
+// silentAfter returns how long a device may go unheard before plans stop counting on it.
+func (o *Owner) silentAfter() protocol.Millis { return max(protocol.OneMinute, 3*o.reportGap) }
+
+// silent reports whether a device is known to be out of touch. A new owner gives
+// each one time to be heard, but less to one that no earlier owner heard either,
+// and none if nothing in the shard has ever reported.
+func (o *Owner) silent(slot grid.Slot) bool {
+	if heard := o.contacts[slot].heard; heard != 0 {
+		return o.now.Sub(heard) >= o.silentAfter()
+	}
+	if o.models.Latest(slot).Heard != 0 {
+		return o.now.Sub(o.started) >= o.silentAfter()
+	}
+	return !o.inheritedReports || o.now.Sub(o.started) >= firstHearing
+}
