@@ -105,7 +105,10 @@ type cluster struct {
 
 func newCluster(t testing.TB, founders, groups int) *cluster {
 	t.Helper()
-	ctx, cancel := context.WithTimeout(context.Background(), patience)
+	ctx, cancel := context.WithCancel(context.Background())
+	if _, isTest := t.(*testing.T); isTest {
+		time.AfterFunc(patience, cancel)
+	}
 	c := &cluster{t: t, ctx: ctx, groups: groups, credentials: issue(t), acknowledged: map[replica.GroupID][]string{}}
 	for range founders {
 		s := c.add()

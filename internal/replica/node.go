@@ -28,6 +28,7 @@ type Node struct {
 	// started is closed once the node has an identity, and with it appliers and a core.
 	started  chan struct{}
 	appliers []*core.Applier
+	queues   []*taskQueue // by group, like appliers
 	picture  atomic.Pointer[picture]
 	cluster  atomic.Uint64
 	// caller is the address of a server that has called this one while its disk was empty.
@@ -57,11 +58,12 @@ func Open(config Config) (_ *Node, err error) {
 	}
 	n := &Node{config: config, inbox: make(chan func(*core.Core), inboxDepth), started: make(chan struct{})}
 	n.picture.Store(&picture{changed: make(chan struct{})})
+	n.ctx, n.stop = context.WithCancelCause(context.Background())
 	c, err := n.openDisk()
 	if err != nil {
+		n.stop(err)
 		return nil, explain(config.Dir, err)
 	}
-	n.ctx, n.stop = context.WithCancelCause(context.Background())
 	n.closing = sync.OnceValue(n.close)
 	n.transport = peer.New(peer.Config{
 		Listener: config.Listener, ServerTLS: config.ServerTLS, ClientTLS: config.ClientTLS,
@@ -92,7 +94,8 @@ func (n *Node) openDisk() (c *core.Core, err error) {
 	if err := n.checkRoom(); err != nil {
 		return nil, err
 	}
-	if n.database, err = store.OpenPebble(n.config.FS, n.config.Dir, n.config.Log); err != nil {
+	damaged := func(err error) { n.stop(explain(n.config.Dir, err)) }
+	if n.database, err = store.OpenPebble(n.config.FS, n.config.Dir, n.config.Log, damaged); err != nil {
 		return nil, err
 	}
 	n.disk = store.New(n.database)
@@ -125,6 +128,9 @@ func (n *Node) startCore(identity store.Identity) (*core.Core, error) {
 		return nil, err
 	}
 	n.appliers = appliers
+	for range appliers {
+		n.queues = append(n.queues, &taskQueue{wake: make(chan struct{}, 1)})
+	}
 	n.cluster.Store(identity.Cluster)
 	n.publish(c, true)
 	close(n.started)
@@ -232,6 +238,9 @@ func (n *Node) Submit(group GroupID, term uint64, data []byte, done func(result 
 
 // Propose is Submit in any term, waiting for the result. If ctx ends first the outcome is unknown.
 func (n *Node) Propose(ctx context.Context, group GroupID, data []byte) (any, error) {
+	if err := n.admit(group); err != nil {
+		return nil, err
+	}
 	return request(ctx, n, func(c *core.Core, reply func(any, error)) { c.Propose(group, 0, data, reply) })
 }
 
@@ -239,10 +248,24 @@ func (n *Node) Propose(ctx context.Context, group GroupID, data []byte) (any, er
 // group before the call. It works on followers too, but not from within the
 // group's own state machine.
 func (n *Node) Barrier(ctx context.Context, group GroupID) error {
+	if err := n.admit(group); err != nil {
+		return err
+	}
 	_, err := request(ctx, n, func(c *core.Core, reply func(any, error)) {
 		c.Barrier(group, func(err error) { reply(nil, err) })
 	})
 	return err
+}
+
+// admit refuses a request whose answer would join too long a queue for a slow state machine.
+func (n *Node) admit(group GroupID) error {
+	if err := n.usable(); err != nil {
+		return err
+	}
+	if n.queues[group].length() >= maxTasks {
+		return ErrBusy
+	}
+	return nil
 }
 
 // Scan visits a group's rows in [from, until), in order and as of one moment,

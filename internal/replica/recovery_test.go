@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"errors"
 	"fmt"
+	"io"
 	"os"
 	"path/filepath"
 	"slices"
@@ -146,6 +147,57 @@ func TestAFullDiskStopsOnlyItsServer(t *testing.T) {
 	c.write(2)
 	c.start(s)
 	c.verify()
+}
+
+// Whichever file is hit, the server either says that it is damaged or makes up the loss from its peers.
+func TestADamagedDiskIsNeverBelieved(t *testing.T) {
+	c := startCluster(t, 3, 2)
+	s := c.servers[0]
+	c.write(10)
+	c.stop(s)
+	c.start(s) // which moves the first writes from the write-ahead log to a table
+	c.write(10)
+	c.verify()
+	c.stop(s)
+	sound := s.fs
+	files, err := sound.List("data")
+	check(t, err)
+	refusals := 0
+	for _, name := range files {
+		if s.fs = sound.CrashClone(vfs.CrashCloneCfg{}); !flipMiddleByte(t, s.fs, "data/"+name) {
+			continue
+		}
+		err := c.open(s)
+		if err == nil {
+			c.await("a verdict", func() bool { return s.Err() != nil || s.Status().Ready })
+			if err = s.Err(); err == nil {
+				c.verify()
+			}
+			c.stop(s)
+		}
+		if t.Log(name, err); err != nil {
+			if refusals++; !errors.Is(err, replica.ErrDamaged) || !strings.Contains(err.Error(), "move this directory aside") {
+				t.Errorf("damage to %s gave %v", name, err)
+			}
+		}
+	}
+	if refusals == 0 {
+		t.Error("no damage was noticed")
+	}
+}
+
+func flipMiddleByte(t *testing.T, fs vfs.FS, path string) bool {
+	file, err := fs.OpenReadWrite(path, vfs.WriteCategoryUnspecified)
+	check(t, err)
+	defer file.Close()
+	contents, err := io.ReadAll(file)
+	check(t, err)
+	if len(contents) == 0 {
+		return false
+	}
+	_, err = file.WriteAt([]byte{^contents[len(contents)/2]}, int64(len(contents)/2))
+	check(t, err)
+	return true
 }
 
 func TestADiskMustMatchItsServer(t *testing.T) {

@@ -14,6 +14,7 @@ import (
 const (
 	// inputsPerRound is how many inputs may share one batch of envelopes.
 	inputsPerRound = 256
+	maxTasks       = 1 << 14
 	// reserveBytes must stay free, for the database to finish the writes it has begun.
 	reserveBytes   = 256 << 20
 	diskCheckEvery = 250 * time.Millisecond
@@ -27,15 +28,13 @@ func (n *Node) run(c *core.Core) error {
 			return err
 		}
 		if c, err = n.startCore(identity); err != nil {
-			return err
+			return explain(n.config.Dir, err)
 		}
 	}
 	writes := make(chan *core.Write, 1) // the core has one write out at a time
 	n.spawn(func() error { return n.keepWriting(writes) })
-	queues := make([]*taskQueue, len(n.appliers))
 	for group, applier := range n.appliers {
-		queues[group] = &taskQueue{wake: make(chan struct{}, 1)}
-		n.spawn(func() error { return n.keepApplying(applier, queues[group]) })
+		n.spawn(func() error { return n.keepApplying(applier, n.queues[group]) })
 	}
 	ticker := time.NewTicker(core.TickInterval)
 	defer ticker.Stop()
@@ -54,7 +53,7 @@ func (n *Node) run(c *core.Core) error {
 		case <-n.Done():
 			return nil
 		}
-		if err := n.dispatch(c, writes, queues); err != nil {
+		if err := n.dispatch(c, writes); err != nil {
 			return err
 		}
 	}
@@ -66,7 +65,7 @@ func (n *Node) drainInbox(c *core.Core) {
 	}
 }
 
-func (n *Node) dispatch(c *core.Core, writes chan<- *core.Write, queues []*taskQueue) error {
+func (n *Node) dispatch(c *core.Core, writes chan<- *core.Write) error {
 	effects := c.Effects()
 	if effects.Changed {
 		n.publish(c, true) // before a state machine hears that it leads
@@ -78,7 +77,7 @@ func (n *Node) dispatch(c *core.Core, writes chan<- *core.Write, queues []*taskQ
 		n.transport.Send(out)
 	}
 	for _, task := range effects.Tasks {
-		queues[task.Group].push(task)
+		n.queues[task.Group].push(task)
 	}
 	if effects.Dismissed {
 		return ErrRemoved
@@ -104,8 +103,7 @@ func (n *Node) keepWriting(writes <-chan *core.Write) error {
 	}
 }
 
-// taskQueue holds a group's tasks. The core bounds the entries, proposals and
-// barriers that it has outstanding, and with them the queue.
+// taskQueue holds a group's tasks. The core bounds the entries in it, and Node.admit the answers.
 type taskQueue struct {
 	mu    sync.Mutex
 	tasks []core.Task
@@ -120,6 +118,12 @@ func (q *taskQueue) push(task core.Task) {
 	case q.wake <- struct{}{}:
 	default:
 	}
+}
+
+func (q *taskQueue) length() int {
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	return len(q.tasks)
 }
 
 func (q *taskQueue) takeAll() (tasks []core.Task) {

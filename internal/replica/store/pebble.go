@@ -7,17 +7,25 @@ import (
 	"os"
 
 	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/record"
 	"github.com/cockroachdb/pebble/v2/vfs"
 )
 
 // Pebble is the KV of a real server.
-type Pebble struct{ db *pebble.DB }
+type Pebble struct {
+	db    *pebble.DB
+	marks marks
+}
 
-// OpenPebble opens or creates the database in dir.
-func OpenPebble(fs vfs.FS, dir string, log *slog.Logger) (*Pebble, error) {
+// OpenPebble opens or creates the database in dir. Damage to data at rest shows
+// only when it is read, which may be by a compaction; damaged is told then.
+func OpenPebble(fs vfs.FS, dir string, log *slog.Logger, damaged func(error)) (*Pebble, error) {
 	db, err := pebble.Open(dir, &pebble.Options{
 		FS:     fs,
 		Logger: pebbleLogger{log},
+		EventListener: &pebble.EventListener{DataCorruption: func(info pebble.DataCorruptionInfo) {
+			damaged(fmt.Errorf("%w: in %s", ErrDamaged, info.Path))
+		}},
 		// Older formats take damage in the middle of the write-ahead log for its end.
 		FormatMajorVersion: pebble.FormatTableFormatV6,
 		CacheSize:          64 << 20,
@@ -26,28 +34,38 @@ func OpenPebble(fs vfs.FS, dir string, log *slog.Logger) (*Pebble, error) {
 		MemTableStopWritesThreshold: 8,
 		L0StopWritesThreshold:       1000,
 	})
-	if pebble.IsCorruptionError(err) {
-		return nil, fmt.Errorf("%w: %w", ErrDamaged, err)
-	} else if err != nil {
-		return nil, err
+	if err != nil {
+		return nil, classify(err)
 	}
-	// A new database's first write-ahead log predates the format. Flushing starts another.
-	if err := db.Flush(); err != nil {
+	p := &Pebble{db: db}
+	if err = p.marks.verify(p); err == nil {
+		// A new database's first write-ahead log predates the format. Flushing starts another.
+		err = db.Flush()
+	}
+	if err != nil {
 		return nil, errors.Join(err, db.Close())
 	}
-	return &Pebble{db: db}, nil
+	return p, nil
+}
+
+func classify(err error) error {
+	if pebble.IsCorruptionError(err) || errors.Is(err, record.ErrInvalidChunk) || errors.Is(err, os.ErrNotExist) {
+		return fmt.Errorf("%w: %w", ErrDamaged, err)
+	}
+	return err
 }
 
 // Close closes the database. Every View must have been closed.
 func (p *Pebble) Close() error { return p.db.Close() }
 
 // NewBatch implements KV.
-func (p *Pebble) NewBatch() Batch { return &pebbleBatch{batch: p.db.NewBatch()} }
+func (p *Pebble) NewBatch() Batch { return &pebbleBatch{owner: p, batch: p.db.NewBatch()} }
 
 // View implements KV.
 func (p *Pebble) View() View { return pebbleView{p.db.NewSnapshot()} }
 
 type pebbleBatch struct {
+	owner *Pebble
 	batch *pebble.Batch
 	err   error
 }
@@ -62,8 +80,8 @@ func (b *pebbleBatch) DeleteRange(from, until []byte) {
 
 func (b *pebbleBatch) Commit(sync bool) error {
 	defer b.batch.Close()
-	if b.err != nil {
-		return b.err
+	if err := errors.Join(b.err, b.owner.marks.stamp(b.owner.db, b.batch)); err != nil {
+		return err
 	}
 	return b.batch.Commit(&pebble.WriteOptions{Sync: sync})
 }
@@ -80,7 +98,7 @@ func (v pebbleView) Scan(from, until []byte, visit func(key, value []byte) bool)
 			break
 		}
 	}
-	return iterator.Close() // reports any error met on the way
+	return classify(iterator.Close()) // reports any error met on the way
 }
 
 func (v pebbleView) Close() { v.snapshot.Close() }

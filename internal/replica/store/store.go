@@ -8,6 +8,7 @@
 //	"l" group index              log entry
 //	"c" group                    Checkpoint
 //	"r" group generation key     row written by the state machine
+//	"m" number, "n"              marks, by which Pebble is checked for holes
 //
 // All writes go through one write-ahead log, so a crash keeps a prefix of them.
 // Two things rest on that: rows need no sync, because the checkpoint that stops

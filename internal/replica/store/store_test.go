@@ -1,0 +1,181 @@
+package store
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"log/slog"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	pb "go.etcd.io/raft/v3/raftpb"
+)
+
+func open(t *testing.T) *Store {
+	db, err := OpenPebble(vfs.NewMem(), "data", slog.New(slog.DiscardHandler), func(err error) { t.Error(err) })
+	must(t, err)
+	t.Cleanup(func() { must(t, db.Close()) })
+	return New(db)
+}
+
+func must(t *testing.T, err error) {
+	t.Helper()
+	if err != nil {
+		t.Fatal(err)
+	}
+}
+
+func entries(term, from, through uint64) (list []*pb.Entry) {
+	for index := from; index <= through; index++ {
+		list = append(list, &pb.Entry{Term: new(term), Index: new(index)})
+	}
+	return list
+}
+
+func keys(t *testing.T, table Table, from, until string) (found []string) {
+	view := table.View()
+	defer view.Close()
+	must(t, view.Scan([]byte(from), []byte(until), func(key, _ []byte) bool {
+		found = append(found, string(key))
+		return true
+	}))
+	return found
+}
+
+func TestLogIsCutAndTruncated(t *testing.T) {
+	s := open(t)
+	must(t, s.Write([]Change{
+		Install(1, &Checkpoint{Position: Position{1, 1}}),
+		{Group: 1, Entries: entries(1, 2, 9)},
+		{Group: 2, Entries: entries(1, 1, 3)},
+		{Group: 1, CutFrom: 6, Entries: entries(2, 6, 7)},
+		{Group: 1, Checkpoint: &Checkpoint{Position: Position{1, 5}}, Base: &Position{1, 3}},
+	}, true))
+	saved, err := s.Load(1)
+	must(t, err)
+	if len(saved.Entries) != 4 || saved.Last() != (Position{2, 7}) || saved.Hard.Commit != 5 {
+		t.Errorf("loaded %d entries to %v, committed to %d", len(saved.Entries), saved.Last(), saved.Hard.Commit)
+	}
+	if neighbour, err := s.Load(2); err != nil || len(neighbour.Entries) != 3 {
+		t.Errorf("the next group has %v, %v", neighbour, err)
+	}
+}
+
+func TestAnImpossibleLogIsDamage(t *testing.T) {
+	for name, change := range map[string]Change{
+		"a gap":                 {Entries: slices.Concat(entries(1, 1, 2), entries(1, 4, 5))},
+		"a commit past its end": {Entries: entries(1, 1, 2), Hard: &HardState{Term: 1, Commit: 3}},
+	} {
+		s := open(t)
+		must(t, s.Write([]Change{change}, true))
+		if _, err := s.Load(0); !errors.Is(err, ErrDamaged) {
+			t.Errorf("a log with %s gave %v", name, err)
+		}
+	}
+}
+
+func TestAnotherFormatIsRefused(t *testing.T) {
+	s := open(t)
+	must(t, s.Create(Identity{Server: 1}, nil))
+	batch := s.kv.NewBatch()
+	put(batch, []byte{tagVersion}, new(number(FormatVersion+1)))
+	must(t, batch.Commit(true))
+	if _, err := s.Identity(); !errors.Is(err, ErrFormat) {
+		t.Errorf("got %v", err)
+	}
+}
+
+// Damage anywhere in the manifest must never leave later writes standing on earlier ones that are gone.
+func TestAHoleInHistoryIsDamage(t *testing.T) {
+	sound := vfs.NewCrashableMem()
+	db, err := OpenPebble(sound, "data", slog.New(slog.DiscardHandler), func(error) {})
+	must(t, err)
+	for _, key := range []string{"a", "b", "c"} {
+		must(t, db.db.Flush())
+		rows := New(db).Table(0, 0).NewRows()
+		rows.Put([]byte(key), make([]byte, markEvery))
+		must(t, rows.Flush())
+	}
+	must(t, db.Close())
+
+	holes := 0
+	for at := int64(0); ; at += 7 {
+		fs := sound.CrashClone(vfs.CrashCloneCfg{})
+		manifest, err := fs.OpenReadWrite("data/MANIFEST-000001", vfs.WriteCategoryUnspecified)
+		must(t, err)
+		var b [1]byte
+		if _, err := manifest.ReadAt(b[:], at); err != nil {
+			break
+		}
+		_, err = manifest.WriteAt([]byte{^b[0]}, at)
+		must(t, errors.Join(err, manifest.Close()))
+		if db, err = OpenPebble(fs, "data", slog.New(slog.DiscardHandler), func(error) {}); err != nil {
+			if strings.Contains(err.Error(), "earlier writes are gone") {
+				holes++
+			}
+			continue
+		}
+		if got := strings.Join(keys(t, New(db).Table(0, 0), "", ""), ""); !strings.HasPrefix("abc", got) {
+			t.Errorf("damage at byte %d left rows %q", at, got)
+		}
+		must(t, db.Close())
+	}
+	if t.Log(holes, "holes"); holes == 0 {
+		t.Error("no damage made a hole, so nothing was tested")
+	}
+}
+
+func TestRowsStayInTheirTable(t *testing.T) {
+	s := open(t)
+	for _, table := range []Table{s.Table(1, 0), s.Table(1, 1), s.Table(2, 0)} {
+		rows := table.NewRows()
+		for _, key := range []string{"a", "b", "c", "\xff\xff"} {
+			rows.Put([]byte(key), nil)
+		}
+		must(t, rows.Flush())
+	}
+	rows := s.Table(1, 0).NewRows()
+	rows.DeleteRange([]byte("c"), nil)
+	rows.DeleteRange([]byte("b"), []byte("a"))
+	must(t, rows.Flush())
+	if got := keys(t, s.Table(1, 0), "", ""); !slices.Equal(got, []string{"a", "b"}) {
+		t.Errorf("left %q", got)
+	}
+	if got := keys(t, s.Table(1, 1), "b", ""); len(got) != 3 || len(keys(t, s.Table(2, 0), "", "c")) != 2 {
+		t.Errorf("another table has %q", got)
+	}
+}
+
+func TestAnImageCountsOnlyOnceInstalled(t *testing.T) {
+	const count = 3000 // several chunks
+	from, to := open(t), open(t)
+	rows := from.Table(0, 0).NewRows()
+	for i := range count {
+		rows.Put(fmt.Append(nil, i), make([]byte, 1000))
+	}
+	must(t, rows.Flush())
+	image := Image{Checkpoint: Checkpoint{Position: Position{2, 9}, State: []byte("state")}, Rows: from.Table(0, 0).View()}
+	var stream bytes.Buffer
+	must(t, image.Stream(&stream))
+	image.Rows.Close()
+
+	if _, err := to.Stage(0, bytes.NewReader(stream.Bytes()[:stream.Len()/2])); err == nil {
+		t.Error("half an image was staged")
+	}
+	installed, err := to.Stage(0, bytes.NewReader(stream.Bytes()))
+	must(t, err)
+	abandoned, err := to.Stage(0, &stream)
+	must(t, err)
+	must(t, to.Write([]Change{Install(0, installed)}, true))
+
+	saved, err := to.Load(0)
+	must(t, err)
+	if n := len(keys(t, to.Table(0, saved.Checkpoint.Generation), "", "")); n != count || string(saved.Checkpoint.State) != "state" {
+		t.Errorf("installed %d rows and %q", n, saved.Checkpoint.State)
+	}
+	if n := len(keys(t, to.Table(0, abandoned.Generation), "", "")); n != 0 {
+		t.Errorf("%d abandoned rows are left", n)
+	}
+}
