@@ -48,24 +48,24 @@ func Start(t *testing.T) Town {
 	if err != nil {
 		t.Fatal(err)
 	}
-	started, ended := make(chan *local.Cluster, 1), make(chan error, 1)
+	started, ended := make(chan *local.Cluster, 1), make(chan struct{})
+	var runErr error
 	options := live.Local{
 		Out: t.TempDir(), Progress: io.Discard,
 		Cluster: local.Options{Shards: 2, Env: []string{asProgram + "=1", "GOMAXPROCS=2"}},
 		Started: func(cluster *local.Cluster) { started <- cluster },
 	}
 	go func() {
-		_, _, err := live.RunLocal(t.Context(), world.New(s), options)
-		ended <- err
-		close(ended)
+		defer close(ended)
+		_, _, runErr = live.RunLocal(t.Context(), world.New(s), options)
 	}()
 	t.Cleanup(func() { <-ended })
 
 	var running Town
 	select {
 	case running.Cluster = <-started:
-	case err := <-ended:
-		t.Fatalf("the town did not start: %v", err)
+	case <-ended:
+		t.Fatalf("the town did not start: %v", runErr)
 	}
 	if running.Admin, err = client.New(running.Profile); err != nil {
 		t.Fatal(err)

@@ -21,8 +21,10 @@ export function mw(kw) {
 export const kw = value => `${number(value, 1)} kW`;
 /** @param {number} value */
 export const perHome = value => `${number(value, 2)} kW a home`;
-/** @param {number} part @param {number} whole */
-export const percent = (part, whole) => (whole > 0 ? `${number((100 * part) / whole)}%` : '–');
+/** For what is usually small, even over a whole fleet. @param {number} value kW */
+export const power = value => (value < 1000 ? kw(value) : mw(value));
+/** Rounds down, so that 100% means all. @param {number} part @param {number} whole */
+export const percent = (part, whole) => (whole > 0 ? `${number(Math.floor((100 * part) / whole))}%` : '–');
 /** @param {string} code */
 export const words = code => code.replaceAll('_', ' ');
 

@@ -3,7 +3,7 @@
 import * as api from '../api.js';
 import { legend, timeChart } from '../chart.js';
 import { h } from '../dom.js';
-import { age, clock, length, minuteMs, moment, mw, number, percent, perHome } from '../format.js';
+import { age, clock, length, minuteMs, moment, mw, number, percent, perHome, power } from '../format.js';
 import { now } from '../session.js';
 import { confirmAction, control, empty, facts, field, heading, link, panel, select, table, tile } from '../widgets.js';
 import { alarmPanel, eventBadges, eventName, incomplete, promises, scopeName, transformerTable } from './shared.js';
@@ -26,7 +26,7 @@ export async function event(_, id) {
         control('button.shorten', 'Shorten…', () => move(event, -1)),
         control('button.extend', 'Extend…', () => move(event, 1)),
         control('button.cancel.grave', 'Cancel event…', () => cancel(event))]),
-    h('p.remark', {}, event.reason),
+    h(event.decision === 'refused' ? 'p.problem' : 'p.muted', {}, event.reason),
     incomplete(status.missing_shards || reduction.missing_shards),
     h('div.tiles', {}, powerTiles(status, reduction), homeTiles(status)),
     charts(status, reduction),
@@ -46,7 +46,7 @@ function powerTiles({ event, at_risk_kw }, reduction) {
     isMeasured(event, reduction)
       ? tile('Delivered', mw(reduction.mean_kw), `worst ${mw(reduction.firm_kw)}`, reduction.mean_kw < promisedShare * event.admitted_kw ? 'warning' : 'active')
       : tile('Delivered', '–', 'not measured yet'),
-    tile('At risk', mw(at_risk_kw), 'above headroom', at_risk_kw > 0 ? 'critical' : ''),
+    tile('At risk', power(at_risk_kw), 'above headroom', at_risk_kw > 0 ? 'critical' : ''),
   ];
 }
 
@@ -108,7 +108,7 @@ function historyPanel({ event, moving_kw, recovered_by }) {
       at, by, what: cancel ? 'Cancelled' : `${by_min > 0 ? 'Extended' : 'Shortened'} by ${length(Math.abs(by_min))}`,
     })),
   ];
-  return panel('Orders', [moving_kw > 0 && `${mw(moving_kw)} still moving · `, `last plan ends ${moment(recovered_by)}`],
+  return panel('Orders', [moving_kw > 0 && `${power(moving_kw)} still moving · `, `last plan ends ${moment(recovered_by)}`],
     table(orders, { When: order => moment(order.at), Who: order => order.by, What: order => order.what }));
 }
 

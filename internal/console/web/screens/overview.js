@@ -2,7 +2,7 @@
 
 import * as api from '../api.js';
 import { h } from '../dom.js';
-import { clock, moment, mw, number, percent } from '../format.js';
+import { clock, moment, mw, number, percent, power } from '../format.js';
 import { now, session } from '../session.js';
 import { confirmAction, control, field, heading, link, panel, table, tile } from '../widgets.js';
 import { alarmPanel, eventBadges, eventName, promises, scopeName, transformerTable } from './shared.js';
@@ -24,7 +24,7 @@ export async function overview() {
       tile('Being cut', mw(promised.reduce((sum, step) => sum + 1000 * step.value, 0)), 'admitted for now'),
       tile('Devices reporting', percent(status.reporting, status.devices), `${number(status.reporting)} of ${number(status.devices)}`,
         status.reporting < fewReporting * status.devices ? 'warning' : ''),
-      tile('At risk', mw(status.at_risk_kw), 'granted above headroom that has fallen', status.at_risk_kw > 0 ? 'critical' : '')),
+      tile('At risk', power(status.at_risk_kw), 'granted above headroom that has fallen', status.at_risk_kw > 0 ? 'critical' : '')),
     panel('Latest events', '', table(events.slice(0, mostEvents), {
       Event: event => link(`/events/${event.id}`, eventName(event)),
       State: eventBadges,
