@@ -151,21 +151,24 @@ func (d *device) recentPower() float32 {
 }
 
 // watchBattery learns the resting charge, and the home's load from its battery's view of it.
-func (d *device) watchBattery(now protocol.Instant, devices []device, typicalHome float32) {
+func (d *device) watchBattery(now protocol.Instant, s *section) {
 	if d.undisturbed(now) && d.Power == 0 {
 		d.resting = d.stored
 	}
 	d.resting = max(d.resting, d.stored)
 	load := float32(d.homeLoad)
 	if d.paired {
-		if devices[d.partner].silent(now) {
+		heater := &s.models.devices[d.partner]
+		if heater.silent(now) {
 			return
 		}
-		load -= float32(devices[d.partner].Power)
+		load -= float32(heater.Power)
 	}
-	if typicalHome > 0 {
-		const memory = 6 * 60 // minutes
-		d.household.add(min(max(load/typicalHome, 0), 10), memory)
+	const mostLoad, memory = 50_000, 6 * 60 // watts, minutes
+	load = min(max(load, 0), mostLoad)
+	s.households.add(hourOf(now.Minute()), 0, load, 1.0/60, float32(s.batteries*profileDays))
+	if s.perHome > 0 {
+		d.household.add(min(load/s.perHome, 10), memory)
 	}
 }
 

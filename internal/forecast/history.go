@@ -154,8 +154,8 @@ func (d *device) learnHistory(p *past, power, indoor series, gains []survey) {
 		scale = typicalHouse(d.plant.kind).warming
 	}
 	// The house ended within about a degree of where it began, and its days differ a little from today.
-	const dayError = 0.015
-	d.evidence.add(heatSum, liftSum, 0, 0.5+dayError*scale*heatSum)
+	const weekError = 0.015
+	d.evidence.add(heatSum, liftSum, 0, 0.5+weekError*scale*heatSum)
 	if d.heard == 0 {
 		d.guessSetpoint(indoor)
 	}

@@ -99,7 +99,7 @@ func (s *section) learn(now protocol.Instant) {
 		})
 		s.fitHouses(z, now)
 	}
-	if now.Minute()%60 < lessonMinutes {
+	if now.Minute()%30 < lessonMinutes {
 		s.prepared = false // time to refit the daily curves
 	}
 }

@@ -14,10 +14,13 @@ const (
 	// commonError is the share by which a whole neighbourhood's day may differ from the usual.
 	commonError = 0.03
 
-	// The meter's departure from the usual is followed over two spans of minutes. The
-	// quick one catches a car that starts to charge, and is expected to pass in a few hours.
-	quickMinutes, quickLasts = 8, 180
-	slowMinutes, slowLasts   = 120, 720
+	// dayError is how far one transformer's day may truly be from the usual.
+	dayError = 0.1
+
+	// The meter's departure from the usual is averaged over two spans of minutes.
+	quickMinutes, slowMinutes = 8, 120
+	// How long each part of a departure takes to fade.
+	passingMinutes, surgeMinutes, lastingMinutes = 60, 180, 720
 )
 
 // transformer learns the load that its meter shows and no enrolled device explains.
@@ -49,6 +52,7 @@ type transformer struct {
 	// What has been fitted to it.
 	usual    curve // at 0 °C
 	slope    float32
+	dayToDay float32 // the variance of an hour's mean, over all hours
 	variance [hoursPerDay]float32
 }
 
@@ -136,41 +140,59 @@ func (t *transformer) addToHour(m protocol.Minute, other, minutes float32) {
 	h.minutes, h.load = h.minutes+minutes, h.load+other*minutes
 }
 
-// departures returns the quick and slow parts of the load above the usual.
-// Without a live meter, only what adds load is kept.
-func (t *transformer) departures(now protocol.Instant) (quick, slow float32) {
-	quick, slow = t.quick-t.slow, t.slow
-	if t.meter.state(now) != MeterLive {
-		slow = max(slow, 0)
-		quick = max(t.quick-slow, 0)
+// departure is the load above the usual, in parts that are expected to fade at different speeds.
+type departure struct {
+	lasting float32 // today is different
+	surge   float32 // something large has been switched on
+	passing float32 // this street's ordinary coming and going
+}
+
+func (d departure) total() float32 { return d.lasting + d.surge + d.passing }
+
+// departure splits what the meter has lately shown. The noisier a street usually is,
+// the less of it is expected to last. Without a live meter, only what adds load is kept.
+func (t *transformer) departure(now protocol.Instant) (d departure) {
+	noise, shift := t.variance[hourOf(t.anchor.minute)], dayError*t.anchor.usual
+	ordinary := 2 * float32(math.Sqrt(float64(noise)))
+	if t.other[hourOf(t.anchor.minute)].weight == 0 {
+		noise, ordinary = 0, 0 // the curve is borrowed, so the meter knows better
 	}
-	return quick, slow
+	d.lasting = max(t.slow*(shift*shift+1)/(shift*shift+1+noise/2), t.slow-ordinary)
+	live := t.meter.state(now) == MeterLive
+	if !live {
+		d.lasting = max(d.lasting, 0)
+	}
+	d.surge = max(t.quick-d.lasting-ordinary, 0)
+	if d.passing = t.quick - d.lasting - d.surge; !live {
+		d.passing = max(d.passing, 0)
+	}
+	return d
 }
 
 func (t *transformer) otherNow(now protocol.Instant) float32 {
-	quick, slow := t.departures(now)
-	return t.usualLoad(now.Minute()-1, t.zone.outdoorNow) + quick + slow
+	return t.usualLoad(now.Minute()-1, t.zone.outdoorNow) + t.departure(now).total()
 }
 
 // forecast fills in all of a transformer's outlook but its devices.
 func (t *transformer) forecast(view *Transformer, now protocol.Instant, c *climate) {
 	view.ID, view.Limit, view.Meter = t.id, t.limit, t.meter.state(now)
 	view.Metered, view.MeteredAt = t.meter.trusted, t.meter.trustedAt
-	quick, slow := t.departures(now)
-	// A surge that has begun may not end as expected, and a lull may end at once.
-	surge := max(quick+slow, 0)
-	swing := t.swing.value
+	// Swings that last an hour are already in the variance from day to day.
+	d, swing := t.departure(now), max(t.swing.value-t.dayToDay, t.swing.value/4)
+	surge := d.surge
 	if view.Meter != MeterLive {
 		swing *= 2 // it is not known where in its swing the load is now
 	}
 	for block := range view.Other {
 		middle := middleOf(c.start, block)
 		usual := t.usualLoad(middle, c.outdoor[block])
-		view.Other[block] = protocol.Watts(usual + quick + slow)
-		lapsed := (max(surge-quick-slow, 0) - min(quick, 0)) / 2
-		variance := t.variance[hourOf(middle)] + swing + commonError*commonError*usual*usual + lapsed*lapsed
+		view.Other[block] = protocol.Watts(usual + d.total())
+		// A surge may not end as expected, and a lull may end at once.
+		doubt := (surge - d.surge - min(d.passing, 0)) / 2
+		variance := t.variance[hourOf(middle)] + swing + commonError*commonError*usual*usual + doubt*doubt
 		view.Error[block] = protocol.Watts(math.Sqrt(float64(variance)))
-		quick *= 1 - float32(BlockMinutes)/quickLasts
-		slow *= 1 - float32(BlockMinutes)/slowLasts
+		d.lasting *= 1 - float32(BlockMinutes)/lastingMinutes
+		d.surge *= 1 - float32(BlockMinutes)/surgeMinutes
+		d.passing *= 1 - float32(BlockMinutes)/passingMinutes
 	}
 }

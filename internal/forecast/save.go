@@ -106,6 +106,7 @@ func (s *section) code(c *wire.Codec) {
 	wire.Float64(c, &s.overrides.count)
 	wire.Float64(c, &s.overrides.hours)
 	s.passed.code(c)
+	s.households.code(c)
 }
 
 // code keeps whole watts and minutes, and each block's start as a step from the last, to stay small.

@@ -15,7 +15,10 @@ type section struct {
 	passed    dayOfLoad // with no event
 	overrides overrides
 	sweptAt   protocol.Instant
-	perHome   float32 // other load now, for each unit of size
+	// households is the load that the section's batteries see in their homes, heaters aside.
+	households profile
+	batteries  int
+	perHome    float32 // other load now, for each unit of size
 	// prepared is false if the fits must be made again before they are used.
 	prepared bool
 }
@@ -64,6 +67,7 @@ func (s *section) prepare(now protocol.Instant) {
 	}
 	s.prepared = true
 	heaters := map[string]grid.Slot{}
+	s.batteries = 0
 	for _, t := range s.transformers {
 		s.pairDevices(t, heaters)
 	}
@@ -122,7 +126,7 @@ func (s *section) sweepDevices(t *transformer, now protocol.Instant, elapsed flo
 			power := d.recentPower()
 			draw.add(power, power, power)
 			if !d.plant.heats() {
-				d.watchBattery(now, s.models.devices, s.perHome)
+				d.watchBattery(now, s)
 			} else if d.sweptMode != protocol.ModeNormal {
 				s.overrides.watch(d, held(slot), elapsed)
 			}
@@ -152,7 +156,7 @@ func (s *section) sweepHeater(d *device, now protocol.Instant, elapsed float32) 
 	return d.recentPower()
 }
 
-// pairDevices counts a transformer's homes, and finds the heater in each battery's home.
+// pairDevices counts a transformer's homes and batteries, and finds the heater in each battery's home.
 func (s *section) pairDevices(t *transformer, heaters map[string]grid.Slot) {
 	clear(heaters)
 	for _, slot := range t.slots {
@@ -163,6 +167,7 @@ func (s *section) pairDevices(t *transformer, heaters map[string]grid.Slot) {
 	t.homes = int32(len(heaters))
 	for _, slot := range t.slots {
 		if d := &s.models.devices[slot]; !d.plant.heats() {
+			s.batteries++
 			if d.partner, d.paired = heaters[d.home]; !d.paired {
 				t.homes++
 			}

@@ -71,8 +71,8 @@ func (s *section) fitOtherLoad(n *neighbourhood) {
 	}
 }
 
-// guessHousehold returns a home's load in each hour for a section with no meter.
-// Appliances warm a house, so their draw must fall at night by at least as much as the free heat does.
+// guessHousehold returns a home's load in each hour for a section with no meter. Appliances warm
+// a house, so the free heat shows when they are used. Batteries see their own homes, which shows how much.
 func (s *section) guessHousehold(z *zone) (watts [hoursPerDay]float32) {
 	var perDegree mean
 	s.eachHeater(z, func(d *device) {
@@ -80,10 +80,26 @@ func (s *section) guessHousehold(z *zone) (watts [hoursPerDay]float32) {
 			perDegree.add(d.house.loss*d.plant.rated, unlimited)
 		}
 	})
-	const mostFall = 0.4 * unknownHomeWatts // sunshine is free heat too
+	const (
+		warmingShare = 0.75 // of what appliances draw; guessing high flattens the day
+		mostFall     = 0.55 // of the peak, since sunshine is free heat too
+		fewHomes     = 10   // it takes this many to halve the weight of the guess
+		margin       = 1.1  // homes with batteries may not be typical
+	)
+	var seenPeak, seenHomes float32
 	most := slices.Max(z.gainCurve[:])
 	for hour, gain := range z.gainCurve {
-		watts[hour] = unknownHomeWatts - min(perDegree.value*(most-gain), mostFall)
+		watts[hour] = -perDegree.value * (most - gain) / warmingShare
+		if seen := s.households[hour]; seen.weight > 0 {
+			seenPeak, seenHomes = max(seenPeak, margin*seen.value-watts[hour]), max(seenHomes, seen.weight)
+		}
+	}
+	if seenHomes = min(seenHomes, float32(s.batteries)); slices.Min(watts[:]) > -unknownHomeWatts/10 {
+		seenHomes = 0 // with no shape to the day, a quiet hour would pass for the peak
+	}
+	peak := (seenPeak*seenHomes + unknownHomeWatts*fewHomes) / (seenHomes + fewHomes)
+	for hour, fall := range watts {
+		watts[hour] = peak + max(fall, -mostFall*peak)
 	}
 	return watts
 }
@@ -92,12 +108,13 @@ func (s *section) guessHousehold(z *zone) (watts [hoursPerDay]float32) {
 // past, its neighbours', its meter now, or a guess.
 func (t *transformer) fit(n *neighbourhood, guess *[hoursPerDay]float32) {
 	var means [hoursPerDay]float32
-	size, learned := max(t.size(), 1), t.other.pooled().variance(t.slope)
+	size := max(t.size(), 1)
+	t.dayToDay = t.other.pooled().variance(t.slope)
 	for hour := range means {
 		load, seen := t.other.atFreezing(hour, t.slope)
 		switch {
 		case seen:
-			t.variance[hour] = t.ownVariance(n, hour, learned)
+			t.variance[hour] = t.ownVariance(n, hour)
 		case n.size[hour] > 0:
 			load = n.load[hour]/n.size[hour]*size + t.departed
 			t.variance[hour] = t.guessVariance((load+t.slope*t.zone.outdoorNow)/size) + n.variance[hour]/n.size[hour]*size
@@ -106,7 +123,7 @@ func (t *transformer) fit(n *neighbourhood, guess *[hoursPerDay]float32) {
 			spread := max(dailySpread*t.level(), (unknownHomeWatts*size-t.level())/2)
 			t.variance[hour] = spread*spread + t.guessVariance(t.level()/size)
 		default:
-			load = guess[hour]*size + t.departed
+			load = guess[hour]*float32(t.homes+t.otherHomes) + (unenrolledSize-1)*unknownHomeWatts*float32(t.otherHomes) + t.departed
 			t.variance[hour] = t.guessVariance(guess[hour])
 		}
 		means[hour] = load
@@ -121,8 +138,8 @@ func (t *transformer) fit(n *neighbourhood, guess *[hoursPerDay]float32) {
 
 // ownVariance is the variance of an hour that the transformer has seen. A few days say little
 // of one hour, so its variance over all hours is shared out as its neighbours' is: cars charge in the evening.
-func (t *transformer) ownVariance(n *neighbourhood, hour int, learned float32) float32 {
-	own := &t.other[hour]
+func (t *transformer) ownVariance(n *neighbourhood, hour int) float32 {
+	own, learned := &t.other[hour], t.dayToDay
 	if n.meanVariance > 0 {
 		learned *= n.variance[hour] / n.meanVariance
 	}
