@@ -20,7 +20,7 @@ import (
 
 const (
 	backupMagic = "rebound backup"
-	cutAttempts = 20
+	cutAttempts = 50
 )
 
 // backupHeader opens a backup. The image of each group follows, in order.
@@ -37,8 +37,8 @@ func (h *backupHeader) Code(c *wire.Codec) {
 }
 
 // Backup writes every group, rows included, as they all stood at one moment
-// during the call. Proposals wait while that moment is fixed, for about half a
-// second, but not while the data is written.
+// during the call. Proposals wait while that moment is fixed, for two seconds
+// at most, but not while the data is written.
 func (n *Node) Backup(ctx context.Context, w io.Writer) error {
 	release, err := n.keepOpen()
 	if err != nil {
@@ -79,6 +79,7 @@ func (k *cut) fix(ctx context.Context) error {
 		return err
 	}
 	defer func() { _ = n.post(func(c *core.Core) { c.Pause(false) }) }()
+	time.Sleep(3 * core.TickInterval) // for the pause to reach every leader
 	for range cutAttempts {
 		moved, errs := make([]bool, len(k.images)), make([]error, len(k.images))
 		var round sync.WaitGroup
@@ -92,7 +93,6 @@ func (k *cut) fix(ctx context.Context) error {
 		if !slices.Contains(moved, true) {
 			return nil
 		}
-		time.Sleep(core.TickInterval) // for the pause to reach every leader
 	}
 	return errors.New("the cluster never stood still long enough for a backup; try again")
 }

@@ -55,8 +55,8 @@ type Core struct {
 
 	// patience is the least silence after which any leader is given up.
 	patience patience
-	// pausedUntil and pausingUntil end a backup's pause, and this server's request for one.
-	pausedUntil, pausingUntil     ticks
+	// pausingUntil ends this server's request for a pause.
+	pausingUntil                  ticks
 	unwilling, leaving, dismissed bool
 	shipments                     int
 	lastRead                      uint64

@@ -75,7 +75,7 @@ func (g *group) refuse(done Done, err error) {
 
 func (g *group) logHeld() {
 	l := g.leadership
-	if l.successor != 0 || g.core.now < g.core.pausedUntil {
+	if l.successor != 0 || g.core.paused() {
 		return
 	}
 	for _, p := range l.held {
@@ -167,10 +167,14 @@ func (c *Core) SetWilling(willing bool) { c.unwilling = !willing }
 
 // Pause asks every leader to hold proposals back for a moment, or to resume.
 func (c *Core) Pause(on bool) {
-	c.pausedUntil, c.pausingUntil = 0, 0
+	c.pausingUntil = 0
 	if on {
-		c.pausedUntil, c.pausingUntil = c.now+pauseLimit, c.now+pauseLimit
+		c.pausingUntil = c.now + pauseLimit
 	}
+}
+
+func (c *Core) paused() bool {
+	return c.now < c.pausingUntil || slices.ContainsFunc(c.peers, func(p *peer) bool { return p.beacon.Pause && c.reachable(p.id) })
 }
 
 // balance gives away every group if this server should not lead, and otherwise

@@ -89,9 +89,6 @@ func (c *Core) hearBeacon(p *peer, beacon *Beacon) {
 		p.fitSince = c.now
 	}
 	c.effects.Changed = c.effects.Changed || p.beacon != *beacon
-	if beacon.Pause {
-		c.pausedUntil = c.now + second/2
-	}
 	p.beacon, p.address = *beacon, beacon.Address
 	if beacon.Gated {
 		c.giveWord(p)

@@ -117,7 +117,7 @@ func TestAHoleInHistoryIsDamage(t *testing.T) {
 			}
 			continue
 		}
-		if got := strings.Join(keys(t, New(db).Table(0, 0), "", ""), ""); !strings.HasPrefix("abc", got) {
+		if got := strings.Join(keys(t, New(db).Table(0, 0), "", ""), ""); got != "abc"[:len(got)] {
 			t.Errorf("damage at byte %d left rows %q", at, got)
 		}
 		must(t, db.Close())

@@ -29,7 +29,7 @@ func (f *faults) start(s *simulation) {
 	*f = faults{simulation: s, forcing: s.chance(0.25), voters: len(s.machines), removed: map[core.ServerID]bool{}}
 	kinds := []func(){
 		f.kill, f.cutPower, f.blackOut, f.pause, f.slowDown, f.partition, f.cutRoutes, f.network.heal,
-		f.transfer, f.drain, f.wipe, f.grow, f.shrink,
+		f.transfer, f.drain, f.holdProposals, f.wipe, f.grow, f.shrink,
 	}
 	if f.forcing {
 		kinds = append(kinds, f.lose, f.lose)
@@ -217,6 +217,14 @@ func (f *faults) drain() {
 	if p := f.victim(); p != nil {
 		f.note("drain", p.name)
 		f.amend(core.Amendment{Action: core.Drain, Member: core.Member{ID: p.id, Draining: f.chance(0.5)}})
+	}
+}
+
+// holdProposals starts the pause of a backup, and never ends it.
+func (f *faults) holdProposals() {
+	if p := f.victim(); p != nil && f.chance(0.3) {
+		f.note("backup", p.name)
+		p.input(func() { p.core.Pause(true) })
 	}
 }
 
