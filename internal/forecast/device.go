@@ -54,14 +54,15 @@ type device struct {
 
 	sweptAt     protocol.Instant   // At, as of the last sweep
 	sweptEnergy protocol.WattHours // Drawn less Supplied, at that time
-	sweptMode   protocol.Mode
-	disturbed   protocol.Instant // when it was last known to be under a plan or without power
+	disturbed   protocol.Instant   // when it was last known to be under a plan or without power
 
 	// Of a heater:
 	lesson                     checkpoint // where its next lesson begins
 	rest                       float32    // minutes for which its compressor rests between runs
 	depth                      depth
 	inertia                    inertia
+	watchedAt                  protocol.Instant // when overrides were last counted
+	watchedMode                protocol.Mode
 	evidence                   evidence
 	house                      house
 	normalError, capacityError float32

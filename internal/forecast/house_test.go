@@ -101,11 +101,19 @@ func TestThePeakKnowsWhichHeatersWillBeOn(t *testing.T) {
 	}
 }
 
-func TestOverrideRateIsLearned(t *testing.T) {
+func TestOverrideRateIsLearnedThoughTheOwnerKeepsChanging(t *testing.T) {
 	s := newStreet(2000)
 	plan := &protocol.Plan{CutEnd: dawn + 120}
+	var saved []byte
 	for minute := range 120 {
 		now := (dawn + protocol.Minute(minute)).Start()
+		if minute%2 == 0 {
+			s.Models = New()
+			s.enrol(s.Models)
+			if err := s.Restore(saved); err != nil {
+				t.Fatal(err)
+			}
+		}
 		for slot := range 2000 {
 			report := protocol.Report{Sequence: uint64(minute + 1), At: now, Mode: protocol.ModePlan}
 			if float64(slot) < 2000*(1-math.Exp(-0.2*float64(minute)/60)) {
@@ -114,6 +122,9 @@ func TestOverrideRateIsLearned(t *testing.T) {
 			s.Observe(grid.Slot(slot), now, &report)
 		}
 		s.Tick(now, func(grid.Slot) *protocol.Plan { return plan })
+		if minute%15 == 0 {
+			saved = s.Save("F")
+		}
 	}
 	near(t, "overrides an hour", s.OverrideRate("F"), 0.2, 0.02)
 }

@@ -1,15 +1,26 @@
 package forecast
 
-import "northmere.example/rebound/protocol"
+import (
+	"northmere.example/rebound/internal/grid"
+	"northmere.example/rebound/protocol"
+)
 
 // overrides counts overrides against the hours that homes have spent in a cut.
 type overrides struct{ count, hours float64 }
 
-func (o *overrides) watch(d *device, plan *protocol.Plan, elapsed float32) {
-	if plan == nil || d.At.Minute() > plan.CutEnd || d.sweptMode == protocol.ModeOverride {
+// watch counts the time since the device was last watched, however long that is:
+// an override made during a silence or a failover comes with the hours in which it could have been.
+func (o *overrides) watch(d *device, held Held, slot grid.Slot) {
+	since, was := d.watchedAt, d.watchedMode
+	d.watchedAt, d.watchedMode = d.heard, d.Mode
+	if was == protocol.ModeNormal || was == protocol.ModeOverride {
 		return
 	}
-	o.hours += float64(elapsed)
+	plan := held(slot)
+	if plan == nil || since >= plan.CutEnd.Start() {
+		return
+	}
+	o.hours += float64(hours(min(d.heard, plan.CutEnd.Start()).Sub(since)))
 	if d.Mode == protocol.ModeOverride {
 		o.count++
 	}

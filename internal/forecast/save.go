@@ -164,6 +164,8 @@ func (d *device) code(c *wire.Codec) {
 		d.household.code(c)
 		return
 	}
+	wire.Int(c, &d.watchedAt)
+	wire.Int(c, &d.watchedMode)
 	wire.Int(c, &d.indoor)
 	wire.Int(c, &d.setpoint)
 	e := &d.evidence

@@ -125,13 +125,13 @@ func (s *section) sweepDevices(t *transformer, now protocol.Instant, elapsed flo
 		} else {
 			power := d.recentPower()
 			draw.add(power, power, power)
-			if !d.plant.heats() {
+			if d.plant.heats() {
+				s.overrides.watch(d, held, slot)
+			} else {
 				d.watchBattery(now, s)
-			} else if d.sweptMode != protocol.ModeNormal {
-				s.overrides.watch(d, held(slot), elapsed)
 			}
 		}
-		d.sweptAt, d.sweptEnergy, d.sweptMode = d.At, d.Drawn-d.Supplied, d.Mode
+		d.sweptAt, d.sweptEnergy = d.At, d.Drawn-d.Supplied
 	}
 	t.meter.noteDraw(now.Minute()-1, draw)
 	return noEvent
