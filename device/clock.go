@@ -79,6 +79,10 @@ func (c *clock) ask(timer protocol.Millis, boots uint32) uint64 {
 	return uint64(boots)<<timerBits | uint64(timer-c.booted)
 }
 
+func askedInBoot(echo uint64, boots uint32) bool {
+	return echo>>timerBits == uint64(boots)<<timerBits>>timerBits
+}
+
 // hurry reports, once in a boot, that a plan is waiting for the time.
 func (c *clock) hurry() bool {
 	first := !c.confirmed && !c.hurried
@@ -89,7 +93,7 @@ func (c *clock) hurry() bool {
 // answer takes the dispatcher's time, which was read between the question and now.
 func (c *clock) answer(timer protocol.Millis, boots uint32, echo uint64, time protocol.Instant) bool {
 	roundTrip := timer - c.booted - protocol.Millis(echo&(1<<timerBits-1))
-	if echo>>timerBits != uint64(boots)<<timerBits>>timerBits || roundTrip < 0 {
+	if !askedInBoot(echo, boots) || roundTrip < 0 {
 		return false
 	}
 	earliest, latest := time, time.Add(roundTrip+c.drift(roundTrip)+1)

@@ -265,6 +265,17 @@ func TestNoteMadeWithNoClockIsDatedAfterwards(t *testing.T) {
 	}
 }
 
+func TestNoteGoesUndatedIfTheDispatcherCannotTellTheTime(t *testing.T) {
+	r := newRig(t)
+	r.offer(plan(1, 60))
+	r.boot(0)
+	r.runUntil(8, chilly)
+	r.Receive(r.timer, &protocol.Downlink{TimeEcho: r.report().AskTime})
+	if notes := r.report().Notes; len(notes) != 1 || notes[0].Kind != protocol.NoteFallback || notes[0].At != 0 {
+		t.Errorf("notes %+v", notes)
+	}
+}
+
 func TestBatteryCoversItsHomeKeepsItsReserveAndRechargesInItsTurn(t *testing.T) {
 	b, err := NewBattery(BatterySpec{Rated: 5000}, Boot{Tick: tick, Store: new(RAMStore)})
 	if err != nil {

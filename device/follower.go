@@ -83,6 +83,8 @@ func (f *Follower) Receive(timer protocol.Millis, d *protocol.Downlink) (reportN
 	if d.Time != 0 && f.clock.answer(timer, f.memory.Boots, d.TimeEcho, d.Time) {
 		f.dateNotes(timer)
 		f.rememberDoubt(timer)
+	} else if d.Time == 0 && d.TimeEcho != 0 && askedInBoot(d.TimeEcho, f.memory.Boots) {
+		f.undated = nil // the dispatcher cannot tell the time either, and a note with none beats no note
 	}
 	f.forgetNotes(d.Recorded)
 	if p := d.Plan; p != nil {

@@ -7,6 +7,7 @@
 package operator
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"slices"
@@ -141,5 +142,7 @@ func (o *Operator) Log(agenda *scenario.Agenda) *check.Run {
 			run.Exchanges = append(run.Exchanges, *exchange)
 		}
 	})
+	// Retries can overtake each other, and each answer tells of the event as it then stood.
+	slices.SortStableFunc(run.Exchanges, func(a, b check.Exchange) int { return cmp.Compare(a.Answered, b.Answered) })
 	return run
 }
