@@ -57,5 +57,10 @@ The last two are the risk of a virtual run: its servers are a model, and must be
 
 Storing a correction to the clock, not a wider bound, would lose less heat. But if the host then set the clock right, the correction would make it wrong.
 
+With homes and weather varied too, 17 of the next 900 seeds failed. In 16, most servers' clocks had been stepped apart, so nobody told devices the time,
+and those that had lost their own held back their notes for ever, waiting to date them. We nearly excused that as outside the assumptions, but an
+override must reach the record. A doubted owner now says that it cannot tell the time, and the device sends the notes undated.
+In the other, two retried changes overtook each other, and the simulator gave them to the judge in the order asked, not answered.
+
 A sweep of 25 odd but sensible files found two more: the planner panicked on a day so mild that some homes needed no heat, and a timer
 drifting more than the 125 ppm that devices assumed drew outside its minutes after hours offline. A device may now state its own bound.
