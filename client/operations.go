@@ -96,7 +96,7 @@ func (c *Client) SafeToStop(ctx context.Context, name string) (schema.SafeToStop
 	return fetch[schema.SafeToStop](ctx, c, get(pathOf("cluster", "members", name, "safe-to-stop"), nil))
 }
 
-// ForceGate lets the answering server start without missing ones, or only reports. Use a Client with one server.
+// ForceGate lets the answering server, and those that it reaches, start without missing ones. Without AcceptLoss it only reports.
 func (c *Client) ForceGate(ctx context.Context, force schema.ForceGate) (schema.Gate, error) {
 	return fetch[schema.Gate](ctx, c, post(pathOf("cluster", "force-gate"), force))
 }

@@ -84,9 +84,9 @@ type SafeToStop struct {
 	Reason string `json:"reason"`
 }
 
-// ForceGate lets a gated server go on without servers that are missing.
+// ForceGate lets a gated majority go on without servers that are missing.
 type ForceGate struct {
-	AcceptLoss bool `json:"accept_loss,omitempty" doc:"Writes that only the missing servers hold are lost. Without this, nothing changes."`
+	AcceptLoss bool `json:"accept_loss,omitempty" doc:"If a disk that is present is an old copy, what only it and the missing servers held is lost. Without this, nothing changes."`
 }
 
 // Gate is the state of one server's start-up gate.

@@ -36,7 +36,7 @@ func (s *service) routeCluster() {
 	act(s, operation("POST /v1/cluster/moves", schema.RoleAdmin, "move-shards", "Hand shards to another owner"), onBehalf(s.backend.MoveShards))
 	act(s, operation("POST /v1/cluster/rotate-certificates", schema.RoleAdmin, "rotate-certificates", "Give every node a fresh certificate"),
 		func(ctx context.Context, _ *nothing) error { return s.backend.RotateCertificates(ctx, caller(ctx)) })
-	answer(s, operation("POST /v1/cluster/force-gate", schema.RoleAdmin, "force-gate", "Let the answering server start without missing ones"),
+	answer(s, operation("POST /v1/cluster/force-gate", schema.RoleAdmin, "force-gate", "Let a gated majority start without missing servers"),
 		func(ctx context.Context, in *body[schema.ForceGate]) (schema.Gate, error) {
 			return s.backend.ForceGate(ctx, caller(ctx), in.Body.AcceptLoss)
 		})

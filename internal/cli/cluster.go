@@ -2,7 +2,6 @@ package cli
 
 import (
 	"cmp"
-	"errors"
 	"fmt"
 	"io"
 	"strings"
@@ -111,26 +110,23 @@ func newMoveShardsCommand() *cobra.Command {
 
 func newForceGateCommand() *cobra.Command {
 	var force schema.ForceGate
-	command := remote(&cobra.Command{Use: "force-gate", Short: "Let one gated server, named with --server, go on without servers that are missing"},
+	command := remote(&cobra.Command{Use: "force-gate", Short: "Let a gated majority start without the servers that are missing"},
 		func(s *session, _ []string) error {
-			if len(s.config.Servers) != 1 {
-				return errors.New("this acts on one server; name it with --server URL")
-			}
 			gate, err := s.ForceGate(s.ctx, force)
 			return s.show(gate, err, func(p page) {
 				switch {
 				case gate.Open:
 					p.line("The gate of %s is open.", gate.Server)
 				case force.AcceptLoss:
-					p.line("%s no longer waits for missing servers. Do the same on each other gated server.", gate.Server)
+					p.line("%s and the servers that it reaches no longer wait. 'rebound status' shows when they are ready.", gate.Server)
 				default:
 					p.line("%s is waiting for: %s.", gate.Server, cmp.Or(strings.Join(gate.Missing, ", "), "a majority to elect a leader"))
-					p.line("Without them, acknowledged writes that only they hold are lost. Devices follow their plans meanwhile.")
-					p.line("Bring them back if you can. If not, repeat this with --accept-loss.")
+					p.line("If a disk that is present is an old copy, going on loses what only it and the missing servers held.")
+					p.line("Devices follow their plans meanwhile. Bring the servers back if you can. If not, repeat this with --accept-loss.")
 				}
 			})
 		})
-	command.Flags().BoolVar(&force.AcceptLoss, "accept-loss", false, "go on, losing what only the missing servers hold")
+	command.Flags().BoolVar(&force.AcceptLoss, "accept-loss", false, "go on without the missing servers")
 	return command
 }
 
