@@ -12,6 +12,7 @@ var (
 	// cut, and all but settledDroop of the debt should be repaid by settledHours.
 	recoveryHours = tune("recoveryHours", 5.5)
 	settledHours  = tune("settledHours", 9)
+	dueDroop      = tune("dueDroop", 0.2)
 	settledDroop  = tune("settledDroop", 0.15)
 	// overshoot is how much more than was asked a cut aims for, against error in its forecast.
 	overshoot = tune("overshoot", 1.07)
@@ -319,7 +320,7 @@ func (r *round) repayable(c *cut, debt capacity, spare func(k int) float32) floa
 	leak := debt.leak / most(debt.mass, 1e-3) / 2
 	owed := most(debt.owed, 1e-3)
 	return clamp(min(
-		(byRecovery+(recoveredDroop-holdSwing)*debt.mass)*(1+leak*hours(c.due-c.end))/owed,
+		(byRecovery+dueDroop*debt.mass)*(1+leak*hours(c.due-c.end))/owed,
 		(bySettled+settledDroop*debt.mass)/(owed/(1+leak*settledHours)+debt.drained),
 		1+lowest/owed, // room may be short at first, and homes then go on cooling
 	), 0, 1)

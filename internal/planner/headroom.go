@@ -18,9 +18,8 @@ var (
 )
 
 const (
-	// briefShare is the part of a short burst, such as strips or a battery's
-	// refill after an override, that is present in any one quarter of an hour.
-	briefShare = 0.25
+	// Of the homes that have overridden, the shares in which strips are still on, and a battery still refilling.
+	stripsShare, refillShare = 0.1, 0.35
 )
 
 // exposure is how a site's load can stray from its forecast, in kW.
@@ -36,11 +35,14 @@ type exposure struct {
 func (r *round) exposure(s *site) (e exposure) {
 	for i := range s.heaters {
 		h := &s.heaters[i]
-		extra := most(0, h.rated-h.allowance) + briefShare*h.strips
+		// An override adds the whole rating if the home has no turn then, and at first a burst too.
+		idle := most(0, 1-h.allowance/h.rated)
+		burst, share := h.strips, float32(stripsShare)
 		if h.battery != nil {
-			extra += briefShare * h.battery.rated
+			burst, share = burst+h.battery.rated, refillShare
 		}
-		e.surge, e.surgeSquared = e.surge+extra, e.surgeSquared+extra*extra
+		e.surge += idle*h.rated + share*burst
+		e.surgeSquared += idle*h.rated*h.rated + share*burst*(burst+2*idle*h.rated)
 		e.swing += h.allowance * most(0, h.rated-h.allowance)
 	}
 	e.swing = sqrt(e.swing)

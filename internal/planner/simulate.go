@@ -8,16 +8,16 @@ var (
 	// keepRunning favours a turn in progress, for fewer and longer turns.
 	keepRunning = tune("keepRunning", 0.3)
 	// keepBooked favours a turn that is already booked, so that replans change little.
-	keepBooked = tune("keepBooked", 0.1)
-	hurry, hurryDroop = tune("hurry", 1), tune("hurryDroop", 0.1)
+	keepBooked        = tune("keepBooked", 0.1)
+	hurry, hurryDroop = tune("hurry", 0.5), tune("hurryDroop", 0.3)
 	// batteryClaim ranks an empty battery against heaters: it waits until homes are nearly warm.
-	batteryClaim = tune("batteryClaim", 0.55)
+	batteryClaim = tune("batteryClaim", 0.4)
 	// overloadTolerance is how far booked turns may stray into the reserve, as a share of the limit, before it counts.
 	overloadTolerance = tune("overloadTolerance", 0.03)
 	// releaseBar is the auction's bar, in degrees, above which others are too cold for anyone to be released.
-	releaseBar                     = tune("releaseBar", 0.3)
-	lateRelease                    = tune("lateRelease", 0.25)
-	batteryAgeing, batteryPatience = tune("batteryAgeing", 0.1), tune("batteryPatience", 5)
+	releaseBar     = tune("releaseBar", 0.3)
+	lateRelease    = tune("lateRelease", 0.25)
+	batteryOverdue = tune("batteryOverdue", 0.25)
 	// freeSigmas is the margin kept for thermostats whose phase is unknown, in standard deviations.
 	freeSigmas = tune("freeSigmas", 1)
 	// releaseHours is the least time over which a transformer's homes are released. It is
@@ -258,7 +258,9 @@ func (r *round) openBattery(s *site, i, k int, deciding bool, use *usage) {
 		use.drawn += b.capIn(k, b.charging)
 		if b.held {
 			b.limit = most(0, kW(b.plan.Discharge.At(step.middle())))
-		} else if wasHeld {
+			break
+		}
+		if use.drawn += b.recharge(b.rated, step.hours); wasHeld && !b.overriding {
 			s.result.harm += earlyRefillWeight * b.deficit()
 		}
 	case b.enlisted && s.inScope.has(k):
@@ -267,7 +269,9 @@ func (r *round) openBattery(s *site, i, k int, deciding bool, use *usage) {
 		b.held = false
 	case b.held && (!s.inScope.has(k) || b.excluded):
 		claim := batteryClaim * (1 + b.deficit()/b.resting) / 2
-		claim += batteryAgeing * most(0, hours(step.from-s.cutEnd)-batteryPatience)
+		if step.cut == nil || step.from >= step.cut.due {
+			claim += batteryOverdue
+		}
 		if wasOn {
 			claim += keepRunning / 2
 		}
