@@ -34,14 +34,18 @@ func (s *site) admitBids() {
 		drawn, booked = drawn+s.bids[i].drawn, booked+s.bids[i].booked
 	}
 	s.refused = lowestClaim
-	if drawn <= s.room && booked <= s.bookable {
+	if drawn <= s.room-s.doubt && booked <= s.bookable {
 		return
 	}
 	slices.SortStableFunc(s.bids, func(a, b bid) int { return cmp.Compare(b.claim, a.claim) })
 	drawn, booked = 0, 0
 	kept := s.bids[:0]
 	for _, b := range s.bids {
-		if drawn+b.drawn <= s.room && booked+b.booked <= s.bookable {
+		room := s.room
+		if b.claim < patientClaim {
+			room -= s.doubt
+		}
+		if drawn+b.drawn <= room && booked+b.booked <= s.bookable {
 			kept, drawn, booked = append(kept, b), drawn+b.drawn, booked+b.booked
 		} else {
 			s.refused = most(s.refused, b.claim)

@@ -12,7 +12,7 @@ var (
 	// cut, and all but settledDroop of the debt should be repaid by settledHours.
 	recoveryHours = tune("recoveryHours", 5.5)
 	settledHours  = tune("settledHours", 9)
-	dueDroop      = tune("dueDroop", 0.2)
+	dueDroop      = tune("dueDroop", 0.25)
 	settledDroop  = tune("settledDroop", 0.15)
 	// overshoot is how much more than was asked a cut aims for, against error in its forecast.
 	overshoot = tune("overshoot", 1.07)
@@ -179,16 +179,10 @@ func (r *round) enlist(c *cut, k int) (whole capacity) {
 	return whole
 }
 
-// spare returns the room above its homes' normal draw that a transformer can give out in turns.
-func (s *site) spare(k int) float32 {
-	// On average, half a turn is too little to use.
-	return s.available[k] - (s.baseline[k] - s.other[k]) - s.meanTurn/2
-}
-
 // forcedDebt returns the kWh that a site's homes would be denied for lack of room, if held from step k to the end of a cut.
 func (r *round) forcedDebt(s *site, c *cut, k int) (denied float32) {
 	for j := k; j <= c.last; j++ {
-		denied = most(0, denied-s.spare(j)*r.steps[j].hours)
+		denied = most(0, denied-s.spare[j]*r.steps[j].hours)
 	}
 	return denied
 }
@@ -300,7 +294,7 @@ func (r *round) batteryCapacity(b *battery, c *cut, k int, share float32) capaci
 }
 
 // repayable returns the share of the debt in a capacity that spare room can repay in time.
-func (r *round) repayable(c *cut, debt capacity, spare func(k int) float32) float32 {
+func (r *round) repayable(c *cut, debt capacity, spare []float32) float32 {
 	if debt.mass+debt.drained == 0 {
 		return 1
 	}
@@ -310,7 +304,7 @@ func (r *round) repayable(c *cut, debt capacity, spare func(k int) float32) floa
 		if since >= settledHours {
 			break
 		}
-		repaid += spare(j) * r.steps[j].hours
+		repaid += spare[j] * r.steps[j].hours
 		lowest, bySettled = least(lowest, repaid), repaid
 		if r.steps[j].middle() < c.due {
 			byRecovery = repaid
@@ -329,7 +323,11 @@ func (r *round) repayable(c *cut, debt capacity, spare func(k int) float32) floa
 // level returns the deepest flat cut that a capacity and the ceiling on recovery allow.
 func (r *round) level(c *cut, k int, whole capacity) float32 {
 	length, stray := hours(c.end-r.steps[k].from), r.stray(c)
-	share := r.repayable(c, whole, func(j int) float32 { return r.ceiling[j] - r.baseline[j] })
+	spare := r.series()
+	for j := range spare {
+		spare[j] = r.ceiling[j] - r.baseline[j]
+	}
+	share := r.repayable(c, whole, spare)
 	// limits returns the power that could be held at the end, and the level that the energy allows.
 	limits := func(overrideRate, turnout float32) (power, level float32) {
 		overridden := 1 - float32(math.Exp(-float64(overrideRate*length)))

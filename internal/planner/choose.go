@@ -12,7 +12,7 @@ var (
 	materialOverload = tune("materialOverload", 0.01)
 	// The section's load may stray this far from the ideal, as a share of its no-event load,
 	// before plans are replaced. Too little cut and too much rebound matter most.
-	overTolerance  = tune("overTolerance", 0.004)
+	overTolerance  = tune("overTolerance", 0.007)
 	underTolerance = tune("underTolerance", 0.025)
 	// Tolerances double for every toleranceHours ahead, because forecasts will change before then.
 	toleranceHours = tune("toleranceHours", 2)

@@ -111,6 +111,12 @@ func (r *round) setHeadroom(s *site) {
 		r.margins = append(r.margins, kW(s.Limit-other)-reserve-available)
 	}
 	for k := range r.steps {
+		block := r.forecast.block(r.steps[k].middle())
+		normal := s.baseline[k] - s.other[k]
+		calm, _ := e.room(kW(s.Limit), s.other[k], kW(s.outlook.Error[block]), normal, 0)
+		// On average, half a turn is too little to use.
+		s.spare[k] = calm - normal - s.meanTurn/2
+
 		s.available[k], s.grantable[k] = math.MaxFloat32, math.MaxFloat32
 		for m, until := r.boundary(k, s.phase), r.boundary(k+1, s.phase); m < until; m += ledger.Block - m%ledger.Block {
 			grantable := kW(room.Available(m))

@@ -76,7 +76,7 @@ func (r *round) promise(order *Order, load []float32) protocol.Watts {
 func (r *round) shortenFirstPlans(s *site, c *cut, k int, debt capacity) {
 	var turns, normal, length float32 // kWh in the time allowed to recover
 	for j := c.last + 1; j < len(r.steps) && r.steps[j].middle() < c.due; j++ {
-		turns += most(0, s.spare(j)+s.grantable[j]-s.available[j]) * r.steps[j].hours
+		turns += most(0, s.grantable[j]-(s.baseline[j]-s.other[j])-s.meanTurn/2) * r.steps[j].hours
 		length += r.steps[j].hours
 	}
 	var rated float32

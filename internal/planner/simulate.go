@@ -8,16 +8,17 @@ var (
 	// keepRunning favours a turn in progress, for fewer and longer turns.
 	keepRunning = tune("keepRunning", 0.3)
 	// keepBooked favours a turn that is already booked, so that replans change little.
-	keepBooked        = tune("keepBooked", 0.1)
-	hurry, hurryDroop = tune("hurry", 0.5), tune("hurryDroop", 0.3)
+	keepBooked        = tune("keepBooked", 0.25)
+	hurry, hurryDroop = tune("hurry", 0), tune("hurryDroop", 0.3)
 	// batteryClaim ranks an empty battery against heaters: it waits until homes are nearly warm.
 	batteryClaim = tune("batteryClaim", 0.4)
 	// overloadTolerance is how far booked turns may stray into the reserve, as a share of the limit, before it counts.
 	overloadTolerance = tune("overloadTolerance", 0.03)
 	// releaseBar is the auction's bar, in degrees, above which others are too cold for anyone to be released.
-	releaseBar     = tune("releaseBar", 0.3)
-	lateRelease    = tune("lateRelease", 0.25)
-	batteryOverdue = tune("batteryOverdue", 0.25)
+	releaseBar                = tune("releaseBar", 0.3)
+	lateRelease               = tune("lateRelease", 0.25)
+	batteryOverdue            = tune("batteryOverdue", 0.25)
+	doubtSigmas, patientClaim = tune("doubtSigmas", 1), tune("patientClaim", 0.55)
 	// freeSigmas is the margin kept for thermostats whose phase is unknown, in standard deviations.
 	freeSigmas = tune("freeSigmas", 1)
 	// releaseHours is the least time over which a transformer's homes are released. It is
@@ -80,6 +81,7 @@ type usage struct {
 	booked   float32 // as the ledger counts
 	drawn    float32 // if every turn is used, and free thermostats do as foreseen
 	variance float32 // of the thermostats that cannot be foreseen
+	free     float32 // the variance of all free thermostats, if none could be
 }
 
 // openStep advances the devices that get no new turns, collects the others' bids
@@ -101,6 +103,7 @@ func (r *round) openStep(s *site, k int, deciding bool) float32 {
 		s.batteries[i].batteryState = trial
 	}
 	use.drawn += freeSigmas * sqrt(use.variance)
+	s.doubt = doubtSigmas * sqrt(use.free)
 	s.room, s.bookable = s.available[k]-use.drawn, s.grantable[k]-use.booked
 	if deciding {
 		s.admitBids()
@@ -149,8 +152,9 @@ func (r *round) openHeater(s *site, i, k int, deciding bool, use *usage) float32
 			s.result.harm += earlyEndHours * most(0, h.droop-recoveredDroop)
 			h.release()
 		}
-		if h.switches >= 2 {
-			use.variance += normal * most(0, h.rated-normal)
+		variance := normal * most(0, h.rated-normal)
+		if use.free += variance; h.switches >= 2 {
+			use.variance += variance
 		}
 		draw = h.runFree(normal, hours)
 		s.result.load[k] += (1 - h.overridden) * draw

@@ -40,7 +40,10 @@ type site struct {
 	other     []float32 // load that is not enrolled
 	available []float32 // what enrolled devices may draw together
 	grantable []float32 // what the ledger will let them be charged, which is a little more
-	baseline  []float32 // whole load with no event
+	// spare is the room above normal draw that can repay debt. It reckons with no overrides: those
+	// homes repay their own debt, and the margin for them is freed as the cut goes by.
+	spare    []float32
+	baseline []float32 // whole load with no event
 
 	// following and ideal are what is expected under the plans now held, and under new ones.
 	following, ideal outcome
@@ -51,6 +54,7 @@ type site struct {
 	bids   []bid
 	// room and bookable are what is left of available in this step, as drawn and as the ledger counts.
 	room, bookable float32
+	doubt          float32 // the margin that bids which can wait must leave for free thermostats
 	refused        float32 // the strongest claim that it had no room for in this step
 	releases       float32 // homes that may now be released
 }
@@ -105,7 +109,7 @@ func (r *round) load(s *site, position int) bool {
 	}
 	s.applyOrders(r)
 	s.other, s.available, s.grantable, s.baseline = r.series(), r.series(), r.series(), r.series()
-	s.following.load, s.ideal.load = r.series(), r.series()
+	s.spare, s.following.load, s.ideal.load = r.series(), r.series(), r.series()
 	for k := range r.steps {
 		s.other[k] = r.forecast.mean(&s.outlook.Other, &r.steps[k])
 		s.baseline[k] = s.other[k]
