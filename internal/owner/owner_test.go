@@ -130,9 +130,13 @@ func TestSuspectClockGrantsNothingAndTellsNoTime(t *testing.T) {
 	r.owner.TrustClock(false)
 	trusted, end := r.state.Clock, r.state.Transformers[0].Ledger.End()
 	r.now = r.now.Add(30 * protocol.Hour)
-	r.owner.Report(r.now, 0, &protocol.Report{AskTime: 7, Held: r.homes[0].heater.Held(), Notes: []protocol.Note{{Number: 1, Kind: protocol.NoteFloorRun}}})
+	r.owner.Report(r.now, 0, &protocol.Report{At: trusted, AskTime: 7, Held: r.homes[0].heater.Held(), Notes: []protocol.Note{{Number: 1, Kind: protocol.NoteFloorRun}}})
 	if sent := r.owner.Take().Downlinks; len(sent) > 0 {
 		t.Errorf("answered with %+v", sent)
+	}
+	r.owner.Report(r.now, 1, &protocol.Report{AskTime: 8, Held: r.homes[1].heater.Held()})
+	if sent := r.owner.Take().Downlinks; len(sent) != 1 || sent[0].Downlink != (protocol.Downlink{TimeEcho: 8}) {
+		t.Errorf("answered a device that has no clock with %+v", sent)
 	}
 	order := r.order(2)
 	if err := r.replies[r.send(owner.Request{Reserve: &order})].Err; err == nil || err.Code != schema.Unavailable {

@@ -95,6 +95,8 @@ func (o *Owner) answer(slot grid.Slot, c *contact, r *protocol.Report) {
 	}
 	if r.AskTime != 0 && !o.suspect {
 		reply.Time, reply.TimeEcho = o.now, r.AskTime
+	} else if r.At == 0 {
+		reply.TimeEcho = r.AskTime // with no time, so that it stops holding back its undated notes
 	}
 	reply.Plan = o.planFor(c, r)
 	if reply != (protocol.Downlink{}) {
