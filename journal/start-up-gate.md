@@ -57,7 +57,9 @@ The first 500 seeds passed, and I took that for a good sign. The next few thousa
 | 2294 | A replacement was promoted before the dead voter was removed, then wiped too: three dead of six | An unreachable voter can always be removed |
 | 2812 | A leaver was taken out of the roster's group before it learned that it was leaving | Its peers tell it |
 
-The seeds are those of the first simulation, at 4f8df67 and the fixes after it. With the dispatcher on top, 5 of about 1,700 seeds then found a nil pointer in the planner, when a second event overlapped a changed one.
+The seeds are those of the first simulation, at 4f8df67 and the fixes after it. With the dispatcher on top, 5 of about 1,700 seeds then found a nil pointer in the planner while replanning.
+The next 10,000, at 0d9b2a8, found one more deadlock (seed 1260). A removed server was told to stop as soon as one server knew that it was out of every group.
+That one was then wiped, and the rest still counted the leaver toward their majority. Now it runs until every reachable server knows.
 
 ## What it costs
 

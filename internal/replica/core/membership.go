@@ -134,10 +134,28 @@ func (c *Core) reconcile() {
 		switch {
 		case m.Stage == Joining && !slices.ContainsFunc(c.groups, func(g *group) bool { return !voterIn(g) }):
 			c.Amend(Amendment{Action: promote, Member: m}, func(Member, error) {})
-		case m.Stage == Leaving && !slices.ContainsFunc(c.groups, func(g *group) bool { return g.has(m.ID) }):
+		case m.Stage == Leaving && c.outOfEveryGroup(m.ID):
 			c.Amend(Amendment{Action: forget, Member: m}, func(Member, error) {})
 		}
 	}
+}
+
+// configured returns the servers in any group, as this one knows them.
+func (c *Core) configured() (ids []ServerID) {
+	for _, g := range c.groups {
+		ids = append(append(ids, g.configuration.Voters...), g.configuration.Learners...)
+	}
+	slices.Sort(ids)
+	return slices.Compact(ids)
+}
+
+// outOfEveryGroup reports whether all working servers know that a leaver has
+// been taken out. One that does not still counts it toward a majority, so
+// until then the leaver must keep running.
+func (c *Core) outOfEveryGroup(leaver ServerID) bool {
+	return !slices.Contains(c.configured(), leaver) && !slices.ContainsFunc(c.peers, func(p *peer) bool {
+		return c.reachable(p.id) && !c.roster.unwanted(p.id) && slices.Contains(p.beacon.Configured, leaver)
+	})
 }
 
 func (g *group) has(id ServerID) bool {

@@ -91,6 +91,8 @@ type Beacon struct {
 	Fit bool
 	// Pause asks leaders to hold proposals back while the sender cuts a backup.
 	Pause bool
+	// Configured is every server that any of the sender's groups has as a voter or learner.
+	Configured []ServerID
 }
 
 // Code implements wire.Coder.
@@ -99,6 +101,7 @@ func (b *Beacon) Code(c *wire.Codec) {
 	wire.Bool(c, &b.Gated)
 	wire.Bool(c, &b.Fit)
 	wire.Bool(c, &b.Pause)
+	wire.Slice(c, &b.Configured, wire.Int)
 }
 
 // Word is a server's account of its groups, given to a gated peer.

@@ -88,7 +88,6 @@ func (c *Core) hearBeacon(p *peer, beacon *Beacon) {
 	if !p.beacon.Fit {
 		p.fitSince = c.now
 	}
-	c.effects.Changed = c.effects.Changed || p.beacon != *beacon
 	p.beacon, p.address = *beacon, beacon.Address
 	if beacon.Gated {
 		c.giveWord(p)
@@ -99,7 +98,10 @@ func (c *Core) tickPeers() {
 	if c.now%beaconEvery != 1 {
 		return
 	}
-	beacon := &Beacon{Address: c.address, Gated: !c.open(), Fit: c.fit(c.self.ID), Pause: c.now < c.pausingUntil}
+	beacon := &Beacon{
+		Address: c.address, Gated: !c.open(), Fit: c.fit(c.self.ID),
+		Pause: c.now < c.pausingUntil, Configured: c.configured(),
+	}
 	for _, p := range c.peers {
 		envelope := c.envelope(p, 0)
 		envelope.Beacon, envelope.Leaving = beacon, c.roster.unwanted(p.id)
