@@ -21,8 +21,8 @@ weather:
     hills: [{at: d1 12:00, c: -11}, {at: d1 18:00, c: -14}, {at: d2 06:00, c: -15}]
   forecast_too_warm_by_c: 0.5
 timeline:
-- {at: d1 16:45:30, do: call_event, event: E1, operator: day-shift, scope: all, start: d1 17:00, duration_min: 120, ask_kw_per_home: 0.8}
-- {at: d1 16:45:50, do: cancel_event, event: E1, operator: day-shift}
+- {at: d1 16:45:40, do: call_event, event: E1, operator: day-shift, scope: all, start: d1 17:00, duration_min: 120, ask_kw_per_home: 0.8}
+- {at: d1 16:45:55, do: cancel_event, event: E1, operator: day-shift}
 - {at: d1 16:46:00, do: cut_links, scope: east, devices: 200000, for_min: 1.5, return_within_s: 30, buffered_reports_per_device: 12, pct_connecting_twice: 5}
 - {at: d1 16:47:00, do: call_event, event: E2, operator: night-shift, scope: all, start: d1 16:49, duration_min: 120, ask_kw_per_home: 0.8}
 - {at: d1 16:47:00.3, do: kill_servers, which: {pick: busiest}, restart_after_s: 90}

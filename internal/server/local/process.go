@@ -57,6 +57,10 @@ func (p *Process) Start() error {
 	line := append(slices.Clone(p.cluster.options.Prefix), p.cluster.options.Binary, string(p.Role), "--dir", p.Dir, "--stop-with-stdin")
 	command := exec.Command(line[0], line[1:]...)
 	command.Env = append(os.Environ(), p.cluster.options.Env...)
+	if p.Role == identity.Gateway {
+		// There may be dozens here, and each would otherwise run its collector on every core.
+		command.Env = append(command.Env, "GOMAXPROCS=2")
+	}
 	command.Stdout, command.Stderr = log, log
 	if _, err := command.StdinPipe(); err != nil {
 		return err

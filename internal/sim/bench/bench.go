@@ -25,9 +25,9 @@ import (
 // The schedule, from the start of the run.
 const (
 	// By restFrom every device has sent its first report, and been told the time.
-	restFrom  = 10 * protocol.Second
-	restUntil = 20 * protocol.Second
-	firstStep = 30 * protocol.Second
+	restFrom  = 20 * protocol.Second
+	restUntil = 30 * protocol.Second
+	firstStep = 40 * protocol.Second
 	// recordsBeforeEnd is when homes' records are read, as they are longest at the end.
 	recordsBeforeEnd = 10 * protocol.Second
 )
@@ -60,7 +60,7 @@ type bench struct {
 	live.Stage
 	world *world.World
 	admin *client.Client
-	// witnesses names a transformer in each shard. Only the shard's owner can answer for it.
+	// witnesses names a home in each shard. Only the shard's owner can answer for it.
 	witnesses map[int]string
 	dropped   map[string]float64
 
@@ -106,8 +106,10 @@ func (b *bench) takeResult(result *check.Result) {
 	take(reconnect, result.ReconnectP99)
 	for _, e := range result.Events {
 		if take(rejoin, e.RejoinP99); b.killedAtCall(e.Event) {
+			take(answerWithKill, &e.Answer)
 			take(armedWithKill, e.ArmedP99)
 		} else {
+			take(answer, &e.Answer)
 			take(armed, e.ArmedP99)
 		}
 	}

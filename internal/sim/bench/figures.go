@@ -21,25 +21,27 @@ type measure struct {
 }
 
 var (
-	armed         = measure{"Call to armed, p99", "s", 1.5}
-	armedWithKill = measure{"The same with a server killed", "s", 5}
-	reconnect     = measure{"Link back to current plan, p99", "s", 5}
-	rejoin        = measure{"Link back to armed for a missed event, p99", "s", 60}
-	ownerlessKill = measure{"No owner after a kill", "s", 1}
-	ownerlessMove = measure{"No owner in a planned move", "s", 0.1}
-	reportCPU     = measure{"CPU a report, all nodes", "µs", 8}
-	gatewayCPU    = measure{"CPU a report, gateways alone", "µs", 0}
-	gatewayMemory = measure{"Gateway memory a device", "KiB", 7}
-	serverMemory  = measure{"One server's memory a home", "KiB", 0}
-	reportAge     = measure{"Reduction report age", "s", 60}
-	preview       = measure{"Fleet-wide preview", "s", 1}
-	homeRecord    = measure{"One home's record", "s", 0.1}
-	killedVotes   = measure{"A killed server voting again", "s", 10}
-	emptyVotes    = measure{"An empty server voting", "s", 60}
-	fleetImport   = measure{"Importing the fleet", "s", 0}
+	answer         = measure{"Call to answer", "s", 0}
+	answerWithKill = measure{"Call to answer, a server killed", "s", 0}
+	armed          = measure{"Call to armed, p99", "s", 1.5}
+	armedWithKill  = measure{"Call to armed, p99, a server killed", "s", 5}
+	reconnect      = measure{"Link back to current plan, p99", "s", 5}
+	rejoin         = measure{"Link back to armed for a missed event, p99", "s", 60}
+	ownerlessKill  = measure{"No owner after a kill", "s", 1}
+	ownerlessMove  = measure{"No owner in a planned move", "s", 0.1}
+	reportCPU      = measure{"CPU a report, all nodes", "µs", 8}
+	gatewayCPU     = measure{"CPU a report, gateways alone", "µs", 0}
+	gatewayMemory  = measure{"Gateway memory a device", "KiB", 7}
+	serverMemory   = measure{"One server's memory a home", "KiB", 0}
+	reportAge      = measure{"Reduction report age", "s", 60}
+	preview        = measure{"Fleet-wide preview", "s", 1}
+	homeRecord     = measure{"One home's record", "s", 0.1}
+	killedVotes    = measure{"A killed server voting again", "s", 10}
+	emptyVotes     = measure{"An empty server voting", "s", 60}
+	fleetImport    = measure{"Importing the fleet", "s", 0}
 
 	measures = []measure{
-		armed, armedWithKill, reconnect, rejoin, ownerlessKill, ownerlessMove, reportCPU, gatewayCPU,
+		answer, answerWithKill, armed, armedWithKill, reconnect, rejoin, ownerlessKill, ownerlessMove, reportCPU, gatewayCPU,
 		gatewayMemory, serverMemory, reportAge, preview, homeRecord, killedVotes, emptyVotes, fleetImport,
 	}
 )

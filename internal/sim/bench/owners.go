@@ -29,24 +29,25 @@ func (b *bench) findWitnesses(ctx context.Context) error {
 	for _, feeder := range b.world.Feeders {
 		// A large feeder's transformers are dealt in turn to a few shards.
 		for t := feeder.First; t < min(feeder.First+4, feeder.End); t++ {
-			shard, err := b.askOwner(ctx, b.admin, world.TransformerID(t))
+			ledger, err := b.admin.Ledger(ctx, world.TransformerID(t), schema.Span{})
 			if err != nil {
 				return err
 			}
-			b.witnesses[shard] = world.TransformerID(t)
+			if len(ledger.Devices) > 0 {
+				b.witnesses[ledger.Transformer.Shard] = ledger.Devices[0].Home
+			}
 		}
 	}
 	return nil
 }
 
-// askOwner returns a transformer's shard. The answer takes an owner that has rebuilt its state and still has a majority.
-func (b *bench) askOwner(ctx context.Context, api *client.Client, transformer string) (int, error) {
-	start := b.world.Start.Time()
-	ledger, err := api.Ledger(ctx, transformer, schema.Span{From: start, Until: start.Add(time.Minute)})
-	if err == nil && ledger.Transformer.ID != transformer {
-		err = fmt.Errorf("asked for the ledger of %s, and got that of %s", transformer, ledger.Transformer.ID)
+// askOwner asks about a home. The answer takes an owner that has rebuilt its state and still has a majority.
+func askOwner(ctx context.Context, api *client.Client, id string) error {
+	home, err := api.Home(ctx, id)
+	if err == nil && (home.ID != id || len(home.Devices) == 0) {
+		err = fmt.Errorf("asked for home %s, and got %q with %d devices", id, home.ID, len(home.Devices))
 	}
-	return ledger.Transformer.Shard, err
+	return err
 }
 
 // timeMoves moves a few shards, one at a time.
@@ -74,7 +75,7 @@ func (b *bench) timeMove(ctx context.Context, shard int) error {
 	for last := false; !last; {
 		last = len(moved) > 0
 		asked := time.Now()
-		if _, err := b.askOwner(ctx, b.admin, b.witnesses[shard]); err != nil {
+		if err := askOwner(ctx, b.admin, b.witnesses[shard]); err != nil {
 			return err
 		}
 		longest = max(longest, time.Since(asked))
@@ -139,10 +140,7 @@ func (b *bench) awaitOwners(ctx context.Context, others *client.Client, last sch
 	var group errgroup.Group
 	for _, shard := range last.Shards {
 		if witness := b.witnesses[shard.ID]; shard.Owner == server && witness != "" {
-			group.Go(func() error {
-				_, err := b.askOwner(ctx, others, witness)
-				return err
-			})
+			group.Go(func() error { return askOwner(ctx, others, witness) })
 		}
 	}
 	return group.Wait()

@@ -25,9 +25,9 @@ func (b *bench) timePreviews(ctx context.Context) error {
 	for i := 0; i < previews && b.Clock.Now().Add(2*took) < b.world.Start.Add(firstStep); i++ {
 		began := b.Clock.Now()
 		err := b.timed(preview, func() error {
-			answer, err := b.admin.Preview(ctx, request)
-			if err == nil && (answer.Homes != b.world.Homes || answer.MissingShards > 0 || len(answer.Offers) != 1) {
-				err = fmt.Errorf("%d offers cover %d of %d homes, with %d shards missing", len(answer.Offers), answer.Homes, b.world.Homes, answer.MissingShards)
+			got, err := b.admin.Preview(ctx, request)
+			if err == nil && (got.Homes != b.world.Homes || got.MissingShards > 0 || len(got.Offers) != 1) {
+				err = fmt.Errorf("%d offers cover %d of %d homes, with %d shards missing", len(got.Offers), got.Homes, b.world.Homes, got.MissingShards)
 			}
 			return err
 		})

@@ -20,10 +20,7 @@ import (
 )
 
 const (
-	// These keep each process under 20,000 open files, with room for batteries, second connections and a lost server.
-	homesPerPart    = 13_000
-	homesPerGateway = 13_000
-	startMargin     = 300 * time.Millisecond
+	startMargin = 300 * time.Millisecond
 	// Ready is the line with which a part that waits for its start time says that its devices are connected.
 	Ready = "ready"
 )
@@ -55,6 +52,11 @@ type Stage struct {
 
 // RunLocal starts a cluster, loads it, and plays the whole scenario. Server logs stay in Out/cluster.
 func RunLocal(ctx context.Context, w *world.World, options Local) (*check.Run, []*check.Tally, error) {
+	parts, gateways, err := processesFor(w)
+	if err != nil {
+		return nil, nil, err
+	}
+	options.Cluster.Gateways = gateways
 	cluster, err := startCluster(ctx, w, options)
 	if err != nil {
 		return nil, nil, err
@@ -72,7 +74,7 @@ func RunLocal(ctx context.Context, w *world.World, options Local) (*check.Run, [
 	}
 	fmt.Fprintf(options.Progress, "Loaded %d homes on %d transformers, with history, in %.1f s\n", w.Homes, len(w.Transformers), time.Since(began).Seconds())
 	lead := &part{world: w, servers: newServers(cluster), Part: Part{
-		Count: 1 + (w.Homes-1)/homesPerPart, Profile: cluster.Profile, Out: options.Out, History: options.History, Progress: options.Progress,
+		Count: parts, Profile: cluster.Profile, Out: options.Out, History: options.History, Progress: options.Progress,
 	}}
 	for _, p := range cluster.Nodes() {
 		lead.Gateways = append(lead.Gateways, p.MQTT)
@@ -93,7 +95,6 @@ func RunLocal(ctx context.Context, w *world.World, options Local) (*check.Run, [
 func startCluster(ctx context.Context, w *world.World, options Local) (*local.Cluster, error) {
 	spec := options.Cluster
 	spec.Dir, spec.Servers, spec.TimeZone, spec.Clock = filepath.Join(options.Out, "cluster"), w.Run.Servers, w.Run.TimeZone, ClockFor(w)
-	spec.Gateways = max(1+(w.Homes-1)/homesPerGateway-(spec.Servers+1)/2, 0)
 	if err := clearCluster(spec.Dir); err != nil {
 		return nil, err
 	}
