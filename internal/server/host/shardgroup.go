@@ -17,13 +17,18 @@ import (
 	"northmere.example/rebound/schema"
 )
 
-// Bounds on an owner's queues, in batches, and on how long it rests with nothing to do.
+// Bounds on an owner's queues, in batches.
 const (
 	urgentDepth    = 4096
 	telemetryDepth = 1024
 	inputDepth     = 1024
-	shortestRest   = 10 * time.Millisecond
-	longestRest    = 100 * time.Millisecond
+)
+
+// Owners hear from devices on a beat of the wall clock, the same for all. The acknowledgements of every shard
+// then reach the log together and share messages and syncs, where each would otherwise start a round of its own.
+const (
+	beatEvery    protocol.Millis = 50
+	shortestBeat                 = 5 * time.Millisecond // for a sped-up clock
 )
 
 // shardGroup is one shard as a replica.StateMachine, and its owner while this server leads.
@@ -49,9 +54,9 @@ type shardGroup struct {
 	// retired sums the counters of earlier owners.
 	retired owner.Stats
 
-	urgent, telemetry chan relay.Reports
-	inputs            chan input
-	wake              chan struct{}
+	// What devices say waits for the beat. Other inputs do not.
+	urgent, telemetry, inputs chan input
+	wake                      chan struct{}
 }
 
 // input is work for the owner, which is nil if this server does not own the shard.
@@ -62,7 +67,7 @@ var errNotOwner = schema.Errorf(schema.Unavailable, "the shard is changing owner
 func newShardGroup(h *Host, id grid.Shard) *shardGroup {
 	return &shardGroup{
 		host: h, id: id, state: shard.New(), open: map[uint64]chan<- owner.Reply{},
-		urgent: make(chan relay.Reports, urgentDepth), telemetry: make(chan relay.Reports, telemetryDepth),
+		urgent: make(chan input, urgentDepth), telemetry: make(chan input, telemetryDepth),
 		inputs: make(chan input, inputDepth), wake: make(chan struct{}, 1),
 	}
 }
@@ -135,34 +140,32 @@ func (g *shardGroup) stats() owner.Stats {
 	return addStats(g.retired, g.owner.Stats())
 }
 
-// run gives the owner a turn whenever there is input, and at least once a second of the cluster's time.
+// run gives the owner a turn whenever there is input, and on every beat.
 func (g *shardGroup) run(ctx context.Context) {
 	if g.host.AwaitReady(ctx) != nil {
 		return
 	}
-	rest := min(max(g.host.config.Clock.Real(protocol.Second), shortestRest), longestRest)
-	timer := time.NewTimer(0)
+	beat := max(g.host.config.Clock.Real(beatEvery), shortestBeat)
+	var next <-chan time.Time // nil while there is no owner
 	for ctx.Err() == nil {
 		var first input
+		onBeat := false
 		select {
 		case first = <-g.inputs:
-		case batch := <-g.urgent:
-			first = g.reports(batch)
-		case batch := <-g.telemetry:
-			first = g.reports(batch)
 		case <-g.wake:
-		case <-timer.C:
+		case <-next:
+			next, onBeat = nil, true
 		case <-ctx.Done():
 		}
-		if g.turn(first) {
-			timer.Reset(rest)
+		if g.turn(first, onBeat) && next == nil {
+			next = time.After(time.Until(time.Now().Truncate(beat).Add(beat)))
 		}
 	}
 }
 
 // turn passes on what was waiting when it began, the most pressing first, and
 // lets the owner take one step. It reports whether there is an owner.
-func (g *shardGroup) turn(first input) bool {
+func (g *shardGroup) turn(first input, onBeat bool) bool {
 	g.mu.Lock()
 	defer g.mu.Unlock()
 	clock := g.host.Clock
@@ -176,14 +179,14 @@ func (g *shardGroup) turn(first input) bool {
 	if first != nil {
 		first(g.owner, clock.Now())
 	}
-	for range len(g.urgent) {
-		g.reports(<-g.urgent)(g.owner, clock.Now())
+	queues := []chan input{g.inputs}
+	if onBeat {
+		queues = []chan input{g.urgent, g.inputs, g.telemetry}
 	}
-	for range len(g.inputs) {
-		(<-g.inputs)(g.owner, clock.Now())
-	}
-	for range len(g.telemetry) {
-		g.reports(<-g.telemetry)(g.owner, clock.Now())
+	for _, queue := range queues {
+		for range len(queue) {
+			(<-queue)(g.owner, clock.Now())
+		}
 	}
 	if g.owner == nil {
 		return false
