@@ -10,6 +10,8 @@ import (
 	"fmt"
 	"hash/crc32"
 	"io"
+	"slices"
+	"sync"
 
 	"northmere.example/rebound/internal/wire"
 )
@@ -24,9 +26,21 @@ const (
 
 var castagnoli = crc32.MakeTable(crc32.Castagnoli)
 
+// A call sends every plan through here four times over. Without reuse, growing buffers were a fifth of a server's garbage.
+var buffers = sync.Pool{New: func() any { return new([]byte) }}
+
+func recycle(buffer *[]byte, used []byte) {
+	if cap(used) <= 2*trustedBytes {
+		*buffer = used[:0]
+		buffers.Put(buffer)
+	}
+}
+
 // Write writes v as one frame.
 func Write(w io.Writer, v wire.Coder) error {
-	b := wire.Append(make([]byte, headerBytes, 512), v)
+	buffer := buffers.Get().(*[]byte)
+	b := wire.Append(append(*buffer, make([]byte, headerBytes)...), v)
+	defer recycle(buffer, b)
 	value := b[headerBytes:]
 	if len(value) > MaxBytes {
 		return fmt.Errorf("a value of %d bytes is over the limit of %d", len(value), MaxBytes)
@@ -47,7 +61,9 @@ func Read(r io.Reader, v wire.Coder) error {
 	if length > MaxBytes {
 		return wire.ErrCorrupt
 	}
-	value := bytes.NewBuffer(make([]byte, 0, min(length, trustedBytes)+bytes.MinRead))
+	buffer := buffers.Get().(*[]byte)
+	value := bytes.NewBuffer(slices.Grow(*buffer, int(min(length, trustedBytes))+bytes.MinRead))
+	defer func() { recycle(buffer, value.Bytes()) }()
 	if _, err := io.CopyN(value, r, int64(length)); err != nil {
 		return err
 	}
