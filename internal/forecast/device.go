@@ -167,7 +167,9 @@ func (d *device) watchBattery(now protocol.Instant, s *section) {
 	}
 	const mostLoad, memory = 50_000, 6 * 60 // watts, minutes
 	load = min(max(load, 0), mostLoad)
-	s.households.add(hourOf(now.Minute()), 0, load, 1.0/60, float32(s.batteries*profileDays))
+	if d.undisturbed(now) { // a guess that rose during an event would take back room that its plans count on
+		s.households.add(hourOf(now.Minute()), 0, load, 1.0/60, float32(s.batteries*profileDays))
+	}
 	if s.perHome > 0 {
 		d.household.add(min(load/s.perHome, 10), memory)
 	}

@@ -90,7 +90,7 @@ func (s *section) guessHousehold(z *zone) (watts [hoursPerDay]float32) {
 	most := slices.Max(z.gainCurve[:])
 	for hour, gain := range z.gainCurve {
 		watts[hour] = -perDegree.value * (most - gain) / warmingShare
-		if seen := s.households[hour]; seen.weight > 0 {
+		if seen := s.households[hour]; seen.weight > float32(s.batteries)/3 {
 			seenPeak, seenHomes = max(seenPeak, margin*seen.value-watts[hour]), max(seenHomes, seen.weight)
 		}
 	}
