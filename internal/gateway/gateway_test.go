@@ -90,6 +90,16 @@ func TestAnAcknowledgementWaitsOutAnElection(t *testing.T) {
 	expect(r, r.servers[1].reports, heard{device: 5, held: 3, urgent: true})
 }
 
+func TestTheNextOwnerGetsAnAcknowledgementThatTheLastMayNotHaveCommitted(t *testing.T) {
+	r := newRig(t, 0)
+	c := r.listen(r.Gateway, 5)
+	c.report(protocol.Report{Held: 3})
+	expect(r, r.servers[0].reports, heard{device: 5, held: 3, urgent: true})
+	r.servers[0].Close()
+	r.servers[1].OwnAll(2)
+	expect(r, r.servers[1].reports, heard{device: 5, held: 3, urgent: true})
+}
+
 func TestRevocationClosesEveryConnection(t *testing.T) {
 	r := newRig(t, 0)
 	talker, listener := r.logIn(r.newGateway(0, nil), 4), r.listen(r.Gateway, 4)

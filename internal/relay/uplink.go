@@ -2,6 +2,7 @@ package relay
 
 import (
 	"maps"
+	"slices"
 	"time"
 
 	"northmere.example/rebound/internal/grid"
@@ -13,6 +14,9 @@ const (
 	maxRoutineBytes = 256 << 10
 	// Urgent reports wait out an election, but are not replayed after an outage.
 	maxOwnerlessWait = 10 * time.Second
+	// Urgent reports are kept for this long at least after they are sent, which outlasts finding that an owner has died.
+	keepSent     = 3 * time.Second
+	maxSentBytes = maxUrgentBytes / 4
 )
 
 // owner is a claim and the stream it came on. The zero value means that none is within reach.
@@ -30,6 +34,23 @@ type shardQueue struct {
 	devices         map[grid.Slot]presence // connected now
 	news            map[grid.Slot]presence // not yet told to the owner
 	urgent, routine parcels
+	sent            recall
+}
+
+// recall holds the urgent reports sent lately. An owner that is replaced may not have committed them,
+// and the next would otherwise wait for a repeat over the device's own link, which can take many seconds.
+type recall struct {
+	older, newer parcels
+	since        time.Time // when newer was begun
+}
+
+func (r *recall) add(sent parcels, now time.Time) {
+	if now.Sub(r.since) >= keepSent {
+		*r = recall{older: r.newer, since: now}
+	}
+	if len(r.newer)+len(sent) <= maxSentBytes {
+		r.newer = append(r.newer, sent...)
+	}
 }
 
 func (c *Client) queue(shard grid.Shard) *shardQueue {
@@ -49,6 +70,7 @@ func (q *shardQueue) setOwner(next owner, drops *Drops) {
 		drops.Add(DropNoOwner, q.urgent.count()+q.routine.count())
 		q.urgent, q.routine = nil, nil
 	}
+	q.urgent, q.sent = slices.Concat(q.sent.older, q.sent.newer, q.urgent), recall{}
 	q.owner, q.changed, q.news = next, time.Now(), nil
 	if next.server != nil {
 		q.news = maps.Clone(q.devices)
@@ -76,6 +98,7 @@ func (q *shardQueue) tell(p presence) {
 
 // appendFrame moves all that is queued into a frame.
 func (q *shardQueue) appendFrame(b []byte) []byte {
+	q.sent.add(q.urgent, time.Now())
 	if len(q.news)+len(q.urgent)+len(q.routine) == 0 {
 		return b
 	}
