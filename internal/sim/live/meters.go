@@ -34,12 +34,13 @@ func (f *meterFeed) add(readings []grid.MeterReading) {
 	}
 }
 
-func (f *meterFeed) run(ctx context.Context, profile client.Config, c clock.Clock) {
+func (f *meterFeed) run(ctx context.Context, profile client.Config, server string, c clock.Clock) {
 	api, err := client.New(briskly(profile, c))
 	if err != nil {
 		return // the part has already made a client from this profile
 	}
 	defer api.Close()
+	api.Prefer(server)
 	for Pause(ctx, c.Real(feedEvery)) {
 		f.mu.Lock()
 		readings := f.waiting

@@ -76,6 +76,7 @@ func (p *part) run(ctx context.Context) (run *check.Run, tally *check.Tally, err
 		return nil, nil, err
 	}
 	defer p.admin.Close()
+	p.admin.Prefer(p.server())
 	var room *desk
 	if p.Index == 0 {
 		if room, err = newDesk(ctx, p); err != nil {
@@ -100,6 +101,9 @@ func (p *part) run(ctx context.Context) (run *check.Run, tally *check.Tally, err
 	tally, err = p.judge(ctx)
 	return run, tally, err
 }
+
+// server returns the one that this part tries first, so that parts share their work among all.
+func (p *part) server() string { return p.Profile.Servers[p.Index%len(p.Profile.Servers)] }
 
 // patiently suits the requests before and after a run, which are large and not timed.
 func patiently(profile client.Config) client.Config {
@@ -149,7 +153,7 @@ func (p *part) play(ctx context.Context, room *desk) (*check.Run, error) {
 	for _, s := range p.streets {
 		tasks.Go(func() { s.run(ctx) })
 	}
-	tasks.Go(func() { p.meters.run(during, p.Profile, p.clock) })
+	tasks.Go(func() { p.meters.run(during, p.Profile, p.server(), p.clock) })
 	if p.watch != nil {
 		tasks.Go(func() { p.watch(during) })
 	}

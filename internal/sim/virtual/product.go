@@ -61,6 +61,7 @@ func newProduct(s *simulation) *product {
 	}
 	for number := 1; number <= shardCount; number++ {
 		p.shards = append(p.shards, newShardHost(grid.Shard(number), s.now, root.For(number)))
+		p.shards[number-1].record = s.options.Record
 	}
 	return p
 }

@@ -13,6 +13,8 @@ import (
 	"fmt"
 
 	"northmere.example/rebound/internal/check"
+	"northmere.example/rebound/internal/grid"
+	"northmere.example/rebound/internal/record"
 	"northmere.example/rebound/internal/sim/operator"
 	"northmere.example/rebound/internal/sim/scenario"
 	"northmere.example/rebound/internal/sim/world"
@@ -33,6 +35,8 @@ type Options struct {
 	History string
 	// Progress, if not nil, is told the simulated time now and then.
 	Progress func(protocol.Instant)
+	// Record, if not nil, is given what each command adds to a shard's record. Shards call it concurrently.
+	Record func(grid.Shard, *record.Writes)
 }
 
 // strategy is whatever answers the operator and talks to the devices.

@@ -22,6 +22,7 @@ type shardHost struct {
 	log    commitLog[*shard.Command]
 	// settlements is the only part of the record that is kept. The judge sees the rest as it is written.
 	settlements map[protocol.EventID][][]byte
+	record      func(grid.Shard, *record.Writes) // Options.Record
 
 	// The cluster sets lead while the cell is at rest, and the host follows when it next works.
 	lead, following lead
@@ -103,6 +104,9 @@ func (h *shardHost) apply(now protocol.Instant, command *shard.Command) *shard.R
 	h.route(result.Disconnect)
 	for _, final := range result.Record.Settlements {
 		h.settlements[final.Event] = append(h.settlements[final.Event], final.Figures)
+	}
+	if h.record != nil {
+		h.record(h.number, &result.Record)
 	}
 	var everything record.Selection
 	for i := range result.Record.Blocks {

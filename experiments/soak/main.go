@@ -1,0 +1,115 @@
+// Command soak runs a long scenario in virtual time. Each day it prints the live heap
+// that the dispatcher's packages allocated, and the size of the record in a real Pebble store.
+//
+//	go run ./experiments/soak scenarios/month.yaml DIR
+package main
+
+import (
+	"context"
+	"encoding/binary"
+	"fmt"
+	"log"
+	"os"
+	"path"
+	"runtime"
+	"slices"
+	"strings"
+
+	"github.com/cockroachdb/pebble/v2"
+
+	"northmere.example/rebound/internal/check"
+	"northmere.example/rebound/internal/grid"
+	"northmere.example/rebound/internal/record"
+	"northmere.example/rebound/internal/sim/report"
+	"northmere.example/rebound/internal/sim/scenario"
+	"northmere.example/rebound/internal/sim/virtual"
+	"northmere.example/rebound/internal/sim/world"
+	"northmere.example/rebound/protocol"
+)
+
+var dispatcher = []string{"control", "shard", "ledger", "owner", "planner", "forecast", "settle", "record"}
+
+func main() {
+	if len(os.Args) != 3 {
+		log.Fatal("usage: soak SCENARIO DIR")
+	}
+	runtime.MemProfileRate = 16 << 10
+	w := world.New(must(scenario.Load(os.Args[1], scenario.Options{Scale: 1})))
+	db := must(pebble.Open(os.Args[2], &pebble.Options{ErrorIfExists: true, FormatMajorVersion: pebble.FormatTableFormatV6}))
+	defer db.Close()
+	fmt.Println("bytes a home:\nday\trecord\theap\t" + strings.Join(dispatcher, "\t"))
+	day := 1
+	_, result, err := virtual.Run(context.Background(), w, virtual.Options{
+		Strategy: check.StrategyLedger,
+		Record:   func(shard grid.Shard, writes *record.Writes) { writes.WriteTo(rows{db, shard}) },
+		Progress: func(now protocol.Instant) {
+			if now >= w.Start.Add(protocol.Millis(day)*24*protocol.Hour) {
+				printDay(day, db, int64(w.Homes))
+				day++
+			}
+		},
+	})
+	result = must(result, err)
+	result.Events = nil
+	report.Summary(os.Stdout, result)
+}
+
+func printDay(day int, db *pebble.DB, homes int64) {
+	must(0, db.Flush())
+	must(0, db.Compact(context.Background(), []byte{0}, []byte{255}, false))
+	heap, total, line := heapByPackage(), int64(0), ""
+	for _, name := range dispatcher {
+		total, line = total+heap[name], fmt.Sprint(line, "\t", heap[name]/homes)
+	}
+	fmt.Printf("%d\t%d\t%d%s\n", day, db.Metrics().Total().TablesSize/homes, total/homes, line)
+}
+
+// heapByPackage charges each live sample of the heap profile to the innermost of the dispatcher's packages on its stack.
+func heapByPackage() map[string]int64 {
+	runtime.GC()
+	runtime.GC() // the first only demotes what pools hold
+	n, _ := runtime.MemProfile(nil, false)
+	samples := make([]runtime.MemProfileRecord, 2*n)
+	n, _ = runtime.MemProfile(samples, false)
+	heap := map[string]int64{}
+	for _, sample := range samples[:n] {
+		// An object smaller than the sampling rate stands for that many bytes.
+		bytes := max(sample.InUseBytes(), sample.InUseObjects()*int64(runtime.MemProfileRate))
+		for frames, more := runtime.CallersFrames(sample.Stack()), true; more; {
+			var frame runtime.Frame
+			frame, more = frames.Next()
+			name := path.Base(path.Dir(frame.File))
+			if name == "virtual" || name == "world" {
+				break
+			}
+			if slices.Contains(dispatcher, name) {
+				heap[name] += bytes
+				break
+			}
+		}
+	}
+	return heap
+}
+
+// rows puts a shard's record under a prefix as long as a server's.
+type rows struct {
+	db    *pebble.DB
+	shard grid.Shard
+}
+
+func (r rows) key(key []byte) []byte {
+	return slices.Concat(binary.BigEndian.AppendUint32([]byte{'r'}, uint32(r.shard)), make([]byte, 8), key)
+}
+
+func (r rows) Set(key, value []byte) { must(0, r.db.Set(r.key(key), value, pebble.NoSync)) }
+
+func (r rows) DeleteRange(start, end []byte) {
+	must(0, r.db.DeleteRange(r.key(start), r.key(end), pebble.NoSync))
+}
+
+func must[T any](value T, err error) T {
+	if err != nil {
+		log.Fatal(err)
+	}
+	return value
+}
