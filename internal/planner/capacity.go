@@ -12,7 +12,7 @@ var (
 	// cut, and all but settledDroop of the debt should be repaid by settledHours.
 	recoveryHours = tune("recoveryHours", 5.5)
 	settledHours  = tune("settledHours", 9)
-	dueDroop      = tune("dueDroop", 0.25)
+	dueDroop      = tune("dueDroop", 0.33)
 	settledDroop  = tune("settledDroop", 0.15)
 	// overshoot is how much more than was asked a cut aims for, against error in its forecast.
 	overshoot = tune("overshoot", 1.07)
@@ -21,7 +21,7 @@ var (
 	endStretch = tune("endStretch", 0.02)
 	// Recovery aims at the ceiling. On a small feeder, whose load is noisy, it aims lower, so
 	// that ceilingSigmas standard deviations would pass the ceiling by no more than ceilingPlay.
-	ceilingSigmas, ceilingPlay = tune("ceilingSigmas", 2.2), tune("ceilingPlay", 0.025)
+	ceilingSigmas, ceilingPlay = tune("ceilingSigmas", 3), tune("ceilingPlay", 0.018)
 	// likelyOverrides is the share of the forecast rate of overrides, which errs high, that the depth of a cut reckons with.
 	likelyOverrides = tune("likelyOverrides", 0.75)
 	// deepening is how much deeper than it began a cut may become.
@@ -39,8 +39,8 @@ const (
 	// passingSilence is the share of devices that is out of touch at any time, and soon back.
 	passingSilence = 0.05
 	// Below smallFeeder homes, the peak with no event is set by thermostats that happen to
-	// be on together, and lies about coincidenceSigmas standard deviations above the mean's.
-	smallFeeder, coincidenceSigmas = 800, 1.5
+	// be on together, and lies at least coincidentTurns heaters above the peak of the mean.
+	smallFeeder, coincidentTurns = 800, 2
 	// fullDuty is the most of the time that a heater can be counted on to have a turn.
 	fullDuty = 0.97
 	// The no-event peak is looked for from peakBefore the first cut until peakAfter the last, or the step if that is later.
@@ -65,7 +65,7 @@ func (r *round) recoveryCeiling() []float32 {
 		}
 		peak := kW(r.forecast.Peak(from, until)) * float32(pct) / 100
 		if homes < smallFeeder {
-			peak += coincidenceSigmas * swing
+			peak += coincidentTurns * r.largestTurn()
 		} else {
 			peak = least(peak, peak*(1+ceilingPlay)-ceilingSigmas*swing)
 		}
@@ -73,6 +73,13 @@ func (r *round) recoveryCeiling() []float32 {
 		ceiling[k] = most(peak, r.baseline[k])
 	}
 	return ceiling
+}
+
+func (r *round) largestTurn() (kW float32) {
+	for i := range r.sites {
+		kW = most(kW, r.sites[i].meanTurn)
+	}
+	return kW
 }
 
 // swing returns one standard deviation of the section's load with no event, from thermostats being on or off, and its number of homes.

@@ -11,6 +11,7 @@ var (
 	// reserveSigmas is how many standard deviations of unbooked load the reserve covers.
 	reserveSigmas = tune("reserveSigmas", 2.5)
 	leastSigmas   = tune("leastSigmas", 0.5)
+	sizingSigmas  = tune("sizingSigmas", 0.3)
 	peakSigmas    = tune("peakSigmas", 1.3)
 	normalSigmas  = tune("normalSigmas", 1)
 	// overrideHours is how long an overriding home goes on drawing more than its turns.
@@ -115,7 +116,7 @@ func (r *round) setHeadroom(s *site) {
 		normal := s.baseline[k] - s.other[k]
 		calm, _ := e.room(kW(s.Limit), s.other[k], kW(s.outlook.Error[block]), normal, 0)
 		// On average, half a turn is too little to use.
-		s.spare[k] = calm - normal - s.meanTurn/2
+		s.spare[k] = calm - normal - s.meanTurn/2 - sizingSigmas*kW(s.outlook.Error[block])
 
 		s.available[k], s.grantable[k] = math.MaxFloat32, math.MaxFloat32
 		for m, until := r.boundary(k, s.phase), r.boundary(k+1, s.phase); m < until; m += ledger.Block - m%ledger.Block {
