@@ -32,7 +32,7 @@ replica, after one barrier. Only changes and an owner's live figures are forward
 ## What we got wrong
 
 - We ended a forwarded call when its leader was replaced, but not a barrier. A server that was cut off gave no stale
-  answer, yet held its caller for the client's whole 10-second timeout. Both now go through the same function.
+  answer, yet held its caller for the client's whole 10-second timeout. Both now go through the same function, which also ends when the majority is out of reach.
 - The plan for clocks was to stop granting once the peers' readings disagree. But they are compared only now and then,
   and until then a stepped clock would be told to devices. The cluster's time now runs on the monotonic timer, and
   takes up a change of the wall clock only after the peers agree with it.

@@ -51,7 +51,7 @@ func (k *Call) apply(s *State, c *Command) (Outcome, error) {
 		call.Start = (c.At.Minute() + 1).Start().Time()
 	}
 	call.Start = call.Start.UTC()
-	order, reach, err := s.OrderFor(call, c.At)
+	order, reach, err := s.OrderFor(call, c.At, maxNotice)
 	if err != nil {
 		return Outcome{}, err
 	}
@@ -73,8 +73,8 @@ func (k *Call) apply(s *State, c *Command) (Outcome, error) {
 	return Outcome{Event: order.Event, Revision: 1}, nil
 }
 
-// OrderFor checks a call, and returns what it would ask of which shards. The order has no event id.
-func (s *State) OrderFor(call Call, now protocol.Instant) (shard.Order, Reach, error) {
+// OrderFor checks a call that may start up to notice ahead, and returns what it would ask of which shards. The order has no event id.
+func (s *State) OrderFor(call Call, now protocol.Instant, notice protocol.Minute) (shard.Order, Reach, error) {
 	reach, err := s.reachOf(call)
 	if err != nil {
 		return shard.Order{}, Reach{}, err
@@ -88,8 +88,8 @@ func (s *State) OrderFor(call Call, now protocol.Instant) (shard.Order, Reach, e
 	switch {
 	case start < now.Minute().Start():
 		err = schema.Errorf(schema.Invalid, "the start has passed, since it is now %s; choose a later one", present)
-	case start > (now.Minute() + maxNotice).Start():
-		err = schema.Errorf(schema.Invalid, "the start is over 24 hours after %s; call the event nearer the time", present)
+	case start > (now.Minute() + notice).Start():
+		err = schema.Errorf(schema.Invalid, "the start is over %d hours after %s; ask again nearer the time", notice/60, present)
 	case start != order.Start.Start():
 		err = schema.Errorf(schema.Invalid, "the start must be on a whole minute")
 	case call.DurationMin < 1 || call.DurationMin > int(maxCut):

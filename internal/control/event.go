@@ -140,7 +140,7 @@ func (s *State) EventShards(id protocol.EventID) ([]grid.Shard, error) {
 func (e *event) view(now protocol.Instant) schema.Event {
 	called := e.revision(1)
 	view := schema.Event{
-		ID: e.order.Event, Call: e.call.Call, CalledBy: called.by, CalledAt: called.at.Time(),
+		ID: e.order.Event, Call: e.call.Call, Shed: e.call.Shed, CalledBy: called.by, CalledAt: called.at.Time(),
 		Decision: e.decision, Reason: e.reason, Phase: e.phase(now.Minute()),
 		End: e.latest().end.Start().Time(), Cancelled: e.cancelled(), Revision: len(e.revisions),
 		Homes: e.homes, AskedKW: kilowatts(e.round().askedWatts()), AdmittedKW: kilowatts(called.yield.FirmWatts),

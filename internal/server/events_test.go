@@ -29,6 +29,10 @@ func TestAnEventRunsThroughAnyServer(t *testing.T) {
 	if preview.Homes != 60 || preview.Offers[0].FirmKW <= 0 {
 		t.Fatalf("preview: %+v", preview)
 	}
+	tomorrow := schema.PreviewRequest{Start: call.Start.Add(34 * time.Hour), DurationsMin: []int{60}, ReboundCeilingPct: 200}
+	if offer := must(a.Preview(u.ctx, tomorrow))(t).Offers[0]; offer.FirmKW <= 0 {
+		t.Errorf("for tomorrow the offer is %+v", offer)
+	}
 	event := u.call(b, call)
 	if again := u.call(c, call); again.ID != event.ID || again.AdmittedKW != event.AdmittedKW {
 		t.Fatalf("a retry gave %+v after %+v", again, event)

@@ -56,9 +56,11 @@ func TestAWholeClusterPowerLossNeedsEveryServerOrAnAdmin(t *testing.T) {
 	u.load()
 	u.connect(u.Servers()...)
 	event := u.call(u.admin, smallCall("first"))
-	u.Close()
-
 	servers := u.Servers()
+	for _, p := range servers {
+		p.Kill()
+	}
+
 	u.check(servers[0].Start())
 	u.check(servers[1].Start())
 	one := u.via(servers[0])
@@ -129,7 +131,7 @@ func TestARestoreKeepsTheRecordAndRaisesTheGeneration(t *testing.T) {
 	backup := must(os.Create(filepath.Join(t.TempDir(), "backup")))(t)
 	old.check(old.admin.Backup(old.ctx, backup))
 	old.check(backup.Close())
-	old.Close()
+	old.Servers()[0].Kill()
 
 	dir := filepath.Join(t.TempDir(), "restored")
 	must(setup.Restore(dir, backup.Name(), []setup.Founder{{Name: "spare", Addresses: old.Servers()[0].Addresses}}))(t)

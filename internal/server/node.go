@@ -6,6 +6,7 @@ import (
 	"log/slog"
 	"net/http"
 	"runtime/debug"
+	"syscall"
 
 	"northmere.example/rebound/internal/gateway"
 	"northmere.example/rebound/internal/identity"
@@ -56,11 +57,23 @@ func (n *node) relays() (addresses []string) {
 }
 
 // startGateway starts the node's gateway. On a server it reaches local through memory.
-func (n *node) startGateway(local *relay.Hub) (*gateway.Gateway, error) {
+func (n *node) startGateway(local *relay.Hub, maxConnections int) (*gateway.Gateway, error) {
 	return gateway.Start(gateway.Config{
-		Address: n.config.Bind(n.config.MQTT), TLS: n.credentials.PublicTLS(),
+		MaxConnections: maxConnections,
+		Address:        n.config.Bind(n.config.MQTT), TLS: n.credentials.PublicTLS(),
 		Upstream: relay.Upstream{Servers: n.relays(), TLS: n.credentials.DialTLS(), Local: local},
 	})
+}
+
+// serverConnections returns how many devices a server may hold. A surge must not take the files that its store needs.
+func serverConnections() (int, error) {
+	const storeFiles, mostFiles = 1200, 1 << 22
+	var limit syscall.Rlimit
+	if err := syscall.Getrlimit(syscall.RLIMIT_NOFILE, &limit); err != nil {
+		return 0, fmt.Errorf("reading the open-file limit: %w", err)
+	}
+	files := int(min(limit.Cur, mostFiles))
+	return max(files/2, files*95/100-storeFiles), nil
 }
 
 // RunGateway runs the gateway in dir until ctx ends. A gateway cannot check an
@@ -71,7 +84,7 @@ func RunGateway(ctx context.Context, dir string, log *slog.Logger) error {
 		return err
 	}
 	debug.SetGCPercent(gateway.GCPercent)
-	devices, err := n.startGateway(nil)
+	devices, err := n.startGateway(nil, 0)
 	if err != nil {
 		return err
 	}

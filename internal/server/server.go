@@ -64,7 +64,11 @@ func Run(ctx context.Context, dir string, log *slog.Logger) (err error) {
 	}
 	defer relays.Close()
 	go b.Host.Hub.Serve(tls.NewListener(relays, n.credentials.ListenTLS(identity.Server, identity.Gateway)))
-	devices, err := n.startGateway(b.Host.Hub)
+	connections, err := serverConnections()
+	if err != nil {
+		return err
+	}
+	devices, err := n.startGateway(b.Host.Hub, connections)
 	if err != nil {
 		return err
 	}

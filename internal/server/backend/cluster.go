@@ -108,6 +108,9 @@ func (b *Backend) MoveShards(ctx context.Context, by string, move schema.ShardMo
 		}
 		reach.Shards = append(reach.Shards, grid.Shard(id))
 	}
+	if len(reach.Shards) == 0 {
+		return schema.Errorf(schema.Invalid, "no shard holds any transformer yet; name the shards to move")
+	}
 	status := b.Host.Node.Status()
 	return b.administer(ctx, by, fmt.Sprintf("move shards %v", reach.Shards), func() error {
 		return errors.Join(each(reach.Shards, func(_ int, id grid.Shard) error {

@@ -25,7 +25,7 @@ func (b *Backend) Health() schema.Health {
 		}
 		health.Problems = append(health.Problems, fmt.Sprintf(format, args...))
 	}
-	voters, ready := countVoters(status, "")
+	voters, ready := host.CountVoters(status, "")
 	switch {
 	case status.Self == 0:
 		problem(schema.Down, "this server is waiting for the others, to found or join a cluster")
@@ -67,18 +67,6 @@ func Leaderless(status replica.Status) (n int) {
 	return n
 }
 
-// countVoters returns how many members vote, and how many of those are ready, leaving out one by name.
-func countVoters(status replica.Status, without string) (voters, ready int) {
-	for _, m := range status.Members {
-		if slices.Contains(status.Groups[host.ControlGroup].Voters, m.ID) {
-			if voters++; m.Ready && m.Name != without {
-				ready++
-			}
-		}
-	}
-	return voters, ready
-}
-
 // SafeToStop implements api.Cluster.
 func (b *Backend) SafeToStop(ctx context.Context, name string) (schema.SafeToStop, error) {
 	if err := b.Host.Sync(ctx, host.ControlGroup); err != nil {
@@ -88,7 +76,7 @@ func (b *Backend) SafeToStop(ctx context.Context, name string) (schema.SafeToSto
 	if _, err := member(status, name); err != nil {
 		return schema.SafeToStop{}, err
 	}
-	voters, ready := countVoters(status, name)
+	voters, ready := host.CountVoters(status, name)
 	verdict := schema.SafeToStop{Server: name, Safe: ready > voters/2}
 	verdict.Reason = fmt.Sprintf("%d of %d servers would be left up, and a majority is %d", ready, voters, voters/2+1)
 	for _, m := range status.Members {

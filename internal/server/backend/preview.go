@@ -6,13 +6,18 @@ import (
 	"slices"
 
 	"northmere.example/rebound/internal/control"
+	"northmere.example/rebound/internal/ledger"
 	"northmere.example/rebound/internal/owner"
 	"northmere.example/rebound/internal/shard"
 	"northmere.example/rebound/protocol"
 	"northmere.example/rebound/schema"
 )
 
-const previewLimits = 100
+const (
+	previewLimits = 100
+	// previewReach is how far ahead a previewed cut may end. That leaves it half a day to recover within a ledger's reach.
+	previewReach = ledger.Reach - protocol.Horizon/2
+)
 
 // Preview implements api.Events.
 func (b *Backend) Preview(ctx context.Context, request schema.PreviewRequest) (schema.Preview, error) {
@@ -33,7 +38,7 @@ func (b *Backend) Preview(ctx context.Context, request schema.PreviewRequest) (s
 func (b *Backend) addOffer(ctx context.Context, preview *schema.Preview, call schema.Call) error {
 	var reach control.Reach
 	order, err := read(ctx, b, func(s *control.State) (order shard.Order, err error) {
-		order, reach, err = s.OrderFor(control.Call{Call: call}, protocol.InstantOf(preview.AsOf))
+		order, reach, err = s.OrderFor(control.Call{Call: call}, protocol.InstantOf(preview.AsOf), previewReach-protocol.Minute(call.DurationMin))
 		return order, err
 	})
 	if err != nil {

@@ -4,6 +4,7 @@ import (
 	"context"
 	"crypto/rand"
 	"errors"
+	"slices"
 	"time"
 
 	"northmere.example/rebound/internal/control"
@@ -102,22 +103,40 @@ func (h *Host) withLeader(ctx context.Context, group replica.GroupID, try attemp
 	}
 }
 
-// whileLeading makes one attempt. A leader that is paused or cut off never answers, so it ends once that one is replaced.
+// whileLeading makes one attempt. No answer comes from a leader that is paused, or
+// to a server that is cut off, so it ends once the leader is replaced or the majority is lost.
 func (h *Host) whileLeading(ctx context.Context, group replica.GroupID, try attempt) error {
 	changed := h.Node.Changed()
 	leader := h.Node.Leader(group)
-	if leader == 0 {
+	if leader == 0 || !h.hasMajority() {
 		return schema.Errorf(schema.Unavailable, "this server cannot reach a majority of the cluster; try another")
 	}
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	go func() {
 		defer cancel()
-		for h.Node.Leader(group) == leader && pause(ctx, time.Second, changed) {
+		for h.Node.Leader(group) == leader && h.hasMajority() && pause(ctx, time.Second, changed) {
 			changed = h.Node.Changed()
 		}
 	}()
 	return try(ctx, leader)
+}
+
+func (h *Host) hasMajority() bool {
+	voters, ready := CountVoters(h.Node.Status(), "")
+	return ready > voters/2
+}
+
+// CountVoters returns how many members vote, and how many of those are ready, leaving out one by name.
+func CountVoters(status replica.Status, without string) (voters, ready int) {
+	for _, m := range status.Members {
+		if slices.Contains(status.Groups[ControlGroup].Voters, m.ID) {
+			if voters++; m.Ready && m.Name != without {
+				ready++
+			}
+		}
+	}
+	return voters, ready
 }
 
 // public returns an error as an operator should see it. One from the log or the network is worth a retry.

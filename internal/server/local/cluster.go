@@ -193,4 +193,5 @@ func (c *Cluster) Close() {
 	for _, p := range c.Nodes() {
 		p.Kill()
 	}
+	c.ports.release()
 }

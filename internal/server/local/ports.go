@@ -1,7 +1,6 @@
 package local
 
 import (
-	"errors"
 	"fmt"
 	"math/rand/v2"
 	"net"
@@ -19,45 +18,57 @@ const (
 	portAttempts = 100
 )
 
-// ports hands out loopback addresses for nodes.
+// ports hands out blocks of loopback ports for nodes. It listens on the last
+// port of each block, so that no other local cluster takes it while its node is down.
 type ports struct {
 	mu    sync.Mutex
 	next  int // zero to draw at random
-	drawn map[int]bool
+	holds []net.Listener
 }
 
-func (p *ports) take() (setup.Addresses, error) {
+func (p *ports) take() (addresses setup.Addresses, err error) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	if p.next != 0 {
 		p.next += portsPerNode
-		return claim(p.next - portsPerNode)
-	}
-	if p.drawn == nil {
-		p.drawn = map[int]bool{}
+		return p.claim(p.next - portsPerNode)
 	}
 	for range portAttempts {
-		first := lowestPort + rand.N((highestPort-lowestPort)/portsPerNode)*portsPerNode
-		if addresses, err := claim(first); err == nil && !p.drawn[first] {
-			p.drawn[first] = true
-			return addresses, nil
+		if addresses, err = p.claim(lowestPort + rand.N((highestPort-lowestPort)/portsPerNode)*portsPerNode); err == nil {
+			break
 		}
 	}
-	return setup.Addresses{}, errors.New("found no free ports on loopback")
+	return addresses, err
 }
 
-// claim returns a node's addresses from the given port on, if it can listen on all of them.
-func claim(first int) (setup.Addresses, error) {
-	addresses, err := setup.AddressesFrom(fmt.Sprintf("127.0.0.1:%d", first))
+// claim holds the block from the given port on, if all that a node needs of it is free.
+func (p *ports) claim(first int) (setup.Addresses, error) {
+	loopback := func(port int) string { return fmt.Sprintf("127.0.0.1:%d", port) }
+	addresses, err := setup.AddressesFrom(loopback(first))
 	if err != nil {
 		return addresses, err
 	}
+	hold, err := net.Listen("tcp", loopback(first+portsPerNode-1))
+	if err != nil {
+		return addresses, fmt.Errorf("choose other ports: %w", err)
+	}
 	for _, address := range []string{addresses.Peer, addresses.Relay, addresses.API, addresses.MQTT} {
-		listener, err := net.Listen("tcp", address)
+		probe, err := net.Listen("tcp", address)
 		if err != nil {
+			hold.Close()
 			return addresses, fmt.Errorf("choose other ports: %w", err)
 		}
-		listener.Close()
+		probe.Close()
 	}
+	p.holds = append(p.holds, hold)
 	return addresses, nil
+}
+
+func (p *ports) release() {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	for _, hold := range p.holds {
+		hold.Close()
+	}
+	p.holds = nil
 }
