@@ -57,13 +57,18 @@ func firm(cut series) *float64 {
 
 // judgeDelivery sets the true reduction against the promise and the report, with overlapping events summed.
 func (c *conclusion) judgeDelivery(e *event, guarded bool, result *EventResult) {
+	until := e.end
 	if e.end > c.run.End {
 		c.skip("delivered")
 		c.skip("reported")
+		// Whole windows that the report has had its allowed time to cover are still judged.
+		if until = c.run.End - protocol.Minute(maxReportAge/protocol.OneMinute); until < e.start+window {
+			return
+		}
 	}
 	var truth, promised, reported, homes series
 	group := c.overlapping(e)
-	for m := max(e.start, c.run.Start); m < min(e.end, c.run.End); m++ {
+	for m := max(e.start, c.run.Start); m < until; m++ {
 		t, p, r, h := c.sumMinute(group, m)
 		truth, promised, reported, homes = append(truth, t), append(promised, p), append(reported, r), append(homes, h)
 	}
