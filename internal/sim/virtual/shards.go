@@ -1,6 +1,8 @@
 package virtual
 
 import (
+	"slices"
+
 	"northmere.example/rebound/internal/check"
 	"northmere.example/rebound/internal/grid"
 	"northmere.example/rebound/internal/owner"
@@ -13,6 +15,9 @@ import (
 	"northmere.example/rebound/protocol"
 	"northmere.example/rebound/schema"
 )
+
+// holdFor is how long a gateway keeps reports for a shard that has no owner, as a real one does.
+const holdFor = 10 * protocol.Second
 
 // shardHost runs one shard's state and its owner, as a server would.
 type shardHost struct {
@@ -33,8 +38,17 @@ type shardHost struct {
 	requests []*owner.Request
 	replies  []owner.Reply
 
+	// held are the reports that have come since the last owner went, at ownerless.
+	held      []heldReport
+	ownerless protocol.Instant
+
 	gateway *gateway
 	devices []deviceRoute // by slot
+}
+
+type heldReport struct {
+	slot   grid.Slot
+	report protocol.Report
 }
 
 type deviceRoute struct {
@@ -90,9 +104,27 @@ func (h *shardHost) changeOwner(now protocol.Instant) {
 	for _, command := range h.log.interrupt() {
 		h.apply(now, command)
 	}
-	if h.following, h.owner = h.lead, nil; h.lead.term != 0 {
-		h.owner = owner.New(h.state, h.lead.term, now.Add(h.lead.skew))
-		h.owner.TrustClock(!h.lead.doubted)
+	if h.owner != nil {
+		h.ownerless = now
+	}
+	if h.following, h.owner = h.lead, nil; h.lead.term == 0 {
+		return
+	}
+	clock := now.Add(h.lead.skew)
+	h.owner = owner.New(h.state, h.lead.term, clock)
+	h.owner.TrustClock(!h.lead.doubted)
+	for i := 0; i < len(h.held) && now.Sub(h.ownerless) <= holdFor; i++ {
+		h.owner.Report(clock, h.held[i].slot, &h.held[i].report)
+	}
+	h.held = nil
+}
+
+// hold keeps a report for the next owner, so that it waits out an election but not an outage.
+func (h *shardHost) hold(now protocol.Instant, slot grid.Slot, report *protocol.Report) {
+	if now.Sub(h.ownerless) <= holdFor {
+		kept := heldReport{slot, *report}
+		kept.report.Notes = slices.Clone(report.Notes)
+		h.held = append(h.held, kept)
 	}
 }
 
@@ -185,7 +217,11 @@ func (g *gateway) log(entry check.Entry) { g.judge.Add(entry) }
 func (g *gateway) Uplink(now protocol.Instant, from world.Port, report *protocol.Report) bool {
 	to := g.routes[from]
 	h := to.shard
-	if h == nil || h.owner == nil || h.lead != h.following {
+	if h == nil {
+		return false
+	}
+	if h.owner == nil || h.lead != h.following {
+		h.hold(now, to.slot, report)
 		return false
 	}
 	h.owner.Report(now.Add(h.following.skew), to.slot, report)

@@ -1,6 +1,7 @@
 package world
 
 import (
+	"cmp"
 	"slices"
 
 	"northmere.example/rebound/internal/check"
@@ -149,7 +150,7 @@ func (p *Partition) carry(n *node, r *protocol.Report, made protocol.Instant, de
 func (p *Partition) arriveLate(n *node, e *event) { p.arrive(n, &e.uplink.report, e.uplink.made) }
 
 func (p *Partition) arrive(n *node, r *protocol.Report, made protocol.Instant) {
-	if n.special && n.catchUp.returned != 0 && n.catchUp.asked == 0 && made >= n.catchUp.returned {
+	if n.special && n.catchUp.returned != 0 && n.catchUp.asked == 0 {
 		n.catchUp.asked = p.now
 	}
 	if p.network.Uplink(p.now, n.port, r) {
@@ -166,8 +167,8 @@ func (p *Partition) Send(now protocol.Instant, to Port, d protocol.Downlink) {
 	if !n.up {
 		return
 	}
-	if c := &n.catchUp; c.asked != 0 && c.answered == 0 && n.broughtUpToDateBy(&d) {
-		c.answered = now
+	if c := &n.catchUp; c.returned != 0 && c.answered == 0 && n.broughtUpToDateBy(&d) {
+		c.asked, c.answered = cmp.Or(c.asked, now), now // the plan may come unasked
 	}
 	f := p.drawFate(&n.link)
 	if f.lost {
