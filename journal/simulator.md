@@ -11,11 +11,15 @@ Before trusting any figure for the ledger, we ran the industry's strategies and 
 |---|---|---|
 | textbook, all at once: transformers of 100 with added overload | 88 | 82 on the file's seed; 82 to 89 on nine others |
 | textbook, random delay, full cut: firm kW a home | 0.94 | 0.977, 0.939, 0.970 on three seeds, overloading 99 or 100 |
-| northmere, random delay, full cut: firm kW a home | 1.09 | 1.107 at a fiftieth of the size, overloading 547 of 600 |
+| northmere, random delay, full cut: firm kW a home | 1.09 | 1.104 at a tenth of the size, overloading 2,806 of 3,000 |
 | northmere, random delay, largest cut with at most 1% overloaded | about 0.06 | 0.040 overloads 4 of 600, and 0.068 overloads 10 |
 
 Nothing was adjusted to get these: the first run gave them. A test also requires that with no event a home's load equals its twin's
 to the watt, through reboots, power cuts and car charging. Otherwise noise between the two would count as a reduction.
+
+One figure deserves suspicion. At commit 30c8f44 the ledger gave a firm 1.160 on the full northmere, above the 1.13 of the independent model's
+all-knowing controller. The full cut is only 1.3% higher here than there, which would explain half of the gap. Here 99.5% of devices are armed by the start, because
+most unreachable spells are shorter than the notice; we do not know what that model assumed, and have not traced the rest.
 
 ## Dividing the work
 
@@ -39,6 +43,8 @@ For the heap, pass `false` for `routine` in `turnWheel`. Commit 1fb1a97 has the 
 
 We had guessed that the five twins would dominate, being five times the physics. They are 7%: stepped a minute at a time, they stay in cache.
 Nearly everything that was slow was a cache miss, and the profile blamed one-line functions for it.
+
+At commit 30c8f44 the full northmere took 362 s, 4,548 CPU seconds and 13.7 GB, at low priority, with a load average of 66 to 113. It had about 13 cores on average.
 
 ## What random timelines found
 
