@@ -36,3 +36,5 @@ moving a ledger between two logs is a second hand-over protocol, and moving the 
 
 The price is the directory, which repeats every enrolment row in the control group. With 600,000 homes its two large
 tables took 158 MB on each server, before their strings. In return an import is checked, compared and committed in one log.
+`go test ./internal/server -run xxx -bench Import -benchtime 1x` loaded 600,000 homes into five servers of four threads in 11.7, 11.0 and 10.7 s
+at commit 479f122, on 32 cores with a load average near 70. The same files again took 3.2 to 3.3 s, and wrote nothing.

@@ -10,7 +10,8 @@ import (
 	"northmere.example/rebound/schema"
 )
 
-// Format is the version of the layout and the rules of commands and snapshots.
+// Format is the version of the layout and the rules of commands and snapshots. A new kind
+// of change raises it too, and may be proposed only once every server describes itself with it.
 const Format = 1
 
 // Command is one entry in the control group's log.

@@ -102,7 +102,7 @@ func (k *Coordinator) Step(now protocol.Instant, timer protocol.Millis) Effects 
 	if e != nil {
 		k.admit(e, now, timer)
 	}
-	if now.Sub(k.state.swept) >= sweepEvery && timer >= k.sweepAt {
+	if since := now.Sub(k.state.swept); max(since, -since) >= sweepEvery && timer >= k.sweepAt {
 		k.sweepAt = timer + lostAfter
 		k.propose(now, &Sweep{})
 	}

@@ -132,6 +132,19 @@ func TestAnUnenrolledHomeCanReturnWithAnotherDevice(t *testing.T) {
 	}
 }
 
+func TestAFeedCannotFillTheOutboxes(t *testing.T) {
+	c := loaded(t)
+	var err error
+	for i := 0; err == nil && i < 2000; i++ {
+		_, err = c.apply(&control.Command{Change: &control.SetWeather{}})
+	}
+	if schema.CodeOf(err) != schema.Unavailable {
+		t.Fatalf("with no shard taking anything, the feed got %v", err)
+	}
+	c.do(&control.SetFreeze{Freeze: schema.Freeze{Frozen: true}})
+	c.do(&control.SetWeather{})
+}
+
 func TestFeedersStayWholeUnlessTheyAreLarge(t *testing.T) {
 	c, fleet := newCluster(t, 4), town(9, 100)
 	for i := range 1200 {

@@ -92,6 +92,9 @@ type Import struct {
 }
 
 func (i *Import) apply(s *State, c *Command) (Outcome, error) {
+	if err := s.checkBacklog(); err != nil {
+		return Outcome{}, err
+	}
 	fleet := i.Fleet
 	if i.Staging != "" {
 		g := s.staging(i.Staging)
@@ -211,6 +214,9 @@ func (d *Directory) unenrol(id string) {
 type SetWeather struct{ Zones []grid.Weather }
 
 func (w *SetWeather) apply(s *State, c *Command) (Outcome, error) {
+	if err := s.checkBacklog(); err != nil {
+		return Outcome{}, err
+	}
 	s.broadcast(c, &shard.SetWeather{Zones: w.Zones})
 	return Outcome{}, nil
 }

@@ -42,6 +42,16 @@ func (s *State) broadcast(c *Command, change shard.Change) {
 	}
 }
 
+// maxBacklog is how far a shard may be behind before bulk data is refused. Events and emergency controls always get in.
+const maxBacklog = 1000
+
+func (s *State) checkBacklog() error {
+	if i := slices.IndexFunc(s.outboxes.queues, func(queue []delivery) bool { return len(queue) >= maxBacklog }); i >= 0 {
+		return schema.Errorf(schema.Unavailable, "shard %d has yet to take %d earlier changes; try again shortly", i+1, len(s.outboxes.queues[i]))
+	}
+	return nil
+}
+
 // head returns a shard's next delivery, or nil.
 func (s *State) head(of grid.Shard) *delivery {
 	if queue := s.outboxes.queues[of-1]; len(queue) > 0 {

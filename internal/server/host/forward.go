@@ -189,8 +189,7 @@ func (h *Host) serve(ctx context.Context, c *call) (a answer, err error) {
 	case c.Command != nil:
 		a.Outcome, err = h.control.propose(ctx, *c.Command)
 	case g == nil:
-		a.Description = new(h.config.Describe())
-		a.Description.ClockDoubted = !h.Clock.Trusted()
+		a.Description = h.describe()
 	case !h.Ready():
 		err = ErrNotReady
 	case c.Request != nil:

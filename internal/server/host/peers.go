@@ -6,7 +6,9 @@ import (
 	"sync"
 	"time"
 
+	"northmere.example/rebound/internal/control"
 	"northmere.example/rebound/internal/replica"
+	"northmere.example/rebound/internal/shard"
 	"northmere.example/rebound/internal/wire"
 	"northmere.example/rebound/protocol"
 )
@@ -22,12 +24,20 @@ type Description struct {
 	Version            string
 	CertificateExpires protocol.Instant
 	ClockDoubted       bool
+	// Formats are the newest that it can apply, of control commands and of shard commands.
+	Formats [2]int
 }
 
 // peers holds the latest description of each member.
 type peers struct {
 	mu    sync.Mutex
 	known map[replica.ServerID]Description
+}
+
+func (h *Host) describe() *Description {
+	d := h.config.Describe()
+	d.ClockDoubted, d.Formats = !h.Clock.Trusted(), [2]int{control.Format, shard.Format}
+	return &d
 }
 
 // Description returns what a member last said of itself, or the zero value.
@@ -91,4 +101,6 @@ func (d *Description) Code(c *wire.Codec) {
 	wire.String(c, &d.Version)
 	wire.Int(c, &d.CertificateExpires)
 	wire.Bool(c, &d.ClockDoubted)
+	wire.Int(c, &d.Formats[0])
+	wire.Int(c, &d.Formats[1])
 }
