@@ -184,6 +184,33 @@ func (g *group) nextChange() *pb.ConfChange {
 	return nil
 }
 
+func (c *Core) leaderlessChanges() (changes []CommittedChange) {
+	for _, g := range c.groups {
+		index := g.configuration.Index
+		if term, err := g.log.Term(index); err == nil && g.leader == 0 {
+			changes = append(changes, CommittedChange{Group: g.id, At: store.Position{Term: term, Index: index}})
+		}
+	}
+	return changes
+}
+
+// learnCommitted takes a peer's word that a change in this log is committed.
+// In Raft only a leader says so. But if the leader is lost and only the removed
+// server had heard, the rest need its vote, which it refuses to shorter logs.
+func (g *group) learnCommitted(from *peer, at store.Position) {
+	// While a write is out, Raft's log may differ from the mirror.
+	if g.leader != 0 || g.gate.floor == nil || at.Index <= g.commit || g.last != g.durable {
+		return
+	}
+	if term, err := g.log.Term(at.Index); err != nil || term != at.Term {
+		return
+	}
+	// A heartbeat is the one way to raise the commit index. Its sender is then forgotten as a leader.
+	_ = g.node.Step(&pb.Message{Type: pb.MsgHeartbeat.Enum(), From: new(from.id), Term: new(g.term), Commit: new(at.Index)})
+	must(g.node.ForgetLeader())
+	g.advance()
+}
+
 func confChange(kind pb.ConfChangeType, id ServerID) *pb.ConfChange {
 	return &pb.ConfChange{Type: kind.Enum(), NodeId: new(id)}
 }

@@ -93,6 +93,8 @@ type Beacon struct {
 	Pause bool
 	// Configured is every server that any of the sender's groups has as a voter or learner.
 	Configured []ServerID
+	// Changes has the latest change of configuration in each group for which the sender knows no leader.
+	Changes []CommittedChange
 }
 
 // Code implements wire.Coder.
@@ -102,6 +104,19 @@ func (b *Beacon) Code(c *wire.Codec) {
 	wire.Bool(c, &b.Fit)
 	wire.Bool(c, &b.Pause)
 	wire.Slice(c, &b.Configured, wire.Int)
+	wire.Structs(c, &b.Changes)
+}
+
+// CommittedChange names a committed change of configuration.
+type CommittedChange struct {
+	Group GroupID
+	At    store.Position
+}
+
+// Code implements wire.Coder.
+func (h *CommittedChange) Code(c *wire.Codec) {
+	wire.Int(c, &h.Group)
+	h.At.Code(c)
 }
 
 // Word is a server's account of its groups, given to a gated peer.

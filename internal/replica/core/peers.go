@@ -89,6 +89,11 @@ func (c *Core) hearBeacon(p *peer, beacon *Beacon) {
 		p.fitSince = c.now
 	}
 	p.beacon, p.address = *beacon, beacon.Address
+	for _, change := range beacon.Changes {
+		if g := c.group(change.Group); g != nil {
+			g.learnCommitted(p, change.At)
+		}
+	}
 	if beacon.Gated {
 		c.giveWord(p)
 	}
@@ -100,7 +105,7 @@ func (c *Core) tickPeers() {
 	}
 	beacon := &Beacon{
 		Address: c.address, Gated: !c.open(), Fit: c.fit(c.self.ID),
-		Pause: c.now < c.pausingUntil, Configured: c.configured(),
+		Pause: c.now < c.pausingUntil, Configured: c.configured(), Changes: c.leaderlessChanges(),
 	}
 	for _, p := range c.peers {
 		envelope := c.envelope(p, 0)
