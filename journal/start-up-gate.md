@@ -60,6 +60,8 @@ The first 500 seeds passed, and I took that for a good sign. The next few thousa
 The seeds are those of the first simulation, at 4f8df67 and the fixes after it. With the dispatcher on top, 5 of about 1,700 seeds then found a nil pointer in the planner while replanning.
 The next 10,000, at 0d9b2a8, found one more deadlock (seed 1260). A removed server was told to stop as soon as one server knew that it was out of every group.
 That one was then wiped, and the rest still counted the leaver toward their majority. Now it runs until every reachable server knows.
+Seed 15450, at 30c8f44, was its cousin, and is a flaw of Raft as the library has it: only the leaver heard that its removal had committed, so the rest needed its vote, and its log was too long to give it.
+Servers with no leader now tell each other which change is committed. `TestARemovalThatOnlyTheLeaverKnowsOfBlocksNoElection` deadlocks without that.
 
 ## What it costs
 

@@ -140,3 +140,49 @@ func TestAForgottenVoteElectsNobody(t *testing.T) {
 		s.wait(5 * second)
 	})
 }
+
+// For two minutes, one server or another stands still for about a second, as on a machine short of CPU.
+func TestRepeatedStallsDoNotKeepUnseatingLeaders(t *testing.T) {
+	tell(t, 5, func(s story) {
+		before := s.counts["lead"]
+		for range 120 {
+			pick(s.simulation, s.processes()...).pause(s.between(600, 1200))
+			s.wait(second)
+		}
+		elections := s.counts["lead"] - before
+		if t.Log(elections, "changes of leader"); elections > 5 {
+			t.Error("want at most 5")
+		}
+	})
+}
+
+func TestARemovalThatOnlyTheLeaverKnowsOfBlocksNoElection(t *testing.T) {
+	tell(t, 4, func(s story) {
+		leader := s.leader()
+		leaver, rest := s.others(leader)[0], s.others(leader)[1:]
+		s.faults = faults{simulation: s.simulation, removed: map[core.ServerID]bool{leaver.process.id: true}}
+
+		// The rest get the change and nothing after it. The leaver gets one more entry, and hears of the commit.
+		told := map[*machine]bool{}
+		s.network.divert = func(from, to *machine, e *core.Envelope, _ func()) bool {
+			deaf := from == leader && to != leaver && told[to]
+			for _, m := range e.Messages {
+				if m.Group == 0 && len(m.Raft.GetEntries()) > 0 && m.Raft.GetEntries()[0].GetType() == pb.EntryConfChange {
+					told[to] = true
+				}
+			}
+			return deaf
+		}
+		s.faults.amend(core.Amendment{Action: core.Remove, Member: core.Member{ID: leaver.process.id}})
+		s.runUntil(func() bool { return len(told) == 3 })
+		for _, m := range rest {
+			m.process.pause(100) // so that the leaver has the extra entry before the change commits
+		}
+		leader.process.input(func() { s.logs.propose(leader.process, 0) })
+		s.wait(400)
+		leader.halt(true)
+
+		s.demand("a new leader", func() bool { return rest[0].process.watched[0].leading || rest[1].process.watched[0].leading })
+		leader.boot()
+	})
+}
