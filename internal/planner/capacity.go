@@ -1,94 +1,21 @@
 package planner
 
-import (
-	"math"
-	"slices"
-
-	"northmere.example/rebound/protocol"
-)
-
 var (
-	// Homes should be within recoveredDroop of their setpoints by recoveryHours after a
-	// cut, and all but settledDroop of the debt should be repaid by settledHours.
+	// Homes should be within recoveredDroop of their setpoints by recoveryHours after a cut,
+	// for which their mean must be within dueDroop. By settledHours it should be within settledDroop.
 	recoveryHours = tune("recoveryHours", 5.5)
-	settledHours  = tune("settledHours", 9)
 	dueDroop      = tune("dueDroop", 0.33)
+	settledHours  = tune("settledHours", 9)
 	settledDroop  = tune("settledDroop", 0.15)
-	// overshoot is how much more than was asked a cut aims for, against error in its forecast.
-	overshoot = tune("overshoot", 1.07)
-	// endStretch lets the cut run a little deeper than its last step is expected to, by this share
-	// for each hour left. Silent devices return, and the first guess at overrides is cautious.
-	endStretch = tune("endStretch", 0.02)
-	// Recovery aims at the ceiling. On a small feeder, whose load is noisy, it aims lower, so
-	// that ceilingSigmas standard deviations would pass the ceiling by no more than ceilingPlay.
-	ceilingSigmas, ceilingPlay = tune("ceilingSigmas", 3), tune("ceilingPlay", 0.018)
-	// likelyOverrides is the share of the forecast rate of overrides, which errs high, that the depth of a cut reckons with.
-	likelyOverrides = tune("likelyOverrides", 0.75)
-	// deepening is how much deeper than it began a cut may become.
-	deepening = tune("deepening", 1.04)
-	// promiseShare is the part of the expected reduction that is promised.
-	promiseShare = tune("promiseShare", 0.96)
 )
 
 const (
 	recoveredDroop = 0.5
-	// leastDroop is the shallowest cut that is worth a plan.
-	leastDroop = 0.3
-	// Enough homes are asked that they could give this many times the ask.
-	firstMargin, laterMargin = 2, 1.4
-	// passingSilence is the share of devices that is out of touch at any time, and soon back.
-	passingSilence = 0.05
-	// Below smallFeeder homes, the peak with no event is set by thermostats that happen to
-	// be on together, and lies at least coincidentTurns heaters above the peak of the mean.
-	smallFeeder, coincidentTurns = 800, 2
+	// leastDroop is the shallowest cut that is worth a plan, and lateDroop that worth one after the call.
+	leastDroop, lateDroop = 0.3, 0.8
 	// fullDuty is the most of the time that a heater can be counted on to have a turn.
 	fullDuty = 0.97
-	// The no-event peak is looked for from peakBefore the first cut until peakAfter the last, or the step if that is later.
-	peakBefore, peakAfter protocol.Minute = 60, 120
 )
-
-// recoveryCeiling returns the most that the section should draw in each step outside a cut.
-func (r *round) recoveryCeiling() []float32 {
-	var pct int32
-	for _, o := range r.orders {
-		pct = max(pct, o.CeilingPct)
-	}
-	if pct == 0 {
-		pct = 100
-	}
-	swing, homes := r.swing()
-	ceiling := r.series()
-	for k, step := range r.steps {
-		from, until := r.steps[0].from, step.until
-		if step.cut != nil {
-			from, until = r.cuts[0].start-peakBefore, max(until, step.cut.end+peakAfter)
-		}
-		peak := kW(r.forecast.Peak(from, until)) * float32(pct) / 100
-		if homes < smallFeeder {
-			peak += coincidentTurns * r.largestTurn()
-		} else {
-			peak = least(peak, peak*(1+ceilingPlay)-ceilingSigmas*swing)
-		}
-		// A ceiling under the no-event load would be a second cut.
-		ceiling[k] = most(peak, r.baseline[k])
-	}
-	return ceiling
-}
-
-func (r *round) largestTurn() (kW float32) {
-	for i := range r.sites {
-		kW = most(kW, r.sites[i].meanTurn)
-	}
-	return kW
-}
-
-// swing returns one standard deviation of the section's load with no event, from thermostats being on or off, and its number of homes.
-func (r *round) swing() (kW float32, homes int) {
-	for i := range r.sites {
-		kW, homes = kW+r.sites[i].swing*r.sites[i].swing, homes+len(r.sites[i].Homes)
-	}
-	return sqrt(kW), homes
-}
 
 // capacity is what some homes could give to the rest of a cut, before overrides.
 type capacity struct {
@@ -112,128 +39,76 @@ func (c *capacity) add(d capacity) {
 	c.allowed, c.mass, c.leak = c.allowed+d.allowed, c.mass+d.mass, c.leak+d.leak
 }
 
-// sizeCut decides, at step k, how cold each home may be when a cut ends, and how deep the cut can be.
-func (r *round) sizeCut(c *cut, k int) {
-	if r.local {
-		r.enlist(c, k)
-		return
-	}
-	r.guide.reach = 1
-	whole := r.enlist(c, k)
-	level := r.level(c, k, whole)
-	var ask float32
-	for j := k; j <= c.last; j++ {
-		ask = most(ask, r.steps[j].aim(math.MaxFloat32))
-	}
-	// The margin is wider at the call, so that few homes are drawn in later.
-	margin := float32(laterMargin)
-	if r.first {
-		margin = firstMargin
-	}
-	// Those who are held must also make up for the swings of those who are not.
-	swing, _ := r.swing()
-	if wanted := margin * (ask + swing); wanted < level {
-		r.guide.reach = wanted / level
-	} else if level < ask && !r.feederBound {
-		r.guide.reach = 2
-	}
-	if r.guide.reach != 1 {
-		whole = r.enlist(c, k)
-		level = r.level(c, k, whole)
-	}
-	// Firm power is the worst quarter of an hour, so a cut that deepens as it goes only adds debt.
-	if k == 1 && r.guide.level > 0 && c.start < r.steps[0].from {
-		level = least(level, r.guide.level*deepening)
-	} else if c == r.steps[1].cut {
-		r.guide.level = level
-	}
-	var deepest float32
-	for j := k; j <= c.last; j++ {
-		step := &r.steps[j]
-		if aim := step.aim(level); step.ask > 0 {
-			r.ceiling[j] = r.baseline[j] - aim
-			deepest = most(deepest, aim)
-		}
-	}
-	r.guide.batteryShare, r.guide.evenness = 1, 1
-	if deepest > 0 && whole.covered > 0 {
-		r.guide.batteryShare = least(1, 0.9*deepest/whole.covered)
-		r.guide.evenness = clamp(2*whole.covered/deepest-0.5, 0, 1)
-	}
-}
-
-// aim returns the reduction to plan for, if the cut can be as deep as level. A promise outranks the level.
-func (s *step) aim(level float32) float32 {
-	return most(least(s.ask*overshoot, level), s.promised/promiseShare)
-}
-
-// enlist sets what is allowed of every device, and returns their capacity.
-func (r *round) enlist(c *cut, k int) (whole capacity) {
+// enlist sets what is allowed of every device in a cut, and returns their capacity.
+func (r *round) enlist(c *cut) (whole capacity) {
 	for i := range r.sites {
 		s := &r.sites[i]
-		own := r.enlistSite(s, c, k, 1, 1)
-		if share := r.repayable(c, own, s.spare); share < 1 {
-			if r.forcedDebt(s, c, k) > share*own.owed+leastDroop*own.mass && !s.holds() {
+		own := r.enlistSite(s, c, 1, 1)
+		if share := r.repayable(c, own, s.spare); share < 1 && !s.shed.has(c.first) {
+			if r.forcedDebt(s, c) > share*own.owed+leastDroop*own.mass && !s.holds() {
 				share = 0
 			}
-			own = r.enlistSite(s, c, k, share*own.owed/most(own.allowed, 1e-3), share)
+			own = r.enlistSite(s, c, share*own.owed/most(own.allowed, 1e-3), share)
 			s.bound = BoundHeadroom
 		}
-		if whole.add(own); r.cautious {
-			r.shortenFirstPlans(s, c, k, own)
+		if whole.add(own); r.cautious && !s.shed.has(c.first) {
+			r.shortenFirstPlans(s, c, own)
 		}
 	}
 	return whole
 }
 
-// forcedDebt returns the kWh that a site's homes would be denied for lack of room, if held from step k to the end of a cut.
-func (r *round) forcedDebt(s *site, c *cut, k int) (denied float32) {
-	for j := k; j <= c.last; j++ {
-		denied = most(0, denied-s.spare[j]*r.steps[j].hours)
+// forcedDebt returns the kWh that a site's homes would be denied for lack of room, if held for the rest of a cut.
+func (r *round) forcedDebt(s *site, c *cut) (denied float32) {
+	for k := c.first; k <= c.last; k++ {
+		denied = most(0, denied-s.spare[k]*r.steps[k].hours)
 	}
 	return denied
 }
 
 // holds reports whether any of a site's heaters is under a cap.
 func (s *site) holds() bool {
-	return slices.ContainsFunc(s.heaters, func(h heater) bool { return h.held })
+	for i := range s.heaters {
+		if s.heaters[i].held {
+			return true
+		}
+	}
+	return false
 }
 
-// enlistSite sets what is allowed of a site's devices, as a share of what their own comfort allows.
-func (r *round) enlistSite(s *site, c *cut, k int, share, batteryShare float32) (sum capacity) {
-	s.bound = BoundDevices
-	if !s.inScope.has(k) && !s.inScope.has(c.last) {
-		share, batteryShare = 0, 0
+// enlistSite sets what is allowed of a site's heaters and batteries, as shares of what each could bear alone.
+func (r *round) enlistSite(s *site, c *cut, heatShare, batteryShare float32) (sum capacity) {
+	if !s.inScope.has(c.first) && !s.inScope.has(c.last) {
+		heatShare, batteryShare = 0, 0
 	}
-	var comfortable, limited int
+	var available, limited int
 	for i := range s.heaters {
 		h := &s.heaters[i]
 		if h.allowed = 0; !h.available(c) {
 			continue
 		}
-		if !r.calledOn(s, &h.member, k) {
-			comfortable++
+		if available++; !r.calledOn(s, &h.member, c) {
 			continue
 		}
-		if allowed := share * r.allowedDroop(h, c); allowed >= leastDroop {
-			h.allowed = allowed
-			own, whole := r.heaterCapacity(h, c, k)
-			if sum.add(own); whole {
-				comfortable++
-				continue
-			}
+		if h.allowed = r.allowedDroop(s, h, c, heatShare); h.allowed == 0 {
+			limited++
+			continue
 		}
-		limited++
+		own, whole := r.heaterCapacity(h, c)
+		if sum.add(own); !whole {
+			limited++
+		}
 	}
 	for i := range s.batteries {
 		b := &s.batteries[i]
-		if b.enlisted = batteryShare > 0 && b.available(c) && r.calledOn(s, &b.member, k); b.enlisted {
-			sum.add(r.batteryCapacity(b, c, k, batteryShare))
+		if b.enlisted = batteryShare > 0 && b.available(c) && r.calledOn(s, &b.member, c); b.enlisted {
+			sum.add(r.batteryCapacity(b, c, batteryShare))
 		}
 	}
 	switch {
-	case 2*(comfortable+limited) < len(s.Homes):
-	case limited > comfortable:
+	case 2*available < len(s.heaters):
+		s.bound = BoundDevices
+	case 2*limited > available:
 		s.bound = BoundComfort
 	default:
 		s.bound = BoundLoad
@@ -246,30 +121,37 @@ func (m *member) available(c *cut) bool {
 	return !m.overriding && !m.excluded && (m.movable || m.following.held.has(c.last))
 }
 
-// calledOn reports whether a device is among those needed for the cut in step k.
-func (r *round) calledOn(s *site, m *member, k int) bool {
-	return m.rank < r.guide.reach || m.following.held.has(k) || s.shed.has(k)
+// calledOn reports whether a device is among those needed for a cut.
+func (r *round) calledOn(s *site, m *member, c *cut) bool {
+	return m.rank < r.guide.reach || m.following.held.has(c.first) || s.shed.has(c.first)
 }
 
-// allowedDroop returns the droop at the end of a cut that is comfortable, and that the heater can make good in time.
-func (r *round) allowedDroop(h *heater, c *cut) float32 {
-	var gain float32
-	for j := c.last + 1; j < len(r.steps) && r.steps[j].middle() < c.due; j++ {
-		gain += (fullDuty*h.rated - h.normal[j]) * r.steps[j].hours
+// allowedDroop returns a share of the droop at the end of a cut that is comfortable,
+// and that the heater can make good in time. It is zero if that is not worth a plan.
+func (r *round) allowedDroop(s *site, h *heater, c *cut, share float32) float32 {
+	if s.shed.has(c.first) {
+		return h.deepest
 	}
-	if gain <= 0 {
+	var gain float32
+	for k := c.last + 1; k < len(r.steps) && r.steps[k].middle() < c.due; k++ {
+		gain += (fullDuty*h.rated - h.normal[k]) * r.steps[k].hours
+	}
+	allowed := share * least(h.deepest, (recoveredDroop+gain/h.capacity)*(1+h.leak*hours(c.due-c.end)/2))
+	// A home that was passed over at the call is not drawn in by a small change in the forecast.
+	late := !r.first && h.plan == nil && c.start > r.origin()
+	if gain <= 0 || allowed < leastDroop || late && allowed < lateDroop {
 		return 0
 	}
-	return least(h.deepest, (recoveredDroop+gain/h.capacity)*(1+h.leak*hours(c.due-c.end)/2))
+	return allowed
 }
 
 // heaterCapacity returns what a heater could give, and whether it could stay off throughout.
-func (r *round) heaterCapacity(h *heater, c *cut, k int) (own capacity, whole bool) {
+func (r *round) heaterCapacity(h *heater, c *cut) (own capacity, whole bool) {
 	var normal float32
-	for j := k; j <= c.last; j++ {
-		normal += h.normal[j] * r.steps[j].hours
+	for k := c.first; k <= c.last; k++ {
+		normal += h.normal[k] * r.steps[k].hours
 	}
-	length := hours(c.end - r.steps[k].from)
+	length := r.remaining(c)
 	coasted := h.coasted(normal/length, length)
 	droop := least(coasted, most(h.allowed, h.droop))
 	return capacity{
@@ -283,12 +165,12 @@ func (r *round) heaterCapacity(h *heater, c *cut, k int) (own capacity, whole bo
 	}, coasted <= h.allowed
 }
 
-func (r *round) batteryCapacity(b *battery, c *cut, k int, share float32) capacity {
+func (r *round) batteryCapacity(b *battery, c *cut, share float32) capacity {
 	b.needed, b.kept = 0, b.resting-share*(b.resting-b.reserve)
-	for j := k; j <= c.last; j++ {
-		b.needed += b.homeLoad[j] * r.steps[j].hours
+	for k := c.first; k <= c.last; k++ {
+		b.needed += b.homeLoad[k] * r.steps[k].hours
 	}
-	length := hours(c.end - r.steps[k].from)
+	length := r.remaining(c)
 	covered := least(b.spendable(), b.needed)
 	// Beyond its home's load, it can only run the heater some of the time.
 	charge := (covered + b.spendable()) / 2
@@ -306,14 +188,14 @@ func (r *round) repayable(c *cut, debt capacity, spare []float32) float32 {
 		return 1
 	}
 	var byRecovery, bySettled, repaid, lowest float32
-	for j := c.last + 1; j < len(r.steps); j++ {
-		since := hours(r.steps[j].from - c.end)
+	for k := c.last + 1; k < len(r.steps); k++ {
+		since := hours(r.steps[k].from - c.end)
 		if since >= settledHours {
 			break
 		}
-		repaid += spare[j] * r.steps[j].hours
+		repaid += spare[k] * r.steps[k].hours
 		lowest, bySettled = least(lowest, repaid), repaid
-		if r.steps[j].middle() < c.due {
+		if r.steps[k].middle() < c.due {
 			byRecovery = repaid
 		}
 	}
@@ -325,81 +207,4 @@ func (r *round) repayable(c *cut, debt capacity, spare []float32) float32 {
 		(bySettled+settledDroop*debt.mass)/(owed/(1+leak*settledHours)+debt.drained),
 		1+lowest/owed, // room may be short at first, and homes then go on cooling
 	), 0, 1)
-}
-
-// level returns the deepest flat cut that a capacity and the ceiling on recovery allow.
-func (r *round) level(c *cut, k int, whole capacity) float32 {
-	length, stray := hours(c.end-r.steps[k].from), r.stray(c)
-	spare := r.series()
-	for j := range spare {
-		spare[j] = r.ceiling[j] - r.baseline[j]
-	}
-	share := r.repayable(c, whole, spare)
-	// limits returns the power that could be held at the end, and the level that the energy allows.
-	limits := func(overrideRate, turnout float32) (power, level float32) {
-		overridden := 1 - float32(math.Exp(-float64(overrideRate*length)))
-		power = turnout*(whole.last*(1-overridden)-whole.rebound*overridden) - stray
-		energy := turnout*(whole.heat+whole.charge)*(1-overridden/2) - (1-share)*(whole.owed+whole.drained)
-		return power, r.fill(c, k, energy-(whole.rebound*overridden/2+stray)*length)
-	}
-	_, r.safeLevel = limits(r.forecast.overrideRate(), 1)
-	power, level := limits(r.forecast.overrideRate()*likelyOverrides, 1+least(r.awaited(), passingSilence))
-	r.feederBound = share < 1 && level < power
-	if r.steps[c.last].ask*overshoot <= power && r.steps[k].ask > r.steps[c.last].ask {
-		return level // the end asks for less, and does not limit what comes before
-	}
-	return least(level, power*(1+endStretch*length))
-}
-
-// awaited returns the share of heaters that would have a plan if they were not silent.
-func (r *round) awaited() float32 {
-	var silent, all float32
-	for i := range r.sites {
-		for j := range r.sites[i].heaters {
-			if h := &r.sites[i].heaters[j]; h.silent && h.plan == nil {
-				silent++
-			}
-			all++
-		}
-	}
-	return silent / most(all, 1)
-}
-
-// stray returns what homes that have overridden will draw above normal at the end of a cut.
-func (r *round) stray(c *cut) (extra float32) {
-	for i := range r.sites {
-		for j := range r.sites[i].heaters {
-			h := &r.sites[i].heaters[j]
-			if surplus := h.rated - h.normal[c.last]; h.overriding && h.on && (h.droop+h.band)*h.capacity > surplus*hours(c.end-r.steps[c.first].from) {
-				extra += most(0, surplus)
-			}
-		}
-	}
-	return extra
-}
-
-// fill returns the highest level that the given energy can sustain from step k on. Steps
-// that ask for less, or were promised more, are reckoned in proportion.
-func (r *round) fill(c *cut, k int, energy float32) float32 {
-	var deepest, asked float32
-	for j := k; j <= c.last; j++ {
-		aim := r.steps[j].aim(math.MaxFloat32)
-		deepest, asked = most(deepest, aim), asked+aim*r.steps[j].hours
-	}
-	if asked <= energy {
-		return deepest * energy / most(asked, 1e-3)
-	}
-	low, high := float32(0), deepest
-	for range 16 {
-		level, used := (low+high)/2, float32(0)
-		for j := k; j <= c.last; j++ {
-			used += r.steps[j].aim(level) * r.steps[j].hours
-		}
-		if used > energy {
-			high = level
-		} else {
-			low = level
-		}
-	}
-	return low
 }

@@ -18,6 +18,41 @@ var (
 	toleranceHours = tune("toleranceHours", 2)
 )
 
+// The weights of harm, against one home being one degree too cold for an hour.
+const (
+	earlyEndHarm    = 3   // a degree still owed when a plan ends
+	earlyRefillHarm = 0.3 // a kWh that a battery lacks when its plan ends
+)
+
+// overloadTolerance is how far booked turns may stray into the reserve, as a share of the limit, before it counts.
+const overloadTolerance = 0.03
+
+// tolerated returns the droop that does a home no harm in a step.
+func (s *step) tolerated(h *heater) float32 {
+	return recoveredDroop + s.slack*most(0, h.deepest-recoveredDroop)
+}
+
+// noteOverload counts the turns in the present step that no longer fit, and that a replan could take back.
+func (s *site) noteOverload(step *step) {
+	over := -s.room - overloadTolerance*kW(s.Limit)
+	if over <= 0 {
+		return
+	}
+	var withdrawable float32
+	for i := range s.heaters {
+		if h := &s.heaters[i]; h.held && h.on && h.movable {
+			withdrawable += h.rated
+		}
+	}
+	for i := range s.batteries {
+		if b := &s.batteries[i]; b.held && b.on && b.movable {
+			withdrawable += b.charging
+		}
+	}
+	// What is far ahead may look different by then.
+	s.result.overload += least(over, withdrawable) * step.hours / (1 + step.elapsed)
+}
+
 func (s *site) gainsMaterially() bool {
 	return s.following.harm-s.ideal.harm > materialHarm*float32(len(s.Homes))
 }
@@ -99,7 +134,7 @@ func (r *round) choose(rested func(*site) bool) []bool {
 func (r *round) band(ideal []float32) (low, high []float32) {
 	low, high = r.series(), r.series()
 	for k, step := range r.steps {
-		scale := r.baseline[k] * (1 + hours(step.from-r.steps[0].from)/toleranceHours)
+		scale := r.baseline[k] * (1 + step.elapsed/toleranceHours)
 		high[k] = most(ideal[k], r.ceiling[k]) + overTolerance*scale
 		// Where the ceiling does not bind, drawing less costs nothing but what harm counts.
 		if low[k] = -scale; ideal[k] > r.ceiling[k]-overTolerance*scale {

@@ -9,7 +9,7 @@ import (
 
 var (
 	// reserveSigmas is how many standard deviations of unbooked load the reserve covers.
-	reserveSigmas = tune("reserveSigmas", 2.5)
+	reserveSigmas = tune("reserveSigmas", 2.8)
 	leastSigmas   = tune("leastSigmas", 0.5)
 	sizingSigmas  = tune("sizingSigmas", 0.3)
 	peakSigmas    = tune("peakSigmas", 1.3)
@@ -44,7 +44,7 @@ func (r *round) exposure(s *site) (e exposure) {
 		}
 		e.surge += idle*h.rated + share*burst
 		e.surgeSquared += idle*h.rated*h.rated + share*burst*(burst+2*idle*h.rated)
-		e.swing += h.allowance * most(0, h.rated-h.allowance)
+		e.swing += h.variance(h.allowance)
 	}
 	e.swing = sqrt(e.swing)
 	e.usualPeak = r.usualPeak(s) + peakSigmas*e.swing

@@ -12,6 +12,8 @@ const (
 	floorClearance = 0.5
 	// stripsEfficiency is the heat from a watt of strips, against a watt of compressor.
 	stripsEfficiency = 0.4
+	// lostSwitches is the number of changes after which a free thermostat can no longer be foreseen.
+	lostSwitches = 2
 	// settleHours is how fast a thermostat whose phase can no longer be foreseen is taken to settle.
 	settleHours = 1.5
 )
@@ -45,7 +47,7 @@ type heaterState struct {
 	// bottom of its swing, or once it has been held, so a turn that only goes on is wasted.
 	satisfied bool
 	settles   float32 // hours left of a minimum run or rest
-	// switches counts a free thermostat's changes. After two, its phase is anyone's guess.
+	// switches counts a free thermostat's changes. After lostSwitches, its phase is anyone's guess.
 	switches int8
 	// The rest describe the chance that its resident has overridden since the simulation began.
 	overridden float32
@@ -58,14 +60,14 @@ func (h *heater) runFree(normal, hours float32) float32 {
 	if normal >= h.rated {
 		return normal // flat out, with strips if it has them
 	}
-	if h.switches >= 2 {
+	if h.switches >= lostSwitches {
 		draw := clamp(normal+h.droop*h.capacity/most(hours, settleHours), 0, h.rated)
 		h.warm(draw, normal, hours)
 		return draw
 	}
 	var draw, strips float32
 	if h.on {
-		draw = h.untilWarm(normal, hours, h.band)
+		draw = h.untilWarm(normal, hours)
 		strips = clamp((h.droop-stripsDroop)*h.capacity/hours/stripsEfficiency, 0, h.strips)
 	} else {
 		draw = h.afterCooling(normal, hours)
@@ -79,9 +81,9 @@ func (h *heater) runFree(normal, hours float32) float32 {
 	return draw + strips
 }
 
-// untilWarm returns the mean draw of a run that stops at the given height above the setpoint.
-func (h *heater) untilWarm(normal, hours, top float32) float32 {
-	return clamp(normal+(h.droop+top)*h.capacity/hours, 0, h.rated)
+// untilWarm returns the mean draw of a run that stops at the top of the swing.
+func (h *heater) untilWarm(normal, hours float32) float32 {
+	return clamp(normal+(h.droop+h.band)*h.capacity/hours, 0, h.rated)
 }
 
 // afterCooling returns the mean draw of a thermostat that starts at the bottom of its swing.
@@ -94,19 +96,16 @@ func (h *heater) atFloor(normal, hours float32) float32 {
 	return clamp(normal-(h.floor-h.droop)*h.capacity/hours, 0, h.rated)
 }
 
-// heldDraw returns the mean draw under a cap, with or without a turn.
-func (h *heater) heldDraw(turn bool, normal, hours float32) float32 {
-	if turn && h.satisfied {
-		return h.afterCooling(normal, hours)
+// runHeld advances a house under a cap, with or without a turn, and returns its mean draw.
+func (h *heater) runHeld(turn bool, normal, hours float32) (draw float32) {
+	switch {
+	case !turn:
+		draw = h.atFloor(normal, hours)
+	case h.satisfied:
+		draw = h.afterCooling(normal, hours)
+	default:
+		draw = h.untilWarm(normal, hours)
 	}
-	if turn {
-		return h.untilWarm(normal, hours, h.band)
-	}
-	return h.atFloor(normal, hours)
-}
-
-// runHeld advances a house under a cap, given its heldDraw.
-func (h *heater) runHeld(turn bool, draw, normal, hours float32) {
 	if turn != h.on {
 		h.on, h.settles = turn, h.minRest
 		if turn {
@@ -117,6 +116,7 @@ func (h *heater) runHeld(turn bool, draw, normal, hours float32) {
 	h.satisfied = turn && (draw == 0 || !h.satisfied && draw < h.rated)
 	h.held, h.switches = true, 0
 	h.warm(draw, normal, hours)
+	return draw
 }
 
 // release ends a plan. A thermostat that has been held back goes on to the top of its swing.
@@ -131,9 +131,6 @@ func (h *heater) warm(draw, normal, hours float32) {
 // overrides advances the chance of an override, at the given rate an hour, and
 // returns the expected draw of that possibility. Any other draw counts for 1 - h.overridden.
 func (h *heater) overrides(rate, normal, hours float32) float32 {
-	if rate == 0 && h.overridden == 0 {
-		return 0
-	}
 	fresh := (1 - h.overridden) * rate * hours
 	h.overridden += fresh
 	h.owed += fresh * most(0, h.droop+h.band) * h.capacity
@@ -142,6 +139,9 @@ func (h *heater) overrides(rate, normal, hours float32) float32 {
 	h.owed -= repaid
 	return h.overridden*normal + repaid/hours
 }
+
+// variance returns that of its draw with no event, at a moment chosen at random.
+func (h *heater) variance(normal float32) float32 { return normal * most(0, h.rated-normal) }
 
 // coasted returns the droop after the given hours with no heat.
 func (h *heater) coasted(normal, hours float32) float32 {

@@ -11,7 +11,13 @@ import (
 // released. It changes nothing, so it also serves as a preview.
 func (p *Planner) Offer(now protocol.Instant, section Section, released []Order, order Order) Offer {
 	order.Promised = 0
-	r := newRound(now, section, append(slices.Clip(released), order), section.Outlook())
+	orders := inReach(now.Minute(), append(slices.Clip(released), order))
+	// One that is out of reach is judged alone, and Replan makes its plans when the time comes.
+	deferred := orders[len(orders)-1].Event != order.Event
+	if deferred {
+		orders = []Order{order}
+	}
+	r := newRound(now, section, orders, section.Outlook())
 	defer r.close()
 	r.first = true
 	r.addAll()
@@ -21,7 +27,7 @@ func (p *Planner) Offer(now protocol.Instant, section Section, released []Order,
 	for steps < len(r.steps) && r.steps[steps].from < order.End {
 		steps++
 	}
-	r.simulateSteps(true, steps)
+	r.simulate(afresh, steps)
 	load := r.total(func(s *site) []float32 { return s.ideal.load })
 	offer := Offer{Firm: r.promise(&order, load), Baseline: r.schedule(r.baseline)}
 	offer.Shares = r.shares(&order, offer.Firm)
@@ -30,12 +36,12 @@ func (p *Planner) Offer(now protocol.Instant, section Section, released []Order,
 	}
 
 	r.cautious = true
-	r.simulate(true)
+	r.simulate(afresh, len(r.steps))
 	trace(r, "offer", nil)
 	copy(load[steps:], r.total(func(s *site) []float32 { return s.ideal.load })[steps:])
 	offer.Load = r.schedule(load)
 	for i := range r.sites {
-		if s := &r.sites[i]; order.covers(s.position) {
+		if s := &r.sites[i]; order.covers(s.position) && !deferred {
 			if proposal, _ := r.book(s, r.wishes(s, everyone)); len(proposal.Booking.Grants) > 0 {
 				offer.Proposals = append(offer.Proposals, proposal)
 			}
@@ -55,7 +61,7 @@ func (r *round) promise(order *Order, load []float32) protocol.Watts {
 			if !order.Shed {
 				reduction = least(reduction, r.safeLevel)
 			}
-			firm = least(firm, reduction*promiseShare-step.promised)
+			firm = least(firm, (reduction-r.noise())/promiseMargin-step.promised)
 		}
 	}
 	switch {
@@ -67,13 +73,13 @@ func (r *round) promise(order *Order, load []float32) protocol.Watts {
 	return min(watts(firm), order.Ask)
 }
 
-// shortenFirstPlans picks the heaters whose first plan will end during the cut, which begins at step k.
+// shortenFirstPlans picks the heaters whose first plan will end during the cut.
 //
 // Until a device acknowledges, the ledger charges it its normal draw even while it is to
 // be off. On a tight transformer that leaves too few turns to bring every home back, and
 // plans like that would not be safe as the last. So only as many as can be served get a
 // whole plan. The rest are held for a while, and get theirs when the room has been freed.
-func (r *round) shortenFirstPlans(s *site, c *cut, k int, debt capacity) {
+func (r *round) shortenFirstPlans(s *site, c *cut, debt capacity) {
 	var turns, normal, length float32 // kWh in the time allowed to recover
 	for j := c.last + 1; j < len(r.steps) && r.steps[j].middle() < c.due; j++ {
 		turns += most(0, s.grantable[j]-(s.baseline[j]-s.other[j])-s.meanTurn/2) * r.steps[j].hours
@@ -93,7 +99,7 @@ func (r *round) shortenFirstPlans(s *site, c *cut, k int, debt capacity) {
 	// A turn takes only the part of its power that the allowance does not cover.
 	share := turns * rated / (rated - normal) / most(normal*length+debt.owed*2/3, 1e-3)
 	short := unplanned[int(clamp(share, 0, 1)*float32(len(unplanned))+0.5):]
-	from := r.steps[k].from
+	from := r.steps[c.first].from
 	for i, h := range short {
 		h.brief = from + 1 + (c.end-from)*protocol.Minute(i+1)/protocol.Minute(len(short)+1)
 	}

@@ -71,7 +71,7 @@ func (p *Planner) Touch(transformer int) {
 // every 20 seconds or so while there are orders, and at once when they change.
 // It returns quickly if there is nothing to do.
 func (p *Planner) Replan(now protocol.Instant, section Section, released []Order) []Proposal {
-	p.noteOrders(now, released)
+	p.noteOrders(now, inReach(now.Minute(), released))
 	if len(released) == 0 {
 		*p = Planner{}
 		return nil
@@ -123,8 +123,8 @@ func (p *Planner) replanSection(now protocol.Instant, section Section) (proposal
 		r.guide.level = p.guide.level
 	}
 	r.addAll()
-	r.simulate(false)
-	r.simulate(true)
+	r.simulate(asPlanned, len(r.steps))
+	r.simulate(afresh, len(r.steps))
 	p.guide = r.guide
 	rested := func(s *site) bool { return changed || now.Sub(p.notes[s.position].replanned) >= restInterval }
 	for i, replace := range r.choose(rested) {
@@ -159,14 +159,14 @@ func (p *Planner) attend(proposals []Proposal, now protocol.Instant, section Sec
 	}
 	s := &r.sites[0]
 	if upset {
-		r.simulate(false)
+		r.simulate(asPlanned, len(r.steps))
 		if s.overloaded() || s.Limit > n.limit {
-			r.simulate(true)
+			r.simulate(afresh, len(r.steps))
 			return p.propose(proposals, r, s, true)
 		}
 	}
 	s.fixAllButStale()
-	r.simulate(true)
+	r.simulate(afresh, len(r.steps))
 	return p.propose(proposals, r, s, false)
 }
 

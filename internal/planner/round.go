@@ -29,6 +29,7 @@ type round struct {
 	cautious bool
 	// For a whole round, by step, in kW: the section's load with no event, and the most that it should draw.
 	baseline, ceiling []float32
+	totals            totals
 	// feederBound means that the ceiling on recovery limited the cut.
 	feederBound bool
 	// safeLevel is the deepest cut that could be repaid even if overrides are as many as feared.
@@ -76,6 +77,7 @@ func (r *round) addAll() {
 		r.add(position)
 	}
 	r.baseline = r.total(func(s *site) []float32 { return s.baseline })
+	r.totals = r.sumSites()
 	r.ceiling = r.recoveryCeiling()
 }
 

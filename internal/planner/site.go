@@ -12,6 +12,8 @@ import (
 const (
 	// maxPending bounds the plans that a device may have outstanding.
 	maxPending = 3
+	// namedFor is how long after its end an event is still named in plans that serve a later one.
+	namedFor protocol.Minute = 4 * 60
 	// recent is the age up to which a report is used as it stands.
 	recent = 2 * protocol.OneMinute
 	// unknownCharge is the share of its capacity that a battery is taken to hold if it has never said.
@@ -49,14 +51,7 @@ type site struct {
 	following, ideal outcome
 	bound            Bound
 
-	// Working state of a simulation.
-	result *outcome
-	bids   []bid
-	// room and bookable are what is left of available in this step, as drawn and as the ledger counts.
-	room, bookable float32
-	doubt          float32 // the margin that bids which can wait must leave for free thermostats
-	refused        float32 // the strongest claim that it had no room for in this step
-	releases       float32 // homes that may now be released
+	progress
 }
 
 // outcome is what a simulation expects of a site.
@@ -66,8 +61,6 @@ type outcome struct {
 	harm float32
 	// overload is the kWh of turns that no longer fit, counting the near future most.
 	overload float32
-	// cold is the number of homes that are likely to be noticeably cold when recovery is due.
-	cold float32
 }
 
 // member is what the planner keeps of any device.
@@ -162,7 +155,7 @@ func servedBy(orders []Order, position int, now protocol.Minute) (s served) {
 	}
 	for i := range orders {
 		// Plans stop naming an event long past, so that it can be closed.
-		if o := &orders[i]; o.Start < o.End && o.covers(position) && o.End > min(now, s.cutEnd)-releaseSpread {
+		if o := &orders[i]; o.Start < o.End && o.covers(position) && o.End > min(now, s.cutEnd)-namedFor {
 			s.events = append(s.events, o.Event)
 		}
 	}
@@ -252,7 +245,7 @@ func (r *round) newHeater(s *site, index int, model *forecast.Heater) heater {
 	h.initial = heaterState{droop: degrees(setpoint - indoor), on: power > 0, held: h.following.held.has(0) && !h.overriding}
 	h.initial.satisfied = power == 0 && h.initial.droop < h.band && (!h.initial.held || h.following.on.has(0) && h.initial.droop < 0)
 	if !r.fresh(d) && !h.overriding {
-		h.initial.switches = 2
+		h.initial.switches = lostSwitches
 	}
 	return h
 }
@@ -346,6 +339,22 @@ func (d *Device) overriding(now protocol.Minute) bool {
 func (d *Device) reachable(account *ledger.Account, now protocol.Minute) bool {
 	return !d.Silent && !d.overriding(now) && d.Mode != protocol.ModeFallback &&
 		!account.Reserved && !account.Departed && account.Pending() < maxPending
+}
+
+// capIn returns the cap of the plan that it follows, for a device whose turns have the given size.
+func (m *member) capIn(k int, turn float32) float32 {
+	if m.following.on.has(k) {
+		return turn
+	}
+	return 0
+}
+
+// bookedIn returns what the ledger charges for the plan that it follows.
+func (m *member) bookedIn(k int, turn float32) float32 {
+	if m.unplanned || !m.following.held.has(k) {
+		return most(m.allowance, m.capIn(k, turn))
+	}
+	return m.capIn(k, turn)
 }
 
 // turnsOf samples caps once in each step.

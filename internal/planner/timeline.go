@@ -1,6 +1,7 @@
 package planner
 
 import (
+	"math"
 	"slices"
 
 	"northmere.example/rebound/protocol"
@@ -15,6 +16,8 @@ const (
 	fineMargin protocol.Minute = 120
 	// Recovery is given at least shortestRecovery, and its plans end within longestRecovery of the cut.
 	shortestRecovery, longestRecovery protocol.Minute = 2 * 60, 18 * 60
+	// leastPreheat is the shortest time for which it is worth warming homes ahead of a cut.
+	leastPreheat protocol.Minute = 15
 	// phases is the number of minutes over which transformers spread their changes of turn.
 	phases = 5
 	// maxSteps bounds a timeline, and is the size of a stepSet.
@@ -30,7 +33,10 @@ func (s *stepSet) has(k int) bool { return s[k>>6&1]>>(k&63)&1 == 1 }
 // step is one interval of a timeline.
 type step struct {
 	from, until protocol.Minute
-	hours       float32
+	// hours is its length, and elapsed the hours before it.
+	hours, elapsed float32
+	// slack falls from 1 at the end of its cut to 0 when recovery is due.
+	slack float32
 	// sharp means that it begins at the same minute on every transformer.
 	sharp bool
 	// cut is the cut under way or next to come, or else the last. It is nil if all were cancelled.
@@ -48,6 +54,8 @@ type cut struct {
 	due protocol.Minute
 	// first and last are the steps that remain of it. If it is over, last is below first.
 	first, last int
+	// warming is the first step in which homes may be preheated, or zero if there is none.
+	warming int
 }
 
 // timeline divides the future into steps. Step 0 runs from now until new plans can take effect.
@@ -85,6 +93,22 @@ func newTimeline(now protocol.Minute, orders []Order) timeline {
 		from = until
 	}
 	return t
+}
+
+// inReach returns the orders that can be planned now. One plan lasts at most a day,
+// so an order that is far behind another waits until it and its recovery come into view.
+func inReach(now protocol.Minute, orders []Order) []Order {
+	begins := protocol.Minute(math.MaxInt32)
+	for _, o := range orders {
+		begins = min(begins, max(now, o.Start-fineMargin))
+	}
+	far := func(o Order) bool {
+		return o.Start-fineMargin > begins && o.End+protocol.Minute(60*settledHours) > begins+protocol.Horizon-idleStep
+	}
+	if !slices.ContainsFunc(orders, far) {
+		return orders
+	}
+	return slices.DeleteFunc(slices.Clone(orders), far)
 }
 
 func mergeCuts(orders []Order) []cut {
@@ -140,6 +164,16 @@ func (t *timeline) add(from, until protocol.Minute, sharp bool, orders []Order) 
 			break
 		}
 	}
+	k := len(t.steps)
+	if k > 0 {
+		s.elapsed = hours(from - t.steps[0].from)
+	}
+	if c := s.cut; c != nil {
+		s.slack = clamp(hours(c.due-until)/hours(c.due-c.end), 0, 1)
+		if k > 0 && c.warming == 0 && c.start-fineMargin <= from && from <= c.start-leastPreheat {
+			c.warming = k
+		}
+	}
 	for _, o := range orders {
 		if o.Start <= from && from < o.End {
 			s.cutting = true
@@ -147,7 +181,7 @@ func (t *timeline) add(from, until protocol.Minute, sharp bool, orders []Order) 
 			s.promised += kW(o.promisedAt(from))
 		}
 	}
-	if k := len(t.steps); s.cutting && k > 0 {
+	if s.cutting && k > 0 {
 		if s.cut.last < 0 {
 			s.cut.first = k
 		}
@@ -163,6 +197,9 @@ func (t *timeline) cutEnd() protocol.Minute {
 	}
 	return t.cuts[len(t.cuts)-1].end
 }
+
+// remaining returns the hours of a cut that new plans can still affect.
+func (t *timeline) remaining(c *cut) float32 { return hours(c.end - t.steps[c.first].from) }
 
 // origin returns the first minute that a new plan may change.
 func (t *timeline) origin() protocol.Minute { return t.steps[0].until }

@@ -1,0 +1,65 @@
+package planner
+
+import (
+	"cmp"
+
+	"northmere.example/rebound/protocol"
+)
+
+var (
+	// A feeder's load and its true peak both stray from their forecasts. Recovery aims so
+	// far below the ceiling that ceilingSigmas standard deviations would pass it by only ceilingPlay.
+	ceilingSigmas, ceilingPlay = tune("ceilingSigmas", 3), tune("ceilingPlay", 0.012)
+)
+
+const (
+	// Below smallFeeder homes, the peak with no event is set by thermostats that happen to
+	// be on together, and lies at least coincidentTurns heaters above the peak of the mean.
+	smallFeeder, coincidentTurns = 800, 2
+	// The no-event peak is looked for from peakBefore the first cut until peakAfter
+	// the present one, or until the step in question if that is later.
+	peakBefore, peakAfter protocol.Minute = 60, 120
+)
+
+// totals describes a whole section.
+type totals struct {
+	homes int
+	// swing is one standard deviation of its load with no event, from thermostats being on or off.
+	swing       float32
+	largestTurn float32
+}
+
+func (r *round) sumSites() (t totals) {
+	for i := range r.sites {
+		s := &r.sites[i]
+		t.homes, t.swing, t.largestTurn = t.homes+len(s.Homes), t.swing+s.swing*s.swing, most(t.largestTurn, s.meanTurn)
+	}
+	t.swing = sqrt(t.swing)
+	return t
+}
+
+// recoveryCeiling returns the most that the section should draw in each step outside a cut.
+func (r *round) recoveryCeiling() []float32 {
+	var pct int32
+	for _, o := range r.orders {
+		pct = max(pct, cmp.Or(o.CeilingPct, 100))
+	}
+	ceiling := r.series()
+	for k, step := range r.steps {
+		from, until := r.steps[0].from, step.until
+		if step.cut != nil {
+			from, until = r.cuts[0].start-peakBefore, max(until, step.cut.end+peakAfter)
+		}
+		peak := kW(r.forecast.Peak(from, until)) * float32(pct) / 100
+		if r.totals.homes < smallFeeder {
+			peak += coincidentTurns * r.totals.largestTurn
+		} else {
+			peak = least(peak, peak*(1+ceilingPlay)-ceilingSigmas*r.totals.swing)
+		}
+		// Staying under the no-event load would be a second cut. It is made only if the operator asked for that.
+		if ceiling[k] = peak; pct >= 100 {
+			ceiling[k] = most(peak, r.baseline[k])
+		}
+	}
+	return ceiling
+}

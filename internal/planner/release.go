@@ -1,0 +1,48 @@
+package planner
+
+var (
+	// releaseDroop is the droop below which a home has caught up.
+	releaseDroop = tune("releaseDroop", 0.2)
+	// releaseClaim is the unmet claim above which nobody is released. A freed
+	// home heats to the top of its swing, which must not come before a colder one.
+	releaseClaim = tune("releaseClaim", 0.3)
+	// releaseHours is the least time over which a transformer's homes are released. It is
+	// about a thermostat's cycle, so that they leave in different phases and make no echo.
+	releaseHours = tune("releaseHours", 4)
+)
+
+// lateRelease is how fast, in degrees an hour, releaseDroop eases once every debt should be
+// settled. A house still behind then has a heater that can hardly keep up, plan or no plan.
+const lateRelease = 0.25
+
+// releaseHomes ends, with step k, the plans of a few homes that have caught up.
+func (r *round) releaseHomes(s *site, k int) {
+	step := &r.steps[k]
+	if step.cutting || step.ahead() && hours(step.cut.start-step.from) < releaseHours {
+		return
+	}
+	// Plans must end by the horizon, so the last homes go whether or not they are warm.
+	left := hours(min(r.end(), r.cutEnd()+longestRecovery) - step.from)
+	forced := left < releaseHours
+	if !forced && most(r.auction.claimAtBar(), s.refused) > releaseClaim {
+		return
+	}
+	warmEnough := releaseDroop + lateRelease*most(0, hours(step.from-s.cutEnd)-settledHours)
+	s.releases += float32(len(s.heaters)) * step.hours / clamp(left, step.hours, releaseHours)
+	for ; s.releases >= 1; s.releases-- {
+		var warmest *heater
+		for i := range s.heaters {
+			// One that has just had a turn is known to fit.
+			h := &s.heaters[i]
+			ready := forced || h.droop < warmEnough && (h.on || h.droop < -holdSwing)
+			if h.deciding && h.held && ready && (warmest == nil || h.droop < warmest.droop) {
+				warmest = h
+			}
+		}
+		if warmest == nil {
+			s.releases = 1
+			return
+		}
+		warmest.release()
+	}
+}
