@@ -2,6 +2,7 @@ package shard
 
 import (
 	"fmt"
+	"slices"
 
 	"northmere.example/rebound/internal/grid"
 	"northmere.example/rebound/internal/ledger"
@@ -38,16 +39,26 @@ func (m *MoveOut) apply(a *applier) error {
 	}
 	if home.Standing != Gone {
 		var h handover
-		for _, slot := range home.Devices {
-			if slot != NoDevice {
-				h.travellers = append(h.travellers, a.pack(slot))
-			}
+		for _, slot := range a.everyDeviceOf(home) {
+			h.travellers = append(h.travellers, a.pack(slot))
 		}
 		home.Standing, home.Handover = Gone, wire.Append(nil, &h)
 		a.changed(home.Behind())
 	}
 	a.result.Handover = home.Handover
 	return nil
+}
+
+// everyDeviceOf lists the devices that a home has replaced, and then its present ones.
+// All must travel, because each logs in at its home's shard, and may be enrolled there again.
+func (s *State) everyDeviceOf(home *Home) (slots []grid.Slot) {
+	position := s.homes[home.ID]
+	for slot := range grid.Slot(len(s.Devices)) {
+		if s.Devices[slot].home == position && !slices.Contains(home.Devices[:], slot) {
+			slots = append(slots, slot)
+		}
+	}
+	return slices.DeleteFunc(append(slots, home.Devices[:]...), func(slot grid.Slot) bool { return slot == NoDevice })
 }
 
 // pack takes a device out of the shard. One that is Gone already still has
@@ -75,7 +86,8 @@ func (m *MoveIn) apply(a *applier) error {
 	home := a.FindHome(m.Home.ID)
 	for _, t := range h.travellers {
 		slot := a.slotFor(t.device.ID)
-		t.device.home = a.homes[home.ID]
+		// Its positions were those of the other shard, and one that is Gone gets no account to put them right.
+		t.device.home, t.device.Transformer, t.device.Account = a.homes[home.ID], home.Behind(), 0
 		a.Devices[slot], home.Devices[placeOf(t.device.Kind)] = t.device, slot
 		if t.device.Standing == Gone {
 			continue
