@@ -11,6 +11,7 @@ import (
 	"time"
 	"unicode/utf8"
 
+	"northmere.example/rebound/protocol"
 	"northmere.example/rebound/schema"
 )
 
@@ -166,16 +167,17 @@ func (s *server) identify(ctx context.Context, call schema.Call, sent eventReque
 	digest := sha256.Sum256(body)
 	prefix := fmt.Sprintf("openadr-%x-", digest[:12])
 	all, err := s.backend.Events(ctx)
-	earlier := 0
+	// The id names the last such event. A count of them would repeat once retention dropped one.
+	var last protocol.EventID
 	for _, e := range all {
 		if strings.HasPrefix(e.Call.RequestID, prefix) {
 			if s.isOpen(e) {
 				return e.Call, nil
 			}
-			earlier++
+			last = max(last, e.ID)
 		}
 	}
-	call.RequestID = fmt.Sprint(prefix, earlier+1)
+	call.RequestID = fmt.Sprint(prefix, "after-", last)
 	return call, err
 }
 

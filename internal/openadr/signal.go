@@ -40,6 +40,10 @@ func signalOf(e eventRequest, now time.Time) (signal, error) {
 	var first, next time.Time
 	for i, interval := range e.Intervals {
 		own := *cmp.Or(interval.Period, &period{})
+		// Many clients write an unset time as the year 1, so that means now only if no other start applies.
+		if meansNow(own.Start) && (i > 0 || whole.Start != "") {
+			own.Start = ""
+		}
 		if i == 0 {
 			own.Start = cmp.Or(own.Start, whole.Start)
 		}
@@ -59,6 +63,8 @@ func signalOf(e eventRequest, now time.Time) (signal, error) {
 	return asked, check(e, asked, next.Sub(first))
 }
 
+func meansNow(start string) bool { return strings.HasPrefix(start, "0001-01-01") }
+
 // partOf reads one interval, which starts at next unless it says otherwise.
 func partOf(own period, payloads []valuesMap, next, now time.Time) (part signal, err error) {
 	length, err := parseDuration(own.Duration)
@@ -66,7 +72,7 @@ func partOf(own period, payloads []valuesMap, next, now time.Time) (part signal,
 		return signal{start: next, end: next}, err
 	}
 	switch {
-	case strings.HasPrefix(own.Start, "0001-01-01"):
+	case meansNow(own.Start):
 		part.start = now
 	case own.Start == "" && !next.IsZero():
 		part.start = next

@@ -28,6 +28,7 @@ func body(t *testing.T, start, each string, levels []float64, more string) (e ev
 func TestWhatCanBeHonoured(t *testing.T) {
 	const start = "2027-01-18T17:30:00Z"
 	const setpoint = `"intervals": [{"id": 0, "payloads": [{"type": "DISPATCH_SETPOINT_RELATIVE", "values": [500]}]}]`
+	const unset = `{"intervalPeriod": {"start": "0001-01-01T00:00:00Z"}}`
 	for _, c := range []struct {
 		start, each string
 		levels      []float64
@@ -37,6 +38,9 @@ func TestWhatCanBeHonoured(t *testing.T) {
 		{start, "P0Y0M0DT0H30M0S", []float64{0, 1, 1, 0}, `"duration": "PT2H"`, "1 from 18:00 to 19:00"},
 		{"0001-01-01", "PT3600S", []float64{3}, `"duration": "PT0S"`, "3 from 17:00 to 18:00"},
 		{start, "PT1H", nil, setpoint + `, "payloadDescriptors": [{"payloadType": "DISPATCH_SETPOINT_RELATIVE", "units": "KW"}]`, "500 from 17:30 to 18:30"},
+		{start, "PT1H", []float64{1, 1}, `"intervals": [` + unset + `, ` + unset + `]`, "1 from 17:30 to 19:30"},
+		{start, "PT1H", []float64{1}, `"intervals": [` + unset + `]`, "1 from 17:30 to 18:30"},
+		{"", "PT1H", []float64{1}, `"intervals": [` + unset + `]`, "1 from 17:00 to 18:00"},
 		{start, "PT1H", nil, setpoint, "with the units KW"},
 		{start, "PT1H", []float64{1, 2}, "", "one level"},
 		{start, "PT1H", []float64{1, 0, 1}, "", "unbroken"},
