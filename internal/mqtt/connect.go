@@ -86,13 +86,14 @@ type Connack struct {
 }
 
 // AppendConnack appends a CONNACK. One that accepts also declares the limits of this package:
-// no sessions, QoS 2, retained messages, wildcards, subscription identifiers or shared subscriptions.
+// no sessions, QoS 2, retained messages or subscription identifiers. Wildcards and shared subscriptions
+// are left to be refused one by one: to declare them missing is to close the connection of whoever asks (3.2.2.3.11).
 func AppendConnack(b []byte, c Connack) []byte {
 	var properties []byte
 	if !c.Reason.Failed() {
 		properties = binary.BigEndian.AppendUint32([]byte{
 			sessionExpiry, 0, 0, 0, 0, maximumQoS, 1, retainAvailable, 0,
-			wildcardsAvailable, 0, subscriptionIDsAvailable, 0, sharingAvailable, 0, maximumPacketSize,
+			subscriptionIDsAvailable, 0, maximumPacketSize,
 		}, MaxPacketBytes)
 	}
 	if c.KeepAliveSeconds != 0 {
