@@ -99,6 +99,12 @@ func (d *Directory) Device(id string) (grid.Home, grid.Shard, error) {
 	return d.Home(device.Home)
 }
 
+// Enrolled reports whether a device is one of an enrolled home's present devices.
+func (d *Directory) Enrolled(id string) bool {
+	device := d.devices.get(id)
+	return device != nil && d.homes.get(device.Home).devices[socketOf(device.Kind)] == id
+}
+
 // Reach is the part of the fleet that a scope selects.
 type Reach struct {
 	Transformers int

@@ -17,18 +17,18 @@ func (d devices) Authenticate(device, password string) (grant relay.Grant, err e
 	if !d.Ready() {
 		return grant, relay.ErrUnavailable
 	}
-	var settled, enrolled bool
+	var expected, enrolled bool
 	d.PeekControl(func(s *control.State) {
 		_, grant.Shard, err = s.Directory.Device(device)
-		settled = s.DeliveredThrough(s.Queued())
+		expected = s.Directory.Enrolled(device) || !s.DeliveredThrough(s.Queued())
 	})
 	if err != nil {
 		return grant, relay.ErrRefused
 	}
 	d.PeekShard(grant.Shard, func(s *shard.State) { grant.Slot, grant.Serial, enrolled = s.Lookup(device) })
 	switch {
-	case !enrolled && !settled:
-		return grant, relay.ErrUnavailable // it may be on its way to this shard
+	case !enrolled && expected:
+		return grant, relay.ErrUnavailable // it may be on its way to this shard, or to this replica of it
 	case !enrolled || !d.config.Devices.CheckDevice(device, grant.Serial, password):
 		return grant, relay.ErrRefused
 	}

@@ -1,0 +1,45 @@
+package host
+
+import (
+	"errors"
+	"testing"
+
+	"northmere.example/rebound/internal/control"
+	"northmere.example/rebound/internal/grid"
+	"northmere.example/rebound/internal/relay"
+	"northmere.example/rebound/internal/shard"
+)
+
+// A server applies each group at its own pace, so its control state can be ahead of its shards.
+func TestAReplicaThatLagsDoesNotCallAGoodPasswordBad(t *testing.T) {
+	h := &Host{config: Config{Shards: 1}, synced: make(chan struct{})}
+	h.control, h.shards = newControlGroup(h), []*shardGroup{newShardGroup(h, 1)}
+	close(h.synced)
+	deliver := func(change control.Change) {
+		state := h.control.state
+		first := state.Queued() + 1
+		if _, err := state.Apply(&control.Command{Change: change}); err != nil {
+			t.Fatal(err)
+		}
+		for number := first; number <= state.Queued(); number++ {
+			_, _ = state.Apply(&control.Command{Change: &control.Delivered{Shard: 1, Number: number}})
+		}
+	}
+	expect := func(when string, want error) {
+		if _, err := (devices{h}).Authenticate("pump", h.config.Devices.DevicePassword("pump", 0)); !errors.Is(err, want) {
+			t.Errorf("%s: got %v, want %v", when, err, want)
+		}
+	}
+	fleet := grid.Fleet{
+		Transformers: []grid.Transformer{{ID: "t"}},
+		Homes:        []grid.Home{{ID: "h", Transformer: "t"}},
+		Devices:      []grid.Device{{ID: "pump", Home: "h", Kind: grid.HeatPump}},
+	}
+	deliver(&control.Import{Fleet: fleet})
+	expect("before this replica has the import", relay.ErrUnavailable)
+	h.shards[0].state.Apply(&shard.Command{Change: &shard.Enrol{Fleet: fleet}}, 0, 1)
+	expect("once it has", nil)
+	deliver(&control.Unenrol{Home: "h"})
+	h.shards[0].state.Apply(&shard.Command{Change: &shard.Unenrol{Home: "h"}}, 0, 2)
+	expect("after unenrolment", relay.ErrRefused)
+}
