@@ -38,7 +38,7 @@ type OperatorToken struct {
 type Settings struct {
 	TimeZone      string `json:"time_zone" doc:"An IANA name. The console and the CLI show times in it."`
 	AlarmWebhook  string `json:"alarm_webhook,omitempty" maxLength:"2048" doc:"A URL that is sent each new alarm as JSON."`
-	RetentionDays int    `json:"retention_days,omitempty" minimum:"0" doc:"How long the record is kept. Absent means for ever."`
+	RetentionDays int    `json:"retention_days,omitempty" minimum:"0" maximum:"36500" doc:"How long the record is kept. Absent means for ever."`
 }
 
 // Freeze stops or resumes the issuing of new plans. Devices follow the plans that they hold.

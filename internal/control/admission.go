@@ -94,6 +94,8 @@ func (s *State) OrderFor(call Call, now protocol.Instant, notice protocol.Minute
 		err = schema.Errorf(schema.Invalid, "the start must be on a whole minute")
 	case call.DurationMin < 1 || call.DurationMin > int(maxCut):
 		err = schema.Errorf(schema.Invalid, "an event lasts from 1 to %d minutes", maxCut)
+	case call.AskKWPerHome > MostAsked.KW(): // on the float, since an overflowing conversion differs between processors
+		err = schema.Errorf(schema.Invalid, "the ask must be at most %g kW a home", MostAsked.KW())
 	case call.Shed == "" && order.AskPerHome < 1:
 		err = schema.Errorf(schema.Invalid, "the ask must be at least 0.001 kW a home")
 	case call.MinKWPerHome > call.AskKWPerHome:

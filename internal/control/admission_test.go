@@ -155,6 +155,7 @@ func TestAFaultyCallChangesNothing(t *testing.T) {
 		"whole minute":       func(c *schema.Call) { c.Start = c.Start.Add(time.Second) },
 		"from 1 to 720":      func(c *schema.Call) { c.DurationMin = 721 },
 		"at least 0.001":     func(c *schema.Call) { c.AskKWPerHome = 0.0001 },
+		"at most 100 kW":     func(c *schema.Call) { c.AskKWPerHome = 1e12 },
 		"above the ask":      func(c *schema.Call) { c.MinKWPerHome = 1 },
 		`is named "nowhere"`: func(c *schema.Call) { c.Scope = schema.Scope{"f0", "nowhere"} },
 	} {
