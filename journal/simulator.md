@@ -70,3 +70,6 @@ In the other, two retried changes overtook each other, and the simulator gave th
 
 A sweep of 25 odd but sensible files found two more: the planner panicked on a day so mild that some homes needed no heat, and a timer
 drifting more than the 125 ppm that devices assumed drew outside its minutes after hours offline. A device may now state its own bound.
+
+After these fixes, at commit 08b537f, 1,000 random timelines and 100 seeds of rough-night had no violations.
+The recovery guard still failed on 38 of those 100 seeds, and the report guard on 2.
