@@ -238,6 +238,29 @@ func TestRetentionDropsOnlyWhatIsOldAndOver(t *testing.T) {
 	}
 }
 
+// A restore frees reserved plans, so the offers that rested on them must not be admitted.
+func TestACallThatWasUndecidedAtABackupIsRefusedAfterTheRestore(t *testing.T) {
+	c := loaded(t)
+	id := c.must(control.CallCommand("ann", smallCall("undecided", "f0"))).Event
+	for c.shardOf("f0-t0").state.Event(id) == nil {
+		c.step()
+	}
+	c.state.Restore(1, c.now)
+	for _, s := range c.shards {
+		s.state.Apply(&shard.Command{At: c.now, Change: &shard.Restore{Generation: 1}}, 0, 0)
+	}
+	c.inFlight = nil
+	c.failOver()
+	c.electAll()
+	c.settle()
+	if event := c.event(id); event.Decision != schema.Refused || c.shardOf("f0-t0").state.Event(id).Stage != shard.Aborted {
+		t.Fatalf("it was %s, with %g kW promised and %d plans", event.Decision, event.AdmittedKW, c.shardOf("f0-t0").released)
+	}
+	if next := c.call(smallCall("next", "f0")); next.Decision != schema.Admitted {
+		t.Errorf("the next call was %s: %s", next.Decision, next.Reason)
+	}
+}
+
 func TestTheLastAdminStays(t *testing.T) {
 	c := newCluster(t, 1)
 	c.do(&control.Found{TokenHash: []byte("first")})

@@ -76,6 +76,12 @@ func (s *State) Restore(generation uint32, now protocol.Instant) {
 	s.generation = generation
 	s.lastEvent += eventsSkipped
 	s.outboxes.last = uint64(generation) << 32
+	// The shards free their reserved plans, so no offer made before the backup stands.
+	for e := s.pending(); e != nil; e = s.pending() {
+		noOffers := Decide{Event: e.order.Event, Round: e.raises}
+		_, _ = noOffers.apply(s, &Command{At: now}) // a decision cannot fail
+		e.reason = "The cluster was restored from a backup taken before it was decided."
+	}
 	s.note(&Command{At: now, By: "restore"}, action{verb: schema.VerbAdmin, detail: "restored the cluster from a backup"})
 }
 
