@@ -111,6 +111,8 @@ func TestBadInputSaysWhatToChange(t *testing.T) {
 		{"POST /v1/transformers/t/derate", `{"request_id":"r"}`, 400, "either limit_kw or"},
 		{"GET /v1/transformers/t/ledger?from=2027-01-01T00:00:00Z&until=2028-01-01T00:00:00Z", "", 400, "at most 72 hours"},
 		{"PUT /v1/homes/h/opt-out", `{"from":"2027-01-01T00:00:00Z"}`, 400, "a later until"},
+		{"PUT /v1/homes/h/opt-out", `{"from":"2027-01-01T00:00:00Z","until":"9999-12-31T00:00:00Z"}`, 400, "from 1971 to 2200"},
+		{"PUT /v1/settings", `{"time_zone":"UTC","retention_days":4294967297}`, 400, "retention_days"},
 		{"PUT /v1/settings", `{"time_zone":"Mars"}`, 400, "America/New_York"},
 		{"PUT /v1/settings", `{"time_zone":"UTC","alarm_webhook":"pager"}`, 400, "https URL"},
 		{"POST /v1/operators", `{"name":"ana ","role":"admin"}`, 400, "no space"},

@@ -47,6 +47,10 @@ func (s *service) optOut(ctx context.Context, in *homeInput[schema.OptOut]) erro
 	if from.IsZero() != until.IsZero() || !from.IsZero() && !until.After(from) {
 		return schema.Errorf(schema.Invalid, "give from and a later until, or neither to end the opt-out")
 	}
+	// A much later end would overflow a protocol.Minute, and the home would not be left out at all.
+	if !from.IsZero() && (from.Year() < 1971 || until.Year() > 2200) {
+		return schema.Errorf(schema.Invalid, "an opt-out must lie in the years from 1971 to 2200; to leave a home out for good, unenrol it")
+	}
 	return s.backend.OptOut(ctx, caller(ctx), in.Home, in.Body)
 }
 
