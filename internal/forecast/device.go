@@ -147,8 +147,15 @@ func (d *device) recentPower() float32 {
 	if during := d.At.Sub(d.sweptAt); during >= 30*protocol.Second && during <= SilentAfter {
 		power = float32(d.Drawn-d.Supplied-d.sweptEnergy) / hours(during)
 	}
-	least, most := d.plant.least(), d.plant.most()
-	return min(max(power, 1.5*least), 1.5*most)
+	return d.plausible(power)
+}
+
+// lastPower returns the last draw reported.
+func (d *device) lastPower() protocol.Watts { return protocol.Watts(d.plausible(float32(d.Power))) }
+
+// plausible keeps a draw near what the nameplate allows.
+func (d *device) plausible(power float32) float32 {
+	return min(max(power, 1.5*d.plant.least()), 1.5*d.plant.most())
 }
 
 // watchBattery learns the resting charge, and the home's load from its battery's view of it.

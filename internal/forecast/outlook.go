@@ -226,7 +226,7 @@ func (m *Models) Outlook(feeder string, now protocol.Instant) *Outlook {
 
 func (d *device) heater(slot grid.Slot, z *zone, climate *climate) Heater {
 	return Heater{
-		Slot: slot, Heard: d.heard, Mode: d.Mode, Power: d.Power,
+		Slot: slot, Heard: d.heard, Mode: d.Mode, Power: d.lastPower(),
 		Indoor: d.indoor + protocol.CentiC(100*d.drift), Setpoint: d.setpoint, Deadband: protocol.CentiC(100 * z.deadband()),
 		NormalError: d.normalError, CapacityError: d.capacityError,
 		house: d.deepHouse(), plant: d.plant, climate: climate,
@@ -234,7 +234,7 @@ func (d *device) heater(slot grid.Slot, z *zone, climate *climate) Heater {
 }
 
 func (d *device) battery(slot grid.Slot, o *Outlook, sectionSize float32) Battery {
-	b := Battery{Slot: slot, Heard: d.heard, Mode: d.Mode, Power: d.Power, section: o}
+	b := Battery{Slot: slot, Heard: d.heard, Mode: d.Mode, Power: d.lastPower(), section: o}
 	b.Stored, b.Reserve, b.Resting = d.stored+protocol.WattHours(d.drift), d.reserve, max(d.resting, d.stored)
 	b.household = d.household.or(1) / sectionSize
 	return b

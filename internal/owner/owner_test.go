@@ -421,3 +421,11 @@ func TestMemoryStaysFlatAndOldEventsAreArchivedThenDropped(t *testing.T) {
 		t.Errorf("archived settlements: %+v", homes)
 	}
 }
+
+func TestOneWildReportDoesNotSwampTheLoadShown(t *testing.T) {
+	r := newRig(t, 1, 20)
+	r.owner.Report(r.now, 0, &protocol.Report{Sequence: math.MaxUint64, Power: 1_000_000_000})
+	if load := r.view(owner.Query{Status: true}).Status.LoadKW; load > 200 {
+		t.Errorf("twenty homes are shown to draw %g kW", load)
+	}
+}

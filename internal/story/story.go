@@ -74,7 +74,7 @@ func (t Teller) Line(entry schema.Entry) schema.StoryLine {
 		line.Text = describeAction(*entry.Action)
 	case entry.Plan != nil:
 		line.Text = fmt.Sprintf("Plan %s was issued to %s: %s.", version(entry.Plan.Version), device, t.describePlan(entry.Plan))
-	case entry.Note != nil && entry.Note.At == 0:
+	case entry.Note != nil && (entry.Note.At <= 0 || entry.Note.At > protocol.InstantOf(entry.At).Add(24*protocol.Hour)):
 		line.Text = t.describeNote(*entry.Note, device) + " The device had no clock; this is when it was recorded."
 	case entry.Note != nil:
 		line.At, line.Text = entry.Note.At.Time(), t.describeNote(*entry.Note, device)

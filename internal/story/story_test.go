@@ -49,3 +49,12 @@ func TestAnOfflineOverrideIsToldWhenItHappened(t *testing.T) {
 		t.Fatalf("got\n%swant\n%s", got.String(), want)
 	}
 }
+
+// Such a time cannot even be written as JSON, so it would have spoilt the home's whole story.
+func TestANoteDatedFarAheadIsToldWhenItWasRecorded(t *testing.T) {
+	recorded := time.Date(2027, 1, 18, 17, 30, 0, 0, time.UTC)
+	note := &protocol.Note{Kind: protocol.NoteOverride, At: protocol.Instant(recorded.UnixMicro())}
+	if line := (story.Teller{Zone: time.UTC}).Line(schema.Entry{Kind: schema.EntryNote, At: recorded, Note: note}); !line.At.Equal(recorded) {
+		t.Errorf("it is told at %v", line.At)
+	}
+}
