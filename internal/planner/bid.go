@@ -10,11 +10,13 @@ var (
 	// keepRunning favours a turn in progress, for fewer and longer turns.
 	keepRunning = tune("keepRunning", 0.3)
 	// keepBooked favours a turn that is already booked, so that replans change little.
-	keepBooked = tune("keepBooked", 0.25)
+	keepBooked = tune("keepBooked", 0.2)
 	// An empty battery claims batteryClaim, so it waits until homes are nearly warm, and
 	// batteryOverdue more once they should be.
-	batteryClaim   = tune("batteryClaim", 0.4)
-	batteryOverdue = tune("batteryOverdue", 0.25)
+	batteryClaim         = tune("batteryClaim", 0.4)
+	batteryOverdue       = tune("batteryOverdue", 0.25)
+	batteryGrace         = tune("batteryGrace", 0.75)
+	steepFrom, steepSpan = tune("steepFrom", 0.3), tune("steepSpan", 0.4)
 	// patientClaim is the claim below which a turn can wait for a safer moment.
 	patientClaim = tune("patientClaim", 0.55)
 )
@@ -79,14 +81,16 @@ func (r *round) heatClaim(s *site, h *heater, k int) (claim float32, wanted bool
 	case s.inScope.has(k):
 		return mustRun, true // it is still recovering from an earlier cut, and unfit for this one
 	}
-	return h.droop, h.droop >= holdSwing || h.droop >= -holdSwing && (h.on || s.releases >= 1)
+	// Claims rise faster near the droop that counts as recovered, so that no bonus keeps a home above it.
+	claim = h.droop + clamp(h.droop-steepFrom, 0, steepSpan)
+	return claim, h.droop >= holdSwing || h.droop >= -holdSwing && (h.on || s.releases >= 1)
 }
 
 // bidForCharge enters a battery's claim to a turn.
 func (r *round) bidForCharge(s *site, i, k int, wasOn bool) {
 	b, step := &s.batteries[i], &r.steps[k]
 	claim := batteryClaim*(1+b.deficit()/b.resting)/2 + b.keepBooked(k)
-	if step.cut == nil || step.from >= step.cut.due {
+	if step.cut == nil || hours(step.from-step.cut.due) >= batteryGrace {
 		claim += batteryOverdue
 	}
 	if wasOn {

@@ -10,6 +10,7 @@ var (
 	// A feeder's load and its true peak both stray from their forecasts. Recovery aims so
 	// far below the ceiling that ceilingSigmas standard deviations would pass it by only ceilingPlay.
 	ceilingSigmas, ceilingPlay = tune("ceilingSigmas", 3), tune("ceilingPlay", 0.012)
+	coincidentSigmas           = tune("coincidentSigmas", 0.5)
 )
 
 const (
@@ -52,7 +53,7 @@ func (r *round) recoveryCeiling() []float32 {
 		}
 		peak := kW(r.forecast.Peak(from, until)) * float32(pct) / 100
 		if r.totals.homes < smallFeeder {
-			peak += coincidentTurns * r.totals.largestTurn
+			peak += coincidentTurns*r.totals.largestTurn + coincidentSigmas*r.totals.swing
 		} else {
 			peak = least(peak, peak*(1+ceilingPlay)-ceilingSigmas*r.totals.swing)
 		}

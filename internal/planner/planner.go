@@ -23,6 +23,9 @@ import (
 const (
 	// roundInterval is the time between whole rounds.
 	roundInterval = 10 * protocol.OneMinute
+	// A wave of overrides, of alarmOverrides plus alarmShare of the homes, brings it down to alarmInterval.
+	alarmOverrides, alarmShare = 5, 0.015
+	alarmInterval              = 3 * protocol.OneMinute
 	// settling is the pause after a new event or a new owner, in which acknowledgements and reports come in.
 	settling = 40 * protocol.Second
 	// restInterval is the least time between replans of a transformer, unless orders or limits change.
@@ -35,8 +38,10 @@ const (
 // Planner plans one section. What it remembers only saves work, so a new owner
 // starts with the zero value. It is not safe for concurrent use.
 type Planner struct {
-	orders    []Order // as last seen
-	nextRound protocol.Instant
+	orders               []Order // as last seen
+	lastRound, nextRound protocol.Instant
+	// overrides counts those since the last whole round, and homes the section's homes then.
+	overrides, homes int
 	// outlook and guide are from the last whole round.
 	outlook *forecast.Outlook
 	guide   guide
@@ -79,7 +84,7 @@ func (p *Planner) Replan(now protocol.Instant, section Section, released []Order
 	if missing := section.Len() - len(p.notes); missing > 0 {
 		p.notes = append(p.notes, make([]notes, missing)...)
 	}
-	if now >= p.nextRound {
+	if now >= p.nextRound || p.alarmed() && now.Sub(p.lastRound) >= alarmInterval {
 		return p.replanSection(now, section)
 	}
 	var proposals []Proposal
@@ -90,6 +95,11 @@ func (p *Planner) Replan(now protocol.Instant, section Section, released []Order
 		}
 	}
 	return proposals
+}
+
+// alarmed reports whether so many residents have overridden that the section cannot wait for its next round.
+func (p *Planner) alarmed() bool {
+	return p.outlook != nil && p.overrides > alarmOverrides+int(alarmShare*float32(p.homes))
 }
 
 // noteOrders brings the next whole round forward if the orders have changed.
@@ -116,7 +126,8 @@ func (p *Planner) noteOrders(now protocol.Instant, orders []Order) {
 // replanSection runs a whole round.
 func (p *Planner) replanSection(now protocol.Instant, section Section) (proposals []Proposal) {
 	changed := p.outlook == nil
-	p.outlook, p.nextRound = section.Outlook(), now.Add(roundInterval)
+	urgent := changed || p.alarmed()
+	p.outlook, p.lastRound, p.nextRound, p.overrides = section.Outlook(), now, now.Add(roundInterval), 0
 	r := newRound(now, section, p.orders, p.outlook)
 	defer r.close()
 	if !changed {
@@ -125,8 +136,8 @@ func (p *Planner) replanSection(now protocol.Instant, section Section) (proposal
 	r.addAll()
 	r.simulate(asPlanned, len(r.steps))
 	r.simulate(afresh, len(r.steps))
-	p.guide = r.guide
-	rested := func(s *site) bool { return changed || now.Sub(p.notes[s.position].replanned) >= restInterval }
+	p.guide, p.homes = r.guide, r.totals.homes
+	rested := func(s *site) bool { return urgent || now.Sub(p.notes[s.position].replanned) >= restInterval }
 	for i, replace := range r.choose(rested) {
 		s := &r.sites[i]
 		if changed {
@@ -141,7 +152,9 @@ func (p *Planner) replanSection(now protocol.Instant, section Section) (proposal
 func (p *Planner) attend(proposals []Proposal, now protocol.Instant, section Section, position int) []Proposal {
 	section.Read(position, &p.view)
 	n := &p.notes[position]
-	upset := p.view.Limit != n.limit || countOverrides(&p.view, now.Minute()) > n.overrides
+	overrides := countOverrides(&p.view, now.Minute()) - n.overrides
+	p.overrides += max(0, overrides)
+	upset := p.view.Limit != n.limit || overrides > 0
 	if !upset {
 		if proposal, sent := p.wave(now, position); sent {
 			n.touched = true // a newcomer may be waiting too
