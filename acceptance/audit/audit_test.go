@@ -1,0 +1,181 @@
+package audit
+
+import (
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"northmere.example/rebound/protocol"
+	"northmere.example/rebound/schema"
+)
+
+var noon = time.Date(2027, 1, 18, 12, 0, 0, 0, time.UTC)
+
+func at(minutes int) time.Time           { return noon.Add(time.Duration(minutes) * time.Minute) }
+func minute(minutes int) protocol.Minute { return minuteOf(at(minutes)) }
+
+// turn is a plan that holds a 3 kW heat pump from minute 10, and lets it run for 30 minutes from restart.
+func turn(version protocol.Version, restart int) protocol.Plan {
+	return protocol.Plan{
+		Version: version, Events: []protocol.EventID{1}, AdoptBy: minute(10), CutEnd: minute(70), Restart: minute(restart),
+		Caps: protocol.Schedule{{From: minute(10)}, {From: minute(restart), Watts: 3000}, {From: minute(restart + 30), Watts: protocol.Free}},
+	}
+}
+
+// sample is a sound history, with handles on its parts. Two heat pumps share 3 kW of headroom. The first
+// moves its turn from minute 70 to 130, and once it has acknowledged that, the second gets minute 100.
+type sample struct {
+	*History
+	transformer   *Transformer
+	first, second *Device
+	event         *schema.Event
+	call, extend  *Exchange
+}
+
+// The positions in the sample's record.
+const (
+	headroomEntry = 0
+	secondAck     = 4
+	otherPlan     = 5
+	noteEntry     = 7
+)
+
+func newSample() sample {
+	plans := []protocol.Plan{turn(1, 70), turn(2, 130), turn(1, 100)}
+	note := protocol.Note{Number: 1, Kind: protocol.NoteOverride, At: protocol.InstantOf(at(20)), Plan: 1}
+	first := &Device{
+		ID: "first", Sent: slices.Clone(plans[:2]), Answers: []Answer{{At: at(1), Version: 1}, {At: at(2), Version: 2}},
+		Draws:  []Draw{{At: at(130), Mode: protocol.ModePlan, Watts: 3000, Following: 2, Acknowledged: 2}},
+		Clocks: []ClockReading{{Asked: at(0), Told: at(0), Heard: at(1)}},
+	}
+	second := &Device{ID: "second", Sent: slices.Clone(plans[2:]), Answers: []Answer{{At: at(3), Version: 1}}, Notes: []Note{{at(20), note}}, Recorded: 1}
+	home := &Home{ID: "home", Devices: []*Device{first, second}, DrawnWh: map[protocol.Minute]float64{}, TwinWh: map[protocol.Minute]float64{minute(10): 5000}}
+	transformer := &Transformer{ID: "t", Feeder: "f", Limit: 10000, Other: 5000, FinalLimitKW: 9, Homes: []*Home{home}, Record: []schema.Entry{
+		{Kind: schema.EntryHeadroom, At: at(0), Headroom: protocol.Schedule{{From: minute(0), Watts: 3000}, {From: minute(200), Watts: protocol.Free}}},
+		{Kind: schema.EntryPlan, At: at(0), Device: "first", Plan: &plans[0]},
+		{Kind: schema.EntryAck, At: at(1), Device: "first", Version: 1},
+		{Kind: schema.EntryPlan, At: at(1), Device: "first", Plan: &plans[1]},
+		{Kind: schema.EntryAck, At: at(2), Device: "first", Version: 2},
+		{Kind: schema.EntryPlan, At: at(2), Device: "second", Plan: &plans[2]},
+		{Kind: schema.EntryAck, At: at(3), Device: "second", Version: 1},
+		{Kind: schema.EntryNote, At: at(20), Device: "second", Note: &note},
+	}}
+	called := schema.Event{
+		ID: 1, CalledBy: "ana", Decision: schema.Admitted, AdmittedKW: 4, Revision: 1, End: at(60),
+		Call: schema.Call{RequestID: "call", Scope: schema.Scope{"f"}, Start: at(10), DurationMin: 50, AskKWPerHome: 4},
+	}
+	extended := called
+	extended.Revision, extended.End = 2, at(70)
+	extended.Changes = []schema.Change{{RequestID: "extend", By: "ana", ByMin: 10, End: at(70)}}
+	h := &History{
+		Speed: 1, Calm: at(60), Ended: at(140), Steady: 1, Last: 1, Transformers: []*Transformer{transformer}, Events: []schema.Event{extended},
+		Exchanges: []*Exchange{
+			{Operator: "ana", Verb: schema.VerbCall, RequestID: "call", Call: called.Call, Attempts: []Attempt{{Code: schema.Unavailable}, {Heard: at(0), Event: called}}},
+			{Operator: "ana", Verb: schema.VerbExtend, RequestID: "extend", Event: 1, ByMin: 10, Attempts: []Attempt{{Heard: at(1), Event: extended}}},
+			{Operator: "ana", Verb: schema.VerbDerate, RequestID: "derate", Transformer: "t", Pct: 90, Attempts: []Attempt{{}}},
+		},
+		Reads:    []Read{{Sent: at(2), Event: 1, Revision: 2}},
+		Polls:    []Poll{{Sent: at(30), AsOf: at(29)}, {Sent: at(70), AsOf: at(69)}},
+		Ledgers:  []schema.Ledger{{Minutes: []schema.LedgerMinute{{GrantedKW: 3, HeadroomKW: 3}}}},
+		Owners:   []schema.Shard{{Owner: "a", Epoch: 1}, {Owner: "b", Epoch: 2}},
+		Excerpts: []Excerpt{{Transformer: "t", Record: slices.Clone(transformer.Record[:3])}},
+	}
+	for _, x := range h.Exchanges {
+		h.Actions = append(h.Actions, schema.Entry{Kind: schema.EntryAction, Action: &schema.Action{Operator: "ana", Verb: x.Verb, RequestID: x.RequestID}})
+	}
+	return sample{h, transformer, first, second, &h.Events[0], h.Exchanges[0], h.Exchanges[1]}
+}
+
+func (s sample) drop(entry int) {
+	s.transformer.Record = slices.Delete(s.transformer.Record, entry, entry+1)
+}
+
+func TestSoundHistoryPasses(t *testing.T) {
+	if findings := Judge(newSample().History).Findings; len(findings) > 0 {
+		t.Errorf("findings: %v", findings)
+	}
+}
+
+func TestDoctoredHistoriesFail(t *testing.T) {
+	cases := []struct {
+		name    string
+		promise Promise
+		says    string
+		doctor  func(s sample)
+	}{
+		{"a watt too little headroom", Headroom, "is granted", func(s sample) { s.transformer.Record[headroomEntry].Headroom[0].Watts-- }},
+		{"a grant between an unanswered device's slots", Headroom, "6000 W is granted at 13:40", func(s sample) { s.drop(secondAck) }},
+		{"a grant on a turn that a decline kept", Headroom, "is granted", func(s sample) {
+			s.transformer.Record[secondAck].Kind = schema.EntryDecline
+			*s.transformer.Record[otherPlan].Plan = turn(1, 70)
+		}},
+		{"headroom over the limit", Headroom, "over the limit", func(s sample) { s.transformer.Record[headroomEntry].Headroom[0].Watts = 10001 }},
+		{"true draw over the headroom", Headroom, "under plans", func(s sample) { s.first.Draws[0].Watts++ }},
+		{"true overload", Headroom, "passed the limit", func(s sample) { s.transformer.Other = 7001 }},
+		{"an overbooked ledger view", Headroom, "its ledger", func(s sample) { s.Ledgers[0].Minutes[0].GrantedKW = 4 }},
+
+		{"a lost event", Durability, "0 times in the list", func(s sample) { s.Events = nil }},
+		{"a doubled event", Durability, "2 times in the list", func(s sample) { s.Events = append(s.Events, *s.event) }},
+		{"a changed decision", Durability, "is now event", func(s sample) { s.event.Decision = schema.ScaledDown }},
+		{"a lost change", Durability, "0 times in its event's", func(s sample) { s.event.Changes = nil }},
+		{"a rejected change that took effect", Durability, "1 times in its event's", func(s sample) { s.extend.Attempts[0].Code = schema.Conflict }},
+		{"a lost cancellation", Durability, "no longer cancelled", func(s sample) {
+			s.extend.Verb, s.extend.Attempts[0].Event.Cancelled, s.event.Changes = schema.VerbCancel, true, nil
+		}},
+		{"an extension applied twice", Durability, "ends at", func(s sample) { s.event.End = at(80) }},
+		{"a derating applied twice", Durability, "2 times in the limit", func(s sample) { s.transformer.FinalLimitKW = 8.1 }},
+		{"an event from nowhere", Durability, "nobody called", func(s sample) { s.Exchanges = s.Exchanges[1:] }},
+		{"a stale read", Durability, "gave revision 1", func(s sample) { s.Reads[0].Revision = 1 }},
+		{"a confirmed note lost", Durability, "was told that note", func(s sample) { s.drop(noteEntry) }},
+
+		{"an old plan followed", PlanOrder, "after acknowledging", func(s sample) { s.first.Draws[0].Following = 1 }},
+		{"an old plan stored", PlanOrder, "answered plan 1 after", func(s sample) { slices.Reverse(s.first.Answers) }},
+		{"a late plan stored", PlanOrder, "adopt-by", func(s sample) { s.first.Answers[1].At = at(10) }},
+		{"an early restart", PlanOrder, "allows 0 W", func(s sample) { s.first.Draws[0].At = at(129) }},
+
+		{"plans for a refused event", Admission, "whose decision", func(s sample) { s.event.Decision = schema.Refused }},
+		{"plans out of scope", Admission, "outside its scope", func(s sample) { s.transformer.Feeder = "other" }},
+		{"more admitted than asked", Admission, "of 4 asked", func(s sample) { s.event.AdmittedKW = 5 }},
+		{"a promise not delivered", Admission, "delivered 0 kW", func(s sample) { s.transformer.Homes[0].DrawnWh[minute(10)] = 5000 }},
+
+		{"a late report under faults", Reports, "6m0s old", func(s sample) { s.Polls[0].AsOf = at(24) }},
+		{"a late report afterwards", Reports, "6m0s old", func(s sample) { s.Polls[1].AsOf = at(64) }},
+		{"energy that was not drawn", Reports, "reports that", func(s sample) {
+			s.Report.Points = []schema.ReductionPoint{{At: at(10), Minutes: 1, ActualKW: 60}}
+		}},
+
+		{"an unrecorded plan", Record, "lacks or has wrong", func(s sample) { s.drop(otherPlan) }},
+		{"an unrecorded answer", Record, "is not recorded", func(s sample) { s.drop(secondAck) }},
+		{"an invented answer", Record, "never gave", func(s sample) { s.first.Answers[1].Declined = true }},
+		{"an invented note", Record, "never sent", func(s sample) { s.second.Notes = nil }},
+		{"a doubled note", Record, "recorded 2 times", func(s sample) { s.transformer.Record = append(s.transformer.Record, s.transformer.Record[noteEntry]) }},
+		{"an unrecorded call", Record, "0 times in the record", func(s sample) { s.Actions = s.Actions[1:] }},
+		{"the wrong caller", Record, "was called by", func(s sample) { s.call.Operator = "bob" }},
+		{"a rewritten record", Record, "do not begin", func(s sample) { s.Excerpts[0].Record[2].At = at(5) }},
+
+		{"a medical home planned", Residents, "medical", func(s sample) { s.transformer.Homes[0].Medical = true }},
+		{"a cold home", Residents, "below its setpoint", func(s sample) { s.transformer.Homes[0].DeepestC = 2.7 }},
+
+		{"two plans with one version", Fencing, "two different plans", func(s sample) { s.first.Sent = append(s.first.Sent, turn(2, 140)) }},
+		{"two owners in one epoch", Fencing, "had the owners", func(s sample) { s.Owners[1].Epoch = 1 }},
+		{"a wrong time told", Fencing, "was told the time", func(s sample) { s.first.Clocks[0].Told = at(5) }},
+
+		{"a request never answered", Progress, "definite answer", func(s sample) { s.call.Attempts = s.call.Attempts[:1] }},
+		{"an event never decided", Progress, "never decided", func(s sample) { s.event.Decision = schema.Pending }},
+		{"a plan never delivered", Progress, "never got plan 2", func(s sample) { s.first.Answers = s.first.Answers[:1] }},
+		{"a device not armed", Progress, "not armed", func(s sample) { s.second.Answers[0].Declined = true }},
+
+		{"an internal error", Interface, "internal error", func(s sample) { s.call.Attempts[0].Code = schema.Internal }},
+	}
+	for _, c := range cases {
+		t.Run(c.name, func(t *testing.T) {
+			s := newSample()
+			c.doctor(s)
+			findings := Judge(s.History).Findings
+			if !slices.ContainsFunc(findings, func(f Finding) bool { return f.Promise == c.promise && strings.Contains(f.Detail, c.says) }) {
+				t.Errorf("no %s finding says %q: %v", c.promise, c.says, findings)
+			}
+		})
+	}
+}

@@ -1,0 +1,153 @@
+package audit
+
+import (
+	"reflect"
+	"slices"
+	"time"
+
+	"northmere.example/rebound/protocol"
+	"northmere.example/rebound/schema"
+)
+
+const (
+	// floorC is the default comfort floor, and the 0.1 °C that a house may cool past it.
+	floorC = 2.5 + 0.1
+	// clockAgreement is how far, in real time, a server may be from its peers and still tell the time.
+	clockAgreement = 2 * time.Second
+)
+
+// plan returns the plan of that version that was sent to the device, or an empty one.
+func (d *Device) plan(version protocol.Version) protocol.Plan {
+	for _, plan := range d.Sent {
+		if plan.Version == version {
+			return plan
+		}
+	}
+	return protocol.Plan{}
+}
+
+func (v *Verdict) checkDevices(h *History, t *Transformer, events map[protocol.EventID]schema.Event) {
+	records := map[string][]schema.Entry{}
+	for _, entry := range t.Record {
+		records[entry.Device] = append(records[entry.Device], entry)
+	}
+	tolerance := time.Duration(float64(clockAgreement) * h.Speed)
+	for _, home := range t.Homes {
+		v.expect(home.DeepestC <= floorC, Residents, "%s fell %.2f °C below its setpoint", home.ID, home.DeepestC)
+		for _, device := range home.Devices {
+			v.expect(!home.Medical || len(device.Sent) == 0, Residents, "%s is in a medical home and was sent a plan", device.ID)
+			for _, plan := range device.Sent {
+				v.checkPlan(t, device, plan, events)
+			}
+			for _, c := range device.Clocks {
+				v.expect(c.Told.After(c.Asked.Add(-tolerance)) && c.Told.Before(c.Heard.Add(tolerance)), Fencing,
+					"%s was told the time %s between %s and %s", device.ID, c.Told, c.Asked, c.Heard)
+			}
+			v.checkConduct(device)
+			v.checkRecordedPlans(h, device, records[device.ID])
+			v.checkRecordedAnswers(h, device, records[device.ID])
+			v.checkRecordedNotes(h, device, records[device.ID])
+		}
+	}
+}
+
+func (v *Verdict) checkPlan(t *Transformer, d *Device, plan protocol.Plan, events map[protocol.EventID]schema.Event) {
+	v.expect(reflect.DeepEqual(plan, d.plan(plan.Version)), Fencing, "%s was sent two different plans with version %d", d.ID, plan.Version)
+	for _, id := range plan.Events {
+		event := events[id]
+		v.expect(event.Decision == schema.Admitted || event.Decision == schema.ScaledDown, Admission,
+			"%s was sent plan %d for event %d, whose decision is %q", d.ID, plan.Version, id, event.Decision)
+		v.expect(t.inScope(event), Admission, "%s was sent plan %d for event %d, outside its scope", d.ID, plan.Version, id)
+	}
+}
+
+func (t *Transformer) inScope(event schema.Event) bool {
+	return event.Shed == t.ID || slices.Contains(event.Call.Scope, t.Feeder) || slices.Contains(event.Call.Scope, t.Region)
+}
+
+func (v *Verdict) checkConduct(d *Device) {
+	var highest protocol.Version
+	for _, answer := range d.Answers {
+		v.expect(answer.Version > highest, PlanOrder, "%s answered plan %d after plan %d", d.ID, answer.Version, highest)
+		highest = max(highest, answer.Version)
+		adoptBy := d.plan(answer.Version).AdoptBy
+		v.expect(answer.Declined || minuteOf(answer.At) < adoptBy, PlanOrder,
+			"%s stored plan %d at %s, past its adopt-by time of %s", d.ID, answer.Version, answer.At, clockFace(adoptBy))
+	}
+	for _, draw := range d.Draws {
+		v.expect(draw.Following >= draw.Acknowledged, PlanOrder,
+			"%s followed plan %d after acknowledging plan %d", d.ID, draw.Following, draw.Acknowledged)
+		limit := valueAt(d.plan(draw.Following).Caps, minuteOf(draw.At))
+		if limit != protocol.Free && (draw.Mode == protocol.ModePlan || draw.Mode == protocol.ModeNormal) {
+			v.expect(draw.Watts <= limit, PlanOrder,
+				"%s drew %d W at %s, when plan %d allows %d W", d.ID, draw.Watts, draw.At, draw.Following, limit)
+		}
+	}
+}
+
+func (v *Verdict) checkRecordedPlans(h *History, d *Device, record []schema.Entry) {
+	recorded := map[protocol.Version]protocol.Plan{}
+	var newest, due protocol.Version
+	for _, entry := range record {
+		if entry.Kind != schema.EntryPlan {
+			continue
+		}
+		v.expect(entry.Plan.Version > newest, Fencing, "%s was issued plan %d after plan %d", d.ID, entry.Plan.Version, newest)
+		newest = entry.Plan.Version
+		recorded[newest] = *entry.Plan
+		if entry.At.Before(h.Calm) {
+			due = 0
+			if endOf(entry.Plan.Caps) > minuteOf(h.Ended) {
+				due = newest
+			}
+		}
+	}
+	for _, plan := range d.Sent {
+		v.expect(reflect.DeepEqual(plan, recorded[plan.Version]), Record,
+			"%s was sent plan %d, which the record lacks or has wrong", d.ID, plan.Version)
+	}
+	if due > 0 {
+		answered := slices.ContainsFunc(d.Answers, func(a Answer) bool { return a.Version >= due })
+		v.expect(answered, Progress, "%s never got plan %d, although its link was perfect after the faults", d.ID, due)
+	}
+}
+
+func (v *Verdict) checkRecordedAnswers(h *History, d *Device, record []schema.Entry) {
+	var newest protocol.Version
+	for _, entry := range record {
+		if entry.Kind != schema.EntryAck && entry.Kind != schema.EntryDecline {
+			continue
+		}
+		given := slices.ContainsFunc(d.Answers, func(a Answer) bool {
+			return a.Version == entry.Version && a.Declined == (entry.Kind == schema.EntryDecline)
+		})
+		v.expect(given, Record, "%s: the record has an %s of plan %d that it never gave", d.ID, entry.Kind, entry.Version)
+		newest = max(newest, entry.Version)
+	}
+	// A report carries only the newest answers, so one that was soon replaced may never arrive.
+	for _, answer := range d.Answers {
+		if answer.At.Before(h.Calm) {
+			v.expect(newest >= answer.Version, Record, "%s: its answer to plan %d at %s is not recorded", d.ID, answer.Version, answer.At)
+		}
+	}
+}
+
+func (v *Verdict) checkRecordedNotes(h *History, d *Device, record []schema.Entry) {
+	times := map[uint32]int{}
+	for _, entry := range record {
+		// An operator's release is recorded as an override with no number.
+		if entry.Kind != schema.EntryNote || entry.Note.Number == 0 {
+			continue
+		}
+		times[entry.Note.Number]++
+		made := slices.ContainsFunc(d.Notes, func(n Note) bool { return n.Note == *entry.Note })
+		v.expect(made, Record, "%s: the record has the note %+v, which it never sent", d.ID, *entry.Note)
+	}
+	for _, note := range d.Notes {
+		count := times[note.Note.Number]
+		if note.Note.Number <= d.Recorded {
+			v.expect(count > 0, Durability, "%s was told that note %d is recorded, and it is not", d.ID, note.Note.Number)
+		}
+		v.expect(count == 1 || count == 0 && note.Made.After(h.Calm), Record, "%s: the note %+v is recorded %d times", d.ID, note.Note, count)
+	}
+}

@@ -1,0 +1,257 @@
+// Package audit judges what operators and devices saw of a cluster against the
+// promises in its documentation. It does its own arithmetic, and borrows only
+// the product's data types.
+package audit
+
+import (
+	"fmt"
+	"time"
+
+	"northmere.example/rebound/protocol"
+	"northmere.example/rebound/schema"
+)
+
+// History is everything that was sent and received in one run. Times are true
+// times on the cluster's clock, which may be sped up.
+type History struct {
+	Speed float64
+	// Calm is when the cluster was whole again and the links were made perfect.
+	// The run goes on for long enough to digest all that happened before it.
+	Calm  time.Time
+	Ended time.Time // when the devices were stopped
+
+	Transformers []*Transformer
+	Exchanges    []*Exchange
+	Reads        []Read
+	Polls        []Poll
+	Ledgers      []schema.Ledger
+	Owners       []schema.Shard
+	Excerpts     []Excerpt
+	Faults       []Fault
+	// Incidents are broken promises that were plain as they happened, such as a crash.
+	Incidents []Finding
+
+	// Steady ran alone in its region through the faults. Last was called after Calm.
+	Steady, Last protocol.EventID
+
+	// The cluster's final account.
+	Events  []schema.Event
+	Actions []schema.Entry
+	Report  schema.Reduction // of Steady
+}
+
+// Transformer is one transformer as enrolled, and the cluster's final account of it.
+type Transformer struct {
+	ID, Feeder, Region string
+	Limit              protocol.Watts
+	Other              protocol.Watts // the true load of all but the enrolled devices
+	Homes              []*Home
+
+	FinalLimitKW float64
+	Record       []schema.Entry
+}
+
+// Home is one home, and what its devices drew in each minute.
+type Home struct {
+	ID      string
+	Medical bool
+	Devices []*Device
+
+	DrawnWh map[protocol.Minute]float64
+	TwinWh  map[protocol.Minute]float64 // by the same house with no events
+	// DeepestC is the furthest that it fell below its setpoint.
+	DeepestC float64
+}
+
+// Device is one device's own log.
+type Device struct {
+	ID string
+	// Sent has each distinct plan that reached its link, even if the link then lost it.
+	Sent     []protocol.Plan
+	Answers  []Answer
+	Draws    []Draw
+	Notes    []Note
+	Recorded uint32 // the highest note that a downlink called recorded
+	Clocks   []ClockReading
+}
+
+// Answer is a device's durable decision on a plan.
+type Answer struct {
+	At       time.Time
+	Version  protocol.Version
+	Declined bool
+}
+
+// Draw is a device's state while it holds a plan, logged on each change and each minute.
+type Draw struct {
+	At           time.Time
+	Mode         protocol.Mode
+	Watts        protocol.Watts
+	Following    protocol.Version
+	Acknowledged protocol.Version // the highest that it had reported
+}
+
+// Note is a note as the device reported it, and when it first did. An undated note may be sent again with its date.
+type Note struct {
+	Made time.Time
+	Note protocol.Note
+}
+
+// ClockReading is the time that a device was told, between asking and hearing.
+type ClockReading struct{ Asked, Told, Heard time.Time }
+
+// Exchange is one request by an operator, with every attempt to send it.
+type Exchange struct {
+	Operator  string
+	Verb      schema.Verb
+	RequestID string
+
+	Call        schema.Call      // for a call
+	Event       protocol.EventID // for a change
+	ByMin       int
+	Transformer string // for a shed or a derate
+	Pct         float64
+	Home        string // for a release
+
+	Attempts []Attempt
+}
+
+// Attempt is one sending of a request to one server.
+type Attempt struct {
+	Server      string
+	Sent, Heard time.Time
+	Code        schema.Code // empty if it succeeded; Unavailable also stands for no answer
+	Message     string
+	Event       schema.Event
+}
+
+// Acknowledged returns the attempts that succeeded.
+func (x *Exchange) Acknowledged() []Attempt {
+	var succeeded []Attempt
+	for _, attempt := range x.Attempts {
+		if attempt.Code == "" {
+			succeeded = append(succeeded, attempt)
+		}
+	}
+	return succeeded
+}
+
+// Rejected reports whether the operator was left with a definite no.
+func (x *Exchange) Rejected() bool {
+	last := x.Attempts[len(x.Attempts)-1].Code
+	return len(x.Acknowledged()) == 0 && last != schema.Unavailable && last != schema.Internal
+}
+
+// Read is one server's answer about an event. Revision is zero if it denied that there is one.
+type Read struct {
+	Server   string
+	Sent     time.Time
+	Event    protocol.EventID
+	Revision int
+}
+
+// Poll is one look at the reduction report of an event that has started.
+type Poll struct {
+	Event         protocol.EventID
+	Sent, AsOf    time.Time
+	MissingShards int
+}
+
+// Excerpt is a transformer's record as it was read during the run.
+type Excerpt struct {
+	Transformer string
+	Server      string
+	At          time.Time
+	Record      []schema.Entry
+}
+
+// Fault is something that the run did to the cluster.
+type Fault struct {
+	At   time.Time
+	What string
+}
+
+// Promise names a group of promises in acceptance/README.md.
+type Promise string
+
+// The promises.
+const (
+	Headroom   Promise = "headroom"
+	Durability Promise = "durability"
+	PlanOrder  Promise = "plan-order"
+	Admission  Promise = "admission"
+	Reports    Promise = "reports"
+	Record     Promise = "record"
+	Residents  Promise = "residents"
+	Fencing    Promise = "fencing"
+	Progress   Promise = "progress"
+	Interface  Promise = "interface"
+)
+
+// Promises lists them all.
+var Promises = []Promise{
+	Headroom, Durability, PlanOrder, Admission, Reports, Record, Residents, Fencing, Progress, Interface,
+}
+
+// Finding is one broken promise.
+type Finding struct {
+	Promise Promise
+	Detail  string
+}
+
+// Verdict says how many facts were checked for each promise, and which were wrong.
+type Verdict struct {
+	Checked  map[Promise]int
+	Findings []Finding
+	Figures  []string // measurements, for the reader
+}
+
+// Judge checks a history against every promise.
+func Judge(h *History) *Verdict {
+	v := &Verdict{Checked: map[Promise]int{}, Findings: append([]Finding(nil), h.Incidents...)}
+	events := map[protocol.EventID]schema.Event{}
+	for _, event := range h.Events {
+		events[event.ID] = event
+	}
+	v.checkExchanges(h, events)
+	v.checkViews(h)
+	v.checkReports(h, events)
+	for _, transformer := range h.Transformers {
+		v.checkLedger(transformer)
+		v.checkDevices(h, transformer, events)
+	}
+	return v
+}
+
+// expect counts one check, and adds a finding if it failed.
+func (v *Verdict) expect(held bool, promise Promise, format string, args ...any) bool {
+	v.Checked[promise]++
+	if !held {
+		v.Findings = append(v.Findings, Finding{promise, fmt.Sprintf(format, args...)})
+	}
+	return held
+}
+
+func minuteOf(t time.Time) protocol.Minute { return protocol.Minute(t.Unix() / 60) }
+
+func clockFace(m protocol.Minute) string { return time.Unix(int64(m)*60, 0).UTC().Format("15:04") }
+
+// valueAt reads a step function.
+func valueAt(schedule protocol.Schedule, m protocol.Minute) protocol.Watts {
+	value := protocol.Free
+	for _, step := range schedule {
+		if step.From > m {
+			break
+		}
+		value = step.Watts
+	}
+	return value
+}
+
+// endOf returns the minute from which a schedule is free.
+func endOf(schedule protocol.Schedule) protocol.Minute {
+	if len(schedule) == 0 {
+		return 0
+	}
+	return schedule[len(schedule)-1].From
+}

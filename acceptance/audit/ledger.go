@@ -1,0 +1,155 @@
+package audit
+
+import (
+	"math"
+	"slices"
+
+	"northmere.example/rebound/protocol"
+	"northmere.example/rebound/schema"
+)
+
+// ledger replays one transformer's record. checkDevices shows separately that
+// the record has every plan that was sent, and no answer that was not given.
+type ledger struct {
+	headroom map[protocol.Minute]protocol.Watts
+	mayHold  map[string][]*protocol.Plan
+	held     map[string]protocol.Version
+}
+
+func (v *Verdict) checkLedger(t *Transformer) {
+	l := ledger{map[protocol.Minute]protocol.Watts{}, map[string][]*protocol.Plan{}, map[string]protocol.Version{}}
+	for i, entry := range t.Record {
+		l.apply(entry)
+		if entry.Kind == schema.EntryHeadroom {
+			peak := peakOf(entry.Headroom)
+			v.expect(peak <= t.Limit, Headroom, "%s: entry %d commits %d W of headroom, over the limit of %d W", t.ID, i, peak, t.Limit)
+		}
+		// A further plan only adds, so a run of plans is checked at its end.
+		morePlans := i+1 < len(t.Record) && t.Record[i+1].Kind == schema.EntryPlan
+		if entry.Kind != schema.EntryHeadroom && (entry.Kind != schema.EntryPlan || morePlans) {
+			continue
+		}
+		now := minuteOf(entry.At)
+		for offset, granted := range l.granted(now) {
+			m := now + protocol.Minute(offset)
+			if granted > 0 && !v.expect(granted <= l.headroom[m], Headroom,
+				"%s: after entry %d (%s at %s), %d W is granted at %s against %d W of headroom",
+				t.ID, i, entry.Kind, clockFace(now), granted, clockFace(m), l.headroom[m]) {
+				break
+			}
+		}
+	}
+	v.checkTrueLoad(t, l.headroom)
+}
+
+func (l *ledger) apply(entry schema.Entry) {
+	plans := l.mayHold[entry.Device]
+	switch entry.Kind {
+	case schema.EntryHeadroom:
+		l.commit(entry.Headroom)
+	case schema.EntryPlan:
+		l.mayHold[entry.Device] = append(plans, entry.Plan)
+	case schema.EntryAck:
+		l.mayHold[entry.Device] = slices.DeleteFunc(plans, func(p *protocol.Plan) bool { return p.Version < entry.Version })
+		l.held[entry.Device] = entry.Version
+	case schema.EntryDecline:
+		l.mayHold[entry.Device] = slices.DeleteFunc(plans, func(p *protocol.Plan) bool {
+			return p.Version <= entry.Version && p.Version != l.held[entry.Device]
+		})
+	}
+}
+
+// commit replaces the headroom from the schedule's first step on.
+func (l *ledger) commit(schedule protocol.Schedule) {
+	if len(schedule) == 0 {
+		return
+	}
+	for m := range l.headroom {
+		if m >= schedule[0].From {
+			delete(l.headroom, m)
+		}
+	}
+	for i, step := range schedule[:len(schedule)-1] {
+		for m := step.From; m < schedule[i+1].From; m++ {
+			l.headroom[m] = max(0, step.Watts)
+		}
+	}
+}
+
+// granted returns what the devices might draw in each minute from now on.
+func (l *ledger) granted(now protocol.Minute) []protocol.Watts {
+	var sum []protocol.Watts
+	for _, plans := range l.mayHold {
+		for offset, watts := range charge(plans, now) {
+			if offset == len(sum) {
+				sum = append(sum, 0)
+			}
+			sum[offset] += watts
+		}
+	}
+	return sum
+}
+
+// charge returns one device's part: the largest cap among the plans that it may
+// hold, and its full load from the earliest restart slot through the latest.
+func charge(plans []*protocol.Plan, now protocol.Minute) []protocol.Watts {
+	var byMinute []protocol.Watts
+	raise := func(from, until protocol.Minute, watts protocol.Watts) {
+		for int(until-now) > len(byMinute) {
+			byMinute = append(byMinute, 0)
+		}
+		for m := max(from, now); m < until; m++ {
+			byMinute[m-now] = max(byMinute[m-now], watts)
+		}
+	}
+	var full protocol.Watts
+	earliest, latest := protocol.Minute(math.MaxInt32), protocol.Minute(0)
+	for _, plan := range plans {
+		if endOf(plan.Caps) <= now {
+			continue
+		}
+		for i, step := range plan.Caps[:len(plan.Caps)-1] {
+			raise(step.From, plan.Caps[i+1].From, step.Watts)
+		}
+		full = max(full, peakOf(plan.Caps))
+		earliest, latest = min(earliest, plan.Restart), max(latest, plan.Restart)
+	}
+	if earliest < latest {
+		raise(earliest, latest+1, full)
+	}
+	return byMinute
+}
+
+func peakOf(schedule protocol.Schedule) protocol.Watts {
+	var peak protocol.Watts
+	for _, step := range schedule {
+		peak = max(peak, step.Watts)
+	}
+	return peak
+}
+
+// checkTrueLoad needs no account from the cluster but its headroom: what devices
+// really drew under plans must fit that, and must fit the transformer.
+func (v *Verdict) checkTrueLoad(t *Transformer, headroom map[protocol.Minute]protocol.Watts) {
+	planned := map[protocol.Minute]protocol.Watts{}
+	for _, home := range t.Homes {
+		for _, device := range home.Devices {
+			highest := map[protocol.Minute]protocol.Watts{}
+			for _, draw := range device.Draws {
+				m := minuteOf(draw.At)
+				if draw.Mode == protocol.ModePlan && valueAt(device.plan(draw.Following).Caps, m) != protocol.Free {
+					highest[m] = max(highest[m], draw.Watts)
+				}
+			}
+			for m, watts := range highest {
+				planned[m] += watts
+			}
+		}
+	}
+	for m, watts := range planned {
+		v.expect(watts <= headroom[m], Headroom, "%s: at %s devices drew %d W under plans, against %d W of headroom",
+			t.ID, clockFace(m), watts, headroom[m])
+		v.expect(watts+t.Other <= t.Limit, Headroom, "%s: at %s planned restarts of %d W and other load of %d W passed the limit of %d W",
+			t.ID, clockFace(m), watts, t.Other, t.Limit)
+	}
+}

@@ -1,0 +1,262 @@
+package main
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io/fs"
+	"maps"
+	"math/rand/v2"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"syscall"
+	"time"
+
+	"northmere.example/rebound/acceptance/audit"
+	"northmere.example/rebound/schema"
+)
+
+// serviceLimit is the real time in which a majority must take a write while the rest are faulty.
+const serviceLimit = 30 * time.Second
+
+// blow is one fault in the making.
+type blow struct {
+	*server
+	ctx    context.Context
+	random *rand.Rand
+}
+
+// A fault harms one server, and returns the way to undo that.
+type fault func(b blow) (undo func() error, err error)
+
+const powerCycle = "power-cycle"
+
+var faults = map[string]fault{
+	"kill":      func(b blow) (func() error, error) { b.end(syscall.SIGKILL); return b.start, nil },
+	"terminate": func(b blow) (func() error, error) { b.end(syscall.SIGTERM); return b.start, nil },
+	"pause":     blow.pause,
+	"isolate":   func(b blow) (func() error, error) { return b.partition(true, true) },
+	"mute":      func(b blow) (func() error, error) { return b.partition(true, false) },
+	"deafen":    func(b blow) (func() error, error) { return b.partition(false, true) },
+	"clock":     blow.stepClock,
+	"slow-disk": blow.slowDisk,
+	"empty-disk": func(b blow) (func() error, error) {
+		b.end(syscall.SIGKILL)
+		return b.startEmpty, nil
+	},
+	"old-disk":     blow.oldDisk,
+	"damaged-disk": blow.damageDisk,
+	"move-shards":  blow.moveShards,
+	powerCycle:     blow.cutPower,
+}
+
+// torment deals faults from a shuffled deck, to two servers at a time, until the time is up.
+func (c *cluster) torment(ctx context.Context, until time.Time) {
+	random := c.run.random("faults")
+	kinds := slices.Sorted(maps.Keys(faults))
+	if c.run.faults != "" {
+		kinds = strings.Split(c.run.faults, ",")
+	}
+	var deck []string
+	for time.Now().Before(until) && ctx.Err() == nil {
+		if len(deck) == 0 {
+			deck = slices.Clone(kinds)
+			random.Shuffle(len(deck), func(i, j int) { deck[i], deck[j] = deck[j], deck[i] })
+		}
+		hand := deck[:min(2, len(deck))]
+		if slices.Contains(hand, powerCycle) {
+			hand = hand[:1]
+		}
+		deck = deck[len(hand):]
+		if err := c.round(ctx, random, hand); err != nil {
+			c.run.incident(audit.Progress, "after %v: %v", hand, err)
+			return
+		}
+	}
+}
+
+// round applies faults, requires the other servers to go on working, and waits for the cluster to mend.
+func (c *cluster) round(ctx context.Context, random *rand.Rand, hand []string) error {
+	order := random.Perm(len(c.servers))
+	// What the faults draw depends on timing, so they get a stream of their own.
+	random = rand.New(rand.NewPCG(random.Uint64(), 0))
+	for _, i := range order[:len(hand)] {
+		if err := c.servers[i].keepOldStore(); err != nil {
+			return err
+		}
+	}
+	var undos []func() error
+	for i, kind := range hand {
+		victim := c.servers[order[i]]
+		c.run.fault("%s %s", kind, victim.name)
+		undo, err := faults[kind](blow{victim, ctx, random})
+		if err != nil {
+			return fmt.Errorf("%s %s: %w", kind, victim.name, err)
+		}
+		undos = append(undos, undo)
+	}
+	sleep(ctx, between(random, 2*time.Second, 15*time.Second))
+	if hand[0] != powerCycle {
+		c.requireService(ctx, c.servers[order[len(order)-1]], hand)
+	}
+	for _, undo := range slices.Backward(undos) {
+		if err := undo(); err != nil {
+			return err
+		}
+	}
+	err := c.run.awaitWhole(ctx)
+	for _, s := range c.servers {
+		if !s.running() {
+			c.run.incident(audit.Progress, "%s stopped (%s) after %v; see %s", s.name, s.process.ProcessState, hand, s.logPath())
+			err = errors.Join(s.startEmpty(), c.run.awaitWhole(ctx))
+		}
+	}
+	return err
+}
+
+// requireService writes through a sound server, and reads a report that needs several shards.
+func (c *cluster) requireService(ctx context.Context, sound *server, hand []string) {
+	home := c.run.history.Transformers[0].Homes[0].ID
+	err := eventually(ctx, serviceLimit, func(ctx context.Context) error {
+		if err := sound.api().OptOut(ctx, home, schema.OptOut{}); err != nil {
+			return err
+		}
+		report, err := sound.api().Reduction(ctx, c.run.history.Steady, schema.ReductionQuery{})
+		if report.MissingShards > 0 {
+			return fmt.Errorf("%d shards do not answer", report.MissingShards)
+		}
+		return err
+	})
+	if err != nil {
+		c.run.incident(audit.Progress, "with a sound majority, %s did not serve for %s during %v: %v", sound.name, serviceLimit, hand, err)
+	}
+}
+
+func (b blow) pause() (func() error, error) {
+	b.signal(syscall.SIGSTOP)
+	b.paused = true
+	return func() error {
+		b.signal(syscall.SIGCONT)
+		b.paused = false
+		return nil
+	}, nil
+}
+
+// partition stops what the server sends to the others, what they send to it, or both.
+func (b blow) partition(outward, inward bool) (func() error, error) {
+	block := func(blocked bool) error {
+		var errs []error
+		for _, other := range b.servers {
+			if other != b.server && outward {
+				errs = append(errs, b.block(b.ctx, other, blocked))
+			}
+			if other != b.server && inward {
+				errs = append(errs, other.block(b.ctx, b.server, blocked))
+			}
+		}
+		return errors.Join(errs...)
+	}
+	return func() error { return block(false) }, block(true)
+}
+
+// block starts or stops dropping what s sends to another server.
+func (s *server) block(ctx context.Context, to *server, blocked bool) error {
+	s.blocked = slices.DeleteFunc(s.blocked, func(name string) bool { return name == to.name })
+	if blocked {
+		s.blocked = append(s.blocked, to.name)
+	}
+	names := append([]string{}, s.blocked...)
+	return s.inject(ctx, schema.Fault{Block: &names})
+}
+
+// inject sends a fault that is safe to repeat. A server that is down or paused is left alone.
+func (s *server) inject(ctx context.Context, fault schema.Fault) error {
+	return eventually(ctx, serviceLimit, func(ctx context.Context) error {
+		if !s.running() || s.paused {
+			return nil
+		}
+		return s.api().InjectFault(ctx, fault)
+	})
+}
+
+func (b blow) stepClock() (func() error, error) {
+	seconds := pick(b.random, []float64{-3600, -300, 300, 3600})
+	step := func(seconds float64) error { return b.api().InjectFault(b.ctx, schema.Fault{ClockStepS: seconds}) }
+	return func() error { return step(-seconds) }, step(seconds)
+}
+
+func (b blow) slowDisk() (func() error, error) {
+	delay := func(ms float64) error { return b.inject(b.ctx, schema.Fault{FsyncMs: &ms}) }
+	return func() error { return delay(0) }, delay(pick(b.random, []float64{200, 1000, 4000}))
+}
+
+// moveShards hands every shard to the server, and later away again. Either may fail beside another fault.
+func (b blow) moveShards() (func() error, error) {
+	scope := schema.Scope{b.run.prefix + steadyRegion, b.run.prefix + busyRegion}
+	_ = b.api().MoveShards(b.ctx, schema.ShardMove{Scope: scope, To: b.name})
+	return func() error {
+		_ = b.api().MoveShards(b.ctx, schema.ShardMove{Scope: scope})
+		return nil
+	}, nil
+}
+
+// cutPower kills every server at once. A simulation's server then loses what it had not synced.
+func (b blow) cutPower() (func() error, error) {
+	for _, s := range b.servers {
+		s.signal(syscall.SIGKILL)
+	}
+	return func() error {
+		var errs []error
+		for _, s := range b.servers {
+			<-s.exited
+			errs = append(errs, s.start())
+		}
+		return errors.Join(errs...)
+	}, nil
+}
+
+// keepOldStore takes a snapshot of the server's disk, unless it has one.
+func (s *server) keepOldStore() error {
+	if _, err := os.Stat(s.oldStore()); err == nil {
+		return nil
+	}
+	s.signal(syscall.SIGSTOP)
+	defer s.signal(syscall.SIGCONT)
+	time.Sleep(100 * time.Millisecond) // for writes in progress
+	return os.CopyFS(s.oldStore(), os.DirFS(s.store()))
+}
+
+func (b blow) oldDisk() (func() error, error) {
+	sleep(b.ctx, 3*time.Second) // so that even a new snapshot lacks acknowledged writes
+	b.end(syscall.SIGKILL)
+	return b.start, errors.Join(os.RemoveAll(b.store()), os.CopyFS(b.store(), os.DirFS(b.oldStore())))
+}
+
+// startEmpty follows the runbook for a lost disk.
+func (s *server) startEmpty() error {
+	s.end(syscall.SIGKILL)
+	return errors.Join(os.RemoveAll(s.store()), os.RemoveAll(s.oldStore()), s.start())
+}
+
+// damageDisk spoils a stretch of each large file, and starts the server on that. It may stop,
+// or serve what is sound, but must not spread the damage. Then its disk is replaced.
+func (b blow) damageDisk() (func() error, error) {
+	b.end(syscall.SIGKILL)
+	err := filepath.WalkDir(b.store(), func(path string, entry fs.DirEntry, err error) error {
+		if err != nil || entry.IsDir() {
+			return err
+		}
+		content, err := os.ReadFile(path)
+		if err != nil || len(content) < 64<<10 {
+			return err
+		}
+		at := b.random.IntN(len(content) - 64)
+		for i := range 64 {
+			content[at+i] ^= 0x55
+		}
+		return os.WriteFile(path, content, 0o600)
+	})
+	return b.startEmpty, errors.Join(err, b.start())
+}

@@ -1,0 +1,221 @@
+package main
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log"
+	"math/rand/v2"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"northmere.example/rebound/acceptance/audit"
+	"northmere.example/rebound/client"
+	"northmere.example/rebound/schema"
+)
+
+// recoveryLimit is the real time that a cluster gets to become whole, or to answer once it is.
+const recoveryLimit = 2 * time.Minute
+
+// run is what the parts of one run share.
+type run struct {
+	options
+	prefix string // starts every name, so that runs with different seeds can share a cluster
+	config client.Config
+	admin  *client.Client
+	each   []*client.Client // one for each server, with no retries
+	clock  clock
+
+	calm   atomic.Bool  // the devices' links are perfect, and residents leave them alone
+	outage atomic.Int64 // homes whose number this divides are disconnected; zero for none
+
+	mutex   sync.Mutex
+	history audit.History
+}
+
+func perform(ctx context.Context, o options) (*audit.History, error) {
+	r := &run{options: o, prefix: fmt.Sprintf("s%d-", o.seed)}
+	var local *cluster
+	var err error
+	if o.profile == "" {
+		if local, err = found(ctx, r); err != nil {
+			return nil, err
+		}
+		defer local.stop()
+	}
+	if r.config, err = client.LoadConfig(r.profile); err != nil {
+		return nil, err
+	}
+	if r.admin, err = client.New(r.config); err != nil {
+		return nil, err
+	}
+	if r.each, err = r.clientsFor(r.config.Token); err != nil {
+		return nil, err
+	}
+	if err := r.awaitWhole(ctx); err != nil {
+		return nil, err
+	}
+	if err := r.enrol(ctx); err != nil {
+		return nil, fmt.Errorf("enrol the fleet: %w", err)
+	}
+	if err := r.play(ctx, local); err != nil {
+		// What was seen so far still helps to explain it.
+		for _, incident := range r.history.Incidents {
+			log.Print(incident)
+		}
+		return nil, err
+	}
+	return &r.history, r.collect(ctx)
+}
+
+// play runs the devices through a steady event, the storm, and a last event in the calm after it.
+func (r *run) play(ctx context.Context, local *cluster) error {
+	if err := r.startClock(ctx); err != nil {
+		return fmt.Errorf("start the clock: %w", err)
+	}
+	running, stop := context.WithCancel(ctx)
+	var background sync.WaitGroup
+	defer background.Wait()
+	defer stop()
+	if err := r.startHomes(running, &background); err != nil {
+		return fmt.Errorf("start the homes: %w", err)
+	}
+	operators, err := r.hireOperators(ctx)
+	if err != nil {
+		return fmt.Errorf("add operators: %w", err)
+	}
+	sleep(ctx, 20*time.Second)
+	r.probeInterface(ctx)
+	stormMin := int(r.length.Minutes() * r.clock.speed)
+	r.history.Steady = operators[0].callAlone(ctx, steadyRegion, min(max(stormMin/2, 5), 180)).ID
+	background.Go(func() { r.observe(running) })
+
+	r.storm(ctx, local, operators)
+	if err := r.awaitWhole(ctx); err != nil {
+		return fmt.Errorf("no progress after the faults: %w", err)
+	}
+	r.calm.Store(true)
+	sleep(ctx, 20*time.Second) // the longest that a device waits to reconnect
+	r.history.Calm = r.clock.now()
+	last := operators[0].callAlone(ctx, spareRegion, 30)
+	r.history.Last = last.ID
+	log.Print("the cluster is whole; running a last event")
+	sleep(ctx, max(r.clock.real(last.Call.Start.Add(6*time.Minute).Sub(r.clock.now())), 45*time.Second))
+	r.history.Ended = r.clock.now()
+	return ctx.Err()
+}
+
+func (r *run) storm(ctx context.Context, local *cluster, operators []*operator) {
+	log.Printf("the storm begins, and lasts %s", r.length)
+	until := time.Now().Add(r.length)
+	var parts sync.WaitGroup
+	for _, operator := range operators {
+		parts.Go(func() { operator.work(ctx, until) })
+	}
+	parts.Go(func() { r.cutLinks(ctx, until) })
+	if local != nil {
+		parts.Go(func() { local.torment(ctx, until) })
+	}
+	parts.Wait()
+	log.Print("the storm is over")
+}
+
+// cutLinks now and then disconnects all, half or a third of the homes, and lets them back at once.
+func (r *run) cutLinks(ctx context.Context, until time.Time) {
+	random := r.random("links")
+	for sleep(ctx, min(between(random, 40*time.Second, 80*time.Second), time.Until(until))) && time.Now().Before(until) {
+		share := 1 + random.Int64N(3)
+		r.fault("disconnect 1/%d of the homes", share)
+		r.outage.Store(share)
+		sleep(ctx, between(random, 5*time.Second, 20*time.Second))
+		r.outage.Store(0)
+	}
+}
+
+// awaitWhole waits until every server is ready and sees all the others voting.
+func (r *run) awaitWhole(ctx context.Context) error {
+	return eventually(ctx, recoveryLimit, func(ctx context.Context) error {
+		for _, server := range r.each {
+			view, err := server.Cluster(ctx)
+			if err != nil {
+				return err
+			}
+			whole := view.Health.State == schema.Healthy
+			for _, member := range view.Members {
+				whole = whole && member.Up && member.Voter && !member.Gated
+			}
+			if !whole {
+				return fmt.Errorf("the cluster is not whole: %+v %+v", view.Health, view.Members)
+			}
+		}
+		return nil
+	})
+}
+
+// clientsFor returns a client for each server, which makes a single attempt.
+func (r *run) clientsFor(token string) ([]*client.Client, error) {
+	var clients []*client.Client
+	for _, server := range r.config.Servers {
+		one, err := client.New(client.Config{Servers: []string{server}, Token: token, CAPEM: r.config.CAPEM, Patience: time.Nanosecond})
+		if err != nil {
+			return nil, err
+		}
+		clients = append(clients, one)
+	}
+	return clients, nil
+}
+
+// note changes the history while several parts of the run are adding to it.
+func (r *run) note(change func(h *audit.History)) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	change(&r.history)
+}
+
+func (r *run) incident(promise audit.Promise, format string, args ...any) {
+	finding := audit.Finding{Promise: promise, Detail: fmt.Sprintf(format, args...)}
+	log.Printf("BROKEN %s: %s", promise, finding.Detail)
+	r.note(func(h *audit.History) { h.Incidents = append(h.Incidents, finding) })
+}
+
+func (r *run) fault(format string, args ...any) {
+	fault := audit.Fault{At: r.clock.now(), What: fmt.Sprintf(format, args...)}
+	log.Printf("[%s] %s", fault.At.Format(time.TimeOnly), fault.What)
+	r.note(func(h *audit.History) { h.Faults = append(h.Faults, fault) })
+}
+
+// random returns a stream of its own for each part of the run.
+func (r *run) random(part string) *rand.Rand {
+	var key [32]byte
+	copy(key[:], r.prefix+strings.TrimPrefix(part, r.prefix))
+	return rand.New(rand.NewChaCha8(key))
+}
+
+func between(random *rand.Rand, least, most time.Duration) time.Duration {
+	return least + time.Duration(random.Int64N(int64(most-least)))
+}
+
+func pick[T any](random *rand.Rand, from []T) T { return from[random.IntN(len(from))] }
+
+// sleep reports whether the run goes on.
+func sleep(ctx context.Context, d time.Duration) bool {
+	select {
+	case <-ctx.Done():
+		return false
+	case <-time.After(d):
+		return true
+	}
+}
+
+// eventually repeats try until it succeeds, or returns its last error once the limit has passed.
+func eventually(ctx context.Context, limit time.Duration, try func(context.Context) error) error {
+	deadline := time.Now().Add(limit)
+	for {
+		err := try(ctx)
+		if err == nil || time.Now().After(deadline) || !sleep(ctx, 300*time.Millisecond) {
+			return errors.Join(err, ctx.Err())
+		}
+	}
+}
