@@ -14,6 +14,8 @@ const (
 	overloadOverTwins                   = 1.05
 	maxOverloadedShare                  = 0.01
 	reboundTolerancePct                 = 3
+	maxRecoveryMinutes                  = 360
+	maxColdShare                        = 0.05
 	debtDue             protocol.Minute = 9 * 60
 	maxDebtC                            = 0.25
 	maxBatteryDebtPct                   = 5
@@ -86,7 +88,7 @@ func (c *conclusion) addsOverload(e *event, truth *Truth, load, limit series, tw
 		twinPeak = max(twinPeak, c.during(twin, e.start, c.run.End).highest())
 	}
 	limit = c.during(limit, e.start, until)
-	for i, kw := range c.during(load, e.start, until-window+1) {
+	for i, kw := range c.during(load, e.start, min(until, c.run.End)-window+1) {
 		if kw > limit[i] && kw > overloadOverTwins*twinPeak {
 			return true
 		}
@@ -98,26 +100,15 @@ func (c *conclusion) addsOverload(e *event, truth *Truth, load, limit series, tw
 func (c *conclusion) judgeFeeders() {
 	var large, all series
 	for _, name := range slices.Sorted(maps.Keys(c.feeders)) {
-		feeder := c.feeders[name]
-		from, ceiling := c.run.End, 100.0
-		for _, e := range c.events {
-			if e.ran() && e.covers(name) {
-				from, ceiling = min(from, e.end), max(ceiling, e.call.CeilingPct)
-				if c.stoppedEarly() || e.end+window > c.run.End {
-					c.skip("feeder_rebound")
-				}
-			}
-		}
-		twinPeak := feeder.twin.rolling().highest()
-		if from+window > c.run.End || twinPeak <= 0 {
+		worstPct, overCeiling := c.rebound(name)
+		if math.IsInf(worstPct, -1) {
 			continue
 		}
-		pct := 100 * c.during(feeder.load, from, c.run.End).rolling().highest() / twinPeak
-		if all = append(all, pct); feeder.homes < minHomesToJudge {
+		if all = append(all, worstPct); c.feeders[name].homes < minHomesToJudge {
 			continue
 		}
-		if large = append(large, pct); pct > ceiling+reboundTolerancePct {
-			c.fail("feeder_rebound", "%s reached %.1f%% of its no-event peak", name, pct)
+		if large = append(large, worstPct); overCeiling {
+			c.fail("feeder_rebound", "%s reached %.1f%% of its no-event peak", name, worstPct)
 		}
 	}
 	if len(large) > 0 {
@@ -125,6 +116,66 @@ func (c *conclusion) judgeFeeders() {
 	}
 	if len(all) > 0 {
 		c.result.WorstFeederReboundPct = measured(all.highest())
+	}
+}
+
+// rebound returns a feeder's highest load after any event, against its twin's, or minus infinity if there is none.
+// An event's ceiling holds until the end of the next, so that one raised ceiling does not excuse every evening.
+func (c *conclusion) rebound(name string) (worstPct float64, overCeiling bool) {
+	worstPct = math.Inf(-1)
+	load, twinPeak := c.feeders[name].load.rolling(), c.feeders[name].twin.rolling().highest()
+	for _, e := range c.events {
+		if !e.ran() || !e.covers(name) {
+			continue
+		}
+		if c.stoppedEarly() || e.end+window > c.run.End {
+			c.skip("feeder_rebound")
+		}
+		if e.end+window > c.run.End || twinPeak <= 0 {
+			continue
+		}
+		until, ceilingPct := c.run.End, 100.0
+		if next := c.nextEvent(e, name); next != nil {
+			until = next.end
+		}
+		for _, other := range c.overlapping(e) {
+			if other.covers(name) {
+				ceilingPct = max(ceilingPct, other.call.CeilingPct)
+			}
+		}
+		pct := 100 * c.during(load, e.end, until).highest() / twinPeak
+		worstPct, overCeiling = max(worstPct, pct), overCeiling || pct > ceilingPct+reboundTolerancePct
+	}
+	return worstPct, overCeiling
+}
+
+// judgeRecovery counts from the event's end. A feeder's homes drop out when a later event starts there, which answers for them.
+func (c *conclusion) judgeRecovery(e *event, result *EventResult) {
+	cold, homes, watchedUntil := c.newSeries(), c.newSeries(), e.end
+	for _, name := range e.call.Feeders {
+		feeder, until := c.area([]string{name}), c.run.End
+		if next := c.nextEvent(e, name); next != nil {
+			until = min(until, next.start)
+		}
+		for m := max(e.end, c.run.Start); m < until; m++ {
+			cold[c.index(m)] += feeder.cold[c.index(m)]
+			homes[c.index(m)] += float64(feeder.homes)
+		}
+		watchedUntil = max(watchedUntil, until)
+	}
+	cold, homes = c.during(cold, e.end, watchedUntil), c.during(homes, e.end, watchedUntil)
+	minutes := len(cold)
+	for minutes > 0 && cold[minutes-1] <= maxColdShare*homes[minutes-1] {
+		minutes--
+	}
+	if minutes < len(cold) {
+		result.RecoveryMinutes = measured(float64(minutes))
+	}
+	switch {
+	case minutes > maxRecoveryMinutes:
+		c.fail("recovery", "over 5%% of %s's homes were still cold %d minutes after it", e.call.Event, minutes)
+	case minutes == len(cold):
+		c.skip("recovery")
 	}
 }
 

@@ -58,8 +58,10 @@ func (e *event) judgeArming(armings []Arming, runEnd protocol.Instant, result *E
 	}
 	result.ArmedP50, result.ArmedP99 = percentile(waits, 50), percentile(waits, 99)
 	result.RejoinP99 = percentile(rejoins, 99)
-	if sent > 0 {
-		result.ArmedByStartPct = measured(100 * float64(armed) / float64(sent))
+	if len(armings) > 0 {
+		// Sending every plan late counts as arming none.
+		result.ArmedByStartPct = measured(100 * float64(armed) / float64(max(sent, 1)))
+		result.ArmedOfAllPct = measured(100 * float64(armed) / float64(len(armings)))
 	}
 }
 

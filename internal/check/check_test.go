@@ -145,6 +145,45 @@ func TestEachGuardCanFail(t *testing.T) {
 	}
 }
 
+// addEvent adds an event on the feeder F that promises nothing.
+func addEvent(r *Run, start, end protocol.Minute) {
+	r.Exchanges = append(r.Exchanges, Exchange{Action: Call, Event: "E2", ID: 2, Feeders: []string{"F"}, Start: zero + start, End: zero + end})
+	r.Final = append(r.Final, FinalEvent{ID: 2, End: zero + end})
+}
+
+func TestNothingExcusesAGuard(t *testing.T) {
+	for name, c := range map[string]struct {
+		guard string
+		spoil func(*Run, *Tally)
+	}{
+		"an earlier event's raised ceiling": {"feeder_rebound", func(r *Run, t *Tally) {
+			r.Exchanges[0].CeilingPct = 120
+			addEvent(r, 300, 360)
+			fill(t.Truths[0].Load, 400, 415, 1_070_000)
+		}},
+		"an overlapping event that ends later": {"recovery", func(r *Run, t *Tally) {
+			addEvent(r, 60, 200)
+			t.Truths[0].Cold[440] = 51
+		}},
+		"a later event on another feeder": {"recovery", func(r *Run, t *Tally) {
+			addEvent(r, 100, 130)
+			t.Truths[1].Feeder, r.Exchanges[0].Feeders = "G", []string{"F", "G"}
+			t.Truths[1].Cold[440] = 51
+		}},
+		"the run's end, just after a shortfall": {"delivered", func(r *Run, t *Tally) {
+			r.End = zero + 50
+			fill(t.Truths[0].Load, 45, 50, 1_000_000)
+		}},
+		"sending every plan late": {"armed_by_start", func(_ *Run, t *Tally) { t.Armings[1][0] = Arming{Sent: at(11), Committed: at(12)} }},
+	} {
+		run, tally := goodRun()
+		c.spoil(run, tally)
+		if got := Conclude(run, tally).GuardsFailed; !slices.Equal(got, []string{c.guard}) {
+			t.Errorf("%s: failed %v, want %s", name, got, c.guard)
+		}
+	}
+}
+
 func TestOperatorPromisesCanFail(t *testing.T) {
 	for want, spoil := range map[Violations]func(*Run){
 		{LateReports: 1}:      func(r *Run) { r.NoMajority = nil },

@@ -9,14 +9,15 @@ import (
 
 // Limits of the guards on each event. Smaller groups of homes are too noisy to judge.
 const (
-	minHomesToJudge    = 1000
-	minDeliveredPct    = 90
-	reportTolerance    = 0.10
-	reportToleranceKW  = 0.07
-	maxRecoveryMinutes = 360
-	maxColdShare       = 0.05
-	minArmedPct        = 95
+	minHomesToJudge   = 1000
+	minDeliveredPct   = 90
+	reportTolerance   = 0.10
+	reportToleranceKW = 0.07
+	minArmedPct       = 95
 )
+
+// roundingKW is more than a rolling sum leaves of a promise that has ended.
+const roundingKW = 1e-6
 
 func (c *conclusion) judgeEvent(e *event) EventResult {
 	scope := c.area(e.call.Feeders)
@@ -26,7 +27,7 @@ func (c *conclusion) judgeEvent(e *event) EventResult {
 	}
 	e.judgeArming(c.tally.Armings[e.call.ID], c.run.End.Start(), &result)
 	if armed := result.ArmedByStartPct; e.start > c.run.End {
-		result.ArmedByStartPct = nil
+		result.ArmedByStartPct, result.ArmedOfAllPct = nil, nil
 		c.skip("armed_by_start")
 	} else if armed != nil && *armed < minArmedPct {
 		c.fail("armed_by_start", "%s had %.1f%% of its devices armed by the start", e.call.Event, *armed)
@@ -42,8 +43,8 @@ func (c *conclusion) judgeEvent(e *event) EventResult {
 		}
 	}
 	if e.ran() {
-		c.judgeDelivery(e, scope.homes >= minHomesToJudge, &result)
-		c.judgeRecovery(e, scope, &result)
+		c.judgeDelivery(e, &result)
+		c.judgeRecovery(e, &result)
 	}
 	return result
 }
@@ -55,47 +56,63 @@ func firm(cut series) *float64 {
 	return measured(slices.Min(cut.rolling()))
 }
 
-// judgeDelivery sets the true reduction against the promise and the report, with overlapping events summed.
-func (c *conclusion) judgeDelivery(e *event, guarded bool, result *EventResult) {
-	until := e.end
+// delivery holds the rolling means of an event's cut, with overlapping events summed. Power is in kW.
+type delivery struct{ truth, promised, reported, homes series }
+
+// judgeDelivery sets the true reduction against the promise and the report. Of a cut that the run's
+// end interrupts it judges the whole windows, and the report only as far as that was due.
+func (c *conclusion) judgeDelivery(e *event, result *EventResult) {
+	until, reportDue := e.end, e.end
 	if e.end > c.run.End {
 		c.skip("delivered")
 		c.skip("reported")
-		// Whole windows that the report has had its allowed time to cover are still judged.
-		if until = c.run.End - protocol.Minute(maxReportAge/protocol.OneMinute); until < e.start+window {
-			return
-		}
+		until, reportDue = c.run.End, c.run.End-protocol.Minute(maxReportAge/protocol.OneMinute)
 	}
+	if until == e.end || until >= e.start+window {
+		c.judgePromise(e, c.deliveryUntil(e, until), result)
+	}
+	if c.run.Strategy == StrategyLedger && (reportDue == e.end || reportDue >= e.start+window) {
+		c.judgeReport(e, c.deliveryUntil(e, reportDue), result)
+	}
+}
+
+func (c *conclusion) deliveryUntil(e *event, until protocol.Minute) delivery {
 	var truth, promised, reported, homes series
 	group := c.overlapping(e)
 	for m := max(e.start, c.run.Start); m < until; m++ {
 		t, p, r, h := c.sumMinute(group, m)
 		truth, promised, reported, homes = append(truth, t), append(promised, p), append(reported, r), append(homes, h)
 	}
-	if len(truth) == 0 {
-		return
-	}
-	truth, promised, reported, homes = truth.rolling(), promised.rolling(), reported.rolling(), homes.rolling()
-	delivered, worstError, misreported := math.Inf(1), 0.0, false
-	for i := range truth {
-		if promised[i] > 1e-6 {
-			delivered = min(delivered, 100*truth[i]/promised[i])
+	return delivery{truth.rolling(), promised.rolling(), reported.rolling(), homes.rolling()}
+}
+
+func (c *conclusion) judgePromise(e *event, d delivery, result *EventResult) {
+	worstPct, short := math.Inf(1), false
+	for i, promised := range d.promised {
+		if promised > roundingKW {
+			pct := 100 * d.truth[i] / promised
+			worstPct = min(worstPct, pct)
+			short = short || pct < minDeliveredPct && d.homes[i] >= minHomesToJudge
 		}
-		gap := math.Abs(reported[i] - truth[i])
-		worstError = max(worstError, gap/max(homes[i], 1))
-		misreported = misreported || gap > max(reportTolerance*math.Abs(truth[i]), reportToleranceKW*homes[i])
 	}
-	if !math.IsInf(delivered, 1) {
-		result.DeliveredPct = measured(delivered)
+	if !math.IsInf(worstPct, 1) {
+		result.DeliveredPct = measured(worstPct)
 	}
-	if guarded && delivered < minDeliveredPct {
-		c.fail("delivered", "%s delivered %.1f%% of its promise in its worst 15 minutes", e.call.Event, delivered)
+	if short {
+		c.fail("delivered", "%s delivered %.1f%% of its promise in its worst 15 minutes", e.call.Event, worstPct)
 	}
-	if c.run.Strategy == StrategyLedger {
-		result.ReportError = measured(worstError)
-		if guarded && misreported {
-			c.fail("reported", "%s's report was off by up to %.3f kW a home", e.call.Event, worstError)
-		}
+}
+
+func (c *conclusion) judgeReport(e *event, d delivery, result *EventResult) {
+	worstKWPerHome, misreported := 0.0, false
+	for i, truth := range d.truth {
+		gap, allowed := math.Abs(d.reported[i]-truth), max(reportTolerance*math.Abs(truth), reportToleranceKW*d.homes[i])
+		worstKWPerHome = max(worstKWPerHome, gap/max(d.homes[i], 1))
+		misreported = misreported || gap > allowed && d.homes[i] >= minHomesToJudge
+	}
+	result.ReportError = measured(worstKWPerHome)
+	if misreported {
+		c.fail("reported", "%s's report was off by up to %.3f kW a home", e.call.Event, worstKWPerHome)
 	}
 }
 
@@ -116,31 +133,4 @@ func (c *conclusion) sumMinute(group []*event, m protocol.Minute) (truth, promis
 		}
 	}
 	return truth, promised, reported, homes
-}
-
-// judgeRecovery counts from the end of the last overlapping event, and looks no further than the next one's start.
-func (c *conclusion) judgeRecovery(e *event, scope *area, result *EventResult) {
-	end, horizon := e.end, c.run.End
-	for _, other := range c.overlapping(e) {
-		end = max(end, other.end)
-	}
-	for _, next := range c.events {
-		if next.ran() && next.start >= end && next.sharesFeeders(e) {
-			horizon = min(horizon, next.start)
-		}
-	}
-	cold := c.during(scope.cold, end, horizon)
-	minutes := len(cold)
-	for minutes > 0 && cold[minutes-1] <= maxColdShare*float64(scope.homes) {
-		minutes--
-	}
-	if minutes < len(cold) {
-		result.RecoveryMinutes = measured(float64(minutes))
-	}
-	switch {
-	case minutes > maxRecoveryMinutes:
-		c.fail("recovery", "over 5%% of %s's homes were still cold %d minutes after it", e.call.Event, minutes)
-	case minutes == len(cold) && horizon == c.run.End:
-		c.skip("recovery")
-	}
 }

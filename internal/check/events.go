@@ -112,3 +112,13 @@ func (c *conclusion) overlapping(e *event) []*event {
 	}
 	return group
 }
+
+// nextEvent returns the first event on a feeder that starts once e has ended, or nil.
+func (c *conclusion) nextEvent(e *event, feeder string) (next *event) {
+	for _, other := range c.events {
+		if other.ran() && other.covers(feeder) && other.start >= e.end && (next == nil || other.start < next.start) {
+			next = other
+		}
+	}
+	return next
+}

@@ -51,6 +51,8 @@ type EventResult struct {
 	ArmedP50        *float64 `json:"armed_p50_s"`
 	ArmedP99        *float64 `json:"armed_p99_s"`
 	ArmedByStartPct *float64 `json:"armed_by_start_pct"`
+	// ArmedOfAllPct also counts, as unarmed, the devices that were first sent a plan after the start.
+	ArmedOfAllPct *float64 `json:"armed_by_start_pct_with_late_joiners"`
 	// RejoinP99 is the time from a cut link's return until the device was armed for this event.
 	RejoinP99 *float64 `json:"rejoin_p99_s"`
 }
