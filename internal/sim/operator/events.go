@@ -144,7 +144,8 @@ func (o *Operator) watch(ctx context.Context, e *event) {
 		}
 		report, err := o.host.Client(Name, "any").Reduction(ctx, e.id, schema.ReductionQuery{})
 		if err == nil && report.MissingShards == 0 {
-			asOf = max(asOf, protocol.InstantOf(report.AsOf))
+			// A report that is dated in the future must not excuse the ones after it.
+			asOf = max(asOf, min(protocol.InstantOf(report.AsOf), o.host.Now()))
 		}
 		o.locked(func() { o.polls = append(o.polls, check.Poll{At: o.host.Now(), Event: e.name, AsOf: asOf}) })
 	}

@@ -48,6 +48,8 @@ func (p *Partition) watchHeating(h *home, stages device.Stages) {
 	switch {
 	case withheld && overriding:
 		p.breach(h.heating, &c.breached, "the heat stayed off during an override")
+	case overriding && stages.Main && !stages.Strips && spec.Strips > 0 && h.air < (h.setpoint-spec.StripsBelow).C()-sensorErrorC:
+		p.breach(h.heating, &c.breached, "the strips stayed off during an override")
 	case withheld:
 		p.breach(h.heating, &c.breached, "the heat stayed off below the floor")
 	case c.slipping && h.air < c.warmest-stripsDueAfterC && h.heating.mode != protocol.ModeNormal:
@@ -63,6 +65,8 @@ func (h *home) underPlanAt(m protocol.Minute) bool {
 
 func (p *Partition) watchBattery(h *home, power protocol.Watts) {
 	switch b := h.battery; {
+	case power == 0 && p.now < h.overrideUntil && !h.storage.off && b.charge() < b.resting:
+		p.breach(h.storage, &b.breached, "the battery was kept from recharging during an override")
 	case power >= 0:
 		b.breached = false
 	case p.now < h.overrideUntil:
