@@ -102,7 +102,7 @@ func goodRun() (*Run, *Tally) {
 	}
 	tally.Armings[1] = []Arming{{Sent: at(0), Committed: at(0) + 3000, Delay: 1000, Clean: true}}
 	return &Run{
-		Strategy: StrategyLedger, Start: zero, End: zero + runMinutes, PlannedEnd: zero + runMinutes,
+		Strategy: StrategyLedger, Transformers: 2, Start: zero, End: zero + runMinutes, PlannedEnd: zero + runMinutes,
 		Exchanges: []Exchange{{
 			Action: Call, Event: "E1", Operator: "ann", RequestID: "r", Asked: at(0), Answered: at(0), Feeders: []string{"F"},
 			Start: zero + 10, End: zero + 70, ID: 1, Status: "admitted", AdmittedKW: 1000,
@@ -222,5 +222,12 @@ func TestHistoryGivesTheSameResult(t *testing.T) {
 	}
 	if got, want := Conclude(readRun, tallies...), Conclude(run, tally); !reflect.DeepEqual(got, want) || got.PromisesHeld() {
 		t.Errorf("got %+v, want %+v", got.Violations, want.Violations)
+	}
+	run.Transformers++
+	if err := WriteRun(dir, run); err != nil {
+		t.Fatal(err)
+	}
+	if _, _, err := ReadHistory(dir); err == nil {
+		t.Error("a history with a part missing was accepted")
 	}
 }

@@ -91,7 +91,17 @@ func ReadHistory(out string) (*Run, []*Tally, error) {
 			return nil
 		})
 	}
-	return run, tallies, group.Wait()
+	if err := group.Wait(); err != nil {
+		return nil, nil, err
+	}
+	transformers := 0
+	for _, tally := range tallies {
+		transformers += len(tally.Truths)
+	}
+	if transformers != run.Transformers {
+		return nil, nil, fmt.Errorf("the history in %s covers %d transformers, and the run had %d; a part is missing or repeated", out, transformers, run.Transformers)
+	}
+	return run, tallies, nil
 }
 
 func judgePart(path string) (*Tally, error) {

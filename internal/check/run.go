@@ -16,6 +16,8 @@ type Run struct {
 	End      protocol.Minute `json:"end"` // where it stopped
 	// PlannedEnd is later than End if the run was stopped early.
 	PlannedEnd protocol.Minute `json:"planned_end"`
+	// Transformers counts the whole grid, so that a history with a part missing can be told.
+	Transformers int `json:"transformers"`
 	// NotRun lists the timeline steps that could not be performed.
 	NotRun []string `json:"not_run"`
 

@@ -130,7 +130,7 @@ func (o *Operator) requestID(index int) string {
 func (o *Operator) Log(agenda *scenario.Agenda) *check.Run {
 	w := o.world
 	run := &check.Run{
-		Scenario: w.Name, Seed: w.Seed, TimeZone: w.Run.TimeZone,
+		Scenario: w.Name, Seed: w.Seed, TimeZone: w.Run.TimeZone, Transformers: len(w.Transformers),
 		Start: w.Start.Minute(), End: w.End.Minute(), PlannedEnd: w.Instant(w.Run.End).Minute(),
 	}
 	for _, index := range agenda.Left() {
