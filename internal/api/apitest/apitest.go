@@ -18,8 +18,8 @@ import (
 	"northmere.example/rebound/internal/sim/world"
 )
 
-// asProgram makes the test binary act as the rebound command, so that servers are real processes.
-const asProgram = "REBOUND_TEST_AS_PROGRAM"
+// AsProgram makes the test binary act as the rebound command, so that servers are real processes.
+const AsProgram = "REBOUND_TEST_AS_PROGRAM"
 
 // patience only keeps a broken test from hanging.
 const patience = 2 * time.Minute
@@ -29,7 +29,7 @@ var town []byte
 
 // Main is the TestMain of a package that calls Start.
 func Main(m *testing.M) {
-	if os.Getenv(asProgram) != "" {
+	if os.Getenv(AsProgram) != "" {
 		os.Exit(cli.Run(context.Background(), os.Args[1:], os.Stdin, os.Stdout, os.Stderr))
 	}
 	os.Exit(m.Run())
@@ -52,7 +52,7 @@ func Start(t *testing.T) Town {
 	var runErr error
 	options := live.Local{
 		Out: t.TempDir(), Progress: io.Discard,
-		Cluster: local.Options{Shards: 2, Env: []string{asProgram + "=1", "GOMAXPROCS=2"}},
+		Cluster: local.Options{Shards: 2, Env: []string{AsProgram + "=1", "GOMAXPROCS=2"}},
 		Started: func(cluster *local.Cluster) { started <- cluster },
 	}
 	go func() {
