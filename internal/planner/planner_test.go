@@ -261,3 +261,63 @@ func BenchmarkOffer(b *testing.B) {
 	}
 	b.ReportMetric(float64(b.Elapsed().Microseconds())/float64(b.N*s.homes()), "µs/home")
 }
+
+func TestNoticeIsUsedToPreheat(t *testing.T) {
+	firm := func(notice protocol.Minute) float64 {
+		s := newStreet(t, 10, roomy, 0)
+		s.runUntil(evening + 23*60 - notice)
+		order := s.order(notice, 240, 3000)
+		s.call(order)
+		s.runUntil(order.End + night)
+		s.wantSafe()
+		s.wantRecovered()
+		low, _ := s.cuts(order.Start, order.End)
+		return low
+	}
+	if short, long := firm(10), firm(180); long < short+50 {
+		t.Errorf("three hours' notice gave %.0f W a home, and ten minutes' gave %.0f W", long, short)
+	}
+}
+
+func TestTomorrowCanBeOfferedDuringTodaysEvent(t *testing.T) {
+	s := newStreet(t, 5, roomy, 0)
+	s.call(s.order(10, 120, 500))
+	s.runUntil(evening + 70)
+	order := s.order(23*60, 120, 500)
+	if offer := s.call(order); offer.Firm != order.Ask {
+		t.Errorf("promised %d W of %d W", offer.Firm, order.Ask)
+	}
+	s.runUntil(order.End + night)
+	if low, _ := s.cuts(order.Start, order.End); low < 450 {
+		t.Errorf("delivered %.0f W a home of 500 W", low)
+	}
+	s.wantSafe()
+	s.wantRecovered()
+}
+
+func TestSmallAskLeavesMostHomesAlone(t *testing.T) {
+	s := newStreet(t, 40, roomy, 0)
+	order := s.order(10, 60, 100)
+	if offer := s.call(order); offer.Firm != order.Ask || s.plans > s.homes()/2 {
+		t.Errorf("promised %d W of %d W, with plans for %d of %d homes", offer.Firm, order.Ask, s.plans, s.homes())
+	}
+	s.runUntil(order.End + 6*60)
+	for home := range s.eachHome {
+		if plan := home.heater.plan; plan != nil && plan.End() > s.now {
+			t.Errorf("home %s is still under a plan six hours later", home.enrolment.ID)
+		}
+	}
+}
+
+func TestHomeThatBecomesMedicalIsBroughtOut(t *testing.T) {
+	s := newStreet(t, 5, roomy, 0)
+	s.call(s.order(10, 180, 3000))
+	s.runUntil(evening + 100)
+	home := s.transformers[0].homes[0]
+	home.enrolment.Medical = true
+	s.planner.Touch(0)
+	s.runUntil(s.now + 1 + lead)
+	if limit, _ := home.heater.limits(s.now); limit == 0 {
+		t.Error("it is still held")
+	}
+}
