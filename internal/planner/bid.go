@@ -6,22 +6,19 @@ import (
 )
 
 // A claim is in degrees. A heater's is how cold its house is or will be, and the rest are set against that.
-var (
-	// keepRunning favours a turn in progress, for fewer and longer turns.
-	keepRunning = tune("keepRunning", 0.3)
-	// keepBooked favours a turn that is already booked, so that replans change little.
-	keepBooked = tune("keepBooked", 0.2)
-	// An empty battery claims batteryClaim, so it waits until homes are nearly warm, and
-	// batteryOverdue more once they should be.
-	batteryClaim         = tune("batteryClaim", 0.4)
-	batteryOverdue       = tune("batteryOverdue", 0.25)
-	batteryGrace         = tune("batteryGrace", 0.75)
-	steepFrom, steepSpan = tune("steepFrom", 0.3), tune("steepSpan", 0.4)
-	// patientClaim is the claim below which a turn can wait for a safer moment.
-	patientClaim = tune("patientClaim", 0.55)
-)
-
 const (
+	// keepRunning favours a turn in progress, for fewer and longer turns.
+	keepRunning = 0.3
+	// keepBooked favours a turn that is already booked, so that replans change little.
+	keepBooked = 0.2
+	// An empty battery claims batteryClaim, so it waits until homes are nearly warm. It
+	// claims batteryOverdue more from batteryGrace hours after they should have been.
+	batteryClaim, batteryOverdue, batteryGrace = 0.4, 0.25, 0.75
+	// In recovery, claims rise twice as fast over the steepSpan degrees from steepFrom,
+	// so that no bonus keeps one home running while another has yet to count as recovered.
+	steepFrom, steepSpan = 0.3, 0.4
+	// patientClaim is the claim below which a turn can wait for a safer moment.
+	patientClaim = 0.55
 	// holdSwing is how far from its setpoint a recovered home drifts while it awaits release.
 	holdSwing = 0.2
 	// nearlyWarm is how close to the top of its swing a house is no longer worth a turn.
@@ -81,7 +78,6 @@ func (r *round) heatClaim(s *site, h *heater, k int) (claim float32, wanted bool
 	case s.inScope.has(k):
 		return mustRun, true // it is still recovering from an earlier cut, and unfit for this one
 	}
-	// Claims rise faster near the droop that counts as recovered, so that no bonus keeps a home above it.
 	claim = h.droop + clamp(h.droop-steepFrom, 0, steepSpan)
 	return claim, h.droop >= holdSwing || h.droop >= -holdSwing && (h.on || s.releases >= 1)
 }

@@ -1,15 +1,12 @@
 package planner
 
-var (
+const (
 	// Homes should be within recoveredDroop of their setpoints by recoveryHours after a cut,
 	// for which their mean must be within dueDroop. By settledHours it should be within settledDroop.
-	recoveryHours = tune("recoveryHours", 5.5)
-	dueDroop      = tune("dueDroop", 0.33)
-	settledHours  = tune("settledHours", 9)
-	settledDroop  = tune("settledDroop", 0.15)
-)
-
-const (
+	recoveryHours  = 5.5
+	dueDroop       = 0.33
+	settledHours   = 9
+	settledDroop   = 0.15
 	recoveredDroop = 0.5
 	// leastDroop is the shallowest cut that is worth a plan, and lateDroop that worth one after the call.
 	leastDroop, lateDroop = 0.3, 0.8

@@ -6,17 +6,13 @@ import (
 	"northmere.example/rebound/protocol"
 )
 
-var (
+const (
 	// A feeder's load and its true peak both stray from their forecasts. Recovery aims so
 	// far below the ceiling that ceilingSigmas standard deviations would pass it by only ceilingPlay.
-	ceilingSigmas, ceilingPlay = tune("ceilingSigmas", 3), tune("ceilingPlay", 0.012)
-	coincidentSigmas           = tune("coincidentSigmas", 0.5)
-)
-
-const (
-	// Below smallFeeder homes, the peak with no event is set by thermostats that happen to
-	// be on together, and lies at least coincidentTurns heaters above the peak of the mean.
-	smallFeeder, coincidentTurns = 800, 2
+	ceilingSigmas, ceilingPlay = 3, 0.012
+	// Below smallFeeder homes, the peak with no event is set by thermostats that happen to be on together. It lies
+	// about coincidentTurns heaters and coincidentSigmas standard deviations above the peak of the mean.
+	smallFeeder, coincidentTurns, coincidentSigmas = 800, 2, 0.5
 	// The no-event peak is looked for from peakBefore the first cut until peakAfter
 	// the present one, or until the step in question if that is later.
 	peakBefore, peakAfter protocol.Minute = 60, 120

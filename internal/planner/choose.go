@@ -5,17 +5,17 @@ import (
 	"slices"
 )
 
-var (
+const (
 	// materialHarm is the harm for each home that new plans must save to be worth sending.
-	materialHarm = tune("materialHarm", 0.08)
+	materialHarm = 0.08
 	// materialOverload is the overload that calls for new plans at once, in hours at the limit.
-	materialOverload = tune("materialOverload", 0.01)
+	materialOverload = 0.01
 	// The section's load may stray this far from the ideal, as a share of its no-event load,
 	// before plans are replaced. Too little cut and too much rebound matter most.
-	overTolerance  = tune("overTolerance", 0.007)
-	underTolerance = tune("underTolerance", 0.025)
-	// Tolerances double for every toleranceHours ahead, because forecasts will change before then.
-	toleranceHours = tune("toleranceHours", 2)
+	overTolerance  = 0.007
+	underTolerance = 0.025
+	// Tolerances grow by as much again for every toleranceHours ahead, because forecasts will change before then.
+	toleranceHours = 2
 )
 
 // The weights of harm, against one home being one degree too cold for an hour.
@@ -126,7 +126,6 @@ func (r *round) choose(rested func(*site) bool) []bool {
 			}
 		}
 	}
-	trace(r, "round", chosen)
 	return chosen
 }
 

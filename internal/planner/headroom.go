@@ -7,18 +7,17 @@ import (
 	"northmere.example/rebound/protocol"
 )
 
-var (
-	// reserveSigmas is how many standard deviations of unbooked load the reserve covers.
-	reserveSigmas = tune("reserveSigmas", 2.8)
-	leastSigmas   = tune("leastSigmas", 0.5)
-	sizingSigmas  = tune("sizingSigmas", 0.3)
-	peakSigmas    = tune("peakSigmas", 1.3)
-	normalSigmas  = tune("normalSigmas", 1)
-	// overrideHours is how long an overriding home goes on drawing more than its turns.
-	overrideHours = tune("overrideHours", 4)
-)
-
 const (
+	// reserveSigmas is how many standard deviations of unbooked load the reserve covers.
+	// Where it is let shrink, it still covers leastSigmas.
+	reserveSigmas, leastSigmas = 2.8, 0.5
+	// With no event, a transformer's load would very likely reach peakSigmas above the
+	// peak of its mean, and its thermostats often draw normalSigmas above theirs.
+	peakSigmas, normalSigmas = 1.3, 1
+	// sizingSigmas is taken off the room that a cut counts on, since the forecast may yet turn for the worse.
+	sizingSigmas = 0.3
+	// overrideHours is how long an overriding home goes on drawing more than its turns.
+	overrideHours = 4
 	// Of the homes that have overridden, the shares in which strips are still on, and a battery still refilling.
 	stripsShare, refillShare = 0.1, 0.35
 )
@@ -64,7 +63,8 @@ func (r *round) usualPeak(s *site) (peak float32) {
 	// A peak that has passed is known only for the section.
 	if now := r.steps[0].from; r.cuts[0].start < now {
 		rise := kW(r.forecast.Peak(r.cuts[0].start, now)) / most(kW(r.forecast.Load[0]), 1)
-		peak = most(peak, s.baseline[0]*least(rise, 1.5))
+		const mostRise = 1.5 // in case the present load is a poor measure, as in a power cut
+		peak = most(peak, s.baseline[0]*least(rise, mostRise))
 	}
 	return peak
 }
@@ -111,6 +111,12 @@ func (r *round) setHeadroom(s *site) {
 		room.Other, room.Reserve = append(room.Other, other), append(room.Reserve, watts(reserve))
 		r.margins = append(r.margins, kW(s.Limit-other)-reserve-available)
 	}
+	r.setRoom(s, &e)
+}
+
+// setRoom turns a site's headroom, and the margins just worked out with it, into room by step.
+func (r *round) setRoom(s *site, e *exposure) {
+	room := &s.headroom
 	for k := range r.steps {
 		block := r.forecast.block(r.steps[k].middle())
 		normal := s.baseline[k] - s.other[k]

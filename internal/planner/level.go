@@ -2,21 +2,18 @@ package planner
 
 import "math"
 
-var (
+const (
 	// A cut aims overshoot deeper than was asked, and promises only what leaves promiseMargin
 	// in hand. Both come on top of noiseSigmas of the section's own swing.
-	overshoot     = tune("overshoot", 1.04)
-	promiseMargin = tune("promiseMargin", 1.02)
-	noiseSigmas   = tune("noiseSigmas", 0.8)
+	overshoot     = 1.04
+	promiseMargin = 1.02
+	noiseSigmas   = 0.8
 	// likelyOverrides is the share of the forecast rate of overrides, which errs high, that the depth of a cut reckons with.
-	likelyOverrides = tune("likelyOverrides", 0.75)
+	likelyOverrides = 0.75
 	// endStretch lets a cut run deeper than its last step is expected to, by this share for each hour left, in case that was underrated.
-	endStretch = tune("endStretch", 0.02)
+	endStretch = 0.02
 	// deepening is how much deeper than it began a cut may become.
-	deepening = tune("deepening", 1.04)
-)
-
-const (
+	deepening = 1.04
 	// Enough homes are asked that they could give this many times the ask. The
 	// margin is wider at the call, so that few have to be drawn in later.
 	firstMargin, laterMargin = 2, 1.4

@@ -37,20 +37,17 @@ func (p *Planner) Offer(now protocol.Instant, section Section, released []Order,
 
 	r.cautious = true
 	r.simulate(afresh, len(r.steps))
-	trace(r, "offer", nil)
 	copy(load[steps:], r.total(func(s *site) []float32 { return s.ideal.load })[steps:])
 	offer.Load = r.schedule(load)
 	for i := range r.sites {
 		if s := &r.sites[i]; order.covers(s.position) && !deferred {
-			if proposal, _ := r.book(s, r.wishes(s, everyone)); len(proposal.Booking.Grants) > 0 {
+			if proposal, _ := r.book(s, r.wishes(s, func(*member) bool { return true })); len(proposal.Booking.Grants) > 0 {
 				offer.Proposals = append(offer.Proposals, proposal)
 			}
 		}
 	}
 	return offer
 }
-
-func everyone(*member) bool { return true }
 
 // promise returns what an order can be promised: most of what it gets in its worst step, once the others have theirs.
 func (r *round) promise(order *Order, load []float32) protocol.Watts {
@@ -80,12 +77,12 @@ func (r *round) promise(order *Order, load []float32) protocol.Watts {
 // plans like that would not be safe as the last. So only as many as can be served get a
 // whole plan. The rest are held for a while, and get theirs when the room has been freed.
 func (r *round) shortenFirstPlans(s *site, c *cut, debt capacity) {
-	var turns, normal, length float32 // kWh in the time allowed to recover
-	for j := c.last + 1; j < len(r.steps) && r.steps[j].middle() < c.due; j++ {
-		turns += most(0, s.grantable[j]-(s.baseline[j]-s.other[j])-s.meanTurn/2) * r.steps[j].hours
-		length += r.steps[j].hours
+	var room, length float32 // kWh and hours, until recovery is due
+	for k := c.last + 1; k < len(r.steps) && r.steps[k].middle() < c.due; k++ {
+		room += most(0, s.grantable[k]-(s.baseline[k]-s.other[k])-s.meanTurn/2) * r.steps[k].hours
+		length += r.steps[k].hours
 	}
-	var rated float32
+	var normal, rated float32
 	var unplanned []*heater
 	for i := range s.heaters {
 		h := &s.heaters[i]
@@ -97,7 +94,7 @@ func (r *round) shortenFirstPlans(s *site, c *cut, debt capacity) {
 		return
 	}
 	// A turn takes only the part of its power that the allowance does not cover.
-	share := turns * rated / (rated - normal) / most(normal*length+debt.owed*2/3, 1e-3)
+	share := room * rated / (rated - normal) / most(normal*length+debt.owed-dueDroop*debt.mass, 1e-3)
 	short := unplanned[int(clamp(share, 0, 1)*float32(len(unplanned))+0.5):]
 	from := r.steps[c.first].from
 	for i, h := range short {

@@ -15,8 +15,6 @@ import (
 	"slices"
 
 	"northmere.example/rebound/internal/forecast"
-	"northmere.example/rebound/internal/grid"
-	"northmere.example/rebound/internal/ledger"
 	"northmere.example/rebound/protocol"
 )
 
@@ -26,13 +24,12 @@ const (
 	// A wave of overrides, of alarmOverrides plus alarmShare of the homes, brings it down to alarmInterval.
 	alarmOverrides, alarmShare = 5, 0.015
 	alarmInterval              = 3 * protocol.OneMinute
-	// settling is the pause after a new event or a new owner, in which acknowledgements and reports come in.
+	// settling is the pause after a new event, in which its first plans are acknowledged.
 	settling = 40 * protocol.Second
+	// listening is the pause of a new owner that finds a cut under way, in which every device reports.
+	listening = 12 * protocol.Second
 	// restInterval is the least time between replans of a transformer, unless orders or limits change.
 	restInterval = 19 * protocol.OneMinute
-	// A replan reaches a device in at most maxWaves plans, at least waveInterval apart.
-	maxWaves     = 16
-	waveInterval = 30 * protocol.Second
 )
 
 // Planner plans one section. What it remembers only saves work, so a new owner
@@ -54,9 +51,8 @@ type notes struct {
 	touched bool
 	// replanned is when all its devices last got new plans, and waved when any did.
 	replanned, waved protocol.Instant
-	// left holds the wishes that the ledger had no room for, with the slots of their devices.
+	// left holds the wishes that the ledger had no room for.
 	left  []wish
-	slots []grid.Slot
 	waves int
 	// limit and overrides are as they were when it was last simulated.
 	limit     protocol.Watts
@@ -104,23 +100,22 @@ func (p *Planner) alarmed() bool {
 
 // noteOrders brings the next whole round forward if the orders have changed.
 func (p *Planner) noteOrders(now protocol.Instant, orders []Order) {
-	added, revised := false, false
 	for _, o := range orders {
-		i := slices.IndexFunc(p.orders, func(seen Order) bool { return seen.Event == o.Event })
-		switch {
+		var pause protocol.Millis
+		switch i := slices.IndexFunc(p.orders, func(seen Order) bool { return seen.Event == o.Event }); {
+		case i < 0 && o.Start+lead < now.Minute():
+			pause = listening
 		case i < 0:
-			added = true
-		case p.orders[i].Start != o.Start || p.orders[i].End != o.End || p.orders[i].Ask != o.Ask:
-			revised = true
+			pause = settling
+		case p.orders[i].Start == o.Start && p.orders[i].End == o.End && p.orders[i].Ask == o.Ask:
+			continue
+		}
+		// A round that was already brought forward is not put back.
+		if due := now.Add(pause); p.outlook != nil || p.nextRound == 0 || due < p.nextRound {
+			p.nextRound, p.outlook = due, nil
 		}
 	}
 	p.orders = append(p.orders[:0], orders...)
-	switch {
-	case revised:
-		p.nextRound, p.outlook = now, nil
-	case added:
-		p.nextRound, p.outlook = now.Add(settling), nil
-	}
 }
 
 // replanSection runs a whole round.
@@ -141,46 +136,11 @@ func (p *Planner) replanSection(now protocol.Instant, section Section) (proposal
 	for i, replace := range r.choose(rested) {
 		s := &r.sites[i]
 		if changed {
-			p.notes[s.position].left, p.notes[s.position].slots = nil, nil
+			p.notes[s.position].left = nil
 		}
 		proposals = p.propose(proposals, r, s, replace)
 	}
 	return proposals
-}
-
-// attend deals with one transformer that was touched between whole rounds.
-func (p *Planner) attend(proposals []Proposal, now protocol.Instant, section Section, position int) []Proposal {
-	section.Read(position, &p.view)
-	n := &p.notes[position]
-	overrides := countOverrides(&p.view, now.Minute()) - n.overrides
-	p.overrides += max(0, overrides)
-	upset := p.view.Limit != n.limit || overrides > 0
-	if !upset {
-		if proposal, sent := p.wave(now, position); sent {
-			n.touched = true // a newcomer may be waiting too
-			return append(proposals, proposal)
-		}
-		if !p.hasNewcomer(now.Minute(), position) {
-			return proposals
-		}
-	}
-	r := newRound(now, section, p.orders, p.outlook)
-	defer r.close()
-	r.local, r.guide = true, p.guide
-	if r.add(position); len(r.sites) == 0 {
-		return proposals
-	}
-	s := &r.sites[0]
-	if upset {
-		r.simulate(asPlanned, len(r.steps))
-		if s.overloaded() || s.Limit > n.limit {
-			r.simulate(afresh, len(r.steps))
-			return p.propose(proposals, r, s, true)
-		}
-	}
-	s.fixAllButStale()
-	r.simulate(afresh, len(r.steps))
-	return p.propose(proposals, r, s, false)
 }
 
 // propose books a site's ideal: for all its devices, or only for those whose plans are stale.
@@ -194,12 +154,13 @@ func (p *Planner) propose(proposals []Proposal, r *round, s *site, all bool) []P
 	}
 	proposal, left := r.book(s, wishes)
 	if all {
-		n.replanned, n.left, n.slots = r.now, nil, nil
+		n.replanned, n.left = r.now, nil
 	}
-	for _, w := range left {
-		if slot := s.Ledger.Accounts[w.account].Slot; !slices.Contains(n.slots, slot) {
-			n.left, n.slots, n.waves = append(n.left, w), append(n.slots, slot), 1
-		}
+	n.left = slices.DeleteFunc(n.left, func(old wish) bool {
+		return slices.ContainsFunc(wishes, func(w wish) bool { return w.slot == old.slot })
+	})
+	if n.left = append(n.left, left...); len(left) > 0 {
+		n.waves = 1
 	}
 	// Headroom that has fallen is committed even with no plan, so that operators see what is at risk.
 	if len(proposal.Booking.Grants) > 0 {
@@ -208,82 +169,4 @@ func (p *Planner) propose(proposals []Proposal, r *round, s *site, all bool) []P
 		return proposals
 	}
 	return append(proposals, proposal)
-}
-
-// wave tries again the wishes that were left over at the transformer in p.view, under its committed forecast.
-func (p *Planner) wave(now protocol.Instant, position int) (proposal Proposal, sent bool) {
-	n, l := &p.notes[position], p.view.Ledger
-	if len(n.left) == 0 {
-		return Proposal{}, false
-	}
-	var ready, waiting []wish
-	for i, w := range n.left {
-		switch w.account = l.Find(n.slots[i]); {
-		case w.account < 0 || n.waves >= maxWaves:
-		case l.Accounts[w.account].Pending() == 0 && p.view.device(w.account).reachable(&l.Accounts[w.account], now.Minute()):
-			ready = append(ready, w)
-		default:
-			waiting = append(waiting, w)
-		}
-	}
-	booking := ledger.Booking{Headroom: l.Headroom, Normal: make([]protocol.Watts, len(l.Accounts))}
-	for i := range l.Accounts {
-		booking.Normal[i] = l.Accounts[i].Normal
-	}
-	if len(ready) > 0 {
-		r := rounds.Get().(*round)
-		defer r.close()
-		booking.Grants, ready = fit(&r.draft, l, &booking, ready, now.Minute())
-	}
-	n.left, n.slots = append(ready, waiting...), n.slots[:0]
-	for _, w := range n.left {
-		n.slots = append(n.slots, l.Accounts[w.account].Slot)
-	}
-	if len(booking.Grants) == 0 {
-		return Proposal{}, false
-	}
-	n.waved, n.waves = now, n.waves+1
-	return Proposal{Transformer: position, Booking: booking}, true
-}
-
-// hasNewcomer reports whether the transformer in p.view has a device in reach whose plan is stale.
-func (p *Planner) hasNewcomer(now protocol.Minute, position int) bool {
-	served := servedBy(p.orders, position, now)
-	for home, d := range p.view.devices {
-		account := &p.view.Ledger.Accounts[d.Account]
-		if d.reachable(account, now) && served.outdates(expectedPlan(account, now), home.Enrolment, now+lead) {
-			return true
-		}
-	}
-	return false
-}
-
-func countOverrides(t *Transformer, now protocol.Minute) (count int) {
-	for _, d := range t.devices {
-		if d.overriding(now) {
-			count++
-		}
-	}
-	return count
-}
-
-// devices yields every device of the transformer's homes.
-func (t *Transformer) devices(yield func(*Home, *Device) bool) {
-	for i := range t.Homes {
-		for _, d := range [...]*Device{&t.Homes[i].Heating, &t.Homes[i].Battery} {
-			if d.Nameplate != nil && !yield(&t.Homes[i], d) {
-				return
-			}
-		}
-	}
-}
-
-// device returns the device with an account. One that has left the transformer is taken to be silent.
-func (t *Transformer) device(account int) *Device {
-	for _, d := range t.devices {
-		if d.Account == account {
-			return d
-		}
-	}
-	return &Device{Silent: true}
 }

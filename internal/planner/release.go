@@ -1,14 +1,14 @@
 package planner
 
-var (
+const (
 	// releaseDroop is the droop below which a home has caught up.
-	releaseDroop = tune("releaseDroop", 0.2)
+	releaseDroop = 0.2
 	// releaseClaim is the unmet claim above which nobody is released. A freed
 	// home heats to the top of its swing, which must not come before a colder one.
-	releaseClaim = tune("releaseClaim", 0.3)
+	releaseClaim = 0.3
 	// releaseHours is the least time over which a transformer's homes are released. It is
 	// about a thermostat's cycle, so that they leave in different phases and make no echo.
-	releaseHours = tune("releaseHours", 4)
+	releaseHours = 4
 )
 
 // lateRelease is how fast, in degrees an hour, releaseDroop eases once every debt should be

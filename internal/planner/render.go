@@ -3,6 +3,7 @@ package planner
 import (
 	"slices"
 
+	"northmere.example/rebound/internal/grid"
 	"northmere.example/rebound/internal/ledger"
 	"northmere.example/rebound/protocol"
 )
@@ -18,7 +19,9 @@ const (
 
 // wish is a plan that the planner would like a device to hold.
 type wish struct {
+	// account is its position in the ledger, which can change. Its slot cannot.
 	account int
+	slot    grid.Slot
 	plan    *protocol.Plan
 }
 
@@ -33,7 +36,7 @@ func (r *round) wishes(s *site, include func(*member) bool) []wish {
 			}
 			plan.FloorBelow = h.enrolment.FloorBelow
 			plan.Fallback.On, plan.Fallback.Period = fallbackCycle(h)
-			result = append(result, wish{h.account, plan})
+			result = append(result, wish{h.account, s.Ledger.Accounts[h.account].Slot, plan})
 		}
 	}
 	for i := range s.batteries {
@@ -41,7 +44,7 @@ func (r *round) wishes(s *site, include func(*member) bool) []wish {
 			plan := r.render(s, &b.member, watts(b.charging))
 			plan.Reserve = b.nameplate.Reserve
 			plan.Discharge = r.renderDischarge(s, b)
-			result = append(result, wish{b.account, plan})
+			result = append(result, wish{b.account, s.Ledger.Accounts[b.account].Slot, plan})
 		}
 	}
 	return result
@@ -109,11 +112,8 @@ func (r *round) renderDischarge(s *site, b *battery) protocol.Schedule {
 
 // book fits the wishes for a site into its ledger.
 func (r *round) book(s *site, wishes []wish) (proposal Proposal, left []wish) {
-	booking := ledger.Booking{Headroom: s.headroom, Normal: make([]protocol.Watts, len(s.Ledger.Accounts))}
+	booking := ledger.Booking{Headroom: s.headroom, Normal: committedNormal(s.Ledger)}
 	booking.Headroom.Other, booking.Headroom.Reserve = slices.Clone(s.headroom.Other), slices.Clone(s.headroom.Reserve)
-	for i := range s.Ledger.Accounts {
-		booking.Normal[i] = s.Ledger.Accounts[i].Normal
-	}
 	for i := range s.heaters {
 		booking.Normal[s.heaters[i].account] = protocol.Watts(s.heaters[i].allowance * 1000)
 	}
@@ -121,4 +121,12 @@ func (r *round) book(s *site, wishes []wish) (proposal Proposal, left []wish) {
 		booking.Grants, left = fit(&r.draft, s.Ledger, &booking, wishes, r.now.Minute())
 	}
 	return Proposal{Transformer: s.position, Booking: booking}, left
+}
+
+func committedNormal(l *ledger.Ledger) []protocol.Watts {
+	normal := make([]protocol.Watts, len(l.Accounts))
+	for i := range normal {
+		normal[i] = l.Accounts[i].Normal
+	}
+	return normal
 }

@@ -1,13 +1,12 @@
 package planner
 
-var (
+const (
 	// freeSigmas is the margin kept for free thermostats whose phase is unknown, in standard deviations.
 	// Turns that can wait leave as much again for all the free ones, whose timing may be misjudged.
-	freeSigmas = tune("freeSigmas", 1)
+	freeSigmas = 1
+	// echoHours is how long after its last plan a transformer's load is back to its usual mean.
+	echoHours = 5
 )
-
-// echoHours is how long after its last plan a transformer's load is back to its usual mean.
-const echoHours = 5
 
 // mode says what a simulation may decide.
 type mode bool

@@ -10,10 +10,6 @@ import (
 )
 
 const (
-	// maxPending bounds the plans that a device may have outstanding.
-	maxPending = 3
-	// namedFor is how long after its end an event is still named in plans that serve a later one.
-	namedFor protocol.Minute = 4 * 60
 	// recent is the age up to which a report is used as it stands.
 	recent = 2 * protocol.OneMinute
 	// unknownCharge is the share of its capacity that a battery is taken to hold if it has never said.
@@ -63,36 +59,6 @@ type outcome struct {
 	overload float32
 }
 
-// member is what the planner keeps of any device.
-type member struct {
-	account int
-	// index is its place among the site's homes, which staggers its times.
-	index int
-	// rank, from 0 to 2, is how late it is asked when not everyone is needed.
-	rank float32
-	// plan is the one that it is expected to follow, if any, and following is that plan by step.
-	plan      *protocol.Plan
-	following turns
-	// ideal is what the last simulation with new plans gave it.
-	ideal turns
-	// movable means that it can be given a new plan, and stale that its plan does not match the orders.
-	movable, stale bool
-	// excluded means that its home must be left out of the cut, and brought out if it is held.
-	overriding, excluded bool
-	silent               bool
-	// deciding means that its turn in the present step of a simulation is open.
-	deciding bool
-	// allowance is what the ledger sets aside wherever it may have no cap.
-	allowance float32
-	// unplanned means that it has acknowledged no plan, so the allowance applies everywhere.
-	unplanned bool
-	enrolment *grid.Home
-	nameplate *grid.Device
-}
-
-// turns is a plan in steps: those with a cap, and those of them in which the device may draw.
-type turns struct{ held, on stepSet }
-
 // load reads the transformer at a position into s. It reports false if there is no forecast for it.
 func (r *round) load(s *site, position int) bool {
 	r.section.Read(position, &s.Transformer)
@@ -110,58 +76,6 @@ func (r *round) load(s *site, position int) bool {
 	r.loadHomes(s)
 	r.setHeadroom(s)
 	return true
-}
-
-func (s *site) applyOrders(r *round) {
-	s.served, s.inScope, s.shed = servedBy(r.orders, s.position, r.now.Minute()), stepSet{}, stepSet{}
-	for i := range r.orders {
-		o := &r.orders[i]
-		if !o.covers(s.position) {
-			continue
-		}
-		for k := range r.steps {
-			if from := r.steps[k].from; o.Start <= from && from < o.End {
-				s.inScope.add(k)
-				if o.Shed {
-					s.shed.add(k)
-				}
-			}
-		}
-	}
-}
-
-// served is what one transformer's plans should say of the orders.
-type served struct {
-	events []protocol.EventID // in rising order
-	cutEnd protocol.Minute
-}
-
-// lot returns a device's draw, from 0 to 1, for the newest event. Steps of the golden
-// ratio spread both neighbours and successive events as evenly as can be.
-func (s served) lot(slot grid.Slot) float32 {
-	const goldenStep = 0x9E3779B9
-	n := uint32(slot)
-	if len(s.events) > 0 {
-		n += uint32(s.events[len(s.events)-1])
-	}
-	return float32(n*goldenStep>>16) / (1 << 16)
-}
-
-func servedBy(orders []Order, position int, now protocol.Minute) (s served) {
-	for i := range orders {
-		if o := &orders[i]; o.Start < o.End && o.covers(position) {
-			s.cutEnd = max(s.cutEnd, o.End)
-		}
-	}
-	for i := range orders {
-		// Plans stop naming an event long past, so that it can be closed.
-		if o := &orders[i]; o.Start < o.End && o.covers(position) && o.End > min(now, s.cutEnd)-namedFor {
-			s.events = append(s.events, o.Event)
-		}
-	}
-	slices.Sort(s.events)
-	s.events = s.events[max(0, len(s.events)-protocol.MaxEvents):]
-	return s
 }
 
 func (r *round) loadHomes(s *site) {
@@ -227,7 +141,7 @@ func (r *round) newHeater(s *site, index int, model *forecast.Heater) heater {
 		floor:    degrees(s.Homes[index].Enrolment.FloorBelow),
 		normal:   r.series(),
 	}
-	h.deepest = least(noticedDroop, most(h.floor-floorClearance, h.floor*0.7))
+	h.deepest = least(noticedDroop, h.floor-least(floorClearance, h.floor/4))
 	if h.strips > 0 {
 		h.deepest = least(h.deepest, stripsDroop)
 	}
@@ -282,109 +196,3 @@ func (r *round) newBattery(s *site, index int, model *forecast.Battery) battery 
 }
 
 func (r *round) fresh(d *Device) bool { return d.Heard != 0 && r.now.Sub(d.Heard) < recent }
-
-func (r *round) newMember(s *site, index int, d *Device) member {
-	account, now := &s.Ledger.Accounts[d.Account], r.now.Minute()
-	m := member{
-		account:    d.Account,
-		index:      index,
-		plan:       expectedPlan(account, now),
-		overriding: d.overriding(now),
-		silent:     d.Silent,
-		rank:       s.lot(account.Slot),
-		enrolment:  s.Homes[index].Enrolment,
-		nameplate:  d.Nameplate,
-	}
-	acknowledged := account.Acknowledged()
-	m.unplanned = acknowledged == nil || acknowledged.End() <= now
-	m.excluded = !enrolled(m.enrolment, r.origin(), max(s.cutEnd, r.origin()+1))
-	m.stale = s.outdates(m.plan, m.enrolment, r.origin())
-	m.movable = d.reachable(account, now) && (account.Pending() == 0 || m.stale)
-	if m.plan != nil {
-		m.following = r.turnsOf(m.plan.Caps, s.phase)
-	}
-	return m
-}
-
-// enrolled reports whether the resident lets the device be held between two minutes.
-func enrolled(home *grid.Home, from, until protocol.Minute) bool {
-	return !home.Medical && (home.OptOutUntil <= from || home.OptOutFrom >= until)
-}
-
-// outdates reports whether the orders have changed since a plan was made. The plan may be nil.
-func (s served) outdates(plan *protocol.Plan, home *grid.Home, origin protocol.Minute) bool {
-	if s.cutEnd <= origin || !enrolled(home, origin, s.cutEnd) {
-		return plan != nil && plan.CutEnd > origin
-	}
-	return plan == nil || plan.CutEnd != s.cutEnd || !slices.Contains(plan.Events, s.events[len(s.events)-1])
-}
-
-// expectedPlan returns the plan that a device will most likely follow, or nil if none is in force.
-func expectedPlan(account *ledger.Account, now protocol.Minute) *protocol.Plan {
-	plan := account.Newest()
-	if plan != nil && plan.AdoptBy+lead <= now {
-		plan = account.Acknowledged()
-	}
-	if plan == nil || plan.End() <= now {
-		return nil
-	}
-	return plan
-}
-
-func (d *Device) overriding(now protocol.Minute) bool {
-	return d.OverriddenUntil > now || d.Mode == protocol.ModeOverride
-}
-
-// reachable reports whether a new plan could be booked for the device, and would be followed.
-func (d *Device) reachable(account *ledger.Account, now protocol.Minute) bool {
-	return !d.Silent && !d.overriding(now) && d.Mode != protocol.ModeFallback &&
-		!account.Reserved && !account.Departed && account.Pending() < maxPending
-}
-
-// capIn returns the cap of the plan that it follows, for a device whose turns have the given size.
-func (m *member) capIn(k int, turn float32) float32 {
-	if m.following.on.has(k) {
-		return turn
-	}
-	return 0
-}
-
-// bookedIn returns what the ledger charges for the plan that it follows.
-func (m *member) bookedIn(k int, turn float32) float32 {
-	if m.unplanned || !m.following.held.has(k) {
-		return most(m.allowance, m.capIn(k, turn))
-	}
-	return m.capIn(k, turn)
-}
-
-// turnsOf samples caps once in each step.
-func (t *timeline) turnsOf(caps protocol.Schedule, phase protocol.Minute) turns {
-	var result turns
-	limit := protocol.Free
-	for k := range t.steps {
-		// Late in the step, to see a restart that was staggered.
-		at := (t.boundary(k, phase) + 2*t.boundary(k+1, phase)) / 3
-		for len(caps) > 0 && caps[0].From <= at {
-			limit, caps = caps[0].Watts, caps[1:]
-		}
-		if limit != protocol.Free {
-			result.held.add(k)
-		}
-		if limit > 0 {
-			result.on.add(k)
-		}
-	}
-	return result
-}
-
-func (o *Order) promisedAt(m protocol.Minute) protocol.Watts {
-	if earlier := o.Earlier.At(m); earlier != protocol.Free {
-		return earlier
-	}
-	return o.Promised
-}
-
-func (o *Order) covers(position int) bool {
-	_, found := slices.BinarySearch(o.Only, position)
-	return o.Only == nil || found
-}

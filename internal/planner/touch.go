@@ -1,0 +1,123 @@
+package planner
+
+import (
+	"slices"
+
+	"northmere.example/rebound/internal/ledger"
+	"northmere.example/rebound/protocol"
+)
+
+const (
+	// A replan reaches a device in at most maxWaves plans, at least waveInterval apart.
+	maxWaves     = 16
+	waveInterval = 30 * protocol.Second
+)
+
+// attend deals with one transformer that was touched between whole rounds.
+func (p *Planner) attend(proposals []Proposal, now protocol.Instant, section Section, position int) []Proposal {
+	section.Read(position, &p.view)
+	n := &p.notes[position]
+	overrides := countOverrides(&p.view, now.Minute()) - n.overrides
+	p.overrides += max(0, overrides)
+	upset := p.view.Limit != n.limit || overrides > 0
+	if !upset {
+		if proposal, sent := p.wave(now, position); sent {
+			n.touched = true // a newcomer may be waiting too
+			return append(proposals, proposal)
+		}
+		if !p.hasNewcomer(now.Minute(), position) {
+			return proposals
+		}
+	}
+	r := newRound(now, section, p.orders, p.outlook)
+	defer r.close()
+	r.local, r.guide = true, p.guide
+	if r.add(position); len(r.sites) == 0 {
+		return proposals
+	}
+	s := &r.sites[0]
+	if upset {
+		r.simulate(asPlanned, len(r.steps))
+		if s.overloaded() || s.Limit > n.limit {
+			r.simulate(afresh, len(r.steps))
+			return p.propose(proposals, r, s, true)
+		}
+	}
+	s.fixAllButStale()
+	r.simulate(afresh, len(r.steps))
+	return p.propose(proposals, r, s, false)
+}
+
+// wave tries again the wishes that were left over at the transformer in p.view, under its committed forecast.
+func (p *Planner) wave(now protocol.Instant, position int) (proposal Proposal, sent bool) {
+	n, l := &p.notes[position], p.view.Ledger
+	if len(n.left) == 0 || n.waves >= maxWaves {
+		n.left = nil
+		return Proposal{}, false
+	}
+	ready, waiting := p.sortLeft(now.Minute(), position)
+	if n.left = waiting; len(ready) == 0 {
+		return Proposal{}, false
+	}
+	r := rounds.Get().(*round)
+	defer r.close()
+	booking := ledger.Booking{Headroom: l.Headroom, Normal: committedNormal(l)}
+	booking.Grants, ready = fit(&r.draft, l, &booking, ready, now.Minute())
+	if n.left = append(n.left, ready...); len(booking.Grants) == 0 {
+		return Proposal{}, false
+	}
+	n.waved, n.waves = now, n.waves+1
+	return Proposal{Transformer: position, Booking: booking}, true
+}
+
+// sortLeft divides the leftover wishes into those whose devices can take a plan now, and those that
+// must wait. It drops any whose device has gone, or whose home has been excluded since.
+func (p *Planner) sortLeft(now protocol.Minute, position int) (ready, waiting []wish) {
+	left, served := p.notes[position].left, servedBy(p.orders, position, now)
+	for home, d := range p.view.devices {
+		account := &p.view.Ledger.Accounts[d.Account]
+		i := slices.IndexFunc(left, func(w wish) bool { return w.slot == account.Slot })
+		if i < 0 || served.outdates(left[i].plan, home.Enrolment, now+lead) {
+			continue
+		}
+		w := wish{account: d.Account, slot: account.Slot, plan: left[i].plan}
+		if account.Pending() == 0 && d.reachable(account, now) {
+			ready = append(ready, w)
+		} else {
+			waiting = append(waiting, w)
+		}
+	}
+	return ready, waiting
+}
+
+// hasNewcomer reports whether the transformer in p.view has a device in reach whose plan is stale.
+func (p *Planner) hasNewcomer(now protocol.Minute, position int) bool {
+	served := servedBy(p.orders, position, now)
+	for home, d := range p.view.devices {
+		account := &p.view.Ledger.Accounts[d.Account]
+		if d.reachable(account, now) && served.outdates(expectedPlan(account, now), home.Enrolment, now+lead) {
+			return true
+		}
+	}
+	return false
+}
+
+func countOverrides(t *Transformer, now protocol.Minute) (count int) {
+	for _, d := range t.devices {
+		if d.overriding(now) {
+			count++
+		}
+	}
+	return count
+}
+
+// devices yields every device of the transformer's homes.
+func (t *Transformer) devices(yield func(*Home, *Device) bool) {
+	for i := range t.Homes {
+		for _, d := range [...]*Device{&t.Homes[i].Heating, &t.Homes[i].Battery} {
+			if d.Nameplate != nil && !yield(&t.Homes[i], d) {
+				return
+			}
+		}
+	}
+}
