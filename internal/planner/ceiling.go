@@ -35,18 +35,26 @@ func (r *round) sumSites() (t totals) {
 	return t
 }
 
+// ceilingPct returns the ceiling in force in a minute: that of the order which ended last.
+func (r *round) ceilingPct(m protocol.Minute) int32 {
+	pct, end := int32(100), protocol.Minute(0)
+	for _, o := range r.orders {
+		if own := cmp.Or(o.CeilingPct, 100); o.Start < o.End && o.End <= m && (o.End > end || o.End == end && own > pct) {
+			pct, end = own, o.End
+		}
+	}
+	return pct
+}
+
 // recoveryCeiling returns the most that the section should draw in each step outside a cut.
 func (r *round) recoveryCeiling() []float32 {
-	var pct int32
-	for _, o := range r.orders {
-		pct = max(pct, cmp.Or(o.CeilingPct, 100))
-	}
 	ceiling := r.series()
 	for k, step := range r.steps {
 		from, until := r.steps[0].from, step.until
 		if step.cut != nil {
 			from, until = r.cuts[0].start-peakBefore, max(until, step.cut.end+peakAfter)
 		}
+		pct := r.ceilingPct(step.from)
 		peak := kW(r.forecast.Peak(from, until)) * float32(pct) / 100
 		if r.totals.homes < smallFeeder {
 			peak += coincidentTurns*r.totals.largestTurn + coincidentSigmas*r.totals.swing

@@ -16,6 +16,8 @@ const (
 	peakSigmas, normalSigmas = 1.3, 1
 	// sizingSigmas is taken off the room that a cut counts on, since the forecast may yet turn for the worse.
 	sizingSigmas = 0.3
+	// slackTurns is the number of slots that can move in one wave on a full transformer.
+	slackTurns = 2
 	// overrideHours is how long an overriding home goes on drawing more than its turns.
 	overrideHours = 4
 	// Of the homes that have overridden, the shares in which strips are still on, and a battery still refilling.
@@ -112,6 +114,23 @@ func (r *round) setHeadroom(s *site) {
 		r.margins = append(r.margins, kW(s.Limit-other)-reserve-available)
 	}
 	r.setRoom(s, &e)
+	r.keepSlack(s)
+}
+
+// keepSlack leaves room for slots to move out of a cut. A move is charged in every
+// minute that it crosses, so in a ledger full of turns none could ever be made.
+func (r *round) keepSlack(s *site) {
+	from := s.cutEnd
+	for m := range s.members {
+		if m.movable && m.slotInCut(s, r.origin()) {
+			from = min(from, m.plan.Restart)
+		}
+	}
+	for k := range r.steps {
+		if step := &r.steps[k]; from < s.cutEnd && from < step.until+phases && step.from <= s.cutEnd {
+			s.grantable[k] -= slackTurns * s.meanTurn
+		}
+	}
 }
 
 // setRoom turns a site's headroom, and the margins just worked out with it, into room by step.

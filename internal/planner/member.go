@@ -54,12 +54,17 @@ func (r *round) newMember(s *site, index int, d *Device) member {
 	acknowledged := account.Acknowledged()
 	m.unplanned = acknowledged == nil || acknowledged.End() <= now
 	m.excluded = !enrolled(m.enrolment, r.origin(), max(s.cutEnd, r.origin()+1))
-	m.stale = s.outdates(m.plan, m.enrolment, r.origin())
+	m.stale = s.outdates(m.plan, m.enrolment, r.origin()) || m.slotInCut(s, r.origin())
 	m.movable = d.reachable(account, now) && (account.Pending() == 0 || m.stale)
 	if m.plan != nil {
 		m.following = r.turnsOf(m.plan.Caps, s.phase)
 	}
 	return m
+}
+
+// slotInCut reports whether its plan names a restart slot that an extension or a new event has left inside the cut.
+func (m *member) slotInCut(s *site, origin protocol.Minute) bool {
+	return m.plan != nil && !m.excluded && !m.overriding && s.cutEnd > origin && m.plan.Restart < s.cutEnd
 }
 
 // expectedPlan returns the plan that a device will most likely follow, or nil if none is in force.

@@ -102,7 +102,7 @@ func (r *round) shortenFirstPlans(s *site, c *cut, debt capacity) {
 	}
 }
 
-// shares divides a promise among the transformers in scope, by what each gives over the order's length.
+// shares divides a promise among the transformers in scope, by what the held devices of each give up.
 func (r *round) shares(order *Order, firm protocol.Watts) []Share {
 	var shares []Share
 	var given []float32
@@ -113,18 +113,12 @@ func (r *round) shares(order *Order, firm protocol.Watts) []Share {
 		if !order.covers(s.position) {
 			continue
 		}
-		var energy float32
-		for k, step := range r.steps {
-			if order.Start <= step.from && step.from < order.End && s.takesPart(k) {
-				energy += (s.baseline[k] - s.ideal.load[k]) * step.hours
-			}
-		}
 		share := Share{Transformer: s.position, Asked: protocol.Watts(len(s.Homes)), Bound: s.bound}
 		if r.feederBound && s.bound != BoundHeadroom && s.bound != BoundDevices {
 			share.Bound = BoundFeeder
 		}
-		shares, given = append(shares, share), append(given, most(0, energy))
-		homes, total = homes+len(s.Homes), total+most(0, energy)
+		shares, given = append(shares, share), append(given, most(0, s.ideal.given))
+		homes, total = homes+len(s.Homes), total+most(0, s.ideal.given)
 	}
 	for i := range shares {
 		share := &shares[i]
@@ -136,16 +130,6 @@ func (r *round) shares(order *Order, firm protocol.Watts) []Share {
 		}
 	}
 	return shares
-}
-
-// takesPart reports whether the ideal holds any of a site's devices in step k.
-func (s *site) takesPart(k int) bool {
-	for i := range s.heaters {
-		if s.heaters[i].ideal.held.has(k) {
-			return true
-		}
-	}
-	return slices.ContainsFunc(s.batteries, func(b battery) bool { return b.ideal.held.has(k) })
 }
 
 func (r *round) schedule(series []float32) protocol.Schedule {

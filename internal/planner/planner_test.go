@@ -1,6 +1,7 @@
 package planner
 
 import (
+	"fmt"
 	"reflect"
 	"slices"
 	"testing"
@@ -140,7 +141,12 @@ func TestReturningDeviceJoinsWithinAMinute(t *testing.T) {
 }
 
 func TestExtensionMovesEverySlotInWaves(t *testing.T) {
-	s := newStreet(t, 10, tight, 0)
+	for limit := tight - 2000; limit <= tight+4000; limit += 2000 {
+		t.Run(fmt.Sprint(limit), func(t *testing.T) { testExtension(t, newStreet(t, 10, limit, 0)) })
+	}
+}
+
+func testExtension(t *testing.T, s *street) {
 	s.call(s.order(10, 120, 500))
 	s.runUntil(evening + 100)
 	order := &s.orders[0]

@@ -169,6 +169,9 @@ func (r *round) hold(s *site, h *heater, k int, turn bool) float32 {
 	step := &r.steps[k]
 	draw := h.runHeld(turn, h.normal[k], step.hours)
 	s.result.load[k] += (1 - h.overridden) * draw
+	if step.cutting {
+		s.result.given += (1 - h.overridden) * (h.normal[k] - draw) * step.hours
+	}
 	s.result.harm += most(0, h.droop-step.tolerated(h)) * step.hours
 	return draw
 }
@@ -234,7 +237,9 @@ func (r *round) closeStep(s *site, k int, deciding bool) {
 				b.ideal.held.add(k)
 			}
 		}
-		s.result.load[k] += b.run(k, r.overrideRate(s, k), step.hours)
+		draw := b.run(k, r.overrideRate(s, k), step.hours)
+		s.result.load[k] += draw
+		s.result.given += most(0, -draw) * step.hours
 	}
 }
 

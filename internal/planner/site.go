@@ -57,6 +57,8 @@ type outcome struct {
 	harm float32
 	// overload is the kWh of turns that no longer fit, counting the near future most.
 	overload float32
+	// given is the kWh that its held devices give up in cuts.
+	given float32
 }
 
 // load reads the transformer at a position into s. It reports false if there is no forecast for it.
