@@ -33,6 +33,7 @@ type server struct {
 	*cluster
 	index     int
 	name, dir string
+	address   string
 	process   *exec.Cmd
 	exited    chan struct{}
 	paused    bool
@@ -51,8 +52,9 @@ func found(ctx context.Context, r *run) (*cluster, error) {
 	first := freePorts(serverCount * portsPerServer)
 	for i := range serverCount {
 		name, port := string(rune('a'+i)), first+i*portsPerServer
-		c.servers = append(c.servers, &server{cluster: c, index: i, name: name, dir: filepath.Join(dir, name)})
-		args = append(args, "--server", fmt.Sprintf("%s=127.0.0.1:%d", name, port))
+		address := fmt.Sprintf("127.0.0.1:%d", port)
+		c.servers = append(c.servers, &server{cluster: c, index: i, name: name, dir: filepath.Join(dir, name), address: address})
+		args = append(args, "--server", name+"="+address)
 		gateways = append(gateways, fmt.Sprintf("127.0.0.1:%d", port+mqttPort))
 	}
 	if err := execute(ctx, c.binary, args...); err != nil {

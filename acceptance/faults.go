@@ -33,6 +33,9 @@ type fault func(b blow) (undo func() error, err error)
 
 const powerCycle = "power-cycle"
 
+// alone reports whether a fault is dealt with no other, because it involves all the servers.
+func alone(kind string) bool { return kind == powerCycle || kind == "forced-gate" || kind == "remove" }
+
 var faults = map[string]fault{
 	"kill":      func(b blow) (func() error, error) { b.end(syscall.SIGKILL); return b.start, nil },
 	"terminate": func(b blow) (func() error, error) { b.end(syscall.SIGTERM); return b.start, nil },
@@ -49,6 +52,10 @@ var faults = map[string]fault{
 	"old-disk":     blow.oldDisk,
 	"damaged-disk": blow.damageDisk,
 	"move-shards":  blow.moveShards,
+	"drain":        blow.drain,
+	"backup":       blow.backUp,
+	"remove":       blow.remove,
+	"forced-gate":  blow.forceGate,
 	powerCycle:     blow.cutPower,
 }
 
@@ -66,7 +73,7 @@ func (c *cluster) torment(ctx context.Context, until time.Time) {
 			random.Shuffle(len(deck), func(i, j int) { deck[i], deck[j] = deck[j], deck[i] })
 		}
 		hand := deck[:min(2, len(deck))]
-		if slices.Contains(hand, powerCycle) {
+		if slices.ContainsFunc(hand, alone) {
 			hand = hand[:1]
 		}
 		deck = deck[len(hand):]
@@ -99,7 +106,12 @@ func (c *cluster) round(ctx context.Context, random *rand.Rand, hand []string) e
 	}
 	sleep(ctx, between(random, 2*time.Second, 15*time.Second))
 	if hand[0] != powerCycle {
-		c.requireService(ctx, c.servers[order[len(order)-1]], hand)
+		// A fault that is dealt alone leaves its victim's neighbour running.
+		sound := (order[0] + 1) % serverCount
+		if !alone(hand[0]) {
+			sound = order[len(hand)]
+		}
+		c.requireService(ctx, c.servers[sound], hand)
 	}
 	for _, undo := range slices.Backward(undos) {
 		if err := undo(); err != nil {
@@ -207,14 +219,7 @@ func (b blow) cutPower() (func() error, error) {
 	for _, s := range b.servers {
 		s.signal(syscall.SIGKILL)
 	}
-	return func() error {
-		var errs []error
-		for _, s := range b.servers {
-			<-s.exited
-			errs = append(errs, s.start())
-		}
-		return errors.Join(errs...)
-	}, nil
+	return func() error { return restart(b.servers) }, nil
 }
 
 // keepOldStore takes a snapshot of the server's disk, unless it has one.

@@ -1,9 +1,11 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"log"
+	"slices"
 	"time"
 
 	"northmere.example/rebound/acceptance/audit"
@@ -39,7 +41,7 @@ func (r *run) enrol(ctx context.Context) error {
 	for _, t := range r.history.Transformers {
 		transformers.row("%s,%s,%s,%szone,%.0f", t.ID, t.Feeder, t.Region, r.prefix, t.Limit.KW()/powerFactor)
 		for _, home := range t.Homes {
-			homes.row("%s,%s,%s", home.ID, t.ID, map[bool]string{true: "yes", false: "no"}[home.Medical])
+			homes.row("%s,%s,%s", home.ID, cmp.Or(home.MappedTo, t.ID), map[bool]string{true: "yes", false: "no"}[home.Medical])
 			devices.row("%s,%s,heat_pump,%g,,", home.Devices[0].ID, home.ID, heatPump.Rated.KW())
 			for _, second := range home.Devices[1:] {
 				devices.row("%s,%s,battery,%g,%d,%d", second.ID, home.ID, battery.Rated.KW(), batteryWh/1000, reserveWh/1000)
@@ -80,6 +82,15 @@ func (r *run) layOut() {
 		}
 		r.history.Transformers = append(r.history.Transformers, t)
 	}
+	// Each busy transformer's first home is enrolled on another one, for operators to correct.
+	busy := r.busy()
+	for i, t := range busy {
+		t.Homes[homeToMove].MappedTo = busy[(i+pick(random, []int{1, transformersPerFeeder}))%len(busy)].ID
+	}
+}
+
+func (r *run) busy() []*audit.Transformer {
+	return slices.DeleteFunc(slices.Clone(r.history.Transformers), func(t *audit.Transformer) bool { return t.Region != r.prefix+busyRegion })
 }
 
 func (r *run) importHistory(ctx context.Context) error {

@@ -27,7 +27,8 @@ type operator struct {
 	servers  []*client.Client
 	random   *rand.Rand
 	busy     []*audit.Transformer
-	toDerate []*audit.Transformer // no other operator derates these
+	chores   []func(context.Context) // each is done once, and by no other operator
+	freezes  bool
 	requests int
 }
 
@@ -46,36 +47,37 @@ func (r *run) hireOperators(ctx context.Context) ([]*operator, error) {
 		if o.servers, err = r.clientsFor(token.Token); err != nil {
 			return nil, err
 		}
-		for j, t := range r.history.Transformers {
-			if t.Region == r.prefix+busyRegion {
-				o.busy = append(o.busy, t)
-				if j%operatorCount == i {
-					o.toDerate = append(o.toDerate, t)
-				}
-			}
+		o.busy, o.freezes = r.busy(), i == 0
+		for j := i; j < len(o.busy); j += operatorCount {
+			o.takeOn(o.busy[j])
 		}
-		o.random.Shuffle(len(o.toDerate), func(a, b int) { o.toDerate[a], o.toDerate[b] = o.toDerate[b], o.toDerate[a] })
+		o.random.Shuffle(len(o.chores), func(a, b int) { o.chores[a], o.chores[b] = o.chores[b], o.chores[a] })
 		operators = append(operators, o)
 	}
 	return operators, nil
 }
 
 func (o *operator) work(ctx context.Context, until time.Time) {
-	for time.Now().Before(until) && sleep(ctx, between(o.random, 500*time.Millisecond, 5*time.Second)) {
+	for time.Now().Before(until) && sleep(ctx, between(o.random, 200*time.Millisecond, 4*time.Second)) {
 		event := o.someEvent()
 		switch luck := o.random.Float64(); {
-		case luck < 0.3 || event == 0:
+		case luck < 0.25 || event == 0:
 			o.callBusy(ctx)
-		case luck < 0.55:
+		case luck < 0.45:
 			o.change(ctx, event, schema.VerbExtend, 5+o.random.IntN(25))
-		case luck < 0.7:
+		case luck < 0.55:
 			o.change(ctx, event, schema.VerbShorten, -1-o.random.IntN(15))
-		case luck < 0.82:
+		case luck < 0.65:
 			o.change(ctx, event, schema.VerbCancel, 0)
-		case luck < 0.87:
+		case luck < 0.7:
 			o.shed(ctx)
-		case luck < 0.92 && len(o.toDerate) > 0:
-			o.derate(ctx)
+		case luck < 0.9 && len(o.chores) > 0:
+			o.chores[0](ctx)
+			o.chores = o.chores[1:]
+		case luck < 0.94 && o.freezes:
+			o.freeze(ctx, schema.VerbFreeze)
+			sleep(ctx, 7*time.Second)
+			o.freeze(ctx, schema.VerbUnfreeze)
 		default:
 			o.release(ctx)
 		}
@@ -136,22 +138,6 @@ func (o *operator) shed(ctx context.Context) {
 	x.Transformer = pick(o.random, o.busy).ID
 	o.send(ctx, x, func(server *client.Client) (schema.Event, error) {
 		return server.Shed(ctx, x.Transformer, schema.Shed{RequestID: x.RequestID, DurationMin: 20})
-	})
-}
-
-func (o *operator) derate(ctx context.Context) {
-	x := o.begin(schema.VerbDerate)
-	x.Transformer, x.Pct, o.toDerate = o.toDerate[0].ID, 90, o.toDerate[1:]
-	o.send(ctx, x, func(server *client.Client) (schema.Event, error) {
-		return schema.Event{}, server.Derate(ctx, x.Transformer, schema.Derate{RequestID: x.RequestID, PctOfBefore: x.Pct})
-	})
-}
-
-func (o *operator) release(ctx context.Context) {
-	x := o.begin(schema.VerbRelease)
-	x.Home = pick(o.random, pick(o.random, o.busy).Homes).ID
-	o.send(ctx, x, func(server *client.Client) (schema.Event, error) {
-		return schema.Event{}, server.ReleaseHome(ctx, x.Home, schema.Release{RequestID: x.RequestID})
 	})
 }
 

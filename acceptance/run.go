@@ -96,6 +96,8 @@ func (r *run) play(ctx context.Context, local *cluster) error {
 	if err := r.awaitWhole(ctx); err != nil {
 		return fmt.Errorf("no progress after the faults: %w", err)
 	}
+	// A freeze that got no answer may have taken effect after the request to end it.
+	operators[0].freeze(ctx, schema.VerbUnfreeze)
 	r.calm.Store(true)
 	sleep(ctx, 20*time.Second) // the longest that a device waits to reconnect
 	r.history.Calm = r.clock.now()

@@ -62,7 +62,7 @@ func newSample() sample {
 		{Kind: schema.EntryNote, At: at(20), Device: "second", Note: &note},
 	}}
 	called := schema.Event{
-		ID: 1, CalledBy: "ana", Decision: schema.Admitted, AdmittedKW: 4, Revision: 1, End: at(60),
+		ID: 1, CalledBy: "ana", Decision: schema.Admitted, Homes: 1, AdmittedKW: 4, Revision: 1, End: at(60),
 		Call: schema.Call{RequestID: "call", Scope: schema.Scope{"f"}, Start: at(10), DurationMin: 50, AskKWPerHome: 4},
 	}
 	extended := called
@@ -71,7 +71,7 @@ func newSample() sample {
 	h := &History{
 		Speed: 1, Calm: at(60), Ended: at(140), Steady: 1, Last: 1, Transformers: []*Transformer{transformer}, Events: []schema.Event{extended},
 		Exchanges: []*Exchange{
-			{Operator: "ana", Verb: schema.VerbCall, RequestID: "call", Call: called.Call, Attempts: []Attempt{{Code: schema.Unavailable}, {Heard: at(0), Event: called}}},
+			{Operator: "ana", Verb: schema.VerbCall, RequestID: "call", Call: called.Call, Attempts: []Attempt{{Sent: at(0), Code: schema.Unavailable}, {Heard: at(0), Event: called}}},
 			{Operator: "ana", Verb: schema.VerbExtend, RequestID: "extend", Event: 1, ByMin: 10, Attempts: []Attempt{{Heard: at(1), Event: extended}}},
 			{Operator: "ana", Verb: schema.VerbDerate, RequestID: "derate", Transformer: "t", Pct: 90, Attempts: []Attempt{{}}},
 		},
@@ -89,6 +89,11 @@ func newSample() sample {
 
 func (s sample) drop(entry int) {
 	s.transformer.Record = slices.Delete(s.transformer.Record, entry, entry+1)
+}
+
+// add appends an acknowledged request that has no id.
+func (s sample) add(verb schema.Verb, minutes int) {
+	s.Exchanges = append(s.Exchanges, &Exchange{Verb: verb, Home: "home", Transformer: "t", Attempts: []Attempt{{Sent: at(minutes), Heard: at(minutes)}}})
 }
 
 func TestSoundHistoryPasses(t *testing.T) {
@@ -155,6 +160,10 @@ func TestDoctoredHistoriesFail(t *testing.T) {
 		{"a rewritten record", Record, "do not begin", func(s sample) { s.Excerpts[0].Record[2].At = at(5) }},
 
 		{"a medical home planned", Residents, "medical", func(s sample) { s.transformer.Homes[0].Medical = true }},
+		{"a home planned after opting out", Residents, "called after its opt_out", func(s sample) { s.add(schema.VerbOptOut, -1) }},
+		{"a lost opt-out", Durability, "no longer opted out", func(s sample) { s.add(schema.VerbOptOut, 5) }},
+		{"a lost move", Durability, "was moved to", func(s sample) { s.add(schema.VerbMove, 5) }},
+		{"a plan in a freeze", Admission, "in the freeze", func(s sample) { s.add(schema.VerbFreeze, 1); s.add(schema.VerbUnfreeze, 3) }},
 		{"a cold home", Residents, "below its setpoint", func(s sample) { s.transformer.Homes[0].DeepestC = 2.7 }},
 
 		{"two plans with one version", Fencing, "two different plans", func(s sample) { s.first.Sent = append(s.first.Sent, turn(2, 140)) }},

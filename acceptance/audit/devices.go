@@ -3,18 +3,13 @@ package audit
 import (
 	"reflect"
 	"slices"
-	"time"
 
 	"northmere.example/rebound/protocol"
 	"northmere.example/rebound/schema"
 )
 
-const (
-	// floorC is the default comfort floor, and the 0.1 °C that a house may cool past it.
-	floorC = 2.5 + 0.1
-	// clockAgreement is how far, in real time, a server may be from its peers and still tell the time.
-	clockAgreement = 2 * time.Second
-)
+// floorC is the default comfort floor, and the 0.1 °C that a house may cool past it.
+const floorC = 2.5 + 0.1
 
 // plan returns the plan of that version that was sent to the device, or an empty one.
 func (d *Device) plan(version protocol.Version) protocol.Plan {
@@ -26,18 +21,15 @@ func (d *Device) plan(version protocol.Version) protocol.Plan {
 	return protocol.Plan{}
 }
 
-func (v *Verdict) checkDevices(h *History, t *Transformer, events map[protocol.EventID]schema.Event) {
-	records := map[string][]schema.Entry{}
-	for _, entry := range t.Record {
-		records[entry.Device] = append(records[entry.Device], entry)
-	}
-	tolerance := time.Duration(float64(clockAgreement) * h.Speed)
+func (v *Verdict) checkDevices(h *History, t *Transformer, records map[string][]schema.Entry, events map[protocol.EventID]schema.Event) {
+	tolerance := h.clockTolerance()
 	for _, home := range t.Homes {
+		places := slices.DeleteFunc(slices.Clone(h.Transformers), func(other *Transformer) bool { return other != t && other.ID != home.MappedTo })
 		v.expect(home.DeepestC <= floorC, Residents, "%s fell %.2f °C below its setpoint", home.ID, home.DeepestC)
 		for _, device := range home.Devices {
 			v.expect(!home.Medical || len(device.Sent) == 0, Residents, "%s is in a medical home and was sent a plan", device.ID)
 			for _, plan := range device.Sent {
-				v.checkPlan(t, device, plan, events)
+				v.checkPlan(places, device, plan, events)
 			}
 			for _, c := range device.Clocks {
 				v.expect(c.Told.After(c.Asked.Add(-tolerance)) && c.Told.Before(c.Heard.Add(tolerance)), Fencing,
@@ -51,13 +43,14 @@ func (v *Verdict) checkDevices(h *History, t *Transformer, events map[protocol.E
 	}
 }
 
-func (v *Verdict) checkPlan(t *Transformer, d *Device, plan protocol.Plan, events map[protocol.EventID]schema.Event) {
+func (v *Verdict) checkPlan(places []*Transformer, d *Device, plan protocol.Plan, events map[protocol.EventID]schema.Event) {
 	v.expect(reflect.DeepEqual(plan, d.plan(plan.Version)), Fencing, "%s was sent two different plans with version %d", d.ID, plan.Version)
 	for _, id := range plan.Events {
 		event := events[id]
 		v.expect(event.Decision == schema.Admitted || event.Decision == schema.ScaledDown, Admission,
 			"%s was sent plan %d for event %d, whose decision is %q", d.ID, plan.Version, id, event.Decision)
-		v.expect(t.inScope(event), Admission, "%s was sent plan %d for event %d, outside its scope", d.ID, plan.Version, id)
+		inScope := slices.ContainsFunc(places, func(t *Transformer) bool { return t.inScope(event) })
+		v.expect(inScope, Admission, "%s was sent plan %d for event %d, outside its scope", d.ID, plan.Version, id)
 	}
 }
 

@@ -27,8 +27,12 @@ func (v *Verdict) checkExchanges(h *History, events map[protocol.EventID]schema.
 			v.checkChange(x, events[x.Event])
 		case schema.VerbDerate:
 			v.checkDerate(h, x)
+		case schema.VerbMove, schema.VerbOptOut, schema.VerbUnenrol:
+			v.checkEnrolment(h, x, events)
 		}
-		v.checkAction(h, x)
+		if x.RequestID != "" {
+			v.checkAction(h, x)
+		}
 		v.checkReads(h, x)
 	}
 	for _, event := range h.Events {
@@ -36,7 +40,7 @@ func (v *Verdict) checkExchanges(h *History, events map[protocol.EventID]schema.
 		for _, change := range event.Changes {
 			v.expect(requests[change.RequestID], Durability, "nobody asked for change %s of event %d", change.RequestID, event.ID)
 		}
-		v.checkEvent(h, event)
+		v.checkEvent(event)
 	}
 }
 
@@ -129,7 +133,7 @@ func (v *Verdict) checkReads(h *History, x *Exchange) {
 	}
 }
 
-func (v *Verdict) checkEvent(h *History, event schema.Event) {
+func (v *Verdict) checkEvent(event schema.Event) {
 	v.expect(event.Decision != schema.Pending, Progress, "event %d was never decided", event.ID)
 	v.expect(event.Revision == 1+len(event.Changes), Durability, "event %d has revision %d and %d changes", event.ID, event.Revision, len(event.Changes))
 	end := event.Call.Start.Add(time.Duration(event.Call.DurationMin) * time.Minute)
@@ -144,7 +148,7 @@ func (v *Verdict) checkEvent(h *History, event schema.Event) {
 	if event.Shed != "" {
 		return
 	}
-	homes := float64(len(h.homesIn(event)))
+	homes := float64(event.Homes)
 	asked, least := event.Call.AskKWPerHome*homes, event.Call.MinKWPerHome*homes
 	var fits bool
 	switch event.Decision {

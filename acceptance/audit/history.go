@@ -5,6 +5,7 @@ package audit
 
 import (
 	"fmt"
+	"slices"
 	"time"
 
 	"northmere.example/rebound/protocol"
@@ -55,7 +56,10 @@ type Transformer struct {
 type Home struct {
 	ID      string
 	Medical bool
-	Devices []*Device
+	// MappedTo is the transformer that it was enrolled on, if that was the wrong one.
+	MappedTo string
+	Devices  []*Device
+	Final    schema.Home // the cluster's final account, if an operator changed its enrolment
 
 	DrawnWh map[protocol.Minute]float64
 	TwinWh  map[protocol.Minute]float64 // by the same house with no events
@@ -109,9 +113,9 @@ type Exchange struct {
 	Call        schema.Call      // for a call
 	Event       protocol.EventID // for a change
 	ByMin       int
-	Transformer string // for a shed or a derate
+	Transformer string // for a shed, a derate or a move
 	Pct         float64
-	Home        string // for a release
+	Home        string // for a release or a change of enrolment
 
 	Attempts []Attempt
 }
@@ -216,11 +220,35 @@ func Judge(h *History) *Verdict {
 	v.checkExchanges(h, events)
 	v.checkViews(h)
 	v.checkReports(h, events)
+	v.checkFreezes(h)
+	records := h.recordsByDevice()
+	planned := h.drawsUnderPlans(records)
 	for _, transformer := range h.Transformers {
-		v.checkLedger(transformer)
-		v.checkDevices(h, transformer, events)
+		v.checkLedger(transformer, records, planned[transformer.ID])
+		v.checkDevices(h, transformer, records, events)
 	}
 	return v
+}
+
+// recordsByDevice gathers each device's entries. Those of a home that moved come from two transformers, the wrong one first.
+func (h *History) recordsByDevice() map[string][]schema.Entry {
+	records := map[string][]schema.Entry{}
+	for _, own := range []bool{false, true} {
+		for _, t := range h.Transformers {
+			for _, entry := range t.Record {
+				if entry.Device != "" && own == slices.ContainsFunc(t.Homes, func(home *Home) bool { return home.ID == entry.Home }) {
+					entry.Transformer = t.ID
+					records[entry.Device] = append(records[entry.Device], entry)
+				}
+			}
+		}
+	}
+	return records
+}
+
+// clockTolerance is how far a server's clock may be from its peers': 2 seconds of real time.
+func (h *History) clockTolerance() time.Duration {
+	return time.Duration(2 * float64(time.Second) * h.Speed)
 }
 
 // expect counts one check, and adds a finding if it failed.

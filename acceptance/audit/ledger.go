@@ -1,8 +1,10 @@
 package audit
 
 import (
+	"cmp"
 	"math"
 	"slices"
+	"time"
 
 	"northmere.example/rebound/protocol"
 	"northmere.example/rebound/schema"
@@ -16,10 +18,11 @@ type ledger struct {
 	held     map[string]protocol.Version
 }
 
-func (v *Verdict) checkLedger(t *Transformer) {
+func (v *Verdict) checkLedger(t *Transformer, records map[string][]schema.Entry, planned map[protocol.Minute]protocol.Watts) {
 	l := ledger{map[protocol.Minute]protocol.Watts{}, map[string][]*protocol.Plan{}, map[string]protocol.Version{}}
 	for i, entry := range t.Record {
 		l.apply(entry)
+		l.dropMoved(t, records, entry.At)
 		if entry.Kind == schema.EntryHeadroom {
 			peak := peakOf(entry.Headroom)
 			v.expect(peak <= t.Limit, Headroom, "%s: entry %d commits %d W of headroom, over the limit of %d W", t.ID, i, peak, t.Limit)
@@ -39,7 +42,27 @@ func (v *Verdict) checkLedger(t *Transformer) {
 			}
 		}
 	}
-	v.checkTrueLoad(t, l.headroom)
+	for m, watts := range planned {
+		v.expect(watts <= l.headroom[m], Headroom, "%s: at %s devices drew %d W under plans, against %d W of headroom",
+			t.ID, clockFace(m), watts, l.headroom[m])
+		v.expect(watts+t.Other <= t.Limit, Headroom, "%s: at %s planned restarts of %d W and other load of %d W passed the limit of %d W",
+			t.ID, clockFace(m), watts, t.Other, t.Limit)
+	}
+}
+
+// dropMoved applies the answers that a device has given since its home moved away, which are in another transformer's record.
+func (l *ledger) dropMoved(t *Transformer, records map[string][]schema.Entry, now time.Time) {
+	for device := range l.mayHold {
+		record := records[device]
+		if record[len(record)-1].Transformer == t.ID {
+			continue
+		}
+		for _, entry := range record {
+			if entry.Transformer != t.ID && entry.Version != 0 && !entry.At.After(now) {
+				l.apply(entry)
+			}
+		}
+	}
 }
 
 func (l *ledger) apply(entry schema.Entry) {
@@ -128,28 +151,40 @@ func peakOf(schedule protocol.Schedule) protocol.Watts {
 	return peak
 }
 
-// checkTrueLoad needs no account from the cluster but its headroom: what devices
-// really drew under plans must fit that, and must fit the transformer.
-func (v *Verdict) checkTrueLoad(t *Transformer, headroom map[protocol.Minute]protocol.Watts) {
-	planned := map[protocol.Minute]protocol.Watts{}
-	for _, home := range t.Homes {
-		for _, device := range home.Devices {
-			highest := map[protocol.Minute]protocol.Watts{}
-			for _, draw := range device.Draws {
-				m := minuteOf(draw.At)
-				if draw.Mode == protocol.ModePlan && valueAt(device.plan(draw.Following).Caps, m) != protocol.Free {
-					highest[m] = max(highest[m], draw.Watts)
+// drawsUnderPlans sums what devices really drew under plans, by the transformer that booked the plan and by minute.
+func (h *History) drawsUnderPlans(records map[string][]schema.Entry) map[string]map[protocol.Minute]protocol.Watts {
+	type place struct {
+		transformer string
+		minute      protocol.Minute
+	}
+	sums := map[string]map[protocol.Minute]protocol.Watts{}
+	for _, t := range h.Transformers {
+		sums[t.ID] = map[protocol.Minute]protocol.Watts{}
+	}
+	for _, t := range h.Transformers {
+		for _, home := range t.Homes {
+			for _, device := range home.Devices {
+				highest := map[place]protocol.Watts{}
+				for _, draw := range device.Draws {
+					at := place{cmp.Or(bookedOn(records[device.ID], draw.Following), t.ID), minuteOf(draw.At)}
+					if draw.Mode == protocol.ModePlan && valueAt(device.plan(draw.Following).Caps, at.minute) != protocol.Free {
+						highest[at] = max(highest[at], draw.Watts)
+					}
 				}
-			}
-			for m, watts := range highest {
-				planned[m] += watts
+				for at, watts := range highest {
+					sums[at.transformer][at.minute] += watts
+				}
 			}
 		}
 	}
-	for m, watts := range planned {
-		v.expect(watts <= headroom[m], Headroom, "%s: at %s devices drew %d W under plans, against %d W of headroom",
-			t.ID, clockFace(m), watts, headroom[m])
-		v.expect(watts+t.Other <= t.Limit, Headroom, "%s: at %s planned restarts of %d W and other load of %d W passed the limit of %d W",
-			t.ID, clockFace(m), watts, t.Other, t.Limit)
+	return sums
+}
+
+func bookedOn(record []schema.Entry, version protocol.Version) string {
+	for _, entry := range record {
+		if entry.Kind == schema.EntryPlan && entry.Plan.Version == version {
+			return entry.Transformer
+		}
 	}
+	return ""
 }

@@ -1,0 +1,73 @@
+package audit
+
+import (
+	"slices"
+	"time"
+
+	"northmere.example/rebound/protocol"
+	"northmere.example/rebound/schema"
+)
+
+// checkEnrolment judges a move, an opt-out or an unenrolment. No home gets more than one of them.
+func (v *Verdict) checkEnrolment(h *History, x *Exchange, events map[protocol.EventID]schema.Event) {
+	answers := x.Acknowledged()
+	if !v.expect(!x.Rejected(), Interface, "%s of %s was rejected: %s", x.Verb, x.Home, x.Attempts[len(x.Attempts)-1].Message) || len(answers) == 0 {
+		return
+	}
+	recorded := slices.ContainsFunc(h.Actions, func(e schema.Entry) bool {
+		return e.Home == x.Home && e.Action != nil && e.Action.Verb == x.Verb && e.Action.Operator == x.Operator
+	})
+	v.expect(recorded, Record, "%s of %s by %s is not among operators' actions", x.Verb, x.Home, x.Operator)
+	home := h.home(x.Home)
+	switch x.Verb {
+	case schema.VerbMove:
+		v.expect(home.Final.Transformer == x.Transformer, Durability, "%s was moved to %s, and is on %s", x.Home, x.Transformer, home.Final.Transformer)
+		return
+	case schema.VerbOptOut:
+		v.expect(!home.Final.OptOutUntil.IsZero(), Durability, "%s is no longer opted out", x.Home)
+	default:
+		v.expect(home.Final.Unenrolled || home.Final.ID == "", Durability, "%s is enrolled again", x.Home)
+	}
+	for _, call := range h.Exchanges {
+		told := call.Acknowledged()
+		if len(told) == 0 || call.RequestID != events[told[0].Event.ID].Call.RequestID || call.Attempts[0].Sent.Before(answers[0].Heard) {
+			continue
+		}
+		for _, device := range home.Devices {
+			planned := slices.ContainsFunc(device.Sent, func(p protocol.Plan) bool { return slices.Contains(p.Events, told[0].Event.ID) })
+			v.expect(!planned, Residents, "%s got a plan for event %d, which was called after its %s", device.ID, told[0].Event.ID, x.Verb)
+		}
+	}
+}
+
+func (h *History) home(id string) *Home {
+	for _, t := range h.Transformers {
+		for _, home := range t.Homes {
+			if home.ID == id {
+				return home
+			}
+		}
+	}
+	return &Home{}
+}
+
+// checkFreezes requires that no plan but a release is issued between a freeze and the next request to end it.
+func (v *Verdict) checkFreezes(h *History) {
+	var frozen time.Time
+	for _, x := range h.Exchanges {
+		if answers := x.Acknowledged(); x.Verb == schema.VerbFreeze && len(answers) > 0 {
+			frozen = answers[0].Heard
+		}
+		if x.Verb != schema.VerbUnfreeze || frozen.IsZero() {
+			continue
+		}
+		from, until := frozen.Add(h.clockTolerance()), x.Attempts[0].Sent.Add(-h.clockTolerance())
+		for _, t := range h.Transformers {
+			issued := slices.ContainsFunc(t.Record, func(e schema.Entry) bool {
+				return e.Kind == schema.EntryPlan && len(e.Plan.Caps) > 0 && e.At.After(from) && e.At.Before(until)
+			})
+			v.expect(!issued, Admission, "%s: a plan was issued in the freeze from %s until %s", t.ID, from, until)
+		}
+		frozen = time.Time{}
+	}
+}
