@@ -18,8 +18,8 @@ At 533175a, the first seed that the cluster simulation reported for each, out of
 
 A panic is a poor witness for the gate, so a scripted story also shows the lost entry itself. A ninth bug, counting a forgotten vote, has a story of its own.
 
-One more was tried and dropped: a leader that keeps believing a restarted follower. Leader and follower then trade rejections without end, the simulated network's duplicates multiply them, and the run hung for ten minutes instead of failing.
-Runs now have a limit on steps, but reaching it takes minutes, which is too slow to keep.
+A tenth, a leader that keeps believing a restarted follower, was dropped at first. Leader and follower trade rejections without end, the simulated network's duplicates multiply them, and the run hung for ten minutes instead of failing.
+A story now catches it at once: with no further writes, the follower's gate never opens.
 
 At 30c8f44, seeds 1 to 10,000 passed in 162 s on 8 cores. They held 39,410 kills, 40,967 power cuts, 11,711 black-outs, 32,107 old disks, 11,264 empty ones and 69,944 snapshots,
 and 2,500 of them ran the dispatcher, with 3,197 events and 74,726 plans.

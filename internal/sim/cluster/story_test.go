@@ -93,6 +93,20 @@ func TestAnOldDiskAndALaggardCannotElectALeader(t *testing.T) {
 	})
 }
 
+func TestALeaderFindsOutWhatARestartedFollowerForgot(t *testing.T) {
+	tell(t, 3, func(s story) {
+		leader := s.leader()
+		forgetful := s.others(leader)[0]
+		before := len(forgetful.disk.history)
+		s.commit(leader)
+		s.wait(second)
+
+		// With no further writes, no snapshot comes to the rescue of a leader that believes the old acknowledgement.
+		restartOnOldDisk(forgetful, before)
+		s.demand("the follower's gate", func() bool { return forgetful.process.core.Status().Ready })
+	})
+}
+
 func TestAForgottenVoteElectsNobody(t *testing.T) {
 	tell(t, 5, func(s story) {
 		leader := s.leader()
