@@ -2,6 +2,7 @@ package control_test
 
 import (
 	"bytes"
+	"iter"
 	"slices"
 	"strings"
 	"testing"
@@ -139,12 +140,14 @@ func TestLateRepeatsFromADeposedCoordinatorUndoNothing(t *testing.T) {
 	}
 	c.do(&control.SetFreeze{})
 	c.do(&control.Derate{Transformer: "f0-t0", PctOfBefore: 80})
-	for _, request := range slices.Backward(c.sent) {
-		c.request(request, func(owner.Reply) {})
-		c.settle()
-	}
-	if s := c.shardOf("f0-t0"); s.state.Frozen || s.state.Transformers[0].Limit != 60_000 || s.state.ReservedFor(0) != 0 {
-		t.Errorf("frozen: %t; limit: %d W; reserved for %d", s.state.Frozen, s.state.Transformers[0].Limit, s.state.ReservedFor(0))
+	for _, repeats := range []iter.Seq2[int, control.Request]{slices.All(c.sent), slices.Backward(c.sent)} {
+		for _, request := range repeats {
+			c.request(request, func(owner.Reply) {})
+			c.settle()
+		}
+		if s := c.shardOf("f0-t0"); s.state.Frozen || s.state.Transformers[0].Limit != 60_000 || s.state.ReservedFor(0) != 0 {
+			t.Errorf("frozen: %t; limit: %d W; reserved for %d", s.state.Frozen, s.state.Transformers[0].Limit, s.state.ReservedFor(0))
+		}
 	}
 }
 

@@ -64,7 +64,7 @@ func TestACutLeavesTheBaselineAloneAndBuildsDebt(t *testing.T) {
 		debt := (20 - h.indoor) * h.wattHoursPerC
 		near(t, "debt", float64(heater.Debt()), debt, 0.12*debt)
 		cooling := float64(before[i].NormalEnergy(start, start+120)) / float64(before[i].Capacity(start))
-		near(t, "cooling foreseen", cooling, before[i].Indoor.C()-h.indoor, 0.15*cooling)
+		near(t, "cooling foreseen", cooling, before[i].Indoor.C()-h.indoor, 0.125*cooling)
 	}
 }
 

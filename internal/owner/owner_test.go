@@ -91,7 +91,7 @@ func TestEventCanBeReservedAgainForMore(t *testing.T) {
 	second := r.reserve(high)
 	r.change(again)
 	r.change(&shard.Release{Order: high})
-	if second.Firm <= first.Firm || r.armed() != second.PlannedHomes {
+	if first.RoomyHomes != 40 || second.Firm <= first.Firm || r.armed() != second.PlannedHomes {
 		t.Errorf("offers of %+v and then %+v, with %d homes armed", first, second, r.armed())
 	}
 }
