@@ -28,6 +28,8 @@ type cluster struct {
 	inFlight    []func()
 	// sent holds every request that a coordinator ever made.
 	sent []control.Request
+	// quiet stops the devices' reports, so that a new owner has only what the last one saved.
+	quiet bool
 }
 
 type testShard struct {
@@ -194,7 +196,9 @@ func (c *cluster) hear(s *testShard) {
 }
 
 func (c *cluster) serve(s *testShard) {
-	c.hear(s)
+	if !c.quiet {
+		c.hear(s)
+	}
 	for s.owner.Tick(c.now) {
 	}
 	effects, term, open := s.owner.Take(), s.term, s.open
@@ -254,16 +258,28 @@ func (c *cluster) electAll() {
 	}
 }
 
+// fallenQuiet returns a loaded cluster whose owners have saved what they heard, and will hear no more.
+func fallenQuiet(t *testing.T) *cluster {
+	c := loaded(t)
+	c.now = c.now.Add(protocol.OneMinute)
+	for _, s := range c.shards {
+		c.serve(s)
+	}
+	c.settle()
+	c.quiet = true
+	return c
+}
+
 // atEveryStep runs a story once for each step that it takes and each kind of crash after that step.
 func atEveryStep(t *testing.T, begin func(*cluster), check func(*cluster)) {
-	calm := loaded(t)
+	calm := fallenQuiet(t)
 	begin(calm)
 	steps := calm.settle()
 	check(calm)
 	for name, crash := range crashes {
 		for survived := range steps {
 			t.Run(fmt.Sprint(name, " after step ", survived), func(t *testing.T) {
-				c := loaded(t)
+				c := fallenQuiet(t)
 				begin(c)
 				for range survived {
 					c.step()

@@ -55,8 +55,12 @@ func (o *Owner) learnMinute() {
 	// A new owner saves as soon as it has heard from the devices. Were it to wait
 	// a whole period, a shard that moves every few minutes would never save at all.
 	if o.elapsed(o.started, firstHearing) {
+		// The shard's first reports are saved at once: without them the next owner would count on no device.
+		first := !o.reportsSaved && o.stats.Reports > 0
+		o.reportsSaved = o.reportsSaved || first
 		for _, s := range o.sections {
-			s.modelsDue, s.totalsDue = o.elapsed(s.savedAt, saveEvery), len(o.active) > 0 && o.elapsed(s.totalledAt, totalEvery)
+			s.modelsDue = s.modelsDue || first || o.elapsed(s.savedAt, saveEvery)
+			s.totalsDue = len(o.active) > 0 && o.elapsed(s.totalledAt, totalEvery)
 		}
 	}
 }

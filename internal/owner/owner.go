@@ -56,8 +56,8 @@ type Owner struct {
 
 	// reportGap is the usual time between a device's reports.
 	reportGap protocol.Millis
-	// inheritedReports says that the saved models have heard from some device.
-	inheritedReports bool
+	// reportsSaved says that the saved models have heard from some device.
+	reportsSaved bool
 
 	secondAt, learnedAt, sweptAt protocol.Instant
 	minute                       protocol.Minute
@@ -111,7 +111,7 @@ func New(state *shard.State, term uint64, now protocol.Instant) *Owner {
 	o.followFleet(&all)
 	o.followDevices(all.Devices)
 	o.restoreLearning()
-	o.inheritedReports = slices.ContainsFunc(all.Devices, func(slot grid.Slot) bool { return o.models.Latest(slot).Heard != 0 })
+	o.reportsSaved = slices.ContainsFunc(all.Devices, func(slot grid.Slot) bool { return o.models.Latest(slot).Heard != 0 })
 	o.followEvents()
 	return o
 }

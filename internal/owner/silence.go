@@ -32,5 +32,5 @@ func (o *Owner) silent(slot grid.Slot) bool {
 	if o.models.Latest(slot).Heard != 0 {
 		return o.now.Sub(o.started) >= o.silentAfter()
 	}
-	return !o.inheritedReports || o.now.Sub(o.started) >= firstHearing
+	return !o.reportsSaved || o.now.Sub(o.started) >= firstHearing
 }
