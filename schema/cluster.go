@@ -26,6 +26,7 @@ type Cluster struct {
 	Health     Health   `json:"health"`
 	Generation uint32   `json:"generation" doc:"Raised by each restore from backup."`
 	Members    []Member `json:"members"`
+	Gateways   []string `json:"gateways,omitempty" doc:"Those invited and not removed, running or not."`
 	Shards     []Shard  `json:"shards"`
 }
 
@@ -60,7 +61,7 @@ type Shard struct {
 // NewMember names a node that is about to join.
 type NewMember struct {
 	Name    string `json:"name" minLength:"1" maxLength:"64"`
-	Address string `json:"address,omitempty" doc:"host:port at which other servers will reach it."`
+	Address string `json:"address,omitempty" doc:"host or host:port at which it will be reached."`
 	Gateway bool   `json:"gateway,omitempty" doc:"It holds device connections only."`
 }
 
@@ -105,6 +106,7 @@ type ClockStart struct {
 type Fault struct {
 	ClockStepS float64  `json:"clock_step_s,omitempty" doc:"Steps its clock."`
 	FsyncMs    *float64 `json:"fsync_ms,omitempty" doc:"Delays each sync; 0 ends that."`
+	DiskFull   bool     `json:"disk_full,omitempty" doc:"Its disk has no room, until it is restarted."`
 
 	Block *[]string `json:"block,omitempty" doc:"The servers to which it stops sending. An empty list heals."`
 }

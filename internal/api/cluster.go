@@ -29,12 +29,12 @@ func (s *service) routeCluster() {
 		func(ctx context.Context, in *namePath) error {
 			return s.backend.DrainMember(ctx, caller(ctx), in.Name, false)
 		})
-	act(s, operation("DELETE /v1/cluster/members/{name}", schema.RoleAdmin, "remove-member", "Remove a server for good"),
+	act(s, operation("DELETE /v1/cluster/members/{name}", schema.RoleAdmin, "remove-member", "Remove a server or a gateway, and revoke its certificate"),
 		func(ctx context.Context, in *namePath) error {
 			return s.backend.RemoveMember(ctx, caller(ctx), in.Name)
 		})
 	act(s, operation("POST /v1/cluster/moves", schema.RoleAdmin, "move-shards", "Hand shards to another owner"), onBehalf(s.backend.MoveShards))
-	act(s, operation("POST /v1/cluster/rotate-certificates", schema.RoleAdmin, "rotate-certificates", "Give every node a fresh certificate"),
+	act(s, operation("POST /v1/cluster/rotate-certificates", schema.RoleAdmin, "rotate-certificates", "Give every server a fresh certificate"),
 		func(ctx context.Context, _ *nothing) error { return s.backend.RotateCertificates(ctx, caller(ctx)) })
 	answer(s, operation("POST /v1/cluster/force-gate", schema.RoleAdmin, "force-gate", "Let a gated majority start without missing servers"),
 		func(ctx context.Context, in *body[schema.ForceGate]) (schema.Gate, error) {

@@ -23,11 +23,11 @@ func init() {
 			onMember("resume", "Let a drained server own shards again", func(s *session, name string) error {
 				return s.done(s.DrainMember(s.ctx, name, false), "%s may own shards again.", name)
 			}),
-			confirming(onMember("remove", "Remove a server for good", removeMember)),
+			confirming(onMember("remove", "Remove a server or a gateway, and revoke its certificate", removeMember)),
 			newAddMemberCommand(), newMoveShardsCommand(), newForceGateCommand(),
 			remote(&cobra.Command{Use: "backup FILE", Short: "Save a backup, which holds the cluster's secrets"}, backUp),
-			remote(&cobra.Command{Use: "rotate-certificates", Short: "Give every node a fresh certificate"}, func(s *session, _ []string) error {
-				return s.done(s.RotateCertificates(s.ctx), "Nodes are taking fresh certificates.")
+			remote(&cobra.Command{Use: "rotate-certificates", Short: "Give every server a fresh certificate"}, func(s *session, _ []string) error {
+				return s.done(s.RotateCertificates(s.ctx), "Every server has a fresh certificate.")
 			}),
 		)
 	})
@@ -56,6 +56,10 @@ func showCluster(s *session, _ []string) error {
 			state := marks(map[string]bool{"down": !m.Up, "learner": !m.Voter, "gated": m.Gated, "draining": m.Draining, "leads control": m.Control})
 			p.row(m.Name, m.Address, m.Shards, m.Transformers, cmp.Or(m.Version, "-"), s.format(m.CertificateExpires, "2 Jan 2006"), cmp.Or(state, "up"))
 		}
+		if len(cluster.Gateways) > 0 {
+			p.gap()
+			p.line("Gateways invited: %s", strings.Join(cluster.Gateways, ", "))
+		}
 	})
 }
 
@@ -71,18 +75,22 @@ func showShards(s *session, _ []string) error {
 
 func askSafeToStop(s *session, name string) error {
 	answer, err := s.SafeToStop(s.ctx, name)
-	err = s.show(answer, err, func(p page) { p.row(answer.Reason) })
+	err = s.show(answer, err, func(p page) {
+		if answer.Safe {
+			p.line("It is safe to stop %s: %s.", name, answer.Reason)
+		}
+	})
 	if err == nil && !answer.Safe {
-		return fmt.Errorf("it is not safe to stop %s", name)
+		return fmt.Errorf("it is not safe to stop %s: %s", name, answer.Reason)
 	}
 	return err
 }
 
 func removeMember(s *session, name string) error {
-	if err := s.confirmThat("%s will leave the cluster for good. Its machine can return only by joining with an empty disk.", name); err != nil {
+	if err := s.confirmThat("%s will leave the cluster for good. Its machine can return only with a new invitation.", name); err != nil {
 		return err
 	}
-	return s.done(s.RemoveMember(s.ctx, name), "%s is being removed. Stop it once 'rebound cluster show' no longer lists it.", name)
+	return s.done(s.RemoveMember(s.ctx, name), "%s is removed, and its certificate is refused. Wipe its directory.", name)
 }
 
 func newAddMemberCommand() *cobra.Command {
@@ -92,9 +100,9 @@ func newAddMemberCommand() *cobra.Command {
 		invitation, err := s.AddMember(s.ctx, member)
 		return s.show(invitation, err, func(p page) { p.row(invitation.Token) })
 	})
-	command.Flags().StringVar(&member.Address, "address", "", "`host:port` at which other servers will reach it")
+	command.Flags().StringVar(&member.Address, "address", "", "`host[:port]` at which it will be reached")
 	command.Flags().BoolVar(&member.Gateway, "gateway", false, "it holds device connections only")
-	return command
+	return required(command, "address")
 }
 
 func newMoveShardsCommand() *cobra.Command {

@@ -2,9 +2,14 @@ package cli
 
 import (
 	"cmp"
+	"context"
+	"errors"
+	"fmt"
 
 	"github.com/spf13/cobra"
 
+	"northmere.example/rebound/client"
+	"northmere.example/rebound/internal/server/setup"
 	"northmere.example/rebound/schema"
 )
 
@@ -12,7 +17,7 @@ func init() {
 	register(groupAdmin, func() *cobra.Command {
 		return family("operator", "Manage who may view, operate and administer",
 			remote(&cobra.Command{Use: "list", Short: "List operators"}, listOperators),
-			newOperatorAddCommand(),
+			newOperatorAddCommand(), newOperatorRecoverCommand(),
 			remote(&cobra.Command{Use: "remove NAME", Short: "End an operator's access"}, func(s *session, args []string) error {
 				return s.done(s.RemoveOperator(s.ctx, args[0]), "%s has no access any more.", args[0])
 			}),
@@ -57,6 +62,42 @@ func newOperatorAddCommand() *cobra.Command {
 	roles := []string{string(schema.RoleViewer), string(schema.RoleOperator), string(schema.RoleAdmin)}
 	cobra.CheckErr(command.RegisterFlagCompletionFunc("role", cobra.FixedCompletions(roles, cobra.ShellCompDirectiveNoFileComp)))
 	return required(command, "role")
+}
+
+func newOperatorRecoverCommand() *cobra.Command {
+	var dir, out string
+	command := &cobra.Command{
+		Use: "recover NAME", Short: "On a running server's host, make NAME an admin with a new token", Args: cobra.ExactArgs(1),
+		RunE: func(command *cobra.Command, args []string) error {
+			profile, err := recoverAdmin(command.Context(), dir, args[0])
+			if err == nil {
+				err = profile.Save(out)
+			}
+			if err == nil {
+				fmt.Fprintf(command.OutOrStdout(), "%s is an admin, with the profile %s. It names only this server, so add the others to it.\n", args[0], out)
+			}
+			return err
+		},
+	}
+	command.Flags().StringVar(&dir, "dir", "", "the server's `directory`")
+	command.Flags().StringVarP(&out, "out", "o", "", "write the profile to this `file`")
+	return required(command, "dir", "out")
+}
+
+func recoverAdmin(ctx context.Context, dir, name string) (_ client.Config, err error) {
+	profile, end, err := setup.BeginRecovery(dir)
+	if err != nil {
+		return profile, err
+	}
+	defer func() { err = errors.Join(err, end()) }()
+	server, err := client.New(profile)
+	if err != nil {
+		return profile, err
+	}
+	defer server.Close()
+	added, err := server.PutOperator(ctx, schema.Operator{Name: name, Role: schema.RoleAdmin})
+	profile.Token = added.Token
+	return profile, err
 }
 
 func newSettingsCommand() *cobra.Command {

@@ -8,7 +8,7 @@ declare namespace API {
   interface ChangeRequest { by_min?: number; cancel?: boolean; dry_run?: boolean; request_id: string }
   interface ChangeResult { booked_kw: number; dry_run?: boolean; event: Event; homes: number; moving_kw: number; recovered_by?: string }
   interface ClockStart { origin: string }
-  interface Cluster { generation: number; health: Health; members: Member[] | null; shards: Shard[] | null }
+  interface Cluster { gateways?: string[] | null; generation: number; health: Health; members: Member[] | null; shards: Shard[] | null }
   interface Credential { device: string; password: string }
   interface CredentialsRequest { devices?: string[] | null; scope?: string[] | null }
   interface Derate { limit_kw?: number; pct_of_before?: number; request_id: string }
@@ -19,7 +19,7 @@ declare namespace API {
   interface Event { admitted_kw: number; admitted_kw_per_home: number; asked_kw: number; call: Call; called_at: string; called_by: string; cancelled?: boolean; changes?: Change[] | null; decision: 'pending' | 'admitted' | 'scaled_down' | 'refused'; end: string; homes: number; id: number; limits?: Limit[] | null; phase: 'reserving' | 'scheduled' | 'cutting' | 'recovering' | 'ended'; reason?: string; revision: number; shed?: string }
   interface EventStatus { as_of: string; at_risk_kw: number; booked_kw: number; devices: DeviceCounts; event: Event; homes: HomeCounts; missing_shards?: number; moving_kw: number; recovered_by?: string }
   interface Fallback { on: number; period: number; until: number; wait: number }
-  interface Fault { block?: string[] | null; clock_step_s?: number; fsync_ms?: number }
+  interface Fault { block?: string[] | null; clock_step_s?: number; disk_full?: boolean; fsync_ms?: number }
   interface Feeder { homes: number; name: string; region?: string; transformers: number }
   interface Fleet { devices: number; feeders: Feeder[] | null; homes: number; transformers: number }
   interface ForceGate { accept_loss?: boolean }

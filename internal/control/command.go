@@ -38,7 +38,7 @@ var changes = []Change{
 	&Found{}, &Call{}, &Decide{}, &Revise{}, &Delivered{}, &Stage{}, &Import{}, &SetWeather{}, &Derate{},
 	&MoveHome{}, &OptOut{}, &Unenrol{}, &FreeHome{}, &Revoke{}, &SetFreeze{}, &SetSettings{}, &PutOperator{},
 	&RemoveOperator{}, &AcknowledgeAlarms{}, &TrackAlarms{}, &PutDocument{}, &Note{}, &StartClock{}, &Sweep{},
-	&Raise{},
+	&Raise{}, &InviteNode{}, &RevokeNode{},
 }
 
 // Outcome names what a command made, where that is an event or a revision of one.

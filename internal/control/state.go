@@ -58,6 +58,9 @@ type State struct {
 	operators table[PutOperator, *PutOperator]
 	alarms    table[alarm, *alarm]
 	documents table[PutDocument, *PutDocument]
+
+	nodes          table[node, *node]
+	lastInvitation uint64
 }
 
 // New returns the state of an empty cluster with the given number of shards.
@@ -75,7 +78,7 @@ func (s *State) Generation() uint32 { return s.generation }
 func (s *State) Restore(generation uint32, now protocol.Instant) {
 	s.generation = generation
 	s.lastEvent += eventsSkipped
-	s.outboxes.last = uint64(generation) << 32
+	s.outboxes.last, s.lastInvitation = uint64(generation)<<32, uint64(generation)<<32
 	// The shards free their reserved plans, so no offer made before the backup stands.
 	for e := s.pending(); e != nil; e = s.pending() {
 		noOffers := Decide{Event: e.order.Event, Round: e.raises}
@@ -160,6 +163,8 @@ func (s *State) Code(c *wire.Codec) {
 	s.operators.Code(c)
 	s.alarms.Code(c)
 	s.documents.Code(c)
+	s.nodes.Code(c)
+	wire.Int(c, &s.lastInvitation)
 }
 
 // Code implements wire.Coder.

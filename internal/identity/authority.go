@@ -14,6 +14,7 @@ import (
 	"errors"
 	"fmt"
 	"net"
+	"strconv"
 	"strings"
 	"time"
 )
@@ -52,6 +53,8 @@ type Node struct {
 	Role NodeRole
 	// Hosts are the DNS names and IP addresses by which devices and operators reach it.
 	Hosts []string
+	// Invitation numbers the invitation with which it joined. A founder's is zero.
+	Invitation uint64
 }
 
 // Authority is a cluster's certificate authority.
@@ -98,7 +101,7 @@ func (a *Authority) CertificatePEM() []byte { return certificatePEM(a.certificat
 // Issue generates a key and a certificate for a node.
 func (a *Authority) Issue(node Node) (Bundle, error) {
 	template := &x509.Certificate{
-		Subject:     pkix.Name{CommonName: node.Name, OrganizationalUnit: []string{string(node.Role)}},
+		Subject:     pkix.Name{CommonName: node.Name, OrganizationalUnit: []string{string(node.Role)}, SerialNumber: strconv.FormatUint(node.Invitation, 10)},
 		KeyUsage:    x509.KeyUsageDigitalSignature,
 		ExtKeyUsage: []x509.ExtKeyUsage{x509.ExtKeyUsageServerAuth, x509.ExtKeyUsageClientAuth},
 	}
@@ -152,6 +155,7 @@ func certificatePEM(der []byte) []byte {
 // NodeOf returns the node that a certificate names.
 func NodeOf(certificate *x509.Certificate) Node {
 	node := Node{Name: certificate.Subject.CommonName, Role: NodeRole(strings.Join(certificate.Subject.OrganizationalUnit, ","))}
+	node.Invitation, _ = strconv.ParseUint(certificate.Subject.SerialNumber, 10, 64) // zero is the first to be revoked
 	for _, name := range certificate.DNSNames {
 		if !strings.HasSuffix(name, reservedDomain) {
 			node.Hosts = append(node.Hosts, name)

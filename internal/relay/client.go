@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"northmere.example/rebound/internal/grid"
+	"northmere.example/rebound/internal/identity"
 )
 
 const redialInterval = 250 * time.Millisecond
@@ -23,6 +24,8 @@ type Upstream struct {
 	TLS *tls.Config
 	// Local is the hub in this process, if any. It is reached through memory.
 	Local *Hub
+	// Revoked, if set, is called when a server says that this node's certificate is revoked.
+	Revoked func()
 }
 
 // Devices is what a client needs of its gateway. It is called with no lock of the client held.
@@ -98,6 +101,9 @@ func (c *Client) keepStream(address string) {
 	quiet := false // an outage is logged once
 	for c.stillWanted(address) {
 		reached, err := c.runStream(address)
+		if identity.IsRevoked(err) && c.upstream.Revoked != nil {
+			c.upstream.Revoked()
+		}
 		if (reached || !quiet) && c.ctx.Err() == nil {
 			slog.Warn("gateway cannot reach a server, and will keep trying", "address", address, "error", err)
 		}

@@ -4,6 +4,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -150,5 +151,27 @@ func TestARestoreKeepsTheRecordAndRaisesTheGeneration(t *testing.T) {
 	generation := must(u.admin.Cluster(u.ctx))(t).Generation
 	if plan := u.record(schema.RecordQuery{Event: next.ID})[schema.EntryPlan][0]; generation == 0 || plan.Version.Generation() != generation {
 		t.Errorf("a new plan is of generation %d, and the cluster of %d", plan.Version.Generation(), generation)
+	}
+}
+
+func TestAServerWithAFullDiskStopsAndLosesNothing(t *testing.T) {
+	t.Parallel()
+	u := simulated(t, 3)
+	u.load()
+	full := u.member(leadsControl)
+	u.connect(without(u.Servers(), full)...)
+	first := u.call(u.via(full), smallCall("first", "f0"))
+	_ = u.once(full, u.Profile.Token).InjectFault(u.ctx, schema.Fault{DiskFull: true}) // it may stop before it answers
+	u.awaitExit(full, 1)
+	if log := string(must(os.ReadFile(full.LogPath()))(t)); !strings.Contains(log, "make room") || strings.Contains(log, "panic") {
+		t.Error("the server did not say why it stopped")
+	}
+	second := u.call(u.admin, smallCall("second", "f1"))
+
+	u.check(full.Start())
+	u.awaitHealthy(3)
+	u.destroy(without(u.Servers(), full)[0])
+	if events := must(u.via(full).Events(u.ctx))(t); len(events) != 2 || events[0].AdmittedKW != second.AdmittedKW || events[1].AdmittedKW != first.AdmittedKW {
+		t.Errorf("got %+v, and the operator was told %+v and %+v", events, first, second)
 	}
 }

@@ -278,3 +278,14 @@ func (u *utility) awaitArmed(id protocol.EventID) (status schema.EventStatus) {
 	})
 	return status
 }
+
+// statusRemoved is the exit status of a node that is no longer a member.
+const statusRemoved = 3
+
+func (u *utility) awaitExit(p *local.Process, want int) {
+	u.Helper()
+	u.eventually(p.Name+" exits", func() bool { return !p.Running() })
+	if status, _ := p.Ended(); status != want {
+		u.Fatalf("%s exited with status %d, want %d", p.Name, status, want)
+	}
+}

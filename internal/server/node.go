@@ -6,6 +6,7 @@ import (
 	"log/slog"
 	"net/http"
 	"runtime/debug"
+	"sync"
 	"syscall"
 
 	"northmere.example/rebound/internal/gateway"
@@ -20,6 +21,9 @@ type node struct {
 	config      setup.Config
 	credentials *identity.Credentials
 	log         *slog.Logger
+	// revocations is a server's list of other nodes. revoked is closed once this node learns that it is on one.
+	revocations identity.Revocations
+	revoked     chan struct{}
 }
 
 func loadNode(dir string, role identity.NodeRole, log *slog.Logger) (*node, error) {
@@ -36,7 +40,7 @@ func loadNode(dir string, role identity.NodeRole, log *slog.Logger) (*node, erro
 	}
 	log = log.With("node", config.Name)
 	log.Info("starting", "role", role, "version", Version(), "simulation", config.Cluster.Clock.Simulated())
-	return &node{dir, config, credentials, log}, nil
+	return &node{dir: dir, config: config, credentials: credentials, log: log, revoked: make(chan struct{})}, nil
 }
 
 // Version names this build.
@@ -61,7 +65,7 @@ func (n *node) startGateway(local *relay.Hub, maxConnections int) (*gateway.Gate
 	return gateway.Start(gateway.Config{
 		MaxConnections: maxConnections,
 		Address:        n.config.Bind(n.config.MQTT), TLS: n.credentials.PublicTLS(),
-		Upstream: relay.Upstream{Servers: n.relays(), TLS: n.credentials.DialTLS(), Local: local},
+		Upstream: relay.Upstream{Servers: n.relays(), TLS: n.credentials.DialTLS(), Local: local, Revoked: sync.OnceFunc(func() { close(n.revoked) })},
 	})
 }
 
@@ -106,6 +110,10 @@ func RunGateway(ctx context.Context, dir string, log *slog.Logger) error {
 	}
 	defer stopHTTP()
 	n.log.Info("listening for devices", "mqtt", n.config.MQTT, "most", devices.Stats().MaxConnections)
-	<-ctx.Done()
-	return nil
+	select {
+	case <-n.revoked:
+		return ErrRemoved
+	case <-ctx.Done():
+		return nil
+	}
 }

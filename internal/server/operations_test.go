@@ -27,7 +27,7 @@ func TestServersAreAddedDrainedRemovedAndRebuilt(t *testing.T) {
 	u.member(func(m schema.Member) bool { return m.Name == first.Name && m.Draining && m.Shards == 0 })
 	u.admin = u.via(u.Servers()[1])
 	u.check(u.admin.RemoveMember(u.ctx, first.Name))
-	u.eventually("the removed server exits", func() bool { return !first.Running() })
+	u.awaitExit(first, statusRemoved)
 
 	u.destroy(third)
 	u.eventually("stopping a second server is unsafe", func() bool { return !must(u.admin.SafeToStop(u.ctx, added.Name))(t).Safe })

@@ -37,8 +37,8 @@ const (
 	certificateCheck = 24 * time.Hour
 )
 
-// ErrRemoved ends a server that is no longer a member of its cluster.
-var ErrRemoved = replica.ErrRemoved
+// ErrRemoved ends a node that is no longer a member of its cluster.
+var ErrRemoved = errors.New("this node has been removed or replaced; to bring its host back, invite it with 'rebound cluster add' and join into a new directory")
 
 // Run runs the server in dir until ctx ends or the server can go no further. When
 // ctx ends it first hands its shards to the others, so that none is left without an owner.
@@ -47,7 +47,7 @@ func Run(ctx context.Context, dir string, log *slog.Logger) (err error) {
 	if err != nil {
 		return err
 	}
-	b := &backend.Backend{Config: n.config, Log: n.log}
+	b := &backend.Backend{Dir: dir, Config: n.config, Log: n.log}
 	if b.Secrets, err = setup.LoadSecrets(dir); err != nil {
 		return err
 	}
@@ -63,7 +63,7 @@ func Run(ctx context.Context, dir string, log *slog.Logger) (err error) {
 		return err
 	}
 	defer relays.Close()
-	go b.Host.Hub.Serve(tls.NewListener(relays, n.credentials.ListenTLS(identity.Server, identity.Gateway)))
+	go b.Host.Hub.Serve(tls.NewListener(n.revocations.Guard(relays, n.credentials.ListenTLS(identity.Server, identity.Gateway))))
 	connections, err := serverConnections()
 	if err != nil {
 		return err
@@ -95,9 +95,15 @@ func (n *node) serve(ctx context.Context, b *backend.Backend) error {
 	chores.Go(func() { b.WatchAlarms(ctx) })
 	chores.Go(func() { n.keepCertificateFresh(ctx, b.Secrets) })
 	chores.Go(func() { n.finishStarting(ctx, b.Host) })
+	chores.Go(func() { b.RetirePredecessors(ctx) })
 	select {
 	case <-b.Host.Node.Done():
-		return b.Host.Node.Err()
+		if err := b.Host.Node.Err(); !errors.Is(err, replica.ErrRemoved) {
+			return err
+		}
+		return ErrRemoved
+	case <-n.revoked:
+		return ErrRemoved
 	case <-ctx.Done():
 	}
 	if b.Health().State != schema.Down {
@@ -116,13 +122,14 @@ func (n *node) openHost(secrets setup.Secrets, faults *backend.Faults) (*host.Ho
 	if err != nil {
 		return nil, err
 	}
+	peers, peerTLS := n.revocations.Guard(peers, n.credentials.ListenTLS(identity.Server))
 	config := host.Config{
 		Replica: replica.Config{
 			Dir: setup.StoreDir(n.dir), Name: n.config.Name, Address: n.config.Peer, Listener: peers, Log: n.log,
-			ServerTLS: n.credentials.ListenTLS(identity.Server), ClientTLS: n.credentials.DialTLS(), RestoreFrom: setup.PendingRestore(n.dir),
+			ServerTLS: peerTLS, ClientTLS: n.credentials.DialTLS(), RestoreFrom: setup.PendingRestore(n.dir),
 		},
 		Shards: n.config.Cluster.Shards, Clock: n.config.Cluster.Clock, Devices: identity.Secret(secrets.Devices), Relays: n.relays(),
-		Restore: host.Restore{At: secrets.RestoredAt, AdminHash: secrets.FirstAdmin},
+		Restore: host.Restore{At: secrets.RestoredAt, AdminHash: secrets.FirstAdmin}, Revocations: &n.revocations,
 		Describe: func() host.Description {
 			return host.Description{Relay: n.config.Relay, Version: Version(), CertificateExpires: protocol.InstantOf(n.credentials.Expires())}
 		},
@@ -130,6 +137,7 @@ func (n *node) openHost(secrets setup.Secrets, faults *backend.Faults) (*host.Ho
 	}
 	for _, contact := range n.config.Servers {
 		config.Replica.Founders = append(config.Replica.Founders, replica.Founder{Name: contact.Name, Address: contact.Peer})
+		config.Restore.Founders = append(config.Restore.Founders, contact.Name)
 	}
 	if secrets.FirstAdmin != nil {
 		config.Found = &control.Found{TokenHash: secrets.FirstAdmin, TimeZone: n.config.Cluster.TimeZone}

@@ -32,6 +32,7 @@ const (
 // Backend is one server's api.Backend.
 type Backend struct {
 	Host    *host.Host
+	Dir     string
 	Config  setup.Config
 	Secrets setup.Secrets
 	Log     *slog.Logger

@@ -10,7 +10,6 @@ import (
 
 	"northmere.example/rebound/internal/control"
 	"northmere.example/rebound/internal/grid"
-	"northmere.example/rebound/internal/identity"
 	"northmere.example/rebound/internal/replica"
 	"northmere.example/rebound/internal/server/setup"
 	"northmere.example/rebound/protocol"
@@ -35,50 +34,6 @@ func (b *Backend) administer(ctx context.Context, by, what string, do func() err
 	return schema.Errorf(schema.Conflict, "could not %s: %v", what, err)
 }
 
-// AddMember implements api.Cluster. The node becomes a member when it first starts.
-func (b *Backend) AddMember(ctx context.Context, by string, newcomer schema.NewMember) (schema.Invitation, error) {
-	config, err := b.configFor(ctx, newcomer)
-	if err != nil {
-		return schema.Invitation{}, err
-	}
-	node, err := b.Secrets.Issue(config)
-	if err != nil {
-		return schema.Invitation{}, schema.Errorf(schema.Invalid, "%v", err)
-	}
-	invitation := schema.Invitation{Name: newcomer.Name}
-	err = b.administer(ctx, by, fmt.Sprintf("invite the %s %s", config.Role, config.Name), func() (err error) {
-		invitation.Token, err = node.Invitation()
-		return err
-	})
-	return invitation, err
-}
-
-func (b *Backend) configFor(ctx context.Context, newcomer schema.NewMember) (setup.Config, error) {
-	config := setup.Config{Name: newcomer.Name, Role: identity.Server, Cluster: b.Config.Cluster}
-	if newcomer.Address == "" {
-		return config, schema.Errorf(schema.Invalid, "give the address, host or host:port, at which the new node will be reached")
-	}
-	var err error
-	if config.Addresses, err = setup.AddressesFrom(newcomer.Address); err != nil {
-		return config, schema.Errorf(schema.Invalid, "%v", err)
-	}
-	b.Host.DescribeAll(ctx)
-	for _, m := range b.Host.Node.Status().Members {
-		switch replaced := m.Name == config.Name; {
-		case replaced && (m.Reachable || newcomer.Gateway):
-			return config, schema.Errorf(schema.Conflict, "%s is a server already; choose another name, or to replace that server, stop it first", m.Name)
-		case !replaced && m.Address == config.Peer:
-			return config, schema.Errorf(schema.Conflict, "%s already has the address %s; remove it first, or choose another", m.Name, m.Address)
-		case !replaced:
-			config.Servers = append(config.Servers, setup.Contact{Name: m.Name, Peer: m.Address, Relay: b.Host.Description(m.ID).Relay})
-		}
-	}
-	if newcomer.Gateway {
-		config.Role, config.Peer, config.Relay = identity.Gateway, "", ""
-	}
-	return config, nil
-}
-
 // DrainMember implements api.Cluster.
 func (b *Backend) DrainMember(ctx context.Context, by, name string, drain bool) error {
 	what := "drain server " + name
@@ -86,11 +41,6 @@ func (b *Backend) DrainMember(ctx context.Context, by, name string, drain bool) 
 		what = "resume server " + name
 	}
 	return b.administer(ctx, by, what, func() error { return b.Host.Node.Drain(ctx, name, drain) })
-}
-
-// RemoveMember implements api.Cluster.
-func (b *Backend) RemoveMember(ctx context.Context, by, name string) error {
-	return b.administer(ctx, by, "remove server "+name, func() error { return b.Host.Node.Remove(ctx, name) })
 }
 
 // MoveShards implements api.Cluster.
@@ -213,6 +163,9 @@ func (b *Backend) InjectFault(_ context.Context, by string, fault schema.Fault) 
 	}
 	if fault.FsyncMs != nil {
 		b.Faults.Disk.SetSyncDelay(time.Duration(*fault.FsyncMs * float64(time.Millisecond)))
+	}
+	if fault.DiskFull {
+		b.Faults.Disk.SetFull(true)
 	}
 	b.Host.Clock.Step(protocol.Millis(fault.ClockStepS * float64(protocol.Second)))
 	b.Log.Warn("injected a fault", "by", by, "block", fault.Block, "clock_step_s", fault.ClockStepS, "slow_disk", fault.FsyncMs != nil && *fault.FsyncMs > 0)

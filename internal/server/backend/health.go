@@ -13,7 +13,11 @@ import (
 	"northmere.example/rebound/schema"
 )
 
-const certificateWarning = 30 * 24 * time.Hour
+const (
+	certificateWarning = 30 * 24 * time.Hour
+	// Every server holds the same data, so disks of one size fill together and the whole cluster stops.
+	diskWarningBytes = 2 << 30
+)
 
 // Health implements api.Cluster.
 func (b *Backend) Health() schema.Health {
@@ -100,7 +104,9 @@ func member(status replica.Status, name string) (replica.MemberStatus, error) {
 // Cluster implements api.Cluster. It is this server's view, so that a cluster with no majority can be inspected.
 func (b *Backend) Cluster(context.Context) (schema.Cluster, error) {
 	status, cluster := b.Host.Node.Status(), schema.Cluster{Health: b.Health(), Members: []schema.Member{}}
-	b.Host.PeekControl(func(s *control.State) { cluster.Generation, cluster.Shards = s.Generation(), s.Directory.Placement() })
+	b.Host.PeekControl(func(s *control.State) {
+		cluster.Generation, cluster.Gateways, cluster.Shards = s.Generation(), s.Gateways(), s.Directory.Placement()
+	})
 	for _, m := range status.Members {
 		said := b.Host.Description(m.ID)
 		row := schema.Member{
@@ -139,6 +145,9 @@ func (b *Backend) serverAlarms() (alarms []schema.Alarm) {
 		}
 		if said.ClockDoubted {
 			raise("clock_wrong", "The clock of server %s disagrees with its peers', so it grants nothing.", m.Name)
+		}
+		if said.DiskFree != 0 && said.DiskFree < diskWarningBytes {
+			raise("disk_low", "Server %s has %d MiB of disk left, and stops when that is nearly gone.", m.Name, said.DiskFree>>20)
 		}
 		if expires := said.CertificateExpires.Time(); said.CertificateExpires != 0 && time.Until(expires) < certificateWarning {
 			raise("certificate_expiring", "The certificate of server %s runs out on %s.", m.Name, expires.Format(time.DateOnly))

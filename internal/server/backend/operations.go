@@ -9,6 +9,7 @@ import (
 	"northmere.example/rebound/internal/identity"
 	"northmere.example/rebound/internal/owner"
 	"northmere.example/rebound/internal/server/host"
+	"northmere.example/rebound/internal/server/setup"
 	"northmere.example/rebound/schema"
 )
 
@@ -20,8 +21,8 @@ const tokenPatience = time.Second
 
 // Authenticate implements api.Operations. While there is a majority it sees every acknowledged change of a token.
 func (b *Backend) Authenticate(ctx context.Context, token string) (operator schema.Operator, err error) {
-	current := false
-	if b.Health().State != schema.Down {
+	current, health := false, b.Health()
+	if health.State != schema.Down {
 		ctx, cancel := context.WithTimeout(ctx, tokenPatience)
 		defer cancel()
 		current = b.Host.Sync(ctx, host.ControlGroup) == nil
@@ -31,6 +32,10 @@ func (b *Backend) Authenticate(ctx context.Context, token string) (operator sche
 	switch {
 	case known:
 		return operator, nil
+	case setup.Recovering(b.Dir, hash):
+		return schema.Operator{Name: "recovery on server " + b.Config.Name, Role: schema.RoleAdmin}, nil
+	case !current && health.State == schema.Down:
+		return operator, schema.Errorf(schema.Unavailable, "it cannot check the token yet: %s", health.Problems[0])
 	case !current:
 		return operator, schema.Errorf(schema.Unavailable, "this server does not know the token, but may be out of date; try another")
 	}

@@ -64,6 +64,9 @@ func (g *controlGroup) Apply(e replica.Entry, rows replica.Rows) any {
 	if decide, ok := command.Change.(*control.Decide); ok && outcome.Event != 0 {
 		rows.Put(limitsKey(outcome.Event), wire.Append(nil, &decide.Limits))
 	}
+	if _, ok := command.Change.(*control.RevokeNode); ok {
+		g.host.config.Revocations.Set(g.state.Revocations())
+	}
 	if kept := g.state.OldestEvent(); kept > oldest {
 		rows.DeleteRange(limitsKey(0), limitsKey(kept))
 	}
@@ -88,6 +91,7 @@ func (g *controlGroup) Restore(snapshot []byte) error {
 	g.mu.Lock()
 	defer g.mu.Unlock()
 	g.state = state
+	g.host.config.Revocations.Set(state.Revocations())
 	g.changed()
 	return nil
 }

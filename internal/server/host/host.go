@@ -33,6 +33,8 @@ type Config struct {
 	Shards  int
 	Clock   clock.Clock
 	Devices identity.Secret
+	// Revocations is kept in step with the control state.
+	Revocations *identity.Revocations
 	// Found, on a founding server, gives a new cluster its first admin.
 	Found *control.Found
 	// Restore goes with Replica.RestoreFrom.

@@ -24,6 +24,7 @@ type Description struct {
 	Version            string
 	CertificateExpires protocol.Instant
 	ClockDoubted       bool
+	DiskFree           uint64 // bytes
 	// Formats are the newest that it can apply, of control commands and of shard commands.
 	Formats [2]int
 }
@@ -37,6 +38,7 @@ type peers struct {
 func (h *Host) describe() *Description {
 	d := h.config.Describe()
 	d.ClockDoubted, d.Formats = !h.Clock.Trusted(), [2]int{control.Format, shard.Format}
+	d.DiskFree = h.Node.Status().DiskFree
 	return &d
 }
 
@@ -103,4 +105,5 @@ func (d *Description) Code(c *wire.Codec) {
 	wire.Bool(c, &d.ClockDoubted)
 	wire.Int(c, &d.Formats[0])
 	wire.Int(c, &d.Formats[1])
+	wire.Int(c, &d.DiskFree)
 }

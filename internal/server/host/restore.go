@@ -23,6 +23,7 @@ type Restore struct {
 	At time.Time
 	// AdminHash is that of a new token for the first admin, whose old one may be lost.
 	AdminHash []byte
+	Founders  []string
 }
 
 // rebase returns a replica.Config.Rebase, which sees the control group first.
@@ -45,6 +46,7 @@ func (r Restore) rebase(base clock.Clock) func(replica.GroupID, []byte) ([]byte,
 		generation = max(state.Generation()+1, uint32(max(0, r.At.Sub(generationZero)/time.Second)))
 		now = startedAt(base, state.ClockOrigin()).At(r.At)
 		state.Restore(generation, now)
+		state.Refound(r.Founders)
 		admin := &control.PutOperator{Operator: schema.Operator{Name: control.FirstAdmin, Role: schema.RoleAdmin}, TokenHash: r.AdminHash}
 		_, err := state.Apply(&control.Command{At: now, By: "restore", Change: admin})
 		return wire.Append(nil, state), err

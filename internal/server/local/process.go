@@ -31,6 +31,7 @@ type Process struct {
 type run struct {
 	process *os.Process
 	exited  chan struct{}
+	status  int // once it has exited
 }
 
 // URL returns the address of the node's API.
@@ -68,9 +69,10 @@ func (p *Process) Start() error {
 	if err := command.Start(); err != nil {
 		return err
 	}
-	started := &run{command.Process, make(chan struct{})}
+	started := &run{process: command.Process, exited: make(chan struct{})}
 	go func() {
 		_ = command.Wait() // the log says why it ended
+		started.status = command.ProcessState.ExitCode()
 		close(started.exited)
 	}()
 	p.current = started
@@ -104,6 +106,14 @@ func (p *Process) PID() int {
 		return r.process.Pid
 	}
 	return 0
+}
+
+// Ended reports whether the process has exited by itself, and with what status.
+func (p *Process) Ended() (status int, ended bool) {
+	if r := p.run(); r != nil && !r.alive() {
+		return r.status, true
+	}
+	return 0, false
 }
 
 // Kill ends the process at once, and waits until it is gone.

@@ -5,6 +5,7 @@
 //	ca.pem         the authority's certificate
 //	node.pem       the node's certificate and key
 //	restore.bin    a backup's data, until the cluster has been founded from it
+//	recovery.hash  only while an admin's access is being recovered
 //	store/         the replicated data; servers only
 package setup
 
@@ -38,6 +39,8 @@ func StoreDir(dir string) string { return filepath.Join(dir, "store") }
 type Config struct {
 	Name string            `json:"name"`
 	Role identity.NodeRole `json:"role"`
+	// Invitation is the number of the one with which it joined, by which its certificates are revoked.
+	Invitation uint64 `json:"invitation,omitempty"`
 	Addresses
 	// ListenHost, if set, is bound in place of each address's own host: 0.0.0.0 behind a NAT, for example.
 	ListenHost string `json:"listen_host,omitempty"`
@@ -114,7 +117,7 @@ func (c Config) Bind(address string) string {
 
 // Subject returns what the node's certificate should say.
 func (c Config) Subject() identity.Node {
-	node := identity.Node{Name: c.Name, Role: c.Role}
+	node := identity.Node{Name: c.Name, Role: c.Role, Invitation: c.Invitation}
 	for _, address := range []string{c.API, c.MQTT} {
 		if host, _, err := net.SplitHostPort(address); err == nil && !slices.Contains(node.Hosts, host) {
 			node.Hosts = append(node.Hosts, host)
