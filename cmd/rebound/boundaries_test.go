@@ -46,7 +46,7 @@ func TestPackagesKeepToTheirBoundaries(t *testing.T) {
 		// ours says that forbidden is about this module's packages.
 		ours bool
 	}{
-		{"the dispatcher must not see the simulator", not(is("internal/(sim|cli)|experiments|cmd")), is("internal/(sim|check)"), true},
+		{"the dispatcher must not see the simulator", not(is("internal/(sim|cli|api/apitest)|experiments|cmd")), is("internal/(sim|check|api/apitest)"), true},
 		{"the judge shares nothing with the dispatcher", is("internal/check"), not(is("protocol")), true},
 		{"the simulated world knows only the device's side", is("internal/sim/world"), not(is("protocol|device|internal/(check|grid|sim)")), true},
 		{"replication has no energy concepts", is("internal/replica"), not(is("internal/(replica|wire)")), true},
