@@ -28,7 +28,7 @@ type blow struct {
 	random *rand.Rand
 }
 
-// A fault harms one server, and returns the way to undo that.
+// A fault harms one server, and returns the way to undo that even if it failed part way.
 type fault func(b blow) (undo func() error, err error)
 
 const powerCycle = "power-cycle"
@@ -100,7 +100,7 @@ func (c *cluster) round(ctx context.Context, random *rand.Rand, hand []string) e
 		c.run.fault("%s %s", kind, victim.name)
 		undo, err := faults[kind](blow{victim, ctx, random})
 		if err != nil {
-			return fmt.Errorf("%s %s: %w", kind, victim.name, err)
+			c.run.incident(audit.Progress, "in %v, %s %s failed: %v", hand, kind, victim.name, err)
 		}
 		undos = append(undos, undo)
 	}

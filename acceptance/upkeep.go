@@ -36,17 +36,18 @@ func (b blow) backUp() (func() error, error) {
 func (b blow) remove() (func() error, error) {
 	err := b.persist(func(ctx context.Context) error { return b.run.admin.RemoveMember(ctx, b.name) })
 	if err != nil {
-		return nil, err
+		return b.rejoin, err
 	}
 	select {
 	case <-b.exited:
 	case <-time.After(recoveryLimit):
-		return nil, errors.New("it was removed and did not exit")
+		return b.rejoin, errors.New("it was removed and did not exit")
 	}
 	return b.rejoin, nil
 }
 
 func (b blow) rejoin() error {
+	b.end(syscall.SIGKILL)
 	var invitation schema.Invitation
 	err := b.persist(func(ctx context.Context) (err error) {
 		invitation, err = b.run.admin.AddMember(ctx, schema.NewMember{Name: b.name, Address: b.address})

@@ -58,7 +58,7 @@ func (l *ledger) dropMoved(t *Transformer, records map[string][]schema.Entry, no
 			continue
 		}
 		for _, entry := range record {
-			if entry.Transformer != t.ID && entry.Version != 0 && !entry.At.After(now) {
+			if answer := entry.Kind == schema.EntryAck || entry.Kind == schema.EntryDecline; answer && entry.Transformer != t.ID && !entry.At.After(now) {
 				l.apply(entry)
 			}
 		}
