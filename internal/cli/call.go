@@ -18,8 +18,6 @@ import (
 // statusRefused is the exit status of a call that was answered and refused.
 const statusRefused = 3
 
-func init() { register(groupOperate, newPreviewCommand) }
-
 func newPreviewCommand() *cobra.Command {
 	var request schema.PreviewRequest
 	var start string

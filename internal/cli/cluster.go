@@ -11,26 +11,24 @@ import (
 	"northmere.example/rebound/schema"
 )
 
-func init() {
-	register(groupAdmin, func() *cobra.Command {
-		return family("cluster", "Inspect, grow, shrink and back up the cluster",
-			remote(&cobra.Command{Use: "show", Short: "List the servers"}, showCluster),
-			remote(&cobra.Command{Use: "shards", Short: "List the shards and their owners"}, showShards),
-			onMember("safe-to-stop", "Ask whether a server can be stopped now; the exit status is 0 only if so", askSafeToStop),
-			onMember("drain", "Move all ownership off a server, and keep it off", func(s *session, name string) error {
-				return s.done(s.DrainMember(s.ctx, name, true), "%s is draining. It still votes.", name)
-			}),
-			onMember("resume", "Let a drained server own shards again", func(s *session, name string) error {
-				return s.done(s.DrainMember(s.ctx, name, false), "%s may own shards again.", name)
-			}),
-			confirming(onMember("remove", "Remove a server or a gateway, and revoke its certificate", removeMember)),
-			newAddMemberCommand(), newMoveShardsCommand(), newForceGateCommand(),
-			remote(&cobra.Command{Use: "backup FILE", Short: "Save a backup, which holds the cluster's secrets"}, backUp),
-			remote(&cobra.Command{Use: "rotate-certificates", Short: "Give every server a fresh certificate"}, func(s *session, _ []string) error {
-				return s.done(s.RotateCertificates(s.ctx), "Every server has a fresh certificate.")
-			}),
-		)
-	})
+func newClusterCommand() *cobra.Command {
+	return family("cluster", "Inspect, grow, shrink and back up the cluster",
+		remote(&cobra.Command{Use: "show", Short: "List the servers"}, showCluster),
+		remote(&cobra.Command{Use: "shards", Short: "List the shards and their owners"}, showShards),
+		onMember("safe-to-stop", "Ask whether a server can be stopped now; the exit status is 0 only if so", askSafeToStop),
+		onMember("drain", "Move all ownership off a server, and keep it off", func(s *session, name string) error {
+			return s.done(s.DrainMember(s.ctx, name, true), "%s is draining. It still votes.", name)
+		}),
+		onMember("resume", "Let a drained server own shards again", func(s *session, name string) error {
+			return s.done(s.DrainMember(s.ctx, name, false), "%s may own shards again.", name)
+		}),
+		confirming(onMember("remove", "Remove a server or a gateway, and revoke its certificate", removeMember)),
+		newAddMemberCommand(), newMoveShardsCommand(), newForceGateCommand(),
+		remote(&cobra.Command{Use: "backup FILE", Short: "Save a backup, which holds the cluster's secrets"}, backUp),
+		remote(&cobra.Command{Use: "rotate-certificates", Short: "Give every server a fresh certificate"}, func(s *session, _ []string) error {
+			return s.done(s.RotateCertificates(s.ctx), "Every server has a fresh certificate.")
+		}),
+	)
 }
 
 // onMember makes a command whose argument names a server.

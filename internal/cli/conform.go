@@ -11,10 +11,8 @@ import (
 	"northmere.example/rebound/internal/identity"
 )
 
-func init() {
-	register(groupSimulate, func() *cobra.Command {
-		return family("device", "Tools for those who build devices", newConformCommand())
-	})
+func newDeviceCommand() *cobra.Command {
+	return family("device", "Tools for those who build devices", newConformCommand())
 }
 
 type conformFlags struct {

@@ -19,8 +19,6 @@ import (
 	"northmere.example/rebound/scenarios"
 )
 
-func init() { register(groupSimulate, newDemoCommand) }
-
 func newDemoCommand() *cobra.Command {
 	var out string
 	var stay bool

@@ -16,8 +16,6 @@ import (
 
 const devStartPatience = 2 * time.Minute
 
-func init() { register(groupRun, newDevCommand) }
-
 func newDevCommand() *cobra.Command {
 	var options local.Options
 	command := &cobra.Command{

@@ -16,22 +16,19 @@ import (
 	"northmere.example/rebound/schema"
 )
 
-func init() {
-	register(groupOperate, func() *cobra.Command {
-		return family("event", "Call, watch, change and settle events; EVENT is a number, a name, or 'latest'",
-			newCallCommand(),
-			newChangeCommand("extend EVENT LENGTH", "Make an event end later", 1),
-			newChangeCommand("shorten EVENT LENGTH", "Make an event end sooner", -1),
-			newChangeCommand("cancel EVENT", "End an event now, with restarts in turns", 0),
-			timed(&cobra.Command{Use: "list", Short: "List events, newest first"}, listEvents),
-			onEvent(&cobra.Command{Use: "show EVENT", Short: "Show an event as it runs"}, showEvent),
-			onEvent(&cobra.Command{Use: "limits EVENT", Short: "Say why transformers gave less than asked"}, showLimits),
-			newWatchCommand(),
-			newReductionCommand(),
-			exporting(onEvent(&cobra.Command{Use: "settlement EVENT", Short: "Export what each home gave, as CSV or JSON Lines"}, exportSettlement)),
-		)
-	})
-	register(groupOperate, newRecordCommand)
+func newEventCommand() *cobra.Command {
+	return family("event", "Call, watch, change and settle events; EVENT is a number, a name, or 'latest'",
+		newCallCommand(),
+		newChangeCommand("extend EVENT LENGTH", "Make an event end later", 1),
+		newChangeCommand("shorten EVENT LENGTH", "Make an event end sooner", -1),
+		newChangeCommand("cancel EVENT", "End an event now, with restarts in turns", 0),
+		timed(&cobra.Command{Use: "list", Short: "List events, newest first"}, listEvents),
+		onEvent(&cobra.Command{Use: "show EVENT", Short: "Show an event as it runs"}, showEvent),
+		onEvent(&cobra.Command{Use: "limits EVENT", Short: "Say why transformers gave less than asked"}, showLimits),
+		newWatchCommand(),
+		newReductionCommand(),
+		exporting(onEvent(&cobra.Command{Use: "settlement EVENT", Short: "Export what each home gave, as CSV or JSON Lines"}, exportSettlement)),
+	)
 }
 
 // onEvent makes a command whose first argument names an event. run is given the others.

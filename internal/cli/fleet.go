@@ -14,22 +14,21 @@ import (
 	"northmere.example/rebound/schema"
 )
 
-func init() {
-	register(groupAdmin, func() *cobra.Command {
-		return family("fleet", "Import and show transformers, homes, devices, history and weather",
-			remote(&cobra.Command{Use: "show", Short: "Sum up what is enrolled, by feeder"}, showFleet),
-			newImportCommand("import", "Add and update transformers, homes and devices, all or nothing", fleetcsv.FleetTables, importFleet),
-			newImportCommand("import-history", "Import meter and device history", fleetcsv.HistoryTables, importReadings((*session).ImportHistory)),
-			newImportCommand("import-weather", "Import observed and forecast temperatures", []string{schema.TableWeather}, importReadings((*session).ImportWeather)),
-		)
-	})
-	register(groupAdmin, func() *cobra.Command {
-		return family("credential", "Provision, revoke and reset devices' credentials",
-			newCredentialExportCommand(),
-			confirming(remote(&cobra.Command{Use: "revoke DEVICE", Short: "End a device's password and its connection"}, revokeDevice)),
-			confirming(remote(&cobra.Command{Use: "reset DEVICE", Short: "Take back a device after a factory reset, with a new password"}, resetDevice)),
-		)
-	})
+func newFleetCommand() *cobra.Command {
+	return family("fleet", "Import and show transformers, homes, devices, history and weather",
+		remote(&cobra.Command{Use: "show", Short: "Sum up what is enrolled, by feeder"}, showFleet),
+		newImportCommand("import", "Add and update transformers, homes and devices, all or nothing", fleetcsv.FleetTables, importFleet),
+		newImportCommand("import-history", "Import meter and device history", fleetcsv.HistoryTables, importReadings((*session).ImportHistory)),
+		newImportCommand("import-weather", "Import observed and forecast temperatures", []string{schema.TableWeather}, importReadings((*session).ImportWeather)),
+	)
+}
+
+func newCredentialCommand() *cobra.Command {
+	return family("credential", "Provision, revoke and reset devices' credentials",
+		newCredentialExportCommand(),
+		confirming(remote(&cobra.Command{Use: "revoke DEVICE", Short: "End a device's password and its connection"}, revokeDevice)),
+		confirming(remote(&cobra.Command{Use: "reset DEVICE", Short: "Take back a device after a factory reset, with a new password"}, resetDevice)),
+	)
 }
 
 func showFleet(s *session, _ []string) error {

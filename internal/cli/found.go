@@ -23,12 +23,6 @@ const (
 	listenUsage        = "`host` to listen on in place of each address's own, such as 0.0.0.0 behind a NAT"
 )
 
-func init() {
-	register(groupRun, newInitCommand)
-	register(groupRun, newJoinCommand)
-	register(groupRun, newRestoreCommand)
-}
-
 func newInitCommand() *cobra.Command {
 	var cluster setup.Cluster
 	var start time.Time

@@ -6,15 +6,13 @@ import (
 	"northmere.example/rebound/schema"
 )
 
-func init() {
-	register(groupOperate, func() *cobra.Command {
-		return family("home", "Answer a resident, and act on one home",
-			timed(&cobra.Command{Use: "show HOME", Short: "Show a home and its devices"}, showHome),
-			newStoryCommand(), newReleaseCommand(), newOptOutCommand(),
-			remote(&cobra.Command{Use: "move HOME TRANSFORMER", Short: "Correct the transformer that a home is behind"}, moveHome),
-			confirming(remote(&cobra.Command{Use: "unenrol HOME", Aliases: []string{"unenroll"}, Short: "Take a home out of the programme"}, unenrolHome)),
-		)
-	})
+func newHomeCommand() *cobra.Command {
+	return family("home", "Answer a resident, and act on one home",
+		timed(&cobra.Command{Use: "show HOME", Short: "Show a home and its devices"}, showHome),
+		newStoryCommand(), newReleaseCommand(), newOptOutCommand(),
+		remote(&cobra.Command{Use: "move HOME TRANSFORMER", Short: "Correct the transformer that a home is behind"}, moveHome),
+		confirming(remote(&cobra.Command{Use: "unenrol HOME", Aliases: []string{"unenroll"}, Short: "Take a home out of the programme"}, unenrolHome)),
+	)
 }
 
 func showHome(s *session, args []string) error {

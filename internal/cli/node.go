@@ -15,13 +15,12 @@ import (
 // statusRemoved tells a supervisor that starting the server again is of no use.
 const statusRemoved = 3
 
-func init() {
-	register(groupRun, func() *cobra.Command {
-		return nodeCommand("server", "Run a server, which includes a gateway", defaultClusterDir+"/"+defaultServerName, server.Run)
-	})
-	register(groupRun, func() *cobra.Command {
-		return nodeCommand("gateway", "Run a gateway, which holds device connections and no state", "", server.RunGateway)
-	})
+func newServerCommand() *cobra.Command {
+	return nodeCommand("server", "Run a server, which includes a gateway", defaultClusterDir+"/"+defaultServerName, server.Run)
+}
+
+func newGatewayCommand() *cobra.Command {
+	return nodeCommand("gateway", "Run a gateway, which holds device connections and no state", "", server.RunGateway)
 }
 
 func nodeCommand(use, short, defaultDir string, run func(context.Context, string, *slog.Logger) error) *cobra.Command {

@@ -13,17 +13,14 @@ import (
 	"northmere.example/rebound/schema"
 )
 
-func init() {
-	register(groupAdmin, func() *cobra.Command {
-		return family("operator", "Manage who may view, operate and administer",
-			remote(&cobra.Command{Use: "list", Short: "List operators"}, listOperators),
-			newOperatorAddCommand(), newOperatorRecoverCommand(),
-			remote(&cobra.Command{Use: "remove NAME", Short: "End an operator's access"}, func(s *session, args []string) error {
-				return s.done(s.RemoveOperator(s.ctx, args[0]), "%s has no access any more.", args[0])
-			}),
-		)
-	})
-	register(groupAdmin, newSettingsCommand)
+func newOperatorCommand() *cobra.Command {
+	return family("operator", "Manage who may view, operate and administer",
+		remote(&cobra.Command{Use: "list", Short: "List operators"}, listOperators),
+		newOperatorAddCommand(), newOperatorRecoverCommand(),
+		remote(&cobra.Command{Use: "remove NAME", Short: "End an operator's access"}, func(s *session, args []string) error {
+			return s.done(s.RemoveOperator(s.ctx, args[0]), "%s has no access any more.", args[0])
+		}),
+	)
 }
 
 func listOperators(s *session, _ []string) error {

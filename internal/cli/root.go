@@ -10,26 +10,6 @@ import (
 	"github.com/spf13/cobra"
 )
 
-// The groups in which help lists commands.
-const (
-	groupOperate  = "operate"
-	groupAdmin    = "admin"
-	groupRun      = "run"
-	groupSimulate = "simulate"
-)
-
-// families holds the constructors of the top-level commands.
-var families []func() *cobra.Command
-
-// register adds a top-level command to a group of the help. A command's file calls it from init.
-func register(group string, build func() *cobra.Command) {
-	families = append(families, func() *cobra.Command {
-		command := build()
-		command.GroupID = group
-		return command
-	})
-}
-
 // exitError is an error that ends the program with a status of its own. Any other gives 1.
 type exitError struct {
 	status int
@@ -67,14 +47,28 @@ func newRoot() *cobra.Command {
 	root.SetFlagErrorFunc(func(command *cobra.Command, err error) error {
 		return exitError{2, fmt.Errorf("%w; see '%s --help'", err, command.CommandPath())}
 	})
-	root.AddGroup(
-		&cobra.Group{ID: groupOperate, Title: "Control room:"},
-		&cobra.Group{ID: groupAdmin, Title: "Administration:"},
-		&cobra.Group{ID: groupRun, Title: "Running servers:"},
-		&cobra.Group{ID: groupSimulate, Title: "Simulation and testing:"},
+	addGroup(root, "Control room:",
+		newAlarmCommand(), newConsoleCommand(), newEventCommand(), newFreezeCommand(), newHomeCommand(),
+		newPreviewCommand(), newRecordCommand(), newStatusCommand(), newTransformerCommand(), newUnfreezeCommand(),
 	)
-	for _, build := range families {
-		root.AddCommand(build())
-	}
+	addGroup(root, "Administration:",
+		newClusterCommand(), newCredentialCommand(), newFleetCommand(), newOperatorCommand(), newSettingsCommand(),
+	)
+	addGroup(root, "Running servers:",
+		newDevCommand(), newGatewayCommand(), newInitCommand(), newJoinCommand(), newRestoreCommand(),
+		newServerCommand(),
+	)
+	addGroup(root, "Simulation and testing:",
+		newDemoCommand(), newDeviceCommand(), newSimCommand(),
+	)
 	return root
+}
+
+// addGroup adds commands that the help lists under one title.
+func addGroup(root *cobra.Command, title string, commands ...*cobra.Command) {
+	root.AddGroup(&cobra.Group{ID: title, Title: title})
+	for _, command := range commands {
+		command.GroupID = title
+		root.AddCommand(command)
+	}
 }

@@ -23,11 +23,6 @@ import (
 	"northmere.example/rebound/protocol"
 )
 
-func init() { register(groupSimulate, newSimCommand) }
-
-// simCommands holds the constructors of the sim command's subcommands.
-var simCommands = []func() *cobra.Command{newSimRunCommand, newSimBenchCommand, newSimCheckCommand, newSimLoadCommand, newSimMergeCommand}
-
 // simModes holds the ways to run a scenario, by the name that --mode gives.
 var simModes = map[string]func(context.Context, *world.World, *simRun) (*check.Run, *check.Result, error){
 	virtual.Mode: runVirtual,
@@ -36,9 +31,7 @@ var simModes = map[string]func(context.Context, *world.World, *simRun) (*check.R
 
 func newSimCommand() *cobra.Command {
 	command := &cobra.Command{Use: "sim", Short: "Run scenarios on simulated homes, and judge them"}
-	for _, build := range simCommands {
-		command.AddCommand(build())
-	}
+	command.AddCommand(newSimRunCommand(), newSimBenchCommand(), newSimCheckCommand(), newSimLoadCommand(), newSimMergeCommand())
 	return command
 }
 

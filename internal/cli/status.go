@@ -12,23 +12,25 @@ import (
 	"northmere.example/rebound/schema"
 )
 
-func init() {
-	register(groupOperate, func() *cobra.Command {
-		return remote(&cobra.Command{Use: "status", Short: "Show the fleet and the cluster at a glance"}, showStatus)
-	})
-	register(groupOperate, func() *cobra.Command {
-		return remote(&cobra.Command{Use: "console", Short: "Print a link that opens the web console as you"}, showConsoleLink)
-	})
-	register(groupOperate, func() *cobra.Command {
-		return family("alarm", "List and acknowledge alarms",
-			timed(&cobra.Command{Use: "list", Short: "List the present alarms, by feeder"}, listAlarms), newAcknowledgeCommand())
-	})
-	register(groupOperate, func() *cobra.Command {
-		return newFreezeCommand(true, "freeze", "Issue no new plans; devices follow the ones they hold", "New plans are frozen.")
-	})
-	register(groupOperate, func() *cobra.Command {
-		return newFreezeCommand(false, "unfreeze", "Issue plans again", "Plans are being issued again.")
-	})
+func newStatusCommand() *cobra.Command {
+	return remote(&cobra.Command{Use: "status", Short: "Show the fleet and the cluster at a glance"}, showStatus)
+}
+
+func newConsoleCommand() *cobra.Command {
+	return remote(&cobra.Command{Use: "console", Short: "Print a link that opens the web console as you"}, showConsoleLink)
+}
+
+func newAlarmCommand() *cobra.Command {
+	return family("alarm", "List and acknowledge alarms",
+		timed(&cobra.Command{Use: "list", Short: "List the present alarms, by feeder"}, listAlarms), newAcknowledgeCommand())
+}
+
+func newFreezeCommand() *cobra.Command {
+	return freezeCommand(true, "freeze", "Issue no new plans; devices follow the ones they hold", "New plans are frozen.")
+}
+
+func newUnfreezeCommand() *cobra.Command {
+	return freezeCommand(false, "unfreeze", "Issue plans again", "Plans are being issued again.")
 }
 
 func showStatus(s *session, _ []string) error {
@@ -106,7 +108,7 @@ func newAcknowledgeCommand() *cobra.Command {
 	return command
 }
 
-func newFreezeCommand(frozen bool, use, short, outcome string) *cobra.Command {
+func freezeCommand(frozen bool, use, short, outcome string) *cobra.Command {
 	freeze := schema.Freeze{Frozen: frozen}
 	command := remote(&cobra.Command{Use: use, Short: short}, func(s *session, _ []string) error {
 		return s.done(s.SetFreeze(s.ctx, freeze), "%s", outcome)

@@ -14,13 +14,11 @@ import (
 	"northmere.example/rebound/schema"
 )
 
-func init() {
-	register(groupOperate, func() *cobra.Command {
-		return family("transformer", "Read ledgers, derate and shed",
-			newTransformerListCommand(), newLedgerCommand(), newDerateCommand(), newShedCommand(),
-			exporting(remote(&cobra.Command{Use: "heating [TRANSFORMER]", Short: "Export hot spots, loss of life and proposed winter ratings"}, exportHeating)),
-		)
-	})
+func newTransformerCommand() *cobra.Command {
+	return family("transformer", "Read ledgers, derate and shed",
+		newTransformerListCommand(), newLedgerCommand(), newDerateCommand(), newShedCommand(),
+		exporting(remote(&cobra.Command{Use: "heating [TRANSFORMER]", Short: "Export hot spots, loss of life and proposed winter ratings"}, exportHeating)),
+	)
 }
 
 func newTransformerListCommand() *cobra.Command {
