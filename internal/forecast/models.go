@@ -68,19 +68,6 @@ func (m *Models) SetTransformer(row grid.Transformer) {
 	s.prepared = false
 }
 
-// RemoveTransformer forgets a transformer and its devices.
-func (m *Models) RemoveTransformer(id string) {
-	t := m.transformers[id]
-	if t == nil {
-		return
-	}
-	for _, slot := range t.slots {
-		m.devices[slot] = device{}
-	}
-	t.leaveSection()
-	delete(m.transformers, id)
-}
-
 // SetDevice enrols a device on a transformer that was set earlier. For a device
 // already enrolled it changes the nameplate or the transformer, and keeps the
 // model unless the heater itself has changed.

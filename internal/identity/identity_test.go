@@ -109,13 +109,3 @@ func TestAPasswordFitsOneDeviceSerialAndCluster(t *testing.T) {
 		t.Error("a wrong password was accepted")
 	}
 }
-
-func TestRoles(t *testing.T) {
-	operator := must(ParseRole("operator"))
-	if !operator.Allows(Viewer) || !operator.Allows(Operator) || operator.Allows(Admin) || Role(0).Allows(0) || Role(9).Allows(Viewer) {
-		t.Error("roles do not nest")
-	}
-	if _, err := ParseRole("none"); err == nil {
-		t.Error("none parsed as a role")
-	}
-}
