@@ -110,7 +110,7 @@ type store struct {
 	rows   int
 }
 
-func (s *store) Set(key, value []byte) {
+func (s *store) Put(key, value []byte) {
 	s.rows++
 	check(s.batch.Set(key, value, nil))
 }
@@ -139,8 +139,8 @@ func (s *store) writeRows(blocks []record.Block) {
 			block.Entries = entries[i : i+1]
 			key = binary.BigEndian.AppendUint64(append(append(key[:0], 'h'), entries[i].Home...), block.Index)
 			value, pointer = wire.Append(value[:0], &block), append(append(pointer[:0], 'e', byte(entries[i].Events[0])), key...)
-			s.Set(key, value)
-			s.Set(pointer, nil)
+			s.Put(key, value)
+			s.Put(pointer, nil)
 		}
 	}
 }

@@ -101,7 +101,7 @@ func (r rows) key(key []byte) []byte {
 	return slices.Concat(binary.BigEndian.AppendUint32([]byte{'r'}, uint32(r.shard)), make([]byte, 8), key)
 }
 
-func (r rows) Set(key, value []byte) { must(0, r.db.Set(r.key(key), value, pebble.NoSync)) }
+func (r rows) Put(key, value []byte) { must(0, r.db.Set(r.key(key), value, pebble.NoSync)) }
 
 func (r rows) DeleteRange(start, end []byte) {
 	must(0, r.db.DeleteRange(r.key(start), r.key(end), pebble.NoSync))

@@ -25,6 +25,15 @@ type Command struct {
 	Change    Change
 }
 
+// NeedsTrustedClock reports whether a leader must refuse the command while its peers doubt its clock.
+func (c *Command) NeedsTrustedClock() bool {
+	switch c.Change.(type) {
+	case *Call, *Revise:
+		return true
+	}
+	return false
+}
+
 // Change is one of the kinds of change listed in this package. Once proposed,
 // it and all that it points to must stay as they are.
 type Change interface {

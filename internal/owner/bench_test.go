@@ -70,7 +70,7 @@ func replay(b *testing.B, state *shard.State, log [][]byte, term uint64, rows re
 
 type rowCounter struct{ count, bytes int }
 
-func (c *rowCounter) Set(key, value []byte) {
+func (c *rowCounter) Put(key, value []byte) {
 	c.count, c.bytes = c.count+1, c.bytes+len(key)+len(value)
 }
 func (c *rowCounter) DeleteRange(_, _ []byte) {}

@@ -61,7 +61,7 @@ type home struct {
 // store is a record in memory.
 type store map[string][]byte
 
-func (s store) Set(key, value []byte) { s[string(key)] = slices.Clone(value) }
+func (s store) Put(key, value []byte) { s[string(key)] = slices.Clone(value) }
 
 func (s store) DeleteRange(start, end []byte) {
 	maps.DeleteFunc(s, func(key string, _ []byte) bool { return key >= string(start) && key < string(end) })

@@ -114,7 +114,7 @@ type Writes struct {
 
 // Writer is a batch of changes to an ordered store. It must copy what it keeps.
 type Writer interface {
-	Set(key, value []byte)
+	Put(key, value []byte)
 	// DeleteRange deletes the keys from start up to, but not including, end.
 	DeleteRange(start, end []byte)
 }
@@ -124,11 +124,11 @@ func (w *Writes) WriteTo(batch Writer) {
 	var key, value []byte
 	for i := range w.Blocks {
 		key, value = w.Blocks[i].AppendKey(key[:0]), wire.Append(value[:0], &w.Blocks[i])
-		batch.Set(key, value)
+		batch.Put(key, value)
 	}
 	for i := range w.Settlements {
 		key = w.Settlements[i].AppendKey(key[:0])
-		batch.Set(key, w.Settlements[i].Figures)
+		batch.Put(key, w.Settlements[i].Figures)
 	}
 	if w.KeepFrom != 0 {
 		for _, table := range []byte{historyTable, settlementTable} {

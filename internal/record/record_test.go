@@ -17,7 +17,7 @@ type store struct {
 	visited int
 }
 
-func (s *store) Set(key, value []byte) { s.rows[string(key)] = slices.Clone(value) }
+func (s *store) Put(key, value []byte) { s.rows[string(key)] = slices.Clone(value) }
 
 func (s *store) DeleteRange(start, end []byte) {
 	maps.DeleteFunc(s.rows, func(key string, _ []byte) bool { return key >= string(start) && key < string(end) })

@@ -174,11 +174,8 @@ func (g *controlGroup) ask(ctx context.Context, request control.Request, replies
 
 // propose stamps a command with the leader's time, and commits it.
 func (g *controlGroup) propose(ctx context.Context, command control.Command) (control.Outcome, error) {
-	switch command.Change.(type) {
-	case *control.Call, *control.Revise:
-		if !g.host.Clock.Trusted() {
-			return control.Outcome{}, schema.Errorf(schema.Unavailable, "the leader's clock disagrees with its peers'; correct the servers' clocks")
-		}
+	if command.NeedsTrustedClock() && !g.host.Clock.Trusted() {
+		return control.Outcome{}, schema.Errorf(schema.Unavailable, "the leader's clock disagrees with its peers'; correct the servers' clocks")
 	}
 	if g.term.Load() == 0 {
 		return control.Outcome{}, replica.ErrNotLeader

@@ -72,11 +72,6 @@ func newShardGroup(h *Host, id grid.Shard) *shardGroup {
 	}
 }
 
-// recordRows lets the record write to a replica's rows.
-type recordRows struct{ replica.Rows }
-
-func (r recordRows) Set(key, value []byte) { r.Put(key, value) }
-
 func (g *shardGroup) Apply(e replica.Entry, rows replica.Rows) any {
 	command := new(shard.Command)
 	if err := decodeEntry(e.Data, shard.Format, command); err != nil {
@@ -96,7 +91,7 @@ func (g *shardGroup) Apply(e replica.Entry, rows replica.Rows) any {
 		g.flush()
 		signal(g.wake)
 	}
-	result.Record.WriteTo(recordRows{rows})
+	result.Record.WriteTo(rows)
 	return nil
 }
 

@@ -7,7 +7,6 @@ import (
 	"northmere.example/rebound/internal/control"
 	"northmere.example/rebound/internal/grid"
 	"northmere.example/rebound/internal/owner"
-	"northmere.example/rebound/internal/record"
 	"northmere.example/rebound/internal/replica/core"
 	"northmere.example/rebound/internal/shard"
 	"northmere.example/rebound/internal/sim/operator"
@@ -110,15 +109,11 @@ func newShardHost(f *fleet, p *process, number grid.Shard) *shardHost {
 	return &shardHost{fleet: f, process: p, number: number, state: shard.New()}
 }
 
-type recordRows struct{ core.Rows }
-
-func (r recordRows) Set(key, value []byte) { r.Put(key, value) }
-
 func (h *shardHost) Apply(e core.Entry, rows core.Rows) any {
 	command := new(shard.Command)
 	must(wire.Decode(e.Data, command))
 	result := h.state.Apply(command, e.Term, e.Index)
-	result.Record.WriteTo(recordRows{rows})
+	result.Record.WriteTo(rows)
 	if h.process.watched[h.number].first {
 		h.announceHeadroom(result)
 	}
@@ -131,16 +126,12 @@ func (h *shardHost) Apply(e core.Entry, rows core.Rows) any {
 
 // announceHeadroom tells the judge the committed headroom, at the moment that any server first learns of it.
 func (h *shardHost) announceHeadroom(result *shard.Result) {
-	var everything record.Selection
-	for i := range result.Record.Blocks {
-		must(everything.Expand(&result.Record.Blocks[i], func(entry schema.Entry) error {
-			if evidence, ok := operator.Evidence(entry); ok && evidence.Kind == check.Headroom {
-				evidence.At = h.fleet.clock()
-				h.fleet.judge.Add(evidence)
-			}
-			return nil
-		}))
-	}
+	operator.EachEvidence(&result.Record, func(evidence check.Entry) {
+		if evidence.Kind == check.Headroom {
+			evidence.At = h.fleet.clock()
+			h.fleet.judge.Add(evidence)
+		}
+	})
 }
 
 func (h *shardHost) Snapshot() []byte { return wire.Append(nil, h.state) }

@@ -2,6 +2,7 @@ package operator
 
 import (
 	"northmere.example/rebound/internal/check"
+	"northmere.example/rebound/internal/record"
 	"northmere.example/rebound/protocol"
 	"northmere.example/rebound/schema"
 )
@@ -22,4 +23,17 @@ func Evidence(entry schema.Entry) (check.Entry, bool) {
 		return check.Entry{}, false
 	}
 	return evidence, true
+}
+
+// EachEvidence visits the evidence in what one command added to the record.
+func EachEvidence(writes *record.Writes, visit func(check.Entry)) {
+	var everything record.Selection
+	for i := range writes.Blocks {
+		_ = everything.Expand(&writes.Blocks[i], func(entry schema.Entry) error { // which fails only if this does
+			if evidence, ok := Evidence(entry); ok {
+				visit(evidence)
+			}
+			return nil
+		})
+	}
 }

@@ -73,11 +73,8 @@ func (c *client) commit(command *control.Command) (outcome control.Outcome, err 
 	if err := c.wait(func() bool { return c.coordinator != nil }); err != nil {
 		return outcome, err
 	}
-	switch command.Change.(type) {
-	case *control.Call, *control.Revise:
-		if c.lead.doubted {
-			return outcome, schema.Errorf(schema.Unavailable, "the leader's clock disagrees with its peers'")
-		}
+	if command.NeedsTrustedClock() && c.lead.doubted {
+		return outcome, schema.Errorf(schema.Unavailable, "the leader's clock disagrees with its peers'")
 	}
 	lead, applied := c.lead, false
 	command.At, err = c.clock(), errUnavailable

@@ -13,7 +13,6 @@ import (
 	"northmere.example/rebound/internal/sim/timed"
 	"northmere.example/rebound/internal/sim/world"
 	"northmere.example/rebound/protocol"
-	"northmere.example/rebound/schema"
 )
 
 // holdFor is how long a gateway keeps reports for a shard that has no owner, as a real one does.
@@ -140,16 +139,10 @@ func (h *shardHost) apply(now protocol.Instant, command *shard.Command) *shard.R
 	if h.record != nil {
 		h.record(h.number, &result.Record)
 	}
-	var everything record.Selection
-	for i := range result.Record.Blocks {
-		_ = everything.Expand(&result.Record.Blocks[i], func(entry schema.Entry) error { // which fails only if this does
-			if evidence, ok := operator.Evidence(entry); ok {
-				evidence.At = now
-				h.gateway.log(evidence)
-			}
-			return nil
-		})
-	}
+	operator.EachEvidence(&result.Record, func(evidence check.Entry) {
+		evidence.At = now
+		h.gateway.log(evidence)
+	})
 	return result
 }
 
