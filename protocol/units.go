@@ -3,10 +3,16 @@
 // reference for implementers in other languages.
 package protocol
 
-import "time"
+import (
+	"math"
+	"time"
+)
 
 // Watts is electric power. Drawing from the grid is positive.
 type Watts int32
+
+// WattsOf returns kw to the nearest watt.
+func WattsOf(kw float64) Watts { return Watts(math.Round(kw * 1000)) }
 
 // KW returns w in kilowatts, for display.
 func (w Watts) KW() float64 { return float64(w) / 1000 }

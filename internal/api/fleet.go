@@ -44,7 +44,7 @@ func (s *service) feedMeters(ctx context.Context, in *body[[]schema.MeterReading
 			Transformer: reading.Transformer,
 			End:         protocol.InstantOf(reading.End),
 			Interval:    protocol.Millis(reading.IntervalS) * protocol.Second,
-			Load:        protocol.Watts(math.Round(reading.LoadKW * 1000)),
+			Load:        protocol.WattsOf(reading.LoadKW),
 		}
 	}
 	taken, err := s.backend.FeedMeters(ctx, readings)

@@ -12,6 +12,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"northmere.example/rebound/client"
+	"northmere.example/rebound/internal/clock"
 	"northmere.example/rebound/protocol"
 	"northmere.example/rebound/schema"
 )
@@ -157,10 +158,7 @@ func newWatchCommand() *cobra.Command {
 				case err != nil || ended:
 					return err
 				}
-				select {
-				case <-s.ctx.Done():
-				case <-time.After(every):
-				}
+				clock.Sleep(s.ctx, every)
 			}
 		})
 	command.Flags().DurationVar(&every, "every", 10*time.Second, "time between lines")

@@ -2,6 +2,7 @@
 package clock
 
 import (
+	"context"
 	"time"
 
 	"northmere.example/rebound/protocol"
@@ -49,4 +50,14 @@ func (c Clock) rate() float64 {
 		return c.Speed
 	}
 	return 1
+}
+
+// Sleep waits for d of the machine's time, and reports whether it did so before ctx ended.
+func Sleep(ctx context.Context, d time.Duration) bool {
+	select {
+	case <-ctx.Done():
+		return false
+	case <-time.After(d):
+		return true
+	}
 }

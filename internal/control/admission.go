@@ -82,7 +82,7 @@ func (s *State) OrderFor(call Call, now protocol.Instant, notice protocol.Minute
 	start := protocol.InstantOf(call.Start)
 	order := shard.Order{
 		Revision: 1, Start: start.Minute(), End: start.Minute() + protocol.Minute(call.DurationMin),
-		Feeders: reach.Feeders, Shed: call.Shed, AskPerHome: Watts(call.AskKWPerHome), CeilingPct: int32(math.Round(call.ReboundCeilingPct)),
+		Feeders: reach.Feeders, Shed: call.Shed, AskPerHome: protocol.WattsOf(call.AskKWPerHome), CeilingPct: int32(math.Round(call.ReboundCeilingPct)),
 	}
 	present := now.Time().Format(time.RFC3339)
 	switch {

@@ -2,7 +2,6 @@ package control
 
 import (
 	"cmp"
-	"math"
 	"slices"
 
 	"northmere.example/rebound/internal/grid"
@@ -66,9 +65,6 @@ func (y *Yield) add(other Yield) {
 }
 
 func kilowatts(watts int64) float64 { return float64(watts) / 1000 }
-
-// Watts converts an operator's kilowatts.
-func Watts(kw float64) protocol.Watts { return protocol.Watts(math.Round(kw * 1000)) }
 
 func (s *State) event(id protocol.EventID) *event {
 	if i, found := slices.BinarySearchFunc(s.events, id, func(e *event, id protocol.EventID) int { return cmp.Compare(e.order.Event, id) }); found {

@@ -37,9 +37,13 @@ type Round struct {
 
 func (e *event) round() Round { return Round{e.call.Call, e.homes, e.raises, e.order.AskPerHome} }
 
-func (r Round) askedWatts() int64 { return int64(Watts(r.Call.AskKWPerHome)) * int64(r.Homes) }
+func (r Round) askedWatts() int64 {
+	return int64(protocol.WattsOf(r.Call.AskKWPerHome)) * int64(r.Homes)
+}
 
-func (r Round) minimumWatts() int64 { return int64(Watts(r.Call.MinKWPerHome)) * int64(r.Homes) }
+func (r Round) minimumWatts() int64 {
+	return int64(protocol.WattsOf(r.Call.MinKWPerHome)) * int64(r.Homes)
+}
 
 // Next returns the round that would spread the shortfall of these offers over the
 // homes of the sections that gave all they were asked. It reports false if this round should be the last.

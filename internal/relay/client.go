@@ -10,6 +10,7 @@ import (
 	"sync"
 	"time"
 
+	"northmere.example/rebound/internal/clock"
 	"northmere.example/rebound/internal/grid"
 	"northmere.example/rebound/internal/identity"
 )
@@ -108,9 +109,7 @@ func (c *Client) keepStream(address string) {
 			slog.Warn("gateway cannot reach a server, and will keep trying", "address", address, "error", err)
 		}
 		quiet = true
-		select {
-		case <-time.After(redialInterval/2 + rand.N(redialInterval)):
-		case <-c.ctx.Done():
+		if !clock.Sleep(c.ctx, redialInterval/2+rand.N(redialInterval)) {
 			return
 		}
 	}

@@ -20,6 +20,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"northmere.example/rebound/internal/api"
+	"northmere.example/rebound/internal/clock"
 	"northmere.example/rebound/internal/control"
 	"northmere.example/rebound/internal/identity"
 	"northmere.example/rebound/internal/replica"
@@ -169,9 +170,7 @@ func (n *node) keepCertificateFresh(ctx context.Context, secrets setup.Secrets) 
 				n.log.Error("could not renew the certificate", "error", err)
 			}
 		}
-		select {
-		case <-time.After(certificateCheck):
-		case <-ctx.Done():
+		if !clock.Sleep(ctx, certificateCheck) {
 			return
 		}
 	}

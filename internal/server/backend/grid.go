@@ -56,7 +56,7 @@ func (b *Backend) Ledger(ctx context.Context, transformer string, span schema.Sp
 
 // Derate implements api.Grid.
 func (b *Backend) Derate(ctx context.Context, by, transformer string, derate schema.Derate) error {
-	change := &control.Derate{Transformer: transformer, Limit: control.Watts(derate.LimitKW), PctOfBefore: derate.PctOfBefore}
+	change := &control.Derate{Transformer: transformer, Limit: protocol.WattsOf(derate.LimitKW), PctOfBefore: derate.PctOfBefore}
 	return b.order(ctx, by, derate.RequestID, change)
 }
 

@@ -16,6 +16,7 @@ import (
 
 	"northmere.example/rebound/client"
 	"northmere.example/rebound/internal/check"
+	"northmere.example/rebound/internal/clock"
 	"northmere.example/rebound/internal/sim/live"
 	"northmere.example/rebound/internal/sim/scenario"
 	"northmere.example/rebound/internal/sim/world"
@@ -159,7 +160,7 @@ func (b *bench) fail(ctx context.Context, doing string, err error) {
 
 // until waits for a moment of the run, and reports whether the run is still on.
 func (b *bench) until(ctx context.Context, t protocol.Instant) bool {
-	return live.Pause(ctx, b.Clock.Real(t.Sub(b.Clock.Now())))
+	return clock.Sleep(ctx, b.Clock.Real(t.Sub(b.Clock.Now())))
 }
 
 // timed records how long f takes, if it succeeds.

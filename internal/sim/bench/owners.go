@@ -11,8 +11,8 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"northmere.example/rebound/client"
+	"northmere.example/rebound/internal/clock"
 	"northmere.example/rebound/internal/server/local"
-	"northmere.example/rebound/internal/sim/live"
 	"northmere.example/rebound/internal/sim/scenario"
 	"northmere.example/rebound/internal/sim/world"
 	"northmere.example/rebound/schema"
@@ -109,7 +109,7 @@ func (b *bench) watchServer(ctx context.Context, server *local.Process) error {
 			return err
 		}
 		for !server.Running() {
-			if !live.Pause(ctx, processPoll) {
+			if !clock.Sleep(ctx, processPoll) {
 				return nil
 			}
 		}
@@ -128,7 +128,7 @@ func (b *bench) awaitDeath(ctx context.Context, server *local.Process, others *c
 			}
 			seen = time.Now()
 		}
-		if !live.Pause(ctx, processPoll) {
+		if !clock.Sleep(ctx, processPoll) {
 			return last, ctx.Err()
 		}
 	}
@@ -165,7 +165,7 @@ func isKill(step *scenario.Step) bool {
 
 // awaitVoting waits until a server says that it has caught up, and that no member of its name is anything but a voter.
 func awaitVoting(ctx context.Context, own *client.Client, server string) error {
-	for live.Pause(ctx, clusterPoll) {
+	for clock.Sleep(ctx, clusterPoll) {
 		cluster, err := own.Cluster(ctx)
 		behind := slices.ContainsFunc(cluster.Members, func(m schema.Member) bool { return m.Name == server && (!m.Voter || !m.Up || m.Gated) })
 		if err == nil && cluster.Health.State != schema.Down && !behind {

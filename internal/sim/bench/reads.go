@@ -6,7 +6,7 @@ import (
 	"fmt"
 	"time"
 
-	"northmere.example/rebound/internal/sim/live"
+	"northmere.example/rebound/internal/clock"
 	"northmere.example/rebound/internal/sim/world"
 	"northmere.example/rebound/protocol"
 	"northmere.example/rebound/schema"
@@ -70,7 +70,7 @@ func (b *bench) timeRecords(ctx context.Context) error {
 // A report that lacks a shard is no newer than the last whole one.
 func (b *bench) watchReports(ctx context.Context) error {
 	asOf := map[protocol.EventID]time.Time{}
-	for live.Pause(ctx, reportsPoll) {
+	for clock.Sleep(ctx, reportsPoll) {
 		events, err := b.admin.Events(ctx)
 		if err != nil {
 			return err

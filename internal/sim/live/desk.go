@@ -10,6 +10,7 @@ import (
 
 	"northmere.example/rebound/client"
 	"northmere.example/rebound/internal/check"
+	"northmere.example/rebound/internal/clock"
 	"northmere.example/rebound/internal/sim/operator"
 	"northmere.example/rebound/internal/sim/scenario"
 	"northmere.example/rebound/protocol"
@@ -106,7 +107,7 @@ func (d *desk) close(ctx context.Context, agenda *scenario.Agenda) (*check.Run, 
 func (d *desk) watchMajority() {
 	var since protocol.Instant
 	for running := true; running; {
-		running = Pause(d.during, healthEvery)
+		running = clock.Sleep(d.during, healthEvery)
 		lost := d.servers != nil && !d.servers.majorityUp()
 		if !lost && (since != 0 || d.servers == nil) {
 			_, err := d.client(operator.Name, d.urls("any")).Health(d.during)
@@ -139,7 +140,9 @@ func (d *desk) showProgress() {
 func (d *desk) Now() protocol.Instant { return d.clock.Now() }
 
 // Sleep implements operator.Host.
-func (d *desk) Sleep(duration protocol.Millis) bool { return Pause(d.during, d.clock.Real(duration)) }
+func (d *desk) Sleep(duration protocol.Millis) bool {
+	return clock.Sleep(d.during, d.clock.Real(duration))
+}
 
 // Go implements operator.Host.
 func (d *desk) Go(f func()) { d.tasks.Go(f) }

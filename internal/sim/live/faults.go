@@ -7,6 +7,7 @@ import (
 	"slices"
 	"time"
 
+	"northmere.example/rebound/internal/clock"
 	"northmere.example/rebound/internal/identity"
 	"northmere.example/rebound/internal/server/local"
 	"northmere.example/rebound/internal/sim/operator"
@@ -191,7 +192,7 @@ func (d *desk) moveShards(index int) error {
 func (d *desk) persist(request func(context.Context) error) error {
 	for {
 		err := request(d.during)
-		if schema.CodeOf(err) != schema.Unavailable || !Pause(d.during, 100*time.Millisecond) {
+		if schema.CodeOf(err) != schema.Unavailable || !clock.Sleep(d.during, 100*time.Millisecond) {
 			return err
 		}
 	}

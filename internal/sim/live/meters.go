@@ -41,7 +41,7 @@ func (f *meterFeed) run(ctx context.Context, profile client.Config, server strin
 	}
 	defer api.Close()
 	api.Prefer(server)
-	for Pause(ctx, c.Real(feedEvery)) {
+	for clock.Sleep(ctx, c.Real(feedEvery)) {
 		f.mu.Lock()
 		readings := f.waiting
 		f.waiting = nil

@@ -9,6 +9,7 @@ import (
 
 	"northmere.example/rebound/device/link"
 	"northmere.example/rebound/internal/check"
+	"northmere.example/rebound/internal/clock"
 	"northmere.example/rebound/internal/grid"
 	"northmere.example/rebound/internal/sim/world"
 	"northmere.example/rebound/protocol"
@@ -90,7 +91,7 @@ func (s *street) connect(ctx context.Context) error {
 	defer cancel()
 	for port := range s.lines {
 		for l := s.lines[port].link; l != nil && !l.Connected(); {
-			if !Pause(ctx, 50*time.Millisecond) {
+			if !clock.Sleep(ctx, 50*time.Millisecond) {
 				return fmt.Errorf("%s could not connect to a gateway: %w", ids[port], ctx.Err())
 			}
 		}
@@ -153,9 +154,9 @@ func (s *street) apply(due protocol.Instant, step int) {
 
 func (s *street) run(ctx context.Context) {
 	s.listening.Store(true)
-	Pause(ctx, time.Until(s.part.clock.Origin))
+	clock.Sleep(ctx, time.Until(s.part.clock.Origin))
 	var tasks []func()
-	for now := s.part.world.Start; now < s.part.world.End && Pause(ctx, pace); {
+	for now := s.part.world.Start; now < s.part.world.End && clock.Sleep(ctx, pace); {
 		now = s.part.clock.Now()
 		s.mu.Lock()
 		tasks, s.inbox = s.inbox, tasks[:0]
@@ -217,14 +218,4 @@ func (s *street) Connection(_ protocol.Instant, of world.Port, change world.Chan
 // Meters implements world.Network.
 func (s *street) Meters(_ protocol.Instant, readings []grid.MeterReading) {
 	s.part.meters.add(readings)
-}
-
-// Pause waits for d, and reports whether ctx is still live.
-func Pause(ctx context.Context, d time.Duration) bool {
-	select {
-	case <-ctx.Done():
-		return false
-	case <-time.After(d):
-		return true
-	}
 }

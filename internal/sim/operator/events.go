@@ -57,7 +57,7 @@ func (o *Operator) call(ctx context.Context, index int) {
 	o.locked(func() {
 		o.event(step.Event).calls++
 		exchange.Feeders, exchange.Start, exchange.CeilingPct = feeders, start.Minute(), step.CeilingPct
-		exchange.AskPerHome = protocol.Watts(math.Round(step.AskKWPerHome * 1000))
+		exchange.AskPerHome = protocol.WattsOf(step.AskKWPerHome)
 	})
 	var answer schema.Event
 	err := o.persist(step, func(c Client) (err error) {

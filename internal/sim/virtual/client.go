@@ -174,7 +174,7 @@ func (c *client) Reduction(_ context.Context, id protocol.EventID, query schema.
 
 // Derate implements operator.Client.
 func (c *client) Derate(_ context.Context, transformer string, derate schema.Derate) error {
-	change := &control.Derate{Transformer: transformer, Limit: control.Watts(derate.LimitKW), PctOfBefore: derate.PctOfBefore}
+	change := &control.Derate{Transformer: transformer, Limit: protocol.WattsOf(derate.LimitKW), PctOfBefore: derate.PctOfBefore}
 	_, err := c.deliver(&control.Command{By: c.by, RequestID: derate.RequestID, Change: change})
 	return err
 }
