@@ -182,18 +182,20 @@ func (p *part) followTimeline(ctx context.Context, room *desk) *scenario.Agenda 
 			agenda.Acknowledge(step, p.clock.Now())
 		case <-time.After(time.Until(p.realTime(min(agenda.Next(), p.world.End)))):
 			due := agenda.Next()
-			if step, ok := agenda.Take(p.clock.Now()); ok {
-				for _, s := range p.streets {
-					s.apply(due, step)
-				}
-				// Other parts cannot see the operator's answer, so they take a step as acknowledged when it is due.
-				tasks.Go(func() {
-					if room != nil {
-						room.perform(step)
-					}
-					done <- step
-				})
+			step, ok := agenda.Take(p.clock.Now())
+			if !ok {
+				continue
 			}
+			for _, s := range p.streets {
+				s.apply(due, step)
+			}
+			// Other parts cannot see the operator's answer, so they take a step as acknowledged when it is due.
+			tasks.Go(func() {
+				if room != nil {
+					room.perform(step)
+				}
+				done <- step
+			})
 		}
 	}
 }

@@ -54,7 +54,12 @@ func (p *Partition) startHome(h *home, number int, t *traits, s *site, c *condit
 
 // nodes yields the home's devices.
 func (h *home) nodes(yield func(*node) bool) {
-	_ = (h.heating == nil || yield(h.heating)) && (h.storage == nil || yield(h.storage))
+	if h.heating != nil && !yield(h.heating) {
+		return
+	}
+	if h.storage != nil {
+		yield(h.storage)
+	}
 }
 
 // stepHome runs a home through the tick that begins now, and returns its load.

@@ -1,0 +1,51 @@
+package world
+
+import (
+	"strconv"
+	"strings"
+)
+
+// Device numbers a device within the world: twice its home's number, plus one for a battery.
+type Device int32
+
+// HeaterOf returns the number of a home's heating device.
+func HeaterOf(home int) Device { return Device(2 * home) }
+
+// BatteryOf returns the number of a home's battery.
+func BatteryOf(home int) Device { return Device(2*home + 1) }
+
+// Home returns the number of the device's home.
+func (d Device) Home() int { return int(d / 2) }
+
+// IsBattery tells a battery from a heating device.
+func (d Device) IsBattery() bool { return d%2 == 1 }
+
+// ID returns the device's name in the enrolment data.
+func (d Device) ID() string {
+	if d.IsBattery() {
+		return HomeID(d.Home()) + "-battery"
+	}
+	return HomeID(d.Home()) + "-heat"
+}
+
+// ParseDevice is the inverse of Device.ID.
+func ParseDevice(id string) (Device, bool) {
+	number, kind, _ := strings.Cut(strings.TrimPrefix(id, "h"), "-")
+	home, err := strconv.Atoi(number)
+	if kind == "battery" {
+		return BatteryOf(home), err == nil
+	}
+	return HeaterOf(home), err == nil && kind == "heat"
+}
+
+// HomeID returns a home's name in the enrolment data.
+func HomeID(home int) string { return "h" + strconv.Itoa(home) }
+
+// TransformerID returns a transformer's name in the enrolment data.
+func TransformerID(transformer int) string { return "t" + strconv.Itoa(transformer) }
+
+// ParseTransformer is the inverse of TransformerID.
+func ParseTransformer(id string) (int, bool) {
+	transformer, err := strconv.Atoi(strings.TrimPrefix(id, "t"))
+	return transformer, err == nil
+}
