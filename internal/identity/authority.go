@@ -152,8 +152,8 @@ func certificatePEM(der []byte) []byte {
 	return pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: der})
 }
 
-// NodeOf returns the node that a certificate names.
-func NodeOf(certificate *x509.Certificate) Node {
+// nodeOf returns the node that a certificate names.
+func nodeOf(certificate *x509.Certificate) Node {
 	node := Node{Name: certificate.Subject.CommonName, Role: NodeRole(strings.Join(certificate.Subject.OrganizationalUnit, ","))}
 	node.Invitation, _ = strconv.ParseUint(certificate.Subject.SerialNumber, 10, 64) // zero is the first to be revoked
 	for _, name := range certificate.DNSNames {

@@ -99,7 +99,7 @@ func (c *Credentials) current() *tls.Certificate {
 }
 
 // Node returns the subject of the present certificate. Issuing to it again renews the certificate.
-func (c *Credentials) Node() Node { return NodeOf(c.current().Leaf) }
+func (c *Credentials) Node() Node { return nodeOf(c.current().Leaf) }
 
 // Expires returns when the present certificate runs out.
 func (c *Credentials) Expires() time.Time { return c.current().Leaf.NotAfter }
@@ -117,7 +117,7 @@ func (c *Credentials) ListenTLS(roles ...NodeRole) *tls.Config {
 	config := c.PublicTLS()
 	config.MinVersion, config.ClientAuth, config.ClientCAs = tls.VersionTLS13, tls.RequireAndVerifyClientCert, c.roots
 	config.VerifyConnection = func(state tls.ConnectionState) error {
-		if node := NodeOf(state.PeerCertificates[0]); !slices.Contains(roles, node.Role) {
+		if node := nodeOf(state.PeerCertificates[0]); !slices.Contains(roles, node.Role) {
 			return fmt.Errorf("node %q is a %s; this port admits only %v", node.Name, node.Role, roles)
 		}
 		return nil

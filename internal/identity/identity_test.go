@@ -40,7 +40,7 @@ func shake(listen, dial *tls.Config) (string, error) {
 	if _, err := io.ReadFull(conn, make([]byte, 1)); err != nil {
 		return "", err
 	}
-	return NodeOf(conn.ConnectionState().PeerCertificates[0]).Name, nil
+	return nodeOf(conn.ConnectionState().PeerCertificates[0]).Name, nil
 }
 
 func TestWhoMayTalkToWhom(t *testing.T) {

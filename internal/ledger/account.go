@@ -121,8 +121,8 @@ func (a *Account) Admits(p *protocol.Plan, now protocol.Minute) error {
 		return fmt.Errorf("version %d is not above %d, which was issued", p.Version, a.Issued)
 	case max(p.End(), p.AdoptBy) > now+Reach || p.Restart > max(p.End(), now):
 		return errors.New("plan ends more than 48 hours from now, or before its restart slot")
-	case p.RestartLoad() > MaxCap:
-		return fmt.Errorf("plan has a cap above %d W", MaxCap)
+	case p.RestartLoad() > maxCap:
+		return fmt.Errorf("plan has a cap above %d W", maxCap)
 	case p.AdoptBy <= now:
 		return errors.New("plan's adopt-by time has passed")
 	case p.AdoptBy > a.AdoptBy(p, now):

@@ -11,10 +11,10 @@ import (
 // Block is the length of one interval of a headroom forecast.
 const Block protocol.Minute = 15
 
-// MaxWatts bounds every figure in a forecast, and MaxCap every cap, so that sums cannot overflow.
+// maxWatts bounds every figure in a forecast, and maxCap every cap, so that sums cannot overflow.
 const (
-	MaxWatts protocol.Watts = 100_000_000
-	MaxCap   protocol.Watts = 200_000
+	maxWatts protocol.Watts = 100_000_000
+	maxCap   protocol.Watts = 200_000
 )
 
 // Headroom is a transformer's limit and the forecast of what else must fit
@@ -55,14 +55,14 @@ func (h *Headroom) validate() error {
 	case len(h.Other) != len(h.Reserve) || len(h.Other) > int(Reach/Block)+1:
 		return fmt.Errorf("headroom has %d blocks of load and %d of reserve; they must match, and span at most 48 hours", len(h.Other), len(h.Reserve))
 	case outOfRange(h.Limit) || slices.ContainsFunc(h.Reserve, outOfRange):
-		return fmt.Errorf("headroom's limit and reserve must be from 0 to %d W", MaxWatts)
-	case slices.ContainsFunc(h.Other, func(w protocol.Watts) bool { return w < -MaxWatts || w > MaxWatts }):
-		return fmt.Errorf("headroom's other load must be within %d W of zero", MaxWatts)
+		return fmt.Errorf("headroom's limit and reserve must be from 0 to %d W", maxWatts)
+	case slices.ContainsFunc(h.Other, func(w protocol.Watts) bool { return w < -maxWatts || w > maxWatts }):
+		return fmt.Errorf("headroom's other load must be within %d W of zero", maxWatts)
 	}
 	return nil
 }
 
-func outOfRange(w protocol.Watts) bool { return w < 0 || w > MaxWatts }
+func outOfRange(w protocol.Watts) bool { return w < 0 || w > maxWatts }
 
 // Code implements wire.Coder.
 func (h *Headroom) Code(c *wire.Codec) {

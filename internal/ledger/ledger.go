@@ -150,7 +150,7 @@ func (l *Ledger) checkShape(b *Booking, now protocol.Minute) (protocol.Minute, e
 		return 0, err
 	}
 	if len(b.Normal) != len(l.Accounts) || slices.ContainsFunc(b.Normal, outOfRange) {
-		return 0, fmt.Errorf("booking needs a normal draw from 0 to %d W for each of %d accounts", MaxWatts, len(l.Accounts))
+		return 0, fmt.Errorf("booking needs a normal draw from 0 to %d W for each of %d accounts", maxWatts, len(l.Accounts))
 	}
 	until, previous := max(l.End(), b.Headroom.Until()), -1
 	for _, g := range b.Grants {

@@ -98,5 +98,5 @@ func (e *Entry) public(entry schema.Entry) schema.Entry {
 func (s *Selection) ReadSettlements(scan Scanner, yield func(figures []byte) error) error {
 	first := Settlement{Day: s.First, Event: s.Event}
 	last := Settlement{Day: s.First, Event: s.Event, Section: math.MaxUint32}
-	return scan(first.AppendKey(nil), last.AppendKey(nil), func(_, value []byte) error { return yield(value) })
+	return scan(first.appendKey(nil), last.appendKey(nil), func(_, value []byte) error { return yield(value) })
 }

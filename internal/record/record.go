@@ -77,8 +77,8 @@ type Entry struct {
 // Action says who did something, and why.
 type Action struct{ Operator, RequestID, Reason string }
 
-// AppendKey appends the block's key to key.
-func (b *Block) AppendKey(key []byte) []byte {
+// appendKey appends the block's key to key.
+func (b *Block) appendKey(key []byte) []byte {
 	return binary.BigEndian.AppendUint64(appendHistoryPrefix(key, DayOf(b.At), b.Number), b.Index)
 }
 
@@ -98,8 +98,8 @@ type Settlement struct {
 	Figures []byte
 }
 
-// AppendKey appends the settlement's key to key.
-func (s *Settlement) AppendKey(key []byte) []byte {
+// appendKey appends the settlement's key to key.
+func (s *Settlement) appendKey(key []byte) []byte {
 	key = binary.BigEndian.AppendUint32(appendDay(key, settlementTable, s.Day), uint32(s.Event))
 	return binary.BigEndian.AppendUint32(key, s.Section)
 }
@@ -123,11 +123,11 @@ type Writer interface {
 func (w *Writes) WriteTo(batch Writer) {
 	var key, value []byte
 	for i := range w.Blocks {
-		key, value = w.Blocks[i].AppendKey(key[:0]), wire.Append(value[:0], &w.Blocks[i])
+		key, value = w.Blocks[i].appendKey(key[:0]), wire.Append(value[:0], &w.Blocks[i])
 		batch.Put(key, value)
 	}
 	for i := range w.Settlements {
-		key = w.Settlements[i].AppendKey(key[:0])
+		key = w.Settlements[i].appendKey(key[:0])
 		batch.Put(key, w.Settlements[i].Figures)
 	}
 	if w.KeepFrom != 0 {

@@ -97,8 +97,8 @@ func (r *Restore) apply(a *applier) error {
 	return nil
 }
 
-// FenceWindow is how long a device has to adopt the plan that a Fence gives it.
-const FenceWindow protocol.Minute = 5
+// fenceWindow is how long a device has to adopt the plan that a Fence gives it.
+const fenceWindow protocol.Minute = 5
 
 // Fence gives an empty plan of the new generation to devices that hold one that a
 // restore lost, but report that it does not restrain them. Once they acknowledge
@@ -108,7 +108,7 @@ type Fence struct{ Slots []grid.Slot }
 func (f *Fence) apply(a *applier) error {
 	for _, slot := range f.Slots {
 		if account := a.Account(slot); account != nil && a.Devices[slot].UnsureUntil != 0 && !account.Reserved {
-			a.lift(slot, nil, a.now+FenceWindow)
+			a.lift(slot, nil, a.now+fenceWindow)
 		}
 	}
 	return nil

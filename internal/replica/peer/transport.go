@@ -20,8 +20,8 @@ import (
 )
 
 const (
-	// MaxCallBytes bounds a call's request and its reply.
-	MaxCallBytes = 256 << 20
+	// maxCallBytes bounds a call's request and its reply.
+	maxCallBytes = 256 << 20
 	dialTimeout  = 5 * time.Second
 )
 
@@ -199,11 +199,11 @@ func (t *Transport) post(ctx context.Context, address, path string, body io.Read
 	return reply, nil
 }
 
-// ReadAll reads a request or reply of at most MaxCallBytes.
+// ReadAll reads a request or reply of at most maxCallBytes.
 func ReadAll(r io.Reader) ([]byte, error) {
-	b, err := io.ReadAll(io.LimitReader(r, MaxCallBytes+1))
-	if len(b) > MaxCallBytes {
-		return nil, fmt.Errorf("a call between servers is limited to %d bytes", MaxCallBytes)
+	b, err := io.ReadAll(io.LimitReader(r, maxCallBytes+1))
+	if len(b) > maxCallBytes {
+		return nil, fmt.Errorf("a call between servers is limited to %d bytes", maxCallBytes)
 	}
 	return b, err
 }

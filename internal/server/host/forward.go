@@ -22,8 +22,8 @@ const (
 	patience = 3 * time.Second
 )
 
-// ErrNotReady is the answer of a server that is behind its start-up gate.
-var ErrNotReady = schema.Errorf(schema.Unavailable, "this server has not caught up with its cluster yet; try another")
+// errNotReady is the answer of a server that is behind its start-up gate.
+var errNotReady = schema.Errorf(schema.Unavailable, "this server has not caught up with its cluster yet; try another")
 
 // call is a request to another server. One field besides Shard is set, or none to ask for its Description.
 type call struct {
@@ -85,7 +85,7 @@ type attempt func(ctx context.Context, leader replica.ServerID) error
 // withLeader repeats an attempt through a change of leader. Its error is a *schema.Error.
 func (h *Host) withLeader(ctx context.Context, group replica.GroupID, try attempt) error {
 	if !h.Ready() {
-		return ErrNotReady
+		return errNotReady
 	}
 	var giveUp time.Time
 	for {
@@ -169,7 +169,7 @@ func (h *Host) handle(ctx context.Context, request []byte) ([]byte, error) {
 	select {
 	case <-h.opened:
 	default:
-		return nil, ErrNotReady
+		return nil, errNotReady
 	}
 	var c call
 	if err := wire.Decode(request, &c); err != nil {
@@ -191,7 +191,7 @@ func (h *Host) serve(ctx context.Context, c *call) (a answer, err error) {
 	case g == nil:
 		a.Description = h.describe()
 	case !h.Ready():
-		err = ErrNotReady
+		err = errNotReady
 	case c.Request != nil:
 		a.Reply, err = g.request(ctx, *c.Request)
 	default:

@@ -13,9 +13,9 @@ import (
 
 // Limits on a run, after scaling.
 const (
-	MaxHomes        = 50_000_000
-	MaxTransformers = 10_000_000
-	MaxDays         = 366
+	maxHomes        = 50_000_000
+	maxTransformers = 10_000_000
+	maxDays         = 366
 )
 
 // checker finds the faults that lie between keys, and works out what follows from them.
@@ -43,8 +43,8 @@ func (c checker) checkRun() (err error) {
 		return c.errorAt("run.time_zone", "%q is not a time zone such as America/New_York", c.Run.TimeZone)
 	}
 	c.Start, c.End = c.Instant(c.Run.Start).Minute().Start(), nextWholeMinute(c.Instant(c.Run.End))
-	if c.End <= c.Start || c.End.Sub(c.Start) > MaxDays*24*protocol.Hour {
-		return c.errorAt("run.end", "%s must be after the start, %s, by at most %d days", c.Run.End, c.Run.Start, MaxDays)
+	if c.End <= c.Start || c.End.Sub(c.Start) > maxDays*24*protocol.Hour {
+		return c.errorAt("run.end", "%s must be after the start, %s, by at most %d days", c.Run.End, c.Run.Start, maxDays)
 	}
 	return nil
 }
@@ -179,8 +179,8 @@ func (c checker) checkScaled() error {
 			enrolled += float64(class.Count) * float64(class.HomesEach)
 		}
 	}
-	if enrolled == 0 || homes > MaxHomes || transformers > MaxTransformers {
-		return c.errorAt("grid.feeders", "a run needs from 1 to %d homes, on at most %d transformers", MaxHomes, MaxTransformers)
+	if enrolled == 0 || homes > maxHomes || transformers > maxTransformers {
+		return c.errorAt("grid.feeders", "a run needs from 1 to %d homes, on at most %d transformers", maxHomes, maxTransformers)
 	}
 	feeders, names := map[string]bool{}, map[string]bool{}
 	for i, feeder := range c.Grid.Feeders {

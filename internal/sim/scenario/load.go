@@ -86,7 +86,7 @@ func (s *Scenario) apply(options Options) error {
 	if options.Until == "" {
 		return nil
 	}
-	until, err := ParseTime(options.Until)
+	until, err := parseTime(options.Until)
 	if err != nil {
 		return &Error{Key: "--until", Problem: err.Error()}
 	}

@@ -19,8 +19,8 @@ type Time struct {
 
 var timeForm = regexp.MustCompile(`^(?:d(\d{1,3}) +)?(\d{1,2}):([0-5]\d)(?::([0-5]\d(?:\.\d+)?))?$`)
 
-// ParseTime reads "d1 17:30" or "d1 17:30:00.2". A time with no day is on day 1.
-func ParseTime(text string) (Time, error) {
+// parseTime reads "d1 17:30" or "d1 17:30:00.2". A time with no day is on day 1.
+func parseTime(text string) (Time, error) {
 	if parts := timeForm.FindStringSubmatch(text); parts != nil {
 		numbers := [4]float64{1}
 		for i, part := range parts[1:] {
@@ -36,7 +36,7 @@ func ParseTime(text string) (Time, error) {
 }
 
 func (t *Time) decode(v value) (err error) {
-	if *t, err = ParseTime(v.Value); err != nil {
+	if *t, err = parseTime(v.Value); err != nil {
 		return v.errorf("%v", err)
 	}
 	return nil

@@ -8,11 +8,11 @@ import (
 // Device numbers a device within the world: twice its home's number, plus one for a battery.
 type Device int32
 
-// HeaterOf returns the number of a home's heating device.
-func HeaterOf(home int) Device { return Device(2 * home) }
+// heaterOf returns the number of a home's heating device.
+func heaterOf(home int) Device { return Device(2 * home) }
 
-// BatteryOf returns the number of a home's battery.
-func BatteryOf(home int) Device { return Device(2*home + 1) }
+// batteryOf returns the number of a home's battery.
+func batteryOf(home int) Device { return Device(2*home + 1) }
 
 // Home returns the number of the device's home.
 func (d Device) Home() int { return int(d / 2) }
@@ -33,9 +33,9 @@ func ParseDevice(id string) (Device, bool) {
 	number, kind, _ := strings.Cut(strings.TrimPrefix(id, "h"), "-")
 	home, err := strconv.Atoi(number)
 	if kind == "battery" {
-		return BatteryOf(home), err == nil
+		return batteryOf(home), err == nil
 	}
-	return HeaterOf(home), err == nil && kind == "heat"
+	return heaterOf(home), err == nil && kind == "heat"
 }
 
 // HomeID returns a home's name in the enrolment data.

@@ -34,8 +34,8 @@ func (p *Partition) Apply(now protocol.Instant, index int) {
 	}
 }
 
-// Derated returns a transformer's limit after a derating step.
-func Derated(limit protocol.Watts, step *scenario.Step) protocol.Watts {
+// derated returns a transformer's limit after a derating step.
+func derated(limit protocol.Watts, step *scenario.Step) protocol.Watts {
 	return max(watts(limit.KW()*step.LimitPct/100), 1)
 }
 
@@ -51,7 +51,7 @@ func (p *Partition) applyToSite(s *site, step *scenario.Step, c *choice) {
 	case scenario.DerateTransformers:
 		if _, named := slices.BinarySearch(c.listed, s.number); named {
 			limits := protocol.Schedule(s.truth.Limit)
-			s.truth.Limit = limits.Then(p.now.Minute(), Derated(limits.At(p.now.Minute()), step))
+			s.truth.Limit = limits.Then(p.now.Minute(), derated(limits.At(p.now.Minute()), step))
 		}
 	}
 }

@@ -169,10 +169,10 @@ func drawBattery(kind *scenario.HomeType, s *chance.Stream) batteryTraits {
 func (t *traits) devices(home int) []Device {
 	var devices []Device
 	if t.heating != 0 {
-		devices = append(devices, HeaterOf(home))
+		devices = append(devices, heaterOf(home))
 	}
 	if t.battery.capacity > 0 {
-		devices = append(devices, BatteryOf(home))
+		devices = append(devices, batteryOf(home))
 	}
 	return devices
 }

@@ -158,7 +158,7 @@ func (w *World) Part(i, n int) []int {
 func (w *World) Fleet(transformers []int) grid.Fleet {
 	var fleet grid.Fleet
 	for _, t := range transformers {
-		fleet.Transformers = append(fleet.Transformers, w.TransformerRow(t))
+		fleet.Transformers = append(fleet.Transformers, w.transformerRow(t))
 		for home, traits := range w.homesOn(t) {
 			mapped, wrong := w.misplaced[home]
 			if !wrong {
@@ -171,8 +171,8 @@ func (w *World) Fleet(transformers []int) grid.Fleet {
 	return fleet
 }
 
-// TransformerRow returns a transformer's enrolment data at the start of the run.
-func (w *World) TransformerRow(t int) grid.Transformer {
+// transformerRow returns a transformer's enrolment data at the start of the run.
+func (w *World) transformerRow(t int) grid.Transformer {
 	transformer, feeder := &w.Transformers[t], w.feederOf(t)
 	return grid.Transformer{
 		ID: TransformerID(t), Feeder: feeder.Name, Region: feeder.Spec.Region, WeatherZone: feeder.Spec.WeatherZone,
