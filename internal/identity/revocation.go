@@ -31,7 +31,7 @@ func (r *Revocations) Guard(listener net.Listener, config *tls.Config) (net.List
 	guarded.GetConfigForClient = func(hello *tls.ClientHelloInfo) (*tls.Config, error) {
 		own := config.Clone()
 		own.VerifyConnection = func(state tls.ConnectionState) error {
-			node := NodeOf(state.PeerCertificates[0])
+			node := nodeOf(state.PeerCertificates[0])
 			hello.Conn.(*guardedConn).caller.Store(&node)
 			return errors.Join(config.VerifyConnection(state), r.check(&node))
 		}
