@@ -120,7 +120,8 @@ func (s *store) DeleteRange(start, end []byte) { check(s.batch.DeleteRange(start
 func (s *store) fill() (writing time.Duration) {
 	traffic(func(blocks []record.Block) {
 		writing += timed(1, func(int) {
-			if s.batch = s.db.NewBatch(); s.blocks {
+			s.batch = s.db.NewBatch()
+			if s.blocks {
 				(&record.Writes{Blocks: blocks}).WriteTo(s)
 			} else {
 				s.writeRows(blocks)

@@ -21,37 +21,51 @@ const (
 	maxBatteryDebtPct                   = 5
 )
 
+// loading holds a transformer's rolling means, in kW.
+type loading struct {
+	*Truth
+	load, limit series
+	twins       []series
+}
+
 func (c *conclusion) judgeTransformers() {
-	charts, worst := &c.result.Charts, math.Inf(-1)
-	from := c.run.End
+	firstStart := c.run.End
 	for _, e := range c.events {
-		from = min(from, e.start)
+		firstStart = min(firstStart, e.start)
 	}
+	worstPct := math.Inf(-1)
 	for _, truth := range c.tally.Truths {
-		load, limit, twins := kilowatts(truth.Load).rolling(), c.limits(truth), make([]series, len(truth.Twins))
-		for i, twin := range truth.Twins {
-			twins[i] = kilowatts(twin).rolling()
+		t := loading{Truth: truth, load: kilowatts(truth.Load).rolling(), limit: c.limits(truth)}
+		for _, twin := range truth.Twins {
+			t.twins = append(t.twins, kilowatts(twin).rolling())
 		}
-		if slices.ContainsFunc(c.events, func(e *event) bool { return c.addsOverload(e, truth, load, limit, twins) }) {
-			if c.result.AddedOverloadTransformers++; len(c.result.Overloaded) < maxFindings {
-				c.result.Overloaded = append(c.result.Overloaded, truth.Transformer)
+		if slices.ContainsFunc(c.events, func(e *event) bool { return c.addsOverload(e, t) }) {
+			c.result.AddedOverloadTransformers++
+			if len(c.result.Overloaded) < maxFindings {
+				c.result.Overloaded = append(c.result.Overloaded, t.Transformer)
 			}
 		}
-		if c.index(from) >= len(load) {
-			continue
-		}
-		peak := c.peakPct(load, limit, from)
-		charts.PeakPcts, charts.TwinPeakPcts = append(charts.PeakPcts, peak), append(charts.TwinPeakPcts, c.peakPct(twins[0], limit, from))
-		if peak > worst {
-			worst, c.result.WorstLoadPct = peak, measured(peak)
-			charts.WorstTransformer, charts.WorstLoad, charts.WorstTwin, charts.WorstLimit = truth.Transformer, load, twins[0], limit
+		if c.index(firstStart) < len(t.load) {
+			worstPct = c.chartTransformer(t, firstStart, worstPct)
 		}
 	}
-	slices.Sort(charts.PeakPcts)
-	slices.Sort(charts.TwinPeakPcts)
+	slices.Sort(c.result.Charts.PeakPcts)
+	slices.Sort(c.result.Charts.TwinPeakPcts)
 	if n := c.result.AddedOverloadTransformers; n > 1 && float64(n) > maxOverloadedShare*float64(len(c.tally.Truths)) {
 		c.fail("added_overload", "%d of %d transformers", n, len(c.tally.Truths))
 	}
+}
+
+// chartTransformer adds t's peak to the charts, and returns the worst peak so far.
+func (c *conclusion) chartTransformer(t loading, from protocol.Minute, worstPct float64) float64 {
+	charts, peakPct := &c.result.Charts, c.peakPct(t.load, t.limit, from)
+	charts.PeakPcts = append(charts.PeakPcts, peakPct)
+	charts.TwinPeakPcts = append(charts.TwinPeakPcts, c.peakPct(t.twins[0], t.limit, from))
+	if peakPct > worstPct {
+		c.result.WorstLoadPct, charts.WorstTransformer = measured(peakPct), t.Transformer
+		charts.WorstLoad, charts.WorstTwin, charts.WorstLimit = t.load, t.twins[0], t.limit
+	}
+	return max(peakPct, worstPct)
 }
 
 // limits returns the transformer's limit in kW, averaged over the same windows as its load.
@@ -71,24 +85,24 @@ func (c *conclusion) peakPct(load, limit series, from protocol.Minute) float64 {
 	return peak
 }
 
-// addsOverload takes rolling means. A yardstick has no plans, so it is watched to the end of the run.
-func (c *conclusion) addsOverload(e *event, truth *Truth, load, limit series, twins []series) bool {
-	if !e.ran() || !e.covers(truth.Feeder) {
+// addsOverload watches a yardstick, which has no plans, to the end of the run.
+func (c *conclusion) addsOverload(e *event, t loading) bool {
+	if !e.ran() || !e.covers(t.Feeder) {
 		return false
 	}
 	until := c.run.End
 	if c.run.Strategy == StrategyLedger {
-		until = max(c.tally.LastPlanEnds[truth.Transformer], e.end) + overloadWatch
+		until = max(c.tally.LastPlanEnds[t.Transformer], e.end) + overloadWatch
 	}
 	if until >= c.run.End && c.stoppedEarly() {
 		c.skip("added_overload")
 	}
 	twinPeak := math.Inf(-1)
-	for _, twin := range twins {
+	for _, twin := range t.twins {
 		twinPeak = max(twinPeak, c.during(twin, e.start, c.run.End).highest())
 	}
-	limit = c.during(limit, e.start, until)
-	for i, kw := range c.during(load, e.start, min(until, c.run.End)-window+1) {
+	limit := c.during(t.limit, e.start, until)
+	for i, kw := range c.during(t.load, e.start, min(until, c.run.End)-window+1) {
 		if kw > limit[i] && kw > overloadOverTwins*twinPeak {
 			return true
 		}
@@ -104,10 +118,12 @@ func (c *conclusion) judgeFeeders() {
 		if math.IsInf(worstPct, -1) {
 			continue
 		}
-		if all = append(all, worstPct); c.feeders[name].homes < minHomesToJudge {
+		all = append(all, worstPct)
+		if c.feeders[name].homes < minHomesToJudge {
 			continue
 		}
-		if large = append(large, worstPct); overCeiling {
+		large = append(large, worstPct)
+		if overCeiling {
 			c.fail("feeder_rebound", "%s reached %.1f%% of its no-event peak", name, worstPct)
 		}
 	}

@@ -64,7 +64,9 @@ func (c *conclusion) chartFleet() {
 	}
 	charts := &c.result.Charts
 	charts.Load, charts.Twin = fleet.load.scaled(fleet.perHome()), fleet.twinMean.scaled(fleet.perHome())
-	charts.Promised, charts.Reported, charts.ColdPct = promised, reported, fleet.cold.scaled(100*fleet.perHome())
+	charts.Promised = promised
+	charts.Reported = reported
+	charts.ColdPct = fleet.cold.scaled(100 * fleet.perHome())
 }
 
 func (c *conclusion) fail(guard, format string, args ...any) {

@@ -81,7 +81,10 @@ func (c *conclusion) deliveryUntil(e *event, until protocol.Minute) delivery {
 	group := c.overlapping(e)
 	for m := max(e.start, c.run.Start); m < until; m++ {
 		t, p, r, h := c.sumMinute(group, m)
-		truth, promised, reported, homes = append(truth, t), append(promised, p), append(reported, r), append(homes, h)
+		truth = append(truth, t)
+		promised = append(promised, p)
+		reported = append(reported, r)
+		homes = append(homes, h)
 	}
 	return delivery{truth.rolling(), promised.rolling(), reported.rolling(), homes.rolling()}
 }

@@ -109,7 +109,8 @@ type Contact struct {
 
 // Delivered counts a report, made at the given time, that reached a server able to take it.
 func (c *Contact) Delivered(made protocol.Instant) {
-	if c.count++; c.count == reportsToSettle {
+	c.count++
+	if c.count == reportsToSettle {
 		c.count, c.previous, c.mark = 0, c.mark, made
 	}
 }

@@ -6,7 +6,7 @@ import (
 	"northmere.example/rebound/protocol"
 )
 
-// maxReportAge is the brief's bound on the reduction report.
+// maxReportAge is how far the reduction report may lag.
 const maxReportAge = 5 * protocol.OneMinute
 
 // event is what the operator was told about one event.

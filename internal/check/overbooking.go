@@ -64,7 +64,8 @@ func (l *ledgerLog) audit(tally *Tally) {
 		if step >= 0 {
 			headroom = int64(max(l.headroom[step].Watts, 0))
 		}
-		if charged += rise[m-now]; charged > headroom && !l.overbooked[m] {
+		charged += rise[m-now]
+		if charged > headroom && !l.overbooked[m] {
 			l.overbooked[m] = true
 			tally.violate(&tally.Violations.OverbookedMinutes, at,
 				"%s: %d W granted against %d W of headroom at %s", l.id, charged, headroom, stamp(m.Start()))

@@ -45,7 +45,8 @@ func (s series) rolling() series {
 	means := make(series, 0, len(s))
 	sum := 0.0
 	for i, v := range s {
-		if sum += v; i >= n {
+		sum += v
+		if i >= n {
 			sum -= s[i-n]
 		}
 		if i >= n-1 {

@@ -72,7 +72,8 @@ func (r *simRun) run(command *cobra.Command, args []string) error {
 	if err := r.check(args); err != nil {
 		return exitError{2, err}
 	}
-	if r.stderr = command.ErrOrStderr(); command.Flags().Changed("seed") {
+	r.stderr = command.ErrOrStderr()
+	if command.Flags().Changed("seed") {
 		r.scenario.Seed = &r.seed
 	}
 	s, err := scenario.Load(args[0], r.scenario)

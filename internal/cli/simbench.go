@@ -52,7 +52,8 @@ func (r *simRun) bench(command *cobra.Command, args []string) error {
 		return err
 	}
 	err = errors.Join(presentRun(command.OutOrStdout(), r.out, run, result), figures.Save(r.out))
-	if figures.Print(command.OutOrStdout()); len(figures.Problems) > 0 {
+	figures.Print(command.OutOrStdout())
+	if len(figures.Problems) > 0 {
 		err = errors.Join(err, errors.New("the cluster gave a wrong answer, or none"))
 	}
 	return err

@@ -75,7 +75,8 @@ func (r *simRun) runPart(command *cobra.Command, w *world.World) error {
 	ctx, f := command.Context(), &r.live
 	part := live.Part{Gateways: f.gateways, Out: r.out, History: r.history, Progress: r.stderr}
 	_, err := fmt.Sscanf(f.part, "%d/%d", &part.Index, &part.Count)
-	if part.Index--; err != nil || part.Index < 0 || part.Index >= part.Count || r.mode != live.Mode || f.profile == "" || len(f.gateways) == 0 || f.startAt == "" {
+	part.Index--
+	if err != nil || part.Index < 0 || part.Index >= part.Count || r.mode != live.Mode || f.profile == "" || len(f.gateways) == 0 || f.startAt == "" {
 		return exitError{2, errors.New("--part needs the form I/N, and --mode live, --profile, --gateways and --start-at")}
 	}
 	if part.Profile, err = client.LoadConfig(f.profile); err != nil {

@@ -58,7 +58,8 @@ func (s *State) Annotate(alarms []schema.Alarm, now protocol.Instant) (news Trac
 			view.Since, news.Raised = now.Time(), append(news.Raised, view.ID)
 			continue
 		}
-		if view.Since = tracked.since.Time(); tracked.acknowledgedAt != 0 {
+		view.Since = tracked.since.Time()
+		if tracked.acknowledgedAt != 0 {
 			view.AcknowledgedBy, view.AcknowledgedAt = tracked.acknowledgedBy, tracked.acknowledgedAt.Time()
 		}
 	}

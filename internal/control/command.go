@@ -94,7 +94,8 @@ func (command *Command) Code(c *wire.Codec) {
 	for !c.Reading() && reflect.TypeOf(changes[kind]) != reflect.TypeOf(command.Change) {
 		kind++
 	}
-	if wire.Int(c, &kind); kind < 0 || kind >= len(changes) {
+	wire.Int(c, &kind)
+	if kind < 0 || kind >= len(changes) {
 		c.Fail(fmt.Errorf("change of kind %d is unknown to this release; upgrade this server", kind))
 		return
 	}
@@ -106,7 +107,8 @@ func (command *Command) Code(c *wire.Codec) {
 
 func codeFormat(c *wire.Codec) {
 	format := Format
-	if wire.Int(c, &format); format != Format {
+	wire.Int(c, &format)
+	if format != Format {
 		c.Fail(fmt.Errorf("control data has format %d, and this release reads format %d", format, Format))
 	}
 }

@@ -160,7 +160,8 @@ func (k *Coordinator) ask(to grid.Shard, about subject, request owner.Request, t
 	if l.subject == about && timer < l.dueAt {
 		return
 	}
-	if k.lastID++; l.subject != about {
+	k.lastID++
+	if l.subject != about {
 		l.subject, l.firstID = about, k.lastID
 	}
 	request.ID, l.dueAt = k.lastID, timer+lostAfter

@@ -176,7 +176,8 @@ func (d *Directory) putHome(h grid.Home) (from, to grid.Shard) {
 	row := homeRow{Home: h}
 	if old := d.homes.get(h.ID); old != nil {
 		behind := d.transformers.get(old.Transformer)
-		if from = behind.shard; !old.unenrolled {
+		from = behind.shard
+		if !old.unenrolled {
 			row.devices = old.devices
 			behind.homes--
 		}

@@ -65,7 +65,8 @@ func (r Round) Restate(limits Limits) Limits {
 	}
 	var short Limits
 	for _, l := range limits {
-		if l.AskedKW *= r.Call.AskKWPerHome / r.AskPerHome.KW(); l.OfferedKW < l.AskedKW {
+		l.AskedKW *= r.Call.AskKWPerHome / r.AskPerHome.KW()
+		if l.OfferedKW < l.AskedKW {
 			short = append(short, l)
 		}
 	}

@@ -93,7 +93,8 @@ type SetFreeze struct{ schema.Freeze }
 
 func (f *SetFreeze) apply(s *State, c *Command) (Outcome, error) {
 	verb := schema.VerbUnfreeze
-	if s.freeze = (SetFreeze{}); f.Frozen {
+	s.freeze = (SetFreeze{})
+	if f.Frozen {
 		verb, s.freeze = schema.VerbFreeze, *f
 	}
 	s.broadcast(c, &shard.Freeze{Frozen: f.Frozen})

@@ -92,7 +92,8 @@ func (r *Reader) histories(devicesOn map[string][]string) ([]grid.History, error
 		if days := int(frame.interval) * frame.count / (24 * 60); days > maxHistoryDays {
 			return nil, schema.Errorf(schema.Invalid, "the history of transformer %s spans %d days; give the latest %d at most", transformer, days, maxHistoryDays)
 		}
-		if values += 2 * frame.count * len(series); values > maxHistoryValues {
+		values += 2 * frame.count * len(series)
+		if values > maxHistoryValues {
 			return nil, schema.Errorf(schema.TooLarge, "the history is too large for one import; split it by transformer")
 		}
 		history := grid.History{Transformer: transformer, Start: frame.start, Interval: frame.interval}

@@ -115,7 +115,9 @@ func (c *Credentials) PublicTLS() *tls.Config {
 // ListenTLS is for listeners that admit only this cluster's nodes, in the given roles.
 func (c *Credentials) ListenTLS(roles ...NodeRole) *tls.Config {
 	config := c.PublicTLS()
-	config.MinVersion, config.ClientAuth, config.ClientCAs = tls.VersionTLS13, tls.RequireAndVerifyClientCert, c.roots
+	config.MinVersion = tls.VersionTLS13
+	config.ClientAuth = tls.RequireAndVerifyClientCert
+	config.ClientCAs = c.roots
 	config.VerifyConnection = func(state tls.ConnectionState) error {
 		if node := nodeOf(state.PeerCertificates[0]); !slices.Contains(roles, node.Role) {
 			return fmt.Errorf("node %q is a %s; this port admits only %v", node.Name, node.Role, roles)

@@ -22,14 +22,16 @@ func (r *reader) require(ok bool, otherwise Reason) {
 
 // finish returns the first failure. Bytes left over are one.
 func (r *reader) finish() error {
-	if r.require(!r.more(), MalformedPacket); r.failure != Success {
+	r.require(!r.more(), MalformedPacket)
+	if r.failure != Success {
 		return r.failure
 	}
 	return nil
 }
 
 func (r *reader) take(n int) []byte {
-	if r.require(n <= len(r.rest), MalformedPacket); r.failure != Success {
+	r.require(n <= len(r.rest), MalformedPacket)
+	if r.failure != Success {
 		return nil
 	}
 	b := r.rest[:n]

@@ -37,7 +37,8 @@ func (o *Owner) offer(slot grid.Slot) {
 	if plan == c.offered {
 		return
 	}
-	if c.offered = plan; plan != nil {
+	c.offered = plan
+	if plan != nil {
 		c.issuedAt, c.answeredAt = o.now, 0
 		o.push(slot)
 	}

@@ -32,7 +32,8 @@ func (o *Owner) reserved(order *shard.Order) *Offer {
 
 // addHomes counts the homes of a section that was asked for so much, and gives so much.
 func (offer *Offer) addHomes(homes int, asked, firm protocol.Watts) {
-	if offer.Homes += homes; firm >= asked-asked/100 {
+	offer.Homes += homes
+	if firm >= asked-asked/100 {
 		offer.RoomyHomes += homes
 	}
 }
@@ -53,7 +54,8 @@ func (o *Owner) progress(e *shard.Event) *Offer {
 					continue
 				}
 				offer.RecoveredBy = max(offer.RecoveredBy, plan.End())
-				if serving++; min(plan.CutEnd, plan.Restart) >= e.End {
+				serving++
+				if min(plan.CutEnd, plan.Restart) >= e.End {
 					moved++
 				}
 			}

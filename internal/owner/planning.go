@@ -70,7 +70,8 @@ func (s *section) catchUp(e *shard.Event) {
 	}
 	share := shard.Share{Revision: e.Revision, End: e.End}
 	if before != nil {
-		if share = before.Revised(&e.Order); e.End > before.End {
+		share = before.Revised(&e.Order)
+		if e.End > before.End {
 			share.Firm = s.offer(&e.Order).Firm
 		}
 	}
@@ -170,7 +171,8 @@ func (s *section) booked(book *shard.Book, result *shard.Result) {
 		}
 		return
 	}
-	if s.urgent = true; !errors.Is(result.Err, shard.ErrStale) {
+	s.urgent = true
+	if !errors.Is(result.Err, shard.ErrStale) {
 		s.failedAt = o.now
 	}
 	for i := range book.Parts {

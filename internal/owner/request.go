@@ -132,7 +132,8 @@ func codeJSON[T any](c *wire.Codec, v **T) {
 			text = []byte(err.Error()) // not JSON, so the reader fails
 		}
 	}
-	if wire.Bytes(c, &text); c.Reading() && len(text) > 0 {
+	wire.Bytes(c, &text)
+	if c.Reading() && len(text) > 0 {
 		if err := json.Unmarshal(text, v); err != nil {
 			c.Fail(err)
 		}

@@ -37,7 +37,10 @@ func (w *window) public(limit protocol.Watts) schema.LedgerMinute {
 	var wanted protocol.Watts
 	if w.booked {
 		wanted = max(0, w.limit-w.other-w.reserve-w.allowance)
-		minute.LimitKW, minute.OtherKW, minute.ReserveKW, minute.AllowanceKW = w.limit.KW(), w.other.KW(), w.reserve.KW(), w.allowance.KW()
+		minute.LimitKW = w.limit.KW()
+		minute.OtherKW = w.other.KW()
+		minute.ReserveKW = w.reserve.KW()
+		minute.AllowanceKW = w.allowance.KW()
 	}
 	minute.HeadroomKW, minute.AtRiskKW = max(wanted, w.granted).KW(), max(0, w.granted-wanted).KW()
 	return minute

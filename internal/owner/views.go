@@ -67,7 +67,8 @@ func (o *Owner) eventStatus(id protocol.EventID) *schema.EventStatus {
 	}
 	progress := o.progress(e)
 	status.BookedKW, status.MovingKW = progress.Firm.KW(), progress.Moving.KW()
-	if status.RecoveredBy = timeOf(progress.RecoveredBy); progress.RecoveredBy == 0 {
+	status.RecoveredBy = timeOf(progress.RecoveredBy)
+	if progress.RecoveredBy == 0 {
 		status.RecoveredBy = timeOf(min(e.PlansEnd, o.now.Minute()))
 	}
 	status.Devices = schema.DeviceCounts{Planned: e.Planned.Len(), Armed: e.Armed.Len()}

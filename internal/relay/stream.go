@@ -100,7 +100,8 @@ func (s *stream) read(receive func([]byte) error) error {
 		if err := receive(body.Bytes()); err != nil {
 			return err
 		}
-		if body.Reset(); body.Cap() > keptBufferBytes {
+		body.Reset()
+		if body.Cap() > keptBufferBytes {
 			body = bytes.Buffer{}
 		}
 	}

@@ -179,7 +179,8 @@ func (b *Book) Final(id protocol.EventID) bool {
 	found := false
 	for _, s := range b.sheets {
 		if a := s.account(id); a != nil {
-			if found = true; !a.final {
+			found = true
+			if !a.final {
 				return false
 			}
 		}

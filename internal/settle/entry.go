@@ -82,7 +82,11 @@ func (e *entry) watch(sample *forecast.Sample, s *sheet, held forecast.Held) {
 }
 
 func (e *entry) moveTo(sample *forecast.Sample) {
-	e.at, e.counted, e.drawn, e.supplied, e.normal = sample.At, true, sample.Drawn, sample.Supplied, sample.Normal
+	e.at = sample.At
+	e.counted = true
+	e.drawn = sample.Drawn
+	e.supplied = sample.Supplied
+	e.normal = sample.Normal
 	if !e.twin.afterCut {
 		e.twin.thermostat = sample.NoEvent
 	}

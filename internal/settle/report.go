@@ -142,7 +142,9 @@ func Merge(reports ...schema.Reduction) schema.Reduction {
 			sum.End = r.End
 		}
 		sum.Homes, sum.MissingShards = sum.Homes+r.Homes, sum.MissingShards+r.MissingShards
-		sum.MeanKW, sum.CutKWh, sum.ReboundKWh = sum.MeanKW+r.MeanKW, sum.CutKWh+r.CutKWh, sum.ReboundKWh+r.ReboundKWh
+		sum.MeanKW = sum.MeanKW + r.MeanKW
+		sum.CutKWh = sum.CutKWh + r.CutKWh
+		sum.ReboundKWh = sum.ReboundKWh + r.ReboundKWh
 		sum.Parts = append(sum.Parts, r.Parts...)
 		for i, p := range r.Points {
 			if i == len(sum.Points) {
@@ -203,7 +205,8 @@ func firm(points []schema.ReductionPoint, end time.Time) float64 {
 	}
 	lowest, sum := math.Inf(1), 0.0
 	for i, reduction := range minutes {
-		if sum += reduction; i >= window {
+		sum += reduction
+		if i >= window {
 			sum -= minutes[i-window]
 		}
 		if i >= window-1 {

@@ -108,7 +108,8 @@ func (t *transformerTotals) code(c *wire.Codec) {
 func codeTotals(c *wire.Codec, t *totals) {
 	for _, sum := range [...]*float64{&t.baseline, &t.actual, &t.unconfirmed, &t.variance} {
 		short := float32(*sum)
-		if wire.Float32(c, &short); c.Reading() {
+		wire.Float32(c, &short)
+		if c.Reading() {
 			*sum = float64(short)
 		}
 	}

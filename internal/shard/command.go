@@ -55,7 +55,8 @@ func CodeChange(c *wire.Codec, v *Change) {
 	for *v != nil && reflect.TypeOf(changes[kind]) != reflect.TypeOf(*v) {
 		kind++
 	}
-	if wire.Int(c, &kind); c.Reading() {
+	wire.Int(c, &kind)
+	if c.Reading() {
 		*v = nil
 		if kind < 0 || kind >= len(changes) {
 			c.Fail(fmt.Errorf("change of kind %d is unknown to this release; upgrade this server", kind))
@@ -80,7 +81,8 @@ func (command *Command) Code(c *wire.Codec) {
 
 func codeFormat(c *wire.Codec) {
 	format := Format
-	if wire.Int(c, &format); format != Format {
+	wire.Int(c, &format)
+	if format != Format {
 		c.Fail(fmt.Errorf("shard data has format %d, and this release reads format %d", format, Format))
 	}
 }

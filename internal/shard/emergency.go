@@ -83,7 +83,8 @@ func (r *Restore) apply(a *applier) error {
 		}
 		if d.UnsureUntil == 0 {
 			// A reserved plan may since have been released, so it is not among the known.
-			if d.Known = account.Issued; account.Reserved {
+			d.Known = account.Issued
+			if account.Reserved {
 				d.Known--
 			}
 		}

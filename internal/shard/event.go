@@ -85,7 +85,8 @@ func (s *Share) Revised(order *Order) Share {
 			revised.Earlier = append(revised.Earlier, step)
 		}
 	}
-	if revised.Earlier = revised.Earlier.Then(kept, protocol.Free); order.End > s.End {
+	revised.Earlier = revised.Earlier.Then(kept, protocol.Free)
+	if order.End > s.End {
 		revised.Firm = 0
 	} else if n := len(revised.Earlier); n > 0 {
 		revised.Firm = revised.Earlier[n-2].Watts

@@ -79,7 +79,8 @@ func Bool(c *Codec, v *bool) {
 	if *v {
 		x = 1
 	}
-	if Int(c, &x); c.reading {
+	Int(c, &x)
+	if c.reading {
 		*v = x != 0
 	}
 }
@@ -147,7 +148,8 @@ func Optional[T any, P interface {
 	Coder
 }](c *Codec, v **T) {
 	present := *v != nil
-	if Bool(c, &present); c.reading {
+	Bool(c, &present)
+	if c.reading {
 		*v = nil
 		if present {
 			*v = new(T)
@@ -181,7 +183,8 @@ func Plan(c *Codec, v **protocol.Plan) {
 
 // length codes a count. A count above the bytes left is damage, and must not be allocated.
 func (c *Codec) length(n int) int {
-	if Int(c, &n); c.reading && (n < 0 || n > len(c.buf)) {
+	Int(c, &n)
+	if c.reading && (n < 0 || n > len(c.buf)) {
 		c.Fail(ErrCorrupt)
 		return 0
 	}

@@ -163,7 +163,8 @@ func (g *group) canvass() canvass {
 	for _, p := range c.peers {
 		if p.word != nil && !c.vanished(p.id) {
 			s := p.word.Groups[g.id]
-			if standings[p.id] = s; s.Configuration.Index > newest.Index {
+			standings[p.id] = s
+			if s.Configuration.Index > newest.Index {
 				newest = s.Configuration
 			}
 		}

@@ -75,7 +75,8 @@ func (m *Message) Code(c *wire.Codec) {
 		store.CodeField(c, field)
 	}
 	reject := r.GetReject()
-	if wire.Bool(c, &reject); c.Reading() {
+	wire.Bool(c, &reject)
+	if c.Reading() {
 		r.Reject = new(reject)
 	}
 	wire.Bytes(c, &r.Context)

@@ -44,7 +44,8 @@ func (im *Image) Stream(w io.Writer) error {
 	}
 	if scanErr := im.Rows.Scan(nil, nil, func(key, value []byte) bool {
 		rows = append(rows, row{slices.Clone(key), slices.Clone(value)})
-		if size += len(key) + len(value); size >= chunkBytes {
+		size += len(key) + len(value)
+		if size >= chunkBytes {
 			flush()
 		}
 		return err == nil

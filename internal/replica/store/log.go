@@ -85,7 +85,8 @@ func CodeField[T ~uint64 | ~int32](c *wire.Codec, field **T) {
 	if *field != nil {
 		value = **field
 	}
-	if wire.Int(c, &value); c.Reading() {
+	wire.Int(c, &value)
+	if c.Reading() {
 		*field = new(value)
 	}
 }

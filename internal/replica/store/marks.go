@@ -68,7 +68,8 @@ func (m *marks) verify(p *Pebble) error {
 func (m *marks) stamp(db *pebble.DB, batch *pebble.Batch) (err error) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	if m.unmarked += batch.Len(); m.unmarked >= markEvery {
+	m.unmarked += batch.Len()
+	if m.unmarked >= markEvery {
 		err = db.Set(markKey(m.span.next), nil, pebble.NoSync)
 		m.span.next, m.unmarked = m.span.next+1, 0
 	}

@@ -129,7 +129,8 @@ func (b *Backend) EventStatus(ctx context.Context, id protocol.EventID) (schema.
 	}
 	// The owners know better than the control group when the last plan ends.
 	if over := event.Phase == schema.Recovering || event.Phase == schema.Ended; over && missing == 0 {
-		if status.Event.Phase = schema.Ended; status.RecoveredBy.After(status.AsOf) && event.End.After(event.Call.Start) {
+		status.Event.Phase = schema.Ended
+		if status.RecoveredBy.After(status.AsOf) && event.End.After(event.Call.Start) {
 			status.Event.Phase = schema.Recovering
 		}
 	}

@@ -47,7 +47,8 @@ func (b *Backend) Health() schema.Health {
 		case !m.Ready:
 			problem(schema.Degraded, "%s has not caught up", m.Name)
 		default:
-			if health.ServersUp++; m.Stage != replica.Voting {
+			health.ServersUp++
+			if m.Stage != replica.Voting {
 				problem(schema.Degraded, "%s is %v", m.Name, m.Stage)
 			}
 		}
@@ -105,7 +106,9 @@ func member(status replica.Status, name string) (replica.MemberStatus, error) {
 func (b *Backend) Cluster(context.Context) (schema.Cluster, error) {
 	status, cluster := b.Host.Node.Status(), schema.Cluster{Health: b.Health(), Members: []schema.Member{}}
 	b.Host.PeekControl(func(s *control.State) {
-		cluster.Generation, cluster.Gateways, cluster.Shards = s.Generation(), s.Gateways(), s.Directory.Placement()
+		cluster.Generation = s.Generation()
+		cluster.Gateways = s.Gateways()
+		cluster.Shards = s.Directory.Placement()
 	})
 	for _, m := range status.Members {
 		said := b.Host.Description(m.ID)
@@ -119,7 +122,8 @@ func (b *Backend) Cluster(context.Context) (schema.Cluster, error) {
 		}
 		for i := range cluster.Shards {
 			shard := &cluster.Shards[i]
-			if shard.Epoch = status.Groups[shard.ID].Term; status.Groups[shard.ID].Leader == m.ID {
+			shard.Epoch = status.Groups[shard.ID].Term
+			if status.Groups[shard.ID].Leader == m.ID {
 				shard.Owner = m.Name
 				row.Shards++
 				row.Transformers += shard.Transformers

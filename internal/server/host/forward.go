@@ -131,7 +131,8 @@ func (h *Host) hasMajority() bool {
 func CountVoters(status replica.Status, without string) (voters, ready int) {
 	for _, m := range status.Members {
 		if slices.Contains(status.Groups[ControlGroup].Voters, m.ID) {
-			if voters++; m.Ready && m.Name != without {
+			voters++
+			if m.Ready && m.Name != without {
 				ready++
 			}
 		}

@@ -70,7 +70,9 @@ func Open(config Config) (*Host, error) {
 	h.Hub = relay.NewHub(devices{h}, config.Describe().Relay)
 	h.control = newControlGroup(h)
 	setup := config.Replica
-	setup.Handle, setup.Now, setup.Rebase = h.handle, h.Clock.machine, config.Restore.rebase(config.Clock)
+	setup.Handle = h.handle
+	setup.Now = h.Clock.machine
+	setup.Rebase = config.Restore.rebase(config.Clock)
 	setup.Machines = []replica.StateMachine{h.control}
 	for id := range grid.Shard(config.Shards) {
 		g := newShardGroup(h, id+1)

@@ -76,7 +76,8 @@ func (h *Host) DescribeAll(ctx context.Context) (relays []string, complete bool)
 	descriptions := make([]Description, len(members))
 	var asking sync.WaitGroup
 	for i, m := range members {
-		if descriptions[i] = h.Description(m.ID); m.Reachable {
+		descriptions[i] = h.Description(m.ID)
+		if m.Reachable {
 			asking.Go(func() {
 				if a, err := h.call(ctx, m.ID, &call{}); err == nil {
 					descriptions[i] = *a.Description

@@ -106,7 +106,8 @@ func (b *bench) takeResult(result *check.Result) {
 	}
 	take(reconnect, result.ReconnectP99)
 	for _, e := range result.Events {
-		if take(rejoin, e.RejoinP99); b.killedAtCall(e.Event) {
+		take(rejoin, e.RejoinP99)
+		if b.killedAtCall(e.Event) {
 			take(answerWithKill, &e.Answer)
 			take(armedWithKill, e.ArmedP99)
 		} else {
@@ -136,7 +137,8 @@ func (b *bench) steps() iter.Seq2[protocol.Instant, *scenario.Step] {
 		for agenda := scenario.NewAgenda(b.world.Scenario); agenda.Next() < b.world.End; {
 			at := agenda.Next()
 			index, _ := agenda.Take(at)
-			if agenda.Acknowledge(index, at); !yield(at, &b.world.Timeline[index]) {
+			agenda.Acknowledge(index, at)
+			if !yield(at, &b.world.Timeline[index]) {
 				return
 			}
 		}

@@ -89,7 +89,8 @@ func (f *Figures) Print(w io.Writer) {
 		}
 		worst, verdict := slices.Max(figure.Samples), ""
 		if figure.Target != 0 {
-			if verdict = fmt.Sprint(figure.Target); worst > figure.Target {
+			verdict = fmt.Sprint(figure.Target)
+			if worst > figure.Target {
 				verdict += " MISSED"
 			}
 		}

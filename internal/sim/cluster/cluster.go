@@ -157,7 +157,8 @@ func (s *simulation) every(mean millis, event func()) {
 
 func (s *simulation) runUntil(done func() bool) {
 	for !done() {
-		if s.steps++; s.steps > maxSteps {
+		s.steps++
+		if s.steps > maxSteps {
 			fail("no progress: the cluster is busy without end\n%s", s.describe())
 		}
 		s.now = millis(s.events.Next())

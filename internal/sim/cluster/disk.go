@@ -57,7 +57,8 @@ func (d *disk) apply(operations []operation) {
 
 // rewind keeps only the first batches.
 func (d *disk) rewind(batches int) {
-	if d.synced = batches; batches == len(d.history) {
+	d.synced = batches
+	if batches == len(d.history) {
 		return
 	}
 	d.history, d.contents = d.history[:batches], nil

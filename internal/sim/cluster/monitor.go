@@ -107,7 +107,8 @@ func (p *process) barrier(group core.GroupID, then func()) {
 			return
 		}
 		must(err)
-		if p.counts["read"]++; w.count < known {
+		p.counts["read"]++
+		if w.count < known {
 			fail("stale read: %s passed a barrier in group %d with %d of %d changes", p.name, group, w.count, known)
 		}
 		then()

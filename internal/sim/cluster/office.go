@@ -144,7 +144,8 @@ func (o *office) checkAccount(state *control.State) {
 		}
 	}
 	for _, event := range state.Events(o.clock()) {
-		if o.note("event " + string(event.Decision)); !events[event.ID] || event.Decision == schema.Pending {
+		o.note("event " + string(event.Decision))
+		if !events[event.ID] || event.Decision == schema.Pending {
 			fail("event %d is undecided, or was made by the retry of a request", event.ID)
 		}
 	}

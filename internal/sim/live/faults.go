@@ -92,7 +92,8 @@ func (s *servers) strike(d *desk, step *scenario.Step, p *local.Process, undoAft
 
 func (s *servers) setPaused(p *local.Process, change int) {
 	s.locked(func() {
-		if s.paused[p] += change; s.paused[p] > 0 {
+		s.paused[p] += change
+		if s.paused[p] > 0 {
 			p.Pause()
 		} else {
 			p.Resume()

@@ -94,7 +94,10 @@ func RunLocal(ctx context.Context, w *world.World, options Local) (*check.Run, [
 
 func startCluster(ctx context.Context, w *world.World, options Local) (*local.Cluster, error) {
 	spec := options.Cluster
-	spec.Dir, spec.Servers, spec.TimeZone, spec.Clock = filepath.Join(options.Out, "cluster"), w.Run.Servers, w.Run.TimeZone, ClockFor(w)
+	spec.Dir = filepath.Join(options.Out, "cluster")
+	spec.Servers = w.Run.Servers
+	spec.TimeZone = w.Run.TimeZone
+	spec.Clock = ClockFor(w)
 	if err := clearCluster(spec.Dir); err != nil {
 		return nil, err
 	}

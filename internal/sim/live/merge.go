@@ -56,7 +56,8 @@ func MergeParts(dirs ...string) (run *check.Run, tallies []*check.Tally, err err
 			if o.Count != len(tallies) || tallies[o.Index] != nil {
 				return nil, nil, fmt.Errorf("%s is from another run, or is there twice", path)
 			}
-			if tallies[o.Index] = o.Tally; o.Run != nil {
+			tallies[o.Index] = o.Tally
+			if o.Run != nil {
 				run = o.Run
 			}
 		}

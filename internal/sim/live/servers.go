@@ -60,7 +60,8 @@ func (s *servers) isCutOff(p *local.Process) bool {
 
 func (s *servers) urls() (all, cutOff []string) {
 	for _, p := range s.members() {
-		if all = append(all, p.URL()); s.isCutOff(p) {
+		all = append(all, p.URL())
+		if s.isCutOff(p) {
 			cutOff = append(cutOff, p.URL())
 		}
 	}

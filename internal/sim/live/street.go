@@ -210,7 +210,8 @@ func (s *street) Connection(_ protocol.Instant, of world.Port, change world.Chan
 			old.Close()
 		}
 	}
-	if l.link = nil; change != world.Reset {
+	l.link = nil
+	if change != world.Reset {
 		s.open(of)
 	}
 }

@@ -36,7 +36,9 @@ func (o *Operator) conclude(exchange *check.Exchange, answer *schema.Event, err 
 		exchange.Error = err.Error()
 		return
 	}
-	exchange.ID, exchange.Status, exchange.End = answer.ID, string(answer.Decision), protocol.InstantOf(answer.End).Minute()
+	exchange.ID = answer.ID
+	exchange.Status = string(answer.Decision)
+	exchange.End = protocol.InstantOf(answer.End).Minute()
 }
 
 func (o *Operator) event(name string) *event {
@@ -71,7 +73,8 @@ func (o *Operator) call(ctx context.Context, index int) {
 		o.conclude(exchange, &answer, err)
 		exchange.AdmittedKW = answer.AdmittedKW
 		e := o.event(step.Event)
-		if e.calls--; err == nil && answer.ID != e.id {
+		e.calls--
+		if err == nil && answer.ID != e.id {
 			fresh = &event{step.Event, answer.ID, e.calls, start.Minute(), exchange.End}
 			o.events[step.Event] = fresh
 		}
@@ -111,7 +114,8 @@ func (o *Operator) change(ctx context.Context, index int) {
 		return err
 	})
 	o.locked(func() {
-		if o.conclude(exchange, &answer.Event, err); err == nil {
+		o.conclude(exchange, &answer.Event, err)
+		if err == nil {
 			e.end = exchange.End
 		}
 		for _, made := range answer.Event.Changes {

@@ -24,7 +24,8 @@ func (o *Operator) changeFleet(ctx context.Context, index int) {
 				err = o.persist(step, func(c Client) error { return o.tell(ctx, c, index, named[i]) })
 			}
 			o.locked(func() {
-				if working--; err != nil {
+				working--
+				if err != nil {
 					failure = err
 				}
 			})
@@ -34,7 +35,8 @@ func (o *Operator) changeFleet(ctx context.Context, index int) {
 		o.locked(func() { waiting = working > 0 })
 	}
 	var err error
-	if o.locked(func() { err = failure }); err != nil {
+	o.locked(func() { err = failure })
+	if err != nil {
 		o.Skip(index, err.Error())
 	}
 }

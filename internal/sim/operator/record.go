@@ -18,7 +18,9 @@ func Evidence(entry schema.Entry) (check.Entry, bool) {
 	case schema.EntryNote:
 		evidence.Kind, evidence.Note = check.RecordedNote, *entry.Note
 	case schema.EntryHeadroom:
-		evidence.Kind, evidence.Transformer, evidence.Schedule = check.Headroom, entry.Transformer, entry.Headroom
+		evidence.Kind = check.Headroom
+		evidence.Transformer = entry.Transformer
+		evidence.Schedule = entry.Headroom
 	default:
 		return check.Entry{}, false
 	}

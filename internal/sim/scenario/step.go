@@ -218,7 +218,8 @@ func (s *Scope) decode(v value) error {
 	if len(names) == 0 {
 		return v.errorf("the scope is empty; write all, or name regions or feeders")
 	}
-	if *s = names; slices.Contains(names, "all") {
+	*s = names
+	if slices.Contains(names, "all") {
 		*s = nil
 	}
 	return nil

@@ -90,7 +90,8 @@ func (c *cluster) kill(chosen []*server, step *scenario.Step) error {
 		down = scenario.Seconds(*step.RestartAfterS)
 	}
 	if step.Disks != "kept" {
-		if catchUp = fullCatchUp; 2*len(chosen) >= len(c.servers) {
+		catchUp = fullCatchUp
+		if 2*len(chosen) >= len(c.servers) {
 			return errors.New("half or more of the servers would lose their disks, which a virtual run cannot show; use --mode live")
 		}
 	}

@@ -124,7 +124,8 @@ func (p *product) followCluster() {
 		for _, entry := range p.log.interrupt() {
 			_, _ = p.state.Apply(entry.command) // whoever waited for the outcome has lost the leader, and will ask again
 		}
-		if p.lead, p.coordinator = lead, nil; lead.term != 0 {
+		p.lead, p.coordinator = lead, nil
+		if lead.term != 0 {
 			p.coordinator = control.NewCoordinator(p.state)
 		}
 	}

@@ -84,7 +84,9 @@ func (p *product) loadHistory(c *client, byShard [][]int) error {
 		var shards []grid.Shard
 		for i, left := range byShard {
 			if count := min(len(left), historyBatch); count > 0 {
-				batch, shards, byShard[i] = append(batch, left[:count]...), append(shards, grid.Shard(i+1)), left[count:]
+				batch = append(batch, left[:count]...)
+				shards = append(shards, grid.Shard(i+1))
+				byShard[i] = left[count:]
 			}
 		}
 		if len(batch) == 0 {

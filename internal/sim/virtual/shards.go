@@ -74,7 +74,8 @@ func (h *shardHost) work(now protocol.Instant) {
 	if h.following != h.lead {
 		h.changeOwner(now)
 	}
-	if h.poked, h.tickAt = false, timed.Never; h.owner == nil {
+	h.poked, h.tickAt = false, timed.Never
+	if h.owner == nil {
 		return
 	}
 	clock := now.Add(h.following.skew)
@@ -106,7 +107,8 @@ func (h *shardHost) changeOwner(now protocol.Instant) {
 	if h.owner != nil {
 		h.ownerless = now
 	}
-	if h.following, h.owner = h.lead, nil; h.lead.term == 0 {
+	h.following, h.owner = h.lead, nil
+	if h.lead.term == 0 {
 		return
 	}
 	clock := now.Add(h.lead.skew)

@@ -145,7 +145,8 @@ func (y *yardstick) Change(_ context.Context, id protocol.EventID, change schema
 	if end < soonest {
 		return schema.ChangeResult{}, schema.Errorf(schema.Conflict, "event %d is over", id)
 	}
-	if end += protocol.Minute(change.ByMin); change.Cancel {
+	end += protocol.Minute(change.ByMin)
+	if change.Cancel {
 		end = soonest
 	}
 	e.End = max(end, soonest, start).Start().Time()

@@ -122,7 +122,8 @@ func (p *Partition) cutLink(n *node, step *scenario.Step, stream *chance.Stream)
 	const rushS = 5
 	from, to := 0.0, step.ReturnWithinS
 	if step.First5SPct != nil && to > rushS {
-		if from = rushS; stream.Percent(*step.First5SPct) {
+		from = rushS
+		if stream.Percent(*step.First5SPct) {
 			from, to = 0, rushS
 		}
 	}

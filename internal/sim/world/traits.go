@@ -182,7 +182,9 @@ func (t *traits) appendNameplates(rows []grid.Device, home int) []grid.Device {
 		row := grid.Device{ID: d.ID(), Home: HomeID(home)}
 		if b := &t.battery; d.IsBattery() {
 			row.Kind, row.Rated, row.MayExport = grid.Battery, b.spec.Rated, b.spec.MayExport
-			row.Capacity, row.Reserve, row.RoundTripPct = b.capacity, b.reserve, uint8(math.Round(b.roundTrip*100))
+			row.Capacity = b.capacity
+			row.Reserve = b.reserve
+			row.RoundTripPct = uint8(math.Round(b.roundTrip * 100))
 		} else {
 			row.Kind, row.Rated, row.Strips = t.heating, t.heater.Rated, t.heater.Strips
 			row.MinRun, row.MinRest = t.heater.MinRun, t.heater.MinRest
