@@ -64,7 +64,7 @@ func printDay(day int, db *pebble.DB, homes int64) {
 	fmt.Printf("%d\t%d\t%d%s\n", day, db.Metrics().Total().TablesSize/homes, total/homes, line)
 }
 
-// heapByPackage charges each live sample of the heap profile to the innermost of the dispatcher's packages on its stack.
+// heapByPackage sums the live samples of the heap profile.
 func heapByPackage() map[string]int64 {
 	runtime.GC()
 	runtime.GC() // the first only demotes what pools hold
@@ -74,21 +74,26 @@ func heapByPackage() map[string]int64 {
 	heap := map[string]int64{}
 	for _, sample := range samples[:n] {
 		// An object smaller than the sampling rate stands for that many bytes.
-		bytes := max(sample.InUseBytes(), sample.InUseObjects()*int64(runtime.MemProfileRate))
-		for frames, more := runtime.CallersFrames(sample.Stack()), true; more; {
-			var frame runtime.Frame
-			frame, more = frames.Next()
-			name := path.Base(path.Dir(frame.File))
-			if name == "virtual" || name == "world" {
-				break
-			}
-			if slices.Contains(dispatcher, name) {
-				heap[name] += bytes
-				break
-			}
-		}
+		heap[packageOf(sample.Stack())] += max(sample.InUseBytes(), sample.InUseObjects()*int64(runtime.MemProfileRate))
 	}
 	return heap
+}
+
+// packageOf returns the innermost of the dispatcher's packages on a stack, or nothing.
+func packageOf(stack []uintptr) (innermost string) {
+	for frames, more := runtime.CallersFrames(stack), true; more; {
+		var frame runtime.Frame
+		frame, more = frames.Next()
+		switch name := path.Base(path.Dir(frame.File)); {
+		case strings.HasSuffix(frame.Function, "(*Book).Archive"):
+			return "" // a server writes final settlements to disk, but the simulator keeps them
+		case name == "virtual" || name == "world":
+			return innermost
+		case innermost == "" && slices.Contains(dispatcher, name):
+			innermost = name
+		}
+	}
+	return innermost
 }
 
 // rows puts a shard's record under a prefix as long as a server's.
