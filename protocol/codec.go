@@ -138,6 +138,16 @@ func DecodeDownlink(b []byte) (Downlink, error) {
 	return d, f.err
 }
 
+// HasPlan reports whether an encoded downlink carries a plan, without decoding it.
+func HasPlan(downlink []byte) bool {
+	for f := fieldsOf(downlink); f.next(); {
+		if f.number == 1 {
+			return true
+		}
+	}
+	return false
+}
+
 // AppendPlan appends the encoding of p to b.
 func AppendPlan(b []byte, p *Plan) []byte {
 	b = appendUint(b, 1, p.Version)

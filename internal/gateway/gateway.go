@@ -20,9 +20,6 @@ import (
 	"northmere.example/rebound/internal/relay"
 )
 
-// Telemetry waits for this many of the loop's rests, so that a write to a server carries dozens of reports.
-const telemetryRests = 10
-
 // GCPercent is the garbage collector's setting for a process that is only a gateway. Its
 // garbage comes from handshakes, and by default a surge would leave it holding twice what it needs.
 const GCPercent = 50
@@ -50,7 +47,7 @@ type Gateway struct {
 
 	drops                      relay.Drops
 	logins, reports, downlinks atomic.Uint64
-	telemetryFlushed           atomic.Int64 // nanoseconds after started
+	pacer                      pacer
 	started                    time.Time
 }
 
@@ -70,7 +67,7 @@ func Start(config Config) (*Gateway, error) {
 	g.tls.SessionTicketsDisabled = true
 	g.devices = newRegistry(connections, &g.drops)
 	g.relay = relay.Dial(config.Upstream, g.devices, &g.drops)
-	g.poller = readiness.New(g.flush)
+	g.poller = readiness.New(g.afterTurn)
 	g.running.Go(g.accept)
 	return g, nil
 }
@@ -106,16 +103,6 @@ func (g *Gateway) Close() {
 		s.end(mqtt.ServerShuttingDown)
 	}
 	g.poller.Close()
-}
-
-// flush sends what a turn of the loop has gathered.
-func (g *Gateway) flush(now time.Time, rest time.Duration) {
-	elapsed := now.Sub(g.started)
-	due := elapsed-time.Duration(g.telemetryFlushed.Load()) >= telemetryRests*rest
-	if due {
-		g.telemetryFlushed.Store(int64(elapsed))
-	}
-	g.relay.Flush(due)
 }
 
 // Why a gateway drops a message or a connection. One that it refuses or closes with

@@ -109,6 +109,7 @@ func (g *Gateway) logIn(conn *readiness.Conn, connect mqtt.Connect) error {
 		return err
 	}
 	g.logins.Add(1)
+	g.expectAnswer()
 	g.poller.Attach(conn, s)
 	// Attaching may have served packets that came with the CONNECT.
 	g.relay.Flush(false)

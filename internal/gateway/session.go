@@ -168,7 +168,9 @@ func (s *session) deliver(payload []byte) {
 		s.gateway.drops.Add(DropDownlinkTooBig, 1)
 		return
 	}
-	s.device.meter.prompt()
+	if s.device.meter.prompt(); protocol.HasPlan(payload) {
+		s.gateway.expectAnswer()
+	}
 	s.gateway.downlinks.Add(1)
 	s.send(packet)
 }

@@ -18,7 +18,8 @@ const (
 // loop serves one range of descriptors. Only its goroutine reads or closes them.
 type loop struct {
 	queue     *kernelQueue
-	afterTurn func(time.Time, time.Duration)
+	afterTurn AfterTurn
+	wake      chan struct{}
 	stopping  atomic.Bool
 	count     atomic.Int64
 	conns     [loopSize]atomic.Pointer[Conn]
@@ -29,9 +30,9 @@ type loop struct {
 	encrypted, plain [readBytes]byte
 }
 
-func newLoop(afterTurn func(time.Time, time.Duration)) (*loop, error) {
+func newLoop(afterTurn AfterTurn) (*loop, error) {
 	queue, err := newKernelQueue()
-	return &loop{queue: queue, afterTurn: afterTurn, started: time.Now()}, err
+	return &loop{queue: queue, afterTurn: afterTurn, wake: make(chan struct{}, 1), started: time.Now()}, err
 }
 
 func (l *loop) add(c *Conn) error {
@@ -60,10 +61,12 @@ func (l *loop) run() {
 			lastTick = now
 			l.tick(now)
 		}
-		rest := min(maxRest, time.Duration(l.count.Load())*restPerConnection)
-		l.afterTurn(now, rest)
+		rest := l.afterTurn(now, min(maxRest, time.Duration(l.count.Load())*restPerConnection))
 		if caughtUp {
-			time.Sleep(rest)
+			select {
+			case <-time.After(rest):
+			case <-l.wake:
+			}
 		}
 	}
 	for i := range l.conns {

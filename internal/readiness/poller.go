@@ -4,7 +4,7 @@
 //
 // A wake-up costs more than the message that caused it, so a loop rests between
 // turns and lets messages gather: three microseconds for each connection it holds,
-// and never more than 60 ms. That delay is the price of this package.
+// and at most 60 ms, unless its user asks for longer. That delay is the price of this package.
 package readiness
 
 import (
@@ -33,7 +33,7 @@ type Handler interface {
 
 // Poller serves attached connections.
 type Poller struct {
-	afterTurn func(now time.Time, rest time.Duration)
+	afterTurn AfterTurn
 	running   sync.WaitGroup
 
 	mu     sync.Mutex
@@ -41,11 +41,14 @@ type Poller struct {
 	closed bool
 }
 
-// New returns a poller. If afterTurn is not nil, each loop calls it when it has
-// served a batch, and when idle, with the time for which that loop rests between turns.
-func New(afterTurn func(now time.Time, rest time.Duration)) *Poller {
+// AfterTurn is called by each loop when it has served a batch, and when idle.
+// It is given the loop's usual rest, and returns the one to take.
+type AfterTurn func(now time.Time, usual time.Duration) time.Duration
+
+// New returns a poller. afterTurn may be nil.
+func New(afterTurn AfterTurn) *Poller {
 	if afterTurn == nil {
-		afterTurn = func(time.Time, time.Duration) {}
+		afterTurn = func(_ time.Time, usual time.Duration) time.Duration { return usual }
 	}
 	return &Poller{afterTurn: afterTurn, loops: map[int]*loop{}}
 }
@@ -84,6 +87,18 @@ func (p *Poller) attach(c *Conn) error {
 		p.running.Go(l.run)
 	}
 	return p.loops[number].add(c)
+}
+
+// Wake ends the present rest of every loop.
+func (p *Poller) Wake() {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	for _, l := range p.loops {
+		select {
+		case l.wake <- struct{}{}:
+		default:
+		}
+	}
 }
 
 // Close closes every connection, and returns when their handlers have been told.

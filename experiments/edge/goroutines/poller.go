@@ -26,7 +26,7 @@ type Poller struct {
 	count atomic.Int64
 }
 
-func New(afterTurn func(now time.Time, rest time.Duration)) *Poller {
+func New(afterTurn func(now time.Time, rest time.Duration) time.Duration) *Poller {
 	p := new(Poller)
 	go func() {
 		for afterTurn != nil {
@@ -59,5 +59,7 @@ func (p *Poller) Attach(c *Conn, handler Handler) {
 		}
 	}()
 }
+
+func (p *Poller) Wake() {}
 
 func (p *Poller) Close() {}

@@ -1,0 +1,58 @@
+package gateway
+
+import (
+	"sync"
+	"sync/atomic"
+	"time"
+)
+
+const (
+	// Telemetry waits for this many of the loop's usual rests, so that a write to a server carries a hundred reports.
+	telemetryRests = 10
+	// So many plans or logins in one turn are a call or a surge, and put the gateway on alert.
+	burstSize = 64
+	alertFor  = 15 * time.Second
+)
+
+// pacer decides how often a gateway wakes, which costs more than what it then reads. Between
+// bursts nobody is waiting for most of that, so it reads only as often as it passes telemetry on.
+type pacer struct {
+	expected atomic.Int64 // answers, since the last turn
+
+	mu                  sync.Mutex
+	alertUntil, flushed time.Time
+}
+
+// expect notes that a device is about to answer, and reports whether that makes a burst.
+func (p *pacer) expect() bool { return p.expected.Add(1) == burstSize }
+
+// next says whether to pass telemetry on now, and how long to rest.
+func (p *pacer) next(now time.Time, usual time.Duration) (telemetry bool, rest time.Duration) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if p.expected.Swap(0) >= burstSize {
+		p.alertUntil = now.Add(alertFor)
+	}
+	if rest = telemetryRests * usual; now.Sub(p.flushed) >= rest {
+		telemetry, p.flushed = true, now
+	}
+	if now.Before(p.alertUntil) {
+		rest = usual
+	}
+	return telemetry, rest
+}
+
+func (g *Gateway) expectAnswer() {
+	if g.pacer.expect() {
+		g.poller.Wake()
+	}
+}
+
+// afterTurn sends what a turn of the loop has gathered.
+func (g *Gateway) afterTurn(now time.Time, usual time.Duration) time.Duration {
+	telemetry, rest := g.pacer.next(now, usual)
+	if g.relay.Flush(telemetry); g.relay.Speed() > 1 {
+		return usual // a longer rest would be many seconds of the cluster's time
+	}
+	return rest
+}

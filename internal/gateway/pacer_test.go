@@ -1,0 +1,29 @@
+package gateway
+
+import (
+	"testing"
+	"time"
+)
+
+func TestABurstShortensTheRestForAWhile(t *testing.T) {
+	const usual = 50 * time.Millisecond
+	var p pacer
+	now := time.Unix(1_000_000, 0)
+	turn := func(after time.Duration, answers int, wantTelemetry bool, wantRest time.Duration) {
+		t.Helper()
+		for i := range answers {
+			if p.expect() != (i+1 == burstSize) {
+				t.Errorf("answer %d woke the loop, or failed to", i+1)
+			}
+		}
+		now = now.Add(after)
+		if telemetry, rest := p.next(now, usual); telemetry != wantTelemetry || rest != wantRest {
+			t.Errorf("got telemetry %v and a rest of %v", telemetry, rest)
+		}
+	}
+	turn(0, burstSize-1, true, telemetryRests*usual)
+	turn(telemetryRests*usual, burstSize-1, true, telemetryRests*usual)
+	turn(usual, 2*burstSize, false, usual)
+	turn(alertFor-usual, 0, true, usual)
+	turn(usual, 0, false, telemetryRests*usual)
+}
