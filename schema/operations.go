@@ -86,3 +86,26 @@ type Alarm struct {
 	AcknowledgedBy string    `json:"acknowledged_by,omitempty"`
 	AcknowledgedAt time.Time `json:"acknowledged_at,omitzero"`
 }
+
+// AlarmSummary is the present alarms by feeder, at a size that does not grow with the fleet.
+type AlarmSummary struct {
+	Unacknowledged int          `json:"unacknowledged"`
+	Feeders        int          `json:"feeders" doc:"How many have alarms. Only the most urgent are in groups."`
+	Groups         []AlarmGroup `json:"groups"`
+}
+
+// AlarmGroup is the alarms of one feeder, or with none those of the cluster.
+type AlarmGroup struct {
+	Feeder string      `json:"feeder,omitempty"`
+	Alarms int         `json:"alarms"`
+	Kinds  []AlarmKind `json:"kinds"`
+	Worst  []Alarm     `json:"worst" doc:"The most urgent few."`
+}
+
+// AlarmKind counts a group's alarms that have one code.
+type AlarmKind struct {
+	Code           string   `json:"code"`
+	Severity       Severity `json:"severity" enum:"warning,critical"`
+	Alarms         int      `json:"alarms"`
+	Unacknowledged int      `json:"unacknowledged"`
+}

@@ -11,6 +11,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"northmere.example/rebound/internal/control"
 	"northmere.example/rebound/protocol"
 	"northmere.example/rebound/schema"
 )
@@ -49,12 +50,12 @@ func newPreviewCommand() *cobra.Command {
 const ceilingHelp = "each feeder's limit in recovery, against its no-event peak (default 100)"
 
 func (s *session) writePreview(p page, preview schema.Preview) {
-	p.line("From %s, over %d enrolled homes:", s.local(preview.Start), preview.Homes)
+	p.line("From %s, over %s:", s.local(preview.Start), schema.Count(preview.Homes, "enrolled home"))
 	p.heading("LENGTH", "FIRM", "KW/HOME", "HOMES", "LAST PLAN ENDS", "COMMONEST LIMIT")
 	for _, offer := range preview.Offers {
 		limit := "-"
 		if reasons := commonestFirst(offer.Limited); len(reasons) > 0 {
-			limit = grouped.Sprintf("on %d transformers, %s", offer.Limited[reasons[0]], schema.ExplainReason(reasons[0]))
+			limit = fmt.Sprintf("on %s, %s", schema.Count(offer.Limited[reasons[0]], "transformer"), schema.ExplainReason(reasons[0]))
 		}
 		p.row(fmt.Sprintf("%d min", offer.DurationMin), power(offer.FirmKW), perHome(offer.FirmKWPerHome), offer.PlannedHomes, s.local(offer.RecoveredBy), limit)
 	}
@@ -129,6 +130,9 @@ func (s *session) resolveCall(typed callFlags) (call schema.Call, err error) {
 	}
 	call.AskKWPerHome = cmp.Or(call.AskKWPerHome, typed.askMW*1000/homes)
 	call.MinKWPerHome = cmp.Or(call.MinKWPerHome, typed.minMW*1000/homes)
+	if most := control.MostAsked.KW(); typed.askMW*1000 > most*homes {
+		return call, fmt.Errorf("%g MW is over %g kW a home, since the scope has %s; is the unit right?", typed.askMW, most, schema.Count(int(homes), "home"))
+	}
 	return call, nil
 }
 

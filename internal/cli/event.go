@@ -91,7 +91,11 @@ func listEvents(s *session, _ []string) error {
 	return s.show(events, err, func(p page) {
 		p.heading("EVENT", "STATE", "START", "END", "ASKED", "ADMITTED", "CALLED BY")
 		for _, e := range events {
-			p.row(eventTitle(e), eventState(e), s.local(e.Call.Start), s.local(e.End), power(e.AskedKW), power(e.AdmittedKW), e.CalledBy)
+			asked := power(e.AskedKW)
+			if e.Shed != "" {
+				asked = "all"
+			}
+			p.row(eventTitle(e), eventState(e), s.local(e.Call.Start), s.local(e.End), asked, power(e.AdmittedKW), e.CalledBy)
 		}
 	})
 }
@@ -102,7 +106,7 @@ func (s *session) writeEvent(p page, event schema.Event) {
 		p.row("Reason", event.Reason)
 	}
 	p.row("Called", s.local(event.CalledAt)+" by "+event.CalledBy)
-	p.row("Scope", grouped.Sprintf("%s, %d homes", cmp.Or(event.Shed, strings.Join(event.Call.Scope, ", "), "whole fleet"), event.Homes))
+	p.row("Scope", cmp.Or(event.Shed, strings.Join(event.Call.Scope, ", "), "whole fleet")+", "+schema.Count(event.Homes, "home"))
 	p.row("Cut", s.local(event.Call.Start)+" to "+s.local(event.End))
 	if event.Shed == "" {
 		p.row("Asked", fmt.Sprintf("%s (%s kW a home)", power(event.AskedKW), perHome(event.Call.AskKWPerHome)))
@@ -112,6 +116,8 @@ func (s *session) writeEvent(p page, event schema.Event) {
 		what := fmt.Sprintf("%+d min", change.ByMin)
 		if change.Cancel {
 			what = "cancelled"
+		} else if change.ByMin > 0 {
+			what += ", with " + power(change.AdmittedKW) + " admitted for those minutes"
 		}
 		p.row("Changed", fmt.Sprintf("%s by %s: %s", s.local(change.At), change.By, what))
 	}
@@ -202,8 +208,13 @@ func newReductionCommand() *cobra.Command {
 }
 
 func (s *session) writeReduction(p page, r schema.Reduction) {
+	if len(r.Points) == 0 {
+		p.line("Nothing is measured yet. The first figures come a minute or two into the cut.")
+		p.missing(r.MissingShards)
+		return
+	}
 	p.row("Delivered", fmt.Sprintf("%s on average, %s in the worst 15 minutes", power(r.MeanKW), power(r.FirmKW)))
-	p.row("Energy", grouped.Sprintf("%.0f kWh cut, %.0f kWh of rebound", r.CutKWh, r.ReboundKWh))
+	p.row("Energy", grouped.Sprintf("%.1f kWh cut, %.1f kWh of rebound", r.CutKWh, r.ReboundKWh))
 	p.row("Data from", s.age(r.AsOf))
 	p.missing(r.MissingShards)
 	p.gap()

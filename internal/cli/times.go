@@ -9,13 +9,19 @@ import (
 	"northmere.example/rebound/internal/localtime"
 )
 
-const timeForms = "+10m, 17:30, 'tomorrow 17:30', '2027-01-18 17:30' or 2027-01-18T17:30-05:00"
+const timeForms = "now, +10m, 17:30, 'tomorrow 17:30', '2027-01-18 17:30' or 2027-01-18T17:30-05:00"
+
+// soonest is what "now" means. Plans change on whole minutes, and a device must hear of one first.
+const soonest = "+1m"
 
 // parseMoment reads a time as an operator types it. A time of day alone is
 // today's, never tomorrow's: a call typed a minute late must not move a day.
 func parseMoment(text string, now time.Time, zone *time.Location) (time.Time, error) {
 	if text == "" {
 		return time.Time{}, nil
+	}
+	if text == "now" {
+		text = soonest
 	}
 	if offset, err := time.ParseDuration(text); err == nil && strings.ContainsAny(text[:1], "+-") {
 		return now.Add(offset + time.Minute - 1).Truncate(time.Minute), nil

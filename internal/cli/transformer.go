@@ -38,12 +38,13 @@ func newTransformerListCommand() *cobra.Command {
 }
 
 func (s *session) writeTransformers(p page, transformers ...schema.Transformer) {
-	p.heading("TRANSFORMER", "FEEDER", "HOMES", "LIMIT KW", "LOAD KW", "PEAK KW", "METER", "NOTES")
+	p.heading("TRANSFORMER", "FEEDER", "HOMES", "LIMIT KW", "LOAD KW", "PEAK AHEAD", "METER", "NOTES")
 	for _, t := range transformers {
 		p.row(t.ID, t.Feeder, t.Homes, t.LimitKW, t.LoadKW, t.PeakKW, s.age(t.MeterAt), marks(map[string]bool{
 			fmt.Sprintf("at risk by %.1f kW for %d min", t.AtRiskKW, t.AtRiskMin): t.AtRiskKW > 0,
 			"over its limit with no event":                                        t.OverWithoutEvent,
-			"stale meter":                                                         t.MeterStale,
+			"stale meter":                                                         t.MeterStale && !t.MeterAt.IsZero(),
+			"no meter":                                                            t.MeterAt.IsZero(),
 		}))
 	}
 }

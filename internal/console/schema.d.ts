@@ -3,6 +3,9 @@ declare namespace API {
   interface Accepted { dry_run?: boolean; ignored_columns?: string[] | null; readings: number }
   interface Action { detail?: string; operator: string; request_id?: string; verb: string }
   interface Alarm { acknowledged_at?: string; acknowledged_by?: string; code: string; feeder?: string; id: string; message: string; severity: 'warning' | 'critical'; since?: string; transformer?: string }
+  interface AlarmGroup { alarms: number; feeder?: string; kinds: AlarmKind[] | null; worst: Alarm[] | null }
+  interface AlarmKind { alarms: number; code: string; severity: 'warning' | 'critical'; unacknowledged: number }
+  interface AlarmSummary { feeders: number; groups: AlarmGroup[] | null; unacknowledged: number }
   interface Call { ask_kw_per_home: number; duration_min: number; min_kw_per_home?: number; name?: string; rebound_ceiling_pct?: number; request_id: string; scope?: string[] | null; start: string }
   interface Change { admitted_kw?: number; at: string; by: string; by_min?: number; cancel?: boolean; end: string; request_id: string }
   interface ChangeRequest { by_min?: number; cancel?: boolean; dry_run?: boolean; request_id: string }

@@ -7,7 +7,6 @@ import (
 	"math"
 	"slices"
 	"strings"
-	"time"
 
 	"northmere.example/rebound/internal/grid"
 	"northmere.example/rebound/internal/shard"
@@ -84,12 +83,11 @@ func (s *State) OrderFor(call Call, now protocol.Instant, notice protocol.Minute
 		Revision: 1, Start: start.Minute(), End: start.Minute() + protocol.Minute(call.DurationMin),
 		Feeders: reach.Feeders, Shed: call.Shed, AskPerHome: protocol.WattsOf(call.AskKWPerHome), CeilingPct: int32(math.Round(call.ReboundCeilingPct)),
 	}
-	present := now.Time().Format(time.RFC3339)
 	switch {
 	case start < now.Minute().Start():
-		err = schema.Errorf(schema.Invalid, "the start has passed, since it is now %s; choose a later one", present)
+		err = schema.Errorf(schema.Invalid, "the start has passed, by %s; choose a later one", schema.Count(max(1, int(now.Minute()-order.Start)), "minute"))
 	case start > (now.Minute() + notice).Start():
-		err = schema.Errorf(schema.Invalid, "the start is over %d hours after %s; ask again nearer the time", notice/60, present)
+		err = schema.Errorf(schema.Invalid, "the start is over %d hours ahead; ask again nearer the time", notice/60)
 	case start != order.Start.Start():
 		err = schema.Errorf(schema.Invalid, "the start must be on a whole minute")
 	case call.DurationMin < 1 || call.DurationMin > int(maxCut):
@@ -196,10 +194,10 @@ func (d *Decide) causes() string {
 	counts := d.Limits.ByReason()
 	var parts []string
 	for _, reason := range slices.SortedFunc(maps.Keys(counts), func(a, b string) int { return cmp.Or(counts[b]-counts[a], cmp.Compare(a, b)) }) {
-		parts = append(parts, fmt.Sprintf("on %d transformers, %s", counts[reason], schema.ExplainReason(reason)))
+		parts = append(parts, fmt.Sprintf("on %s, %s", schema.Count(counts[reason], "transformer"), schema.ExplainReason(reason)))
 	}
 	if d.Missing > 0 {
-		parts = append(parts, fmt.Sprintf("%d shards made no offer in time", d.Missing))
+		parts = append(parts, schema.Count(d.Missing, "shard")+" made no offer in time")
 	}
 	if len(parts) == 0 {
 		return "."

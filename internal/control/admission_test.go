@@ -109,7 +109,7 @@ func TestAShardThatMissesTheDeadlineCountsAsZero(t *testing.T) {
 	for c.event(1).Decision == schema.Pending {
 		c.step()
 	}
-	if event := c.event(1); event.Decision != schema.ScaledDown || event.AdmittedKW > 2.5 || !strings.Contains(event.Reason, "1 shards made no offer") {
+	if event := c.event(1); event.Decision != schema.ScaledDown || event.AdmittedKW > 2.5 || !strings.Contains(event.Reason, "1 shard made no offer") {
 		t.Errorf("got %+v", event)
 	}
 	c.elect(down)

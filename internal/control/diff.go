@@ -23,12 +23,20 @@ func (d *Directory) Diff(fleet grid.Fleet) (grid.Fleet, schema.ImportResult, err
 	c.transformers(fleet.Transformers)
 	c.homes(fleet.Homes)
 	c.devices(fleet.Devices)
-	if c.faulty > 0 {
-		err := schema.Errorf(schema.Invalid, "%d rows are faulty, so nothing was imported; correct them and import again", c.faulty)
-		err.Rows = c.faults
+	if err := c.refusal(); err != nil {
 		return grid.Fleet{}, schema.ImportResult{}, err
 	}
 	return c.changed, c.result, nil
+}
+
+// refusal lists the faulty rows, if there are any.
+func (c *comparison) refusal() error {
+	if c.faulty == 0 {
+		return nil
+	}
+	err := schema.Errorf(schema.Invalid, "nothing was imported, because of %s; correct the files and import again", schema.Count(c.faulty, "faulty row"))
+	err.Rows = c.faults
+	return err
 }
 
 // comparison is one run of Diff.

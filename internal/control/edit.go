@@ -29,7 +29,7 @@ func (d *Derate) apply(s *State, c *Command) (Outcome, error) {
 		t.Limit = protocol.Watts(min(float64(before)*d.PctOfBefore/100, math.MaxInt32))
 	}
 	s.enrol(c, grid.Fleet{Transformers: []grid.Transformer{t}})
-	s.note(c, action{verb: schema.VerbDerate, transformer: t.ID, detail: fmt.Sprintf("changed the limit from %g kW to %g kW", before.KW(), t.Limit.KW())})
+	s.note(c, action{verb: schema.VerbDerate, transformer: t.ID, detail: fmt.Sprintf("from %g kW to %g kW", before.KW(), t.Limit.KW())})
 	return Outcome{}, nil
 }
 

@@ -169,3 +169,21 @@ func TestFeedersStayWholeUnlessTheyAreLarge(t *testing.T) {
 		}
 	}
 }
+
+func TestASecondSpellingOfAnEnrolledFeederIsRefused(t *testing.T) {
+	directory := &loaded(t).state.Directory
+	if err := directory.CheckSpellings([]grid.Transformer{{ID: "new", Feeder: "f0"}, {ID: "newer", Feeder: "F77"}}); err != nil {
+		t.Errorf("an enrolled spelling and a new feeder: %v", err)
+	}
+	refusal, _ := errors.AsType[*schema.Error](directory.CheckSpellings([]grid.Transformer{{ID: "new", Feeder: "F0."}}))
+	if refusal == nil || len(refusal.Rows) != 1 || refusal.Rows[0].Message != `feeder "F0." is enrolled as "f0"; use that spelling` {
+		t.Errorf("got %+v", refusal)
+	}
+	respelt := town(1, 9).Transformers
+	for i := range respelt {
+		respelt[i].Feeder = "F0"
+	}
+	if err := directory.CheckSpellings(respelt); err != nil {
+		t.Errorf("respelling a whole feeder: %v", err)
+	}
+}

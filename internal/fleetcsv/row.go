@@ -9,6 +9,7 @@ import (
 
 	"golang.org/x/text/unicode/norm"
 
+	"northmere.example/rebound/internal/grid"
 	"northmere.example/rebound/protocol"
 )
 
@@ -89,7 +90,7 @@ func (r *row) name(column string) string {
 // group passes on the name of a feeder, region or zone. A second spelling of one
 // is refused, because it would split the group and a scope would miss a part.
 func (r *row) group(column, name string) string {
-	key := [2]string{column, strings.ToLower(strings.TrimSuffix(norm.NFKC.String(name), "."))}
+	key := [2]string{column, grid.FoldName(name)}
 	if first, seen := r.reader.spellings[key]; !seen {
 		r.reader.spellings[key] = name
 	} else if first != name {

@@ -180,7 +180,12 @@ func (c *climate) at(m protocol.Minute) air { return c.air[blockIndex(c.start, m
 
 // Outlook forecasts a feeder's section. An unknown feeder has no transformers.
 func (m *Models) Outlook(feeder string, now protocol.Instant) *Outlook {
-	o := &Outlook{Start: now.Minute() - now.Minute()%BlockMinutes}
+	return m.LaterOutlook(feeder, now, now)
+}
+
+// LaterOutlook is the Outlook that would be made at a later time, if nothing were heard until then.
+func (m *Models) LaterOutlook(feeder string, now, later protocol.Instant) *Outlook {
+	o := &Outlook{Start: later.Minute() - later.Minute()%BlockMinutes}
 	s := m.section(feeder)
 	if s == nil {
 		return o
@@ -198,7 +203,7 @@ func (m *Models) Outlook(feeder string, now protocol.Instant) *Outlook {
 	}
 	for i, t := range s.transformers {
 		view := &o.Transformers[i]
-		t.forecast(view, now, &climates[t.zone.index])
+		t.forecast(view, later, &climates[t.zone.index])
 		for block, other := range view.Other {
 			o.Other[block] += other
 		}
@@ -214,7 +219,7 @@ func (m *Models) Outlook(feeder string, now protocol.Instant) *Outlook {
 				continue
 			}
 			heaters = append(heaters, d.heater(slot, t.zone, climate))
-			d.addNoEventLoad(&heating, climate, t.zone.deadband(), now.Minute())
+			d.addNoEventLoad(&heating, climate, t.zone.deadband(), later.Minute())
 		}
 		view.Heaters = heaters[first:len(heaters):len(heaters)]
 	}

@@ -133,7 +133,24 @@ func (s *section) released(except protocol.EventID) []planner.Order {
 // offer asks the planner what the section can give to an order, on top of the others.
 func (s *section) offer(order *shard.Order) planner.Offer {
 	planned, _ := s.order(order)
-	return s.planner.Offer(s.owner.now, s, s.released(order.Event), planned)
+	if order.Start <= s.owner.now.Minute()+protocol.Horizon {
+		return s.planner.Offer(s.owner.now, s, s.released(order.Event), planned)
+	}
+	// Only a preview starts this late. It is planned as on its own day, for that day's weather.
+	const lead = 4 * 60
+	later := laterSection{s, (order.Start - lead).Start()}
+	return s.planner.Offer(later.at, later, s.released(order.Event), planned)
+}
+
+// laterSection is a section with the forecast of a later time.
+type laterSection struct {
+	*section
+	at protocol.Instant
+}
+
+// Outlook implements planner.Section.
+func (s laterSection) Outlook() *forecast.Outlook {
+	return s.owner.models.LaterOutlook(s.stored().Feeder, s.owner.now, s.at)
 }
 
 // covered returns the sections in an order's scope.

@@ -29,10 +29,6 @@ func TestAnEventRunsThroughAnyServer(t *testing.T) {
 	if preview.Homes != 60 || preview.Offers[0].FirmKW <= 0 {
 		t.Fatalf("preview: %+v", preview)
 	}
-	tomorrow := schema.PreviewRequest{Start: call.Start.Add(34 * time.Hour), DurationsMin: []int{60}, ReboundCeilingPct: 200}
-	if offer := must(a.Preview(u.ctx, tomorrow))(t).Offers[0]; offer.FirmKW <= 0 {
-		t.Errorf("for tomorrow the offer is %+v", offer)
-	}
 	event := u.call(b, call)
 	if again := u.call(c, call); again.ID != event.ID || again.AdmittedKW != event.AdmittedKW {
 		t.Fatalf("a retry gave %+v after %+v", again, event)
@@ -171,5 +167,23 @@ func TestANewAlarmIsPostedToTheWebhook(t *testing.T) {
 	u.check(u.admin.AcknowledgeAlarms(u.ctx, []string{id}))
 	if alarms := must(u.admin.Alarms(u.ctx))(t); !slices.ContainsFunc(alarms, func(a schema.Alarm) bool { return a.ID == id && a.AcknowledgedBy == "admin" }) {
 		t.Errorf("after an acknowledgement the alarms are %+v", alarms)
+	}
+}
+
+func TestAPreviewOfTomorrowGoesByTomorrowsWeather(t *testing.T) {
+	t.Parallel()
+	u := simulated(t, 1)
+	u.load()
+	u.connect(u.Servers()...)
+	u.call(u.admin, smallCall("today"))
+	offer := func() schema.Offer {
+		tomorrow := schema.PreviewRequest{Start: evening.Add(44 * time.Hour), DurationsMin: []int{180}, ReboundCeilingPct: 200}
+		return must(u.admin.Preview(u.ctx, tomorrow))(t).Offers[0]
+	}
+	cold := offer()
+	thaw := []schema.Temperature{{At: evening.Add(30 * time.Hour), OutdoorC: -8}, {At: evening.Add(34 * time.Hour), OutdoorC: 12}, {At: evening.Add(72 * time.Hour), OutdoorC: 12}}
+	u.check(u.admin.SetWeather(u.ctx, []schema.Weather{{Zone: "town", Points: thaw}}))
+	if mild := offer(); cold.FirmKW <= 0 || mild.FirmKW > cold.FirmKW*0.8 || mild.Load[0].BaselineKW >= cold.Load[0].BaselineKW {
+		t.Errorf("a cold day offers %g kW of %g, and a mild one %g of %g", cold.FirmKW, cold.Load[0].BaselineKW, mild.FirmKW, mild.Load[0].BaselineKW)
 	}
 }

@@ -15,6 +15,9 @@ import (
 type Teller struct {
 	Zone    *time.Location
 	Devices []schema.DeviceState
+
+	// told is the time of the line being worded. A time on another day is given with its day.
+	told time.Time
 }
 
 // Tell returns one home's entries in the order in which things happened, with
@@ -47,12 +50,17 @@ func (t Teller) eventLines(event schema.Event) []schema.StoryLine {
 	if event.Call.Name != "" {
 		name += " (" + event.Call.Name + ")"
 	}
+	t.told = event.CalledAt
 	end := event.Call.Start.Add(time.Duration(event.Call.DurationMin) * time.Minute)
 	lines := []schema.StoryLine{{
 		At: event.CalledAt, Kind: schema.EntryAction,
 		Text: fmt.Sprintf("%s called %s, from %s to %s.", event.CalledBy, name, t.clock(event.Call.Start), t.clock(end)),
 	}}
+	if event.Shed != "" {
+		lines[0].Text = fmt.Sprintf("%s shed transformer %s, as event %d, from %s to %s.", event.CalledBy, event.Shed, event.ID, t.clock(event.Call.Start), t.clock(end))
+	}
 	for _, change := range event.Changes {
+		t.told = change.At
 		text := fmt.Sprintf("%s extended %s by %d minutes, to %s.", change.By, name, change.ByMin, t.clock(change.End))
 		switch {
 		case change.Cancel:
@@ -69,6 +77,7 @@ func (t Teller) eventLines(event schema.Event) []schema.StoryLine {
 func (t Teller) Line(entry schema.Entry) schema.StoryLine {
 	line := schema.StoryLine{At: entry.At, Kind: entry.Kind, Override: KindOf(entry) == kindOverride}
 	device := t.device(entry.Device)
+	t.told = entry.At
 	switch {
 	case entry.Action != nil:
 		line.Text = describeAction(*entry.Action)
@@ -77,7 +86,8 @@ func (t Teller) Line(entry schema.Entry) schema.StoryLine {
 	case entry.Note != nil && (entry.Note.At <= 0 || entry.Note.At > protocol.InstantOf(entry.At).Add(24*protocol.Hour)):
 		line.Text = t.describeNote(*entry.Note, device) + " The device had no clock; this is when it was recorded."
 	case entry.Note != nil:
-		line.At, line.Text = entry.Note.At.Time(), t.describeNote(*entry.Note, device)
+		t.told = entry.Note.At.Time()
+		line.At, line.Text = t.told, t.describeNote(*entry.Note, device)
 	case entry.Kind == schema.EntryAck:
 		line.Text = fmt.Sprintf("Plan %s was stored and acknowledged by %s.", version(entry.Version), device)
 	case entry.Kind == schema.EntryDecline:
@@ -199,5 +209,11 @@ func version(v protocol.Version) string {
 	return fmt.Sprint(uint32(v))
 }
 
-func (t Teller) clock(at time.Time) string       { return at.In(t.Zone).Format("15:04 MST") }
+func (t Teller) clock(at time.Time) string {
+	if at = at.In(t.Zone); at.YearDay() != t.told.In(t.Zone).YearDay() {
+		return at.Format("Mon 15:04 MST")
+	}
+	return at.Format("15:04 MST")
+}
+
 func (t Teller) minute(m protocol.Minute) string { return t.clock(m.Start().Time()) }

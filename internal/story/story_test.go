@@ -16,7 +16,7 @@ func TestAnOfflineOverrideIsToldWhenItHappened(t *testing.T) {
 	at := func(offset protocol.Minute) time.Time { return (start + offset).Start().Time() }
 	plan := &protocol.Plan{
 		Version: protocol.FirstVersion(0), CutEnd: start + 120, Restart: start + 135,
-		Caps: protocol.Schedule{}.Then(start, 0).Then(start+135, 3000).Then(start+300, protocol.Free),
+		Caps: protocol.Schedule{}.Then(start, 0).Then(start+135, 3000).Then(start+420, protocol.Free),
 	}
 	inEvent := []protocol.EventID{1}
 	entries := []schema.Entry{
@@ -39,7 +39,7 @@ func TestAnOfflineOverrideIsToldWhenItHappened(t *testing.T) {
 		got.WriteString(line.At.In(zone).Format("15:04 ") + line.Text + "\n")
 	}
 	const want = `17:20 ana called event 1 (E1), from 17:30 EST to 19:30 EST.
-17:20 Plan 1 was issued to the heat pump: hold back from 17:30 EST, recover from 19:45 EST at up to 3.0 kW, run normally from 22:30 EST.
+17:20 Plan 1 was issued to the heat pump: hold back from 17:30 EST, recover from 19:45 EST at up to 3.0 kW, run normally from Tue 00:30 EST.
 17:21 Plan 1 was stored and acknowledged by the heat pump.
 17:50 The resident overrode the plan, which freed the heat pump until 22:30 EST.
 18:30 ben extended event 1 (E1) by 30 minutes, to 20:00 EST.

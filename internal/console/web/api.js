@@ -50,6 +50,8 @@ export const cluster = () => call('GET', '/cluster');
 export const setFreeze = freeze => call('PUT', '/freeze', freeze);
 /** @type {() => Promise<API.Alarm[]>} */
 export const alarms = () => call('GET', '/alarms');
+/** @type {() => Promise<API.AlarmSummary>} */
+export const alarmSummary = () => call('GET', '/alarms/summary');
 /** @type {(ids: string[]) => Promise<void>} */
 export const acknowledge = ids => call('POST', '/alarms/acknowledge', ids);
 

@@ -11,9 +11,13 @@ export function number(value, digits = 0) {
   return rounded.toLocaleString('en', { minimumFractionDigits: digits, maximumFractionDigits: digits });
 }
 
-/** Writes kW as MW, to about three figures. @param {number} kw */
+/** @param {number} n @param {string} noun */
+export const count = (n, noun) => `${number(n)} ${noun}${n === 1 ? '' : 's'}`;
+
+/** Writes kW as MW, to about three figures, unless that would leave only one. @param {number} kw */
 export function mw(kw) {
   const size = Math.abs(kw);
+  if (size > 0 && size < 10) return `${number(kw, 1)} kW`;
   return `${number(kw / 1000, size >= 10_000 ? 1 : size >= 1000 ? 2 : size === 0 ? 0 : 3)} MW`;
 }
 

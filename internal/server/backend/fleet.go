@@ -25,6 +25,9 @@ func (b *Backend) Fleet(ctx context.Context) (schema.Fleet, error) {
 // ImportFleet implements api.Fleet. Only the rows that differ enter the log, where they are checked again.
 func (b *Backend) ImportFleet(ctx context.Context, by string, fleet grid.Fleet, dryRun bool) (schema.ImportResult, error) {
 	result, err := read(ctx, b, func(s *control.State) (result schema.ImportResult, err error) {
+		if err := s.Directory.CheckSpellings(fleet.Transformers); err != nil {
+			return result, err
+		}
 		fleet, result, err = s.Directory.Diff(fleet)
 		return result, err
 	})

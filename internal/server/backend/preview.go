@@ -6,7 +6,6 @@ import (
 	"slices"
 
 	"northmere.example/rebound/internal/control"
-	"northmere.example/rebound/internal/ledger"
 	"northmere.example/rebound/internal/owner"
 	"northmere.example/rebound/internal/shard"
 	"northmere.example/rebound/protocol"
@@ -15,8 +14,8 @@ import (
 
 const (
 	previewLimits = 100
-	// previewReach is how far ahead a previewed cut may end. That leaves it half a day to recover within a ledger's reach.
-	previewReach = ledger.Reach - protocol.Horizon/2
+	// previewNotice is how far ahead a previewed cut may start: any time tomorrow, even after a day of 25 hours.
+	previewNotice = 2*protocol.Horizon + 60
 )
 
 // Preview implements api.Events.
@@ -38,7 +37,7 @@ func (b *Backend) Preview(ctx context.Context, request schema.PreviewRequest) (s
 func (b *Backend) addOffer(ctx context.Context, preview *schema.Preview, call schema.Call) error {
 	var reach control.Reach
 	order, err := read(ctx, b, func(s *control.State) (order shard.Order, err error) {
-		order, reach, err = s.OrderFor(control.Call{Call: call}, protocol.InstantOf(preview.AsOf), previewReach-protocol.Minute(call.DurationMin))
+		order, reach, err = s.OrderFor(control.Call{Call: call}, protocol.InstantOf(preview.AsOf), previewNotice)
 		return order, err
 	})
 	if err != nil {

@@ -3,7 +3,7 @@
 import * as api from '../api.js';
 import { legend, timeChart } from '../chart.js';
 import { h } from '../dom.js';
-import { age, clock, length, minuteMs, moment, mw, number, percent, perHome, power } from '../format.js';
+import { age, clock, count, length, minuteMs, moment, mw, number, percent, perHome, power } from '../format.js';
 import { now } from '../session.js';
 import { confirmAction, control, empty, facts, field, heading, link, panel, select, table, tile } from '../widgets.js';
 import { alarmPanel, eventBadges, eventName, incomplete, promises, scopeName, transformerTable } from './shared.js';
@@ -15,12 +15,12 @@ const promisedShare = 0.9;
 /** @param {URLSearchParams} _ @param {string} id */
 export async function event(_, id) {
   const [status, reduction, worst, alarms] = await Promise.all([
-    api.eventStatus(id), api.reduction(id), api.transformers({ event: id, limit: 8 }), api.alarms()]);
+    api.eventStatus(id), api.reduction(id), api.transformers({ event: id, limit: 8 }), api.alarmSummary()]);
   const { event } = status;
   const open = !event.cancelled && (event.phase === 'scheduled' || event.phase === 'cutting');
   return [
     heading([eventName(event), eventBadges(event)].flat(),
-      `${moment(event.call.start)} to ${clock(event.end)} · ${event.shed ?? scopeName(event.call.scope)}, ${number(event.homes)} homes · called by ${event.called_by}`,
+      `${moment(event.call.start)} to ${clock(event.end)} · ${event.shed ?? scopeName(event.call.scope)}, ${count(event.homes, 'home')} · called by ${event.called_by}`,
       h('a.button', { href: `#/record?event=${event.id}` }, 'Record'),
       open && [
         control('button.shorten', 'Shorten…', () => move(event, -1)),

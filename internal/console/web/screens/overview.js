@@ -11,7 +11,7 @@ const mostEvents = 50;
 const fewReporting = 0.8;
 
 export async function overview() {
-  const [events, worst, alarms] = await Promise.all([api.events(), api.transformers({ limit: 10 }), api.alarms()]);
+  const [events, worst, alarms] = await Promise.all([api.events(), api.transformers({ limit: 10 }), api.alarmSummary()]);
   const status = session.status ?? await api.status();
   const promised = events.flatMap(promises).filter(step => step.from <= now() && now() < step.until);
   const { frozen } = status.freeze;

@@ -2,12 +2,9 @@
 
 import * as api from '../api.js';
 import { h } from '../dom.js';
-import { age, clock, kw, minuteMs, number, percent, words } from '../format.js';
+import { age, clock, count, kw, minuteMs, number, percent, words } from '../format.js';
 import { refresh } from '../session.js';
 import { badge, busyWith, control, empty, gauge, panel, table, transformerLink } from '../widgets.js';
-
-const mostFeeders = 30;
-const mostAlarmsAFeeder = 20;
 
 /** @param {API.Event} event */
 export const eventName = event => `Event ${event.id}${event.call.name ? ` · ${event.call.name}` : ''}`;
@@ -47,7 +44,7 @@ export function transformerBadges(t) {
   return [
     t.at_risk_kw > 0 && badge(`at risk: ${kw(t.at_risk_kw)}, ${t.at_risk_min} min`, 'critical'),
     t.over_without_event && badge('over with no event', 'warning'),
-    t.meter_stale && badge('stale meter', 'warning'),
+    t.meter_stale && (t.meter_at ? badge('stale meter', 'warning') : badge('no meter', '')),
   ];
 }
 
@@ -69,40 +66,33 @@ export function transformerTable(transformers, detailed = false) {
   }, 'No transformers.');
 }
 
-/** @param {API.Alarm[]} alarms */
-const unseen = alarms => alarms.filter(alarm => !alarm.acknowledged_by);
+/** @param {() => Promise<string[]>} ids */
+const acknowledgeButton = ids => control('button.small', 'Acknowledge', busyWith(() => ids().then(api.acknowledge).then(refresh)));
 
-/** Only three ranks, so that rows do not move under the pointer as counts change. @param {API.Alarm[]} alarms */
-const urgency = alarms => Number(unseen(alarms).length > 0) + Number(unseen(alarms).some(alarm => alarm.severity === 'critical'));
+/** A summary names only a few of a feeder's alarms. @param {string | undefined} feeder */
+const alarmsOf = async feeder => (await api.alarms()).filter(alarm => alarm.feeder === feeder).map(alarm => alarm.id);
 
-/** @param {string} text @param {API.Alarm[]} alarms */
-function acknowledgeButton(text, alarms) {
-  const ids = unseen(alarms).map(alarm => alarm.id);
-  return ids.length > 0 && control('button.small', text, busyWith(() => api.acknowledge(ids).then(refresh)));
-}
-
-/** @param {[string, API.Alarm[]]} group */
-function alarmGroup([feeder, alarms]) {
-  const kinds = [...Map.groupBy(alarms, alarm => alarm.code)].map(([code, alike]) =>
-    badge(`${number(alike.length)} ${words(code)}`, unseen(alike).length ? alike[0].severity : ''));
-  const shown = alarms.toSorted((a, b) => urgency([b]) - urgency([a])).slice(0, mostAlarmsAFeeder);
-  return h('details.alarms', { 'data-key': feeder },
-    h('summary', {}, h('b', {}, feeder || 'Cluster'), h('span.grow', {}, kinds), acknowledgeButton('Acknowledge', alarms)),
+/** @param {API.AlarmGroup} group */
+function alarmGroup({ feeder, alarms, kinds, worst }) {
+  const shown = worst ?? [];
+  const badges = (kinds ?? []).map(kind => badge(`${number(kind.alarms)} ${words(kind.code)}`, kind.unacknowledged ? kind.severity : ''));
+  return h('details.alarms', { 'data-key': feeder ?? '' },
+    h('summary', {}, h('b', {}, feeder ?? 'Cluster'), h('span.grow', {}, badges),
+      shown.some(alarm => !alarm.acknowledged_by) && acknowledgeButton(() => alarmsOf(feeder))),
     table(shown, {
       Since: alarm => clock(alarm.since),
       Transformer: alarm => (alarm.transformer ? transformerLink(alarm.transformer) : '–'),
       Alarm: alarm => h('span.prose', {}, alarm.message),
-      Seen: alarm => alarm.acknowledged_by ?? acknowledgeButton('Acknowledge', [alarm]),
+      Seen: alarm => alarm.acknowledged_by ?? acknowledgeButton(async () => [alarm.id]),
     }),
-    alarms.length > shown.length && empty(`And ${number(alarms.length - shown.length)} more.`));
+    alarms > shown.length && empty(`And ${number(alarms - shown.length)} more.`));
 }
 
-/** Alarms by feeder, the most urgent first. @param {API.Alarm[]} alarms */
-export function alarmPanel(alarms) {
-  const groups = [...Map.groupBy(alarms, alarm => alarm.feeder ?? '')]
-    .sort(([a, these], [b, those]) => urgency(those) - urgency(these) || a.localeCompare(b));
-  return panel('Alarms', `${number(unseen(alarms).length)} to acknowledge`,
-    h('div.scroll.short', {}, groups.slice(0, mostFeeders).map(alarmGroup),
+/** Alarms by feeder, the most urgent first. @param {API.AlarmSummary} summary */
+export function alarmPanel(summary) {
+  const groups = summary.groups ?? [];
+  return panel('Alarms', `${number(summary.unacknowledged)} to acknowledge`,
+    h('div.scroll.short', {}, groups.map(alarmGroup),
       groups.length === 0 && empty('No alarms.'),
-      groups.length > mostFeeders && empty(`And ${number(groups.length - mostFeeders)} more feeders.`)));
+      summary.feeders > groups.length && empty(`And ${count(summary.feeders - groups.length, 'more feeder')}.`)));
 }
