@@ -175,3 +175,31 @@ func TestAServerWithAFullDiskStopsAndLosesNothing(t *testing.T) {
 		t.Errorf("got %+v, and the operator was told %+v and %+v", events, first, second)
 	}
 }
+
+func TestADeafServerIsNotCountedOn(t *testing.T) {
+	t.Parallel()
+	u := simulated(t, 3)
+	asked, other, deaf := u.Servers()[0], u.Servers()[1], u.Servers()[2]
+	u.awaitHealthy(3)
+	unsafeToStop := func(p *local.Process) func() bool {
+		return func() bool {
+			verdict, err := u.via(asked).SafeToStop(u.ctx, p.Name)
+			return err == nil && !verdict.Safe
+		}
+	}
+
+	// The server asked is in touch with both others, but they could not go on without it.
+	u.check(u.via(other).InjectFault(u.ctx, schema.Fault{Block: &[]string{deaf.Name}}))
+	u.eventually("the only link between two servers may not stop", unsafeToStop(asked))
+
+	u.check(u.via(asked).InjectFault(u.ctx, schema.Fault{Block: &[]string{deaf.Name}}))
+	u.eventually("half of the working pair may not stop", unsafeToStop(other))
+	u.eventually("health names the deaf server", func() bool {
+		health := must(u.via(asked).Cluster(u.ctx))(t).Health
+		return health.ServersUp == 2 && slices.Contains(health.Problems, deaf.Name+" is running, but does not hear this server")
+	})
+	u.eventually("the deaf server may stop", func() bool {
+		verdict, err := u.via(asked).SafeToStop(u.ctx, deaf.Name)
+		return err == nil && verdict.Safe
+	})
+}

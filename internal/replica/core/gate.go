@@ -104,7 +104,7 @@ func (c *Core) hearWord(from *peer, word *Word) {
 func (c *Core) Emptied(joiner Member) {
 	for _, p := range c.peers {
 		itself := c.roster.byID(p.id) != nil && c.roster.byID(p.id).Token == joiner.Token
-		if p.address == joiner.Address && !itself && !c.reachable(p.id) {
+		if p.address == joiner.Address && !itself && !c.hears(p.id) {
 			p.emptied = true
 		}
 	}
@@ -248,12 +248,12 @@ func (g *group) forgetProgress(id ServerID) {
 	g.advance()
 }
 
-// ForceGate takes a floor from the servers that are reachable now, and returns
+// ForceGate takes a floor from the servers that it hears now, and returns
 // the voters that it went without. If a disk among those present has forgotten
 // an acknowledged change that only the absent ones hold, that change is lost.
 func (c *Core) ForceGate() (missing []ServerID, err error) {
 	for _, p := range c.peers {
-		if !c.reachable(p.id) {
+		if !c.hears(p.id) {
 			p.word = nil
 		}
 	}

@@ -174,7 +174,7 @@ func (c *Core) Pause(on bool) {
 }
 
 func (c *Core) paused() bool {
-	return c.now < c.pausingUntil || slices.ContainsFunc(c.peers, func(p *peer) bool { return p.beacon.Pause && c.reachable(p.id) })
+	return c.now < c.pausingUntil || slices.ContainsFunc(c.peers, func(p *peer) bool { return p.beacon.Pause && c.hears(p.id) })
 }
 
 // balance gives away every group if this server should not lead, and otherwise

@@ -88,7 +88,7 @@ func (c *Core) vet(a Amendment) error {
 		return fmt.Errorf("without server %d too few servers would be running to form a majority; restart or remove the ones that are down first", a.Member.ID)
 	}
 	for _, m := range c.roster.Members {
-		if a.Action == Join && m.Name == a.Member.Name && m.Token != a.Member.Token && m.Stage != Leaving && c.reachable(m.ID) {
+		if a.Action == Join && m.Name == a.Member.Name && m.Token != a.Member.Token && m.Stage != Leaving && c.hears(m.ID) {
 			return fmt.Errorf("a server named %s is still running; stop it, or choose another name", m.Name)
 		}
 	}
@@ -97,7 +97,7 @@ func (c *Core) vet(a Amendment) error {
 
 // canSpare reports whether a group would have a working majority without a server.
 func (c *Core) canSpare(g *group, leaver ServerID) bool {
-	if !c.reachable(leaver) {
+	if !c.hears(leaver) {
 		return true // it is no help now, and without it the majority is no larger
 	}
 	voters, working := 0, 0

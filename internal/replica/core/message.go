@@ -92,6 +92,8 @@ type Beacon struct {
 	Fit bool
 	// Pause asks leaders to hold proposals back while the sender cuts a backup.
 	Pause bool
+	// Hears is every server that the sender has heard from lately, itself included.
+	Hears []ServerID
 	// Configured is every server that any of the sender's groups has as a voter or learner.
 	Configured []ServerID
 	// Changes has the latest change of configuration in each group for which the sender knows no leader.
@@ -104,6 +106,7 @@ func (b *Beacon) Code(c *wire.Codec) {
 	wire.Bool(c, &b.Gated)
 	wire.Bool(c, &b.Fit)
 	wire.Bool(c, &b.Pause)
+	wire.Slice(c, &b.Hears, wire.Int)
 	wire.Slice(c, &b.Configured, wire.Int)
 	wire.Structs(c, &b.Changes)
 }

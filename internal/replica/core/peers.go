@@ -72,6 +72,7 @@ func (c *Core) admit(from Sender, to ServerID, beacon *Beacon) *peer {
 		return nil
 	}
 	p := c.peer(from.ID)
+	returned := !c.hears(p.id) || p.incarnation != from.Incarnation
 	if p.incarnation != from.Incarnation {
 		p.incarnation, p.beacon = from.Incarnation, Beacon{Gated: true}
 		for _, g := range c.groups {
@@ -81,6 +82,9 @@ func (c *Core) admit(from Sender, to ServerID, beacon *Beacon) *peer {
 		p.patience.survive(c.now-p.heard, c.now)
 	}
 	p.heard, p.connected, p.emptied = c.now, true, false
+	if returned { // until it knows that it is heard, it counts this server as out of reach
+		c.sendBeacon(p)
+	}
 	return p
 }
 
@@ -100,14 +104,17 @@ func (c *Core) hearBeacon(p *peer, beacon *Beacon) {
 }
 
 func (c *Core) tickPeers() {
-	if c.now%beaconEvery != 1 {
-		return
+	if c.now%beaconEvery == 1 {
+		c.sendBeacon(c.peers...)
 	}
+}
+
+func (c *Core) sendBeacon(to ...*peer) {
 	beacon := &Beacon{
-		Address: c.address, Gated: !c.open(), Fit: c.fit(c.self.ID),
+		Address: c.address, Gated: !c.open(), Fit: c.fit(c.self.ID), Hears: c.heardLately(),
 		Pause: c.now < c.pausingUntil, Configured: c.configured(), Changes: c.leaderlessChanges(),
 	}
-	for _, p := range c.peers {
+	for _, p := range to {
 		envelope := c.envelope(p, 0)
 		envelope.Beacon, envelope.Leaving = beacon, c.roster.unwanted(p.id)
 	}
@@ -134,12 +141,39 @@ func (c *Core) patienceWith(p *peer) ticks {
 	return max(c.patience.get(c.now), p.patience.get(c.now))
 }
 
-func (c *Core) reachable(id ServerID) bool {
+// hears reports whether a server has spoken lately, which shows only that it is running.
+func (c *Core) hears(id ServerID) bool {
 	if id == c.self.ID {
 		return true
 	}
 	p := c.peer(id)
 	return p.connected && c.now-p.heard < c.patienceWith(p)
+}
+
+func (c *Core) heardLately() []ServerID {
+	ids := []ServerID{c.self.ID}
+	for _, p := range c.peers {
+		if c.hears(p.id) {
+			ids = append(ids, p.id)
+		}
+	}
+	return ids
+}
+
+// reachable reports whether messages pass both ways. A server that is heard but deaf is no help to any group.
+func (c *Core) reachable(id ServerID) bool {
+	return id == c.self.ID || (c.hears(id) && slices.Contains(c.peer(id).beacon.Hears, c.self.ID))
+}
+
+// reachesMajority reports whether this server could win an election.
+func (c *Core) reachesMajority() bool {
+	voters, reached := c.rosterGroup().configuration.Voters, 0
+	for _, id := range voters {
+		if c.reachable(id) {
+			reached++
+		}
+	}
+	return reached >= majority(len(voters))
 }
 
 // ready reports whether a server is reachable and through its gate.
@@ -159,5 +193,5 @@ func (c *Core) fit(id ServerID) bool {
 		return c.peer(id).beacon.Fit
 	}
 	stalled := c.writing != nil && c.now-c.writeBegan > stallLimit
-	return !c.unwilling && !c.leaving && !stalled
+	return !c.unwilling && !c.leaving && !stalled && c.reachesMajority()
 }

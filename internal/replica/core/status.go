@@ -15,12 +15,23 @@ type Status struct {
 	// Groups are the host's. RosterLeader leads the one more that holds Members.
 	Groups       []GroupStatus
 	RosterLeader ServerID
+	// Hearing is whom each member that this server hears has heard lately, by its own account.
+	Hearing Hearing
+}
+
+// Hearing lists, by server, the servers that it hears.
+type Hearing map[ServerID][]ServerID
+
+// Mutual reports whether two servers hear each other. A running server hears itself.
+func (h Hearing) Mutual(a, b ServerID) bool {
+	return slices.Contains(h[a], b) && slices.Contains(h[b], a)
 }
 
 // MemberStatus is a member as one server sees it.
 type MemberStatus struct {
 	Member
-	Reachable bool
+	// Heard means that it is running, and Reachable that it also hears this server.
+	Heard, Reachable bool
 	// Ready means reachable, and through its gate.
 	Ready bool
 	// Fit means ready, and able and willing to lead.
@@ -38,7 +49,7 @@ type GroupStatus struct {
 // Status returns the present picture.
 func (c *Core) Status() Status {
 	roster := c.rosterGroup()
-	status := Status{Self: c.self.ID, Ready: c.open(), RosterLeader: roster.leader}
+	status := Status{Self: c.self.ID, Ready: c.open(), RosterLeader: roster.leader, Hearing: Hearing{}}
 	var awaited []ServerID
 	for _, g := range c.groups {
 		if !g.gate.open && g.leader == 0 {
@@ -55,11 +66,13 @@ func (c *Core) Status() Status {
 	status.Established = status.Established || roster.term != 1
 	for _, m := range c.roster.Members {
 		if m.ID == c.self.ID {
-			m.Address = c.address
-		} else {
-			m.Address = c.peer(m.ID).address
+			m.Address, status.Hearing[m.ID] = c.address, c.heardLately()
+		} else if m.Address = c.peer(m.ID).address; c.hears(m.ID) {
+			status.Hearing[m.ID] = c.peer(m.ID).beacon.Hears
 		}
-		status.Members = append(status.Members, MemberStatus{Member: m, Reachable: c.reachable(m.ID), Ready: c.ready(m.ID), Fit: c.fit(m.ID)})
+		status.Members = append(status.Members, MemberStatus{
+			Member: m, Heard: c.hears(m.ID), Reachable: c.reachable(m.ID), Ready: c.ready(m.ID), Fit: c.fit(m.ID),
+		})
 		if slices.Contains(awaited, m.ID) {
 			status.Waiting = append(status.Waiting, m.Name)
 		}

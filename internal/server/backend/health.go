@@ -42,8 +42,10 @@ func (b *Backend) Health() schema.Health {
 	}
 	for _, m := range status.Members {
 		switch {
-		case !m.Reachable:
+		case !m.Heard:
 			problem(schema.Degraded, "%s is out of reach", m.Name)
+		case !m.Reachable:
+			problem(schema.Degraded, "%s is running, but does not hear this server", m.Name)
 		case !m.Ready:
 			problem(schema.Degraded, "%s has not caught up", m.Name)
 		default:
@@ -83,7 +85,7 @@ func (b *Backend) SafeToStop(ctx context.Context, name string) (schema.SafeToSto
 	}
 	voters, ready := host.CountVoters(status, name)
 	verdict := schema.SafeToStop{Server: name, Safe: ready > voters/2}
-	verdict.Reason = fmt.Sprintf("%d of %d servers would be left up, and a majority is %d", ready, voters, voters/2+1)
+	verdict.Reason = fmt.Sprintf("%d of %d servers would be left up and in touch, and a majority is %d", ready, voters, voters/2+1)
 	for _, m := range status.Members {
 		if verdict.Safe && m.Stage != replica.Voting && m.Name != name {
 			verdict.Safe, verdict.Reason = false, fmt.Sprintf("%s is still %v, so the majority is changing", m.Name, m.Stage)

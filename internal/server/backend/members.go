@@ -62,7 +62,7 @@ func (b *Backend) configFor(ctx context.Context, newcomer schema.NewMember) (set
 	b.Host.DescribeAll(ctx)
 	for _, m := range b.Host.Node.Status().Members {
 		switch replaced := m.Name == config.Name; {
-		case replaced && (m.Reachable || newcomer.Gateway):
+		case replaced && (m.Heard || newcomer.Gateway):
 			return config, schema.Errorf(schema.Conflict, "%s is a server already; choose another name, or to replace that server, stop it first", m.Name)
 		case !replaced && m.Address == config.Peer:
 			return config, schema.Errorf(schema.Conflict, "%s already has the address %s; remove it first, or choose another", m.Name, m.Address)

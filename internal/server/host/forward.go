@@ -127,17 +127,19 @@ func (h *Host) hasMajority() bool {
 	return ready > voters/2
 }
 
-// CountVoters returns how many members vote, and how many of those are ready, leaving out one by name.
+// CountVoters returns how many members vote, and how many of those are ready
+// and in touch with one that could lead them, leaving out one by name.
 func CountVoters(status replica.Status, without string) (voters, ready int) {
+	var working []replica.ServerID
 	for _, m := range status.Members {
 		if slices.Contains(status.Groups[ControlGroup].Voters, m.ID) {
 			voters++
 			if m.Ready && m.Name != without {
-				ready++
+				working = append(working, m.ID)
 			}
 		}
 	}
-	return voters, ready
+	return voters, status.InTouch(working)
 }
 
 // public returns an error as an operator should see it. One from the log or the network is worth a retry.

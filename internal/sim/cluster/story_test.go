@@ -200,3 +200,51 @@ func TestARemovalThatOnlyTheLeaverKnowsOfBlocksNoElection(t *testing.T) {
 		leader.boot()
 	})
 }
+
+// deafen cuts every route to a machine, but for those from the given ones. What it sends still arrives.
+func (s story) deafen(deaf *machine, but ...*machine) {
+	for _, from := range s.others(append(but, deaf)...) {
+		s.network.cut[route{from, deaf}] = true
+	}
+}
+
+// A deaf server leads nothing, and in a quiet group it misses nothing, so it looks like the best successor.
+func TestNoGroupIsHandedToADeafServer(t *testing.T) {
+	for name, hearsLeader := range map[string]bool{"it hears nobody": false, "it hears only the leader": true} {
+		t.Run(name, func(t *testing.T) {
+			tell(t, 5, func(s story) {
+				leader := s.leader()
+				deaf := s.others(leader)[slices.IndexFunc(s.others(leader), func(m *machine) bool {
+					return m.process.id != m.process.core.Status().RosterLeader
+				})]
+				s.commit(leader)
+				if hearsLeader {
+					s.deafen(deaf, leader)
+				} else {
+					s.deafen(deaf)
+				}
+				s.wait(second)
+
+				term := leader.process.core.Status().Groups[0].Term
+				s.faults = faults{simulation: s.simulation}
+				s.faults.amend(core.Amendment{Action: core.Drain, Member: core.Member{ID: leader.process.id, Draining: true}})
+				s.demand("a successor", func() bool { return s.leader() != leader })
+				if elections := s.leader().process.core.Status().Groups[0].Term - term; elections != 1 {
+					t.Errorf("the hand-over took %d elections", elections)
+				}
+			})
+		})
+	}
+}
+
+func TestADeafServerHoldsUpNoRemoval(t *testing.T) {
+	tell(t, 5, func(s story) {
+		leader := s.leader()
+		deaf, leaver := s.others(leader)[0], s.others(leader)[1]
+		s.faults = faults{simulation: s.simulation, removed: map[core.ServerID]bool{leaver.process.id: true}}
+		s.deafen(deaf)
+		s.wait(10 * second)
+		s.faults.amend(core.Amendment{Action: core.Remove, Member: core.Member{ID: leaver.process.id}})
+		s.demand("the end of the removal", func() bool { return len(leader.process.core.Status().Members) == 4 })
+	})
+}
