@@ -6,17 +6,15 @@ import (
 	"errors"
 	"fmt"
 	"os"
-	"os/signal"
 	"path/filepath"
 	"strings"
 	"sync"
-	"syscall"
 	"testing"
 	"time"
 
 	"northmere.example/rebound/client"
 	"northmere.example/rebound/device/link"
-	"northmere.example/rebound/internal/cli"
+	"northmere.example/rebound/internal/api/apitest"
 	"northmere.example/rebound/internal/clock"
 	"northmere.example/rebound/internal/fleetcsv"
 	"northmere.example/rebound/internal/grid"
@@ -26,19 +24,10 @@ import (
 	"northmere.example/rebound/schema"
 )
 
-// asProgram makes the test binary act as the rebound command, so that servers are real processes.
-const asProgram = "REBOUND_TEST_AS_PROGRAM=1"
-
 // patience only keeps a broken test from hanging.
 const patience = 90 * time.Second
 
-func TestMain(m *testing.M) {
-	if name, _, _ := strings.Cut(asProgram, "="); os.Getenv(name) != "" {
-		ctx, _ := signal.NotifyContext(context.Background(), syscall.SIGTERM)
-		os.Exit(cli.Run(ctx, os.Args[1:], os.Stdin, os.Stdout, os.Stderr))
-	}
-	os.Exit(m.Run())
-}
+func TestMain(m *testing.M) { apitest.Main(m) }
 
 // evening is when the tests' clocks start.
 var evening = time.Date(2027, time.January, 18, 21, 0, 0, 0, time.UTC)
@@ -66,7 +55,7 @@ func start(t testing.TB, options local.Options) *utility {
 	if options.Dir == "" {
 		options.Dir = filepath.Join(t.TempDir(), "cluster")
 	}
-	options.Shards, options.Env = cmp.Or(options.Shards, 3), append([]string{asProgram, "GOMAXPROCS=2"}, options.Env...)
+	options.Shards, options.Env = cmp.Or(options.Shards, 3), append([]string{apitest.AsProgram + "=1", "GOMAXPROCS=2"}, options.Env...)
 	t.Cleanup(func() { showLogs(t, options.Dir) })
 	u := &utility{TB: t, ctx: ctx, Cluster: must(local.Start(ctx, options))(t)}
 	t.Cleanup(u.Close)

@@ -6,6 +6,8 @@ import (
 	_ "embed"
 	"io"
 	"os"
+	"os/signal"
+	"syscall"
 	"testing"
 	"time"
 	_ "time/tzdata" // the test binary stands in for the program, which has it
@@ -27,10 +29,11 @@ const patience = 2 * time.Minute
 //go:embed town.yaml
 var town []byte
 
-// Main is the TestMain of a package that calls Start.
+// Main is the TestMain of a package that starts servers with AsProgram set.
 func Main(m *testing.M) {
 	if os.Getenv(AsProgram) != "" {
-		os.Exit(cli.Run(context.Background(), os.Args[1:], os.Stdin, os.Stdout, os.Stderr))
+		ctx, _ := signal.NotifyContext(context.Background(), syscall.SIGTERM)
+		os.Exit(cli.Run(ctx, os.Args[1:], os.Stdin, os.Stdout, os.Stderr))
 	}
 	os.Exit(m.Run())
 }
