@@ -9,6 +9,9 @@ import (
 	"northmere.example/rebound/protocol"
 )
 
+// serialsAhead is how many revocations of one device a lagging replica allows for. Each costs a wrong password one more hash.
+const serialsAhead = 4
+
 // devices is the host as a relay.Cluster.
 type devices struct{ *Host }
 
@@ -23,16 +26,29 @@ func (d devices) Authenticate(device, password string) (grant relay.Grant, err e
 		expected = s.Directory.Enrolled(device) || !s.DeliveredThrough(s.Queued())
 	})
 	if err != nil {
-		return grant, relay.ErrRefused
+		return grant, d.turnAway(device, password, 0)
 	}
 	d.PeekShard(grant.Shard, func(s *shard.State) { grant.Slot, grant.Serial, enrolled = s.Lookup(device) })
 	switch {
 	case !enrolled && expected:
 		return grant, relay.ErrUnavailable // it may be on its way to this shard, or to this replica of it
-	case !enrolled || !d.config.Devices.CheckDevice(device, grant.Serial, password):
+	case !enrolled:
 		return grant, relay.ErrRefused
+	case !d.config.Devices.CheckDevice(device, grant.Serial, password):
+		return grant, d.turnAway(device, password, grant.Serial+1)
 	}
 	return grant, nil
+}
+
+// turnAway answers a login that this replica cannot accept. A password with a serial that it has yet to hear
+// of was issued by this cluster all the same, so the device is to try again, where a refusal would make it stop.
+func (d devices) turnAway(device, password string, unheard uint32) error {
+	for ahead := range uint32(serialsAhead) {
+		if d.config.Devices.CheckDevice(device, unheard+ahead, password) {
+			return relay.ErrUnavailable
+		}
+	}
+	return relay.ErrRefused
 }
 
 func (d devices) Valid(grant relay.Grant) (valid bool) {
