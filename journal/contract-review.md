@@ -40,10 +40,13 @@ The new test makes random edits on shards of unequal size. It hit the panic on i
 
 `go test -race` passed at f4b480f for replica, server, gateway, relay, mqtt, device, openadr, owner, shard, control and ledger.
 
+## Fixed afterwards
+
+- A node's new directory was not synced into its parent. The test for that, which reads a trace of system calls, also showed that a restore's data was written after the configuration and its name never synced: a crash there left a server that looked complete and had nothing to restore.
+- Just after a factory reset or an import, a lagging replica called the new password bad. It now recognises a password up to four serials ahead, and says to try later. A barrier before each refusal would be exact, but would hold up a gateway's reports behind anybody's wrong password. A home that is unenrolled and then enrolled again can still be refused while the control replica lags.
+
 ## Left, and not covered
 
-- A node's new directory is not synced into its parent. Power lost within seconds of `init` or `join` could lose it whole, which the cluster treats as a lost disk.
-- Just after a factory reset, a lagging replica can still call the new password bad. Our own link retries.
 - A client's Maximum Packet Size is applied to downlinks only, not to the few dozen bytes of a CONNACK. A client id displaces only the same device at the same gateway.
 - The OpenADR User Guide was not at hand. The OpenAPI document says only that the year 1 "may" mean now, so letting it inherit is the cautious reading, not a checked one.
 - Of the MQTT text, only the wildcard clause was looked up. The rest was read against the reader's knowledge of the standard.

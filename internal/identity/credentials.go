@@ -29,7 +29,7 @@ type Bundle struct {
 
 // Save writes the bundle into dir. A node running from dir uses it for its next connection.
 func (b Bundle) Save(dir string) error {
-	if err := os.MkdirAll(dir, 0o700); err != nil {
+	if err := durable.MkdirAll(dir); err != nil {
 		return err
 	}
 	if err := durable.WriteFile(filepath.Join(dir, AuthorityFile), b.Authority); err != nil {

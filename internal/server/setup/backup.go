@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"northmere.example/rebound/client"
+	"northmere.example/rebound/internal/durable"
 )
 
 const (
@@ -47,6 +48,9 @@ func Restore(dir, backup string, founders []Founder) (client.Config, error) {
 	}
 	header.Secrets.RestoredAt = time.Now().UTC()
 	return found(dir, header.Cluster, header.Secrets, founders, func(serverDir string) error {
+		if err := durable.MkdirAll(serverDir); err != nil {
+			return err
+		}
 		if _, err := file.Seek(int64(len(line)), io.SeekStart); err != nil {
 			return err
 		}

@@ -63,10 +63,11 @@ func found(dir string, cluster Cluster, secrets Secrets, founders []Founder, fur
 			return client.Config{}, err
 		}
 		node.Secrets, profile.CAPEM = &secrets, string(node.Bundle.Authority)
-		if err := node.Save(filepath.Join(dir, f.Name)); err != nil {
+		// Saving comes second, because it syncs the directory and marks it as complete.
+		if err := furnish(filepath.Join(dir, f.Name)); err != nil {
 			return client.Config{}, err
 		}
-		if err := furnish(filepath.Join(dir, f.Name)); err != nil {
+		if err := node.Save(filepath.Join(dir, f.Name)); err != nil {
 			return client.Config{}, err
 		}
 	}

@@ -128,7 +128,7 @@ func (c Config) Subject() identity.Node {
 
 // Save writes the node's files into dir. The configuration goes last, so a directory that has one is complete.
 func (n Node) Save(dir string) error {
-	if err := os.MkdirAll(dir, 0o700); err != nil {
+	if err := durable.MkdirAll(dir); err != nil {
 		return err
 	}
 	if err := n.Bundle.Save(dir); err != nil {
