@@ -1,8 +1,9 @@
-# For `rebound sim bench`: the fleet of surge.yaml and every timed fault, in six real minutes. A healthy call; a call as a
+# For `rebound sim bench`: the fleet of surge.yaml and every timed fault, in nine real minutes. A healthy call; a call as a
 # server dies; 200,000 devices returning in 30 s to the event they missed; and a server that comes back with an empty disk.
+# The last four minutes only wait for the cut to begin, and time its report.
 name: speed
 seed: 43
-run: {start: d1 16:45, end: d1 16:51, clock_speedup_x: 1, servers: 5}
+run: {start: d1 16:45, end: d1 16:54, clock_speedup_x: 1, servers: 5}
 grid:
   limit_x_nameplate: 1.3
   feeders:
@@ -23,7 +24,7 @@ weather:
 timeline:
 - {at: d1 16:45:40, do: call_event, event: E1, operator: day-shift, scope: all, start: d1 17:00, duration_min: 120, ask_kw_per_home: 0.8}
 - {at: d1 16:45:55, do: cancel_event, event: E1, operator: day-shift}
-- {at: d1 16:46:00, do: cut_links, scope: east, devices: 200000, for_min: 1.5, return_within_s: 30, buffered_reports_per_device: 12, pct_connecting_twice: 5}
-- {at: d1 16:47:00, do: call_event, event: E2, operator: night-shift, scope: all, start: d1 16:49, duration_min: 120, ask_kw_per_home: 0.8}
-- {at: d1 16:47:00.3, do: kill_servers, which: {pick: busiest}, restart_after_s: 90}
-- {at: d1 16:49:30, do: kill_servers, which: {pick: busiest}, restart_after_s: 5, disks: empty}
+- {at: d1 16:46:00, do: cut_links, scope: east, devices: 200000, for_min: 1.25, return_within_s: 30, buffered_reports_per_device: 12, pct_connecting_twice: 5}
+- {at: d1 16:47:00, do: call_event, event: E2, operator: night-shift, scope: all, start: d1 16:52, duration_min: 120, ask_kw_per_home: 0.8}
+- {at: d1 16:47:00.3, do: kill_servers, which: {pick: busiest}, restart_after_s: 100}
+- {at: d1 16:49:10, do: kill_servers, which: {pick: busiest}, restart_after_s: 5, disks: empty}

@@ -27,6 +27,7 @@ func newSimBenchCommand() *cobra.Command {
 	set := command.Flags()
 	set.StringVar(&flags.out, "out", "", "directory for the results")
 	set.Float64Var(&flags.scenario.Scale, "scale", 1, "multiply the size of the grid")
+	set.StringVar(&flags.scenario.Until, "until", "", "stop early, at a time such as 'd1 16:50'")
 	flags.live.declareCluster(set)
 	return command
 }
@@ -46,7 +47,9 @@ func (r *simRun) bench(command *cobra.Command, args []string) error {
 	}
 	run, result, figures, err := bench.Run(command.Context(), w, live.Local{
 		Out: r.out, Progress: command.ErrOrStderr(), Cluster: r.live.cluster(),
-		PartCommand: []string{self, "sim", "run", args[0], "--mode", live.Mode, "--out", r.out, "--scale", fmt.Sprint(r.scenario.Scale)},
+		PartCommand: []string{
+			self, "sim", "run", args[0], "--mode", live.Mode, "--out", r.out, "--scale", fmt.Sprint(r.scenario.Scale), "--until", r.scenario.Until,
+		},
 	})
 	if err != nil {
 		return err

@@ -145,6 +145,9 @@ func (r *row) number(column string, within bounds) float64 {
 
 // isBlank reports whether text is one of the ways in which exports say "no value".
 func isBlank(text string) bool {
+	if len(text) > len("#n/a") {
+		return false // lowering every timestamp was a sixth of reading a history
+	}
 	switch strings.ToLower(text) {
 	case "", "-", "na", "n/a", "#n/a", "nan", "null":
 		return true
