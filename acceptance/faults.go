@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -35,6 +36,11 @@ const powerCycle = "power-cycle"
 
 // alone reports whether a fault is dealt with no other, because it involves all the servers.
 func alone(kind string) bool { return kind == powerCycle || kind == "forced-gate" || kind == "remove" }
+
+// disables reports whether a fault takes a server out of service.
+func disables(kind string) bool {
+	return slices.Contains([]string{"kill", "terminate", "pause", "isolate", "mute", "deafen"}, kind)
+}
 
 var faults = map[string]fault{
 	"kill":      func(b blow) (func() error, error) { b.end(syscall.SIGKILL); return b.start, nil },
@@ -129,11 +135,15 @@ func (c *cluster) round(ctx context.Context, random *rand.Rand, hand []string) e
 }
 
 // requireService writes through a sound server, and reads a report that needs several shards.
+// That server must also admit it if another is of no use to the cluster.
 func (c *cluster) requireService(ctx context.Context, sound *server, hand []string) {
 	home := c.run.history.Transformers[0].Homes[0].ID
 	err := eventually(ctx, serviceLimit, func(ctx context.Context) error {
 		if err := sound.api().OptOut(ctx, home, schema.OptOut{}); err != nil {
 			return err
+		}
+		if view, err := sound.api().Cluster(ctx); err != nil || view.Health.State == schema.Healthy && slices.ContainsFunc(hand, disables) {
+			return cmp.Or(err, errors.New("it calls the cluster healthy"))
 		}
 		report, err := sound.api().Reduction(ctx, c.run.history.Steady, schema.ReductionQuery{})
 		if report.MissingShards > 0 {
