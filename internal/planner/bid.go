@@ -14,6 +14,8 @@ const (
 	// An empty battery claims batteryClaim, so it waits until homes are nearly warm. It
 	// claims batteryOverdue more from batteryGrace hours after they should have been.
 	batteryClaim, batteryOverdue, batteryGrace = 0.4, 0.25, 0.75
+	// batteryMost caps its claim, bonuses included, below that of a home that is no longer warm.
+	batteryMost = 0.6
 	// In recovery, claims rise twice as fast over the steepSpan degrees from steepFrom,
 	// so that no bonus keeps one home running while another has yet to count as recovered.
 	steepFrom, steepSpan = 0.3, 0.4
@@ -93,7 +95,7 @@ func (r *round) bidForCharge(s *site, i, k int, wasOn bool) {
 		claim += keepRunning / 2
 	}
 	expected := (1 - b.overridden) * b.recharge(b.charging, step.hours)
-	s.bids = append(s.bids, bid{claim: claim, expected: expected, drawn: b.charging, booked: b.charging, device: int32(i), battery: true})
+	s.bids = append(s.bids, bid{claim: least(claim, batteryMost), expected: expected, drawn: b.charging, booked: b.charging, device: int32(i), battery: true})
 }
 
 func (m *member) keepBooked(k int) float32 {

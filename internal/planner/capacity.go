@@ -3,10 +3,10 @@ package planner
 const (
 	// Homes should be within recoveredDroop of their setpoints by recoveryHours after a cut,
 	// for which their mean must be within dueDroop. By settledHours it should be within settledDroop.
-	recoveryHours  = 5.5
+	recoveryHours  = 5.25
 	dueDroop       = 0.33
 	settledHours   = 9
-	settledDroop   = 0.15
+	settledDroop   = 0.1
 	recoveredDroop = 0.5
 	// leastDroop is the shallowest cut that is worth a plan, and lateDroop that worth one after the call.
 	leastDroop, lateDroop = 0.3, 0.8

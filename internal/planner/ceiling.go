@@ -10,12 +10,12 @@ const (
 	// A feeder's load and its true peak both stray from their forecasts. Recovery aims so
 	// far below the ceiling that ceilingSigmas standard deviations would pass it by only ceilingPlay.
 	ceilingSigmas, ceilingPlay = 3, 0.012
-	// Below smallFeeder homes, the peak with no event is set by thermostats that happen to be on together. It lies
-	// about coincidentTurns heaters and coincidentSigmas standard deviations above the peak of the mean.
-	smallFeeder, coincidentTurns, coincidentSigmas = 800, 2, 0.5
+	// Below smallFeeder homes, the peak with no event is set by thermostats that happen to be on together.
+	// It lies about coincidentTurns heaters above the peak of the mean.
+	smallFeeder, coincidentTurns = 800, 2
 	// The no-event peak is looked for from peakBefore the first cut until peakAfter
 	// the present one, or until the step in question if that is later.
-	peakBefore, peakAfter protocol.Minute = 60, 120
+	peakBefore, peakAfter protocol.Minute = 60, 8 * 60
 )
 
 // totals describes a whole section.
@@ -57,7 +57,7 @@ func (r *round) recoveryCeiling() []float32 {
 		pct := r.ceilingPct(step.from)
 		peak := kW(r.forecast.Peak(from, until)) * float32(pct) / 100
 		if r.totals.homes < smallFeeder {
-			peak += coincidentTurns*r.totals.largestTurn + coincidentSigmas*r.totals.swing
+			peak += coincidentTurns * r.totals.largestTurn
 		} else {
 			peak = least(peak, peak*(1+ceilingPlay)-ceilingSigmas*r.totals.swing)
 		}

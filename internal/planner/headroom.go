@@ -14,6 +14,8 @@ const (
 	// With no event, a transformer's load would very likely reach peakSigmas above the
 	// peak of its mean, and its thermostats often draw normalSigmas above theirs.
 	peakSigmas, normalSigmas = 1.3, 1
+	// leastMargin is the share of the limit that plans never use, however good the forecast.
+	leastMargin = 0.015
 	// sizingSigmas is taken off the room that a cut counts on, since the forecast may yet turn for the worse.
 	sizingSigmas = 0.3
 	// slackTurns is the number of slots that can move in one wave on a full transformer.
@@ -84,7 +86,7 @@ func (e *exposure) room(limit, other, otherError, normal, overriding float32) (a
 		most(limit, e.usualPeak)-other-reserveSigmas*sqrt(otherError*otherError+variance),
 		normal+normalSigmas*e.swing-reserveSigmas*sqrt(variance),
 	)
-	available = least(available, limit-other-leastSigmas*sqrt(otherError*otherError+variance)) - expected
+	available = least(available, limit-other-leastSigmas*sqrt(otherError*otherError+variance)) - expected - leastMargin*limit
 	return available, least(expected+reserveSigmas*otherError, limit-other-available)
 }
 

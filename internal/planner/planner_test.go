@@ -33,7 +33,13 @@ func TestEventDeliversAboutWhatWasAsked(t *testing.T) {
 }
 
 func TestTooLargeAnAskIsScaledDownToWhatIsDelivered(t *testing.T) {
-	s := newStreet(t, smallFeeder/20, roomy, 7)
+	for _, transformers := range []int{5, 20, smallFeeder / 20} {
+		t.Run(fmt.Sprint(20*transformers, " homes"), func(t *testing.T) { testScaledDown(t, transformers) })
+	}
+}
+
+func testScaledDown(t *testing.T, transformers int) {
+	s, twin := newStreet(t, transformers, roomy, 7), newStreet(t, transformers, roomy, 7)
 	order := s.order(10, 180, 3000)
 	offer := s.call(order)
 	promised := float64(offer.Firm) / float64(s.homes())
@@ -46,7 +52,8 @@ func TestTooLargeAnAskIsScaledDownToWhatIsDelivered(t *testing.T) {
 			t.Errorf("transformer %d was scaled down with no reason", share.Transformer)
 		}
 	}
-	if rebound, peak := slices.Max(s.quarters(order.End, s.now)), s.normal(evening+93); rebound > 1.03*peak {
+	twin.coastUntil(s.now)
+	if rebound, peak := slices.Max(s.quarters(order.End, s.now)), slices.Max(twin.quarters(evening, s.now)); rebound > 1.03*peak {
 		t.Errorf("recovery drew %.0f W a home; the no-event peak is %.0f W", rebound, peak)
 	}
 	s.wantSafe()
