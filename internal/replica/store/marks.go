@@ -16,6 +16,9 @@ const (
 	tagLatestMarks = 'n'
 	// markEvery is small enough that every table Pebble flushes holds a mark.
 	markEvery = 64 << 10
+	// marksKept outlast an opening. They span twice what the write-ahead logs can hold,
+	// because opening turns those into tables, which the new manifest can lose.
+	marksKept = 8192
 )
 
 // marks finds holes in a database's history.
@@ -31,7 +34,7 @@ type marks struct {
 	unmarked int // bytes
 }
 
-// markSpan is the marks made since the database was last opened: [first, next).
+// markSpan is the marks that must be there: [first, next).
 type markSpan struct{ first, next uint64 }
 
 func (s *markSpan) Code(c *wire.Codec) {
@@ -41,7 +44,7 @@ func (s *markSpan) Code(c *wire.Codec) {
 
 func markKey(n uint64) []byte { return binary.BigEndian.AppendUint64([]byte{tagMark}, n) }
 
-// verify checks the marks of the last run, and replaces them with the first of this one.
+// verify checks the marks of the last run, and clears all but the latest.
 func (m *marks) verify(p *Pebble) error {
 	view := p.View()
 	defer view.Close()
@@ -58,10 +61,17 @@ func (m *marks) verify(p *Pebble) error {
 	if found != m.span.next-m.span.first {
 		return fmt.Errorf("%w: some earlier writes are gone, and later ones are not", ErrDamaged)
 	}
-	m.span.first, m.unmarked = m.span.next, markEvery
+	m.span.first = m.span.next - min(found, marksKept)
+	m.markNextBatch()
 	batch := p.NewBatch()
 	batch.DeleteRange(markKey(0), markKey(m.span.first))
 	return batch.Commit(true)
+}
+
+func (m *marks) markNextBatch() {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	m.unmarked = markEvery
 }
 
 // stamp makes a mark if one is due, and has the batch name the marks so far.

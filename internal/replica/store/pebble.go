@@ -41,6 +41,7 @@ func OpenPebble(fs vfs.FS, dir string, log *slog.Logger, damaged func(error)) (*
 	if err = p.marks.verify(p); err == nil {
 		// A new database's first write-ahead log predates the format. Flushing starts another.
 		err = db.Flush()
+		p.marks.markNextBatch() // so that even a short run's writes hold one
 	}
 	if err != nil {
 		return nil, errors.Join(err, db.Close())

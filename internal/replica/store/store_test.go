@@ -103,14 +103,9 @@ func TestAHoleInHistoryIsDamage(t *testing.T) {
 	holes := 0
 	for at := int64(0); ; at += 7 {
 		fs := sound.CrashClone(vfs.CrashCloneCfg{})
-		manifest, err := fs.OpenReadWrite("data/MANIFEST-000001", vfs.WriteCategoryUnspecified)
-		must(t, err)
-		var b [1]byte
-		if _, err := manifest.ReadAt(b[:], at); err != nil {
+		if !flipByte(t, fs, "data/MANIFEST-000001", at) {
 			break
 		}
-		_, err = manifest.WriteAt([]byte{^b[0]}, at)
-		must(t, errors.Join(err, manifest.Close()))
 		if db, err = OpenPebble(fs, "data", slog.New(slog.DiscardHandler), func(error) {}); err != nil {
 			if strings.Contains(err.Error(), "earlier writes are gone") {
 				holes++
@@ -178,4 +173,58 @@ func TestAnImageCountsOnlyOnceInstalled(t *testing.T) {
 	if n := len(keys(t, to.Table(0, abandoned.Generation), "", "")); n != 0 {
 		t.Errorf("%d abandoned rows are left", n)
 	}
+}
+
+// Opening turns the last run's write-ahead log into a table, which a damaged manifest can lose like any other.
+func TestAHoleJustBeforeARestartIsDamage(t *testing.T) {
+	openOn := func(fs vfs.FS) (*Pebble, error) {
+		return OpenPebble(fs, "data", slog.New(slog.DiscardHandler), func(error) {})
+	}
+	sound := vfs.NewCrashableMem()
+	for _, key := range []string{"a", "b"} {
+		db, err := openOn(keepingTables{sound})
+		must(t, err)
+		rows := New(db).Table(0, 0).NewRows()
+		rows.Put([]byte(key), []byte("small"))
+		must(t, errors.Join(rows.Flush(), db.Close()))
+	}
+	files, err := sound.List("data")
+	must(t, err)
+	newest := slices.Max(slices.DeleteFunc(files, func(name string) bool { return !strings.HasPrefix(name, "MANIFEST") }))
+	for at := int64(0); ; at += 3 {
+		fs := sound.CrashClone(vfs.CrashCloneCfg{})
+		if !flipByte(t, fs, "data/"+newest, at) {
+			break
+		}
+		if db, err := openOn(fs); err == nil {
+			if got := strings.Join(keys(t, New(db).Table(0, 0), "", ""), ""); got != "ab"[:len(got)] {
+				t.Errorf("damage at byte %d left rows %q", at, got)
+			}
+			must(t, db.Close())
+		}
+	}
+}
+
+// keepingTables is a disk on which compacted tables have yet to be deleted. Their absence would give the damage away.
+type keepingTables struct{ vfs.FS }
+
+func (fs keepingTables) Remove(path string) error {
+	if strings.HasSuffix(path, ".sst") {
+		return nil
+	}
+	return fs.FS.Remove(path)
+}
+
+// flipByte reports false if the file ends before at.
+func flipByte(t *testing.T, fs vfs.FS, path string, at int64) bool {
+	file, err := fs.OpenReadWrite(path, vfs.WriteCategoryUnspecified)
+	must(t, err)
+	defer file.Close()
+	var b [1]byte
+	if _, err := file.ReadAt(b[:], at); err != nil {
+		return false
+	}
+	_, err = file.WriteAt([]byte{^b[0]}, at)
+	must(t, err)
+	return true
 }
