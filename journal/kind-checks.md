@@ -6,7 +6,7 @@ The judge and the simulated world were read line by line against the definitions
 
 | It used to | Now | What moved |
 |---|---|---|
-| Count recovery from the last overlapping event's end | From the event's own end | rough-night's second event went from 361 to 461 minutes |
+| Count recovery from the last overlapping event's end | From the event's own end | rough-night's second event went from 361 to 461 minutes, until the planner was changed |
 | Stop watching recovery on all feeders when any had a later event | Only that feeder drops out | Nothing |
 | Let one raised ceiling cover every event on a feeder | It holds until the next event there ends | Nothing |
 | Drop the last five minutes of a cut that the run's end interrupts | Only the report may lag | Nothing |
