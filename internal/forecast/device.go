@@ -59,7 +59,7 @@ type device struct {
 	// Of a heater:
 	lesson                     checkpoint // where its next lesson begins
 	rest                       float32    // minutes for which its compressor rests between runs
-	depth                      depth
+	walls                      walls
 	inertia                    inertia
 	watchedAt                  protocol.Instant // when overrides were last counted
 	watchedMode                protocol.Mode

@@ -149,13 +149,13 @@ func (d *device) learnHistory(p *past, power, indoor series, gains []survey) {
 	fitted.warming = warming
 	scale := warming
 	if warming > 0 {
-		d.evidence.add(1, 0, warming, warmingError*warming)
+		d.evidence.add(1, 0, 0, warming, warmingError*warming)
 	} else {
 		scale = typicalHouse(d.plant.kind).warming
 	}
 	// The house ended within about a degree of where it began, and its days differ a little from today.
 	const weekError = 0.015
-	d.evidence.add(heatSum, liftSum, 0, 0.5+weekError*scale*heatSum)
+	d.evidence.add(heatSum, liftSum, 0, 0, 0.5+weekError*scale*heatSum)
 	if d.heard == 0 {
 		d.guessSetpoint(indoor)
 	}

@@ -8,15 +8,17 @@ import (
 
 // A house obeys
 //
-//	rise in temperature = warming x (heat - loss x lift)
+//	rise in temperature = warming x (heat - loss x lift) - exchange x gap
 //
 // where heat is in hours of its heater's rated draw, multiplied by the heat that
 // each watt gives, and lift is the degree-hours by which it stood above the
-// balance temperature. Only electricity and temperature are observed, so the
-// two numbers describe house and heater together, and no efficiency rating is needed.
+// balance temperature, and gap those by which it stood above its walls (walls.go).
+// Only electricity and temperature are observed, so the
+// numbers describe house and heater together, and no efficiency rating is needed.
 type house struct {
-	warming float32 // degrees per unit of heat
-	loss    float32 // heat per degree-hour
+	warming  float32 // degrees per unit of heat
+	loss     float32 // heat per degree-hour
+	exchange float32 // degrees per degree-hour; zero for a house that warms and cools as one
 }
 
 // air is the outdoor condition that houses feel.
@@ -109,36 +111,61 @@ func typicalHouse(kind grid.Kind) house {
 const (
 	capacitySpread = 0.4
 	lossSpread     = 0.3
+	exchangeSpread = 0.4
 )
 
 // evidence is what has been seen of one house: the normal equations for
-// rise = warming x heat - cooling x lift, each term weighted by its precision.
+// rise = warming x heat - cooling x lift - exchange x gap, each term weighted by its precision.
 // Kept apart from any prior, it lets a house borrow from its neighbours as they learn.
 type evidence struct {
 	heatHeat, heatLift, liftLift float64
-	heatRise, liftRise           float64
+	heatGap, liftGap, gapGap     float64
+	heatRise, liftRise, gapRise  float64
 }
 
 // add takes one observation, whose rise has the given standard deviation.
-func (e *evidence) add(heat, lift, rise, deviation float32) {
-	h, l, r := float64(heat/deviation), float64(lift/deviation), float64(rise/deviation)
+func (e *evidence) add(heat, lift, gap, rise, deviation float32) {
+	h, l, g, r := float64(heat/deviation), float64(lift/deviation), float64(gap/deviation), float64(rise/deviation)
 	e.heatHeat += h * h
 	e.heatLift += h * l
 	e.liftLift += l * l
 	e.heatRise += h * r
 	e.liftRise += l * r
+	e.heatGap += h * g
+	e.liftGap += l * g
+	e.gapGap += g * g
+	e.gapRise += g * r
 }
 
 // fade keeps only a share of the evidence.
 func (e *evidence) fade(keep float64) {
-	*e = evidence{e.heatHeat * keep, e.heatLift * keep, e.liftLift * keep, e.heatRise * keep, e.liftRise * keep}
+	for _, sum := range e.sums() {
+		*sum *= keep
+	}
+}
+
+func (e *evidence) sums() [9]*float64 {
+	return [...]*float64{&e.heatHeat, &e.heatLift, &e.liftLift, &e.heatGap, &e.liftGap, &e.gapGap, &e.heatRise, &e.liftRise, &e.gapRise}
+}
+
+// vote is what one house's evidence alone says of its exchange: its estimate times its weight, and that weight.
+type vote struct{ weighted, weight float64 }
+
+func (v *vote) add(other vote) {
+	v.weighted, v.weight = v.weighted+other.weighted, v.weight+other.weight
+}
+
+// exchange returns what the votes of many houses make sure of.
+func (v *vote) exchange() float32 {
+	const sigmas, negligible, most = 2, 0.02, 10
+	return float32(min(max((v.weighted-sigmas*math.Sqrt(v.weight))/(v.weight+1)-negligible, 0), most))
 }
 
 func (e *evidence) empty() bool { return e.heatHeat == 0 && e.liftLift == 0 }
 
 // solve returns the likeliest house given the evidence and a neighbourhood's
 // mean, with the relative errors of its loss and its warming.
-func (e *evidence) solve(prior house) (h house, lossError, warmingError float32) {
+func (e *evidence) solve(prior house) (h house, lossError, warmingError float32, v vote) {
 	// The unknowns are warming and cooling as multiples of the prior's. A light
 	// house both warms and cools fast, so the prior ties them: their difference
 	// has lossSpread, and the first has capacitySpread.
@@ -147,13 +174,26 @@ func (e *evidence) solve(prior house) (h house, lossError, warmingError float32)
 	ww, wc, cc := e.heatHeat*w*w+anchor+tie, -e.heatLift*w*c-tie, e.liftLift*c*c+tie
 	forW, forC := e.heatRise*w+anchor, -e.liftRise*c
 	inverse := 1 / (ww*cc - wc*wc)
-	warming := min(max((cc*forW-wc*forC)*inverse, 0.1), 20)
-	ratio := min(max((ww*forC-wc*forW)*inverse/warming, 0.01), 10)
+
+	// The exchange is found first, from what those two cannot explain.
+	wg, cg := -e.heatGap*w, e.liftGap*c
+	viaW, viaC := (cc*wg-wc*cg)*inverse, (ww*cg-wc*wg)*inverse
+	v = vote{weighted: -e.gapRise - viaW*forW - viaC*forC, weight: max(e.gapGap-viaW*wg-viaC*cg, 0)}
+	usual := float64(prior.exchange)
+	doubt := exchangeSpread * exchangeSpread * usual * usual
+	exchange := min(max((usual+doubt*v.weighted)/(1+doubt*v.weight), 0), 4*usual)
+	forW, forC = forW-wg*exchange, forC-cg*exchange
+
+	// A heater that never stops shows nothing of the warming, and the fit would then explain
+	// any miss by a house that never changes. So it is bounded first, and the cooling follows.
+	warming := min(max((cc*forW-wc*forC)*inverse, 0.2), 20)
+	ratio := min(max((forC-wc*warming)/(cc*warming), 0.01), 10)
 
 	// The floors stand for what the model leaves out.
 	const leastError = 0.02
 	lossVariance := (ww/(ratio*ratio) + 2*wc/ratio + cc) * inverse
 	lossError = float32(min(math.Sqrt(max(lossVariance, 0))/warming+leastError, 1))
 	warmingError = float32(min(math.Sqrt(max(cc*inverse, 0))/warming+leastError, 1))
-	return house{warming: float32(warming) * prior.warming, loss: float32(ratio) * prior.loss}, lossError, warmingError
+	h = house{warming: float32(warming) * prior.warming, loss: float32(ratio) * prior.loss, exchange: float32(exchange)}
+	return h, lossError, warmingError, v
 }

@@ -27,7 +27,7 @@ type checkpoint struct {
 }
 
 // lesson is what a house did over a few minutes.
-type lesson struct{ hours, watts, indoor, rise float32 }
+type lesson struct{ hours, watts, indoor, aboveWalls, rise float32 }
 
 // pendingLesson returns what the house has done since its checkpoint, if that was its ordinary life and is fresh.
 func (d *device) pendingLesson() (lesson, bool) {
@@ -43,14 +43,15 @@ func (d *device) sinceCheckpoint() (lesson, bool) {
 		return lesson{}, false
 	}
 	l := lesson{hours: hours(during), indoor: celsius(d.indoor+d.lesson.indoor) / 2, rise: celsius(d.indoor - d.lesson.indoor)}
-	l.watts = float32(energy) / l.hours
+	l.watts, l.aboveWalls = float32(energy)/l.hours, l.indoor-d.wallTemperature()
 	const fastestRise = 30 // degrees an hour; beyond it the sensor is at fault
 	return l, max(l.rise, -l.rise) <= fastestRise*l.hours
 }
 
 // miss returns how much more the house warmed than its model says.
 func (d *device) miss(l lesson, a air) float32 {
-	return l.rise - l.hours*d.house.warming*(d.plant.heat(l.watts, a)-d.house.loss*(l.indoor-a.balance))
+	spare := d.plant.heat(l.watts, a) - d.house.loss*(l.indoor-a.balance)
+	return l.rise - l.hours*(d.house.warming*spare-d.house.exchange*l.aboveWalls)
 }
 
 // surveyInto adds how far the house fell short of its model. Heat that warmed it
@@ -63,14 +64,20 @@ func (d *device) surveyInto(s *survey, l lesson, a air, typical house) {
 		perDegree += copSlope * d.house.loss * (l.indoor - a.balance)
 	}
 	s.add(-min(max(d.miss(l, a), -surprising), surprising)/fullRise, l.hours*d.house.warming*perDegree/fullRise)
+	s.shared += d.wallError(l) / fullRise
 }
 
 func (d *device) study(l lesson, a air) {
 	heat, lift := d.plant.heat(l.watts, a)*l.hours, (l.indoor-a.balance)*l.hours
 	miss := d.miss(l, a)
-	d.depth = depth{warming: d.depth.warming}
+	noise := max(lessonNoise, d.wallError(l))
+	if d.transformer.zone.findingWalls() {
+		// The weather's error is not being corrected, comes again in each lesson, and is not the house's.
+		const repeated = 3
+		noise = max(noise, repeated*forecastError*l.hours*d.house.warming*d.house.loss)
+	}
 	d.evidence.fade(lessonKeep)
-	d.evidence.add(heat, lift, l.rise, lessonNoise*max(1, miss*miss/(surprising*surprising)))
+	d.evidence.add(heat, lift, l.aboveWalls*l.hours, l.rise, noise*max(1, miss*miss/(surprising*surprising)))
 }
 
 // learn gives each house its lesson. The weather is corrected first, from the
@@ -79,19 +86,26 @@ func (s *section) learn(now protocol.Instant) {
 	middle := now.Minute() - lessonMinutes/2 - 1
 	for _, z := range s.zones {
 		var seen survey
+		var inEvent wallSurvey
 		a := z.air(middle)
 		s.eachHeater(z, func(d *device) {
 			if l, ok := d.pendingLesson(); ok && d.normalError < wellKnown {
 				d.surveyInto(&seen, l, a, z.typical[d.plant.kind])
+			} else if l, ok := d.sinceCheckpoint(); ok && !d.undisturbed(now) && l.hours < 0.25 {
+				inEvent.add(d, l, a)
 			}
 		})
 		z.correct(seen, middle)
+		slower := z.walls.correct(inEvent)
 		a = z.air(middle)
+		wallHours := z.walls.hours()
 		s.eachHeater(z, func(d *device) {
+			d.walls.temperature += slower * d.walls.ifSlower
 			if l, ok := d.pendingLesson(); ok {
 				d.study(l, a)
-			} else if l, ok := d.sinceCheckpoint(); ok && !d.undisturbed(d.lesson.at) {
-				d.plumb(l, a)
+			}
+			if l, ok := d.sinceCheckpoint(); ok {
+				d.followWalls(l, wallHours)
 			}
 			if d.At.Sub(d.lesson.at) >= 2*protocol.OneMinute {
 				d.lesson = checkpoint{at: d.At, drawn: d.Drawn, indoor: d.indoor}
@@ -107,9 +121,12 @@ func (s *section) learn(now protocol.Instant) {
 // fitHouses solves each house, and then takes their mean as the zone's typical house.
 func (s *section) fitHouses(z *zone, now protocol.Instant) {
 	var sums [grid.Battery]struct{ houses, warming, loss, heard, heat, lift float32 }
+	var votes [grid.Battery]vote
 	a := z.air(now.Minute())
 	s.eachHeater(z, func(d *device) {
-		d.house, d.normalError, d.capacityError = d.evidence.solve(z.typical[d.plant.kind])
+		var v vote
+		d.house, d.normalError, d.capacityError, v = d.evidence.solve(z.typical[d.plant.kind])
+		votes[d.plant.kind].add(v)
 		sum := &sums[d.plant.kind]
 		if !d.evidence.empty() {
 			sum.houses, sum.warming, sum.loss = sum.houses+1, sum.warming+d.house.warming, sum.loss+d.house.loss
@@ -120,6 +137,7 @@ func (s *section) fitHouses(z *zone, now protocol.Instant) {
 			sum.lift += celsius(d.indoor) - a.balance
 		}
 	})
+	var houses, heavy float32
 	for kind, sum := range sums {
 		const guessWeight = 2 // houses
 		guess := typicalHouse(grid.Kind(kind))
@@ -129,8 +147,13 @@ func (s *section) fitHouses(z *zone, now protocol.Instant) {
 			guess.loss = (sum.heat + guessWeight*guess.loss*usualLift) / (sum.lift + guessWeight*usualLift)
 		}
 		z.typical[kind] = house{
-			warming: (sum.warming + guessWeight*guess.warming) / (sum.houses + guessWeight),
-			loss:    (sum.loss + guessWeight*guess.loss) / (sum.houses + guessWeight),
+			warming:  (sum.warming + guessWeight*guess.warming) / (sum.houses + guessWeight),
+			loss:     (sum.loss + guessWeight*guess.loss) / (sum.houses + guessWeight),
+			exchange: votes[kind].exchange(),
+		}
+		if houses += sum.houses; z.typical[kind].exchange > 0 {
+			heavy += sum.houses
 		}
 	}
+	z.heavy = 2*heavy > houses
 }

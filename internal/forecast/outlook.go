@@ -103,6 +103,7 @@ type Heater struct {
 	// NormalError and CapacityError are one standard deviation of Normal and of
 	// Capacity, as shares of them. Both are about 0.3 for a home that is new.
 	NormalError, CapacityError float32
+	Walls                      Walls
 
 	house   house
 	plant   plant
@@ -235,6 +236,7 @@ func (d *device) heater(slot grid.Slot, z *zone, climate *climate) Heater {
 		Indoor: d.indoor + protocol.CentiC(100*d.drift), Setpoint: d.setpoint, Deadband: protocol.CentiC(100 * z.deadband()),
 		NormalError: d.normalError, CapacityError: d.capacityError,
 		house: d.deepHouse(), plant: d.plant, climate: climate,
+		Walls: d.describeWalls(),
 	}
 }
 

@@ -124,12 +124,13 @@ func (d *dayOfLoad) code(c *wire.Codec) {
 }
 
 func (z *zone) code(c *wire.Codec) {
-	floats(c, &z.colder, &z.colderVariance)
+	floats(c, &z.colder, &z.colderVariance, &z.walls.slower, &z.walls.variance)
+	wire.Int(c, &z.surveys)
 	z.usualColder.code(c)
 	z.switches.code(c)
 	z.gains.code(c)
 	for i := range z.typical {
-		floats(c, &z.typical[i].warming, &z.typical[i].loss)
+		floats(c, &z.typical[i].warming, &z.typical[i].loss, &z.typical[i].exchange)
 	}
 }
 
@@ -168,11 +169,10 @@ func (d *device) code(c *wire.Codec) {
 	wire.Int(c, &d.watchedMode)
 	wire.Int(c, &d.indoor)
 	wire.Int(c, &d.setpoint)
-	e := &d.evidence
-	for _, sum := range [...]*float64{&e.heatHeat, &e.heatLift, &e.liftLift, &e.heatRise, &e.liftRise} {
+	for _, sum := range d.evidence.sums() {
 		wire.Float64(c, sum)
 	}
-	floats(c, &d.depth.spent, &d.depth.cooled, &d.depth.coldest, &d.depth.warming, &d.inertia.on, &d.inertia.warmth)
+	floats(c, &d.walls.temperature, &d.walls.ifSlower, &d.inertia.on, &d.inertia.warmth)
 	d.shadow.code(c)
 }
 

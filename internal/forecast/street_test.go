@@ -32,9 +32,11 @@ type street struct {
 
 type testHome struct {
 	wattsPerC, wattHoursPerC float64
-	indoor, drawn            float64
-	on                       bool
-	sequence                 uint64
+	// A heavy house has walls too.
+	wallWattsPerC, wallWattHoursPerC, wall float64
+	indoor, drawn                          float64
+	on                                     bool
+	sequence                               uint64
 }
 
 func newStreet(homes int) *street {
@@ -73,7 +75,9 @@ func (s *street) step(h *testHome, held bool) float64 {
 		watts = heaterWatts
 	}
 	h.drawn += watts / 60
-	h.indoor += (watts - h.wattsPerC*(h.indoor-s.outdoor-2)) / 60 / h.wattHoursPerC
+	toWall := h.wallWattsPerC * (h.indoor - h.wall)
+	h.wall += toWall / 60 / max(h.wallWattHoursPerC, 1)
+	h.indoor += (watts - toWall - h.wattsPerC*(h.indoor-s.outdoor-2)) / 60 / h.wattHoursPerC
 	return watts
 }
 

@@ -14,6 +14,10 @@ const (
 	forecastError = 2.5
 	forecastDrift = 0.5
 	mostColder    = 25
+	// fewestHomes is the size below which a survey says nothing of a zone.
+	fewestHomes = 10
+	// earlySurveys is how many it takes for lessons to have shown the walls.
+	earlySurveys = 4
 )
 
 // zone is the part of a section that shares a weather forecast.
@@ -23,7 +27,8 @@ type zone struct {
 
 	// colder is how far the outdoor temperature, as the homes feel it, is below the forecast.
 	colder, colderVariance float32
-	usualColder            mean // over the last day or so
+	surveys                int32 // counted until they are no longer early
+	usualColder            mean  // over the last day or so
 	// gains holds the degrees of free heat above usualGain.
 	gains     profile
 	gainCurve curve
@@ -32,6 +37,10 @@ type zone struct {
 	switches mean
 	// typical is the mean house of each kind of heater.
 	typical [grid.Battery]house
+	walls   wallFit
+
+	// heavy means that most houses have walls.
+	heavy bool
 
 	// As of the last sweep:
 	now, minuteAgo air
@@ -39,7 +48,7 @@ type zone struct {
 }
 
 func newZone(weather *grid.Weather, index int) *zone {
-	z := &zone{weather: weather, index: index, colderVariance: forecastError * forecastError}
+	z := &zone{weather: weather, index: index, colderVariance: forecastError * forecastError, walls: wallFit{variance: wallDoubt}}
 	for kind := range z.typical {
 		z.typical[kind] = typicalHouse(grid.Kind(kind))
 	}
@@ -116,7 +125,11 @@ func (z *zone) fitGains(other *[hoursPerDay]float32) {
 
 // survey sums, over homes, the heat that each needed beyond its model, and how
 // much more each would need if it were one degree colder. Both are in duty.
-type survey struct{ homes, excess, excessSquared, perDegree float32 }
+type survey struct {
+	homes, excess, excessSquared, perDegree float32
+	// shared is the error in excess that the homes may have in common.
+	shared float32
+}
 
 func (s *survey) add(excess, perDegree float32) {
 	s.homes++
@@ -125,17 +138,26 @@ func (s *survey) add(excess, perDegree float32) {
 	s.perDegree += perDegree
 }
 
+// findingWalls reports whether the first lessons are showing heavy houses. History
+// cannot, and until they are known well their misses would pass for weather.
+func (z *zone) findingWalls() bool {
+	return 0 < z.surveys && z.surveys <= earlySurveys && z.heavy
+}
+
 // correct moves the zone's temperature toward what a survey shows, by a Kalman filter.
 func (z *zone) correct(s survey, now protocol.Minute) {
 	const perLesson = float32(lessonMinutes) / 60
 	z.colderVariance = min(z.colderVariance+forecastDrift*forecastDrift*perLesson, forecastError*forecastError)
-	const fewestHomes = 10
 	if s.homes < fewestHomes {
+		return
+	}
+	if z.surveys = min(z.surveys+1, earlySurveys+1); z.findingWalls() {
+		z.colder, z.colderVariance, z.usualColder = 0, forecastError*forecastError, mean{}
 		return
 	}
 	// One lesson's errors are mostly the models', and come again in the next.
 	const repeated = 3
-	variance := repeated*max(s.excessSquared-s.excess*s.excess/s.homes, 0)/(s.perDegree*s.perDegree) + 0.001
+	variance := (repeated*max(s.excessSquared-s.excess*s.excess/s.homes, 0)+s.shared*s.shared)/(s.perDegree*s.perDegree) + 0.001
 	trust := z.colderVariance / (z.colderVariance + variance)
 	z.colder = min(max(z.colder+trust*s.excess/s.perDegree, -mostColder), mostColder)
 	z.colderVariance *= 1 - trust

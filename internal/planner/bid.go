@@ -80,8 +80,9 @@ func (r *round) heatClaim(s *site, h *heater, k int) (claim float32, wanted bool
 	case s.inScope.has(k):
 		return mustRun, true // it is still recovering from an earlier cut, and unfit for this one
 	}
-	claim = h.droop + clamp(h.droop-steepFrom, 0, steepSpan)
-	return claim, h.droop >= holdSwing || h.droop >= -holdSwing && (h.on || s.releases >= 1)
+	droop := h.droop + h.dip(h.normal[k], step.hours)
+	claim = droop + clamp(droop-steepFrom, 0, steepSpan)
+	return claim, droop >= holdSwing || droop >= -holdSwing && (h.on || s.releases >= 1)
 }
 
 // bidForCharge enters a battery's claim to a turn.

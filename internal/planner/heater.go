@@ -23,14 +23,15 @@ type heater struct {
 	member
 	rated, strips   float32
 	minRun, minRest float32
-	capacity        float32   // kWh that warm the house by one degree
-	leak            float32   // share of a debt that is forgiven each hour
-	band            float32   // half the thermostat's swing
-	floor           float32   // droop at which it heats whatever the cap
-	deepest         float32   // droop that no plan aims beyond
-	favour          float32   // degrees added to its claim, for what it has borne before
-	battery         *battery  // in the same home, if any
-	normal          []float32 // mean draw with no event, by step
+	capacity        float32 // kWh that a long cut takes out of the house for each degree
+	walls
+	leak    float32   // share of a debt that is forgiven each hour
+	band    float32   // half the thermostat's swing
+	floor   float32   // droop at which it heats whatever the cap
+	deepest float32   // droop that no plan aims beyond
+	favour  float32   // degrees added to its claim, for what it has borne before
+	battery *battery  // in the same home, if any
+	normal  []float32 // mean draw with no event, by step
 
 	initial heaterState
 	heaterState
@@ -38,11 +39,12 @@ type heater struct {
 
 // heaterState is what a simulation changes.
 type heaterState struct {
-	droop   float32         // degrees below the setpoint
-	allowed float32         // the most droop wanted at the end of the cut; zero if it is not to take part
-	brief   protocol.Minute // if not zero, when its first plan is to end; see shortenFirstPlans
-	held    bool            // under a cap
-	on      bool            // drawing, or free to
+	droop     float32         // degrees below the setpoint
+	wallDroop float32         // the same, of its walls
+	allowed   float32         // the most droop wanted at the end of the cut; zero if it is not to take part
+	brief     protocol.Minute // if not zero, when its first plan is to end; see shortenFirstPlans
+	held      bool            // under a cap
+	on        bool            // drawing, or free to
 	// satisfied means that its thermostat has stopped calling for heat. It calls again at the
 	// bottom of its swing, or once it has been held, so a turn that only goes on is wasted.
 	satisfied bool
@@ -61,14 +63,15 @@ func (h *heater) runFree(normal, hours float32) float32 {
 		return normal // flat out, with strips if it has them
 	}
 	if h.switches >= lostSwitches {
-		draw := clamp(normal+h.droop*h.capacity/most(hours, settleHours), 0, h.rated)
+		need, mass := h.felt(normal, hours)
+		draw := clamp(need+h.droop*mass/most(hours, settleHours), 0, h.rated)
 		h.warm(draw, normal, hours)
 		return draw
 	}
 	var draw, strips float32
 	if h.on {
 		draw = h.untilWarm(normal, hours)
-		strips = clamp((h.droop-stripsDroop)*h.capacity/hours/stripsEfficiency, 0, h.strips)
+		strips = clamp((h.droop-stripsDroop)*h.air/hours/stripsEfficiency, 0, h.strips)
 	} else {
 		draw = h.afterCooling(normal, hours)
 	}
@@ -83,17 +86,20 @@ func (h *heater) runFree(normal, hours float32) float32 {
 
 // untilWarm returns the mean draw of a run that stops at the top of the swing.
 func (h *heater) untilWarm(normal, hours float32) float32 {
-	return clamp(normal+(h.droop+h.band)*h.capacity/hours, 0, h.rated)
+	need, mass := h.felt(normal, hours)
+	return clamp(need+(h.droop+h.band)*mass/hours, 0, h.rated)
 }
 
 // afterCooling returns the mean draw of a thermostat that starts at the bottom of its swing.
 func (h *heater) afterCooling(normal, hours float32) float32 {
-	return h.rated * clamp(1-(h.band-h.droop)*h.capacity/(normal*hours+1e-6), 0, 1)
+	need, mass := h.felt(normal, hours)
+	return h.rated * clamp(1-(h.band-h.droop)*mass/(most(need, 0)*hours+1e-6), 0, 1)
 }
 
 // atFloor returns the mean draw that the comfort floor forces on a house with no turn.
 func (h *heater) atFloor(normal, hours float32) float32 {
-	return clamp(normal-(h.floor-h.droop)*h.capacity/hours, 0, h.rated)
+	need, mass := h.felt(normal, hours)
+	return clamp(need-(h.floor-h.droop)*mass/hours, 0, h.rated)
 }
 
 // runHeld advances a house under a cap, with or without a turn, and returns its mean draw.
@@ -125,7 +131,12 @@ func (h *heater) release() {
 }
 
 func (h *heater) warm(draw, normal, hours float32) {
-	h.droop += ((normal-draw)/h.capacity - h.leak*h.droop) * hours
+	need, mass := h.felt(normal, hours)
+	cooling := (need - draw - h.leak*h.capacity*h.droop) * hours / mass
+	if h.exchange > 0 {
+		h.wallDroop += (h.droop + lateInStep*cooling - h.wallDroop) * h.wallRate * hours * h.keptGap(hours)
+	}
+	h.droop += cooling
 }
 
 // overrides advances the chance of an override, at the given rate an hour, and
@@ -145,5 +156,8 @@ func (h *heater) variance(normal float32) float32 { return normal * most(0, h.ra
 
 // coasted returns the droop after the given hours with no heat.
 func (h *heater) coasted(normal, hours float32) float32 {
+	if h.exchange > 0 {
+		return h.coastedWithWalls(normal, hours)
+	}
 	return h.droop + (normal/h.capacity-h.leak*h.droop)*hours*(1-h.leak*hours/2)
 }

@@ -159,6 +159,7 @@ func (r *round) newHeater(s *site, index int, model *forecast.Heater) heater {
 		indoor, setpoint, power = d.Indoor, d.Setpoint, d.Power
 	}
 	h.initial = heaterState{droop: degrees(setpoint - indoor), on: power > 0, held: h.following.held.has(0) && !h.overriding}
+	h.setWalls(model.Walls, setpoint)
 	h.initial.satisfied = power == 0 && h.initial.droop < h.band && (!h.initial.held || h.following.on.has(0) && h.initial.droop < 0)
 	if !r.fresh(d) && !h.overriding {
 		h.initial.switches = lostSwitches

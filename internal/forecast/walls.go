@@ -1,0 +1,111 @@
+package forecast
+
+import (
+	"cmp"
+	"math"
+
+	"northmere.example/rebound/protocol"
+)
+
+// A thermostat's short cycles only stir the air, but a long cut draws on the
+// walls too, so a heavy house holds several times the heat that its cycles suggest.
+//
+// The cycles do show how fast the air exchanges heat with the walls, since each
+// run begins steeply and then flattens. How long the walls last shows only in a
+// cut, so a zone starts from a short guess and learns it from its first event.
+const (
+	// guessedWallHours is the time in which walls close most of their gap to the air.
+	guessedWallHours = 2
+	// wallDoubt is the variance of its logarithm, and wallDrift what each lesson adds.
+	wallDoubt, wallDrift = 0.5, 0.01
+	// usualCutHours is the length of cut for which a house's capacity is given.
+	usualCutHours = 2.5
+)
+
+// walls is the heavy part of a house, whose temperature no sensor reports.
+type walls struct {
+	temperature float32 // zero until the first lesson
+	// ifSlower is how much warmer they would be for each unit more in the logarithm of their time.
+	ifSlower float32
+}
+
+func (d *device) wallTemperature() float32 { return cmp.Or(d.walls.temperature, celsius(d.setpoint)) }
+
+// followWalls takes the walls through a lesson.
+func (d *device) followWalls(l lesson, wallHours float32) {
+	share := 1 - exp(-l.hours/wallHours)
+	d.walls.temperature = d.wallTemperature() + share*l.aboveWalls
+	d.walls.ifSlower -= share * (d.walls.ifSlower + l.aboveWalls)
+}
+
+// wallError is how far a lesson's rise may be out for not knowing the walls' temperature.
+// The same error comes again for an hour or two, so it is several times that of one lesson.
+func (d *device) wallError(l lesson) float32 {
+	const repeated = 4
+	return repeated * l.hours * d.house.exchange * max(d.walls.ifSlower, -d.walls.ifSlower)
+}
+
+// wallFit is what a zone knows of how long its walls last.
+type wallFit struct {
+	slower, variance float32 // the logarithm of the time over the guess, and its variance
+}
+
+func (f wallFit) hours() float32 { return guessedWallHours * exp(f.slower) }
+
+// wallSurvey regresses, over the homes in an event, how much more each warmed than its model on what slower walls would add.
+type wallSurvey struct{ homes, effectEffect, effectMiss, missMiss float32 }
+
+func (s *wallSurvey) add(d *device, l lesson, a air) {
+	effect, miss := l.hours*d.house.exchange*d.walls.ifSlower, min(max(d.miss(l, a), -surprising), surprising)
+	s.homes++
+	s.effectEffect += effect * effect
+	s.effectMiss += effect * miss
+	s.missMiss += miss * miss
+}
+
+// correct takes in a survey, by a Kalman filter, and returns the change.
+func (f *wallFit) correct(s wallSurvey) float32 {
+	f.variance = min(f.variance+wallDrift, wallDoubt)
+	if s.homes < fewestHomes {
+		return 0
+	}
+	// Misses are mostly the models' own, and come again in every lesson of the cut.
+	const repeated, mostSlower = 200, 2
+	noise := repeated * (s.missMiss/s.homes + lessonNoise*lessonNoise)
+	f.variance = 1 / (1/f.variance + s.effectEffect/noise)
+	before := f.slower
+	f.slower = min(max(f.slower+f.variance*s.effectMiss/noise, -mostSlower), mostSlower)
+	return f.slower - before
+}
+
+// heft returns how many times more heat a steady cut takes out, for each degree that it cools the air, than the air alone would give.
+func (h house) heft(wallHours float32) float32 {
+	// The whole house cools steadily, and the air falls below it until the walls keep up.
+	walls, rate := h.exchange*wallHours, h.exchange+1/wallHours
+	ahead := walls * (1 - exp(-rate*usualCutHours)) / (rate * usualCutHours)
+	return (1 + walls) / (1 + ahead)
+}
+
+// deepHouse is the house without walls that a long cut would cool as far.
+func (d *device) deepHouse() house {
+	return house{warming: d.house.warming / d.house.heft(d.transformer.zone.walls.hours()), loss: d.house.loss}
+}
+
+// Walls describes the heavy part of a house. The zero value is a house that warms and cools as one.
+type Walls struct {
+	// Share is the part of the heater's Capacity that the walls give. The rest is the air's.
+	Share float32
+	// Exchange is the share of the gap between them by which the air moves in an hour, and WallRate that by which the walls do.
+	Exchange, WallRate float32
+	Temperature        protocol.CentiC
+}
+
+func (d *device) describeWalls() Walls {
+	if d.house.exchange == 0 {
+		return Walls{}
+	}
+	hours := d.transformer.zone.walls.hours()
+	return Walls{Share: 1 - 1/d.house.heft(hours), Exchange: d.house.exchange, WallRate: 1 / hours, Temperature: protocol.CentiC(100 * d.wallTemperature())}
+}
+
+func exp(x float32) float32 { return float32(math.Exp(float64(x))) }

@@ -1,0 +1,63 @@
+package forecast
+
+import (
+	"math"
+	"testing"
+
+	"northmere.example/rebound/protocol"
+)
+
+func heavyStreet() *street {
+	s := newStreet(300)
+	for i := range s.homes {
+		h := &s.homes[i]
+		h.wattHoursPerC, h.wallWattsPerC, h.wallWattHoursPerC, h.wall = h.wattHoursPerC/3, 1500, 6000, 20
+	}
+	s.LearnHistory(s.history())
+	s.run(50)
+	return s
+}
+
+func TestCyclesShowTheWallsBeforeAnyCut(t *testing.T) {
+	s := heavyStreet()
+	var predicted, cooled float64
+	for i, heater := range s.view().Heaters {
+		predicted += usualCutHours * s.normal(&s.homes[i]) / float64(heater.Capacity(s.now.Minute()))
+		h := s.homes[i]
+		h.indoor, h.wall = 20, 20
+		for range int(60 * usualCutHours) {
+			s.step(&h, true)
+		}
+		cooled += 20 - h.indoor
+	}
+	// The air alone would give three times the cooling. The walls' time is still a guess, on the short side.
+	near(t, "predicted cooling over true", predicted/cooled, 1.25, 0.25)
+	near(t, "degrees colder", s.Outlook("F", s.now).Colder.C(), 0, 0.5)
+}
+
+func TestACutShowsHowLongTheWallsLast(t *testing.T) {
+	s := heavyStreet()
+	s.plan = &protocol.Plan{Caps: protocol.Schedule{}.Then(s.now.Minute(), 0)}
+	s.run(180)
+	near(t, "logarithm of the walls' hours", -math.Log(float64(s.view().Heaters[0].Walls.WallRate)), math.Log(4), 0.4)
+}
+
+func TestLightHousesAreGivenNoWalls(t *testing.T) {
+	s := newStreet(300)
+	s.LearnHistory(s.history())
+	s.run(120)
+	if walls := s.view().Heaters[0].Walls; walls != (Walls{}) {
+		t.Errorf("walls are %+v, want none", walls)
+	}
+}
+
+func TestAHeaterThatNeverStopsKeepsItsHeatLoss(t *testing.T) {
+	const loss, lift = 0.03, 40
+	var e evidence
+	e.add(7*24*loss*lift, 7*24*lift, 0, 0, 2)
+	for range 100 { // the house holds steady on a tenth less heat than its week says
+		e.add(0.9*loss*lift/12, lift/12.0, 0, 0, lessonNoise)
+	}
+	h, _, _, _ := e.solve(house{warming: 2, loss: loss})
+	near(t, "loss over true", float64(h.loss)/loss, 0.95, 0.06)
+}
