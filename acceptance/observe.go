@@ -113,7 +113,7 @@ func (r *run) collect(ctx context.Context) (err error) {
 		if err != nil {
 			return fmt.Errorf("read the ledger of %s: %w", t.ID, err)
 		}
-		t.FinalLimitKW = ledger.Transformer.LimitKW
+		t.Shard, t.FinalLimitKW = ledger.Transformer.Shard, ledger.Transformer.LimitKW
 		for _, home := range t.Homes[:firstOrdinaryHome] {
 			if home.Final, err = r.admin.Home(ctx, home.ID); err != nil && schema.CodeOf(err) != schema.NotFound {
 				return fmt.Errorf("read %s: %w", home.ID, err)

@@ -142,6 +142,7 @@ func TestDoctoredHistoriesFail(t *testing.T) {
 		{"plans for a refused event", Admission, "whose decision", func(s sample) { s.event.Decision = schema.Refused }},
 		{"plans out of scope", Admission, "outside its scope", func(s sample) { s.transformer.Feeder = "other" }},
 		{"more admitted than asked", Admission, "of 4 asked", func(s sample) { s.event.AdmittedKW = 5 }},
+		{"a wrong count of homes", Admission, "counts 2 homes", func(s sample) { s.event.Homes = 2 }},
 		{"a promise not delivered", Admission, "delivered 0 kW", func(s sample) { s.transformer.Homes[0].DrawnWh[minute(10)] = 5000 }},
 
 		{"a late report under faults", Reports, "6m0s old", func(s sample) { s.Polls[0].AsOf = at(24) }},

@@ -24,7 +24,7 @@ func (d *Device) plan(version protocol.Version) protocol.Plan {
 func (v *Verdict) checkDevices(h *History, t *Transformer, records map[string][]schema.Entry, events map[protocol.EventID]schema.Event) {
 	tolerance := h.clockTolerance()
 	for _, home := range t.Homes {
-		places := slices.DeleteFunc(slices.Clone(h.Transformers), func(other *Transformer) bool { return other != t && other.ID != home.MappedTo })
+		places := h.places(t, home)
 		v.expect(home.DeepestC <= floorC, Residents, "%s fell %.2f °C below its setpoint", home.ID, home.DeepestC)
 		for _, device := range home.Devices {
 			v.expect(!home.Medical || len(device.Sent) == 0, Residents, "%s is in a medical home and was sent a plan", device.ID)

@@ -40,7 +40,7 @@ func (v *Verdict) checkExchanges(h *History, events map[protocol.EventID]schema.
 		for _, change := range event.Changes {
 			v.expect(requests[change.RequestID], Durability, "nobody asked for change %s of event %d", change.RequestID, event.ID)
 		}
-		v.checkEvent(event)
+		v.checkEvent(h, event)
 	}
 }
 
@@ -88,8 +88,12 @@ func (v *Verdict) checkChange(x *Exchange, event schema.Event) {
 		}
 	}
 	// Cancelling a cancelled event changes nothing, and shows only among operators' actions.
-	if answers := x.Acknowledged(); count == 0 && x.Verb == schema.VerbCancel && len(answers) > 0 && answers[0].Event.Cancelled {
-		v.expect(event.Cancelled && event.End.Equal(answers[0].Event.End), Durability, "event %d is no longer cancelled as %s was told", event.ID, x.RequestID)
+	if answers := x.Acknowledged(); count == 0 && x.Verb == schema.VerbCancel && len(answers) > 0 {
+		for _, answer := range answers {
+			already := slices.ContainsFunc(answer.Event.Changes, func(c schema.Change) bool { return c.Cancel && c.RequestID != x.RequestID })
+			v.expect(already && event.Cancelled && event.End.Equal(answer.Event.End), Durability,
+				"event %d is no longer cancelled as %s was told", event.ID, x.RequestID)
+		}
 	} else {
 		v.checkOnce(x, Durability, "its event's changes", count)
 	}
@@ -133,7 +137,7 @@ func (v *Verdict) checkReads(h *History, x *Exchange) {
 	}
 }
 
-func (v *Verdict) checkEvent(event schema.Event) {
+func (v *Verdict) checkEvent(h *History, event schema.Event) {
 	v.expect(event.Decision != schema.Pending, Progress, "event %d was never decided", event.ID)
 	v.expect(event.Revision == 1+len(event.Changes), Durability, "event %d has revision %d and %d changes", event.ID, event.Revision, len(event.Changes))
 	end := event.Call.Start.Add(time.Duration(event.Call.DurationMin) * time.Minute)
@@ -148,6 +152,7 @@ func (v *Verdict) checkEvent(event schema.Event) {
 	if event.Shed != "" {
 		return
 	}
+	v.checkHomeCount(h, event)
 	homes := float64(event.Homes)
 	asked, least := event.Call.AskKWPerHome*homes, event.Call.MinKWPerHome*homes
 	var fits bool

@@ -48,6 +48,7 @@ type Transformer struct {
 	Other              protocol.Watts // the true load of all but the enrolled devices
 	Homes              []*Home
 
+	Shard        int
 	FinalLimitKW float64
 	Record       []schema.Entry
 }
@@ -224,7 +225,7 @@ func Judge(h *History) *Verdict {
 	records := h.recordsByDevice()
 	planned := h.drawsUnderPlans(records)
 	for _, transformer := range h.Transformers {
-		v.checkLedger(transformer, records, planned[transformer.ID])
+		v.checkLedger(h, transformer, records, planned[transformer.ID])
 		v.checkDevices(h, transformer, records, events)
 	}
 	return v

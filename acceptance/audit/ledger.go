@@ -18,11 +18,11 @@ type ledger struct {
 	held     map[string]protocol.Version
 }
 
-func (v *Verdict) checkLedger(t *Transformer, records map[string][]schema.Entry, planned map[protocol.Minute]protocol.Watts) {
+func (v *Verdict) checkLedger(h *History, t *Transformer, records map[string][]schema.Entry, planned map[protocol.Minute]protocol.Watts) {
 	l := ledger{map[protocol.Minute]protocol.Watts{}, map[string][]*protocol.Plan{}, map[string]protocol.Version{}}
 	for i, entry := range t.Record {
 		l.apply(entry)
-		l.dropMoved(t, records, entry.At)
+		l.dropMoved(h, t, records, entry.At)
 		if entry.Kind == schema.EntryHeadroom {
 			peak := peakOf(entry.Headroom)
 			v.expect(peak <= t.Limit, Headroom, "%s: entry %d commits %d W of headroom, over the limit of %d W", t.ID, i, peak, t.Limit)
@@ -51,10 +51,11 @@ func (v *Verdict) checkLedger(t *Transformer, records map[string][]schema.Entry,
 }
 
 // dropMoved applies the answers that a device has given since its home moved away, which are in another transformer's record.
-func (l *ledger) dropMoved(t *Transformer, records map[string][]schema.Entry, now time.Time) {
+// If that is in another shard, they free nothing here.
+func (l *ledger) dropMoved(h *History, t *Transformer, records map[string][]schema.Entry, now time.Time) {
 	for device := range l.mayHold {
 		record := records[device]
-		if record[len(record)-1].Transformer == t.ID {
+		if last := record[len(record)-1].Transformer; last == t.ID || h.transformer(last).Shard != t.Shard {
 			continue
 		}
 		for _, entry := range record {
