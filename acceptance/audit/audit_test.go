@@ -150,6 +150,10 @@ func TestDoctoredHistoriesFail(t *testing.T) {
 		{"energy that was not drawn", Reports, "reports that", func(s sample) {
 			s.Report.Points = []schema.ReductionPoint{{At: at(10), Minutes: 1, ActualKW: 60}}
 		}},
+		{"recovery reported inside the cut", Reports, "in its cut", func(s sample) {
+			s.Calm, s.transformer.Homes[0].DrawnWh[minute(75)] = at(80), 1000
+			s.Report.Points = []schema.ReductionPoint{{At: at(10), Minutes: 1, ActualKW: 60, ErrorKW: 30}}
+		}},
 
 		{"an unrecorded plan", Record, "lacks or has wrong", func(s sample) { s.drop(otherPlan) }},
 		{"an unrecorded answer", Record, "is not recorded", func(s sample) { s.drop(secondAck) }},

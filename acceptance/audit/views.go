@@ -90,7 +90,23 @@ func (v *Verdict) checkDelivery(h *History, event schema.Event) {
 	drawn, twin = energyKWh(homes, minuteOf(event.Call.Start), minuteOf(h.Calm))
 	v.expect(math.Abs(reported-drawn) <= energyTolerance*twin, Reports,
 		"event %d reports that its homes drew %.1f kWh, and they drew %.1f", event.ID, reported, drawn)
+	v.checkCutDraw(h, event, homes)
 	v.figure("its homes drew %.1f kWh until the faults ended, and it reports %.1f", drawn, reported)
+}
+
+// checkCutDraw requires the energy to be reported on the right side of the cut's end, within the report's own error band.
+func (v *Verdict) checkCutDraw(h *History, event schema.Event, homes []*Home) {
+	until := min(minuteOf(event.End), minuteOf(h.Calm))
+	var reported, band float64
+	for _, point := range h.Report.Points {
+		if minuteOf(point.At) < until {
+			reported += point.ActualKW * float64(point.Minutes) / 60
+			band += point.ErrorKW * float64(point.Minutes) / 60
+		}
+	}
+	drawn, _ := energyKWh(homes, minuteOf(event.Call.Start), until)
+	v.expect(math.Abs(reported-drawn) <= band, Reports,
+		"event %d reports a draw of %.1f ± %.1f kWh in its cut, which was really %.1f", event.ID, reported, band, drawn)
 }
 
 func energyKWh(homes []*Home, from, until protocol.Minute) (drawn, twin float64) {
