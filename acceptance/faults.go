@@ -66,7 +66,8 @@ var faults = map[string]fault{
 }
 
 // torment deals faults from a shuffled deck, to two servers at a time, until the time is up.
-func (c *cluster) torment(ctx context.Context, until time.Time) {
+// It also keeps every server down over the end of the steady event's cut.
+func (c *cluster) torment(ctx context.Context, until, cutEnd time.Time) {
 	random := c.run.random("faults")
 	kinds := slices.Sorted(maps.Keys(faults))
 	if c.run.faults != "" {
@@ -82,8 +83,13 @@ func (c *cluster) torment(ctx context.Context, until time.Time) {
 		if slices.ContainsFunc(hand, alone) {
 			hand = hand[:1]
 		}
-		deck = deck[len(hand):]
-		if err := c.round(ctx, random, hand); err != nil {
+		hold := between(random, 2*time.Second, 15*time.Second)
+		if left := cutEnd.Sub(c.run.clock.now()); left > 0 && c.run.clock.real(left) < 25*time.Second {
+			hand, hold = []string{powerCycle}, c.run.clock.real(left)+15*time.Second
+		} else {
+			deck = deck[len(hand):]
+		}
+		if err := c.round(ctx, random, hand, hold); err != nil {
 			c.run.incident(audit.Progress, "after %v: %v", hand, err)
 			return
 		}
@@ -91,7 +97,7 @@ func (c *cluster) torment(ctx context.Context, until time.Time) {
 }
 
 // round applies faults, requires the other servers to go on working, and waits for the cluster to mend.
-func (c *cluster) round(ctx context.Context, random *rand.Rand, hand []string) error {
+func (c *cluster) round(ctx context.Context, random *rand.Rand, hand []string, hold time.Duration) error {
 	order := random.Perm(len(c.servers))
 	// What the faults draw depends on timing, so they get a stream of their own.
 	random = rand.New(rand.NewPCG(random.Uint64(), 0))
@@ -110,7 +116,7 @@ func (c *cluster) round(ctx context.Context, random *rand.Rand, hand []string) e
 		}
 		undos = append(undos, undo)
 	}
-	sleep(ctx, between(random, 2*time.Second, 15*time.Second))
+	sleep(ctx, hold)
 	if hand[0] != powerCycle {
 		// A fault that is dealt alone leaves its victim's neighbour running.
 		sound := (order[0] + 1) % serverCount

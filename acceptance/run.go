@@ -89,10 +89,11 @@ func (r *run) play(ctx context.Context, local *cluster) error {
 	sleep(ctx, 20*time.Second)
 	r.probeInterface(ctx)
 	stormMin := int(r.length.Minutes() * r.clock.speed)
-	r.history.Steady = operators[0].callAlone(ctx, steadyRegion, min(max(stormMin/2, 5), 180)).ID
+	steady := operators[0].callAlone(ctx, steadyRegion, min(max(stormMin/2, 5), 180))
+	r.history.Steady = steady.ID
 	background.Go(func() { r.observe(running) })
 
-	r.storm(ctx, local, operators)
+	r.storm(ctx, local, operators, steady.End)
 	if err := r.awaitWhole(ctx); err != nil {
 		return fmt.Errorf("no progress after the faults: %w", err)
 	}
@@ -109,7 +110,7 @@ func (r *run) play(ctx context.Context, local *cluster) error {
 	return ctx.Err()
 }
 
-func (r *run) storm(ctx context.Context, local *cluster, operators []*operator) {
+func (r *run) storm(ctx context.Context, local *cluster, operators []*operator, cutEnd time.Time) {
 	log.Printf("the storm begins, and lasts %s", r.length)
 	until := time.Now().Add(r.length)
 	var parts sync.WaitGroup
@@ -118,7 +119,7 @@ func (r *run) storm(ctx context.Context, local *cluster, operators []*operator) 
 	}
 	parts.Go(func() { r.cutLinks(ctx, until) })
 	if local != nil {
-		parts.Go(func() { local.torment(ctx, until) })
+		parts.Go(func() { local.torment(ctx, until, cutEnd) })
 	}
 	parts.Wait()
 	log.Print("the storm is over")
