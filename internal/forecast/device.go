@@ -68,6 +68,7 @@ type device struct {
 	normalError, capacityError float32
 	normal                     float32 // watts, now
 	shadow                     shadow
+	outage                     outage
 
 	// Of a battery:
 	partner   grid.Slot // its home's heater, if paired
@@ -133,6 +134,9 @@ func (d *device) takeNote(note *protocol.Note, now protocol.Instant) {
 	case protocol.NotePowerCut:
 		d.PowerCutAt, d.PowerBackAt = at, min(max(note.Until-1, at), now.Minute()) // it came back within the note's last minute
 		d.disturbed = now
+		if at > d.outage.from {
+			d.outage = outage{from: at, until: d.PowerBackAt, fresh: true}
+		}
 	}
 }
 

@@ -144,6 +144,9 @@ func (s *section) sweepHeater(d *device, now protocol.Instant, elapsed float32) 
 	duty := d.normal / d.plant.rated
 	rise := (duty - d.plant.normal(d.house, celsius(d.setpoint), z.minuteAgo)/d.plant.rated) * 60 * elapsed
 	d.inertia.run(elapsed, duty, rise, d.house.warming*d.plant.output(z.now)/z.deadband())
+	if d.outage.fresh {
+		d.shadowOutage(now.Minute(), z)
+	}
 	if d.At == d.sweptAt || !d.undisturbed(now) {
 		return d.noEventDraw(&d.shadow, elapsed, z.now, z.deadband())
 	}

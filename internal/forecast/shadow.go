@@ -133,6 +133,23 @@ func (t *Thermostat) Unpowered(minutes float32) {
 	t.resting = t.rest
 }
 
+// outage is the newest power cut that a device has noted. It is fresh until the shadow has been through it.
+type outage struct {
+	from, until protocol.Minute
+	fresh       bool
+}
+
+// shadowOutage takes the shadow through a power cut, and on to the present. With no event the
+// houses would all have come back cold together, and that is the peak that recovery may reach.
+func (d *device) shadowOutage(now protocol.Minute, z *zone) {
+	t := d.thermostat(z)
+	t.Unpowered(float32(d.outage.until - d.outage.from))
+	d.shadow, d.outage.fresh = t.shadow, false
+	if since := now - d.outage.until; since > 0 {
+		d.noEventDraw(&d.shadow, float32(since)/60, z.now, z.deadband())
+	}
+}
+
 // Run returns the likeliest share of the minutes that the heater is on. Once
 // the house is as likely to be anywhere in its cycle, it reports false.
 func (t *Thermostat) Run(minutes float32) (share float32, known bool) {
