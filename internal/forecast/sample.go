@@ -21,8 +21,17 @@ type Sample struct {
 	NoEvent Thermostat
 	// HomeLoad is what a battery would have to supply to cover its home, less the heater.
 	HomeLoad protocol.Watts
+	// Heater is the one in a battery's home. Its Rated is zero if there is none.
+	Heater Partner
 	// Dark means that its transformer's meter shows a power cut.
 	Dark bool
+}
+
+// Partner is the heater whose draw a battery may cover.
+type Partner struct {
+	Slot   grid.Slot
+	Rated  protocol.Watts
+	Normal float32
 }
 
 // Samples visits each device of a feeder's section, transformer by transformer.
@@ -43,6 +52,10 @@ func (m *Models) Samples(feeder string, visit func(*Sample)) {
 			sample.Normal, sample.NormalError = d.normal+d.inertia.on*d.plant.rated, d.normal*d.normalError
 			sample.NoEvent = d.thermostat(t.zone)
 			sample.HomeLoad = protocol.Watts(d.household.or(1) * s.perHome)
+			if sample.Heater = (Partner{}); d.paired {
+				heater := &m.devices[d.partner]
+				sample.Heater = Partner{Slot: d.partner, Rated: protocol.Watts(heater.plant.rated), Normal: heater.normal}
+			}
 			visit(&sample)
 		}
 	}

@@ -197,7 +197,8 @@ func (b *Book) estimate(s *sheet, a *account, held forecast.Held, d *draft) {
 			spare.rows = append(spare.rows[:0], e.rows...)
 			p.entry = &spare
 		}
-		g, twin := gap{entry: e, sample: sample, plan: held(e.slot), until: until}, e.twin
+		g, twin := gap{entry: e, sample: sample, until: until}, e.twin
+		g.findPlans(held)
 		g.estimate(&twin, &p, overrideRate)
 		if d != nil && d.rows != nil {
 			d.rows[e] = *spare.row(a.ID)

@@ -23,6 +23,8 @@ const (
 	Recovery protocol.Minute = 12 * 60
 	// Patience is how much longer silent devices have to confirm, before their estimates become final.
 	Patience protocol.Minute = 12 * 60
+	// coldPickUp is how long after a power cut homes may still be heating in step.
+	coldPickUp protocol.Minute = 6 * 60
 )
 
 // Event is one event as it applies to one feeder's section.
@@ -151,7 +153,7 @@ func (b *Book) entry(s *sheet, sample *forecast.Sample) *entry {
 		}
 	}
 	e := &entry{slot: sample.Slot, home: sample.Home, transformer: sample.Transformer, first: sample.First, at: from.Start(), normal: sample.Normal}
-	e.twin.thermostat = sample.NoEvent
+	e.twin = twin{thermostat: sample.NoEvent, afterCut: sample.PowerBackAt != 0 && from-sample.PowerBackAt < coldPickUp}
 	if sample.At != 0 && sample.At <= e.at {
 		e.moveTo(sample)
 	}

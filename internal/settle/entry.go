@@ -121,10 +121,10 @@ func (e *entry) advance(sample *forecast.Sample, held forecast.Held, p *poster) 
 			p.post(m, part, g.baseline(m, part, &e.twin), watts, confirmed)
 		}
 	case measured:
-		g.plan = held(e.slot)
+		g.findPlans(held)
 		g.fill(60*float32(drawn), 60*float32(supplied), p)
 	default:
-		g.plan = held(e.slot)
+		g.findPlans(held)
 		g.estimate(&e.twin, p, 0)
 	}
 	e.moveTo(sample)

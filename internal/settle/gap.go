@@ -9,8 +9,15 @@ import (
 type gap struct {
 	*entry
 	sample *forecast.Sample
-	plan   *protocol.Plan
-	until  protocol.Instant
+	// plan is the one that the device holds, and heaterPlan the one that a battery's heater does.
+	plan, heaterPlan *protocol.Plan
+	until            protocol.Instant
+}
+
+func (g *gap) findPlans(held forecast.Held) {
+	if g.plan = held(g.slot); g.sample.Heater.Rated > 0 {
+		g.heaterPlan = held(g.sample.Heater.Slot)
+	}
 }
 
 // first returns the gap's first minute that any event can care about.
@@ -69,7 +76,7 @@ func (g *gap) expected(m protocol.Minute) (draw, supply float32) {
 		return g.overriddenDraw(m), 0
 	case s.Battery:
 		if g.plan != nil {
-			supply = float32(min(max(g.plan.Discharge.At(m), 0), s.HomeLoad))
+			supply = min(float32(max(g.plan.Discharge.At(m), 0)), float32(s.HomeLoad)+g.heaterDraw(m))
 		}
 		return float32(min(max(limit, 0), s.Rated)), supply
 	case limit >= s.Rated:
@@ -78,6 +85,18 @@ func (g *gap) expected(m protocol.Minute) (draw, supply float32) {
 		return normal, 0
 	}
 	return 0, 0
+}
+
+// heaterDraw returns what the heater in a battery's home probably drew in minute m.
+func (g *gap) heaterDraw(m protocol.Minute) float32 {
+	heater := &g.sample.Heater
+	switch {
+	case g.heaterPlan == nil || g.heaterPlan.Caps.At(m) == protocol.Free:
+		return heater.Normal
+	case g.heaterPlan.Caps.At(m) >= heater.Rated:
+		return float32(heater.Rated)
+	}
+	return 0
 }
 
 // overriddenDraw is a guess at what a device draws after an override: a heater has some catching up to do.
