@@ -128,7 +128,7 @@ func (o *Owner) alarms() []schema.Alarm {
 			raise("power_cut", schema.Warning, "Its meter reads nothing and its devices are silent.")
 		}
 		if o.state.Unsure(o.state.Transformers[i], o.now.Minute()) {
-			raise("restore_pending", schema.Warning, "Nothing is granted here until every device has said which plan it holds, or 48 hours after the restore.")
+			raise("restore_pending", schema.Warning, "Nothing is granted here until each device reports a plan that the backup knows, or has run an unknown one to its end. A silent device holds that up for 48 hours.")
 		}
 	}
 	for slot := range grid.Slot(len(o.contacts)) {

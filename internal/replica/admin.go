@@ -178,8 +178,8 @@ func (n *Node) ForceGate(ctx context.Context) (missing []string, err error) {
 	for _, m := range members {
 		var without serverIDs
 		if m.Reachable && !m.Ready {
-			if err := n.call(ctx, m.Address, callForce, nothing{}, &without); err != nil {
-				return nil, fmt.Errorf("%s: %w", m.Name, err)
+			if failure := n.call(ctx, m.Address, callForce, nothing{}, &without); failure != nil {
+				err = errors.Join(err, fmt.Errorf("%s is still gated: %w", m.Name, failure))
 			}
 		}
 		absent = append(absent, without...)
@@ -189,7 +189,7 @@ func (n *Node) ForceGate(ctx context.Context) (missing []string, err error) {
 			missing = append(missing, m.Name)
 		}
 	}
-	return missing, nil
+	return missing, err
 }
 
 func (n *Node) serveForce(ctx context.Context, _ *nothing) (wire.Coder, error) {

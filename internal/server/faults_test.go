@@ -1,6 +1,7 @@
 package server_test
 
 import (
+	"errors"
 	"os"
 	"path/filepath"
 	"slices"
@@ -80,6 +81,31 @@ func TestAWholeClusterPowerLossNeedsEveryServerOrAnAdmin(t *testing.T) {
 	}
 }
 
+func TestForcingTheGateAgainReachesAServerThatStartedLate(t *testing.T) {
+	t.Parallel()
+	u := simulated(t, 3)
+	u.load()
+	servers := u.Servers()
+	for _, p := range servers {
+		p.Kill()
+	}
+	asked, late := servers[0], servers[1]
+	u.check(errors.Join(asked.Start(), late.Start()))
+	u.eventually("the gate waits only for the third server", func() bool {
+		return slices.Equal(must(u.via(asked).ForceGate(u.ctx, schema.ForceGate{}))(t).Missing, []string{servers[2].Name})
+	})
+	must(u.via(asked).ForceGate(u.ctx, schema.ForceGate{AcceptLoss: true}))(t)
+
+	// One gate is now open and the other shut, as when the first attempt misses a server.
+	late.Kill()
+	u.check(late.Start())
+	u.eventually("a repeat opens the other gate", func() bool {
+		_, _ = u.via(asked).ForceGate(u.ctx, schema.ForceGate{AcceptLoss: true}) // refused until the two have met
+		return must(u.via(late).ForceGate(u.ctx, schema.ForceGate{}))(t).Open
+	})
+	must(u.via(asked).Events(u.ctx))(t)
+}
+
 func TestAServerThatIsCutOffGivesNoStaleAnswer(t *testing.T) {
 	t.Parallel()
 	u := simulated(t, 3)
@@ -132,6 +158,7 @@ func TestARestoreKeepsTheRecordAndRaisesTheGeneration(t *testing.T) {
 	backup := must(os.Create(filepath.Join(t.TempDir(), "backup")))(t)
 	old.check(old.admin.Backup(old.ctx, backup))
 	old.check(backup.Close())
+	lost := old.call(old.admin, smallCall("lost", "f1"))
 	old.Servers()[0].Kill()
 
 	dir := filepath.Join(t.TempDir(), "restored")
@@ -148,6 +175,9 @@ func TestARestoreKeepsTheRecordAndRaisesTheGeneration(t *testing.T) {
 		return !slices.ContainsFunc(must(u.admin.Alarms(u.ctx))(t), func(a schema.Alarm) bool { return a.Code == "restore_pending" && a.Feeder == "f1" })
 	})
 	next := u.call(u.admin, smallCall("next", "f1"))
+	if next.ID <= lost.ID {
+		t.Errorf("a new event is number %d, and devices may hold plans for a lost event %d", next.ID, lost.ID)
+	}
 	generation := must(u.admin.Cluster(u.ctx))(t).Generation
 	if plan := u.record(schema.RecordQuery{Event: next.ID})[schema.EntryPlan][0]; generation == 0 || plan.Version.Generation() != generation {
 		t.Errorf("a new plan is of generation %d, and the cluster of %d", plan.Version.Generation(), generation)

@@ -119,7 +119,8 @@ func (b *Backend) RotateCertificates(ctx context.Context, by string) error {
 func (b *Backend) ForceGate(ctx context.Context, by string, acceptLoss bool) (schema.Gate, error) {
 	status := b.Host.Node.Status()
 	gate := schema.Gate{Server: b.Config.Name, Open: status.Ready, Missing: status.Waiting}
-	if gate.Open || !acceptLoss {
+	// An earlier attempt may have opened this gate and missed others. Once there is a majority, the rest need no force.
+	if !acceptLoss || (gate.Open && b.Host.HasMajority()) {
 		return gate, nil
 	}
 	var err error

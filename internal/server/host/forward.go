@@ -108,21 +108,22 @@ func (h *Host) withLeader(ctx context.Context, group replica.GroupID, try attemp
 func (h *Host) whileLeading(ctx context.Context, group replica.GroupID, try attempt) error {
 	changed := h.Node.Changed()
 	leader := h.Node.Leader(group)
-	if leader == 0 || !h.hasMajority() {
+	if leader == 0 || !h.HasMajority() {
 		return schema.Errorf(schema.Unavailable, "this server cannot reach a majority of the cluster; try another")
 	}
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	go func() {
 		defer cancel()
-		for h.Node.Leader(group) == leader && h.hasMajority() && pause(ctx, time.Second, changed) {
+		for h.Node.Leader(group) == leader && h.HasMajority() && pause(ctx, time.Second, changed) {
 			changed = h.Node.Changed()
 		}
 	}()
 	return try(ctx, leader)
 }
 
-func (h *Host) hasMajority() bool {
+// HasMajority reports whether this server is in touch with enough ready voters to make a majority.
+func (h *Host) HasMajority() bool {
 	voters, ready := CountVoters(h.Node.Status(), "")
 	return ready > voters/2
 }
