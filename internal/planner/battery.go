@@ -2,7 +2,7 @@ package planner
 
 const (
 	// rechargeHours sets a battery's charging cap: small turns fit the gaps that heaters leave.
-	rechargeHours = 6
+	rechargeHours = 4
 	// loadMargin is how much more than forecast a home may draw before its battery runs out early.
 	loadMargin = 1.1
 	// rechargeMargin is the extra charging time booked, as a share of the energy

@@ -12,10 +12,12 @@ const (
 	// keepBooked favours a turn that is already booked, so that replans change little.
 	keepBooked = 0.2
 	// An empty battery claims batteryClaim, so it waits until homes are nearly warm. It
-	// claims batteryOverdue more from batteryGrace hours after they should have been.
-	batteryClaim, batteryOverdue, batteryGrace = 0.4, 0.25, 0.75
+	// claims batteryOverdue more once it has only batteryGrace hours to spare before it should be full.
+	batteryClaim, batteryOverdue, batteryGrace = 0.4, 0.25, 1.5
 	// batteryMost caps its claim, bonuses included, below that of a home that is no longer warm.
 	batteryMost = 0.6
+	// In recovery, a home within warmDroop of its setpoint claims at most warmMost, and so yields to an overdue battery.
+	warmDroop, warmMost = 0.2, 0.44
 	// In recovery, claims rise twice as fast over the steepSpan degrees from steepFrom,
 	// so that no bonus keeps one home running while another has yet to count as recovered.
 	steepFrom, steepSpan = 0.3, 0.4
@@ -54,6 +56,9 @@ func (r *round) bidForHeat(s *site, i, k int, idle float32, use *usage) {
 	if h.on {
 		claim += keepRunning
 	}
+	if h.droop < warmDroop && claim < mustRun && !step.ahead() {
+		claim = least(claim, warmMost)
+	}
 	extra := h.untilWarm(h.normal[k], step.hours) - idle
 	if b := h.battery; b != nil && b.limit > 0 && s.inScope.has(k) {
 		covered := b.supply(b.homeLoad[k]+idle+extra, step.hours) - b.supply(b.homeLoad[k]+idle, step.hours)
@@ -89,7 +94,7 @@ func (r *round) heatClaim(s *site, h *heater, k int) (claim float32, wanted bool
 func (r *round) bidForCharge(s *site, i, k int, wasOn bool) {
 	b, step := &s.batteries[i], &r.steps[k]
 	claim := batteryClaim*(1+b.deficit()/b.resting)/2 + b.keepBooked(k)
-	if step.cut == nil || hours(step.from-step.cut.due) >= batteryGrace {
+	if hours(step.from-s.cutEnd)+b.deficit()/b.charging >= settledHours-batteryGrace {
 		claim += batteryOverdue
 	}
 	if wasOn {

@@ -3,10 +3,10 @@ package planner
 const (
 	// Homes should be within recoveredDroop of their setpoints by recoveryHours after a cut,
 	// for which their mean must be within dueDroop. By settledHours it should be within settledDroop.
-	recoveryHours  = 5.25
+	recoveryHours  = 5.5
 	dueDroop       = 0.33
 	settledHours   = 9
-	settledDroop   = 0.1
+	settledDroop   = 0.15
 	recoveredDroop = 0.5
 	// leastDroop is the shallowest cut that is worth a plan, and lateDroop that worth one after the call.
 	leastDroop, lateDroop = 0.3, 0.8
@@ -130,8 +130,8 @@ func (r *round) allowedDroop(s *site, h *heater, c *cut, share float32) float32 
 		return h.deepest
 	}
 	var gain float32
-	for k := c.last + 1; k < len(r.steps) && r.steps[k].middle() < c.due; k++ {
-		gain += (fullDuty*h.rated - h.normal[k]) * r.steps[k].hours
+	for k := c.last + 1; k < len(r.steps) && r.steps[k].from < c.due; k++ {
+		gain += (fullDuty*h.rated - h.normal[k]) * r.steps[k].hoursBefore(c.due)
 	}
 	allowed := share * least(h.deepest, (recoveredDroop+gain/h.capacity)*(1+h.leak*hours(c.due-c.end)/2))
 	// A home that was passed over at the call is not drawn in by a small change in the forecast.
@@ -192,9 +192,7 @@ func (r *round) repayable(c *cut, debt capacity, spare []float32) float32 {
 		}
 		repaid += spare[k] * r.steps[k].hours
 		lowest, bySettled = least(lowest, repaid), repaid
-		if r.steps[k].middle() < c.due {
-			byRecovery = repaid
-		}
+		byRecovery += spare[k] * r.steps[k].hoursBefore(c.due)
 	}
 	// While it is being repaid, a debt is half as large on average, and so is what is forgiven of it.
 	leak := debt.leak / most(debt.mass, 1e-3) / 2

@@ -16,6 +16,9 @@ const (
 	fineMargin protocol.Minute = 120
 	// Recovery is given at least shortestRecovery, and its plans end within longestRecovery of the cut.
 	shortestRecovery, longestRecovery protocol.Minute = 2 * 60, 18 * 60
+	// overlapMargin brings forward a recovery that an overlap has shortened. It then falls in
+	// the hours with least room, where a small shortfall takes long to make up.
+	overlapMargin protocol.Minute = 30
 	// leastPreheat is the shortest time for which it is worth warming homes ahead of a cut.
 	leastPreheat protocol.Minute = 15
 	// phases is the number of minutes over which transformers spread their changes of turn.
@@ -103,7 +106,7 @@ func inReach(now protocol.Minute, orders []Order) []Order {
 		begins = min(begins, max(now, o.Start-fineMargin))
 	}
 	far := func(o Order) bool {
-		return o.Start-fineMargin > begins && o.End+protocol.Minute(60*settledHours) > begins+protocol.Horizon-idleStep
+		return o.Start-fineMargin > begins && o.End+60*settledHours > begins+protocol.Horizon-idleStep
 	}
 	if !slices.ContainsFunc(orders, far) {
 		return orders
@@ -115,7 +118,7 @@ func mergeCuts(orders []Order) []cut {
 	var cuts []cut
 	for _, o := range orders {
 		if o.Start < o.End {
-			cuts = append(cuts, cut{start: o.Start, end: o.End, due: o.End + protocol.Minute(60*recoveryHours), last: -1})
+			cuts = append(cuts, cut{start: o.Start, end: o.End, due: o.End + 60*recoveryHours, last: -1})
 		}
 	}
 	slices.SortFunc(cuts, func(a, b cut) int { return int(a.start - b.start) })
@@ -123,10 +126,14 @@ func mergeCuts(orders []Order) []cut {
 	for _, c := range cuts {
 		if n := len(merged); n > 0 && c.start <= merged[n-1].end {
 			last := &merged[n-1]
-			last.end = max(last.end, c.end)
-			last.due = max(min(last.due, c.due), last.end+shortestRecovery)
+			last.end, last.due = max(last.end, c.end), min(last.due, c.due)
 		} else {
 			merged = append(merged, c)
+		}
+	}
+	for i := range merged {
+		if c := &merged[i]; c.due < c.end+60*recoveryHours {
+			c.due = max(c.due-overlapMargin, c.end+shortestRecovery)
 		}
 	}
 	return merged
@@ -218,6 +225,9 @@ func (t *timeline) boundary(k int, phase protocol.Minute) protocol.Minute {
 }
 
 func (s *step) middle() protocol.Minute { return (s.from + s.until) / 2 }
+
+// hoursBefore returns how much of the step lies before a minute.
+func (s *step) hoursBefore(m protocol.Minute) float32 { return clamp(hours(m-s.from), 0, s.hours) }
 
 // ahead reports whether a cut is under way or still to come.
 func (s *step) ahead() bool { return s.cut != nil && s.from < s.cut.end }
