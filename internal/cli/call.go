@@ -57,7 +57,11 @@ func (s *session) writePreview(p page, preview schema.Preview) {
 		if reasons := commonestFirst(offer.Limited); len(reasons) > 0 {
 			limit = fmt.Sprintf("on %s, %s", schema.Count(offer.Limited[reasons[0]], "transformer"), schema.ExplainReason(reasons[0]))
 		}
-		p.row(fmt.Sprintf("%d min", offer.DurationMin), power(offer.FirmKW), perHome(offer.FirmKWPerHome), offer.PlannedHomes, s.local(offer.RecoveredBy), limit)
+		var homes any = offer.PlannedHomes
+		if offer.PlannedHomes == 0 && offer.FirmKW > 0 {
+			homes = "chosen later" // plans wait until an earlier event has made way
+		}
+		p.row(fmt.Sprintf("%d min", offer.DurationMin), power(offer.FirmKW), perHome(offer.FirmKWPerHome), homes, s.local(offer.RecoveredBy), limit)
 	}
 	p.missing(preview.MissingShards)
 }

@@ -74,10 +74,20 @@ func (s *session) span(from, until string) (schema.Span, error) {
 func (s *session) writeLedger(p page, ledger schema.Ledger) {
 	s.writeTransformers(p, ledger.Transformer)
 	p.gap()
+	s.writeMinutes(p, ledger.Minutes)
+	p.gap()
+	s.writeDevices(p, ledger.Devices)
+}
+
+func (s *session) writeMinutes(p page, minutes []schema.LedgerMinute) {
+	if len(minutes) == 0 {
+		p.line("Nothing is booked or metered. 'rebound preview' says what there is room for.")
+		return
+	}
 	p.line("In kW. A minute that is the same as the one before is left out.")
 	p.heading("FROM", "LIMIT", "OTHER", "RESERVE", "ALLOWANCE", "HEADROOM", "GRANTED", "AT RISK", "METER")
 	var previous schema.LedgerMinute
-	for _, m := range ledger.Minutes {
+	for _, m := range minutes {
 		if previous.At = m.At; m == previous {
 			continue
 		}
@@ -88,8 +98,6 @@ func (s *session) writeLedger(p page, ledger schema.Ledger) {
 		}
 		p.row(s.local(m.At), m.LimitKW, m.OtherKW, m.ReserveKW, m.AllowanceKW, m.HeadroomKW, m.GrantedKW, m.AtRiskKW, meter)
 	}
-	p.gap()
-	s.writeDevices(p, ledger.Devices)
 }
 
 var modeNames = map[protocol.Mode]string{
@@ -104,7 +112,11 @@ func (s *session) writeDevices(p page, devices []schema.DeviceState) {
 		if d.IndoorC != 0 {
 			indoor = d.IndoorC
 		}
-		p.row(d.ID, d.Home, d.Kind, s.age(d.LastReport), modeNames[d.Mode], d.PowerKW, indoor, s.turns(d))
+		var mode, draw any = modeNames[d.Mode], d.PowerKW
+		if d.LastReport.IsZero() {
+			mode, draw = "-", "-"
+		}
+		p.row(d.ID, d.Home, d.Kind, s.age(d.LastReport), mode, draw, indoor, s.turns(d))
 	}
 }
 

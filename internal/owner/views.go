@@ -150,7 +150,9 @@ func (o *Owner) ledgerView(q *LedgerQuery) (*schema.Ledger, error) {
 		if load, read := o.models.Metered(t.ID, m); read && m < now {
 			minute.MeterKW = new(load.KW())
 		}
-		if m >= now || w.booked || minute.MeterKW != nil {
+		// Headroom is committed only with a booking. Without one, its zeros would read as a full transformer.
+		_, _, committed := t.Ledger.Headroom.Parts(m)
+		if m >= now && (committed || m < t.Ledger.End()) || m < now && w.booked || minute.MeterKW != nil {
 			view.Minutes = append(view.Minutes, minute)
 		}
 	}

@@ -82,7 +82,7 @@ async function outlook(query, form) {
     incomplete(available.missing_shards),
     h('div.tiles', {},
       tile(`Firm for ${length(form.minutes)}`, mw(offer.firm_kw), perHome(offer.firm_kw_per_home), offer.firm_kw_per_home < 0.99 * ask ? 'warning' : 'active'),
-      tile('Homes given a plan', number(offer.planned_homes), `of ${number(available.homes)} in scope`),
+      tile('Homes given a plan', plannedHomes(offer), `of ${number(available.homes)} in scope`),
       tile('Cut from', clock(available.start), `last plan ends ${moment(offer.recovered_by)}`),
       h('div.tile.centred', { id: 'call' }, ask > 0 ? control('button.primary.large', 'Call this event…', () => call(form, ask)) : 'Nothing is available.')),
     h('div.columns.even', {},
@@ -136,7 +136,7 @@ function call(form, ask) {
           Scope: `${scopeName(form.scope)}, ${number(homes)} homes`,
           Cut: `${moment(start)} to ${clock(Date.parse(start) + form.minutes * minuteMs)}`,
           Asked: `${mw(ask * homes)} (${perHome(ask)})`,
-          Expected: `${mw(chosen.firm_kw)} from ${number(chosen.planned_homes)} homes`,
+          Expected: `${mw(chosen.firm_kw)} ${chosen.planned_homes ? `from ${number(chosen.planned_homes)} homes` : ''}`,
           'Refused below': form.least > 0 && mw(form.least * homes),
           'Last plan ends': moment(chosen.recovered_by),
         }),
@@ -146,3 +146,6 @@ function call(form, ask) {
     },
   });
 }
+
+/** Plans wait until an earlier event has made way. @param {API.Offer} offer */
+const plannedHomes = offer => (offer.planned_homes === 0 && offer.firm_kw > 0 ? 'later' : number(offer.planned_homes));
