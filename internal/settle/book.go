@@ -127,6 +127,8 @@ func (b *Book) tickSheet(s *sheet, held forecast.Held) {
 		if e.ready(sample) {
 			p.begin(e, sample)
 			e.advance(sample, held, &p)
+		} else if e.earlier == nil {
+			e.earlier = held(e.slot)
 		}
 		if e.counted {
 			confirmed = min(confirmed, e.at.Minute())

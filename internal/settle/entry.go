@@ -27,6 +27,8 @@ type entry struct {
 	darkFrom, darkUntil protocol.Minute
 	waits               uint8
 	twin                twin
+	// earlier is the plan that it held then. It is not saved: a new owner starts from the one that it finds.
+	earlier *protocol.Plan
 
 	rows []row
 }
@@ -128,4 +130,5 @@ func (e *entry) advance(sample *forecast.Sample, held forecast.Held, p *poster) 
 		g.estimate(&e.twin, p, 0)
 	}
 	e.moveTo(sample)
+	e.earlier = held(e.slot)
 }

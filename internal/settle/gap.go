@@ -20,6 +20,14 @@ func (g *gap) findPlans(held forecast.Held) {
 	}
 }
 
+// planAt returns the plan that ruled minute m, or nil. One that came at the end of the gap starts only there.
+func (g *gap) planAt(m protocol.Minute) *protocol.Plan {
+	if g.plan != nil && len(g.plan.Caps) > 0 && m < g.plan.Caps[0].From && g.earlier != nil {
+		return g.earlier
+	}
+	return g.plan
+}
+
 // first returns the gap's first minute that any event can care about.
 func (g *gap) first() protocol.Minute {
 	return max(g.at.Minute(), g.until.Minute()-2*protocol.Horizon-Recovery-Patience)
@@ -60,10 +68,10 @@ func (g *gap) baseline(m protocol.Minute, part float32, t *twin) float32 {
 
 // expected returns what the device probably drew and supplied in minute m, going by its plan and its notes.
 func (g *gap) expected(m protocol.Minute) (draw, supply float32) {
-	s := g.sample
+	s, plan := g.sample, g.planAt(m)
 	normal, limit := g.normalAt(m), protocol.Free
-	if g.plan != nil {
-		limit = g.plan.Caps.At(m)
+	if plan != nil {
+		limit = plan.Caps.At(m)
 	}
 	// A note explains a minute if it fell within the gap, or if the device was already in that mode.
 	since := func(noted protocol.Minute, mode protocol.Mode) bool {
@@ -75,13 +83,13 @@ func (g *gap) expected(m protocol.Minute) (draw, supply float32) {
 	case limit != protocol.Free && since(s.OverrodeAt, protocol.ModeOverride):
 		return g.overriddenDraw(m), 0
 	case s.Battery:
-		if g.plan != nil {
-			supply = min(float32(max(g.plan.Discharge.At(m), 0)), float32(s.HomeLoad)+g.heaterDraw(m))
+		if plan != nil {
+			supply = min(float32(max(plan.Discharge.At(m), 0)), float32(s.HomeLoad)+g.heaterDraw(m))
 		}
 		return float32(min(max(limit, 0), s.Rated)), supply
 	case limit >= s.Rated:
 		return float32(s.Rated), 0
-	case limit == protocol.Free, since(s.FloorRunAt, protocol.ModeFloor), s.Mode == protocol.ModeFallback && m >= g.plan.CutEnd:
+	case limit == protocol.Free, since(s.FloorRunAt, protocol.ModeFloor), s.Mode == protocol.ModeFallback && m >= plan.CutEnd:
 		return normal, 0
 	}
 	return 0, 0
@@ -153,12 +161,12 @@ func (g *gap) estimate(t *twin, p *poster, overrideRate float32) {
 		baseline := g.baseline(m, part, t)
 		draw, supply := g.expected(m)
 		watts := draw - supply
-		switch {
-		case g.plan == nil || g.plan.Caps.At(m) == protocol.Free:
+		switch plan := g.planAt(m); {
+		case plan == nil || plan.Caps.At(m) == protocol.Free:
 			watts += baseline - draw // it does as it would with no event
 		case certainty == confirmed:
 			watts = float32(min(max(g.sample.Power, -g.sample.Most), g.sample.Most))
-		case m < g.plan.CutEnd && !g.powerCut(m):
+		case m < plan.CutEnd && !g.powerCut(m):
 			overridden = min(overridden+overrideRate*part/60, 1)
 			watts += overridden * (g.overriddenDraw(m) - watts)
 		}

@@ -247,3 +247,25 @@ func TestMergedShardsAddUpAndAreAsOldAsTheOldest(t *testing.T) {
 		t.Errorf("as of %v, with %d points and parts %v", both.AsOf, len(both.Points), both.Parts)
 	}
 }
+
+// A device that returns is often given a new plan before its gap is booked. That plan says nothing of the past.
+func TestAGapFollowsThePlanThatWasHeldInIt(t *testing.T) {
+	for _, failover := range []bool{false, true} {
+		h := newHomes()
+		h.runUntil(end - 20)
+		h.silent = true
+		h.runUntil(restart + 10)
+		if saved := h.book.Save("F"); failover {
+			h.book = New(h)
+			if err := h.book.Restore(saved); err != nil {
+				t.Fatal(err)
+			}
+			h.runUntil(h.now + 1)
+		}
+		replanned := *h.plan
+		replanned.Caps = protocol.Schedule{}.Then(h.now, 3000).Then(restart+35, protocol.Free)
+		h.plan, h.silent = &replanned, false
+		h.runUntil(end + 120)
+		wantWhole(t, h.report(1))
+	}
+}
