@@ -3,6 +3,7 @@ package peer
 import (
 	"bufio"
 	"context"
+	"errors"
 	"io"
 	"net/http"
 	"strconv"
@@ -11,6 +12,7 @@ import (
 
 	"northmere.example/rebound/internal/replica/core"
 	"northmere.example/rebound/internal/replica/frame"
+	"northmere.example/rebound/internal/wire"
 )
 
 const (
@@ -158,7 +160,8 @@ func (t *Transport) serveLane(_ http.ResponseWriter, r *http.Request) {
 	var sender core.Sender
 	for {
 		envelope := new(core.Envelope)
-		if frame.Read(body, envelope) != nil {
+		if err := frame.Read(body, envelope); err != nil {
+			t.noteUnreadable(r.RemoteAddr, err)
 			break
 		}
 		sender = envelope.From
@@ -168,6 +171,16 @@ func (t *Transport) serveLane(_ http.ResponseWriter, r *http.Request) {
 		t.config.Disconnected(sender)
 	}
 	panic(http.ErrAbortHandler) // a stream has no reply, and its connection no further use
+}
+
+// noteUnreadable says why a peer that connects well seems out of reach. The peer redials several times a second, so it says so seldom.
+func (t *Transport) noteUnreadable(from string, err error) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	if errors.Is(err, wire.ErrCorrupt) && time.Since(t.warned) > time.Minute {
+		t.warned = time.Now()
+		t.config.Log.Error("cannot read another server's messages; check that the two run releases of the same format", "from", from)
+	}
 }
 
 func sleep(ctx context.Context, d time.Duration) {

@@ -65,6 +65,7 @@ type Transport struct {
 
 	mu      sync.Mutex
 	links   map[string]*link // by address
+	warned  time.Time        // of an unreadable message
 	running sync.WaitGroup   // added to only under mu and before ctx ends
 }
 
