@@ -43,5 +43,5 @@ homes had no debt at all. They now start by the time they need, and end within 1
 
 - Homes whose compressors cannot keep up overnight are left out. Burlington at -20 to -28 °C gives only about 0.2 to 0.4 kW a home.
 - Transformers derated below their normal load cannot repay in six hours. If they serve over a tenth of the homes, the recovery guard can fail.
-- With a fifth of homes charging cars, recovery took 360 to 362 minutes on 2 of 12 seeds.
-- After a morning event, released thermostats meet the evening peak in a new phase, and about 0.3% of transformers then score an added overload by chance.
+- With a fifth of homes charging cars, recovery is close to its limit: shortly before that commit it took 360 and 362 minutes on 2 of 12 seeds.
+- After a morning event, released thermostats meet the evening peak in a new phase, and about 0.4% of transformers then score an added overload by chance.

@@ -24,7 +24,7 @@ top of their deadband while the last go on cooling, and recovery is judged by th
 
 ## The choice
 
-Turns. They recover 80 to 290 minutes sooner, for a quarter to two fifths more plans.
+Turns. They recover about 80 to 300 minutes sooner, for a quarter to two fifths more plans.
 
 I had feared that turns would make plans large. A bonus of 0.3 °C for a turn in progress keeps them to eight or nine steps on average.
 
