@@ -68,6 +68,7 @@ type device struct {
 	normalError, capacityError float32
 	normal                     float32 // watts, now
 	shadow                     shadow
+	shadowed                   float32 // watts that its shadow drew in the last sweep
 	outage                     outage
 
 	// Of a battery:

@@ -95,7 +95,7 @@ func (s *section) learn(now protocol.Instant) {
 				inEvent.add(d, l, a)
 			}
 		})
-		z.correct(seen, middle)
+		z.correct(seen, inEvent.homes, middle)
 		slower := z.walls.correct(inEvent)
 		a = z.air(middle)
 		wallHours := z.walls.hours()

@@ -34,6 +34,19 @@ type Partner struct {
 	Normal float32
 }
 
+// baseline returns the draw that a device's reduction is measured from.
+func (d *device) baseline(now protocol.Instant) float32 {
+	if d.normal >= d.plant.rated && d.undisturbed(now) {
+		// It has no cycle to average over, and takes hours to sag as far as its strips.
+		return d.shadowed
+	}
+	// The mean misses the swings that a street's cycles make together. The shadow has them,
+	// but also the luck of each home's phase, so it counts for less than half.
+	const shadowWeight = 1.0 / 3
+	mean := d.normal + d.inertia.on*d.plant.rated
+	return mean + shadowWeight*(d.shadowed-mean)
+}
+
 // Samples visits each device of a feeder's section, transformer by transformer.
 // The sample is reused between calls.
 func (m *Models) Samples(feeder string, visit func(*Sample)) {
@@ -49,7 +62,7 @@ func (m *Models) Samples(feeder string, visit func(*Sample)) {
 			sample.Reading, sample.Slot, sample.Battery = d.Reading, slot, d.plant.kind == grid.Battery
 			sample.Home, sample.First = d.home, !d.paired
 			sample.Rated, sample.Most = protocol.Watts(d.plant.rated), protocol.Watts(d.plant.most())
-			sample.Normal, sample.NormalError = d.normal+d.inertia.on*d.plant.rated, d.normal*d.normalError
+			sample.Normal, sample.NormalError = d.baseline(m.swept.Start()), d.normal*d.normalError
 			sample.NoEvent = d.thermostat(t.zone)
 			sample.HomeLoad = protocol.Watts(d.household.or(1) * s.perHome)
 			if sample.Heater = (Partner{}); d.paired {

@@ -115,7 +115,7 @@ func (s *section) sweepDevices(t *transformer, now protocol.Instant, elapsed flo
 		var shadowed float32
 		if d.plant.heats() {
 			shadowed = s.sweepHeater(d, now, elapsed)
-			noEvent += shadowed
+			noEvent, d.shadowed = noEvent+shadowed, shadowed
 		}
 		if d.silent(now) {
 			plan := held(slot)

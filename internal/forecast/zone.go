@@ -145,7 +145,8 @@ func (z *zone) findingWalls() bool {
 }
 
 // correct moves the zone's temperature toward what a survey shows, by a Kalman filter.
-func (z *zone) correct(s survey, now protocol.Minute) {
+// inEvent counts the homes that could not be surveyed for being in an event.
+func (z *zone) correct(s survey, inEvent float32, now protocol.Minute) {
 	const perLesson = float32(lessonMinutes) / 60
 	z.colderVariance = min(z.colderVariance+forecastDrift*forecastDrift*perLesson, forecastError*forecastError)
 	if s.homes < fewestHomes {
@@ -158,6 +159,10 @@ func (z *zone) correct(s survey, now protocol.Minute) {
 	// One lesson's errors are mostly the models', and come again in the next.
 	const repeated = 3
 	variance := (repeated*max(s.excessSquared-s.excess*s.excess/s.homes, 0)+s.shared*s.shared)/(s.perDegree*s.perDegree) + 0.001
+	// The homes that an event leaves alone are no fair sample: mostly their heaters can hardly keep up.
+	const unfairness = 3 // degrees, if they were the last few; generous, as it too comes again in each lesson
+	unfair := unfairness * inEvent / (inEvent + s.homes)
+	variance += unfair * unfair
 	trust := z.colderVariance / (z.colderVariance + variance)
 	z.colder = min(max(z.colder+trust*s.excess/s.perDegree, -mostColder), mostColder)
 	z.colderVariance *= 1 - trust
