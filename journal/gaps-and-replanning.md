@@ -1,0 +1,10 @@
+# A new plan says nothing of the past
+
+An acceptance run with no majority from mid-cut until 25 minutes into recovery reported a mean of 901 kW against 1,190 delivered, though its total energy was right to 1%.
+
+A gap is filled in the shape of the plan that the device holds. But a device that returns is replanned within seconds, before the next minute's booking, and a plan's caps begin when it is made. The held minutes before that were taken for normal running, and so were given a share of recovery's energy.
+
+Each entry now remembers the plan held at its last booking, and uses it for the minutes before the new plan begins. `TestAGapFollowsThePlanThatWasHeldInIt` gave a mean of 2.9 kW for a true 4.0, and now gives 4.0.
+A smaller acceptance run with every server down over the end of the cut then reported 144 kW against 161.
+
+Saving that plan with the totals would be exact, but would write every device's plan again every few minutes. So a new owner starts from the plan that it finds, and minutes between the last saved totals and the start of that plan are still taken as normal, which under-reports.
