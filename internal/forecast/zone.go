@@ -160,7 +160,7 @@ func (z *zone) correct(s survey, inEvent float32, now protocol.Minute) {
 	const repeated = 3
 	variance := (repeated*max(s.excessSquared-s.excess*s.excess/s.homes, 0)+s.shared*s.shared)/(s.perDegree*s.perDegree) + 0.001
 	// The homes that an event leaves alone are no fair sample: mostly their heaters can hardly keep up.
-	const unfairness = 3 // degrees, if they were the last few; generous, as it too comes again in each lesson
+	const unfairness = 1.5 // degrees, if they were the last few
 	unfair := unfairness * inEvent / (inEvent + s.homes)
 	variance += unfair * unfair
 	trust := z.colderVariance / (z.colderVariance + variance)

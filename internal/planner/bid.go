@@ -56,7 +56,7 @@ func (r *round) bidForHeat(s *site, i, k int, idle float32, use *usage) {
 	if h.on {
 		claim += keepRunning
 	}
-	if h.droop < warmDroop && claim < mustRun && !step.ahead() {
+	if h.droop+h.dip(h.normal[k], step.hours) < warmDroop && claim < mustRun && !step.ahead() {
 		claim = least(claim, warmMost)
 	}
 	extra := h.untilWarm(h.normal[k], step.hours) - idle

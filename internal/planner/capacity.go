@@ -1,5 +1,7 @@
 package planner
 
+import "northmere.example/rebound/protocol"
+
 const (
 	// Homes should be within recoveredDroop of their setpoints by recoveryHours after a cut,
 	// for which their mean must be within dueDroop. By settledHours it should be within settledDroop.
@@ -177,6 +179,14 @@ func (r *round) batteryCapacity(b *battery, c *cut, share float32) capacity {
 		last:    least(b.homeLoad[c.last], b.spendable()/r.steps[c.last].hours),
 		drained: b.deficit() + charge/b.efficiency,
 	}
+}
+
+// roomUntil returns the kWh of spare room from step k until a minute.
+func (r *round) roomUntil(k int, until protocol.Minute, spare []float32) (room float32) {
+	for ; k < len(r.steps) && r.steps[k].from < until; k++ {
+		room += spare[k] * r.steps[k].hoursBefore(until)
+	}
+	return room
 }
 
 // repayable returns the share of the debt in a capacity that spare room can repay in time.

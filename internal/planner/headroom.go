@@ -97,7 +97,7 @@ func (e *exposure) room(limit, other, otherError, normal, overriding float32) (a
 // a run of bad luck in overrides, which is also the slack in which replans move.
 func (r *round) setHeadroom(s *site) {
 	e, room := r.exposure(s), &s.headroom
-	s.swing = e.swing
+	s.swing, s.usualPeak = e.swing, e.usualPeak
 	room.Limit, room.From = s.Limit, r.steps[0].from/ledger.Block*ledger.Block
 	room.Other, room.Reserve, r.margins = room.Other[:0], room.Reserve[:0], r.margins[:0]
 	k := 0

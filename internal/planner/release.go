@@ -21,6 +21,9 @@ func (r *round) releaseHomes(s *site, k int) {
 	if step.cutting || step.ahead() && hours(step.cut.start-step.from) < releaseHours {
 		return
 	}
+	if r.relieve(s, k) {
+		return
+	}
 	// Plans must end by the horizon, so the last homes go whether or not they are warm.
 	left := hours(min(r.end(), r.cutEnd()+longestRecovery) - step.from)
 	forced := left < releaseHours

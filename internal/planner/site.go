@@ -21,13 +21,13 @@ const (
 // site is one transformer during a round of planning.
 type site struct {
 	Transformer
-	position  int
-	outlook   *forecast.Transformer
-	phase     protocol.Minute
-	heaters   []heater
-	batteries []battery
-	meanTurn  float32 // kW
-	swing     float32 // as in exposure
+	position         int
+	outlook          *forecast.Transformer
+	phase            protocol.Minute
+	heaters          []heater
+	batteries        []battery
+	meanTurn         float32 // kW
+	swing, usualPeak float32 // as in exposure
 	served
 	// inScope and shed are the steps in which an order applies to it, and asks for all it has.
 	inScope, shed stepSet

@@ -89,6 +89,11 @@ func (s *sheet) account(id protocol.EventID) *account {
 	return nil
 }
 
+// cutBegins reports whether any cut starts between two moments.
+func (s *sheet) cutBegins(after, before protocol.Instant) bool {
+	return slices.ContainsFunc(s.accounts, func(a *account) bool { return after < a.Start.Start() && a.Start.Start() < before })
+}
+
 // SetEvent starts measuring an event in a section, or takes a change to it.
 func (b *Book) SetEvent(e Event) {
 	s := b.sheet(e.Feeder)

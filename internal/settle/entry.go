@@ -8,7 +8,7 @@ import (
 	"northmere.example/rebound/protocol"
 )
 
-// Energy between reports this close together is spread evenly. Over a longer gap it follows the plan.
+// Energy between reports this close together is spread evenly. Over a longer gap, or the start of a cut, it follows the plan.
 const shortGap = 100 * protocol.Second
 
 // entry is how far one device's energy has been booked.
@@ -116,7 +116,7 @@ func (e *entry) advance(sample *forecast.Sample, held forecast.Held, p *poster) 
 	measured := e.counted && forecast.PossibleEnergy(drawn, sample.Most, during) && forecast.PossibleEnergy(supplied, sample.Most, during)
 	g := gap{entry: e, sample: sample, until: sample.At}
 	switch {
-	case measured && during <= shortGap:
+	case measured && during <= shortGap && !p.sheet.cutBegins(e.at, g.until):
 		watts := float32(drawn-supplied) * float32(protocol.Hour) / float32(during)
 		for m := e.at.Minute(); m.Start() < g.until; m++ {
 			part := g.part(m)
