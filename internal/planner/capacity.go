@@ -30,10 +30,13 @@ type capacity struct {
 	allowed float32
 	// mass is the kWh in one degree of every house that takes part, and leak that times the share forgiven each hour.
 	mass, leak float32
+	// dips is the kWh by which houses with light air must be warmer on average, not to grow cold between turns.
+	dips float32
 }
 
 func (c *capacity) add(d capacity) {
 	c.heat, c.charge, c.last, c.rebound = c.heat+d.heat, c.charge+d.charge, c.last+d.last, c.rebound+d.rebound
+	c.dips += d.dips
 	c.covered, c.owed, c.drained = c.covered+d.covered, c.owed+d.owed, c.drained+d.drained
 	c.allowed, c.mass, c.leak = c.allowed+d.allowed, c.mass+d.mass, c.leak+d.leak
 }
@@ -159,6 +162,7 @@ func (r *round) heaterCapacity(h *heater, c *cut) (own capacity, whole bool) {
 		rebound: most(0, h.rated-h.normal[c.last]),
 		owed:    droop * h.capacity,
 		allowed: h.allowed * h.capacity,
+		dips:    h.capacity * h.dip(h.normal[c.last], hours(fineStep)),
 		mass:    h.capacity,
 		leak:    h.capacity * h.leak,
 	}, coasted <= h.allowed
@@ -208,7 +212,7 @@ func (r *round) repayable(c *cut, debt capacity, spare []float32) float32 {
 	leak := debt.leak / most(debt.mass, 1e-3) / 2
 	owed := most(debt.owed, 1e-3)
 	return clamp(min(
-		(byRecovery+dueDroop*debt.mass)*(1+leak*hours(c.due-c.end))/owed,
+		(byRecovery+dueDroop*debt.mass-debt.dips)*(1+leak*hours(c.due-c.end))/owed,
 		(bySettled+settledDroop*debt.mass)/(owed/(1+leak*settledHours)+debt.drained),
 		1+lowest/owed, // room may be short at first, and homes then go on cooling
 	), 0, 1)

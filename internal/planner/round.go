@@ -47,7 +47,7 @@ var rounds = sync.Pool{New: func() any { return new(round) }}
 func newRound(now protocol.Instant, section Section, orders []Order, forecast *forecast.Outlook) *round {
 	r := rounds.Get().(*round)
 	*r = round{
-		timeline: newTimeline(now.Minute(), orders),
+		timeline: newTimeline(now.Minute(), orders, outlook{forecast}.lightAir()),
 		now:      now,
 		section:  section,
 		orders:   orders,
@@ -121,6 +121,17 @@ func (o outlook) block(m protocol.Minute) int { return o.Block(o.sameTime(m)) }
 func (o outlook) mean(blocks *forecast.Blocks, s *step) float32 {
 	third := (s.until - s.from) / 3
 	return kW(blocks[o.block(s.from+third)]+blocks[o.block(s.until-1-third)]) / 2
+}
+
+// lightAir reports whether many houses have air that cools much faster than their walls. It goes by one on each transformer.
+func (o outlook) lightAir() bool {
+	var light int
+	for i := range o.Transformers {
+		if heaters := o.Transformers[i].Heaters; len(heaters) > 0 && heaters[0].Walls.Exchange > 0 {
+			light++
+		}
+	}
+	return 4*light > len(o.Transformers)
 }
 
 func (o outlook) overrideRate() float32 { return float32(o.OverrideRate) }

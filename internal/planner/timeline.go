@@ -66,10 +66,15 @@ type cut struct {
 type timeline struct {
 	steps []step
 	cuts  []cut
+	// fineAfter is how long after a cut steps stay fine. Houses with light air would grow cold in a coarse one.
+	fineAfter protocol.Minute
 }
 
-func newTimeline(now protocol.Minute, orders []Order) timeline {
-	t := timeline{cuts: mergeCuts(orders)}
+func newTimeline(now protocol.Minute, orders []Order, lightAir bool) timeline {
+	t := timeline{cuts: mergeCuts(orders), fineAfter: fineMargin}
+	if lightAir {
+		t.fineAfter = 60 * settledHours
+	}
 	origin := now + lead
 	edges := []protocol.Minute{origin}
 	for _, o := range orders {
@@ -151,7 +156,7 @@ func (t *timeline) horizon(origin protocol.Minute) protocol.Minute {
 
 func (t *timeline) stride(now, from protocol.Minute) protocol.Minute {
 	for _, c := range t.cuts {
-		if c.start-fineMargin <= from && from < c.end+fineMargin {
+		if c.start-fineMargin <= from && from < c.end+t.fineAfter {
 			return fineStep
 		}
 	}

@@ -8,6 +8,9 @@ import (
 // lateInStep is how far through a step the exchange with the walls is reckoned. Past the middle, a long step cannot overshoot.
 const lateInStep = 0.6
 
+// dipMargin allows for the air being lighter than was learned, and for a step ending anywhere in the thermostat's swing.
+const dipMargin = 1.4
+
 // walls describes a house whose air warms and cools much faster than the rest of it. Turns
 // planned by its whole capacity would be too long: the air would reach the top of its swing
 // early in each, and grow cold between them.
@@ -34,10 +37,10 @@ func (h *heater) felt(normal, hours float32) (need, mass float32) {
 	return normal + coupling*(h.wallDroop-h.droop), h.air + lateInStep*coupling*hours
 }
 
-// dip returns how much more than a house without walls it would cool by late in a step with no turn.
+// dip returns how much more than a house without walls it would cool in a step with no turn, at worst.
 func (h *heater) dip(normal, hours float32) float32 {
 	need, mass := h.felt(normal, hours)
-	return most(0, need/mass-normal/h.capacity) * hours * lateInStep
+	return most(0, need/mass-normal/h.capacity) * hours * dipMargin
 }
 
 // coastedWithWalls is coasted for a heavy house. The whole cools steadily, while the air's lead over the walls settles.
