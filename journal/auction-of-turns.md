@@ -23,6 +23,13 @@ On northmere at 0.02, seed 37. I expected the last quarter of an hour to be the 
 Other changes came between these rows, so the steps are not exact. What binds in the end is the feeder's room to repay, together with the 1.95 °C of droop.
 Asking for recovery half an hour sooner cost 0.09 kW (1.13 to 1.04 on seeds 101 to 104), so that margin was given back.
 
+At full size, on seeds not used for tuning:
+
+| Commit, seed | Firm kW a home | Promised | Added overloads, of 30,000 | Worst rebound, % | Recovery, minutes |
+|---|---|---|---|---|---|
+| 195f94f, 501 | 1.141 | 0.90 | 21 | 101.7 | 276 |
+| 9f6880c, 601 | 1.137 | 0.90 | 12 | 101.5 | 277 |
+
 ## The reserve must not starve
 
 With a reserve of 2.5 standard deviations, streets with cars or unenrolled neighbours had less room than their homes normally draw. Homes were held all night for the sake of
@@ -44,4 +51,6 @@ homes had no debt at all. They now start by the time they need, and end within 1
 - Homes whose compressors cannot keep up overnight are left out. Burlington at -20 to -28 °C gives only about 0.2 to 0.4 kW a home.
 - Transformers derated below their normal load cannot repay in six hours. If they serve over a tenth of the homes, the recovery guard can fail.
 - With a fifth of homes charging cars, recovery is close to its limit: shortly before that commit it took 360 and 362 minutes on 2 of 12 seeds.
+- Houses with light air cool by half a degree within one step, so the share that counts as cold hovers near 5% for hours. Fine steps and a margin for that dip took `two-node`
+  from 6 failures in 6 seeds to 1 in 12 (361 minutes), and its cut from 1.03 to 0.88 kW. Letting such homes keep their turns throughout was no better.
 - After a morning event, released thermostats meet the evening peak in a new phase, and about 0.4% of transformers then score an added overload by chance.
