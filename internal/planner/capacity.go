@@ -24,6 +24,8 @@ type capacity struct {
 	last, rebound float32
 	// covered is the mean load that batteries could cover.
 	covered float32
+	// spendable is the kWh that batteries would give if nothing but their charge held them back.
+	spendable float32
 	// owed is the kWh that houses would owe at the end, and drained the kWh that batteries would.
 	owed, drained float32
 	// allowed is the kWh that houses would owe if each were as cold as is allowed.
@@ -38,6 +40,7 @@ func (c *capacity) add(d capacity) {
 	c.heat, c.charge, c.last, c.rebound = c.heat+d.heat, c.charge+d.charge, c.last+d.last, c.rebound+d.rebound
 	c.dips += d.dips
 	c.covered, c.owed, c.drained = c.covered+d.covered, c.owed+d.owed, c.drained+d.drained
+	c.spendable += d.spendable
 	c.allowed, c.mass, c.leak = c.allowed+d.allowed, c.mass+d.mass, c.leak+d.leak
 }
 
@@ -178,10 +181,11 @@ func (r *round) batteryCapacity(b *battery, c *cut, share float32) capacity {
 	// Beyond its home's load, it can only run the heater some of the time.
 	charge := (covered + b.spendable()) / 2
 	return capacity{
-		charge:  charge,
-		covered: covered / length,
-		last:    least(b.homeLoad[c.last], b.spendable()/r.steps[c.last].hours),
-		drained: b.deficit() + charge/b.efficiency,
+		charge:    charge,
+		covered:   covered / length,
+		spendable: b.spendable(),
+		last:      least(b.homeLoad[c.last], b.spendable()/r.steps[c.last].hours),
+		drained:   b.deficit() + charge/b.efficiency,
 	}
 }
 

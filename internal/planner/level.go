@@ -37,6 +37,8 @@ type guide struct {
 	preheat bool
 	// batteryShare and evenness are arguments of battery.ration.
 	batteryShare, evenness float32
+	// withheld is the share of their spendable charge that batteries keep, since the cut needs no more.
+	withheld float32
 }
 
 // preheats reports whether homes are being warmed for a cut in step k.
@@ -50,6 +52,7 @@ func (r *round) preheats(k int) bool {
 func (r *round) sizeCut(c *cut, k int) {
 	if r.local {
 		r.enlist(c)
+		r.withholdCharge()
 		return
 	}
 	whole, level := r.recruit(c)
@@ -73,6 +76,22 @@ func (r *round) sizeCut(c *cut, k int) {
 		// Batteries take at most nine tenths, since only heaters can trim a step.
 		r.guide.batteryShare = least(1, 0.9*deepest/whole.covered)
 		r.guide.evenness = clamp(2*whole.covered/deepest-0.5, 0, 1)
+	}
+	// Large batteries could outdo the whole cut, which would add to the debt and not to firm power.
+	r.guide.withheld = 0
+	if needed := r.energy(c, level); 0 < needed && needed < whole.spendable {
+		r.guide.withheld = 1 - needed/whole.spendable
+	}
+	r.withholdCharge()
+}
+
+func (r *round) withholdCharge() {
+	for i := range r.sites {
+		for j := range r.sites[i].batteries {
+			if b := &r.sites[i].batteries[j]; b.enlisted && r.sites[i].shed == (stepSet{}) {
+				b.kept += r.guide.withheld * b.spendable()
+			}
+		}
 	}
 }
 
@@ -193,20 +212,22 @@ func (r *round) stray(c *cut) (extra float32) {
 	return extra
 }
 
+// energy returns the kWh that the rest of a cut aims for, if it can be as deep as level.
+func (r *round) energy(c *cut, level float32) (sum float32) {
+	for k := c.first; k <= c.last; k++ {
+		sum += r.aim(k, level) * r.steps[k].hours
+	}
+	return sum
+}
+
 // fill returns the highest level that the given energy can sustain for the rest of a cut.
 func (r *round) fill(c *cut, energy float32) float32 {
-	used := func(level float32) (sum float32) {
-		for k := c.first; k <= c.last; k++ {
-			sum += r.aim(k, level) * r.steps[k].hours
-		}
-		return sum
-	}
 	low, high := float32(0), r.deepestAim(c, math.MaxFloat32)
-	if asked := used(high); asked <= energy {
+	if asked := r.energy(c, high); asked <= energy {
 		return high * energy / most(asked, 1e-3)
 	}
 	for range 16 {
-		if level := (low + high) / 2; used(level) > energy {
+		if level := (low + high) / 2; r.energy(c, level) > energy {
 			high = level
 		} else {
 			low = level
