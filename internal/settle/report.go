@@ -142,9 +142,9 @@ func Merge(reports ...schema.Reduction) schema.Reduction {
 			sum.End = r.End
 		}
 		sum.Homes, sum.MissingShards = sum.Homes+r.Homes, sum.MissingShards+r.MissingShards
-		sum.MeanKW = sum.MeanKW + r.MeanKW
-		sum.CutKWh = sum.CutKWh + r.CutKWh
-		sum.ReboundKWh = sum.ReboundKWh + r.ReboundKWh
+		sum.MeanKW += r.MeanKW
+		sum.CutKWh += r.CutKWh
+		sum.ReboundKWh += r.ReboundKWh
 		sum.Parts = append(sum.Parts, r.Parts...)
 		for i, p := range r.Points {
 			if i == len(sum.Points) {
