@@ -86,10 +86,10 @@ func (t *trial) coolingError() (bias, spread float64) {
 			}
 			predicted := float64(model.NormalEnergy(t.start, t.start+coolingMinutes)) / float64(model.Capacity(t.start))
 			cooled := (before.Indoor - after.Indoor).C()
-			homes = homes + 1
-			cooling = cooling + cooled
+			homes++
+			cooling += cooled
 			bias = bias + predicted - cooled
-			spread = spread + (predicted-cooled)*(predicted-cooled)
+			spread += (predicted-cooled)*(predicted-cooled)
 		}
 	}
 	return bias / cooling, math.Sqrt(spread*homes) / cooling
