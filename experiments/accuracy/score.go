@@ -89,7 +89,7 @@ func (t *trial) coolingError() (bias, spread float64) {
 			homes++
 			cooling += cooled
 			bias = bias + predicted - cooled
-			spread += (predicted-cooled)*(predicted-cooled)
+			spread += (predicted - cooled) * (predicted - cooled)
 		}
 	}
 	return bias / cooling, math.Sqrt(spread*homes) / cooling
