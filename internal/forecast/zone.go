@@ -17,7 +17,7 @@ const (
 	// fewestHomes is the size below which a survey says nothing of a zone.
 	fewestHomes = 10
 	// earlySurveys is how many it takes for lessons to have shown the walls.
-	earlySurveys = 4
+	earlySurveys = 3
 )
 
 // zone is the part of a section that shares a weather forecast.
