@@ -165,7 +165,7 @@ func (r *round) heaterCapacity(h *heater, c *cut) (own capacity, whole bool) {
 		rebound: most(0, h.rated-h.normal[c.last]),
 		owed:    droop * h.capacity,
 		allowed: h.allowed * h.capacity,
-		dips:    h.capacity * h.dip(h.normal[c.last], hours(fineStep)),
+		dips:    dippingShare * h.capacity * h.dip(h.normal[c.last], hours(fineStep)),
 		mass:    h.capacity,
 		leak:    h.capacity * h.leak,
 	}, coasted <= h.allowed

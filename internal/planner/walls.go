@@ -8,8 +8,8 @@ import (
 // lateInStep is how far through a step the exchange with the walls is reckoned. Past the middle, a long step cannot overshoot.
 const lateInStep = 0.6
 
-// dipMargin allows for the air being lighter than was learned, and for a step ending anywhere in the thermostat's swing.
-const dipMargin = 1.4
+// dippingShare is the share of homes that are at the bottom of a dip at any moment late in recovery.
+const dippingShare = 1.0 / 3
 
 // walls describes a house whose air warms and cools much faster than the rest of it. Turns
 // planned by its whole capacity would be too long: the air would reach the top of its swing
@@ -37,10 +37,10 @@ func (h *heater) felt(normal, hours float32) (need, mass float32) {
 	return normal + coupling*(h.wallDroop-h.droop), h.air + lateInStep*coupling*hours
 }
 
-// dip returns how much more than a house without walls it would cool in a step with no turn, at worst.
+// dip returns how much more than a house without walls it would cool in a step with no turn.
 func (h *heater) dip(normal, hours float32) float32 {
 	need, mass := h.felt(normal, hours)
-	return most(0, need/mass-normal/h.capacity) * hours * dipMargin
+	return most(0, need/mass-normal/h.capacity) * hours
 }
 
 // coastedWithWalls is coasted for a heavy house. The whole cools steadily, while the air's lead over the walls settles.
