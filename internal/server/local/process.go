@@ -8,6 +8,7 @@ import (
 	"os/exec"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"syscall"
 	"time"
 
@@ -32,6 +33,7 @@ type run struct {
 	process *os.Process
 	exited  chan struct{}
 	status  int // once it has exited
+	ending  atomic.Bool
 }
 
 // URL returns the address of the node's API.
@@ -100,6 +102,12 @@ func (p *Process) run() *run {
 // Running reports whether the process exists, paused or not.
 func (p *Process) Running() bool { return p.run().alive() }
 
+// Spared reports whether the process is running, and has not been told to end. A large one takes a while to go.
+func (p *Process) Spared() bool {
+	r := p.run()
+	return r.alive() && !r.ending.Load()
+}
+
 // PID returns the process's id, or zero if it is not running.
 func (p *Process) PID() int {
 	if r := p.run(); r.alive() {
@@ -133,6 +141,7 @@ func (p *Process) end(signal syscall.Signal) {
 	if r == nil {
 		return
 	}
+	r.ending.Store(true)
 	r.signal(signal)
 	r.signal(syscall.SIGCONT)
 	<-r.exited

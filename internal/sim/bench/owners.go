@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -101,14 +102,16 @@ func (b *bench) watchServer(ctx context.Context, server *local.Process) error {
 	defer own.Close()
 	defer others.Close()
 	for {
-		last, err := b.awaitDeath(ctx, server, others)
+		last, err := awaitKill(ctx, server, others)
 		if err != nil {
 			return err
 		}
-		if err := b.timed(ownerlessKill, func() error { return b.awaitOwners(ctx, others, last, server.Name) }); err != nil {
-			return err
+		if slices.ContainsFunc(last.Shards, func(s schema.Shard) bool { return s.Owner == server.Name }) {
+			if err := b.timed(ownerlessKill, func() error { return b.awaitOwners(ctx, others, last, server.Name) }); err != nil {
+				return err
+			}
 		}
-		for !server.Running() {
+		for !server.Spared() {
 			if !clock.Sleep(ctx, processPoll) {
 				return nil
 			}
@@ -119,20 +122,24 @@ func (b *bench) watchServer(ctx context.Context, server *local.Process) error {
 	}
 }
 
-// awaitDeath returns the cluster as it was shortly before a server's process ended.
-func (b *bench) awaitDeath(ctx context.Context, server *local.Process, others *client.Client) (last schema.Cluster, err error) {
-	for seen := (time.Time{}); server.Running(); {
-		if time.Since(seen) > time.Second {
-			if last, err = others.Cluster(ctx); err != nil {
-				return last, err
+// awaitKill returns as soon as a server is told to end, with the cluster as it was shortly before.
+func awaitKill(ctx context.Context, server *local.Process, others *client.Client) (schema.Cluster, error) {
+	// The views are fetched apart, so that a slow answer cannot delay noticing the kill.
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	var last atomic.Pointer[schema.Cluster]
+	last.Store(new(schema.Cluster))
+	go func() {
+		for again := true; again; again = clock.Sleep(ctx, time.Second) {
+			if cluster, err := others.Cluster(ctx); err == nil && server.Spared() {
+				last.Store(&cluster)
 			}
-			seen = time.Now()
 		}
-		if !clock.Sleep(ctx, processPoll) {
-			return last, ctx.Err()
-		}
+	}()
+	for server.Spared() && ctx.Err() == nil {
+		clock.Sleep(ctx, processPoll)
 	}
-	return last, nil
+	return *last.Load(), ctx.Err()
 }
 
 // awaitOwners returns when every shard that a server owned has answered.
