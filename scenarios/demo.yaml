@@ -1,7 +1,7 @@
 # What `rebound demo` runs: the textbook street, with the owner killed as the cut ends.
 name: demo
 seed: 5
-run: {start: d1 17:45, end: d1 21:15, clock_speedup_x: 120, servers: 3}
+run: {start: d1 17:45, end: d1 20:30, clock_speedup_x: 120, servers: 3}
 grid:
   feeders:
   - {name: elm, weather_zone: default, home_mix: heat_pumps, transformers: [{count: 15, kva: 50, homes_each: 20}]}

@@ -206,4 +206,5 @@ func (c *cluster) heal() {
 	}
 	c.changes = timed.Queue[func()]{}
 	c.advance(c.now)
+	c.changes = timed.Queue[func()]{} // time stands still from here, so a rebalancing move would never end
 }

@@ -166,3 +166,10 @@ func BenchmarkAFiftiethOfNorthmere(b *testing.B) {
 		simulate(b, s, ledger)
 	}
 }
+
+func TestARunMayEndInTheMiddleOfAnyFault(t *testing.T) {
+	for _, until := range []string{"d1 16:51", "d1 17:11", "d1 17:44", "d1 17:56", "d1 18:13", "d1 18:47"} {
+		_, result := simulate(t, load(t, "every-fault", scenario.Options{Scale: 0.1, Until: until}), ledger)
+		requirePromises(t, result)
+	}
+}
