@@ -62,11 +62,13 @@ type delivery struct{ truth, promised, reported, homes series }
 // judgeDelivery sets the true reduction against the promise and the report. Of a cut that the run's
 // end interrupts it judges the whole windows, and the report only as far as that was due.
 func (c *conclusion) judgeDelivery(e *event, result *EventResult) {
-	until, reportDue := e.end, e.end
-	if e.end > c.run.End {
+	until := min(e.end, c.run.End)
+	if until < e.end {
 		c.skip("delivered")
+	}
+	reportDue := min(e.end, c.run.End-protocol.Minute(maxReportAge/protocol.OneMinute))
+	if reportDue < e.end {
 		c.skip("reported")
-		until, reportDue = c.run.End, c.run.End-protocol.Minute(maxReportAge/protocol.OneMinute)
 	}
 	if until == e.end || until >= e.start+window {
 		c.judgePromise(e, c.deliveryUntil(e, until), result)
