@@ -1,6 +1,4 @@
 # Twice the surge of surge.yaml, with a server killed at the call and again in the middle of the surge. For `rebound sim bench`.
-# For `rebound sim bench`: the fleet of surge.yaml and every timed fault, in six real minutes. A healthy call; a call as a
-# server dies; 200,000 devices returning in 30 s to the event they missed; and a server that comes back with an empty disk.
 name: double-surge
 seed: 43
 run: {start: d1 16:45, end: d1 16:50, clock_speedup_x: 1, servers: 5}
