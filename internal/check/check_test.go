@@ -231,3 +231,15 @@ func TestHistoryGivesTheSameResult(t *testing.T) {
 		t.Error("a history with a part missing was accepted")
 	}
 }
+
+func TestOnlyTheReportsAllowedLagIsExcusedWhenARunStopsWithItsCut(t *testing.T) {
+	for wrongFrom, wantFailed := range map[int]bool{55: false, 50: true} {
+		run, tally := goodRun()
+		run.End = zero + 70
+		fill(run.Final[0].ReportedKW, wrongFrom, 60, 0)
+		result := Conclude(run, tally)
+		if slices.Contains(result.GuardsFailed, "reported") != wantFailed || !slices.Contains(result.NotRun, "guard reported") {
+			t.Errorf("report missing from minute %d of 60: failed %v, not run %v", wrongFrom, result.GuardsFailed, result.NotRun)
+		}
+	}
+}

@@ -51,6 +51,8 @@ func requireRole(b *backend.Backend, role schema.Role, next http.Handler) http.H
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		operator, err := b.Authenticate(r.Context(), strings.TrimPrefix(r.Header.Get("Authorization"), "Bearer "))
 		switch {
+		case schema.CodeOf(err) == schema.Unavailable:
+			http.Error(w, err.Error(), http.StatusServiceUnavailable)
 		case err != nil:
 			w.Header().Set("WWW-Authenticate", "Bearer")
 			http.Error(w, "send an operator's token in the header Authorization: Bearer TOKEN", http.StatusUnauthorized)
