@@ -97,3 +97,19 @@ func TestMetricsAndProfilesNeedARole(t *testing.T) {
 	u.check(u.admin.RemoveOperator(u.ctx, "prometheus"))
 	get("/metrics", viewer, http.StatusUnauthorized)
 }
+
+func TestAServerThatCannotCheckATokenDoesNotCallItBad(t *testing.T) {
+	t.Parallel()
+	u := start(t, local.Options{Servers: 3})
+	u.Servers()[1].Kill()
+	u.Servers()[2].Kill()
+	web := &http.Client{Transport: &http.Transport{TLSClientConfig: must(identity.TrustTLS([]byte(u.Profile.CAPEM), ""))(t)}}
+	request := must(http.NewRequestWithContext(u.ctx, http.MethodGet, u.Servers()[0].URL()+"/metrics", nil))(t)
+	request.Header.Set("Authorization", "Bearer one-that-the-others-may-have-issued")
+	response, err := web.Do(request)
+	u.check(err)
+	defer response.Body.Close()
+	if response.StatusCode != http.StatusServiceUnavailable {
+		t.Errorf("answered %s", response.Status)
+	}
+}
