@@ -13,6 +13,7 @@ import (
 	"northmere.example/rebound/internal/fleetcsv"
 	"northmere.example/rebound/internal/grid"
 	"northmere.example/rebound/internal/sim/world"
+	"northmere.example/rebound/protocol"
 	"northmere.example/rebound/schema"
 )
 
@@ -76,9 +77,7 @@ func latest(h grid.History, intervals int) grid.History {
 		length = max(length, len(d.Power))
 	}
 	drop := max(length-intervals, 0)
-	for range drop {
-		h.Start += h.Interval
-	}
+	h.Start += protocol.Minute(drop) * h.Interval
 	h.Load = h.Load[min(drop, len(h.Load)):]
 	for i := range h.Devices {
 		d := &h.Devices[i]

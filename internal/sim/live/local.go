@@ -38,8 +38,6 @@ type Local struct {
 	Started func(*local.Cluster)
 	// Watch, if set, runs beside the scenario. Its context ends with the run.
 	Watch func(context.Context, Stage)
-	// Finished, if set, is called after the run, while the cluster is still up.
-	Finished func(*local.Cluster, *check.Run, []*check.Tally) error
 }
 
 // Stage is a local run whose clock has been set going.
@@ -85,11 +83,7 @@ func RunLocal(ctx context.Context, w *world.World, options Local) (*check.Run, [
 	if err := lead.servers.keepOldDisks(w.Timeline); err != nil {
 		return nil, nil, err
 	}
-	run, tallies, err := lead.runWithOthers(ctx, options)
-	if err == nil && options.Finished != nil {
-		err = options.Finished(cluster, run, tallies)
-	}
-	return run, tallies, err
+	return lead.runWithOthers(ctx, options)
 }
 
 func startCluster(ctx context.Context, w *world.World, options Local) (*local.Cluster, error) {

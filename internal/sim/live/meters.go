@@ -2,6 +2,7 @@ package live
 
 import (
 	"context"
+	"slices"
 	"sync"
 	"time"
 
@@ -46,8 +47,8 @@ func (f *meterFeed) run(ctx context.Context, profile client.Config, server strin
 		readings := f.waiting
 		f.waiting = nil
 		f.mu.Unlock()
-		for ; len(readings) > 0; readings = readings[min(len(readings), maxFeed):] {
-			if _, err := api.FeedMeters(ctx, readings[:min(len(readings), maxFeed)]); err != nil {
+		for batch := range slices.Chunk(readings, maxFeed) {
+			if _, err := api.FeedMeters(ctx, batch); err != nil {
 				break
 			}
 		}
