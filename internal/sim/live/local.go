@@ -23,6 +23,8 @@ const (
 	startMargin = 300 * time.Millisecond
 	// Ready is the line with which a part that waits for its start time says that its devices are connected.
 	Ready = "ready"
+	// disposableMark is a file inside a run's cluster directory, so that it cannot outlive what it marks.
+	disposableMark = "deleted-by-the-next-run"
 )
 
 // Local says how to run a whole scenario on this machine.
@@ -96,21 +98,29 @@ func startCluster(ctx context.Context, w *world.World, options Local) (*local.Cl
 		return nil, err
 	}
 	cluster, err := local.Start(ctx, spec)
-	if err == nil {
-		fmt.Fprintf(options.Progress, "Started %d server and %d gateway processes; their logs are in %s\n", spec.Servers, spec.Gateways, spec.Dir)
+	// Only an empty directory can be founded in, so the mark comes second. A failed start is marked too.
+	marking := os.WriteFile(filepath.Join(spec.Dir, disposableMark), nil, 0o600)
+	if err != nil {
+		return nil, err
 	}
-	return cluster, err
+	if marking != nil {
+		cluster.Close()
+		return nil, marking
+	}
+	fmt.Fprintf(options.Progress, "Started %d server and %d gateway processes; their logs are in %s\n", spec.Servers, spec.Gateways, spec.Dir)
+	return cluster, nil
 }
 
-// clearCluster empties dir, provided that an earlier run made it. It could be someone's real cluster.
+// clearCluster removes dir, provided that an earlier run made it. It could be someone's real cluster.
 func clearCluster(dir string) error {
-	marker := dir + ".simulated"
-	if _, err := os.Stat(dir); err == nil {
-		if _, err := os.Stat(marker); err != nil {
-			return fmt.Errorf("%s was not made by a simulation; move it, or choose another --out", dir)
-		}
+	entries, _ := os.ReadDir(dir) // founding reports whatever else is wrong with it
+	if len(entries) == 0 {
+		return nil
 	}
-	return errors.Join(os.RemoveAll(dir), os.MkdirAll(dir, 0o700), os.WriteFile(marker, nil, 0o600))
+	if !slices.ContainsFunc(entries, func(e os.DirEntry) bool { return e.Name() == disposableMark }) {
+		return fmt.Errorf("%s is not marked as a simulation's; move or delete it, or choose another --out", dir)
+	}
+	return os.RemoveAll(dir)
 }
 
 // runWithOthers plays part 0, and every other part in a process of its own.
