@@ -107,10 +107,7 @@ func (command *Command) Code(c *wire.Codec) {
 
 func codeFormat(c *wire.Codec) {
 	format := Format
-	wire.Int(c, &format)
-	if format != Format {
-		c.Fail(fmt.Errorf("control data has format %d, and this release reads format %d", format, Format))
-	}
+	wire.Format(c, &format, Format)
 }
 
 // Code implements wire.Coder.

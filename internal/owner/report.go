@@ -88,9 +88,10 @@ func (o *Owner) answer(slot grid.Slot, c *contact, r *protocol.Report) {
 		return
 	}
 	o.takeVersions(slot, c, r)
-	o.takeNotes(slot, c, r)
+	unrecorded := o.state.Unrecorded(slot, r.Notes)
+	o.takeNotes(slot, c, r, unrecorded)
 	var reply protocol.Downlink
-	if len(r.Notes) > 0 && r.Notes[0].Number <= d.Recorded {
+	if len(unrecorded) < len(r.Notes) {
 		reply.Recorded = d.Recorded
 	}
 	if r.AskTime != 0 && !o.suspect {
@@ -136,14 +137,11 @@ func (o *Owner) considerFence(slot grid.Slot, c *contact, r *protocol.Report) {
 	}
 }
 
-func (o *Owner) takeNotes(slot grid.Slot, c *contact, r *protocol.Report) {
+func (o *Owner) takeNotes(slot grid.Slot, c *contact, r *protocol.Report, unrecorded []protocol.Note) {
 	if hour := int32(o.now.Minute() / 60); hour != c.noteHour {
 		c.noteHour, c.notes = hour, 0
 	}
-	for _, note := range r.Notes {
-		if note.Number <= o.state.Devices[slot].Recorded {
-			continue
-		}
+	for _, note := range unrecorded {
 		if c.notes >= notesAnHour {
 			return
 		}

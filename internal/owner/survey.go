@@ -136,7 +136,7 @@ func (o *Owner) alarms() []schema.Alarm {
 			t := o.state.Transformers[d.Transformer]
 			alarms = append(alarms, schema.Alarm{
 				ID: "device_forgot:" + d.ID, Code: "device_forgot", Severity: schema.Warning, Feeder: t.Feeder, Transformer: t.ID,
-				Message: fmt.Sprintf("Device %s has lost a plan that it acknowledged. Record a factory reset for it, or its notes will be taken for repeats.", d.ID),
+				Message: fmt.Sprintf("Device %s has lost a plan that it acknowledged. Record a factory reset for it, so that it is given a plan again.", d.ID),
 			})
 		}
 	}

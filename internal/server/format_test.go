@@ -19,6 +19,7 @@ import (
 	"northmere.example/rebound/internal/control"
 	"northmere.example/rebound/internal/server/local"
 	"northmere.example/rebound/internal/server/setup"
+	"northmere.example/rebound/internal/shard"
 	"northmere.example/rebound/protocol"
 	"northmere.example/rebound/schema"
 )
@@ -71,7 +72,9 @@ func TestDataDirectoriesOfEveryReleasedFormatOpen(t *testing.T) {
 	}
 }
 
-func fixturePath() string { return fmt.Sprintf("testdata/format%d.zip", control.Format) }
+func fixturePath() string {
+	return fmt.Sprintf("testdata/format%d.zip", max(control.Format, shard.Format))
+}
 
 // openFixture starts a fixture's server with new keys and ports. Its clock stands at the time of the answers.
 func openFixture(t *testing.T, path string) (*utility, answers) {

@@ -13,9 +13,6 @@ import (
 	"northmere.example/rebound/protocol"
 )
 
-// Format is the version of the layout and the rules of commands and snapshots.
-const Format = 1
-
 // Refusals that are no fault of the request. The next owner, or a fresh plan, may succeed.
 var (
 	ErrFenced = errors.New("the command was proposed in another term")
@@ -24,6 +21,8 @@ var (
 
 // Command is one entry in a shard's log.
 type Command struct {
+	// Format is the one that it is written in. Zero means the newest.
+	Format int
 	// Epoch is the term in which its owner took over. Number counts that owner's commands.
 	Epoch, Number uint64
 	// Sequence, if not zero, is the change's place among those that the control
@@ -71,20 +70,16 @@ func CodeChange(c *wire.Codec, v *Change) {
 
 // Code implements wire.Coder.
 func (command *Command) Code(c *wire.Codec) {
-	codeFormat(c)
+	if format := command.format(); c.Reading() {
+		wire.Format(c, &command.Format, Format)
+	} else {
+		wire.Format(c, &format, Format)
+	}
 	wire.Int(c, &command.Epoch)
 	wire.Int(c, &command.Number)
 	wire.Int(c, &command.Sequence)
 	wire.Int(c, &command.At)
 	CodeChange(c, &command.Change)
-}
-
-func codeFormat(c *wire.Codec) {
-	format := Format
-	wire.Int(c, &format)
-	if format != Format {
-		c.Fail(fmt.Errorf("shard data has format %d, and this release reads format %d", format, Format))
-	}
 }
 
 // ErrOvertaken means that a later change from the control group has been applied.
@@ -133,6 +128,7 @@ func (s *State) Apply(command *Command, term, index uint64) *Result {
 	}
 	if a.result.Err == nil {
 		s.Clock, s.Sequence = command.At, cmp.Or(command.Sequence, s.Sequence)
+		a.upgrade(command.format())
 	}
 	return a.result
 }

@@ -237,7 +237,7 @@ func (r *Revoke) apply(a *applier) error {
 	d := &a.Devices[slot]
 	d.Serial = r.Serial
 	if r.Reset {
-		d.Recorded, d.OverriddenUntil = 0, 0
+		d.NoteMarks, d.OverriddenUntil = NoteMarks{}, 0
 		a.Account(slot).Held = 0
 	}
 	a.result.Devices = append(a.result.Devices, slot)

@@ -25,7 +25,10 @@ type MoveIn struct {
 
 // handover is all that a shard knows of a home's devices: above all their
 // version counters, and every plan they may hold.
-type handover struct{ travellers []traveller }
+type handover struct {
+	format     int
+	travellers []traveller
+}
 
 type traveller struct {
 	device  Device
@@ -38,7 +41,7 @@ func (m *MoveOut) apply(a *applier) error {
 		return schema.Errorf(schema.NotFound, "home %q is not in this shard", m.Home)
 	}
 	if home.Standing != Gone {
-		var h handover
+		h := handover{format: a.Format}
 		for _, slot := range a.everyDeviceOf(home) {
 			h.travellers = append(h.travellers, a.pack(slot))
 		}
@@ -82,6 +85,7 @@ func (m *MoveIn) apply(a *applier) error {
 	if home := a.FindHome(m.Home.ID); home != nil && home.Standing == Enrolled {
 		return nil
 	}
+	a.upgrade(h.format) // the other shard has found that every server can apply it
 	a.putHome(m.Home)
 	home := a.FindHome(m.Home.ID)
 	for _, t := range h.travellers {
@@ -89,10 +93,12 @@ func (m *MoveIn) apply(a *applier) error {
 		// Its positions were those of the other shard, and one that is Gone gets no account to put them right.
 		t.device.home, t.device.Transformer, t.device.Account = a.homes[home.ID], home.Behind(), 0
 		a.Devices[slot], home.Devices[placeOf(t.device.Kind)] = t.device, slot
-		if t.device.Standing == Gone {
-			continue
+		if t.device.Standing != Gone {
+			a.open(slot, home.Behind(), t.account)
 		}
-		a.open(slot, home.Behind(), t.account)
+		if h.format < formatNoteMarks && a.Format >= formatNoteMarks {
+			a.assumeNoteMarksOf(slot)
+		}
 		for _, plan := range t.account.Plans {
 			a.adopt(slot, plan, plan.Version <= t.account.Held)
 		}
@@ -112,7 +118,7 @@ func (a *applier) adopt(slot grid.Slot, plan *protocol.Plan, armed bool) {
 }
 
 func (h *handover) Code(c *wire.Codec) {
-	codeFormat(c)
+	wire.Format(c, &h.format, Format)
 	wire.Slice(c, &h.travellers, func(c *wire.Codec, t *traveller) {
 		t.device.Code(c)
 		t.account.Code(c)

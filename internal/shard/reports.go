@@ -31,9 +31,7 @@ func (r *Reports) apply(a *applier) error {
 			continue
 		}
 		a.acknowledge(account, s)
-		for _, note := range s.Notes {
-			a.note(s.Slot, note)
-		}
+		a.takeNotes(s.Slot, s.Notes)
 		a.result.Devices = append(a.result.Devices, s.Slot)
 	}
 	return nil
@@ -95,28 +93,6 @@ func (a *applier) acknowledgeDeparted(home *Home, s *Statement) {
 			}
 		}
 	}
-}
-
-// note records a note unless it is a repeat. A device sends its oldest unrecorded
-// notes first, so a gap can only be notes that a restore from backup lost.
-func (a *applier) note(slot grid.Slot, note protocol.Note) {
-	d := &a.Devices[slot]
-	if note.Number <= d.Recorded {
-		return
-	}
-	d.Recorded = note.Number
-	events, _ := d.eventsOf(note.Plan)
-	a.mention(events, nil)
-	if note.Kind == protocol.NoteOverride {
-		a.override(slot, events, min(note.Until, a.now+ledger.Reach))
-	}
-	a.record(d, record.Entry{Kind: record.Noted, Events: events, Note: note})
-}
-
-func (a *applier) override(slot grid.Slot, events []protocol.EventID, until protocol.Minute) {
-	d := &a.Devices[slot]
-	d.OverriddenUntil = max(d.OverriddenUntil, until)
-	a.mention(events, func(e *Event) { e.Overrode.add(slot) })
 }
 
 // Code implements wire.Coder.

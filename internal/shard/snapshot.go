@@ -6,7 +6,7 @@ import (
 
 // Code implements wire.Coder. It is the shard's snapshot.
 func (s *State) Code(c *wire.Codec) {
-	codeFormat(c)
+	wire.Format(c, &s.Format, Format)
 	wire.Int(c, &s.Generation)
 	wire.Bool(c, &s.Frozen)
 	wire.Int(c, &s.Clock)
@@ -85,4 +85,9 @@ func (p *Papers) Code(c *wire.Codec) {
 		wire.Int(c, &s.From)
 		wire.Slice(c, &s.Events, wire.Int)
 	})
+	if c.Since(formatNoteMarks) {
+		wire.Int(c, &p.Latest)
+		wire.Int(c, &p.Highest)
+		wire.Int(c, &p.Former)
+	}
 }

@@ -21,6 +21,8 @@ import (
 // State is one shard. Transformers, sections, homes and devices are known by
 // their positions here, which never change and are never reused.
 type State struct {
+	// Format is that of its snapshots, and says which rules are in force. It never falls.
+	Format int
 	// Generation is that of new plan versions. A restore from backup raises it.
 	Generation uint32
 	// Frozen stops all booking. Plans already released are still served.
@@ -115,8 +117,7 @@ type Device struct {
 type Papers struct {
 	// Serial goes into its password. Raising it revokes the old one.
 	Serial uint32
-	// Recorded is the number of its last note in the record.
-	Recorded uint32
+	NoteMarks
 	// OverriddenUntil is when its latest override ends.
 	OverriddenUntil protocol.Minute
 	// After a restore, the device may hold a plan above version Known that this
@@ -158,7 +159,7 @@ func (p *Papers) serve(plan *protocol.Plan) {
 
 // New returns an empty shard.
 func New() *State {
-	s := new(State)
+	s := &State{Format: FirstFormat}
 	s.index()
 	return s
 }

@@ -7,12 +7,13 @@
 //		wire.Int(c, &s.Until)
 //	}
 //
-// The layout has no field tags. Stored layouts change only with a new format version.
+// The layout has no field tags. A field can be added only with a new format: see [Format].
 package wire
 
 import (
 	"encoding/binary"
 	"errors"
+	"fmt"
 	"math"
 
 	"northmere.example/rebound/protocol"
@@ -28,6 +29,7 @@ type Coder interface{ Code(*Codec) }
 type Codec struct {
 	buf     []byte // written so far, or still to read
 	reading bool
+	format  int // as Format last coded it, or zero
 	err     error
 }
 
@@ -58,6 +60,17 @@ func (c *Codec) Fail(err error) {
 	}
 	c.buf = nil
 }
+
+// Format codes the number of the layout that the rest of the value has, and refuses one above newest.
+func Format(c *Codec, v *int, newest int) {
+	Int(c, v)
+	if c.format = *v; *v < 1 || *v > newest {
+		c.Fail(fmt.Errorf("the data has format %d, and this release reads up to %d; upgrade this server", *v, newest))
+	}
+}
+
+// Since reports whether the value has the fields that came with a format.
+func (c *Codec) Since(format int) bool { return c.format >= format }
 
 // Int codes an integer of any type.
 func Int[T ~int | ~int8 | ~int16 | ~int32 | ~int64 | ~uint8 | ~uint16 | ~uint32 | ~uint64](c *Codec, v *T) {

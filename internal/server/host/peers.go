@@ -33,6 +33,8 @@ type Description struct {
 type peers struct {
 	mu    sync.Mutex
 	known map[replica.ServerID]Description
+	// shardFormat is the newest that every member has said, all at one time, that it can apply.
+	shardFormat int
 }
 
 func (h *Host) describe() *Description {
@@ -47,6 +49,13 @@ func (h *Host) Description(of replica.ServerID) Description {
 	h.peers.mu.Lock()
 	defer h.peers.mu.Unlock()
 	return h.peers.known[of]
+}
+
+// shardFormat returns the newest format of shard commands that every server is known to apply, or zero.
+func (h *Host) shardFormat() int {
+	h.peers.mu.Lock()
+	defer h.peers.mu.Unlock()
+	return h.peers.shardFormat
 }
 
 // watchPeers keeps gateways told of every server's relay, so that they find servers that joined after them.
@@ -74,13 +83,14 @@ func (h *Host) DescribeAll(ctx context.Context) (relays []string, complete bool)
 	defer cancel()
 	members := h.Node.Status().Members
 	descriptions := make([]Description, len(members))
+	shardFormats := make([]int, len(members)) // zero for one that does not answer, which may be going back to an older release
 	var asking sync.WaitGroup
 	for i, m := range members {
 		descriptions[i] = h.Description(m.ID)
 		if m.Reachable {
 			asking.Go(func() {
 				if a, err := h.call(ctx, m.ID, &call{}); err == nil {
-					descriptions[i] = *a.Description
+					descriptions[i], shardFormats[i] = *a.Description, a.Description.Formats[1]
 				}
 			})
 		}
@@ -95,6 +105,9 @@ func (h *Host) DescribeAll(ctx context.Context) (relays []string, complete bool)
 	h.peers.mu.Lock()
 	defer h.peers.mu.Unlock()
 	h.peers.known = known
+	if len(members) > 0 {
+		h.peers.shardFormat = max(h.peers.shardFormat, min(shard.Format, slices.Min(shardFormats)))
+	}
 	return relays, len(members) > 0 && len(relays) == len(members)
 }
 

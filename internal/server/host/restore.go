@@ -36,7 +36,7 @@ func (r Restore) rebase(base clock.Clock) func(replica.GroupID, []byte) ([]byte,
 			if err := wire.Decode(snapshot, state); err != nil {
 				return nil, fmt.Errorf("reading shard %d of the backup: %w", group, err)
 			}
-			result := state.Apply(&shard.Command{At: now, Change: &shard.Restore{Generation: generation}}, 0, 0)
+			result := state.Apply(&shard.Command{Format: state.Format, At: now, Change: &shard.Restore{Generation: generation}}, 0, 0)
 			return wire.Append(nil, state), result.Err
 		}
 		state := new(control.State)

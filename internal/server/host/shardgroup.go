@@ -215,6 +215,7 @@ func (g *shardGroup) valid(grant relay.Grant) bool {
 func (g *shardGroup) flush() {
 	effects := g.owner.Take()
 	for _, command := range effects.Proposals {
+		command.Format = max(g.state.Format, g.host.shardFormat())
 		g.host.Node.Submit(replica.GroupID(g.id), g.term, wire.Append(nil, command), func(refusal any, err error) {
 			if refusal != nil || err != nil && !errors.Is(err, replica.ErrUnknownOutcome) {
 				g.dropped(command)

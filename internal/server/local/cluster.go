@@ -149,7 +149,7 @@ func (c *Cluster) launch(dir string) (*Process, error) {
 	if err != nil {
 		return nil, err
 	}
-	p := &Process{Config: config, Dir: dir, cluster: c}
+	p := &Process{Config: config, Dir: dir, Binary: c.options.Binary, cluster: c}
 	c.mu.Lock()
 	c.nodes = append(c.nodes, p)
 	c.mu.Unlock()

@@ -22,6 +22,8 @@ const readyPoll = 25 * time.Millisecond
 type Process struct {
 	setup.Config
 	Dir string
+	// Binary is the program that Start runs. It may be changed while the node is down.
+	Binary string
 
 	cluster *Cluster
 	mu      sync.Mutex
@@ -57,7 +59,7 @@ func (p *Process) Start() error {
 		return err
 	}
 	defer log.Close()
-	line := append(slices.Clone(p.cluster.options.Prefix), p.cluster.options.Binary, string(p.Role), "--dir", p.Dir, "--stop-with-stdin")
+	line := append(slices.Clone(p.cluster.options.Prefix), p.Binary, string(p.Role), "--dir", p.Dir, "--stop-with-stdin")
 	command := exec.Command(line[0], line[1:]...)
 	command.Env = append(os.Environ(), p.cluster.options.Env...)
 	if p.Role == identity.Gateway {
