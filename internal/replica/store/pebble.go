@@ -1,6 +1,7 @@
 package store
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"log/slog"
@@ -14,7 +15,7 @@ import (
 // Pebble is the KV of a real server.
 type Pebble struct {
 	db    *pebble.DB
-	marks marks
+	chain chain
 }
 
 // OpenPebble opens or creates the database in dir. Damage to data at rest shows
@@ -38,15 +39,28 @@ func OpenPebble(fs vfs.FS, dir string, log *slog.Logger, damaged func(error)) (*
 		return nil, classify(err)
 	}
 	p := &Pebble{db: db}
-	if err = p.marks.verify(p); err == nil {
+	if err = p.verify(); err == nil {
 		// A new database's first write-ahead log predates the format. Flushing starts another.
 		err = db.Flush()
-		p.marks.markNextBatch() // so that even a short run's writes hold one
 	}
 	if err != nil {
 		return nil, errors.Join(err, db.Close())
 	}
 	return p, nil
+}
+
+// verify refuses a history with a hole in it.
+func (p *Pebble) verify() error {
+	view := p.View()
+	defer view.Close()
+	span, err := verifyMarks(view)
+	if err = cmp.Or(err, p.chain.verify(view)); err != nil {
+		return err
+	}
+	// The span is written again because opening has put it in a table, which the new manifest can lose.
+	batch := p.NewBatch()
+	put(batch, []byte{tagMarkSpan}, &span)
+	return batch.Commit(true)
 }
 
 func classify(err error) error {
@@ -81,10 +95,14 @@ func (b *pebbleBatch) DeleteRange(from, until []byte) {
 
 func (b *pebbleBatch) Commit(sync bool) error {
 	defer b.batch.Close()
-	if err := errors.Join(b.err, b.owner.marks.stamp(b.owner.db, b.batch)); err != nil {
+	if b.err != nil {
+		return b.err
+	}
+	if err := b.owner.chain.commit(b.batch); err != nil || !sync {
 		return err
 	}
-	return b.batch.Commit(&pebble.WriteOptions{Sync: sync})
+	// The sync is a write of its own, so that other batches need not wait for it.
+	return b.owner.db.LogData(nil, pebble.Sync)
 }
 
 type pebbleView struct{ snapshot *pebble.Snapshot }

@@ -8,7 +8,8 @@
 //	"l" group index              log entry
 //	"c" group                    Checkpoint
 //	"r" group generation key     row written by the state machine
-//	"m" number, "n"              marks, by which Pebble is checked for holes
+//	"k", "k" number              the chain, by which Pebble is checked for holes
+//	"m" number, "n"              marks, which the first release used for that
 //
 // All writes go through one write-ahead log, so a crash keeps a prefix of them.
 // Two things rest on that: rows need no sync, because the checkpoint that stops
@@ -25,7 +26,7 @@ import (
 	"northmere.example/rebound/internal/wire"
 )
 
-// FormatVersion names the layout of everything stored, including commands and snapshots.
+// FormatVersion names the layout of these keys and values. Commands and snapshots name their own.
 const FormatVersion = 1
 
 var (
@@ -115,6 +116,9 @@ const (
 	tagLog        = 'l'
 	tagCheckpoint = 'c'
 	tagRow        = 'r'
+	tagChain      = 'k'
+	tagMark       = 'm'
+	tagMarkSpan   = 'n'
 )
 
 func groupKey(tag byte, group GroupID) []byte {

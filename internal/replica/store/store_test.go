@@ -9,6 +9,7 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
 	pb "go.etcd.io/raft/v3/raftpb"
 )
@@ -89,13 +90,14 @@ func TestAnotherFormatIsRefused(t *testing.T) {
 
 // Damage anywhere in the manifest must never leave later writes standing on earlier ones that are gone.
 func TestAHoleInHistoryIsDamage(t *testing.T) {
+	const written = "abcdef"
 	sound := vfs.NewCrashableMem()
-	db, err := OpenPebble(sound, "data", slog.New(slog.DiscardHandler), func(error) {})
+	db, err := OpenPebble(keepingTables{sound}, "data", slog.New(slog.DiscardHandler), func(error) {})
 	must(t, err)
-	for _, key := range []string{"a", "b", "c"} {
+	for _, key := range strings.Split(written, "") {
 		must(t, db.db.Flush())
 		rows := New(db).Table(0, 0).NewRows()
-		rows.Put([]byte(key), make([]byte, markEvery))
+		rows.Put([]byte(key), []byte("small"))
 		must(t, rows.Flush())
 	}
 	must(t, db.Close())
@@ -112,7 +114,7 @@ func TestAHoleInHistoryIsDamage(t *testing.T) {
 			}
 			continue
 		}
-		if got := strings.Join(keys(t, New(db).Table(0, 0), "", ""), ""); got != "abc"[:len(got)] {
+		if got := strings.Join(keys(t, New(db).Table(0, 0), "", ""), ""); got != written[:len(got)] {
 			t.Errorf("damage at byte %d left rows %q", at, got)
 		}
 		must(t, db.Close())
@@ -201,6 +203,57 @@ func TestAHoleJustBeforeARestartIsDamage(t *testing.T) {
 				t.Errorf("damage at byte %d left rows %q", at, got)
 			}
 			must(t, db.Close())
+		}
+	}
+}
+
+// A table can be as small as one batch, written between a flush and a restart.
+func TestLosingAnyBatchButTheLastIsDamage(t *testing.T) {
+	const batches = 4
+	for lost := range batches + 1 {
+		db, err := pebble.Open("data", &pebble.Options{FS: vfs.NewMem(), Logger: pebbleLogger{slog.New(slog.DiscardHandler)}})
+		must(t, err)
+		elsewhere, err := pebble.Open("data", &pebble.Options{FS: vfs.NewMem(), Logger: pebbleLogger{slog.New(slog.DiscardHandler)}})
+		must(t, err)
+		var written chain
+		for i := range batches {
+			target := db
+			if i == lost {
+				target = elsewhere
+			}
+			must(t, written.commit(target.NewBatch()))
+		}
+		err = (&Pebble{db: db}).verify()
+		if want := lost < batches-1; errors.Is(err, ErrDamaged) != want {
+			t.Errorf("losing batch %d of %d gave %v", lost, batches, err)
+		}
+		must(t, errors.Join(db.Close(), elsewhere.Close()))
+	}
+}
+
+func TestAMissingMarkOfTheFirstReleaseIsDamage(t *testing.T) {
+	s := open(t)
+	batch := s.kv.NewBatch()
+	batch.Put(markKey(1), nil)
+	put(batch, []byte{tagMarkSpan}, &markSpan{first: 0, next: 2})
+	must(t, batch.Commit(true))
+	if err := s.kv.(*Pebble).verify(); !errors.Is(err, ErrDamaged) {
+		t.Errorf("got %v", err)
+	}
+}
+
+func TestASyncedBatchSurvivesPowerLoss(t *testing.T) {
+	fs := vfs.NewCrashableMem()
+	db, err := OpenPebble(fs, "data", slog.New(slog.DiscardHandler), func(error) {})
+	must(t, err)
+	defer db.Close()
+	for index := uint64(1); index < 20; index++ {
+		must(t, New(db).Write([]Change{{Entries: entries(1, index, index)}}, true))
+		after, err := OpenPebble(fs.CrashClone(vfs.CrashCloneCfg{}), "data", slog.New(slog.DiscardHandler), func(error) {})
+		must(t, err)
+		saved, err := New(after).Load(0)
+		if must(t, errors.Join(err, after.Close())); saved.Last().Index != index {
+			t.Fatalf("entry %d was synced, and the log ends at %v", index, saved.Last())
 		}
 	}
 }
