@@ -2,7 +2,9 @@ package main
 
 import (
 	"bytes"
+	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"math/rand/v2"
 	"net"
@@ -11,6 +13,7 @@ import (
 	"path/filepath"
 	"strings"
 	"syscall"
+	"time"
 
 	"northmere.example/rebound/acceptance/audit"
 	"northmere.example/rebound/client"
@@ -19,7 +22,9 @@ import (
 const (
 	serverCount    = 5
 	portsPerServer = 4
-	mqttPort       = 3 // from a server's first
+	peerPort       = 0 // from a server's first
+	mqttPort       = 3
+	loopback       = "127.0.0.1"
 )
 
 // cluster is five server processes on loopback.
@@ -33,7 +38,8 @@ type server struct {
 	*cluster
 	index     int
 	name, dir string
-	address   string
+	port      int    // the first of its own
+	program   string // the cluster's binary, or an earlier one
 	process   *exec.Cmd
 	exited    chan struct{}
 	paused    bool
@@ -46,28 +52,66 @@ func found(ctx context.Context, r *run) (*cluster, error) {
 	if err := execute(ctx, "go", "build", "-o", c.binary, "northmere.example/rebound/cmd/rebound"); err != nil {
 		return nil, err
 	}
-	dir := filepath.Join(r.out, "cluster")
-	args := []string{"init", "--dir", dir, "--simulate-from", "2027-01-18T17:00:00Z", "--speed", fmt.Sprint(r.speed)}
 	var gateways []string
 	first := freePorts(serverCount * portsPerServer)
 	for i := range serverCount {
-		name, port := string(rune('a'+i)), first+i*portsPerServer
-		address := fmt.Sprintf("127.0.0.1:%d", port)
-		c.servers = append(c.servers, &server{cluster: c, index: i, name: name, dir: filepath.Join(dir, name), address: address})
-		args = append(args, "--server", name+"="+address)
-		gateways = append(gateways, fmt.Sprintf("127.0.0.1:%d", port+mqttPort))
-	}
-	if err := execute(ctx, c.binary, args...); err != nil {
-		return nil, err
-	}
-	r.profile, r.gateways = filepath.Join(dir, "admin.json"), strings.Join(gateways, ",")
-	for _, s := range c.servers {
-		if err := s.start(); err != nil {
-			c.stop()
+		s := &server{cluster: c, index: i, name: string(rune('a' + i)), port: first + i*portsPerServer}
+		if err := s.layWires(ctx); err != nil {
 			return nil, err
 		}
+		c.servers = append(c.servers, s)
+		gateways = append(gateways, s.listening(mqttPort))
+	}
+	r.gateways = strings.Join(gateways, ",")
+	err := c.create(ctx, cmp.Or(r.earlier, c.binary), filepath.Join(r.out, "cluster"),
+		"init", "--simulate-from", "2027-01-18T17:00:00Z", "--speed", fmt.Sprint(r.speed))
+	if err != nil {
+		c.stop()
+		return nil, err
 	}
 	return c, nil
+}
+
+// create runs a command that writes the servers' directories, and starts them.
+func (c *cluster) create(ctx context.Context, program, dir string, command ...string) error {
+	command = append(command, "--dir", dir, "--listen", c.host())
+	for _, s := range c.servers {
+		command = append(command, "--server", s.name+"="+s.address(peerPort))
+	}
+	if err := execute(ctx, program, command...); err != nil {
+		return err
+	}
+	c.run.profile = filepath.Join(dir, "admin.json")
+	for _, s := range c.servers {
+		s.program, s.dir = program, filepath.Join(dir, s.name)
+		if err := s.start(); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// host is where the servers listen.
+func (c *cluster) host() string {
+	if c.run.delay > 0 {
+		return behindWires
+	}
+	return loopback
+}
+
+func (s *server) address(port int) string   { return fmt.Sprintf("%s:%d", loopback, s.port+port) }
+func (s *server) listening(port int) string { return fmt.Sprintf("%s:%d", s.host(), s.port+port) }
+
+// layWires delays all but the devices' port. Their links have faults of their own.
+func (s *server) layWires(ctx context.Context) error {
+	if s.run.delay == 0 {
+		return nil
+	}
+	var errs []error
+	for port := range mqttPort {
+		errs = append(errs, wire{s.address(port), s.listening(port), s.run.delay}.lay(ctx))
+	}
+	return errors.Join(errs...)
 }
 
 func execute(ctx context.Context, program string, args ...string) error {
@@ -77,13 +121,13 @@ func execute(ctx context.Context, program string, args ...string) error {
 	return nil
 }
 
-// freePorts returns the first of some ports in a row. They lie below those that the kernel
-// hands out, so that no connection takes one while its server is down.
+// freePorts returns the first of some ports in a row. They lie below those that the kernel,
+// the simulator and the product's defaults use, so that nothing takes one while its server is down.
 func freePorts(count int) int {
 	for {
-		first, free := 10000+count*rand.IntN(20000/count), 0
+		first, free := 3000+count*rand.IntN(4000/count), 0
 		for port := first; port < first+count; port++ {
-			if listener, err := net.Listen("tcp", fmt.Sprintf("127.0.0.1:%d", port)); err == nil {
+			if listener, err := net.Listen("tcp", fmt.Sprintf("%s:%d", loopback, port)); err == nil {
 				listener.Close()
 				free++
 			}
@@ -112,13 +156,16 @@ func (s *server) store() string       { return filepath.Join(s.dir, "store") }
 func (s *server) oldStore() string    { return s.dir + "-old-store" }
 func (s *server) api() *client.Client { return s.run.each[s.index] }
 
+// next returns the server that many places on, going round.
+func (s *server) next(places int) *server { return s.servers[(s.index+places)%serverCount] }
+
 func (s *server) start() error {
 	log, err := os.OpenFile(s.logPath(), os.O_CREATE|os.O_APPEND|os.O_WRONLY, 0o600)
 	if err != nil {
 		return err
 	}
 	defer log.Close()
-	process := exec.Command(s.binary, "server", "--dir", s.dir, "--stop-with-stdin")
+	process := exec.Command(s.program, "server", "--dir", s.dir, "--stop-with-stdin")
 	process.Stdout, process.Stderr = log, log
 	if _, err := process.StdinPipe(); err != nil {
 		return err
@@ -141,6 +188,15 @@ func (s *server) running() bool {
 		return false
 	default:
 		return true
+	}
+}
+
+func (s *server) awaitExit(reason string) error {
+	select {
+	case <-s.exited:
+		return nil
+	case <-time.After(recoveryLimit):
+		return fmt.Errorf("%s, and it did not exit", reason)
 	}
 }
 

@@ -34,23 +34,38 @@ type fault func(b blow) (undo func() error, err error)
 
 const powerCycle = "power-cycle"
 
-// alone reports whether a fault is dealt with no other, because it involves all the servers.
-func alone(kind string) bool { return kind == powerCycle || kind == "forced-gate" || kind == "remove" }
+// alone reports whether a fault is dealt with no other, because it involves all the servers or picks its own.
+func alone(kind string) bool {
+	return slices.Contains([]string{powerCycle, "forced-gate", "remove", "rotate-certificates", "split", "bridge"}, kind)
+}
 
-// disables reports whether a fault takes a server out of service.
-func disables(kind string) bool {
-	return slices.Contains([]string{"kill", "terminate", "pause", "isolate", "mute", "deafen"}, kind)
+// disabled counts the servers that some faults take out of service.
+func disabled(hand []string) (count int) {
+	for _, kind := range hand {
+		switch kind {
+		case "kill", "terminate", "pause", "vanish", "isolate", "mute", "deafen", "full-disk", "empty-disk", "old-disk":
+			count++
+		case "split", "forced-gate":
+			count += 2
+		}
+	}
+	return count
 }
 
 var faults = map[string]fault{
-	"kill":      func(b blow) (func() error, error) { b.end(syscall.SIGKILL); return b.start, nil },
-	"terminate": func(b blow) (func() error, error) { b.end(syscall.SIGTERM); return b.start, nil },
-	"pause":     blow.pause,
-	"isolate":   func(b blow) (func() error, error) { return b.partition(true, true) },
-	"mute":      func(b blow) (func() error, error) { return b.partition(true, false) },
-	"deafen":    func(b blow) (func() error, error) { return b.partition(false, true) },
-	"clock":     blow.stepClock,
-	"slow-disk": blow.slowDisk,
+	"kill":                func(b blow) (func() error, error) { b.end(syscall.SIGKILL); return b.start, nil },
+	"terminate":           func(b blow) (func() error, error) { b.end(syscall.SIGTERM); return b.start, nil },
+	"pause":               blow.pause,
+	"isolate":             func(b blow) (func() error, error) { return b.partition(true, true) },
+	"mute":                func(b blow) (func() error, error) { return b.partition(true, false) },
+	"deafen":              func(b blow) (func() error, error) { return b.partition(false, true) },
+	"split":               blow.split,
+	"bridge":              blow.bridge,
+	"vanish":              blow.vanish,
+	"full-disk":           blow.fillDisk,
+	"rotate-certificates": blow.rotateCertificates,
+	"clock":               blow.stepClock,
+	"slow-disk":           blow.slowDisk,
 	"empty-disk": func(b blow) (func() error, error) {
 		b.end(syscall.SIGKILL)
 		return b.startEmpty, nil
@@ -89,16 +104,26 @@ func (c *cluster) torment(ctx context.Context, until, cutEnd time.Time) {
 		} else {
 			deck = deck[len(hand):]
 		}
-		if err := c.round(ctx, random, hand, hold); err != nil {
+		err := c.round(ctx, random, hand, hold)
+		if err == nil {
+			err = c.upgrade(ctx, 1-float64(time.Until(until))/float64(c.run.length))
+		}
+		if err != nil {
 			c.run.incident(audit.Progress, "after %v: %v", hand, err)
 			return
 		}
+	}
+	if err := c.finishUpgrade(ctx); err != nil {
+		c.run.incident(audit.Progress, "%v", err)
 	}
 }
 
 // round applies faults, requires the other servers to go on working, and waits for the cluster to mend.
 func (c *cluster) round(ctx context.Context, random *rand.Rand, hand []string, hold time.Duration) error {
 	order := random.Perm(len(c.servers))
+	if random.IntN(2) == 0 {
+		c.putLeaderFirst(ctx, order)
+	}
 	// What the faults draw depends on timing, so they get a stream of their own.
 	random = rand.New(rand.NewPCG(random.Uint64(), 0))
 	for _, i := range order[:len(hand)] {
@@ -119,11 +144,11 @@ func (c *cluster) round(ctx context.Context, random *rand.Rand, hand []string, h
 	sleep(ctx, hold)
 	if hand[0] != powerCycle {
 		// A fault that is dealt alone leaves its victim's neighbour running.
-		sound := (order[0] + 1) % serverCount
+		sound := c.servers[order[0]].next(1)
 		if !alone(hand[0]) {
-			sound = order[len(hand)]
+			sound = c.servers[order[len(hand)]]
 		}
-		c.requireService(ctx, c.servers[sound], hand)
+		c.requireService(ctx, sound, hand)
 	}
 	for _, undo := range slices.Backward(undos) {
 		if err := undo(); err != nil {
@@ -140,6 +165,16 @@ func (c *cluster) round(ctx context.Context, random *rand.Rand, hand []string, h
 	return err
 }
 
+// putLeaderFirst aims the first fault at the server that leads the control group.
+func (c *cluster) putLeaderFirst(ctx context.Context, order []int) {
+	view, _ := c.run.admin.Cluster(ctx) // with no answer, the order stays random
+	for i, index := range order {
+		if slices.ContainsFunc(view.Members, func(m schema.Member) bool { return m.Control && m.Name == c.servers[index].name }) {
+			order[0], order[i] = order[i], order[0]
+		}
+	}
+}
+
 // requireService writes through a sound server, and reads a report that needs several shards.
 // That server must also admit it if another is of no use to the cluster.
 func (c *cluster) requireService(ctx context.Context, sound *server, hand []string) {
@@ -148,8 +183,11 @@ func (c *cluster) requireService(ctx context.Context, sound *server, hand []stri
 		if err := sound.api().OptOut(ctx, home, schema.OptOut{}); err != nil {
 			return err
 		}
-		if view, err := sound.api().Cluster(ctx); err != nil || view.Health.State == schema.Healthy && slices.ContainsFunc(hand, disables) {
+		if view, err := sound.api().Cluster(ctx); err != nil || view.Health.State == schema.Healthy && disabled(hand) > 0 {
 			return cmp.Or(err, errors.New("it calls the cluster healthy"))
+		}
+		if answer, err := sound.api().SafeToStop(ctx, sound.name); err != nil || answer.Safe && disabled(hand) > 1 {
+			return cmp.Or(err, errors.New("two servers are out, and it calls a third safe to stop"))
 		}
 		report, err := sound.api().Reduction(ctx, c.run.history.Steady, schema.ReductionQuery{})
 		if report.MissingShards > 0 {
@@ -172,31 +210,14 @@ func (b blow) pause() (func() error, error) {
 	}, nil
 }
 
-// partition stops what the server sends to the others, what they send to it, or both.
-func (b blow) partition(outward, inward bool) (func() error, error) {
-	block := func(blocked bool) error {
-		var errs []error
-		for _, other := range b.servers {
-			if other != b.server && outward {
-				errs = append(errs, b.block(b.ctx, other, blocked))
-			}
-			if other != b.server && inward {
-				errs = append(errs, other.block(b.ctx, b.server, blocked))
-			}
-		}
-		return errors.Join(errs...)
-	}
-	return func() error { return block(false) }, block(true)
-}
-
-// block starts or stops dropping what s sends to another server.
-func (s *server) block(ctx context.Context, to *server, blocked bool) error {
-	s.blocked = slices.DeleteFunc(s.blocked, func(name string) bool { return name == to.name })
-	if blocked {
-		s.blocked = append(s.blocked, to.name)
-	}
-	names := append([]string{}, s.blocked...)
-	return s.inject(ctx, schema.Fault{Block: &names})
+// vanish is a machine's loss of power as others see it: silence, with no connection closed until it is back.
+func (b blow) vanish() (func() error, error) {
+	_, err := b.pause()
+	return func() error {
+		b.end(syscall.SIGKILL)
+		b.paused = false
+		return b.start()
+	}, err
 }
 
 // inject sends a fault that is safe to repeat. A server that is down or paused is left alone.
@@ -218,6 +239,15 @@ func (b blow) stepClock() (func() error, error) {
 func (b blow) slowDisk() (func() error, error) {
 	delay := func(ms float64) error { return b.inject(b.ctx, schema.Fault{FsyncMs: &ms}) }
 	return func() error { return delay(0) }, delay(pick(b.random, []float64{200, 1000, 4000}))
+}
+
+// fillDisk requires the server to stop by itself. Starting it again makes room.
+func (b blow) fillDisk() (func() error, error) {
+	undo := func() error { b.end(syscall.SIGKILL); return b.start() }
+	if err := b.inject(b.ctx, schema.Fault{DiskFull: true}); err != nil {
+		return undo, err
+	}
+	return undo, b.awaitExit("its disk is full")
 }
 
 // moveShards hands every shard to the server, and later away again. Either may fail beside another fault.

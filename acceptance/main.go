@@ -35,6 +35,8 @@ type options struct {
 	profile  string
 	gateways string
 	judge    string
+	earlier  string
+	delay    time.Duration
 }
 
 func main() {
@@ -45,6 +47,8 @@ func main() {
 	flag.Float64Var(&o.speed, "speed", 20, "how many times as fast the cluster's clock runs")
 	flag.StringVar(&o.out, "out", "", "an empty `directory` for logs and the history (default a temporary one)")
 	flag.StringVar(&o.faults, "faults", "", "only these `kinds` of fault, separated by commas (default all)")
+	flag.StringVar(&o.earlier, "upgrade-from", "", "found the cluster with this earlier `binary`, and upgrade it during the faults")
+	flag.DurationVar(&o.delay, "delay", 0, "delay what servers send each other by this much, and lose 1% of it")
 	flag.StringVar(&o.profile, "profile", "", "an admin's profile `file`: use that running cluster, and inject no faults")
 	flag.StringVar(&o.gateways, "gateways", "", "with -profile, the devices' host:port `addresses`, separated by commas")
 	flag.StringVar(&o.judge, "judge", "", "run nothing, and judge this history `file` again")
@@ -68,6 +72,9 @@ func obtain(o options) (history *audit.History, err error) {
 	}
 	if (o.profile == "") != (o.gateways == "") {
 		return nil, errors.New("give -profile and -gateways together")
+	}
+	if o.profile != "" && (o.faults != "" || o.earlier != "" || o.delay != 0) {
+		return nil, errors.New("-faults, -upgrade-from and -delay act on a cluster that this program starts; leave out -profile")
 	}
 	for kind := range strings.SplitSeq(o.faults, ",") {
 		if kind != "" && faults[kind] == nil {

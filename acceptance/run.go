@@ -45,16 +45,7 @@ func perform(ctx context.Context, o options) (*audit.History, error) {
 		}
 		defer local.stop()
 	}
-	if r.config, err = client.LoadConfig(r.profile); err != nil {
-		return nil, err
-	}
-	if r.admin, err = client.New(r.config); err != nil {
-		return nil, err
-	}
-	if r.each, err = r.clientsFor(r.config.Token); err != nil {
-		return nil, err
-	}
-	if err := r.awaitWhole(ctx); err != nil {
+	if err := r.signIn(ctx); err != nil {
 		return nil, err
 	}
 	if err := r.enrol(ctx); err != nil {
@@ -67,7 +58,32 @@ func perform(ctx context.Context, o options) (*audit.History, error) {
 		}
 		return nil, err
 	}
-	return &r.history, r.collect(ctx)
+	if err := r.collect(ctx); err != nil {
+		return nil, err
+	}
+	if err := r.readReplicas(ctx); err != nil {
+		r.incident(audit.Progress, "cannot read every server's copy: %v", err)
+	}
+	if local != nil {
+		if err := local.readRestored(ctx); err != nil {
+			r.incident(audit.Progress, "cannot restore a backup: %v", err)
+		}
+	}
+	return &r.history, nil
+}
+
+// signIn makes the admin's clients from the profile, and waits for the cluster.
+func (r *run) signIn(ctx context.Context) (err error) {
+	if r.config, err = client.LoadConfig(r.profile); err != nil {
+		return err
+	}
+	if r.admin, err = client.New(r.config); err != nil {
+		return err
+	}
+	if r.each, err = r.clientsFor(r.config.Token); err != nil {
+		return err
+	}
+	return r.awaitWhole(ctx)
 }
 
 // play runs the devices through a steady event, the storm, and a last event in the calm after it.

@@ -7,7 +7,6 @@ import (
 	"io"
 	"os"
 	"syscall"
-	"time"
 
 	"northmere.example/rebound/schema"
 )
@@ -32,32 +31,32 @@ func (b blow) backUp() (func() error, error) {
 	return func() error { return nil }, nil
 }
 
+// rotateCertificates has every server change its certificate while it runs.
+func (b blow) rotateCertificates() (func() error, error) {
+	return func() error { return nil }, b.persist(b.run.admin.RotateCertificates)
+}
+
 // remove takes a server out of the cluster, and later adds a new one with its name and address.
 func (b blow) remove() (func() error, error) {
 	err := b.persist(func(ctx context.Context) error { return b.run.admin.RemoveMember(ctx, b.name) })
 	if err != nil {
 		return b.rejoin, err
 	}
-	select {
-	case <-b.exited:
-	case <-time.After(recoveryLimit):
-		return b.rejoin, errors.New("it was removed and did not exit")
-	}
-	return b.rejoin, nil
+	return b.rejoin, b.awaitExit("it was removed")
 }
 
 func (b blow) rejoin() error {
 	b.end(syscall.SIGKILL)
 	var invitation schema.Invitation
 	err := b.persist(func(ctx context.Context) (err error) {
-		invitation, err = b.run.admin.AddMember(ctx, schema.NewMember{Name: b.name, Address: b.address})
+		invitation, err = b.run.admin.AddMember(ctx, schema.NewMember{Name: b.name, Address: b.address(peerPort)})
 		return err
 	})
 	file := b.dir + ".invitation"
 	if err := errors.Join(err, os.RemoveAll(b.dir), os.RemoveAll(b.oldStore()), os.WriteFile(file, []byte(invitation.Token), 0o600)); err != nil {
 		return err
 	}
-	return errors.Join(execute(b.ctx, b.binary, "join", file, "--dir", b.dir), b.start())
+	return errors.Join(execute(b.ctx, b.program, "join", file, "--dir", b.dir, "--listen", b.host()), b.start())
 }
 
 // forceGate cuts all power, starts a bare majority, and has them go on without the others.
@@ -67,7 +66,7 @@ func (b blow) forceGate() (func() error, error) {
 	}
 	var present, missing []*server
 	for i := range b.servers {
-		s := b.servers[(b.index+i)%serverCount]
+		s := b.next(i)
 		if i <= serverCount/2 {
 			present = append(present, s)
 		} else {

@@ -84,6 +84,10 @@ func newSample() sample {
 	for _, x := range h.Exchanges {
 		h.Actions = append(h.Actions, schema.Entry{Kind: schema.EntryAction, Action: &schema.Action{Operator: "ana", Verb: x.Verb, RequestID: x.RequestID}})
 	}
+	h.Copies = []Copy{{
+		Holder: "b", Events: slices.Clone(h.Events), Actions: slices.Clone(h.Actions),
+		Records: map[string][]schema.Entry{"t": slices.Clone(transformer.Record)},
+	}}
 	return sample{h, transformer, first, second, &h.Events[0], h.Exchanges[0], h.Exchanges[1]}
 }
 
@@ -133,6 +137,10 @@ func TestDoctoredHistoriesFail(t *testing.T) {
 		{"an event from nowhere", Durability, "nobody called", func(s sample) { s.Exchanges = s.Exchanges[1:] }},
 		{"a stale read", Durability, "gave revision 1", func(s sample) { s.Reads[0].Revision = 1 }},
 		{"a confirmed note lost", Durability, "was told that note", func(s sample) { s.drop(noteEntry) }},
+		{"a replica with another decision", Durability, "b lacks event 1", func(s sample) { s.Copies[0].Events[0].AdmittedKW = 3 }},
+		{"a replica that lacks an action", Durability, "b has other actions", func(s sample) { s.Copies[0].Actions = s.Actions[1:] }},
+		{"a replica whose record is short", Durability, "b has another record", func(s sample) { s.Copies[0].Records["t"] = s.transformer.Record[:noteEntry] }},
+		{"a replica whose record differs", Durability, "b has another record", func(s sample) { s.Copies[0].Records["t"][secondAck].Version = 1 }},
 
 		{"an old plan followed", PlanOrder, "after acknowledging", func(s sample) { s.first.Draws[0].Following = 1 }},
 		{"an old plan stored", PlanOrder, "answered plan 1 after", func(s sample) { slices.Reverse(s.first.Answers) }},

@@ -39,6 +39,8 @@ type History struct {
 	Events  []schema.Event
 	Actions []schema.Entry
 	Report  schema.Reduction // of Steady
+
+	Copies []Copy
 }
 
 // Transformer is one transformer as enrolled, and the cluster's final account of it.
@@ -222,6 +224,9 @@ func Judge(h *History) *Verdict {
 	v.checkViews(h)
 	v.checkReports(h, events)
 	v.checkFreezes(h)
+	for _, held := range h.Copies {
+		v.checkCopy(h, held)
+	}
 	records := h.recordsByDevice()
 	planned := h.drawsUnderPlans(records)
 	for _, transformer := range h.Transformers {

@@ -3,7 +3,6 @@ package audit
 import (
 	"fmt"
 	"math"
-	"reflect"
 	"slices"
 	"time"
 
@@ -41,8 +40,7 @@ func (v *Verdict) checkViews(h *History) {
 	}
 	for _, excerpt := range h.Excerpts {
 		earlier, later := shardEntries(excerpt.Record), final[excerpt.Transformer]
-		kept := len(earlier) == 0 || len(earlier) <= len(later) && reflect.DeepEqual(earlier, later[:len(earlier)])
-		v.expect(kept, Record, "%s: the %d entries that %s gave at %s do not begin its final record",
+		v.expect(begins(earlier, later), Record, "%s: the %d entries that %s gave at %s do not begin its final record",
 			excerpt.Transformer, len(earlier), excerpt.Server, excerpt.At)
 	}
 }

@@ -1,0 +1,103 @@
+package main
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log"
+	"os"
+	"path/filepath"
+	"slices"
+	"syscall"
+
+	"northmere.example/rebound/acceptance/audit"
+	"northmere.example/rebound/client"
+	"northmere.example/rebound/schema"
+)
+
+// readReplicas reads each server's own copy. Only an owner answers, so each in turn is made to own everything.
+func (r *run) readReplicas(ctx context.Context) error {
+	view, err := r.admin.Cluster(ctx)
+	if err != nil {
+		return err
+	}
+	log.Print("reading every server's copy")
+	for _, member := range view.Members {
+		if err := r.drainAllBut(ctx, view.Members, member.Name); err != nil {
+			return err
+		}
+		if err := r.awaitSoleOwner(ctx, member.Name); err != nil {
+			return err
+		}
+		if err := r.readCopy(ctx, r.admin, "server "+member.Name); err != nil {
+			return err
+		}
+	}
+	for _, member := range view.Members {
+		err = errors.Join(err, r.admin.DrainMember(ctx, member.Name, false))
+	}
+	return err
+}
+
+func (r *run) drainAllBut(ctx context.Context, members []schema.Member, kept string) error {
+	err := r.admin.DrainMember(ctx, kept, false)
+	for _, member := range members {
+		if member.Name != kept {
+			err = errors.Join(err, r.admin.DrainMember(ctx, member.Name, true))
+		}
+	}
+	return err
+}
+
+func (r *run) awaitSoleOwner(ctx context.Context, name string) error {
+	return eventually(ctx, recoveryLimit, func(ctx context.Context) error {
+		view, err := r.admin.Cluster(ctx)
+		if err != nil {
+			return err
+		}
+		if !slices.ContainsFunc(view.Members, func(m schema.Member) bool { return m.Name == name && m.Control && m.Shards == len(view.Shards) }) {
+			return fmt.Errorf("all others are drained, and %s does not own everything: %+v", name, view.Members)
+		}
+		return nil
+	})
+}
+
+func (r *run) readCopy(ctx context.Context, from *client.Client, holder string) (err error) {
+	held := audit.Copy{Holder: holder, Records: map[string][]schema.Entry{}}
+	if held.Events, err = from.Events(ctx); err != nil {
+		return fmt.Errorf("list the events of %s: %w", holder, err)
+	}
+	if held.Actions, err = readRecord(ctx, from, schema.RecordQuery{}); err != nil {
+		return fmt.Errorf("read operators' actions from %s: %w", holder, err)
+	}
+	for _, t := range r.history.Transformers {
+		if held.Records[t.ID], err = readRecord(ctx, from, schema.RecordQuery{Transformer: t.ID}); err != nil {
+			return fmt.Errorf("read the record of %s from %s: %w", t.ID, holder, err)
+		}
+	}
+	r.history.Copies = append(r.history.Copies, held)
+	return nil
+}
+
+// readRestored follows the runbook for the loss of a majority of disks, and reads what that brings back.
+func (c *cluster) readRestored(ctx context.Context) error {
+	log.Print("restoring a backup")
+	dir := filepath.Join(c.run.out, "restored")
+	backup := dir + ".backup"
+	if err := execute(ctx, c.binary, "cluster", "backup", backup, "--profile", c.run.profile); err != nil {
+		return err
+	}
+	for _, s := range c.servers {
+		s.end(syscall.SIGKILL)
+		if err := errors.Join(os.RemoveAll(s.dir), os.RemoveAll(s.oldStore())); err != nil {
+			return err
+		}
+	}
+	if err := c.create(ctx, c.binary, dir, "restore", backup); err != nil {
+		return err
+	}
+	if err := c.run.signIn(ctx); err != nil {
+		return err
+	}
+	return c.run.readCopy(ctx, c.run.admin, "the restored cluster")
+}
