@@ -11,7 +11,6 @@ import (
 	"syscall"
 
 	"northmere.example/rebound/acceptance/audit"
-	"northmere.example/rebound/client"
 	"northmere.example/rebound/schema"
 )
 
@@ -29,7 +28,7 @@ func (r *run) readReplicas(ctx context.Context) error {
 		if err := r.awaitSoleOwner(ctx, member.Name); err != nil {
 			return err
 		}
-		if err := r.readCopy(ctx, r.admin, "server "+member.Name); err != nil {
+		if err := r.readCopy(ctx, "server "+member.Name); err != nil {
 			return err
 		}
 	}
@@ -62,18 +61,21 @@ func (r *run) awaitSoleOwner(ctx context.Context, name string) error {
 	})
 }
 
-func (r *run) readCopy(ctx context.Context, from *client.Client, holder string) (err error) {
+func (r *run) readCopy(ctx context.Context, holder string) (err error) {
 	held := audit.Copy{Holder: holder, Records: map[string][]schema.Entry{}}
-	if held.Events, err = from.Events(ctx); err != nil {
+	if held.Events, err = r.admin.Events(ctx); err != nil {
 		return fmt.Errorf("list the events of %s: %w", holder, err)
 	}
-	if held.Actions, err = readRecord(ctx, from, schema.RecordQuery{}); err != nil {
+	if held.Actions, err = readRecord(ctx, r.admin, schema.RecordQuery{}); err != nil {
 		return fmt.Errorf("read operators' actions from %s: %w", holder, err)
 	}
-	for _, t := range r.history.Transformers {
-		if held.Records[t.ID], err = readRecord(ctx, from, schema.RecordQuery{Transformer: t.ID}); err != nil {
-			return fmt.Errorf("read the record of %s from %s: %w", t.ID, holder, err)
-		}
+	err = r.eachTransformer(func(_ int, t *audit.Transformer) error {
+		record, err := readRecord(ctx, r.admin, schema.RecordQuery{Transformer: t.ID})
+		r.note(func(*audit.History) { held.Records[t.ID] = record })
+		return err
+	})
+	if err != nil {
+		return fmt.Errorf("read the record from %s: %w", holder, err)
 	}
 	r.history.Copies = append(r.history.Copies, held)
 	return nil
@@ -99,5 +101,5 @@ func (c *cluster) readRestored(ctx context.Context) error {
 	if err := c.run.signIn(ctx); err != nil {
 		return err
 	}
-	return c.run.readCopy(ctx, c.run.admin, "the restored cluster")
+	return c.run.readCopy(ctx, "the restored cluster")
 }

@@ -9,11 +9,15 @@ import (
 	"sync"
 	"time"
 
+	"golang.org/x/sync/errgroup"
+
 	"northmere.example/rebound/acceptance/audit"
 	"northmere.example/rebound/client"
 	"northmere.example/rebound/protocol"
 	"northmere.example/rebound/schema"
 )
+
+const readersAtOnce = 16
 
 // observe has a viewer at every server, so that one that is stale or cut off is always being asked.
 func (r *run) observe(ctx context.Context) {
@@ -104,21 +108,35 @@ func (r *run) collect(ctx context.Context) (err error) {
 	if h.Actions, err = readRecord(ctx, r.admin, schema.RecordQuery{}); err != nil {
 		return fmt.Errorf("read operators' actions: %w", err)
 	}
-	for i, t := range h.Transformers {
+	return r.eachTransformer(func(i int, t *audit.Transformer) error {
 		r.admin.Prefer(r.config.Servers[i%len(r.each)])
-		if t.Record, err = readRecord(ctx, r.admin, schema.RecordQuery{Transformer: t.ID}); err != nil {
-			return fmt.Errorf("read the record of %s: %w", t.ID, err)
-		}
-		ledger, err := r.admin.Ledger(ctx, t.ID, schema.Span{})
-		if err != nil {
-			return fmt.Errorf("read the ledger of %s: %w", t.ID, err)
-		}
-		t.Shard, t.FinalLimitKW = ledger.Transformer.Shard, ledger.Transformer.LimitKW
-		for _, home := range t.Homes[:firstOrdinaryHome] {
-			if home.Final, err = r.admin.Home(ctx, home.ID); err != nil && schema.CodeOf(err) != schema.NotFound {
-				return fmt.Errorf("read %s: %w", home.ID, err)
-			}
+		return r.collectTransformer(ctx, t)
+	})
+}
+
+func (r *run) collectTransformer(ctx context.Context, t *audit.Transformer) (err error) {
+	if t.Record, err = readRecord(ctx, r.admin, schema.RecordQuery{Transformer: t.ID}); err != nil {
+		return fmt.Errorf("read the record of %s: %w", t.ID, err)
+	}
+	ledger, err := r.admin.Ledger(ctx, t.ID, schema.Span{})
+	if err != nil {
+		return fmt.Errorf("read the ledger of %s: %w", t.ID, err)
+	}
+	t.Shard, t.FinalLimitKW = ledger.Transformer.Shard, ledger.Transformer.LimitKW
+	for _, home := range t.Homes[:firstOrdinaryHome] {
+		if home.Final, err = r.admin.Home(ctx, home.ID); err != nil && schema.CodeOf(err) != schema.NotFound {
+			return fmt.Errorf("read %s: %w", home.ID, err)
 		}
 	}
 	return nil
+}
+
+// eachTransformer reads several at once, since each read takes some round trips between servers.
+func (r *run) eachTransformer(read func(i int, t *audit.Transformer) error) error {
+	var readers errgroup.Group
+	readers.SetLimit(readersAtOnce)
+	for i, t := range r.history.Transformers {
+		readers.Go(func() error { return read(i, t) })
+	}
+	return readers.Wait()
 }
