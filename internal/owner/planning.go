@@ -12,7 +12,7 @@ import (
 )
 
 const (
-	replanEvery = 20 * protocol.Second
+	replanEvery = 10 * protocol.Second
 	// A device with maxPending unanswered plans gets only plans that add nothing to
 	// its charge, and those no more often than loweringEvery unless an operator acted.
 	maxPending    = 4

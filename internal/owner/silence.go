@@ -8,6 +8,8 @@ import (
 const (
 	usualReportGap   = 10 * protocol.Second
 	longestReportGap = 15 * protocol.OneMinute
+	// missedReports is how many a device must miss to count as silent.
+	missedReports = 3
 )
 
 // noteGap follows the median time between one device's reports, by stepping a little towards each sample.
@@ -20,7 +22,9 @@ func (o *Owner) noteGap(gap protocol.Millis) {
 }
 
 // silentAfter returns how long a device may go unheard before plans stop counting on it.
-func (o *Owner) silentAfter() protocol.Millis { return max(protocol.OneMinute, 3*o.reportGap) }
+func (o *Owner) silentAfter() protocol.Millis {
+	return max(protocol.OneMinute, missedReports*o.reportGap)
+}
 
 // silent reports whether a device is known to be out of touch. A new owner gives
 // each one time to be heard, but less to one that no earlier owner heard either,
@@ -30,7 +34,7 @@ func (o *Owner) silent(slot grid.Slot) bool {
 		return o.now.Sub(heard) >= o.silentAfter()
 	}
 	if o.models.Latest(slot).Heard != 0 {
-		return o.now.Sub(o.started) >= o.silentAfter()
+		return o.now.Sub(o.started) >= missedReports*o.reportGap
 	}
 	return !o.reportsSaved || o.now.Sub(o.started) >= firstHearing
 }

@@ -39,13 +39,15 @@ type bid struct {
 	expected, drawn, booked float32
 	device                  int32
 	battery                 bool
+	// mayLeave means that its plan could end instead, and leaves that it will if the bid wins.
+	mayLeave, leaves bool
 }
 
 // bidForHeat enters a heater's claim to a turn, if it wants one. Idle is its draw without.
 func (r *round) bidForHeat(s *site, i, k int, idle float32, use *usage) {
 	h, step := &s.heaters[i], &r.steps[k]
 	charge := h.rated
-	if use.drawn += idle; h.unplanned && r.cautious {
+	if use.drawn += idle; h.unplanned && r.first {
 		use.booked, charge = use.booked+h.allowance, most(0, h.rated-h.allowance)
 	}
 	claim, wanted := r.heatClaim(s, h, k)
@@ -66,14 +68,17 @@ func (r *round) bidForHeat(s *site, i, k int, idle float32, use *usage) {
 			claim = mustRun // it costs the section next to nothing
 		}
 	}
-	s.bids = append(s.bids, bid{claim: claim, expected: (1 - h.overridden) * extra, drawn: h.rated - idle, booked: charge, device: int32(i)})
+	s.bids = append(s.bids, bid{
+		claim: claim, expected: (1 - h.overridden) * extra, drawn: h.rated - idle, booked: charge, device: int32(i),
+		mayLeave: r.mayLeave(h, k, claim),
+	})
 }
 
 // heatClaim returns how much a held heater needs a turn in step k.
 func (r *round) heatClaim(s *site, h *heater, k int) (claim float32, wanted bool) {
 	step := &r.steps[k]
 	switch {
-	case h.settles > 0 && !h.on || h.satisfied || h.brief > 0:
+	case h.settles > 0 && !h.on || h.satisfied:
 		return 0, false
 	case h.settles > 0 || h.excluded:
 		return mustRun, true
@@ -128,7 +133,10 @@ func (s *site) admitBids() {
 		if b.claim < patientClaim {
 			room -= s.doubt
 		}
-		if drawn+b.drawn <= room && booked+b.booked <= s.bookable {
+		if b.mayLeave && booked+b.booked > s.bookable {
+			b.leaves, b.booked = true, 0
+		}
+		if drawn+b.drawn <= room && (b.leaves || booked+b.booked <= s.bookable) {
 			kept, drawn, booked = append(kept, b), drawn+b.drawn, booked+b.booked
 		} else {
 			s.refused = most(s.refused, b.claim)

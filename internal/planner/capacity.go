@@ -10,8 +10,8 @@ const (
 	settledHours   = 9
 	settledDroop   = 0.15
 	recoveredDroop = 0.5
-	// leastDroop is the shallowest cut that is worth a plan, and lateDroop that worth one after the call.
-	leastDroop, lateDroop = 0.3, 0.8
+	// leastDroop is the shallowest cut that is worth a plan.
+	leastDroop = 0.3
 	// fullDuty is the most of the time that a heater can be counted on to have a turn.
 	fullDuty = 0.97
 )
@@ -56,9 +56,7 @@ func (r *round) enlist(c *cut) (whole capacity) {
 			own = r.enlistSite(s, c, share*own.owed/most(own.allowed, 1e-3), share)
 			s.bound = BoundHeadroom
 		}
-		if whole.add(own); r.cautious && !s.shed.has(c.first) {
-			r.shortenFirstPlans(s, c, own)
-		}
+		whole.add(own)
 	}
 	return whole
 }
@@ -142,9 +140,7 @@ func (r *round) allowedDroop(s *site, h *heater, c *cut, share float32) float32 
 		gain += (fullDuty*h.rated - h.normal[k]) * r.steps[k].hoursBefore(c.due)
 	}
 	allowed := share * least(h.deepest, (recoveredDroop+gain/h.capacity)*(1+h.leak*hours(c.due-c.end)/2))
-	// A home that was passed over at the call is not drawn in by a small change in the forecast.
-	late := !r.first && h.plan == nil && c.start > r.origin()
-	if gain <= 0 || allowed < leastDroop || late && allowed < lateDroop {
+	if gain <= 0 || allowed < leastDroop {
 		return 0
 	}
 	return allowed

@@ -1,7 +1,5 @@
 package planner
 
-import "northmere.example/rebound/protocol"
-
 const (
 	// stripsDroop is about where thermostats call for backup strips. A colder
 	// house would triple its draw if its resident overrode.
@@ -39,12 +37,11 @@ type heater struct {
 
 // heaterState is what a simulation changes.
 type heaterState struct {
-	droop     float32         // degrees below the setpoint
-	wallDroop float32         // the same, of its walls
-	allowed   float32         // the most droop wanted at the end of the cut; zero if it is not to take part
-	brief     protocol.Minute // if not zero, when its first plan is to end; see shortenFirstPlans
-	held      bool            // under a cap
-	on        bool            // drawing, or free to
+	droop     float32 // degrees below the setpoint
+	wallDroop float32 // the same, of its walls
+	allowed   float32 // the most droop wanted at the end of the cut; zero if it is not to take part
+	held      bool    // under a cap
+	on        bool    // drawing, or free to
 	// satisfied means that its thermostat has stopped calling for heat. It calls again at the
 	// bottom of its swing, or once it has been held, so a turn that only goes on is wasted.
 	satisfied bool

@@ -62,6 +62,9 @@ func (r *round) newMember(s *site, index int, d *Device) member {
 	return m
 }
 
+// planned reports whether it holds a plan, or the last simulation with new plans gave it one.
+func (m *member) planned() bool { return m.plan != nil || m.ideal.held != stepSet{} }
+
 // slotInCut reports whether its plan names a restart slot that an extension or a new event has left inside the cut.
 func (m *member) slotInCut(s *site, origin protocol.Minute) bool {
 	return m.plan != nil && !m.excluded && !m.overriding && s.cutEnd > origin && m.plan.Restart < s.cutEnd

@@ -22,12 +22,7 @@ func (p *Planner) Offer(now protocol.Instant, section Section, released []Order,
 	r.first = true
 	r.addAll()
 
-	// The promise rests on the plans that will be held once the first ones are acknowledged.
-	steps := 1
-	for steps < len(r.steps) && r.steps[steps].from < order.End {
-		steps++
-	}
-	r.simulate(afresh, steps)
+	r.simulate(afresh)
 	load := r.total(func(s *site) []float32 { return s.ideal.load })
 	offer := Offer{Firm: r.promise(&order, load), Baseline: r.schedule(r.baseline)}
 	offer.Shares = r.shares(&order, offer.Firm)
@@ -35,9 +30,6 @@ func (p *Planner) Offer(now protocol.Instant, section Section, released []Order,
 		return offer
 	}
 
-	r.cautious = true
-	r.simulate(afresh, len(r.steps))
-	copy(load[steps:], r.total(func(s *site) []float32 { return s.ideal.load })[steps:])
 	offer.Load = r.schedule(load)
 	for i := range r.sites {
 		if s := &r.sites[i]; order.covers(s.position) && !deferred {
@@ -68,38 +60,6 @@ func (r *round) promise(order *Order, load []float32) protocol.Watts {
 		return watts(firm)
 	}
 	return min(watts(firm), order.Ask)
-}
-
-// shortenFirstPlans picks the heaters whose first plan will end during the cut.
-//
-// Until a device acknowledges, the ledger charges it its normal draw even while it is to
-// be off. On a tight transformer that leaves too few turns to bring every home back, and
-// plans like that would not be safe as the last. So only as many as can be served get a
-// whole plan. The rest are held for a while, and get theirs when the room has been freed.
-func (r *round) shortenFirstPlans(s *site, c *cut, debt capacity) {
-	var room, length float32 // kWh and hours, until recovery is due
-	for k := c.last + 1; k < len(r.steps) && r.steps[k].middle() < c.due; k++ {
-		room += most(0, s.grantable[k]-(s.baseline[k]-s.other[k])-s.meanTurn/2) * r.steps[k].hours
-		length += r.steps[k].hours
-	}
-	var normal, rated float32
-	var unplanned []*heater
-	for i := range s.heaters {
-		h := &s.heaters[i]
-		if h.brief = 0; h.allowed > 0 && h.movable && h.unplanned {
-			unplanned, normal, rated = append(unplanned, h), normal+h.allowance, rated+h.rated
-		}
-	}
-	if rated <= normal {
-		return
-	}
-	// A turn takes only the part of its power that the allowance does not cover.
-	share := room * rated / (rated - normal) / most(normal*length+debt.owed-dueDroop*debt.mass, 1e-3)
-	short := unplanned[int(clamp(share, 0, 1)*float32(len(unplanned))+0.5):]
-	from := r.steps[c.first].from
-	for i, h := range short {
-		h.brief = from + 1 + (c.end-from)*protocol.Minute(i+1)/protocol.Minute(len(short)+1)
-	}
 }
 
 // shares divides a promise among the transformers in scope, by what the held devices of each give up.

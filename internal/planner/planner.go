@@ -15,6 +15,7 @@ import (
 	"slices"
 
 	"northmere.example/rebound/internal/forecast"
+	"northmere.example/rebound/internal/grid"
 	"northmere.example/rebound/protocol"
 )
 
@@ -25,7 +26,7 @@ const (
 	alarmOverrides, alarmShare = 5, 0.015
 	alarmInterval              = 3 * protocol.OneMinute
 	// settling is the pause after a new event, in which its first plans are acknowledged.
-	settling = 40 * protocol.Second
+	settling = 30 * protocol.Second
 	// listening is the pause of a new owner that finds a cut under way, in which every device reports.
 	listening = 12 * protocol.Second
 	// restInterval is the least time between replans of a transformer, unless orders or limits change.
@@ -54,6 +55,8 @@ type notes struct {
 	// left holds the wishes that the ledger had no room for.
 	left  []wish
 	waves int
+	// passedOver lists the devices that the last round could have given a plan, and had no use for.
+	passedOver []grid.Slot
 	// limit and overrides are as they were when it was last simulated.
 	limit     protocol.Watts
 	overrides int
@@ -69,7 +72,7 @@ func (p *Planner) Touch(transformer int) {
 }
 
 // Replan returns the bookings that would improve on the plans now held. Call it
-// every 20 seconds or so while there are orders, and at once when they change.
+// every 10 seconds or so while there are orders, and at once when they change.
 // It returns quickly if there is nothing to do.
 func (p *Planner) Replan(now protocol.Instant, section Section, released []Order) []Proposal {
 	p.noteOrders(now, inReach(now.Minute(), released))
@@ -85,8 +88,7 @@ func (p *Planner) Replan(now protocol.Instant, section Section, released []Order
 	}
 	var proposals []Proposal
 	for position := range section.Len() {
-		if n := &p.notes[position]; n.touched && p.outlook != nil && now.Sub(n.waved) >= waveInterval {
-			n.touched = false
+		if p.notes[position].touched && p.outlook != nil {
 			proposals = p.attend(proposals, now, section, position)
 		}
 	}
@@ -129,8 +131,8 @@ func (p *Planner) replanSection(now protocol.Instant, section Section) (proposal
 		r.guide.level = p.guide.level
 	}
 	r.addAll()
-	r.simulate(asPlanned, len(r.steps))
-	r.simulate(afresh, len(r.steps))
+	r.simulate(asPlanned)
+	r.simulate(afresh)
 	p.guide, p.homes = r.guide, r.totals.homes
 	rested := func(s *site) bool { return urgent || now.Sub(p.notes[s.position].replanned) >= restInterval }
 	for i, replace := range r.choose(rested) {
@@ -148,6 +150,12 @@ func (p *Planner) propose(proposals []Proposal, r *round, s *site, all bool) []P
 	n := &p.notes[s.position]
 	n.limit, n.overrides = s.Limit, countOverrides(&s.Transformer, r.now.Minute())
 	wishes := r.wishes(s, func(m *member) bool { return all || m.stale })
+	n.passedOver = n.passedOver[:0]
+	for m := range s.members {
+		if m.movable && !m.planned() {
+			n.passedOver = append(n.passedOver, s.Ledger.Accounts[m.account].Slot)
+		}
+	}
 	fell := s.headroomFell(r.now.Minute())
 	if len(wishes) == 0 && !fell {
 		return proposals

@@ -60,8 +60,13 @@ func testScaledDown(t *testing.T, transformers int) {
 	s.wantRecovered()
 }
 
-func TestFirstPlansAreSafeIfTheyAreTheLast(t *testing.T) {
-	s := newStreet(t, 10, roomy, 7)
+func TestFirstPlansKeepThePromiseIfTheyAreTheLast(t *testing.T) {
+	for _, limit := range []protocol.Watts{roomy, tight} {
+		t.Run(fmt.Sprint(limit), func(t *testing.T) { testFirstPlansAlone(t, newStreet(t, 10, limit, 7)) })
+	}
+}
+
+func testFirstPlansAlone(t *testing.T, s *street) {
 	order := s.order(10, 120, 900)
 	offer := s.call(order)
 	s.coastUntil(order.End + night)
@@ -139,6 +144,24 @@ func TestReturningDeviceJoinsWithinAMinute(t *testing.T) {
 	s.runUntil(evening + 35)
 	if home.heater.plan != nil {
 		t.Fatal("a silent device has a plan")
+	}
+	home.silent = false
+	s.planner.Touch(1)
+	if s.runUntil(s.now + 1); home.heater.plan == nil {
+		t.Error("it has no plan a minute after its return")
+	}
+}
+
+func TestReturningDeviceDoesNotWaitForItsNeighboursWaves(t *testing.T) {
+	s := newStreet(t, 5, tight, 0)
+	home := s.transformers[1].homes[3]
+	home.silent = true
+	s.call(s.order(10, 120, 1500))
+	s.runUntil(evening + 100)
+	s.orders[0].End += 60
+	s.runUntil(s.now + 1)
+	if len(s.planner.notes[1].left) == 0 {
+		t.Fatal("the extension needs no second wave, so this tests nothing")
 	}
 	home.silent = false
 	s.planner.Touch(1)

@@ -15,6 +15,22 @@ const (
 // settled. A house still behind then has a heater that can hardly keep up, plan or no plan.
 const lateRelease = 0.25
 
+// mayLeave reports whether a heater's first plan may end in step k, in place of a turn that the ledger has no room for.
+//
+// Until a device acknowledges, the ledger charges it its normal draw even while it is off. On a tight
+// transformer that leaves too few turns to bring every home back. So some homes are let go as soon as the cut
+// is over and their whole run fits, and the others take turns around them. The next round holds them again.
+func (r *round) mayLeave(h *heater, k int, claim float32) bool {
+	return r.first && h.unplanned && !r.steps[k].ahead() && claim >= patientClaim
+}
+
+// letGo ends a heater's plan as step k begins, and advances it by that step.
+func (r *round) letGo(s *site, h *heater, k int) {
+	r.hold(s, h, k, true)
+	h.release()
+	h.deciding = false
+}
+
 // releaseHomes ends, with step k, the plans of a few homes that have caught up.
 func (r *round) releaseHomes(s *site, k int) {
 	step := &r.steps[k]

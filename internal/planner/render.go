@@ -29,18 +29,15 @@ type wish struct {
 func (r *round) wishes(s *site, include func(*member) bool) []wish {
 	var result []wish
 	for i := range s.heaters {
-		if h := &s.heaters[i]; h.movable && include(&h.member) && (h.plan != nil || h.ideal.held != stepSet{}) {
+		if h := &s.heaters[i]; h.movable && include(&h.member) && h.planned() {
 			plan := r.render(s, &h.member, h.nameplate.Rated)
-			if h.brief > 0 {
-				plan.CutEnd = min(plan.CutEnd, plan.End())
-			}
 			plan.FloorBelow = h.enrolment.FloorBelow
 			plan.Fallback.On, plan.Fallback.Period = fallbackCycle(h)
 			result = append(result, wish{h.account, s.Ledger.Accounts[h.account].Slot, plan})
 		}
 	}
 	for i := range s.batteries {
-		if b := &s.batteries[i]; b.movable && include(&b.member) && (b.plan != nil || b.ideal.held != stepSet{}) {
+		if b := &s.batteries[i]; b.movable && include(&b.member) && b.planned() {
 			plan := r.render(s, &b.member, watts(b.charging))
 			plan.Reserve = b.nameplate.Reserve
 			plan.Discharge = r.renderDischarge(s, b)
@@ -75,8 +72,9 @@ func (r *round) render(s *site, m *member, turn protocol.Watts) *protocol.Plan {
 			continue
 		}
 		from := r.boundary(k, s.phase)
+		resumes := limit > 0 || limit == protocol.Free && last == 0 && k < len(r.steps)
 		switch {
-		case limit > 0 && from >= plan.CutEnd && !restarted:
+		case resumes && from >= plan.CutEnd && !restarted:
 			caps, restarted = caps.Then(from, 0), true
 			from += max(0, min(stagger, r.boundary(k+1, s.phase)-from-shortest))
 		case limit == protocol.Free && len(caps) > 0 && from != plan.CutEnd:

@@ -23,10 +23,8 @@ type round struct {
 	// guide steers the sites. A whole round works it out, and a local one borrows it.
 	guide guide
 	local bool
-	// first means that the round makes an event's first plans.
+	// first means that the round makes an event's first plans. They must fit beside the allowance of every device that has none yet.
 	first bool
-	// cautious means that new plans must fit beside the allowance of every device that has none yet.
-	cautious bool
 	// For a whole round, by step, in kW: the section's load with no event, and the most that it should draw.
 	baseline, ceiling []float32
 	totals            totals

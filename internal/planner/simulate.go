@@ -16,16 +16,16 @@ const (
 	afresh    mode = true  // movable devices get new turns; the result is each site's ideal
 )
 
-// simulate runs the sites through the first steps of the timeline.
+// simulate runs the sites through the timeline.
 //
 // A step has three parts. Each site advances the devices whose turns are not in
 // question, and keeps those bids of the others that fit its transformer. The
 // auction picks the winners for the whole section. Then the bidders advance too.
-func (r *round) simulate(mode mode, steps int) {
+func (r *round) simulate(mode mode) {
 	for i := range r.sites {
 		r.sites[i].reset(mode)
 	}
-	for k := range steps {
+	for k := range r.steps {
 		deciding := mode == afresh && k > 0
 		if c := r.steps[k].cut; deciding && c != nil && c.last > 0 && (k == c.first || k == c.warming) {
 			r.sizeCut(c, k)
@@ -250,6 +250,8 @@ func (r *round) awardTurns(s *site, k int) {
 		case !r.auction.wins(b):
 		case b.battery:
 			s.batteries[b.device].ideal.on.add(k)
+		case b.leaves:
+			r.letGo(s, &s.heaters[b.device], k)
 		default:
 			s.heaters[b.device].ideal.on.add(k)
 		}
@@ -260,7 +262,7 @@ func (r *round) awardTurns(s *site, k int) {
 			if draw := r.hold(s, h, k, h.ideal.on.has(k)); h.battery != nil {
 				h.battery.heating = draw
 			}
-			if h.excluded && h.droop < releaseDroop || h.brief > 0 && r.steps[k].until >= h.brief {
+			if h.excluded && h.droop < releaseDroop {
 				h.release()
 				h.allowed = 0
 			}

@@ -14,21 +14,28 @@ const (
 )
 
 // attend deals with one transformer that was touched between whole rounds.
+// Newcomers go first, since the waves of a replan can take minutes.
 func (p *Planner) attend(proposals []Proposal, now protocol.Instant, section Section, position int) []Proposal {
 	section.Read(position, &p.view)
-	n := &p.notes[position]
+	n, before := &p.notes[position], len(proposals)
 	overrides := countOverrides(&p.view, now.Minute()) - n.overrides
-	p.overrides += max(0, overrides)
+	rested := now.Sub(n.waved) >= waveInterval
 	upset := p.view.Limit != n.limit || overrides > 0
-	if !upset {
-		if proposal, sent := p.wave(now, position); sent {
-			n.touched = true // a newcomer may be waiting too
-			return append(proposals, proposal)
-		}
-		if !p.hasNewcomer(now.Minute(), position) {
-			return proposals
-		}
+	if upset && rested || p.hasNewcomer(now.Minute(), position) {
+		p.overrides += max(0, overrides)
+		proposals = p.replanSite(proposals, now, section, position, upset)
 	}
+	if n.touched = !rested || len(proposals) > before; n.touched {
+		return proposals
+	}
+	if proposal, sent := p.wave(now, position); sent {
+		return append(proposals, proposal)
+	}
+	return proposals
+}
+
+// replanSite runs a local round. It replaces only stale plans, unless an upset calls for more.
+func (p *Planner) replanSite(proposals []Proposal, now protocol.Instant, section Section, position int, upset bool) []Proposal {
 	r := newRound(now, section, p.orders, p.outlook)
 	defer r.close()
 	r.local, r.guide = true, p.guide
@@ -37,14 +44,14 @@ func (p *Planner) attend(proposals []Proposal, now protocol.Instant, section Sec
 	}
 	s := &r.sites[0]
 	if upset {
-		r.simulate(asPlanned, len(r.steps))
-		if s.overloaded() || s.Limit > n.limit {
-			r.simulate(afresh, len(r.steps))
+		r.simulate(asPlanned)
+		if s.overloaded() || s.Limit > p.notes[position].limit {
+			r.simulate(afresh)
 			return p.propose(proposals, r, s, true)
 		}
 	}
 	s.fixAllButStale()
-	r.simulate(afresh, len(r.steps))
+	r.simulate(afresh)
 	return p.propose(proposals, r, s, false)
 }
 
@@ -90,12 +97,13 @@ func (p *Planner) sortLeft(now protocol.Minute, position int) (ready, waiting []
 	return ready, waiting
 }
 
-// hasNewcomer reports whether the transformer in p.view has a device in reach whose plan is stale.
+// hasNewcomer reports whether the transformer in p.view has a device in reach whose plan is stale, and that no round has passed over.
 func (p *Planner) hasNewcomer(now protocol.Minute, position int) bool {
 	served := servedBy(p.orders, position, now)
 	for home, d := range p.view.devices {
 		account := &p.view.Ledger.Accounts[d.Account]
-		if d.reachable(account, now) && served.outdates(expectedPlan(account, now), home.Enrolment, now+lead) {
+		if d.reachable(account, now) && served.outdates(expectedPlan(account, now), home.Enrolment, now+lead) &&
+			!slices.Contains(p.notes[position].passedOver, account.Slot) {
 			return true
 		}
 	}

@@ -1,0 +1,41 @@
+package virtual
+
+import (
+	"slices"
+	"testing"
+)
+
+// Every link fails for the night as soon as the devices are armed, so nothing is ever replanned.
+func TestFirstPlansAloneDeliverWhatWasAdmitted(t *testing.T) {
+	_, result := simulate(t, parse(t, `
+seed: 11
+run: {start: d1 17:00, end: d2 05:00}
+grid: {feeders: [{name: elm, home_mix: heat_pumps, transformers: [{count: 50, kva: 50, homes_each: 20}]}]}
+home_model:
+  heat_loss_kw_per_c: {lognormal_median: 0.095, sigma: 0.2}
+  base_load_kw: {lognormal_median: 0.55, sigma: 0.4}
+timeline:
+- {at: d1 17:50, do: call_event, event: E1, start: d1 18:00, duration_min: 120, ask_kw_per_home: 0.7}
+- {at: d1 17:50:15, do: cut_links, scope: all, pct_of_devices: 100, for_min: 900}
+`), ledger)
+	requirePromises(t, result)
+	// With no reports there is nothing to measure, and the room kept for overrides is never handed back, so recovery is slower.
+	failed := slices.DeleteFunc(result.GuardsFailed, func(guard string) bool { return guard == "reported" || guard == "recovery" })
+	if e := result.Events[0]; e.Admitted < 0.69 || len(failed) > 0 || e.RecoveryMinutes == nil || *e.RecoveryMinutes > 390 {
+		t.Errorf("admitted %.3f kW a home of 0.7, and delivered %.3f: %q", e.Admitted, *e.Firm, result.Findings)
+	}
+}
+
+func TestDevicesThatMissedTheCallAreArmedWithinAMinuteOfReturning(t *testing.T) {
+	_, result := simulate(t, parse(t, `
+run: {start: d1 16:45, end: d1 17:05}
+grid: {feeders: [{name: elm, home_mix: typical, transformers: [{count: 60, kva: 50, homes_each: 20}, {count: 40, kva: 25, homes_each: 10}]}]}
+timeline:
+- {at: d1 16:48, do: cut_links, scope: all, pct_of_devices: 70, for_min: 3.5, return_within_s: 30}
+- {at: d1 16:50, do: call_event, event: E1, start: d1 17:00, duration_min: 120, ask_kw_per_home: 0.8}
+`), ledger)
+	requirePromises(t, result)
+	if wait := *result.Events[0].RejoinP99; wait > 60 {
+		t.Errorf("one in a hundred waited %.0f s or more", wait)
+	}
+}
