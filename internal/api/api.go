@@ -9,6 +9,7 @@ import (
 
 	"github.com/danielgtaylor/huma/v2"
 	"github.com/danielgtaylor/huma/v2/adapters/humago"
+	"github.com/klauspost/compress/gzhttp"
 
 	"northmere.example/rebound/internal/console"
 	"northmere.example/rebound/internal/openadr"
@@ -50,10 +51,13 @@ func New(backend Backend, log *slog.Logger) http.Handler {
 	mux.HandleFunc("/v1/", func(w http.ResponseWriter, r *http.Request) {
 		s.writeError(w, schema.Errorf(schema.NotFound, "there is no route %s %.200s; /openapi.json lists them", r.Method, r.URL.Path))
 	})
+	// The answer to a call can name every transformer. Streams are left alone, so that they stay cheap and prompt.
+	compress, _ := gzhttp.NewWrapper(gzhttp.ContentTypes([]string{"application/json"})) // only a bad option fails
+	compressed := compress(mux)
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		w.Header().Set("X-Content-Type-Options", "nosniff")
 		w.Header().Set("Cache-Control", "no-store")
-		mux.ServeHTTP(w, r)
+		compressed.ServeHTTP(w, r)
 	})
 }
 

@@ -92,6 +92,24 @@ func TestCallerComesFromTheCredential(t *testing.T) {
 	}
 }
 
+func TestALongAnswerIsCompressed(t *testing.T) {
+	r := newRig(t)
+	r.call = func(string, schema.Call) (schema.Event, error) {
+		return schema.Event{Limits: make([]schema.Limit, 1000)}, nil
+	}
+	const call = `{"request_id":"r","start":"2027-01-18T17:30:00-05:00","duration_min":60,"ask_kw_per_home":1}`
+	request, _ := http.NewRequestWithContext(t.Context(), http.MethodPost, r.server.URL+"/v1/events", strings.NewReader(call))
+	request.Header.Set("Authorization", "Bearer operator")
+	response, err := r.server.Client().Do(request)
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer response.Body.Close()
+	if !response.Uncompressed {
+		t.Errorf("answered %s, with the headers %v", response.Status, response.Header)
+	}
+}
+
 func TestBadInputSaysWhatToChange(t *testing.T) {
 	const call = `{"request_id":"r","start":"2027-01-18T17:30:00-05:00","duration_min":60,"ask_kw_per_home":1}`
 	r := newRig(t)
