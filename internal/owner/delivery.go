@@ -13,6 +13,11 @@ const (
 	longestRetry = 256 * protocol.Second
 	// answerGap spares a device that sends a backlog of reports from getting its plan once for each.
 	answerGap = 2 * protocol.Second
+	// While a longQueue of unanswered plans shrinks by one in drainingShare each second, they are more likely
+	// queued than lost. Repeats would only lengthen the queue, so a plan waits up to queueTime for its first.
+	drainingShare = 10
+	longQueue     = 1000
+	queueTime     = 16 * protocol.Second
 )
 
 // delivery is the state of one device's offered plan.
@@ -39,7 +44,7 @@ func (o *Owner) offer(slot grid.Slot) {
 	}
 	c.offered = plan
 	if plan != nil {
-		c.issuedAt, c.answeredAt = o.now, 0
+		c.issuedAt = o.now
 		o.push(slot)
 	}
 }
@@ -47,7 +52,7 @@ func (o *Owner) offer(slot grid.Slot) {
 // Reachable says that a device has begun to listen. It is sent any plan that it has yet to answer.
 func (o *Owner) Reachable(now protocol.Instant, slot grid.Slot) {
 	if int(slot) < len(o.contacts) && o.contacts[slot].offered != nil {
-		o.now, o.contacts[slot].answeredAt = now, now
+		o.now = now
 		o.push(slot)
 	}
 }
@@ -55,7 +60,7 @@ func (o *Owner) Reachable(now protocol.Instant, slot grid.Slot) {
 // push sends a device's offered plan, and starts its back-off afresh.
 func (o *Owner) push(slot grid.Slot) {
 	c := &o.contacts[slot]
-	c.sentAt, c.retry = o.now, firstRetry
+	c.sentAt, c.answeredAt, c.retry = o.now, o.now, firstRetry
 	o.send(slot, protocol.Downlink{Plan: c.offered})
 	if !c.listed {
 		c.listed, o.mail.waiting = true, append(o.mail.waiting, slot)
@@ -64,7 +69,7 @@ func (o *Owner) push(slot grid.Slot) {
 
 // planFor returns the plan with which to answer a report, if the report is behind.
 func (o *Owner) planFor(c *contact, r *protocol.Report) *protocol.Plan {
-	if c.offered == nil || max(r.Held, r.Declined) >= c.offered.Version || !o.elapsed(c.answeredAt, answerGap) {
+	if c.offered == nil || max(r.Held, r.Declined) >= c.offered.Version || !o.elapsed(c.answeredAt, answerGap) || o.queued(c) {
 		return nil
 	}
 	c.sentAt, c.answeredAt = o.now, o.now
@@ -74,16 +79,23 @@ func (o *Owner) planFor(c *contact, r *protocol.Report) *protocol.Plan {
 // resend repeats plans that are still unanswered. It repeats one that is too
 // late to adopt as well, because only the device's refusal can free its minutes.
 func (o *Owner) resend() {
-	o.mail.waiting = slices.DeleteFunc(o.mail.waiting, func(slot grid.Slot) bool {
+	m, listed := &o.mail, len(o.mail.waiting)
+	m.waiting = slices.DeleteFunc(m.waiting, func(slot grid.Slot) bool {
 		c := &o.contacts[slot]
-		if c.offered != nil && o.elapsed(c.sentAt, c.retry) {
-			c.sentAt, c.retry = o.now, min(2*c.retry, longestRetry)
-			o.send(slot, protocol.Downlink{Plan: c.offered})
-		}
 		c.listed = c.offered != nil
 		return !c.listed
 	})
+	m.draining = len(m.waiting) >= longQueue && (listed-len(m.waiting))*drainingShare >= listed
+	for _, slot := range m.waiting {
+		if c := &o.contacts[slot]; o.elapsed(c.sentAt, c.retry) && !o.queued(c) {
+			c.sentAt, c.retry = o.now, min(2*c.retry, longestRetry)
+			o.send(slot, protocol.Downlink{Plan: c.offered})
+		}
+	}
 }
+
+// queued reports whether a device's plan, or its answer, is probably still waiting its turn on the way.
+func (o *Owner) queued(c *contact) bool { return o.mail.draining && !o.elapsed(c.issuedAt, queueTime) }
 
 func (o *Owner) send(slot grid.Slot, d protocol.Downlink) {
 	if d.Plan != nil {

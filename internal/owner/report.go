@@ -45,6 +45,8 @@ type mailbag struct {
 	inFlight   bool
 	// waiting lists the devices that are due to have their plan repeated.
 	waiting []grid.Slot
+	// draining says that waiting is long, and was answered briskly in the last second.
+	draining bool
 }
 
 // Report takes one report. It keeps no reference to r.
