@@ -7,6 +7,7 @@ import (
 	"math/rand/v2"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"northmere.example/rebound/internal/replica/core"
 	"northmere.example/rebound/internal/replica/peer"
@@ -34,6 +35,8 @@ type Node struct {
 	// caller is the address of a server that has called this one while its disk was empty.
 	caller   atomic.Pointer[string]
 	diskFree atomic.Uint64
+	// compactFrom is the end of the latest burst. See Postpone.
+	compactFrom atomic.Pointer[time.Time]
 	// Either of these has the core give up its groups. resigned is for good.
 	unwilling, resigned atomic.Bool
 
@@ -95,7 +98,7 @@ func (n *Node) openDisk() (c *core.Core, err error) {
 		return nil, err
 	}
 	damaged := func(err error) { n.stop(explain(n.config.Dir, err)) }
-	if n.database, err = store.OpenPebble(n.config.FS, n.config.Dir, n.config.Log, damaged); err != nil {
+	if n.database, err = store.OpenPebble(yieldingFS{n.config.FS, n}, n.config.Dir, n.config.Log, damaged); err != nil {
 		return nil, err
 	}
 	n.disk = store.New(n.database)

@@ -30,6 +30,31 @@ func TestAcknowledgedWritesSurviveLosingTwoOfFiveForGood(t *testing.T) {
 	c.verify()
 }
 
+func TestAFollowerThatPostponesStillReadsAndLeadsWithEveryWrite(t *testing.T) {
+	c := startCluster(t, 3, 1)
+	c.verify()
+	leader := c.leader(0)
+	follower := c.servers[(slices.Index(c.servers, leader)+1)%3]
+	for _, s := range c.servers {
+		s.Postpone([]replica.GroupID{0}, time.Hour)
+	}
+	c.write(5)
+	c.await("the follower to fall behind", func() bool {
+		group := follower.Status().Groups[0]
+		return group.Commit >= group.Applied+5
+	})
+	if items, _ := follower.lists[0].read(); len(items) > 0 {
+		t.Errorf("the follower applied %q", items)
+	}
+	c.verify()
+
+	c.write(5)
+	c.stop(c.leader(0))
+	if items, _ := c.leader(0).lists[0].read(); len(items) < 10 {
+		t.Errorf("the next leader began with only %q", items)
+	}
+}
+
 func TestOnlyTheLeaderOfTheNamedTermTakesProposals(t *testing.T) {
 	c := startCluster(t, 3, 1)
 	leader := c.leader(0)

@@ -56,6 +56,7 @@ type Task struct {
 	follow        bool
 	shipment      *Shipment
 	then          func()
+	hurried       bool // no checkpoint may follow it
 }
 
 // Outcome is what a Task gives back to the Core.
@@ -100,8 +101,9 @@ func (a *Applier) Run(task Task) (Outcome, error) {
 	case task.restore != nil:
 		err = a.restore(task.restore)
 	case task.entries != nil:
-		err = a.apply(&task)
-		outcome.checkpoint = a.checkpointIfDue()
+		if err = a.apply(&task); !task.hurried {
+			outcome.checkpoint = a.checkpointIfDue()
+		}
 	case task.follow:
 		a.machine.Follow()
 	case task.shipment != nil:

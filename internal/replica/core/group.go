@@ -40,6 +40,7 @@ type group struct {
 	election   election
 	leadership *leadership // nil unless role is leader
 	reads      []read
+	postponed  postponement
 }
 
 func newGroup(c *Core, id GroupID, saved *store.Saved) (*group, error) {
@@ -149,6 +150,9 @@ func (g *group) advance() {
 		}
 		g.confirmReads(ready.ReadStates)
 	}
+	if !g.unneeded() {
+		g.catchUp()
+	}
 }
 
 // observe follows changes of term, role and leader.
@@ -217,10 +221,11 @@ func (g *group) stored(change *store.Change) {
 
 // handOver gives committed entries to the applier.
 func (g *group) handOver(m *pb.Message) {
-	entries := m.GetEntries()
+	entries, reconfigured := m.GetEntries(), false
 	for _, e := range entries {
 		if e.GetType() == pb.EntryConfChange {
 			g.reconfigure(e)
+			reconfigured = true
 		}
 	}
 	g.handed = store.PositionOf(entries[len(entries)-1])
@@ -232,11 +237,9 @@ func (g *group) handOver(m *pb.Message) {
 			g.resendReads()
 		}
 	}
-	g.queue(task)
+	g.postponed.tasks = append(g.postponed.tasks, task)
+	if reconfigured { // Raft will not campaign until that is applied
+		g.catchUp()
+	}
 	g.releaseReads()
-}
-
-func (g *group) queue(task Task) {
-	task.Group = g.id
-	g.core.effects.Tasks = append(g.core.effects.Tasks, task)
 }

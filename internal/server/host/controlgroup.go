@@ -21,6 +21,8 @@ const (
 	idleStep = time.Second
 	// askTimeout frees the goroutine of a request that the coordinator has long since repeated.
 	askTimeout = 30 * time.Second
+	// armingTime outlasts a call to the largest fleet. Erring high costs only what followers then have to catch up.
+	armingTime = 10 * protocol.Second
 )
 
 // controlGroup is the control state as a replica.StateMachine, and its coordinator while this server leads.
@@ -64,14 +66,30 @@ func (g *controlGroup) Apply(e replica.Entry, rows replica.Rows) any {
 	if decide, ok := command.Change.(*control.Decide); ok && outcome.Event != 0 {
 		rows.Put(limitsKey(outcome.Event), wire.Append(nil, &decide.Limits))
 	}
-	if _, ok := command.Change.(*control.RevokeNode); ok {
+	switch command.Change.(type) {
+	case *control.RevokeNode:
 		g.host.config.Revocations.Set(g.state.Revocations())
+	case *control.Call, *control.Revise:
+		g.clearTheWay(outcome.Event)
 	}
 	if kept := g.state.OldestEvent(); kept > oldest {
 		rows.DeleteRange(limitsKey(0), limitsKey(kept))
 	}
 	g.changed()
 	return applied{outcome, err}
+}
+
+// clearTheWay has this server put off what it can while an event's homes get new plans.
+func (g *controlGroup) clearTheWay(id protocol.EventID) {
+	shards, err := g.state.EventShards(id)
+	if err != nil || !g.host.Ready() {
+		return // the command was refused, or is being replayed
+	}
+	groups := make([]replica.GroupID, len(shards))
+	for i, shard := range shards {
+		groups[i] = replica.GroupID(shard)
+	}
+	g.host.Node.Postpone(groups, g.host.config.Clock.Real(armingTime))
 }
 
 func (g *controlGroup) changed() {

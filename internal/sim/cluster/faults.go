@@ -2,6 +2,7 @@ package cluster
 
 import (
 	"slices"
+	"time"
 
 	"northmere.example/rebound/internal/replica/core"
 )
@@ -29,7 +30,7 @@ func (f *faults) start(s *simulation) {
 	*f = faults{simulation: s, forcing: s.chance(0.25), voters: len(s.machines), removed: map[core.ServerID]bool{}}
 	kinds := []func(){
 		f.kill, f.cutPower, f.blackOut, f.pause, f.slowDown, f.partition, f.cutRoutes, f.network.heal,
-		f.transfer, f.drain, f.holdProposals, f.wipe, f.grow, f.shrink,
+		f.transfer, f.drain, f.holdProposals, f.postpone, f.wipe, f.grow, f.shrink,
 	}
 	if f.forcing {
 		kinds = append(kinds, f.lose, f.lose)
@@ -225,6 +226,18 @@ func (f *faults) holdProposals() {
 	if p := f.victim(); p != nil && f.chance(0.3) {
 		f.note("backup", p.name)
 		p.input(func() { p.core.Pause(true) })
+	}
+}
+
+// postpone has every server put off applying, as a call to a large fleet does.
+func (f *faults) postpone() {
+	f.note("postpone")
+	for _, p := range f.processes() {
+		groups := make([]core.GroupID, len(p.watched))
+		for i := range groups {
+			groups[i] = core.GroupID(i)
+		}
+		p.input(func() { p.core.Postpone(groups, 2*time.Second) })
 	}
 }
 
