@@ -35,10 +35,13 @@ func (d *deviceLog) tallyArmings(tally *Tally) {
 
 // judgeArming fills in how quickly an event's devices were armed. A device
 // first sent a plan after the start was not part of the call.
-func (e *event) judgeArming(armings []Arming, runEnd protocol.Instant, result *EventResult) {
+func (e *event) judgeArming(armings []Arming, run *Run, result *EventResult) {
 	var waits, rejoins []protocol.Millis
 	sent, armed := 0, 0
 	for _, a := range armings {
+		if run.Commits != nil {
+			a.Committed = run.Commits[a.Committed]
+		}
 		if a.Returned > e.call.Asked && a.Committed != 0 {
 			rejoins = append(rejoins, max(a.Committed.Sub(a.Returned)-a.Delay, 0))
 		}
@@ -51,7 +54,7 @@ func (e *event) judgeArming(armings []Arming, runEnd protocol.Instant, result *E
 		}
 		if a.Clean && a.Returned <= e.call.Asked {
 			if a.Committed == 0 {
-				a.Committed = runEnd
+				a.Committed = run.End.Start()
 			}
 			waits = append(waits, max(a.Committed.Sub(e.call.Asked)-a.Delay, 0))
 		}

@@ -122,6 +122,18 @@ func TestFiguresOfAGoodRun(t *testing.T) {
 	}
 }
 
+func TestArmingEndsAtTheCommit(t *testing.T) {
+	run, tally := goodRun()
+	run.Commits = map[protocol.Instant]protocol.Instant{at(0) + 3000: at(0) + 3500}
+	if got := *Conclude(run, tally).Events[0].ArmedP99; got != 2.5 {
+		t.Errorf("armed in %v s, want 2.5", got)
+	}
+	clear(run.Commits)
+	if got := Conclude(run, tally).GuardsFailed; !slices.Equal(got, []string{"armed_by_start"}) {
+		t.Errorf("with no commit seen, the guards that failed are %v", got)
+	}
+}
+
 func TestEachGuardCanFail(t *testing.T) {
 	for guard, spoil := range map[string]func(*Run, *Tally){
 		"added_overload": func(r *Run, t *Tally) {

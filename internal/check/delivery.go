@@ -25,7 +25,7 @@ func (c *conclusion) judgeEvent(e *event) EventResult {
 		Event: e.call.Event, Status: e.call.Status, Asked: e.call.AskPerHome.KW(), Admitted: round(e.call.AdmittedKW * scope.perHome()),
 		Answer: e.call.Answered.Sub(e.call.Asked).Seconds(), FirmByFeeder: map[string]float64{},
 	}
-	e.judgeArming(c.tally.Armings[e.call.ID], c.run.End.Start(), &result)
+	e.judgeArming(c.tally.Armings[e.call.ID], c.run, &result)
 	if armed := result.ArmedByStartPct; e.start > c.run.End {
 		result.ArmedByStartPct, result.ArmedOfAllPct = nil, nil
 		c.skip("armed_by_start")

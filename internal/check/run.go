@@ -25,6 +25,9 @@ type Run struct {
 	Polls     []Poll     `json:"polls"`
 	// NoMajority lists the times in which the servers had no majority.
 	NoMajority []Span `json:"no_majority"`
+	// Commits maps the time that the record gives an acknowledgement to one by which it had been committed.
+	// One that is missing was never seen to commit. If the map is nil, the record's times are the commits'.
+	Commits map[protocol.Instant]protocol.Instant `json:"commits,omitzero"`
 	// Final is what the dispatcher says of each event after the run.
 	Final []FinalEvent `json:"final"`
 }

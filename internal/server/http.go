@@ -1,17 +1,25 @@
 package server
 
 import (
+	"cmp"
 	"context"
+	"encoding/json"
 	"errors"
 	"log/slog"
 	"net/http"
 	"net/http/pprof"
+	"strconv"
 	"strings"
 	"time"
 
 	"northmere.example/rebound/internal/server/backend"
+	"northmere.example/rebound/internal/server/host"
+	"northmere.example/rebound/protocol"
 	"northmere.example/rebound/schema"
 )
+
+// CommitsPath is where a server tells an administrator when devices' reports were committed.
+const CommitsPath = "/debug/commits"
 
 const (
 	profilesPath   = "/debug/pprof/"
@@ -61,6 +69,19 @@ func requireRole(b *backend.Backend, role schema.Role, next http.Handler) http.H
 		default:
 			next.ServeHTTP(w, r)
 		}
+	})
+}
+
+// commits lists those that were applied at or after the parameter since, in milliseconds from 1970.
+func commits(h *host.Host) http.Handler {
+	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		since, err := strconv.ParseInt(cmp.Or(r.FormValue("since"), "0"), 10, 64)
+		if err != nil {
+			http.Error(w, "since must be a number of milliseconds from 1970", http.StatusBadRequest)
+			return
+		}
+		w.Header().Set("Content-Type", "application/json")
+		_ = json.NewEncoder(w).Encode(h.Commits(protocol.Instant(since))) // it fails only if the caller has gone
 	})
 }
 

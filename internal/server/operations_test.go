@@ -9,6 +9,7 @@ import (
 	"testing"
 
 	"northmere.example/rebound/internal/identity"
+	"northmere.example/rebound/internal/server"
 	"northmere.example/rebound/internal/server/local"
 	"northmere.example/rebound/schema"
 )
@@ -87,6 +88,9 @@ func TestMetricsAndProfilesNeedARole(t *testing.T) {
 	get("/metrics", "", http.StatusUnauthorized)
 	get("/debug/pprof/heap", viewer, http.StatusForbidden)
 	get("/debug/pprof/heap", u.Profile.Token, http.StatusOK)
+	get(server.CommitsPath, viewer, http.StatusForbidden)
+	get(server.CommitsPath+"?since=noon", u.Profile.Token, http.StatusBadRequest)
+	get(server.CommitsPath+"?since=1", u.Profile.Token, http.StatusOK)
 	metrics := get("/metrics", viewer, http.StatusOK)
 	for _, name := range regexp.MustCompile(`rebound_\w+`).FindAllString(string(must(os.ReadFile("../../deploy/alerts.yml"))(t)), -1) {
 		// Drops have no series until there is one.

@@ -79,6 +79,7 @@ func Run(ctx context.Context, dir string, log *slog.Logger) (err error) {
 	routes.Handle("/", api.New(b, n.log))
 	routes.Handle("GET /metrics", requireRole(b, schema.RoleViewer, n.metrics(devices, serverCollector{b})))
 	routes.Handle(profilesPath, requireRole(b, schema.RoleAdmin, profiles()))
+	routes.Handle("GET "+CommitsPath, requireRole(b, schema.RoleAdmin, commits(b.Host)))
 	stopHTTP, err := n.serveHTTP(routes)
 	if err != nil {
 		return err

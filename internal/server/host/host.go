@@ -57,6 +57,7 @@ type Host struct {
 	control *controlGroup
 	shards  []*shardGroup // by shard, less one
 	peers   peers
+	commits commits
 
 	// opened is closed once Node is set, and synced once the control state has first caught up.
 	opened, synced chan struct{}

@@ -83,6 +83,9 @@ func (g *shardGroup) Apply(e replica.Entry, rows replica.Rows) any {
 	g.stateMu.Lock()
 	result := g.state.Apply(command, e.Term, e.Index)
 	g.stateMu.Unlock()
+	if _, ok := command.Change.(*shard.Reports); ok && g.host.Clock.Trusted() {
+		g.host.commits.add(Commit{Shard: g.id, Proposed: command.At, Applied: g.host.Clock.Now()})
+	}
 	if g.owner != nil {
 		for _, slot := range result.Disconnect {
 			g.host.Hub.Kick(grid.Route{Shard: g.id, Slot: slot})

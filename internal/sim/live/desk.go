@@ -29,6 +29,7 @@ type desk struct {
 	tokens   map[string]string // by operator
 	during   context.Context   // ends with the run
 	tasks    sync.WaitGroup
+	commits  *commitWatch
 
 	mu         sync.Mutex
 	clients    map[string]*client.Client
@@ -52,13 +53,18 @@ func newDesk(ctx context.Context, p *part) (*desk, error) {
 		}
 		d.tokens[name] = granted.Token
 	}
-	return d, nil
+	var err error
+	d.commits, err = newCommitWatch(p)
+	return d, err
 }
 
 func (d *desk) open(during context.Context) {
 	d.during = during
 	d.Go(d.watchMajority)
 	d.Go(d.showProgress)
+	for _, url := range d.urls("any") {
+		d.Go(func() { d.commits.follow(during, url, max(d.clock.Real(commitsEvery), healthEvery)) })
+	}
 }
 
 func (d *desk) perform(index int) {
@@ -91,6 +97,7 @@ func (d *desk) close(ctx context.Context, agenda *scenario.Agenda) (*check.Run, 
 	d.say("the run is over; reading the record")
 	run := d.operator.Log(agenda)
 	run.Mode, run.Strategy, run.NoMajority = Mode, check.StrategyLedger, d.noMajority
+	run.Commits = d.commits.times()
 	var actions []schema.Entry
 	err := d.admin.Record(ctx, schema.RecordQuery{}, func(entry schema.Entry) error {
 		actions = append(actions, entry)
