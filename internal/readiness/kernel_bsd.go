@@ -42,6 +42,3 @@ func (q *kernelQueue) wait(ready []int, timeout time.Duration) []int {
 }
 
 func (q *kernelQueue) close() { unix.Close(q.fd) }
-
-func read(fd int, b []byte) (int, error)  { return unix.Read(fd, b) }
-func write(fd int, b []byte) (int, error) { return unix.Write(fd, b) }

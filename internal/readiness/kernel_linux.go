@@ -40,17 +40,3 @@ func (q *kernelQueue) wait(ready []int, timeout time.Duration) []int {
 }
 
 func (q *kernelQueue) close() { unix.Close(q.fd) }
-
-// Calls that cannot block are made raw. An ordinary one wakes the runtime's
-// monitor thread, which then polls every 20 µs for as long as the turn lasts.
-
-func read(fd int, b []byte) (int, error)  { return transfer(unix.SYS_READ, fd, b) }
-func write(fd int, b []byte) (int, error) { return transfer(unix.SYS_WRITE, fd, b) }
-
-func transfer(call uintptr, fd int, b []byte) (int, error) {
-	n, _, errno := unix.RawSyscall(call, uintptr(fd), uintptr(unsafe.Pointer(unsafe.SliceData(b))), uintptr(len(b)))
-	if errno != 0 {
-		return 0, errno
-	}
-	return int(n), nil
-}

@@ -9,6 +9,8 @@ import (
 	"time"
 
 	"golang.org/x/sys/unix"
+
+	"northmere.example/rebound/internal/quiet"
 )
 
 // kernelBufferBytes bounds what the system holds for a connection, in each direction.
@@ -67,8 +69,8 @@ func (s *socket) fill(room []byte) error {
 	if s.cause != nil {
 		return s.cause
 	}
-	switch n, err := read(s.fd, room); {
-	case errors.Is(err, unix.EAGAIN), errors.Is(err, unix.EINTR):
+	switch n, err := quiet.Receive(s.fd, room); {
+	case errors.Is(err, unix.EAGAIN):
 	case err != nil:
 		return err
 	case n == 0:
@@ -101,7 +103,7 @@ func (s *socket) Write(b []byte) (int, error) {
 	if s.fd < 0 {
 		return 0, net.ErrClosed
 	}
-	n, err := write(s.fd, b)
+	n, err := quiet.Send(s.fd, b)
 	if errors.Is(err, unix.EAGAIN) || err == nil && n < len(b) {
 		err = ErrSlowPeer
 	}

@@ -13,6 +13,7 @@ import (
 	"northmere.example/rebound/internal/clock"
 	"northmere.example/rebound/internal/grid"
 	"northmere.example/rebound/internal/identity"
+	"northmere.example/rebound/internal/quiet"
 )
 
 const redialInterval = 250 * time.Millisecond
@@ -99,16 +100,16 @@ func (c *Client) discover(addresses []string) {
 }
 
 func (c *Client) keepStream(address string) {
-	quiet := false // an outage is logged once
+	logged := false // an outage is logged once
 	for c.stillWanted(address) {
 		reached, err := c.runStream(address)
 		if identity.IsRevoked(err) && c.upstream.Revoked != nil {
 			c.upstream.Revoked()
 		}
-		if (reached || !quiet) && c.ctx.Err() == nil {
+		if (reached || !logged) && c.ctx.Err() == nil {
 			slog.Warn("gateway cannot reach a server, and will keep trying", "address", address, "error", err)
 		}
-		quiet = true
+		logged = true
 		if !clock.Sleep(c.ctx, redialInterval/2+rand.N(redialInterval)) {
 			return
 		}
@@ -150,8 +151,18 @@ func (c *Client) connect(address string) (net.Conn, error) {
 		local.Accept(far)
 		return near, nil
 	}
-	dialer := tls.Dialer{NetDialer: &net.Dialer{Timeout: silenceLimit}, Config: c.upstream.TLS}
-	return dialer.DialContext(c.ctx, "tcp", address)
+	ctx, cancel := context.WithTimeout(c.ctx, silenceLimit)
+	defer cancel()
+	tcp, err := quiet.Dial(ctx, "tcp", address)
+	if err != nil {
+		return nil, err
+	}
+	conn := tls.Client(tcp, c.upstream.TLS)
+	if err := conn.HandshakeContext(ctx); err != nil {
+		tcp.Close()
+		return nil, err
+	}
+	return conn, nil
 }
 
 func (c *Client) setStatus(server *serverStream, s *status) {

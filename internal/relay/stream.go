@@ -11,6 +11,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"northmere.example/rebound/internal/quiet"
 	"northmere.example/rebound/internal/wire"
 )
 
@@ -18,6 +19,8 @@ const (
 	// A stream that stays silent for several heartbeats has a paused or unreachable peer.
 	heartbeat    = time.Second
 	silenceLimit = 5 * heartbeat
+	// No heartbeat is sent this soon after other traffic.
+	shortestIdle = heartbeat * 3 / 4
 
 	// A frame is version (1) | length (4) | message.
 	frameVersion  = 1
@@ -70,7 +73,7 @@ func (s *stream) write(ctx context.Context, collect func([]byte) []byte) error {
 		if cap(frames) > keptBufferBytes {
 			frames = nil
 		}
-		idle.Reset(heartbeat)
+		idle.Reset(shortestIdle + quiet.UntilBeat(time.Now().Add(shortestIdle), heartbeat))
 		select {
 		case <-s.ready:
 		case <-idle.C:

@@ -18,6 +18,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"northmere.example/rebound/internal/quiet"
 	"northmere.example/rebound/internal/replica/core"
 	"northmere.example/rebound/internal/replica/peer"
 	"northmere.example/rebound/internal/replica/store"
@@ -129,7 +130,7 @@ func (c *Config) complete() error {
 		c.FS = vfs.Default
 	}
 	if c.Dial == nil {
-		c.Dial = new(net.Dialer).DialContext
+		c.Dial = quiet.Dial
 	}
 	if c.CheckpointBytes == 0 {
 		c.CheckpointBytes = 4 << 20

@@ -7,6 +7,7 @@ import (
 	"sync"
 	"time"
 
+	"northmere.example/rebound/internal/quiet"
 	"northmere.example/rebound/internal/replica/core"
 	"northmere.example/rebound/internal/replica/frame"
 )
@@ -36,6 +37,7 @@ func (n *Node) run(c *core.Core) error {
 	for group, applier := range n.appliers {
 		n.spawn(func() error { return n.keepApplying(applier, n.queues[group]) })
 	}
+	time.Sleep(quiet.UntilBeat(time.Now(), core.TickInterval)) // so that all servers tick together
 	ticker := time.NewTicker(core.TickInterval)
 	defer ticker.Stop()
 	for lastTick := time.Now(); ; {
@@ -191,7 +193,7 @@ func (n *Node) receiveSnapshot(stream io.Reader) error {
 }
 
 func (n *Node) watchDisk() error {
-	for n.pause(diskCheckEvery) {
+	for n.pause(quiet.UntilBeat(time.Now(), diskCheckEvery)) {
 		if err := n.checkRoom(); err != nil {
 			return explain(n.config.Dir, err)
 		}

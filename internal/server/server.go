@@ -23,6 +23,7 @@ import (
 	"northmere.example/rebound/internal/clock"
 	"northmere.example/rebound/internal/control"
 	"northmere.example/rebound/internal/identity"
+	"northmere.example/rebound/internal/quiet"
 	"northmere.example/rebound/internal/replica"
 	"northmere.example/rebound/internal/replica/fault"
 	"northmere.example/rebound/internal/server/backend"
@@ -194,5 +195,5 @@ func (n *node) listen(address, whom string) (net.Listener, error) {
 	if err != nil {
 		return nil, fmt.Errorf("listening for %s: %w", whom, err)
 	}
-	return listener, nil
+	return quiet.Listener{TCPListener: listener.(*net.TCPListener)}, nil
 }

@@ -63,9 +63,9 @@ func newGroup(c *Core, id GroupID, saved *store.Saved) (*group, error) {
 		Storage: raftStorage{MemoryStorage: g.log, group: g},
 		Applied: saved.Checkpoint.Index,
 		Logger:  quietRaft,
-		// Only leaders are ticked, so ElectionTick is just how long one goes on without a majority.
-		ElectionTick:              int(maxPatience),
-		HeartbeatTick:             beaconEvery,
+		// Only leaders are ticked, once for each beacon, so ElectionTick is just how long one goes on without a majority.
+		ElectionTick:              int(maxPatience / beaconEvery),
+		HeartbeatTick:             1,
 		CheckQuorum:               true,
 		PreVote:                   true,
 		AsyncStorageWrites:        true,
@@ -88,10 +88,10 @@ func must(err error) {
 
 func (g *group) tick() {
 	g.considerGate()
-	if g.leadership != nil {
-		g.node.Tick()
-	} else {
+	if g.leadership == nil {
 		g.tickElection()
+	} else if g.core.beaconDue() { // all groups' heartbeats share the beacon's envelope
+		g.node.Tick()
 	}
 	g.advance()
 	g.tickLeadership()

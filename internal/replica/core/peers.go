@@ -103,8 +103,10 @@ func (c *Core) hearBeacon(p *peer, beacon *Beacon) {
 	}
 }
 
+func (c *Core) beaconDue() bool { return c.now%beaconEvery == 1 }
+
 func (c *Core) tickPeers() {
-	if c.now%beaconEvery == 1 {
+	if c.beaconDue() {
 		c.sendBeacon(c.peers...)
 	}
 }

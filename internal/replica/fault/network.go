@@ -7,6 +7,8 @@ import (
 	"slices"
 	"sync"
 	"time"
+
+	"northmere.example/rebound/internal/quiet"
 )
 
 // Network dials connections that can be cut without a sign, as by a partition.
@@ -23,7 +25,7 @@ type Network struct {
 
 // NewNetwork returns a network in which nothing is blocked.
 func NewNetwork() *Network {
-	return &Network{Underlying: new(net.Dialer).DialContext, connections: map[*connection]struct{}{}}
+	return &Network{Underlying: quiet.Dial, connections: map[*connection]struct{}{}}
 }
 
 // Block drops all traffic to the given addresses from now on, and restores it to all others.

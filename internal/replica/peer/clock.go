@@ -6,6 +6,8 @@ import (
 	"io"
 	"slices"
 	"time"
+
+	"northmere.example/rebound/internal/quiet"
 )
 
 const (
@@ -40,7 +42,7 @@ func (t *Transport) tellTime(context.Context, io.Reader) ([]byte, error) {
 
 // probe reads the peer's clock, which also shows whether the peer is there.
 func (l *link) probe() {
-	defer sleep(l.ctx, probeEvery)
+	defer func() { sleep(l.ctx, quiet.UntilBeat(time.Now(), probeEvery)) }()
 	ctx, cancel := context.WithTimeout(l.ctx, probeTimeout)
 	defer cancel()
 	began, ours := time.Now(), l.transport.config.Now()

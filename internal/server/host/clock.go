@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"northmere.example/rebound/internal/clock"
+	"northmere.example/rebound/internal/quiet"
 	"northmere.example/rebound/protocol"
 )
 
@@ -77,7 +78,7 @@ func (c *Clock) drift() time.Duration {
 func (h *Host) watchClock(ctx context.Context) {
 	c := h.Clock
 	var last, doubtUntil time.Duration
-	for pause(ctx, clockCheck, nil) {
+	for pause(ctx, quiet.UntilBeat(time.Now(), clockCheck), nil) {
 		drift := c.drift()
 		if (drift - last).Abs() > c.tolerance() {
 			doubtUntil = c.elapsed() + clockQuarantine

@@ -9,6 +9,7 @@ import (
 
 	"northmere.example/rebound/internal/grid"
 	"northmere.example/rebound/internal/owner"
+	"northmere.example/rebound/internal/quiet"
 	"northmere.example/rebound/internal/relay"
 	"northmere.example/rebound/internal/replica"
 	"northmere.example/rebound/internal/shard"
@@ -156,7 +157,7 @@ func (g *shardGroup) run(ctx context.Context) {
 		case <-ctx.Done():
 		}
 		if g.turn(first, onBeat) && next == nil {
-			next = time.After(time.Until(time.Now().Truncate(beat).Add(beat)))
+			next = time.After(quiet.UntilBeat(time.Now(), beat))
 		}
 	}
 }
