@@ -21,7 +21,7 @@ import (
 )
 
 const (
-	defaultKeepAlive = time.Minute
+	defaultKeepAlive = 75 * time.Second
 	// A gateway admits only so many handshakes, so a process with many links takes them in turn.
 	maxDials = 128
 )
@@ -33,7 +33,7 @@ type Config struct {
 	// TLS must trust the cluster's certificate authority. Without a ServerName, the gateway's host is expected.
 	TLS *tls.Config
 	// KeepAlive is the silence after which a link tests its connection, which then has half as long
-	// to answer. Zero means one minute.
+	// to answer, and at most 15 seconds. Zero means 75 seconds.
 	KeepAlive time.Duration
 	// Dial, if set, replaces the plain TCP dial, for example with DialFrom.
 	// The connection must have a file descriptor, as a *net.TCPConn does.

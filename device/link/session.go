@@ -3,6 +3,7 @@ package link
 import (
 	"errors"
 	"fmt"
+	"math/rand/v2"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -10,6 +11,8 @@ import (
 	"northmere.example/rebound/internal/mqtt"
 	"northmere.example/rebound/internal/readiness"
 )
+
+const reportInterval = 10 * time.Second
 
 var errSilent = errors.New("link: the gateway stopped answering")
 
@@ -62,7 +65,8 @@ func (s *session) handle(p mqtt.Packet, now time.Time) error {
 	case mqtt.TypeConnack:
 		return s.connack(p)
 	case mqtt.TypeSuback:
-		s.answered = now.Sub(s.began)
+		// The first ping comes at a random moment, so that devices which returned together do not ping together.
+		s.answered = now.Sub(s.began) - rand.N(s.pingAfter())
 		return s.suback(p)
 	case mqtt.TypeDisconnect:
 		reason, _ := mqtt.ParseDisconnect(p)
@@ -102,6 +106,12 @@ func (s *session) suback(p mqtt.Packet) error {
 	return nil
 }
 
+// pingAfter is the silence after which the next report takes a ping along.
+func (s *session) pingAfter() time.Duration { return s.keepAlive - min(s.keepAlive/4, reportInterval) }
+
+// answerWithin need be no longer than a new connection is given, which takes three round trips.
+func (s *session) answerWithin() time.Duration { return min(s.keepAlive/2, connectTimeout) }
+
 func (s *session) Tick(now time.Time) time.Duration {
 	quiet := now.Sub(s.began) - s.answered
 	switch {
@@ -109,16 +119,16 @@ func (s *session) Tick(now time.Time) time.Duration {
 		if quiet > connectTimeout {
 			s.conn.Close(errSilent)
 		}
-	case quiet < s.keepAlive*3/4:
-		return s.keepAlive*3/4 - quiet
+	case quiet < s.pingAfter():
+		return s.pingAfter() - quiet
 	case !s.asked:
 		s.asked = true
 		s.wantPing.Store(true)
 		return s.keepAlive - quiet
 	case s.wantPing.CompareAndSwap(true, false):
 		_ = s.conn.Send(mqtt.AppendEmpty(nil, mqtt.TypePingreq)) // a failure comes back through Closed
-		return s.keepAlive / 2
-	case quiet >= s.keepAlive*3/2:
+		return s.answerWithin()
+	case quiet >= s.keepAlive+s.answerWithin():
 		s.conn.Close(errSilent)
 	}
 	return readiness.TickInterval
