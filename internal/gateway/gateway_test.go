@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"crypto/tls"
 	"testing"
 
 	"northmere.example/rebound/internal/gateway/gatewaytest"
@@ -170,4 +171,12 @@ func TestClosingTellsDevices(t *testing.T) {
 	c := r.listen(r.Gateway, 1)
 	r.Close()
 	c.expectDisconnect(mqtt.ServerShuttingDown)
+}
+
+// This fails if crypto/tls stops heeding preferChaCha. Devices would still be served, in more memory.
+func TestTheCipherWithSmallKeysIsChosen(t *testing.T) {
+	r := newRig(t, 0)
+	if got := r.logIn(r.Gateway, 1).conn.ConnectionState().CipherSuite; got != tls.TLS_CHACHA20_POLY1305_SHA256 {
+		t.Errorf("got %s", tls.CipherSuiteName(got))
+	}
 }

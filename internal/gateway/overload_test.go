@@ -139,7 +139,7 @@ func TestStrandedDevicesAreSentAwayGradually(t *testing.T) {
 			time.Sleep(step.wait)
 			stranded := 0
 			for slot := range grid.Slot(devices) {
-				if s := (&session{gateway: g, grant: relay.Grant{Route: grid.Route{Slot: slot}}}); s.stranded(time.Since(began)) {
+				if s := (&session{gateway: g, grant: relay.Grant{Route: grid.Route{Slot: slot}}}); s.grace(time.Since(began)) < 0 {
 					stranded++
 				}
 			}

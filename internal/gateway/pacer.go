@@ -4,11 +4,15 @@ import (
 	"sync"
 	"sync/atomic"
 	"time"
+
+	"northmere.example/rebound/internal/quiet"
 )
 
 const (
 	// Telemetry waits for this many of the loop's usual rests, so that a write to a server carries a hundred reports.
 	telemetryRests = 10
+	// Large gateways all pass it on together, so that a server wakes once for the lot.
+	fleetBeat = 500 * time.Millisecond
 	// So many plans or logins in one turn are a call or a surge, and put the gateway on alert.
 	burstSize = 64
 	alertFor  = 15 * time.Second
@@ -19,27 +23,32 @@ const (
 type pacer struct {
 	expected atomic.Int64 // answers, since the last turn
 
-	mu                  sync.Mutex
-	alertUntil, flushed time.Time
+	mu                   sync.Mutex
+	alertUntil, flushDue time.Time
 }
 
 // expect notes that a device is about to answer, and reports whether that makes a burst.
 func (p *pacer) expect() bool { return p.expected.Add(1) == burstSize }
 
-// next says whether to pass telemetry on now, and how long to rest.
-func (p *pacer) next(now time.Time, usual time.Duration) (telemetry bool, rest time.Duration) {
+// next says whether to pass telemetry on now, and how long to rest. A hurried gateway is always on alert.
+func (p *pacer) next(now time.Time, usual time.Duration, hurried bool) (telemetry bool, rest time.Duration) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	if p.expected.Swap(0) >= burstSize {
 		p.alertUntil = now.Add(alertFor)
 	}
-	if rest = telemetryRests * usual; now.Sub(p.flushed) >= rest {
-		telemetry, p.flushed = true, now
+	beat := telemetryRests * usual
+	if beat > fleetBeat*3/4 {
+		beat = fleetBeat
 	}
-	if now.Before(p.alertUntil) {
-		rest = usual
+	rest = quiet.UntilBeat(now, beat)
+	if !hurried && !now.Before(p.alertUntil) {
+		return true, rest
 	}
-	return telemetry, rest
+	if telemetry = !now.Before(p.flushDue); telemetry {
+		p.flushDue = now.Add(rest)
+	}
+	return telemetry, usual
 }
 
 func (g *Gateway) expectAnswer() {
@@ -49,10 +58,9 @@ func (g *Gateway) expectAnswer() {
 }
 
 // afterTurn sends what a turn of the loop has gathered.
-func (g *Gateway) afterTurn(now time.Time, usual time.Duration) time.Duration {
-	telemetry, rest := g.pacer.next(now, usual)
-	if g.relay.Flush(telemetry); g.relay.Speed() > 1 {
-		return usual // a longer rest would be many seconds of the cluster's time
-	}
+func (g *Gateway) afterTurn(usual time.Duration) time.Duration {
+	// On a sped-up clock a long rest would be many seconds of the cluster's time.
+	telemetry, rest := g.pacer.next(time.Now(), usual, g.relay.Speed() > 1)
+	g.relay.Flush(telemetry)
 	return rest
 }

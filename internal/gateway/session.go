@@ -179,18 +179,20 @@ func (s *session) deliver(payload []byte) {
 func (s *session) Tick(now time.Time) time.Duration {
 	age := now.Sub(s.began)
 	left := s.heard + s.patience - age
+	grace := s.grace(age)
 	switch {
 	case left < 0:
 		s.end(mqtt.KeepAliveTimeout)
-	case s.stranded(age):
+	case grace < 0:
 		s.end(mqtt.UseAnotherServer)
 	}
-	return min(left, strandedAfter)
+	return min(left, grace)
 }
 
-func (s *session) stranded(age time.Duration) bool {
+// grace returns the least time until the device is stranded, which is negative if it is.
+func (s *session) grace(age time.Duration) time.Duration {
 	wait := strandedAfter + strandedSpread*time.Duration(s.grant.Slot%64)/64
-	return age > wait && s.gateway.relay.Ownerless(s.grant.Shard) > wait
+	return wait - min(age, s.gateway.relay.Ownerless(s.grant.Shard))
 }
 
 // Closed implements readiness.Handler.

@@ -22,6 +22,9 @@ func newKernelQueue() (*kernelQueue, error) {
 
 func (q *kernelQueue) watch(fd int) error { return q.change(fd, unix.EV_ADD) }
 
+// again is not needed, since wait returns a descriptor for as long as it can be read.
+func (*kernelQueue) again(int) {}
+
 func (q *kernelQueue) unwatch(fd int) { _ = q.change(fd, unix.EV_DELETE) }
 
 func (q *kernelQueue) change(fd, action int) error {

@@ -40,7 +40,7 @@ func (l *loop) add(c *Conn) error {
 	if err := l.queue.watch(fd); err != nil {
 		return err
 	}
-	// Until this store the loop skips the descriptor, which stays ready.
+	// Until this store the loop puts the descriptor off.
 	l.count.Add(1)
 	l.conns[fd%loopSize].Store(c)
 	return nil
@@ -61,7 +61,7 @@ func (l *loop) run() {
 			lastTick = now
 			l.tick(now)
 		}
-		rest := l.afterTurn(now, min(maxRest, time.Duration(l.count.Load())*restPerConnection))
+		rest := l.afterTurn(min(maxRest, time.Duration(l.count.Load())*restPerConnection))
 		if caughtUp {
 			select {
 			case <-time.After(rest):
@@ -79,9 +79,13 @@ func (l *loop) run() {
 func (l *loop) serve(fd int, now time.Time) {
 	c := l.conns[fd%loopSize].Load()
 	if c == nil {
+		l.queue.again(fd)
 		return
 	}
 	err := c.socket.fill(l.encrypted[:])
+	if len(c.socket.arrived) == len(l.encrypted) {
+		l.queue.again(fd)
+	}
 	if err == nil {
 		err = c.decrypt(l.plain[:], now)
 	}

@@ -4,7 +4,7 @@
 //
 // A wake-up costs more than the message that caused it, so a loop rests between
 // turns and lets messages gather: three microseconds for each connection it holds,
-// and at most 60 ms, unless its user asks for longer. That delay is the price of this package.
+// and at most 50 ms, unless its user asks for longer. That delay is the price of this package.
 package readiness
 
 import (
@@ -15,7 +15,7 @@ import (
 
 const (
 	restPerConnection = 3 * time.Microsecond
-	maxRest           = 60 * time.Millisecond
+	maxRest           = 50 * time.Millisecond
 	// TickInterval is the precision of calls to Tick.
 	TickInterval = time.Second
 )
@@ -43,12 +43,12 @@ type Poller struct {
 
 // AfterTurn is called by each loop when it has served a batch, and when idle.
 // It is given the loop's usual rest, and returns the one to take.
-type AfterTurn func(now time.Time, usual time.Duration) time.Duration
+type AfterTurn func(usual time.Duration) time.Duration
 
 // New returns a poller. afterTurn may be nil.
 func New(afterTurn AfterTurn) *Poller {
 	if afterTurn == nil {
-		afterTurn = func(_ time.Time, usual time.Duration) time.Duration { return usual }
+		afterTurn = func(usual time.Duration) time.Duration { return usual }
 	}
 	return &Poller{afterTurn: afterTurn, loops: map[int]*loop{}}
 }

@@ -7,6 +7,7 @@ import (
 	"io"
 	"math/rand/v2"
 	"net"
+	"sync"
 	"testing"
 	"time"
 
@@ -103,5 +104,43 @@ func TestAHandlerIsToldOnceWhyItsConnectionClosed(t *testing.T) {
 	}
 	if len(left.closed)+len(kicked.closed)+len(stayed.closed) > 0 || kicked.conn.Send([]byte("x")) == nil {
 		t.Error("a closed connection lived on")
+	}
+}
+
+// collector keeps all that arrives.
+type collector struct {
+	echo
+	got []byte
+}
+
+func (c *collector) Receive(data []byte, _ time.Time) (int, error) {
+	c.got = append(c.got, data...)
+	return len(data), nil
+}
+
+func TestNothingThatGatheredInARestIsLeftUnread(t *testing.T) {
+	credentials := must(gatewaytest.NewCredentials(t.TempDir()))
+	listener := must(net.Listen("tcp", "127.0.0.1:0"))
+	defer listener.Close()
+	for _, size := range []int{10, 2 * readBytes} {
+		resting, resume := make(chan struct{}), make(chan struct{})
+		restOnce := sync.OnceFunc(func() { close(resting); <-resume })
+		poller := New(func(time.Duration) time.Duration { restOnce(); return 0 })
+		tcp := must(net.Dial("tcp", listener.Addr().String()))
+		client := tls.Client(tcp, credentials.DialTLS())
+		server := &collector{echo: echo{NewConn(must(listener.Accept()).(*net.TCPConn), tls.Server, credentials.PublicTLS()), make(chan error, 1)}}
+		go func() {
+			must(server.conn.Read(make([]byte, 1)))
+			poller.Attach(server.conn, server)
+		}()
+		must(client.Write([]byte("-")))
+		<-resting
+		must(client.Write(make([]byte, size)))
+		tcp.Close() // with no farewell in TLS, so that only the socket shows the end
+		close(resume)
+		if cause := <-server.closed; !errors.Is(cause, io.EOF) || len(server.got) != size {
+			t.Errorf("got %d bytes of %d, and then %v", len(server.got), size, cause)
+		}
+		poller.Close()
 	}
 }

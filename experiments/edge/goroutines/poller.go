@@ -26,13 +26,13 @@ type Poller struct {
 	count atomic.Int64
 }
 
-func New(afterTurn func(now time.Time, rest time.Duration) time.Duration) *Poller {
+func New(afterTurn func(rest time.Duration) time.Duration) *Poller {
 	p := new(Poller)
 	go func() {
 		for afterTurn != nil {
-			rest := min(60*time.Millisecond, time.Millisecond+time.Duration(p.count.Load())*3*time.Microsecond)
+			rest := min(50*time.Millisecond, time.Millisecond+time.Duration(p.count.Load())*3*time.Microsecond)
 			time.Sleep(rest)
-			afterTurn(time.Now(), rest)
+			afterTurn(rest)
 		}
 	}()
 	return p
