@@ -49,7 +49,8 @@ func TestPackagesKeepToTheirBoundaries(t *testing.T) {
 		{"the dispatcher must not see the simulator", not(is("internal/(sim|cli|api/apitest)|experiments|cmd")), is("internal/(sim|check|api/apitest)"), true},
 		{"the judge shares nothing with the dispatcher", is("internal/check"), not(is("protocol")), true},
 		{"the simulated world knows only the device's side", is("internal/sim/world"), not(is("protocol|device|internal/(check|grid|sim)")), true},
-		{"replication has no energy concepts", is("internal/replica"), not(is("internal/(replica|wire)")), true},
+		{"replication has no energy concepts", is("internal/replica"), not(is("internal/(quiet|replica|wire)")), true},
+		{"quiet is plumbing, which replication may use", is("internal/quiet"), is(".*"), true},
 		{"pure packages use only each other", pure.MatchString, not(pure.MatchString), true},
 		{"pure packages have no I/O or randomness", pure.MatchString, is("os|net|log|math/rand|crypto/rand"), false},
 	}

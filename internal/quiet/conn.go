@@ -57,10 +57,14 @@ func (c *Conn) Read(b []byte) (int, error) {
 }
 
 func (c *Conn) Write(b []byte) (written int, err error) {
-	for n := 0; written < len(b) && err == nil; written += n {
-		n, err = c.await("write", c.raw.Write, Send, b[written:])
+	for written < len(b) {
+		n, err := c.await("write", c.raw.Write, Send, b[written:])
+		if err != nil {
+			return written, err
+		}
+		written += n
 	}
-	return written, err
+	return written, nil
 }
 
 // await repeats a call, whenever the runtime finds the socket ready, until it need not wait.
