@@ -112,6 +112,9 @@ func (s *server) createEvent(ctx context.Context, r request) (event, error) {
 	if call, err = s.identify(ctx, call, created.sent); err != nil {
 		return event{}, err
 	}
+	if err := s.checkPriority(ctx, created.sent, call, call.Start.Add(time.Duration(call.DurationMin)*time.Minute)); err != nil {
+		return event{}, err
+	}
 	// Stored first: a crash in between must leave an unused document, never an event that its caller cannot see.
 	if err := s.store(ctx, r.by, eventPrefix+call.RequestID, created.sent); err != nil {
 		return event{}, err
@@ -191,6 +194,9 @@ func (s *server) updateEvent(ctx context.Context, r request) (event, error) {
 		return event{}, err
 	}
 	change, err := current.changeTo(sent)
+	if err == nil && !change.Cancel && (change.ByMin > 0 || !samePriority(sent, current.sent)) {
+		err = s.checkPriority(ctx, sent, current.actual.Call, current.actual.End.Add(time.Duration(change.ByMin)*time.Minute))
+	}
 	if err != nil {
 		return event{}, err
 	}
