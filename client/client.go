@@ -28,6 +28,9 @@ import (
 	"northmere.example/rebound/schema"
 )
 
+// DefaultPatience is Config.Patience if that is zero.
+const DefaultPatience = 30 * time.Second
+
 const (
 	// Some requests are long work, which an early retry would only add to.
 	previewAttempt = time.Minute
@@ -56,7 +59,7 @@ func New(config Config) (*Client, error) {
 		}
 	}
 	config.AttemptTimeout = cmp.Or(config.AttemptTimeout, 10*time.Second)
-	config.Patience = cmp.Or(config.Patience, 30*time.Second)
+	config.Patience = cmp.Or(config.Patience, DefaultPatience)
 	transport := &http.Transport{
 		TLSClientConfig:     &tls.Config{},
 		TLSHandshakeTimeout: config.AttemptTimeout,

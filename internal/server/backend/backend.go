@@ -23,8 +23,8 @@ import (
 )
 
 const (
-	// deliveryGrace is how long the answer to a change waits for the shards to follow. The change is durable without them.
-	deliveryGrace = 3 * time.Second
+	// DeliveryGrace is how long the answer to a change waits for the shards to follow. The change is durable without them.
+	DeliveryGrace = 3 * time.Second
 	// loadPatience is how long work that depends on an import waits for the shards to have it.
 	loadPatience = 2 * time.Minute
 )
@@ -83,7 +83,7 @@ func (b *Backend) change(ctx context.Context, by string, change control.Change) 
 func (b *Backend) dispatch(ctx context.Context, command control.Command) (control.Outcome, error) {
 	outcome, err := b.Host.Submit(ctx, command)
 	if err == nil {
-		_ = b.awaitDelivery(ctx, deliveryGrace) // the coordinator finishes it regardless
+		_ = b.awaitDelivery(ctx, DeliveryGrace) // the coordinator finishes it regardless
 	}
 	return outcome, err
 }

@@ -128,7 +128,7 @@ func (b *Backend) ForceGate(ctx context.Context, by string, acceptLoss bool) (sc
 		return gate, schema.Errorf(schema.Conflict, "could not force the gate: %v", err)
 	}
 	b.Log.Warn("an admin forced the start-up gate", "by", by, "without", gate.Missing)
-	ctx, cancel := context.WithTimeout(ctx, deliveryGrace)
+	ctx, cancel := context.WithTimeout(ctx, DeliveryGrace)
 	defer cancel()
 	if gate.Open = b.Host.AwaitReady(ctx) == nil; gate.Open {
 		err = b.change(ctx, by, &control.Note{Detail: fmt.Sprintf("forced the start-up gate, without %v", gate.Missing)})

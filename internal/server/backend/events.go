@@ -41,7 +41,7 @@ func (b *Backend) admit(ctx context.Context, command *control.Command) (event sc
 		return event, err
 	}
 	b.Log.Info("answered a call", "event", event.ID, "by", command.By, "decision", event.Decision, "admitted_kw", event.AdmittedKW, "took", time.Since(began))
-	_ = b.awaitDelivery(ctx, deliveryGrace) // the coordinator releases the plans regardless
+	_ = b.awaitDelivery(ctx, DeliveryGrace) // the coordinator releases the plans regardless
 	event.Limits, err = b.EventLimits(ctx, event.ID)
 	return event, err
 }

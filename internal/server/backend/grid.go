@@ -79,7 +79,7 @@ func (b *Backend) Heating(ctx context.Context, transformer string, yield func(sc
 
 // Home implements api.Grid.
 func (b *Backend) Home(ctx context.Context, home string) (schema.Home, error) {
-	_ = b.awaitDelivery(ctx, deliveryGrace) // it may be on its way to another shard
+	_ = b.awaitDelivery(ctx, DeliveryGrace) // it may be on its way to another shard
 	id, err := shardOf(ctx, b, (*control.Directory).Home, home)
 	if err != nil {
 		return schema.Home{}, err

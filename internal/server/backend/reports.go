@@ -24,27 +24,21 @@ func (b *Backend) Reduction(ctx context.Context, id protocol.EventID, query sche
 	if err != nil {
 		return schema.Reduction{}, err
 	}
-	replies, missing, err := b.gather(ctx, shards, owner.Request{Query: &owner.Query{Reduction: &owner.ReductionQuery{Event: id, ReductionQuery: query}}})
+	ask := &owner.ReductionQuery{Event: id, ReductionQuery: query}
+	replies, missing, err := b.gather(ctx, shards, owner.Request{Query: &owner.Query{Reduction: ask}})
 	if err != nil {
 		return schema.Reduction{}, err
 	}
-	var parts []schema.Reduction
-	for _, r := range replies {
-		if r.View.Archived {
-			book, err := b.archive(ctx, r.shard, id)
-			if err != nil {
-				return schema.Reduction{}, err
-			}
-			if part, ok := book.Reduction(id, query, nil); ok {
-				parts = append(parts, part)
-			}
-		} else if r.View.Reduction != nil {
-			parts = append(parts, *r.View.Reduction)
-		}
+	views := make([]*owner.View, len(replies))
+	for i, r := range replies {
+		views[i] = r.View
 	}
-	reduction := schema.Reduction{Event: id, AsOf: b.Now(), Start: event.Call.Start, End: event.End, Points: []schema.ReductionPoint{}}
-	if len(parts) > 0 {
-		reduction = settle.Merge(parts...)
+	reduction, err := ask.Merge(views, func(i int) (*settle.Book, error) { return b.archive(ctx, replies[i].shard, id) })
+	if err != nil {
+		return schema.Reduction{}, err
+	}
+	if reduction.Event == 0 {
+		reduction = schema.Reduction{Event: id, AsOf: b.Now(), Start: event.Call.Start, End: event.End, Points: []schema.ReductionPoint{}}
 	}
 	reduction.MissingShards = missing
 	return reduction, nil

@@ -17,9 +17,9 @@ import (
 
 const (
 	retryPause = 20 * time.Millisecond
-	// patience is how long a request is repeated after it first fails. It outlasts an
+	// Patience is how long a request is repeated after it first fails. It outlasts an
 	// election, and leaves a client whose server is cut off the time to try another.
-	patience = 3 * time.Second
+	Patience = 3 * time.Second
 )
 
 // errNotReady is the answer of a server that is behind its start-up gate.
@@ -95,7 +95,7 @@ func (h *Host) withLeader(ctx context.Context, group replica.GroupID, try attemp
 			return nil
 		}
 		if giveUp.IsZero() {
-			giveUp = time.Now().Add(patience)
+			giveUp = time.Now().Add(Patience)
 		}
 		if failure := public(err); failure.Code != schema.Unavailable || time.Now().After(giveUp) || !pause(ctx, retryPause, changed) {
 			return failure

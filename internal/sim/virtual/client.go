@@ -3,10 +3,14 @@ package virtual
 import (
 	"context"
 	"slices"
+	"time"
 
+	api "northmere.example/rebound/client"
 	"northmere.example/rebound/internal/control"
 	"northmere.example/rebound/internal/grid"
 	"northmere.example/rebound/internal/owner"
+	"northmere.example/rebound/internal/server/backend"
+	"northmere.example/rebound/internal/server/host"
 	"northmere.example/rebound/internal/settle"
 	"northmere.example/rebound/internal/sim/operator"
 	"northmere.example/rebound/protocol"
@@ -14,10 +18,10 @@ import (
 )
 
 const (
-	// patience is how long a client waits for a server that is working on its request.
-	patience = 30 * protocol.Second
-	// serverPatience is how long a server waits for a majority, an owner or a delivery, as a real one does.
-	serverPatience = 3 * protocol.Second
+	// A simulated client and server wait as long as real ones.
+	patience       = protocol.Millis(api.DefaultPatience / time.Millisecond)
+	serverPatience = protocol.Millis(host.Patience / time.Millisecond)
+	deliveryGrace  = protocol.Millis(backend.DeliveryGrace / time.Millisecond)
 	retryPause     = protocol.Second / 10
 )
 
@@ -91,7 +95,7 @@ func (c *client) deliver(command *control.Command) (control.Outcome, error) {
 	if err != nil {
 		return outcome, err
 	}
-	mark, giveUp := c.state.Queued(), c.now.Add(serverPatience)
+	mark, giveUp := c.state.Queued(), c.now.Add(deliveryGrace)
 	return outcome, c.wait(func() bool { return c.state.DeliveredThrough(mark) || c.now >= giveUp })
 }
 
@@ -148,28 +152,16 @@ func (c *client) Reduction(_ context.Context, id protocol.EventID, query schema.
 	if err != nil {
 		return schema.Reduction{}, err
 	}
-	ask := owner.Request{Query: &owner.Query{Reduction: &owner.ReductionQuery{Event: id, ReductionQuery: query}}}
-	var parts []schema.Reduction
-	var missing int
-	for i, reply := range c.gather(shards, func(grid.Shard) owner.Request { return ask }) {
-		switch {
-		case reply.Err != nil:
-			missing++
-		case reply.View.Archived:
-			book, err := settle.Open(c.shards[shards[i]-1].settlements[id]...)
-			if err != nil {
-				return schema.Reduction{}, err
-			}
-			if part, ok := book.Reduction(id, query, nil); ok {
-				parts = append(parts, part)
-			}
-		case reply.View.Reduction != nil:
-			parts = append(parts, *reply.View.Reduction)
+	ask := &owner.ReductionQuery{Event: id, ReductionQuery: query}
+	views, missing := make([]*owner.View, len(shards)), 0
+	for i, reply := range c.gather(shards, func(grid.Shard) owner.Request { return owner.Request{Query: &owner.Query{Reduction: ask}} }) {
+		if views[i] = reply.View; reply.Err != nil {
+			views[i], missing = new(owner.View), missing+1
 		}
 	}
-	report := settle.Merge(parts...)
+	report, err := ask.Merge(views, func(i int) (*settle.Book, error) { return settle.Open(c.shards[shards[i]-1].settlements[id]...) })
 	report.MissingShards = missing
-	return report, nil
+	return report, err
 }
 
 // Derate implements operator.Client.

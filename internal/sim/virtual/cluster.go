@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"northmere.example/rebound/internal/check"
+	"northmere.example/rebound/internal/server/host"
 	"northmere.example/rebound/internal/sim/chance"
 	"northmere.example/rebound/internal/sim/timed"
 	"northmere.example/rebound/protocol"
@@ -18,8 +19,6 @@ const (
 	election                       = protocol.Second // and up to as much again
 	restartCatchUp                 = 10 * protocol.Second
 	fullCatchUp                    = 60 * protocol.Second // from an empty or old disk
-	// Two servers' clocks agree if they are no further apart than this.
-	clockTolerance = 2 * protocol.Second
 )
 
 // cluster stands in for the servers and their replication. All that it works out
@@ -134,7 +133,7 @@ func (c *cluster) compareClocks() {
 	for _, s := range c.working {
 		agreeing := 0
 		for _, peer := range c.working {
-			if max(s.stepped-peer.stepped, peer.stepped-s.stepped) <= clockTolerance {
+			if max(s.stepped-peer.stepped, peer.stepped-s.stepped) <= host.ClockTolerance {
 				agreeing++
 			}
 		}

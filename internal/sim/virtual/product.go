@@ -9,6 +9,7 @@ import (
 	"northmere.example/rebound/internal/control"
 	"northmere.example/rebound/internal/grid"
 	"northmere.example/rebound/internal/owner"
+	"northmere.example/rebound/internal/server/setup"
 	"northmere.example/rebound/internal/sim/chance"
 	"northmere.example/rebound/internal/sim/operator"
 	"northmere.example/rebound/protocol"
@@ -16,8 +17,7 @@ import (
 )
 
 const (
-	// shardCount is what a cluster is founded with by default.
-	shardCount = 32
+	shardCount = setup.DefaultShards
 	// While a request to a shard is open, the cells pause this often for its reply to be collected.
 	collectEvery protocol.Millis = 10
 )
