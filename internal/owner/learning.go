@@ -55,7 +55,7 @@ func (o *Owner) learnMinute() {
 	// A new owner saves as soon as it has heard from the devices. Were it to wait
 	// a whole period, a shard that moves every few minutes would never save at all.
 	if o.elapsed(o.started, firstHearing) {
-		// The shard's first reports are saved at once: without them the next owner would count on no device.
+		// The shard's first round of reports is saved at once, so that the next owner knows which devices to count on.
 		first := !o.reportsSaved && o.stats.Reports > 0
 		o.reportsSaved = o.reportsSaved || first
 		for _, s := range o.sections {

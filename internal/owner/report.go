@@ -68,6 +68,9 @@ func (o *Owner) Report(now protocol.Instant, slot grid.Slot, r *protocol.Report)
 		o.witness(now.Sub(r.At))
 	}
 	o.models.Observe(slot, now, r)
+	if o.stats.Reports == 1 && !o.reportsSaved {
+		o.saveFirstReport(slot)
+	}
 	if r.Held != c.held || r.Declined != c.declined || c.offered != nil || r.AskTime != 0 || len(r.Notes) > 0 {
 		o.now = now
 		o.answer(slot, c, r)

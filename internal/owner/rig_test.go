@@ -80,6 +80,13 @@ func (s store) scan(start, end []byte, visit func(key, value []byte) error) erro
 
 // newRig enrols roomy transformers, dealt to two feeders, and lets their homes report for a while.
 func newRig(t testing.TB, transformers, homesEach int) *rig {
+	r := newSilentRig(t, transformers, homesEach)
+	r.run(2)
+	return r
+}
+
+// newSilentRig is newRig before any home has reported.
+func newSilentRig(t testing.TB, transformers, homesEach int) *rig {
 	r := &rig{
 		TB: t, now: evening, term: 1, state: shard.New(), follower: shard.New(), record: store{},
 		random: rand.New(rand.NewPCG(1, 2)), replies: map[uint64]owner.Reply{}, sent: map[string][]*protocol.Plan{},
@@ -100,7 +107,6 @@ func newRig(t testing.TB, transformers, homesEach int) *rig {
 	}
 	r.change(&shard.Enrol{Fleet: fleet})
 	r.change(&shard.SetWeather{Zones: []grid.Weather{{Zone: "z", Points: []grid.Temperature{{At: r.minute(0), Outdoor: 100 * outdoor}}}}})
-	r.run(2)
 	return r
 }
 

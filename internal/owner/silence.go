@@ -38,3 +38,10 @@ func (o *Owner) silent(slot grid.Slot) bool {
 	}
 	return !o.reportsSaved || o.now.Sub(o.started) >= firstHearing
 }
+
+// saveFirstReport has the next Tick commit that the shard's devices have begun
+// to report. Without that, the next owner would refuse a call until it had heard them itself.
+func (o *Owner) saveFirstReport(slot grid.Slot) {
+	transformer := o.state.Transformers[o.state.Devices[slot].Transformer]
+	o.sections[transformer.Section].modelsDue, o.secondAt = true, 0
+}

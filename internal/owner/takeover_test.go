@@ -1,0 +1,27 @@
+package owner_test
+
+import (
+	"testing"
+
+	"northmere.example/rebound/internal/owner"
+	"northmere.example/rebound/internal/shard"
+)
+
+func TestACallIsAdmittedJustAfterAFailoverInAShardsFirstMinute(t *testing.T) {
+	r := newSilentRig(t, 1, 20)
+	order := r.order(1)
+	if offer := r.ask(owner.Request{Preview: &order}).Offer; offer.Firm != 0 {
+		t.Fatalf("%d W were offered before any device had reported", offer.Firm)
+	}
+	r.each(func(h *home) {
+		h.live(r.timer())
+		r.report(h)
+	})
+	r.settle()
+	r.failOver()
+	r.reserve(order)
+	r.change(&shard.Release{Order: order})
+	if r.run(1); r.armed() == 0 {
+		t.Error("no home is armed")
+	}
+}
