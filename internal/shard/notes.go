@@ -36,7 +36,7 @@ func (m *NoteMarks) repeats(note protocol.Note) bool {
 	return note.Number <= m.Recorded || 0 < note.Plan && note.Plan <= m.Former
 }
 
-// Unrecorded returns the end of a report's notes, from the first that the record lacks.
+// Unrecorded returns the end of a report's notes, from the first that the record lacks. The device must have an account.
 func (s *State) Unrecorded(slot grid.Slot, notes []protocol.Note) []protocol.Note {
 	marks := s.marksFor(slot, notes)
 	for len(notes) > 0 && marks.repeats(notes[0]) {
@@ -49,6 +49,8 @@ func (s *State) Unrecorded(slot grid.Slot, notes []protocol.Note) []protocol.Not
 func (s *State) marksFor(slot grid.Slot, notes []protocol.Note) NoteMarks {
 	marks := s.Devices[slot].NoteMarks
 	if s.Format >= formatNoteMarks && slices.ContainsFunc(notes, marks.beginsLife) {
+		// A version that was never ours must not make stragglers of all the notes to come.
+		marks.Highest = min(marks.Highest, s.Account(slot).Held)
 		marks.Recorded, marks.Former = 0, marks.Highest
 	}
 	return marks

@@ -34,15 +34,31 @@ func (r *replica) expectRecorded(why string, last int, notes ...protocol.Note) {
 
 func TestNotesAreRecordedOnceAcrossUnannouncedResets(t *testing.T) {
 	r := newReplica(t)
-	undated := protocol.Note{Number: 1, Kind: protocol.NoteOverride, Plan: 7}
-	r.expectRecorded("the first life", 3, note(1, 0, 1), note(2, 5, 2), note(3, 5, 3))
-	r.expectRecorded("repeats", 0, note(1, 0, 1), note(2, 5, 2))
-	r.expectRecorded("a repeat with its time corrected", 0, note(3, 5, 4))
+	r.holdNextPlan()
+	r.expectRecorded("the first life", 3, note(1, 0, 1), note(2, 1, 2), note(3, 1, 3))
+	r.expectRecorded("repeats", 0, note(1, 0, 1), note(2, 1, 2))
+	r.expectRecorded("a repeat with its time corrected", 0, note(3, 1, 4))
 	r.expectRecorded("a reset, and no plan yet", 1, note(1, 0, 10))
-	r.expectRecorded("a straggler of the first life", 0, note(3, 5, 3))
-	r.expectRecorded("the second life goes on", 1, note(1, 0, 10), note(2, 6, 11))
-	r.expectRecorded("a reset, and more notes than before", 3, undated, note(2, 7, 20), note(3, 7, 21))
-	r.expectRecorded("repeats in the third life", 0, undated, note(2, 7, 20))
+	r.expectRecorded("a straggler of the first life", 0, note(3, 1, 3))
+	r.holdNextPlan()
+	r.expectRecorded("the second life goes on", 1, note(1, 0, 10), note(2, 2, 11))
+	r.holdNextPlan()
+	undated := protocol.Note{Number: 1, Kind: protocol.NoteOverride, Plan: 3}
+	r.expectRecorded("a reset, and more notes than before", 3, undated, note(2, 3, 20), note(3, 3, 21))
+	r.expectRecorded("repeats in the third life", 0, undated, note(2, 3, 20))
+}
+
+func TestAPlanFromAnotherClusterSilencesNoLaterLife(t *testing.T) {
+	r := newReplica(t)
+	r.expectRecorded("under the foreign plan", 1, note(1, 1<<40, 1))
+	r.expectRecorded("a reset", 1, note(1, 0, 10))
+	r.holdNextPlan()
+	r.expectRecorded("under our plan", 1, note(2, 1, 11))
+}
+
+func (r *replica) holdNextPlan() {
+	r.must(r.booking("a", turn))
+	r.acknowledge("a")
 }
 
 func TestNewRuleWaitsForACommandInItsFormat(t *testing.T) {
