@@ -40,7 +40,7 @@ const (
 )
 
 // ErrRemoved ends a node that is no longer a member of its cluster.
-var ErrRemoved = errors.New("this node has been removed or replaced; to bring its host back, invite it with 'rebound cluster add' and join into a new directory")
+var ErrRemoved = errors.New("this node has been removed or replaced; to bring its host back, invite it with 'rebound cluster add' and join into a new directory; but if only its store/ was put back to a disk since replaced, empty store/ and start it again")
 
 // Run runs the server in dir until ctx ends or the server can go no further. When
 // ctx ends it first hands its shards to the others, so that none is left without an owner.
