@@ -101,8 +101,8 @@ func tlsFor(host string, base *tls.Config) *tls.Config {
 		config.ServerName = host
 	}
 	if config.CurvePreferences == nil {
-		// A post-quantum key share would add 2 KB to each handshake on a metered link.
-		config.CurvePreferences = []tls.CurveID{tls.X25519, tls.CurveP256}
+		// A post-quantum key share would add 2 KB to each handshake on a metered link, and X25519 costs both ends more.
+		config.CurvePreferences = []tls.CurveID{tls.CurveP256}
 	}
 	return config
 }
