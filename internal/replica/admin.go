@@ -15,6 +15,8 @@ const (
 	leaderRetry = 100 * time.Millisecond
 	// leaderTimeout is how long an administrative request looks for a leader that will carry it out.
 	leaderTimeout = 5 * time.Second
+	// transferRetry outlasts a hand-over, so that the old leader takes the proposals it held back before the next.
+	transferRetry = 1500 * time.Millisecond
 )
 
 // ErrNoSuchServer means that no member has the given name.
@@ -145,10 +147,17 @@ func (t *transfer) Code(c *wire.Codec) {
 func (n *Node) Transfer(ctx context.Context, group GroupID, to ServerID) error {
 	ctx, cancel := context.WithTimeout(ctx, leaderTimeout)
 	defer cancel()
-	if _, err := n.askLeader(ctx, func() ServerID { return n.Leader(group) }, callTransfer, &transfer{group, to}); err != nil {
-		return err
+	// A leader gives a hand-over up if it is slow, and ignores the request while it is busy with another.
+	for {
+		if _, err := n.askLeader(ctx, func() ServerID { return n.Leader(group) }, callTransfer, &transfer{group, to}); err != nil {
+			return err
+		}
+		attempt, stop := context.WithTimeout(ctx, transferRetry)
+		err := n.await(attempt, func(s *core.Status) bool { return s.Groups[group].Leader == to })
+		if stop(); !errors.Is(err, context.DeadlineExceeded) || ctx.Err() != nil {
+			return err
+		}
 	}
-	return n.await(ctx, func(s *core.Status) bool { return s.Groups[group].Leader == to })
 }
 
 func (n *Node) serveTransfer(ctx context.Context, t *transfer) (wire.Coder, error) {
