@@ -28,6 +28,8 @@ type list struct {
 	mu      sync.Mutex
 	items   []string
 	leading uint64
+	// restored is how many items the latest Restore brought.
+	restored int
 	// onApply, if set, runs before each entry is applied.
 	onApply func()
 }
@@ -54,7 +56,9 @@ func (l *list) Snapshot() []byte { return wire.Append(nil, l) }
 func (l *list) Restore(state []byte) error {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	return wire.Decode(state, l)
+	err := wire.Decode(state, l)
+	l.restored = len(l.items)
+	return err
 }
 
 func (l *list) Lead(term uint64) {

@@ -106,12 +106,27 @@ func TestALongAbsenceIsMadeUpWithASnapshot(t *testing.T) {
 	c := startCluster(t, 3, 2)
 	c.write(3)
 	c.stop(c.servers[2])
-	c.write(100) // several checkpoints, and so truncations
+	c.write(120) // more checkpoints than a leader keeps its log for
 	c.start(c.servers[2])
 	c.verify()
+	if c.servers[2].lists[0].restored < 50 {
+		t.Error("it was sent no snapshot")
+	}
 	c.stop(c.servers[2])
 	c.start(c.servers[2])
 	c.verify()
+}
+
+func TestAShortAbsenceIsMadeUpFromTheLog(t *testing.T) {
+	c := startCluster(t, 3, 1)
+	absent := c.servers[(slices.Index(c.servers, c.leader(0))+1)%3]
+	c.stop(absent)
+	c.write(40) // several checkpoints
+	c.start(absent)
+	c.verify()
+	if n := absent.lists[0].restored; n > 0 {
+		t.Errorf("it was sent a snapshot of %d items", n)
+	}
 }
 
 func TestTransferAndDrain(t *testing.T) {

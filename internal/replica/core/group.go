@@ -35,6 +35,8 @@ type group struct {
 	// incoming is the checkpoint of the snapshot being offered to Raft.
 	incoming  *store.Checkpoint
 	shipments int
+	// spared counts the latest checkpoints at which some follower was behind the one before.
+	spared int
 
 	gate       gate
 	election   election

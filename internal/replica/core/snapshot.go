@@ -3,12 +3,17 @@ package core
 import (
 	"go.etcd.io/raft/v3"
 	pb "go.etcd.io/raft/v3/raftpb"
+	"go.etcd.io/raft/v3/tracker"
 
 	"northmere.example/rebound/internal/replica/store"
 )
 
-// maxShipments bounds the snapshots that one server sends at once.
-const maxShipments = 4
+const (
+	// maxShipments bounds the snapshots that one server sends at once.
+	maxShipments = 4
+	// maxSpared is at how many checkpoints in a row a leader keeps its log for a follower that is behind.
+	maxSpared = 8
+)
 
 // Shipment is an image on its way to a follower whose place in the log is gone.
 type Shipment struct {
@@ -95,15 +100,30 @@ func (g *group) restore(k *store.Checkpoint) {
 
 // saveCheckpoint stores a checkpoint and drops the log up to the previous
 // one. The stretch between the two lets a follower return from a short absence
-// without a snapshot.
+// without a snapshot, which holds every row that the group has ever written.
+// A leader that knows of such an absence keeps more.
 func (g *group) saveCheckpoint(k *store.Checkpoint) {
 	if k.Index <= g.checkpoint.Index {
 		return // overtaken by a snapshot
 	}
 	change := store.Change{Group: g.id, Checkpoint: k}
-	if g.shipments == 0 { // or else the receiver will need what follows its image
+	if g.spared++; !g.followerNeeds(g.checkpoint) {
+		g.spared = 0
+	}
+	// The receiver of a shipment will need what follows its image.
+	if g.shipments == 0 && (g.spared == 0 || g.spared > maxSpared) {
 		change.Base = new(g.checkpoint)
 	}
 	g.checkpoint = k.Position
 	g.core.queued.Changes = append(g.core.queued.Changes, change)
+}
+
+// followerNeeds reports whether this server leads one that may lack the entry at a position.
+func (g *group) followerNeeds(at store.Position) (needs bool) {
+	if g.leadership != nil {
+		g.node.WithProgress(func(_ uint64, _ raft.ProgressType, progress tracker.Progress) {
+			needs = needs || progress.Match < at.Index
+		})
+	}
+	return needs
 }
