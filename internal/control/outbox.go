@@ -65,8 +65,15 @@ func (s *State) Queued() uint64 { return s.outboxes.last }
 
 // DeliveredThrough reports whether the shards have committed everything up to a mark from Queued.
 func (s *State) DeliveredThrough(mark uint64) bool {
-	return !slices.ContainsFunc(s.outboxes.queues, func(queue []delivery) bool { return len(queue) > 0 && queue[0].number <= mark })
+	return !slices.ContainsFunc(s.outboxes.queues, func(queue []delivery) bool { return owes(queue, mark) })
 }
+
+// DeliveredTo is DeliveredThrough for one shard.
+func (s *State) DeliveredTo(to grid.Shard, mark uint64) bool {
+	return !owes(s.outboxes.queues[to-1], mark)
+}
+
+func owes(queue []delivery, mark uint64) bool { return len(queue) > 0 && queue[0].number <= mark }
 
 // Delivered says that a shard has committed the head of its outbox. Only the coordinator makes one.
 type Delivered struct {

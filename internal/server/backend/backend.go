@@ -96,13 +96,18 @@ func (b *Backend) order(ctx context.Context, by, requestID string, change contro
 
 // awaitDelivery waits until the shards have committed every change acknowledged so far.
 func (b *Backend) awaitDelivery(ctx context.Context, patience time.Duration) error {
+	return b.awaitOutboxes(ctx, patience, (*control.State).DeliveredThrough)
+}
+
+// awaitOutboxes waits until delivered holds of a mark for every change acknowledged so far.
+func (b *Backend) awaitOutboxes(ctx context.Context, patience time.Duration, delivered func(s *control.State, mark uint64) bool) error {
 	ctx, cancel := context.WithTimeout(ctx, patience)
 	defer cancel()
 	mark, err := read(ctx, b, surely((*control.State).Queued))
 	if err != nil {
 		return err
 	}
-	return b.Host.AwaitControl(ctx, func(s *control.State) bool { return s.DeliveredThrough(mark) })
+	return b.Host.AwaitControl(ctx, func(s *control.State) bool { return delivered(s, mark) })
 }
 
 // each runs work for every shard at once, and returns their errors in order.

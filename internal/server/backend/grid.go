@@ -79,11 +79,12 @@ func (b *Backend) Heating(ctx context.Context, transformer string, yield func(sc
 
 // Home implements api.Grid.
 func (b *Backend) Home(ctx context.Context, home string) (schema.Home, error) {
-	_ = b.awaitDelivery(ctx, DeliveryGrace) // it may be on its way to another shard
 	id, err := shardOf(ctx, b, (*control.Directory).Home, home)
 	if err != nil {
 		return schema.Home{}, err
 	}
+	// It may be on its way to that shard. No other shard is worth waiting for.
+	_ = b.awaitOutboxes(ctx, DeliveryGrace, func(s *control.State, mark uint64) bool { return s.DeliveredTo(id, mark) })
 	view, err := b.query(ctx, id, owner.Query{Home: home})
 	if err != nil {
 		return schema.Home{}, err
