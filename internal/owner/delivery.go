@@ -18,6 +18,8 @@ const (
 	drainingShare = 10
 	longQueue     = 1000
 	queueTime     = 16 * protocol.Second
+	// armingTime is how long after a call reaches a large shard its other work gives way.
+	armingTime = 5 * protocol.Second
 )
 
 // delivery is the state of one device's offered plan.
@@ -92,6 +94,11 @@ func (o *Owner) resend() {
 			o.send(slot, protocol.Downlink{Plan: c.offered})
 		}
 	}
+}
+
+// arming reports whether a call is probably being booked or delivered, in a shard large enough for that to take time.
+func (o *Owner) arming() bool {
+	return len(o.contacts) >= longQueue && !o.elapsed(o.calledAt, armingTime)
 }
 
 // queued reports whether a device's plan, or its answer, is probably still waiting its turn on the way.

@@ -3,7 +3,9 @@ package owner_test
 import (
 	"slices"
 	"testing"
+	"time"
 
+	"northmere.example/rebound/internal/owner"
 	"northmere.example/rebound/protocol"
 )
 
@@ -31,5 +33,18 @@ func TestPlansAreRepeatedOnlyOnceAnswersStopPouringIn(t *testing.T) {
 	second(0)
 	if n := len(r.sent[last.device]); n != 2 {
 		t.Errorf("a plan was sent %d times after the answers stopped, want 2", n)
+	}
+}
+
+func TestASurveyWaitsForACallToALargeShard(t *testing.T) {
+	r := newRig(t, 100, 20)
+	surveyed := func() time.Time { return r.view(owner.Query{Status: true}).Status.AsOf }
+	before := surveyed()
+	r.call(1)
+	if r.now = r.now.Add(2 * protocol.Second); !surveyed().Equal(before) {
+		t.Error("the shard was surveyed in the middle of a call")
+	}
+	if r.now = r.now.Add(4 * protocol.Second); surveyed().Equal(before) {
+		t.Error("the survey still shows nothing of the call")
 	}
 }

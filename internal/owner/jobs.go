@@ -33,7 +33,7 @@ func (o *Owner) Request(now protocol.Instant, r *Request) {
 	case r.Change != nil:
 		o.change(r.ID, r.Change, r.Sequence)
 	case r.Reserve != nil:
-		o.jobs = append(o.jobs, &job{o.reserve(r.Reserve), r.ID})
+		o.calledAt, o.jobs = now, append(o.jobs, &job{o.reserve(r.Reserve), r.ID})
 	case r.Preview != nil:
 		o.previews = append(o.previews, &job{o.preview(r.Preview), r.ID})
 	default:

@@ -59,6 +59,9 @@ type Owner struct {
 	// reportsSaved says that the saved models have heard from some device.
 	reportsSaved bool
 
+	// calledAt is when it was last asked to reserve.
+	calledAt protocol.Instant
+
 	secondAt, learnedAt, sweptAt protocol.Instant
 	minute                       protocol.Minute
 	// modelsLost is why saved models could not be read, if they could not.

@@ -11,7 +11,6 @@ import (
 )
 
 const (
-	// A survey serves for surveyLife, or for a second if the ledgers have changed.
 	surveyLife = 30 * protocol.Second
 	// surveyAhead is how far a transformer is checked for passing its limit with no event.
 	surveyAhead protocol.Minute = 12 * 60
@@ -27,9 +26,20 @@ type survey struct {
 
 func (s *survey) stale() { s.changed = true }
 
+// surveyServes returns how old the survey may be. Making one costs a fifth of planning a call, and would hold it up.
+func (o *Owner) surveyServes() protocol.Millis {
+	switch {
+	case o.arming():
+		return surveyLife + armingTime
+	case o.survey.changed:
+		return protocol.Second
+	}
+	return surveyLife
+}
+
 func (o *Owner) surveyed() *survey {
 	s := &o.survey
-	if len(s.transformers) == len(o.transformers) && !o.elapsed(s.at, surveyLife) && (!s.changed || !o.elapsed(s.at, protocol.Second)) {
+	if len(s.transformers) == len(o.transformers) && !o.elapsed(s.at, o.surveyServes()) {
 		return s
 	}
 	n := len(o.transformers)
