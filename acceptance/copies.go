@@ -5,10 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"log"
-	"os"
-	"path/filepath"
 	"slices"
-	"syscall"
 
 	"northmere.example/rebound/acceptance/audit"
 	"northmere.example/rebound/schema"
@@ -79,27 +76,4 @@ func (r *run) readCopy(ctx context.Context, holder string) (err error) {
 	}
 	r.history.Copies = append(r.history.Copies, held)
 	return nil
-}
-
-// readRestored follows the runbook for the loss of a majority of disks, and reads what that brings back.
-func (c *cluster) readRestored(ctx context.Context) error {
-	log.Print("restoring a backup")
-	dir := filepath.Join(c.run.out, "restored")
-	backup := dir + ".backup"
-	if err := execute(ctx, c.binary, "cluster", "backup", backup, "--profile", c.run.profile); err != nil {
-		return err
-	}
-	for _, s := range c.servers {
-		s.end(syscall.SIGKILL)
-		if err := errors.Join(os.RemoveAll(s.dir), os.RemoveAll(s.oldStore())); err != nil {
-			return err
-		}
-	}
-	if err := c.create(ctx, c.binary, dir, "restore", backup); err != nil {
-		return err
-	}
-	if err := c.run.signIn(ctx); err != nil {
-		return err
-	}
-	return c.run.readCopy(ctx, "the restored cluster")
 }

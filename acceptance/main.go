@@ -36,6 +36,7 @@ type options struct {
 	gateways string
 	judge    string
 	earlier  string
+	restore  bool
 	delay    time.Duration
 }
 
@@ -49,6 +50,7 @@ func main() {
 	flag.StringVar(&o.faults, "faults", "", "only these `kinds` of fault, separated by commas (default all)")
 	flag.StringVar(&o.earlier, "upgrade-from", "", "found the cluster with this earlier `binary`, and upgrade it during the faults")
 	flag.DurationVar(&o.delay, "delay", 0, "delay what servers send each other by this much, and lose 1% of it")
+	flag.BoolVar(&o.restore, "restore", false, "in place of the faults, lose every disk and restore an old backup")
 	flag.StringVar(&o.profile, "profile", "", "an admin's profile `file`: use that running cluster, and inject no faults")
 	flag.StringVar(&o.gateways, "gateways", "", "with -profile, the devices' host:port `addresses`, separated by commas")
 	flag.StringVar(&o.judge, "judge", "", "run nothing, and judge this history `file` again")
@@ -73,8 +75,8 @@ func obtain(o options) (history *audit.History, err error) {
 	if (o.profile == "") != (o.gateways == "") {
 		return nil, errors.New("give -profile and -gateways together")
 	}
-	if o.profile != "" && (o.faults != "" || o.earlier != "" || o.delay != 0) {
-		return nil, errors.New("-faults, -upgrade-from and -delay act on a cluster that this program starts; leave out -profile")
+	if o.profile != "" && (o.faults != "" || o.earlier != "" || o.delay != 0 || o.restore) {
+		return nil, errors.New("-faults, -upgrade-from, -delay and -restore act on a cluster that this program starts; leave out -profile")
 	}
 	for kind := range strings.SplitSeq(o.faults, ",") {
 		if kind != "" && faults[kind] == nil {

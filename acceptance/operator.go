@@ -48,7 +48,7 @@ func (r *run) hireOperators(ctx context.Context) ([]*operator, error) {
 			return nil, err
 		}
 		o.busy, o.freezes = r.busy(), i == 0
-		for j := i; j < len(o.busy); j += operatorCount {
+		for j := i; j < len(o.busy) && !r.restore; j += operatorCount {
 			o.takeOn(o.busy[j])
 		}
 		o.random.Shuffle(len(o.chores), func(a, b int) { o.chores[a], o.chores[b] = o.chores[b], o.chores[a] })

@@ -48,6 +48,11 @@ func perform(ctx context.Context, o options) (*audit.History, error) {
 	if err := r.signIn(ctx); err != nil {
 		return nil, err
 	}
+	if o.restore {
+		if err := r.becomeDeputy(ctx); err != nil {
+			return nil, err
+		}
+	}
 	if err := r.enrol(ctx); err != nil {
 		return nil, fmt.Errorf("enrol the fleet: %w", err)
 	}
@@ -72,11 +77,15 @@ func perform(ctx context.Context, o options) (*audit.History, error) {
 	return &r.history, nil
 }
 
-// signIn makes the admin's clients from the profile, and waits for the cluster.
 func (r *run) signIn(ctx context.Context) (err error) {
 	if r.config, err = client.LoadConfig(r.profile); err != nil {
 		return err
 	}
+	return r.connect(ctx)
+}
+
+// connect makes the admin's clients, and waits for the cluster.
+func (r *run) connect(ctx context.Context) (err error) {
 	if r.admin, err = client.New(r.config); err != nil {
 		return err
 	}
@@ -134,8 +143,12 @@ func (r *run) storm(ctx context.Context, local *cluster, operators []*operator, 
 		parts.Go(func() { operator.work(ctx, until) })
 	}
 	parts.Go(func() { r.cutLinks(ctx, until) })
-	if local != nil {
-		parts.Go(func() { local.torment(ctx, until, cutEnd) })
+	if r.restore {
+		if err := local.loseEverything(ctx); err != nil {
+			r.incident(audit.Progress, "cannot restore an old backup: %v", err)
+		}
+	} else if local != nil {
+		local.torment(ctx, until, cutEnd)
 	}
 	parts.Wait()
 	log.Print("the storm is over")

@@ -100,9 +100,20 @@ func (s sample) add(verb schema.Verb, minutes int) {
 	s.Exchanges = append(s.Exchanges, &Exchange{Verb: verb, Home: "home", Transformer: "t", Attempts: []Attempt{{Sent: at(minutes), Heard: at(minutes)}}})
 }
 
+// restore loses all but the first device's first plan, and has the restored cluster grant at that minute.
+func (s sample) restore(granted int) {
+	plan := turn(1<<32+1, 300)
+	s.Loss, s.Copies = &Loss{From: at(1), Until: at(5)}, nil
+	s.transformer.Record = append(s.transformer.Record[:3], schema.Entry{Kind: schema.EntryPlan, At: at(granted), Device: "second", Plan: &plan})
+}
+
 func TestSoundHistoryPasses(t *testing.T) {
-	if findings := Judge(newSample().History).Findings; len(findings) > 0 {
-		t.Errorf("findings: %v", findings)
+	restored := newSample()
+	restored.restore(160)
+	for _, s := range []sample{newSample(), restored} {
+		if findings := Judge(s.History).Findings; len(findings) > 0 {
+			t.Errorf("findings: %v", findings)
+		}
 	}
 }
 
@@ -122,9 +133,12 @@ func TestDoctoredHistoriesFail(t *testing.T) {
 		{"headroom over the limit", Headroom, "over the limit", func(s sample) { s.transformer.Record[headroomEntry].Headroom[0].Watts = 10001 }},
 		{"true draw over the headroom", Headroom, "under plans", func(s sample) { s.first.Draws[0].Watts++ }},
 		{"true overload", Headroom, "passed the limit", func(s sample) { s.transformer.Other = 7001 }},
+		{"a grant beside a lost plan", Headroom, "first held the lost plan 2", func(s sample) { s.restore(159) }},
+		{"true overload after a restore", Headroom, "passed the limit", func(s sample) { s.restore(160); s.transformer.Other = 7001 }},
 		{"an overbooked ledger view", Headroom, "its ledger", func(s sample) { s.Ledgers[0].Minutes[0].GrantedKW = 4 }},
 
 		{"a lost event", Durability, "0 times in the list", func(s sample) { s.Events = nil }},
+		{"an event lost from a backup", Durability, "0 times in the list", func(s sample) { s.restore(160); s.Events = nil }},
 		{"a doubled event", Durability, "2 times in the list", func(s sample) { s.Events = append(s.Events, *s.event) }},
 		{"a changed decision", Durability, "is now event", func(s sample) { s.event.Decision = schema.ScaledDown }},
 		{"a lost change", Durability, "0 times in its event's", func(s sample) { s.event.Changes = nil }},

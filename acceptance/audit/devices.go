@@ -43,8 +43,12 @@ func (v *Verdict) checkDevices(h *History, t *Transformer, records map[string][]
 	}
 }
 
-func (v *Verdict) checkPlan(places []*Transformer, d *Device, plan protocol.Plan, events map[protocol.EventID]schema.Event) {
+func (v *Verdict) checkVersion(d *Device, plan protocol.Plan) {
 	v.expect(reflect.DeepEqual(plan, d.plan(plan.Version)), Fencing, "%s was sent two different plans with version %d", d.ID, plan.Version)
+}
+
+func (v *Verdict) checkPlan(places []*Transformer, d *Device, plan protocol.Plan, events map[protocol.EventID]schema.Event) {
+	v.checkVersion(d, plan)
 	for _, id := range plan.Events {
 		event := events[id]
 		v.expect(event.Decision == schema.Admitted || event.Decision == schema.ScaledDown, Admission,

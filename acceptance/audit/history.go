@@ -29,6 +29,7 @@ type History struct {
 	Owners       []schema.Shard
 	Excerpts     []Excerpt
 	Faults       []Fault
+	Loss         *Loss // if an old backup was restored
 	// Incidents are broken promises that were plain as they happened, such as a crash.
 	Incidents []Finding
 
@@ -220,13 +221,17 @@ func Judge(h *History) *Verdict {
 	for _, event := range h.Events {
 		events[event.ID] = event
 	}
+	for _, held := range h.Copies {
+		v.checkCopy(h, held)
+	}
+	if h.Loss != nil {
+		v.checkLoss(h, events)
+		return v
+	}
 	v.checkExchanges(h, events)
 	v.checkViews(h)
 	v.checkReports(h, events)
 	v.checkFreezes(h)
-	for _, held := range h.Copies {
-		v.checkCopy(h, held)
-	}
 	records := h.recordsByDevice()
 	planned := h.drawsUnderPlans(records)
 	for _, transformer := range h.Transformers {

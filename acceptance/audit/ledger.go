@@ -45,6 +45,12 @@ func (v *Verdict) checkLedger(h *History, t *Transformer, records map[string][]s
 	for m, watts := range planned {
 		v.expect(watts <= l.headroom[m], Headroom, "%s: at %s devices drew %d W under plans, against %d W of headroom",
 			t.ID, clockFace(m), watts, l.headroom[m])
+	}
+	v.checkTrueLoad(t, planned)
+}
+
+func (v *Verdict) checkTrueLoad(t *Transformer, planned map[protocol.Minute]protocol.Watts) {
+	for m, watts := range planned {
 		v.expect(watts+t.Other <= t.Limit, Headroom, "%s: at %s planned restarts of %d W and other load of %d W passed the limit of %d W",
 			t.ID, clockFace(m), watts, t.Other, t.Limit)
 	}
@@ -167,7 +173,7 @@ func (h *History) drawsUnderPlans(records map[string][]schema.Entry) map[string]
 			for _, device := range home.Devices {
 				highest := map[place]protocol.Watts{}
 				for _, draw := range device.Draws {
-					at := place{cmp.Or(bookedOn(records[device.ID], draw.Following), t.ID), minuteOf(draw.At)}
+					at := place{cmp.Or(bookedOn(records[device.ID], draw.Following), home.MappedTo, t.ID), minuteOf(draw.At)}
 					if draw.Mode == protocol.ModePlan && valueAt(device.plan(draw.Following).Caps, at.minute) != protocol.Free {
 						highest[at] = max(highest[at], draw.Watts)
 					}
