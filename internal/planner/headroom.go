@@ -66,11 +66,26 @@ func (r *round) usualPeak(s *site) (peak float32) {
 	}
 	// A peak that has passed is known only for the section.
 	if now := r.steps[0].from; r.cuts[0].start < now {
-		rise := kW(r.forecast.Peak(r.cuts[0].start, now)) / most(kW(r.forecast.Load[0]), 1)
+		rise := kW(r.forecast.Peak(r.cuts[0].start, now)) / most(r.presentLoad(), 1)
 		const mostRise = 1.5 // in case the present load is a poor measure, as in a power cut
 		peak = most(peak, s.baseline[0]*least(rise, mostRise))
 	}
 	return peak
+}
+
+// presentLoad returns the section's load with no event, but no less than its mean. In a small
+// section most thermostats can be off at once, and a rise from that lull is no rise in the mean.
+func (r *round) presentLoad() float32 {
+	if r.present == 0 {
+		mean := r.forecast.Other[0]
+		for i := range r.forecast.Transformers {
+			for j := range r.forecast.Transformers[i].Heaters {
+				mean += r.forecast.Transformers[i].Heaters[j].Normal(r.steps[0].from)
+			}
+		}
+		r.present = kW(max(mean, r.forecast.Load[0]))
+	}
+	return r.present
 }
 
 // room returns what enrolled devices may draw together, and the reserve to commit, given

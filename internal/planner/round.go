@@ -19,6 +19,8 @@ type round struct {
 	sites    []site
 	// overriding is overridingShares.
 	overriding []float32
+	// present is presentLoad, once that has been asked for.
+	present float32
 
 	// guide steers the sites. A whole round works it out, and a local one borrows it.
 	guide guide
