@@ -86,7 +86,7 @@ func (f *Follower) fallbackCap(timer protocol.Millis, draw protocol.Watts) proto
 	if before == 0 || before/protocol.OneMinute != m.Clockless/protocol.OneMinute {
 		f.save()
 	}
-	if elapsed < rule.Wait || rule.Period == 0 || (elapsed-rule.Wait)%rule.Period >= rule.On {
+	if !rule.Heats(elapsed) {
 		return 0
 	}
 	return draw

@@ -47,6 +47,11 @@ type Fallback struct {
 	Until  Minute `json:"until"`  // and heat normally from here on
 }
 
+// Heats reports whether a heater has a turn, after this long with no clock.
+func (f Fallback) Heats(elapsed Minute) bool {
+	return elapsed >= f.Wait && f.Period != 0 && (elapsed-f.Wait)%f.Period < f.On
+}
+
 // End returns the minute from which the plan no longer applies.
 func (p *Plan) End() Minute { return max(p.Caps.End(), p.Discharge.End()) }
 

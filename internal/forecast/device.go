@@ -26,6 +26,8 @@ type Reading struct {
 	Clockless bool
 	// The latest news of each kind of note that explains a draw which the plan does not.
 	OverrodeAt, FloorRunAt, PowerCutAt, PowerBackAt protocol.Minute
+	// ClockBackAt is when it was last heard to have no clock.
+	ClockBackAt protocol.Minute
 }
 
 // PossibleEnergy reports whether a lifetime total can have risen by this much
@@ -52,13 +54,18 @@ type device struct {
 	transformer *transformer // nil if the slot is not in use
 	id, home    string
 
-	sweptAt     protocol.Instant   // At, as of the last sweep
-	sweptEnergy protocol.WattHours // Drawn less Supplied, at that time
-	disturbed   protocol.Instant   // when it was last known to be under a plan or without power
+	sweptAt        protocol.Instant   // At, as of the last sweep
+	sweptEnergy    protocol.WattHours // Drawn less Supplied, at that time
+	disturbed      protocol.Instant   // when it was last known to be under a plan
+	restartInDoubt bool               // it restarted in a silence that may have been the link's
+	shadowed       float32            // watts that it would have drawn in the last sweep, with no event
+	// habit is a heater's setpoint or a battery's power through the week. It is nil if that has never varied.
+	habit *week
 
 	// Of a heater:
-	lesson                     checkpoint // where its next lesson begins
-	rest                       float32    // minutes for which its compressor rests between runs
+	sweptSetpoint              protocol.CentiC // as of the last sweep that heard from it
+	lesson                     checkpoint      // where its next lesson begins
+	rest                       float32         // minutes for which its compressor rests between runs
 	walls                      walls
 	inertia                    inertia
 	watchedAt                  protocol.Instant // when overrides were last counted
@@ -68,14 +75,15 @@ type device struct {
 	normalError, capacityError float32
 	normal                     float32 // watts, now
 	shadow                     shadow
-	shadowed                   float32 // watts that its shadow drew in the last sweep
-	outage                     outage
+	twin                       *twin           // nil unless it has lately been upset
+	poweredSince               protocol.Minute // the end of the last power cut that it has been followed through
 
 	// Of a battery:
 	partner   grid.Slot // its home's heater, if paired
 	paired    bool
-	resting   protocol.WattHours
-	household mean // its home's load, against the section's typical home
+	resting   protocol.WattHours // its charge with no event
+	lately    mean               // its power when last left alone
+	household mean               // its home's load, against the section's typical home
 }
 
 // Observe stores a report, unless a newer one has been seen.
@@ -96,34 +104,22 @@ func (m *Models) Observe(slot grid.Slot, now protocol.Instant, r *protocol.Repor
 	}
 	d.sequence, d.heard, d.At = r.Sequence, now, max(at, d.At)
 	d.Drawn, d.Supplied, d.Power, d.Mode = r.Drawn, r.Supplied, r.Power, r.Mode
-	d.Clockless, d.drift = r.At == 0, 0
+	if d.Clockless, d.drift = r.At == 0, 0; d.Clockless {
+		d.ClockBackAt = now.Minute()
+	}
 	d.stored, d.reserve, d.homeLoad = min(max(r.Stored, 0), d.capacity), min(max(r.Reserve, 0), d.capacity), r.HomeLoad
 	if habitable(r.Indoor) && habitable(r.Setpoint) {
 		d.indoor, d.setpoint = r.Indoor, r.Setpoint
 	}
 	for i := len(r.Notes) - 1; i >= 0; i-- { // so that the oldest of each kind is kept
-		d.takeNote(&r.Notes[i], now)
+		d.takeNote(&r.Notes[i], slot, now)
 	}
-}
-
-// noteBoot takes a leap in the sequence for a restart. The heater was off
-// meanwhile, event or no event, so that time counts as a power cut.
-func (d *device) noteBoot(boots uint32, at protocol.Instant) {
-	if d.heard != 0 && boots > d.boots {
-		const longest = 15 // minutes; a longer silence is more likely the link's
-		d.PowerCutAt = max(d.At.Add(15*protocol.Second).Minute(), at.Minute()-longest)
-		if d.At == 0 { // a new owner does not know when it stopped
-			d.PowerCutAt = at.Minute() - 1
-		}
-		d.PowerBackAt, d.shadow.on = max(at.Minute(), d.PowerCutAt+1), false
-	}
-	d.boots = boots
 }
 
 // habitable tells a room's temperature from a missing or broken sensor's.
 func habitable(t protocol.CentiC) bool { return t > 0 && t < 4500 }
 
-func (d *device) takeNote(note *protocol.Note, now protocol.Instant) {
+func (d *device) takeNote(note *protocol.Note, slot grid.Slot, now protocol.Instant) {
 	if note.At <= 0 || note.At > now.Add(oldestReport) {
 		return
 	}
@@ -133,11 +129,10 @@ func (d *device) takeNote(note *protocol.Note, now protocol.Instant) {
 	case protocol.NoteFloorRun:
 		d.FloorRunAt = at
 	case protocol.NotePowerCut:
-		d.PowerCutAt, d.PowerBackAt = at, min(max(note.Until-1, at), now.Minute()) // it came back within the note's last minute
-		d.disturbed = now
-		if at > d.outage.from {
-			d.outage = outage{from: at, until: d.PowerBackAt, fresh: true}
-		}
+		// It came back within the note's last minute. Half of the devices round that up.
+		d.PowerCutAt = note.At.Add(30 * protocol.Second).Minute()
+		d.PowerBackAt = max(min(note.Until-protocol.Minute(slot%2), now.Minute()), d.PowerCutAt)
+		d.restartInDoubt = false
 	}
 }
 
@@ -161,30 +156,6 @@ func (d *device) lastPower() protocol.Watts { return protocol.Watts(d.plausible(
 // plausible keeps a draw near what the nameplate allows.
 func (d *device) plausible(power float32) float32 {
 	return min(max(power, 1.5*d.plant.least()), 1.5*d.plant.most())
-}
-
-// watchBattery learns the resting charge, and the home's load from its battery's view of it.
-func (d *device) watchBattery(now protocol.Instant, s *section) {
-	if d.undisturbed(now) && d.Power == 0 {
-		d.resting = d.stored
-	}
-	d.resting = max(d.resting, d.stored)
-	load := float32(d.homeLoad)
-	if d.paired {
-		heater := &s.models.devices[d.partner]
-		if heater.silent(now) {
-			return
-		}
-		load -= float32(heater.Power)
-	}
-	const mostLoad, memory = 50_000, 6 * 60 // watts, minutes
-	load = min(max(load, 0), mostLoad)
-	if d.undisturbed(now) { // a guess that rose during an event would take back room that its plans count on
-		s.households.add(hourOf(now.Minute()), 0, load, 1.0/60, float32(s.batteries*profileDays))
-	}
-	if s.perHome > 0 {
-		d.household.add(min(load/s.perHome, 10), memory)
-	}
 }
 
 func hours(d protocol.Millis) float32 { return float32(d) * (1 / float32(protocol.Hour)) }

@@ -13,54 +13,114 @@ type series struct {
 	known []bool
 }
 
-// past is one transformer's history, in whole hours from start.
-type past struct {
-	history *grid.History
-	start   protocol.Minute
-	outdoor []float32
-	air     []air
+// hours yields the hours that are known.
+func (s series) hours(yield func(int) bool) {
+	for hour, known := range s.known {
+		if known && !yield(hour) {
+			return
+		}
+	}
 }
 
-// LearnHistory learns from a transformer's past, which it does not keep. The
-// transformer, its devices and the weather of those days must be set first.
-// Hours already imported for the transformer are skipped, so a repeat changes nothing.
-func (m *Models) LearnHistory(h *grid.History) {
-	t := m.transformers[h.Transformer]
-	if t == nil || h.Interval <= 0 {
-		return
+// past is one transformer's history, in whole hours from start.
+type past struct {
+	history     *grid.History
+	transformer *transformer
+	start       protocol.Minute
+	outdoor     []float32
+	air         []air
+	// power and indoor have a series for each of the transformer's slots. It is empty if the history lacks the device.
+	power, indoor []series
+	// disturbed marks the hours of events and power cuts, and of recovery from them.
+	disturbed []bool
+}
+
+func (p *past) minute(hour int) protocol.Minute { return p.start + protocol.Minute(60*hour) }
+
+// LearnHistory learns from transformers' pasts, which it does not keep. They, their devices and the weather of
+// those days must be set first. Hours already imported for a transformer are skipped, so a repeat changes nothing.
+// No habit is learned from the events given, nor from others that the heaters show by stopping together.
+func (m *Models) LearnHistory(histories []grid.History, events []Span) {
+	var pasts []*past
+	crowds := map[*zone]crowd{}
+	for i := range histories {
+		h := &histories[i]
+		t := m.transformers[h.Transformer]
+		if t == nil || h.Interval <= 0 {
+			continue
+		}
+		p := newPast(h, t)
+		if len(p.air) == 0 {
+			continue
+		}
+		if crowds[t.zone] == nil {
+			crowds[t.zone] = crowd{}
+		}
+		p.readDevices(m.devices, crowds[t.zone])
+		pasts, t.importedUntil = append(pasts, p), p.minute(len(p.air))
 	}
-	p := newPast(h, t)
-	if len(p.air) == 0 {
-		return
+	cuts := map[*zone][]Span{}
+	for _, p := range pasts {
+		z, s := p.transformer.zone, p.transformer.section
+		if _, found := cuts[z]; !found {
+			cuts[z] = crowds[z].cuts(s.feeder)
+		}
+		p.markDisturbed(events)
+		p.markDisturbed(cuts[z])
+		p.teach(m.devices)
+		s.prepared = false
 	}
-	other := hourly(p, h.Load, 1)
+}
+
+// readDevices averages each device's history into hours, and adds the heaters to their crowd.
+func (p *past) readDevices(devices []device, c crowd) {
+	slots := p.transformer.slots
+	p.power, p.indoor = make([]series, len(slots)), make([]series, len(slots))
+	for i, slot := range slots {
+		d := &devices[slot]
+		row := slices.IndexFunc(p.history.Devices, func(row grid.DeviceHistory) bool { return row.Device == d.id })
+		if row < 0 {
+			continue
+		}
+		p.power[i] = hourly(p, p.history.Devices[row].Power, 1)
+		p.power[i].dropOutside(2*d.plant.least(), 2*d.plant.most())
+		if d.plant.heats() {
+			p.indoor[i] = hourly(p, p.history.Devices[row].Indoor, 0.01)
+			p.indoor[i].dropOutside(1, 45)
+			c.add(p, d, p.power[i])
+		}
+	}
+}
+
+// teach gives each device its history, the zone the free heat that they show, and the transformer what is left of its load.
+func (p *past) teach(devices []device) {
+	t, other := p.transformer, hourly(p, p.history.Load, 1)
 	t.meter.remember(p, other)
+	other.dropPowerCuts()
 	gains := make([]survey, len(p.air))
-	for _, slot := range t.slots {
-		d := &m.devices[slot]
-		var power series
-		if i := slices.IndexFunc(h.Devices, func(row grid.DeviceHistory) bool { return row.Device == d.id }); i >= 0 {
-			power = hourly(p, h.Devices[i].Power, 1)
-			power.dropOutside(2*d.plant.least(), 2*d.plant.most())
-			if d.plant.heats() {
-				indoor := hourly(p, h.Devices[i].Indoor, 0.01)
-				indoor.dropOutside(1, 45)
-				d.learnHistory(p, power, indoor, gains)
-			}
+	for i, slot := range t.slots {
+		switch d := &devices[slot]; {
+		case p.power[i].known == nil:
+		case d.plant.heats():
+			d.learnHistory(p, p.power[i], p.indoor[i], gains)
+			d.learnSchedule(p, p.power[i], p.indoor[i])
+		default:
+			d.learnUse(p, p.power[i])
 		}
-		other.subtract(power)
+		other.subtract(p.power[i], p.disturbed)
 	}
-	for hour, outdoor := range p.outdoor {
-		ofDay := hourOf(p.start + protocol.Minute(60*hour))
-		if other.known[hour] {
-			t.other.add(ofDay, outdoor, other.value[hour], 1, profileDays)
-		}
-		if seen := gains[hour]; seen.perDegree > 0 {
-			t.zone.gains.add(ofDay, outdoor, -seen.excess/seen.perDegree, seen.homes, unlimited)
+	for hour, seen := range gains {
+		if seen.perDegree > 0 && !p.disturbed[hour] {
+			t.zone.gains.add(hourOf(p.minute(hour)), p.outdoor[hour], -seen.excess/seen.perDegree, seen.homes, unlimited)
 		}
 	}
-	t.importedUntil = p.start + protocol.Minute(60*len(p.air))
-	t.section.prepared = false
+	for hour := range other.hours {
+		t.other.add(hourOf(p.minute(hour)), p.outdoor[hour], other.value[hour], 1, profileDays)
+	}
+	slope := t.other.pooled().slope(0, slopeStrength)
+	for hour := range other.hours {
+		t.section.weekdays.add(t, p.minute(hour), p.outdoor[hour], slope, other.value[hour])
+	}
 }
 
 const unlimited = 1e9
@@ -81,11 +141,12 @@ func newPast(h *grid.History, t *transformer) *past {
 		length = max(length, len(d.Power))
 	}
 	end := h.Start + protocol.Minute(length)*h.Interval
-	p := &past{history: h, start: (max(h.Start, t.importedUntil, end-2*profileDays*hoursPerDay*60) + 59) / 60 * 60}
+	p := &past{history: h, transformer: t, start: (max(h.Start, t.importedUntil, end-2*profileDays*hoursPerDay*60) + 59) / 60 * 60}
 	for m := p.start; m+60 <= end; m += 60 {
 		outdoor := t.zone.forecastAt(m + 30)
 		p.outdoor, p.air = append(p.outdoor, outdoor), append(p.air, newAir(outdoor, usualGain))
 	}
+	p.disturbed = make([]bool, len(p.air))
 	return p
 }
 
@@ -112,11 +173,23 @@ func (s series) dropOutside(least, most float32) {
 	}
 }
 
-// subtract takes away the hours that the other series has. Any that it lacks stay in, which errs toward more load.
-func (s series) subtract(other series) {
-	for i, known := range other.known {
-		if known {
-			s.value[i] -= other.value[i]
+// dropPowerCuts drops the hours in which a meter read nothing, and those on either side, in which it read too little.
+func (s series) dropPowerCuts() {
+	for _, hour := range slices.Collect(s.hours) {
+		if s.value[hour] == 0 {
+			clear(s.known[max(hour-1, 0):min(hour+2, len(s.known))])
+		}
+	}
+}
+
+// subtract takes away the hours that a device's series has. Any that it lacks stay in,
+// which errs toward more load, unless the device may then have been in an event.
+func (s series) subtract(device series, disturbed []bool) {
+	for hour := range s.value {
+		if hour < len(device.known) && device.known[hour] {
+			s.value[hour] -= device.value[hour]
+		} else if disturbed[hour] {
+			s.known[hour] = false
 		}
 	}
 }

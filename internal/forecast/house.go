@@ -41,6 +41,9 @@ func newAir(outdoor, gain float32) air {
 // copSlope is about the share of its efficiency that a heat pump loses for each degree colder.
 const copSlope = 0.02
 
+// Thermostats call for strips only once the house has sagged by two or three Fahrenheit.
+const stripsSag = 1.5
+
 // plant is a device's nameplate.
 type plant struct {
 	kind          grid.Kind
@@ -92,9 +95,7 @@ func (p plant) normal(h house, setpoint float32, a air) float32 {
 	case duty <= 1:
 		return duty * p.rated
 	}
-	// Thermostats call for strips only once the house has sagged by two or three Fahrenheit.
-	const sag = 1.5
-	short := (h.loss*(setpoint-sag-a.balance) - p.output(a)) * p.rated
+	short := (h.loss*(setpoint-stripsSag-a.balance) - p.output(a)) * p.rated
 	return p.rated + min(max(short, 0), p.strips)
 }
 

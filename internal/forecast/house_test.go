@@ -29,7 +29,7 @@ func TestHousesAreLearned(t *testing.T) {
 			s := newStreet(100)
 			s.sensor = c.sensor
 			if c.history {
-				s.LearnHistory(s.history())
+				s.learn(s.history())
 			}
 			s.run(c.minutes)
 			normal, capacity := s.errors()
@@ -42,7 +42,7 @@ func TestHousesAreLearned(t *testing.T) {
 func TestHomesRevealAWrongWeatherForecast(t *testing.T) {
 	for _, colder := range []float64{3, -4} {
 		s := newStreet(300)
-		s.LearnHistory(s.history())
+		s.learn(s.history())
 		s.outdoor -= colder
 		s.run(45)
 		near(t, "degrees colder", s.Outlook("F", s.now).Colder.C(), colder, 0.4)
@@ -53,7 +53,7 @@ func TestHomesRevealAWrongWeatherForecast(t *testing.T) {
 
 func TestACutLeavesTheBaselineAloneAndBuildsDebt(t *testing.T) {
 	s := newStreet(50)
-	s.LearnHistory(s.history())
+	s.learn(s.history())
 	s.run(60)
 	start, before := s.now.Minute(), s.view().Heaters
 	s.plan = &protocol.Plan{CutEnd: start + 120, Caps: protocol.Schedule{}.Then(start, 0).Then(start+120, protocol.Free)}
@@ -70,7 +70,7 @@ func TestACutLeavesTheBaselineAloneAndBuildsDebt(t *testing.T) {
 
 func TestASilentHomeIsTakenToFollowItsPlan(t *testing.T) {
 	s := newStreet(20)
-	s.LearnHistory(s.history())
+	s.learn(s.history())
 	s.run(120)
 	start := s.now.Minute()
 	s.plan = &protocol.Plan{CutEnd: start + 90, FloorBelow: 500, Caps: protocol.Schedule{}.Then(start, 0).Then(start+90, protocol.Free)}
@@ -84,7 +84,7 @@ func TestASilentHomeIsTakenToFollowItsPlan(t *testing.T) {
 
 func TestThePeakKnowsWhichHeatersWillBeOn(t *testing.T) {
 	s := newStreet(200)
-	s.LearnHistory(s.history())
+	s.learn(s.history())
 	for i := range s.homes { // as after a power cut: all cycle together
 		s.homes[i].indoor, s.homes[i].on = 19.5, true
 	}
@@ -123,7 +123,7 @@ func TestOverrideRateIsLearnedThoughTheOwnerKeepsChanging(t *testing.T) {
 		}
 		s.Tick(now, func(grid.Slot) *protocol.Plan { return plan })
 		if minute%15 == 0 {
-			saved = s.Save("F")
+			saved = s.Save("F", newestFormat)
 		}
 	}
 	near(t, "overrides an hour", s.OverrideRate("F"), 0.2, 0.02)
@@ -165,10 +165,27 @@ func TestARestartCountsAsAShortPowerCut(t *testing.T) {
 	}
 }
 
+func TestARestartExplainsALongSilenceUnlessOthersSharedIt(t *testing.T) {
+	for restarted, down := range map[int]protocol.Minute{2: 0, 9: 40} {
+		s := newStreet(10)
+		s.run(2)
+		s.silent = true
+		s.run(39)
+		for i := range restarted {
+			s.homes[i].sequence = 1 << 32
+		}
+		s.silent = false
+		s.run(1)
+		if got := s.Latest(0); got.PowerBackAt-got.PowerCutAt != down {
+			t.Errorf("with %d of 10 restarted, it was off for %d minutes, want %d", restarted, got.PowerBackAt-got.PowerCutAt, down)
+		}
+	}
+}
+
 func TestOneDevicesNonsenseDoesNotSpoilItsNeighbours(t *testing.T) {
 	s := newStreet(100)
 	s.SetDevice(100, "T", grid.Device{ID: "bad", Home: "bad", Kind: grid.Resistance, Rated: heaterWatts})
-	s.LearnHistory(s.history())
+	s.learn(s.history())
 	random := rand.New(rand.NewPCG(3, 4))
 	wild := func() int64 { return random.Int64() >> random.IntN(64) * int64(1-2*random.IntN(2)) }
 	for minute := range 600 {
@@ -191,25 +208,25 @@ func TestOneDevicesNonsenseDoesNotSpoilItsNeighbours(t *testing.T) {
 func TestImportingHistoryTwiceChangesNothing(t *testing.T) {
 	s := newStreet(20)
 	history := s.history()
-	s.LearnHistory(history)
-	once := s.Save("F")
-	s.LearnHistory(history)
-	if !bytes.Equal(once, s.Save("F")) {
+	s.learn(history)
+	once := s.Save("F", newestFormat)
+	s.learn(history)
+	if !bytes.Equal(once, s.Save("F", newestFormat)) {
 		t.Error("the second import changed the models")
 	}
 }
 
 func TestANewOwnerForecastsAsTheOldOneDid(t *testing.T) {
 	s := newStreet(40)
-	s.LearnHistory(s.history())
+	s.learn(s.history())
 	s.outdoor, s.other = -11, s.other+5000
 	s.run(130)
-	saved, heir := s.Save("F"), New()
+	saved, heir := s.Save("F", newestFormat), New()
 	s.enrol(heir)
 	if err := heir.Restore(saved); err != nil {
 		t.Fatal(err)
 	}
-	if !bytes.Equal(heir.Save("F"), saved) {
+	if !bytes.Equal(heir.Save("F", newestFormat), saved) {
 		t.Error("the models changed on the way")
 	}
 	want, got := s.Outlook("F", s.now), heir.Outlook("F", s.now)
@@ -240,7 +257,7 @@ func BenchmarkObserve(b *testing.B) {
 
 func BenchmarkOutlookOf3000Homes(b *testing.B) {
 	s := newStreet(3000)
-	s.LearnHistory(s.history())
+	s.learn(s.history())
 	s.run(30)
 	for b.Loop() {
 		s.Outlook("F", s.now)

@@ -1,6 +1,8 @@
 package forecast
 
 import (
+	"slices"
+
 	"northmere.example/rebound/internal/grid"
 	"northmere.example/rebound/protocol"
 )
@@ -31,7 +33,7 @@ type lesson struct{ hours, watts, indoor, aboveWalls, rise float32 }
 
 // pendingLesson returns what the house has done since its checkpoint, if that was its ordinary life and is fresh.
 func (d *device) pendingLesson() (lesson, bool) {
-	if !d.undisturbed(d.lesson.at) || d.At.Sub(d.lesson.at) > 30*protocol.OneMinute {
+	if !d.undisturbed(d.lesson.at) || d.At.Sub(d.lesson.at) > 30*protocol.OneMinute || d.lesson.at < d.PowerBackAt.Start() {
 		return lesson{}, false
 	}
 	return d.sinceCheckpoint()
@@ -87,9 +89,9 @@ func (s *section) learn(now protocol.Instant) {
 	for _, z := range s.zones {
 		var seen survey
 		var inEvent wallSurvey
-		a := z.air(middle)
+		a, walled := z.air(middle), slices.ContainsFunc(z.typical[:], func(h house) bool { return h.exchange > 0 })
 		s.eachHeater(z, func(d *device) {
-			if l, ok := d.pendingLesson(); ok && d.normalError < wellKnown {
+			if l, ok := d.pendingLesson(); ok && d.normalError < wellKnown && (!walled || !d.inStep(now)) {
 				d.surveyInto(&seen, l, a, z.typical[d.plant.kind])
 			} else if l, ok := d.sinceCheckpoint(); ok && !d.undisturbed(now) && l.hours < 0.25 {
 				inEvent.add(d, l, a)

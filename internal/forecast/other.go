@@ -80,7 +80,7 @@ func (t *transformer) raise(watts float32) {
 }
 
 func (t *transformer) usualLoad(m protocol.Minute, outdoor float32) float32 {
-	return t.usual.at(m) + t.slope*outdoor
+	return (t.usual.at(m) + t.slope*outdoor) * t.section.weekdays.scale(m)
 }
 
 // readMeter learns from the newest reading, if it is believable.
@@ -132,7 +132,9 @@ func (t *transformer) addToHour(m protocol.Minute, other, minutes float32) {
 	h := &t.hour
 	if start := m - m%60; start != h.start {
 		if h.minutes >= 30 {
-			t.other.add(hourOf(h.start), t.zone.outdoor(h.start+30), h.load/h.minutes, 1, profileDays)
+			outdoor, load := t.zone.outdoor(h.start+30), h.load/h.minutes
+			t.other.add(hourOf(h.start), outdoor, load, 1, profileDays)
+			t.section.weekdays.add(t, h.start, outdoor, t.slope, load)
 			t.section.prepared = false
 		}
 		h.start, h.minutes, h.load = start, 0, 0

@@ -9,7 +9,7 @@ import (
 
 func settledStreet() *street {
 	s := newStreet(20)
-	s.LearnHistory(s.history())
+	s.learn(s.history())
 	s.run(60)
 	return s
 }

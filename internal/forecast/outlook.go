@@ -27,7 +27,7 @@ func blockIndex(start, m protocol.Minute) int {
 type Outlook struct {
 	Start        protocol.Minute // of the first block; a multiple of BlockMinutes
 	Transformers []Transformer   // in order of enrolment
-	// Other is the sum of the transformers' Other.
+	// Other is the sum of the transformers' Other, without those batteries that charge.
 	Other Blocks
 	// Load is the section's whole load had no event been called.
 	Load Blocks
@@ -77,7 +77,7 @@ type Transformer struct {
 	ID    string
 	Limit protocol.Watts
 	Meter MeterState
-	// Other is the expected load of everything but the enrolled devices.
+	// Other is the expected load of everything but the enrolled devices, and of batteries that charge for their owners.
 	Other Blocks
 	// Error is one standard deviation of Other.
 	Error Blocks
@@ -105,19 +105,40 @@ type Heater struct {
 	NormalError, CapacityError float32
 	Walls                      Walls
 
-	house   house
-	plant   plant
-	climate *climate
+	house    house
+	plant    plant
+	climate  *climate
+	prospect *prospect // nil if it has no schedule and has not been upset
 }
 
-// Normal returns the mean draw in minute m with no event, over a whole
+// Normal returns the mean draw that holds the setpoint of minute m, over a whole
 // thermostat cycle. It includes strips if the compressor cannot keep up.
 func (h *Heater) Normal(m protocol.Minute) protocol.Watts {
 	return protocol.Watts(h.normal(m))
 }
 
 func (h *Heater) normal(m protocol.Minute) float32 {
-	return h.plant.normal(h.house, celsius(h.Setpoint), h.climate.at(m))
+	return h.plant.normal(h.house, h.SetpointAt(m), h.climate.at(m))
+}
+
+// Steady reports whether NoEvent is always Normal, and the setpoint is expected to hold.
+func (h *Heater) Steady() bool { return h.prospect == nil }
+
+// SetpointAt returns the resident's setpoint in minute m, in degrees, going by their schedule.
+func (h *Heater) SetpointAt(m protocol.Minute) float32 {
+	if h.Steady() {
+		return celsius(h.Setpoint)
+	}
+	return h.prospect.setpoint[blockIndex(h.climate.start, m)]
+}
+
+// NoEvent returns the mean draw in minute m with no event. It differs
+// from Normal for some hours after a power cut or a change of setpoint.
+func (h *Heater) NoEvent(m protocol.Minute) protocol.Watts {
+	if h.Steady() {
+		return h.Normal(m)
+	}
+	return protocol.Watts(h.prospect.draw[blockIndex(h.climate.start, m)])
 }
 
 // NormalEnergy returns the sum of Normal over the minutes from one until another.
@@ -152,12 +173,21 @@ type Battery struct {
 	Heard protocol.Instant // zero if never, and then its charge is unknown and given as zero
 	Mode  protocol.Mode
 	Power protocol.Watts
-	// Resting is the charge it keeps with no event, and will recharge to. Reserve is its resident's.
+	// Resting is the charge that it would have now with no event. Reserve is its resident's.
 	// For a silent battery, Stored is carried forward to now by the plan that it holds.
 	Stored, Resting, Reserve protocol.WattHours
 
 	household float32 // as a share of the section's other load
 	section   *Outlook
+	supply    *Blocks // nil if it rests
+}
+
+// Supply returns what it gives its home in minute m with no event, for its owner's own ends.
+func (b *Battery) Supply(m protocol.Minute) protocol.Watts {
+	if b.supply == nil {
+		return 0
+	}
+	return b.supply[b.section.Block(m)]
 }
 
 // HomeLoad returns its home's expected load in minute m, less the heating device.
@@ -216,33 +246,27 @@ func (m *Models) LaterOutlook(feeder string, now, later protocol.Instant) *Outlo
 		for _, slot := range t.slots {
 			d := &m.devices[slot]
 			if d.plant.kind == grid.Battery {
-				view.Batteries = append(view.Batteries, d.battery(slot, o, size))
+				view.Batteries = append(view.Batteries, d.battery(slot, o, view, size))
 				continue
 			}
-			heaters = append(heaters, d.heater(slot, t.zone, climate))
-			d.addNoEventLoad(&heating, climate, t.zone.deadband(), later.Minute())
+			h := d.heater(slot, t.zone, climate, later.Minute())
+			heaters = append(heaters, h)
+			d.addNoEventLoad(&heating, &h, t.zone.deadband(), later.Minute())
 		}
 		view.Heaters = heaters[first:len(heaters):len(heaters)]
 	}
 	for block := range o.Load {
-		o.Load[block] = o.Other[block] + protocol.Watts(heating[block])
+		o.Load[block] += o.Other[block] + protocol.Watts(heating[block])
 	}
 	return o
 }
 
-func (d *device) heater(slot grid.Slot, z *zone, climate *climate) Heater {
+func (d *device) heater(slot grid.Slot, z *zone, climate *climate, now protocol.Minute) Heater {
 	return Heater{
 		Slot: slot, Heard: d.heard, Mode: d.Mode, Power: d.lastPower(),
 		Indoor: d.indoor + protocol.CentiC(100*d.drift), Setpoint: d.setpoint, Deadband: protocol.CentiC(100 * z.deadband()),
 		NormalError: d.normalError, CapacityError: d.capacityError,
 		house: d.deepHouse(), plant: d.plant, climate: climate,
-		Walls: d.describeWalls(),
+		Walls: d.describeWalls(), prospect: d.prospect(climate, now),
 	}
-}
-
-func (d *device) battery(slot grid.Slot, o *Outlook, sectionSize float32) Battery {
-	b := Battery{Slot: slot, Heard: d.heard, Mode: d.Mode, Power: d.lastPower(), section: o}
-	b.Stored, b.Reserve, b.Resting = d.stored+protocol.WattHours(d.drift), d.reserve, max(d.resting, d.stored)
-	b.household = d.household.or(1) / sectionSize
-	return b
 }

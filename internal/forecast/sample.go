@@ -17,8 +17,9 @@ type Sample struct {
 	Rated, Most protocol.Watts
 	// Normal is its present mean draw with no event, and NormalError one standard deviation of that.
 	Normal, NormalError float32
-	// NoEvent is a heater's thermostat as it would be with no event.
-	NoEvent Thermostat
+	NoEvent             Course
+	// Swing is the watt-minutes that take a house from its setpoint to the top of its deadband.
+	Swing float32
 	// HomeLoad is what a battery would have to supply to cover its home, less the heater.
 	HomeLoad protocol.Watts
 	// Heater is the one in a battery's home. Its Rated is zero if there is none.
@@ -36,6 +37,9 @@ type Partner struct {
 
 // baseline returns the draw that a device's reduction is measured from.
 func (d *device) baseline(now protocol.Instant) float32 {
+	if !d.plant.heats() {
+		return d.shadowed
+	}
 	if d.normal >= d.plant.rated && d.undisturbed(now) {
 		// It has no cycle to average over, and takes hours to sag as far as its strips.
 		return d.shadowed
@@ -45,6 +49,13 @@ func (d *device) baseline(now protocol.Instant) float32 {
 	const shadowWeight = 1.0 / 3
 	mean := d.normal + d.inertia.on*d.plant.rated
 	return mean + shadowWeight*(d.shadowed-mean)
+}
+
+func (d *device) swing(z *zone) float32 {
+	if !d.plant.heats() {
+		return 0
+	}
+	return 60 * z.deadband() / 2 * d.plant.rated / (d.house.warming * d.plant.output(z.now))
 }
 
 // Samples visits each device of a feeder's section, transformer by transformer.
@@ -63,7 +74,7 @@ func (m *Models) Samples(feeder string, visit func(*Sample)) {
 			sample.Home, sample.First = d.home, !d.paired
 			sample.Rated, sample.Most = protocol.Watts(d.plant.rated), protocol.Watts(d.plant.most())
 			sample.Normal, sample.NormalError = d.baseline(m.swept.Start()), d.normal*d.normalError
-			sample.NoEvent = d.thermostat(t.zone)
+			sample.NoEvent.device, sample.Swing = d, d.swing(t.zone)
 			sample.HomeLoad = protocol.Watts(d.household.or(1) * s.perHome)
 			if sample.Heater = (Partner{}); d.paired {
 				heater := &m.devices[d.partner]

@@ -8,6 +8,13 @@ import (
 	"northmere.example/rebound/protocol"
 )
 
+// Formats of saved models. They are numbered as those of the shard's log are, which holds them.
+const (
+	// formatHabits has twins, weekly habits and weekdays.
+	formatHabits = 2
+	newestFormat = formatHabits
+)
+
 // AsOf returns when a section last learned, or zero. After Restore, that is the age of what was saved.
 func (m *Models) AsOf(feeder string) protocol.Instant {
 	if s := m.section(feeder); s != nil {
@@ -16,12 +23,15 @@ func (m *Models) AsOf(feeder string) protocol.Instant {
 	return 0
 }
 
-// Save encodes what has been learned about a feeder's section, or returns nil if there is none.
-func (m *Models) Save(feeder string) []byte {
-	if m.section(feeder) == nil {
+// Save encodes what has been learned about a feeder's section, or returns nil
+// if there is none. It leaves out what the given format of the log cannot hold.
+func (m *Models) Save(feeder string, format int) []byte {
+	s := m.section(feeder)
+	if s == nil {
 		return nil
 	}
-	return wire.Append(nil, &saved{models: m, feeder: feeder})
+	s.outages = 0
+	return wire.Append(nil, &saved{models: m, feeder: feeder, format: min(format, newestFormat)})
 }
 
 // Restore takes back what Save gave, once the fleet has been set. It skips
@@ -41,11 +51,26 @@ func (m *Models) Restore(encoded []byte) error {
 type saved struct {
 	models *Models
 	feeder string
+	format int
+}
+
+// codeHeading codes the format and the feeder. The first format has only the name, so later ones begin with an empty one.
+func (v *saved) codeHeading(c *wire.Codec) {
+	var name string
+	if v.format < formatHabits {
+		name = v.feeder
+	}
+	if wire.String(c, &name); name != "" {
+		v.feeder = name
+		return
+	}
+	wire.Format(c, &v.format, newestFormat)
+	wire.String(c, &v.feeder)
 }
 
 func (v *saved) Code(c *wire.Codec) {
 	m := v.models
-	wire.String(c, &v.feeder)
+	v.codeHeading(c)
 	s := m.section(v.feeder)
 	if s == nil {
 		s = &section{models: m}
@@ -107,6 +132,13 @@ func (s *section) code(c *wire.Codec) {
 	wire.Float64(c, &s.overrides.hours)
 	s.passed.code(c)
 	s.households.code(c)
+	if c.Since(formatHabits) {
+		for i := range s.weekdays.hours {
+			h := &s.weekdays.hours[i]
+			wire.Int(c, &h.start)
+			floats(c, &h.excess, &h.usual)
+		}
+	}
 }
 
 // code keeps whole watts and minutes, and each block's start as a step from the last, to stay small.
@@ -158,6 +190,9 @@ func (d *device) code(c *wire.Codec) {
 	wire.Int(c, &d.Mode)
 	wire.Int(c, &d.Power)
 	wire.Float32(c, &d.drift)
+	if c.Since(formatHabits) {
+		d.codeHabits(c)
+	}
 	if !d.plant.heats() {
 		wire.Int(c, &d.stored)
 		wire.Int(c, &d.reserve)
@@ -174,6 +209,54 @@ func (d *device) code(c *wire.Codec) {
 	}
 	floats(c, &d.walls.temperature, &d.walls.ifSlower, &d.inertia.on, &d.inertia.warmth)
 	d.shadow.code(c)
+	if c.Reading() && d.heard != 0 {
+		d.sweptSetpoint = d.setpoint
+	}
+	if c.Reading() && d.twin != nil {
+		d.poweredSince = d.twin.darkUntil
+	}
+}
+
+func (d *device) codeHabits(c *wire.Codec) {
+	wire.Optional(c, &d.habit)
+	if d.plant.heats() {
+		wire.Optional(c, &d.twin)
+	} else if d.habit != nil {
+		d.lately.code(c)
+	}
+}
+
+// Code implements wire.Coder. It keeps each run of one level as its length.
+func (w *week) Code(c *wire.Codec) {
+	for at := 0; at < len(w); {
+		level, length := w[at], 1
+		for at+length < len(w) && w[at+length] == level {
+			length++
+		}
+		wire.Int(c, &level)
+		if wire.Int(c, &length); length < 1 || length > len(w)-at {
+			c.Fail(wire.ErrCorrupt)
+			return
+		}
+		for ; length > 0; at, length = at+1, length-1 {
+			if c.Reading() {
+				w[at] = level
+			}
+		}
+	}
+}
+
+// Code implements wire.Coder.
+func (t *twin) Code(c *wire.Codec) {
+	wire.Int(c, &t.at)
+	wire.Int(c, &t.settledAt)
+	wire.Int(c, &t.darkUntil)
+	wire.Float32(c, &t.setpoint)
+	for i := range t.phases {
+		p := &t.phases[i]
+		floats(c, &p.indoor, &p.walls)
+		wire.Bool(c, &p.on)
+	}
 }
 
 func (s *shadow) code(c *wire.Codec) {

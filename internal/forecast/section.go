@@ -15,8 +15,10 @@ type section struct {
 	passed    dayOfLoad // with no event
 	overrides overrides
 	sweptAt   protocol.Instant
+	outages   int // that heaters have had since it was saved
 	// households is the load that the section's batteries see in their homes, heaters aside.
 	households profile
+	weekdays   weekdays
 	batteries  int
 	perHome    float32 // other load now, for each unit of size
 	// prepared is false if the fits must be made again before they are used.
@@ -72,6 +74,7 @@ func (s *section) prepare(now protocol.Instant) {
 		s.pairDevices(t, heaters)
 	}
 	n := s.fitNeighbourhood()
+	s.weekdays.fit()
 	for _, z := range s.zones {
 		z.fitGains(n.day())
 		z.outdoorNow = z.outdoor(now.Minute())
@@ -94,6 +97,7 @@ func (s *section) sweep(now protocol.Instant, held Held) {
 	for _, z := range s.zones {
 		z.now, z.minuteAgo, z.outdoorNow = z.air(now.Minute()), z.air(now.Minute()-1), z.outdoor(now.Minute())
 	}
+	s.judgeRestarts()
 	var other, heating float32
 	for _, t := range s.transformers {
 		heating += s.sweepDevices(t, now, elapsed, held)
@@ -109,17 +113,21 @@ func (s *section) sweepDevices(t *transformer, now protocol.Instant, elapsed flo
 	var draw enrolledDraw
 	for _, slot := range t.slots {
 		d := &s.models.devices[slot]
-		if d.Mode != protocol.ModeNormal {
+		var plan *protocol.Plan // matters only if it is silent
+		if d.silent(now) {
+			plan = held(slot)
+		}
+		if d.Mode != protocol.ModeNormal || plan != nil && plan.Caps.At(now.Minute()) != protocol.Free {
 			d.disturbed = now
 		}
-		var shadowed float32
 		if d.plant.heats() {
-			shadowed = s.sweepHeater(d, now, elapsed)
-			noEvent, d.shadowed = noEvent+shadowed, shadowed
+			d.shadowed = s.sweepHeater(d, now, elapsed)
+		} else {
+			d.followCharge(now, elapsed, s)
+			d.shadowed = d.usualPower(now.Minute() - 1)
 		}
-		if d.silent(now) {
-			plan := held(slot)
-			power := d.likelyPower(now, plan, shadowed)
+		if noEvent += d.shadowed; d.silent(now) {
+			power := d.likelyPower(now, plan, d.shadowed)
 			draw.add(d.plant.least(), power, d.plant.most())
 			d.coast(power, elapsed, plan)
 		} else {
@@ -128,7 +136,7 @@ func (s *section) sweepDevices(t *transformer, now protocol.Instant, elapsed flo
 			if d.plant.heats() {
 				s.overrides.watch(d, held, slot)
 			} else {
-				d.watchBattery(now, s)
+				d.watchHousehold(now, s)
 			}
 		}
 		d.sweptAt, d.sweptEnergy = d.At, d.Drawn-d.Supplied
@@ -144,19 +152,26 @@ func (s *section) sweepHeater(d *device, now protocol.Instant, elapsed float32) 
 	duty := d.normal / d.plant.rated
 	rise := (duty - d.plant.normal(d.house, celsius(d.setpoint), z.minuteAgo)/d.plant.rated) * 60 * elapsed
 	d.inertia.run(elapsed, duty, rise, d.house.warming*d.plant.output(z.now)/z.deadband())
-	if d.outage.fresh {
-		d.shadowOutage(now.Minute(), z)
+	d.followTwin(z.now)
+	d.followSetpoint(now, z.now)
+	if d.followOutage(now.Minute()-1, z.now) {
+		s.outages++
 	}
 	if d.At == d.sweptAt || !d.undisturbed(now) {
 		return d.noEventDraw(&d.shadow, elapsed, z.now, z.deadband())
 	}
 	before := d.shadow
 	d.copyIntoShadow()
-	if offset := d.shadow.offset; before.known && before.slip == 0 && before.on != d.shadow.on && max(offset, -offset) < 2 {
+	if offset := d.shadow.offset; d.ownSwitch(now) && before.known && before.slip == 0 && before.on != d.shadow.on && max(offset, -offset) < 2 {
 		const memory = 1000
 		z.switches.add(max(offset, -offset, before.offset, -before.offset), memory)
 	}
 	return d.recentPower()
+}
+
+// ownSwitch reports whether a switch now would be at the edge of the deadband, and not forced by an upset.
+func (d *device) ownSwitch(now protocol.Instant) bool {
+	return d.twin == nil || now.Minute() > d.twin.settledAt+BlockMinutes
 }
 
 // pairDevices counts a transformer's homes and batteries, and finds the heater in each battery's home.

@@ -3,7 +3,6 @@ package forecast
 import (
 	"math"
 
-	"northmere.example/rebound/internal/wire"
 	"northmere.example/rebound/protocol"
 )
 
@@ -80,9 +79,15 @@ func (d *device) noEventDraw(s *shadow, hours float32, a air, deadband float32) 
 }
 
 // addNoEventLoad adds the heater's draw with no event to each block.
-func (d *device) addNoEventLoad(load *[BlockCount]float32, c *climate, deadband float32, now protocol.Minute) {
+func (d *device) addNoEventLoad(load *[BlockCount]float32, h *Heater, deadband float32, now protocol.Minute) {
+	if !h.Steady() {
+		for block, draw := range h.prospect.draw {
+			load[block] += draw
+		}
+		return
+	}
 	const followed = 24 // blocks; following it further is slow and gains little
-	s, block := d.shadow, 0
+	c, s, block := h.climate, d.shadow, 0
 	for minutes := c.start + BlockMinutes - now; block < followed && s.belief() > 0; block, minutes = block+1, BlockMinutes {
 		load[block] += d.noEventDraw(&s, float32(minutes)/60, c.air[block], deadband)
 	}
@@ -110,64 +115,4 @@ func (i *inertia) run(hours, duty, rise, deadbandsAnHour float32) {
 	swing := 2 * math.Pi * duty * (1 - duty)
 	i.on = min(max(i.on-rise-step*(i.on+swing*swing*i.warmth), -duty), 1-duty)
 	i.warmth += step * i.on
-}
-
-// Thermostat is a copy of a heater's shadow that can be run on its own, to
-// follow what a home would have done through a power cut and after it.
-type Thermostat struct {
-	shadow                    shadow
-	duty, fullSpeed, deadband float32
-	// The minutes that its compressor must rest, and how many of them are left.
-	rest, resting float32
-}
-
-func (d *device) thermostat(z *zone) Thermostat {
-	return Thermostat{d.shadow, d.normal / d.plant.rated, d.house.warming * d.plant.output(z.now), z.deadband(), d.rest, 0}
-}
-
-// Unpowered lets the house cool. A thermostat that has lost power comes
-// back not calling for heat, and rests its compressor first.
-func (t *Thermostat) Unpowered(minutes float32) {
-	const withoutAppliances = 1.1 // it loses their heat too
-	t.shadow = shadow{offset: t.shadow.offset - withoutAppliances*t.duty*t.fullSpeed*minutes/60, known: true}
-	t.resting = t.rest
-}
-
-// outage is the newest power cut that a device has noted. It is fresh until the shadow has been through it.
-type outage struct {
-	from, until protocol.Minute
-	fresh       bool
-}
-
-// shadowOutage takes the shadow through a power cut, and on to the present. With no event the
-// houses would all have come back cold together, and that is the peak that recovery may reach.
-func (d *device) shadowOutage(now protocol.Minute, z *zone) {
-	t := d.thermostat(z)
-	t.Unpowered(float32(d.outage.until - d.outage.from))
-	d.shadow, d.outage.fresh = t.shadow, false
-	if since := now - d.outage.until; since > 0 {
-		d.noEventDraw(&d.shadow, float32(since)/60, z.now, z.deadband())
-	}
-}
-
-// Run returns the likeliest share of the minutes that the heater is on. Once
-// the house is as likely to be anywhere in its cycle, it reports false.
-func (t *Thermostat) Run(minutes float32) (share float32, known bool) {
-	const modelError = 0.1
-	belief := t.shadow.belief()
-	if belief == 0 || t.duty <= 0 || t.duty >= 1 {
-		return 0, false
-	}
-	if t.resting > 0 {
-		t.resting, t.shadow.offset = t.resting-minutes, t.shadow.offset-t.duty*t.fullSpeed*minutes/60
-		return 0, true
-	}
-	on := t.shadow.run(minutes/60, t.duty, t.fullSpeed, t.deadband, modelError)
-	return t.duty + belief*(on-t.duty), true
-}
-
-// Code implements wire.Coder.
-func (t *Thermostat) Code(c *wire.Codec) {
-	t.shadow.code(c)
-	floats(c, &t.duty, &t.fullSpeed, &t.deadband, &t.rest, &t.resting)
 }

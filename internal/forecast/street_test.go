@@ -22,12 +22,18 @@ type street struct {
 	homes   []testHome
 	outdoor float64
 	// These can be changed between runs.
-	other   float64 // watts that are not enrolled
-	sensor  protocol.CentiC
-	plan    *protocol.Plan
-	silent  bool
-	reading func(load protocol.Watts) (protocol.Watts, bool)
-	random  *rand.Rand
+	other    float64 // watts that are not enrolled
+	sensor   protocol.CentiC
+	plan     *protocol.Plan
+	silent   bool
+	reading  func(load protocol.Watts) (protocol.Watts, bool)
+	setpoint func(protocol.Minute) float64
+	deadband float64
+	cutting  func(protocol.Minute) bool // in its history
+	random   *rand.Rand
+
+	load  float64         // in the last minute
+	notes []protocol.Note // for the next reports
 }
 
 type testHome struct {
@@ -41,6 +47,7 @@ type testHome struct {
 
 func newStreet(homes int) *street {
 	s := &street{Models: New(), now: dawn.Start(), outdoor: -8, other: 900 * float64(homes), sensor: 1, random: rand.New(rand.NewPCG(1, 2))}
+	s.deadband, s.setpoint = 1, func(protocol.Minute) float64 { return 20 }
 	s.reading = func(load protocol.Watts) (protocol.Watts, bool) {
 		return load + protocol.Watts(s.random.IntN(200)-100), true
 	}
@@ -68,8 +75,8 @@ func (s *street) normal(h *testHome) float64 { return h.wattsPerC * (20 - s.outd
 func (s *street) held(grid.Slot) *protocol.Plan { return s.plan }
 
 // step lets a home live for a minute, and returns its draw.
-func (s *street) step(h *testHome, held bool) float64 {
-	h.on = !held && (h.indoor < 19.5 || h.on && h.indoor < 20.5)
+func (s *street) step(h *testHome, m protocol.Minute, held bool) float64 {
+	h.on = !held && (h.indoor < s.setpoint(m)-s.deadband/2 || h.on && h.indoor < s.setpoint(m)+s.deadband/2)
 	var watts float64
 	if h.on {
 		watts = heaterWatts
@@ -88,12 +95,12 @@ func (s *street) run(minutes int) {
 		load := s.other
 		for i := range s.homes {
 			h := &s.homes[i]
-			watts := s.step(h, held)
+			watts := s.step(h, s.now.Minute()-1, held)
 			load += watts
 			h.sequence++
 			report := protocol.Report{
 				Sequence: h.sequence, At: s.now, Power: protocol.Watts(watts), Drawn: protocol.WattHours(h.drawn),
-				Indoor: protocol.CentiC(math.Round(h.indoor*100/float64(s.sensor))) * s.sensor, Setpoint: 2000,
+				Indoor: protocol.CentiC(math.Round(h.indoor*100/float64(s.sensor))) * s.sensor, Setpoint: protocol.CentiC(100 * s.setpoint(s.now.Minute())), Notes: s.notes,
 			}
 			if held {
 				report.Mode = protocol.ModePlan
@@ -102,6 +109,7 @@ func (s *street) run(minutes int) {
 				s.Observe(grid.Slot(i), s.now, &report)
 			}
 		}
+		s.load, s.notes = load, nil
 		if watts, read := s.reading(protocol.Watts(load)); read {
 			s.ObserveMeter(s.now, grid.MeterReading{Transformer: "T", End: s.now, Interval: protocol.OneMinute, Load: watts})
 		}
@@ -117,8 +125,9 @@ func (s *street) history() *grid.History {
 		row := grid.DeviceHistory{Device: fmt.Sprint("D", i)}
 		for hour := range hours {
 			var watts, indoor float64
-			for range 60 {
-				watts, indoor = watts+s.step(&s.homes[i], false)/60, indoor+s.homes[i].indoor/60
+			for minute := range protocol.Minute(60) {
+				m := h.Start + protocol.Minute(60*hour) + minute
+				watts, indoor = watts+s.step(&s.homes[i], m, s.cutting != nil && s.cutting(m))/60, indoor+s.homes[i].indoor/60
 			}
 			row.Power, row.Indoor = append(row.Power, protocol.Watts(watts)), append(row.Indoor, protocol.CentiC(100*indoor))
 			h.Load[hour] += protocol.Watts(watts + s.other/float64(len(s.homes)))
@@ -126,6 +135,31 @@ func (s *street) history() *grid.History {
 		h.Devices = append(h.Devices, row)
 	}
 	return h
+}
+
+func (s *street) learn(h *grid.History) { s.LearnHistory([]grid.History{*h}, nil) }
+
+// powerCut lets the homes cool unheard, and tell of it afterwards.
+func (s *street) powerCut(minutes int) {
+	from := s.now
+	for range minutes {
+		for i := range s.homes {
+			s.step(&s.homes[i], s.now.Minute(), true)
+		}
+		s.now = s.now.Add(protocol.OneMinute)
+		s.Tick(s.now, s.held)
+	}
+	s.notes = []protocol.Note{{Kind: protocol.NotePowerCut, At: from, Until: s.now.Minute() + 1}}
+}
+
+// handOver replaces the models with what they save.
+func (s *street) handOver(t *testing.T) {
+	saved := s.Save("F", newestFormat)
+	s.Models = New()
+	s.enrol(s.Models)
+	if err := s.Restore(saved); err != nil {
+		t.Fatal(err)
+	}
 }
 
 func (s *street) view() *Transformer { return &s.Outlook("F", s.now).Transformers[0] }

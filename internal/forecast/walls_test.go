@@ -13,7 +13,7 @@ func heavyStreet() *street {
 		h := &s.homes[i]
 		h.wattHoursPerC, h.wallWattsPerC, h.wallWattHoursPerC, h.wall = h.wattHoursPerC/3, 1500, 6000, 20
 	}
-	s.LearnHistory(s.history())
+	s.learn(s.history())
 	s.run(50)
 	return s
 }
@@ -26,7 +26,7 @@ func TestCyclesShowTheWallsBeforeAnyCut(t *testing.T) {
 		h := s.homes[i]
 		h.indoor, h.wall = 20, 20
 		for range int(60 * usualCutHours) {
-			s.step(&h, true)
+			s.step(&h, s.now.Minute(), true)
 		}
 		cooled += 20 - h.indoor
 	}
@@ -44,7 +44,7 @@ func TestACutShowsHowLongTheWallsLast(t *testing.T) {
 
 func TestLightHousesAreGivenNoWalls(t *testing.T) {
 	s := newStreet(300)
-	s.LearnHistory(s.history())
+	s.learn(s.history())
 	s.run(120)
 	if walls := s.view().Heaters[0].Walls; walls != (Walls{}) {
 		t.Errorf("walls are %+v, want none", walls)

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"slices"
 
+	"northmere.example/rebound/internal/forecast"
 	"northmere.example/rebound/internal/grid"
 	"northmere.example/rebound/internal/shard"
 	"northmere.example/rebound/protocol"
@@ -24,6 +25,8 @@ func (o *Owner) upkeep() {
 			o.learnMinute()
 		}
 		o.witnesses = 0
+	} else if o.learnedAt.Minute() == minute && o.learnedAt >= o.started {
+		o.book.Tick(o.now, o.held)
 	}
 	// One section at a time, so that saving never holds up the log.
 	if i := slices.IndexFunc(o.sections, func(s *section) bool { return s.modelsDue || s.totalsDue }); i >= 0 {
@@ -59,7 +62,7 @@ func (o *Owner) learnMinute() {
 		first := !o.reportsSaved && o.stats.Reports > 0
 		o.reportsSaved = o.reportsSaved || first
 		for _, s := range o.sections {
-			s.modelsDue = s.modelsDue || first || o.elapsed(s.savedAt, saveEvery)
+			s.modelsDue = s.modelsDue || first || o.elapsed(s.savedAt, saveEvery) || o.models.Upset(s.stored().Feeder)
 			s.totalsDue = len(o.active) > 0 && o.elapsed(s.totalledAt, totalEvery)
 		}
 	}
@@ -71,7 +74,7 @@ func (o *Owner) held(slot grid.Slot) *protocol.Plan { return o.contacts[slot].ac
 // save commits a section's models and totals.
 func (s *section) save(done func(*shard.Result)) {
 	s.savedAt, s.modelsDue = s.owner.now.Minute().Start(), false
-	s.saveTotals(&shard.Learn{Models: s.owner.models.Save(s.stored().Feeder)}, done)
+	s.saveTotals(&shard.Learn{Models: s.owner.models.Save(s.stored().Feeder, s.owner.state.Format)}, done)
 }
 
 // saveTotals adds a section's totals to learn, and proposes it.
@@ -92,12 +95,24 @@ func (o *Owner) restoreLearning() {
 	}
 }
 
+// pastEvents returns when this shard's own events held devices, so that a history of those days teaches no habit.
+func (o *Owner) pastEvents() (spans []forecast.Span) {
+	for _, e := range o.state.Events {
+		for _, share := range e.Shares {
+			if e.Stage == shard.Released && e.End > e.Start {
+				spans = append(spans, forecast.Span{Feeder: o.state.Sections[share.Section].Feeder, From: e.Start, Until: max(e.End, e.PlansEnd)})
+			}
+		}
+	}
+	return spans
+}
+
 // learnHistory answers once the models of every section that learned something are committed.
 func (o *Owner) learnHistory(id uint64, history []grid.History) {
+	o.models.LearnHistory(history, o.pastEvents())
 	var sections []*section
 	for i := range history {
 		if t, ok := o.state.FindTransformer(history[i].Transformer); ok {
-			o.models.LearnHistory(&history[i])
 			if s := o.sections[o.state.Transformers[t].Section]; !slices.Contains(sections, s) {
 				sections = append(sections, s)
 			}

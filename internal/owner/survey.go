@@ -73,7 +73,7 @@ func (o *Owner) describe(index int32, outlook *forecast.Outlook, expected *forec
 	for m := now; m < now+surveyAhead; m += 30 {
 		load := expected.Other[outlook.Block(m)]
 		for i := range expected.Heaters {
-			load += expected.Heaters[i].Normal(m)
+			load += expected.Heaters[i].NoEvent(m)
 		}
 		noEventPeak = max(noEventPeak, load)
 	}

@@ -15,12 +15,13 @@ const (
 // battery is a home battery.
 type battery struct {
 	member
-	rated, charging  float32 // kW when free, and in a turn
-	resting, reserve float32
-	efficiency       float32 // of a round trip; all the loss falls on charging
-	exports          bool
-	homeLoad         []float32 // its home's load without heating, by step
-	limits           []float32 // the most that the last simulation with new plans let it supply, by step
+	rated, charging float32 // kW when free, and in a turn
+	reserve         float32
+	efficiency      float32 // of a round trip; all the loss falls on charging
+	exports         bool
+	homeLoad        []float32 // its home's load without heating, by step
+	usual           []float32 // what it supplies with no event, for its owner, by step
+	limits          []float32 // the most that the last simulation with new plans let it supply, by step
 
 	initial batteryState
 	batteryState
@@ -29,6 +30,7 @@ type battery struct {
 // batteryState is what a simulation changes.
 type batteryState struct {
 	stored     float32
+	resting    float32 // its charge with no event
 	spare      float32 // kWh of turns still to book once it is expected to be full
 	kept       float32 // charge that it is to keep, as no more could be put back in time
 	needed     float32 // kWh that its home will draw in the rest of the cut
@@ -69,6 +71,7 @@ func (b *battery) ration(k int, hours, share, evenness float32) float32 {
 	case b.exports:
 		limit = least(limit, fair)
 	}
+	limit = most(limit, b.usual[k])
 	return least(b.rated, float32(int(limit/dischargeGrain+0.5))*dischargeGrain)
 }
 
@@ -88,7 +91,7 @@ func (b *battery) run(k int, overrideRate, hours float32) float32 {
 	var draw, refill float32
 	switch {
 	case !b.held:
-		draw = b.recharge(b.rated, hours)
+		draw, b.limit = b.recharge(b.rated, hours), b.usual[k]
 	case b.on:
 		draw = b.recharge(b.charging, hours)
 		b.spare -= (b.charging - draw) * hours
@@ -99,6 +102,9 @@ func (b *battery) run(k int, overrideRate, hours float32) float32 {
 	}
 	supply := b.supply(b.homeLoad[k]+b.heating, hours)
 	b.stored += (draw*b.efficiency - supply) * hours
+	if b.usual[k] > 0 {
+		b.resting = least(b.resting, most(b.resting-b.usual[k]*hours, b.reserve))
+	}
 	b.spare += supply * hours * rechargeMargin
-	return (1-b.overridden)*(draw-supply) + refill
+	return (1-b.overridden)*(draw-supply) - b.overridden*b.usual[k] + refill
 }

@@ -169,18 +169,22 @@ func (r *round) heaterCapacity(h *heater, c *cut) (own capacity, whole bool) {
 
 func (r *round) batteryCapacity(b *battery, c *cut, share float32) capacity {
 	b.needed, b.kept = 0, b.resting-share*(b.resting-b.reserve)
+	var usual float32 // kWh that it would supply anyway, which cut nothing
 	for k := c.first; k <= c.last; k++ {
 		b.needed += b.homeLoad[k] * r.steps[k].hours
+		usual += b.usual[k] * r.steps[k].hours
 	}
 	length := r.remaining(c)
-	covered := least(b.spendable(), b.needed)
+	b.kept = most(b.kept-usual, b.reserve)
+	spendable := most(0, b.spendable()-usual)
+	covered := least(spendable, most(0, b.needed-usual))
 	// Beyond its home's load, it can only run the heater some of the time.
-	charge := (covered + b.spendable()) / 2
+	charge := (covered + spendable) / 2
 	return capacity{
 		charge:    charge,
 		covered:   covered / length,
-		spendable: b.spendable(),
-		last:      least(b.homeLoad[c.last], b.spendable()/r.steps[c.last].hours),
+		spendable: spendable,
+		last:      least(most(0, b.homeLoad[c.last]-b.usual[c.last]), spendable/r.steps[c.last].hours),
 		drained:   b.deficit() + charge/b.efficiency,
 	}
 }

@@ -29,7 +29,8 @@ type heater struct {
 	deepest float32   // droop that no plan aims beyond
 	favour  float32   // degrees added to its claim, for what it has borne before
 	battery *battery  // in the same home, if any
-	normal  []float32 // mean draw with no event, by step
+	normal  []float32 // mean draw that holds its setpoint, by step
+	raised  []float32 // degrees by which that setpoint rises as each step begins; nil if it never does
 
 	initial heaterState
 	heaterState
@@ -51,6 +52,14 @@ type heaterState struct {
 	// The rest describe the chance that its resident has overridden since the simulation began.
 	overridden float32
 	owed       float32 // expected kWh that it then takes back at full power
+}
+
+// followSchedule moves the setpoint, as step k begins.
+func (h *heater) followSchedule(k int) {
+	if h.raised != nil && h.raised[k] != 0 {
+		h.droop, h.wallDroop = h.droop+h.raised[k], h.wallDroop+h.raised[k]
+		h.satisfied, h.switches = h.raised[k] < 0, 0
+	}
 }
 
 // runFree advances a thermostat that is under no cap, and returns its mean draw.

@@ -136,6 +136,7 @@ func (r *round) overrideRate(s *site, k int) float32 {
 // openHeater advances a heater unless its turn is in question. If it is, it returns its expected draw without one.
 func (r *round) openHeater(s *site, i, k int, deciding bool, use *usage) (idle float32) {
 	h := &s.heaters[i]
+	h.followSchedule(k)
 	deciding = deciding && h.movable
 	h.deciding = deciding && (h.held || h.allowed > 0 && (s.inScope.has(k) || r.preheats(k)))
 	held := h.deciding || !deciding && !h.overriding && h.following.held.has(k)

@@ -148,10 +148,16 @@ func (r *round) newHeater(s *site, index int, model *forecast.Heater) heater {
 		h.deepest = least(h.deepest, stripsDroop)
 	}
 	for k := range r.steps {
-		h.normal[k] = kW(model.Normal(r.forecast.sameTime(r.steps[k].middle())))
-		s.baseline[k] += h.normal[k]
+		m := r.forecast.sameTime(r.steps[k].middle())
+		h.normal[k] = kW(model.Normal(m))
+		if model.Steady() {
+			s.baseline[k] += h.normal[k]
+		} else {
+			s.baseline[k] += kW(model.NoEvent(m))
+		}
 		h.allowance += h.normal[k] * r.steps[k].hours
 	}
+	h.raised = r.setpointChanges(model)
 	h.allowance /= hours(r.end() - r.steps[0].from)
 
 	indoor, setpoint, power := model.Indoor, model.Setpoint, model.Power
@@ -167,27 +173,42 @@ func (r *round) newHeater(s *site, index int, model *forecast.Heater) heater {
 	return h
 }
 
+// setpointChanges returns the degrees by which a resident's schedule raises the setpoint as each step begins, or nil.
+func (r *round) setpointChanges(model *forecast.Heater) []float32 {
+	if model.Steady() {
+		return nil
+	}
+	raised, last := r.series(), model.SetpointAt(0)
+	for k := range r.steps {
+		setpoint := model.SetpointAt(r.forecast.sameTime(r.steps[k].middle()))
+		raised[k], last = setpoint-last, setpoint
+	}
+	return raised
+}
+
 func (r *round) newBattery(s *site, index int, model *forecast.Battery) battery {
 	d := &s.Homes[index].Battery
 	b := battery{
 		member:     r.newMember(s, index, d),
 		rated:      kW(d.Nameplate.Rated),
 		charging:   kW(min(d.Nameplate.Rated, protocol.Watts(d.Nameplate.Capacity/rechargeHours))),
-		resting:    kWh(model.Resting),
 		reserve:    kWh(max(d.Nameplate.Reserve, model.Reserve, d.Reserve)),
 		efficiency: most(0.5, float32(d.Nameplate.RoundTripPct)/100),
 		exports:    d.Nameplate.MayExport,
 		homeLoad:   r.series(),
 		limits:     r.series(),
+		usual:      r.series(),
 	}
 	for k := range r.steps {
-		b.homeLoad[k] = kW(model.HomeLoad(r.forecast.sameTime(r.steps[k].middle())))
+		m := r.forecast.sameTime(r.steps[k].middle())
+		b.homeLoad[k], b.usual[k] = kW(model.HomeLoad(m)), kW(model.Supply(m))
+		s.baseline[k] -= b.usual[k]
 	}
 	b.rank /= 2 // nobody feels a battery
-	if b.resting == 0 {
+	if b.resting = kWh(model.Resting); b.resting == 0 {
 		b.resting = unknownCharge * kWh(d.Nameplate.Capacity)
 	}
-	b.initial = batteryState{stored: b.resting, held: b.following.held.has(0), on: b.following.on.has(0)}
+	b.initial = batteryState{stored: b.resting, resting: b.resting, held: b.following.held.has(0), on: b.following.on.has(0)}
 	switch {
 	case r.fresh(d):
 		b.initial.stored = kWh(d.Stored)

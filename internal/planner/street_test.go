@@ -45,13 +45,15 @@ type testTransformer struct {
 }
 
 type testHome struct {
-	enrolment       grid.Home
-	burden          protocol.Minute
-	heater, battery testDevice
-	loss, capacity  float64 // kW and kWh of heat for each degree
-	indoor, coldest float64
-	calling         bool
-	stored          float64 // kWh
+	enrolment           grid.Home
+	burden              protocol.Minute
+	heater, battery     testDevice
+	loss, capacity      float64 // kW and kWh of heat for each degree
+	indoor, coldest     float64
+	calling             bool
+	stored              float64         // kWh
+	awayFrom, awayUntil protocol.Minute // of each day
+	ownUse              protocol.Watts  // what its battery supplies each evening, unasked
 	// silent devices neither report nor take plans.
 	silent bool
 }
@@ -66,7 +68,7 @@ type testDevice struct {
 }
 
 // newStreet builds transformers of 20 homes, every batteryEvery-th with a battery, and lets two days pass.
-func newStreet(t testing.TB, transformers int, limit protocol.Watts, batteryEvery int) *street {
+func newStreet(t testing.TB, transformers int, limit protocol.Watts, batteryEvery int, habits ...func(*testHome)) *street {
 	s := &street{t: t, now: evening - 2*24*60, models: forecast.New(), held: map[grid.Slot]*protocol.Plan{}}
 	s.models.SetWeather(grid.Weather{Zone: "zone", Points: []grid.Temperature{{At: s.now, Outdoor: outdoors * 100}}})
 	random := rand.New(rand.NewPCG(1, 2))
@@ -87,6 +89,9 @@ func newStreet(t testing.TB, transformers int, limit protocol.Watts, batteryEver
 				enrolment: grid.Home{ID: fmt.Sprint("h", i, "-", j), Transformer: tr.id, FloorBelow: 250},
 				loss:      0.08 + 0.06*random.Float64(), capacity: 4 + 6*random.Float64(),
 				indoor: setpoint - 0.5 + random.Float64(), coldest: setpoint, calling: random.IntN(2) == 0, stored: 8,
+			}
+			for _, habit := range habits {
+				habit(home)
 			}
 			home.heater = enrol(home, grid.Device{Kind: grid.HeatPump, Rated: 3000, MinRun: 5 * protocol.OneMinute, MinRest: 5 * protocol.OneMinute})
 			if batteryEvery > 0 && j%batteryEvery == 0 {
@@ -229,6 +234,7 @@ func household(m protocol.Minute) protocol.Watts {
 // run advances a home by a minute, and returns its load.
 func (h *testHome) run(m protocol.Minute) protocol.Watts {
 	limit, _ := h.heater.limits(m)
+	setpoint := h.setpoint(m)
 	h.calling = h.indoor < setpoint-0.5 || (h.calling || limit == 0) && h.indoor < setpoint+0.5
 	var heating protocol.Watts
 	if h.calling && limit != 0 || h.indoor < setpoint-h.enrolment.FloorBelow.C() {
@@ -237,7 +243,7 @@ func (h *testHome) run(m protocol.Minute) protocol.Watts {
 	h.indoor += (heating.KW()*cop - h.loss*(h.indoor-outdoors)) / h.capacity / 60
 	h.coldest = min(h.coldest, h.indoor)
 	h.heater.note(limit, heating)
-	h.heater.report.Indoor, h.heater.report.Setpoint = protocol.CentiC(h.indoor*100), setpoint*100
+	h.heater.report.Indoor, h.heater.report.Setpoint = protocol.CentiC(h.indoor*100), protocol.CentiC(setpoint*100)
 
 	load := heating + household(m)
 	if h.battery.nameplate == nil {
@@ -250,6 +256,8 @@ func (h *testHome) run(m protocol.Minute) protocol.Watts {
 		power = -min(discharge, load)
 	case limit != protocol.Free:
 		power = min(power, limit)
+	case h.ownUse > 0:
+		power = h.ownPower(m, load, power)
 	}
 	h.stored += power.KW() / 60
 	h.battery.note(limit, power)

@@ -23,8 +23,6 @@ const (
 	Recovery protocol.Minute = 12 * 60
 	// Patience is how much longer silent devices have to confirm, before their estimates become final.
 	Patience protocol.Minute = 12 * 60
-	// coldPickUp is how long after a power cut homes may still be heating in step.
-	coldPickUp protocol.Minute = 6 * 60
 )
 
 // Event is one event as it applies to one feeder's section.
@@ -51,7 +49,7 @@ type Book struct {
 	source Source
 	sheets []*sheet
 	bySlot []*entry
-	ticked protocol.Minute
+	now    protocol.Instant // of the last Tick
 }
 
 // Source is where a Book gets readings and baselines. A *forecast.Models is one.
@@ -68,7 +66,7 @@ type sheet struct {
 	feeder   string
 	accounts []*account
 	entries  []*entry
-	through  protocol.Minute // of the last Tick
+	through  protocol.Minute // when it was last booked
 }
 
 func (b *Book) sheet(feeder string) *sheet {
@@ -98,7 +96,7 @@ func (s *sheet) cutBegins(after, before protocol.Instant) bool {
 func (b *Book) SetEvent(e Event) {
 	s := b.sheet(e.Feeder)
 	if s == nil {
-		s = &sheet{feeder: e.Feeder, through: b.ticked}
+		s = &sheet{feeder: e.Feeder, through: b.now.Minute()}
 		b.sheets = append(b.sheets, s)
 	}
 	if a := s.account(e.ID); a != nil {
@@ -108,15 +106,15 @@ func (b *Book) SetEvent(e Event) {
 	s.accounts = append(s.accounts, &account{Event: e, byName: map[string]*transformerTotals{}})
 }
 
-// Tick books what devices have reported. Call it after the models' Tick. It
-// works once a minute, and may be called more often.
+// Tick moves reports on to now. Call it every second or so, and never in a minute
+// before the models' Tick. It books what devices have reported once a minute.
 func (b *Book) Tick(now protocol.Instant, held forecast.Held) {
-	if now.Minute() <= b.ticked {
+	last := b.now
+	if b.now = max(now, last); b.now.Minute() == last.Minute() {
 		return
 	}
-	b.ticked = now.Minute()
 	for _, s := range b.sheets {
-		s.through = b.ticked
+		s.through = b.now.Minute()
 		if slices.ContainsFunc(s.accounts, func(a *account) bool { return !a.final }) {
 			b.tickSheet(s, held)
 		}
@@ -141,8 +139,7 @@ func (b *Book) tickSheet(s *sheet, held forecast.Held) {
 	})
 	for _, a := range s.accounts {
 		if !a.final && (confirmed >= a.until() || s.through >= a.until()+Patience) {
-			b.estimate(s, a, held, nil)
-			a.final = true
+			b.conclude(s, a, held)
 		}
 	}
 }
@@ -160,7 +157,6 @@ func (b *Book) entry(s *sheet, sample *forecast.Sample) *entry {
 		}
 	}
 	e := &entry{slot: sample.Slot, home: sample.Home, transformer: sample.Transformer, first: sample.First, at: from.Start(), normal: sample.Normal}
-	e.twin = twin{thermostat: sample.NoEvent, afterCut: sample.PowerBackAt != 0 && from-sample.PowerBackAt < coldPickUp}
 	if sample.At != 0 && sample.At <= e.at {
 		e.moveTo(sample)
 	}

@@ -26,18 +26,10 @@ type entry struct {
 	// Its transformer's meter last showed a power cut in these minutes.
 	darkFrom, darkUntil protocol.Minute
 	waits               uint8
-	twin                twin
 	// earlier is the plan that it held then. It is not saved: a new owner starts from the one that it finds.
 	earlier *protocol.Plan
 
 	rows []row
-}
-
-// twin is the home as it would be with no event. It matters only after a power
-// cut, when homes that have all cooled together do not draw their normal mean.
-type twin struct {
-	thermostat forecast.Thermostat
-	afterCut   bool
 }
 
 // row is one device's part in one event. Energy is in watt-minutes.
@@ -89,9 +81,6 @@ func (e *entry) moveTo(sample *forecast.Sample) {
 	e.drawn = sample.Drawn
 	e.supplied = sample.Supplied
 	e.normal = sample.Normal
-	if !e.twin.afterCut {
-		e.twin.thermostat = sample.NoEvent
-	}
 }
 
 // ready reports whether there is new energy to book. A device that returns with no
@@ -118,17 +107,25 @@ func (e *entry) advance(sample *forecast.Sample, held forecast.Held, p *poster) 
 	switch {
 	case measured && during <= shortGap && !p.sheet.cutBegins(e.at, g.until):
 		watts := float32(drawn-supplied) * float32(protocol.Hour) / float32(during)
-		for m := e.at.Minute(); m.Start() < g.until; m++ {
-			part := g.part(m)
-			p.post(m, part, g.baseline(m, part, &e.twin), watts, confirmed)
+		for m, baseline := range g.baselines {
+			p.post(m, g.part(m), baseline, watts, confirmed)
 		}
 	case measured:
 		g.findPlans(held)
 		g.fill(60*float32(drawn), 60*float32(supplied), p)
 	default:
 		g.findPlans(held)
-		g.estimate(&e.twin, p, 0)
+		g.estimate(p, 0)
 	}
 	e.moveTo(sample)
 	e.earlier = held(e.slot)
+}
+
+// estimate posts what the device has probably done since it was booked, and leaves that open.
+func (e *entry) estimate(sample *forecast.Sample, until protocol.Instant, held forecast.Held, p *poster, overrideRate float32) {
+	if e.at < until {
+		g := gap{entry: e, sample: sample, until: until}
+		g.findPlans(held)
+		g.estimate(p, overrideRate)
+	}
 }

@@ -12,6 +12,8 @@ type gap struct {
 	// plan is the one that the device holds, and heaterPlan the one that a battery's heater does.
 	plan, heaterPlan *protocol.Plan
 	until            protocol.Instant
+	// chill is the watt-minutes by which the house was below its setpoint, before its plan withheld any.
+	chill float32
 }
 
 func (g *gap) findPlans(held forecast.Held) {
@@ -38,138 +40,118 @@ func (g *gap) part(m protocol.Minute) float32 {
 	return float32(min((m+1).Start(), g.until)-max(m.Start(), g.at)) * (1 / float32(protocol.OneMinute))
 }
 
+// meterTellsOfPowerCut reports whether the meter is the only witness. A device knows better.
+func (g *gap) meterTellsOfPowerCut() bool {
+	return g.sample.PowerBackAt <= max(g.darkFrom, g.at.Minute())
+}
+
 func (g *gap) powerCut(m protocol.Minute) bool {
-	if s := g.sample; s.PowerBackAt > max(g.darkFrom, g.at.Minute()) {
-		return m >= s.PowerCutAt && m < s.PowerBackAt // the device knows better than the meter
+	if g.meterTellsOfPowerCut() {
+		return m >= g.darkFrom && m < g.darkUntil
 	}
-	return m >= g.darkFrom && m < g.darkUntil
+	return m >= g.sample.PowerCutAt && m < g.sample.PowerBackAt
 }
 
-// normalAt returns the normal draw, which moves steadily from one end of the gap to the other.
-func (g *gap) normalAt(m protocol.Minute) float32 {
-	return g.normal + (g.sample.Normal-g.normal)*max(float32(m.Start()-g.at), 0)/float32(g.until-g.at)
-}
-
-// baseline returns the draw with no event in part of minute m, and takes the twin through it.
-func (g *gap) baseline(m protocol.Minute, part float32, t *twin) float32 {
-	if g.powerCut(m) {
-		t.thermostat.Unpowered(part)
-		t.afterCut = true
-		return 0
+// baselines yields each minute of the gap, with the draw that there would have been with no event.
+func (g *gap) baselines(yield func(protocol.Minute, float32) bool) {
+	course := g.sample.NoEvent
+	if g.meterTellsOfPowerCut() && g.darkUntil > g.at.Minute() {
+		course.PowerCut(g.darkFrom, g.darkUntil)
 	}
-	if t.afterCut {
-		var share float32
-		if share, t.afterCut = t.thermostat.Run(part); t.afterCut {
-			return share * float32(g.sample.Rated)
+	// The normal draw is known at each end of the gap. In between it follows the weather.
+	first, last := g.normal-course.Steady(g.at.Minute()), g.sample.Normal-course.Steady(g.until.Minute())
+	for m := g.first(); m.Start() < g.until; m++ {
+		var baseline float32
+		if !g.powerCut(m) {
+			along := max(float32(m.Start()-g.at), 0) / float32(g.until-g.at)
+			baseline = course.Draw(m, course.Steady(m)+first+(last-first)*along)
+		}
+		if !yield(m, baseline) {
+			return
 		}
 	}
-	return g.normalAt(m)
-}
-
-// expected returns what the device probably drew and supplied in minute m, going by its plan and its notes.
-func (g *gap) expected(m protocol.Minute) (draw, supply float32) {
-	s, plan := g.sample, g.planAt(m)
-	normal, limit := g.normalAt(m), protocol.Free
-	if plan != nil {
-		limit = plan.Caps.At(m)
-	}
-	// A note explains a minute if it fell within the gap, or if the device was already in that mode.
-	since := func(noted protocol.Minute, mode protocol.Mode) bool {
-		return m >= noted && (noted >= g.at.Minute() || s.Mode == mode)
-	}
-	switch {
-	case g.powerCut(m):
-		return 0, 0
-	case limit != protocol.Free && since(s.OverrodeAt, protocol.ModeOverride):
-		return g.overriddenDraw(m), 0
-	case s.Battery:
-		if plan != nil {
-			supply = min(float32(max(plan.Discharge.At(m), 0)), float32(s.HomeLoad)+g.heaterDraw(m))
-		}
-		return float32(min(max(limit, 0), s.Rated)), supply
-	case limit >= s.Rated:
-		return float32(s.Rated), 0
-	case limit == protocol.Free, since(s.FloorRunAt, protocol.ModeFloor), s.Mode == protocol.ModeFallback && m >= plan.CutEnd:
-		return normal, 0
-	}
-	return 0, 0
-}
-
-// heaterDraw returns what the heater in a battery's home probably drew in minute m.
-func (g *gap) heaterDraw(m protocol.Minute) float32 {
-	heater := &g.sample.Heater
-	switch {
-	case g.heaterPlan == nil || g.heaterPlan.Caps.At(m) == protocol.Free:
-		return heater.Normal
-	case g.heaterPlan.Caps.At(m) >= heater.Rated:
-		return float32(heater.Rated)
-	}
-	return 0
-}
-
-// overriddenDraw is a guess at what a device draws after an override: a heater has some catching up to do.
-func (g *gap) overriddenDraw(m protocol.Minute) float32 {
-	if g.sample.Battery {
-		return 0
-	}
-	return (g.normalAt(m) + 3*float32(g.sample.Rated)) / 4
 }
 
 // fill books measured energy, in watt-minutes, in the shape that was expected.
 func (g *gap) fill(drawn, supplied float32, p *poster) {
-	var expectedDraw, expectedSupply, powered float32
-	for m := g.first(); m.Start() < g.until; m++ {
-		draw, supply := g.expected(m)
-		part := g.part(m)
-		expectedDraw, expectedSupply = expectedDraw+draw*part, expectedSupply+supply*part
-		if !g.powerCut(m) {
-			powered += part
+	g.fitChill(drawn)
+	var draws, supplies, loose tally
+	for e := range g.expectations {
+		if g.powerCut(e.minute) {
+			continue
+		}
+		draws.add(e.draw, e.part)
+		supplies.add(e.supply, e.part)
+		if e.loose {
+			loose.add(e.draw, e.part)
 		}
 	}
-	for m := g.first(); m.Start() < g.until; m++ {
-		draw, supply := g.expected(m)
-		var watts float32
-		if !g.powerCut(m) {
-			watts = stretch(draw, expectedDraw, drawn, powered) - stretch(supply, expectedSupply, supplied, powered)
+	// Any surprise belongs in the loose minutes, if they can hold it.
+	rest := drawn - (draws.energy - loose.energy)
+	explained := loose.minutes > 0 && rest > 0 && rest <= loose.minutes*float32(g.sample.Most)
+	charge := supplied
+	for e := range g.expectations {
+		switch {
+		case g.powerCut(e.minute):
+			p.post(e.minute, e.part, 0, 0, confirmed)
+			continue
+		case !explained:
+			e.draw = draws.stretch(e.draw, drawn)
+		case e.loose:
+			e.draw = loose.stretch(e.draw, rest)
 		}
-		part := g.part(m)
-		p.post(m, part, g.baseline(m, part, &g.twin), watts, confirmed)
+		supply := supplies.stretch(e.supply, supplied)
+		if supplied < supplies.energy {
+			// Either its home needed less throughout, or it ran out early. Both are as likely.
+			untilSpent := min(e.supply, charge/e.part)
+			supply, charge = (supply+untilSpent)/2, charge-untilSpent*e.part
+		}
+		p.post(e.minute, e.part, e.baseline, e.draw-supply, confirmed)
 	}
+}
+
+// tally sums the power expected over some minutes.
+type tally struct{ energy, minutes float32 }
+
+func (t *tally) add(watts, minutes float32) {
+	t.energy, t.minutes = t.energy+watts*minutes, t.minutes+minutes
 }
 
 // stretch adjusts one minute's expected power so that the minutes sum to what
 // was measured. It scales them, unless the measure is so much larger that the
 // plan cannot explain it: that excess is spread evenly.
-func stretch(power, expected, measured, minutes float32) float32 {
+func (t tally) stretch(power, measured float32) float32 {
 	const mostScale = 1.25
-	if expected > 0 && measured <= mostScale*expected {
-		return power * measured / expected
+	if t.energy > 0 && measured <= mostScale*t.energy {
+		return power * measured / t.energy
 	}
-	return power + (measured-expected)/minutes
+	return power + (measured-t.energy)/t.minutes
 }
 
 // estimate posts what the device has probably done, allowing for the chance,
 // at the given rate an hour, that its resident has since overridden.
-func (g *gap) estimate(t *twin, p *poster, overrideRate float32) {
+func (g *gap) estimate(p *poster, overrideRate float32) {
 	certainty := unconfirmed
 	if g.until.Sub(g.at) <= forecast.SilentAfter {
 		certainty = confirmed
 	}
 	var overridden float32
-	for m := g.first(); m.Start() < g.until; m++ {
-		part := g.part(m)
-		baseline := g.baseline(m, part, t)
-		draw, supply := g.expected(m)
-		watts := draw - supply
+	for e := range g.expectations {
+		m, watts := e.minute, e.draw-e.supply
 		switch plan := g.planAt(m); {
-		case plan == nil || plan.Caps.At(m) == protocol.Free:
-			watts += baseline - draw // it does as it would with no event
-		case certainty == confirmed:
+		case plan == nil || plan.Caps.At(m) == protocol.Free: // it does as it would with no event
+		case certainty == confirmed && g.sameTerms(plan, m):
 			watts = float32(min(max(g.sample.Power, -g.sample.Most), g.sample.Most))
 		case m < plan.CutEnd && !g.powerCut(m):
-			overridden = min(overridden+overrideRate*part/60, 1)
-			watts += overridden * (g.overriddenDraw(m) - watts)
+			overridden = min(overridden+overrideRate*e.part/60, 1)
+			watts += overridden * (g.overriddenDraw(e.baseline) - watts)
 		}
-		p.post(m, part, baseline, watts, certainty)
+		p.post(m, e.part, e.baseline, watts, certainty)
 	}
+}
+
+// sameTerms reports whether the plan allows the same in minute m as it did at the last report.
+func (g *gap) sameTerms(plan *protocol.Plan, m protocol.Minute) bool {
+	reported := (g.sample.At - 1).Minute()
+	return plan.Caps.At(m) == plan.Caps.At(reported) && plan.Discharge.At(m) == plan.Discharge.At(reported)
 }

@@ -36,7 +36,7 @@ func (b *Book) Reduction(id protocol.EventID, query schema.ReductionQuery, held 
 		if query.Transformer != "" && homes[query.Transformer] == 0 {
 			continue
 		}
-		parts = append(parts, b.draft(s, a, held, nil).account.report(s.through, homes, query))
+		parts = append(parts, b.draft(s, a, held, nil).account.report(b.asOf(s), homes, query))
 	}
 	return Merge(parts...), len(parts) > 0
 }
@@ -66,12 +66,12 @@ func (s *sheet) homes(a *account) map[string]int {
 	return counts
 }
 
-func (a *account) report(through protocol.Minute, homes map[string]int, query schema.ReductionQuery) schema.Reduction {
+func (a *account) report(asOf protocol.Instant, homes map[string]int, query schema.ReductionQuery) schema.Reduction {
 	r := schema.Reduction{
-		Event: a.ID, AsOf: through.Start().Time(), Start: a.Start.Start().Time(), End: max(a.End, a.Start).Start().Time(),
+		Event: a.ID, AsOf: asOf.Time(), Start: a.Start.Start().Time(), End: max(a.End, a.Start).Start().Time(),
 	}
-	elapsed := max(min(through, a.until())-a.Start, 0)
-	cutMinutes := max(min(elapsed, a.End-a.Start), 1)
+	elapsed := max(min(asOf, a.until().Start()).Sub(a.Start.Start()), 0)
+	cutMinutes := inMinutes(max(min(elapsed, a.End.Start().Sub(a.Start.Start())), 1))
 	series, step := a.minutes, protocol.Minute(1)
 	whole := schema.ReductionPart{Name: a.Feeder}
 	for _, t := range a.transformers {
@@ -80,7 +80,7 @@ func (a *account) report(through protocol.Minute, homes map[string]int, query sc
 		} else if query.Transformer != "" {
 			continue
 		}
-		part := schema.ReductionPart{Name: t.name, Homes: homes[t.name], MeanKW: t.cut / float64(cutMinutes) / 1000, ReboundKWh: t.rebound / perKWh}
+		part := schema.ReductionPart{Name: t.name, Homes: homes[t.name], MeanKW: t.cut / cutMinutes / 1000, ReboundKWh: t.rebound / perKWh}
 		whole = addParts(whole, part)
 		r.CutKWh += t.cut / perKWh
 		if query.Feeder != "" {
@@ -91,21 +91,30 @@ func (a *account) report(through protocol.Minute, homes map[string]int, query sc
 		r.Parts = []schema.ReductionPart{whole}
 	}
 	r.Homes, r.MeanKW, r.ReboundKWh = whole.Homes, whole.MeanKW, whole.ReboundKWh
-	r.Points = make([]schema.ReductionPoint, 0, elapsed/step+1)
-	for since := protocol.Minute(0); since < elapsed; since += step {
-		var sum totals
-		if i := int(since / step); i < len(series) {
-			sum = series[i]
-		}
-		r.Points = append(r.Points, sum.point(a.Start+since, min(step, elapsed-since)))
-	}
+	r.Points = points(series, a.Start, step, elapsed)
 	return r
 }
 
-func (t totals) point(at, minutes protocol.Minute) schema.ReductionPoint {
-	perKW := 1000 * float64(minutes)
+func inMinutes(d protocol.Millis) float64 { return float64(d) / float64(protocol.OneMinute) }
+
+// points returns a point for each step that has begun. The last may cover only a part of its step.
+func points(series []totals, start, step protocol.Minute, elapsed protocol.Millis) []schema.ReductionPoint {
+	length := protocol.Millis(step) * protocol.OneMinute
+	all := make([]schema.ReductionPoint, (elapsed+length-1)/length)
+	for i := range all {
+		var sum totals
+		if i < len(series) {
+			sum = series[i]
+		}
+		all[i] = sum.point(start+protocol.Minute(i)*step, inMinutes(min(length, elapsed-protocol.Millis(i)*length)))
+	}
+	return all
+}
+
+func (t totals) point(at protocol.Minute, minutes float64) schema.ReductionPoint {
+	perKW := 1000 * minutes
 	p := schema.ReductionPoint{
-		At: at.Start().Time(), Minutes: int(minutes),
+		At: at.Start().Time(), Minutes: int(math.Ceil(minutes)),
 		BaselineKW: t.baseline / perKW, ActualKW: t.actual / perKW,
 		ReductionKW: (t.baseline - t.actual) / perKW, UnconfirmedKW: t.unconfirmed / perKW,
 	}

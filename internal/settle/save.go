@@ -127,8 +127,7 @@ func (e *entry) code(c *wire.Codec) {
 	wire.Float32(c, &e.normal)
 	wire.Int(c, &e.darkFrom)
 	wire.Int(c, &e.darkUntil)
-	e.twin.thermostat.Code(c)
-	wire.Bool(c, &e.twin.afterCut)
+	wire.Unused(c, 31) // once a thermostat
 	wire.Slice(c, &e.rows, func(c *wire.Codec, r *row) {
 		wire.Int(c, &r.event)
 		wire.Float32(c, &r.baseline)

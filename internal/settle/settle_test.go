@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"math"
 	"reflect"
+	"slices"
 	"testing"
 
 	"northmere.example/rebound/internal/forecast"
@@ -38,7 +39,7 @@ func newHomes() *homes {
 	}
 	for i := range 4 {
 		h.samples = append(h.samples, forecast.Sample{
-			Slot: grid.Slot(i), Home: fmt.Sprint("H", i), Transformer: fmt.Sprint("T", i/2), First: true, Rated: 3000, Most: 3000, Normal: 1000,
+			Slot: grid.Slot(i), Home: fmt.Sprint("H", i), Transformer: fmt.Sprint("T", i/2), First: true, Rated: 3000, Most: 3000, Normal: 1000, Swing: 90_000,
 		})
 	}
 	h.book = New(h)
@@ -62,7 +63,7 @@ func (h *homes) runUntil(until protocol.Minute) {
 			if watts == protocol.Free {
 				watts = 1000
 			} else if s.OverrodeAt != 0 && h.now >= s.OverrodeAt {
-				watts = 2000
+				watts = 3000
 			}
 			if s.Dark = h.unpowered && h.metered; h.unpowered {
 				continue
@@ -113,6 +114,38 @@ func TestACutAndItsReboundAreMeasured(t *testing.T) {
 	}
 }
 
+func TestAReportCoversTheMinuteUnderWay(t *testing.T) {
+	h := newHomes()
+	h.runUntil(start)
+	now := start.Start().Add(5 * protocol.Second)
+	h.book.Tick(now, h.held)
+	near(t, "reduction before any report from the cut", h.report(1).MeanKW, 4)
+
+	h.runUntil(start + 10)
+	saved, now := h.book.Save("F"), h.now.Start().Add(36*protocol.Second)
+	h.samples[0].At, h.samples[0].Drawn = now, h.samples[0].Drawn+30 // 3 kW
+	h.book.Tick(now, h.held)
+	r := h.report(1)
+	if !r.AsOf.Equal(now.Time()) || len(r.Points) != 11 || !slices.Equal(saved, h.book.Save("F")) {
+		t.Fatalf("as of %v, with %d points; or else asking changed the book", r.AsOf, len(r.Points))
+	}
+	near(t, "reduction in the last 36 seconds", r.Points[10].ReductionKW, 1)
+	near(t, "mean kW", r.MeanKW, (4*10+0.6)/10.6)
+}
+
+func TestWhatABatteryWouldHaveSuppliedIsNotAReduction(t *testing.T) {
+	h := newHomes()
+	h.plan.Caps, h.plan.Discharge = protocol.Schedule{}.Then(start, 0).Then(end, protocol.Free), protocol.Schedule{}.Then(start, 1800).Then(end, protocol.Free)
+	h.samples = h.samples[:1]
+	b := &h.samples[0]
+	b.Battery, b.Normal, b.Swing, b.HomeLoad = true, -1200, 0, 2000
+	for m := start - 1; m <= end; m++ {
+		b.At, b.Supplied = m.Start(), b.Supplied+30
+		h.book.Tick(b.At, h.held)
+	}
+	near(t, "firm kW", h.report(1).FirmKW, 0.6)
+}
+
 func TestSilenceIsUnconfirmedUntilTheTotalsFillIt(t *testing.T) {
 	h := newHomes()
 	h.runUntil(end - 20)
@@ -143,7 +176,7 @@ func TestAnOverrideMadeOfflineIsPutInItsPlace(t *testing.T) {
 	h.runUntil(end + 10)
 	r := h.report(1)
 	near(t, "reduction before the override", r.Points[30].ReductionKW, 4)
-	near(t, "and after it", r.Points[50].ReductionKW, 2)
+	near(t, "and after it", r.Points[50].ReductionKW, 1)
 	if homes := h.book.Settlements(1, h.held); !homes[0].Overrode || homes[1].Overrode {
 		t.Errorf("settlements are %+v", homes)
 	}

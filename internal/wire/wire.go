@@ -194,6 +194,15 @@ func Plan(c *Codec, v **protocol.Plan) {
 	}
 }
 
+// Unused codes n bytes that a layout keeps but no longer needs. They are written as zeros.
+func Unused(c *Codec, n int) {
+	if c.reading {
+		c.take(n)
+	} else {
+		c.buf = append(c.buf, make([]byte, n)...)
+	}
+}
+
 // length codes a count. A count above the bytes left is damage, and must not be allocated.
 func (c *Codec) length(n int) int {
 	Int(c, &n)

@@ -1,0 +1,69 @@
+package forecast
+
+import "northmere.example/rebound/protocol"
+
+// Course follows what a device would have drawn with no event, minute by minute. Copies run independently.
+type Course struct {
+	device *device
+	own    twin // a copy of its twin, made when it is first run
+	// air is that of the block that it was last asked about.
+	block protocol.Minute
+	air   air
+}
+
+func (c *Course) airIn(m protocol.Minute) air {
+	t := c.device.transformer
+	if m > t.section.sweptAt.Minute()-BlockMinutes {
+		return t.zone.now
+	}
+	if block := m / BlockMinutes; block != c.block {
+		c.block, c.air = block, t.zone.air(block*BlockMinutes+BlockMinutes/2)
+	}
+	return c.air
+}
+
+// Steady returns the draw that would hold a house at its setpoint in the weather of minute m. A battery's is zero.
+func (c *Course) Steady(m protocol.Minute) float32 {
+	d := c.device
+	if d == nil || !d.plant.heats() {
+		return 0
+	}
+	return d.plant.normal(d.house, celsius(d.setpoint), c.airIn(m))
+}
+
+// PowerCut takes it through a loss of power that the device has yet to tell of.
+func (c *Course) PowerCut(from, until protocol.Minute) {
+	if d := c.device; d != nil && d.plant.heats() && from >= d.poweredSince {
+		c.own = d.twinAt(from, celsius(d.setpoint), c.airIn(from))
+		c.own.powerCut(until)
+	}
+}
+
+// Draw returns the draw in minute m, given the normal mean then. Minutes must come in rising order.
+func (c *Course) Draw(m protocol.Minute, normal float32) float32 {
+	d := c.device
+	switch {
+	case d == nil:
+	case !d.plant.heats() && d.habit != nil:
+		if _, known := d.habit.at(m); known {
+			return d.usualPower(m)
+		}
+	case c.own.at == 0 && d.twin != nil:
+		c.own = *d.twin
+	}
+	if !c.own.alive() {
+		return normal
+	}
+	a := c.airIn(m)
+	c.own.run(d, m, a)
+	return c.own.draw(d, m+1, a, normal)
+}
+
+// LoadShare returns the usual load of the homes around it in minute m, against that at present.
+func (c *Course) LoadShare(m protocol.Minute) float32 {
+	if c.device == nil {
+		return 1
+	}
+	t := c.device.transformer
+	return max(t.usualLoad(m, t.zone.outdoorNow), 1) / max(t.usualLoad(t.section.sweptAt.Minute(), t.zone.outdoorNow), 1)
+}

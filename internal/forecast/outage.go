@@ -1,0 +1,71 @@
+package forecast
+
+import "northmere.example/rebound/protocol"
+
+// A restart is taken to explain a silence up to this long. A longer one may be the link's.
+const longestRestart = 5 * protocol.OneMinute
+
+// noteBoot takes a leap in the sequence for a restart. The heater was off
+// meanwhile, event or no event, so that time counts as a power cut.
+func (d *device) noteBoot(boots uint32, at protocol.Instant) {
+	if d.heard != 0 && boots > d.boots {
+		d.PowerCutAt = d.At.Add(15 * protocol.Second).Minute()
+		if d.At == 0 { // a new owner does not know when it stopped
+			d.PowerCutAt = at.Minute() - 1
+		}
+		d.PowerBackAt = max(at.Minute(), d.PowerCutAt+1)
+		d.restartInDoubt = d.At != 0 && at.Sub(d.At) > longestRestart
+	}
+	d.boots = boots
+}
+
+// judgeRestarts decides whether devices that restarted in a long silence were down throughout.
+// They were not if most of those that return with them did not restart: then it was the links.
+func (s *section) judgeRestarts() {
+	var returned int
+	var doubted []*device
+	for _, t := range s.transformers {
+		for _, slot := range t.slots {
+			d := &s.models.devices[slot]
+			if d.restartInDoubt {
+				doubted = append(doubted, d)
+			}
+			if d.sweptAt != 0 && d.At.Sub(d.sweptAt) > longestRestart {
+				returned++
+			}
+		}
+	}
+	for _, d := range doubted {
+		if d.restartInDoubt = false; 2*len(doubted) <= returned {
+			d.PowerCutAt, d.PowerBackAt = 0, 0
+		}
+	}
+}
+
+// followOutage takes a heater's twin and shadow through a power cut, once it is known, and reports
+// whether it did. A device with no clock has yet to say when its power failed.
+func (d *device) followOutage(now protocol.Minute, a air) bool {
+	if d.PowerCutAt < d.poweredSince || d.PowerBackAt <= d.poweredSince || d.Clockless {
+		return false
+	}
+	t := d.twinAt(d.PowerCutAt, celsius(d.setpoint), a)
+	t.powerCut(d.PowerBackAt)
+	d.twin, d.poweredSince = new(t), d.PowerBackAt
+	t.run(d, now, a)
+	d.shadow = shadow{offset: t.phases[0].indoor - t.setpoint, on: t.phases[0].on, known: true}
+	return true
+}
+
+// inStep reports whether a house is still making up for a power cut. All its neighbours are
+// then doing the same, so any error in their walls does not cancel, and would pass for weather.
+func (d *device) inStep(now protocol.Instant) bool {
+	back := d.PowerBackAt.Start()
+	return now.Sub(back) < min(4*back.Sub(d.PowerCutAt.Start()), settleTime)
+}
+
+// Upset reports whether enough of a section's heaters have lost power since it was
+// last saved to make saving worthwhile. Devices do not repeat that news to a new owner.
+func (m *Models) Upset(feeder string) bool {
+	s := m.section(feeder)
+	return s != nil && 100*s.outages > s.deviceCount()
+}

@@ -1,0 +1,78 @@
+package forecast
+
+import (
+	"math"
+	"slices"
+
+	"northmere.example/rebound/protocol"
+)
+
+// Span is the time for which an event is known to have governed a feeder's devices.
+type Span struct {
+	Feeder      string
+	From, Until protocol.Minute
+}
+
+// Homes may be warmed for an hour before a cut, and take some hours to recover from it.
+const beforeCut, afterCut protocol.Minute = 60, 6 * 60
+
+// crowd sums a zone's heaters in each hour of their histories, by its first minute.
+type crowd map[protocol.Minute]crowdHour
+
+type crowdHour struct{ heaters, heat, lift float32 }
+
+// add takes one heater's hours. Mild ones say nothing of a cut.
+func (c crowd) add(p *past, d *device, power series) {
+	const leastLift = 8 // degrees
+	for hour := range power.hours {
+		a := p.air[hour]
+		if lift := celsius(usualSetpoint) - a.balance; lift > leastLift {
+			sum := c[p.minute(hour)]
+			c[p.minute(hour)] = crowdHour{sum.heaters + 1, sum.heat + d.plant.heat(power.value[hour], a), sum.lift + lift}
+		}
+	}
+}
+
+// cuts returns the hours in which the heaters together gave much less than the weather called for, and
+// much less than at that hour on other days. Residents do the first every night, but not both.
+func (c crowd) cuts(feeder string) (cuts []Span) {
+	var all []float32
+	var byHour [hoursPerDay][]float32
+	for m, sum := range c {
+		all, byHour[hourOf(m)] = append(all, sum.heat/sum.lift), append(byHour[hourOf(m)], sum.heat/sum.lift)
+	}
+	var usual [hoursPerDay]float32
+	whole := aboveMiddle(all)
+	for hour, days := range byHour {
+		usual[hour] = min(aboveMiddle(days), whole)
+	}
+	for m, sum := range c {
+		// Days differ by a little, and a few heaters by as much as chance has them on or off.
+		const dayToDay, sigmas = 0.15, 3
+		if margin := dayToDay + sigmas/float32(math.Sqrt(float64(sum.heaters))); sum.heat/sum.lift < (1-margin)*usual[hourOf(m)] {
+			cuts = append(cuts, Span{feeder, m - beforeCut, m + 60 + afterCut})
+		}
+	}
+	return cuts
+}
+
+// aboveMiddle returns the third highest of seven values. Four days may have had a cut, and two a weekend.
+func aboveMiddle(values []float32) float32 {
+	if len(values) == 0 {
+		return 0
+	}
+	slices.Sort(values)
+	return values[len(values)*4/7]
+}
+
+// markDisturbed notes the hours of a history that any of the spans touch.
+func (p *past) markDisturbed(spans []Span) {
+	for _, span := range spans {
+		if span.Feeder != p.transformer.section.feeder {
+			continue
+		}
+		for hour := max(int(span.From-p.start)/60, 0); hour < len(p.air) && p.minute(hour) < span.Until; hour++ {
+			p.disturbed[hour] = true
+		}
+	}
+}

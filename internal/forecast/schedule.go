@@ -1,0 +1,179 @@
+package forecast
+
+import (
+	"slices"
+
+	"northmere.example/rebound/protocol"
+)
+
+const (
+	// A heater's habit is its setpoint, in steps of this many degrees from usualSetpoint.
+	setpointStep = 0.2
+	// leastChange is the degrees by which a setpoint must move to upset a thermostat's cycle.
+	leastChange = 0.5
+	// leastSetback is the degrees that can be told, in hourly means, from a thermostat's own swing.
+	leastSetback = 1.5
+)
+
+func setpointLevel(setpoint float32) float32 {
+	return (setpoint - celsius(usualSetpoint)) / setpointStep
+}
+
+// scheduled returns the setpoint that the heater usually has in minute m, or otherwise if that is not known.
+func (d *device) scheduled(m protocol.Minute, otherwise float32) float32 {
+	if level, known := d.habit.at(m); known {
+		return celsius(usualSetpoint) + level*setpointStep
+	}
+	return otherwise
+}
+
+// followSetpoint learns the resident's schedule, and gives any change to the shadow and the twin.
+func (d *device) followSetpoint(now protocol.Instant, a air) {
+	before, setpoint := celsius(d.sweptSetpoint), celsius(d.setpoint)
+	if d.silent(now) {
+		return
+	}
+	if d.sweptSetpoint = d.setpoint; before != 0 && max(setpoint-before, before-setpoint) >= leastChange {
+		changed := d.At
+		if d.sweptAt != 0 {
+			changed = d.At.Add(d.sweptAt.Sub(d.At) / 2)
+		}
+		d.twin = new(d.twinAt(changed.Minute(), before, a))
+		d.twin.retarget(setpoint)
+		if d.shadow.offset += before - setpoint; d.habit == nil {
+			d.habit = new(week)
+		}
+	}
+	if m := now.Minute(); d.habit != nil && m%slotMinutes <= slotMinutes/2 {
+		d.habit.set(m, setpointLevel(setpoint))
+	}
+}
+
+// prospect is a heater's day ahead with no event, by block, if that is not simply its normal draw at its present setpoint.
+type prospect struct{ setpoint, draw [BlockCount]float32 }
+
+// prospect runs the heater's twin through its schedule. It returns nil if the heater has neither.
+func (d *device) prospect(c *climate, now protocol.Minute) *prospect {
+	if d.twin == nil && d.habit == nil {
+		return nil
+	}
+	p, setpoint := new(prospect), celsius(d.setpoint)
+	d.foreseeSetpoints(&p.setpoint, c.start, now)
+	var t twin
+	if d.twin != nil {
+		t = d.twinAt(now, setpoint, c.air[0])
+	}
+	for block, next := range p.setpoint {
+		from, a := c.start+protocol.Minute(block)*BlockMinutes, c.air[block]
+		if next != setpoint {
+			if !t.alive() {
+				t = d.newTwin(from, setpoint, a)
+			}
+			t.retarget(next)
+			setpoint = next
+		}
+		p.draw[block] = t.draw(d, from+BlockMinutes, a, d.plant.normal(d.house, setpoint, a))
+	}
+	return p
+}
+
+// foreseeSetpoints holds the present setpoint until the schedule's next change, as thermostats do.
+func (d *device) foreseeSetpoints(setpoints *[BlockCount]float32, start, now protocol.Minute) {
+	setpoint := celsius(d.setpoint)
+	for block := range setpoints {
+		setpoints[block] = setpoint
+	}
+	if d.habit == nil {
+		return
+	}
+	apart := func(a, b float32) float32 { return max(a-b, b-a) }
+	last := d.scheduled(now, setpoint)
+	if earlier := d.scheduled(now-60, last); apart(earlier, setpoint) < apart(last, setpoint) {
+		last = earlier // a change that was due in the last hour is still to come
+	}
+	for block := 1; block < BlockCount; block++ {
+		if usual := d.scheduled(middleOf(start, block), last); apart(usual, last) >= leastChange {
+			if last = usual; apart(usual, setpoint) >= leastChange {
+				setpoint = usual
+			}
+		}
+		setpoints[block] = setpoint
+	}
+}
+
+// learnSchedule looks in a history for a setback that comes at the same hours on most days.
+// It finds two levels, to about an hour. Reports of the setpoint replace them as the days go by.
+func (d *device) learnSchedule(p *past, power, indoor series) {
+	aims := d.aims(p, power, indoor)
+	low, high, found := twoLevels(aims)
+	if !found || d.habit != nil || !keepsHours(aims, (low+high)/2) {
+		return
+	}
+	d.habit = new(week)
+	for hour := range aims.hours {
+		if aims.value[hour] < (low+high)/2 {
+			d.habit.setHour(p.minute(hour), setpointLevel(low))
+		} else {
+			d.habit.setHour(p.minute(hour), setpointLevel(high))
+		}
+	}
+}
+
+// keepsHours reports whether temperatures cross a line only a few times a day, and at about
+// the same hours as the day before. A wide deadband also gives two levels, but does not do that.
+func keepsHours(s series, line float32) bool {
+	unlike := func(hoursBefore int) float32 {
+		var differing, pairs float32
+		for hour := range s.hours {
+			if before := hour - hoursBefore; before >= 0 && s.known[before] {
+				if pairs++; (s.value[hour] < line) != (s.value[before] < line) {
+					differing++
+				}
+			}
+		}
+		return differing / pairs
+	}
+	const mostCrossings, mostUnlike = 5, 0.22
+	return unlike(1)*hoursPerDay <= mostCrossings && unlike(hoursPerDay) <= mostUnlike
+}
+
+// aims returns the temperature that the thermostat was making for in each ordinary hour: where
+// the house got to, if the heater was off or flat out, and otherwise where it was.
+func (d *device) aims(p *past, power, indoor series) series {
+	const off, flatOut = 0.15, 0.85
+	aims := series{value: slices.Clone(indoor.value), known: make([]bool, len(indoor.known))}
+	for hour := len(aims.value) - 1; hour >= 0; hour-- {
+		aims.known[hour] = indoor.known[hour] && power.known[hour] && !p.disturbed[hour]
+		if hour+1 == len(aims.value) || !aims.known[hour+1] {
+			continue
+		}
+		if share := power.value[hour] / d.plant.rated; share < off {
+			aims.value[hour] = min(aims.value[hour], aims.value[hour+1])
+		} else if share > flatOut {
+			aims.value[hour] = max(aims.value[hour], aims.value[hour+1])
+		}
+	}
+	return aims
+}
+
+// twoLevels splits some days of temperatures into a low and a high group, and returns their means if they are far apart.
+func twoLevels(s series) (low, high float32, found bool) {
+	var sorted []float32
+	for hour := range s.hours {
+		sorted = append(sorted, s.value[hour])
+	}
+	if len(sorted) < 4*hoursPerDay {
+		return 0, 0, false
+	}
+	slices.Sort(sorted)
+	split := (sorted[len(sorted)/8] + sorted[len(sorted)*7/8]) / 2
+	var lows, highs mean
+	for _, value := range sorted {
+		if value < split {
+			lows.add(value, unlimited)
+		} else {
+			highs.add(value, unlimited)
+		}
+	}
+	return lows.value, highs.value, lows.count > 0 && highs.value-lows.value >= leastSetback
+}

@@ -1,0 +1,189 @@
+package forecast
+
+import "northmere.example/rebound/protocol"
+
+const (
+	twinPhases = 5
+	// A twin is believed for twinTrusted after its house is back in the deadband, and not at all after twinLife.
+	twinTrusted, twinLife protocol.Minute = 4 * 60, 8 * 60
+	// twinLag keeps a twin behind its device's reports. What is learned of the house meanwhile
+	// then applies to the upset itself, and a new owner can run it from what was booked.
+	twinLag protocol.Minute = 90
+)
+
+// twin is a house as it would be with no event, after an upset: a power cut, a restart or a
+// new setpoint. Thermostats that were upset together then switch together for hours, and
+// do not draw their normal mean. The house is run at several phases of its cycle, spread
+// evenly, so that their mean has that echo without the luck of any one phase.
+type twin struct {
+	at        protocol.Minute // how far it has been run
+	settledAt protocol.Minute // when a phase was last on its way back to the deadband
+	darkUntil protocol.Minute // the end of its last power cut
+	setpoint  float32
+	phases    [twinPhases]phase
+}
+
+// phase is one of the places in its cycle where a house might be.
+type phase struct {
+	indoor, walls float32
+	on            bool
+}
+
+// twinAt returns a copy of the heater's twin in minute m, or else one that begins then, at the given setpoint.
+func (d *device) twinAt(m protocol.Minute, setpoint float32, a air) twin {
+	if d.twin != nil {
+		t := *d.twin
+		if t.run(d, m, a); t.alive() {
+			return t
+		}
+	}
+	return d.newTwin(m, setpoint, a)
+}
+
+func (d *device) newTwin(m protocol.Minute, setpoint float32, a air) twin {
+	t := twin{at: m, settledAt: m, setpoint: setpoint}
+	band, duty := d.transformer.zone.deadband(), min(max(d.plant.duty(d.house, setpoint, a), 0.01), 1)
+	// A cycle runs from 0 to 1, and the heater is on for the first part. One phase is the shadow's.
+	height := min(max(d.shadow.offset/band+0.5, 0), 1)
+	first := height * duty
+	if !d.shadow.on {
+		first = 1 - height*(1-duty)
+	}
+	for i := range t.phases {
+		p, along := &t.phases[i], first+float32(i)/twinPhases
+		if along >= 1 {
+			along--
+		}
+		if p.on = along < duty; p.on {
+			height = along / duty
+		} else {
+			height = (1 - along) / (1 - duty)
+		}
+		p.indoor, p.walls = setpoint+band*(height-0.5), setpoint
+		if duty == 1 && d.shadow.offset < 0 {
+			p.indoor, p.walls = setpoint+d.shadow.offset, setpoint+d.shadow.offset // it cannot keep up
+		}
+	}
+	return t
+}
+
+// powerCut takes the power away until a minute. A thermostat then
+// comes back not calling for heat, and rests its compressor first.
+func (t *twin) powerCut(until protocol.Minute) { t.darkUntil, t.settledAt = until, until }
+
+// retarget gives the thermostat a new setpoint.
+func (t *twin) retarget(setpoint float32) { t.setpoint, t.settledAt = setpoint, max(t.settledAt, t.at) }
+
+func (t *twin) alive() bool { return t.at != 0 && t.at < t.settledAt+twinLife }
+
+// belief returns the weight of the twin's draw against the normal mean.
+func (t *twin) belief() float32 {
+	return min(max(float32(t.settledAt+twinLife-t.at)/float32(twinLife-twinTrusted), 0), 1)
+}
+
+// draw runs the twin until a minute, and returns the heater's likeliest mean draw meanwhile.
+func (t *twin) draw(d *device, until protocol.Minute, a air, normal float32) float32 {
+	minutes := until - t.at
+	if minutes <= 0 || !t.alive() {
+		return normal
+	}
+	watts := t.run(d, until, a) * 60 / float32(minutes)
+	return normal + t.belief()*(watts-normal)
+}
+
+// run advances the twin, and returns the mean watt-hours that its phases drew.
+func (t *twin) run(d *device, until protocol.Minute, a air) (energy float32) {
+	// Within a step, the pull of the walls and the loss of heat are taken to be steady.
+	longest := BlockMinutes
+	if d.house.exchange > 0 {
+		longest = min(max(protocol.Minute(10/d.house.exchange), 1), longest)
+	}
+	z := d.transformer.zone
+	restUntil := t.darkUntil + max(protocol.Minute(d.rest+0.5), 0)
+	for t.at < until && t.alive() {
+		r, next := room{device: d, air: a, setpoint: t.setpoint, band: z.deadband()}, min(until, t.at+longest)
+		if t.at < t.darkUntil {
+			r.resting, next = true, min(next, t.darkUntil)
+			r.air.balance = z.outdoorNow // the appliances are off too
+		} else if t.at < restUntil {
+			r.resting, next = true, min(next, restUntil)
+		}
+		for i := range t.phases {
+			drawn, returning := r.step(&t.phases[i], float32(next-t.at)/60)
+			if energy += drawn / twinPhases; returning {
+				t.settledAt = max(t.settledAt, next)
+			}
+		}
+		t.at = next
+	}
+	return energy
+}
+
+// room is what the phases of a twin share.
+type room struct {
+	*device
+	air            air
+	setpoint, band float32
+	resting        bool
+}
+
+// step lets some hours pass. It returns the watt-hours drawn, and whether the house is on its way back to the deadband.
+func (r *room) step(p *phase, hours float32) (energy float32, returning bool) {
+	if r.house.exchange > 0 {
+		p.walls += (p.indoor - p.walls) * min(hours/r.transformer.zone.walls.hours(), 1)
+	}
+	bottom, top := r.setpoint-r.band/2, r.setpoint+r.band/2
+	const mostSwitches = 16 // bounds the work for a model that is absurd
+	var speed float32
+	for switches := 0; hours > 0 && switches < mostSwitches; switches++ {
+		p.on = !r.resting && (p.indoor <= bottom || p.on && p.indoor < top)
+		watts, target := r.stage(p, bottom, top)
+		speed = r.speed(p, watts)
+		span := hours
+		if needed := (target - p.indoor) / speed; !r.resting && needed > 0 && needed < hours {
+			span, p.indoor = needed, target
+		} else {
+			p.indoor += speed * span
+		}
+		energy, hours = energy+watts*span, hours-span
+	}
+	const slowest = 0.05 // degrees an hour; a heater that gains less cannot keep up
+	return energy, p.indoor < bottom && speed > slowest || p.indoor > top && speed < -slowest
+}
+
+// stage returns what the heater draws, and the temperature at which that will change.
+func (r *room) stage(p *phase, bottom, top float32) (watts, target float32) {
+	plant, stripsAt := r.plant, r.setpoint-stripsSag
+	switch {
+	case !p.on:
+		return 0, bottom
+	case plant.strips == 0:
+		return plant.rated, top
+	case p.indoor < stripsAt:
+		return plant.most(), stripsAt
+	}
+	short := -r.speed(p, plant.rated) / r.house.warming * plant.rated
+	switch {
+	case short <= 0:
+		return plant.rated, top
+	case p.indoor > stripsAt:
+		return plant.rated, stripsAt
+	}
+	return plant.rated + min(short, plant.strips), top // strips hold it there
+}
+
+// speed returns the degrees an hour by which a phase warms.
+func (r *room) speed(p *phase, watts float32) float32 {
+	h := r.house
+	return h.warming*(r.plant.heat(watts, r.air)-h.loss*(p.indoor-r.air.balance)) - h.exchange*(p.indoor-p.walls)
+}
+
+// followTwin keeps the heater's twin a little behind its reports, until it has no more to tell.
+func (d *device) followTwin(a air) {
+	if d.twin == nil || d.sweptAt == 0 || d.Clockless {
+		return
+	}
+	if d.twin.run(d, d.sweptAt.Minute()-twinLag, a); !d.twin.alive() {
+		d.twin = nil
+	}
+}

@@ -1,0 +1,51 @@
+package forecast
+
+import "northmere.example/rebound/protocol"
+
+// weekdays learns how a section's other load differs from its daily curve on each day of the week.
+// One transformer is too noisy to show that in a week, so they are pooled.
+type weekdays struct {
+	hours [slotsPerWeek / 2]weekHour
+	// shift is what has been fitted: the share by which each hour is above the daily curve.
+	shift [slotsPerWeek / 2]float32
+}
+
+// weekHour sums the transformers, at the last time that this hour of the week came round.
+type weekHour struct {
+	start         protocol.Minute
+	excess, usual float32
+}
+
+// add takes one transformer's mean load in the hour that begins at start.
+func (w *weekdays) add(t *transformer, start protocol.Minute, outdoor, slope, load float32) {
+	const fewestDays = 3
+	daily, h := &t.other[hourOf(start)], &w.hours[slotOf(start)/2]
+	if daily.weight < fewestDays || start < h.start {
+		return
+	}
+	if start > h.start {
+		*h = weekHour{start: start}
+	}
+	usual := daily.value + slope*(outdoor-daily.outdoor)
+	h.excess, h.usual = h.excess+load-usual, h.usual+usual
+}
+
+// fit keeps the differences that like days agree on, and that are larger than those among weekdays.
+func (w *weekdays) fit() {
+	var percents week
+	for _, h := range w.hours {
+		if h.usual > 0 {
+			percents.setHour(h.start, 100*h.excess/h.usual)
+		}
+	}
+	for i := range w.shift {
+		m := weekBegins + protocol.Minute(60*i)
+		percent, known := percents.at(m)
+		if w.shift[i] = 0; known && max(percent, -percent) > 100*commonError+percents.weekdayRange(m) {
+			w.shift[i] = percent / 100
+		}
+	}
+}
+
+// scale returns what the daily curve must be multiplied by in minute m.
+func (w *weekdays) scale(m protocol.Minute) float32 { return 1 + w.shift[slotOf(m)/2] }

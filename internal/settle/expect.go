@@ -1,0 +1,123 @@
+package settle
+
+import (
+	"math"
+	"slices"
+
+	"northmere.example/rebound/protocol"
+)
+
+// expectation is what a device probably did in one minute of a gap, in watts.
+type expectation struct {
+	minute       protocol.Minute
+	part         float32 // of the minute that is in the gap
+	baseline     float32
+	draw, supply float32
+	// loose means that the device was not in a cut, where its plan says just what it drew.
+	loose bool
+}
+
+// expectations yields each minute of the gap, going by the device's plan and its notes.
+func (g *gap) expectations(yield func(expectation) bool) {
+	owed, swing, calling := g.owed()+g.chill, g.sample.Swing, true
+	for m, baseline := range g.baselines {
+		e := expectation{minute: m, part: g.part(m), baseline: baseline}
+		calling = owed > swing || calling && owed > -swing
+		freed, plan := g.since(m, g.sample.OverrodeAt, protocol.ModeOverride), g.planAt(m)
+		e.loose = freed || plan == nil || m >= plan.CutEnd || plan.Caps.At(m) == protocol.Free || g.since(m, g.sample.FloorRunAt, protocol.ModeFloor)
+		e.draw, e.supply = g.expected(m, baseline, freed, calling)
+		if owed += (baseline - e.draw + e.supply) * e.part; !yield(e) {
+			return
+		}
+	}
+}
+
+// fitChill finds where in its deadband an overridden house began, from how much it drew in catching up.
+func (g *gap) fitChill(drawn float32) {
+	if g.sample.Swing == 0 || !g.since(g.until.Minute(), g.sample.OverrodeAt, protocol.ModeOverride) {
+		return
+	}
+	best, leastMiss := float32(0), float32(math.Inf(1))
+	for _, swings := range [...]float32{0, -0.5, 0.5, -1, 1, 1.5} {
+		miss := drawn
+		g.chill = swings * g.sample.Swing
+		for e := range g.expectations {
+			miss -= e.draw * e.part
+		}
+		if miss = max(miss, -miss); miss < leastMiss {
+			best, leastMiss = g.chill, miss
+		}
+	}
+	g.chill = best
+}
+
+// owed returns the watt-minutes that the device's plan had withheld when the gap began.
+func (g *gap) owed() (owed float32) {
+	for _, r := range g.rows {
+		if g.plan != nil && slices.Contains(g.plan.Events, r.event) {
+			owed += r.baseline - r.actual - r.rebound
+		}
+	}
+	return owed
+}
+
+// expected returns one minute's draw and supply. Calling says that the device would draw all it could, if it were free.
+func (g *gap) expected(m protocol.Minute, baseline float32, freed, calling bool) (draw, supply float32) {
+	s, plan := g.sample, g.planAt(m)
+	limit, discharge := protocol.Free, protocol.Watts(0)
+	if plan != nil {
+		limit, discharge = plan.Caps.At(m), plan.Discharge.At(m)
+	}
+	switch {
+	case g.powerCut(m):
+		return 0, 0
+	case freed && calling:
+		return float32(s.Rated), 0
+	case freed && !s.Battery:
+		return 0, 0
+	case freed, limit == protocol.Free && discharge <= 0:
+		return max(baseline, 0), max(-baseline, 0)
+	case g.lostClock(m) && !s.Battery && plan.Fallback.Heats(m-s.PowerBackAt):
+		return float32(s.Rated), 0
+	case g.lostClock(m):
+		return 0, 0
+	case s.Battery:
+		return float32(min(max(limit, 0), s.Rated)), min(float32(max(discharge, 0)), float32(s.HomeLoad)*s.NoEvent.LoadShare(m)+g.heaterDraw(m))
+	case limit >= s.Rated:
+		return float32(s.Rated), 0
+	case g.since(m, s.FloorRunAt, protocol.ModeFloor), s.Mode == protocol.ModeFallback && m >= plan.CutEnd:
+		return baseline, 0
+	}
+	return 0, 0
+}
+
+// since reports whether a note explains minute m: it does if it fell within the gap, or if the device is still in that mode.
+func (g *gap) since(m, noted protocol.Minute, mode protocol.Mode) bool {
+	return m >= noted && (noted >= g.at.Minute() || g.sample.Mode == mode)
+}
+
+// lostClock reports whether the device had no clock, as it has none from a power cut until its link is back.
+func (g *gap) lostClock(m protocol.Minute) bool {
+	s := g.sample
+	return s.PowerBackAt > g.at.Minute() && m >= s.PowerBackAt && m < s.ClockBackAt
+}
+
+// heaterDraw returns what the heater in a battery's home probably drew in minute m.
+func (g *gap) heaterDraw(m protocol.Minute) float32 {
+	heater := &g.sample.Heater
+	switch {
+	case g.heaterPlan == nil || g.heaterPlan.Caps.At(m) == protocol.Free:
+		return heater.Normal
+	case g.heaterPlan.Caps.At(m) >= heater.Rated:
+		return float32(heater.Rated)
+	}
+	return 0
+}
+
+// overriddenDraw is the mean draw of devices overridden at unknown times. Most heaters are still catching up.
+func (g *gap) overriddenDraw(baseline float32) float32 {
+	if g.sample.Battery {
+		return baseline
+	}
+	return (baseline + 3*float32(g.sample.Rated)) / 4
+}
