@@ -107,10 +107,27 @@ func (s sample) restore(granted int) {
 	s.transformer.Record = append(s.transformer.Record[:3], schema.Entry{Kind: schema.EntryPlan, At: at(granted), Device: "second", Plan: &plan})
 }
 
+// recommit commits new headroom in the minute of the first device's draw, maybe after it has acknowledged a release.
+func (s sample) recommit(watts protocol.Watts, released bool) {
+	s.Copies = nil
+	if released {
+		release := protocol.Plan{Version: 3, AdoptBy: minute(140)}
+		s.first.Sent = append(s.first.Sent, release)
+		s.first.Answers = append(s.first.Answers, Answer{At: at(130), Version: 3})
+		s.transformer.Record = append(s.transformer.Record,
+			schema.Entry{Kind: schema.EntryPlan, At: at(130), Device: "first", Plan: &release},
+			schema.Entry{Kind: schema.EntryAck, At: at(130), Device: "first", Version: 3})
+	}
+	headroom := protocol.Schedule{{From: minute(130), Watts: watts}, {From: minute(200), Watts: protocol.Free}}
+	s.transformer.Record = append(s.transformer.Record, schema.Entry{Kind: schema.EntryHeadroom, At: at(130), Headroom: headroom})
+}
+
 func TestSoundHistoryPasses(t *testing.T) {
 	restored := newSample()
 	restored.restore(160)
-	for _, s := range []sample{newSample(), restored} {
+	released := newSample()
+	released.recommit(0, true)
+	for _, s := range []sample{newSample(), restored, released} {
 		if findings := Judge(s.History).Findings; len(findings) > 0 {
 			t.Errorf("findings: %v", findings)
 		}
@@ -132,6 +149,9 @@ func TestDoctoredHistoriesFail(t *testing.T) {
 		}},
 		{"headroom over the limit", Headroom, "over the limit", func(s sample) { s.transformer.Record[headroomEntry].Headroom[0].Watts = 10001 }},
 		{"true draw over the headroom", Headroom, "under plans", func(s sample) { s.first.Draws[0].Watts++ }},
+		{"headroom lowered under a draw", Headroom, "under plans", func(s sample) { s.recommit(2999, false) }},
+		{"a draw hidden by raising the headroom", Headroom, "under plans", func(s sample) { s.first.Draws[0].Watts++; s.recommit(4000, false) }},
+		{"a draw hidden by a release", Headroom, "under plans", func(s sample) { s.first.Draws[0].Watts++; s.recommit(0, true) }},
 		{"true overload", Headroom, "passed the limit", func(s sample) { s.transformer.Other = 7001 }},
 		{"a grant beside a lost plan", Headroom, "first held the lost plan 2", func(s sample) { s.restore(159) }},
 		{"true overload after a restore", Headroom, "passed the limit", func(s sample) { s.restore(160); s.transformer.Other = 7001 }},

@@ -1,7 +1,7 @@
 package audit
 
 import (
-	"cmp"
+	"maps"
 	"math"
 	"slices"
 	"time"
@@ -16,11 +16,28 @@ type ledger struct {
 	headroom map[protocol.Minute]protocol.Watts
 	mayHold  map[string][]*protocol.Plan
 	held     map[string]protocol.Version
+	issued   map[string]protocol.Version
+	// heldAtCommit is held as it stood at the last commit made within each minute.
+	heldAtCommit map[protocol.Minute]map[string]protocol.Version
 }
 
-func (v *Verdict) checkLedger(h *History, t *Transformer, records map[string][]schema.Entry, planned map[protocol.Minute]protocol.Watts) {
-	l := ledger{map[protocol.Minute]protocol.Watts{}, map[string][]*protocol.Plan{}, map[string]protocol.Version{}}
+func newLedger() *ledger {
+	return &ledger{
+		headroom:     map[protocol.Minute]protocol.Watts{},
+		mayHold:      map[string][]*protocol.Plan{},
+		held:         map[string]protocol.Version{},
+		issued:       map[string]protocol.Version{},
+		heldAtCommit: map[protocol.Minute]map[string]protocol.Version{},
+	}
+}
+
+func (v *Verdict) checkLedger(h *History, t *Transformer, records map[string][]schema.Entry, planned map[protocol.Minute]planDraws) {
+	l := newLedger()
 	for i, entry := range t.Record {
+		if len(entry.Headroom) > 0 {
+			m := entry.Headroom[0].From
+			v.checkDrawn(t, m, planned[m].sum(func(d planDraw) bool { return d.plan <= l.issued[d.device] && !l.ruledOut(d, m) }), l.headroom[m])
+		}
 		l.apply(entry)
 		l.dropMoved(h, t, records, entry.At)
 		if entry.Kind == schema.EntryHeadroom {
@@ -42,18 +59,16 @@ func (v *Verdict) checkLedger(h *History, t *Transformer, records map[string][]s
 			}
 		}
 	}
-	for m, watts := range planned {
-		v.expect(watts <= l.headroom[m], Headroom, "%s: at %s devices drew %d W under plans, against %d W of headroom",
-			t.ID, clockFace(m), watts, l.headroom[m])
+	for m := range planned {
+		v.checkDrawn(t, m, planned[m].sum(func(d planDraw) bool { return !l.ruledOut(d, m) }), l.headroom[m])
 	}
 	v.checkTrueLoad(t, planned)
 }
 
-func (v *Verdict) checkTrueLoad(t *Transformer, planned map[protocol.Minute]protocol.Watts) {
-	for m, watts := range planned {
-		v.expect(watts+t.Other <= t.Limit, Headroom, "%s: at %s planned restarts of %d W and other load of %d W passed the limit of %d W",
-			t.ID, clockFace(m), watts, t.Other, t.Limit)
-	}
+// ruledOut reports whether the device had acknowledged a later plan by the time that,
+// within minute m, its headroom was committed again. Its draw was held to the headroom before.
+func (l *ledger) ruledOut(d planDraw, m protocol.Minute) bool {
+	return d.plan < l.heldAtCommit[m][d.device]
 }
 
 // dropMoved applies the answers that a device has given since its home moved away, which are in another transformer's record.
@@ -79,6 +94,7 @@ func (l *ledger) apply(entry schema.Entry) {
 		l.commit(entry.Headroom)
 	case schema.EntryPlan:
 		l.mayHold[entry.Device] = append(plans, entry.Plan)
+		l.issued[entry.Device] = entry.Plan.Version
 	case schema.EntryAck:
 		l.mayHold[entry.Device] = slices.DeleteFunc(plans, func(p *protocol.Plan) bool { return p.Version < entry.Version })
 		l.held[entry.Device] = entry.Version
@@ -94,6 +110,7 @@ func (l *ledger) commit(schedule protocol.Schedule) {
 	if len(schedule) == 0 {
 		return
 	}
+	l.heldAtCommit[schedule[0].From] = maps.Clone(l.held)
 	for m := range l.headroom {
 		if m >= schedule[0].From {
 			delete(l.headroom, m)
@@ -156,42 +173,4 @@ func peakOf(schedule protocol.Schedule) protocol.Watts {
 		peak = max(peak, step.Watts)
 	}
 	return peak
-}
-
-// drawsUnderPlans sums what devices really drew under plans, by the transformer that booked the plan and by minute.
-func (h *History) drawsUnderPlans(records map[string][]schema.Entry) map[string]map[protocol.Minute]protocol.Watts {
-	type place struct {
-		transformer string
-		minute      protocol.Minute
-	}
-	sums := map[string]map[protocol.Minute]protocol.Watts{}
-	for _, t := range h.Transformers {
-		sums[t.ID] = map[protocol.Minute]protocol.Watts{}
-	}
-	for _, t := range h.Transformers {
-		for _, home := range t.Homes {
-			for _, device := range home.Devices {
-				highest := map[place]protocol.Watts{}
-				for _, draw := range device.Draws {
-					at := place{cmp.Or(bookedOn(records[device.ID], draw.Following), home.MappedTo, t.ID), minuteOf(draw.At)}
-					if draw.Mode == protocol.ModePlan && valueAt(device.plan(draw.Following).Caps, at.minute) != protocol.Free {
-						highest[at] = max(highest[at], draw.Watts)
-					}
-				}
-				for at, watts := range highest {
-					sums[at.transformer][at.minute] += watts
-				}
-			}
-		}
-	}
-	return sums
-}
-
-func bookedOn(record []schema.Entry, version protocol.Version) string {
-	for _, entry := range record {
-		if entry.Kind == schema.EntryPlan && entry.Plan.Version == version {
-			return entry.Transformer
-		}
-	}
-	return ""
 }
