@@ -25,10 +25,12 @@ import (
 
 // The schedule, from the start of the run.
 const (
-	// By restFrom every device has sent its first report, and been told the time.
+	// By restFrom most devices have sent their first report, and been told the time.
 	restFrom  = 20 * protocol.Second
 	restUntil = 30 * protocol.Second
 	firstStep = 40 * protocol.Second
+	// If the timeline leaves room, a later minute is measured too. It holds its fair share of what is done once a minute.
+	minuteFrom = 50 * protocol.Second
 	// recordsBeforeEnd is when homes' records are read, as they are longest at the end.
 	recordsBeforeEnd = 10 * protocol.Second
 )
@@ -38,10 +40,15 @@ func Check(w *world.World) error {
 	if w.Run.Speedup != 1 {
 		return errors.New("a benchmark runs in real time; set run.clock_speedup_x to 1")
 	}
-	if first := min(scenario.NewAgenda(w.Scenario).Next(), w.End); first.Sub(w.Start) < firstStep {
+	if leadOf(w) < firstStep {
 		return fmt.Errorf("a benchmark measures the fleet at rest first; leave %.0f s before the first step", firstStep.Seconds())
 	}
 	return nil
+}
+
+// leadOf returns how long a run goes on before its first step.
+func leadOf(w *world.World) protocol.Millis {
+	return min(scenario.NewAgenda(w.Scenario).Next(), w.End).Sub(w.Start)
 }
 
 // Run plays a scenario that has passed Check, and returns the judged run and its figures.
@@ -84,7 +91,10 @@ func (b *bench) watch(ctx context.Context, stage live.Stage) {
 	}
 	var tasks sync.WaitGroup
 	defer tasks.Wait()
-	b.fail(ctx, "the fleet at rest", b.measureRest(ctx))
+	b.fail(ctx, "the fleet at rest", b.measureRest(ctx, restFrom, restUntil, reportCPU, gatewayCPU))
+	if until := minuteFrom + protocol.OneMinute; leadOf(b.world)-until >= firstStep-restUntil {
+		b.fail(ctx, "a minute at rest", b.measureRest(ctx, minuteFrom, until, minuteCPU, minuteGatewayCPU))
+	}
 	for _, server := range stage.Cluster.Servers() {
 		tasks.Go(func() { b.fail(ctx, "watching "+server.Name, b.watchServer(ctx, server)) })
 	}

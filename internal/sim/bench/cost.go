@@ -12,6 +12,7 @@ import (
 
 	"northmere.example/rebound/internal/identity"
 	"northmere.example/rebound/internal/server/local"
+	"northmere.example/rebound/protocol"
 )
 
 // usage sums the metrics of some nodes.
@@ -26,13 +27,13 @@ type census struct {
 }
 
 // measureRest charges the reports of an interval with all that the nodes did in it.
-func (b *bench) measureRest(ctx context.Context) error {
-	b.until(ctx, b.world.Start.Add(restFrom))
+func (b *bench) measureRest(ctx context.Context, from, until protocol.Millis, allNodes, gateways measure) error {
+	b.until(ctx, b.world.Start.Add(from))
 	before, err := b.takeCensus(ctx)
 	if err != nil {
 		return err
 	}
-	b.until(ctx, b.world.Start.Add(restUntil))
+	b.until(ctx, b.world.Start.Add(until))
 	after, err := b.takeCensus(ctx)
 	if err != nil {
 		return err
@@ -44,9 +45,9 @@ func (b *bench) measureRest(ctx context.Context) error {
 		return fmt.Errorf("gateways read %.0f reports, and owners took %.0f", received, owned)
 	}
 	gatewaySeconds := after.gateways.cpuSeconds - before.gateways.cpuSeconds
-	b.record(reportCPU, 1e6*(gatewaySeconds+after.servers.cpuSeconds-before.servers.cpuSeconds)/owned)
+	b.record(allNodes, 1e6*(gatewaySeconds+after.servers.cpuSeconds-before.servers.cpuSeconds)/owned)
 	if atGateways > 0 {
-		b.record(gatewayCPU, 1e6*gatewaySeconds/atGateways)
+		b.record(gateways, 1e6*gatewaySeconds/atGateways)
 	}
 	b.recordMemory(after)
 	return nil
