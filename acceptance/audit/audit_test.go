@@ -126,7 +126,7 @@ func TestSoundHistoryPasses(t *testing.T) {
 	restored := newSample()
 	restored.restore(160)
 	released := newSample()
-	released.recommit(0, true)
+	released.recommit(3000, true)
 	for _, s := range []sample{newSample(), restored, released} {
 		if findings := Judge(s.History).Findings; len(findings) > 0 {
 			t.Errorf("findings: %v", findings)
@@ -151,7 +151,7 @@ func TestDoctoredHistoriesFail(t *testing.T) {
 		{"true draw over the headroom", Headroom, "under plans", func(s sample) { s.first.Draws[0].Watts++ }},
 		{"headroom lowered under a draw", Headroom, "under plans", func(s sample) { s.recommit(2999, false) }},
 		{"a draw hidden by raising the headroom", Headroom, "under plans", func(s sample) { s.first.Draws[0].Watts++; s.recommit(4000, false) }},
-		{"a draw hidden by a release", Headroom, "under plans", func(s sample) { s.first.Draws[0].Watts++; s.recommit(0, true) }},
+		{"headroom lowered in the minute of a release", Headroom, "under plans", func(s sample) { s.recommit(2999, true) }},
 		{"true overload", Headroom, "passed the limit", func(s sample) { s.transformer.Other = 7001 }},
 		{"a grant beside a lost plan", Headroom, "first held the lost plan 2", func(s sample) { s.restore(159) }},
 		{"true overload after a restore", Headroom, "passed the limit", func(s sample) { s.restore(160); s.transformer.Other = 7001 }},

@@ -29,13 +29,17 @@ func (draws planDraws) sum(counts func(planDraw) bool) (total protocol.Watts) {
 	return total
 }
 
+func (draws planDraws) total() protocol.Watts {
+	return draws.sum(func(planDraw) bool { return true })
+}
+
 func (v *Verdict) checkDrawn(t *Transformer, m protocol.Minute, drawn, headroom protocol.Watts) {
 	v.expect(drawn <= headroom, Headroom, "%s: at %s devices drew %d W under plans, against %d W of headroom", t.ID, clockFace(m), drawn, headroom)
 }
 
 func (v *Verdict) checkTrueLoad(t *Transformer, planned map[protocol.Minute]planDraws) {
 	for m, draws := range planned {
-		watts := draws.sum(func(planDraw) bool { return true })
+		watts := draws.total()
 		v.expect(watts+t.Other <= t.Limit, Headroom, "%s: at %s planned restarts of %d W and other load of %d W passed the limit of %d W",
 			t.ID, clockFace(m), watts, t.Other, t.Limit)
 	}

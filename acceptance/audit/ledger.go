@@ -1,7 +1,6 @@
 package audit
 
 import (
-	"maps"
 	"math"
 	"slices"
 	"time"
@@ -17,26 +16,23 @@ type ledger struct {
 	mayHold  map[string][]*protocol.Plan
 	held     map[string]protocol.Version
 	issued   map[string]protocol.Version
-	// heldAtCommit is held as it stood at the last commit made within each minute.
-	heldAtCommit map[protocol.Minute]map[string]protocol.Version
 }
 
 func newLedger() *ledger {
 	return &ledger{
-		headroom:     map[protocol.Minute]protocol.Watts{},
-		mayHold:      map[string][]*protocol.Plan{},
-		held:         map[string]protocol.Version{},
-		issued:       map[string]protocol.Version{},
-		heldAtCommit: map[protocol.Minute]map[string]protocol.Version{},
+		headroom: map[protocol.Minute]protocol.Watts{},
+		mayHold:  map[string][]*protocol.Plan{},
+		held:     map[string]protocol.Version{},
+		issued:   map[string]protocol.Version{},
 	}
 }
 
 func (v *Verdict) checkLedger(h *History, t *Transformer, records map[string][]schema.Entry, planned map[protocol.Minute]planDraws) {
 	l := newLedger()
 	for i, entry := range t.Record {
-		if len(entry.Headroom) > 0 {
+		if len(entry.Headroom) > 0 { // a later rise must not cover what was drawn before it
 			m := entry.Headroom[0].From
-			v.checkDrawn(t, m, planned[m].sum(func(d planDraw) bool { return d.plan <= l.issued[d.device] && !l.ruledOut(d, m) }), l.headroom[m])
+			v.checkDrawn(t, m, planned[m].sum(func(d planDraw) bool { return d.plan <= l.issued[d.device] }), l.headroom[m])
 		}
 		l.apply(entry)
 		l.dropMoved(h, t, records, entry.At)
@@ -60,15 +56,9 @@ func (v *Verdict) checkLedger(h *History, t *Transformer, records map[string][]s
 		}
 	}
 	for m := range planned {
-		v.checkDrawn(t, m, planned[m].sum(func(d planDraw) bool { return !l.ruledOut(d, m) }), l.headroom[m])
+		v.checkDrawn(t, m, planned[m].total(), l.headroom[m])
 	}
 	v.checkTrueLoad(t, planned)
-}
-
-// ruledOut reports whether the device had acknowledged a later plan by the time that,
-// within minute m, its headroom was committed again. Its draw was held to the headroom before.
-func (l *ledger) ruledOut(d planDraw, m protocol.Minute) bool {
-	return d.plan < l.heldAtCommit[m][d.device]
 }
 
 // dropMoved applies the answers that a device has given since its home moved away, which are in another transformer's record.
@@ -110,7 +100,6 @@ func (l *ledger) commit(schedule protocol.Schedule) {
 	if len(schedule) == 0 {
 		return
 	}
-	l.heldAtCommit[schedule[0].From] = maps.Clone(l.held)
 	for m := range l.headroom {
 		if m >= schedule[0].From {
 			delete(l.headroom, m)

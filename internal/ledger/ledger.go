@@ -33,6 +33,9 @@ const Reach = 2 * protocol.Horizon
 type Ledger struct {
 	Headroom Headroom
 	Accounts []Account
+	// Begun is the last minute in which an answer came, and what was granted in it until then.
+	// That may have been drawn, so the minute's headroom is never committed below it.
+	Begun protocol.Step
 }
 
 // Booking is a forecast and the new plans that rest on it. It is accepted or refused whole.
@@ -104,7 +107,7 @@ func (k *Bookkeeper) Book(l *Ledger, b *Booking, now protocol.Minute, reserved b
 		k.trial.Accounts[g.Account].Add(g.Plan, reserved)
 	}
 	k.after.Open(&k.trial, b.Headroom, b.Normal, now, until)
-	committed, err := commit(&k.before, &k.after)
+	committed, err := l.commit(&k.before, &k.after)
 	if err != nil {
 		return nil, err
 	}
@@ -119,8 +122,16 @@ func (k *Bookkeeper) Book(l *Ledger, b *Booking, now protocol.Minute, reserved b
 // Standing returns the headroom that a booking of no new plans would commit.
 func (k *Bookkeeper) Standing(l *Ledger, now protocol.Minute) protocol.Schedule {
 	k.after.Open(l, l.Headroom, nil, now, horizon(max(l.End(), l.Headroom.Until()), now))
-	committed, _ := commit(&k.after, &k.after) // nothing rises, so nothing is refused
+	committed, _ := l.commit(&k.after, &k.after) // nothing rises, so nothing is refused
 	return committed
+}
+
+// Begin notes what is granted in the running minute. Call it before an answer frees anything.
+func (k *Bookkeeper) Begin(l *Ledger, now protocol.Minute) {
+	if l.Begun.From != now {
+		k.before.Open(l, Headroom{}, nil, now, now+1)
+		l.Begun = protocol.Step{From: now, Watts: k.before.Granted[0]}
+	}
 }
 
 // horizon returns the minute before which sums must be worked out, for plans
@@ -128,7 +139,7 @@ func (k *Bookkeeper) Standing(l *Ledger, now protocol.Minute) protocol.Schedule 
 func horizon(until, now protocol.Minute) protocol.Minute { return min(max(until, now), now+Reach) + 1 }
 
 // commit applies the booking rule to the sums before and after a booking.
-func commit(before, after *Draft) (protocol.Schedule, error) {
+func (l *Ledger) commit(before, after *Draft) (protocol.Schedule, error) {
 	var room [256]protocol.Step
 	steps, last := room[:0], protocol.Free
 	for i, granted := range after.Granted {
@@ -137,7 +148,11 @@ func commit(before, after *Draft) (protocol.Schedule, error) {
 		if granted > wanted && (granted > before.Granted[i] || after.Room[i] < before.Room[i]) {
 			return nil, &OverbookedError{Minute: minute, Granted: granted, Wanted: wanted}
 		}
-		if committed := max(wanted, before.Granted[i]); committed != last {
+		committed := max(wanted, before.Granted[i])
+		if minute == l.Begun.From {
+			committed = max(committed, l.Begun.Watts)
+		}
+		if committed != last {
 			steps, last = append(steps, protocol.Step{From: minute, Watts: committed}), committed
 		}
 	}
@@ -165,7 +180,7 @@ func (l *Ledger) checkShape(b *Booking, now protocol.Minute) (protocol.Minute, e
 	return horizon(until, now), nil
 }
 
-// Code implements wire.Coder.
+// Code implements wire.Coder. It leaves out Begun, which only some formats have.
 func (l *Ledger) Code(c *wire.Codec) {
 	l.Headroom.Code(c)
 	wire.Structs(c, &l.Accounts)

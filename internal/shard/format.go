@@ -12,6 +12,8 @@ const (
 	FirstFormat = 1
 	// formatNoteMarks tells the notes of a device that was reset from repeats.
 	formatNoteMarks = 2
+	// formatBegunMinutes keeps a running minute's headroom at what was granted in it.
+	formatBegunMinutes = 2
 	// Format is the newest, which this release can apply.
 	Format = formatNoteMarks
 )

@@ -61,6 +61,7 @@ func (a *applier) acknowledge(account *ledger.Account, s *Statement) {
 		}
 		d.UnsureUntil, d.Known = 0, 0
 	}
+	a.beginMinute(&a.Homes[d.home])
 	before := *account
 	if !account.Acknowledge(s.Held, s.Declined) {
 		return
@@ -76,6 +77,16 @@ func (a *applier) acknowledge(account *ledger.Account, s *Statement) {
 	}
 	if home := &a.Homes[d.home]; len(home.Transformers) > 1 {
 		a.acknowledgeDeparted(home, s)
+	}
+}
+
+// beginMinute prepares every ledger that charges a home for an answer from it.
+func (a *applier) beginMinute(home *Home) {
+	if a.Format < formatBegunMinutes {
+		return
+	}
+	for _, t := range home.Transformers {
+		a.bookkeeper.Begin(&a.Transformers[t].Ledger, a.now)
 	}
 }
 

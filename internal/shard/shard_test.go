@@ -134,6 +134,24 @@ func TestSameHeadroomIsNeverGrantedTwice(t *testing.T) {
 	}
 }
 
+func TestRunningMinuteKeepsTheHeadroomThatWasGrantedInIt(t *testing.T) {
+	for format, want := range map[int]protocol.Watts{shard.FirstFormat: pump - 1000, shard.Format: pump} {
+		r := newReplicaIn(t, format)
+		r.holdNextPlan()
+		forecast := r.booking("b", turn)
+		forecast.Parts[0].Booking.Grants = nil
+		forecast.Parts[0].Booking.Normal[0] = 1000
+		r.at = turn
+		r.must(&shard.FreeHome{Home: "a"})
+		r.acknowledge("a")
+		forecast.Basis = r.Sections[0].Basis
+		committed := r.must(forecast).Record.Blocks[0].Headroom.Committed
+		if committed.At(turn) != want || committed.At(turn+1) != pump-1000 {
+			t.Errorf("format %d commits %v, want %d W in the running minute", format, committed, want)
+		}
+	}
+}
+
 func TestRefusedBookingLowersTheOffer(t *testing.T) {
 	r := newReplica(t)
 	r.must(r.booking("a", turn))

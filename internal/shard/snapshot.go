@@ -52,6 +52,10 @@ func (t *Transformer) Code(c *wire.Codec) {
 	wire.Int(c, &t.Section)
 	t.Ledger.Code(c)
 	wire.Int(c, &t.ReservedFor)
+	if c.Since(formatBegunMinutes) {
+		wire.Int(c, &t.Ledger.Begun.From)
+		wire.Int(c, &t.Ledger.Begun.Watts)
+	}
 }
 
 // Code implements wire.Coder.
