@@ -17,7 +17,8 @@ const (
 	// batteryMost caps its claim, bonuses included, below that of a home that is no longer warm.
 	batteryMost = 0.6
 	// In recovery, a home within warmDroop of its setpoint claims at most warmMost, and so yields to an overdue battery.
-	warmDroop, warmMost = 0.2, 0.44
+	// A dip counts against that only beyond harmlessDip, or houses with light air would never yield.
+	warmDroop, warmMost, harmlessDip = 0.2, 0.44, 0.12
 	// In recovery, claims rise twice as fast over the steepSpan degrees from steepFrom,
 	// so that no bonus keeps one home running while another has yet to count as recovered.
 	steepFrom, steepSpan = 0.3, 0.4
@@ -58,7 +59,7 @@ func (r *round) bidForHeat(s *site, i, k int, idle float32, use *usage) {
 	if h.on {
 		claim += keepRunning
 	}
-	if h.droop+h.dip(h.normal[k], step.hours) < warmDroop && claim < mustRun && !step.ahead() {
+	if h.droop+most(0, h.dip(h.normal[k], step.hours)-harmlessDip) < warmDroop && claim < mustRun && !step.ahead() {
 		claim = least(claim, warmMost)
 	}
 	extra := h.untilWarm(h.normal[k], step.hours) - idle

@@ -8,10 +8,12 @@ const (
 	recoveryHours  = 5.5
 	dueDroop       = 0.33
 	settledHours   = 9
-	settledDroop   = 0.15
+	settledDroop   = 0.13
 	recoveredDroop = 0.5
 	// leastDroop is the shallowest cut that is worth a plan.
 	leastDroop = 0.3
+	// leastRepaid is the share of its heat debt that a transformer must have room for. The rest may be left to leak away.
+	leastRepaid = 0.7
 	// fullDuty is the most of the time that a heater can be counted on to have a turn.
 	fullDuty = 0.97
 )
@@ -48,17 +50,30 @@ func (c *capacity) add(d capacity) {
 func (r *round) enlist(c *cut) (whole capacity) {
 	for i := range r.sites {
 		s := &r.sites[i]
-		own := r.enlistSite(s, c, 1, 1)
-		if share := r.repayable(c, own, s.spare); share < 1 && !s.shed.has(c.first) {
-			if r.forcedDebt(s, c) > share*own.owed+leastDroop*own.mass && !s.holds() {
-				share = 0
-			}
-			own = r.enlistSite(s, c, share*own.owed/most(own.allowed, 1e-3), share)
-			s.bound = BoundHeadroom
+		own := r.enlistSite(s, c, inFull)
+		if share := r.bearable(s, c, own); share != inFull && !s.shed.has(c.first) {
+			own, s.bound = r.enlistSite(s, c, share), BoundHeadroom
 		}
 		whole.add(own)
 	}
 	return whole
+}
+
+// bearable returns the part of its capacity that a site has the room to repay.
+func (r *round) bearable(s *site, c *cut, own capacity) portion {
+	room := r.repayment(c, s.spare)
+	share := room.covers(c, own)
+	// However small a debt, a home that is never given room is never released.
+	if share.heat*own.owed*leastRepaid > room.bySettled {
+		share.heat = room.bySettled / (own.owed * leastRepaid)
+	}
+	if share != inFull && r.forcedDebt(s, c) > share.heat*own.owed+leastDroop*own.mass && !s.holds() {
+		return portion{}
+	}
+	if share.heat < 1 {
+		share.heat *= own.owed / most(own.allowed, 1e-3)
+	}
+	return share
 }
 
 // forcedDebt returns the kWh that a site's homes would be denied for lack of room, if held for the rest of a cut.
@@ -80,9 +95,9 @@ func (s *site) holds() bool {
 }
 
 // enlistSite sets what is allowed of a site's heaters and batteries, as shares of what each could bear alone.
-func (r *round) enlistSite(s *site, c *cut, heatShare, batteryShare float32) (sum capacity) {
+func (r *round) enlistSite(s *site, c *cut, share portion) (sum capacity) {
 	if !s.inScope.has(c.first) && !s.inScope.has(c.last) {
-		heatShare, batteryShare = 0, 0
+		share = portion{}
 	}
 	var available, limited int
 	for i := range s.heaters {
@@ -93,7 +108,7 @@ func (r *round) enlistSite(s *site, c *cut, heatShare, batteryShare float32) (su
 		if available++; !r.calledOn(s, &h.member, c) {
 			continue
 		}
-		if h.allowed = r.allowedDroop(s, h, c, heatShare); h.allowed == 0 {
+		if h.allowed = r.allowedDroop(s, h, c, share.heat); h.allowed == 0 {
 			limited++
 			continue
 		}
@@ -104,8 +119,8 @@ func (r *round) enlistSite(s *site, c *cut, heatShare, batteryShare float32) (su
 	}
 	for i := range s.batteries {
 		b := &s.batteries[i]
-		if b.enlisted = batteryShare > 0 && b.available(c) && r.calledOn(s, &b.member, c); b.enlisted {
-			sum.add(r.batteryCapacity(b, c, batteryShare))
+		if b.enlisted = share.charge > 0 && b.available(c) && r.calledOn(s, &b.member, c); b.enlisted {
+			sum.add(r.batteryCapacity(b, c, share.charge))
 		}
 	}
 	switch {
@@ -135,9 +150,10 @@ func (r *round) allowedDroop(s *site, h *heater, c *cut, share float32) float32 
 	if s.shed.has(c.first) {
 		return h.deepest
 	}
-	var gain float32
+	var gain, gained float32
 	for k := c.last + 1; k < len(r.steps) && r.steps[k].from < c.due; k++ {
-		gain += (fullDuty*h.rated - h.normal[k]) * r.steps[k].hoursBefore(c.due)
+		gained += (fullDuty*h.rated - h.normal[k]) * r.steps[k].hoursBefore(c.due)
+		gain = most(gain, gained)
 	}
 	allowed := share * least(h.deepest, (recoveredDroop+gain/h.capacity)*(1+h.leak*hours(c.due-c.end)/2))
 	if gain <= 0 || allowed < leastDroop {
@@ -197,27 +213,47 @@ func (r *round) roomUntil(k int, until protocol.Minute, spare []float32) (room f
 	return room
 }
 
-// repayable returns the share of the debt in a capacity that spare room can repay in time.
-func (r *round) repayable(c *cut, debt capacity, spare []float32) float32 {
-	if debt.mass+debt.drained == 0 {
-		return 1
-	}
-	var byRecovery, bySettled, repaid, lowest float32
-	for k := c.last + 1; k < len(r.steps); k++ {
-		since := hours(r.steps[k].from - c.end)
-		if since >= settledHours {
-			break
+// portion is a share of what heaters could bear, and one of what batteries could.
+type portion struct{ heat, charge float32 }
+
+var inFull = portion{1, 1}
+
+// repayment is the kWh of spare room that follows a cut. A debt that has been repaid
+// stays so, even if the night then leaves no room, so each figure is the most that is reached.
+type repayment struct {
+	byRecovery, bySettled float32
+	// shortfall is how much more homes are denied, if room is short at first.
+	shortfall float32
+}
+
+func (r *round) repayment(c *cut, spare []float32) (p repayment) {
+	var repaid float32
+	for k := c.last + 1; k < len(r.steps) && hours(r.steps[k].from-c.end) < settledHours; k++ {
+		if r.steps[k].from < c.due {
+			p.byRecovery = most(p.byRecovery, repaid+spare[k]*r.steps[k].hoursBefore(c.due))
 		}
 		repaid += spare[k] * r.steps[k].hours
-		lowest, bySettled = least(lowest, repaid), repaid
-		byRecovery += spare[k] * r.steps[k].hoursBefore(c.due)
+		if p.bySettled = most(p.bySettled, repaid); p.byRecovery == 0 {
+			p.shortfall = most(p.shortfall, -repaid)
+		}
+	}
+	return p
+}
+
+// covers returns the part of the debt in a capacity that can be repaid in time.
+// Homes are due first, so batteries may give more than their share where the room comes late.
+func (p repayment) covers(c *cut, debt capacity) portion {
+	if debt.mass+debt.drained == 0 {
+		return inFull
 	}
 	// While it is being repaid, a debt is half as large on average, and so is what is forgiven of it.
 	leak := debt.leak / most(debt.mass, 1e-3) / 2
 	owed := most(debt.owed, 1e-3)
-	return clamp(min(
-		(byRecovery+dueDroop*debt.mass-debt.dips)*(1+leak*hours(c.due-c.end))/owed,
-		(bySettled+settledDroop*debt.mass)/(owed/(1+leak*settledHours)+debt.drained),
-		1+lowest/owed, // room may be short at first, and homes then go on cooling
+	settling, unforgiven := p.bySettled+settledDroop*debt.mass, owed/(1+leak*settledHours)
+	heat := clamp(min(
+		(p.byRecovery+dueDroop*debt.mass-debt.dips)*(1+leak*hours(c.due-c.end))/owed,
+		settling/(unforgiven+debt.drained),
+		1-p.shortfall/owed,
 	), 0, 1)
+	return portion{heat, clamp(least(p.bySettled, settling-heat*unforgiven)/most(debt.drained, 1e-3), 0, 1)}
 }

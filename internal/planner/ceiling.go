@@ -7,9 +7,10 @@ import (
 )
 
 const (
-	// A feeder's load and its true peak both stray from their forecasts. Recovery aims so
-	// far below the ceiling that ceilingSigmas standard deviations would pass it by only ceilingPlay.
-	ceilingSigmas, ceilingPlay = 3, 0.012
+	// A feeder's load and its true peak both stray from their forecasts, as thermostats swing and as other load
+	// comes in bursts. Recovery aims so far below the ceiling that ceilingSigmas standard deviations of the
+	// one, and ceilingBends times the roughness of the other, would pass it by only ceilingPlay.
+	ceilingSigmas, ceilingBends, ceilingPlay = 1.5, 2, 0.016
 	// Below smallFeeder homes, the peak with no event is set by thermostats that happen to be on together.
 	// It lies about coincidentTurns heaters above the peak of the mean.
 	smallFeeder, coincidentTurns = 800, 2
@@ -48,7 +49,7 @@ func (r *round) ceilingPct(m protocol.Minute) int32 {
 
 // recoveryCeiling returns the most that the section should draw in each step outside a cut.
 func (r *round) recoveryCeiling() []float32 {
-	ceiling := r.series()
+	ceiling, margin := r.series(), ceilingSigmas*r.totals.swing+ceilingBends*r.forecast.roughness()
 	for k, step := range r.steps {
 		from, until := r.steps[0].from, step.until
 		if step.cut != nil {
@@ -59,7 +60,7 @@ func (r *round) recoveryCeiling() []float32 {
 		if r.totals.homes < smallFeeder {
 			peak += coincidentTurns * r.totals.largestTurn
 		} else {
-			peak = least(peak, peak*(1+ceilingPlay)-ceilingSigmas*r.totals.swing)
+			peak = least(peak, peak*(1+ceilingPlay)-margin)
 		}
 		// Staying under the no-event load would be a second cut. It is made only if the operator asked for that.
 		if ceiling[k] = peak; pct >= 100 {

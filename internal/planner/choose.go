@@ -53,6 +53,20 @@ func (s *site) noteOverload(step *step) {
 	s.result.overload += least(over, withdrawable) * step.hours / (1 + step.elapsed)
 }
 
+// noteEarlyEnds counts what homes will draw past a harmless load because their plans end too soon, and a replan could put off.
+func (s *site) noteEarlyEnds(step *step, over float32) {
+	if over <= 0 {
+		return
+	}
+	var withdrawable float32
+	for i := range s.heaters {
+		if h := &s.heaters[i]; h.initial.held && !h.held && h.on && h.switches == 0 && h.movable {
+			withdrawable += h.rated
+		}
+	}
+	s.result.overload += least(over, withdrawable) * step.hours / (1 + step.elapsed)
+}
+
 func (s *site) gainsMaterially() bool {
 	return s.following.harm-s.ideal.harm > materialHarm*float32(len(s.Homes))
 }

@@ -13,11 +13,12 @@ const (
 	reserveSigmas, leastSigmas = 2.8, 0.5
 	// With no event, a transformer's load would very likely reach peakSigmas above the
 	// peak of its mean, and its thermostats often draw normalSigmas above theirs.
-	peakSigmas, normalSigmas = 1.3, 1
+	peakSigmas, normalSigmas = 1.7, 1.5
 	// leastMargin is the share of the limit that plans never use, however good the forecast.
 	leastMargin = 0.015
 	// sizingSigmas is taken off the room that a cut counts on, since the forecast may yet turn for the worse.
-	sizingSigmas = 0.3
+	// No turn is granted past the limit, so limitSigmas is taken off the room under that.
+	sizingSigmas, limitSigmas = 0.3, 1.1
 	// slackTurns is the number of slots that can move in one wave on a full transformer.
 	slackTurns = 2
 	// overrideHours is how long an overriding home goes on drawing more than its turns.
@@ -50,42 +51,40 @@ func (r *round) exposure(s *site) (e exposure) {
 		e.swing += h.variance(h.allowance)
 	}
 	e.swing = sqrt(e.swing)
-	e.usualPeak = r.usualPeak(s) + peakSigmas*e.swing
+	e.usualPeak = r.usualPeak(s, e.swing)
 	return e
 }
 
-// usualPeak returns a site's highest expected load with no event, from the first cut until recovery is due.
-func (r *round) usualPeak(s *site) (peak float32) {
+// usualPeak returns a load that a site would very likely reach with no event, from the first cut until recovery is due.
+func (r *round) usualPeak(s *site, swing float32) (peak float32) {
 	if len(r.cuts) == 0 {
-		return 0
+		return peakSigmas * swing
 	}
 	for k := range r.steps {
 		if step := &r.steps[k]; step.until > r.cuts[0].start && step.from < r.cuts[len(r.cuts)-1].due {
 			peak = most(peak, s.baseline[k])
 		}
 	}
-	// A peak that has passed is known only for the section.
-	if now := r.steps[0].from; r.cuts[0].start < now {
-		rise := kW(r.forecast.Peak(r.cuts[0].start, now)) / most(r.presentLoad(), 1)
-		const mostRise = 1.5 // in case the present load is a poor measure, as in a power cut
-		peak = most(peak, s.baseline[0]*least(rise, mostRise))
-	}
-	return peak
+	// A peak that has passed is known only for the section. The smaller that is, the more of the swing it already holds.
+	passed := s.baseline[0]*r.guide.rise - peakSigmas*swing/sqrt(float32(r.section.Len()))
+	return most(peak, passed) + peakSigmas*swing
 }
 
-// presentLoad returns the section's load with no event, but no less than its mean. In a small
-// section most thermostats can be off at once, and a rise from that lull is no rise in the mean.
-func (r *round) presentLoad() float32 {
-	if r.present == 0 {
-		mean := r.forecast.Other[0]
-		for i := range r.forecast.Transformers {
-			for j := range r.forecast.Transformers[i].Heaters {
-				mean += r.forecast.Transformers[i].Heaters[j].Normal(r.steps[0].from)
-			}
-		}
-		r.present = kW(max(mean, r.forecast.Load[0]))
+// passedRise returns the section's no-event peak since the first cut began, against its load now.
+// That is taken as no less than its mean, since in a small section most thermostats can be off at once.
+func (r *round) passedRise() float32 {
+	now := r.steps[0].from
+	if len(r.cuts) == 0 || r.cuts[0].start >= now {
+		return 0
 	}
-	return r.present
+	load := kW(r.forecast.Other[r.forecast.block(now)])
+	for i := range r.forecast.Transformers {
+		for j := range r.forecast.Transformers[i].Heaters {
+			load += kW(r.forecast.Transformers[i].Heaters[j].Normal(now))
+		}
+	}
+	const mostRise = 1.5 // in case the present load is a poor measure, as in a power cut
+	return least(kW(r.forecast.Peak(r.cuts[0].start, now))/max(load, kW(r.forecast.Load[0]), 1), mostRise)
 }
 
 // room returns what enrolled devices may draw together, and the reserve to commit, given
@@ -97,11 +96,10 @@ func (r *round) presentLoad() float32 {
 // only ever shrink the reserve. Nothing is granted that is expected to pass the limit.
 func (e *exposure) room(limit, other, otherError, normal, overriding float32) (available, reserve float32) {
 	expected, variance := overriding*e.surge, overriding*(1-overriding)*e.surgeSquared
-	available = most(
-		most(limit, e.usualPeak)-other-reserveSigmas*sqrt(otherError*otherError+variance),
-		normal+normalSigmas*e.swing-reserveSigmas*sqrt(variance),
-	)
-	available = least(available, limit-other-leastSigmas*sqrt(otherError*otherError+variance)) - expected - leastMargin*limit
+	doubt := sqrt(otherError*otherError + variance)
+	underPeak := least(most(limit, e.usualPeak)-reserveSigmas*doubt, limit-leastSigmas*doubt) - other
+	asUsual := least(normal+normalSigmas*e.swing-reserveSigmas*sqrt(variance), limit-other)
+	available = most(underPeak, asUsual) - expected - leastMargin*limit
 	return available, least(expected+reserveSigmas*otherError, limit-other-available)
 }
 
@@ -157,8 +155,8 @@ func (r *round) setRoom(s *site, e *exposure) {
 		block := r.forecast.block(r.steps[k].middle())
 		normal := s.baseline[k] - s.other[k]
 		calm, _ := e.room(kW(s.Limit), s.other[k], kW(s.outlook.Error[block]), normal, 0)
-		// On average, half a turn is too little to use.
-		s.spare[k] = calm - normal - s.meanTurn/2 - sizingSigmas*kW(s.outlook.Error[block])
+		doubt := kW(s.outlook.Error[block])
+		s.spare[k] = s.inTurns(least(calm-sizingSigmas*doubt, kW(s.Limit)-s.other[k]-limitSigmas*doubt)) - normal
 
 		s.available[k], s.grantable[k] = math.MaxFloat32, math.MaxFloat32
 		for m, until := r.boundary(k, s.phase), r.boundary(k+1, s.phase); m < until; m += ledger.Block - m%ledger.Block {
@@ -167,6 +165,16 @@ func (r *round) setRoom(s *site, e *exposure) {
 			s.available[k] = least(s.available[k], grantable-r.margins[min(int((m-room.From)/ledger.Block), len(r.margins)-1)])
 		}
 	}
+}
+
+// inTurns returns how much of some room whole turns can use.
+func (s *site) inTurns(room float32) float32 {
+	const fewTurns = 3
+	usable := room - s.meanTurn/2 // on average, half a turn is too little to use
+	if room < fewTurns*s.meanTurn && s.meanTurn > 0 {
+		return least(usable, s.meanTurn*float32(int(room/s.meanTurn)))
+	}
+	return usable
 }
 
 // overridingShares returns, for each block of headroom, the share of homes that

@@ -9,7 +9,8 @@ const (
 	promiseMargin = 1.02
 	noiseSigmas   = 0.8
 	// likelyOverrides is the share of the forecast rate of overrides, which errs high, that the depth of a cut reckons with.
-	likelyOverrides = 0.75
+	// Until it begins that is hopedOverrides: a start that is too deep costs a little debt, and one too shallow sets the firm figure.
+	likelyOverrides, hopedOverrides = 0.75, 0.55
 	// endStretch lets a cut run deeper than its last step is expected to, by this share for each hour left, in case that was underrated.
 	endStretch = 0.02
 	// deepening is how much deeper than it began a cut may become.
@@ -31,6 +32,8 @@ type guide struct {
 	bars []bar
 	// level is the depth, in kW, at which the present cut began, if that is known.
 	level float32
+	// rise is passedRise.
+	rise float32
 	// reach is the rank below which devices are asked to take part.
 	reach float32
 	// preheat means that homes should be warmed ahead of the cut.
@@ -169,21 +172,26 @@ func (r *round) deepestAim(c *cut, level float32) (deepest float32) {
 // level returns the deepest flat cut that a capacity and the ceiling on recovery allow.
 func (r *round) level(c *cut, whole capacity) float32 {
 	length, stray := r.remaining(c), r.stray(c)
-	spare := r.series()
+	// Room on the feeder is of use only while its transformers have some too.
+	spare := r.total(func(s *site) []float32 { return s.spare })
 	for k := range spare {
-		spare[k] = r.ceiling[k] - r.baseline[k]
+		spare[k] = least(most(0, spare[k]), r.ceiling[k]-r.baseline[k])
 	}
-	share := r.repayable(c, whole, spare)
+	share := r.repayment(c, spare).covers(c, whole)
 	// limits returns the power that could be held at the end, and the level that the energy allows.
 	limits := func(overrideRate, turnout float32) (power, level float32) {
 		overridden := 1 - float32(math.Exp(-float64(overrideRate*length)))
 		power = turnout*(whole.last*(1-overridden)-whole.rebound*overridden) - stray
-		energy := turnout*(whole.heat+whole.charge)*(1-overridden/2) - (1-share)*(whole.owed+whole.drained)
+		energy := turnout*(whole.heat+whole.charge)*(1-overridden/2) - (1-share.heat)*whole.owed - (1-share.charge)*whole.drained
 		return power, r.fill(c, energy-(whole.rebound*overridden/2+stray)*length)
 	}
 	_, r.safeLevel = limits(r.forecast.overrideRate(), 1)
-	power, level := limits(r.forecast.overrideRate()*likelyOverrides, 1+least(r.awaited(), passingSilence))
-	r.feederBound = share < 1 && level < power
+	likely := float32(likelyOverrides)
+	if c.start >= r.steps[0].from {
+		likely = hopedOverrides
+	}
+	power, level := limits(r.forecast.overrideRate()*likely, 1+least(r.awaited(), passingSilence))
+	r.feederBound = share != inFull && level < power
 	if last := r.aim(c.last, level); last <= power && last < r.deepestAim(c, level) {
 		return level // the end asks for less, and does not limit what comes before
 	}

@@ -357,3 +357,23 @@ func TestHomeThatBecomesMedicalIsBroughtOut(t *testing.T) {
 		t.Error("it is still held")
 	}
 }
+
+func TestShortCutEarnsOnlyAShortHold(t *testing.T) {
+	for limit := tight - 5000; limit <= tight; limit += 5000 {
+		s := newStreet(t, 10, limit, 0)
+		order := s.order(10, 20, 3000)
+		if offer := s.call(order); offer.Firm == 0 {
+			t.Errorf("nothing is offered under a limit of %d W", limit)
+		}
+		s.runUntil(order.End + 7*60)
+		var held int
+		for home := range s.eachHome {
+			if plan := home.heater.plan; plan != nil && plan.End() > s.now {
+				held++
+			}
+		}
+		if held > 0 {
+			t.Errorf("under a limit of %d W, %d homes are held seven hours after a cut of 20 minutes", limit, held)
+		}
+	}
+}

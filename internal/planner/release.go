@@ -1,5 +1,7 @@
 package planner
 
+import "northmere.example/rebound/protocol"
+
 const (
 	// releaseDroop is the droop below which a home has caught up.
 	releaseDroop = 0.2
@@ -9,6 +11,8 @@ const (
 	// releaseHours is the least time over which a transformer's homes are released. It is
 	// about a thermostat's cycle, so that they leave in different phases and make no echo.
 	releaseHours = 4
+	// Homes are overdue for release shortestHold after a cut, plus twice its length.
+	shortestHold protocol.Minute = 60
 )
 
 // lateRelease is how fast, in degrees an hour, releaseDroop eases once every debt should be
@@ -31,29 +35,63 @@ func (r *round) letGo(s *site, h *heater, k int) {
 	h.deciding = false
 }
 
+// overdue returns the hours for which a site's homes should have been on their way out. A short cut earns
+// only a short hold. But freed homes heat to the top of their swing, so batteries get time to fill first.
+func (s *site) overdue(step *step) float32 {
+	c := step.cut
+	if c == nil {
+		return step.elapsed
+	}
+	from := min(c.due, c.end+shortestHold+2*(c.end-c.start))
+	if s.drained() > 0 {
+		from = c.end + 60*settledHours
+	}
+	return most(0, hours(step.from-from))
+}
+
+// drained returns the kWh that a site's held batteries lack.
+func (s *site) drained() (sum float32) {
+	for i := range s.batteries {
+		if b := &s.batteries[i]; b.held {
+			sum += b.deficit()
+		}
+	}
+	return sum
+}
+
 // releaseHomes ends, with step k, the plans of a few homes that have caught up.
 func (r *round) releaseHomes(s *site, k int) {
 	step := &r.steps[k]
 	if step.cutting || step.ahead() && hours(step.cut.start-step.from) < releaseHours {
 		return
 	}
-	if r.relieve(s, k) {
+	if s.relieving {
 		return
 	}
+	r.relieveBatteries(s, k)
 	// Plans must end by the horizon, so the last homes go whether or not they are warm.
 	left := hours(min(r.end(), r.cutEnd()+longestRecovery) - step.from)
 	forced := left < releaseHours
-	if !forced && most(r.auction.claimAtBar(), s.refused) > releaseClaim {
+	overdue := s.overdue(step)
+	waiting := r.auction.claimAtBar() - lateRelease*overdue
+	if overdue == 0 {
+		waiting = most(waiting, s.refused)
+	}
+	if !forced && waiting > releaseClaim {
 		return
 	}
-	warmEnough := releaseDroop + lateRelease*most(0, hours(step.from-s.cutEnd)-settledHours)
+	warmEnough := releaseDroop + lateRelease*overdue
+	var room float32
+	if overdue > 0 {
+		room = r.harmless(s, k) - s.doubt - s.result.load[k]
+	}
 	s.releases += float32(len(s.heaters)) * step.hours / clamp(left, step.hours, releaseHours)
 	for ; s.releases >= 1; s.releases-- {
 		var warmest *heater
 		for i := range s.heaters {
 			// One that has just had a turn is known to fit.
 			h := &s.heaters[i]
-			ready := forced || h.droop < warmEnough && (h.on || h.droop < -holdSwing)
+			ready := forced || h.droop < warmEnough && (h.on || h.droop < -holdSwing) || !h.on && h.rated <= room && h.droop < warmEnough+recoveredDroop
 			if h.deciding && h.held && ready && (warmest == nil || h.droop < warmest.droop) {
 				warmest = h
 			}
@@ -61,6 +99,9 @@ func (r *round) releaseHomes(s *site, k int) {
 		if warmest == nil {
 			s.releases = 1
 			return
+		}
+		if !warmest.on {
+			room -= warmest.rated
 		}
 		warmest.release()
 	}

@@ -5,33 +5,62 @@ package planner
 // empty for as long as they were held. They are let go instead, a few at a time, so that the load stays
 // under the peak that it would have reached anyway.
 
-// relieve lets go of devices that a site's limit would never let catch up. It reports whether that is so of its heaters.
-func (r *round) relieve(s *site, k int) bool {
-	step := &r.steps[k]
-	highest := s.usualPeak - s.swing - kW(s.outlook.Error[r.forecast.block(step.middle())])
+// Homes that are let go can no longer be steered, so reliefSigmas of the thermostats' swing are kept below that peak.
+const reliefSigmas = 1.4
+
+// surePeak returns a load that is within a site's limit, or that it would very likely reach with no event, even if the forecast for step k is wrong.
+func (r *round) surePeak(s *site, k int) float32 {
+	return most(kW(s.Limit), s.usualPeak) - kW(s.outlook.Error[r.forecast.block(r.steps[k].middle())])
+}
+
+// harmless returns the load up to which free homes add no overload in step k.
+// However poor the forecast of other load, they may draw a little more than they usually do.
+func (r *round) harmless(s *site, k int) float32 {
+	return most(r.surePeak(s, k), s.baseline[k]+normalSigmas*s.swing)
+}
+
+// reliefLevel returns the load up to which a site's devices may be let go in step k, or zero if its limit is no obstacle.
+func (r *round) reliefLevel(s *site, k int) float32 {
+	step, highest := &r.steps[k], r.surePeak(s, k)-reliefSigmas*s.swing
 	if step.cut == nil || step.ahead() || highest <= kW(s.Limit) {
+		return 0
+	}
+	return most(highest, s.baseline[k]+s.swing)
+}
+
+// relieveHomes lets go of homes that a site's limit would never let catch up, and reports whether there are such.
+// They leave as step k begins: a release that always lay a step ahead would be put off by every replan.
+func (r *round) relieveHomes(s *site, k int) bool {
+	highest, step := r.reliefLevel(s, k), &r.steps[k]
+	if highest == 0 {
 		return false
 	}
-	var owed, drained float32
-	for i := range s.heaters {
-		if h := &s.heaters[i]; h.held {
-			owed += (h.droop - recoveredDroop) * h.capacity
-		}
+	if owed := s.owed(); owed <= 0 || r.roomUntil(k, max(step.cut.due, step.from+60), s.spare) >= owed/2 {
+		return false
 	}
-	for i := range s.batteries {
-		if b := &s.batteries[i]; b.held {
-			drained += b.deficit()
-		}
+	s.releaseColdest(k, highest-s.loadWithoutTurns(k))
+	return true
+}
+
+// relieveBatteries lets go, after step k, of batteries that a site's limit would never let fill.
+func (r *round) relieveBatteries(s *site, k int) {
+	highest, step := r.reliefLevel(s, k), &r.steps[k]
+	if highest == 0 {
+		return
 	}
-	soon := step.from + 60
-	if owed > 0 && r.roomUntil(k, max(step.cut.due, soon), s.spare) < owed/2 {
-		s.releaseColdest(highest - s.loadWithoutTurns(k))
-		return true
-	}
-	if drained > 0 && r.roomUntil(k, max(step.cut.end+60*settledHours, soon), s.spare) < drained+most(owed, 0) {
+	if drained := s.drained(); drained > 0 && r.roomUntil(k, max(step.cut.end+60*settledHours, step.from+60), s.spare) < drained+most(s.owed(), 0) {
 		s.releaseBatteries(highest - most(s.result.load[k], s.baseline[k]))
 	}
-	return false
+}
+
+// owed returns the kWh that a site's held homes need before they count as recovered.
+func (s *site) owed() (sum float32) {
+	for i := range s.heaters {
+		if h := &s.heaters[i]; h.held {
+			sum += (h.droop - recoveredDroop) * h.capacity
+		}
+	}
+	return sum
 }
 
 // loadWithoutTurns returns a site's load in step k if no held heater runs but at its floor.
@@ -39,28 +68,36 @@ func (s *site) loadWithoutTurns(k int) float32 {
 	load := s.other[k]
 	for i := range s.heaters {
 		switch h := &s.heaters[i]; {
-		case h.held && h.droop > h.floor-floorClearance/2, !h.held && h.on && h.switches == 0:
+		case !h.held && h.on && h.switches == 0:
 			load += h.rated
-		case !h.held:
+		case !h.held || h.nearFloor():
 			load += h.normal[k]
 		}
 	}
 	return load
 }
 
+// nearFloor reports whether a held heater is about to draw its normal load, turn or no turn.
+func (h *heater) nearFloor() bool { return h.droop > h.floor-floorClearance/2 }
+
 // releaseColdest frees as many homes as can heat in the given room.
-func (s *site) releaseColdest(room float32) {
+func (s *site) releaseColdest(k int, room float32) {
 	for {
 		var coldest *heater
 		for i := range s.heaters {
-			if h := &s.heaters[i]; h.deciding && h.held && (coldest == nil || h.droop > coldest.droop) {
+			if h := &s.heaters[i]; h.movable && h.held && (coldest == nil || h.droop > coldest.droop) {
 				coldest = h
 			}
 		}
-		if coldest == nil || coldest.rated > room {
+		if coldest == nil {
 			return
 		}
-		room -= coldest.rated
+		if coldest.nearFloor() {
+			room += coldest.normal[k]
+		}
+		if room -= coldest.rated; room < 0 {
+			return
+		}
 		coldest.release()
 	}
 }

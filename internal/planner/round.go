@@ -19,8 +19,6 @@ type round struct {
 	sites    []site
 	// overriding is overridingShares.
 	overriding []float32
-	// present is presentLoad, once that has been asked for.
-	present float32
 
 	// guide steers the sites. A whole round works it out, and a local one borrows it.
 	guide guide
@@ -73,6 +71,7 @@ func (r *round) add(position int) {
 
 // addAll makes this a whole round.
 func (r *round) addAll() {
+	r.guide.rise = r.passedRise()
 	for position := range r.section.Len() {
 		r.add(position)
 	}
@@ -132,6 +131,19 @@ func (o outlook) lightAir() bool {
 		}
 	}
 	return 4*light > len(o.Transformers)
+}
+
+// roughness returns how far an hour's other load typically lies from the mean of the hours on either side.
+// History comes by the hour, so this is the only sign of peaks that are shorter than that.
+func (o outlook) roughness() float32 {
+	const hour = int(60 / forecast.BlockMinutes)
+	var bends []float32
+	for i := hour; i+hour < len(o.Other); i++ {
+		bend := kW(o.Other[i] - (o.Other[i-hour]+o.Other[i+hour])/2)
+		bends = append(bends, most(bend, -bend))
+	}
+	slices.Sort(bends)
+	return bends[len(bends)/2]
 }
 
 func (o outlook) overrideRate() float32 { return float32(o.OverrideRate) }

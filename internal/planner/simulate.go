@@ -61,6 +61,8 @@ type progress struct {
 
 	// The rest is about the present step.
 	bids []bid
+	// relieving means that its homes are being let go, since turns cannot repay them.
+	relieving bool
 	// room and bookable are what is left for new turns, as they would be drawn and as the ledger counts.
 	room, bookable float32
 	// doubt is the room that bids which can wait must leave, and refused the strongest claim that found none.
@@ -101,6 +103,7 @@ func (r *round) openStep(s *site, k int, deciding bool) float32 {
 	var use usage
 	var idle float32
 	s.bids, s.result.load[k] = s.bids[:0], s.other[k]
+	s.relieving = deciding && r.relieveHomes(s, k)
 	for i := range s.batteries {
 		r.openBattery(s, i, k, deciding, &use)
 	}
@@ -230,6 +233,7 @@ func (r *round) closeStep(s *site, k int, deciding bool) {
 		r.releaseHomes(s, k)
 	} else {
 		s.noteOverload(step)
+		s.noteEarlyEnds(step, s.result.load[k]-r.harmless(s, k))
 	}
 	for i := range s.batteries {
 		b := &s.batteries[i]
