@@ -36,6 +36,8 @@ type Coordinator struct {
 	// decideAt and sweepAt are the timer readings from which each may be proposed again.
 	decideAt, sweepAt protocol.Millis
 
+	balancer balancer
+
 	lastID  uint64
 	effects Effects
 }
@@ -78,7 +80,7 @@ func NewCoordinator(state *State) *Coordinator {
 	return &Coordinator{state: state, lines: make([]line, state.Directory.shards)}
 }
 
-// Idle reports whether every event is decided and every outbox empty. Step then has only hourly housekeeping to do.
+// Idle reports whether every event is decided and every outbox empty. Step then has only to watch any cut, for which twice a minute is enough.
 func (k *Coordinator) Idle() bool {
 	return k.state.pending() == nil && k.state.DeliveredThrough(k.state.Queued())
 }
@@ -102,6 +104,7 @@ func (k *Coordinator) Step(now protocol.Instant, timer protocol.Millis) Effects 
 	if e != nil {
 		k.admit(e, now, timer)
 	}
+	k.askBalances(now)
 	if since := now.Sub(k.state.swept); max(since, -since) >= sweepEvery && timer >= k.sweepAt {
 		k.sweepAt = timer + lostAfter
 		k.propose(now, &Sweep{})
@@ -176,6 +179,8 @@ func (k *Coordinator) propose(now protocol.Instant, change Change) {
 func (k *Coordinator) Reply(now protocol.Instant, timer protocol.Millis, from grid.Shard, reply *owner.Reply) {
 	l := &k.lines[from-1]
 	switch {
+	case reply.ID&balanceRequest != 0:
+		k.takeBalance(now, reply)
 	case reply.ID < l.firstID:
 	case reply.Err != nil && reply.Err.Code == schema.Unavailable:
 		l.dueAt = min(l.dueAt, timer+RetryAfter)

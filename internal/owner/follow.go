@@ -1,6 +1,7 @@
 package owner
 
 import (
+	"maps"
 	"slices"
 
 	"northmere.example/rebound/internal/grid"
@@ -125,6 +126,9 @@ func (o *Owner) followEvents() {
 			o.recent = append(o.recent, e)
 		}
 	}
+	maps.DeleteFunc(o.makeUps, func(id protocol.EventID, _ protocol.Watts) bool {
+		return !slices.ContainsFunc(o.active, func(e *shard.Event) bool { return e.Event == id })
+	})
 	o.measureEvents()
 }
 

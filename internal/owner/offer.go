@@ -33,10 +33,13 @@ func (o *Owner) reserved(order *shard.Order) *Offer {
 // addHomes counts the homes of a section that was asked for so much, and gives so much.
 func (offer *Offer) addHomes(homes int, asked, firm protocol.Watts) {
 	offer.Homes += homes
-	if firm >= asked-asked/100 {
+	if roomy(asked, firm) {
 		offer.RoomyHomes += homes
 	}
 }
+
+// roomy reports whether a section gives all that it was asked for, and so might give more.
+func roomy(asked, firm protocol.Watts) bool { return firm >= asked-asked/100 }
 
 // progress says how much of what is promised to an event rests on plans that
 // are booked for its present end, and how much on plans that have yet to move.

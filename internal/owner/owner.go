@@ -45,6 +45,8 @@ type Owner struct {
 	book         *settle.Book
 	// active lists the released events whose cut or plans have yet to end, and recent those of the last days.
 	active, recent []*shard.Event
+	// makeUps holds the extra that is asked of each home, for cuts that have fallen short elsewhere.
+	makeUps map[protocol.EventID]protocol.Watts
 
 	mail mailbag
 	// Previews wait apart from other jobs, so that they never delay a call.
@@ -103,6 +105,7 @@ var errDropped = errors.New("the log did not take the command")
 func New(state *shard.State, term uint64, now protocol.Instant) *Owner {
 	o := &Owner{state: state, epoch: term, started: now, now: now, sweptAt: now.Add(firstHearing - sweepEvery), models: forecast.New()}
 	o.book, o.reportGap = settle.New(o.models), max(state.ReportGap, usualReportGap)
+	o.makeUps = map[protocol.EventID]protocol.Watts{}
 	o.setWeather()
 	all := shard.Result{Transformers: make([]int32, len(state.Transformers)), Devices: make([]grid.Slot, len(state.Devices))}
 	for i := range all.Transformers {

@@ -73,6 +73,8 @@ type Query struct {
 	Settlement   protocol.EventID
 	// Heating names a transformer, or is empty for all.
 	Heating *string
+	// Balance is the coordinator's, and may also steer the planner.
+	Balance *BalanceQuery `json:",omitempty"`
 }
 
 // LedgerQuery selects minutes of one transformer's ledger.
@@ -98,6 +100,7 @@ type View struct {
 	Reduction    *schema.Reduction    `json:",omitempty"`
 	Settlement   []schema.Settlement  `json:",omitempty"`
 	Heating      []schema.Heating     `json:",omitempty"`
+	Balance      *Balance             `json:",omitempty"`
 	// Archived, in place of a Reduction or Settlement, says that the event's
 	// figures are final and have moved to the record. OpenArchive reads them.
 	Archived bool `json:",omitempty"`

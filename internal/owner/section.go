@@ -100,8 +100,7 @@ func (s *section) order(order *shard.Order) (planned planner.Order, homes int) {
 	for _, t := range scope {
 		homes += o.transformers[t].enrolled
 	}
-	const mostAsked = 1 << 30
-	planned.Ask = protocol.Watts(min(int64(order.AskPerHome)*int64(homes), mostAsked))
+	planned.Ask = askOf(0, order.AskPerHome, homes)
 	if e := o.state.Event(order.Event); e != nil {
 		if share := e.Share(s.index); share != nil {
 			current := *share
@@ -114,6 +113,12 @@ func (s *section) order(order *shard.Order) (planned planner.Order, homes int) {
 	return planned, homes
 }
 
+// askOf adds so much for each home to an ask, short of overflow.
+func askOf(ask, perHome protocol.Watts, homes int) protocol.Watts {
+	const mostAsked = 1 << 30
+	return protocol.Watts(min(int64(ask)+int64(perHome)*int64(homes), mostAsked))
+}
+
 func setPromise(order *planner.Order, share *shard.Share) {
 	order.Promised, order.Earlier = share.Firm, share.Earlier
 }
@@ -123,7 +128,8 @@ func (s *section) released(except protocol.EventID) []planner.Order {
 	var orders []planner.Order
 	for _, e := range s.owner.active {
 		if e.Event != except && s.owner.state.Covers(&e.Order, s.index) {
-			order, _ := s.order(&e.Order)
+			order, homes := s.order(&e.Order)
+			s.owner.addMakeUp(&order, homes)
 			orders = append(orders, order)
 		}
 	}

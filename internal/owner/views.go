@@ -33,6 +33,8 @@ func (o *Owner) view(q *Query) (*View, error) {
 		o.reductionView(q.Reduction, &view)
 	case q.Settlement != 0:
 		view.Settlement, view.Archived = o.book.Settlements(q.Settlement, o.held), o.archived(q.Settlement)
+	case q.Balance != nil:
+		view.Balance = o.balance(q.Balance)
 	case q.Heating != nil:
 		view.Heating, err = o.heatingView(*q.Heating)
 	default:

@@ -15,7 +15,8 @@ func (o *Order) covers(position int) bool {
 	return o.Only == nil || found
 }
 
-func (o *Order) promisedAt(m protocol.Minute) protocol.Watts {
+// PromisedAt returns what is promised for a minute of the cut.
+func (o *Order) PromisedAt(m protocol.Minute) protocol.Watts {
 	if earlier := o.Earlier.At(m); earlier != protocol.Free {
 		return earlier
 	}

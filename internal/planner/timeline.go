@@ -190,7 +190,7 @@ func (t *timeline) add(from, until protocol.Minute, sharp bool, orders []Order) 
 		if o.Start <= from && from < o.End {
 			s.cutting = true
 			s.ask += kW(o.Ask)
-			s.promised += kW(o.promisedAt(from))
+			s.promised += kW(o.PromisedAt(from))
 		}
 	}
 	if s.cutting && k > 0 {

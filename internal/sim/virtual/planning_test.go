@@ -39,3 +39,21 @@ timeline:
 		t.Errorf("one in a hundred waited %.0f s or more", wait)
 	}
 }
+
+func TestOtherFeedersMakeUpForOneThatLosesItsHomes(t *testing.T) {
+	_, result := simulate(t, parse(t, `
+run: {start: d1 16:00, end: d1 18:45}
+grid:
+  limit_x_nameplate: 1.3
+  feeders:
+  - {name: oak, home_mix: typical, transformers: [{count: 50, kva: 50, homes_each: 20}]}
+  - {name: elm, home_mix: typical, transformers: [{count: 20, kva: 50, homes_each: 20}]}
+timeline:
+- {at: d1 16:50, do: call_event, event: E1, start: d1 17:00, duration_min: 90, ask_kw_per_home: 0.7}
+- {at: d1 17:30, do: override_wave, scope: elm, pct_of_homes: 40, within_min: 10}
+`), ledger)
+	requirePromises(t, result)
+	if e := result.Events[0]; e.Admitted < 0.69 || e.FirmByFeeder["elm"] > 0.35 || slices.Contains(result.GuardsFailed, "delivered") {
+		t.Errorf("admitted %.3f kW a home of 0.7, and delivered %v: %q", e.Admitted, e.FirmByFeeder, result.Findings)
+	}
+}
