@@ -15,7 +15,10 @@ const compactionWrites vfs.DiskWriteCategory = "pebble-compaction"
 // that nobody waits for is left until after it: compactions, checkpoints, and
 // applying the entries of groups that this server follows. Barrier still sees them all.
 func (n *Node) Postpone(groups []GroupID, d time.Duration) {
-	n.compactFrom.Store(new(time.Now().Add(d)))
+	// However many bursts come, compactions get half of the time.
+	if last := n.compactFrom.Load(); last == nil || time.Since(*last) >= d {
+		n.compactFrom.Store(new(time.Now().Add(d)))
+	}
 	_ = n.post(func(c *core.Core) { c.Postpone(groups, d) }) // a node that is not running has no work
 }
 
