@@ -9,7 +9,6 @@ import (
 	"crypto/tls"
 	"fmt"
 	"net"
-	"slices"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -66,22 +65,11 @@ func Start(config Config) (*Gateway, error) {
 	g := &Gateway{listener: listener.(*net.TCPListener), tls: config.TLS.Clone(), lobby: newLobby(handshakes), started: time.Now()}
 	// Resuming saves little next to what a ticket costs to make, and would not work across gateways.
 	g.tls.SessionTicketsDisabled = true
-	g.tls.GetConfigForClient = preferChaCha
 	g.devices = newRegistry(connections, &g.drops)
 	g.relay = relay.Dial(config.Upstream, g.devices, &g.drops)
 	g.poller = readiness.New(g.afterTurn)
 	g.running.Go(g.accept)
 	return g, nil
-}
-
-// preferChaCha picks the cipher whose keys take 2 KiB less for each connection, if the device offers it.
-// crypto/tls has no setting for that, but follows the order of the list that it lends here.
-func preferChaCha(hello *tls.ClientHelloInfo) (*tls.Config, error) {
-	offered := hello.CipherSuites
-	if i := slices.Index(offered, tls.TLS_CHACHA20_POLY1305_SHA256); i > 0 {
-		offered[0], offered[i] = offered[i], offered[0]
-	}
-	return nil, nil
 }
 
 // capacity divides the open-file limit among connections, handshakes and the rest of the process.

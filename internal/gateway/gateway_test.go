@@ -6,6 +6,7 @@ import (
 
 	"northmere.example/rebound/internal/gateway/gatewaytest"
 	"northmere.example/rebound/internal/mqtt"
+	"northmere.example/rebound/internal/relay"
 	"northmere.example/rebound/protocol"
 )
 
@@ -173,10 +174,16 @@ func TestClosingTellsDevices(t *testing.T) {
 	c.expectDisconnect(mqtt.ServerShuttingDown)
 }
 
-// This fails if crypto/tls stops heeding preferChaCha. Devices would still be served, in more memory.
-func TestTheCipherWithSmallKeysIsChosen(t *testing.T) {
+// A device whose first key share is of no use is asked for another, and must then repeat its hello unchanged.
+func TestADeviceThatIsAskedForAnotherKeyShareLogsIn(t *testing.T) {
 	r := newRig(t, 0)
-	if got := r.logIn(r.Gateway, 1).conn.ConnectionState().CipherSuite; got != tls.TLS_CHACHA20_POLY1305_SHA256 {
-		t.Errorf("got %s", tls.CipherSuiteName(got))
+	public := r.credentials.PublicTLS()
+	public.CurvePreferences = []tls.CurveID{tls.CurveP384}
+	g, err := Start(Config{Address: "127.0.0.1:0", TLS: public, Upstream: relay.Upstream{Servers: []string{r.servers[0].Address}, TLS: r.credentials.DialTLS()}})
+	r.check(err)
+	defer g.Close()
+	r.eventually("both servers are reached", func() bool { return g.Stats().Servers == 2 })
+	if !r.logIn(g, 1).conn.ConnectionState().HelloRetryRequest {
+		t.Error("it was not asked, so this tests nothing")
 	}
 }
