@@ -2,6 +2,7 @@ package forecast
 
 import (
 	"bytes"
+	"fmt"
 	"math"
 	"math/rand/v2"
 	"reflect"
@@ -256,10 +257,18 @@ func BenchmarkObserve(b *testing.B) {
 }
 
 func BenchmarkOutlookOf3000Homes(b *testing.B) {
-	s := newStreet(3000)
-	s.learn(s.history())
-	s.run(30)
-	for b.Loop() {
-		s.Outlook("F", s.now)
+	for _, scheduled := range []bool{false, true} {
+		b.Run(fmt.Sprint("scheduled=", scheduled), func(b *testing.B) {
+			s := newStreet(3000)
+			if scheduled {
+				s.setpoint = nightSetback
+			}
+			s.learn(s.history())
+			s.run(30)
+			for b.Loop() {
+				s.Outlook("F", s.now)
+			}
+			b.ReportMetric(float64(len(s.Save("F", newestFormat)))/3000, "saved-B/home")
+		})
 	}
 }

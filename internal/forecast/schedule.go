@@ -44,7 +44,8 @@ func (d *device) followSetpoint(now protocol.Instant, a air) {
 			d.habit = new(week)
 		}
 	}
-	if m := now.Minute(); d.habit != nil && m%slotMinutes <= slotMinutes/2 {
+	// What a resident sets in answer to an event is no habit.
+	if m := now.Minute(); d.habit != nil && m%slotMinutes <= slotMinutes/2 && d.Mode != protocol.ModeOverride {
 		d.habit.set(m, setpointLevel(setpoint))
 	}
 }
@@ -63,18 +64,32 @@ func (d *device) prospect(c *climate, now protocol.Minute) *prospect {
 	if d.twin != nil {
 		t = d.twinAt(now, setpoint, c.air[0])
 	}
-	for block, next := range p.setpoint {
-		from, a := c.start+protocol.Minute(block)*BlockMinutes, c.air[block]
-		if next != setpoint {
+	for block, until := 0, 0; block < BlockCount; block = until {
+		until = p.stride(block)
+		from, a := c.start+protocol.Minute(block)*BlockMinutes, c.air[(block+until-1)/2]
+		if next := p.setpoint[block]; next != setpoint {
 			if !t.alive() {
 				t = d.newTwin(from, setpoint, a)
 			}
 			t.retarget(next)
 			setpoint = next
 		}
-		p.draw[block] = t.draw(d, from+BlockMinutes, a, d.plant.normal(d.house, setpoint, a))
+		draw := t.draw(d, c.start+protocol.Minute(until)*BlockMinutes, a, d.plant.normal(d.house, setpoint, a))
+		for b := block; b < until; b++ {
+			p.draw[b] = draw
+		}
 	}
 	return p
+}
+
+// stride returns the end of the blocks that are run as one. Far ahead, that saves time and loses little.
+func (p *prospect) stride(block int) (until int) {
+	const near, farStride = 24, 4 // blocks
+	until = block + 1
+	for block >= near && until < min(block+farStride, BlockCount) && p.setpoint[until] == p.setpoint[block] {
+		until++
+	}
+	return until
 }
 
 // foreseeSetpoints holds the present setpoint until the schedule's next change, as thermostats do.
@@ -92,7 +107,11 @@ func (d *device) foreseeSetpoints(setpoints *[BlockCount]float32, start, now pro
 		last = earlier // a change that was due in the last hour is still to come
 	}
 	for block := 1; block < BlockCount; block++ {
-		if usual := d.scheduled(middleOf(start, block), last); apart(usual, last) >= leastChange {
+		m, usual := middleOf(start, block), last
+		if block == 1 || m%slotMinutes < BlockMinutes {
+			usual = d.scheduled(m, last)
+		}
+		if apart(usual, last) >= leastChange {
 			if last = usual; apart(usual, setpoint) >= leastChange {
 				setpoint = usual
 			}

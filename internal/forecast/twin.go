@@ -94,7 +94,7 @@ func (t *twin) draw(d *device, until protocol.Minute, a air, normal float32) flo
 // run advances the twin, and returns the mean watt-hours that its phases drew.
 func (t *twin) run(d *device, until protocol.Minute, a air) (energy float32) {
 	// Within a step, the pull of the walls and the loss of heat are taken to be steady.
-	longest := BlockMinutes
+	longest := protocol.Minute(60)
 	if d.house.exchange > 0 {
 		longest = min(max(protocol.Minute(10/d.house.exchange), 1), longest)
 	}

@@ -38,7 +38,12 @@ func (b *Book) draft(s *sheet, a *account, held forecast.Held, rows map[*entry]r
 }
 
 // asOf returns the moment up to which a sheet's figures are given.
-func (b *Book) asOf(s *sheet) protocol.Instant { return max(b.now, s.through.Start()) }
+func (b *Book) asOf(s *sheet) protocol.Instant {
+	if len(s.entries) == 0 {
+		return s.through.Start() // it has yet to look at its devices
+	}
+	return max(b.now, s.through.Start())
+}
 
 // eachUnbooked visits the devices of a sheet that are not booked until a moment.
 func (b *Book) eachUnbooked(s *sheet, until protocol.Instant, visit func(*entry, *forecast.Sample)) {
