@@ -112,20 +112,25 @@ func (s *server) createEvent(ctx context.Context, r request) (event, error) {
 	if call, err = s.identify(ctx, call, created.sent); err != nil {
 		return event{}, err
 	}
-	if err := s.checkPriority(ctx, created.sent, call, call.Start.Add(time.Duration(call.DurationMin)*time.Minute)); err != nil {
-		return event{}, err
-	}
-	// Stored first: a crash in between must leave an unused document, never an event that its caller cannot see.
-	if err := s.store(ctx, r.by, eventPrefix+call.RequestID, created.sent); err != nil {
-		return event{}, err
-	}
-	if created.actual, err = s.backend.Call(ctx, r.by, call); err == nil && created.actual.Decision == schema.Refused {
-		err = schema.Errorf(schema.Conflict, "the event was refused, and no home is affected: %s", created.actual.Reason)
-	}
-	if schema.CodeOf(err) == schema.Invalid || created.actual.Decision == schema.Refused {
-		_ = s.backend.PutDocument(ctx, r.by, eventPrefix+call.RequestID, nil) // one that stays is never listed
-	}
+	created.actual = schema.Event{Call: call, End: call.Start.Add(time.Duration(call.DurationMin) * time.Minute)}
+	err = s.unlessClashing(ctx, r.by, created, func() error { return s.call(ctx, r.by, &created) })
 	return created.view(), err
+}
+
+// call makes the dispatcher's event, and puts it in l.
+func (s *server) call(ctx context.Context, by string, l *linked) (err error) {
+	// Stored first: a crash in between must leave an unused document, never an event that its caller cannot see.
+	key := l.key()
+	if err := s.store(ctx, by, key, l.sent); err != nil {
+		return err
+	}
+	if l.actual, err = s.backend.Call(ctx, by, l.actual.Call); err == nil && l.actual.Decision == schema.Refused {
+		err = schema.Errorf(schema.Conflict, "the event was refused, and no home is affected: %s", l.actual.Reason)
+	}
+	if schema.CodeOf(err) == schema.Invalid || l.actual.Decision == schema.Refused {
+		_ = s.backend.PutDocument(ctx, by, key, nil) // one that stays is never listed
+	}
+	return err
 }
 
 // callFor translates an event. Targets are its scope, and default to its program's.
@@ -194,20 +199,27 @@ func (s *server) updateEvent(ctx context.Context, r request) (event, error) {
 		return event{}, err
 	}
 	change, err := current.changeTo(sent)
-	if err == nil && !change.Cancel && (change.ByMin > 0 || !samePriority(sent, current.sent)) {
-		err = s.checkPriority(ctx, sent, current.actual.Call, current.actual.End.Add(time.Duration(change.ByMin)*time.Minute))
-	}
 	if err != nil {
 		return event{}, err
 	}
-	if current.actual, err = s.apply(ctx, r.by, current.actual, change); err != nil {
-		return event{}, err
+	write := func() error { return s.update(ctx, r.by, &current, sent, change) }
+	if change.Cancel || change.ByMin <= 0 && samePriority(sent.Priority, current.sent.Priority) {
+		err = write()
+	} else {
+		proposed := linked{sent, current.actual}
+		proposed.actual.End = current.actual.End.Add(time.Duration(change.ByMin) * time.Minute)
+		err = s.unlessClashing(ctx, r.by, proposed, write)
 	}
-	if change.Cancel {
-		return current.view(), nil // it keeps its level, and its span now ends at the cancel
+	return current.view(), err
+}
+
+// update turns l into sent. A cancelled event keeps its level, and its span then ends at the cancel.
+func (s *server) update(ctx context.Context, by string, l *linked, sent eventRequest, change schema.ChangeRequest) (err error) {
+	if l.actual, err = s.apply(ctx, by, l.actual, change); err != nil || change.Cancel {
+		return err
 	}
-	current.sent = sent
-	return current.view(), s.store(ctx, r.by, current.key(), sent)
+	l.sent = sent
+	return s.store(ctx, by, l.key(), sent)
 }
 
 // changeTo returns the change that turns the event into sent, which may be none.
