@@ -9,7 +9,7 @@ import (
 // postponement is a group's part in a Postpone.
 //
 // Nobody waits for a follower's state machine: an entry is committed once it is
-// stored, and every read passes a barrier first. So in a burst the followers'
+// stored, and a read that must be fresh passes a barrier first. So in a burst the followers'
 // work, which is most of the cluster's, can be left for later. It is taken up
 // at once if the replica is read, stands for election or is reconfigured.
 type postponement struct {

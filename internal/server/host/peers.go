@@ -81,7 +81,8 @@ func (h *Host) watchPeers(ctx context.Context) {
 func (h *Host) DescribeAll(ctx context.Context) (relays []string, complete bool) {
 	ctx, cancel := context.WithTimeout(ctx, describeTimeout)
 	defer cancel()
-	members := h.Node.Status().Members
+	status := h.Node.Status()
+	members := status.Members
 	descriptions := make([]Description, len(members))
 	shardFormats := make([]int, len(members)) // zero for one that does not answer, which may be going back to an older release
 	var asking sync.WaitGroup
@@ -105,7 +106,7 @@ func (h *Host) DescribeAll(ctx context.Context) (relays []string, complete bool)
 	h.peers.mu.Lock()
 	defer h.peers.mu.Unlock()
 	h.peers.known = known
-	if len(members) > 0 {
+	if status.Ready && len(members) > 0 { // before that, its roster may lack the servers that joined last
 		h.peers.shardFormat = max(h.peers.shardFormat, min(shard.Format, slices.Min(shardFormats)))
 	}
 	return relays, len(members) > 0 && len(relays) == len(members)
