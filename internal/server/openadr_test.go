@@ -25,7 +25,8 @@ func TestOfOpenADREventsPostedTogetherOnlyOnePriorityIsCalled(t *testing.T) {
 	post := func(server int, path, body string) (status int, id string) {
 		request := must(http.NewRequestWithContext(u.ctx, http.MethodPost, u.Servers()[server].URL()+openadr.Root+path, strings.NewReader(body)))(t)
 		request.Header.Set("Authorization", "Bearer "+u.Profile.Token)
-		response := must(web.Do(request))(t)
+		response, err := web.Do(request)
+		u.check(err)
 		defer response.Body.Close()
 		var created struct{ ID string }
 		u.check(json.NewDecoder(response.Body).Decode(&created))
