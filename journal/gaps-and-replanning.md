@@ -8,3 +8,15 @@ Each entry now remembers the plan held at its last booking, and uses it for the 
 A smaller acceptance run with every server down over the end of the cut then reported 144 kW against 161.
 
 Saving that plan with the totals would be exact, but would write every device's plan again every few minutes. So a new owner starts from the plan that it finds, and minutes between the last saved totals and the start of that plan are still taken as normal, which under-reports.
+
+## Releasing many homes at once
+
+An operator's release is an override, so it is not booked. In the owner's test rig, 20 heat pumps had 36 kW of room, and some were released ten minutes after a two-hour cut.
+
+| Released | 0 | 2 | 5 | 8 | 12 | 16 | 20 |
+|---|---|---|---|---|---|---|---|
+| Minutes over the limit | 0 | 2 | 2 | 2 | 5 | 119 | 125 |
+| The same, with the neighbours cut off | 0 | 35 | 36 | 65 | 105 | 118 | 125 |
+
+From 2 to 12 the transformer showed as at risk. At 16 and 20 nothing did, so there is now an alarm for it. Making a release wait for headroom was not tried:
+it is made for a resident who needs heat, and whose own override would do the same at once.

@@ -22,6 +22,8 @@ type survey struct {
 	changed      bool
 	transformers []schema.Transformer
 	meters       []forecast.MeterState
+	// unruly is the load that no plan can lower: other load, and devices under an override.
+	unruly []protocol.Watts
 }
 
 func (s *survey) stale() { s.changed = true }
@@ -43,13 +45,14 @@ func (o *Owner) surveyed() *survey {
 		return s
 	}
 	n := len(o.transformers)
-	*s = survey{at: o.now, transformers: make([]schema.Transformer, n), meters: make([]forecast.MeterState, n)}
+	*s = survey{at: o.now, transformers: make([]schema.Transformer, n), meters: make([]forecast.MeterState, n), unruly: make([]protocol.Watts, n)}
 	for _, section := range o.sections {
 		outlook := section.Outlook()
 		for i := range outlook.Transformers {
 			expected := &outlook.Transformers[i]
 			if t, ok := o.state.FindTransformer(expected.ID); ok {
 				s.transformers[t], s.meters[t] = o.describe(t, outlook, expected), expected.Meter
+				s.unruly[t] = expected.Other[outlook.Block(o.now.Minute())] + o.overridingDraw(t)
 			}
 		}
 	}
@@ -82,6 +85,17 @@ func (o *Owner) describe(index int32, outlook *forecast.Outlook, expected *forec
 		o.describeLedger(&t.Ledger, end, &view)
 	}
 	return view
+}
+
+// overridingDraw returns what the devices of a transformer's overriding and released homes last drew.
+func (o *Owner) overridingDraw(transformer int32) (draw protocol.Watts) {
+	accounts := o.state.Transformers[transformer].Ledger.Accounts
+	for i := range accounts {
+		if a := &accounts[i]; !a.Departed && o.state.Devices[a.Slot].OverriddenUntil > o.now.Minute() {
+			draw += o.models.Latest(a.Slot).Power
+		}
+	}
+	return draw
 }
 
 // estimatedLoad stands in for a meter: the forecast of other load, and what the devices last reported.
@@ -130,6 +144,9 @@ func (o *Owner) alarms() []schema.Alarm {
 		}
 		if t.OverWithoutEvent {
 			raise("over_without_event", schema.Warning, "It is forecast to pass its limit of %.1f kW in the next 12 hours, even with no event.", t.LimitKW)
+		} else if load := s.unruly[i].KW(); load > t.LimitKW {
+			raise("over_by_overrides", schema.Critical,
+				"Overridden and released homes bring it to %.1f kW against a limit of %.1f kW, and no plan can lower that. Release no more homes here.", load, t.LimitKW)
 		}
 		switch s.meters[i] {
 		case forecast.MeterStale, forecast.MeterFrozen:
