@@ -210,6 +210,33 @@ func TestOperatorPromisesCanFail(t *testing.T) {
 	}
 }
 
+func TestAChangeWithNoAnswerMayHaveBeenMade(t *testing.T) {
+	for name, c := range map[string]struct {
+		change   Exchange
+		recorded bool
+		end      protocol.Minute
+		lost     int
+	}{
+		"not made":                  {Exchange{Action: Extend, ByMin: 30}, false, 70, 0},
+		"an extension":              {Exchange{Action: Extend, ByMin: 30}, true, 100, 0},
+		"a cancellation":            {Exchange{Action: Cancel}, true, 41, 0},
+		"made and not recorded":     {Exchange{Action: Extend, ByMin: 30}, false, 100, 1},
+		"recorded and not made":     {Exchange{Action: Extend, ByMin: 30}, true, 70, 1},
+		"ended before it was asked": {Exchange{Action: Cancel}, true, 39, 1},
+		"meant to fail":             {Exchange{Action: Cancel, ExpectError: true}, true, 41, 1},
+	} {
+		run, tally := goodRun()
+		c.change.RequestID, c.change.Asked, c.change.Answered, c.change.Error = "s", at(40), at(41), "timed out"
+		run.Exchanges, run.Final[0].End = append(run.Exchanges, c.change), zero+c.end
+		if c.recorded {
+			run.Final[0].Requests["s"] = "ann"
+		}
+		if got := Conclude(run, tally).Violations.LostAcknowledged; got != c.lost {
+			t.Errorf("%s: %d lost, want %d", name, got, c.lost)
+		}
+	}
+}
+
 func TestHistoryGivesTheSameResult(t *testing.T) {
 	dir := t.TempDir()
 	run, truths := goodRun()

@@ -73,7 +73,7 @@ func (c *conclusion) checkAccount(e *event) {
 	}
 	final := c.run.Final[at]
 	copy(c.during(e.reported, e.start, e.end), final.ReportedKW)
-	if e.call.Status != "refused" && max(final.End, e.start) != e.end {
+	if e.call.Status != "refused" && !c.endIsAsAsked(e, final) {
 		c.tally.violate(&v.LostAcknowledged, e.call.Answered, "%s was to end at %s, and ends at %s",
 			e.call.Event, stamp(e.end.Start()), stamp(final.End.Start()))
 	}
@@ -82,6 +82,22 @@ func (c *conclusion) checkAccount(e *event) {
 			c.tally.violate(&v.RecordGaps, x.Answered, "%s %s was by %q; the record says %q", x.Action, x.Event, x.Operator, got)
 		}
 	}
+}
+
+// endIsAsAsked reports whether an event ends when the operator was last told, as moved by any
+// later change whose answer never came. Such a change counts only if the record has it.
+func (c *conclusion) endIsAsAsked(e *event, final FinalEvent) bool {
+	told, want, got := e.exchanges[len(e.exchanges)-1], e.end, max(final.End, e.start)
+	for _, x := range c.run.Exchanges {
+		if x.Error == "" || x.ExpectError || x.Answered < told.Answered || final.Requests[x.RequestID] == "" {
+			continue
+		}
+		if x.Action == Cancel {
+			return min(x.Asked.Minute(), want) <= got && got <= want
+		}
+		want += x.ByMin
+	}
+	return got == want
 }
 
 func (c *conclusion) checkPolls() {

@@ -60,6 +60,8 @@ type Exchange struct {
 	Start      protocol.Minute `json:"start,omitempty"`
 	AskPerHome protocol.Watts  `json:"ask_per_home,omitempty"`
 	CeilingPct float64         `json:"ceiling_pct,omitempty"` // zero means 100
+	// ByMin is how far an extension asks to move the end.
+	ByMin protocol.Minute `json:"by_min,omitempty"`
 	// ExpectError says that the scenario wants this request to fail.
 	ExpectError bool `json:"expect_error,omitempty"`
 

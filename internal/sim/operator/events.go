@@ -23,6 +23,7 @@ func (o *Operator) begin(index int, action check.Action) *check.Exchange {
 	step := &o.world.Timeline[index]
 	exchange := &check.Exchange{
 		Action: action, Event: step.Event, Operator: step.Operator, RequestID: o.requestID(index),
+		ByMin: protocol.Minute(step.ByMin),
 		Asked: o.host.Now(), ExpectError: step.Expect == "error", Error: "the run ended before an answer came",
 	}
 	o.locked(func() { o.exchanges = append(o.exchanges, exchange) })
