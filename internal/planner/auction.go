@@ -65,7 +65,7 @@ type bar struct {
 func (r *round) clearAuction(k int, firm float32) {
 	step := &r.steps[k]
 	if !r.local {
-		r.auction.clear(r.ceiling[k] - firm)
+		r.auction.clear(r.ceiling[k] - firm - r.blindness(k)*r.totals.swing)
 		r.guide.bars = append(r.guide.bars, bar{step.from, r.auction.bar})
 		return
 	}

@@ -22,6 +22,9 @@ const (
 	// In recovery, claims rise twice as fast over the steepSpan degrees from steepFrom,
 	// so that no bonus keeps one home running while another has yet to count as recovered.
 	steepFrom, steepSpan = 0.3, 0.4
+	// A house that a turn warms by less than briskWarming degrees an hour claims what it would lag by in slowHours.
+	// In deep cold such houses need nearly every turn, and are otherwise the last to recover.
+	briskWarming, slowHours = 0.5, 1.2
 	// patientClaim is the claim below which a turn can wait for a safer moment.
 	patientClaim = 0.55
 	// holdSwing is how far from its setpoint a recovered home drifts while it awaits release.
@@ -93,6 +96,9 @@ func (r *round) heatClaim(s *site, h *heater, k int) (claim float32, wanted bool
 	}
 	droop := h.droop + h.dip(h.normal[k], step.hours)
 	claim = droop + clamp(droop-steepFrom, 0, steepSpan)
+	if droop > holdSwing {
+		claim += slowHours * clamp(briskWarming-(h.rated-h.normal[k])/h.capacity, 0, briskWarming)
+	}
 	return claim, droop >= holdSwing || droop >= -holdSwing && (h.on || s.releases >= 1)
 }
 
@@ -100,7 +106,7 @@ func (r *round) heatClaim(s *site, h *heater, k int) (claim float32, wanted bool
 func (r *round) bidForCharge(s *site, i, k int, wasOn bool) {
 	b, step := &s.batteries[i], &r.steps[k]
 	claim := batteryClaim*(1+b.deficit()/b.resting)/2 + b.keepBooked(k)
-	if hours(step.from-s.cutEnd)+b.deficit()/b.charging >= settledHours-batteryGrace {
+	if step.cut == nil || hours(step.cut.settled()-step.from) <= b.deficit()/b.charging+batteryGrace {
 		claim += batteryOverdue
 	}
 	if wasOn {

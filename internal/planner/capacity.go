@@ -34,13 +34,16 @@ type capacity struct {
 	allowed float32
 	// mass is the kWh in one degree of every house that takes part, and leak that times the share forgiven each hour.
 	mass, leak float32
+	// spared is the kWh in one degree of the houses that could take part, and are left alone.
+	// They end with no debt, so the rest may keep a little more.
+	spared float32
 	// dips is the kWh by which houses with light air must be warmer on average, not to grow cold between turns.
 	dips float32
 }
 
 func (c *capacity) add(d capacity) {
 	c.heat, c.charge, c.last, c.rebound = c.heat+d.heat, c.charge+d.charge, c.last+d.last, c.rebound+d.rebound
-	c.dips += d.dips
+	c.dips, c.spared = c.dips+d.dips, c.spared+d.spared
 	c.covered, c.owed, c.drained = c.covered+d.covered, c.owed+d.owed, c.drained+d.drained
 	c.spendable += d.spendable
 	c.allowed, c.mass, c.leak = c.allowed+d.allowed, c.mass+d.mass, c.leak+d.leak
@@ -109,7 +112,7 @@ func (r *round) enlistSite(s *site, c *cut, share portion) (sum capacity) {
 			continue
 		}
 		if h.allowed = r.allowedDroop(s, h, c, share.heat); h.allowed == 0 {
-			limited++
+			limited, sum.spared = limited+1, sum.spared+h.spared()
 			continue
 		}
 		own, whole := r.heaterCapacity(h, c)
@@ -249,7 +252,7 @@ func (p repayment) covers(c *cut, debt capacity) portion {
 	// While it is being repaid, a debt is half as large on average, and so is what is forgiven of it.
 	leak := debt.leak / most(debt.mass, 1e-3) / 2
 	owed := most(debt.owed, 1e-3)
-	settling, unforgiven := p.bySettled+settledDroop*debt.mass, owed/(1+leak*settledHours)
+	settling, unforgiven := p.bySettled+settledDroop*(debt.mass+least(debt.mass, debt.spared)), owed/(1+leak*settledHours)
 	heat := clamp(min(
 		(p.byRecovery+dueDroop*debt.mass-debt.dips)*(1+leak*hours(c.due-c.end))/owed,
 		settling/(unforgiven+debt.drained),

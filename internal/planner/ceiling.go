@@ -10,7 +10,7 @@ const (
 	// A feeder's load and its true peak both stray from their forecasts, as thermostats swing and as other load
 	// comes in bursts. Recovery aims so far below the ceiling that ceilingSigmas standard deviations of the
 	// one, and ceilingBends times the roughness of the other, would pass it by only ceilingPlay.
-	ceilingSigmas, ceilingBends, ceilingPlay = 1.5, 2, 0.016
+	ceilingSigmas, ceilingBends, ceilingPlay = 1.5, 2.6, 0.02
 	// Below smallFeeder homes, the peak with no event is set by thermostats that happen to be on together.
 	// It lies about coincidentTurns heaters above the peak of the mean.
 	smallFeeder, coincidentTurns = 800, 2

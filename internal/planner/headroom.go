@@ -13,12 +13,12 @@ const (
 	reserveSigmas, leastSigmas = 2.8, 0.5
 	// With no event, a transformer's load would very likely reach peakSigmas above the
 	// peak of its mean, and its thermostats often draw normalSigmas above theirs.
-	peakSigmas, normalSigmas = 1.7, 1.5
+	peakSigmas, normalSigmas = 1.7, 1.4
 	// leastMargin is the share of the limit that plans never use, however good the forecast.
 	leastMargin = 0.015
 	// sizingSigmas is taken off the room that a cut counts on, since the forecast may yet turn for the worse.
 	// No turn is granted past the limit, so limitSigmas is taken off the room under that.
-	sizingSigmas, limitSigmas = 0.3, 1.1
+	sizingSigmas, limitSigmas = 0.3, 1.35
 	// slackTurns is the number of slots that can move in one wave on a full transformer.
 	slackTurns = 2
 	// overrideHours is how long an overriding home goes on drawing more than its turns.

@@ -173,9 +173,12 @@ func (r *round) deepestAim(c *cut, level float32) (deepest float32) {
 func (r *round) level(c *cut, whole capacity) float32 {
 	length, stray := r.remaining(c), r.stray(c)
 	// Room on the feeder is of use only while its transformers have some too.
-	spare := r.total(func(s *site) []float32 { return s.spare })
+	spare := r.series()
 	for k := range spare {
-		spare[k] = least(most(0, spare[k]), r.ceiling[k]-r.baseline[k])
+		for i := range r.sites {
+			spare[k] += most(0, r.sites[i].spare[k])
+		}
+		spare[k] = least(spare[k], r.ceiling[k]-r.baseline[k])
 	}
 	share := r.repayment(c, spare).covers(c, whole)
 	// limits returns the power that could be held at the end, and the level that the energy allows.

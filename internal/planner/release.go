@@ -35,6 +35,12 @@ func (r *round) letGo(s *site, h *heater, k int) {
 	h.deciding = false
 }
 
+// hold returns how long after a cut its homes may be kept waiting for each other.
+func (c *cut) hold() protocol.Minute { return shortestHold + 2*(c.end-c.start) }
+
+// settled returns when a cut's batteries should be full again.
+func (c *cut) settled() protocol.Minute { return c.end + min(60*settledHours, 2*c.hold()) }
+
 // overdue returns the hours for which a site's homes should have been on their way out. A short cut earns
 // only a short hold. But freed homes heat to the top of their swing, so batteries get time to fill first.
 func (s *site) overdue(step *step) float32 {
@@ -42,9 +48,9 @@ func (s *site) overdue(step *step) float32 {
 	if c == nil {
 		return step.elapsed
 	}
-	from := min(c.due, c.end+shortestHold+2*(c.end-c.start))
+	from := min(c.due, c.end+c.hold())
 	if s.drained() > 0 {
-		from = c.end + 60*settledHours
+		from = c.settled()
 	}
 	return most(0, hours(step.from-from))
 }

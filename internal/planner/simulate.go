@@ -4,6 +4,8 @@ const (
 	// freeSigmas is the margin kept for free thermostats whose phase is unknown, in standard deviations.
 	// Turns that can wait leave as much again for all the free ones, whose timing may be misjudged.
 	freeSigmas = 1
+	// blindSigmas is kept on top by first plans under the section's ceiling, and half of it on each transformer.
+	blindSigmas = 0.9
 	// echoHours is how long after its last plan a transformer's load is back to its usual mean.
 	echoHours = 5
 )
@@ -119,13 +121,22 @@ func (r *round) openStep(s *site, k int, deciding bool) float32 {
 	if use.held {
 		s.heldUntil = step.elapsed + step.hours
 	}
-	s.room = s.available[k] - use.drawn - freeSigmas*sqrt(use.unforeseen)
+	s.room = s.available[k] - use.drawn - freeSigmas*sqrt(use.unforeseen) - r.blindness(k)/2*sqrt(use.free)
 	s.bookable, s.doubt = s.grantable[k]-use.booked, freeSigmas*sqrt(use.free)
 	if deciding {
 		s.admitBids()
 		r.auction.enter(s.bids)
 	}
 	return s.result.load[k] + idle
+}
+
+// blindness returns the standard deviations of free thermostats' load that first plans keep in hand
+// during recovery. Should they turn out to be the last, nothing will correct their timing.
+func (r *round) blindness(k int) float32 {
+	if r.first && !r.steps[k].ahead() {
+		return blindSigmas
+	}
+	return 0
 }
 
 // overrideRate returns the share of a site's held homes that override in each hour of step k.

@@ -18,7 +18,7 @@ const (
 	shortestRecovery, longestRecovery protocol.Minute = 2 * 60, 18 * 60
 	// overlapMargin brings forward a recovery that an overlap has shortened. It then falls in
 	// the hours with least room, where a small shortfall takes long to make up.
-	overlapMargin protocol.Minute = 30
+	overlapMargin protocol.Minute = 50
 	// leastPreheat is the shortest time for which it is worth warming homes ahead of a cut.
 	leastPreheat protocol.Minute = 15
 	// phases is the number of minutes over which transformers spread their changes of turn.

@@ -25,6 +25,14 @@ func (h *heater) setWalls(model forecast.Walls, setpoint protocol.CentiC) {
 	h.initial.wallDroop = degrees(setpoint - model.Temperature)
 }
 
+// spared returns what a house that is left alone adds to capacity.spared. The debt in walls is too poorly known.
+func (h *heater) spared() float32 {
+	if h.exchange > 0 {
+		return 0
+	}
+	return h.capacity
+}
+
 // keptGap returns the share of the gap between air and walls that is left once the walls have followed for part of a step.
 func (w *walls) keptGap(hours float32) float32 { return 1 / (1 + lateInStep*w.wallRate*hours) }
 
