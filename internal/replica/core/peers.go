@@ -61,14 +61,18 @@ func (c *Core) peer(id ServerID) *peer {
 
 // admit notes that a server has spoken, and returns nil if it must be ignored.
 func (c *Core) admit(from Sender, to ServerID, beacon *Beacon) *peer {
-	if from.Cluster != c.self.Cluster || to != c.self.ID || from.ID == c.self.ID {
+	if from.Cluster != c.self.Cluster || from.ID == c.self.ID {
 		return nil
 	}
+	// Whomever it meant to call: on an old disk, it may know only servers that have since been replaced.
 	if c.roster.Removed(from.ID) {
 		if beacon != nil {
 			dismissal := &Envelope{From: c.self, To: from.ID, Dismissed: true}
 			c.effects.Send = append(c.effects.Send, Outbound{Address: beacon.Address, Envelope: dismissal})
 		}
+		return nil
+	}
+	if to != c.self.ID {
 		return nil
 	}
 	p := c.peer(from.ID)
