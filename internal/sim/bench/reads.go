@@ -22,7 +22,7 @@ const (
 func (b *bench) timePreviews(ctx context.Context) error {
 	request := schema.PreviewRequest{Start: b.world.Start.Time().Add(15 * time.Minute).Truncate(time.Minute), DurationsMin: []int{120}}
 	var took protocol.Millis
-	for i := 0; i < previews && b.Clock.Now().Add(2*took) < b.world.Start.Add(firstStep); i++ {
+	for i := 0; i < previews && b.Clock.Now().Add(2*took) < b.world.Start.Add(leadOf(b.world)); i++ {
 		began := b.Clock.Now()
 		err := b.timed(preview, func() error {
 			got, err := b.admin.Preview(ctx, request)
