@@ -4,15 +4,11 @@ import (
 	"sync"
 	"sync/atomic"
 	"time"
-
-	"northmere.example/rebound/internal/quiet"
 )
 
 const (
 	// Telemetry waits for this many of the loop's usual rests, so that a write to a server carries a hundred reports.
 	telemetryRests = 10
-	// Large gateways all pass it on together, so that a server wakes once for the lot.
-	fleetBeat = 500 * time.Millisecond
 	// So many plans or logins in one turn are a call or a surge, and put the gateway on alert.
 	burstSize = 64
 	alertFor  = 15 * time.Second
@@ -23,8 +19,8 @@ const (
 type pacer struct {
 	expected atomic.Int64 // answers, since the last turn
 
-	mu                   sync.Mutex
-	alertUntil, flushDue time.Time
+	mu                  sync.Mutex
+	alertUntil, flushed time.Time
 }
 
 // expect notes that a device is about to answer, and reports whether that makes a burst.
@@ -37,18 +33,13 @@ func (p *pacer) next(now time.Time, usual time.Duration, hurried bool) (telemetr
 	if p.expected.Swap(0) >= burstSize {
 		p.alertUntil = now.Add(alertFor)
 	}
-	beat := telemetryRests * usual
-	if beat > fleetBeat*3/4 {
-		beat = fleetBeat
+	if rest = telemetryRests * usual; now.Sub(p.flushed) >= rest {
+		telemetry, p.flushed = true, now
 	}
-	rest = quiet.UntilBeat(now, beat)
-	if !hurried && !now.Before(p.alertUntil) {
-		return true, rest
+	if hurried || now.Before(p.alertUntil) {
+		rest = usual
 	}
-	if telemetry = !now.Before(p.flushDue); telemetry {
-		p.flushDue = now.Add(rest)
-	}
-	return telemetry, usual
+	return telemetry, rest
 }
 
 func (g *Gateway) expectAnswer() {

@@ -6,7 +6,7 @@ import (
 )
 
 func TestABurstShortensTheRestForAWhile(t *testing.T) {
-	const usual = 45 * time.Millisecond
+	const usual = 50 * time.Millisecond
 	var p pacer
 	now := time.Unix(1_000_000, 0)
 	turn := func(after time.Duration, answers int, wantTelemetry bool, wantRest time.Duration) {
@@ -21,10 +21,9 @@ func TestABurstShortensTheRestForAWhile(t *testing.T) {
 			t.Errorf("got telemetry %v and a rest of %v", telemetry, rest)
 		}
 	}
-	turn(0, burstSize-1, true, fleetBeat)
-	turn(fleetBeat+usual, burstSize-1, true, fleetBeat-usual)
-	turn(usual, 2*burstSize, true, usual)
-	turn(usual, 0, false, usual)
-	turn(alertFor-2*usual, 0, true, usual)
-	turn(usual, 0, true, fleetBeat-2*usual)
+	turn(0, burstSize-1, true, telemetryRests*usual)
+	turn(telemetryRests*usual, burstSize-1, true, telemetryRests*usual)
+	turn(usual, 2*burstSize, false, usual)
+	turn(alertFor-usual, 0, true, usual)
+	turn(usual, 0, false, telemetryRests*usual)
 }
