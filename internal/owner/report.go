@@ -20,6 +20,8 @@ const (
 // contact is the soft side of a device. What every report reads comes first.
 type contact struct {
 	heard protocol.Instant
+	// reserve is a battery's, as last reported.
+	reserve protocol.WattHours
 	// A report that names these versions tells the state nothing new.
 	held, declined protocol.Version
 	// offered is the released plan that the device has yet to answer, or nil.
@@ -57,7 +59,8 @@ func (o *Owner) Report(now protocol.Instant, slot grid.Slot, r *protocol.Report)
 	o.stats.Reports++
 	c := &o.contacts[slot]
 	gap := now.Sub(c.heard)
-	if gap >= o.silentAfter() {
+	if gap >= o.silentAfter() || r.Reserve != c.reserve {
+		c.reserve = r.Reserve
 		o.touch(o.state.Devices[slot].Transformer)
 	}
 	if c.heard != 0 && c.offered == nil {

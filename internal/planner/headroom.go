@@ -33,8 +33,6 @@ type exposure struct {
 	surge, surgeSquared float32
 	// swing is one standard deviation of its thermostats' load with no event.
 	swing float32
-	// usualPeak is a load that it would very likely reach with no event.
-	usualPeak float32
 }
 
 func (r *round) exposure(s *site) (e exposure) {
@@ -51,23 +49,28 @@ func (r *round) exposure(s *site) (e exposure) {
 		e.swing += h.variance(h.allowance)
 	}
 	e.swing = sqrt(e.swing)
-	e.usualPeak = r.usualPeak(s, e.swing)
 	return e
 }
 
 // usualPeak returns a load that a site would very likely reach with no event, from the first cut until recovery is due.
-func (r *round) usualPeak(s *site, swing float32) (peak float32) {
+func (r *round) usualPeak(s *site) (peak float32) {
 	if len(r.cuts) == 0 {
-		return peakSigmas * swing
+		return peakSigmas * s.swing
 	}
 	for k := range r.steps {
 		if step := &r.steps[k]; step.until > r.cuts[0].start && step.from < r.cuts[len(r.cuts)-1].due {
-			peak = most(peak, s.baseline[k])
+			peak = most(peak, s.baseline[k]+peakSigmas*s.swingIn(k))
 		}
 	}
 	// A peak that has passed is known only for the section. The smaller that is, the more of the swing it already holds.
-	passed := s.baseline[0]*r.guide.rise - peakSigmas*swing/sqrt(float32(r.section.Len()))
-	return most(peak, passed) + peakSigmas*swing
+	return most(peak, s.baseline[0]*r.guide.rise+peakSigmas*s.swingIn(0)*(1-1/sqrt(float32(r.section.Len()))))
+}
+
+// swingIn returns the swing of a site's thermostats in step k. It vanishes
+// as they all come to run at once, as in deep cold or after a power cut.
+func (s *site) swingIn(k int) float32 {
+	rated, load := s.meanTurn*float32(len(s.heaters)), s.baseline[k]-s.other[k]
+	return least(s.swing, sqrt(most(0, load*(rated-load))/most(float32(len(s.heaters)), 1)))
 }
 
 // passedRise returns the section's no-event peak since the first cut began, against its load now.
@@ -94,10 +97,11 @@ func (r *round) passedRise() float32 {
 // under the limit; it stays under the peak that the transformer would reach anyway; or the
 // devices draw little more than they would anyway, whatever the other load does. The last two
 // only ever shrink the reserve. Nothing is granted that is expected to pass the limit.
-func (e *exposure) room(limit, other, otherError, normal, overriding float32) (available, reserve float32) {
+func (e *exposure) room(s *site, other, otherError, normal, overriding float32) (available, reserve float32) {
+	limit := kW(s.Limit)
 	expected, variance := overriding*e.surge, overriding*(1-overriding)*e.surgeSquared
 	doubt := sqrt(otherError*otherError + variance)
-	underPeak := least(most(limit, e.usualPeak)-reserveSigmas*doubt, limit-leastSigmas*doubt) - other
+	underPeak := least(most(limit, s.usualPeak)-reserveSigmas*doubt, limit-leastSigmas*doubt) - other
 	asUsual := least(normal+normalSigmas*e.swing-reserveSigmas*sqrt(variance), limit-other)
 	available = most(underPeak, asUsual) - expected - leastMargin*limit
 	return available, least(expected+reserveSigmas*otherError, limit-other-available)
@@ -110,7 +114,8 @@ func (e *exposure) room(limit, other, otherError, normal, overriding float32) (a
 // a run of bad luck in overrides, which is also the slack in which replans move.
 func (r *round) setHeadroom(s *site) {
 	e, room := r.exposure(s), &s.headroom
-	s.swing, s.usualPeak = e.swing, e.usualPeak
+	s.swing = e.swing
+	s.usualPeak = r.usualPeak(s)
 	room.Limit, room.From = s.Limit, r.steps[0].from/ledger.Block*ledger.Block
 	room.Other, room.Reserve, r.margins = room.Other[:0], room.Reserve[:0], r.margins[:0]
 	k := 0
@@ -121,7 +126,7 @@ func (r *round) setHeadroom(s *site) {
 		}
 		block := r.forecast.block(from)
 		other := s.outlook.Other[block]
-		available, reserve := e.room(kW(s.Limit), kW(other), kW(s.outlook.Error[block]), s.baseline[k]-s.other[k], share)
+		available, reserve := e.room(s, kW(other), kW(s.outlook.Error[block]), s.baseline[k]-s.other[k], share)
 		if r.first {
 			reserve = most(0, reserve-share*e.surge) // the allowances of homes that are off stand in for overrides
 		}
@@ -154,7 +159,7 @@ func (r *round) setRoom(s *site, e *exposure) {
 	for k := range r.steps {
 		block := r.forecast.block(r.steps[k].middle())
 		normal := s.baseline[k] - s.other[k]
-		calm, _ := e.room(kW(s.Limit), s.other[k], kW(s.outlook.Error[block]), normal, 0)
+		calm, _ := e.room(s, s.other[k], kW(s.outlook.Error[block]), normal, 0)
 		doubt := kW(s.outlook.Error[block])
 		s.spare[k] = s.inTurns(least(calm-sizingSigmas*doubt, kW(s.Limit)-s.other[k]-limitSigmas*doubt)) - normal
 

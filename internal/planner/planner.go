@@ -63,7 +63,7 @@ type notes struct {
 }
 
 // Touch says that something has changed at a transformer: a plan was
-// acknowledged or declined, a silent device returned, a resident overrode, or
+// acknowledged or declined, a silent device returned, a resident overrode or changed a reserve, or
 // its limit or enrolment changed. The next Replan looks at it.
 func (p *Planner) Touch(transformer int) {
 	if transformer < len(p.notes) {

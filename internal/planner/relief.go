@@ -16,7 +16,7 @@ func (r *round) surePeak(s *site, k int) float32 {
 // harmless returns the load up to which free homes add no overload in step k.
 // However poor the forecast of other load, they may draw a little more than they usually do.
 func (r *round) harmless(s *site, k int) float32 {
-	return most(r.surePeak(s, k), s.baseline[k]+normalSigmas*s.swing)
+	return most(r.surePeak(s, k), s.baseline[k]+normalSigmas*s.swingIn(k))
 }
 
 // reliefLevel returns the load up to which a site's devices may be let go in step k, or zero if its limit is no obstacle.
@@ -25,7 +25,7 @@ func (r *round) reliefLevel(s *site, k int) float32 {
 	if step.cut == nil || step.ahead() || highest <= kW(s.Limit) {
 		return 0
 	}
-	return most(highest, s.baseline[k]+s.swing)
+	return most(highest, s.baseline[k]+s.swingIn(k))
 }
 
 // relieveHomes lets go of homes that a site's limit would never let catch up, and reports whether there are such.
@@ -69,12 +69,20 @@ func (s *site) loadWithoutTurns(k int) float32 {
 	for i := range s.heaters {
 		switch h := &s.heaters[i]; {
 		case !h.held && h.on && h.switches == 0:
-			load += h.rated
+			load += h.freeDraw()
 		case !h.held || h.nearFloor():
 			load += h.normal[k]
 		}
 	}
 	return load
+}
+
+// freeDraw returns what a heater draws while it catches up under no cap.
+func (h *heater) freeDraw() float32 {
+	if h.droop > stripsDroop {
+		return h.rated + h.strips
+	}
+	return h.rated
 }
 
 // nearFloor reports whether a held heater is about to draw its normal load, turn or no turn.
@@ -95,7 +103,7 @@ func (s *site) releaseColdest(k int, room float32) {
 		if coldest.nearFloor() {
 			room += coldest.normal[k]
 		}
-		if room -= coldest.rated; room < 0 {
+		if room -= coldest.freeDraw(); room < 0 {
 			return
 		}
 		coldest.release()

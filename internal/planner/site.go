@@ -27,7 +27,7 @@ type site struct {
 	heaters          []heater
 	batteries        []battery
 	meanTurn         float32 // kW
-	swing, usualPeak float32 // as in exposure
+	swing, usualPeak float32 // as in exposure, and round.usualPeak
 	served
 	// inScope and shed are the steps in which an order applies to it, and asks for all it has.
 	inScope, shed stepSet

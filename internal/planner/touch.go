@@ -110,9 +110,10 @@ func (p *Planner) hasNewcomer(now protocol.Minute, position int) bool {
 	return false
 }
 
+// countOverrides counts the devices that residents have overridden, or whose reserve they have raised.
 func countOverrides(t *Transformer, now protocol.Minute) (count int) {
 	for _, d := range t.devices {
-		if d.overriding(now) {
+		if d.overriding(now) || d.Reserve > d.Nameplate.Reserve {
 			count++
 		}
 	}

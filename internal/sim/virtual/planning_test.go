@@ -57,3 +57,20 @@ timeline:
 		t.Errorf("admitted %.3f kW a home of 0.7, and delivered %v: %q", e.Admitted, e.FirmByFeeder, result.Findings)
 	}
 }
+
+// With no event every heater would run when the power returns, so there is no swing above that to hide in.
+func TestHomesAreNotLetGoIntoThePickUpAfterALongPowerCut(t *testing.T) {
+	_, result := simulate(t, parse(t, `
+run: {start: d1 16:00, end: d2 00:00}
+grid:
+  limit_x_nameplate: 1.3
+  feeders: [{name: oak, home_mix: typical, transformers: [{count: 15, kva: 50, homes_each: 20}]}]
+timeline:
+- {at: d1 16:50, do: call_event, event: E1, start: d1 17:00, duration_min: 180, ask_kw_per_home: 1.5}
+- {at: d1 20:20, do: grid_outage, scope: all, for_min: 90, links_return_after_s: 120}
+`), ledger)
+	requirePromises(t, result)
+	if result.AddedOverloadTransformers > 1 {
+		t.Errorf("%d of 15 transformers got added overload", result.AddedOverloadTransformers)
+	}
+}
