@@ -9,7 +9,7 @@ const (
 	promiseMargin = 1.02
 	noiseSigmas   = 0.8
 	// likelyOverrides is the share of the forecast rate of overrides, which errs high, that the depth of a cut reckons with.
-	// Until it begins that is hopedOverrides: a start that is too deep costs a little debt, and one too shallow sets the firm figure.
+	// Replans before it begins use hopedOverrides: too deep a start costs a little debt, and too shallow a one sets the firm figure.
 	likelyOverrides, hopedOverrides = 0.75, 0.55
 	// endStretch lets a cut run deeper than its last step is expected to, by this share for each hour left, in case that was underrated.
 	endStretch = 0.02
@@ -190,7 +190,7 @@ func (r *round) level(c *cut, whole capacity) float32 {
 	}
 	_, r.safeLevel = limits(r.forecast.overrideRate(), 1)
 	likely := float32(likelyOverrides)
-	if c.start >= r.steps[0].from {
+	if c.start >= r.steps[0].from && !r.first {
 		likely = hopedOverrides
 	}
 	power, level := limits(r.forecast.overrideRate()*likely, 1+least(r.awaited(), passingSilence))

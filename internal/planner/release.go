@@ -79,6 +79,9 @@ func (r *round) releaseHomes(s *site, k int) {
 	left := hours(min(r.end(), r.cutEnd()+longestRecovery) - step.from)
 	forced := left < releaseHours
 	overdue := s.overdue(step)
+	if r.first {
+		overdue = 0 // hastening homes out takes readings; done blind, it leaves them cycling in step
+	}
 	waiting := r.auction.claimAtBar() - lateRelease*overdue
 	if overdue == 0 {
 		waiting = most(waiting, s.refused)

@@ -4,7 +4,7 @@ const (
 	// freeSigmas is the margin kept for free thermostats whose phase is unknown, in standard deviations.
 	// Turns that can wait leave as much again for all the free ones, whose timing may be misjudged.
 	freeSigmas = 1
-	// blindSigmas is kept on top by first plans under the section's ceiling, and half of it on each transformer.
+	// blindSigmas is kept on top by first plans under the section's ceiling, and a quarter of it on each transformer.
 	blindSigmas = 0.9
 	// echoHours is how long after its last plan a transformer's load is back to its usual mean.
 	echoHours = 5
@@ -121,7 +121,7 @@ func (r *round) openStep(s *site, k int, deciding bool) float32 {
 	if use.held {
 		s.heldUntil = step.elapsed + step.hours
 	}
-	s.room = s.available[k] - use.drawn - freeSigmas*sqrt(use.unforeseen) - r.blindness(k)/2*sqrt(use.free)
+	s.room = s.available[k] - use.drawn - freeSigmas*sqrt(use.unforeseen) - r.blindness(k)/4*sqrt(use.free)
 	s.bookable, s.doubt = s.grantable[k]-use.booked, freeSigmas*sqrt(use.free)
 	if deciding {
 		s.admitBids()
