@@ -34,11 +34,28 @@ The kernel had no way to delay packets, so `-delay` does that in the check's own
 
 | Seed | Commit | Run | Result |
 |---|---|---|---|
-RUNS
+| 41 | f10456f | The first deck of faults | Pass |
+| 42 | f10456f | The same | Spoiled by the check's ports |
+| 43 | 0d18738 | 600 homes, delay, upgrade from f10456f | Pass |
+| 44, 47, 55, 58 | e0fb81d, ad6d0f7, 400ceb1, 2452304 | Upgrade from f10456f | Pass |
+| 45, 57 | e0fb81d, 9c7e04d | 10 ms of delay | Pass |
+| 46 | 174d5e6 | The runbooks, by the command line | Pass |
+| 48, 59 | 78cf708, 2452304 | An old backup restored | Pass |
+| 49 | 78cf708 | Delay and upgrade | Pass |
+| 54 | 400ceb1 | The new deck | Pass |
+| 51, 53, 60 | ad6d0f7, 400ceb1, f2bc204 | Namespaces | Pass |
+| 52 | 78cf708 | Namespaces | **Headroom broken** in one minute |
+| 56 | 9c7e04d | Namespaces | **No service for 40 s** |
+| 61 | f10456f | Namespaces, narrowed links only | Pass; the longest wait was 25 s |
+| 62 | d0c0b2b | The same | **No service for 30 to 33 s**, in four of five faults |
 
 **Seed 52: 27,000 W drawn in a minute whose headroom was 26,962 W.** An acknowledgement late in the minute let a booking lower that minute's headroom under watts already drawn.
 I judged the check wrong, and replaced it with one that passed this history. A review showed that the replacement would also pass watts that were granted twice within a minute, and that the promise is made by the window.
 The check was put back, and the ledger was fixed: see [headroom in the running minute](the-running-minute.md). Runs that the looser check had judged were judged again, and pass.
+
+**Seeds 56 and 62: two congested servers stall the sound three.** What reached the control group's leader and one other server was narrowed to 1 Mbit/s. In seed 56 no request was acknowledged for 29 s,
+and a write and a whole report through a sound server took 40 s, against a limit of 30. No other fault cost 10 s. Nothing was lost or overbooked. The script at first accepted a late success, and so called that run a pass.
+The cause was not traced. My guess is that such a leader still sends heartbeats, and hears just enough to keep its groups. One run of each does not show whether f10456f is really better. `acceptance/` has no such fault.
 
 **Seed 42: the cluster never came back from a power cut.** Another program had taken two servers' ports during the outage. The check now uses ports that the simulator does not.
 
