@@ -34,7 +34,7 @@ func (c *Course) Steady(m protocol.Minute) float32 {
 // PowerCut takes it through a loss of power that the device has yet to tell of.
 func (c *Course) PowerCut(from, until protocol.Minute) {
 	if d := c.device; d != nil && d.plant.heats() && from >= d.poweredSince {
-		c.own = d.twinAt(from, celsius(d.setpoint), c.airIn(from))
+		c.own = d.twinAt(from, celsius(d.setpoint))
 		c.own.powerCut(until)
 	}
 }
@@ -54,9 +54,8 @@ func (c *Course) Draw(m protocol.Minute, normal float32) float32 {
 	if !c.own.alive() {
 		return normal
 	}
-	a := c.airIn(m)
-	c.own.run(d, m, a)
-	return c.own.draw(d, m+1, a, normal)
+	c.own.catchUp(d, m)
+	return c.own.draw(d, m+1, c.airIn(m), normal)
 }
 
 // LoadShare returns the usual load of the homes around it in minute m, against that at present.

@@ -44,14 +44,14 @@ func (s *section) judgeRestarts() {
 
 // followOutage takes a heater's twin and shadow through a power cut, once it is known, and reports
 // whether it did. A device with no clock has yet to say when its power failed.
-func (d *device) followOutage(now protocol.Minute, a air) bool {
+func (d *device) followOutage(now protocol.Minute) bool {
 	if d.PowerCutAt < d.poweredSince || d.PowerBackAt <= d.poweredSince || d.Clockless {
 		return false
 	}
-	t := d.twinAt(d.PowerCutAt, celsius(d.setpoint), a)
+	t := d.twinAt(d.PowerCutAt, celsius(d.setpoint))
 	t.powerCut(d.PowerBackAt)
 	d.twin, d.poweredSince = new(t), d.PowerBackAt
-	t.run(d, now, a)
+	t.catchUp(d, now)
 	d.shadow = shadow{offset: t.phases[0].indoor - t.setpoint, on: t.phases[0].on, known: true}
 	return true
 }

@@ -28,7 +28,7 @@ func (d *device) scheduled(m protocol.Minute, otherwise float32) float32 {
 }
 
 // followSetpoint learns the resident's schedule, and gives any change to the shadow and the twin.
-func (d *device) followSetpoint(now protocol.Instant, a air) {
+func (d *device) followSetpoint(now protocol.Instant) {
 	before, setpoint := celsius(d.sweptSetpoint), celsius(d.setpoint)
 	if d.silent(now) {
 		return
@@ -38,7 +38,7 @@ func (d *device) followSetpoint(now protocol.Instant, a air) {
 		if d.sweptAt != 0 {
 			changed = d.At.Add(d.sweptAt.Sub(d.At) / 2)
 		}
-		d.twin = new(d.twinAt(changed.Minute(), before, a))
+		d.twin = new(d.twinAt(changed.Minute(), before))
 		d.twin.retarget(setpoint)
 		if d.shadow.offset += before - setpoint; d.habit == nil {
 			d.habit = new(week)
@@ -62,10 +62,10 @@ func (d *device) prospect(c *climate, now protocol.Minute) *prospect {
 	d.foreseeSetpoints(&p.setpoint, c.start, now)
 	var t twin
 	if d.twin != nil {
-		t = d.twinAt(now, setpoint, c.air[0])
+		t = d.twinAt(now, setpoint)
 	}
-	for block, until := 0, 0; block < BlockCount; block = until {
-		until = p.stride(block)
+	for block := 0; block < BlockCount; {
+		until := p.stride(block)
 		from, a := c.start+protocol.Minute(block)*BlockMinutes, c.air[(block+until-1)/2]
 		if next := p.setpoint[block]; next != setpoint {
 			if !t.alive() {
@@ -75,8 +75,8 @@ func (d *device) prospect(c *climate, now protocol.Minute) *prospect {
 			setpoint = next
 		}
 		draw := t.draw(d, c.start+protocol.Minute(until)*BlockMinutes, a, d.plant.normal(d.house, setpoint, a))
-		for b := block; b < until; b++ {
-			p.draw[b] = draw
+		for ; block < until; block++ {
+			p.draw[block] = draw
 		}
 	}
 	return p

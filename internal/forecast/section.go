@@ -152,9 +152,9 @@ func (s *section) sweepHeater(d *device, now protocol.Instant, elapsed float32) 
 	duty := d.normal / d.plant.rated
 	rise := (duty - d.plant.normal(d.house, celsius(d.setpoint), z.minuteAgo)/d.plant.rated) * 60 * elapsed
 	d.inertia.run(elapsed, duty, rise, d.house.warming*d.plant.output(z.now)/z.deadband())
-	d.followTwin(z.now)
-	d.followSetpoint(now, z.now)
-	if d.followOutage(now.Minute()-1, z.now) {
+	d.followTwin()
+	d.followSetpoint(now)
+	if d.followOutage(now.Minute() - 1) {
 		s.outages++
 	}
 	if d.At == d.sweptAt || !d.undisturbed(now) {
@@ -163,8 +163,7 @@ func (s *section) sweepHeater(d *device, now protocol.Instant, elapsed float32) 
 	before := d.shadow
 	d.copyIntoShadow()
 	if offset := d.shadow.offset; d.ownSwitch(now) && before.known && before.slip == 0 && before.on != d.shadow.on && max(offset, -offset) < 2 {
-		const memory = 1000
-		z.switches.add(max(offset, -offset, before.offset, -before.offset), memory)
+		z.noteSwitch(max(offset, -offset, before.offset, -before.offset))
 	}
 	return d.recentPower()
 }

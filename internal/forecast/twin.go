@@ -1,6 +1,10 @@
 package forecast
 
-import "northmere.example/rebound/protocol"
+import (
+	"math"
+
+	"northmere.example/rebound/protocol"
+)
 
 const (
 	twinPhases = 5
@@ -30,14 +34,15 @@ type phase struct {
 }
 
 // twinAt returns a copy of the heater's twin in minute m, or else one that begins then, at the given setpoint.
-func (d *device) twinAt(m protocol.Minute, setpoint float32, a air) twin {
+func (d *device) twinAt(m protocol.Minute, setpoint float32) twin {
+	z := d.transformer.zone
 	if d.twin != nil {
 		t := *d.twin
-		if t.run(d, m, a); t.alive() {
+		if t.catchUp(d, m); t.alive() {
 			return t
 		}
 	}
-	return d.newTwin(m, setpoint, a)
+	return d.newTwin(m, setpoint, z.air(m))
 }
 
 func (d *device) newTwin(m protocol.Minute, setpoint float32, a air) twin {
@@ -81,6 +86,15 @@ func (t *twin) belief() float32 {
 	return min(max(float32(t.settledAt+twinLife-t.at)/float32(twinLife-twinTrusted), 0), 1)
 }
 
+// inPhase returns how much of the twin's echo is left, once errors in the house's model have had its cycles to add up in.
+func (t *twin) inPhase(d *device, a air, normal float32) float32 {
+	modelError := d.capacityError + d.normalError
+	duty := min(normal/d.plant.rated, 1)
+	cyclesAnHour := duty * (1 - duty) * d.house.warming * d.plant.output(a) / d.transformer.zone.deadband()
+	slip := 2 * math.Pi * modelError * cyclesAnHour * float32(max(t.at-t.settledAt, 0)) / 60
+	return 1 / (1 + slip*slip/2)
+}
+
 // draw runs the twin until a minute, and returns the heater's likeliest mean draw meanwhile.
 func (t *twin) draw(d *device, until protocol.Minute, a air, normal float32) float32 {
 	minutes := until - t.at
@@ -88,7 +102,15 @@ func (t *twin) draw(d *device, until protocol.Minute, a air, normal float32) flo
 		return normal
 	}
 	watts := t.run(d, until, a) * 60 / float32(minutes)
-	return normal + t.belief()*(watts-normal)
+	return normal + t.belief()*t.inPhase(d, a, normal)*(watts-normal)
+}
+
+// catchUp advances the twin through the weather of the minutes that it is behind.
+func (t *twin) catchUp(d *device, until protocol.Minute) {
+	for t.at < until && t.alive() {
+		next := min(until, t.at+2*BlockMinutes)
+		t.run(d, next, d.transformer.zone.air((t.at+next)/2))
+	}
 }
 
 // run advances the twin, and returns the mean watt-hours that its phases drew.
@@ -104,7 +126,7 @@ func (t *twin) run(d *device, until protocol.Minute, a air) (energy float32) {
 		r, next := room{device: d, air: a, setpoint: t.setpoint, band: z.deadband()}, min(until, t.at+longest)
 		if t.at < t.darkUntil {
 			r.resting, next = true, min(next, t.darkUntil)
-			r.air.balance = z.outdoorNow // the appliances are off too
+			r.air.balance = z.outdoor(t.at) // the appliances are off too
 		} else if t.at < restUntil {
 			r.resting, next = true, min(next, restUntil)
 		}
@@ -179,11 +201,11 @@ func (r *room) speed(p *phase, watts float32) float32 {
 }
 
 // followTwin keeps the heater's twin a little behind its reports, until it has no more to tell.
-func (d *device) followTwin(a air) {
+func (d *device) followTwin() {
 	if d.twin == nil || d.sweptAt == 0 || d.Clockless {
 		return
 	}
-	if d.twin.run(d, d.sweptAt.Minute()-twinLag, a); !d.twin.alive() {
+	if d.twin.catchUp(d, d.sweptAt.Minute()-twinLag); !d.twin.alive() {
 		d.twin = nil
 	}
 }

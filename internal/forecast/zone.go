@@ -90,6 +90,14 @@ func middleOf(start protocol.Minute, block int) protocol.Minute {
 // deadband returns the whole swing of the zone's thermostats.
 func (z *zone) deadband() float32 { return max(2*z.switches.or(0.5), 0.1) }
 
+// noteSwitch takes how far from its setpoint a thermostat switched. One well inside the usual edge had some other cause.
+func (z *zone) noteSwitch(offset float32) {
+	const few, inside, memory = 20, 0.8, 1000
+	if z.switches.count < few || offset > inside*z.switches.value {
+		z.switches.add(offset, memory)
+	}
+}
+
 // fitGains turns the gains seen so far into a curve. They are noisy, as heaters
 // cycle, so only their slow swings are kept. The detail comes from the section's
 // other load by the hour, much of which is the appliances that give the heat.
