@@ -15,8 +15,7 @@ const (
 	shortestHold protocol.Minute = 60
 )
 
-// lateRelease is how fast, in degrees an hour, releaseDroop eases once every debt should be
-// settled. A house still behind then has a heater that can hardly keep up, plan or no plan.
+// lateRelease is how fast, in degrees an hour, releaseDroop and releaseClaim ease once homes are overdue.
 const lateRelease = 0.25
 
 // mayLeave reports whether a heater's first plan may end in step k, in place of a turn that the ledger has no room for.
@@ -43,9 +42,12 @@ func (c *cut) settled() protocol.Minute { return c.end + min(60*settledHours, 2*
 
 // overdue returns the hours for which a site's homes should have been on their way out. A short cut earns
 // only a short hold. But freed homes heat to the top of their swing, so batteries get time to fill first.
-func (s *site) overdue(step *step) float32 {
+func (r *round) overdue(s *site, step *step) float32 {
 	c := step.cut
-	if c == nil {
+	switch {
+	case r.first:
+		return 0 // hastening homes out takes readings; done blind, it leaves them cycling in step
+	case c == nil:
 		return step.elapsed
 	}
 	from := min(c.due, c.end+c.hold())
@@ -68,50 +70,52 @@ func (s *site) drained() (sum float32) {
 // releaseHomes ends, with step k, the plans of a few homes that have caught up.
 func (r *round) releaseHomes(s *site, k int) {
 	step := &r.steps[k]
-	if step.cutting || step.ahead() && hours(step.cut.start-step.from) < releaseHours {
-		return
-	}
-	if s.relieving {
+	if step.cutting || step.ahead() && hours(step.cut.start-step.from) < releaseHours || s.relieving {
 		return
 	}
 	r.relieveBatteries(s, k)
 	// Plans must end by the horizon, so the last homes go whether or not they are warm.
-	left := hours(min(r.end(), r.cutEnd()+longestRecovery) - step.from)
-	forced := left < releaseHours
-	overdue := s.overdue(step)
-	if r.first {
-		overdue = 0 // hastening homes out takes readings; done blind, it leaves them cycling in step
-	}
-	waiting := r.auction.claimAtBar() - lateRelease*overdue
-	if overdue == 0 {
-		waiting = most(waiting, s.refused)
-	}
-	if !forced && waiting > releaseClaim {
-		return
-	}
-	warmEnough := releaseDroop + lateRelease*overdue
-	var room float32
+	left, overdue := hours(min(r.end(), r.cutEnd()+longestRecovery)-step.from), r.overdue(s, step)
+	terms := releaseTerms{forced: left < releaseHours, warmEnough: releaseDroop + lateRelease*overdue}
+	waiting := most(r.auction.claimAtBar(), s.refused)
 	if overdue > 0 {
-		room = r.harmless(s, k) - s.doubt - s.result.load[k]
+		// A tight transformer always has a claim unmet, so from now on only the section's count.
+		waiting, terms.room = r.auction.claimAtBar()-lateRelease*overdue, r.harmless(s, k)-s.doubt-s.result.load[k]
+	}
+	if !terms.forced && waiting > releaseClaim {
+		return
 	}
 	s.releases += float32(len(s.heaters)) * step.hours / clamp(left, step.hours, releaseHours)
 	for ; s.releases >= 1; s.releases-- {
-		var warmest *heater
-		for i := range s.heaters {
-			// One that has just had a turn is known to fit.
-			h := &s.heaters[i]
-			ready := forced || h.droop < warmEnough && (h.on || h.droop < -holdSwing) || !h.on && h.rated <= room && h.droop < warmEnough+recoveredDroop
-			if h.deciding && h.held && ready && (warmest == nil || h.droop < warmest.droop) {
-				warmest = h
-			}
-		}
+		warmest := terms.warmest(s.heaters)
 		if warmest == nil {
 			s.releases = 1
 			return
 		}
 		if !warmest.on {
-			room -= warmest.rated
+			terms.room -= warmest.rated
 		}
 		warmest.release()
 	}
+}
+
+// releaseTerms says which homes may be released in a step.
+type releaseTerms struct {
+	forced     bool
+	warmEnough float32
+	// room is the kW left for overdue homes that leave without having had a turn.
+	room float32
+}
+
+// warmest returns the warmest heater that meets the terms, or nil.
+func (t releaseTerms) warmest(heaters []heater) (warmest *heater) {
+	for i := range heaters {
+		h := &heaters[i]
+		caughtUp := h.droop < t.warmEnough && (h.on || h.droop < -holdSwing) // one that has just had a turn is known to fit
+		unserved := !h.on && h.rated <= t.room && h.droop < t.warmEnough+recoveredDroop
+		if h.deciding && h.held && (t.forced || caughtUp || unserved) && (warmest == nil || h.droop < warmest.droop) {
+			warmest = h
+		}
+	}
+	return warmest
 }
