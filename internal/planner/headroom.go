@@ -18,7 +18,9 @@ const (
 	leastMargin = 0.015
 	// sizingSigmas is taken off the room that a cut counts on, since the forecast may yet turn for the worse.
 	// No turn is granted past the limit, so limitSigmas is taken off the room under that.
-	sizingSigmas, limitSigmas = 0.3, 1.35
+	sizingSigmas, limitSigmas = 0.3, 0.8
+	// Error beyond usualError of the other load means surges, as of cars. They take room and never give it, so surgeSigmas more is taken off.
+	usualError, surgeSigmas = 0.1, 1.2
 	// slackTurns is the number of slots that can move in one wave on a full transformer.
 	slackTurns = 2
 	// overrideHours is how long an overriding home goes on drawing more than its turns.
@@ -161,7 +163,8 @@ func (r *round) setRoom(s *site, e *exposure) {
 		normal := s.baseline[k] - s.other[k]
 		calm, _ := e.room(s, s.other[k], kW(s.outlook.Error[block]), normal, 0)
 		doubt := kW(s.outlook.Error[block])
-		s.spare[k] = s.inTurns(least(calm-sizingSigmas*doubt, kW(s.Limit)-s.other[k]-limitSigmas*doubt)) - normal
+		underLimit := kW(s.Limit) - s.other[k] - limitSigmas*doubt - surgeSigmas*most(0, doubt-usualError*most(0, s.other[k]))
+		s.spare[k] = s.inTurns(least(calm-sizingSigmas*doubt, underLimit)) - normal
 
 		s.available[k], s.grantable[k] = math.MaxFloat32, math.MaxFloat32
 		for m, until := r.boundary(k, s.phase), r.boundary(k+1, s.phase); m < until; m += ledger.Block - m%ledger.Block {
