@@ -156,7 +156,11 @@ func (z *zone) findingWalls() bool {
 // inEvent counts the homes that could not be surveyed for being in an event.
 func (z *zone) correct(s survey, inEvent float32, now protocol.Minute) {
 	const perLesson = float32(lessonMinutes) / 60
-	z.colderVariance = min(z.colderVariance+forecastDrift*forecastDrift*perLesson, forecastError*forecastError)
+	// The homes that an event leaves alone are no fair sample: mostly their heaters can hardly keep up.
+	// They are unfair in the same way at every lesson, so they must not wear down what was known before.
+	missing := inEvent / max(inEvent+s.homes, 1)
+	fair := (1 - missing) * (1 - missing) * (1 - missing)
+	z.colderVariance = min(z.colderVariance+fair*forecastDrift*forecastDrift*perLesson, forecastError*forecastError)
 	if s.homes < fewestHomes {
 		return
 	}
@@ -167,9 +171,8 @@ func (z *zone) correct(s survey, inEvent float32, now protocol.Minute) {
 	// One lesson's errors are mostly the models', and come again in the next.
 	const repeated = 3
 	variance := (repeated*max(s.excessSquared-s.excess*s.excess/s.homes, 0)+s.shared*s.shared)/(s.perDegree*s.perDegree) + 0.001
-	// The homes that an event leaves alone are no fair sample: mostly their heaters can hardly keep up.
-	const unfairness = 1.5 // degrees, if they were the last few
-	unfair := unfairness * inEvent / (inEvent + s.homes)
+	const unfairness = 3 // degrees, if they were the last few
+	unfair := unfairness * missing
 	variance += unfair * unfair
 	trust := z.colderVariance / (z.colderVariance + variance)
 	z.colder = min(max(z.colder+trust*s.excess/s.perDegree, -mostColder), mostColder)
