@@ -62,3 +62,30 @@ Easing for all at once starved batteries, which ended 9 to 18% low, so homes wai
 
 - After 90 minutes without power early in recovery we take about 500 minutes. A full cut, a little deeper than ours, with every home released at once and no limit at all, takes 470 to 498.
 - With a deadband of 2 °C, recovery never counts as done: two thermostats out of phase are over a degree apart an eighth of the time.
+
+## On seeds that were not used for tuning
+
+Seeds 51 to 56. After is a12355c, which includes other work on the forecast. **78 of 102 runs held every guard before, and 93 after.**
+
+| Scenario | f10456f | Runs that failed | After | Runs that failed |
+|---|---|---|---|---|
+| Typical homes, three hours | 1.06 | | 1.07 | |
+| A limit of 1.0 times nameplate; of 0.9 | 0.76; 0.33 | | 0.83; 0.43 | |
+| `electric-cars.yaml`; cars in 15% of homes | 0.44; 0.73 | | 0.54; 0.85 | |
+| `no-meters.yaml` | 0.91 | | 0.99 | |
+| IEEE loads | 0.86 | | 0.91 | |
+| `morning.yaml` | 1.10 | | 1.11 | |
+| Four events in three cold days | 0.79 | 3 recovery | 0.86 | |
+| A storm reserve in 80% of homes | 0.70 | 4 delivered | 0.98 | |
+| A quarter of homes lose power in the cut | 0.68 | 6 delivered | 0.79 | |
+| 35% of one feeder overrides | 0.59 | 5 delivered, 2 added overload | 0.71 | 2 added overload |
+| 15% of all homes override | 0.72 | 4 delivered | 0.72 | 4 delivered |
+| `two-node.yaml` | 0.99 | 2 recovery | 1.00 | 2 recovery, by up to 30 minutes |
+| `derated.yaml` | 0.91 | | **0.88** | |
+| `burlington.yaml` | 0.23 | | **0.21** | |
+| Burlington with heavy houses | 0.34 | | **0.33** | **recovery and debt, once each** |
+
+So the two-node fix did not carry over to new seeds, and deep cold is a little worse. Light air keeps the share of cold homes near 5% for hours, and one late rise sets the figure.
+
+`northmere.yaml` at `--scale 0.02`, seeds 901 to 903, went from 1.107, 1.139 and 1.139 to 1.162, 1.167 and 1.170. At a quarter of full size, seed 801 gave 1.138 at e7f0466, with added overload on 3 of 7,500 and a worst rebound of 101.9%.
+Its worst quarter of an hour is now the last, where at a fiftieth of full size the cut tails off by 0.1 kW.
