@@ -45,6 +45,7 @@ A few devices ask the time in every turn of the loop; each such report was urgen
 A gateway now rests ten times as long unless it has just seen a burst of plans or logins (84bb04c): 20 to 22 µs, and 29 to 32 for all nodes. The price is up to 0.6 s on a lone device's message.
 The 15,000-device benchmark did not gain. Of what is left in a gateway, over a quarter is writes, nearly all answers to pings, and 14% is still the monitor.
 Pinging half as often would save about 3 µs and leave a frozen gateway's devices stranded for three minutes, so it stays. Five idle servers cost about 0.3 of a core whatever the fleet.
+[Later work](edge-cost-of-a-report.md) took this further.
 
 ## Smaller misses
 
