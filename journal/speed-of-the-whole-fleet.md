@@ -1,5 +1,6 @@
 # Where the whole fleet's time goes
 
+This is the first release. Later work on arming, kills and voting again, which did put off followers' work, is in [arming.md](arming.md).
 Current figures are in [performance.md](../docs/performance.md). Profiles were taken on a machine busy with other work, so trust their shares more than their seconds.
 
 ## Arming misses 1.5 s
@@ -21,7 +22,7 @@ Two thirds of a gateway's is system calls. The phases cannot overlap, since no p
   Owners now hear from devices on one 50 ms beat (e54ac07).
 - Frames and the simulated disk grew fresh buffers, and were over a third of a server's garbage. Both reuse them now.
 - I suspected checkpoints. They were 2%.
-- Not built: letting followers put off applying a reservation. By the profile it would save about 0.6 s, but it leaves them furthest behind just when a failover costs most.
+- Not built then: letting followers put off applying a reservation. By the profile it would save about 0.6 s, but it leaves them furthest behind just when a failover costs most.
 
 ## With a kill it misses 5 s
 
