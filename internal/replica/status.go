@@ -105,6 +105,21 @@ func (n *Node) ClockAgrees(tolerance time.Duration) bool {
 	return differ == 0 || agree > differ
 }
 
+// choked reports whether every majority that this server could lead needs a congested link. It
+// would still send heartbeats, and hear just enough to keep its groups while they starve.
+func (n *Node) choked() bool {
+	p, voters, prompt := n.picture.Load(), 0, 0
+	for _, m := range p.Members {
+		if m.Stage != core.Voting {
+			continue
+		}
+		if voters++; m.ID == p.Self || !n.transport.Congested(m.Address) {
+			prompt++
+		}
+	}
+	return voters > 0 && 2*prompt <= voters
+}
+
 // await waits until the picture meets a condition.
 func (n *Node) await(ctx context.Context, condition func(*core.Status) bool) error {
 	for {

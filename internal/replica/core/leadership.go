@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"go.etcd.io/raft/v3"
+	pb "go.etcd.io/raft/v3/raftpb"
 	"go.etcd.io/raft/v3/tracker"
 )
 
@@ -122,11 +123,20 @@ func (g *group) tickLeadership() {
 		return
 	}
 	if l.successor != 0 && g.core.now >= l.handOverUntil {
+		if g.core.unwilling {
+			g.forceElection(l.successor)
+		}
 		l.successor = 0
 		g.node.TransferLeader(g.core.self.ID) // which calls a transfer off
 	}
 	g.continueHandOver()
 	g.logHeld()
+}
+
+// forceElection tells a successor to stand without waiting to hear that it has every entry, which
+// a leader behind a congested link may never hear in time. If it has not, it loses, and another stands.
+func (g *group) forceElection(successor ServerID) {
+	g.core.send(g.id, &pb.Message{Type: new(pb.MsgTimeoutNow), From: new(g.core.self.ID), To: new(successor), Term: new(g.term)})
 }
 
 // Transfer starts to hand a group that this server leads to another voter.

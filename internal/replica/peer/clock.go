@@ -48,6 +48,7 @@ func (l *link) probe() {
 	began, ours := time.Now(), l.transport.config.Now()
 	reply, err := l.transport.post(ctx, l.address, "/call/clock", nil)
 	halfTrip := time.Since(began) / 2
+	l.timeProbe(2 * halfTrip)
 	var theirs time.Time
 	switch {
 	case ctx.Err() != nil:

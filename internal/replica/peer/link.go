@@ -38,6 +38,7 @@ type link struct {
 	current    context.Context
 	endCurrent context.CancelFunc
 	samples    []Clock // the latest few, oldest first
+	congestion congestion
 }
 
 func (t *Transport) link(address string) *link {

@@ -30,7 +30,7 @@ func (f *faults) start(s *simulation) {
 	*f = faults{simulation: s, forcing: s.chance(0.25), voters: len(s.machines), removed: map[core.ServerID]bool{}}
 	kinds := []func(){
 		f.kill, f.cutPower, f.blackOut, f.pause, f.slowDown, f.partition, f.cutRoutes, f.network.heal,
-		f.transfer, f.drain, f.holdProposals, f.postpone, f.wipe, f.grow, f.shrink,
+		f.transfer, f.drain, f.holdProposals, f.postpone, f.wipe, f.grow, f.shrink, f.discourage,
 	}
 	if f.forcing {
 		kinds = append(kinds, f.lose, f.lose)
@@ -87,6 +87,15 @@ func (f *faults) blackOut() {
 			m.halt(true)
 			f.restartLater(m)
 		}
+	}
+}
+
+// discourage makes a server unwilling to lead for a while, as a doubted clock or a congested link does.
+func (f *faults) discourage() {
+	if p := f.victim(); p != nil {
+		f.note("unwilling", p.name)
+		p.input(func() { p.core.SetWilling(false) })
+		f.after(f.between(second, 5*second), func() { p.input(func() { p.core.SetWilling(true) }) })
 	}
 }
 

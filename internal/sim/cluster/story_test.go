@@ -237,6 +237,23 @@ func TestNoGroupIsHandedToADeafServer(t *testing.T) {
 	}
 }
 
+// Behind a congested link, a leader hears enough to keep its group but never that a successor has caught up.
+func TestAnUnwillingLeaderLeavesWithoutHearingThatItsSuccessorIsLevel(t *testing.T) {
+	tell(t, 5, func(s story) {
+		leader := s.leader()
+		s.commit(leader)
+		s.network.divert = func(_, to *machine, e *core.Envelope, _ func()) bool {
+			return to == leader && slices.ContainsFunc(e.Messages, func(m core.Message) bool {
+				return m.Group == 0 && m.Raft.GetType() == pb.MsgAppResp
+			})
+		}
+		p := leader.process
+		p.input(func() { s.logs.propose(p, 0) })
+		p.input(func() { p.core.SetWilling(false) })
+		s.demand("a successor", func() bool { return s.leader() != leader })
+	})
+}
+
 func TestADeafServerHoldsUpNoRemoval(t *testing.T) {
 	tell(t, 5, func(s story) {
 		leader := s.leader()
