@@ -20,16 +20,20 @@ type congestion struct {
 	left int           // probes until it is forgotten
 }
 
-func (c *congestion) observe(trip time.Duration) {
+// observe takes one probe's time, and reports whether it shows that a standing queue has drained.
+func (c *congestion) observe(trip time.Duration) (drained bool) {
 	if c.best += bestCreep; c.best == bestCreep || trip < c.best {
 		c.best = trip
 	}
-	if c.slow++; trip < c.best+queueDelay {
-		c.slow = 0
+	if trip < c.best+queueDelay {
+		drained, c.slow = c.slow >= slowProbes, 0
+	} else {
+		c.slow++
 	}
 	if c.left = max(c.left-1, 0); c.slow >= slowProbes {
 		c.left = rememberedProbes
 	}
+	return drained
 }
 
 func (c *congestion) standing() bool { return c.left > 0 }
@@ -42,8 +46,13 @@ func (t *Transport) Congested(address string) bool {
 	return l.congestion.standing()
 }
 
+// timeProbe starts the streams afresh after congestion. TCP can go on pacing
+// the old ones at the congested rate for half a minute, with stale messages ahead of new.
 func (l *link) timeProbe(trip time.Duration) {
 	l.mu.Lock()
-	defer l.mu.Unlock()
-	l.congestion.observe(trip)
+	drained := l.congestion.observe(trip)
+	l.mu.Unlock()
+	if drained {
+		l.endSession()
+	}
 }

@@ -33,7 +33,7 @@ type link struct {
 	used      time.Time // guarded by transport.mu
 
 	mu sync.Mutex
-	// current ends whenever a probe goes unanswered. Streams and calls end with
+	// current ends whenever a probe goes unanswered, or congestion ends. Streams and calls end with
 	// it, because TCP would wait minutes for a machine that has lost power.
 	current    context.Context
 	endCurrent context.CancelFunc
