@@ -29,8 +29,10 @@ const (
 	restFrom  = 20 * protocol.Second
 	restUntil = 30 * protocol.Second
 	firstStep = 40 * protocol.Second
-	// If the timeline leaves room, a later minute is measured too. It holds its fair share of what is done once a minute.
-	minuteFrom = 50 * protocol.Second
+	// If the timeline leaves room, a later stretch is measured too. At its longest it holds
+	// its fair share of all periodic work, of which the slowest is saving the learned models.
+	stretchFrom    = 50 * protocol.Second
+	longestStretch = 15 * protocol.OneMinute
 	// recordsBeforeEnd is when homes' records are read, as they are longest at the end.
 	recordsBeforeEnd = 10 * protocol.Second
 )
@@ -92,8 +94,8 @@ func (b *bench) watch(ctx context.Context, stage live.Stage) {
 	var tasks sync.WaitGroup
 	defer tasks.Wait()
 	b.fail(ctx, "the fleet at rest", b.measureRest(ctx, restFrom, restUntil, reportCPU, gatewayCPU))
-	if until := minuteFrom + protocol.OneMinute; leadOf(b.world)-until >= firstStep-restUntil {
-		b.fail(ctx, "a minute at rest", b.measureRest(ctx, minuteFrom, until, minuteCPU, minuteGatewayCPU))
+	if stretch := min(leadOf(b.world)-stretchFrom-(firstStep-restUntil), longestStretch); stretch >= protocol.OneMinute {
+		b.fail(ctx, "a stretch at rest", b.measureRest(ctx, stretchFrom, stretchFrom+stretch, stretchCPU, stretchGatewayCPU))
 	}
 	for _, server := range stage.Cluster.Servers() {
 		tasks.Go(func() { b.fail(ctx, "watching "+server.Name, b.watchServer(ctx, server)) })

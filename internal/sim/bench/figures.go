@@ -40,12 +40,12 @@ var (
 	emptyVotes     = measure{"An empty server voting", "s", 60}
 	fleetImport    = measure{"Importing the fleet", "s", 0}
 
-	minuteCPU        = measure{"CPU a report in a later minute, all nodes", "µs", 8}
-	minuteGatewayCPU = measure{"CPU a report in a later minute, gateways alone", "µs", 0}
+	stretchCPU        = measure{"CPU a report in a later stretch, all nodes", "µs", 8}
+	stretchGatewayCPU = measure{"CPU a report in a later stretch, gateways alone", "µs", 0}
 
 	measures = []measure{
 		answer, answerWithKill, armed, armedWithKill, reconnect, rejoin, ownerlessKill, ownerlessMove, reportCPU, gatewayCPU,
-		minuteCPU, minuteGatewayCPU, gatewayMemory, serverMemory, reportAge, preview, homeRecord, killedVotes, emptyVotes, fleetImport,
+		stretchCPU, stretchGatewayCPU, gatewayMemory, serverMemory, reportAge, preview, homeRecord, killedVotes, emptyVotes, fleetImport,
 	}
 )
 
