@@ -38,7 +38,10 @@ Any server may stand at any time, so this is safe; a successor that lacks entrie
 
 **The last stall was not in the congested servers at all.** Leadership had moved within 11 s, and then the three sound servers failed to commit. One of them had been congested in the *previous* fault.
 Probes to it were fast again, but one peer's stream to it stayed slow for half a minute, with gaps of seconds. The kernel uses BBR, which can go on pacing a connection at a policed rate; I inferred that, and did not read the socket's state.
-A new connection has no such memory and no stale backlog, so the first prompt probe after congestion ends the link's session.
+A new connection has no such memory and no stale backlog, so the first prompt probe after congestion reopens the link's streams.
+
+**That step first broke snapshots** (52d9d5f), as an independent reading found. It ended calls as well as streams, and a snapshot makes its own queue: 60 MB over 20 Mbit/s with a 130 ms queue
+was cut four or five times in a minute and never finished, where it had taken 26 s. Calls now go on.
 
 ## Left
 

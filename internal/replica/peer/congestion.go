@@ -1,6 +1,9 @@
 package peer
 
-import "time"
+import (
+	"context"
+	"time"
+)
 
 const (
 	// queueDelay is how much longer than the link's best a probe must take to count as slow.
@@ -50,9 +53,9 @@ func (t *Transport) Congested(address string) bool {
 // the old ones at the congested rate for half a minute, with stale messages ahead of new.
 func (l *link) timeProbe(trip time.Duration) {
 	l.mu.Lock()
-	drained := l.congestion.observe(trip)
-	l.mu.Unlock()
-	if drained {
-		l.endSession()
+	defer l.mu.Unlock()
+	if l.congestion.observe(trip) {
+		l.endStreams()
+		l.streams, l.endStreams = context.WithCancel(l.current)
 	}
 }

@@ -1,6 +1,7 @@
 package peer
 
 import (
+	"context"
 	"slices"
 	"testing"
 	"time"
@@ -31,5 +32,18 @@ func TestOnlyAStandingQueueIsCongestion(t *testing.T) {
 		if link.standing() != c.want || c.drains != 0 {
 			t.Errorf("%s: congested is %t, with %d drains too few", name, link.standing(), c.drains)
 		}
+	}
+}
+
+func TestTheEndOfCongestionReopensStreamsAndSparesSnapshots(t *testing.T) {
+	l := new(link)
+	l.current = t.Context()
+	l.streams, l.endStreams = context.WithCancel(l.current)
+	calls, streams := l.session(), l.streams
+	for _, ms := range []time.Duration{1, 220, 220, 220, 220, 220, 220, 1} {
+		l.timeProbe(ms * time.Millisecond)
+	}
+	if streams.Err() == nil || l.streams.Err() != nil || calls.Err() != nil {
+		t.Errorf("old streams: %v; new streams: %v; calls: %v", streams.Err(), l.streams.Err(), calls.Err())
 	}
 }

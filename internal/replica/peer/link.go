@@ -33,10 +33,13 @@ type link struct {
 	used      time.Time // guarded by transport.mu
 
 	mu sync.Mutex
-	// current ends whenever a probe goes unanswered, or congestion ends. Streams and calls end with
+	// current ends whenever a probe goes unanswered. Streams and calls end with
 	// it, because TCP would wait minutes for a machine that has lost power.
 	current    context.Context
 	endCurrent context.CancelFunc
+	// streams ends with current, and also when congestion does. Calls go on then: a snapshot makes its own queue.
+	streams    context.Context
+	endStreams context.CancelFunc
 	samples    []Clock // the latest few, oldest first
 	congestion congestion
 }
@@ -57,6 +60,7 @@ func (t *Transport) newLink(address string) *link {
 	ctx, cancel := context.WithCancel(t.ctx)
 	l := &link{transport: t, address: address, ctx: ctx}
 	l.current, l.endCurrent = context.WithCancel(ctx)
+	l.streams, l.endStreams = context.WithCancel(l.current)
 	for lane := range l.lanes {
 		l.lanes[lane] = make(chan *core.Envelope, laneDepth)
 	}
@@ -98,6 +102,7 @@ func (l *link) endSession() {
 	defer l.mu.Unlock()
 	l.endCurrent()
 	l.current, l.endCurrent = context.WithCancel(l.ctx)
+	l.streams, l.endStreams = context.WithCancel(l.current)
 	l.samples = nil
 	// Idle connections to this address are as dead as the busy ones.
 	l.transport.client.CloseIdleConnections()
@@ -129,7 +134,9 @@ func (l *link) keepStreaming(lane int) {
 
 // stream sends a lane as the body of one request, until that breaks.
 func (l *link) stream(lane int, first *core.Envelope) {
-	ctx, cancel := context.WithCancel(l.session())
+	l.mu.Lock()
+	ctx, cancel := context.WithCancel(l.streams)
+	l.mu.Unlock()
 	defer cancel()
 	write := func(w io.Writer) error {
 		buffered := bufio.NewWriterSize(w, bufferBytes)
