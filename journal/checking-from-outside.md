@@ -55,7 +55,7 @@ The check was put back, and the ledger was fixed: see [headroom in the running m
 
 **Seeds 56 and 62: two congested servers stall the sound three.** What reached the control group's leader and one other server was narrowed to 1 Mbit/s. In seed 56 no request was acknowledged for 29 s,
 and a write and a whole report through a sound server took 40 s, against a limit of 30. No other fault cost 10 s. Nothing was lost or overbooked. The script at first accepted a late success, and so called that run a pass.
-The cause was not traced. My guess is that such a leader still sends heartbeats, and hears just enough to keep its groups. One run of each does not show whether f10456f is really better. `acceptance/` has no such fault.
+Such a leader still sent heartbeats, and heard just enough to keep its groups. It has since been [traced and fixed](congested-servers.md), and the third pass tried it again. One run of each does not show whether f10456f was really better. `acceptance/` has no such fault.
 
 **Seed 42: the cluster never came back from a power cut.** Another program had taken two servers' ports during the outage. The check now uses ports that the simulator does not.
 
@@ -64,3 +64,32 @@ The cause was not traced. My guess is that such a leader still sends heartbeats,
 **That the restore check can fail.** With `State.Unsure` made to return false (seed 50), it reported 32 grants beside lost plans. No transformer passed its limit in that run, so the check of true load alone would have missed it.
 
 **What a restore costs.** In seed 48 a backup 25 minutes old lost 6,234 plans. Four hours later 55 of the 80 busy transformers still granted nothing, since lost plans there ran for up to 19 hours. The runbook allows a day.
+
+## A third pass, after the fixes for congestion
+
+All on 051ae00 and fresh seeds, on one machine, with up to five runs sharing 16 cores. Separate machines are still untried.
+
+| Seed | Run | Result |
+|---|---|---|
+| 206 | The whole deck | Pass |
+| 207 | Upgrade from f10456f | Pass |
+| 208 | The runbooks, by the command line | Pass |
+| 211 | 10 ms of delay | Pass |
+| 213 | An old backup restored | Pass |
+| 209, 214 | Namespaces, mixed faults | Pass |
+| 210, 212 | Namespaces, narrowed links only, each time including the control group's leader | Pass; in 25 faults the longest wait for a write and a whole report was 16.5 s |
+
+Seeds 201 to 205 were begun on e87bf3b, and stopped after a minute with nothing found, when the next fix came.
+
+**Reading the fixes found a fault that no run looks for.** Reopening a peer's streams also cut off any snapshot on its way there, and a snapshot makes the very queue that counts as congestion.
+A run's snapshots are too small to show that. So the real transport alone uploaded 60 MB over 20 Mbit/s between two namespaces, starting again whenever it was cut, once in each set-up:
+
+| TCP, router's queue, uploads at once | dcdcf4c | 52d9d5f | 051ae00 |
+|---|---|---|---|
+| Cubic, 130 ms, one | 26 s | Not done in 60 s | 26 s |
+| Cubic, 130 ms, four | 26 s | Not done in 60 s | 26 s |
+| Cubic, 200 ms, four | 26 s | 30 s | 26 s |
+| BBR, 200 ms, one | 26 s | 26 s | 26 s |
+| BBR, 200 ms, four | 26 s | 55 s | 26 s |
+
+A whole server joining over such a link has not been tried. Nor has a count of elections: a reopened stream looks to its receiver like a dead leader, so congestion that ends on every link at once may cost one in each group.
