@@ -18,7 +18,7 @@ Both at commit b5ddbf8, seeds 101 to 104, virtual mode. Planning once is `experi
 | warm-forecast | Replanning | 0.95 | 113% | 243-251 | 0 of 320 | 0 of 4 | 8 |
 | | Once | 0.79 | 85% | 486-516 | 1 of 320 | 4 of 4 | 1 |
 
-First plans alone keep transformers and feeders safe: rebound stayed under 102%. They do not keep the promise or the recovery time.
+First plans alone keep transformers and feeders safe: rebound stayed under 102%. They do not keep the promise or the recovery time. ([First plans alone](first-plans-alone.md) later mended the promise.)
 
 On textbook that is by design. Until devices acknowledge, the ledger charges each its normal draw, which leaves too few turns for all twenty homes. My first version gave
 everyone a whole plan anyway, and in its own simulation homes sat at their floor all night. Now some get a short first plan and the rest of it 40 seconds later.

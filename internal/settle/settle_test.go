@@ -63,7 +63,7 @@ func (h *homes) runUntil(until protocol.Minute) {
 			if watts == protocol.Free {
 				watts = 1000
 			} else if s.OverrodeAt != 0 && h.now >= s.OverrodeAt {
-				watts = 3000
+				watts = 2700 // under its nameplate, so that the measured total has something to correct
 			}
 			if s.Dark = h.unpowered && h.metered; h.unpowered {
 				continue
@@ -176,7 +176,7 @@ func TestAnOverrideMadeOfflineIsPutInItsPlace(t *testing.T) {
 	h.runUntil(end + 10)
 	r := h.report(1)
 	near(t, "reduction before the override", r.Points[30].ReductionKW, 4)
-	near(t, "and after it", r.Points[50].ReductionKW, 1)
+	near(t, "and after it", r.Points[50].ReductionKW, 1.3)
 	if homes := h.book.Settlements(1, h.held); !homes[0].Overrode || homes[1].Overrode {
 		t.Errorf("settlements are %+v", homes)
 	}
