@@ -23,7 +23,7 @@ and reported hundreds of overbookings. A review found both replacements, and two
 
 ## A second pass
 
-**Separate machines could not be had**, so everything here ran on one, which other work loaded heavily. Power loss under a real disk, and a step of a real clock, are still untried from outside.
+**Separate machines could not be had at first**, so everything here ran on one, which other work loaded heavily. Power loss under a real disk, and a step of a real clock, were then untried from outside.
 
 **Reading the check against the manual** showed promises that nothing tried: a cluster of mixed versions, a follower's copy, a backup, a restore under running devices, a full disk, `safe-to-stop`,
 and partitions other than one server from the rest. A kill also closed its connections, which a machine that loses power does not. Each now has a fault or a check.
@@ -67,7 +67,7 @@ Such a leader still sent heartbeats, and heard just enough to keep its groups. I
 
 ## A third pass, after the fixes for congestion
 
-All on 051ae00 and fresh seeds, on one machine, with up to five runs sharing 16 cores. Separate machines are still untried.
+All on 051ae00 and fresh seeds, on one machine, with up to five runs sharing 16 cores.
 
 | Seed | Run | Result |
 |---|---|---|
@@ -91,5 +91,7 @@ A run's snapshots are too small to show that. So the real transport alone upload
 | Cubic, 200 ms, four | 26 s | 30 s | 26 s |
 | BBR, 200 ms, one | 26 s | 26 s | 26 s |
 | BBR, 200 ms, four | 26 s | 55 s | 26 s |
+
+[The check then passed on separate machines](separate-machines.md#the-outside-check), at the same commit.
 
 A whole server joining over such a link has not been tried. Nor has a count of elections: a reopened stream looks to its receiver like a dead leader, so congestion that ends on every link at once may cost one in each group.
