@@ -20,3 +20,4 @@ An operator's release is an override, so it is not booked. In the owner's test r
 
 From 2 to 12 the transformer showed as at risk. At 16 and 20 nothing did, so there is now an alarm for it. Making a release wait for headroom was not tried:
 it is made for a resident who needs heat, and whose own override would do the same at once.
+Released homes have since been made to [take turns](catching-up.md) where they must.

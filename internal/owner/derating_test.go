@@ -3,8 +3,6 @@ package owner_test
 import (
 	"testing"
 
-	"northmere.example/rebound/internal/grid"
-	"northmere.example/rebound/internal/shard"
 	"northmere.example/rebound/protocol"
 )
 
@@ -16,9 +14,7 @@ func TestHomesAreLetGoInTurnBehindATransformerDeratedBelowTheirNormalDraw(t *tes
 	r.run(120)
 	order := r.call(1)
 	r.run(30)
-	derated := r.state.Transformers[0].Transformer
-	derated.Limit = 25_000
-	r.change(&shard.Enrol{Fleet: grid.Fleet{Transformers: []grid.Transformer{derated}}})
+	r.setLimit(25_000)
 	r.run(int(order.End - r.minute(0)))
 	if peak := r.peakQuarterHour(3 * 60); peak > usual+pump {
 		t.Errorf("the homes drew %d W as they were let go, and at most %d W with no event", peak, usual)

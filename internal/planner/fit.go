@@ -136,7 +136,7 @@ func (f *fitter) fitTurns(a *attempt) {
 			from = max(from, a.old.Restart) // it has paid for the minutes before
 		}
 		if from < until {
-			kept := withoutAdditions(plan.Caps, a.old, from, until)
+			kept := a.withoutAdditions(from, until)
 			plan.Caps, a.whole = kept, a.whole && slices.Equal(kept, plan.Caps)
 		}
 	}
@@ -150,7 +150,7 @@ func (f *fitter) fitTurns(a *attempt) {
 		if fits {
 			return
 		}
-		trimmed := trim(plan.Caps, a.old, full)
+		trimmed := a.trim(full)
 		if slices.Equal(trimmed, plan.Caps) || len(trimmed) > protocol.MaxSteps {
 			break
 		}
@@ -210,9 +210,9 @@ func (f *fitter) finish(a *attempt) bool {
 	return account.Admits(&check, f.now) == nil
 }
 
-// trim gives up what caps add to an old plan in the quarter of an hour around a minute that is full.
-func trim(caps protocol.Schedule, old *protocol.Plan, full protocol.Minute) protocol.Schedule {
-	from, until := full, (full/ledger.Block+1)*ledger.Block
+// trim returns the next plan's caps less what they add to the old one in the quarter of an hour around a minute that is full.
+func (a *attempt) trim(full protocol.Minute) protocol.Schedule {
+	caps, from, until := a.next.Caps, full, (full/ledger.Block+1)*ledger.Block
 	if i := caps.Index(full); i >= 0 && i+1 < len(caps) {
 		// What is left of a turn must be long enough to use.
 		if full-caps[i].From < 2*phases {
@@ -222,17 +222,19 @@ func trim(caps protocol.Schedule, old *protocol.Plan, full protocol.Minute) prot
 			until = caps[i+1].From
 		}
 	}
-	return withoutAdditions(caps, old, from, until)
+	return a.withoutAdditions(from, until)
 }
 
-// withoutAdditions returns caps less what they add to an old plan, which may be nil, in a range of minutes.
-func withoutAdditions(caps protocol.Schedule, old *protocol.Plan, from, until protocol.Minute) protocol.Schedule {
-	return rewrite(caps, from, until, func(m protocol.Minute, wanted protocol.Watts) protocol.Watts {
+// withoutAdditions returns the next plan's caps less what they add to the old one, if any, in a range of minutes.
+func (a *attempt) withoutAdditions(from, until protocol.Minute) protocol.Schedule {
+	return rewrite(a.next.Caps, from, until, func(m protocol.Minute, wanted protocol.Watts) protocol.Watts {
 		held := protocol.Free
-		if old != nil {
-			held = old.Caps.At(m)
+		if a.old != nil {
+			held = a.old.Caps.At(m)
 		}
 		switch {
+		case wanted > 0 && held == protocol.Free && a.paced:
+			return held // it was promised heat, so a turn that does not fit leaves it free
 		case wanted > 0:
 			return max(0, min(wanted, held))
 		case wanted == protocol.Free && held == 0:

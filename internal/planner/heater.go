@@ -43,6 +43,7 @@ type heaterState struct {
 	allowed   float32 // the most droop wanted at the end of the cut; zero if it is not to take part
 	held      bool    // under a cap
 	on        bool    // drawing, or free to
+	owing     bool    // under no cap, in a run that began below its thermostat's swing
 	// satisfied means that its thermostat has stopped calling for heat. It calls again at the
 	// bottom of its swing, or once it has been held, so a turn that only goes on is wasted.
 	satisfied bool

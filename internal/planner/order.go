@@ -47,16 +47,16 @@ func servedBy(orders []Order, position int, now protocol.Minute) (s served) {
 }
 
 // outdates reports whether the orders have changed since a plan was made. The plan may be nil.
-func (s served) outdates(plan *protocol.Plan, home *grid.Home, origin protocol.Minute) bool {
-	if s.cutEnd <= origin || !enrolled(home, origin, s.cutEnd) {
+func (s served) outdates(plan *protocol.Plan, home *grid.Home, d *Device, origin protocol.Minute) bool {
+	if s.cutEnd <= origin || !enrolled(home, d, origin, s.cutEnd) {
 		return plan != nil && plan.CutEnd > origin
 	}
 	return plan == nil || plan.CutEnd != s.cutEnd || !slices.Contains(plan.Events, s.events[len(s.events)-1])
 }
 
 // enrolled reports whether the resident lets the device be held between two minutes.
-func enrolled(home *grid.Home, from, until protocol.Minute) bool {
-	return !home.Medical && (home.OptOutUntil <= from || home.OptOutFrom >= until)
+func enrolled(home *grid.Home, d *Device, from, until protocol.Minute) bool {
+	return !home.Medical && d.OverriddenUntil <= from && (home.OptOutUntil <= from || home.OptOutFrom >= until)
 }
 
 // lot returns a device's draw, from 0 to 1, for the newest event. Steps of the golden

@@ -140,6 +140,11 @@ func (p *Planner) replanSection(now protocol.Instant, section Section) (proposal
 		if changed {
 			p.notes[s.position].left = nil
 		}
+		expected := &s.following
+		if replace {
+			expected = &s.ideal
+		}
+		r.reserveCatchUp(s, expected)
 		proposals = p.propose(proposals, r, s, replace)
 	}
 	return proposals

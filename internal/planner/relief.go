@@ -67,14 +67,19 @@ func (s *site) owed() (sum float32) {
 func (s *site) loadWithoutTurns(k int) float32 {
 	load := s.other[k]
 	for i := range s.heaters {
-		switch h := &s.heaters[i]; {
-		case !h.held && h.on && h.switches == 0:
-			load += h.freeDraw()
-		case !h.held || h.nearFloor():
-			load += h.normal[k]
-		}
+		load += s.heaters[i].drawWithoutTurn(k)
 	}
 	return load
+}
+
+func (h *heater) drawWithoutTurn(k int) float32 {
+	switch {
+	case !h.held && h.on && h.switches == 0:
+		return h.freeDraw()
+	case !h.held || h.nearFloor():
+		return h.normal[k]
+	}
+	return 0
 }
 
 // freeDraw returns what a heater draws while it catches up under no cap.

@@ -77,7 +77,8 @@ func (s *site) reset(mode mode) {
 	if mode == afresh {
 		s.result = &s.ideal
 	}
-	*s.result = outcome{load: s.result.load}
+	*s.result = outcome{load: s.result.load, catchUp: s.result.catchUp}
+	clear(s.result.catchUp)
 	for i := range s.heaters {
 		s.heaters[i].heaterState, s.heaters[i].ideal = s.heaters[i].initial, turns{}
 	}
@@ -95,7 +96,15 @@ type usage struct {
 	drawn  float32 // if every turn is used, and free thermostats do as foreseen
 	// These are the variances of the free thermostats that cannot be foreseen, and of all the free ones.
 	unforeseen, free float32
-	held             bool
+	// beyond is what the free devices draw beyond their allowances, and owing the part of those that are catching up.
+	beyond, owing float32
+	held          bool
+}
+
+// refill counts a battery with no cap, which charges at full power until it is full.
+func (u *usage) refill(b *battery, step *step) {
+	draw := b.recharge(b.rated, step.hours)
+	u.drawn, u.beyond, u.owing = u.drawn+draw, u.beyond+draw, u.owing+draw
 }
 
 // openStep advances the devices that get no new turns, collects the others' bids
@@ -105,6 +114,9 @@ func (r *round) openStep(s *site, k int, deciding bool) float32 {
 	var use usage
 	var idle float32
 	s.bids, s.result.load[k] = s.bids[:0], s.other[k]
+	if deciding && s.anyReleased {
+		r.paceReleased(s, k)
+	}
 	s.relieving = deciding && r.relieveHomes(s, k)
 	for i := range s.batteries {
 		r.openBattery(s, i, k, deciding, &use)
@@ -121,6 +133,7 @@ func (r *round) openStep(s *site, k int, deciding bool) float32 {
 	if use.held {
 		s.heldUntil = step.elapsed + step.hours
 	}
+	s.result.catchUp[k] = clamp(use.beyond, 0, use.owing)
 	s.room = s.available[k] - use.drawn - freeSigmas*sqrt(use.unforeseen) - r.blindness(k)/4*sqrt(use.free)
 	s.bookable, s.doubt = s.grantable[k]-use.booked, freeSigmas*sqrt(use.free)
 	if deciding {
@@ -201,7 +214,11 @@ func (r *round) leaveFree(s *site, h *heater, k int, use *usage) float32 {
 	if use.free += variance; h.switches >= lostSwitches {
 		use.unforeseen += variance
 	}
+	h.owing = h.on && (h.owing || h.droop > h.band)
 	draw := h.runFree(h.normal[k], r.steps[k].hours)
+	if use.beyond += draw - h.allowance; h.owing {
+		use.owing += most(0, draw-h.allowance)
+	}
 	s.result.load[k] += (1 - h.overridden) * draw
 	if use.drawn += draw; h.movable {
 		use.booked += h.allowance
@@ -224,14 +241,16 @@ func (r *round) openBattery(s *site, i, k int, deciding bool, use *usage) {
 		if b.held {
 			use.drawn += b.capIn(k, b.charging)
 			b.limit = most(0, kW(b.plan.Discharge.At(step.middle())))
-		} else if use.drawn += b.recharge(b.rated, step.hours); wasHeld && !b.overriding {
+		} else if use.refill(b, step); wasHeld && !b.overriding {
 			s.result.harm += earlyRefillHarm * b.deficit()
 		}
 	case b.enlisted && s.inScope.has(k):
 		b.held, b.limit = true, b.ration(k, step.hours, r.guide.batteryShare, r.guide.evenness)
 	case b.deficit() == 0 && b.spare <= 0:
 		b.held = false
-	case b.held && (!s.inScope.has(k) || b.excluded):
+	case !b.held:
+		use.refill(b, step)
+	case !s.inScope.has(k) || b.excluded:
 		r.bidForCharge(s, i, k, wasOn)
 	}
 }
@@ -278,7 +297,7 @@ func (r *round) awardTurns(s *site, k int) {
 			if draw := r.hold(s, h, k, h.ideal.on.has(k)); h.battery != nil {
 				h.battery.heating = draw
 			}
-			if h.excluded && h.droop < releaseDroop {
+			if h.excluded && !h.released && h.droop < releaseDroop {
 				h.release()
 				h.allowed = 0
 			}

@@ -28,6 +28,8 @@ type site struct {
 	batteries        []battery
 	meanTurn         float32 // kW
 	swing, usualPeak float32 // as in exposure, and round.usualPeak
+	// anyReleased means that an operator has released one of its homes.
+	anyReleased bool
 	served
 	// inScope and shed are the steps in which an order applies to it, and asks for all it has.
 	inScope, shed stepSet
@@ -53,6 +55,8 @@ type site struct {
 // outcome is what a simulation expects of a site.
 type outcome struct {
 	load []float32 // by step
+	// catchUp is the part of that load, by step, which devices with no cap draw beyond their allowances as they catch up.
+	catchUp []float32
 	// harm weighs cold homes and plans that end too soon, in degree-hours.
 	harm float32
 	// overload is the kWh of turns that no longer fit, counting the near future most.
@@ -71,6 +75,7 @@ func (r *round) load(s *site, position int) bool {
 	s.applyOrders(r)
 	s.other, s.available, s.grantable, s.baseline = r.series(), r.series(), r.series(), r.series()
 	s.spare, s.following.load, s.ideal.load = r.series(), r.series(), r.series()
+	s.following.catchUp, s.ideal.catchUp = r.series(), r.series()
 	for k := range r.steps {
 		s.other[k] = r.forecast.mean(&s.outlook.Other, &r.steps[k])
 		s.baseline[k] = s.other[k]
@@ -83,7 +88,7 @@ func (r *round) load(s *site, position int) bool {
 func (r *round) loadHomes(s *site) {
 	// Heaters point to batteries, so the array must not move.
 	s.heaters, s.batteries = s.heaters[:0], slices.Grow(s.batteries[:0], len(s.Homes))
-	s.meanTurn = 0
+	s.meanTurn, s.anyReleased = 0, false
 	var meanBurden float32
 	for i := range s.Homes {
 		meanBurden += float32(s.Homes[i].Burden) / float32(len(s.Homes))
@@ -97,7 +102,7 @@ func (r *round) loadHomes(s *site) {
 		}
 		if model := findHeater(s, &home.Heating); model != nil {
 			h := r.newHeater(s, i, model)
-			h.battery = homeBattery
+			h.battery, s.anyReleased = homeBattery, s.anyReleased || h.released
 			burden := clamp((float32(home.Burden)-meanBurden)/fullBurden, -1, 1)
 			if h.favour, h.rank = fullFavour*burden, clamp(h.rank+burden/2, 0, 0.999); h.nameplate.Kind == grid.Furnace {
 				h.rank++ // much cold for little power

@@ -47,11 +47,13 @@ func (p *Planner) replanSite(proposals []Proposal, now protocol.Instant, section
 		r.simulate(asPlanned)
 		if s.overloaded() || s.Limit > p.notes[position].limit {
 			r.simulate(afresh)
+			r.reserveCatchUp(s, &s.ideal)
 			return p.propose(proposals, r, s, true)
 		}
 	}
 	s.fixAllButStale()
 	r.simulate(afresh)
+	r.reserveCatchUp(s, &s.ideal)
 	return p.propose(proposals, r, s, false)
 }
 
@@ -78,17 +80,17 @@ func (p *Planner) wave(now protocol.Instant, position int) (proposal Proposal, s
 }
 
 // sortLeft divides the leftover wishes into those whose devices can take a plan now, and those that
-// must wait. It drops any whose device has gone, or whose home has been excluded since.
+// must wait. It drops any whose device has gone, or whose home has been excluded or released since.
 func (p *Planner) sortLeft(now protocol.Minute, position int) (ready, waiting []wish) {
 	left, served := p.notes[position].left, servedBy(p.orders, position, now)
 	for home, d := range p.view.devices {
 		account := &p.view.Ledger.Accounts[d.Account]
 		i := slices.IndexFunc(left, func(w wish) bool { return w.slot == account.Slot })
-		if i < 0 || served.outdates(left[i].plan, home.Enrolment, now+lead) {
+		if i < 0 || served.outdates(left[i].plan, home.Enrolment, d, now+lead) || d.overridden(now) && left[i].plan.CutEnd != 0 {
 			continue
 		}
-		w := wish{account: d.Account, slot: account.Slot, plan: left[i].plan}
-		if account.Pending() == 0 && d.reachable(account, now) {
+		w := left[i]
+		if w.account = d.Account; account.Pending() == 0 && d.reachable(account, now) {
 			ready = append(ready, w)
 		} else {
 			waiting = append(waiting, w)
@@ -102,7 +104,7 @@ func (p *Planner) hasNewcomer(now protocol.Minute, position int) bool {
 	served := servedBy(p.orders, position, now)
 	for home, d := range p.view.devices {
 		account := &p.view.Ledger.Accounts[d.Account]
-		if d.reachable(account, now) && served.outdates(expectedPlan(account, now), home.Enrolment, now+lead) &&
+		if d.reachable(account, now) && served.outdates(expectedPlan(account, now), home.Enrolment, d, now+lead) &&
 			!slices.Contains(p.notes[position].passedOver, account.Slot) {
 			return true
 		}
@@ -113,7 +115,7 @@ func (p *Planner) hasNewcomer(now protocol.Minute, position int) bool {
 // countOverrides counts the devices that residents have overridden, or whose reserve they have raised.
 func countOverrides(t *Transformer, now protocol.Minute) (count int) {
 	for _, d := range t.devices {
-		if d.overriding(now) || d.Reserve > d.Nameplate.Reserve {
+		if d.overridden(now) || d.Reserve > d.Nameplate.Reserve {
 			count++
 		}
 	}
