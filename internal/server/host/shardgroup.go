@@ -28,7 +28,9 @@ const (
 // Owners hear from devices on a beat of the wall clock, the same for all. The acknowledgements of every shard
 // then reach the log together and share messages and syncs, where each would otherwise start a round of its own.
 const (
-	beatEvery    protocol.Millis = 50
+	beatEvery protocol.Millis = 50
+	// restingBeat serves while devices send only telemetry, for which nobody waits.
+	restingBeat  protocol.Millis = 500
 	shortestBeat                 = 5 * time.Millisecond // for a sped-up clock
 )
 
@@ -57,7 +59,8 @@ type shardGroup struct {
 
 	// What devices say waits for the beat. Other inputs do not.
 	urgent, telemetry, inputs chan input
-	wake                      chan struct{}
+	// wake asks for a turn at once, and hurry for one on the next quick beat.
+	wake, hurry chan struct{}
 }
 
 // input is work for the owner, which is nil if this server does not own the shard.
@@ -69,7 +72,7 @@ func newShardGroup(h *Host, id grid.Shard) *shardGroup {
 	return &shardGroup{
 		host: h, id: id, state: shard.New(), open: map[uint64]chan<- owner.Reply{},
 		urgent: make(chan input, urgentDepth), telemetry: make(chan input, telemetryDepth),
-		inputs: make(chan input, inputDepth), wake: make(chan struct{}, 1),
+		inputs: make(chan input, inputDepth), wake: make(chan struct{}, 1), hurry: make(chan struct{}, 1),
 	}
 }
 
@@ -144,22 +147,37 @@ func (g *shardGroup) run(ctx context.Context) {
 	if g.host.AwaitReady(ctx) != nil {
 		return
 	}
-	beat := max(g.host.config.Clock.Real(beatEvery), shortestBeat)
 	var next <-chan time.Time // nil while there is no owner
-	for ctx.Err() == nil {
+	for hurry := g.hurry; ctx.Err() == nil; {
 		var first input
 		onBeat := false
 		select {
 		case first = <-g.inputs:
 		case <-g.wake:
+		case <-hurry:
+			next, hurry = g.nextBeat(beatEvery), nil
+			continue
 		case <-next:
-			next, onBeat = nil, true
+			next, hurry, onBeat = nil, g.hurry, true
 		case <-ctx.Done():
 		}
 		if g.turn(first, onBeat) && next == nil {
-			next = time.After(quiet.UntilBeat(time.Now(), beat))
+			next = g.nextBeat(restingBeat)
 		}
 	}
+}
+
+func (g *shardGroup) nextBeat(every protocol.Millis) <-chan time.Time {
+	return time.After(quiet.UntilBeat(time.Now(), max(g.host.config.Clock.Real(every), shortestBeat)))
+}
+
+// hear queues what devices have said for the next beat, and reports whether there was room.
+func (g *shardGroup) hear(queue chan input, work input) bool {
+	posted := post(queue, work)
+	if queue == g.urgent || len(queue) > cap(queue)/4 {
+		signal(g.hurry)
+	}
+	return posted
 }
 
 // turn passes on what was waiting when it began, the most pressing first, and
