@@ -103,13 +103,19 @@ func (h *Host) DescribeAll(ctx context.Context) (relays []string, complete bool)
 			known[members[i].ID], relays = d, append(relays, d.Relay)
 		}
 	}
-	h.peers.mu.Lock()
-	defer h.peers.mu.Unlock()
-	h.peers.known = known
-	if status.Ready && len(members) > 0 { // before that, its roster may lack the servers that joined last
-		h.peers.shardFormat = max(h.peers.shardFormat, min(shard.Format, slices.Min(shardFormats)))
-	}
+	h.peers.noteRound(known, shardFormats, status.Ready)
 	return relays, len(members) > 0 && len(relays) == len(members)
+}
+
+// noteRound takes one round of asking. Until this server has caught up, its roster
+// may lack the servers that joined last, so the formats that it hears prove nothing.
+func (p *peers) noteRound(known map[replica.ServerID]Description, shardFormats []int, caughtUp bool) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	p.known = known
+	if caughtUp && len(shardFormats) > 0 {
+		p.shardFormat = max(p.shardFormat, min(shard.Format, slices.Min(shardFormats)))
+	}
 }
 
 // Code implements wire.Coder.
