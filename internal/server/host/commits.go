@@ -1,7 +1,6 @@
 package host
 
 import (
-	"slices"
 	"sync"
 
 	"northmere.example/rebound/internal/grid"
@@ -22,7 +21,7 @@ type Commit struct {
 // commits holds the latest that this server has applied, oldest first.
 type commits struct {
 	mu     sync.Mutex
-	latest []Commit
+	latest []Commit // only ever appended to, so what it has held may be read without the lock
 }
 
 func (c *commits) add(commit Commit) {
@@ -34,6 +33,13 @@ func (c *commits) add(commit Commit) {
 // Commits returns the recent batches of reports that this server applied at or after a time.
 func (h *Host) Commits(since protocol.Instant) []Commit {
 	h.commits.mu.Lock()
-	defer h.commits.mu.Unlock()
-	return slices.DeleteFunc(slices.Clone(h.commits.latest), func(c Commit) bool { return c.Applied < since })
+	latest := h.commits.latest
+	h.commits.mu.Unlock()
+	commits := []Commit{}
+	for _, c := range latest {
+		if c.Applied >= since {
+			commits = append(commits, c)
+		}
+	}
+	return commits
 }
