@@ -45,6 +45,9 @@ const (
 // MaxEntryBytes is the size of the largest proposal.
 const MaxEntryBytes = core.MaxEntryBytes
 
+// Majority returns the fewest of so many voters that can commit or elect.
+func Majority(voters int) int { return core.Majority(voters) }
+
 // Errors of the packages below, where each is described.
 var (
 	ErrNotLeader      = core.ErrNotLeader

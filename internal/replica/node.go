@@ -37,8 +37,8 @@ type Node struct {
 	diskFree atomic.Uint64
 	// compactFrom is the end of the latest burst. See Postpone.
 	compactFrom atomic.Pointer[time.Time]
-	// Either of these has the core give up its groups. resigned is for good.
-	unwilling, resigned atomic.Bool
+	// Any of these has the core give up its groups. resigned is for good.
+	unwilling, choked, resigned atomic.Bool
 
 	ctx     context.Context // ends when the node stops, with the reason as its cause
 	stop    context.CancelCauseFunc
@@ -73,6 +73,7 @@ func Open(config Config) (_ *Node, err error) {
 		Dial: config.Dial, Now: config.Now, Log: config.Log,
 		Receive:      n.receive,
 		Disconnected: func(from core.Sender) { _ = n.post(func(c *core.Core) { c.Disconnected(from) }) },
+		Probed:       n.judgeLinks,
 		Handlers:     n.handlers(),
 	})
 	n.spawn(n.transport.Serve)

@@ -49,7 +49,7 @@ func (n *Node) run(c *core.Core) error {
 			n.drainInbox(c) // a heartbeat that is waiting here is not late
 			c.Starved(time.Since(lastTick) - core.TickInterval)
 			lastTick = time.Now()
-			c.SetWilling(!n.unwilling.Load() && !n.resigned.Load() && !n.choked())
+			c.SetWilling(!n.unwilling.Load() && !n.resigned.Load() && !n.choked.Load())
 			c.Tick()
 			n.publish(c, false)
 		case <-n.Done():

@@ -105,9 +105,9 @@ func (n *Node) ClockAgrees(tolerance time.Duration) bool {
 	return differ == 0 || agree > differ
 }
 
-// choked reports whether every majority that this server could lead needs a congested link. It
+// judgeLinks notes whether every majority that this server could lead needs a congested link. It
 // would still send heartbeats, and hear just enough to keep its groups while they starve.
-func (n *Node) choked() bool {
+func (n *Node) judgeLinks() {
 	p, voters, prompt := n.picture.Load(), 0, 0
 	for _, m := range p.Members {
 		if m.Stage != core.Voting {
@@ -117,7 +117,7 @@ func (n *Node) choked() bool {
 			prompt++
 		}
 	}
-	return voters > 0 && 2*prompt <= voters
+	n.choked.Store(voters > 0 && prompt < core.Majority(voters))
 }
 
 // await waits until the picture meets a condition.

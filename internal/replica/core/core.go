@@ -134,11 +134,13 @@ func (c *Core) Effects() Effects {
 	}
 	for _, p := range c.peers {
 		for lane, envelope := range p.outbox {
-			if envelope != nil && p.address != "" {
+			if envelope == nil || envelope.canWait() {
+				continue
+			}
+			if p.outbox[lane] = nil; p.address != "" {
 				c.effects.Send = append(c.effects.Send, Outbound{Address: p.address, Lane: lane, Envelope: envelope})
 			}
 		}
-		p.outbox = [Lanes]*Envelope{}
 	}
 	effects := c.effects
 	effects.Dismissed = c.dismissed

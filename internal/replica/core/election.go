@@ -97,7 +97,7 @@ func (g *group) tickElection() {
 // before any of it restarted, so every later gate hears of that term.
 func (g *group) collectVote(from *peer, m *pb.Message) {
 	e := &g.election
-	needed := majority(len(g.configuration.Voters)) - 1
+	needed := Majority(len(g.configuration.Voters)) - 1
 	if g.role != raft.StateCandidate || m.GetTerm() != g.term || len(e.votes) >= needed ||
 		!slices.Contains(g.configuration.Voters, from.id) ||
 		slices.ContainsFunc(e.votes, func(v heldVote) bool { return v.from == from.id }) {

@@ -139,7 +139,7 @@ func (g *group) floorFromLeader() (best floor, found bool) {
 				backers++
 			}
 		}
-		if backers >= majority(len(leader.Configuration.Voters)) && leader.Term > best.term {
+		if backers >= Majority(len(leader.Configuration.Voters)) && leader.Term > best.term {
 			best, found = floor{term: leader.Term, log: leader.Last}, true
 		}
 	}
@@ -173,7 +173,7 @@ func (g *group) canvass() canvass {
 		_, spoke := standings[id]
 		return spoke
 	})
-	quorate := len(newest.Voters)-len(silent) >= majority(len(newest.Voters))
+	quorate := len(newest.Voters)-len(silent) >= Majority(len(newest.Voters))
 	return canvass{standings: standings, voters: newest.Voters, quorate: quorate, missing: slices.DeleteFunc(silent, c.vanished)}
 }
 
@@ -272,4 +272,5 @@ func (c *Core) ForceGate() (missing []ServerID, err error) {
 	return slices.Compact(missing), nil
 }
 
-func majority(voters int) int { return voters/2 + 1 }
+// Majority returns the fewest of so many voters that can commit or elect.
+func Majority(voters int) int { return voters/2 + 1 }

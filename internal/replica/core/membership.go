@@ -109,7 +109,7 @@ func (c *Core) canSpare(g *group, leaver ServerID) bool {
 			}
 		}
 	}
-	return voters == len(g.configuration.Voters) || working >= majority(voters)
+	return voters == len(g.configuration.Voters) || working >= Majority(voters)
 }
 
 // reconcile takes each group that this server leads one step toward the

@@ -1,6 +1,8 @@
 package core
 
 import (
+	"slices"
+
 	pb "go.etcd.io/raft/v3/raftpb"
 
 	"northmere.example/rebound/internal/replica/store"
@@ -55,6 +57,13 @@ func (e *Envelope) Code(c *wire.Codec) {
 	wire.Structs(c, &e.Checks)
 	wire.Bool(c, &e.Leaving)
 	wire.Bool(c, &e.Dismissed)
+}
+
+// canWait reports whether it holds only answers to heartbeats that confirm no read.
+// Those leave with the next beacon, which halves the writes and wake-ups of an idle cluster.
+func (e *Envelope) canWait() bool {
+	pressing := func(m Message) bool { return m.Raft.GetType() != pb.MsgHeartbeatResp || len(m.Raft.GetContext()) > 0 }
+	return e.Beacon == nil && e.Word == nil && len(e.Checks) == 0 && !slices.ContainsFunc(e.Messages, pressing)
 }
 
 // Message is a Raft message of one group. Snapshots travel apart, as Shipments.

@@ -179,7 +179,7 @@ func (c *Core) reachesMajority() bool {
 			reached++
 		}
 	}
-	return reached >= majority(len(voters))
+	return reached >= Majority(len(voters))
 }
 
 // ready reports whether a server is reachable and through its gate.

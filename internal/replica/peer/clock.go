@@ -49,6 +49,7 @@ func (l *link) probe() {
 	reply, err := l.transport.post(ctx, l.address, "/call/clock", nil)
 	halfTrip := time.Since(began) / 2
 	l.timeProbe(2 * halfTrip)
+	l.transport.config.Probed()
 	var theirs time.Time
 	switch {
 	case ctx.Err() != nil:

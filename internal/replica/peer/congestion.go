@@ -1,9 +1,6 @@
 package peer
 
-import (
-	"context"
-	"time"
-)
+import "time"
 
 const (
 	// queueDelay is how much longer than the link's best a probe must take to count as slow.
@@ -56,6 +53,6 @@ func (l *link) timeProbe(trip time.Duration) {
 	defer l.mu.Unlock()
 	if l.congestion.observe(trip) {
 		l.endStreams()
-		l.streams, l.endStreams = context.WithCancel(l.current)
+		l.beginStreams()
 	}
 }

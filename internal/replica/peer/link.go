@@ -2,9 +2,9 @@ package peer
 
 import (
 	"bufio"
+	"bytes"
 	"context"
 	"errors"
-	"io"
 	"net/http"
 	"strconv"
 	"sync"
@@ -19,6 +19,8 @@ const (
 	// laneDepth bounds a lane's queue. Raft's flow control bounds the bytes in it.
 	laneDepth   = 1024
 	bufferBytes = 64 << 10
+	// keptBytes is the largest buffer that a lane keeps between envelopes.
+	keptBytes   = 4 << 20
 	redialDelay = 100 * time.Millisecond
 	// linkIdle is how long a link outlives its last use.
 	linkIdle = time.Minute
@@ -59,8 +61,7 @@ func (t *Transport) link(address string) *link {
 func (t *Transport) newLink(address string) *link {
 	ctx, cancel := context.WithCancel(t.ctx)
 	l := &link{transport: t, address: address, ctx: ctx}
-	l.current, l.endCurrent = context.WithCancel(ctx)
-	l.streams, l.endStreams = context.WithCancel(l.current)
+	l.beginSession()
 	for lane := range l.lanes {
 		l.lanes[lane] = make(chan *core.Envelope, laneDepth)
 	}
@@ -91,6 +92,13 @@ func (t *Transport) retire(l *link) bool {
 	return true
 }
 
+func (l *link) beginSession() {
+	l.current, l.endCurrent = context.WithCancel(l.ctx)
+	l.beginStreams()
+}
+
+func (l *link) beginStreams() { l.streams, l.endStreams = context.WithCancel(l.current) }
+
 func (l *link) session() context.Context {
 	l.mu.Lock()
 	defer l.mu.Unlock()
@@ -101,8 +109,7 @@ func (l *link) endSession() {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	l.endCurrent()
-	l.current, l.endCurrent = context.WithCancel(l.ctx)
-	l.streams, l.endStreams = context.WithCancel(l.current)
+	l.beginSession()
 	l.samples = nil
 	// Idle connections to this address are as dead as the busy ones.
 	l.transport.client.CloseIdleConnections()
@@ -138,29 +145,38 @@ func (l *link) stream(lane int, first *core.Envelope) {
 	ctx, cancel := context.WithCancel(l.streams)
 	l.mu.Unlock()
 	defer cancel()
-	write := func(w io.Writer) error {
-		buffered := bufio.NewWriterSize(w, bufferBytes)
-		for next := first; ; {
-			err := frame.Write(buffered, next)
-			if err == nil && len(l.lanes[lane]) == 0 {
-				err = buffered.Flush()
-			}
-			if err != nil {
-				return err
-			}
+	body := &laneBody{ctx: ctx, queue: l.lanes[lane], next: first}
+	_, err := l.transport.post(ctx, l.address, "/lane/"+strconv.Itoa(lane), body)
+	l.transport.config.Log.Debug("stream to a peer ended", "address", l.address, "lane", lane, "error", err)
+}
+
+// laneBody reads as the frames of a lane's envelopes. The connection's own
+// goroutine takes them from the queue, since each hand-over would wake a thread.
+type laneBody struct {
+	ctx    context.Context
+	queue  <-chan *core.Envelope
+	next   *core.Envelope // taken from the queue, or nil
+	frames bytes.Buffer
+}
+
+func (b *laneBody) Read(p []byte) (int, error) {
+	if b.frames.Len() == 0 && b.frames.Cap() > keptBytes {
+		b.frames = bytes.Buffer{}
+	}
+	for b.frames.Len() == 0 || b.frames.Len() < len(p) && len(b.queue) > 0 {
+		if b.next == nil {
 			select {
-			case next = <-l.lanes[lane]:
-			case <-ctx.Done():
-				return ctx.Err()
+			case b.next = <-b.queue:
+			case <-b.ctx.Done():
+				return 0, b.ctx.Err()
 			}
 		}
+		if err := frame.Write(&b.frames, b.next); err != nil {
+			return 0, err
+		}
+		b.next = nil
 	}
-	err := piped(write, func(body io.Reader) error {
-		defer cancel()
-		_, err := l.transport.post(ctx, l.address, "/lane/"+strconv.Itoa(lane), body)
-		return err
-	})
-	l.transport.config.Log.Debug("stream to a peer ended", "address", l.address, "lane", lane, "error", err)
+	return b.frames.Read(p)
 }
 
 func (t *Transport) serveLane(_ http.ResponseWriter, r *http.Request) {

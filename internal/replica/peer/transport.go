@@ -52,7 +52,9 @@ type Config struct {
 	Receive func(*core.Envelope)
 	// Disconnected is told when a sender's first lane breaks.
 	Disconnected func(core.Sender)
-	Handlers     map[string]Handler
+	// Probed is called after each probe, which is when Congested can change.
+	Probed   func()
+	Handlers map[string]Handler
 }
 
 // Transport is one server's connections to the others.
@@ -164,20 +166,13 @@ func (t *Transport) Call(ctx context.Context, address, handler string, request i
 
 // Upload is Call with a request that write produces as it is sent.
 func (t *Transport) Upload(ctx context.Context, address, handler string, write func(io.Writer) error) error {
-	return piped(write, func(body io.Reader) error {
-		_, err := t.Call(ctx, address, handler, body)
-		return err
-	})
-}
-
-// piped runs send on what write produces, and waits for both.
-func piped(write func(io.Writer) error, send func(io.Reader) error) error {
 	reader, writer := io.Pipe()
 	var writing sync.WaitGroup
 	defer writing.Wait()
 	defer reader.Close()
 	writing.Go(func() { writer.CloseWithError(write(writer)) })
-	return send(reader)
+	_, err := t.Call(ctx, address, handler, reader)
+	return err
 }
 
 func (t *Transport) post(ctx context.Context, address, path string, body io.Reader) ([]byte, error) {

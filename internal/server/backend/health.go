@@ -37,7 +37,7 @@ func (b *Backend) Health() schema.Health {
 		problem(schema.Down, "this server is behind its start-up gate, and waits for a leader or for %s", strings.Join(status.Waiting, ", "))
 	case !status.Ready || !b.Host.Ready():
 		problem(schema.Down, "this server is catching up")
-	case ready <= voters/2:
+	case ready < replica.Majority(voters):
 		problem(schema.Down, "only %d of %d servers are up and within reach, which is no majority", ready, voters)
 	}
 	for _, m := range status.Members {
@@ -84,8 +84,8 @@ func (b *Backend) SafeToStop(ctx context.Context, name string) (schema.SafeToSto
 		return schema.SafeToStop{}, err
 	}
 	voters, ready := host.CountVoters(status, name)
-	verdict := schema.SafeToStop{Server: name, Safe: ready > voters/2}
-	verdict.Reason = fmt.Sprintf("%d of %d servers would be left up and in touch, and a majority is %d", ready, voters, voters/2+1)
+	verdict := schema.SafeToStop{Server: name, Safe: ready >= replica.Majority(voters)}
+	verdict.Reason = fmt.Sprintf("%d of %d servers would be left up and in touch, and a majority is %d", ready, voters, replica.Majority(voters))
 	for _, m := range status.Members {
 		if verdict.Safe && m.Stage != replica.Voting && m.Name != name {
 			verdict.Safe, verdict.Reason = false, fmt.Sprintf("%s is still %v, so the majority is changing", m.Name, m.Stage)

@@ -125,7 +125,7 @@ func (h *Host) whileLeading(ctx context.Context, group replica.GroupID, try atte
 // HasMajority reports whether this server is in touch with enough ready voters to make a majority.
 func (h *Host) HasMajority() bool {
 	voters, ready := CountVoters(h.Node.Status(), "")
-	return ready > voters/2
+	return ready >= replica.Majority(voters)
 }
 
 // CountVoters returns how many members vote, and how many of those are ready
