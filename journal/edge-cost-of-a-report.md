@@ -20,7 +20,7 @@ One minute at rest with 90,000 homes, on a machine busy with other work, one run
 | Package `quiet`: raw calls on peer and relay sockets, timers on a common beat, heartbeats with the beacon (cd9ec47) | 4.7 | 22.4 | 193,000 |
 | and edge-triggered epoll, fewer pings, ChaCha20, gateways on a common beat (31fd76b), twice | 4.1, 4.0 | 25.3, 22.7 | 218,000, 224,000 |
 | 31fd76b, reading every 40 ms in the hope of a warmer cache | 6.1 | 28.4 | 284,000 |
-| 31fd76b with `experiments/edge/prefetch.patch` | 3.7 | 22.2 | 239,000 |
+| 31fd76b with loads that touch each connection first | 3.7 | 22.2 | 239,000 |
 
 The whole fleet on an idle 32-core machine, from 20 to 30 s after the start, in µs a report:
 

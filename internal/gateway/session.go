@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"northmere.example/rebound/internal/mqtt"
+	"northmere.example/rebound/internal/prefetch"
 	"northmere.example/rebound/internal/readiness"
 	"northmere.example/rebound/internal/relay"
 	"northmere.example/rebound/protocol"
@@ -67,6 +68,13 @@ func (s *session) end(reason mqtt.Reason) {
 		s.send(mqtt.AppendDisconnect(nil, reason))
 		s.conn.Close(reason)
 	}
+}
+
+// Prefetch implements readiness.Handler.
+func (s *session) Prefetch() {
+	prefetch.Value(s)
+	prefetch.Value(s.device)
+	prefetch.String(s.upTopic)
 }
 
 // Receive implements readiness.Handler.

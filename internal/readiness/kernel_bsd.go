@@ -12,7 +12,7 @@ import (
 // kernelQueue is a level-triggered kqueue.
 type kernelQueue struct {
 	fd     int
-	events [turnSize]unix.Kevent_t
+	events [groupSize]unix.Kevent_t
 }
 
 func newKernelQueue() (*kernelQueue, error) {

@@ -12,7 +12,7 @@ import (
 // at each socket again in the next turn, when it has left the cache.
 type kernelQueue struct {
 	fd     int
-	events [turnSize]unix.EpollEvent
+	events [groupSize]unix.EpollEvent
 }
 
 func newKernelQueue() (*kernelQueue, error) {
@@ -36,9 +36,9 @@ func (q *kernelQueue) change(fd, action int) error {
 // wait appends the descriptors that can be read.
 func (q *kernelQueue) wait(ready []int, timeout time.Duration) []int {
 	// A call that cannot block is made raw, for the reason that package quiet gives.
-	found, _, errno := unix.RawSyscall6(unix.SYS_EPOLL_PWAIT, uintptr(q.fd), uintptr(unsafe.Pointer(&q.events)), turnSize, 0, 0, 0)
+	found, _, errno := unix.RawSyscall6(unix.SYS_EPOLL_PWAIT, uintptr(q.fd), uintptr(unsafe.Pointer(&q.events)), groupSize, 0, 0, 0)
 	n := int(found)
-	if n == 0 || errno != 0 {
+	if n == 0 && timeout > 0 || errno != 0 {
 		n, _ = unix.EpollWait(q.fd, q.events[:], int(timeout.Milliseconds())) // only a signal can fail it
 	}
 	for i := range n {

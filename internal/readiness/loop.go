@@ -4,13 +4,17 @@ import (
 	"net"
 	"sync/atomic"
 	"time"
+
+	"northmere.example/rebound/internal/prefetch"
 )
 
 const (
 	// loopSize is how many descriptors share a loop: few enough that their acknowledgements of a plan are read in 0.2 s.
 	loopSize = 1 << 15
 	// A turn serves at most this many connections, each with one read, so a flood cannot starve the rest.
-	turnSize  = 1024
+	turnSize = 1024
+	// To find that a socket is ready, the kernel fetches much of it. A small group is read while that is still in the cache.
+	groupSize = 32
 	readBytes = 16 << 10
 	idleWait  = 100 * time.Millisecond
 )
@@ -48,15 +52,10 @@ func (l *loop) add(c *Conn) error {
 
 func (l *loop) run() {
 	defer l.queue.close()
-	var ready []int
 	for lastTick := time.Now(); !l.stopping.Load(); {
-		ready = l.queue.wait(ready[:0], idleWait)
+		// With a backlog, silence proves nothing yet, and there is no time to rest.
+		caughtUp := l.turn()
 		now := time.Now()
-		for _, fd := range ready {
-			l.serve(fd, now)
-		}
-		// A full turn means a backlog: silence proves nothing yet, and there is no time to rest.
-		caughtUp := len(ready) < turnSize
 		if since := now.Sub(lastTick); caughtUp && since >= TickInterval || since >= 10*TickInterval {
 			lastTick = now
 			l.tick(now)
@@ -73,6 +72,44 @@ func (l *loop) run() {
 		if c := l.conns[i].Load(); c != nil {
 			l.remove(c, net.ErrClosed)
 		}
+	}
+}
+
+// turn serves the connections that can be read, and reports whether it reached the last of them.
+func (l *loop) turn() (caughtUp bool) {
+	var room [groupSize]int
+	patience := idleWait
+	for range turnSize / groupSize {
+		group := l.queue.wait(room[:0], patience)
+		l.prefetch(group)
+		now := time.Now()
+		for _, fd := range group {
+			l.serve(fd, now)
+		}
+		if len(group) < groupSize {
+			return true
+		}
+		patience = 0
+	}
+	return false
+}
+
+// prefetch asks for what serving some connections will need. Ten seconds after they last spoke, none of it is in the cache.
+func (l *loop) prefetch(group []int) {
+	var room [groupSize]*Conn
+	conns := room[:0]
+	for _, fd := range group {
+		if c := l.conns[fd%loopSize].Load(); c != nil {
+			prefetch.Value(c)
+			conns = append(conns, c)
+		}
+	}
+	for _, c := range conns {
+		c.handler.Prefetch()
+	}
+	for _, c := range conns {
+		prefetch.Value(c.tls)
+		prefetch.Bytes(c.socket.filled)
 	}
 }
 

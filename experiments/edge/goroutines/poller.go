@@ -13,7 +13,7 @@ import (
 
 const (
 	TickInterval = time.Second
-	turnSize     = 0
+	groupSize    = 0
 )
 
 type Handler interface {
