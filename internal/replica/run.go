@@ -18,7 +18,7 @@ const (
 	maxTasks       = 1 << 14
 	// reserveBytes must stay free, for the database to finish the writes it has begun.
 	reserveBytes   = 256 << 20
-	diskCheckEvery = 250 * time.Millisecond
+	diskCheckEvery = 200 * time.Millisecond
 )
 
 // run owns the core. It never waits for the disk, a state machine or a peer.
@@ -37,21 +37,14 @@ func (n *Node) run(c *core.Core) error {
 	for group, applier := range n.appliers {
 		n.spawn(func() error { return n.keepApplying(applier, n.queues[group]) })
 	}
-	time.Sleep(quiet.UntilBeat(time.Now(), core.TickInterval)) // so that all servers tick together
-	ticker := time.NewTicker(core.TickInterval)
-	defer ticker.Stop()
-	for lastTick := time.Now(); ; {
+	beat := newMetronome()
+	defer beat.alarm.Stop()
+	for {
 		select {
 		case input := <-n.inbox:
-			input(c)
-			n.drainInbox(c)
-		case <-ticker.C:
-			n.drainInbox(c) // a heartbeat that is waiting here is not late
-			c.Starved(time.Since(lastTick) - core.TickInterval)
-			lastTick = time.Now()
-			c.SetWilling(!n.unwilling.Load() && !n.resigned.Load() && !n.choked.Load())
-			c.Tick()
-			n.publish(c, false)
+			n.take(c, beat, input)
+		case <-beat.alarm.C:
+			n.tick(c, beat)
 		case <-n.Done():
 			return nil
 		}
@@ -59,6 +52,29 @@ func (n *Node) run(c *core.Core) error {
 			return err
 		}
 	}
+}
+
+func (n *Node) take(c *core.Core, beat *metronome, input func(*core.Core)) {
+	if beat.sleptThrough(time.Now()) {
+		c.Tick()
+	}
+	input(c)
+	n.drainInbox(c)
+	if beat.dozing() && !c.TickCanWait() {
+		beat.rouse(time.Now())
+	}
+}
+
+func (n *Node) tick(c *core.Core, beat *metronome) {
+	if beat.sleptThrough(time.Now()) {
+		c.Tick()
+	}
+	n.drainInbox(c) // a heartbeat that is waiting here is not late
+	c.Starved(time.Since(beat.ringing))
+	c.SetWilling(!n.unwilling.Load() && !n.resigned.Load() && !n.choked.Load())
+	c.Tick()
+	n.publish(c, false)
+	beat.schedule(time.Now(), c.TickCanWait())
 }
 
 func (n *Node) drainInbox(c *core.Core) {

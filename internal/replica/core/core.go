@@ -4,6 +4,7 @@ import (
 	"errors"
 	"log/slog"
 	"math/rand/v2"
+	"slices"
 	"time"
 
 	pb "go.etcd.io/raft/v3/raftpb"
@@ -159,6 +160,12 @@ func (c *Core) Tick() {
 		c.reconcile()
 		c.balance()
 	}
+}
+
+// TickCanWait reports whether the next Tick may be given late, along with the one after:
+// it sends no heartbeats, and no group is changing its leader or about to.
+func (c *Core) TickCanWait() bool {
+	return c.beaconDue() && !slices.ContainsFunc(c.groups, (*group).unsettled)
 }
 
 // Receive takes an envelope from a peer.

@@ -100,6 +100,14 @@ func (g *group) tick() {
 	g.tickReads()
 }
 
+// unsettled reports whether the group's leader is missing, handing over, or overdue with a heartbeat.
+func (g *group) unsettled() bool {
+	if l := g.leadership; l != nil {
+		return l.successor != 0 || len(l.held) > 0
+	}
+	return g.leader == 0 || !g.gate.open || !g.core.hears(g.leader) || g.core.now-g.election.heard > beaconEvery
+}
+
 // receive takes a peer's message, unless the gate or the election holds it back.
 func (g *group) receive(from *peer, m *pb.Message) {
 	if m = g.gate.screen(m); m == nil {

@@ -11,6 +11,7 @@ import (
 	"northmere.example/rebound/internal/control"
 	"northmere.example/rebound/internal/grid"
 	"northmere.example/rebound/internal/owner"
+	"northmere.example/rebound/internal/quiet"
 	"northmere.example/rebound/internal/replica"
 	"northmere.example/rebound/internal/wire"
 	"northmere.example/rebound/protocol"
@@ -126,7 +127,7 @@ func (g *controlGroup) run(ctx context.Context) {
 		if term := g.term.Load(); term != 0 {
 			g.coordinate(ctx, term)
 		} else {
-			pause(ctx, idleStep, g.wake)
+			pause(ctx, quiet.UntilBeat(time.Now(), idleStep), g.wake)
 		}
 	}
 }

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"northmere.example/rebound/internal/control"
+	"northmere.example/rebound/internal/quiet"
 	"northmere.example/rebound/internal/replica"
 	"northmere.example/rebound/internal/shard"
 	"northmere.example/rebound/internal/wire"
@@ -71,8 +72,8 @@ func (h *Host) watchPeers(ctx context.Context) {
 			offered = relays
 			h.Hub.SetCluster(relays, h.config.Clock.Speed)
 		}
-		pause(ctx, describeEvery, changed)
-		pause(ctx, describeEvery/10, nil) // leaders change in bursts
+		pause(ctx, quiet.UntilBeat(time.Now(), describeEvery), changed)
+		pause(ctx, quiet.UntilBeat(time.Now(), describeEvery/10), nil) // leaders change in bursts
 	}
 }
 
