@@ -34,6 +34,10 @@ func OpenPebble(fs vfs.FS, dir string, log *slog.Logger, damaged func(error)) (*
 		MemTableSize:                32 << 20,
 		MemTableStopWritesThreshold: 8,
 		L0StopWritesThreshold:       1000,
+		// Most of what is written is log entries and checkpoints, which are soon dropped. With a dozen
+		// flushes between compactions, and one level below them, few are copied before that.
+		L0CompactionThreshold: 24,
+		LBaseMaxBytes:         1 << 30,
 	})
 	if err != nil {
 		return nil, classify(err)
