@@ -216,6 +216,20 @@ func (m *Models) Outlook(feeder string, now protocol.Instant) *Outlook {
 
 // LaterOutlook is the Outlook that would be made at a later time, if nothing were heard until then.
 func (m *Models) LaterOutlook(feeder string, now, later protocol.Instant) *Outlook {
+	o := m.outlookOfParts(feeder, now, later)
+	m.sumLoad(o, later.Minute())
+	return o
+}
+
+// Survey is an Outlook that leaves out Load, which takes half of the time.
+func (m *Models) Survey(feeder string, now protocol.Instant) *Outlook {
+	o := m.outlookOfParts(feeder, now, now)
+	o.Load = Blocks{}
+	return o
+}
+
+// outlookOfParts forecasts each transformer and device. So far, Load has only the batteries.
+func (m *Models) outlookOfParts(feeder string, now, later protocol.Instant) *Outlook {
 	o := &Outlook{Start: later.Minute() - later.Minute()%BlockMinutes}
 	s := m.section(feeder)
 	if s == nil {
@@ -239,7 +253,6 @@ func (m *Models) LaterOutlook(feeder string, now, later protocol.Instant) *Outlo
 			o.Other[block] += other
 		}
 	}
-	var heating [BlockCount]float32
 	heaters, size := make([]Heater, 0, s.deviceCount()), max(s.size(), 1)
 	for i, t := range s.transformers {
 		view, climate, first := &o.Transformers[i], &climates[t.zone.index], len(heaters)
@@ -249,16 +262,25 @@ func (m *Models) LaterOutlook(feeder string, now, later protocol.Instant) *Outlo
 				view.Batteries = append(view.Batteries, d.battery(slot, o, view, size))
 				continue
 			}
-			h := d.heater(slot, t.zone, climate, later.Minute())
-			heaters = append(heaters, h)
-			d.addNoEventLoad(&heating, &h, t.zone.deadband(), later.Minute())
+			heaters = append(heaters, d.heater(slot, t.zone, climate, later.Minute()))
 		}
 		view.Heaters = heaters[first:len(heaters):len(heaters)]
+	}
+	return o
+}
+
+func (m *Models) sumLoad(o *Outlook, now protocol.Minute) {
+	var heating [BlockCount]float32
+	for i := range o.Transformers {
+		heaters := o.Transformers[i].Heaters
+		for j := range heaters {
+			d := &m.devices[heaters[j].Slot]
+			d.addNoEventLoad(&heating, &heaters[j], d.transformer.zone.deadband(), now)
+		}
 	}
 	for block := range o.Load {
 		o.Load[block] += o.Other[block] + protocol.Watts(heating[block])
 	}
-	return o
 }
 
 func (d *device) heater(slot grid.Slot, z *zone, climate *climate, now protocol.Minute) Heater {

@@ -47,7 +47,7 @@ func (o *Owner) surveyed() *survey {
 	n := len(o.transformers)
 	*s = survey{at: o.now, transformers: make([]schema.Transformer, n), meters: make([]forecast.MeterState, n), unruly: make([]protocol.Watts, n)}
 	for _, section := range o.sections {
-		outlook := section.Outlook()
+		outlook := o.models.Survey(section.stored().Feeder, o.now)
 		for i := range outlook.Transformers {
 			expected := &outlook.Transformers[i]
 			if t, ok := o.state.FindTransformer(expected.ID); ok {
