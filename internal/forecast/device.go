@@ -2,6 +2,7 @@ package forecast
 
 import (
 	"northmere.example/rebound/internal/grid"
+	"northmere.example/rebound/internal/prefetch"
 	"northmere.example/rebound/protocol"
 )
 
@@ -84,6 +85,15 @@ type device struct {
 	resting   protocol.WattHours // its charge with no event
 	lately    mean               // its power when last left alone
 	household mean               // its home's load, against the section's typical home
+}
+
+// Prefetch asks for the memory that Observe is about to need.
+func (m *Models) Prefetch(slot grid.Slot) {
+	if int(slot) < len(m.devices) {
+		prefetch.Value(&m.devices[slot].sequence)
+		prefetch.Value(&m.devices[slot].Reading)
+		prefetch.Value(&m.devices[slot].drift)
+	}
 }
 
 // Observe stores a report, unless a newer one has been seen.

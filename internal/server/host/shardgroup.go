@@ -218,9 +218,13 @@ func (g *shardGroup) turn(first input, onBeat bool) bool {
 
 func (g *shardGroup) reports(batch relay.Reports) input {
 	return func(o *owner.Owner, now protocol.Instant) {
-		if o != nil {
-			batch.Each(g.valid, func(slot grid.Slot, report *protocol.Report) { o.Report(now, slot, report) })
+		if o == nil {
+			return
 		}
+		for slot := range batch.Slots {
+			o.Prefetch(slot)
+		}
+		batch.Each(g.valid, func(slot grid.Slot, report *protocol.Report) { o.Report(now, slot, report) })
 	}
 }
 
