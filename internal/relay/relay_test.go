@@ -5,6 +5,7 @@ import (
 	"io"
 	"net"
 	"testing"
+	"time"
 
 	"northmere.example/rebound/internal/grid"
 	"northmere.example/rebound/internal/wire"
@@ -30,6 +31,23 @@ func TestTelemetryIsShedBeforeAcknowledgements(t *testing.T) {
 	}
 	if got := drops.Counts(); got[DropTelemetryShed] != 1 || got[DropUrgentShed] != 1 {
 		t.Errorf("counted %v", got)
+	}
+}
+
+func TestAShardThatKeepsMovingIsNotSentTheSameReportsForEver(t *testing.T) {
+	var drops Drops
+	var q shardQueue
+	q.urgent = q.urgent.with(Grant{}, []byte("acknowledged"))
+	q.appendFrame(nil)
+	var repeated []bool
+	for range 6 {
+		q.changed, q.owner = time.Now(), owner{server: new(serverStream)}
+		q.setOwner(owner{}, &drops)
+		q.sent.since = q.sent.since.Add(-keepSent * 2 / 3)
+		repeated = append(repeated, len(q.appendFrame(nil)) > 0)
+	}
+	if !repeated[0] || !repeated[1] || repeated[5] {
+		t.Errorf("each new owner was sent it: %v; want the first two, and not the last", repeated)
 	}
 }
 

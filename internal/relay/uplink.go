@@ -35,6 +35,7 @@ type shardQueue struct {
 	news            map[grid.Slot]presence // not yet told to the owner
 	urgent, routine parcels
 	sent            recall
+	again           parcels // of those sent, the ones that are due to a new owner
 }
 
 // recall holds the urgent reports sent lately. An owner that is replaced may not have committed them,
@@ -68,9 +69,9 @@ func (q *shardQueue) setOwner(next owner, drops *Drops) {
 	}
 	if q.ownerless() > maxOwnerlessWait {
 		drops.Add(DropNoOwner, q.urgent.count()+q.routine.count())
-		q.urgent, q.routine = nil, nil
+		q.urgent, q.routine, q.sent = nil, nil, recall{}
 	}
-	q.urgent, q.sent = slices.Concat(q.sent.older, q.sent.newer, q.urgent), recall{}
+	q.again = slices.Concat(q.sent.older, q.sent.newer)
 	q.owner, q.changed, q.news = next, time.Now(), nil
 	if next.server != nil {
 		q.news = maps.Clone(q.devices)
@@ -99,6 +100,10 @@ func (q *shardQueue) tell(p presence) {
 // appendFrame moves all that is queued into a frame.
 func (q *shardQueue) appendFrame(b []byte) []byte {
 	q.sent.add(q.urgent, time.Now())
+	// Repeats are not recalled afresh, or a shard that kept moving would be sent them for ever.
+	if len(q.again) > 0 {
+		q.urgent, q.again = append(q.again, q.urgent...), nil
+	}
 	if len(q.news)+len(q.urgent)+len(q.routine) == 0 {
 		return b
 	}
