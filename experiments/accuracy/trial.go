@@ -57,7 +57,7 @@ type device struct {
 
 func runTrial(w *world.World, f *world.Feeder, s setup) *trial {
 	t := &trial{setup: s, world: w, feeder: f, models: forecast.New()}
-	t.book = settle.New(t.models)
+	t.book = settle.New(t.models, func(grid.Slot) []*protocol.Plan { return nil })
 	var transformers []int
 	for i := f.First; i < f.End; i++ {
 		transformers = append(transformers, i)

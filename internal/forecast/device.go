@@ -8,8 +8,8 @@ import (
 
 const (
 	usualSetpoint protocol.CentiC = 2050
-	// A report's own time is believed unless it is in the future or older than this.
-	oldestReport = 15 * protocol.OneMinute
+	// A report's own time is believed unless it is in the future or older than this. A device that is not asking for the time has been told it.
+	oldestReport, oldestTimedReport = 15 * protocol.OneMinute, 3 * protocol.Hour
 	// A device whose sequence has gone back is believed after this long: it has been reset.
 	resetAfter = 10 * protocol.OneMinute
 	// A house is back to its old habits this long after a plan last governed it.
@@ -67,6 +67,7 @@ type device struct {
 	sweptSetpoint              protocol.CentiC // as of the last sweep that heard from it
 	lesson                     checkpoint      // where its next lesson begins
 	rest                       float32         // minutes for which its compressor rests between runs
+	running                    float32         // watts when it was last heard to run, less strips; zero until then
 	walls                      walls
 	inertia                    inertia
 	watchedAt                  protocol.Instant // when overrides were last counted
@@ -105,10 +106,7 @@ func (m *Models) Observe(slot grid.Slot, now protocol.Instant, r *protocol.Repor
 	if r.Sequence <= d.sequence && now.Sub(d.heard) < resetAfter {
 		return
 	}
-	at := r.At
-	if at > now || now.Sub(at) > oldestReport {
-		at = now
-	}
+	at := madeAt(r, now)
 	if boots := uint32(r.Sequence >> 32); boots != d.boots {
 		d.noteBoot(boots, at)
 	}
@@ -124,6 +122,19 @@ func (m *Models) Observe(slot grid.Slot, now protocol.Instant, r *protocol.Repor
 	for i := len(r.Notes) - 1; i >= 0; i-- { // so that the oldest of each kind is kept
 		d.takeNote(&r.Notes[i], slot, now)
 	}
+}
+
+// madeAt returns when a report was made. Totals that were held up on the way would be booked in the
+// wrong minutes if they were dated by their arrival, so only a clock that is in doubt is overruled.
+func madeAt(r *protocol.Report, now protocol.Instant) protocol.Instant {
+	oldest := oldestReport
+	if r.AskTime == 0 {
+		oldest = oldestTimedReport
+	}
+	if r.At > now || r.At < now.Add(-oldest) {
+		return now
+	}
+	return r.At
 }
 
 // habitable tells a room's temperature from a missing or broken sensor's.

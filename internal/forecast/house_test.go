@@ -157,6 +157,27 @@ func TestLateReportsAreIgnoredUntilAReset(t *testing.T) {
 	}
 }
 
+func TestAReportThatWasHeldUpKeepsItsTimeUnlessItsClockIsInDoubt(t *testing.T) {
+	made := dawn.Start().Add(-protocol.Hour)
+	for askTime, want := range map[uint64]protocol.Instant{0: made, 7: dawn.Start()} {
+		s := newStreet(1)
+		s.Observe(0, s.now, &protocol.Report{Sequence: 1, At: made, AskTime: askTime})
+		if got := s.Latest(0).At; got != want {
+			t.Errorf("with AskTime %d it is dated %v, want %v", askTime, got, want)
+		}
+	}
+}
+
+func TestAHeaterIsKnownToRunUnderItsRating(t *testing.T) {
+	s := newStreet(1)
+	s.silent = true
+	for minute, power := range []protocol.Watts{1400, 30} {
+		s.Observe(0, s.now, &protocol.Report{Sequence: uint64(minute + 1), Power: power})
+		s.run(1)
+	}
+	s.Samples("F", func(sample *Sample) { near(t, "draw while it runs", float64(sample.Running), 1400, 0) })
+}
+
 func TestARestartCountsAsAShortPowerCut(t *testing.T) {
 	s := newStreet(1)
 	s.Observe(0, s.now, &protocol.Report{Sequence: 1<<32 | 9})

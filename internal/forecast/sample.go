@@ -1,6 +1,8 @@
 package forecast
 
 import (
+	"cmp"
+
 	"northmere.example/rebound/internal/grid"
 	"northmere.example/rebound/protocol"
 )
@@ -15,6 +17,8 @@ type Sample struct {
 	Battery bool
 	// Rated is its compressor's, heater's or inverter's draw, and Most includes backup strips.
 	Rated, Most protocol.Watts
+	// Running is what a heater draws while it runs. That is less than Rated if it modulates.
+	Running float32
 	// Normal is its present mean draw with no event, and NormalError one standard deviation of that.
 	Normal, NormalError float32
 	NoEvent             Course
@@ -73,6 +77,7 @@ func (m *Models) Samples(feeder string, visit func(*Sample)) {
 			sample.Reading, sample.Slot, sample.Battery = d.Reading, slot, d.plant.kind == grid.Battery
 			sample.Home, sample.First = d.home, !d.paired
 			sample.Rated, sample.Most = protocol.Watts(d.plant.rated), protocol.Watts(d.plant.most())
+			sample.Running = cmp.Or(d.running, d.plant.rated)
 			sample.Normal, sample.NormalError = d.baseline(m.swept.Start()), d.normal*d.normalError
 			sample.NoEvent.device, sample.Swing = d, d.swing(t.zone)
 			sample.HomeLoad = protocol.Watts(d.household.or(1) * s.perHome)

@@ -152,6 +152,9 @@ func (s *section) sweepHeater(d *device, now protocol.Instant, elapsed float32) 
 	duty := d.normal / d.plant.rated
 	rise := (duty - d.plant.normal(d.house, celsius(d.setpoint), z.minuteAgo)/d.plant.rated) * 60 * elapsed
 	d.inertia.run(elapsed, duty, rise, d.house.warming*d.plant.output(z.now)/z.deadband())
+	if power := float32(d.Power); power > idleShare*d.plant.rated {
+		d.running = min(power, d.plant.rated)
+	}
 	d.followTwin()
 	d.followSetpoint(now)
 	if d.followOutage(now.Minute() - 1) {

@@ -19,7 +19,10 @@ type shadow struct {
 	known bool
 }
 
-const lostSlip = 1 // from here on the shadow's phase means nothing
+const (
+	lostSlip  = 1   // from here on the shadow's phase means nothing
+	idleShare = 0.1 // of its rating; a heater that draws less is off
+)
 
 // belief returns the weight of the shadow's own draw against the mean draw.
 func (s *shadow) belief() float32 {
@@ -60,7 +63,7 @@ func (s *shadow) run(hours, duty, fullSpeed, deadband, modelError float32) float
 // copyIntoShadow sets the shadow to the heater's present state.
 func (d *device) copyIntoShadow() {
 	share := float32(d.Power) / d.plant.rated
-	d.shadow = shadow{offset: celsius(d.indoor - d.setpoint), on: share > 0.5, known: share < 0.1 || share > 0.8}
+	d.shadow = shadow{offset: celsius(d.indoor - d.setpoint), on: share > 0.5, known: share < idleShare || share > 0.8}
 }
 
 // noEventDraw advances a shadow of the heater, and returns its likeliest mean draw meanwhile.

@@ -48,6 +48,14 @@ func (a *Account) Newest() *protocol.Plan {
 	return nil
 }
 
+// Unanswered returns the released plans that the device has neither acknowledged nor declined, oldest first.
+func (a *Account) Unanswered() []*protocol.Plan {
+	if a.Acknowledged() != nil {
+		return a.released()[1:]
+	}
+	return a.released()
+}
+
 // Plan returns the released plan with version v, if the device may hold it.
 func (a *Account) Plan(v protocol.Version) *protocol.Plan {
 	for _, p := range a.released() {

@@ -104,7 +104,7 @@ var errDropped = errors.New("the log did not take the command")
 // New takes over a shard in the given term.
 func New(state *shard.State, term uint64, now protocol.Instant) *Owner {
 	o := &Owner{state: state, epoch: term, started: now, now: now, sweptAt: now.Add(firstHearing - sweepEvery), models: forecast.New()}
-	o.book, o.reportGap = settle.New(o.models), max(state.ReportGap, usualReportGap)
+	o.book, o.reportGap = settle.New(o.models, o.unanswered), max(state.ReportGap, usualReportGap)
 	o.makeUps = map[protocol.EventID]protocol.Watts{}
 	o.setWeather()
 	all := shard.Result{Transformers: make([]int32, len(state.Transformers)), Devices: make([]grid.Slot, len(state.Devices))}

@@ -3,6 +3,7 @@ package owner
 import (
 	"slices"
 
+	"northmere.example/rebound/internal/grid"
 	"northmere.example/rebound/internal/record"
 	"northmere.example/rebound/internal/settle"
 	"northmere.example/rebound/internal/shard"
@@ -23,6 +24,14 @@ func (o *Owner) measureEvents() {
 			o.book.SetEvent(measured)
 		}
 	}
+}
+
+// unanswered returns the plans that a device may have taken without being heard to.
+func (o *Owner) unanswered(slot grid.Slot) []*protocol.Plan {
+	if o.contacts[slot].offered == nil {
+		return nil
+	}
+	return o.state.Account(slot).Unanswered()
 }
 
 // archiveEvents moves final figures to the record, and forgets them once they are there.

@@ -46,10 +46,11 @@ func (e *Event) until() protocol.Minute {
 
 // Book holds the measurements of one shard's events.
 type Book struct {
-	source Source
-	sheets []*sheet
-	bySlot []*entry
-	now    protocol.Instant // of the last Tick
+	source     Source
+	unanswered Unanswered
+	sheets     []*sheet
+	bySlot     []*entry
+	now        protocol.Instant // of the last Tick
 }
 
 // Source is where a Book gets readings and baselines. A *forecast.Models is one.
@@ -58,8 +59,13 @@ type Source interface {
 	OverrideRate(feeder string) float64
 }
 
+// Unanswered returns the plans that a device was sent and has not answered, oldest first. The book keeps the slice.
+type Unanswered func(grid.Slot) []*protocol.Plan
+
 // New returns an empty book.
-func New(source Source) *Book { return &Book{source: source} }
+func New(source Source, unanswered Unanswered) *Book {
+	return &Book{source: source, unanswered: unanswered}
+}
 
 // sheet is one section's part of a book. It exists only while the section has events.
 type sheet struct {
@@ -130,8 +136,8 @@ func (b *Book) tickSheet(s *sheet, held forecast.Held) {
 		if e.ready(sample) {
 			p.begin(e, sample)
 			e.advance(sample, held, &p)
-		} else if e.earlier == nil {
-			e.earlier = held(e.slot)
+		} else {
+			e.notePlans(held(e.slot), b.unanswered(e.slot))
 		}
 		if e.counted {
 			confirmed = min(confirmed, e.at.Minute())

@@ -26,8 +26,10 @@ type entry struct {
 	// Its transformer's meter last showed a power cut in these minutes.
 	darkFrom, darkUntil protocol.Minute
 	waits               uint8
-	// earlier is the plan that it held then. It is not saved: a new owner starts from the one that it finds.
+	// earlier is the plan that it held then, and sent those that it may have taken
+	// unheard since. They are not saved: a new owner starts from those that it finds.
 	earlier *protocol.Plan
+	sent    []*protocol.Plan
 
 	rows []row
 }
@@ -75,6 +77,16 @@ func (e *entry) watch(sample *forecast.Sample, s *sheet, held forecast.Held) {
 	}
 }
 
+// notePlans remembers a silent device's plans, since its first report will rule out all but the last.
+func (e *entry) notePlans(held *protocol.Plan, unanswered []*protocol.Plan) {
+	if e.earlier == nil && e.sent == nil {
+		e.earlier = held
+	}
+	if len(unanswered) > len(e.sent) {
+		e.sent = unanswered
+	}
+}
+
 func (e *entry) moveTo(sample *forecast.Sample) {
 	e.at = sample.At
 	e.counted = true
@@ -83,14 +95,17 @@ func (e *entry) moveTo(sample *forecast.Sample) {
 	e.normal = sample.Normal
 }
 
-// ready reports whether there is new energy to book. A device that returns with no
-// clock is given a few minutes to get the time, and to say whether it lost power.
+// ready reports whether there is new energy to book. A device that returns with no clock is given a few minutes
+// to get the time, and to say whether it lost power. So is one whose totals have fallen: unless it has been
+// reset, that is a report that was held up, and counting on from it would book the same energy twice.
 func (e *entry) ready(sample *forecast.Sample) bool {
 	const mostWaits = 5
 	if sample.At <= e.at {
 		return false
 	}
-	if sample.Clockless && sample.At.Sub(e.at) > shortGap && e.waits < mostWaits {
+	undated := sample.Clockless && sample.At.Sub(e.at) > shortGap
+	fallen := e.counted && (sample.Drawn < e.drawn || sample.Supplied < e.supplied)
+	if (undated || fallen) && e.waits < mostWaits {
 		e.waits++
 		return false
 	}
@@ -118,7 +133,7 @@ func (e *entry) advance(sample *forecast.Sample, held forecast.Held, p *poster) 
 		g.estimate(p, 0)
 	}
 	e.moveTo(sample)
-	e.earlier = held(e.slot)
+	e.earlier, e.sent = held(e.slot), nil
 }
 
 // estimate posts what the device has probably done since it was booked, and leaves that open.

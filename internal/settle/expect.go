@@ -32,23 +32,42 @@ func (g *gap) expectations(yield func(expectation) bool) {
 	}
 }
 
-// fitChill finds where in its deadband an overridden house began, from how much it drew in catching up.
-func (g *gap) fitChill(drawn float32) {
-	if g.sample.Swing == 0 || !g.since(g.until.Minute(), g.sample.OverrodeAt, protocol.ModeOverride) {
+// miss returns the watt-minutes by which the expectations differ from what was measured.
+func (g *gap) miss(drawn, supplied float32) float32 {
+	for e := range g.expectations {
+		drawn, supplied = drawn-e.draw*e.part, supplied-e.supply*e.part
+	}
+	return max(drawn, -drawn) + max(supplied, -supplied)
+}
+
+// fit leaves a guess at whichever of the values best explains what was measured, or at the first of several that do.
+func fit[T any](g *gap, guess *T, values []T, drawn, supplied float32) {
+	best, leastMiss := values[0], float32(math.Inf(1))
+	for _, *guess = range values {
+		if miss := g.miss(drawn, supplied); miss < leastMiss {
+			best, leastMiss = *guess, miss
+		}
+	}
+	*guess = best
+}
+
+// fitTaken finds how many of the plans sent to a silent device reached it. A link may fail in one direction only.
+func (g *gap) fitTaken(drawn, supplied float32) {
+	if len(g.sent) == 0 {
 		return
 	}
-	best, leastMiss := float32(0), float32(math.Inf(1))
-	for _, swings := range [...]float32{0, -0.5, 0.5, -1, 1, 1.5} {
-		miss := drawn
-		g.chill = swings * g.sample.Swing
-		for e := range g.expectations {
-			miss -= e.draw * e.part
-		}
-		if miss = max(miss, -miss); miss < leastMiss {
-			best, leastMiss = g.chill, miss
-		}
+	var histories [][]*protocol.Plan
+	for count := range len(g.sent) + 1 {
+		histories = append(histories, g.sent[:count])
 	}
-	g.chill = best
+	fit(g, &g.taken, histories, drawn, supplied)
+}
+
+// fitChill finds where in its deadband an overridden house began, from how much it drew in catching up.
+func (g *gap) fitChill(drawn float32) {
+	if swing := g.sample.Swing; swing > 0 && g.since(g.until.Minute(), g.sample.OverrodeAt, protocol.ModeOverride) {
+		fit(g, &g.chill, []float32{0, -swing / 2, swing / 2, -swing, swing, 1.5 * swing}, drawn, 0)
+	}
 }
 
 // owed returns the watt-minutes that the device's plan had withheld when the gap began.
@@ -72,19 +91,19 @@ func (g *gap) expected(m protocol.Minute, baseline float32, freed, calling bool)
 	case g.powerCut(m):
 		return 0, 0
 	case freed && calling:
-		return float32(s.Rated), 0
+		return s.Running, 0
 	case freed && !s.Battery:
 		return 0, 0
 	case freed, limit == protocol.Free && discharge <= 0:
 		return max(baseline, 0), max(-baseline, 0)
 	case g.lostClock(m) && !s.Battery && plan.Fallback.Heats(m-s.PowerBackAt):
-		return float32(s.Rated), 0
+		return s.Running, 0
 	case g.lostClock(m):
 		return 0, 0
 	case s.Battery:
 		return float32(min(max(limit, 0), s.Rated)), min(float32(max(discharge, 0)), float32(s.HomeLoad)*s.NoEvent.LoadShare(m)+g.heaterDraw(m))
 	case limit >= s.Rated:
-		return float32(s.Rated), 0
+		return s.Running, 0
 	case g.since(m, s.FloorRunAt, protocol.ModeFloor), s.Mode == protocol.ModeFallback && m >= plan.CutEnd:
 		return baseline, 0
 	}
@@ -119,5 +138,5 @@ func (g *gap) overriddenDraw(baseline float32) float32 {
 	if g.sample.Battery {
 		return baseline
 	}
-	return (baseline + 3*float32(g.sample.Rated)) / 4
+	return (baseline + 3*g.sample.Running) / 4
 }

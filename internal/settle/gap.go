@@ -1,6 +1,9 @@
 package settle
 
 import (
+	"cmp"
+	"slices"
+
 	"northmere.example/rebound/internal/forecast"
 	"northmere.example/rebound/protocol"
 )
@@ -11,7 +14,9 @@ type gap struct {
 	sample *forecast.Sample
 	// plan is the one that the device holds, and heaterPlan the one that a battery's heater does.
 	plan, heaterPlan *protocol.Plan
-	until            protocol.Instant
+	// taken is those of the plans sent that the device is supposed to have followed.
+	taken []*protocol.Plan
+	until protocol.Instant
 	// chill is the watt-minutes by which the house was below its setpoint, before its plan withheld any.
 	chill float32
 }
@@ -22,12 +27,26 @@ func (g *gap) findPlans(held forecast.Held) {
 	}
 }
 
-// planAt returns the plan that ruled minute m, or nil. One that came at the end of the gap starts only there.
+// planAt returns the plan that ruled minute m, or nil. One that came during the gap says nothing of the time before.
 func (g *gap) planAt(m protocol.Minute) *protocol.Plan {
-	if g.plan != nil && len(g.plan.Caps) > 0 && m < g.plan.Caps[0].From && g.earlier != nil {
-		return g.earlier
+	if g.plan != nil && m >= begins(g.plan) {
+		return g.plan
 	}
-	return g.plan
+	for _, plan := range slices.Backward(g.taken) {
+		if m >= begins(plan) {
+			return plan
+		}
+	}
+	return cmp.Or(g.earlier, g.plan)
+}
+
+// begins returns the minute from which a plan tells what its holder did. Until its
+// adopt-by time it agrees with the one that it replaced, so when it arrived does not matter.
+func begins(plan *protocol.Plan) protocol.Minute {
+	if len(plan.Caps) == 0 {
+		return plan.AdoptBy
+	}
+	return min(plan.Caps[0].From, plan.AdoptBy)
 }
 
 // first returns the gap's first minute that any event can care about.
@@ -74,31 +93,34 @@ func (g *gap) baselines(yield func(protocol.Minute, float32) bool) {
 
 // fill books measured energy, in watt-minutes, in the shape that was expected.
 func (g *gap) fill(drawn, supplied float32, p *poster) {
+	g.fitTaken(drawn, supplied)
 	g.fitChill(drawn)
-	var draws, supplies, loose tally
+	var tight, loose, supplies tally
 	for e := range g.expectations {
 		if g.powerCut(e.minute) {
 			continue
 		}
-		draws.add(e.draw, e.part)
-		supplies.add(e.supply, e.part)
-		if e.loose {
+		if supplies.add(e.supply, e.part); e.loose {
 			loose.add(e.draw, e.part)
+		} else {
+			tight.add(e.draw, e.part)
 		}
 	}
-	// Any surprise belongs in the loose minutes, if they can hold it.
-	rest := drawn - (draws.energy - loose.energy)
-	explained := loose.minutes > 0 && rest > 0 && rest <= loose.minutes*float32(g.sample.Most)
+	// Any surprise belongs in the loose minutes, as far as they can hold it.
+	looseDrawn := drawn
+	if tight.minutes > 0 {
+		looseDrawn = min(max(drawn-tight.energy, 0), loose.minutes*float32(g.sample.Most))
+	}
 	charge := supplied
 	for e := range g.expectations {
 		switch {
 		case g.powerCut(e.minute):
 			p.post(e.minute, e.part, 0, 0, confirmed)
 			continue
-		case !explained:
-			e.draw = draws.stretch(e.draw, drawn)
 		case e.loose:
-			e.draw = loose.stretch(e.draw, rest)
+			e.draw = loose.stretch(e.draw, looseDrawn)
+		default:
+			e.draw = tight.stretch(e.draw, drawn-looseDrawn)
 		}
 		supply := supplies.stretch(e.supply, supplied)
 		if supplied < supplies.energy {

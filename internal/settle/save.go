@@ -52,7 +52,7 @@ func (b *Book) Archive(id protocol.EventID, feeder string) []byte {
 
 // Open returns a book of archived parts of one event. Its Reduction and Settlements need no plans, so held may be nil.
 func Open(archives ...[]byte) (*Book, error) {
-	b := New(nil)
+	b := New(nil, nil)
 	for _, archive := range archives {
 		if err := b.Restore(archive); err != nil {
 			return nil, err

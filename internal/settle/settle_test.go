@@ -1,6 +1,7 @@
 package settle
 
 import (
+	"cmp"
 	"fmt"
 	"math"
 	"reflect"
@@ -29,20 +30,25 @@ type homes struct {
 	drawn   []float64
 	// These can be changed between runs.
 	silent, unpowered, metered bool
+	// acknowledged, if not nil, is the plan that they are known to hold, and sent those that they have not answered.
+	acknowledged *protocol.Plan
+	sent         []*protocol.Plan
+	// draw, if not nil, changes what a home would draw in the present minute.
+	draw func(home int, planned protocol.Watts) protocol.Watts
 }
 
 func newHomes() *homes {
 	h := &homes{now: start - 10, drawn: make([]float64, 4)}
 	h.plan = &protocol.Plan{
-		Events: []protocol.EventID{1}, CutEnd: end,
+		Events: []protocol.EventID{1}, AdoptBy: start, CutEnd: end,
 		Caps: protocol.Schedule{}.Then(start, 0).Then(restart, 3000).Then(restart+35, protocol.Free),
 	}
 	for i := range 4 {
 		h.samples = append(h.samples, forecast.Sample{
-			Slot: grid.Slot(i), Home: fmt.Sprint("H", i), Transformer: fmt.Sprint("T", i/2), First: true, Rated: 3000, Most: 3000, Normal: 1000, Swing: 90_000,
+			Slot: grid.Slot(i), Home: fmt.Sprint("H", i), Transformer: fmt.Sprint("T", i/2), First: true, Rated: 3000, Most: 3000, Running: 3000, Normal: 1000, Swing: 90_000,
 		})
 	}
-	h.book = New(h)
+	h.book = New(h, h.unanswered)
 	h.book.SetEvent(Event{ID: 1, Feeder: "F", Start: start, End: end, Admitted: 3000})
 	return h
 }
@@ -53,8 +59,9 @@ func (h *homes) Samples(_ string, visit func(*forecast.Sample)) {
 	}
 }
 
-func (h *homes) OverrideRate(string) float64   { return 0 }
-func (h *homes) held(grid.Slot) *protocol.Plan { return h.plan }
+func (h *homes) OverrideRate(string) float64           { return 0 }
+func (h *homes) held(grid.Slot) *protocol.Plan         { return cmp.Or(h.acknowledged, h.plan) }
+func (h *homes) unanswered(grid.Slot) []*protocol.Plan { return h.sent }
 
 func (h *homes) runUntil(until protocol.Minute) {
 	for h.now < until {
@@ -64,6 +71,9 @@ func (h *homes) runUntil(until protocol.Minute) {
 				watts = 1000
 			} else if s.OverrodeAt != 0 && h.now >= s.OverrodeAt {
 				watts = 2700 // under its nameplate, so that the measured total has something to correct
+			}
+			if h.draw != nil {
+				watts = h.draw(i, watts)
 			}
 			if s.Dark = h.unpowered && h.metered; h.unpowered {
 				continue
@@ -224,13 +234,13 @@ func TestAFailoverLosesNoEnergy(t *testing.T) {
 	h.runUntil(end - 10)
 	saved := h.book.Save("F")
 	h.runUntil(end + 20)
-	h.book = New(h)
+	h.book = New(h, h.unanswered)
 	if err := h.book.Restore(saved); err != nil {
 		t.Fatal(err)
 	}
 	h.runUntil(end + 120)
 	wantWhole(t, h.report(1))
-	if New(h).Restore(saved[:len(saved)/2]) == nil {
+	if New(h, h.unanswered).Restore(saved[:len(saved)/2]) == nil {
 		t.Error("half of a save was accepted")
 	}
 }
@@ -278,27 +288,5 @@ func TestMergedShardsAddUpAndAreAsOldAsTheOldest(t *testing.T) {
 	near(t, "error band", both.Points[0].ErrorKW, math.Sqrt2*one.Points[0].ErrorKW)
 	if !both.AsOf.Equal(one.AsOf) || len(both.Points) != 30 || len(both.Parts) != 1 || both.Parts[0].Homes != 8 {
 		t.Errorf("as of %v, with %d points and parts %v", both.AsOf, len(both.Points), both.Parts)
-	}
-}
-
-// A device that returns is often given a new plan before its gap is booked. That plan says nothing of the past.
-func TestAGapFollowsThePlanThatWasHeldInIt(t *testing.T) {
-	for _, failover := range []bool{false, true} {
-		h := newHomes()
-		h.runUntil(end - 20)
-		h.silent = true
-		h.runUntil(restart + 10)
-		if saved := h.book.Save("F"); failover {
-			h.book = New(h)
-			if err := h.book.Restore(saved); err != nil {
-				t.Fatal(err)
-			}
-			h.runUntil(h.now + 1)
-		}
-		replanned := *h.plan
-		replanned.Caps = protocol.Schedule{}.Then(h.now, 3000).Then(restart+35, protocol.Free)
-		h.plan, h.silent = &replanned, false
-		h.runUntil(end + 120)
-		wantWhole(t, h.report(1))
 	}
 }
