@@ -5,6 +5,7 @@ import (
 	"crypto/tls"
 	"errors"
 	"net"
+	"runtime"
 	"time"
 
 	"northmere.example/rebound/internal/mqtt"
@@ -55,6 +56,7 @@ func (g *Gateway) accept() {
 // welcome takes a connection from its first byte to the poller, or refuses it.
 func (g *Gateway) welcome(v *visitor) {
 	defer v.leave()
+	growStack()
 	conn := readiness.NewConn(v, tls.Server, g.tls)
 	packet, err := mqtt.Read(conn)
 	v.yield()
@@ -75,6 +77,14 @@ func (g *Gateway) welcome(v *visitor) {
 		g.drops.Add(DropHandshakeFailed, 1)
 	}
 	conn.Close(err)
+}
+
+// growStack gives a new goroutine the stack that a handshake needs. Left to itself, it would be copied at each doubling.
+//
+//go:noinline
+func growStack() {
+	var room [12 << 10]byte
+	runtime.KeepAlive(&room)
 }
 
 // logIn starts a session, or returns the mqtt.Reason for not doing so.
@@ -110,8 +120,6 @@ func (g *Gateway) logIn(conn *readiness.Conn, connect mqtt.Connect) error {
 	}
 	g.logins.Add(1)
 	g.expectAnswer()
-	g.poller.Attach(conn, s)
-	// Attaching may have served packets that came with the CONNECT.
-	g.relay.Flush(false)
+	g.poller.Attach(conn, s) // the owner is told after the loop's next turn
 	return nil
 }

@@ -57,7 +57,10 @@ func (c *Client) ask(device, password string, answer chan verdict) error {
 	c.lastLogin++
 	server.logins = append(server.logins, login{c.lastLogin, device, password})
 	server.waiting[c.lastLogin] = answer
-	server.flush()
+	// In a surge, logins gather until the server answers those before them, and then share a frame.
+	if len(server.waiting) == len(server.logins) {
+		server.flush()
+	}
 	return nil
 }
 
@@ -126,5 +129,8 @@ func (s *serverStream) answer(verdicts []verdict) {
 			delete(s.waiting, v.Number)
 			answer <- v
 		}
+	}
+	if len(s.logins) > 0 {
+		s.flush()
 	}
 }
