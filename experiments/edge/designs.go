@@ -4,6 +4,7 @@ package main
 
 import (
 	"bufio"
+	"context"
 	"fmt"
 	"log"
 	"net"
@@ -12,7 +13,6 @@ import (
 	"os/user"
 	"path/filepath"
 	"runtime"
-	"runtime/debug"
 	"runtime/pprof"
 	"strings"
 	"time"
@@ -55,11 +55,11 @@ func run(program string, arguments ...string) {
 }
 
 func runGateway(dir, server string) {
-	debug.SetGCPercent(gateway.GCPercent)
 	credentials := rig.Must(identity.Load(dir))
 	g := rig.Must(gateway.Start(gateway.Config{
 		Address: "127.0.0.1:0", TLS: credentials.PublicTLS(), Upstream: relay.Upstream{Servers: []string{server}, TLS: credentials.DialTLS()},
 	}))
+	go g.TuneCollector(context.Background())
 	for g.Stats().Servers < servers {
 		time.Sleep(10 * time.Millisecond)
 	}

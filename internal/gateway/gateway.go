@@ -20,10 +20,6 @@ import (
 	"northmere.example/rebound/internal/relay"
 )
 
-// GCPercent is the garbage collector's setting for a process that is only a gateway. Its
-// garbage comes from handshakes, and by default a surge would leave it holding twice what it needs.
-const GCPercent = 50
-
 // Config describes a gateway.
 type Config struct {
 	// Address is where devices connect.
@@ -48,6 +44,7 @@ type Gateway struct {
 	drops                      relay.Drops
 	logins, reports, downlinks atomic.Uint64
 	pacer                      pacer
+	collector                  collector
 	started                    time.Time
 }
 
@@ -65,6 +62,7 @@ func Start(config Config) (*Gateway, error) {
 	g := &Gateway{listener: listener.(*net.TCPListener), tls: config.TLS.Clone(), lobby: newLobby(handshakes), started: time.Now()}
 	// Resuming saves little next to what a ticket costs to make, and would not work across gateways.
 	g.tls.SessionTicketsDisabled = true
+	g.collector.stirred = make(chan struct{}, 1)
 	g.devices = newRegistry(connections, &g.drops)
 	g.relay = relay.Dial(config.Upstream, g.devices, &g.drops)
 	g.poller = readiness.New(g.afterTurn)

@@ -87,12 +87,12 @@ func RunGateway(ctx context.Context, dir string, log *slog.Logger) error {
 	if err != nil {
 		return err
 	}
-	debug.SetGCPercent(gateway.GCPercent)
 	devices, err := n.startGateway(nil, 0)
 	if err != nil {
 		return err
 	}
 	defer devices.Close()
+	go devices.TuneCollector(ctx)
 	routes := http.NewServeMux()
 	routes.HandleFunc("GET /healthz", func(http.ResponseWriter, *http.Request) {})
 	routes.HandleFunc("GET /readyz", func(w http.ResponseWriter, _ *http.Request) {
