@@ -89,3 +89,34 @@ func FuzzFrames(f *testing.F) {
 		}
 	})
 }
+
+func TestLoginsGatherWhileEarlierOnesAreUnanswered(t *testing.T) {
+	c := Dial(Upstream{}, nil, new(Drops))
+	defer c.Close()
+	server := &serverStream{stream: newStream(nil), client: c, waiting: map[uint64]chan verdict{}}
+	c.setStatus(server, &status{})
+	ask := func() {
+		if err := c.ask("device", "password", make(chan verdict, 1)); err != nil {
+			t.Fatal(err)
+		}
+	}
+	expectSent := func(want int) {
+		t.Helper()
+		sent := 0
+		if len(server.ready) > 0 {
+			<-server.ready
+			sent = len(server.logins)
+			server.collect(nil)
+		}
+		if sent != want {
+			t.Errorf("%d logins were sent, want %d", sent, want)
+		}
+	}
+	ask()
+	expectSent(1)
+	ask()
+	ask()
+	expectSent(0)
+	server.answer([]verdict{{Number: 1}})
+	expectSent(2)
+}
