@@ -68,6 +68,9 @@ func (m *Models) SetTransformer(row grid.Transformer) {
 	s.prepared = false
 }
 
+// Expect makes room for so many slots in all. Growing by steps would be half the cost of taking over a shard.
+func (m *Models) Expect(slots int) { m.devices = slices.Grow(m.devices, max(0, slots-len(m.devices))) }
+
 // SetDevice enrols a device on a transformer that was set earlier. For a device
 // already enrolled it changes the nameplate or the transformer, and keeps the
 // model unless the heater itself has changed.

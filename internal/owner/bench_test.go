@@ -74,3 +74,14 @@ func (c *rowCounter) Put(key, value []byte) {
 	c.count, c.bytes = c.count+1, c.bytes+len(key)+len(value)
 }
 func (c *rowCounter) DeleteRange(_, _ []byte) {}
+
+// BenchmarkTakeOver builds the owner of a shard of the whole fleet's size, in the middle of an event.
+func BenchmarkTakeOver(b *testing.B) {
+	r := newRig(b, 940, 20)
+	r.run(2)
+	r.call(1)
+	b.ReportAllocs()
+	for b.Loop() {
+		owner.New(r.state, r.term+1, r.now)
+	}
+}

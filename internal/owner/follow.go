@@ -57,6 +57,7 @@ func (o *Owner) followFleet(result *shard.Result) {
 	s := o.state
 	o.contacts = append(o.contacts, make([]contact, len(s.Devices)-len(o.contacts))...)
 	o.transformers = append(o.transformers, make([]transformer, len(s.Transformers)-len(o.transformers))...)
+	o.models.Expect(len(s.Devices))
 	o.followSections()
 	o.listHomes()
 	for _, t := range result.Transformers {
