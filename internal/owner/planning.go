@@ -3,6 +3,7 @@ package owner
 import (
 	"cmp"
 	"errors"
+	"hash/crc32"
 	"slices"
 
 	"northmere.example/rebound/internal/ledger"
@@ -13,6 +14,8 @@ import (
 
 const (
 	replanEvery = 10 * protocol.Second
+	// A call plans every section at once. Their next rounds cost as much again, and in a large fleet are spread over replanSpread.
+	replanSpread = 2 * replanEvery
 	// A device with maxPending unanswered plans gets only plans that add nothing to
 	// its charge, and those no more often than loweringEvery unless an operator acted.
 	maxPending    = 4
@@ -36,10 +39,10 @@ func (o *Owner) replan() bool {
 	}
 	for _, s := range o.sections {
 		e := s.outdated()
-		if e == nil && !s.urgent && !o.elapsed(s.plannedAt, replanEvery) || !s.ready() {
+		if e == nil && !s.urgent && !o.elapsed(s.plannedAt, s.pause) || !s.ready() {
 			continue
 		}
-		if e != nil {
+		if s.pause = replanEvery; e != nil {
 			s.catchUp(e)
 		} else if orders := s.released(0); len(orders) > 0 {
 			s.book(orders, s.planner.Replan(o.now, s, orders), nil, nil)
@@ -92,6 +95,9 @@ func (s *section) promise(order *shard.Order, reserve bool) {
 	s.urgent = true
 	s.book(orders, offer.Proposals, &shard.Promise{Order: *order, Share: share, Reserve: reserve}, offer.Shares)
 	s.plannedAt, s.totalledAt, s.urgent = s.owner.now, 0, false
+	if s.owner.arming() {
+		s.pause = protocol.Millis(crc32.ChecksumIEEE([]byte(s.stored().Feeder))) % replanSpread
+	}
 }
 
 // limits lists the transformers that give less than they were asked for.

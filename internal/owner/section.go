@@ -21,6 +21,8 @@ type section struct {
 	urgent                         bool
 	plannedAt, savedAt, totalledAt protocol.Instant
 	modelsDue, totalsDue           bool
+	// pause is how long after plannedAt its turn comes.
+	pause protocol.Millis
 	// failedAt is when the log last lost or refused a booking for no reason of ours.
 	failedAt protocol.Instant
 }
@@ -30,7 +32,7 @@ func newSection(o *Owner, index int32) *section {
 	const phases, stride = 16, 7
 	phase := protocol.Millis(index * stride % phases)
 	return &section{
-		owner: o, index: index, planner: new(planner.Planner),
+		owner: o, index: index, planner: new(planner.Planner), pause: replanEvery,
 		plannedAt: o.now.Add(-replanEvery * phase / phases),
 		savedAt:   o.now.Add(-saveEvery * phase / phases),
 	}
