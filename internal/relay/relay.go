@@ -55,6 +55,9 @@ type Reports struct {
 	parcels parcels
 }
 
+// Bytes returns the size of the batch.
+func (r Reports) Bytes() int { return len(r.parcels) }
+
 // Slots yields the slot of each report, valid or not.
 func (r Reports) Slots(yield func(grid.Slot) bool) {
 	for grant := range r.parcels.all {

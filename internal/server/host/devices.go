@@ -64,19 +64,19 @@ func (d devices) Reports(batch relay.Reports) bool {
 		return false
 	}
 	if batch.Urgent {
-		return g.hear(g.urgent, g.reports(batch))
+		return g.hear(&g.urgent, g.reports(batch), batch.Bytes())
 	}
-	return g.hear(g.telemetry, g.reports(batch))
+	return g.hear(&g.telemetry, g.reports(batch), batch.Bytes())
 }
 
 // Subscribed may be dropped when the queue is full, because the device's next report prompts the same.
 func (d devices) Subscribed(id grid.Shard, slots []grid.Slot) {
 	if g := d.group(id); g != nil {
-		g.hear(g.urgent, func(o *owner.Owner, now protocol.Instant) {
+		g.hear(&g.urgent, func(o *owner.Owner, now protocol.Instant) {
 			for i := 0; o != nil && i < len(slots); i++ {
 				o.Reachable(now, slots[i])
 			}
-		})
+		}, len(slots)*slotBytes)
 	}
 }
 

@@ -18,12 +18,8 @@ import (
 	"northmere.example/rebound/schema"
 )
 
-// Bounds on an owner's queues, in batches.
-const (
-	urgentDepth    = 4096
-	telemetryDepth = 1024
-	inputDepth     = 1024
-)
+// inputDepth bounds the requests and meter readings that wait for an owner.
+const inputDepth = 1024
 
 // Owners hear from devices on a beat of the wall clock, the same for all. The acknowledgements of every shard
 // then reach the log together and share messages and syncs, where each would otherwise start a round of its own.
@@ -47,6 +43,8 @@ type shardGroup struct {
 	// Logins take only stateMu, and so never wait for the planner.
 	stateMu sync.RWMutex
 	state   *shard.State
+	// snapshotBytes is the size of the last, which spares the next from growing by steps.
+	snapshotBytes int
 
 	mu    sync.Mutex
 	term  uint64       // zero unless this server leads
@@ -58,7 +56,8 @@ type shardGroup struct {
 	retired owner.Stats
 
 	// What devices say waits for the beat. Other inputs do not.
-	urgent, telemetry, inputs chan input
+	urgent, telemetry backlog
+	inputs            chan input
 	// wake asks for a turn at once, and hurry for one on the next quick beat.
 	wake, hurry chan struct{}
 }
@@ -71,7 +70,7 @@ var errNotOwner = schema.Errorf(schema.Unavailable, "the shard is changing owner
 func newShardGroup(h *Host, id grid.Shard) *shardGroup {
 	return &shardGroup{
 		host: h, id: id, state: shard.New(), open: map[uint64]chan<- owner.Reply{},
-		urgent: make(chan input, urgentDepth), telemetry: make(chan input, telemetryDepth),
+		urgent: backlog{limit: urgentBytes}, telemetry: backlog{limit: telemetryBytes},
 		inputs: make(chan input, inputDepth), wake: make(chan struct{}, 1), hurry: make(chan struct{}, 1),
 	}
 }
@@ -102,7 +101,11 @@ func (g *shardGroup) Apply(e replica.Entry, rows replica.Rows) any {
 	return nil
 }
 
-func (g *shardGroup) Snapshot() []byte { return wire.Append(nil, g.state) }
+func (g *shardGroup) Snapshot() []byte {
+	snapshot := wire.Append(make([]byte, 0, g.snapshotBytes+g.snapshotBytes/8), g.state)
+	g.snapshotBytes = len(snapshot)
+	return snapshot
+}
 
 func (g *shardGroup) Restore(snapshot []byte) error {
 	state := new(shard.State)
@@ -172,15 +175,15 @@ func (g *shardGroup) nextBeat(every protocol.Millis) <-chan time.Time {
 }
 
 // hear queues what devices have said for the next beat, and reports whether there was room.
-func (g *shardGroup) hear(queue chan input, work input) bool {
-	posted := post(queue, work)
-	if queue == g.urgent || len(queue) > cap(queue)/4 {
+func (g *shardGroup) hear(queue *backlog, work input, bytes int) bool {
+	added, filling := queue.add(work, bytes)
+	if queue == &g.urgent || filling {
 		signal(g.hurry)
 	}
-	return posted
+	return added
 }
 
-// turn passes on what was waiting when it began, the most pressing first, and
+// turn passes on what was waiting when it began, and
 // lets the owner take one step. It reports whether there is an owner.
 func (g *shardGroup) turn(first input, onBeat bool) bool {
 	g.mu.Lock()
@@ -193,17 +196,8 @@ func (g *shardGroup) turn(first input, onBeat bool) bool {
 	if g.owner != nil {
 		g.owner.TrustClock(clock.Trusted())
 	}
-	if first != nil {
-		first(g.owner, clock.Now())
-	}
-	queues := []chan input{g.inputs}
-	if onBeat {
-		queues = []chan input{g.urgent, g.inputs, g.telemetry}
-	}
-	for _, queue := range queues {
-		for range len(queue) {
-			(<-queue)(g.owner, clock.Now())
-		}
+	for _, work := range g.waiting(first, onBeat) {
+		work(g.owner, clock.Now())
 	}
 	if g.owner == nil {
 		return false
@@ -214,6 +208,23 @@ func (g *shardGroup) turn(first input, onBeat bool) bool {
 	}
 	g.flush()
 	return true
+}
+
+// waiting takes a turn's inputs from their queues, the most pressing first.
+func (g *shardGroup) waiting(first input, onBeat bool) (inputs []input) {
+	if first != nil {
+		inputs = append(inputs, first)
+	}
+	if onBeat {
+		inputs = append(inputs, g.urgent.take()...)
+	}
+	for range len(g.inputs) {
+		inputs = append(inputs, <-g.inputs)
+	}
+	if onBeat {
+		inputs = append(inputs, g.telemetry.take()...)
+	}
+	return inputs
 }
 
 func (g *shardGroup) reports(batch relay.Reports) input {
