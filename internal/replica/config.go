@@ -31,6 +31,7 @@ type (
 	StateMachine = core.StateMachine
 	Entry        = core.Entry
 	Rows         = core.Rows
+	Pressing     = core.Pressing
 	GroupStatus  = core.GroupStatus
 	Stage        = core.Stage
 )

@@ -252,11 +252,20 @@ func (n *Node) Propose(ctx context.Context, group GroupID, data []byte) (any, er
 // group before the call. It works on followers too, but not from within the
 // group's own state machine.
 func (n *Node) Barrier(ctx context.Context, group GroupID) error {
+	return n.read(ctx, group, (*core.Core).Barrier)
+}
+
+// Skim is Barrier for a reader that needs only the entries that Postpone takes for pressing.
+func (n *Node) Skim(ctx context.Context, group GroupID) error {
+	return n.read(ctx, group, (*core.Core).Skim)
+}
+
+func (n *Node) read(ctx context.Context, group GroupID, begin func(*core.Core, GroupID, func(error))) error {
 	if err := n.admit(group); err != nil {
 		return err
 	}
 	_, err := request(ctx, n, func(c *core.Core, reply func(any, error)) {
-		c.Barrier(group, func(err error) { reply(nil, err) })
+		begin(c, group, func(err error) { reply(nil, err) })
 	})
 	return err
 }

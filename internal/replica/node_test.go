@@ -36,7 +36,7 @@ func TestAFollowerThatPostponesStillReadsAndLeadsWithEveryWrite(t *testing.T) {
 	leader := c.leader(0)
 	follower := c.servers[(slices.Index(c.servers, leader)+1)%3]
 	for _, s := range c.servers {
-		s.Postpone([]replica.GroupID{0}, time.Hour)
+		s.Postpone([]replica.GroupID{0}, time.Hour, func([]byte) bool { return false })
 	}
 	c.write(5)
 	c.await("the follower to fall behind", func() bool {
@@ -53,6 +53,22 @@ func TestAFollowerThatPostponesStillReadsAndLeadsWithEveryWrite(t *testing.T) {
 	if items, _ := c.leader(0).lists[0].read(); len(items) < 10 {
 		t.Errorf("the next leader began with only %q", items)
 	}
+}
+
+func TestASkimSeesPressingWritesAndLeavesLaterOnesPostponed(t *testing.T) {
+	c := startCluster(t, 3, 1)
+	c.verify()
+	follower := c.servers[(slices.Index(c.servers, c.leader(0))+1)%3]
+	follower.Postpone([]replica.GroupID{0}, time.Hour, func(data []byte) bool { return string(data) == "pressing" })
+	c.write(2)
+	_, err := c.leader(0).Propose(c.ctx, 0, []byte("pressing"))
+	check(t, errors.Join(err, follower.Skim(c.ctx, 0)))
+	c.write(2)
+	check(t, follower.Skim(c.ctx, 0))
+	if items, _ := follower.lists[0].read(); len(items) != 3 || items[2] != "pressing" {
+		t.Errorf("the follower applied %q", items)
+	}
+	c.verify()
 }
 
 func TestOnlyTheLeaderOfTheNamedTermTakesProposals(t *testing.T) {

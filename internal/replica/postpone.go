@@ -13,13 +13,13 @@ const compactionWrites vfs.DiskWriteCategory = "pebble-compaction"
 
 // Postpone says that a burst of about d is beginning in the given groups. Work
 // that nobody waits for is left until after it: compactions, checkpoints, and
-// applying the entries of groups that this server follows. Barrier still sees them all.
-func (n *Node) Postpone(groups []GroupID, d time.Duration) {
+// applying the entries of groups that this server follows, unless they are pressing. Barrier still sees them all.
+func (n *Node) Postpone(groups []GroupID, d time.Duration, pressing Pressing) {
 	// However many bursts come, compactions get half of the time.
 	if last := n.compactFrom.Load(); last == nil || time.Since(*last) >= d {
 		n.compactFrom.Store(new(time.Now().Add(d)))
 	}
-	_ = n.post(func(c *core.Core) { c.Postpone(groups, d) }) // a node that is not running has no work
+	_ = n.post(func(c *core.Core) { c.Postpone(groups, d, pressing) }) // a node that is not running has no work
 }
 
 // yieldingFS makes a compaction wait, between one file and the next, for a burst to pass. Pebble has no switch for that.

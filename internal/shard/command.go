@@ -70,6 +70,11 @@ func CodeChange(c *wire.Codec, v *Change) {
 
 // Code implements wire.Coder.
 func (command *Command) Code(c *wire.Codec) {
+	command.codeHeading(c)
+	CodeChange(c, &command.Change)
+}
+
+func (command *Command) codeHeading(c *wire.Codec) {
 	if format := command.format(); c.Reading() {
 		wire.Format(c, &command.Format, Format)
 	} else {
@@ -79,7 +84,24 @@ func (command *Command) Code(c *wire.Codec) {
 	wire.Int(c, &command.Number)
 	wire.Int(c, &command.Sequence)
 	wire.Int(c, &command.At)
-	CodeChange(c, &command.Change)
+}
+
+// ChangesEnrolment reports whether an encoded command decides which homes and
+// devices the shard has, or what their passwords are. It reads only the first few bytes.
+func ChangesEnrolment(encoded []byte) bool {
+	var kind int
+	wire.Peek(encoded, func(c *wire.Codec) {
+		new(Command).codeHeading(c)
+		wire.Int(c, &kind)
+	})
+	if kind < 0 || kind >= len(changes) {
+		return false
+	}
+	switch changes[kind].(type) {
+	case *Enrol, *Unenrol, *MoveOut, *MoveIn, *Revoke, *Restore:
+		return true
+	}
+	return false
 }
 
 // ErrOvertaken means that a later change from the control group has been applied.

@@ -356,3 +356,17 @@ func TestOtherFormatIsRefused(t *testing.T) {
 		t.Error("a snapshot of the next format was read")
 	}
 }
+
+func TestEnrolmentIsRecognisedInTheLog(t *testing.T) {
+	for change, want := range map[shard.Change]bool{
+		&shard.Enrol{}: true, &shard.MoveIn{}: true, &shard.Revoke{Device: "d"}: true, &shard.Book{}: false, &shard.Reports{}: false,
+	} {
+		entry := wire.Append(nil, &shard.Command{Epoch: 300, Number: 1 << 20, Sequence: 7, At: 1 << 40, Change: change})
+		if shard.ChangesEnrolment(entry) != want {
+			t.Errorf("a %T is taken for enrolment: %t", change, !want)
+		}
+	}
+	if shard.ChangesEnrolment(nil) {
+		t.Error("a leader's empty first entry is taken for enrolment")
+	}
+}

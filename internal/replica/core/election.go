@@ -1,6 +1,7 @@
 package core
 
 import (
+	"cmp"
 	"slices"
 
 	"go.etcd.io/raft/v3"
@@ -22,6 +23,8 @@ const (
 type election struct {
 	// heard is when the leader last spoke in this group.
 	heard ticks
+	// incumbent is the latest leader known. Whoever is looking for the next has given up on it.
+	incumbent ServerID
 	// due is when to stand next, if there is no leader by then.
 	due ticks
 	// rounds counts the terms that have begun since there was a leader.
@@ -40,7 +43,7 @@ type heldVote struct {
 // and longer each time, since votes wait for disks that may be slow.
 func (g *group) restartElection(underWay bool) {
 	e := &g.election
-	e.heard, e.votes = g.core.now, nil
+	e.heard, e.votes, e.incumbent = g.core.now, nil, cmp.Or(g.leader, e.incumbent)
 	// The first tick lets the others notice the loss too.
 	e.due = g.core.now + 1 + turn*g.placeInLine()
 	if underWay {
@@ -55,7 +58,9 @@ func (g *group) restartElection(underWay bool) {
 // that would rather not lead stand after all the others.
 func (g *group) placeInLine() ticks {
 	c, voters := g.core, g.configuration.Voters
-	line := slices.DeleteFunc(slices.Clone(voters), func(id ServerID) bool { return !c.reachable(id) })
+	// A dead leader may still count as reachable, if it last spoke in another group.
+	lost := func(id ServerID) bool { return id != c.self.ID && (id == g.election.incumbent || !c.reachable(id)) }
+	line := slices.DeleteFunc(slices.Clone(voters), lost)
 	at := slices.Index(line, c.self.ID)
 	if at < 0 {
 		return 0
@@ -69,6 +74,11 @@ func (g *group) placeInLine() ticks {
 		place += len(line)
 	}
 	return ticks(place)
+}
+
+// heir reports whether the leader has missed two heartbeats, and this server would be the first to stand.
+func (g *group) heir() bool {
+	return g.core.now-g.election.heard > 2*beaconEvery && g.placeInLine() == 0
 }
 
 func (g *group) tickElection() {

@@ -231,12 +231,12 @@ func (g *group) stored(change *store.Change) {
 
 // handOver gives committed entries to the applier.
 func (g *group) handOver(m *pb.Message) {
-	entries, reconfigured := m.GetEntries(), false
+	entries, mayWait := m.GetEntries(), true
 	for _, e := range entries {
 		if e.GetType() == pb.EntryConfChange {
 			g.reconfigure(e)
-			reconfigured = true
 		}
+		mayWait = mayWait && g.mayWait(e)
 	}
 	g.handed = store.PositionOf(entries[len(entries)-1])
 	task := Task{entries: entries, configuration: g.configuration, responses: m.GetResponses()}
@@ -248,7 +248,7 @@ func (g *group) handOver(m *pb.Message) {
 		}
 	}
 	g.postponed.tasks = append(g.postponed.tasks, task)
-	if reconfigured { // Raft will not campaign until that is applied
+	if !mayWait {
 		g.catchUp()
 	}
 	g.releaseReads()

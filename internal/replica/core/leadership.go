@@ -189,7 +189,7 @@ func (c *Core) paused() bool {
 
 // balance gives away every group if this server should not lead, and otherwise
 // one group if it has two more than a peer. A move costs the new leader its
-// soft state, so servers take turns and nothing moves until it has settled.
+// soft state, so servers take turns and nothing moves in a burst or until it has settled.
 func (c *Core) balance() {
 	load := map[ServerID]int{}
 	for _, g := range c.groups {
@@ -214,7 +214,7 @@ func (c *Core) balance() {
 		if to == 0 {
 			continue
 		}
-		settled := c.now-max(g.leadership.since, c.peer(to).fitSince) >= settleTime
+		settled := !g.postponing() && c.now-max(g.leadership.since, c.peer(to).fitSince) >= settleTime
 		if unfit || (settled && load[c.self.ID] > load[to]+1) {
 			g.beginHandOver(to)
 			load[to]++

@@ -1,9 +1,11 @@
 package core
 
 import (
+	"slices"
 	"time"
 
 	"go.etcd.io/raft/v3"
+	pb "go.etcd.io/raft/v3/raftpb"
 )
 
 // postponement is a group's part in a Postpone.
@@ -11,21 +13,25 @@ import (
 // Nobody waits for a follower's state machine: an entry is committed once it is
 // stored, and a read that must be fresh passes a barrier first. So in a burst the followers'
 // work, which is most of the cluster's, can be left for later. It is taken up
-// at once if the replica is read, stands for election or is reconfigured.
+// at once if the replica is read, may soon stand for election, or meets an entry that cannot wait.
 type postponement struct {
-	until ticks
+	until    ticks
+	pressing Pressing
 	// tasks hold committed entries, in order. Raft's limit on entries being applied bounds them.
 	tasks []Task
 }
 
+// Pressing picks out the proposals that a follower must apply even in a burst. It must be quick, and depend on data alone.
+type Pressing func(data []byte) bool
+
 // Postpone leaves the processors to the groups that this server leads. For about d
-// the given groups take no checkpoint, and those that it follows apply nothing. They
-// then catch up one after another, over as long again. It never prolongs an earlier Postpone.
-func (c *Core) Postpone(groups []GroupID, d time.Duration) {
+// the given groups take no checkpoint, and those that it follows apply no further than the last pressing
+// entry. They then catch up one after another, over as long again. It never prolongs an earlier Postpone.
+func (c *Core) Postpone(groups []GroupID, d time.Duration, pressing Pressing) {
 	wait := ticks(d / TickInterval)
 	for i, id := range groups {
 		if p := &c.groups[id].postponed; c.now >= p.until {
-			p.until = c.now + wait + wait*ticks(i)/ticks(len(groups))
+			p.until, p.pressing = c.now+wait+wait*ticks(i)/ticks(len(groups)), pressing
 		}
 	}
 }
@@ -34,16 +40,28 @@ func (g *group) postponing() bool { return g.core.now < g.postponed.until }
 
 // unneeded reports whether the state machine may fall behind.
 func (g *group) unneeded() bool {
-	return g.postponing() && g.role == raft.StateFollower && g.gate.open && len(g.reads) == 0
+	thorough := func(r read) bool { return !r.skim }
+	return g.postponing() && g.role == raft.StateFollower && g.gate.open && !slices.ContainsFunc(g.reads, thorough) && !g.heir()
+}
+
+// mayWait reports whether a committed entry can be put off. Raft will not campaign until a change of voters is applied.
+func (g *group) mayWait(e *pb.Entry) bool {
+	return g.postponing() && e.GetType() == pb.EntryNormal && !g.postponed.pressing(e.GetData())
 }
 
 // catchUp gives the applier all that was postponed.
 func (g *group) catchUp() {
 	for _, task := range g.postponed.tasks {
-		task.Group, task.hurried = g.id, g.postponing()
-		g.core.effects.Tasks = append(g.core.effects.Tasks, task)
+		task.hurried = g.postponing()
+		g.queueAhead(task)
 	}
 	g.postponed.tasks = nil
+}
+
+// queueAhead gives the applier a task now, ahead of any that were postponed.
+func (g *group) queueAhead(task Task) {
+	task.Group = g.id
+	g.core.effects.Tasks = append(g.core.effects.Tasks, task)
 }
 
 // queue gives the applier a task now, behind any that were postponed.

@@ -18,26 +18,36 @@ type read struct {
 	id    uint64
 	since ticks
 	index uint64 // zero until a majority has confirmed the leader
+	skim  bool   // it does not wait for postponed entries
 	done  func(error)
 }
 
 // Barrier calls done on a group's applier once that has applied every entry
 // that was committed anywhere before this call. Any replica can do this.
-func (c *Core) Barrier(id GroupID, done func(error)) {
-	g := c.groups[id]
+func (c *Core) Barrier(id GroupID, done func(error)) { c.groups[id].beginRead(read{done: done}) }
+
+// Skim is Barrier for a reader that needs only the entries that are Pressing. It leaves the others postponed.
+func (c *Core) Skim(id GroupID, done func(error)) {
+	c.groups[id].beginRead(read{skim: true, done: done})
+}
+
+func (g *group) beginRead(r read) {
 	if len(g.reads) >= maxReads {
-		g.endRead(done, ErrBusy)
+		g.endRead(r, ErrBusy)
 		return
 	}
-	c.lastRead++
-	r := read{id: c.lastRead, since: c.now, done: done}
+	g.core.lastRead++
+	r.id, r.since = g.core.lastRead, g.core.now
 	g.reads = append(g.reads, r)
 	g.ask(r)
 	g.advance()
 }
 
-func (g *group) endRead(done func(error), err error) {
-	g.queue(Task{then: func() { done(err) }})
+func (g *group) endRead(r read, err error) {
+	if !r.skim {
+		g.catchUp()
+	}
+	g.queueAhead(Task{then: func() { r.done(err) }})
 }
 
 func (g *group) ask(r read) {
@@ -69,7 +79,7 @@ func (g *group) releaseReads() {
 	g.reads = slices.DeleteFunc(g.reads, func(r read) bool {
 		reached := r.index != 0 && r.index <= g.handed.Index
 		if reached {
-			g.endRead(r.done, nil)
+			g.endRead(r, nil)
 		}
 		return reached
 	})
@@ -78,7 +88,7 @@ func (g *group) releaseReads() {
 func (g *group) tickReads() {
 	now := g.core.now
 	for len(g.reads) > 0 && now-g.reads[0].since >= readLimit {
-		g.endRead(g.reads[0].done, ErrUnavailable)
+		g.endRead(g.reads[0], ErrUnavailable)
 		g.reads = g.reads[1:]
 	}
 	for _, r := range g.reads {

@@ -2,6 +2,7 @@ package backend
 
 import (
 	"context"
+	"errors"
 	"slices"
 
 	"northmere.example/rebound/internal/control"
@@ -101,6 +102,9 @@ func (b *Backend) Settlement(ctx context.Context, id protocol.EventID, yield fun
 // Record implements api.Events. It reads this server's replicas.
 func (b *Backend) Record(ctx context.Context, query schema.RecordQuery, yield func(schema.Entry) error) error {
 	shards, err := read(ctx, b, func(s *control.State) ([]grid.Shard, error) { return recordHolders(s, query) })
+	if err == nil && query.Home != "" {
+		shards, err = b.everHolding(ctx, shards, query.Home)
+	}
 	if err == nil {
 		err = b.syncShards(ctx, shards)
 	}
@@ -133,6 +137,15 @@ func recordHolders(s *control.State, query schema.RecordQuery) ([]grid.Shard, er
 		return nil, nil
 	}
 	return s.Directory.Shards(), err
+}
+
+// everHolding leaves those of some shards that a home has been in. Just after a call, catching up in all would take a second.
+func (b *Backend) everHolding(ctx context.Context, shards []grid.Shard, home string) ([]grid.Shard, error) {
+	err := errors.Join(each(shards, func(_ int, id grid.Shard) error { return b.Host.SyncEnrolment(ctx, id) })...)
+	return slices.DeleteFunc(shards, func(id grid.Shard) (unknown bool) {
+		b.Host.PeekShard(id, func(s *shard.State) { unknown = s.FindHome(home) == nil })
+		return unknown
+	}), err
 }
 
 func (b *Backend) actions(query schema.RecordQuery, served []protocol.EventID) (actions []schema.Entry) {

@@ -13,6 +13,7 @@ import (
 	"northmere.example/rebound/internal/owner"
 	"northmere.example/rebound/internal/quiet"
 	"northmere.example/rebound/internal/replica"
+	"northmere.example/rebound/internal/shard"
 	"northmere.example/rebound/internal/wire"
 	"northmere.example/rebound/protocol"
 	"northmere.example/rebound/schema"
@@ -87,10 +88,10 @@ func (g *controlGroup) clearTheWay(id protocol.EventID) {
 		return // the command was refused, or is being replayed
 	}
 	groups := make([]replica.GroupID, len(shards))
-	for i, shard := range shards {
-		groups[i] = replica.GroupID(shard)
+	for i, covered := range shards {
+		groups[i] = replica.GroupID(covered)
 	}
-	g.host.Node.Postpone(groups, g.host.config.Clock.Real(armingTime))
+	g.host.Node.Postpone(groups, g.host.config.Clock.Real(armingTime), shard.ChangesEnrolment)
 }
 
 func (g *controlGroup) changed() {

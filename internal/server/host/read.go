@@ -19,6 +19,12 @@ func (h *Host) Sync(ctx context.Context, group replica.GroupID) error {
 	return h.withLeader(ctx, group, func(ctx context.Context, _ replica.ServerID) error { return h.Node.Barrier(ctx, group) })
 }
 
+// SyncEnrolment is Sync for a reader that only asks which homes and devices a shard has had. It stays quick during a call.
+func (h *Host) SyncEnrolment(ctx context.Context, id grid.Shard) error {
+	group := replica.GroupID(id)
+	return h.withLeader(ctx, group, func(ctx context.Context, _ replica.ServerID) error { return h.Node.Skim(ctx, group) })
+}
+
 // PeekControl shows the control state as this server has it, which may be stale. Read must be quick and only read.
 func (h *Host) PeekControl(read func(*control.State)) {
 	h.control.mu.RLock()

@@ -246,7 +246,7 @@ func (f *faults) postpone() {
 		for i := range groups {
 			groups[i] = core.GroupID(i)
 		}
-		p.input(func() { p.core.Postpone(groups, 2*time.Second) })
+		p.input(func() { p.core.Postpone(groups, 2*time.Second, pressing) })
 	}
 }
 

@@ -38,6 +38,8 @@ func (l *logs) start() millis {
 		case p == nil || l.finishes[group]:
 		case l.chance(0.2):
 			p.input(func() { p.barrier(group, func() {}) })
+		case l.chance(0.1):
+			p.input(func() { p.skim(group) })
 		default:
 			p.input(func() { l.propose(p, group) })
 		}

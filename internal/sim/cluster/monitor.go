@@ -22,6 +22,8 @@ type history struct {
 	// entries is every proposal that any replica has applied, in order.
 	entries []applied
 	leaders map[uint64]uint64 // the incarnation that led each term
+	// pressed counts the entries up to the last that is pressing.
+	pressed int
 }
 
 type applied struct{ term, index, checksum uint64 }
@@ -53,7 +55,9 @@ func (m *monitor) watch(p *process, group core.GroupID, machine core.StateMachin
 func (w *watched) Apply(e core.Entry, rows core.Rows) any {
 	this := applied{e.Term, e.Index, crc64.Checksum(e.Data, checksums)}
 	if w.first = w.count == len(w.entries); w.first {
-		w.entries = append(w.entries, this)
+		if w.entries = append(w.entries, this); pressing(e.Data) {
+			w.pressed = len(w.entries)
+		}
 		m := &w.process.monitor
 		m.digest = m.digest*1099511628211 + this.checksum + uint64(m.now)
 		m.counts["entry"]++
@@ -100,9 +104,21 @@ func (w *watched) Follow() {
 
 // barrier is Core.Barrier, checked: then runs only on a state that has all that was applied anywhere before.
 func (p *process) barrier(group core.GroupID, then func()) {
+	p.core.Barrier(group, p.expect(group, len(p.watched[group].entries), then))
+}
+
+// skim is Core.Skim, checked likewise.
+func (p *process) skim(group core.GroupID) {
+	p.core.Skim(group, p.expect(group, p.watched[group].pressed, func() {}))
+}
+
+// pressing picks one entry in sixteen.
+func pressing(data []byte) bool { return crc64.Checksum(data, checksums)%16 == 1 }
+
+// expect returns the end of a read, which must see so many of a group's entries.
+func (p *process) expect(group core.GroupID, known int, then func()) func(error) {
 	w := p.watched[group]
-	known := len(w.entries)
-	p.core.Barrier(group, func(err error) {
+	return func(err error) {
 		if errors.Is(err, core.ErrUnavailable) {
 			return
 		}
@@ -112,7 +128,7 @@ func (p *process) barrier(group core.GroupID, then func()) {
 			fail("stale read: %s passed a barrier in group %d with %d of %d changes", p.name, group, w.count, known)
 		}
 		then()
-	})
+	}
 }
 
 // converged reports whether every replica has applied the whole history, and
