@@ -21,6 +21,7 @@ import (
 	"northmere.example/rebound/internal/gateway"
 	"northmere.example/rebound/internal/gateway/gatewaytest"
 	"northmere.example/rebound/internal/identity"
+	"northmere.example/rebound/internal/quiet"
 	"northmere.example/rebound/internal/relay"
 )
 
@@ -55,6 +56,7 @@ func run(program string, arguments ...string) {
 }
 
 func runGateway(dir, server string) {
+	quiet.Slacken()
 	credentials := rig.Must(identity.Load(dir))
 	g := rig.Must(gateway.Start(gateway.Config{
 		Address: "127.0.0.1:0", TLS: credentials.PublicTLS(), Upstream: relay.Upstream{Servers: []string{server}, TLS: credentials.DialTLS()},
