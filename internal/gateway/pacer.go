@@ -7,10 +7,10 @@ import (
 )
 
 const (
-	// Telemetry waits for this many of the loop's usual rests, so that a write to a server carries a hundred reports.
-	telemetryRests = 10
+	// Telemetry waits for this many of the loop's usual rests, so that a write to a server carries hundreds of reports.
+	telemetryRests = 20
 	// So many plans or logins in one turn are a call or a surge, and put the gateway on alert.
-	burstSize = 64
+	burstSize = 32
 	alertFor  = 15 * time.Second
 )
 

@@ -12,7 +12,8 @@ const (
 	// loopSize is how many descriptors share a loop: few enough that their acknowledgements of a plan are read in 0.2 s.
 	loopSize = 1 << 15
 	// A turn serves at most this many connections, each with one read, so a flood cannot starve the rest.
-	turnSize = 1024
+	// That is more than a full gateway gathers in its longest rest.
+	turnSize = 2048
 	// To find that a socket is ready, the kernel fetches much of it. A small group is read while that is still in the cache.
 	groupSize = 32
 	readBytes = 16 << 10
