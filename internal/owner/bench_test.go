@@ -75,13 +75,13 @@ func (c *rowCounter) Put(key, value []byte) {
 }
 func (c *rowCounter) DeleteRange(_, _ []byte) {}
 
-// BenchmarkTakeOver builds the owner of a shard of the whole fleet's size, in the middle of an event.
+// BenchmarkTakeOver builds the owner of a shard of full size, in the middle of an event, and gives it its first turn.
 func BenchmarkTakeOver(b *testing.B) {
-	r := newRig(b, 940, 20)
+	r := newRig(b, 1000, 20)
 	r.run(2)
 	r.call(1)
 	b.ReportAllocs()
 	for b.Loop() {
-		owner.New(r.state, r.term+1, r.now)
+		owner.New(r.state, r.term+1, r.now).Tick(r.now)
 	}
 }

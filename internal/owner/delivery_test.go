@@ -48,3 +48,25 @@ func TestASurveyWaitsForACallToALargeShard(t *testing.T) {
 		t.Error("the survey still shows nothing of the call")
 	}
 }
+
+func TestALargeShardsSectionsTakeTheirSecondRoundsApart(t *testing.T) {
+	r := newRig(t, 100, 20)
+	late := []*home{r.homes[0], r.homes[20]} // one on each feeder
+	late[0].mute, late[1].mute = true, true
+	r.run(2)
+	r.call(1)
+	late[0].mute, late[1].mute = false, false
+	var waited [2]int
+	for range 60 {
+		r.now = r.now.Add(protocol.Second)
+		for i, h := range late {
+			r.report(h)
+			if r.settle(); len(r.sent[h.device]) == 0 {
+				waited[i]++
+			}
+		}
+	}
+	if first, last := slices.Min(waited[:]), slices.Max(waited[:]); first < 29 || last > 52 || first == last {
+		t.Errorf("homes that missed the call were planned after %v s, want different times from 30 to 50", waited)
+	}
+}
