@@ -30,6 +30,8 @@ type election struct {
 	// rounds counts the terms that have begun since there was a leader.
 	rounds int
 	votes  []heldVote
+	// petition is the latest pre-vote that Raft has ignored because of a leader that has not spoken since.
+	petition *pb.Message
 }
 
 type heldVote struct {
@@ -44,8 +46,7 @@ type heldVote struct {
 func (g *group) restartElection(underWay bool) {
 	e := &g.election
 	e.heard, e.votes, e.incumbent = g.core.now, nil, cmp.Or(g.leader, e.incumbent)
-	// The first tick lets the others notice the loss too.
-	e.due = g.core.now + 1 + turn*g.placeInLine()
+	e.due, e.petition = g.core.now+turn*g.placeInLine(), nil
 	if underWay {
 		e.due += minPatience << min(e.rounds, maxBackOff)
 		e.rounds++
@@ -85,16 +86,27 @@ func (g *group) tickElection() {
 	c, e := g.core, &g.election
 	if g.leader != 0 {
 		if p := c.peer(g.leader); !p.connected || c.now-e.heard >= c.patienceWith(p) {
-			must(g.node.ForgetLeader())
+			g.forgetLeader()
 		}
-		return
 	}
-	if c.now < e.due || !g.gate.open || !slices.Contains(g.configuration.Voters, c.self.ID) {
+	if g.leader != 0 || c.now < e.due || !g.gate.open || !slices.Contains(g.configuration.Voters, c.self.ID) {
 		return
 	}
 	// This is a pre-vote, which disturbs nobody and can be repeated freely.
 	e.due, e.votes = c.now+turn+ticks(c.random.IntN(2*turn)), nil
 	must(g.node.Campaign())
+}
+
+// forgetLeader gives up on the leader. Servers do that at different moments, so one that
+// was quicker gets its answer now, as if its request had been delayed, and a turn in which to win.
+func (g *group) forgetLeader() {
+	petition := g.election.petition
+	must(g.node.ForgetLeader())
+	g.advance()
+	if petition != nil {
+		g.election.due += turn
+		g.step(petition)
+	}
 }
 
 // collectVote holds votes back until they make a majority, and then checks

@@ -119,6 +119,10 @@ func (g *group) receive(from *peer, m *pb.Message) {
 			g.collectVote(from, m)
 			return
 		}
+	case pb.MsgPreVote:
+		if g.leader != 0 {
+			g.election.petition = m
+		}
 	case pb.MsgReadIndex:
 		if !g.established() {
 			return
@@ -129,7 +133,7 @@ func (g *group) receive(from *peer, m *pb.Message) {
 		g.continueHandOver()
 	}
 	if from.id == g.leader && m.GetTerm() == g.term {
-		g.election.heard = g.core.now
+		g.election.heard, g.election.petition = g.core.now, nil
 	}
 }
 
