@@ -7,15 +7,17 @@ import (
 )
 
 const (
-	// Telemetry waits for this many of the loop's usual rests, so that a write to a server carries hundreds of reports.
-	telemetryRests = 20
+	// Telemetry waits for this many of the loop's usual rests, so that a write to a server carries a hundred reports.
+	telemetryRests = 10
+	// Off alert, the loop takes this many of its usual rests in one.
+	calmRests = 20
 	// So many plans or logins in one turn are a call or a surge, and put the gateway on alert.
 	burstSize = 32
 	alertFor  = 15 * time.Second
 )
 
 // pacer decides how often a gateway wakes, which costs more than what it then reads. Between
-// bursts nobody is waiting for most of that, so it reads only as often as it passes telemetry on.
+// bursts nobody is waiting for most of that, so it reads seldom.
 type pacer struct {
 	expected atomic.Int64 // answers, since the last turn
 
@@ -33,13 +35,13 @@ func (p *pacer) next(now time.Time, usual time.Duration, hurried bool) (telemetr
 	if p.expected.Swap(0) >= burstSize {
 		p.alertUntil = now.Add(alertFor)
 	}
-	if rest = telemetryRests * usual; now.Sub(p.flushed) >= rest {
+	if now.Sub(p.flushed) >= telemetryRests*usual {
 		telemetry, p.flushed = true, now
 	}
 	if hurried || now.Before(p.alertUntil) {
-		rest = usual
+		return telemetry, usual
 	}
-	return telemetry, rest
+	return telemetry, calmRests * usual
 }
 
 func (g *Gateway) expectAnswer() {

@@ -21,9 +21,9 @@ func TestABurstShortensTheRestForAWhile(t *testing.T) {
 			t.Errorf("got telemetry %v and a rest of %v", telemetry, rest)
 		}
 	}
-	turn(0, burstSize-1, true, telemetryRests*usual)
-	turn(telemetryRests*usual, burstSize-1, true, telemetryRests*usual)
+	turn(0, burstSize-1, true, calmRests*usual)
+	turn(calmRests*usual, burstSize-1, true, calmRests*usual)
 	turn(usual, 2*burstSize, false, usual)
 	turn(alertFor-usual, 0, true, usual)
-	turn(usual, 0, false, telemetryRests*usual)
+	turn(usual, 0, false, calmRests*usual)
 }

@@ -143,7 +143,10 @@ func (l *loop) remove(c *Conn, cause error) {
 func (l *loop) tick(now time.Time) {
 	elapsed := now.Sub(l.started)
 	for i := range l.conns {
-		if c := l.conns[i].Load(); c != nil && l.tickDue[i] <= elapsed {
+		if l.tickDue[i] > elapsed {
+			continue
+		}
+		if c := l.conns[i].Load(); c != nil {
 			l.tickDue[i] = elapsed + c.handler.Tick(now)
 		}
 	}
