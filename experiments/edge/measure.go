@@ -71,6 +71,7 @@ func measure(design string) (r result) {
 	}
 	r.kib = (rig.ResidentKiB(t.edge.Process.Pid) - empty) / float64(*devices)
 	r.plan = t.cost(plans**devices, func() { r.armed = t.push() })
+	t.owners.Ask(fmt.Sprint("speed ", busySpeed)) // to lift the rate limit
 	r.busy = t.cost(10**devices, func() { t.report(10, busySpeed) })
 	return r
 }

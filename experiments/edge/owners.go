@@ -32,8 +32,9 @@ func runOwners(dir, broker string) {
 		}
 	}
 	var push func(*protocol.Downlink)
+	setSpeed := func(float64) {}
 	if broker == "" {
-		push = behindGateway(credentials, count)
+		push, setSpeed = behindGateway(credentials, count)
 	} else {
 		push = behindBroker(credentials, broker, count)
 	}
@@ -41,18 +42,21 @@ func runOwners(dir, broker string) {
 		var command string
 		var n int64
 		rig.Must(fmt.Sscan(lines.Text(), &command, &n))
-		if command == "push" {
+		switch command {
+		case "push":
 			version.Store(n)
 			push(&protocol.Downlink{Plan: rig.Plan(protocol.Version(n))})
-			continue
-		}
-		for giveUp := time.Now().Add(time.Minute); reports.Load() < n && time.Now().Before(giveUp); {
-			time.Sleep(5 * time.Millisecond)
+		case "speed":
+			setSpeed(float64(n))
+		case "await":
+			for giveUp := time.Now().Add(time.Minute); reports.Load() < n && time.Now().Before(giveUp); {
+				time.Sleep(5 * time.Millisecond)
+			}
 		}
 	}
 }
 
-func behindGateway(credentials *identity.Credentials, count func(*protocol.Report)) (push func(*protocol.Downlink)) {
+func behindGateway(credentials *identity.Credentials, count func(*protocol.Report)) (push func(*protocol.Downlink), setSpeed func(float64)) {
 	var hubs []*gatewaytest.Server
 	var addresses []string
 	for i := range servers {
@@ -63,9 +67,12 @@ func behindGateway(credentials *identity.Credentials, count func(*protocol.Repor
 	for n := range gatewaytest.Shards {
 		ownerOf(n).Own(gatewaytest.Route(n).Shard, 1)
 	}
-	for _, hub := range hubs {
-		hub.SetCluster(addresses, busySpeed) // to lift the rate limit
+	setSpeed = func(speed float64) {
+		for _, hub := range hubs {
+			hub.SetCluster(addresses, speed)
+		}
 	}
+	setSpeed(1)
 	fmt.Println(addresses[0])
 	return func(downlink *protocol.Downlink) {
 		for n := range *devices {
@@ -74,7 +81,7 @@ func behindGateway(credentials *identity.Credentials, count func(*protocol.Repor
 		for _, hub := range hubs {
 			hub.Flush()
 		}
-	}
+	}, setSpeed
 }
 
 func behindBroker(credentials *identity.Credentials, broker string, count func(*protocol.Report)) (push func(*protocol.Downlink)) {
