@@ -12,34 +12,39 @@ import (
 const (
 	calmGCPercent = 20
 	busyGCPercent = 100
-	// A gateway is busy from so many logins or plans in one period, until a period has fewer.
-	busyWork   = 100
-	workPeriod = 4 * time.Second
+	// A gateway is busy once a period has had a handshake or a plan for every
+	// busyShare connections, and at least leastBusyWork, until a period has fewer.
+	workPeriod    = 4 * time.Second
+	busyShare     = 100
+	leastBusyWork = 100
 )
 
 // collector notices when a gateway becomes busy, and when it calms down.
 type collector struct {
-	work    atomic.Int64 // in this period
-	stirred chan struct{}
+	connections func() int
+	allowance   atomic.Int64 // the work that would make this period busy, less what it has had
+	stirred     chan struct{}
 }
 
+func newCollector(connections func() int) *collector {
+	c := &collector{connections: connections, stirred: make(chan struct{}, 1)}
+	c.beginPeriod()
+	return c
+}
+
+// beginPeriod reports whether the last period was calm.
+func (c *collector) beginPeriod() bool {
+	return c.allowance.Swap(int64(max(leastBusyWork, c.connections()/busyShare))) > 0
+}
+
+// note counts a handshake or a plan.
 func (c *collector) note() {
-	if c.work.Add(1) == busyWork {
+	if c.allowance.Add(-1) == 0 {
 		select {
 		case c.stirred <- struct{}{}:
 		default:
 		}
 	}
-}
-
-// TuneCollector sets the garbage collector to suit the gateway's load, until ctx ends.
-// It is for a process that is only this gateway.
-func (g *Gateway) TuneCollector(ctx context.Context) {
-	debug.SetGCPercent(calmGCPercent)
-	g.collector.watch(ctx, func() { debug.SetGCPercent(busyGCPercent) }, func() {
-		debug.FreeOSMemory()
-		debug.SetGCPercent(calmGCPercent)
-	})
 }
 
 // watch calls busy and calm in turn.
@@ -54,7 +59,7 @@ func (c *collector) watch(ctx context.Context, busy, calm func()) {
 				busy()
 			}
 		case <-periods.C:
-			if c.work.Swap(0) < busyWork && isBusy {
+			if c.beginPeriod() && isBusy {
 				isBusy = false
 				calm()
 			}
@@ -62,4 +67,14 @@ func (c *collector) watch(ctx context.Context, busy, calm func()) {
 			return
 		}
 	}
+}
+
+// TuneCollector sets the garbage collector to suit the gateway's load, until ctx ends.
+// It is for a process that is only this gateway.
+func (g *Gateway) TuneCollector(ctx context.Context) {
+	debug.SetGCPercent(calmGCPercent)
+	g.collector.watch(ctx, func() { debug.SetGCPercent(busyGCPercent) }, func() {
+		debug.FreeOSMemory()
+		debug.SetGCPercent(calmGCPercent)
+	})
 }

@@ -8,7 +8,8 @@ import (
 
 func TestTheCollectorIsGivenRoomAtOnceAndUntilABurstEnds(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		c, changes := collector{stirred: make(chan struct{}, 1)}, make(chan string, 10)
+		const connections, busyWork = 200_000, 200_000 / busyShare
+		c, changes := newCollector(func() int { return connections }), make(chan string, 10)
 		go c.watch(t.Context(), func() { changes <- "busy" }, func() { changes <- "calm" })
 		step := func(work int, wait time.Duration, want string) {
 			t.Helper()

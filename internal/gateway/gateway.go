@@ -44,7 +44,7 @@ type Gateway struct {
 	drops                      relay.Drops
 	logins, reports, downlinks atomic.Uint64
 	pacer                      pacer
-	collector                  collector
+	collector                  *collector
 	started                    time.Time
 }
 
@@ -62,8 +62,8 @@ func Start(config Config) (*Gateway, error) {
 	g := &Gateway{listener: listener.(*net.TCPListener), tls: config.TLS.Clone(), lobby: newLobby(handshakes), started: time.Now()}
 	// Resuming saves little next to what a ticket costs to make, and would not work across gateways.
 	g.tls.SessionTicketsDisabled = true
-	g.collector.stirred = make(chan struct{}, 1)
 	g.devices = newRegistry(connections, &g.drops)
+	g.collector = newCollector(g.devices.size)
 	g.relay = relay.Dial(config.Upstream, g.devices, &g.drops)
 	g.poller = readiness.New(g.afterTurn)
 	g.running.Go(g.accept)
