@@ -10,7 +10,7 @@ import (
 // A gateway's garbage comes from handshakes and plans, and so in bursts. Room for
 // it saves the processor just when that is short, and is wasted for the rest of the day.
 const (
-	calmGCPercent = 20
+	calmGCPercent = 30
 	busyGCPercent = 100
 	// A gateway is busy once a period has had a handshake or a plan for every
 	// busyShare connections, and at least leastBusyWork, until a period has fewer.
