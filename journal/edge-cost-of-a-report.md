@@ -73,8 +73,8 @@ Two AES-GCM states are 2 KiB of a device's 4.8; ChaCha20's keys are 64 bytes. cr
 **It was a bug.** After a HelloRetryRequest the library compares the second hello with that same list, and refused every device that had to be asked for another key share.
 My tests used only clients that never are. It is removed and has a test. Putting the list back in time would rest on more of the library's insides, in the one place where that is least wise.
 
-Returning memory when a burst ends (`experiments/edge/return-memory.patch`, on d0c0b2b) took gateways of 13,100 devices from 94 MB to 75, and they regained 3 MB in each ten seconds.
-With the program's own 30 MB, which gateways on one machine share but each is charged for, that is still over 7 KiB. It does not ship.
+Returning memory when a burst ends (`experiments/edge/return-memory.patch` at 4558ad1) took gateways of 13,100 devices from 94 MB to 75, and they regained 3 MB in each ten seconds.
+With the program's own 30 MB, which gateways on one machine share but each is charged for, that is still over 7 KiB. It did not ship then; [a later round](edge-cold-memory-and-wake-ups.md) took up both it and prefetching.
 
 ## Twice Mosquitto
 
