@@ -125,6 +125,7 @@ type Stats struct {
 	Servers                     int // within reach
 	// Totals since the start.
 	Logins, Reports, Downlinks uint64
+	PlansHeld                  uint64 // for a congested network
 	Drops                      map[relay.Drop]uint64
 }
 
@@ -132,6 +133,7 @@ type Stats struct {
 func (g *Gateway) Stats() Stats {
 	return Stats{
 		Connections: g.devices.size(), MaxConnections: g.devices.limit, Handshakes: g.lobby.size(), Servers: g.relay.Servers(),
-		Logins: g.logins.Load(), Reports: g.reports.Load(), Downlinks: g.downlinks.Load(), Drops: g.drops.Counts(),
+		Logins: g.logins.Load(), Reports: g.reports.Load(), Downlinks: g.downlinks.Load(),
+		PlansHeld: g.devices.outbox.totalHeld(), Drops: g.drops.Counts(),
 	}
 }

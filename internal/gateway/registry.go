@@ -7,6 +7,7 @@ import (
 	"northmere.example/rebound/internal/grid"
 	"northmere.example/rebound/internal/mqtt"
 	"northmere.example/rebound/internal/relay"
+	"northmere.example/rebound/protocol"
 )
 
 // A stock client needs two connections, and each may leave a dead one behind.
@@ -14,8 +15,9 @@ const maxSessionsPerDevice = 4
 
 // registry knows each connected device by its route. It implements relay.Devices.
 type registry struct {
-	limit int
-	drops *relay.Drops
+	limit  int
+	drops  *relay.Drops
+	outbox outbox
 
 	// mu also orders what the relay is told about a device.
 	mu      sync.Mutex
@@ -32,7 +34,9 @@ type device struct {
 }
 
 func newRegistry(limit int, drops *relay.Drops) *registry {
-	return &registry{limit: limit, drops: drops, devices: map[grid.Route]*device{}}
+	r := &registry{limit: limit, drops: drops, devices: map[grid.Route]*device{}}
+	r.outbox = outbox{room: limit, throttle: newThrottle(r.size)}
+	return r
 }
 
 // add enters a session, and returns those that it displaces, which the caller must end.
@@ -115,12 +119,21 @@ func (r *registry) Deliver(route grid.Route, payload []byte) {
 	heard := false
 	for _, s := range r.lookUp(route) {
 		if s.listening.Load() {
-			s.deliver(payload)
+			r.send(s, payload)
 			heard = true
 		}
 	}
 	if !heard {
 		r.drops.Add(relay.DropNotConnected, 1)
+	}
+}
+
+// send paces only plans, since the rest answer devices at their own pace.
+func (r *registry) send(s *session, payload []byte) {
+	if !protocol.HasPlan(payload) {
+		s.deliver(payload)
+	} else if !r.outbox.post(s, payload) {
+		r.drops.Add(relay.DropGatewayBehind, 1)
 	}
 }
 

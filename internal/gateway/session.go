@@ -183,6 +183,9 @@ func (s *session) deliver(payload []byte) {
 	s.send(packet)
 }
 
+// Flight implements path.
+func (s *session) Flight() (bool, time.Duration) { return s.conn.Flight() }
+
 // Tick implements readiness.Handler.
 func (s *session) Tick(now time.Time) time.Duration {
 	age := now.Sub(s.began)

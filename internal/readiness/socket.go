@@ -63,6 +63,7 @@ func (s *socket) detach() error {
 		return err
 	}
 	return cmp.Or(
+		retrySteadily(s.fd),
 		unix.SetsockoptInt(s.fd, unix.SOL_SOCKET, unix.SO_SNDBUF, kernelBufferBytes),
 		unix.SetsockoptInt(s.fd, unix.SOL_SOCKET, unix.SO_RCVBUF, kernelBufferBytes))
 }

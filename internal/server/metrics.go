@@ -71,6 +71,7 @@ func (c nodeCollector) Collect(out chan<- prometheus.Metric) {
 	s.counter("gateway_logins_total", "Devices logged in.", stats.Logins)
 	s.counter("gateway_reports_total", "Reports from devices.", stats.Reports)
 	s.counter("gateway_downlinks_total", "Messages to devices.", stats.Downlinks)
+	s.counter("gateway_plans_held_total", "Plans that waited because the network to devices was losing them.", stats.PlansHeld)
 	s.drops("gateway", stats.Drops)
 }
 

@@ -1,0 +1,26 @@
+package readiness
+
+import (
+	"time"
+
+	"golang.org/x/sys/unix"
+)
+
+// retrySteadily spares a connection that sends little from doubling its wait after each of the first six losses.
+// Thousands that lose a packet together would otherwise retry together, and leave the network idle in between.
+func retrySteadily(fd int) error {
+	return unix.SetsockoptInt(fd, unix.IPPROTO_TCP, unix.TCP_THIN_LINEAR_TIMEOUTS, 1)
+}
+
+// Flight reports whether the peer's system has yet to acknowledge something
+// that was sent on an attached connection, and the shortest round trip of late.
+func (c *Conn) Flight() (unacknowledged bool, roundTrip time.Duration) {
+	c.socket.mu.Lock()
+	defer c.socket.mu.Unlock()
+	info, err := unix.GetsockoptTCPInfo(c.socket.fd, unix.IPPROTO_TCP, unix.TCP_INFO)
+	if err != nil {
+		return false, 0 // it has closed
+	}
+	// A packet that this machine's own queue refused counts as not sent.
+	return info.Unacked > 0 || info.Notsent_bytes > 0, time.Duration(info.Min_rtt) * time.Microsecond
+}
