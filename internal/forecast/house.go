@@ -21,6 +21,9 @@ type house struct {
 	exchange float32 // degrees per degree-hour; zero for a house that warms and cools as one
 }
 
+// heavy reports whether walls bend the house's cycles enough to matter.
+func (h house) heavy() bool { return h.exchange > 0.1 }
+
 // air is the outdoor condition that houses feel.
 type air struct {
 	// balance is the indoor temperature that needs no heating: outdoors, plus what people and appliances add.
@@ -108,11 +111,12 @@ func typicalHouse(kind grid.Kind) house {
 	return house{warming: 1 / output, loss: output / designLift}
 }
 
-// How much neighbours differ, as standard deviations relative to their mean.
+// How much neighbours differ, as standard deviations relative to their mean. In exchange they
+// differ more than this, but a house's first lessons overstate what they show of its own.
 const (
 	capacitySpread = 0.4
 	lossSpread     = 0.3
-	exchangeSpread = 0.4
+	exchangeSpread = 0.15
 )
 
 // evidence is what has been seen of one house: the normal equations for

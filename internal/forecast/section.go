@@ -166,7 +166,9 @@ func (s *section) sweepHeater(d *device, now protocol.Instant, elapsed float32) 
 	before := d.shadow
 	d.copyIntoShadow()
 	if offset := d.shadow.offset; d.ownSwitch(now) && before.known && before.slip == 0 && before.on != d.shadow.on && max(offset, -offset) < 2 {
-		z.noteSwitch(max(offset, -offset, before.offset, -before.offset))
+		// It turned between the two readings, and so a little beyond the further of them.
+		moved := offset - before.offset
+		z.noteSwitch(max(offset, -offset, before.offset, -before.offset) + max(moved, -moved)/4)
 	}
 	return d.recentPower()
 }

@@ -73,6 +73,10 @@ func (d *device) noEventDraw(s *shadow, hours float32, a air, deadband float32) 
 	if belief == 0 || normal > d.plant.rated {
 		return normal
 	}
+	if d.house.heavy() {
+		s.slip = lostSlip // a shadow has no walls, and would swing out of time with the house
+		return normal
+	}
 	duty, fullSpeed := d.plant.duty(d.house, setpoint+s.offset, a), d.house.warming*d.plant.output(a)
 	on := s.run(hours, duty, fullSpeed, deadband, d.capacityError+d.normalError)
 	if s.slip >= lostSlip {

@@ -88,6 +88,9 @@ func (t *twin) belief() float32 {
 
 // inPhase returns how much of the twin's echo is left, once errors in the house's model have had its cycles to add up in.
 func (t *twin) inPhase(d *device, a air, normal float32) float32 {
+	if d.house.heavy() {
+		return 1 // its cycles are short, and differ enough from its neighbours' to fade by themselves
+	}
 	modelError := d.capacityError + d.normalError
 	duty := min(normal/d.plant.rated, 1)
 	cyclesAnHour := duty * (1 - duty) * d.house.warming * d.plant.output(a) / d.transformer.zone.deadband()
@@ -115,15 +118,14 @@ func (t *twin) catchUp(d *device, until protocol.Minute) {
 
 // run advances the twin, and returns the mean watt-hours that its phases drew.
 func (t *twin) run(d *device, until protocol.Minute, a air) (energy float32) {
-	// Within a step, the pull of the walls and the loss of heat are taken to be steady.
-	longest := protocol.Minute(60)
+	// Within a step, the walls are taken to stand still.
+	z, longest, wallRate := d.transformer.zone, protocol.Minute(60), float32(0)
 	if d.house.exchange > 0 {
-		longest = min(max(protocol.Minute(10/d.house.exchange), 1), longest)
+		longest, wallRate = min(max(protocol.Minute(20/d.house.exchange), 1), longest), 1/z.walls.likelyHours()
 	}
-	z := d.transformer.zone
 	restUntil := t.darkUntil + max(protocol.Minute(d.rest+0.5), 0)
 	for t.at < until && t.alive() {
-		r, next := room{device: d, air: a, setpoint: t.setpoint, band: z.deadband()}, min(until, t.at+longest)
+		r, next := room{device: d, air: a, setpoint: t.setpoint, band: z.deadband(), wallRate: wallRate}, min(until, t.at+longest)
 		if t.at < t.darkUntil {
 			r.resting, next = true, min(next, t.darkUntil)
 			r.air.balance = z.outdoor(t.at) // the appliances are off too
@@ -146,27 +148,28 @@ type room struct {
 	*device
 	air            air
 	setpoint, band float32
+	wallRate       float32 // the share of their gap to the air that the walls close in an hour
 	resting        bool
 }
 
 // step lets some hours pass. It returns the watt-hours drawn, and whether the house is on its way back to the deadband.
 func (r *room) step(p *phase, hours float32) (energy float32, returning bool) {
-	if r.house.exchange > 0 {
-		p.walls += (p.indoor - p.walls) * min(hours/r.transformer.zone.walls.hours(), 1)
-	}
 	bottom, top := r.setpoint-r.band/2, r.setpoint+r.band/2
+	// The air slows as it moves, by this much for each degree. Each span is run at the speed of its middle.
+	drag := r.house.exchange + r.house.warming*r.house.loss
 	const mostSwitches = 16 // bounds the work for a model that is absurd
 	var speed float32
 	for switches := 0; hours > 0 && switches < mostSwitches; switches++ {
 		p.on = !r.resting && (p.indoor <= bottom || p.on && p.indoor < top)
 		watts, target := r.stage(p, bottom, top)
 		speed = r.speed(p, watts)
-		span := hours
-		if needed := (target - p.indoor) / speed; !r.resting && needed > 0 && needed < hours {
+		span, from, way := hours, p.indoor, target-p.indoor
+		if needed := way / (speed - drag*way/2); !r.resting && way*speed > 0 && needed > 0 && needed < hours {
 			span, p.indoor = needed, target
 		} else {
-			p.indoor += speed * span
+			p.indoor += speed * span / (1 + drag*span/2)
 		}
+		p.walls += ((from+p.indoor)/2 - p.walls) * min(span*r.wallRate, 1)
 		energy, hours = energy+watts*span, hours-span
 	}
 	const slowest = 0.05 // degrees an hour; a heater that gains less cannot keep up

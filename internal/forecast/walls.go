@@ -52,6 +52,12 @@ type wallFit struct {
 
 func (f wallFit) hours() float32 { return guessedWallHours * exp(f.slower) }
 
+// likelyHours is for the baseline, which must not lean either way as the guess does for comfort's sake.
+func (f wallFit) likelyHours() float32 {
+	const lean = 2 // how short the guess is
+	return f.hours() * (1 + (lean-1)*f.variance/wallDoubt)
+}
+
 // wallSurvey regresses, over the homes in an event, how much more each warmed than its model on what slower walls would add.
 type wallSurvey struct{ homes, effectEffect, effectMiss, missMiss float32 }
 

@@ -42,6 +42,22 @@ func TestACutShowsHowLongTheWallsLast(t *testing.T) {
 	near(t, "logarithm of the walls' hours", -math.Log(float64(s.view().Heaters[0].Walls.WallRate)), math.Log(4), 0.4)
 }
 
+// A cycle that is a twentieth too short puts an echo out of phase within two hours.
+func TestATwinOfAHeavyHouseKeepsTimeInLongStrides(t *testing.T) {
+	s := newStreet(1)
+	s.run(1)
+	d, a := &s.devices[0], air{balance: -6, cop: 1, perCOP: 1}
+	d.house = house{warming: 4, loss: 0.0175, exchange: 1}
+	afterAnHour := func(stride protocol.Minute) float64 {
+		twin := twin{at: dawn, settledAt: dawn, setpoint: 20, phases: [twinPhases]phase{{indoor: 19, walls: 20}}}
+		for twin.at < dawn+60 {
+			twin.run(d, twin.at+stride, a)
+		}
+		return float64(twin.phases[0].indoor)
+	}
+	near(t, "temperature after one stride", afterAnHour(60), afterAnHour(1), 0.03)
+}
+
 func TestLightHousesAreGivenNoWalls(t *testing.T) {
 	s := newStreet(300)
 	s.learn(s.history())

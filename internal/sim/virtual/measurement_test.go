@@ -1,0 +1,34 @@
+package virtual
+
+import (
+	"fmt"
+	"testing"
+)
+
+func TestTheReportIsTrueOfHouses(t *testing.T) {
+	const (
+		heavyWalls = "{heat_capacity_kwh_per_c: {uniform: [1, 2.5]}, mass: {kwh_per_c: {uniform: [5, 12]}, coupling_kw_per_c: {uniform: [0.6, 1.5]}}}"
+		lightAir   = "{heat_capacity_kwh_per_c: {uniform: [1.5, 2.5]}, mass: {kwh_per_c: 3, coupling_kw_per_c: 3}}"
+		powerCut   = "- {at: d1 16:20, do: grid_outage, scope: all, for_min: 25, links_return_after_s: 120}"
+	)
+	for _, c := range []struct{ name, start, house, before string }{
+		{"with heavy walls, after a power cut", "d1 14:30", heavyWalls, powerCut},
+		{"with light air", "d1 16:00", lightAir, ""},
+	} {
+		t.Run(c.name, func(t *testing.T) {
+			t.Parallel()
+			_, result := simulate(t, parse(t, fmt.Sprintf(`
+run: {start: %s, end: d1 18:20}
+grid: {limit_x_nameplate: 1.3, feeders: [{name: oak, home_mix: typical, transformers: [{count: 50, kva: 50, homes_each: 20}]}]}
+links: {report_interval_s: 30}
+home_model: %s
+timeline:
+%s
+- {at: d1 16:50, do: call_event, event: E1, scope: all, start: d1 17:00, duration_min: 70, ask_kw_per_home: 1.5}
+`, c.start, c.house, c.before)), ledger)
+			if got := *result.Events[0].ReportError; got > 0.07 {
+				t.Errorf("the report was off by %.3f kW a home, want at most 0.07", got)
+			}
+		})
+	}
+}
