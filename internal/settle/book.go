@@ -59,9 +59,6 @@ type Source interface {
 	OverrideRate(feeder string) float64
 }
 
-// Unanswered returns the plans that a device was sent and has not answered, oldest first. The book keeps the slice.
-type Unanswered func(grid.Slot) []*protocol.Plan
-
 // New returns an empty book.
 func New(source Source, unanswered Unanswered) *Book {
 	return &Book{source: source, unanswered: unanswered}
@@ -137,7 +134,7 @@ func (b *Book) tickSheet(s *sheet, held forecast.Held) {
 			p.begin(e, sample)
 			e.advance(sample, held, &p)
 		} else {
-			e.notePlans(held(e.slot), b.unanswered(e.slot))
+			e.noteSilence(sample, held, b.unanswered(e.slot))
 		}
 		if e.counted {
 			confirmed = min(confirmed, e.at.Minute())

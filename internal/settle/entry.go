@@ -26,10 +26,10 @@ type entry struct {
 	// Its transformer's meter last showed a power cut in these minutes.
 	darkFrom, darkUntil protocol.Minute
 	waits               uint8
-	// earlier is the plan that it held then, and sent those that it may have taken
-	// unheard since. They are not saved: a new owner starts from those that it finds.
-	earlier *protocol.Plan
-	sent    []*protocol.Plan
+	// These are not saved: a new owner starts from what it finds.
+	house                  forecast.House   // then
+	earlier, heaterEarlier *protocol.Plan   // held then, by it and by a battery's heater
+	sent                   []*protocol.Plan // since, and unanswered
 
 	rows []row
 }
@@ -77,10 +77,16 @@ func (e *entry) watch(sample *forecast.Sample, s *sheet, held forecast.Held) {
 	}
 }
 
-// notePlans remembers a silent device's plans, since its first report will rule out all but the last.
-func (e *entry) notePlans(held *protocol.Plan, unanswered []*protocol.Plan) {
+// noteSilence remembers what a silent device's first report will replace: its house's state, and all but the last of its plans.
+func (e *entry) noteSilence(sample *forecast.Sample, held forecast.Held, unanswered []*protocol.Plan) {
+	if !e.house.Known && sample.At <= e.at {
+		e.house = sample.House
+	}
 	if e.earlier == nil && e.sent == nil {
-		e.earlier = held
+		e.earlier = held(e.slot)
+	}
+	if e.heaterEarlier == nil {
+		e.heaterEarlier = heaterPlan(sample, held)
 	}
 	if len(unanswered) > len(e.sent) {
 		e.sent = unanswered
@@ -93,6 +99,7 @@ func (e *entry) moveTo(sample *forecast.Sample) {
 	e.drawn = sample.Drawn
 	e.supplied = sample.Supplied
 	e.normal = sample.Normal
+	e.house = sample.House
 }
 
 // ready reports whether there is new energy to book. A device that returns with no clock is given a few minutes
@@ -133,7 +140,7 @@ func (e *entry) advance(sample *forecast.Sample, held forecast.Held, p *poster) 
 		g.estimate(p, 0)
 	}
 	e.moveTo(sample)
-	e.earlier, e.sent = held(e.slot), nil
+	e.earlier, e.heaterEarlier, e.sent = held(e.slot), heaterPlan(sample, held), nil
 }
 
 // estimate posts what the device has probably done since it was booked, and leaves that open.

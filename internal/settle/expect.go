@@ -1,6 +1,7 @@
 package settle
 
 import (
+	"cmp"
 	"math"
 	"slices"
 
@@ -19,11 +20,13 @@ type expectation struct {
 
 // expectations yields each minute of the gap, going by the device's plan and its notes.
 func (g *gap) expectations(yield func(expectation) bool) {
-	owed, swing, calling := g.owed()+g.chill, g.sample.Swing, true
+	owed, swing, calling := g.owed()+g.chill, g.sample.Swing, g.house.Heating || !g.house.Known
 	for m, baseline := range g.baselines {
 		e := expectation{minute: m, part: g.part(m), baseline: baseline}
-		calling = owed > swing || calling && owed > -swing
-		freed, plan := g.since(m, g.sample.OverrodeAt, protocol.ModeOverride), g.planAt(m)
+		freed, plan := g.since(m, g.sample.OverrodeAt, protocol.ModeOverride), g.own.at(m)
+		// A heater that is held calls for heat, so as to use its next turn.
+		held := !freed && plan != nil && plan.Caps.At(m) == 0
+		calling = owed > swing || (calling || held) && owed > -swing
 		e.loose = freed || plan == nil || m >= plan.CutEnd || plan.Caps.At(m) == protocol.Free || g.since(m, g.sample.FloorRunAt, protocol.ModeFloor)
 		e.draw, e.supply = g.expected(m, baseline, freed, calling)
 		if owed += (baseline - e.draw + e.supply) * e.part; !yield(e) {
@@ -60,20 +63,27 @@ func (g *gap) fitTaken(drawn, supplied float32) {
 	for count := range len(g.sent) + 1 {
 		histories = append(histories, g.sent[:count])
 	}
-	fit(g, &g.taken, histories, drawn, supplied)
+	fit(g, &g.own.taken, histories, drawn, supplied)
 }
 
 // fitChill finds where in its deadband an overridden house began, from how much it drew in catching up.
 func (g *gap) fitChill(drawn float32) {
 	if swing := g.sample.Swing; swing > 0 && g.since(g.until.Minute(), g.sample.OverrodeAt, protocol.ModeOverride) {
+		if g.house.Known {
+			swing /= 4 // only its model is in doubt
+		}
 		fit(g, &g.chill, []float32{0, -swing / 2, swing / 2, -swing, swing, 1.5 * swing}, drawn, 0)
 	}
 }
 
-// owed returns the watt-minutes that the device's plan had withheld when the gap began.
+// owed returns the house's debt when the gap began, in watt-minutes, or failing that what its plan had withheld.
 func (g *gap) owed() (owed float32) {
+	if g.house.Known {
+		return g.house.Debt
+	}
+	plan := cmp.Or(g.own.earlier, g.own.last)
 	for _, r := range g.rows {
-		if g.plan != nil && slices.Contains(g.plan.Events, r.event) {
+		if plan != nil && slices.Contains(plan.Events, r.event) {
 			owed += r.baseline - r.actual - r.rebound
 		}
 	}
@@ -82,7 +92,7 @@ func (g *gap) owed() (owed float32) {
 
 // expected returns one minute's draw and supply. Calling says that the device would draw all it could, if it were free.
 func (g *gap) expected(m protocol.Minute, baseline float32, freed, calling bool) (draw, supply float32) {
-	s, plan := g.sample, g.planAt(m)
+	s, plan := g.sample, g.own.at(m)
 	limit, discharge := protocol.Free, protocol.Watts(0)
 	if plan != nil {
 		limit, discharge = plan.Caps.At(m), plan.Discharge.At(m)
@@ -102,6 +112,8 @@ func (g *gap) expected(m protocol.Minute, baseline float32, freed, calling bool)
 		return 0, 0
 	case s.Battery:
 		return float32(min(max(limit, 0), s.Rated)), min(float32(max(discharge, 0)), float32(s.HomeLoad)*s.NoEvent.LoadShare(m)+g.heaterDraw(m))
+	case limit >= s.Rated && g.house.Known && !calling && m >= plan.BoostUntil:
+		return 0, 0
 	case limit >= s.Rated:
 		return s.Running, 0
 	case g.since(m, s.FloorRunAt, protocol.ModeFloor), s.Mode == protocol.ModeFallback && m >= plan.CutEnd:
@@ -123,11 +135,11 @@ func (g *gap) lostClock(m protocol.Minute) bool {
 
 // heaterDraw returns what the heater in a battery's home probably drew in minute m.
 func (g *gap) heaterDraw(m protocol.Minute) float32 {
-	heater := &g.sample.Heater
+	heater, plan := &g.sample.Heater, g.heater.at(m)
 	switch {
-	case g.heaterPlan == nil || g.heaterPlan.Caps.At(m) == protocol.Free:
+	case plan == nil || plan.Caps.At(m) == protocol.Free:
 		return heater.Normal
-	case g.heaterPlan.Caps.At(m) >= heater.Rated:
+	case plan.Caps.At(m) >= heater.Rated:
 		return float32(heater.Rated)
 	}
 	return 0

@@ -1,9 +1,6 @@
 package settle
 
 import (
-	"cmp"
-	"slices"
-
 	"northmere.example/rebound/internal/forecast"
 	"northmere.example/rebound/protocol"
 )
@@ -12,41 +9,16 @@ import (
 type gap struct {
 	*entry
 	sample *forecast.Sample
-	// plan is the one that the device holds, and heaterPlan the one that a battery's heater does.
-	plan, heaterPlan *protocol.Plan
-	// taken is those of the plans sent that the device is supposed to have followed.
-	taken []*protocol.Plan
-	until protocol.Instant
+	// own is the device's plans, and heater those of the heater in a battery's home.
+	own, heater plans
+	until       protocol.Instant
 	// chill is the watt-minutes by which the house was below its setpoint, before its plan withheld any.
 	chill float32
 }
 
 func (g *gap) findPlans(held forecast.Held) {
-	if g.plan = held(g.slot); g.sample.Heater.Rated > 0 {
-		g.heaterPlan = held(g.sample.Heater.Slot)
-	}
-}
-
-// planAt returns the plan that ruled minute m, or nil. One that came during the gap says nothing of the time before.
-func (g *gap) planAt(m protocol.Minute) *protocol.Plan {
-	if g.plan != nil && m >= begins(g.plan) {
-		return g.plan
-	}
-	for _, plan := range slices.Backward(g.taken) {
-		if m >= begins(plan) {
-			return plan
-		}
-	}
-	return cmp.Or(g.earlier, g.plan)
-}
-
-// begins returns the minute from which a plan tells what its holder did. Until its
-// adopt-by time it agrees with the one that it replaced, so when it arrived does not matter.
-func begins(plan *protocol.Plan) protocol.Minute {
-	if len(plan.Caps) == 0 {
-		return plan.AdoptBy
-	}
-	return min(plan.Caps[0].From, plan.AdoptBy)
+	g.own = plans{earlier: g.earlier, last: held(g.slot)}
+	g.heater = plans{earlier: g.heaterEarlier, last: heaterPlan(g.sample, held)}
 }
 
 // first returns the gap's first minute that any event can care about.
@@ -77,13 +49,16 @@ func (g *gap) baselines(yield func(protocol.Minute, float32) bool) {
 	if g.meterTellsOfPowerCut() && g.darkUntil > g.at.Minute() {
 		course.PowerCut(g.darkFrom, g.darkUntil)
 	}
-	// The normal draw is known at each end of the gap. In between it follows the weather.
-	first, last := g.normal-course.Steady(g.at.Minute()), g.sample.Normal-course.Steady(g.until.Minute())
+	// The normal draw is known at each end of the gap. In between it follows the weather, and the luck of either end fades.
+	const luckLasts = protocol.Hour
+	usual, fade := g.sample.Normal-g.sample.Luck-course.Steady(g.until.Minute()), float32(min(g.until.Sub(g.at), luckLasts))
+	firstLuck := g.normal - course.Steady(g.at.Minute()) - usual
 	for m := g.first(); m.Start() < g.until; m++ {
 		var baseline float32
 		if !g.powerCut(m) {
-			along := max(float32(m.Start()-g.at), 0) / float32(g.until-g.at)
-			baseline = course.Draw(m, course.Steady(m)+first+(last-first)*along)
+			at := max(m.Start(), g.at)
+			luck := firstLuck*max(1-float32(at-g.at)/fade, 0) + g.sample.Luck*max(1-float32(g.until-at)/fade, 0)
+			baseline = course.Draw(m, course.Steady(m)+usual+luck)
 		}
 		if !yield(m, baseline) {
 			return
@@ -160,7 +135,7 @@ func (g *gap) estimate(p *poster, overrideRate float32) {
 	var overridden float32
 	for e := range g.expectations {
 		m, watts := e.minute, e.draw-e.supply
-		switch plan := g.planAt(m); {
+		switch plan := g.own.at(m); {
 		case plan == nil || plan.Caps.At(m) == protocol.Free: // it does as it would with no event
 		case certainty == confirmed && g.sameTerms(plan, m):
 			watts = float32(min(max(g.sample.Power, -g.sample.Most), g.sample.Most))

@@ -4,6 +4,8 @@ import (
 	"fmt"
 	"testing"
 
+	"northmere.example/rebound/internal/forecast"
+	"northmere.example/rebound/internal/grid"
 	"northmere.example/rebound/protocol"
 )
 
@@ -103,6 +105,66 @@ func TestAModulatingHeaterCatchesUpAtItsOwnPace(t *testing.T) {
 	for _, point := range h.report(1).Points[overrode-start:] {
 		near(t, "draw after the override", point.ActualKW, 4*modulated/1000.0)
 	}
+}
+
+// Its energy alone cannot show whether a heater ran straight after an override, or waited until the house had cooled.
+func TestAnOverrideInAGapStartsFromTheHousesOwnTemperature(t *testing.T) {
+	const overrode, cooled = start + 11, start + 32
+	h := newHomes()
+	for i := range h.samples {
+		h.samples[i].Swing, h.samples[i].House = 10_000, forecast.House{Known: true, Debt: -11_000} // above its deadband
+	}
+	h.runUntil(start + 10)
+	h.silent = true
+	h.runUntil(overrode)
+	for i := range h.samples {
+		h.samples[i].OverrodeAt = overrode
+	}
+	h.draw = func(int, protocol.Watts) protocol.Watts {
+		if h.now >= cooled && h.now < cooled+11 {
+			return 3000
+		}
+		return 0
+	}
+	h.runUntil(end - 1)
+	h.silent = false
+	h.runUntil(end)
+	r := h.report(1)
+	near(t, "draw while the house was warm", r.Points[15].ActualKW, 0)
+	near(t, "draw once it had cooled", r.Points[cooled+5-start].ActualKW, 12)
+}
+
+func TestTheLuckOfOneMinuteIsNotSpreadOverALongGap(t *testing.T) {
+	h := newHomes()
+	h.runUntil(start + 10)
+	h.silent = true
+	h.runUntil(end + 180)
+	for i := range h.samples {
+		h.samples[i].Normal, h.samples[i].Luck = 1600, 600
+	}
+	h.silent = false
+	h.runUntil(end + 181)
+	near(t, "baseline", h.report(1).Points[100].BaselineKW, 4)
+}
+
+func TestABatteryCoversTheTurnsThatItsHeaterHadInAGap(t *testing.T) {
+	h := newHomes()
+	h.samples = h.samples[:1]
+	b := &h.samples[0]
+	b.Battery, b.Normal, b.Swing, b.HomeLoad, b.Heater = true, 0, 0, 1000, forecast.Partner{Slot: 1, Rated: 3000, Normal: 1000}
+	plans := []*protocol.Plan{
+		{AdoptBy: start, CutEnd: end, Caps: protocol.Schedule{}.Then(start, 0).Then(end, protocol.Free), Discharge: protocol.Schedule{}.Then(start, 5000).Then(end, protocol.Free)},
+		h.replanned(start, protocol.Schedule{}.Then(start, 0).Then(start+20, 3000).Then(start+30, 0).Then(end, protocol.Free)),
+	}
+	held := func(slot grid.Slot) *protocol.Plan { return plans[slot] }
+	b.At = start.Start()
+	h.book.Tick(start.Start(), held)
+	plans[1] = h.replanned(end, protocol.Schedule{}.Then(end, 3000).Then(restart, protocol.Free))
+	b.At, b.Supplied = end.Start(), 1500
+	h.book.Tick(end.Start(), held)
+	r := h.report(1)
+	near(t, "reduction in the heater's turn", r.Points[25].ReductionKW, 4)
+	near(t, "and after it", r.Points[45].ReductionKW, 1)
 }
 
 func TestTotalsThatWereHeldUpAreNotCountedTwice(t *testing.T) {
