@@ -3,6 +3,8 @@ package owner_test
 import (
 	"testing"
 
+	"northmere.example/rebound/internal/owner"
+	"northmere.example/rebound/internal/shard"
 	"northmere.example/rebound/protocol"
 )
 
@@ -34,4 +36,19 @@ func (r *rig) peakQuarterHour(minutes int) (peak protocol.Watts) {
 		peak = max(peak, protocol.Watts(4*wattHours))
 	}
 	return peak
+}
+
+// The rig has no history and no meters, so it sees little room at any hour.
+func TestShortCutOnTheFirstDayIsOverWithinSixHours(t *testing.T) {
+	for limit := protocol.Watts(60_000); limit <= 66_000; limit += 2000 {
+		r := newRig(t, 1, 20)
+		r.setLimit(limit)
+		order := r.order(1)
+		order.End, order.CeilingPct = order.Start+20, 0
+		r.ask(owner.Request{Reserve: &order})
+		r.change(&shard.Release{Order: order})
+		if r.run(int(order.End + 6*60 - r.minute(0))); r.armed() > 0 {
+			t.Errorf("under a limit of %d W, %d homes are still held", limit, r.armed())
+		}
+	}
 }

@@ -117,6 +117,7 @@ func New(state *shard.State, term uint64, now protocol.Instant) *Owner {
 	o.followFleet(&all)
 	o.followDevices(all.Devices)
 	o.restoreLearning()
+	o.noteAbsentees()
 	o.reportsSaved = slices.ContainsFunc(all.Devices, func(slot grid.Slot) bool { return o.models.Latest(slot).Heard != 0 })
 	o.followEvents()
 	return o

@@ -38,6 +38,8 @@ type contact struct {
 	statement   int32 // one more than its position in the mailbag, or zero
 	noteHour    int32
 	notes       int32 // taken in that hour
+	// absent means that it seems to have been out of touch when this owner took over.
+	absent bool
 }
 
 // mailbag gathers what devices have said while the last batch is being committed.

@@ -25,3 +25,22 @@ func TestACallIsAdmittedJustAfterAFailoverInAShardsFirstMinute(t *testing.T) {
 		t.Error("no home is armed")
 	}
 }
+
+func TestNewOwnerDoesNotCountOnDevicesThatWereLongSilent(t *testing.T) {
+	r := newRig(t, 1, 20)
+	gone := r.homes[:5]
+	for _, h := range gone {
+		h.deaf, h.mute = true, true
+	}
+	r.run(45)
+	r.failOver()
+	r.call(1)
+	for _, h := range gone {
+		if len(r.sent[h.device]) > 0 {
+			t.Errorf("%s was sent a plan", h.id)
+		}
+	}
+	if r.armed() == 0 {
+		t.Error("no home is armed")
+	}
+}

@@ -1,7 +1,5 @@
 package planner
 
-import "northmere.example/rebound/protocol"
-
 const (
 	// Homes should be within recoveredDroop of their setpoints by recoveryHours after a cut,
 	// for which their mean must be within dueDroop. By settledHours it should be within settledDroop.
@@ -66,10 +64,11 @@ func (r *round) enlist(c *cut) (whole capacity) {
 func (r *round) bearable(s *site, c *cut, own capacity) portion {
 	room := r.repayment(c, s.spare)
 	share := room.covers(c, own)
-	// However small a debt, a home that is never given room is never released.
-	if share.heat*own.owed*leastRepaid > room.bySettled {
-		share.heat = room.bySettled / (own.owed * leastRepaid)
+	// However small a debt, most of it must find room before the plans have to end.
+	if share.heat*own.owed*leastRepaid > room.byDeadline {
+		share.heat = room.byDeadline / (own.owed * leastRepaid)
 	}
+	share.charge = least(share.charge, room.byDeadline/most(own.drained*leastRepaid, 1e-3))
 	if share != inFull && r.forcedDebt(s, c) > share.heat*own.owed+leastDroop*own.mass && !s.holds() {
 		return portion{}
 	}
@@ -144,7 +143,7 @@ func (m *member) available(c *cut) bool {
 
 // calledOn reports whether a device is among those needed for a cut.
 func (r *round) calledOn(s *site, m *member, c *cut) bool {
-	return m.rank < r.guide.reach || m.following.held.has(c.first) || s.shed.has(c.first)
+	return m.rank < r.guide.reach || m.following.held.has(c.first) || m.following.held.has(c.last) || s.shed.has(c.first)
 }
 
 // allowedDroop returns a share of the droop at the end of a cut that is comfortable,
@@ -208,14 +207,6 @@ func (r *round) batteryCapacity(b *battery, c *cut, share float32) capacity {
 	}
 }
 
-// roomUntil returns the kWh of spare room from step k until a minute.
-func (r *round) roomUntil(k int, until protocol.Minute, spare []float32) (room float32) {
-	for ; k < len(r.steps) && r.steps[k].from < until; k++ {
-		room += spare[k] * r.steps[k].hoursBefore(until)
-	}
-	return room
-}
-
 // portion is a share of what heaters could bear, and one of what batteries could.
 type portion struct{ heat, charge float32 }
 
@@ -224,7 +215,7 @@ var inFull = portion{1, 1}
 // repayment is the kWh of spare room that follows a cut. A debt that has been repaid
 // stays so, even if the night then leaves no room, so each figure is the most that is reached.
 type repayment struct {
-	byRecovery, bySettled float32
+	byRecovery, bySettled, byDeadline float32
 	// shortfall is how much more homes are denied, if room is short at first.
 	shortfall float32
 }
@@ -236,6 +227,9 @@ func (r *round) repayment(c *cut, spare []float32) (p repayment) {
 			p.byRecovery = most(p.byRecovery, repaid+spare[k]*r.steps[k].hoursBefore(c.due))
 		}
 		repaid += spare[k] * r.steps[k].hours
+		if r.steps[k].from < c.deadline() {
+			p.byDeadline = most(p.byDeadline, repaid)
+		}
 		if p.bySettled = most(p.bySettled, repaid); p.byRecovery == 0 {
 			p.shortfall = most(p.shortfall, -repaid)
 		}

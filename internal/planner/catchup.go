@@ -37,25 +37,23 @@ func (r *round) reserveCatchUp(s *site, expected *outcome) {
 // paceReleased has a site's released homes take turns from step k on, if they would overload it even with
 // every neighbour's turn withdrawn. A home that was released alone is left alone, and none is ever made colder.
 func (r *round) paceReleased(s *site, k int) {
+	if !s.anyReleased {
+		return
+	}
 	var homes int
-	var flatOut, normal float32
+	var normal float32
 	var paced bool
 	for i := range s.heaters {
 		if h := &s.heaters[i]; h.paceable() {
 			homes, normal, paced = homes+1, normal+h.normal[k], paced || h.held
-			flatOut += h.drawWithoutTurn(k)
 		}
 	}
 	if !paced && (homes < 2 || k > 1) {
 		return
 	}
-	load := s.loadWithoutTurns(k) + s.fixedTurns(k)
-	room := s.inTurns(s.available[k] - (load - s.other[k] - flatOut))
-	for i := range s.batteries {
-		if b := &s.batteries[i]; !b.held {
-			load += b.recharge(b.rated, r.steps[k].hours)
-		}
-	}
+	fixed := s.fixedTurns(k)
+	load := r.loadWithoutTurns(s, k) + fixed
+	room := s.inTurns(s.available[k] - fixed - s.heatingWithoutTurns(k, func(h *heater) bool { return !h.paceable() }))
 	s.holdReleased(room >= pacedGain*normal && (paced || load > most(kW(s.Limit), r.harmless(s, k))))
 }
 

@@ -7,7 +7,8 @@ import (
 
 const (
 	// materialHarm is the harm for each home that new plans must save to be worth sending.
-	materialHarm = 0.08
+	// Houses with light air grow cold within one missed turn, so there lightAirHarm is enough.
+	materialHarm, lightAirHarm = 0.08, 0.03
 	// materialOverload is the overload that calls for new plans at once, in hours at the limit.
 	materialOverload = 0.01
 	// The section's load may stray this far from the ideal, as a share of its no-event load,
@@ -32,6 +33,13 @@ func (s *step) tolerated(h *heater) float32 {
 	return recoveredDroop + s.slack*most(0, h.deepest-recoveredDroop)
 }
 
+// noteEarlyEnd counts the harm of a plan that ends in step k with a debt, unless the deadline would end any other too.
+func (r *round) noteEarlyEnd(s *site, k int, harm float32) {
+	if r.left(k) >= 1 {
+		s.result.harm += harm
+	}
+}
+
 // noteOverload counts the turns in the present step that no longer fit, and that a replan could take back.
 func (s *site) noteOverload(step *step) {
 	over := -s.room - overloadTolerance*kW(s.Limit)
@@ -53,8 +61,8 @@ func (s *site) noteOverload(step *step) {
 	s.result.overload += least(over, withdrawable) * step.hours / (1 + step.elapsed)
 }
 
-// noteEarlyEnds counts what homes will draw past a harmless load because their plans end too soon, and a replan could put off.
-func (s *site) noteEarlyEnds(step *step, over float32) {
+// noteEarlyLoad counts what homes will draw past a harmless load because their plans end too soon, and a replan could put off.
+func (s *site) noteEarlyLoad(step *step, over float32) {
 	if over <= 0 {
 		return
 	}
@@ -67,8 +75,9 @@ func (s *site) noteEarlyEnds(step *step, over float32) {
 	s.result.overload += least(over, withdrawable) * step.hours / (1 + step.elapsed)
 }
 
-func (s *site) gainsMaterially() bool {
-	return s.following.harm-s.ideal.harm > materialHarm*float32(len(s.Homes))
+func (r *round) gainsMaterially(s *site) bool {
+	gain := (s.following.harm - s.ideal.harm) / float32(len(s.Homes))
+	return gain > materialHarm || r.lightAir && gain > lightAirHarm
 }
 
 func (s *site) overloaded() bool { return s.following.overload > materialOverload*kW(s.Limit) }
@@ -119,7 +128,7 @@ func (r *round) choose(rested func(*site) bool) []bool {
 	var others []int
 	for i := range r.sites {
 		switch s := &r.sites[i]; {
-		case s.outdated() || s.overloaded() || rested(s) && s.gainsMaterially():
+		case s.outdated() || s.overloaded() || rested(s) && r.gainsMaterially(s):
 			take(i)
 		case rested(s):
 			others = append(others, i)

@@ -24,7 +24,7 @@ const (
 	// slackTurns is the number of slots that can move in one wave on a full transformer.
 	slackTurns = 2
 	// overrideHours is how long an overriding home goes on drawing more than its turns.
-	overrideHours = 4
+	overrideHours = 2.5
 	// Of the homes that have overridden, the shares in which strips are still on, and a battery still refilling.
 	stripsShare, refillShare = 0.1, 0.35
 )
@@ -128,6 +128,9 @@ func (r *round) setHeadroom(s *site) {
 		}
 		block := r.forecast.block(from)
 		other := s.outlook.Other[block]
+		if r.first {
+			share *= likelyOverrides // the margin for bad luck covers the forecast's own caution
+		}
 		available, reserve := e.room(s, kW(other), kW(s.outlook.Error[block]), s.baseline[k]-s.other[k], share)
 		if r.first {
 			reserve = most(0, reserve-share*e.surge) // the allowances of homes that are off stand in for overrides

@@ -358,22 +358,31 @@ func TestHomeThatBecomesMedicalIsBroughtOut(t *testing.T) {
 	}
 }
 
+func TestShortCutIsNotTakenWhereRoomToRepayItComesTooLate(t *testing.T) {
+	s := newStreet(t, 10, tight-10_000, 4)
+	if offer := s.call(s.order(10, 20, 3000)); offer.Firm != 0 || offer.Shares[0].Bound != BoundHeadroom {
+		t.Errorf("%d W are offered, and the limit is %v", offer.Firm, offer.Shares[0].Bound)
+	}
+}
+
 func TestShortCutEarnsOnlyAShortHold(t *testing.T) {
 	for limit := tight - 5000; limit <= tight; limit += 5000 {
-		s := newStreet(t, 10, limit, 0)
+		s := newStreet(t, 10, limit, 4)
 		order := s.order(10, 20, 3000)
 		if offer := s.call(order); offer.Firm == 0 {
 			t.Errorf("nothing is offered under a limit of %d W", limit)
 		}
-		s.runUntil(order.End + 7*60)
+		s.runUntil(order.End + 6*60)
 		var held int
 		for home := range s.eachHome {
-			if plan := home.heater.plan; plan != nil && plan.End() > s.now {
-				held++
+			for _, plan := range []*protocol.Plan{home.heater.plan, home.battery.plan} {
+				if plan != nil && plan.End() > s.now {
+					held++
+				}
 			}
 		}
 		if held > 0 {
-			t.Errorf("under a limit of %d W, %d homes are held seven hours after a cut of 20 minutes", limit, held)
+			t.Errorf("under a limit of %d W, %d devices are held six hours after a cut of 20 minutes", limit, held)
 		}
 	}
 }

@@ -4,8 +4,8 @@ const (
 	// freeSigmas is the margin kept for free thermostats whose phase is unknown, in standard deviations.
 	// Turns that can wait leave as much again for all the free ones, whose timing may be misjudged.
 	freeSigmas = 1
-	// blindSigmas is kept on top by first plans under the section's ceiling, and a quarter of it on each transformer.
-	blindSigmas = 0.9
+	// blindSigmas is kept on top by first plans under the section's ceiling, and blindShare of it on each transformer.
+	blindSigmas, blindShare = 0.9, 0.4
 	// echoHours is how long after its last plan a transformer's load is back to its usual mean.
 	echoHours = 5
 )
@@ -73,7 +73,7 @@ type progress struct {
 
 func (s *site) reset(mode mode) {
 	// Transformers start out of step with each other, so that small ones do not all release at once.
-	s.progress = progress{result: &s.following, bids: s.bids[:0], releases: float32(s.position*7%10) / 10}
+	s.progress = progress{result: &s.following, bids: s.bids[:0], releases: s.offset()}
 	if mode == afresh {
 		s.result = &s.ideal
 	}
@@ -114,10 +114,11 @@ func (r *round) openStep(s *site, k int, deciding bool) float32 {
 	var use usage
 	var idle float32
 	s.bids, s.result.load[k] = s.bids[:0], s.other[k]
-	if deciding && s.anyReleased {
+	if deciding {
 		r.paceReleased(s, k)
+		r.meetDeadline(s, k)
 	}
-	s.relieving = deciding && r.relieveHomes(s, k)
+	s.relieving = deciding && r.relieve(s, k)
 	for i := range s.batteries {
 		r.openBattery(s, i, k, deciding, &use)
 	}
@@ -134,7 +135,7 @@ func (r *round) openStep(s *site, k int, deciding bool) float32 {
 		s.heldUntil = step.elapsed + step.hours
 	}
 	s.result.catchUp[k] = clamp(use.beyond, 0, use.owing)
-	s.room = s.available[k] - use.drawn - freeSigmas*sqrt(use.unforeseen) - r.blindness(k)/4*sqrt(use.free)
+	s.room = s.available[k] - use.drawn - freeSigmas*sqrt(use.unforeseen) - blindShare*r.blindness(k)*sqrt(use.free)
 	s.bookable, s.doubt = s.grantable[k]-use.booked, freeSigmas*sqrt(use.free)
 	if deciding {
 		s.admitBids()
@@ -197,6 +198,9 @@ func (r *round) hold(s *site, h *heater, k int, turn bool) float32 {
 	step := &r.steps[k]
 	draw := h.runHeld(turn, h.normal[k], step.hours)
 	s.result.load[k] += (1 - h.overridden) * draw
+	if h.battery != nil {
+		h.battery.heating = draw
+	}
 	if step.cutting {
 		s.result.given += (1 - h.overridden) * (h.normal[k] - draw) * step.hours
 	}
@@ -207,7 +211,7 @@ func (r *round) hold(s *site, h *heater, k int, turn bool) float32 {
 // leaveFree advances a heater under no cap, and returns its draw.
 func (r *round) leaveFree(s *site, h *heater, k int, use *usage) float32 {
 	if h.held {
-		s.result.harm += earlyEndHarm * most(0, h.droop-recoveredDroop)
+		r.noteEarlyEnd(s, k, earlyEndHarm*most(0, h.droop-recoveredDroop))
 		h.release()
 	}
 	variance := h.variance(h.normal[k])
@@ -242,7 +246,7 @@ func (r *round) openBattery(s *site, i, k int, deciding bool, use *usage) {
 			use.drawn += b.capIn(k, b.charging)
 			b.limit = most(0, kW(b.plan.Discharge.At(step.middle())))
 		} else if use.refill(b, step); wasHeld && !b.overriding {
-			s.result.harm += earlyRefillHarm * b.deficit()
+			r.noteEarlyEnd(s, k, earlyRefillHarm*b.deficit())
 		}
 	case b.enlisted && s.inScope.has(k):
 		b.held, b.limit = true, b.ration(k, step.hours, r.guide.batteryShare, r.guide.evenness)
@@ -263,7 +267,7 @@ func (r *round) closeStep(s *site, k int, deciding bool) {
 		r.releaseHomes(s, k)
 	} else {
 		s.noteOverload(step)
-		s.noteEarlyEnds(step, s.result.load[k]-r.harmless(s, k))
+		s.noteEarlyLoad(step, s.result.load[k]-r.harmless(s, k))
 	}
 	for i := range s.batteries {
 		b := &s.batteries[i]
@@ -294,9 +298,7 @@ func (r *round) awardTurns(s *site, k int) {
 	for i := range s.heaters {
 		if h := &s.heaters[i]; h.deciding {
 			h.ideal.held.add(k)
-			if draw := r.hold(s, h, k, h.ideal.on.has(k)); h.battery != nil {
-				h.battery.heating = draw
-			}
+			r.hold(s, h, k, h.ideal.on.has(k))
 			if h.excluded && !h.released && h.droop < releaseDroop {
 				h.release()
 				h.allowed = 0

@@ -66,15 +66,14 @@ type cut struct {
 type timeline struct {
 	steps []step
 	cuts  []cut
-	// fineAfter is how long after a cut steps stay fine. Houses with light air would grow cold in a coarse one.
-	fineAfter protocol.Minute
+	// lightAir keeps steps fine throughout recovery, since such houses would grow cold in a coarse one.
+	lightAir bool
+	// deadline is when the last plan must end.
+	deadline protocol.Minute
 }
 
 func newTimeline(now protocol.Minute, orders []Order, lightAir bool) timeline {
-	t := timeline{cuts: mergeCuts(orders), fineAfter: fineMargin}
-	if lightAir {
-		t.fineAfter = 60 * settledHours
-	}
+	t := timeline{cuts: mergeCuts(orders), lightAir: lightAir}
 	origin := now + lead
 	edges := []protocol.Minute{origin}
 	for _, o := range orders {
@@ -99,6 +98,9 @@ func newTimeline(now protocol.Minute, orders []Order, lightAir bool) timeline {
 		}
 		t.add(from, until, sharp, orders)
 		from = until
+	}
+	for i := range t.cuts {
+		t.deadline = max(t.deadline, min(t.cuts[i].deadline(), t.end()))
 	}
 	return t
 }
@@ -155,8 +157,12 @@ func (t *timeline) horizon(origin protocol.Minute) protocol.Minute {
 }
 
 func (t *timeline) stride(now, from protocol.Minute) protocol.Minute {
+	fineAfter := fineMargin
+	if t.lightAir {
+		fineAfter = 60 * settledHours
+	}
 	for _, c := range t.cuts {
-		if c.start-fineMargin <= from && from < c.end+t.fineAfter {
+		if c.start-fineMargin <= from && from < c.end+fineAfter {
 			return fineStep
 		}
 	}

@@ -19,9 +19,9 @@ timeline:
 - {at: d1 17:50:15, do: cut_links, scope: all, pct_of_devices: 100, for_min: 900}
 `), ledger)
 	requirePromises(t, result)
-	// With no reports there is nothing to measure, and the room kept for overrides is never handed back, so recovery is slower.
-	failed := slices.DeleteFunc(result.GuardsFailed, func(guard string) bool { return guard == "reported" || guard == "recovery" })
-	if e := result.Events[0]; e.Admitted < 0.69 || len(failed) > 0 || e.RecoveryMinutes == nil || *e.RecoveryMinutes > 390 {
+	// With no reports there is nothing to measure.
+	failed := slices.DeleteFunc(result.GuardsFailed, func(guard string) bool { return guard == "reported" })
+	if e := result.Events[0]; e.Admitted < 0.69 || len(failed) > 0 || e.RecoveryMinutes == nil || *e.RecoveryMinutes > 360 {
 		t.Errorf("admitted %.3f kW a home of 0.7, and delivered %.3f: %q", e.Admitted, *e.Firm, result.Findings)
 	}
 }
@@ -72,5 +72,22 @@ timeline:
 	requirePromises(t, result)
 	if result.AddedOverloadTransformers > 1 {
 		t.Errorf("%d of 15 transformers got added overload", result.AddedOverloadTransformers)
+	}
+}
+
+// Once most homes behind a derated transformer are free, no turn fits beside them. The last must be let go too.
+func TestNoDeviceIsStrandedBehindADeratedTransformer(t *testing.T) {
+	_, result := simulate(t, parse(t, `
+grid:
+  limit_x_nameplate: 1.3
+  feeders: [{name: oak, home_mix: typical, transformers: [{count: 10, kva: 50, homes_each: 20}]}]
+timeline:
+- {at: d1 16:50, do: call_event, event: E1, start: d1 17:00, duration_min: 180, ask_kw_per_home: 1.5}
+- {at: d1 18:30, do: derate_transformers, scope: all, most_loaded: 5, limit_pct_of_before: 75}
+`), ledger)
+	requirePromises(t, result)
+	// With half the street derated, homes are let go too slowly to recover in six hours.
+	if result.Events[0].RecoveryMinutes == nil || slices.ContainsFunc(result.GuardsFailed, func(guard string) bool { return guard != "recovery" }) {
+		t.Errorf("guards failed: %q", result.Findings)
 	}
 }
