@@ -11,7 +11,7 @@ import (
 // it saves the processor just when that is short, and is wasted for the rest of the day.
 const (
 	calmGCPercent = 30
-	busyGCPercent = 100
+	busyGCPercent = 50
 	// A gateway is busy once a period has had a handshake or a plan for every
 	// busyShare connections, and at least leastBusyWork, until a period has fewer.
 	workPeriod    = 4 * time.Second
