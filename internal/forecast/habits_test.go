@@ -76,6 +76,15 @@ func TestASetbackIsLearnedFromReportsAlone(t *testing.T) {
 	near(t, "error in the load", s.forecastError(20), 0, 300)
 }
 
+func TestAWarmUpThatIsALittleLateIsStillForeseen(t *testing.T) {
+	s := newStreet(1)
+	s.setpoint = func(m protocol.Minute) float64 { return nightSetback(m % day) }
+	s.run(int(5*day + 5*60))
+	s.setpoint = func(protocol.Minute) float64 { return 17 }
+	s.run(80)
+	near(t, "setpoint at 07:00", float64(s.view().Heaters[0].SetpointAt(s.now.Minute()+40)), 20, setpointStep)
+}
+
 func TestTheBaselineFollowsASetback(t *testing.T) {
 	s := newStreet(300)
 	s.setpoint = nightSetback
@@ -138,7 +147,8 @@ func TestEventsInAHistoryTeachNoHabit(t *testing.T) {
 }
 
 func TestAPowerCutInAHistoryDoesNotLowerTheOtherLoad(t *testing.T) {
-	s := newStreet(20)
+	s, uncut := newStreet(20), newStreet(20)
+	uncut.learn(uncut.history())
 	history := s.history()
 	for hour := 17; hour < 20; hour++ {
 		history.Load[hour] = 0
@@ -148,6 +158,8 @@ func TestAPowerCutInAHistoryDoesNotLowerTheOtherLoad(t *testing.T) {
 	}
 	s.learn(history)
 	near(t, "other load", float64(s.view().Other[18*4]), s.other, 0.01*s.other)
+	reserve := float64(uncut.view().Error[18*4])
+	near(t, "its error", float64(s.view().Error[18*4]), reserve, 0.1*reserve)
 }
 
 func TestOtherLoadIsForeseenAtWeekends(t *testing.T) {
@@ -219,6 +231,26 @@ func TestABatterysOwnUseIsItsBaseline(t *testing.T) {
 			near(t, "supply foreseen", float64(s.view().Batteries[0].Supply(s.now.Minute()+30)), 1500, 60)
 		})
 	}
+}
+
+func TestABatterysHistoryShowsItsChargingAndNotItsEvents(t *testing.T) {
+	s := newStreet(1)
+	s.SetDevice(1, "T", grid.Device{ID: "B", Home: "H0", Kind: grid.Battery, Rated: 5000, Capacity: 10_000})
+	history, row := s.history(), grid.DeviceHistory{Device: "B"}
+	var events []Span
+	for hour := range history.Load {
+		m := history.Start + protocol.Minute(60*hour)
+		power := ownUse(m)
+		if eveningCuts(6)(m) {
+			power, events = -5000, append(events, Span{"F", m, m + 60})
+		}
+		row.Power, history.Load[hour] = append(row.Power, power), history.Load[hour]+power
+	}
+	history.Devices = append(history.Devices, row)
+	s.LearnHistory([]grid.History{*history}, events)
+	view := s.view()
+	near(t, "supply at 18:00", float64(view.Batteries[0].Supply(dawn+18*60)), 1500, 60)
+	near(t, "other load at 02:00", float64(view.Other[2*4]), s.other+3000, 60)
 }
 
 func TestTheFirstFormatIsSavedUntilEveryServerReadsTheNext(t *testing.T) {

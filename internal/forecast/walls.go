@@ -94,6 +94,9 @@ func (h house) heft(wallHours float32) float32 {
 
 // deepHouse is the house without walls that a long cut would cool as far.
 func (d *device) deepHouse() house {
+	if d.house.exchange == 0 {
+		return d.house
+	}
 	return house{warming: d.house.warming / d.house.heft(d.transformer.zone.walls.hours()), loss: d.house.loss}
 }
 

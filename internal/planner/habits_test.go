@@ -25,7 +25,7 @@ func TestWhatHomesWouldDoAnywayIsNotPromised(t *testing.T) {
 				delivered = min(delivered, noEvent[i]-load)
 			}
 			const forOverrides = 450 // watts a home that may be kept back; nobody overrides here
-			if delivered < 0.9*promised || promised < delivered-forOverrides {
+			if delivered < 0.95*promised || promised < delivered-forOverrides {
 				t.Errorf("promised %.0f W a home, and delivered %.0f W", promised, delivered)
 			}
 		})
