@@ -78,6 +78,7 @@ type device struct {
 	normal                     float32 // watts, now
 	shadow                     shadow
 	twin                       *twin           // nil unless it has lately been upset
+	foreseen                   *prospect       // by its schedule; nil once its house or its twin has changed
 	poweredSince               protocol.Minute // the end of the last power cut that it has been followed through
 
 	// Of a battery:

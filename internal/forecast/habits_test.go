@@ -85,6 +85,30 @@ func TestAWarmUpThatIsALittleLateIsStillForeseen(t *testing.T) {
 	near(t, "setpoint at 07:00", float64(s.view().Heaters[0].SetpointAt(s.now.Minute()+40)), 20, setpointStep)
 }
 
+func TestAScheduledHomesOutlookIsNeverStale(t *testing.T) {
+	for name, change := range map[string]func(*street){
+		"colder weather": func(s *street) {
+			s.SetWeather(grid.Weather{Zone: "z", Points: []grid.Temperature{{At: dawn, Outdoor: -2000}}})
+		},
+		"a power cut": func(s *street) { s.powerCut(2); s.run(1) },
+		"a new setpoint": func(s *street) {
+			s.Observe(0, s.now, &protocol.Report{Sequence: 1 << 20, Indoor: 2000, Setpoint: 2300})
+		},
+		"time passing": func(s *street) { s.now = s.now.Add(protocol.Hour) },
+	} {
+		s := newStreet(1)
+		s.setpoint = nightSetback
+		s.learn(s.history())
+		s.run(12*60 + 10)
+		change(s)
+		got := s.view().Heaters[0].prospect
+		s.devices[0].foreseen = nil
+		if want := s.view().Heaters[0].prospect; *got != *want {
+			t.Errorf("after %s it would draw %.0f, want %.0f", name, got.draw[:8], want.draw[:8])
+		}
+	}
+}
+
 func TestTheBaselineFollowsASetback(t *testing.T) {
 	s := newStreet(300)
 	s.setpoint = nightSetback

@@ -129,6 +129,7 @@ func (s *section) fitHouses(z *zone, now protocol.Instant) {
 		var v vote
 		d.house, d.normalError, d.capacityError, v = d.evidence.solve(z.typical[d.plant.kind])
 		votes[d.plant.kind].add(v)
+		d.foreseen = nil
 		sum := &sums[d.plant.kind]
 		if !d.evidence.empty() {
 			sum.houses, sum.warming, sum.loss = sum.houses+1, sum.warming+d.house.warming, sum.loss+d.house.loss

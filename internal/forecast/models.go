@@ -134,6 +134,10 @@ func (m *Models) Tick(now protocol.Instant, held Held) {
 		if m.swept/lessonMinutes != last/lessonMinutes {
 			s.learn(now)
 		}
+		if s.scheduled {
+			s.prepare(now)
+			s.foresee(m.swept)
+		}
 	}
 }
 

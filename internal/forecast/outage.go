@@ -51,6 +51,7 @@ func (d *device) followOutage(now protocol.Minute) bool {
 	t := d.twinAt(d.PowerCutAt, celsius(d.setpoint))
 	t.powerCut(d.PowerBackAt)
 	d.twin, d.poweredSince = new(t), d.PowerBackAt
+	d.foreseen = nil
 	t.catchUp(d, now)
 	d.shadow = shadow{offset: t.phases[0].indoor - t.setpoint, on: t.phases[0].on, known: true}
 	return true

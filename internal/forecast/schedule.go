@@ -51,14 +51,34 @@ func (d *device) followSetpoint(now protocol.Instant) {
 }
 
 // prospect is a heater's day ahead with no event, by block, if that is not simply its normal draw at its present setpoint.
-type prospect struct{ setpoint, draw [BlockCount]float32 }
+// It never changes, so outlooks share it.
+type prospect struct {
+	from           protocol.Minute // when it was made for
+	setpoint, draw [BlockCount]float32
+}
+
+// foresee makes the prospects that scheduled heaters lack. Each costs several times the rest of a home's outlook, which a call has to wait for.
+func (s *section) foresee(now protocol.Minute) {
+	for _, z := range s.zones {
+		c := z.climate(now - now%BlockMinutes)
+		s.eachHeater(z, func(d *device) {
+			if d.habit != nil {
+				d.foreseen = d.prospect(&c, now)
+			}
+		})
+	}
+}
 
 // prospect runs the heater's twin through its schedule. It returns nil if the heater has neither.
 func (d *device) prospect(c *climate, now protocol.Minute) *prospect {
 	if d.twin == nil && d.habit == nil {
 		return nil
 	}
-	p, setpoint := new(prospect), celsius(d.setpoint)
+	setpoint := celsius(d.setpoint)
+	if p := d.foreseen; p != nil && p.from <= now && p.from/lessonMinutes == now/lessonMinutes && p.setpoint[0] == setpoint {
+		return p
+	}
+	p := &prospect{from: now}
 	d.foreseeSetpoints(&p.setpoint, c.start, now)
 	var t twin
 	if d.twin != nil {

@@ -21,6 +21,7 @@ type section struct {
 	weekdays   weekdays
 	batteries  int
 	perHome    float32 // other load now, for each unit of size
+	scheduled  bool    // some heater has had a schedule
 	// prepared is false if the fits must be made again before they are used.
 	prepared bool
 }
@@ -157,6 +158,7 @@ func (s *section) sweepHeater(d *device, now protocol.Instant, elapsed float32) 
 	}
 	d.followTwin()
 	d.followSetpoint(now)
+	s.scheduled = s.scheduled || d.habit != nil
 	if d.followOutage(now.Minute() - 1) {
 		s.outages++
 	}
