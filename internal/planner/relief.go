@@ -8,8 +8,8 @@ import "northmere.example/rebound/protocol"
 // under the peak that it would have reached anyway.
 
 // Homes that are let go can no longer be steered, so reliefSigmas of the thermostats' swing are kept below that peak.
-// In the last hour before they are due, few are left and readings can time them, so lateReliefSigmas will do.
-const reliefSigmas, lateReliefSigmas = 1.4, 0.4
+// From lateReliefHours after a cut, few are left and readings can time them, so lateReliefSigmas will do.
+const reliefSigmas, lateReliefSigmas, lateReliefHours = 1.4, 0.4, 4.5
 
 // surePeak returns a load that is within a site's limit, or that it would very likely reach with no event, even if the forecast for step k is wrong.
 func (r *round) surePeak(s *site, k int) float32 {
@@ -28,7 +28,7 @@ func (r *round) reliefLevel(s *site, k int) float32 {
 	if step.cut == nil || step.ahead() {
 		return 0
 	}
-	if !r.first && step.from >= step.cut.due-60 {
+	if !r.first && hours(step.from-step.cut.end) >= lateReliefHours {
 		sigmas = lateReliefSigmas
 	}
 	highest := r.surePeak(s, k) - sigmas*s.swing
