@@ -107,13 +107,15 @@ func Start(config Config, disk *store.Store, machines []StateMachine) (*Core, []
 	for _, contact := range config.Identity.Contacts {
 		c.peer(contact.Server).address = contact.Address
 	}
+	machines = append(slices.Clip(machines), new(rosterMachine))
+	all, err := disk.Load(len(machines))
+	if err != nil {
+		return nil, nil, err
+	}
 	var appliers []*Applier
-	for id, machine := range append(machines[:len(machines):len(machines)], new(rosterMachine)) {
-		saved, err := disk.Load(GroupID(id))
-		if err != nil {
-			return nil, nil, err
-		}
-		g, err := newGroup(c, GroupID(id), saved)
+	for id, machine := range machines {
+		saved := all[id]
+		g, err := newGroup(c, GroupID(id), &saved)
 		if err != nil {
 			return nil, nil, err
 		}

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"sync"
 
 	pb "go.etcd.io/raft/v3/raftpb"
 
@@ -157,23 +158,36 @@ func (s *Saved) Last() Position {
 	return PositionOf(s.Entries[len(s.Entries)-1])
 }
 
-// Load reads a group at start-up, and deletes rows left by unfinished snapshot transfers.
-func (s *Store) Load(group GroupID) (*Saved, error) {
+// Load reads so many groups at start-up, side by side, and deletes rows left by unfinished snapshot transfers.
+func (s *Store) Load(groups int) ([]Saved, error) {
 	view := s.kv.View()
 	defer view.Close()
-	var saved Saved
-	_, hardErr := get(view, groupKey(tagHardState, group), &saved.Hard)
-	_, checkpointErr := get(view, groupKey(tagCheckpoint, group), &saved.Checkpoint)
-	_, baseErr := get(view, groupKey(tagBase, group), &saved.Base)
-	if err := errors.Join(hardErr, checkpointErr, baseErr, saved.loadEntries(view, group)); err != nil {
-		return nil, err
+	all, errs := make([]Saved, groups), make([]error, groups)
+	var loading sync.WaitGroup
+	for group := range all {
+		loading.Go(func() { errs[group] = all[group].load(view, GroupID(group)) })
+	}
+	loading.Wait()
+	err := cmp.Or(errs...)
+	for group := 0; group < groups && err == nil; group++ {
+		err = s.keepOnly(GroupID(group), all[group].Checkpoint.Generation)
+	}
+	return all, err
+}
+
+func (s *Saved) load(view View, group GroupID) error {
+	_, hardErr := get(view, groupKey(tagHardState, group), &s.Hard)
+	_, checkpointErr := get(view, groupKey(tagCheckpoint, group), &s.Checkpoint)
+	_, baseErr := get(view, groupKey(tagBase, group), &s.Base)
+	if err := errors.Join(hardErr, checkpointErr, baseErr, s.loadEntries(view, group)); err != nil {
+		return err
 	}
 	// Only committed entries are checkpointed, and the commit index is stored lazily.
-	saved.Hard.Commit = max(saved.Hard.Commit, saved.Checkpoint.Index)
-	if saved.Checkpoint.Index < saved.Base.Index || saved.Hard.Commit > saved.Last().Index {
-		return nil, fmt.Errorf("%w: the log of group %d does not cover its committed entries", ErrDamaged, group)
+	s.Hard.Commit = max(s.Hard.Commit, s.Checkpoint.Index)
+	if s.Checkpoint.Index < s.Base.Index || s.Hard.Commit > s.Last().Index {
+		return fmt.Errorf("%w: the log of group %d does not cover its committed entries", ErrDamaged, group)
 	}
-	return &saved, s.keepOnly(group, saved.Checkpoint.Generation)
+	return nil
 }
 
 func (s *Saved) loadEntries(view View, group GroupID) error {

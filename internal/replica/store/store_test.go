@@ -54,12 +54,12 @@ func TestLogIsCutAndTruncated(t *testing.T) {
 		{Group: 1, CutFrom: 6, Entries: entries(2, 6, 7)},
 		{Group: 1, Checkpoint: &Checkpoint{Position: Position{1, 5}}, Base: &Position{1, 3}},
 	}, true))
-	saved, err := s.Load(1)
+	saved, err := load(s, 1)
 	must(t, err)
 	if len(saved.Entries) != 4 || saved.Last() != (Position{2, 7}) || saved.Hard.Commit != 5 {
 		t.Errorf("loaded %d entries to %v, committed to %d", len(saved.Entries), saved.Last(), saved.Hard.Commit)
 	}
-	if neighbour, err := s.Load(2); err != nil || len(neighbour.Entries) != 3 {
+	if neighbour, err := load(s, 2); err != nil || len(neighbour.Entries) != 3 {
 		t.Errorf("the next group has %v, %v", neighbour, err)
 	}
 }
@@ -71,7 +71,7 @@ func TestAnImpossibleLogIsDamage(t *testing.T) {
 	} {
 		s := open(t)
 		must(t, s.Write([]Change{change}, true))
-		if _, err := s.Load(0); !errors.Is(err, ErrDamaged) {
+		if _, err := load(s, 0); !errors.Is(err, ErrDamaged) {
 			t.Errorf("a log with %s gave %v", name, err)
 		}
 	}
@@ -167,7 +167,7 @@ func TestAnImageCountsOnlyOnceInstalled(t *testing.T) {
 	must(t, err)
 	must(t, to.Write([]Change{Install(0, installed)}, true))
 
-	saved, err := to.Load(0)
+	saved, err := load(to, 0)
 	must(t, err)
 	if n := len(keys(t, to.Table(0, saved.Checkpoint.Generation), "", "")); n != count || string(saved.Checkpoint.State) != "state" {
 		t.Errorf("installed %d rows and %q", n, saved.Checkpoint.State)
@@ -251,7 +251,7 @@ func TestASyncedBatchSurvivesPowerLoss(t *testing.T) {
 		must(t, New(db).Write([]Change{{Entries: entries(1, index, index)}}, true))
 		after, err := OpenPebble(fs.CrashClone(vfs.CrashCloneCfg{}), "data", slog.New(slog.DiscardHandler), func(error) {})
 		must(t, err)
-		saved, err := New(after).Load(0)
+		saved, err := load(New(after), 0)
 		if must(t, errors.Join(err, after.Close())); saved.Last().Index != index {
 			t.Fatalf("entry %d was synced, and the log ends at %v", index, saved.Last())
 		}
@@ -280,4 +280,10 @@ func flipByte(t *testing.T, fs vfs.FS, path string, at int64) bool {
 	_, err = file.WriteAt([]byte{^b[0]}, at)
 	must(t, err)
 	return true
+}
+
+// load loads the groups up to one, and returns that one.
+func load(s *Store, group GroupID) (*Saved, error) {
+	all, err := s.Load(int(group) + 1)
+	return &all[group], err
 }
