@@ -31,6 +31,7 @@ type (
 	StateMachine = core.StateMachine
 	Entry        = core.Entry
 	Rows         = core.Rows
+	Costly       = core.Costly
 	Pressing     = core.Pressing
 	GroupStatus  = core.GroupStatus
 	Stage        = core.Stage

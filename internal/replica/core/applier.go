@@ -43,6 +43,12 @@ type StateMachine interface {
 	Follow()
 }
 
+// Costly may be implemented by a result of Apply. Checkpoints are otherwise due by the size of the log.
+type Costly interface {
+	// Costly reports whether the log up to this entry is slow to replay for its size. A checkpoint then follows.
+	Costly() bool
+}
+
 // Task is work for one group's Applier.
 type Task struct {
 	Group GroupID
@@ -147,6 +153,9 @@ func (a *Applier) apply(task *Task) error {
 			continue
 		}
 		result := a.machine.Apply(Entry{Term: e.GetTerm(), Index: e.GetIndex(), Data: e.GetData()}, rows)
+		if r, ok := result.(Costly); ok && r.Costly() {
+			a.unsaved += a.threshold()
+		}
 		if err := rows.Flush(); err != nil {
 			return err
 		}
@@ -162,8 +171,10 @@ func (a *Applier) apply(task *Task) error {
 	return nil
 }
 
+func (a *Applier) threshold() int { return max(a.minBytes, a.lastBytes/2) }
+
 func (a *Applier) checkpointIfDue() *store.Checkpoint {
-	if a.unsaved < max(a.minBytes, a.lastBytes/2) {
+	if a.unsaved < a.threshold() {
 		return nil
 	}
 	k := a.checkpoint()

@@ -35,6 +35,8 @@ type controlGroup struct {
 	state *control.State
 	// applied is closed and replaced at each change of the state.
 	applied chan struct{}
+	// importing means that a staged import is on its way to the shards.
+	importing bool
 
 	term atomic.Uint64 // zero unless this server leads
 	wake chan struct{}
@@ -44,7 +46,12 @@ type controlGroup struct {
 type applied struct {
 	outcome control.Outcome
 	err     error
+	costly  bool
 }
+
+var _ replica.Costly = applied{}
+
+func (a applied) Costly() bool { return a.costly }
 
 func newControlGroup(h *Host) *controlGroup {
 	return &controlGroup{host: h, state: control.New(h.config.Shards), applied: make(chan struct{}), wake: make(chan struct{}, 1)}
@@ -78,7 +85,18 @@ func (g *controlGroup) Apply(e replica.Entry, rows replica.Rows) any {
 		rows.DeleteRange(limitsKey(0), limitsKey(kept))
 	}
 	g.changed()
-	return applied{outcome, err}
+	return applied{outcome, err, g.endsLargeImport(command.Change)}
+}
+
+// endsLargeImport reports whether the shards now have all of a staged import. The entry that carries one out is
+// tiny, so every restart would do it again. Until it is delivered, a checkpoint would hold the fleet twice.
+func (g *controlGroup) endsLargeImport(change control.Change) bool {
+	if imported, ok := change.(*control.Import); ok && imported.Parts > 0 {
+		g.importing = true
+	}
+	ends := g.importing && g.state.DeliveredThrough(g.state.Queued())
+	g.importing = g.importing && !ends
+	return ends
 }
 
 // clearTheWay has this server put off what it can while an event's homes get new plans.
