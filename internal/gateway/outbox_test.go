@@ -119,13 +119,8 @@ func TestPlansSlowToWhatANarrowLinkCarries(t *testing.T) {
 		}
 
 		n.perPacket = 0
-		for range 2 {
-			call(o, fleet, "plan")
-			time.Sleep(time.Minute)
-		}
-		before := o.totalHeld()
-		if call(o, fleet, "plan"); o.totalHeld()-before > fleetSize/100 {
-			t.Errorf("%d plans were held, long after the link was widened", o.totalHeld()-before)
+		if took := call(o, fleet, "plan"); took > freshSweep*3/4 {
+			t.Errorf("a call took %v after the link was widened", took)
 		}
 	})
 }

@@ -21,7 +21,7 @@ const (
 	// The network carries a packet to every device once in a report interval anyway.
 	slowestSweep = 10 * time.Second
 	slowestRate  = 100
-	// What was lost before a pause may say little about now, so the next burst starts at least this fast.
+	// Where plans have once been lost, each burst starts at this pace, since a fast one is over before its losses show.
 	pause      = time.Second
 	freshSweep = 2 * time.Second
 	// Plans leave in bunches of this long at the limit.
@@ -59,7 +59,7 @@ func newThrottle(connections func() int) throttle {
 func (t *throttle) admit(now time.Time, p path) bool {
 	if now.Sub(t.asked) > pause {
 		t.rounds = nil
-		t.raise(now, t.sweep(freshSweep))
+		t.adjust(now, t.sweep(freshSweep))
 	}
 	t.asked = now
 	for len(t.rounds) > 0 && now.Sub(t.rounds[0].began) >= roundTime+overdue {
@@ -91,9 +91,9 @@ func (t *throttle) judge(now time.Time, r round) {
 	share := r.arrivedShare()
 	carried := rate.Limit(share * float64(r.sent) / roundTime.Seconds())
 	if share < healthyShare {
-		t.set(now, max(carried, t.sweep(slowestSweep), slowestRate))
+		t.set(now, carried)
 	} else {
-		t.raise(now, carried*growth)
+		t.adjust(now, max(carried*growth, min(t.limiter.Limit(), t.sweep(freshSweep))))
 	}
 }
 
@@ -116,13 +116,15 @@ func (t *throttle) sweep(d time.Duration) rate.Limit {
 	return rate.Limit(float64(t.connections()) / d.Seconds())
 }
 
-func (t *throttle) raise(now time.Time, limit rate.Limit) {
-	if limit > t.limiter.Limit() {
+// adjust changes the limit, if there is one.
+func (t *throttle) adjust(now time.Time, limit rate.Limit) {
+	if t.limiter.Limit() != rate.Inf {
 		t.set(now, limit)
 	}
 }
 
 func (t *throttle) set(now time.Time, limit rate.Limit) {
+	limit = max(limit, t.sweep(slowestSweep), slowestRate)
 	t.limiter.SetLimitAt(now, limit)
 	t.limiter.SetBurstAt(now, 1+int(float64(limit)*bunchTime.Seconds()))
 }

@@ -1,6 +1,7 @@
 package readiness
 
 import (
+	"cmp"
 	"time"
 
 	"golang.org/x/sys/unix"
@@ -9,7 +10,10 @@ import (
 // retrySteadily spares a connection that sends little from doubling its wait after each of the first six losses.
 // Thousands that lose a packet together would otherwise retry together, and leave the network idle in between.
 func retrySteadily(fd int) error {
-	return unix.SetsockoptInt(fd, unix.IPPROTO_TCP, unix.TCP_THIN_LINEAR_TIMEOUTS, 1)
+	return cmp.Or(
+		unix.SetsockoptInt(fd, unix.IPPROTO_TCP, unix.TCP_THIN_LINEAR_TIMEOUTS, 1),
+		// That applies only after slow start, which such a connection never leaves under BBR. Every kernel has Reno.
+		unix.SetsockoptString(fd, unix.IPPROTO_TCP, unix.TCP_CONGESTION, "reno"))
 }
 
 // Flight reports whether the peer's system has yet to acknowledge something
