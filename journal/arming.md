@@ -5,6 +5,8 @@ At f10456f, 600,000 homes were armed in 3.3 to 4.0 s against a target of 1.5, an
 Whole-fleet figures here are from an idle 32-core machine, with servers and gateways on 20 cores. Profiles are of a quarter-size copy: 150,000 homes in 8 shards,
 servers and gateways on 5 cores, simulators on those and 3 more, sampled with `perf` while other work used the rest of the machine. Times in core-seconds are from that copy.
 
+[Later work](failover-under-load.md) shortened failovers, narrowed what a read has to catch up, and profiled the call again.
+
 ## The figure was wrong
 
 Arming ends when the acknowledgement is committed. Live runs took the time in the record, which is when the owner proposed it. No entry can hold the time of its own commit.

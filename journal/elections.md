@@ -35,4 +35,6 @@ A planned move took 8 ms (worst 10). Committing 50 MB that do not compress, acro
 I wrote the first benchmark to show that patience matters, and it shows that it does not there: servers that starve together skip ticks together. It matters when they stall at different moments, as separate processes do.
 Its price is that a power cut within a minute of such a stall can take up to 4 s to notice. A kill is noticed at once either way.
 
+At full size a kill turned out to look like silence: see [failover under load](failover-under-load.md).
+
 The losers are in `experiments/elections`.
