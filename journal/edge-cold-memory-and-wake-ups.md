@@ -1,4 +1,4 @@
-# A third off a report, and why not 8 µs
+# A quarter off a report, and why not 8 µs
 
 ## The problem
 
@@ -62,9 +62,12 @@ With the runtime's own tables that is 6.8 KiB before the collector has any room 
 | 10; 100 | 8.0 | About every 30 s |
 | 20; 100 | 8.1 to 8.2 | Every 40 to 55 s |
 | 30; 60 | 8.1 | Over 80 s |
-| **30; 100, which ships** | 8.4 | Every 80 s |
+| 30; 100 | 8.4 | Every 80 s |
+| **30; 50, which ships** (the whole fleet) | 7.9 to 8.0 | Not timed |
 
-None reaches 7, and CPU is the scarcer of the two, so the setting that ships spends little on it. During a burst the heap is larger than it was: 130 MB at its peak.
+None reaches 7, and CPU is the scarcer of the two, so the setting that ships spends little on it. I first gave bursts 100, for cheaper connects.
+That was wrong: a whole-fleet run of `speed.yaml` then showed 11.5 KiB, worse than the release. At 50, that scenario's last sample is still 9.2 KiB, some 90 s after its surge.
+An event's trickle of plans may keep the gateway counted as busy; I did not trace it.
 
 Two ways to show 7 were turned down:
 
@@ -79,7 +82,7 @@ Two ways to show 7 were turned down:
 | Step | Gateway, µs | Servers, µs |
 |---|---|---|
 | Before | 481, 457 | 83, 79 |
-| The collector at 100 in a burst | 477, 476 | 91, 89 |
+| The collector at 100 in a burst, since taken back | 477, 476 | 91, 89 |
 | Logins gather behind unanswered ones, and announcements wait for the loop's turn | 446, 431 | 23, 21 |
 | The handshake's stack is grown once | 391, 364 | 21, 17 |
 | The collector at 200, which did not ship | 379, 366 | 20, 18 |
@@ -89,3 +92,26 @@ The collector's step does not show in these totals, though its share of the prof
 
 The experiment had been running the cluster's clock fast throughout, to lift the rate limit, and that keeps a gateway on alert. Since a910d78 its steady figure is that of a gateway at rest, and is not comparable with earlier ones.
 The one collection that follows a surge, about 4 µs a device, falls between its measurements.
+
+## On an idle machine
+
+32 cores, at 44c833d. The whole fleet, in µs a report. The first two rows ran one after the other; other work in the same commits lightened the servers.
+
+| | Gateways, 20 to 30 s | Gateways, 50 to 110 s | All nodes, the same two | KiB a device |
+|---|---|---|---|---|
+| 4558ad1, `rest.yaml` | 17.1 | 15.5 | 25.0; 38.4 | 8.8 |
+| `rest.yaml` | 12.6 | 11.9 | 17.5; 23.0 | 7.9 to 8.0 |
+| `speed.yaml`, on a busier host | 16.1 | | 21.6 | 7.9; 9.2 at the end |
+| 4b636ca, `speed.yaml`; `double-surge.yaml` | 13.3; 13.6 | | 18.8; 19.3 | 11.5; 8.5 |
+
+`go run ./experiments/edge -designs loop,broker`, three copies at once on ten cores each. Its memory is what the devices add to an empty process.
+
+| | Gateway | Mosquitto | Ratio of medians |
+|---|---|---|---|
+| Report, steady, µs | 8.6, 9.0, 8.5 | 67.4, 68.3, 68.7 | 7.9 |
+| Report, busy, µs | 5.7, 5.2, 5.2 | 30.5, 30.4, 30.8 | 5.9 |
+| KiB a device | 5.1, 5.1, 5.2 | 19.2, 19.2, 19.2 | 3.8 |
+| Plan pushed and acknowledged, µs | 22.2, 21.2, 21.4 | 51.8, 55.5, 47.2 | 2.4 |
+| Connect, µs | 399, 372, 397 | 755, 786, 753 | 1.9 |
+
+Connects are still just short of twice. Mosquitto's cost 620 µs in the last round, so part of the better ratio is not ours.
