@@ -38,7 +38,7 @@ replacement machine took 163 s to come and joined just after the run. This time 
   A simulator machine counted 441,000 TCP timeouts and 262,000 lost retransmissions.
 - So the likely cause is that 170,000 plans leave one machine at once, overflow its queue, and are retransmitted together, at doubling intervals. The counters cover the whole run, and I did not time the drops.
 
-A real gateway with a slow interface would do the same. The fix to try is to pace plans by their acknowledgements, with a bounded number in flight for each gateway. It is not built.
+A real gateway with a slow interface would do the same. The fix to try is to pace plans by their acknowledgements, with a bounded number in flight for each gateway. [That was the wrong clock](pacing-plans.md).
 
 ## Six million homes
 
