@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"maps"
 	"os"
+	"path/filepath"
 	"strings"
 	"testing"
 	"time"
@@ -15,8 +16,11 @@ import (
 	"northmere.example/rebound/schema"
 )
 
-// releasedBinary names the setting that gives the path of the last release's program.
-const releasedBinary = "REBOUND_TEST_RELEASED"
+// releasesDir names the setting that gives a directory of released programs, each named after its commit.
+const releasesDir = "REBOUND_TEST_RELEASES"
+
+// releases says of each whether its log formats are older than this one's.
+var releases = map[string]bool{"f10456f": true, "4558ad1": false}
 
 // upgrade is a cluster in the middle of an event, and what its record must hold.
 type upgrade struct {
@@ -29,16 +33,23 @@ type upgrade struct {
 
 // TestRollingUpgradeDuringAnEvent follows docs/operations.md, with a change of mind and a new server on the way.
 func TestRollingUpgradeDuringAnEvent(t *testing.T) {
-	released, current := os.Getenv(releasedBinary), must(os.Executable())(t)
-	if released == "" {
-		t.Skipf("set %s to the path of the last release's program", releasedBinary)
+	dir := os.Getenv(releasesDir)
+	if dir == "" {
+		t.Skipf("set %s to a directory of the released programs", releasesDir)
 	}
 	t.Parallel()
-	u := beginUpgrade(t, released)
+	for commit, olderFormat := range releases {
+		t.Run(commit, func(t *testing.T) { upgradeFrom(t, filepath.Join(dir, commit), olderFormat) })
+	}
+}
+
+func upgradeFrom(t *testing.T, released string, olderFormat bool) {
+	t.Parallel()
+	u, current := beginUpgrade(t, released), must(os.Executable())(t)
 	servers, gateway := u.Servers(), u.Nodes()[3]
 
 	u.restart(servers[0], current)
-	u.eventually("the upgrade shows as unfinished", func() bool { return u.alarmed("upgrade_unfinished") })
+	u.eventually("the upgrade shows as unfinished if formats differ", func() bool { return u.alarmed("upgrade_unfinished") == olderFormat })
 	u.restart(servers[0], released)
 	for _, server := range servers[:2] {
 		u.restart(server, current)
