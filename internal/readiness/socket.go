@@ -62,8 +62,8 @@ func (s *socket) detach() error {
 		s.fd = -1
 		return err
 	}
+	retrySteadily(s.fd)
 	return cmp.Or(
-		retrySteadily(s.fd),
 		unix.SetsockoptInt(s.fd, unix.SOL_SOCKET, unix.SO_SNDBUF, kernelBufferBytes),
 		unix.SetsockoptInt(s.fd, unix.SOL_SOCKET, unix.SO_RCVBUF, kernelBufferBytes))
 }

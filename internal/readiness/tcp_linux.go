@@ -1,7 +1,6 @@
 package readiness
 
 import (
-	"cmp"
 	"time"
 
 	"golang.org/x/sys/unix"
@@ -9,11 +8,11 @@ import (
 
 // retrySteadily spares a connection that sends little from doubling its wait after each of the first six losses.
 // Thousands that lose a packet together would otherwise retry together, and leave the network idle in between.
-func retrySteadily(fd int) error {
-	return cmp.Or(
-		unix.SetsockoptInt(fd, unix.IPPROTO_TCP, unix.TCP_THIN_LINEAR_TIMEOUTS, 1),
-		// That applies only after slow start, which such a connection never leaves under BBR. Every kernel has Reno.
-		unix.SetsockoptString(fd, unix.IPPROTO_TCP, unix.TCP_CONGESTION, "reno"))
+// A sandbox may refuse these options, which is no reason to refuse the connection.
+func retrySteadily(fd int) {
+	_ = unix.SetsockoptInt(fd, unix.IPPROTO_TCP, unix.TCP_THIN_LINEAR_TIMEOUTS, 1)
+	// That applies only after slow start, which such a connection never leaves under BBR.
+	_ = unix.SetsockoptString(fd, unix.IPPROTO_TCP, unix.TCP_CONGESTION, "reno")
 }
 
 // Flight reports whether the peer's system has yet to acknowledge something

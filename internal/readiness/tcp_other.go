@@ -5,7 +5,7 @@ package readiness
 import "time"
 
 // retrySteadily has an option only on Linux.
-func retrySteadily(int) error { return nil }
+func retrySteadily(int) {}
 
 // Flight never finds anything unacknowledged, since only Linux is asked.
 func (*Conn) Flight() (unacknowledged bool, roundTrip time.Duration) { return false, 0 }
