@@ -67,6 +67,4 @@ The first minute of a cut, in kW a home, reads 0.79 against a true 0.82 in `text
 
 ## What is left
 
-Heavy houses cycle in about an hour, and how long their walls last is unknown until a cut, so the echo is out of phase by its second swing.
-In virtual time `rough-night.yaml` still fails `reported` on one seed in 100, as before; the cause was not traced.
-The live run that failed `reported` was not repeated. One possible cause is gone: each new owner took the same restart for a new one, until the models were next saved.
+Heavy houses' echo was still out of phase, and `rough-night.yaml` still failed `reported` on one virtual seed in 100 and in a live run. [Those were traced later](tracing-a-wrong-report.md).

@@ -34,3 +34,10 @@ so the three days from Friday noon UTC are taken to hold the weekend, and each h
   With a 3 °C deadband in level weather, 35 still do, until reports overwrite it.
 - A weekend had to stand clear of the load's variance, which includes the weekend, so it never did. It is now set against the range among weekdays.
 - An outlook for a scheduled home took 15 µs, against 1. Running hours that are over six ahead in one stride made it 8, which is still half the cost of planning that home. A schedule adds 45 bytes to the 138 saved.
+- A median with no sort or branch then made no measurable difference. The day ahead is now made after each lesson and kept, so an outlook takes 0.5 µs for a scheduled home. The work has only moved: about 7 µs every five minutes, and 0.8 KiB held.
+
+## Do the tests notice?
+
+Four first guesses at bounds had been widened until the tests passed, so the code was later broken in 24 ways to check them. Schedules, weekends, batteries and the echo, each removed outright, missed their bounds several times over, and an echo a fifth too weak was caught.
+Five breaks went unnoticed, and now have tests: a warm-up that is late, a battery's charging as other load, events in a battery's history, a power cut in a meter's history, and a planner that promises what batteries supply anyway.
+That last delivered 90.03% of its promise against a bound of 90%, which is now 95%.
