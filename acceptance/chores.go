@@ -44,12 +44,19 @@ func (o *operator) takeOn(t *audit.Transformer) {
 	})
 }
 
+// release frees one home or, one time in three, more than their transformer can carry.
 func (o *operator) release(ctx context.Context) {
-	x := o.begin(schema.VerbRelease)
-	x.Home = pick(o.random, pick(o.random, o.busy).Homes).ID
-	o.order(ctx, x, func(server *client.Client) error {
-		return server.ReleaseHome(ctx, x.Home, schema.Release{RequestID: x.RequestID})
-	})
+	homes := pick(o.random, o.busy).Homes
+	if o.random.IntN(3) > 0 {
+		homes = []*audit.Home{pick(o.random, homes)}
+	}
+	for _, home := range homes {
+		x := o.begin(schema.VerbRelease)
+		x.Home = home.ID
+		o.order(ctx, x, func(server *client.Client) error {
+			return server.ReleaseHome(ctx, x.Home, schema.Release{RequestID: x.RequestID})
+		})
+	}
 }
 
 func (o *operator) freeze(ctx context.Context, verb schema.Verb) {

@@ -73,6 +73,16 @@ func (r *run) look(ctx context.Context, server *client.Client, random *rand.Rand
 			excerpt := audit.Excerpt{Transformer: t, Server: server.Server(), At: sent, Record: record}
 			r.note(func(h *audit.History) { h.Excerpts = append(h.Excerpts, excerpt) })
 		}
+	case 2:
+		r.readStory(ctx, server, pick(random, r.busy()).Homes[random.IntN(firstOrdinaryHome+1)].ID)
+	}
+}
+
+func (r *run) readStory(ctx context.Context, server *client.Client, home string) {
+	story := audit.Story{Home: home, Server: server.Server(), Sent: r.clock.now()}
+	var err error
+	if story.Record, err = readRecord(ctx, server, schema.RecordQuery{Home: home}); err == nil {
+		r.note(func(h *audit.History) { h.Stories = append(h.Stories, story) })
 	}
 }
 

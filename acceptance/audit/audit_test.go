@@ -80,6 +80,7 @@ func newSample() sample {
 		Ledgers:  []schema.Ledger{{Minutes: []schema.LedgerMinute{{GrantedKW: 3, HeadroomKW: 3}}}},
 		Owners:   []schema.Shard{{Owner: "a", Epoch: 1}, {Owner: "b", Epoch: 2}},
 		Excerpts: []Excerpt{{Transformer: "t", Record: slices.Clone(transformer.Record[:3])}},
+		Stories:  []Story{{Home: "home", Sent: at(2), Record: slices.Clone(transformer.Record[:3])}},
 	}
 	for _, x := range h.Exchanges {
 		h.Actions = append(h.Actions, schema.Entry{Kind: schema.EntryAction, Action: &schema.Action{Operator: "ana", Verb: x.Verb, RequestID: x.RequestID}})
@@ -122,12 +123,31 @@ func (s sample) recommit(watts protocol.Watts, released bool) {
 	s.transformer.Record = append(s.transformer.Record, schema.Entry{Kind: schema.EntryHeadroom, At: at(130), Headroom: headroom})
 }
 
+// release has an operator release the home in minute 30, which lifts both plans. The first device is then issued more.
+func (s sample) release(later ...protocol.Plan) {
+	s.Copies = nil
+	action := &schema.Action{Verb: schema.VerbRelease, RequestID: "release"}
+	s.Actions = append(s.Actions, schema.Entry{Kind: schema.EntryAction, Action: action})
+	s.add(schema.VerbRelease, 30)
+	s.Exchanges[len(s.Exchanges)-1].RequestID = action.RequestID
+	for _, d := range []*Device{s.first, s.second} {
+		s.transformer.Record = append(s.transformer.Record,
+			schema.Entry{Kind: schema.EntryAction, At: at(30), Device: d.ID, Action: action},
+			schema.Entry{Kind: schema.EntryPlan, At: at(30), Device: d.ID, Plan: &protocol.Plan{Version: 3, AdoptBy: minute(160)}})
+	}
+	for _, plan := range later {
+		s.transformer.Record = append(s.transformer.Record, schema.Entry{Kind: schema.EntryPlan, At: at(35), Device: "first", Plan: &plan})
+	}
+}
+
 func TestSoundHistoryPasses(t *testing.T) {
 	restored := newSample()
 	restored.restore(160)
 	released := newSample()
 	released.recommit(3000, true)
-	for _, s := range []sample{newSample(), restored, released} {
+	lifted := newSample()
+	lifted.release()
+	for _, s := range []sample{newSample(), restored, released, lifted} {
 		if findings := Judge(s.History).Findings; len(findings) > 0 {
 			t.Errorf("findings: %v", findings)
 		}
@@ -204,6 +224,7 @@ func TestDoctoredHistoriesFail(t *testing.T) {
 		{"a doubled note", Record, "recorded 2 times", func(s sample) { s.transformer.Record = append(s.transformer.Record, s.transformer.Record[noteEntry]) }},
 		{"an unrecorded call", Record, "0 times in the record", func(s sample) { s.Actions = s.Actions[1:] }},
 		{"the wrong caller", Record, "was called by", func(s sample) { s.call.Operator = "bob" }},
+		{"a story without a plan", Record, "the story", func(s sample) { s.Stories[0].Sent = at(3) }},
 		{"a rewritten record", Record, "do not begin", func(s sample) { s.Excerpts[0].Record[2].At = at(5) }},
 
 		{"a medical home planned", Residents, "medical", func(s sample) { s.transformer.Homes[0].Medical = true }},
@@ -211,6 +232,13 @@ func TestDoctoredHistoriesFail(t *testing.T) {
 		{"a lost opt-out", Durability, "no longer opted out", func(s sample) { s.add(schema.VerbOptOut, 5) }},
 		{"a lost move", Durability, "was moved to", func(s sample) { s.add(schema.VerbMove, 5) }},
 		{"a plan in a freeze", Admission, "in the freeze", func(s sample) { s.add(schema.VerbFreeze, 1); s.add(schema.VerbUnfreeze, 3) }},
+		{"a release that lifted nothing", Residents, "was left under plan 2", func(s sample) { s.add(schema.VerbRelease, 30) }},
+		{"a released home cut again", Residents, "for a cut", func(s sample) { s.release(turn(4, 130)) }},
+		{"a home released alone and held again", Residents, "released alone", func(s sample) {
+			paced := turn(4, 130)
+			paced.CutEnd = 0
+			s.release(paced)
+		}},
 		{"a cold home", Residents, "below its setpoint", func(s sample) { s.transformer.Homes[0].DeepestC = 2.7 }},
 
 		{"two plans with one version", Fencing, "two different plans", func(s sample) { s.first.Sent = append(s.first.Sent, turn(2, 140)) }},

@@ -28,6 +28,7 @@ type History struct {
 	Ledgers      []schema.Ledger
 	Owners       []schema.Shard
 	Excerpts     []Excerpt
+	Stories      []Story
 	Faults       []Fault
 	Loss         *Loss // if an old backup was restored
 	// Incidents are broken promises that were plain as they happened, such as a crash.
@@ -173,6 +174,14 @@ type Excerpt struct {
 	Record      []schema.Entry
 }
 
+// Story is a home's record as it was read during the run.
+type Story struct {
+	Home   string
+	Server string
+	Sent   time.Time
+	Record []schema.Entry
+}
+
 // Fault is something that the run did to the cluster.
 type Fault struct {
 	At   time.Time
@@ -233,6 +242,8 @@ func Judge(h *History) *Verdict {
 	v.checkReports(h, events)
 	v.checkFreezes(h)
 	records := h.recordsByDevice()
+	v.checkReleases(h, records)
+	v.checkStories(h)
 	planned := h.drawsUnderPlans(records)
 	for _, transformer := range h.Transformers {
 		v.checkLedger(h, transformer, records, planned[transformer.ID])

@@ -45,6 +45,21 @@ func (v *Verdict) checkViews(h *History) {
 	}
 }
 
+// checkStories requires a home's record to have every plan that its devices had answered before it was asked for, wherever the home was then.
+func (v *Verdict) checkStories(h *History) {
+	for _, story := range h.Stories {
+		for _, device := range h.home(story.Home).Devices {
+			for _, answer := range device.Answers {
+				told := slices.ContainsFunc(story.Record, func(e schema.Entry) bool {
+					return e.Kind == schema.EntryPlan && e.Device == device.ID && e.Plan.Version == answer.Version
+				})
+				v.expect(told || !answer.At.Before(story.Sent), Record, "%s answered plan %d at %s, which the story that %s gave at %s lacks",
+					device.ID, answer.Version, answer.At, story.Server, story.Sent)
+			}
+		}
+	}
+}
+
 // shardEntries leaves out operators' actions, which another group orders.
 func shardEntries(record []schema.Entry) []schema.Entry {
 	return slices.DeleteFunc(slices.Clone(record), func(e schema.Entry) bool { return e.Kind == schema.EntryAction })
