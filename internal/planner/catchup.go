@@ -51,9 +51,8 @@ func (r *round) paceReleased(s *site, k int) {
 	if !paced && (homes < 2 || k > 1) {
 		return
 	}
-	fixed := s.fixedTurns(k)
-	load := r.loadWithoutTurns(s, k) + fixed
-	room := s.inTurns(s.available[k] - fixed - s.heatingWithoutTurns(k, func(h *heater) bool { return !h.paceable() }))
+	load := r.loadWithoutTurns(s, k)
+	room := s.inTurns(s.available[k] - s.fixedTurns(k) - s.heatingWithoutTurns(k, func(h *heater) bool { return !h.paceable() }))
 	s.holdReleased(room >= pacedGain*normal && (paced || load > most(kW(s.Limit), r.harmless(s, k))))
 }
 

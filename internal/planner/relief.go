@@ -22,13 +22,18 @@ func (r *round) harmless(s *site, k int) float32 {
 	return most(r.surePeak(s, k), s.baseline[k]+normalSigmas*s.swingIn(k))
 }
 
+// late reports whether relief is eased in step k, which must follow a cut.
+func (r *round) late(k int) bool {
+	return !r.first && hours(r.steps[k].from-r.steps[k].cut.end) >= lateReliefHours
+}
+
 // reliefLevel returns the load up to which a site's devices may be let go in step k, or zero if its limit is no obstacle.
 func (r *round) reliefLevel(s *site, k int) float32 {
 	step, sigmas := &r.steps[k], float32(reliefSigmas)
 	if step.cut == nil || step.ahead() {
 		return 0
 	}
-	if !r.first && hours(step.from-step.cut.end) >= lateReliefHours {
+	if r.late(k) {
 		sigmas = lateReliefSigmas
 	}
 	highest := r.surePeak(s, k) - sigmas*s.swing
@@ -51,7 +56,7 @@ func (r *round) relieve(s *site, k int) (homes bool) {
 	}
 	// Batteries wait for the homes, until those are due.
 	if drained > 0 && (!homes || step.from >= step.cut.due) && r.roomUntil(s, k, step.cut.end+60*settledHours) < drained+most(owed, 0) {
-		s.releaseBatteries(highest - r.loadWithoutTurns(s, k))
+		s.releaseBatteries(highest - most(r.loadWithoutTurns(s, k), s.baseline[k]+s.refilling(step)))
 	}
 	return homes
 }
@@ -67,11 +72,12 @@ func (s *site) owed() (sum float32) {
 }
 
 // roomUntil returns the kWh that a site's turns could repay from step k until a minute, or in an hour if that is later.
-// Turns must leave a margin for the homes that are free, so the last to be held may find none.
+// Turns must leave a margin for the homes that are free, so the last to be held may find none. Counting that
+// from the start would let homes go into the evening peak.
 func (r *round) roomUntil(s *site, k int, until protocol.Minute) (room float32) {
 	var variance float32
 	for i := range s.heaters {
-		if h := &s.heaters[i]; !h.held {
+		if h := &s.heaters[i]; !h.held && r.late(k) {
 			variance += h.variance(h.normal[k])
 		}
 	}
@@ -104,9 +110,9 @@ func (s *site) heatingWithoutTurns(k int, counts func(*heater) bool) float32 {
 	return most(present, lasting)
 }
 
-// loadWithoutTurns returns a site's load from step k on, if no device has a turn.
+// loadWithoutTurns returns a site's load from step k on, if no device has a turn that can be withdrawn.
 func (r *round) loadWithoutTurns(s *site, k int) float32 {
-	return s.other[k] + s.heatingWithoutTurns(k, func(*heater) bool { return true }) + s.refilling(&r.steps[k])
+	return s.other[k] + s.heatingWithoutTurns(k, func(*heater) bool { return true }) + s.refilling(&r.steps[k]) + s.fixedTurns(k)
 }
 
 // refilling returns what a site's free batteries draw in a step.
