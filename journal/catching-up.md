@@ -29,6 +29,7 @@ In the owner's test rig, 20 heat pumps have 36 kW of room, and some are released
 | Before, with the neighbours cut off | 8 | 37 | 99 | 148 | 186 | 203 | 206 |
 | After, with the neighbours cut off | 8 | 37 | 99 | 113 | 96 | 2 | 2 |
 
+These are from 139815a, and a single street is noisy: after later changes, 12 releases gave 25 minutes, and 16 with the neighbours cut off gave 42.
 Silent neighbours keep their turns, and what they leave is often less than the released homes' normal draw. Those homes then stay free, and the transformer shows as at risk.
 The price of turns is time: with all 20 released the last home is warm after 196 minutes, not 23, and one cools by 0.25 °C while it waits.
 
