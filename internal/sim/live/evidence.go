@@ -86,19 +86,47 @@ func (e *evidence) readRecord(ctx context.Context, transformer string) error {
 		}
 		return nil
 	})
-	before := protocol.Instant(1 << 62)
-	for i, booking := range slices.Backward(bookings) {
-		if port, ours := e.portOf(booking.Device); ours {
-			if came := e.lines[port].find(booking.Plan.Version); came != nil {
-				before = min(before, came.at-1)
-			}
-		}
-		before = min(before, booking.At)
-		bookings[i].At = before
-	}
+	backdate(bookings, e.arrivalOf)
 	// The cluster goes on planning while its record is read.
 	e.log = append(e.log, slices.DeleteFunc(bookings, func(b check.Entry) bool { return b.At >= e.part.world.End })...)
 	return err
+}
+
+// arrivalOf returns when a booking's plan reached its device.
+func (e *evidence) arrivalOf(booking check.Entry) (at protocol.Instant, arrived bool) {
+	if port, ours := e.portOf(booking.Device); ours {
+		if came := e.lines[port].find(booking.Plan.Version); came != nil {
+			return came.at, true
+		}
+	}
+	return 0, false
+}
+
+// backdate moves one transformer's bookings to before their plans arrived, keeping their order.
+// Headroom that this moves into an earlier minute says nothing of that minute, so the one before it holds there.
+func backdate(bookings []check.Entry, arrival func(check.Entry) (protocol.Instant, bool)) {
+	times, before := make([]protocol.Instant, len(bookings)), protocol.Instant(1<<62)
+	for i, booking := range slices.Backward(bookings) {
+		if at, arrived := arrival(booking); arrived {
+			before = min(before, at-1)
+		}
+		before = min(before, booking.At)
+		times[i] = before
+	}
+	var headroom protocol.Schedule
+	for i := range bookings {
+		b := &bookings[i]
+		if len(b.Schedule) > 0 && b.Schedule[0].From <= b.At.Minute() {
+			var earlier protocol.Schedule
+			for m := times[i].Minute(); m < b.Schedule[0].From; m++ {
+				earlier = earlier.Then(m, headroom.At(m))
+			}
+			b.Schedule = append(earlier, b.Schedule...)
+		}
+		if b.At = times[i]; b.Kind == check.Headroom {
+			headroom = b.Schedule
+		}
+	}
 }
 
 // addUnrecordedPlans logs the plans that arrived and are missing from the record, or differ there.
