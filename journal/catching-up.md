@@ -35,3 +35,4 @@ The price of turns is time: with all 20 released the last home is warm after 196
 
 Two things went wrong on the way. The bonus for a turn in progress let a waiting home cool by 0.6 °C, so these claims are five times as steep.
 And one home cooled by 1.6 °C, because a wave left over from before its release was sent once it could take plans again.
+A first version kept paced homes until the deadline, even with room for all. They now leave like any other, and those that are free take more room: with all 20 released, the last is warm after 340 minutes, and one cools by 0.5 °C.

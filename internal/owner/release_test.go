@@ -107,3 +107,26 @@ func TestReleasedHomesAreNotHeldWhereTurnsWouldChillThem(t *testing.T) {
 		t.Errorf("%s is at %.2f °C", r.homes[i].id, r.homes[i].indoor)
 	}
 }
+
+func TestPacedHomesLeaveOnceTheyHaveCaughtUp(t *testing.T) {
+	r := newRecoveringRig(t)
+	r.release(r.homes...)
+	r.run(10)
+	r.setLimit(120_000)
+	if r.run(7 * 60); r.armed() > 0 {
+		t.Errorf("%d homes are held seven hours after there was room for all", r.armed())
+	}
+}
+
+func TestPacedHomeThatBecomesMedicalIsFreed(t *testing.T) {
+	r := newRecoveringRig(t)
+	r.release(r.homes...)
+	r.run(10)
+	h := r.held()
+	row := r.state.FindHome(h.id).Home
+	row.Medical = true
+	r.change(&shard.Enrol{Fleet: grid.Fleet{Homes: []grid.Home{row}}})
+	if r.run(15); h.heater.Mode() != protocol.ModeNormal {
+		t.Errorf("it holds %v", h.heater.Plan())
+	}
+}

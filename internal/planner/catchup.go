@@ -44,8 +44,11 @@ func (r *round) paceReleased(s *site, k int) {
 	var normal float32
 	var paced bool
 	for i := range s.heaters {
-		if h := &s.heaters[i]; h.paceable() {
+		switch h := &s.heaters[i]; {
+		case h.paceable():
 			homes, normal, paced = homes+1, normal+h.normal[k], paced || h.held
+		case h.released && h.movable && h.held:
+			h.release() // it has become a medical home
 		}
 	}
 	if !paced && (homes < 2 || k > 1) {
@@ -53,7 +56,13 @@ func (r *round) paceReleased(s *site, k int) {
 	}
 	load := r.loadWithoutTurns(s, k)
 	room := s.inTurns(s.available[k] - s.fixedTurns(k) - s.heatingWithoutTurns(k, func(h *heater) bool { return !h.paceable() }))
-	s.holdReleased(room >= pacedGain*normal && (paced || load > most(kW(s.Limit), r.harmless(s, k))))
+	// Otherwise those that are held stay so, and leave like any other home once they have caught up.
+	switch {
+	case room < pacedGain*normal:
+		s.holdReleased(false)
+	case k == 1 && homes >= 2 && load > most(kW(s.Limit), r.harmless(s, k)):
+		s.holdReleased(true)
+	}
 }
 
 func (m *member) paceable() bool { return m.released && m.movable && !m.enrolment.Medical }
