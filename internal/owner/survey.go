@@ -146,7 +146,7 @@ func (o *Owner) alarms() []schema.Alarm {
 			raise("over_without_event", schema.Warning, "It is forecast to pass its limit of %.1f kW in the next 12 hours, even with no event.", t.LimitKW)
 		} else if load := s.unruly[i].KW(); load > t.LimitKW {
 			raise("over_by_overrides", schema.Critical,
-				"Overridden and released homes bring it to %.1f kW against a limit of %.1f kW. Release no more homes here. If this lasts over five minutes, no plan can lower it.", load, t.LimitKW)
+				"Overridden and released homes bring it to %.1f kW against a limit of %.1f kW, and no plan can lower that. Release no more homes here.", load, t.LimitKW)
 		}
 		switch s.meters[i] {
 		case forecast.MeterStale, forecast.MeterFrozen:

@@ -84,9 +84,7 @@ func (r *round) heatClaim(s *site, h *heater, k int) (claim float32, wanted bool
 	switch {
 	case h.settles > 0 && !h.on || h.satisfied:
 		return 0, false
-	case h.released && h.droop > 0:
-		return pacedClaim + pacedSteepness*h.droop, true
-	case h.settles > 0 || h.excluded && !h.released:
+	case h.settles > 0 || h.excluded:
 		return mustRun, true
 	case h.droop < nearlyWarm-h.band || s.shed.has(k) && h.droop < h.deepest:
 		return 0, false

@@ -68,7 +68,7 @@ func (s *site) noteEarlyLoad(step *step, over float32) {
 	}
 	var withdrawable float32
 	for i := range s.heaters {
-		if h := &s.heaters[i]; (h.initial.held || h.released) && !h.held && h.on && h.switches == 0 && h.movable {
+		if h := &s.heaters[i]; h.initial.held && !h.held && h.on && h.switches == 0 && h.movable {
 			withdrawable += h.rated
 		}
 	}

@@ -233,8 +233,6 @@ func (a *attempt) withoutAdditions(from, until protocol.Minute) protocol.Schedul
 			held = a.old.Caps.At(m)
 		}
 		switch {
-		case wanted > 0 && held == protocol.Free && a.paced:
-			return held // it was promised heat, so a turn that does not fit leaves it free
 		case wanted > 0:
 			return max(0, min(wanted, held))
 		case wanted == protocol.Free && held == 0:

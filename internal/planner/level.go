@@ -216,7 +216,7 @@ func (r *round) awaited() float32 {
 func (r *round) stray(c *cut) (extra float32) {
 	for h := range r.heaters {
 		surplus := most(0, h.rated-h.normal[c.last])
-		if (h.overriding || h.released) && h.on && (h.droop+h.band)*h.capacity > surplus*r.remaining(c) {
+		if h.overriding && h.on && (h.droop+h.band)*h.capacity > surplus*r.remaining(c) {
 			extra += surplus
 		}
 	}

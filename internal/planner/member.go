@@ -25,9 +25,7 @@ type member struct {
 	movable, stale bool
 	// excluded means that its home must be left out of the cut, and brought out if it is held.
 	overriding, excluded bool
-	// released means that an operator has freed it. It is excluded, and gets a plan only to be paced.
-	released bool
-	silent   bool
+	silent               bool
 	// deciding means that its turn in the present step of a simulation is open.
 	deciding bool
 	// allowance is what the ledger sets aside wherever it may have no cap.
@@ -47,8 +45,7 @@ func (r *round) newMember(s *site, index int, d *Device) member {
 		account:    d.Account,
 		index:      index,
 		plan:       expectedPlan(account, now),
-		overriding: d.overriding(account, now),
-		released:   d.released(account, now),
+		overriding: d.overriding(now),
 		silent:     d.Silent,
 		rank:       s.lot(account.Slot),
 		enrolment:  s.Homes[index].Enrolment,
@@ -57,8 +54,7 @@ func (r *round) newMember(s *site, index int, d *Device) member {
 	acknowledged := account.Acknowledged()
 	m.unplanned = acknowledged == nil || acknowledged.End() <= now
 	m.excluded = !enrolled(m.enrolment, d, r.origin(), max(s.cutEnd, r.origin()+1))
-	m.stale = s.outdates(m.plan, m.enrolment, d, r.origin()) || m.slotInCut(s, r.origin()) ||
-		m.released && m.enrolment.Medical && m.plan != nil && m.plan.End() > r.origin()
+	m.stale = s.outdates(m.plan, m.enrolment, d, r.origin()) || m.slotInCut(s, r.origin())
 	m.movable = d.reachable(account, now) && (account.Pending() == 0 || m.stale)
 	if m.plan != nil {
 		m.following = r.turnsOf(m.plan.Caps, s.phase)
@@ -86,25 +82,14 @@ func expectedPlan(account *ledger.Account, now protocol.Minute) *protocol.Plan {
 	return plan
 }
 
-// overridden reports whether its resident has overridden it, or an operator has on their behalf.
-func (d *Device) overridden(now protocol.Minute) bool {
+// overriding reports whether its resident has overridden it, or an operator has on their behalf.
+func (d *Device) overriding(now protocol.Minute) bool {
 	return d.OverriddenUntil > now || d.Mode == protocol.ModeOverride
-}
-
-// released reports whether the override is an operator's. That replaces its plan with one that serves no cut.
-func (d *Device) released(account *ledger.Account, now protocol.Minute) bool {
-	newest := account.Newest()
-	return d.OverriddenUntil > now+lead && d.Mode != protocol.ModeOverride && newest != nil && newest.CutEnd == 0
-}
-
-// overriding reports whether it is beyond any plan's reach.
-func (d *Device) overriding(account *ledger.Account, now protocol.Minute) bool {
-	return d.overridden(now) && !d.released(account, now)
 }
 
 // reachable reports whether a new plan could be booked for the device, and would be followed.
 func (d *Device) reachable(account *ledger.Account, now protocol.Minute) bool {
-	return !d.Silent && !d.overriding(account, now) && d.Mode != protocol.ModeFallback &&
+	return !d.Silent && !d.overriding(now) && d.Mode != protocol.ModeFallback &&
 		!account.Reserved && !account.Departed && account.Pending() < maxPending
 }
 

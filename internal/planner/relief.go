@@ -169,3 +169,18 @@ func (s *site) releaseBatteries(room float32) {
 		}
 	}
 }
+
+// fixedTurns returns the turns in step k that no new plan can withdraw.
+func (s *site) fixedTurns(k int) (sum float32) {
+	for i := range s.heaters {
+		if h := &s.heaters[i]; h.held && !h.movable {
+			sum += h.capIn(k, h.rated)
+		}
+	}
+	for i := range s.batteries {
+		if b := &s.batteries[i]; b.held && !b.movable {
+			sum += b.capIn(k, b.charging)
+		}
+	}
+	return sum
+}

@@ -23,8 +23,6 @@ type wish struct {
 	account int
 	slot    grid.Slot
 	plan    *protocol.Plan
-	// paced means that it is for the heater of a released home.
-	paced bool
 }
 
 // wishes turns a site's ideal into plans, for the movable devices that pass a test.
@@ -35,7 +33,7 @@ func (r *round) wishes(s *site, include func(*member) bool) []wish {
 			plan := r.render(s, &h.member, h.nameplate.Rated)
 			plan.FloorBelow = h.enrolment.FloorBelow
 			plan.Fallback.On, plan.Fallback.Period = fallbackCycle(h)
-			result = append(result, wish{h.account, s.Ledger.Accounts[h.account].Slot, plan, h.released})
+			result = append(result, wish{h.account, s.Ledger.Accounts[h.account].Slot, plan})
 		}
 	}
 	for i := range s.batteries {
@@ -43,7 +41,7 @@ func (r *round) wishes(s *site, include func(*member) bool) []wish {
 			plan := r.render(s, &b.member, watts(b.charging))
 			plan.Reserve = b.nameplate.Reserve
 			plan.Discharge = r.renderDischarge(s, b)
-			result = append(result, wish{b.account, s.Ledger.Accounts[b.account].Slot, plan, false})
+			result = append(result, wish{b.account, s.Ledger.Accounts[b.account].Slot, plan})
 		}
 	}
 	return result
@@ -52,17 +50,14 @@ func (r *round) wishes(s *site, include func(*member) bool) []wish {
 // render writes a device's ideal turns as a plan, which leaves the time before the origin to fit.
 func (r *round) render(s *site, m *member, turn protocol.Watts) *protocol.Plan {
 	plan := &protocol.Plan{Events: s.events, CutEnd: s.cutEnd}
-	switch {
-	case m.released:
-		plan.CutEnd = 0
-	case m.excluded:
+	if m.excluded {
 		plan.Events, plan.CutEnd = nil, 0
 	}
 	stagger := protocol.Minute(m.index % staggerMinutes)
 	shortest := protocol.Minute(m.nameplate.MinRun/protocol.OneMinute) + 1
 	var room [protocol.MaxSteps]protocol.Step
 	caps, last := protocol.Schedule(room[:0]), protocol.Free
-	restarted := m.released || m.plan != nil && m.plan.Restart < r.origin() && m.plan.CutEnd >= plan.CutEnd
+	restarted := m.plan != nil && m.plan.Restart < r.origin() && m.plan.CutEnd >= plan.CutEnd
 	// Some steps are kept in hand for fit, which adds the present and may split turns.
 	for k := 1; k <= len(r.steps) && (last != protocol.Free || len(caps) < protocol.MaxSteps*3/4); k++ {
 		limit := protocol.Free

@@ -115,7 +115,6 @@ func (r *round) openStep(s *site, k int, deciding bool) float32 {
 	var idle float32
 	s.bids, s.result.load[k] = s.bids[:0], s.other[k]
 	if deciding {
-		r.paceReleased(s, k)
 		r.meetDeadline(s, k)
 	}
 	s.relieving = deciding && r.relieve(s, k)
@@ -299,7 +298,7 @@ func (r *round) awardTurns(s *site, k int) {
 		if h := &s.heaters[i]; h.deciding {
 			h.ideal.held.add(k)
 			r.hold(s, h, k, h.ideal.on.has(k))
-			if h.excluded && !h.released && h.droop < releaseDroop {
+			if h.excluded && h.droop < releaseDroop {
 				h.release()
 				h.allowed = 0
 			}

@@ -28,8 +28,6 @@ type site struct {
 	batteries        []battery
 	meanTurn         float32 // kW
 	swing, usualPeak float32 // as in exposure, and round.usualPeak
-	// anyReleased means that an operator has released one of its homes.
-	anyReleased bool
 	served
 	// inScope and shed are the steps in which an order applies to it, and asks for all it has.
 	inScope, shed stepSet
@@ -88,7 +86,7 @@ func (r *round) load(s *site, position int) bool {
 func (r *round) loadHomes(s *site) {
 	// Heaters point to batteries, so the array must not move.
 	s.heaters, s.batteries = s.heaters[:0], slices.Grow(s.batteries[:0], len(s.Homes))
-	s.meanTurn, s.anyReleased = 0, false
+	s.meanTurn = 0
 	var meanBurden float32
 	for i := range s.Homes {
 		meanBurden += float32(s.Homes[i].Burden) / float32(len(s.Homes))
@@ -102,7 +100,7 @@ func (r *round) loadHomes(s *site) {
 		}
 		if model := findHeater(s, &home.Heating); model != nil {
 			h := r.newHeater(s, i, model)
-			h.battery, s.anyReleased = homeBattery, s.anyReleased || h.released
+			h.battery = homeBattery
 			burden := clamp((float32(home.Burden)-meanBurden)/fullBurden, -1, 1)
 			if h.favour, h.rank = fullFavour*burden, clamp(h.rank+burden/2, 0, 0.999); h.nameplate.Kind == grid.Furnace {
 				h.rank++ // much cold for little power

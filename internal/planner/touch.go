@@ -86,7 +86,7 @@ func (p *Planner) sortLeft(now protocol.Minute, position int) (ready, waiting []
 	for home, d := range p.view.devices {
 		account := &p.view.Ledger.Accounts[d.Account]
 		i := slices.IndexFunc(left, func(w wish) bool { return w.slot == account.Slot })
-		if i < 0 || served.outdates(left[i].plan, home.Enrolment, d, now+lead) || d.overridden(now) && left[i].plan.CutEnd != 0 {
+		if i < 0 || served.outdates(left[i].plan, home.Enrolment, d, now+lead) || d.overriding(now) && left[i].plan.CutEnd != 0 {
 			continue
 		}
 		w := left[i]
@@ -115,7 +115,7 @@ func (p *Planner) hasNewcomer(now protocol.Minute, position int) bool {
 // countOverrides counts the devices that residents have overridden, or whose reserve they have raised.
 func countOverrides(t *Transformer, now protocol.Minute) (count int) {
 	for _, d := range t.devices {
-		if d.overridden(now) || d.Reserve > d.Nameplate.Reserve {
+		if d.overriding(now) || d.Reserve > d.Nameplate.Reserve {
 			count++
 		}
 	}

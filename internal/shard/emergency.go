@@ -19,7 +19,7 @@ func (f *Freeze) apply(a *applier) error {
 
 // FreeHome lifts a home's plans at once, on its resident's behalf. It is an
 // override: like the resident's own it waits for no headroom and no freeze, and
-// the home is left out of every cut until its present plans would have ended.
+// the home is left out of every plan until its present ones would have ended.
 type FreeHome struct {
 	Home   string
 	Action record.Action
