@@ -233,12 +233,7 @@ func TestDoctoredHistoriesFail(t *testing.T) {
 		{"a lost move", Durability, "was moved to", func(s sample) { s.add(schema.VerbMove, 5) }},
 		{"a plan in a freeze", Admission, "in the freeze", func(s sample) { s.add(schema.VerbFreeze, 1); s.add(schema.VerbUnfreeze, 3) }},
 		{"a release that lifted nothing", Residents, "was left under plan 2", func(s sample) { s.add(schema.VerbRelease, 30) }},
-		{"a released home cut again", Residents, "for a cut", func(s sample) { s.release(turn(4, 130)) }},
-		{"a home released alone and held again", Residents, "released alone", func(s sample) {
-			paced := turn(4, 130)
-			paced.CutEnd = 0
-			s.release(paced)
-		}},
+		{"a released home held again", Residents, "held again", func(s sample) { s.release(turn(4, 130)) }},
 		{"a cold home", Residents, "below its setpoint", func(s sample) { s.transformer.Homes[0].DeepestC = 2.7 }},
 
 		{"two plans with one version", Fencing, "two different plans", func(s sample) { s.first.Sent = append(s.first.Sent, turn(2, 140)) }},

@@ -1,7 +1,6 @@
 package audit
 
 import (
-	"slices"
 	"time"
 
 	"northmere.example/rebound/protocol"
@@ -17,11 +16,9 @@ func (v *Verdict) checkReleases(h *History, records map[string][]schema.Entry) {
 			}
 		}
 	}
-	paced := 0
 	for _, record := range records {
-		paced += v.checkLeftOut(h, record)
+		v.checkLeftOut(record)
 	}
-	v.figure("released homes were issued %d plans to take turns", paced)
 }
 
 // checkLifted requires that a plan which would have outlasted a release was replaced by one with no caps, between its sending and its answer.
@@ -39,32 +36,20 @@ func (v *Verdict) checkLifted(d *Device, record []schema.Entry, sent, answered t
 	v.expect(endOf(newest.Caps) <= minuteOf(answered), Residents, "%s was released by %s, and was left under plan %d", d.ID, answered, newest.Version)
 }
 
-// checkLeftOut judges the plans that a device was issued while a release lasted, and returns how many had caps.
-// The plan that lifts its caps may be adopted until those would have ended.
-func (v *Verdict) checkLeftOut(h *History, record []schema.Entry) (paced int) {
+// checkLeftOut requires that a released device is issued no caps until its old plans would have ended,
+// which is when the plan that lifts them can no longer be adopted.
+func (v *Verdict) checkLeftOut(record []schema.Entry) {
 	var until protocol.Minute
 	for i, entry := range record {
 		switch {
 		case entry.Kind != schema.EntryPlan:
 		case i > 0 && isRelease(record[i-1]):
 			until = max(until, entry.Plan.AdoptBy)
-		case len(entry.Plan.Caps) > 0 && entry.Plan.Caps[0].From < until && minuteOf(entry.At) < until:
-			paced++
-			v.expect(entry.Plan.CutEnd <= minuteOf(entry.At), Residents,
-				"%s was released until %s, and was issued plan %d for a cut", entry.Device, clockFace(until), entry.Plan.Version)
-			v.expect(h.releasedNeighbour(entry), Residents, "%s was released alone, and was held again by plan %d", entry.Device, entry.Plan.Version)
+		case until > 0:
+			v.expect(len(entry.Plan.Caps) == 0 || minuteOf(entry.At) >= until, Residents,
+				"%s was released until %s, and was held again by plan %d", entry.Device, clockFace(until), entry.Plan.Version)
 		}
 	}
-	return paced
 }
 
-func isRelease(e schema.Entry) bool {
-	return e.Device != "" && e.Action != nil && e.Action.Verb == schema.VerbRelease
-}
-
-// releasedNeighbour reports whether another home on an entry's transformer had been released by then.
-func (h *History) releasedNeighbour(entry schema.Entry) bool {
-	return slices.ContainsFunc(h.transformer(entry.Transformer).Record, func(e schema.Entry) bool {
-		return isRelease(e) && e.Home != entry.Home && !e.At.After(entry.At)
-	})
-}
+func isRelease(e schema.Entry) bool { return e.Action != nil && e.Action.Verb == schema.VerbRelease }
