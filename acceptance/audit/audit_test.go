@@ -233,6 +233,11 @@ func TestDoctoredHistoriesFail(t *testing.T) {
 		{"a lost move", Durability, "was moved to", func(s sample) { s.add(schema.VerbMove, 5) }},
 		{"a plan in a freeze", Admission, "in the freeze", func(s sample) { s.add(schema.VerbFreeze, 1); s.add(schema.VerbUnfreeze, 3) }},
 		{"a release that lifted nothing", Residents, "was left under plan 2", func(s sample) { s.add(schema.VerbRelease, 30) }},
+		{"a release that was declined", Residents, "was left under plan 2", func(s sample) {
+			s.release()
+			s.transformer.Record = append(s.transformer.Record[:noteEntry+3], schema.Entry{Kind: schema.EntryDecline, At: at(30), Device: "first", Version: 3})
+			s.Exchanges[len(s.Exchanges)-1].Attempts[0] = Attempt{Sent: at(31), Heard: at(31)}
+		}},
 		{"a released home held again", Residents, "held again", func(s sample) { s.release(turn(4, 130)) }},
 		{"a cold home", Residents, "below its setpoint", func(s sample) { s.transformer.Homes[0].DeepestC = 2.7 }},
 

@@ -21,17 +21,19 @@ func (v *Verdict) checkReleases(h *History, records map[string][]schema.Entry) {
 	}
 }
 
-// checkLifted requires that a plan which would have outlasted a release was replaced by one with no caps, between its sending and its answer.
+// checkLifted requires that at some time between the sending of a release and its answer,
+// the newest plan that the device had not declined had no caps left.
 func (v *Verdict) checkLifted(d *Device, record []schema.Entry, sent, answered time.Time) {
-	var newest protocol.Plan
+	l, newest := newLedger(), new(protocol.Plan)
 	for _, entry := range record {
-		if entry.Kind != schema.EntryPlan || entry.At.After(answered) {
-			continue
+		if entry.At.After(answered) || !entry.At.Before(sent) && endOf(newest.Caps) <= minuteOf(answered) {
+			break
 		}
-		if !entry.At.Before(sent) && endOf(newest.Caps) <= minuteOf(answered) {
-			break // it was free at some time in between
+		l.apply(entry)
+		newest = new(protocol.Plan)
+		if plans := l.mayHold[d.ID]; len(plans) > 0 {
+			newest = plans[len(plans)-1]
 		}
-		newest = *entry.Plan
 	}
 	v.expect(endOf(newest.Caps) <= minuteOf(answered), Residents, "%s was released by %s, and was left under plan %d", d.ID, answered, newest.Version)
 }
