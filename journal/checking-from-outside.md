@@ -95,3 +95,31 @@ A run's snapshots are too small to show that. So the real transport alone upload
 [The check then passed on separate machines](separate-machines.md#the-outside-check), at the same commit.
 
 A whole server joining over such a link has not been tried. Nor has a count of elections: a reopened stream looks to its receiver like a dead leader, so congestion that ends on every link at once may cost one in each group.
+
+## A fourth pass, after the changes for speed and for released homes
+
+Two changed behaviours had no check: what follows an operator's release, and a home's record, which is now read only from the shards that it has been in. Operators now also release whole transformers.
+
+| Seed | Commit | Run | Result |
+|---|---|---|---|
+| 301, 302, 303 | 6196c9f | The whole deck; upgrade from 4558ad1; namespaces | Pass, without the new checks |
+| 304 | 6196c9f | The whole deck | Pass |
+| 305, 306 | 0cd3813 | Delay; an old backup restored | Pass |
+| 307 | 0cd3813 | The runbooks | **An opted-out home was held again** |
+| 307 | 14c02da | The same, after the fix | Pass |
+| 311, 317, 322 | 14c02da | The whole deck; the runbooks; crashes, partitions and disks only | **Failed a wrong check**, and pass its replacement |
+| 313, 319, 323 | 14c02da | Upgrade from 4558ad1; that with delay; upgrade from f10456f | Pass |
+| 314, 316, 318 | 14c02da | Delay; an old backup restored; the whole deck | Pass |
+| 315, 321, 320 | 14c02da | Namespaces, twice; narrowed links only | Pass; the longest wait for a write and a whole report was 12 s |
+
+Seed 312 did not start, for want of its binary.
+
+**Making released homes take turns was withdrawn.** In the owner's test rig they stayed under caps for up to 19 hours, where homes that nobody released were free in 11. Once that was fixed, seed 307 showed a home
+that was released, opted out, and then given turns for a later event. Nor did turns hold the load when links were slow: five-minute means reached 85 kW on a transformer of 49. The check now requires that a released home is never held again, and finds 519 such plans in seed 304.
+
+**My check of releases was wrong twice.** At first it looked for the wrong kind of entry, and passed with nothing checked; a printed count of zero gave that away. Then it took a declined plan for one that a release must lift.
+In seed 311 that home held no plan, so its release did nothing, and it was put into the running cut 39 s later. The manual allows that, but an operator would not expect it.
+
+**Three dead of six, again.** Of 8,000 fresh seeds of the cluster's simulation, 3,000 on 0cd3813 and 5,000 on 14c02da, seed 8003890 never recovered on the latter. A server lost its disk and power, and its replacement joined 1.2 s later.
+The leader still counted the old one as heard, could not spare it while others restarted, and promoted the new one beside it. Then the new one and another were lost. No entry was lost, but no majority was left. The rule was the same in 4558ad1.
+Sparing a leaver whose successor is heard at its address passes that seed, and was tried on no other.
