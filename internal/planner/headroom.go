@@ -24,7 +24,8 @@ const (
 	// slackTurns is the number of slots that can move in one wave on a full transformer.
 	slackTurns = 2
 	// overrideHours is how long an overriding home goes on drawing more than its turns.
-	overrideHours = 2.5
+	// First plans reckon with less, since they are replaced long before, unless links fail and every turn is needed.
+	overrideHours, firstOverrideHours = 4, 2.5
 	// Of the homes that have overridden, the shares in which strips are still on, and a battery still refilling.
 	stripsShare, refillShare = 0.1, 0.35
 )
@@ -193,6 +194,10 @@ func (s *site) inTurns(room float32) float32 {
 func (r *round) overridingShares() []float32 {
 	var shares []float32
 	var share, peak float32
+	lasting := float32(overrideHours)
+	if r.first {
+		lasting = firstOverrideHours
+	}
 	for m := r.steps[0].from / ledger.Block * ledger.Block; m <= r.end() && len(shares) <= int(ledger.Reach/ledger.Block); m += ledger.Block {
 		var cutting protocol.Minute
 		for _, c := range r.cuts {
@@ -202,7 +207,7 @@ func (r *round) overridingShares() []float32 {
 			share += (1 - share) * r.forecast.overrideRate() * hours(cutting)
 			peak = share
 		} else {
-			share = most(0, share-peak*hours(ledger.Block)/overrideHours)
+			share = most(0, share-peak*hours(ledger.Block)/lasting)
 		}
 		shares = append(shares, share)
 	}

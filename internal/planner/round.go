@@ -55,7 +55,6 @@ func newRound(now protocol.Instant, section Section, orders []Order, forecast *f
 		margins:  r.margins,
 		draft:    r.draft,
 	}
-	r.overriding = r.overridingShares()
 	return r
 }
 
@@ -63,6 +62,9 @@ func (r *round) close() { rounds.Put(r) }
 
 // add brings the transformer at a position into the round.
 func (r *round) add(position int) {
+	if r.overriding == nil {
+		r.overriding = r.overridingShares()
+	}
 	n := len(r.sites)
 	if r.sites = slices.Grow(r.sites, 1)[:n+1]; !r.load(&r.sites[n], position) {
 		r.sites = r.sites[:n]
