@@ -55,6 +55,7 @@ The first 500 seeds passed, and I took that for a good sign. The next few thousa
 | 474, 1416 | After a power cut a learner had the longest log, which no voter could reach | Only voters' logs count |
 | 8971 | I had kept counting learners while a promotion was pending, to be safe. The same deadlock | Dropped: a majority of the new voters includes more than a minority of the old |
 | 2294 | A replacement was promoted before the dead voter was removed, then wiped too: three dead of six | An unreachable voter can always be removed |
+| 8003890 | The same, when the replacement joined 1.2 s after a power loss, and the leader had yet to miss the old server | A voter whose address a later server speaks from counts as gone |
 | 2812 | A leaver was taken out of the roster's group before it learned that it was leaving | Its peers tell it |
 
 The seeds are those of the first simulation, at 4f8df67 and the fixes after it. With the dispatcher on top, 5 of about 1,700 seeds then found a nil pointer in the planner while replanning.

@@ -97,7 +97,7 @@ func (c *Core) vet(a Amendment) error {
 
 // canSpare reports whether a group would have a working majority without a server.
 func (c *Core) canSpare(g *group, leaver ServerID) bool {
-	if !c.hears(leaver) {
+	if !c.hears(leaver) || c.displaced(leaver) {
 		return true // it is no help now, and without it the majority is no larger
 	}
 	voters, working := 0, 0
@@ -110,6 +110,14 @@ func (c *Core) canSpare(g *group, leaver ServerID) bool {
 		}
 	}
 	return voters == len(g.configuration.Voters) || working >= Majority(voters)
+}
+
+// displaced reports whether a later server speaks from a member's address. The member is then gone, however lately it was heard.
+func (c *Core) displaced(id ServerID) bool {
+	old := c.roster.byID(id)
+	return old != nil && slices.ContainsFunc(c.roster.Members, func(m Member) bool {
+		return m.ID > id && m.Address == old.Address && c.hears(m.ID)
+	})
 }
 
 // reconcile takes each group that this server leads one step toward the

@@ -71,3 +71,10 @@ func TestASeedReplaysExactly(t *testing.T) {
 		}
 	}
 }
+
+// In this seed a server's replacement joins while the leader still takes the old one to be running, and is then lost too.
+func TestAQuickReplacementDoesNotVoteBesideTheDeadServer(t *testing.T) {
+	if _, err := cluster.Run(8003890, nil); err != nil {
+		t.Fatal(err)
+	}
+}
