@@ -63,10 +63,10 @@ func (f *Follower) expire(timer protocol.Millis) {
 }
 
 // capFor returns the lowest cap in any minute that the next d could touch,
-// given the clock's error. That makes the device start late and stop early.
+// given the clock's error and that of the server which set it. That makes the device start late and stop early.
 func (f *Follower) capFor(timer, d protocol.Millis) protocol.Watts {
 	earliest, latest := f.clock.bounds(timer)
-	return f.caps.lowest(f.memory.Plan, earliest, latest.Add(d))
+	return f.caps.lowest(f.memory.Plan, earliest.Add(-protocol.ClockTolerance), latest.Add(protocol.ClockTolerance+d))
 }
 
 // fallbackCap applies the plan's no-clock rule, by the time that has passed with no clock.

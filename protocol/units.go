@@ -78,3 +78,6 @@ func (v Version) Generation() uint32 { return uint32(v >> 32) }
 
 // EventID is the number that the cluster gave an event, from 1.
 type EventID uint32
+
+// ClockTolerance is how far a server's clock may be from its peers' while it still tells devices the time.
+const ClockTolerance = 2 * Second

@@ -11,9 +11,7 @@ import (
 )
 
 const (
-	// ClockTolerance is how far a server's clock may be from its peers', in the cluster's time.
-	ClockTolerance = 2 * protocol.Second
-	clockCheck     = 100 * time.Millisecond
+	clockCheck = 100 * time.Millisecond
 	// clockQuarantine is how long a clock that has jumped is doubted, so that it has been compared afresh.
 	clockQuarantine = 5 * time.Second
 )
@@ -66,7 +64,7 @@ func (c *Clock) elapsed() time.Duration { return time.Since(c.started) }
 // timer is for deadlines that wait for machines.
 func (c *Clock) timer() protocol.Millis { return protocol.Millis(c.elapsed().Milliseconds()) }
 
-func (c *Clock) tolerance() time.Duration { return c.base.Real(ClockTolerance) }
+func (c *Clock) tolerance() time.Duration { return c.base.Real(protocol.ClockTolerance) }
 
 // drift returns how much further the wall clock has gone than the timer.
 func (c *Clock) drift() time.Duration {

@@ -5,7 +5,6 @@ import (
 	"slices"
 
 	"northmere.example/rebound/internal/check"
-	"northmere.example/rebound/internal/server/host"
 	"northmere.example/rebound/internal/sim/chance"
 	"northmere.example/rebound/internal/sim/timed"
 	"northmere.example/rebound/protocol"
@@ -133,7 +132,7 @@ func (c *cluster) compareClocks() {
 	for _, s := range c.working {
 		agreeing := 0
 		for _, peer := range c.working {
-			if max(s.stepped-peer.stepped, peer.stepped-s.stepped) <= host.ClockTolerance {
+			if max(s.stepped-peer.stepped, peer.stepped-s.stepped) <= protocol.ClockTolerance {
 				agreeing++
 			}
 		}
