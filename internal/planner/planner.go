@@ -33,8 +33,8 @@ const (
 	restInterval = 19 * protocol.OneMinute
 )
 
-// Planner plans one section. What it remembers only saves work, so a new owner
-// starts with the zero value. It is not safe for concurrent use.
+// Planner plans one section. What it remembers only saves work or time, so a new
+// owner starts with the zero value. It is not safe for concurrent use.
 type Planner struct {
 	orders               []Order // as last seen
 	lastRound, nextRound protocol.Instant
@@ -60,6 +60,8 @@ type notes struct {
 	// limit and overrides are as they were when it was last simulated.
 	limit     protocol.Watts
 	overrides int
+	// highestLimit is the most that its limit has been during these orders.
+	highestLimit protocol.Watts
 }
 
 // Touch says that something has changed at a transformer: a plan was
@@ -120,6 +122,16 @@ func (p *Planner) noteOrders(now protocol.Instant, orders []Order) {
 	p.orders = append(p.orders[:0], orders...)
 }
 
+// markDerated notes which of a round's sites have had their limit lowered.
+func (p *Planner) markDerated(r *round) {
+	for i := range r.sites {
+		s := &r.sites[i]
+		n := &p.notes[s.position]
+		n.highestLimit = max(n.highestLimit, s.Limit)
+		s.derated = s.Limit < n.highestLimit
+	}
+}
+
 // replanSection runs a whole round.
 func (p *Planner) replanSection(now protocol.Instant, section Section) (proposals []Proposal) {
 	changed := p.outlook == nil
@@ -131,6 +143,7 @@ func (p *Planner) replanSection(now protocol.Instant, section Section) (proposal
 		r.guide.level = p.guide.level
 	}
 	r.addAll()
+	p.markDerated(r)
 	r.simulate(asPlanned)
 	r.simulate(afresh)
 	p.guide, p.homes = r.guide, r.totals.homes

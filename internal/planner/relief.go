@@ -23,8 +23,10 @@ func (r *round) harmless(s *site, k int) float32 {
 }
 
 // late reports whether relief is eased in step k, which must follow a cut.
-func (r *round) late(k int) bool {
-	return !r.first && hours(r.steps[k].from-r.steps[k].cut.end) >= lateReliefHours
+// That risks an overload, so it is only for a site that has been derated, or is at its limit even now.
+func (r *round) late(s *site, k int) bool {
+	stuck := s.derated || s.baseline[k]+s.swing > kW(s.Limit)
+	return stuck && !r.first && hours(r.steps[k].from-r.steps[k].cut.end) >= lateReliefHours
 }
 
 // reliefLevel returns the load up to which a site's devices may be let go in step k, or zero if its limit is no obstacle.
@@ -33,7 +35,7 @@ func (r *round) reliefLevel(s *site, k int) float32 {
 	if step.cut == nil || step.ahead() {
 		return 0
 	}
-	if r.late(k) {
+	if r.late(s, k) {
 		sigmas = lateReliefSigmas
 	}
 	highest := r.surePeak(s, k) - sigmas*s.swing
@@ -77,7 +79,7 @@ func (s *site) owed() (sum float32) {
 func (r *round) roomUntil(s *site, k int, until protocol.Minute) (room float32) {
 	var variance float32
 	for i := range s.heaters {
-		if h := &s.heaters[i]; !h.held && r.late(k) {
+		if h := &s.heaters[i]; !h.held && r.late(s, k) {
 			variance += h.variance(h.normal[k])
 		}
 	}

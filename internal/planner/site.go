@@ -28,6 +28,8 @@ type site struct {
 	batteries        []battery
 	meanTurn         float32 // kW
 	swing, usualPeak float32 // as in exposure, and round.usualPeak
+	// derated means that its limit has been lowered since the cut was sized. See markDerated.
+	derated bool
 	served
 	// inScope and shed are the steps in which an order applies to it, and asks for all it has.
 	inScope, shed stepSet

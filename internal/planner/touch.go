@@ -42,6 +42,7 @@ func (p *Planner) replanSite(proposals []Proposal, now protocol.Instant, section
 	if r.add(position); len(r.sites) == 0 {
 		return proposals
 	}
+	p.markDerated(r)
 	s := &r.sites[0]
 	if upset {
 		r.simulate(asPlanned)
