@@ -49,7 +49,7 @@ func (f *Follower) expire(timer protocol.Millis) {
 	m := &f.memory
 	earliest, _ := f.clock.bounds(timer)
 	overrideEnded := m.OverrideUntil != 0 && earliest >= m.OverrideUntil.Start()
-	planEnded := m.Plan != nil && earliest >= f.terms.end.Start()
+	planEnded := m.Plan != nil && earliest.Add(-protocol.ClockTolerance) >= f.terms.end.Start()
 	if overrideEnded {
 		m.OverrideUntil = 0
 	}

@@ -194,7 +194,7 @@ func TestKeepsToItsMinutesThoughTheServerThatToldTheTimeIsOff(t *testing.T) {
 	for _, off := range []protocol.Millis{-protocol.ClockTolerance, protocol.ClockTolerance} {
 		r, p := newRig(t), plan(1, 60)
 		r.offer(p)
-		for ; r.now() < (zero + 95).Start(); r.timer += protocol.Second / 2 {
+		for ; r.now() < (zero + 105).Start(); r.timer += protocol.Second / 2 {
 			limit := p.Caps.At(r.now().Add(off).Minute())
 			if draw := heatPump.Draw(r.Step(r.timer, chilly)); limit != protocol.Free && draw > limit {
 				t.Fatalf("drew %d W against a cap of %d W at %v, by a clock %v away", draw, limit, r.timer, off)
