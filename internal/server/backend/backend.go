@@ -99,6 +99,11 @@ func (b *Backend) awaitDelivery(ctx context.Context, patience time.Duration) err
 	return b.awaitOutboxes(ctx, patience, (*control.State).DeliveredThrough)
 }
 
+// awaitShard gives one shard a moment to commit every change acknowledged so far.
+func (b *Backend) awaitShard(ctx context.Context, id grid.Shard) error {
+	return b.awaitOutboxes(ctx, DeliveryGrace, func(s *control.State, mark uint64) bool { return s.DeliveredTo(id, mark) })
+}
+
 // awaitOutboxes waits until delivered holds of a mark for every change acknowledged so far.
 func (b *Backend) awaitOutboxes(ctx context.Context, patience time.Duration, delivered func(s *control.State, mark uint64) bool) error {
 	ctx, cancel := context.WithTimeout(ctx, patience)

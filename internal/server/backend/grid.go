@@ -84,7 +84,7 @@ func (b *Backend) Home(ctx context.Context, home string) (schema.Home, error) {
 		return schema.Home{}, err
 	}
 	// It may be on its way to that shard. No other shard is worth waiting for.
-	_ = b.awaitOutboxes(ctx, DeliveryGrace, func(s *control.State, mark uint64) bool { return s.DeliveredTo(id, mark) })
+	_ = b.awaitShard(ctx, id)
 	view, err := b.query(ctx, id, owner.Query{Home: home})
 	if err != nil {
 		return schema.Home{}, err
@@ -92,9 +92,21 @@ func (b *Backend) Home(ctx context.Context, home string) (schema.Home, error) {
 	return *view.Home, nil
 }
 
-// ReleaseHome implements api.Grid.
+// ReleaseHome implements api.Grid. A resident is waiting for heat, so it succeeds only once the home's plans are lifted.
 func (b *Backend) ReleaseHome(ctx context.Context, by, home string, release schema.Release) error {
-	return b.order(ctx, by, release.RequestID, &control.FreeHome{Home: home, Reason: release.Reason})
+	command := control.Command{By: by, RequestID: release.RequestID, Change: &control.FreeHome{Home: home, Reason: release.Reason}}
+	if _, err := b.Host.Submit(ctx, command); err != nil {
+		return err
+	}
+	id, err := shardOf(ctx, b, (*control.Directory).Home, home)
+	if err == nil {
+		err = b.awaitShard(ctx, id)
+	}
+	// A retry may find that the home has been unenrolled since.
+	if err != nil && schema.CodeOf(err) != schema.NotFound {
+		return schema.Errorf(schema.Unavailable, "the release of %s is recorded, but has not reached its transformer's owner yet; retry to learn when it has", home)
+	}
+	return nil
 }
 
 // MoveHome implements api.Grid.
