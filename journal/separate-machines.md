@@ -40,6 +40,28 @@ replacement machine took 163 s to come and joined just after the run. This time 
 
 A real gateway with a slow interface would do the same. The fix to try is to pace plans by their acknowledgements, with a bounded number in flight for each gateway. [That was the wrong clock](pacing-plans.md).
 
+## Twice more, with paced plans and fifty simulator machines
+
+The faults, delay and loss were as before, and this time the replacement machine came in 32 s and was voting in the middle of the run.
+
+| Gateways, 40 cores in each case | Armed p50; p99, s | Violations |
+|---|---|---|
+| Seven machines of 4 and 8 cores (c034375) | 4.1; 31.9 | 3, which were the judge's |
+| Twenty machines of 2 cores (0e16318) | 2.0; 3.3 | 0 |
+
+**A machine's link mattered, and not its cores.** With fifty peers a tunnel passed only 30,000 to 70,000 packets a second, so 119,000 devices behind one need about 8 s whatever is done.
+It was also those gateways' first call, which [nothing slows](pacing-plans.md#why-this-one). Their inbound side then choked on devices repeating their answers, which a gateway cannot pace.
+So pacing did not make the first layout good. With 35,000 devices to a machine, none dropped a packet, so that run does not test it.
+
+**The three overbooked minutes** were each "against 0 W of headroom" in the run's last tenth of a second. The servers' record has those bookings at 22:03:00.006, with schedules from 22:03.
+A simulator whose clock was 0.1 s behind saw the plans arrive at 22:02:59.914, moved the bookings before that, and so replaced that minute's headroom with a schedule that did not cover it.
+The true figures were 15, 6 and 18 kW against 29, 26 and 27. A moved booking now leaves the earlier minute's headroom as it was. That change was reviewed independently; the move itself still has no bound.
+
+**The 220 s to rejoin was never a wait.** The cut comes after the call here, and the ask does not need every home. In the five parts that I opened, a few dozen returning devices in each were sent a first plan within 50 s.
+Hundreds more were called on together at 570 s, after the wave of overrides, as were homes that had never been cut off. The figure counts those too.
+
+Devices held their current plan 25 s after returning, at p99, against 4.7 before. The 200,000 now sit on single-core machines, and the two that I looked at were busy throughout.
+
 ## Six million homes
 
 Three clusters of 2,000,000, since every server holds all of its cluster's data. Two machines failed to start, so the third had three servers.
@@ -56,3 +78,14 @@ The check and its two plans of faults were written independently of the code; it
 | 12 | 15 to 25 ms of delay and 1% loss throughout; a clock 300 s behind; a disk of 20 operations a second; a pause; power loss of all for 10 s; a server replaced; a partition with a bridge | 13 s |
 
 The second plan was to destroy a machine. New ones were slow to come, so before it first ran I changed that to power loss, deleting the server's directory, and inviting it afresh.
+
+The first plan was run again, on seed 21, with the machines' clocks left to drift. It took four attempts.
+
+| Attempt | Outcome |
+|---|---|
+| 1 | It never began. One clock had drifted by 0.12 s, which at 20 times speed is past the servers' tolerance, and that server rightly called itself degraded. I set the clocks. |
+| 2 | The server on an old disk never caught up. My script had kept the copy from the first attempt, so the disk held another history under the same keys. The server stayed gated, but its leaders resent entries without pause. |
+| 3 (0b2f2a0) | **Twelve draws began up to 0.5 s before their minute.** Servers were up to 40 ms ahead of the checker, or 0.8 s on the cluster's clock. They may differ by 2 s and still tell the time, and devices took that time as exact. |
+| 4 (0498f32) | Devices now allow those 2 s. Every promise held, with the clocks left as they were. |
+
+One machine could never have shown the third, since all its processes share a clock.

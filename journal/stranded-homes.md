@@ -31,9 +31,31 @@ Both easings were first applied sooner, and both did harm. By the due time, whic
 From the end of the cut, the margin gave 3 added overloads of 360 after one-hour cuts, against none before and one now.
 With half of a street derated, batteries now end within 5% where they were 13% low, but recovery still takes about 460 minutes.
 
+### The easing overloaded the whole fleet
+
+Small runs had passed. At full size, northmere's seed 814 went from 11 added overloads to 27, and three other seeds gave 41, 24 and 30, against a target of 30.
+I first blamed the shorter room for overrides, below. Restoring it for all but first plans gave 24, and stays. Counts so small hide a cause, so a patched judge also printed near misses and their hour.
+All the new ones came four to eight hours after the cut, which is when the easing begins.
+
+These are northmere's three hardest kinds of feeder alone, 12,500 transformers, on seed 814. The last column is the test with half a street derated.
+
+| Relief is eased | Overloaded | Within 4% of it | The derated street |
+|---|---|---|---|
+| Release 4558ad1 | 14 | 93 | Stranded |
+| Everywhere | 25 | 141 | Recovers |
+| Nowhere, and first plans hold every home from the start | 15 | 99 | Stranded |
+| Where the no-event peak is well over the limit | 20 | 129 | Stranded |
+| Where the present normal load is within 1.5 swings of the limit | 23 | 122 | Recovers |
+| Within one swing | 15 | 100 | Homes recover; batteries end 9.5% low |
+| The same, and everywhere for batteries | 16 | 109 | Batteries fill; homes are stranded |
+| Where much is still owed | 23 | 136 | Recovers |
+
+No threshold on the load or the debt served both. What sets the derated street apart is its history: its debt was sized for a limit that is gone. So relief is eased within one swing, or where the limit has been lowered.
+Only the owner remembers that. After a failover such a street falls back to the first condition, and can be stranded until the deadline as it was in the release. Storing it needs a new shard format.
+
 ## First plans alone
 
-All the added overloads came four to six hours after the cut, while the first two hours ran below the no-event load. So room for overrides is kept for 2½ hours, not four,
+All the added overloads came four to six hours after the cut, while the first two hours ran below the no-event load. So first plans keep room for overrides for 2½ hours, not four,
 at the likely rate, and more is kept for free thermostats. A home may also be held from later in the cut, where the ledger has no early turn for it.
 
 | Links cut 15 s after the call, seeds 71 up | Longest recovery before | After | Runs over 360 minutes |
