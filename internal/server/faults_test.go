@@ -6,11 +6,13 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
+	"sync"
 	"testing"
 	"time"
 
 	"northmere.example/rebound/internal/server/local"
 	"northmere.example/rebound/internal/server/setup"
+	"northmere.example/rebound/protocol"
 	"northmere.example/rebound/schema"
 )
 
@@ -232,4 +234,39 @@ func TestADeafServerIsNotCountedOn(t *testing.T) {
 		verdict, err := u.via(asked).SafeToStop(u.ctx, deaf.Name)
 		return err == nil && verdict.Safe
 	})
+}
+
+func TestAReleaseIsConfirmedOnlyOnceItHasReachedTheHome(t *testing.T) {
+	t.Parallel()
+	u := simulated(t, 3)
+	u.load()
+	u.connect(u.Servers()...)
+	u.awaitArmed(u.call(u.admin, smallCall("first")).ID)
+	// These two lose each other, and both keep their groups through the third.
+	leader := u.member(leadsControl)
+	owner := u.member(func(m schema.Member) bool { return m.Name != leader.Name && m.Transformers > 0 })
+	u.check(u.via(leader).InjectFault(u.ctx, schema.Fault{Block: &[]string{owner.Name}}))
+	u.check(u.via(owner).InjectFault(u.ctx, schema.Fault{Block: &[]string{leader.Name}}))
+	bridge := u.via(without(u.Servers(), leader, owner)...)
+
+	var releases sync.WaitGroup
+	for _, home := range town(3, 1).Homes {
+		releases.Go(func() {
+			err := u.once(leader, u.Profile.Token).ReleaseHome(u.ctx, home.ID, schema.Release{Reason: "cold"})
+			if schema.CodeOf(err) == schema.Unavailable {
+				return
+			}
+			var newest protocol.Plan
+			err = errors.Join(err, bridge.Record(u.ctx, schema.RecordQuery{Home: home.ID}, func(e schema.Entry) error {
+				if e.Plan != nil {
+					newest = *e.Plan
+				}
+				return nil
+			}))
+			if err != nil || len(newest.Caps) > 0 {
+				t.Errorf("%s was released, and its plans are not lifted: %v", home.ID, err)
+			}
+		})
+	}
+	releases.Wait()
 }
