@@ -123,3 +123,9 @@ In seed 311 that home held no plan, so its release did nothing, and it was put i
 **Three dead of six, again.** Of 8,000 fresh seeds of the cluster's simulation, 3,000 on 0cd3813 and 5,000 on 14c02da, seed 8003890 never recovered on the latter. A server lost its disk and power, and its replacement joined 1.2 s later.
 The leader still counted the old one as heard, could not spare it while others restarted, and promoted the new one beside it. Then the new one and another were lost. No entry was lost, but no majority was left. The rule was the same in 4558ad1.
 Sparing a leaver whose successor is heard at its address passes that seed, and was tried on no other.
+
+## A fifth pass
+
+Its new check of releases failed three runs, each during a partition with a bridge. The answer to a change waits 3 s for the shards and then succeeds, since the change is durable.
+But the control group's leader calls a shard's owner directly, so the home stayed held until the link healed, up to 11 s after the operator was told that it was free.
+A release now succeeds only once its shard has it. Sending such calls through a third server was not built, so they still wait for the link.
