@@ -53,6 +53,7 @@ These are northmere's three hardest kinds of feeder alone, 12,500 transformers, 
 No threshold on the load or the debt served both. What sets the derated street apart is its history: its debt was sized for a limit that is gone. So relief is eased within one swing, or where the limit has been lowered.
 At full size that gave 18 on seed 814, 21 on the seed that had given 41, and 21 and 23 on fresh ones. That is still above the release, whose four runs gave 11 to 18, and the rest was not traced.
 Only the owner remembers that. After a failover such a street falls back to the first condition, and can be stranded until the deadline as it was in the release. Storing it needs a new shard format.
+An independent run of the derated street on 16 seeds found homes still cold after ten hours on 2, and on 4 with the servers restarted. With the easing everywhere and the shorter room for overrides, it was none.
 
 ## First plans alone
 
