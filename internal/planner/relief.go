@@ -78,9 +78,11 @@ func (s *site) owed() (sum float32) {
 // from the start would let homes go into the evening peak.
 func (r *round) roomUntil(s *site, k int, until protocol.Minute) (room float32) {
 	var variance float32
-	for i := range s.heaters {
-		if h := &s.heaters[i]; !h.held && r.late(s, k) {
-			variance += h.variance(h.normal[k])
+	if r.late(s, k) {
+		for i := range s.heaters {
+			if h := &s.heaters[i]; !h.held {
+				variance += h.variance(h.normal[k])
+			}
 		}
 	}
 	until = max(until, r.steps[k].from+60)
@@ -90,13 +92,12 @@ func (r *round) roomUntil(s *site, k int, until protocol.Minute) (room float32) 
 	return room
 }
 
-// heatingWithoutTurns returns what some of a site's heaters draw from step k on, if none that is held runs but at its floor.
+// heatingWithoutTurns returns what a site's heaters draw from step k on, if none that is held runs but at its floor.
 // That is their load now or their lasting load, whichever is more: a thermostat that is off will soon be on again.
-func (s *site) heatingWithoutTurns(k int, counts func(*heater) bool) float32 {
+func (s *site) heatingWithoutTurns(k int) float32 {
 	var present, lasting float32
 	for i := range s.heaters {
 		switch h := &s.heaters[i]; {
-		case !counts(h):
 		case h.held:
 			present, lasting = present+h.floorDraw(k), lasting+h.floorDraw(k)
 		case h.on && (h.owing || h.droop > h.band):
@@ -114,7 +115,7 @@ func (s *site) heatingWithoutTurns(k int, counts func(*heater) bool) float32 {
 
 // loadWithoutTurns returns a site's load from step k on, if no device has a turn that can be withdrawn.
 func (r *round) loadWithoutTurns(s *site, k int) float32 {
-	return s.other[k] + s.heatingWithoutTurns(k, func(*heater) bool { return true }) + s.refilling(&r.steps[k]) + s.fixedTurns(k)
+	return s.other[k] + s.heatingWithoutTurns(k) + s.refilling(&r.steps[k]) + s.fixedTurns(k)
 }
 
 // refilling returns what a site's free batteries draw in a step.
