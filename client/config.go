@@ -6,7 +6,7 @@ import (
 	"os"
 	"time"
 
-	"northmere.example/rebound/internal/durable"
+	"northmere.example/rebound/internal/base/durable"
 )
 
 // Config says how to reach a cluster and who is calling. Saved as JSON it is a

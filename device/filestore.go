@@ -7,7 +7,7 @@ import (
 	"io/fs"
 	"os"
 
-	"northmere.example/rebound/internal/durable"
+	"northmere.example/rebound/internal/base/durable"
 )
 
 // FileStore is the path of a file that holds a Memory. A power cut leaves the old contents or the new.

@@ -1,5 +1,5 @@
 /*
- * Raft with disks that forget, and the start-up gate of internal/replica/core.
+ * Raft with disks that forget, and the start-up gate of internal/cluster/replica/core.
  *
  * Each leader adds one entry, so a log is a set of terms, kept as bits, and
  * logs compare as numbers. A message is a step that may come at any time or

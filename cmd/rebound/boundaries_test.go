@@ -14,7 +14,7 @@ import (
 const module = "northmere.example/rebound/"
 
 // pure matches the packages that hold decisions: inputs in, effects out.
-var pure = regexp.MustCompile(`^(protocol|schema|internal/(control|forecast|grid|heating|ledger|owner|planner|prefetch|record|settle|shard|wire))$`)
+var pure = regexp.MustCompile(`^(protocol|schema|internal/((model|state|decide)/.*|base/(prefetch|wire)))$`)
 
 // sources yields each non-test Go file of the product, with its package's path in the module.
 func sources(t *testing.T, visit func(pkg, file string, syntax *ast.File)) {
@@ -46,11 +46,13 @@ func TestPackagesKeepToTheirBoundaries(t *testing.T) {
 		// ours says that forbidden is about this module's packages.
 		ours bool
 	}{
-		{"the dispatcher must not see the simulator", not(is("internal/(sim|cli|api/apitest)|experiments|cmd")), is("internal/(sim|check|api/apitest)"), true},
-		{"the judge shares nothing with the dispatcher", is("internal/check"), not(is("protocol")), true},
-		{"the simulated world knows only the device's side", is("internal/sim/world"), not(is("protocol|device|internal/(check|grid|sim)")), true},
-		{"replication has no energy concepts", is("internal/replica"), not(is("internal/(quiet|replica|wire)")), true},
-		{"quiet is plumbing, which replication may use", is("internal/quiet"), is(".*"), true},
+		{"the dispatcher must not see the simulator", not(is("internal/(verify|operate/(cli|api/apitest))|acceptance|experiments|cmd")), is("internal/(verify|operate/api/apitest)"), true},
+		{"the judge shares nothing with the dispatcher", is("internal/verify/judge"), not(is("protocol")), true},
+		{"the simulated world knows only the device's side", is("internal/verify/sim/world"), not(is("protocol|device|internal/(model/grid|verify/(judge|sim))")), true},
+		{"base is plumbing", is("internal/base"), not(is("protocol|internal/base")), true},
+		{"the model rests on base alone", is("internal/model"), not(is("protocol|internal/(base|model)")), true},
+		{"replication has no energy concepts", is("internal/cluster/replica"), not(is("internal/(base/(quiet|wire)|cluster/replica)")), true},
+		{"the edge holds no state and decides nothing", is("internal/edge"), is("internal/(state|decide|operate)"), true},
 		{"pure packages use only each other", pure.MatchString, not(pure.MatchString), true},
 		{"pure packages have no I/O or randomness", pure.MatchString, is("os|net|log|math/rand|crypto/rand"), false},
 	}

@@ -8,8 +8,8 @@ import (
 	"syscall"
 	_ "time/tzdata" // local times must not depend on the host's zone files
 
-	"northmere.example/rebound/internal/cli"
-	"northmere.example/rebound/internal/quiet"
+	"northmere.example/rebound/internal/base/quiet"
+	"northmere.example/rebound/internal/operate/cli"
 )
 
 func main() {

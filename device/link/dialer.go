@@ -16,7 +16,7 @@ import (
 	"sync"
 	"time"
 
-	"northmere.example/rebound/internal/readiness"
+	"northmere.example/rebound/internal/edge/poll"
 	"northmere.example/rebound/protocol"
 )
 
@@ -44,7 +44,7 @@ type Config struct {
 type Dialer struct {
 	config   Config
 	gateways []gateway
-	poller   *readiness.Poller
+	poller   *poll.Poller
 	dials    chan struct{}
 	ctx      context.Context
 	cancel   context.CancelFunc
@@ -72,7 +72,7 @@ func NewDialer(config Config) (*Dialer, error) {
 	if config.Dial == nil {
 		config.Dial = DialFrom(nil)
 	}
-	d := &Dialer{config: config, poller: readiness.New(nil), dials: make(chan struct{}, maxDials)}
+	d := &Dialer{config: config, poller: poll.New(nil), dials: make(chan struct{}, maxDials)}
 	for _, address := range config.Gateways {
 		host, _, err := net.SplitHostPort(address)
 		if err != nil {

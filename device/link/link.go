@@ -10,8 +10,8 @@ import (
 	"sync"
 	"time"
 
-	"northmere.example/rebound/internal/mqtt"
-	"northmere.example/rebound/internal/readiness"
+	"northmere.example/rebound/internal/edge/mqtt"
+	"northmere.example/rebound/internal/edge/poll"
 	"northmere.example/rebound/protocol"
 )
 
@@ -132,14 +132,14 @@ func (l *Link) connect() {
 }
 
 // dial shakes hands, and sends CONNECT and SUBSCRIBE together to save a round trip.
-func (l *Link) dial(g gateway) (*readiness.Conn, error) {
+func (l *Link) dial(g gateway) (*poll.Conn, error) {
 	ctx, cancel := context.WithTimeout(l.dialer.ctx, connectTimeout)
 	defer cancel()
 	tcp, err := l.dialer.config.Dial(ctx, "tcp", g.address)
 	if err != nil {
 		return nil, err
 	}
-	transport, ok := tcp.(readiness.Transport)
+	transport, ok := tcp.(poll.Transport)
 	if !ok {
 		tcp.Close()
 		return nil, fmt.Errorf("link: Dial returned a %T, which has no file descriptor", tcp)
@@ -148,7 +148,7 @@ func (l *Link) dial(g gateway) (*readiness.Conn, error) {
 	hello := mqtt.AppendConnect(nil, mqtt.Connect{
 		UserName: l.device, Password: l.password, KeepAliveSeconds: uint16(l.dialer.config.KeepAlive / time.Second),
 	})
-	conn := readiness.NewConn(transport, tls.Client, g.tls)
+	conn := poll.NewConn(transport, tls.Client, g.tls)
 	if err := conn.Send(mqtt.AppendSubscribe(hello, 1, protocol.DownTopic(l.device))); err != nil {
 		return nil, fmt.Errorf("link: connecting to %s: %w", g.address, err)
 	}

@@ -11,11 +11,11 @@ import (
 	"testing/synctest"
 	"time"
 
-	edge "northmere.example/rebound/internal/gateway"
-	"northmere.example/rebound/internal/gateway/gatewaytest"
-	"northmere.example/rebound/internal/identity"
-	"northmere.example/rebound/internal/mqtt"
-	"northmere.example/rebound/internal/relay"
+	"northmere.example/rebound/internal/cluster/identity"
+	edge "northmere.example/rebound/internal/edge/gateway"
+	"northmere.example/rebound/internal/edge/gateway/gatewaytest"
+	"northmere.example/rebound/internal/edge/mqtt"
+	"northmere.example/rebound/internal/edge/relay"
 	"northmere.example/rebound/protocol"
 )
 

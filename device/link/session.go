@@ -8,18 +8,18 @@ import (
 	"sync/atomic"
 	"time"
 
-	"northmere.example/rebound/internal/mqtt"
-	"northmere.example/rebound/internal/readiness"
+	"northmere.example/rebound/internal/edge/mqtt"
+	"northmere.example/rebound/internal/edge/poll"
 )
 
 const reportInterval = 10 * time.Second
 
 var errSilent = errors.New("link: the gateway stopped answering")
 
-// session is one connection. It implements readiness.Handler, and its times count from began.
+// session is one connection. It implements poll.Handler, and its times count from began.
 type session struct {
 	link  *Link
-	conn  *readiness.Conn
+	conn  *poll.Conn
 	began time.Time
 	up    atomic.Bool
 
@@ -31,7 +31,7 @@ type session struct {
 	asked    bool
 }
 
-func newSession(l *Link, conn *readiness.Conn) *session {
+func newSession(l *Link, conn *poll.Conn) *session {
 	return &session{link: l, conn: conn, began: time.Now(), keepAlive: l.dialer.config.KeepAlive}
 }
 
@@ -133,7 +133,7 @@ func (s *session) Tick(now time.Time) time.Duration {
 	case quiet >= s.keepAlive+s.answerWithin():
 		s.conn.Close(errSilent)
 	}
-	return readiness.TickInterval
+	return poll.TickInterval
 }
 
 func (s *session) Closed(cause error) {

@@ -4,8 +4,8 @@ import (
 	"math"
 	"testing"
 
-	"northmere.example/rebound/internal/sim/scenario"
-	"northmere.example/rebound/internal/sim/world"
+	"northmere.example/rebound/internal/verify/sim/scenario"
+	"northmere.example/rebound/internal/verify/sim/world"
 )
 
 func TestReportsAndPeaksAreCloseToTheTruth(t *testing.T) {

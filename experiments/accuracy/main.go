@@ -13,8 +13,8 @@ import (
 	"runtime"
 	"sync"
 
-	"northmere.example/rebound/internal/sim/scenario"
-	"northmere.example/rebound/internal/sim/world"
+	"northmere.example/rebound/internal/verify/sim/scenario"
+	"northmere.example/rebound/internal/verify/sim/world"
 	"northmere.example/rebound/protocol"
 )
 

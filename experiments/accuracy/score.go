@@ -4,8 +4,8 @@ import (
 	"math"
 	"slices"
 
-	"northmere.example/rebound/internal/forecast"
-	"northmere.example/rebound/internal/sim/world"
+	"northmere.example/rebound/internal/decide/forecast"
+	"northmere.example/rebound/internal/verify/sim/world"
 	"northmere.example/rebound/protocol"
 	"northmere.example/rebound/schema"
 )

@@ -1,12 +1,12 @@
 package main
 
 import (
-	"northmere.example/rebound/internal/check"
-	"northmere.example/rebound/internal/forecast"
-	"northmere.example/rebound/internal/grid"
-	"northmere.example/rebound/internal/settle"
-	"northmere.example/rebound/internal/sim/scenario"
-	"northmere.example/rebound/internal/sim/world"
+	"northmere.example/rebound/internal/decide/forecast"
+	"northmere.example/rebound/internal/decide/settle"
+	"northmere.example/rebound/internal/model/grid"
+	"northmere.example/rebound/internal/verify/judge"
+	"northmere.example/rebound/internal/verify/sim/scenario"
+	"northmere.example/rebound/internal/verify/sim/world"
 	"northmere.example/rebound/protocol"
 	"northmere.example/rebound/schema"
 )
@@ -36,7 +36,7 @@ type trial struct {
 
 	call, start, end protocol.Minute
 	devices          []device // by port
-	truths           []*check.Truth
+	truths           []*judge.Truth
 
 	// What was said at the call, at the end of the cut, and at the end of the run.
 	atCall, atStart, later, atEnd *forecast.Outlook
@@ -211,8 +211,8 @@ func (t *trial) Meters(now protocol.Instant, readings []grid.MeterReading) {
 	}
 }
 
-func (t *trial) log(entry check.Entry) {
-	if entry.Kind == check.Load {
+func (t *trial) log(entry judge.Entry) {
+	if entry.Kind == judge.Load {
 		t.truths = append(t.truths, entry.Truth)
 	}
 }

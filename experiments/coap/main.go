@@ -29,8 +29,8 @@ import (
 	"github.com/plgd-dev/go-coap/v3/udp/coder"
 
 	"northmere.example/rebound/experiments/edge/rig"
-	"northmere.example/rebound/internal/gateway/gatewaytest"
-	"northmere.example/rebound/internal/identity"
+	"northmere.example/rebound/internal/cluster/identity"
+	"northmere.example/rebound/internal/edge/gateway/gatewaytest"
 	"northmere.example/rebound/protocol"
 )
 

@@ -18,11 +18,11 @@ import (
 	"time"
 
 	"northmere.example/rebound/experiments/edge/rig"
-	"northmere.example/rebound/internal/gateway"
-	"northmere.example/rebound/internal/gateway/gatewaytest"
-	"northmere.example/rebound/internal/identity"
-	"northmere.example/rebound/internal/quiet"
-	"northmere.example/rebound/internal/relay"
+	"northmere.example/rebound/internal/base/quiet"
+	"northmere.example/rebound/internal/cluster/identity"
+	"northmere.example/rebound/internal/edge/gateway"
+	"northmere.example/rebound/internal/edge/gateway/gatewaytest"
+	"northmere.example/rebound/internal/edge/relay"
 )
 
 // startEdge starts a design and its owners, and returns the address for devices.

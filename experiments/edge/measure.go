@@ -14,8 +14,8 @@ import (
 
 	"northmere.example/rebound/device/link"
 	"northmere.example/rebound/experiments/edge/rig"
-	"northmere.example/rebound/internal/gateway/gatewaytest"
-	"northmere.example/rebound/internal/identity"
+	"northmere.example/rebound/internal/cluster/identity"
+	"northmere.example/rebound/internal/edge/gateway/gatewaytest"
 	"northmere.example/rebound/protocol"
 )
 

@@ -11,9 +11,9 @@ import (
 	"time"
 
 	"northmere.example/rebound/experiments/edge/rig"
-	"northmere.example/rebound/internal/gateway/gatewaytest"
-	"northmere.example/rebound/internal/identity"
-	"northmere.example/rebound/internal/mqtt"
+	"northmere.example/rebound/internal/cluster/identity"
+	"northmere.example/rebound/internal/edge/gateway/gatewaytest"
+	"northmere.example/rebound/internal/edge/mqtt"
 	"northmere.example/rebound/protocol"
 )
 

@@ -19,8 +19,8 @@ import (
 
 	"github.com/cockroachdb/pebble/v2"
 
-	"northmere.example/rebound/internal/record"
-	"northmere.example/rebound/internal/wire"
+	"northmere.example/rebound/internal/base/wire"
+	"northmere.example/rebound/internal/state/record"
 	"northmere.example/rebound/protocol"
 	"northmere.example/rebound/schema"
 )

@@ -17,13 +17,13 @@ import (
 
 	"github.com/cockroachdb/pebble/v2"
 
-	"northmere.example/rebound/internal/check"
-	"northmere.example/rebound/internal/grid"
-	"northmere.example/rebound/internal/record"
-	"northmere.example/rebound/internal/sim/report"
-	"northmere.example/rebound/internal/sim/scenario"
-	"northmere.example/rebound/internal/sim/virtual"
-	"northmere.example/rebound/internal/sim/world"
+	"northmere.example/rebound/internal/model/grid"
+	"northmere.example/rebound/internal/state/record"
+	"northmere.example/rebound/internal/verify/judge"
+	"northmere.example/rebound/internal/verify/sim/report"
+	"northmere.example/rebound/internal/verify/sim/scenario"
+	"northmere.example/rebound/internal/verify/sim/virtual"
+	"northmere.example/rebound/internal/verify/sim/world"
 	"northmere.example/rebound/protocol"
 )
 
@@ -40,7 +40,7 @@ func main() {
 	fmt.Println("bytes a home:\nday\trecord\theap\t" + strings.Join(dispatcher, "\t"))
 	day := 1
 	_, result, err := virtual.Run(context.Background(), w, virtual.Options{
-		Strategy: check.StrategyLedger,
+		Strategy: judge.StrategyLedger,
 		Record:   func(shard grid.Shard, writes *record.Writes) { writes.WriteTo(rows{db, shard}) },
 		Progress: func(now protocol.Instant) {
 			if now >= w.Start.Add(protocol.Millis(day)*24*protocol.Hour) {

@@ -1,6 +1,6 @@
 //go:build goroutines
 
-// This file takes the place of internal/readiness's poller and loop, through
+// This file takes the place of internal/edge/poll's poller and loop, through
 // overlay.json, to build the gateway with a goroutine for each connection.
 // Everything else, the batching towards the servers included, stays the same.
 // It is fit only for the benchmark: it has no Close, and its writes can block.

@@ -1,0 +1,227 @@
+package host
+
+import (
+	"context"
+	"encoding/binary"
+	"fmt"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"northmere.example/rebound/internal/base/quiet"
+	"northmere.example/rebound/internal/base/wire"
+	"northmere.example/rebound/internal/cluster/replica"
+	"northmere.example/rebound/internal/decide/owner"
+	"northmere.example/rebound/internal/model/grid"
+	"northmere.example/rebound/internal/state/control"
+	"northmere.example/rebound/internal/state/shard"
+	"northmere.example/rebound/protocol"
+	"northmere.example/rebound/schema"
+)
+
+const (
+	idleStep = time.Second
+	// askTimeout frees the goroutine of a request that the coordinator has long since repeated.
+	askTimeout = 30 * time.Second
+	// armingTime outlasts a call to the largest fleet. Erring high costs only what followers then have to catch up.
+	armingTime = 10 * protocol.Second
+)
+
+// controlGroup is the control state as a replica.StateMachine, and its coordinator while this server leads.
+type controlGroup struct {
+	host *Host
+
+	mu    sync.RWMutex
+	state *control.State
+	// applied is closed and replaced at each change of the state.
+	applied chan struct{}
+	// importing means that a staged import is on its way to the shards.
+	importing bool
+
+	term atomic.Uint64 // zero unless this server leads
+	wake chan struct{}
+}
+
+// applied is the result of a control command.
+type applied struct {
+	outcome control.Outcome
+	err     error
+	costly  bool
+}
+
+var _ replica.Costly = applied{}
+
+func (a applied) Costly() bool { return a.costly }
+
+func newControlGroup(h *Host) *controlGroup {
+	return &controlGroup{host: h, state: control.New(h.config.Shards), applied: make(chan struct{}), wake: make(chan struct{}, 1)}
+}
+
+// limitsKey is the row that holds an event's limits.
+func limitsKey(id protocol.EventID) []byte {
+	return binary.BigEndian.AppendUint32([]byte{'l'}, uint32(id))
+}
+
+func (g *controlGroup) Apply(e replica.Entry, rows replica.Rows) any {
+	var command control.Command
+	if err := decodeEntry(e.Data, control.Format, &command); err != nil {
+		g.host.log.Error("refused a malformed control command", "index", e.Index, "error", err)
+		return applied{err: schema.Errorf(schema.Internal, "the command could not be read back: %v", err)}
+	}
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	oldest := g.state.OldestEvent()
+	outcome, err := g.state.Apply(&command)
+	if decide, ok := command.Change.(*control.Decide); ok && outcome.Event != 0 {
+		rows.Put(limitsKey(outcome.Event), wire.Append(nil, &decide.Limits))
+	}
+	switch command.Change.(type) {
+	case *control.RevokeNode:
+		g.host.config.Revocations.Set(g.state.Revocations())
+	case *control.Call, *control.Revise:
+		g.clearTheWay(outcome.Event)
+	}
+	if kept := g.state.OldestEvent(); kept > oldest {
+		rows.DeleteRange(limitsKey(0), limitsKey(kept))
+	}
+	g.changed()
+	return applied{outcome, err, g.endsLargeImport(command.Change)}
+}
+
+// endsLargeImport reports whether the shards now have all of a staged import. The entry that carries one out is
+// tiny, so every restart would do it again. Until it is delivered, a checkpoint would hold the fleet twice.
+func (g *controlGroup) endsLargeImport(change control.Change) bool {
+	if imported, ok := change.(*control.Import); ok && imported.Parts > 0 {
+		g.importing = true
+	}
+	ends := g.importing && g.state.DeliveredThrough(g.state.Queued())
+	g.importing = g.importing && !ends
+	return ends
+}
+
+// clearTheWay has this server put off what it can while an event's homes get new plans.
+func (g *controlGroup) clearTheWay(id protocol.EventID) {
+	shards, err := g.state.EventShards(id)
+	if err != nil || !g.host.Ready() {
+		return // the command was refused, or is being replayed
+	}
+	groups := make([]replica.GroupID, len(shards))
+	for i, covered := range shards {
+		groups[i] = replica.GroupID(covered)
+	}
+	g.host.Node.Postpone(groups, g.host.config.Clock.Real(armingTime), shard.ChangesEnrolment)
+}
+
+func (g *controlGroup) changed() {
+	g.host.Clock.origin.Store(int64(g.state.ClockOrigin()))
+	close(g.applied)
+	g.applied = make(chan struct{})
+	signal(g.wake)
+}
+
+func (g *controlGroup) Snapshot() []byte { return wire.Append(nil, g.state) }
+
+func (g *controlGroup) Restore(snapshot []byte) error {
+	state := new(control.State)
+	if err := wire.Decode(snapshot, state); err != nil {
+		return fmt.Errorf("reading the control state: %w", err)
+	}
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	g.state = state
+	g.host.config.Revocations.Set(state.Revocations())
+	g.changed()
+	return nil
+}
+
+func (g *controlGroup) Lead(term uint64) {
+	g.term.Store(term)
+	signal(g.wake)
+}
+
+func (g *controlGroup) Follow() { g.Lead(0) }
+
+func (g *controlGroup) run(ctx context.Context) {
+	for ctx.Err() == nil {
+		if term := g.term.Load(); term != 0 {
+			g.coordinate(ctx, term)
+		} else {
+			pause(ctx, quiet.UntilBeat(time.Now(), idleStep), g.wake)
+		}
+	}
+}
+
+type shardReply struct {
+	from  grid.Shard
+	reply *owner.Reply
+}
+
+// coordinate runs a coordinator for one term.
+func (g *controlGroup) coordinate(ctx context.Context, term uint64) {
+	var asking sync.WaitGroup
+	defer asking.Wait()
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	h, replies := g.host, make(chan shardReply)
+	var coordinator *control.Coordinator
+	h.PeekControl(func(s *control.State) { coordinator = control.NewCoordinator(s) })
+	for ctx.Err() == nil && g.term.Load() == term {
+		effects, idle := g.step(coordinator)
+		for _, command := range effects.Proposals {
+			h.Node.Submit(ControlGroup, term, wire.Append(nil, command), func(any, error) {})
+		}
+		for _, request := range effects.Requests {
+			asking.Go(func() { g.ask(ctx, request, replies) })
+		}
+		wait := control.RetryAfter.Duration()
+		if idle {
+			wait = idleStep
+		}
+		select {
+		case r := <-replies:
+			coordinator.Reply(h.Clock.Now(), h.Clock.timer(), r.from, r.reply)
+		case <-g.wake:
+		case <-time.After(wait):
+		case <-ctx.Done():
+		}
+	}
+}
+
+func (g *controlGroup) step(coordinator *control.Coordinator) (effects control.Effects, idle bool) {
+	g.mu.RLock()
+	defer g.mu.RUnlock()
+	if found := g.host.config.Found; found != nil && !g.state.Founded() {
+		return control.Effects{Proposals: []*control.Command{{At: g.host.Clock.Now(), Change: found}}}, true
+	}
+	return coordinator.Step(g.host.Clock.Now(), g.host.Clock.timer()), coordinator.Idle()
+}
+
+func (g *controlGroup) ask(ctx context.Context, request control.Request, replies chan<- shardReply) {
+	limited, cancel := context.WithTimeout(ctx, askTimeout)
+	defer cancel()
+	reply, err := g.host.Ask(limited, request.Shard, *request.Request)
+	if err != nil {
+		reply = &owner.Reply{Err: public(err)}
+	}
+	reply.ID = request.ID
+	select {
+	case replies <- shardReply{request.Shard, reply}:
+	case <-ctx.Done():
+	}
+}
+
+// propose stamps a command with the leader's time, and commits it.
+func (g *controlGroup) propose(ctx context.Context, command control.Command) (control.Outcome, error) {
+	if command.NeedsTrustedClock() && !g.host.Clock.Trusted() {
+		return control.Outcome{}, schema.Errorf(schema.Unavailable, "the leader's clock disagrees with its peers'; correct the servers' clocks")
+	}
+	if g.term.Load() == 0 {
+		return control.Outcome{}, replica.ErrNotLeader
+	}
+	command.At = g.host.Clock.Now()
+	result, err := g.host.Node.Propose(ctx, ControlGroup, wire.Append(nil, &command))
+	if err != nil {
+		return control.Outcome{}, err
+	}
+	return result.(applied).outcome, result.(applied).err
+}

@@ -1,0 +1,89 @@
+package host
+
+import (
+	"northmere.example/rebound/internal/decide/owner"
+	"northmere.example/rebound/internal/edge/relay"
+	"northmere.example/rebound/internal/model/grid"
+	"northmere.example/rebound/internal/state/control"
+	"northmere.example/rebound/internal/state/shard"
+	"northmere.example/rebound/protocol"
+)
+
+// serialsAhead is how many revocations of one device a lagging replica allows for. Each costs a wrong password one more hash.
+const serialsAhead = 4
+
+// devices is the host as a relay.Cluster.
+type devices struct{ *Host }
+
+// Authenticate needs no barrier: the owner checks each grant again against its own state.
+func (d devices) Authenticate(device, password string) (grant relay.Grant, err error) {
+	if !d.Ready() {
+		return grant, relay.ErrUnavailable
+	}
+	var expected, enrolled bool
+	d.PeekControl(func(s *control.State) {
+		_, grant.Shard, err = s.Directory.Device(device)
+		expected = s.Directory.Enrolled(device) || !s.DeliveredThrough(s.Queued())
+	})
+	if err != nil {
+		return grant, d.turnAway(device, password, 0)
+	}
+	d.PeekShard(grant.Shard, func(s *shard.State) { grant.Slot, grant.Serial, enrolled = s.Lookup(device) })
+	switch {
+	case !enrolled && expected:
+		return grant, relay.ErrUnavailable // it may be on its way to this shard, or to this replica of it
+	case !enrolled:
+		return grant, relay.ErrRefused
+	case !d.config.Devices.CheckDevice(device, grant.Serial, password):
+		return grant, d.turnAway(device, password, grant.Serial+1)
+	}
+	return grant, nil
+}
+
+// turnAway answers a login that this replica cannot accept. A password with a serial that it has yet to hear
+// of was issued by this cluster all the same, so the device is to try again, where a refusal would make it stop.
+func (d devices) turnAway(device, password string, unheard uint32) error {
+	for ahead := range uint32(serialsAhead) {
+		if d.config.Devices.CheckDevice(device, unheard+ahead, password) {
+			return relay.ErrUnavailable
+		}
+	}
+	return relay.ErrRefused
+}
+
+func (d devices) Valid(grant relay.Grant) (valid bool) {
+	if g := d.group(grant.Shard); g != nil {
+		d.PeekShard(grant.Shard, func(*shard.State) { valid = g.valid(grant) })
+	}
+	return valid
+}
+
+func (d devices) Reports(batch relay.Reports) bool {
+	g := d.group(batch.Shard)
+	if g == nil {
+		return false
+	}
+	if batch.Urgent {
+		return g.hear(&g.urgent, g.reports(batch), batch.Bytes())
+	}
+	return g.hear(&g.telemetry, g.reports(batch), batch.Bytes())
+}
+
+// Subscribed may be dropped when the queue is full, because the device's next report prompts the same.
+func (d devices) Subscribed(id grid.Shard, slots []grid.Slot) {
+	if g := d.group(id); g != nil {
+		g.hear(&g.urgent, func(o *owner.Owner, now protocol.Instant) {
+			for i := 0; o != nil && i < len(slots); i++ {
+				o.Reachable(now, slots[i])
+			}
+		}, len(slots)*slotBytes)
+	}
+}
+
+// group returns a shard's group, or nil if a peer named one that does not exist.
+func (h *Host) group(id grid.Shard) *shardGroup {
+	if id < 1 || int(id) > len(h.shards) {
+		return nil
+	}
+	return h.shards[id-1]
+}

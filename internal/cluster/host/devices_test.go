@@ -1,0 +1,60 @@
+package host
+
+import (
+	"errors"
+	"testing"
+
+	"northmere.example/rebound/internal/edge/relay"
+	"northmere.example/rebound/internal/model/grid"
+	"northmere.example/rebound/internal/state/control"
+	"northmere.example/rebound/internal/state/shard"
+)
+
+// A server applies each group at its own pace, so its control state can be ahead of its shards.
+func TestAReplicaThatLagsDoesNotCallAGoodPasswordBad(t *testing.T) {
+	h := &Host{config: Config{Shards: 1}, synced: make(chan struct{})}
+	h.control, h.shards = newControlGroup(h), []*shardGroup{newShardGroup(h, 1)}
+	close(h.synced)
+	deliver := func(change control.Change) {
+		state := h.control.state
+		first := state.Queued() + 1
+		if _, err := state.Apply(&control.Command{Change: change}); err != nil {
+			t.Fatal(err)
+		}
+		for number := first; number <= state.Queued(); number++ {
+			_, _ = state.Apply(&control.Command{Change: &control.Delivered{Shard: 1, Number: number}})
+		}
+	}
+	password := h.config.Devices.DevicePassword("pump", 0)
+	expect := func(when string, want error) {
+		if _, err := (devices{h}).Authenticate("pump", password); !errors.Is(err, want) {
+			t.Errorf("%s: got %v, want %v", when, err, want)
+		}
+	}
+	fleet := grid.Fleet{
+		Transformers: []grid.Transformer{{ID: "t"}},
+		Homes:        []grid.Home{{ID: "h", Transformer: "t"}},
+		Devices:      []grid.Device{{ID: "pump", Home: "h", Kind: grid.HeatPump}},
+	}
+	expect("before this replica has heard of the device", relay.ErrUnavailable)
+	deliver(&control.Import{Fleet: fleet})
+	expect("before this replica has the import", relay.ErrUnavailable)
+	h.shards[0].state.Apply(&shard.Command{Change: &shard.Enrol{Fleet: fleet}}, 0, 1)
+	expect("once it has", nil)
+
+	password = h.config.Devices.DevicePassword("pump", 2)
+	expect("before it has heard of a revocation and a reset", relay.ErrUnavailable)
+	h.shards[0].state.Apply(&shard.Command{Change: &shard.Revoke{Device: "pump", Serial: 2, Reset: true}}, 0, 2)
+	for what, password := range map[string]string{"revoked": h.config.Devices.DevicePassword("pump", 1), "wrong": "guess"} {
+		for _, device := range []string{"pump", "stranger"} {
+			if _, err := (devices{h}).Authenticate(device, password); !errors.Is(err, relay.ErrRefused) {
+				t.Errorf("a %s password for %s got %v", what, device, err)
+			}
+		}
+	}
+	expect("once it has", nil)
+
+	deliver(&control.Unenrol{Home: "h"})
+	h.shards[0].state.Apply(&shard.Command{Change: &shard.Unenrol{Home: "h"}}, 0, 3)
+	expect("after unenrolment", relay.ErrRefused)
+}

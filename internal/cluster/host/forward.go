@@ -1,0 +1,226 @@
+package host
+
+import (
+	"context"
+	"crypto/rand"
+	"errors"
+	"slices"
+	"time"
+
+	"northmere.example/rebound/internal/base/wire"
+	"northmere.example/rebound/internal/cluster/replica"
+	"northmere.example/rebound/internal/decide/owner"
+	"northmere.example/rebound/internal/model/grid"
+	"northmere.example/rebound/internal/state/control"
+	"northmere.example/rebound/schema"
+)
+
+const (
+	retryPause = 20 * time.Millisecond
+	// Patience is how long a request is repeated after it first fails. It outlasts an
+	// election, and leaves a client whose server is cut off the time to try another.
+	Patience = 3 * time.Second
+)
+
+// errNotReady is the answer of a server that is behind its start-up gate.
+var errNotReady = schema.Errorf(schema.Unavailable, "this server has not caught up with its cluster yet; try another")
+
+// call is a request to another server. One field besides Shard is set, or none to ask for its Description.
+type call struct {
+	Shard    grid.Shard
+	Command  *control.Command
+	Request  *owner.Request
+	Readings []grid.MeterReading
+	Renew    bool
+}
+
+// answer is the reply to a call.
+type answer struct {
+	// Err has an empty code on success.
+	Err         schema.Error
+	Outcome     control.Outcome
+	Reply       *owner.Reply
+	Description *Description
+}
+
+// Submit commits a control command, on whichever server leads. It takes effect
+// once at most, however often it has to be repeated on the way.
+func (h *Host) Submit(ctx context.Context, command control.Command) (control.Outcome, error) {
+	if command.RequestID == "" {
+		command.RequestID = rand.Text()
+	}
+	a, err := h.callLeader(ctx, ControlGroup, &call{Command: &command})
+	return a.Outcome, err
+}
+
+// Ask has a shard's owner answer a request. A refusal is the error, and not part of the reply.
+func (h *Host) Ask(ctx context.Context, id grid.Shard, request owner.Request) (*owner.Reply, error) {
+	a, err := h.callLeader(ctx, replica.GroupID(id), &call{Shard: id, Request: &request})
+	return a.Reply, err
+}
+
+// Meter gives readings, of which there must be some, to a shard's owner.
+func (h *Host) Meter(ctx context.Context, id grid.Shard, readings []grid.MeterReading) error {
+	_, err := h.callLeader(ctx, replica.GroupID(id), &call{Shard: id, Readings: readings})
+	return err
+}
+
+// RenewCertificate has a server replace its certificate.
+func (h *Host) RenewCertificate(ctx context.Context, server replica.ServerID) error {
+	_, err := h.call(ctx, server, &call{Renew: true})
+	return err
+}
+
+func (h *Host) callLeader(ctx context.Context, group replica.GroupID, c *call) (a answer, err error) {
+	err = h.withLeader(ctx, group, func(ctx context.Context, leader replica.ServerID) error {
+		a, err = h.call(ctx, leader, c)
+		return err
+	})
+	return a, err
+}
+
+// attempt is one try at something that needs a group's leader.
+type attempt func(ctx context.Context, leader replica.ServerID) error
+
+// withLeader repeats an attempt through a change of leader. Its error is a *schema.Error.
+func (h *Host) withLeader(ctx context.Context, group replica.GroupID, try attempt) error {
+	if !h.Ready() {
+		return errNotReady
+	}
+	var giveUp time.Time
+	for {
+		changed := h.Node.Changed()
+		err := h.whileLeading(ctx, group, try)
+		if err == nil {
+			return nil
+		}
+		if giveUp.IsZero() {
+			giveUp = time.Now().Add(Patience)
+		}
+		if failure := public(err); failure.Code != schema.Unavailable || time.Now().After(giveUp) || !pause(ctx, retryPause, changed) {
+			return failure
+		}
+	}
+}
+
+// whileLeading makes one attempt. No answer comes from a leader that is paused, or
+// to a server that is cut off, so it ends once the leader is replaced or the majority is lost.
+func (h *Host) whileLeading(ctx context.Context, group replica.GroupID, try attempt) error {
+	changed := h.Node.Changed()
+	leader := h.Node.Leader(group)
+	if leader == 0 || !h.HasMajority() {
+		return schema.Errorf(schema.Unavailable, "this server cannot reach a majority of the cluster; try another")
+	}
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	go func() {
+		defer cancel()
+		for h.Node.Leader(group) == leader && h.HasMajority() && pause(ctx, time.Second, changed) {
+			changed = h.Node.Changed()
+		}
+	}()
+	return try(ctx, leader)
+}
+
+// HasMajority reports whether this server is in touch with enough ready voters to make a majority.
+func (h *Host) HasMajority() bool {
+	voters, ready := CountVoters(h.Node.Status(), "")
+	return ready >= replica.Majority(voters)
+}
+
+// CountVoters returns how many members vote, and how many of those are ready
+// and in touch with one that could lead them, leaving out one by name.
+func CountVoters(status replica.Status, without string) (voters, ready int) {
+	var working []replica.ServerID
+	for _, m := range status.Members {
+		if slices.Contains(status.Groups[ControlGroup].Voters, m.ID) {
+			voters++
+			if m.Ready && m.Name != without {
+				working = append(working, m.ID)
+			}
+		}
+	}
+	return voters, status.InTouch(working)
+}
+
+// public returns an error as an operator should see it. One from the log or the network is worth a retry.
+func public(err error) *schema.Error {
+	if known, ok := errors.AsType[*schema.Error](err); ok {
+		return known
+	}
+	return schema.Errorf(schema.Unavailable, "the cluster did not answer: %v", err)
+}
+
+func (h *Host) call(ctx context.Context, to replica.ServerID, c *call) (a answer, err error) {
+	if to == h.Node.ID() {
+		return h.serve(ctx, c)
+	}
+	encoded, err := h.Node.Call(ctx, to, wire.Append(nil, c))
+	if err != nil {
+		return a, err
+	}
+	if err := wire.Decode(encoded, &a); err != nil {
+		return a, schema.Errorf(schema.Internal, "server %d gave an answer that this one cannot read: %v", to, err)
+	}
+	if a.Err.Code != "" {
+		return a, &a.Err
+	}
+	return a, nil
+}
+
+// handle answers another server.
+func (h *Host) handle(ctx context.Context, request []byte) ([]byte, error) {
+	select {
+	case <-h.opened:
+	default:
+		return nil, errNotReady
+	}
+	var c call
+	if err := wire.Decode(request, &c); err != nil {
+		return nil, err
+	}
+	a, err := h.serve(ctx, &c)
+	if err != nil {
+		a.Err = *public(err)
+	}
+	return wire.Append(nil, &a), nil
+}
+
+func (h *Host) serve(ctx context.Context, c *call) (a answer, err error) {
+	switch g := h.group(c.Shard); {
+	case c.Renew:
+		err = h.config.RenewCertificate()
+	case c.Command != nil:
+		a.Outcome, err = h.control.propose(ctx, *c.Command)
+	case g == nil:
+		a.Description = h.describe()
+	case !h.Ready():
+		err = errNotReady
+	case c.Request != nil:
+		a.Reply, err = g.request(ctx, *c.Request)
+	default:
+		err = g.meter(c.Readings)
+	}
+	return a, err
+}
+
+func (k *call) Code(c *wire.Codec) {
+	wire.Int(c, &k.Shard)
+	wire.Optional(c, &k.Command)
+	wire.Optional(c, &k.Request)
+	wire.Structs(c, &k.Readings)
+	wire.Bool(c, &k.Renew)
+}
+
+func (a *answer) Code(c *wire.Codec) {
+	wire.String(c, &a.Err.Code)
+	wire.String(c, &a.Err.Message)
+	wire.Slice(c, &a.Err.Rows, func(c *wire.Codec, row *schema.RowError) {
+		wire.String(c, &row.Table)
+		wire.String(c, &row.ID)
+		wire.String(c, &row.Message)
+	})
+	a.Outcome.Code(c)
+	wire.Optional(c, &a.Reply)
+	wire.Optional(c, &a.Description)
+}

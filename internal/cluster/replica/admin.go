@@ -1,0 +1,210 @@
+package replica
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"northmere.example/rebound/internal/base/wire"
+	"northmere.example/rebound/internal/cluster/replica/core"
+)
+
+const (
+	leaderRetry = 100 * time.Millisecond
+	// leaderTimeout is how long an administrative request looks for a leader that will carry it out.
+	leaderTimeout = 5 * time.Second
+	// transferRetry outlasts a hand-over, so that the old leader takes the proposals it held back before the next.
+	transferRetry = 1500 * time.Millisecond
+)
+
+// ErrNoSuchServer means that no member has the given name.
+var ErrNoSuchServer = errors.New("no server has that name")
+
+// verdict is a leader's answer to an administrative request.
+type verdict struct {
+	// Retry means that it does not lead, or not any more. Every such request can be repeated.
+	Retry  bool
+	Member core.Member
+}
+
+func (v *verdict) Code(c *wire.Codec) {
+	wire.Bool(c, &v.Retry)
+	v.Member.Code(c)
+}
+
+func verdictOf(member core.Member, err error) (wire.Coder, error) {
+	if errors.Is(err, ErrNotLeader) || errors.Is(err, ErrUnknownOutcome) || errors.Is(err, ErrNotJoined) || errors.Is(err, ErrClosed) {
+		return &verdict{Retry: true}, nil
+	}
+	return &verdict{Member: member}, err
+}
+
+// askLeader sends a request to whichever server leader names, until one gives a verdict.
+func (n *Node) askLeader(ctx context.Context, leader func() ServerID, kind string, request wire.Coder) (core.Member, error) {
+	ctx, cancel := context.WithTimeout(ctx, leaderTimeout)
+	defer cancel()
+	for {
+		var answer verdict
+		address, err := n.addressOf(leader())
+		if err == nil {
+			err = n.call(ctx, address, kind, request, &answer)
+		}
+		switch {
+		case !answer.Retry && !errors.Is(err, ErrUnreachable):
+			return answer.Member, err
+		case ctx.Err() != nil:
+			return core.Member{}, fmt.Errorf("no leader answered, so the request may or may not take effect: %w", ErrUnavailable)
+		case !n.pause(leaderRetry):
+			return core.Member{}, n.Err()
+		}
+	}
+}
+
+func (n *Node) amend(ctx context.Context, amendment core.Amendment) (core.Member, error) {
+	return n.askLeader(ctx, func() ServerID { return n.picture.Load().RosterLeader }, callAmend, &amendment)
+}
+
+func (n *Node) serveAmend(ctx context.Context, amendment *core.Amendment) (wire.Coder, error) {
+	return verdictOf(request(ctx, n, func(c *core.Core, reply func(core.Member, error)) { c.Amend(*amendment, reply) }))
+}
+
+// named returns the newest member with a name. An older one is on its way out.
+func (n *Node) named(name string) (ServerID, error) {
+	for _, m := range slices.Backward(n.picture.Load().Members) {
+		if m.Name == name {
+			return m.ID, nil
+		}
+	}
+	return 0, fmt.Errorf("%w: %q", ErrNoSuchServer, name)
+}
+
+// Remove takes a server, running or not, out of the cluster, and waits until
+// it is gone. The removal goes on if ctx ends or this server stops.
+func (n *Node) Remove(ctx context.Context, name string) error {
+	id, err := n.named(name)
+	if err != nil {
+		return err
+	}
+	if _, err = n.amend(ctx, core.Amendment{Action: core.Remove, Member: core.Member{ID: id}}); err != nil {
+		return err
+	}
+	if id == n.ID() {
+		return nil // it stops when the removal is complete, and could not say so
+	}
+	return n.await(ctx, func(s *core.Status) bool {
+		return !slices.ContainsFunc(s.Members, func(m core.MemberStatus) bool { return m.ID == id })
+	})
+}
+
+// Drain sets whether a server hands its groups to the others, and if so waits
+// until it has. It still votes. The setting outlasts restarts.
+func (n *Node) Drain(ctx context.Context, name string, draining bool) error {
+	id, err := n.named(name)
+	if err != nil {
+		return err
+	}
+	if _, err = n.amend(ctx, core.Amendment{Action: core.Drain, Member: core.Member{ID: id, Draining: draining}}); err != nil || !draining {
+		return err
+	}
+	return n.awaitRelief(ctx, id)
+}
+
+// Resign hands this server's groups to the others, ahead of a planned stop.
+func (n *Node) Resign(ctx context.Context) error {
+	if err := n.usable(); err != nil {
+		return err
+	}
+	n.resigned.Store(true)
+	return n.awaitRelief(ctx, n.ID())
+}
+
+// SetWilling sets whether this server wants to lead. While it does not, it
+// hands its groups on, and leads only if no other server can.
+func (n *Node) SetWilling(willing bool) { n.unwilling.Store(!willing) }
+
+// awaitRelief waits until others lead every group, or no other server is able to.
+func (n *Node) awaitRelief(ctx context.Context, id ServerID) error {
+	return n.await(ctx, func(s *core.Status) bool {
+		relieved := !slices.ContainsFunc(s.Groups, func(g GroupStatus) bool { return g.Leader == id || g.Leader == 0 })
+		return relieved || !slices.ContainsFunc(s.Members, func(m core.MemberStatus) bool { return m.ID != id && m.Fit })
+	})
+}
+
+type transfer struct {
+	Group GroupID
+	To    ServerID
+}
+
+func (t *transfer) Code(c *wire.Codec) {
+	wire.Int(c, &t.Group)
+	wire.Int(c, &t.To)
+}
+
+// Transfer makes a server the leader of a group, and waits until it is. It may
+// be called on any server. Leaders are evened out again after ten seconds.
+func (n *Node) Transfer(ctx context.Context, group GroupID, to ServerID) error {
+	ctx, cancel := context.WithTimeout(ctx, leaderTimeout)
+	defer cancel()
+	// A leader gives a hand-over up if it is slow, and ignores the request while it is busy with another.
+	for {
+		if _, err := n.askLeader(ctx, func() ServerID { return n.Leader(group) }, callTransfer, &transfer{group, to}); err != nil {
+			return err
+		}
+		attempt, stop := context.WithTimeout(ctx, transferRetry)
+		err := n.await(attempt, func(s *core.Status) bool { return s.Groups[group].Leader == to })
+		if stop(); !errors.Is(err, context.DeadlineExceeded) || ctx.Err() != nil {
+			return err
+		}
+	}
+}
+
+func (n *Node) serveTransfer(ctx context.Context, t *transfer) (wire.Coder, error) {
+	if int(t.Group) >= len(n.config.Machines) {
+		return nil, fmt.Errorf("there is no group %d", t.Group)
+	}
+	return verdictOf(request(ctx, n, func(c *core.Core, reply func(core.Member, error)) {
+		reply(core.Member{}, c.Transfer(t.Group, t.To))
+	}))
+}
+
+type serverIDs []ServerID
+
+func (s *serverIDs) Code(c *wire.Codec) { wire.Slice(c, s, wire.Int) }
+
+// ForceGate opens the start-up gate on every reachable server without the word
+// of the missing ones, and returns their names. Nothing is lost if the disks
+// present are as their servers left them. If one is an old copy or has lost
+// synced writes, changes that only it and the missing servers held are lost,
+// and those servers must then come back with empty disks.
+func (n *Node) ForceGate(ctx context.Context) (missing []string, err error) {
+	if err := n.usable(); err != nil {
+		return nil, err
+	}
+	members := n.picture.Load().Members
+	var absent serverIDs
+	for _, m := range members {
+		var without serverIDs
+		if m.Reachable && !m.Ready {
+			if failure := n.call(ctx, m.Address, callForce, nothing{}, &without); failure != nil {
+				err = errors.Join(err, fmt.Errorf("%s is still gated: %w", m.Name, failure))
+			}
+		}
+		absent = append(absent, without...)
+	}
+	for _, m := range members {
+		if slices.Contains(absent, m.ID) {
+			missing = append(missing, m.Name)
+		}
+	}
+	return missing, err
+}
+
+func (n *Node) serveForce(ctx context.Context, _ *nothing) (wire.Coder, error) {
+	absent, err := request(ctx, n, func(c *core.Core, reply func([]ServerID, error)) { reply(c.ForceGate()) })
+	if err == nil {
+		n.config.Log.Warn("the start-up gate was forced open", "server", n.config.Name, "without", absent)
+	}
+	return new(serverIDs(absent)), err
+}

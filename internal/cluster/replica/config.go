@@ -1,0 +1,144 @@
+// Package replica keeps a fixed set of state machines replicated on every
+// server of a cluster: one Raft group each, on one Pebble database, over mutual
+// TLS. A proposal that succeeds survives the loss of any minority of servers,
+// disks included.
+//
+// Every decision is made in package core. This package gives it goroutines, a
+// clock, a disk and a network, and adds founding, joining and backups.
+package replica
+
+import (
+	"context"
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"log/slog"
+	"net"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"northmere.example/rebound/internal/base/quiet"
+	"northmere.example/rebound/internal/cluster/replica/core"
+	"northmere.example/rebound/internal/cluster/replica/peer"
+	"northmere.example/rebound/internal/cluster/replica/store"
+)
+
+// The vocabulary that hosts share with the core, where each is described.
+type (
+	GroupID      = core.GroupID
+	ServerID     = core.ServerID
+	StateMachine = core.StateMachine
+	Entry        = core.Entry
+	Rows         = core.Rows
+	Costly       = core.Costly
+	Pressing     = core.Pressing
+	GroupStatus  = core.GroupStatus
+	Stage        = core.Stage
+)
+
+// The stages of a member.
+const (
+	Joining = core.Joining
+	Voting  = core.Voting
+	Leaving = core.Leaving
+)
+
+// MaxEntryBytes is the size of the largest proposal.
+const MaxEntryBytes = core.MaxEntryBytes
+
+// Majority returns the fewest of so many voters that can commit or elect.
+func Majority(voters int) int { return core.Majority(voters) }
+
+// Errors of the packages below, where each is described.
+var (
+	ErrNotLeader      = core.ErrNotLeader
+	ErrBusy           = core.ErrBusy
+	ErrUnknownOutcome = core.ErrUnknownOutcome
+	ErrUnavailable    = core.ErrUnavailable
+	ErrUnreachable    = peer.ErrUnreachable
+	ErrDamaged        = store.ErrDamaged
+	ErrFormat         = store.ErrFormat
+)
+
+var (
+	// ErrClosed means that the node has been closed.
+	ErrClosed = errors.New("the server is shutting down")
+	// ErrNotJoined means that the node is still waiting to found or join a cluster.
+	ErrNotJoined = errors.New("this server has not joined a cluster yet")
+	// ErrRemoved stops a node that is no longer a member.
+	ErrRemoved = errors.New("this server has been removed from the cluster; to add it again, start it with an empty data directory")
+	// ErrDiskFull stops a node, or keeps it from starting, before a write can fail halfway.
+	ErrDiskFull = errors.New("the disk is nearly full; make room and start the server again")
+)
+
+// Founder is one of the servers that a cluster starts with.
+type Founder struct{ Name, Address string }
+
+// Config describes a server. The fields from Now on are optional.
+type Config struct {
+	// Dir holds the data, and is created if need be.
+	Dir string
+	// Name is unique in the cluster. An empty disk under a member's name replaces that member.
+	Name string
+	// Address is where the other servers reach Listener, which the node takes over.
+	Address  string
+	Listener net.Listener
+	// ServerTLS must admit only servers of this cluster.
+	ServerTLS, ClientTLS *tls.Config
+	// Founders matter only while Dir is empty. If none of them has a cluster
+	// yet, they found one, and must all be given the same list. Otherwise this
+	// server joins theirs.
+	Founders []Founder
+	// Machines holds the state machine of each group. Their number is fixed at founding.
+	Machines []StateMachine
+	// Handle answers Call. Only the text of its error reaches another server.
+	Handle func(ctx context.Context, request []byte) ([]byte, error)
+
+	// Now is the clock that is compared with the peers'. It must run at real speed.
+	Now  func() time.Time
+	Log  *slog.Logger
+	FS   vfs.FS
+	Dial peer.Dialer
+	// CheckpointBytes is the least log to apply between two checkpoints of a group. The default is 4 MiB.
+	CheckpointBytes int
+	// RestoreFrom names a backup to found the cluster from. Every founder needs the same one.
+	RestoreFrom string
+	// Rebase rewrites each group's snapshot as it is restored, identically on every founder.
+	Rebase func(group GroupID, state []byte) ([]byte, error)
+}
+
+func (c *Config) complete() error {
+	if c.Dir == "" || c.Name == "" || c.Address == "" || len(c.Machines) == 0 {
+		return errors.New("a server needs a data directory, a name, an address and at least one group")
+	}
+	if c.ServerTLS == nil || c.ClientTLS == nil || c.ServerTLS.ClientAuth < tls.RequireAnyClientCert {
+		return errors.New("servers must reach each other over TLS that requires client certificates")
+	}
+	if len(c.Founders) > core.MaxMembers {
+		return fmt.Errorf("%d founders are over the limit of %d", len(c.Founders), core.MaxMembers)
+	}
+	for i, founder := range c.Founders {
+		for _, other := range c.Founders[:i] {
+			if founder.Name == other.Name || founder.Address == other.Address {
+				return fmt.Errorf("founders %s and %s share a name or an address; give each its own", other.Name, founder.Name)
+			}
+		}
+	}
+	if c.Now == nil {
+		c.Now = time.Now
+	}
+	if c.Log == nil {
+		c.Log = slog.Default()
+	}
+	if c.FS == nil {
+		c.FS = vfs.Default
+	}
+	if c.Dial == nil {
+		c.Dial = quiet.Dial
+	}
+	if c.CheckpointBytes == 0 {
+		c.CheckpointBytes = 4 << 20
+	}
+	return nil
+}

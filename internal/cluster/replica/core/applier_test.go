@@ -1,0 +1,28 @@
+package core
+
+import (
+	"testing"
+
+	pb "go.etcd.io/raft/v3/raftpb"
+
+	"northmere.example/rebound/internal/cluster/replica/store"
+)
+
+// echo is a machine whose results are its entries.
+type echo struct{ StateMachine }
+
+type word string
+
+func (echo) Apply(e Entry, _ Rows) any { return word(e.Data) }
+func (echo) Snapshot() []byte          { return nil }
+func (w word) Costly() bool            { return w == "costly" }
+
+func TestACheckpointFollowsACostlyEntryHoweverSmall(t *testing.T) {
+	applier := newApplier(0, echo{}, store.New(nil), &store.Checkpoint{}, 1<<20)
+	for _, data := range []string{"cheap", "costly", "cheap"} {
+		outcome, err := applier.Run(Task{entries: []*pb.Entry{{Data: []byte(data)}}})
+		if saved := outcome.checkpoint != nil; err != nil || saved != (data == "costly") {
+			t.Errorf("after a %s entry: checkpoint %t, error %v", data, saved, err)
+		}
+	}
+}

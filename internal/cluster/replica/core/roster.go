@@ -1,0 +1,179 @@
+package core
+
+import (
+	"fmt"
+	"slices"
+
+	"northmere.example/rebound/internal/base/wire"
+)
+
+// MaxMembers bounds the roster. Every server votes in every group, so more only slow it down.
+const MaxMembers = 15
+
+// Stage is how far a member has come. It only ever rises, which is why a
+// leader can act on a copy of the roster that is behind.
+type Stage uint8
+
+const (
+	// Joining members are being added to each group, as learners and then as voters.
+	Joining Stage = iota
+	// Voting members vote in every group.
+	Voting
+	// Leaving members are being taken out of each group.
+	Leaving
+)
+
+func (s Stage) String() string { return [...]string{"joining", "voting", "leaving"}[s] }
+
+// Member is a server of the cluster.
+type Member struct {
+	ID      ServerID
+	Name    string
+	Address string
+	Stage   Stage
+	// Draining members lead a group only when no other can.
+	Draining bool
+	// Token identifies the request that it joined by, so that a retry adds no second member.
+	Token uint64
+}
+
+// Code implements wire.Coder.
+func (m *Member) Code(c *wire.Codec) {
+	wire.Int(c, &m.ID)
+	wire.String(c, &m.Name)
+	wire.String(c, &m.Address)
+	wire.Int(c, &m.Stage)
+	wire.Bool(c, &m.Draining)
+	wire.Int(c, &m.Token)
+}
+
+// Roster is the servers that every group should have. It is the state of a
+// group of its own, so a change that was begun is finished whoever crashes.
+type Roster struct {
+	Members []Member
+	LastID  ServerID
+}
+
+// Code implements wire.Coder.
+func (r *Roster) Code(c *wire.Codec) {
+	wire.Structs(c, &r.Members)
+	wire.Int(c, &r.LastID)
+}
+
+func (r *Roster) byID(id ServerID) *Member {
+	if at := slices.IndexFunc(r.Members, func(m Member) bool { return m.ID == id }); at >= 0 {
+		return &r.Members[at]
+	}
+	return nil
+}
+
+// Removed reports whether a server was a member and no longer is.
+func (r *Roster) Removed(id ServerID) bool { return id <= r.LastID && r.byID(id) == nil }
+
+// unwanted reports whether a server is leaving or has left.
+func (r *Roster) unwanted(id ServerID) bool {
+	m := r.byID(id)
+	return r.Removed(id) || (m != nil && m.Stage == Leaving)
+}
+
+// Action is a kind of Amendment.
+type Action uint8
+
+const (
+	// Join adds Member under a new ID, in place of any member of the same name.
+	Join Action = iota
+	// Remove starts to take Member.ID out.
+	Remove
+	// Drain sets whether Member.ID is draining.
+	Drain
+	// promote and forget record that every group has added or dropped Member.ID.
+	promote
+	forget
+)
+
+// Amendment is a command to the roster. Its result is the Member as it then stands.
+type Amendment struct {
+	Action Action
+	Member Member
+}
+
+// Code implements wire.Coder.
+func (a *Amendment) Code(c *wire.Codec) {
+	wire.Int(c, &a.Action)
+	a.Member.Code(c)
+}
+
+// amend changes the roster, or leaves it alone and says why.
+func (r *Roster) amend(a Amendment) (Member, error) {
+	if a.Action == Join {
+		return r.join(a.Member)
+	}
+	m := r.byID(a.Member.ID)
+	if m == nil {
+		return Member{}, fmt.Errorf("server %d is not a member", a.Member.ID)
+	}
+	switch a.Action {
+	case Remove:
+		if !slices.ContainsFunc(r.Members, func(other Member) bool { return other.Stage == Voting && other.ID != m.ID }) {
+			return Member{}, fmt.Errorf("%s is the last voting server; add another first", m.Name)
+		}
+		m.Stage = Leaving
+	case Drain:
+		m.Draining = a.Member.Draining
+	case promote:
+		m.Stage = max(m.Stage, Voting)
+	case forget:
+		gone := *m
+		r.Members = slices.DeleteFunc(r.Members, func(m Member) bool { return m.ID == gone.ID })
+		return gone, nil
+	}
+	return *m, nil
+}
+
+func (r *Roster) join(joiner Member) (Member, error) {
+	replaced := -1
+	for i, m := range r.Members {
+		switch {
+		case m.Stage == Leaving:
+		case m.Name == joiner.Name && m.Token == joiner.Token:
+			return m, nil
+		case m.Name == joiner.Name:
+			replaced = i
+		case m.Address == joiner.Address:
+			return Member{}, fmt.Errorf("%s already has the address %s; start under that name to replace it, or remove it first", m.Name, m.Address)
+		}
+	}
+	if len(r.Members) >= MaxMembers {
+		return Member{}, fmt.Errorf("the cluster already has %d servers, which is the limit; remove one first", MaxMembers)
+	}
+	if replaced >= 0 {
+		r.Members[replaced].Stage = Leaving
+	}
+	r.LastID++
+	joiner.ID, joiner.Stage = r.LastID, Joining
+	r.Members = append(r.Members, joiner)
+	return joiner, nil
+}
+
+// rosterMachine replicates the roster.
+type rosterMachine struct{ roster Roster }
+
+// Apply returns a Member or an error.
+func (m *rosterMachine) Apply(e Entry, _ Rows) any {
+	var amendment Amendment
+	must(wire.Decode(e.Data, &amendment))
+	member, err := m.roster.amend(amendment)
+	if err != nil {
+		return err
+	}
+	return member
+}
+
+func (m *rosterMachine) Snapshot() []byte           { return wire.Append(nil, &m.roster) }
+func (m *rosterMachine) Restore(state []byte) error { return wire.Decode(state, &m.roster) }
+func (m *rosterMachine) Lead(uint64)                {}
+func (m *rosterMachine) Follow()                    {}
+
+func (m *rosterMachine) current() *Roster {
+	return &Roster{Members: slices.Clone(m.roster.Members), LastID: m.roster.LastID}
+}

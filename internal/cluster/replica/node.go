@@ -1,0 +1,308 @@
+package replica
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"northmere.example/rebound/internal/cluster/replica/core"
+	"northmere.example/rebound/internal/cluster/replica/peer"
+	"northmere.example/rebound/internal/cluster/replica/store"
+)
+
+// inboxDepth bounds the inputs waiting for the core. Beyond it their senders wait.
+const inboxDepth = 4096
+
+// Node is one running server. Its methods may be called from any goroutine.
+type Node struct {
+	config    Config
+	database  *store.Pebble
+	disk      *store.Store
+	transport *peer.Transport
+
+	// inbox holds inputs, which run on the goroutine that owns the core.
+	inbox chan func(*core.Core)
+	// started is closed once the node has an identity, and with it appliers and a core.
+	started  chan struct{}
+	appliers []*core.Applier
+	queues   []*taskQueue // by group, like appliers
+	picture  atomic.Pointer[picture]
+	cluster  atomic.Uint64
+	// caller is the address of a server that has called this one while its disk was empty.
+	caller   atomic.Pointer[string]
+	diskFree atomic.Uint64
+	// compactFrom is the end of the latest burst. See Postpone.
+	compactFrom atomic.Pointer[time.Time]
+	// Any of these has the core give up its groups. resigned is for good.
+	unwilling, choked, resigned atomic.Bool
+
+	ctx     context.Context // ends when the node stops, with the reason as its cause
+	stop    context.CancelCauseFunc
+	running sync.WaitGroup
+	// reading is held by callers that have a view of the database, to keep it open.
+	reading sync.RWMutex
+	closing func() error
+}
+
+// Open starts a server. It does not wait for any other: until Status says
+// Ready, the node refuses proposals and reads. It closes the listener if it fails.
+func Open(config Config) (_ *Node, err error) {
+	defer func() {
+		if err != nil {
+			config.Listener.Close()
+		}
+	}()
+	if err := config.complete(); err != nil {
+		return nil, err
+	}
+	n := &Node{config: config, inbox: make(chan func(*core.Core), inboxDepth), started: make(chan struct{})}
+	n.picture.Store(&picture{changed: make(chan struct{})})
+	n.ctx, n.stop = context.WithCancelCause(context.Background())
+	c, err := n.openDisk()
+	if err != nil {
+		n.stop(err)
+		return nil, explain(config.Dir, err)
+	}
+	n.closing = sync.OnceValue(n.close)
+	n.transport = peer.New(peer.Config{
+		Listener: config.Listener, ServerTLS: config.ServerTLS, ClientTLS: config.ClientTLS,
+		Dial: config.Dial, Now: config.Now, Log: config.Log,
+		Receive:      n.receive,
+		Disconnected: func(from core.Sender) { _ = n.post(func(c *core.Core) { c.Disconnected(from) }) },
+		Probed:       n.judgeLinks,
+		Handlers:     n.handlers(),
+	})
+	n.spawn(n.transport.Serve)
+	n.spawn(n.watchDisk)
+	n.spawn(func() error { return n.run(c) })
+	return n, nil
+}
+
+// explain adds the way out to an error about the data directory.
+func explain(dir string, err error) error {
+	if errors.Is(err, ErrDamaged) {
+		return fmt.Errorf("%s: %w; if the other servers are sound, move this directory aside and start again to copy their data", dir, err)
+	}
+	return fmt.Errorf("%s: %w", dir, err)
+}
+
+// openDisk opens the database, and returns the core if the disk has an identity.
+func (n *Node) openDisk() (c *core.Core, err error) {
+	if err := n.config.FS.MkdirAll(n.config.Dir, 0o700); err != nil {
+		return nil, err
+	}
+	if err := n.checkRoom(); err != nil {
+		return nil, err
+	}
+	damaged := func(err error) { n.stop(explain(n.config.Dir, err)) }
+	if n.database, err = store.OpenPebble(yieldingFS{n.config.FS, n}, n.config.Dir, n.config.Log, damaged); err != nil {
+		return nil, err
+	}
+	n.disk = store.New(n.database)
+	identity, err := n.disk.Identity()
+	switch {
+	case err != nil:
+	case identity != nil:
+		c, err = n.startCore(*identity)
+	case len(n.config.Founders) == 0:
+		err = errors.New("the directory is empty; name the servers to found or join a cluster with")
+	}
+	if err != nil {
+		return nil, errors.Join(err, n.database.Close())
+	}
+	return c, nil
+}
+
+func (n *Node) startCore(identity store.Identity) (*core.Core, error) {
+	if identity.Name != n.config.Name {
+		return nil, fmt.Errorf("the data belongs to server %s, not %s; check the name and the directory", identity.Name, n.config.Name)
+	}
+	if err := n.checkGroups(identity.Groups); err != nil {
+		return nil, err
+	}
+	c, appliers, err := core.Start(core.Config{
+		Identity: identity, Address: n.config.Address, Incarnation: rand.Uint64(),
+		CheckpointBytes: n.config.CheckpointBytes, Log: n.config.Log,
+	}, n.disk, n.config.Machines)
+	if err != nil {
+		return nil, err
+	}
+	n.appliers = appliers
+	for range appliers {
+		n.queues = append(n.queues, &taskQueue{wake: make(chan struct{}, 1)})
+	}
+	n.cluster.Store(identity.Cluster)
+	n.publish(c, true)
+	close(n.started)
+	return c, nil
+}
+
+func (n *Node) checkGroups(founded int) error {
+	if founded != len(n.config.Machines) {
+		return fmt.Errorf("the cluster was founded with %d groups and this server is set up for %d; the number cannot change", founded, len(n.config.Machines))
+	}
+	return nil
+}
+
+// spawn runs work on a goroutine. An error stops the node.
+func (n *Node) spawn(work func() error) {
+	n.running.Go(func() {
+		if err := work(); err != nil {
+			n.stop(err)
+		}
+	})
+}
+
+// Done is closed when the node stops, by Close or by itself. Close must still be called.
+func (n *Node) Done() <-chan struct{} { return n.ctx.Done() }
+
+// Err returns why the node has stopped, or nil while it runs.
+func (n *Node) Err() error { return context.Cause(n.ctx) }
+
+// Close stops the node. Once it returns, no state machine or callback is called again.
+func (n *Node) Close() error { return n.closing() }
+
+func (n *Node) close() error {
+	n.stop(ErrClosed)
+	n.transport.Close()
+	n.running.Wait()
+	n.reading.Lock()
+	defer n.reading.Unlock()
+	return n.database.Close()
+}
+
+// usable returns an error unless the node has a core and is running.
+func (n *Node) usable() error {
+	select {
+	case <-n.started:
+		return n.Err()
+	default:
+		return ErrNotJoined
+	}
+}
+
+// post queues an input for the core.
+func (n *Node) post(input func(*core.Core)) error {
+	if err := n.usable(); err != nil {
+		return err
+	}
+	select {
+	case n.inbox <- input:
+		return nil
+	case <-n.Done():
+		return n.Err()
+	}
+}
+
+func (n *Node) receive(e *core.Envelope) {
+	if err := n.post(func(c *core.Core) { c.Receive(e) }); err != nil && e.Beacon != nil {
+		n.caller.Store(&e.Beacon.Address)
+	}
+}
+
+// request gives the core an input, and waits for the reply that comes of it.
+func request[T any](ctx context.Context, n *Node, input func(c *core.Core, reply func(T, error))) (T, error) {
+	type answer struct {
+		value T
+		err   error
+	}
+	var none T
+	answers := make(chan answer, 1)
+	reply := func(value T, err error) { answers <- answer{value, err} }
+	if err := n.post(func(c *core.Core) { input(c, reply) }); err != nil {
+		return none, err
+	}
+	select {
+	case a := <-answers:
+		return a.value, a.err
+	case <-ctx.Done():
+		return none, ctx.Err()
+	case <-n.Done():
+		return none, n.Err()
+	}
+}
+
+// Submit proposes data to a group that this server leads in the given term;
+// zero means any. It does not wait, and may be called from the state machine.
+// Proposals are applied in the order submitted, and data must not change.
+//
+// done runs on the group's goroutine, straight after Apply and with its
+// result. After ErrUnknownOutcome the proposal may yet be applied; after any
+// other error it will not be. If the node is not running, done runs on another
+// goroutine, and if the node stops meanwhile it may not run at all.
+func (n *Node) Submit(group GroupID, term uint64, data []byte, done func(result any, err error)) {
+	if err := n.post(func(c *core.Core) { c.Propose(group, term, data, done) }); errors.Is(err, ErrNotJoined) {
+		go done(nil, ErrNotLeader)
+	}
+}
+
+// Propose is Submit in any term, waiting for the result. If ctx ends first the outcome is unknown.
+func (n *Node) Propose(ctx context.Context, group GroupID, data []byte) (any, error) {
+	if err := n.admit(group); err != nil {
+		return nil, err
+	}
+	return request(ctx, n, func(c *core.Core, reply func(any, error)) { c.Propose(group, 0, data, reply) })
+}
+
+// Barrier waits until this server has applied all that was committed in a
+// group before the call. It works on followers too, but not from within the
+// group's own state machine.
+func (n *Node) Barrier(ctx context.Context, group GroupID) error {
+	return n.read(ctx, group, (*core.Core).Barrier)
+}
+
+// Skim is Barrier for a reader that needs only the entries that Postpone takes for pressing.
+func (n *Node) Skim(ctx context.Context, group GroupID) error {
+	return n.read(ctx, group, (*core.Core).Skim)
+}
+
+func (n *Node) read(ctx context.Context, group GroupID, begin func(*core.Core, GroupID, func(error))) error {
+	if err := n.admit(group); err != nil {
+		return err
+	}
+	_, err := request(ctx, n, func(c *core.Core, reply func(any, error)) {
+		begin(c, group, func(err error) { reply(nil, err) })
+	})
+	return err
+}
+
+// admit refuses a request whose answer would join too long a queue for a slow state machine.
+func (n *Node) admit(group GroupID) error {
+	if err := n.usable(); err != nil {
+		return err
+	}
+	if n.queues[group].length() >= maxTasks {
+		return ErrBusy
+	}
+	return nil
+}
+
+// Scan visits a group's rows in [from, until), in order and as of one moment,
+// until visit returns false. An empty until means no end. The slices are valid
+// only during the visit. Call Barrier first to see all that has been acknowledged.
+func (n *Node) Scan(group GroupID, from, until []byte, visit func(key, value []byte) bool) error {
+	release, err := n.keepOpen()
+	if err != nil {
+		return err
+	}
+	defer release()
+	view := n.appliers[group].Rows()
+	defer view.Close()
+	return view.Scan(from, until, visit)
+}
+
+// keepOpen keeps the database open until release is called.
+func (n *Node) keepOpen() (release func(), err error) {
+	if !n.reading.TryRLock() {
+		return nil, ErrClosed
+	}
+	if err := n.usable(); err != nil {
+		n.reading.RUnlock()
+		return nil, err
+	}
+	return n.reading.RUnlock, nil
+}

@@ -1,0 +1,215 @@
+package peer
+
+import (
+	"bufio"
+	"bytes"
+	"context"
+	"errors"
+	"net/http"
+	"strconv"
+	"sync"
+	"time"
+
+	"northmere.example/rebound/internal/base/wire"
+	"northmere.example/rebound/internal/cluster/replica/core"
+	"northmere.example/rebound/internal/cluster/replica/frame"
+)
+
+const (
+	// laneDepth bounds a lane's queue. Raft's flow control bounds the bytes in it.
+	laneDepth   = 1024
+	bufferBytes = 64 << 10
+	// keptBytes is the largest buffer that a lane keeps between envelopes.
+	keptBytes   = 4 << 20
+	redialDelay = 100 * time.Millisecond
+	// linkIdle is how long a link outlives its last use.
+	linkIdle = time.Minute
+)
+
+// link is the traffic to one address.
+type link struct {
+	transport *Transport
+	address   string
+	lanes     [core.Lanes]chan *core.Envelope
+	ctx       context.Context
+	used      time.Time // guarded by transport.mu
+
+	mu sync.Mutex
+	// current ends whenever a probe goes unanswered. Streams and calls end with
+	// it, because TCP would wait minutes for a machine that has lost power.
+	current    context.Context
+	endCurrent context.CancelFunc
+	// streams ends with current, and also when congestion does. Calls go on then: a snapshot makes its own queue.
+	streams    context.Context
+	endStreams context.CancelFunc
+	samples    []Clock // the latest few, oldest first
+	congestion congestion
+}
+
+func (t *Transport) link(address string) *link {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	l := t.links[address]
+	if l == nil {
+		l = t.newLink(address)
+		t.links[address] = l
+	}
+	l.used = time.Now()
+	return l
+}
+
+func (t *Transport) newLink(address string) *link {
+	ctx, cancel := context.WithCancel(t.ctx)
+	l := &link{transport: t, address: address, ctx: ctx}
+	l.beginSession()
+	for lane := range l.lanes {
+		l.lanes[lane] = make(chan *core.Envelope, laneDepth)
+	}
+	if ctx.Err() != nil {
+		cancel()
+		return l
+	}
+	for lane := range l.lanes {
+		t.running.Go(func() { l.keepStreaming(lane) })
+	}
+	t.running.Go(func() {
+		defer cancel()
+		for ctx.Err() == nil && !t.retire(l) {
+			l.probe()
+		}
+	})
+	return l
+}
+
+// retire forgets a link if it is idle.
+func (t *Transport) retire(l *link) bool {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	if time.Since(l.used) < linkIdle {
+		return false
+	}
+	delete(t.links, l.address)
+	return true
+}
+
+func (l *link) beginSession() {
+	l.current, l.endCurrent = context.WithCancel(l.ctx)
+	l.beginStreams()
+}
+
+func (l *link) beginStreams() { l.streams, l.endStreams = context.WithCancel(l.current) }
+
+func (l *link) session() context.Context {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return l.current
+}
+
+func (l *link) endSession() {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.endCurrent()
+	l.beginSession()
+	l.samples = nil
+	// Idle connections to this address are as dead as the busy ones.
+	l.transport.client.CloseIdleConnections()
+}
+
+// Send queues an envelope without blocking. It drops it if the lane is full or down.
+func (t *Transport) Send(out core.Outbound) {
+	select {
+	case t.link(out.Address).lanes[out.Lane] <- out.Envelope:
+	default:
+	}
+}
+
+func (l *link) keepStreaming(lane int) {
+	queue := l.lanes[lane]
+	for {
+		select {
+		case first := <-queue:
+			l.stream(lane, first)
+		case <-l.ctx.Done():
+			return
+		}
+		for range len(queue) {
+			<-queue
+		}
+		sleep(l.ctx, redialDelay)
+	}
+}
+
+// stream sends a lane as the body of one request, until that breaks.
+func (l *link) stream(lane int, first *core.Envelope) {
+	l.mu.Lock()
+	ctx, cancel := context.WithCancel(l.streams)
+	l.mu.Unlock()
+	defer cancel()
+	body := &laneBody{ctx: ctx, queue: l.lanes[lane], next: first}
+	_, err := l.transport.post(ctx, l.address, "/lane/"+strconv.Itoa(lane), body)
+	l.transport.config.Log.Debug("stream to a peer ended", "address", l.address, "lane", lane, "error", err)
+}
+
+// laneBody reads as the frames of a lane's envelopes. The connection's own
+// goroutine takes them from the queue, since each hand-over would wake a thread.
+type laneBody struct {
+	ctx    context.Context
+	queue  <-chan *core.Envelope
+	next   *core.Envelope // taken from the queue, or nil
+	frames bytes.Buffer
+}
+
+func (b *laneBody) Read(p []byte) (int, error) {
+	if b.frames.Len() == 0 && b.frames.Cap() > keptBytes {
+		b.frames = bytes.Buffer{}
+	}
+	for b.frames.Len() == 0 || b.frames.Len() < len(p) && len(b.queue) > 0 {
+		if b.next == nil {
+			select {
+			case b.next = <-b.queue:
+			case <-b.ctx.Done():
+				return 0, b.ctx.Err()
+			}
+		}
+		if err := frame.Write(&b.frames, b.next); err != nil {
+			return 0, err
+		}
+		b.next = nil
+	}
+	return b.frames.Read(p)
+}
+
+func (t *Transport) serveLane(_ http.ResponseWriter, r *http.Request) {
+	body := bufio.NewReaderSize(r.Body, bufferBytes)
+	var sender core.Sender
+	for {
+		envelope := new(core.Envelope)
+		if err := frame.Read(body, envelope); err != nil {
+			t.noteUnreadable(r.RemoteAddr, err)
+			break
+		}
+		sender = envelope.From
+		t.config.Receive(envelope)
+	}
+	if r.PathValue("lane") == "0" {
+		t.config.Disconnected(sender)
+	}
+	panic(http.ErrAbortHandler) // a stream has no reply, and its connection no further use
+}
+
+// noteUnreadable says why a peer that connects well seems out of reach. The peer redials several times a second, so it says so seldom.
+func (t *Transport) noteUnreadable(from string, err error) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	if errors.Is(err, wire.ErrCorrupt) && time.Since(t.warned) > time.Minute {
+		t.warned = time.Now()
+		t.config.Log.Error("cannot read another server's messages; check that the two run releases of the same format", "from", from)
+	}
+}
+
+func sleep(ctx context.Context, d time.Duration) {
+	select {
+	case <-time.After(d):
+	case <-ctx.Done():
+	}
+}

@@ -1,0 +1,205 @@
+// Package peer carries traffic between servers over HTTP/1.1 and mutual TLS:
+// one-way streams of envelopes, calls, snapshots and clock probes. Each has
+// connections of its own, so that none waits behind another.
+package peer
+
+import (
+	"bytes"
+	"context"
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"io"
+	"log/slog"
+	"net"
+	"net/http"
+	"sync"
+	"time"
+
+	"northmere.example/rebound/internal/cluster/replica/core"
+)
+
+const (
+	// maxCallBytes bounds a call's request and its reply.
+	maxCallBytes = 256 << 20
+	dialTimeout  = 5 * time.Second
+)
+
+// ErrUnreachable means that a call got no answer. It may still have been carried out.
+var ErrUnreachable = errors.New("no answer from the server")
+
+// RemoteError is the text of an error returned by the other side of a call.
+type RemoteError string
+
+func (e RemoteError) Error() string { return string(e) }
+
+// Dialer opens a connection, as net.Dialer.DialContext does.
+type Dialer func(ctx context.Context, network, address string) (net.Conn, error)
+
+// Handler answers one kind of call.
+type Handler func(ctx context.Context, request io.Reader) ([]byte, error)
+
+// Config is what a Transport needs.
+type Config struct {
+	Listener net.Listener
+	// ServerTLS must admit only servers of this cluster.
+	ServerTLS, ClientTLS *tls.Config
+	Dial                 Dialer
+	Now                  func() time.Time
+	Log                  *slog.Logger
+
+	// Receive takes each envelope. While it blocks, that sender's lane waits.
+	Receive func(*core.Envelope)
+	// Disconnected is told when a sender's first lane breaks.
+	Disconnected func(core.Sender)
+	// Probed is called after each probe, which is when Congested can change.
+	Probed   func()
+	Handlers map[string]Handler
+}
+
+// Transport is one server's connections to the others.
+type Transport struct {
+	config Config
+	server *http.Server
+	client *http.Transport
+	ctx    context.Context
+	cancel context.CancelFunc
+
+	mu      sync.Mutex
+	links   map[string]*link // by address
+	warned  time.Time        // of an unreadable message
+	running sync.WaitGroup   // added to only under mu and before ctx ends
+}
+
+// New returns a transport, which takes no connections until Serve.
+func New(config Config) *Transport {
+	t := &Transport{config: config, links: map[string]*link{}}
+	t.ctx, t.cancel = context.WithCancel(context.Background())
+	t.client = &http.Transport{
+		DialContext: func(ctx context.Context, network, address string) (net.Conn, error) {
+			ctx, cancel := context.WithTimeout(ctx, dialTimeout)
+			defer cancel()
+			return config.Dial(ctx, network, address)
+		},
+		TLSClientConfig:     withoutALPN(config.ClientTLS),
+		TLSHandshakeTimeout: dialTimeout,
+		MaxIdleConnsPerHost: 128,
+		IdleConnTimeout:     10 * time.Minute,
+		DisableCompression:  true,
+	}
+	mux := http.NewServeMux()
+	mux.HandleFunc("POST /lane/{lane}", t.serveLane)
+	mux.HandleFunc("POST /call/clock", t.serveCall(t.tellTime))
+	for name, handler := range config.Handlers {
+		mux.HandleFunc("POST /call/"+name, t.serveCall(handler))
+	}
+	t.server = &http.Server{
+		Handler: http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+			if !t.enter() {
+				panic(http.ErrAbortHandler)
+			}
+			defer t.running.Done()
+			mux.ServeHTTP(w, r)
+		}),
+		BaseContext:       func(net.Listener) context.Context { return t.ctx },
+		ReadHeaderTimeout: dialTimeout,
+		ErrorLog:          slog.NewLogLogger(config.Log.Handler(), slog.LevelDebug),
+	}
+	return t
+}
+
+// withoutALPN keeps both sides on HTTP/1.1, whatever else the configuration is used for.
+func withoutALPN(config *tls.Config) *tls.Config {
+	config = config.Clone()
+	config.NextProtos = nil
+	return config
+}
+
+// Serve takes connections until Close.
+func (t *Transport) Serve() error {
+	if err := t.server.Serve(tls.NewListener(t.config.Listener, withoutALPN(t.config.ServerTLS))); !errors.Is(err, http.ErrServerClosed) {
+		return err
+	}
+	return nil
+}
+
+// enter counts one more running handler, unless the transport is closed.
+func (t *Transport) enter() bool {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	if t.ctx.Err() != nil {
+		return false
+	}
+	t.running.Add(1)
+	return true
+}
+
+// Close breaks every connection and waits for the handlers to return.
+func (t *Transport) Close() {
+	t.mu.Lock()
+	t.cancel()
+	t.mu.Unlock()
+	t.server.Close()
+	t.running.Wait()
+	t.client.CloseIdleConnections()
+}
+
+func (t *Transport) serveCall(handler Handler) http.HandlerFunc {
+	return func(w http.ResponseWriter, r *http.Request) {
+		reply, err := handler(r.Context(), r.Body)
+		if err != nil {
+			w.WriteHeader(http.StatusConflict)
+			reply = []byte(err.Error())
+		}
+		_, _ = w.Write(reply) // the caller sees the failure
+	}
+}
+
+// Call sends a request to the named handler of another server, and returns its
+// reply. It gives up when that server stops answering clock probes.
+func (t *Transport) Call(ctx context.Context, address, handler string, request io.Reader) ([]byte, error) {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	defer context.AfterFunc(t.link(address).session(), cancel)()
+	return t.post(ctx, address, "/call/"+handler, request)
+}
+
+// Upload is Call with a request that write produces as it is sent.
+func (t *Transport) Upload(ctx context.Context, address, handler string, write func(io.Writer) error) error {
+	reader, writer := io.Pipe()
+	var writing sync.WaitGroup
+	defer writing.Wait()
+	defer reader.Close()
+	writing.Go(func() { writer.CloseWithError(write(writer)) })
+	_, err := t.Call(ctx, address, handler, reader)
+	return err
+}
+
+func (t *Transport) post(ctx context.Context, address, path string, body io.Reader) ([]byte, error) {
+	request, err := http.NewRequestWithContext(ctx, http.MethodPost, "https://"+address+path, body)
+	if err != nil {
+		return nil, err
+	}
+	response, err := t.client.RoundTrip(request)
+	if err != nil {
+		return nil, fmt.Errorf("%w at %s: %w", ErrUnreachable, address, err)
+	}
+	defer response.Body.Close()
+	reply, err := ReadAll(response.Body)
+	switch {
+	case err != nil:
+		return nil, fmt.Errorf("%w at %s: %w", ErrUnreachable, address, err)
+	case response.StatusCode != http.StatusOK:
+		return nil, RemoteError(bytes.TrimSpace(reply))
+	}
+	return reply, nil
+}
+
+// ReadAll reads a request or reply of at most maxCallBytes.
+func ReadAll(r io.Reader) ([]byte, error) {
+	b, err := io.ReadAll(io.LimitReader(r, maxCallBytes+1))
+	if len(b) > maxCallBytes {
+		return nil, fmt.Errorf("a call between servers is limited to %d bytes", maxCallBytes)
+	}
+	return b, err
+}

@@ -1,0 +1,240 @@
+package replica
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"sync"
+	"time"
+
+	"northmere.example/rebound/internal/base/quiet"
+	"northmere.example/rebound/internal/cluster/replica/core"
+	"northmere.example/rebound/internal/cluster/replica/frame"
+)
+
+const (
+	// inputsPerRound is how many inputs may share one batch of envelopes.
+	inputsPerRound = 256
+	maxTasks       = 1 << 14
+	// reserveBytes must stay free, for the database to finish the writes it has begun.
+	reserveBytes   = 256 << 20
+	diskCheckEvery = 200 * time.Millisecond
+)
+
+// run owns the core. It never waits for the disk, a state machine or a peer.
+func (n *Node) run(c *core.Core) error {
+	if c == nil {
+		identity, err := n.obtainIdentity()
+		if err != nil {
+			return err
+		}
+		if c, err = n.startCore(identity); err != nil {
+			return explain(n.config.Dir, err)
+		}
+	}
+	writes := make(chan *core.Write, 1) // the core has one write out at a time
+	n.spawn(func() error { return n.keepWriting(writes) })
+	for group, applier := range n.appliers {
+		n.spawn(func() error { return n.keepApplying(applier, n.queues[group]) })
+	}
+	beat := newMetronome()
+	defer beat.alarm.Stop()
+	for {
+		select {
+		case input := <-n.inbox:
+			n.take(c, beat, input)
+		case <-beat.alarm.C:
+			n.tick(c, beat)
+		case <-n.Done():
+			return nil
+		}
+		if err := n.dispatch(c, writes); err != nil {
+			return err
+		}
+	}
+}
+
+func (n *Node) take(c *core.Core, beat *metronome, input func(*core.Core)) {
+	if beat.sleptThrough(time.Now()) {
+		c.Tick()
+	}
+	input(c)
+	n.drainInbox(c)
+	if beat.dozing() && !c.TickCanWait() {
+		beat.rouse(time.Now())
+	}
+}
+
+func (n *Node) tick(c *core.Core, beat *metronome) {
+	if beat.sleptThrough(time.Now()) {
+		c.Tick()
+	}
+	n.drainInbox(c) // a heartbeat that is waiting here is not late
+	c.Starved(time.Since(beat.ringing))
+	c.SetWilling(!n.unwilling.Load() && !n.resigned.Load() && !n.choked.Load())
+	c.Tick()
+	n.publish(c, false)
+	beat.schedule(time.Now(), c.TickCanWait())
+}
+
+func (n *Node) drainInbox(c *core.Core) {
+	for range min(len(n.inbox), inputsPerRound) {
+		(<-n.inbox)(c)
+	}
+}
+
+func (n *Node) dispatch(c *core.Core, writes chan<- *core.Write) error {
+	effects := c.Effects()
+	if effects.Changed {
+		n.publish(c, true) // before a state machine hears that it leads
+	}
+	if effects.Write != nil {
+		writes <- effects.Write
+	}
+	for _, out := range effects.Send {
+		n.transport.Send(out)
+	}
+	for _, task := range effects.Tasks {
+		n.queues[task.Group].push(task)
+	}
+	if effects.Dismissed {
+		return ErrRemoved
+	}
+	return nil
+}
+
+func (n *Node) keepWriting(writes <-chan *core.Write) error {
+	for {
+		select {
+		case write := <-writes:
+			if len(write.Changes) > 0 {
+				if err := n.disk.Write(write.Changes, write.Sync); err != nil {
+					return explain(n.config.Dir, err)
+				}
+			}
+			if err := n.post((*core.Core).Written); err != nil {
+				return err
+			}
+		case <-n.Done():
+			return nil
+		}
+	}
+}
+
+// taskQueue holds a group's tasks. The core bounds the entries in it, and Node.admit the answers.
+type taskQueue struct {
+	mu    sync.Mutex
+	tasks []core.Task
+	wake  chan struct{}
+}
+
+func (q *taskQueue) push(task core.Task) {
+	q.mu.Lock()
+	q.tasks = append(q.tasks, task)
+	q.mu.Unlock()
+	select {
+	case q.wake <- struct{}{}:
+	default:
+	}
+}
+
+func (q *taskQueue) length() int {
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	return len(q.tasks)
+}
+
+func (q *taskQueue) takeAll() (tasks []core.Task) {
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	tasks, q.tasks = q.tasks, nil
+	return tasks
+}
+
+func (n *Node) keepApplying(applier *core.Applier, queue *taskQueue) error {
+	for {
+		select {
+		case <-queue.wake:
+		case <-n.Done():
+			return nil
+		}
+		for _, task := range queue.takeAll() {
+			outcome, err := applier.Run(task)
+			if err != nil {
+				return explain(n.config.Dir, err)
+			}
+			if outcome.Shipment != nil {
+				n.spawn(func() error { return n.ship(outcome.Shipment) })
+			}
+			if err := n.post(func(c *core.Core) { c.Applied(outcome) }); err != nil {
+				return err
+			}
+		}
+	}
+}
+
+func (n *Node) ship(shipment *core.Shipment) error {
+	err := n.transport.Upload(n.ctx, shipment.Address, callSnapshot, func(w io.Writer) error {
+		if err := frame.Write(w, &shipment.Header); err != nil {
+			return err
+		}
+		return shipment.Image.Stream(w)
+	})
+	shipment.Image.Rows.Close()
+	if err != nil && n.Err() == nil {
+		n.config.Log.Warn("could not send a snapshot; will retry", "group", shipment.Header.Group, "to", shipment.Address, "error", err)
+	}
+	return n.post(func(c *core.Core) { c.Shipped(shipment.Header, err == nil) })
+}
+
+// receiveSnapshot stages an image and offers it to the core.
+func (n *Node) receiveSnapshot(stream io.Reader) error {
+	var header core.SnapshotHeader
+	if err := errors.Join(n.usable(), frame.Read(stream, &header)); err != nil {
+		return err
+	}
+	if header.To != n.ID() || int(header.Group) >= len(n.appliers) {
+		return fmt.Errorf("this is server %d, which has no use for group %d of server %d", n.ID(), header.Group, header.To)
+	}
+	staged, err := n.disk.Stage(header.Group, stream)
+	if err != nil {
+		return err
+	}
+	// The sender's going away must not end this wait: the rows may already be in use.
+	taken, err := request(n.ctx, n, func(c *core.Core, reply func(bool, error)) { reply(c.Install(header, staged), nil) })
+	if err != nil || taken {
+		return err
+	}
+	return n.disk.Table(header.Group, staged.Generation).Drop()
+}
+
+func (n *Node) watchDisk() error {
+	for n.pause(quiet.UntilBeat(time.Now(), diskCheckEvery)) {
+		if err := n.checkRoom(); err != nil {
+			return explain(n.config.Dir, err)
+		}
+	}
+	return nil
+}
+
+func (n *Node) checkRoom() error {
+	usage, err := n.config.FS.GetDiskUsage(n.config.Dir)
+	if err != nil {
+		return err
+	}
+	n.diskFree.Store(usage.AvailBytes)
+	if usage.AvailBytes < reserveBytes {
+		return fmt.Errorf("%d MiB are free and %d are needed: %w", usage.AvailBytes>>20, reserveBytes>>20, ErrDiskFull)
+	}
+	return nil
+}
+
+// pause waits for d, and reports whether the node is still running.
+func (n *Node) pause(d time.Duration) bool {
+	select {
+	case <-time.After(d):
+		return true
+	case <-n.Done():
+		return false
+	}
+}

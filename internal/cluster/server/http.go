@@ -1,0 +1,94 @@
+package server
+
+import (
+	"cmp"
+	"context"
+	"encoding/json"
+	"errors"
+	"log/slog"
+	"net/http"
+	"net/http/pprof"
+	"strconv"
+	"strings"
+	"time"
+
+	"northmere.example/rebound/internal/cluster/host"
+	"northmere.example/rebound/internal/operate/backend"
+	"northmere.example/rebound/protocol"
+	"northmere.example/rebound/schema"
+)
+
+// CommitsPath is where a server tells an administrator when devices' reports were committed.
+const CommitsPath = "/debug/commits"
+
+const (
+	profilesPath   = "/debug/pprof/"
+	headerTimeout  = 10 * time.Second
+	idleTimeout    = 2 * time.Minute
+	maxHeaderBytes = 64 << 10
+	// requestGrace is how long a stop waits for requests in hand. Their callers then repeat them elsewhere.
+	requestGrace = 2 * time.Second
+)
+
+// serveHTTP serves routes over TLS on the node's API address, until stop is called.
+func (n *node) serveHTTP(routes http.Handler) (stop func(), err error) {
+	listener, err := n.listen(n.config.API, "operators")
+	if err != nil {
+		return nil, err
+	}
+	web := &http.Server{
+		Handler: routes, TLSConfig: n.credentials.PublicTLS(), ErrorLog: slog.NewLogLogger(n.log.Handler(), slog.LevelDebug),
+		ReadHeaderTimeout: headerTimeout, IdleTimeout: idleTimeout, MaxHeaderBytes: maxHeaderBytes,
+	}
+	go func() {
+		if err := web.ServeTLS(listener, "", ""); !errors.Is(err, http.ErrServerClosed) {
+			n.log.Error("stopped serving HTTP", "error", err)
+		}
+	}()
+	return func() {
+		ctx, cancel := context.WithTimeout(context.Background(), requestGrace)
+		defer cancel()
+		if web.Shutdown(ctx) != nil {
+			web.Close()
+		}
+	}, nil
+}
+
+// requireRole guards a route outside the operator API with the same tokens.
+func requireRole(b *backend.Backend, role schema.Role, next http.Handler) http.Handler {
+	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		operator, err := b.Authenticate(r.Context(), strings.TrimPrefix(r.Header.Get("Authorization"), "Bearer "))
+		switch {
+		case schema.CodeOf(err) == schema.Unavailable:
+			http.Error(w, err.Error(), http.StatusServiceUnavailable)
+		case err != nil:
+			w.Header().Set("WWW-Authenticate", "Bearer")
+			http.Error(w, "send an operator's token in the header Authorization: Bearer TOKEN", http.StatusUnauthorized)
+		case !operator.Role.Allows(role):
+			http.Error(w, "this needs the role "+string(role), http.StatusForbidden)
+		default:
+			next.ServeHTTP(w, r)
+		}
+	})
+}
+
+// commits lists those that were applied at or after the parameter since, in milliseconds from 1970.
+func commits(h *host.Host) http.Handler {
+	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		since, err := strconv.ParseInt(cmp.Or(r.FormValue("since"), "0"), 10, 64)
+		if err != nil {
+			http.Error(w, "since must be a number of milliseconds from 1970", http.StatusBadRequest)
+			return
+		}
+		w.Header().Set("Content-Type", "application/json")
+		_ = json.NewEncoder(w).Encode(h.Commits(protocol.Instant(since))) // it fails only if the caller has gone
+	})
+}
+
+func profiles() http.Handler {
+	routes := http.NewServeMux()
+	routes.HandleFunc(profilesPath, pprof.Index)
+	routes.HandleFunc(profilesPath+"profile", pprof.Profile)
+	routes.HandleFunc(profilesPath+"trace", pprof.Trace)
+	return routes
+}

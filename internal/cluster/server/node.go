@@ -1,0 +1,119 @@
+package server
+
+import (
+	"context"
+	"fmt"
+	"log/slog"
+	"net/http"
+	"runtime/debug"
+	"sync"
+	"syscall"
+
+	"northmere.example/rebound/internal/cluster/identity"
+	"northmere.example/rebound/internal/cluster/setup"
+	"northmere.example/rebound/internal/edge/gateway"
+	"northmere.example/rebound/internal/edge/relay"
+)
+
+// node is what servers and gateways have in common.
+type node struct {
+	dir         string
+	config      setup.Config
+	credentials *identity.Credentials
+	log         *slog.Logger
+	// revocations is a server's list of other nodes. revoked is closed once this node learns that it is on one.
+	revocations identity.Revocations
+	revoked     chan struct{}
+}
+
+func loadNode(dir string, role identity.NodeRole, log *slog.Logger) (*node, error) {
+	config, err := setup.LoadConfig(dir)
+	if err != nil {
+		return nil, err
+	}
+	if config.Role != role {
+		return nil, fmt.Errorf("%s belongs to a %s; run 'rebound %[2]s' on it", dir, config.Role)
+	}
+	credentials, err := identity.Load(dir)
+	if err != nil {
+		return nil, err
+	}
+	log = log.With("node", config.Name)
+	log.Info("starting", "role", role, "version", Version(), "simulation", config.Cluster.Clock.Simulated())
+	return &node{dir: dir, config: config, credentials: credentials, log: log, revoked: make(chan struct{})}, nil
+}
+
+// Version names this build.
+func Version() string {
+	if info, ok := debug.ReadBuildInfo(); ok {
+		return info.Main.Version
+	}
+	return "unknown"
+}
+
+func (n *node) relays() (addresses []string) {
+	for _, contact := range n.config.Servers {
+		if contact.Relay != "" {
+			addresses = append(addresses, contact.Relay)
+		}
+	}
+	return addresses
+}
+
+// startGateway starts the node's gateway. On a server it reaches local through memory.
+func (n *node) startGateway(local *relay.Hub, maxConnections int) (*gateway.Gateway, error) {
+	return gateway.Start(gateway.Config{
+		MaxConnections: maxConnections,
+		Address:        n.config.Bind(n.config.MQTT), TLS: n.credentials.PublicTLS(),
+		Upstream: relay.Upstream{Servers: n.relays(), TLS: n.credentials.DialTLS(), Local: local, Revoked: sync.OnceFunc(func() { close(n.revoked) })},
+	})
+}
+
+// serverConnections returns how many devices a server may hold. A surge must not take the files that its store needs.
+func serverConnections() (int, error) {
+	const storeFiles, mostFiles = 1200, 1 << 22
+	var limit syscall.Rlimit
+	if err := syscall.Getrlimit(syscall.RLIMIT_NOFILE, &limit); err != nil {
+		return 0, fmt.Errorf("reading the open-file limit: %w", err)
+	}
+	files := int(min(limit.Cur, mostFiles))
+	return max(files/2, files*95/100-storeFiles), nil
+}
+
+// RunGateway runs the gateway in dir until ctx ends. A gateway cannot check an
+// operator's token, so over HTTP it serves only its health and its own counters.
+func RunGateway(ctx context.Context, dir string, log *slog.Logger) error {
+	n, err := loadNode(dir, identity.Gateway, log)
+	if err != nil {
+		return err
+	}
+	devices, err := n.startGateway(nil, 0)
+	if err != nil {
+		return err
+	}
+	defer devices.Close()
+	go devices.TuneCollector(ctx)
+	routes := http.NewServeMux()
+	routes.HandleFunc("GET /healthz", func(http.ResponseWriter, *http.Request) {})
+	routes.HandleFunc("GET /readyz", func(w http.ResponseWriter, _ *http.Request) {
+		if devices.Stats().Servers == 0 {
+			http.Error(w, "no server is within reach", http.StatusServiceUnavailable)
+		}
+	})
+	routes.Handle("GET /metrics", n.metrics(devices))
+	if n.config.Cluster.Clock.Simulated() {
+		routes.Handle(profilesPath, profiles())
+	}
+	stopHTTP, err := n.serveHTTP(routes)
+	if err != nil {
+		return err
+	}
+	defer stopHTTP()
+	n.log.Info("listening for devices", "mqtt", n.config.MQTT, "most", devices.Stats().MaxConnections)
+	select {
+	case <-n.revoked:
+		return ErrRemoved
+	case <-ctx.Done():
+		return nil
+	}
+}

@@ -1,0 +1,199 @@
+// Package server assembles a running node from its directory: a server, which
+// holds the ledgers and includes a gateway, or a gateway on its own.
+//
+// Package setup makes such directories, host runs the state machines, backend
+// answers operators, and local runs a whole cluster on one machine.
+package server
+
+import (
+	"context"
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"log/slog"
+	"net"
+	"net/http"
+	"os"
+	"sync"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"northmere.example/rebound/internal/base/clock"
+	"northmere.example/rebound/internal/base/quiet"
+	"northmere.example/rebound/internal/cluster/host"
+	"northmere.example/rebound/internal/cluster/identity"
+	"northmere.example/rebound/internal/cluster/replica"
+	"northmere.example/rebound/internal/cluster/replica/fault"
+	"northmere.example/rebound/internal/cluster/setup"
+	"northmere.example/rebound/internal/operate/api"
+	"northmere.example/rebound/internal/operate/backend"
+	"northmere.example/rebound/internal/state/control"
+	"northmere.example/rebound/protocol"
+	"northmere.example/rebound/schema"
+)
+
+const (
+	// handOverPatience bounds the wait, on a planned stop, for others to take this server's groups.
+	handOverPatience = 10 * time.Second
+	certificateCheck = 24 * time.Hour
+)
+
+// ErrRemoved ends a node that is no longer a member of its cluster.
+var ErrRemoved = errors.New("this node has been removed or replaced; to bring its host back, invite it with 'rebound cluster add' and join into a new directory; but if only its store/ was put back to a disk since replaced, empty store/ and start it again")
+
+// Run runs the server in dir until ctx ends or the server can go no further. When
+// ctx ends it first hands its shards to the others, so that none is left without an owner.
+func Run(ctx context.Context, dir string, log *slog.Logger) (err error) {
+	n, err := loadNode(dir, identity.Server, log)
+	if err != nil {
+		return err
+	}
+	b := &backend.Backend{Dir: dir, Config: n.config, Log: n.log}
+	if b.Secrets, err = setup.LoadSecrets(dir); err != nil {
+		return err
+	}
+	if n.config.Cluster.Clock.Simulated() {
+		b.Faults = &backend.Faults{Disk: fault.NewDisk(vfs.Default), Network: fault.NewNetwork()}
+	}
+	if b.Host, err = n.openHost(b.Secrets, b.Faults); err != nil {
+		return err
+	}
+	defer func() { err = errors.Join(err, b.Host.Close()) }()
+	relays, err := n.listen(n.config.Relay, "gateways")
+	if err != nil {
+		return err
+	}
+	defer relays.Close()
+	go b.Host.Hub.Serve(tls.NewListener(n.revocations.Guard(relays, n.credentials.ListenTLS(identity.Server, identity.Gateway))))
+	connections, err := serverConnections()
+	if err != nil {
+		return err
+	}
+	devices, err := n.startGateway(b.Host.Hub, connections)
+	if err != nil {
+		return err
+	}
+	defer devices.Close()
+
+	routes := http.NewServeMux()
+	routes.Handle("/", api.New(b, n.log))
+	routes.Handle("GET /metrics", requireRole(b, schema.RoleViewer, n.metrics(devices, serverCollector{b})))
+	routes.Handle(profilesPath, requireRole(b, schema.RoleAdmin, profiles()))
+	routes.Handle("GET "+CommitsPath, requireRole(b, schema.RoleAdmin, commits(b.Host)))
+	stopHTTP, err := n.serveHTTP(routes)
+	if err != nil {
+		return err
+	}
+	defer stopHTTP()
+	return n.serve(ctx, b)
+}
+
+// serve runs the server's chores until it is time to stop.
+func (n *node) serve(ctx context.Context, b *backend.Backend) error {
+	var chores sync.WaitGroup
+	defer chores.Wait()
+	ctx, stop := context.WithCancel(ctx)
+	defer stop()
+	chores.Go(func() { b.WatchAlarms(ctx) })
+	chores.Go(func() { n.keepCertificateFresh(ctx, b.Secrets) })
+	chores.Go(func() { n.finishStarting(ctx, b.Host) })
+	chores.Go(func() { b.RetirePredecessors(ctx) })
+	select {
+	case <-b.Host.Node.Done():
+		if err := b.Host.Node.Err(); !errors.Is(err, replica.ErrRemoved) {
+			return err
+		}
+		return ErrRemoved
+	case <-n.revoked:
+		return ErrRemoved
+	case <-ctx.Done():
+	}
+	if b.Health().State != schema.Down {
+		n.log.Info("handing over before stopping")
+		patient, cancel := context.WithTimeout(context.WithoutCancel(ctx), handOverPatience)
+		defer cancel()
+		if err := b.Host.Node.Resign(patient); err != nil {
+			n.log.Warn("stopping without having handed everything over", "error", err)
+		}
+	}
+	return nil
+}
+
+func (n *node) openHost(secrets setup.Secrets, faults *backend.Faults) (*host.Host, error) {
+	peers, err := n.listen(n.config.Peer, "other servers")
+	if err != nil {
+		return nil, err
+	}
+	peers, peerTLS := n.revocations.Guard(peers, n.credentials.ListenTLS(identity.Server))
+	config := host.Config{
+		Replica: replica.Config{
+			Dir: setup.StoreDir(n.dir), Name: n.config.Name, Address: n.config.Peer, Listener: peers, Log: n.log,
+			ServerTLS: peerTLS, ClientTLS: n.credentials.DialTLS(), RestoreFrom: setup.PendingRestore(n.dir),
+		},
+		Shards: n.config.Cluster.Shards, Clock: n.config.Cluster.Clock, Devices: identity.Secret(secrets.Devices), Relays: n.relays(),
+		Restore: host.Restore{At: secrets.RestoredAt, AdminHash: secrets.FirstAdmin}, Revocations: &n.revocations,
+		Describe: func() host.Description {
+			return host.Description{Relay: n.config.Relay, Version: Version(), CertificateExpires: protocol.InstantOf(n.credentials.Expires())}
+		},
+		RenewCertificate: func() error { return n.renewCertificate(secrets) },
+	}
+	for _, contact := range n.config.Servers {
+		config.Replica.Founders = append(config.Replica.Founders, replica.Founder{Name: contact.Name, Address: contact.Peer})
+		config.Restore.Founders = append(config.Restore.Founders, contact.Name)
+	}
+	if secrets.FirstAdmin != nil {
+		config.Found = &control.Found{TokenHash: secrets.FirstAdmin, TimeZone: n.config.Cluster.TimeZone}
+	}
+	if faults != nil {
+		config.Replica.FS, config.Replica.Dial = faults.Disk, faults.Network.Dial
+	}
+	return host.Open(config)
+}
+
+// finishStarting removes a restore's data once the cluster runs, so that it can never be founded again in the same generation.
+func (n *node) finishStarting(ctx context.Context, h *host.Host) {
+	if h.AwaitReady(ctx) != nil {
+		return
+	}
+	n.log.Info("ready", "api", "https://"+n.config.API, "mqtt", n.config.MQTT)
+	if path := setup.PendingRestore(n.dir); path != "" {
+		if err := os.Remove(path); err != nil {
+			n.log.Error("could not remove the restored backup; remove it yourself", "error", err)
+		}
+	}
+}
+
+// keepCertificateFresh renews the server's certificate when half its life has gone.
+func (n *node) keepCertificateFresh(ctx context.Context, secrets setup.Secrets) {
+	for {
+		if time.Until(n.credentials.Expires()) < identity.NodeLifetime/2 {
+			if err := n.renewCertificate(secrets); err != nil {
+				n.log.Error("could not renew the certificate", "error", err)
+			}
+		}
+		if !clock.Sleep(ctx, certificateCheck) {
+			return
+		}
+	}
+}
+
+func (n *node) renewCertificate(secrets setup.Secrets) error {
+	renewed, err := secrets.Issue(n.config)
+	if err != nil {
+		return err
+	}
+	if err := renewed.Bundle.Save(n.dir); err != nil {
+		return err
+	}
+	n.log.Info("renewed the certificate")
+	return nil
+}
+
+func (n *node) listen(address, whom string) (net.Listener, error) {
+	listener, err := net.Listen("tcp", n.config.Bind(address))
+	if err != nil {
+		return nil, fmt.Errorf("listening for %s: %w", whom, err)
+	}
+	return quiet.Listener{TCPListener: listener.(*net.TCPListener)}, nil
+}

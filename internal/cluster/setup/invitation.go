@@ -1,0 +1,46 @@
+package setup
+
+import (
+	"encoding/base64"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io/fs"
+	"strings"
+
+	"northmere.example/rebound/internal/cluster/identity"
+)
+
+const invitationPrefix = "rebound-invitation-"
+
+// Invitation returns the node as one line of text, to carry to its host. It holds the node's keys.
+func (n Node) Invitation() (string, error) {
+	data, err := json.Marshal(n)
+	return invitationPrefix + base64.RawURLEncoding.EncodeToString(data), err
+}
+
+// ParseInvitation reads what Node.Invitation returned.
+func ParseInvitation(text string) (Node, error) {
+	var node Node
+	encoded, found := strings.CutPrefix(strings.TrimSpace(text), invitationPrefix)
+	data, err := base64.RawURLEncoding.DecodeString(encoded)
+	if !found || err != nil || json.Unmarshal(data, &node) != nil {
+		return Node{}, errors.New("this is not a whole invitation; get one with 'rebound cluster add'")
+	}
+	return node, nil
+}
+
+// Join makes dir the directory of an invited node. The only node that it will
+// replace is the same gateway, which is how a gateway's certificate is renewed.
+func (n Node) Join(dir string) error {
+	old, err := LoadConfig(dir)
+	switch {
+	case errors.Is(err, fs.ErrNotExist):
+		return n.Save(dir)
+	case err != nil:
+		return err
+	case old.Name == n.Config.Name && old.Role == identity.Gateway && n.Config.Role == identity.Gateway:
+		return n.Save(dir)
+	}
+	return fmt.Errorf("%s already belongs to the %s %s; name another directory", dir, old.Role, old.Name)
+}

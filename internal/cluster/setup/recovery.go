@@ -1,0 +1,36 @@
+package setup
+
+import (
+	"bytes"
+	"os"
+	"path/filepath"
+
+	"northmere.example/rebound/client"
+	"northmere.example/rebound/internal/cluster/identity"
+)
+
+// recoveryFile holds the hash of a token that the server takes for an admin's. The proof is being able
+// to write to a running server's directory. The cluster's keys would not do: old backups hold them too.
+const recoveryFile = "recovery.hash"
+
+// BeginRecovery returns a profile that has an admin's role on the server that runs from dir, until end is called.
+func BeginRecovery(dir string) (profile client.Config, end func() error, err error) {
+	config, err := LoadConfig(dir)
+	if err != nil {
+		return profile, nil, err
+	}
+	authority, err := os.ReadFile(filepath.Join(dir, identity.AuthorityFile))
+	if err != nil {
+		return profile, nil, err
+	}
+	profile = client.Config{Servers: []string{"https://" + config.API}, CAPEM: string(authority), Token: identity.NewToken()}
+	hash, path := identity.HashToken(profile.Token), filepath.Join(dir, recoveryFile)
+	// A hash is no secret, and the server must be able to read one that root wrote.
+	return profile, func() error { return os.Remove(path) }, os.WriteFile(path, hash[:], 0o644)
+}
+
+// Recovering reports whether hash is that of the token from BeginRecovery.
+func Recovering(dir string, hash identity.TokenHash) bool {
+	written, err := os.ReadFile(filepath.Join(dir, recoveryFile))
+	return err == nil && bytes.Equal(written, hash[:])
+}

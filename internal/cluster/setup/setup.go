@@ -1,0 +1,182 @@
+// Package setup founds clusters, and reads and writes the directory that a node runs from:
+//
+//	config.json    who the node is and where it listens; an administrator may edit it
+//	secrets.json   the authority's key and the devices' secret; servers only
+//	ca.pem         the authority's certificate
+//	node.pem       the node's certificate and key
+//	restore.bin    a backup's data, until the cluster has been founded from it
+//	recovery.hash  only while an admin's access is being recovered
+//	store/         the replicated data; servers only
+package setup
+
+import (
+	"bytes"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io/fs"
+	"net"
+	"os"
+	"path/filepath"
+	"slices"
+	"strconv"
+	"time"
+
+	"northmere.example/rebound/internal/base/clock"
+	"northmere.example/rebound/internal/base/durable"
+	"northmere.example/rebound/internal/cluster/identity"
+)
+
+const (
+	configFile  = "config.json"
+	secretsFile = "secrets.json"
+)
+
+// StoreDir returns where the server in dir keeps its replicated data.
+func StoreDir(dir string) string { return filepath.Join(dir, "store") }
+
+// Config describes one node.
+type Config struct {
+	Name string            `json:"name"`
+	Role identity.NodeRole `json:"role"`
+	// Invitation is the number of the one with which it joined, by which its certificates are revoked.
+	Invitation uint64 `json:"invitation,omitempty"`
+	Addresses
+	// ListenHost, if set, is bound in place of each address's own host: 0.0.0.0 behind a NAT, for example.
+	ListenHost string `json:"listen_host,omitempty"`
+	// Servers are the founders, or the members when this node was invited. It learns of the rest from them.
+	Servers []Contact `json:"servers"`
+	Cluster Cluster   `json:"cluster"`
+}
+
+// Addresses says at which host:port a node is reached. A gateway has only MQTT, and API for its health and metrics.
+type Addresses struct {
+	Peer  string `json:"peer,omitempty"`  // by servers
+	Relay string `json:"relay,omitempty"` // by gateways
+	API   string `json:"api,omitempty"`   // by operators
+	MQTT  string `json:"mqtt"`            // by devices
+}
+
+// Contact is how other nodes find a server.
+type Contact struct {
+	Name  string `json:"name"`
+	Peer  string `json:"peer"`
+	Relay string `json:"relay,omitempty"`
+}
+
+// Cluster is what is fixed when a cluster is founded.
+type Cluster struct {
+	Shards int `json:"shards"`
+	// TimeZone is only the first value of the setting.
+	TimeZone string `json:"time_zone"`
+	// Clock is simulated only in a cluster founded for simulation, which also accepts injected faults.
+	Clock clock.Clock `json:"clock,omitzero"`
+}
+
+// Secrets is what every server holds, and no gateway.
+type Secrets struct {
+	Authority []byte `json:"authority"`
+	Devices   []byte `json:"devices"`
+	// FirstAdmin is the hash of the token that a new cluster starts with. Only founders have it.
+	FirstAdmin []byte `json:"first_admin,omitempty"`
+	// RestoredAt is when the founders were made from a backup, if they were.
+	RestoredAt time.Time `json:"restored_at,omitzero"`
+}
+
+// Node is everything in a node's directory but its store.
+type Node struct {
+	Config  Config          `json:"config"`
+	Secrets *Secrets        `json:"secrets,omitempty"`
+	Bundle  identity.Bundle `json:"bundle"`
+}
+
+// DefaultPort is the first of the four ports that a node takes unless told otherwise.
+const DefaultPort = 7400
+
+// AddressesFrom lays out a node's four ports, starting at the one in "host:port", or at DefaultPort for "host".
+func AddressesFrom(address string) (Addresses, error) {
+	host, portText, err := net.SplitHostPort(address)
+	if err != nil {
+		host, portText = address, strconv.Itoa(DefaultPort)
+	}
+	port, err := strconv.Atoi(portText)
+	if ip := net.ParseIP(host); err != nil || port < 1 || port > 65532 || ip.IsUnspecified() || ip == nil && !validName.MatchString(host) {
+		return Addresses{}, fmt.Errorf("%q is not an address that others can reach; write it as host or host:port", address)
+	}
+	at := func(offset int) string { return net.JoinHostPort(host, strconv.Itoa(port+offset)) }
+	return Addresses{Peer: at(0), Relay: at(1), API: at(2), MQTT: at(3)}, nil
+}
+
+// Bind returns the address to listen on for one of the node's addresses.
+func (c Config) Bind(address string) string {
+	if _, port, err := net.SplitHostPort(address); err == nil && c.ListenHost != "" {
+		return net.JoinHostPort(c.ListenHost, port)
+	}
+	return address
+}
+
+// Subject returns what the node's certificate should say.
+func (c Config) Subject() identity.Node {
+	node := identity.Node{Name: c.Name, Role: c.Role, Invitation: c.Invitation}
+	for _, address := range []string{c.API, c.MQTT} {
+		if host, _, err := net.SplitHostPort(address); err == nil && !slices.Contains(node.Hosts, host) {
+			node.Hosts = append(node.Hosts, host)
+		}
+	}
+	return node
+}
+
+// Save writes the node's files into dir. The configuration goes last, so a directory that has one is complete.
+func (n Node) Save(dir string) error {
+	if err := durable.MkdirAll(dir); err != nil {
+		return err
+	}
+	if err := n.Bundle.Save(dir); err != nil {
+		return err
+	}
+	if n.Secrets != nil {
+		if err := writeJSON(filepath.Join(dir, secretsFile), n.Secrets); err != nil {
+			return err
+		}
+	}
+	return writeJSON(filepath.Join(dir, configFile), n.Config)
+}
+
+// LoadConfig reads the configuration in dir. Its error is fs.ErrNotExist if dir holds no node.
+func LoadConfig(dir string) (config Config, err error) {
+	err = readJSON(filepath.Join(dir, configFile), &config)
+	if errors.Is(err, fs.ErrNotExist) {
+		err = fmt.Errorf("%s is not a node's directory; make one with 'rebound init' or 'rebound join': %w", dir, err)
+	}
+	return config, err
+}
+
+// LoadSecrets reads the secrets of the server in dir.
+func LoadSecrets(dir string) (secrets Secrets, err error) {
+	path := filepath.Join(dir, secretsFile)
+	if err = readJSON(path, &secrets); err == nil && len(secrets.Devices) != len(identity.Secret{}) {
+		err = fmt.Errorf("%s is damaged; copy it from another server", path)
+	}
+	return secrets, err
+}
+
+func writeJSON(path string, value any) error {
+	data, err := json.MarshalIndent(value, "", "  ")
+	if err != nil {
+		return err
+	}
+	return durable.WriteFile(path, append(data, '\n'))
+}
+
+func readJSON(path string, value any) error {
+	data, err := os.ReadFile(path)
+	if err != nil {
+		return err
+	}
+	decoder := json.NewDecoder(bytes.NewReader(data))
+	decoder.DisallowUnknownFields()
+	if err := decoder.Decode(value); err != nil {
+		return fmt.Errorf("%s: %w", path, err)
+	}
+	return nil
+}

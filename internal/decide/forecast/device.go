@@ -1,0 +1,183 @@
+package forecast
+
+import (
+	"northmere.example/rebound/internal/base/prefetch"
+	"northmere.example/rebound/internal/model/grid"
+	"northmere.example/rebound/protocol"
+)
+
+const (
+	usualSetpoint protocol.CentiC = 2050
+	// A report's own time is believed unless it is in the future or older than this. A device that is not asking for the time has been told it.
+	oldestReport, oldestTimedReport = 15 * protocol.OneMinute, 3 * protocol.Hour
+	// A device whose sequence has gone back is believed after this long: it has been reset.
+	resetAfter = 10 * protocol.OneMinute
+	// A house is back to its old habits this long after a plan last governed it.
+	settleTime = 2 * protocol.Hour
+)
+
+// Reading is a device's newest report.
+type Reading struct {
+	// At is when it was made, by the dispatcher's clock if the device's is missing or wrong. It is zero if there is none.
+	At              protocol.Instant
+	Drawn, Supplied protocol.WattHours
+	Power           protocol.Watts
+	Mode            protocol.Mode
+	// Clockless means that the device did not know the time, and so may be holding back notes that it cannot date.
+	Clockless bool
+	// The latest news of each kind of note that explains a draw which the plan does not.
+	OverrodeAt, FloorRunAt, PowerCutAt, PowerBackAt protocol.Minute
+	// ClockBackAt is when it was last heard to have no clock.
+	ClockBackAt protocol.Minute
+}
+
+// PossibleEnergy reports whether a lifetime total can have risen by this much
+// in the time given. It cannot if the device was reset or its report is damaged.
+func PossibleEnergy(rise protocol.WattHours, most protocol.Watts, during protocol.Millis) bool {
+	// Generous, as nameplates are approximate and so are the times of reports.
+	return rise >= 0 && float32(rise) <= 2*float32(most)*hours(during+SilentAfter)
+}
+
+// device is one enrolled device. The fields that each report writes come first, to share a cache line.
+type device struct {
+	sequence uint64
+	boots    uint32 // the high half of the sequence
+	heard    protocol.Instant
+	Reading
+	indoor, setpoint protocol.CentiC
+	homeLoad         protocol.Watts
+	stored, reserve  protocol.WattHours
+	capacity         protocol.WattHours // from the nameplate, which bounds those two
+	// drift is the degrees, or a battery's watt-hours, that it has probably gained since it fell silent.
+	drift float32
+
+	plant       plant
+	transformer *transformer // nil if the slot is not in use
+	id, home    string
+
+	sweptAt        protocol.Instant   // At, as of the last sweep
+	sweptEnergy    protocol.WattHours // Drawn less Supplied, at that time
+	disturbed      protocol.Instant   // when it was last known to be under a plan
+	restartInDoubt bool               // it restarted in a silence that may have been the link's
+	shadowed       float32            // watts that it would have drawn in the last sweep, with no event
+	// habit is a heater's setpoint or a battery's power through the week. It is nil if that has never varied.
+	habit *week
+
+	// Of a heater:
+	sweptSetpoint              protocol.CentiC // as of the last sweep that heard from it
+	lesson                     checkpoint      // where its next lesson begins
+	rest                       float32         // minutes for which its compressor rests between runs
+	running                    float32         // watts when it was last heard to run, less strips; zero until then
+	walls                      walls
+	inertia                    inertia
+	watchedAt                  protocol.Instant // when overrides were last counted
+	watchedMode                protocol.Mode
+	evidence                   evidence
+	house                      house
+	normalError, capacityError float32
+	normal                     float32 // watts, now
+	shadow                     shadow
+	twin                       *twin           // nil unless it has lately been upset
+	foreseen                   *prospect       // by its schedule; nil once its house or its twin has changed
+	poweredSince               protocol.Minute // the end of the last power cut that it has been followed through
+
+	// Of a battery:
+	partner   grid.Slot // its home's heater, if paired
+	paired    bool
+	resting   protocol.WattHours // its charge with no event
+	lately    mean               // its power when last left alone
+	household mean               // its home's load, against the section's typical home
+}
+
+// Prefetch asks for the memory that Observe is about to need.
+func (m *Models) Prefetch(slot grid.Slot) {
+	if int(slot) < len(m.devices) {
+		prefetch.Value(&m.devices[slot].sequence)
+		prefetch.Value(&m.devices[slot].Reading)
+		prefetch.Value(&m.devices[slot].drift)
+	}
+}
+
+// Observe stores a report, unless a newer one has been seen.
+func (m *Models) Observe(slot grid.Slot, now protocol.Instant, r *protocol.Report) {
+	if int(slot) >= len(m.devices) {
+		return
+	}
+	d := &m.devices[slot]
+	if r.Sequence <= d.sequence && now.Sub(d.heard) < resetAfter {
+		return
+	}
+	at := madeAt(r, now)
+	if boots := uint32(r.Sequence >> 32); boots != d.boots {
+		d.noteBoot(boots, at)
+	}
+	d.sequence, d.heard, d.At = r.Sequence, now, max(at, d.At)
+	d.Drawn, d.Supplied, d.Power, d.Mode = r.Drawn, r.Supplied, r.Power, r.Mode
+	if d.Clockless, d.drift = r.At == 0, 0; d.Clockless {
+		d.ClockBackAt = now.Minute()
+	}
+	d.stored, d.reserve, d.homeLoad = min(max(r.Stored, 0), d.capacity), min(max(r.Reserve, 0), d.capacity), r.HomeLoad
+	if habitable(r.Indoor) && habitable(r.Setpoint) {
+		d.indoor, d.setpoint = r.Indoor, r.Setpoint
+	}
+	for i := len(r.Notes) - 1; i >= 0; i-- { // so that the oldest of each kind is kept
+		d.takeNote(&r.Notes[i], slot, now)
+	}
+}
+
+// madeAt returns when a report was made. Totals that were held up on the way would be booked in the
+// wrong minutes if they were dated by their arrival, so only a clock that is in doubt is overruled.
+func madeAt(r *protocol.Report, now protocol.Instant) protocol.Instant {
+	oldest := oldestReport
+	if r.AskTime == 0 {
+		oldest = oldestTimedReport
+	}
+	if r.At > now || r.At < now.Add(-oldest) {
+		return now
+	}
+	return r.At
+}
+
+// habitable tells a room's temperature from a missing or broken sensor's.
+func habitable(t protocol.CentiC) bool { return t > 0 && t < 4500 }
+
+func (d *device) takeNote(note *protocol.Note, slot grid.Slot, now protocol.Instant) {
+	if note.At <= 0 || note.At > now.Add(oldestReport) {
+		return
+	}
+	switch at := note.At.Minute(); note.Kind {
+	case protocol.NoteOverride:
+		d.OverrodeAt = at
+	case protocol.NoteFloorRun:
+		d.FloorRunAt = at
+	case protocol.NotePowerCut:
+		// It came back within the note's last minute. Half of the devices round that up.
+		d.PowerCutAt = note.At.Add(30 * protocol.Second).Minute()
+		d.PowerBackAt = max(min(note.Until-protocol.Minute(slot%2), now.Minute()), d.PowerCutAt)
+		d.restartInDoubt = false
+	}
+}
+
+// undisturbed reports whether the device has been living its ordinary life since the given time.
+func (d *device) undisturbed(since protocol.Instant) bool {
+	return d.Mode == protocol.ModeNormal && since.Sub(d.disturbed) > settleTime
+}
+
+// recentPower returns the mean draw since the last sweep, or failing that the last one reported.
+func (d *device) recentPower() float32 {
+	power := float32(d.Power)
+	if during := d.At.Sub(d.sweptAt); during >= 30*protocol.Second && during <= SilentAfter {
+		power = float32(d.Drawn-d.Supplied-d.sweptEnergy) / hours(during)
+	}
+	return d.plausible(power)
+}
+
+// lastPower returns the last draw reported.
+func (d *device) lastPower() protocol.Watts { return protocol.Watts(d.plausible(float32(d.Power))) }
+
+// plausible keeps a draw near what the nameplate allows.
+func (d *device) plausible(power float32) float32 {
+	return min(max(power, 1.5*d.plant.least()), 1.5*d.plant.most())
+}
+
+func hours(d protocol.Millis) float32 { return float32(d) * (1 / float32(protocol.Hour)) }

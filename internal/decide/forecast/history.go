@@ -1,0 +1,288 @@
+package forecast
+
+import (
+	"slices"
+
+	"northmere.example/rebound/internal/model/grid"
+	"northmere.example/rebound/protocol"
+)
+
+// series is a history in whole hours. Only the hours marked known have a value.
+type series struct {
+	value []float32
+	known []bool
+}
+
+// hours yields the hours that are known.
+func (s series) hours(yield func(int) bool) {
+	for hour, known := range s.known {
+		if known && !yield(hour) {
+			return
+		}
+	}
+}
+
+// past is one transformer's history, in whole hours from start.
+type past struct {
+	history     *grid.History
+	transformer *transformer
+	start       protocol.Minute
+	outdoor     []float32
+	air         []air
+	// power and indoor have a series for each of the transformer's slots. It is empty if the history lacks the device.
+	power, indoor []series
+	// disturbed marks the hours of events and power cuts, and of recovery from them.
+	disturbed []bool
+}
+
+func (p *past) minute(hour int) protocol.Minute { return p.start + protocol.Minute(60*hour) }
+
+// LearnHistory learns from transformers' pasts, which it does not keep. They, their devices and the weather of
+// those days must be set first. Hours already imported for a transformer are skipped, so a repeat changes nothing.
+// No habit is learned from the events given, nor from others that the heaters show by stopping together.
+func (m *Models) LearnHistory(histories []grid.History, events []Span) {
+	var pasts []*past
+	crowds := map[*zone]crowd{}
+	for i := range histories {
+		h := &histories[i]
+		t := m.transformers[h.Transformer]
+		if t == nil || h.Interval <= 0 {
+			continue
+		}
+		p := newPast(h, t)
+		if len(p.air) == 0 {
+			continue
+		}
+		if crowds[t.zone] == nil {
+			crowds[t.zone] = crowd{}
+		}
+		p.readDevices(m.devices, crowds[t.zone])
+		pasts, t.importedUntil = append(pasts, p), p.minute(len(p.air))
+	}
+	cuts := map[*zone][]Span{}
+	for _, p := range pasts {
+		z, s := p.transformer.zone, p.transformer.section
+		if _, found := cuts[z]; !found {
+			cuts[z] = crowds[z].cuts(s.feeder)
+		}
+		p.markDisturbed(events)
+		p.markDisturbed(cuts[z])
+		p.teach(m.devices)
+		s.prepared = false
+	}
+}
+
+// readDevices averages each device's history into hours, and adds the heaters to their crowd.
+func (p *past) readDevices(devices []device, c crowd) {
+	slots := p.transformer.slots
+	p.power, p.indoor = make([]series, len(slots)), make([]series, len(slots))
+	for i, slot := range slots {
+		d := &devices[slot]
+		row := slices.IndexFunc(p.history.Devices, func(row grid.DeviceHistory) bool { return row.Device == d.id })
+		if row < 0 {
+			continue
+		}
+		p.power[i] = hourly(p, p.history.Devices[row].Power, 1)
+		p.power[i].dropOutside(2*d.plant.least(), 2*d.plant.most())
+		if d.plant.heats() {
+			p.indoor[i] = hourly(p, p.history.Devices[row].Indoor, 0.01)
+			p.indoor[i].dropOutside(1, 45)
+			c.add(p, d, p.power[i])
+		}
+	}
+}
+
+// teach gives each device its history, the zone the free heat that they show, and the transformer what is left of its load.
+func (p *past) teach(devices []device) {
+	t, other := p.transformer, hourly(p, p.history.Load, 1)
+	t.meter.remember(p, other)
+	other.dropPowerCuts()
+	gains := make([]survey, len(p.air))
+	for i, slot := range t.slots {
+		switch d := &devices[slot]; {
+		case p.power[i].known == nil:
+		case d.plant.heats():
+			d.learnHistory(p, p.power[i], p.indoor[i], gains)
+			d.learnSchedule(p, p.power[i], p.indoor[i])
+		default:
+			d.learnUse(p, p.power[i])
+		}
+		other.subtract(p.power[i], p.disturbed)
+	}
+	for hour, seen := range gains {
+		if seen.perDegree > 0 && !p.disturbed[hour] {
+			t.zone.gains.add(hourOf(p.minute(hour)), p.outdoor[hour], -seen.excess/seen.perDegree, seen.homes, unlimited)
+		}
+	}
+	for hour := range other.hours {
+		t.other.add(hourOf(p.minute(hour)), p.outdoor[hour], other.value[hour], 1, profileDays)
+	}
+	slope := t.other.pooled().slope(0, slopeStrength)
+	for hour := range other.hours {
+		t.section.weekdays.add(t, p.minute(hour), p.outdoor[hour], slope, other.value[hour])
+	}
+}
+
+const unlimited = 1e9
+
+// remember keeps a history's last day, for a meter that has no readings of its own yet.
+func (m *meter) remember(p *past, load series) {
+	hoursKnown := protocol.Minute(len(p.air))
+	for minute := 60 * max(hoursKnown-hoursPerDay, 0); minute < 60*hoursKnown && m.end == 0; minute++ {
+		if load.known[minute/60] {
+			m.day.add(p.start+minute, load.value[minute/60])
+		}
+	}
+}
+
+func newPast(h *grid.History, t *transformer) *past {
+	length := len(h.Load)
+	for _, d := range h.Devices {
+		length = max(length, len(d.Power))
+	}
+	end := h.Start + protocol.Minute(length)*h.Interval
+	p := &past{history: h, transformer: t, start: (max(h.Start, t.importedUntil, end-2*profileDays*hoursPerDay*60) + 59) / 60 * 60}
+	for m := p.start; m+60 <= end; m += 60 {
+		outdoor := t.zone.forecastAt(m + 30)
+		p.outdoor, p.air = append(p.outdoor, outdoor), append(p.air, newAir(outdoor, usualGain))
+	}
+	p.disturbed = make([]bool, len(p.air))
+	return p
+}
+
+// hourly averages one of a history's series into hours, and scales it. An hour with any part missing is unknown.
+func hourly[T ~int32](p *past, values []T, scale float32) series {
+	s := series{value: make([]float32, len(p.air)), known: make([]bool, len(p.air))}
+	interval := p.history.Interval
+	for hour := range s.value {
+		from := p.start + protocol.Minute(60*hour) - p.history.Start
+		var sum float32
+		m := from
+		for i := int(from / interval); m < from+60 && i < len(values) && values[i] != grid.Missing; i++ {
+			next := min(protocol.Minute(i+1)*interval, from+60)
+			sum, m = sum+float32(values[i])*float32(next-m), next
+		}
+		s.value[hour], s.known[hour] = sum*scale/60, m == from+60
+	}
+	return s
+}
+
+func (s series) dropOutside(least, most float32) {
+	for i, value := range s.value {
+		s.known[i] = s.known[i] && value >= least && value <= most
+	}
+}
+
+// dropPowerCuts drops the hours in which a meter read nothing, and those on either side, in which it read too little.
+func (s series) dropPowerCuts() {
+	for _, hour := range slices.Collect(s.hours) {
+		if s.value[hour] == 0 {
+			clear(s.known[max(hour-1, 0):min(hour+2, len(s.known))])
+		}
+	}
+}
+
+// subtract takes away the hours that a device's series has. Any that it lacks stay in,
+// which errs toward more load, unless the device may then have been in an event.
+func (s series) subtract(device series, disturbed []bool) {
+	for hour := range s.value {
+		if hour < len(device.known) && device.known[hour] {
+			s.value[hour] -= device.value[hour]
+		} else if disturbed[hour] {
+			s.known[hour] = false
+		}
+	}
+}
+
+func (s series) knownAround(i int) bool { return s.known[i-1] && s.known[i] && s.known[i+1] }
+
+// learnHistory gives a house two pieces of evidence: its loss, from the heat it
+// used over all the hours, and its warming, from how its temperature followed
+// the heater. It adds what each hour needed beyond that to gains.
+func (d *device) learnHistory(p *past, power, indoor series, gains []survey) {
+	heat, lift := make([]float32, len(p.air)), make([]float32, len(p.air))
+	var heatSum, liftSum, hoursSeen float32
+	for i, a := range p.air {
+		if !power.known[i] {
+			continue
+		}
+		inside := celsius(d.setpoint)
+		if indoor.known[i] {
+			inside = indoor.value[i]
+		}
+		heat[i], lift[i] = d.plant.heat(power.value[i], a), max(inside-a.balance, 0)
+		heatSum, liftSum, hoursSeen = heatSum+heat[i], liftSum+lift[i], hoursSeen+1
+	}
+	const leastLift = 3 // degrees; milder days say nothing of heating
+	if liftSum <= leastLift*hoursSeen {
+		return
+	}
+	fitted := house{loss: heatSum / liftSum}
+	warming, warmingError := fitWarming(fitted.loss, heat, lift, power, indoor)
+	fitted.warming = warming
+	scale := warming
+	if warming > 0 {
+		d.evidence.add(1, 0, 0, warming, warmingError*warming)
+	} else {
+		scale = typicalHouse(d.plant.kind).warming
+	}
+	// The house ended within about a degree of where it began, and its days differ a little from today.
+	const weekError = 0.015
+	d.evidence.add(heatSum, liftSum, 0, 0, 0.5+weekError*scale*heatSum)
+	if d.heard == 0 {
+		d.guessSetpoint(indoor)
+	}
+
+	for i := 1; i < len(heat)-1; i++ {
+		if !power.knownAround(i) {
+			continue
+		}
+		excess := heat[i] - fitted.loss*lift[i]
+		if warming > 0 && indoor.knownAround(i) {
+			surplus, rise := aroundHour(i, fitted.loss, heat, lift, indoor)
+			excess = surplus - rise/warming
+		}
+		output := d.plant.output(p.air[i])
+		gains[i].add(excess/output, fitted.loss/output)
+	}
+}
+
+// aroundHour returns the spare heat and the rise in temperature, each per hour,
+// around hour i.
+func aroundHour(i int, loss float32, heat, lift []float32, indoor series) (surplus, rise float32) {
+	surplus = blur(heat[i-1], heat[i], heat[i+1]) - loss*blur(lift[i-1], lift[i], lift[i+1])
+	return surplus, (indoor.value[i+1] - indoor.value[i-1]) / 2
+}
+
+// blur smooths hourly means as much as taking their difference smooths a rise, for cycles of three to five hours.
+func blur(before, hour, after float32) float32 { return (before + 3*hour + after) / 5 }
+
+// fitWarming regresses rise on spare heat. It returns zero if hourly means cannot show the house's cycles.
+func fitWarming(loss float32, heat, lift []float32, power, indoor series) (warming, relativeError float32) {
+	var xx, xy, yy, raw, count float32
+	for i := 1; i < len(heat)-1; i++ {
+		if power.knownAround(i) && indoor.knownAround(i) {
+			x, y := aroundHour(i, loss, heat, lift, indoor)
+			xx, xy, yy, count = xx+x*x, xy+x*y, yy+y*y, count+1
+			raw += (heat[i] - loss*lift[i]) * (heat[i] - loss*lift[i])
+		}
+	}
+	// If smoothing leaves little of the heater's swings, its cycle is too short for hours to show.
+	const fewestHours, leastFit, leastLeft = 12, 0.6, 0.1
+	if count < fewestHours || xy <= 0 || xx < leastLeft*raw || xy*xy < leastFit*xx*yy {
+		return 0, 0
+	}
+	return xy / xx, 0.03*raw/xx + 0.05 + 1 - xy*xy/(xx*yy)
+}
+
+// guessSetpoint takes a home's mean temperature as its setpoint, until it reports.
+func (d *device) guessSetpoint(indoor series) {
+	var usual mean
+	for i, known := range indoor.known {
+		if known {
+			usual.add(indoor.value[i], unlimited)
+		}
+	}
+	d.setpoint = protocol.CentiC(100 * usual.or(celsius(usualSetpoint)))
+	d.indoor = d.setpoint
+}

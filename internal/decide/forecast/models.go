@@ -1,0 +1,150 @@
+package forecast
+
+import (
+	"slices"
+
+	"northmere.example/rebound/internal/model/grid"
+	"northmere.example/rebound/protocol"
+)
+
+// Models holds everything learned about one shard. Within a shard, a feeder's name identifies a section.
+type Models struct {
+	devices      []device // by slot
+	sections     []*section
+	transformers map[string]*transformer
+	weather      map[string]*grid.Weather
+	swept        protocol.Minute // when Tick last did its work
+}
+
+// Held returns the last plan that a device acknowledged, or nil.
+type Held func(grid.Slot) *protocol.Plan
+
+// New returns models that know nothing.
+func New() *Models {
+	return &Models{transformers: map[string]*transformer{}, weather: map[string]*grid.Weather{}}
+}
+
+// SetWeather replaces a zone's past and forecast temperatures, and keeps the points.
+func (m *Models) SetWeather(w grid.Weather) {
+	*m.weatherOf(w.Zone) = w
+	for _, s := range m.sections {
+		s.prepared = false
+	}
+}
+
+func (m *Models) weatherOf(zone string) *grid.Weather {
+	if m.weather[zone] == nil {
+		m.weather[zone] = &grid.Weather{Zone: zone}
+	}
+	return m.weather[zone]
+}
+
+func (m *Models) section(feeder string) *section {
+	for _, s := range m.sections {
+		if s.feeder == feeder {
+			return s
+		}
+	}
+	return nil
+}
+
+// SetTransformer adds a transformer, or changes one and keeps what was learned about it.
+func (m *Models) SetTransformer(row grid.Transformer) {
+	s := m.section(row.Feeder)
+	if s == nil {
+		s = &section{feeder: row.Feeder, models: m, overrides: guessedOverrides}
+		m.sections = append(m.sections, s)
+	}
+	t := m.transformers[row.ID]
+	if t == nil {
+		t = &transformer{id: row.ID}
+		m.transformers[row.ID] = t
+	}
+	if t.section != s {
+		t.leaveSection()
+		t.section, s.transformers = s, append(s.transformers, t)
+	}
+	t.limit, t.otherHomes, t.zone = row.Limit, row.OtherHomes, s.zone(row.WeatherZone)
+	s.prepared = false
+}
+
+// Expect makes room for so many slots in all. Growing by steps would be half the cost of taking over a shard.
+func (m *Models) Expect(slots int) { m.devices = slices.Grow(m.devices, max(0, slots-len(m.devices))) }
+
+// SetDevice enrols a device on a transformer that was set earlier. For a device
+// already enrolled it changes the nameplate or the transformer, and keeps the
+// model unless the heater itself has changed.
+func (m *Models) SetDevice(slot grid.Slot, transformerID string, row grid.Device) {
+	t := m.transformers[transformerID]
+	if t == nil {
+		return
+	}
+	for int(slot) >= len(m.devices) {
+		m.devices = append(m.devices, device{})
+	}
+	d := &m.devices[slot]
+	plant := plant{kind: row.Kind, rated: max(float32(row.Rated), 1), strips: float32(row.Strips)}
+	if d.transformer != t {
+		m.detach(slot)
+		t.slots = append(t.slots, slot)
+	}
+	if d.plant != plant {
+		*d = device{plant: plant, indoor: usualSetpoint, setpoint: usualSetpoint}
+	}
+	d.id, d.home, d.transformer = row.ID, row.Home, t
+	d.rest, d.capacity = 60*hours(row.MinRest), row.Capacity
+	t.section.prepared = false
+}
+
+// RemoveDevice forgets a device. A heater stays in its house, so its normal draw becomes other load.
+func (m *Models) RemoveDevice(slot grid.Slot) {
+	if int(slot) >= len(m.devices) {
+		return
+	}
+	m.detach(slot)
+	m.devices[slot] = device{}
+}
+
+// detach takes a device off its transformer, whose other load rises by the device's normal
+// draw. Either the heater is still there unenrolled, or it never was and was wrongly subtracted.
+func (m *Models) detach(slot grid.Slot) {
+	if t := m.devices[slot].transformer; t != nil {
+		t.raise(m.devices[slot].normal)
+		t.slots = slices.DeleteFunc(t.slots, func(s grid.Slot) bool { return s == slot })
+		t.section.prepared = false
+	}
+}
+
+// ObserveMeter takes a transformer's reading. One that is old, repeated or impossible is ignored.
+func (m *Models) ObserveMeter(now protocol.Instant, reading grid.MeterReading) {
+	if t := m.transformers[reading.Transformer]; t != nil {
+		t.meter.take(now, reading, t.limit)
+	}
+}
+
+// Tick learns from what has been observed. It works once a minute, and may be called more often.
+func (m *Models) Tick(now protocol.Instant, held Held) {
+	last := m.swept
+	if now.Minute() <= last {
+		return
+	}
+	m.swept = now.Minute()
+	for _, s := range m.sections {
+		s.sweep(now, held)
+		if m.swept/lessonMinutes != last/lessonMinutes {
+			s.learn(now)
+		}
+		if s.scheduled {
+			s.prepare(now)
+			s.foresee(m.swept)
+		}
+	}
+}
+
+// OverrideRate returns the share of a section's homes expected to override in each hour of a cut.
+func (m *Models) OverrideRate(feeder string) float64 {
+	if s := m.section(feeder); s != nil {
+		return s.overrides.rate()
+	}
+	return 0
+}

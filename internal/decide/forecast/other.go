@@ -1,0 +1,200 @@
+package forecast
+
+import (
+	"math"
+	"slices"
+
+	"northmere.example/rebound/internal/model/grid"
+	"northmere.example/rebound/protocol"
+)
+
+const (
+	// An unenrolled home may have electric heat, and so counts as this many enrolled ones.
+	unenrolledSize = 3
+	// commonError is the share by which a whole neighbourhood's day may differ from the usual.
+	commonError = 0.03
+
+	// dayError is how far one transformer's day may truly be from the usual.
+	dayError = 0.1
+
+	// The meter's departure from the usual is averaged over two spans of minutes.
+	quickMinutes, slowMinutes = 8, 120
+	// How long each part of a departure takes to fade.
+	passingMinutes, surgeMinutes, lastingMinutes = 60, 180, 720
+)
+
+// transformer learns the load that its meter shows and no enrolled device explains.
+type transformer struct {
+	id                string
+	limit             protocol.Watts
+	homes, otherHomes int32
+	section           *section
+	zone              *zone
+	slots             []grid.Slot
+	meter             meter
+
+	// What has been learned.
+	other         profile
+	importedUntil protocol.Minute // the end of the history that it holds
+	hour          struct {
+		start         protocol.Minute
+		minutes, load float32
+	} // the hour that is being read
+	// anchor is the usual load at the last reading, from which quick and slow depart.
+	anchor struct {
+		minute         protocol.Minute
+		outdoor, usual float32
+	}
+	quick, slow float32 // watts above the usual
+	swing       mean    // of the square of quick
+	departed    float32 // the draw of heaters that have left the programme
+
+	// What has been fitted to it.
+	usual    curve // at 0 °C
+	slope    float32
+	dayToDay float32 // the variance of an hour's mean, over all hours
+	variance [hoursPerDay]float32
+}
+
+func (t *transformer) leaveSection() {
+	if s := t.section; s != nil {
+		s.transformers = slices.DeleteFunc(s.transformers, func(other *transformer) bool { return other == t })
+		s.prepared = false
+	}
+}
+
+// size is the number of enrolled homes that would have as much other load.
+func (t *transformer) size() float32 { return float32(t.homes + unenrolledSize*t.otherHomes) }
+
+// level is the load at the last few readings.
+func (t *transformer) level() float32 { return t.anchor.usual + t.quick }
+
+// raise adds a lasting load.
+func (t *transformer) raise(watts float32) {
+	t.departed, t.anchor.usual = t.departed+watts, t.anchor.usual+watts
+	for hour := range t.other {
+		if t.other[hour].weight > 0 {
+			t.other[hour].value += watts
+		}
+	}
+}
+
+func (t *transformer) usualLoad(m protocol.Minute, outdoor float32) float32 {
+	return (t.usual.at(m) + t.slope*outdoor) * t.section.weekdays.scale(m)
+}
+
+// readMeter learns from the newest reading, if it is believable.
+func (t *transformer) readMeter(now protocol.Instant) {
+	m := &t.meter
+	if !m.unread {
+		return
+	}
+	draw, known := m.drawDuring()
+	if !known {
+		return
+	}
+	load, limit := float32(m.load), float32(t.limit)
+	m.unread, m.dark = false, m.load == 0 && draw.least < draw.most
+	// Homes mapped to the wrong transformer explain a small shortfall. A large one is the meter's fault.
+	if m.repeats > 0 || m.load == 0 || load < draw.least/2-0.2*limit {
+		return
+	}
+	if draw.most-draw.least <= limit/3 {
+		t.learnLoad(now, load-draw.likely)
+	} else if atLeast := load - draw.most; atLeast > t.otherNow(now) {
+		t.learnLoad(now, atLeast) // with so many devices silent, the meter can only prove a surge
+	}
+}
+
+// learnLoad takes the other load over the newest reading's interval.
+func (t *transformer) learnLoad(now protocol.Instant, other float32) {
+	m := &t.meter
+	minutes := float32(min(m.end.Sub(m.trustedAt), max(m.interval, protocol.OneMinute))) / float32(protocol.OneMinute)
+	middle := m.end.Add(-m.interval / 2).Minute()
+	usual := t.usualLoad(middle, t.zone.outdoorNow)
+	first := m.trustedAt == 0
+	m.trustedAt, m.trusted = min(m.end, now), m.load
+	t.anchor.minute, t.anchor.outdoor, t.anchor.usual = middle, t.zone.outdoorNow, usual
+	if first && t.other[hourOf(middle)].weight == 0 {
+		t.quick, t.slow, t.section.prepared = other-usual, other-usual, false // what was usual was only a guess
+		return
+	}
+
+	t.quick += (other - usual - t.quick) * minutes / (minutes + quickMinutes)
+	t.slow += (other - usual - t.slow) * minutes / (minutes + slowMinutes)
+	surprise := t.quick - t.slow
+	t.swing.add(surprise*surprise, 3*hoursPerDay*60/max(minutes, 1))
+	t.addToHour(middle, other, minutes)
+}
+
+// addToHour averages readings into hours, and hands each finished hour to the profile.
+func (t *transformer) addToHour(m protocol.Minute, other, minutes float32) {
+	h := &t.hour
+	if start := m - m%60; start != h.start {
+		if h.minutes >= 30 {
+			outdoor, load := t.zone.outdoor(h.start+30), h.load/h.minutes
+			t.other.add(hourOf(h.start), outdoor, load, 1, profileDays)
+			t.section.weekdays.add(t, h.start, outdoor, t.slope, load)
+			t.section.prepared = false
+		}
+		h.start, h.minutes, h.load = start, 0, 0
+	}
+	h.minutes, h.load = h.minutes+minutes, h.load+other*minutes
+}
+
+// departure is the load above the usual, in parts that are expected to fade at different speeds.
+type departure struct {
+	lasting float32 // today is different
+	surge   float32 // something large has been switched on
+	passing float32 // this street's ordinary coming and going
+}
+
+func (d departure) total() float32 { return d.lasting + d.surge + d.passing }
+
+// departure splits what the meter has lately shown. The noisier a street usually is,
+// the less of it is expected to last. Without a live meter, only what adds load is kept.
+func (t *transformer) departure(now protocol.Instant) (d departure) {
+	noise, shift := t.variance[hourOf(t.anchor.minute)], dayError*t.anchor.usual
+	ordinary := 2 * float32(math.Sqrt(float64(noise)))
+	if t.other[hourOf(t.anchor.minute)].weight == 0 {
+		noise, ordinary = 0, 0 // the curve is borrowed, so the meter knows better
+	}
+	d.lasting = max(t.slow*(shift*shift+1)/(shift*shift+1+noise/2), t.slow-ordinary)
+	live := t.meter.state(now) == MeterLive
+	if !live {
+		d.lasting = max(d.lasting, 0)
+	}
+	d.surge = max(t.quick-d.lasting-ordinary, 0)
+	if d.passing = t.quick - d.lasting - d.surge; !live {
+		d.passing = max(d.passing, 0)
+	}
+	return d
+}
+
+func (t *transformer) otherNow(now protocol.Instant) float32 {
+	return t.usualLoad(now.Minute()-1, t.zone.outdoorNow) + t.departure(now).total()
+}
+
+// forecast fills in all of a transformer's outlook but its devices.
+func (t *transformer) forecast(view *Transformer, now protocol.Instant, c *climate) {
+	view.ID, view.Limit, view.Meter = t.id, t.limit, t.meter.state(now)
+	view.Metered, view.MeteredAt = t.meter.trusted, t.meter.trustedAt
+	// Swings that last an hour are already in the variance from day to day.
+	d, swing := t.departure(now), max(t.swing.value-t.dayToDay, t.swing.value/4)
+	surge := d.surge
+	if view.Meter != MeterLive {
+		swing *= 2 // it is not known where in its swing the load is now
+	}
+	for block := range view.Other {
+		middle := middleOf(c.start, block)
+		usual := t.usualLoad(middle, c.outdoor[block])
+		view.Other[block] = protocol.Watts(usual + d.total())
+		// A surge may not end as expected, and a lull may end at once.
+		doubt := (surge - d.surge - min(d.passing, 0)) / 2
+		variance := t.variance[hourOf(middle)] + swing + commonError*commonError*usual*usual + doubt*doubt
+		view.Error[block] = protocol.Watts(math.Sqrt(float64(variance)))
+		d.lasting *= 1 - float32(BlockMinutes)/lastingMinutes
+		d.surge *= 1 - float32(BlockMinutes)/surgeMinutes
+		d.passing *= 1 - float32(BlockMinutes)/passingMinutes
+	}
+}

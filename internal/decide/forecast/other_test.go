@@ -1,0 +1,120 @@
+package forecast
+
+import (
+	"testing"
+
+	"northmere.example/rebound/internal/model/grid"
+	"northmere.example/rebound/protocol"
+)
+
+func settledStreet() *street {
+	s := newStreet(20)
+	s.learn(s.history())
+	s.run(60)
+	return s
+}
+
+func TestOtherLoadIsTheMeterLessTheDevices(t *testing.T) {
+	s := settledStreet()
+	view := s.view()
+	for block := range view.Other {
+		near(t, "other load", float64(view.Other[block]), s.other, 200)
+		near(t, "its error", float64(view.Error[block]), 1000, 800)
+	}
+}
+
+func TestASurgeShowsWithinMinutes(t *testing.T) {
+	s := settledStreet()
+	s.other += 14_000
+	s.run(20)
+	near(t, "other load", float64(s.view().Other[0]), s.other, 2000)
+}
+
+func TestALargeSurgeShowsWithEveryDeviceSilent(t *testing.T) {
+	s := settledStreet()
+	s.silent, s.other = true, s.other+80_000
+	s.run(30)
+	if got := s.view().Other[0]; got < 40_000 {
+		t.Errorf("other load is %d W, though the meter proves far more", got)
+	}
+}
+
+func TestABadMeterNeverRaisesHeadroom(t *testing.T) {
+	for _, c := range []struct {
+		name    string
+		reading func(protocol.Watts) (protocol.Watts, bool)
+		want    MeterState
+	}{
+		{"stopped", func(protocol.Watts) (protocol.Watts, bool) { return 0, false }, MeterStale},
+		{"stuck at zero", func(protocol.Watts) (protocol.Watts, bool) { return 0, true }, MeterFrozen},
+		{"absurd", func(protocol.Watts) (protocol.Watts, bool) { return -2_000_000_000, true }, MeterStale},
+		{"frozen", nil, MeterFrozen},
+	} {
+		for _, change := range []float64{-6000, 9000} {
+			s := settledStreet()
+			s.other += change
+			s.run(30)
+			before, start := s.view(), s.Outlook("F", s.now).Start
+			last, _ := s.Meter("T", s.now)
+			if s.reading = c.reading; c.reading == nil {
+				s.reading = func(protocol.Watts) (protocol.Watts, bool) { return last.Load, true }
+			}
+			s.run(90)
+			after, o := s.view(), s.Outlook("F", s.now)
+			if after.Meter != c.want {
+				t.Errorf("%s: the meter is %v, want %v", c.name, after.Meter, c.want)
+			}
+			for m := o.Start; m < start+protocol.Horizon; m += BlockMinutes {
+				was, is := blockIndex(start, m), o.Block(m)
+				const rounding = 50 // the hour that was being read is added to the profile
+				if after.Other[is]+2*after.Error[is] < before.Other[was]+2*before.Error[was]-rounding {
+					t.Fatalf("%s, after %+v W: %d minutes on, load fell from %d±%d to %d±%d W",
+						c.name, change, m-o.Start, before.Other[was], before.Error[was], after.Other[is], after.Error[is])
+				}
+			}
+		}
+	}
+}
+
+func TestDayOneAllowsForAnEveningThatItHasNotSeen(t *testing.T) {
+	for _, metered := range []bool{true, false} {
+		s := newStreet(20)
+		if !metered {
+			s.reading = func(protocol.Watts) (protocol.Watts, bool) { return 0, false }
+		}
+		s.run(30)
+		view := s.view()
+		if allowed := float64(view.Other[20] + 2*view.Error[20]); allowed < 1.8*s.other {
+			t.Errorf("metered %v: it allows for %.0f W, with %.0f W drawn now", metered, allowed, s.other)
+		}
+	}
+}
+
+func TestATransformerWithNoMeterBorrowsFromItsNeighbours(t *testing.T) {
+	s := settledStreet()
+	s.SetTransformer(grid.Transformer{ID: "U", Feeder: "F", WeatherZone: "z", Limit: 25_000, OtherHomes: 2})
+	s.SetDevice(20, "U", grid.Device{ID: "D", Home: "H", Kind: grid.HeatPump, Rated: 3000})
+	view := s.Outlook("F", s.now).Transformers[1]
+	near(t, "other load", float64(view.Other[0]), 900*(1+2*unenrolledSize), 200)
+	if view.Meter != MeterMissing || view.Error[0] < view.Other[0]/3 {
+		t.Errorf("the meter is %v, and the error %d W", view.Meter, view.Error[0])
+	}
+}
+
+func TestAHomeThatLeavesStillHeats(t *testing.T) {
+	s := settledStreet()
+	s.RemoveDevice(0)
+	near(t, "tomorrow's other load", float64(s.view().Other[BlockCount-1]), s.other+s.normal(&s.homes[0]), 200)
+}
+
+func TestTheDayHoldsHistoryAndReadings(t *testing.T) {
+	s := settledStreet()
+	day := s.Day("T", s.now)
+	if len(day.Blocks) != 96 || day.Warmest != -800 || !day.WeatherKnown {
+		t.Errorf("%d blocks, warmest %d", len(day.Blocks), day.Warmest)
+	}
+	last, _ := s.Meter("T", s.now)
+	if load, read := s.Metered("T", s.now.Minute()-1); !read || load != last.Load {
+		t.Errorf("the last minute read %d W, want %d", load, last.Load)
+	}
+}

@@ -1,0 +1,120 @@
+package forecast
+
+import (
+	"northmere.example/rebound/internal/model/grid"
+	"northmere.example/rebound/protocol"
+)
+
+// Latest is the newest that is known of one device.
+type Latest struct {
+	// Heard is when its newest report arrived, or zero. It survives Save and Restore; the Reading's time and totals do not.
+	Heard protocol.Instant
+	Reading
+	Indoor, Setpoint protocol.CentiC
+	Stored, Reserve  protocol.WattHours
+	HomeLoad         protocol.Watts
+}
+
+// Latest returns a device's newest report.
+func (m *Models) Latest(slot grid.Slot) Latest {
+	if int(slot) >= len(m.devices) || m.devices[slot].heard == 0 {
+		return Latest{}
+	}
+	d := &m.devices[slot]
+	latest := Latest{Heard: d.heard, Reading: d.Reading, Stored: d.stored, Reserve: d.reserve, HomeLoad: d.homeLoad}
+	if d.plant.heats() {
+		latest.Indoor, latest.Setpoint = d.indoor, d.setpoint
+	}
+	return latest
+}
+
+// ResetDevice prepares for a device whose sequence and totals start again. Its house is the same, so the model stays.
+func (m *Models) ResetDevice(slot grid.Slot) {
+	if int(slot) < len(m.devices) {
+		m.devices[slot].sequence, m.devices[slot].lesson = 0, checkpoint{}
+	}
+}
+
+// Meter returns a transformer's newest reading, believed or not, and the state of its meter.
+func (m *Models) Meter(id string, now protocol.Instant) (grid.MeterReading, MeterState) {
+	t := m.transformers[id]
+	if t == nil {
+		return grid.MeterReading{Transformer: id}, MeterMissing
+	}
+	return grid.MeterReading{Transformer: id, End: t.meter.end, Interval: t.meter.interval, Load: t.meter.load}, t.meter.state(now)
+}
+
+// Metered returns what a transformer's meter read in a minute of the last hour,
+// or else its mean over that quarter hour of the last day. It reports false if it has neither.
+func (m *Models) Metered(id string, minute protocol.Minute) (protocol.Watts, bool) {
+	t := m.transformers[id]
+	if t == nil || minute < 0 {
+		return 0, false
+	}
+	if reading := t.meter.minutes[minute%drawMinutes]; reading.minute == minute {
+		return reading.load, true
+	}
+	return t.meter.day.at(minute)
+}
+
+// Day is a transformer's recent load and weather.
+type Day struct {
+	// Blocks runs without a break from the oldest reading of the last 24 hours to the newest.
+	Blocks []PastBlock
+	// Warmest is the highest temperature from 24 hours ago to 24 hours ahead, if WeatherKnown.
+	Warmest      protocol.CentiC
+	WeatherKnown bool
+}
+
+// PastBlock is one quarter hour's means. Where the meter missed one, the load before it is repeated.
+type PastBlock struct {
+	Start   protocol.Minute
+	Load    protocol.Watts
+	Outdoor protocol.CentiC
+}
+
+// Day returns what a transformer has carried in the last 24 hours.
+func (m *Models) Day(id string, now protocol.Instant) (day Day) {
+	t := m.transformers[id]
+	if t == nil {
+		return day
+	}
+	present, read := now.Minute()-now.Minute()%BlockMinutes, 0
+	day.Warmest, day.WeatherKnown = t.zone.weather.At(present)
+	for start := present - protocol.Horizon; start <= present+protocol.Horizon; start += BlockMinutes {
+		outdoor := protocol.CentiC(100 * t.zone.forecastAt(start+BlockMinutes/2))
+		day.Warmest = max(day.Warmest, outdoor)
+		if load, known := t.meter.day.at(start); known {
+			day.Blocks = append(day.Blocks, PastBlock{start, load, outdoor})
+			read = len(day.Blocks)
+		} else if read > 0 {
+			day.Blocks = append(day.Blocks, PastBlock{start, day.Blocks[read-1].Load, outdoor})
+		}
+	}
+	day.Blocks = day.Blocks[:read]
+	return day
+}
+
+// dayOfLoad remembers a load's mean in each block of the last 24 hours.
+type dayOfLoad [BlockCount]struct {
+	start protocol.Minute
+	load  mean
+}
+
+func (d *dayOfLoad) add(m protocol.Minute, watts float32) {
+	block := &d[int(max(m, 0)/BlockMinutes)%len(d)]
+	if start := m - m%BlockMinutes; block.start != start {
+		block.start, block.load = start, mean{}
+	}
+	block.load.add(watts, float32(BlockMinutes))
+}
+
+// at returns the mean of the block that holds m, if enough of it was seen to stand for the whole.
+func (d *dayOfLoad) at(m protocol.Minute) (protocol.Watts, bool) {
+	const fewestMinutes = 10
+	block := d[int(max(m, 0)/BlockMinutes)%len(d)]
+	if block.start != m-m%BlockMinutes || block.load.count < fewestMinutes {
+		return 0, false
+	}
+	return protocol.Watts(block.load.value), true
+}

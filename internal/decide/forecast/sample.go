@@ -1,0 +1,114 @@
+package forecast
+
+import (
+	"cmp"
+
+	"northmere.example/rebound/internal/model/grid"
+	"northmere.example/rebound/protocol"
+)
+
+// Sample is what measurement needs to know about one device at the last Tick.
+type Sample struct {
+	Reading
+	Slot              grid.Slot
+	Home, Transformer string
+	// First is true of one device in each home.
+	First   bool
+	Battery bool
+	// Rated is its compressor's, heater's or inverter's draw, and Most includes backup strips.
+	Rated, Most protocol.Watts
+	// Running is what a heater draws while it runs. That is less than Rated if it modulates.
+	Running float32
+	// Normal is its present mean draw with no event, and NormalError one standard deviation of that.
+	Normal, NormalError float32
+	// Luck is the part of Normal that comes of where its thermostat would be in its cycle just now.
+	Luck    float32
+	NoEvent Course
+	// Swing is the watt-minutes that take a house from its setpoint to the top of its deadband.
+	Swing float32
+	House House
+	// HomeLoad is what a battery would have to supply to cover its home, less the heater.
+	HomeLoad protocol.Watts
+	// Heater is the one in a battery's home. Its Rated is zero if there is none.
+	Heater Partner
+	// Dark means that its transformer's meter shows a power cut.
+	Dark bool
+}
+
+// House is the state of a heater's house at its last report. The zero value means that it is not known.
+type House struct {
+	Known   bool
+	Heating bool
+	// Debt is the watt-minutes that would bring it to its setpoint.
+	Debt float32
+}
+
+// Partner is the heater whose draw a battery may cover.
+type Partner struct {
+	Slot   grid.Slot
+	Rated  protocol.Watts
+	Normal float32
+}
+
+// baseline returns the draw that a device's reduction is measured from, and the part of it that is luck.
+func (d *device) baseline(now protocol.Instant) (watts, luck float32) {
+	if !d.plant.heats() {
+		return d.shadowed, 0
+	}
+	if d.normal >= d.plant.rated && d.undisturbed(now) {
+		// It has no cycle to average over, and takes hours to sag as far as its strips.
+		return d.shadowed, 0
+	}
+	// The mean misses the swings that a street's cycles make together. The shadow has them,
+	// but also the luck of each home's phase, so it counts for less than half.
+	const shadowWeight = 1.0 / 3
+	mean := d.normal + d.inertia.on*d.plant.rated
+	luck = shadowWeight * (d.shadowed - mean)
+	return mean + luck, luck
+}
+
+func (d *device) swing(z *zone) float32 {
+	if !d.plant.heats() {
+		return 0
+	}
+	return 60 * z.deadband() / 2 * d.plant.rated / (d.house.warming * d.plant.output(z.now))
+}
+
+// houseState leaves out a heavy house, whose air tells little of its debt.
+func (d *device) houseState(swing float32) House {
+	if d.heard == 0 || !d.plant.heats() || d.house.heavy() {
+		return House{}
+	}
+	swings := celsius(d.setpoint-d.indoor) / (d.transformer.zone.deadband() / 2)
+	return House{Known: true, Heating: float32(d.Power) > idleShare*d.plant.rated, Debt: swings * swing}
+}
+
+// Samples visits each device of a feeder's section, transformer by transformer.
+// The sample is reused between calls.
+func (m *Models) Samples(feeder string, visit func(*Sample)) {
+	s := m.section(feeder)
+	if s == nil {
+		return
+	}
+	var sample Sample
+	for _, t := range s.transformers {
+		sample.Transformer, sample.Dark = t.id, t.meter.state(m.swept.Start()) == MeterDark
+		for _, slot := range t.slots {
+			d := &m.devices[slot]
+			sample.Reading, sample.Slot, sample.Battery = d.Reading, slot, d.plant.kind == grid.Battery
+			sample.Home, sample.First = d.home, !d.paired
+			sample.Rated, sample.Most = protocol.Watts(d.plant.rated), protocol.Watts(d.plant.most())
+			sample.Running = cmp.Or(d.running, d.plant.rated)
+			sample.Normal, sample.Luck = d.baseline(m.swept.Start())
+			sample.NormalError = d.normal * d.normalError
+			sample.NoEvent.device, sample.Swing = d, d.swing(t.zone)
+			sample.House = d.houseState(sample.Swing)
+			sample.HomeLoad = protocol.Watts(d.household.or(1) * s.perHome)
+			if sample.Heater = (Partner{}); d.paired {
+				heater := &m.devices[d.partner]
+				sample.Heater = Partner{Slot: d.partner, Rated: protocol.Watts(heater.plant.rated), Normal: heater.normal}
+			}
+			visit(&sample)
+		}
+	}
+}

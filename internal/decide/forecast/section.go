@@ -1,0 +1,200 @@
+package forecast
+
+import (
+	"northmere.example/rebound/internal/model/grid"
+	"northmere.example/rebound/protocol"
+)
+
+// section is the transformers of one feeder in this shard.
+type section struct {
+	feeder       string
+	models       *Models
+	transformers []*transformer
+	zones        []*zone
+
+	passed    dayOfLoad // with no event
+	overrides overrides
+	sweptAt   protocol.Instant
+	outages   int // that heaters have had since it was saved
+	// households is the load that the section's batteries see in their homes, heaters aside.
+	households profile
+	weekdays   weekdays
+	batteries  int
+	perHome    float32 // other load now, for each unit of size
+	scheduled  bool    // some heater has had a schedule
+	// prepared is false if the fits must be made again before they are used.
+	prepared bool
+}
+
+func (s *section) zone(name string) *zone {
+	for _, z := range s.zones {
+		if z.weather.Zone == name {
+			return z
+		}
+	}
+	s.zones = append(s.zones, newZone(s.models.weatherOf(name), len(s.zones)))
+	return s.zones[len(s.zones)-1]
+}
+
+func (s *section) eachHeater(z *zone, visit func(*device)) {
+	for _, t := range s.transformers {
+		if t.zone != z {
+			continue
+		}
+		for _, slot := range t.slots {
+			if d := &s.models.devices[slot]; d.plant.heats() {
+				visit(d)
+			}
+		}
+	}
+}
+
+func (s *section) deviceCount() (n int) {
+	for _, t := range s.transformers {
+		n += len(t.slots)
+	}
+	return n
+}
+
+func (s *section) size() (size float32) {
+	for _, t := range s.transformers {
+		size += t.size()
+	}
+	return size
+}
+
+// prepare fits everything again after a change to the fleet, its history or the weather.
+func (s *section) prepare(now protocol.Instant) {
+	if s.prepared {
+		return
+	}
+	s.prepared = true
+	heaters := map[string]grid.Slot{}
+	s.batteries = 0
+	for _, t := range s.transformers {
+		s.pairDevices(t, heaters)
+	}
+	n := s.fitNeighbourhood()
+	s.weekdays.fit()
+	for _, z := range s.zones {
+		z.fitGains(n.day())
+		z.outdoorNow = z.outdoor(now.Minute())
+		// Houses and their mean depend on each other, and settle in a few rounds.
+		for range 3 {
+			s.fitHouses(z, now)
+		}
+	}
+	s.fitOtherLoad(n)
+}
+
+// sweep takes in the minute's reports and meter readings.
+func (s *section) sweep(now protocol.Instant, held Held) {
+	s.prepare(now)
+	elapsed := hours(min(now.Sub(s.sweptAt), protocol.Hour))
+	if s.sweptAt == 0 {
+		elapsed = hours(protocol.OneMinute)
+	}
+	s.sweptAt = now
+	for _, z := range s.zones {
+		z.now, z.minuteAgo, z.outdoorNow = z.air(now.Minute()), z.air(now.Minute()-1), z.outdoor(now.Minute())
+	}
+	s.judgeRestarts()
+	var other, heating float32
+	for _, t := range s.transformers {
+		heating += s.sweepDevices(t, now, elapsed, held)
+		t.readMeter(now)
+		other += t.otherNow(now)
+	}
+	s.perHome = other / max(s.size(), 1)
+	s.passed.add(now.Minute()-1, other+heating)
+}
+
+// sweepDevices notes what a transformer's devices drew, and returns what they would have drawn with no event.
+func (s *section) sweepDevices(t *transformer, now protocol.Instant, elapsed float32, held Held) (noEvent float32) {
+	var draw enrolledDraw
+	for _, slot := range t.slots {
+		d := &s.models.devices[slot]
+		var plan *protocol.Plan // matters only if it is silent
+		if d.silent(now) {
+			plan = held(slot)
+		}
+		if d.Mode != protocol.ModeNormal || plan != nil && plan.Caps.At(now.Minute()) != protocol.Free {
+			d.disturbed = now
+		}
+		if d.plant.heats() {
+			d.shadowed = s.sweepHeater(d, now, elapsed)
+		} else {
+			d.followCharge(now, elapsed, s)
+			d.shadowed = d.usualPower(now.Minute() - 1)
+		}
+		if noEvent += d.shadowed; d.silent(now) {
+			power := d.likelyPower(now, plan, d.shadowed)
+			draw.add(d.plant.least(), power, d.plant.most())
+			d.coast(power, elapsed, plan)
+		} else {
+			power := d.recentPower()
+			draw.add(power, power, power)
+			if d.plant.heats() {
+				s.overrides.watch(d, held, slot)
+			} else {
+				d.watchHousehold(now, s)
+			}
+		}
+		d.sweptAt, d.sweptEnergy = d.At, d.Drawn-d.Supplied
+	}
+	t.meter.noteDraw(now.Minute()-1, draw)
+	return noEvent
+}
+
+// sweepHeater returns what the heater would have drawn since the last sweep with no event.
+func (s *section) sweepHeater(d *device, now protocol.Instant, elapsed float32) float32 {
+	z := d.transformer.zone
+	d.normal = d.plant.normal(d.house, celsius(d.setpoint), z.now)
+	duty := d.normal / d.plant.rated
+	rise := (duty - d.plant.normal(d.house, celsius(d.setpoint), z.minuteAgo)/d.plant.rated) * 60 * elapsed
+	d.inertia.run(elapsed, duty, rise, d.house.warming*d.plant.output(z.now)/z.deadband())
+	if power := float32(d.Power); power > idleShare*d.plant.rated {
+		d.running = min(power, d.plant.rated)
+	}
+	d.followTwin()
+	d.followSetpoint(now)
+	s.scheduled = s.scheduled || d.habit != nil
+	if d.followOutage(now.Minute() - 1) {
+		s.outages++
+	}
+	if d.At == d.sweptAt || !d.undisturbed(now) {
+		return d.noEventDraw(&d.shadow, elapsed, z.now, z.deadband())
+	}
+	before := d.shadow
+	d.copyIntoShadow()
+	if offset := d.shadow.offset; d.ownSwitch(now) && before.known && before.slip == 0 && before.on != d.shadow.on && max(offset, -offset) < 2 {
+		// It turned between the two readings, and so a little beyond the further of them.
+		moved := offset - before.offset
+		z.noteSwitch(max(offset, -offset, before.offset, -before.offset) + max(moved, -moved)/4)
+	}
+	return d.recentPower()
+}
+
+// ownSwitch reports whether a switch now would be at the edge of the deadband, and not forced by an upset.
+func (d *device) ownSwitch(now protocol.Instant) bool {
+	return d.twin == nil || now.Minute() > d.twin.settledAt+BlockMinutes
+}
+
+// pairDevices counts a transformer's homes and batteries, and finds the heater in each battery's home.
+func (s *section) pairDevices(t *transformer, heaters map[string]grid.Slot) {
+	clear(heaters)
+	for _, slot := range t.slots {
+		if d := &s.models.devices[slot]; d.plant.heats() {
+			heaters[d.home] = slot
+		}
+	}
+	t.homes = int32(len(heaters))
+	for _, slot := range t.slots {
+		if d := &s.models.devices[slot]; !d.plant.heats() {
+			s.batteries++
+			if d.partner, d.paired = heaters[d.home]; !d.paired {
+				t.homes++
+			}
+		}
+	}
+}

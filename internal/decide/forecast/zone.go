@@ -1,0 +1,186 @@
+package forecast
+
+import (
+	"northmere.example/rebound/internal/model/grid"
+	"northmere.example/rebound/protocol"
+)
+
+const (
+	// usualGain is the degrees that people and appliances add, by the degree-day convention.
+	usualGain = 3
+	// unknownOutdoor stands in for missing weather, until the homes correct it.
+	unknownOutdoor = -5
+	// A weather forecast is wrong by about forecastError degrees, which changes by about forecastDrift in an hour.
+	forecastError = 2.5
+	forecastDrift = 0.5
+	mostColder    = 25
+	// fewestHomes is the size below which a survey says nothing of a zone.
+	fewestHomes = 10
+	// earlySurveys is how many it takes for lessons to have shown the walls.
+	earlySurveys = 3
+)
+
+// zone is the part of a section that shares a weather forecast.
+type zone struct {
+	weather *grid.Weather
+	index   int // in the section
+
+	// colder is how far the outdoor temperature, as the homes feel it, is below the forecast.
+	colder, colderVariance float32
+	surveys                int32 // counted until they are no longer early
+	usualColder            mean  // over the last day or so
+	// gains holds the degrees of free heat above usualGain.
+	gains     profile
+	gainCurve curve
+	gainSlope float32
+	// switches is how far from their setpoints thermostats switch.
+	switches mean
+	// typical is the mean house of each kind of heater.
+	typical [grid.Battery]house
+	walls   wallFit
+
+	// heavy means that most houses have walls.
+	heavy bool
+
+	// As of the last sweep:
+	now, minuteAgo air
+	outdoorNow     float32
+}
+
+func newZone(weather *grid.Weather, index int) *zone {
+	z := &zone{weather: weather, index: index, colderVariance: forecastError * forecastError, walls: wallFit{variance: wallDoubt}}
+	for kind := range z.typical {
+		z.typical[kind] = typicalHouse(grid.Kind(kind))
+	}
+	return z
+}
+
+// forecastAt returns the weather feed's temperature.
+func (z *zone) forecastAt(m protocol.Minute) float32 {
+	if outdoor, known := z.weather.At(m); known {
+		return min(max(celsius(outdoor), -70), 60)
+	}
+	return unknownOutdoor
+}
+
+func (z *zone) outdoor(m protocol.Minute) float32 { return z.forecastAt(m) - z.colder }
+
+func (z *zone) air(m protocol.Minute) air {
+	outdoor := z.outdoor(m)
+	return newAir(outdoor, z.gain(m, outdoor))
+}
+
+func (z *zone) gain(m protocol.Minute, outdoor float32) float32 {
+	return usualGain + z.gainCurve.at(m) + z.gainSlope*outdoor
+}
+
+func (z *zone) climate(start protocol.Minute) climate {
+	c := climate{start: start}
+	for block := range c.air {
+		middle := middleOf(start, block)
+		c.air[block], c.outdoor[block] = z.air(middle), z.outdoor(middle)
+	}
+	return c
+}
+
+func middleOf(start protocol.Minute, block int) protocol.Minute {
+	return start + protocol.Minute(block)*BlockMinutes + BlockMinutes/2
+}
+
+// deadband returns the whole swing of the zone's thermostats.
+func (z *zone) deadband() float32 { return max(2*z.switches.or(0.5), 0.1) }
+
+// noteSwitch takes how far from its setpoint a thermostat switched. One well inside the usual edge had some other cause.
+func (z *zone) noteSwitch(offset float32) {
+	const few, inside, memory = 20, 0.8, 1000
+	if z.switches.count < few || offset > inside*z.switches.value {
+		z.switches.add(offset, memory)
+	}
+}
+
+// fitGains turns the gains seen so far into a curve. They are noisy, as heaters
+// cycle, so only their slow swings are kept. The detail comes from the section's
+// other load by the hour, much of which is the appliances that give the heat.
+func (z *zone) fitGains(other *[hoursPerDay]float32) {
+	// Weights are in homes. It takes a few thousand home-hours a few degrees apart to move the slope.
+	const slopeStrength = 20_000
+	z.gainSlope = min(max(z.gains.pooled().slope(0, slopeStrength), -0.5), 0.5)
+	var means [hoursPerDay]float32
+	for hour, seen := range z.gains {
+		// An hour seen in few homes says little, as each home is either on or off.
+		const doubt = 50
+		means[hour] = seen.value*seen.weight/(seen.weight+doubt) - z.gainSlope*seen.outdoor
+	}
+	var mean, together, alone float32
+	var blurred [hoursPerDay]float32 // as history's gains are
+	for hour := range other {
+		blurred[hour] = blur(other[(hour+hoursPerDay-1)%hoursPerDay], other[hour], other[(hour+1)%hoursPerDay])
+		mean += other[hour] / hoursPerDay
+	}
+	for hour, load := range blurred {
+		together, alone = together+(load-mean)*means[hour], alone+(load-mean)*(load-mean)
+	}
+	// A load that hardly varies explains nothing.
+	perWatt := max(together, 0) / (alone + 0.05*mean*mean + 1)
+	for hour, load := range blurred {
+		means[hour] -= perWatt * load
+	}
+	z.gainCurve = slowCurve(&means)
+	for hour, load := range curveThrough(other) {
+		z.gainCurve[hour] += perWatt * load
+	}
+}
+
+// survey sums, over homes, the heat that each needed beyond its model, and how
+// much more each would need if it were one degree colder. Both are in duty.
+type survey struct {
+	homes, excess, excessSquared, perDegree float32
+	// shared is the error in excess that the homes may have in common.
+	shared float32
+}
+
+func (s *survey) add(excess, perDegree float32) {
+	s.homes++
+	s.excess += excess
+	s.excessSquared += excess * excess
+	s.perDegree += perDegree
+}
+
+// findingWalls reports whether the first lessons are showing heavy houses. History
+// cannot, and until they are known well their misses would pass for weather.
+func (z *zone) findingWalls() bool {
+	return 0 < z.surveys && z.surveys <= earlySurveys && z.heavy
+}
+
+// correct moves the zone's temperature toward what a survey shows, by a Kalman filter.
+// inEvent counts the homes that could not be surveyed for being in an event.
+func (z *zone) correct(s survey, inEvent float32, now protocol.Minute) {
+	const perLesson = float32(lessonMinutes) / 60
+	// The homes that an event leaves alone are no fair sample: mostly their heaters can hardly keep up.
+	// They are unfair in the same way at every lesson, so they must not wear down what was known before.
+	missing := inEvent / max(inEvent+s.homes, 1)
+	fair := (1 - missing) * (1 - missing) * (1 - missing)
+	z.colderVariance = min(z.colderVariance+fair*forecastDrift*forecastDrift*perLesson, forecastError*forecastError)
+	if s.homes < fewestHomes {
+		return
+	}
+	if z.surveys = min(z.surveys+1, earlySurveys+1); z.findingWalls() {
+		z.colder, z.colderVariance, z.usualColder = 0, forecastError*forecastError, mean{}
+		return
+	}
+	// One lesson's errors are mostly the models', and come again in the next.
+	const repeated = 3
+	variance := (repeated*max(s.excessSquared-s.excess*s.excess/s.homes, 0)+s.shared*s.shared)/(s.perDegree*s.perDegree) + 0.001
+	const unfairness = 3 // degrees, if they were the last few
+	unfair := unfairness * missing
+	variance += unfair * unfair
+	trust := z.colderVariance / (z.colderVariance + variance)
+	z.colder = min(max(z.colder+trust*s.excess/s.perDegree, -mostColder), mostColder)
+	z.colderVariance *= 1 - trust
+
+	// What departs from the day's usual error is put down to the hour.
+	z.usualColder.add(z.colder, hoursPerDay/perLesson)
+	outdoor := z.outdoor(now)
+	gain := z.gain(now, outdoor) - usualGain - (z.colder - z.usualColder.value)
+	z.gains.add(hourOf(now), outdoor, gain, s.homes*perLesson, s.homes*profileDays)
+}

@@ -1,0 +1,141 @@
+package owner
+
+import (
+	"maps"
+	"slices"
+
+	"northmere.example/rebound/internal/decide/planner"
+	"northmere.example/rebound/internal/model/grid"
+	"northmere.example/rebound/internal/state/shard"
+	"northmere.example/rebound/protocol"
+)
+
+// burdenMemory is how long an event counts towards a home's share of the discomfort.
+const burdenMemory = 7 * protocol.Horizon
+
+// transformer is the soft side of a transformer.
+type transformer struct {
+	position int     // in its section
+	homes    []int32 // positions in State.Homes, of all but the Gone
+	enrolled int
+	// trace holds as far as tracedUntil, which a change to the ledger resets.
+	tracedUntil protocol.Minute
+	trace       trace
+}
+
+// follow brings the soft state up to date with an applied command.
+func (o *Owner) follow(result *shard.Result) {
+	if len(result.Transformers) > 0 {
+		o.followFleet(result)
+	}
+	o.followDevices(result.Devices)
+	switch change := result.Command.Change.(type) {
+	case *shard.Reports:
+		o.confirmNotes(change)
+		for _, slot := range result.Devices {
+			o.touch(o.state.Devices[slot].Transformer)
+		}
+	case *shard.SetWeather:
+		o.setWeather()
+	case *shard.Revoke:
+		o.forgetCredential(result.Devices, change.Reset)
+	case *shard.Learn:
+	default:
+		o.followEvents()
+		o.survey.stale()
+	}
+}
+
+func (o *Owner) setWeather() {
+	for _, zone := range o.state.Weather {
+		o.models.SetWeather(zone)
+	}
+}
+
+// followFleet takes in a change of enrolment.
+func (o *Owner) followFleet(result *shard.Result) {
+	s := o.state
+	o.contacts = append(o.contacts, make([]contact, len(s.Devices)-len(o.contacts))...)
+	o.transformers = append(o.transformers, make([]transformer, len(s.Transformers)-len(o.transformers))...)
+	o.models.Expect(len(s.Devices))
+	o.followSections()
+	o.listHomes()
+	for _, t := range result.Transformers {
+		o.models.SetTransformer(s.Transformers[t].Transformer)
+		o.touch(t)
+		o.transformers[t].tracedUntil = 0
+		o.sections[s.Transformers[t].Section].urgent = true
+	}
+	for _, slot := range result.Devices {
+		if d := &s.Devices[slot]; d.Standing == shard.Gone {
+			o.models.RemoveDevice(slot)
+		} else {
+			o.models.SetDevice(slot, s.Transformers[d.Transformer].ID, d.Device)
+		}
+	}
+}
+
+func (o *Owner) followSections() {
+	for i, stored := range o.state.Sections {
+		if i == len(o.sections) {
+			o.sections = append(o.sections, newSection(o, int32(i)))
+		}
+		if section := o.sections[i]; !slices.Equal(section.members, stored.Transformers) {
+			// A planner knows transformers by position.
+			section.members, section.planner = slices.Clone(stored.Transformers), new(planner.Planner)
+			for position, t := range section.members {
+				o.transformers[t].position = position
+			}
+		}
+	}
+}
+
+func (o *Owner) listHomes() {
+	for i := range o.transformers {
+		t := &o.transformers[i]
+		t.homes, t.enrolled = t.homes[:0], 0
+	}
+	for i := range o.state.Homes {
+		home := &o.state.Homes[i]
+		t := &o.transformers[home.Behind()]
+		if home.Standing == shard.Enrolled {
+			t.enrolled++
+		}
+		if home.Standing == shard.Enrolled || o.state.Account(home.Devices[shard.Heating]) != nil || o.state.Account(home.Devices[shard.Battery]) != nil {
+			t.homes = append(t.homes, int32(i))
+		}
+	}
+}
+
+func (o *Owner) followDevices(slots []grid.Slot) {
+	for _, slot := range slots {
+		o.offer(slot)
+		o.transformers[o.state.Devices[slot].Transformer].tracedUntil = 0
+	}
+}
+
+// followEvents lists the events that planning must know of.
+func (o *Owner) followEvents() {
+	now := o.now.Minute()
+	o.active, o.recent = o.active[:0], o.recent[:0]
+	for _, e := range o.state.Events {
+		switch {
+		case e.Stage != shard.Released:
+		case e.End > now || e.PlansEnd > now && e.End+protocol.Horizon > now:
+			o.active = append(o.active, e)
+		case e.End+burdenMemory > now:
+			o.recent = append(o.recent, e)
+		}
+	}
+	maps.DeleteFunc(o.makeUps, func(id protocol.EventID, _ protocol.Watts) bool {
+		return !slices.ContainsFunc(o.active, func(e *shard.Event) bool { return e.Event == id })
+	})
+	o.measureEvents()
+}
+
+// touch asks the planner to look at a transformer again.
+func (o *Owner) touch(transformer int32) {
+	if len(o.active) > 0 {
+		o.sections[o.state.Transformers[transformer].Section].planner.Touch(o.transformers[transformer].position)
+	}
+}

@@ -1,0 +1,196 @@
+package owner
+
+import (
+	"errors"
+	"slices"
+
+	"northmere.example/rebound/internal/decide/planner"
+	"northmere.example/rebound/internal/model/grid"
+	"northmere.example/rebound/internal/state/shard"
+	"northmere.example/rebound/protocol"
+	"northmere.example/rebound/schema"
+)
+
+// maxOpen bounds the requests and commands that an owner has in hand.
+const maxOpen = 1024
+
+// job is a request that takes more than one Tick.
+type job struct {
+	// step does the next piece. It reports whether that was heavy work, and returns the reply once there is one.
+	step func() (worked bool, reply *Reply)
+	id   uint64
+}
+
+// Request takes a request, which must stay as it is until it is answered. Every request gets one reply.
+func (o *Owner) Request(now protocol.Instant, r *Request) {
+	o.now = now
+	switch {
+	case r.Query != nil:
+		view, err := o.view(r.Query)
+		o.reply(r.ID, Reply{View: view}, err)
+	case len(o.jobs)+len(o.previews)+len(o.proposals) >= maxOpen:
+		o.reply(r.ID, Reply{}, schema.Errorf(schema.Unavailable, "the shard has too many requests in hand; try again"))
+	case r.Change != nil:
+		o.change(r.ID, r.Change, r.Sequence)
+	case r.Reserve != nil:
+		o.calledAt, o.jobs = now, append(o.jobs, &job{o.reserve(r.Reserve), r.ID})
+	case r.Preview != nil:
+		o.previews = append(o.previews, &job{o.preview(r.Preview), r.ID})
+	default:
+		o.learnHistory(r.ID, r.History)
+	}
+}
+
+// reply answers a request. An error that is not meant for an operator is the log's, and worth a retry.
+func (o *Owner) reply(id uint64, reply Reply, err error) {
+	if err != nil {
+		public, ok := errors.AsType[*schema.Error](err)
+		if !ok {
+			public = schema.Errorf(schema.Unavailable, "%v; try again", err)
+		}
+		reply = Reply{Err: public}
+	}
+	reply.ID = id
+	o.effects.Replies = append(o.effects.Replies, reply)
+}
+
+// advance steps some jobs, oldest first, until one does heavy work. It reports whether one did.
+func (o *Owner) advance(jobs *[]*job) (worked bool) {
+	*jobs = slices.DeleteFunc(*jobs, func(j *job) bool {
+		if worked {
+			return false
+		}
+		var reply *Reply
+		if worked, reply = j.step(); reply != nil {
+			o.reply(j.id, *reply, nil)
+		}
+		return reply != nil
+	})
+	return worked
+}
+
+func (o *Owner) change(id uint64, change shard.Change, sequence uint64) {
+	switch change.(type) {
+	case *shard.Book, *shard.Reports, *shard.Learn, *shard.Fence, *shard.Sweep:
+		o.reply(id, Reply{}, schema.Errorf(schema.Internal, "only a shard's owner can make a change of kind %T", change))
+		return
+	}
+	command := o.propose(change, func(result *shard.Result) {
+		if revise, ok := change.(*shard.Revise); ok && result.Err == nil {
+			o.jobs = append(o.jobs, &job{o.revised(revise.Order.Event), id})
+			return
+		}
+		o.reply(id, Reply{Handover: result.Handover}, result.Err)
+	})
+	command.Sequence = sequence
+}
+
+// reserve books each section in an order's scope. The offer is read back from
+// the state, so it is the same whichever owner booked it, and however often it is asked for.
+func (o *Owner) reserve(order *shard.Order) func() (bool, *Reply) {
+	return func() (bool, *Reply) {
+		e, waiting := o.state.Event(order.Event), false
+		switch {
+		case e != nil && e.Stage == shard.Aborted:
+			return false, &Reply{Err: schema.Errorf(schema.Conflict, "event %d was refused", order.Event)}
+		case e != nil && e.Stage == shard.Released:
+			return false, &Reply{Offer: o.reserved(order)}
+		case e != nil && e.AskPerHome != order.AskPerHome:
+			return false, &Reply{Err: schema.Errorf(schema.Unavailable, "event %d is being reserved for another ask", order.Event)}
+		case o.state.Frozen:
+			return false, &Reply{Err: schema.Errorf(schema.Conflict, "new plans are frozen; unfreeze them and call again")}
+		case o.suspect:
+			return false, &Reply{Err: schema.Errorf(schema.Unavailable, "the owner's clock disagrees with its peers'")}
+		}
+		for _, s := range o.covered(order) {
+			if e != nil && e.Share(s.index) != nil {
+				continue
+			}
+			if s.ready() {
+				s.promise(order, true)
+				return true, nil
+			}
+			waiting = true
+		}
+		if waiting {
+			return false, nil
+		}
+		return false, &Reply{Offer: o.reserved(order)}
+	}
+}
+
+// revised waits until each section has answered an event's latest revision. It
+// does not wait for one that is barred, since what lifts the bar may be queued behind this request.
+func (o *Owner) revised(id protocol.EventID) func() (bool, *Reply) {
+	return func() (bool, *Reply) {
+		e := o.state.Event(id)
+		if e == nil || !slices.Contains(o.active, e) {
+			return false, &Reply{Offer: new(Offer)}
+		}
+		for _, s := range o.covered(&e.Order) {
+			if share := e.Share(s.index); (share == nil || share.Revision < e.Revision) && !s.barred() {
+				return false, nil
+			}
+		}
+		return false, &Reply{Offer: o.progress(e)}
+	}
+}
+
+// preview works out an offer section by section, and books nothing.
+func (o *Owner) preview(order *shard.Order) func() (bool, *Reply) {
+	sections, offer := o.covered(order), new(Offer)
+	return func() (bool, *Reply) {
+		if len(sections) == 0 {
+			return false, &Reply{Offer: offer}
+		}
+		s := sections[0]
+		sections = sections[1:]
+		if len(s.members) > 0 && o.state.Covers(order, s.index) {
+			s.preview(order, offer)
+		}
+		return true, nil
+	}
+}
+
+func (s *section) preview(order *shard.Order, total *Offer) {
+	o, offer := s.owner, s.offer(order)
+	asked, homes := s.order(order)
+	total.addHomes(homes, asked.Ask, offer.Firm)
+	total.Limits = o.appendLimits(total.Limits, s.limits(&offer))
+	if e := o.state.Event(order.Event); e != nil && e.Stage == shard.Released {
+		total.Moving += offer.Firm
+	} else {
+		total.Firm += offer.Firm
+	}
+	for _, p := range offer.Proposals {
+		accounts := o.state.Transformers[s.members[p.Transformer]].Ledger.Accounts
+		var planned []grid.Slot
+		for _, g := range p.Booking.Grants {
+			planned = append(planned, accounts[g.Account].Slot)
+			total.RecoveredBy = max(total.RecoveredBy, g.Plan.End())
+		}
+		total.PlannedHomes += o.countHomes(s.members[p.Transformer], func(slot grid.Slot) bool { return slices.Contains(planned, slot) })
+	}
+	total.addLoad(order, &offer)
+}
+
+// addLoad adds a section's forecast. Every section and shard uses the same quarter hours, so that they add up.
+func (offer *Offer) addLoad(order *shard.Order, part *planner.Offer) {
+	const quarter, recovery = 15, 8 * 60
+	first := order.Start/quarter*quarter - quarter
+	for i, m := 0, first; m < order.End+recovery; i, m = i+1, m+quarter {
+		if i == len(offer.Load) {
+			offer.Load = append(offer.Load, schema.LoadPoint{At: m.Start().Time()})
+		}
+		offer.Load[i].BaselineKW += nearest(part.Baseline, m+quarter/2).KW()
+		offer.Load[i].PredictedKW += nearest(part.Load, m+quarter/2).KW()
+	}
+}
+
+// nearest returns a schedule's value in minute m, or at whichever end of it is nearer.
+func nearest(s protocol.Schedule, m protocol.Minute) protocol.Watts {
+	if len(s) == 0 {
+		return 0
+	}
+	return max(0, s.At(max(min(m, s.End()-1), s[0].From)))
+}

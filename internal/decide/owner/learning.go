@@ -1,0 +1,134 @@
+package owner
+
+import (
+	"errors"
+	"slices"
+
+	"northmere.example/rebound/internal/decide/forecast"
+	"northmere.example/rebound/internal/model/grid"
+	"northmere.example/rebound/internal/state/shard"
+	"northmere.example/rebound/protocol"
+)
+
+const (
+	saveEvery  = 15 * protocol.OneMinute
+	totalEvery = 5 * protocol.OneMinute // while an event is on
+	sweepEvery = 10 * protocol.OneMinute
+	// firstHearing is how long it takes for most devices to report.
+	firstHearing = 15 * protocol.Second
+)
+
+// upkeep learns from the last minute, saves what has been learned, and has the shard forget what has ended.
+func (o *Owner) upkeep() {
+	if minute := o.now.Minute(); minute != o.minute {
+		if o.minute = minute; o.clockServesToMeasure() {
+			o.learnMinute()
+		}
+		o.witnesses = 0
+	} else if o.learnedAt.Minute() == minute && o.learnedAt >= o.started {
+		o.book.Tick(o.now, o.held)
+	}
+	// One section at a time, so that saving never holds up the log.
+	if i := slices.IndexFunc(o.sections, func(s *section) bool { return s.modelsDue || s.totalsDue }); i >= 0 {
+		if s := o.sections[i]; s.modelsDue {
+			s.save(nil)
+		} else {
+			s.saveTotals(&shard.Learn{}, nil)
+		}
+	}
+	if !o.suspect && o.elapsed(o.sweptAt, sweepEvery) && len(o.state.Transformers) > 0 {
+		o.sweptAt = o.now
+		o.propose(&shard.Sweep{ReportGap: o.reportGap}, nil)
+	}
+}
+
+// clockServesToMeasure lets reports go on while the peers doubt this clock, if the devices bear it
+// out. With no word from them, as in a power cut, it must at least follow on from the last minute measured.
+func (o *Owner) clockServesToMeasure() bool {
+	return !o.suspect || o.witnesses > 0 || o.witnesses == 0 && !o.elapsed(max(o.learnedAt, o.state.Clock), 2*saveEvery)
+}
+
+func (o *Owner) learnMinute() {
+	o.learnedAt = o.now
+	o.followEvents()
+	o.models.Tick(o.now, o.held)
+	o.book.Tick(o.now, o.held)
+	o.archiveEvents()
+	o.traceLedgers()
+	// A new owner saves as soon as it has heard from the devices. Were it to wait
+	// a whole period, a shard that moves every few minutes would never save at all.
+	if o.elapsed(o.started, firstHearing) {
+		// The shard's first round of reports is saved at once, so that the next owner knows which devices to count on.
+		first := !o.reportsSaved && o.stats.Reports > 0
+		o.reportsSaved = o.reportsSaved || first
+		for _, s := range o.sections {
+			s.modelsDue = s.modelsDue || first || o.elapsed(s.savedAt, saveEvery) || o.models.Upset(s.stored().Feeder)
+			s.totalsDue = len(o.active) > 0 && o.elapsed(s.totalledAt, totalEvery)
+		}
+	}
+}
+
+// held returns the last plan that a device acknowledged, or nil.
+func (o *Owner) held(slot grid.Slot) *protocol.Plan { return o.contacts[slot].acknowledged }
+
+// save commits a section's models and totals.
+func (s *section) save(done func(*shard.Result)) {
+	s.savedAt, s.modelsDue = s.owner.now.Minute().Start(), false
+	s.saveTotals(&shard.Learn{Models: s.owner.models.Save(s.stored().Feeder, s.owner.state.Format)}, done)
+}
+
+// saveTotals adds a section's totals to learn, and proposes it.
+func (s *section) saveTotals(learn *shard.Learn, done func(*shard.Result)) {
+	s.totalledAt, s.totalsDue = s.owner.now.Minute().Start(), false
+	learn.Section, learn.Totals = s.index, s.owner.book.Save(s.stored().Feeder)
+	s.owner.propose(learn, done)
+}
+
+// restoreLearning takes up what the last owner saved. Without it the models
+// start again from cautious defaults, which is safe but worth an alarm.
+func (o *Owner) restoreLearning() {
+	for _, s := range o.sections {
+		stored := s.stored()
+		o.modelsLost = errors.Join(o.modelsLost, o.models.Restore(stored.Models), o.book.Restore(stored.Totals))
+		s.savedAt = o.models.AsOf(stored.Feeder)
+		o.learnedAt = max(o.learnedAt, s.savedAt)
+	}
+}
+
+// pastEvents returns when this shard's own events held devices, so that a history of those days teaches no habit.
+func (o *Owner) pastEvents() (spans []forecast.Span) {
+	for _, e := range o.state.Events {
+		for _, share := range e.Shares {
+			if e.Stage == shard.Released && e.End > e.Start {
+				spans = append(spans, forecast.Span{Feeder: o.state.Sections[share.Section].Feeder, From: e.Start, Until: max(e.End, e.PlansEnd)})
+			}
+		}
+	}
+	return spans
+}
+
+// learnHistory answers once the models of every section that learned something are committed.
+func (o *Owner) learnHistory(id uint64, history []grid.History) {
+	o.models.LearnHistory(history, o.pastEvents())
+	var sections []*section
+	for i := range history {
+		if t, ok := o.state.FindTransformer(history[i].Transformer); ok {
+			if s := o.sections[o.state.Transformers[t].Section]; !slices.Contains(sections, s) {
+				sections = append(sections, s)
+			}
+		}
+	}
+	if len(sections) == 0 {
+		o.reply(id, Reply{}, nil)
+	}
+	var failure error
+	left := len(sections)
+	for _, s := range sections {
+		s.save(func(result *shard.Result) {
+			failure = errors.Join(failure, result.Err)
+			if left--; left == 0 {
+				o.reply(id, Reply{}, failure)
+			}
+		})
+	}
+}

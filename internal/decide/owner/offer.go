@@ -1,0 +1,92 @@
+package owner
+
+import (
+	"cmp"
+	"slices"
+
+	"northmere.example/rebound/internal/model/grid"
+	"northmere.example/rebound/internal/state/shard"
+	"northmere.example/rebound/protocol"
+	"northmere.example/rebound/schema"
+)
+
+// reserved sums the shares that the sections hold for an order.
+func (o *Owner) reserved(order *shard.Order) *Offer {
+	offer, e := new(Offer), o.state.Event(order.Event)
+	for _, s := range o.covered(order) {
+		asked, homes := s.order(order)
+		share := cmp.Or(e.Share(s.index), new(shard.Share))
+		offer.addHomes(homes, asked.Ask, share.Firm)
+		offer.Firm += share.Firm
+		offer.Limits = o.appendLimits(offer.Limits, share.Limits)
+		for _, t := range s.members {
+			offer.PlannedHomes += o.countHomes(t, func(slot grid.Slot) bool {
+				account := o.state.Account(slot)
+				return account.Reserved || e.Planned.Has(slot)
+			})
+			offer.RecoveredBy = max(offer.RecoveredBy, o.state.Transformers[t].Ledger.End())
+		}
+	}
+	return offer
+}
+
+// addHomes counts the homes of a section that was asked for so much, and gives so much.
+func (offer *Offer) addHomes(homes int, asked, firm protocol.Watts) {
+	offer.Homes += homes
+	if roomy(asked, firm) {
+		offer.RoomyHomes += homes
+	}
+}
+
+// roomy reports whether a section gives all that it was asked for, and so might give more.
+func roomy(asked, firm protocol.Watts) bool { return firm >= asked-asked/100 }
+
+// progress says how much of what is promised to an event rests on plans that
+// are booked for its present end, and how much on plans that have yet to move.
+func (o *Owner) progress(e *shard.Event) *Offer {
+	offer := new(Offer)
+	for _, s := range o.covered(&e.Order) {
+		_, homes := s.order(&e.Order)
+		offer.Homes += homes
+		var serving, moved int64
+		for _, t := range s.members {
+			accounts := o.state.Transformers[t].Ledger.Accounts
+			for i := range accounts {
+				plan := accounts[i].Newest()
+				if accounts[i].Departed || plan == nil || plan.End() == 0 || !slices.Contains(plan.Events, e.Event) {
+					continue
+				}
+				offer.RecoveredBy = max(offer.RecoveredBy, plan.End())
+				serving++
+				if min(plan.CutEnd, plan.Restart) >= e.End {
+					moved++
+				}
+			}
+			offer.PlannedHomes += o.countHomes(t, e.Planned.Has)
+		}
+		if share := e.Share(s.index); share != nil && share.End >= e.End && e.End > max(e.Start, o.now.Minute()) {
+			booked := protocol.Watts(int64(share.Firm) * moved / max(serving, 1))
+			offer.Firm, offer.Moving = offer.Firm+booked, offer.Moving+share.Firm-booked
+		}
+	}
+	return offer
+}
+
+// countHomes counts a transformer's homes in which some device with an account passes a test.
+func (o *Owner) countHomes(transformer int32, test func(grid.Slot) bool) int {
+	n := 0
+	for _, i := range o.transformers[transformer].homes {
+		if slices.ContainsFunc(o.state.Homes[i].Devices[:], func(slot grid.Slot) bool { return o.state.Account(slot) != nil && test(slot) }) {
+			n++
+		}
+	}
+	return n
+}
+
+func (o *Owner) appendLimits(public []schema.Limit, limits []shard.Limit) []schema.Limit {
+	for _, l := range limits {
+		t := o.state.Transformers[l.Transformer]
+		public = append(public, schema.Limit{Transformer: t.ID, Feeder: t.Feeder, AskedKW: l.Asked.KW(), OfferedKW: l.Firm.KW(), Reason: l.Reason})
+	}
+	return public
+}

@@ -1,0 +1,214 @@
+// Package owner makes a shard's decisions. An Owner exists only on the shard's
+// leader, and only for one term. It reads the replicated state and never writes
+// it: whatever must last, it proposes as a command, and acts on only once that
+// is applied. So it follows one order everywhere: reserve, commit, then send.
+//
+// All else that it holds is soft: telemetry, timers and open requests. The next
+// owner starts from the state alone, inherits every reservation, and resends
+// every plan that is not yet acknowledged.
+//
+// The package has no clock, I/O or goroutine. Its host, on the goroutine that applies the log:
+//
+//   - calls New once every entry of earlier terms is applied;
+//   - passes in each Report, Meter reading and Request, and the result of each Apply;
+//   - calls Tick after each batch of inputs and at least once a second;
+//   - carries out what Take returns, and proposes the commands in order;
+//   - drops the Owner when the term ends, and fails its open requests.
+package owner
+
+import (
+	"errors"
+	"slices"
+
+	"northmere.example/rebound/internal/decide/forecast"
+	"northmere.example/rebound/internal/decide/settle"
+	"northmere.example/rebound/internal/model/grid"
+	"northmere.example/rebound/internal/state/ledger"
+	"northmere.example/rebound/internal/state/shard"
+	"northmere.example/rebound/protocol"
+)
+
+// Owner is the leader's side of one shard. It is not safe for concurrent use.
+type Owner struct {
+	state   *shard.State
+	epoch   uint64
+	started protocol.Instant
+	now     protocol.Instant // of the call in progress
+	suspect bool             // the host doubts its clock
+	// witnesses is how many more of this minute's reports bear a doubted clock out than contradict it.
+	witnesses int
+
+	contacts     []contact // by slot
+	transformers []transformer
+	sections     []*section
+	models       *forecast.Models
+	book         *settle.Book
+	// active lists the released events whose cut or plans have yet to end, and recent those of the last days.
+	active, recent []*shard.Event
+	// makeUps holds the extra that is asked of each home, for cuts that have fallen short elsewhere.
+	makeUps map[protocol.EventID]protocol.Watts
+
+	mail mailbag
+	// Previews wait apart from other jobs, so that they never delay a call.
+	jobs, previews []*job
+	proposals      []proposal // in flight, in order
+	proposed       uint64
+	survey         survey
+	draft          ledger.Draft
+
+	// reportGap is the usual time between a device's reports.
+	reportGap protocol.Millis
+	// reportsSaved says that the saved models have heard from some device.
+	reportsSaved bool
+
+	// calledAt is when it was last asked to reserve.
+	calledAt protocol.Instant
+
+	secondAt, learnedAt, sweptAt protocol.Instant
+	minute                       protocol.Minute
+	// modelsLost is why saved models could not be read, if they could not.
+	modelsLost error
+
+	effects, taken Effects
+	stats          Stats
+}
+
+// Effects is what the host must do.
+type Effects struct {
+	Proposals []*shard.Command
+	Downlinks []Downlink
+	Replies   []Reply
+}
+
+// Downlink is a message for one device. It may be dropped without harm.
+type Downlink struct {
+	Slot grid.Slot
+	protocol.Downlink
+}
+
+// Stats counts what an owner has done since it took over.
+type Stats struct {
+	Reports, PlansSent uint64
+	// PlansWithheld were proposed by the planner but not booked, and BookingsRefused were refused on apply.
+	PlansWithheld, BookingsRefused uint64
+}
+
+// proposal is a command in flight, and what to do when its fate is known.
+type proposal struct {
+	number uint64
+	done   func(*shard.Result)
+}
+
+var errDropped = errors.New("the log did not take the command")
+
+// New takes over a shard in the given term.
+func New(state *shard.State, term uint64, now protocol.Instant) *Owner {
+	o := &Owner{state: state, epoch: term, started: now, now: now, sweptAt: now.Add(firstHearing - sweepEvery), models: forecast.New()}
+	o.book, o.reportGap = settle.New(o.models, o.unanswered), max(state.ReportGap, usualReportGap)
+	o.makeUps = map[protocol.EventID]protocol.Watts{}
+	o.setWeather()
+	all := shard.Result{Transformers: make([]int32, len(state.Transformers)), Devices: make([]grid.Slot, len(state.Devices))}
+	for i := range all.Transformers {
+		all.Transformers[i] = int32(i)
+	}
+	for i := range all.Devices {
+		all.Devices[i] = grid.Slot(i)
+	}
+	o.followFleet(&all)
+	o.followDevices(all.Devices)
+	o.restoreLearning()
+	o.noteAbsentees()
+	o.reportsSaved = slices.ContainsFunc(all.Devices, func(slot grid.Slot) bool { return o.models.Latest(slot).Heard != 0 })
+	o.followEvents()
+	return o
+}
+
+// TrustClock says whether this server's clock agrees with its peers'. While it
+// does not, the owner books nothing and tells no device the time, but still
+// serves released plans, and commits and measures what devices report.
+func (o *Owner) TrustClock(trusted bool) { o.suspect = !trusted }
+
+// Stats returns the owner's counters.
+func (o *Owner) Stats() Stats { return o.stats }
+
+// Take returns the effects since the last call. Their slices are valid until the next.
+func (o *Owner) Take() Effects {
+	spare := o.taken
+	clear(spare.Proposals)
+	clear(spare.Downlinks)
+	clear(spare.Replies)
+	o.taken, o.effects = o.effects, Effects{spare.Proposals[:0], spare.Downlinks[:0], spare.Replies[:0]}
+	return o.taken
+}
+
+// Meter takes a transformer's reading. Readings for other shards are ignored.
+func (o *Owner) Meter(now protocol.Instant, reading grid.MeterReading) {
+	o.models.ObserveMeter(now, reading)
+}
+
+// Tick does what is due, but plans at most one section, so that one booking
+// replicates while the next is planned. It reports whether more is due now.
+func (o *Owner) Tick(now protocol.Instant) (more bool) {
+	o.now = now
+	o.postMail()
+	if o.elapsed(o.secondAt, protocol.Second) {
+		o.secondAt = now
+		o.resend()
+		o.upkeep()
+	}
+	return o.advance(&o.jobs) || o.advance(&o.previews) || o.replan()
+}
+
+// elapsed reports whether d has passed since t. If the clock has been set back by that much, so it has.
+func (o *Owner) elapsed(t protocol.Instant, d protocol.Millis) bool {
+	return max(o.now.Sub(t), t.Sub(o.now)) >= d
+}
+
+// propose puts a change to the log. Done, if not nil, is called once with the result, whether or not it took effect.
+func (o *Owner) propose(change shard.Change, done func(*shard.Result)) *shard.Command {
+	at := o.now
+	if o.suspect && o.state.Clock != 0 {
+		at = o.state.Clock // a doubtful clock must not make any minute pass
+	}
+	o.proposed++
+	command := &shard.Command{Epoch: o.epoch, Number: o.proposed, At: at, Change: change}
+	o.effects.Proposals = append(o.effects.Proposals, command)
+	o.proposals = append(o.proposals, proposal{o.proposed, done})
+	return command
+}
+
+// Applied takes the result of each command, straight after Apply.
+func (o *Owner) Applied(now protocol.Instant, result *shard.Result) {
+	o.now = now
+	if result.Err == nil {
+		o.follow(result)
+	}
+	if result.Command.Epoch != o.epoch {
+		return
+	}
+	// The log keeps the order of proposals, so any earlier one still in flight is lost.
+	for len(o.proposals) > 0 && o.proposals[0].number < result.Command.Number {
+		o.conclude(o.proposals[0].number, &shard.Result{Err: errDropped})
+	}
+	o.conclude(result.Command.Number, result)
+}
+
+// Dropped says that the log refused a proposal, which will never be applied.
+func (o *Owner) Dropped(now protocol.Instant, command *shard.Command) {
+	o.now = now
+	if command.Epoch == o.epoch {
+		o.conclude(command.Number, &shard.Result{Err: errDropped})
+	}
+}
+
+func (o *Owner) conclude(number uint64, result *shard.Result) {
+	for i, p := range o.proposals {
+		if p.number == number {
+			o.proposals = append(o.proposals[:i], o.proposals[i+1:]...)
+			if p.done != nil {
+				p.done(result)
+			}
+			return
+		}
+	}
+}

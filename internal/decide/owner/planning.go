@@ -1,0 +1,187 @@
+package owner
+
+import (
+	"cmp"
+	"errors"
+	"hash/crc32"
+	"slices"
+
+	"northmere.example/rebound/internal/decide/planner"
+	"northmere.example/rebound/internal/state/ledger"
+	"northmere.example/rebound/internal/state/shard"
+	"northmere.example/rebound/protocol"
+)
+
+const (
+	replanEvery = 10 * protocol.Second
+	// A call plans every section at once. Their next rounds cost as much again, and in a large fleet are spread over replanSpread.
+	replanSpread = 2 * replanEvery
+	// A device with maxPending unanswered plans gets only plans that add nothing to
+	// its charge, and those no more often than loweringEvery unless an operator acted.
+	maxPending    = 4
+	loweringEvery = 10 * protocol.OneMinute
+)
+
+// barred reports whether a section cannot be booked until something outside this owner changes.
+func (s *section) barred() bool {
+	return s.owner.suspect || s.owner.state.Frozen || s.owner.state.ReservedFor(s.index) != 0
+}
+
+// ready reports whether a section can be planned now.
+func (s *section) ready() bool {
+	return !s.booking && s.owner.elapsed(s.failedAt, protocol.Second) && !s.barred()
+}
+
+// replan plans one section that is due, and reports whether there was one.
+func (o *Owner) replan() bool {
+	if len(o.active) == 0 {
+		return false
+	}
+	for _, s := range o.sections {
+		e := s.outdated()
+		if e == nil && !s.urgent && !o.elapsed(s.plannedAt, s.pause) || !s.ready() {
+			continue
+		}
+		if s.pause = replanEvery; e != nil {
+			s.catchUp(e)
+		} else if orders := s.released(0); len(orders) > 0 {
+			s.book(orders, s.planner.Replan(o.now, s, orders), nil, nil)
+		}
+		s.plannedAt, s.urgent = o.now, false
+		return true
+	}
+	return false
+}
+
+// outdated returns an event whose latest revision the section has not yet answered, or nil.
+// That is read from the state, so a new owner finishes what the last one began.
+func (s *section) outdated() *shard.Event {
+	for _, e := range s.owner.active {
+		if share := e.Share(s.index); (share == nil || share.Revision < e.Revision) && len(s.members) > 0 && s.owner.state.Covers(&e.Order, s.index) {
+			return e
+		}
+	}
+	return nil
+}
+
+// catchUp makes a section's promise and first plans for an order that is new to it, or has been revised.
+func (s *section) catchUp(e *shard.Event) {
+	o, before := s.owner, e.Share(s.index)
+	if before == nil && e.End > max(e.Start, o.now.Minute()) {
+		s.promise(&e.Order, false)
+		return
+	}
+	share := shard.Share{Revision: e.Revision, End: e.End}
+	if before != nil {
+		share = before.Revised(&e.Order)
+		if e.End > before.End {
+			share.Firm = s.offer(&e.Order).Firm
+		}
+	}
+	orders := s.released(0)
+	setPromise(&orders[slices.IndexFunc(orders, func(order planner.Order) bool { return order.Event == e.Event })], &share)
+	s.urgent = true
+	s.book(orders, s.planner.Replan(o.now, s, orders), &shard.Promise{Order: e.Order, Share: share}, nil)
+}
+
+// promise books a section's first plans for an order, with the offer that they make good.
+func (s *section) promise(order *shard.Order, reserve bool) {
+	offer := s.offer(order)
+	share := shard.Share{Revision: order.Revision, End: order.End, Firm: offer.Firm}
+	if reserve {
+		share.Limits = s.limits(&offer)
+	}
+	orders := append(s.released(order.Event), planner.Order{Event: order.Event, End: order.End})
+	s.urgent = true
+	s.book(orders, offer.Proposals, &shard.Promise{Order: *order, Share: share, Reserve: reserve}, offer.Shares)
+	s.plannedAt, s.totalledAt, s.urgent = s.owner.now, 0, false
+	if s.owner.arming() {
+		s.pause = protocol.Millis(crc32.ChecksumIEEE([]byte(s.stored().Feeder))) % replanSpread
+	}
+}
+
+// limits lists the transformers that give less than they were asked for.
+func (s *section) limits(offer *planner.Offer) []shard.Limit {
+	var limits []shard.Limit
+	for _, share := range offer.Shares {
+		if share.Bound != planner.Unbound {
+			limits = append(limits, shard.Limit{Transformer: s.members[share.Transformer], Asked: share.Asked, Firm: share.Firm, Reason: share.Bound.String()})
+		}
+	}
+	return limits
+}
+
+// book proposes what the planner did, unless that is nothing.
+func (s *section) book(orders []planner.Order, proposals []planner.Proposal, promise *shard.Promise, shares []planner.Share) {
+	if len(proposals) == 0 && promise == nil {
+		return
+	}
+	book := &shard.Book{Section: s.index, Basis: s.stored().Basis, Promise: promise, Parts: make([]shard.Part, len(proposals))}
+	var cutEnd protocol.Minute
+	for _, order := range orders {
+		book.Events, cutEnd = append(book.Events, order.Event), max(cutEnd, order.End)
+	}
+	offered := make([]planner.Share, len(s.members))
+	for _, share := range shares {
+		offered[share.Transformer] = share
+	}
+	for i, p := range proposals {
+		part := &book.Parts[i]
+		*part = shard.Part{Transformer: s.members[p.Transformer], Asked: offered[p.Transformer].Asked, Firm: offered[p.Transformer].Firm, Booking: p.Booking}
+		part.Booking.Grants = s.issue(&s.owner.state.Transformers[part.Transformer].Ledger, p.Booking.Grants, cutEnd)
+	}
+	slices.SortFunc(book.Parts, func(a, b shard.Part) int { return cmp.Compare(a.Transformer, b.Transformer) })
+	s.booking = true
+	s.owner.propose(book, func(result *shard.Result) { s.booked(book, result) })
+}
+
+// issue gives plans their versions and adopt-by times, and leaves out those that
+// a device must not be given. What remains of a booking that fits still fits.
+func (s *section) issue(l *ledger.Ledger, grants []ledger.Grant, cutEnd protocol.Minute) []ledger.Grant {
+	o, proposed := s.owner, len(grants)
+	slices.SortFunc(grants, func(a, b ledger.Grant) int { return a.Account - b.Account })
+	grants = slices.DeleteFunc(grants, func(g ledger.Grant) bool {
+		account := &l.Accounts[g.Account]
+		g.Plan.Version = max(o.state.NextVersion(account), o.contacts[account.Slot].highest+1)
+		g.Plan.AdoptBy = min(g.Plan.AdoptBy, account.AdoptBy(g.Plan, o.now.Minute()))
+		return !s.mayIssue(account, g.Plan, cutEnd)
+	})
+	o.stats.PlansWithheld += uint64(proposed - len(grants))
+	return grants
+}
+
+func (s *section) mayIssue(account *ledger.Account, plan *protocol.Plan, cutEnd protocol.Minute) bool {
+	o, now := s.owner, s.owner.now.Minute()
+	switch {
+	case account.Admits(plan, now) != nil:
+		return false // an invalid plan must not even reach the log, where no replica could decode it
+	case plan.End() > max(cutEnd+protocol.Horizon, account.End()) || o.state.Intrudes(account, plan):
+		return false // whatever a planner thinks, an event lets go of every home within a day of its cut
+	case account.Pending() >= maxPending:
+		return !account.Raises(plan, now) && (s.urgent || o.elapsed(o.contacts[account.Slot].issuedAt, loweringEvery))
+	}
+	return true
+}
+
+// booked takes a booking's result. Whatever was not entered is planned again.
+func (s *section) booked(book *shard.Book, result *shard.Result) {
+	o := s.owner
+	s.booking = false
+	o.stats.BookingsRefused += uint64(len(result.Refused))
+	for _, refusal := range result.Refused {
+		o.touch(refusal.Transformer)
+	}
+	if result.Err == nil {
+		for i := range book.Parts {
+			o.transformers[book.Parts[i].Transformer].tracedUntil = 0
+		}
+		return
+	}
+	s.urgent = true
+	if !errors.Is(result.Err, shard.ErrStale) {
+		s.failedAt = o.now
+	}
+	for i := range book.Parts {
+		o.touch(book.Parts[i].Transformer)
+	}
+}

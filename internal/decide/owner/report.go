@@ -1,0 +1,233 @@
+package owner
+
+import (
+	"cmp"
+	"math"
+	"slices"
+
+	"northmere.example/rebound/internal/base/prefetch"
+	"northmere.example/rebound/internal/model/grid"
+	"northmere.example/rebound/internal/state/shard"
+	"northmere.example/rebound/protocol"
+)
+
+const (
+	// notesAnHour bounds what one device can add to the record. The rest wait on the device.
+	notesAnHour = 240
+	// unseen is a version that no honest report names.
+	unseen protocol.Version = math.MaxUint64
+)
+
+// contact is the soft side of a device. What every report reads comes first.
+type contact struct {
+	heard protocol.Instant
+	// reserve is a battery's, as last reported.
+	reserve protocol.WattHours
+	// A report that names these versions tells the state nothing new.
+	held, declined protocol.Version
+	// offered is the released plan that the device has yet to answer, or nil.
+	offered *protocol.Plan
+	// acknowledged is its account's, kept here because every device's is read each minute.
+	acknowledged *protocol.Plan
+
+	delivery
+	// highest is the highest version that it claims to have seen, which may be from another enrolment.
+	highest protocol.Version
+	// behindSince is when its reports began to name less than it has acknowledged, or zero.
+	behindSince protocol.Instant
+	statement   int32 // one more than its position in the mailbag, or zero
+	noteHour    int32
+	notes       int32 // taken in that hour
+	// absent means that it seems to have been out of touch when this owner took over.
+	absent bool
+}
+
+// mailbag gathers what devices have said while the last batch is being committed.
+// It has at most one statement for each device.
+type mailbag struct {
+	statements []shard.Statement
+	fence      []grid.Slot
+	inFlight   bool
+	// waiting lists the devices that are due to have their plan repeated.
+	waiting []grid.Slot
+	// draining says that waiting is long, and was answered briskly in the last second.
+	draining bool
+}
+
+// Prefetch asks for the memory that a device's report is about to need. It was last used
+// ten seconds ago, so a host that names a whole batch first waits for it once, and not for each device.
+func (o *Owner) Prefetch(slot grid.Slot) {
+	if int(slot) < len(o.contacts) {
+		prefetch.Value(&o.contacts[slot].heard)
+		prefetch.Value(&o.contacts[slot].offered)
+		prefetch.Value(&o.state.Devices[slot].Standing)
+		prefetch.Value(&o.state.Devices[slot].Serial)
+		o.models.Prefetch(slot)
+	}
+}
+
+// Report takes one report. It keeps no reference to r.
+func (o *Owner) Report(now protocol.Instant, slot grid.Slot, r *protocol.Report) {
+	if int(slot) >= len(o.contacts) {
+		return
+	}
+	o.stats.Reports++
+	c := &o.contacts[slot]
+	gap := now.Sub(c.heard)
+	if gap >= o.silentAfter() || r.Reserve != c.reserve {
+		c.reserve = r.Reserve
+		o.touch(o.state.Devices[slot].Transformer)
+	}
+	if c.heard != 0 && c.offered == nil {
+		o.noteGap(gap)
+	}
+	c.heard = now
+	if o.suspect && r.At != 0 {
+		o.witness(now.Sub(r.At))
+	}
+	o.models.Observe(slot, now, r)
+	if o.stats.Reports == 1 && !o.reportsSaved {
+		o.saveFirstReport(slot)
+	}
+	if r.Held != c.held || r.Declined != c.declined || c.offered != nil || r.AskTime != 0 || len(r.Notes) > 0 {
+		o.now = now
+		o.answer(slot, c, r)
+	}
+}
+
+// witness counts a report of the given age for or against the owner's clock.
+func (o *Owner) witness(age protocol.Millis) {
+	if -protocol.OneMinute < age && age < 2*protocol.OneMinute {
+		o.witnesses++
+	} else {
+		o.witnesses--
+	}
+}
+
+// answer deals with a report that is more than telemetry.
+func (o *Owner) answer(slot grid.Slot, c *contact, r *protocol.Report) {
+	d := &o.state.Devices[slot]
+	if d.Standing == shard.Gone {
+		return
+	}
+	o.takeVersions(slot, c, r)
+	unrecorded := o.state.Unrecorded(slot, r.Notes)
+	o.takeNotes(slot, c, r, unrecorded)
+	var reply protocol.Downlink
+	if len(unrecorded) < len(r.Notes) {
+		reply.Recorded = d.Recorded
+	}
+	if r.AskTime != 0 && !o.suspect {
+		reply.Time, reply.TimeEcho = o.now, r.AskTime
+	} else if r.At == 0 {
+		reply.TimeEcho = r.AskTime // with no time, so that it stops holding back its undated notes
+	}
+	reply.Plan = o.planFor(c, r)
+	if reply != (protocol.Downlink{}) {
+		o.send(slot, reply)
+	}
+}
+
+func (o *Owner) takeVersions(slot grid.Slot, c *contact, r *protocol.Report) {
+	// Leaving half of the count unclaimed keeps a wild report from using up the device's versions.
+	if v := max(r.Held, r.Declined); v.Generation() == o.state.Generation && uint32(v) <= math.MaxInt32 {
+		c.highest = max(c.highest, v)
+	}
+	behindSince := c.behindSince
+	c.behindSince = 0
+	switch {
+	case o.state.Learns(slot, r.Held, r.Declined):
+		s := o.statement(slot, c, r)
+		if r.Held >= s.Held && r.Declined >= s.Declined || !o.state.Learns(slot, s.Held, s.Declined) {
+			s.Held, s.Declined = r.Held, r.Declined
+		}
+	case o.state.Devices[slot].UnsureUntil != 0:
+		o.considerFence(slot, c, r)
+	case r.Held < o.state.Account(slot).Held:
+		c.held, c.behindSince = unseen, cmp.Or(behindSince, o.now)
+	default:
+		c.held, c.declined = r.Held, r.Declined
+	}
+}
+
+// considerFence deals with a device that holds a plan which a restore lost. It
+// is left to follow that plan, and fenced off from it as soon as it is unrestrained.
+func (o *Owner) considerFence(slot grid.Slot, c *contact, r *protocol.Report) {
+	fencing := c.offered != nil && c.offered.Version.Generation() == o.state.Generation && max(r.Held, r.Declined) < c.offered.Version
+	if r.Mode == protocol.ModeNormal && !fencing && !o.suspect && o.elapsed(c.issuedAt, protocol.OneMinute) {
+		c.issuedAt = o.now
+		o.mail.fence = append(o.mail.fence, slot)
+	}
+}
+
+func (o *Owner) takeNotes(slot grid.Slot, c *contact, r *protocol.Report, unrecorded []protocol.Note) {
+	if hour := int32(o.now.Minute() / 60); hour != c.noteHour {
+		c.noteHour, c.notes = hour, 0
+	}
+	for _, note := range unrecorded {
+		if c.notes >= notesAnHour {
+			return
+		}
+		s := o.statement(slot, c, r)
+		if n := len(s.Notes); n == 0 || n < protocol.MaxNotes && note.Number == s.Notes[n-1].Number+1 {
+			s.Notes = append(s.Notes, note)
+		}
+	}
+}
+
+// statement returns the device's statement in the mailbag, starting one from r if there is none.
+func (o *Owner) statement(slot grid.Slot, c *contact, r *protocol.Report) *shard.Statement {
+	if c.statement == 0 {
+		s := shard.Statement{Slot: slot, Serial: o.state.Devices[slot].Serial, Held: r.Held, Declined: r.Declined}
+		o.mail.statements = append(o.mail.statements, s)
+		c.statement = int32(len(o.mail.statements))
+	}
+	return &o.mail.statements[c.statement-1]
+}
+
+// postMail proposes the mailbag, unless the last is still in flight. The busier
+// the log, the larger the batch. A lost batch needs no retry: devices repeat themselves.
+func (o *Owner) postMail() {
+	m := &o.mail
+	if len(m.fence) > 0 {
+		o.propose(&shard.Fence{Slots: m.fence}, nil)
+		m.fence = nil
+	}
+	if m.inFlight || len(m.statements) == 0 {
+		return
+	}
+	for i := range m.statements {
+		o.contacts[m.statements[i].Slot].statement = 0
+	}
+	// In this order, a transformer's devices mostly come together, and share a block of the record.
+	slices.SortFunc(m.statements, func(a, b shard.Statement) int { return int(a.Slot) - int(b.Slot) })
+	o.propose(&shard.Reports{Statements: m.statements}, func(*shard.Result) { m.inFlight = false })
+	m.statements, m.inFlight = nil, true
+}
+
+// confirmNotes tells devices which of their notes are now in the record.
+func (o *Owner) confirmNotes(reports *shard.Reports) {
+	for i := range reports.Statements {
+		s := &reports.Statements[i]
+		if len(s.Notes) > 0 && o.state.Account(s.Slot) != nil && o.state.Devices[s.Slot].Serial == s.Serial {
+			o.contacts[s.Slot].notes += int32(len(s.Notes))
+			o.send(s.Slot, protocol.Downlink{Recorded: o.state.Devices[s.Slot].Recorded})
+		}
+	}
+}
+
+// forgetCredential keeps what a device says from now on apart from what it said under its old credential.
+func (o *Owner) forgetCredential(slots []grid.Slot, reset bool) {
+	for _, slot := range slots {
+		o.contacts[slot].statement = 0
+		if reset {
+			o.models.ResetDevice(slot)
+		}
+	}
+}
+
+// forgetful reports whether a device has denied its own acknowledgement for longer than any report is delayed.
+func (o *Owner) forgetful(slot grid.Slot) bool {
+	c := &o.contacts[slot]
+	return c.behindSince != 0 && c.heard.Sub(c.behindSince) > 5*protocol.OneMinute && o.state.Account(slot) != nil
+}

@@ -1,0 +1,144 @@
+package owner
+
+import (
+	"encoding/json"
+
+	"northmere.example/rebound/internal/base/wire"
+	"northmere.example/rebound/internal/model/grid"
+	"northmere.example/rebound/internal/state/shard"
+	"northmere.example/rebound/protocol"
+	"northmere.example/rebound/schema"
+)
+
+// Request asks one thing of a shard's owner: set exactly one field besides ID.
+// Every request is safe to repeat, to this owner or the next. A reply to one
+// that changes something comes only after the change is committed.
+type Request struct {
+	// ID is the caller's. The reply echoes it.
+	ID uint64
+	// Change is one of shard.Enrol, Unenrol, MoveOut, MoveIn, Revoke, SetWeather,
+	// Freeze, Retain, Restore, Unreserve, Release, Abort, Revise or FreeHome. The reply to
+	// a MoveOut has a Handover. The reply to a Revise has an Offer, and comes
+	// once the first plans under the new order are booked.
+	Change shard.Change
+	// Sequence goes with Change, as shard.Command.Sequence.
+	Sequence uint64
+	// Reserve books plans for an undecided event. The reply has an Offer.
+	Reserve *shard.Order
+	// Preview works out an Offer, and books nothing. If the order's event is
+	// released, it gives the consequences of revising it so.
+	Preview *shard.Order
+	// History is learned from, and the models are committed. Set the weather first.
+	History []grid.History
+	// Query reads. The reply has a View.
+	Query *Query
+}
+
+// Reply answers a Request.
+type Reply struct {
+	ID uint64
+	// Err has the code schema.Unavailable if the request is worth repeating.
+	Err      *schema.Error
+	Offer    *Offer
+	Handover []byte
+	View     *View
+}
+
+// Offer is what a shard can give to an order.
+type Offer struct {
+	// Homes counts the enrolled homes in scope, and PlannedHomes those that get a new plan.
+	Homes, PlannedHomes int
+	// RoomyHomes counts the homes of the sections that give all they were asked for, and so might give more.
+	RoomyHomes int
+	// Firm is the reduction promised for every 15 minutes. After a revision, it is
+	// what is booked so far, and Moving is what should follow as restart slots move.
+	Firm, Moving protocol.Watts
+	// RecoveredBy is when the last plan ends.
+	RecoveredBy protocol.Minute
+	// Limits has an entry for each transformer that gives less than it was asked for.
+	Limits []schema.Limit
+	// Load, in a preview, is the scope's forecast load on each quarter hour through recovery.
+	Load []schema.LoadPoint
+}
+
+// Query selects one view: set exactly one field.
+type Query struct {
+	Status       bool
+	Alarms       bool
+	EventStatus  protocol.EventID
+	Transformers *schema.TransformerQuery
+	Ledger       *LedgerQuery
+	Home         string
+	Reduction    *ReductionQuery
+	Settlement   protocol.EventID
+	// Heating names a transformer, or is empty for all.
+	Heating *string
+	// Balance is the coordinator's, and may also steer the planner.
+	Balance *BalanceQuery `json:",omitempty"`
+}
+
+// LedgerQuery selects minutes of one transformer's ledger.
+type LedgerQuery struct {
+	Transformer string
+	Span        schema.Span
+}
+
+// ReductionQuery selects a reduction report.
+type ReductionQuery struct {
+	Event protocol.EventID
+	schema.ReductionQuery
+}
+
+// View is this shard's part of the answer to a Query, in the field of the same name.
+type View struct {
+	Status       *schema.Status       `json:",omitempty"` // only the counts and loads
+	Alarms       []schema.Alarm       `json:",omitempty"`
+	EventStatus  *schema.EventStatus  `json:",omitempty"` // without Event
+	Transformers []schema.Transformer `json:",omitempty"`
+	Ledger       *schema.Ledger       `json:",omitempty"`
+	Home         *schema.Home         `json:",omitempty"`
+	Reduction    *schema.Reduction    `json:",omitempty"`
+	Settlement   []schema.Settlement  `json:",omitempty"`
+	Heating      []schema.Heating     `json:",omitempty"`
+	Balance      *Balance             `json:",omitempty"`
+	// Archived, in place of a Reduction or Settlement, says that the event's
+	// figures are final and have moved to the record. OpenArchive reads them.
+	Archived bool `json:",omitempty"`
+}
+
+// Code implements wire.Coder.
+func (r *Request) Code(c *wire.Codec) {
+	wire.Int(c, &r.ID)
+	shard.CodeChange(c, &r.Change)
+	wire.Int(c, &r.Sequence)
+	wire.Optional(c, &r.Reserve)
+	wire.Optional(c, &r.Preview)
+	wire.Structs(c, &r.History)
+	codeJSON(c, &r.Query)
+}
+
+// Code implements wire.Coder.
+func (r *Reply) Code(c *wire.Codec) {
+	wire.Int(c, &r.ID)
+	codeJSON(c, &r.Err)
+	codeJSON(c, &r.Offer)
+	wire.Bytes(c, &r.Handover)
+	codeJSON(c, &r.View)
+}
+
+// codeJSON codes a value made of the operator API's types, which have a JSON form already.
+func codeJSON[T any](c *wire.Codec, v **T) {
+	var text []byte
+	if !c.Reading() && *v != nil {
+		var err error
+		if text, err = json.Marshal(*v); err != nil {
+			text = []byte(err.Error()) // not JSON, so the reader fails
+		}
+	}
+	wire.Bytes(c, &text)
+	if c.Reading() && len(text) > 0 {
+		if err := json.Unmarshal(text, v); err != nil {
+			c.Fail(err)
+		}
+	}
+}

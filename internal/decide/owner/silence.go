@@ -1,0 +1,62 @@
+package owner
+
+import (
+	"northmere.example/rebound/internal/model/grid"
+	"northmere.example/rebound/protocol"
+)
+
+const (
+	usualReportGap   = 10 * protocol.Second
+	longestReportGap = 15 * protocol.OneMinute
+	// missedReports is how many a device must miss to count as silent.
+	missedReports = 3
+)
+
+// noteGap follows the median time between one device's reports, by stepping a little towards each sample.
+func (o *Owner) noteGap(gap protocol.Millis) {
+	if step := o.reportGap / 32; gap > o.reportGap {
+		o.reportGap = min(o.reportGap+step, longestReportGap)
+	} else {
+		o.reportGap = max(o.reportGap-step, usualReportGap)
+	}
+}
+
+// silentAfter returns how long a device may go unheard before plans stop counting on it.
+func (o *Owner) silentAfter() protocol.Millis {
+	return max(protocol.OneMinute, missedReports*o.reportGap)
+}
+
+// silent reports whether a device is known to be out of touch. A new owner gives
+// each one time to be heard, but less to one that no earlier owner heard either,
+// and none if nothing in the shard has ever reported, or if the device is an absentee.
+func (o *Owner) silent(slot grid.Slot) bool {
+	if heard := o.contacts[slot].heard; heard != 0 {
+		return o.now.Sub(heard) >= o.silentAfter()
+	}
+	if o.models.Latest(slot).Heard != 0 {
+		return o.now.Sub(o.started) >= missedReports*o.reportGap || o.contacts[slot].absent
+	}
+	return !o.reportsSaved || o.now.Sub(o.started) >= firstHearing
+}
+
+// noteAbsentees marks the devices that a new owner has reason to think out of touch before it could have heard them.
+// One has let a plan lapse unanswered. Or its model was saved during a silence, and a silence is likely to last as long again.
+func (o *Owner) noteAbsentees() {
+	saved := make([]protocol.Instant, len(o.transformers))
+	for slot := range grid.Slot(len(o.contacts)) {
+		t := o.state.Devices[slot].Transformer
+		saved[t] = max(saved[t], o.models.Latest(slot).Heard)
+	}
+	for slot := range grid.Slot(len(o.contacts)) {
+		c, savedAt := &o.contacts[slot], saved[o.state.Devices[slot].Transformer]
+		lapsed := c.offered != nil && c.offered.AdoptBy <= o.now.Minute()
+		c.absent = lapsed || savedAt.Sub(o.models.Latest(slot).Heard) >= max(o.silentAfter(), o.now.Sub(savedAt))
+	}
+}
+
+// saveFirstReport has the next Tick commit that the shard's devices have begun
+// to report. Without that, the next owner would refuse a call until it had heard them itself.
+func (o *Owner) saveFirstReport(slot grid.Slot) {
+	transformer := o.state.Transformers[o.state.Devices[slot].Transformer]
+	o.sections[transformer.Section].modelsDue, o.secondAt = true, 0
+}

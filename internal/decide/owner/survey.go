@@ -1,0 +1,177 @@
+package owner
+
+import (
+	"fmt"
+
+	"northmere.example/rebound/internal/decide/forecast"
+	"northmere.example/rebound/internal/model/grid"
+	"northmere.example/rebound/internal/state/ledger"
+	"northmere.example/rebound/protocol"
+	"northmere.example/rebound/schema"
+)
+
+const (
+	surveyLife = 30 * protocol.Second
+	// surveyAhead is how far a transformer is checked for passing its limit with no event.
+	surveyAhead protocol.Minute = 12 * 60
+)
+
+// survey is the state of every transformer. It is made only when somebody asks, and shared by those who ask soon after.
+type survey struct {
+	at           protocol.Instant
+	changed      bool
+	transformers []schema.Transformer
+	meters       []forecast.MeterState
+	// unruly is the load that no plan can lower: other load, and devices under an override.
+	unruly []protocol.Watts
+}
+
+func (s *survey) stale() { s.changed = true }
+
+// surveyServes returns how old the survey may be. Making one costs a fifth of planning a call, and would hold it up.
+func (o *Owner) surveyServes() protocol.Millis {
+	switch {
+	case o.arming():
+		return surveyLife + armingTime
+	case o.survey.changed:
+		return protocol.Second
+	}
+	return surveyLife
+}
+
+func (o *Owner) surveyed() *survey {
+	s := &o.survey
+	if len(s.transformers) == len(o.transformers) && !o.elapsed(s.at, o.surveyServes()) {
+		return s
+	}
+	n := len(o.transformers)
+	*s = survey{at: o.now, transformers: make([]schema.Transformer, n), meters: make([]forecast.MeterState, n), unruly: make([]protocol.Watts, n)}
+	for _, section := range o.sections {
+		outlook := o.models.Survey(section.stored().Feeder, o.now)
+		for i := range outlook.Transformers {
+			expected := &outlook.Transformers[i]
+			if t, ok := o.state.FindTransformer(expected.ID); ok {
+				s.transformers[t], s.meters[t] = o.describe(t, outlook, expected), expected.Meter
+				s.unruly[t] = expected.Other[outlook.Block(o.now.Minute())] + o.overridingDraw(t)
+			}
+		}
+	}
+	return s
+}
+
+func (o *Owner) describe(index int32, outlook *forecast.Outlook, expected *forecast.Transformer) schema.Transformer {
+	t, now := o.state.Transformers[index], o.now.Minute()
+	view := schema.Transformer{
+		ID: t.ID, Feeder: t.Feeder, Region: t.Region, WeatherZone: t.WeatherZone, Homes: o.transformers[index].enrolled,
+		NameplateKW: t.Nameplate.KW(), LimitKW: t.Limit.KW(),
+		LoadKW: expected.Metered.KW(), MeterStale: expected.Meter != forecast.MeterLive,
+	}
+	if expected.MeteredAt != 0 {
+		view.MeterAt = expected.MeteredAt.Time()
+	}
+	if view.MeterStale {
+		view.LoadKW = estimatedLoad(outlook, expected, now).KW()
+	}
+	var noEventPeak protocol.Watts
+	for m := now; m < now+surveyAhead; m += 30 {
+		load := expected.Other[outlook.Block(m)]
+		for i := range expected.Heaters {
+			load += expected.Heaters[i].NoEvent(m)
+		}
+		noEventPeak = max(noEventPeak, load)
+	}
+	view.PeakKW, view.OverWithoutEvent = noEventPeak.KW(), noEventPeak > t.Limit
+	if end := t.Ledger.End(); end > now {
+		o.describeLedger(&t.Ledger, end, &view)
+	}
+	return view
+}
+
+// overridingDraw returns what the devices of a transformer's overriding and released homes last drew.
+func (o *Owner) overridingDraw(transformer int32) (draw protocol.Watts) {
+	accounts := o.state.Transformers[transformer].Ledger.Accounts
+	for i := range accounts {
+		if a := &accounts[i]; !a.Departed && o.state.Devices[a.Slot].OverriddenUntil > o.now.Minute() {
+			draw += o.models.Latest(a.Slot).Power
+		}
+	}
+	return draw
+}
+
+// estimatedLoad stands in for a meter: the forecast of other load, and what the devices last reported.
+func estimatedLoad(outlook *forecast.Outlook, t *forecast.Transformer, now protocol.Minute) protocol.Watts {
+	load := t.Other[outlook.Block(now)]
+	for i := range t.Heaters {
+		if h := &t.Heaters[i]; h.Heard == 0 {
+			load += h.Normal(now)
+		} else {
+			load += h.Power
+		}
+	}
+	for i := range t.Batteries {
+		load += t.Batteries[i].Power
+	}
+	return load
+}
+
+func (o *Owner) describeLedger(l *ledger.Ledger, end protocol.Minute, view *schema.Transformer) {
+	d := &o.draft
+	d.Open(l, l.Headroom, nil, o.now.Minute(), min(end, o.now.Minute()+ledger.Reach))
+	var peak, atRisk protocol.Watts
+	for m := d.From; m < d.Until(); m++ {
+		other, _, _ := l.Headroom.Parts(m)
+		peak = max(peak, other+d.Allowance(m)+d.Granted[m-d.From])
+		if excess := d.AtRisk(m); excess > 0 {
+			atRisk = max(atRisk, excess)
+			view.AtRiskMin++
+		}
+	}
+	view.PeakKW, view.AtRiskKW = peak.KW(), atRisk.KW()
+}
+
+// alarms lists the conditions that hold now. Their ids are the same on any owner.
+func (o *Owner) alarms() []schema.Alarm {
+	var alarms []schema.Alarm
+	s := o.surveyed()
+	for i, t := range s.transformers {
+		raise := func(code string, severity schema.Severity, format string, args ...any) {
+			alarms = append(alarms, schema.Alarm{
+				ID: code + ":" + t.ID, Code: code, Severity: severity, Feeder: t.Feeder, Transformer: t.ID, Message: fmt.Sprintf(format, args...),
+			})
+		}
+		if t.AtRiskKW > 0 {
+			raise("at_risk", schema.Critical, "Up to %.1f kW already granted no longer fits, in %d minutes, and has not been withdrawn.", t.AtRiskKW, t.AtRiskMin)
+		}
+		if t.OverWithoutEvent {
+			raise("over_without_event", schema.Warning, "It is forecast to pass its limit of %.1f kW in the next 12 hours, even with no event.", t.LimitKW)
+		} else if load := s.unruly[i].KW(); load > t.LimitKW {
+			raise("over_by_overrides", schema.Critical,
+				"Overridden and released homes bring it to %.1f kW against a limit of %.1f kW, and no plan can lower that. Release no more homes here.", load, t.LimitKW)
+		}
+		switch s.meters[i] {
+		case forecast.MeterStale, forecast.MeterFrozen:
+			raise("meter_stale", schema.Warning, "Its meter is %s, so its headroom rests on the forecast alone.", s.meters[i])
+		case forecast.MeterDark:
+			raise("power_cut", schema.Warning, "Its meter reads nothing and its devices are silent.")
+		}
+		if o.state.Unsure(o.state.Transformers[i], o.now.Minute()) {
+			raise("restore_pending", schema.Warning, "Nothing is granted here until each device reports a plan that the backup knows, or has run an unknown one to its end. A silent device holds that up for 48 hours.")
+		}
+	}
+	for slot := range grid.Slot(len(o.contacts)) {
+		if d := &o.state.Devices[slot]; o.forgetful(slot) {
+			t := o.state.Transformers[d.Transformer]
+			alarms = append(alarms, schema.Alarm{
+				ID: "device_forgot:" + d.ID, Code: "device_forgot", Severity: schema.Warning, Feeder: t.Feeder, Transformer: t.ID,
+				Message: fmt.Sprintf("Device %s has lost a plan that it acknowledged. Record a factory reset for it, so that it is given a plan again.", d.ID),
+			})
+		}
+	}
+	if o.modelsLost != nil && len(s.transformers) > 0 {
+		alarms = append(alarms, schema.Alarm{
+			ID: "models_lost:" + s.transformers[0].ID, Code: "models_lost", Severity: schema.Warning, Feeder: s.transformers[0].Feeder,
+			Message: fmt.Sprintf("Saved models could not be read (%v). Import the history again.", o.modelsLost),
+		})
+	}
+	return alarms
+}

@@ -1,0 +1,46 @@
+package owner_test
+
+import (
+	"testing"
+
+	"northmere.example/rebound/internal/decide/owner"
+	"northmere.example/rebound/internal/state/shard"
+)
+
+func TestACallIsAdmittedJustAfterAFailoverInAShardsFirstMinute(t *testing.T) {
+	r := newSilentRig(t, 1, 20)
+	order := r.order(1)
+	if offer := r.ask(owner.Request{Preview: &order}).Offer; offer.Firm != 0 {
+		t.Fatalf("%d W were offered before any device had reported", offer.Firm)
+	}
+	r.each(func(h *home) {
+		h.live(r.timer())
+		r.report(h)
+	})
+	r.settle()
+	r.failOver()
+	r.reserve(order)
+	r.change(&shard.Release{Order: order})
+	if r.run(1); r.armed() == 0 {
+		t.Error("no home is armed")
+	}
+}
+
+func TestNewOwnerDoesNotCountOnDevicesThatWereLongSilent(t *testing.T) {
+	r := newRig(t, 1, 20)
+	gone := r.homes[:5]
+	for _, h := range gone {
+		h.deaf, h.mute = true, true
+	}
+	r.run(45)
+	r.failOver()
+	r.call(1)
+	for _, h := range gone {
+		if len(r.sent[h.device]) > 0 {
+			t.Errorf("%s was sent a plan", h.id)
+		}
+	}
+	if r.armed() == 0 {
+		t.Error("no home is armed")
+	}
+}

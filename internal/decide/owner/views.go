@@ -1,0 +1,239 @@
+package owner
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"northmere.example/rebound/internal/decide/hotspot"
+	"northmere.example/rebound/internal/model/grid"
+	"northmere.example/rebound/internal/state/ledger"
+	"northmere.example/rebound/internal/state/shard"
+	"northmere.example/rebound/protocol"
+	"northmere.example/rebound/schema"
+)
+
+func (o *Owner) view(q *Query) (*View, error) {
+	var view View
+	var err error
+	switch {
+	case q.Status:
+		view.Status = o.status()
+	case q.Alarms:
+		view.Alarms = o.alarms()
+	case q.EventStatus != 0:
+		view.EventStatus = o.eventStatus(q.EventStatus)
+	case q.Transformers != nil:
+		view.Transformers = o.worstTransformers(q.Transformers)
+	case q.Ledger != nil:
+		view.Ledger, err = o.ledgerView(q.Ledger)
+	case q.Home != "":
+		view.Home, err = o.homeView(q.Home)
+	case q.Reduction != nil:
+		o.reductionView(q.Reduction, &view)
+	case q.Settlement != 0:
+		view.Settlement, view.Archived = o.book.Settlements(q.Settlement, o.held), o.archived(q.Settlement)
+	case q.Balance != nil:
+		view.Balance = o.balance(q.Balance)
+	case q.Heating != nil:
+		view.Heating, err = o.heatingView(*q.Heating)
+	default:
+		err = schema.Errorf(schema.Invalid, "the query selects no view")
+	}
+	return &view, err
+}
+
+func (o *Owner) status() *schema.Status {
+	s := o.surveyed()
+	status := &schema.Status{AsOf: s.at.Time(), Transformers: len(s.transformers)}
+	for _, t := range s.transformers {
+		status.Homes += t.Homes
+		status.LoadKW += t.LoadKW
+		status.AtRiskKW += t.AtRiskKW
+	}
+	for slot := range o.state.Devices {
+		if o.state.Devices[slot].Standing == shard.Enrolled {
+			status.Devices++
+			if o.contacts[slot].heard != 0 && !o.silent(grid.Slot(slot)) {
+				status.Reporting++
+			}
+		}
+	}
+	return status
+}
+
+func (o *Owner) eventStatus(id protocol.EventID) *schema.EventStatus {
+	status, e := &schema.EventStatus{AsOf: o.now.Time()}, o.state.Event(id)
+	if e == nil || e.Stage != shard.Released {
+		return status
+	}
+	progress := o.progress(e)
+	status.BookedKW, status.MovingKW = progress.Firm.KW(), progress.Moving.KW()
+	status.RecoveredBy = timeOf(progress.RecoveredBy)
+	if progress.RecoveredBy == 0 {
+		status.RecoveredBy = timeOf(min(e.PlansEnd, o.now.Minute()))
+	}
+	status.Devices = schema.DeviceCounts{Planned: e.Planned.Len(), Armed: e.Armed.Len()}
+	live := slices.Contains(o.active, e)
+	for _, s := range o.covered(&e.Order) {
+		for _, t := range s.members {
+			o.countEvent(e, t, live, status)
+			if live && (e.Shed == "" || e.Shed == o.state.Transformers[t].ID) {
+				status.AtRiskKW += o.surveyed().transformers[t].AtRiskKW
+			}
+		}
+	}
+	return status
+}
+
+// countEvent adds one transformer's part in an event. Once that is over, only what happened is counted, not what is.
+func (o *Owner) countEvent(e *shard.Event, t int32, live bool, status *schema.EventStatus) {
+	count := func(test func(grid.Slot) bool) int {
+		return o.countHomes(t, func(slot grid.Slot) bool { return e.Planned.Has(slot) && test(slot) })
+	}
+	homes, now := &status.Homes, o.now.Minute()
+	homes.Planned += count(e.Planned.Has)
+	homes.Armed += count(e.Armed.Has)
+	homes.Overriding += count(e.Overrode.Has)
+	accounts := o.state.Transformers[t].Ledger.Accounts
+	for i := range accounts {
+		if a := &accounts[i]; !a.Departed && e.Armed.Has(a.Slot) && o.contacts[a.Slot].offered == nil {
+			status.Devices.Current++
+		}
+	}
+	if !live {
+		return
+	}
+	homes.Silent += count(o.silent)
+	homes.AtFloor += count(func(slot grid.Slot) bool { return o.models.Latest(slot).Mode == protocol.ModeFloor })
+	homes.Held += count(func(slot grid.Slot) bool {
+		plan := o.held(slot)
+		return plan != nil && plan.End() > now && o.state.Devices[slot].OverriddenUntil <= now
+	})
+}
+
+func (o *Owner) worstTransformers(q *schema.TransformerQuery) []schema.Transformer {
+	e := o.state.Event(q.Event)
+	if q.Event != 0 && (e == nil || e.Stage == shard.Aborted) {
+		return nil
+	}
+	var worst []schema.Transformer
+	for i, t := range o.surveyed().transformers {
+		inScope := e == nil || o.state.Covers(&e.Order, o.state.Transformers[i].Section) && (e.Shed == "" || e.Shed == t.ID)
+		if inScope && (q.Feeder == "" || q.Feeder == t.Feeder) {
+			worst = append(worst, t)
+		}
+	}
+	slices.SortStableFunc(worst, func(a, b schema.Transformer) int { return cmp.Compare(b.Stress(), a.Stress()) })
+	if q.Limit > 0 {
+		worst = worst[:min(q.Limit, len(worst))]
+	}
+	return worst
+}
+
+func (o *Owner) ledgerView(q *LedgerQuery) (*schema.Ledger, error) {
+	index, ok := o.state.FindTransformer(q.Transformer)
+	if !ok {
+		return nil, schema.Errorf(schema.NotFound, "no transformer is named %q", q.Transformer)
+	}
+	t, now := o.state.Transformers[index], o.now.Minute()
+	view := &schema.Ledger{Transformer: o.surveyed().transformers[index], AsOf: o.now.Time(), Minutes: []schema.LedgerMinute{}, Devices: []schema.DeviceState{}}
+	from, until := within(q.Span.From, now-traceBehind, now), within(q.Span.Until, max(t.Ledger.End(), now+1), now)
+	o.draft.Open(&t.Ledger, t.Ledger.Headroom, nil, now, until)
+	for m := from; m < until; m++ {
+		w := window{minute: m}
+		if past := &o.transformers[index].trace[m%traceMinutes]; past.minute == m {
+			w = *past
+		}
+		if m >= now {
+			w.fill(&o.draft, &t.Ledger.Headroom, m)
+		}
+		minute := w.public(t.Limit)
+		if load, read := o.models.Metered(t.ID, m); read && m < now {
+			minute.MeterKW = new(load.KW())
+		}
+		// Headroom is committed only with a booking. Without one, its zeros would read as a full transformer.
+		_, _, committed := t.Ledger.Headroom.Parts(m)
+		if m >= now && (committed || m < t.Ledger.End()) || m < now && w.booked || minute.MeterKW != nil {
+			view.Minutes = append(view.Minutes, minute)
+		}
+	}
+	for i := range t.Ledger.Accounts {
+		if account := &t.Ledger.Accounts[i]; !account.Departed || account.End() > now {
+			view.Devices = append(view.Devices, o.deviceView(account))
+		}
+	}
+	return view, nil
+}
+
+// within returns the minute of t, or a default if t is zero, kept to what a ledger view can show.
+func within(t time.Time, otherwise, now protocol.Minute) protocol.Minute {
+	if t.IsZero() {
+		return otherwise
+	}
+	return min(max(protocol.InstantOf(t), (now-traceBehind).Start()), (now + ledger.Reach).Start()).Minute()
+}
+
+func (o *Owner) heatingView(id string) ([]schema.Heating, error) {
+	transformers := o.state.Transformers
+	if id != "" {
+		i, ok := o.state.FindTransformer(id)
+		if !ok {
+			return nil, schema.Errorf(schema.NotFound, "no transformer is named %q", id)
+		}
+		transformers = transformers[i : i+1]
+	}
+	reports := make([]schema.Heating, len(transformers))
+	for i, t := range transformers {
+		reports[i] = hotspot.Report(t.Transformer, o.models.Day(t.ID, o.now))
+	}
+	return reports, nil
+}
+
+func (o *Owner) homeView(id string) (*schema.Home, error) {
+	home := o.state.FindHome(id)
+	if home == nil || home.Standing == shard.Gone {
+		return nil, schema.Errorf(schema.NotFound, "no home is named %q", id)
+	}
+	view := &schema.Home{
+		ID: id, Transformer: home.Transformer, Feeder: o.state.Transformers[home.Behind()].Feeder,
+		FloorBelowC: home.FloorBelow.C(), Medical: home.Medical, OptOutFrom: timeOf(home.OptOutFrom), OptOutUntil: timeOf(home.OptOutUntil),
+		Unenrolled: home.Standing == shard.Leaving, Devices: []schema.DeviceState{},
+	}
+	for _, slot := range home.Devices {
+		if account := o.state.Account(slot); account != nil {
+			view.Devices = append(view.Devices, o.deviceView(account))
+		}
+	}
+	return view, nil
+}
+
+var kindNames = map[grid.Kind]string{grid.HeatPump: "heat_pump", grid.Resistance: "resistance", grid.Furnace: "furnace", grid.Battery: "battery"}
+
+func (o *Owner) deviceView(account *ledger.Account) schema.DeviceState {
+	d, latest := &o.state.Devices[account.Slot], o.models.Latest(account.Slot)
+	view := schema.DeviceState{
+		ID: d.ID, Home: d.Home, Kind: kindNames[d.Kind], RatedKW: d.Rated.KW(), Held: account.Held,
+		Silent: o.silent(account.Slot), Mode: latest.Mode, PowerKW: latest.Power.KW(),
+	}
+	if latest.Heard != 0 {
+		view.LastReport, view.StoredKWh = latest.Heard.Time(), float64(latest.Stored)/1000
+		if d.Kind != grid.Battery {
+			view.IndoorC, view.SetpointC = latest.Indoor.C(), latest.Setpoint.C()
+		}
+	}
+	for _, plan := range account.Plans {
+		if account.Plan(plan.Version) != nil { // a reserved plan must not leave the server by this door either
+			view.Plans = append(view.Plans, *plan)
+		}
+	}
+	return view
+}
+
+// timeOf returns the start of a minute, or the zero time for minute zero.
+func timeOf(m protocol.Minute) time.Time {
+	if m == 0 {
+		return time.Time{}
+	}
+	return m.Start().Time()
+}

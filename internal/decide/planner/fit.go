@@ -1,0 +1,253 @@
+package planner
+
+import (
+	"slices"
+
+	"northmere.example/rebound/internal/state/ledger"
+	"northmere.example/rebound/protocol"
+)
+
+const (
+	// maxTrims bounds the work spent on fitting one plan.
+	maxTrims = 100
+	// A turn that begins within imminent of the origin cannot wait for a later wave.
+	imminent protocol.Minute = 10
+)
+
+// fitter adapts wishes to what a ledger can take now.
+//
+// A device is charged for its old plan and its new one until it acknowledges,
+// so a wish that fits once everyone has answered may not fit yet. The fitter
+// grants what it can of it. What that gives up frees room for the next wave.
+//
+// Moving a restart slot needs room in every minute between the two slots, and a
+// full ledger has none. So slots go first, and while one is waiting, nobody adds
+// turns in its way unless they are about to begin. Each wave then frees more room.
+type fitter struct {
+	*ledger.Draft
+	accounts    []ledger.Account
+	now, origin protocol.Minute
+	// The slots that are waiting to move need these minutes.
+	keptFrom, keptUntil protocol.Minute
+}
+
+// attempt is a wish on its way into the ledger.
+type attempt struct {
+	wish
+	// next is the plan to grant. It is nil if the device can take none now.
+	next, old *protocol.Plan
+	// whole means that next is all that was wished.
+	whole bool
+}
+
+// fit returns the grants that come closest to the wishes under the booking's forecast, and the wishes not fully met.
+func fit(draft *ledger.Draft, l *ledger.Ledger, b *ledger.Booking, wishes []wish, now protocol.Minute) (grants []ledger.Grant, left []wish) {
+	draft.Open(l, b.Headroom, b.Normal, now, min(now+ledger.Reach, max(b.Headroom.Until(), l.End()+1)))
+	f := fitter{Draft: draft, accounts: l.Accounts, now: now, origin: now + lead, keptFrom: ledger.Never}
+	attempts := make([]attempt, len(wishes))
+	for i, w := range wishes {
+		if attempts[i] = f.begin(w); attempts[i].next != nil {
+			f.chooseSlot(&attempts[i])
+		}
+	}
+	for i := range attempts {
+		if attempts[i].next != nil {
+			f.fitTurns(&attempts[i])
+		}
+	}
+	grants = make([]ledger.Grant, 0, len(wishes))
+	for i := range attempts {
+		a := &attempts[i]
+		if a.next != nil && f.finish(a) {
+			grants = append(grants, ledger.Grant{Account: a.account, Plan: a.next})
+		}
+		if !a.whole {
+			left = append(left, a.wish)
+		}
+	}
+	slices.SortFunc(grants, func(a, b ledger.Grant) int { return a.Account - b.Account })
+	return grants, left
+}
+
+// begin joins a wish to the plan that its device follows until the origin.
+func (f *fitter) begin(w wish) attempt {
+	account := &f.accounts[w.account]
+	plan, old := *w.plan, expectedPlan(account, f.now)
+	if old == nil {
+		plan.Caps, plan.Discharge = f.splice(nil, plan.Caps), f.splice(nil, plan.Discharge)
+	} else {
+		plan.Caps, plan.Discharge = f.splice(old.Caps, plan.Caps), f.splice(old.Discharge, plan.Discharge)
+		// A cut that was shortened still lasts until this plan can take over.
+		plan.CutEnd = max(plan.CutEnd, min(old.CutEnd, f.origin))
+		if len(plan.Events) == 0 {
+			plan.Events = old.Events
+		}
+	}
+	if account.AdoptBy(&plan, f.now) < f.origin {
+		return attempt{wish: w} // plans that it may hold already differ, and only a report can settle which it has
+	}
+	return attempt{wish: w, next: &plan, old: old, whole: true}
+}
+
+// chooseSlot names the restart slot nearest to the plan's first turn that the ledger allows, and removes any turn before it.
+func (f *fitter) chooseSlot(a *attempt) {
+	plan, old := a.next, a.old
+	wanted := firstTurn(plan, plan.CutEnd)
+	if plan.Restart = wanted; old == nil {
+		return
+	}
+	// A slot that is early does no harm, unless an extension has left it inside the cut.
+	plan.Restart = old.Restart
+	if wanted >= old.Restart && (old.Restart >= plan.CutEnd || plan.CutEnd <= f.origin) || plan.Caps.Peak() == 0 {
+		return
+	}
+	// A probe with the old caps asks about the move alone, and holds its place.
+	for slot := wanted; slot != plan.Restart; {
+		probe := protocol.Plan{Restart: slot}
+		probe.Caps = rewrite(old.Caps, slot, slot+1, func(protocol.Minute, protocol.Watts) protocol.Watts { return plan.RestartLoad() })
+		full, fits := f.Try(a.account, &probe)
+		switch {
+		case fits:
+			plan.Restart = slot
+		case slot < old.Restart:
+			slot = min(old.Restart, firstTurn(plan, max(full+1, slot+fineStep)))
+		case slot > plan.CutEnd:
+			slot = plan.CutEnd
+		default:
+			slot = old.Restart
+		}
+	}
+	if plan.Restart > wanted {
+		plan.Caps = rewrite(plan.Caps, wanted, plan.Restart, func(_ protocol.Minute, limit protocol.Watts) protocol.Watts { return min(limit, 0) })
+		f.keptFrom, f.keptUntil = min(f.keptFrom, wanted), max(f.keptUntil, plan.Restart+1)
+	}
+	if plan.Restart < plan.CutEnd {
+		f.keptFrom, f.keptUntil = min(f.keptFrom, plan.Restart), max(f.keptUntil, plan.CutEnd+1)
+	}
+	a.whole = plan.CutEnd <= plan.Restart && plan.Restart <= wanted
+}
+
+// fitTurns tries as many of a plan's turns as fit.
+func (f *fitter) fitTurns(a *attempt) {
+	plan := a.next
+	if from := max(f.keptFrom, f.origin+imminent); from < f.keptUntil && a.old != nil {
+		until := f.keptUntil
+		if plan.Restart < a.old.Restart {
+			from = max(from, a.old.Restart) // it has paid for the minutes before
+		}
+		if from < until {
+			kept := a.withoutAdditions(from, until)
+			plan.Caps, a.whole = kept, a.whole && slices.Equal(kept, plan.Caps)
+		}
+	}
+	for range maxTrims {
+		if plan.End() <= f.now {
+			plan.Restart = min(plan.Restart, f.now)
+		} else if a.old != nil && plan.Caps.Peak() == 0 {
+			plan.Restart = min(a.old.Restart, plan.End())
+		}
+		full, fits := f.Try(a.account, plan)
+		if fits {
+			return
+		}
+		trimmed := a.trim(full)
+		if slices.Equal(trimmed, plan.Caps) || len(trimmed) > protocol.MaxSteps {
+			break
+		}
+		plan.Caps, a.whole = trimmed, false
+	}
+	f.Undo(a.account)
+	a.next, a.whole = nil, false
+}
+
+// splice returns a schedule that is old from now until the origin, and next from then on.
+func (f *fitter) splice(old, next protocol.Schedule) protocol.Schedule {
+	if old.End() <= f.now && (len(next) == 0 || next[0].From >= f.origin) {
+		return next
+	}
+	result := make(protocol.Schedule, 0, len(next)+int(lead))
+	for m := f.now; m < f.origin; m++ {
+		result = result.Then(m, old.At(m))
+	}
+	result = result.Then(f.origin, next.At(f.origin))
+	return append(result, next[next.Index(f.origin)+1:]...)
+}
+
+// firstTurn returns the first minute, from the given one on, in which a plan lets its device draw.
+func firstTurn(plan *protocol.Plan, from protocol.Minute) protocol.Minute {
+	if plan.Caps.At(from) > 0 || from >= plan.Caps.End() {
+		return from
+	}
+	for _, step := range plan.Caps[plan.Caps.Index(from)+1:] {
+		if step.Watts > 0 {
+			return step.From
+		}
+	}
+	return plan.Caps.End()
+}
+
+// finish completes a plan that fits, and reports whether it is valid and worth sending.
+func (f *fitter) finish(a *attempt) bool {
+	account := &f.accounts[a.account]
+	a.next.AdoptBy = account.AdoptBy(a.next, f.now)
+	if a.next.AdoptBy == ledger.Never {
+		if a.old == nil || a.old.Restart == a.next.Restart && a.old.CutEnd == a.next.CutEnd && slices.Equal(a.old.Events, a.next.Events) {
+			return false
+		}
+		a.next.AdoptBy = f.origin
+	}
+	// The slot follows a first turn that has become later, if there is room to spare.
+	restarted := a.next.CutEnd <= a.next.Restart && a.next.Restart < f.origin || a.next.CutEnd < f.origin && a.old != nil && a.old.Restart < f.origin
+	if slot := firstTurn(a.next, a.next.CutEnd); slot > a.next.Restart && !restarted && a.next.End() >= slot {
+		moved := *a.next
+		moved.Restart = slot
+		if _, fits := f.Try(a.account, &moved); fits {
+			a.next = &moved
+		}
+	}
+	check := *a.next
+	check.Version = account.Issued + 1
+	return account.Admits(&check, f.now) == nil
+}
+
+// trim returns the next plan's caps less what they add to the old one in the quarter of an hour around a minute that is full.
+func (a *attempt) trim(full protocol.Minute) protocol.Schedule {
+	caps, from, until := a.next.Caps, full, (full/ledger.Block+1)*ledger.Block
+	if i := caps.Index(full); i >= 0 && i+1 < len(caps) {
+		// What is left of a turn must be long enough to use.
+		if full-caps[i].From < 2*phases {
+			from = caps[i].From
+		}
+		if caps[i+1].From < until+2*phases {
+			until = caps[i+1].From
+		}
+	}
+	return a.withoutAdditions(from, until)
+}
+
+// withoutAdditions returns the next plan's caps less what they add to the old one, if any, in a range of minutes.
+func (a *attempt) withoutAdditions(from, until protocol.Minute) protocol.Schedule {
+	return rewrite(a.next.Caps, from, until, func(m protocol.Minute, wanted protocol.Watts) protocol.Watts {
+		held := protocol.Free
+		if a.old != nil {
+			held = a.old.Caps.At(m)
+		}
+		switch {
+		case wanted > 0:
+			return max(0, min(wanted, held))
+		case wanted == protocol.Free && held == 0:
+			return 0
+		}
+		return wanted
+	})
+}
+
+// rewrite returns a copy of a schedule, with each minute in a range passed through change.
+func rewrite(s protocol.Schedule, from, until protocol.Minute, change func(protocol.Minute, protocol.Watts) protocol.Watts) protocol.Schedule {
+	result := append(make(protocol.Schedule, 0, len(s)+2), s[:s.Index(from-1)+1]...)
+	for m := from; m < until; m++ {
+		result = result.Then(m, change(m, s.At(m)))
+	}
+	result = result.Then(until, s.At(until))
+	return append(result, s[s.Index(until)+1:]...)
+}

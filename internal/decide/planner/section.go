@@ -1,0 +1,119 @@
+package planner
+
+import (
+	"northmere.example/rebound/internal/decide/forecast"
+	"northmere.example/rebound/internal/model/grid"
+	"northmere.example/rebound/internal/state/ledger"
+	"northmere.example/rebound/protocol"
+)
+
+// Section is the planner's view of the transformers of one feeder in one shard.
+// A transformer keeps its position for the life of a Planner.
+type Section interface {
+	// Len returns the number of transformers.
+	Len() int
+	// Read fills in the transformer at a position. It may reuse into.Homes.
+	Read(position int, into *Transformer)
+	// Outlook returns a fresh forecast for the section.
+	Outlook() *forecast.Outlook
+}
+
+// Transformer is what is known of one transformer. The planner changes nothing that it points to.
+type Transformer struct {
+	ID     string
+	Limit  protocol.Watts
+	Ledger *ledger.Ledger
+	Homes  []Home
+}
+
+// Home is one enrolled home.
+type Home struct {
+	Enrolment *grid.Home
+	// Burden is the minutes of cut that the home has borne in recent days. The less burdened give more.
+	Burden           protocol.Minute
+	Heating, Battery Device
+}
+
+// Device is what is known of one device. Nameplate is nil if the home has no such device.
+type Device struct {
+	Nameplate *grid.Device
+	// Account is its position in Ledger.Accounts.
+	Account int
+	// Silent means that it is known to have been out of touch for a minute or more. A device
+	// that a new owner has not yet had time to hear from is not silent.
+	Silent bool
+	// OverriddenUntil is when the resident's override ends, if there is one.
+	OverriddenUntil protocol.Minute
+
+	// Heard is when its latest report came, or zero if none has. The rest is from that report.
+	Heard            protocol.Instant
+	Mode             protocol.Mode
+	Power, HomeLoad  protocol.Watts
+	Indoor, Setpoint protocol.CentiC
+	Stored, Reserve  protocol.WattHours
+}
+
+// Order is one event as it applies to a section. An extension moves End later,
+// a shortening or cancellation moves it earlier, and an End at or before Start
+// cancels it outright. An order must be passed until every plan that serves it has ended.
+type Order struct {
+	Event      protocol.EventID
+	Start, End protocol.Minute
+	// Ask is the reduction wanted from this section, and Promised the Firm of its latest offer.
+	Ask, Promised protocol.Watts
+	// Earlier is what was promised before the event was extended. Promised applies where it is Free.
+	Earlier protocol.Schedule
+	// CeilingPct bounds recovery, as a percentage of the section's no-event peak. Zero means 100.
+	CeilingPct int32
+	// Only lists the positions of the transformers in scope, in rising order. Nil means all.
+	Only []int
+	// Shed asks for all that comfort allows from the transformers in scope, whatever Ask is.
+	Shed bool
+}
+
+// Proposal is a booking for the transformer at one position. Its plans have no
+// version yet, and it fits the ledger as that was when it was read.
+type Proposal struct {
+	Transformer int
+	Booking     ledger.Booking
+}
+
+// Offer is what a section can promise to one event.
+type Offer struct {
+	// Firm is the reduction promised for every 15 minutes, net of expected overrides and silent devices.
+	Firm protocol.Watts
+	// Shares has one entry for each transformer in scope.
+	Shares []Share
+	// Proposals holds the first plans.
+	Proposals []Proposal
+	// Baseline and Load are the section's expected load without any event, and with
+	// these plans. They step about every 15 minutes, through recovery.
+	Baseline, Load protocol.Schedule
+}
+
+// Share is one transformer's part of an offer.
+type Share struct {
+	Transformer int
+	// Asked is its part of the ask, by number of homes.
+	Asked, Firm protocol.Watts
+	// Bound is why Firm is not more. It is Unbound if the transformer gives what was asked.
+	Bound Bound
+}
+
+// Bound names the limit that kept a transformer's cut down.
+type Bound uint8
+
+// The limits.
+const (
+	Unbound       Bound = iota
+	BoundLoad           // every device that can be held is; there is no more load to cut
+	BoundComfort        // homes would grow too cold, or could not catch up in time
+	BoundHeadroom       // the transformer lacks the room to repay a deeper cut
+	BoundFeeder         // the feeder's ceiling lacks the room to repay a deeper cut
+	BoundDevices        // its devices are silent, overridden, opted out or medically excluded
+)
+
+// String returns the limit's stable name.
+func (b Bound) String() string {
+	return [...]string{"none", "load", "comfort", "transformer_headroom", "feeder_ceiling", "devices_unavailable"}[b]
+}

@@ -1,0 +1,135 @@
+package planner
+
+import (
+	"slices"
+
+	"northmere.example/rebound/internal/state/ledger"
+	"northmere.example/rebound/protocol"
+)
+
+const (
+	// A replan reaches a device in at most maxWaves plans, at least waveInterval apart.
+	maxWaves     = 16
+	waveInterval = 30 * protocol.Second
+)
+
+// attend deals with one transformer that was touched between whole rounds.
+// Newcomers go first, since the waves of a replan can take minutes.
+func (p *Planner) attend(proposals []Proposal, now protocol.Instant, section Section, position int) []Proposal {
+	section.Read(position, &p.view)
+	n, before := &p.notes[position], len(proposals)
+	overrides := countOverrides(&p.view, now.Minute()) - n.overrides
+	rested := now.Sub(n.waved) >= waveInterval
+	upset := p.view.Limit != n.limit || overrides > 0
+	if upset && rested || p.hasNewcomer(now.Minute(), position) {
+		p.overrides += max(0, overrides)
+		proposals = p.replanSite(proposals, now, section, position, upset)
+	}
+	if n.touched = !rested || len(proposals) > before; n.touched {
+		return proposals
+	}
+	if proposal, sent := p.wave(now, position); sent {
+		return append(proposals, proposal)
+	}
+	return proposals
+}
+
+// replanSite runs a local round. It replaces only stale plans, unless an upset calls for more.
+func (p *Planner) replanSite(proposals []Proposal, now protocol.Instant, section Section, position int, upset bool) []Proposal {
+	r := newRound(now, section, p.orders, p.outlook)
+	defer r.close()
+	r.local, r.guide = true, p.guide
+	if r.add(position); len(r.sites) == 0 {
+		return proposals
+	}
+	p.markDerated(r)
+	s := &r.sites[0]
+	if upset {
+		r.simulate(asPlanned)
+		if s.overloaded() || s.Limit > p.notes[position].limit {
+			r.simulate(afresh)
+			r.reserveCatchUp(s, &s.ideal)
+			return p.propose(proposals, r, s, true)
+		}
+	}
+	s.fixAllButStale()
+	r.simulate(afresh)
+	r.reserveCatchUp(s, &s.ideal)
+	return p.propose(proposals, r, s, false)
+}
+
+// wave tries again the wishes that were left over at the transformer in p.view, under its committed forecast.
+func (p *Planner) wave(now protocol.Instant, position int) (proposal Proposal, sent bool) {
+	n, l := &p.notes[position], p.view.Ledger
+	if len(n.left) == 0 || n.waves >= maxWaves {
+		n.left = nil
+		return Proposal{}, false
+	}
+	ready, waiting := p.sortLeft(now.Minute(), position)
+	if n.left = waiting; len(ready) == 0 {
+		return Proposal{}, false
+	}
+	r := rounds.Get().(*round)
+	defer r.close()
+	booking := ledger.Booking{Headroom: l.Headroom, Normal: committedNormal(l)}
+	booking.Grants, ready = fit(&r.draft, l, &booking, ready, now.Minute())
+	if n.left = append(n.left, ready...); len(booking.Grants) == 0 {
+		return Proposal{}, false
+	}
+	n.waved, n.waves = now, n.waves+1
+	return Proposal{Transformer: position, Booking: booking}, true
+}
+
+// sortLeft divides the leftover wishes into those whose devices can take a plan now, and those that
+// must wait. It drops any whose device has gone, or whose home has been excluded or released since.
+func (p *Planner) sortLeft(now protocol.Minute, position int) (ready, waiting []wish) {
+	left, served := p.notes[position].left, servedBy(p.orders, position, now)
+	for home, d := range p.view.devices {
+		account := &p.view.Ledger.Accounts[d.Account]
+		i := slices.IndexFunc(left, func(w wish) bool { return w.slot == account.Slot })
+		if i < 0 || served.outdates(left[i].plan, home.Enrolment, d, now+lead) || d.overriding(now) && left[i].plan.CutEnd != 0 {
+			continue
+		}
+		w := left[i]
+		if w.account = d.Account; account.Pending() == 0 && d.reachable(account, now) {
+			ready = append(ready, w)
+		} else {
+			waiting = append(waiting, w)
+		}
+	}
+	return ready, waiting
+}
+
+// hasNewcomer reports whether the transformer in p.view has a device in reach whose plan is stale, and that no round has passed over.
+func (p *Planner) hasNewcomer(now protocol.Minute, position int) bool {
+	served := servedBy(p.orders, position, now)
+	for home, d := range p.view.devices {
+		account := &p.view.Ledger.Accounts[d.Account]
+		if d.reachable(account, now) && served.outdates(expectedPlan(account, now), home.Enrolment, d, now+lead) &&
+			!slices.Contains(p.notes[position].passedOver, account.Slot) {
+			return true
+		}
+	}
+	return false
+}
+
+// countOverrides counts the devices that residents have overridden, or whose reserve they have raised.
+func countOverrides(t *Transformer, now protocol.Minute) (count int) {
+	for _, d := range t.devices {
+		if d.overriding(now) || d.Reserve > d.Nameplate.Reserve {
+			count++
+		}
+	}
+	return count
+}
+
+// devices yields every device of the transformer's homes.
+func (t *Transformer) devices(yield func(*Home, *Device) bool) {
+	for i := range t.Homes {
+		for _, d := range [...]*Device{&t.Homes[i].Heating, &t.Homes[i].Battery} {
+			if d.Nameplate != nil && !yield(&t.Homes[i], d) {
+				return
+			}
+		}
+	}
+}

@@ -1,0 +1,178 @@
+package settle
+
+import (
+	"slices"
+
+	"northmere.example/rebound/internal/decide/forecast"
+	"northmere.example/rebound/protocol"
+)
+
+// account is one event's totals in one section.
+type account struct {
+	Event
+	final        bool
+	minutes      []totals // from Start
+	transformers []*transformerTotals
+	byName       map[string]*transformerTotals
+}
+
+// totals sums devices over an interval, in watt-minutes.
+type totals struct {
+	baseline, actual float64
+	unconfirmed      float64 // the part of baseline less actual that is an estimate
+	variance         float64 // of the baseline in one minute, from causes that differ from home to home
+}
+
+func (t *totals) add(other totals) {
+	t.baseline += other.baseline
+	t.actual += other.actual
+	t.unconfirmed += other.unconfirmed
+	t.variance += other.variance
+}
+
+// transformerTotals is one transformer's part of an account.
+type transformerTotals struct {
+	name         string
+	blocks       []totals // of forecast.BlockMinutes, from the event's start
+	cut, rebound float64  // watt-minutes
+}
+
+// totalsOf returns a transformer's totals, or nil if it is not in scope.
+func (a *account) totalsOf(name string) *transformerTotals {
+	t := a.byName[name]
+	if t == nil && a.covers(name) {
+		t = &transformerTotals{name: name}
+		a.transformers, a.byName[name] = append(a.transformers, t), t
+	}
+	return t
+}
+
+func (a *account) covers(transformer string) bool {
+	return a.Only == nil || slices.Contains(a.Only, transformer)
+}
+
+// clone copies the totals, so that estimates can be added to them.
+func (a *account) clone() *account {
+	c := &account{Event: a.Event, minutes: slices.Clone(a.minutes), byName: make(map[string]*transformerTotals, len(a.byName))}
+	for _, t := range a.transformers {
+		own := *t
+		own.blocks = slices.Clone(t.blocks)
+		c.transformers, c.byName[t.name] = append(c.transformers, &own), &own
+	}
+	return c
+}
+
+// claim returns the event's weight in minute m, and whether it is cutting then.
+func (e *Event) claim(m protocol.Minute) (weight float32, cutting bool) {
+	promised := float32(max(e.Admitted, 1))
+	switch {
+	case m < e.Start || m >= e.until():
+		return 0, false
+	case m < e.End:
+		return promised, true
+	}
+	return promised * float32(e.End-e.Start), false
+}
+
+// certainty says whether a device has reported the energy that is posted.
+type certainty bool
+
+const (
+	confirmed   certainty = true
+	unconfirmed certainty = false
+)
+
+// poster adds a device's energy to the accounts that cover it.
+type poster struct {
+	sheet *sheet
+	// If only is set, nothing is posted but its share, and that goes to into.
+	only, into *account
+
+	transformer string
+	targets     []target // for that transformer
+	entry       *entry
+	variance    float32
+}
+
+type target struct {
+	event       *Event
+	account     *account // nil for an event that takes a share but is not being posted to
+	transformer *transformerTotals
+}
+
+// begin turns to the next device.
+func (p *poster) begin(e *entry, sample *forecast.Sample) {
+	// With no event a heater would have been on or off, not at its mean.
+	p.entry, p.variance = e, max(sample.Normal*(float32(sample.Rated)-sample.Normal), 0)+sample.NormalError*sample.NormalError
+	if sample.Transformer == p.transformer {
+		return
+	}
+	p.transformer, p.targets = sample.Transformer, p.targets[:0]
+	for _, a := range p.sheet.accounts {
+		if !a.covers(p.transformer) {
+			continue
+		}
+		t := target{event: &a.Event}
+		if a == p.only {
+			t.account = p.into
+		} else if p.only == nil && !a.final {
+			t.account = a
+		}
+		if t.account != nil {
+			t.transformer = t.account.totalsOf(p.transformer)
+		}
+		p.targets = append(p.targets, t)
+	}
+}
+
+// post books part of minute m. Events that are cutting share it by what each
+// promised. If none is, those in recovery share it by the energy each promised.
+// So no watt is counted twice.
+func (p *poster) post(m protocol.Minute, part, baseline, actual float32, c certainty) {
+	var cuts, recoveries float32
+	for _, t := range p.targets {
+		if weight, cutting := t.event.claim(m); cutting {
+			cuts += weight
+		} else {
+			recoveries += weight
+		}
+	}
+	for _, t := range p.targets {
+		weight, cutting := t.event.claim(m)
+		if t.account == nil || weight == 0 || cuts > 0 && !cutting {
+			continue
+		}
+		all := recoveries
+		if cutting {
+			all = cuts
+		}
+		share := weight / all
+		sum := totals{baseline: float64(baseline * part * share), actual: float64(actual * part * share), variance: float64(p.variance * part * share * share)}
+		if c == unconfirmed {
+			sum.unconfirmed = sum.baseline - sum.actual
+		}
+		t.add(m, sum, p.entry.row(t.event.ID), c)
+	}
+}
+
+func (t target) add(m protocol.Minute, sum totals, r *row, c certainty) {
+	since := m - t.event.Start
+	grown(&t.account.minutes, int(since)).add(sum)
+	grown(&t.transformer.blocks, int(since/forecast.BlockMinutes)).add(sum)
+	if m >= t.event.End {
+		t.transformer.rebound += sum.actual - sum.baseline
+		r.rebound += float32(sum.actual - sum.baseline)
+		return
+	}
+	t.transformer.cut += sum.baseline - sum.actual
+	r.baseline, r.actual = r.baseline+float32(sum.baseline), r.actual+float32(sum.actual)
+	r.estimated = r.estimated || c == unconfirmed
+}
+
+// grown returns the element at i, and first lengthens the list if need be.
+func grown(list *[]totals, i int) *totals {
+	if i >= len(*list) {
+		*list = append(*list, make([]totals, i+1-len(*list))...)
+	}
+	return &(*list)[i]
+}

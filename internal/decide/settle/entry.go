@@ -1,0 +1,153 @@
+package settle
+
+import (
+	"slices"
+
+	"northmere.example/rebound/internal/decide/forecast"
+	"northmere.example/rebound/internal/model/grid"
+	"northmere.example/rebound/protocol"
+)
+
+// Energy between reports this close together is spread evenly. Over a longer gap, or the start of a cut, it follows the plan.
+const shortGap = 100 * protocol.Second
+
+// entry is how far one device's energy has been booked.
+type entry struct {
+	sheet             *sheet
+	slot              grid.Slot
+	home, transformer string
+	first             bool // it stands for its home when homes are counted
+
+	// Everything before at is booked. If counted, drawn and supplied were its totals then.
+	at              protocol.Instant
+	counted         bool
+	drawn, supplied protocol.WattHours
+	normal          float32 // watts, then
+	// Its transformer's meter last showed a power cut in these minutes.
+	darkFrom, darkUntil protocol.Minute
+	waits               uint8
+	// These are not saved: a new owner starts from what it finds.
+	house                  forecast.House   // then
+	earlier, heaterEarlier *protocol.Plan   // held then, by it and by a battery's heater
+	sent                   []*protocol.Plan // since, and unanswered
+
+	rows []row
+}
+
+// row is one device's part in one event. Energy is in watt-minutes.
+type row struct {
+	event            protocol.EventID
+	baseline, actual float32 // during the cut
+	rebound          float32
+	served           bool // it held a plan for the event
+	overrode         bool
+	estimated        bool // some of the cut was never confirmed
+}
+
+func (e *entry) row(event protocol.EventID) *row {
+	for i := range e.rows {
+		if e.rows[i].event == event {
+			return &e.rows[i]
+		}
+	}
+	e.rows = append(e.rows, row{event: event})
+	return &e.rows[len(e.rows)-1]
+}
+
+// watch notes power cuts, and which events the device takes part in.
+func (e *entry) watch(sample *forecast.Sample, s *sheet, held forecast.Held) {
+	e.transformer = sample.Transformer
+	if sample.Dark {
+		if e.darkUntil < s.through-1 {
+			e.darkFrom = s.through - 2 // the reading that shows it is a little late
+		}
+		e.darkUntil = s.through
+	}
+	for _, a := range s.accounts {
+		if a.final || s.through <= a.Start || e.at.Minute() > a.End {
+			continue
+		}
+		r := e.row(a.ID)
+		if !r.served {
+			plan := held(e.slot)
+			r.served = plan != nil && slices.Contains(plan.Events, a.ID)
+		}
+		overriding := sample.Mode == protocol.ModeOverride && sample.At.Minute() >= a.Start && sample.At.Minute() < a.End
+		r.overrode = r.overrode || overriding || sample.OverrodeAt >= a.Start && sample.OverrodeAt < a.End
+	}
+}
+
+// noteSilence remembers what a silent device's first report will replace: its house's state, and all but the last of its plans.
+func (e *entry) noteSilence(sample *forecast.Sample, held forecast.Held, unanswered []*protocol.Plan) {
+	if !e.house.Known && sample.At <= e.at {
+		e.house = sample.House
+	}
+	if e.earlier == nil && e.sent == nil {
+		e.earlier = held(e.slot)
+	}
+	if e.heaterEarlier == nil {
+		e.heaterEarlier = heaterPlan(sample, held)
+	}
+	if len(unanswered) > len(e.sent) {
+		e.sent = unanswered
+	}
+}
+
+func (e *entry) moveTo(sample *forecast.Sample) {
+	e.at = sample.At
+	e.counted = true
+	e.drawn = sample.Drawn
+	e.supplied = sample.Supplied
+	e.normal = sample.Normal
+	e.house = sample.House
+}
+
+// ready reports whether there is new energy to book. A device that returns with no clock is given a few minutes
+// to get the time, and to say whether it lost power. So is one whose totals have fallen: unless it has been
+// reset, that is a report that was held up, and counting on from it would book the same energy twice.
+func (e *entry) ready(sample *forecast.Sample) bool {
+	const mostWaits = 5
+	if sample.At <= e.at {
+		return false
+	}
+	undated := sample.Clockless && sample.At.Sub(e.at) > shortGap
+	fallen := e.counted && (sample.Drawn < e.drawn || sample.Supplied < e.supplied)
+	if (undated || fallen) && e.waits < mostWaits {
+		e.waits++
+		return false
+	}
+	e.waits = 0
+	return true
+}
+
+// advance books the energy up to a new report.
+func (e *entry) advance(sample *forecast.Sample, held forecast.Held, p *poster) {
+	during := sample.At.Sub(e.at)
+	drawn, supplied := sample.Drawn-e.drawn, sample.Supplied-e.supplied
+	measured := e.counted && forecast.PossibleEnergy(drawn, sample.Most, during) && forecast.PossibleEnergy(supplied, sample.Most, during)
+	g := gap{entry: e, sample: sample, until: sample.At}
+	switch {
+	case measured && during <= shortGap && !p.sheet.cutBegins(e.at, g.until):
+		watts := float32(drawn-supplied) * float32(protocol.Hour) / float32(during)
+		for m, baseline := range g.baselines {
+			p.post(m, g.part(m), baseline, watts, confirmed)
+		}
+	case measured:
+		g.findPlans(held)
+		g.fill(60*float32(drawn), 60*float32(supplied), p)
+	default:
+		g.findPlans(held)
+		g.estimate(p, 0)
+	}
+	e.moveTo(sample)
+	e.earlier, e.heaterEarlier, e.sent = held(e.slot), heaterPlan(sample, held), nil
+}
+
+// estimate posts what the device has probably done since it was booked, and leaves that open.
+func (e *entry) estimate(sample *forecast.Sample, until protocol.Instant, held forecast.Held, p *poster, overrideRate float32) {
+	if e.at < until {
+		g := gap{entry: e, sample: sample, until: until}
+		g.findPlans(held)
+		g.estimate(p, overrideRate)
+	}
+}

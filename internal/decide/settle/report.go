@@ -1,0 +1,226 @@
+package settle
+
+import (
+	"cmp"
+	"math"
+	"slices"
+	"time"
+
+	"northmere.example/rebound/internal/decide/forecast"
+	"northmere.example/rebound/protocol"
+	"northmere.example/rebound/schema"
+)
+
+const (
+	// The error band is two standard deviations. Besides what differs from home to
+	// home, the whole baseline may be out by commonError, and an estimate by estimateError.
+	bandWidth     = 2
+	commonError   = 0.02
+	estimateError = 0.1
+
+	firmMinutes = 15
+	// Watt-minutes in a kilowatt-hour.
+	perKWh = 60_000
+)
+
+// Reduction reports this shard's part of an event, as of the last Tick. It
+// reports false if the shard has none of what the query names.
+func (b *Book) Reduction(id protocol.EventID, query schema.ReductionQuery, held forecast.Held) (schema.Reduction, bool) {
+	var parts []schema.Reduction
+	for _, s := range b.sheets {
+		a := s.account(id)
+		if a == nil || query.Feeder != "" && query.Feeder != s.feeder {
+			continue
+		}
+		homes := s.homes(a)
+		if query.Transformer != "" && homes[query.Transformer] == 0 {
+			continue
+		}
+		parts = append(parts, b.draft(s, a, held, nil).account.report(b.asOf(s), homes, query))
+	}
+	return Merge(parts...), len(parts) > 0
+}
+
+// homes counts the homes of each transformer in an account's scope.
+func (s *sheet) homes(a *account) map[string]int {
+	counts := make(map[string]int, len(a.transformers))
+	var run struct {
+		transformer string
+		homes       int
+	}
+	flush := func() {
+		if run.homes > 0 && a.covers(run.transformer) {
+			counts[run.transformer] += run.homes
+		}
+	}
+	for _, e := range s.entries {
+		if e.transformer != run.transformer {
+			flush()
+			run.transformer, run.homes = e.transformer, 0
+		}
+		if e.first {
+			run.homes++
+		}
+	}
+	flush()
+	return counts
+}
+
+func (a *account) report(asOf protocol.Instant, homes map[string]int, query schema.ReductionQuery) schema.Reduction {
+	r := schema.Reduction{
+		Event: a.ID, AsOf: asOf.Time(), Start: a.Start.Start().Time(), End: max(a.End, a.Start).Start().Time(),
+	}
+	elapsed := max(min(asOf, a.until().Start()).Sub(a.Start.Start()), 0)
+	cutMinutes := inMinutes(max(min(elapsed, a.End.Start().Sub(a.Start.Start())), 1))
+	series, step := a.minutes, protocol.Minute(1)
+	whole := schema.ReductionPart{Name: a.Feeder}
+	for _, t := range a.transformers {
+		if query.Transformer == t.name {
+			series, step = t.blocks, forecast.BlockMinutes
+		} else if query.Transformer != "" {
+			continue
+		}
+		part := schema.ReductionPart{Name: t.name, Homes: homes[t.name], MeanKW: t.cut / cutMinutes / 1000, ReboundKWh: t.rebound / perKWh}
+		whole = addParts(whole, part)
+		r.CutKWh += t.cut / perKWh
+		if query.Feeder != "" {
+			r.Parts = append(r.Parts, part)
+		}
+	}
+	if query == (schema.ReductionQuery{}) {
+		r.Parts = []schema.ReductionPart{whole}
+	}
+	r.Homes, r.MeanKW, r.ReboundKWh = whole.Homes, whole.MeanKW, whole.ReboundKWh
+	r.Points = points(series, a.Start, step, elapsed)
+	return r
+}
+
+func inMinutes(d protocol.Millis) float64 { return float64(d) / float64(protocol.OneMinute) }
+
+// points returns a point for each step that has begun. The last may cover only a part of its step.
+func points(series []totals, start, step protocol.Minute, elapsed protocol.Millis) []schema.ReductionPoint {
+	length := protocol.Millis(step) * protocol.OneMinute
+	all := make([]schema.ReductionPoint, (elapsed+length-1)/length)
+	for i := range all {
+		var sum totals
+		if i < len(series) {
+			sum = series[i]
+		}
+		all[i] = sum.point(start+protocol.Minute(i)*step, inMinutes(min(length, elapsed-protocol.Millis(i)*length)))
+	}
+	return all
+}
+
+func (t totals) point(at protocol.Minute, minutes float64) schema.ReductionPoint {
+	perKW := 1000 * minutes
+	p := schema.ReductionPoint{
+		At: at.Start().Time(), Minutes: int(math.Ceil(minutes)),
+		BaselineKW: t.baseline / perKW, ActualKW: t.actual / perKW,
+		ReductionKW: (t.baseline - t.actual) / perKW, UnconfirmedKW: t.unconfirmed / perKW,
+	}
+	p.ErrorKW = band(p, t.variance/perKW/1000)
+	return p
+}
+
+// sharedVariance is the part of a point's variance that does not average out over homes.
+func sharedVariance(p schema.ReductionPoint) float64 {
+	common, estimate := commonError*p.BaselineKW, estimateError*p.UnconfirmedKW
+	return common*common + estimate*estimate
+}
+
+func band(p schema.ReductionPoint, ownVariance float64) float64 {
+	return bandWidth * math.Sqrt(max(ownVariance, 0)+sharedVariance(p))
+}
+
+func ownVariance(p schema.ReductionPoint) float64 {
+	return p.ErrorKW*p.ErrorKW/(bandWidth*bandWidth) - sharedVariance(p)
+}
+
+// Merge adds up reports of one event and query from different shards. The
+// result is as old as the oldest, and has no point that any of them lacks for that reason.
+func Merge(reports ...schema.Reduction) schema.Reduction {
+	if len(reports) == 0 {
+		return schema.Reduction{}
+	}
+	sum := schema.Reduction{Event: reports[0].Event, AsOf: reports[0].AsOf, Start: reports[0].Start, End: reports[0].End}
+	for _, r := range reports {
+		if r.AsOf.Before(sum.AsOf) {
+			sum.AsOf = r.AsOf
+		}
+		if r.End.After(sum.End) {
+			sum.End = r.End
+		}
+		sum.Homes, sum.MissingShards = sum.Homes+r.Homes, sum.MissingShards+r.MissingShards
+		sum.MeanKW += r.MeanKW
+		sum.CutKWh += r.CutKWh
+		sum.ReboundKWh += r.ReboundKWh
+		sum.Parts = append(sum.Parts, r.Parts...)
+		for i, p := range r.Points {
+			if i == len(sum.Points) {
+				sum.Points = append(sum.Points, p)
+			} else {
+				sum.Points[i] = addPoints(sum.Points[i], p)
+			}
+		}
+	}
+	sum.Points = slices.DeleteFunc(sum.Points, func(p schema.ReductionPoint) bool { return !p.At.Before(sum.AsOf) })
+	sum.Parts = mergeParts(sum.Parts)
+	sum.FirmKW = firm(sum.Points, sum.End)
+	return sum
+}
+
+func addPoints(a, b schema.ReductionPoint) schema.ReductionPoint {
+	variance := ownVariance(a) + ownVariance(b)
+	a.BaselineKW += b.BaselineKW
+	a.ActualKW += b.ActualKW
+	a.ReductionKW += b.ReductionKW
+	a.UnconfirmedKW += b.UnconfirmedKW
+	a.ErrorKW = band(a, variance)
+	return a
+}
+
+func addParts(a, b schema.ReductionPart) schema.ReductionPart {
+	return schema.ReductionPart{Name: a.Name, Homes: a.Homes + b.Homes, MeanKW: a.MeanKW + b.MeanKW, ReboundKWh: a.ReboundKWh + b.ReboundKWh}
+}
+
+// mergeParts sorts parts by name, and adds up those of one name.
+func mergeParts(parts []schema.ReductionPart) []schema.ReductionPart {
+	slices.SortStableFunc(parts, func(a, b schema.ReductionPart) int { return cmp.Compare(a.Name, b.Name) })
+	merged := parts[:0]
+	for _, part := range parts {
+		if last := len(merged) - 1; last >= 0 && merged[last].Name == part.Name {
+			merged[last] = addParts(merged[last], part)
+		} else {
+			merged = append(merged, part)
+		}
+	}
+	return merged
+}
+
+// firm returns the lowest mean reduction over 15 minutes of the cut, or the mean so far if it is younger.
+func firm(points []schema.ReductionPoint, end time.Time) float64 {
+	var minutes []float64
+	for _, p := range points {
+		if p.At.Add(time.Duration(p.Minutes) * time.Minute).After(end) {
+			break
+		}
+		for range p.Minutes {
+			minutes = append(minutes, p.ReductionKW)
+		}
+	}
+	window := min(firmMinutes, len(minutes))
+	if window == 0 {
+		return 0
+	}
+	lowest, sum := math.Inf(1), 0.0
+	for i, reduction := range minutes {
+		sum += reduction
+		if i >= window {
+			sum -= minutes[i-window]
+		}
+		if i >= window-1 {
+			lowest = min(lowest, sum)
+		}
+	}
+	return lowest / float64(window)
+}

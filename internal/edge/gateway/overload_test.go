@@ -1,0 +1,151 @@
+package gateway
+
+import (
+	"bytes"
+	"io"
+	"net"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"northmere.example/rebound/internal/edge/gateway/gatewaytest"
+	"northmere.example/rebound/internal/edge/mqtt"
+	"northmere.example/rebound/internal/edge/relay"
+	"northmere.example/rebound/internal/model/grid"
+	"northmere.example/rebound/protocol"
+)
+
+func TestBadInputIsRefusedWithItsReason(t *testing.T) {
+	r := newRig(t, 0)
+	withFlags := func(flags byte) []byte {
+		packet := publishOf(1, 1, protocol.Report{})
+		packet[0] = byte(mqtt.TypePublish)<<4 | flags
+		return packet
+	}
+	for want, input := range map[mqtt.Reason][]byte{
+		mqtt.PacketTooLarge:       {0x30, 0xff, 0xff, 0xff, 0x7f}, // claims 256 MiB, and sends none of it
+		mqtt.MalformedPacket:      {0x00, 0x00},
+		mqtt.ProtocolError:        mqtt.AppendConnect(nil, connectOf(1, 0)),
+		mqtt.QoSNotSupported:      withFlags(2 << 1),
+		mqtt.RetainNotSupported:   withFlags(1<<1 | 1),
+		mqtt.PayloadFormatInvalid: mqtt.AppendPublish(nil, protocol.UpTopic(gatewaytest.DeviceID(1)), 0, []byte{0xff}),
+	} {
+		c := r.logIn(r.Gateway, 1)
+		c.write(input)
+		c.expectDisconnect(want)
+	}
+
+	early := r.dial(r.Gateway, 1)
+	early.write([]byte{0x10, 0xff, 0xff, 0xff, 0x7f})
+	connack, err := mqtt.ParseConnack(early.read(mqtt.TypeConnack))
+	early.expectReason(connack.Reason, err, mqtt.PacketTooLarge)
+	if got := r.Stats().Drops["packet_too_large"]; got != 2 {
+		t.Errorf("counted %d oversized packets, want 2", got)
+	}
+}
+
+func TestAFloodIsCutOffAndOthersAreServed(t *testing.T) {
+	r := newRig(t, 0)
+	flooder, neighbour := r.logIn(r.Gateway, 1), r.logIn(r.Gateway, 2)
+	burst := bytes.Repeat(publishOf(1, 0, protocol.Report{Sequence: 1}), 1000)
+	var err error
+	for sent := 0; err == nil; sent += len(burst) {
+		if sent > 64<<20 {
+			t.Fatal("the gateway took 64 MiB from one device")
+		}
+		_, err = flooder.conn.Write(burst)
+	}
+	r.awaitDrop("message_rate_too_high")
+	if stats := r.Stats(); stats.Reports > 2*packetBurst || stats.Drops[DropRateLimited] == 0 {
+		t.Errorf("the flood was not limited: %+v", stats)
+	}
+	neighbour.write(publishOf(2, 1, protocol.Report{}))
+	neighbour.expectReason(mqtt.Reason(neighbour.read(mqtt.TypePuback).Body[2]), nil, mqtt.Success)
+}
+
+func TestTheRateLimitAllowsASteadyDeviceAtAnyClockSpeed(t *testing.T) {
+	for _, speed := range []float64{1, 600} {
+		var m meter
+		for i := range 10000 {
+			if now := time.Duration(float64(i) * float64(2*time.Second) / speed); m.admit(now, speed) != withinLimit {
+				t.Fatalf("at speed %v, report %d was limited", speed, i)
+			}
+		}
+	}
+}
+
+func TestADeviceThatDoesNotReadIsClosed(t *testing.T) {
+	r := newRig(t, 0)
+	r.listen(r.Gateway, 1)
+	payload := make([]byte, protocol.MaxMessageBytes)
+	for sent := 0; r.Stats().Connections > 0; sent += len(payload) {
+		if sent > 1<<30 {
+			t.Fatal("the gateway queued 1 GiB for one device")
+		}
+		r.devices.Deliver(gatewaytest.Route(1), payload)
+	}
+	r.awaitDrop(DropSlowDevice)
+}
+
+func TestAFullGatewaySaysItIsBusy(t *testing.T) {
+	r := newRig(t, 1)
+	first := r.logIn(r.Gateway, 1)
+	r.dial(r.Gateway, 2).connect(connectOf(2, 0), mqtt.ServerBusy)
+	first.conn.Close()
+	r.eventually("there is room", func() bool { return r.Stats().Connections == 0 })
+	r.logIn(r.Gateway, 2)
+}
+
+func TestAGatewayWithNoServerSaysSo(t *testing.T) {
+	r := newRig(t, 0)
+	for _, s := range r.servers {
+		s.Close()
+	}
+	r.eventually("the servers are missed", func() bool { return r.Stats().Servers == 0 })
+	r.dial(r.Gateway, 1).connect(connectOf(1, 0), mqtt.ServerUnavailable)
+}
+
+func TestIdleSocketsAreBoundedAndCannotLockDevicesOut(t *testing.T) {
+	r := newRig(t, 0)
+	const limit = 4
+	r.lobby.mu.Lock()
+	r.lobby.limit = limit
+	r.lobby.mu.Unlock()
+	var last net.Conn
+	for range 3 * limit {
+		conn, err := net.Dial("tcp", r.Addr())
+		r.check(err)
+		defer conn.Close()
+		last = conn
+	}
+	_, _ = io.Copy(io.Discard, last)
+	if stats := r.Stats(); stats.Handshakes > limit || stats.Drops[DropHandshakesFull] == 0 {
+		t.Fatalf("the lobby was not bounded: %+v", stats)
+	}
+	time.Sleep(lobbyPatience)
+	r.logIn(r.Gateway, 1)
+}
+
+func TestStrandedDevicesAreSentAwayGradually(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		g := &Gateway{relay: relay.Dial(relay.Upstream{}, nil, new(relay.Drops))}
+		defer g.relay.Close()
+		g.relay.Announce(relay.Grant{}, true)
+		began, devices := time.Now(), 640
+		for _, step := range []struct {
+			wait        time.Duration
+			least, most int
+		}{{strandedAfter, 0, 0}, {strandedSpread / 2, devices / 3, devices * 2 / 3}, {strandedSpread / 2, devices, devices}} {
+			time.Sleep(step.wait)
+			stranded := 0
+			for slot := range grid.Slot(devices) {
+				if s := (&session{gateway: g, grant: relay.Grant{Route: grid.Route{Slot: slot}}}); s.grace(time.Since(began)) < 0 {
+					stranded++
+				}
+			}
+			if stranded < step.least || stranded > step.most {
+				t.Errorf("after %v, %d of %d devices are sent away", time.Since(began), stranded, devices)
+			}
+		}
+	})
+}

@@ -1,0 +1,195 @@
+package relay
+
+import (
+	"context"
+	"crypto/tls"
+	"log/slog"
+	"math/rand/v2"
+	"net"
+	"slices"
+	"sync"
+	"time"
+
+	"northmere.example/rebound/internal/base/clock"
+	"northmere.example/rebound/internal/base/quiet"
+	"northmere.example/rebound/internal/cluster/identity"
+	"northmere.example/rebound/internal/model/grid"
+)
+
+const redialInterval = 250 * time.Millisecond
+
+// Upstream says how a gateway reaches its cluster.
+type Upstream struct {
+	// Servers are relay addresses to start from. One that answers names the rest.
+	Servers []string
+	// TLS is the node's DialTLS.
+	TLS *tls.Config
+	// Local is the hub in this process, if any. It is reached through memory.
+	Local *Hub
+	// Revoked, if set, is called when a server says that this node's certificate is revoked.
+	Revoked func()
+}
+
+// Devices is what a client needs of its gateway. It is called with no lock of the client held.
+type Devices interface {
+	// Deliver sends a downlink to the device. It must not keep payload.
+	Deliver(route grid.Route, payload []byte)
+	// Kick closes the device's connections.
+	Kick(route grid.Route)
+}
+
+// Client is a gateway's end of the relay. Its methods are safe for concurrent
+// use, and only Authenticate waits for the network.
+type Client struct {
+	upstream Upstream
+	devices  Devices
+	drops    *Drops
+
+	ctx     context.Context
+	cancel  context.CancelFunc
+	running sync.WaitGroup
+
+	mu        sync.Mutex
+	dialling  map[string]bool
+	servers   []*serverStream // those that have sent a status
+	shards    map[grid.Shard]*shardQueue
+	speed     float64
+	lastLogin uint64
+}
+
+// Dial starts a client, which keeps trying to reach every server until it is closed.
+func Dial(upstream Upstream, devices Devices, drops *Drops) *Client {
+	if upstream.Local != nil {
+		upstream.Servers = append(slices.Clip(upstream.Servers), upstream.Local.address)
+	}
+	c := &Client{upstream: upstream, devices: devices, drops: drops, dialling: map[string]bool{}, shards: map[grid.Shard]*shardQueue{}}
+	c.ctx, c.cancel = context.WithCancel(context.Background())
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.discover(upstream.Servers)
+	return c
+}
+
+// Close ends every stream. No call reaches the gateway after it returns.
+func (c *Client) Close() {
+	c.cancel()
+	c.running.Wait()
+}
+
+// Servers returns how many servers are within reach.
+func (c *Client) Servers() int {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return len(c.servers)
+}
+
+// Speed returns how many times faster than real time the cluster's clock runs.
+func (c *Client) Speed() float64 {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return max(1, c.speed)
+}
+
+func (c *Client) discover(addresses []string) {
+	for _, address := range addresses {
+		if !c.dialling[address] {
+			c.dialling[address] = true
+			c.running.Go(func() { c.keepStream(address) })
+		}
+	}
+}
+
+func (c *Client) keepStream(address string) {
+	logged := false // an outage is logged once
+	for c.stillWanted(address) {
+		reached, err := c.runStream(address)
+		if identity.IsRevoked(err) && c.upstream.Revoked != nil {
+			c.upstream.Revoked()
+		}
+		if (reached || !logged) && c.ctx.Err() == nil {
+			slog.Warn("gateway cannot reach a server, and will keep trying", "address", address, "error", err)
+		}
+		logged = true
+		if !clock.Sleep(c.ctx, redialInterval/2+rand.N(redialInterval)) {
+			return
+		}
+	}
+}
+
+// stillWanted gives up on an address once the servers within reach all leave it out of the cluster.
+func (c *Client) stillWanted(address string) bool {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	listed := func(s *serverStream) bool { return slices.Contains(s.status.Servers, address) }
+	if len(c.servers) == 0 || slices.Contains(c.upstream.Servers, address) || slices.ContainsFunc(c.servers, listed) {
+		return true
+	}
+	delete(c.dialling, address)
+	return false
+}
+
+func (c *Client) runStream(address string) (reached bool, err error) {
+	conn, err := c.connect(address)
+	if err != nil {
+		return false, err
+	}
+	server := &serverStream{stream: newStream(conn), client: c, waiting: map[uint64]chan verdict{}}
+	err = server.run(c.ctx, server.collect, server.receive)
+
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	reached = slices.Contains(c.servers, server)
+	c.servers = slices.DeleteFunc(c.servers, func(s *serverStream) bool { return s == server })
+	server.abandonLogins()
+	c.chooseOwners()
+	return reached, err
+}
+
+func (c *Client) connect(address string) (net.Conn, error) {
+	if local := c.upstream.Local; local != nil && address == local.address {
+		near, far := net.Pipe()
+		local.Accept(far)
+		return near, nil
+	}
+	ctx, cancel := context.WithTimeout(c.ctx, silenceLimit)
+	defer cancel()
+	tcp, err := quiet.Dial(ctx, "tcp", address)
+	if err != nil {
+		return nil, err
+	}
+	conn := tls.Client(tcp, c.upstream.TLS)
+	if err := conn.HandshakeContext(ctx); err != nil {
+		tcp.Close()
+		return nil, err
+	}
+	return conn, nil
+}
+
+func (c *Client) setStatus(server *serverStream, s *status) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if !slices.Contains(c.servers, server) {
+		c.servers = append(c.servers, server)
+	}
+	server.status = *s
+	if s.Speed > 0 {
+		c.speed = s.Speed
+	}
+	c.discover(s.Servers)
+	c.chooseOwners()
+}
+
+// chooseOwners gives each shard to the highest claim, since a deposed owner may not know it yet.
+func (c *Client) chooseOwners() {
+	best := map[grid.Shard]owner{}
+	for _, server := range c.servers {
+		for _, claim := range server.status.Claims {
+			if rival, ok := best[claim.Shard]; !ok || claim.Term > rival.claim.Term {
+				best[c.queue(claim.Shard).shard] = owner{server, claim}
+			}
+		}
+	}
+	for shard, queue := range c.shards {
+		queue.setOwner(best[shard], c.drops)
+	}
+}

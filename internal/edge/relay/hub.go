@@ -1,0 +1,198 @@
+package relay
+
+import (
+	"context"
+	"errors"
+	"log/slog"
+	"net"
+	"slices"
+	"sync"
+	"time"
+
+	"northmere.example/rebound/internal/model/grid"
+	"northmere.example/rebound/protocol"
+)
+
+// Hub is a server's end of the relay. Its methods are safe for concurrent use, and never wait for the network.
+type Hub struct {
+	cluster Cluster
+	address string
+	drops   Drops
+
+	ctx     context.Context
+	cancel  context.CancelFunc
+	running sync.WaitGroup
+
+	mu       sync.RWMutex
+	servers  []string
+	speed    float64
+	tenures  uint64
+	owned    map[grid.Shard]*directory
+	gateways map[*gatewayStream]struct{}
+}
+
+// NewHub returns the hub of the server whose relay is advertised at address.
+func NewHub(cluster Cluster, address string) *Hub {
+	ctx, cancel := context.WithCancel(context.Background())
+	return &Hub{
+		cluster: cluster, address: address, ctx: ctx, cancel: cancel,
+		owned: map[grid.Shard]*directory{}, gateways: map[*gatewayStream]struct{}{},
+	}
+}
+
+// Serve accepts gateways until the hub or the listener is closed. The listener
+// must authenticate them: wrap it in tls.NewListener with a node's ListenTLS.
+func (h *Hub) Serve(listener net.Listener) {
+	defer context.AfterFunc(h.ctx, func() { listener.Close() })()
+	for {
+		conn, err := listener.Accept()
+		switch {
+		case errors.Is(err, net.ErrClosed):
+			return
+		case err != nil:
+			slog.Warn("cannot accept a gateway", "error", err)
+			time.Sleep(redialInterval)
+		default:
+			h.Accept(conn)
+		}
+	}
+}
+
+// Accept serves a gateway on an authenticated connection, in the background.
+func (h *Hub) Accept(conn net.Conn) {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	if h.ctx.Err() != nil {
+		conn.Close()
+		return
+	}
+	gateway := &gatewayStream{stream: newStream(conn), hub: h}
+	gateway.pending.Status = h.status()
+	h.gateways[gateway] = struct{}{}
+	h.running.Go(func() {
+		err := gateway.run(h.ctx, gateway.collect, gateway.receive)
+		slog.Debug("gateway left", "address", conn.RemoteAddr(), "error", err)
+		h.forget(gateway)
+	})
+}
+
+func (h *Hub) forget(gateway *gatewayStream) {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	delete(h.gateways, gateway)
+	for _, directory := range h.owned {
+		directory.forget(gateway)
+	}
+}
+
+// Close ends every stream. No call reaches the cluster after it returns.
+func (h *Hub) Close() {
+	h.mu.Lock()
+	h.cancel()
+	h.mu.Unlock()
+	h.running.Wait()
+}
+
+// SetCluster tells gateways the relay addresses of all servers, and the speed
+// of the cluster's clock (zero for real time), which scales devices' rate limits.
+func (h *Hub) SetCluster(servers []string, speed float64) {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	if !slices.Equal(servers, h.servers) || speed != h.speed {
+		h.servers, h.speed = slices.Clone(servers), speed
+		h.broadcastStatus()
+	}
+}
+
+// Own claims a shard, once its owner is ready for reports. Gateways then
+// announce the shard's devices, which arrive as calls to Subscribed.
+func (h *Hub) Own(shard grid.Shard, term uint64) {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	h.tenures++
+	h.owned[shard] = &directory{claim: claim{shard, term, h.tenures}}
+	h.broadcastStatus()
+}
+
+// Disown withdraws the claim to a shard, if there is one.
+func (h *Hub) Disown(shard grid.Shard) {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	if h.owned[shard] != nil {
+		delete(h.owned, shard)
+		h.broadcastStatus()
+	}
+}
+
+func (h *Hub) status() *status {
+	s := &status{Servers: h.servers, Speed: h.speed}
+	for _, directory := range h.owned {
+		s.Claims = append(s.Claims, directory.claim)
+	}
+	return s
+}
+
+func (h *Hub) broadcastStatus() {
+	s := h.status()
+	for gateway := range h.gateways {
+		gateway.tell(func(m *downward) { m.Status = s })
+	}
+}
+
+func (h *Hub) directory(shard grid.Shard) *directory {
+	h.mu.RLock()
+	defer h.mu.RUnlock()
+	return h.owned[shard]
+}
+
+// Send queues a downlink for every connection on which the device listens. Call Flush after a batch.
+func (h *Hub) Send(route grid.Route, downlink *protocol.Downlink) {
+	gateways := h.directory(route.Shard).holders(route.Slot)
+	if len(gateways) == 0 {
+		h.drops.Add(DropNotConnected, 1)
+		return
+	}
+	var room [512]byte
+	payload := protocol.AppendDownlink(room[:0], downlink)
+	for _, gateway := range gateways {
+		gateway.send(route, payload)
+	}
+}
+
+// Flush starts sending all that is queued.
+func (h *Hub) Flush() {
+	h.mu.RLock()
+	defer h.mu.RUnlock()
+	for gateway := range h.gateways {
+		if gateway.hasDownlinks.Load() {
+			gateway.flush()
+		}
+	}
+}
+
+// Kick closes the connections of devices that were revoked, unenrolled or
+// moved to another route. The owner calls it once Valid gives the new answer.
+func (h *Hub) Kick(routes ...grid.Route) {
+	h.mu.RLock()
+	defer h.mu.RUnlock()
+	for _, route := range routes {
+		h.owned[route.Shard].clear(route.Slot)
+	}
+	// Every gateway hears, because the directory has only the devices that listen.
+	for gateway := range h.gateways {
+		gateway.kick(routes)
+	}
+}
+
+// HubStats is a hub's figures, for metrics.
+type HubStats struct {
+	Gateways int
+	Drops    map[Drop]uint64
+}
+
+// Stats returns the present figures.
+func (h *Hub) Stats() HubStats {
+	h.mu.RLock()
+	defer h.mu.RUnlock()
+	return HubStats{len(h.gateways), h.drops.Counts()}
+}

@@ -1,0 +1,122 @@
+package relay
+
+import (
+	"errors"
+	"io"
+	"net"
+	"testing"
+	"time"
+
+	"northmere.example/rebound/internal/base/wire"
+	"northmere.example/rebound/internal/model/grid"
+	"northmere.example/rebound/protocol"
+)
+
+// The relay is tested end to end in package gateway. These tests cover its bounds.
+
+func TestTelemetryIsShedBeforeAcknowledgements(t *testing.T) {
+	var drops Drops
+	c := Dial(Upstream{}, nil, &drops)
+	defer c.Close()
+	grant, payload := Grant{Route: grid.Route{Shard: 1}}, make([]byte, 60)
+	fill := func(urgent bool) (taken int) {
+		for c.Report(grant, payload, urgent) {
+			taken += parcelHeader + len(payload)
+		}
+		return taken
+	}
+	routine, urgent := fill(false), fill(true)
+	if slack := parcelHeader + len(payload); routine > maxRoutineBytes+slack || urgent < maxUrgentBytes || urgent > maxUrgentBytes+slack {
+		t.Errorf("queued %d bytes of telemetry, then %d of acknowledgements", routine, urgent)
+	}
+	if got := drops.Counts(); got[DropTelemetryShed] != 1 || got[DropUrgentShed] != 1 {
+		t.Errorf("counted %v", got)
+	}
+}
+
+func TestAShardThatKeepsMovingIsNotSentTheSameReportsForEver(t *testing.T) {
+	var drops Drops
+	var q shardQueue
+	q.urgent = q.urgent.with(Grant{}, []byte("acknowledged"))
+	q.appendFrame(nil)
+	var repeated []bool
+	for range 6 {
+		q.changed, q.owner = time.Now(), owner{server: new(serverStream)}
+		q.setOwner(owner{}, &drops)
+		q.sent.since = q.sent.since.Add(-keepSent * 2 / 3)
+		repeated = append(repeated, len(q.appendFrame(nil)) > 0)
+	}
+	if !repeated[0] || !repeated[1] || repeated[5] {
+		t.Errorf("each new owner was sent it: %v; want the first two, and not the last", repeated)
+	}
+}
+
+func TestAStalledGatewayHasABoundedBacklog(t *testing.T) {
+	hub := NewHub(nil, "")
+	gateway := &gatewayStream{stream: newStream(nil), hub: hub}
+	payload := make([]byte, protocol.MaxMessageBytes)
+	for range maxDownlinkBytes / len(payload) * 2 {
+		gateway.send(grid.Route{}, payload)
+	}
+	if frame := gateway.collect(nil); len(frame) > maxFrameBytes || hub.Stats().Drops[DropGatewayBehind] == 0 {
+		t.Errorf("a frame of %d bytes, and drops %v", len(frame), hub.Stats().Drops)
+	}
+}
+
+func TestAnOversizedFrameEndsTheStream(t *testing.T) {
+	near, far := net.Pipe()
+	go func() {
+		_, _ = far.Write([]byte{frameVersion, 0xff, 0xff, 0xff, 0xff})
+		far.Close()
+	}()
+	if err := newStream(near).read(nil); err == nil || errors.Is(err, io.EOF) {
+		t.Errorf("got %v", err)
+	}
+}
+
+func FuzzFrames(f *testing.F) {
+	batch := parcels(nil).with(Grant{}, protocol.AppendReport(nil, &protocol.Report{Held: 1}))
+	f.Add(wire.Append(nil, &upward{Logins: []login{{1, "d", "p"}}, Presence: []presence{{}}, Urgent: batch}))
+	f.Add(wire.Append(nil, &downward{Status: &status{Servers: []string{"a"}}, Downlinks: batch}))
+	f.Fuzz(func(t *testing.T, frame []byte) {
+		_ = wire.Decode(frame, new(downward))
+		var message upward
+		_ = wire.Decode(frame, &message)
+		visited := 0
+		Reports{parcels: message.Urgent}.Each(func(Grant) bool { return true }, func(grid.Slot, *protocol.Report) { visited++ })
+		if visited > len(frame)/parcelHeader {
+			t.Errorf("%d reports from %d bytes", visited, len(frame))
+		}
+	})
+}
+
+func TestLoginsGatherWhileEarlierOnesAreUnanswered(t *testing.T) {
+	c := Dial(Upstream{}, nil, new(Drops))
+	defer c.Close()
+	server := &serverStream{stream: newStream(nil), client: c, waiting: map[uint64]chan verdict{}}
+	c.setStatus(server, &status{})
+	ask := func() {
+		if err := c.ask("device", "password", make(chan verdict, 1)); err != nil {
+			t.Fatal(err)
+		}
+	}
+	expectSent := func(want int) {
+		t.Helper()
+		sent := 0
+		if len(server.ready) > 0 {
+			<-server.ready
+			sent = len(server.logins)
+			server.collect(nil)
+		}
+		if sent != want {
+			t.Errorf("%d logins were sent, want %d", sent, want)
+		}
+	}
+	ask()
+	expectSent(1)
+	ask()
+	ask()
+	expectSent(0)
+	server.answer([]verdict{{Number: 1}})
+	expectSent(2)
+}

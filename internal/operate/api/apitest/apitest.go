@@ -1,0 +1,92 @@
+// Package apitest gives tests of what operators touch a real cluster, with a small living fleet.
+package apitest
+
+import (
+	"context"
+	_ "embed"
+	"io"
+	"os"
+	"os/signal"
+	"syscall"
+	"testing"
+	"time"
+	_ "time/tzdata" // the test binary stands in for the program, which has it
+
+	"northmere.example/rebound/client"
+	"northmere.example/rebound/internal/cluster/local"
+	"northmere.example/rebound/internal/operate/cli"
+	"northmere.example/rebound/internal/verify/sim/live"
+	"northmere.example/rebound/internal/verify/sim/scenario"
+	"northmere.example/rebound/internal/verify/sim/world"
+)
+
+// AsProgram makes the test binary act as the rebound command, so that servers are real processes.
+const AsProgram = "REBOUND_TEST_AS_PROGRAM"
+
+// patience only keeps a broken test from hanging.
+const patience = 2 * time.Minute
+
+//go:embed town.yaml
+var town []byte
+
+// Main is the TestMain of a package that starts servers with AsProgram set.
+func Main(m *testing.M) {
+	if os.Getenv(AsProgram) != "" {
+		ctx, _ := signal.NotifyContext(context.Background(), syscall.SIGTERM)
+		os.Exit(cli.Run(ctx, os.Args[1:], os.Stdin, os.Stdout, os.Stderr))
+	}
+	os.Exit(m.Run())
+}
+
+// Town is the fleet of town.yaml on three servers.
+type Town struct {
+	*local.Cluster
+	Admin *client.Client
+}
+
+// Start runs the town until the test ends. It returns once the scenario's own event has been called.
+func Start(t *testing.T) Town {
+	t.Helper()
+	s, err := scenario.Parse(town, "", scenario.Options{})
+	if err != nil {
+		t.Fatal(err)
+	}
+	started, ended := make(chan *local.Cluster, 1), make(chan struct{})
+	var runErr error
+	options := live.Local{
+		Out: t.TempDir(), Progress: io.Discard,
+		Cluster: local.Options{Shards: 2, Env: []string{AsProgram + "=1", "GOMAXPROCS=2"}},
+		Started: func(cluster *local.Cluster) { started <- cluster },
+	}
+	go func() {
+		defer close(ended)
+		_, _, runErr = live.RunLocal(t.Context(), world.New(s), options)
+	}()
+	t.Cleanup(func() { <-ended })
+
+	var running Town
+	select {
+	case running.Cluster = <-started:
+	case <-ended:
+		t.Fatalf("the town did not start: %v", runErr)
+	}
+	if running.Admin, err = client.New(running.Profile); err != nil {
+		t.Fatal(err)
+	}
+	t.Cleanup(running.Admin.Close)
+	Eventually(t, "the scenario's event is admitted", func() bool {
+		events, _ := running.Admin.Events(t.Context())
+		return len(events) > 0 && events[0].AdmittedKW > 0
+	})
+	return running
+}
+
+// Eventually waits for a condition.
+func Eventually(t *testing.T, what string, condition func() bool) {
+	t.Helper()
+	for giveUp := time.Now().Add(patience); !condition(); time.Sleep(100 * time.Millisecond) {
+		if time.Now().After(giveUp) {
+			t.Fatalf("gave up waiting until %s", what)
+		}
+	}
+}

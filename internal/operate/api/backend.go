@@ -1,0 +1,138 @@
+// Package api serves the operator API over HTTP. It checks credentials, roles
+// and the form of each request, and leaves every decision to a Backend.
+package api
+
+import (
+	"context"
+	"io"
+	"time"
+
+	"northmere.example/rebound/internal/model/grid"
+	"northmere.example/rebound/protocol"
+	"northmere.example/rebound/schema"
+)
+
+// Backend is the dispatcher, as operators see it.
+//
+// Methods are safe for concurrent use. One that changes something takes the
+// authenticated operator's name as by, returns only once the change is durable,
+// and is safe to repeat. A *schema.Error is shown to the caller, who tries
+// another server after schema.Unavailable; any other error is logged and hidden.
+// A method that takes a yield function stops at the first error from it.
+type Backend interface {
+	Fleet
+	Events
+	Grid
+	Operations
+	Cluster
+	Documents
+}
+
+// Fleet takes enrolment data, feeds and device credentials.
+type Fleet interface {
+	Fleet(ctx context.Context) (schema.Fleet, error)
+	// ImportFleet adds and updates rows, all or nothing. Each row is sound by
+	// itself and ids are unique within a table. The backend checks references
+	// and that a home has at most one heater and one battery, and reports faults
+	// as schema.RowError with Table and ID. A home with no opt-out keeps the one it has.
+	ImportFleet(ctx context.Context, by string, fleet grid.Fleet, dryRun bool) (schema.ImportResult, error)
+	// TransformersOf returns each device's transformer, or "" for an unknown device.
+	TransformersOf(ctx context.Context, devices []string) ([]string, error)
+	// ImportHistory takes at most one History for each transformer, and refuses unknown transformers.
+	ImportHistory(ctx context.Context, by string, history []grid.History, dryRun bool) error
+	// SetWeather replaces each zone's points from the first given to the last.
+	SetWeather(ctx context.Context, by string, weather []grid.Weather) error
+	// FeedMeters skips unknown transformers, and returns how many readings it took.
+	FeedMeters(ctx context.Context, readings []grid.MeterReading) (int, error)
+
+	Credentials(ctx context.Context, request schema.CredentialsRequest, yield func(schema.Credential) error) error
+	// RevokeDevice ends the device's password and connection. Credentials then gives a new password.
+	RevokeDevice(ctx context.Context, by, device string) error
+	// ResetDevice prepares for a device that has lost its storage, and returns its new credential.
+	ResetDevice(ctx context.Context, by, device string) (schema.Credential, error)
+}
+
+// Events runs events and reports on them.
+type Events interface {
+	Preview(ctx context.Context, request schema.PreviewRequest) (schema.Preview, error)
+	// Call returns once the event is decided, with its Limits. A refusal is a
+	// decision, not an error. A request id reused for a different call is a Conflict.
+	Call(ctx context.Context, by string, call schema.Call) (schema.Event, error)
+	// Change has either Cancel or a ByMin other than zero.
+	Change(ctx context.Context, by string, id protocol.EventID, change schema.ChangeRequest) (schema.ChangeResult, error)
+	// Events lists all events, newest first, without their Limits.
+	Events(ctx context.Context) ([]schema.Event, error)
+	EventStatus(ctx context.Context, id protocol.EventID) (schema.EventStatus, error)
+	EventLimits(ctx context.Context, id protocol.EventID) ([]schema.Limit, error)
+	Reduction(ctx context.Context, id protocol.EventID, query schema.ReductionQuery) (schema.Reduction, error)
+	Settlement(ctx context.Context, id protocol.EventID, yield func(schema.Settlement) error) error
+	Record(ctx context.Context, query schema.RecordQuery, yield func(schema.Entry) error) error
+}
+
+// Grid reads and acts on single transformers and homes.
+type Grid interface {
+	// Transformers returns the query's Limit worst, by schema.Transformer.Stress.
+	Transformers(ctx context.Context, query schema.TransformerQuery) ([]schema.Transformer, error)
+	Ledger(ctx context.Context, transformer string, span schema.Span) (schema.Ledger, error)
+	Derate(ctx context.Context, by, transformer string, derate schema.Derate) error
+	// Shed makes an event on one transformer.
+	Shed(ctx context.Context, by, transformer string, shed schema.Shed) (schema.Event, error)
+	// Heating reports on one transformer, or on all if transformer is empty.
+	Heating(ctx context.Context, transformer string, yield func(schema.Heating) error) error
+
+	Home(ctx context.Context, home string) (schema.Home, error)
+	ReleaseHome(ctx context.Context, by, home string, release schema.Release) error
+	MoveHome(ctx context.Context, by, home string, move schema.Move) error
+	UnenrolHome(ctx context.Context, by, home string) error
+	OptOut(ctx context.Context, by, home string, optOut schema.OptOut) error
+}
+
+// Operations holds operators, settings and alarms.
+type Operations interface {
+	// Now reads the cluster's clock.
+	Now() time.Time
+	// Authenticate returns the holder of a token, or an Unauthenticated error.
+	// It answers from local state, so that a cluster with no majority can still be inspected.
+	Authenticate(ctx context.Context, token string) (schema.Operator, error)
+	Operators(ctx context.Context) ([]schema.Operator, error)
+	// PutOperator adds or replaces an operator, with a fresh token. The last admin cannot be demoted or removed.
+	PutOperator(ctx context.Context, by string, operator schema.Operator) (schema.OperatorToken, error)
+	RemoveOperator(ctx context.Context, by, name string) error
+
+	// Status answers even when the cluster is down, with what this server knows.
+	Status(ctx context.Context) (schema.Status, error)
+	Settings(ctx context.Context) (schema.Settings, error)
+	SetSettings(ctx context.Context, by string, settings schema.Settings) error
+	SetFreeze(ctx context.Context, by string, freeze schema.Freeze) error
+	Alarms(ctx context.Context) ([]schema.Alarm, error)
+	AcknowledgeAlarms(ctx context.Context, by string, ids []string) error
+}
+
+// Cluster manages servers.
+type Cluster interface {
+	// Health answers at once, from local state.
+	Health() schema.Health
+	Cluster(ctx context.Context) (schema.Cluster, error)
+	AddMember(ctx context.Context, by string, member schema.NewMember) (schema.Invitation, error)
+	// DrainMember moves all ownership off a server and keeps it off, until called with drain false.
+	DrainMember(ctx context.Context, by, name string, drain bool) error
+	RemoveMember(ctx context.Context, by, name string) error
+	MoveShards(ctx context.Context, by string, move schema.ShardMove) error
+	SafeToStop(ctx context.Context, name string) (schema.SafeToStop, error)
+	// ForceGate acts on this server, and works while it is gated. Without acceptLoss it only reports.
+	ForceGate(ctx context.Context, by string, acceptLoss bool) (schema.Gate, error)
+	Backup(ctx context.Context, by string, to io.Writer) error
+	RotateCertificates(ctx context.Context, by string) error
+
+	// StartClock and InjectFault are Forbidden unless the cluster was founded for simulation.
+	StartClock(ctx context.Context, by string, start schema.ClockStart) error
+	InjectFault(ctx context.Context, by string, fault schema.Fault) error
+}
+
+// Documents is a small replicated store, in which OpenADR keeps its programs and events.
+type Documents interface {
+	// Documents returns those whose keys start with prefix, including every acknowledged change.
+	Documents(ctx context.Context, prefix string) (map[string][]byte, error)
+	// PutDocument stores a value of up to 64 KiB. An empty one deletes the key.
+	PutDocument(ctx context.Context, by, key string, value []byte) error
+}

@@ -1,0 +1,101 @@
+package api
+
+import (
+	"cmp"
+	"context"
+	"slices"
+
+	"northmere.example/rebound/internal/operate/story"
+	"northmere.example/rebound/protocol"
+	"northmere.example/rebound/schema"
+)
+
+// EventPath names an event. Like the other shared parameters, it is exported so that huma can fill it.
+type EventPath struct {
+	Event protocol.EventID `path:"event" minimum:"1"`
+}
+
+type changeInput struct {
+	EventPath
+	Body schema.ChangeRequest
+}
+
+type reductionInput struct {
+	EventPath
+	schema.ReductionQuery
+}
+
+type settlementInput struct {
+	EventPath
+	Export
+}
+
+type recordInput struct {
+	schema.RecordQuery
+	Export
+}
+
+func (s *service) routeEvents() {
+	answer(s, operation("POST /v1/previews", schema.RoleViewer, "preview", "Ask how much an event could give"),
+		func(ctx context.Context, in *body[schema.PreviewRequest]) (schema.Preview, error) {
+			preview, err := s.backend.Preview(ctx, in.Body)
+			for i, offer := range preview.Offers {
+				preview.Offers[i].Limits = explained(offer.Limits)
+			}
+			return preview, err
+		})
+	answer(s, operation("POST /v1/events", schema.RoleOperator, "call", "Call an event"),
+		func(ctx context.Context, in *body[schema.Call]) (schema.Event, error) {
+			event, err := s.backend.Call(ctx, caller(ctx), in.Body)
+			event.Limits = explained(event.Limits)
+			return event, err
+		})
+	answer(s, operation("POST /v1/events/{event}/changes", schema.RoleOperator, "change", "Extend, shorten or cancel an event"), s.change)
+	list(s, operation("GET /v1/events", schema.RoleViewer, "events", "List events, newest first"), plain(s.backend.Events))
+	answer(s, operation("GET /v1/events/{event}", schema.RoleViewer, "event-status", "Read an event as it runs"),
+		func(ctx context.Context, in *EventPath) (schema.EventStatus, error) {
+			return s.backend.EventStatus(ctx, in.Event)
+		})
+	list(s, operation("GET /v1/events/{event}/limits", schema.RoleViewer, "event-limits", "List the transformers that gave less than asked"),
+		func(ctx context.Context, in *EventPath) ([]schema.Limit, error) {
+			limits, err := s.backend.EventLimits(ctx, in.Event)
+			return explained(limits), err
+		})
+	answer(s, operation("GET /v1/events/{event}/reduction", schema.RoleViewer, "reduction", "Report what an event has delivered"),
+		func(ctx context.Context, in *reductionInput) (schema.Reduction, error) {
+			return s.backend.Reduction(ctx, in.Event, in.ReductionQuery)
+		})
+	export(s, operation("GET /v1/events/{event}/settlement", schema.RoleViewer, "settlement", "Export what each home gave"), settlementSheet,
+		func(ctx context.Context, in *settlementInput, yield func(schema.Settlement) error) error {
+			return s.backend.Settlement(ctx, in.Event, yield)
+		})
+	export(s, operation("GET /v1/record", schema.RoleViewer, "record", "Export the record of an event, a home, a transformer or operators' actions"), recordSheet, s.record)
+}
+
+// explained adds the words for each reason. They are not worth storing with every transformer.
+func explained(limits []schema.Limit) []schema.Limit {
+	limits = slices.Clone(limits) // the backend may share them
+	for i, limit := range limits {
+		limits[i].Detail = cmp.Or(limit.Detail, schema.ExplainReason(limit.Reason))
+	}
+	return limits
+}
+
+func (s *service) record(ctx context.Context, in *recordInput, yield func(schema.Entry) error) error {
+	if in.Transformer != "" && (in.Home != "" || in.Event != 0) {
+		return schema.Errorf(schema.Invalid, "give transformer by itself, without home or event")
+	}
+	return s.backend.Record(ctx, in.RecordQuery, func(entry schema.Entry) error {
+		if in.Kind != "" && in.Kind != string(entry.Kind) && in.Kind != story.KindOf(entry) {
+			return nil
+		}
+		return yield(entry)
+	})
+}
+
+func (s *service) change(ctx context.Context, in *changeInput) (schema.ChangeResult, error) {
+	if in.Body.Cancel == (in.Body.ByMin != 0) {
+		return schema.ChangeResult{}, schema.Errorf(schema.Invalid, "give either cancel or a by_min other than 0")
+	}
+	return s.backend.Change(ctx, caller(ctx), in.Event, in.Body)
+}

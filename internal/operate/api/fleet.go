@@ -1,0 +1,67 @@
+package api
+
+import (
+	"context"
+	"math"
+
+	"northmere.example/rebound/internal/model/grid"
+	"northmere.example/rebound/protocol"
+	"northmere.example/rebound/schema"
+)
+
+type devicePath struct {
+	Device string `path:"device"`
+}
+
+type credentialsInput struct {
+	Export
+	Body schema.CredentialsRequest
+}
+
+func (s *service) routeFleet() {
+	answer(s, operation("GET /v1/fleet", schema.RoleViewer, "fleet", "Sum up what is enrolled"), plain(s.backend.Fleet))
+	answer(s, bulky(operation("POST /v1/feeds/meters", schema.RoleOperator, "feed-meters", "Send transformer meter readings")), s.feedMeters)
+	act(s, bulky(operation("POST /v1/feeds/weather", schema.RoleOperator, "feed-weather", "Send observed and forecast temperatures")), s.feedWeather)
+
+	export(s, bulky(operation("POST /v1/credentials", schema.RoleAdmin, "credentials", "Export devices' credentials")), credentialSheet,
+		func(ctx context.Context, in *credentialsInput, yield func(schema.Credential) error) error {
+			return s.backend.Credentials(ctx, in.Body, yield)
+		})
+	act(s, operation("POST /v1/devices/{device}/revoke", schema.RoleAdmin, "revoke-device", "End a device's password and connection"),
+		func(ctx context.Context, in *devicePath) error {
+			return s.backend.RevokeDevice(ctx, caller(ctx), in.Device)
+		})
+	answer(s, operation("POST /v1/devices/{device}/reset", schema.RoleAdmin, "reset-device", "Take back a device after a factory reset"),
+		func(ctx context.Context, in *devicePath) (schema.Credential, error) {
+			return s.backend.ResetDevice(ctx, caller(ctx), in.Device)
+		})
+}
+
+func (s *service) feedMeters(ctx context.Context, in *body[[]schema.MeterReading]) (schema.Accepted, error) {
+	readings := make([]grid.MeterReading, len(in.Body))
+	for i, reading := range in.Body {
+		readings[i] = grid.MeterReading{
+			Transformer: reading.Transformer,
+			End:         protocol.InstantOf(reading.End),
+			Interval:    protocol.Millis(reading.IntervalS) * protocol.Second,
+			Load:        protocol.WattsOf(reading.LoadKW),
+		}
+	}
+	taken, err := s.backend.FeedMeters(ctx, readings)
+	return schema.Accepted{Readings: taken}, err
+}
+
+func (s *service) feedWeather(ctx context.Context, in *body[[]schema.Weather]) error {
+	zones := make([]grid.Weather, len(in.Body))
+	for i, weather := range in.Body {
+		zones[i].Zone = weather.Zone
+		for j, point := range weather.Points {
+			at := protocol.InstantOf(point.At).Minute()
+			if j > 0 && at <= zones[i].Points[j-1].At {
+				return schema.Errorf(schema.Invalid, "zone %s, point %d: points must be in time order, at least a minute apart", weather.Zone, j)
+			}
+			zones[i].Points = append(zones[i].Points, grid.Temperature{At: at, Outdoor: protocol.CentiC(math.Round(point.OutdoorC * 100))})
+		}
+	}
+	return s.backend.SetWeather(ctx, caller(ctx), zones)
+}

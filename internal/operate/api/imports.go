@@ -1,0 +1,151 @@
+package api
+
+import (
+	"context"
+	"errors"
+	"io"
+	"net/http"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/danielgtaylor/huma/v2"
+	"github.com/danielgtaylor/huma/v2/adapters/humago"
+
+	"northmere.example/rebound/internal/operate/fleetcsv"
+	"northmere.example/rebound/schema"
+)
+
+// uploadTimeout keeps a stalled upload from holding up other imports for ever.
+const uploadTimeout = 10 * time.Minute
+
+// upload is a multipart request of CSV files, read as it arrives.
+type upload struct {
+	schema.ImportOptions
+	request *http.Request
+	answer  http.ResponseWriter
+}
+
+// Resolve implements huma.Resolver.
+func (u *upload) Resolve(ctx huma.Context) []error {
+	u.request, u.answer = humago.Unwrap(ctx)
+	return nil
+}
+
+func (s *service) routeImports() {
+	importing(s, operation("POST /v1/imports/fleet", schema.RoleAdmin, "import-fleet", "Add and update transformers, homes and devices"),
+		fleetcsv.FleetTables, s.importFleet)
+	importing(s, operation("POST /v1/imports/history", schema.RoleAdmin, "import-history", "Import meter and device history"),
+		fleetcsv.HistoryTables, s.importHistory)
+	importing(s, operation("POST /v1/imports/weather", schema.RoleOperator, "import-weather", "Import observed and forecast temperatures"),
+		[]string{schema.TableWeather}, s.importWeather)
+}
+
+// importing adds a route that takes one part for each of some tables, and passes what was read to apply.
+func importing[Result any](s *service, op huma.Operation, tables []string,
+	apply func(ctx context.Context, files *fleetcsv.Reader, dryRun bool) (Result, error),
+) {
+	parts := &huma.Schema{Type: huma.TypeObject, Properties: map[string]*huma.Schema{}}
+	for _, table := range tables {
+		parts.Properties[table] = &huma.Schema{Type: huma.TypeString, Format: "binary"}
+	}
+	answer(s, op, func(ctx context.Context, in *upload) (none Result, _ error) {
+		select {
+		case s.importing <- struct{}{}:
+			defer func() { <-s.importing }()
+		case <-ctx.Done():
+			return none, ctx.Err()
+		}
+		files, err := in.read(tables)
+		if err != nil {
+			return none, err
+		}
+		result, err := apply(ctx, files, in.DryRun)
+		if refusal, ok := errors.AsType[*schema.Error](err); ok {
+			files.Locate(refusal.Rows)
+		}
+		return result, err
+	})
+	// Described only now, or huma would read the whole body into memory first.
+	s.api.OpenAPI().Paths[op.Path].Post.RequestBody = &huma.RequestBody{
+		Required: true,
+		Content:  map[string]*huma.MediaType{"multipart/form-data": {Schema: parts}},
+	}
+}
+
+func (u *upload) read(tables []string) (*fleetcsv.Reader, error) {
+	files, err := fleetcsv.NewReader(u.ImportOptions)
+	if err != nil {
+		return nil, err
+	}
+	tooLarge := schema.Errorf(schema.TooLarge, "an import may have %d MiB; split it", maxImportBytes>>20)
+	if u.request.ContentLength > maxImportBytes {
+		return nil, tooLarge
+	}
+	u.request.Body = http.MaxBytesReader(u.answer, u.request.Body, maxImportBytes)
+	connection := http.NewResponseController(u.answer)
+	_ = connection.SetReadDeadline(time.Now().Add(uploadTimeout)) // a broken connection fails the read too
+	defer func() { _ = connection.SetReadDeadline(time.Time{}) }()
+
+	err = readParts(u.request, tables, files)
+	if _, ok := errors.AsType[*http.MaxBytesError](err); ok {
+		return nil, tooLarge
+	}
+	// A client that is still sending would see a reset instead of the refusal.
+	_, _ = io.Copy(io.Discard, u.request.Body)
+	if err != nil && schema.CodeOf(err) == "" {
+		return nil, schema.Errorf(schema.Invalid, "send multipart/form-data with a CSV file in each part: %v", err)
+	}
+	return files, err
+}
+
+func readParts(request *http.Request, tables []string, files *fleetcsv.Reader) error {
+	parts, err := request.MultipartReader()
+	if err != nil {
+		return err
+	}
+	for {
+		part, err := parts.NextPart()
+		switch {
+		case err == io.EOF: //nolint:errorlint // a wrapped EOF means that the upload was cut short
+			return nil
+		case err != nil:
+			return err
+		case !slices.Contains(tables, part.FormName()):
+			return schema.Errorf(schema.Invalid, "this import has no table %.60q; name each part one of %s", part.FormName(), strings.Join(tables, ", "))
+		}
+		if err := files.Read(part.FormName(), part); err != nil {
+			return err
+		}
+	}
+}
+
+func (s *service) importFleet(ctx context.Context, files *fleetcsv.Reader, dryRun bool) (schema.ImportResult, error) {
+	fleet, err := files.Fleet()
+	if err != nil {
+		return schema.ImportResult{}, err
+	}
+	result, err := s.backend.ImportFleet(ctx, caller(ctx), fleet, dryRun)
+	result.DryRun, result.IgnoredColumns = dryRun, files.IgnoredColumns()
+	return result, err
+}
+
+func (s *service) importHistory(ctx context.Context, files *fleetcsv.Reader, dryRun bool) (schema.Accepted, error) {
+	history, err := files.History(func(devices []string) ([]string, error) { return s.backend.TransformersOf(ctx, devices) })
+	if err == nil {
+		err = s.backend.ImportHistory(ctx, caller(ctx), history, dryRun)
+	}
+	return accepted(files, dryRun), err
+}
+
+func (s *service) importWeather(ctx context.Context, files *fleetcsv.Reader, dryRun bool) (schema.Accepted, error) {
+	zones, err := files.Weather()
+	if err == nil && !dryRun {
+		err = s.backend.SetWeather(ctx, caller(ctx), zones)
+	}
+	return accepted(files, dryRun), err
+}
+
+func accepted(files *fleetcsv.Reader, dryRun bool) schema.Accepted {
+	return schema.Accepted{DryRun: dryRun, Readings: files.Readings(), IgnoredColumns: files.IgnoredColumns()}
+}

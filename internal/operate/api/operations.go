@@ -1,0 +1,59 @@
+package api
+
+import (
+	"context"
+	"net/url"
+	"strings"
+	"unicode"
+
+	"northmere.example/rebound/internal/base/localtime"
+	"northmere.example/rebound/schema"
+)
+
+type namePath struct {
+	Name string `path:"name"`
+}
+
+func (s *service) routeOperations() {
+	answer(s, operation("GET /v1/status", schema.RoleViewer, "status", "Read the fleet and the cluster at a glance"), plain(s.backend.Status))
+	act(s, operation("PUT /v1/freeze", schema.RoleOperator, "freeze", "Stop or resume the issuing of new plans"), onBehalf(s.backend.SetFreeze))
+	list(s, operation("GET /v1/alarms", schema.RoleViewer, "alarms", "List the present alarms"), plain(s.backend.Alarms))
+	answer(s, operation("GET /v1/alarms/summary", schema.RoleViewer, "alarm-summary", "Count the present alarms by feeder"), plain(s.summariseAlarms))
+	act(s, bulky(operation("POST /v1/alarms/acknowledge", schema.RoleOperator, "acknowledge-alarms", "Mark alarms as seen, by id")),
+		onBehalf(s.backend.AcknowledgeAlarms))
+
+	// A webhook's URL often holds a secret, so only admins read the settings.
+	answer(s, operation("GET /v1/settings", schema.RoleAdmin, "settings", "Read the cluster's options"), plain(s.backend.Settings))
+	act(s, operation("PUT /v1/settings", schema.RoleAdmin, "set-settings", "Replace the cluster's options"), onBehalf(s.setSettings))
+
+	answer(s, operation("GET /v1/me", schema.RoleViewer, "me", "Name the holder of the token"),
+		func(ctx context.Context, _ *nothing) (schema.Operator, error) { return operatorOf(ctx), nil })
+	list(s, operation("GET /v1/operators", schema.RoleAdmin, "operators", "List operators"), plain(s.backend.Operators))
+	answer(s, operation("POST /v1/operators", schema.RoleAdmin, "put-operator", "Add or replace an operator, with a fresh token"), s.putOperator)
+	act(s, operation("DELETE /v1/operators/{name}", schema.RoleAdmin, "remove-operator", "End an operator's access"),
+		func(ctx context.Context, in *namePath) error {
+			return s.backend.RemoveOperator(ctx, caller(ctx), in.Name)
+		})
+}
+
+func (s *service) setSettings(ctx context.Context, by string, settings schema.Settings) error {
+	if _, err := localtime.Zone(settings.TimeZone); err != nil {
+		return schema.Errorf(schema.Invalid, "time_zone: %v", err)
+	}
+	if settings.AlarmWebhook != "" {
+		hook, err := url.Parse(settings.AlarmWebhook)
+		if err != nil || hook.Host == "" || hook.Scheme != "https" && hook.Scheme != "http" {
+			return schema.Errorf(schema.Invalid, "alarm_webhook must be an http or https URL")
+		}
+	}
+	return s.backend.SetSettings(ctx, by, settings)
+}
+
+func (s *service) putOperator(ctx context.Context, in *body[schema.Operator]) (schema.OperatorToken, error) {
+	// Names that look alike would let one operator pass for another in the record.
+	name := in.Body.Name
+	if name != strings.TrimSpace(name) || strings.Trim(name, ".") == "" || strings.ContainsFunc(name, func(c rune) bool { return !unicode.IsPrint(c) }) {
+		return schema.OperatorToken{}, schema.Errorf(schema.Invalid, "name must be visible text, with no space at either end")
+	}
+	return s.backend.PutOperator(ctx, caller(ctx), in.Body)
+}

@@ -1,0 +1,197 @@
+// Package backend answers the operator API from any server. A change becomes a
+// control command. A question is answered from this server's replicas once they
+// are known to be current, or put to the shards' owners and merged.
+package backend
+
+import (
+	"context"
+	"errors"
+	"log/slog"
+	"sync"
+	"time"
+
+	"northmere.example/rebound/internal/cluster/host"
+	"northmere.example/rebound/internal/cluster/identity"
+	"northmere.example/rebound/internal/cluster/replica"
+	"northmere.example/rebound/internal/cluster/replica/fault"
+	"northmere.example/rebound/internal/cluster/setup"
+	"northmere.example/rebound/internal/decide/owner"
+	"northmere.example/rebound/internal/model/grid"
+	"northmere.example/rebound/internal/operate/api"
+	"northmere.example/rebound/internal/state/control"
+	"northmere.example/rebound/schema"
+)
+
+const (
+	// DeliveryGrace is how long the answer to a change waits for the shards to follow. The change is durable without them.
+	DeliveryGrace = 3 * time.Second
+	// loadPatience is how long work that depends on an import waits for the shards to have it.
+	loadPatience = 2 * time.Minute
+)
+
+// Backend is one server's api.Backend.
+type Backend struct {
+	Host    *host.Host
+	Dir     string
+	Config  setup.Config
+	Secrets setup.Secrets
+	Log     *slog.Logger
+	// Faults is nil unless the cluster was founded for simulation.
+	Faults *Faults
+}
+
+// Faults is the disk and the network of a simulation's server.
+type Faults struct {
+	Disk    *fault.Disk
+	Network *fault.Network
+}
+
+var _ api.Backend = (*Backend)(nil)
+
+// Now implements api.Operations.
+func (b *Backend) Now() time.Time { return b.Host.Clock.Now().Time() }
+
+func (b *Backend) deviceSecret() identity.Secret { return identity.Secret(b.Secrets.Devices) }
+
+// read returns what view finds in the control state, once that holds everything acknowledged so far.
+func read[T any](ctx context.Context, b *Backend, view func(*control.State) (T, error)) (T, error) {
+	if err := b.Host.Sync(ctx, host.ControlGroup); err != nil {
+		var none T
+		return none, err
+	}
+	return peek(b, view)
+}
+
+// peek is read for a caller that has already caught up.
+func peek[T any](b *Backend, view func(*control.State) (T, error)) (value T, err error) {
+	b.Host.PeekControl(func(s *control.State) { value, err = view(s) })
+	return value, err
+}
+
+// surely adapts a view that cannot fail.
+func surely[T any](view func(*control.State) T) func(*control.State) (T, error) {
+	return func(s *control.State) (T, error) { return view(s), nil }
+}
+
+// change commits a change that only the control group needs.
+func (b *Backend) change(ctx context.Context, by string, change control.Change) error {
+	_, err := b.Host.Submit(ctx, control.Command{By: by, Change: change})
+	return err
+}
+
+// dispatch commits a command, and gives the shards a moment to follow it.
+func (b *Backend) dispatch(ctx context.Context, command control.Command) (control.Outcome, error) {
+	outcome, err := b.Host.Submit(ctx, command)
+	if err == nil {
+		_ = b.awaitDelivery(ctx, DeliveryGrace) // the coordinator finishes it regardless
+	}
+	return outcome, err
+}
+
+// order is dispatch for a change with no outcome.
+func (b *Backend) order(ctx context.Context, by, requestID string, change control.Change) error {
+	_, err := b.dispatch(ctx, control.Command{By: by, RequestID: requestID, Change: change})
+	return err
+}
+
+// awaitDelivery waits until the shards have committed every change acknowledged so far.
+func (b *Backend) awaitDelivery(ctx context.Context, patience time.Duration) error {
+	return b.awaitOutboxes(ctx, patience, (*control.State).DeliveredThrough)
+}
+
+// awaitShard gives one shard a moment to commit every change acknowledged so far.
+func (b *Backend) awaitShard(ctx context.Context, id grid.Shard) error {
+	return b.awaitOutboxes(ctx, DeliveryGrace, func(s *control.State, mark uint64) bool { return s.DeliveredTo(id, mark) })
+}
+
+// awaitOutboxes waits until delivered holds of a mark for every change acknowledged so far.
+func (b *Backend) awaitOutboxes(ctx context.Context, patience time.Duration, delivered func(s *control.State, mark uint64) bool) error {
+	ctx, cancel := context.WithTimeout(ctx, patience)
+	defer cancel()
+	mark, err := read(ctx, b, surely((*control.State).Queued))
+	if err != nil {
+		return err
+	}
+	return b.Host.AwaitControl(ctx, func(s *control.State) bool { return delivered(s, mark) })
+}
+
+// each runs work for every shard at once, and returns their errors in order.
+func each(shards []grid.Shard, work func(i int, id grid.Shard) error) []error {
+	errs := make([]error, len(shards))
+	var working sync.WaitGroup
+	for i, id := range shards {
+		working.Go(func() { errs[i] = work(i, id) })
+	}
+	working.Wait()
+	return errs
+}
+
+// syncShards is host.Sync for several shards.
+func (b *Backend) syncShards(ctx context.Context, shards []grid.Shard) error {
+	return errors.Join(each(shards, func(_ int, id grid.Shard) error { return b.Host.Sync(ctx, replica.GroupID(id)) })...)
+}
+
+// shardReply is one owner's part of an answer.
+type shardReply struct {
+	shard grid.Shard
+	*owner.Reply
+}
+
+// gather puts one request to several owners. It returns the replies in order and
+// counts the shards that were unavailable. It fails if all were, or if any refused.
+func (b *Backend) gather(ctx context.Context, shards []grid.Shard, request owner.Request) (replies []shardReply, missing int, err error) {
+	all := make([]*owner.Reply, len(shards))
+	errs := each(shards, func(i int, id grid.Shard) (err error) {
+		all[i], err = b.Host.Ask(ctx, id, request)
+		return err
+	})
+	for i, err := range errs {
+		if err == nil {
+			replies = append(replies, shardReply{shards[i], all[i]})
+		} else if missing++; schema.CodeOf(err) != schema.Unavailable || missing == len(shards) {
+			return nil, missing, err
+		}
+	}
+	return replies, missing, nil
+}
+
+// gatherAll is gather for an answer that would mislead if a shard were left out.
+func (b *Backend) gatherAll(ctx context.Context, shards []grid.Shard, request owner.Request) ([]shardReply, error) {
+	replies, missing, err := b.gather(ctx, shards, request)
+	if err == nil && missing > 0 {
+		err = schema.Errorf(schema.Unavailable, "%d shards did not answer; try again", missing)
+	}
+	return replies, err
+}
+
+// query asks one shard's owner for a view.
+func (b *Backend) query(ctx context.Context, id grid.Shard, query owner.Query) (*owner.View, error) {
+	reply, err := b.Host.Ask(ctx, id, owner.Request{Query: &query})
+	if err != nil {
+		return nil, err
+	}
+	return reply.View, nil
+}
+
+// reach resolves a scope.
+func (b *Backend) reach(ctx context.Context, scope schema.Scope) (control.Reach, error) {
+	return read(ctx, b, func(s *control.State) (control.Reach, error) { return s.Directory.Resolve(scope) })
+}
+
+// shardOf looks an id up with one of control.Directory's methods.
+func shardOf[Row any](ctx context.Context, b *Backend, find func(*control.Directory, string) (Row, grid.Shard, error), id string) (grid.Shard, error) {
+	return read(ctx, b, func(s *control.State) (grid.Shard, error) {
+		_, shard, err := find(&s.Directory, id)
+		return shard, err
+	})
+}
+
+// yieldAll passes items to yield until it fails.
+func yieldAll[T any](items []T, yield func(T) error) error {
+	for _, item := range items {
+		if err := yield(item); err != nil {
+			return err
+		}
+	}
+	return nil
+}

@@ -1,0 +1,156 @@
+package backend
+
+import (
+	"context"
+	"time"
+
+	"northmere.example/rebound/internal/decide/owner"
+	"northmere.example/rebound/internal/model/grid"
+	"northmere.example/rebound/internal/state/control"
+	"northmere.example/rebound/internal/state/shard"
+	"northmere.example/rebound/protocol"
+	"northmere.example/rebound/schema"
+)
+
+// decisionPatience is how long a call waits for its decision. Repeating the call goes on waiting.
+const decisionPatience = time.Minute
+
+// Call implements api.Events.
+func (b *Backend) Call(ctx context.Context, by string, call schema.Call) (schema.Event, error) {
+	return b.admit(ctx, control.CallCommand(by, call))
+}
+
+// Shed implements api.Grid.
+func (b *Backend) Shed(ctx context.Context, by, transformer string, shed schema.Shed) (schema.Event, error) {
+	return b.admit(ctx, control.ShedCommand(by, transformer, shed))
+}
+
+func (b *Backend) admit(ctx context.Context, command *control.Command) (event schema.Event, err error) {
+	began := time.Now()
+	outcome, err := b.Host.Submit(ctx, *command)
+	if err != nil {
+		return event, err
+	}
+	ctx, cancel := context.WithTimeout(ctx, decisionPatience)
+	defer cancel()
+	err = b.Host.AwaitControl(ctx, func(s *control.State) bool {
+		event, _ = s.Event(outcome.Event, b.Host.Clock.Now()) // this replica may not have it yet
+		return event.ID != 0 && event.Decision != schema.Pending
+	})
+	if err != nil {
+		return event, err
+	}
+	b.Log.Info("answered a call", "event", event.ID, "by", command.By, "decision", event.Decision, "admitted_kw", event.AdmittedKW, "took", time.Since(began))
+	_ = b.awaitDelivery(ctx, DeliveryGrace) // the coordinator releases the plans regardless
+	event.Limits, err = b.EventLimits(ctx, event.ID)
+	return event, err
+}
+
+// Change implements api.Events.
+func (b *Backend) Change(ctx context.Context, by string, id protocol.EventID, change schema.ChangeRequest) (schema.ChangeResult, error) {
+	command := control.ReviseCommand(by, id, change)
+	if change.DryRun {
+		return b.consider(ctx, id, command)
+	}
+	outcome, err := b.dispatch(ctx, *command)
+	if err != nil {
+		return schema.ChangeResult{}, err
+	}
+	return read(ctx, b, func(s *control.State) (schema.ChangeResult, error) {
+		return s.ChangeResult(outcome, b.Host.Clock.Now())
+	})
+}
+
+func (b *Backend) consider(ctx context.Context, id protocol.EventID, command *control.Command) (schema.ChangeResult, error) {
+	var order shard.Order
+	var result func(control.Yield) schema.ChangeResult
+	shards, err := read(ctx, b, func(s *control.State) (_ []grid.Shard, err error) {
+		command.At = b.Host.Clock.Now()
+		if order, result, err = s.Consider(command); err != nil {
+			return nil, err
+		}
+		return s.EventShards(id)
+	})
+	if err != nil {
+		return schema.ChangeResult{}, err
+	}
+	replies, err := b.gatherAll(ctx, shards, owner.Request{Preview: &order})
+	if err != nil {
+		return schema.ChangeResult{}, err
+	}
+	return result(yieldOf(replies)), nil
+}
+
+func yieldOf(replies []shardReply) control.Yield {
+	offers := make([]*owner.Offer, len(replies))
+	for i, r := range replies {
+		offers[i] = r.Offer
+	}
+	return control.YieldOf(offers...)
+}
+
+// Events implements api.Events.
+func (b *Backend) Events(ctx context.Context) ([]schema.Event, error) {
+	return read(ctx, b, func(s *control.State) ([]schema.Event, error) { return s.Events(b.Host.Clock.Now()), nil })
+}
+
+// event returns an event and the shards in its scope.
+func (b *Backend) event(ctx context.Context, id protocol.EventID) (event schema.Event, shards []grid.Shard, err error) {
+	shards, err = read(ctx, b, func(s *control.State) (_ []grid.Shard, err error) {
+		if event, err = s.Event(id, b.Host.Clock.Now()); err != nil {
+			return nil, err
+		}
+		return s.EventShards(id)
+	})
+	return event, shards, err
+}
+
+// EventLimits implements api.Events.
+func (b *Backend) EventLimits(ctx context.Context, id protocol.EventID) ([]schema.Limit, error) {
+	if _, _, err := b.event(ctx, id); err != nil {
+		return nil, err
+	}
+	return b.Host.Limits(id)
+}
+
+// EventStatus implements api.Events.
+func (b *Backend) EventStatus(ctx context.Context, id protocol.EventID) (schema.EventStatus, error) {
+	event, shards, err := b.event(ctx, id)
+	if err != nil {
+		return schema.EventStatus{}, err
+	}
+	replies, missing, err := b.gather(ctx, shards, owner.Request{Query: &owner.Query{EventStatus: id}})
+	if err != nil {
+		return schema.EventStatus{}, err
+	}
+	status := schema.EventStatus{Event: event, AsOf: b.Now(), MissingShards: missing}
+	for _, r := range replies {
+		addStatus(&status, r.View.EventStatus)
+	}
+	// The owners know better than the control group when the last plan ends.
+	if over := event.Phase == schema.Recovering || event.Phase == schema.Ended; over && missing == 0 {
+		status.Event.Phase = schema.Ended
+		if status.RecoveredBy.After(status.AsOf) && event.End.After(event.Call.Start) {
+			status.Event.Phase = schema.Recovering
+		}
+	}
+	return status, nil
+}
+
+func addStatus(sum, part *schema.EventStatus) {
+	sum.Homes.Planned += part.Homes.Planned
+	sum.Homes.Armed += part.Homes.Armed
+	sum.Homes.Silent += part.Homes.Silent
+	sum.Homes.Overriding += part.Homes.Overriding
+	sum.Homes.AtFloor += part.Homes.AtFloor
+	sum.Homes.Held += part.Homes.Held
+	sum.Devices.Planned += part.Devices.Planned
+	sum.Devices.Armed += part.Devices.Armed
+	sum.Devices.Current += part.Devices.Current
+	sum.BookedKW += part.BookedKW
+	sum.MovingKW += part.MovingKW
+	sum.AtRiskKW += part.AtRiskKW
+	if part.RecoveredBy.After(sum.RecoveredBy) {
+		sum.RecoveredBy = part.RecoveredBy
+	}
+}

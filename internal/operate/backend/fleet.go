@@ -1,0 +1,204 @@
+package backend
+
+import (
+	"context"
+	"crypto/rand"
+	"errors"
+	"maps"
+	"slices"
+
+	"northmere.example/rebound/internal/decide/owner"
+	"northmere.example/rebound/internal/model/grid"
+	"northmere.example/rebound/internal/state/control"
+	"northmere.example/rebound/internal/state/shard"
+	"northmere.example/rebound/schema"
+)
+
+// historiesPerRequest keeps a request to some tens of megabytes, and its owner's pause short.
+const historiesPerRequest = 256
+
+// Fleet implements api.Fleet.
+func (b *Backend) Fleet(ctx context.Context) (schema.Fleet, error) {
+	return read(ctx, b, func(s *control.State) (schema.Fleet, error) { return s.Directory.Summary(), nil })
+}
+
+// ImportFleet implements api.Fleet. Only the rows that differ enter the log, where they are checked again.
+func (b *Backend) ImportFleet(ctx context.Context, by string, fleet grid.Fleet, dryRun bool) (schema.ImportResult, error) {
+	result, err := read(ctx, b, func(s *control.State) (result schema.ImportResult, err error) {
+		if err := s.Directory.CheckSpellings(fleet.Transformers); err != nil {
+			return result, err
+		}
+		fleet, result, err = s.Directory.Diff(fleet)
+		return result, err
+	})
+	if result.DryRun = dryRun; err != nil || dryRun {
+		return result, err
+	}
+	if parts := control.Split(fleet); len(parts) > 0 {
+		if err := b.commitImport(ctx, by, parts); err != nil {
+			return schema.ImportResult{}, err
+		}
+	}
+	return result, b.awaitDelivery(ctx, loadPatience)
+}
+
+func (b *Backend) commitImport(ctx context.Context, by string, parts []grid.Fleet) error {
+	if len(parts) == 1 {
+		return b.change(ctx, by, &control.Import{Fleet: parts[0]})
+	}
+	staging := rand.Text()
+	for i, part := range parts {
+		if err := b.change(ctx, by, &control.Stage{Staging: staging, Part: i, Fleet: part}); err != nil {
+			return err
+		}
+	}
+	return b.change(ctx, by, &control.Import{Staging: staging, Parts: len(parts)})
+}
+
+// TransformersOf implements api.Fleet.
+func (b *Backend) TransformersOf(ctx context.Context, devices []string) ([]string, error) {
+	return read(ctx, b, surely(func(s *control.State) []string {
+		transformers := make([]string, len(devices))
+		for i, id := range devices {
+			home, _, _ := s.Directory.Device(id) // an unknown device has the zero home
+			transformers[i] = home.Transformer
+		}
+		return transformers
+	}))
+}
+
+// byShard sorts rows by the shard of their transformer. Those of unknown transformers go under zero.
+func byShard[Row any](s *control.State, rows []Row, transformer func(*Row) string) map[grid.Shard][]Row {
+	sorted := map[grid.Shard][]Row{}
+	for i := range rows {
+		_, id, _ := s.Directory.Transformer(transformer(&rows[i]))
+		sorted[id] = append(sorted[id], rows[i])
+	}
+	return sorted
+}
+
+// ImportHistory implements api.Fleet.
+func (b *Backend) ImportHistory(ctx context.Context, _ string, history []grid.History, dryRun bool) error {
+	// Models learn from the fleet and the weather as their shard has them.
+	if err := b.awaitDelivery(ctx, loadPatience); err != nil {
+		return err
+	}
+	var sorted map[grid.Shard][]grid.History
+	b.Host.PeekControl(func(s *control.State) {
+		sorted = byShard(s, history, func(h *grid.History) string { return h.Transformer })
+	})
+	if unknown := sorted[0]; len(unknown) > 0 {
+		err := schema.Errorf(schema.Invalid, "%d transformers are not enrolled, so nothing was imported; import the fleet first", len(unknown))
+		for _, h := range unknown[:min(len(unknown), schema.MaxRowErrors)] {
+			err.Rows = append(err.Rows, schema.RowError{Table: schema.TableMeterHistory, ID: h.Transformer, Message: "no transformer has this id"})
+		}
+		return err
+	}
+	if dryRun {
+		return nil
+	}
+	return errors.Join(each(slices.Collect(maps.Keys(sorted)), func(_ int, id grid.Shard) error {
+		for part := range slices.Chunk(sorted[id], historiesPerRequest) {
+			if _, err := b.Host.Ask(ctx, id, owner.Request{History: part}); err != nil {
+				return err
+			}
+		}
+		return nil
+	})...)
+}
+
+// SetWeather implements api.Fleet.
+func (b *Backend) SetWeather(ctx context.Context, by string, weather []grid.Weather) error {
+	return b.order(ctx, by, "", &control.SetWeather{Zones: weather})
+}
+
+// FeedMeters implements api.Fleet.
+func (b *Backend) FeedMeters(ctx context.Context, readings []grid.MeterReading) (int, error) {
+	sorted, err := read(ctx, b, surely(func(s *control.State) map[grid.Shard][]grid.MeterReading {
+		return byShard(s, readings, func(r *grid.MeterReading) string { return r.Transformer })
+	}))
+	if err != nil {
+		return 0, err
+	}
+	taken := len(readings) - len(sorted[0])
+	delete(sorted, 0)
+	return taken, errors.Join(each(slices.Collect(maps.Keys(sorted)), func(_ int, id grid.Shard) error { return b.Host.Meter(ctx, id, sorted[id]) })...)
+}
+
+// Credentials implements api.Fleet.
+func (b *Backend) Credentials(ctx context.Context, request schema.CredentialsRequest, yield func(schema.Credential) error) error {
+	devices := request.Devices
+	if len(devices) == 0 {
+		reach, err := b.reach(ctx, request.Scope)
+		if err != nil {
+			return err
+		}
+		b.Host.PeekControl(func(s *control.State) { devices = s.Directory.DevicesIn(reach) })
+	}
+	serials, err := b.serials(ctx, devices)
+	for i := 0; err == nil && i < len(devices); i++ {
+		err = yield(b.credential(devices[i], serials[i]))
+	}
+	return err
+}
+
+func (b *Backend) credential(device string, serial uint32) schema.Credential {
+	return schema.Credential{Device: device, Password: b.deviceSecret().DevicePassword(device, serial)}
+}
+
+// serials returns the devices' credential serials, with every acknowledged import and revocation in them.
+func (b *Backend) serials(ctx context.Context, devices []string) ([]uint32, error) {
+	if err := b.awaitDelivery(ctx, loadPatience); err != nil {
+		return nil, err
+	}
+	positions, err := peek(b, func(s *control.State) (map[grid.Shard][]int, error) {
+		positions := map[grid.Shard][]int{}
+		for i, device := range devices {
+			_, id, err := s.Directory.Device(device)
+			if err != nil {
+				return nil, err
+			}
+			positions[id] = append(positions[id], i)
+		}
+		return positions, nil
+	})
+	shards := slices.Collect(maps.Keys(positions))
+	if err = errors.Join(err, b.syncShards(ctx, shards)); err != nil {
+		return nil, err
+	}
+	serials := make([]uint32, len(devices))
+	for _, id := range shards {
+		b.Host.PeekShard(id, func(s *shard.State) {
+			for _, i := range positions[id] {
+				var enrolled bool
+				if _, serials[i], enrolled = s.Lookup(devices[i]); !enrolled {
+					err = schema.Errorf(schema.NotFound, "device %q is not enrolled any more", devices[i])
+				}
+			}
+		})
+	}
+	return serials, err
+}
+
+// RevokeDevice implements api.Fleet.
+func (b *Backend) RevokeDevice(ctx context.Context, by, device string) error {
+	_, err := b.revoke(ctx, by, device, false)
+	return err
+}
+
+// ResetDevice implements api.Fleet.
+func (b *Backend) ResetDevice(ctx context.Context, by, device string) (schema.Credential, error) {
+	return b.revoke(ctx, by, device, true)
+}
+
+// revoke answers only once the old password is of no more use.
+func (b *Backend) revoke(ctx context.Context, by, device string, reset bool) (schema.Credential, error) {
+	serials, err := b.serials(ctx, []string{device})
+	if err != nil {
+		return schema.Credential{}, err
+	}
+	if err := b.change(ctx, by, &control.Revoke{Device: device, Serial: serials[0] + 1, Reset: reset}); err != nil {
+		return schema.Credential{}, err
+	}
+	return b.credential(device, serials[0]+1), b.awaitDelivery(ctx, loadPatience)
+}

@@ -1,0 +1,133 @@
+package backend
+
+import (
+	"cmp"
+	"context"
+	"slices"
+
+	"northmere.example/rebound/internal/decide/owner"
+	"northmere.example/rebound/internal/model/grid"
+	"northmere.example/rebound/internal/state/control"
+	"northmere.example/rebound/protocol"
+	"northmere.example/rebound/schema"
+)
+
+// Transformers implements api.Grid.
+func (b *Backend) Transformers(ctx context.Context, query schema.TransformerQuery) ([]schema.Transformer, error) {
+	var scope schema.Scope
+	if query.Feeder != "" {
+		scope = schema.Scope{query.Feeder}
+	}
+	reach, err := b.reach(ctx, scope)
+	if err == nil && query.Event != 0 {
+		_, _, err = b.event(ctx, query.Event)
+	}
+	if err != nil {
+		return nil, err
+	}
+	replies, err := b.gatherAll(ctx, reach.Shards, owner.Request{Query: &owner.Query{Transformers: &query}})
+	if err != nil {
+		return nil, err
+	}
+	var worst []schema.Transformer
+	for _, r := range replies {
+		for _, t := range r.View.Transformers {
+			t.Shard = int(r.shard)
+			worst = append(worst, t)
+		}
+	}
+	slices.SortStableFunc(worst, func(a, b schema.Transformer) int { return cmp.Compare(b.Stress(), a.Stress()) })
+	return worst[:min(len(worst), cmp.Or(query.Limit, len(worst)))], nil
+}
+
+// Ledger implements api.Grid.
+func (b *Backend) Ledger(ctx context.Context, transformer string, span schema.Span) (schema.Ledger, error) {
+	id, err := shardOf(ctx, b, (*control.Directory).Transformer, transformer)
+	if err != nil {
+		return schema.Ledger{}, err
+	}
+	view, err := b.query(ctx, id, owner.Query{Ledger: &owner.LedgerQuery{Transformer: transformer, Span: span}})
+	if err != nil {
+		return schema.Ledger{}, err
+	}
+	view.Ledger.Transformer.Shard = int(id)
+	return *view.Ledger, nil
+}
+
+// Derate implements api.Grid.
+func (b *Backend) Derate(ctx context.Context, by, transformer string, derate schema.Derate) error {
+	change := &control.Derate{Transformer: transformer, Limit: protocol.WattsOf(derate.LimitKW), PctOfBefore: derate.PctOfBefore}
+	return b.order(ctx, by, derate.RequestID, change)
+}
+
+// Heating implements api.Grid.
+func (b *Backend) Heating(ctx context.Context, transformer string, yield func(schema.Heating) error) error {
+	reach, err := b.reach(ctx, nil)
+	if err == nil && transformer != "" {
+		reach.Shards = make([]grid.Shard, 1)
+		reach.Shards[0], err = shardOf(ctx, b, (*control.Directory).Transformer, transformer)
+	}
+	if err != nil {
+		return err
+	}
+	replies, err := b.gatherAll(ctx, reach.Shards, owner.Request{Query: &owner.Query{Heating: &transformer}})
+	for i := 0; err == nil && i < len(replies); i++ {
+		err = yieldAll(replies[i].View.Heating, yield)
+	}
+	return err
+}
+
+// Home implements api.Grid.
+func (b *Backend) Home(ctx context.Context, home string) (schema.Home, error) {
+	id, err := shardOf(ctx, b, (*control.Directory).Home, home)
+	if err != nil {
+		return schema.Home{}, err
+	}
+	// It may be on its way to that shard. No other shard is worth waiting for.
+	_ = b.awaitShard(ctx, id)
+	view, err := b.query(ctx, id, owner.Query{Home: home})
+	if err != nil {
+		return schema.Home{}, err
+	}
+	return *view.Home, nil
+}
+
+// ReleaseHome implements api.Grid. A resident is waiting for heat, so it succeeds only once the home's plans are lifted.
+func (b *Backend) ReleaseHome(ctx context.Context, by, home string, release schema.Release) error {
+	command := control.Command{By: by, RequestID: release.RequestID, Change: &control.FreeHome{Home: home, Reason: release.Reason}}
+	if _, err := b.Host.Submit(ctx, command); err != nil {
+		return err
+	}
+	id, err := shardOf(ctx, b, (*control.Directory).Home, home)
+	if err == nil {
+		err = b.awaitShard(ctx, id)
+	}
+	// A retry may find that the home has been unenrolled since.
+	if err != nil && schema.CodeOf(err) != schema.NotFound {
+		return schema.Errorf(schema.Unavailable, "the release of %s is recorded, but has not reached its transformer's owner yet; retry to learn when it has", home)
+	}
+	return nil
+}
+
+// MoveHome implements api.Grid.
+func (b *Backend) MoveHome(ctx context.Context, by, home string, move schema.Move) error {
+	return b.order(ctx, by, "", &control.MoveHome{Home: home, Transformer: move.Transformer})
+}
+
+// UnenrolHome implements api.Grid.
+func (b *Backend) UnenrolHome(ctx context.Context, by, home string) error {
+	return b.order(ctx, by, "", &control.Unenrol{Home: home})
+}
+
+// OptOut implements api.Grid. The span widens to whole minutes, and with no start it starts now.
+func (b *Backend) OptOut(ctx context.Context, by, home string, optOut schema.OptOut) error {
+	change := &control.OptOut{Home: home}
+	if !optOut.From.IsZero() || !optOut.Until.IsZero() {
+		from := cmp.Or(optOut.From, b.Now())
+		if !optOut.Until.After(from) {
+			return schema.Errorf(schema.Invalid, "an opt-out needs an end that is after its start")
+		}
+		change.From, change.Until = protocol.InstantOf(from).Minute(), protocol.InstantOf(optOut.Until).Add(protocol.OneMinute-1).Minute()
+	}
+	return b.order(ctx, by, "", change)
+}

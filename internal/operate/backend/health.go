@@ -1,0 +1,163 @@
+package backend
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"strings"
+	"time"
+
+	"northmere.example/rebound/internal/cluster/host"
+	"northmere.example/rebound/internal/cluster/replica"
+	"northmere.example/rebound/internal/state/control"
+	"northmere.example/rebound/schema"
+)
+
+const (
+	certificateWarning = 30 * 24 * time.Hour
+	// Every server holds the same data, so disks of one size fill together and the whole cluster stops.
+	diskWarningBytes = 2 << 30
+)
+
+// Health implements api.Cluster.
+func (b *Backend) Health() schema.Health {
+	status := b.Host.Node.Status()
+	health := schema.Health{State: schema.Healthy, Server: b.Config.Name, Servers: len(status.Members)}
+	problem := func(state schema.HealthState, format string, args ...any) {
+		if health.State != schema.Down {
+			health.State = state
+		}
+		health.Problems = append(health.Problems, fmt.Sprintf(format, args...))
+	}
+	voters, ready := host.CountVoters(status, "")
+	switch {
+	case status.Self == 0:
+		problem(schema.Down, "this server is waiting for the others, to found or join a cluster")
+	case !status.Ready && len(status.Waiting) > 0:
+		problem(schema.Down, "this server is behind its start-up gate, and waits for a leader or for %s", strings.Join(status.Waiting, ", "))
+	case !status.Ready || !b.Host.Ready():
+		problem(schema.Down, "this server is catching up")
+	case ready < replica.Majority(voters):
+		problem(schema.Down, "only %d of %d servers are up and within reach, which is no majority", ready, voters)
+	}
+	for _, m := range status.Members {
+		switch {
+		case !m.Heard:
+			problem(schema.Degraded, "%s is out of reach", m.Name)
+		case !m.Reachable:
+			problem(schema.Degraded, "%s is running, but does not hear this server", m.Name)
+		case !m.Ready:
+			problem(schema.Degraded, "%s has not caught up", m.Name)
+		default:
+			health.ServersUp++
+			if m.Stage != replica.Voting {
+				problem(schema.Degraded, "%s is %v", m.Name, m.Stage)
+			}
+		}
+	}
+	if n := Leaderless(status); n > 0 && health.State != schema.Down {
+		problem(schema.Degraded, "%d groups have no leader", n)
+	}
+	if !b.Host.Clock.Trusted() {
+		problem(schema.Degraded, "this server's clock has jumped or disagrees with its peers'")
+	}
+	return health
+}
+
+// Leaderless counts the groups for which a server knows no leader.
+func Leaderless(status replica.Status) (n int) {
+	for _, g := range status.Groups {
+		if g.Leader == 0 {
+			n++
+		}
+	}
+	return n
+}
+
+// SafeToStop implements api.Cluster.
+func (b *Backend) SafeToStop(ctx context.Context, name string) (schema.SafeToStop, error) {
+	if err := b.Host.Sync(ctx, host.ControlGroup); err != nil {
+		return schema.SafeToStop{}, err
+	}
+	status := b.Host.Node.Status()
+	if _, err := member(status, name); err != nil {
+		return schema.SafeToStop{}, err
+	}
+	voters, ready := host.CountVoters(status, name)
+	verdict := schema.SafeToStop{Server: name, Safe: ready >= replica.Majority(voters)}
+	verdict.Reason = fmt.Sprintf("%d of %d servers would be left up and in touch, and a majority is %d", ready, voters, replica.Majority(voters))
+	for _, m := range status.Members {
+		if verdict.Safe && m.Stage != replica.Voting && m.Name != name {
+			verdict.Safe, verdict.Reason = false, fmt.Sprintf("%s is still %v, so the majority is changing", m.Name, m.Stage)
+		}
+	}
+	return verdict, nil
+}
+
+// member returns the newest member with a name. An older one is on its way out.
+func member(status replica.Status, name string) (replica.MemberStatus, error) {
+	for _, m := range slices.Backward(status.Members) {
+		if m.Name == name {
+			return m, nil
+		}
+	}
+	return replica.MemberStatus{}, schema.Errorf(schema.NotFound, "no server is named %q", name)
+}
+
+// Cluster implements api.Cluster. It is this server's view, so that a cluster with no majority can be inspected.
+func (b *Backend) Cluster(context.Context) (schema.Cluster, error) {
+	status, cluster := b.Host.Node.Status(), schema.Cluster{Health: b.Health(), Members: []schema.Member{}}
+	b.Host.PeekControl(func(s *control.State) {
+		cluster.Generation = s.Generation()
+		cluster.Gateways = s.Gateways()
+		cluster.Shards = s.Directory.Placement()
+	})
+	for _, m := range status.Members {
+		said := b.Host.Description(m.ID)
+		row := schema.Member{
+			Name: m.Name, Address: m.Address, Version: said.Version,
+			Up: m.Reachable, Voter: m.Stage == replica.Voting, Gated: m.Reachable && !m.Ready, Draining: m.Draining,
+			Control: status.Groups[host.ControlGroup].Leader == m.ID,
+		}
+		if said.CertificateExpires != 0 {
+			row.CertificateExpires = said.CertificateExpires.Time()
+		}
+		for i := range cluster.Shards {
+			shard := &cluster.Shards[i]
+			shard.Epoch = status.Groups[shard.ID].Term
+			if status.Groups[shard.ID].Leader == m.ID {
+				shard.Owner = m.Name
+				row.Shards++
+				row.Transformers += shard.Transformers
+			}
+		}
+		cluster.Members = append(cluster.Members, row)
+	}
+	return cluster, nil
+}
+
+func (b *Backend) serverAlarms() (alarms []schema.Alarm) {
+	for _, m := range b.Host.Node.Status().Members {
+		raise := func(code, format string, args ...any) {
+			alarms = append(alarms, schema.Alarm{ID: code + ":" + m.Name, Code: code, Severity: schema.Warning, Message: fmt.Sprintf(format, args...)})
+		}
+		said := b.Host.Description(m.ID)
+		if !m.Ready {
+			raise("server_down", "Server %s is out of reach, or has not caught up.", m.Name)
+			continue
+		}
+		if own := b.Host.Description(b.Host.Node.ID()); said.Relay != "" && own.Relay != "" && said.Formats != own.Formats {
+			raise("upgrade_unfinished", "Servers %s and %s run releases with different log formats; upgrade the older.", m.Name, b.Config.Name)
+		}
+		if said.ClockDoubted {
+			raise("clock_wrong", "The clock of server %s disagrees with its peers', so it grants nothing.", m.Name)
+		}
+		if said.DiskFree != 0 && said.DiskFree < diskWarningBytes {
+			raise("disk_low", "Server %s has %d MiB of disk left, and stops when that is nearly gone.", m.Name, said.DiskFree>>20)
+		}
+		if expires := said.CertificateExpires.Time(); said.CertificateExpires != 0 && time.Until(expires) < certificateWarning {
+			raise("certificate_expiring", "The certificate of server %s runs out on %s.", m.Name, expires.Format(time.DateOnly))
+		}
+	}
+	return alarms
+}

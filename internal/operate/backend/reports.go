@@ -1,0 +1,183 @@
+package backend
+
+import (
+	"context"
+	"errors"
+	"slices"
+
+	"northmere.example/rebound/internal/cluster/host"
+	"northmere.example/rebound/internal/decide/owner"
+	"northmere.example/rebound/internal/decide/settle"
+	"northmere.example/rebound/internal/model/grid"
+	"northmere.example/rebound/internal/state/control"
+	"northmere.example/rebound/internal/state/record"
+	"northmere.example/rebound/internal/state/shard"
+	"northmere.example/rebound/protocol"
+	"northmere.example/rebound/schema"
+)
+
+// Reduction implements api.Events.
+func (b *Backend) Reduction(ctx context.Context, id protocol.EventID, query schema.ReductionQuery) (schema.Reduction, error) {
+	event, shards, err := b.event(ctx, id)
+	if err == nil {
+		shards, err = peek(b, func(s *control.State) ([]grid.Shard, error) { return narrow(s, shards, query) })
+	}
+	if err != nil {
+		return schema.Reduction{}, err
+	}
+	ask := &owner.ReductionQuery{Event: id, ReductionQuery: query}
+	replies, missing, err := b.gather(ctx, shards, owner.Request{Query: &owner.Query{Reduction: ask}})
+	if err != nil {
+		return schema.Reduction{}, err
+	}
+	views := make([]*owner.View, len(replies))
+	for i, r := range replies {
+		views[i] = r.View
+	}
+	reduction, err := ask.Merge(views, func(i int) (*settle.Book, error) { return b.archive(ctx, replies[i].shard, id) })
+	if err != nil {
+		return schema.Reduction{}, err
+	}
+	if reduction.Event == 0 {
+		reduction = schema.Reduction{Event: id, AsOf: b.Now(), Start: event.Call.Start, End: event.End, Points: []schema.ReductionPoint{}}
+	}
+	reduction.MissingShards = missing
+	return reduction, nil
+}
+
+// narrow leaves those of an event's shards that hold what a query names.
+func narrow(s *control.State, shards []grid.Shard, query schema.ReductionQuery) ([]grid.Shard, error) {
+	var holding control.Reach
+	var err error
+	switch {
+	case query.Transformer != "":
+		holding.Shards = make([]grid.Shard, 1)
+		_, holding.Shards[0], err = s.Directory.Transformer(query.Transformer)
+	case query.Feeder != "":
+		holding, err = s.Directory.Resolve(schema.Scope{query.Feeder})
+	default:
+		return shards, nil
+	}
+	return slices.DeleteFunc(holding.Shards, func(id grid.Shard) bool { return !slices.Contains(shards, id) }), err
+}
+
+// archive reads an event's final figures from this server's copy of a shard's record.
+func (b *Backend) archive(ctx context.Context, id grid.Shard, event protocol.EventID) (*settle.Book, error) {
+	if err := b.syncShards(ctx, []grid.Shard{id}); err != nil {
+		return nil, err
+	}
+	return owner.OpenArchive(b.selection(id, schema.RecordQuery{Event: event}), b.Host.Record(id))
+}
+
+func (b *Backend) selection(id grid.Shard, query schema.RecordQuery) (selection record.Selection) {
+	b.Host.PeekShard(id, func(s *shard.State) { selection = s.Select(query.Event, query.Home, query.Transformer) })
+	return selection
+}
+
+// Settlement implements api.Events. It holds one shard's homes in memory at a time.
+func (b *Backend) Settlement(ctx context.Context, id protocol.EventID, yield func(schema.Settlement) error) error {
+	_, shards, err := b.event(ctx, id)
+	if err != nil {
+		return err
+	}
+	for _, holder := range shards {
+		view, err := b.query(ctx, holder, owner.Query{Settlement: id})
+		if err != nil {
+			return err
+		}
+		if view.Archived {
+			book, err := b.archive(ctx, holder, id)
+			if err != nil {
+				return err
+			}
+			view.Settlement = book.Settlements(id, nil)
+		}
+		if err := yieldAll(view.Settlement, yield); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// Record implements api.Events. It reads this server's replicas.
+func (b *Backend) Record(ctx context.Context, query schema.RecordQuery, yield func(schema.Entry) error) error {
+	shards, err := read(ctx, b, func(s *control.State) ([]grid.Shard, error) { return recordHolders(s, query) })
+	if err == nil && query.Home != "" {
+		shards, err = b.everHolding(ctx, shards, query.Home)
+	}
+	if err == nil {
+		err = b.syncShards(ctx, shards)
+	}
+	if err != nil {
+		return err
+	}
+	if query.Home != "" {
+		return b.homeRecord(ctx, shards, query, yield)
+	}
+	if err := yieldAll(b.actions(query, nil), yield); err != nil {
+		return err
+	}
+	return b.shardRecords(shards, query, yield)
+}
+
+// recordHolders returns the shards that may have entries for a query. A home that moves leaves entries behind, and takes its events along.
+func recordHolders(s *control.State, query schema.RecordQuery) ([]grid.Shard, error) {
+	if query.Transformer != "" {
+		_, id, err := s.Directory.Transformer(query.Transformer)
+		return []grid.Shard{id}, err
+	}
+	var err error
+	if query.Event != 0 {
+		_, err = s.EventShards(query.Event)
+	}
+	if query.Home != "" && err == nil {
+		_, _, err = s.Directory.Home(query.Home)
+	}
+	if query == (schema.RecordQuery{}) {
+		return nil, nil
+	}
+	return s.Directory.Shards(), err
+}
+
+// everHolding leaves those of some shards that a home has been in. Just after a call, catching up in all would take a second.
+func (b *Backend) everHolding(ctx context.Context, shards []grid.Shard, home string) ([]grid.Shard, error) {
+	err := errors.Join(each(shards, func(_ int, id grid.Shard) error { return b.Host.SyncEnrolment(ctx, id) })...)
+	return slices.DeleteFunc(shards, func(id grid.Shard) (unknown bool) {
+		b.Host.PeekShard(id, func(s *shard.State) { unknown = s.FindHome(home) == nil })
+		return unknown
+	}), err
+}
+
+func (b *Backend) actions(query schema.RecordQuery, served []protocol.EventID) (actions []schema.Entry) {
+	b.Host.PeekControl(func(s *control.State) { actions = s.Actions(query, served) })
+	return actions
+}
+
+func (b *Backend) shardRecords(shards []grid.Shard, query schema.RecordQuery, yield func(schema.Entry) error) error {
+	for _, id := range shards {
+		selection := b.selection(id, query)
+		if err := selection.Read(b.Host.Record(id), yield); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// homeRecord merges a home's entries with what operators did to it and to its events, in order of time.
+func (b *Backend) homeRecord(ctx context.Context, shards []grid.Shard, query schema.RecordQuery, yield func(schema.Entry) error) error {
+	var entries []schema.Entry
+	var served []protocol.EventID
+	err := b.shardRecords(shards, query, func(entry schema.Entry) error {
+		entries, served = append(entries, entry), append(served, entry.Events...)
+		return nil
+	})
+	if err == nil {
+		err = b.Host.Sync(ctx, host.ControlGroup) // the shards may have been ahead of it
+	}
+	if err != nil {
+		return err
+	}
+	entries = append(b.actions(query, slices.Compact(served)), entries...)
+	slices.SortStableFunc(entries, func(a, b schema.Entry) int { return a.At.Compare(b.At) })
+	return yieldAll(entries, yield)
+}

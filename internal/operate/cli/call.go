@@ -1,0 +1,218 @@
+package cli
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"io"
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"northmere.example/rebound/internal/state/control"
+	"northmere.example/rebound/protocol"
+	"northmere.example/rebound/schema"
+)
+
+// statusRefused is the exit status of a call that was answered and refused.
+const statusRefused = 3
+
+func newPreviewCommand() *cobra.Command {
+	var request schema.PreviewRequest
+	var start string
+	var lengths []string
+	command := timed(&cobra.Command{Use: "preview", Short: "Ask how much an event could give, without reserving anything"},
+		func(s *session, _ []string) (err error) {
+			if request.Start, err = s.moment(start); err != nil {
+				return err
+			}
+			for _, length := range lengths {
+				minutes, err := parseMinutes(length)
+				if err != nil {
+					return err
+				}
+				request.DurationsMin = append(request.DurationsMin, minutes)
+			}
+			preview, err := s.Preview(s.ctx, request)
+			return s.show(preview, err, func(p page) { s.writePreview(p, preview) })
+		})
+	scopeFlag(command, &request.Scope)
+	flags := command.Flags()
+	flags.StringVar(&start, "start", "+10m", "`time`: "+timeForms)
+	flags.StringSliceVar(&lengths, "for", []string{"1h", "2h", "3h"}, "`lengths` to try")
+	flags.Float64Var(&request.AskKWPerHome, "kw-per-home", 0, "the ask (default all that can be had)")
+	flags.Float64Var(&request.ReboundCeilingPct, "rebound-ceiling-pct", 0, ceilingHelp)
+	return command
+}
+
+const ceilingHelp = "each feeder's limit in recovery, against its no-event peak (default 100)"
+
+func (s *session) writePreview(p page, preview schema.Preview) {
+	p.line("From %s, over %s:", s.local(preview.Start), schema.Count(preview.Homes, "enrolled home"))
+	p.heading("LENGTH", "FIRM", "KW/HOME", "HOMES", "LAST PLAN ENDS", "COMMONEST LIMIT")
+	for _, offer := range preview.Offers {
+		limit := "-"
+		if reasons := commonestFirst(offer.Limited); len(reasons) > 0 {
+			limit = fmt.Sprintf("on %s, %s", schema.Count(offer.Limited[reasons[0]], "transformer"), schema.ExplainReason(reasons[0]))
+		}
+		var homes any = offer.PlannedHomes
+		if offer.PlannedHomes == 0 && offer.FirmKW > 0 {
+			homes = "chosen later" // plans wait until an earlier event has made way
+		}
+		p.row(fmt.Sprintf("%d min", offer.DurationMin), power(offer.FirmKW), perHome(offer.FirmKWPerHome), homes, s.local(offer.RecoveredBy), limit)
+	}
+	p.missing(preview.MissingShards)
+}
+
+func commonestFirst(counts map[string]int) []string {
+	return slices.SortedFunc(maps.Keys(counts), func(a, b string) int {
+		return cmp.Or(cmp.Compare(counts[b], counts[a]), cmp.Compare(a, b))
+	})
+}
+
+// callFlags is a call as typed.
+type callFlags struct {
+	schema.Call
+	start, length string
+	askMW, minMW  float64
+}
+
+func newCallCommand() *cobra.Command {
+	var typed callFlags
+	command := timed(&cobra.Command{
+		Use: "call", Short: "Call an event", Long: "Call an event. The exit status is 3 if it is refused.",
+		Example: "  rebound event call --start 17:30 --for 3h --kw-per-home 1",
+	}, func(s *session, _ []string) error { return s.callEvent(typed) })
+	scopeFlag(command, &typed.Scope)
+	flags := command.Flags()
+	flags.StringVar(&typed.Name, "name", "", "a name to find it by")
+	flags.StringVar(&typed.start, "start", "+10m", "`time`: "+timeForms)
+	flags.StringVar(&typed.length, "for", "", "`length`, such as 90m or 3h")
+	flags.Float64Var(&typed.AskKWPerHome, "kw-per-home", 0, "the ask, over all enrolled homes in scope")
+	flags.Float64Var(&typed.askMW, "mw", 0, "the ask, in all")
+	flags.Float64Var(&typed.MinKWPerHome, "min-kw-per-home", 0, "refuse the event whole below this")
+	flags.Float64Var(&typed.minMW, "min-mw", 0, "refuse the event whole below this")
+	flags.Float64Var(&typed.ReboundCeilingPct, "rebound-ceiling-pct", 0, ceilingHelp)
+	command.MarkFlagsOneRequired("kw-per-home", "mw")
+	command.MarkFlagsMutuallyExclusive("kw-per-home", "mw")
+	command.MarkFlagsMutuallyExclusive("min-kw-per-home", "min-mw")
+	return required(confirming(requestIDFlag(command, &typed.RequestID)), "for")
+}
+
+func (s *session) callEvent(typed callFlags) error {
+	call, err := s.resolveCall(typed)
+	if err != nil {
+		return err
+	}
+	if err := s.confirm(func(w io.Writer) error { return s.writeCallConsequences(w, call) }); err != nil {
+		return err
+	}
+	event, err := s.Call(s.ctx, call)
+	return s.showDecision(event, howToRepeat(err, call.RequestID, "--start", call.Start.In(s.zone).Format(time.RFC3339)))
+}
+
+func (s *session) resolveCall(typed callFlags) (call schema.Call, err error) {
+	call = typed.Call
+	if call.Start, err = s.moment(typed.start); err != nil {
+		return call, err
+	}
+	if call.DurationMin, err = parseMinutes(typed.length); err != nil {
+		return call, err
+	}
+	if typed.askMW == 0 && typed.minMW == 0 {
+		return call, nil
+	}
+	fleet, err := s.Fleet(s.ctx)
+	if err != nil {
+		return call, err
+	}
+	homes := float64(fleet.HomesIn(call.Scope))
+	if homes == 0 {
+		return call, errors.New("no home is enrolled in that scope; 'rebound fleet show' lists the regions and feeders")
+	}
+	call.AskKWPerHome = cmp.Or(call.AskKWPerHome, typed.askMW*1000/homes)
+	call.MinKWPerHome = cmp.Or(call.MinKWPerHome, typed.minMW*1000/homes)
+	if most := control.MostAsked.KW(); typed.askMW*1000 > most*homes {
+		return call, fmt.Errorf("%g MW is over %g kW a home, since the scope has %s; is the unit right?", typed.askMW, most, schema.Count(int(homes), "home"))
+	}
+	return call, nil
+}
+
+func (s *session) writeCallConsequences(w io.Writer, call schema.Call) error {
+	preview, err := s.Preview(s.ctx, schema.PreviewRequest{
+		Scope: call.Scope, Start: call.Start, DurationsMin: []int{call.DurationMin},
+		AskKWPerHome: call.AskKWPerHome, ReboundCeilingPct: call.ReboundCeilingPct,
+	})
+	if err != nil {
+		return err
+	}
+	return writePage(w, func(p page) {
+		p.line("You are asking for %s.", power(call.AskKWPerHome*float64(preview.Homes)))
+		s.writePreview(p, preview)
+	})
+}
+
+// showDecision prints the answer to a call, and fails if it was a refusal.
+func (s *session) showDecision(event schema.Event, err error) error {
+	err = s.show(event, err, func(p page) { s.writeEvent(p, event) })
+	if err == nil && event.Decision == schema.Refused {
+		return exitError{statusRefused, fmt.Errorf("event %d was refused, and no home is affected", event.ID)}
+	}
+	return err
+}
+
+// newChangeCommand returns extend (sign 1), shorten (-1) or cancel (0).
+func newChangeCommand(use, short string, sign int) *cobra.Command {
+	change := schema.ChangeRequest{Cancel: sign == 0}
+	command := onEvent(&cobra.Command{Use: use, Short: short}, func(s *session, id protocol.EventID, args []string) error {
+		if !change.Cancel {
+			minutes, err := parseMinutes(args[0])
+			if err != nil {
+				return err
+			}
+			change.ByMin = sign * minutes
+		}
+		return s.changeEvent(id, change)
+	})
+	command.Flags().BoolVar(&change.DryRun, "dry-run", false, "show the consequences and change nothing")
+	return confirming(requestIDFlag(command, &change.RequestID))
+}
+
+func (s *session) changeEvent(id protocol.EventID, change schema.ChangeRequest) error {
+	if !change.DryRun {
+		err := s.confirm(func(w io.Writer) error {
+			trial := change
+			trial.DryRun = true
+			result, err := s.Change(s.ctx, id, trial)
+			if err != nil {
+				return err
+			}
+			return writePage(w, func(p page) { s.writeChange(p, trial, result) })
+		})
+		if err != nil {
+			return err
+		}
+	}
+	result, err := s.Change(s.ctx, id, change)
+	return s.show(result, howToRepeat(err, change.RequestID), func(p page) { s.writeChange(p, change, result) })
+}
+
+func (s *session) writeChange(p page, change schema.ChangeRequest, result schema.ChangeResult) {
+	verb := "is"
+	if change.DryRun {
+		verb = "would be"
+	}
+	if change.Cancel {
+		p.line("Event %s %s cancelled. Homes restart in turns, not together.", eventTitle(result.Event), verb)
+	} else {
+		p.line("Event %s %s changed to end at %s.", eventTitle(result.Event), verb, s.local(result.Event.End))
+	}
+	if change.ByMin > 0 {
+		p.row("Booked so far", power(result.BookedKW))
+		p.row("Still moving", power(result.MovingKW))
+	}
+	p.row("Homes replanned", result.Homes)
+	p.row("Last plan ends", s.local(result.RecoveredBy))
+}

@@ -1,0 +1,94 @@
+package cli
+
+import (
+	"context"
+	"fmt"
+	"io"
+	"os"
+	"path/filepath"
+
+	"github.com/spf13/cobra"
+
+	"northmere.example/rebound/internal/cluster/local"
+	"northmere.example/rebound/internal/verify/judge"
+	"northmere.example/rebound/internal/verify/sim/live"
+	"northmere.example/rebound/internal/verify/sim/report"
+	"northmere.example/rebound/internal/verify/sim/scenario"
+	"northmere.example/rebound/internal/verify/sim/virtual"
+	"northmere.example/rebound/internal/verify/sim/world"
+	"northmere.example/rebound/scenarios"
+)
+
+func newDemoCommand() *cobra.Command {
+	var out string
+	var stay bool
+	command := &cobra.Command{
+		Use:   "demo",
+		Short: "Run an event on three servers and 300 simulated homes, and kill the owner as it ends",
+		Args:  cobra.NoArgs,
+		RunE: func(command *cobra.Command, _ []string) error {
+			if stay {
+				return runLivingFleet(command.Context(), command.OutOrStdout(), out)
+			}
+			return runDemo(command.Context(), command.OutOrStdout(), out)
+		},
+	}
+	command.Flags().StringVar(&out, "out", "rebound-demo", "directory for the report and the servers' logs")
+	command.Flags().BoolVar(&stay, "stay", false, "instead, keep a mixed fleet running for you to call events on from the console")
+	return command
+}
+
+func builtInWorld(name string) (*world.World, error) {
+	text, err := scenarios.Files.ReadFile(name)
+	if err != nil {
+		return nil, err
+	}
+	s, err := scenario.Parse(text, "", scenario.Options{})
+	if err != nil {
+		return nil, err
+	}
+	return world.New(s), nil
+}
+
+func runDemo(ctx context.Context, stdout io.Writer, out string) error {
+	w, err := builtInWorld("demo.yaml")
+	if err != nil {
+		return err
+	}
+	fmt.Fprintf(stdout, "A cold evening, %g times as fast as life. It takes about %.0f seconds.\n",
+		w.Run.Speedup, live.ClockFor(w).Real(w.End.Sub(w.Start)).Seconds())
+	run, tallies, err := live.RunLocal(ctx, w, live.Local{Out: out, Progress: stdout})
+	if err != nil {
+		return err
+	}
+	result := judge.Conclude(run, tallies...)
+	_, unstaggered, err := virtual.Run(ctx, w, virtual.Options{Strategy: virtual.AllAtOnce})
+	if err != nil {
+		return err
+	}
+	if err := report.Write(out, run, result, report.Yardstick{Name: "Released all at once", Result: unstaggered}); err != nil {
+		return err
+	}
+	fmt.Fprintln(stdout)
+	report.Summary(stdout, result)
+	fmt.Fprintln(stdout)
+	report.Compare(stdout, report.Yardstick{Name: "rebound", Result: result}, report.Yardstick{Name: "released all at once", Result: unstaggered})
+	fmt.Fprintf(stdout, "\nCharts: %s\n", filepath.Join(out, report.PageName))
+	return verdict(result)
+}
+
+func runLivingFleet(ctx context.Context, stdout io.Writer, out string) error {
+	w, err := builtInWorld("living-fleet.yaml")
+	if err != nil {
+		return err
+	}
+	_, _, err = live.RunLocal(ctx, w, live.Local{Out: out, Progress: stdout, Started: func(cluster *local.Cluster) {
+		fmt.Fprintf(stdout, "\nThe clock runs %g times as fast as life. Press Ctrl-C to stop.\n", w.Run.Speedup)
+		fmt.Fprintf(stdout, "Console: %s/#token=%s (its certificate is the cluster's own)\n", cluster.Profile.Servers[0], cluster.Profile.Token)
+		fmt.Fprintf(stdout, "CLI:     %s status --profile %s\n\n", os.Args[0], cluster.ProfilePath())
+	}})
+	if ctx.Err() == nil {
+		return err
+	}
+	return nil
+}

@@ -1,0 +1,253 @@
+package cli
+
+import (
+	"cmp"
+	"encoding/json"
+	"fmt"
+	"io"
+	"strconv"
+	"strings"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"northmere.example/rebound/client"
+	"northmere.example/rebound/internal/base/clock"
+	"northmere.example/rebound/protocol"
+	"northmere.example/rebound/schema"
+)
+
+func newEventCommand() *cobra.Command {
+	return family("event", "Call, watch, change and settle events; EVENT is a number, a name, or 'latest'",
+		newCallCommand(),
+		newChangeCommand("extend EVENT LENGTH", "Make an event end later", 1),
+		newChangeCommand("shorten EVENT LENGTH", "Make an event end sooner", -1),
+		newChangeCommand("cancel EVENT", "End an event now, with restarts in turns", 0),
+		timed(&cobra.Command{Use: "list", Short: "List events, newest first"}, listEvents),
+		onEvent(&cobra.Command{Use: "show EVENT", Short: "Show an event as it runs"}, showEvent),
+		onEvent(&cobra.Command{Use: "limits EVENT", Short: "Say why transformers gave less than asked"}, showLimits),
+		newWatchCommand(),
+		newReductionCommand(),
+		exporting(onEvent(&cobra.Command{Use: "settlement EVENT", Short: "Export what each home gave, as CSV or JSON Lines"}, exportSettlement)),
+	)
+}
+
+// onEvent makes a command whose first argument names an event. run is given the others.
+func onEvent(command *cobra.Command, run func(s *session, id protocol.EventID, args []string) error) *cobra.Command {
+	timed(command, func(s *session, args []string) error {
+		id, err := s.findEvent(args[0])
+		if err != nil {
+			return err
+		}
+		return run(s, id, args[1:])
+	})
+	return completing(command, func(s *session) ([]string, error) {
+		events, err := s.Events(s.ctx)
+		var choices []string
+		for _, event := range events {
+			choices = append(choices, cobra.CompletionWithDesc(fmt.Sprint(event.ID), printable(event.Call.Name)+" "+string(event.Phase)))
+		}
+		return choices, err
+	})
+}
+
+// findEvent returns the event with a number, or the newest with a name. An empty name gives zero.
+func (s *session) findEvent(name string) (protocol.EventID, error) {
+	if number, _ := strconv.ParseUint(name, 10, 32); name == "" || number > 0 {
+		return protocol.EventID(number), nil
+	}
+	events, err := s.Events(s.ctx)
+	if err != nil {
+		return 0, err
+	}
+	for _, event := range events {
+		if name == "latest" || name == event.Call.Name {
+			return event.ID, nil
+		}
+	}
+	return 0, fmt.Errorf("there is no event %q; 'rebound event list' shows them", name)
+}
+
+func eventTitle(event schema.Event) string {
+	if event.Call.Name == "" {
+		return fmt.Sprint(event.ID)
+	}
+	return fmt.Sprintf("%d (%s)", event.ID, event.Call.Name)
+}
+
+func eventState(event schema.Event) string {
+	state := strings.ReplaceAll(string(event.Decision), "_", " ")
+	if event.Cancelled {
+		state = "cancelled"
+	}
+	if event.Decision == schema.Refused {
+		return state
+	}
+	return state + ", " + string(event.Phase)
+}
+
+func listEvents(s *session, _ []string) error {
+	events, err := s.Events(s.ctx)
+	return s.show(events, err, func(p page) {
+		p.heading("EVENT", "STATE", "START", "END", "ASKED", "ADMITTED", "CALLED BY")
+		for _, e := range events {
+			asked := power(e.AskedKW)
+			if e.Shed != "" {
+				asked = "all"
+			}
+			p.row(eventTitle(e), eventState(e), s.local(e.Call.Start), s.local(e.End), asked, power(e.AdmittedKW), e.CalledBy)
+		}
+	})
+}
+
+func (s *session) writeEvent(p page, event schema.Event) {
+	p.row("Event", eventTitle(event)+": "+eventState(event))
+	if event.Reason != "" {
+		p.row("Reason", event.Reason)
+	}
+	p.row("Called", s.local(event.CalledAt)+" by "+event.CalledBy)
+	p.row("Scope", cmp.Or(event.Shed, strings.Join(event.Call.Scope, ", "), "whole fleet")+", "+schema.Count(event.Homes, "home"))
+	p.row("Cut", s.local(event.Call.Start)+" to "+s.local(event.End))
+	if event.Shed == "" {
+		p.row("Asked", fmt.Sprintf("%s (%s kW a home)", power(event.AskedKW), perHome(event.Call.AskKWPerHome)))
+	}
+	p.row("Admitted", fmt.Sprintf("%s (%s kW a home)", power(event.AdmittedKW), perHome(event.AdmittedKWPerHome)))
+	for _, change := range event.Changes {
+		what := fmt.Sprintf("%+d min", change.ByMin)
+		if change.Cancel {
+			what = "cancelled"
+		} else if change.ByMin > 0 {
+			what += ", with " + power(change.AdmittedKW) + " admitted for those minutes"
+		}
+		p.row("Changed", fmt.Sprintf("%s by %s: %s", s.local(change.At), change.By, what))
+	}
+}
+
+func showEvent(s *session, id protocol.EventID, _ []string) error {
+	status, err := s.EventStatus(s.ctx, id)
+	return s.show(status, err, func(p page) {
+		homes := status.Homes
+		s.writeEvent(p, status.Event)
+		p.row("Booked", power(status.BookedKW)+", and "+power(status.MovingKW)+" still moving")
+		p.row("At risk", power(status.AtRiskKW))
+		p.row("Homes", grouped.Sprintf("%d planned, %d armed, %d silent, %d overriding, %d at the floor, %d still held",
+			homes.Planned, homes.Armed, homes.Silent, homes.Overriding, homes.AtFloor, homes.Held))
+		p.row("Last plan ends", s.local(status.RecoveredBy))
+		p.missing(status.MissingShards)
+	})
+}
+
+func showLimits(s *session, id protocol.EventID, _ []string) error {
+	limits, err := s.EventLimits(s.ctx, id)
+	return s.show(limits, err, func(p page) {
+		p.heading("TRANSFORMER", "FEEDER", "ASKED KW", "OFFERED KW", "REASON")
+		for _, limit := range limits {
+			p.row(limit.Transformer, limit.Feeder, limit.AskedKW, limit.OfferedKW, limit.Detail)
+		}
+	})
+}
+
+func newWatchCommand() *cobra.Command {
+	var every time.Duration
+	command := onEvent(&cobra.Command{Use: "watch EVENT", Short: "Print an event's progress until its homes have recovered"},
+		func(s *session, id protocol.EventID, _ []string) error {
+			if !s.json {
+				fmt.Fprintf(s.out, watchLayout, "TIME", "PHASE", "ADMITTED", "DELIVERED", "ARMED", "SILENT", "OVERRIDING", "HELD", "AT RISK")
+			}
+			for {
+				ended, err := s.watchOnce(id)
+				switch {
+				case s.ctx.Err() != nil:
+					return nil //nolint:nilerr // an interrupt is how watching ends
+				case schema.CodeOf(err) == schema.Unavailable:
+					fmt.Fprintln(s.command.ErrOrStderr(), "Devices go on following their plans, but", err)
+				case err != nil || ended:
+					return err
+				}
+				clock.Sleep(s.ctx, every)
+			}
+		})
+	command.Flags().DurationVar(&every, "every", 10*time.Second, "time between lines")
+	return command
+}
+
+const watchLayout = "%-13v %-11v %-10v %-10v %-16v %-7v %-11v %-7v %v\n"
+
+func (s *session) watchOnce(id protocol.EventID) (ended bool, err error) {
+	status, err := s.EventStatus(s.ctx, id)
+	if err != nil {
+		return false, err
+	}
+	reduction, err := s.Reduction(s.ctx, id, schema.ReductionQuery{})
+	if err != nil {
+		return false, err
+	}
+	ended = status.Event.Phase == schema.Ended
+	if s.json {
+		return ended, json.NewEncoder(s.out).Encode(map[string]any{"status": status, "reduction": reduction})
+	}
+	delivered, homes := "-", status.Homes
+	if n := len(reduction.Points); n > 0 {
+		delivered = power(reduction.Points[n-1].ReductionKW)
+	}
+	_, err = fmt.Fprintf(s.out, watchLayout, s.format(status.AsOf, "15:04:05 MST"), status.Event.Phase, power(status.Event.AdmittedKW), delivered,
+		fmt.Sprintf("%d/%d", homes.Armed, homes.Planned), homes.Silent, homes.Overriding, homes.Held, power(status.AtRiskKW))
+	return ended, err
+}
+
+func newReductionCommand() *cobra.Command {
+	var query schema.ReductionQuery
+	command := onEvent(&cobra.Command{Use: "reduction EVENT", Short: "Report what an event has delivered"},
+		func(s *session, id protocol.EventID, _ []string) error {
+			reduction, err := s.Reduction(s.ctx, id, query)
+			return s.show(reduction, err, func(p page) { s.writeReduction(p, reduction) })
+		})
+	command.Flags().StringVar(&query.Feeder, "feeder", "", "only this feeder, by transformer")
+	command.Flags().StringVar(&query.Transformer, "transformer", "", "only this transformer")
+	return command
+}
+
+func (s *session) writeReduction(p page, r schema.Reduction) {
+	if len(r.Points) == 0 {
+		p.line("Nothing is measured yet. The first figures come a minute or two into the cut.")
+		p.missing(r.MissingShards)
+		return
+	}
+	p.row("Delivered", fmt.Sprintf("%s on average, %s in the worst 15 minutes", power(r.MeanKW), power(r.FirmKW)))
+	p.row("Energy", grouped.Sprintf("%.1f kWh cut, %.1f kWh of rebound", r.CutKWh, r.ReboundKWh))
+	p.row("Data from", s.age(r.AsOf))
+	p.missing(r.MissingShards)
+	p.gap()
+	p.heading("FROM", "BASELINE", "ACTUAL", "REDUCTION", "±", "UNCONFIRMED")
+	for _, point := range r.Points {
+		p.row(s.local(point.At), power(point.BaselineKW), power(point.ActualKW), power(point.ReductionKW), power(point.ErrorKW), power(point.UnconfirmedKW))
+	}
+	if len(r.Parts) > 0 {
+		p.gap()
+		p.heading("PART", "HOMES", "MEAN REDUCTION", "REBOUND KWH")
+	}
+	for _, part := range r.Parts {
+		p.row(part.Name, part.Homes, power(part.MeanKW), part.ReboundKWh)
+	}
+}
+
+func exportSettlement(s *session, id protocol.EventID, _ []string) error {
+	return s.export(func(format client.Format, w io.Writer) error { return s.ExportSettlement(s.ctx, id, format, w) })
+}
+
+func newRecordCommand() *cobra.Command {
+	var query schema.RecordQuery
+	var event string
+	command := remote(&cobra.Command{Use: "record", Short: "Export the record of an event, a home, a transformer or operators' actions, as CSV or JSON Lines"},
+		func(s *session, _ []string) (err error) {
+			if query.Event, err = s.findEvent(event); err != nil {
+				return err
+			}
+			return s.export(func(format client.Format, w io.Writer) error { return s.ExportRecord(s.ctx, query, format, w) })
+		})
+	command.Flags().StringVar(&event, "event", "", "an event's number or name")
+	command.Flags().StringVar(&query.Home, "home", "", "a home's id")
+	command.Flags().StringVar(&query.Transformer, "transformer", "", "a transformer's id")
+	command.Flags().StringVar(&query.Kind, "kind", "", "only entries of this kind, such as override, plan, ack or action")
+	return exporting(command)
+}

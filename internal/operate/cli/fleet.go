@@ -1,0 +1,142 @@
+package cli
+
+import (
+	"cmp"
+	"context"
+	"io"
+	"os"
+	"strings"
+
+	"github.com/spf13/cobra"
+
+	"northmere.example/rebound/client"
+	"northmere.example/rebound/internal/operate/fleetcsv"
+	"northmere.example/rebound/schema"
+)
+
+func newFleetCommand() *cobra.Command {
+	return family("fleet", "Import and show transformers, homes, devices, history and weather",
+		remote(&cobra.Command{Use: "show", Short: "Sum up what is enrolled, by feeder"}, showFleet),
+		newImportCommand("import", "Add and update transformers, homes and devices, all or nothing", fleetcsv.FleetTables, importFleet),
+		newImportCommand("import-history", "Import meter and device history", fleetcsv.HistoryTables, importReadings((*session).ImportHistory)),
+		newImportCommand("import-weather", "Import observed and forecast temperatures", []string{schema.TableWeather}, importReadings((*session).ImportWeather)),
+	)
+}
+
+func newCredentialCommand() *cobra.Command {
+	return family("credential", "Provision, revoke and reset devices' credentials",
+		newCredentialExportCommand(),
+		confirming(remote(&cobra.Command{Use: "revoke DEVICE", Short: "End a device's password and its connection"}, revokeDevice)),
+		confirming(remote(&cobra.Command{Use: "reset DEVICE", Short: "Take back a device after a factory reset, with a new password"}, resetDevice)),
+	)
+}
+
+func showFleet(s *session, _ []string) error {
+	fleet, err := s.Fleet(s.ctx)
+	return s.show(fleet, err, func(p page) {
+		p.line("%d transformers, %d homes and %d devices are enrolled.", fleet.Transformers, fleet.Homes, fleet.Devices)
+		p.heading("FEEDER", "REGION", "TRANSFORMERS", "HOMES")
+		for _, feeder := range fleet.Feeders {
+			p.row(feeder.Name, cmp.Or(feeder.Region, "-"), feeder.Transformers, feeder.Homes)
+		}
+	})
+}
+
+type importFunc func(s *session, files fleetcsv.Files, options schema.ImportOptions) error
+
+// newImportCommand returns a command with a flag for each table's file.
+func newImportCommand(use, short string, tables []string, send importFunc) *cobra.Command {
+	var options schema.ImportOptions
+	paths := make([]string, len(tables))
+	command := remote(&cobra.Command{Use: use, Short: short}, func(s *session, _ []string) (err error) {
+		files := fleetcsv.Files{}
+		for i, path := range paths {
+			if path == "" {
+				continue
+			}
+			if files[tables[i]], err = os.ReadFile(path); err != nil {
+				return err
+			}
+		}
+		return send(s, files, options)
+	})
+	flags := command.Flags()
+	var fileFlags []string
+	for i, table := range tables {
+		fileFlags = append(fileFlags, strings.ReplaceAll(table, "_", "-"))
+		flags.StringVar(&paths[i], fileFlags[i], "", "CSV `file` with the columns "+strings.Join(fleetcsv.Columns(table), ", "))
+	}
+	command.MarkFlagsOneRequired(fileFlags...)
+	flags.BoolVar(&options.DryRun, "dry-run", false, "check and compare, and change nothing")
+	flags.StringArrayVar(&options.Map, "map", nil, "take a column from under another header: `table.column=Header`")
+	flags.StringArrayVar(&options.Set, "set", nil, "fill a column that is absent or blank: `table.column=value`")
+	flags.StringVar(&options.TimeZone, "time-zone", "", "`zone` of times without an offset, such as America/New_York or -05:00")
+	flags.StringVar(&options.DateOrder, "date-order", "", "mdy or dmy, for dates such as 01/02/2027")
+	flags.StringVar(&options.Decimal, "decimal", "", "point or comma, for numbers such as 1,250")
+	return command
+}
+
+func importFleet(s *session, files fleetcsv.Files, options schema.ImportOptions) error {
+	result, err := s.ImportFleet(s.ctx, files, options)
+	return s.show(result, err, func(p page) {
+		p.heading("TABLE", "ADDED", "CHANGED", "UNCHANGED")
+		for i, diff := range []schema.Diff{result.Transformers, result.Homes, result.Devices} {
+			p.row(fleetcsv.FleetTables[i], diff.Added, diff.Changed, diff.Unchanged)
+		}
+		if len(result.Changes) > 0 {
+			p.gap()
+		}
+		for _, change := range result.Changes {
+			p.row(change.Table, change.ID, change.Change)
+		}
+		writeImportNotes(p, result.IgnoredColumns, result.DryRun)
+	})
+}
+
+func importReadings(send func(*session, context.Context, map[string][]byte, schema.ImportOptions) (schema.Accepted, error)) importFunc {
+	return func(s *session, files fleetcsv.Files, options schema.ImportOptions) error {
+		accepted, err := send(s, s.ctx, files, options)
+		return s.show(accepted, err, func(p page) {
+			p.line("Readings: %d.", accepted.Readings)
+			writeImportNotes(p, accepted.IgnoredColumns, accepted.DryRun)
+		})
+	}
+}
+
+func writeImportNotes(p page, ignored []string, dryRun bool) {
+	if len(ignored) > 0 {
+		p.line("Columns not used: %s.", strings.Join(ignored, ", "))
+	}
+	if dryRun {
+		p.line("This was a dry run, and nothing was changed.")
+	}
+}
+
+func newCredentialExportCommand() *cobra.Command {
+	var request schema.CredentialsRequest
+	command := remote(&cobra.Command{Use: "export [DEVICE...]", Short: "Export the passwords of some devices, a scope, or the whole fleet"},
+		func(s *session, devices []string) error {
+			request.Devices = devices
+			return s.export(func(format client.Format, w io.Writer) error { return s.ExportCredentials(s.ctx, request, format, w) })
+		})
+	scopeFlag(command, &request.Scope)
+	return exporting(command)
+}
+
+func revokeDevice(s *session, args []string) error {
+	if err := s.confirmThat("Device %s will be cut off until it is given a new password. It follows any plan that it holds.", args[0]); err != nil {
+		return err
+	}
+	return s.done(s.RevokeDevice(s.ctx, args[0]), "The password of %s is revoked. 'rebound credential export' gives its next one.", args[0])
+}
+
+func resetDevice(s *session, args []string) error {
+	if err := s.confirmThat("Device %s will be taken to have lost its storage, and its present password will end.", args[0]); err != nil {
+		return err
+	}
+	credential, err := s.ResetDevice(s.ctx, args[0])
+	return s.show(credential, err, func(p page) {
+		p.row("Device", credential.Device)
+		p.row("Password", credential.Password)
+	})
+}

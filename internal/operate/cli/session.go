@@ -1,0 +1,220 @@
+package cli
+
+import (
+	"bufio"
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"os"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"northmere.example/rebound/client"
+	"northmere.example/rebound/internal/base/localtime"
+	"northmere.example/rebound/schema"
+)
+
+const defaultProfile = "rebound-data/admin.json"
+
+// session is one command's connection to a cluster, and to its user.
+type session struct {
+	*client.Client
+	ctx     context.Context
+	command *cobra.Command
+	config  client.Config
+	out     io.Writer
+	json    bool
+
+	// zone and now are the cluster's. readClock sets them.
+	zone *time.Location
+	now  time.Time
+}
+
+// remote makes command one that calls a cluster.
+func remote(command *cobra.Command, run func(s *session, args []string) error) *cobra.Command {
+	flags := command.Flags()
+	flags.String("profile", "", "`file` that names the servers and holds your token (default $REBOUND_PROFILE, or "+defaultProfile+")")
+	flags.StringSlice("server", nil, "server `URL`s to use in place of the profile's")
+	flags.Bool("json", false, "print JSON")
+	// The usage line names each argument in capitals, and an optional one in brackets.
+	names := strings.Fields(command.Use)[1:]
+	command.Args = func(command *cobra.Command, args []string) error {
+		optional := strings.Count(command.Use, "[")
+		if len(args) < len(names)-optional || len(args) > len(names) && !strings.Contains(command.Use, "...") {
+			return exitError{2, fmt.Errorf("usage: %s", command.UseLine())}
+		}
+		return nil
+	}
+	command.RunE = func(command *cobra.Command, args []string) error {
+		s, err := connect(command)
+		if err != nil {
+			return err
+		}
+		defer s.Close()
+		return run(s, args)
+	}
+	return command
+}
+
+// timed is remote for a command that reads or shows times.
+func timed(command *cobra.Command, run func(s *session, args []string) error) *cobra.Command {
+	return remote(command, func(s *session, args []string) error {
+		if _, err := s.readClock(); err != nil {
+			return err
+		}
+		return run(s, args)
+	})
+}
+
+// family returns a command that only holds others.
+func family(use, short string, members ...*cobra.Command) *cobra.Command {
+	command := &cobra.Command{
+		Use: use, Short: short, Args: cobra.NoArgs,
+		RunE: func(command *cobra.Command, _ []string) error { return command.Help() },
+	}
+	command.AddCommand(members...)
+	return command
+}
+
+// required marks flags that must be given.
+func required(command *cobra.Command, flags ...string) *cobra.Command {
+	for _, flag := range flags {
+		cobra.CheckErr(command.MarkFlagRequired(flag))
+	}
+	return command
+}
+
+func connect(command *cobra.Command) (*session, error) {
+	flags := command.Flags()
+	path := cmp.Or(flags.Lookup("profile").Value.String(), os.Getenv("REBOUND_PROFILE"), defaultProfile)
+	config, err := client.LoadConfig(path)
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil, fmt.Errorf("there is no profile at %s; name yours with --profile or REBOUND_PROFILE, or start a cluster with 'rebound dev'", path)
+	}
+	if err != nil {
+		return nil, err
+	}
+	if servers, _ := flags.GetStringSlice("server"); len(servers) > 0 {
+		config.Servers = servers
+	}
+	s := &session{ctx: command.Context(), command: command, config: config, out: command.OutOrStdout(), zone: time.UTC}
+	s.json, _ = flags.GetBool("json")
+	s.Client, err = client.New(config)
+	return s, err
+}
+
+func (s *session) readClock() (schema.Status, error) {
+	status, err := s.Status(s.ctx)
+	if err != nil {
+		return status, err
+	}
+	s.now = status.Now
+	if status.TimeZone != "" {
+		s.zone, err = localtime.Zone(status.TimeZone)
+	}
+	return status, err
+}
+
+// confirming gives a command the flag that confirm looks at.
+func confirming(command *cobra.Command) *cobra.Command {
+	command.Flags().BoolP("yes", "y", false, "go ahead without asking")
+	return command
+}
+
+// confirm shows what consequences writes and asks to go on, unless --yes was given.
+func (s *session) confirm(consequences func(w io.Writer) error) error {
+	if yes, _ := s.command.Flags().GetBool("yes"); yes {
+		return nil
+	}
+	prompt := s.command.ErrOrStderr()
+	if err := consequences(prompt); err != nil {
+		return err
+	}
+	fmt.Fprint(prompt, "Go ahead? [y/N] ")
+	answered := make(chan string, 1)
+	go func() {
+		line, _ := bufio.NewReader(s.command.InOrStdin()).ReadString('\n') // no input is no
+		answered <- strings.ToLower(strings.TrimSpace(line))
+	}()
+	select {
+	case answer := <-answered:
+		if answer == "y" || answer == "yes" {
+			return nil
+		}
+	case <-s.ctx.Done():
+	}
+	return errors.New("nothing was changed; answer y, or pass --yes")
+}
+
+// confirmThat is confirm for consequences that are one sentence.
+func (s *session) confirmThat(format string, args ...any) error {
+	return s.confirm(func(w io.Writer) error {
+		_, err := fmt.Fprintf(w, format+"\n", args...)
+		return err
+	})
+}
+
+// requestIDFlag gives a command a request id, which is fresh unless the user is repeating a request.
+func requestIDFlag(command *cobra.Command, id *string) *cobra.Command {
+	command.Flags().StringVar(id, "request-id", "", "repeat an earlier request without it taking effect twice")
+	command.PreRun = func(*cobra.Command, []string) { *id = cmp.Or(*id, client.NewRequestID()) }
+	return command
+}
+
+// howToRepeat adds, to an error that leaves a request's outcome unknown, the flags that repeat it safely.
+func howToRepeat(err error, requestID string, moreFlags ...string) error {
+	if schema.CodeOf(err) != schema.Unavailable && !errors.Is(err, context.Canceled) {
+		return err
+	}
+	flags := append([]string{"--request-id", requestID}, moreFlags...)
+	return fmt.Errorf("%w\nThe request may have taken effect. Repeat it with %s", err, strings.Join(flags, " "))
+}
+
+// completing offers, for a command's first argument, the names that list finds in the cluster.
+func completing(command *cobra.Command, list func(*session) ([]string, error)) *cobra.Command {
+	command.ValidArgsFunction = func(command *cobra.Command, args []string, partial string) ([]string, cobra.ShellCompDirective) {
+		if len(args) > 0 {
+			return nil, cobra.ShellCompDirectiveNoFileComp
+		}
+		return completions(list)(command, args, partial)
+	}
+	return command
+}
+
+func completions(list func(*session) ([]string, error)) cobra.CompletionFunc {
+	return func(command *cobra.Command, _ []string, _ string) ([]string, cobra.ShellCompDirective) {
+		s, err := connect(command)
+		if err != nil {
+			return nil, cobra.ShellCompDirectiveError
+		}
+		defer s.Close()
+		var cancel context.CancelFunc
+		s.ctx, cancel = context.WithTimeout(s.ctx, 2*time.Second)
+		defer cancel()
+		names, err := list(s)
+		if err != nil {
+			return nil, cobra.ShellCompDirectiveError
+		}
+		return names, cobra.ShellCompDirectiveNoFileComp
+	}
+}
+
+// scopeFlag adds --scope, which completes to the fleet's regions and feeders.
+func scopeFlag(command *cobra.Command, scope *schema.Scope) {
+	command.Flags().StringSliceVar((*[]string)(scope), "scope", nil, "region and feeder `names` (default the whole fleet)")
+	cobra.CheckErr(command.RegisterFlagCompletionFunc("scope", completions(func(s *session) ([]string, error) {
+		fleet, err := s.Fleet(s.ctx)
+		var names []string
+		for _, feeder := range fleet.Feeders {
+			names = append(names, feeder.Name, cmp.Or(feeder.Region, feeder.Name))
+		}
+		slices.Sort(names)
+		return slices.Compact(names), err
+	})))
+}

@@ -1,0 +1,132 @@
+package cli
+
+import (
+	"bufio"
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"strings"
+	"time"
+
+	"github.com/spf13/cobra"
+	"github.com/spf13/pflag"
+
+	"northmere.example/rebound/client"
+	"northmere.example/rebound/internal/cluster/local"
+	"northmere.example/rebound/internal/verify/judge"
+	"northmere.example/rebound/internal/verify/sim/live"
+	"northmere.example/rebound/internal/verify/sim/scenario"
+	"northmere.example/rebound/internal/verify/sim/world"
+)
+
+// liveFlags holds the flags of sim run that only live mode has.
+type liveFlags struct {
+	part, profile, startAt string
+	gateways               []string
+	serverCPUs             string
+	shards                 int
+}
+
+func (f *liveFlags) declare(set *pflag.FlagSet) {
+	f.declareCluster(set)
+	set.StringVar(&f.part, "part", "", "play part I/N, from 1, against a cluster that is already up; part 1 is also the operator")
+	set.StringVar(&f.profile, "profile", "", "with --part, an administrator's profile for the cluster")
+	set.StringSliceVar(&f.gateways, "gateways", nil, "with --part, the host:port of each gateway")
+	set.StringVar(&f.startAt, "start-at", "", "with --part, the real time at which the run begins (RFC 3339), or - to read it from standard input")
+}
+
+func (f *liveFlags) declareCluster(set *pflag.FlagSet) {
+	set.StringVar(&f.serverCPUs, "server-cpus", "", "hold a live run's servers and gateways to these CPUs, such as 0-19 (needs taskset)")
+	set.IntVar(&f.shards, "shards", 0, "the number of shards to found a live run's cluster with")
+}
+
+// cluster returns what the flags say of a local cluster.
+func (f *liveFlags) cluster() local.Options {
+	options := local.Options{Shards: f.shards}
+	if f.serverCPUs != "" {
+		options.Prefix = []string{"taskset", "-c", f.serverCPUs}
+	}
+	return options
+}
+
+func runLive(ctx context.Context, w *world.World, r *simRun) (*judge.Run, *judge.Result, error) {
+	if r.strategy != judge.StrategyLedger {
+		// A yardstick has no dispatcher, so there are no servers to start.
+		return runVirtual(ctx, w, r)
+	}
+	self, err := os.Executable()
+	if err != nil {
+		return nil, nil, err
+	}
+	options := live.Local{
+		Out: r.out, History: r.history, Progress: r.stderr,
+		PartCommand: append([]string{self}, os.Args[1:]...), Cluster: r.live.cluster(),
+	}
+	run, tallies, err := live.RunLocal(ctx, w, options)
+	if err != nil {
+		return nil, nil, err
+	}
+	return run, judge.Conclude(run, tallies...), nil
+}
+
+// runPart plays one part of a live run, and saves its findings for sim merge.
+func (r *simRun) runPart(command *cobra.Command, w *world.World) error {
+	ctx, f := command.Context(), &r.live
+	part := live.Part{Gateways: f.gateways, Out: r.out, History: r.history, Progress: r.stderr}
+	_, err := fmt.Sscanf(f.part, "%d/%d", &part.Index, &part.Count)
+	part.Index--
+	if err != nil || part.Index < 0 || part.Index >= part.Count || r.mode != live.Mode || f.profile == "" || len(f.gateways) == 0 || f.startAt == "" {
+		return exitError{2, errors.New("--part needs the form I/N, and --mode live, --profile, --gateways and --start-at")}
+	}
+	if part.Profile, err = client.LoadConfig(f.profile); err != nil {
+		return exitError{2, err}
+	}
+	part.Start = func() (time.Time, error) {
+		text := f.startAt
+		if text == "-" {
+			fmt.Fprintln(command.OutOrStdout(), live.Ready)
+			text, _ = bufio.NewReader(command.InOrStdin()).ReadString('\n')
+		}
+		origin, err := time.Parse(time.RFC3339Nano, strings.TrimSpace(text))
+		if err == nil && time.Now().After(origin) {
+			err = fmt.Errorf("the devices were not connected until %.0f s after it; choose a later time", time.Since(origin).Seconds())
+		}
+		if err != nil {
+			return origin, fmt.Errorf("--start-at: %w", err)
+		}
+		return origin, nil
+	}
+	run, tally, err := live.RunPart(ctx, w, part)
+	if err != nil {
+		return err
+	}
+	return live.SavePart(part, run, tally)
+}
+
+func newSimLoadCommand() *cobra.Command {
+	var options scenario.Options
+	var seed int64
+	var profile string
+	command := &cobra.Command{
+		Use:   "load FILE --profile FILE",
+		Short: "Load a scenario's fleet, forecast and history into a cluster, for a run in parts",
+		Args:  cobra.ExactArgs(1),
+		RunE: func(command *cobra.Command, args []string) error {
+			if command.Flags().Changed("seed") {
+				options.Seed = &seed
+			}
+			s, scenarioErr := scenario.Load(args[0], options)
+			config, profileErr := client.LoadConfig(profile)
+			if err := errors.Join(scenarioErr, profileErr); err != nil {
+				return exitError{2, err}
+			}
+			_, err := live.Load(command.Context(), world.New(s), config)
+			return err
+		},
+	}
+	command.Flags().StringVar(&profile, "profile", "", "an administrator's profile for the cluster")
+	command.Flags().Int64Var(&seed, "seed", 0, "replace the scenario's seed")
+	command.Flags().Float64Var(&options.Scale, "scale", 1, "multiply the size of the grid")
+	return command
+}

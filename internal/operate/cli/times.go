@@ -1,0 +1,63 @@
+package cli
+
+import (
+	"fmt"
+	"strconv"
+	"strings"
+	"time"
+
+	"northmere.example/rebound/internal/base/localtime"
+)
+
+const timeForms = "now, +10m, 17:30, 'tomorrow 17:30', '2027-01-18 17:30' or 2027-01-18T17:30-05:00"
+
+// soonest is what "now" means. Plans change on whole minutes, and a device must hear of one first.
+const soonest = "+1m"
+
+// parseMoment reads a time as an operator types it. A time of day alone is
+// today's, never tomorrow's: a call typed a minute late must not move a day.
+func parseMoment(text string, now time.Time, zone *time.Location) (time.Time, error) {
+	if text == "" {
+		return time.Time{}, nil
+	}
+	if text == "now" {
+		text = soonest
+	}
+	if offset, err := time.ParseDuration(text); err == nil && strings.ContainsAny(text[:1], "+-") {
+		return now.Add(offset + time.Minute - 1).Truncate(time.Minute), nil
+	}
+	spelt := strings.Replace(text, "T", " ", 1)
+	today := now.In(zone)
+	if clock, tomorrow := strings.CutPrefix(spelt, "tomorrow "); tomorrow {
+		spelt = time.Date(today.Year(), today.Month(), today.Day()+1, 0, 0, 0, 0, time.UTC).Format(time.DateOnly) + " " + clock
+	} else if !strings.Contains(spelt, " ") && strings.Contains(spelt, ":") {
+		spelt = today.Format(time.DateOnly) + " " + spelt
+	}
+	for _, layout := range []string{"2006-01-02 15:04", "2006-01-02 15:04:05", time.DateOnly} {
+		if at, err := time.Parse(layout+"Z07:00", spelt); err == nil {
+			return at, nil
+		}
+		if wall, err := time.Parse(layout, spelt); err == nil {
+			at, err := localtime.Resolve(wall, zone)
+			if err != nil {
+				return at, fmt.Errorf("%s %w", text, err)
+			}
+			return at, nil
+		}
+	}
+	return time.Time{}, fmt.Errorf("%q is not a time; write %s", text, timeForms)
+}
+
+func (s *session) moment(text string) (time.Time, error) { return parseMoment(text, s.now, s.zone) }
+
+// parseMinutes reads a length such as 90m or 2h. A bare number is minutes.
+func parseMinutes(text string) (int, error) {
+	if _, err := strconv.Atoi(text); err == nil {
+		text += "m"
+	}
+	length, err := time.ParseDuration(text)
+	if err != nil || length <= 0 || length%time.Minute != 0 {
+		return 0, fmt.Errorf("%q is not a length in whole minutes; write it as 90m or 2h", text)
+	}
+	return int(length.Minutes()), nil
+}

@@ -1,0 +1,73 @@
+// Generated from the OpenAPI document by: go test ./internal/operate/api -update
+declare namespace API {
+  interface Accepted { dry_run?: boolean; ignored_columns?: string[] | null; readings: number }
+  interface Action { detail?: string; operator: string; request_id?: string; verb: string }
+  interface Alarm { acknowledged_at?: string; acknowledged_by?: string; code: string; feeder?: string; id: string; message: string; severity: 'warning' | 'critical'; since?: string; transformer?: string }
+  interface AlarmGroup { alarms: number; feeder?: string; kinds: AlarmKind[] | null; worst: Alarm[] | null }
+  interface AlarmKind { alarms: number; code: string; severity: 'warning' | 'critical'; unacknowledged: number }
+  interface AlarmSummary { feeders: number; groups: AlarmGroup[] | null; unacknowledged: number }
+  interface Call { ask_kw_per_home: number; duration_min: number; min_kw_per_home?: number; name?: string; rebound_ceiling_pct?: number; request_id: string; scope?: string[] | null; start: string }
+  interface Change { admitted_kw?: number; at: string; by: string; by_min?: number; cancel?: boolean; end: string; request_id: string }
+  interface ChangeRequest { by_min?: number; cancel?: boolean; dry_run?: boolean; request_id: string }
+  interface ChangeResult { booked_kw: number; dry_run?: boolean; event: Event; homes: number; moving_kw: number; recovered_by?: string }
+  interface ClockStart { origin: string }
+  interface Cluster { gateways?: string[] | null; generation: number; health: Health; members: Member[] | null; shards: Shard[] | null }
+  interface Credential { device: string; password: string }
+  interface CredentialsRequest { devices?: string[] | null; scope?: string[] | null }
+  interface Derate { limit_kw?: number; pct_of_before?: number; request_id: string }
+  interface DeviceCounts { armed: number; current: number; planned: number }
+  interface DeviceState { held?: number; home: string; id: string; indoor_c?: number; kind: 'heat_pump' | 'resistance' | 'furnace' | 'battery'; last_report?: string; mode: number; plans?: Plan[] | null; power_kw: number; rated_kw: number; setpoint_c?: number; silent?: boolean; stored_kwh?: number }
+  interface Diff { added: number; changed: number; unchanged: number }
+  interface Entry { action?: Action; at: string; device?: string; events?: number[] | null; headroom?: Step[] | null; home?: string; kind: string; note?: Note; plan?: Plan; transformer?: string; version?: number }
+  interface Event { admitted_kw: number; admitted_kw_per_home: number; asked_kw: number; call: Call; called_at: string; called_by: string; cancelled?: boolean; changes?: Change[] | null; decision: 'pending' | 'admitted' | 'scaled_down' | 'refused'; end: string; homes: number; id: number; limits?: Limit[] | null; phase: 'reserving' | 'scheduled' | 'cutting' | 'recovering' | 'ended'; reason?: string; revision: number; shed?: string }
+  interface EventStatus { as_of: string; at_risk_kw: number; booked_kw: number; devices: DeviceCounts; event: Event; homes: HomeCounts; missing_shards?: number; moving_kw: number; recovered_by?: string }
+  interface Fallback { on: number; period: number; until: number; wait: number }
+  interface Fault { block?: string[] | null; clock_step_s?: number; disk_full?: boolean; fsync_ms?: number }
+  interface Feeder { homes: number; name: string; region?: string; transformers: number }
+  interface Fleet { devices: number; feeders: Feeder[] | null; homes: number; transformers: number }
+  interface ForceGate { accept_loss?: boolean }
+  interface Freeze { frozen: boolean; reason?: string }
+  interface Gate { missing?: string[] | null; open: boolean; server: string }
+  interface Health { problems?: string[] | null; server: string; servers: number; servers_up: number; state: 'healthy' | 'degraded' | 'down' }
+  interface Heating { from?: string; limit_kw: number; loss_of_life_min: number; nameplate_kw: number; peak_hot_spot_c: number; proposed_limit_kw: number; transformer: string; until?: string }
+  interface Home { devices: DeviceState[] | null; feeder: string; floor_below_c: number; id: string; medical?: boolean; opt_out_from?: string; opt_out_until?: string; transformer: string; unenrolled?: boolean }
+  interface HomeCounts { armed: number; at_floor: number; held: number; overriding: number; planned: number; silent: number }
+  interface ImportResult { changes?: RowChange[] | null; devices: Diff; dry_run?: boolean; homes: Diff; ignored_columns?: string[] | null; transformers: Diff }
+  interface Invitation { name: string; token: string }
+  interface Ledger { as_of: string; devices: DeviceState[] | null; minutes: LedgerMinute[] | null; transformer: Transformer }
+  interface LedgerMinute { allowance_kw: number; at: string; at_risk_kw?: number; granted_kw: number; headroom_kw: number; limit_kw: number; meter_kw?: number; other_kw: number; reserve_kw: number }
+  interface Limit { asked_kw: number; detail?: string; feeder: string; offered_kw: number; reason: string; transformer: string }
+  interface LoadPoint { at: string; baseline_kw: number; predicted_kw: number }
+  interface Member { address: string; certificate_expires?: string; control?: boolean; draining?: boolean; gated?: boolean; name: string; shards: number; transformers: number; up: boolean; version?: string; voter: boolean }
+  interface MeterReading { end: string; interval_s: number; load_kw: number; transformer: string }
+  interface Move { transformer: string }
+  interface NewMember { address?: string; gateway?: boolean; name: string }
+  interface Note { at: number; kind: number; number: number; plan: number; until?: number }
+  interface Offer { duration_min: number; firm_kw: number; firm_kw_per_home: number; limited?: Record<string, number>; limits?: Limit[] | null; load?: LoadPoint[] | null; planned_homes: number; recovered_by?: string }
+  interface Operator { name: string; role: 'viewer' | 'operator' | 'admin' }
+  interface OperatorToken { name: string; role: 'viewer' | 'operator' | 'admin'; token: string }
+  interface OptOut { from?: string; until?: string }
+  interface Plan { adopt_by: number; boost?: number; boost_until?: number; caps?: Step[] | null; cut_end: number; discharge?: Step[] | null; events?: number[] | null; fallback: Fallback; floor_below?: number; reserve?: number; restart: number; version: number }
+  interface Preview { as_of: string; homes: number; missing_shards?: number; offers: Offer[] | null; start: string }
+  interface PreviewRequest { ask_kw_per_home?: number; durations_min: number[] | null; rebound_ceiling_pct?: number; scope?: string[] | null; start: string }
+  interface Problem { code: string; message: string; rows?: RowError[] | null }
+  interface Reduction { as_of: string; cut_kwh: number; end: string; event: number; firm_kw: number; homes: number; mean_kw: number; missing_shards?: number; parts?: ReductionPart[] | null; points: ReductionPoint[] | null; rebound_kwh: number; start: string }
+  interface ReductionPart { homes: number; mean_kw: number; name: string; rebound_kwh: number }
+  interface ReductionPoint { actual_kw: number; at: string; baseline_kw: number; error_kw: number; minutes: number; reduction_kw: number; unconfirmed_kw: number }
+  interface Release { reason?: string; request_id: string }
+  interface RowChange { change: string; id: string; table: string }
+  interface RowError { id?: string; line?: number; message: string; table: string }
+  interface SafeToStop { reason: string; safe: boolean; server: string }
+  interface Settings { alarm_webhook?: string; retention_days?: number; time_zone: string }
+  interface Settlement { actual_kwh: number; baseline_kwh: number; event: number; final: boolean; home: string; overrode: boolean; rebound_kwh: number; reduction_kwh: number; transformer: string; unconfirmed: boolean }
+  interface Shard { epoch: number; feeders?: string[] | null; homes: number; id: number; owner?: string; transformers: number }
+  interface ShardMove { scope?: string[] | null; shards?: number[] | null; to?: string }
+  interface Shed { duration_min: number; request_id: string }
+  interface Status { as_of?: string; at_risk_kw: number; devices: number; freeze: Freeze; health: Health; homes: number; load_kw: number; now: string; reporting: number; speed?: number; time_zone: string; transformers: number }
+  interface Step { from: number; watts: number }
+  interface Story { home: Home; lines: StoryLine[] | null }
+  interface StoryLine { at: string; kind: string; override?: boolean; text: string }
+  interface Temperature { at: string; outdoor_c: number }
+  interface Transformer { at_risk_kw: number; at_risk_min: number; feeder: string; homes: number; id: string; limit_kw: number; load_kw: number; meter_at?: string; meter_stale?: boolean; nameplate_kw: number; over_without_event?: boolean; peak_kw: number; region?: string; shard: number; weather_zone?: string }
+  interface Weather { points: Temperature[] | null; zone: string }
+}

@@ -1,0 +1,183 @@
+package fleetcsv
+
+import (
+	"maps"
+	"slices"
+
+	"northmere.example/rebound/internal/model/grid"
+	"northmere.example/rebound/protocol"
+	"northmere.example/rebound/schema"
+)
+
+const (
+	hour protocol.Minute = 60
+	// maxHistoryDays bounds one transformer's history in one import.
+	maxHistoryDays = 62
+	// maxHistoryValues bounds memory: a few rows far apart stand for many intervals.
+	maxHistoryValues = 200_000_000
+)
+
+// HistoryTables lists the tables that History draws on.
+var HistoryTables = []string{schema.TableMeterHistory, schema.TableDeviceHistory}
+
+var meterTable = table{
+	columns:  []string{"transformer_id", "interval_end", "load_kw"},
+	required: []string{"transformer_id", "interval_end", "load_kw"},
+	add: func(r *Reader, row *row) {
+		id, _ := row.id()
+		addSample(r.meters, id, row, sample{
+			at:    row.minute("interval_end"),
+			power: row.reading("load_kw", bounds{-100_000, 100_000}, 1000),
+		})
+	},
+}
+
+var deviceHistoryTable = table{
+	columns:  []string{"device_id", "interval_end", "power_kw", "indoor_c"},
+	required: []string{"device_id", "interval_end", "power_kw"},
+	add: func(r *Reader, row *row) {
+		id, _ := row.id()
+		addSample(r.devices, id, row, sample{
+			at:          row.minute("interval_end"),
+			power:       row.reading("power_kw", bounds{-400, 400}, 1000),
+			temperature: row.reading("indoor_c", bounds{-30, 45}, 100),
+		})
+	},
+}
+
+// Readings counts the rows of history and weather read.
+func (r *Reader) Readings() int {
+	count := 0
+	for _, series := range []map[string][]sample{r.meters, r.devices, r.weather} {
+		for _, samples := range series {
+			count += len(samples)
+		}
+	}
+	return count
+}
+
+// History returns what was read for each transformer, or the faults in the rows.
+// transformersOf gives each device's transformer, or "" for an unknown device.
+func (r *Reader) History(transformersOf func(devices []string) ([]string, error)) ([]grid.History, error) {
+	devicesOn := map[string][]string{}
+	for _, transformer := range r.order(schema.TableMeterHistory, r.meters) {
+		devicesOn[transformer] = nil
+	}
+	devices := r.order(schema.TableDeviceHistory, r.devices)
+	transformers, err := transformersOf(devices)
+	if err != nil {
+		return nil, err
+	}
+	for i, device := range devices {
+		if transformers[i] == "" {
+			r.fault(schema.TableDeviceHistory, r.lines[schema.TableDeviceHistory][device], device, "no such device; import the fleet first")
+		}
+		devicesOn[transformers[i]] = append(devicesOn[transformers[i]], device)
+	}
+	if err := r.err(); err != nil {
+		return nil, err
+	}
+	return r.histories(devicesOn)
+}
+
+func (r *Reader) histories(devicesOn map[string][]string) ([]grid.History, error) {
+	var histories []grid.History
+	values := 0
+	for _, transformer := range slices.Sorted(maps.Keys(devicesOn)) {
+		series := [][]sample{r.meters[transformer]}
+		for _, device := range devicesOn[transformer] {
+			series = append(series, r.devices[device])
+		}
+		frame := frameOf(series)
+		if days := int(frame.interval) * frame.count / (24 * 60); days > maxHistoryDays {
+			return nil, schema.Errorf(schema.Invalid, "the history of transformer %s spans %d days; give the latest %d at most", transformer, days, maxHistoryDays)
+		}
+		values += 2 * frame.count * len(series)
+		if values > maxHistoryValues {
+			return nil, schema.Errorf(schema.TooLarge, "the history is too large for one import; split it by transformer")
+		}
+		history := grid.History{Transformer: transformer, Start: frame.start, Interval: frame.interval}
+		history.Load = means[protocol.Watts](frame, series[0], powerOf)
+		for i, device := range devicesOn[transformer] {
+			history.Devices = append(history.Devices, grid.DeviceHistory{
+				Device: device,
+				Power:  means[protocol.Watts](frame, series[i+1], powerOf),
+				Indoor: means[protocol.CentiC](frame, series[i+1], temperatureOf),
+			})
+		}
+		histories = append(histories, history)
+	}
+	return histories, nil
+}
+
+// frame is a run of equal intervals.
+type frame struct {
+	start, interval protocol.Minute
+	count           int
+}
+
+// frameOf returns the finest frame that every series can fill.
+func frameOf(series [][]sample) frame {
+	var interval, coarsest protocol.Minute = 1, 0
+	var first, last, anchor protocol.Minute
+	for _, samples := range series {
+		if len(samples) == 0 {
+			continue
+		}
+		own := intervalOf(samples)
+		interval = interval * own / gcd(interval, own)
+		if own > coarsest {
+			coarsest, anchor = own, samples[0].at
+		}
+		if first == 0 || samples[0].at < first {
+			first = samples[0].at
+		}
+		last = max(last, samples[len(samples)-1].at)
+	}
+	start := anchor - ((anchor-first)/interval+1)*interval
+	return frame{start, interval, int((last-start-1)/interval) + 1}
+}
+
+// intervalOf returns the longest interval that divides both a series' gaps and
+// the hour. A lone reading has no gaps, and must not coarsen its neighbours.
+func intervalOf(samples []sample) protocol.Minute {
+	if len(samples) == 1 {
+		return 1
+	}
+	interval := hour
+	for _, s := range samples {
+		interval = gcd(interval, s.at-samples[0].at)
+	}
+	return interval
+}
+
+func gcd(a, b protocol.Minute) protocol.Minute {
+	for b != 0 {
+		a, b = b, a%b
+	}
+	return a
+}
+
+func powerOf(s sample) int32       { return s.power }
+func temperatureOf(s sample) int32 { return s.temperature }
+
+// means averages ordered samples over a frame's intervals. It returns nil if none has a value.
+func means[Unit ~int32](f frame, samples []sample, value func(sample) int32) []Unit {
+	var series []Unit
+	var sum, count int64
+	current := -1
+	for _, s := range samples {
+		if value(s) == grid.Missing {
+			continue
+		}
+		if series == nil {
+			series = slices.Repeat([]Unit{grid.Missing}, f.count)
+		}
+		if i := int((s.at - f.start - 1) / f.interval); i != current {
+			current, sum, count = i, 0, 0
+		}
+		sum, count = sum+int64(value(s)), count+1
+		series[current] = Unit(sum / count)
+	}
+	return series
+}

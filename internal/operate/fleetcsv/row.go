@@ -1,0 +1,193 @@
+package fleetcsv
+
+import (
+	"math"
+	"regexp"
+	"strings"
+	"unicode"
+	"unicode/utf8"
+
+	"golang.org/x/text/unicode/norm"
+
+	"northmere.example/rebound/internal/model/grid"
+	"northmere.example/rebound/protocol"
+)
+
+const maxNameBytes = 128
+
+// row gives typed access to one line. A row reports only its first fault, and
+// its getters go on returning harmless values, so that callers check once.
+type row struct {
+	reader    *Reader
+	table     string
+	key       string // the column that identifies it
+	separator rune
+	sources   map[string]source
+
+	cells  []string
+	line   int
+	failed bool
+}
+
+// source says where a column's value comes from. The fill stands in for a blank or absent cell.
+type source struct {
+	position int
+	fill     string
+}
+
+func (r *row) fail(format string, args ...any) {
+	if !r.failed {
+		r.failed = true
+		id := r.text(r.key)
+		if len(id) > maxNameBytes || strings.ContainsFunc(id, invisible) {
+			id = ""
+		}
+		r.reader.fault(r.table, r.line, id, format, args...)
+	}
+}
+
+func (r *row) text(column string) string {
+	source := r.sources[column]
+	if source.position >= 0 && source.position < len(r.cells) {
+		if cell := strings.TrimSpace(r.cells[source.position]); cell != "" {
+			return cell
+		}
+	}
+	return source.fill
+}
+
+// roundedID matches a long number that a spreadsheet has turned into 1.23457E+11.
+var roundedID = regexp.MustCompile(`^\d[.,]\d+E\+\d+$`)
+
+// optionalName returns an id or a name, or otherwise if it is blank.
+func (r *row) optionalName(column, otherwise string) string {
+	name := norm.NFC.String(strings.ReplaceAll(unguard(r.text(column)), "\u00a0", " "))
+	switch {
+	case name == "":
+		return otherwise
+	case len(name) > maxNameBytes:
+		r.fail("%s is longer than %d bytes", column, maxNameBytes)
+	case strings.ContainsRune(name, utf8.RuneError):
+		r.fail("%s %q is not UTF-8; save the file as CSV UTF-8", column, name)
+	case strings.ContainsFunc(name, invisible) || name == "." || name == "..":
+		r.fail("%s %q cannot be a name; use visible text on one line", column, name)
+	case strings.Contains(name, "E+") && roundedID.MatchString(name):
+		r.fail("%s %s has been rounded by a spreadsheet; format the column as text and export it again", column, name)
+	}
+	return name
+}
+
+func invisible(c rune) bool { return c != ' ' && !unicode.IsGraphic(c) }
+
+func (r *row) name(column string) string {
+	name := r.optionalName(column, "")
+	if name == "" {
+		r.fail("%s is empty", column)
+	}
+	return name
+}
+
+// group passes on the name of a feeder, region or zone. A second spelling of one
+// is refused, because it would split the group and a scope would miss a part.
+func (r *row) group(column, name string) string {
+	key := [2]string{column, grid.FoldName(name)}
+	if first, seen := r.reader.spellings[key]; !seen {
+		r.reader.spellings[key] = name
+	} else if first != name {
+		r.fail("%s %q is spelt %q above; use one spelling", column, name, first)
+	}
+	return name
+}
+
+// id returns the row's identifying name, and notes the first line that had it.
+func (r *row) id() (id string, firstLine int) {
+	id = r.name(r.key)
+	lines := r.reader.lines[r.table]
+	if lines[id] == 0 {
+		lines[id] = r.line
+	}
+	return id, lines[id]
+}
+
+func (r *row) uniqueID() string {
+	id, firstLine := r.id()
+	if firstLine != r.line {
+		r.fail("this %s is also on line %d; keep one", r.key, firstLine)
+	}
+	return id
+}
+
+// bounds are the least and the most that a column may hold.
+type bounds struct{ least, most float64 }
+
+// optionalNumber returns a number, or otherwise if it is blank.
+func (r *row) optionalNumber(column string, within bounds, otherwise float64) float64 {
+	text := r.text(column)
+	if isBlank(text) {
+		return otherwise
+	}
+	number, err := parseNumber(text, r.reader.decimal, r.separator)
+	switch {
+	case err != nil:
+		r.fail("%s %.40q %v", column, text, err)
+	case number < within.least || number > within.most:
+		r.fail("%s is %.40s; it must be from %g to %g", column, text, within.least, within.most)
+	}
+	return number
+}
+
+func (r *row) number(column string, within bounds) float64 {
+	if isBlank(r.text(column)) {
+		r.fail("%s is empty; it needs a number", column)
+	}
+	return r.optionalNumber(column, within, 0)
+}
+
+// isBlank reports whether text is one of the ways in which exports say "no value".
+func isBlank(text string) bool {
+	if len(text) > len("#n/a") {
+		return false // lowering every timestamp was a sixth of reading a history
+	}
+	switch strings.ToLower(text) {
+	case "", "-", "na", "n/a", "#n/a", "nan", "null":
+		return true
+	}
+	return false
+}
+
+// flag reads yes or no. Blank is no.
+func (r *row) flag(column string) bool {
+	switch text := r.text(column); strings.ToLower(text) {
+	case "yes", "y", "true", "t", "1", "x":
+		return true
+	case "no", "n", "false", "f", "0", "":
+	default:
+		r.fail("%s is %.40q; write yes or no", column, text)
+	}
+	return false
+}
+
+// optionalMinute returns a time, or zero if it is blank.
+func (r *row) optionalMinute(column string) protocol.Minute {
+	text := r.text(column)
+	if isBlank(text) {
+		return 0
+	}
+	at, err := r.reader.times.parse(text)
+	if err != nil {
+		r.fail("%s %.60q %v", column, text, err)
+	}
+	return protocol.InstantOf(at).Minute()
+}
+
+func (r *row) minute(column string) protocol.Minute {
+	if isBlank(r.text(column)) {
+		r.fail("%s is empty; it needs a time", column)
+	}
+	return r.optionalMinute(column)
+}
+
+// scaled converts a number to an integer unit that is factor times as fine.
+func scaled[Unit ~int32 | ~int64 | ~uint8](number, factor float64) Unit {
+	return Unit(math.Round(number * factor))
+}

@@ -1,0 +1,182 @@
+package control
+
+import (
+	"bytes"
+	"fmt"
+	"slices"
+	"strings"
+
+	"northmere.example/rebound/internal/base/wire"
+	"northmere.example/rebound/internal/state/shard"
+	"northmere.example/rebound/schema"
+)
+
+// Bounds on what administrators and other systems can store.
+const (
+	maxOperators     = 10_000
+	maxDocuments     = 10_000
+	maxDocumentBytes = 64 << 10
+)
+
+// PutOperator adds an operator, or replaces one's role and token.
+type PutOperator struct {
+	schema.Operator
+	TokenHash []byte
+}
+
+func (p *PutOperator) apply(s *State, c *Command) (Outcome, error) {
+	if p.Role != schema.RoleAdmin && s.lastAdmin(p.Name) {
+		return Outcome{}, errLastAdmin(p.Name)
+	}
+	if s.operators.get(p.Name) == nil && len(s.operators.rows) >= maxOperators {
+		return Outcome{}, schema.Errorf(schema.TooLarge, "there are already %d operators; remove some first", maxOperators)
+	}
+	s.operators.put(*p)
+	s.note(c, action{verb: schema.VerbAdmin, detail: fmt.Sprintf("gave %s a new token, with the role %s", p.Name, p.Role)})
+	return Outcome{}, nil
+}
+
+// Found gives a new cluster its first admin and its time zone. It does nothing to a cluster that has operators.
+type Found struct {
+	TokenHash []byte
+	TimeZone  string
+}
+
+// FirstAdmin is the name of the operator that a cluster starts with.
+const FirstAdmin = "admin"
+
+func (f *Found) apply(s *State, _ *Command) (Outcome, error) {
+	if !s.Founded() {
+		s.operators.put(PutOperator{schema.Operator{Name: FirstAdmin, Role: schema.RoleAdmin}, f.TokenHash})
+		s.settings.TimeZone = f.TimeZone
+	}
+	return Outcome{}, nil
+}
+
+// Founded reports whether the cluster has had its first admin.
+func (s *State) Founded() bool { return len(s.operators.rows) > 0 }
+
+// RemoveOperator ends an operator's access.
+type RemoveOperator struct{ Name string }
+
+func (r *RemoveOperator) apply(s *State, c *Command) (Outcome, error) {
+	switch {
+	case s.operators.get(r.Name) == nil:
+		return Outcome{}, schema.Errorf(schema.NotFound, "no operator is named %q", r.Name)
+	case s.lastAdmin(r.Name):
+		return Outcome{}, errLastAdmin(r.Name)
+	}
+	s.operators.remove(r.Name)
+	s.note(c, action{verb: schema.VerbAdmin, detail: "removed operator " + r.Name})
+	return Outcome{}, nil
+}
+
+func errLastAdmin(name string) error {
+	return schema.Errorf(schema.Conflict, "%s is the only admin; add another first", name)
+}
+
+func (s *State) lastAdmin(name string) bool {
+	operator := s.operators.get(name)
+	return operator != nil && operator.Role == schema.RoleAdmin &&
+		!slices.ContainsFunc(s.operators.rows, func(o PutOperator) bool { return o.Role == schema.RoleAdmin && o.Name != name })
+}
+
+// Authenticate returns the holder of the token that has the given hash.
+func (s *State) Authenticate(hash []byte) (schema.Operator, bool) {
+	for _, o := range s.operators.rows {
+		if bytes.Equal(o.TokenHash, hash) {
+			return o.Operator, true
+		}
+	}
+	return schema.Operator{}, false
+}
+
+// Operators lists the operators by name.
+func (s *State) Operators() []schema.Operator {
+	var all []schema.Operator
+	for _, o := range s.operators.rows {
+		all = append(all, o.Operator)
+	}
+	slices.SortFunc(all, func(a, b schema.Operator) int { return strings.Compare(a.Name, b.Name) })
+	return all
+}
+
+// SetSettings replaces the cluster's options.
+type SetSettings struct{ schema.Settings }
+
+func (n *SetSettings) apply(s *State, c *Command) (Outcome, error) {
+	if n.RetentionDays != s.settings.RetentionDays {
+		s.broadcast(c, &shard.Retain{Days: int32(n.RetentionDays)})
+	}
+	s.settings = *n
+	// A webhook's URL often holds a secret, and viewers can read the record.
+	detail := fmt.Sprintf("changed the settings: time zone %s, retention %d days, webhook set: %t", n.TimeZone, n.RetentionDays, n.AlarmWebhook != "")
+	s.note(c, action{verb: schema.VerbAdmin, detail: detail})
+	return Outcome{}, nil
+}
+
+// Settings returns the cluster's options.
+func (s *State) Settings() schema.Settings { return s.settings.Settings }
+
+// PutDocument stores a value for another part of the program. An empty value deletes the key.
+type PutDocument struct {
+	Key   string
+	Value []byte
+}
+
+func (p *PutDocument) apply(s *State, _ *Command) (Outcome, error) {
+	switch {
+	case len(p.Value) == 0:
+		s.documents.remove(p.Key)
+	case len(p.Value) > maxDocumentBytes:
+		return Outcome{}, schema.Errorf(schema.TooLarge, "the document has %d bytes; the limit is %d", len(p.Value), maxDocumentBytes)
+	case s.documents.get(p.Key) == nil && len(s.documents.rows) >= maxDocuments:
+		return Outcome{}, schema.Errorf(schema.TooLarge, "%d documents are stored, which is the limit; delete some first", maxDocuments)
+	default:
+		s.documents.put(*p)
+	}
+	return Outcome{}, nil
+}
+
+// Documents returns those whose keys start with prefix. The caller must not modify them.
+func (s *State) Documents(prefix string) map[string][]byte {
+	found := map[string][]byte{}
+	for _, d := range s.documents.rows {
+		if strings.HasPrefix(d.Key, prefix) {
+			found[d.Key] = d.Value
+		}
+	}
+	return found
+}
+
+func (p *PutOperator) key() string { return p.Name }
+func (p *PutDocument) key() string { return p.Key }
+
+// Code implements wire.Coder.
+func (p *PutOperator) Code(c *wire.Codec) {
+	wire.String(c, &p.Name)
+	wire.String(c, &p.Role)
+	wire.Bytes(c, &p.TokenHash)
+}
+
+// Code implements wire.Coder.
+func (f *Found) Code(c *wire.Codec) {
+	wire.Bytes(c, &f.TokenHash)
+	wire.String(c, &f.TimeZone)
+}
+
+// Code implements wire.Coder.
+func (r *RemoveOperator) Code(c *wire.Codec) { wire.String(c, &r.Name) }
+
+// Code implements wire.Coder.
+func (n *SetSettings) Code(c *wire.Codec) {
+	wire.String(c, &n.TimeZone)
+	wire.String(c, &n.AlarmWebhook)
+	wire.Int(c, &n.RetentionDays)
+}
+
+// Code implements wire.Coder.
+func (p *PutDocument) Code(c *wire.Codec) {
+	wire.String(c, &p.Key)
+	wire.Bytes(c, &p.Value)
+}

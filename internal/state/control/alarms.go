@@ -1,0 +1,90 @@
+package control
+
+import (
+	"northmere.example/rebound/internal/base/wire"
+	"northmere.example/rebound/protocol"
+	"northmere.example/rebound/schema"
+)
+
+// alarm is what outlasts an owner of a condition that the owner reports: when it began, and who has seen it.
+type alarm struct {
+	id             string
+	since          protocol.Instant
+	acknowledgedBy string
+	acknowledgedAt protocol.Instant
+}
+
+// TrackAlarms notes which alarms have begun and ended. One that returns is new again.
+type TrackAlarms struct{ Raised, Ended []string }
+
+func (t *TrackAlarms) apply(s *State, c *Command) (Outcome, error) {
+	for _, id := range t.Raised {
+		s.raise(id, c.At)
+	}
+	for _, id := range t.Ended {
+		s.alarms.remove(id)
+	}
+	return Outcome{}, nil
+}
+
+func (s *State) raise(id string, at protocol.Instant) *alarm {
+	if s.alarms.get(id) == nil {
+		s.alarms.put(alarm{id: id, since: at})
+	}
+	return s.alarms.get(id)
+}
+
+// AcknowledgeAlarms marks present alarms as seen.
+type AcknowledgeAlarms struct{ IDs []string }
+
+func (k *AcknowledgeAlarms) apply(s *State, c *Command) (Outcome, error) {
+	for _, id := range k.IDs {
+		if a := s.raise(id, c.At); a.acknowledgedAt == 0 {
+			a.acknowledgedBy, a.acknowledgedAt = c.By, c.At
+		}
+	}
+	return Outcome{}, nil
+}
+
+// Annotate fills in when each of the present alarms began, and who has
+// acknowledged it. It returns how they differ from the alarms that are tracked.
+func (s *State) Annotate(alarms []schema.Alarm, now protocol.Instant) (news TrackAlarms) {
+	present := make(map[string]bool, len(alarms))
+	for i := range alarms {
+		view := &alarms[i]
+		present[view.ID] = true
+		tracked := s.alarms.get(view.ID)
+		if tracked == nil {
+			view.Since, news.Raised = now.Time(), append(news.Raised, view.ID)
+			continue
+		}
+		view.Since = tracked.since.Time()
+		if tracked.acknowledgedAt != 0 {
+			view.AcknowledgedBy, view.AcknowledgedAt = tracked.acknowledgedBy, tracked.acknowledgedAt.Time()
+		}
+	}
+	for _, a := range s.alarms.rows {
+		if !present[a.id] {
+			news.Ended = append(news.Ended, a.id)
+		}
+	}
+	return news
+}
+
+// Code implements wire.Coder.
+func (t *TrackAlarms) Code(c *wire.Codec) {
+	wire.Slice(c, &t.Raised, wire.String)
+	wire.Slice(c, &t.Ended, wire.String)
+}
+
+// Code implements wire.Coder.
+func (k *AcknowledgeAlarms) Code(c *wire.Codec) { wire.Slice(c, &k.IDs, wire.String) }
+
+func (a *alarm) key() string { return a.id }
+
+func (a *alarm) Code(c *wire.Codec) {
+	wire.String(c, &a.id)
+	wire.Int(c, &a.since)
+	wire.String(c, &a.acknowledgedBy)
+	wire.Int(c, &a.acknowledgedAt)
+}

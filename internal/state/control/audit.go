@@ -1,0 +1,74 @@
+package control
+
+import (
+	"slices"
+
+	"northmere.example/rebound/internal/base/wire"
+	"northmere.example/rebound/protocol"
+	"northmere.example/rebound/schema"
+)
+
+// action is one row of the record of who did what. Operators act seldom, so
+// these rows live in the state itself, unlike the shards' record of each home.
+type action struct {
+	at        protocol.Instant
+	by        string
+	requestID string
+
+	verb        schema.Verb
+	detail      string
+	event       protocol.EventID
+	transformer string
+	home        string
+}
+
+func (s *State) note(c *Command, a action) {
+	a.at, a.by, a.requestID = c.At, c.By, c.RequestID
+	s.actions = append(s.actions, a)
+}
+
+// Note records an administrator's act that changes nothing here, such as the removal of a server.
+type Note struct{ Detail string }
+
+func (n *Note) apply(s *State, c *Command) (Outcome, error) {
+	s.note(c, action{verb: schema.VerbAdmin, detail: n.Detail})
+	return Outcome{}, nil
+}
+
+// Actions returns what operators did, oldest first. With a home, it gives what
+// was done to that home, and to the events that the query or served names.
+func (s *State) Actions(query schema.RecordQuery, served []protocol.EventID) []schema.Entry {
+	var entries []schema.Entry
+	for _, a := range s.actions {
+		everything := query == schema.RecordQuery{}
+		ofEvent := a.event != 0 && (a.event == query.Event || query.Event == 0 && slices.Contains(served, a.event))
+		ofHome := a.home != "" && a.home == query.Home
+		ofTransformer := a.transformer != "" && a.transformer == query.Transformer
+		if !everything && !ofEvent && !ofHome && !ofTransformer {
+			continue
+		}
+		entry := schema.Entry{
+			Kind: schema.EntryAction, At: a.at.Time(), Transformer: a.transformer, Home: a.home,
+			Action: &schema.Action{Operator: a.by, Verb: a.verb, RequestID: a.requestID, Detail: a.detail},
+		}
+		if a.event != 0 {
+			entry.Events = []protocol.EventID{a.event}
+		}
+		entries = append(entries, entry)
+	}
+	return entries
+}
+
+// Code implements wire.Coder.
+func (n *Note) Code(c *wire.Codec) { wire.String(c, &n.Detail) }
+
+func (a *action) Code(c *wire.Codec) {
+	wire.Int(c, &a.at)
+	wire.String(c, &a.by)
+	wire.String(c, &a.requestID)
+	wire.String(c, &a.verb)
+	wire.String(c, &a.detail)
+	wire.Int(c, &a.event)
+	wire.String(c, &a.transformer)
+	wire.String(c, &a.home)
+}

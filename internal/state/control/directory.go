@@ -1,0 +1,233 @@
+package control
+
+import (
+	"maps"
+	"slices"
+
+	"northmere.example/rebound/internal/base/wire"
+	"northmere.example/rebound/internal/model/grid"
+	"northmere.example/rebound/protocol"
+	"northmere.example/rebound/schema"
+)
+
+// Directory holds every enrolment row and says which shard it belongs to. The
+// shards follow it: a change is made here first, and then sent to them.
+type Directory struct {
+	shards       int
+	transformers table[transformerRow, *transformerRow]
+	homes        table[homeRow, *homeRow]
+	devices      table[deviceRow, *deviceRow]
+	// enrolledDevices counts those in the sockets of enrolled homes.
+	enrolledDevices int
+}
+
+type transformerRow struct {
+	grid.Transformer
+	shard grid.Shard
+	homes int32 // enrolled
+	// importedLimit is the limit in the last import, which differs after a Derate.
+	importedLimit protocol.Watts
+}
+
+// merge returns an imported row as it would be stored. A file that repeats its limit undoes no derating.
+func (t *transformerRow) merge(imported grid.Transformer) grid.Transformer {
+	if t != nil && imported.Limit == t.importedLimit {
+		imported.Limit = t.Limit
+	}
+	return imported
+}
+
+type homeRow struct {
+	grid.Home
+	// devices holds the ids of the heater and the battery, by socketOf.
+	devices [2]string
+	// An unenrolled home has empty sockets. It stays known, since its devices may still hold plans.
+	unenrolled bool
+}
+
+// merge returns an imported row as it would be stored. A file that names no opt-out ends none.
+func (h *homeRow) merge(imported grid.Home) grid.Home {
+	if h != nil && imported.OptOutUntil == 0 {
+		imported.OptOutFrom, imported.OptOutUntil = h.OptOutFrom, h.OptOutUntil
+	}
+	return imported
+}
+
+type deviceRow struct{ grid.Device }
+
+// socketOf returns the place that a kind of device takes in a home.
+func socketOf(kind grid.Kind) int {
+	if kind == grid.Battery {
+		return 1
+	}
+	return 0
+}
+
+// Shards lists every shard, empty ones included.
+func (d *Directory) Shards() []grid.Shard {
+	all := make([]grid.Shard, d.shards)
+	for i := range all {
+		all[i] = grid.Shard(i + 1)
+	}
+	return all
+}
+
+// Transformer returns a transformer's row and its shard.
+func (d *Directory) Transformer(id string) (grid.Transformer, grid.Shard, error) {
+	t := d.transformers.get(id)
+	if t == nil {
+		return grid.Transformer{}, 0, schema.Errorf(schema.NotFound, "no transformer is named %q", id)
+	}
+	return t.Transformer, t.shard, nil
+}
+
+// Home returns a home's row and its shard.
+func (d *Directory) Home(id string) (grid.Home, grid.Shard, error) {
+	h := d.homes.get(id)
+	if h == nil {
+		return grid.Home{}, 0, schema.Errorf(schema.NotFound, "no home is named %q", id)
+	}
+	return h.Home, d.transformers.get(h.Transformer).shard, nil
+}
+
+// Device returns the row of a device's home, and its shard.
+func (d *Directory) Device(id string) (grid.Home, grid.Shard, error) {
+	device := d.devices.get(id)
+	if device == nil {
+		return grid.Home{}, 0, schema.Errorf(schema.NotFound, "no device is named %q", id)
+	}
+	return d.Home(device.Home)
+}
+
+// Enrolled reports whether a device is one of an enrolled home's present devices.
+func (d *Directory) Enrolled(id string) bool {
+	device := d.devices.get(id)
+	return device != nil && d.homes.get(device.Home).devices[socketOf(device.Kind)] == id
+}
+
+// Reach is the part of the fleet that a scope selects.
+type Reach struct {
+	Transformers int
+	Homes        int
+	// Feeders is sorted. It is nil when the scope is the whole fleet.
+	Feeders []string
+	Shards  []grid.Shard // sorted
+}
+
+// Covers reports whether a feeder is within r.
+func (r Reach) Covers(feeder string) bool {
+	_, found := slices.BinarySearch(r.Feeders, feeder)
+	return found || r.Feeders == nil
+}
+
+// Resolve finds what a list of region and feeder names selects. An empty list selects everything.
+func (d *Directory) Resolve(scope schema.Scope) (Reach, error) {
+	matched := make(map[string]bool, len(scope))
+	for _, name := range scope {
+		matched[name] = false
+	}
+	match := func(name string) bool {
+		_, listed := matched[name]
+		if listed = listed && name != ""; listed {
+			matched[name] = true
+		}
+		return listed
+	}
+	var reach Reach
+	feeders, shards := map[string]bool{}, map[grid.Shard]bool{}
+	for i := range d.transformers.rows {
+		t := &d.transformers.rows[i]
+		if len(scope) > 0 {
+			if byFeeder, byRegion := match(t.Feeder), match(t.Region); !byFeeder && !byRegion {
+				continue
+			}
+			feeders[t.Feeder] = true
+		}
+		shards[t.shard] = true
+		reach.Transformers++
+		reach.Homes += int(t.homes)
+	}
+	for _, name := range scope {
+		if !matched[name] {
+			return Reach{}, schema.Errorf(schema.Invalid, "no region or feeder is named %q; 'rebound fleet show' lists them", name)
+		}
+	}
+	reach.Feeders, reach.Shards = slices.Sorted(maps.Keys(feeders)), slices.Sorted(maps.Keys(shards))
+	return reach, nil
+}
+
+// DevicesIn lists the devices of the enrolled homes within reach.
+func (d *Directory) DevicesIn(reach Reach) []string {
+	var ids []string
+	for i := range d.homes.rows {
+		h := &d.homes.rows[i]
+		if !reach.Covers(d.transformers.get(h.Transformer).Feeder) {
+			continue
+		}
+		for _, id := range h.devices {
+			if id != "" {
+				ids = append(ids, id)
+			}
+		}
+	}
+	return ids
+}
+
+// Summary counts what is enrolled, by feeder.
+func (d *Directory) Summary() schema.Fleet {
+	fleet := schema.Fleet{Transformers: len(d.transformers.rows), Devices: d.enrolledDevices, Feeders: []schema.Feeder{}}
+	feeders := map[string]schema.Feeder{}
+	for _, t := range d.transformers.rows {
+		f := feeders[t.Feeder]
+		feeders[t.Feeder] = schema.Feeder{Name: t.Feeder, Region: t.Region, Transformers: f.Transformers + 1, Homes: f.Homes + int(t.homes)}
+		fleet.Homes += int(t.homes)
+	}
+	for _, name := range slices.Sorted(maps.Keys(feeders)) {
+		fleet.Feeders = append(fleet.Feeders, feeders[name])
+	}
+	return fleet
+}
+
+// Placement describes each shard's part of the fleet, in shard order.
+func (d *Directory) Placement() []schema.Shard {
+	shards := make([]schema.Shard, d.shards)
+	for i := range shards {
+		shards[i].ID = i + 1
+	}
+	for _, t := range d.transformers.rows {
+		s := &shards[t.shard-1]
+		s.Transformers++
+		s.Homes += int(t.homes)
+		if at, found := slices.BinarySearch(s.Feeders, t.Feeder); !found {
+			s.Feeders = slices.Insert(s.Feeders, at, t.Feeder)
+		}
+	}
+	return shards
+}
+
+// Code implements wire.Coder.
+func (d *Directory) Code(c *wire.Codec) {
+	wire.Int(c, &d.shards)
+	d.transformers.Code(c)
+	d.homes.Code(c)
+	d.devices.Code(c)
+	wire.Int(c, &d.enrolledDevices)
+}
+
+func (t *transformerRow) key() string { return t.ID }
+func (h *homeRow) key() string        { return h.ID }
+func (d *deviceRow) key() string      { return d.ID }
+
+func (t *transformerRow) Code(c *wire.Codec) {
+	t.Transformer.Code(c)
+	wire.Int(c, &t.shard)
+	wire.Int(c, &t.homes)
+	wire.Int(c, &t.importedLimit)
+}
+
+func (h *homeRow) Code(c *wire.Codec) {
+	h.Home.Code(c)
+	wire.String(c, &h.devices[0])
+	wire.String(c, &h.devices[1])
+	wire.Bool(c, &h.unenrolled)
+}

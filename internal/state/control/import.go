@@ -1,0 +1,247 @@
+package control
+
+import (
+	"fmt"
+	"slices"
+
+	"northmere.example/rebound/internal/base/wire"
+	"northmere.example/rebound/internal/model/grid"
+	"northmere.example/rebound/internal/state/shard"
+	"northmere.example/rebound/protocol"
+	"northmere.example/rebound/schema"
+)
+
+const (
+	// rowsPerEntry keeps a log entry near a megabyte.
+	rowsPerEntry = 25_000
+	// maxStagings bounds the imports under way. One more drops the oldest.
+	maxStagings = 4
+)
+
+// Split cuts a fleet into parts that each fit a log entry, with every row after those that it refers to.
+func Split(fleet grid.Fleet) []grid.Fleet {
+	var parts []grid.Fleet
+	for fleet.Transformers != nil || fleet.Homes != nil || fleet.Devices != nil {
+		room := rowsPerEntry
+		part := grid.Fleet{Transformers: take(&fleet.Transformers, &room)}
+		part.Homes = take(&fleet.Homes, &room)
+		part.Devices = take(&fleet.Devices, &room)
+		if room < rowsPerEntry {
+			parts = append(parts, part)
+		}
+	}
+	return parts
+}
+
+// take removes as many rows from the front as there is room for. It leaves nil if that was all of them.
+func take[T any](rows *[]T, room *int) []T {
+	n := min(len(*rows), *room)
+	taken := (*rows)[:n:n]
+	*room -= n
+	if *rows = (*rows)[n:]; len(*rows) == 0 {
+		*rows = nil
+	}
+	return taken
+}
+
+// Stage holds one part of a large import. It changes nothing until an Import names it.
+type Stage struct {
+	Staging string
+	Part    int // from 0, in order
+	Fleet   grid.Fleet
+}
+
+type staging struct {
+	id    string
+	began protocol.Instant
+	parts int
+	fleet grid.Fleet
+}
+
+var errStagingLost = schema.Errorf(schema.Conflict, "too many imports ran at once, so this one changed nothing; import again")
+
+func (p *Stage) apply(s *State, c *Command) (Outcome, error) {
+	if s.staging(p.Staging) == nil && p.Part == 0 {
+		s.staged = slices.Delete(s.staged, 0, max(0, len(s.staged)+1-maxStagings))
+		s.staged = append(s.staged, staging{id: p.Staging, began: c.At})
+	}
+	switch g := s.staging(p.Staging); {
+	case g == nil || p.Part > g.parts:
+		return Outcome{}, errStagingLost
+	case p.Part == g.parts:
+		g.parts++
+		g.fleet.Transformers = append(g.fleet.Transformers, p.Fleet.Transformers...)
+		g.fleet.Homes = append(g.fleet.Homes, p.Fleet.Homes...)
+		g.fleet.Devices = append(g.fleet.Devices, p.Fleet.Devices...)
+	}
+	return Outcome{}, nil
+}
+
+func (s *State) staging(id string) *staging {
+	if i := slices.IndexFunc(s.staged, func(g staging) bool { return g.id == id }); i >= 0 {
+		return &s.staged[i]
+	}
+	return nil
+}
+
+// Import adds and updates rows, all or nothing. They are those of Staging if it is named, or else Fleet.
+type Import struct {
+	Fleet   grid.Fleet
+	Staging string
+	Parts   int
+}
+
+func (i *Import) apply(s *State, c *Command) (Outcome, error) {
+	if err := s.checkBacklog(); err != nil {
+		return Outcome{}, err
+	}
+	fleet := i.Fleet
+	if i.Staging != "" {
+		g := s.staging(i.Staging)
+		if g == nil || g.parts != i.Parts {
+			return Outcome{}, errStagingLost
+		}
+		fleet = g.fleet
+	}
+	changed, result, err := s.Directory.Diff(fleet)
+	if err != nil {
+		return Outcome{}, err
+	}
+	s.staged = slices.DeleteFunc(s.staged, func(g staging) bool { return g.id == i.Staging })
+	limits := make([]protocol.Watts, len(changed.Transformers))
+	for n, t := range changed.Transformers {
+		limits[n], changed.Transformers[n] = t.Limit, s.Directory.transformers.get(t.ID).merge(t)
+	}
+	for n, h := range changed.Homes {
+		changed.Homes[n] = s.Directory.homes.get(h.ID).merge(h)
+	}
+	s.enrol(c, changed)
+	for n, t := range changed.Transformers {
+		s.Directory.transformers.get(t.ID).importedLimit = limits[n]
+	}
+	s.note(c, action{verb: schema.VerbImport, detail: fmt.Sprintf(
+		"added %d transformers, %d homes and %d devices; changed %d, %d and %d",
+		result.Transformers.Added, result.Homes.Added, result.Devices.Added,
+		result.Transformers.Changed, result.Homes.Changed, result.Devices.Changed)})
+	return Outcome{}, nil
+}
+
+// enrol enters sound rows in the directory, and queues them for their shards.
+// Transformers go first, so that a home that moves has somewhere to arrive.
+func (s *State) enrol(c *Command, fleet grid.Fleet) {
+	d := &s.Directory
+	parts := make([]grid.Fleet, d.shards+1)
+	flush := func() {
+		for _, to := range d.Shards() {
+			for _, part := range Split(parts[to]) {
+				s.send(c, to, &shard.Enrol{Fleet: part})
+			}
+		}
+		clear(parts)
+	}
+	placed := d.place(fleet)
+	for _, t := range fleet.Transformers {
+		to := d.putTransformer(t, placed[t.ID])
+		parts[to].Transformers = append(parts[to].Transformers, t)
+	}
+	flush()
+	d.homes.reserve(len(fleet.Homes))
+	for _, h := range fleet.Homes {
+		from, to := d.putHome(h)
+		if from != 0 && from != to {
+			s.move(c, h, from, to)
+		}
+		parts[to].Homes = append(parts[to].Homes, h)
+	}
+	d.devices.reserve(len(fleet.Devices))
+	for _, device := range fleet.Devices {
+		to := d.putDevice(device)
+		parts[to].Devices = append(parts[to].Devices, device)
+	}
+	flush()
+}
+
+// putTransformer returns the transformer's shard, which is the given one if it is new.
+func (d *Directory) putTransformer(t grid.Transformer, shard grid.Shard) grid.Shard {
+	if old := d.transformers.get(t.ID); old != nil {
+		old.Transformer = t
+		return old.shard
+	}
+	d.transformers.put(transformerRow{Transformer: t, shard: shard})
+	return shard
+}
+
+// putHome returns the shard that the home was in, if any, and the one that it is in now.
+func (d *Directory) putHome(h grid.Home) (from, to grid.Shard) {
+	row := homeRow{Home: h}
+	if old := d.homes.get(h.ID); old != nil {
+		behind := d.transformers.get(old.Transformer)
+		from = behind.shard
+		if !old.unenrolled {
+			row.devices = old.devices
+			behind.homes--
+		}
+	}
+	behind := d.transformers.get(h.Transformer)
+	behind.homes++
+	row.Transformer = behind.ID // one copy of the name serves all its homes
+	d.homes.put(row)
+	return from, behind.shard
+}
+
+func (d *Directory) putDevice(device grid.Device) grid.Shard {
+	home := d.homes.get(device.Home)
+	socket := &home.devices[socketOf(device.Kind)]
+	if *socket == "" {
+		d.enrolledDevices++
+	}
+	*socket, device.Home = device.ID, home.ID
+	d.devices.put(deviceRow{device})
+	return d.transformers.get(home.Transformer).shard
+}
+
+func (d *Directory) unenrol(id string) {
+	home := d.homes.get(id)
+	for _, device := range home.devices {
+		if device != "" {
+			d.enrolledDevices--
+		}
+	}
+	home.unenrolled, home.devices = true, [2]string{}
+	d.transformers.get(home.Transformer).homes--
+}
+
+// SetWeather replaces each zone's points from the first given to the last.
+type SetWeather struct{ Zones []grid.Weather }
+
+func (w *SetWeather) apply(s *State, c *Command) (Outcome, error) {
+	if err := s.checkBacklog(); err != nil {
+		return Outcome{}, err
+	}
+	s.broadcast(c, &shard.SetWeather{Zones: w.Zones})
+	return Outcome{}, nil
+}
+
+// Code implements wire.Coder.
+func (p *Stage) Code(c *wire.Codec) {
+	wire.String(c, &p.Staging)
+	wire.Int(c, &p.Part)
+	p.Fleet.Code(c)
+}
+
+// Code implements wire.Coder.
+func (i *Import) Code(c *wire.Codec) {
+	i.Fleet.Code(c)
+	wire.String(c, &i.Staging)
+	wire.Int(c, &i.Parts)
+}
+
+// Code implements wire.Coder.
+func (w *SetWeather) Code(c *wire.Codec) { wire.Structs(c, &w.Zones) }
+
+func (g *staging) Code(c *wire.Codec) {
+	wire.String(c, &g.id)
+	wire.Int(c, &g.began)
+	wire.Int(c, &g.parts)
+	g.fleet.Code(c)
+}

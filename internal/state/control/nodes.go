@@ -1,0 +1,115 @@
+package control
+
+import (
+	"slices"
+
+	"northmere.example/rebound/internal/base/wire"
+	"northmere.example/rebound/schema"
+)
+
+const maxNodes = 10_000
+
+// node says which certificates in one name are good. Invitations are numbered in rising
+// order, a certificate carries its number through every renewal, and a founder's is zero.
+type node struct {
+	name    string
+	gateway bool
+	// newest is below oldestValid once the node has been removed.
+	newest, oldestValid uint64
+}
+
+// InviteNode gives a name its next invitation. Earlier ones stay good, since this one may never be used.
+type InviteNode struct {
+	Name    string
+	Gateway bool
+}
+
+func (i *InviteNode) apply(s *State, _ *Command) (Outcome, error) {
+	if s.nodes.get(i.Name) == nil && len(s.nodes.rows) >= maxNodes {
+		return Outcome{}, schema.Errorf(schema.TooLarge, "%d names have been given to nodes, which is the limit; use one of them again", maxNodes)
+	}
+	s.lastInvitation++
+	n := s.node(i.Name)
+	n.gateway, n.newest = i.Gateway, s.lastInvitation
+	return Outcome{}, nil
+}
+
+// RevokeNode ends the certificates in a name whose invitation is below a number, or all of them if that is zero.
+type RevokeNode struct {
+	Name  string
+	Below uint64
+}
+
+func (r *RevokeNode) apply(s *State, _ *Command) (Outcome, error) {
+	n, below := s.node(r.Name), r.Below
+	if below == 0 {
+		below = s.lastInvitation + 1
+	}
+	n.oldestValid = max(n.oldestValid, below)
+	return Outcome{}, nil
+}
+
+func (s *State) node(name string) *node {
+	if s.nodes.get(name) == nil {
+		s.nodes.put(node{name: name})
+	}
+	return s.nodes.get(name)
+}
+
+// Invitation returns the number of a name's newest invitation, or zero if it has had none.
+func (s *State) Invitation(name string) uint64 {
+	if n := s.nodes.get(name); n != nil {
+		return n.newest
+	}
+	return 0
+}
+
+// Revocations returns the oldest invitation that is still good, for each name that has lost any.
+func (s *State) Revocations() map[string]uint64 {
+	oldestValid := map[string]uint64{}
+	for _, n := range s.nodes.rows {
+		if n.oldestValid > 0 {
+			oldestValid[n.name] = n.oldestValid
+		}
+	}
+	return oldestValid
+}
+
+// Gateways lists those that have been invited and not removed.
+func (s *State) Gateways() (names []string) {
+	for _, n := range s.nodes.rows {
+		if n.gateway && n.newest >= n.oldestValid {
+			names = append(names, n.name)
+		}
+	}
+	slices.Sort(names)
+	return names
+}
+
+// Refound lets the founders of a restored cluster take names that were revoked in the old one.
+func (s *State) Refound(founders []string) {
+	for _, name := range founders {
+		s.nodes.remove(name)
+	}
+}
+
+func (n *node) key() string { return n.name }
+
+func (n *node) Code(c *wire.Codec) {
+	wire.String(c, &n.name)
+	wire.Bool(c, &n.gateway)
+	wire.Int(c, &n.newest)
+	wire.Int(c, &n.oldestValid)
+}
+
+// Code implements wire.Coder.
+func (i *InviteNode) Code(c *wire.Codec) {
+	wire.String(c, &i.Name)
+	wire.Bool(c, &i.Gateway)
+}
+
+// Code implements wire.Coder.
+func (r *RevokeNode) Code(c *wire.Codec) {
+	wire.String(c, &r.Name)
+	wire.Int(c, &r.Below)
+}

@@ -1,0 +1,133 @@
+package control
+
+import (
+	"fmt"
+	"slices"
+
+	"northmere.example/rebound/internal/base/wire"
+	"northmere.example/rebound/internal/state/shard"
+	"northmere.example/rebound/protocol"
+	"northmere.example/rebound/schema"
+)
+
+// maxRevisions bounds the changes to one event. A cancellation is always allowed.
+const maxRevisions = 100
+
+// Revise extends, shortens or cancels an event. It is durable once applied, and
+// the shards then book new plans as their ledgers allow.
+type Revise struct {
+	Event  protocol.EventID
+	ByMin  protocol.Minute
+	Cancel bool
+}
+
+// ReviseCommand returns the command for an operator's change. The host sets its time.
+func ReviseCommand(by string, id protocol.EventID, change schema.ChangeRequest) *Command {
+	return &Command{By: by, RequestID: change.RequestID, Change: &Revise{Event: id, ByMin: protocol.Minute(change.ByMin), Cancel: change.Cancel}}
+}
+
+func (r *Revise) apply(s *State, c *Command) (Outcome, error) {
+	revised, err := r.revised(s, c)
+	if err != nil {
+		return Outcome{}, err
+	}
+	e := s.event(r.Event)
+	before := e.currentOrder()
+	*e = *revised
+	order := e.currentOrder()
+	if order.Revision > before.Revision {
+		for _, to := range e.shards {
+			s.send(c, to, &shard.Revise{Order: order})
+		}
+	}
+	row := action{verb: schema.VerbShorten, event: r.Event, detail: fmt.Sprintf("the cut ends at %v instead of %v", readable(order.End), readable(before.End))}
+	switch {
+	case r.Cancel:
+		row.verb = schema.VerbCancel
+	case r.ByMin > 0:
+		row.verb = schema.VerbExtend
+	}
+	if order.End == before.End {
+		row.detail = fmt.Sprintf("the end of the cut stays at %v", readable(order.End))
+	}
+	s.note(c, row)
+	return Outcome{Event: r.Event, Revision: order.Revision}, nil
+}
+
+// revised returns a copy of the event with the change made.
+func (r *Revise) revised(s *State, c *Command) (*event, error) {
+	e, err := s.findEvent(r.Event)
+	if err != nil {
+		return nil, err
+	}
+	now, before := c.At.Minute(), e.latest().end
+	// The cut cannot end in the past, nor before it starts.
+	soonest := min(max(now, e.order.Start), before)
+	end := max(before+r.ByMin, soonest)
+	switch {
+	case e.decision == schema.Pending:
+		return nil, schema.Errorf(schema.Unavailable, "event %d is still being decided; try again shortly", r.Event)
+	case e.decision == schema.Refused:
+		return nil, schema.Errorf(schema.Conflict, "event %d was refused, so there is nothing to change", r.Event)
+	case r.Cancel && e.cancelled():
+		return e, nil
+	case r.Cancel:
+		end = soonest
+	case e.cancelled() || now >= before || before <= e.order.Start:
+		return nil, schema.Errorf(schema.Conflict, "the cut of event %d is over; call a new event instead", r.Event)
+	case r.ByMin > 0 && s.freeze.Frozen:
+		return nil, schema.Errorf(schema.Conflict, "new plans are frozen, so no event can be extended; unfreeze them first")
+	case end > e.order.Start+maxCut:
+		return nil, schema.Errorf(schema.Invalid, "an event lasts at most %d minutes, so this one can be extended by %d", maxCut, e.order.Start+maxCut-before)
+	case len(e.revisions) >= maxRevisions:
+		return nil, schema.Errorf(schema.TooLarge, "event %d has been changed %d times, and can now only be cancelled", r.Event, maxRevisions-1)
+	}
+	revised := *e
+	revised.revisions = append(slices.Clone(e.revisions), revision{requestID: c.RequestID, by: c.By, at: c.At, byMin: r.ByMin, cancel: r.Cancel, end: end})
+	return &revised, nil
+}
+
+// Consider tries a command from ReviseCommand without making the change. It returns the
+// order for the shards to preview, and a function that turns their offers into the answer.
+func (s *State) Consider(c *Command) (shard.Order, func(Yield) schema.ChangeResult, error) {
+	revised, err := c.Change.(*Revise).revised(s, c)
+	if err != nil {
+		return shard.Order{}, nil, err
+	}
+	e := *revised
+	e.revisions = slices.Clone(e.revisions)
+	return e.currentOrder(), func(yield Yield) schema.ChangeResult {
+		e.latest().yield = yield
+		result := e.changeResult(int32(len(e.revisions)), c.At)
+		result.DryRun = true
+		return result
+	}, nil
+}
+
+// ChangeResult gives the consequences of a Revise, from the shards that have committed it so far.
+func (s *State) ChangeResult(outcome Outcome, now protocol.Instant) (schema.ChangeResult, error) {
+	e, err := s.findEvent(outcome.Event)
+	if err != nil {
+		return schema.ChangeResult{}, err
+	}
+	return e.changeResult(outcome.Revision, now), nil
+}
+
+func (e *event) changeResult(number int32, now protocol.Instant) schema.ChangeResult {
+	r := e.revision(number)
+	result := schema.ChangeResult{Event: e.view(now), Homes: r.yield.PlannedHomes}
+	if r.byMin > 0 {
+		result.BookedKW, result.MovingKW = kilowatts(r.yield.FirmWatts), kilowatts(r.yield.MovingWatts)
+	}
+	if r.yield.RecoveredBy != 0 {
+		result.RecoveredBy = r.yield.RecoveredBy.Start().Time()
+	}
+	return result
+}
+
+// Code implements wire.Coder.
+func (r *Revise) Code(c *wire.Codec) {
+	wire.Int(c, &r.Event)
+	wire.Int(c, &r.ByMin)
+	wire.Bool(c, &r.Cancel)
+}

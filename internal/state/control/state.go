@@ -1,0 +1,181 @@
+// Package control is the replicated state of the control group, and the
+// coordinator that carries its decisions to the shards.
+//
+// Everything that an operator changes is first a Command in this group's log.
+// Applying it changes the State, records who did it, and queues whatever the
+// shards must do in their outboxes. That one entry is the moment at which the
+// change happens: the rest follows from the state, so whichever server leads the
+// group after a crash finishes it.
+//
+// An event is admitted in four steps, each in a log:
+//
+//	record    a Call enters this log, as pending
+//	reserve   each shard books plans, holds them back, and makes an offer
+//	          (if some feeders fall short while others have room, a Raise repeats this with a higher ask)
+//	decide    a Decide enters this log, with the sum of the offers
+//	release   each shard serves its plans; or aborts, and no home notices
+//
+// The package has no I/O, clocks or goroutines. A host applies committed commands
+// on every replica, and on the leader also runs a Coordinator. Neither type is
+// safe for concurrent use, but State's other methods only read.
+package control
+
+import (
+	"slices"
+
+	"northmere.example/rebound/internal/base/wire"
+	"northmere.example/rebound/internal/state/shard"
+	"northmere.example/rebound/protocol"
+	"northmere.example/rebound/schema"
+)
+
+const (
+	day = 24 * protocol.Hour
+	// requestsKept is how long a retry is recognised. An event's own requests are kept as long as it is.
+	requestsKept = 7 * day
+	// eventsSkipped is how many event ids a restore leaves out, because devices may hold plans that name them.
+	eventsSkipped = 1000
+)
+
+// State is the control group's replicated state.
+type State struct {
+	Directory Directory
+
+	generation uint32
+	// clockOrigin is the real time at which a simulation's clock began to run.
+	clockOrigin protocol.Instant
+	swept       protocol.Instant
+	settings    SetSettings
+	freeze      SetFreeze
+
+	events    []*event // in rising order of id
+	lastEvent protocol.EventID
+	outboxes  outboxes
+	staged    []staging
+
+	requests  table[request, *request]
+	actions   []action
+	operators table[PutOperator, *PutOperator]
+	alarms    table[alarm, *alarm]
+	documents table[PutDocument, *PutDocument]
+
+	nodes          table[node, *node]
+	lastInvitation uint64
+}
+
+// New returns the state of an empty cluster with the given number of shards.
+func New(shards int) *State {
+	s := &State{Directory: Directory{shards: shards}, outboxes: outboxes{queues: make([][]delivery, shards)}}
+	s.settings.TimeZone = "UTC"
+	return s
+}
+
+// Generation returns the generation of new plan versions.
+func (s *State) Generation() uint32 { return s.generation }
+
+// Restore prepares a state read from a backup to run again, in a higher generation.
+// The host must apply shard.Restore to every shard before any of them has an owner.
+func (s *State) Restore(generation uint32, now protocol.Instant) {
+	s.generation = generation
+	s.lastEvent += eventsSkipped
+	s.outboxes.last, s.lastInvitation = uint64(generation)<<32, uint64(generation)<<32
+	// The shards free their reserved plans, so no offer made before the backup stands.
+	for e := s.pending(); e != nil; e = s.pending() {
+		noOffers := Decide{Event: e.order.Event, Round: e.raises}
+		_, _ = noOffers.apply(s, &Command{At: now}) // a decision cannot fail
+		e.reason = "The cluster was restored from a backup taken before it was decided."
+	}
+	s.note(&Command{At: now, By: "restore"}, action{verb: schema.VerbAdmin, detail: "restored the cluster from a backup"})
+}
+
+// SetFreeze stops or resumes the issuing of new plans.
+type SetFreeze struct{ schema.Freeze }
+
+func (f *SetFreeze) apply(s *State, c *Command) (Outcome, error) {
+	verb := schema.VerbUnfreeze
+	s.freeze = (SetFreeze{})
+	if f.Frozen {
+		verb, s.freeze = schema.VerbFreeze, *f
+	}
+	s.broadcast(c, &shard.Freeze{Frozen: f.Frozen})
+	s.note(c, action{verb: verb, detail: f.Reason})
+	return Outcome{}, nil
+}
+
+// Freeze says whether new plans are frozen, and why.
+func (s *State) Freeze() schema.Freeze { return s.freeze.Freeze }
+
+// StartClock fixes the real time at which a simulation's clock begins to run.
+type StartClock struct{ Origin protocol.Instant }
+
+func (k *StartClock) apply(s *State, _ *Command) (Outcome, error) {
+	if s.clockOrigin != 0 && s.clockOrigin != k.Origin {
+		return Outcome{}, schema.Errorf(schema.Conflict, "the clock has already been started")
+	}
+	s.clockOrigin = k.Origin
+	return Outcome{}, nil
+}
+
+// ClockOrigin returns what StartClock set, or zero.
+func (s *State) ClockOrigin() protocol.Instant { return s.clockOrigin }
+
+// Sweep forgets old request ids, abandoned imports, and the record past its retention.
+type Sweep struct{}
+
+func (*Sweep) apply(s *State, c *Command) (Outcome, error) {
+	// Going by the earlier of two sweeps' times, one wild clock reading erases nothing.
+	now := min(c.At, s.swept)
+	s.swept = c.At
+	s.staged = slices.DeleteFunc(s.staged, func(g staging) bool { return now.Sub(g.began) > day })
+	if s.settings.RetentionDays > 0 {
+		s.forget(now.Add(-day * protocol.Millis(s.settings.RetentionDays)))
+	}
+	for i := len(s.requests.rows) - 1; i >= 0; i-- {
+		if r := &s.requests.rows[i]; now.Sub(r.at) > requestsKept && s.event(r.outcome.Event) == nil {
+			s.requests.remove(r.id)
+		}
+	}
+	return Outcome{}, nil
+}
+
+// forget drops the oldest events, if all their plans had ended by the given time, and the actions up to it.
+func (s *State) forget(before protocol.Instant) {
+	for len(s.events) > 0 && s.events[0].decision != schema.Pending && (s.events[0].lastEnd()+protocol.Horizon).Start() < before {
+		s.events = s.events[1:]
+	}
+	s.actions = slices.DeleteFunc(s.actions, func(a action) bool { return a.at < before && s.event(a.event) == nil })
+}
+
+// Code implements wire.Coder. It is the group's snapshot.
+func (s *State) Code(c *wire.Codec) {
+	codeFormat(c)
+	s.Directory.Code(c)
+	wire.Int(c, &s.generation)
+	wire.Int(c, &s.clockOrigin)
+	wire.Int(c, &s.swept)
+	s.settings.Code(c)
+	s.freeze.Code(c)
+	wire.Slice(c, &s.events, func(c *wire.Codec, e **event) { wire.Optional(c, e) })
+	wire.Int(c, &s.lastEvent)
+	s.outboxes.Code(c)
+	wire.Structs(c, &s.staged)
+	s.requests.Code(c)
+	wire.Structs(c, &s.actions)
+	s.operators.Code(c)
+	s.alarms.Code(c)
+	s.documents.Code(c)
+	s.nodes.Code(c)
+	wire.Int(c, &s.lastInvitation)
+}
+
+// Code implements wire.Coder.
+func (f *SetFreeze) Code(c *wire.Codec) {
+	wire.Bool(c, &f.Frozen)
+	wire.String(c, &f.Reason)
+}
+
+// Code implements wire.Coder.
+func (k *StartClock) Code(c *wire.Codec) { wire.Int(c, &k.Origin) }
+
+// Code implements wire.Coder.
+func (*Sweep) Code(*wire.Codec) {}

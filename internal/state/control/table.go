@@ -1,0 +1,67 @@
+package control
+
+import "northmere.example/rebound/internal/base/wire"
+
+// row is a pointer to a value that has an id and a layout.
+type row[T any] interface {
+	*T
+	wire.Coder
+	key() string
+}
+
+// table holds rows by id. Their order depends only on the changes made, so it
+// is the same on every replica. The zero value is empty.
+type table[T any, P row[T]] struct {
+	rows  []T
+	index map[string]int32
+}
+
+// get returns the row with the given id, or nil. It is valid until the next put or remove.
+func (t *table[T, P]) get(id string) *T {
+	if i, ok := t.index[id]; ok {
+		return &t.rows[i]
+	}
+	return nil
+}
+
+// reserve makes room for n rows in an empty table, which spares a first import from regrowing it.
+func (t *table[T, P]) reserve(n int) {
+	if len(t.rows) == 0 {
+		t.rows, t.index = make([]T, 0, n), make(map[string]int32, n)
+	}
+}
+
+// put adds r, or replaces the row that has its id.
+func (t *table[T, P]) put(r T) {
+	id := P(&r).key()
+	if old := t.get(id); old != nil {
+		*old = r
+		return
+	}
+	t.reserve(cap(t.rows))
+	t.index[id] = int32(len(t.rows))
+	t.rows = append(t.rows, r)
+}
+
+func (t *table[T, P]) remove(id string) {
+	i, ok := t.index[id]
+	if !ok {
+		return
+	}
+	last := len(t.rows) - 1
+	t.rows[i] = t.rows[last]
+	t.index[P(&t.rows[i]).key()] = i
+	t.rows = t.rows[:last]
+	delete(t.index, id)
+}
+
+// Code implements wire.Coder.
+func (t *table[T, P]) Code(c *wire.Codec) {
+	wire.Structs[[]T, T, P](c, &t.rows)
+	if c.Reading() {
+		t.index = make(map[string]int32, len(t.rows))
+		for i := range t.rows {
+			t.index[P(&t.rows[i]).key()] = int32(i)
+		}
+	}
+}

@@ -1,0 +1,102 @@
+package record
+
+import (
+	"fmt"
+	"math"
+	"slices"
+
+	"northmere.example/rebound/internal/base/wire"
+	"northmere.example/rebound/protocol"
+	"northmere.example/rebound/schema"
+)
+
+// Scanner calls visit for each row of a store from start up to, but not
+// including, end, in key order, and stops at the first error. Key and value
+// are valid only during the call.
+type Scanner func(start, end []byte, visit func(key, value []byte) error) error
+
+// Selection is the part of one shard's record that answers a query. It holds no
+// reference to the shard, so the scan can run on any goroutine. The zero value selects nothing.
+type Selection struct {
+	First, Last Day
+	// Event, if not zero, selects only the entries that belong to it.
+	Event protocol.EventID
+	// Home, if not empty, selects only its entries.
+	Home string
+	// Transformers, if not nil, selects only the blocks with these numbers.
+	Transformers []uint32
+}
+
+// Read streams the selected entries to yield, holding one block in memory at a time.
+func (s *Selection) Read(scan Scanner, yield func(schema.Entry) error) error {
+	if s.Last == 0 {
+		return nil
+	}
+	visit := func(key, value []byte) error {
+		var block Block
+		if err := wire.Decode(value, &block); err != nil {
+			return fmt.Errorf("record row %x: %w", key, err)
+		}
+		return s.Expand(&block, yield)
+	}
+	if s.Transformers == nil {
+		return scan(appendDay(nil, historyTable, s.First), appendDay(nil, historyTable, s.Last+1), visit)
+	}
+	for day := s.First; day <= s.Last; day++ {
+		for _, transformer := range s.Transformers {
+			if err := scan(appendHistoryPrefix(nil, day, transformer), appendHistoryPrefix(nil, day, transformer+1), visit); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+// Expand passes to yield those of a block's entries that match the selection's event and home.
+func (s *Selection) Expand(b *Block, yield func(schema.Entry) error) error {
+	base := schema.Entry{At: b.At.Time(), Transformer: b.Transformer}
+	if h := b.Headroom; h != nil && s.Home == "" && s.matches(h.Events) {
+		entry := base
+		entry.Kind, entry.Events, entry.Headroom = schema.EntryHeadroom, h.Events, h.Committed
+		if err := yield(entry); err != nil {
+			return err
+		}
+	}
+	for i := range b.Entries {
+		if e := &b.Entries[i]; (s.Home == "" || s.Home == e.Home) && s.matches(e.Events) {
+			if err := yield(e.public(base)); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+func (s *Selection) matches(events []protocol.EventID) bool {
+	return s.Event == 0 || slices.Contains(events, s.Event)
+}
+
+func (e *Entry) public(entry schema.Entry) schema.Entry {
+	entry.Home, entry.Device, entry.Events = e.Home, e.Device, e.Events
+	switch e.Kind {
+	case Released:
+		entry.Kind, entry.Plan, entry.Version = schema.EntryPlan, e.Plan, e.Plan.Version
+	case Acknowledged:
+		entry.Kind, entry.Version = schema.EntryAck, e.Version
+	case Declined:
+		entry.Kind, entry.Version = schema.EntryDecline, e.Version
+	case Noted:
+		entry.Kind, entry.Note = schema.EntryNote, &e.Note
+	case Overridden:
+		entry.Kind = schema.EntryAction
+		entry.Action = &schema.Action{Operator: e.Action.Operator, Verb: schema.VerbRelease, RequestID: e.Action.RequestID, Detail: e.Action.Reason}
+	}
+	return entry
+}
+
+// ReadSettlements passes to yield the final figures of each section for the selection's event.
+func (s *Selection) ReadSettlements(scan Scanner, yield func(figures []byte) error) error {
+	first := Settlement{Day: s.First, Event: s.Event}
+	last := Settlement{Day: s.First, Event: s.Event, Section: math.MaxUint32}
+	return scan(first.appendKey(nil), last.appendKey(nil), func(_, value []byte) error { return yield(value) })
+}

@@ -1,0 +1,86 @@
+package shard_test
+
+import (
+	"slices"
+	"testing"
+
+	"northmere.example/rebound/internal/model/grid"
+	"northmere.example/rebound/internal/state/shard"
+	"northmere.example/rebound/protocol"
+)
+
+func note(number uint32, plan protocol.Version, minutes protocol.Minute) protocol.Note {
+	return protocol.Note{Number: number, Kind: protocol.NoteOverride, Plan: plan, At: (now + minutes).Start()}
+}
+
+// expectRecorded has device a send notes, and demands that the last few of them enter the record.
+func (r *replica) expectRecorded(why string, last int, notes ...protocol.Note) {
+	r.Helper()
+	slot, serial, _ := r.Lookup("a")
+	want := notes[len(notes)-last:]
+	if got := r.Unrecorded(slot, notes); !slices.Equal(got, want) {
+		r.Errorf("%s: an owner would take %v, want %v", why, got, want)
+	}
+	var got []protocol.Note
+	for _, block := range r.must(&shard.Reports{Statements: []shard.Statement{{Slot: slot, Serial: serial, Notes: notes}}}).Record.Blocks {
+		for _, entry := range block.Entries {
+			got = append(got, entry.Note)
+		}
+	}
+	if !slices.Equal(got, want) {
+		r.Errorf("%s: recorded %v, want %v", why, got, want)
+	}
+}
+
+func TestNotesAreRecordedOnceAcrossUnannouncedResets(t *testing.T) {
+	r := newReplica(t)
+	r.holdNextPlan()
+	r.expectRecorded("the first life", 3, note(1, 0, 1), note(2, 1, 2), note(3, 1, 3))
+	r.expectRecorded("repeats", 0, note(1, 0, 1), note(2, 1, 2))
+	r.expectRecorded("a repeat with its time corrected", 0, note(3, 1, 4))
+	r.expectRecorded("a reset, and no plan yet", 1, note(1, 0, 10))
+	r.expectRecorded("a straggler of the first life", 0, note(3, 1, 3))
+	r.holdNextPlan()
+	r.expectRecorded("the second life goes on", 1, note(1, 0, 10), note(2, 2, 11))
+	r.holdNextPlan()
+	undated := protocol.Note{Number: 1, Kind: protocol.NoteOverride, Plan: 3}
+	r.expectRecorded("a reset, and more notes than before", 3, undated, note(2, 3, 20), note(3, 3, 21))
+	r.expectRecorded("repeats in the third life", 0, undated, note(2, 3, 20))
+}
+
+func TestAPlanFromAnotherClusterSilencesNoLaterLife(t *testing.T) {
+	r := newReplica(t)
+	r.expectRecorded("under the foreign plan", 1, note(1, 1<<40, 1))
+	r.expectRecorded("a reset", 1, note(1, 0, 10))
+	r.holdNextPlan()
+	r.expectRecorded("under our plan", 1, note(2, 1, 11))
+}
+
+func (r *replica) holdNextPlan() {
+	r.must(r.booking("a", turn))
+	r.acknowledge("a")
+}
+
+func TestNewRuleWaitsForACommandInItsFormat(t *testing.T) {
+	r := newReplicaIn(t, shard.FirstFormat)
+	r.expectRecorded("the first life", 2, note(1, 0, -2), note(2, 0, -1))
+	r.expectRecorded("format 1 goes by the number alone", 0, note(1, 0, 120))
+	if r.Format != shard.FirstFormat {
+		t.Fatalf("the state is in format %d", r.Format)
+	}
+	r.format = shard.Format
+	r.must(&shard.Sweep{})
+	r.expectRecorded("a repeat from before the upgrade", 0, note(2, 0, -1))
+	r.expectRecorded("a reset after the upgrade", 1, note(1, 0, 120))
+}
+
+func TestHomeMovesBetweenShardsOfDifferentFormats(t *testing.T) {
+	for _, formats := range [][2]int{{shard.FirstFormat, shard.Format}, {shard.Format, shard.FirstFormat}} {
+		from, to := newReplicaIn(t, formats[0]), newReplicaIn(t, formats[1])
+		from.expectRecorded("before the move", 1, note(1, 0, -1))
+		to.must(&shard.MoveOut{Home: "a"})
+		to.must(&shard.MoveIn{Home: grid.Home{ID: "a", Transformer: "t"}, Handover: from.must(&shard.MoveOut{Home: "a"}).Handover})
+		to.expectRecorded("a repeat after the move", 0, note(1, 0, -1))
+		to.expectRecorded("a reset after the move", 1, note(1, 0, 120))
+	}
+}

@@ -1,0 +1,372 @@
+package shard_test
+
+import (
+	"bytes"
+	"errors"
+	"reflect"
+	"slices"
+	"testing"
+
+	"northmere.example/rebound/internal/base/wire"
+	"northmere.example/rebound/internal/model/grid"
+	"northmere.example/rebound/internal/state/ledger"
+	"northmere.example/rebound/internal/state/record"
+	"northmere.example/rebound/internal/state/shard"
+	"northmere.example/rebound/protocol"
+)
+
+const (
+	now  protocol.Minute = 30_000_000
+	turn                 = now + 70
+	pump protocol.Watts  = 3000
+	term                 = 5
+)
+
+// replica is a shard that keeps its log, with a snapshot from before each entry.
+type replica struct {
+	*testing.T
+	*shard.State
+	at             protocol.Minute
+	format         int // of its commands
+	log, snapshots [][]byte
+}
+
+// newReplica enrols transformers t and u, each with room for one heat pump, and puts homes a and b behind t.
+func newReplica(t *testing.T) *replica { return newReplicaIn(t, shard.Format) }
+
+func newReplicaIn(t *testing.T, format int) *replica {
+	r := &replica{T: t, State: shard.New(), at: now, format: format}
+	fleet := grid.Fleet{Transformers: []grid.Transformer{{ID: "t", Feeder: "elm", Limit: pump}, {ID: "u", Feeder: "elm", Limit: pump}}}
+	for _, id := range []string{"a", "b"} {
+		fleet.Homes = append(fleet.Homes, grid.Home{ID: id, Transformer: "t"})
+		fleet.Devices = append(fleet.Devices, grid.Device{ID: id, Home: id, Kind: grid.HeatPump, Rated: pump})
+	}
+	r.must(&shard.Enrol{Fleet: fleet})
+	t.Cleanup(r.checkSnapshotsEqualReplay)
+	return r
+}
+
+func (r *replica) apply(command *shard.Command) *shard.Result {
+	r.log, r.snapshots = append(r.log, wire.Append(nil, command)), append(r.snapshots, wire.Append(nil, r.State))
+	result := r.Apply(command, term, uint64(len(r.log)))
+	if result.Err != nil && !bytes.Equal(r.snapshots[len(r.snapshots)-1], wire.Append(nil, r.State)) {
+		r.Errorf("a command that failed with %q changed the state", result.Err)
+	}
+	return result
+}
+
+func (r *replica) try(change shard.Change) *shard.Result {
+	return r.apply(&shard.Command{Format: r.format, Epoch: term, At: r.at.Start(), Change: change})
+}
+
+func (r *replica) must(change shard.Change) *shard.Result {
+	r.Helper()
+	result := r.try(change)
+	if result.Err != nil || len(result.Refused) > 0 {
+		r.Fatalf("%T: %v %v", change, result.Err, result.Refused)
+	}
+	return result
+}
+
+// checkSnapshotsEqualReplay starts a replica from each snapshot, and demands that the rest of the log leads to the same bytes.
+func (r *replica) checkSnapshotsEqualReplay() {
+	for from, snapshot := range r.snapshots {
+		state := shard.New()
+		err := wire.Decode(snapshot, state)
+		for i, entry := range r.log[from:] {
+			var command shard.Command
+			err = errors.Join(err, wire.Decode(entry, &command))
+			state.Apply(&command, term, uint64(from+i+1))
+		}
+		if err != nil || !bytes.Equal(wire.Append(nil, state), wire.Append(nil, r.State)) {
+			r.Errorf("replay from entry %d differs (error: %v)", from+1, err)
+		}
+	}
+}
+
+func (r *replica) account(device string) *ledger.Account {
+	slot, _, _ := r.Lookup(device)
+	return r.Account(slot)
+}
+
+// booking gives a device an hour's turn.
+func (r *replica) booking(device string, slot protocol.Minute) *shard.Book {
+	account := r.account(device)
+	d := &r.Devices[account.Slot]
+	t := r.Transformers[d.Transformer]
+	plan := &protocol.Plan{Version: r.NextVersion(account), Events: []protocol.EventID{1}, CutEnd: turn, Restart: slot}
+	plan.Caps = plan.Caps.Then(now+10, 0).Then(slot, pump).Then(slot+60, protocol.Free)
+	plan.AdoptBy = min(account.AdoptBy(plan, r.at), slot)
+	booking := ledger.Booking{
+		Headroom: ledger.Headroom{Limit: t.Limit, From: now, Other: make([]protocol.Watts, 20), Reserve: make([]protocol.Watts, 20)},
+		Normal:   make([]protocol.Watts, len(t.Ledger.Accounts)),
+		Grants:   []ledger.Grant{{Account: int(d.Account), Plan: plan}},
+	}
+	return &shard.Book{Section: t.Section, Basis: r.Sections[t.Section].Basis, Parts: []shard.Part{{Transformer: d.Transformer, Firm: 1000, Booking: booking}}}
+}
+
+func (r *replica) acknowledge(device string) {
+	account := r.account(device)
+	r.must(&shard.Reports{Statements: []shard.Statement{{Slot: account.Slot, Serial: r.Devices[account.Slot].Serial, Held: account.Issued}}})
+}
+
+func (r *replica) granted(transformer string, m protocol.Minute) protocol.Watts {
+	i, _ := r.FindTransformer(transformer)
+	var d ledger.Draft
+	d.Open(&r.Transformers[i].Ledger, ledger.Headroom{}, nil, r.at, m+1)
+	return d.Granted[m-r.at]
+}
+
+func TestDeposedOwnerCannotGrant(t *testing.T) {
+	r := newReplica(t)
+	if err := r.apply(&shard.Command{Epoch: term - 1, At: now.Start(), Change: r.booking("a", turn)}).Err; !errors.Is(err, shard.ErrFenced) {
+		t.Errorf("got %v", err)
+	}
+}
+
+func TestSameHeadroomIsNeverGrantedTwice(t *testing.T) {
+	r := newReplica(t)
+	first, second := r.booking("a", turn), r.booking("b", turn)
+	r.must(first)
+	result := r.try(second)
+	if len(result.Refused) != 1 || len(result.Record.Blocks) > 0 || len(result.Devices) > 0 || r.granted("t", turn) != pump {
+		t.Errorf("%+v, with %d W granted", result, r.granted("t", turn))
+	}
+}
+
+func TestRunningMinuteKeepsTheHeadroomThatWasGrantedInIt(t *testing.T) {
+	for format, want := range map[int]protocol.Watts{shard.FirstFormat: pump - 1000, shard.Format: pump} {
+		r := newReplicaIn(t, format)
+		r.holdNextPlan()
+		forecast := r.booking("b", turn)
+		forecast.Parts[0].Booking.Grants = nil
+		forecast.Parts[0].Booking.Normal[0] = 1000
+		r.at = turn
+		r.must(&shard.FreeHome{Home: "a"})
+		r.acknowledge("a")
+		forecast.Basis = r.Sections[0].Basis
+		committed := r.must(forecast).Record.Blocks[0].Headroom.Committed
+		if committed.At(turn) != want || committed.At(turn+1) != pump-1000 {
+			t.Errorf("format %d commits %v, want %d W in the running minute", format, committed, want)
+		}
+	}
+}
+
+func TestRefusedBookingLowersTheOffer(t *testing.T) {
+	r := newReplica(t)
+	r.must(r.booking("a", turn))
+	book := r.booking("b", turn)
+	book.Promise = &shard.Promise{Order: shard.Order{Event: 2, Revision: 1}, Share: shard.Share{Firm: 1500}, Reserve: true}
+	r.try(book)
+	if share := r.Event(2).Share(0); share.Firm != 500 || share.Limits[0].Reason != shard.ReasonRefused {
+		t.Errorf("%+v", share)
+	}
+}
+
+func TestExtensionKeepsWhatWasPromisedForEarlierMinutes(t *testing.T) {
+	share := shard.Share{End: 200, Firm: 900}
+	for _, step := range []struct {
+		end           protocol.Minute
+		kept, offered protocol.Watts
+	}{{260, 0, 500}, {300, 0, 200}, {230, 500, 500}, {280, 0, 100}} {
+		if share = share.Revised(&shard.Order{Start: 100, End: step.end}); share.Firm != step.kept {
+			t.Fatalf("until %d: %d W is promised at the end, want %d", step.end, share.Firm, step.kept)
+		}
+		share.Firm = step.offered
+	}
+	if want := (protocol.Schedule{{From: 100, Watts: 900}, {From: 200, Watts: 500}, {From: 230, Watts: protocol.Free}}); !slices.Equal(share.Earlier, want) {
+		t.Errorf("got %v, want %v", share.Earlier, want)
+	}
+}
+
+func TestBookingPlannedBeforeAChangeIsRefused(t *testing.T) {
+	for name, change := range map[string]shard.Change{
+		"derating":    &shard.Enrol{Fleet: grid.Fleet{Transformers: []grid.Transformer{{ID: "t", Feeder: "elm", Limit: pump - 1}}}},
+		"move":        &shard.MoveOut{Home: "b"},
+		"unenrolment": &shard.Unenrol{Home: "a"},
+		"new order":   &shard.Release{Order: shard.Order{Event: 1}},
+		"freeze":      &shard.Freeze{Frozen: true},
+		"restore":     &shard.Restore{Generation: 1},
+	} {
+		r := newReplica(t)
+		book := r.booking("a", turn)
+		r.must(change)
+		if err := r.try(book).Err; !errors.Is(err, shard.ErrStale) {
+			t.Errorf("after a %s: %v", name, err)
+		}
+	}
+}
+
+func TestMedicalHomeIsNeverGivenAPlan(t *testing.T) {
+	r := newReplica(t)
+	r.must(&shard.Enrol{Fleet: grid.Fleet{Homes: []grid.Home{{ID: "a", Transformer: "t", Medical: true}}}})
+	if len(r.try(r.booking("a", turn)).Refused) != 1 {
+		t.Error("the booking was accepted")
+	}
+}
+
+func TestBookingCannotAssumeAHigherLimit(t *testing.T) {
+	r := newReplica(t)
+	book := r.booking("a", turn)
+	book.Parts[0].Booking.Headroom.Limit++
+	if len(r.try(book).Refused) != 1 {
+		t.Error("the booking was accepted")
+	}
+}
+
+func TestMovedHomeIsChargedOnBothTransformersUntilItAcknowledgesANewerPlan(t *testing.T) {
+	r := newReplica(t)
+	r.must(r.booking("a", turn))
+	r.must(r.booking("b", turn+120))
+	moved := r.must(&shard.Enrol{Fleet: grid.Fleet{Homes: []grid.Home{{ID: "a", Transformer: "u"}}}})
+	if committed := moved.Record.Blocks[0].Headroom.Committed.At(turn); committed != pump {
+		t.Errorf("the record has %d W of headroom for the plan that it brought", committed)
+	}
+	r.acknowledge("b")
+	r.acknowledge("a")
+	r.must(r.booking("a", turn+60))
+	if r.granted("t", turn) != pump || r.granted("u", turn) != pump {
+		t.Fatal("want both to charge it")
+	}
+	r.acknowledge("a")
+	r.must(&shard.Sweep{})
+	if r.granted("t", turn) != 0 || r.granted("u", turn+60) != pump || r.account("b").Held != 1 || len(r.Transformers[0].Ledger.Accounts) != 1 {
+		t.Error("want only the new transformer to charge it, and its neighbour's account unharmed")
+	}
+}
+
+func TestMoveBetweenShardsHandsOverCounterAndPlans(t *testing.T) {
+	from, to := newReplica(t), &replica{T: t, State: shard.New(), at: now}
+	t.Cleanup(to.checkSnapshotsEqualReplay)
+	to.must(&shard.Enrol{Fleet: grid.Fleet{Transformers: []grid.Transformer{{ID: "v", Feeder: "oak", Limit: pump}}}})
+	from.must(from.booking("a", turn))
+	from.acknowledge("a")
+	from.must(from.booking("a", turn+60))
+	from.must(&shard.Revoke{Device: "a", Serial: 3})
+
+	handover := from.must(&shard.MoveOut{Home: "a"}).Handover
+	if !bytes.Equal(handover, from.must(&shard.MoveOut{Home: "a"}).Handover) {
+		t.Error("a repeat gave another handover")
+	}
+	arrival := &shard.MoveIn{Home: grid.Home{ID: "a", Transformer: "v"}, Handover: handover}
+	to.must(arrival)
+	_, _, stayed := from.Lookup("a")
+	_, serial, _ := to.Lookup("a")
+	if stayed || serial != 3 || to.NextVersion(to.account("a")) != 3 || from.granted("t", turn+90) != pump || to.granted("v", turn) != pump || to.granted("v", turn+90) != pump {
+		t.Fatalf("stayed %v, serial %d, account %+v", stayed, serial, to.account("a"))
+	}
+	to.acknowledge("a")
+	if to.must(arrival); to.account("a").Held != 2 {
+		t.Error("a repeat of the arrival undid an acknowledgement")
+	}
+	from.must(&shard.MoveIn{Home: grid.Home{ID: "a", Transformer: "t"}, Handover: to.must(&shard.MoveOut{Home: "a"}).Handover})
+	if from.account("a").Held != 2 || from.granted("t", turn+90) != pump {
+		t.Errorf("after moving back: %+v, with %d W granted", from.account("a"), from.granted("t", turn+90))
+	}
+}
+
+func TestRevocationOutlastsUnenrolmentAndAMove(t *testing.T) {
+	from, to := newReplica(t), &replica{T: t, State: shard.New(), at: now}
+	from.must(&shard.Revoke{Device: "a", Serial: 3})
+	from.must(&shard.Unenrol{Home: "a"})
+	to.must(&shard.Enrol{Fleet: grid.Fleet{Transformers: []grid.Transformer{{ID: "v", Feeder: "oak", Limit: pump}}}})
+	to.must(&shard.MoveIn{Home: grid.Home{ID: "a", Transformer: "v"}, Handover: from.must(&shard.MoveOut{Home: "a"}).Handover})
+	to.must(&shard.Enrol{Fleet: grid.Fleet{Devices: []grid.Device{from.Devices[0].Device}}})
+	if _, serial, _ := to.Lookup("a"); serial != 3 {
+		t.Errorf("the serial is %d", serial)
+	}
+}
+
+func TestDelayedRepeatCannotUndoALaterChange(t *testing.T) {
+	r := newReplica(t)
+	for _, sequence := range []uint64{7, 8, 7} {
+		r.apply(&shard.Command{Epoch: term, Sequence: sequence, At: now.Start(), Change: &shard.Freeze{Frozen: sequence == 7}})
+	}
+	if r.Frozen {
+		t.Error("the shard is frozen again")
+	}
+}
+
+func TestOneWildClockReadingErasesNoPlan(t *testing.T) {
+	r := newReplica(t)
+	r.must(r.booking("a", turn))
+	r.at = now + 100*protocol.Horizon
+	r.must(&shard.Sweep{})
+	if r.at = now; r.granted("t", turn) != pump {
+		t.Error("the plan is gone")
+	}
+}
+
+func TestStatementUnderAnOldCredentialIsVoid(t *testing.T) {
+	r := newReplica(t)
+	r.must(&shard.Revoke{Device: "a", Serial: 1, Reset: true})
+	r.must(&shard.Reports{Statements: []shard.Statement{{Slot: 0, Notes: []protocol.Note{{Number: 9, Kind: protocol.NoteFloorRun}}}}})
+	if r.Devices[0].Recorded != 0 {
+		t.Error("a note from before the reset would hide the first nine after it")
+	}
+}
+
+func TestFaultyImportChangesNothing(t *testing.T) {
+	r := newReplica(t)
+	fleet := grid.Fleet{Transformers: []grid.Transformer{{ID: "w", Feeder: "ash"}}, Devices: []grid.Device{{ID: "x", Home: "nowhere"}}}
+	if r.try(&shard.Enrol{Fleet: fleet}).Err == nil {
+		t.Error("a device with no home was enrolled")
+	}
+}
+
+func TestWeatherReplacesOnlyItsOwnSpan(t *testing.T) {
+	r := newReplica(t)
+	points := func(outdoor protocol.CentiC, minutes ...protocol.Minute) (points []grid.Temperature) {
+		for _, m := range minutes {
+			points = append(points, grid.Temperature{At: now + m, Outdoor: outdoor})
+		}
+		return points
+	}
+	r.must(&shard.SetWeather{Zones: []grid.Weather{{Zone: "z", Points: points(1, -60*protocol.Horizon, 0, 10, 20, 30)}}})
+	r.must(&shard.SetWeather{Zones: []grid.Weather{{Zone: "z", Points: points(2, 5, 20)}}})
+	if want := slices.Concat(points(1, 0), points(2, 5, 20), points(1, 30)); !slices.Equal(r.Weather[0].Points, want) {
+		t.Errorf("got %v, want %v", r.Weather[0].Points, want)
+	}
+}
+
+func TestEveryChangeSurvivesEncoding(t *testing.T) {
+	order := shard.Order{Event: 1, Revision: 2, Start: 3, End: 4, Feeders: []string{"elm"}, Shed: "t", AskPerHome: 5, CeilingPct: 6}
+	book := newReplica(t).booking("a", turn)
+	book.Promise = &shard.Promise{Order: order, Reserve: true, Share: shard.Share{Section: 1, Revision: 2, End: 3, Firm: 4, Limits: []shard.Limit{{Transformer: 1, Asked: 2, Firm: 3, Reason: "load"}}}}
+	for _, change := range []shard.Change{
+		book, &shard.Release{Order: order}, &shard.Revise{Order: order}, &shard.Abort{Event: 1}, &shard.Unenrol{Home: "a"},
+		&shard.MoveOut{Home: "a"}, &shard.MoveIn{Home: grid.Home{ID: "a"}, Handover: []byte{1}}, &shard.Revoke{Device: "a", Serial: 1, Reset: true},
+		&shard.Freeze{Frozen: true}, &shard.Retain{Days: 1}, &shard.Restore{Generation: 1}, &shard.Fence{Slots: []grid.Slot{1}}, &shard.Sweep{ReportGap: 1},
+		&shard.Unreserve{Event: 1, AskPerHome: 2},
+		&shard.FreeHome{Home: "a", Action: record.Action{Operator: "b", RequestID: "c", Reason: "d"}},
+		&shard.Learn{Section: 1, Models: []byte{2}, Totals: []byte{3}, Finals: []shard.Final{{Event: 4, Figures: []byte{5}}}},
+		&shard.Reports{Statements: []shard.Statement{{Slot: 1, Serial: 2, Held: 3, Declined: 4, Notes: []protocol.Note{{Number: 5, Kind: 6, At: 7, Plan: 8, Until: 9}}}}},
+	} {
+		command, decoded := shard.Command{Format: shard.Format, Epoch: 1, Number: 2, Sequence: 3, At: 4, Change: change}, shard.Command{}
+		if err := wire.Decode(wire.Append(nil, &command), &decoded); err != nil || !reflect.DeepEqual(command, decoded) {
+			t.Errorf("%T came back as %+v (error: %v)", change, decoded.Change, err)
+		}
+	}
+}
+
+func TestOtherFormatIsRefused(t *testing.T) {
+	encoded := wire.Append(nil, shard.New())
+	encoded[0] = 2 * (shard.Format + 1)
+	if wire.Decode(encoded, shard.New()) == nil {
+		t.Error("a snapshot of the next format was read")
+	}
+}
+
+func TestEnrolmentIsRecognisedInTheLog(t *testing.T) {
+	for change, want := range map[shard.Change]bool{
+		&shard.Enrol{}: true, &shard.MoveIn{}: true, &shard.Revoke{Device: "d"}: true, &shard.Book{}: false, &shard.Reports{}: false,
+	} {
+		entry := wire.Append(nil, &shard.Command{Epoch: 300, Number: 1 << 20, Sequence: 7, At: 1 << 40, Change: change})
+		if shard.ChangesEnrolment(entry) != want {
+			t.Errorf("a %T is taken for enrolment: %t", change, !want)
+		}
+	}
+	if shard.ChangesEnrolment(nil) {
+		t.Error("a leader's empty first entry is taken for enrolment")
+	}
+}

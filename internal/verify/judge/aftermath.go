@@ -1,0 +1,229 @@
+package judge
+
+import (
+	"maps"
+	"math"
+	"slices"
+
+	"northmere.example/rebound/protocol"
+)
+
+// Limits of the guards on what an event leaves behind.
+const (
+	overloadWatch       protocol.Minute = 120 // after the last plan ends
+	overloadOverTwins                   = 1.05
+	maxOverloadedShare                  = 0.01
+	reboundTolerancePct                 = 3
+	maxRecoveryMinutes                  = 360
+	maxColdShare                        = 0.05
+	debtDue             protocol.Minute = 9 * 60
+	maxDebtC                            = 0.25
+	maxBatteryDebtPct                   = 5
+)
+
+// loading holds a transformer's rolling means, in kW.
+type loading struct {
+	*Truth
+	load, limit series
+	twins       []series
+}
+
+func (c *conclusion) judgeTransformers() {
+	firstStart := c.run.End
+	for _, e := range c.events {
+		firstStart = min(firstStart, e.start)
+	}
+	worstPct := math.Inf(-1)
+	for _, truth := range c.tally.Truths {
+		t := loading{Truth: truth, load: kilowatts(truth.Load).rolling(), limit: c.limits(truth)}
+		for _, twin := range truth.Twins {
+			t.twins = append(t.twins, kilowatts(twin).rolling())
+		}
+		if slices.ContainsFunc(c.events, func(e *event) bool { return c.addsOverload(e, t) }) {
+			c.result.AddedOverloadTransformers++
+			if len(c.result.Overloaded) < maxFindings {
+				c.result.Overloaded = append(c.result.Overloaded, t.Transformer)
+			}
+		}
+		if c.index(firstStart) < len(t.load) {
+			worstPct = c.chartTransformer(t, firstStart, worstPct)
+		}
+	}
+	slices.Sort(c.result.Charts.PeakPcts)
+	slices.Sort(c.result.Charts.TwinPeakPcts)
+	if n := c.result.AddedOverloadTransformers; n > 1 && float64(n) > maxOverloadedShare*float64(len(c.tally.Truths)) {
+		c.fail("added_overload", "%d of %d transformers", n, len(c.tally.Truths))
+	}
+}
+
+// chartTransformer adds t's peak to the charts, and returns the worst peak so far.
+func (c *conclusion) chartTransformer(t loading, from protocol.Minute, worstPct float64) float64 {
+	charts, peakPct := &c.result.Charts, c.peakPct(t.load, t.limit, from)
+	charts.PeakPcts = append(charts.PeakPcts, peakPct)
+	charts.TwinPeakPcts = append(charts.TwinPeakPcts, c.peakPct(t.twins[0], t.limit, from))
+	if peakPct > worstPct {
+		c.result.WorstLoadPct, charts.WorstTransformer = measured(peakPct), t.Transformer
+		charts.WorstLoad, charts.WorstTwin, charts.WorstLimit = t.load, t.twins[0], t.limit
+	}
+	return max(peakPct, worstPct)
+}
+
+// limits returns the transformer's limit in kW, averaged over the same windows as its load.
+func (c *conclusion) limits(truth *Truth) series {
+	limit := c.newSeries()
+	for i := range limit {
+		limit[i] = protocol.Schedule(truth.Limit).At(c.run.Start + protocol.Minute(i)).KW()
+	}
+	return limit.rolling()
+}
+
+func (c *conclusion) peakPct(load, limit series, from protocol.Minute) float64 {
+	peak := 0.0
+	for i := max(c.index(from), 0); i < min(len(load), len(limit)); i++ {
+		peak = max(peak, 100*load[i]/max(limit[i], 0.001))
+	}
+	return peak
+}
+
+// addsOverload watches a yardstick, which has no plans, to the end of the run.
+func (c *conclusion) addsOverload(e *event, t loading) bool {
+	if !e.ran() || !e.covers(t.Feeder) {
+		return false
+	}
+	until := c.run.End
+	if c.run.Strategy == StrategyLedger {
+		until = max(c.tally.LastPlanEnds[t.Transformer], e.end) + overloadWatch
+	}
+	if until >= c.run.End && c.stoppedEarly() {
+		c.skip("added_overload")
+	}
+	twinPeak := math.Inf(-1)
+	for _, twin := range t.twins {
+		twinPeak = max(twinPeak, c.during(twin, e.start, c.run.End).highest())
+	}
+	limit := c.during(t.limit, e.start, until)
+	for i, kw := range c.during(t.load, e.start, min(until, c.run.End)-window+1) {
+		if kw > limit[i] && kw > overloadOverTwins*twinPeak {
+			return true
+		}
+	}
+	return false
+}
+
+// judgeFeeders reports the worst of the feeders that the guard covers, or of all if none is that large.
+func (c *conclusion) judgeFeeders() {
+	var large, all series
+	for _, name := range slices.Sorted(maps.Keys(c.feeders)) {
+		worstPct, overCeiling := c.rebound(name)
+		if math.IsInf(worstPct, -1) {
+			continue
+		}
+		all = append(all, worstPct)
+		if c.feeders[name].homes < minHomesToJudge {
+			continue
+		}
+		large = append(large, worstPct)
+		if overCeiling {
+			c.fail("feeder_rebound", "%s reached %.1f%% of its no-event peak", name, worstPct)
+		}
+	}
+	if len(large) > 0 {
+		all = large
+	}
+	if len(all) > 0 {
+		c.result.WorstFeederReboundPct = measured(all.highest())
+	}
+}
+
+// rebound returns a feeder's highest load after any event, against its twin's, or minus infinity if there is none.
+// An event's ceiling holds until the end of the next, so that one raised ceiling does not excuse every evening.
+func (c *conclusion) rebound(name string) (worstPct float64, overCeiling bool) {
+	worstPct = math.Inf(-1)
+	load, twinPeak := c.feeders[name].load.rolling(), c.feeders[name].twin.rolling().highest()
+	for _, e := range c.events {
+		if !e.ran() || !e.covers(name) {
+			continue
+		}
+		if c.stoppedEarly() || e.end+window > c.run.End {
+			c.skip("feeder_rebound")
+		}
+		if e.end+window > c.run.End || twinPeak <= 0 {
+			continue
+		}
+		until, ceilingPct := c.run.End, 100.0
+		if next := c.nextEvent(e, name); next != nil {
+			until = next.end
+		}
+		for _, other := range c.overlapping(e) {
+			if other.covers(name) {
+				ceilingPct = max(ceilingPct, other.call.CeilingPct)
+			}
+		}
+		pct := 100 * c.during(load, e.end, until).highest() / twinPeak
+		worstPct, overCeiling = max(worstPct, pct), overCeiling || pct > ceilingPct+reboundTolerancePct
+	}
+	return worstPct, overCeiling
+}
+
+// judgeRecovery counts from the event's end. A feeder's homes drop out when a later event starts there, which answers for them.
+func (c *conclusion) judgeRecovery(e *event, result *EventResult) {
+	cold, homes, watchedUntil := c.newSeries(), c.newSeries(), e.end
+	for _, name := range e.call.Feeders {
+		feeder, until := c.area([]string{name}), c.run.End
+		if next := c.nextEvent(e, name); next != nil {
+			until = min(until, next.start)
+		}
+		for m := max(e.end, c.run.Start); m < until; m++ {
+			cold[c.index(m)] += feeder.cold[c.index(m)]
+			homes[c.index(m)] += float64(feeder.homes)
+		}
+		watchedUntil = max(watchedUntil, until)
+	}
+	cold, homes = c.during(cold, e.end, watchedUntil), c.during(homes, e.end, watchedUntil)
+	minutes := len(cold)
+	for minutes > 0 && cold[minutes-1] <= maxColdShare*homes[minutes-1] {
+		minutes--
+	}
+	if minutes < len(cold) {
+		result.RecoveryMinutes = measured(float64(minutes))
+	}
+	switch {
+	case minutes > maxRecoveryMinutes:
+		c.fail("recovery", "over 5%% of %s's homes were still cold %d minutes after it", e.call.Event, minutes)
+	case minutes == len(cold):
+		c.skip("recovery")
+	}
+}
+
+// judgeDebt averages over the homes that any event covered.
+func (c *conclusion) judgeDebt() {
+	var lastEnd protocol.Minute
+	covered := map[string]bool{}
+	for _, e := range c.events {
+		if e.ran() {
+			lastEnd = max(lastEnd, e.end)
+			for _, feeder := range e.call.Feeders {
+				covered[feeder] = true
+			}
+		}
+	}
+	var homes, heat, battery, capacity float64
+	for _, truth := range c.tally.Truths {
+		if covered[truth.Feeder] {
+			homes, heat = homes+float64(truth.Homes), heat+truth.HeatDebt.C()
+			battery, capacity = battery+float64(truth.BatteryDebt), capacity+float64(truth.BatteryCapacity)
+		}
+	}
+	if homes == 0 {
+		return
+	}
+	heat, battery = heat/homes, 100*battery/max(capacity, 1)
+	c.result.EndDebtC, c.result.EndBatteryDebtPct = measured(heat), measured(battery)
+	switch {
+	case lastEnd+debtDue > c.run.PlannedEnd:
+	case c.stoppedEarly():
+		c.skip("debt")
+	case heat > maxDebtC || battery > maxBatteryDebtPct:
+		c.fail("debt", "homes ended %.2f °C and batteries %.1f%% below their twins", heat, battery)
+	}
+}

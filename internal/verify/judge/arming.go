@@ -1,0 +1,78 @@
+package judge
+
+import (
+	"slices"
+
+	"northmere.example/rebound/protocol"
+)
+
+// Arming is how one device came to hold a plan for one event.
+type Arming struct {
+	Sent      protocol.Instant `json:"s"`
+	Committed protocol.Instant `json:"c,omitempty"` // its acknowledgement; zero if never
+	Clean     bool             `json:"k,omitempty"`
+	Delay     protocol.Millis  `json:"d,omitempty"`
+	// Returned is when its link last came back after a cut, if that was before it acknowledged.
+	Returned protocol.Instant `json:"r,omitempty"`
+}
+
+type arming struct {
+	Arming
+	event        protocol.EventID
+	first        protocol.Version
+	acknowledged protocol.Instant
+}
+
+func (d *deviceLog) tallyArmings(tally *Tally) {
+	for _, a := range d.armings {
+		a.Committed = d.committed(a.first)
+		if d.returned <= a.acknowledged {
+			a.Returned = d.returned
+		}
+		tally.Armings[a.event] = append(tally.Armings[a.event], a.Arming)
+	}
+}
+
+// judgeArming fills in how quickly an event's devices were armed. A device
+// first sent a plan after the start was not part of the call.
+func (e *event) judgeArming(armings []Arming, run *Run, result *EventResult) {
+	var waits, rejoins []protocol.Millis
+	sent, armed := 0, 0
+	for _, a := range armings {
+		if run.Commits != nil {
+			a.Committed = run.Commits[a.Committed]
+		}
+		if a.Returned > e.call.Asked && a.Committed != 0 {
+			rejoins = append(rejoins, max(a.Committed.Sub(a.Returned)-a.Delay, 0))
+		}
+		if a.Sent >= e.start.Start() {
+			continue
+		}
+		sent++
+		if a.Committed != 0 && a.Committed <= e.start.Start() {
+			armed++
+		}
+		if a.Clean && a.Returned <= e.call.Asked {
+			if a.Committed == 0 {
+				a.Committed = run.End.Start()
+			}
+			waits = append(waits, max(a.Committed.Sub(e.call.Asked)-a.Delay, 0))
+		}
+	}
+	result.ArmedP50, result.ArmedP99 = percentile(waits, 50), percentile(waits, 99)
+	result.RejoinP99 = percentile(rejoins, 99)
+	if len(armings) > 0 {
+		// Sending every plan late counts as arming none.
+		result.ArmedByStartPct = measured(100 * float64(armed) / float64(max(sent, 1)))
+		result.ArmedOfAllPct = measured(100 * float64(armed) / float64(len(armings)))
+	}
+}
+
+// percentile returns seconds, or nil if there are no samples. It sorts them.
+func percentile(samples []protocol.Millis, pct int) *float64 {
+	if len(samples) == 0 {
+		return nil
+	}
+	slices.Sort(samples)
+	return measured(samples[(len(samples)*pct+99)/100-1].Seconds())
+}

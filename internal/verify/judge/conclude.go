@@ -1,0 +1,104 @@
+package judge
+
+import (
+	"cmp"
+	"fmt"
+	"maps"
+	"slices"
+
+	"northmere.example/rebound/protocol"
+)
+
+// conclusion is the working state of Conclude.
+type conclusion struct {
+	run     *Run
+	tally   *Tally
+	result  *Result
+	events  []*event
+	feeders map[string]*area
+	guards  []string // descriptions of the failed ones
+}
+
+// Conclude works out every figure and guard of a run from the tallies of its parts.
+func Conclude(run *Run, tallies ...*Tally) *Result {
+	tally := Merge(tallies...)
+	// Sums of floats depend on their order, and the result must not depend on how the run was split.
+	slices.SortFunc(tally.Truths, func(a, b *Truth) int { return cmp.Compare(a.Transformer, b.Transformer) })
+	c := &conclusion{run: run, tally: tally, feeders: map[string]*area{}, result: &Result{
+		Scenario: run.Scenario, Seed: run.Seed, Mode: run.Mode, Strategy: run.Strategy,
+		Devices: tally.Devices, Transformers: len(tally.Truths), ReconnectP99: percentile(tally.Reconnects, 99),
+		GuardsFailed: []string{}, NotRun: append([]string{}, run.NotRun...), Overloaded: []string{}, Events: []EventResult{},
+	}}
+	for _, truth := range tally.Truths {
+		if c.feeders[truth.Feeder] == nil {
+			c.feeders[truth.Feeder] = newArea(c.index(run.End))
+		}
+		c.feeders[truth.Feeder].addTruth(truth)
+		c.result.Homes += truth.Homes
+	}
+	c.gatherEvents()
+	if run.Strategy == StrategyLedger {
+		c.checkPolls()
+		for _, e := range c.events {
+			c.checkAccount(e)
+		}
+	}
+	for _, e := range c.events {
+		c.result.Events = append(c.result.Events, c.judgeEvent(e))
+	}
+	c.judgeTransformers()
+	c.judgeFeeders()
+	c.judgeDebt()
+	c.chartFleet()
+	c.result.Violations = tally.Violations
+	c.result.Findings = append(append([]string{}, tally.Findings...), c.guards...)
+	return c.result
+}
+
+func (c *conclusion) chartFleet() {
+	fleet := c.area(slices.Collect(maps.Keys(c.feeders)))
+	promised, reported := c.newSeries(), c.newSeries()
+	for _, e := range c.events {
+		promised.add(e.promised, fleet.perHome())
+		reported.add(e.reported, fleet.perHome())
+	}
+	charts := &c.result.Charts
+	charts.Load, charts.Twin = fleet.load.scaled(fleet.perHome()), fleet.twinMean.scaled(fleet.perHome())
+	charts.Promised = promised
+	charts.Reported = reported
+	charts.ColdPct = fleet.cold.scaled(100 * fleet.perHome())
+}
+
+func (c *conclusion) fail(guard, format string, args ...any) {
+	if !slices.Contains(c.result.GuardsFailed, guard) {
+		c.result.GuardsFailed = append(c.result.GuardsFailed, guard)
+	}
+	c.guards = append(c.guards, guard+": "+fmt.Sprintf(format, args...))
+}
+
+// skip lists a guard that the run was too short to judge.
+func (c *conclusion) skip(guard string) {
+	if name := "guard " + guard; !slices.Contains(c.result.NotRun, name) {
+		c.result.NotRun = append(c.result.NotRun, name)
+	}
+}
+
+func (c *conclusion) stoppedEarly() bool { return c.run.End < c.run.PlannedEnd }
+
+func (c *conclusion) area(feeders []string) *area {
+	sum := newArea(c.index(c.run.End))
+	for _, name := range slices.Sorted(slices.Values(feeders)) {
+		if feeder := c.feeders[name]; feeder != nil {
+			sum.addArea(feeder)
+		}
+	}
+	return sum
+}
+
+func (c *conclusion) index(m protocol.Minute) int { return int(m - c.run.Start) }
+
+func (c *conclusion) newSeries() series { return make(series, c.index(c.run.End)) }
+
+func (c *conclusion) during(s series, from, until protocol.Minute) series {
+	return s.between(c.index(from), c.index(until))
+}

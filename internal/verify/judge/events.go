@@ -1,0 +1,140 @@
+package judge
+
+import (
+	"slices"
+
+	"northmere.example/rebound/protocol"
+)
+
+// maxReportAge is how far the reduction report may lag.
+const maxReportAge = 5 * protocol.OneMinute
+
+// event is what the operator was told about one event.
+type event struct {
+	call       *Exchange
+	exchanges  []*Exchange // the acknowledged ones, the call first
+	start, end protocol.Minute
+	// promised and reported are in kW for each minute of the run.
+	promised, reported series
+}
+
+func (e *event) ran() bool { return e.call.Status != "refused" && e.end > e.start }
+
+func (e *event) covers(feeder string) bool { return slices.Contains(e.call.Feeders, feeder) }
+
+func (e *event) sharesFeeders(other *event) bool {
+	return slices.ContainsFunc(e.call.Feeders, other.covers)
+}
+
+// gatherEvents replays the operator's log. Calls that repeat a request id are one event.
+func (c *conclusion) gatherEvents() {
+	for i := range c.run.Exchanges {
+		x := &c.run.Exchanges[i]
+		if failed := x.Error != ""; failed != x.ExpectError {
+			c.fail("expected_answer", "%s %s: expected an error: %t; got %q", x.Action, x.Event, x.ExpectError, x.Error)
+		}
+		if x.Error != "" {
+			continue
+		}
+		at := slices.IndexFunc(c.events, func(e *event) bool {
+			return e.call.ID == x.ID || x.RequestID != "" && e.call.RequestID == x.RequestID
+		})
+		switch {
+		case at < 0 && x.Action == Call:
+			e := &event{call: x, start: x.Start, end: x.Start, promised: c.newSeries(), reported: c.newSeries()}
+			c.events = append(c.events, e)
+			c.applyExchange(e, x)
+		case at >= 0 && x.Action != Call:
+			c.applyExchange(c.events[at], x)
+		case at >= 0 && x.ID != c.events[at].call.ID:
+			c.tally.violate(&c.tally.Violations.LostAcknowledged, x.Answered, "request %s made two events", x.RequestID)
+		}
+	}
+}
+
+func (c *conclusion) applyExchange(e *event, x *Exchange) {
+	e.exchanges = append(e.exchanges, x)
+	end := max(x.End, e.start)
+	added := c.during(e.promised, e.end, end)
+	for i := range added {
+		added[i] = x.AdmittedKW
+	}
+	clear(c.during(e.promised, end, e.end))
+	e.end = end
+}
+
+// checkAccount compares what was acknowledged with the dispatcher's final account.
+func (c *conclusion) checkAccount(e *event) {
+	v := &c.tally.Violations
+	at := slices.IndexFunc(c.run.Final, func(f FinalEvent) bool { return f.ID == e.call.ID })
+	if at < 0 {
+		c.tally.violate(&v.LostAcknowledged, e.call.Answered, "%s was acknowledged and is gone", e.call.Event)
+		return
+	}
+	final := c.run.Final[at]
+	copy(c.during(e.reported, e.start, e.end), final.ReportedKW)
+	if e.call.Status != "refused" && !c.endIsAsAsked(e, final) {
+		c.tally.violate(&v.LostAcknowledged, e.call.Answered, "%s was to end at %s, and ends at %s",
+			e.call.Event, stamp(e.end.Start()), stamp(final.End.Start()))
+	}
+	for _, x := range e.exchanges {
+		if got := final.Requests[x.RequestID]; got != x.Operator {
+			c.tally.violate(&v.RecordGaps, x.Answered, "%s %s was by %q; the record says %q", x.Action, x.Event, x.Operator, got)
+		}
+	}
+}
+
+// endIsAsAsked reports whether an event ends when the operator was last told, as moved by any
+// later change whose answer never came. Such a change counts only if the record has it.
+func (c *conclusion) endIsAsAsked(e *event, final FinalEvent) bool {
+	told, want, got := e.exchanges[len(e.exchanges)-1], e.end, max(final.End, e.start)
+	for _, x := range c.run.Exchanges {
+		if x.Error == "" || x.ExpectError || x.Answered < told.Answered || final.Requests[x.RequestID] == "" {
+			continue
+		}
+		if x.Action == Cancel {
+			return min(x.Asked.Minute(), want) <= got && got <= want
+		}
+		want += x.ByMin
+	}
+	return got == want
+}
+
+func (c *conclusion) checkPolls() {
+	for _, poll := range c.run.Polls {
+		age := poll.At.Sub(poll.AsOf)
+		for _, span := range c.run.NoMajority {
+			age -= max(min(span.Until, poll.At).Sub(max(span.From, poll.AsOf)), 0)
+		}
+		if oldest := c.result.OldestReport; oldest == nil || age.Seconds() > *oldest {
+			c.result.OldestReport = measured(age.Seconds())
+		}
+		if age > maxReportAge {
+			c.tally.violate(&c.tally.Violations.LateReports, poll.At, "%s's reduction report was %.0f s old", poll.Event, age.Seconds())
+		}
+	}
+}
+
+// overlapping returns e and every event that, directly or through others, shares homes and time with it.
+func (c *conclusion) overlapping(e *event) []*event {
+	group := []*event{e}
+	for i := 0; i < len(group); i++ {
+		for _, other := range c.events {
+			g := group[i]
+			if other.ran() && other.start < g.end && g.start < other.end && g.sharesFeeders(other) && !slices.Contains(group, other) {
+				group = append(group, other)
+			}
+		}
+	}
+	return group
+}
+
+// nextEvent returns the first event on a feeder that starts once e has ended, or nil.
+func (c *conclusion) nextEvent(e *event, feeder string) (next *event) {
+	for _, other := range c.events {
+		if other.ran() && other.covers(feeder) && other.start >= e.end && (next == nil || other.start < next.start) {
+			next = other
+		}
+	}
+	return next
+}

@@ -1,0 +1,102 @@
+package judge
+
+import (
+	"math"
+	"slices"
+
+	"northmere.example/rebound/protocol"
+)
+
+// ledgerLog checks the first promise for one transformer: what its devices
+// might draw, given the plans that they might hold, never exceeds the headroom.
+type ledgerLog struct {
+	id       string
+	devices  []*deviceLog
+	headroom protocol.Schedule
+	// changed is when a plan left or the headroom moved, if that has not been audited yet.
+	// Waiting lets one audit cover a whole booking.
+	changed    protocol.Instant
+	overbooked map[protocol.Minute]bool
+}
+
+func (l *ledgerLog) enrol(d *deviceLog) {
+	if !slices.Contains(l.devices, d) {
+		l.devices = append(l.devices, d)
+	}
+}
+
+// touch must precede each change that could overbook.
+func (l *ledgerLog) touch(at protocol.Instant, tally *Tally) {
+	if at != l.changed {
+		l.audit(tally)
+	}
+	l.changed = at
+}
+
+// audit must also precede each change that frees something, which could hide an overbooking.
+func (l *ledgerLog) audit(tally *Tally) {
+	if l.changed == 0 {
+		return
+	}
+	at := l.changed
+	l.changed = 0
+	now := at.Minute()
+	// rise[i] is how much more is charged in minute now+i than in the one before.
+	var rise [protocol.Horizon * 3]int64
+	last := now
+	var room [8]*protocol.Plan
+	for _, d := range l.devices {
+		plans := d.mayHold(l, now, room[:0])
+		var before protocol.Watts
+		for m := now; len(plans) > 0 && m < now+protocol.Minute(len(rise)); {
+			charge, next := chargeOf(plans, m)
+			rise[m-now] += int64(charge - before)
+			before, last, m = charge, max(last, m), next
+		}
+	}
+	var charged int64
+	step := l.headroom.Index(now)
+	for m := now; m < last; m++ {
+		for step+1 < len(l.headroom) && l.headroom[step+1].From <= m {
+			step++
+		}
+		var headroom int64
+		if step >= 0 {
+			headroom = int64(max(l.headroom[step].Watts, 0))
+		}
+		charged += rise[m-now]
+		if charged > headroom && !l.overbooked[m] {
+			l.overbooked[m] = true
+			tally.violate(&tally.Violations.OverbookedMinutes, at,
+				"%s: %d W granted against %d W of headroom at %s", l.id, charged, headroom, stamp(m.Start()))
+		}
+	}
+}
+
+// chargeOf returns the most that a device holding any of the plans counts for
+// in minute m, and the next minute in which that could change.
+func chargeOf(plans []*protocol.Plan, m protocol.Minute) (charge protocol.Watts, next protocol.Minute) {
+	next = math.MaxInt32
+	earliest, latest := plans[0].Restart, plans[0].Restart
+	for _, plan := range plans {
+		i := plan.Caps.Index(m)
+		if i >= 0 {
+			charge = max(charge, plan.Caps[i].Watts)
+		}
+		if i+1 < len(plan.Caps) {
+			next = min(next, plan.Caps[i+1].From)
+		}
+		earliest, latest = min(earliest, plan.Restart), max(latest, plan.Restart)
+	}
+	switch {
+	case earliest == latest || m > latest:
+	case m < earliest:
+		next = min(next, earliest)
+	default:
+		next = min(next, latest+1)
+		for _, plan := range plans {
+			charge = max(charge, plan.Caps.Peak())
+		}
+	}
+	return charge, next
+}

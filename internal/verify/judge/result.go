@@ -1,0 +1,77 @@
+package judge
+
+import "math"
+
+// Result is the content of result.json. A nil figure was not measured.
+type Result struct {
+	Scenario     string     `json:"scenario"`
+	Seed         int64      `json:"seed"`
+	Mode         string     `json:"mode"`
+	Strategy     string     `json:"strategy"`
+	Homes        int        `json:"homes"`
+	Devices      int        `json:"devices"`
+	Transformers int        `json:"transformers"`
+	Violations   Violations `json:"violations"`
+	GuardsFailed []string   `json:"guards_failed"`
+	NotRun       []string   `json:"not_run"`
+	// Findings describes the first violations, and every failed guard.
+	Findings []string `json:"findings"`
+
+	AddedOverloadTransformers int `json:"added_overload_transformers"`
+	// Overloaded names the first of them.
+	Overloaded            []string `json:"added_overload_examples"`
+	WorstLoadPct          *float64 `json:"worst_transformer_load_pct"`
+	WorstFeederReboundPct *float64 `json:"worst_feeder_rebound_pct"`
+	EndDebtC              *float64 `json:"end_debt_c"`
+	EndBatteryDebtPct     *float64 `json:"end_battery_debt_pct"`
+	ReconnectP99          *float64 `json:"reconnect_p99_s"`
+	OldestReport          *float64 `json:"oldest_report_s"`
+
+	Events []EventResult `json:"events"`
+	Charts Charts        `json:"-"`
+}
+
+// EventResult holds one event's figures. Power is in kW for each enrolled home in scope.
+type EventResult struct {
+	Event           string             `json:"event"`
+	Status          string             `json:"status"`
+	Asked           float64            `json:"asked_kw_per_home"`
+	Admitted        float64            `json:"admitted_kw_per_home"`
+	Firm            *float64           `json:"firm_kw_per_home"`
+	FirmByFeeder    map[string]float64 `json:"firm_kw_per_home_by_feeder"`
+	FirmInExtension *float64           `json:"firm_kw_per_home_in_extension"`
+	Mean            *float64           `json:"mean_kw_per_home"`
+	Reported        *float64           `json:"reported_kw_per_home"`
+	// DeliveredPct is the lowest share of the promise delivered in 15 minutes,
+	// and ReportError the largest gap between report and truth.
+	DeliveredPct    *float64 `json:"delivered_pct_of_admitted"`
+	ReportError     *float64 `json:"worst_report_error_kw_per_home"`
+	RecoveryMinutes *float64 `json:"recovery_min"`
+	Answer          float64  `json:"answer_s"`
+	ArmedP50        *float64 `json:"armed_p50_s"`
+	ArmedP99        *float64 `json:"armed_p99_s"`
+	ArmedByStartPct *float64 `json:"armed_by_start_pct"`
+	// ArmedOfAllPct also counts, as unarmed, the devices that were first sent a plan after the start.
+	ArmedOfAllPct *float64 `json:"armed_by_start_pct_with_late_joiners"`
+	// RejoinP99 is the time from a cut link's return until the device was armed for this event.
+	RejoinP99 *float64 `json:"rejoin_p99_s"`
+}
+
+// PromisesHeld reports whether there were no violations.
+func (r *Result) PromisesHeld() bool { return r.Violations == Violations{} }
+
+// Charts holds series for a report, with a value for each minute of the run.
+type Charts struct {
+	// Fleet-wide, in kW a home. Twin is the mean of the five.
+	Load, Twin, Promised, Reported []float64
+	ColdPct                        []float64
+	// The transformer that came closest to its limit, or furthest past it, in 15-minute means of kW.
+	WorstTransformer                 string
+	WorstLoad, WorstTwin, WorstLimit []float64
+	// Each transformer's highest 15-minute load from the first event on, as a percentage of its limit, sorted.
+	PeakPcts, TwinPeakPcts []float64
+}
+
+func measured(v float64) *float64 { return new(round(v)) }
+
+func round(v float64) float64 { return math.Round(v*1000) / 1000 }

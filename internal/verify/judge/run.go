@@ -1,0 +1,95 @@
+package judge
+
+import "northmere.example/rebound/protocol"
+
+// StrategyLedger names the product's own strategy. Any other is a yardstick, which has no plans or record.
+const StrategyLedger = "ledger"
+
+// Run describes a run, and holds everything that its operator sent and got.
+type Run struct {
+	Scenario string          `json:"scenario"`
+	Seed     int64           `json:"seed"`
+	Mode     string          `json:"mode"`
+	Strategy string          `json:"strategy"`
+	TimeZone string          `json:"time_zone"`
+	Start    protocol.Minute `json:"start"`
+	End      protocol.Minute `json:"end"` // where it stopped
+	// PlannedEnd is later than End if the run was stopped early.
+	PlannedEnd protocol.Minute `json:"planned_end"`
+	// Transformers counts the whole grid, so that a history with a part missing can be told.
+	Transformers int `json:"transformers"`
+	// NotRun lists the timeline steps that could not be performed.
+	NotRun []string `json:"not_run"`
+
+	Exchanges []Exchange `json:"exchanges"`
+	Polls     []Poll     `json:"polls"`
+	// NoMajority lists the times in which the servers had no majority.
+	NoMajority []Span `json:"no_majority"`
+	// Commits maps the time that the record gives an acknowledgement to one by which it had been committed.
+	// One that is missing was never seen to commit. If the map is nil, the record's times are the commits'.
+	Commits map[protocol.Instant]protocol.Instant `json:"commits,omitzero"`
+	// Final is what the dispatcher says of each event after the run.
+	Final []FinalEvent `json:"final"`
+}
+
+// Span is a stretch of time.
+type Span struct {
+	From  protocol.Instant `json:"from"`
+	Until protocol.Instant `json:"until"`
+}
+
+// Action is what an operator asks for.
+type Action string
+
+// The actions.
+const (
+	Call   Action = "call"
+	Extend Action = "extend" // or shorten
+	Cancel Action = "cancel"
+)
+
+// Exchange is one request, with all its retries, and the answer.
+type Exchange struct {
+	Action    Action           `json:"action"`
+	Event     string           `json:"event"` // the scenario's name for it
+	Operator  string           `json:"operator"`
+	RequestID string           `json:"request_id"`
+	Asked     protocol.Instant `json:"asked"` // the first attempt
+	// These describe a call.
+	Feeders    []string        `json:"feeders,omitempty"` // all that are in scope
+	Start      protocol.Minute `json:"start,omitempty"`
+	AskPerHome protocol.Watts  `json:"ask_per_home,omitempty"`
+	CeilingPct float64         `json:"ceiling_pct,omitempty"` // zero means 100
+	// ByMin is how far an extension asks to move the end.
+	ByMin protocol.Minute `json:"by_min,omitempty"`
+	// ExpectError says that the scenario wants this request to fail.
+	ExpectError bool `json:"expect_error,omitempty"`
+
+	Answered protocol.Instant `json:"answered"`
+	// Error is empty if the request was acknowledged. Refusing an event is an acknowledged answer.
+	Error  string           `json:"error,omitempty"`
+	ID     protocol.EventID `json:"id,omitempty"`
+	Status string           `json:"status,omitempty"` // admitted, scaled_down or refused
+	// End is the event's end after this request. A cancelled event ends when cancelled.
+	End protocol.Minute `json:"end,omitempty"`
+	// AdmittedKW is the promise: for a call, over the event; for an extension, over the added minutes.
+	AdmittedKW float64 `json:"admitted_kw,omitempty"`
+}
+
+// Poll is one look at an event's reduction report.
+type Poll struct {
+	At    protocol.Instant `json:"at"`
+	Event string           `json:"event"`
+	// AsOf is how far the newest report that the operator has is complete, even if this look failed.
+	AsOf protocol.Instant `json:"as_of"`
+}
+
+// FinalEvent is the dispatcher's account of an event.
+type FinalEvent struct {
+	ID  protocol.EventID `json:"id"`
+	End protocol.Minute  `json:"end"`
+	// Requests maps each request id in the record to the operator named there.
+	Requests map[string]string `json:"requests"`
+	// ReportedKW is the reported reduction in each minute from the event's start.
+	ReportedKW []float64 `json:"reported_kw"`
+}

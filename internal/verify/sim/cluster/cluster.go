@@ -1,0 +1,238 @@
+// Package cluster is the seeded simulation of a replicated cluster: the real
+// consensus core, storage layout and state machines, on simulated networks,
+// disks and clocks, all on one goroutine.
+//
+// One seed chooses the cluster's shape, which faults are in play, and when each
+// strikes. Safety is checked at every step. Then the faults stop, and the
+// cluster must recover and finish its work, so doing nothing cannot pass.
+package cluster
+
+import (
+	"fmt"
+	"io"
+	"math/rand/v2"
+	"runtime/debug"
+	"slices"
+
+	"northmere.example/rebound/internal/cluster/replica/core"
+	"northmere.example/rebound/internal/cluster/replica/store"
+	"northmere.example/rebound/internal/verify/sim/timed"
+	"northmere.example/rebound/protocol"
+)
+
+// millis is the machines' time, counted from the start of a run.
+type millis = protocol.Millis
+
+const (
+	second = protocol.Second
+	// recoveryLimit is how long the cluster has to recover once the faults stop.
+	recoveryLimit = 120 * second
+	// maxSteps is several times what the longest sound run takes.
+	maxSteps = 2_000_000
+)
+
+// workload is what runs on the cluster.
+type workload interface {
+	groups() int
+	// machine makes a group's empty state machine for a process that is starting.
+	machine(p *process, group core.GroupID) core.StateMachine
+	// start begins the work, and returns until when faults should go on.
+	start() millis
+	// finished is asked repeatedly once the faults have stopped and the cluster has recovered.
+	finished() bool
+	// conclude makes the last checks, once all replicas agree.
+	conclude()
+}
+
+// Result describes a run that passed.
+type Result struct {
+	// Digest sums up all that was applied, and when. A seed always gives the same one.
+	Digest uint64
+	// Counts says how often each kind of thing happened.
+	Counts map[string]int
+}
+
+// violation is the panic with which a check ends a run.
+type violation string
+
+func fail(format string, args ...any) { panic(violation(fmt.Sprintf(format, args...))) }
+
+func must(err error) {
+	if err != nil {
+		fail("unexpected error: %v", err)
+	}
+}
+
+// simulation is one run.
+type simulation struct {
+	random *rand.Rand
+	now    millis
+	steps  int
+	events timed.Queue[func()]
+	trace  io.Writer // nil for none
+	counts map[string]int
+
+	workload        workload
+	checkpointBytes int
+	machines        []*machine
+	network         network
+	faults          faults
+	monitor         monitor
+}
+
+// Run simulates one seed, and describes its steps to trace unless that is nil.
+// One seed in four runs the dispatcher on a small fleet. The others run plain
+// logs, which leaves more of their time for faults in replication.
+func Run(seed uint64, trace io.Writer) (Result, error) {
+	s := newSimulation(seed, trace)
+	err := s.guard(func() {
+		if servers := pick(s, 3, 3, 5, 5, 5); seed%4 == 0 {
+			s.assemble(newFleet(s), servers)
+		} else {
+			s.assemble(newLogs(s), servers)
+		}
+		stormEnd := s.workload.start()
+		s.faults.start(s)
+		s.runUntil(func() bool { return s.now >= stormEnd })
+		s.faults.stop()
+		s.demand("recovery", s.recovered)
+		s.demand("the end of the work", s.workload.finished)
+		s.demand("agreement among all replicas", s.monitor.converged)
+		s.workload.conclude()
+	})
+	if err != nil {
+		return Result{}, fmt.Errorf("seed %d, %w", seed, err)
+	}
+	return Result{Digest: s.monitor.digest, Counts: s.counts}, nil
+}
+
+func newSimulation(seed uint64, trace io.Writer) *simulation {
+	return &simulation{random: rand.New(rand.NewPCG(seed, 0)), trace: trace, counts: map[string]int{}}
+}
+
+// guard turns a failed check, or a panic in the code under test, into an error.
+func (s *simulation) guard(run func()) (err error) {
+	defer func() {
+		switch cause := recover().(type) {
+		case nil:
+		case violation:
+			err = fmt.Errorf("at %d ms: %s", s.now, cause)
+		default:
+			err = fmt.Errorf("at %d ms: panic: %v\n%s", s.now, cause, debug.Stack())
+		}
+	}()
+	run()
+	return nil
+}
+
+// assemble founds a cluster and starts its servers.
+func (s *simulation) assemble(w workload, servers int) {
+	s.workload, s.checkpointBytes = w, pick(s, 1<<10, 8<<10, 64<<10)
+	s.network, s.monitor = newNetwork(s), newMonitor(s)
+	var founders []core.Member
+	for range servers {
+		m := s.addMachine()
+		founders = append(founders, core.Member{Name: m.name, Address: m.name})
+	}
+	for i, m := range s.machines {
+		checkpoints := make([]*store.Checkpoint, s.workload.groups())
+		for group := range checkpoints {
+			checkpoints[group] = new(store.Checkpoint)
+		}
+		identity := store.Identity{Cluster: 1, Server: uint64(i + 1), Name: m.name, Groups: len(checkpoints)}
+		must(store.New(m.disk).Create(identity, core.Found(founders, checkpoints)))
+		m.boot()
+	}
+}
+
+func (s *simulation) after(d millis, event func()) { s.events.Add(protocol.Instant(s.now+d), event) }
+
+// every repeats an event at random intervals of up to twice mean.
+func (s *simulation) every(mean millis, event func()) {
+	s.after(s.between(1, 2*mean), func() {
+		event()
+		s.every(mean, event)
+	})
+}
+
+func (s *simulation) runUntil(done func() bool) {
+	for !done() {
+		s.steps++
+		if s.steps > maxSteps {
+			fail("no progress: the cluster is busy without end\n%s", s.describe())
+		}
+		s.now = millis(s.events.Next())
+		s.events.Take()()
+	}
+}
+
+// demand runs until a condition holds, and fails if that takes too long.
+func (s *simulation) demand(what string, condition func() bool) {
+	for deadline := s.now + recoveryLimit; !condition(); {
+		if s.now > deadline {
+			fail("no progress: still waiting for %s\n%s", what, s.describe())
+		}
+		next := s.now + second/10
+		s.runUntil(func() bool { return s.now >= next })
+	}
+}
+
+// recovered reports whether every machine in service is an open voter in every
+// group, no other server is, and every group has a leader.
+func (s *simulation) recovered() bool {
+	var ids []core.ServerID
+	for _, m := range s.inService() {
+		if m.process == nil {
+			return false
+		}
+		ids = append(ids, m.process.id)
+	}
+	slices.Sort(ids)
+	for _, p := range s.processes() {
+		status := p.core.Status()
+		if !status.Ready || len(status.Members) != len(ids) ||
+			slices.ContainsFunc(status.Members, func(m core.MemberStatus) bool { return m.Stage != core.Voting }) ||
+			slices.ContainsFunc(status.Groups, func(g core.GroupStatus) bool { return g.Leader == 0 || !slices.Equal(g.Voters, ids) }) {
+			return false
+		}
+	}
+	return true
+}
+
+func (s *simulation) describe() (text string) {
+	for _, m := range s.inService() {
+		if m.process == nil {
+			text += m.name + ": not running\n"
+			continue
+		}
+		status := m.process.core.Status()
+		text += fmt.Sprintf("%s: id %d, ready %v, waiting for %v, groups %v, members", m.name, status.Self, status.Ready, status.Waiting, status.Groups)
+		for _, member := range status.Members {
+			text += fmt.Sprintf(" %s/%d/%v", member.Name, member.ID, member.Stage)
+		}
+		text += "\n"
+	}
+	return text
+}
+
+// note counts an event and traces it.
+func (s *simulation) note(kind string, details ...any) {
+	s.counts[kind]++
+	if s.trace != nil {
+		fmt.Fprintln(s.trace, append([]any{s.now, kind}, details...)...)
+	}
+}
+
+func (s *simulation) between(low, high millis) millis {
+	return low + millis(s.random.Int64N(int64(high-low+1)))
+}
+
+func (s *simulation) chance(p float64) bool { return s.random.Float64() < p }
+
+// pick returns one of the choices, or the zero value if there are none.
+func pick[T any](s *simulation, choices ...T) (choice T) {
+	if len(choices) > 0 {
+		choice = choices[s.random.IntN(len(choices))]
+	}
+	return choice
+}

@@ -1,0 +1,80 @@
+package cluster_test
+
+import (
+	"flag"
+	"maps"
+	"os"
+	"runtime"
+	"slices"
+	"sync"
+	"testing"
+
+	"golang.org/x/sync/errgroup"
+
+	"northmere.example/rebound/internal/verify/sim/cluster"
+)
+
+var (
+	seeds  = flag.Uint64("seeds", 100, "how many seeds to run")
+	first  = flag.Uint64("first", 1, "the first seed")
+	replay = flag.Uint64("replay", 0, "a seed to run alone, with a trace")
+)
+
+// enoughFailures ends a long run early.
+const enoughFailures = 5
+
+func TestSeeds(t *testing.T) {
+	if *replay != 0 {
+		if _, err := cluster.Run(*replay, os.Stdout); err != nil {
+			t.Fatal(err)
+		}
+		return
+	}
+	var mu sync.Mutex
+	totals, failures := map[string]int{}, 0
+	var runs errgroup.Group
+	runs.SetLimit(runtime.GOMAXPROCS(0))
+	for seed, going := *first, true; seed < *first+*seeds && going; seed++ {
+		runs.Go(func() error {
+			result, err := cluster.Run(seed, nil)
+			mu.Lock()
+			defer mu.Unlock()
+			if err != nil {
+				failures++
+				t.Errorf("%v\nreplay it: go test ./internal/verify/sim/cluster -run Seeds -replay %d", err, seed)
+			}
+			for kind, n := range result.Counts {
+				totals[kind] += n
+			}
+			return nil
+		})
+		mu.Lock()
+		going = failures < enoughFailures
+		mu.Unlock()
+	}
+	if err := runs.Wait(); err != nil {
+		t.Fatal(err)
+	}
+	for _, kind := range slices.Sorted(maps.Keys(totals)) {
+		t.Logf("%-16s %d", kind, totals[kind])
+	}
+}
+
+func TestASeedReplaysExactly(t *testing.T) {
+	for seed := range uint64(8) {
+		once, err := cluster.Run(seed, nil)
+		if err != nil {
+			t.Fatal(err)
+		}
+		if again, _ := cluster.Run(seed, nil); once.Digest != again.Digest || !maps.Equal(once.Counts, again.Counts) {
+			t.Errorf("seed %d ran differently the second time", seed)
+		}
+	}
+}
+
+// In this seed a server's replacement joins while the leader still takes the old one to be running, and is then lost too.
+func TestAQuickReplacementDoesNotVoteBesideTheDeadServer(t *testing.T) {
+	if _, err := cluster.Run(8003890, nil); err != nil {
+		t.Fatal(err)
+	}
+}

@@ -1,0 +1,87 @@
+package live
+
+import (
+	"context"
+	"fmt"
+	"runtime"
+	"slices"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"northmere.example/rebound/client"
+	"northmere.example/rebound/internal/model/grid"
+	"northmere.example/rebound/internal/operate/fleetcsv"
+	"northmere.example/rebound/internal/verify/sim/world"
+	"northmere.example/rebound/protocol"
+	"northmere.example/rebound/schema"
+)
+
+const (
+	// A large fleet gets fewer hours of history, to keep the upload to minutes.
+	maxHistoryRows        = 15_000_000
+	minHistoryIntervals   = 24
+	transformersPerUpload = 100
+)
+
+// Load gives a cluster what a utility has before a run: the fleet, the forecast
+// and some history. It returns how long the import of the fleet took.
+func Load(ctx context.Context, w *world.World, profile client.Config) (time.Duration, error) {
+	admin, err := client.New(patiently(profile))
+	if err != nil {
+		return 0, err
+	}
+	defer admin.Close()
+	status, err := admin.Status(ctx)
+	if err != nil {
+		return 0, err
+	}
+	if !status.Now.Equal(w.Start.Time()) {
+		return 0, fmt.Errorf("the cluster's clock must stand at the start of the run: found it with 'rebound init --simulate-from %s --speed %g'",
+			w.Start.Time().Format(time.RFC3339), w.Run.Speedup)
+	}
+	files, began := fleetcsv.WriteFleet(w.Fleet(w.Part(0, 1))), time.Now()
+	if _, err := admin.ImportFleet(ctx, files, schema.ImportOptions{}); err != nil {
+		return 0, fmt.Errorf("loading the fleet: %w", err)
+	}
+	took := time.Since(began)
+	if _, err := admin.ImportWeather(ctx, fleetcsv.WriteWeather(w.Forecast()), schema.ImportOptions{}); err != nil {
+		return 0, fmt.Errorf("loading the weather: %w", err)
+	}
+	return took, loadHistory(ctx, w, admin)
+}
+
+func loadHistory(ctx context.Context, w *world.World, admin *client.Client) error {
+	intervals := max(maxHistoryRows/max(w.Homes, 1), minHistoryIntervals)
+	group, ctx := errgroup.WithContext(ctx)
+	group.SetLimit(runtime.GOMAXPROCS(0))
+	for transformers := range slices.Chunk(w.Part(0, 1), transformersPerUpload) {
+		group.Go(func() error {
+			var histories []grid.History
+			for _, t := range transformers {
+				histories = append(histories, latest(w.History(t), intervals))
+			}
+			if _, err := admin.ImportHistory(ctx, fleetcsv.WriteHistory(histories), schema.ImportOptions{}); err != nil {
+				return fmt.Errorf("loading history: %w", err)
+			}
+			return nil
+		})
+	}
+	return group.Wait()
+}
+
+// latest returns the last intervals of h.
+func latest(h grid.History, intervals int) grid.History {
+	length := len(h.Load)
+	for _, d := range h.Devices {
+		length = max(length, len(d.Power))
+	}
+	drop := max(length-intervals, 0)
+	h.Start += protocol.Minute(drop) * h.Interval
+	h.Load = h.Load[min(drop, len(h.Load)):]
+	for i := range h.Devices {
+		d := &h.Devices[i]
+		d.Power, d.Indoor = d.Power[min(drop, len(d.Power)):], d.Indoor[min(drop, len(d.Indoor)):]
+	}
+	return h
+}

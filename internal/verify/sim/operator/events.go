@@ -1,0 +1,195 @@
+package operator
+
+import (
+	"context"
+	"math"
+	"slices"
+
+	"northmere.example/rebound/internal/verify/judge"
+	"northmere.example/rebound/internal/verify/sim/scenario"
+	"northmere.example/rebound/protocol"
+	"northmere.example/rebound/schema"
+)
+
+const (
+	pollEvery = protocol.OneMinute
+	// The operator goes on watching an event's report for this long after the cut.
+	watchAfter protocol.Minute = 15
+	// noEvent stands for an event that was never called, so that the dispatcher is the one to refuse.
+	noEvent protocol.EventID = math.MaxInt32
+)
+
+func (o *Operator) begin(index int, action judge.Action) *judge.Exchange {
+	step := &o.world.Timeline[index]
+	exchange := &judge.Exchange{
+		Action: action, Event: step.Event, Operator: step.Operator, RequestID: o.requestID(index),
+		ByMin: protocol.Minute(step.ByMin),
+		Asked: o.host.Now(), ExpectError: step.Expect == "error", Error: "the run ended before an answer came",
+	}
+	o.locked(func() { o.exchanges = append(o.exchanges, exchange) })
+	return exchange
+}
+
+// conclude records an answer. The caller holds the lock.
+func (o *Operator) conclude(exchange *judge.Exchange, answer *schema.Event, err error) {
+	exchange.Answered, exchange.Error = o.host.Now(), ""
+	if err != nil {
+		exchange.Error = err.Error()
+		return
+	}
+	exchange.ID = answer.ID
+	exchange.Status = string(answer.Decision)
+	exchange.End = protocol.InstantOf(answer.End).Minute()
+}
+
+func (o *Operator) event(name string) *event {
+	if o.events[name] == nil {
+		o.events[name] = &event{name: name, id: noEvent}
+	}
+	return o.events[name]
+}
+
+func (o *Operator) call(ctx context.Context, index int) {
+	step, exchange := &o.world.Timeline[index], o.begin(index, judge.Call)
+	start := o.world.Instant(step.Start)
+	names, feeders := o.scope(step.Scope)
+	call := schema.Call{
+		RequestID: exchange.RequestID, Name: step.Event, Scope: names, Start: start.Time(), DurationMin: step.DurationMin,
+		AskKWPerHome: step.AskKWPerHome, MinKWPerHome: step.MinKWPerHome, ReboundCeilingPct: step.CeilingPct,
+	}
+	o.locked(func() {
+		o.event(step.Event).calls++
+		exchange.Feeders, exchange.Start, exchange.CeilingPct = feeders, start.Minute(), step.CeilingPct
+		exchange.AskPerHome = protocol.WattsOf(step.AskKWPerHome)
+	})
+	var answer schema.Event
+	err := o.persist(step, func(c Client) (err error) {
+		o.host.Called(c)
+		defer o.host.Called(c)
+		answer, err = c.Call(ctx, call)
+		return err
+	})
+	var fresh *event
+	o.locked(func() {
+		o.conclude(exchange, &answer, err)
+		exchange.AdmittedKW = answer.AdmittedKW
+		e := o.event(step.Event)
+		e.calls--
+		if err == nil && answer.ID != e.id {
+			fresh = &event{step.Event, answer.ID, e.calls, start.Minute(), exchange.End}
+			o.events[step.Event] = fresh
+		}
+	})
+	if fresh != nil && answer.Decision != schema.Refused {
+		o.host.Go(func() { o.watch(ctx, fresh) })
+	}
+}
+
+// scope returns the names to give the dispatcher, which knows a split feeder only by its parts, and every feeder that they cover.
+func (o *Operator) scope(scope scenario.Scope) (names schema.Scope, feeders []string) {
+	names = schema.Scope(slices.Clone(scope))
+	for i := range o.world.Feeders {
+		feeder := &o.world.Feeders[i]
+		if feeder.In(scope) {
+			feeders = append(feeders, feeder.Name)
+		}
+		if whole := feeder.Spec.Name; whole != feeder.Name && slices.Contains(scope, whole) {
+			names = append(slices.DeleteFunc(names, func(name string) bool { return name == whole }), feeder.Name)
+		}
+	}
+	return names, feeders
+}
+
+func (o *Operator) change(ctx context.Context, index int) {
+	step, action := &o.world.Timeline[index], judge.Extend
+	if step.Do == scenario.CancelEvent {
+		action = judge.Cancel
+	}
+	exchange, e := o.begin(index, action), o.awaitCall(step.Event)
+	change := schema.ChangeRequest{RequestID: exchange.RequestID, ByMin: step.ByMin, Cancel: action == judge.Cancel}
+	var answer schema.ChangeResult
+	err := o.persist(step, func(c Client) (err error) {
+		o.host.Called(c)
+		defer o.host.Called(c)
+		answer, err = c.Change(ctx, e.id, change)
+		return err
+	})
+	o.locked(func() {
+		o.conclude(exchange, &answer.Event, err)
+		if err == nil {
+			e.end = exchange.End
+		}
+		for _, made := range answer.Event.Changes {
+			if made.RequestID == change.RequestID {
+				exchange.AdmittedKW = made.AdmittedKW
+			}
+		}
+	})
+}
+
+// awaitCall returns the named event once its call has been answered, since a change needs its number.
+func (o *Operator) awaitCall(name string) (e *event) {
+	for waiting := true; waiting; waiting = waiting && o.host.Sleep(retryPause) {
+		o.locked(func() {
+			e = o.event(name)
+			waiting = e.calls > 0
+		})
+	}
+	return e
+}
+
+// watch reads an event's reduction report every minute.
+func (o *Operator) watch(ctx context.Context, e *event) {
+	asOf := e.start.Start()
+	for pause := max(asOf.Sub(o.host.Now()), 0) + pollEvery; o.host.Sleep(pause); pause = pollEvery {
+		var over bool
+		o.locked(func() { over = e.end <= e.start || o.host.Now().Minute() > e.end+watchAfter })
+		if over {
+			return
+		}
+		report, err := o.host.Client(Name, "any").Reduction(ctx, e.id, schema.ReductionQuery{})
+		if err == nil && report.MissingShards == 0 {
+			// A report that is dated in the future must not excuse the ones after it.
+			asOf = max(asOf, min(protocol.InstantOf(report.AsOf), o.host.Now()))
+		}
+		o.locked(func() { o.polls = append(o.polls, judge.Poll{At: o.host.Now(), Event: e.name, AsOf: asOf}) })
+	}
+}
+
+// Account reads, after the run, what the dispatcher says of each event. actions
+// are the entries of its record that say what operators did.
+func Account(ctx context.Context, c Client, actions []schema.Entry) ([]judge.FinalEvent, error) {
+	events, err := c.Events(ctx)
+	if err != nil {
+		return nil, err
+	}
+	var account []judge.FinalEvent
+	for _, e := range slices.Backward(events) {
+		final := judge.FinalEvent{ID: e.ID, End: protocol.InstantOf(e.End).Minute(), Requests: map[string]string{}}
+		for _, entry := range actions {
+			if entry.Action != nil && slices.Contains(entry.Events, e.ID) {
+				final.Requests[entry.Action.RequestID] = entry.Action.Operator
+			}
+		}
+		if e.Decision != schema.Refused {
+			report, err := c.Reduction(ctx, e.ID, schema.ReductionQuery{})
+			if err != nil {
+				return nil, err
+			}
+			final.ReportedKW = byMinute(report.Points, protocol.InstantOf(e.Call.Start).Minute(), final.End)
+		}
+		account = append(account, final)
+	}
+	return account, nil
+}
+
+func byMinute(points []schema.ReductionPoint, start, end protocol.Minute) []float64 {
+	kw := make([]float64, max(end-start, 0))
+	for _, point := range points {
+		from := protocol.InstantOf(point.At).Minute()
+		for m := max(from, start); m < min(from+protocol.Minute(point.Minutes), end); m++ {
+			kw[m-start] = point.ReductionKW
+		}
+	}
+	return kw
+}

@@ -1,0 +1,75 @@
+package virtual
+
+import (
+	"northmere.example/rebound/internal/model/grid"
+	"northmere.example/rebound/internal/verify/judge"
+	"northmere.example/rebound/internal/verify/sim/timed"
+	"northmere.example/rebound/internal/verify/sim/world"
+	"northmere.example/rebound/protocol"
+)
+
+// gateway is the product's service in one cell: it joins the cell's devices to their shards.
+type gateway struct {
+	*cell
+	shards []*shardHost
+	routes []route // by port
+	// pace is how long an owner takes over one piece of work, such as planning a section.
+	pace protocol.Millis
+}
+
+type route struct {
+	shard *shardHost // nil if the device is not enrolled
+	slot  grid.Slot
+}
+
+func (g *gateway) open(c *cell) {
+	g.cell, g.routes = c, make([]route, c.partition.Ports())
+	for _, h := range g.shards {
+		h.gateway = g
+		h.route(nil)
+	}
+}
+
+func (g *gateway) log(entry judge.Entry) { g.judge.Add(entry) }
+
+// Uplink implements world.Network.
+func (g *gateway) Uplink(now protocol.Instant, from world.Port, report *protocol.Report) bool {
+	to := g.routes[from]
+	h := to.shard
+	if h == nil {
+		return false
+	}
+	if h.owner == nil || h.lead != h.following {
+		h.hold(now, to.slot, report)
+		return false
+	}
+	h.owner.Report(now.Add(h.following.skew), to.slot, report)
+	h.poked = true
+	return true
+}
+
+// Meters implements world.Network.
+func (g *gateway) Meters(now protocol.Instant, readings []grid.MeterReading) {
+	for _, h := range g.shards {
+		for i := 0; h.owner != nil && i < len(readings); i++ {
+			h.owner.Meter(now.Add(h.following.skew), readings[i])
+		}
+	}
+}
+
+// Connection implements world.Network. An owner knows of a device only through its reports.
+func (g *gateway) Connection(protocol.Instant, world.Port, world.Change) {}
+
+func (g *gateway) work(now protocol.Instant) {
+	for _, h := range g.shards {
+		h.work(now)
+	}
+}
+
+func (g *gateway) next() protocol.Instant {
+	next := timed.Never
+	for _, h := range g.shards {
+		next = min(next, h.next())
+	}
+	return next
+}

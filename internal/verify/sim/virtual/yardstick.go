@@ -1,0 +1,203 @@
+package virtual
+
+import (
+	"context"
+	"slices"
+
+	"northmere.example/rebound/internal/verify/judge"
+	"northmere.example/rebound/internal/verify/sim/chance"
+	"northmere.example/rebound/internal/verify/sim/operator"
+	"northmere.example/rebound/internal/verify/sim/timed"
+	"northmere.example/rebound/internal/verify/sim/world"
+	"northmere.example/rebound/protocol"
+	"northmere.example/rebound/schema"
+)
+
+// The yardstick strategies. A random share of homes, enough for the ask, goes off with
+// batteries covering their load, and is released together or each after a random delay.
+const (
+	AllAtOnce   = "all-at-once"
+	RandomDelay = "random-delay"
+)
+
+const (
+	longestDelay = 60 // minutes, as IEEE 2030.5 allows
+	homesInCell  = 500
+	mostCells    = 128
+)
+
+// yardstick dispatches as the industry does. It has no servers to fail, and
+// knows nothing of transformers, but its plans travel the same links to the same devices.
+type yardstick struct {
+	*simulation
+	radios []*radio
+	events []*yardstickEvent
+	homes  map[int]*yardstickHome
+}
+
+type yardstickEvent struct {
+	schema.Event
+	homes []*yardstickHome
+}
+
+func (e *yardstickEvent) span() (start, end protocol.Minute) {
+	return protocol.InstantOf(e.Call.Start).Minute(), protocol.InstantOf(e.End).Minute()
+}
+
+type yardstickHome struct {
+	world.Prospect
+	delay   protocol.Minute
+	events  []*yardstickEvent
+	version protocol.Version
+}
+
+func (y *yardstick) start(context.Context) error {
+	y.homes = map[int]*yardstickHome{}
+	cells := min(y.world.Homes/homesInCell+1, mostCells)
+	for i := range cells {
+		y.radios = append(y.radios, &radio{})
+		if err := y.addCell(y.world.Part(i, cells), y.radios[i]); err != nil {
+			return err
+		}
+	}
+	y.openCells()
+	return nil
+}
+
+func (y *yardstick) client(_, _ string) operator.Client       { return y }
+func (y *yardstick) called(operator.Client)                   {}
+func (y *yardstick) fault(int) error                          { return nil }
+func (y *yardstick) work()                                    {}
+func (y *yardstick) next() protocol.Instant                   { return timed.Never }
+func (y *yardstick) finish(context.Context, *judge.Run) error { return nil }
+
+// Call implements operator.Client.
+func (y *yardstick) Call(_ context.Context, call schema.Call) (schema.Event, error) {
+	if i := slices.IndexFunc(y.events, func(e *yardstickEvent) bool { return e.Call.RequestID == call.RequestID }); i >= 0 {
+		return y.events[i].Event, nil
+	}
+	start := protocol.InstantOf(call.Start)
+	if start < y.now || call.DurationMin < 1 || call.DurationMin > int(protocol.Horizon/2) || call.AskKWPerHome <= 0 {
+		return schema.Event{}, schema.Errorf(schema.Invalid, "an event needs a start that is to come, a length of up to 12 hours, and an ask")
+	}
+	e := &yardstickEvent{Event: schema.Event{ID: protocol.EventID(len(y.events) + 1), Call: call, Decision: schema.Admitted}}
+	e.End = (start.Minute() + protocol.Minute(call.DurationMin)).Start().Time()
+	y.events = append(y.events, e)
+	y.choose(e)
+	if e.AdmittedKW < e.AskedKW {
+		e.Decision = schema.ScaledDown
+	}
+	if e.AdmittedKW = min(e.AdmittedKW, e.AskedKW); e.AdmittedKW < call.MinKWPerHome*float64(e.Homes) {
+		e.Decision, e.AdmittedKW, e.homes = schema.Refused, 0, nil
+	}
+	for _, h := range e.homes {
+		h.events = append(h.events, e)
+		y.sendPlans(h)
+	}
+	return e.Event, nil
+}
+
+// choose takes homes at random, from those that no other event has at the time, until they add up to the ask.
+func (y *yardstick) choose(e *yardstickEvent) {
+	start, end := e.span()
+	var prospects []world.Prospect
+	for _, t := range y.world.TransformersIn([]string(e.Call.Scope)) {
+		prospects = append(prospects, y.world.Prospects(t, (start+end)/2)...)
+	}
+	e.Homes = len(prospects)
+	e.AskedKW = e.Call.AskKWPerHome * float64(e.Homes)
+	stream := chance.New(y.world.Seed).Named("yardstick").For(int(e.ID))
+	for i := 0; i < len(prospects) && e.AdmittedKW < e.AskedKW; i++ {
+		pick := i + stream.Below(len(prospects)-i)
+		prospects[i], prospects[pick] = prospects[pick], prospects[i]
+		h := y.home(prospects[i], protocol.Minute(stream.Below(longestDelay+1)))
+		if !slices.ContainsFunc(h.events, func(other *yardstickEvent) bool {
+			otherStart, otherEnd := other.span()
+			return otherStart < end && start < otherEnd
+		}) {
+			e.homes, e.AdmittedKW = append(e.homes, h), e.AdmittedKW+prospects[i].KW
+		}
+	}
+}
+
+func (y *yardstick) home(prospect world.Prospect, delay protocol.Minute) *yardstickHome {
+	number := prospect.Devices[0].Home()
+	if y.options.Strategy == AllAtOnce {
+		delay = 0
+	}
+	if y.homes[number] == nil {
+		y.homes[number] = &yardstickHome{Prospect: prospect, delay: delay}
+	}
+	return y.homes[number]
+}
+
+// Change implements operator.Client.
+func (y *yardstick) Change(_ context.Context, id protocol.EventID, change schema.ChangeRequest) (schema.ChangeResult, error) {
+	if int(id) > len(y.events) {
+		return schema.ChangeResult{}, schema.Errorf(schema.NotFound, "there is no event %d", id)
+	}
+	e := y.events[id-1]
+	if slices.ContainsFunc(e.Changes, func(made schema.Change) bool { return made.RequestID == change.RequestID }) {
+		return schema.ChangeResult{Event: e.Event}, nil
+	}
+	start, end := e.span()
+	soonest := y.now.Minute() + 1
+	if end < soonest {
+		return schema.ChangeResult{}, schema.Errorf(schema.Conflict, "event %d is over", id)
+	}
+	end += protocol.Minute(change.ByMin)
+	if change.Cancel {
+		end = soonest
+	}
+	e.End = max(end, soonest, start).Start().Time()
+	e.Changes = append(e.Changes, schema.Change{RequestID: change.RequestID, AdmittedKW: e.AdmittedKW})
+	for _, h := range e.homes {
+		y.sendPlans(h)
+	}
+	return schema.ChangeResult{Event: e.Event}, nil
+}
+
+// sendPlans holds a home off through each of its events and its delay, and then simply lets go.
+func (y *yardstick) sendPlans(h *yardstickHome) {
+	h.version++
+	now := y.now.Minute()
+	for _, d := range h.Devices {
+		plan := &protocol.Plan{Version: h.version, AdoptBy: now + protocol.Horizon, FloorBelow: h.FloorBelow, Caps: h.during(now, h.delay, 0)}
+		if d.IsBattery() {
+			plan.Discharge = h.during(now, 0, h.Cover)
+		}
+		plan.CutEnd, plan.Restart = plan.End(), plan.End()
+		for _, r := range y.radios {
+			r.offer(y.now, d, plan)
+		}
+	}
+}
+
+// during returns a schedule that has the given value in each of the home's events and for some minutes after.
+func (h *yardstickHome) during(now, after protocol.Minute, watts protocol.Watts) protocol.Schedule {
+	events := slices.SortedFunc(slices.Values(h.events), func(a, b *yardstickEvent) int { return a.Call.Start.Compare(b.Call.Start) })
+	var schedule protocol.Schedule
+	for _, e := range events {
+		if start, end := e.span(); start < end && end+after > max(now, schedule.End()) {
+			schedule = schedule.Then(max(start, schedule.End()), watts).Then(end+after, protocol.Free)
+		}
+	}
+	return schedule
+}
+
+// Events implements operator.Client. A yardstick keeps no record.
+func (y *yardstick) Events(context.Context) ([]schema.Event, error) { return nil, nil }
+
+// Reduction implements operator.Client.
+func (y *yardstick) Reduction(context.Context, protocol.EventID, schema.ReductionQuery) (schema.Reduction, error) {
+	return schema.Reduction{}, schema.Errorf(schema.NotFound, "a yardstick makes no reports")
+}
+
+// Derate implements operator.Client. A yardstick takes no notice of the grid.
+func (y *yardstick) Derate(context.Context, string, schema.Derate) error { return nil }
+
+// MoveHome implements operator.Client.
+func (y *yardstick) MoveHome(context.Context, string, schema.Move) error { return nil }
+
+// UnenrolHome implements operator.Client. The world has already cut the home's links.
+func (y *yardstick) UnenrolHome(context.Context, string) error { return nil }

@@ -1,0 +1,112 @@
+package world
+
+import (
+	"math"
+	"slices"
+
+	"northmere.example/rebound/internal/verify/sim/scenario"
+	"northmere.example/rebound/protocol"
+)
+
+// Residents override more readily once the house is this far below its setpoint.
+const chillyBelowSetpoint protocol.CentiC = 200
+
+// call is an event as the timeline has called it. Residents know of it only through their devices' plans.
+type call struct {
+	name       string
+	scope      scenario.Scope
+	day        int
+	start, end protocol.Instant
+}
+
+// followOperator keeps track of when events are on.
+func (p *Partition) followOperator(step *scenario.Step) {
+	if step.Expect == "error" || p.changes[step.RequestID] {
+		return
+	}
+	if step.RequestID != "" {
+		p.changes[step.RequestID] = true
+	}
+	if step.Do == scenario.CallEvent {
+		start := p.world.Instant(step.Start)
+		p.calls = append(p.calls, call{step.Event, step.Scope, step.Start.Day, start, start.Add(scenario.Minutes(float64(step.DurationMin)))})
+		p.lastCall = p.now
+		return
+	}
+	for i := range p.calls {
+		switch c := &p.calls[i]; {
+		case c.name != step.Event || c.end <= p.now:
+		case step.Do == scenario.CancelEvent:
+			c.end = p.now
+		default:
+			c.end = c.end.Add(scenario.Minutes(float64(step.ByMin)))
+		}
+	}
+}
+
+// eventOn reports whether a feeder is in an event, and on how many earlier days it has had one.
+func (p *Partition) eventOn(feeder *Feeder) (on bool, earlierDays int) {
+	var days []int
+	for _, c := range p.calls {
+		if c.start <= p.now && c.start < c.end && feeder.In(c.scope) {
+			on = on || p.now < c.end
+			if !slices.Contains(days, c.day) {
+				days = append(days, c.day)
+			}
+		}
+	}
+	return on, len(days) - 1
+}
+
+// drawOverrides gives each resident under a plan the minute's chance to override it.
+func (p *Partition) drawOverrides(s *site) {
+	on, earlierDays := p.eventOn(s.feeder)
+	if !on {
+		return
+	}
+	residents := &p.world.Residents
+	for i := range s.homes {
+		h := &s.homes[i]
+		if h.planEnd().Start() <= p.now {
+			continue
+		}
+		temper := h.habits.chance.Named("temper")
+		pctPerHour := residents.OverridePctPerHour.Draw(&temper)
+		if whenCold := residents.WhenColdX.Draw(&temper); centiC(h.air) <= h.setpoint-chillyBelowSetpoint {
+			pctPerHour *= whenCold
+		}
+		if earlierDays > 0 {
+			pctPerHour *= math.Pow(residents.PerFurtherDayX.Draw(&temper), float64(earlierDays))
+		}
+		if whim := temper.For(int(p.now.Minute())); whim.Percent(pctPerHour / 60) {
+			p.override(h)
+		}
+	}
+}
+
+// planEnd returns when the last plan that the home's devices hold ends, or zero.
+func (h *home) planEnd() protocol.Minute {
+	var end protocol.Minute
+	for n := range h.nodes {
+		if plan := n.follower.Plan(); plan != nil {
+			end = max(end, plan.End())
+		}
+	}
+	return end
+}
+
+// override frees both of a home's devices until its plan would have ended.
+func (p *Partition) override(h *home) {
+	until := h.planEnd()
+	if until.Start() <= p.now || p.now < h.overrideUntil {
+		return
+	}
+	h.overrideUntil = until.Start()
+	for n := range h.nodes {
+		if n.off {
+			n.store.overridePending = true
+		} else if n.follower.Override(p.timerOf(n), until) {
+			p.reportNow(n)
+		}
+	}
+}

@@ -1,0 +1,199 @@
+package world
+
+import (
+	"iter"
+	"math"
+
+	"northmere.example/rebound/device"
+	"northmere.example/rebound/internal/model/grid"
+	"northmere.example/rebound/internal/verify/sim/chance"
+	"northmere.example/rebound/internal/verify/sim/scenario"
+	"northmere.example/rebound/protocol"
+)
+
+// Values for equipment keys that a scenario's own home type leaves out.
+const (
+	usualStripsBelowC = 1.6
+	usualStartPct     = 80
+	usualReservePct   = 20
+	usualRoundTripPct = 90
+)
+
+// traits are one home's true parameters. The dispatcher sees only the nameplates among them.
+type traits struct {
+	chance chance.Stream // the root of everything else that is drawn for the home
+
+	heating    grid.Kind // zero if the home has no electric or controlled heating
+	heater     device.HeaterSpec
+	furnaceKW  float64
+	setpoint   protocol.CentiC
+	floorBelow protocol.CentiC
+
+	lossKWPerC, kWhPerC         float64
+	massKWhPerC, couplingKWPerC float64
+
+	baseKW, noise, heatsHome float64
+	profile                  []float32
+	carKW, carKWh            float64
+
+	battery batteryTraits
+}
+
+type batteryTraits struct {
+	spec                       device.BatterySpec
+	capacity, resting, reserve protocol.WattHours // capacity is zero if the home has no battery
+	roundTrip                  float64
+}
+
+// mix draws home types.
+type mix struct {
+	types []scenario.HomeType
+	upTo  []float64 // the running total of their shares, to 1
+}
+
+func (w *World) newMix(name string) mix {
+	var m mix
+	var total float64
+	shares := w.HomeMixes[name]
+	for _, typeName := range shares.Types() {
+		total += shares[typeName]
+		m.types, m.upTo = append(m.types, w.HomeTypes[typeName]), append(m.upTo, total/shares.Total())
+	}
+	return m
+}
+
+func (m mix) draw(root chance.Stream) *scenario.HomeType {
+	u, i := root.Float(), 0
+	for i < len(m.types)-1 && u > m.upTo[i] {
+		i++
+	}
+	return &m.types[i]
+}
+
+// homesOn yields the number and traits of each enrolled home that a transformer truly serves.
+func (w *World) homesOn(t int) iter.Seq2[int, *traits] {
+	return func(yield func(int, *traits) bool) {
+		transformer := &w.Transformers[t]
+		for home := transformer.FirstHome; home < transformer.FirstHome+transformer.Homes; home++ {
+			if !yield(home, w.traitsOf(home, t)) {
+				return
+			}
+		}
+	}
+}
+
+func (w *World) traitsOf(home, transformer int) *traits {
+	return w.drawTraits(w.homeChance(home), w.feederOf(transformer).mix, home)
+}
+
+func (w *World) homeChance(home int) chance.Stream { return w.chance.Named("home").For(home) }
+
+// neighborsOn returns the traits of the homes on a transformer that are not enrolled.
+func (w *World) neighborsOn(t int) []*traits {
+	feeder, transformer := w.feederOf(t), &w.Transformers[t]
+	neighbors := make([]*traits, feeder.Spec.Unenrolled)
+	for i := range neighbors {
+		neighbors[i] = w.drawTraits(w.chance.Named("neighbor").For(t).For(i), feeder.neighborMix, transformer.FirstHome+transformer.Homes+i)
+	}
+	return neighbors
+}
+
+// drawTraits deals load profiles out by position, so that homes on one transformer share one only if they must.
+func (w *World) drawTraits(root chance.Stream, mix mix, position int) *traits {
+	model, kind, s := &w.HomeModel, mix.draw(root), root.Named("traits")
+	t := &traits{
+		chance:     root,
+		setpoint:   centiC(model.SetpointC.Draw(&s)),
+		floorBelow: centiC(model.FloorBelowC.Draw(&s)),
+		lossKWPerC: model.HeatLossKWPerC.Draw(&s) * kind.HeatLossX.Or(1).Draw(&s),
+		kWhPerC:    model.CapacityKWhPerC.Draw(&s),
+		baseKW:     model.BaseLoadKW.Draw(&s),
+		noise:      model.NoisePct.Draw(&s) / 100,
+		heatsHome:  model.HeatsHomePct.Draw(&s) / 100,
+	}
+	t.drawHeating(kind, model, &s)
+	t.battery = drawBattery(kind, &s)
+	if len(model.Profiles) > 0 {
+		t.profile = model.Profiles[position%len(model.Profiles)]
+	}
+	if mass, s := model.Mass, root.Named("mass"); mass != nil {
+		t.massKWhPerC, t.couplingKWPerC = mass.KWhPerC.Draw(&s), mass.CouplingKWPerC.Draw(&s)
+	}
+	if cars, s := model.Cars, root.Named("car"); cars != nil && s.Percent(cars.HomesPct) {
+		t.carKW, t.carKWh = cars.KW.Draw(&s), cars.KWh.Draw(&s)
+	}
+	return t
+}
+
+func (t *traits) drawHeating(kind *scenario.HomeType, model *scenario.HomeModel, s *chance.Stream) {
+	var rated scenario.Number
+	switch {
+	case kind.HeatPumpKW.Mean() > 0:
+		t.heating, rated = grid.HeatPump, kind.HeatPumpKW
+	case kind.ResistanceKW.Mean() > 0:
+		t.heating, rated = grid.Resistance, kind.ResistanceKW
+	case kind.FurnaceKW.Mean() > 0:
+		t.heating, rated = grid.Furnace, kind.BlowerKW
+	default:
+		return
+	}
+	t.furnaceKW = kind.FurnaceKW.Draw(s)
+	t.heater = device.HeaterSpec{
+		Rated:       max(watts(rated.Draw(s)), 1),
+		Strips:      watts(kind.StripKW.Draw(s)),
+		Deadband:    centiC(model.DeadbandC.Draw(s)),
+		StripsBelow: centiC(kind.StripsBelowC.Or(usualStripsBelowC).Draw(s)),
+		MinRun:      scenario.Seconds(math.Round(kind.MinOnS.Draw(s))),
+		MinRest:     scenario.Seconds(math.Round(kind.MinOffS.Draw(s))),
+	}
+}
+
+func drawBattery(kind *scenario.HomeType, s *chance.Stream) batteryTraits {
+	if kind.BatteryKWh.Mean() == 0 {
+		return batteryTraits{}
+	}
+	capacity := max(kind.BatteryKWh.Draw(s)*1000, 1)
+	share := func(pct scenario.Number) protocol.WattHours {
+		return protocol.WattHours(math.Round(capacity * pct.Draw(s) / 100))
+	}
+	return batteryTraits{
+		spec:      device.BatterySpec{Rated: max(watts(kind.BatteryKW.Draw(s)), 1), MayExport: kind.BatteryMayExport},
+		capacity:  protocol.WattHours(math.Round(capacity)),
+		resting:   share(kind.BatteryStartPct.Or(usualStartPct)),
+		reserve:   share(kind.BatteryReservePct.Or(usualReservePct)),
+		roundTrip: kind.BatteryRoundTripPct.Or(usualRoundTripPct).Draw(s) / 100,
+	}
+}
+
+// devices returns the devices of the home with these traits.
+func (t *traits) devices(home int) []Device {
+	var devices []Device
+	if t.heating != 0 {
+		devices = append(devices, heaterOf(home))
+	}
+	if t.battery.capacity > 0 {
+		devices = append(devices, batteryOf(home))
+	}
+	return devices
+}
+
+func (t *traits) appendNameplates(rows []grid.Device, home int) []grid.Device {
+	for _, d := range t.devices(home) {
+		row := grid.Device{ID: d.ID(), Home: HomeID(home)}
+		if b := &t.battery; d.IsBattery() {
+			row.Kind, row.Rated, row.MayExport = grid.Battery, b.spec.Rated, b.spec.MayExport
+			row.Capacity = b.capacity
+			row.Reserve = b.reserve
+			row.RoundTripPct = uint8(math.Round(b.roundTrip * 100))
+		} else {
+			row.Kind, row.Rated, row.Strips = t.heating, t.heater.Rated, t.heater.Strips
+			row.MinRun, row.MinRest = t.heater.MinRun, t.heater.MinRest
+		}
+		rows = append(rows, row)
+	}
+	return rows
+}
+
+func watts(kw float64) protocol.Watts { return protocol.Watts(math.Floor(kw*1000 + 0.5)) }
+
+func centiC(c float64) protocol.CentiC { return protocol.CentiC(math.Floor(c*100 + 0.5)) }
