@@ -324,3 +324,21 @@ func TestFileStoreKeepsTheMemory(t *testing.T) {
 		t.Fatalf("got %+v, %v", got, err)
 	}
 }
+
+func TestSendsBackItsPlanOnlyWhenAsked(t *testing.T) {
+	r := newRig(t)
+	ask := func() bool { return r.Receive(r.timer, &protocol.Downlink{AskPlan: true}) }
+	if ask() || r.report().Plan != nil {
+		t.Error("a device with no plan answered")
+	}
+	held := plan(1, 60)
+	r.offer(held)
+	if r.report().Plan != nil || !ask() || r.report().Plan != held || r.report().Plan != nil {
+		t.Error("the plan must be in the one report after the request")
+	}
+	r.runUntil(110, chilly)
+	ask()
+	if ended := r.report().Plan; ended.Validate() != nil || ended.Version != 1 || ended.End() != 0 {
+		t.Errorf("after its plan ended it sent %+v", ended)
+	}
+}

@@ -14,6 +14,7 @@
 package device
 
 import (
+	"cmp"
 	"fmt"
 
 	"northmere.example/rebound/protocol"
@@ -38,18 +39,19 @@ type Boot struct {
 // Follower is the part that every kind of device shares: which plan it holds,
 // what time it is, and what it has yet to tell the dispatcher.
 type Follower struct {
-	clock    clock
-	tick     protocol.Millis
-	caps     cursor
-	terms    terms // of memory.Plan, if that is not nil
-	mode     protocol.Mode
-	unsaved  bool // memory is ahead of the store
-	reports  uint32
-	memory   Memory
-	store    Store
-	offered  *protocol.Plan // arrived before the dispatcher confirmed the time
-	undated  []undatedNote
-	fallback protocol.Millis // the timer when memory.Clockless was last advanced
+	clock        clock
+	tick         protocol.Millis
+	caps         cursor
+	terms        terms // of memory.Plan, if that is not nil
+	mode         protocol.Mode
+	unsaved      bool // memory is ahead of the store
+	askedForPlan bool // the next report carries it
+	reports      uint32
+	memory       Memory
+	store        Store
+	offered      *protocol.Plan // arrived before the dispatcher confirmed the time
+	undated      []undatedNote
+	fallback     protocol.Millis // the timer when memory.Clockless was last advanced
 }
 
 func newFollower(boot Boot) (Follower, error) {
@@ -98,6 +100,9 @@ func (f *Follower) Receive(timer protocol.Millis, d *protocol.Downlink) (reportN
 	}
 	if f.offered != nil && f.clock.confirmed {
 		reportNow = f.decide(timer) || reportNow
+	}
+	if d.AskPlan && f.memory.Held != 0 {
+		f.askedForPlan, reportNow = true, true
 	}
 	return reportNow
 }
@@ -155,7 +160,11 @@ func (f *Follower) FillReport(timer protocol.Millis, r *protocol.Report) {
 	r.At = f.clock.now(timer)
 	r.Held, r.Declined, r.Mode = f.memory.Held, f.memory.Declined, f.mode
 	r.AskTime = f.clock.ask(timer, f.memory.Boots)
-	r.Notes = f.reportableNotes()
+	r.Notes, r.Plan = f.reportableNotes(), nil
+	if f.askedForPlan {
+		// A plan that has ended is forgotten, and one with no caps says as much.
+		f.askedForPlan, r.Plan = false, cmp.Or(f.memory.Plan, &protocol.Plan{Version: f.memory.Held, AdoptBy: 1})
+	}
 }
 
 // save stores the memory. A failure must not stop the heating, so the next Step tries again.

@@ -37,6 +37,9 @@ func AppendReport(b []byte, r *Report) []byte {
 		n = appendUint(n, 5, note.Until)
 		b = appendBytes(b, 15, n)
 	}
+	if r.Plan != nil {
+		b = appendBytes(b, 16, AppendPlan(nil, r.Plan))
+	}
 	return b
 }
 
@@ -83,6 +86,8 @@ func DecodeReport(b []byte, r *Report) error {
 				return err
 			}
 			r.Notes = append(r.Notes, note)
+		case 16:
+			r.Plan, _ = DecodePlan(f.bytes) // a plan that makes no sense stays unknown, and the rest still counts
 		}
 	}
 	return f.err
@@ -116,7 +121,11 @@ func AppendDownlink(b []byte, d *Downlink) []byte {
 	}
 	b = appendUint(b, 2, d.Time)
 	b = appendUint(b, 3, d.TimeEcho)
-	return appendUint(b, 4, d.Recorded)
+	b = appendUint(b, 4, d.Recorded)
+	if d.AskPlan {
+		b = appendUint(b, 5, uint8(1))
+	}
+	return b
 }
 
 // DecodeDownlink returns the downlink in b. Its plan, if any, is valid.
@@ -133,6 +142,8 @@ func DecodeDownlink(b []byte) (Downlink, error) {
 			d.TimeEcho = f.value
 		case 4:
 			d.Recorded = uint32(f.value)
+		case 5:
+			d.AskPlan = f.value != 0
 		}
 	}
 	return d, f.err

@@ -52,6 +52,8 @@ type Report struct {
 	AskTime uint64 `json:"ask_time,omitempty"`
 	// Notes are the oldest ones not yet recorded, in order and without gaps.
 	Notes []Note `json:"notes,omitempty"`
+	// Plan answers AskPlan with the plan of version Held. One that has ended may have lost its schedules.
+	Plan *Plan `json:"plan,omitempty"`
 }
 
 // NoteKind says what a note is about.
@@ -85,4 +87,6 @@ type Downlink struct {
 	TimeEcho uint64  `json:"time_echo,omitempty"`
 	// Recorded is the number of the last note that is durably recorded.
 	Recorded uint32 `json:"recorded,omitempty"`
+	// AskPlan asks the device to send back the plan that it holds, which a restore from backup has lost.
+	AskPlan bool `json:"ask_plan,omitempty"`
 }
