@@ -38,6 +38,21 @@ var searches = []struct {
 	{model: "handover", defines: "NO_CHECK_ON_APPLY", violates: "windows&other"},
 	{model: "handover", defines: "OLDER_PLAN", violates: "acknowledged"},
 	{model: "handover", defines: "LATE_PLAN", violates: "taken"},
+
+	{model: "custody"},
+	{model: "custody", defines: "MOVES=3 RELEASES=2", slow: true},
+	{model: "custody", defines: "FOLLOW_WISH", violates: "issuers"},
+	{model: "custody", defines: "NO_LANDING", violates: "shard[wish].serves"},
+	{model: "custody", defines: "ANY_ORDER", violates: "issuers"},
+	{model: "custody", defines: "MOVES=3 ANY_HANDOVER", violates: "issuers"},
+	{model: "custody", defines: "ANY_ANSWER", violates: "confirmed<=carriedOut"},
+	{model: "custody", defines: "COUNT_STAYS", violates: "carriedOut<="},
+
+	{model: "admission"},
+	{model: "admission", defines: "NO_MARK", violates: "admitted"},
+	{model: "admission", defines: "CACHED_OFFER", violates: "admitted"},
+	{model: "admission", defines: "HOLD_FOR_CALL", violates: "applied"},
+	{model: "admission", defines: "ONE_QUEUE", violates: "importOwed"},
 }
 
 var (
