@@ -53,6 +53,14 @@ var searches = []struct {
 	{model: "admission", defines: "CACHED_OFFER", violates: "admitted"},
 	{model: "admission", defines: "HOLD_FOR_CALL", violates: "applied"},
 	{model: "admission", defines: "ONE_QUEUE", violates: "importOwed"},
+
+	{model: "pause"},
+	{model: "pause", defines: "NO_STAMP", violates: "confirmed"},
+	{model: "pause", defines: "NO_DROP", violates: "confirmed"},
+	{model: "pause", defines: "SLOW_ANSWER", violates: "confirmed"},
+	{model: "pause", defines: "OWN_INDEX", violates: "changedSinceArrival"},
+	{model: "pause", defines: "NETWORK", violates: "confirmed"},
+	{model: "pause", defines: "NETWORK EXPECTED"},
 }
 
 var (
