@@ -1,10 +1,11 @@
 // Package client calls a rebound cluster's operator API.
 //
 // When a server fails or has no majority, a Client repeats the request on the
-// next one. Every request is safe to repeat: those that would not be carry a
-// request id, which the Client fills in if the caller has not. A refusal comes
-// back as a *schema.Error. After one with the code schema.Unavailable the
-// change may still take effect, so repeat it with the same request id.
+// next one. Every change carries a request id, which the Client fills in if the
+// caller has not, so it is safe to repeat. A refusal comes back as a
+// *schema.Error. After one with the code schema.Unavailable the change may still
+// take effect, so repeat it with the same request id: see WithRequestID. To make
+// a change only if a state that was read still holds, see Expecting.
 package client
 
 import (
@@ -18,6 +19,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"maps"
 	"net/http"
 	"net/url"
 	"slices"
@@ -45,7 +47,9 @@ const (
 type Client struct {
 	config  Config
 	http    *http.Client
-	current atomic.Int32 // the server to try first
+	current *atomic.Int32 // the server to try first
+	// conditions go with each request that changes something.
+	conditions schema.Conditions
 }
 
 // New returns a Client. It makes no connection yet.
@@ -72,7 +76,28 @@ func New(config Config) (*Client, error) {
 			return nil, errors.New("the certificate authority is not in PEM form")
 		}
 	}
-	return &Client{config: config, http: &http.Client{Transport: transport}}, nil
+	return &Client{config: config, http: &http.Client{Transport: transport}, current: new(atomic.Int32)}, nil
+}
+
+// Expecting returns a Client, with c's connections, whose change is refused with schema.Conflict
+// unless what it changes still has a version that was read. Zero expects none.
+func (c *Client) Expecting(version schema.Version) *Client {
+	expecting := *c
+	expecting.conditions.ExpectedVersion = version
+	return &expecting
+}
+
+// WithRequestID returns a Client, with c's connections, for making or repeating the one change that has an id.
+// An id in the request's own fields comes first.
+func (c *Client) WithRequestID(id string) *Client {
+	named := *c
+	named.conditions.RequestID = id
+	return &named
+}
+
+// requestID returns the id for a change, given the one in its own fields.
+func (c *Client) requestID(own string) string {
+	return cmp.Or(own, c.conditions.RequestID, NewRequestID())
 }
 
 // Close drops idle connections.
@@ -101,6 +126,11 @@ func (c *Client) do(ctx context.Context, r request) error {
 			return err
 		}
 		r.contentType = "application/json"
+	}
+	if r.method != http.MethodGet {
+		conditions := parameters("request_id", c.requestID(""), "expected_version", c.conditions.ExpectedVersion)
+		maps.Copy(conditions, r.query)
+		r.query = conditions
 	}
 	giveUp := time.Now().Add(c.config.Patience)
 	for pause := firstPause; ; pause = min(2*pause, longPause) {

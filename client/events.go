@@ -1,7 +1,6 @@
 package client
 
 import (
-	"cmp"
 	"context"
 	"io"
 
@@ -25,13 +24,13 @@ func (c *Client) Preview(ctx context.Context, preview schema.PreviewRequest) (sc
 
 // Call calls an event and returns its decision. A refusal is a decision, not an error.
 func (c *Client) Call(ctx context.Context, call schema.Call) (schema.Event, error) {
-	call.RequestID = cmp.Or(call.RequestID, NewRequestID())
+	call.RequestID = c.requestID(call.RequestID)
 	return fetch[schema.Event](ctx, c, post(pathOf("events"), call))
 }
 
 // Change extends, shortens or cancels an event, or with DryRun says what that would do.
 func (c *Client) Change(ctx context.Context, id protocol.EventID, change schema.ChangeRequest) (schema.ChangeResult, error) {
-	change.RequestID = cmp.Or(change.RequestID, NewRequestID())
+	change.RequestID = c.requestID(change.RequestID)
 	return fetch[schema.ChangeResult](ctx, c, post(pathOf("events", id, "changes"), change))
 }
 

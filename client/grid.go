@@ -1,7 +1,6 @@
 package client
 
 import (
-	"cmp"
 	"context"
 	"io"
 
@@ -21,13 +20,13 @@ func (c *Client) Ledger(ctx context.Context, transformer string, span schema.Spa
 
 // Derate sets a transformer's limit.
 func (c *Client) Derate(ctx context.Context, transformer string, derate schema.Derate) error {
-	derate.RequestID = cmp.Or(derate.RequestID, NewRequestID())
+	derate.RequestID = c.requestID(derate.RequestID)
 	return c.do(ctx, post(pathOf("transformers", transformer, "derate"), derate))
 }
 
 // Shed cuts all that can be cut on one transformer, starting now.
 func (c *Client) Shed(ctx context.Context, transformer string, shed schema.Shed) (schema.Event, error) {
-	shed.RequestID = cmp.Or(shed.RequestID, NewRequestID())
+	shed.RequestID = c.requestID(shed.RequestID)
 	return fetch[schema.Event](ctx, c, post(pathOf("transformers", transformer, "shed"), shed))
 }
 
@@ -57,7 +56,7 @@ func (c *Client) Story(ctx context.Context, query schema.RecordQuery) (schema.St
 
 // ReleaseHome frees a home from its plans now.
 func (c *Client) ReleaseHome(ctx context.Context, home string, release schema.Release) error {
-	release.RequestID = cmp.Or(release.RequestID, NewRequestID())
+	release.RequestID = c.requestID(release.RequestID)
 	return c.do(ctx, post(pathOf("homes", home, "release"), release))
 }
 
@@ -71,7 +70,7 @@ func (c *Client) UnenrolHome(ctx context.Context, home string) error {
 	return c.do(ctx, remove(pathOf("homes", home)))
 }
 
-// OptOut keeps a home out of events that overlap a span.
+// OptOut keeps a home out of events that overlap a span, besides any others. An empty span ends them all.
 func (c *Client) OptOut(ctx context.Context, home string, optOut schema.OptOut) error {
 	return c.do(ctx, put(pathOf("homes", home, "opt-out"), optOut))
 }

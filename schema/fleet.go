@@ -53,6 +53,9 @@ type ImportResult struct {
 
 	Changes []RowChange `json:"changes,omitempty" doc:"The first 100 rows that differ from the enrolled ones."`
 
+	Overruled     int         `json:"overruled,omitempty" doc:"Rows of the files that an operator's correction overrules."`
+	OverruledRows []RowChange `json:"overruled_rows,omitempty" doc:"The first 100 of them, each with what stays in force."`
+
 	IgnoredColumns []string `json:"ignored_columns,omitempty"`
 }
 

@@ -14,11 +14,21 @@ type Home struct {
 
 	FloorBelowC float64   `json:"floor_below_c"`
 	Medical     bool      `json:"medical,omitempty"`
-	OptOutFrom  time.Time `json:"opt_out_from,omitzero"`
+	OptOutFrom  time.Time `json:"opt_out_from,omitzero" doc:"Of the present or next opt-out, or else the last."`
 	OptOutUntil time.Time `json:"opt_out_until,omitzero"`
 	Unenrolled  bool      `json:"unenrolled,omitempty"`
 
 	Devices []DeviceState `json:"devices"`
+
+	OptOuts     []OptOut        `json:"opt_outs,omitempty" doc:"All of them, in order of time."`
+	Corrections HomeCorrections `json:"corrections,omitzero"`
+	Version     Version         `json:"version,omitempty"`
+}
+
+// HomeCorrections says where operators have overruled a home's imported row.
+type HomeCorrections struct {
+	ImportedTransformer string `json:"imported_transformer,omitempty" doc:"What the import says, while an operator's correction is in force instead."`
+	Medical             bool   `json:"medical,omitempty" doc:"An operator has excluded it, whatever the import says."`
 }
 
 // DeviceState is what the dispatcher knows of one device.
@@ -38,6 +48,8 @@ type DeviceState struct {
 
 	Held  protocol.Version `json:"held,omitempty" doc:"The last version acknowledged."`
 	Plans []protocol.Plan  `json:"plans,omitempty" doc:"Every plan that it may hold, oldest first."`
+
+	CredentialVersion Version `json:"credential_version,omitempty" doc:"Given when one home is read."`
 }
 
 // Story is a home's record in plain words, oldest first.
@@ -66,7 +78,7 @@ type Move struct {
 	Transformer string `json:"transformer" minLength:"1"`
 }
 
-// OptOut keeps a home out of events that overlap a span. With neither time it ends the opt-out.
+// OptOut keeps a home out of events that overlap a span. It adds to any others. With neither time it ends them all.
 type OptOut struct {
 	From  time.Time `json:"from,omitzero"`
 	Until time.Time `json:"until,omitzero"`

@@ -26,6 +26,8 @@ func (r Role) Allows(needed Role) bool {
 type Operator struct {
 	Name string `json:"name" minLength:"1" maxLength:"64"`
 	Role Role   `json:"role" enum:"viewer,operator,admin"`
+
+	Version Version `json:"version,omitempty" readOnly:"true" doc:"Given in the list of operators."`
 }
 
 // OperatorToken is an operator with a fresh credential. The token is shown only once.
@@ -39,12 +41,16 @@ type Settings struct {
 	TimeZone      string `json:"time_zone" doc:"An IANA name. The console and the CLI show times in it."`
 	AlarmWebhook  string `json:"alarm_webhook,omitempty" maxLength:"2048" doc:"A URL that is sent each new alarm as JSON."`
 	RetentionDays int    `json:"retention_days,omitempty" minimum:"0" maximum:"36500" doc:"How long the record is kept. Absent means for ever."`
+
+	Version Version `json:"version,omitempty" readOnly:"true"`
 }
 
 // Freeze stops or resumes the issuing of new plans. Devices follow the plans that they hold.
 type Freeze struct {
 	Frozen bool   `json:"frozen"`
 	Reason string `json:"reason,omitempty" maxLength:"500"`
+
+	Version Version `json:"version,omitempty" readOnly:"true"`
 }
 
 // Status is the fleet and the cluster at a glance.

@@ -55,6 +55,15 @@ type Action struct {
 	Verb      Verb   `json:"verb"`
 	RequestID string `json:"request_id,omitempty"`
 	Detail    string `json:"detail,omitempty" doc:"What was asked and answered, in words."`
+
+	Changes []FieldChange `json:"changes,omitempty" doc:"In a home's record: what changed in the home."`
+}
+
+// FieldChange is one value of a home or a device, before and after. An empty value means none.
+type FieldChange struct {
+	Field string `json:"field" doc:"Such as transformer, medical or opt_outs. With imported_ before it, a value that an operator's correction overrules."`
+	Old   string `json:"old"`
+	New   string `json:"new" doc:"Opt-outs are given as FROM/UNTIL in RFC 3339, with a space between each and the next."`
 }
 
 // Verb names a kind of Action.
@@ -71,7 +80,9 @@ const (
 	VerbRelease  Verb = "release" // an override made on the resident's behalf
 	VerbMove     Verb = "move"
 	VerbUnenrol  Verb = "unenrol"
+	VerbEnrol    Verb = "enrol" // after an unenrolment
 	VerbOptOut   Verb = "opt_out"
+	VerbMedical  Verb = "medical"
 	VerbRevoke   Verb = "revoke"
 	VerbReset    Verb = "reset"
 	VerbFreeze   Verb = "freeze"

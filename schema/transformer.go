@@ -34,6 +34,10 @@ type Transformer struct {
 	AtRiskMin int     `json:"at_risk_min"`
 
 	OverWithoutEvent bool `json:"over_without_event,omitempty" doc:"Forecast to pass its limit with no event at all."`
+
+	ImportedLimitKW float64 `json:"imported_limit_kw,omitempty"`
+	Derated         bool    `json:"derated,omitempty" doc:"An operator has set a limit, which imports do not undo."`
+	Version         Version `json:"version,omitempty"`
 }
 
 // Stress orders transformers: those at risk first, then by load against the limit. Higher is worse.

@@ -37,7 +37,7 @@ type service struct {
 func New(backend Backend, log *slog.Logger) http.Handler {
 	mux := http.NewServeMux()
 	s := &service{backend: backend, log: log, api: humago.New(mux, config()), importing: make(chan struct{}, 1)}
-	s.api.UseMiddleware(s.authorize)
+	s.api.UseMiddleware(s.authorize, s.readConditions)
 	s.routeEvents()
 	s.routeFleet()
 	s.routeImports()
@@ -46,6 +46,7 @@ func New(backend Backend, log *slog.Logger) http.Handler {
 	s.routeOperations()
 	s.routeCluster()
 	s.routeHealth(mux)
+	describeConditions(s.api.OpenAPI())
 	mux.Handle(openadr.Root+"/", openadr.New(backend, s))
 	mux.Handle("/", console.Handler())
 	mux.HandleFunc("/v1/", func(w http.ResponseWriter, r *http.Request) {
@@ -57,7 +58,7 @@ func New(backend Backend, log *slog.Logger) http.Handler {
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		w.Header().Set("X-Content-Type-Options", "nosniff")
 		w.Header().Set("Cache-Control", "no-store")
-		compressed.ServeHTTP(w, r)
+		compressed.ServeHTTP(w, s.receive(r))
 	})
 }
 
@@ -109,8 +110,8 @@ func (s *service) authorize(ctx huma.Context, next func(huma.Context)) {
 
 // Admit returns the sender of a request, if their role includes the one needed.
 func (s *service) Admit(request *http.Request, needed schema.Role) (schema.Operator, error) {
-	scheme, token, _ := strings.Cut(request.Header.Get("Authorization"), " ")
-	if !strings.EqualFold(scheme, "Bearer") || token == "" {
+	token := bearerToken(request)
+	if token == "" {
 		return schema.Operator{}, schema.Errorf(schema.Unauthenticated, "send an operator's token in the header Authorization: Bearer TOKEN")
 	}
 	operator, err := s.backend.Authenticate(request.Context(), token)
@@ -118,6 +119,13 @@ func (s *service) Admit(request *http.Request, needed schema.Role) (schema.Opera
 		err = schema.Errorf(schema.Forbidden, "%s has the role %s, and this needs %s; ask an admin", operator.Name, operator.Role, needed)
 	}
 	return operator, err
+}
+
+func bearerToken(request *http.Request) string {
+	if scheme, token, _ := strings.Cut(request.Header.Get("Authorization"), " "); strings.EqualFold(scheme, "Bearer") {
+		return token
+	}
+	return ""
 }
 
 func operatorOf(ctx context.Context) schema.Operator {

@@ -16,7 +16,7 @@ import (
 //
 // Methods are safe for concurrent use. One that changes something takes the
 // authenticated operator's name as by, returns only once the change is durable,
-// and is safe to repeat. A *schema.Error is shown to the caller, who tries
+// and is safe to repeat. It finds the request's id and expected version with ArrivalOf. A *schema.Error is shown to the caller, who tries
 // another server after schema.Unavailable; any other error is logged and hidden.
 // A method that takes a yield function stops at the first error from it.
 type Backend interface {
@@ -91,6 +91,8 @@ type Grid interface {
 type Operations interface {
 	// Now reads the cluster's clock.
 	Now() time.Time
+	// Receive stamps the context of a changing request as it arrives, so that it cannot undo a later one.
+	Receive(ctx context.Context) context.Context
 	// Authenticate returns the holder of a token, or an Unauthenticated error.
 	// It answers from local state, so that a cluster with no majority can still be inspected.
 	Authenticate(ctx context.Context, token string) (schema.Operator, error)

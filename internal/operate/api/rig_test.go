@@ -27,6 +27,7 @@ type backend struct {
 	importFleet func(grid.Fleet, bool) (schema.ImportResult, error)
 	settlement  func(yield func(schema.Settlement) error) error
 	record      []schema.Entry
+	arrivals    []api.Arrival
 }
 
 func (b *backend) Authenticate(_ context.Context, token string) (schema.Operator, error) {
@@ -34,6 +35,13 @@ func (b *backend) Authenticate(_ context.Context, token string) (schema.Operator
 		return schema.Operator{Name: "the " + token, Role: role}, nil
 	}
 	return schema.Operator{}, schema.Errorf(schema.Unauthenticated, "unknown token")
+}
+
+func (b *backend) Receive(ctx context.Context) context.Context { return ctx }
+
+func (b *backend) SetFreeze(ctx context.Context, _ string, _ schema.Freeze) error {
+	b.arrivals = append(b.arrivals, api.ArrivalOf(ctx))
+	return nil
 }
 
 func (b *backend) Call(_ context.Context, by string, call schema.Call) (schema.Event, error) {

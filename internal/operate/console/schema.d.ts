@@ -1,7 +1,7 @@
 // Generated from the OpenAPI document by: go test ./internal/operate/api -update
 declare namespace API {
   interface Accepted { dry_run?: boolean; ignored_columns?: string[] | null; readings: number }
-  interface Action { detail?: string; operator: string; request_id?: string; verb: string }
+  interface Action { changes?: FieldChange[] | null; detail?: string; operator: string; request_id?: string; verb: string }
   interface Alarm { acknowledged_at?: string; acknowledged_by?: string; code: string; feeder?: string; id: string; message: string; severity: 'warning' | 'critical'; since?: string; transformer?: string }
   interface AlarmGroup { alarms: number; feeder?: string; kinds: AlarmKind[] | null; worst: Alarm[] | null }
   interface AlarmKind { alarms: number; code: string; severity: 'warning' | 'critical'; unacknowledged: number }
@@ -16,7 +16,7 @@ declare namespace API {
   interface CredentialsRequest { devices?: string[] | null; scope?: string[] | null }
   interface Derate { limit_kw?: number; pct_of_before?: number; request_id: string }
   interface DeviceCounts { armed: number; current: number; planned: number }
-  interface DeviceState { held?: number; home: string; id: string; indoor_c?: number; kind: 'heat_pump' | 'resistance' | 'furnace' | 'battery'; last_report?: string; mode: number; plans?: Plan[] | null; power_kw: number; rated_kw: number; setpoint_c?: number; silent?: boolean; stored_kwh?: number }
+  interface DeviceState { credential_version?: number; held?: number; home: string; id: string; indoor_c?: number; kind: 'heat_pump' | 'resistance' | 'furnace' | 'battery'; last_report?: string; mode: number; plans?: Plan[] | null; power_kw: number; rated_kw: number; setpoint_c?: number; silent?: boolean; stored_kwh?: number }
   interface Diff { added: number; changed: number; unchanged: number }
   interface Entry { action?: Action; at: string; device?: string; events?: number[] | null; headroom?: Step[] | null; home?: string; kind: string; note?: Note; plan?: Plan; transformer?: string; version?: number }
   interface Event { admitted_kw: number; admitted_kw_per_home: number; asked_kw: number; call: Call; called_at: string; called_by: string; cancelled?: boolean; changes?: Change[] | null; decision: 'pending' | 'admitted' | 'scaled_down' | 'refused'; end: string; homes: number; id: number; limits?: Limit[] | null; phase: 'reserving' | 'scheduled' | 'cutting' | 'recovering' | 'ended'; reason?: string; revision: number; shed?: string }
@@ -24,15 +24,17 @@ declare namespace API {
   interface Fallback { on: number; period: number; until: number; wait: number }
   interface Fault { block?: string[] | null; clock_step_s?: number; disk_full?: boolean; fsync_ms?: number }
   interface Feeder { homes: number; name: string; region?: string; transformers: number }
+  interface FieldChange { field: string; new: string; old: string }
   interface Fleet { devices: number; feeders: Feeder[] | null; homes: number; transformers: number }
   interface ForceGate { accept_loss?: boolean }
-  interface Freeze { frozen: boolean; reason?: string }
+  interface Freeze { frozen: boolean; reason?: string; version?: number }
   interface Gate { missing?: string[] | null; open: boolean; server: string }
   interface Health { problems?: string[] | null; server: string; servers: number; servers_up: number; state: 'healthy' | 'degraded' | 'down' }
   interface Heating { from?: string; limit_kw: number; loss_of_life_min: number; nameplate_kw: number; peak_hot_spot_c: number; proposed_limit_kw: number; transformer: string; until?: string }
-  interface Home { devices: DeviceState[] | null; feeder: string; floor_below_c: number; id: string; medical?: boolean; opt_out_from?: string; opt_out_until?: string; transformer: string; unenrolled?: boolean }
+  interface Home { corrections?: HomeCorrections; devices: DeviceState[] | null; feeder: string; floor_below_c: number; id: string; medical?: boolean; opt_out_from?: string; opt_out_until?: string; opt_outs?: OptOut[] | null; transformer: string; unenrolled?: boolean; version?: number }
+  interface HomeCorrections { imported_transformer?: string; medical?: boolean }
   interface HomeCounts { armed: number; at_floor: number; held: number; overriding: number; planned: number; silent: number }
-  interface ImportResult { changes?: RowChange[] | null; devices: Diff; dry_run?: boolean; homes: Diff; ignored_columns?: string[] | null; transformers: Diff }
+  interface ImportResult { changes?: RowChange[] | null; devices: Diff; dry_run?: boolean; homes: Diff; ignored_columns?: string[] | null; overruled?: number; overruled_rows?: RowChange[] | null; transformers: Diff }
   interface Invitation { name: string; token: string }
   interface Ledger { as_of: string; devices: DeviceState[] | null; minutes: LedgerMinute[] | null; transformer: Transformer }
   interface LedgerMinute { allowance_kw: number; at: string; at_risk_kw?: number; granted_kw: number; headroom_kw: number; limit_kw: number; meter_kw?: number; other_kw: number; reserve_kw: number }
@@ -44,8 +46,8 @@ declare namespace API {
   interface NewMember { address?: string; gateway?: boolean; name: string }
   interface Note { at: number; kind: number; number: number; plan: number; until?: number }
   interface Offer { duration_min: number; firm_kw: number; firm_kw_per_home: number; limited?: Record<string, number>; limits?: Limit[] | null; load?: LoadPoint[] | null; planned_homes: number; recovered_by?: string }
-  interface Operator { name: string; role: 'viewer' | 'operator' | 'admin' }
-  interface OperatorToken { name: string; role: 'viewer' | 'operator' | 'admin'; token: string }
+  interface Operator { name: string; role: 'viewer' | 'operator' | 'admin'; version?: number }
+  interface OperatorToken { name: string; role: 'viewer' | 'operator' | 'admin'; token: string; version?: number }
   interface OptOut { from?: string; until?: string }
   interface Plan { adopt_by: number; boost?: number; boost_until?: number; caps?: Step[] | null; cut_end: number; discharge?: Step[] | null; events?: number[] | null; fallback: Fallback; floor_below?: number; reserve?: number; restart: number; version: number }
   interface Preview { as_of: string; homes: number; missing_shards?: number; offers: Offer[] | null; start: string }
@@ -58,7 +60,7 @@ declare namespace API {
   interface RowChange { change: string; id: string; table: string }
   interface RowError { id?: string; line?: number; message: string; table: string }
   interface SafeToStop { reason: string; safe: boolean; server: string }
-  interface Settings { alarm_webhook?: string; retention_days?: number; time_zone: string }
+  interface Settings { alarm_webhook?: string; retention_days?: number; time_zone: string; version?: number }
   interface Settlement { actual_kwh: number; baseline_kwh: number; event: number; final: boolean; home: string; overrode: boolean; rebound_kwh: number; reduction_kwh: number; transformer: string; unconfirmed: boolean }
   interface Shard { epoch: number; feeders?: string[] | null; homes: number; id: number; owner?: string; transformers: number }
   interface ShardMove { scope?: string[] | null; shards?: number[] | null; to?: string }
@@ -68,6 +70,6 @@ declare namespace API {
   interface Story { home: Home; lines: StoryLine[] | null }
   interface StoryLine { at: string; kind: string; override?: boolean; text: string }
   interface Temperature { at: string; outdoor_c: number }
-  interface Transformer { at_risk_kw: number; at_risk_min: number; feeder: string; homes: number; id: string; limit_kw: number; load_kw: number; meter_at?: string; meter_stale?: boolean; nameplate_kw: number; over_without_event?: boolean; peak_kw: number; region?: string; shard: number; weather_zone?: string }
+  interface Transformer { at_risk_kw: number; at_risk_min: number; derated?: boolean; feeder: string; homes: number; id: string; imported_limit_kw?: number; limit_kw: number; load_kw: number; meter_at?: string; meter_stale?: boolean; nameplate_kw: number; over_without_event?: boolean; peak_kw: number; region?: string; shard: number; version?: number; weather_zone?: string }
   interface Weather { points: Temperature[] | null; zone: string }
 }
