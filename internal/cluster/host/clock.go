@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"northmere.example/rebound/internal/base/clock"
-	"northmere.example/rebound/internal/base/quiet"
 	"northmere.example/rebound/protocol"
 )
 
@@ -16,10 +15,10 @@ const (
 	clockQuarantine = 5 * time.Second
 )
 
-// Clock is the cluster's time on this server. It runs on the machine's monotonic
+// MachineClock is the cluster's time on this server. It runs on the machine's monotonic
 // timer, and follows the machine's wall clock only while the peers agree with that.
 // So a wall clock that jumps moves no plan, even before the jump is noticed.
-type Clock struct {
+type MachineClock struct {
 	base    clock.Clock
 	started time.Time
 
@@ -30,24 +29,24 @@ type Clock struct {
 	trusted atomic.Bool
 }
 
-func newClock(base clock.Clock) *Clock {
-	c := &Clock{base: base, started: time.Now()}
+func newClock(base clock.Clock) *MachineClock {
+	c := &MachineClock{base: base, started: time.Now()}
 	c.trusted.Store(true)
 	return c
 }
 
 // Now returns the present moment.
-func (c *Clock) Now() protocol.Instant {
+func (c *MachineClock) Now() protocol.Instant {
 	return startedAt(c.base, protocol.Instant(c.origin.Load())).At(c.started.Round(0).Add(c.elapsed() + time.Duration(c.adopted.Load())))
 }
 
 // Trusted reports whether this server may grant, and tell devices the time.
-func (c *Clock) Trusted() bool {
+func (c *MachineClock) Trusted() bool {
 	return c.trusted.Load() && (c.drift()-time.Duration(c.adopted.Load())).Abs() <= c.tolerance()
 }
 
 // Step moves this server's wall clock by d of the cluster's time. It is for simulations.
-func (c *Clock) Step(d protocol.Millis) { c.step.Add(int64(c.base.Real(d))) }
+func (c *MachineClock) Step(d protocol.Millis) { c.step.Add(int64(c.base.Real(d))) }
 
 func startedAt(base clock.Clock, origin protocol.Instant) clock.Clock {
 	if origin != 0 {
@@ -57,43 +56,42 @@ func startedAt(base clock.Clock, origin protocol.Instant) clock.Clock {
 }
 
 // machine reads the wall clock, as the peers see it.
-func (c *Clock) machine() time.Time { return time.Now().Round(0).Add(time.Duration(c.step.Load())) }
+func (c *MachineClock) machine() time.Time {
+	return time.Now().Round(0).Add(time.Duration(c.step.Load()))
+}
 
-func (c *Clock) elapsed() time.Duration { return time.Since(c.started) }
+func (c *MachineClock) elapsed() time.Duration { return time.Since(c.started) }
 
-// timer is for deadlines that wait for machines.
-func (c *Clock) timer() protocol.Millis { return protocol.Millis(c.elapsed().Milliseconds()) }
-
-func (c *Clock) tolerance() time.Duration { return c.base.Real(protocol.ClockTolerance) }
+func (c *MachineClock) tolerance() time.Duration { return c.base.Real(protocol.ClockTolerance) }
 
 // drift returns how much further the wall clock has gone than the timer.
-func (c *Clock) drift() time.Duration {
+func (c *MachineClock) drift() time.Duration {
 	now := time.Now()
 	return now.Round(0).Sub(c.started.Round(0)) - now.Sub(c.started) + time.Duration(c.step.Load())
 }
 
 // watchClock decides whether to trust the clock. A server that does not hands its shards to the others.
-func (h *Host) watchClock(ctx context.Context) {
-	c := h.Clock
+func (s *Server) watchClock(ctx context.Context) {
+	c := s.Clock
 	var last, doubtUntil time.Duration
-	for pause(ctx, quiet.UntilBeat(time.Now(), clockCheck), nil) {
+	for s.pause(ctx, s.UntilBeat(clockCheck), nil) {
 		drift := c.drift()
 		if (drift - last).Abs() > c.tolerance() {
 			doubtUntil = c.elapsed() + clockQuarantine
 		}
 		last = drift
-		trusted := c.elapsed() >= doubtUntil && h.Node.ClockAgrees(c.tolerance())
+		trusted := c.elapsed() >= doubtUntil && s.Node.ClockAgrees(c.tolerance())
 		if trusted {
 			c.adopted.Store(int64(drift))
 		}
 		if c.trusted.Swap(trusted) == trusted {
 			continue
 		}
-		h.Node.SetWilling(trusted)
+		s.Node.SetWilling(trusted)
 		if trusted {
-			h.log.Info("this server's clock agrees with its peers' again")
+			s.log.Info("this server's clock agrees with its peers' again")
 		} else {
-			h.log.Warn("this server's clock has jumped or disagrees with its peers', so it grants nothing and tells no device the time")
+			s.log.Warn("this server's clock has jumped or disagrees with its peers', so it grants nothing and tells no device the time")
 		}
 	}
 }

@@ -31,10 +31,10 @@ func (c *commits) add(commit Commit) {
 }
 
 // Commits returns the recent batches of reports that this server applied at or after a time.
-func (h *Host) Commits(since protocol.Instant) []Commit {
-	h.commits.mu.Lock()
-	latest := h.commits.latest
-	h.commits.mu.Unlock()
+func (s *Server) Commits(since protocol.Instant) []Commit {
+	s.commits.mu.Lock()
+	latest := s.commits.latest
+	s.commits.mu.Unlock()
 	commits := []Commit{}
 	for _, c := range latest {
 		if c.Applied >= since {

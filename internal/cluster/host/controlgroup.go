@@ -1,6 +1,7 @@
 package host
 
 import (
+	"cmp"
 	"context"
 	"encoding/binary"
 	"fmt"
@@ -8,11 +9,10 @@ import (
 	"sync/atomic"
 	"time"
 
-	"northmere.example/rebound/internal/base/quiet"
+	"northmere.example/rebound/internal/base/sched"
 	"northmere.example/rebound/internal/base/wire"
 	"northmere.example/rebound/internal/cluster/replica"
 	"northmere.example/rebound/internal/decide/owner"
-	"northmere.example/rebound/internal/model/grid"
 	"northmere.example/rebound/internal/state/control"
 	"northmere.example/rebound/internal/state/shard"
 	"northmere.example/rebound/protocol"
@@ -21,7 +21,7 @@ import (
 
 const (
 	idleStep = time.Second
-	// askTimeout frees the goroutine of a request that the coordinator has long since repeated.
+	// askTimeout frees the task of a request that the coordinator has long since repeated.
 	askTimeout = 30 * time.Second
 	// armingTime outlasts a call to the largest fleet. Erring high costs only what followers then have to catch up.
 	armingTime = 10 * protocol.Second
@@ -54,7 +54,7 @@ var _ replica.Costly = applied{}
 func (a applied) Costly() bool { return a.costly }
 
 func newControlGroup(h *Host) *controlGroup {
-	return &controlGroup{host: h, state: control.New(h.config.Shards), applied: make(chan struct{}), wake: make(chan struct{}, 1)}
+	return &controlGroup{host: h, state: control.New(h.with.Shards), applied: make(chan struct{}), wake: make(chan struct{}, 1)}
 }
 
 // limitsKey is the row that holds an event's limits.
@@ -68,23 +68,27 @@ func (g *controlGroup) Apply(e replica.Entry, rows replica.Rows) any {
 		g.host.log.Error("refused a malformed control command", "index", e.Index, "error", err)
 		return applied{err: schema.Errorf(schema.Internal, "the command could not be read back: %v", err)}
 	}
+	return g.host.ApplyControl(&command, rows)
+}
+
+// ApplyControl applies a committed command, and returns the result for whoever proposed it.
+func (h *Host) ApplyControl(command *control.Command, rows replica.Rows) any {
+	g := h.control
 	g.mu.Lock()
 	defer g.mu.Unlock()
 	oldest := g.state.OldestEvent()
-	outcome, err := g.state.Apply(&command)
+	outcome, err := g.state.Apply(command)
 	if decide, ok := command.Change.(*control.Decide); ok && outcome.Event != 0 {
 		rows.Put(limitsKey(outcome.Event), wire.Append(nil, &decide.Limits))
 	}
 	switch command.Change.(type) {
-	case *control.RevokeNode:
-		g.host.config.Revocations.Set(g.state.Revocations())
 	case *control.Call, *control.Revise:
 		g.clearTheWay(outcome.Event)
 	}
 	if kept := g.state.OldestEvent(); kept > oldest {
 		rows.DeleteRange(limitsKey(0), limitsKey(kept))
 	}
-	g.changed()
+	g.changed(command)
 	return applied{outcome, err, g.endsLargeImport(command.Change)}
 }
 
@@ -109,11 +113,13 @@ func (g *controlGroup) clearTheWay(id protocol.EventID) {
 	for i, covered := range shards {
 		groups[i] = replica.GroupID(covered)
 	}
-	g.host.Node.Postpone(groups, g.host.config.Clock.Real(armingTime), shard.ChangesEnrolment)
+	g.host.Node.Postpone(groups, g.host.with.Pace.Real(armingTime), shard.ChangesEnrolment)
 }
 
-func (g *controlGroup) changed() {
-	g.host.Clock.origin.Store(int64(g.state.ClockOrigin()))
+func (g *controlGroup) changed(command *control.Command) {
+	if observe := g.host.with.ControlApplied; observe != nil {
+		observe(g.state, command)
+	}
 	close(g.applied)
 	g.applied = make(chan struct{})
 	signal(g.wake)
@@ -129,8 +135,7 @@ func (g *controlGroup) Restore(snapshot []byte) error {
 	g.mu.Lock()
 	defer g.mu.Unlock()
 	g.state = state
-	g.host.config.Revocations.Set(state.Revocations())
-	g.changed()
+	g.changed(nil)
 	return nil
 }
 
@@ -146,68 +151,66 @@ func (g *controlGroup) run(ctx context.Context) {
 		if term := g.term.Load(); term != 0 {
 			g.coordinate(ctx, term)
 		} else {
-			pause(ctx, quiet.UntilBeat(time.Now(), idleStep), g.wake)
+			g.host.pause(ctx, sched.Forever, g.wake)
 		}
 	}
 }
 
-type shardReply struct {
-	from  grid.Shard
-	reply *owner.Reply
+// coordination is a coordinator, which takes its steps and the shards' replies in turn.
+type coordination struct {
+	sync.Mutex
+	*control.Coordinator
 }
 
 // coordinate runs a coordinator for one term.
 func (g *controlGroup) coordinate(ctx context.Context, term uint64) {
-	var asking sync.WaitGroup
-	defer asking.Wait()
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	h, replies := g.host, make(chan shardReply)
-	var coordinator *control.Coordinator
-	h.PeekControl(func(s *control.State) { coordinator = control.NewCoordinator(s) })
+	h, k := g.host, new(coordination)
+	h.PeekControl(func(s *control.State) { k.Coordinator = control.NewCoordinator(s) })
 	for ctx.Err() == nil && g.term.Load() == term {
-		effects, idle := g.step(coordinator)
+		effects, idle := g.step(k)
 		for _, command := range effects.Proposals {
-			h.Node.Submit(ControlGroup, term, wire.Append(nil, command), func(any, error) {})
+			h.submit(ControlGroup, term, command, func(any, error) {})
 		}
 		for _, request := range effects.Requests {
-			asking.Go(func() { g.ask(ctx, request, replies) })
+			h.Go(func() { g.ask(ctx, k, request) })
 		}
 		wait := control.RetryAfter.Duration()
 		if idle {
-			wait = idleStep
+			wait = cmp.Or(h.with.IdleStep, idleStep)
 		}
-		select {
-		case r := <-replies:
-			coordinator.Reply(h.Clock.Now(), h.Clock.timer(), r.from, r.reply)
-		case <-g.wake:
-		case <-time.After(wait):
-		case <-ctx.Done():
-		}
+		h.pause(ctx, wait, g.wake)
 	}
 }
 
-func (g *controlGroup) step(coordinator *control.Coordinator) (effects control.Effects, idle bool) {
+// timer is for the coordinator's deadlines, which wait for machines.
+func (h *Host) timer() protocol.Millis { return protocol.Millis(h.Elapsed().Milliseconds()) }
+
+func (g *controlGroup) step(k *coordination) (effects control.Effects, idle bool) {
+	k.Lock()
+	defer k.Unlock()
 	g.mu.RLock()
 	defer g.mu.RUnlock()
-	if found := g.host.config.Found; found != nil && !g.state.Founded() {
+	if found := g.host.with.Found; found != nil && !g.state.Founded() {
 		return control.Effects{Proposals: []*control.Command{{At: g.host.Clock.Now(), Change: found}}}, true
 	}
-	return coordinator.Step(g.host.Clock.Now(), g.host.Clock.timer()), coordinator.Idle()
+	return k.Step(g.host.Clock.Now(), g.host.timer()), k.Idle()
 }
 
-func (g *controlGroup) ask(ctx context.Context, request control.Request, replies chan<- shardReply) {
-	limited, cancel := context.WithTimeout(ctx, askTimeout)
+func (g *controlGroup) ask(ctx context.Context, k *coordination, request control.Request) {
+	h := g.host
+	limited, cancel := h.WithTimeout(ctx, askTimeout)
 	defer cancel()
-	reply, err := g.host.Ask(limited, request.Shard, *request.Request)
+	reply, err := h.Ask(limited, request.Shard, *request.Request)
 	if err != nil {
 		reply = &owner.Reply{Err: public(err)}
 	}
 	reply.ID = request.ID
-	select {
-	case replies <- shardReply{request.Shard, reply}:
-	case <-ctx.Done():
-	}
+	k.Lock()
+	defer k.Unlock()
+	h.PeekControl(func(*control.State) { k.Reply(h.Clock.Now(), h.timer(), request.Shard, reply) })
+	signal(g.wake)
 }
 
 // propose stamps a command with the leader's time, and commits it.
@@ -219,9 +222,16 @@ func (g *controlGroup) propose(ctx context.Context, command control.Command) (co
 		return control.Outcome{}, replica.ErrNotLeader
 	}
 	command.At = g.host.Clock.Now()
-	result, err := g.host.Node.Propose(ctx, ControlGroup, wire.Append(nil, &command))
-	if err != nil {
+	var result applied
+	done := make(chan struct{})
+	g.host.submit(ControlGroup, 0, &command, func(value any, err error) {
+		if result.err = err; err == nil {
+			result = value.(applied)
+		}
+		close(done)
+	})
+	if err := g.host.await(ctx, done); err != nil {
 		return control.Outcome{}, err
 	}
-	return result.(applied).outcome, result.(applied).err
+	return result.outcome, result.err
 }

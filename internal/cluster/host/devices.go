@@ -15,6 +15,19 @@ const serialsAhead = 4
 // devices is the host as a relay.Cluster.
 type devices struct{ *Host }
 
+// Gateways returns the host as gateways see it.
+func (h *Host) Gateways() relay.Cluster { return devices{h} }
+
+// Report queues one report as a batch from a gateway would be, and reports whether there was room.
+func (h *Host) Report(from relay.Grant, report *protocol.Report) bool {
+	g := h.Shard(from.Shard)
+	return g.hear(&g.urgent, func(o *owner.Owner, now protocol.Instant) {
+		if o != nil && g.valid(from) {
+			o.Report(now, from.Slot, report)
+		}
+	}, slotBytes)
+}
+
 // Authenticate needs no barrier: the owner checks each grant again against its own state.
 func (d devices) Authenticate(device, password string) (grant relay.Grant, err error) {
 	if !d.Ready() {
@@ -34,7 +47,7 @@ func (d devices) Authenticate(device, password string) (grant relay.Grant, err e
 		return grant, relay.ErrUnavailable // it may be on its way to this shard, or to this replica of it
 	case !enrolled:
 		return grant, relay.ErrRefused
-	case !d.config.Devices.CheckDevice(device, grant.Serial, password):
+	case !d.with.Devices.CheckDevice(device, grant.Serial, password):
 		return grant, d.turnAway(device, password, grant.Serial+1)
 	}
 	return grant, nil
@@ -44,7 +57,7 @@ func (d devices) Authenticate(device, password string) (grant relay.Grant, err e
 // of was issued by this cluster all the same, so the device is to try again, where a refusal would make it stop.
 func (d devices) turnAway(device, password string, unheard uint32) error {
 	for ahead := range uint32(serialsAhead) {
-		if d.config.Devices.CheckDevice(device, unheard+ahead, password) {
+		if d.with.Devices.CheckDevice(device, unheard+ahead, password) {
 			return relay.ErrUnavailable
 		}
 	}
@@ -52,14 +65,14 @@ func (d devices) turnAway(device, password string, unheard uint32) error {
 }
 
 func (d devices) Valid(grant relay.Grant) (valid bool) {
-	if g := d.group(grant.Shard); g != nil {
+	if g := d.Shard(grant.Shard); g != nil {
 		d.PeekShard(grant.Shard, func(*shard.State) { valid = g.valid(grant) })
 	}
 	return valid
 }
 
 func (d devices) Reports(batch relay.Reports) bool {
-	g := d.group(batch.Shard)
+	g := d.Shard(batch.Shard)
 	if g == nil {
 		return false
 	}
@@ -71,7 +84,7 @@ func (d devices) Reports(batch relay.Reports) bool {
 
 // Subscribed may be dropped when the queue is full, because the device's next report prompts the same.
 func (d devices) Subscribed(id grid.Shard, slots []grid.Slot) {
-	if g := d.group(id); g != nil {
+	if g := d.Shard(id); g != nil {
 		g.hear(&g.urgent, func(o *owner.Owner, now protocol.Instant) {
 			for i := 0; o != nil && i < len(slots); i++ {
 				o.Reachable(now, slots[i])
@@ -80,8 +93,8 @@ func (d devices) Subscribed(id grid.Shard, slots []grid.Slot) {
 	}
 }
 
-// group returns a shard's group, or nil if a peer named one that does not exist.
-func (h *Host) group(id grid.Shard) *shardGroup {
+// Shard returns a shard, or nil if a peer named one that does not exist.
+func (h *Host) Shard(id grid.Shard) *Shard {
 	if id < 1 || int(id) > len(h.shards) {
 		return nil
 	}

@@ -12,8 +12,7 @@ import (
 
 // A server applies each group at its own pace, so its control state can be ahead of its shards.
 func TestAReplicaThatLagsDoesNotCallAGoodPasswordBad(t *testing.T) {
-	h := &Host{config: Config{Shards: 1}, synced: make(chan struct{})}
-	h.control, h.shards = newControlGroup(h), []*shardGroup{newShardGroup(h, 1)}
+	h := New(Surroundings{Shards: 1})
 	close(h.synced)
 	deliver := func(change control.Change) {
 		state := h.control.state
@@ -25,7 +24,7 @@ func TestAReplicaThatLagsDoesNotCallAGoodPasswordBad(t *testing.T) {
 			_, _ = state.Apply(&control.Command{Change: &control.Delivered{Shard: 1, Number: number}})
 		}
 	}
-	password := h.config.Devices.DevicePassword("pump", 0)
+	password := h.with.Devices.DevicePassword("pump", 0)
 	expect := func(when string, want error) {
 		if _, err := (devices{h}).Authenticate("pump", password); !errors.Is(err, want) {
 			t.Errorf("%s: got %v, want %v", when, err, want)
@@ -42,10 +41,10 @@ func TestAReplicaThatLagsDoesNotCallAGoodPasswordBad(t *testing.T) {
 	h.shards[0].state.Apply(&shard.Command{Change: &shard.Enrol{Fleet: fleet}}, 0, 1)
 	expect("once it has", nil)
 
-	password = h.config.Devices.DevicePassword("pump", 2)
+	password = h.with.Devices.DevicePassword("pump", 2)
 	expect("before it has heard of a revocation and a reset", relay.ErrUnavailable)
 	h.shards[0].state.Apply(&shard.Command{Change: &shard.Revoke{Device: "pump", Serial: 2, Reset: true}}, 0, 2)
-	for what, password := range map[string]string{"revoked": h.config.Devices.DevicePassword("pump", 1), "wrong": "guess"} {
+	for what, password := range map[string]string{"revoked": h.with.Devices.DevicePassword("pump", 1), "wrong": "guess"} {
 		for _, device := range []string{"pump", "stranger"} {
 			if _, err := (devices{h}).Authenticate(device, password); !errors.Is(err, relay.ErrRefused) {
 				t.Errorf("a %s password for %s got %v", what, device, err)

@@ -2,11 +2,11 @@ package host
 
 import (
 	"context"
-	"crypto/rand"
 	"errors"
 	"slices"
 	"time"
 
+	"northmere.example/rebound/internal/base/sched"
 	"northmere.example/rebound/internal/base/wire"
 	"northmere.example/rebound/internal/cluster/replica"
 	"northmere.example/rebound/internal/decide/owner"
@@ -43,14 +43,23 @@ type answer struct {
 	Description *Description
 }
 
-// Submit commits a control command, on whichever server leads. It takes effect
-// once at most, however often it has to be repeated on the way.
-func (h *Host) Submit(ctx context.Context, command control.Command) (control.Outcome, error) {
-	if command.RequestID == "" {
-		command.RequestID = rand.Text()
+// Submit commits a control command, on whichever server leads, and repeats it through a change of leader.
+// With a request id it takes effect once at most. Without one, a repeat that is refused may have met its own first copy.
+func (h *Host) Submit(ctx context.Context, command control.Command) (outcome control.Outcome, err error) {
+	ctx, attempts := h.Receive(ctx), 0
+	err = h.withLeader(ctx, ControlGroup, func(ctx context.Context, leader replica.ServerID) error {
+		if err := h.checkFresh(ctx); err != nil {
+			return err
+		}
+		attempts++
+		a, err := h.call(ctx, leader, &call{Command: &command})
+		outcome = a.Outcome
+		return err
+	})
+	if code := schema.CodeOf(err); attempts > 1 && command.RequestID == "" && (code == schema.Conflict || code == schema.NotFound) {
+		err = schema.Errorf(code, "the leader changed meanwhile, so this request may have taken effect already; its repeat was refused: %v", err)
 	}
-	a, err := h.callLeader(ctx, ControlGroup, &call{Command: &command})
-	return a.Outcome, err
+	return outcome, err
 }
 
 // Ask has a shard's owner answer a request. A refusal is the error, and not part of the reply.
@@ -87,17 +96,16 @@ func (h *Host) withLeader(ctx context.Context, group replica.GroupID, try attemp
 	if !h.Ready() {
 		return errNotReady
 	}
-	var giveUp time.Time
+	giveUp := sched.Forever
 	for {
 		changed := h.Node.Changed()
 		err := h.whileLeading(ctx, group, try)
 		if err == nil {
 			return nil
 		}
-		if giveUp.IsZero() {
-			giveUp = time.Now().Add(Patience)
-		}
-		if failure := public(err); failure.Code != schema.Unavailable || time.Now().After(giveUp) || !pause(ctx, retryPause, changed) {
+		giveUp = min(giveUp, h.Elapsed()+Patience)
+		failure := public(err)
+		if failure.Code != schema.Unavailable || failure == errPaused || h.Elapsed() > giveUp || !h.pause(ctx, retryPause, changed) {
 			return failure
 		}
 	}
@@ -113,12 +121,12 @@ func (h *Host) whileLeading(ctx context.Context, group replica.GroupID, try atte
 	}
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	go func() {
+	h.Go(func() {
 		defer cancel()
-		for h.Node.Leader(group) == leader && h.HasMajority() && pause(ctx, time.Second, changed) {
+		for h.Node.Leader(group) == leader && h.HasMajority() && h.pause(ctx, time.Second, changed) {
 			changed = h.Node.Changed()
 		}
-	}()
+	})
 	return try(ctx, leader)
 }
 
@@ -168,18 +176,22 @@ func (h *Host) call(ctx context.Context, to replica.ServerID, c *call) (a answer
 	return a, nil
 }
 
-// handle answers another server.
-func (h *Host) handle(ctx context.Context, request []byte) ([]byte, error) {
-	select {
-	case <-h.opened:
-	default:
+// Handle answers another server.
+func (h *Host) Handle(ctx context.Context, request []byte) ([]byte, error) {
+	if !closed(h.opened) {
 		return nil, errNotReady
 	}
 	var c call
 	if err := wire.Decode(request, &c); err != nil {
 		return nil, err
 	}
-	a, err := h.serve(ctx, &c)
+	var a answer
+	var err error
+	if c.Command != nil && h.Awake() != nil {
+		err = errPaused
+	} else {
+		a, err = h.serve(ctx, &c)
+	}
 	if err != nil {
 		a.Err = *public(err)
 	}
@@ -187,9 +199,9 @@ func (h *Host) handle(ctx context.Context, request []byte) ([]byte, error) {
 }
 
 func (h *Host) serve(ctx context.Context, c *call) (a answer, err error) {
-	switch g := h.group(c.Shard); {
+	switch g := h.Shard(c.Shard); {
 	case c.Renew:
-		err = h.config.RenewCertificate()
+		err = h.with.RenewCertificate()
 	case c.Command != nil:
 		a.Outcome, err = h.control.propose(ctx, *c.Command)
 	case g == nil:
@@ -199,7 +211,7 @@ func (h *Host) serve(ctx context.Context, c *call) (a answer, err error) {
 	case c.Request != nil:
 		a.Reply, err = g.request(ctx, *c.Request)
 	default:
-		err = g.meter(c.Readings)
+		err = g.send(meter(c.Readings))
 	}
 	return a, err
 }

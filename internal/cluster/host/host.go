@@ -1,6 +1,9 @@
-// Package host runs the pure state machines on a replica. It gives packages
-// control, shard and owner their goroutines, their clock and their network, and
-// lets any server reach whichever one leads a group.
+// Package host runs the pure state machines on a replica. It applies entries to packages control and
+// shard, gives owners and the coordinator their turns, carries out their effects, and lets any server
+// reach whichever one leads a group.
+//
+// A Host is given its clock, log, network, devices and scheduling, so the simulators run the same
+// code as a Server, which gives it real ones.
 //
 // Every server holds every group, so whatever is replicated is read locally,
 // after a barrier. Only changes and an owner's soft state need the leader.
@@ -11,96 +14,141 @@ import (
 	"encoding/binary"
 	"fmt"
 	"log/slog"
-	"sync"
 	"time"
 
 	"northmere.example/rebound/internal/base/clock"
+	"northmere.example/rebound/internal/base/sched"
 	"northmere.example/rebound/internal/base/wire"
 	"northmere.example/rebound/internal/cluster/identity"
 	"northmere.example/rebound/internal/cluster/replica"
-	"northmere.example/rebound/internal/edge/relay"
 	"northmere.example/rebound/internal/model/grid"
 	"northmere.example/rebound/internal/state/control"
+	"northmere.example/rebound/internal/state/shard"
+	"northmere.example/rebound/protocol"
 )
 
 // ControlGroup is the control group's number. Shard n is group n.
 const ControlGroup replica.GroupID = 0
 
-// Config describes a host.
-type Config struct {
-	// Replica is complete but for its machines, its handler, its clock and Rebase.
-	Replica replica.Config
-	Shards  int
-	Clock   clock.Clock
+// Clock is the cluster's time on one server.
+type Clock interface {
+	Now() protocol.Instant
+	// Trusted reports whether the server may grant, and tell devices the time.
+	Trusted() bool
+}
+
+// Replica is the log and the other servers. Each method is described on replica.Node.
+type Replica interface {
+	ID() replica.ServerID
+	Leader(replica.GroupID) replica.ServerID
+	Changed() <-chan struct{}
+	Status() replica.Status
+	Submit(group replica.GroupID, term uint64, data []byte, done func(result any, err error))
+	Barrier(context.Context, replica.GroupID) error
+	Skim(context.Context, replica.GroupID) error
+	Scan(group replica.GroupID, from, until []byte, visit func(key, value []byte) bool) error
+	Postpone([]replica.GroupID, time.Duration, replica.Pressing)
+	// Call reaches Host.Handle on another server.
+	Call(ctx context.Context, to replica.ServerID, request []byte) ([]byte, error)
+}
+
+// Link is the way to devices. Each method is described on relay.Hub.
+type Link interface {
+	Own(shard grid.Shard, term uint64)
+	Disown(grid.Shard)
+	Send(grid.Route, *protocol.Downlink)
+	Flush()
+	Kick(...grid.Route)
+}
+
+// Surroundings is what a host runs in. The fields from Describe on are optional.
+type Surroundings struct {
+	Shards    int
+	Scheduler sched.Scheduler
+	Clock     Clock
+	// Pace says how fast Clock runs against the scheduler's timer.
+	Pace    clock.Clock
+	Link    Link
 	Devices identity.Secret
-	// Revocations is kept in step with the control state.
-	Revocations *identity.Revocations
+	Log     *slog.Logger
 	// Found, on a founding server, gives a new cluster its first admin.
 	Found *control.Found
-	// Restore goes with Replica.RestoreFrom.
-	Restore Restore
-	// Relays are the relay addresses to offer gateways until the servers have named their own.
-	Relays []string
+
 	// Describe returns what this server tells its peers, and RenewCertificate replaces its certificate.
 	Describe         func() Description
 	RenewCertificate func() error
+	// ControlApplied sees each command straight after it is applied, and a nil one after a snapshot.
+	ControlApplied func(*control.State, *control.Command)
+	// ShardApplied sees each result before the owner does.
+	ShardApplied func(grid.Shard, *shard.State, *shard.Result)
+	// Propose takes the place of Replica.Submit for a log that holds commands as they
+	// are, and gives them to ApplyControl and Shard.ApplyCommand. It saves encoding them.
+	Propose func(group replica.GroupID, term uint64, command any, done func(result any, err error))
+	// ShardClock is for shards that each run in a time of their own. Their caller gives them their turns.
+	ShardClock func(grid.Shard) Clock
+	// IdleStep, if not zero, is how often an idle coordinator has a turn.
+	IdleStep time.Duration
 }
 
 // Host is one server's running state machines. It is safe for concurrent use.
 type Host struct {
-	Node  *replica.Node
-	Hub   *relay.Hub
-	Clock *Clock
+	sched.Scheduler
+	Node  Replica
+	Clock Clock
 
-	config  Config
+	with    Surroundings
 	log     *slog.Logger
 	control *controlGroup
-	shards  []*shardGroup // by shard, less one
+	shards  []*Shard // by shard, less one
 	peers   peers
-	commits commits
+	pauses  pauses
 
 	// opened is closed once Node is set, and synced once the control state has first caught up.
 	opened, synced chan struct{}
-	stop           context.CancelFunc
-	running        sync.WaitGroup
 }
 
-// Open starts a host. It does not wait for other servers.
-func Open(config Config) (*Host, error) {
-	h := &Host{config: config, log: config.Replica.Log, Clock: newClock(config.Clock), opened: make(chan struct{}), synced: make(chan struct{})}
-	h.Hub = relay.NewHub(devices{h}, config.Describe().Relay)
+// New returns a host with empty state machines. Give Machines and Handle to a replica, and that to Attach.
+func New(with Surroundings) *Host {
+	h := &Host{Scheduler: with.Scheduler, Clock: with.Clock, with: with, log: with.Log, opened: make(chan struct{}), synced: make(chan struct{})}
 	h.control = newControlGroup(h)
-	setup := config.Replica
-	setup.Handle = h.handle
-	setup.Now = h.Clock.machine
-	setup.Rebase = config.Restore.rebase(config.Clock)
-	setup.Machines = []replica.StateMachine{h.control}
-	for id := range grid.Shard(config.Shards) {
-		g := newShardGroup(h, id+1)
-		h.shards, setup.Machines = append(h.shards, g), append(setup.Machines, g)
+	for id := range grid.Shard(with.Shards) {
+		h.shards = append(h.shards, newShard(h, id+1))
 	}
-	var err error
-	if h.Node, err = replica.Open(setup); err != nil {
-		h.Hub.Close()
-		return nil, err
-	}
-	close(h.opened)
-	var ctx context.Context
-	ctx, h.stop = context.WithCancel(context.Background())
-	for _, work := range []func(context.Context){h.synchronize, h.watchClock, h.watchPeers, h.control.run} {
-		h.running.Go(func() { work(ctx) })
-	}
+	return h
+}
+
+// Machines returns the state machine of each group.
+func (h *Host) Machines() []replica.StateMachine {
+	machines := []replica.StateMachine{h.control}
 	for _, g := range h.shards {
-		h.running.Go(func() { g.run(ctx) })
+		machines = append(machines, g)
 	}
-	return h, nil
+	return machines
+}
+
+// Attach gives the host its replica.
+func (h *Host) Attach(node Replica) {
+	h.Node = node
+	close(h.opened)
+}
+
+// Run does the host's own work until ctx ends.
+func (h *Host) Run(ctx context.Context) {
+	work := []func(context.Context){h.synchronize, h.control.run}
+	if h.with.ShardClock == nil {
+		work = append(work, h.watchPauses)
+		for _, g := range h.shards {
+			work = append(work, g.run)
+		}
+	}
+	sched.Each(h, len(work), func(i int) { work[i](ctx) })
 }
 
 // synchronize waits for the control state to catch up. Until then this server
 // may not know a simulation's time, nor which devices exist, so it owns nothing.
 func (h *Host) synchronize(ctx context.Context) {
 	for !h.Node.Status().Ready || h.Node.Barrier(ctx, ControlGroup) != nil {
-		if !pause(ctx, retryPause, nil) {
+		if !h.pause(ctx, retryPause, nil) {
 			return
 		}
 	}
@@ -110,42 +158,40 @@ func (h *Host) synchronize(ctx context.Context) {
 }
 
 // AwaitReady waits until Ready.
-func (h *Host) AwaitReady(ctx context.Context) error {
-	select {
-	case <-h.synced:
-		return nil
-	case <-ctx.Done():
-		return ctx.Err()
-	}
-}
+func (h *Host) AwaitReady(ctx context.Context) error { return h.await(ctx, h.synced) }
 
 // Ready reports whether this server has passed its start-up gate and caught up.
-func (h *Host) Ready() bool {
+func (h *Host) Ready() bool { return closed(h.synced) }
+
+// submit proposes a *control.Command or a *shard.Command, as Replica.Submit does.
+func (h *Host) submit(group replica.GroupID, term uint64, command wire.Coder, done func(result any, err error)) {
+	if h.with.Propose != nil {
+		h.with.Propose(group, term, command, done)
+		return
+	}
+	h.Node.Submit(group, term, wire.Append(nil, command), done)
+}
+
+// pause waits for d or for early, and reports whether ctx is still live.
+func (h *Host) pause(ctx context.Context, d time.Duration, early <-chan struct{}) bool {
+	return h.Wait(ctx, d, early) != sched.Ended
+}
+
+// await waits for a signal, and fails if ctx ends first.
+func (h *Host) await(ctx context.Context, signal <-chan struct{}) error {
+	if h.Wait(ctx, sched.Forever, signal) == sched.Ended {
+		return ctx.Err()
+	}
+	return nil
+}
+
+func closed(c <-chan struct{}) bool {
 	select {
-	case <-h.synced:
+	case <-c:
 		return true
 	default:
 		return false
 	}
-}
-
-// Close stops the host. It hands nothing over: call Node.Resign first for that.
-func (h *Host) Close() error {
-	h.Hub.Close()
-	h.stop()
-	err := h.Node.Close()
-	h.running.Wait()
-	return err
-}
-
-// pause waits for d or for early, and reports whether ctx is still live.
-func pause(ctx context.Context, d time.Duration, early <-chan struct{}) bool {
-	select {
-	case <-time.After(d):
-	case <-early:
-	case <-ctx.Done():
-	}
-	return ctx.Err() == nil
 }
 
 // post queues an item, and reports whether there was room.
@@ -158,7 +204,7 @@ func post[T any](queue chan<- T, item T) bool {
 	}
 }
 
-// signal wakes a goroutine that sleeps on a channel of capacity one.
+// signal wakes a task that waits on a channel of capacity one.
 func signal(wake chan<- struct{}) { post(wake, struct{}{}) }
 
 // decodeEntry reads a log entry, which starts with its format. Every replica of

@@ -34,7 +34,7 @@ func (h *Host) PeekControl(read func(*control.State)) {
 
 // PeekShard is PeekControl for a shard.
 func (h *Host) PeekShard(id grid.Shard, read func(*shard.State)) {
-	g := h.group(id)
+	g := h.Shard(id)
 	g.stateMu.RLock()
 	defer g.stateMu.RUnlock()
 	read(g.state)
@@ -49,10 +49,8 @@ func (h *Host) AwaitControl(ctx context.Context, condition func(*control.State) 
 		if met {
 			return nil
 		}
-		select {
-		case <-applied:
-		case <-ctx.Done():
-			return ctx.Err()
+		if err := h.await(ctx, applied); err != nil {
+			return err
 		}
 	}
 }

@@ -73,7 +73,7 @@ func requireRole(b *backend.Backend, role schema.Role, next http.Handler) http.H
 }
 
 // commits lists those that were applied at or after the parameter since, in milliseconds from 1970.
-func commits(h *host.Host) http.Handler {
+func commits(h *host.Server) http.Handler {
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		since, err := strconv.ParseInt(cmp.Or(r.FormValue("since"), "0"), 10, 64)
 		if err != nil {

@@ -87,7 +87,7 @@ func (c serverCollector) Collect(out chan<- prometheus.Metric) {
 	s.gauge("groups_without_leader", "Shards with no owner, and the control group if it has no leader.", float64(backend.Leaderless(status)))
 	s.gauge("clock_agrees", "Whether this server's clock agrees with its peers'.", oneIf(c.Host.Clock.Trusted()))
 	s.gauge("disk_free_bytes", "Room left for the store.", float64(status.DiskFree))
-	s.drops("server", c.Host.Hub.Stats().Drops)
+	s.drops("server", c.Server.Hub.Stats().Drops)
 
 	owned, stats := c.Host.Owned()
 	s.gauge("shards_owned", "Shards that this server owns.", float64(len(owned)))

@@ -56,21 +56,22 @@ func Run(ctx context.Context, dir string, log *slog.Logger) (err error) {
 	if n.config.Cluster.Clock.Simulated() {
 		b.Faults = &backend.Faults{Disk: fault.NewDisk(vfs.Default), Network: fault.NewNetwork()}
 	}
-	if b.Host, err = n.openHost(b.Secrets, b.Faults); err != nil {
+	if b.Server, err = n.openHost(b.Secrets, b.Faults); err != nil {
 		return err
 	}
-	defer func() { err = errors.Join(err, b.Host.Close()) }()
+	b.Host = b.Server.Host
+	defer func() { err = errors.Join(err, b.Server.Close()) }()
 	relays, err := n.listen(n.config.Relay, "gateways")
 	if err != nil {
 		return err
 	}
 	defer relays.Close()
-	go b.Host.Hub.Serve(tls.NewListener(n.revocations.Guard(relays, n.credentials.ListenTLS(identity.Server, identity.Gateway))))
+	go b.Server.Hub.Serve(tls.NewListener(n.revocations.Guard(relays, n.credentials.ListenTLS(identity.Server, identity.Gateway))))
 	connections, err := serverConnections()
 	if err != nil {
 		return err
 	}
-	devices, err := n.startGateway(b.Host.Hub, connections)
+	devices, err := n.startGateway(b.Server.Hub, connections)
 	if err != nil {
 		return err
 	}
@@ -80,7 +81,7 @@ func Run(ctx context.Context, dir string, log *slog.Logger) (err error) {
 	routes.Handle("/", api.New(b, n.log))
 	routes.Handle("GET /metrics", requireRole(b, schema.RoleViewer, n.metrics(devices, serverCollector{b})))
 	routes.Handle(profilesPath, requireRole(b, schema.RoleAdmin, profiles()))
-	routes.Handle("GET "+CommitsPath, requireRole(b, schema.RoleAdmin, commits(b.Host)))
+	routes.Handle("GET "+CommitsPath, requireRole(b, schema.RoleAdmin, commits(b.Server)))
 	stopHTTP, err := n.serveHTTP(routes)
 	if err != nil {
 		return err
@@ -100,8 +101,8 @@ func (n *node) serve(ctx context.Context, b *backend.Backend) error {
 	chores.Go(func() { n.finishStarting(ctx, b.Host) })
 	chores.Go(func() { b.RetirePredecessors(ctx) })
 	select {
-	case <-b.Host.Node.Done():
-		if err := b.Host.Node.Err(); !errors.Is(err, replica.ErrRemoved) {
+	case <-b.Server.Node.Done():
+		if err := b.Server.Node.Err(); !errors.Is(err, replica.ErrRemoved) {
 			return err
 		}
 		return ErrRemoved
@@ -113,14 +114,14 @@ func (n *node) serve(ctx context.Context, b *backend.Backend) error {
 		n.log.Info("handing over before stopping")
 		patient, cancel := context.WithTimeout(context.WithoutCancel(ctx), handOverPatience)
 		defer cancel()
-		if err := b.Host.Node.Resign(patient); err != nil {
+		if err := b.Server.Node.Resign(patient); err != nil {
 			n.log.Warn("stopping without having handed everything over", "error", err)
 		}
 	}
 	return nil
 }
 
-func (n *node) openHost(secrets setup.Secrets, faults *backend.Faults) (*host.Host, error) {
+func (n *node) openHost(secrets setup.Secrets, faults *backend.Faults) (*host.Server, error) {
 	peers, err := n.listen(n.config.Peer, "other servers")
 	if err != nil {
 		return nil, err

@@ -1,15 +1,17 @@
 // Package backend answers the operator API from any server. A change becomes a
 // control command. A question is answered from this server's replicas once they
 // are known to be current, or put to the shards' owners and merged.
+//
+// The simulators run it too, so it waits and works in parallel only through the host's sched.Scheduler.
 package backend
 
 import (
 	"context"
 	"errors"
 	"log/slog"
-	"sync"
 	"time"
 
+	"northmere.example/rebound/internal/base/sched"
 	"northmere.example/rebound/internal/cluster/host"
 	"northmere.example/rebound/internal/cluster/identity"
 	"northmere.example/rebound/internal/cluster/replica"
@@ -31,7 +33,9 @@ const (
 
 // Backend is one server's api.Backend.
 type Backend struct {
-	Host    *host.Host
+	Host *host.Host
+	// Server is nil in a simulator, where nothing administers the cluster.
+	Server  *host.Server
 	Dir     string
 	Config  setup.Config
 	Secrets setup.Secrets
@@ -106,7 +110,7 @@ func (b *Backend) awaitShard(ctx context.Context, id grid.Shard) error {
 
 // awaitOutboxes waits until delivered holds of a mark for every change acknowledged so far.
 func (b *Backend) awaitOutboxes(ctx context.Context, patience time.Duration, delivered func(s *control.State, mark uint64) bool) error {
-	ctx, cancel := context.WithTimeout(ctx, patience)
+	ctx, cancel := b.Host.WithTimeout(ctx, patience)
 	defer cancel()
 	mark, err := read(ctx, b, surely((*control.State).Queued))
 	if err != nil {
@@ -116,19 +120,15 @@ func (b *Backend) awaitOutboxes(ctx context.Context, patience time.Duration, del
 }
 
 // each runs work for every shard at once, and returns their errors in order.
-func each(shards []grid.Shard, work func(i int, id grid.Shard) error) []error {
+func (b *Backend) each(shards []grid.Shard, work func(i int, id grid.Shard) error) []error {
 	errs := make([]error, len(shards))
-	var working sync.WaitGroup
-	for i, id := range shards {
-		working.Go(func() { errs[i] = work(i, id) })
-	}
-	working.Wait()
+	sched.Each(b.Host, len(shards), func(i int) { errs[i] = work(i, shards[i]) })
 	return errs
 }
 
 // syncShards is host.Sync for several shards.
 func (b *Backend) syncShards(ctx context.Context, shards []grid.Shard) error {
-	return errors.Join(each(shards, func(_ int, id grid.Shard) error { return b.Host.Sync(ctx, replica.GroupID(id)) })...)
+	return errors.Join(b.each(shards, func(_ int, id grid.Shard) error { return b.Host.Sync(ctx, replica.GroupID(id)) })...)
 }
 
 // shardReply is one owner's part of an answer.
@@ -141,7 +141,7 @@ type shardReply struct {
 // counts the shards that were unavailable. It fails if all were, or if any refused.
 func (b *Backend) gather(ctx context.Context, shards []grid.Shard, request owner.Request) (replies []shardReply, missing int, err error) {
 	all := make([]*owner.Reply, len(shards))
-	errs := each(shards, func(i int, id grid.Shard) (err error) {
+	errs := b.each(shards, func(i int, id grid.Shard) (err error) {
 		all[i], err = b.Host.Ask(ctx, id, request)
 		return err
 	})

@@ -40,7 +40,7 @@ func (b *Backend) DrainMember(ctx context.Context, by, name string, drain bool) 
 	if !drain {
 		what = "resume server " + name
 	}
-	return b.administer(ctx, by, what, func() error { return b.Host.Node.Drain(ctx, name, drain) })
+	return b.administer(ctx, by, what, func() error { return b.Server.Node.Drain(ctx, name, drain) })
 }
 
 // MoveShards implements api.Cluster.
@@ -63,12 +63,12 @@ func (b *Backend) MoveShards(ctx context.Context, by string, move schema.ShardMo
 	}
 	status := b.Host.Node.Status()
 	return b.administer(ctx, by, fmt.Sprintf("move shards %v", reach.Shards), func() error {
-		return errors.Join(each(reach.Shards, func(_ int, id grid.Shard) error {
+		return errors.Join(b.each(reach.Shards, func(_ int, id grid.Shard) error {
 			to, err := destination(status, id, move.To)
 			if err != nil {
 				return err
 			}
-			return b.Host.Node.Transfer(ctx, replica.GroupID(id), to)
+			return b.Server.Node.Transfer(ctx, replica.GroupID(id), to)
 		})...)
 	})
 }
@@ -94,7 +94,7 @@ func (b *Backend) Backup(ctx context.Context, by string, to io.Writer) error {
 		if err := setup.WriteBackupHeader(to, b.Config.Cluster, b.Secrets); err != nil {
 			return err
 		}
-		return b.Host.Node.Backup(ctx, to)
+		return b.Server.Node.Backup(ctx, to)
 	})
 }
 
@@ -124,11 +124,11 @@ func (b *Backend) ForceGate(ctx context.Context, by string, acceptLoss bool) (sc
 		return gate, nil
 	}
 	var err error
-	if gate.Missing, err = b.Host.Node.ForceGate(ctx); err != nil {
+	if gate.Missing, err = b.Server.Node.ForceGate(ctx); err != nil {
 		return gate, schema.Errorf(schema.Conflict, "could not force the gate: %v", err)
 	}
 	b.Log.Warn("an admin forced the start-up gate", "by", by, "without", gate.Missing)
-	ctx, cancel := context.WithTimeout(ctx, DeliveryGrace)
+	ctx, cancel := b.Host.WithTimeout(ctx, DeliveryGrace)
 	defer cancel()
 	if gate.Open = b.Host.AwaitReady(ctx) == nil; gate.Open {
 		err = b.change(ctx, by, &control.Note{Detail: fmt.Sprintf("forced the start-up gate, without %v", gate.Missing)})
@@ -168,7 +168,7 @@ func (b *Backend) InjectFault(_ context.Context, by string, fault schema.Fault) 
 	if fault.DiskFull {
 		b.Faults.Disk.SetFull(true)
 	}
-	b.Host.Clock.Step(protocol.Millis(fault.ClockStepS * float64(protocol.Second)))
+	b.Server.Clock.Step(protocol.Millis(fault.ClockStepS * float64(protocol.Second)))
 	b.Log.Warn("injected a fault", "by", by, "block", fault.Block, "clock_step_s", fault.ClockStepS, "slow_disk", fault.FsyncMs != nil && *fault.FsyncMs > 0)
 	return nil
 }

@@ -31,7 +31,7 @@ func (b *Backend) admit(ctx context.Context, command *control.Command) (event sc
 	if err != nil {
 		return event, err
 	}
-	ctx, cancel := context.WithTimeout(ctx, decisionPatience)
+	ctx, cancel := b.Host.WithTimeout(ctx, decisionPatience)
 	defer cancel()
 	err = b.Host.AwaitControl(ctx, func(s *control.State) bool {
 		event, _ = s.Event(outcome.Event, b.Host.Clock.Now()) // this replica may not have it yet

@@ -97,7 +97,7 @@ func (b *Backend) ImportHistory(ctx context.Context, _ string, history []grid.Hi
 	if dryRun {
 		return nil
 	}
-	return errors.Join(each(slices.Collect(maps.Keys(sorted)), func(_ int, id grid.Shard) error {
+	return errors.Join(b.each(slices.Sorted(maps.Keys(sorted)), func(_ int, id grid.Shard) error {
 		for part := range slices.Chunk(sorted[id], historiesPerRequest) {
 			if _, err := b.Host.Ask(ctx, id, owner.Request{History: part}); err != nil {
 				return err
@@ -122,7 +122,7 @@ func (b *Backend) FeedMeters(ctx context.Context, readings []grid.MeterReading) 
 	}
 	taken := len(readings) - len(sorted[0])
 	delete(sorted, 0)
-	return taken, errors.Join(each(slices.Collect(maps.Keys(sorted)), func(_ int, id grid.Shard) error { return b.Host.Meter(ctx, id, sorted[id]) })...)
+	return taken, errors.Join(b.each(slices.Sorted(maps.Keys(sorted)), func(_ int, id grid.Shard) error { return b.Host.Meter(ctx, id, sorted[id]) })...)
 }
 
 // Credentials implements api.Fleet.
@@ -162,7 +162,7 @@ func (b *Backend) serials(ctx context.Context, devices []string) ([]uint32, erro
 		}
 		return positions, nil
 	})
-	shards := slices.Collect(maps.Keys(positions))
+	shards := slices.Sorted(maps.Keys(positions))
 	if err = errors.Join(err, b.syncShards(ctx, shards)); err != nil {
 		return nil, err
 	}

@@ -146,9 +146,6 @@ func (b *Backend) serverAlarms() (alarms []schema.Alarm) {
 			raise("server_down", "Server %s is out of reach, or has not caught up.", m.Name)
 			continue
 		}
-		if own := b.Host.Description(b.Host.Node.ID()); said.Relay != "" && own.Relay != "" && said.Formats != own.Formats {
-			raise("upgrade_unfinished", "Servers %s and %s run releases with different log formats; upgrade the older.", m.Name, b.Config.Name)
-		}
 		if said.ClockDoubted {
 			raise("clock_wrong", "The clock of server %s disagrees with its peers', so it grants nothing.", m.Name)
 		}

@@ -96,7 +96,7 @@ func (b *Backend) RemoveMember(ctx context.Context, by, name string) error {
 			if err := b.change(ctx, by, &control.InviteNode{Name: name}); err != nil {
 				return err
 			}
-			if err := b.Host.Node.Remove(ctx, name); err != nil {
+			if err := b.Server.Node.Remove(ctx, name); err != nil {
 				return err
 			}
 		}

@@ -23,7 +23,7 @@ const tokenPatience = time.Second
 func (b *Backend) Authenticate(ctx context.Context, token string) (operator schema.Operator, err error) {
 	current, health := false, b.Health()
 	if health.State != schema.Down {
-		ctx, cancel := context.WithTimeout(ctx, tokenPatience)
+		ctx, cancel := b.Host.WithTimeout(ctx, tokenPatience)
 		defer cancel()
 		current = b.Host.Sync(ctx, host.ControlGroup) == nil
 	}
@@ -63,7 +63,7 @@ func (b *Backend) RemoveOperator(ctx context.Context, by, name string) error {
 func (b *Backend) Status(ctx context.Context) (status schema.Status, _ error) {
 	health := b.Health()
 	if health.State != schema.Down {
-		ctx, cancel := context.WithTimeout(ctx, glancePatience)
+		ctx, cancel := b.Host.WithTimeout(ctx, glancePatience)
 		defer cancel()
 		reach, err := b.reach(ctx, nil)
 		if err == nil {

@@ -141,7 +141,7 @@ func recordHolders(s *control.State, query schema.RecordQuery) ([]grid.Shard, er
 
 // everHolding leaves those of some shards that a home has been in. Just after a call, catching up in all would take a second.
 func (b *Backend) everHolding(ctx context.Context, shards []grid.Shard, home string) ([]grid.Shard, error) {
-	err := errors.Join(each(shards, func(_ int, id grid.Shard) error { return b.Host.SyncEnrolment(ctx, id) })...)
+	err := errors.Join(b.each(shards, func(_ int, id grid.Shard) error { return b.Host.SyncEnrolment(ctx, id) })...)
 	return slices.DeleteFunc(shards, func(id grid.Shard) (unknown bool) {
 		b.Host.PeekShard(id, func(s *shard.State) { unknown = s.FindHome(home) == nil })
 		return unknown

@@ -1,5 +1,5 @@
 // Package cluster is the seeded simulation of a replicated cluster: the real
-// consensus core, storage layout and state machines, on simulated networks,
+// consensus core, storage layout, host, backend and state machines, on simulated networks,
 // disks and clocks, all on one goroutine.
 //
 // One seed chooses the cluster's shape, which faults are in play, and when each
@@ -16,6 +16,7 @@ import (
 
 	"northmere.example/rebound/internal/cluster/replica/core"
 	"northmere.example/rebound/internal/cluster/replica/store"
+	"northmere.example/rebound/internal/verify/sim/tasks"
 	"northmere.example/rebound/internal/verify/sim/timed"
 	"northmere.example/rebound/protocol"
 )
@@ -34,8 +35,8 @@ const (
 // workload is what runs on the cluster.
 type workload interface {
 	groups() int
-	// machine makes a group's empty state machine for a process that is starting.
-	machine(p *process, group core.GroupID) core.StateMachine
+	// stateMachines makes each group's empty state machine for a process that is starting.
+	stateMachines(p *process) []core.StateMachine
 	// start begins the work, and returns until when faults should go on.
 	start() millis
 	// finished is asked repeatedly once the faults have stopped and the cluster has recovered.
@@ -75,6 +76,7 @@ type simulation struct {
 	workload        workload
 	checkpointBytes int
 	machines        []*machine
+	halted          []*process
 	network         network
 	faults          faults
 	monitor         monitor
@@ -113,7 +115,12 @@ func newSimulation(seed uint64, trace io.Writer) *simulation {
 // guard turns a failed check, or a panic in the code under test, into an error.
 func (s *simulation) guard(run func()) (err error) {
 	defer func() {
-		switch cause := recover().(type) {
+		cause := recover()
+		if crash, ok := cause.(tasks.Crash); ok && is[violation](crash.Cause) {
+			cause = crash.Cause
+		}
+		s.stopTasks()
+		switch cause := cause.(type) {
 		case nil:
 		case violation:
 			err = fmt.Errorf("at %d ms: %s", s.now, cause)
@@ -123,6 +130,20 @@ func (s *simulation) guard(run func()) (err error) {
 	}()
 	run()
 	return nil
+}
+
+func is[T any](value any) bool {
+	_, ok := value.(T)
+	return ok
+}
+
+// stopTasks frees the coroutines of every process that there has been.
+func (s *simulation) stopTasks() {
+	for _, p := range append(s.halted, s.processes()...) {
+		if p.server != nil {
+			p.server.tasks.Stop()
+		}
+	}
 }
 
 // assemble founds a cluster and starts its servers.

@@ -2,11 +2,13 @@ package cluster
 
 import (
 	_ "embed"
-	"slices"
 	"strings"
 
 	"northmere.example/rebound/internal/cluster/replica/core"
+	"northmere.example/rebound/internal/edge/relay"
 	"northmere.example/rebound/internal/model/grid"
+	"northmere.example/rebound/internal/state/record"
+	"northmere.example/rebound/internal/state/shard"
 	"northmere.example/rebound/internal/verify/judge"
 	"northmere.example/rebound/internal/verify/sim/operator"
 	"northmere.example/rebound/internal/verify/sim/scenario"
@@ -22,7 +24,7 @@ const (
 	shardCount = 2
 	// speedUp is how much faster the homes' time runs than the machines'.
 	speedUp = 120
-	// pulse is how often homes and owners get a turn: about once a second of the homes' time.
+	// pulse is how often homes get a turn: about once a second of the homes' time.
 	pulse millis = 8
 )
 
@@ -30,11 +32,12 @@ const (
 // shards, owners and devices, with the judge of whole runs watching the promises.
 type fleet struct {
 	*simulation
-	world  *world.World
-	homes  *world.Partition
-	agenda *scenario.Agenda
-	judge  *judge.Judge
-	office office
+	world   *world.World
+	homes   *world.Partition
+	agenda  *scenario.Agenda
+	judge   *judge.Judge
+	gateway gateway
+	office  office
 
 	// origin is when the homes' time began to run. It is zero while the fleet is being loaded.
 	origin  millis
@@ -49,23 +52,16 @@ func newFleet(s *simulation) *fleet {
 	parsed.Seed = s.random.Int64N(1 << 30)
 	f := &fleet{simulation: s, world: world.New(parsed), agenda: scenario.NewAgenda(parsed), judge: judge.NewJudge(nil)}
 	f.office = office{fleet: f}
-	f.homes = f.world.NewPartition(f.world.TransformersIn(nil), world.Host{Network: f, Log: f.judge.Add, Grain: protocol.Second})
+	f.homes = f.world.NewPartition(f.world.TransformersIn(nil), world.Host{Network: &f.gateway, Log: f.judge.Add, Grain: protocol.Second})
+	f.gateway = gateway{fleet: f, sessions: make([]relay.Grant, f.homes.Ports())}
 	return f
 }
 
 func (f *fleet) groups() int { return shardCount + 1 }
 
-func (f *fleet) machine(p *process, group core.GroupID) core.StateMachine {
-	if group == 0 {
-		return newControlHost(f, p)
-	}
-	return newShardHost(f, p, grid.Shard(group))
-}
-
-func (p *process) control() *controlHost { return p.watched[0].StateMachine.(*controlHost) }
-
-func (p *process) shard(number grid.Shard) *shardHost {
-	return p.watched[number].StateMachine.(*shardHost)
+func (f *fleet) stateMachines(p *process) []core.StateMachine {
+	p.server = newServer(f, p)
+	return p.server.host.Machines()
 }
 
 // clock reads the homes' time.
@@ -93,16 +89,6 @@ func (f *fleet) beat() {
 			f.homes.Apply(now, step)
 		}
 	}
-	for _, p := range f.processes() {
-		if p.now >= p.pausedUntil {
-			p.input(func() {
-				p.control().work()
-				for number := grid.Shard(1); number <= shardCount; number++ {
-					p.shard(number).work()
-				}
-			})
-		}
-	}
 	if now.Minute() > f.audited {
 		f.audited = now.Minute()
 		f.audit()
@@ -119,42 +105,6 @@ func (f *fleet) audit() {
 	}
 }
 
-// owners returns the hosts that believe they own a shard. Some may have been deposed.
-func (f *fleet) owners(number grid.Shard) (hosts []*shardHost) {
-	for _, p := range f.processes() {
-		if h := p.shard(number); h.owner != nil {
-			hosts = append(hosts, h)
-		}
-	}
-	return hosts
-}
-
-// Uplink implements world.Network, as a gateway that may be talking to any owner.
-func (f *fleet) Uplink(_ protocol.Instant, from world.Port, report *protocol.Report) bool {
-	id, kept := f.homes.Device(from).ID(), *report
-	kept.Notes = slices.Clone(report.Notes)
-	for number := grid.Shard(1); number <= shardCount; number++ {
-		if h := pick(f.simulation, f.owners(number)...); h != nil && h.report(id, &kept) {
-			return f.steady
-		}
-	}
-	return false
-}
-
-// Connection implements world.Network. An owner knows of a device only through its reports.
-func (f *fleet) Connection(protocol.Instant, world.Port, world.Change) {}
-
-// Meters implements world.Network.
-func (f *fleet) Meters(now protocol.Instant, readings []grid.MeterReading) {
-	for number := grid.Shard(1); number <= shardCount; number++ {
-		for _, h := range f.owners(number) {
-			for _, reading := range readings {
-				h.owner.Meter(now, reading)
-			}
-		}
-	}
-}
-
 func (f *fleet) finished() bool {
 	f.steady = true
 	return f.clock() == f.world.End && f.office.finished()
@@ -162,10 +112,11 @@ func (f *fleet) finished() bool {
 
 // conclude reads the record back from one server's disk, and has the judge set it against the devices' own logs.
 func (f *fleet) conclude() {
-	p := pick(f.simulation, f.processes()...)
+	h := pick(f.simulation, f.processes()...).server.host
 	for number := grid.Shard(1); number <= shardCount; number++ {
-		everything := p.shard(number).state.Select(0, "", "")
-		must(everything.Read(p.scanner(core.GroupID(number)), func(entry schema.Entry) error {
+		var everything record.Selection
+		h.PeekShard(number, func(state *shard.State) { everything = state.Select(0, "", "") })
+		must(everything.Read(h.Record(number), func(entry schema.Entry) error {
 			if evidence, ok := operator.Evidence(entry); ok && evidence.Kind != judge.Headroom {
 				f.counts[string(evidence.Kind)]++
 				f.judge.Add(evidence)
@@ -176,14 +127,5 @@ func (f *fleet) conclude() {
 	f.homes.Advance(f.world.End)
 	f.homes.Finish()
 	f.audit()
-	f.office.checkAccount(p.control().state)
-}
-
-func (p *process) scanner(group core.GroupID) func(start, end []byte, visit func(key, value []byte) error) error {
-	return func(start, end []byte, visit func(key, value []byte) error) error {
-		return p.appliers[group].Rows().Scan(start, end, func(key, value []byte) bool {
-			must(visit(key, value))
-			return true
-		})
-	}
+	f.office.checkAccount()
 }

@@ -29,7 +29,12 @@ func newLogs(s *simulation) *logs {
 
 func (l *logs) groups() int { return l.count }
 
-func (l *logs) machine(*process, core.GroupID) core.StateMachine { return &tally{logs: l} }
+func (l *logs) stateMachines(*process) (machines []core.StateMachine) {
+	for range l.count {
+		machines = append(machines, &tally{logs: l})
+	}
+	return machines
+}
 
 func (l *logs) start() millis {
 	l.every(pick[millis](l.simulation, 10, 30, 100), func() {

@@ -71,8 +71,8 @@ func (m *machine) boot() {
 	m.process = p
 	m.note("start", m.name, "as", p.id)
 	var machines []core.StateMachine
-	for group := range core.GroupID(m.workload.groups()) {
-		p.watched = append(p.watched, m.monitor.watch(p, group, m.workload.machine(p, group)))
+	for group, machine := range m.workload.stateMachines(p) {
+		p.watched = append(p.watched, m.monitor.watch(p, core.GroupID(group), machine))
 		machines = append(machines, p.watched[group])
 	}
 	p.core, p.appliers, err = core.Start(core.Config{
@@ -81,6 +81,7 @@ func (m *machine) boot() {
 	}, data, machines)
 	must(err)
 	p.tasks = make([][]core.Task, len(p.appliers))
+	p.publish(true)
 	p.keepTicking(m.between(45, 55)) // clocks run at different rates
 }
 
@@ -124,6 +125,7 @@ func (m *machine) halt(powerCut bool) {
 	if p == nil {
 		return
 	}
+	m.halted = append(m.halted, p)
 	if p.writing != nil && m.chance(0.5) {
 		must(p.store.Write(p.writing.Changes, false))
 	}
@@ -150,6 +152,7 @@ type process struct {
 	watched     []*watched
 	tasks       [][]core.Task
 	writing     *core.Write
+	server      *server // nil unless the workload is the fleet
 
 	// While it is paused, inputs wait in backlog.
 	pausedUntil millis
@@ -158,11 +161,13 @@ type process struct {
 
 func (p *process) alive() bool { return p.process == p }
 
+func (p *process) paused() bool { return p.now < p.pausedUntil || len(p.backlog) > 0 }
+
 // input runs f as one of the process's steps, and carries out its effects.
 func (p *process) input(f func()) {
 	switch {
 	case !p.alive():
-	case p.now < p.pausedUntil || len(p.backlog) > 0:
+	case p.paused():
 		p.backlog = append(p.backlog, f)
 	default:
 		f()
@@ -191,12 +196,26 @@ func (p *process) pause(d millis) {
 func (p *process) keepTicking(interval millis) {
 	p.later(interval, func() {
 		p.core.Tick()
+		p.publish(false)
 		p.keepTicking(interval)
 	})
 }
 
+func (p *process) publish(changed bool) {
+	if p.server != nil {
+		p.server.publish(changed)
+	}
+}
+
 func (p *process) dispatch() {
+	if p.server != nil {
+		p.server.work()
+	}
 	effects := p.core.Effects()
+	if effects.Changed && p.server != nil {
+		p.server.publish(true)
+		p.later(0, func() {})
+	}
 	for _, out := range effects.Send {
 		p.network.send(p.machine, out)
 	}

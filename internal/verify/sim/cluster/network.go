@@ -35,14 +35,14 @@ func newNetwork(s *simulation) network {
 	}
 }
 
-// carry runs arrive at the other end, once, twice or never.
-func (n *network) carry(from, to *machine, number int, arrive func()) {
+// carry runs arrive at the other end, once, twice or never. It reports whether it will.
+func (n *network) carry(from, to *machine, number int, arrive func()) bool {
 	if to == nil {
-		return
+		return false
 	}
 	way := lane{route{from, to}, number}
 	if n.cut[way.route] || (from != to && n.chance(n.loss)) {
-		return
+		return false
 	}
 	delay := n.between(0, n.latency)
 	if n.slow[way.route] {
@@ -50,13 +50,14 @@ func (n *network) carry(from, to *machine, number int, arrive func()) {
 	}
 	if n.chance(n.stragglers) {
 		n.after(n.between(0, 3*second), arrive)
-		return
+		return true
 	}
 	n.clear[way] = max(n.clear[way], n.now+delay)
 	n.after(n.clear[way]-n.now, arrive)
 	if number != callLane && n.chance(n.repeats) {
 		n.after(delay+n.between(0, second), arrive)
 	}
+	return true
 }
 
 // call runs arrive on whichever process the machine has when the message gets there.

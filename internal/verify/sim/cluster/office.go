@@ -1,17 +1,22 @@
 package cluster
 
 import (
+	"cmp"
+	"context"
 	"slices"
+	"sync"
 
-	"northmere.example/rebound/internal/base/wire"
-	"northmere.example/rebound/internal/decide/owner"
 	"northmere.example/rebound/internal/model/grid"
-	"northmere.example/rebound/internal/state/control"
+	"northmere.example/rebound/internal/operate/backend"
 	"northmere.example/rebound/protocol"
 	"northmere.example/rebound/schema"
 )
 
-const operatorName = "night-shift"
+const (
+	operatorName = "night-shift"
+	// patience is how long the office waits for one server before it also tries another.
+	patience = 4 * second
+)
 
 // office is the control room. It repeats each request, under one id, until it is answered.
 type office struct {
@@ -25,8 +30,11 @@ type acknowledgement struct {
 	event     protocol.EventID
 }
 
-// submit offers a command to every server until one has applied it. then runs unless it was refused.
-func (o *office) submit(command *control.Command, then func(control.Outcome)) {
+// request is what a server's backend is asked to do.
+type request func(context.Context, *backend.Backend) error
+
+// submit offers a request to one server after another until it is answered. then, if not nil, is given the answer.
+func (o *office) submit(name string, ask request, then func(error)) {
 	o.open++
 	answered := false
 	var attempt func()
@@ -34,63 +42,64 @@ func (o *office) submit(command *control.Command, then func(control.Outcome)) {
 		if answered {
 			return
 		}
-		o.after(second/2, attempt)
-		for _, p := range o.processes() {
-			p.input(func() {
-				command.At = o.clock()
-				p.core.Propose(0, 0, wire.Append(nil, command), func(result any, err error) {
-					if d, _ := result.(decision); err == nil && !answered {
-						answered = true
-						o.answer(command, d, then)
-					}
-				})
-			})
-		}
+		retry := sync.OnceFunc(attempt)
+		o.after(patience, retry)
+		o.send(ask, func(err error) {
+			switch code := schema.CodeOf(err); {
+			case answered:
+			case err != nil && (code == "" || code == schema.Unavailable):
+				o.after(second/10, retry)
+			default:
+				answered = true
+				o.open--
+				if o.note("request "+cmp.Or(string(code), "done"), name, err); then != nil {
+					then(err)
+				}
+			}
+		})
 	}
 	attempt()
 }
 
-func (o *office) answer(command *control.Command, d decision, then func(control.Outcome)) {
-	o.open--
-	if d.err != nil {
-		o.note("request refused", command.RequestID, d.err)
+// send gives a request to any server. The answer may never come.
+func (o *office) send(ask request, answer func(error)) {
+	p := pick(o.simulation, o.processes()...)
+	if p == nil {
 		return
 	}
-	o.note("request done", command.RequestID)
-	if d.outcome.Event != 0 {
-		o.acknowledged = append(o.acknowledged, acknowledgement{command.RequestID, d.outcome.Event})
-	}
-	if then != nil {
-		then(d.outcome)
-	}
-}
-
-// finished reports whether every request has been answered, and carried to every shard.
-func (o *office) finished() bool {
-	return o.open == 0 && slices.ContainsFunc(o.processes(), func(p *process) bool {
-		h := p.control()
-		return h.coordinator != nil && h.coordinator.Idle() && p.watched[0].count == len(p.watched[0].entries)
+	p.input(func() {
+		p.server.tasks.Go(func() {
+			err := ask(p.server.host.Receive(context.Background()), p.server.backend)
+			o.after(0, func() { answer(err) })
+		})
 	})
 }
+
+// insist runs the simulation until a request has succeeded.
+func (o *office) insist(name string, ask request) {
+	o.submit(name, ask, must)
+	o.demand(name, o.finished)
+}
+
+func (o *office) finished() bool { return o.open == 0 }
 
 // load gives the dispatcher its fleet, the weather and a week of history.
 func (o *office) load() {
 	all := o.world.TransformersIn(nil)
-	o.submit(&control.Command{By: operatorName, RequestID: "fleet", Change: &control.Import{Fleet: o.world.Fleet(all)}}, nil)
-	o.submit(&control.Command{By: operatorName, RequestID: "weather", Change: &control.SetWeather{Zones: o.world.Forecast()}}, nil)
-	o.demand("the fleet to be loaded", o.finished)
+	o.insist("the fleet", func(ctx context.Context, b *backend.Backend) error {
+		_, err := b.ImportFleet(ctx, operatorName, o.world.Fleet(all), false)
+		return err
+	})
+	o.insist("the weather", func(ctx context.Context, b *backend.Backend) error {
+		return b.SetWeather(ctx, operatorName, o.world.Forecast())
+	})
+	var history []grid.History
 	for _, t := range all {
-		request, learned := &owner.Request{History: []grid.History{o.world.History(t)}}, false
-		var again millis
-		o.demand("history to be loaded", func() bool {
-			p := pick(o.simulation, o.processes()...)
-			if _, number, err := p.control().state.Directory.Transformer(request.History[0].Transformer); err == nil && o.now >= again {
-				again = o.now + second
-				o.ask(p, number, request, func(reply *owner.Reply) { learned = learned || reply.Err == nil })
-			}
-			return learned
-		})
+		history = append(history, o.world.History(t))
 	}
+	o.insist("the history", func(ctx context.Context, b *backend.Backend) error {
+		return b.ImportHistory(ctx, operatorName, history, false)
+	})
 }
 
 // at runs f at a random moment between two minutes of the run.
@@ -106,12 +115,12 @@ func (o *office) at(earliest, latest millis, f func()) {
 // planEvening calls an event, and perhaps extends or cancels it and calls another across it.
 func (o *office) planEvening() {
 	o.at(2, 10, func() {
-		o.call("first", 45, func(called control.Outcome) {
+		o.call("first", 45, func(event protocol.EventID) {
 			if o.chance(0.6) {
-				o.at(20, 45, func() { o.revise(called.Event, schema.ChangeRequest{RequestID: "extend", ByMin: 20}) })
+				o.at(20, 45, func() { o.revise(event, schema.ChangeRequest{RequestID: "extend", ByMin: 20}) })
 			}
 			if o.chance(0.5) {
-				o.at(10, 60, func() { o.revise(called.Event, schema.ChangeRequest{RequestID: "cancel", Cancel: true}) })
+				o.at(10, 60, func() { o.revise(event, schema.ChangeRequest{RequestID: "cancel", Cancel: true}) })
 			}
 		})
 	})
@@ -120,20 +129,50 @@ func (o *office) planEvening() {
 	}
 }
 
-func (o *office) call(requestID string, minutes int, then func(control.Outcome)) {
-	o.submit(control.CallCommand(operatorName, schema.Call{
+func (o *office) call(requestID string, minutes int, then func(protocol.EventID)) {
+	call := schema.Call{
 		RequestID: requestID, Start: (o.clock().Minute() + 10).Start().Time(),
 		DurationMin: minutes, AskKWPerHome: pick(o.simulation, 0.4, 0.8, 1.5),
-	}), then)
+	}
+	var id protocol.EventID
+	o.submit(requestID, func(ctx context.Context, b *backend.Backend) error {
+		event, err := b.Call(ctx, operatorName, call)
+		id = max(id, event.ID)
+		return err
+	}, func(err error) {
+		if err == nil {
+			if o.acknowledged = append(o.acknowledged, acknowledgement{requestID, id}); then != nil {
+				then(id)
+			}
+		}
+	})
 }
 
 func (o *office) revise(event protocol.EventID, change schema.ChangeRequest) {
-	o.submit(control.ReviseCommand(operatorName, event, change), nil)
+	o.submit(change.RequestID, func(ctx context.Context, b *backend.Backend) error {
+		_, err := b.Change(ctx, operatorName, event, change)
+		return err
+	}, func(err error) {
+		if err == nil {
+			o.acknowledged = append(o.acknowledged, acknowledgement{change.RequestID, event})
+		}
+	})
 }
 
 // checkAccount requires each acknowledged request to be in the record once, with its caller and its event.
-func (o *office) checkAccount(state *control.State) {
-	actions := state.Actions(schema.RecordQuery{}, nil)
+func (o *office) checkAccount() {
+	var actions []schema.Entry
+	var called []schema.Event
+	o.insist("the account", func(ctx context.Context, b *backend.Backend) (err error) {
+		if called, err = b.Events(ctx); err != nil {
+			return err
+		}
+		actions = nil
+		return b.Record(ctx, schema.RecordQuery{}, func(entry schema.Entry) error {
+			actions = append(actions, entry)
+			return nil
+		})
+	})
 	events := map[protocol.EventID]bool{}
 	for _, a := range o.acknowledged {
 		events[a.event] = true
@@ -143,7 +182,7 @@ func (o *office) checkAccount(state *control.State) {
 			fail("request %s was acknowledged, and is not in the record", a.requestID)
 		}
 	}
-	for _, event := range state.Events(o.clock()) {
+	for _, event := range called {
 		o.note("event " + string(event.Decision))
 		if !events[event.ID] || event.Decision == schema.Pending {
 			fail("event %d is undecided, or was made by the retry of a request", event.ID)

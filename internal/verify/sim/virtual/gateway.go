@@ -11,14 +11,14 @@ import (
 // gateway is the product's service in one cell: it joins the cell's devices to their shards.
 type gateway struct {
 	*cell
-	shards []*shardHost
+	shards []*shardSeat
 	routes []route // by port
 	// pace is how long an owner takes over one piece of work, such as planning a section.
 	pace protocol.Millis
 }
 
 type route struct {
-	shard *shardHost // nil if the device is not enrolled
+	shard *shardSeat // nil if the device is not enrolled
 	slot  grid.Slot
 }
 
@@ -39,11 +39,10 @@ func (g *gateway) Uplink(now protocol.Instant, from world.Port, report *protocol
 	if h == nil {
 		return false
 	}
-	if h.owner == nil || h.lead != h.following {
-		h.hold(now, to.slot, report)
+	if h.now = now; h.lead.term != h.term || !h.hosted.Report(to.slot, report) {
+		h.hold(to.slot, report)
 		return false
 	}
-	h.owner.Report(now.Add(h.following.skew), to.slot, report)
 	h.poked = true
 	return true
 }
@@ -51,9 +50,8 @@ func (g *gateway) Uplink(now protocol.Instant, from world.Port, report *protocol
 // Meters implements world.Network.
 func (g *gateway) Meters(now protocol.Instant, readings []grid.MeterReading) {
 	for _, h := range g.shards {
-		for i := 0; h.owner != nil && i < len(readings); i++ {
-			h.owner.Meter(now.Add(h.following.skew), readings[i])
-		}
+		h.now = now
+		h.hosted.Meter(readings)
 	}
 }
 

@@ -1,6 +1,10 @@
 package virtual
 
 import (
+	"maps"
+	"slices"
+
+	"northmere.example/rebound/internal/cluster/replica"
 	"northmere.example/rebound/internal/verify/sim/chance"
 	"northmere.example/rebound/internal/verify/sim/timed"
 	"northmere.example/rebound/protocol"
@@ -22,39 +26,69 @@ func (s seat) lead() lead {
 }
 
 // commitLog holds a group's proposals until they commit, which they do in order.
-type commitLog[T any] struct {
+type commitLog struct {
 	chance  chance.Stream
 	delay   protocol.Millis
-	pending []proposal[T]
+	pending []proposal
 }
 
-type proposal[T any] struct {
+type proposal struct {
 	commits protocol.Instant
-	entry   T
+	command any
+	done    func(result any, err error)
 }
 
-func (l *commitLog[T]) propose(now protocol.Instant, entry T) {
-	l.pending = append(l.pending, proposal[T]{now.Add(l.delay), entry})
+func (l *commitLog) propose(now protocol.Instant, command any, done func(any, error)) {
+	l.pending = append(l.pending, proposal{now.Add(l.delay), command, done})
 }
 
-func (l *commitLog[T]) next() protocol.Instant {
+func (l *commitLog) next() protocol.Instant {
 	if len(l.pending) == 0 {
 		return timed.Never
 	}
 	return l.pending[0].commits
 }
 
-func (l *commitLog[T]) take() T {
-	entry := l.pending[0].entry
-	l.pending[0], l.pending = proposal[T]{}, l.pending[1:]
-	return entry
+// commit applies the proposals that have committed by now.
+func (l *commitLog) commit(now protocol.Instant, apply func(command any) any) {
+	for l.next() <= now {
+		first := l.pending[0]
+		l.pending[0], l.pending = proposal{}, l.pending[1:]
+		first.done(apply(first.command), nil)
+	}
 }
 
-// interrupt ends a term. It returns the first few proposals in flight, which reached the next leader; the rest are lost.
-func (l *commitLog[T]) interrupt() (survivors []T) {
-	for range l.chance.Below(len(l.pending) + 1) {
-		survivors = append(survivors, l.take())
-	}
+// interrupt ends a term. The first few proposals in flight reached the next leader, and the rest are lost.
+func (l *commitLog) interrupt(apply func(command any) any) {
+	inFlight, survivors := l.pending, l.chance.Below(len(l.pending)+1)
 	l.pending = nil
-	return survivors
+	for i, p := range inFlight {
+		if i < survivors {
+			apply(p.command)
+		}
+		p.done(nil, replica.ErrUnknownOutcome)
+	}
+}
+
+// rows is a group's table.
+type rows map[string][]byte
+
+// Put implements replica.Rows.
+func (r rows) Put(key, value []byte) { r[string(key)] = slices.Clone(value) }
+
+// DeleteRange implements replica.Rows.
+func (r rows) DeleteRange(from, until []byte) {
+	maps.DeleteFunc(r, func(key string, _ []byte) bool { return within(key, from, until) })
+}
+
+func (r rows) scan(from, until []byte, visit func(key, value []byte) bool) {
+	for _, key := range slices.Sorted(maps.Keys(r)) {
+		if within(key, from, until) && !visit([]byte(key), r[key]) {
+			return
+		}
+	}
+}
+
+func within(key string, from, until []byte) bool {
+	return key >= string(from) && (len(until) == 0 || key < string(until))
 }

@@ -1,5 +1,5 @@
 // Package virtual runs a scenario in one process and in virtual time, with the
-// product's own control, shard, owner and device code.
+// product's own backend, host, state machines and device code.
 //
 // The grid is divided into cells that share nothing: each has some homes, the
 // shards that serve them, and a judge. Cells run in parallel from one moment at
@@ -11,12 +11,15 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"time"
 
+	"northmere.example/rebound/internal/base/sched"
 	"northmere.example/rebound/internal/model/grid"
 	"northmere.example/rebound/internal/state/record"
 	"northmere.example/rebound/internal/verify/judge"
 	"northmere.example/rebound/internal/verify/sim/operator"
 	"northmere.example/rebound/internal/verify/sim/scenario"
+	"northmere.example/rebound/internal/verify/sim/tasks"
 	"northmere.example/rebound/internal/verify/sim/world"
 	"northmere.example/rebound/protocol"
 )
@@ -56,7 +59,13 @@ type strategy interface {
 
 // simulation is one run. It is the operator's Host.
 type simulation struct {
-	tasks
+	now   protocol.Instant
+	tasks tasks.Tasks
+	// stood is the time that tasks have had while the clock stood still.
+	stood time.Duration
+	// shift ends with the timeline, and the operator's waits with it.
+	shift context.Context
+
 	world    *world.World
 	options  Options
 	strategy strategy
@@ -67,7 +76,8 @@ type simulation struct {
 
 // Run simulates a scenario to its end, and judges it.
 func Run(ctx context.Context, w *world.World, options Options) (_ *judge.Run, _ *judge.Result, err error) {
-	s := &simulation{tasks: tasks{now: w.Start}, world: w, options: options, agenda: scenario.NewAgenda(w.Scenario)}
+	s := &simulation{now: w.Start, world: w, options: options, agenda: scenario.NewAgenda(w.Scenario)}
+	s.tasks.Timer = func() time.Duration { return s.now.Sub(w.Start).Duration() + s.stood }
 	s.operator = operator.New(w, s)
 	switch options.Strategy {
 	case judge.StrategyLedger:
@@ -78,7 +88,7 @@ func Run(ctx context.Context, w *world.World, options Options) (_ *judge.Run, _ 
 		return nil, nil, fmt.Errorf("there is no strategy %q; use %s, %s or %s", options.Strategy, judge.StrategyLedger, AllAtOnce, RandomDelay)
 	}
 	defer func() {
-		s.stop()
+		s.tasks.Stop()
 		for _, c := range s.cells {
 			err = errors.Join(err, c.closeHistory())
 		}
@@ -94,26 +104,30 @@ func Run(ctx context.Context, w *world.World, options Options) (_ *judge.Run, _ 
 
 // play runs the timeline.
 func (s *simulation) play(ctx context.Context) error {
+	var leave context.CancelFunc
+	s.shift, leave = context.WithCancel(ctx)
+	defer leave()
 	for s.now < s.world.End {
 		if err := ctx.Err(); err != nil {
 			return err
 		}
 		for index, due := s.agenda.Take(s.now); due; index, due = s.agenda.Take(s.now) {
-			s.perform(ctx, index)
+			s.perform(s.shift, index)
 		}
 		s.stride(min(s.agenda.Next(), s.world.End))
 		if s.options.Progress != nil {
 			s.options.Progress(s.now)
 		}
 	}
-	s.stop()
+	leave()
+	s.tasks.Resume()
 	return nil
 }
 
 // stride lets the control room and the cluster act, and then runs the cells
 // until one of them next has to, but no further than limit.
 func (s *simulation) stride(limit protocol.Instant) {
-	for s.strategy.work(); s.resume(); {
+	for s.strategy.work(); s.tasks.Resume(); {
 		s.strategy.work()
 	}
 	to := max(s.now, min(limit, s.agenda.Next(), s.nextWake(), s.strategy.next(), s.now.Add(longestStride)))
@@ -160,6 +174,22 @@ func (s *simulation) conclude(ctx context.Context) (*judge.Run, *judge.Result, e
 		}
 	}
 	return run, judge.Conclude(run, tallies...), nil
+}
+
+// nextWake returns when the first of the tasks' waits runs out.
+func (s *simulation) nextWake() protocol.Instant {
+	return s.now.Add(protocol.Millis((s.tasks.Next() - s.tasks.Elapsed() + time.Millisecond - 1) / time.Millisecond))
+}
+
+// Now implements operator.Host.
+func (s *simulation) Now() protocol.Instant { return s.now }
+
+// Go implements operator.Host.
+func (s *simulation) Go(f func()) { s.tasks.Go(f) }
+
+// Sleep implements operator.Host.
+func (s *simulation) Sleep(d protocol.Millis) bool {
+	return s.tasks.Wait(s.shift, d.Duration()) == sched.Timeout
 }
 
 // Client implements operator.Host.

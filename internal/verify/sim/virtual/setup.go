@@ -4,8 +4,8 @@ import (
 	"context"
 	"errors"
 	"slices"
+	"time"
 
-	"northmere.example/rebound/internal/decide/owner"
 	"northmere.example/rebound/internal/model/grid"
 	"northmere.example/rebound/internal/state/control"
 	"northmere.example/rebound/internal/verify/sim/operator"
@@ -23,10 +23,11 @@ const (
 // known which shard serves which homes, so until then each shard is a cell with no homes.
 func (p *product) start(ctx context.Context) error {
 	for _, h := range p.shards {
-		p.cells = append(p.cells, newCell(nil, &gateway{shards: []*shardHost{h}}))
+		p.cells = append(p.cells, newCell(nil, &gateway{shards: []*shardSeat{h}}))
 	}
 	p.openCells()
-	if err := p.whileStopped(ctx, p.load); err != nil {
+	p.Go(func() { p.host.Run(ctx) })
+	if err := p.whileStopped(ctx, func() error { return p.load(ctx) }); err != nil {
 		return err
 	}
 	p.cells = nil
@@ -56,64 +57,61 @@ func (p *product) whileStopped(ctx context.Context, task func() error) error {
 			return err
 		}
 		p.stride(p.now)
+		p.stood += time.Millisecond
 	}
 	return err
 }
 
-func (p *product) load() error {
-	c, all := p.connect(operator.Name, "any"), p.world.TransformersIn(nil)
-	for _, change := range []control.Change{&control.Import{Fleet: p.world.Fleet(all)}, &control.SetWeather{Zones: p.world.Forecast()}} {
-		if _, err := c.deliver(&control.Command{By: c.by, Change: change}); err != nil {
-			return err
-		}
+func (p *product) load(ctx context.Context) error {
+	if err := p.host.AwaitReady(ctx); err != nil {
+		return err
+	}
+	all := p.world.TransformersIn(nil)
+	if _, err := p.backend.ImportFleet(ctx, operator.Name, p.world.Fleet(all), false); err != nil {
+		return err
+	}
+	if err := p.backend.SetWeather(ctx, operator.Name, p.world.Forecast()); err != nil {
+		return err
 	}
 	byShard := make([][]int, shardCount)
-	for _, t := range all {
-		_, number, err := p.state.Directory.Transformer(world.TransformerID(t))
-		if err != nil {
-			return err
+	p.host.PeekControl(func(s *control.State) {
+		for _, t := range all {
+			_, number, _ := s.Directory.Transformer(world.TransformerID(t))
+			p.shardOf, byShard[number-1] = append(p.shardOf, number), append(byShard[number-1], t)
 		}
-		p.shardOf, byShard[number-1] = append(p.shardOf, number), append(byShard[number-1], t)
-	}
-	return p.loadHistory(c, byShard)
+	})
+	return p.loadHistory(ctx, byShard)
 }
 
-func (p *product) loadHistory(c *client, byShard [][]int) error {
+func (p *product) loadHistory(ctx context.Context, byShard [][]int) error {
 	for {
 		var batch []int
-		var shards []grid.Shard
 		for i, left := range byShard {
-			if count := min(len(left), historyBatch); count > 0 {
-				batch = append(batch, left[:count]...)
-				shards = append(shards, grid.Shard(i+1))
-				byShard[i] = left[count:]
-			}
+			count := min(len(left), historyBatch)
+			batch, byShard[i] = append(batch, left[:count]...), left[count:]
 		}
 		if len(batch) == 0 {
 			return nil
 		}
-		histories := make([]grid.History, len(p.shardOf))
-		inParallel(batch, func(t int) { histories[t] = p.world.History(t) })
-		requests := make([]owner.Request, shardCount+1)
-		for _, t := range batch {
-			request := &requests[p.shardOf[t]]
-			request.History = append(request.History, histories[t])
-		}
-		for _, reply := range c.gather(shards, func(to grid.Shard) owner.Request { return requests[to] }) {
-			if reply.Err != nil {
-				return reply.Err
-			}
+		slices.Sort(batch)
+		histories := make([]grid.History, len(batch))
+		inParallel(batch, func(t int) {
+			at, _ := slices.BinarySearch(batch, t)
+			histories[at] = p.world.History(t)
+		})
+		if err := p.backend.ImportHistory(ctx, operator.Name, histories, false); err != nil {
+			return err
 		}
 	}
 }
 
 // linkedShards divides the shards into the smallest sets that can each be a cell. A home that the map puts on
 // the wrong transformer links two shards: one talks to its devices, and the other's meter measures them.
-func (p *product) linkedShards() [][]*shardHost {
-	sets := make([][]*shardHost, shardCount)
+func (p *product) linkedShards() [][]*shardSeat {
+	sets := make([][]*shardSeat, shardCount)
 	setOf := make([]int, shardCount+1)
 	for i, h := range p.shards {
-		sets[i], setOf[h.number] = []*shardHost{h}, i
+		sets[i], setOf[h.number] = []*shardSeat{h}, i
 	}
 	for t := range p.world.Transformers {
 		for _, home := range p.world.Strays(t) {
@@ -125,5 +123,5 @@ func (p *product) linkedShards() [][]*shardHost {
 			}
 		}
 	}
-	return slices.DeleteFunc(sets, func(set []*shardHost) bool { return set == nil })
+	return slices.DeleteFunc(sets, func(set []*shardSeat) bool { return set == nil })
 }

@@ -3,12 +3,11 @@ package virtual
 import (
 	"slices"
 
-	"northmere.example/rebound/internal/decide/owner"
+	"northmere.example/rebound/internal/cluster/host"
 	"northmere.example/rebound/internal/model/grid"
 	"northmere.example/rebound/internal/state/record"
 	"northmere.example/rebound/internal/state/shard"
 	"northmere.example/rebound/internal/verify/judge"
-	"northmere.example/rebound/internal/verify/sim/chance"
 	"northmere.example/rebound/internal/verify/sim/operator"
 	"northmere.example/rebound/internal/verify/sim/timed"
 	"northmere.example/rebound/internal/verify/sim/world"
@@ -18,24 +17,23 @@ import (
 // holdFor is how long a gateway keeps reports for a shard that has no owner, as a real one does.
 const holdFor = 10 * protocol.Second
 
-// shardHost runs one shard's state and its owner, as a server would.
-type shardHost struct {
+// shardSeat is one shard's surroundings in its cell: its clock, its log and its way to devices.
+type shardSeat struct {
 	number grid.Shard
+	hosted *host.Shard
 	state  *shard.State
+	now    protocol.Instant
 	index  uint64
-	log    commitLog[*shard.Command]
-	// settlements is the only part of the record that is kept. The judge sees the rest as it is written.
-	settlements map[protocol.EventID][][]byte
-	record      func(grid.Shard, *record.Writes) // Options.Record
+	log    commitLog
+	// rows keeps only the record's settlements. The judge sees the rest as it is written.
+	rows   rows
+	record func(grid.Shard, *record.Writes) // Options.Record
 
-	// The cluster sets lead while the cell is at rest, and the host follows when it next works.
-	lead, following lead
-	owner           *owner.Owner // nil while there is none
-	tickAt          protocol.Instant
-	poked           bool // there has been input since the last tick
-
-	requests []*owner.Request
-	replies  []owner.Reply
+	// The cluster sets lead while the cell is at rest, and term follows when the shard next works.
+	lead   lead
+	term   uint64
+	tickAt protocol.Instant
+	poked  bool // there has been input since the last turn
 
 	// held are the reports that have come since the last owner went, at ownerless.
 	held      []heldReport
@@ -55,101 +53,87 @@ type deviceRoute struct {
 	sent protocol.Version // the last plan logged as sent
 }
 
-func newShardHost(number grid.Shard, now protocol.Instant, stream chance.Stream) *shardHost {
-	return &shardHost{
-		number: number, state: shard.New(), tickAt: now,
-		log: commitLog[*shard.Command]{chance: stream}, settlements: map[protocol.EventID][][]byte{},
-	}
-}
+// Now implements host.Clock.
+func (h *shardSeat) Now() protocol.Instant { return h.now.Add(h.lead.skew) }
 
-// wake has the host work at the given moment, or sooner.
-func (h *shardHost) wake(at protocol.Instant) { h.tickAt = min(h.tickAt, at) }
+// Trusted implements host.Clock.
+func (h *shardSeat) Trusted() bool { return !h.lead.doubted }
 
-func (h *shardHost) next() protocol.Instant { return min(h.tickAt, h.log.next()) }
+// wake has the shard work at the given moment, or sooner.
+func (h *shardSeat) wake(at protocol.Instant) { h.tickAt = min(h.tickAt, at) }
 
-func (h *shardHost) work(now protocol.Instant) {
+func (h *shardSeat) next() protocol.Instant { return min(h.tickAt, h.log.next()) }
+
+func (h *shardSeat) work(now protocol.Instant) {
 	if !h.poked && h.next() > now {
 		return
 	}
-	if h.following != h.lead {
-		h.changeOwner(now)
+	if h.now = now; h.term != h.lead.term {
+		h.changeOwner()
 	}
 	h.poked, h.tickAt = false, timed.Never
-	if h.owner == nil {
-		return
-	}
-	clock := now.Add(h.following.skew)
-	for h.log.next() <= now {
-		h.owner.Applied(clock, h.apply(now, h.log.take()))
-	}
-	for _, request := range h.requests {
-		h.owner.Request(clock, request)
-	}
-	h.requests, h.tickAt = nil, now.Add(protocol.Second)
-	if more := h.owner.Tick(clock); more {
-		h.tickAt = now.Add(h.gateway.pace)
-	}
-	effects := h.owner.Take()
-	for _, command := range effects.Proposals {
-		h.log.propose(now, command)
-	}
-	for _, downlink := range effects.Downlinks {
-		h.send(now, downlink)
-	}
-	h.replies = append(h.replies, effects.Replies...)
+	h.log.commit(now, h.apply)
+	h.turn()
 }
 
-// changeOwner drops the owner with all its soft state, and builds the next from the replicated state alone.
-func (h *shardHost) changeOwner(now protocol.Instant) {
-	for _, command := range h.log.interrupt() {
-		h.apply(now, command)
+func (h *shardSeat) turn() {
+	if owned, worked := h.hosted.Turn(true); worked {
+		h.wake(h.now.Add(h.gateway.pace))
+	} else if owned {
+		h.wake(h.now.Add(protocol.Second))
 	}
-	if h.owner != nil {
-		h.ownerless = now
+}
+
+// changeOwner drops the owner with all its soft state, so that the next is built from the replicated state alone.
+func (h *shardSeat) changeOwner() {
+	if h.term != 0 {
+		h.hosted.Follow()
+		h.log.interrupt(h.apply)
+		h.ownerless = h.now
 	}
-	h.following, h.owner = h.lead, nil
-	if h.lead.term == 0 {
+	if h.term = h.lead.term; h.term == 0 {
 		return
 	}
-	clock := now.Add(h.lead.skew)
-	h.owner = owner.New(h.state, h.lead.term, clock)
-	h.owner.TrustClock(!h.lead.doubted)
-	for i := 0; i < len(h.held) && now.Sub(h.ownerless) <= holdFor; i++ {
-		h.owner.Report(clock, h.held[i].slot, &h.held[i].report)
+	h.hosted.Lead(h.term)
+	h.hosted.Turn(true)
+	for i := 0; i < len(h.held) && h.now.Sub(h.ownerless) <= holdFor; i++ {
+		h.hosted.Report(h.held[i].slot, &h.held[i].report)
 	}
 	h.held = nil
 }
 
 // hold keeps a report for the next owner, so that it waits out an election but not an outage.
-func (h *shardHost) hold(now protocol.Instant, slot grid.Slot, report *protocol.Report) {
-	if now.Sub(h.ownerless) <= holdFor {
+func (h *shardSeat) hold(slot grid.Slot, report *protocol.Report) {
+	if h.now.Sub(h.ownerless) <= holdFor {
 		kept := heldReport{slot, *report}
 		kept.report.Notes = slices.Clone(report.Notes)
 		h.held = append(h.held, kept)
 	}
 }
 
-// apply also shows the judge what the command added to the record.
-func (h *shardHost) apply(now protocol.Instant, command *shard.Command) *shard.Result {
+func (h *shardSeat) apply(command any) any {
 	h.index++
-	result := h.state.Apply(command, h.following.term, h.index)
+	h.hosted.ApplyCommand(command.(*shard.Command), h.term, h.index)
+	return nil
+}
+
+// applied shows the judge what a command added to the record.
+func (h *shardSeat) applied(state *shard.State, result *shard.Result) {
+	h.state = state
 	h.route(result.Devices)
 	h.route(result.Disconnect)
-	for _, final := range result.Record.Settlements {
-		h.settlements[final.Event] = append(h.settlements[final.Event], final.Figures)
-	}
+	(&record.Writes{Settlements: result.Record.Settlements}).WriteTo(h.rows)
 	if h.record != nil {
 		h.record(h.number, &result.Record)
 	}
 	operator.EachEvidence(&result.Record, func(evidence judge.Entry) {
-		evidence.At = now
+		evidence.At = h.now
 		h.gateway.log(evidence)
 	})
-	return result
 }
 
 // route points the gateway at the devices that have come to this shard, and away from those of slots that have gone.
-func (h *shardHost) route(slots []grid.Slot) {
+func (h *shardSeat) route(slots []grid.Slot) {
 	routes := h.gateway.routes
 	if len(routes) == 0 {
 		return
@@ -171,15 +155,15 @@ func (h *shardHost) route(slots []grid.Slot) {
 	}
 }
 
-func (h *shardHost) send(now protocol.Instant, downlink owner.Downlink) {
-	to := &h.devices[downlink.Slot]
+func (h *shardSeat) send(slot grid.Slot, downlink *protocol.Downlink) {
+	to := &h.devices[slot]
 	if plan := downlink.Plan; plan != nil && plan.Version != to.sent {
-		device := &h.state.Devices[downlink.Slot]
+		device := &h.state.Devices[slot]
 		if err := plan.Validate(); err != nil {
 			panic("virtual: " + device.ID + " was sent a plan that no device would decode: " + err.Error())
 		}
 		to.sent = plan.Version
-		h.gateway.log(judge.Entry{At: now, Kind: judge.Sent, Device: device.ID, Transformer: h.state.Transformers[device.Transformer].ID, Plan: plan})
+		h.gateway.log(judge.Entry{At: h.now, Kind: judge.Sent, Device: device.ID, Transformer: h.state.Transformers[device.Transformer].ID, Plan: plan})
 	}
-	h.gateway.partition.Send(now, to.port, downlink.Downlink)
+	h.gateway.partition.Send(h.now, to.port, *downlink)
 }

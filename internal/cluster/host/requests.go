@@ -1,0 +1,77 @@
+package host
+
+import (
+	"context"
+
+	"northmere.example/rebound/internal/cluster/replica"
+	"northmere.example/rebound/internal/decide/owner"
+	"northmere.example/rebound/internal/model/grid"
+	"northmere.example/rebound/protocol"
+	"northmere.example/rebound/schema"
+)
+
+// inputDepth bounds the requests and meter readings that wait for an owner.
+const inputDepth = 1024
+
+var errNotOwner = schema.Errorf(schema.Unavailable, "the shard is changing owner; try again")
+
+// openRequest is one that the owner has yet to answer. reply may be read once done is closed.
+type openRequest struct {
+	reply owner.Reply
+	done  chan struct{}
+}
+
+func (r *openRequest) answer(reply owner.Reply) {
+	r.reply = reply
+	close(r.done)
+}
+
+// request has this server's owner answer.
+func (g *Shard) request(ctx context.Context, request owner.Request) (*owner.Reply, error) {
+	if request.Query != nil || request.Preview != nil {
+		// A read commits nothing, so only this shows that no other server has taken over.
+		if err := g.host.Node.Barrier(ctx, replica.GroupID(g.id)); err != nil {
+			return nil, err
+		}
+	}
+	open := &openRequest{done: make(chan struct{})}
+	err := g.send(func(o *owner.Owner, now protocol.Instant) {
+		if o == nil || ctx.Err() != nil {
+			open.answer(owner.Reply{Err: errNotOwner})
+			return
+		}
+		g.lastID++
+		request.ID, g.open[g.lastID] = g.lastID, open
+		o.Request(now, &request)
+	})
+	if err == nil {
+		err = g.host.await(ctx, open.done)
+	}
+	switch {
+	case err != nil:
+		return nil, err
+	case open.reply.Err != nil:
+		return nil, open.reply.Err
+	}
+	return &open.reply, nil
+}
+
+// meter returns the input that gives readings to an owner. They are soft state, so nobody waits.
+func meter(readings []grid.MeterReading) input {
+	return func(o *owner.Owner, now protocol.Instant) {
+		for i := 0; o != nil && i < len(readings); i++ {
+			o.Meter(now, readings[i])
+		}
+	}
+}
+
+func (g *Shard) send(work input) error {
+	if g.host.Node.Leader(replica.GroupID(g.id)) != g.host.Node.ID() {
+		return errNotOwner
+	}
+	if !post(g.inputs, work) {
+		return schema.Errorf(schema.Unavailable, "shard %d has too many requests in hand; try again", g.id)
+	}
+	signal(g.wake)
+	return nil
+}

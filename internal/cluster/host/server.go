@@ -1,0 +1,104 @@
+package host
+
+import (
+	"context"
+	"sync"
+
+	"northmere.example/rebound/internal/base/clock"
+	"northmere.example/rebound/internal/base/sched"
+	"northmere.example/rebound/internal/cluster/identity"
+	"northmere.example/rebound/internal/cluster/replica"
+	"northmere.example/rebound/internal/edge/relay"
+	"northmere.example/rebound/internal/model/grid"
+	"northmere.example/rebound/internal/state/control"
+	"northmere.example/rebound/internal/state/shard"
+)
+
+// Config describes a server.
+type Config struct {
+	// Replica is complete but for its machines, its handler, its clock and Rebase.
+	Replica replica.Config
+	Shards  int
+	Clock   clock.Clock
+	Devices identity.Secret
+	// Revocations is kept in step with the control state.
+	Revocations *identity.Revocations
+	// Found, on a founding server, gives a new cluster its first admin.
+	Found *control.Found
+	// Restore goes with Replica.RestoreFrom.
+	Restore Restore
+	// Relays are the relay addresses to offer gateways until the servers have named their own.
+	Relays []string
+	// Describe returns what this server tells its peers, and RenewCertificate replaces its certificate.
+	Describe         func() Description
+	RenewCertificate func() error
+}
+
+// Server is a Host on a real machine: with goroutines, a disk, a network and gateways.
+type Server struct {
+	*Host
+	Node  *replica.Node
+	Hub   *relay.Hub
+	Clock *MachineClock
+
+	config  Config
+	commits commits
+	stop    context.CancelFunc
+	running sync.WaitGroup
+}
+
+// Open starts a server. It does not wait for any other.
+func Open(config Config) (*Server, error) {
+	s := &Server{config: config, Clock: newClock(config.Clock)}
+	s.Host = New(Surroundings{
+		Shards: config.Shards, Scheduler: sched.Machine{}, Clock: s.Clock, Pace: config.Clock, Devices: config.Devices,
+		Log: config.Replica.Log, Found: config.Found, Describe: config.Describe, RenewCertificate: config.RenewCertificate,
+		ControlApplied: s.controlApplied, ShardApplied: s.shardApplied,
+	})
+	s.Hub = relay.NewHub(s.Gateways(), config.Describe().Relay)
+	s.with.Link = s.Hub
+	setup := config.Replica
+	setup.Handle = s.Handle
+	setup.Now = s.Clock.machine
+	setup.Rebase = config.Restore.rebase(config.Clock)
+	setup.Machines = s.Machines()
+	var err error
+	if s.Node, err = replica.Open(setup); err != nil {
+		s.Hub.Close()
+		return nil, err
+	}
+	s.Attach(s.Node)
+	var ctx context.Context
+	ctx, s.stop = context.WithCancel(context.Background())
+	for _, work := range []func(context.Context){s.Run, s.watchClock, s.watchPeers} {
+		s.running.Go(func() { work(ctx) })
+	}
+	return s, nil
+}
+
+// Close stops the server. It hands nothing over: call Node.Resign first for that.
+func (s *Server) Close() error {
+	s.Hub.Close()
+	s.stop()
+	err := s.Node.Close()
+	s.running.Wait()
+	return err
+}
+
+func (s *Server) controlApplied(state *control.State, command *control.Command) {
+	s.Clock.origin.Store(int64(state.ClockOrigin()))
+	if command == nil || is[*control.RevokeNode](command.Change) {
+		s.config.Revocations.Set(state.Revocations())
+	}
+}
+
+func (s *Server) shardApplied(id grid.Shard, _ *shard.State, result *shard.Result) {
+	if is[*shard.Reports](result.Command.Change) && s.Clock.Trusted() {
+		s.commits.add(Commit{Shard: id, Proposed: result.Command.At, Applied: s.Clock.Now()})
+	}
+}
+
+func is[T any](value any) bool {
+	_, ok := value.(T)
+	return ok
+}

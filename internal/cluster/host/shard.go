@@ -1,0 +1,192 @@
+package host
+
+import (
+	"errors"
+	"fmt"
+	"sync"
+
+	"northmere.example/rebound/internal/base/wire"
+	"northmere.example/rebound/internal/cluster/replica"
+	"northmere.example/rebound/internal/decide/owner"
+	"northmere.example/rebound/internal/edge/relay"
+	"northmere.example/rebound/internal/model/grid"
+	"northmere.example/rebound/internal/state/shard"
+	"northmere.example/rebound/protocol"
+)
+
+// Shard is one shard as a replica.StateMachine, and its owner while this server leads.
+//
+// The replica calls it on a goroutine of the group's own, so a long plan delays
+// only this shard's entries, and never an election or a heartbeat. A second
+// goroutine feeds the owner. They take turns under mu.
+type Shard struct {
+	host  *Host
+	id    grid.Shard
+	clock Clock
+
+	// state is written with both locks held, so either is enough to read it.
+	// Logins take only stateMu, and so never wait for the planner.
+	stateMu sync.RWMutex
+	state   *shard.State
+	// snapshotBytes is the size of the last, which spares the next from growing by steps.
+	snapshotBytes int
+
+	mu    sync.Mutex
+	term  uint64       // zero unless this server leads
+	owner *owner.Owner // nil until the term's first turn
+	// open holds the requests that the owner has yet to answer.
+	open   map[uint64]*openRequest
+	lastID uint64
+	// retired sums the counters of earlier owners.
+	retired owner.Stats
+
+	// What devices say waits for the beat. Other inputs do not.
+	urgent, telemetry backlog
+	inputs            chan input
+	// wake asks for a turn at once, and hurry for one on the next quick beat.
+	wake, hurry chan struct{}
+}
+
+func newShard(h *Host, id grid.Shard) *Shard {
+	clock := h.Clock
+	if h.with.ShardClock != nil {
+		clock = h.with.ShardClock(id)
+	}
+	return &Shard{
+		host: h, id: id, clock: clock, state: shard.New(), open: map[uint64]*openRequest{},
+		urgent: backlog{limit: urgentBytes}, telemetry: backlog{limit: telemetryBytes},
+		inputs: make(chan input, inputDepth), wake: make(chan struct{}, 1), hurry: make(chan struct{}, 1),
+	}
+}
+
+// Apply implements replica.StateMachine.
+func (g *Shard) Apply(e replica.Entry, rows replica.Rows) any {
+	command := new(shard.Command)
+	if err := decodeEntry(e.Data, shard.Format, command); err != nil {
+		g.host.log.Error("refused a malformed command", "shard", g.id, "index", e.Index, "error", err)
+		return err
+	}
+	g.ApplyCommand(command, e.Term, e.Index).Record.WriteTo(rows)
+	return nil
+}
+
+// ApplyCommand applies a committed command. Its caller stores the result's record.
+func (g *Shard) ApplyCommand(command *shard.Command, term, index uint64) *shard.Result {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	g.stateMu.Lock()
+	result := g.state.Apply(command, term, index)
+	g.stateMu.Unlock()
+	if observe := g.host.with.ShardApplied; observe != nil {
+		observe(g.id, g.state, result)
+	}
+	if g.owner != nil {
+		for _, slot := range result.Disconnect {
+			g.host.with.Link.Kick(grid.Route{Shard: g.id, Slot: slot})
+		}
+		g.owner.Applied(g.clock.Now(), result)
+		g.flush()
+		signal(g.wake)
+	}
+	return result
+}
+
+// Snapshot implements replica.StateMachine.
+func (g *Shard) Snapshot() []byte {
+	snapshot := wire.Append(make([]byte, 0, g.snapshotBytes+g.snapshotBytes/8), g.state)
+	g.snapshotBytes = len(snapshot)
+	return snapshot
+}
+
+// Restore implements replica.StateMachine.
+func (g *Shard) Restore(snapshot []byte) error {
+	state := new(shard.State)
+	if err := wire.Decode(snapshot, state); err != nil {
+		return fmt.Errorf("reading shard %d: %w", g.id, err)
+	}
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	g.stateMu.Lock()
+	defer g.stateMu.Unlock()
+	g.state = state
+	return nil
+}
+
+// Lead implements replica.StateMachine.
+func (g *Shard) Lead(term uint64) {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	g.term = term
+	signal(g.wake)
+}
+
+// Follow implements replica.StateMachine.
+func (g *Shard) Follow() {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	g.retired, g.term, g.owner = g.stats(), 0, nil
+	g.host.with.Link.Disown(g.id)
+	for _, open := range g.open {
+		open.answer(owner.Reply{Err: errNotOwner})
+	}
+	clear(g.open)
+}
+
+func (g *Shard) stats() owner.Stats {
+	if g.owner == nil {
+		return g.retired
+	}
+	return addStats(g.retired, g.owner.Stats())
+}
+
+func (g *Shard) reports(batch relay.Reports) input {
+	return func(o *owner.Owner, now protocol.Instant) {
+		if o == nil {
+			return
+		}
+		for slot := range batch.Slots {
+			o.Prefetch(slot)
+		}
+		batch.Each(g.valid, func(slot grid.Slot, report *protocol.Report) { o.Report(now, slot, report) })
+	}
+}
+
+// valid reports whether a login still holds. The caller holds either lock.
+func (g *Shard) valid(grant relay.Grant) bool {
+	if int(grant.Slot) >= len(g.state.Devices) {
+		return false
+	}
+	device := &g.state.Devices[grant.Slot]
+	return device.Standing != shard.Gone && device.Serial == grant.Serial
+}
+
+// flush carries out the owner's effects.
+func (g *Shard) flush() {
+	effects := g.owner.Take()
+	for _, command := range effects.Proposals {
+		g.host.submit(replica.GroupID(g.id), g.term, command, func(refusal any, err error) {
+			if refusal != nil || err != nil && !errors.Is(err, replica.ErrUnknownOutcome) {
+				g.dropped(command)
+			}
+		})
+	}
+	for i := range effects.Downlinks {
+		d := &effects.Downlinks[i]
+		g.host.with.Link.Send(grid.Route{Shard: g.id, Slot: d.Slot}, &d.Downlink)
+	}
+	if len(effects.Downlinks) > 0 {
+		g.host.with.Link.Flush()
+	}
+	for _, reply := range effects.Replies {
+		g.open[reply.ID].answer(reply)
+		delete(g.open, reply.ID)
+	}
+}
+
+func (g *Shard) dropped(command *shard.Command) {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	if g.owner != nil {
+		g.owner.Dropped(g.clock.Now(), command)
+	}
+}

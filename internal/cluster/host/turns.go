@@ -1,0 +1,130 @@
+package host
+
+import (
+	"context"
+	"time"
+
+	"northmere.example/rebound/internal/base/sched"
+	"northmere.example/rebound/internal/decide/owner"
+	"northmere.example/rebound/internal/model/grid"
+	"northmere.example/rebound/protocol"
+)
+
+// Owners hear from devices on a beat of the wall clock, the same for all. The acknowledgements of every shard
+// then reach the log together and share messages and syncs, where each would otherwise start a round of its own.
+const (
+	beatEvery protocol.Millis = 50
+	// restingBeat serves while devices send only telemetry, for which nobody waits.
+	restingBeat  protocol.Millis = 500
+	shortestBeat                 = 5 * time.Millisecond // for a sped-up clock
+)
+
+// input is work for the owner, which is nil if this server does not own the shard.
+type input func(o *owner.Owner, now protocol.Instant)
+
+// run gives the owner a turn whenever there is input, and on every beat.
+func (g *Shard) run(ctx context.Context) {
+	h := g.host
+	if h.AwaitReady(ctx) != nil {
+		return
+	}
+	const hurried sched.Woken = 1
+	next := sched.Forever // while there is no owner
+	for hurry := g.hurry; ; {
+		switch h.Wait(ctx, next-h.Elapsed(), g.wake, hurry) {
+		case sched.Ended:
+			return
+		case hurried:
+			next, hurry = min(next, g.nextBeat(beatEvery)), nil
+			continue
+		}
+		onBeat := h.Elapsed() >= next
+		if onBeat {
+			next, hurry = sched.Forever, g.hurry
+		}
+		owned, worked := g.Turn(onBeat)
+		if owned && next == sched.Forever {
+			next = g.nextBeat(restingBeat)
+		}
+		if worked {
+			h.Worked(ctx)
+			signal(g.wake)
+		}
+	}
+}
+
+func (g *Shard) nextBeat(every protocol.Millis) time.Duration {
+	h := g.host
+	return h.Elapsed() + h.UntilBeat(max(h.with.Pace.Real(every), shortestBeat))
+}
+
+// hear queues what devices have said for the next beat, and reports whether there was room.
+func (g *Shard) hear(queue *backlog, work input, bytes int) bool {
+	added, filling := queue.add(work, bytes)
+	if queue == &g.urgent || filling {
+		signal(g.hurry)
+	}
+	return added
+}
+
+// Turn passes on what was waiting when it began, and lets the owner take one step. It reports
+// whether there is an owner, and whether that did heavy work, after which more may be due at once.
+func (g *Shard) Turn(onBeat bool) (owned, worked bool) {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	if g.owner == nil && g.term != 0 {
+		g.owner = owner.New(g.state, g.term, g.clock.Now())
+		g.host.with.Link.Own(g.id, g.term)
+	}
+	if g.owner != nil {
+		g.owner.TrustClock(g.clock.Trusted())
+	}
+	for _, work := range g.waiting(onBeat) {
+		work(g.owner, g.clock.Now())
+	}
+	if g.owner == nil {
+		return false, false
+	}
+	g.flush() // so that no answer waits for a plan
+	worked = g.owner.Tick(g.clock.Now())
+	g.flush()
+	return true, worked
+}
+
+// waiting takes a turn's inputs from their queues, the most pressing first.
+func (g *Shard) waiting(onBeat bool) (inputs []input) {
+	if onBeat {
+		inputs = g.urgent.take()
+	}
+	for range len(g.inputs) {
+		inputs = append(inputs, <-g.inputs)
+	}
+	if onBeat {
+		inputs = append(inputs, g.telemetry.take()...)
+	}
+	return inputs
+}
+
+// Report gives the owner a report at once, if there is one. It is for a caller that gives the shard its turns.
+func (g *Shard) Report(slot grid.Slot, report *protocol.Report) bool {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	if g.owner != nil {
+		g.owner.Report(g.clock.Now(), slot, report)
+	}
+	return g.owner != nil
+}
+
+// Meter is Report for transformers' readings.
+func (g *Shard) Meter(readings []grid.MeterReading) {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	meter(readings)(g.owner, g.clock.Now())
+}
+
+// Requests returns how many wait for the next turn, and how many more for the owner's answer.
+func (g *Shard) Requests() (queued, open int) {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	return len(g.inputs), len(g.open)
+}
