@@ -181,19 +181,21 @@ func (r *round) level(c *cut, whole capacity) float32 {
 		spare[k] = least(spare[k], r.ceiling[k]-r.baseline[k])
 	}
 	share := r.repayment(c, spare).covers(c, whole)
-	// limits returns the power that could be held at the end, and the level that the energy allows.
-	limits := func(overrideRate, turnout float32) (power, level float32) {
+	// limits returns the power that could be held at the end, and the energy that could be given.
+	limits := func(overrideRate, turnout float32) (power, energy float32) {
 		overridden := 1 - float32(math.Exp(-float64(overrideRate*length)))
 		power = turnout*(whole.last*(1-overridden)-whole.rebound*overridden) - stray
-		energy := turnout*(whole.heat+whole.charge)*(1-overridden/2) - (1-share.heat)*whole.owed - (1-share.charge)*whole.drained
-		return power, r.fill(c, energy-(whole.rebound*overridden/2+stray)*length)
+		energy = turnout*(whole.heat+whole.charge)*(1-overridden/2) - (1-share.heat)*whole.owed - (1-share.charge)*whole.drained
+		return power, energy - (whole.rebound*overridden/2+stray)*length
 	}
-	_, r.safeLevel = limits(r.forecast.overrideRate(), 1)
+	_, safe := limits(r.forecast.overrideRate(), 1)
+	c.safeLevel, c.cover = r.fill(c, safe), safe/most(r.energy(c, 0), 1e-3)
 	likely := float32(likelyOverrides)
 	if c.start >= r.steps[0].from && !r.first {
 		likely = hopedOverrides
 	}
-	power, level := limits(r.forecast.overrideRate()*likely, 1+least(r.awaited(), passingSilence))
+	power, energy := limits(r.forecast.overrideRate()*likely, 1+least(r.awaited(), passingSilence))
+	level := r.fill(c, energy)
 	r.feederBound = share != inFull && level < power
 	if last := r.aim(c.last, level); last <= power && last < r.deepestAim(c, level) {
 		return level // the end asks for less, and does not limit what comes before

@@ -8,37 +8,66 @@ import (
 )
 
 // Offer works out first plans for a new order, on top of those already
-// released. It changes nothing, so it also serves as a preview.
-func (p *Planner) Offer(now protocol.Instant, section Section, released []Order, order Order) Offer {
+// admitted. It changes nothing, so it also serves as a preview.
+func (p *Planner) Offer(now protocol.Instant, section Section, admitted []Order, order Order) Offer {
 	order.Promised = 0
-	orders := inReach(now.Minute(), append(slices.Clip(released), order))
-	// One that is out of reach is judged alone, and Replan makes its plans when the time comes.
-	deferred := orders[len(orders)-1].Event != order.Event
-	if deferred {
-		orders = []Order{order}
+	near := inReach(now.Minute(), append(slices.Clip(admitted), order))
+	// Replan makes the plans of an order that is out of reach, when its time comes.
+	deferred := near[len(near)-1].Event != order.Event || order.Start > now.Minute()+protocol.Horizon
+	if !deferred && !slices.ContainsFunc(admitted, order.touches) {
+		return firstPlans(now, section, near, order.Ask)
 	}
-	r := newRound(now, section, orders, section.Outlook())
-	defer r.close()
-	r.first = true
-	r.addAll()
+	weighed := around(now, section, admitted, order).weigh(order)
+	if deferred || weighed.Firm == 0 && !order.Shed {
+		return weighed
+	}
+	if weighed.Capped {
+		near[len(near)-1].Ask = weighed.Firm
+	}
+	planned := firstPlans(now, section, near, order.Ask)
+	weighed.Proposals, weighed.Baseline, weighed.Load = planned.Proposals, planned.Baseline, planned.Load
+	if planned.Firm < weighed.Firm {
+		weighed.Firm, weighed.Shares = planned.Firm, planned.Shares
+		weighed.blamePromises(admitted, order)
+	}
+	return weighed
+}
 
-	r.simulate(afresh)
-	load := r.total(func(s *site) []float32 { return s.ideal.load })
-	offer := Offer{Firm: r.promise(&order, load), Baseline: r.schedule(r.baseline)}
-	offer.Shares = r.shares(&order, offer.Firm)
-	if offer.Load = offer.Baseline; offer.Firm == 0 && !order.Shed {
+// firstPlans makes the offer to the last of some orders, which are all in reach.
+func firstPlans(now protocol.Instant, section Section, orders []Order, ask protocol.Watts) Offer {
+	r, order := newRound(now, section, orders, section.Outlook()), &orders[len(orders)-1]
+	defer r.close()
+	offer, _ := r.offer(order, ask)
+	if offer.Firm == 0 && !order.Shed {
 		return offer
 	}
-
-	offer.Load = r.schedule(load)
 	for i := range r.sites {
-		if s := &r.sites[i]; order.covers(s.position) && !deferred {
+		if s := &r.sites[i]; order.covers(s.position) {
 			if proposal, _ := r.book(s, r.wishes(s, func(*member) bool { return true })); len(proposal.Booking.Grants) > 0 {
 				offer.Proposals = append(offer.Proposals, proposal)
 			}
 		}
 	}
 	return offer
+}
+
+// offer simulates first plans, and returns the section's load and what one order can have. Its shares are parts of ask.
+func (r *round) offer(order *Order, ask protocol.Watts) (Offer, []float32) {
+	load := r.simulateFirst()
+	offer := Offer{Firm: r.promise(order, load), Baseline: r.schedule(r.baseline)}
+	offer.Shares = r.shares(order, ask, offer.Firm)
+	if offer.Load = offer.Baseline; offer.Firm > 0 || order.Shed {
+		offer.Load = r.schedule(load)
+	}
+	return offer, load
+}
+
+// simulateFirst makes this a whole round of first plans, and returns the section's load under them.
+func (r *round) simulateFirst() []float32 {
+	r.first = true
+	r.addAll()
+	r.simulate(afresh)
+	return r.total(func(s *site) []float32 { return s.ideal.load })
 }
 
 // promise returns what an order can be promised: most of what it gets in its worst step, once the others have theirs.
@@ -48,7 +77,7 @@ func (r *round) promise(order *Order, load []float32) protocol.Watts {
 		if step := &r.steps[k]; max(order.Start, order.Earlier.End()) <= step.from && step.from < order.End {
 			reduction := r.baseline[k] - load[k]
 			if !order.Shed {
-				reduction = least(reduction, r.safeLevel)
+				reduction = least(reduction, step.cut.safeLevel)
 			}
 			firm = least(firm, (reduction-r.noise())/promiseMargin-step.promised)
 		}
@@ -63,7 +92,7 @@ func (r *round) promise(order *Order, load []float32) protocol.Watts {
 }
 
 // shares divides a promise among the transformers in scope, by what the held devices of each give up.
-func (r *round) shares(order *Order, firm protocol.Watts) []Share {
+func (r *round) shares(order *Order, ask, firm protocol.Watts) []Share {
 	var shares []Share
 	var given []float32
 	var homes int
@@ -82,10 +111,10 @@ func (r *round) shares(order *Order, firm protocol.Watts) []Share {
 	}
 	for i := range shares {
 		share := &shares[i]
-		share.Asked = protocol.Watts(int64(order.Ask) * int64(share.Asked) / int64(max(homes, 1)))
+		share.Asked = protocol.Watts(int64(ask) * int64(share.Asked) / int64(max(homes, 1)))
 		share.Firm = protocol.Watts(float32(firm) * given[i] / most(total, 1e-6))
 		// When the section gives all that was asked, only a transformer that was held back has a limit to name.
-		if share.Firm >= share.Asked || firm >= order.Ask && share.Bound != BoundHeadroom && share.Bound != BoundDevices {
+		if share.Firm >= share.Asked || firm >= ask && share.Bound != BoundHeadroom && share.Bound != BoundDevices {
 			share.Bound = Unbound
 		}
 	}

@@ -1,8 +1,10 @@
 package planner
 
 import (
+	"cmp"
 	"slices"
 
+	"northmere.example/rebound/internal/model/commitment"
 	"northmere.example/rebound/internal/model/grid"
 	"northmere.example/rebound/protocol"
 )
@@ -23,26 +25,40 @@ func (o *Order) PromisedAt(m protocol.Minute) protocol.Watts {
 	return o.Promised
 }
 
+func (o *Order) cut() commitment.Span { return commitment.Span{From: o.Start, Until: o.End} }
+
+func (o *Order) touches(other Order) bool { return commitment.Touch(o.cut(), other.cut()) }
+
 // served is what one transformer's plans should say of the orders.
 type served struct {
-	events []protocol.EventID // in rising order
+	// events has, in rising order, those that matter soonest. A plan has room for only a few.
+	events []protocol.EventID
+	// due lists those of them that have yet to end, and newest is the last that was called, named or not.
+	due    []protocol.EventID
+	newest protocol.EventID
 	cutEnd protocol.Minute
 }
 
 func servedBy(orders []Order, position int, now protocol.Minute) (s served) {
+	var named []*Order
 	for i := range orders {
 		if o := &orders[i]; o.Start < o.End && o.covers(position) {
-			s.cutEnd = max(s.cutEnd, o.End)
+			named, s.cutEnd = append(named, o), max(s.cutEnd, o.End)
 		}
 	}
-	for i := range orders {
-		// Plans stop naming an event long past, so that it can be closed.
-		if o := &orders[i]; o.Start < o.End && o.covers(position) && o.End > min(now, s.cutEnd)-namedFor {
-			s.events = append(s.events, o.Event)
+	// Plans stop naming an event long past, so that it can be closed.
+	named = slices.DeleteFunc(named, func(o *Order) bool { return o.End <= min(now, s.cutEnd)-namedFor })
+	for _, o := range named {
+		s.newest = max(s.newest, o.Event)
+	}
+	distance := func(o *Order) protocol.Minute { return max(0, o.Start-now, now+1-o.End) }
+	slices.SortStableFunc(named, func(a, b *Order) int { return cmp.Compare(distance(a), distance(b)) })
+	for _, o := range named[:min(len(named), protocol.MaxEvents)] {
+		if s.events = append(s.events, o.Event); o.End > now {
+			s.due = append(s.due, o.Event)
 		}
 	}
 	slices.Sort(s.events)
-	s.events = s.events[max(0, len(s.events)-protocol.MaxEvents):]
 	return s
 }
 
@@ -51,7 +67,8 @@ func (s served) outdates(plan *protocol.Plan, home *grid.Home, d *Device, origin
 	if s.cutEnd <= origin || !enrolled(home, d, origin, s.cutEnd) {
 		return plan != nil && plan.CutEnd > origin
 	}
-	return plan == nil || plan.CutEnd != s.cutEnd || !slices.Contains(plan.Events, s.events[len(s.events)-1])
+	return plan == nil || plan.CutEnd != s.cutEnd ||
+		slices.ContainsFunc(s.due, func(id protocol.EventID) bool { return !slices.Contains(plan.Events, id) })
 }
 
 // enrolled reports whether the resident lets the device be held between two minutes.
@@ -63,10 +80,7 @@ func enrolled(home *grid.Home, d *Device, from, until protocol.Minute) bool {
 // ratio spread both neighbours and successive events as evenly as can be.
 func (s served) lot(slot grid.Slot) float32 {
 	const goldenStep = 0x9E3779B9
-	n := uint32(slot)
-	if len(s.events) > 0 {
-		n += uint32(s.events[len(s.events)-1])
-	}
+	n := uint32(slot) + uint32(s.newest)
 	return float32(n*goldenStep>>16) / (1 << 16)
 }
 

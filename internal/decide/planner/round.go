@@ -30,8 +30,6 @@ type round struct {
 	totals            totals
 	// feederBound means that the ceiling on recovery limited the cut.
 	feederBound bool
-	// safeLevel is the deepest cut that could be repaid even if overrides are as many as feared.
-	safeLevel float32
 
 	// Working memory.
 	floats, margins []float32
@@ -42,10 +40,16 @@ type round struct {
 // Rounds are pooled because one holds megabytes, and a shard has many sections but plans one at a time.
 var rounds = sync.Pool{New: func() any { return new(round) }}
 
+// newRound returns a round that can make plans, and so looks no further than a plan may last.
 func newRound(now protocol.Instant, section Section, orders []Order, forecast *forecast.Outlook) *round {
+	return newRoundOver(planLength, now, section, orders, forecast)
+}
+
+// newRoundOver returns a round that looks up to the given time beyond the preheating of its first cut.
+func newRoundOver(length protocol.Minute, now protocol.Instant, section Section, orders []Order, forecast *forecast.Outlook) *round {
 	r := rounds.Get().(*round)
 	*r = round{
-		timeline: newTimeline(now.Minute(), orders, outlook{forecast}.lightAir()),
+		timeline: newTimeline(now.Minute(), length, orders, outlook{forecast}.lightAir()),
 		now:      now,
 		section:  section,
 		orders:   orders,

@@ -16,6 +16,8 @@ type Section interface {
 	Read(position int, into *Transformer)
 	// Outlook returns a fresh forecast for the section.
 	Outlook() *forecast.Outlook
+	// LaterOutlook returns the forecast that would be made at a later time, if nothing were learned meanwhile.
+	LaterOutlook(at protocol.Instant) *forecast.Outlook
 }
 
 // Transformer is what is known of one transformer. The planner changes nothing that it points to.
@@ -82,6 +84,10 @@ type Proposal struct {
 type Offer struct {
 	// Firm is the reduction promised for every 15 minutes, net of expected overrides and silent devices.
 	Firm protocol.Watts
+	// Capped means that a deeper cut would spend what is promised to other orders. From then on, ask for no more than Firm.
+	Capped bool
+	// Beside lists the other orders that it was judged with.
+	Beside []protocol.EventID
 	// Shares has one entry for each transformer in scope.
 	Shares []Share
 	// Proposals holds the first plans.
@@ -89,6 +95,9 @@ type Offer struct {
 	// Baseline and Load are the section's expected load without any event, and with
 	// these plans. They step about every 15 minutes, through recovery.
 	Baseline, Load protocol.Schedule
+
+	// yielded means that it was lowered for the sake of other promises.
+	yielded bool
 }
 
 // Share is one transformer's part of an offer.
@@ -111,9 +120,11 @@ const (
 	BoundHeadroom       // the transformer lacks the room to repay a deeper cut
 	BoundFeeder         // the feeder's ceiling lacks the room to repay a deeper cut
 	BoundDevices        // its devices are silent, overridden, opted out or medically excluded
+	BoundPromised       // the rest is promised to other events
+	BoundReach          // with the events around it, the cut lies beyond what can be simulated yet
 )
 
 // String returns the limit's stable name.
 func (b Bound) String() string {
-	return [...]string{"none", "load", "comfort", "transformer_headroom", "feeder_ceiling", "devices_unavailable"}[b]
+	return [...]string{"none", "load", "comfort", "transformer_headroom", "feeder_ceiling", "devices_unavailable", "promised", "not_yet_plannable"}[b]
 }

@@ -110,6 +110,10 @@ func (s *street) Len() int { return len(s.transformers) }
 
 func (s *street) Outlook() *forecast.Outlook { return s.models.Outlook("feeder", s.now.Start()) }
 
+func (s *street) LaterOutlook(at protocol.Instant) *forecast.Outlook {
+	return s.models.LaterOutlook("feeder", s.now.Start(), at)
+}
+
 func (s *street) Read(position int, into *Transformer) {
 	tr := s.transformers[position]
 	*into = Transformer{ID: tr.id, Limit: tr.limit, Ledger: &tr.ledger, Homes: into.Homes[:0]}
@@ -134,7 +138,9 @@ func (s *street) order(notice, length protocol.Minute, ask protocol.Watts) Order
 // call books and releases an order's first plans.
 func (s *street) call(order Order) Offer {
 	offer := s.planner.Offer(s.now.Start(), s, s.orders, order)
-	order.Promised = offer.Firm
+	if order.Promised = offer.Firm; offer.Capped {
+		order.Ask = offer.Firm
+	}
 	s.orders = append(s.orders, order)
 	s.book(offer.Proposals)
 	return offer

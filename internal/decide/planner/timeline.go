@@ -25,6 +25,8 @@ const (
 	phases = 5
 	// maxSteps bounds a timeline, and is the size of a stepSet.
 	maxSteps = 128
+	// planLength is the longest time that one plan covers.
+	planLength = protocol.Horizon - idleStep
 )
 
 // stepSet is a set of a timeline's steps.
@@ -59,6 +61,9 @@ type cut struct {
 	first, last int
 	// warming is the first step in which homes may be preheated, or zero if there is none.
 	warming int
+	// safeLevel is the deepest that it could be, and still be repaid, if overrides are as many as feared.
+	// cover is how many times over its promises could then be kept.
+	safeLevel, cover float32
 }
 
 // timeline divides the future into steps. Step 0 runs from now until new plans can take effect.
@@ -72,7 +77,7 @@ type timeline struct {
 	deadline protocol.Minute
 }
 
-func newTimeline(now protocol.Minute, orders []Order, lightAir bool) timeline {
+func newTimeline(now, length protocol.Minute, orders []Order, lightAir bool) timeline {
 	t := timeline{cuts: mergeCuts(orders), lightAir: lightAir}
 	origin := now + lead
 	edges := []protocol.Minute{origin}
@@ -85,7 +90,7 @@ func newTimeline(now protocol.Minute, orders []Order, lightAir bool) timeline {
 	edges = slices.Compact(edges)
 
 	t.add(now, origin, true, orders)
-	for from, end := origin, t.horizon(origin); from < end && len(t.steps) < maxSteps; {
+	for from, end := origin, t.horizon(origin, length); from < end && len(t.steps) < maxSteps; {
 		sharp := len(edges) > 0 && edges[0] == from
 		if sharp {
 			edges = edges[1:]
@@ -113,7 +118,7 @@ func inReach(now protocol.Minute, orders []Order) []Order {
 		begins = min(begins, max(now, o.Start-fineMargin))
 	}
 	far := func(o Order) bool {
-		return o.Start-fineMargin > begins && o.End+60*settledHours > begins+protocol.Horizon-idleStep
+		return o.Start-fineMargin > begins && o.End+60*settledHours > begins+planLength
 	}
 	if !slices.ContainsFunc(orders, far) {
 		return orders
@@ -147,13 +152,13 @@ func mergeCuts(orders []Order) []cut {
 }
 
 // horizon returns the minute by which every plan must end.
-func (t *timeline) horizon(origin protocol.Minute) protocol.Minute {
+func (t *timeline) horizon(origin, length protocol.Minute) protocol.Minute {
 	begins := origin
 	if len(t.cuts) > 0 {
 		begins = max(origin, t.cuts[0].start-fineMargin)
 	}
 	end := max(t.cutEnd()+longestRecovery, origin+idleStep)
-	return min(end, begins+protocol.Horizon-idleStep, origin+2*protocol.Horizon-2*idleStep)
+	return min(end, begins+length, origin+2*length)
 }
 
 func (t *timeline) stride(now, from protocol.Minute) protocol.Minute {

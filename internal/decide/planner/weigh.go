@@ -1,0 +1,175 @@
+package planner
+
+import (
+	"slices"
+
+	"northmere.example/rebound/internal/decide/forecast"
+	"northmere.example/rebound/internal/model/commitment"
+	"northmere.example/rebound/protocol"
+)
+
+const (
+	// vantageLead is how long before the first cut that matters a later simulation begins.
+	vantageLead protocol.Minute = 4 * 60
+	// weighingLength is the most that it looks ahead. It makes no plans, so it may pass a day.
+	weighingLength = 3 * protocol.Horizon
+	// halvings is how many times the range of a capped offer is halved.
+	halvings = 5
+	// jitter is the share by which two simulations of one promise may differ for no reason.
+	jitter = 0.005
+)
+
+// neighbourhood is the orders that compete with one order for heat, and the time from which to simulate them.
+type neighbourhood struct {
+	section Section
+	at      protocol.Instant
+	outlook *forecast.Outlook
+	others  []Order
+	// lastEnd is the end of the last cut that the order touches, or of its own.
+	lastEnd protocol.Minute
+}
+
+// around returns an order's neighbourhood. One that lies far ahead is simulated as on its own day, for that day's weather.
+func around(now protocol.Instant, section Section, admitted []Order, order Order) *neighbourhood {
+	n, first := &neighbourhood{section: section, lastEnd: order.End}, order.Start
+	for _, o := range admitted {
+		if order.touches(o) {
+			first, n.lastEnd = min(first, o.Start), max(n.lastEnd, o.End)
+		}
+	}
+	if n.at = (first - vantageLead).Start(); n.at > now {
+		n.outlook = section.LaterOutlook(n.at)
+	} else {
+		n.at, n.outlook = now, section.Outlook()
+	}
+	for _, o := range admitted {
+		if order.touches(o) || o.Start < n.lastEnd && commitment.Claim(o.cut()).Until > n.at.Minute() {
+			n.others = append(n.others, o)
+		}
+	}
+	return n
+}
+
+// round returns a round of the neighbourhood with one more order, which comes last.
+func (n *neighbourhood) round(order Order) *round {
+	return newRoundOver(weighingLength, n.at, n.section, append(slices.Clip(n.others), order), n.outlook)
+}
+
+// reaches reports whether a round sees every cut that matters, until its homes are due to have recovered.
+func (n *neighbourhood) reaches(r *round) bool { return r.end() >= n.lastEnd+60*recoveryHours }
+
+// weigh returns the most that an order can have without lowering any promise, with no plans.
+// A shed saves a transformer, so it takes what it needs, and the other events show the loss.
+func (n *neighbourhood) weigh(order Order) Offer {
+	offer, kept := n.try(order, order.Ask)
+	if offer.Firm > 0 && !order.Shed && slices.ContainsFunc(kept, func(share float32) bool { return share < 1 }) {
+		offer = n.yield(order, offer, kept)
+	}
+	// What gets nothing must not be planned for later either, out of what the others were promised.
+	offer.Capped = offer.Capped || offer.Firm == 0 && !order.Shed && len(n.others) > 0
+	for _, o := range n.others {
+		offer.Beside = append(offer.Beside, o.Event)
+	}
+	offer.blamePromises(n.others, order)
+	return offer
+}
+
+// yield lowers an offer until every promise is kept as well as it would be without the order.
+func (n *neighbourhood) yield(order Order, whole Offer, kept []float32) Offer {
+	without := order
+	without.End = max(order.Start, order.Earlier.End())
+	nothing, before := n.try(without, 0)
+	lowers := func(kept []float32) bool {
+		for i := range kept {
+			if kept[i] < least(1, before[i]-jitter) {
+				return true
+			}
+		}
+		return false
+	}
+	if !lowers(kept) {
+		return whole
+	}
+	best := Offer{Baseline: whole.Baseline, Load: nothing.Load, Shares: whole.Shares}
+	for i := range best.Shares {
+		best.Shares[i].Firm = 0
+	}
+	low, high, ask := protocol.Watts(0), whole.Firm, whole.Firm
+	for range 1 + halvings {
+		if offer, kept := n.try(order, ask); lowers(kept) {
+			high = ask
+		} else {
+			low, best = ask, offer
+		}
+		if ask = low + (high-low)/2; ask == low {
+			break
+		}
+	}
+	best.Capped, best.yielded = true, true
+	return best
+}
+
+// try simulates an order with another ask. It returns the offer, and how well each order's promise is kept.
+func (n *neighbourhood) try(order Order, ask protocol.Watts) (Offer, []float32) {
+	asked := order.Ask
+	order.Ask = ask
+	r := n.round(order)
+	defer r.close()
+	offer, load := r.offer(&order, asked)
+	if !n.reaches(r) && !order.Shed {
+		offer.Firm, offer.Load = 0, offer.Baseline
+		for i := range offer.Shares {
+			offer.Shares[i].Firm, offer.Shares[i].Bound = 0, BoundReach
+		}
+	}
+	kept := make([]float32, len(r.orders))
+	for i := range r.orders {
+		kept[i] = r.kept(&r.orders[i], load)
+	}
+	return offer, kept
+}
+
+// kept returns the share of an order's promise that can be given, and repaid, in its worst step. It is at most 1.
+func (r *round) kept(order *Order, load []float32) float32 {
+	share := float32(1)
+	for k := 1; k < len(r.steps); k++ {
+		if step := &r.steps[k]; order.cut().Has(step.from) && order.PromisedAt(step.from) > 0 {
+			share = min(share, (r.baseline[k]-load[k])/(step.promised+r.noise()), step.cut.cover*promiseMargin)
+		}
+	}
+	return share
+}
+
+// blamePromises names the other orders as the limit, where they and not a transformer's own troubles keep an offer down.
+func (o *Offer) blamePromises(others []Order, order Order) {
+	overlaps := func(other Order) bool { return other.Promised > 0 && other.cut().Overlaps(order.cut()) }
+	if o.Firm >= order.Ask || !o.yielded && !slices.ContainsFunc(others, overlaps) {
+		return
+	}
+	for i := range o.Shares {
+		if share := &o.Shares[i]; share.Firm < share.Asked && share.Bound != BoundDevices && share.Bound != BoundReach {
+			share.Bound = BoundPromised
+		}
+	}
+}
+
+// Expect returns what an admitted order is now expected to get in the rest of its cut, or false if that cannot be told yet.
+// Orders that overlap share a loss by what each was promised. If frozen, no plan can be changed.
+func Expect(now protocol.Instant, section Section, others []Order, order Order, frozen bool) (commitment.Profile, bool) {
+	n := around(now, section, others, order)
+	r := n.round(order)
+	defer r.close()
+	r.addAll()
+	r.simulate(mode(!frozen))
+	load := r.total(func(s *site) []float32 { return s.result.load })
+	var expected commitment.Profile
+	for k := 1; k < len(r.steps); k++ {
+		if step := &r.steps[k]; order.cut().Has(step.from) {
+			reduction := most(0, r.baseline[k]-load[k])
+			own := kW(order.PromisedAt(step.from)) * least(1, reduction/most(step.promised, 1e-3))
+			own += most(0, reduction-step.promised) * kW(order.Ask) / most(step.ask, 1e-3)
+			expected = expected.Plus(commitment.Flat(commitment.Span{From: step.from, Until: step.until}, commitment.Watts(watts(own))))
+		}
+	}
+	return expected, r.end() >= order.End
+}

@@ -1,0 +1,112 @@
+package planner
+
+import (
+	"slices"
+	"testing"
+
+	"northmere.example/rebound/protocol"
+)
+
+// wantKept checks that the street gave what all its orders together were promised for the cut of one.
+func (s *street) wantKept(order Order) {
+	s.t.Helper()
+	var promised float64
+	for _, o := range s.orders {
+		if o.cut().Has(order.Start) {
+			promised += float64(o.Promised) / float64(s.homes())
+		}
+	}
+	if low, _ := s.cuts(order.Start, order.End); low < 0.95*promised {
+		s.t.Errorf("event %d: %.0f W a home were promised, and %.0f W given", order.Event, promised, low)
+	}
+}
+
+func TestTomorrowIsPromisedOnceWhileTodaysEventRuns(t *testing.T) {
+	s := newStreet(t, 10, roomy, 0)
+	s.call(s.order(10, 120, 500))
+	s.runUntil(evening + 40)
+	var total protocol.Watts
+	var last Offer
+	for range 4 {
+		last = s.call(s.order(23*60+30, 120, 800))
+		total += last.Firm
+	}
+	if perHome := int(total) / s.homes(); perHome < 900 || last.Firm != 0 || last.Shares[0].Bound != BoundPromised {
+		t.Errorf("%d W a home were promised in all, and the last call got %d W because of %v", perHome, last.Firm, last.Shares[0].Bound)
+	}
+	s.runUntil(s.orders[1].End)
+	s.wantKept(s.orders[1])
+	s.wantSafe()
+}
+
+func TestEarlierCallLeavesALaterPromiseItsHeat(t *testing.T) {
+	// The night has no peak to recover under, so the ceiling is raised.
+	all := func(s *street, notice protocol.Minute) Order {
+		order := s.order(notice, 180, 3000)
+		order.CeilingPct = 300
+		return order
+	}
+	alone := newStreet(t, 10, tight, 0)
+	whole := alone.call(all(alone, 9*60)).Firm
+
+	s := newStreet(t, 10, tight, 0)
+	s.call(all(s, 12*60+30))
+	early := s.call(all(s, 9*60))
+	if !early.Capped || early.Firm >= whole/2 || !slices.Equal(early.Beside, []protocol.EventID{1}) {
+		t.Errorf("the earlier cut was promised %d W, and alone %d W; capped: %t; judged beside %v", early.Firm, whole, early.Capped, early.Beside)
+	}
+	s.runUntil(s.orders[0].End)
+	s.wantKept(s.orders[0])
+	s.wantSafe()
+}
+
+func TestCallThatLowersNothingIsNotCapped(t *testing.T) {
+	s := newStreet(t, 10, roomy, 0)
+	s.call(s.order(13*60, 120, 600))
+	order := s.order(10, 120, 600)
+	if offer := s.call(order); offer.Capped || offer.Firm != order.Ask {
+		t.Errorf("promised %d W of %d W; capped: %t", offer.Firm, order.Ask, offer.Capped)
+	}
+}
+
+func TestPlansNameTheEventsThatMatterSoonest(t *testing.T) {
+	var orders []Order
+	for i := range protocol.Minute(12) {
+		orders = append(orders, Order{Event: protocol.EventID(i + 1), Start: evening + 60*i, End: evening + 60*i + 15})
+	}
+	for now, want := range map[protocol.Minute][]protocol.EventID{
+		evening:         {1, 2, 3, 4, 5, 6, 7, 8},
+		evening + 11*60: {8, 9, 10, 11, 12},
+	} {
+		if got := servedBy(orders, 0, now).events; !slices.Equal(got, want) {
+			t.Errorf("%d minutes in, plans name %v, not %v", now-evening, got, want)
+		}
+	}
+}
+
+func TestExpectationFallsWhenHomesAreTakenOut(t *testing.T) {
+	s := newStreet(t, 10, roomy, 0)
+	offer := s.call(s.order(5*60, 120, 900))
+	s.runUntil(evening + 30)
+	expect := func() protocol.Watts {
+		profile, known := Expect(s.now.Start(), s, nil, s.orders[0], false)
+		if !known {
+			t.Fatal("nothing is expected")
+		}
+		return protocol.Watts(profile.At(s.orders[0].Start + 60))
+	}
+	if got := expect(); got < offer.Firm {
+		t.Errorf("with nothing changed, %d W of %d W are expected", got, offer.Firm)
+	}
+	for _, tr := range s.transformers[:6] {
+		for _, home := range tr.homes {
+			home.enrolment.Medical = true
+		}
+	}
+	s.runUntil(evening + 60)
+	expected := float64(expect()) / float64(s.homes())
+	s.runUntil(s.orders[0].End)
+	if low, high := s.cuts(s.orders[0].Start, s.orders[0].End); expected > 700 || expected < 0.85*low || expected > 1.15*high {
+		t.Errorf("%.0f W a home were expected, and %.0f to %.0f W given", expected, low, high)
+	}
+}
