@@ -211,7 +211,7 @@ func (h *Host) serve(ctx context.Context, c *call) (a answer, err error) {
 	case c.Request != nil:
 		a.Reply, err = g.request(ctx, *c.Request)
 	default:
-		err = g.send(meter(c.Readings))
+		err = g.send(g.inputs, meter(c.Readings))
 	}
 	return a, err
 }

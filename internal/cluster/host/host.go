@@ -86,6 +86,8 @@ type Surroundings struct {
 	Propose func(group replica.GroupID, term uint64, command any, done func(result any, err error))
 	// ShardClock is for shards that each run in a time of their own. Their caller gives them their turns.
 	ShardClock func(grid.Shard) Clock
+	// PreviewWorkers is how many processors previews may take. The default is one.
+	PreviewWorkers int
 	// IdleStep, if not zero, is how often an idle coordinator has a turn.
 	IdleStep time.Duration
 }
@@ -102,6 +104,8 @@ type Host struct {
 	shards  []*Shard // by shard, less one
 	peers   peers
 	pauses  pauses
+	// previews are the places for those that operators ask of this server, and workers work out its owners' parts.
+	previews, workers slots
 
 	// opened is closed once Node is set, and synced once the control state has first caught up.
 	opened, synced chan struct{}
@@ -110,7 +114,7 @@ type Host struct {
 // New returns a host with empty state machines. Give Machines and Handle to a replica, and that to Attach.
 func New(with Surroundings) *Host {
 	h := &Host{Scheduler: with.Scheduler, Clock: with.Clock, with: with, log: with.Log, opened: make(chan struct{}), synced: make(chan struct{})}
-	h.control = newControlGroup(h)
+	h.control, h.previews, h.workers = newControlGroup(h), newSlots(previewsAtOnce), newSlots(max(1, with.PreviewWorkers))
 	for id := range grid.Shard(with.Shards) {
 		h.shards = append(h.shards, newShard(h, id+1))
 	}

@@ -35,7 +35,11 @@ func (g *Shard) request(ctx context.Context, request owner.Request) (*owner.Repl
 		}
 	}
 	open := &openRequest{done: make(chan struct{})}
-	err := g.send(func(o *owner.Owner, now protocol.Instant) {
+	queue := g.inputs
+	if request.Query != nil || request.Preview != nil || request.History != nil {
+		queue = g.optional.queue
+	}
+	err := g.send(queue, func(o *owner.Owner, now protocol.Instant) {
 		if o == nil || ctx.Err() != nil {
 			open.answer(owner.Reply{Err: errNotOwner})
 			return
@@ -46,6 +50,13 @@ func (g *Shard) request(ctx context.Context, request owner.Request) (*owner.Repl
 	})
 	if err == nil {
 		err = g.host.await(ctx, open.done)
+	}
+	if err != nil && request.Preview != nil {
+		post(queue, func(o *owner.Owner, _ protocol.Instant) {
+			if o != nil {
+				o.Abandon(request.ID)
+			}
+		})
 	}
 	switch {
 	case err != nil:
@@ -65,11 +76,11 @@ func meter(readings []grid.MeterReading) input {
 	}
 }
 
-func (g *Shard) send(work input) error {
+func (g *Shard) send(queue chan<- input, work input) error {
 	if g.host.Node.Leader(replica.GroupID(g.id)) != g.host.Node.ID() {
 		return errNotOwner
 	}
-	if !post(g.inputs, work) {
+	if !post(queue, work) {
 		return schema.Errorf(schema.Unavailable, "shard %d has too many requests in hand; try again", g.id)
 	}
 	signal(g.wake)

@@ -2,6 +2,7 @@ package host
 
 import (
 	"context"
+	"runtime"
 	"sync"
 
 	"northmere.example/rebound/internal/base/clock"
@@ -53,7 +54,7 @@ func Open(config Config) (*Server, error) {
 	s.Host = New(Surroundings{
 		Shards: config.Shards, Scheduler: sched.Machine{}, Clock: s.Clock, Pace: config.Clock, Devices: config.Devices,
 		Log: config.Replica.Log, Found: config.Found, Describe: config.Describe, RenewCertificate: config.RenewCertificate,
-		ControlApplied: s.controlApplied, ShardApplied: s.shardApplied,
+		ControlApplied: s.controlApplied, ShardApplied: s.shardApplied, PreviewWorkers: runtime.GOMAXPROCS(0) / 2,
 	})
 	s.Hub = relay.NewHub(s.Gateways(), config.Describe().Relay)
 	s.with.Link = s.Hub

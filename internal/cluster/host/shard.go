@@ -43,6 +43,7 @@ type Shard struct {
 	// What devices say waits for the beat. Other inputs do not.
 	urgent, telemetry backlog
 	inputs            chan input
+	optional          optional
 	// wake asks for a turn at once, and hurry for one on the next quick beat.
 	wake, hurry chan struct{}
 }
@@ -55,7 +56,8 @@ func newShard(h *Host, id grid.Shard) *Shard {
 	return &Shard{
 		host: h, id: id, clock: clock, state: shard.New(), open: map[uint64]*openRequest{},
 		urgent: backlog{limit: urgentBytes}, telemetry: backlog{limit: telemetryBytes},
-		inputs: make(chan input, inputDepth), wake: make(chan struct{}, 1), hurry: make(chan struct{}, 1),
+		inputs: make(chan input, inputDepth), optional: optional{queue: make(chan input, inputDepth)},
+		wake: make(chan struct{}, 1), hurry: make(chan struct{}, 1),
 	}
 }
 

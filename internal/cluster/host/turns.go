@@ -68,12 +68,15 @@ func (g *Shard) hear(queue *backlog, work input, bytes int) bool {
 }
 
 // Turn passes on what was waiting when it began, and lets the owner take one step. It reports
-// whether there is an owner, and whether that did heavy work, after which more may be due at once.
+// whether there is an owner, and whether more may be due at once.
 func (g *Shard) Turn(onBeat bool) (owned, worked bool) {
 	g.mu.Lock()
 	defer g.mu.Unlock()
 	if g.owner == nil && g.term != 0 {
 		g.owner = owner.New(g.state, g.term, g.clock.Now())
+		if g.host.with.ShardClock == nil { // or the shard has no scheduler to put work aside on
+			g.owner.SetAside(g.aside(g.owner))
+		}
 		g.host.with.Link.Own(g.id, g.term)
 	}
 	if g.owner != nil {
@@ -83,12 +86,18 @@ func (g *Shard) Turn(onBeat bool) (owned, worked bool) {
 		work(g.owner, g.clock.Now())
 	}
 	if g.owner == nil {
-		return false, false
+		g.serveOptional(false)
+		return false, len(g.optional.queue) > 0
 	}
 	g.flush() // so that no answer waits for a plan
 	worked = g.owner.Tick(g.clock.Now())
 	g.flush()
-	return true, worked
+	if len(g.optional.queue) == 0 {
+		return true, worked
+	}
+	g.serveOptional(worked)
+	g.flush()
+	return true, true
 }
 
 // waiting takes a turn's inputs from their queues, the most pressing first.
@@ -126,5 +135,5 @@ func (g *Shard) Meter(readings []grid.MeterReading) {
 func (g *Shard) Requests() (queued, open int) {
 	g.mu.Lock()
 	defer g.mu.Unlock()
-	return len(g.inputs), len(g.open)
+	return len(g.inputs) + len(g.optional.queue), len(g.open)
 }

@@ -4,8 +4,6 @@ import (
 	"errors"
 	"slices"
 
-	"northmere.example/rebound/internal/decide/planner"
-	"northmere.example/rebound/internal/model/grid"
 	"northmere.example/rebound/internal/state/shard"
 	"northmere.example/rebound/protocol"
 	"northmere.example/rebound/schema"
@@ -134,63 +132,4 @@ func (o *Owner) revised(id protocol.EventID) func() (bool, *Reply) {
 		}
 		return false, &Reply{Offer: o.progress(e)}
 	}
-}
-
-// preview works out an offer section by section, and books nothing.
-func (o *Owner) preview(order *shard.Order) func() (bool, *Reply) {
-	sections, offer := o.covered(order), new(Offer)
-	return func() (bool, *Reply) {
-		if len(sections) == 0 {
-			return false, &Reply{Offer: offer}
-		}
-		s := sections[0]
-		sections = sections[1:]
-		if len(s.members) > 0 && o.state.Covers(order, s.index) {
-			s.preview(order, offer)
-		}
-		return true, nil
-	}
-}
-
-func (s *section) preview(order *shard.Order, total *Offer) {
-	o, offer := s.owner, s.offer(order)
-	asked, homes := s.order(order)
-	total.addHomes(homes, asked.Ask, offer.Firm)
-	total.Limits = o.appendLimits(total.Limits, s.limits(&offer))
-	if e := o.state.Event(order.Event); e != nil && e.Stage == shard.Released {
-		total.Moving += offer.Firm
-	} else {
-		total.Firm += offer.Firm
-	}
-	for _, p := range offer.Proposals {
-		accounts := o.state.Transformers[s.members[p.Transformer]].Ledger.Accounts
-		var planned []grid.Slot
-		for _, g := range p.Booking.Grants {
-			planned = append(planned, accounts[g.Account].Slot)
-			total.RecoveredBy = max(total.RecoveredBy, g.Plan.End())
-		}
-		total.PlannedHomes += o.countHomes(s.members[p.Transformer], func(slot grid.Slot) bool { return slices.Contains(planned, slot) })
-	}
-	total.addLoad(order, &offer)
-}
-
-// addLoad adds a section's forecast. Every section and shard uses the same quarter hours, so that they add up.
-func (offer *Offer) addLoad(order *shard.Order, part *planner.Offer) {
-	const quarter, recovery = 15, 8 * 60
-	first := order.Start/quarter*quarter - quarter
-	for i, m := 0, first; m < order.End+recovery; i, m = i+1, m+quarter {
-		if i == len(offer.Load) {
-			offer.Load = append(offer.Load, schema.LoadPoint{At: m.Start().Time()})
-		}
-		offer.Load[i].BaselineKW += nearest(part.Baseline, m+quarter/2).KW()
-		offer.Load[i].PredictedKW += nearest(part.Load, m+quarter/2).KW()
-	}
-}
-
-// nearest returns a schedule's value in minute m, or at whichever end of it is nearer.
-func nearest(s protocol.Schedule, m protocol.Minute) protocol.Watts {
-	if len(s) == 0 {
-		return 0
-	}
-	return max(0, s.At(max(min(m, s.End()-1), s[0].From)))
 }

@@ -49,8 +49,10 @@ type Owner struct {
 	makeUps map[protocol.EventID]protocol.Watts
 
 	mail mailbag
-	// Previews wait apart from other jobs, so that they never delay a call.
+	// Previews wait apart from other jobs, and come after all else. previewing means that a section is aside.
 	jobs, previews []*job
+	previewing     bool
+	aside          Aside
 	proposals      []proposal // in flight, in order
 	proposed       uint64
 	survey         survey
@@ -106,6 +108,10 @@ func New(state *shard.State, term uint64, now protocol.Instant) *Owner {
 	o := &Owner{state: state, epoch: term, started: now, now: now, sweptAt: now.Add(firstHearing - sweepEvery), models: forecast.New()}
 	o.book, o.reportGap = settle.New(o.models, o.unanswered), max(state.ReportGap, usualReportGap)
 	o.makeUps = map[protocol.EventID]protocol.Watts{}
+	o.aside = func(work, then func()) {
+		work()
+		then()
+	}
 	o.setWeather()
 	all := shard.Result{Transformers: make([]int32, len(state.Transformers)), Devices: make([]grid.Slot, len(state.Devices))}
 	for i := range all.Transformers {
@@ -148,6 +154,7 @@ func (o *Owner) Meter(now protocol.Instant, reading grid.MeterReading) {
 
 // Tick does what is due, but plans at most one section, so that one booking
 // replicates while the next is planned. It reports whether more is due now.
+// Operators' changes and calls come first, then replanning, and previews last.
 func (o *Owner) Tick(now protocol.Instant) (more bool) {
 	o.now = now
 	o.postMail()
@@ -156,7 +163,7 @@ func (o *Owner) Tick(now protocol.Instant) (more bool) {
 		o.resend()
 		o.upkeep()
 	}
-	return o.advance(&o.jobs) || o.advance(&o.previews) || o.replan()
+	return o.advance(&o.jobs) || o.replan() || o.advance(&o.previews)
 }
 
 // elapsed reports whether d has passed since t. If the clock has been set back by that much, so it has.

@@ -31,13 +31,8 @@ type neighbourhood struct {
 
 // around returns an order's neighbourhood. One that lies far ahead is simulated as on its own day, for that day's weather.
 func around(now protocol.Instant, section Section, admitted []Order, order Order) *neighbourhood {
-	n, first := &neighbourhood{section: section, lastEnd: order.End}, order.Start
-	for _, o := range admitted {
-		if order.touches(o) {
-			first, n.lastEnd = min(first, o.Start), max(n.lastEnd, o.End)
-		}
-	}
-	if n.at = (first - vantageLead).Start(); n.at > now {
+	n := &neighbourhood{section: section}
+	if n.at, n.lastEnd = vantage(admitted, order); n.at > now {
 		n.outlook = section.LaterOutlook(n.at)
 	} else {
 		n.at, n.outlook = now, section.Outlook()
@@ -172,4 +167,15 @@ func Expect(now protocol.Instant, section Section, others []Order, order Order, 
 		}
 	}
 	return expected, r.end() >= order.End
+}
+
+// vantage returns the time from which an order is weighed with those that it touches, and when the last of them ends.
+func vantage(admitted []Order, order Order) (at protocol.Instant, lastEnd protocol.Minute) {
+	first, lastEnd := order.Start, order.End
+	for _, o := range admitted {
+		if order.touches(o) {
+			first, lastEnd = min(first, o.Start), max(lastEnd, o.End)
+		}
+	}
+	return (first - vantageLead).Start(), lastEnd
 }

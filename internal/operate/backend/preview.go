@@ -20,6 +20,11 @@ const (
 
 // Preview implements api.Events.
 func (b *Backend) Preview(ctx context.Context, request schema.PreviewRequest) (schema.Preview, error) {
+	done, err := b.Host.AdmitPreview()
+	if err != nil {
+		return schema.Preview{}, err
+	}
+	defer done()
 	preview := schema.Preview{AsOf: b.Now(), Start: request.Start}
 	call := schema.Call{
 		Scope: request.Scope, Start: request.Start,

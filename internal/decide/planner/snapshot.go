@@ -1,0 +1,65 @@
+package planner
+
+import (
+	"slices"
+
+	"northmere.example/rebound/internal/decide/forecast"
+	"northmere.example/rebound/protocol"
+)
+
+// Snapshot is a Section as it was at one moment. It shares nothing that
+// the section will change, so an offer can be worked out from it meanwhile.
+type Snapshot struct {
+	Transformers   []Transformer
+	outlook, later *forecast.Outlook
+
+	now      protocol.Instant
+	admitted []Order
+	order    Order
+}
+
+// NewSnapshot copies all that Planner.Offer would need of a section, given the same arguments.
+func NewSnapshot(now protocol.Instant, section Section, admitted []Order, order Order) *Snapshot {
+	s := &Snapshot{Transformers: make([]Transformer, section.Len()), outlook: section.Outlook(), now: now, admitted: admitted, order: order}
+	if at, _ := vantage(admitted, order); at > now {
+		s.later = section.LaterOutlook(at)
+	}
+	for position := range s.Transformers {
+		t := &s.Transformers[position]
+		section.Read(position, t)
+		t.Ledger = new(*t.Ledger)
+		t.Ledger.Accounts = slices.Clone(t.Ledger.Accounts)
+		for i := range t.Ledger.Accounts {
+			t.Ledger.Accounts[i].Plans = slices.Clone(t.Ledger.Accounts[i].Plans) // a plan itself never changes
+		}
+		for i := range t.Homes {
+			home := &t.Homes[i]
+			home.Enrolment = new(*home.Enrolment)
+			for _, d := range [...]*Device{&home.Heating, &home.Battery} {
+				if d.Nameplate != nil {
+					d.Nameplate = new(*d.Nameplate)
+				}
+			}
+		}
+	}
+	return s
+}
+
+// Offer is Planner.Offer, as of the snapshot.
+func (s *Snapshot) Offer() Offer { return new(Planner).Offer(s.now, s, s.admitted, s.order) }
+
+// LaterOutlook implements Section, for the one time that Offer asks about.
+func (s *Snapshot) LaterOutlook(protocol.Instant) *forecast.Outlook { return s.later }
+
+// Len implements Section.
+func (s *Snapshot) Len() int { return len(s.Transformers) }
+
+// Outlook implements Section.
+func (s *Snapshot) Outlook() *forecast.Outlook { return s.outlook }
+
+// Read implements Section.
+func (s *Snapshot) Read(position int, into *Transformer) {
+	homes := append(into.Homes[:0], s.Transformers[position].Homes...)
+	*into = s.Transformers[position]
+	into.Homes = homes
+}
