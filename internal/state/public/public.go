@@ -1,0 +1,58 @@
+// Package public numbers the fields of the public packages' types, which carry no
+// wire tags themselves. Wherever a message holds such a type, its stand-in here codes it.
+package public
+
+import (
+	"northmere.example/rebound/protocol"
+	"northmere.example/rebound/schema"
+)
+
+// Step stands in for protocol.Step.
+//
+//wire:fields From=1 Watts=2
+type Step protocol.Step
+
+// Note stands in for protocol.Note.
+//
+//wire:fields Number=1 Kind=2 At=3 Plan=4 Until=5
+type Note protocol.Note
+
+// Call stands in for schema.Call.
+//
+//wire:fields RequestID=1 Name=2 Scope=3 Start=4 DurationMin=5 AskKWPerHome=6 MinKWPerHome=7 ReboundCeilingPct=8
+type Call schema.Call
+
+// Limit stands in for schema.Limit.
+//
+//wire:fields Transformer=1 Feeder=2 AskedKW=3 OfferedKW=4 Reason=5 Detail=6
+type Limit schema.Limit
+
+// LoadPoint stands in for schema.LoadPoint.
+//
+//wire:fields At=1 BaselineKW=2 PredictedKW=3
+type LoadPoint schema.LoadPoint
+
+// Error stands in for schema.Error.
+//
+//wire:fields Code=1 Message=2 Rows=3
+type Error schema.Error
+
+// RowError stands in for schema.RowError.
+//
+//wire:fields Table=1 Line=2 ID=3 Message=4
+type RowError schema.RowError
+
+// Operator stands in for schema.Operator.
+//
+//wire:fields Name=1 Role=2 Version=-
+type Operator schema.Operator
+
+// Settings stands in for schema.Settings.
+//
+//wire:fields TimeZone=1 AlarmWebhook=2 RetentionDays=3 Version=-
+type Settings schema.Settings
+
+// Freeze stands in for schema.Freeze.
+//
+//wire:fields Frozen=1 Reason=2 Version=-
+type Freeze schema.Freeze

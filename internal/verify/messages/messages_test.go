@@ -1,0 +1,175 @@
+package messages
+
+import (
+	"bytes"
+	"errors"
+	"reflect"
+	"slices"
+	"testing"
+
+	"northmere.example/rebound/internal/base/wire"
+	"northmere.example/rebound/internal/verify/messages/sample"
+	"northmere.example/rebound/protocol"
+)
+
+// sameFields compares the numbered fields, and so not what afterDecode rebuilt.
+func sameFields(a, b reflect.Value) bool {
+	switch a.Kind() {
+	case reflect.Struct:
+		for i := range a.NumField() {
+			if a.Type().Field(i).Tag.Get("wire") != "-" && !sameFields(a.Field(i), b.Field(i)) {
+				return false
+			}
+		}
+		return true
+	case reflect.Pointer, reflect.Interface:
+		return a.IsNil() == b.IsNil() && (a.IsNil() || a.Elem().Type() == b.Elem().Type() && sameFields(a.Elem(), b.Elem()))
+	case reflect.Slice, reflect.Array:
+		for i := range min(a.Len(), b.Len()) {
+			if !sameFields(a.Index(i), b.Index(i)) {
+				return false
+			}
+		}
+		return a.Len() == b.Len()
+	case reflect.Map:
+		return a.Len() == b.Len()
+	}
+	return a.Equal(b)
+}
+
+// readsAs joins chunks but does not finish them, since filled-in values need not make sense to afterDecode.
+func readsAs(t *testing.T, want wire.Message, chunks ...[]byte) {
+	t.Helper()
+	got, joiner := blank(want), wire.Joiner{}
+	for _, chunk := range chunks {
+		if err := joiner.Add(got, chunk); err != nil {
+			t.Fatal(err)
+		}
+	}
+	if !sameFields(reflect.ValueOf(got), reflect.ValueOf(want)) {
+		t.Fatalf("wrote %+v\n and read %+v", want, got)
+	}
+}
+
+func chunksOf(m wire.Message, limit int) (chunks [][]byte) {
+	_ = wire.Split(m, limit, func(chunk []byte) error { // only yield can fail
+		chunks = append(chunks, slices.Clone(chunk))
+		return nil
+	})
+	return chunks
+}
+
+func TestEveryMessageReadsBackWholeOrInChunks(t *testing.T) {
+	eachFilled(t, func(t *testing.T, _ string, m wire.Message) {
+		readsAs(t, m, wire.Append(nil, m))
+		readsAs(t, m, chunksOf(m, 1)...)
+		readsAs(t, m, bytes.Join(chunksOf(m, 200), nil))
+		readsAs(t, blank(m), wire.Append(nil, blank(m)))
+	})
+}
+
+func TestUnknownFieldsAreSkipped(t *testing.T) {
+	unknown := []byte{0xc0, 0x3e, 7, 0xca, 0x3e, 2, 0xff, 0xff} // numbers 1000 and 1001
+	eachFilled(t, func(t *testing.T, _ string, m wire.Message) { readsAs(t, m, append(wire.Append(nil, m), unknown...)) })
+}
+
+func TestDecodeReplacesOnlyNumberedFields(t *testing.T) {
+	got := sample.Everything{Name: "old", Series: []protocol.Watts{1}, Scratch: 7, Index: sample.Index{Words: []string{"old"}}}
+	err := wire.Decode(wire.Append(nil, &sample.Everything{Series: []protocol.Watts{2}}), &got)
+	if want := (sample.Everything{Series: []protocol.Watts{2}, Scratch: 7, Index: sample.Index{Rebuilds: 1}}); err != nil || !reflect.DeepEqual(got, want) {
+		t.Errorf("got %+v, %v", got, err)
+	}
+}
+
+func TestChunksAreBoundedAndIndexesAreRebuiltOnce(t *testing.T) {
+	want := sample.Everything{Index: sample.Index{Words: slices.Repeat([]string{"twelve bytes"}, 10_000)}}
+	var got sample.Everything
+	var joiner wire.Joiner
+	err := wire.Split(&want, 1000, func(chunk []byte) error {
+		if len(chunk) > 1020 {
+			t.Errorf("a chunk has %d bytes", len(chunk))
+		}
+		return joiner.Add(&got, chunk)
+	})
+	if err = errors.Join(err, joiner.Finish(&got)); err != nil || !slices.Equal(got.Words, want.Words) || got.Rebuilds != 1 {
+		t.Errorf("got %d words, %d rebuilds, %v", len(got.Words), got.Rebuilds, err)
+	}
+	full := errors.New("the disk is full")
+	if err := wire.Split(&want, 1000, func([]byte) error { return full }); !errors.Is(err, full) {
+		t.Errorf("got %v", err)
+	}
+}
+
+func TestHeadingHasTheKindButNotItsFields(t *testing.T) {
+	var got sample.Everything
+	err := wire.DecodeHeading(wire.Append(nil, &sample.Everything{Name: "n", Shape: &sample.Line{1, 2}}), &got)
+	if err != nil || got.Name != "n" || !reflect.DeepEqual(got.Shape, new(sample.Line)) {
+		t.Errorf("got %+v, %v", got, err)
+	}
+}
+
+func TestBadDataIsRefused(t *testing.T) {
+	const stamp = "\x08\x03"
+	deep := new(sample.Tree)
+	for range 100 {
+		deep = &sample.Tree{Branches: []*sample.Tree{deep}}
+	}
+	for name, c := range map[string]struct {
+		data string
+		want error
+	}{
+		"nothing":                  {"", wire.ErrCorrupt},
+		"format 1":                 {"\x02\x00", wire.ErrCorrupt},
+		"format 2":                 {"\x04\x00", wire.ErrCorrupt},
+		"format 4":                 {"\x08\x04", wire.ErrNewer},
+		"an unknown kind":          {stamp + "\xa2\x01\x02\x1a\x00", wire.ErrNewer},
+		"field 0":                  {stamp + "\x00\x00", wire.ErrCorrupt},
+		"a cut number":             {stamp + "\x10\x80", wire.ErrCorrupt},
+		"a cut float":              {stamp + "\x2d\x00", wire.ErrCorrupt},
+		"too many watts":           {stamp + "\x10\x80\x80\x80\x80\x10", wire.ErrCorrupt},
+		"the wrong encoding":       {stamp + "\x12\x00", wire.ErrCorrupt},
+		"a length past the end":    {stamp + "\x42\xff\xff\xff\xff\x0f", wire.ErrCorrupt},
+		"a length past its parent": {stamp + "\xb2\x01\x02\x0a\x02\x20\x01", wire.ErrCorrupt},
+		"a cut list":               {stamp + "\x52\x02\x01\x80", wire.ErrCorrupt},
+		"a short hash":             {stamp + "\x4a\x01\x00", wire.ErrCorrupt},
+		"three of a pair":          {stamp + "\x62\x00\x62\x00\x62\x00", wire.ErrCorrupt},
+		"deep nesting":             {string(wire.Append(nil, &sample.Everything{Tree: deep})), wire.ErrCorrupt},
+	} {
+		if err := wire.Decode([]byte(c.data), new(sample.Everything)); !errors.Is(err, c.want) {
+			t.Errorf("%s gave %v, want %v", name, err, c.want)
+		}
+	}
+	if wire.Decode(wire.Append(nil, &sample.Index{Words: []string{""}}), new(sample.Index)) == nil {
+		t.Error("the error of afterDecode was lost")
+	}
+}
+
+// checkStable passes if data is refused, or reads as something that then reads back as itself.
+func checkStable(t *testing.T, like wire.Message, data []byte) {
+	first, second := blank(like), blank(like)
+	if wire.Decode(data, first) != nil {
+		return
+	}
+	if err := wire.Decode(wire.Append(nil, first), second); err != nil {
+		t.Fatalf("%x was accepted, but its rewriting was not: %v", data, err)
+	}
+}
+
+func TestDamageIsRefusedOrHarmless(t *testing.T) {
+	eachFilled(t, func(t *testing.T, _ string, m wire.Message) {
+		data := wire.Append(nil, m)
+		for i := 0; i < len(data); i += 1 + len(data)/40 {
+			checkStable(t, m, data[:i])
+			data[i] ^= 1 << (i % 8)
+			checkStable(t, m, data)
+			data[i] ^= 1 << (i % 8)
+		}
+	})
+}
+
+func FuzzDecode(f *testing.F) {
+	var m sample.Everything
+	(&filler{filling: 1}).fill(reflect.ValueOf(&m).Elem(), 0)
+	f.Add(wire.Append(nil, &m))
+	f.Fuzz(func(t *testing.T, data []byte) { checkStable(t, &m, data) })
+}
