@@ -209,3 +209,16 @@ func (c *Codec) take(n int) []byte {
 	c.buf = c.buf[n:]
 	return b
 }
+
+// Embed codes a tagged message.
+func Embed(c *Codec, m Message) {
+	var b []byte
+	if !c.reading {
+		b = Append(nil, m)
+	}
+	if Bytes(c, &b); c.reading {
+		if err := Decode(b, m); err != nil {
+			c.Fail(err)
+		}
+	}
+}

@@ -373,7 +373,12 @@ func TestHostileReportsChangeNothingButTheirOwnNotes(t *testing.T) {
 	r.run(15)
 	h := r.held()
 	slot := r.slot(h)
-	before := wire.Append(nil, &r.state.Transformers[0].Ledger)
+	charges := func() []byte { // without Begun, which any answer sets
+		l := r.state.Transformers[0].Ledger
+		l.Begun = protocol.Step{}
+		return wire.Append(nil, &l)
+	}
+	before := charges()
 	for i := range uint32(1000) {
 		notes := []protocol.Note{{Number: 100 + i, Kind: 200, At: math.MinInt64, Plan: math.MaxUint64, Until: math.MaxInt32}}
 		r.owner.Report(r.now, slot, &protocol.Report{
@@ -383,7 +388,7 @@ func TestHostileReportsChangeNothingButTheirOwnNotes(t *testing.T) {
 		r.owner.Report(r.now, grid.Slot(1000+i), &protocol.Report{Held: 1})
 		r.settle()
 	}
-	if !slices.Equal(before, wire.Append(nil, &r.state.Transformers[0].Ledger)) {
+	if !slices.Equal(before, charges()) {
 		t.Error("the ledger changed")
 	}
 	if notes := len(r.entries(0, h.id, schema.EntryNote)); notes > 250 {

@@ -15,50 +15,52 @@ import (
 // that changes something comes only after the change is committed.
 type Request struct {
 	// ID is the caller's. The reply echoes it.
-	ID uint64
+	ID uint64 `wire:"1"`
 	// Change is one of shard.Enrol, Unenrol, MoveOut, MoveIn, Revoke, SetWeather,
 	// Freeze, Retain, Restore, Unreserve, Release, Abort, Revise or FreeHome. The reply to
 	// a MoveOut has a Handover. The reply to a Revise has an Offer, and comes
 	// once the first plans under the new order are booked.
-	Change shard.Change
+	Change shard.Change `wire:"2"`
 	// Sequence goes with Change, as shard.Command.Sequence.
-	Sequence uint64
+	Sequence uint64 `wire:"3"`
 	// Reserve books plans for an undecided event. The reply has an Offer.
-	Reserve *shard.Order
+	Reserve *shard.Order `wire:"4"`
 	// Preview works out an Offer, and books nothing. If the order's event is
 	// released, it gives the consequences of revising it so.
-	Preview *shard.Order
+	Preview *shard.Order `wire:"5"`
 	// History is learned from, and the models are committed. Set the weather first.
-	History []grid.History
+	History []grid.History `wire:"6"`
 	// Query reads. The reply has a View.
-	Query *Query
+	Query *Query `wire:"7,json"`
 }
 
 // Reply answers a Request.
 type Reply struct {
-	ID uint64
+	ID uint64 `wire:"1"`
 	// Err has the code schema.Unavailable if the request is worth repeating.
-	Err      *schema.Error
-	Offer    *Offer
-	Handover []byte
-	View     *View
+	Err      *schema.Error `wire:"2"`
+	Offer    *Offer        `wire:"3"`
+	Handover []byte        `wire:"4"`
+	View     *View         `wire:"5,json"`
 }
 
 // Offer is what a shard can give to an order.
 type Offer struct {
 	// Homes counts the enrolled homes in scope, and PlannedHomes those that get a new plan.
-	Homes, PlannedHomes int
+	Homes        int `wire:"1"`
+	PlannedHomes int `wire:"2"`
 	// RoomyHomes counts the homes of the sections that give all they were asked for, and so might give more.
-	RoomyHomes int
+	RoomyHomes int `wire:"3"`
 	// Firm is the reduction promised for every 15 minutes. After a revision, it is
 	// what is booked so far, and Moving is what should follow as restart slots move.
-	Firm, Moving protocol.Watts
+	Firm   protocol.Watts `wire:"4"`
+	Moving protocol.Watts `wire:"5"`
 	// RecoveredBy is when the last plan ends.
-	RecoveredBy protocol.Minute
+	RecoveredBy protocol.Minute `wire:"6"`
 	// Limits has an entry for each transformer that gives less than it was asked for.
-	Limits []schema.Limit
+	Limits []schema.Limit `wire:"7"`
 	// Load, in a preview, is the scope's forecast load on each quarter hour through recovery.
-	Load []schema.LoadPoint
+	Load []schema.LoadPoint `wire:"8"`
 }
 
 // Query selects one view: set exactly one field.
@@ -104,26 +106,6 @@ type View struct {
 	// Archived, in place of a Reduction or Settlement, says that the event's
 	// figures are final and have moved to the record. OpenArchive reads them.
 	Archived bool `json:",omitempty"`
-}
-
-// Code implements wire.Coder.
-func (r *Request) Code(c *wire.Codec) {
-	wire.Int(c, &r.ID)
-	shard.CodeChange(c, &r.Change)
-	wire.Int(c, &r.Sequence)
-	wire.Optional(c, &r.Reserve)
-	wire.Optional(c, &r.Preview)
-	wire.Structs(c, &r.History)
-	codeJSON(c, &r.Query)
-}
-
-// Code implements wire.Coder.
-func (r *Reply) Code(c *wire.Codec) {
-	wire.Int(c, &r.ID)
-	codeJSON(c, &r.Err)
-	codeJSON(c, &r.Offer)
-	wire.Bytes(c, &r.Handover)
-	codeJSON(c, &r.View)
 }
 
 // codeJSON codes a value made of the operator API's types, which have a JSON form already.

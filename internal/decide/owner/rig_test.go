@@ -193,7 +193,7 @@ func (r *rig) commit() {
 
 func roundTrip[T any, P interface {
 	*T
-	wire.Coder
+	wire.Message
 }](t testing.TB, v P) P {
 	decoded := P(new(T))
 	if err := wire.Decode(wire.Append(nil, v), decoded); err != nil {

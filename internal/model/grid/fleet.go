@@ -3,40 +3,40 @@
 package grid
 
 import (
-	"northmere.example/rebound/internal/base/wire"
 	"northmere.example/rebound/protocol"
 )
 
 // Fleet is a set of enrolment rows, as imported.
 type Fleet struct {
-	Transformers []Transformer
-	Homes        []Home
-	Devices      []Device
+	Transformers []Transformer `wire:"1"`
+	Homes        []Home        `wire:"2"`
+	Devices      []Device      `wire:"3"`
 }
 
 // Transformer is one service transformer.
 type Transformer struct {
-	ID          string
-	Feeder      string
-	Region      string
-	WeatherZone string
+	ID          string `wire:"1"`
+	Feeder      string `wire:"2"`
+	Region      string `wire:"3"`
+	WeatherZone string `wire:"4"`
 	// Nameplate is kVA times power factor. Limit equals it unless the utility gave a winter rating.
-	Nameplate protocol.Watts
-	Limit     protocol.Watts
+	Nameplate protocol.Watts `wire:"5"`
+	Limit     protocol.Watts `wire:"6"`
 	// OtherHomes counts the homes it serves that are not enrolled.
-	OtherHomes int32
+	OtherHomes int32 `wire:"7"`
 }
 
 // Home is one enrolled home.
 type Home struct {
-	ID          string
-	Transformer string
+	ID          string `wire:"1"`
+	Transformer string `wire:"2"`
 	// FloorBelow is the comfort floor, as a distance below the resident's setpoint.
-	FloorBelow protocol.CentiC
+	FloorBelow protocol.CentiC `wire:"3"`
 	// Medical homes are never given a plan.
-	Medical bool
+	Medical bool `wire:"4"`
 	// The resident has opted out of events that overlap these minutes.
-	OptOutFrom, OptOutUntil protocol.Minute
+	OptOutFrom  protocol.Minute `wire:"5"`
+	OptOutUntil protocol.Minute `wire:"6"`
 }
 
 // Kind is a type of device.
@@ -52,19 +52,20 @@ const (
 
 // Device is one device's nameplate. A home has at most one heating device and one battery.
 type Device struct {
-	ID   string
-	Home string
-	Kind Kind
+	ID   string `wire:"1"`
+	Home string `wire:"2"`
+	Kind Kind   `wire:"3"`
 	// Rated is the draw of the compressor, heater or blower, or a battery's power in either direction.
-	Rated  protocol.Watts
-	Strips protocol.Watts // backup heat, on top of Rated
+	Rated  protocol.Watts `wire:"4"`
+	Strips protocol.Watts `wire:"5"` // backup heat, on top of Rated
 	// MinRun and MinRest protect a compressor.
-	MinRun, MinRest protocol.Millis
+	MinRun  protocol.Millis `wire:"6"`
+	MinRest protocol.Millis `wire:"7"`
 	// The rest describe a battery.
-	Capacity     protocol.WattHours
-	Reserve      protocol.WattHours
-	RoundTripPct uint8
-	MayExport    bool
+	Capacity     protocol.WattHours `wire:"8"`
+	Reserve      protocol.WattHours `wire:"9"`
+	RoundTripPct uint8              `wire:"10"`
+	MayExport    bool               `wire:"11"`
 }
 
 // Shard numbers a shard, from 1.
@@ -75,49 +76,6 @@ type Slot uint32
 
 // Route says where a device's state lives.
 type Route struct {
-	Shard Shard
-	Slot  Slot
-}
-
-// Code implements wire.Coder.
-func (f *Fleet) Code(c *wire.Codec) {
-	wire.Structs(c, &f.Transformers)
-	wire.Structs(c, &f.Homes)
-	wire.Structs(c, &f.Devices)
-}
-
-// Code implements wire.Coder.
-func (t *Transformer) Code(c *wire.Codec) {
-	wire.String(c, &t.ID)
-	wire.String(c, &t.Feeder)
-	wire.String(c, &t.Region)
-	wire.String(c, &t.WeatherZone)
-	wire.Int(c, &t.Nameplate)
-	wire.Int(c, &t.Limit)
-	wire.Int(c, &t.OtherHomes)
-}
-
-// Code implements wire.Coder.
-func (h *Home) Code(c *wire.Codec) {
-	wire.String(c, &h.ID)
-	wire.String(c, &h.Transformer)
-	wire.Int(c, &h.FloorBelow)
-	wire.Bool(c, &h.Medical)
-	wire.Int(c, &h.OptOutFrom)
-	wire.Int(c, &h.OptOutUntil)
-}
-
-// Code implements wire.Coder.
-func (d *Device) Code(c *wire.Codec) {
-	wire.String(c, &d.ID)
-	wire.String(c, &d.Home)
-	wire.Int(c, &d.Kind)
-	wire.Int(c, &d.Rated)
-	wire.Int(c, &d.Strips)
-	wire.Int(c, &d.MinRun)
-	wire.Int(c, &d.MinRest)
-	wire.Int(c, &d.Capacity)
-	wire.Int(c, &d.Reserve)
-	wire.Int(c, &d.RoundTripPct)
-	wire.Bool(c, &d.MayExport)
+	Shard Shard `wire:"1"`
+	Slot  Slot  `wire:"2"`
 }

@@ -3,28 +3,27 @@ package grid
 import (
 	"sort"
 
-	"northmere.example/rebound/internal/base/wire"
 	"northmere.example/rebound/protocol"
 )
 
 // MeterReading is a transformer's mean load over the interval that ended at End.
 type MeterReading struct {
-	Transformer string
-	End         protocol.Instant
-	Interval    protocol.Millis
-	Load        protocol.Watts
+	Transformer string           `wire:"1"`
+	End         protocol.Instant `wire:"2"`
+	Interval    protocol.Millis  `wire:"3"`
+	Load        protocol.Watts   `wire:"4"`
 }
 
 // Temperature is the outdoor temperature at one moment.
 type Temperature struct {
-	At      protocol.Minute
-	Outdoor protocol.CentiC
+	At      protocol.Minute `wire:"1"`
+	Outdoor protocol.CentiC `wire:"2"`
 }
 
 // Weather is one zone's outdoor temperature, in time order: observed for the past, forecast for the future.
 type Weather struct {
-	Zone   string
-	Points []Temperature
+	Zone   string        `wire:"1"`
+	Points []Temperature `wire:"2,columns,delta"`
 }
 
 // At returns the temperature in minute m, interpolated, and held level beyond
@@ -47,46 +46,16 @@ const Missing = -1 << 31
 // History is the past of one transformer and its devices, in equal intervals
 // from Start. Any series may be empty, and any value Missing.
 type History struct {
-	Transformer string
-	Start       protocol.Minute
-	Interval    protocol.Minute
-	Load        []protocol.Watts // the meter's mean
-	Devices     []DeviceHistory
+	Transformer string           `wire:"1"`
+	Start       protocol.Minute  `wire:"2"`
+	Interval    protocol.Minute  `wire:"3"`
+	Load        []protocol.Watts `wire:"4"` // the meter's mean
+	Devices     []DeviceHistory  `wire:"5"`
 }
 
 // DeviceHistory is one device's means over the intervals of a History.
 type DeviceHistory struct {
-	Device string
-	Power  []protocol.Watts
-	Indoor []protocol.CentiC
-}
-
-// Code implements wire.Coder.
-func (r *MeterReading) Code(c *wire.Codec) {
-	wire.String(c, &r.Transformer)
-	wire.Int(c, &r.End)
-	wire.Int(c, &r.Interval)
-	wire.Int(c, &r.Load)
-}
-
-// Code implements wire.Coder.
-func (w *Weather) Code(c *wire.Codec) {
-	wire.String(c, &w.Zone)
-	wire.Slice(c, &w.Points, func(c *wire.Codec, t *Temperature) {
-		wire.Int(c, &t.At)
-		wire.Int(c, &t.Outdoor)
-	})
-}
-
-// Code implements wire.Coder.
-func (h *History) Code(c *wire.Codec) {
-	wire.String(c, &h.Transformer)
-	wire.Int(c, &h.Start)
-	wire.Int(c, &h.Interval)
-	wire.Slice(c, &h.Load, wire.Int)
-	wire.Slice(c, &h.Devices, func(c *wire.Codec, d *DeviceHistory) {
-		wire.String(c, &d.Device)
-		wire.Slice(c, &d.Power, wire.Int)
-		wire.Slice(c, &d.Indoor, wire.Int)
-	})
+	Device string            `wire:"1"`
+	Power  []protocol.Watts  `wire:"2"`
+	Indoor []protocol.CentiC `wire:"3"`
 }

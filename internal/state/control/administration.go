@@ -6,7 +6,6 @@ import (
 	"slices"
 	"strings"
 
-	"northmere.example/rebound/internal/base/wire"
 	"northmere.example/rebound/internal/state/shard"
 	"northmere.example/rebound/schema"
 )
@@ -19,9 +18,11 @@ const (
 )
 
 // PutOperator adds an operator, or replaces one's role and token.
+//
+//wire:kind 17
 type PutOperator struct {
-	schema.Operator
-	TokenHash []byte
+	schema.Operator `wire:"1"`
+	TokenHash       []byte `wire:"2"`
 }
 
 func (p *PutOperator) apply(s *State, c *Command) (Outcome, error) {
@@ -37,9 +38,11 @@ func (p *PutOperator) apply(s *State, c *Command) (Outcome, error) {
 }
 
 // Found gives a new cluster its first admin and its time zone. It does nothing to a cluster that has operators.
+//
+//wire:kind 1
 type Found struct {
-	TokenHash []byte
-	TimeZone  string
+	TokenHash []byte `wire:"1"`
+	TimeZone  string `wire:"2"`
 }
 
 // FirstAdmin is the name of the operator that a cluster starts with.
@@ -57,7 +60,11 @@ func (f *Found) apply(s *State, _ *Command) (Outcome, error) {
 func (s *State) Founded() bool { return len(s.operators.rows) > 0 }
 
 // RemoveOperator ends an operator's access.
-type RemoveOperator struct{ Name string }
+//
+//wire:kind 18
+type RemoveOperator struct {
+	Name string `wire:"1"`
+}
 
 func (r *RemoveOperator) apply(s *State, c *Command) (Outcome, error) {
 	switch {
@@ -102,7 +109,11 @@ func (s *State) Operators() []schema.Operator {
 }
 
 // SetSettings replaces the cluster's options.
-type SetSettings struct{ schema.Settings }
+//
+//wire:kind 16
+type SetSettings struct {
+	schema.Settings `wire:"1"`
+}
 
 func (n *SetSettings) apply(s *State, c *Command) (Outcome, error) {
 	if n.RetentionDays != s.settings.RetentionDays {
@@ -119,9 +130,11 @@ func (n *SetSettings) apply(s *State, c *Command) (Outcome, error) {
 func (s *State) Settings() schema.Settings { return s.settings.Settings }
 
 // PutDocument stores a value for another part of the program. An empty value deletes the key.
+//
+//wire:kind 21
 type PutDocument struct {
-	Key   string
-	Value []byte
+	Key   string `wire:"1"`
+	Value []byte `wire:"2"`
 }
 
 func (p *PutDocument) apply(s *State, _ *Command) (Outcome, error) {
@@ -151,32 +164,3 @@ func (s *State) Documents(prefix string) map[string][]byte {
 
 func (p *PutOperator) key() string { return p.Name }
 func (p *PutDocument) key() string { return p.Key }
-
-// Code implements wire.Coder.
-func (p *PutOperator) Code(c *wire.Codec) {
-	wire.String(c, &p.Name)
-	wire.String(c, &p.Role)
-	wire.Bytes(c, &p.TokenHash)
-}
-
-// Code implements wire.Coder.
-func (f *Found) Code(c *wire.Codec) {
-	wire.Bytes(c, &f.TokenHash)
-	wire.String(c, &f.TimeZone)
-}
-
-// Code implements wire.Coder.
-func (r *RemoveOperator) Code(c *wire.Codec) { wire.String(c, &r.Name) }
-
-// Code implements wire.Coder.
-func (n *SetSettings) Code(c *wire.Codec) {
-	wire.String(c, &n.TimeZone)
-	wire.String(c, &n.AlarmWebhook)
-	wire.Int(c, &n.RetentionDays)
-}
-
-// Code implements wire.Coder.
-func (p *PutDocument) Code(c *wire.Codec) {
-	wire.String(c, &p.Key)
-	wire.Bytes(c, &p.Value)
-}

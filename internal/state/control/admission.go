@@ -8,7 +8,6 @@ import (
 	"slices"
 	"strings"
 
-	"northmere.example/rebound/internal/base/wire"
 	"northmere.example/rebound/internal/model/grid"
 	"northmere.example/rebound/internal/state/shard"
 	"northmere.example/rebound/protocol"
@@ -27,10 +26,12 @@ const (
 
 // Call records a call as a pending event. The coordinator then has it decided.
 // Make it with CallCommand or ShedCommand.
+//
+//wire:kind 2
 type Call struct {
-	schema.Call
+	schema.Call `wire:"1"`
 	// Shed, if not empty, names the one transformer on which to cut all that can be cut, at once.
-	Shed string
+	Shed string `wire:"2"`
 }
 
 // CallCommand returns the command for an operator's call. The host sets its time.
@@ -130,18 +131,22 @@ func (s *State) pending() *event {
 }
 
 // Decide settles the oldest pending event from the shards' offers. Only the coordinator makes one.
+//
+//wire:kind 3
 type Decide struct {
-	Event protocol.EventID
+	Event protocol.EventID `wire:"1"`
 	// Round counts the raises before the offers. Those of an earlier round are void.
-	Round int
-	Yield Yield
+	Round int   `wire:"2"`
+	Yield Yield `wire:"3"`
 	// Missing counts the shards that made no offer in time. They promise nothing.
-	Missing int
+	Missing int `wire:"4"`
 	// Limits can run to a megabyte, so the state does not keep them. The host may, if the outcome names the event.
-	Limits Limits
+	Limits Limits `wire:"5"`
 }
 
 // Limits says why transformers gave less than they were asked for.
+//
+//wire:message
 type Limits []schema.Limit
 
 func (d *Decide) apply(s *State, c *Command) (Outcome, error) {
@@ -212,41 +217,4 @@ func (l Limits) ByReason() map[string]int {
 		counts[l[i].Reason]++
 	}
 	return counts
-}
-
-// Code implements wire.Coder.
-func (k *Call) Code(c *wire.Codec) {
-	wire.String(c, &k.RequestID)
-	wire.String(c, &k.Name)
-	wire.Slice(c, &k.Scope, wire.String)
-	start := protocol.InstantOf(k.Start)
-	if wire.Int(c, &start); c.Reading() {
-		k.Start = start.Time()
-	}
-	wire.Int(c, &k.DurationMin)
-	wire.Float64(c, &k.AskKWPerHome)
-	wire.Float64(c, &k.MinKWPerHome)
-	wire.Float64(c, &k.ReboundCeilingPct)
-	wire.String(c, &k.Shed)
-}
-
-// Code implements wire.Coder.
-func (d *Decide) Code(c *wire.Codec) {
-	wire.Int(c, &d.Event)
-	wire.Int(c, &d.Round)
-	d.Yield.Code(c)
-	wire.Int(c, &d.Missing)
-	d.Limits.Code(c)
-}
-
-// Code implements wire.Coder.
-func (l *Limits) Code(c *wire.Codec) {
-	wire.Slice(c, l, func(c *wire.Codec, limit *schema.Limit) {
-		wire.String(c, &limit.Transformer)
-		wire.String(c, &limit.Feeder)
-		wire.Float64(c, &limit.AskedKW)
-		wire.Float64(c, &limit.OfferedKW)
-		wire.String(c, &limit.Reason)
-		wire.String(c, &limit.Detail)
-	})
 }

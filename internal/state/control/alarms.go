@@ -1,21 +1,25 @@
 package control
 
 import (
-	"northmere.example/rebound/internal/base/wire"
 	"northmere.example/rebound/protocol"
 	"northmere.example/rebound/schema"
 )
 
 // alarm is what outlasts an owner of a condition that the owner reports: when it began, and who has seen it.
 type alarm struct {
-	id             string
-	since          protocol.Instant
-	acknowledgedBy string
-	acknowledgedAt protocol.Instant
+	id             string           `wire:"1"`
+	since          protocol.Instant `wire:"2"`
+	acknowledgedBy string           `wire:"3"`
+	acknowledgedAt protocol.Instant `wire:"4"`
 }
 
 // TrackAlarms notes which alarms have begun and ended. One that returns is new again.
-type TrackAlarms struct{ Raised, Ended []string }
+//
+//wire:kind 20
+type TrackAlarms struct {
+	Raised []string `wire:"1"`
+	Ended  []string `wire:"2"`
+}
 
 func (t *TrackAlarms) apply(s *State, c *Command) (Outcome, error) {
 	for _, id := range t.Raised {
@@ -35,7 +39,11 @@ func (s *State) raise(id string, at protocol.Instant) *alarm {
 }
 
 // AcknowledgeAlarms marks present alarms as seen.
-type AcknowledgeAlarms struct{ IDs []string }
+//
+//wire:kind 19
+type AcknowledgeAlarms struct {
+	IDs []string `wire:"1"`
+}
 
 func (k *AcknowledgeAlarms) apply(s *State, c *Command) (Outcome, error) {
 	for _, id := range k.IDs {
@@ -71,20 +79,4 @@ func (s *State) Annotate(alarms []schema.Alarm, now protocol.Instant) (news Trac
 	return news
 }
 
-// Code implements wire.Coder.
-func (t *TrackAlarms) Code(c *wire.Codec) {
-	wire.Slice(c, &t.Raised, wire.String)
-	wire.Slice(c, &t.Ended, wire.String)
-}
-
-// Code implements wire.Coder.
-func (k *AcknowledgeAlarms) Code(c *wire.Codec) { wire.Slice(c, &k.IDs, wire.String) }
-
 func (a *alarm) key() string { return a.id }
-
-func (a *alarm) Code(c *wire.Codec) {
-	wire.String(c, &a.id)
-	wire.Int(c, &a.since)
-	wire.String(c, &a.acknowledgedBy)
-	wire.Int(c, &a.acknowledgedAt)
-}

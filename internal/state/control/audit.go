@@ -3,7 +3,6 @@ package control
 import (
 	"slices"
 
-	"northmere.example/rebound/internal/base/wire"
 	"northmere.example/rebound/protocol"
 	"northmere.example/rebound/schema"
 )
@@ -11,15 +10,15 @@ import (
 // action is one row of the record of who did what. Operators act seldom, so
 // these rows live in the state itself, unlike the shards' record of each home.
 type action struct {
-	at        protocol.Instant
-	by        string
-	requestID string
+	at        protocol.Instant `wire:"1"`
+	by        string           `wire:"2"`
+	requestID string           `wire:"3"`
 
-	verb        schema.Verb
-	detail      string
-	event       protocol.EventID
-	transformer string
-	home        string
+	verb        schema.Verb      `wire:"4"`
+	detail      string           `wire:"5"`
+	event       protocol.EventID `wire:"6"`
+	transformer string           `wire:"7"`
+	home        string           `wire:"8"`
 }
 
 func (s *State) note(c *Command, a action) {
@@ -28,7 +27,11 @@ func (s *State) note(c *Command, a action) {
 }
 
 // Note records an administrator's act that changes nothing here, such as the removal of a server.
-type Note struct{ Detail string }
+//
+//wire:kind 22
+type Note struct {
+	Detail string `wire:"1"`
+}
 
 func (n *Note) apply(s *State, c *Command) (Outcome, error) {
 	s.note(c, action{verb: schema.VerbAdmin, detail: n.Detail})
@@ -57,18 +60,4 @@ func (s *State) Actions(query schema.RecordQuery, served []protocol.EventID) []s
 		entries = append(entries, entry)
 	}
 	return entries
-}
-
-// Code implements wire.Coder.
-func (n *Note) Code(c *wire.Codec) { wire.String(c, &n.Detail) }
-
-func (a *action) Code(c *wire.Codec) {
-	wire.Int(c, &a.at)
-	wire.String(c, &a.by)
-	wire.String(c, &a.requestID)
-	wire.String(c, &a.verb)
-	wire.String(c, &a.detail)
-	wire.Int(c, &a.event)
-	wire.String(c, &a.transformer)
-	wire.String(c, &a.home)
 }

@@ -85,7 +85,7 @@ func smallCall(requestID string, scope ...string) schema.Call {
 // recode returns v as a replica would read it.
 func recode[T any, P interface {
 	*T
-	wire.Coder
+	wire.Message
 }](t *testing.T, v P) P {
 	t.Helper()
 	read := P(new(T))

@@ -2,27 +2,22 @@ package control
 
 import (
 	"crypto/sha256"
-	"fmt"
-	"reflect"
 
 	"northmere.example/rebound/internal/base/wire"
 	"northmere.example/rebound/protocol"
 	"northmere.example/rebound/schema"
 )
 
-// Format is the version of the layout and the rules of commands and snapshots. A new kind
-// of change raises it too, and may be proposed only once every server describes itself with it.
-const Format = 1
-
 // Command is one entry in the control group's log.
 type Command struct {
+	_ wire.Stamp `wire:"1"`
 	// At is the leader's time. No other clock ever reaches the state.
-	At protocol.Instant
+	At protocol.Instant `wire:"2"`
 	// By names the operator, from the credential.
-	By string
+	By string `wire:"3"`
 	// RequestID, if not empty, makes the command safe to repeat: a repeat changes nothing and has the same outcome.
-	RequestID string
-	Change    Change
+	RequestID string `wire:"4"`
+	Change    Change `wire:"5"`
 }
 
 // NeedsTrustedClock reports whether a leader must refuse the command while its peers doubt its clock.
@@ -34,34 +29,28 @@ func (c *Command) NeedsTrustedClock() bool {
 	return false
 }
 
-// Change is one of the kinds of change listed in this package. Once proposed,
+// Change is any type of this package that has a kind number. Once proposed,
 // it and all that it points to must stay as they are.
+//
+//wire:union
 type Change interface {
-	wire.Coder
+	wire.Message
 	// apply makes the change, or returns a *schema.Error and changes nothing.
 	apply(*State, *Command) (Outcome, error)
 }
 
-// changes gives each kind its stored number. Only ever add to the end.
-var changes = []Change{
-	&Found{}, &Call{}, &Decide{}, &Revise{}, &Delivered{}, &Stage{}, &Import{}, &SetWeather{}, &Derate{},
-	&MoveHome{}, &OptOut{}, &Unenrol{}, &FreeHome{}, &Revoke{}, &SetFreeze{}, &SetSettings{}, &PutOperator{},
-	&RemoveOperator{}, &AcknowledgeAlarms{}, &TrackAlarms{}, &PutDocument{}, &Note{}, &StartClock{}, &Sweep{},
-	&Raise{}, &InviteNode{}, &RevokeNode{},
-}
-
 // Outcome names what a command made, where that is an event or a revision of one.
 type Outcome struct {
-	Event    protocol.EventID
-	Revision int32
+	Event    protocol.EventID `wire:"1"`
+	Revision int32            `wire:"2"`
 }
 
 // request remembers a command that took effect.
 type request struct {
-	id          string
-	fingerprint string
-	at          protocol.Instant
-	outcome     Outcome
+	id          string           `wire:"1"`
+	fingerprint string           `wire:"2"`
+	at          protocol.Instant `wire:"3"`
+	outcome     Outcome          `wire:"4"`
 }
 
 // Apply applies a committed command. After an error, which is a *schema.Error, nothing has changed.
@@ -84,43 +73,4 @@ func (s *State) Apply(c *Command) (Outcome, error) {
 	return outcome, err
 }
 
-// Code implements wire.Coder.
-func (command *Command) Code(c *wire.Codec) {
-	codeFormat(c)
-	wire.Int(c, &command.At)
-	wire.String(c, &command.By)
-	wire.String(c, &command.RequestID)
-	kind := 0
-	for !c.Reading() && reflect.TypeOf(changes[kind]) != reflect.TypeOf(command.Change) {
-		kind++
-	}
-	wire.Int(c, &kind)
-	if kind < 0 || kind >= len(changes) {
-		c.Fail(fmt.Errorf("change of kind %d is unknown to this release; upgrade this server", kind))
-		return
-	}
-	if c.Reading() {
-		command.Change = reflect.New(reflect.TypeOf(changes[kind]).Elem()).Interface().(Change)
-	}
-	command.Change.Code(c)
-}
-
-func codeFormat(c *wire.Codec) {
-	format := Format
-	wire.Format(c, &format, Format)
-}
-
-// Code implements wire.Coder.
-func (o *Outcome) Code(c *wire.Codec) {
-	wire.Int(c, &o.Event)
-	wire.Int(c, &o.Revision)
-}
-
 func (r *request) key() string { return r.id }
-
-func (r *request) Code(c *wire.Codec) {
-	wire.String(c, &r.id)
-	wire.String(c, &r.fingerprint)
-	wire.Int(c, &r.at)
-	r.outcome.Code(c)
-}

@@ -4,7 +4,6 @@ import (
 	"maps"
 	"slices"
 
-	"northmere.example/rebound/internal/base/wire"
 	"northmere.example/rebound/internal/model/grid"
 	"northmere.example/rebound/protocol"
 	"northmere.example/rebound/schema"
@@ -13,20 +12,20 @@ import (
 // Directory holds every enrolment row and says which shard it belongs to. The
 // shards follow it: a change is made here first, and then sent to them.
 type Directory struct {
-	shards       int
-	transformers table[transformerRow, *transformerRow]
-	homes        table[homeRow, *homeRow]
-	devices      table[deviceRow, *deviceRow]
+	shards       int                                    `wire:"1"`
+	transformers table[transformerRow, *transformerRow] `wire:"2"`
+	homes        table[homeRow, *homeRow]               `wire:"3"`
+	devices      table[deviceRow, *deviceRow]           `wire:"4"`
 	// enrolledDevices counts those in the sockets of enrolled homes.
-	enrolledDevices int
+	enrolledDevices int `wire:"5"`
 }
 
 type transformerRow struct {
-	grid.Transformer
-	shard grid.Shard
-	homes int32 // enrolled
+	grid.Transformer `wire:"1"`
+	shard            grid.Shard `wire:"2"`
+	homes            int32      `wire:"3"` // enrolled
 	// importedLimit is the limit in the last import, which differs after a Derate.
-	importedLimit protocol.Watts
+	importedLimit protocol.Watts `wire:"4"`
 }
 
 // merge returns an imported row as it would be stored. A file that repeats its limit undoes no derating.
@@ -38,11 +37,11 @@ func (t *transformerRow) merge(imported grid.Transformer) grid.Transformer {
 }
 
 type homeRow struct {
-	grid.Home
+	grid.Home `wire:"1"`
 	// devices holds the ids of the heater and the battery, by socketOf.
-	devices [2]string
+	devices [2]string `wire:"2"`
 	// An unenrolled home has empty sockets. It stays known, since its devices may still hold plans.
-	unenrolled bool
+	unenrolled bool `wire:"3"`
 }
 
 // merge returns an imported row as it would be stored. A file that names no opt-out ends none.
@@ -53,7 +52,9 @@ func (h *homeRow) merge(imported grid.Home) grid.Home {
 	return imported
 }
 
-type deviceRow struct{ grid.Device }
+type deviceRow struct {
+	grid.Device `wire:"1"`
+}
 
 // socketOf returns the place that a kind of device takes in a home.
 func socketOf(kind grid.Kind) int {
@@ -205,29 +206,6 @@ func (d *Directory) Placement() []schema.Shard {
 	return shards
 }
 
-// Code implements wire.Coder.
-func (d *Directory) Code(c *wire.Codec) {
-	wire.Int(c, &d.shards)
-	d.transformers.Code(c)
-	d.homes.Code(c)
-	d.devices.Code(c)
-	wire.Int(c, &d.enrolledDevices)
-}
-
 func (t *transformerRow) key() string { return t.ID }
 func (h *homeRow) key() string        { return h.ID }
 func (d *deviceRow) key() string      { return d.ID }
-
-func (t *transformerRow) Code(c *wire.Codec) {
-	t.Transformer.Code(c)
-	wire.Int(c, &t.shard)
-	wire.Int(c, &t.homes)
-	wire.Int(c, &t.importedLimit)
-}
-
-func (h *homeRow) Code(c *wire.Codec) {
-	h.Home.Code(c)
-	wire.String(c, &h.devices[0])
-	wire.String(c, &h.devices[1])
-	wire.Bool(c, &h.unenrolled)
-}

@@ -4,7 +4,6 @@ import (
 	"fmt"
 	"math"
 
-	"northmere.example/rebound/internal/base/wire"
 	"northmere.example/rebound/internal/model/grid"
 	"northmere.example/rebound/internal/state/record"
 	"northmere.example/rebound/internal/state/shard"
@@ -13,10 +12,12 @@ import (
 )
 
 // Derate sets a transformer's limit: to Limit if that is not zero, or else to a percentage of what it is.
+//
+//wire:kind 9
 type Derate struct {
-	Transformer string
-	Limit       protocol.Watts
-	PctOfBefore float64
+	Transformer string         `wire:"1"`
+	Limit       protocol.Watts `wire:"2"`
+	PctOfBefore float64        `wire:"3"`
 }
 
 func (d *Derate) apply(s *State, c *Command) (Outcome, error) {
@@ -43,7 +44,12 @@ func (s *State) enrolledHome(id string) (grid.Home, error) {
 }
 
 // MoveHome corrects the transformer that a home is behind.
-type MoveHome struct{ Home, Transformer string }
+//
+//wire:kind 10
+type MoveHome struct {
+	Home        string `wire:"1"`
+	Transformer string `wire:"2"`
+}
 
 func (m *MoveHome) apply(s *State, c *Command) (Outcome, error) {
 	home, err := s.enrolledHome(m.Home)
@@ -61,9 +67,12 @@ func (m *MoveHome) apply(s *State, c *Command) (Outcome, error) {
 }
 
 // OptOut keeps a home out of events that overlap a span. An empty span ends the opt-out.
+//
+//wire:kind 11
 type OptOut struct {
-	Home        string
-	From, Until protocol.Minute
+	Home  string          `wire:"1"`
+	From  protocol.Minute `wire:"2"`
+	Until protocol.Minute `wire:"3"`
 }
 
 func (o *OptOut) apply(s *State, c *Command) (Outcome, error) {
@@ -82,7 +91,11 @@ func (o *OptOut) apply(s *State, c *Command) (Outcome, error) {
 }
 
 // Unenrol takes a home out of the programme.
-type Unenrol struct{ Home string }
+//
+//wire:kind 12
+type Unenrol struct {
+	Home string `wire:"1"`
+}
 
 func (u *Unenrol) apply(s *State, c *Command) (Outcome, error) {
 	home, to, err := s.Directory.Home(u.Home)
@@ -96,7 +109,12 @@ func (u *Unenrol) apply(s *State, c *Command) (Outcome, error) {
 }
 
 // FreeHome lifts a home's plans now, on its resident's behalf.
-type FreeHome struct{ Home, Reason string }
+//
+//wire:kind 13
+type FreeHome struct {
+	Home   string `wire:"1"`
+	Reason string `wire:"2"`
+}
 
 func (f *FreeHome) apply(s *State, c *Command) (Outcome, error) {
 	home, to, err := s.Directory.Home(f.Home)
@@ -110,11 +128,13 @@ func (f *FreeHome) apply(s *State, c *Command) (Outcome, error) {
 }
 
 // Revoke ends a device's credential, by raising its serial to the one given.
+//
+//wire:kind 14
 type Revoke struct {
-	Device string
-	Serial uint32
+	Device string `wire:"1"`
+	Serial uint32 `wire:"2"`
 	// Reset says that the device has also lost its storage.
-	Reset bool
+	Reset bool `wire:"3"`
 }
 
 func (r *Revoke) apply(s *State, c *Command) (Outcome, error) {
@@ -129,40 +149,4 @@ func (r *Revoke) apply(s *State, c *Command) (Outcome, error) {
 	}
 	s.note(c, action{verb: verb, home: home.ID, transformer: home.Transformer, detail: "device " + r.Device})
 	return Outcome{}, nil
-}
-
-// Code implements wire.Coder.
-func (d *Derate) Code(c *wire.Codec) {
-	wire.String(c, &d.Transformer)
-	wire.Int(c, &d.Limit)
-	wire.Float64(c, &d.PctOfBefore)
-}
-
-// Code implements wire.Coder.
-func (m *MoveHome) Code(c *wire.Codec) {
-	wire.String(c, &m.Home)
-	wire.String(c, &m.Transformer)
-}
-
-// Code implements wire.Coder.
-func (o *OptOut) Code(c *wire.Codec) {
-	wire.String(c, &o.Home)
-	wire.Int(c, &o.From)
-	wire.Int(c, &o.Until)
-}
-
-// Code implements wire.Coder.
-func (u *Unenrol) Code(c *wire.Codec) { wire.String(c, &u.Home) }
-
-// Code implements wire.Coder.
-func (f *FreeHome) Code(c *wire.Codec) {
-	wire.String(c, &f.Home)
-	wire.String(c, &f.Reason)
-}
-
-// Code implements wire.Coder.
-func (r *Revoke) Code(c *wire.Codec) {
-	wire.String(c, &r.Device)
-	wire.Int(c, &r.Serial)
-	wire.Bool(c, &r.Reset)
 }

@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"slices"
 
-	"northmere.example/rebound/internal/base/wire"
 	"northmere.example/rebound/internal/decide/owner"
 	"northmere.example/rebound/internal/model/grid"
 	"northmere.example/rebound/internal/state/shard"
@@ -15,34 +14,37 @@ import (
 // event is a call, its answer and its changes.
 type event struct {
 	// order is the call as the shards get it, with the ask of the last of its raises. Later revisions differ only in their end.
-	order  shard.Order
-	raises int
-	call   Call
+	order  shard.Order `wire:"1"`
+	raises int         `wire:"2"`
+	call   Call        `wire:"3"`
 	// shards and homes are what the scope held when the event was called.
-	shards []grid.Shard
-	homes  int
+	shards []grid.Shard `wire:"4"`
+	homes  int          `wire:"5"`
 
-	decision schema.Decision
-	reason   string
+	decision schema.Decision `wire:"6"`
+	reason   string          `wire:"7"`
 	// revisions starts with the call itself.
-	revisions []revision
+	revisions []revision `wire:"8"`
 }
 
 // revision is one acknowledged version of an event's order.
 type revision struct {
-	requestID, by string
-	at            protocol.Instant
-	byMin         protocol.Minute
-	cancel        bool
-	end           protocol.Minute
-	yield         Yield
+	requestID string           `wire:"1"`
+	by        string           `wire:"2"`
+	at        protocol.Instant `wire:"3"`
+	byMin     protocol.Minute  `wire:"4"`
+	cancel    bool             `wire:"5"`
+	end       protocol.Minute  `wire:"6"`
+	yield     Yield            `wire:"7"`
 }
 
 // Yield sums shards' offers to one order. A fleet's watts can pass the range of protocol.Watts.
 type Yield struct {
-	FirmWatts, MovingWatts   int64
-	PlannedHomes, RoomyHomes int
-	RecoveredBy              protocol.Minute
+	FirmWatts    int64           `wire:"1"`
+	MovingWatts  int64           `wire:"2"`
+	PlannedHomes int             `wire:"3"`
+	RoomyHomes   int             `wire:"4"`
+	RecoveredBy  protocol.Minute `wire:"5"`
 }
 
 // YieldOf sums offers, any of which may be nil.
@@ -169,34 +171,4 @@ func (e *event) phase(now protocol.Minute) schema.Phase {
 		return schema.Recovering
 	}
 	return schema.Ended
-}
-
-// Code implements wire.Coder.
-func (y *Yield) Code(c *wire.Codec) {
-	wire.Int(c, &y.FirmWatts)
-	wire.Int(c, &y.MovingWatts)
-	wire.Int(c, &y.PlannedHomes)
-	wire.Int(c, &y.RoomyHomes)
-	wire.Int(c, &y.RecoveredBy)
-}
-
-func (e *event) Code(c *wire.Codec) {
-	e.order.Code(c)
-	wire.Int(c, &e.raises)
-	e.call.Code(c)
-	wire.Slice(c, &e.shards, wire.Int)
-	wire.Int(c, &e.homes)
-	wire.String(c, &e.decision)
-	wire.String(c, &e.reason)
-	wire.Structs(c, &e.revisions)
-}
-
-func (r *revision) Code(c *wire.Codec) {
-	wire.String(c, &r.requestID)
-	wire.String(c, &r.by)
-	wire.Int(c, &r.at)
-	wire.Int(c, &r.byMin)
-	wire.Bool(c, &r.cancel)
-	wire.Int(c, &r.end)
-	r.yield.Code(c)
 }

@@ -4,7 +4,6 @@ import (
 	"fmt"
 	"slices"
 
-	"northmere.example/rebound/internal/base/wire"
 	"northmere.example/rebound/internal/model/grid"
 	"northmere.example/rebound/internal/state/shard"
 	"northmere.example/rebound/protocol"
@@ -45,17 +44,19 @@ func take[T any](rows *[]T, room *int) []T {
 }
 
 // Stage holds one part of a large import. It changes nothing until an Import names it.
+//
+//wire:kind 6
 type Stage struct {
-	Staging string
-	Part    int // from 0, in order
-	Fleet   grid.Fleet
+	Staging string     `wire:"1"`
+	Part    int        `wire:"2"` // from 0, in order
+	Fleet   grid.Fleet `wire:"3"`
 }
 
 type staging struct {
-	id    string
-	began protocol.Instant
-	parts int
-	fleet grid.Fleet
+	id    string           `wire:"1"`
+	began protocol.Instant `wire:"2"`
+	parts int              `wire:"3"`
+	fleet grid.Fleet       `wire:"4"`
 }
 
 var errStagingLost = schema.Errorf(schema.Conflict, "too many imports ran at once, so this one changed nothing; import again")
@@ -85,10 +86,12 @@ func (s *State) staging(id string) *staging {
 }
 
 // Import adds and updates rows, all or nothing. They are those of Staging if it is named, or else Fleet.
+//
+//wire:kind 7
 type Import struct {
-	Fleet   grid.Fleet
-	Staging string
-	Parts   int
+	Fleet   grid.Fleet `wire:"1"`
+	Staging string     `wire:"2"`
+	Parts   int        `wire:"3"`
 }
 
 func (i *Import) apply(s *State, c *Command) (Outcome, error) {
@@ -212,7 +215,11 @@ func (d *Directory) unenrol(id string) {
 }
 
 // SetWeather replaces each zone's points from the first given to the last.
-type SetWeather struct{ Zones []grid.Weather }
+//
+//wire:kind 8
+type SetWeather struct {
+	Zones []grid.Weather `wire:"1"`
+}
 
 func (w *SetWeather) apply(s *State, c *Command) (Outcome, error) {
 	if err := s.checkBacklog(); err != nil {
@@ -220,28 +227,4 @@ func (w *SetWeather) apply(s *State, c *Command) (Outcome, error) {
 	}
 	s.broadcast(c, &shard.SetWeather{Zones: w.Zones})
 	return Outcome{}, nil
-}
-
-// Code implements wire.Coder.
-func (p *Stage) Code(c *wire.Codec) {
-	wire.String(c, &p.Staging)
-	wire.Int(c, &p.Part)
-	p.Fleet.Code(c)
-}
-
-// Code implements wire.Coder.
-func (i *Import) Code(c *wire.Codec) {
-	i.Fleet.Code(c)
-	wire.String(c, &i.Staging)
-	wire.Int(c, &i.Parts)
-}
-
-// Code implements wire.Coder.
-func (w *SetWeather) Code(c *wire.Codec) { wire.Structs(c, &w.Zones) }
-
-func (g *staging) Code(c *wire.Codec) {
-	wire.String(c, &g.id)
-	wire.Int(c, &g.began)
-	wire.Int(c, &g.parts)
-	g.fleet.Code(c)
 }

@@ -3,7 +3,6 @@ package control
 import (
 	"slices"
 
-	"northmere.example/rebound/internal/base/wire"
 	"northmere.example/rebound/schema"
 )
 
@@ -12,16 +11,19 @@ const maxNodes = 10_000
 // node says which certificates in one name are good. Invitations are numbered in rising
 // order, a certificate carries its number through every renewal, and a founder's is zero.
 type node struct {
-	name    string
-	gateway bool
+	name    string `wire:"1"`
+	gateway bool   `wire:"2"`
 	// newest is below oldestValid once the node has been removed.
-	newest, oldestValid uint64
+	newest      uint64 `wire:"3"`
+	oldestValid uint64 `wire:"4"`
 }
 
 // InviteNode gives a name its next invitation. Earlier ones stay good, since this one may never be used.
+//
+//wire:kind 26
 type InviteNode struct {
-	Name    string
-	Gateway bool
+	Name    string `wire:"1"`
+	Gateway bool   `wire:"2"`
 }
 
 func (i *InviteNode) apply(s *State, _ *Command) (Outcome, error) {
@@ -35,9 +37,11 @@ func (i *InviteNode) apply(s *State, _ *Command) (Outcome, error) {
 }
 
 // RevokeNode ends the certificates in a name whose invitation is below a number, or all of them if that is zero.
+//
+//wire:kind 27
 type RevokeNode struct {
-	Name  string
-	Below uint64
+	Name  string `wire:"1"`
+	Below uint64 `wire:"2"`
 }
 
 func (r *RevokeNode) apply(s *State, _ *Command) (Outcome, error) {
@@ -94,22 +98,3 @@ func (s *State) Refound(founders []string) {
 }
 
 func (n *node) key() string { return n.name }
-
-func (n *node) Code(c *wire.Codec) {
-	wire.String(c, &n.name)
-	wire.Bool(c, &n.gateway)
-	wire.Int(c, &n.newest)
-	wire.Int(c, &n.oldestValid)
-}
-
-// Code implements wire.Coder.
-func (i *InviteNode) Code(c *wire.Codec) {
-	wire.String(c, &i.Name)
-	wire.Bool(c, &i.Gateway)
-}
-
-// Code implements wire.Coder.
-func (r *RevokeNode) Code(c *wire.Codec) {
-	wire.String(c, &r.Name)
-	wire.Int(c, &r.Below)
-}

@@ -4,7 +4,6 @@ import (
 	"fmt"
 	"slices"
 
-	"northmere.example/rebound/internal/base/wire"
 	"northmere.example/rebound/internal/model/grid"
 	"northmere.example/rebound/internal/state/shard"
 	"northmere.example/rebound/schema"
@@ -14,19 +13,19 @@ import (
 // at a time, in order and at least once. Numbers rise across all shards, and a
 // shard ignores one below the last that it applied, so a late repeat undoes nothing.
 type outboxes struct {
-	queues [][]delivery // by shard, less one
-	last   uint64
+	queues []queue `wire:"1"` // by shard, less one
+	last   uint64  `wire:"2"`
 }
 
 type delivery struct {
-	number uint64
-	by     string
-	change shard.Change
+	number uint64       `wire:"1"`
+	by     string       `wire:"2"`
+	change shard.Change `wire:"3"`
 	// to, for a MoveOut, is the shard in which the next number is the matching MoveIn.
-	to grid.Shard
+	to grid.Shard `wire:"4"`
 	// waiting marks a MoveIn that lacks its handover. It holds its place, so that
 	// later changes to the home find it moved. It waits only for a lower number, so never for ever.
-	waiting bool
+	waiting bool `wire:"5"`
 }
 
 func (s *State) send(c *Command, to grid.Shard, change shard.Change) *delivery {
@@ -46,7 +45,7 @@ func (s *State) broadcast(c *Command, change shard.Change) {
 const maxBacklog = 1000
 
 func (s *State) checkBacklog() error {
-	if i := slices.IndexFunc(s.outboxes.queues, func(queue []delivery) bool { return len(queue) >= maxBacklog }); i >= 0 {
+	if i := slices.IndexFunc(s.outboxes.queues, func(q queue) bool { return len(q) >= maxBacklog }); i >= 0 {
 		return schema.Errorf(schema.Unavailable, "shard %d has yet to take %d earlier changes; try again shortly", i+1, len(s.outboxes.queues[i]))
 	}
 	return nil
@@ -65,7 +64,7 @@ func (s *State) Queued() uint64 { return s.outboxes.last }
 
 // DeliveredThrough reports whether the shards have committed everything up to a mark from Queued.
 func (s *State) DeliveredThrough(mark uint64) bool {
-	return !slices.ContainsFunc(s.outboxes.queues, func(queue []delivery) bool { return owes(queue, mark) })
+	return !slices.ContainsFunc(s.outboxes.queues, func(q queue) bool { return owes(q, mark) })
 }
 
 // DeliveredTo is DeliveredThrough for one shard.
@@ -76,13 +75,15 @@ func (s *State) DeliveredTo(to grid.Shard, mark uint64) bool {
 func owes(queue []delivery, mark uint64) bool { return len(queue) > 0 && queue[0].number <= mark }
 
 // Delivered says that a shard has committed the head of its outbox. Only the coordinator makes one.
+//
+//wire:kind 5
 type Delivered struct {
-	Shard  grid.Shard
-	Number uint64
+	Shard  grid.Shard `wire:"1"`
+	Number uint64     `wire:"2"`
 	// Refusal is why the shard would not make the change. Repeating it would not help.
-	Refusal  string
-	Handover []byte
-	Yield    Yield
+	Refusal  string `wire:"3"`
+	Handover []byte `wire:"4"`
+	Yield    Yield  `wire:"5"`
 }
 
 func (d *Delivered) apply(s *State, c *Command) (Outcome, error) {
@@ -120,24 +121,7 @@ func (s *State) handOver(to grid.Shard, number uint64, handover []byte) {
 	arrival.waiting = false
 }
 
-// Code implements wire.Coder.
-func (d *Delivered) Code(c *wire.Codec) {
-	wire.Int(c, &d.Shard)
-	wire.Int(c, &d.Number)
-	wire.String(c, &d.Refusal)
-	wire.Bytes(c, &d.Handover)
-	d.Yield.Code(c)
-}
-
-func (o *outboxes) Code(c *wire.Codec) {
-	wire.Slice(c, &o.queues, wire.Structs)
-	wire.Int(c, &o.last)
-}
-
-func (d *delivery) Code(c *wire.Codec) {
-	wire.Int(c, &d.number)
-	wire.String(c, &d.by)
-	shard.CodeChange(c, &d.change)
-	wire.Int(c, &d.to)
-	wire.Bool(c, &d.waiting)
-}
+// queue is what one shard has still to be sent, oldest first.
+//
+//wire:message
+type queue []delivery

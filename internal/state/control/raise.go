@@ -1,7 +1,6 @@
 package control
 
 import (
-	"northmere.example/rebound/internal/base/wire"
 	"northmere.example/rebound/internal/state/shard"
 	"northmere.example/rebound/protocol"
 	"northmere.example/rebound/schema"
@@ -19,11 +18,13 @@ const (
 // Raise has a pending event reserved again, with a higher ask of each home. An
 // owner makes up for tight transformers only within their section. This lets
 // sections with room make up for whole feeders. Only the coordinator makes one.
+//
+//wire:kind 25
 type Raise struct {
-	Event protocol.EventID
+	Event protocol.EventID `wire:"1"`
 	// Round counts the raises before this one.
-	Round      int
-	AskPerHome protocol.Watts
+	Round      int            `wire:"2"`
+	AskPerHome protocol.Watts `wire:"3"`
 }
 
 // Round is one round of offers to a call, or to a preview of one.
@@ -82,11 +83,4 @@ func (r *Raise) apply(s *State, c *Command) (Outcome, error) {
 		}
 	}
 	return Outcome{}, nil
-}
-
-// Code implements wire.Coder.
-func (r *Raise) Code(c *wire.Codec) {
-	wire.Int(c, &r.Event)
-	wire.Int(c, &r.Round)
-	wire.Int(c, &r.AskPerHome)
 }

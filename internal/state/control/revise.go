@@ -4,7 +4,6 @@ import (
 	"fmt"
 	"slices"
 
-	"northmere.example/rebound/internal/base/wire"
 	"northmere.example/rebound/internal/state/shard"
 	"northmere.example/rebound/protocol"
 	"northmere.example/rebound/schema"
@@ -15,10 +14,12 @@ const maxRevisions = 100
 
 // Revise extends, shortens or cancels an event. It is durable once applied, and
 // the shards then book new plans as their ledgers allow.
+//
+//wire:kind 4
 type Revise struct {
-	Event  protocol.EventID
-	ByMin  protocol.Minute
-	Cancel bool
+	Event  protocol.EventID `wire:"1"`
+	ByMin  protocol.Minute  `wire:"2"`
+	Cancel bool             `wire:"3"`
 }
 
 // ReviseCommand returns the command for an operator's change. The host sets its time.
@@ -123,11 +124,4 @@ func (e *event) changeResult(number int32, now protocol.Instant) schema.ChangeRe
 		result.RecoveredBy = r.yield.RecoveredBy.Start().Time()
 	}
 	return result
-}
-
-// Code implements wire.Coder.
-func (r *Revise) Code(c *wire.Codec) {
-	wire.Int(c, &r.Event)
-	wire.Int(c, &r.ByMin)
-	wire.Bool(c, &r.Cancel)
 }

@@ -39,33 +39,34 @@ const (
 
 // State is the control group's replicated state.
 type State struct {
-	Directory Directory
+	_         wire.Stamp `wire:"1"`
+	Directory Directory  `wire:"2"`
 
-	generation uint32
+	generation uint32 `wire:"3"`
 	// clockOrigin is the real time at which a simulation's clock began to run.
-	clockOrigin protocol.Instant
-	swept       protocol.Instant
-	settings    SetSettings
-	freeze      SetFreeze
+	clockOrigin protocol.Instant `wire:"4"`
+	swept       protocol.Instant `wire:"5"`
+	settings    SetSettings      `wire:"6"`
+	freeze      SetFreeze        `wire:"7"`
 
-	events    []*event // in rising order of id
-	lastEvent protocol.EventID
-	outboxes  outboxes
-	staged    []staging
+	events    []*event         `wire:"8"` // in rising order of id
+	lastEvent protocol.EventID `wire:"9"`
+	outboxes  outboxes         `wire:"10"`
+	staged    []staging        `wire:"11"`
 
-	requests  table[request, *request]
-	actions   []action
-	operators table[PutOperator, *PutOperator]
-	alarms    table[alarm, *alarm]
-	documents table[PutDocument, *PutDocument]
+	requests  table[request, *request]         `wire:"12"`
+	actions   []action                         `wire:"13"`
+	operators table[PutOperator, *PutOperator] `wire:"14"`
+	alarms    table[alarm, *alarm]             `wire:"15"`
+	documents table[PutDocument, *PutDocument] `wire:"16"`
 
-	nodes          table[node, *node]
-	lastInvitation uint64
+	nodes          table[node, *node] `wire:"17"`
+	lastInvitation uint64             `wire:"18"`
 }
 
 // New returns the state of an empty cluster with the given number of shards.
 func New(shards int) *State {
-	s := &State{Directory: Directory{shards: shards}, outboxes: outboxes{queues: make([][]delivery, shards)}}
+	s := &State{Directory: Directory{shards: shards}, outboxes: outboxes{queues: make([]queue, shards)}}
 	s.settings.TimeZone = "UTC"
 	return s
 }
@@ -89,7 +90,11 @@ func (s *State) Restore(generation uint32, now protocol.Instant) {
 }
 
 // SetFreeze stops or resumes the issuing of new plans.
-type SetFreeze struct{ schema.Freeze }
+//
+//wire:kind 15
+type SetFreeze struct {
+	schema.Freeze `wire:"1"`
+}
 
 func (f *SetFreeze) apply(s *State, c *Command) (Outcome, error) {
 	verb := schema.VerbUnfreeze
@@ -106,7 +111,11 @@ func (f *SetFreeze) apply(s *State, c *Command) (Outcome, error) {
 func (s *State) Freeze() schema.Freeze { return s.freeze.Freeze }
 
 // StartClock fixes the real time at which a simulation's clock begins to run.
-type StartClock struct{ Origin protocol.Instant }
+//
+//wire:kind 23
+type StartClock struct {
+	Origin protocol.Instant `wire:"1"`
+}
 
 func (k *StartClock) apply(s *State, _ *Command) (Outcome, error) {
 	if s.clockOrigin != 0 && s.clockOrigin != k.Origin {
@@ -120,6 +129,8 @@ func (k *StartClock) apply(s *State, _ *Command) (Outcome, error) {
 func (s *State) ClockOrigin() protocol.Instant { return s.clockOrigin }
 
 // Sweep forgets old request ids, abandoned imports, and the record past its retention.
+//
+//wire:kind 24
 type Sweep struct{}
 
 func (*Sweep) apply(s *State, c *Command) (Outcome, error) {
@@ -145,37 +156,3 @@ func (s *State) forget(before protocol.Instant) {
 	}
 	s.actions = slices.DeleteFunc(s.actions, func(a action) bool { return a.at < before && s.event(a.event) == nil })
 }
-
-// Code implements wire.Coder. It is the group's snapshot.
-func (s *State) Code(c *wire.Codec) {
-	codeFormat(c)
-	s.Directory.Code(c)
-	wire.Int(c, &s.generation)
-	wire.Int(c, &s.clockOrigin)
-	wire.Int(c, &s.swept)
-	s.settings.Code(c)
-	s.freeze.Code(c)
-	wire.Slice(c, &s.events, func(c *wire.Codec, e **event) { wire.Optional(c, e) })
-	wire.Int(c, &s.lastEvent)
-	s.outboxes.Code(c)
-	wire.Structs(c, &s.staged)
-	s.requests.Code(c)
-	wire.Structs(c, &s.actions)
-	s.operators.Code(c)
-	s.alarms.Code(c)
-	s.documents.Code(c)
-	s.nodes.Code(c)
-	wire.Int(c, &s.lastInvitation)
-}
-
-// Code implements wire.Coder.
-func (f *SetFreeze) Code(c *wire.Codec) {
-	wire.Bool(c, &f.Frozen)
-	wire.String(c, &f.Reason)
-}
-
-// Code implements wire.Coder.
-func (k *StartClock) Code(c *wire.Codec) { wire.Int(c, &k.Origin) }
-
-// Code implements wire.Coder.
-func (*Sweep) Code(*wire.Codec) {}

@@ -1,19 +1,16 @@
 package control
 
-import "northmere.example/rebound/internal/base/wire"
-
-// row is a pointer to a value that has an id and a layout.
+// row is a pointer to a value that has an id.
 type row[T any] interface {
 	*T
-	wire.Coder
 	key() string
 }
 
 // table holds rows by id. Their order depends only on the changes made, so it
 // is the same on every replica. The zero value is empty.
 type table[T any, P row[T]] struct {
-	rows  []T
-	index map[string]int32
+	rows  []T              `wire:"1"`
+	index map[string]int32 `wire:"-"`
 }
 
 // get returns the row with the given id, or nil. It is valid until the next put or remove.
@@ -55,13 +52,9 @@ func (t *table[T, P]) remove(id string) {
 	delete(t.index, id)
 }
 
-// Code implements wire.Coder.
-func (t *table[T, P]) Code(c *wire.Codec) {
-	wire.Structs[[]T, T, P](c, &t.rows)
-	if c.Reading() {
-		t.index = make(map[string]int32, len(t.rows))
-		for i := range t.rows {
-			t.index[P(&t.rows[i]).key()] = int32(i)
-		}
+func (t *table[T, P]) afterDecode() {
+	t.index = make(map[string]int32, len(t.rows))
+	for i := range t.rows {
+		t.index[P(&t.rows[i]).key()] = int32(i)
 	}
 }

@@ -6,7 +6,6 @@ import (
 	"math"
 	"slices"
 
-	"northmere.example/rebound/internal/base/wire"
 	"northmere.example/rebound/internal/model/grid"
 	"northmere.example/rebound/protocol"
 )
@@ -17,19 +16,20 @@ const Never protocol.Minute = math.MaxInt32
 // Account is what one device may hold. Copying it is safe: neither a plan nor
 // the array behind Plans is ever changed in place.
 type Account struct {
-	Slot grid.Slot
+	Slot grid.Slot `wire:"1"`
 	// Normal is the forecast of its draw where it has no cap.
-	Normal protocol.Watts
+	Normal protocol.Watts `wire:"2"`
 	// Issued is the highest version ever booked, and Held the highest acknowledged.
-	Issued, Held protocol.Version
+	Issued protocol.Version `wire:"3"`
+	Held   protocol.Version `wire:"4"`
 	// Plans is the may-hold set, oldest first. Unless the first has version
 	// Held, the device may also have no plan in force.
-	Plans []*protocol.Plan
+	Plans []*protocol.Plan `wire:"5"`
 	// Reserved means that the last of Plans awaits its event's decision.
-	Reserved bool
+	Reserved bool `wire:"6"`
 	// Departed marks a device that has moved to another transformer. It is
 	// still charged here for the plans it took along, and gets no new ones.
-	Departed bool
+	Departed bool `wire:"7"`
 }
 
 // Acknowledged returns the plan that the device is known to have stored, or nil.
@@ -212,15 +212,4 @@ func (a *Account) Expire(m protocol.Minute) {
 // Expires reports whether Expire would forget anything.
 func (a *Account) Expires(m protocol.Minute) bool {
 	return len(a.released()) > 0 && max(a.Plans[0].End(), a.Plans[0].AdoptBy) <= m
-}
-
-// Code implements wire.Coder.
-func (a *Account) Code(c *wire.Codec) {
-	wire.Int(c, &a.Slot)
-	wire.Int(c, &a.Normal)
-	wire.Int(c, &a.Issued)
-	wire.Int(c, &a.Held)
-	wire.Slice(c, &a.Plans, wire.Plan)
-	wire.Bool(c, &a.Reserved)
-	wire.Bool(c, &a.Departed)
 }

@@ -4,7 +4,6 @@ import (
 	"fmt"
 	"slices"
 
-	"northmere.example/rebound/internal/base/wire"
 	"northmere.example/rebound/protocol"
 )
 
@@ -21,12 +20,12 @@ const (
 // under it, in blocks from From. Outside its blocks nothing can be granted.
 // Once booked, its slices are never changed.
 type Headroom struct {
-	Limit protocol.Watts
-	From  protocol.Minute
+	Limit protocol.Watts  `wire:"1"`
+	From  protocol.Minute `wire:"2"`
 	// Other is all load but that of enrolled devices. Solar panels can make it negative.
-	Other []protocol.Watts
+	Other []protocol.Watts `wire:"3"`
 	// Reserve covers forecast error, overrides and floor runs. It is as long as Other.
-	Reserve []protocol.Watts
+	Reserve []protocol.Watts `wire:"4"`
 }
 
 // Until returns the minute after the last block.
@@ -63,11 +62,3 @@ func (h *Headroom) validate() error {
 }
 
 func outOfRange(w protocol.Watts) bool { return w < 0 || w > maxWatts }
-
-// Code implements wire.Coder.
-func (h *Headroom) Code(c *wire.Codec) {
-	wire.Int(c, &h.Limit)
-	wire.Int(c, &h.From)
-	wire.Slice(c, &h.Other, wire.Int)
-	wire.Slice(c, &h.Reserve, wire.Int)
-}

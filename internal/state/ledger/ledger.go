@@ -21,7 +21,6 @@ import (
 	"fmt"
 	"slices"
 
-	"northmere.example/rebound/internal/base/wire"
 	"northmere.example/rebound/internal/model/grid"
 	"northmere.example/rebound/protocol"
 )
@@ -31,26 +30,26 @@ const Reach = 2 * protocol.Horizon
 
 // Ledger is one transformer's accounts, and the headroom last committed for it.
 type Ledger struct {
-	Headroom Headroom
-	Accounts []Account
+	Headroom Headroom  `wire:"1"`
+	Accounts []Account `wire:"2"`
 	// Begun is the last minute in which an answer came, and what was granted in it until then.
 	// That may have been drawn, so the minute's headroom is never committed below it.
-	Begun protocol.Step
+	Begun protocol.Step `wire:"3"`
 }
 
 // Booking is a forecast and the new plans that rest on it. It is accepted or refused whole.
 type Booking struct {
-	Headroom Headroom
+	Headroom Headroom `wire:"1"`
 	// Normal is each account's forecast normal draw, in the order of Ledger.Accounts.
-	Normal []protocol.Watts
+	Normal []protocol.Watts `wire:"2"`
 	// Grants are in rising order of account, with at most one for each.
-	Grants []Grant
+	Grants []Grant `wire:"3"`
 }
 
 // Grant is a new plan for the account at one position in Ledger.Accounts.
 type Grant struct {
-	Account int
-	Plan    *protocol.Plan
+	Account int            `wire:"1"`
+	Plan    *protocol.Plan `wire:"2"`
 }
 
 // OverbookedError says where a booking did not fit.
@@ -178,20 +177,4 @@ func (l *Ledger) checkShape(b *Booking, now protocol.Minute) (protocol.Minute, e
 		until, previous = max(until, g.Plan.End()), g.Account
 	}
 	return horizon(until, now), nil
-}
-
-// Code implements wire.Coder. It leaves out Begun, which only some formats have.
-func (l *Ledger) Code(c *wire.Codec) {
-	l.Headroom.Code(c)
-	wire.Structs(c, &l.Accounts)
-}
-
-// Code implements wire.Coder.
-func (b *Booking) Code(c *wire.Codec) {
-	b.Headroom.Code(c)
-	wire.Slice(c, &b.Normal, wire.Int)
-	wire.Slice(c, &b.Grants, func(c *wire.Codec, g *Grant) {
-		wire.Int(c, &g.Account)
-		wire.Plan(c, &g.Plan)
-	})
 }

@@ -34,21 +34,22 @@ const (
 
 // Block is what one log entry did on one transformer.
 type Block struct {
-	// Number is the transformer's number in its shard, and Index the entry's in the log.
-	Number uint32
-	Index  uint64
+	// Number is the transformer's number in its shard, and Index the entry's in the log. They are in the key.
+	Number uint32 `wire:"-"`
+	Index  uint64 `wire:"-"`
 
-	At          protocol.Instant
-	Transformer string
-	Headroom    *Headroom
-	Entries     []Entry
+	At          protocol.Instant `wire:"1"`
+	Transformer string           `wire:"2"`
+	Headroom    *Headroom        `wire:"3"`
+	Entries     []Entry          `wire:"4"`
 }
 
 // Headroom is the headroom committed with a booking, and its parts.
 type Headroom struct {
-	Events    []protocol.EventID
-	Committed protocol.Schedule
-	Forecast  ledger.Headroom
+	Events []protocol.EventID `wire:"1"`
+	// Neighbouring steps are close in both time and watts, so differences take half the bytes.
+	Committed protocol.Schedule `wire:"2,columns,delta"`
+	Forecast  ledger.Headroom   `wire:"3"`
 }
 
 // Kind says what an Entry records.
@@ -65,17 +66,22 @@ const (
 
 // Entry is one fact about one device.
 type Entry struct {
-	Kind         Kind
-	Home, Device string
-	Events       []protocol.EventID
-	Plan         *protocol.Plan
-	Version      protocol.Version
-	Note         protocol.Note
-	Action       *Action
+	Kind    Kind               `wire:"1"`
+	Home    string             `wire:"2"`
+	Device  string             `wire:"3"`
+	Events  []protocol.EventID `wire:"4"`
+	Plan    *protocol.Plan     `wire:"5"`
+	Version protocol.Version   `wire:"6"`
+	Note    protocol.Note      `wire:"7"`
+	Action  *Action            `wire:"8"`
 }
 
 // Action says who did something, and why.
-type Action struct{ Operator, RequestID, Reason string }
+type Action struct {
+	Operator  string `wire:"1"`
+	RequestID string `wire:"2"`
+	Reason    string `wire:"3"`
+}
 
 // appendKey appends the block's key to key.
 func (b *Block) appendKey(key []byte) []byte {
@@ -135,63 +141,4 @@ func (w *Writes) WriteTo(batch Writer) {
 			batch.DeleteRange(appendDay(nil, table, 0), appendDay(nil, table, w.KeepFrom))
 		}
 	}
-}
-
-// Code implements wire.Coder. Number and Index are in the key.
-func (b *Block) Code(c *wire.Codec) {
-	wire.Int(c, &b.At)
-	wire.String(c, &b.Transformer)
-	wire.Optional(c, &b.Headroom)
-	wire.Structs(c, &b.Entries)
-}
-
-// Code implements wire.Coder.
-func (h *Headroom) Code(c *wire.Codec) {
-	wire.Slice(c, &h.Events, wire.Int)
-	// Neighbouring steps are close in both time and watts, so differences take half the bytes.
-	var previous protocol.Step
-	wire.Slice(c, &h.Committed, func(c *wire.Codec, step *protocol.Step) {
-		minutes, watts := step.From-previous.From, step.Watts-previous.Watts
-		wire.Int(c, &minutes)
-		wire.Int(c, &watts)
-		previous = protocol.Step{From: previous.From + minutes, Watts: previous.Watts + watts}
-		if c.Reading() {
-			*step = previous
-		}
-	})
-	h.Forecast.Code(c)
-}
-
-// Code implements wire.Coder.
-func (e *Entry) Code(c *wire.Codec) {
-	wire.Int(c, &e.Kind)
-	wire.String(c, &e.Home)
-	wire.String(c, &e.Device)
-	wire.Slice(c, &e.Events, wire.Int)
-	switch e.Kind {
-	case Released:
-		wire.Plan(c, &e.Plan)
-	case Acknowledged, Declined:
-		wire.Int(c, &e.Version)
-	case Noted:
-		CodeNote(c, &e.Note)
-	case Overridden:
-		wire.Optional(c, &e.Action)
-	}
-}
-
-// Code implements wire.Coder.
-func (a *Action) Code(c *wire.Codec) {
-	wire.String(c, &a.Operator)
-	wire.String(c, &a.RequestID)
-	wire.String(c, &a.Reason)
-}
-
-// CodeNote is the stored layout of a note.
-func CodeNote(c *wire.Codec, n *protocol.Note) {
-	wire.Int(c, &n.Number)
-	wire.Int(c, &n.Kind)
-	wire.Int(c, &n.At)
-	wire.Int(c, &n.Plan)
-	wire.Int(c, &n.Until)
 }

@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"slices"
 
-	"northmere.example/rebound/internal/base/wire"
 	"northmere.example/rebound/internal/model/grid"
 	"northmere.example/rebound/internal/state/ledger"
 	"northmere.example/rebound/internal/state/record"
@@ -17,23 +16,25 @@ const ReasonRefused = "booking_refused"
 
 // Book enters new plans in a section's ledgers. Only an owner makes one. Each
 // transformer's part is accepted or refused by itself.
+//
+//wire:kind 10
 type Book struct {
-	Section int32
+	Section int32 `wire:"1"`
 	// Basis is the section's when the plans were made.
-	Basis uint64
+	Basis uint64 `wire:"2"`
 	// Events lists those that the booking is for.
-	Events []protocol.EventID
+	Events []protocol.EventID `wire:"3"`
 	// Promise, if not nil, sets the section's share of an event.
-	Promise *Promise
-	Parts   []Part
+	Promise *Promise `wire:"4"`
+	Parts   []Part   `wire:"5"`
 }
 
 // Promise is an order, and what a section will give to it.
 type Promise struct {
-	Order Order
-	Share Share
+	Order Order `wire:"1"`
+	Share Share `wire:"2"`
 	// Reserve says that the event is undecided, so the booking's plans are held back.
-	Reserve bool
+	Reserve bool `wire:"3"`
 }
 
 // answers reports whether p was made for an event as it stands. The event is nil if the shard has not heard of it.
@@ -48,10 +49,11 @@ func (b *Book) reserves() bool { return b.Promise != nil && b.Promise.Reserve }
 
 // Part is one transformer's booking.
 type Part struct {
-	Transformer int32
+	Transformer int32 `wire:"1"`
 	// Asked and Firm are its part in the offer, if any, which falls by Firm if the booking is refused.
-	Asked, Firm protocol.Watts
-	Booking     ledger.Booking
+	Asked   protocol.Watts `wire:"2"`
+	Firm    protocol.Watts `wire:"3"`
+	Booking ledger.Booking `wire:"4"`
 }
 
 func (b *Book) apply(a *applier) error {
@@ -175,7 +177,11 @@ func (a *applier) release(slot grid.Slot, plan *protocol.Plan) {
 
 // Release admits an event, and lets its reserved plans be served. A shard that
 // reserved nothing in time promises nothing, but still plans what it can.
-type Release struct{ Order Order }
+//
+//wire:kind 11
+type Release struct {
+	Order Order `wire:"1"`
+}
 
 func (r *Release) apply(a *applier) error {
 	e := a.event(&r.Order)
@@ -192,7 +198,11 @@ func (r *Release) apply(a *applier) error {
 }
 
 // Abort refuses an event, and frees its reserved plans. It is remembered, so a late reservation is void.
-type Abort struct{ Event protocol.EventID }
+//
+//wire:kind 12
+type Abort struct {
+	Event protocol.EventID `wire:"1"`
+}
 
 func (r *Abort) apply(a *applier) error {
 	if e := a.event(&Order{Event: r.Event}); e.Stage == Reserving {
@@ -204,9 +214,11 @@ func (r *Abort) apply(a *applier) error {
 
 // Unreserve frees an undecided event's reserved plans, so that it can be reserved
 // again with a higher ask. It is void unless the ask is higher, so a repeat is harmless.
+//
+//wire:kind 19
 type Unreserve struct {
-	Event      protocol.EventID
-	AskPerHome protocol.Watts
+	Event      protocol.EventID `wire:"1"`
+	AskPerHome protocol.Watts   `wire:"2"`
 }
 
 func (u *Unreserve) apply(a *applier) error {
@@ -247,7 +259,11 @@ func (a *applier) rebase(order *Order) {
 
 // Revise extends, shortens or cancels a released event. It changes no plan by
 // itself: the owner books new ones, as the ledgers allow.
-type Revise struct{ Order Order }
+//
+//wire:kind 13
+type Revise struct {
+	Order Order `wire:"1"`
+}
 
 func (r *Revise) apply(a *applier) error {
 	if e := a.Event(r.Order.Event); e != nil && e.Stage == Released && r.Order.Revision > e.Revision {
@@ -255,40 +271,4 @@ func (r *Revise) apply(a *applier) error {
 		a.rebase(&e.Order)
 	}
 	return nil
-}
-
-// Code implements wire.Coder.
-func (b *Book) Code(c *wire.Codec) {
-	wire.Int(c, &b.Section)
-	wire.Int(c, &b.Basis)
-	wire.Slice(c, &b.Events, wire.Int)
-	wire.Optional(c, &b.Promise)
-	wire.Slice(c, &b.Parts, func(c *wire.Codec, p *Part) {
-		wire.Int(c, &p.Transformer)
-		wire.Int(c, &p.Asked)
-		wire.Int(c, &p.Firm)
-		p.Booking.Code(c)
-	})
-}
-
-// Code implements wire.Coder.
-func (p *Promise) Code(c *wire.Codec) {
-	p.Order.Code(c)
-	p.Share.Code(c)
-	wire.Bool(c, &p.Reserve)
-}
-
-// Code implements wire.Coder.
-func (r *Release) Code(c *wire.Codec) { r.Order.Code(c) }
-
-// Code implements wire.Coder.
-func (r *Abort) Code(c *wire.Codec) { wire.Int(c, &r.Event) }
-
-// Code implements wire.Coder.
-func (r *Revise) Code(c *wire.Codec) { r.Order.Code(c) }
-
-// Code implements wire.Coder.
-func (u *Unreserve) Code(c *wire.Codec) {
-	wire.Int(c, &u.Event)
-	wire.Int(c, &u.AskPerHome)
 }

@@ -3,8 +3,6 @@ package shard
 import (
 	"cmp"
 	"errors"
-	"fmt"
-	"reflect"
 	"slices"
 
 	"northmere.example/rebound/internal/base/wire"
@@ -21,83 +19,38 @@ var (
 
 // Command is one entry in a shard's log.
 type Command struct {
-	// Format is the one that it is written in. Zero means the newest.
-	Format int
+	_      wire.Stamp `wire:"1"`
+	Format int        `wire:"-"`
 	// Epoch is the term in which its owner took over. Number counts that owner's commands.
-	Epoch, Number uint64
+	Epoch  uint64 `wire:"2"`
+	Number uint64 `wire:"3"`
 	// Sequence, if not zero, is the change's place among those that the control
 	// group sends. One that arrives after a later one is void, so that a deposed
 	// coordinator's delayed repeat cannot undo anything.
-	Sequence uint64
+	Sequence uint64 `wire:"4"`
 	// At is the owner's time. No other clock ever reaches the state.
-	At     protocol.Instant
-	Change Change
+	At     protocol.Instant `wire:"5"`
+	Change Change           `wire:"6"`
 }
 
-// Change is one of the kinds of change listed in this package. Each is safe to
+// Change is any type of this package that has a kind number. Each is safe to
 // repeat. Once proposed, it and all that it points to must stay as they are.
+//
+//wire:union
 type Change interface {
-	wire.Coder
+	wire.Message
 	// apply makes the change, or returns an error and changes nothing.
 	apply(*applier) error
 }
 
-// changes gives each kind its stored number. Only ever add to the end.
-var changes = []Change{
-	nil, &Enrol{}, &Unenrol{}, &MoveOut{}, &MoveIn{}, &Revoke{}, &SetWeather{}, &Freeze{}, &Retain{}, &Restore{},
-	&Book{}, &Release{}, &Abort{}, &Revise{}, &FreeHome{}, &Fence{}, &Reports{}, &Learn{}, &Sweep{}, &Unreserve{},
-}
-
-// CodeChange codes a change of any kind, or nil.
-func CodeChange(c *wire.Codec, v *Change) {
-	kind := 0
-	for *v != nil && reflect.TypeOf(changes[kind]) != reflect.TypeOf(*v) {
-		kind++
-	}
-	wire.Int(c, &kind)
-	if c.Reading() {
-		*v = nil
-		if kind < 0 || kind >= len(changes) {
-			c.Fail(fmt.Errorf("change of kind %d is unknown to this release; upgrade this server", kind))
-		} else if kind > 0 {
-			*v = reflect.New(reflect.TypeOf(changes[kind]).Elem()).Interface().(Change)
-		}
-	}
-	if *v != nil {
-		(*v).Code(c)
-	}
-}
-
-// Code implements wire.Coder.
-func (command *Command) Code(c *wire.Codec) {
-	command.codeHeading(c)
-	CodeChange(c, &command.Change)
-}
-
-func (command *Command) codeHeading(c *wire.Codec) {
-	if format := command.format(); c.Reading() {
-		wire.Format(c, &command.Format, Format)
-	} else {
-		wire.Format(c, &format, Format)
-	}
-	wire.Int(c, &command.Epoch)
-	wire.Int(c, &command.Number)
-	wire.Int(c, &command.Sequence)
-	wire.Int(c, &command.At)
-}
-
 // ChangesEnrolment reports whether an encoded command decides which homes and
-// devices the shard has, or what their passwords are. It reads only the first few bytes.
+// devices the shard has, or what their passwords are. It skips the change itself.
 func ChangesEnrolment(encoded []byte) bool {
-	var kind int
-	wire.Peek(encoded, func(c *wire.Codec) {
-		new(Command).codeHeading(c)
-		wire.Int(c, &kind)
-	})
-	if kind < 0 || kind >= len(changes) {
+	var command Command
+	if wire.DecodeHeading(encoded, &command) != nil {
 		return false
 	}
-	switch changes[kind].(type) {
+	switch command.Change.(type) {
 	case *Enrol, *Unenrol, *MoveOut, *MoveIn, *Revoke, *Restore:
 		return true
 	}
@@ -150,7 +103,6 @@ func (s *State) Apply(command *Command, term, index uint64) *Result {
 	}
 	if a.result.Err == nil {
 		s.Clock, s.Sequence = command.At, cmp.Or(command.Sequence, s.Sequence)
-		a.upgrade(command.format())
 	}
 	return a.result
 }

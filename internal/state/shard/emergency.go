@@ -1,7 +1,6 @@
 package shard
 
 import (
-	"northmere.example/rebound/internal/base/wire"
 	"northmere.example/rebound/internal/model/grid"
 	"northmere.example/rebound/internal/state/ledger"
 	"northmere.example/rebound/internal/state/record"
@@ -10,7 +9,11 @@ import (
 )
 
 // Freeze stops or resumes all booking.
-type Freeze struct{ Frozen bool }
+//
+//wire:kind 7
+type Freeze struct {
+	Frozen bool `wire:"1"`
+}
 
 func (f *Freeze) apply(a *applier) error {
 	a.Frozen = f.Frozen
@@ -20,9 +23,11 @@ func (f *Freeze) apply(a *applier) error {
 // FreeHome lifts a home's plans at once, on its resident's behalf. It is an
 // override: like the resident's own it waits for no headroom and no freeze, and
 // the home is left out of every plan until its present ones would have ended.
+//
+//wire:kind 14
 type FreeHome struct {
-	Home   string
-	Action record.Action
+	Home   string        `wire:"1"`
+	Action record.Action `wire:"2"`
 }
 
 func (f *FreeHome) apply(a *applier) error {
@@ -69,7 +74,11 @@ func (a *applier) lift(slot grid.Slot, events []protocol.EventID, adoptBy protoc
 // Restore follows a restore from backup. The plans issued since the backup are
 // lost to the ledger, but not to the devices, so each device is doubted until it
 // has said what it holds, or until any such plan must have ended.
-type Restore struct{ Generation uint32 }
+//
+//wire:kind 9
+type Restore struct {
+	Generation uint32 `wire:"1"`
+}
 
 func (r *Restore) apply(a *applier) error {
 	if r.Generation <= a.Generation {
@@ -104,7 +113,11 @@ const fenceWindow protocol.Minute = 5
 // Fence gives an empty plan of the new generation to devices that hold one that a
 // restore lost, but report that it does not restrain them. Once they acknowledge
 // it, they can never act on the lost one. Only an owner makes a Fence.
-type Fence struct{ Slots []grid.Slot }
+//
+//wire:kind 15
+type Fence struct {
+	Slots []grid.Slot `wire:"1"`
+}
 
 func (f *Fence) apply(a *applier) error {
 	for _, slot := range f.Slots {
@@ -114,18 +127,3 @@ func (f *Fence) apply(a *applier) error {
 	}
 	return nil
 }
-
-// Code implements wire.Coder.
-func (f *Freeze) Code(c *wire.Codec) { wire.Bool(c, &f.Frozen) }
-
-// Code implements wire.Coder.
-func (f *FreeHome) Code(c *wire.Codec) {
-	wire.String(c, &f.Home)
-	f.Action.Code(c)
-}
-
-// Code implements wire.Coder.
-func (r *Restore) Code(c *wire.Codec) { wire.Int(c, &r.Generation) }
-
-// Code implements wire.Coder.
-func (f *Fence) Code(c *wire.Codec) { wire.Slice(c, &f.Slots, wire.Int) }

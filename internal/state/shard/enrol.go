@@ -3,7 +3,6 @@ package shard
 import (
 	"slices"
 
-	"northmere.example/rebound/internal/base/wire"
 	"northmere.example/rebound/internal/model/grid"
 	"northmere.example/rebound/internal/state/ledger"
 	"northmere.example/rebound/internal/state/record"
@@ -12,7 +11,11 @@ import (
 
 // Enrol adds and updates rows, all or nothing. It also serves to derate a
 // transformer, to change a home's exclusions, and to move a home within the shard.
-type Enrol struct{ Fleet grid.Fleet }
+//
+//wire:kind 1
+type Enrol struct {
+	Fleet grid.Fleet `wire:"1"`
+}
 
 func (e *Enrol) apply(a *applier) error {
 	if err := a.checkReferences(&e.Fleet); err != nil {
@@ -182,7 +185,11 @@ func (a *applier) depart(slot grid.Slot) ledger.Account {
 
 // Unenrol takes a home out of the programme. Its devices stay connected, and
 // charged, until every plan they may hold has ended.
-type Unenrol struct{ Home string }
+//
+//wire:kind 2
+type Unenrol struct {
+	Home string `wire:"1"`
+}
 
 func (u *Unenrol) apply(a *applier) error {
 	home := a.FindHome(u.Home)
@@ -218,12 +225,14 @@ func (a *applier) remove(slot grid.Slot) ledger.Account {
 }
 
 // Revoke ends a device's credential. Its plans stay charged, since it may still follow them.
+//
+//wire:kind 5
 type Revoke struct {
-	Device string
+	Device string `wire:"1"`
 	// Serial is the new one. The change is void unless it is higher than the old.
-	Serial uint32
+	Serial uint32 `wire:"2"`
 	// Reset says that the device has lost its storage, so it holds no plan and numbers its notes from 1 again.
-	Reset bool
+	Reset bool `wire:"3"`
 }
 
 func (r *Revoke) apply(a *applier) error {
@@ -243,17 +252,4 @@ func (r *Revoke) apply(a *applier) error {
 	a.result.Devices = append(a.result.Devices, slot)
 	a.result.Disconnect = append(a.result.Disconnect, slot)
 	return nil
-}
-
-// Code implements wire.Coder.
-func (e *Enrol) Code(c *wire.Codec) { e.Fleet.Code(c) }
-
-// Code implements wire.Coder.
-func (u *Unenrol) Code(c *wire.Codec) { wire.String(c, &u.Home) }
-
-// Code implements wire.Coder.
-func (r *Revoke) Code(c *wire.Codec) {
-	wire.String(c, &r.Device)
-	wire.Int(c, &r.Serial)
-	wire.Bool(c, &r.Reset)
 }

@@ -5,7 +5,6 @@ import (
 	"math/bits"
 	"slices"
 
-	"northmere.example/rebound/internal/base/wire"
 	"northmere.example/rebound/internal/model/grid"
 	"northmere.example/rebound/internal/state/record"
 	"northmere.example/rebound/protocol"
@@ -13,18 +12,19 @@ import (
 
 // Order is what an event asks of a shard.
 type Order struct {
-	Event protocol.EventID
+	Event protocol.EventID `wire:"1"`
 	// Revision is 1 for the call, and rises with each change.
-	Revision int32
+	Revision int32 `wire:"2"`
 	// A cancellation moves End to the present. At or before Start, no cut is left at all.
-	Start, End protocol.Minute
+	Start protocol.Minute `wire:"3"`
+	End   protocol.Minute `wire:"4"`
 	// Feeders is the scope, sorted. Empty means all.
-	Feeders []string
+	Feeders []string `wire:"5"`
 	// Shed, if not empty, narrows the scope to that transformer and asks for all it can give.
-	Shed       string
-	AskPerHome protocol.Watts
+	Shed       string         `wire:"6"`
+	AskPerHome protocol.Watts `wire:"7"`
 	// CeilingPct bounds each feeder's recovery, against its no-event peak. Zero means 100.
-	CeilingPct int32
+	CeilingPct int32 `wire:"8"`
 }
 
 // Covers reports whether any of a section is in an order's scope.
@@ -49,31 +49,34 @@ const (
 
 // Event is one event's part in this shard.
 type Event struct {
-	Order
-	Stage Stage
+	Order `wire:"1"`
+	Stage Stage `wire:"2"`
 	// Shares holds what each section last promised.
-	Shares []Share
+	Shares []Share `wire:"3"`
 	// PlansEnd is when the last plan released for it ends.
-	PlansEnd protocol.Minute
+	PlansEnd protocol.Minute `wire:"4"`
 	// Settled lists the sections whose final figures are in the record.
-	Settled []int32
+	Settled []int32 `wire:"5"`
 	// These devices were given a plan for it, acknowledged one, and overrode one.
-	Planned, Armed, Overrode SlotSet
+	Planned  SlotSet `wire:"6"`
+	Armed    SlotSet `wire:"7"`
+	Overrode SlotSet `wire:"8"`
 	// FirstDay and LastDay bound its entries in the record.
-	FirstDay, LastDay record.Day
+	FirstDay record.Day `wire:"9"`
+	LastDay  record.Day `wire:"10"`
 }
 
 // Share is what one section promised to an event.
 type Share struct {
-	Section int32
+	Section int32 `wire:"1"`
 	// Firm is promised until End, under the given revision of the order.
-	Revision int32
-	End      protocol.Minute
-	Firm     protocol.Watts
+	Revision int32           `wire:"2"`
+	End      protocol.Minute `wire:"3"`
+	Firm     protocol.Watts  `wire:"4"`
 	// Earlier is what was promised, minute by minute, before the last extension. It stands in place of Firm.
-	Earlier protocol.Schedule
+	Earlier protocol.Schedule `wire:"5,columns,delta"`
 	// Limits is kept only until the decision, so that a new owner can repeat the offer.
-	Limits []Limit
+	Limits []Limit `wire:"6"`
 }
 
 // Revised returns the share under a revision of its order, with nothing yet promised for any minutes that adds.
@@ -96,9 +99,10 @@ func (s *Share) Revised(order *Order) Share {
 
 // Limit says why a transformer offers less than it was asked for.
 type Limit struct {
-	Transformer int32
-	Asked, Firm protocol.Watts
-	Reason      string
+	Transformer int32          `wire:"1"`
+	Asked       protocol.Watts `wire:"2"`
+	Firm        protocol.Watts `wire:"3"`
+	Reason      string         `wire:"4"`
 }
 
 // Share returns a section's share, or nil if it has promised nothing.
@@ -178,48 +182,4 @@ func (s *SlotSet) add(slot grid.Slot) {
 		*s = append(*s, 0)
 	}
 	(*s)[slot/64] |= 1 << (slot % 64)
-}
-
-// Code implements wire.Coder.
-func (o *Order) Code(c *wire.Codec) {
-	wire.Int(c, &o.Event)
-	wire.Int(c, &o.Revision)
-	wire.Int(c, &o.Start)
-	wire.Int(c, &o.End)
-	wire.Slice(c, &o.Feeders, wire.String)
-	wire.String(c, &o.Shed)
-	wire.Int(c, &o.AskPerHome)
-	wire.Int(c, &o.CeilingPct)
-}
-
-// Code implements wire.Coder.
-func (e *Event) Code(c *wire.Codec) {
-	e.Order.Code(c)
-	wire.Int(c, &e.Stage)
-	wire.Structs(c, &e.Shares)
-	wire.Int(c, &e.PlansEnd)
-	wire.Slice(c, &e.Settled, wire.Int)
-	wire.Slice(c, &e.Planned, wire.Int)
-	wire.Slice(c, &e.Armed, wire.Int)
-	wire.Slice(c, &e.Overrode, wire.Int)
-	wire.Int(c, &e.FirstDay)
-	wire.Int(c, &e.LastDay)
-}
-
-// Code implements wire.Coder.
-func (s *Share) Code(c *wire.Codec) {
-	wire.Int(c, &s.Section)
-	wire.Int(c, &s.Revision)
-	wire.Int(c, &s.End)
-	wire.Int(c, &s.Firm)
-	wire.Slice(c, &s.Earlier, func(c *wire.Codec, step *protocol.Step) {
-		wire.Int(c, &step.From)
-		wire.Int(c, &step.Watts)
-	})
-	wire.Slice(c, &s.Limits, func(c *wire.Codec, l *Limit) {
-		wire.Int(c, &l.Transformer)
-		wire.Int(c, &l.Asked)
-		wire.Int(c, &l.Firm)
-		wire.String(c, &l.Reason)
-	})
 }

@@ -14,25 +14,31 @@ import (
 // MoveOut is the first half of moving a home to another shard. This shard gives
 // it no more plans, and goes on charging for those it may hold until they end.
 // The result carries a handover for MoveIn, and a repeat gives it again.
-type MoveOut struct{ Home string }
-
-// MoveIn is the second half.
-type MoveIn struct {
-	// Home is the home's row, with its new transformer.
-	Home     grid.Home
-	Handover []byte
+//
+//wire:kind 3
+type MoveOut struct {
+	Home string `wire:"1"`
 }
 
-// handover is all that a shard knows of a home's devices: above all their
+// MoveIn is the second half.
+//
+//wire:kind 4
+type MoveIn struct {
+	// Home is the home's row, with its new transformer.
+	Home     grid.Home `wire:"1"`
+	Handover []byte    `wire:"2"`
+}
+
+// Handover is all that a shard knows of a home's devices: above all their
 // version counters, and every plan they may hold.
-type handover struct {
-	format     int
-	travellers []traveller
+type Handover struct {
+	_          wire.Stamp  `wire:"1"`
+	travellers []traveller `wire:"2"`
 }
 
 type traveller struct {
-	device  Device
-	account ledger.Account
+	device  Device         `wire:"1"`
+	account ledger.Account `wire:"2"`
 }
 
 func (m *MoveOut) apply(a *applier) error {
@@ -41,7 +47,7 @@ func (m *MoveOut) apply(a *applier) error {
 		return schema.Errorf(schema.NotFound, "home %q is not in this shard", m.Home)
 	}
 	if home.Standing != Gone {
-		h := handover{format: a.Format}
+		h := Handover{}
 		for _, slot := range a.everyDeviceOf(home) {
 			h.travellers = append(h.travellers, a.pack(slot))
 		}
@@ -75,7 +81,7 @@ func (a *applier) pack(slot grid.Slot) traveller {
 }
 
 func (m *MoveIn) apply(a *applier) error {
-	var h handover
+	var h Handover
 	if err := wire.Decode(m.Handover, &h); err != nil {
 		return fmt.Errorf("handover of home %q: %w", m.Home.ID, err)
 	}
@@ -85,7 +91,6 @@ func (m *MoveIn) apply(a *applier) error {
 	if home := a.FindHome(m.Home.ID); home != nil && home.Standing == Enrolled {
 		return nil
 	}
-	a.upgrade(h.format) // the other shard has found that every server can apply it
 	a.putHome(m.Home)
 	home := a.FindHome(m.Home.ID)
 	for _, t := range h.travellers {
@@ -95,9 +100,6 @@ func (m *MoveIn) apply(a *applier) error {
 		a.Devices[slot], home.Devices[placeOf(t.device.Kind)] = t.device, slot
 		if t.device.Standing != Gone {
 			a.open(slot, home.Behind(), t.account)
-		}
-		if h.format < formatNoteMarks && a.Format >= formatNoteMarks {
-			a.assumeNoteMarksOf(slot)
 		}
 		for _, plan := range t.account.Plans {
 			a.adopt(slot, plan, plan.Version <= t.account.Held)
@@ -115,21 +117,4 @@ func (a *applier) adopt(slot grid.Slot, plan *protocol.Plan, armed bool) {
 			e.Armed.add(slot)
 		}
 	})
-}
-
-func (h *handover) Code(c *wire.Codec) {
-	wire.Format(c, &h.format, Format)
-	wire.Slice(c, &h.travellers, func(c *wire.Codec, t *traveller) {
-		t.device.Code(c)
-		t.account.Code(c)
-	})
-}
-
-// Code implements wire.Coder.
-func (m *MoveOut) Code(c *wire.Codec) { wire.String(c, &m.Home) }
-
-// Code implements wire.Coder.
-func (m *MoveIn) Code(c *wire.Codec) {
-	m.Home.Code(c)
-	wire.Bytes(c, &m.Handover)
 }

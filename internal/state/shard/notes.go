@@ -9,9 +9,6 @@ import (
 	"northmere.example/rebound/protocol"
 )
 
-// clockSlack is how far ahead a device's clock is taken to have been, when the times of its notes are unknown.
-const clockSlack = protocol.Hour
-
 // NoteMarks is what a shard remembers of a device's notes, so as to record each once.
 //
 // The number alone would do, except that a factory reset starts it again from 1, and
@@ -20,12 +17,12 @@ const clockSlack = protocol.Hour
 // any recorded, or under no plan and later than any recorded, begins a new life.
 type NoteMarks struct {
 	// Recorded is the number of the last note in the record, in the device's present life.
-	Recorded uint32
+	Recorded uint32 `wire:"1"`
 	// Latest and Highest bound the times and the plans of the notes in the record.
-	Latest  protocol.Instant
-	Highest protocol.Version
+	Latest  protocol.Instant `wire:"2"`
+	Highest protocol.Version `wire:"3"`
 	// Former is what Highest was when this life began. Notes under plans up to it are stragglers.
-	Former protocol.Version
+	Former protocol.Version `wire:"4"`
 }
 
 func (m *NoteMarks) beginsLife(note protocol.Note) bool {
@@ -48,7 +45,7 @@ func (s *State) Unrecorded(slot grid.Slot, notes []protocol.Note) []protocol.Not
 // marksFor returns the marks by which to judge notes that came together.
 func (s *State) marksFor(slot grid.Slot, notes []protocol.Note) NoteMarks {
 	marks := s.Devices[slot].NoteMarks
-	if s.Format >= formatNoteMarks && slices.ContainsFunc(notes, marks.beginsLife) {
+	if slices.ContainsFunc(notes, marks.beginsLife) {
 		// A version that was never ours must not make stragglers of all the notes to come.
 		marks.Highest = min(marks.Highest, s.Account(slot).Held)
 		marks.Recorded, marks.Former = 0, marks.Highest
@@ -66,9 +63,7 @@ func (a *applier) takeNotes(slot grid.Slot, notes []protocol.Note) {
 			continue
 		}
 		marks.Recorded = note.Number
-		if a.Format >= formatNoteMarks {
-			marks.Latest, marks.Highest = max(marks.Latest, note.At), max(marks.Highest, note.Plan)
-		}
+		marks.Latest, marks.Highest = max(marks.Latest, note.At), max(marks.Highest, note.Plan)
 		a.note(slot, note)
 	}
 }
@@ -87,22 +82,4 @@ func (a *applier) override(slot grid.Slot, events []protocol.EventID, until prot
 	d := &a.Devices[slot]
 	d.OverriddenUntil = max(d.OverriddenUntil, until)
 	a.mention(events, func(e *Event) { e.Overrode.add(slot) })
-}
-
-// assumeNoteMarks bounds the notes of every device that were recorded with only their number remembered.
-func (a *applier) assumeNoteMarks() {
-	for slot := range grid.Slot(len(a.Devices)) {
-		a.assumeNoteMarksOf(slot)
-	}
-}
-
-func (a *applier) assumeNoteMarksOf(slot grid.Slot) {
-	d := &a.Devices[slot]
-	if d.Recorded == 0 {
-		return
-	}
-	d.Latest, d.Highest = a.at.Add(clockSlack), d.Issued
-	if account := a.Account(slot); account != nil {
-		d.Highest = account.Held
-	}
 }

@@ -61,26 +61,11 @@ func (r *replica) holdNextPlan() {
 	r.acknowledge("a")
 }
 
-func TestNewRuleWaitsForACommandInItsFormat(t *testing.T) {
-	r := newReplicaIn(t, shard.FirstFormat)
-	r.expectRecorded("the first life", 2, note(1, 0, -2), note(2, 0, -1))
-	r.expectRecorded("format 1 goes by the number alone", 0, note(1, 0, 120))
-	if r.Format != shard.FirstFormat {
-		t.Fatalf("the state is in format %d", r.Format)
-	}
-	r.format = shard.Format
-	r.must(&shard.Sweep{})
-	r.expectRecorded("a repeat from before the upgrade", 0, note(2, 0, -1))
-	r.expectRecorded("a reset after the upgrade", 1, note(1, 0, 120))
-}
-
-func TestHomeMovesBetweenShardsOfDifferentFormats(t *testing.T) {
-	for _, formats := range [][2]int{{shard.FirstFormat, shard.Format}, {shard.Format, shard.FirstFormat}} {
-		from, to := newReplicaIn(t, formats[0]), newReplicaIn(t, formats[1])
-		from.expectRecorded("before the move", 1, note(1, 0, -1))
-		to.must(&shard.MoveOut{Home: "a"})
-		to.must(&shard.MoveIn{Home: grid.Home{ID: "a", Transformer: "t"}, Handover: from.must(&shard.MoveOut{Home: "a"}).Handover})
-		to.expectRecorded("a repeat after the move", 0, note(1, 0, -1))
-		to.expectRecorded("a reset after the move", 1, note(1, 0, 120))
-	}
+func TestNoteMarksMoveWithTheHome(t *testing.T) {
+	from, to := newReplica(t), newReplica(t)
+	from.expectRecorded("before the move", 1, note(1, 0, -1))
+	to.must(&shard.MoveOut{Home: "a"})
+	to.must(&shard.MoveIn{Home: grid.Home{ID: "a", Transformer: "t"}, Handover: from.must(&shard.MoveOut{Home: "a"}).Handover})
+	to.expectRecorded("a repeat after the move", 0, note(1, 0, -1))
+	to.expectRecorded("a reset after the move", 1, note(1, 0, 120))
 }

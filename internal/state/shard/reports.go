@@ -3,7 +3,6 @@ package shard
 import (
 	"slices"
 
-	"northmere.example/rebound/internal/base/wire"
 	"northmere.example/rebound/internal/model/grid"
 	"northmere.example/rebound/internal/state/ledger"
 	"northmere.example/rebound/internal/state/record"
@@ -11,15 +10,20 @@ import (
 )
 
 // Reports commits the parts of devices' reports that must last. Only an owner makes one.
-type Reports struct{ Statements []Statement }
+//
+//wire:kind 16
+type Reports struct {
+	Statements []Statement `wire:"1"`
+}
 
 // Statement is what one device said it holds, and has done.
 type Statement struct {
-	Slot grid.Slot
+	Slot grid.Slot `wire:"1"`
 	// Serial is that of its credential. What it said before a factory reset is void after it.
-	Serial         uint32
-	Held, Declined protocol.Version
-	Notes          []protocol.Note
+	Serial   uint32           `wire:"2"`
+	Held     protocol.Version `wire:"3"`
+	Declined protocol.Version `wire:"4"`
+	Notes    []protocol.Note  `wire:"5"`
 }
 
 func (r *Reports) apply(a *applier) error {
@@ -82,9 +86,6 @@ func (a *applier) acknowledge(account *ledger.Account, s *Statement) {
 
 // beginMinute prepares every ledger that charges a home for an answer from it.
 func (a *applier) beginMinute(home *Home) {
-	if a.Format < formatBegunMinutes {
-		return
-	}
 	for _, t := range home.Transformers {
 		a.bookkeeper.Begin(&a.Transformers[t].Ledger, a.now)
 	}
@@ -104,15 +105,4 @@ func (a *applier) acknowledgeDeparted(home *Home, s *Statement) {
 			}
 		}
 	}
-}
-
-// Code implements wire.Coder.
-func (r *Reports) Code(c *wire.Codec) {
-	wire.Slice(c, &r.Statements, func(c *wire.Codec, s *Statement) {
-		wire.Int(c, &s.Slot)
-		wire.Int(c, &s.Serial)
-		wire.Int(c, &s.Held)
-		wire.Int(c, &s.Declined)
-		wire.Slice(c, &s.Notes, record.CodeNote)
-	})
 }

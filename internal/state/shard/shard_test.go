@@ -27,15 +27,12 @@ type replica struct {
 	*testing.T
 	*shard.State
 	at             protocol.Minute
-	format         int // of its commands
 	log, snapshots [][]byte
 }
 
 // newReplica enrols transformers t and u, each with room for one heat pump, and puts homes a and b behind t.
-func newReplica(t *testing.T) *replica { return newReplicaIn(t, shard.Format) }
-
-func newReplicaIn(t *testing.T, format int) *replica {
-	r := &replica{T: t, State: shard.New(), at: now, format: format}
+func newReplica(t *testing.T) *replica {
+	r := &replica{T: t, State: shard.New(), at: now}
 	fleet := grid.Fleet{Transformers: []grid.Transformer{{ID: "t", Feeder: "elm", Limit: pump}, {ID: "u", Feeder: "elm", Limit: pump}}}
 	for _, id := range []string{"a", "b"} {
 		fleet.Homes = append(fleet.Homes, grid.Home{ID: id, Transformer: "t"})
@@ -56,7 +53,7 @@ func (r *replica) apply(command *shard.Command) *shard.Result {
 }
 
 func (r *replica) try(change shard.Change) *shard.Result {
-	return r.apply(&shard.Command{Format: r.format, Epoch: term, At: r.at.Start(), Change: change})
+	return r.apply(&shard.Command{Epoch: term, At: r.at.Start(), Change: change})
 }
 
 func (r *replica) must(change shard.Change) *shard.Result {
@@ -135,20 +132,18 @@ func TestSameHeadroomIsNeverGrantedTwice(t *testing.T) {
 }
 
 func TestRunningMinuteKeepsTheHeadroomThatWasGrantedInIt(t *testing.T) {
-	for format, want := range map[int]protocol.Watts{shard.FirstFormat: pump - 1000, shard.Format: pump} {
-		r := newReplicaIn(t, format)
-		r.holdNextPlan()
-		forecast := r.booking("b", turn)
-		forecast.Parts[0].Booking.Grants = nil
-		forecast.Parts[0].Booking.Normal[0] = 1000
-		r.at = turn
-		r.must(&shard.FreeHome{Home: "a"})
-		r.acknowledge("a")
-		forecast.Basis = r.Sections[0].Basis
-		committed := r.must(forecast).Record.Blocks[0].Headroom.Committed
-		if committed.At(turn) != want || committed.At(turn+1) != pump-1000 {
-			t.Errorf("format %d commits %v, want %d W in the running minute", format, committed, want)
-		}
+	r := newReplica(t)
+	r.holdNextPlan()
+	forecast := r.booking("b", turn)
+	forecast.Parts[0].Booking.Grants = nil
+	forecast.Parts[0].Booking.Normal[0] = 1000
+	r.at = turn
+	r.must(&shard.FreeHome{Home: "a"})
+	r.acknowledge("a")
+	forecast.Basis = r.Sections[0].Basis
+	committed := r.must(forecast).Record.Blocks[0].Headroom.Committed
+	if committed.At(turn) != pump || committed.At(turn+1) != pump-1000 {
+		t.Errorf("it commits %v, want %d W in the running minute", committed, pump)
 	}
 }
 
@@ -342,7 +337,7 @@ func TestEveryChangeSurvivesEncoding(t *testing.T) {
 		&shard.Learn{Section: 1, Models: []byte{2}, Totals: []byte{3}, Finals: []shard.Final{{Event: 4, Figures: []byte{5}}}},
 		&shard.Reports{Statements: []shard.Statement{{Slot: 1, Serial: 2, Held: 3, Declined: 4, Notes: []protocol.Note{{Number: 5, Kind: 6, At: 7, Plan: 8, Until: 9}}}}},
 	} {
-		command, decoded := shard.Command{Format: shard.Format, Epoch: 1, Number: 2, Sequence: 3, At: 4, Change: change}, shard.Command{}
+		command, decoded := shard.Command{Epoch: 1, Number: 2, Sequence: 3, At: 4, Change: change}, shard.Command{}
 		if err := wire.Decode(wire.Append(nil, &command), &decoded); err != nil || !reflect.DeepEqual(command, decoded) {
 			t.Errorf("%T came back as %+v (error: %v)", change, decoded.Change, err)
 		}
@@ -351,8 +346,8 @@ func TestEveryChangeSurvivesEncoding(t *testing.T) {
 
 func TestOtherFormatIsRefused(t *testing.T) {
 	encoded := wire.Append(nil, shard.New())
-	encoded[0] = 2 * (shard.Format + 1)
-	if wire.Decode(encoded, shard.New()) == nil {
+	encoded[1]++
+	if !errors.Is(wire.Decode(encoded, shard.New()), wire.ErrNewer) {
 		t.Error("a snapshot of the next format was read")
 	}
 }

@@ -12,6 +12,7 @@ package shard
 import (
 	"slices"
 
+	"northmere.example/rebound/internal/base/wire"
 	"northmere.example/rebound/internal/model/grid"
 	"northmere.example/rebound/internal/state/ledger"
 	"northmere.example/rebound/internal/state/record"
@@ -21,53 +22,55 @@ import (
 // State is one shard. Transformers, sections, homes and devices are known by
 // their positions here, which never change and are never reused.
 type State struct {
-	// Format is that of its snapshots, and says which rules are in force. It never falls.
-	Format int
+	_      wire.Stamp `wire:"1"`
+	Format int        `wire:"-"`
 	// Generation is that of new plan versions. A restore from backup raises it.
-	Generation uint32
+	Generation uint32 `wire:"2"`
 	// Frozen stops all booking. Plans already released are still served.
-	Frozen bool
+	Frozen bool `wire:"3"`
 	// Clock is the time of the last command.
-	Clock protocol.Instant
+	Clock protocol.Instant `wire:"4"`
 	// Sequence is that of the last change from the control group.
-	Sequence uint64
+	Sequence uint64 `wire:"5"`
 	// ReportGap is the usual time between a device's reports, as an owner last saw it.
-	ReportGap protocol.Millis
+	ReportGap protocol.Millis `wire:"6"`
 	// FirstDay and LastDay bound the record. RetentionDays of zero keeps it for ever.
-	FirstDay, LastDay record.Day
-	RetentionDays     int32
+	FirstDay      record.Day `wire:"7"`
+	LastDay       record.Day `wire:"8"`
+	RetentionDays int32      `wire:"9"`
 
-	Sections     []*Section
-	Transformers []*Transformer
-	Homes        []Home
-	Devices      []Device // by slot
-	Weather      []grid.Weather
-	Events       []*Event // in rising order of id
+	Sections     []*Section     `wire:"10"`
+	Transformers []*Transformer `wire:"11"`
+	Homes        []Home         `wire:"12"`
+	Devices      []Device       `wire:"13"` // by slot
+	Weather      []grid.Weather `wire:"14"`
+	Events       []*Event       `wire:"15"` // in rising order of id
 
 	// These follow from the above, and are rebuilt after a snapshot.
-	transformers, homes map[string]int32
-	slots               map[string]grid.Slot
-	bookkeeper          ledger.Bookkeeper
+	transformers, homes map[string]int32     `wire:"-"`
+	slots               map[string]grid.Slot `wire:"-"`
+	bookkeeper          ledger.Bookkeeper    `wire:"-"`
 }
 
 // Section is the transformers of one feeder in this shard.
 type Section struct {
-	Feeder       string
-	Transformers []int32
+	Feeder       string  `wire:"1"`
+	Transformers []int32 `wire:"2"`
 	// Basis rises whenever accounts come or go, or enrolment or orders change.
 	// A booking that was planned on an older basis is refused.
-	Basis uint64
+	Basis uint64 `wire:"3"`
 	// Models and Totals are what the owner last saved of its forecast and settlement.
-	Models, Totals []byte
+	Models []byte `wire:"4"`
+	Totals []byte `wire:"5"`
 }
 
 // Transformer is one transformer and its ledger.
 type Transformer struct {
-	grid.Transformer
-	Section int32
-	Ledger  ledger.Ledger
+	grid.Transformer `wire:"1"`
+	Section          int32         `wire:"2"`
+	Ledger           ledger.Ledger `wire:"3"`
 	// ReservedFor is the undecided event that the ledger's reserved plans serve, or zero.
-	ReservedFor protocol.EventID
+	ReservedFor protocol.EventID `wire:"4"`
 }
 
 // NoDevice marks an empty place in Home.Devices.
@@ -91,13 +94,13 @@ const (
 
 // Home is one home.
 type Home struct {
-	grid.Home
-	Standing Standing
+	grid.Home `wire:"1"`
+	Standing  Standing `wire:"2"`
 	// Transformers lists those it has been behind in this shard, with the present one last.
-	Transformers []int32
-	Devices      [2]grid.Slot
+	Transformers []int32      `wire:"3"`
+	Devices      [2]grid.Slot `wire:"4"`
 	// Handover is what MoveOut answered, while the home is in another shard.
-	Handover []byte
+	Handover []byte `wire:"5"`
 }
 
 // Behind returns the position of the home's transformer.
@@ -105,36 +108,37 @@ func (h *Home) Behind() int32 { return h.Transformers[len(h.Transformers)-1] }
 
 // Device is one device. Its plans are in its transformer's ledger.
 type Device struct {
-	grid.Device
-	Standing Standing
+	grid.Device `wire:"1"`
+	Standing    Standing `wire:"2"`
 	// Transformer and Account locate its account, unless it is Gone.
-	Transformer, Account int32
-	Papers
-	home int32 // the position of its home, rebuilt after a snapshot
+	Transformer int32 `wire:"3"`
+	Account     int32 `wire:"4"`
+	Papers      `wire:"5"`
+	home        int32 `wire:"-"` // the position of its home, rebuilt after a snapshot
 }
 
 // Papers is what goes with a device wherever it is enrolled.
 type Papers struct {
 	// Serial goes into its password. Raising it revokes the old one.
-	Serial uint32
-	NoteMarks
+	Serial    uint32 `wire:"1"`
+	NoteMarks `wire:"2"`
 	// OverriddenUntil is when its latest override ends.
-	OverriddenUntil protocol.Minute
+	OverriddenUntil protocol.Minute `wire:"3"`
 	// After a restore, the device may hold a plan above version Known that this
 	// ledger never saw. That lasts until it says otherwise, or until UnsureUntil.
-	UnsureUntil protocol.Minute
-	Known       protocol.Version
+	UnsureUntil protocol.Minute  `wire:"4"`
+	Known       protocol.Version `wire:"5"`
 	// Issued is its highest version while it has no account.
-	Issued protocol.Version
+	Issued protocol.Version `wire:"6"`
 	// Served says which events its recent plans served, oldest first. It places
 	// a note or an acknowledgement that arrives after its plan is forgotten.
-	Served []Service
+	Served []Service `wire:"7"`
 }
 
 // Service is a run of one device's plans that served the same events.
 type Service struct {
-	From   protocol.Version
-	Events []protocol.EventID
+	From   protocol.Version   `wire:"1"`
+	Events []protocol.EventID `wire:"2"`
 }
 
 const maxServices = 8
@@ -159,12 +163,12 @@ func (p *Papers) serve(plan *protocol.Plan) {
 
 // New returns an empty shard.
 func New() *State {
-	s := &State{Format: FirstFormat}
-	s.index()
+	s := new(State)
+	s.afterDecode()
 	return s
 }
 
-func (s *State) index() {
+func (s *State) afterDecode() {
 	s.transformers = make(map[string]int32, len(s.Transformers))
 	for i, t := range s.Transformers {
 		s.transformers[t.ID] = int32(i)

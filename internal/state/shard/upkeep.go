@@ -4,7 +4,6 @@ import (
 	"fmt"
 	"slices"
 
-	"northmere.example/rebound/internal/base/wire"
 	"northmere.example/rebound/internal/model/grid"
 	"northmere.example/rebound/internal/state/ledger"
 	"northmere.example/rebound/internal/state/record"
@@ -22,7 +21,11 @@ const (
 )
 
 // SetWeather replaces each zone's points from the first given to the last.
-type SetWeather struct{ Zones []grid.Weather }
+//
+//wire:kind 6
+type SetWeather struct {
+	Zones []grid.Weather `wire:"1"`
+}
 
 func (w *SetWeather) apply(a *applier) error {
 	for _, zone := range w.Zones {
@@ -45,18 +48,21 @@ func (w *SetWeather) apply(a *applier) error {
 }
 
 // Learn saves what an owner has learned about a section, for the next owner. Only an owner makes one.
+//
+//wire:kind 17
 type Learn struct {
-	Section int32
+	Section int32 `wire:"1"`
 	// Models, if empty, is left as it was.
-	Models, Totals []byte
+	Models []byte `wire:"2"`
+	Totals []byte `wire:"3"`
 	// Finals are settlements that will change no more, and move to the record.
-	Finals []Final
+	Finals []Final `wire:"4"`
 }
 
 // Final is one event's last figures in a section.
 type Final struct {
-	Event   protocol.EventID
-	Figures []byte
+	Event   protocol.EventID `wire:"1"`
+	Figures []byte           `wire:"2"`
 }
 
 func (l *Learn) apply(a *applier) error {
@@ -79,7 +85,11 @@ func (l *Learn) apply(a *applier) error {
 }
 
 // Retain sets for how many days the record is kept. Zero means for ever.
-type Retain struct{ Days int32 }
+//
+//wire:kind 8
+type Retain struct {
+	Days int32 `wire:"1"`
+}
 
 func (r *Retain) apply(a *applier) error {
 	a.RetentionDays = max(0, r.Days)
@@ -88,9 +98,11 @@ func (r *Retain) apply(a *applier) error {
 
 // Sweep forgets what has ended: plans, devices that have left, and the record
 // past its retention. It frees no charge that time had not freed already.
+//
+//wire:kind 18
 type Sweep struct {
 	// ReportGap is kept for the next owner.
-	ReportGap protocol.Millis
+	ReportGap protocol.Millis `wire:"1"`
 }
 
 func (s *Sweep) apply(a *applier) error {
@@ -164,23 +176,3 @@ func (a *applier) dropRecord(keep record.Day, now protocol.Minute) {
 		a.FirstDay, a.LastDay, a.result.Record.KeepFrom = keep, max(a.LastDay, keep), keep
 	}
 }
-
-// Code implements wire.Coder.
-func (w *SetWeather) Code(c *wire.Codec) { wire.Structs(c, &w.Zones) }
-
-// Code implements wire.Coder.
-func (l *Learn) Code(c *wire.Codec) {
-	wire.Int(c, &l.Section)
-	wire.Bytes(c, &l.Models)
-	wire.Bytes(c, &l.Totals)
-	wire.Slice(c, &l.Finals, func(c *wire.Codec, f *Final) {
-		wire.Int(c, &f.Event)
-		wire.Bytes(c, &f.Figures)
-	})
-}
-
-// Code implements wire.Coder.
-func (r *Retain) Code(c *wire.Codec) { wire.Int(c, &r.Days) }
-
-// Code implements wire.Coder.
-func (s *Sweep) Code(c *wire.Codec) { wire.Int(c, &s.ReportGap) }

@@ -4,14 +4,26 @@ package messages
 
 import (
 	"northmere.example/rebound/internal/base/wire"
+	"northmere.example/rebound/internal/decide/owner"
 	"northmere.example/rebound/internal/model/commitment"
+	"northmere.example/rebound/internal/model/grid"
+	"northmere.example/rebound/internal/state/control"
+	"northmere.example/rebound/internal/state/ledger"
 	"northmere.example/rebound/internal/state/public"
+	"northmere.example/rebound/internal/state/record"
+	"northmere.example/rebound/internal/state/shard"
 	"northmere.example/rebound/internal/verify/messages/sample"
 )
 
 // ByFolder has a blank of every message, under its package's folder.
 var ByFolder = map[string][]wire.Message{
+	"internal/decide/owner":           owner.WireMessages(),
 	"internal/model/commitment":       commitment.WireMessages(),
+	"internal/model/grid":             grid.WireMessages(),
+	"internal/state/control":          control.WireMessages(),
+	"internal/state/ledger":           ledger.WireMessages(),
 	"internal/state/public":           public.WireMessages(),
+	"internal/state/record":           record.WireMessages(),
+	"internal/state/shard":            shard.WireMessages(),
 	"internal/verify/messages/sample": sample.WireMessages(),
 }
