@@ -120,7 +120,7 @@ func (o *Owner) followEvents() {
 	o.active, o.recent = o.active[:0], o.recent[:0]
 	for _, e := range o.state.Events {
 		switch {
-		case e.Stage != shard.Released:
+		case e.Stage != shard.Admitted:
 		case e.End > now || e.PlansEnd > now && e.End+protocol.Horizon > now:
 			o.active = append(o.active, e)
 		case e.End+burdenMemory > now:

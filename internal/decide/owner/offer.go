@@ -90,3 +90,54 @@ func (o *Owner) appendLimits(public []schema.Limit, limits []shard.Limit) []sche
 	}
 	return public
 }
+
+// reserve books each section in an order's scope. The offer is read back from
+// the state, so it is the same whichever owner booked it, and however often it is asked for.
+func (o *Owner) reserve(order *shard.Order) func() (bool, *Reply) {
+	return func() (bool, *Reply) {
+		e, waiting := o.state.Event(order.Event), false
+		switch {
+		case e != nil && e.Stage == shard.Aborted:
+			return false, &Reply{Err: schema.Errorf(schema.Conflict, "event %d was refused", order.Event)}
+		case e != nil && e.Stage == shard.Released:
+			return false, &Reply{Offer: o.reserved(order)}
+		case e != nil && e.AskPerHome != order.AskPerHome:
+			return false, &Reply{Err: schema.Errorf(schema.Unavailable, "event %d is being reserved for another ask", order.Event)}
+		case o.state.Frozen:
+			return false, &Reply{Err: schema.Errorf(schema.Conflict, "new plans are frozen; unfreeze them and call again")}
+		case o.suspect:
+			return false, &Reply{Err: schema.Errorf(schema.Unavailable, "the owner's clock disagrees with its peers'")}
+		}
+		for _, s := range o.covered(order) {
+			if e != nil && e.Share(s.index) != nil {
+				continue
+			}
+			if s.ready() {
+				s.promise(order, true)
+				return true, nil
+			}
+			waiting = true
+		}
+		if waiting {
+			return false, nil
+		}
+		return false, &Reply{Offer: o.reserved(order)}
+	}
+}
+
+// revised waits until each section has answered an event's latest revision. It
+// does not wait for one that is barred, since what lifts the bar may be queued behind this request.
+func (o *Owner) revised(id protocol.EventID) func() (bool, *Reply) {
+	return func() (bool, *Reply) {
+		e := o.state.Event(id)
+		if e == nil || !slices.Contains(o.active, e) {
+			return false, &Reply{Offer: new(Offer)}
+		}
+		for _, s := range o.covered(&e.Order) {
+			if share := e.Share(s.index); (share == nil || share.Revision < e.Revision) && !s.barred() {
+				return false, nil
+			}
+		}
+		return false, &Reply{Offer: o.progress(e)}
+	}
+}

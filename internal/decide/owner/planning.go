@@ -3,7 +3,6 @@ package owner
 import (
 	"cmp"
 	"errors"
-	"hash/crc32"
 	"slices"
 
 	"northmere.example/rebound/internal/decide/planner"
@@ -51,64 +50,6 @@ func (o *Owner) replan() bool {
 		return true
 	}
 	return false
-}
-
-// outdated returns an event whose latest revision the section has not yet answered, or nil.
-// That is read from the state, so a new owner finishes what the last one began.
-func (s *section) outdated() *shard.Event {
-	for _, e := range s.owner.active {
-		if share := e.Share(s.index); (share == nil || share.Revision < e.Revision) && len(s.members) > 0 && s.owner.state.Covers(&e.Order, s.index) {
-			return e
-		}
-	}
-	return nil
-}
-
-// catchUp makes a section's promise and first plans for an order that is new to it, or has been revised.
-func (s *section) catchUp(e *shard.Event) {
-	o, before := s.owner, e.Share(s.index)
-	if before == nil && e.End > max(e.Start, o.now.Minute()) {
-		s.promise(&e.Order, false)
-		return
-	}
-	share := shard.Share{Revision: e.Revision, End: e.End}
-	if before != nil {
-		share = before.Revised(&e.Order)
-		if e.End > before.End {
-			share.Firm = s.offer(&e.Order).Firm
-		}
-	}
-	orders := s.released(0)
-	setPromise(&orders[slices.IndexFunc(orders, func(order planner.Order) bool { return order.Event == e.Event })], &share)
-	s.urgent = true
-	s.book(orders, s.planner.Replan(o.now, s, orders), &shard.Promise{Order: e.Order, Share: share}, nil)
-}
-
-// promise books a section's first plans for an order, with the offer that they make good.
-func (s *section) promise(order *shard.Order, reserve bool) {
-	offer := s.offer(order)
-	share := shard.Share{Revision: order.Revision, End: order.End, Firm: offer.Firm}
-	if reserve {
-		share.Limits = s.limits(&offer)
-	}
-	orders := append(s.released(order.Event), planner.Order{Event: order.Event, End: order.End})
-	s.urgent = true
-	s.book(orders, offer.Proposals, &shard.Promise{Order: *order, Share: share, Reserve: reserve}, offer.Shares)
-	s.plannedAt, s.totalledAt, s.urgent = s.owner.now, 0, false
-	if s.owner.arming() {
-		s.pause = protocol.Millis(crc32.ChecksumIEEE([]byte(s.stored().Feeder))) % replanSpread
-	}
-}
-
-// limits lists the transformers that give less than they were asked for.
-func (s *section) limits(offer *planner.Offer) []shard.Limit {
-	var limits []shard.Limit
-	for _, share := range offer.Shares {
-		if share.Bound != planner.Unbound {
-			limits = append(limits, shard.Limit{Transformer: s.members[share.Transformer], Asked: share.Asked, Firm: share.Firm, Reason: share.Bound.String()})
-		}
-	}
-	return limits
 }
 
 // book proposes what the planner did, unless that is nothing.

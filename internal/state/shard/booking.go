@@ -5,14 +5,10 @@ import (
 	"fmt"
 	"slices"
 
-	"northmere.example/rebound/internal/model/grid"
 	"northmere.example/rebound/internal/state/ledger"
 	"northmere.example/rebound/internal/state/record"
 	"northmere.example/rebound/protocol"
 )
-
-// ReasonRefused is the reason for a transformer whose booking was refused on apply.
-const ReasonRefused = "booking_refused"
 
 // Book enters new plans in a section's ledgers. Only an owner makes one. Each
 // transformer's part is accepted or refused by itself.
@@ -24,25 +20,9 @@ type Book struct {
 	Basis uint64 `wire:"2"`
 	// Events lists those that the booking is for.
 	Events []protocol.EventID `wire:"3"`
-	// Promise, if not nil, sets the section's share of an event.
+	// Promise, if not nil, adds to the section's commitments.
 	Promise *Promise `wire:"4"`
 	Parts   []Part   `wire:"5"`
-}
-
-// Promise is an order, and what a section will give to it.
-type Promise struct {
-	Order Order `wire:"1"`
-	Share Share `wire:"2"`
-	// Reserve says that the event is undecided, so the booking's plans are held back.
-	Reserve bool `wire:"3"`
-}
-
-// answers reports whether p was made for an event as it stands. The event is nil if the shard has not heard of it.
-func (p *Promise) answers(e *Event) bool {
-	if p.Reserve {
-		return e == nil || e.Stage == Reserving && e.AskPerHome == p.Order.AskPerHome
-	}
-	return e != nil && e.Stage == Released
 }
 
 func (b *Book) reserves() bool { return b.Promise != nil && b.Promise.Reserve }
@@ -60,15 +40,8 @@ func (b *Book) apply(a *applier) error {
 	if err := b.check(a); err != nil {
 		return err
 	}
-	var share *Share
 	if b.Promise != nil {
-		e := a.event(&b.Promise.Order)
-		if e.Share(b.Section) == nil {
-			e.Shares = append(e.Shares, Share{Section: b.Section})
-		}
-		share = e.Share(b.Section)
-		*share = b.Promise.Share
-		share.Section = b.Section
+		b.Promise.enter(a, b.Section)
 	}
 	a.mention(b.Events, nil)
 	for i := range b.Parts {
@@ -76,7 +49,7 @@ func (b *Book) apply(a *applier) error {
 		if err := b.enter(a, part); err != nil {
 			a.result.Refused = append(a.result.Refused, Refusal{part.Transformer, err})
 			if b.reserves() {
-				share.withdraw(part)
+				b.Promise.withdraw(a, b.Section, part)
 			}
 		}
 	}
@@ -90,8 +63,10 @@ func (b *Book) check(a *applier) error {
 	if a.Frozen || b.Basis != a.Sections[b.Section].Basis || a.ReservedFor(b.Section) != 0 {
 		return ErrStale
 	}
-	if b.Promise != nil && !b.Promise.answers(a.Event(b.Promise.Order.Event)) {
-		return ErrStale
+	if b.Promise != nil {
+		if err := b.Promise.check(a, b.Section); err != nil {
+			return err
+		}
 	}
 	previous := int32(-1)
 	for i := range b.Parts {
@@ -155,120 +130,4 @@ func (a *applier) mayBook(t *Transformer, booking *ledger.Booking) error {
 func (s *State) Intrudes(account *ledger.Account, plan *protocol.Plan) bool {
 	d := &s.Devices[account.Slot]
 	return plan.End() > account.End() && (d.Standing != Enrolled || s.Homes[d.home].Medical)
-}
-
-func (s *Share) withdraw(part *Part) {
-	s.Firm = max(0, s.Firm-part.Firm)
-	s.Limits = slices.DeleteFunc(slices.Clone(s.Limits), func(l Limit) bool { return l.Transformer == part.Transformer })
-	s.Limits = append(s.Limits, Limit{Transformer: part.Transformer, Asked: part.Asked, Reason: ReasonRefused})
-}
-
-// release records a plan that may now be sent. No plan leaves a server without passing here.
-func (a *applier) release(slot grid.Slot, plan *protocol.Plan) {
-	d := &a.Devices[slot]
-	d.serve(plan)
-	a.mention(plan.Events, func(e *Event) {
-		e.Planned.add(slot)
-		e.PlansEnd = max(e.PlansEnd, plan.End())
-	})
-	a.record(d, record.Entry{Kind: record.Released, Events: plan.Events, Plan: plan})
-	a.result.Devices = append(a.result.Devices, slot)
-}
-
-// Release admits an event, and lets its reserved plans be served. A shard that
-// reserved nothing in time promises nothing, but still plans what it can.
-//
-//wire:kind 11
-type Release struct {
-	Order Order `wire:"1"`
-}
-
-func (r *Release) apply(a *applier) error {
-	e := a.event(&r.Order)
-	if e.Stage == Reserving {
-		e.Order = r.Order
-		a.expect(len(a.Devices))
-		a.decide(e, Released, func(account *ledger.Account) {
-			if plan := account.Release(); plan != nil {
-				a.release(account.Slot, plan)
-			}
-		})
-	}
-	return nil
-}
-
-// Abort refuses an event, and frees its reserved plans. It is remembered, so a late reservation is void.
-//
-//wire:kind 12
-type Abort struct {
-	Event protocol.EventID `wire:"1"`
-}
-
-func (r *Abort) apply(a *applier) error {
-	if e := a.event(&Order{Event: r.Event}); e.Stage == Reserving {
-		a.decide(e, Aborted, (*ledger.Account).Abort)
-		e.Shares = nil
-	}
-	return nil
-}
-
-// Unreserve frees an undecided event's reserved plans, so that it can be reserved
-// again with a higher ask. It is void unless the ask is higher, so a repeat is harmless.
-//
-//wire:kind 19
-type Unreserve struct {
-	Event      protocol.EventID `wire:"1"`
-	AskPerHome protocol.Watts   `wire:"2"`
-}
-
-func (u *Unreserve) apply(a *applier) error {
-	if e := a.Event(u.Event); e != nil && e.Stage == Reserving && u.AskPerHome > e.AskPerHome {
-		a.decide(e, Reserving, (*ledger.Account).Abort)
-		e.Shares, e.AskPerHome = nil, u.AskPerHome
-	}
-	return nil
-}
-
-// decide ends an event's reservation, and calls settle for each account in the ledgers that it held.
-func (a *applier) decide(e *Event, stage Stage, settle func(*ledger.Account)) {
-	e.Stage = stage
-	for i := range e.Shares {
-		e.Shares[i].Limits = nil
-	}
-	for _, t := range a.Transformers {
-		if t.ReservedFor == e.Event {
-			t.ReservedFor = 0
-			for i := range t.Ledger.Accounts {
-				settle(&t.Ledger.Accounts[i])
-			}
-		}
-	}
-	if stage == Released {
-		a.rebase(&e.Order)
-	}
-}
-
-// rebase voids the bookings in flight that were planned without an order.
-func (a *applier) rebase(order *Order) {
-	for i, section := range a.Sections {
-		if a.Covers(order, int32(i)) {
-			section.Basis++
-		}
-	}
-}
-
-// Revise extends, shortens or cancels a released event. It changes no plan by
-// itself: the owner books new ones, as the ledgers allow.
-//
-//wire:kind 13
-type Revise struct {
-	Order Order `wire:"1"`
-}
-
-func (r *Revise) apply(a *applier) error {
-	if e := a.Event(r.Order.Event); e != nil && e.Stage == Released && r.Order.Revision > e.Revision {
-		e.Order = r.Order
-		a.rebase(&e.Order)
-	}
-	return nil
 }

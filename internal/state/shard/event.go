@@ -2,10 +2,9 @@ package shard
 
 import (
 	"cmp"
-	"math/bits"
 	"slices"
 
-	"northmere.example/rebound/internal/model/grid"
+	"northmere.example/rebound/internal/model/commitment"
 	"northmere.example/rebound/internal/state/record"
 	"northmere.example/rebound/protocol"
 )
@@ -27,14 +26,40 @@ type Order struct {
 	CeilingPct int32 `wire:"8"`
 }
 
+// Cut returns the minutes of the cut.
+func (o *Order) Cut() commitment.Span { return commitment.Span{From: o.Start, Until: o.End} }
+
+// Lists reports whether an order's scope names a feeder, or is the whole fleet.
+func (o *Order) Lists(feeder string) bool {
+	_, listed := slices.BinarySearch(o.Feeders, feeder)
+	return o.Shed == "" && (listed || len(o.Feeders) == 0)
+}
+
+// InScope reports whether a transformer is in an order's scope. One that was stays so, whatever its feeder is called later.
+func (s *State) InScope(order *Order, transformer int32) bool {
+	t := s.Transformers[transformer]
+	if order.Lists(t.Feeder) || order.Shed == t.ID {
+		return true
+	}
+	_, carried := slices.BinarySearch(s.carried(order), transformer)
+	return carried
+}
+
 // Covers reports whether any of a section is in an order's scope.
 func (s *State) Covers(order *Order, section int32) bool {
 	if order.Shed != "" {
 		t, ok := s.transformers[order.Shed]
 		return ok && s.Transformers[t].Section == section
 	}
-	_, listed := slices.BinarySearch(order.Feeders, s.Sections[section].Feeder)
-	return listed || len(order.Feeders) == 0
+	return order.Lists(s.Sections[section].Feeder) ||
+		slices.ContainsFunc(s.carried(order), func(t int32) bool { return s.Transformers[t].Section == section })
+}
+
+func (s *State) carried(order *Order) []int32 {
+	if e := s.Event(order.Event); e != nil {
+		return e.Carried
+	}
+	return nil
 }
 
 // Stage says how far an event's admission has come.
@@ -43,8 +68,10 @@ type Stage uint8
 // The stages.
 const (
 	Reserving Stage = iota
-	Released
-	Aborted
+	Admitted
+	Refused
+
+	Released, Aborted = Admitted, Refused
 )
 
 // Event is one event's part in this shard.
@@ -64,6 +91,8 @@ type Event struct {
 	// FirstDay and LastDay bound its entries in the record.
 	FirstDay record.Day `wire:"9"`
 	LastDay  record.Day `wire:"10"`
+	// Carried lists, in rising order, the transformers that have changed feeder while in its scope.
+	Carried []int32 `wire:"11"`
 }
 
 // Share is what one section promised to an event.
@@ -158,28 +187,4 @@ func (a *applier) mention(events []protocol.EventID, mark func(*Event)) {
 			}
 		}
 	}
-}
-
-// SlotSet is a set of devices. The zero value is empty.
-type SlotSet []uint64
-
-// Has reports whether slot is in the set.
-func (s SlotSet) Has(slot grid.Slot) bool {
-	return int(slot/64) < len(s) && s[slot/64]&(1<<(slot%64)) != 0
-}
-
-// Len returns the number of devices in the set.
-func (s SlotSet) Len() int {
-	n := 0
-	for _, word := range s {
-		n += bits.OnesCount64(word)
-	}
-	return n
-}
-
-func (s *SlotSet) add(slot grid.Slot) {
-	for int(slot/64) >= len(*s) {
-		*s = append(*s, 0)
-	}
-	(*s)[slot/64] |= 1 << (slot % 64)
 }

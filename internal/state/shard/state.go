@@ -38,6 +38,8 @@ type State struct {
 	FirstDay      record.Day `wire:"7"`
 	LastDay       record.Day `wire:"8"`
 	RetentionDays int32      `wire:"9"`
+	// FirstEvent is the lowest id that retention has not dropped.
+	FirstEvent protocol.EventID `wire:"30"`
 
 	Sections     []*Section     `wire:"10"`
 	Transformers []*Transformer `wire:"11"`
@@ -114,7 +116,9 @@ type Device struct {
 	Transformer int32 `wire:"3"`
 	Account     int32 `wire:"4"`
 	Papers      `wire:"5"`
-	home        int32 `wire:"-"` // the position of its home, rebuilt after a snapshot
+	// Arrived is when it last came from another shard, which measured it until then.
+	Arrived protocol.Instant `wire:"15"`
+	home    int32            `wire:"-"` // the position of its home, rebuilt after a snapshot
 }
 
 // Papers is what goes with a device wherever it is enrolled.
@@ -153,12 +157,12 @@ func (p *Papers) eventsOf(v protocol.Version) ([]protocol.EventID, bool) {
 	return nil, false
 }
 
-func (p *Papers) serve(plan *protocol.Plan) {
+func (p *Papers) serve(plan protocol.Version, events []protocol.EventID) {
 	n := len(p.Served)
-	if n > 0 && slices.Equal(p.Served[n-1].Events, plan.Events) {
+	if n > 0 && slices.Equal(p.Served[n-1].Events, events) {
 		return
 	}
-	p.Served = append(slices.Clip(p.Served[max(0, n+1-maxServices):]), Service{plan.Version, plan.Events})
+	p.Served = append(slices.Clip(p.Served[max(0, n+1-maxServices):]), Service{plan, events})
 }
 
 // New returns an empty shard.

@@ -389,6 +389,9 @@ func (m *Device) WriteWire(w *wire.Writer) {
 		m.Papers.WriteWire(w)
 		w.Leave(5, at)
 	}
+	if m.Arrived != 0 {
+		w.Int(15, int64(m.Arrived))
+	}
 }
 
 // ReadWire is for package wire.
@@ -409,6 +412,8 @@ func (m *Device) ReadWire(r *wire.Reader) {
 			end := r.Enter()
 			m.Papers.ReadWire(r)
 			r.Leave(end)
+		case 15:
+			wire.ReadInt(r, &m.Arrived)
 		default:
 			r.Skip()
 		}
@@ -422,6 +427,7 @@ func (m *Device) ClearWire() {
 	wire.Zero(&m.Transformer)
 	wire.Zero(&m.Account)
 	m.Papers.ClearWire()
+	wire.Zero(&m.Arrived)
 }
 
 // WriteWire is for package wire.
@@ -507,6 +513,13 @@ func (m *Event) WriteWire(w *wire.Writer) {
 	if m.LastDay != 0 {
 		w.Uint(10, uint64(m.LastDay))
 	}
+	if len(m.Carried) > 0 {
+		at := w.Begin(11)
+		for i := range m.Carried {
+			w.PutInt(int64(m.Carried[i]))
+		}
+		w.End(at)
+	}
 }
 
 // ReadWire is for package wire.
@@ -550,6 +563,11 @@ func (m *Event) ReadWire(r *wire.Reader) {
 			wire.ReadUint(r, &m.FirstDay)
 		case 10:
 			wire.ReadUint(r, &m.LastDay)
+		case 11:
+			rows := wire.Extend(&m.Carried, r.Packed(wire.Varint))
+			for i := range rows {
+				wire.ReadInt(r, &rows[i])
+			}
 		default:
 			r.Skip()
 		}
@@ -568,6 +586,7 @@ func (m *Event) ClearWire() {
 	wire.Zero(&m.Overrode)
 	wire.Zero(&m.FirstDay)
 	wire.Zero(&m.LastDay)
+	wire.Zero(&m.Carried)
 }
 
 // WriteWire is for package wire.
@@ -1693,6 +1712,9 @@ func (m *State) WriteWire(w *wire.Writer) {
 			w.Break()
 		}
 	}
+	if m.FirstEvent != 0 {
+		w.Uint(30, uint64(m.FirstEvent))
+	}
 }
 
 // ReadWire is for package wire.
@@ -1749,6 +1771,8 @@ func (m *State) ReadWire(r *wire.Reader) {
 			end := r.Enter()
 			(*next).ReadWire(r)
 			r.Leave(end)
+		case 30:
+			wire.ReadUint(r, &m.FirstEvent)
 		default:
 			r.Skip()
 		}
@@ -1771,6 +1795,7 @@ func (m *State) ClearWire() {
 	wire.Zero(&m.Devices)
 	wire.Zero(&m.Weather)
 	wire.Zero(&m.Events)
+	wire.Zero(&m.FirstEvent)
 }
 
 // FinishWire is for package wire.
