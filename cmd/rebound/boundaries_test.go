@@ -52,6 +52,7 @@ func TestPackagesKeepToTheirBoundaries(t *testing.T) {
 		{"base is plumbing", is("internal/base"), not(is("protocol|internal/base")), true},
 		{"the model rests on base alone", is("internal/model"), not(is("protocol|internal/(base|model)")), true},
 		{"replication has no energy concepts", is("internal/cluster/replica"), not(is("internal/(base/(quiet|wire)|cluster/replica)")), true},
+		{"replicated state must not depend on what only a leader runs", is("internal/state"), is("internal/decide"), true},
 		{"the edge holds no state and decides nothing", is("internal/edge"), is("internal/(state|decide|operate)"), true},
 		{"pure packages use only each other", pure.MatchString, not(pure.MatchString), true},
 		{"pure packages have no I/O or randomness", pure.MatchString, is("os|net|log|math/rand|crypto/rand"), false},

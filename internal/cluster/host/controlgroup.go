@@ -12,6 +12,7 @@ import (
 	"northmere.example/rebound/internal/base/sched"
 	"northmere.example/rebound/internal/base/wire"
 	"northmere.example/rebound/internal/cluster/replica"
+	"northmere.example/rebound/internal/decide/coordinator"
 	"northmere.example/rebound/internal/decide/owner"
 	"northmere.example/rebound/internal/state/control"
 	"northmere.example/rebound/internal/state/shard"
@@ -93,12 +94,12 @@ func (h *Host) ApplyControl(command *control.Command, rows replica.Rows) any {
 }
 
 // endsLargeImport reports whether the shards now have all of a staged import. The entry that carries one out is
-// tiny, so every restart would do it again. Until it is delivered, a checkpoint would hold the fleet twice.
+// tiny, so every restart would do it again. A checkpoint before then would also list every key as owed.
 func (g *controlGroup) endsLargeImport(change control.Change) bool {
 	if imported, ok := change.(*control.Import); ok && imported.Parts > 0 {
 		g.importing = true
 	}
-	ends := g.importing && g.state.DeliveredThrough(g.state.Queued())
+	ends := g.importing && g.state.DeliveredThrough(g.state.Version())
 	g.importing = g.importing && !ends
 	return ends
 }
@@ -159,7 +160,7 @@ func (g *controlGroup) run(ctx context.Context) {
 // coordination is a coordinator, which takes its steps and the shards' replies in turn.
 type coordination struct {
 	sync.Mutex
-	*control.Coordinator
+	*coordinator.Coordinator
 }
 
 // coordinate runs a coordinator for one term.
@@ -167,7 +168,7 @@ func (g *controlGroup) coordinate(ctx context.Context, term uint64) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	h, k := g.host, new(coordination)
-	h.PeekControl(func(s *control.State) { k.Coordinator = control.NewCoordinator(s) })
+	h.PeekControl(func(s *control.State) { k.Coordinator = coordinator.New(s) })
 	for ctx.Err() == nil && g.term.Load() == term {
 		effects, idle := g.step(k)
 		for _, command := range effects.Proposals {
@@ -176,7 +177,7 @@ func (g *controlGroup) coordinate(ctx context.Context, term uint64) {
 		for _, request := range effects.Requests {
 			h.Go(func() { g.ask(ctx, k, request) })
 		}
-		wait := control.RetryAfter.Duration()
+		wait := coordinator.RetryAfter.Duration()
 		if idle {
 			wait = cmp.Or(h.with.IdleStep, idleStep)
 		}
@@ -187,18 +188,18 @@ func (g *controlGroup) coordinate(ctx context.Context, term uint64) {
 // timer is for the coordinator's deadlines, which wait for machines.
 func (h *Host) timer() protocol.Millis { return protocol.Millis(h.Elapsed().Milliseconds()) }
 
-func (g *controlGroup) step(k *coordination) (effects control.Effects, idle bool) {
+func (g *controlGroup) step(k *coordination) (effects coordinator.Effects, idle bool) {
 	k.Lock()
 	defer k.Unlock()
 	g.mu.RLock()
 	defer g.mu.RUnlock()
 	if found := g.host.with.Found; found != nil && !g.state.Founded() {
-		return control.Effects{Proposals: []*control.Command{{At: g.host.Clock.Now(), Change: found}}}, true
+		return coordinator.Effects{Proposals: []*control.Command{{At: g.host.Clock.Now(), Change: found}}}, true
 	}
 	return k.Step(g.host.Clock.Now(), g.host.timer()), k.Idle()
 }
 
-func (g *controlGroup) ask(ctx context.Context, k *coordination, request control.Request) {
+func (g *controlGroup) ask(ctx context.Context, k *coordination, request coordinator.Request) {
 	h := g.host
 	limited, cancel := h.WithTimeout(ctx, askTimeout)
 	defer cancel()
@@ -209,7 +210,7 @@ func (g *controlGroup) ask(ctx context.Context, k *coordination, request control
 	reply.ID = request.ID
 	k.Lock()
 	defer k.Unlock()
-	h.PeekControl(func(*control.State) { k.Reply(h.Clock.Now(), h.timer(), request.Shard, reply) })
+	k.Reply(h.Clock.Now(), h.timer(), reply)
 	signal(g.wake)
 }
 

@@ -35,8 +35,11 @@ func (d devices) Authenticate(device, password string) (grant relay.Grant, err e
 	}
 	var expected, enrolled bool
 	d.PeekControl(func(s *control.State) {
-		_, grant.Shard, err = s.Directory.Device(device)
-		expected = s.Directory.Enrolled(device) || !s.DeliveredThrough(s.Queued())
+		var home grid.Home
+		if home, _, err = s.Directory.Device(device); err == nil {
+			grant.Shard = s.Holder(home.ID)
+			expected = s.Directory.Enrolled(device) || s.Moving(home.ID) || !s.DeliveredTo(grant.Shard, s.Version())
+		}
 	})
 	if err != nil {
 		return grant, d.turnAway(device, password, 0)

@@ -16,12 +16,12 @@ func TestAReplicaThatLagsDoesNotCallAGoodPasswordBad(t *testing.T) {
 	close(h.synced)
 	deliver := func(change control.Change) {
 		state := h.control.state
-		first := state.Queued() + 1
 		if _, err := state.Apply(&control.Command{Change: change}); err != nil {
 			t.Fatal(err)
 		}
-		for number := first; number <= state.Queued(); number++ {
-			_, _ = state.Apply(&control.Command{Change: &control.Delivered{Shard: 1, Number: number}})
+		for lane := range control.Lanes {
+			batch, _ := state.Update(1, lane)
+			_, _ = state.Apply(&control.Command{Change: &control.Delivered{Batch: batch}})
 		}
 	}
 	password := h.with.Devices.DevicePassword("pump", 0)

@@ -29,16 +29,20 @@ func (o *Owner) follow(result *shard.Result) {
 		o.followFleet(result)
 	}
 	o.followDevices(result.Devices)
+	o.forgetCredential(result.Revoked, false)
+	o.forgetCredential(result.Reset, true)
 	switch change := result.Command.Change.(type) {
 	case *shard.Reports:
 		o.confirmNotes(change)
 		for _, slot := range result.Devices {
 			o.touch(o.state.Devices[slot].Transformer)
 		}
-	case *shard.SetWeather:
-		o.setWeather()
-	case *shard.Revoke:
-		o.forgetCredential(result.Devices, change.Reset)
+	case *shard.Update:
+		if len(change.Weather) > 0 {
+			o.setWeather()
+		}
+		o.followEvents()
+		o.survey.stale()
 	case *shard.Learn:
 	default:
 		o.followEvents()
@@ -48,7 +52,7 @@ func (o *Owner) follow(result *shard.Result) {
 
 func (o *Owner) setWeather() {
 	for _, zone := range o.state.Weather {
-		o.models.SetWeather(zone)
+		o.models.SetWeather(zone.Weather)
 	}
 }
 

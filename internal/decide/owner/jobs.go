@@ -26,10 +26,16 @@ func (o *Owner) Request(now protocol.Instant, r *Request) {
 	case r.Query != nil:
 		view, err := o.view(r.Query)
 		o.reply(r.ID, Reply{View: view}, err)
+	case r.Change != nil: // the coordinator bounds these, and no other work may crowd them out
+		o.change(r.ID, r.Change)
 	case len(o.jobs)+len(o.previews)+len(o.proposals) >= maxOpen:
 		o.reply(r.ID, Reply{}, schema.Errorf(schema.Unavailable, "the shard has too many requests in hand; try again"))
-	case r.Change != nil:
-		o.change(r.ID, r.Change, r.Sequence)
+	case r.Revised != nil:
+		if e := o.state.Event(r.Revised.Event); e != nil && e.Revision < r.Revised.Revision {
+			o.reply(r.ID, Reply{}, errors.New("this owner has yet to hear of the revision"))
+			return
+		}
+		o.jobs = append(o.jobs, &job{o.revised(r.Revised.Event), r.ID})
 	case r.Reserve != nil:
 		o.calledAt, o.jobs = now, append(o.jobs, &job{o.reserve(r.Reserve), r.ID})
 	case r.Preview != nil:
@@ -67,18 +73,13 @@ func (o *Owner) advance(jobs *[]*job) (worked bool) {
 	return worked
 }
 
-func (o *Owner) change(id uint64, change shard.Change, sequence uint64) {
+func (o *Owner) change(id uint64, change shard.Change) {
 	switch change.(type) {
 	case *shard.Book, *shard.Reports, *shard.Learn, *shard.Fence, *shard.Sweep:
 		o.reply(id, Reply{}, schema.Errorf(schema.Internal, "only a shard's owner can make a change of kind %T", change))
 		return
 	}
-	command := o.propose(change, func(result *shard.Result) {
-		if revise, ok := change.(*shard.Revise); ok && result.Err == nil {
-			o.jobs = append(o.jobs, &job{o.revised(revise.Order.Event), id})
-			return
-		}
-		o.reply(id, Reply{Handover: result.Handover}, result.Err)
-	})
-	command.Sequence = sequence
+	command := o.propose(change, func(result *shard.Result) { o.reply(id, Reply{Receipt: result.Receipt}, result.Err) })
+	update, ok := change.(*shard.Update)
+	command.OrdersOnly = ok && !update.HasRows()
 }

@@ -172,7 +172,8 @@ func TestFreezeStopsNewPlansButNotAChangeOrARelease(t *testing.T) {
 	r.change(&shard.Freeze{Frozen: true})
 	plans := len(r.entries(1, "", schema.EntryPlan))
 	order.Revision, order.End = 2, order.End+30
-	if offer := r.change(&shard.Revise{Order: order}).Offer; offer.Firm+offer.Moving != 0 {
+	r.change(&shard.Revise{Order: order})
+	if offer := r.ask(owner.Request{Revised: &owner.Revised{Event: order.Event, Revision: order.Revision}}).Offer; offer.Firm+offer.Moving != 0 {
 		t.Errorf("promised %+v for an extension that cannot be planned", offer)
 	}
 	if r.run(15); len(r.entries(1, "", schema.EntryPlan)) != plans {

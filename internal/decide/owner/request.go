@@ -16,13 +16,10 @@ import (
 type Request struct {
 	// ID is the caller's. The reply echoes it.
 	ID uint64 `wire:"1"`
-	// Change is one of shard.Enrol, Unenrol, MoveOut, MoveIn, Revoke, SetWeather,
-	// Freeze, Retain, Restore, Unreserve, Release, Abort, Revise or FreeHome. The reply to
-	// a MoveOut has a Handover. The reply to a Revise has an Offer, and comes
-	// once the first plans under the new order are booked.
+	// Change is a shard.Update, whose reply has a Receipt, or one of its parts by itself.
 	Change shard.Change `wire:"2"`
-	// Sequence goes with Change, as shard.Command.Sequence.
-	Sequence uint64 `wire:"3"`
+	// Revised asks what a revision gives. The reply has an Offer, and comes once the first plans under it are booked.
+	Revised *Revised `wire:"3"`
 	// Reserve books plans for an undecided event. The reply has an Offer.
 	Reserve *shard.Order `wire:"4"`
 	// Preview works out an Offer, and books nothing. If the order's event is
@@ -34,14 +31,20 @@ type Request struct {
 	Query *Query `wire:"7,json"`
 }
 
+// Revised names a revision of an event's order.
+type Revised struct {
+	Event    protocol.EventID `wire:"1"`
+	Revision int32            `wire:"2"`
+}
+
 // Reply answers a Request.
 type Reply struct {
 	ID uint64 `wire:"1"`
 	// Err has the code schema.Unavailable if the request is worth repeating.
-	Err      *schema.Error `wire:"2"`
-	Offer    *Offer        `wire:"3"`
-	Handover []byte        `wire:"4"`
-	View     *View         `wire:"5,json"`
+	Err     *schema.Error `wire:"2"`
+	Offer   *Offer        `wire:"3"`
+	Receipt shard.Receipt `wire:"4"`
+	View    *View         `wire:"5,json"`
 }
 
 // Offer is what a shard can give to an order.

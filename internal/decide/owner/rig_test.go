@@ -106,7 +106,7 @@ func newSilentRig(t testing.TB, transformers, homesEach int) *rig {
 		}
 	}
 	r.change(&shard.Enrol{Fleet: fleet})
-	r.change(&shard.SetWeather{Zones: []grid.Weather{{Zone: "z", Points: []grid.Temperature{{At: r.minute(0), Outdoor: 100 * outdoor}}}}})
+	r.change(&shard.Update{Version: 1, Weather: []grid.Weather{{Zone: "z", Points: []grid.Temperature{{At: r.minute(0), Outdoor: 100 * outdoor}}}}})
 	return r
 }
 

@@ -14,6 +14,7 @@ func WireMessages() []wire.Message {
 		new(Offer),
 		new(Reply),
 		new(Request),
+		new(Revised),
 	}
 }
 
@@ -114,8 +115,10 @@ func (m *Reply) WriteWire(w *wire.Writer) {
 		m.Offer.WriteWire(w)
 		w.End(at)
 	}
-	if len(m.Handover) > 0 {
-		w.Bytes(4, m.Handover)
+	{
+		at := w.Enter(4)
+		m.Receipt.WriteWire(w)
+		w.Leave(4, at)
 	}
 	if m.View != nil {
 		w.JSON(5, &m.View)
@@ -139,7 +142,9 @@ func (m *Reply) ReadWire(r *wire.Reader) {
 			m.Offer.ReadWire(r)
 			r.Leave(end)
 		case 4:
-			wire.ReadBytes(r, &m.Handover)
+			end := r.Enter()
+			m.Receipt.ReadWire(r)
+			r.Leave(end)
 		case 5:
 			r.JSON(&m.View)
 		default:
@@ -153,7 +158,7 @@ func (m *Reply) ClearWire() {
 	wire.Zero(&m.ID)
 	wire.Zero(&m.Err)
 	wire.Zero(&m.Offer)
-	wire.Zero(&m.Handover)
+	m.Receipt.ClearWire()
 	wire.Zero(&m.View)
 }
 
@@ -167,8 +172,10 @@ func (m *Request) WriteWire(w *wire.Writer) {
 		shard.WriteWireChange(w, m.Change)
 		w.End(at)
 	}
-	if m.Sequence != 0 {
-		w.Uint(3, uint64(m.Sequence))
+	if m.Revised != nil {
+		at := w.Begin(3)
+		m.Revised.WriteWire(w)
+		w.End(at)
 	}
 	if m.Reserve != nil {
 		at := w.Begin(4)
@@ -204,7 +211,10 @@ func (m *Request) ReadWire(r *wire.Reader) {
 			shard.ReadWireChange(r, &m.Change)
 			r.Leave(end)
 		case 3:
-			wire.ReadUint(r, &m.Sequence)
+			wire.New(&m.Revised)
+			end := r.Enter()
+			m.Revised.ReadWire(r)
+			r.Leave(end)
 		case 4:
 			wire.New(&m.Reserve)
 			end := r.Enter()
@@ -232,9 +242,39 @@ func (m *Request) ReadWire(r *wire.Reader) {
 func (m *Request) ClearWire() {
 	wire.Zero(&m.ID)
 	wire.Zero(&m.Change)
-	wire.Zero(&m.Sequence)
+	wire.Zero(&m.Revised)
 	wire.Zero(&m.Reserve)
 	wire.Zero(&m.Preview)
 	wire.Zero(&m.History)
 	wire.Zero(&m.Query)
+}
+
+// WriteWire is for package wire.
+func (m *Revised) WriteWire(w *wire.Writer) {
+	if m.Event != 0 {
+		w.Uint(1, uint64(m.Event))
+	}
+	if m.Revision != 0 {
+		w.Int(2, int64(m.Revision))
+	}
+}
+
+// ReadWire is for package wire.
+func (m *Revised) ReadWire(r *wire.Reader) {
+	for r.More() {
+		switch r.Field() {
+		case 1:
+			wire.ReadUint(r, &m.Event)
+		case 2:
+			wire.ReadInt(r, &m.Revision)
+		default:
+			r.Skip()
+		}
+	}
+}
+
+// ClearWire is for package wire.
+func (m *Revised) ClearWire() {
+	wire.Zero(&m.Event)
+	wire.Zero(&m.Revision)
 }

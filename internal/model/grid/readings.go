@@ -1,6 +1,7 @@
 package grid
 
 import (
+	"slices"
 	"sort"
 
 	"northmere.example/rebound/protocol"
@@ -24,6 +25,22 @@ type Temperature struct {
 type Weather struct {
 	Zone   string        `wire:"1"`
 	Points []Temperature `wire:"2,columns,delta"`
+}
+
+// WeatherKept is how much past weather stays, for learning from history.
+const WeatherKept = 31 * protocol.Horizon
+
+// With returns the weather with its points replaced from the first given to the last, and without earlier ones that are too old to keep.
+func (w Weather) With(points []Temperature, now protocol.Minute) Weather {
+	if len(points) == 0 {
+		return w
+	}
+	search := func(m protocol.Minute) int {
+		return sort.Search(len(w.Points), func(i int) bool { return w.Points[i].At >= m })
+	}
+	from, until := search(points[0].At), search(points[len(points)-1].At+1)
+	w.Points = slices.Concat(w.Points[min(search(now-WeatherKept), from):from], points, w.Points[max(from, until):])
+	return w
 }
 
 // At returns the temperature in minute m, interpolated, and held level beyond

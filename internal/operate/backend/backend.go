@@ -24,13 +24,6 @@ import (
 	"northmere.example/rebound/schema"
 )
 
-const (
-	// DeliveryGrace is how long the answer to a change waits for the shards to follow. The change is durable without them.
-	DeliveryGrace = 3 * time.Second
-	// loadPatience is how long work that depends on an import waits for the shards to have it.
-	loadPatience = 2 * time.Minute
-)
-
 // Backend is one server's api.Backend.
 type Backend struct {
 	Host *host.Host
@@ -81,42 +74,6 @@ func surely[T any](view func(*control.State) T) func(*control.State) (T, error) 
 func (b *Backend) change(ctx context.Context, by string, change control.Change) error {
 	_, err := b.Host.Submit(ctx, control.Command{By: by, Change: change})
 	return err
-}
-
-// dispatch commits a command, and gives the shards a moment to follow it.
-func (b *Backend) dispatch(ctx context.Context, command control.Command) (control.Outcome, error) {
-	outcome, err := b.Host.Submit(ctx, command)
-	if err == nil {
-		_ = b.awaitDelivery(ctx, DeliveryGrace) // the coordinator finishes it regardless
-	}
-	return outcome, err
-}
-
-// order is dispatch for a change with no outcome.
-func (b *Backend) order(ctx context.Context, by, requestID string, change control.Change) error {
-	_, err := b.dispatch(ctx, control.Command{By: by, RequestID: requestID, Change: change})
-	return err
-}
-
-// awaitDelivery waits until the shards have committed every change acknowledged so far.
-func (b *Backend) awaitDelivery(ctx context.Context, patience time.Duration) error {
-	return b.awaitOutboxes(ctx, patience, (*control.State).DeliveredThrough)
-}
-
-// awaitShard gives one shard a moment to commit every change acknowledged so far.
-func (b *Backend) awaitShard(ctx context.Context, id grid.Shard) error {
-	return b.awaitOutboxes(ctx, DeliveryGrace, func(s *control.State, mark uint64) bool { return s.DeliveredTo(id, mark) })
-}
-
-// awaitOutboxes waits until delivered holds of a mark for every change acknowledged so far.
-func (b *Backend) awaitOutboxes(ctx context.Context, patience time.Duration, delivered func(s *control.State, mark uint64) bool) error {
-	ctx, cancel := b.Host.WithTimeout(ctx, patience)
-	defer cancel()
-	mark, err := read(ctx, b, surely((*control.State).Queued))
-	if err != nil {
-		return err
-	}
-	return b.Host.AwaitControl(ctx, func(s *control.State) bool { return delivered(s, mark) })
 }
 
 // each runs work for every shard at once, and returns their errors in order.

@@ -4,6 +4,7 @@ import (
 	"context"
 	"time"
 
+	"northmere.example/rebound/internal/decide/coordinator"
 	"northmere.example/rebound/internal/decide/owner"
 	"northmere.example/rebound/internal/model/grid"
 	"northmere.example/rebound/internal/state/control"
@@ -41,7 +42,7 @@ func (b *Backend) admit(ctx context.Context, command *control.Command) (event sc
 		return event, err
 	}
 	b.Log.Info("answered a call", "event", event.ID, "by", command.By, "decision", event.Decision, "admitted_kw", event.AdmittedKW, "took", time.Since(began))
-	_ = b.awaitDelivery(ctx, DeliveryGrace) // the coordinator releases the plans regardless
+	b.awaitOrder(ctx, event.ID)
 	event.Limits, err = b.EventLimits(ctx, event.ID)
 	return event, err
 }
@@ -56,6 +57,7 @@ func (b *Backend) Change(ctx context.Context, by string, id protocol.EventID, ch
 	if err != nil {
 		return schema.ChangeResult{}, err
 	}
+	b.awaitOrder(ctx, id)
 	return read(ctx, b, func(s *control.State) (schema.ChangeResult, error) {
 		return s.ChangeResult(outcome, b.Host.Clock.Now())
 	})
@@ -86,7 +88,7 @@ func yieldOf(replies []shardReply) control.Yield {
 	for i, r := range replies {
 		offers[i] = r.Offer
 	}
-	return control.YieldOf(offers...)
+	return coordinator.YieldOf(offers...)
 }
 
 // Events implements api.Events.

@@ -154,10 +154,11 @@ func (b *Backend) serials(ctx context.Context, devices []string) ([]uint32, erro
 	positions, err := peek(b, func(s *control.State) (map[grid.Shard][]int, error) {
 		positions := map[grid.Shard][]int{}
 		for i, device := range devices {
-			_, id, err := s.Directory.Device(device)
+			home, _, err := s.Directory.Device(device)
 			if err != nil {
 				return nil, err
 			}
+			id := s.Holder(home.ID)
 			positions[id] = append(positions[id], i)
 		}
 		return positions, nil
@@ -172,7 +173,7 @@ func (b *Backend) serials(ctx context.Context, devices []string) ([]uint32, erro
 			for _, i := range positions[id] {
 				var enrolled bool
 				if _, serials[i], enrolled = s.Lookup(devices[i]); !enrolled {
-					err = schema.Errorf(schema.NotFound, "device %q is not enrolled any more", devices[i])
+					err = errNotEnrolled(devices[i])
 				}
 			}
 		})
@@ -182,23 +183,45 @@ func (b *Backend) serials(ctx context.Context, devices []string) ([]uint32, erro
 
 // RevokeDevice implements api.Fleet.
 func (b *Backend) RevokeDevice(ctx context.Context, by, device string) error {
-	_, err := b.revoke(ctx, by, device, false)
-	return err
+	return b.revoke(ctx, by, device, false)
 }
 
 // ResetDevice implements api.Fleet.
 func (b *Backend) ResetDevice(ctx context.Context, by, device string) (schema.Credential, error) {
-	return b.revoke(ctx, by, device, true)
+	if err := b.revoke(ctx, by, device, true); err != nil {
+		return schema.Credential{}, err
+	}
+	serial, err := b.serial(ctx, device)
+	return b.credential(device, serial), err
+}
+
+// serial returns one device's credential serial, without waiting for other homes' changes.
+func (b *Backend) serial(ctx context.Context, device string) (serial uint32, err error) {
+	home, err := peek(b, func(s *control.State) (grid.Home, error) {
+		home, _, err := s.Directory.Device(device)
+		return home, err
+	})
+	if err != nil {
+		return 0, err
+	}
+	err = b.atHolder(ctx, home.ID, func(holder grid.Shard) error {
+		if err := b.syncShards(ctx, []grid.Shard{holder}); err != nil {
+			return err
+		}
+		var enrolled bool
+		if b.Host.PeekShard(holder, func(s *shard.State) { _, serial, enrolled = s.Lookup(device) }); !enrolled {
+			return errNotEnrolled(device)
+		}
+		return nil
+	})
+	return serial, err
+}
+
+func errNotEnrolled(device string) error {
+	return schema.Errorf(schema.NotFound, "device %q is not enrolled any more", device)
 }
 
 // revoke answers only once the old password is of no more use.
-func (b *Backend) revoke(ctx context.Context, by, device string, reset bool) (schema.Credential, error) {
-	serials, err := b.serials(ctx, []string{device})
-	if err != nil {
-		return schema.Credential{}, err
-	}
-	if err := b.change(ctx, by, &control.Revoke{Device: device, Serial: serials[0] + 1, Reset: reset}); err != nil {
-		return schema.Credential{}, err
-	}
-	return b.credential(device, serials[0]+1), b.awaitDelivery(ctx, loadPatience)
+func (b *Backend) revoke(ctx context.Context, by, device string, reset bool) error {
+	return b.order(ctx, by, "", &control.Revoke{Device: device, Reset: reset})
 }

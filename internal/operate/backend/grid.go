@@ -78,35 +78,20 @@ func (b *Backend) Heating(ctx context.Context, transformer string, yield func(sc
 }
 
 // Home implements api.Grid.
-func (b *Backend) Home(ctx context.Context, home string) (schema.Home, error) {
-	id, err := shardOf(ctx, b, (*control.Directory).Home, home)
-	if err != nil {
-		return schema.Home{}, err
-	}
-	// It may be on its way to that shard. No other shard is worth waiting for.
-	_ = b.awaitShard(ctx, id)
-	view, err := b.query(ctx, id, owner.Query{Home: home})
-	if err != nil {
-		return schema.Home{}, err
-	}
-	return *view.Home, nil
+func (b *Backend) Home(ctx context.Context, home string) (found schema.Home, err error) {
+	err = b.atHolder(ctx, home, func(holder grid.Shard) error {
+		view, err := b.query(ctx, holder, owner.Query{Home: home})
+		if err == nil {
+			found = *view.Home
+		}
+		return err
+	})
+	return found, err
 }
 
-// ReleaseHome implements api.Grid. A resident is waiting for heat, so it succeeds only once the home's plans are lifted.
+// ReleaseHome implements api.Grid.
 func (b *Backend) ReleaseHome(ctx context.Context, by, home string, release schema.Release) error {
-	command := control.Command{By: by, RequestID: release.RequestID, Change: &control.FreeHome{Home: home, Reason: release.Reason}}
-	if _, err := b.Host.Submit(ctx, command); err != nil {
-		return err
-	}
-	id, err := shardOf(ctx, b, (*control.Directory).Home, home)
-	if err == nil {
-		err = b.awaitShard(ctx, id)
-	}
-	// A retry may find that the home has been unenrolled since.
-	if err != nil && schema.CodeOf(err) != schema.NotFound {
-		return schema.Errorf(schema.Unavailable, "the release of %s is recorded, but has not reached its transformer's owner yet; retry to learn when it has", home)
-	}
-	return nil
+	return b.order(ctx, by, release.RequestID, &control.FreeHome{Home: home, Reason: release.Reason})
 }
 
 // MoveHome implements api.Grid.

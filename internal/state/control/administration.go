@@ -6,7 +6,6 @@ import (
 	"slices"
 	"strings"
 
-	"northmere.example/rebound/internal/state/shard"
 	"northmere.example/rebound/schema"
 )
 
@@ -117,7 +116,7 @@ type SetSettings struct {
 
 func (n *SetSettings) apply(s *State, c *Command) (Outcome, error) {
 	if n.RetentionDays != s.settings.RetentionDays {
-		s.broadcast(c, &shard.Retain{Days: int32(n.RetentionDays)})
+		s.settingsChanged()
 	}
 	s.settings = *n
 	// A webhook's URL often holds a secret, and viewers can read the record.

@@ -155,17 +155,13 @@ func (d *Decide) apply(s *State, c *Command) (Outcome, error) {
 		return Outcome{}, nil
 	}
 	e.decision, e.reason = d.judge(e, s.freeze.Frozen, c.At.Minute())
-	var verdict shard.Change = &shard.Abort{Event: d.Event}
 	if e.decision != schema.Refused {
-		verdict = &shard.Release{Order: e.order}
 		yield := &e.revision(1).yield
 		if *yield = d.Yield; e.order.Shed == "" {
 			yield.FirmWatts = min(yield.FirmWatts, e.round().askedWatts())
 		}
 	}
-	for _, to := range e.shards {
-		s.send(&Command{By: e.revision(1).by}, to, verdict)
-	}
+	s.orderChanged(e)
 	// The call's row in the record gains its answer.
 	for i := len(s.actions) - 1; i >= 0; i-- {
 		if row := &s.actions[i]; row.event == d.Event {

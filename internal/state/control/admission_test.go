@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"northmere.example/rebound/internal/base/wire"
+	"northmere.example/rebound/internal/decide/coordinator"
 	"northmere.example/rebound/internal/decide/owner"
 	"northmere.example/rebound/internal/model/grid"
 	"northmere.example/rebound/internal/state/control"
@@ -140,7 +141,7 @@ func TestLateRepeatsFromADeposedCoordinatorUndoNothing(t *testing.T) {
 	}
 	c.do(&control.SetFreeze{})
 	c.do(&control.Derate{Transformer: "f0-t0", PctOfBefore: 80})
-	for _, repeats := range []iter.Seq2[int, control.Request]{slices.All(c.sent), slices.Backward(c.sent)} {
+	for _, repeats := range []iter.Seq2[int, coordinator.Request]{slices.All(c.sent), slices.Backward(c.sent)} {
 		for _, request := range repeats {
 			c.request(request, func(owner.Reply) {})
 			c.settle()

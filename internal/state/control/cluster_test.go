@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"northmere.example/rebound/internal/base/wire"
+	"northmere.example/rebound/internal/decide/coordinator"
 	"northmere.example/rebound/internal/decide/owner"
 	"northmere.example/rebound/internal/model/grid"
 	"northmere.example/rebound/internal/state/control"
@@ -23,11 +24,13 @@ type cluster struct {
 	timer protocol.Millis
 
 	state       *control.State
-	coordinator *control.Coordinator
+	coordinator *coordinator.Coordinator
 	shards      []*testShard // by shard, less one
 	inFlight    []func()
 	// sent holds every request that a coordinator ever made.
-	sent []control.Request
+	sent []coordinator.Request
+	// lose, if not nil, picks the requests that never arrive.
+	lose func(coordinator.Request) bool
 	// quiet stops the devices' reports, so that a new owner has only what the last one saved.
 	quiet bool
 }
@@ -42,7 +45,7 @@ type testShard struct {
 
 func newCluster(t *testing.T, shards int) *cluster {
 	c := &cluster{T: t, now: evening, state: control.New(shards)}
-	c.coordinator = control.NewCoordinator(c.state)
+	c.coordinator = coordinator.New(c.state)
 	for range shards {
 		c.shards = append(c.shards, &testShard{state: shard.New()})
 		c.elect(c.shards[len(c.shards)-1])
@@ -151,19 +154,21 @@ func (c *cluster) settle() (steps int) {
 
 // step delivers one message or commit. With none in flight, the timer moves on.
 func (c *cluster) step() {
-	coordinator := c.coordinator
-	effects := coordinator.Step(c.now, c.timer)
+	k := c.coordinator
+	effects := k.Step(c.now, c.timer)
 	for _, command := range effects.Proposals {
 		c.inFlight = append(c.inFlight, func() { c.must(command) })
 	}
 	for _, request := range effects.Requests {
-		c.sent = append(c.sent, request)
+		if c.sent = append(c.sent, request); c.lose != nil && c.lose(request) {
+			continue
+		}
 		c.inFlight = append(c.inFlight, func() {
-			c.request(request, func(reply owner.Reply) { coordinator.Reply(c.now, c.timer, request.Shard, &reply) })
+			c.request(request, func(reply owner.Reply) { k.Reply(c.now, c.timer, &reply) })
 		})
 	}
 	if len(c.inFlight) == 0 {
-		c.timer += control.RetryAfter
+		c.timer += coordinator.RetryAfter
 		return
 	}
 	next := c.inFlight[0]
@@ -171,7 +176,7 @@ func (c *cluster) step() {
 	next()
 }
 
-func (c *cluster) request(request control.Request, answer func(owner.Reply)) {
+func (c *cluster) request(request coordinator.Request, answer func(owner.Reply)) {
 	s := c.shards[request.Shard-1]
 	if s.owner == nil {
 		answer(owner.Reply{ID: request.ID, Err: schema.Errorf(schema.Unavailable, "no owner")})
@@ -238,7 +243,7 @@ func (c *cluster) elect(s *testShard) {
 // failOver gives the control group a new leader, which has only the last one's snapshot.
 func (c *cluster) failOver() {
 	c.state = recode(c.T, c.state)
-	c.coordinator = control.NewCoordinator(c.state)
+	c.coordinator = coordinator.New(c.state)
 }
 
 // crashes are the ways in which a step can be the last before a failure.

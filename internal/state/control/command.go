@@ -4,6 +4,7 @@ import (
 	"crypto/sha256"
 
 	"northmere.example/rebound/internal/base/wire"
+	"northmere.example/rebound/internal/state/shard"
 	"northmere.example/rebound/protocol"
 	"northmere.example/rebound/schema"
 )
@@ -43,6 +44,8 @@ type Change interface {
 type Outcome struct {
 	Event    protocol.EventID `wire:"1"`
 	Revision int32            `wire:"2"`
+	// Version is zero unless the shards have something to do. State.Awaited says whether they have done it.
+	Version shard.Version `wire:"3"`
 }
 
 // request remembers a command that took effect.
@@ -56,7 +59,7 @@ type request struct {
 // Apply applies a committed command. After an error, which is a *schema.Error, nothing has changed.
 func (s *State) Apply(c *Command) (Outcome, error) {
 	if c.RequestID == "" {
-		return c.Change.apply(s, c)
+		return s.carryOut(c)
 	}
 	sum := sha256.Sum256(wire.Append(nil, &Command{Change: c.Change}))
 	fingerprint := string(sum[:16])
@@ -66,10 +69,16 @@ func (s *State) Apply(c *Command) (Outcome, error) {
 		}
 		return earlier.outcome, nil
 	}
-	outcome, err := c.Change.apply(s, c)
+	outcome, err := s.carryOut(c)
 	if err == nil {
 		s.requests.put(request{c.RequestID, fingerprint, c.At, outcome})
 	}
+	return outcome, err
+}
+
+func (s *State) carryOut(c *Command) (Outcome, error) {
+	outcome, err := c.Change.apply(s, c)
+	outcome.Version = s.desired.seal()
 	return outcome, err
 }
 

@@ -82,7 +82,7 @@ func (d *Directory) Transformer(id string) (grid.Transformer, grid.Shard, error)
 	return t.Transformer, t.shard, nil
 }
 
-// Home returns a home's row and its shard.
+// Home returns a home's row and its transformer's shard. While it moves, State.Holder may be another.
 func (d *Directory) Home(id string) (grid.Home, grid.Shard, error) {
 	h := d.homes.get(id)
 	if h == nil {
@@ -98,6 +98,17 @@ func (d *Directory) Device(id string) (grid.Home, grid.Shard, error) {
 		return grid.Home{}, 0, schema.Errorf(schema.NotFound, "no device is named %q", id)
 	}
 	return d.Home(device.Home)
+}
+
+// enrolment returns a known home's row in force, and its present devices.
+func (d *Directory) enrolment(id string) (row grid.Home, devices []grid.Device, enrolled bool) {
+	h := d.homes.get(id)
+	for _, device := range h.devices {
+		if device != "" && !h.unenrolled {
+			devices = append(devices, d.devices.get(device).Device)
+		}
+	}
+	return h.Home, devices, !h.unenrolled
 }
 
 // Enrolled reports whether a device is one of an enrolled home's present devices.

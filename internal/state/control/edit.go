@@ -29,7 +29,7 @@ func (d *Derate) apply(s *State, c *Command) (Outcome, error) {
 	if t.Limit = d.Limit; t.Limit == 0 {
 		t.Limit = protocol.Watts(min(float64(before)*d.PctOfBefore/100, math.MaxInt32))
 	}
-	s.enrol(c, grid.Fleet{Transformers: []grid.Transformer{t}})
+	s.enrol(Urgent, grid.Fleet{Transformers: []grid.Transformer{t}})
 	s.note(c, action{verb: schema.VerbDerate, transformer: t.ID, detail: fmt.Sprintf("from %g kW to %g kW", before.KW(), t.Limit.KW())})
 	return Outcome{}, nil
 }
@@ -62,7 +62,7 @@ func (m *MoveHome) apply(s *State, c *Command) (Outcome, error) {
 	s.note(c, action{verb: schema.VerbMove, home: m.Home, transformer: m.Transformer,
 		detail: fmt.Sprintf("from transformer %s to %s", home.Transformer, m.Transformer)})
 	home.Transformer = m.Transformer
-	s.enrol(c, grid.Fleet{Homes: []grid.Home{home}})
+	s.enrol(Urgent, grid.Fleet{Homes: []grid.Home{home}})
 	return Outcome{}, nil
 }
 
@@ -81,7 +81,7 @@ func (o *OptOut) apply(s *State, c *Command) (Outcome, error) {
 		return Outcome{}, err
 	}
 	home.OptOutFrom, home.OptOutUntil = o.From, o.Until
-	s.enrol(c, grid.Fleet{Homes: []grid.Home{home}})
+	s.enrol(Urgent, grid.Fleet{Homes: []grid.Home{home}})
 	detail := "ended the opt-out"
 	if o.From < o.Until {
 		detail = fmt.Sprintf("from %v until %v", readable(o.From), readable(o.Until))
@@ -98,12 +98,12 @@ type Unenrol struct {
 }
 
 func (u *Unenrol) apply(s *State, c *Command) (Outcome, error) {
-	home, to, err := s.Directory.Home(u.Home)
+	home, _, err := s.Directory.Home(u.Home)
 	if err != nil || s.Directory.homes.get(u.Home).unenrolled {
 		return Outcome{}, err
 	}
 	s.Directory.unenrol(u.Home)
-	s.send(c, to, &shard.Unenrol{Home: u.Home})
+	s.homeChanged(u.Home, home.Transformer, Urgent)
 	s.note(c, action{verb: schema.VerbUnenrol, home: u.Home, transformer: home.Transformer})
 	return Outcome{}, nil
 }
@@ -117,32 +117,31 @@ type FreeHome struct {
 }
 
 func (f *FreeHome) apply(s *State, c *Command) (Outcome, error) {
-	home, to, err := s.Directory.Home(f.Home)
+	home, _, err := s.Directory.Home(f.Home)
 	if err != nil {
 		return Outcome{}, err
 	}
-	s.send(c, to, &shard.FreeHome{Home: f.Home, Action: record.Action{Operator: c.By, RequestID: c.RequestID, Reason: f.Reason}})
+	s.act(c, f.Home, shard.Action{Release: &shard.FreeHome{Home: f.Home, Action: record.Action{Operator: c.By, RequestID: c.RequestID, Reason: f.Reason}}})
 	// The shard puts the override in the home's own record, so this row does not name the home as its subject.
 	s.note(c, action{verb: schema.VerbRelease, transformer: home.Transformer, detail: fmt.Sprintf("home %s: %s", f.Home, f.Reason)})
 	return Outcome{}, nil
 }
 
-// Revoke ends a device's credential, by raising its serial to the one given.
+// Revoke ends a device's credential, by having its shard raise its serial.
 //
 //wire:kind 14
 type Revoke struct {
 	Device string `wire:"1"`
-	Serial uint32 `wire:"2"`
 	// Reset says that the device has also lost its storage.
 	Reset bool `wire:"3"`
 }
 
 func (r *Revoke) apply(s *State, c *Command) (Outcome, error) {
-	home, to, err := s.Directory.Device(r.Device)
+	home, _, err := s.Directory.Device(r.Device)
 	if err != nil {
 		return Outcome{}, err
 	}
-	s.send(c, to, &shard.Revoke{Device: r.Device, Serial: r.Serial, Reset: r.Reset})
+	s.act(c, home.ID, shard.Action{Revoke: &shard.Revoke{Device: r.Device, Reset: r.Reset}})
 	verb := schema.VerbRevoke
 	if r.Reset {
 		verb = schema.VerbReset

@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"slices"
 
-	"northmere.example/rebound/internal/decide/owner"
 	"northmere.example/rebound/internal/model/grid"
 	"northmere.example/rebound/internal/state/shard"
 	"northmere.example/rebound/protocol"
@@ -47,18 +46,8 @@ type Yield struct {
 	RecoveredBy  protocol.Minute `wire:"5"`
 }
 
-// YieldOf sums offers, any of which may be nil.
-func YieldOf(offers ...*owner.Offer) Yield {
-	var sum Yield
-	for _, o := range offers {
-		if o != nil {
-			sum.add(Yield{int64(o.Firm), int64(o.Moving), o.PlannedHomes, o.RoomyHomes, o.RecoveredBy})
-		}
-	}
-	return sum
-}
-
-func (y *Yield) add(other Yield) {
+// Add adds another shard's yield.
+func (y *Yield) Add(other Yield) {
 	y.FirmWatts += other.FirmWatts
 	y.MovingWatts += other.MovingWatts
 	y.PlannedHomes += other.PlannedHomes
@@ -98,6 +87,18 @@ func (e *event) currentOrder() shard.Order {
 	order := e.order
 	order.Revision, order.End = int32(len(e.revisions)), e.latest().end
 	return order
+}
+
+// verdict returns the event as its shards should have it.
+func (e *event) verdict() shard.Verdict {
+	verdict := shard.Verdict{Order: e.currentOrder(), Stage: shard.Released}
+	switch e.decision {
+	case schema.Pending:
+		verdict.Stage = shard.Reserving
+	case schema.Refused:
+		verdict.Stage = shard.Aborted
+	}
+	return verdict
 }
 
 // Event describes an event as it stands at the given time, without its limits.

@@ -98,9 +98,9 @@ func TestAHomeMovesWithItsPlansAfterACrashAtAnyStep(t *testing.T) {
 		all := smallCall("all")
 		all.AskKWPerHome = 10
 		c.call(all)
-		// These queue up behind one another: the home is in the second shard for no time at all.
+		// These come before any shard has heard of the first.
 		for _, change := range []control.Change{
-			&control.MoveHome{Home: home, Transformer: "f1-t0"}, &control.Revoke{Device: device, Serial: 7}, &control.MoveHome{Home: home, Transformer: "f2-t0"},
+			&control.MoveHome{Home: home, Transformer: "f1-t0"}, &control.Revoke{Device: device}, &control.MoveHome{Home: home, Transformer: "f2-t0"},
 		} {
 			c.must(&control.Command{Change: change})
 		}
@@ -111,7 +111,7 @@ func TestAHomeMovesWithItsPlansAfterACrashAtAnyStep(t *testing.T) {
 			}
 		}
 		s := c.shardOf("f2-t0").state
-		if slot, serial, enrolled := s.Lookup(device); !enrolled || serial != 7 || len(s.Account(slot).Plans) == 0 {
+		if slot, serial, enrolled := s.Lookup(device); !enrolled || serial != 1 || len(s.Account(slot).Plans) == 0 {
 			c.Errorf("in its new shard the device has the serial %d and the account %+v", serial, s.Account(slot))
 		}
 	})
@@ -132,11 +132,11 @@ func TestAnUnenrolledHomeCanReturnWithAnotherDevice(t *testing.T) {
 	}
 }
 
-func TestAFeedCannotFillTheOutboxes(t *testing.T) {
+func TestAFeedCannotFillTheLanes(t *testing.T) {
 	c := loaded(t)
 	var err error
 	for i := 0; err == nil && i < 2000; i++ {
-		_, err = c.apply(&control.Command{Change: &control.SetWeather{}})
+		_, err = c.apply(&control.Command{Change: &control.SetWeather{Zones: []grid.Weather{{Zone: "town", Points: []grid.Temperature{{At: evening.Minute()}}}}}})
 	}
 	if schema.CodeOf(err) != schema.Unavailable {
 		t.Fatalf("with no shard taking anything, the feed got %v", err)

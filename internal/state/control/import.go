@@ -5,7 +5,6 @@ import (
 	"slices"
 
 	"northmere.example/rebound/internal/model/grid"
-	"northmere.example/rebound/internal/state/shard"
 	"northmere.example/rebound/protocol"
 	"northmere.example/rebound/schema"
 )
@@ -118,7 +117,7 @@ func (i *Import) apply(s *State, c *Command) (Outcome, error) {
 	for n, h := range changed.Homes {
 		changed.Homes[n] = s.Directory.homes.get(h.ID).merge(h)
 	}
-	s.enrol(c, changed)
+	s.enrol(Routine, changed)
 	for n, t := range changed.Transformers {
 		s.Directory.transformers.get(t.ID).importedLimit = limits[n]
 	}
@@ -129,57 +128,57 @@ func (i *Import) apply(s *State, c *Command) (Outcome, error) {
 	return Outcome{}, nil
 }
 
-// enrol enters sound rows in the directory, and queues them for their shards.
-// Transformers go first, so that a home that moves has somewhere to arrive.
-func (s *State) enrol(c *Command, fleet grid.Fleet) {
+// enrol enters sound rows in the directory, and tells their shards. Changes to known rows go in
+// the given lane, but restrictions are always urgent. New rows of an import are bulk work.
+func (s *State) enrol(in Lane, fleet grid.Fleet) {
 	d := &s.Directory
-	parts := make([]grid.Fleet, d.shards+1)
-	flush := func() {
-		for _, to := range d.Shards() {
-			for _, part := range Split(parts[to]) {
-				s.send(c, to, &shard.Enrol{Fleet: part})
-			}
-		}
-		clear(parts)
-	}
 	placed := d.place(fleet)
 	for _, t := range fleet.Transformers {
-		to := d.putTransformer(t, placed[t.ID])
-		parts[to].Transformers = append(parts[to].Transformers, t)
-	}
-	flush()
-	d.homes.reserve(len(fleet.Homes))
-	for _, h := range fleet.Homes {
-		from, to := d.putHome(h)
-		if from != 0 && from != to {
-			s.move(c, h, from, to)
+		lane := Bulk
+		if old := d.transformers.get(t.ID); old != nil {
+			lane = in.unless(t.Limit < old.Limit)
 		}
-		parts[to].Homes = append(parts[to].Homes, h)
+		d.putTransformer(t, placed[t.ID])
+		s.transformerChanged(t.ID, lane)
+	}
+	d.homes.reserve(len(fleet.Homes))
+	told := make(map[string]bool, len(fleet.Homes))
+	for _, h := range fleet.Homes {
+		lane, wasBehind := Bulk, ""
+		if old := d.homes.get(h.ID); old != nil {
+			lane, wasBehind = in.unless(restricts(&old.Home, &h)), old.Transformer
+		}
+		d.putHome(h)
+		s.homeChanged(h.ID, wasBehind, lane)
+		told[h.ID] = true
 	}
 	d.devices.reserve(len(fleet.Devices))
 	for _, device := range fleet.Devices {
-		to := d.putDevice(device)
-		parts[to].Devices = append(parts[to].Devices, device)
+		if d.putDevice(device); !told[device.Home] {
+			s.homeChanged(device.Home, "", in)
+			told[device.Home] = true
+		}
 	}
-	flush()
 }
 
-// putTransformer returns the transformer's shard, which is the given one if it is new.
-func (d *Directory) putTransformer(t grid.Transformer, shard grid.Shard) grid.Shard {
+// restricts reports whether a home's new row may forbid a plan that its old one allowed.
+func restricts(old, row *grid.Home) bool {
+	return row.Medical && !old.Medical || row.FloorBelow < old.FloorBelow || row.OptOutFrom != old.OptOutFrom || row.OptOutUntil != old.OptOutUntil
+}
+
+// putTransformer puts a transformer in the given shard if it is new.
+func (d *Directory) putTransformer(t grid.Transformer, shard grid.Shard) {
 	if old := d.transformers.get(t.ID); old != nil {
 		old.Transformer = t
-		return old.shard
+		return
 	}
 	d.transformers.put(transformerRow{Transformer: t, shard: shard})
-	return shard
 }
 
-// putHome returns the shard that the home was in, if any, and the one that it is in now.
-func (d *Directory) putHome(h grid.Home) (from, to grid.Shard) {
+func (d *Directory) putHome(h grid.Home) {
 	row := homeRow{Home: h}
 	if old := d.homes.get(h.ID); old != nil {
 		behind := d.transformers.get(old.Transformer)
-		from = behind.shard
 		if !old.unenrolled {
 			row.devices = old.devices
 			behind.homes--
@@ -189,10 +188,9 @@ func (d *Directory) putHome(h grid.Home) (from, to grid.Shard) {
 	behind.homes++
 	row.Transformer = behind.ID // one copy of the name serves all its homes
 	d.homes.put(row)
-	return from, behind.shard
 }
 
-func (d *Directory) putDevice(device grid.Device) grid.Shard {
+func (d *Directory) putDevice(device grid.Device) {
 	home := d.homes.get(device.Home)
 	socket := &home.devices[socketOf(device.Kind)]
 	if *socket == "" {
@@ -200,7 +198,6 @@ func (d *Directory) putDevice(device grid.Device) grid.Shard {
 	}
 	*socket, device.Home = device.ID, home.ID
 	d.devices.put(deviceRow{device})
-	return d.transformers.get(home.Transformer).shard
 }
 
 func (d *Directory) unenrol(id string) {
@@ -212,19 +209,4 @@ func (d *Directory) unenrol(id string) {
 	}
 	home.unenrolled, home.devices = true, [2]string{}
 	d.transformers.get(home.Transformer).homes--
-}
-
-// SetWeather replaces each zone's points from the first given to the last.
-//
-//wire:kind 8
-type SetWeather struct {
-	Zones []grid.Weather `wire:"1"`
-}
-
-func (w *SetWeather) apply(s *State, c *Command) (Outcome, error) {
-	if err := s.checkBacklog(); err != nil {
-		return Outcome{}, err
-	}
-	s.broadcast(c, &shard.SetWeather{Zones: w.Zones})
-	return Outcome{}, nil
 }

@@ -1,7 +1,6 @@
 package control
 
 import (
-	"northmere.example/rebound/internal/state/shard"
 	"northmere.example/rebound/protocol"
 	"northmere.example/rebound/schema"
 )
@@ -74,13 +73,11 @@ func (r Round) Restate(limits Limits) Limits {
 	return short
 }
 
-func (r *Raise) apply(s *State, c *Command) (Outcome, error) {
+func (r *Raise) apply(s *State, _ *Command) (Outcome, error) {
 	if e := s.pending(); e != nil && e.order.Event == r.Event && e.raises == r.Round {
 		e.raises++
 		e.order.AskPerHome = r.AskPerHome
-		for _, to := range e.shards {
-			s.send(c, to, &shard.Unreserve{Event: r.Event, AskPerHome: r.AskPerHome})
-		}
+		s.orderChanged(e)
 	}
 	return Outcome{}, nil
 }

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"testing"
 
+	"northmere.example/rebound/internal/decide/coordinator"
 	"northmere.example/rebound/internal/decide/owner"
 	"northmere.example/rebound/internal/model/grid"
 	"northmere.example/rebound/internal/state/control"
@@ -82,7 +83,7 @@ func (k *clerk) enrolledDevices() []string { return k.state.Directory.DevicesIn(
 func (k *clerk) revokeOne() {
 	if device := pick(k.random, "f0-t0-h0-hp", "f0-t0-h0-spare"); slices.Contains(k.enrolledDevices(), device) {
 		k.revoked[device]++
-		k.do(&control.Revoke{Device: device, Serial: k.revoked[device], Reset: k.random.IntN(2) == 0})
+		k.do(&control.Revoke{Device: device, Reset: k.random.IntN(2) == 0})
 	}
 }
 
@@ -117,7 +118,7 @@ func (k *clerk) checkShards() {
 		k.checkAccounts(grid.Shard(i+1), s.state)
 		last := protocol.EventID(len(k.state.Events(k.now)))
 		for _, query := range []owner.Query{{Status: true}, {Alarms: true}, {EventStatus: last}, {Settlement: last}, {Home: "f0-t0-h0"}} {
-			k.request(control.Request{Shard: grid.Shard(i + 1), Request: &owner.Request{Query: &query}}, func(owner.Reply) {})
+			k.request(coordinator.Request{Shard: grid.Shard(i + 1), Request: &owner.Request{Query: &query}}, func(owner.Reply) {})
 		}
 	}
 }

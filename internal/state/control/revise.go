@@ -36,10 +36,9 @@ func (r *Revise) apply(s *State, c *Command) (Outcome, error) {
 	before := e.currentOrder()
 	*e = *revised
 	order := e.currentOrder()
+	s.orderChanged(e)
 	if order.Revision > before.Revision {
-		for _, to := range e.shards {
-			s.send(c, to, &shard.Revise{Order: order})
-		}
+		s.wantYield(e)
 	}
 	row := action{verb: schema.VerbShorten, event: r.Event, detail: fmt.Sprintf("the cut ends at %v instead of %v", readable(order.End), readable(before.End))}
 	switch {

@@ -1,9 +1,8 @@
-// Package control is the replicated state of the control group, and the
-// coordinator that carries its decisions to the shards.
+// Package control is the replicated state of the control group.
 //
 // Everything that an operator changes is first a Command in this group's log.
-// Applying it changes the State, records who did it, and queues whatever the
-// shards must do in their outboxes. That one entry is the moment at which the
+// Applying it changes the State, records who did it, and marks what the
+// shards are owed (desired.go). That one entry is the moment at which the
 // change happens: the rest follows from the state, so whichever server leads the
 // group after a crash finishes it.
 //
@@ -16,8 +15,8 @@
 //	release   each shard serves its plans; or aborts, and no home notices
 //
 // The package has no I/O, clocks or goroutines. A host applies committed commands
-// on every replica, and on the leader also runs a Coordinator. Neither type is
-// safe for concurrent use, but State's other methods only read.
+// on every replica, and on the leader also runs a coordinator. A State is not
+// safe for concurrent use, but its other methods only read.
 package control
 
 import (
@@ -51,7 +50,7 @@ type State struct {
 
 	events    []*event         `wire:"8"` // in rising order of id
 	lastEvent protocol.EventID `wire:"9"`
-	outboxes  outboxes         `wire:"10"`
+	desired   desired          `wire:"10"`
 	staged    []staging        `wire:"11"`
 
 	requests  table[request, *request]         `wire:"12"`
@@ -66,7 +65,7 @@ type State struct {
 
 // New returns the state of an empty cluster with the given number of shards.
 func New(shards int) *State {
-	s := &State{Directory: Directory{shards: shards}, outboxes: outboxes{queues: make([]queue, shards)}}
+	s := &State{Directory: Directory{shards: shards}, desired: desired{lanes: make([]lane, shards*int(Lanes))}}
 	s.settings.TimeZone = "UTC"
 	return s
 }
@@ -79,13 +78,14 @@ func (s *State) Generation() uint32 { return s.generation }
 func (s *State) Restore(generation uint32, now protocol.Instant) {
 	s.generation = generation
 	s.lastEvent += eventsSkipped
-	s.outboxes.last, s.lastInvitation = uint64(generation)<<32, uint64(generation)<<32
+	s.desired.version, s.lastInvitation = shard.Version(generation)<<32, uint64(generation)<<32
 	// The shards free their reserved plans, so no offer made before the backup stands.
 	for e := s.pending(); e != nil; e = s.pending() {
 		noOffers := Decide{Event: e.order.Event, Round: e.raises}
 		_, _ = noOffers.apply(s, &Command{At: now}) // a decision cannot fail
 		e.reason = "The cluster was restored from a backup taken before it was decided."
 	}
+	s.desired.seal()
 	s.note(&Command{At: now, By: "restore"}, action{verb: schema.VerbAdmin, detail: "restored the cluster from a backup"})
 }
 
@@ -102,7 +102,7 @@ func (f *SetFreeze) apply(s *State, c *Command) (Outcome, error) {
 	if f.Frozen {
 		verb, s.freeze = schema.VerbFreeze, *f
 	}
-	s.broadcast(c, &shard.Freeze{Frozen: f.Frozen})
+	s.settingsChanged()
 	s.note(c, action{verb: verb, detail: f.Reason})
 	return Outcome{}, nil
 }
@@ -137,6 +137,7 @@ func (*Sweep) apply(s *State, c *Command) (Outcome, error) {
 	// Going by the earlier of two sweeps' times, one wild clock reading erases nothing.
 	now := min(c.At, s.swept)
 	s.swept = c.At
+	s.desired.sweep(now)
 	s.staged = slices.DeleteFunc(s.staged, func(g staging) bool { return now.Sub(g.began) > day })
 	if s.settings.RetentionDays > 0 {
 		s.forget(now.Add(-day * protocol.Millis(s.settings.RetentionDays)))

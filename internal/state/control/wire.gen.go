@@ -5,13 +5,13 @@ package control
 import (
 	"northmere.example/rebound/internal/base/wire"
 	"northmere.example/rebound/internal/state/public"
-	"northmere.example/rebound/internal/state/shard"
 )
 
 // WireMessages returns a blank of each of this package's messages, for tests.
 func WireMessages() []wire.Message {
 	return []wire.Message{
 		new(AcknowledgeAlarms),
+		new(Batch),
 		new(Call),
 		new(Command),
 		new(Decide),
@@ -44,19 +44,27 @@ func WireMessages() []wire.Message {
 		new(TrackAlarms),
 		new(Unenrol),
 		new(Yield),
+		new(YieldWanted),
+		new(Yielded),
 		new(action),
 		new(alarm),
-		new(delivery),
+		new(askedAction),
+		new(custody),
+		new(desired),
 		new(deviceRow),
 		new(event),
+		new(followingChange),
+		new(homeActions),
 		new(homeRow),
+		new(lane),
+		new(mark),
 		new(node),
-		new(outboxes),
-		new(queue),
+		new(refusal),
 		new(request),
 		new(revision),
 		new(staging),
 		new(transformerRow),
+		new(zone),
 	}
 }
 
@@ -169,6 +177,10 @@ func WriteWireChange(w *wire.Writer, v Change) {
 		w.End(at)
 	case *RevokeNode:
 		at := w.Begin(27)
+		v.WriteWire(w)
+		w.End(at)
+	case *Yielded:
+		at := w.Begin(30)
 		v.WriteWire(w)
 		w.End(at)
 	case nil:
@@ -289,6 +301,10 @@ func ReadWireChange(r *wire.Reader, v *Change) {
 			m := new(RevokeNode)
 			*v = m
 			r.Member(m)
+		case 30:
+			m := new(Yielded)
+			*v = m
+			r.Member(m)
 		default:
 			r.Member(nil)
 		}
@@ -321,6 +337,48 @@ func (m *AcknowledgeAlarms) ReadWire(r *wire.Reader) {
 // ClearWire is for package wire.
 func (m *AcknowledgeAlarms) ClearWire() {
 	wire.Zero(&m.IDs)
+}
+
+// WriteWire is for package wire.
+func (m *Batch) WriteWire(w *wire.Writer) {
+	if m.Shard != 0 {
+		w.Uint(1, uint64(m.Shard))
+	}
+	if m.Lane != 0 {
+		w.Uint(2, uint64(m.Lane))
+	}
+	if m.Until != 0 {
+		w.Uint(3, uint64(m.Until))
+	}
+	if m.Version != 0 {
+		w.Uint(4, uint64(m.Version))
+	}
+}
+
+// ReadWire is for package wire.
+func (m *Batch) ReadWire(r *wire.Reader) {
+	for r.More() {
+		switch r.Field() {
+		case 1:
+			wire.ReadUint(r, &m.Shard)
+		case 2:
+			wire.ReadUint(r, &m.Lane)
+		case 3:
+			wire.ReadUint(r, &m.Until)
+		case 4:
+			wire.ReadUint(r, &m.Version)
+		default:
+			r.Skip()
+		}
+	}
+}
+
+// ClearWire is for package wire.
+func (m *Batch) ClearWire() {
+	wire.Zero(&m.Shard)
+	wire.Zero(&m.Lane)
+	wire.Zero(&m.Until)
+	wire.Zero(&m.Version)
 }
 
 // WriteWire is for package wire.
@@ -463,22 +521,15 @@ func (m *Decide) ClearWire() {
 
 // WriteWire is for package wire.
 func (m *Delivered) WriteWire(w *wire.Writer) {
-	if m.Shard != 0 {
-		w.Uint(1, uint64(m.Shard))
-	}
-	if m.Number != 0 {
-		w.Uint(2, uint64(m.Number))
-	}
-	if m.Refusal != "" {
-		w.String(3, string(m.Refusal))
-	}
-	if len(m.Handover) > 0 {
-		w.Bytes(4, m.Handover)
+	{
+		at := w.Enter(1)
+		m.Batch.WriteWire(w)
+		w.Leave(1, at)
 	}
 	{
-		at := w.Enter(5)
-		m.Yield.WriteWire(w)
-		w.Leave(5, at)
+		at := w.Enter(2)
+		m.Receipt.WriteWire(w)
+		w.Leave(2, at)
 	}
 }
 
@@ -487,16 +538,12 @@ func (m *Delivered) ReadWire(r *wire.Reader) {
 	for r.More() {
 		switch r.Field() {
 		case 1:
-			wire.ReadUint(r, &m.Shard)
-		case 2:
-			wire.ReadUint(r, &m.Number)
-		case 3:
-			wire.ReadString(r, &m.Refusal)
-		case 4:
-			wire.ReadBytes(r, &m.Handover)
-		case 5:
 			end := r.Enter()
-			m.Yield.ReadWire(r)
+			m.Batch.ReadWire(r)
+			r.Leave(end)
+		case 2:
+			end := r.Enter()
+			m.Receipt.ReadWire(r)
 			r.Leave(end)
 		default:
 			r.Skip()
@@ -506,11 +553,8 @@ func (m *Delivered) ReadWire(r *wire.Reader) {
 
 // ClearWire is for package wire.
 func (m *Delivered) ClearWire() {
-	wire.Zero(&m.Shard)
-	wire.Zero(&m.Number)
-	wire.Zero(&m.Refusal)
-	wire.Zero(&m.Handover)
-	m.Yield.ClearWire()
+	m.Batch.ClearWire()
+	m.Receipt.ClearWire()
 }
 
 // WriteWire is for package wire.
@@ -894,6 +938,9 @@ func (m *Outcome) WriteWire(w *wire.Writer) {
 	if m.Revision != 0 {
 		w.Int(2, int64(m.Revision))
 	}
+	if m.Version != 0 {
+		w.Uint(3, uint64(m.Version))
+	}
 }
 
 // ReadWire is for package wire.
@@ -904,6 +951,8 @@ func (m *Outcome) ReadWire(r *wire.Reader) {
 			wire.ReadUint(r, &m.Event)
 		case 2:
 			wire.ReadInt(r, &m.Revision)
+		case 3:
+			wire.ReadUint(r, &m.Version)
 		default:
 			r.Skip()
 		}
@@ -914,6 +963,7 @@ func (m *Outcome) ReadWire(r *wire.Reader) {
 func (m *Outcome) ClearWire() {
 	wire.Zero(&m.Event)
 	wire.Zero(&m.Revision)
+	wire.Zero(&m.Version)
 }
 
 // WriteWire is for package wire.
@@ -1081,9 +1131,6 @@ func (m *Revoke) WriteWire(w *wire.Writer) {
 	if m.Device != "" {
 		w.String(1, string(m.Device))
 	}
-	if m.Serial != 0 {
-		w.Uint(2, uint64(m.Serial))
-	}
 	if m.Reset {
 		w.Bool(3, bool(m.Reset))
 	}
@@ -1095,8 +1142,6 @@ func (m *Revoke) ReadWire(r *wire.Reader) {
 		switch r.Field() {
 		case 1:
 			wire.ReadString(r, &m.Device)
-		case 2:
-			wire.ReadUint(r, &m.Serial)
 		case 3:
 			wire.ReadBool(r, &m.Reset)
 		default:
@@ -1108,7 +1153,6 @@ func (m *Revoke) ReadWire(r *wire.Reader) {
 // ClearWire is for package wire.
 func (m *Revoke) ClearWire() {
 	wire.Zero(&m.Device)
-	wire.Zero(&m.Serial)
 	wire.Zero(&m.Reset)
 }
 
@@ -1334,7 +1378,7 @@ func (m *State) WriteWire(w *wire.Writer) {
 	}
 	{
 		at := w.Enter(10)
-		m.outboxes.WriteWire(w)
+		m.desired.WriteWire(w)
 		w.Leave(10, at)
 	}
 	if len(m.staged) > 0 {
@@ -1431,7 +1475,7 @@ func (m *State) ReadWire(r *wire.Reader) {
 			wire.ReadUint(r, &m.lastEvent)
 		case 10:
 			end := r.Enter()
-			m.outboxes.ReadWire(r)
+			m.desired.ReadWire(r)
 			r.Leave(end)
 		case 11:
 			next := wire.Next(r, &m.staged)
@@ -1486,7 +1530,7 @@ func (m *State) ClearWire() {
 	m.freeze.ClearWire()
 	wire.Zero(&m.events)
 	wire.Zero(&m.lastEvent)
-	m.outboxes.ClearWire()
+	m.desired.ClearWire()
 	wire.Zero(&m.staged)
 	wire.Zero(&m.requests)
 	wire.Zero(&m.actions)
@@ -1500,6 +1544,7 @@ func (m *State) ClearWire() {
 // FinishWire is for package wire.
 func (m *State) FinishWire(r *wire.Reader) {
 	m.Directory.FinishWire(r)
+	m.desired.FinishWire(r)
 	if !r.Failed() {
 		m.requests.afterDecode()
 	}
@@ -1646,6 +1691,80 @@ func (m *Yield) ClearWire() {
 }
 
 // WriteWire is for package wire.
+func (m *YieldWanted) WriteWire(w *wire.Writer) {
+	if m.Event != 0 {
+		w.Uint(1, uint64(m.Event))
+	}
+	if m.Revision != 0 {
+		w.Int(2, int64(m.Revision))
+	}
+	if m.Shard != 0 {
+		w.Uint(3, uint64(m.Shard))
+	}
+}
+
+// ReadWire is for package wire.
+func (m *YieldWanted) ReadWire(r *wire.Reader) {
+	for r.More() {
+		switch r.Field() {
+		case 1:
+			wire.ReadUint(r, &m.Event)
+		case 2:
+			wire.ReadInt(r, &m.Revision)
+		case 3:
+			wire.ReadUint(r, &m.Shard)
+		default:
+			r.Skip()
+		}
+	}
+}
+
+// ClearWire is for package wire.
+func (m *YieldWanted) ClearWire() {
+	wire.Zero(&m.Event)
+	wire.Zero(&m.Revision)
+	wire.Zero(&m.Shard)
+}
+
+// WriteWire is for package wire.
+func (m *Yielded) WriteWire(w *wire.Writer) {
+	{
+		at := w.Enter(1)
+		m.YieldWanted.WriteWire(w)
+		w.Leave(1, at)
+	}
+	{
+		at := w.Enter(2)
+		m.Yield.WriteWire(w)
+		w.Leave(2, at)
+	}
+}
+
+// ReadWire is for package wire.
+func (m *Yielded) ReadWire(r *wire.Reader) {
+	for r.More() {
+		switch r.Field() {
+		case 1:
+			end := r.Enter()
+			m.YieldWanted.ReadWire(r)
+			r.Leave(end)
+		case 2:
+			end := r.Enter()
+			m.Yield.ReadWire(r)
+			r.Leave(end)
+		default:
+			r.Skip()
+		}
+	}
+}
+
+// ClearWire is for package wire.
+func (m *Yielded) ClearWire() {
+	m.YieldWanted.ClearWire()
+	m.Yield.ClearWire()
+}
+
+// WriteWire is for package wire.
 func (m *action) WriteWire(w *wire.Writer) {
 	if m.at != 0 {
 		w.Int(1, int64(m.at))
@@ -1754,42 +1873,27 @@ func (m *alarm) ClearWire() {
 }
 
 // WriteWire is for package wire.
-func (m *delivery) WriteWire(w *wire.Writer) {
-	if m.number != 0 {
-		w.Uint(1, uint64(m.number))
+func (m *askedAction) WriteWire(w *wire.Writer) {
+	{
+		at := w.Enter(1)
+		m.Action.WriteWire(w)
+		w.Leave(1, at)
 	}
 	if m.by != "" {
 		w.String(2, string(m.by))
 	}
-	if m.change != nil {
-		at := w.Begin(3)
-		shard.WriteWireChange(w, m.change)
-		w.End(at)
-	}
-	if m.to != 0 {
-		w.Uint(4, uint64(m.to))
-	}
-	if m.waiting {
-		w.Bool(5, bool(m.waiting))
-	}
 }
 
 // ReadWire is for package wire.
-func (m *delivery) ReadWire(r *wire.Reader) {
+func (m *askedAction) ReadWire(r *wire.Reader) {
 	for r.More() {
 		switch r.Field() {
 		case 1:
-			wire.ReadUint(r, &m.number)
+			end := r.Enter()
+			m.Action.ReadWire(r)
+			r.Leave(end)
 		case 2:
 			wire.ReadString(r, &m.by)
-		case 3:
-			end := r.Enter()
-			shard.ReadWireChange(r, &m.change)
-			r.Leave(end)
-		case 4:
-			wire.ReadUint(r, &m.to)
-		case 5:
-			wire.ReadBool(r, &m.waiting)
 		default:
 			r.Skip()
 		}
@@ -1797,12 +1901,187 @@ func (m *delivery) ReadWire(r *wire.Reader) {
 }
 
 // ClearWire is for package wire.
-func (m *delivery) ClearWire() {
-	wire.Zero(&m.number)
+func (m *askedAction) ClearWire() {
+	m.Action.ClearWire()
 	wire.Zero(&m.by)
-	wire.Zero(&m.change)
-	wire.Zero(&m.to)
-	wire.Zero(&m.waiting)
+}
+
+// WriteWire is for package wire.
+func (m *custody) WriteWire(w *wire.Writer) {
+	if m.home != "" {
+		w.String(1, string(m.home))
+	}
+	if m.behind != "" {
+		w.String(2, string(m.behind))
+	}
+	if m.epoch != 0 {
+		w.Uint(3, uint64(m.epoch))
+	}
+	if len(m.handover) > 0 {
+		w.Bytes(4, m.handover)
+	}
+	if len(m.changes) > 0 {
+		for i := range m.changes {
+			at := w.Begin(5)
+			m.changes[i].WriteWire(w)
+			w.End(at)
+			w.Break()
+		}
+	}
+}
+
+// ReadWire is for package wire.
+func (m *custody) ReadWire(r *wire.Reader) {
+	for r.More() {
+		switch r.Field() {
+		case 1:
+			wire.ReadString(r, &m.home)
+		case 2:
+			wire.ReadString(r, &m.behind)
+		case 3:
+			wire.ReadUint(r, &m.epoch)
+		case 4:
+			wire.ReadBytes(r, &m.handover)
+		case 5:
+			next := wire.Next(r, &m.changes)
+			end := r.Enter()
+			next.ReadWire(r)
+			r.Leave(end)
+		default:
+			r.Skip()
+		}
+	}
+}
+
+// ClearWire is for package wire.
+func (m *custody) ClearWire() {
+	wire.Zero(&m.home)
+	wire.Zero(&m.behind)
+	wire.Zero(&m.epoch)
+	wire.Zero(&m.handover)
+	wire.Zero(&m.changes)
+}
+
+// WriteWire is for package wire.
+func (m *desired) WriteWire(w *wire.Writer) {
+	if m.version != 0 {
+		w.Uint(1, uint64(m.version))
+	}
+	if len(m.lanes) > 0 {
+		for i := range m.lanes {
+			at := w.Begin(2)
+			m.lanes[i].WriteWire(w)
+			w.End(at)
+			w.Break()
+		}
+	}
+	if len(m.zones.rows) > 0 {
+		for i := range m.zones.rows {
+			at := w.Begin(3)
+			m.zones.rows[i].WriteWire(w)
+			w.End(at)
+			w.Break()
+		}
+	}
+	if len(m.moves.rows) > 0 {
+		for i := range m.moves.rows {
+			at := w.Begin(4)
+			m.moves.rows[i].WriteWire(w)
+			w.End(at)
+			w.Break()
+		}
+	}
+	if len(m.actions.rows) > 0 {
+		for i := range m.actions.rows {
+			at := w.Begin(5)
+			m.actions.rows[i].WriteWire(w)
+			w.End(at)
+			w.Break()
+		}
+	}
+	if len(m.refusals) > 0 {
+		for i := range m.refusals {
+			at := w.Begin(6)
+			m.refusals[i].WriteWire(w)
+			w.End(at)
+			w.Break()
+		}
+	}
+	if len(m.yields) > 0 {
+		for i := range m.yields {
+			at := w.Begin(7)
+			m.yields[i].WriteWire(w)
+			w.End(at)
+			w.Break()
+		}
+	}
+}
+
+// ReadWire is for package wire.
+func (m *desired) ReadWire(r *wire.Reader) {
+	for r.More() {
+		switch r.Field() {
+		case 1:
+			wire.ReadUint(r, &m.version)
+		case 2:
+			next := wire.Next(r, &m.lanes)
+			end := r.Enter()
+			next.ReadWire(r)
+			r.Leave(end)
+			next.FinishWire(r)
+		case 3:
+			next := wire.Next(r, &m.zones.rows)
+			end := r.Enter()
+			next.ReadWire(r)
+			r.Leave(end)
+		case 4:
+			next := wire.Next(r, &m.moves.rows)
+			end := r.Enter()
+			next.ReadWire(r)
+			r.Leave(end)
+		case 5:
+			next := wire.Next(r, &m.actions.rows)
+			end := r.Enter()
+			next.ReadWire(r)
+			r.Leave(end)
+		case 6:
+			next := wire.Next(r, &m.refusals)
+			end := r.Enter()
+			next.ReadWire(r)
+			r.Leave(end)
+		case 7:
+			next := wire.Next(r, &m.yields)
+			end := r.Enter()
+			next.ReadWire(r)
+			r.Leave(end)
+		default:
+			r.Skip()
+		}
+	}
+}
+
+// ClearWire is for package wire.
+func (m *desired) ClearWire() {
+	wire.Zero(&m.version)
+	wire.Zero(&m.lanes)
+	wire.Zero(&m.zones)
+	wire.Zero(&m.moves)
+	wire.Zero(&m.actions)
+	wire.Zero(&m.refusals)
+	wire.Zero(&m.yields)
+}
+
+// FinishWire is for package wire.
+func (m *desired) FinishWire(r *wire.Reader) {
+	if !r.Failed() {
+		m.zones.afterDecode()
+	}
+	if !r.Failed() {
+		m.moves.afterDecode()
+	}
+	if !r.Failed() {
+		m.actions.afterDecode()
+	}
 }
 
 // WriteWire is for package wire.
@@ -1923,6 +2202,74 @@ func (m *event) ClearWire() {
 }
 
 // WriteWire is for package wire.
+func (m *followingChange) WriteWire(w *wire.Writer) {
+	if m.version != 0 {
+		w.Uint(1, uint64(m.version))
+	}
+	if m.lane != 0 {
+		w.Uint(2, uint64(m.lane))
+	}
+}
+
+// ReadWire is for package wire.
+func (m *followingChange) ReadWire(r *wire.Reader) {
+	for r.More() {
+		switch r.Field() {
+		case 1:
+			wire.ReadUint(r, &m.version)
+		case 2:
+			wire.ReadUint(r, &m.lane)
+		default:
+			r.Skip()
+		}
+	}
+}
+
+// ClearWire is for package wire.
+func (m *followingChange) ClearWire() {
+	wire.Zero(&m.version)
+	wire.Zero(&m.lane)
+}
+
+// WriteWire is for package wire.
+func (m *homeActions) WriteWire(w *wire.Writer) {
+	if m.home != "" {
+		w.String(1, string(m.home))
+	}
+	if len(m.list) > 0 {
+		for i := range m.list {
+			at := w.Begin(2)
+			m.list[i].WriteWire(w)
+			w.End(at)
+			w.Break()
+		}
+	}
+}
+
+// ReadWire is for package wire.
+func (m *homeActions) ReadWire(r *wire.Reader) {
+	for r.More() {
+		switch r.Field() {
+		case 1:
+			wire.ReadString(r, &m.home)
+		case 2:
+			next := wire.Next(r, &m.list)
+			end := r.Enter()
+			next.ReadWire(r)
+			r.Leave(end)
+		default:
+			r.Skip()
+		}
+	}
+}
+
+// ClearWire is for package wire.
+func (m *homeActions) ClearWire() {
+	wire.Zero(&m.home)
+	wire.Zero(&m.list)
+}
+
+// WriteWire is for package wire.
 func (m *homeRow) WriteWire(w *wire.Writer) {
 	{
 		at := w.Enter(1)
@@ -1968,6 +2315,93 @@ func (m *homeRow) ClearWire() {
 }
 
 // WriteWire is for package wire.
+func (m *lane) WriteWire(w *wire.Writer) {
+	if m.answered != 0 {
+		w.Uint(1, uint64(m.answered))
+	}
+	if len(m.marks) > 0 {
+		for i := range m.marks {
+			at := w.Begin(2)
+			m.marks[i].WriteWire(w)
+			w.End(at)
+			w.Break()
+		}
+	}
+}
+
+// ReadWire is for package wire.
+func (m *lane) ReadWire(r *wire.Reader) {
+	for r.More() {
+		switch r.Field() {
+		case 1:
+			wire.ReadUint(r, &m.answered)
+		case 2:
+			next := wire.Next(r, &m.marks)
+			end := r.Enter()
+			next.ReadWire(r)
+			r.Leave(end)
+		default:
+			r.Skip()
+		}
+	}
+}
+
+// ClearWire is for package wire.
+func (m *lane) ClearWire() {
+	wire.Zero(&m.answered)
+	wire.Zero(&m.marks)
+}
+
+// FinishWire is for package wire.
+func (m *lane) FinishWire(r *wire.Reader) {
+	if !r.Failed() {
+		m.afterDecode()
+	}
+}
+
+// WriteWire is for package wire.
+func (m *mark) WriteWire(w *wire.Writer) {
+	if m.version != 0 {
+		w.Uint(1, uint64(m.version))
+	}
+	if m.id != "" {
+		w.String(2, string(m.id))
+	}
+	if m.event != 0 {
+		w.Uint(3, uint64(m.event))
+	}
+	if m.kind != 0 {
+		w.Uint(4, uint64(m.kind))
+	}
+}
+
+// ReadWire is for package wire.
+func (m *mark) ReadWire(r *wire.Reader) {
+	for r.More() {
+		switch r.Field() {
+		case 1:
+			wire.ReadUint(r, &m.version)
+		case 2:
+			wire.ReadString(r, &m.id)
+		case 3:
+			wire.ReadUint(r, &m.event)
+		case 4:
+			wire.ReadUint(r, &m.kind)
+		default:
+			r.Skip()
+		}
+	}
+}
+
+// ClearWire is for package wire.
+func (m *mark) ClearWire() {
+	wire.Zero(&m.version)
+	wire.Zero(&m.id)
+	wire.Zero(&m.event)
+	wire.Zero(&m.kind)
+}
+
+// WriteWire is for package wire.
 func (m *node) WriteWire(w *wire.Writer) {
 	if m.name != "" {
 		w.String(1, string(m.name))
@@ -2010,63 +2444,31 @@ func (m *node) ClearWire() {
 }
 
 // WriteWire is for package wire.
-func (m *outboxes) WriteWire(w *wire.Writer) {
-	if len(m.queues) > 0 {
-		for i := range m.queues {
-			at := w.Begin(1)
-			m.queues[i].WriteWire(w)
-			w.End(at)
-			w.Break()
-		}
+func (m *refusal) WriteWire(w *wire.Writer) {
+	if m.version != 0 {
+		w.Uint(1, uint64(m.version))
 	}
-	if m.last != 0 {
-		w.Uint(2, uint64(m.last))
+	if m.at != 0 {
+		w.Int(2, int64(m.at))
+	}
+	{
+		at := w.Enter(3)
+		(*public.Error)(&m.err).WriteWire(w)
+		w.Leave(3, at)
 	}
 }
 
 // ReadWire is for package wire.
-func (m *outboxes) ReadWire(r *wire.Reader) {
+func (m *refusal) ReadWire(r *wire.Reader) {
 	for r.More() {
 		switch r.Field() {
 		case 1:
-			next := wire.Next(r, &m.queues)
-			end := r.Enter()
-			next.ReadWire(r)
-			r.Leave(end)
+			wire.ReadUint(r, &m.version)
 		case 2:
-			wire.ReadUint(r, &m.last)
-		default:
-			r.Skip()
-		}
-	}
-}
-
-// ClearWire is for package wire.
-func (m *outboxes) ClearWire() {
-	wire.Zero(&m.queues)
-	wire.Zero(&m.last)
-}
-
-// WriteWire is for package wire.
-func (m *queue) WriteWire(w *wire.Writer) {
-	if len((*m)) > 0 {
-		for i := range *m {
-			at := w.Begin(1)
-			(*m)[i].WriteWire(w)
-			w.End(at)
-			w.Break()
-		}
-	}
-}
-
-// ReadWire is for package wire.
-func (m *queue) ReadWire(r *wire.Reader) {
-	for r.More() {
-		switch r.Field() {
-		case 1:
-			next := wire.Next(r, m)
+			wire.ReadInt(r, &m.at)
+		case 3:
 			end := r.Enter()
-			next.ReadWire(r)
+			(*public.Error)(&m.err).ReadWire(r)
 			r.Leave(end)
 		default:
 			r.Skip()
@@ -2075,8 +2477,10 @@ func (m *queue) ReadWire(r *wire.Reader) {
 }
 
 // ClearWire is for package wire.
-func (m *queue) ClearWire() {
-	wire.Zero(m)
+func (m *refusal) ClearWire() {
+	wire.Zero(&m.version)
+	wire.Zero(&m.at)
+	(*public.Error)(&m.err).ClearWire()
 }
 
 // WriteWire is for package wire.
@@ -2279,4 +2683,45 @@ func (m *transformerRow) ClearWire() {
 	wire.Zero(&m.shard)
 	wire.Zero(&m.homes)
 	wire.Zero(&m.importedLimit)
+}
+
+// WriteWire is for package wire.
+func (m *zone) WriteWire(w *wire.Writer) {
+	{
+		at := w.Enter(1)
+		m.Weather.WriteWire(w)
+		w.Leave(1, at)
+	}
+	if len(m.shards) > 0 {
+		at := w.Begin(2)
+		for i := range m.shards {
+			w.PutUint(uint64(m.shards[i]))
+		}
+		w.End(at)
+	}
+}
+
+// ReadWire is for package wire.
+func (m *zone) ReadWire(r *wire.Reader) {
+	for r.More() {
+		switch r.Field() {
+		case 1:
+			end := r.Enter()
+			m.Weather.ReadWire(r)
+			r.Leave(end)
+		case 2:
+			rows := wire.Extend(&m.shards, r.Packed(wire.Varint))
+			for i := range rows {
+				wire.ReadUint(r, &rows[i])
+			}
+		default:
+			r.Skip()
+		}
+	}
+}
+
+// ClearWire is for package wire.
+func (m *zone) ClearWire() {
+	m.Weather.ClearWire()
+	wire.Zero(&m.shards)
 }

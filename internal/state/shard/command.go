@@ -1,7 +1,6 @@
 package shard
 
 import (
-	"cmp"
 	"errors"
 	"slices"
 
@@ -24,13 +23,11 @@ type Command struct {
 	// Epoch is the term in which its owner took over. Number counts that owner's commands.
 	Epoch  uint64 `wire:"2"`
 	Number uint64 `wire:"3"`
-	// Sequence, if not zero, is the change's place among those that the control
-	// group sends. One that arrives after a later one is void, so that a deposed
-	// coordinator's delayed repeat cannot undo anything.
-	Sequence uint64 `wire:"4"`
 	// At is the owner's time. No other clock ever reaches the state.
-	At     protocol.Instant `wire:"5"`
-	Change Change           `wire:"6"`
+	At protocol.Instant `wire:"5"`
+	// OrdersOnly marks an Update that has no rows, so that a reader of the log need not decode it to know.
+	OrdersOnly bool   `wire:"4"`
+	Change     Change `wire:"6"`
 }
 
 // Change is any type of this package that has a kind number. Each is safe to
@@ -51,14 +48,13 @@ func ChangesEnrolment(encoded []byte) bool {
 		return false
 	}
 	switch command.Change.(type) {
-	case *Enrol, *Unenrol, *MoveOut, *MoveIn, *Revoke, *Restore:
+	case *Update:
+		return !command.OrdersOnly
+	case *Enrol, *Unenrol, *Revoke, *Restore:
 		return true
 	}
 	return false
 }
-
-// ErrOvertaken means that a later change from the control group has been applied.
-var ErrOvertaken = errors.New("a later change has been applied")
 
 // Result is what applying a command did.
 type Result struct {
@@ -78,8 +74,10 @@ type Result struct {
 	Transformers []int32
 	// Refused lists the parts of a Book that did not fit.
 	Refused []Refusal
-	// Handover answers a MoveOut.
-	Handover []byte
+	// Revoked lists the devices that have a new credential, and Reset those of them that lost their storage.
+	Revoked, Reset []grid.Slot
+	// Receipt answers an Update.
+	Receipt Receipt
 }
 
 // Refusal says why one transformer's booking was not entered.
@@ -96,22 +94,13 @@ func (s *State) Apply(command *Command, term, index uint64) *Result {
 		a.result.Err = ErrFenced
 	case command.Change == nil:
 		a.result.Err = errors.New("the command is empty")
-	case s.overtaken(command):
-		a.result.Err = ErrOvertaken
 	default:
 		a.result.Err = command.Change.apply(&a)
 	}
 	if a.result.Err == nil {
-		s.Clock, s.Sequence = command.At, cmp.Or(command.Sequence, s.Sequence)
+		s.Clock = command.At
 	}
 	return a.result
-}
-
-func (s *State) overtaken(command *Command) bool {
-	if restore, ok := command.Change.(*Restore); ok && restore.Generation > s.Generation {
-		return false // the control group's count went back to that of its own backup
-	}
-	return command.Sequence != 0 && command.Sequence < s.Sequence
 }
 
 // applier is one run of Apply.

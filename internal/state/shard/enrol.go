@@ -126,11 +126,12 @@ func (a *applier) putHome(row grid.Home) {
 
 func (a *applier) putDevice(row grid.Device) {
 	slot, home := a.slotFor(row.ID), a.FindHome(row.Home)
-	d, place := &a.Devices[slot], &home.Devices[placeOf(row.Kind)]
-	if *place != slot && a.Account(*place) != nil {
-		a.retire(*place)
+	if present := home.Devices[placeOf(row.Kind)]; present != slot && a.Account(present) != nil {
+		a.retire(present)
 	}
-	d.Device, d.home, *place = row, a.homes[row.Home], slot
+	d := &a.Devices[slot]
+	d.Device = row
+	a.seat(slot, home)
 	switch {
 	case d.Standing == Gone:
 		a.open(slot, home.Behind(), ledger.Account{Issued: d.Issued})
@@ -177,10 +178,10 @@ func (a *applier) open(slot grid.Slot, transformer int32, account ledger.Account
 func (a *applier) depart(slot grid.Slot) ledger.Account {
 	account := a.Account(slot)
 	account.Abort()
-	luggage := *account
+	carried := *account
 	account.Departed, account.Normal = true, 0
 	a.changed(a.Devices[slot].Transformer)
-	return luggage
+	return carried
 }
 
 // Unenrol takes a home out of the programme. Its devices stay connected, and
@@ -229,25 +230,30 @@ func (a *applier) remove(slot grid.Slot) ledger.Account {
 //wire:kind 5
 type Revoke struct {
 	Device string `wire:"1"`
-	// Serial is the new one. The change is void unless it is higher than the old.
+	// Serial is the new one, and the change is void unless it is higher than the old. Zero means the next.
 	Serial uint32 `wire:"2"`
 	// Reset says that the device has lost its storage, so it holds no plan and numbers its notes from 1 again.
 	Reset bool `wire:"3"`
 }
 
 func (r *Revoke) apply(a *applier) error {
-	slot, serial, ok := a.Lookup(r.Device)
-	if !ok {
+	// A device that has left counts too, or its password would work again on its return.
+	slot, known := a.slots[r.Device]
+	if !known {
 		return schema.Errorf(schema.NotFound, "no enrolled device is named %q", r.Device)
 	}
-	if r.Serial <= serial {
+	d := &a.Devices[slot]
+	if r.Serial != 0 && r.Serial <= d.Serial {
 		return nil
 	}
-	d := &a.Devices[slot]
-	d.Serial = r.Serial
+	d.Serial = max(r.Serial, d.Serial+1)
+	a.result.Revoked = append(a.result.Revoked, slot)
 	if r.Reset {
 		d.NoteMarks, d.OverriddenUntil = NoteMarks{}, 0
-		a.Account(slot).Held = 0
+		if account := a.Account(slot); account != nil {
+			account.Held = 0
+		}
+		a.result.Reset = append(a.result.Reset, slot)
 	}
 	a.result.Devices = append(a.result.Devices, slot)
 	a.result.Disconnect = append(a.result.Disconnect, slot)

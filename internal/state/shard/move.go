@@ -8,32 +8,24 @@ import (
 	"northmere.example/rebound/internal/model/grid"
 	"northmere.example/rebound/internal/state/ledger"
 	"northmere.example/rebound/protocol"
-	"northmere.example/rebound/schema"
 )
 
-// MoveOut is the first half of moving a home to another shard. This shard gives
-// it no more plans, and goes on charging for those it may hold until they end.
-// The result carries a handover for MoveIn, and a repeat gives it again.
-//
-//wire:kind 3
-type MoveOut struct {
+// Departure says that a shard has let a home go. It gives the home no
+// more plans, and goes on charging for those it may hold until they end.
+type Departure struct {
 	Home string `wire:"1"`
-}
-
-// MoveIn is the second half.
-//
-//wire:kind 4
-type MoveIn struct {
-	// Home is the home's row, with its new transformer.
-	Home     grid.Home `wire:"1"`
-	Handover []byte    `wire:"2"`
+	// Epoch is the HomeUpdate.Leave that it answers.
+	Epoch Version `wire:"2"`
+	// Handover is an encoded Handover.
+	Handover []byte `wire:"3"`
 }
 
 // Handover is all that a shard knows of a home's devices: above all their
-// version counters, and every plan they may hold.
+// version counters, their overrides, and every plan they may hold.
 type Handover struct {
 	_          wire.Stamp  `wire:"1"`
 	travellers []traveller `wire:"2"`
+	actions    ActionLog   `wire:"3"`
 }
 
 type traveller struct {
@@ -41,37 +33,38 @@ type traveller struct {
 	account ledger.Account `wire:"2"`
 }
 
-func (m *MoveOut) apply(a *applier) error {
-	home := a.FindHome(m.Home)
-	if home == nil {
-		return schema.Errorf(schema.NotFound, "home %q is not in this shard", m.Home)
+// letGo takes a home out of the shard, and keeps its handover until the control group has it.
+func (a *applier) letGo(home *Home, epoch Version) {
+	h := Handover{actions: home.Actions}
+	for _, slot := range a.everyDeviceOf(home) {
+		h.travellers = append(h.travellers, a.pack(slot))
 	}
-	if home.Standing != Gone {
-		h := Handover{}
-		for _, slot := range a.everyDeviceOf(home) {
-			h.travellers = append(h.travellers, a.pack(slot))
-		}
-		home.Standing, home.Handover = Gone, wire.Append(nil, &h)
-		a.changed(home.Behind())
-	}
-	a.result.Handover = home.Handover
-	return nil
+	home.Standing, home.Left, home.Handover = Gone, epoch, wire.Append(nil, &h)
+	a.changed(home.Behind())
 }
 
 // everyDeviceOf lists the devices that a home has replaced, and then its present ones.
 // All must travel, because each logs in at its home's shard, and may be enrolled there again.
-func (s *State) everyDeviceOf(home *Home) (slots []grid.Slot) {
-	position := s.homes[home.ID]
-	for slot := range grid.Slot(len(s.Devices)) {
-		if s.Devices[slot].home == position && !slices.Contains(home.Devices[:], slot) {
-			slots = append(slots, slot)
-		}
+func (s *State) everyDeviceOf(home *Home) []grid.Slot {
+	slots := slices.Concat(s.replaced[s.homes[home.ID]], home.Devices[:])
+	return slices.DeleteFunc(slots, func(slot grid.Slot) bool { return slot == NoDevice })
+}
+
+// seat makes a device the one in its place in a home.
+func (s *State) seat(slot grid.Slot, home *Home) {
+	d := &s.Devices[slot]
+	d.home = s.homes[home.ID]
+	place := &home.Devices[placeOf(d.Kind)]
+	if *place != slot && *place != NoDevice {
+		replaced := append(slices.DeleteFunc(s.replaced[d.home], func(other grid.Slot) bool { return other == slot }), *place)
+		slices.Sort(replaced) // as after a snapshot
+		s.replaced[d.home] = replaced
 	}
-	return slices.DeleteFunc(append(slots, home.Devices[:]...), func(slot grid.Slot) bool { return slot == NoDevice })
+	*place = slot
 }
 
 // pack takes a device out of the shard. One that is Gone already still has
-// papers, without which a revoked password would work again on its return.
+// a serial, without which a revoked password would work again on its return.
 func (a *applier) pack(slot grid.Slot) traveller {
 	t := traveller{device: a.Devices[slot]}
 	if t.device.Standing != Gone {
@@ -80,24 +73,24 @@ func (a *applier) pack(slot grid.Slot) traveller {
 	return t
 }
 
-func (m *MoveIn) apply(a *applier) error {
+// arrive takes in a home that another shard has let go.
+func (a *applier) arrive(row grid.Home, handover []byte) error {
 	var h Handover
-	if err := wire.Decode(m.Handover, &h); err != nil {
-		return fmt.Errorf("handover of home %q: %w", m.Home.ID, err)
+	if err := wire.Decode(handover, &h); err != nil {
+		return fmt.Errorf("handover of home %q: %w", row.ID, err)
 	}
-	if err := a.checkReferences(&grid.Fleet{Homes: []grid.Home{m.Home}}); err != nil {
+	if err := a.checkReferences(&grid.Fleet{Homes: []grid.Home{row}}); err != nil {
 		return err
 	}
-	if home := a.FindHome(m.Home.ID); home != nil && home.Standing == Enrolled {
-		return nil
-	}
-	a.putHome(m.Home)
-	home := a.FindHome(m.Home.ID)
+	a.putHome(row)
+	home := a.FindHome(row.ID)
+	home.Actions = h.actions
 	for _, t := range h.travellers {
 		slot := a.slotFor(t.device.ID)
 		// Its positions were those of the other shard, and one that is Gone gets no account to put them right.
-		t.device.home, t.device.Transformer, t.device.Account = a.homes[home.ID], home.Behind(), 0
-		a.Devices[slot], home.Devices[placeOf(t.device.Kind)] = t.device, slot
+		t.device.Transformer, t.device.Account = home.Behind(), 0
+		a.Devices[slot] = t.device
+		a.seat(slot, home)
 		if t.device.Standing != Gone {
 			a.open(slot, home.Behind(), t.account)
 		}

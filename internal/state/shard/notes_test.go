@@ -4,7 +4,6 @@ import (
 	"slices"
 	"testing"
 
-	"northmere.example/rebound/internal/model/grid"
 	"northmere.example/rebound/internal/state/shard"
 	"northmere.example/rebound/protocol"
 )
@@ -64,8 +63,8 @@ func (r *replica) holdNextPlan() {
 func TestNoteMarksMoveWithTheHome(t *testing.T) {
 	from, to := newReplica(t), newReplica(t)
 	from.expectRecorded("before the move", 1, note(1, 0, -1))
-	to.must(&shard.MoveOut{Home: "a"})
-	to.must(&shard.MoveIn{Home: grid.Home{ID: "a", Transformer: "t"}, Handover: from.must(&shard.MoveOut{Home: "a"}).Handover})
+	to.letGo("a", 1)
+	to.must(arrivalAt("t", from.letGo("a", 1), 2))
 	to.expectRecorded("a repeat after the move", 0, note(1, 0, -1))
 	to.expectRecorded("a reset after the move", 1, note(1, 0, 120))
 }

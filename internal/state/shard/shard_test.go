@@ -177,7 +177,7 @@ func TestExtensionKeepsWhatWasPromisedForEarlierMinutes(t *testing.T) {
 func TestBookingPlannedBeforeAChangeIsRefused(t *testing.T) {
 	for name, change := range map[string]shard.Change{
 		"derating":    &shard.Enrol{Fleet: grid.Fleet{Transformers: []grid.Transformer{{ID: "t", Feeder: "elm", Limit: pump - 1}}}},
-		"move":        &shard.MoveOut{Home: "b"},
+		"move":        departure("b", 1),
 		"unenrolment": &shard.Unenrol{Home: "a"},
 		"new order":   &shard.Release{Order: shard.Order{Event: 1}},
 		"freeze":      &shard.Freeze{Frozen: true},
@@ -239,11 +239,11 @@ func TestMoveBetweenShardsHandsOverCounterAndPlans(t *testing.T) {
 	from.must(from.booking("a", turn+60))
 	from.must(&shard.Revoke{Device: "a", Serial: 3})
 
-	handover := from.must(&shard.MoveOut{Home: "a"}).Handover
-	if !bytes.Equal(handover, from.must(&shard.MoveOut{Home: "a"}).Handover) {
+	handover := from.letGo("a", 1)
+	if !bytes.Equal(handover, from.letGo("a", 1)) {
 		t.Error("a repeat gave another handover")
 	}
-	arrival := &shard.MoveIn{Home: grid.Home{ID: "a", Transformer: "v"}, Handover: handover}
+	arrival := arrivalAt("v", handover, 2)
 	to.must(arrival)
 	_, _, stayed := from.Lookup("a")
 	_, serial, _ := to.Lookup("a")
@@ -254,7 +254,7 @@ func TestMoveBetweenShardsHandsOverCounterAndPlans(t *testing.T) {
 	if to.must(arrival); to.account("a").Held != 2 {
 		t.Error("a repeat of the arrival undid an acknowledgement")
 	}
-	from.must(&shard.MoveIn{Home: grid.Home{ID: "a", Transformer: "t"}, Handover: to.must(&shard.MoveOut{Home: "a"}).Handover})
+	from.must(arrivalAt("t", to.letGo("a", 3), 4))
 	if from.account("a").Held != 2 || from.granted("t", turn+90) != pump {
 		t.Errorf("after moving back: %+v, with %d W granted", from.account("a"), from.granted("t", turn+90))
 	}
@@ -265,8 +265,7 @@ func TestRevocationOutlastsUnenrolmentAndAMove(t *testing.T) {
 	from.must(&shard.Revoke{Device: "a", Serial: 3})
 	from.must(&shard.Unenrol{Home: "a"})
 	to.must(&shard.Enrol{Fleet: grid.Fleet{Transformers: []grid.Transformer{{ID: "v", Feeder: "oak", Limit: pump}}}})
-	to.must(&shard.MoveIn{Home: grid.Home{ID: "a", Transformer: "v"}, Handover: from.must(&shard.MoveOut{Home: "a"}).Handover})
-	to.must(&shard.Enrol{Fleet: grid.Fleet{Devices: []grid.Device{from.Devices[0].Device}}})
+	to.must(arrivalAt("v", from.letGo("a", 1), 2))
 	if _, serial, _ := to.Lookup("a"); serial != 3 {
 		t.Errorf("the serial is %d", serial)
 	}
@@ -274,8 +273,8 @@ func TestRevocationOutlastsUnenrolmentAndAMove(t *testing.T) {
 
 func TestDelayedRepeatCannotUndoALaterChange(t *testing.T) {
 	r := newReplica(t)
-	for _, sequence := range []uint64{7, 8, 7} {
-		r.apply(&shard.Command{Epoch: term, Sequence: sequence, At: now.Start(), Change: &shard.Freeze{Frozen: sequence == 7}})
+	for _, version := range []shard.Version{7, 8, 7} {
+		r.must(&shard.Update{Version: version, Settings: &shard.Settings{Freeze: shard.Freeze{Frozen: version == 7}}})
 	}
 	if r.Frozen {
 		t.Error("the shard is frozen again")
@@ -317,8 +316,8 @@ func TestWeatherReplacesOnlyItsOwnSpan(t *testing.T) {
 		}
 		return points
 	}
-	r.must(&shard.SetWeather{Zones: []grid.Weather{{Zone: "z", Points: points(1, -60*protocol.Horizon, 0, 10, 20, 30)}}})
-	r.must(&shard.SetWeather{Zones: []grid.Weather{{Zone: "z", Points: points(2, 5, 20)}}})
+	r.must(&shard.Update{Version: 1, Weather: []grid.Weather{{Zone: "z", Points: points(1, -60*protocol.Horizon, 0, 10, 20, 30)}}})
+	r.must(&shard.Update{Version: 2, Weather: []grid.Weather{{Zone: "z", Points: points(2, 5, 20)}}})
 	if want := slices.Concat(points(1, 0), points(2, 5, 20), points(1, 30)); !slices.Equal(r.Weather[0].Points, want) {
 		t.Errorf("got %v, want %v", r.Weather[0].Points, want)
 	}
@@ -330,14 +329,14 @@ func TestEveryChangeSurvivesEncoding(t *testing.T) {
 	book.Promise = &shard.Promise{Order: order, Reserve: true, Share: shard.Share{Section: 1, Revision: 2, End: 3, Firm: 4, Limits: []shard.Limit{{Transformer: 1, Asked: 2, Firm: 3, Reason: "load"}}}}
 	for _, change := range []shard.Change{
 		book, &shard.Release{Order: order}, &shard.Revise{Order: order}, &shard.Abort{Event: 1}, &shard.Unenrol{Home: "a"},
-		&shard.MoveOut{Home: "a"}, &shard.MoveIn{Home: grid.Home{ID: "a"}, Handover: []byte{1}}, &shard.Revoke{Device: "a", Serial: 1, Reset: true},
+		departure("a", 1), arrivalAt("t", []byte{1}, 2), &shard.Revoke{Device: "a", Serial: 1, Reset: true},
 		&shard.Freeze{Frozen: true}, &shard.Retain{Days: 1}, &shard.Restore{Generation: 1}, &shard.Fence{Slots: []grid.Slot{1}}, &shard.Sweep{ReportGap: 1},
 		&shard.Unreserve{Event: 1, AskPerHome: 2},
 		&shard.FreeHome{Home: "a", Action: record.Action{Operator: "b", RequestID: "c", Reason: "d"}},
 		&shard.Learn{Section: 1, Models: []byte{2}, Totals: []byte{3}, Finals: []shard.Final{{Event: 4, Figures: []byte{5}}}},
 		&shard.Reports{Statements: []shard.Statement{{Slot: 1, Serial: 2, Held: 3, Declined: 4, Notes: []protocol.Note{{Number: 5, Kind: 6, At: 7, Plan: 8, Until: 9}}}}},
 	} {
-		command, decoded := shard.Command{Epoch: 1, Number: 2, Sequence: 3, At: 4, Change: change}, shard.Command{}
+		command, decoded := shard.Command{Epoch: 1, Number: 2, At: 4, Change: change}, shard.Command{}
 		if err := wire.Decode(wire.Append(nil, &command), &decoded); err != nil || !reflect.DeepEqual(command, decoded) {
 			t.Errorf("%T came back as %+v (error: %v)", change, decoded.Change, err)
 		}
@@ -354,9 +353,9 @@ func TestOtherFormatIsRefused(t *testing.T) {
 
 func TestEnrolmentIsRecognisedInTheLog(t *testing.T) {
 	for change, want := range map[shard.Change]bool{
-		&shard.Enrol{}: true, &shard.MoveIn{}: true, &shard.Revoke{Device: "d"}: true, &shard.Book{}: false, &shard.Reports{}: false,
+		&shard.Enrol{}: true, &shard.Update{}: true, &shard.Revoke{Device: "d"}: true, &shard.Book{}: false, &shard.Reports{}: false,
 	} {
-		entry := wire.Append(nil, &shard.Command{Epoch: 300, Number: 1 << 20, Sequence: 7, At: 1 << 40, Change: change})
+		entry := wire.Append(nil, &shard.Command{Epoch: 300, Number: 1 << 20, At: 1 << 40, Change: change})
 		if shard.ChangesEnrolment(entry) != want {
 			t.Errorf("a %T is taken for enrolment: %t", change, !want)
 		}

@@ -30,8 +30,8 @@ type State struct {
 	Frozen bool `wire:"3"`
 	// Clock is the time of the last command.
 	Clock protocol.Instant `wire:"4"`
-	// Sequence is that of the last change from the control group.
-	Sequence uint64 `wire:"5"`
+	// SettingsVersion is that of the freeze and the retention.
+	SettingsVersion Version `wire:"5"`
 	// ReportGap is the usual time between a device's reports, as an owner last saw it.
 	ReportGap protocol.Millis `wire:"6"`
 	// FirstDay and LastDay bound the record. RetentionDays of zero keeps it for ever.
@@ -45,13 +45,15 @@ type State struct {
 	Transformers []*Transformer `wire:"11"`
 	Homes        []Home         `wire:"12"`
 	Devices      []Device       `wire:"13"` // by slot
-	Weather      []grid.Weather `wire:"14"`
+	Weather      []Zone         `wire:"14"`
 	Events       []*Event       `wire:"15"` // in rising order of id
 
 	// These follow from the above, and are rebuilt after a snapshot.
 	transformers, homes map[string]int32     `wire:"-"`
 	slots               map[string]grid.Slot `wire:"-"`
-	bookkeeper          ledger.Bookkeeper    `wire:"-"`
+	// replaced lists the devices that have lost their place in a home, by its position.
+	replaced   map[int32][]grid.Slot `wire:"-"`
+	bookkeeper ledger.Bookkeeper     `wire:"-"`
 }
 
 // Section is the transformers of one feeder in this shard.
@@ -73,6 +75,8 @@ type Transformer struct {
 	Ledger           ledger.Ledger `wire:"3"`
 	// ReservedFor is the undecided event that the ledger's reserved plans serve, or zero.
 	ReservedFor protocol.EventID `wire:"4"`
+	// Version is that of its row.
+	Version Version `wire:"10"`
 }
 
 // NoDevice marks an empty place in Home.Devices.
@@ -101,8 +105,12 @@ type Home struct {
 	// Transformers lists those it has been behind in this shard, with the present one last.
 	Transformers []int32      `wire:"3"`
 	Devices      [2]grid.Slot `wire:"4"`
-	// Handover is what MoveOut answered, while the home is in another shard.
-	Handover []byte `wire:"5"`
+	// Handover is kept from when the home is let go, for the move whose epoch is Left, until the control group has it.
+	Handover []byte  `wire:"5"`
+	Left     Version `wire:"6"`
+	// Version is that of its row, its devices' rows and its actions.
+	Version Version   `wire:"7"`
+	Actions ActionLog `wire:"8"`
 }
 
 // Behind returns the position of the home's transformer.
@@ -181,10 +189,13 @@ func (s *State) afterDecode() {
 	for i := range s.Homes {
 		s.homes[s.Homes[i].ID] = int32(i)
 	}
-	s.slots = make(map[string]grid.Slot, len(s.Devices))
+	s.slots, s.replaced = make(map[string]grid.Slot, len(s.Devices)), map[int32][]grid.Slot{}
 	for i := range s.Devices {
 		d := &s.Devices[i]
 		s.slots[d.ID], d.home = grid.Slot(i), s.homes[d.Home]
+		if !slices.Contains(s.Homes[d.home].Devices[:], grid.Slot(i)) {
+			s.replaced[d.home] = append(s.replaced[d.home], grid.Slot(i))
+		}
 	}
 }
 

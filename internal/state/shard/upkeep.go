@@ -4,7 +4,6 @@ import (
 	"fmt"
 	"slices"
 
-	"northmere.example/rebound/internal/model/grid"
 	"northmere.example/rebound/internal/state/ledger"
 	"northmere.example/rebound/internal/state/record"
 	"northmere.example/rebound/protocol"
@@ -14,38 +13,9 @@ const (
 	// planGrace is how long an ended plan is kept. It is charged nothing, but an
 	// owner whose clock has jumped ahead cannot then erase a plan still in force.
 	planGrace protocol.Minute = 2 * 60
-	// weatherKept is how much past weather stays, for learning from history.
-	weatherKept = 31 * protocol.Horizon
 	// deviceSetsKept is for how many days an event remembers which devices took part.
 	deviceSetsKept record.Day = 14
 )
-
-// SetWeather replaces each zone's points from the first given to the last.
-//
-//wire:kind 6
-type SetWeather struct {
-	Zones []grid.Weather `wire:"1"`
-}
-
-func (w *SetWeather) apply(a *applier) error {
-	for _, zone := range w.Zones {
-		if len(zone.Points) == 0 {
-			continue
-		}
-		i := slices.IndexFunc(a.Weather, func(known grid.Weather) bool { return known.Zone == zone.Zone })
-		if i < 0 {
-			i, a.Weather = len(a.Weather), append(a.Weather, grid.Weather{Zone: zone.Zone})
-		}
-		old := a.Weather[i].Points
-		search := func(m protocol.Minute) int {
-			at, _ := slices.BinarySearchFunc(old, m, func(t grid.Temperature, m protocol.Minute) int { return int(t.At - m) })
-			return at
-		}
-		from, until := search(zone.Points[0].At), search(zone.Points[len(zone.Points)-1].At+1)
-		a.Weather[i].Points = slices.Concat(old[min(search(a.now-weatherKept), from):from], zone.Points, old[max(from, until):])
-	}
-	return nil
-}
 
 // Learn saves what an owner has learned about a section, for the next owner. Only an owner makes one.
 //

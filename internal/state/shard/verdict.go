@@ -102,3 +102,24 @@ func (r *Revise) apply(a *applier) error {
 	}
 	return nil
 }
+
+// Verdict is an event's order and stage as the control group has them. It may skip revisions, and one that is out of date is void.
+//
+//wire:kind 40
+type Verdict struct {
+	Order Order `wire:"1"`
+	Stage Stage `wire:"2"`
+}
+
+func (v *Verdict) apply(a *applier) error {
+	switch v.Stage {
+	case Reserving:
+		return (&Unreserve{Event: v.Order.Event, AskPerHome: v.Order.AskPerHome}).apply(a)
+	case Aborted:
+		return (&Abort{Event: v.Order.Event}).apply(a)
+	}
+	if err := (&Release{Order: v.Order}).apply(a); err != nil {
+		return err
+	}
+	return (&Revise{Order: v.Order}).apply(a)
+}

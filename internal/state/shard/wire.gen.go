@@ -11,8 +11,11 @@ import (
 func WireMessages() []wire.Message {
 	return []wire.Message{
 		new(Abort),
+		new(Action),
+		new(ActionLog),
 		new(Book),
 		new(Command),
+		new(Departure),
 		new(Device),
 		new(Enrol),
 		new(Event),
@@ -22,15 +25,16 @@ func WireMessages() []wire.Message {
 		new(Freeze),
 		new(Handover),
 		new(Home),
+		new(HomeUpdate),
 		new(Learn),
 		new(Limit),
-		new(MoveIn),
-		new(MoveOut),
 		new(NoteMarks),
 		new(Order),
 		new(Papers),
 		new(Part),
 		new(Promise),
+		new(Receipt),
+		new(Rejection),
 		new(Release),
 		new(Reports),
 		new(Restore),
@@ -39,7 +43,7 @@ func WireMessages() []wire.Message {
 		new(Revoke),
 		new(Section),
 		new(Service),
-		new(SetWeather),
+		new(Settings),
 		new(Share),
 		new(State),
 		new(Statement),
@@ -47,6 +51,9 @@ func WireMessages() []wire.Message {
 		new(Transformer),
 		new(Unenrol),
 		new(Unreserve),
+		new(Update),
+		new(Verdict),
+		new(Zone),
 		new(traveller),
 	}
 }
@@ -62,20 +69,8 @@ func WriteWireChange(w *wire.Writer, v Change) {
 		at := w.Begin(2)
 		v.WriteWire(w)
 		w.End(at)
-	case *MoveOut:
-		at := w.Begin(3)
-		v.WriteWire(w)
-		w.End(at)
-	case *MoveIn:
-		at := w.Begin(4)
-		v.WriteWire(w)
-		w.End(at)
 	case *Revoke:
 		at := w.Begin(5)
-		v.WriteWire(w)
-		w.End(at)
-	case *SetWeather:
-		at := w.Begin(6)
 		v.WriteWire(w)
 		w.End(at)
 	case *Freeze:
@@ -130,6 +125,14 @@ func WriteWireChange(w *wire.Writer, v Change) {
 		at := w.Begin(19)
 		v.WriteWire(w)
 		w.End(at)
+	case *Update:
+		at := w.Begin(30)
+		v.WriteWire(w)
+		w.End(at)
+	case *Verdict:
+		at := w.Begin(40)
+		v.WriteWire(w)
+		w.End(at)
 	case nil:
 	default:
 		panic("a Change has no kind")
@@ -148,20 +151,8 @@ func ReadWireChange(r *wire.Reader, v *Change) {
 			m := new(Unenrol)
 			*v = m
 			r.Member(m)
-		case 3:
-			m := new(MoveOut)
-			*v = m
-			r.Member(m)
-		case 4:
-			m := new(MoveIn)
-			*v = m
-			r.Member(m)
 		case 5:
 			m := new(Revoke)
-			*v = m
-			r.Member(m)
-		case 6:
-			m := new(SetWeather)
 			*v = m
 			r.Member(m)
 		case 7:
@@ -216,6 +207,14 @@ func ReadWireChange(r *wire.Reader, v *Change) {
 			m := new(Unreserve)
 			*v = m
 			r.Member(m)
+		case 30:
+			m := new(Update)
+			*v = m
+			r.Member(m)
+		case 40:
+			m := new(Verdict)
+			*v = m
+			r.Member(m)
 		default:
 			r.Member(nil)
 		}
@@ -244,6 +243,90 @@ func (m *Abort) ReadWire(r *wire.Reader) {
 // ClearWire is for package wire.
 func (m *Abort) ClearWire() {
 	wire.Zero(&m.Event)
+}
+
+// WriteWire is for package wire.
+func (m *Action) WriteWire(w *wire.Writer) {
+	if m.Number != 0 {
+		w.Uint(1, uint64(m.Number))
+	}
+	if m.Release != nil {
+		at := w.Begin(2)
+		m.Release.WriteWire(w)
+		w.End(at)
+	}
+	if m.Revoke != nil {
+		at := w.Begin(3)
+		m.Revoke.WriteWire(w)
+		w.End(at)
+	}
+}
+
+// ReadWire is for package wire.
+func (m *Action) ReadWire(r *wire.Reader) {
+	for r.More() {
+		switch r.Field() {
+		case 1:
+			wire.ReadUint(r, &m.Number)
+		case 2:
+			wire.New(&m.Release)
+			end := r.Enter()
+			m.Release.ReadWire(r)
+			r.Leave(end)
+		case 3:
+			wire.New(&m.Revoke)
+			end := r.Enter()
+			m.Revoke.ReadWire(r)
+			r.Leave(end)
+		default:
+			r.Skip()
+		}
+	}
+}
+
+// ClearWire is for package wire.
+func (m *Action) ClearWire() {
+	wire.Zero(&m.Number)
+	wire.Zero(&m.Release)
+	wire.Zero(&m.Revoke)
+}
+
+// WriteWire is for package wire.
+func (m *ActionLog) WriteWire(w *wire.Writer) {
+	if m.Last != 0 {
+		w.Uint(1, uint64(m.Last))
+	}
+	if len(m.Refused) > 0 {
+		for i := range m.Refused {
+			at := w.Begin(2)
+			m.Refused[i].WriteWire(w)
+			w.End(at)
+			w.Break()
+		}
+	}
+}
+
+// ReadWire is for package wire.
+func (m *ActionLog) ReadWire(r *wire.Reader) {
+	for r.More() {
+		switch r.Field() {
+		case 1:
+			wire.ReadUint(r, &m.Last)
+		case 2:
+			next := wire.Next(r, &m.Refused)
+			end := r.Enter()
+			next.ReadWire(r)
+			r.Leave(end)
+		default:
+			r.Skip()
+		}
+	}
+}
+
+// ClearWire is for package wire.
+func (m *ActionLog) ClearWire() {
+	wire.Zero(&m.Last)
+	wire.Zero(&m.Refused)
 }
 
 // WriteWire is for package wire.
@@ -323,8 +406,8 @@ func (m *Command) WriteWire(w *wire.Writer) {
 	if m.Number != 0 {
 		w.Uint(3, uint64(m.Number))
 	}
-	if m.Sequence != 0 {
-		w.Uint(4, uint64(m.Sequence))
+	if m.OrdersOnly {
+		w.Bool(4, bool(m.OrdersOnly))
 	}
 	if m.At != 0 {
 		w.Int(5, int64(m.At))
@@ -346,7 +429,7 @@ func (m *Command) ReadWire(r *wire.Reader) {
 		case 3:
 			wire.ReadUint(r, &m.Number)
 		case 4:
-			wire.ReadUint(r, &m.Sequence)
+			wire.ReadBool(r, &m.OrdersOnly)
 		case 5:
 			wire.ReadInt(r, &m.At)
 		case 6:
@@ -363,9 +446,45 @@ func (m *Command) ReadWire(r *wire.Reader) {
 func (m *Command) ClearWire() {
 	wire.Zero(&m.Epoch)
 	wire.Zero(&m.Number)
-	wire.Zero(&m.Sequence)
+	wire.Zero(&m.OrdersOnly)
 	wire.Zero(&m.At)
 	wire.Zero(&m.Change)
+}
+
+// WriteWire is for package wire.
+func (m *Departure) WriteWire(w *wire.Writer) {
+	if m.Home != "" {
+		w.String(1, string(m.Home))
+	}
+	if m.Epoch != 0 {
+		w.Uint(2, uint64(m.Epoch))
+	}
+	if len(m.Handover) > 0 {
+		w.Bytes(3, m.Handover)
+	}
+}
+
+// ReadWire is for package wire.
+func (m *Departure) ReadWire(r *wire.Reader) {
+	for r.More() {
+		switch r.Field() {
+		case 1:
+			wire.ReadString(r, &m.Home)
+		case 2:
+			wire.ReadUint(r, &m.Epoch)
+		case 3:
+			wire.ReadBytes(r, &m.Handover)
+		default:
+			r.Skip()
+		}
+	}
+}
+
+// ClearWire is for package wire.
+func (m *Departure) ClearWire() {
+	wire.Zero(&m.Home)
+	wire.Zero(&m.Epoch)
+	wire.Zero(&m.Handover)
 }
 
 // WriteWire is for package wire.
@@ -719,6 +838,11 @@ func (m *Handover) WriteWire(w *wire.Writer) {
 			w.Break()
 		}
 	}
+	{
+		at := w.Enter(3)
+		m.actions.WriteWire(w)
+		w.Leave(3, at)
+	}
 }
 
 // ReadWire is for package wire.
@@ -731,6 +855,10 @@ func (m *Handover) ReadWire(r *wire.Reader) {
 			end := r.Enter()
 			next.ReadWire(r)
 			r.Leave(end)
+		case 3:
+			end := r.Enter()
+			m.actions.ReadWire(r)
+			r.Leave(end)
 		default:
 			r.Skip()
 		}
@@ -740,6 +868,7 @@ func (m *Handover) ReadWire(r *wire.Reader) {
 // ClearWire is for package wire.
 func (m *Handover) ClearWire() {
 	wire.Zero(&m.travellers)
+	m.actions.ClearWire()
 }
 
 // WriteWire is for package wire.
@@ -769,6 +898,17 @@ func (m *Home) WriteWire(w *wire.Writer) {
 	if len(m.Handover) > 0 {
 		w.Bytes(5, m.Handover)
 	}
+	if m.Left != 0 {
+		w.Uint(6, uint64(m.Left))
+	}
+	if m.Version != 0 {
+		w.Uint(7, uint64(m.Version))
+	}
+	{
+		at := w.Enter(8)
+		m.Actions.WriteWire(w)
+		w.Leave(8, at)
+	}
 }
 
 // ReadWire is for package wire.
@@ -794,6 +934,14 @@ func (m *Home) ReadWire(r *wire.Reader) {
 			}
 		case 5:
 			wire.ReadBytes(r, &m.Handover)
+		case 6:
+			wire.ReadUint(r, &m.Left)
+		case 7:
+			wire.ReadUint(r, &m.Version)
+		case 8:
+			end := r.Enter()
+			m.Actions.ReadWire(r)
+			r.Leave(end)
 		default:
 			r.Skip()
 		}
@@ -807,6 +955,83 @@ func (m *Home) ClearWire() {
 	wire.Zero(&m.Transformers)
 	wire.Zero(&m.Devices)
 	wire.Zero(&m.Handover)
+	wire.Zero(&m.Left)
+	wire.Zero(&m.Version)
+	m.Actions.ClearWire()
+}
+
+// WriteWire is for package wire.
+func (m *HomeUpdate) WriteWire(w *wire.Writer) {
+	{
+		at := w.Enter(1)
+		m.Home.WriteWire(w)
+		w.Leave(1, at)
+	}
+	if len(m.Devices) > 0 {
+		for i := range m.Devices {
+			at := w.Begin(2)
+			m.Devices[i].WriteWire(w)
+			w.End(at)
+			w.Break()
+		}
+	}
+	if m.Unenrolled {
+		w.Bool(3, bool(m.Unenrolled))
+	}
+	if len(m.Actions) > 0 {
+		for i := range m.Actions {
+			at := w.Begin(4)
+			m.Actions[i].WriteWire(w)
+			w.End(at)
+			w.Break()
+		}
+	}
+	if len(m.Handover) > 0 {
+		w.Bytes(5, m.Handover)
+	}
+	if m.Leave != 0 {
+		w.Uint(6, uint64(m.Leave))
+	}
+}
+
+// ReadWire is for package wire.
+func (m *HomeUpdate) ReadWire(r *wire.Reader) {
+	for r.More() {
+		switch r.Field() {
+		case 1:
+			end := r.Enter()
+			m.Home.ReadWire(r)
+			r.Leave(end)
+		case 2:
+			next := wire.Next(r, &m.Devices)
+			end := r.Enter()
+			next.ReadWire(r)
+			r.Leave(end)
+		case 3:
+			wire.ReadBool(r, &m.Unenrolled)
+		case 4:
+			next := wire.Next(r, &m.Actions)
+			end := r.Enter()
+			next.ReadWire(r)
+			r.Leave(end)
+		case 5:
+			wire.ReadBytes(r, &m.Handover)
+		case 6:
+			wire.ReadUint(r, &m.Leave)
+		default:
+			r.Skip()
+		}
+	}
+}
+
+// ClearWire is for package wire.
+func (m *HomeUpdate) ClearWire() {
+	m.Home.ClearWire()
+	wire.Zero(&m.Devices)
+	wire.Zero(&m.Unenrolled)
+	wire.Zero(&m.Actions)
+	wire.Zero(&m.Handover)
+	wire.Zero(&m.Leave)
 }
 
 // WriteWire is for package wire.
@@ -899,64 +1124,6 @@ func (m *Limit) ClearWire() {
 	wire.Zero(&m.Asked)
 	wire.Zero(&m.Firm)
 	wire.Zero(&m.Reason)
-}
-
-// WriteWire is for package wire.
-func (m *MoveIn) WriteWire(w *wire.Writer) {
-	{
-		at := w.Enter(1)
-		m.Home.WriteWire(w)
-		w.Leave(1, at)
-	}
-	if len(m.Handover) > 0 {
-		w.Bytes(2, m.Handover)
-	}
-}
-
-// ReadWire is for package wire.
-func (m *MoveIn) ReadWire(r *wire.Reader) {
-	for r.More() {
-		switch r.Field() {
-		case 1:
-			end := r.Enter()
-			m.Home.ReadWire(r)
-			r.Leave(end)
-		case 2:
-			wire.ReadBytes(r, &m.Handover)
-		default:
-			r.Skip()
-		}
-	}
-}
-
-// ClearWire is for package wire.
-func (m *MoveIn) ClearWire() {
-	m.Home.ClearWire()
-	wire.Zero(&m.Handover)
-}
-
-// WriteWire is for package wire.
-func (m *MoveOut) WriteWire(w *wire.Writer) {
-	if m.Home != "" {
-		w.String(1, string(m.Home))
-	}
-}
-
-// ReadWire is for package wire.
-func (m *MoveOut) ReadWire(r *wire.Reader) {
-	for r.More() {
-		switch r.Field() {
-		case 1:
-			wire.ReadString(r, &m.Home)
-		default:
-			r.Skip()
-		}
-	}
-}
-
-// ClearWire is for package wire.
-func (m *MoveOut) ClearWire() {
-	wire.Zero(&m.Home)
 }
 
 // WriteWire is for package wire.
@@ -1234,6 +1401,92 @@ func (m *Promise) ClearWire() {
 }
 
 // WriteWire is for package wire.
+func (m *Receipt) WriteWire(w *wire.Writer) {
+	if len(m.Departures) > 0 {
+		for i := range m.Departures {
+			at := w.Begin(1)
+			m.Departures[i].WriteWire(w)
+			w.End(at)
+			w.Break()
+		}
+	}
+	if len(m.Rejections) > 0 {
+		for i := range m.Rejections {
+			at := w.Begin(2)
+			m.Rejections[i].WriteWire(w)
+			w.End(at)
+			w.Break()
+		}
+	}
+}
+
+// ReadWire is for package wire.
+func (m *Receipt) ReadWire(r *wire.Reader) {
+	for r.More() {
+		switch r.Field() {
+		case 1:
+			next := wire.Next(r, &m.Departures)
+			end := r.Enter()
+			next.ReadWire(r)
+			r.Leave(end)
+		case 2:
+			next := wire.Next(r, &m.Rejections)
+			end := r.Enter()
+			next.ReadWire(r)
+			r.Leave(end)
+		default:
+			r.Skip()
+		}
+	}
+}
+
+// ClearWire is for package wire.
+func (m *Receipt) ClearWire() {
+	wire.Zero(&m.Departures)
+	wire.Zero(&m.Rejections)
+}
+
+// WriteWire is for package wire.
+func (m *Rejection) WriteWire(w *wire.Writer) {
+	if m.Home != "" {
+		w.String(1, string(m.Home))
+	}
+	if m.Action != 0 {
+		w.Uint(2, uint64(m.Action))
+	}
+	{
+		at := w.Enter(3)
+		(*public.Error)(&m.Err).WriteWire(w)
+		w.Leave(3, at)
+	}
+}
+
+// ReadWire is for package wire.
+func (m *Rejection) ReadWire(r *wire.Reader) {
+	for r.More() {
+		switch r.Field() {
+		case 1:
+			wire.ReadString(r, &m.Home)
+		case 2:
+			wire.ReadUint(r, &m.Action)
+		case 3:
+			end := r.Enter()
+			(*public.Error)(&m.Err).ReadWire(r)
+			r.Leave(end)
+		default:
+			r.Skip()
+		}
+	}
+}
+
+// ClearWire is for package wire.
+func (m *Rejection) ClearWire() {
+	wire.Zero(&m.Home)
+	wire.Zero(&m.Action)
+	(*public.Error)(&m.Err).ClearWire()
+}
+
+// WriteWire is for package wire.
 func (m *Release) WriteWire(w *wire.Writer) {
 	{
 		at := w.Enter(1)
@@ -1498,25 +1751,30 @@ func (m *Service) ClearWire() {
 }
 
 // WriteWire is for package wire.
-func (m *SetWeather) WriteWire(w *wire.Writer) {
-	if len(m.Zones) > 0 {
-		for i := range m.Zones {
-			at := w.Begin(1)
-			m.Zones[i].WriteWire(w)
-			w.End(at)
-			w.Break()
-		}
+func (m *Settings) WriteWire(w *wire.Writer) {
+	{
+		at := w.Enter(1)
+		m.Freeze.WriteWire(w)
+		w.Leave(1, at)
+	}
+	{
+		at := w.Enter(2)
+		m.Retain.WriteWire(w)
+		w.Leave(2, at)
 	}
 }
 
 // ReadWire is for package wire.
-func (m *SetWeather) ReadWire(r *wire.Reader) {
+func (m *Settings) ReadWire(r *wire.Reader) {
 	for r.More() {
 		switch r.Field() {
 		case 1:
-			next := wire.Next(r, &m.Zones)
 			end := r.Enter()
-			next.ReadWire(r)
+			m.Freeze.ReadWire(r)
+			r.Leave(end)
+		case 2:
+			end := r.Enter()
+			m.Retain.ReadWire(r)
 			r.Leave(end)
 		default:
 			r.Skip()
@@ -1525,8 +1783,9 @@ func (m *SetWeather) ReadWire(r *wire.Reader) {
 }
 
 // ClearWire is for package wire.
-func (m *SetWeather) ClearWire() {
-	wire.Zero(&m.Zones)
+func (m *Settings) ClearWire() {
+	m.Freeze.ClearWire()
+	m.Retain.ClearWire()
 }
 
 // WriteWire is for package wire.
@@ -1649,8 +1908,8 @@ func (m *State) WriteWire(w *wire.Writer) {
 	if m.Clock != 0 {
 		w.Int(4, int64(m.Clock))
 	}
-	if m.Sequence != 0 {
-		w.Uint(5, uint64(m.Sequence))
+	if m.SettingsVersion != 0 {
+		w.Uint(5, uint64(m.SettingsVersion))
 	}
 	if m.ReportGap != 0 {
 		w.Int(6, int64(m.ReportGap))
@@ -1729,7 +1988,7 @@ func (m *State) ReadWire(r *wire.Reader) {
 		case 4:
 			wire.ReadInt(r, &m.Clock)
 		case 5:
-			wire.ReadUint(r, &m.Sequence)
+			wire.ReadUint(r, &m.SettingsVersion)
 		case 6:
 			wire.ReadInt(r, &m.ReportGap)
 		case 7:
@@ -1784,7 +2043,7 @@ func (m *State) ClearWire() {
 	wire.Zero(&m.Generation)
 	wire.Zero(&m.Frozen)
 	wire.Zero(&m.Clock)
-	wire.Zero(&m.Sequence)
+	wire.Zero(&m.SettingsVersion)
 	wire.Zero(&m.ReportGap)
 	wire.Zero(&m.FirstDay)
 	wire.Zero(&m.LastDay)
@@ -1903,6 +2162,9 @@ func (m *Transformer) WriteWire(w *wire.Writer) {
 	if m.ReservedFor != 0 {
 		w.Uint(4, uint64(m.ReservedFor))
 	}
+	if m.Version != 0 {
+		w.Uint(10, uint64(m.Version))
+	}
 }
 
 // ReadWire is for package wire.
@@ -1921,6 +2183,8 @@ func (m *Transformer) ReadWire(r *wire.Reader) {
 			r.Leave(end)
 		case 4:
 			wire.ReadUint(r, &m.ReservedFor)
+		case 10:
+			wire.ReadUint(r, &m.Version)
 		default:
 			r.Skip()
 		}
@@ -1933,6 +2197,7 @@ func (m *Transformer) ClearWire() {
 	wire.Zero(&m.Section)
 	m.Ledger.ClearWire()
 	wire.Zero(&m.ReservedFor)
+	wire.Zero(&m.Version)
 }
 
 // WriteWire is for package wire.
@@ -1987,6 +2252,175 @@ func (m *Unreserve) ReadWire(r *wire.Reader) {
 func (m *Unreserve) ClearWire() {
 	wire.Zero(&m.Event)
 	wire.Zero(&m.AskPerHome)
+}
+
+// WriteWire is for package wire.
+func (m *Update) WriteWire(w *wire.Writer) {
+	if m.Version != 0 {
+		w.Uint(1, uint64(m.Version))
+	}
+	if m.Settings != nil {
+		at := w.Begin(2)
+		m.Settings.WriteWire(w)
+		w.End(at)
+	}
+	if len(m.Weather) > 0 {
+		for i := range m.Weather {
+			at := w.Begin(3)
+			m.Weather[i].WriteWire(w)
+			w.End(at)
+			w.Break()
+		}
+	}
+	if len(m.Transformers) > 0 {
+		for i := range m.Transformers {
+			at := w.Begin(4)
+			m.Transformers[i].WriteWire(w)
+			w.End(at)
+			w.Break()
+		}
+	}
+	if len(m.Verdicts) > 0 {
+		for i := range m.Verdicts {
+			at := w.Begin(5)
+			m.Verdicts[i].WriteWire(w)
+			w.End(at)
+			w.Break()
+		}
+	}
+	if len(m.Homes) > 0 {
+		for i := range m.Homes {
+			at := w.Begin(6)
+			m.Homes[i].WriteWire(w)
+			w.End(at)
+			w.Break()
+		}
+	}
+	if len(m.Elsewhere) > 0 {
+		for i := range m.Elsewhere {
+			w.String(7, string(m.Elsewhere[i]))
+			w.Break()
+		}
+	}
+}
+
+// ReadWire is for package wire.
+func (m *Update) ReadWire(r *wire.Reader) {
+	for r.More() {
+		switch r.Field() {
+		case 1:
+			wire.ReadUint(r, &m.Version)
+		case 2:
+			wire.New(&m.Settings)
+			end := r.Enter()
+			m.Settings.ReadWire(r)
+			r.Leave(end)
+		case 3:
+			next := wire.Next(r, &m.Weather)
+			end := r.Enter()
+			next.ReadWire(r)
+			r.Leave(end)
+		case 4:
+			next := wire.Next(r, &m.Transformers)
+			end := r.Enter()
+			next.ReadWire(r)
+			r.Leave(end)
+		case 5:
+			next := wire.Next(r, &m.Verdicts)
+			end := r.Enter()
+			next.ReadWire(r)
+			r.Leave(end)
+		case 6:
+			next := wire.Next(r, &m.Homes)
+			end := r.Enter()
+			next.ReadWire(r)
+			r.Leave(end)
+		case 7:
+			next := wire.Next(r, &m.Elsewhere)
+			wire.ReadString(r, next)
+		default:
+			r.Skip()
+		}
+	}
+}
+
+// ClearWire is for package wire.
+func (m *Update) ClearWire() {
+	wire.Zero(&m.Version)
+	wire.Zero(&m.Settings)
+	wire.Zero(&m.Weather)
+	wire.Zero(&m.Transformers)
+	wire.Zero(&m.Verdicts)
+	wire.Zero(&m.Homes)
+	wire.Zero(&m.Elsewhere)
+}
+
+// WriteWire is for package wire.
+func (m *Verdict) WriteWire(w *wire.Writer) {
+	{
+		at := w.Enter(1)
+		m.Order.WriteWire(w)
+		w.Leave(1, at)
+	}
+	if m.Stage != 0 {
+		w.Uint(2, uint64(m.Stage))
+	}
+}
+
+// ReadWire is for package wire.
+func (m *Verdict) ReadWire(r *wire.Reader) {
+	for r.More() {
+		switch r.Field() {
+		case 1:
+			end := r.Enter()
+			m.Order.ReadWire(r)
+			r.Leave(end)
+		case 2:
+			wire.ReadUint(r, &m.Stage)
+		default:
+			r.Skip()
+		}
+	}
+}
+
+// ClearWire is for package wire.
+func (m *Verdict) ClearWire() {
+	m.Order.ClearWire()
+	wire.Zero(&m.Stage)
+}
+
+// WriteWire is for package wire.
+func (m *Zone) WriteWire(w *wire.Writer) {
+	{
+		at := w.Enter(1)
+		m.Weather.WriteWire(w)
+		w.Leave(1, at)
+	}
+	if m.Version != 0 {
+		w.Uint(2, uint64(m.Version))
+	}
+}
+
+// ReadWire is for package wire.
+func (m *Zone) ReadWire(r *wire.Reader) {
+	for r.More() {
+		switch r.Field() {
+		case 1:
+			end := r.Enter()
+			m.Weather.ReadWire(r)
+			r.Leave(end)
+		case 2:
+			wire.ReadUint(r, &m.Version)
+		default:
+			r.Skip()
+		}
+	}
+}
+
+// ClearWire is for package wire.
+func (m *Zone) ClearWire() {
+	m.Weather.ClearWire()
+	wire.Zero(&m.Version)
 }
 
 // WriteWire is for package wire.

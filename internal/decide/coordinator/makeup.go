@@ -1,11 +1,11 @@
-package control
+package coordinator
 
 import (
 	"math"
 
 	"northmere.example/rebound/internal/decide/owner"
+	"northmere.example/rebound/internal/state/control"
 	"northmere.example/rebound/protocol"
-	"northmere.example/rebound/schema"
 )
 
 // An owner makes up for lost homes only within their section. When a whole feeder falls short, as in a wave of
@@ -27,7 +27,7 @@ const (
 
 // tally is one round of asking the shards for an event's balance.
 type tally struct {
-	event *event
+	event *control.Task
 	// waiting counts the replies to come.
 	waiting int
 	sum     owner.Balance
@@ -38,8 +38,6 @@ type tally struct {
 // balancer is the coordinator's part in make-ups.
 type balancer struct {
 	askedAt protocol.Instant
-	// open holds the latest round's requests, by id.
-	open map[uint64]*tally
 	// changes holds the last change of each cut's make-up.
 	changes map[protocol.EventID]makeUpChange
 }
@@ -51,58 +49,53 @@ type makeUpChange struct {
 }
 
 // askBalances begins a round for each cut that is under way, if one is due.
-func (k *Coordinator) askBalances(now protocol.Instant) {
-	b := &k.balancer
+func (k *Coordinator) askBalances() {
+	b, now := &k.balancer, k.now
 	if since := now.Sub(b.askedAt); max(since, -since) < balanceEvery {
 		return
 	}
 	changes := b.changes
-	*b = balancer{askedAt: now, open: map[uint64]*tally{}, changes: map[protocol.EventID]makeUpChange{}}
-	for _, e := range k.state.events {
-		if e.adjustable(now) {
-			b.changes[e.order.Event] = changes[e.order.Event]
-			k.sendBalanceQuery(e, nil, &tally{event: e, waiting: len(e.shards)})
+	*b = balancer{askedAt: now, changes: map[protocol.EventID]makeUpChange{}}
+	for _, e := range k.state.Cutting(now.Minute()) {
+		if adjustable(e, now) {
+			b.changes[e.Order.Event] = changes[e.Order.Event]
+			k.sendBalanceQuery(e, nil, &tally{event: e, waiting: len(e.Shards)})
 		}
 	}
 }
 
 // adjustable reports whether the event's cut has had time to show in the balance, and has time left to be changed.
-func (e *event) adjustable(now protocol.Instant) bool {
-	shown := max(e.order.Start.Start().Add(owner.BalanceMinutes*protocol.OneMinute), e.revision(1).at.Add(takingEffect))
-	return e.phase(now.Minute()) == schema.Cutting && e.order.Shed == "" && shown < now && now.Add(takingEffect) < e.latest().end.Start()
+func adjustable(e *control.Task, now protocol.Instant) bool {
+	shown := max(e.Order.Start.Start().Add(owner.BalanceMinutes*protocol.OneMinute), e.CalledAt.Add(takingEffect))
+	return e.Order.Shed == "" && shown < now && now.Add(takingEffect) < e.Order.End.Start()
 }
 
 // sendBalanceQuery asks each of an event's shards. Replies are added to t, unless that is nil.
-func (k *Coordinator) sendBalanceQuery(e *event, makeUp *protocol.Watts, t *tally) {
-	for _, to := range e.shards {
-		k.lastID++
-		k.balancer.open[k.lastID] = t
-		query := &owner.Query{Balance: &owner.BalanceQuery{Event: e.order.Event, MakeUp: makeUp}}
-		k.effects.Requests = append(k.effects.Requests, Request{to, &owner.Request{ID: k.lastID | balanceRequest, Query: query}})
+func (k *Coordinator) sendBalanceQuery(e *control.Task, makeUp *protocol.Watts, t *tally) {
+	round := k.balancer.askedAt
+	for _, to := range e.Shards {
+		query := &owner.Query{Balance: &owner.BalanceQuery{Event: e.Order.Event, MakeUp: makeUp}}
+		k.send(to, owner.Request{Query: query}, func(reply *owner.Reply) {
+			if t != nil && round == k.balancer.askedAt {
+				k.takeBalance(t, reply)
+			}
+		})
 	}
 }
 
-// balanceRequest marks the id of a request for a balance, so that no late reply is taken for one on a line.
-const balanceRequest = 1 << 62
-
 // takeBalance adds a reply to its round, and acts on the last. A shard that cannot say is left out.
-func (k *Coordinator) takeBalance(now protocol.Instant, reply *owner.Reply) {
-	id := reply.ID &^ balanceRequest
-	t := k.balancer.open[id]
-	if delete(k.balancer.open, id); t == nil {
-		return
-	}
+func (k *Coordinator) takeBalance(t *tally, reply *owner.Reply) {
 	if reply.View != nil && reply.View.Balance != nil {
 		t.add(reply.View.Balance)
 	}
 	if t.waiting--; t.waiting == 0 {
-		k.adjust(now, t)
+		k.adjust(k.now, t)
 	}
 }
 
 // adjust sends the shards the make-up that a round calls for, unless they all have it.
 func (k *Coordinator) adjust(now protocol.Instant, t *tally) {
-	id, present := t.event.order.Event, t.sum.MakeUp
+	id, present := t.event.Order.Event, t.sum.MakeUp
 	makeUp := t.wanted(present)
 	if last := k.balancer.changes[id]; now.Sub(last.at) < takingEffect {
 		// The balance does not show the last change yet, so only a shortfall that has grown by a quarter is news.
@@ -131,10 +124,10 @@ func (t *tally) wanted(shown protocol.Watts) protocol.Watts {
 	switch b := &t.sum; {
 	case b.RoomyHomes == 0:
 		return shown
-	case b.MeasuredKW < b.PromisedKW-chanceKW*math.Sqrt(float64(t.event.homes)):
+	case b.MeasuredKW < b.PromisedKW-chanceKW*math.Sqrt(float64(t.event.Round.Homes)):
 		change = makeUpGain * (b.PromisedKW - b.MeasuredKW)
 	case b.MeasuredKW > ampleShare*b.PromisedKW:
 		change = (b.PromisedKW - b.MeasuredKW) / 2
 	}
-	return min(max(0, shown+protocol.WattsOf(change/float64(t.sum.RoomyHomes))), t.event.order.AskPerHome)
+	return min(max(0, shown+protocol.WattsOf(change/float64(t.sum.RoomyHomes))), t.event.Order.AskPerHome)
 }

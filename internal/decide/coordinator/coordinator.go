@@ -1,0 +1,140 @@
+// Package coordinator drives the shards to do what the control state says: it delivers
+// the desired state, has calls decided, and watches the cuts that are under way.
+//
+// A Coordinator exists only on the control group's leader. All that it remembers is what is
+// in flight, so a new one carries on from the state alone. The package has no I/O, clocks or goroutines.
+package coordinator
+
+import (
+	"northmere.example/rebound/internal/decide/owner"
+	"northmere.example/rebound/internal/model/grid"
+	"northmere.example/rebound/internal/state/control"
+	"northmere.example/rebound/protocol"
+	"northmere.example/rebound/schema"
+)
+
+// These wait for machines, so they are measured on the host's timer, which a sped-up clock does not affect.
+const (
+	// RetryAfter is the pause after a shard was unavailable. Step need not be called more often.
+	RetryAfter protocol.Millis = 25
+	// lostAfter is when a request or proposal that has had no answer is repeated.
+	lostAfter = 5 * protocol.Second
+	// forgetAfter is when a request is no longer expected to be answered.
+	forgetAfter = protocol.OneMinute
+)
+
+const sweepEvery = protocol.Hour
+
+// Coordinator is the leader's side of the control group. It is not safe for concurrent use.
+type Coordinator struct {
+	state *control.State
+	// now and timer are those of the call in progress.
+	now   protocol.Instant
+	timer protocol.Millis
+
+	lines     [][control.Lanes]line // by shard, less one
+	yields    map[control.YieldWanted]*question
+	admission *admission
+	balancer  balancer
+	// sweepAt is the timer reading from which a sweep may be proposed again.
+	sweepAt protocol.Millis
+
+	// open holds the requests that may yet be answered, which have the ids from firstID to lastID.
+	open            map[uint64]openRequest
+	firstID, lastID uint64
+	effects         Effects
+}
+
+type openRequest struct {
+	sentAt protocol.Millis
+	take   func(*owner.Reply)
+}
+
+// Effects is what a coordinator wants done. Any of it may be lost.
+type Effects struct {
+	// Proposals are for the control group's log.
+	Proposals []*control.Command
+	Requests  []Request
+}
+
+// Request is for the owner of a shard. Its reply, or an Unavailable one with its ID, goes to Coordinator.Reply.
+type Request struct {
+	Shard grid.Shard
+	*owner.Request
+}
+
+// New returns the coordinator of a leader whose state holds every entry of earlier terms.
+func New(state *control.State) *Coordinator {
+	return &Coordinator{state: state, lines: make([][control.Lanes]line, len(state.Directory.Shards())), open: map[uint64]openRequest{}}
+}
+
+// Idle reports whether every event is decided and the shards are up to date. Step then has only to watch any cut, for which twice a minute is enough.
+func (k *Coordinator) Idle() bool {
+	return k.state.Pending() == nil && len(k.state.YieldsWanted()) == 0 && k.state.DeliveredThrough(k.state.Version())
+}
+
+// Step returns what there is to do. Call it after each Apply and each Reply, and
+// every RetryAfter or so unless Idle. timer is any reading that never goes back.
+func (k *Coordinator) Step(now protocol.Instant, timer protocol.Millis) Effects {
+	k.now, k.timer = now, timer
+	k.forget()
+	k.deliver()
+	k.askYields()
+	k.admit()
+	k.askBalances()
+	if since := now.Sub(k.state.Swept()); max(since, -since) >= sweepEvery && timer >= k.sweepAt {
+		k.sweepAt = timer + lostAfter
+		k.propose(&control.Sweep{})
+	}
+	effects := k.effects
+	k.effects = Effects{}
+	return effects
+}
+
+// Reply takes a shard's answer to a Request from this coordinator. It does not read the state.
+func (k *Coordinator) Reply(now protocol.Instant, timer protocol.Millis, reply *owner.Reply) {
+	k.now, k.timer = now, timer
+	if request, ok := k.open[reply.ID]; ok {
+		delete(k.open, reply.ID)
+		request.take(reply)
+	}
+}
+
+// send makes a request. If it is answered, take gets the reply, and must not read the state.
+func (k *Coordinator) send(to grid.Shard, request owner.Request, take func(*owner.Reply)) {
+	k.lastID++
+	request.ID, k.open[k.lastID] = k.lastID, openRequest{k.timer, take}
+	k.effects.Requests = append(k.effects.Requests, Request{to, &request})
+}
+
+func (k *Coordinator) forget() {
+	for ; k.firstID <= k.lastID; k.firstID++ {
+		if request, ok := k.open[k.firstID]; ok && k.timer-request.sentAt < forgetAfter {
+			return
+		}
+		delete(k.open, k.firstID)
+	}
+}
+
+// question is a request that is repeated until it has an answer. The zero value is due.
+type question struct{ dueAt protocol.Millis }
+
+// ask sends a request if its question is due. take gets the reply to any repeat, unless the shard was unavailable.
+func (k *Coordinator) ask(q *question, to grid.Shard, request owner.Request, take func(*owner.Reply)) {
+	if k.timer < q.dueAt {
+		return
+	}
+	q.dueAt = k.timer + lostAfter
+	k.send(to, request, func(reply *owner.Reply) {
+		if reply.Err != nil && reply.Err.Code == schema.Unavailable {
+			q.dueAt = min(q.dueAt, k.timer+RetryAfter)
+			return
+		}
+		q.dueAt = k.timer + lostAfter
+		take(reply)
+	})
+}
+
+func (k *Coordinator) propose(change control.Change) {
+	k.effects.Proposals = append(k.effects.Proposals, &control.Command{At: k.now, Change: change})
+}

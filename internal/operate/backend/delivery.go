@@ -1,0 +1,102 @@
+package backend
+
+import (
+	"context"
+	"time"
+
+	"northmere.example/rebound/internal/cluster/host"
+	"northmere.example/rebound/internal/model/grid"
+	"northmere.example/rebound/internal/state/control"
+	"northmere.example/rebound/internal/state/shard"
+	"northmere.example/rebound/protocol"
+	"northmere.example/rebound/schema"
+)
+
+const (
+	// DeliveryGrace is how long the answer to a change waits for the shards to follow. The change is durable without them.
+	DeliveryGrace = 3 * time.Second
+	// loadPatience is how long work that depends on an import waits for the shards to have it.
+	loadPatience = 2 * time.Minute
+)
+
+// dispatch commits a command, and succeeds once its shards have committed it too.
+func (b *Backend) dispatch(ctx context.Context, command control.Command) (control.Outcome, error) {
+	outcome, err := b.Host.Submit(ctx, command)
+	if err != nil {
+		return outcome, err
+	}
+	awaited, err := b.awaitChange(ctx, outcome.Version, DeliveryGrace)
+	if err == nil && len(awaited) > 0 {
+		err = schema.Errorf(schema.Unavailable, "the change is recorded and will take effect, but has yet to reach %s; retry to learn when it has", schema.Count(len(awaited), "shard"))
+	}
+	return outcome, err
+}
+
+// order is dispatch for a change with no outcome.
+func (b *Backend) order(ctx context.Context, by, requestID string, change control.Change) error {
+	_, err := b.dispatch(ctx, control.Command{By: by, RequestID: requestID, Change: change})
+	return err
+}
+
+// awaitChange waits for one change, and no other, to reach its shards. It returns those that
+// it has not reached in that time, which the coordinator goes on trying. A shard's refusal is an error.
+func (b *Backend) awaitChange(ctx context.Context, version shard.Version, patience time.Duration) (awaited []grid.Shard, err error) {
+	var known bool
+	waited := b.await(ctx, patience, func(s *control.State) bool {
+		if known = s.Version() >= version; known { // this replica may not have the change yet
+			awaited, err = s.Awaited(version)
+		}
+		return known && (len(awaited) == 0 || err != nil)
+	})
+	if !known {
+		return nil, waited
+	}
+	return awaited, err
+}
+
+// awaitOrder gives an event's shards a moment to commit its order. The coordinator goes on regardless.
+func (b *Backend) awaitOrder(ctx context.Context, id protocol.EventID) {
+	_ = b.await(ctx, DeliveryGrace, func(s *control.State) bool { return s.EventDelivered(id) })
+}
+
+// awaitDelivery waits until the shards have committed every change acknowledged so far.
+func (b *Backend) awaitDelivery(ctx context.Context, patience time.Duration) error {
+	version, err := read(ctx, b, surely((*control.State).Version))
+	if err != nil {
+		return err
+	}
+	return b.await(ctx, patience, func(s *control.State) bool { return s.DeliveredThrough(version) })
+}
+
+func (b *Backend) await(ctx context.Context, patience time.Duration, done func(*control.State) bool) error {
+	ctx, cancel := b.Host.WithTimeout(ctx, patience)
+	defer cancel()
+	return b.Host.AwaitControl(ctx, done)
+}
+
+// atHolder asks something of the shard that holds a home. One that does not find it may have
+// yet to get it, or have just let it go, so it is asked again once the home has had a moment to land.
+func (b *Backend) atHolder(ctx context.Context, home string, ask func(holder grid.Shard) error) error {
+	var version shard.Version
+	holder, err := read(ctx, b, func(s *control.State) (grid.Shard, error) {
+		_, _, err := s.Directory.Home(home)
+		version = s.Version()
+		return s.Holder(home), err
+	})
+	if err != nil {
+		return err
+	}
+	if err := ask(holder); schema.CodeOf(err) != schema.NotFound {
+		return err
+	}
+	if err = b.Host.Sync(ctx, host.ControlGroup); err == nil {
+		err = b.await(ctx, DeliveryGrace, func(s *control.State) bool {
+			holder = s.Holder(home)
+			return !s.Moving(home) && s.DeliveredTo(holder, version)
+		})
+	}
+	if err != nil {
+		return schema.Errorf(schema.Unavailable, "home %q is on its way to its transformer's owner; try again shortly", home)
+	}
+	return ask(holder)
+}

@@ -1,0 +1,42 @@
+package control
+
+import (
+	"northmere.example/rebound/internal/model/grid"
+	"northmere.example/rebound/internal/state/shard"
+	"northmere.example/rebound/protocol"
+	"northmere.example/rebound/schema"
+)
+
+// Task is an event as the coordinator needs to see it.
+type Task struct {
+	// Order is that of the latest revision.
+	Order    shard.Order
+	Shards   []grid.Shard
+	Round    Round
+	CalledAt protocol.Instant
+}
+
+func (e *event) task() *Task {
+	return &Task{Order: e.currentOrder(), Shards: e.shards, Round: e.round(), CalledAt: e.revision(1).at}
+}
+
+// Pending returns the event that is to be decided next, or nil.
+func (s *State) Pending() *Task {
+	if e := s.pending(); e != nil {
+		return e.task()
+	}
+	return nil
+}
+
+// Cutting lists the events whose cut is under way.
+func (s *State) Cutting(now protocol.Minute) (tasks []*Task) {
+	for _, e := range s.events {
+		if e.phase(now) == schema.Cutting {
+			tasks = append(tasks, e.task())
+		}
+	}
+	return tasks
+}
+
+// Swept returns the time of the last Sweep.
+func (s *State) Swept() protocol.Instant { return s.swept }
