@@ -27,20 +27,20 @@ var errNotReady = schema.Errorf(schema.Unavailable, "this server has not caught 
 
 // call is a request to another server. One field besides Shard is set, or none to ask for its Description.
 type call struct {
-	Shard    grid.Shard
-	Command  *control.Command
-	Request  *owner.Request
-	Readings []grid.MeterReading
-	Renew    bool
+	Shard    grid.Shard          `wire:"1"`
+	Command  *control.Command    `wire:"2"`
+	Request  *owner.Request      `wire:"3"`
+	Readings []grid.MeterReading `wire:"4"`
+	Renew    bool                `wire:"5"`
 }
 
 // answer is the reply to a call.
 type answer struct {
 	// Err has an empty code on success.
-	Err         schema.Error
-	Outcome     control.Outcome
-	Reply       *owner.Reply
-	Description *Description
+	Err         schema.Error    `wire:"1"`
+	Outcome     control.Outcome `wire:"2"`
+	Reply       *owner.Reply    `wire:"3"`
+	Description *Description    `wire:"4"`
 }
 
 // Submit commits a control command, on whichever server leads, and repeats it through a change of leader.
@@ -214,25 +214,4 @@ func (h *Host) serve(ctx context.Context, c *call) (a answer, err error) {
 		err = g.send(g.inputs, meter(c.Readings))
 	}
 	return a, err
-}
-
-func (k *call) Code(c *wire.Codec) {
-	wire.Int(c, &k.Shard)
-	wire.Optional(c, &k.Command)
-	wire.Optional(c, &k.Request)
-	wire.Structs(c, &k.Readings)
-	wire.Bool(c, &k.Renew)
-}
-
-func (a *answer) Code(c *wire.Codec) {
-	wire.String(c, &a.Err.Code)
-	wire.String(c, &a.Err.Message)
-	wire.Slice(c, &a.Err.Rows, func(c *wire.Codec, row *schema.RowError) {
-		wire.String(c, &row.Table)
-		wire.String(c, &row.ID)
-		wire.String(c, &row.Message)
-	})
-	a.Outcome.Code(c)
-	wire.Optional(c, &a.Reply)
-	wire.Optional(c, &a.Description)
 }

@@ -168,7 +168,7 @@ func (h *Host) AwaitReady(ctx context.Context) error { return h.await(ctx, h.syn
 func (h *Host) Ready() bool { return closed(h.synced) }
 
 // submit proposes a *control.Command or a *shard.Command, as Replica.Submit does.
-func (h *Host) submit(group replica.GroupID, term uint64, command wire.Coder, done func(result any, err error)) {
+func (h *Host) submit(group replica.GroupID, term uint64, command wire.Message, done func(result any, err error)) {
 	if h.with.Propose != nil {
 		h.with.Propose(group, term, command, done)
 		return
@@ -214,7 +214,7 @@ func signal(wake chan<- struct{}) { post(wake, struct{}{}) }
 // decodeEntry reads a log entry, which starts with its format. Every replica of
 // this release fails alike on a malformed entry, so that is only a refusal. An
 // entry of a later format may be one that others apply, so this server must stop.
-func decodeEntry(data []byte, format int64, command wire.Coder) error {
+func decodeEntry(data []byte, format int64, command wire.Message) error {
 	if written, _ := binary.Varint(data); written > format {
 		panic(fmt.Sprintf("the log has an entry of format %d, and this release reads up to %d; upgrade this server", written, format))
 	}

@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"northmere.example/rebound/internal/base/sched"
-	"northmere.example/rebound/internal/base/wire"
 	"northmere.example/rebound/internal/cluster/replica"
 	"northmere.example/rebound/protocol"
 )
@@ -19,11 +18,11 @@ const (
 
 // Description is what a server tells its peers about itself, beyond what the roster holds.
 type Description struct {
-	Relay              string
-	Version            string
-	CertificateExpires protocol.Instant
-	ClockDoubted       bool
-	DiskFree           uint64 // bytes
+	Relay              string           `wire:"1"`
+	Version            string           `wire:"2"`
+	CertificateExpires protocol.Instant `wire:"3"`
+	ClockDoubted       bool             `wire:"4"`
+	DiskFree           uint64           `wire:"5"` // bytes
 }
 
 // peers holds the latest description of each member.
@@ -88,13 +87,4 @@ func (h *Host) DescribeAll(ctx context.Context) (relays []string, complete bool)
 	defer h.peers.mu.Unlock()
 	h.peers.known = known
 	return relays, len(members) > 0 && len(relays) == len(members)
-}
-
-// Code implements wire.Coder.
-func (d *Description) Code(c *wire.Codec) {
-	wire.String(c, &d.Relay)
-	wire.String(c, &d.Version)
-	wire.Int(c, &d.CertificateExpires)
-	wire.Bool(c, &d.ClockDoubted)
-	wire.Int(c, &d.DiskFree)
 }

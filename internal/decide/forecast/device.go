@@ -41,52 +41,59 @@ func PossibleEnergy(rise protocol.WattHours, most protocol.Watts, during protoco
 // device is one enrolled device. The fields that each report writes come first, to share a cache line.
 type device struct {
 	sequence uint64
-	boots    uint32 // the high half of the sequence
-	heard    protocol.Instant
 	Reading
-	indoor, setpoint protocol.CentiC
-	homeLoad         protocol.Watts
-	stored, reserve  protocol.WattHours
-	capacity         protocol.WattHours // from the nameplate, which bounds those two
-	// drift is the degrees, or a battery's watt-hours, that it has probably gained since it fell silent.
-	drift float32
+	homeLoad protocol.Watts
+	capacity protocol.WattHours // from the nameplate, which bounds stored and reserve
+	deviceMemory
 
-	plant       plant
 	transformer *transformer // nil if the slot is not in use
 	id, home    string
 
 	sweptAt        protocol.Instant   // At, as of the last sweep
 	sweptEnergy    protocol.WattHours // Drawn less Supplied, at that time
-	disturbed      protocol.Instant   // when it was last known to be under a plan
 	restartInDoubt bool               // it restarted in a silence that may have been the link's
 	shadowed       float32            // watts that it would have drawn in the last sweep, with no event
-	// habit is a heater's setpoint or a battery's power through the week. It is nil if that has never varied.
-	habit *week
 
 	// Of a heater:
 	sweptSetpoint              protocol.CentiC // as of the last sweep that heard from it
 	lesson                     checkpoint      // where its next lesson begins
 	rest                       float32         // minutes for which its compressor rests between runs
 	running                    float32         // watts when it was last heard to run, less strips; zero until then
-	walls                      walls
-	inertia                    inertia
-	watchedAt                  protocol.Instant // when overrides were last counted
-	watchedMode                protocol.Mode
-	evidence                   evidence
 	house                      house
 	normalError, capacityError float32
-	normal                     float32 // watts, now
-	shadow                     shadow
-	twin                       *twin           // nil unless it has lately been upset
+	normal                     float32         // watts, now
 	foreseen                   *prospect       // by its schedule; nil once its house or its twin has changed
 	poweredSince               protocol.Minute // the end of the last power cut that it has been followed through
 
 	// Of a battery:
-	partner   grid.Slot // its home's heater, if paired
-	paired    bool
-	resting   protocol.WattHours // its charge with no event
-	lately    mean               // its power when last left alone
-	household mean               // its home's load, against the section's typical home
+	partner grid.Slot // its home's heater, if paired
+	paired  bool
+}
+
+// deviceMemory is the part of a device that is saved for the next owner.
+type deviceMemory struct {
+	boots    uint32             `wire:"1"` // the high half of the sequence
+	heard    protocol.Instant   `wire:"2"`
+	indoor   protocol.CentiC    `wire:"3"`
+	setpoint protocol.CentiC    `wire:"4"`
+	stored   protocol.WattHours `wire:"5"`
+	reserve  protocol.WattHours `wire:"6"`
+	// drift is the degrees, or a battery's watt-hours, that it has probably gained since it fell silent.
+	drift     float32          `wire:"7"`
+	plant     plant            `wire:"8"`
+	disturbed protocol.Instant `wire:"9"` // when it was last known to be under a plan
+	// habit is a heater's setpoint or a battery's power through the week. It is nil if that has never varied.
+	habit       *week              `wire:"10"`
+	walls       walls              `wire:"11"`
+	inertia     inertia            `wire:"12"`
+	watchedAt   protocol.Instant   `wire:"13"` // when overrides were last counted
+	watchedMode protocol.Mode      `wire:"14"`
+	evidence    evidence           `wire:"15"`
+	shadow      shadow             `wire:"16"`
+	twin        *twin              `wire:"17"` // nil unless it has lately been upset
+	resting     protocol.WattHours `wire:"18"` // its charge with no event
+	lately      mean               `wire:"19"` // its power when last left alone
+	household   mean               `wire:"20"` // its home's load, against the section's typical home
 }
 
 // Prefetch asks for the memory that Observe is about to need.

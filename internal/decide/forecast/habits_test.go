@@ -276,18 +276,3 @@ func TestABatterysHistoryShowsItsChargingAndNotItsEvents(t *testing.T) {
 	near(t, "supply at 18:00", float64(view.Batteries[0].Supply(dawn+18*60)), 1500, 60)
 	near(t, "other load at 02:00", float64(view.Other[2*4]), s.other+3000, 60)
 }
-
-func TestTheFirstFormatIsSavedUntilEveryServerReadsTheNext(t *testing.T) {
-	s := newStreet(20)
-	s.setpoint = nightSetback
-	s.learn(s.history())
-	first, heir := s.Save("F", 1), New()
-	s.enrol(heir)
-	if err := heir.Restore(first); err != nil || first[0] == 0 {
-		t.Fatalf("it begins %v, and restoring it gave %v", first[:4], err)
-	}
-	want, got := s.view().Heaters[0], heir.Outlook("F", s.now).Transformers[0].Heaters[0]
-	if want.Steady() || !got.Steady() || got.Leak() != want.Leak() {
-		t.Error("it should keep the house, and leave out the schedule")
-	}
-}

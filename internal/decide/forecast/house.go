@@ -16,9 +16,9 @@ import (
 // Only electricity and temperature are observed, so the
 // numbers describe house and heater together, and no efficiency rating is needed.
 type house struct {
-	warming  float32 // degrees per unit of heat
-	loss     float32 // heat per degree-hour
-	exchange float32 // degrees per degree-hour; zero for a house that warms and cools as one
+	warming  float32 `wire:"1"` // degrees per unit of heat
+	loss     float32 `wire:"2"` // heat per degree-hour
+	exchange float32 `wire:"3"` // degrees per degree-hour; zero for a house that warms and cools as one
 }
 
 // heavy reports whether walls bend the house's cycles enough to matter.
@@ -49,8 +49,9 @@ const stripsSag = 1.5
 
 // plant is a device's nameplate.
 type plant struct {
-	kind          grid.Kind
-	rated, strips float32
+	kind   grid.Kind `wire:"1"`
+	rated  float32   `wire:"2"`
+	strips float32   `wire:"3"`
 }
 
 func (p plant) heats() bool { return p.kind < grid.Battery }
@@ -123,9 +124,15 @@ const (
 // rise = warming x heat - cooling x lift - exchange x gap, each term weighted by its precision.
 // Kept apart from any prior, it lets a house borrow from its neighbours as they learn.
 type evidence struct {
-	heatHeat, heatLift, liftLift float64
-	heatGap, liftGap, gapGap     float64
-	heatRise, liftRise, gapRise  float64
+	heatHeat float64 `wire:"1"`
+	heatLift float64 `wire:"2"`
+	liftLift float64 `wire:"3"`
+	heatGap  float64 `wire:"4"`
+	liftGap  float64 `wire:"5"`
+	gapGap   float64 `wire:"6"`
+	heatRise float64 `wire:"7"`
+	liftRise float64 `wire:"8"`
+	gapRise  float64 `wire:"9"`
 }
 
 // add takes one observation, whose rise has the given standard deviation.

@@ -124,7 +124,7 @@ func TestOverrideRateIsLearnedThoughTheOwnerKeepsChanging(t *testing.T) {
 		}
 		s.Tick(now, func(grid.Slot) *protocol.Plan { return plan })
 		if minute%15 == 0 {
-			saved = s.Save("F", newestFormat)
+			saved = s.Save("F")
 		}
 	}
 	near(t, "overrides an hour", s.OverrideRate("F"), 0.2, 0.02)
@@ -231,9 +231,9 @@ func TestImportingHistoryTwiceChangesNothing(t *testing.T) {
 	s := newStreet(20)
 	history := s.history()
 	s.learn(history)
-	once := s.Save("F", newestFormat)
+	once := s.Save("F")
 	s.learn(history)
-	if !bytes.Equal(once, s.Save("F", newestFormat)) {
+	if !bytes.Equal(once, s.Save("F")) {
 		t.Error("the second import changed the models")
 	}
 }
@@ -243,12 +243,12 @@ func TestANewOwnerForecastsAsTheOldOneDid(t *testing.T) {
 	s.learn(s.history())
 	s.outdoor, s.other = -11, s.other+5000
 	s.run(130)
-	saved, heir := s.Save("F", newestFormat), New()
+	saved, heir := s.Save("F"), New()
 	s.enrol(heir)
 	if err := heir.Restore(saved); err != nil {
 		t.Fatal(err)
 	}
-	if !bytes.Equal(heir.Save("F", newestFormat), saved) {
+	if !bytes.Equal(heir.Save("F"), saved) {
 		t.Error("the models changed on the way")
 	}
 	want, got := s.Outlook("F", s.now), heir.Outlook("F", s.now)
@@ -289,7 +289,7 @@ func BenchmarkOutlookOf3000Homes(b *testing.B) {
 			for b.Loop() {
 				s.Outlook("F", s.now)
 			}
-			b.ReportMetric(float64(len(s.Save("F", newestFormat)))/3000, "saved-B/home")
+			b.ReportMetric(float64(len(s.Save("F")))/3000, "saved-B/home")
 		})
 	}
 }

@@ -26,24 +26,26 @@ func (d *enrolledDraw) add(least, likely, most float32) {
 // meter is a transformer's meter, and what is needed to judge its readings.
 type meter struct {
 	// The newest reading, and whether it has yet to be learned from.
-	end      protocol.Instant
-	interval protocol.Millis
-	load     protocol.Watts
-	unread   bool
+	end      protocol.Instant `wire:"1"`
+	interval protocol.Millis  `wire:"2"`
+	load     protocol.Watts   `wire:"3"`
+	unread   bool             `wire:"-"`
 
-	repeats int32
-	dark    bool
+	repeats int32 `wire:"4"`
+	dark    bool  `wire:"-"`
 	// trustedAt is the end of the last reading that was learned from, and trusted its value.
-	trustedAt protocol.Instant
-	trusted   protocol.Watts
+	trustedAt protocol.Instant `wire:"5"`
+	trusted   protocol.Watts   `wire:"6"`
 
-	draws [drawMinutes]enrolledDraw
+	draws [drawMinutes]enrolledDraw `wire:"-"`
 	// The readings, for display.
-	minutes [drawMinutes]struct {
-		minute protocol.Minute
-		load   protocol.Watts
-	}
-	day dayOfLoad
+	minutes [drawMinutes]shownLoad `wire:"-"`
+	day     dayOfLoad              `wire:"7,columns,delta,whole"`
+}
+
+type shownLoad struct {
+	minute protocol.Minute
+	load   protocol.Watts
 }
 
 func (m *meter) take(now protocol.Instant, r grid.MeterReading, limit protocol.Watts) {

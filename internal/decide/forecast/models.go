@@ -52,7 +52,7 @@ func (m *Models) section(feeder string) *section {
 func (m *Models) SetTransformer(row grid.Transformer) {
 	s := m.section(row.Feeder)
 	if s == nil {
-		s = &section{feeder: row.Feeder, models: m, overrides: guessedOverrides}
+		s = &section{feeder: row.Feeder, models: m, sectionMemory: sectionMemory{overrides: guessedOverrides}}
 		m.sections = append(m.sections, s)
 	}
 	t := m.transformers[row.ID]
@@ -89,7 +89,7 @@ func (m *Models) SetDevice(slot grid.Slot, transformerID string, row grid.Device
 		t.slots = append(t.slots, slot)
 	}
 	if d.plant != plant {
-		*d = device{plant: plant, indoor: usualSetpoint, setpoint: usualSetpoint}
+		*d = device{deviceMemory: deviceMemory{plant: plant, indoor: usualSetpoint, setpoint: usualSetpoint}}
 	}
 	d.id, d.home, d.transformer = row.ID, row.Home, t
 	d.rest, d.capacity = 60*hours(row.MinRest), row.Capacity

@@ -25,35 +25,45 @@ const (
 
 // transformer learns the load that its meter shows and no enrolled device explains.
 type transformer struct {
+	transformerMemory
 	id                string
 	limit             protocol.Watts
 	homes, otherHomes int32
 	section           *section
 	zone              *zone
 	slots             []grid.Slot
-	meter             meter
-
-	// What has been learned.
-	other         profile
-	importedUntil protocol.Minute // the end of the history that it holds
-	hour          struct {
-		start         protocol.Minute
-		minutes, load float32
-	} // the hour that is being read
-	// anchor is the usual load at the last reading, from which quick and slow depart.
-	anchor struct {
-		minute         protocol.Minute
-		outdoor, usual float32
-	}
-	quick, slow float32 // watts above the usual
-	swing       mean    // of the square of quick
-	departed    float32 // the draw of heaters that have left the programme
 
 	// What has been fitted to it.
 	usual    curve // at 0 °C
 	slope    float32
 	dayToDay float32 // the variance of an hour's mean, over all hours
 	variance [hoursPerDay]float32
+}
+
+// transformerMemory is the part of a transformer that is saved for the next owner.
+type transformerMemory struct {
+	meter         meter           `wire:"1"`
+	other         profile         `wire:"2,columns"`
+	importedUntil protocol.Minute `wire:"3"` // the end of the history that it holds
+	hour          readHour        `wire:"4"` // the hour that is being read
+	anchor        anchor          `wire:"5"`
+	quick         float32         `wire:"6"` // watts above the usual
+	slow          float32         `wire:"7"`
+	swing         mean            `wire:"8"` // of the square of quick
+	departed      float32         `wire:"9"` // the draw of heaters that have left the programme
+}
+
+type readHour struct {
+	start   protocol.Minute `wire:"1"`
+	minutes float32         `wire:"2"`
+	load    float32         `wire:"3"`
+}
+
+// anchor is the usual load at the last reading, from which quick and slow depart.
+type anchor struct {
+	minute  protocol.Minute `wire:"1"`
+	outdoor float32         `wire:"2"`
+	usual   float32         `wire:"3"`
 }
 
 func (t *transformer) leaveSection() {

@@ -6,7 +6,10 @@ import (
 )
 
 // overrides counts overrides against the hours that homes have spent in a cut.
-type overrides struct{ count, hours float64 }
+type overrides struct {
+	count float64 `wire:"1"`
+	hours float64 `wire:"2"`
+}
 
 // watch counts the time since the device was last watched, however long that is:
 // an override made during a silence or a failover comes with the hours in which it could have been.

@@ -20,12 +20,19 @@ func hourOf(m protocol.Minute) int { return int(m/60%hoursPerDay+hoursPerDay) % 
 type profile [hoursPerDay]profileHour
 
 type profileHour struct {
-	weight, outdoor, value float32 // the last two are means
-	scatter
+	weight  float32 `wire:"1"` // the last two are means
+	outdoor float32 `wire:"2"`
+	value   float32 `wire:"3"`
+	scatter `wire:"4"`
 }
 
 // scatter holds sums of products of departures from the means, and their degrees of freedom.
-type scatter struct{ outdoorOutdoor, outdoorValue, valueValue, freedom float32 }
+type scatter struct {
+	outdoorOutdoor float32 `wire:"1"`
+	outdoorValue   float32 `wire:"2"`
+	valueValue     float32 `wire:"3"`
+	freedom        float32 `wire:"4"`
+}
 
 func (s *scatter) add(other scatter, keep float32) {
 	s.outdoorOutdoor = keep * (s.outdoorOutdoor + other.outdoorOutdoor)
@@ -108,7 +115,10 @@ func (c *curve) at(m protocol.Minute) float32 {
 }
 
 // mean is a running mean that, once full, slowly forgets.
-type mean struct{ value, count float32 }
+type mean struct {
+	value float32 `wire:"1"`
+	count float32 `wire:"2"`
+}
 
 func (m *mean) add(x, memory float32) {
 	m.count = min(m.count+1, memory)

@@ -96,9 +96,11 @@ func (m *Models) Day(id string, now protocol.Instant) (day Day) {
 }
 
 // dayOfLoad remembers a load's mean in each block of the last 24 hours.
-type dayOfLoad [BlockCount]struct {
-	start protocol.Minute
-	load  mean
+type dayOfLoad [BlockCount]blockOfLoad
+
+type blockOfLoad struct {
+	start protocol.Minute `wire:"1"`
+	load  mean            `wire:"2"`
 }
 
 func (d *dayOfLoad) add(m protocol.Minute, watts float32) {

@@ -7,23 +7,28 @@ import (
 
 // section is the transformers of one feeder in this shard.
 type section struct {
+	sectionMemory
 	feeder       string
 	models       *Models
 	transformers []*transformer
 	zones        []*zone
 
-	passed    dayOfLoad // with no event
-	overrides overrides
-	sweptAt   protocol.Instant
 	outages   int // that heaters have had since it was saved
-	// households is the load that the section's batteries see in their homes, heaters aside.
-	households profile
-	weekdays   weekdays
-	batteries  int
-	perHome    float32 // other load now, for each unit of size
-	scheduled  bool    // some heater has had a schedule
+	batteries int
+	scheduled bool // some heater has had a schedule
 	// prepared is false if the fits must be made again before they are used.
 	prepared bool
+}
+
+// sectionMemory is the part of a section that is saved for the next owner.
+type sectionMemory struct {
+	passed    dayOfLoad        `wire:"1,columns,delta,whole"` // with no event
+	overrides overrides        `wire:"2"`
+	sweptAt   protocol.Instant `wire:"3"`
+	// households is the load that the section's batteries see in their homes, heaters aside.
+	households profile  `wire:"4,columns"`
+	weekdays   weekdays `wire:"5"`
+	perHome    float32  `wire:"6"` // other load now, for each unit of size
 }
 
 func (s *section) zone(name string) *zone {

@@ -11,12 +11,12 @@ import (
 // While a home is undisturbed its shadow copies it; after that it runs on the
 // model, and is believed less with each cycle until only the mean draw is left.
 type shadow struct {
-	offset float32 // degrees above the setpoint
-	on     bool
+	offset float32 `wire:"1"` // degrees above the setpoint
+	on     bool    `wire:"2"`
 	// slip is how far its timing may be out, in half-cycles.
-	slip float32
+	slip float32 `wire:"3"`
 	// known is false for a heater that has not been seen undisturbed, or does not simply switch on and off.
-	known bool
+	known bool `wire:"4"`
 }
 
 const (
@@ -108,8 +108,8 @@ func (d *device) addNoEventLoad(load *[BlockCount]float32, h *Heater, deadband f
 // and then make it up. Over all its possible phases, a thermostat therefore
 // behaves as a damped spring with the period of its cycle.
 type inertia struct {
-	on     float32 // the chance that it is on, less its duty
-	warmth float32 // its mean temperature above the setpoint, in deadbands
+	on     float32 `wire:"1"` // the chance that it is on, less its duty
+	warmth float32 `wire:"2"` // its mean temperature above the setpoint, in deadbands
 }
 
 // run takes the spring through some hours in which the duty rose by the given amount.

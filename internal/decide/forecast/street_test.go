@@ -154,7 +154,7 @@ func (s *street) powerCut(minutes int) {
 
 // handOver replaces the models with what they save.
 func (s *street) handOver(t *testing.T) {
-	saved := s.Save("F", newestFormat)
+	saved := s.Save("F")
 	s.Models = New()
 	s.enrol(s.Models)
 	if err := s.Restore(saved); err != nil {

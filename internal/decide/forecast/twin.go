@@ -20,17 +20,18 @@ const (
 // do not draw their normal mean. The house is run at several phases of its cycle, spread
 // evenly, so that their mean has that echo without the luck of any one phase.
 type twin struct {
-	at        protocol.Minute // how far it has been run
-	settledAt protocol.Minute // when a phase was last on its way back to the deadband
-	darkUntil protocol.Minute // the end of its last power cut
-	setpoint  float32
-	phases    [twinPhases]phase
+	at        protocol.Minute   `wire:"1"` // how far it has been run
+	settledAt protocol.Minute   `wire:"2"` // when a phase was last on its way back to the deadband
+	darkUntil protocol.Minute   `wire:"3"` // the end of its last power cut
+	setpoint  float32           `wire:"4"`
+	phases    [twinPhases]phase `wire:"5,columns"`
 }
 
 // phase is one of the places in its cycle where a house might be.
 type phase struct {
-	indoor, walls float32
-	on            bool
+	indoor float32 `wire:"1"`
+	walls  float32 `wire:"2"`
+	on     bool    `wire:"3"`
 }
 
 // twinAt returns a copy of the heater's twin in minute m, or else one that begins then, at the given setpoint.

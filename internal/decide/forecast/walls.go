@@ -24,9 +24,9 @@ const (
 
 // walls is the heavy part of a house, whose temperature no sensor reports.
 type walls struct {
-	temperature float32 // zero until the first lesson
+	temperature float32 `wire:"1"` // zero until the first lesson
 	// ifSlower is how much warmer they would be for each unit more in the logarithm of their time.
-	ifSlower float32
+	ifSlower float32 `wire:"2"`
 }
 
 func (d *device) wallTemperature() float32 { return cmp.Or(d.walls.temperature, celsius(d.setpoint)) }
@@ -47,7 +47,8 @@ func (d *device) wallError(l lesson) float32 {
 
 // wallFit is what a zone knows of how long its walls last.
 type wallFit struct {
-	slower, variance float32 // the logarithm of the time over the guess, and its variance
+	slower   float32 `wire:"1"` // the logarithm of the time over the guess, and its variance
+	variance float32 `wire:"2"`
 }
 
 func (f wallFit) hours() float32 { return guessedWallHours * exp(f.slower) }

@@ -5,15 +5,16 @@ import "northmere.example/rebound/protocol"
 // weekdays learns how a section's other load differs from its daily curve on each day of the week.
 // One transformer is too noisy to show that in a week, so they are pooled.
 type weekdays struct {
-	hours [slotsPerWeek / 2]weekHour
+	hours [slotsPerWeek / 2]weekHour `wire:"1,columns,delta"`
 	// shift is what has been fitted: the share by which each hour is above the daily curve.
-	shift [slotsPerWeek / 2]float32
+	shift [slotsPerWeek / 2]float32 `wire:"-"`
 }
 
 // weekHour sums the transformers, at the last time that this hour of the week came round.
 type weekHour struct {
-	start         protocol.Minute
-	excess, usual float32
+	start  protocol.Minute `wire:"1"`
+	excess float32         `wire:"2"`
+	usual  float32         `wire:"3"`
 }
 
 // add takes one transformer's mean load in the hour that begins at start.

@@ -22,22 +22,12 @@ const (
 
 // zone is the part of a section that shares a weather forecast.
 type zone struct {
+	zoneMemory
 	weather *grid.Weather
 	index   int // in the section
 
-	// colder is how far the outdoor temperature, as the homes feel it, is below the forecast.
-	colder, colderVariance float32
-	surveys                int32 // counted until they are no longer early
-	usualColder            mean  // over the last day or so
-	// gains holds the degrees of free heat above usualGain.
-	gains     profile
 	gainCurve curve
 	gainSlope float32
-	// switches is how far from their setpoints thermostats switch.
-	switches mean
-	// typical is the mean house of each kind of heater.
-	typical [grid.Battery]house
-	walls   wallFit
 
 	// heavy means that most houses have walls.
 	heavy bool
@@ -47,8 +37,25 @@ type zone struct {
 	outdoorNow     float32
 }
 
+// zoneMemory is the part of a zone that is saved for the next owner.
+type zoneMemory struct {
+	// colder is how far the outdoor temperature, as the homes feel it, is below the forecast.
+	colder         float32 `wire:"1"`
+	colderVariance float32 `wire:"2"`
+	surveys        int32   `wire:"3"` // counted until they are no longer early
+	usualColder    mean    `wire:"4"` // over the last day or so
+	// gains holds the degrees of free heat above usualGain.
+	gains profile `wire:"5,columns"`
+	// switches is how far from their setpoints thermostats switch.
+	switches mean `wire:"6"`
+	// typical is the mean house of each kind of heater.
+	typical [grid.Battery]house `wire:"7"`
+	walls   wallFit             `wire:"8"`
+}
+
 func newZone(weather *grid.Weather, index int) *zone {
-	z := &zone{weather: weather, index: index, colderVariance: forecastError * forecastError, walls: wallFit{variance: wallDoubt}}
+	z := &zone{weather: weather, index: index}
+	z.zoneMemory = zoneMemory{colderVariance: forecastError * forecastError, walls: wallFit{variance: wallDoubt}}
 	for kind := range z.typical {
 		z.typical[kind] = typicalHouse(grid.Kind(kind))
 	}

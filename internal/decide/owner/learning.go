@@ -4,7 +4,6 @@ import (
 	"errors"
 	"slices"
 
-	"northmere.example/rebound/internal/base/wire"
 	"northmere.example/rebound/internal/decide/forecast"
 	"northmere.example/rebound/internal/model/grid"
 	"northmere.example/rebound/internal/state/shard"
@@ -75,7 +74,7 @@ func (o *Owner) held(slot grid.Slot) *protocol.Plan { return o.contacts[slot].ac
 // save commits a section's models and totals.
 func (s *section) save(done func(*shard.Result)) {
 	s.savedAt, s.modelsDue = s.owner.now.Minute().Start(), false
-	s.saveTotals(&shard.Learn{Models: s.owner.models.Save(s.stored().Feeder, wire.CurrentFormat)}, done)
+	s.saveTotals(&shard.Learn{Models: s.owner.models.Save(s.stored().Feeder)}, done)
 }
 
 // saveTotals adds a section's totals to learn, and proposes it.

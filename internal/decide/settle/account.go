@@ -9,18 +9,19 @@ import (
 
 // account is one event's totals in one section.
 type account struct {
-	Event
-	final        bool
-	minutes      []totals // from Start
-	transformers []*transformerTotals
-	byName       map[string]*transformerTotals
+	Event        `wire:"1"`
+	final        bool                          `wire:"2"`
+	minutes      []totals                      `wire:"3,columns"` // from Start
+	transformers []*transformerTotals          `wire:"4"`
+	byName       map[string]*transformerTotals `wire:"-"`
 }
 
-// totals sums devices over an interval, in watt-minutes.
+// totals sums devices over an interval, in watt-minutes. Seven digits are saved, which is more than any meter has.
 type totals struct {
-	baseline, actual float64
-	unconfirmed      float64 // the part of baseline less actual that is an estimate
-	variance         float64 // of the baseline in one minute, from causes that differ from home to home
+	baseline    float64 `wire:"1,float32"`
+	actual      float64 `wire:"2,float32"`
+	unconfirmed float64 `wire:"3,float32"` // the part of baseline less actual that is an estimate
+	variance    float64 `wire:"4,float32"` // of the baseline in one minute, from causes that differ from home to home
 }
 
 func (t *totals) add(other totals) {
@@ -32,9 +33,10 @@ func (t *totals) add(other totals) {
 
 // transformerTotals is one transformer's part of an account.
 type transformerTotals struct {
-	name         string
-	blocks       []totals // of forecast.BlockMinutes, from the event's start
-	cut, rebound float64  // watt-minutes
+	name    string   `wire:"1"`
+	blocks  []totals `wire:"2,columns"` // of forecast.BlockMinutes, from the event's start
+	cut     float64  `wire:"3"`         // watt-minutes
+	rebound float64  `wire:"4"`
 }
 
 // totalsOf returns a transformer's totals, or nil if it is not in scope.

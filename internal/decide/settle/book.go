@@ -13,6 +13,7 @@ package settle
 import (
 	"slices"
 
+	"northmere.example/rebound/internal/base/wire"
 	"northmere.example/rebound/internal/decide/forecast"
 	"northmere.example/rebound/internal/model/grid"
 	"northmere.example/rebound/protocol"
@@ -27,14 +28,15 @@ const (
 
 // Event is one event as it applies to one feeder's section.
 type Event struct {
-	ID     protocol.EventID
-	Feeder string
+	ID     protocol.EventID `wire:"1"`
+	Feeder string           `wire:"2"`
 	// An End at or before Start means that it was cancelled before it began.
-	Start, End protocol.Minute
+	Start protocol.Minute `wire:"3"`
+	End   protocol.Minute `wire:"4"`
 	// Admitted decides its share of the minutes in which events overlap.
-	Admitted protocol.Watts
+	Admitted protocol.Watts `wire:"5"`
 	// Only names the transformers in scope. Nil means all.
-	Only []string
+	Only []string `wire:"6"`
 }
 
 func (e *Event) until() protocol.Minute {
@@ -66,10 +68,11 @@ func New(source Source, unanswered Unanswered) *Book {
 
 // sheet is one section's part of a book. It exists only while the section has events.
 type sheet struct {
-	feeder   string
-	accounts []*account
-	entries  []*entry
-	through  protocol.Minute // when it was last booked
+	_        wire.Stamp      `wire:"1"`
+	feeder   string          `wire:"2"`
+	accounts []*account      `wire:"3"`
+	entries  []*entry        `wire:"4"`
+	through  protocol.Minute `wire:"5"` // when it was last booked
 }
 
 func (b *Book) sheet(feeder string) *sheet {

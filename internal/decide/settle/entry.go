@@ -13,35 +13,39 @@ const shortGap = 100 * protocol.Second
 
 // entry is how far one device's energy has been booked.
 type entry struct {
-	sheet             *sheet
-	slot              grid.Slot
-	home, transformer string
-	first             bool // it stands for its home when homes are counted
+	sheet       *sheet    `wire:"-"`
+	slot        grid.Slot `wire:"1"`
+	home        string    `wire:"2"`
+	transformer string    `wire:"3"`
+	first       bool      `wire:"4"` // it stands for its home when homes are counted
 
 	// Everything before at is booked. If counted, drawn and supplied were its totals then.
-	at              protocol.Instant
-	counted         bool
-	drawn, supplied protocol.WattHours
-	normal          float32 // watts, then
+	at       protocol.Instant   `wire:"5"`
+	counted  bool               `wire:"6"`
+	drawn    protocol.WattHours `wire:"7"`
+	supplied protocol.WattHours `wire:"8"`
+	normal   float32            `wire:"9"` // watts, then
 	// Its transformer's meter last showed a power cut in these minutes.
-	darkFrom, darkUntil protocol.Minute
-	waits               uint8
+	darkFrom  protocol.Minute `wire:"10"`
+	darkUntil protocol.Minute `wire:"11"`
+	waits     uint8           `wire:"-"`
 	// These are not saved: a new owner starts from what it finds.
-	house                  forecast.House   // then
-	earlier, heaterEarlier *protocol.Plan   // held then, by it and by a battery's heater
-	sent                   []*protocol.Plan // since, and unanswered
+	house                  forecast.House   `wire:"-"` // then
+	earlier, heaterEarlier *protocol.Plan   `wire:"-"` // held then, by it and by a battery's heater
+	sent                   []*protocol.Plan `wire:"-"` // since, and unanswered
 
-	rows []row
+	rows []row `wire:"12"`
 }
 
 // row is one device's part in one event. Energy is in watt-minutes.
 type row struct {
-	event            protocol.EventID
-	baseline, actual float32 // during the cut
-	rebound          float32
-	served           bool // it held a plan for the event
-	overrode         bool
-	estimated        bool // some of the cut was never confirmed
+	event     protocol.EventID `wire:"1"`
+	baseline  float32          `wire:"2"` // during the cut
+	actual    float32          `wire:"3"`
+	rebound   float32          `wire:"4"`
+	served    bool             `wire:"5"` // it held a plan for the event
+	overrode  bool             `wire:"6"`
+	estimated bool             `wire:"7"` // some of the cut was never confirmed
 }
 
 func (e *entry) row(event protocol.EventID) *row {

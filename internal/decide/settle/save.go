@@ -8,6 +8,9 @@ import (
 	"northmere.example/rebound/protocol"
 )
 
+// Saved is the message that Save and Archive write.
+type Saved = sheet
+
 // Save encodes a section's totals together with how far each device is booked,
 // so that whoever restores them counts every watt-hour once. It returns nil if the section has no events.
 func (b *Book) Save(feeder string) []byte {
@@ -61,80 +64,9 @@ func Open(archives ...[]byte) (*Book, error) {
 	return b, nil
 }
 
-// pointers codes a list of pointers, none of them nil.
-func pointers[T any](c *wire.Codec, list *[]*T, each func(*T, *wire.Codec)) {
-	wire.Slice(c, list, func(c *wire.Codec, element **T) {
-		if c.Reading() {
-			*element = new(T)
-		}
-		each(*element, c)
-	})
-}
-
-// Code implements wire.Coder.
-func (s *sheet) Code(c *wire.Codec) {
-	wire.String(c, &s.feeder)
-	wire.Int(c, &s.through)
-	pointers(c, &s.accounts, (*account).code)
-	pointers(c, &s.entries, (*entry).code)
-}
-
-func (a *account) code(c *wire.Codec) {
-	wire.Int(c, &a.ID)
-	wire.String(c, &a.Feeder)
-	wire.Int(c, &a.Start)
-	wire.Int(c, &a.End)
-	wire.Int(c, &a.Admitted)
-	wire.Slice(c, &a.Only, wire.String)
-	wire.Bool(c, &a.final)
-	wire.Slice(c, &a.minutes, codeTotals)
-	pointers(c, &a.transformers, (*transformerTotals).code)
-	if c.Reading() {
-		a.byName = make(map[string]*transformerTotals, len(a.transformers))
-		for _, t := range a.transformers {
-			a.byName[t.name] = t
-		}
+func (a *account) afterDecode() {
+	a.byName = make(map[string]*transformerTotals, len(a.transformers))
+	for _, t := range a.transformers {
+		a.byName[t.name] = t
 	}
-}
-
-func (t *transformerTotals) code(c *wire.Codec) {
-	wire.String(c, &t.name)
-	wire.Slice(c, &t.blocks, codeTotals)
-	wire.Float64(c, &t.cut)
-	wire.Float64(c, &t.rebound)
-}
-
-// codeTotals keeps seven digits, which is half the size and more than any meter has.
-func codeTotals(c *wire.Codec, t *totals) {
-	for _, sum := range [...]*float64{&t.baseline, &t.actual, &t.unconfirmed, &t.variance} {
-		short := float32(*sum)
-		wire.Float32(c, &short)
-		if c.Reading() {
-			*sum = float64(short)
-		}
-	}
-}
-
-func (e *entry) code(c *wire.Codec) {
-	wire.Int(c, &e.slot)
-	wire.String(c, &e.home)
-	wire.String(c, &e.transformer)
-	wire.Bool(c, &e.first)
-	wire.Int(c, &e.at)
-	wire.Bool(c, &e.counted)
-	wire.Int(c, &e.drawn)
-	wire.Int(c, &e.supplied)
-	wire.Float32(c, &e.normal)
-	wire.Int(c, &e.darkFrom)
-	wire.Int(c, &e.darkUntil)
-	wire.Unused(c, 31) // once a thermostat
-	wire.Slice(c, &e.rows, func(c *wire.Codec, r *row) {
-		wire.Int(c, &r.event)
-		wire.Float32(c, &r.baseline)
-		wire.Float32(c, &r.actual)
-		wire.Float32(c, &r.rebound)
-		wire.Bool(c, &r.served)
-		wire.Bool(c, &r.overrode)
-		wire.Bool(c, &r.estimated)
-	})
 }

@@ -3,36 +3,36 @@ package relay
 import (
 	"encoding/binary"
 
-	"northmere.example/rebound/internal/base/wire"
 	"northmere.example/rebound/internal/model/grid"
 )
 
 // upward is one frame from a gateway: logins, or one shard's traffic. An empty one is a heartbeat.
 type upward struct {
-	Logins   []login
-	Shard    grid.Shard
-	Presence []presence
-	Urgent   parcels
-	Routine  parcels
+	Logins   []login    `wire:"1"`
+	Shard    grid.Shard `wire:"2"`
+	Presence []presence `wire:"3"`
+	Urgent   parcels    `wire:"4"`
+	Routine  parcels    `wire:"5"`
 }
 
 // downward is one frame from a server. An empty one is a heartbeat.
 type downward struct {
-	Status    *status
-	Verdicts  []verdict
-	Kicks     []grid.Route
-	Downlinks parcels
+	Status    *status      `wire:"1"`
+	Verdicts  []verdict    `wire:"2"`
+	Kicks     []grid.Route `wire:"3"`
+	Downlinks parcels      `wire:"4"`
 }
 
 type login struct {
-	Number           uint64
-	Device, Password string
+	Number   uint64 `wire:"1"`
+	Device   string `wire:"2"`
+	Password string `wire:"3"`
 }
 
 type verdict struct {
-	Number  uint64 // of the login
-	Outcome outcome
-	Grant   Grant
+	Number  uint64  `wire:"1"` // of the login
+	Outcome outcome `wire:"2"`
+	Grant   Grant   `wire:"3"`
 }
 
 type outcome uint8
@@ -45,75 +45,24 @@ const (
 
 // presence is the latest state of one device at one gateway.
 type presence struct {
-	Slot      grid.Slot
-	Serial    uint32
-	Listening bool
+	Slot      grid.Slot `wire:"1"`
+	Serial    uint32    `wire:"2"`
+	Listening bool      `wire:"3"`
 }
 
 // status is a server's whole view. Each one replaces the last.
 type status struct {
-	Servers []string
-	Speed   float64
-	Claims  []claim
+	Servers []string `wire:"1"`
+	Speed   float64  `wire:"2"`
+	Claims  []claim  `wire:"3"`
 }
 
 // claim says that the sender owns a shard.
 type claim struct {
-	Shard grid.Shard
-	Term  uint64
+	Shard grid.Shard `wire:"1"`
+	Term  uint64     `wire:"2"`
 	// Tenure differs each time a hub takes a shard, even within a term, since it then knows no devices.
-	Tenure uint64
-}
-
-func (m *upward) Code(c *wire.Codec) {
-	wire.Structs(c, &m.Logins)
-	wire.Int(c, &m.Shard)
-	wire.Structs(c, &m.Presence)
-	wire.Bytes(c, (*[]byte)(&m.Urgent))
-	wire.Bytes(c, (*[]byte)(&m.Routine))
-}
-
-func (m *downward) Code(c *wire.Codec) {
-	wire.Optional(c, &m.Status)
-	wire.Structs(c, &m.Verdicts)
-	wire.Slice(c, &m.Kicks, codeRoute)
-	wire.Bytes(c, (*[]byte)(&m.Downlinks))
-}
-
-func (l *login) Code(c *wire.Codec) {
-	wire.Int(c, &l.Number)
-	wire.String(c, &l.Device)
-	wire.String(c, &l.Password)
-}
-
-func (v *verdict) Code(c *wire.Codec) {
-	wire.Int(c, &v.Number)
-	wire.Int(c, &v.Outcome)
-	codeRoute(c, &v.Grant.Route)
-	wire.Int(c, &v.Grant.Serial)
-}
-
-func (p *presence) Code(c *wire.Codec) {
-	wire.Int(c, &p.Slot)
-	wire.Int(c, &p.Serial)
-	wire.Bool(c, &p.Listening)
-}
-
-func (s *status) Code(c *wire.Codec) {
-	wire.Slice(c, &s.Servers, wire.String)
-	wire.Float64(c, &s.Speed)
-	wire.Structs(c, &s.Claims)
-}
-
-func (m *claim) Code(c *wire.Codec) {
-	wire.Int(c, &m.Shard)
-	wire.Int(c, &m.Term)
-	wire.Int(c, &m.Tenure)
-}
-
-func codeRoute(c *wire.Codec, r *grid.Route) {
-	wire.Int(c, &r.Shard)
-	wire.Int(c, &r.Slot)
+	Tenure uint64 `wire:"3"`
 }
 
 // parcels is devices' payloads packed end to end, so that a batch is one allocation:

@@ -25,8 +25,8 @@ var (
 
 // Grant is what a login proves: which device this is, and with which of its credentials.
 type Grant struct {
-	grid.Route
-	Serial uint32
+	grid.Route `wire:"1"`
+	Serial     uint32 `wire:"2"`
 }
 
 // Cluster is what a hub needs of its server. Calls come from many goroutines,

@@ -23,7 +23,7 @@ const (
 	shortestIdle = heartbeat * 3 / 4
 
 	// A frame is version (1) | length (4) | message.
-	frameVersion  = 1
+	frameVersion  = wire.CurrentFormat
 	frameHeader   = 5
 	maxFrameBytes = 64 << 20
 	// A burst's buffer is not kept for the quiet hours that follow.
@@ -94,8 +94,11 @@ func (s *stream) read(receive func([]byte) error) error {
 			return err
 		}
 		length := int64(binary.BigEndian.Uint32(header[1:]))
-		if header[0] != frameVersion || length > maxFrameBytes {
-			return fmt.Errorf("got a frame of version %d and %d bytes; check that the peer is a rebound relay of this release", header[0], length)
+		if header[0] != frameVersion {
+			return fmt.Errorf("the peer sends frames of version %d, not %d; gateways and servers must run the same release", header[0], frameVersion)
+		}
+		if length > maxFrameBytes {
+			return fmt.Errorf("got a frame of %d bytes, and the limit is %d", length, maxFrameBytes)
 		}
 		if _, err := io.CopyN(&body, s.conn, length); err != nil {
 			return err
@@ -110,7 +113,7 @@ func (s *stream) read(receive func([]byte) error) error {
 	}
 }
 
-func appendFrame(b []byte, message wire.Coder) []byte {
+func appendFrame(b []byte, message wire.Message) []byte {
 	start := len(b)
 	b = wire.Append(append(b, frameVersion, 0, 0, 0, 0), message)
 	binary.BigEndian.PutUint32(b[start+1:], uint32(len(b)-start-frameHeader))

@@ -4,7 +4,11 @@ package messages
 
 import (
 	"northmere.example/rebound/internal/base/wire"
+	"northmere.example/rebound/internal/cluster/host"
+	"northmere.example/rebound/internal/decide/forecast"
 	"northmere.example/rebound/internal/decide/owner"
+	"northmere.example/rebound/internal/decide/settle"
+	"northmere.example/rebound/internal/edge/relay"
 	"northmere.example/rebound/internal/model/commitment"
 	"northmere.example/rebound/internal/model/grid"
 	"northmere.example/rebound/internal/state/control"
@@ -17,7 +21,11 @@ import (
 
 // ByFolder has a blank of every message, under its package's folder.
 var ByFolder = map[string][]wire.Message{
+	"internal/cluster/host":           host.WireMessages(),
+	"internal/decide/forecast":        forecast.WireMessages(),
 	"internal/decide/owner":           owner.WireMessages(),
+	"internal/decide/settle":          settle.WireMessages(),
+	"internal/edge/relay":             relay.WireMessages(),
 	"internal/model/commitment":       commitment.WireMessages(),
 	"internal/model/grid":             grid.WireMessages(),
 	"internal/state/control":          control.WireMessages(),

@@ -31,7 +31,7 @@ func (p *printer) qualifier(pkg *types.Package) string {
 	}
 	if p.imports[pkg.Path()] == "" {
 		name := pkg.Name()
-		for slices.Contains(slices.Collect(maps.Values(p.imports)), name) {
+		for slices.Contains(slices.Collect(maps.Values(p.imports)), name) || p.source != nil && p.source.pkg.Scope().Lookup(name) != nil {
 			name += "2"
 		}
 		p.imports[pkg.Path()] = name
