@@ -26,6 +26,15 @@ const (
 	Ended   Woken = -2
 )
 
+// Size is a rough measure of a piece of heavy work.
+type Size int
+
+// A Step is kept short because others wait for it. Bulk work is not.
+const (
+	Step Size = iota
+	Bulk
+)
+
 // Scheduler runs tasks, on a timer that never goes back.
 type Scheduler interface {
 	Elapsed() time.Duration
@@ -36,7 +45,7 @@ type Scheduler interface {
 	Wait(ctx context.Context, d time.Duration, signals ...<-chan struct{}) Woken
 	WithTimeout(ctx context.Context, d time.Duration) (context.Context, context.CancelFunc)
 	// Worked follows a piece of heavy computing, for which a simulation may let time pass.
-	Worked(ctx context.Context)
+	Worked(ctx context.Context, size Size)
 }
 
 // Each runs work for 0 to n-1 at once, and waits for all of it.
@@ -105,4 +114,4 @@ func (Machine) WithTimeout(ctx context.Context, d time.Duration) (context.Contex
 }
 
 // Worked implements Scheduler.
-func (Machine) Worked(context.Context) {}
+func (Machine) Worked(context.Context, Size) {}

@@ -4,6 +4,7 @@ import (
 	"context"
 	"time"
 
+	"northmere.example/rebound/internal/base/sched"
 	"northmere.example/rebound/internal/decide/owner"
 	"northmere.example/rebound/schema"
 )
@@ -52,7 +53,7 @@ func (g *Shard) aside(of *owner.Owner) owner.Aside {
 		h.Go(func() {
 			_ = h.await(ctx, h.workers) // ctx never ends
 			work()
-			h.Worked(ctx)
+			h.Worked(ctx, sched.Bulk)
 			h.workers.free()
 			g.mu.Lock()
 			defer g.mu.Unlock()

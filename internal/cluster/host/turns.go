@@ -47,7 +47,7 @@ func (g *Shard) run(ctx context.Context) {
 			next = g.nextBeat(restingBeat)
 		}
 		if worked {
-			h.Worked(ctx)
+			h.Worked(ctx, sched.Step)
 			signal(g.wake)
 		}
 	}
@@ -114,17 +114,16 @@ func (g *Shard) waiting(onBeat bool) (inputs []input) {
 	return inputs
 }
 
-// Report gives the owner a report at once, if there is one. It is for a caller that gives the shard its turns.
+// Report gives the owner a report at once, if there is one. It takes no lock,
+// so it is only for a caller that gives the shard its turns and its entries too.
 func (g *Shard) Report(slot grid.Slot, report *protocol.Report) bool {
-	g.mu.Lock()
-	defer g.mu.Unlock()
 	if g.owner != nil {
 		g.owner.Report(g.clock.Now(), slot, report)
 	}
 	return g.owner != nil
 }
 
-// Meter is Report for transformers' readings.
+// Meter gives the owner transformers' readings at once, if there is one.
 func (g *Shard) Meter(readings []grid.MeterReading) {
 	g.mu.Lock()
 	defer g.mu.Unlock()

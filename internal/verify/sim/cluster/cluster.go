@@ -28,6 +28,7 @@ const (
 	second = protocol.Second
 	// recoveryLimit is how long the cluster has to recover once the faults stop.
 	recoveryLimit = 120 * second
+	outagesFor    = 70 * second
 	// maxSteps is several times what the longest sound run takes.
 	maxSteps = 2_000_000
 )
@@ -86,16 +87,46 @@ type simulation struct {
 // One seed in four runs the dispatcher on a small fleet. The others run plain
 // logs, which leaves more of their time for faults in replication.
 func Run(seed uint64, trace io.Writer) (Result, error) {
-	s := newSimulation(seed, trace)
-	err := s.guard(func() {
+	return run(seed, trace, func(s *simulation) {
 		if servers := pick(s, 3, 3, 5, 5, 5); seed%4 == 0 {
-			s.assemble(newFleet(s), servers)
+			s.assemble(newFleet(s, fleetScenario), servers)
 		} else {
 			s.assemble(newLogs(s), servers)
 		}
-		stormEnd := s.workload.start()
-		s.faults.start(s)
-		s.runUntil(func() bool { return s.now >= stormEnd })
+		s.storm()
+	})
+}
+
+// RunOrders is Run with an office that tries every operator's action on the small fleet. It also checks that a
+// confirmed change is in force within a bound, and that admitted kW never exceeds what can be given.
+// Most seeds have long outages that spare a majority, and the rest have Run's storm of faults.
+func RunOrders(seed uint64, trace io.Writer) (Result, error) {
+	return run(seed, trace, func(s *simulation) {
+		f := newFleet(s, ordersScenario)
+		f.watch = newInForce(f)
+		if s.assemble(f, pick(s, 3, 3, 5)); s.chance(0.2) {
+			s.storm()
+			return
+		}
+		f.start()
+		s.faults, f.outages = faults{simulation: s}, new(outages)
+		f.outages.start(s, s.now+outagesFor)
+		s.runUntil(func() bool { return s.now >= f.outages.until })
+	})
+}
+
+// storm starts the work, and runs it under faults of every kind.
+func (s *simulation) storm() {
+	end := s.workload.start()
+	s.faults.start(s)
+	s.runUntil(func() bool { return s.now >= end })
+}
+
+// run has begin run a cluster under faults, and then requires it to recover and finish its work.
+func run(seed uint64, trace io.Writer, begin func(*simulation)) (Result, error) {
+	s := newSimulation(seed, trace)
+	err := s.guard(func() {
+		begin(s)
 		s.faults.stop()
 		s.demand("recovery", s.recovered)
 		s.demand("the end of the work", s.workload.finished)

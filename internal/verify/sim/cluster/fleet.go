@@ -20,6 +20,9 @@ import (
 //go:embed fleet.yaml
 var fleetScenario []byte
 
+//go:embed orders.yaml
+var ordersScenario []byte
+
 const (
 	shardCount = 2
 	// speedUp is how much faster the homes' time runs than the machines'.
@@ -38,23 +41,45 @@ type fleet struct {
 	judge   *judge.Judge
 	gateway gateway
 	office  office
+	// watch is nil unless the office tries every action. outages is nil in a storm of faults.
+	watch   *inForce
+	outages *outages
 
 	// origin is when the homes' time began to run. It is zero while the fleet is being loaded.
 	origin  millis
 	audited protocol.Minute
 	// steady means that the cluster has recovered, so a report that an owner takes must reach the record.
-	steady bool
+	steady     bool
+	steadyFrom millis
 }
 
-func newFleet(s *simulation) *fleet {
-	parsed, err := scenario.Parse(fleetScenario, "", scenario.Options{})
+func newFleet(s *simulation, file []byte) *fleet {
+	parsed, err := scenario.Parse(file, "", scenario.Options{})
 	must(err)
 	parsed.Seed = s.random.Int64N(1 << 30)
 	f := &fleet{simulation: s, world: world.New(parsed), agenda: scenario.NewAgenda(parsed), judge: judge.NewJudge(nil)}
 	f.office = office{fleet: f}
-	f.homes = f.world.NewPartition(f.world.TransformersIn(nil), world.Host{Network: &f.gateway, Log: f.judge.Add, Grain: protocol.Second})
+	f.homes = f.world.NewPartition(f.world.TransformersIn(nil), world.Host{Network: &f.gateway, Log: f.log, Grain: protocol.Second})
 	f.gateway = gateway{fleet: f, sessions: make([]relay.Grant, f.homes.Ports())}
 	return f
+}
+
+// log takes what a device or a server did.
+func (f *fleet) log(entry judge.Entry) {
+	if f.judge.Add(entry); f.watch != nil {
+		f.watch.see(entry)
+	}
+}
+
+// calm returns since when a majority has been able to work undisturbed.
+func (f *fleet) calm() millis {
+	switch {
+	case f.outages != nil:
+		return f.outages.began
+	case f.steady:
+		return f.steadyFrom
+	}
+	return f.now
 }
 
 func (f *fleet) groups() int { return shardCount + 1 }
@@ -76,7 +101,11 @@ func (f *fleet) start() millis {
 	f.beat()
 	f.office.load()
 	f.origin = f.now
-	f.office.planEvening()
+	if f.watch != nil {
+		f.office.planShift(f.watch)
+	} else {
+		f.office.planEvening()
+	}
 	return f.now + f.between(20*second, 55*second)
 }
 
@@ -91,7 +120,9 @@ func (f *fleet) beat() {
 	}
 	if now.Minute() > f.audited {
 		f.audited = now.Minute()
-		f.audit()
+		if f.audit(); f.watch != nil {
+			f.watch.check(f.calm())
+		}
 	}
 }
 
@@ -106,7 +137,9 @@ func (f *fleet) audit() {
 }
 
 func (f *fleet) finished() bool {
-	f.steady = true
+	if !f.steady {
+		f.steady, f.steadyFrom = true, f.now
+	}
 	return f.clock() == f.world.End && f.office.finished()
 }
 

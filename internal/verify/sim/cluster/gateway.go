@@ -56,7 +56,11 @@ func (g *gateway) logIn(port world.Port) bool {
 }
 
 // Connection implements world.Network. An owner knows of a device only through its reports.
-func (g *gateway) Connection(protocol.Instant, world.Port, world.Change) {}
+func (g *gateway) Connection(_ protocol.Instant, of world.Port, _ world.Change) {
+	if g.watch != nil {
+		g.watch.devices[of].reachableFrom = g.now
+	}
+}
 
 // Meters implements world.Network.
 func (g *gateway) Meters(_ protocol.Instant, readings []grid.MeterReading) {
@@ -96,10 +100,10 @@ func (l link) Send(to grid.Route, downlink *protocol.Downlink) {
 		must(plan.Validate())
 		l.host.PeekShard(to.Shard, func(state *shard.State) {
 			device := &state.Devices[to.Slot]
-			f.judge.Add(judge.Entry{At: f.clock(), Kind: judge.Sent, Device: device.ID, Transformer: state.Transformers[device.Transformer].ID, Plan: plan})
+			f.log(judge.Entry{At: f.clock(), Kind: judge.Sent, Device: device.ID, Transformer: state.Transformers[device.Transformer].ID, Plan: plan})
 		})
 	}
-	if port := slices.IndexFunc(f.gateway.sessions, func(session relay.Grant) bool { return session.Route == to }); port >= 0 {
+	if port := slices.IndexFunc(f.gateway.sessions, func(session relay.Grant) bool { return session.Route == to }); port >= 0 && l.host.Gateways().Valid(f.gateway.sessions[port]) {
 		f.homes.Send(f.clock(), world.Port(port), *downlink)
 	}
 }

@@ -35,10 +35,19 @@ type request func(context.Context, *backend.Backend) error
 
 // submit offers a request to one server after another until it is answered. then, if not nil, is given the answer.
 func (o *office) submit(name string, ask request, then func(error)) {
+	o.submitWhile(name, ask, always, then)
+}
+
+// submitWhile is submit, but gives up once the request is no longer wanted.
+func (o *office) submitWhile(name string, ask request, wanted func() bool, then func(error)) {
 	o.open++
 	answered := false
 	var attempt func()
 	attempt = func() {
+		if !answered && !wanted() {
+			answered = true
+			o.open--
+		}
 		if answered {
 			return
 		}
@@ -69,7 +78,7 @@ func (o *office) send(ask request, answer func(error)) {
 	}
 	p.input(func() {
 		p.server.tasks.Go(func() {
-			err := ask(p.server.host.Receive(context.Background()), p.server.backend)
+			err := ask(p.server.backend.Receive(context.Background()), p.server.backend)
 			o.after(0, func() { answer(err) })
 		})
 	})

@@ -38,7 +38,12 @@ type server struct {
 func newServer(f *fleet, p *process) *server {
 	s, log := &server{process: p, fleet: f, changed: make(chan struct{})}, slog.New(slog.DiscardHandler)
 	s.tasks.Timer = func() time.Duration { return s.now.Duration() }
-	s.tasks.Cost = func() time.Duration { return s.between(1, 3).Duration() }
+	s.tasks.Cost = func(size sched.Size) time.Duration {
+		if size == sched.Bulk {
+			return s.between(50, 300).Duration() // as if the fleet were large
+		}
+		return s.between(1, 3).Duration()
+	}
 	s.host = host.New(host.Surroundings{
 		Shards: shardCount, Scheduler: &s.tasks, Clock: s, Pace: clock.Clock{Speed: speedUp}, Link: link{s}, Log: log,
 		Found: &control.Found{TimeZone: f.world.Run.TimeZone}, ShardApplied: link{s}.applied,

@@ -15,8 +15,10 @@ import (
 
 // Tasks is a sched.Scheduler whose tasks run only within Resume.
 type Tasks struct {
-	// Timer reads the simulated time, and Cost, if not nil, returns how long a piece of heavy work takes.
-	Timer, Cost func() time.Duration
+	// Timer reads the simulated time.
+	Timer func() time.Duration
+	// Cost, if not nil, returns how long a piece of heavy work takes.
+	Cost func(sched.Size) time.Duration
 
 	all     []*task
 	running *task
@@ -91,9 +93,9 @@ func (t *Tasks) WithTimeout(ctx context.Context, d time.Duration) (context.Conte
 }
 
 // Worked implements sched.Scheduler.
-func (t *Tasks) Worked(ctx context.Context) {
+func (t *Tasks) Worked(ctx context.Context, size sched.Size) {
 	if t.Cost != nil {
-		t.Wait(ctx, t.Cost())
+		t.Wait(ctx, t.Cost(size))
 	}
 }
 

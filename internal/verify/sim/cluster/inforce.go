@@ -1,0 +1,277 @@
+package cluster
+
+import (
+	"fmt"
+	"slices"
+
+	"northmere.example/rebound/internal/verify/judge"
+	"northmere.example/rebound/internal/verify/sim/world"
+	"northmere.example/rebound/protocol"
+)
+
+// bound is how long a confirmed change has to reach a device, counted from the latest of: the answer, the start
+// of an outage, and the device's return. It is the machines' time: room for an election and a lost request.
+const bound = 8 * second
+
+// inForce checks that a confirmed change is in force within the bound, and is never undone. It knows only what
+// the office asked and was told, which plans left servers, and which of them each device says that it stored.
+type inForce struct {
+	*fleet
+	devices []*device // by port
+	byID    map[string]*device
+	events  []*event
+	duties  []*duty
+}
+
+// device is what is known of one from outside.
+type device struct {
+	id, home, transformer string
+	port                  world.Port
+	sent                  []sentPlan
+	holds                 *sentPlan // nil for none
+	// reachableFrom is the last change of its link, and governed says that a plan has ever applied to it.
+	reachableFrom millis
+	governed      bool
+	// Once the office has asked to move it or to revoke its password, it may be elsewhere or out of reach.
+	moved, revoked bool
+}
+
+type sentPlan struct {
+	*protocol.Plan
+	first       millis
+	transformer string
+}
+
+// duty is a confirmed change.
+type duty struct {
+	what      string
+	confirmed millis
+	// due is when it had to be in force, in each device for which that time has come.
+	due map[*device]millis
+	// lapsed means that the office has since asked for something else.
+	lapsed bool
+	// broken, if not nil, says what is wrong with a device in which it is due.
+	broken func(d *device, due millis) string
+	// excludes is a home that no event may cut.
+	excludes       string
+	reachesRevoked bool
+}
+
+// event is what the office knows of one that it has called.
+type event struct {
+	name  string
+	id    protocol.EventID
+	start protocol.Minute
+	// end is the latest that it can be, but for shortenings.
+	end protocol.Minute
+	// cancelled is also a refusal of the call.
+	cancelled *duty
+	shortened map[*duty]protocol.Minute
+	// lowered means that the office has asked to shorten or cancel it.
+	lowered bool
+}
+
+func newInForce(f *fleet) *inForce {
+	w := &inForce{fleet: f, byID: map[string]*device{}}
+	rows := f.world.Fleet(f.world.TransformersIn(nil))
+	w.devices = make([]*device, f.homes.Ports())
+	for _, row := range rows.Devices {
+		id, _ := world.ParseDevice(row.ID)
+		port, _ := f.homes.PortOf(id)
+		d := &device{id: row.ID, home: row.Home, port: port}
+		for _, home := range rows.Homes {
+			if home.ID == row.Home {
+				d.transformer = home.Transformer
+			}
+		}
+		w.devices[port], w.byID[d.id] = d, d
+	}
+	return w
+}
+
+// see takes an entry that is on its way to the judge.
+func (w *inForce) see(entry judge.Entry) {
+	d := w.byID[entry.Device]
+	switch entry.Kind {
+	case judge.Sent:
+		if d.plan(entry.Plan.Version) == nil {
+			d.sent = append(d.sent, sentPlan{entry.Plan, w.now, entry.Transformer})
+			w.note("plan sent", d.id, w.clock().Minute(), *entry.Plan)
+		}
+	case judge.Stored:
+		d.holds = d.plan(entry.Version)
+		w.note("plan stored", d.id, entry.Version)
+	case judge.Drew:
+		d.governed = true
+	}
+}
+
+func (d *device) plan(version protocol.Version) *sentPlan {
+	if at := slices.IndexFunc(d.sent, func(p sentPlan) bool { return p.Version == version }); at >= 0 {
+		return &d.sent[at]
+	}
+	return nil
+}
+
+// confirm notes that the office has been told that a change is made.
+func (w *inForce) confirm(what string, broken func(*device, millis) string) *duty {
+	made := &duty{what: what, confirmed: w.now, due: map[*device]millis{}, broken: broken}
+	w.duties = append(w.duties, made)
+	return made
+}
+
+func (u *duty) binds(d *device) bool { return u != nil && !u.lapsed && u.due[d] != 0 }
+
+// check fails the run if a duty is due and not done. The cluster has been able to work since calm.
+func (w *inForce) check(calm millis) {
+	now := w.clock().Minute()
+	for _, d := range w.devices {
+		for _, u := range w.duties {
+			if u.due[d] == 0 && w.now-max(u.confirmed, calm, d.reachableFrom) >= bound && w.homes.Connected(d.port) && (!d.revoked || u.reachesRevoked) {
+				u.due[d] = w.now
+				w.counts["change due"]++
+			}
+		}
+	}
+	for _, d := range w.devices {
+		if d.holds == nil || d.holds.End() <= now {
+			continue
+		}
+		for _, u := range w.duties {
+			if u.binds(d) && u.broken != nil {
+				w.blame(d, u, u.broken(d, u.due[d]))
+			}
+		}
+		w.checkCuts(d, now)
+	}
+}
+
+func (w *inForce) blame(d *device, u *duty, wrong string) {
+	if wrong != "" {
+		fail("a confirmed change is not in force: %s, confirmed at %d ms; in minute %d %s of %s %s\n%+v",
+			u.what, u.confirmed, w.clock().Minute(), d.id, d.home, wrong, *d.holds.Plan)
+	}
+}
+
+// checkCuts requires every cut that a device has yet to make to serve an event that may still want it.
+func (w *inForce) checkCuts(d *device, now protocol.Minute) {
+	var wantedUntil protocol.Minute
+	var cause *duty
+	wantedFrom := now + 2*protocol.Horizon
+	for _, e := range w.events {
+		end, shortenedBy := w.wanted(e, d)
+		if end > e.start {
+			wantedFrom, wantedUntil = min(wantedFrom, e.start), max(wantedUntil, end)
+		}
+		if shortenedBy != nil && (cause == nil || shortenedBy.confirmed > cause.confirmed) {
+			cause = shortenedBy
+		}
+	}
+	if cause == nil {
+		return
+	}
+	plan := d.holds.Plan
+	for m := max(now+1, wantedUntil); m < plan.CutEnd; m++ {
+		if cuts(plan, m) {
+			w.blame(d, cause, fmt.Sprintf("is still to be cut in minute %d", m))
+		}
+	}
+	// A home that has been cut waits for its turns. One that has not has nothing to wait for, though it may preheat in turns.
+	const longestWait = 30
+	run := 0
+	for m := now + 1; !d.governed && m < min(wantedFrom, plan.End()); m++ {
+		if run++; !cuts(plan, m) {
+			run = 0
+		} else if run >= longestWait || wantedUntil == 0 {
+			w.blame(d, cause, fmt.Sprintf("has not been held yet, and is to be in minute %d", m))
+		}
+	}
+}
+
+// wanted returns until when an event may cut a device, and the duty that has brought that forward, if any.
+func (w *inForce) wanted(e *event, d *device) (end protocol.Minute, cause *duty) {
+	if e.cancelled.binds(d) {
+		return 0, e.cancelled
+	}
+	end = e.end
+	for _, u := range w.duties {
+		if u.excludes == d.home && u.binds(d) {
+			return 0, u
+		}
+		if by := e.shortened[u]; by != 0 && u.binds(d) {
+			end, cause = end-by, u
+		}
+	}
+	return end, cause
+}
+
+func cuts(plan *protocol.Plan, m protocol.Minute) bool {
+	return plan.Caps.At(m) == 0 || plan.Discharge.At(m) > 0
+}
+
+// released is the duty to lift the plans that a home had been sent when its release was asked for.
+func released(home string, asked millis) func(*device, millis) string {
+	return func(d *device, _ millis) string {
+		if d.home == home && d.holds.first < asked {
+			return "still holds its plan"
+		}
+		return ""
+	}
+}
+
+// revoked is the duty to send a device nothing more.
+func revoked(id string) func(*device, millis) string {
+	return func(d *device, due millis) string {
+		if d.id == id && d.holds.first > due {
+			return "has been given a new plan"
+		}
+		return ""
+	}
+}
+
+// moved is the duty to book a home's new plans on its new transformer.
+func moved(home, to string) func(*device, millis) string {
+	return func(d *device, due millis) string {
+		if d.home == home && d.holds.first > due && d.holds.transformer != to {
+			return "has a new plan from " + d.holds.transformer
+		}
+		return ""
+	}
+}
+
+// frozen is the duty to start no new cut.
+func frozen(d *device, due millis) string {
+	servedBefore := func(id protocol.EventID) bool {
+		return slices.ContainsFunc(d.sent, func(p sentPlan) bool { return p.first <= due && slices.Contains(p.Events, id) })
+	}
+	for _, id := range d.holds.Events {
+		if d.holds.first > due && len(d.holds.Caps) > 0 && !servedBefore(id) {
+			return fmt.Sprintf("has been given a plan for event %d", id)
+		}
+	}
+	return ""
+}
+
+// derated is the duty to keep the turns behind a transformer within a limit. It counts the devices that it has had time to reach.
+func (w *inForce) derated(what, transformer string, limit protocol.Watts) *duty {
+	u := w.confirm(what, nil)
+	counts := func(d *device) bool { return d.transformer == transformer && !d.moved && d.holds != nil && u.binds(d) }
+	u.broken = func(d *device, _ millis) string {
+		for _, step := range d.holds.Caps {
+			if !counts(d) || step.From <= w.clock().Minute() {
+				continue
+			}
+			var turns protocol.Watts
+			for _, other := range w.devices {
+				if counts(other) {
+					turns += max(0, other.holds.Caps.At(step.From))
+				}
+			}
+			if turns > limit {
+				return fmt.Sprintf("and its neighbours have turns of %d W in minute %d", turns, step.From)
+			}
+		}
+		return ""
+	}
+	return u
+}

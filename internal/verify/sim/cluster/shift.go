@@ -1,0 +1,174 @@
+package cluster
+
+import (
+	"context"
+	"fmt"
+	"slices"
+
+	"northmere.example/rebound/internal/model/grid"
+	"northmere.example/rebound/internal/operate/api"
+	"northmere.example/rebound/internal/operate/backend"
+	"northmere.example/rebound/protocol"
+	"northmere.example/rebound/schema"
+)
+
+// shift is an office that does everything an operator can, at random, and holds the dispatcher to its answers.
+type shift struct {
+	*office
+	watch    *inForce
+	promises promises
+	// rows are the utility's own records, which it imports whole.
+	rows grid.Fleet
+	// bare means that requests carry an id only where they must.
+	bare     bool
+	requests int
+	// subjects holds what has been asked about each thing that can be set and set back.
+	subjects map[string]*subject
+}
+
+type subject struct {
+	// latest numbers the last request. The office stops repeating earlier ones, but cannot recall them.
+	latest int
+	duties []*duty
+}
+
+// planShift chooses a random subset of the actions, so that some come often.
+func (o *office) planShift(watch *inForce) {
+	s := &shift{
+		office: o, watch: watch, promises: promises{inForce: watch}, rows: o.world.Fleet(o.world.TransformersIn(nil)),
+		bare: o.chance(0.3), subjects: map[string]*subject{},
+	}
+	o.at(2, 10, s.callTonight)
+	actions := slices.DeleteFunc([]func(){
+		s.callTonight, s.callTomorrow, s.extend, s.shorten, s.cancel, s.cancel, s.shed, s.release, s.optOut, s.optIn,
+		s.flagMedical, s.reimport, s.unenrol, s.derate, s.rerate, s.move, s.rename, s.revoke, s.freeze,
+	}, func(func()) bool { return o.chance(0.5) })
+	for range pick(o.simulation, 3, 8, 16) {
+		if action := pick(o.simulation, actions...); action != nil {
+			o.at(8, 110, action)
+		}
+	}
+	if o.chance(0.3) {
+		o.at(0, 40, func() {
+			for range 12 {
+				s.pollPreviews(o.now + 30*second)
+			}
+		})
+	}
+}
+
+func (s *shift) newID(kind string) string {
+	s.requests++
+	return fmt.Sprintf("%s-%d", kind, s.requests)
+}
+
+// under returns a request that carries conditions.
+func under(conditions schema.Conditions, ask request) request {
+	return func(ctx context.Context, b *backend.Backend) error {
+		return ask(api.WithArrival(ctx, api.Arrival{Conditions: conditions, Token: operatorName}), b)
+	}
+}
+
+// ask makes a request until it is answered or no longer wanted. If it has an id, a copy may turn up long after.
+func (s *shift) ask(id string, ask request, wanted func() bool, confirmed func()) {
+	s.note("ask", id)
+	if !s.bare {
+		ask = under(schema.Conditions{RequestID: id}, ask)
+	}
+	s.submitWhile(id, ask, wanted, func(err error) {
+		if err != nil {
+			return
+		}
+		if confirmed(); !s.bare && s.chance(0.3) {
+			s.after(s.between(0, 30*second), func() {
+				s.note("repeat", id)
+				s.send(ask, func(error) {})
+			})
+		}
+	})
+}
+
+func always() bool { return true }
+
+// about starts a request about a subject, and returns whether it is still the latest.
+func (s *shift) about(name string) (about *subject, latest func() bool) {
+	if s.subjects[name] == nil {
+		s.subjects[name] = new(subject)
+	}
+	about = s.subjects[name]
+	about.latest++
+	number := about.latest
+	return about, func() bool { return about.latest == number }
+}
+
+func (t *subject) lapse() {
+	for _, u := range t.duties {
+		u.lapsed = true
+	}
+}
+
+// set asks for a subject to be as duty requires.
+func (s *shift) set(name, id string, ask request, duty func() *duty) {
+	about, latest := s.about(name)
+	s.ask(id, ask, latest, func() {
+		if latest() {
+			about.duties = append(about.duties, duty())
+		}
+	})
+}
+
+// setBack lifts what was asked of a subject, and soon after asks for it again. The first
+// request may be held up on its way to a server, in which case it names the version that it saw.
+func (s *shift) setBack(name, id string, version func(context.Context, *backend.Backend) (schema.Version, error), ask request, again func()) {
+	about, latest := s.about(name)
+	about.lapse()
+	if s.chance(0.7) {
+		s.soon(again)
+	}
+	if s.bare || s.chance(0.5) {
+		s.ask(id, ask, latest, func() {})
+		return
+	}
+	var seen schema.Version
+	s.submitWhile(id+" reads", func(ctx context.Context, b *backend.Backend) error {
+		read, err := version(ctx, b)
+		if err == nil && latest() {
+			seen = read
+		}
+		return err
+	}, latest, func(err error) {
+		if err == nil && latest() {
+			late := under(schema.Conditions{RequestID: id, ExpectedVersion: seen}, ask)
+			s.after(s.between(0, 15*second), func() {
+				s.note("held up", id)
+				s.send(late, func(error) {})
+			})
+		}
+	})
+}
+
+// soon does something within a few minutes.
+func (s *shift) soon(f func()) {
+	minute := s.clock().Sub(s.world.Start) / protocol.OneMinute
+	s.at(minute+1, minute+8, f)
+}
+
+// pollPreviews is a viewer's script, which asks again as soon as it has an answer.
+func (s *shift) pollPreviews(until millis) {
+	if s.now >= until {
+		return
+	}
+	request := schema.PreviewRequest{Start: (s.clock().Minute() + 180).Start().Time(), DurationsMin: []int{60}}
+	s.send(func(ctx context.Context, b *backend.Backend) error {
+		_, err := b.Preview(ctx, request)
+		return err
+	}, func(err error) {
+		var pause millis
+		if err != nil {
+			pause = second / 4
+		} else {
+			s.counts["preview"]++
+		}
+		s.after(pause, func() { s.pollPreviews(until) })
+	})
+}

@@ -1,0 +1,121 @@
+package cluster
+
+import (
+	"context"
+	"time"
+
+	"northmere.example/rebound/internal/operate/backend"
+	"northmere.example/rebound/protocol"
+	"northmere.example/rebound/schema"
+)
+
+func (s *shift) callTonight() {
+	s.callAt(s.clock().Minute()+pick[protocol.Minute](s.simulation, 10, 10, 25, 45), pick(s.simulation, 30, 60, 90), pick(s.simulation, nil, nil, schema.Scope{s.transformer().Feeder}))
+}
+
+// callTomorrow books the same hour several times over, as far ahead as a call may be.
+func (s *shift) callTomorrow() {
+	start := s.clock().Minute() + protocol.Horizon - 15
+	for range 3 {
+		s.soon(func() { s.callAt(start, 60, nil) })
+	}
+}
+
+func (s *shift) callAt(start protocol.Minute, minutes int, scope schema.Scope) {
+	call := schema.Call{RequestID: s.newID("call"), Scope: scope, Start: start.Start().Time(), DurationMin: minutes, AskKWPerHome: pick(s.simulation, 0.4, 0.8, 3)}
+	s.admit(&event{name: call.RequestID, start: start, end: start + protocol.Minute(minutes)}, func(ctx context.Context, b *backend.Backend) (schema.Event, error) {
+		return b.Call(ctx, operatorName, call)
+	})
+}
+
+func (s *shift) shed() {
+	shed, transformer := schema.Shed{RequestID: s.newID("shed"), DurationMin: 30}, s.transformer().ID
+	now := s.clock().Minute()
+	s.admit(&event{name: shed.RequestID, start: now, end: now + protocol.Horizon}, func(ctx context.Context, b *backend.Backend) (schema.Event, error) {
+		return b.Shed(ctx, operatorName, transformer, shed)
+	})
+}
+
+// admit asks for an event. Until it has an answer, the office must take it that the event may exist.
+func (s *shift) admit(e *event, ask func(context.Context, *backend.Backend) (schema.Event, error)) {
+	e.shortened, s.watch.events = map[*duty]protocol.Minute{}, append(s.watch.events, e)
+	var told schema.Event
+	asked := s.now
+	s.ask(e.name, func(ctx context.Context, b *backend.Backend) error {
+		answer, err := ask(ctx, b)
+		if err == nil && told.ID == 0 {
+			told = answer
+		}
+		return err
+	}, always, func() {
+		s.acknowledged = append(s.acknowledged, acknowledgement{e.name, told.ID})
+		if told.Decision == schema.Refused {
+			e.cancelled = s.watch.confirm("the refusal of "+e.name, nil)
+			return
+		}
+		e.id, e.start, e.end = told.ID, minuteOf(told.Call.Start), minuteOf(told.End)
+		s.promises.add(promise{e, e.start, e.end, told.AdmittedKW}, asked)
+	})
+}
+
+func (s *shift) extend() {
+	const by = 20
+	if e := s.liveEvent(); e != nil {
+		e.end += by
+		asked := s.now
+		s.change(e, schema.ChangeRequest{RequestID: s.newID("extend"), ByMin: by}, func(made schema.Change) {
+			s.promises.add(promise{e, minuteOf(made.End) - by, minuteOf(made.End), made.AdmittedKW}, asked)
+		})
+	}
+}
+
+func (s *shift) shorten() {
+	if e := s.liveEvent(); e != nil {
+		e.lowered = true
+		request := schema.ChangeRequest{RequestID: s.newID("shorten"), ByMin: -pick(s.simulation, 10, 25)}
+		s.change(e, request, func(schema.Change) {
+			e.shortened[s.watch.confirm(request.RequestID+" of "+e.name, nil)] = protocol.Minute(-request.ByMin)
+		})
+	}
+}
+
+func (s *shift) cancel() {
+	if e := s.liveEvent(); e != nil {
+		e.lowered = true
+		request := schema.ChangeRequest{RequestID: s.newID("cancel"), Cancel: true}
+		s.change(e, request, func(schema.Change) {
+			if e.cancelled == nil {
+				e.cancelled = s.watch.confirm(request.RequestID+" of "+e.name, nil)
+			}
+		})
+	}
+}
+
+// liveEvent returns an admitted event whose cut is not known to be over, or nil.
+func (s *shift) liveEvent() *event {
+	var live []*event
+	for _, e := range s.watch.events {
+		if e.id != 0 && e.cancelled == nil && e.end > s.clock().Minute() {
+			live = append(live, e)
+		}
+	}
+	return pick(s.simulation, live...)
+}
+
+func (s *shift) change(e *event, request schema.ChangeRequest, confirmed func(schema.Change)) {
+	var made schema.Change
+	s.ask(request.RequestID, func(ctx context.Context, b *backend.Backend) error {
+		result, err := b.Change(ctx, operatorName, e.id, request)
+		for _, change := range result.Event.Changes {
+			if err == nil && change.RequestID == request.RequestID {
+				made = change
+			}
+		}
+		return err
+	}, always, func() {
+		s.acknowledged = append(s.acknowledged, acknowledgement{request.RequestID, e.id})
+		confirmed(made)
+	})
+}
+
+func minuteOf(t time.Time) protocol.Minute { return protocol.InstantOf(t).Minute() }
