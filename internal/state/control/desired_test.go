@@ -117,7 +117,7 @@ func TestALostUpdateDelaysNoLaterChange(t *testing.T) {
 	c.requireReached("the second", second)
 }
 
-func TestAReleaseInMidMoveTakesEffectAfterACrashAtAnyStep(t *testing.T) {
+func TestAReleaseInMidMoveTakesEffect(t *testing.T) {
 	const home, device = "f0-t0-h3", "f0-t0-h3-hp"
 	for steps := range 12 {
 		c := loaded(t)
