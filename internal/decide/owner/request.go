@@ -1,9 +1,6 @@
 package owner
 
 import (
-	"encoding/json"
-
-	"northmere.example/rebound/internal/base/wire"
 	"northmere.example/rebound/internal/model/grid"
 	"northmere.example/rebound/internal/state/shard"
 	"northmere.example/rebound/protocol"
@@ -109,21 +106,4 @@ type View struct {
 	// Archived, in place of a Reduction or Settlement, says that the event's
 	// figures are final and have moved to the record. OpenArchive reads them.
 	Archived bool `json:",omitempty"`
-}
-
-// codeJSON codes a value made of the operator API's types, which have a JSON form already.
-func codeJSON[T any](c *wire.Codec, v **T) {
-	var text []byte
-	if !c.Reading() && *v != nil {
-		var err error
-		if text, err = json.Marshal(*v); err != nil {
-			text = []byte(err.Error()) // not JSON, so the reader fails
-		}
-	}
-	wire.Bytes(c, &text)
-	if c.Reading() && len(text) > 0 {
-		if err := json.Unmarshal(text, v); err != nil {
-			c.Fail(err)
-		}
-	}
 }
