@@ -163,7 +163,7 @@ func (w *inForce) checkCuts(d *device, now protocol.Minute) {
 		if end > e.start {
 			wantedFrom, wantedUntil = min(wantedFrom, e.start), max(wantedUntil, end)
 		}
-		if shortenedBy != nil && (cause == nil || shortenedBy.confirmed > cause.confirmed) {
+		if shortenedBy != nil && (cause == nil || e.id != 0 && slices.Contains(d.holds.Events, e.id)) {
 			cause = shortenedBy
 		}
 	}
@@ -190,9 +190,6 @@ func (w *inForce) checkCuts(d *device, now protocol.Minute) {
 
 // wanted returns until when an event may cut a device, and the duty that has brought that forward, if any.
 func (w *inForce) wanted(e *event, d *device) (end protocol.Minute, cause *duty) {
-	if e.cancelled.binds(d) {
-		return 0, e.cancelled
-	}
 	end = e.end
 	for _, u := range w.duties {
 		if u.excludes == d.home && u.binds(d) {
@@ -201,6 +198,9 @@ func (w *inForce) wanted(e *event, d *device) (end protocol.Minute, cause *duty)
 		if by := e.shortened[u]; by != 0 && u.binds(d) {
 			end, cause = end-by, u
 		}
+	}
+	if e.cancelled.binds(d) {
+		return 0, e.cancelled
 	}
 	return end, cause
 }
