@@ -9,8 +9,10 @@ import (
 	"northmere.example/rebound/internal/base/clock"
 	"northmere.example/rebound/internal/base/sched"
 	"northmere.example/rebound/internal/cluster/host"
+	"northmere.example/rebound/internal/cluster/identity"
 	"northmere.example/rebound/internal/cluster/replica"
 	"northmere.example/rebound/internal/cluster/replica/core"
+	"northmere.example/rebound/internal/cluster/setup"
 	"northmere.example/rebound/internal/operate/backend"
 	"northmere.example/rebound/internal/state/control"
 	"northmere.example/rebound/internal/verify/sim/tasks"
@@ -49,7 +51,7 @@ func newServer(f *fleet, p *process) *server {
 		Found: &control.Found{TimeZone: f.world.Run.TimeZone}, ShardApplied: link{s}.applied,
 	})
 	s.host.Attach(s)
-	s.backend = &backend.Backend{Host: s.host, Log: log}
+	s.backend = &backend.Backend{Host: s.host, Log: log, Secrets: setup.Secrets{Devices: make([]byte, len(identity.Secret{}))}}
 	s.tasks.Go(func() { s.host.Run(context.Background()) })
 	return s
 }
