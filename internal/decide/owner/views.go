@@ -197,8 +197,14 @@ func (o *Owner) homeView(id string) (*schema.Home, error) {
 	}
 	view := &schema.Home{
 		ID: id, Transformer: home.Transformer, Feeder: o.state.Transformers[home.Behind()].Feeder,
-		FloorBelowC: home.FloorBelow.C(), Medical: home.Medical, OptOutFrom: timeOf(home.OptOutFrom), OptOutUntil: timeOf(home.OptOutUntil),
+		FloorBelowC: home.FloorBelow.C(), Medical: home.Medical,
 		Unenrolled: home.Standing == shard.Leaving, Devices: []schema.DeviceState{},
+	}
+	for _, optOut := range home.OptOuts {
+		view.OptOuts = append(view.OptOuts, schema.OptOut{From: timeOf(optOut.From), Until: timeOf(optOut.Until)})
+		if !view.OptOutUntil.After(o.now.Time()) {
+			view.OptOutFrom, view.OptOutUntil = timeOf(optOut.From), timeOf(optOut.Until)
+		}
 	}
 	for _, slot := range home.Devices {
 		if account := o.state.Account(slot); account != nil {
@@ -208,12 +214,10 @@ func (o *Owner) homeView(id string) (*schema.Home, error) {
 	return view, nil
 }
 
-var kindNames = map[grid.Kind]string{grid.HeatPump: "heat_pump", grid.Resistance: "resistance", grid.Furnace: "furnace", grid.Battery: "battery"}
-
 func (o *Owner) deviceView(account *ledger.Account) schema.DeviceState {
 	d, latest := &o.state.Devices[account.Slot], o.models.Latest(account.Slot)
 	view := schema.DeviceState{
-		ID: d.ID, Home: d.Home, Kind: kindNames[d.Kind], RatedKW: d.Rated.KW(), Held: account.Held,
+		ID: d.ID, Home: d.Home, Kind: d.Kind.String(), RatedKW: d.Rated.KW(), Held: account.Held,
 		Silent: o.silent(account.Slot), Mode: latest.Mode, PowerKW: latest.Power.KW(),
 	}
 	if latest.Heard != 0 {

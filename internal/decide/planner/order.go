@@ -73,7 +73,7 @@ func (s served) outdates(plan *protocol.Plan, home *grid.Home, d *Device, origin
 
 // enrolled reports whether the resident lets the device be held between two minutes.
 func enrolled(home *grid.Home, d *Device, from, until protocol.Minute) bool {
-	return !home.Medical && d.OverriddenUntil <= from && (home.OptOutUntil <= from || home.OptOutFrom >= until)
+	return !home.Medical && d.OverriddenUntil <= from && !home.OptOuts.Overlaps(from, until)
 }
 
 // lot returns a device's draw, from 0 to 1, for the newest event. Steps of the golden

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"testing"
 
+	"northmere.example/rebound/internal/model/grid"
 	"northmere.example/rebound/protocol"
 )
 
@@ -112,8 +113,8 @@ func TestExcludedHomesGetNoPlan(t *testing.T) {
 	order := s.order(10, 120, 3000)
 	homes := s.transformers[0].homes
 	homes[0].enrolment.Medical = true
-	homes[1].enrolment.OptOutFrom, homes[1].enrolment.OptOutUntil = order.End-1, order.End+600
-	homes[2].enrolment.OptOutFrom, homes[2].enrolment.OptOutUntil = order.Start-600, order.Start-1
+	homes[1].enrolment.OptOuts = grid.Spans{{From: order.End - 1, Until: order.End + 600}}
+	homes[2].enrolment.OptOuts = grid.Spans{{From: order.Start - 600, Until: order.Start - 1}}
 	s.call(order)
 	s.runUntil(order.End + 60)
 	for i, want := range []bool{false, false, true} {

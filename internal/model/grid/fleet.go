@@ -3,6 +3,8 @@
 package grid
 
 import (
+	"slices"
+
 	"northmere.example/rebound/protocol"
 )
 
@@ -35,8 +37,16 @@ type Home struct {
 	// Medical homes are never given a plan.
 	Medical bool `wire:"4"`
 	// The resident has opted out of events that overlap these minutes.
-	OptOutFrom  protocol.Minute `wire:"5"`
-	OptOutUntil protocol.Minute `wire:"6"`
+	OptOuts Spans `wire:"7"`
+}
+
+// NoOptOuts, in a row to import, ends the opt-outs of earlier imports. A row that merely lists none ends none.
+var NoOptOuts = Spans{{}}
+
+// Equal reports whether two rows are the same.
+func (h Home) Equal(other Home) bool {
+	return h.ID == other.ID && h.Transformer == other.Transformer && h.FloorBelow == other.FloorBelow &&
+		h.Medical == other.Medical && slices.Equal(h.OptOuts, other.OptOuts)
 }
 
 // Kind is a type of device.
@@ -49,6 +59,17 @@ const (
 	Furnace         // a thermostat on a fuel furnace; only the blower is electric
 	Battery
 )
+
+// KindNames gives each kind's name in files and in the API.
+var KindNames = [...]string{HeatPump: "heat_pump", Resistance: "resistance", Furnace: "furnace", Battery: "battery"}
+
+// String returns the kind's name, or nothing if it has none.
+func (k Kind) String() string {
+	if int(k) < len(KindNames) {
+		return KindNames[k]
+	}
+	return ""
+}
 
 // Device is one device's nameplate. A home has at most one heating device and one battery.
 type Device struct {

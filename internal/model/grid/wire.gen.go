@@ -16,6 +16,7 @@ func WireMessages() []wire.Message {
 		new(Home),
 		new(MeterReading),
 		new(Route),
+		new(Span),
 		new(Temperature),
 		new(Transformer),
 		new(Weather),
@@ -293,11 +294,13 @@ func (m *Home) WriteWire(w *wire.Writer) {
 	if m.Medical {
 		w.Bool(4, bool(m.Medical))
 	}
-	if m.OptOutFrom != 0 {
-		w.Int(5, int64(m.OptOutFrom))
-	}
-	if m.OptOutUntil != 0 {
-		w.Int(6, int64(m.OptOutUntil))
+	if len(m.OptOuts) > 0 {
+		for i := range m.OptOuts {
+			at := w.Begin(7)
+			m.OptOuts[i].WriteWire(w)
+			w.End(at)
+			w.Break()
+		}
 	}
 }
 
@@ -313,10 +316,11 @@ func (m *Home) ReadWire(r *wire.Reader) {
 			wire.ReadInt(r, &m.FloorBelow)
 		case 4:
 			wire.ReadBool(r, &m.Medical)
-		case 5:
-			wire.ReadInt(r, &m.OptOutFrom)
-		case 6:
-			wire.ReadInt(r, &m.OptOutUntil)
+		case 7:
+			next := wire.Next(r, &m.OptOuts)
+			end := r.Enter()
+			next.ReadWire(r)
+			r.Leave(end)
 		default:
 			r.Skip()
 		}
@@ -329,8 +333,7 @@ func (m *Home) ClearWire() {
 	wire.Zero(&m.Transformer)
 	wire.Zero(&m.FloorBelow)
 	wire.Zero(&m.Medical)
-	wire.Zero(&m.OptOutFrom)
-	wire.Zero(&m.OptOutUntil)
+	wire.Zero(&m.OptOuts)
 }
 
 // WriteWire is for package wire.
@@ -403,6 +406,36 @@ func (m *Route) ReadWire(r *wire.Reader) {
 func (m *Route) ClearWire() {
 	wire.Zero(&m.Shard)
 	wire.Zero(&m.Slot)
+}
+
+// WriteWire is for package wire.
+func (m *Span) WriteWire(w *wire.Writer) {
+	if m.From != 0 {
+		w.Int(1, int64(m.From))
+	}
+	if m.Until != 0 {
+		w.Int(2, int64(m.Until))
+	}
+}
+
+// ReadWire is for package wire.
+func (m *Span) ReadWire(r *wire.Reader) {
+	for r.More() {
+		switch r.Field() {
+		case 1:
+			wire.ReadInt(r, &m.From)
+		case 2:
+			wire.ReadInt(r, &m.Until)
+		default:
+			r.Skip()
+		}
+	}
+}
+
+// ClearWire is for package wire.
+func (m *Span) ClearWire() {
+	wire.Zero(&m.From)
+	wire.Zero(&m.Until)
 }
 
 // WriteWire is for package wire.

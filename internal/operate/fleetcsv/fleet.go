@@ -41,10 +41,6 @@ var deviceTable = table{
 	add:      (*Reader).addDevice,
 }
 
-var kindNames = [...]string{
-	grid.HeatPump: "heat_pump", grid.Resistance: "resistance", grid.Furnace: "furnace", grid.Battery: "battery",
-}
-
 // kindsByName has folded names, with the words that utilities also use.
 var kindsByName = map[string]grid.Kind{
 	"heatpump": grid.HeatPump, "resistance": grid.Resistance, "baseboard": grid.Resistance,
@@ -79,13 +75,28 @@ func (r *Reader) addHome(row *row) {
 		Transformer: row.name("transformer_id"),
 		Medical:     row.flag("medical"),
 		FloorBelow:  scaled[protocol.CentiC](row.optionalNumber("floor_below_c", bounds{0, 20}, defaultFloorBelowC), 100),
-		OptOutFrom:  row.optionalMinute("opt_out_from"),
-		OptOutUntil: row.optionalMinute("opt_out_until"),
-	}
-	if (home.OptOutFrom != 0 || home.OptOutUntil != 0) && (home.OptOutFrom == 0 || home.OptOutUntil <= home.OptOutFrom) {
-		row.fail("an opt-out needs opt_out_from and a later opt_out_until")
+		OptOuts:     readOptOuts(row),
 	}
 	r.fleet.Homes = append(r.fleet.Homes, home)
+}
+
+// noOptOuts, as opt_out_from, ends the opt-outs of earlier imports.
+const noOptOuts = "none"
+
+// readOptOuts pairs the times in two cells, each of which may list several.
+func readOptOuts(row *row) (optOuts grid.Spans) {
+	if strings.EqualFold(row.text("opt_out_from"), noOptOuts) && (isBlank(row.text("opt_out_until")) || strings.EqualFold(row.text("opt_out_until"), noOptOuts)) {
+		return grid.NoOptOuts
+	}
+	from, until := row.minutes("opt_out_from"), row.minutes("opt_out_until")
+	for i := range max(len(from), len(until)) {
+		if len(from) != len(until) || from[i] <= 0 || until[i] <= from[i] {
+			row.fail("an opt-out needs opt_out_from and a later opt_out_until")
+			return nil
+		}
+		optOuts = optOuts.With(grid.Span{From: from[i], Until: until[i]})
+	}
+	return optOuts
 }
 
 func (r *Reader) addDevice(row *row) {
@@ -94,7 +105,7 @@ func (r *Reader) addDevice(row *row) {
 		row.fail("device_id is part of an MQTT topic, so it cannot contain / + or #")
 	}
 	if device.Kind == 0 {
-		row.fail("kind is %.40q; write one of %s", row.text("kind"), strings.Join(kindNames[1:], ", "))
+		row.fail("kind is %.40q; write one of %s", row.text("kind"), strings.Join(grid.KindNames[1:], ", "))
 	}
 	device.Rated = scaled[protocol.Watts](row.number("rated_kw", bounds{0.001, 200}), 1000)
 	device.Strips = scaled[protocol.Watts](row.optionalNumber("strips_kw", bounds{0, 200}, 0), 1000)

@@ -64,7 +64,7 @@ func TestWhatIsWrittenReadsBackTheSame(t *testing.T) {
 	start := minute("2027-01-18 00:00")
 	fleet := grid.Fleet{
 		Transformers: []grid.Transformer{{ID: "=1+1", Feeder: `<b>"Mill", Road</b>`, Region: "'=x", WeatherZone: "z", Nameplate: 49_001, Limit: 60_000, OtherHomes: 3}},
-		Homes:        []grid.Home{{ID: "007", Transformer: "=1+1", FloorBelow: 175, Medical: true, OptOutFrom: start, OptOutUntil: start + 90}},
+		Homes:        []grid.Home{{ID: "007", Transformer: "=1+1", FloorBelow: 175, Medical: true, OptOuts: grid.Spans{{From: start, Until: start + 90}, {From: start + 900, Until: start + 990}}}},
 		Devices: []grid.Device{
 			{ID: "-a", Home: "007", Kind: grid.HeatPump, Rated: 3125, Strips: 7500, MinRest: 1500},
 			{ID: "b", Home: "007", Kind: grid.Battery, Rated: 5000, Capacity: 13_500, Reserve: 2700, RoundTripPct: 88, MayExport: true},

@@ -167,24 +167,38 @@ func (r *row) flag(column string) bool {
 	return false
 }
 
-// optionalMinute returns a time, or zero if it is blank.
-func (r *row) optionalMinute(column string) protocol.Minute {
+// maxTimesInCell bounds the list that minutes reads.
+const maxTimesInCell = 100
+
+// minutes returns the times that a cell lists, with semicolons between them.
+func (r *row) minutes(column string) (all []protocol.Minute) {
+	for text := range strings.SplitSeq(r.text(column), ";") {
+		if len(all) == maxTimesInCell {
+			r.fail("%s lists more than %d times", column, maxTimesInCell)
+			return nil
+		}
+		if text = strings.TrimSpace(text); !isBlank(text) {
+			all = append(all, r.parseMinute(column, text))
+		}
+	}
+	return all
+}
+
+func (r *row) minute(column string) protocol.Minute {
 	text := r.text(column)
 	if isBlank(text) {
+		r.fail("%s is empty; it needs a time", column)
 		return 0
 	}
+	return r.parseMinute(column, text)
+}
+
+func (r *row) parseMinute(column, text string) protocol.Minute {
 	at, err := r.reader.times.parse(text)
 	if err != nil {
 		r.fail("%s %.60q %v", column, text, err)
 	}
 	return protocol.InstantOf(at).Minute()
-}
-
-func (r *row) minute(column string) protocol.Minute {
-	if isBlank(r.text(column)) {
-		r.fail("%s is empty; it needs a time", column)
-	}
-	return r.optionalMinute(column)
 }
 
 // scaled converts a number to an integer unit that is factor times as fine.

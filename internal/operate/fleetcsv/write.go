@@ -65,12 +65,16 @@ func WriteFleet(fleet grid.Fleet) Files {
 	})
 	files.add(schema.TableHomes, func(write func(...string)) {
 		for _, h := range fleet.Homes {
-			write(Text(h.ID), Text(h.Transformer), yesNo(h.Medical), decimal(h.FloorBelow, 100), stamp(h.OptOutFrom), stamp(h.OptOutUntil))
+			var from, until []string
+			for _, optOut := range h.OptOuts {
+				from, until = append(from, stamp(optOut.From)), append(until, stamp(optOut.Until))
+			}
+			write(Text(h.ID), Text(h.Transformer), yesNo(h.Medical), decimal(h.FloorBelow, 100), strings.Join(from, ";"), strings.Join(until, ";"))
 		}
 	})
 	files.add(schema.TableDevices, func(write func(...string)) {
 		for _, d := range fleet.Devices {
-			write(Text(d.ID), Text(d.Home), kindNames[d.Kind], decimal(d.Rated, 1000), decimal(d.Strips, 1000),
+			write(Text(d.ID), Text(d.Home), d.Kind.String(), decimal(d.Rated, 1000), decimal(d.Strips, 1000),
 				decimal(d.MinRun, 1000), decimal(d.MinRest, 1000),
 				decimal(d.Capacity, 1000), decimal(d.Reserve, 1000), decimal(d.RoundTripPct, 1), yesNo(d.MayExport))
 		}

@@ -19,11 +19,34 @@ type action struct {
 	event       protocol.EventID `wire:"6"`
 	transformer string           `wire:"7"`
 	home        string           `wire:"8"`
+
+	index uint64 `wire:"9"` // of the command
+	// filed means that the home's own record has this action, with the values that it changed.
+	filed bool `wire:"10"`
+}
+
+func (a *action) entry() schema.Entry {
+	entry := schema.Entry{
+		Kind: schema.EntryAction, At: a.at.Time(), Transformer: a.transformer, Home: a.home,
+		Action: &schema.Action{Operator: a.by, Verb: a.verb, RequestID: a.requestID, Detail: a.detail},
+	}
+	if a.event != 0 {
+		entry.Events = []protocol.EventID{a.event}
+	}
+	return entry
 }
 
 func (s *State) note(c *Command, a action) {
-	a.at, a.by, a.requestID = c.At, c.By, c.RequestID
+	a.at, a.by, a.requestID, a.index = c.At, c.By, c.RequestID, s.Index()
 	s.actions = append(s.actions, a)
+}
+
+// noteOnHome records an operator's change to a home, among their actions and in the home's own record.
+func (s *State) noteOnHome(c *Command, home string, a action, changes fieldChanges) {
+	a.transformer = s.Directory.homes.get(home).Transformer
+	s.file(c, home, homeChange{action: a, changes: changes})
+	a.home, a.filed = home, true
+	s.note(c, a)
 }
 
 // Note records an administrator's act that changes nothing here, such as the removal of a server.
@@ -39,25 +62,18 @@ func (n *Note) apply(s *State, c *Command) (Outcome, error) {
 }
 
 // Actions returns what operators did, oldest first. With a home, it gives what
-// was done to that home, and to the events that the query or served names.
+// was done to that home but is not among its HomeChanges, and to the events that the query or served names.
 func (s *State) Actions(query schema.RecordQuery, served []protocol.EventID) []schema.Entry {
 	var entries []schema.Entry
 	for _, a := range s.actions {
 		everything := query == schema.RecordQuery{}
 		ofEvent := a.event != 0 && (a.event == query.Event || query.Event == 0 && slices.Contains(served, a.event))
-		ofHome := a.home != "" && a.home == query.Home
+		ofHome := a.home != "" && a.home == query.Home && !a.filed
 		ofTransformer := a.transformer != "" && a.transformer == query.Transformer
 		if !everything && !ofEvent && !ofHome && !ofTransformer {
 			continue
 		}
-		entry := schema.Entry{
-			Kind: schema.EntryAction, At: a.at.Time(), Transformer: a.transformer, Home: a.home,
-			Action: &schema.Action{Operator: a.by, Verb: a.verb, RequestID: a.requestID, Detail: a.detail},
-		}
-		if a.event != 0 {
-			entry.Events = []protocol.EventID{a.event}
-		}
-		entries = append(entries, entry)
+		entries = append(entries, a.entry())
 	}
 	return entries
 }

@@ -19,6 +19,12 @@ type Command struct {
 	// RequestID, if not empty, makes the command safe to repeat: a repeat changes nothing and has the same outcome.
 	RequestID string `wire:"4"`
 	Change    Change `wire:"5"`
+	// Expected, unless zero, is the version that the change's subject must have. See late.go.
+	Expected schema.Version `wire:"6"`
+	// Stamp, unless zero, is the Index that a server knew as the request arrived. The subject must not have changed since.
+	Stamp uint64 `wire:"7"`
+	// Nonce comes back in the outcome, so that a retry can derive the secret that the first attempt issued.
+	Nonce string `wire:"8"`
 }
 
 // NeedsTrustedClock reports whether a leader must refuse the command while its peers doubt its clock.
@@ -46,6 +52,9 @@ type Outcome struct {
 	Revision int32            `wire:"2"`
 	// Version is zero unless the shards have something to do. State.Awaited says whether they have done it.
 	Version shard.Version `wire:"3"`
+	// Imported is set by an Import, and Nonce is the command's.
+	Imported *Tally `wire:"10"`
+	Nonce    string `wire:"11"`
 }
 
 // request remembers a command that took effect.
@@ -56,30 +65,66 @@ type request struct {
 	outcome     Outcome          `wire:"4"`
 }
 
+const (
+	// firstIndex is that of an empty state, and so the version of all that has never changed.
+	firstIndex = 1
+	// generationBits leaves room for a million commands in each second that generations count, and keeps an index exact in JavaScript.
+	generationBits = 20
+)
+
+// Index rises with each command that takes effect, and leaps at a restore. A command that is being applied sees its own.
+func (s *State) Index() uint64 { return max(s.index, uint64(s.generation)<<generationBits, firstIndex) }
+
 // Apply applies a committed command. After an error, which is a *schema.Error, nothing has changed.
 func (s *State) Apply(c *Command) (Outcome, error) {
-	if c.RequestID == "" {
-		return s.carryOut(c)
+	s.history.unwritten = nil
+	if outcome, answered, err := s.Answered(c); answered {
+		return outcome, err
 	}
-	sum := sha256.Sum256(wire.Append(nil, &Command{Change: c.Change}))
-	fingerprint := string(sum[:16])
-	if earlier := s.requests.get(c.RequestID); earlier != nil {
-		if earlier.fingerprint != fingerprint {
-			return Outcome{}, schema.Errorf(schema.Conflict, "request id %q was used for a different request; choose a new id", c.RequestID)
-		}
-		return earlier.outcome, nil
+	if err := s.checkTimely(c); err != nil {
+		return Outcome{}, err
 	}
-	outcome, err := s.carryOut(c)
-	if err == nil {
-		s.requests.put(request{c.RequestID, fingerprint, c.At, outcome})
+	before := s.index
+	s.index = s.Index() + 1
+	outcome, err := c.Change.apply(s, c)
+	if outcome.Version = s.desired.seal(); err != nil {
+		s.index = before
+		return outcome, err
 	}
-	return outcome, err
+	if named, changes := subjectOf(c.Change); changes {
+		s.touch(named)
+	}
+	if outcome.Nonce = c.Nonce; c.RequestID != "" {
+		s.requests.put(request{c.RequestID, fingerprint(c.Change), c.At, outcome})
+	}
+	return outcome, nil
 }
 
-func (s *State) carryOut(c *Command) (Outcome, error) {
-	outcome, err := c.Change.apply(s, c)
-	outcome.Version = s.desired.seal()
-	return outcome, err
+// Answered reports whether a command's request id has been used, and gives the answer if so.
+func (s *State) Answered(c *Command) (_ Outcome, answered bool, _ error) {
+	earlier := s.requests.get(c.RequestID)
+	switch {
+	case earlier == nil:
+		return Outcome{}, false, nil
+	// A request that an earlier release took has no fingerprint.
+	case earlier.fingerprint != "" && earlier.fingerprint != fingerprint(c.Change):
+		return Outcome{}, true, schema.Errorf(schema.Conflict, "request id %q was used for a different request; choose a new id", c.RequestID)
+	}
+	return earlier.outcome, true, nil
+}
+
+// fingerprint identifies what an operator asked for. It leaves out what a server works out anew for each attempt.
+func fingerprint(change Change) string {
+	switch asked := change.(type) {
+	case *Import:
+		change = &Import{Digest: asked.Digest}
+	case *PutOperator:
+		change = &PutOperator{Operator: asked.Operator}
+	case *AcknowledgeAlarms:
+		change = &AcknowledgeAlarms{}
+	}
+	sum := sha256.Sum256(wire.Append(nil, &Command{Change: change}))
+	return string(sum[:16])
 }
 
 func (r *request) key() string { return r.id }

@@ -2,13 +2,10 @@ package control
 
 import (
 	"fmt"
-	"reflect"
-	"strconv"
+	"slices"
 	"strings"
-	"time"
 
 	"northmere.example/rebound/internal/model/grid"
-	"northmere.example/rebound/protocol"
 	"northmere.example/rebound/schema"
 )
 
@@ -19,7 +16,7 @@ const maxRowChanges = 100
 // new or differ, and a summary; or an error that lists the faulty rows.
 // Ids must be unique within each table of the import.
 func (d *Directory) Diff(fleet grid.Fleet) (grid.Fleet, schema.ImportResult, error) {
-	c := comparison{directory: d}
+	c := comparison{directory: d, refitted: map[homeSocket]bool{}}
 	c.transformers(fleet.Transformers)
 	c.homes(fleet.Homes)
 	c.devices(fleet.Devices)
@@ -45,11 +42,18 @@ type comparison struct {
 	// The import's transformers, and its homes with the devices that they would have.
 	newTransformers map[string]bool
 	sockets         map[string][2]string
+	// refitted holds the sockets of unenrolled homes that this import has filled. Any other may take a new device.
+	refitted map[homeSocket]bool
 
 	changed grid.Fleet
 	result  schema.ImportResult
 	faults  []schema.RowError
 	faulty  int
+}
+
+type homeSocket struct {
+	home   string
+	socket int
 }
 
 func (c *comparison) fault(table, id, format string, args ...any) {
@@ -62,14 +66,19 @@ func (c *comparison) transformers(rows []grid.Transformer) {
 	c.newTransformers = make(map[string]bool, len(rows))
 	for _, t := range rows {
 		c.newTransformers[t.ID] = true
-		switch old := c.directory.transformers.get(t.ID); {
+		old := c.directory.transformers.get(t.ID)
+		inForce := t
+		if inForce.Limit = old.limitAfter(t.Limit); inForce.Limit != t.Limit {
+			c.overrule(schema.TableTransformers, t.ID, fmt.Sprintf("its limit is %g kW, as an operator set it", inForce.Limit.KW()))
+		}
+		switch {
 		case old == nil:
 			c.result.Transformers.Added++
-		case old.Transformer == old.merge(t) && old.importedLimit == t.Limit:
+		case old.imported() == t:
 			c.result.Transformers.Unchanged++
 			continue
 		default:
-			c.change(&c.result.Transformers, schema.TableTransformers, t.ID, old.Transformer, old.merge(t))
+			c.change(&c.result.Transformers, schema.TableTransformers, t.ID, func() fieldChanges { return transformerChanges(old.imported(), t) })
 		}
 		c.changed.Transformers = append(c.changed.Transformers, t)
 	}
@@ -81,27 +90,70 @@ func (c *comparison) homes(rows []grid.Home) {
 		if !c.newTransformers[h.Transformer] && c.directory.transformers.get(h.Transformer) == nil {
 			c.fault(schema.TableHomes, h.ID, "transformer %q is neither enrolled nor in this import", h.Transformer)
 		}
-		switch old := c.directory.homes.get(h.ID); {
-		case old == nil || old.unenrolled:
+		if old := c.directory.homes.get(h.ID); old == nil {
 			c.sockets[h.ID] = [2]string{}
 			c.result.Homes.Added++
-		case old.Home == old.merge(h):
-			c.result.Homes.Unchanged++
+		} else if !c.knownHome(old, h) {
 			continue
-		default:
-			c.change(&c.result.Homes, schema.TableHomes, h.ID, old.Home, old.merge(h))
 		}
 		c.changed.Homes = append(c.changed.Homes, h)
+	}
+}
+
+// knownHome reports whether a row differs from the one that was last imported for its home.
+func (c *comparison) knownHome(old *homeRow, row grid.Home) bool {
+	before := old.sources()
+	after := before.withImport(row)
+	if len(after.imported.OptOuts) > maxOptOuts {
+		c.fault(schema.TableHomes, row.ID, "imports have given it over %d opt-outs; import it once with none as its opt_out_from", maxOptOuts)
+	}
+	if standing := overruling(old, &after, row); len(standing) > 0 {
+		c.overrule(schema.TableHomes, row.ID, strings.Join(standing, "; "))
+	}
+	if after.imported.Equal(before.imported) {
+		c.result.Homes.Unchanged++
+		return false
+	}
+	c.change(&c.result.Homes, schema.TableHomes, row.ID, func() fieldChanges { return homeChanges(before.imported, after.imported) })
+	return true
+}
+
+// overruling lists the corrections that contradict a home's row in an import.
+func overruling(home *homeRow, sources *homeSources, row grid.Home) (standing []string) {
+	if home.unenrolled {
+		standing = append(standing, "it stays unenrolled until an operator enrols it")
+	}
+	if sources.transformer != "" {
+		standing = append(standing, "it stays behind "+sources.transformer+", where an operator moved it")
+	}
+	if sources.medical && !row.Medical {
+		standing = append(standing, "it stays medically excluded by an operator")
+	}
+	if slices.ContainsFunc(row.OptOuts, sources.wasEnded) {
+		standing = append(standing, "an operator has ended an opt-out that it lists")
+	}
+	return standing
+}
+
+func (c *comparison) overrule(table, id, standing string) {
+	if c.result.Overruled++; c.result.Overruled <= maxRowChanges {
+		c.result.OverruledRows = append(c.result.OverruledRows, schema.RowChange{Table: table, ID: id, Change: standing})
 	}
 }
 
 func (c *comparison) devices(rows []grid.Device) {
 	for _, device := range rows {
 		sockets, known := c.sockets[device.Home]
-		if home := c.directory.homes.get(device.Home); !known && home != nil && !home.unenrolled {
+		home := c.directory.homes.get(device.Home)
+		if !known && home != nil {
 			sockets, known = home.devices, true
 		}
 		socket, old := socketOf(device.Kind), c.directory.devices.get(device.ID)
+		if place := (homeSocket{device.Home, socket}); home != nil && home.unenrolled && !c.refitted[place] {
+			if c.refitted[place] = true; sockets[socket] != device.ID {
+				sockets[socket] = ""
+			}
+		}
 		switch {
 		case !known:
 			c.fault(schema.TableDevices, device.ID, "home %q is neither enrolled nor in this import", device.Home)
@@ -111,7 +163,7 @@ func (c *comparison) devices(rows []grid.Device) {
 			c.fault(schema.TableDevices, device.ID, "a heater cannot become a battery, nor a battery a heater; give it a new id")
 		case sockets[socket] != "" && sockets[socket] != device.ID:
 			c.fault(schema.TableDevices, device.ID,
-				"home %q already has %q, and may have one heater and one battery; to replace a device, unenrol the home and import it again",
+				"home %q already has %q, and may have one heater and one battery; to replace a device, unenrol the home, import the new one, and enrol the home again",
 				device.Home, sockets[socket])
 		case sockets[socket] == "":
 			sockets[socket] = device.ID
@@ -121,44 +173,15 @@ func (c *comparison) devices(rows []grid.Device) {
 		case old.Device == device:
 			c.result.Devices.Unchanged++
 		default:
-			c.change(&c.result.Devices, schema.TableDevices, device.ID, old.Device, device)
+			c.change(&c.result.Devices, schema.TableDevices, device.ID, func() fieldChanges { return deviceChanges(old.Device, device) })
 			c.changed.Devices = append(c.changed.Devices, device)
 		}
 	}
 }
 
 // change counts a changed row, and describes the first few field by field.
-func (c *comparison) change(count *schema.Diff, table, id string, before, after any) {
-	if count.Changed++; len(c.result.Changes) == maxRowChanges {
-		return
+func (c *comparison) change(count *schema.Diff, table, id string, changes func() fieldChanges) {
+	if count.Changed++; len(c.result.Changes) < maxRowChanges {
+		c.result.Changes = append(c.result.Changes, schema.RowChange{Table: table, ID: id, Change: changes().String()})
 	}
-	var parts []string
-	for field, now := range reflect.ValueOf(after).Fields() {
-		if was := reflect.ValueOf(before).FieldByIndex(field.Index); !was.Equal(now) {
-			parts = append(parts, fmt.Sprintf("%s %v to %v", field.Name, readable(was.Interface()), readable(now.Interface())))
-		}
-	}
-	c.result.Changes = append(c.result.Changes, schema.RowChange{Table: table, ID: id, Change: strings.Join(parts, ", ")})
-}
-
-// readable gives a field of a row with its unit.
-func readable(value any) any {
-	switch v := value.(type) {
-	case protocol.Watts:
-		return fmt.Sprintf("%g kW", v.KW())
-	case protocol.WattHours:
-		return fmt.Sprintf("%g kWh", float64(v)/1000)
-	case protocol.CentiC:
-		return fmt.Sprintf("%g °C", v.C())
-	case protocol.Millis:
-		return v.Duration()
-	case protocol.Minute:
-		if v == 0 {
-			return "none"
-		}
-		return v.Start().Time().Format(time.RFC3339)
-	case string:
-		return strconv.Quote(v)
-	}
-	return value
 }

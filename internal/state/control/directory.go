@@ -24,37 +24,30 @@ type transformerRow struct {
 	grid.Transformer `wire:"1"`
 	shard            grid.Shard `wire:"2"`
 	homes            int32      `wire:"3"` // enrolled
-	// importedLimit is the limit in the last import, which differs after a Derate.
+	// The embedded row is the one in force. It differs from the imported one only in its limit.
 	importedLimit protocol.Watts `wire:"4"`
-}
-
-// merge returns an imported row as it would be stored. A file that repeats its limit undoes no derating.
-func (t *transformerRow) merge(imported grid.Transformer) grid.Transformer {
-	if t != nil && imported.Limit == t.importedLimit {
-		imported.Limit = t.Limit
-	}
-	return imported
+	// deratedTo is the limit that an operator set, or zero.
+	deratedTo protocol.Watts `wire:"5"`
+	changed   uint64         `wire:"6"` // the index of the last command that named it
 }
 
 type homeRow struct {
+	// The embedded row is the one in force. It stays as it is while the home is unenrolled.
 	grid.Home `wire:"1"`
 	// devices holds the ids of the heater and the battery, by socketOf.
 	devices [2]string `wire:"2"`
-	// An unenrolled home has empty sockets. It stays known, since its devices may still hold plans.
+	// An unenrolled home stays known, since its devices may still hold plans, and imports may still list it.
 	unenrolled bool `wire:"3"`
-}
-
-// merge returns an imported row as it would be stored. A file that names no opt-out ends none.
-func (h *homeRow) merge(imported grid.Home) grid.Home {
-	if h != nil && imported.OptOutUntil == 0 {
-		imported.OptOutFrom, imported.OptOutUntil = h.OptOutFrom, h.OptOutUntil
-	}
-	return imported
+	// apart is nil if the row in force is simply the imported one.
+	apart   *homeSources `wire:"4"`
+	changed uint64       `wire:"5"` // the index of the last command that named it
 }
 
 type deviceRow struct {
 	grid.Device `wire:"1"`
 }
+
+var socketNames = [...]string{"heater", "battery"}
 
 // socketOf returns the place that a kind of device takes in a home.
 func socketOf(kind grid.Kind) int {
@@ -114,7 +107,11 @@ func (d *Directory) enrolment(id string) (row grid.Home, devices []grid.Device, 
 // Enrolled reports whether a device is one of an enrolled home's present devices.
 func (d *Directory) Enrolled(id string) bool {
 	device := d.devices.get(id)
-	return device != nil && d.homes.get(device.Home).devices[socketOf(device.Kind)] == id
+	if device == nil {
+		return false
+	}
+	home := d.homes.get(device.Home)
+	return !home.unenrolled && home.devices[socketOf(device.Kind)] == id
 }
 
 // Reach is the part of the fleet that a scope selects.
@@ -173,7 +170,7 @@ func (d *Directory) DevicesIn(reach Reach) []string {
 	var ids []string
 	for i := range d.homes.rows {
 		h := &d.homes.rows[i]
-		if !reach.Covers(d.transformers.get(h.Transformer).Feeder) {
+		if h.unenrolled || !reach.Covers(d.transformers.get(h.Transformer).Feeder) {
 			continue
 		}
 		for _, id := range h.devices {

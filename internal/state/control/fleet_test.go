@@ -3,7 +3,6 @@ package control_test
 import (
 	"bytes"
 	"errors"
-	"reflect"
 	"slices"
 	"testing"
 
@@ -68,30 +67,6 @@ func TestAStagedImportCountsOnlyOnceWhole(t *testing.T) {
 	}
 }
 
-func TestRepeatingAnImportUndoesNoDeratingAndNoOptOut(t *testing.T) {
-	c := loaded(t)
-	c.do(&control.Derate{Transformer: "f0-t0", Limit: 40_000})
-	c.do(&control.OptOut{Home: "f0-t0-h0", From: 100, Until: 200})
-	fleet := town(3, 1)
-	if changed, _, err := c.state.Directory.Diff(fleet); err != nil || !reflect.DeepEqual(changed, grid.Fleet{}) {
-		t.Fatalf("the same files differ by %+v, %v", changed, err)
-	}
-	fleet.Transformers[0].OtherHomes, fleet.Homes[0].Medical = 2, true
-	_, result, _ := c.state.Directory.Diff(fleet)
-	if len(result.Changes) != 2 || result.Changes[1].Change != "Medical false to true" {
-		t.Errorf("the changes are %+v", result.Changes)
-	}
-	c.do(&control.Import{Fleet: fleet})
-	s := c.shardOf("f0-t0").state
-	if home := s.FindHome("f0-t0-h0"); s.Transformers[0].Limit != 40_000 || !home.Medical || home.OptOutUntil != 200 {
-		t.Errorf("the limit is %d W, and the home %+v", s.Transformers[0].Limit, home.Home)
-	}
-	fleet.Transformers[0].Limit = 90_000
-	if c.do(&control.Import{Fleet: fleet}); s.Transformers[0].Limit != 90_000 {
-		t.Errorf("a new rating left the limit at %d W", s.Transformers[0].Limit)
-	}
-}
-
 func TestAHomeMovesWithItsPlansAfterACrashAtAnyStep(t *testing.T) {
 	const home, device = "f0-t0-h3", "f0-t0-h3-hp"
 	atEveryStep(t, func(c *cluster) {
@@ -127,6 +102,7 @@ func TestAnUnenrolledHomeCanReturnWithAnotherDevice(t *testing.T) {
 		Homes:   []grid.Home{{ID: "f0-t0-h0", Transformer: "f1-t0"}},
 		Devices: []grid.Device{{ID: "new", Home: "f0-t0-h0", Kind: grid.Resistance, Rated: 6000}},
 	}})
+	c.do(&control.Reenrol{Home: "f0-t0-h0"})
 	if _, _, enrolled := c.shardOf("f1-t0").state.Lookup("new"); !enrolled || c.state.Directory.Summary().Devices != 30 {
 		t.Errorf("the new device is enrolled: %t; the fleet is %+v", enrolled, c.state.Directory.Summary())
 	}

@@ -91,6 +91,14 @@ type Import struct {
 	Fleet   grid.Fleet `wire:"1"`
 	Staging string     `wire:"2"`
 	Parts   int        `wire:"3"`
+	// Digest identifies the files. The rows cannot, since they are only those that differed at the time.
+	Digest []byte `wire:"4"`
+}
+
+// Tally counts what an import did to transformers, homes and devices, in that order.
+type Tally struct {
+	Added   [3]int `wire:"1"`
+	Changed [3]int `wire:"2"`
 }
 
 func (i *Import) apply(s *State, c *Command) (Outcome, error) {
@@ -106,26 +114,91 @@ func (i *Import) apply(s *State, c *Command) (Outcome, error) {
 		fleet = g.fleet
 	}
 	changed, result, err := s.Directory.Diff(fleet)
+	if err == nil {
+		err = s.checkImportTimely(c, changed)
+	}
 	if err != nil {
 		return Outcome{}, err
 	}
 	s.staged = slices.DeleteFunc(s.staged, func(g staging) bool { return g.id == i.Staging })
-	limits := make([]protocol.Watts, len(changed.Transformers))
-	for n, t := range changed.Transformers {
-		limits[n], changed.Transformers[n] = t.Limit, s.Directory.transformers.get(t.ID).merge(t)
+	tally := &Tally{
+		Added:   [...]int{result.Transformers.Added, result.Homes.Added, result.Devices.Added},
+		Changed: [...]int{result.Transformers.Changed, result.Homes.Changed, result.Devices.Changed},
 	}
-	for n, h := range changed.Homes {
-		changed.Homes[n] = s.Directory.homes.get(h.ID).merge(h)
+	if *tally != (Tally{}) {
+		s.importRows(c, changed)
+		s.note(c, action{verb: schema.VerbImport, detail: fmt.Sprintf("added %d transformers, %d homes and %d devices; changed %d, %d and %d",
+			tally.Added[0], tally.Added[1], tally.Added[2], tally.Changed[0], tally.Changed[1], tally.Changed[2])})
 	}
-	s.enrol(Routine, changed)
-	for n, t := range changed.Transformers {
-		s.Directory.transformers.get(t.ID).importedLimit = limits[n]
+	return Outcome{Imported: tally}, nil
+}
+
+// importRows stores rows from Diff as the imported ones, and puts in force what follows from them and the corrections.
+func (s *State) importRows(c *Command, rows grid.Fleet) {
+	d := &s.Directory
+	inForce := grid.Fleet{Transformers: slices.Clone(rows.Transformers)}
+	for n, t := range rows.Transformers {
+		inForce.Transformers[n].Limit = d.transformers.get(t.ID).limitAfter(t.Limit)
 	}
-	s.note(c, action{verb: schema.VerbImport, detail: fmt.Sprintf(
-		"added %d transformers, %d homes and %d devices; changed %d, %d and %d",
-		result.Transformers.Added, result.Homes.Added, result.Devices.Added,
-		result.Transformers.Changed, result.Homes.Changed, result.Devices.Changed)})
-	return Outcome{}, nil
+	// Both filter the rows in place, which spares a first import a second copy of the fleet.
+	inForce.Homes = rows.Homes[:0]
+	for _, h := range rows.Homes {
+		if h, differs := s.importHome(c, h); differs {
+			inForce.Homes = append(inForce.Homes, h)
+		}
+	}
+	inForce.Devices = rows.Devices[:0]
+	for _, device := range rows.Devices {
+		if s.importDevice(c, device) {
+			inForce.Devices = append(inForce.Devices, device)
+		}
+	}
+	s.enrol(Routine, inForce)
+	for _, t := range rows.Transformers {
+		row := d.transformers.get(t.ID)
+		row.importedLimit, row.changed = t.Limit, s.Index()
+	}
+	for _, h := range inForce.Homes {
+		row := d.homes.get(h.ID)
+		if row.changed = s.Index(); row.apart != nil {
+			row.setSources(*row.apart)
+		}
+	}
+}
+
+// importHome records a home's imported row. It returns the row to put in force, and whether that differs from the present one.
+func (s *State) importHome(c *Command, row grid.Home) (grid.Home, bool) {
+	home := s.Directory.homes.get(row.ID)
+	if home == nil {
+		return homeSources{}.withImport(row).imported, true
+	}
+	before := home.sources()
+	after := before.withImport(row)
+	inForce := after.inForce()
+	s.file(c, row.ID, homeChange{action: action{verb: schema.VerbImport, transformer: inForce.Transformer}, changes: sourceChanges(before, after)})
+	home.changed = s.Index()
+	home.setSources(after)
+	return inForce, !home.unenrolled && !inForce.Equal(home.Home)
+}
+
+// importDevice records a device's imported row, and reports whether it is to be put in force.
+func (s *State) importDevice(c *Command, device grid.Device) bool {
+	d := &s.Directory
+	home := d.homes.get(device.Home)
+	if home == nil {
+		return true
+	}
+	change := homeChange{action: action{verb: schema.VerbImport, transformer: home.Transformer}}
+	if present := home.devices[socketOf(device.Kind)]; present == device.ID {
+		change.device, change.changes = device.ID, deviceChanges(d.devices.get(device.ID).Device, device)
+	} else {
+		compare(&change.changes, socketNames[socketOf(device.Kind)], present, device.ID)
+	}
+	s.file(c, home.ID, change)
+	if home.changed = s.Index(); home.unenrolled {
+		d.putDevice(device)
+	}
+	return !home.unenrolled
 }
 
 // enrol enters sound rows in the directory, and tells their shards. Changes to known rows go in
@@ -163,7 +236,7 @@ func (s *State) enrol(in Lane, fleet grid.Fleet) {
 
 // restricts reports whether a home's new row may forbid a plan that its old one allowed.
 func restricts(old, row *grid.Home) bool {
-	return row.Medical && !old.Medical || row.FloorBelow < old.FloorBelow || row.OptOutFrom != old.OptOutFrom || row.OptOutUntil != old.OptOutUntil
+	return row.Medical && !old.Medical || row.FloorBelow < old.FloorBelow || !slices.Equal(row.OptOuts, old.OptOuts)
 }
 
 // putTransformer puts a transformer in the given shard if it is new.
@@ -175,38 +248,26 @@ func (d *Directory) putTransformer(t grid.Transformer, shard grid.Shard) {
 	d.transformers.put(transformerRow{Transformer: t, shard: shard})
 }
 
+// putHome puts a row in force for a home that is new or enrolled.
 func (d *Directory) putHome(h grid.Home) {
-	row := homeRow{Home: h}
-	if old := d.homes.get(h.ID); old != nil {
-		behind := d.transformers.get(old.Transformer)
-		if !old.unenrolled {
-			row.devices = old.devices
-			behind.homes--
-		}
-	}
 	behind := d.transformers.get(h.Transformer)
 	behind.homes++
-	row.Transformer = behind.ID // one copy of the name serves all its homes
-	d.homes.put(row)
+	h.Transformer = behind.ID // one copy of the name serves all its homes
+	if old := d.homes.get(h.ID); old != nil {
+		d.transformers.get(old.Transformer).homes--
+		h.ID = old.ID
+		old.Home = h
+		return
+	}
+	d.homes.put(homeRow{Home: h})
 }
 
 func (d *Directory) putDevice(device grid.Device) {
 	home := d.homes.get(device.Home)
 	socket := &home.devices[socketOf(device.Kind)]
-	if *socket == "" {
+	if *socket == "" && !home.unenrolled {
 		d.enrolledDevices++
 	}
 	*socket, device.Home = device.ID, home.ID
 	d.devices.put(deviceRow{device})
-}
-
-func (d *Directory) unenrol(id string) {
-	home := d.homes.get(id)
-	for _, device := range home.devices {
-		if device != "" {
-			d.enrolledDevices--
-		}
-	}
-	home.unenrolled, home.devices = true, [2]string{}
-	d.transformers.get(home.Transformer).homes--
 }

@@ -61,6 +61,10 @@ type State struct {
 
 	nodes          table[node, *node] `wire:"17"`
 	lastInvitation uint64             `wire:"18"`
+
+	index    uint64                             `wire:"30"` // read it with Index
+	subjects table[subjectIndex, *subjectIndex] `wire:"31"`
+	history  homeHistory                        `wire:"32"`
 }
 
 // New returns the state of an empty cluster with the given number of shards.
@@ -156,4 +160,5 @@ func (s *State) forget(before protocol.Instant) {
 		s.events = s.events[1:]
 	}
 	s.actions = slices.DeleteFunc(s.actions, func(a action) bool { return a.at < before && s.event(a.event) == nil })
+	s.history.forget(before)
 }

@@ -30,17 +30,20 @@ func WireMessages() []wire.Message {
 		new(PutDocument),
 		new(PutOperator),
 		new(Raise),
+		new(Reenrol),
 		new(RemoveOperator),
 		new(Revise),
 		new(Revoke),
 		new(RevokeNode),
 		new(SetFreeze),
+		new(SetMedical),
 		new(SetSettings),
 		new(SetWeather),
 		new(Stage),
 		new(StartClock),
 		new(State),
 		new(Sweep),
+		new(Tally),
 		new(TrackAlarms),
 		new(Unenrol),
 		new(Yield),
@@ -53,9 +56,13 @@ func WireMessages() []wire.Message {
 		new(desired),
 		new(deviceRow),
 		new(event),
+		new(fieldChange),
 		new(followingChange),
 		new(homeActions),
+		new(homeChange),
+		new(homeHistory),
 		new(homeRow),
+		new(homeSources),
 		new(lane),
 		new(mark),
 		new(node),
@@ -63,6 +70,7 @@ func WireMessages() []wire.Message {
 		new(request),
 		new(revision),
 		new(staging),
+		new(subjectIndex),
 		new(transformerRow),
 		new(zone),
 	}
@@ -181,6 +189,14 @@ func WriteWireChange(w *wire.Writer, v Change) {
 		w.End(at)
 	case *Yielded:
 		at := w.Begin(30)
+		v.WriteWire(w)
+		w.End(at)
+	case *SetMedical:
+		at := w.Begin(50)
+		v.WriteWire(w)
+		w.End(at)
+	case *Reenrol:
+		at := w.Begin(51)
 		v.WriteWire(w)
 		w.End(at)
 	case nil:
@@ -303,6 +319,14 @@ func ReadWireChange(r *wire.Reader, v *Change) {
 			r.Member(m)
 		case 30:
 			m := new(Yielded)
+			*v = m
+			r.Member(m)
+		case 50:
+			m := new(SetMedical)
+			*v = m
+			r.Member(m)
+		case 51:
+			m := new(Reenrol)
 			*v = m
 			r.Member(m)
 		default:
@@ -432,6 +456,15 @@ func (m *Command) WriteWire(w *wire.Writer) {
 		WriteWireChange(w, m.Change)
 		w.End(at)
 	}
+	if m.Expected != 0 {
+		w.Uint(6, uint64(m.Expected))
+	}
+	if m.Stamp != 0 {
+		w.Uint(7, uint64(m.Stamp))
+	}
+	if m.Nonce != "" {
+		w.String(8, string(m.Nonce))
+	}
 }
 
 // ReadWire is for package wire.
@@ -449,6 +482,12 @@ func (m *Command) ReadWire(r *wire.Reader) {
 			end := r.Enter()
 			ReadWireChange(r, &m.Change)
 			r.Leave(end)
+		case 6:
+			wire.ReadUint(r, &m.Expected)
+		case 7:
+			wire.ReadUint(r, &m.Stamp)
+		case 8:
+			wire.ReadString(r, &m.Nonce)
 		default:
 			r.Skip()
 		}
@@ -461,6 +500,9 @@ func (m *Command) ClearWire() {
 	wire.Zero(&m.By)
 	wire.Zero(&m.RequestID)
 	wire.Zero(&m.Change)
+	wire.Zero(&m.Expected)
+	wire.Zero(&m.Stamp)
+	wire.Zero(&m.Nonce)
 }
 
 // WriteWire is for package wire.
@@ -568,6 +610,9 @@ func (m *Derate) WriteWire(w *wire.Writer) {
 	if m.PctOfBefore != 0 {
 		w.Float64(3, float64(m.PctOfBefore))
 	}
+	if m.Imported {
+		w.Bool(4, bool(m.Imported))
+	}
 }
 
 // ReadWire is for package wire.
@@ -580,6 +625,8 @@ func (m *Derate) ReadWire(r *wire.Reader) {
 			wire.ReadInt(r, &m.Limit)
 		case 3:
 			wire.ReadFloat64(r, &m.PctOfBefore)
+		case 4:
+			wire.ReadBool(r, &m.Imported)
 		default:
 			r.Skip()
 		}
@@ -591,6 +638,7 @@ func (m *Derate) ClearWire() {
 	wire.Zero(&m.Transformer)
 	wire.Zero(&m.Limit)
 	wire.Zero(&m.PctOfBefore)
+	wire.Zero(&m.Imported)
 }
 
 // WriteWire is for package wire.
@@ -751,6 +799,9 @@ func (m *Import) WriteWire(w *wire.Writer) {
 	if m.Parts != 0 {
 		w.Int(3, int64(m.Parts))
 	}
+	if len(m.Digest) > 0 {
+		w.Bytes(4, m.Digest)
+	}
 }
 
 // ReadWire is for package wire.
@@ -765,6 +816,8 @@ func (m *Import) ReadWire(r *wire.Reader) {
 			wire.ReadString(r, &m.Staging)
 		case 3:
 			wire.ReadInt(r, &m.Parts)
+		case 4:
+			wire.ReadBytes(r, &m.Digest)
 		default:
 			r.Skip()
 		}
@@ -776,6 +829,7 @@ func (m *Import) ClearWire() {
 	m.Fleet.ClearWire()
 	wire.Zero(&m.Staging)
 	wire.Zero(&m.Parts)
+	wire.Zero(&m.Digest)
 }
 
 // WriteWire is for package wire.
@@ -905,6 +959,9 @@ func (m *OptOut) WriteWire(w *wire.Writer) {
 	if m.Until != 0 {
 		w.Int(3, int64(m.Until))
 	}
+	if m.EndAt != 0 {
+		w.Int(4, int64(m.EndAt))
+	}
 }
 
 // ReadWire is for package wire.
@@ -917,6 +974,8 @@ func (m *OptOut) ReadWire(r *wire.Reader) {
 			wire.ReadInt(r, &m.From)
 		case 3:
 			wire.ReadInt(r, &m.Until)
+		case 4:
+			wire.ReadInt(r, &m.EndAt)
 		default:
 			r.Skip()
 		}
@@ -928,6 +987,7 @@ func (m *OptOut) ClearWire() {
 	wire.Zero(&m.Home)
 	wire.Zero(&m.From)
 	wire.Zero(&m.Until)
+	wire.Zero(&m.EndAt)
 }
 
 // WriteWire is for package wire.
@@ -941,6 +1001,14 @@ func (m *Outcome) WriteWire(w *wire.Writer) {
 	if m.Version != 0 {
 		w.Uint(3, uint64(m.Version))
 	}
+	if m.Imported != nil {
+		at := w.Begin(10)
+		m.Imported.WriteWire(w)
+		w.End(at)
+	}
+	if m.Nonce != "" {
+		w.String(11, string(m.Nonce))
+	}
 }
 
 // ReadWire is for package wire.
@@ -953,6 +1021,13 @@ func (m *Outcome) ReadWire(r *wire.Reader) {
 			wire.ReadInt(r, &m.Revision)
 		case 3:
 			wire.ReadUint(r, &m.Version)
+		case 10:
+			wire.New(&m.Imported)
+			end := r.Enter()
+			m.Imported.ReadWire(r)
+			r.Leave(end)
+		case 11:
+			wire.ReadString(r, &m.Nonce)
 		default:
 			r.Skip()
 		}
@@ -964,6 +1039,8 @@ func (m *Outcome) ClearWire() {
 	wire.Zero(&m.Event)
 	wire.Zero(&m.Revision)
 	wire.Zero(&m.Version)
+	wire.Zero(&m.Imported)
+	wire.Zero(&m.Nonce)
 }
 
 // WriteWire is for package wire.
@@ -1064,6 +1141,30 @@ func (m *Raise) ClearWire() {
 	wire.Zero(&m.Event)
 	wire.Zero(&m.Round)
 	wire.Zero(&m.AskPerHome)
+}
+
+// WriteWire is for package wire.
+func (m *Reenrol) WriteWire(w *wire.Writer) {
+	if m.Home != "" {
+		w.String(1, string(m.Home))
+	}
+}
+
+// ReadWire is for package wire.
+func (m *Reenrol) ReadWire(r *wire.Reader) {
+	for r.More() {
+		switch r.Field() {
+		case 1:
+			wire.ReadString(r, &m.Home)
+		default:
+			r.Skip()
+		}
+	}
+}
+
+// ClearWire is for package wire.
+func (m *Reenrol) ClearWire() {
+	wire.Zero(&m.Home)
 }
 
 // WriteWire is for package wire.
@@ -1212,6 +1313,36 @@ func (m *SetFreeze) ReadWire(r *wire.Reader) {
 // ClearWire is for package wire.
 func (m *SetFreeze) ClearWire() {
 	(*public.Freeze)(&m.Freeze).ClearWire()
+}
+
+// WriteWire is for package wire.
+func (m *SetMedical) WriteWire(w *wire.Writer) {
+	if m.Home != "" {
+		w.String(1, string(m.Home))
+	}
+	if m.Medical {
+		w.Bool(2, bool(m.Medical))
+	}
+}
+
+// ReadWire is for package wire.
+func (m *SetMedical) ReadWire(r *wire.Reader) {
+	for r.More() {
+		switch r.Field() {
+		case 1:
+			wire.ReadString(r, &m.Home)
+		case 2:
+			wire.ReadBool(r, &m.Medical)
+		default:
+			r.Skip()
+		}
+	}
+}
+
+// ClearWire is for package wire.
+func (m *SetMedical) ClearWire() {
+	wire.Zero(&m.Home)
+	wire.Zero(&m.Medical)
 }
 
 // WriteWire is for package wire.
@@ -1440,6 +1571,22 @@ func (m *State) WriteWire(w *wire.Writer) {
 	if m.lastInvitation != 0 {
 		w.Uint(18, uint64(m.lastInvitation))
 	}
+	if m.index != 0 {
+		w.Uint(30, uint64(m.index))
+	}
+	if len(m.subjects.rows) > 0 {
+		for i := range m.subjects.rows {
+			at := w.Begin(31)
+			m.subjects.rows[i].WriteWire(w)
+			w.End(at)
+			w.Break()
+		}
+	}
+	{
+		at := w.Enter(32)
+		m.history.WriteWire(w)
+		w.Leave(32, at)
+	}
 }
 
 // ReadWire is for package wire.
@@ -1514,6 +1661,17 @@ func (m *State) ReadWire(r *wire.Reader) {
 			r.Leave(end)
 		case 18:
 			wire.ReadUint(r, &m.lastInvitation)
+		case 30:
+			wire.ReadUint(r, &m.index)
+		case 31:
+			next := wire.Next(r, &m.subjects.rows)
+			end := r.Enter()
+			next.ReadWire(r)
+			r.Leave(end)
+		case 32:
+			end := r.Enter()
+			m.history.ReadWire(r)
+			r.Leave(end)
 		default:
 			r.Skip()
 		}
@@ -1539,6 +1697,9 @@ func (m *State) ClearWire() {
 	wire.Zero(&m.documents)
 	wire.Zero(&m.nodes)
 	wire.Zero(&m.lastInvitation)
+	wire.Zero(&m.index)
+	wire.Zero(&m.subjects)
+	m.history.ClearWire()
 }
 
 // FinishWire is for package wire.
@@ -1560,6 +1721,9 @@ func (m *State) FinishWire(r *wire.Reader) {
 	if !r.Failed() {
 		m.nodes.afterDecode()
 	}
+	if !r.Failed() {
+		m.subjects.afterDecode()
+	}
 }
 
 // WriteWire is for package wire.
@@ -1578,6 +1742,52 @@ func (m *Sweep) ReadWire(r *wire.Reader) {
 
 // ClearWire is for package wire.
 func (m *Sweep) ClearWire() {
+}
+
+// WriteWire is for package wire.
+func (m *Tally) WriteWire(w *wire.Writer) {
+	if !wire.IsZero(&m.Added) {
+		at := w.Begin(1)
+		for i := range m.Added {
+			w.PutInt(int64(m.Added[i]))
+		}
+		w.End(at)
+	}
+	if !wire.IsZero(&m.Changed) {
+		at := w.Begin(2)
+		for i := range m.Changed {
+			w.PutInt(int64(m.Changed[i]))
+		}
+		w.End(at)
+	}
+}
+
+// ReadWire is for package wire.
+func (m *Tally) ReadWire(r *wire.Reader) {
+	var used1 int
+	var used2 int
+	for r.More() {
+		switch r.Field() {
+		case 1:
+			rows := wire.Fill(r, m.Added[:], &used1, r.Packed(wire.Varint))
+			for i := range rows {
+				wire.ReadInt(r, &rows[i])
+			}
+		case 2:
+			rows := wire.Fill(r, m.Changed[:], &used2, r.Packed(wire.Varint))
+			for i := range rows {
+				wire.ReadInt(r, &rows[i])
+			}
+		default:
+			r.Skip()
+		}
+	}
+}
+
+// ClearWire is for package wire.
+func (m *Tally) ClearWire() {
+	wire.Zero(&m.Added)
+	wire.Zero(&m.Changed)
 }
 
 // WriteWire is for package wire.
@@ -1790,6 +2000,12 @@ func (m *action) WriteWire(w *wire.Writer) {
 	if m.home != "" {
 		w.String(8, string(m.home))
 	}
+	if m.index != 0 {
+		w.Uint(9, uint64(m.index))
+	}
+	if m.filed {
+		w.Bool(10, bool(m.filed))
+	}
 }
 
 // ReadWire is for package wire.
@@ -1812,6 +2028,10 @@ func (m *action) ReadWire(r *wire.Reader) {
 			wire.ReadString(r, &m.transformer)
 		case 8:
 			wire.ReadString(r, &m.home)
+		case 9:
+			wire.ReadUint(r, &m.index)
+		case 10:
+			wire.ReadBool(r, &m.filed)
 		default:
 			r.Skip()
 		}
@@ -1828,6 +2048,8 @@ func (m *action) ClearWire() {
 	wire.Zero(&m.event)
 	wire.Zero(&m.transformer)
 	wire.Zero(&m.home)
+	wire.Zero(&m.index)
+	wire.Zero(&m.filed)
 }
 
 // WriteWire is for package wire.
@@ -2202,6 +2424,42 @@ func (m *event) ClearWire() {
 }
 
 // WriteWire is for package wire.
+func (m *fieldChange) WriteWire(w *wire.Writer) {
+	if m.field != "" {
+		w.String(1, string(m.field))
+	}
+	if m.old != "" {
+		w.String(2, string(m.old))
+	}
+	if m.new != "" {
+		w.String(3, string(m.new))
+	}
+}
+
+// ReadWire is for package wire.
+func (m *fieldChange) ReadWire(r *wire.Reader) {
+	for r.More() {
+		switch r.Field() {
+		case 1:
+			wire.ReadString(r, &m.field)
+		case 2:
+			wire.ReadString(r, &m.old)
+		case 3:
+			wire.ReadString(r, &m.new)
+		default:
+			r.Skip()
+		}
+	}
+}
+
+// ClearWire is for package wire.
+func (m *fieldChange) ClearWire() {
+	wire.Zero(&m.field)
+	wire.Zero(&m.old)
+	wire.Zero(&m.new)
+}
+
+// WriteWire is for package wire.
 func (m *followingChange) WriteWire(w *wire.Writer) {
 	if m.version != 0 {
 		w.Uint(1, uint64(m.version))
@@ -2270,6 +2528,85 @@ func (m *homeActions) ClearWire() {
 }
 
 // WriteWire is for package wire.
+func (m *homeChange) WriteWire(w *wire.Writer) {
+	{
+		at := w.Enter(1)
+		m.action.WriteWire(w)
+		w.Leave(1, at)
+	}
+	if m.device != "" {
+		w.String(2, string(m.device))
+	}
+	if len(m.changes) > 0 {
+		for i := range m.changes {
+			at := w.Begin(3)
+			m.changes[i].WriteWire(w)
+			w.End(at)
+			w.Break()
+		}
+	}
+}
+
+// ReadWire is for package wire.
+func (m *homeChange) ReadWire(r *wire.Reader) {
+	for r.More() {
+		switch r.Field() {
+		case 1:
+			end := r.Enter()
+			m.action.ReadWire(r)
+			r.Leave(end)
+		case 2:
+			wire.ReadString(r, &m.device)
+		case 3:
+			next := wire.Next(r, &m.changes)
+			end := r.Enter()
+			next.ReadWire(r)
+			r.Leave(end)
+		default:
+			r.Skip()
+		}
+	}
+}
+
+// ClearWire is for package wire.
+func (m *homeChange) ClearWire() {
+	m.action.ClearWire()
+	wire.Zero(&m.device)
+	wire.Zero(&m.changes)
+}
+
+// WriteWire is for package wire.
+func (m *homeHistory) WriteWire(w *wire.Writer) {
+	if len(m.days) > 0 {
+		at := w.Begin(1)
+		for i := range m.days {
+			w.PutUint(uint64(m.days[i]))
+		}
+		w.End(at)
+	}
+}
+
+// ReadWire is for package wire.
+func (m *homeHistory) ReadWire(r *wire.Reader) {
+	for r.More() {
+		switch r.Field() {
+		case 1:
+			rows := wire.Extend(&m.days, r.Packed(wire.Varint))
+			for i := range rows {
+				wire.ReadUint(r, &rows[i])
+			}
+		default:
+			r.Skip()
+		}
+	}
+}
+
+// ClearWire is for package wire.
+func (m *homeHistory) ClearWire() {
+	wire.Zero(&m.days)
+}
+
+// WriteWire is for package wire.
 func (m *homeRow) WriteWire(w *wire.Writer) {
 	{
 		at := w.Enter(1)
@@ -2283,6 +2620,14 @@ func (m *homeRow) WriteWire(w *wire.Writer) {
 	}
 	if m.unenrolled {
 		w.Bool(3, bool(m.unenrolled))
+	}
+	if m.apart != nil {
+		at := w.Begin(4)
+		m.apart.WriteWire(w)
+		w.End(at)
+	}
+	if m.changed != 0 {
+		w.Uint(5, uint64(m.changed))
 	}
 }
 
@@ -2301,6 +2646,13 @@ func (m *homeRow) ReadWire(r *wire.Reader) {
 			}
 		case 3:
 			wire.ReadBool(r, &m.unenrolled)
+		case 4:
+			wire.New(&m.apart)
+			end := r.Enter()
+			m.apart.ReadWire(r)
+			r.Leave(end)
+		case 5:
+			wire.ReadUint(r, &m.changed)
 		default:
 			r.Skip()
 		}
@@ -2312,6 +2664,76 @@ func (m *homeRow) ClearWire() {
 	m.Home.ClearWire()
 	wire.Zero(&m.devices)
 	wire.Zero(&m.unenrolled)
+	wire.Zero(&m.apart)
+	wire.Zero(&m.changed)
+}
+
+// WriteWire is for package wire.
+func (m *homeSources) WriteWire(w *wire.Writer) {
+	{
+		at := w.Enter(1)
+		m.imported.WriteWire(w)
+		w.Leave(1, at)
+	}
+	if m.transformer != "" {
+		w.String(2, string(m.transformer))
+	}
+	if m.medical {
+		w.Bool(3, bool(m.medical))
+	}
+	if len(m.optOuts) > 0 {
+		for i := range m.optOuts {
+			at := w.Begin(4)
+			m.optOuts[i].WriteWire(w)
+			w.End(at)
+			w.Break()
+		}
+	}
+	if len(m.ended) > 0 {
+		for i := range m.ended {
+			at := w.Begin(5)
+			m.ended[i].WriteWire(w)
+			w.End(at)
+			w.Break()
+		}
+	}
+}
+
+// ReadWire is for package wire.
+func (m *homeSources) ReadWire(r *wire.Reader) {
+	for r.More() {
+		switch r.Field() {
+		case 1:
+			end := r.Enter()
+			m.imported.ReadWire(r)
+			r.Leave(end)
+		case 2:
+			wire.ReadString(r, &m.transformer)
+		case 3:
+			wire.ReadBool(r, &m.medical)
+		case 4:
+			next := wire.Next(r, &m.optOuts)
+			end := r.Enter()
+			next.ReadWire(r)
+			r.Leave(end)
+		case 5:
+			next := wire.Next(r, &m.ended)
+			end := r.Enter()
+			next.ReadWire(r)
+			r.Leave(end)
+		default:
+			r.Skip()
+		}
+	}
+}
+
+// ClearWire is for package wire.
+func (m *homeSources) ClearWire() {
+	m.imported.ClearWire()
+	wire.Zero(&m.transformer)
+	wire.Zero(&m.medical)
+	wire.Zero(&m.optOuts)
+	wire.Zero(&m.ended)
 }
 
 // WriteWire is for package wire.
@@ -2640,6 +3062,36 @@ func (m *staging) ClearWire() {
 }
 
 // WriteWire is for package wire.
+func (m *subjectIndex) WriteWire(w *wire.Writer) {
+	if m.name != "" {
+		w.String(1, string(m.name))
+	}
+	if m.index != 0 {
+		w.Uint(2, uint64(m.index))
+	}
+}
+
+// ReadWire is for package wire.
+func (m *subjectIndex) ReadWire(r *wire.Reader) {
+	for r.More() {
+		switch r.Field() {
+		case 1:
+			wire.ReadString(r, &m.name)
+		case 2:
+			wire.ReadUint(r, &m.index)
+		default:
+			r.Skip()
+		}
+	}
+}
+
+// ClearWire is for package wire.
+func (m *subjectIndex) ClearWire() {
+	wire.Zero(&m.name)
+	wire.Zero(&m.index)
+}
+
+// WriteWire is for package wire.
 func (m *transformerRow) WriteWire(w *wire.Writer) {
 	{
 		at := w.Enter(1)
@@ -2654,6 +3106,12 @@ func (m *transformerRow) WriteWire(w *wire.Writer) {
 	}
 	if m.importedLimit != 0 {
 		w.Int(4, int64(m.importedLimit))
+	}
+	if m.deratedTo != 0 {
+		w.Int(5, int64(m.deratedTo))
+	}
+	if m.changed != 0 {
+		w.Uint(6, uint64(m.changed))
 	}
 }
 
@@ -2671,6 +3129,10 @@ func (m *transformerRow) ReadWire(r *wire.Reader) {
 			wire.ReadInt(r, &m.homes)
 		case 4:
 			wire.ReadInt(r, &m.importedLimit)
+		case 5:
+			wire.ReadInt(r, &m.deratedTo)
+		case 6:
+			wire.ReadUint(r, &m.changed)
 		default:
 			r.Skip()
 		}
@@ -2683,6 +3145,8 @@ func (m *transformerRow) ClearWire() {
 	wire.Zero(&m.shard)
 	wire.Zero(&m.homes)
 	wire.Zero(&m.importedLimit)
+	wire.Zero(&m.deratedTo)
+	wire.Zero(&m.changed)
 }
 
 // WriteWire is for package wire.
