@@ -39,8 +39,10 @@ type controlGroup struct {
 	// importing means that a staged import is on its way to the shards.
 	importing bool
 
-	term atomic.Uint64 // zero unless this server leads
-	wake chan struct{}
+	// index is the state's, for readers that must not wait for the lock.
+	index atomic.Uint64
+	term  atomic.Uint64 // zero unless this server leads
+	wake  chan struct{}
 }
 
 // applied is the result of a control command.
@@ -79,6 +81,7 @@ func (h *Host) ApplyControl(command *control.Command, rows replica.Rows) any {
 	defer g.mu.Unlock()
 	oldest := g.state.OldestEvent()
 	outcome, err := g.state.Apply(command)
+	g.state.WriteRows(rows)
 	if decide, ok := command.Change.(*control.Decide); ok && outcome.Event != 0 {
 		rows.Put(limitsKey(outcome.Event), wire.Append(nil, &decide.Limits))
 	}
@@ -121,6 +124,7 @@ func (g *controlGroup) changed(command *control.Command) {
 	if observe := g.host.with.ControlApplied; observe != nil {
 		observe(g.state, command)
 	}
+	g.index.Store(g.state.Index())
 	close(g.applied)
 	g.applied = make(chan struct{})
 	signal(g.wake)

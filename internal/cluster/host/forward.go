@@ -32,6 +32,7 @@ type call struct {
 	Request  *owner.Request      `wire:"3"`
 	Readings []grid.MeterReading `wire:"4"`
 	Renew    bool                `wire:"5"`
+	Index    bool                `wire:"6"` // asks for the control group's
 }
 
 // answer is the reply to a call.
@@ -41,14 +42,18 @@ type answer struct {
 	Outcome     control.Outcome `wire:"2"`
 	Reply       *owner.Reply    `wire:"3"`
 	Description *Description    `wire:"4"`
+	Index       uint64          `wire:"5"`
 }
 
 // Submit commits a control command, on whichever server leads, and repeats it through a change of leader.
 // With a request id it takes effect once at most. Without one, a repeat that is refused may have met its own first copy.
 func (h *Host) Submit(ctx context.Context, command control.Command) (outcome control.Outcome, err error) {
-	ctx, attempts := h.Receive(ctx), 0
+	arrived, attempts := h.Receive(ctx).Value(arrivalKey{}).(arrival), 0
+	if command.Expected == 0 {
+		command.Stamp = arrived.stamp
+	}
 	err = h.withLeader(ctx, ControlGroup, func(ctx context.Context, leader replica.ServerID) error {
-		if err := h.checkFresh(ctx); err != nil {
+		if err := h.checkFresh(arrived.at); err != nil {
 			return err
 		}
 		attempts++
@@ -56,6 +61,7 @@ func (h *Host) Submit(ctx context.Context, command control.Command) (outcome con
 		outcome = a.Outcome
 		return err
 	})
+	err = arrived.explain(err)
 	if code := schema.CodeOf(err); attempts > 1 && command.RequestID == "" && (code == schema.Conflict || code == schema.NotFound) {
 		err = schema.Errorf(code, "the leader changed meanwhile, so this request may have taken effect already; its repeat was refused: %v", err)
 	}
@@ -202,6 +208,8 @@ func (h *Host) serve(ctx context.Context, c *call) (a answer, err error) {
 	switch g := h.Shard(c.Shard); {
 	case c.Renew:
 		err = h.with.RenewCertificate()
+	case c.Index:
+		a.Index = h.control.leadingIndex()
 	case c.Command != nil:
 		a.Outcome, err = h.control.propose(ctx, *c.Command)
 	case g == nil:

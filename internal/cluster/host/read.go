@@ -12,6 +12,7 @@ import (
 	"northmere.example/rebound/internal/state/record"
 	"northmere.example/rebound/internal/state/shard"
 	"northmere.example/rebound/protocol"
+	"northmere.example/rebound/schema"
 )
 
 // Sync waits until this server's replica of a group holds everything acknowledged before the call.
@@ -67,6 +68,13 @@ func (h *Host) scanner(group replica.GroupID) record.Scanner {
 		})
 		return cmp.Or(stopped, err)
 	}
+}
+
+// HomeChanges returns what imports and operators have changed in a home, from this server's replica.
+func (h *Host) HomeChanges(home string) ([]schema.Entry, error) {
+	var read func(record.Scanner) ([]schema.Entry, error)
+	h.PeekControl(func(s *control.State) { read = s.HomeChanges(home) })
+	return read(h.scanner(ControlGroup))
 }
 
 // Limits returns the limits of a decided event from this server's replica.

@@ -86,6 +86,9 @@ func (m *answer) WriteWire(w *wire.Writer) {
 		m.Description.WriteWire(w)
 		w.End(at)
 	}
+	if m.Index != 0 {
+		w.Uint(5, uint64(m.Index))
+	}
 }
 
 // ReadWire is for package wire.
@@ -110,6 +113,8 @@ func (m *answer) ReadWire(r *wire.Reader) {
 			end := r.Enter()
 			m.Description.ReadWire(r)
 			r.Leave(end)
+		case 5:
+			wire.ReadUint(r, &m.Index)
 		default:
 			r.Skip()
 		}
@@ -122,6 +127,7 @@ func (m *answer) ClearWire() {
 	m.Outcome.ClearWire()
 	wire.Zero(&m.Reply)
 	wire.Zero(&m.Description)
+	wire.Zero(&m.Index)
 }
 
 // WriteWire is for package wire.
@@ -150,6 +156,9 @@ func (m *call) WriteWire(w *wire.Writer) {
 	if m.Renew {
 		w.Bool(5, bool(m.Renew))
 	}
+	if m.Index {
+		w.Bool(6, bool(m.Index))
+	}
 }
 
 // ReadWire is for package wire.
@@ -175,6 +184,8 @@ func (m *call) ReadWire(r *wire.Reader) {
 			r.Leave(end)
 		case 5:
 			wire.ReadBool(r, &m.Renew)
+		case 6:
+			wire.ReadBool(r, &m.Index)
 		default:
 			r.Skip()
 		}
@@ -188,4 +199,5 @@ func (m *call) ClearWire() {
 	wire.Zero(&m.Request)
 	wire.Zero(&m.Readings)
 	wire.Zero(&m.Renew)
+	wire.Zero(&m.Index)
 }

@@ -1,8 +1,10 @@
 package identity
 
 import (
+	"crypto/hmac"
 	"crypto/rand"
 	"crypto/sha256"
+	"encoding/base32"
 )
 
 // TokenHash is what a cluster stores of an operator's token, and looks it up by.
@@ -10,6 +12,13 @@ type TokenHash [sha256.Size]byte
 
 // NewToken generates an operator's bearer token. Its prefix lets secret scanners spot a leak.
 func NewToken() string { return "rbt_" + rand.Text() }
+
+// DeriveToken returns a token that only the holder of another can work out again, even if the nonce is known.
+func DeriveToken(from, nonce string) string {
+	mac := hmac.New(sha256.New, []byte(from))
+	mac.Write([]byte(nonce))
+	return "rbt_" + base32.StdEncoding.EncodeToString(mac.Sum(nil))[:26]
+}
 
 // HashToken returns the hash of a token. Tokens are random, so a fast hash is enough.
 func HashToken(token string) TokenHash { return sha256.Sum256([]byte(token)) }

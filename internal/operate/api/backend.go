@@ -23,6 +23,7 @@ type Backend interface {
 	Fleet
 	Events
 	Grid
+	Corrections
 	Operations
 	Cluster
 	Documents
@@ -34,7 +35,7 @@ type Fleet interface {
 	// ImportFleet adds and updates rows, all or nothing. Each row is sound by
 	// itself and ids are unique within a table. The backend checks references
 	// and that a home has at most one heater and one battery, and reports faults
-	// as schema.RowError with Table and ID. A home with no opt-out keeps the one it has.
+	// as schema.RowError with Table and ID. It undoes no operator's correction.
 	ImportFleet(ctx context.Context, by string, fleet grid.Fleet, dryRun bool) (schema.ImportResult, error)
 	// TransformersOf returns each device's transformer, or "" for an unknown device.
 	TransformersOf(ctx context.Context, devices []string) ([]string, error)

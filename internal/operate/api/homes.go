@@ -10,6 +10,9 @@ import (
 	"northmere.example/rebound/schema"
 )
 
+// A much later end would overflow a protocol.Minute, and the home would not be left out at all.
+const firstOptOutYear, lastOptOutYear = 1971, 2200
+
 // HomePath names a home.
 type HomePath struct {
 	Home string `path:"home"`
@@ -26,6 +29,7 @@ type storyInput struct {
 }
 
 func (s *service) routeHomes() {
+	s.routeCorrections()
 	answer(s, operation("GET /v1/homes/{home}", schema.RoleViewer, "home", "Read a home's enrolment and present state"),
 		func(ctx context.Context, in *HomePath) (schema.Home, error) { return s.backend.Home(ctx, in.Home) })
 	answer(s, operation("GET /v1/homes/{home}/story", schema.RoleViewer, "story", "Read a home's record in plain words"), s.story)
@@ -45,11 +49,10 @@ func (s *service) routeHomes() {
 func (s *service) optOut(ctx context.Context, in *homeInput[schema.OptOut]) error {
 	from, until := in.Body.From, in.Body.Until
 	if from.IsZero() != until.IsZero() || !from.IsZero() && !until.After(from) {
-		return schema.Errorf(schema.Invalid, "give from and a later until, or neither to end the opt-out")
+		return schema.Errorf(schema.Invalid, "give from and a later until, or neither to end all opt-outs")
 	}
-	// A much later end would overflow a protocol.Minute, and the home would not be left out at all.
-	if !from.IsZero() && (from.Year() < 1971 || until.Year() > 2200) {
-		return schema.Errorf(schema.Invalid, "an opt-out must lie in the years from 1971 to 2200; to leave a home out for good, unenrol it")
+	if !from.IsZero() && (from.Year() < firstOptOutYear || until.Year() > lastOptOutYear) {
+		return schema.Errorf(schema.Invalid, "an opt-out must lie in the years from %d to %d; to leave a home out for good, unenrol it", firstOptOutYear, lastOptOutYear)
 	}
 	return s.backend.OptOut(ctx, caller(ctx), in.Home, in.Body)
 }

@@ -72,7 +72,7 @@ func surely[T any](view func(*control.State) T) func(*control.State) (T, error) 
 
 // change commits a change that only the control group needs.
 func (b *Backend) change(ctx context.Context, by string, change control.Change) error {
-	_, err := b.Host.Submit(ctx, control.Command{By: by, Change: change})
+	_, err := b.submit(ctx, control.Command{By: by, Change: change})
 	return err
 }
 

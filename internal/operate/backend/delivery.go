@@ -21,7 +21,7 @@ const (
 
 // dispatch commits a command, and succeeds once its shards have committed it too.
 func (b *Backend) dispatch(ctx context.Context, command control.Command) (control.Outcome, error) {
-	outcome, err := b.Host.Submit(ctx, command)
+	outcome, err := b.submit(ctx, command)
 	if err != nil {
 		return outcome, err
 	}

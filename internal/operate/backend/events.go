@@ -28,7 +28,7 @@ func (b *Backend) Shed(ctx context.Context, by, transformer string, shed schema.
 
 func (b *Backend) admit(ctx context.Context, command *control.Command) (event schema.Event, err error) {
 	began := time.Now()
-	outcome, err := b.Host.Submit(ctx, *command)
+	outcome, err := b.submit(ctx, *command)
 	if err != nil {
 		return event, err
 	}

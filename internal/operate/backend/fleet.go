@@ -3,12 +3,15 @@ package backend
 import (
 	"context"
 	"crypto/rand"
+	"crypto/sha256"
 	"errors"
 	"maps"
 	"slices"
 
+	"northmere.example/rebound/internal/base/wire"
 	"northmere.example/rebound/internal/decide/owner"
 	"northmere.example/rebound/internal/model/grid"
+	"northmere.example/rebound/internal/operate/api"
 	"northmere.example/rebound/internal/state/control"
 	"northmere.example/rebound/internal/state/shard"
 	"northmere.example/rebound/schema"
@@ -23,36 +26,64 @@ func (b *Backend) Fleet(ctx context.Context) (schema.Fleet, error) {
 }
 
 // ImportFleet implements api.Fleet. Only the rows that differ enter the log, where they are checked again.
-func (b *Backend) ImportFleet(ctx context.Context, by string, fleet grid.Fleet, dryRun bool) (schema.ImportResult, error) {
-	result, err := read(ctx, b, func(s *control.State) (result schema.ImportResult, err error) {
-		if err := s.Directory.CheckSpellings(fleet.Transformers); err != nil {
-			return result, err
+func (b *Backend) ImportFleet(ctx context.Context, by string, fleet grid.Fleet, dryRun bool) (result schema.ImportResult, err error) {
+	change := &control.Import{}
+	command := control.Command{By: by, Change: change}
+	if !dryRun {
+		command.RequestID = api.ArrivalOf(ctx).RequestID
+	}
+	if command.RequestID != "" {
+		digest := sha256.Sum256(wire.Append(nil, &fleet))
+		change.Digest = digest[:]
+	}
+	var first control.Outcome
+	var repeated bool
+	changed, err := read(ctx, b, func(s *control.State) (changed grid.Fleet, err error) {
+		if first, repeated, err = s.Answered(&command); repeated {
+			return changed, err
 		}
-		fleet, result, err = s.Directory.Diff(fleet)
-		return result, err
+		if err := s.Directory.CheckSpellings(fleet.Transformers); err != nil {
+			return changed, err
+		}
+		changed, result, err = s.Directory.Diff(fleet)
+		return changed, err
 	})
 	if result.DryRun = dryRun; err != nil || dryRun {
 		return result, err
 	}
-	if parts := control.Split(fleet); len(parts) > 0 {
-		if err := b.commitImport(ctx, by, parts); err != nil {
+	// An import that changes nothing is committed too if it has an id, so that a late copy of it changes nothing either.
+	if parts := control.Split(changed); !repeated && (len(parts) > 0 || command.RequestID != "") {
+		if err = b.stage(ctx, by, change, parts); err == nil {
+			first, err = b.submit(ctx, command)
+		}
+		if err != nil {
 			return schema.ImportResult{}, err
+		}
+	}
+	if tally := first.Imported; tally != nil {
+		rows := [...]int{len(fleet.Transformers), len(fleet.Homes), len(fleet.Devices)}
+		for i, diff := range []*schema.Diff{&result.Transformers, &result.Homes, &result.Devices} {
+			*diff = schema.Diff{Added: tally.Added[i], Changed: tally.Changed[i], Unchanged: rows[i] - tally.Added[i] - tally.Changed[i]}
 		}
 	}
 	return result, b.awaitDelivery(ctx, loadPatience)
 }
 
-func (b *Backend) commitImport(ctx context.Context, by string, parts []grid.Fleet) error {
+// stage gives an import its rows, by committing them first if they do not fit in its own log entry.
+func (b *Backend) stage(ctx context.Context, by string, change *control.Import, parts []grid.Fleet) error {
 	if len(parts) == 1 {
-		return b.change(ctx, by, &control.Import{Fleet: parts[0]})
+		change.Fleet = parts[0]
 	}
-	staging := rand.Text()
+	if len(parts) <= 1 {
+		return nil
+	}
+	change.Staging, change.Parts = rand.Text(), len(parts)
 	for i, part := range parts {
-		if err := b.change(ctx, by, &control.Stage{Staging: staging, Part: i, Fleet: part}); err != nil {
+		if err := b.change(ctx, by, &control.Stage{Staging: change.Staging, Part: i, Fleet: part}); err != nil {
 			return err
 		}
 	}
-	return b.change(ctx, by, &control.Import{Staging: staging, Parts: len(parts)})
+	return nil
 }
 
 // TransformersOf implements api.Fleet.

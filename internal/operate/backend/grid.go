@@ -37,7 +37,13 @@ func (b *Backend) Transformers(ctx context.Context, query schema.TransformerQuer
 		}
 	}
 	slices.SortStableFunc(worst, func(a, b schema.Transformer) int { return cmp.Compare(b.Stress(), a.Stress()) })
-	return worst[:min(len(worst), cmp.Or(query.Limit, len(worst)))], nil
+	worst = worst[:min(len(worst), cmp.Or(query.Limit, len(worst)))]
+	b.Host.PeekControl(func(s *control.State) {
+		for i := range worst {
+			s.DescribeTransformer(&worst[i])
+		}
+	})
+	return worst, nil
 }
 
 // Ledger implements api.Grid.
@@ -51,6 +57,7 @@ func (b *Backend) Ledger(ctx context.Context, transformer string, span schema.Sp
 		return schema.Ledger{}, err
 	}
 	view.Ledger.Transformer.Shard = int(id)
+	b.Host.PeekControl(func(s *control.State) { s.DescribeTransformer(&view.Ledger.Transformer) })
 	return *view.Ledger, nil
 }
 
@@ -83,6 +90,7 @@ func (b *Backend) Home(ctx context.Context, home string) (found schema.Home, err
 		view, err := b.query(ctx, holder, owner.Query{Home: home})
 		if err == nil {
 			found = *view.Home
+			b.Host.PeekControl(func(s *control.State) { s.DescribeHome(&found) })
 		}
 		return err
 	})

@@ -1,7 +1,9 @@
 package backend
 
 import (
+	"cmp"
 	"context"
+	"crypto/rand"
 	"time"
 
 	"northmere.example/rebound/internal/cluster/host"
@@ -9,6 +11,7 @@ import (
 	"northmere.example/rebound/internal/cluster/setup"
 	"northmere.example/rebound/internal/decide/owner"
 	"northmere.example/rebound/internal/model/grid"
+	"northmere.example/rebound/internal/operate/api"
 	"northmere.example/rebound/internal/state/control"
 	"northmere.example/rebound/schema"
 )
@@ -44,14 +47,26 @@ func (b *Backend) Authenticate(ctx context.Context, token string) (operator sche
 
 // Operators implements api.Operations.
 func (b *Backend) Operators(ctx context.Context) ([]schema.Operator, error) {
-	return read(ctx, b, surely((*control.State).Operators))
+	return read(ctx, b, surely(func(s *control.State) []schema.Operator {
+		operators := s.Operators()
+		for i := range operators {
+			operators[i].Version = s.OperatorVersion(operators[i].Name)
+		}
+		return operators
+	}))
 }
 
 // PutOperator implements api.Operations.
 func (b *Backend) PutOperator(ctx context.Context, by string, operator schema.Operator) (schema.OperatorToken, error) {
-	token := identity.NewToken()
-	hash := identity.HashToken(token)
-	return schema.OperatorToken{Operator: operator, Token: token}, b.change(ctx, by, &control.PutOperator{Operator: operator, TokenHash: hash[:]})
+	// A retry must get the token that is in force, and that is not stored. So it is derived from the caller's own.
+	caller, nonce := cmp.Or(api.ArrivalOf(ctx).Token, identity.NewToken()), rand.Text()
+	hash := identity.HashToken(identity.DeriveToken(caller, nonce))
+	operator.Version = 0
+	outcome, err := b.submit(ctx, control.Command{By: by, Nonce: nonce, Change: &control.PutOperator{Operator: operator, TokenHash: hash[:]}})
+	if err != nil {
+		return schema.OperatorToken{}, err
+	}
+	return schema.OperatorToken{Operator: operator, Token: identity.DeriveToken(caller, outcome.Nonce)}, nil
 }
 
 // RemoveOperator implements api.Operations.
@@ -77,6 +92,7 @@ func (b *Backend) Status(ctx context.Context) (status schema.Status, _ error) {
 		fleet := s.Directory.Summary()
 		status.Transformers, status.Homes, status.Devices = fleet.Transformers, fleet.Homes, fleet.Devices
 		status.TimeZone, status.Freeze = s.Settings().TimeZone, s.Freeze()
+		status.Freeze.Version = s.FreezeVersion()
 	})
 	status.Now, status.Speed, status.Health = b.Now(), b.Config.Cluster.Clock.Speed, health
 	return status, nil
@@ -103,7 +119,11 @@ func (b *Backend) StatusOf(ctx context.Context, shards []grid.Shard) (sum schema
 
 // Settings implements api.Operations.
 func (b *Backend) Settings(ctx context.Context) (schema.Settings, error) {
-	return read(ctx, b, surely((*control.State).Settings))
+	return read(ctx, b, surely(func(s *control.State) schema.Settings {
+		settings := s.Settings()
+		settings.Version = s.SettingsVersion()
+		return settings
+	}))
 }
 
 // SetSettings implements api.Operations.

@@ -177,7 +177,11 @@ func (b *Backend) homeRecord(ctx context.Context, shards []grid.Shard, query sch
 	if err != nil {
 		return err
 	}
-	entries = append(b.actions(query, slices.Compact(served)), entries...)
+	var changes []schema.Entry
+	if changes, err = b.Host.HomeChanges(query.Home); err != nil {
+		return err
+	}
+	entries = slices.Concat(b.actions(query, slices.Compact(served)), changes, entries)
 	slices.SortStableFunc(entries, func(a, b schema.Entry) int { return a.At.Compare(b.At) })
 	return yieldAll(entries, yield)
 }

@@ -181,6 +181,7 @@ func newChangeCommand(use, short string, sign int) *cobra.Command {
 }
 
 func (s *session) changeEvent(id protocol.EventID, change schema.ChangeRequest) error {
+	var shown schema.Version // the revision on which the consequences were worked out
 	if !change.DryRun {
 		err := s.confirm(func(w io.Writer) error {
 			trial := change
@@ -189,13 +190,17 @@ func (s *session) changeEvent(id protocol.EventID, change schema.ChangeRequest) 
 			if err != nil {
 				return err
 			}
+			shown = schema.Version(result.Event.Revision)
+			if changes := result.Event.Changes; len(changes) > 0 && changes[len(changes)-1].RequestID == change.RequestID {
+				shown--
+			}
 			return writePage(w, func(p page) { s.writeChange(p, trial, result) })
 		})
 		if err != nil {
 			return err
 		}
 	}
-	result, err := s.Change(s.ctx, id, change)
+	result, err := s.Expecting(shown).Change(s.ctx, id, change)
 	return s.show(result, howToRepeat(err, change.RequestID), func(p page) { s.writeChange(p, change, result) })
 }
 

@@ -26,8 +26,8 @@ func newFleetCommand() *cobra.Command {
 func newCredentialCommand() *cobra.Command {
 	return family("credential", "Provision, revoke and reset devices' credentials",
 		newCredentialExportCommand(),
-		confirming(remote(&cobra.Command{Use: "revoke DEVICE", Short: "End a device's password and its connection"}, revokeDevice)),
-		confirming(remote(&cobra.Command{Use: "reset DEVICE", Short: "Take back a device after a factory reset, with a new password"}, resetDevice)),
+		confirming(changing(&cobra.Command{Use: "revoke DEVICE", Short: "End a device's password and its connection"}, revokeDevice)),
+		confirming(changing(&cobra.Command{Use: "reset DEVICE", Short: "Take back a device after a factory reset, with a new password"}, resetDevice)),
 	)
 }
 
@@ -48,7 +48,7 @@ type importFunc func(s *session, files fleetcsv.Files, options schema.ImportOpti
 func newImportCommand(use, short string, tables []string, send importFunc) *cobra.Command {
 	var options schema.ImportOptions
 	paths := make([]string, len(tables))
-	command := remote(&cobra.Command{Use: use, Short: short}, func(s *session, _ []string) (err error) {
+	command := changing(&cobra.Command{Use: use, Short: short}, func(s *session, _ []string) (err error) {
 		files := fleetcsv.Files{}
 		for i, path := range paths {
 			if path == "" {
@@ -88,6 +88,13 @@ func importFleet(s *session, files fleetcsv.Files, options schema.ImportOptions)
 		}
 		for _, change := range result.Changes {
 			p.row(change.Table, change.ID, change.Change)
+		}
+		if result.Overruled > 0 {
+			p.gap()
+			p.line("Operators' corrections overrule %s of these files:", schema.Count(result.Overruled, "row"))
+		}
+		for _, row := range result.OverruledRows {
+			p.row(row.Table, row.ID, row.Change)
 		}
 		writeImportNotes(p, result.IgnoredColumns, result.DryRun)
 	})

@@ -9,9 +9,9 @@ import (
 func newHomeCommand() *cobra.Command {
 	return family("home", "Answer a resident, and act on one home",
 		timed(&cobra.Command{Use: "show HOME", Short: "Show a home and its devices"}, showHome),
-		newStoryCommand(), newReleaseCommand(), newOptOutCommand(),
-		remote(&cobra.Command{Use: "move HOME TRANSFORMER", Short: "Correct the transformer that a home is behind"}, moveHome),
-		confirming(remote(&cobra.Command{Use: "unenrol HOME", Aliases: []string{"unenroll"}, Short: "Take a home out of the programme"}, unenrolHome)),
+		newStoryCommand(), newReleaseCommand(), newOptOutCommand(), newMedicalCommand(), newMoveCommand(),
+		confirming(changing(&cobra.Command{Use: "unenrol HOME", Aliases: []string{"unenroll"}, Short: "Take a home out of the programme"}, unenrolHome)),
+		changing(&cobra.Command{Use: "enrol HOME", Aliases: []string{"enroll"}, Short: "Bring an unenrolled home back"}, enrolHome),
 	)
 }
 
@@ -21,15 +21,7 @@ func showHome(s *session, args []string) error {
 }
 
 func (s *session) writeHome(p page, home schema.Home) {
-	p.line("Home %s is behind transformer %s on feeder %s. Its comfort floor is %.1f °C below the setpoint.",
-		home.ID, home.Transformer, home.Feeder, home.FloorBelowC)
-	if notes := marks(map[string]bool{
-		"medically excluded": home.Medical,
-		"unenrolled":         home.Unenrolled,
-		"opted out from " + s.local(home.OptOutFrom) + " until " + s.local(home.OptOutUntil): home.OptOutUntil.After(s.now),
-	}); notes != "" {
-		p.line("It is %s.", notes)
-	}
+	s.writeEnrolment(p, home)
 	p.gap()
 	s.writeDevices(p, home.Devices)
 }
@@ -66,38 +58,4 @@ func newReleaseCommand() *cobra.Command {
 		})
 	command.Flags().StringVar(&release.Reason, "reason", "", "for the record")
 	return requestIDFlag(command, &release.RequestID)
-}
-
-func newOptOutCommand() *cobra.Command {
-	var from, until string
-	var end bool
-	command := timed(&cobra.Command{Use: "opt-out HOME", Short: "Keep a home out of events that are called from now on"},
-		func(s *session, args []string) error {
-			if end {
-				return s.done(s.OptOut(s.ctx, args[0], schema.OptOut{}), "Home %s takes part in events again.", args[0])
-			}
-			span, err := s.span(from, until)
-			if err != nil {
-				return err
-			}
-			return s.done(s.OptOut(s.ctx, args[0], schema.OptOut(span)),
-				"Home %s is opted out from %s until %s.", args[0], s.local(span.From), s.local(span.Until))
-		})
-	command.Flags().StringVar(&from, "from", "-1m", "`time`: "+timeForms)
-	command.Flags().StringVar(&until, "until", "", "`time`")
-	command.Flags().BoolVar(&end, "end", false, "end the opt-out")
-	command.MarkFlagsOneRequired("until", "end")
-	command.MarkFlagsMutuallyExclusive("until", "end")
-	return command
-}
-
-func moveHome(s *session, args []string) error {
-	return s.done(s.MoveHome(s.ctx, args[0], schema.Move{Transformer: args[1]}), "Home %s is now behind %s.", args[0], args[1])
-}
-
-func unenrolHome(s *session, args []string) error {
-	if err := s.confirmThat("Home %s will be in no further event. Its record stays.", args[0]); err != nil {
-		return err
-	}
-	return s.done(s.UnenrolHome(s.ctx, args[0]), "Home %s is unenrolled.", args[0])
 }

@@ -17,7 +17,7 @@ func newOperatorCommand() *cobra.Command {
 	return family("operator", "Manage who may view, operate and administer",
 		remote(&cobra.Command{Use: "list", Short: "List operators"}, listOperators),
 		newOperatorAddCommand(), newOperatorRecoverCommand(),
-		remote(&cobra.Command{Use: "remove NAME", Short: "End an operator's access"}, func(s *session, args []string) error {
+		changing(&cobra.Command{Use: "remove NAME", Short: "End an operator's access"}, func(s *session, args []string) error {
 			return s.done(s.RemoveOperator(s.ctx, args[0]), "%s has no access any more.", args[0])
 		}),
 	)
@@ -35,7 +35,7 @@ func listOperators(s *session, _ []string) error {
 
 func newOperatorAddCommand() *cobra.Command {
 	var role, profile string
-	command := remote(&cobra.Command{Use: "add NAME", Short: "Add an operator, or give one a new role and token"}, func(s *session, args []string) error {
+	command := changing(&cobra.Command{Use: "add NAME", Short: "Add an operator, or give one a new role and token"}, func(s *session, args []string) error {
 		added, err := s.PutOperator(s.ctx, schema.Operator{Name: args[0], Role: schema.Role(role)})
 		if err != nil {
 			return err
@@ -99,7 +99,7 @@ func recoverAdmin(ctx context.Context, dir, name string) (_ client.Config, err e
 
 func newSettingsCommand() *cobra.Command {
 	var typed schema.Settings
-	command := remote(&cobra.Command{Use: "settings", Short: "Show the cluster's options, after changing any that are given"}, func(s *session, _ []string) error {
+	command := changing(&cobra.Command{Use: "settings", Short: "Show the cluster's options, after changing any that are given"}, func(s *session, _ []string) error {
 		before, err := s.Settings(s.ctx)
 		if err != nil {
 			return err
@@ -116,7 +116,8 @@ func newSettingsCommand() *cobra.Command {
 		}
 		if settings != before {
 			settings.TimeZone = cmp.Or(settings.TimeZone, "UTC")
-			err = s.SetSettings(s.ctx, settings)
+			err = s.Expecting(before.Version).SetSettings(s.ctx, settings)
+			settings.Version = 0 // it has a new one
 		}
 		return s.show(settings, err, func(p page) { writeSettings(p, settings) })
 	})

@@ -110,7 +110,7 @@ func newAcknowledgeCommand() *cobra.Command {
 
 func freezeCommand(frozen bool, use, short, outcome string) *cobra.Command {
 	freeze := schema.Freeze{Frozen: frozen}
-	command := remote(&cobra.Command{Use: use, Short: short}, func(s *session, _ []string) error {
+	command := changing(&cobra.Command{Use: use, Short: short}, func(s *session, _ []string) error {
 		return s.done(s.SetFreeze(s.ctx, freeze), "%s", outcome)
 	})
 	command.Flags().StringVar(&freeze.Reason, "reason", "", "for the record")

@@ -41,10 +41,11 @@ func (s *session) writeTransformers(p page, transformers ...schema.Transformer) 
 	p.heading("TRANSFORMER", "FEEDER", "HOMES", "LIMIT KW", "LOAD KW", "PEAK AHEAD", "METER", "NOTES")
 	for _, t := range transformers {
 		p.row(t.ID, t.Feeder, t.Homes, t.LimitKW, t.LoadKW, t.PeakKW, s.age(t.MeterAt), marks(map[string]bool{
-			fmt.Sprintf("at risk by %.1f kW for %d min", t.AtRiskKW, t.AtRiskMin): t.AtRiskKW > 0,
-			"over its limit with no event":                                        t.OverWithoutEvent,
-			"stale meter":                                                         t.MeterStale && !t.MeterAt.IsZero(),
-			"no meter":                                                            t.MeterAt.IsZero(),
+			fmt.Sprintf("at risk by %.1f kW for %d min", t.AtRiskKW, t.AtRiskMin):           t.AtRiskKW > 0,
+			"over its limit with no event":                                                  t.OverWithoutEvent,
+			fmt.Sprintf("limit set by an operator, imported as %.1f kW", t.ImportedLimitKW): t.Derated,
+			"stale meter": t.MeterStale && !t.MeterAt.IsZero(),
+			"no meter":    t.MeterAt.IsZero(),
 		}))
 	}
 }
@@ -140,13 +141,20 @@ func (s *session) turns(device schema.DeviceState) string {
 
 func newDerateCommand() *cobra.Command {
 	var derate schema.Derate
+	var imported bool
 	command := remote(&cobra.Command{Use: "derate TRANSFORMER", Short: "Set a transformer's limit"}, func(s *session, args []string) error {
+		if imported {
+			err := s.WithRequestID(derate.RequestID).UseImportedLimit(s.ctx, args[0])
+			return s.done(howToRepeat(err, derate.RequestID), "%s has its imported limit.", args[0])
+		}
 		err := s.Derate(s.ctx, args[0], derate)
 		return s.done(howToRepeat(err, derate.RequestID), "The limit of %s is changed. Its ledger shows anything that is now at risk.", args[0])
 	})
 	command.Flags().Float64Var(&derate.LimitKW, "limit-kw", 0, "the new limit")
 	command.Flags().Float64Var(&derate.PctOfBefore, "pct", 0, "the new limit, as a percentage of the present one")
-	command.MarkFlagsOneRequired("limit-kw", "pct")
+	command.Flags().BoolVar(&imported, "imported", false, "go back to the imported limit")
+	command.MarkFlagsOneRequired("limit-kw", "pct", "imported")
+	command.MarkFlagsMutuallyExclusive("limit-kw", "pct", "imported")
 	return requestIDFlag(command, &derate.RequestID)
 }
 

@@ -80,7 +80,11 @@ func (t Teller) Line(entry schema.Entry) schema.StoryLine {
 	t.told = entry.At
 	switch {
 	case entry.Action != nil:
-		line.Text = describeAction(*entry.Action)
+		action := *entry.Action
+		if len(action.Changes) > 0 {
+			action.Detail = t.describeChanges(entry)
+		}
+		line.Text = describeAction(action)
 	case entry.Plan != nil:
 		line.Text = fmt.Sprintf("Plan %s was issued to %s: %s.", version(entry.Plan.Version), device, t.describePlan(entry.Plan))
 	case entry.Note != nil && (entry.Note.At <= 0 || entry.Note.At > protocol.InstantOf(entry.At).Add(24*protocol.Hour)):
@@ -128,7 +132,9 @@ var deeds = map[schema.Verb]string{
 	schema.VerbRelease:  "released the home from its plans, as an override",
 	schema.VerbMove:     "moved the home to another transformer",
 	schema.VerbUnenrol:  "unenrolled the home",
-	schema.VerbOptOut:   "changed the home's opt-out",
+	schema.VerbOptOut:   "changed the home's opt-outs",
+	schema.VerbMedical:  "changed the home's medical exclusion",
+	schema.VerbEnrol:    "enrolled the home again",
 	schema.VerbRevoke:   "revoked a device's password",
 	schema.VerbReset:    "reset a device",
 	schema.VerbFreeze:   "froze new plans",

@@ -38,6 +38,14 @@ async function call(method, target, body) {
   return response.status === 204 ? undefined : response.json();
 }
 
+/** @typedef {{requestID: string, version: number | undefined}} Conditions  A change's id, and the version of what was shown. */
+
+/** @param {string} method @param {string} target @param {Conditions} conditions @param {unknown} [body] */
+function change(method, target, { requestID, version }, body) {
+  const query = path`request_id=${requestID}` + (version ? path`&expected_version=${version}` : '');
+  return call(method, `${target}${target.includes('?') ? '&' : '?'}${query}`, body);
+}
+
 /** @type {() => Promise<API.Operator>} */
 export const me = () => call('GET', '/me');
 /** @type {() => Promise<API.Status>} */
@@ -46,8 +54,8 @@ export const status = () => call('GET', '/status');
 export const fleet = () => call('GET', '/fleet');
 /** @type {() => Promise<API.Cluster>} */
 export const cluster = () => call('GET', '/cluster');
-/** @type {(freeze: API.Freeze) => Promise<void>} */
-export const setFreeze = freeze => call('PUT', '/freeze', freeze);
+/** @type {(freeze: API.Freeze, conditions: Conditions) => Promise<void>} */
+export const setFreeze = (freeze, conditions) => change('PUT', '/freeze', conditions, freeze);
 /** @type {() => Promise<API.Alarm[]>} */
 export const alarms = () => call('GET', '/alarms');
 /** @type {() => Promise<API.AlarmSummary>} */
@@ -59,8 +67,8 @@ export const acknowledge = ids => call('POST', '/alarms/acknowledge', ids);
 export const preview = preview => call('POST', '/previews', preview);
 /** @type {(event: API.Call) => Promise<API.Event>} */
 export const callEvent = event => call('POST', '/events', event);
-/** @type {(id: number, change: API.ChangeRequest) => Promise<API.ChangeResult>} */
-export const changeEvent = (id, change) => call('POST', path`/events/${id}/changes`, change);
+/** @type {(event: API.Event, asked: API.ChangeRequest) => Promise<API.ChangeResult>} */
+export const changeEvent = (event, asked) => change('POST', path`/events/${event.id}/changes`, { requestID: asked.request_id, version: event.revision }, asked);
 /** @type {() => Promise<API.Event[]>} */
 export const events = () => call('GET', '/events');
 /** @type {(id: string) => Promise<API.EventStatus>} */
@@ -72,8 +80,10 @@ export const reduction = id => call('GET', path`/events/${id}/reduction`);
 export const transformers = ({ feeder = '', event = '', limit }) => call('GET', path`/transformers?feeder=${feeder}&event=${event}&limit=${limit}`);
 /** @type {(id: string) => Promise<API.Ledger>} */
 export const ledger = id => call('GET', path`/transformers/${id}/ledger`);
-/** @type {(id: string, derate: API.Derate) => Promise<void>} */
-export const derate = (id, derate) => call('POST', path`/transformers/${id}/derate`, derate);
+/** @type {(t: API.Transformer, derate: API.Derate) => Promise<void>} */
+export const derate = (t, derate) => change('POST', path`/transformers/${t.id}/derate`, { requestID: derate.request_id, version: t.version }, derate);
+/** @type {(id: string, conditions: Conditions) => Promise<void>} */
+export const useImportedLimit = (id, conditions) => change('DELETE', path`/transformers/${id}/derate`, conditions);
 /** @type {(id: string, shed: API.Shed) => Promise<API.Event>} */
 export const shed = (id, shed) => call('POST', path`/transformers/${id}/shed`, shed);
 
@@ -81,6 +91,20 @@ export const shed = (id, shed) => call('POST', path`/transformers/${id}/shed`, s
 export const story = (home, event) => call('GET', path`/homes/${home}/story?event=${event}`);
 /** @type {(home: string, release: API.Release) => Promise<void>} */
 export const release = (home, release) => call('POST', path`/homes/${home}/release`, release);
+/** @type {(home: string, optOut: API.OptOut, conditions: Conditions) => Promise<void>} */
+export const optOut = (home, optOut, conditions) => change('PUT', path`/homes/${home}/opt-out`, conditions, optOut);
+/** @type {(home: string, at: string, conditions: Conditions) => Promise<void>} */
+export const endOptOut = (home, at, conditions) => change('DELETE', path`/homes/${home}/opt-out?at=${at}`, conditions);
+/** @type {(home: string, medical: boolean, conditions: Conditions) => Promise<void>} */
+export const setMedical = (home, medical, conditions) => change(medical ? 'PUT' : 'DELETE', path`/homes/${home}/medical`, conditions);
+/** @type {(home: string, move: API.Move, conditions: Conditions) => Promise<void>} */
+export const move = (home, move, conditions) => change('PUT', path`/homes/${home}/transformer`, conditions, move);
+/** @type {(home: string, conditions: Conditions) => Promise<void>} */
+export const useImportedTransformer = (home, conditions) => change('DELETE', path`/homes/${home}/transformer`, conditions);
+/** @type {(home: string, conditions: Conditions) => Promise<void>} */
+export const unenrol = (home, conditions) => change('DELETE', path`/homes/${home}`, conditions);
+/** @type {(home: string, conditions: Conditions) => Promise<void>} */
+export const enrol = (home, conditions) => change('POST', path`/homes/${home}/enrol`, conditions);
 
 /**
  * Reads the start of the record, which may be far too long to read whole.

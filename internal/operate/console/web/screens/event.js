@@ -114,7 +114,7 @@ function historyPanel({ event, moving_kw, recovered_by }) {
 
 /** @param {API.Event} event @param {API.ChangeRequest} change @param {string} verb */
 async function prepareChange(event, change, verb) {
-  const result = await api.changeEvent(event.id, { ...change, dry_run: true });
+  const result = await api.changeEvent(event, { ...change, dry_run: true });
   const extending = (change.by_min ?? 0) > 0;
   return {
     consequences: [
@@ -128,7 +128,7 @@ async function prepareChange(event, change, verb) {
       }),
       h('p.muted', {}, 'Homes restart in turns, not together. One that cannot be reached follows the plan that it holds.')],
     verb,
-    act: () => api.changeEvent(event.id, change),
+    act: () => api.changeEvent(event, change),
   };
 }
 

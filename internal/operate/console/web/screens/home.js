@@ -3,8 +3,8 @@
 import * as api from '../api.js';
 import { h } from '../dom.js';
 import { age, clock, kw, minuteMs, moment, number, words } from '../format.js';
-import { now } from '../session.js';
 import { badge, confirmAction, control, empty, exportButtons, field, heading, link, panel, table, transformerLink } from '../widgets.js';
+import { during, enrolment, optOutsOf } from './corrections.js';
 
 /** By the protocol's number. @type {[string, import('../widgets.js').Tone][]} */
 const modes = [['normal', ''], ['under a plan', 'active'], ['at the comfort floor', 'warning'], ['overridden', 'warning'], ['no clock', 'warning']];
@@ -13,13 +13,13 @@ const modes = [['normal', ''], ['under a plan', 'active'], ['at the comfort floo
 export async function home(query, id) {
   const event = query.get('event') ?? '';
   const { home, lines } = await api.story(id, event);
-  const optedOut = Date.parse(home.opt_out_until ?? '') > now();
+  const [optOut] = optOutsOf(home);
   return [
     heading([
       `Home ${home.id}`,
       home.medical && badge('medically excluded', 'warning'),
       home.unenrolled && badge('unenrolled'),
-      optedOut && badge(`opted out until ${moment(home.opt_out_until)}`)],
+      optOut && badge(`opted out ${during(optOut)}`)],
     ['Transformer ', transformerLink(home.transformer), ` · feeder ${home.feeder} · comfort floor ${number(home.floor_below_c, 1)} °C below the setpoint`],
     control('button.release', 'Release this home…', () => release(home))),
     panel('Devices', '', table(home.devices, {
@@ -31,6 +31,7 @@ export async function home(query, id) {
       '#Reading': reading,
       '#Restart slot': device => clock((device.plans?.at(-1)?.restart ?? 0) * minuteMs),
     }, 'No devices are enrolled.')),
+    enrolment(home),
     panel(event ? `Its story in event ${event}` : 'Its story',
       [event !== '' && link(api.path`/homes/${id}`, 'All events'), ...exportButtons(api.path`/record?home=${id}&event=${event}&`, 'record-home')],
       lines?.length

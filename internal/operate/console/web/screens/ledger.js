@@ -16,6 +16,7 @@ export async function ledger(_, id) {
   return [
     heading([`Transformer ${t.id}`, ...transformerBadges(t)],
       ['Feeder ', link(api.path`/transformers?feeder=${t.feeder}`, t.feeder), ` · ${t.homes} enrolled homes · shard ${t.shard}`],
+      t.derated && control('button', 'Use the imported limit…', () => useImportedLimit(t)),
       control('button', 'Change limit…', () => derate(t)), control('button.grave', 'Shed now…', () => shed(t))),
     h('div.tiles', {},
       tile('Limit', kw(t.limit_kw), `nameplate ${kw(t.nameplate_kw)}`),
@@ -99,7 +100,19 @@ function derate(t) {
     prepare: async ({ limit }, requestID) => ({
       consequences: h('p', {}, `The limit is ${kw(t.limit_kw)} now. Under a lower one, homes that can be reached are replanned, and what cannot be withdrawn shows as at risk.`),
       verb: `Set ${kw(Number(limit))}`,
-      act: () => api.derate(t.id, { request_id: requestID, limit_kw: Number(limit) }),
+      act: () => api.derate(t, { request_id: requestID, limit_kw: Number(limit) }),
+    }),
+  });
+}
+
+/** @param {API.Transformer} t */
+function useImportedLimit(t) {
+  confirmAction({
+    title: `Go back to the imported limit of ${t.id}`,
+    prepare: async (_, requestID) => ({
+      consequences: h('p', {}, `The limit is ${kw(t.limit_kw)} now, as an operator set it.`),
+      verb: `Set ${kw(t.imported_limit_kw ?? 0)}`,
+      act: () => api.useImportedLimit(t.id, { requestID, version: t.version }),
     }),
   });
 }

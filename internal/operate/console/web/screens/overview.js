@@ -17,7 +17,7 @@ export async function overview() {
   const { frozen } = status.freeze;
   return [
     heading('Events', `${number(status.homes)} homes behind ${number(status.transformers)} transformers`,
-      control('button', frozen ? 'Unfreeze' : 'Freeze new plans', () => freeze(!frozen)),
+      control('button', frozen ? 'Unfreeze' : 'Freeze new plans', () => freeze(!frozen, status.freeze.version)),
       h('a.button.primary', { href: '#/plan' }, 'Plan an event')),
     h('div.tiles', {},
       tile('Fleet load', mw(status.load_kw), 'at the transformers'),
@@ -39,19 +39,19 @@ export async function overview() {
   ];
 }
 
-/** @param {boolean} frozen */
-function freeze(frozen) {
+/** @param {boolean} frozen @param {number | undefined} version */
+function freeze(frozen, version) {
   const reason = /** @type {HTMLInputElement} */ (h('input', { maxlength: 500, onchange: event => event.stopPropagation() }));
   confirmAction({
     title: frozen ? 'Freeze new plans' : 'Issue plans again',
     fields: field('Reason, for the record', reason),
     grave: frozen,
-    prepare: async () => ({
+    prepare: async (_, requestID) => ({
       consequences: h('p', {}, frozen
         ? 'No new plan is issued until you unfreeze. Every device goes on following the plan that it holds, so a running event is not stopped.'
         : 'Events can be called, and homes are replanned again.'),
       verb: frozen ? 'Freeze' : 'Unfreeze',
-      act: () => api.setFreeze({ frozen, reason: reason.value }),
+      act: () => api.setFreeze({ frozen, reason: reason.value }, { requestID, version }),
     }),
   });
 }

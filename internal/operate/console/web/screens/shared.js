@@ -43,6 +43,7 @@ export function incomplete(shards) {
 export function transformerBadges(t) {
   return [
     t.at_risk_kw > 0 && badge(`at risk: ${kw(t.at_risk_kw)}, ${t.at_risk_min} min`, 'critical'),
+    t.derated && badge(`limit set by an operator; imported as ${kw(t.imported_limit_kw ?? 0)}`),
     t.over_without_event && badge('over with no event', 'warning'),
     t.meter_stale && (t.meter_at ? badge('stale meter', 'warning') : badge('no meter', '')),
   ];

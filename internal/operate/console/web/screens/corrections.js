@@ -1,0 +1,68 @@
+// What operators lay over a home's imported row: opt-outs, a medical exclusion, its transformer, and whether it is enrolled.
+
+import * as api from '../api.js';
+import { h } from '../dom.js';
+import { moment, parseLocal } from '../format.js';
+import { now, zone } from '../session.js';
+import { confirmAction, control, facts, field, panel, transformerLink } from '../widgets.js';
+
+/** @typedef {import('../dom.js').Content} Content */
+
+/** Those that are not over. @param {API.Home} home */
+export const optOutsOf = home => (home.opt_outs ?? []).filter(optOut => Date.parse(optOut.until ?? '') > now());
+/** @param {API.OptOut} optOut */
+export const during = ({ from, until }) => `from ${moment(from)} until ${moment(until)}`;
+
+/** @param {API.Home} home */
+export function enrolment(home) {
+  /**
+   * A button whose change is made only to the home as it is shown.
+   * @param {string} verb @param {string} consequences @param {(conditions: api.Conditions, values: Record<string, string>) => Promise<void>} act
+   * @param {() => Content} [fields]
+   */
+  const button = (verb, consequences, act, fields) => control('button.small', `${verb}…`, () => confirmAction({
+    title: `Home ${home.id}`,
+    fields: fields?.(),
+    prepare: async (values, requestID) => ({ consequences: h('p', {}, consequences), verb, act: () => act({ requestID, version: home.version }, values) }),
+  }));
+  if (home.unenrolled) {
+    return panel('Enrolment', button('Enrol again', 'It takes part in events again, with its imported devices.', conditions => api.enrol(home.id, conditions)),
+      h('p', {}, 'It is unenrolled, and no import changes that.'));
+  }
+  const { imported_transformer: imported, medical: byOperator } = home.corrections ?? {};
+  const optOuts = optOutsOf(home);
+  /** @param {Content[]} content */
+  const row = (...content) => h('div.actions', {}, ...content);
+  /** @param {string} label @param {string} name */
+  const time = (label, name) => field(`${label}, in ${zone()}`, h('input', { name, type: 'datetime-local' }));
+  return panel('Enrolment',
+    button('Unenrol', 'It will be in no further event, whatever is imported. Its record stays.', conditions => api.unenrol(home.id, conditions)),
+    facts({
+      Transformer: row(transformerLink(home.transformer), imported && h('span.muted', {}, `corrected; imported as ${imported}`),
+        button('Move', 'Imports do not undo this.', (conditions, { to }) => api.move(home.id, { transformer: to.trim() }, conditions),
+          () => field('The transformer that it is behind', h('input', { name: 'to', value: home.transformer }))),
+        imported && button('Use the imported one', `It goes back behind ${imported}.`, conditions => api.useImportedTransformer(home.id, conditions))),
+      'Medically excluded': row(h('span', {}, byOperator ? 'yes, by an operator' : home.medical ? 'yes, as imported' : 'no'), byOperator
+        ? button('End the exclusion', 'Its heating may be cut again, unless its imported row says that it is medical.', conditions => api.setMedical(home.id, false, conditions))
+        : button('Exclude', 'It is brought out of any event and given no more plans, whatever imports say.', conditions => api.setMedical(home.id, true, conditions))),
+      'Opted out': [
+        optOuts.map(optOut => row(h('span', {}, during(optOut)),
+          button('End this opt-out', `It is no longer opted out ${during(optOut)}.`, conditions => api.endOptOut(home.id, optOut.from ?? '', conditions)))),
+        row(optOuts.length === 0 && h('span', {}, 'no'),
+          button('Add an opt-out', 'No event that overlaps this time cuts the home. A blank start is now.',
+            (conditions, values) => api.optOut(home.id, typedSpan(values), conditions), () => [time('From', 'from'), time('Until', 'until')]),
+          optOuts.length > 1 && button('End all opt-outs', 'It takes part in every event again.', conditions => api.optOut(home.id, {}, conditions)))],
+    }));
+}
+
+/** The span is worked out once for what was typed, so that confirming again repeats the same request. @type {WeakMap<object, API.OptOut>} */
+const spans = new WeakMap();
+
+/** @param {Record<string, string>} values */
+function typedSpan(values) {
+  if (!values.until) throw new Error('say when the opt-out ends');
+  const [from, until] = [values.from ? parseLocal(values.from) : now(), parseLocal(values.until)].map(at => new Date(at).toISOString());
+  const span = spans.get(values) ?? { from, until };
+  spans.set(values, span);
+  return span;
+}
