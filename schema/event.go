@@ -68,9 +68,32 @@ type Event struct {
 	AdmittedKW        float64 `json:"admitted_kw" doc:"A promise, net of expected overrides and silent devices."`
 	AdmittedKWPerHome float64 `json:"admitted_kw_per_home"`
 
+	ExpectedKW float64    `json:"expected_kw" doc:"What can be counted on now: the shortfall's figure if there is one, or else what was admitted for the present minute of the cut."`
+	Shortfall  *Shortfall `json:"shortfall,omitempty" doc:"Present while less is expected than was admitted. An event that ended so keeps it."`
+
 	Changes []Change `json:"changes,omitempty"`
 	Limits  []Limit  `json:"limits,omitempty" doc:"In the answer to a call, and in an event's limits."`
 }
+
+// Shortfall says that something has taken away part of what an event was admitted with.
+type Shortfall struct {
+	Since      time.Time `json:"since" doc:"When that was first seen."`
+	At         time.Time `json:"at" doc:"The minute that falls shortest, which the two figures are for."`
+	AdmittedKW float64   `json:"admitted_kw"`
+	ExpectedKW float64   `json:"expected_kw"`
+	Causes     []string  `json:"causes" doc:"Stable codes: homes_withdrawn, derated, frozen, shed, devices_unavailable or forecast."`
+	Reason     string    `json:"reason" doc:"The same in one sentence."`
+}
+
+// The causes of a Shortfall.
+const (
+	CauseWithdrawn   = "homes_withdrawn"
+	CauseDerated     = "derated"
+	CauseFrozen      = "frozen"
+	CauseShed        = "shed"
+	CauseUnavailable = "devices_unavailable"
+	CauseForecast    = "forecast"
+)
 
 // Limit says why a transformer gives less than it was asked for.
 type Limit struct {
@@ -87,10 +110,17 @@ var reasonWords = map[string]string{
 	"comfort":              "homes would grow too cold, or catch up too late",
 	"transformer_headroom": "the transformer lacks the room to repay a deeper cut",
 	"feeder_ceiling":       "a deeper cut would give the feeder a new peak",
-	"devices_unavailable":  "devices are silent, overridden, opted out or excluded",
+	"promised":             "the rest is promised to other events, which spend the same heat",
+	"not_yet_plannable":    "with the events around it, the cut lies too far ahead to be planned yet",
+	CauseUnavailable:       "devices are silent, overridden, opted out or excluded",
+	CauseWithdrawn:         "homes have since been excluded, opted out, unenrolled or moved",
+	CauseDerated:           "transformers' limits have since been lowered",
+	CauseFrozen:            "new plans are frozen",
+	CauseShed:              "a transformer is being shed",
+	CauseForecast:          "the latest forecast and readings leave less to cut",
 }
 
-// ExplainReason puts a Limit's Reason into words.
+// ExplainReason puts a Limit's Reason, or a cause of a Shortfall, into words.
 func ExplainReason(reason string) string {
 	if words, known := reasonWords[reason]; known {
 		return words

@@ -57,7 +57,7 @@ type device struct {
 
 func runTrial(w *world.World, f *world.Feeder, s setup) *trial {
 	t := &trial{setup: s, world: w, feeder: f, models: forecast.New()}
-	t.book = settle.New(t.models, func(grid.Slot) []*protocol.Plan { return nil })
+	t.book = settle.New(t.models, t)
 	var transformers []int
 	for i := f.First; i < f.End; i++ {
 		transformers = append(transformers, i)
@@ -216,3 +216,10 @@ func (t *trial) log(entry judge.Entry) {
 		t.truths = append(t.truths, entry.Truth)
 	}
 }
+
+// A trial is its book's settle.Roll. It has one event, and no home moves.
+
+func (t *trial) Unanswered(grid.Slot) []*protocol.Plan          { return nil }
+func (t *trial) Serves(slot grid.Slot, _ protocol.EventID) bool { return t.held(slot) != nil }
+func (t *trial) Planned(grid.Slot, protocol.EventID) bool       { return false }
+func (t *trial) Arrived(grid.Slot) protocol.Instant             { return 0 }

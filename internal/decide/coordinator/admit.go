@@ -1,10 +1,14 @@
 package coordinator
 
 import (
+	"cmp"
+
 	"northmere.example/rebound/internal/decide/owner"
+	"northmere.example/rebound/internal/model/commitment"
 	"northmere.example/rebound/internal/state/control"
 	"northmere.example/rebound/internal/state/shard"
 	"northmere.example/rebound/protocol"
+	"northmere.example/rebound/schema"
 )
 
 const (
@@ -30,9 +34,8 @@ type admission struct {
 // bid is one shard's part in a round.
 type bid struct {
 	question
-	answered bool
-	// offer is nil if the shard refused.
-	offer *owner.Offer
+	// reply is nil until the shard has answered, and has no offer if it refused.
+	reply *owner.Reply
 }
 
 // admit gathers offers, and proposes a decision once all are in or time is up.
@@ -50,14 +53,10 @@ func (k *Coordinator) admit() {
 	answered := 0
 	for i, to := range e.Shards {
 		switch b := &a.bids[i]; {
-		case b.answered:
+		case b.reply != nil:
 			answered++
 		case !hopeless && k.state.CaughtUp(to, a.version):
-			k.ask(&b.question, to, owner.Request{Reserve: &e.Order}, func(reply *owner.Reply) {
-				if !b.answered {
-					b.answered, b.offer = true, reply.Offer
-				}
-			})
+			k.ask(&b.question, to, owner.Request{Reserve: &e.Order}, func(reply *owner.Reply) { b.reply = cmp.Or(b.reply, reply) })
 		}
 	}
 	deadline := offerDeadline
@@ -73,30 +72,55 @@ func (k *Coordinator) admit() {
 
 // conclude sums the offers into a decision, or into a raise if that could do better.
 func (a *admission) conclude(round control.Round) control.Change {
-	decide := &control.Decide{Event: a.event, Round: a.raises}
-	var offers []*owner.Offer
-	for _, b := range a.bids {
-		if b.offer == nil {
-			decide.Missing++
-			continue
-		}
-		offers, decide.Limits = append(offers, b.offer), append(decide.Limits, round.Restate(b.offer.Limits)...)
+	replies := make([]*owner.Reply, len(a.bids))
+	for i := range a.bids {
+		replies[i] = a.bids[i].reply
 	}
-	decide.Yield = YieldOf(offers...)
-	// Another round would wait for a missing shard all over again.
-	if next, ok := round.Next(decide.Yield); ok && decide.Missing == 0 {
+	offers := Sum(replies...)
+	if next, ok := offers.Next(round); ok {
 		return &control.Raise{Event: a.event, Round: a.raises, AskPerHome: next.AskPerHome}
 	}
-	return decide
+	return &control.Decide{Event: a.event, Round: a.raises, Offer: offers.Offer, Missing: offers.Missing, Limits: offers.Short(round)}
 }
 
-// YieldOf sums offers, any of which may be nil.
-func YieldOf(offers ...*owner.Offer) control.Yield {
-	var sum control.Yield
-	for _, o := range offers {
-		if o != nil {
-			sum.Add(control.Yield{FirmWatts: int64(o.Firm), MovingWatts: int64(o.Moving), PlannedHomes: o.PlannedHomes, RoomyHomes: o.RoomyHomes, RecoveredBy: o.RecoveredBy})
+// Offers sums the shards' replies to one order.
+type Offers struct {
+	commitment.Offer
+	Load []schema.LoadPoint
+	// Missing counts the shards that made no offer.
+	Missing int
+	limits  control.Limits
+}
+
+// Sum adds up replies, any of which may be nil.
+func Sum(replies ...*owner.Reply) (sum Offers) {
+	for _, r := range replies {
+		if r == nil || r.Offer == nil {
+			sum.Missing++
+			continue
+		}
+		sum.Add(*r.Offer)
+		sum.limits = append(sum.limits, r.Limits...)
+		for i, point := range r.Load {
+			if i == len(sum.Load) {
+				sum.Load = append(sum.Load, schema.LoadPoint{At: point.At})
+			}
+			sum.Load[i].BaselineKW += point.BaselineKW
+			sum.Load[i].PredictedKW += point.PredictedKW
 		}
 	}
 	return sum
+}
+
+// Short lists the transformers that give less than the operator asked, which is not what a raised round asks.
+func (o *Offers) Short(round control.Round) (short control.Limits) {
+	if round.Raises == 0 {
+		return o.limits
+	}
+	for _, l := range o.limits {
+		if l.AskedKW *= round.Call.AskKWPerHome / round.AskPerHome.KW(); l.OfferedKW < l.AskedKW {
+			short = append(short, l)
+		}
+	}
+	return short
 }

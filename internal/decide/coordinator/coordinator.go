@@ -1,5 +1,5 @@
 // Package coordinator drives the shards to do what the control state says: it delivers
-// the desired state, has calls decided, and watches the cuts that are under way.
+// the desired state, has calls decided, and holds events to their promises.
 //
 // A Coordinator exists only on the control group's leader. All that it remembers is what is
 // in flight, so a new one carries on from the state alone. The package has no I/O, clocks or goroutines.
@@ -35,7 +35,7 @@ type Coordinator struct {
 	lines     [][control.Lanes]line // by shard, less one
 	yields    map[control.YieldWanted]*question
 	admission *admission
-	balancer  balancer
+	watch     watch
 	// sweepAt is the timer reading from which a sweep may be proposed again.
 	sweepAt protocol.Millis
 

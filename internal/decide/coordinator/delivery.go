@@ -68,7 +68,7 @@ func (k *Coordinator) askYields() {
 		}
 		if !k.state.OrderAwaited(w.Event, w.Shard) {
 			k.ask(k.yields[w], w.Shard, owner.Request{Revised: &owner.Revised{Event: w.Event, Revision: w.Revision}}, func(reply *owner.Reply) {
-				k.propose(&control.Yielded{YieldWanted: w, Yield: YieldOf(reply.Offer)})
+				k.propose(&control.Yielded{YieldWanted: w, Offer: Sum(reply).Offer})
 			})
 		}
 	}

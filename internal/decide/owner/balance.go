@@ -1,64 +1,77 @@
 package owner
 
 import (
-	"northmere.example/rebound/internal/decide/planner"
+	"slices"
+
+	"northmere.example/rebound/internal/model/commitment"
 	"northmere.example/rebound/internal/state/shard"
 	"northmere.example/rebound/protocol"
 	"northmere.example/rebound/schema"
 )
 
-// BalanceMinutes is how many of the latest minutes a Balance covers.
+// BalanceMinutes is how many of the latest minutes a Balance measures.
 const BalanceMinutes = 2
 
-// BalanceQuery asks how an event's cut stands against its promise.
-type BalanceQuery struct {
-	Event protocol.EventID
-	// MakeUp, if not nil, replaces the extra that the shard is asked of each home.
-	MakeUp *protocol.Watts
-}
-
-// Balance is a shard's part of an event's cut in the latest minutes.
+// Balance says how an event stands against its promise, in one shard or several.
 type Balance struct {
-	PromisedKW, MeasuredKW float64
-	// RoomyHomes is as in Offer. Only those are asked for MakeUp more.
+	// Promised and Measured are for the latest minutes of a cut under way. Both are zero where those were not measured.
+	Promised, Measured commitment.Watts
+	// RoomyHomes is as in an offer. Only those are asked to make up for others.
 	RoomyHomes int
-	MakeUp     protocol.Watts
+	// Expected is what the rest of the cut is now expected to give, unless Unsure.
+	Expected commitment.Profile
+	Unsure   bool
+	// Causes says why some sections expect less than they promised. It is sorted.
+	Causes []string
 }
 
-// balance returns nil if the cut is not under way. A make-up is soft: the coordinator repeats it to a new owner.
-func (o *Owner) balance(q *BalanceQuery) *Balance {
-	e := o.state.Event(q.Event)
-	if e == nil || e.Stage != shard.Released || e.End <= o.now.Minute() {
-		return nil
+// Add takes in the balance of other shards.
+func (b *Balance) Add(other *Balance) {
+	b.Promised, b.Measured, b.RoomyHomes = b.Promised+other.Promised, b.Measured+other.Measured, b.RoomyHomes+other.RoomyHomes
+	b.Expected, b.Unsure = b.Expected.Plus(other.Expected), b.Unsure || other.Unsure
+	b.Causes = slices.Compact(slices.Sorted(slices.Values(slices.Concat(b.Causes, other.Causes))))
+}
+
+func (o *Owner) balance(id protocol.EventID) *Balance {
+	e := o.state.Event(id)
+	if e == nil || e.Stage != shard.Admitted || e.End <= o.now.Minute() {
+		return &Balance{Unsure: true}
 	}
-	if q.MakeUp != nil && *q.MakeUp != o.makeUps[e.Event] {
-		o.makeUps[e.Event] = *q.MakeUp
-		for _, s := range o.covered(&e.Order) {
-			s.urgent = true
-		}
-	}
-	balance := &Balance{MakeUp: o.makeUps[e.Event]}
-	report, _ := o.book.Reduction(e.Event, schema.ReductionQuery{}, o.held)
-	// A new owner only estimates the minutes before it took over.
-	if len(report.Points) < BalanceMinutes || o.now.Sub(o.started) < (BalanceMinutes+2)*protocol.OneMinute {
-		return balance
-	}
-	for _, point := range report.Points[len(report.Points)-BalanceMinutes:] {
-		balance.MeasuredKW += point.ReductionKW / BalanceMinutes
-	}
-	for _, s := range o.covered(&e.Order) {
-		order, homes := s.order(&e.Order)
-		promised := order.PromisedAt(o.now.Minute())
-		if balance.PromisedKW += promised.KW(); roomy(order.Ask, promised) {
-			balance.RoomyHomes += homes
+	balance := o.measure(e)
+	for _, s := range o.sections {
+		if s.owes(e) && !s.barred() {
+			balance.Unsure = true
+		} else if c := e.Commitment(s.index); c != nil {
+			part := Balance{Unsure: true}
+			if i := slices.IndexFunc(s.expected, func(x expectation) bool { return x.event == id && x.revision == c.Revision }); i >= 0 {
+				part = Balance{Expected: s.expected[i].gives, Causes: s.expected[i].causes}
+			}
+			balance.Add(&part)
 		}
 	}
 	return balance
 }
 
-// addMakeUp raises the ask of a section that promised all that it was asked for.
-func (o *Owner) addMakeUp(order *planner.Order, homes int) {
-	if roomy(order.Ask, order.PromisedAt(o.now.Minute())) {
-		order.Ask = askOf(order.Ask, o.makeUps[order.Event], homes)
+// measure compares the latest minutes of a cut with the promise for them.
+func (o *Owner) measure(e *shard.Event) *Balance {
+	balance, now := new(Balance), o.now.Minute()
+	// A new owner only estimates the minutes before it took over.
+	if now < e.Start || o.now.Sub(o.started) < (BalanceMinutes+2)*protocol.OneMinute {
+		return balance
 	}
+	report, _ := o.book.Reduction(e.Event, schema.ReductionQuery{}, o.held)
+	if len(report.Points) < BalanceMinutes {
+		return balance
+	}
+	for _, point := range report.Points[len(report.Points)-BalanceMinutes:] {
+		balance.Measured += commitment.Watts(1000 * point.ReductionKW / BalanceMinutes)
+	}
+	for _, s := range o.covered(&e.Order) {
+		order, homes := s.order(&e.Order)
+		promised, c := order.PromisedAt(now), e.Commitment(s.index)
+		if balance.Promised += commitment.Watts(promised); c != nil && !c.Capped && roomy(order.Ask, promised) {
+			balance.RoomyHomes += homes
+		}
+	}
+	return balance
 }

@@ -34,7 +34,7 @@ func BenchmarkApply(b *testing.B) {
 	order.End, order.CeilingPct = order.Start+180, 130 // so that recovery takes many turns
 	var log [][]byte
 	r.stalled = true
-	for _, request := range []owner.Request{{Reserve: &order}, {Change: &shard.Release{Order: order}}} {
+	for _, request := range []owner.Request{{Reserve: &order}, {Change: &shard.Verdict{Stage: shard.Admitted, Order: order}}} {
 		for r.send(request); len(r.log) > 0; r.settle() {
 			log = append(log, wire.Append(nil, r.log[0]))
 			r.commit()

@@ -46,7 +46,7 @@ func TestShortCutOnTheFirstDayIsOverWithinSixHours(t *testing.T) {
 		order := r.order(1)
 		order.End, order.CeilingPct = order.Start+20, 0
 		r.ask(owner.Request{Reserve: &order})
-		r.change(&shard.Release{Order: order})
+		r.change(&shard.Verdict{Stage: shard.Admitted, Order: order})
 		if r.run(int(order.End + 6*60 - r.minute(0))); r.armed() > 0 {
 			t.Errorf("under a limit of %d W, %d homes are still held", limit, r.armed())
 		}

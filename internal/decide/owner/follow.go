@@ -1,7 +1,6 @@
 package owner
 
 import (
-	"maps"
 	"slices"
 
 	"northmere.example/rebound/internal/decide/planner"
@@ -42,6 +41,7 @@ func (o *Owner) follow(result *shard.Result) {
 			o.setWeather()
 		}
 		o.followEvents()
+		o.doubtExpectations()
 		o.survey.stale()
 	case *shard.Learn:
 	default:
@@ -62,6 +62,7 @@ func (o *Owner) followFleet(result *shard.Result) {
 	o.contacts = append(o.contacts, make([]contact, len(s.Devices)-len(o.contacts))...)
 	o.transformers = append(o.transformers, make([]transformer, len(s.Transformers)-len(o.transformers))...)
 	o.models.Expect(len(s.Devices))
+	o.book.Leave(slices.DeleteFunc(slices.Clone(result.Devices), func(slot grid.Slot) bool { return s.Devices[slot].Standing != shard.Gone }), o.held)
 	o.followSections()
 	o.listHomes()
 	for _, t := range result.Transformers {
@@ -131,9 +132,6 @@ func (o *Owner) followEvents() {
 			o.recent = append(o.recent, e)
 		}
 	}
-	maps.DeleteFunc(o.makeUps, func(id protocol.EventID, _ protocol.Watts) bool {
-		return !slices.ContainsFunc(o.active, func(e *shard.Event) bool { return e.Event == id })
-	})
 	o.measureEvents()
 }
 

@@ -36,6 +36,7 @@ func (o *Owner) upkeep() {
 			s.saveTotals(&shard.Learn{}, nil)
 		}
 	}
+	o.expect()
 	if !o.suspect && o.elapsed(o.sweptAt, sweepEvery) && len(o.state.Transformers) > 0 {
 		o.sweptAt = o.now
 		o.propose(&shard.Sweep{ReportGap: o.reportGap}, nil)
@@ -98,9 +99,9 @@ func (o *Owner) restoreLearning() {
 // pastEvents returns when this shard's own events held devices, so that a history of those days teaches no habit.
 func (o *Owner) pastEvents() (spans []forecast.Span) {
 	for _, e := range o.state.Events {
-		for _, share := range e.Shares {
-			if e.Stage == shard.Released && e.End > e.Start {
-				spans = append(spans, forecast.Span{Feeder: o.state.Sections[share.Section].Feeder, From: e.Start, Until: max(e.End, e.PlansEnd)})
+		for _, c := range e.Commitments {
+			if e.Stage == shard.Admitted && e.End > e.Start && o.state.Covers(&e.Order, c.Section) {
+				spans = append(spans, forecast.Span{Feeder: o.state.Sections[c.Section].Feeder, From: e.Start, Until: max(e.End, e.PlansEnd)})
 			}
 		}
 	}

@@ -4,38 +4,31 @@ import (
 	"cmp"
 	"slices"
 
+	"northmere.example/rebound/internal/model/commitment"
 	"northmere.example/rebound/internal/model/grid"
 	"northmere.example/rebound/internal/state/shard"
 	"northmere.example/rebound/protocol"
 	"northmere.example/rebound/schema"
 )
 
-// reserved sums the shares that the sections hold for an order.
-func (o *Owner) reserved(order *shard.Order) *Offer {
-	offer, e := new(Offer), o.state.Event(order.Event)
+// reserved sums the commitments that the sections hold for an order.
+func (o *Owner) reserved(order *shard.Order) *Reply {
+	reply, e := &Reply{Offer: new(commitment.Offer)}, o.state.Event(order.Event)
 	for _, s := range o.covered(order) {
 		asked, homes := s.order(order)
-		share := cmp.Or(e.Share(s.index), new(shard.Share))
-		offer.addHomes(homes, asked.Ask, share.Firm)
-		offer.Firm += share.Firm
-		offer.Limits = o.appendLimits(offer.Limits, share.Limits)
-		for _, t := range s.members {
-			offer.PlannedHomes += o.countHomes(t, func(slot grid.Slot) bool {
-				account := o.state.Account(slot)
-				return account.Reserved || e.Planned.Has(slot)
-			})
-			offer.RecoveredBy = max(offer.RecoveredBy, o.state.Transformers[t].Ledger.End())
+		c := cmp.Or(e.Commitment(s.index), new(shard.Commitment))
+		part := commitment.Offer{Firm: c.Promised.At(order.Start)}
+		if !c.Capped && roomy(asked.Ask, narrow(part.Firm)) {
+			part.RoomyHomes = homes
 		}
+		for _, t := range s.members {
+			part.PlannedHomes += o.countHomes(t, func(slot grid.Slot) bool { return o.state.Account(slot).Reserved || e.Planned.Has(slot) })
+			part.RecoveredBy = max(part.RecoveredBy, o.state.Transformers[t].Ledger.End())
+		}
+		reply.Offer.Add(part)
+		reply.Limits = o.appendLimits(reply.Limits, c.Limits)
 	}
-	return offer
-}
-
-// addHomes counts the homes of a section that was asked for so much, and gives so much.
-func (offer *Offer) addHomes(homes int, asked, firm protocol.Watts) {
-	offer.Homes += homes
-	if roomy(asked, firm) {
-		offer.RoomyHomes += homes
-	}
+	return reply
 }
 
 // roomy reports whether a section gives all that it was asked for, and so might give more.
@@ -43,17 +36,15 @@ func roomy(asked, firm protocol.Watts) bool { return firm >= asked-asked/100 }
 
 // progress says how much of what is promised to an event rests on plans that
 // are booked for its present end, and how much on plans that have yet to move.
-func (o *Owner) progress(e *shard.Event) *Offer {
-	offer := new(Offer)
+func (o *Owner) progress(e *shard.Event) *commitment.Offer {
+	offer := new(commitment.Offer)
 	for _, s := range o.covered(&e.Order) {
-		_, homes := s.order(&e.Order)
-		offer.Homes += homes
 		var serving, moved int64
 		for _, t := range s.members {
 			accounts := o.state.Transformers[t].Ledger.Accounts
 			for i := range accounts {
 				plan := accounts[i].Newest()
-				if accounts[i].Departed || plan == nil || plan.End() == 0 || !slices.Contains(plan.Events, e.Event) {
+				if accounts[i].Departed || plan == nil || plan.End() == 0 || !slices.Contains(o.state.EventsOf(accounts[i].Slot, plan.Version), e.Event) {
 					continue
 				}
 				offer.RecoveredBy = max(offer.RecoveredBy, plan.End())
@@ -64,9 +55,9 @@ func (o *Owner) progress(e *shard.Event) *Offer {
 			}
 			offer.PlannedHomes += o.countHomes(t, e.Planned.Has)
 		}
-		if share := e.Share(s.index); share != nil && share.End >= e.End && e.End > max(e.Start, o.now.Minute()) {
-			booked := protocol.Watts(int64(share.Firm) * moved / max(serving, 1))
-			offer.Firm, offer.Moving = offer.Firm+booked, offer.Moving+share.Firm-booked
+		if promised := e.Promised(s.index).At(e.End - 1); e.End > o.now.Minute() {
+			booked := promised * commitment.Watts(moved) / commitment.Watts(max(serving, 1))
+			offer.Firm, offer.Moving = offer.Firm+booked, offer.Moving+promised-booked
 		}
 	}
 	return offer
@@ -97,10 +88,10 @@ func (o *Owner) reserve(order *shard.Order) func() (bool, *Reply) {
 	return func() (bool, *Reply) {
 		e, waiting := o.state.Event(order.Event), false
 		switch {
-		case e != nil && e.Stage == shard.Aborted:
+		case e != nil && e.Stage == shard.Refused:
 			return false, &Reply{Err: schema.Errorf(schema.Conflict, "event %d was refused", order.Event)}
-		case e != nil && e.Stage == shard.Released:
-			return false, &Reply{Offer: o.reserved(order)}
+		case e != nil && e.Stage == shard.Admitted:
+			return false, o.reserved(order)
 		case e != nil && e.AskPerHome != order.AskPerHome:
 			return false, &Reply{Err: schema.Errorf(schema.Unavailable, "event %d is being reserved for another ask", order.Event)}
 		case o.state.Frozen:
@@ -109,7 +100,7 @@ func (o *Owner) reserve(order *shard.Order) func() (bool, *Reply) {
 			return false, &Reply{Err: schema.Errorf(schema.Unavailable, "the owner's clock disagrees with its peers'")}
 		}
 		for _, s := range o.covered(order) {
-			if e != nil && e.Share(s.index) != nil {
+			if e != nil && e.Commitment(s.index) != nil {
 				continue
 			}
 			if s.ready() {
@@ -121,7 +112,7 @@ func (o *Owner) reserve(order *shard.Order) func() (bool, *Reply) {
 		if waiting {
 			return false, nil
 		}
-		return false, &Reply{Offer: o.reserved(order)}
+		return false, o.reserved(order)
 	}
 }
 
@@ -131,10 +122,10 @@ func (o *Owner) revised(id protocol.EventID) func() (bool, *Reply) {
 	return func() (bool, *Reply) {
 		e := o.state.Event(id)
 		if e == nil || !slices.Contains(o.active, e) {
-			return false, &Reply{Offer: new(Offer)}
+			return false, &Reply{Offer: new(commitment.Offer)}
 		}
 		for _, s := range o.covered(&e.Order) {
-			if share := e.Share(s.index); (share == nil || share.Revision < e.Revision) && !s.barred() {
+			if s.owes(e) && !s.barred() {
 				return false, nil
 			}
 		}

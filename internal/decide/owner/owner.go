@@ -43,10 +43,8 @@ type Owner struct {
 	sections     []*section
 	models       *forecast.Models
 	book         *settle.Book
-	// active lists the released events whose cut or plans have yet to end, and recent those of the last days.
+	// active lists the admitted events whose cut or plans have yet to end, and recent those of the last days.
 	active, recent []*shard.Event
-	// makeUps holds the extra that is asked of each home, for cuts that have fallen short elsewhere.
-	makeUps map[protocol.EventID]protocol.Watts
 
 	mail mailbag
 	// Previews wait apart from other jobs, and come after all else. previewing means that a section is aside.
@@ -106,8 +104,7 @@ var errDropped = errors.New("the log did not take the command")
 // New takes over a shard in the given term.
 func New(state *shard.State, term uint64, now protocol.Instant) *Owner {
 	o := &Owner{state: state, epoch: term, started: now, now: now, sweptAt: now.Add(firstHearing - sweepEvery), models: forecast.New()}
-	o.book, o.reportGap = settle.New(o.models, o.unanswered), max(state.ReportGap, usualReportGap)
-	o.makeUps = map[protocol.EventID]protocol.Watts{}
+	o.book, o.reportGap = settle.New(o.models, roll{o}), max(state.ReportGap, usualReportGap)
 	o.aside = func(work, then func()) {
 		work()
 		then()

@@ -58,7 +58,7 @@ func TestLatePlanIsDeclinedAndReplaced(t *testing.T) {
 
 func TestShardThatMissedTheDeadlineStillJoins(t *testing.T) {
 	r := newRig(t, 2, 20)
-	r.change(&shard.Release{Order: r.order(1)})
+	r.change(&shard.Verdict{Stage: shard.Admitted, Order: r.order(1)})
 	if r.armed() == 0 {
 		t.Error("no home is armed")
 	}
@@ -72,7 +72,7 @@ func TestSecondReservationWaitsForTheFirstDecision(t *testing.T) {
 	if _, answered := r.replies[id]; answered {
 		t.Fatal("a reservation was built on an undecided one")
 	}
-	r.change(&shard.Release{Order: first})
+	r.change(&shard.Verdict{Stage: shard.Admitted, Order: first})
 	if r.replies[id].Offer == nil {
 		t.Fatalf("no offer after the decision: %+v", r.replies[id])
 	}
@@ -83,14 +83,14 @@ func TestEventCanBeReservedAgainForMore(t *testing.T) {
 	low, high := r.order(1), r.order(1)
 	low.AskPerHome, high.AskPerHome = 200, 400
 	first := r.reserve(low)
-	again := &shard.Unreserve{Event: 1, AskPerHome: high.AskPerHome}
+	again := &shard.Verdict{Stage: shard.Reserving, Order: high}
 	r.change(again)
 	if r.replies[r.send(owner.Request{Reserve: &low})].Err == nil {
 		t.Error("a late repeat of the first ask was reserved")
 	}
 	second := r.reserve(high)
 	r.change(again)
-	r.change(&shard.Release{Order: high})
+	r.change(&shard.Verdict{Stage: shard.Admitted, Order: high})
 	if first.RoomyHomes != 40 || second.Firm <= first.Firm || r.armed() != second.PlannedHomes {
 		t.Errorf("offers of %+v and then %+v, with %d homes armed", first, second, r.armed())
 	}
@@ -113,12 +113,13 @@ func TestDroppedBookingIsPlannedAgain(t *testing.T) {
 func TestPreviewBooksNothing(t *testing.T) {
 	r := newRig(t, 2, 20)
 	order, before := r.order(1), wire.Append(nil, r.state)
-	preview := r.ask(owner.Request{Preview: &order}).Offer
+	reply := r.ask(owner.Request{Preview: &order})
+	preview := reply.Offer
 	if !slices.Equal(before, wire.Append(nil, r.state)) {
 		t.Error("the preview changed the state")
 	}
 	offer := r.reserve(order)
-	if preview.Firm != offer.Firm || preview.PlannedHomes != offer.PlannedHomes || preview.Homes != 40 || len(preview.Load) == 0 {
+	if preview.Firm != offer.Firm || preview.PlannedHomes != offer.PlannedHomes || preview.RoomyHomes != offer.RoomyHomes || len(reply.Load) == 0 {
 		t.Errorf("the preview is %+v, and the offer %+v", preview, offer)
 	}
 }
@@ -172,7 +173,7 @@ func TestFreezeStopsNewPlansButNotAChangeOrARelease(t *testing.T) {
 	r.change(&shard.Freeze{Frozen: true})
 	plans := len(r.entries(1, "", schema.EntryPlan))
 	order.Revision, order.End = 2, order.End+30
-	r.change(&shard.Revise{Order: order})
+	r.change(&shard.Verdict{Stage: shard.Admitted, Order: order})
 	if offer := r.ask(owner.Request{Revised: &owner.Revised{Event: order.Event, Revision: order.Revision}}).Offer; offer.Firm+offer.Moving != 0 {
 		t.Errorf("promised %+v for an extension that cannot be planned", offer)
 	}
@@ -198,10 +199,10 @@ func TestShedTouchesOneTransformer(t *testing.T) {
 	r := newRig(t, 4, 10)
 	order := shard.Order{Event: 1, Revision: 1, Start: r.minute(2), End: r.minute(32), Shed: "t2"}
 	offer := r.reserve(order)
-	r.change(&shard.Release{Order: order})
+	r.change(&shard.Verdict{Stage: shard.Admitted, Order: order})
 	r.run(15)
 	plans := r.entries(1, "", schema.EntryPlan)
-	if offer.Homes != 10 || offer.Firm == 0 || len(plans) == 0 || slices.ContainsFunc(plans, func(e schema.Entry) bool { return e.Transformer != "t2" }) {
+	if offer.PlannedHomes > 10 || offer.Firm == 0 || len(plans) == 0 || slices.ContainsFunc(plans, func(e schema.Entry) bool { return e.Transformer != "t2" }) {
 		t.Errorf("offer %+v, with %d plans", offer, len(plans))
 	}
 }
@@ -343,7 +344,7 @@ func TestRestoreGrantsNothingUntilLostPlansAreOver(t *testing.T) {
 	lost := r.order(1)
 	lost.Feeders = []string{"elm"}
 	r.reserve(lost)
-	r.change(&shard.Release{Order: lost})
+	r.change(&shard.Verdict{Stage: shard.Admitted, Order: lost})
 	r.run(20)
 	r.state, r.follower = backup, roundTrip(t, backup)
 	r.failOver()
@@ -404,13 +405,13 @@ func TestHostileReportsChangeNothingButTheirOwnNotes(t *testing.T) {
 
 func TestMemoryStaysFlatAndOldEventsAreArchivedThenDropped(t *testing.T) {
 	r := newRig(t, 1, 6)
-	r.change(&shard.Retain{Days: 5})
 	var sizes, rows []int
 	for day := range protocol.EventID(30) {
 		for _, event := range []protocol.EventID{2*day + 1, 2*day + 2} {
-			r.change(&shard.Release{Order: r.order(event)})
+			r.change(&shard.Verdict{Stage: shard.Admitted, Order: r.order(event)})
 			r.run(12 * 60)
 		}
+		r.change(&shard.Retain{FirstEvent: 2*max(day, 5) - 9, FirstDay: record.DayOf(r.now) - 5})
 		sizes, rows = append(sizes, len(wire.Append(nil, r.state))), append(rows, len(r.record))
 	}
 	if sizes[29] > slices.Max(sizes[8:15])*11/10 || rows[29] > slices.Max(rows[8:15])*3/2 {
@@ -423,7 +424,7 @@ func TestMemoryStaysFlatAndOldEventsAreArchivedThenDropped(t *testing.T) {
 	if err != nil || !r.view(owner.Query{Settlement: 55}).Archived {
 		t.Fatalf("the event is not archived: %v", err)
 	}
-	if homes := book.Settlements(55, nil); len(homes) == 0 || !homes[0].Final {
+	if homes, _ := book.Settlements(55, nil); len(homes) == 0 || !homes[0].Final {
 		t.Errorf("archived settlements: %+v", homes)
 	}
 }

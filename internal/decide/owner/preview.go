@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"northmere.example/rebound/internal/decide/planner"
+	"northmere.example/rebound/internal/model/commitment"
 	"northmere.example/rebound/internal/state/ledger"
 	"northmere.example/rebound/internal/state/shard"
 	"northmere.example/rebound/protocol"
@@ -28,24 +29,24 @@ func (o *Owner) Abandon(id uint64) {
 // preview works out an offer section by section, and books nothing. The owner only takes
 // a snapshot of each section, and holds one at a time however many previews are open.
 func (o *Owner) preview(order *shard.Order) func() (bool, *Reply) {
-	sections, offer := o.covered(order), new(Offer)
+	sections, reply := o.covered(order), &Reply{Offer: new(commitment.Offer)}
 	return func() (bool, *Reply) {
 		switch {
 		case o.previewing:
 			return false, nil
 		case len(sections) == 0:
-			return false, &Reply{Offer: offer}
+			return false, reply
 		}
 		s := sections[0]
 		sections = sections[1:]
 		if len(s.members) > 0 && o.state.Covers(order, s.index) {
-			s.preview(order, offer)
+			s.preview(order, reply)
 		}
 		return true, nil
 	}
 }
 
-func (s *section) preview(order *shard.Order, total *Offer) {
+func (s *section) preview(order *shard.Order, total *Reply) {
 	o := s.owner
 	asked, homes := s.order(order)
 	snapshot := planner.NewSnapshot(o.now, s, s.released(order.Event), asked)
@@ -55,22 +56,24 @@ func (s *section) preview(order *shard.Order, total *Offer) {
 	o.previewing = true
 	o.aside(func() { offer = snapshot.Offer() }, func() {
 		o.previewing = false
-		total.addHomes(homes, asked.Ask, offer.Firm)
+		if !offer.Capped && roomy(asked.Ask, offer.Firm) {
+			total.Offer.RoomyHomes += homes
+		}
 		total.Limits = o.appendLimits(total.Limits, was.limits(&offer))
-		if e := o.state.Event(order.Event); e != nil && e.Stage == shard.Released {
-			total.Moving += offer.Firm
+		if e := o.state.Event(order.Event); e != nil && e.Stage == shard.Admitted {
+			total.Offer.Moving += commitment.Watts(offer.Firm)
 		} else {
-			total.Firm += offer.Firm
+			total.Offer.Firm += commitment.Watts(offer.Firm)
 		}
 		for _, p := range offer.Proposals {
-			total.addPlans(snapshot.Transformers[p.Transformer].Homes, p.Booking.Grants)
+			addPlans(total.Offer, snapshot.Transformers[p.Transformer].Homes, p.Booking.Grants)
 		}
 		total.addLoad(order, &offer)
 	})
 }
 
 // addPlans counts those of a transformer's homes that would get a plan.
-func (offer *Offer) addPlans(homes []planner.Home, grants []ledger.Grant) {
+func addPlans(offer *commitment.Offer, homes []planner.Home, grants []ledger.Grant) {
 	planned := func(d planner.Device) bool {
 		return d.Nameplate != nil && slices.ContainsFunc(grants, func(g ledger.Grant) bool { return g.Account == d.Account })
 	}
@@ -85,15 +88,15 @@ func (offer *Offer) addPlans(homes []planner.Home, grants []ledger.Grant) {
 }
 
 // addLoad adds a section's forecast. Every section and shard uses the same quarter hours, so that they add up.
-func (offer *Offer) addLoad(order *shard.Order, part *planner.Offer) {
+func (r *Reply) addLoad(order *shard.Order, part *planner.Offer) {
 	const quarter, recovery = 15, 8 * 60
 	first := order.Start/quarter*quarter - quarter
 	for i, m := 0, first; m < order.End+recovery; i, m = i+1, m+quarter {
-		if i == len(offer.Load) {
-			offer.Load = append(offer.Load, schema.LoadPoint{At: m.Start().Time()})
+		if i == len(r.Load) {
+			r.Load = append(r.Load, schema.LoadPoint{At: m.Start().Time()})
 		}
-		offer.Load[i].BaselineKW += nearest(part.Baseline, m+quarter/2).KW()
-		offer.Load[i].PredictedKW += nearest(part.Load, m+quarter/2).KW()
+		r.Load[i].BaselineKW += nearest(part.Baseline, m+quarter/2).KW()
+		r.Load[i].PredictedKW += nearest(part.Load, m+quarter/2).KW()
 	}
 }
 

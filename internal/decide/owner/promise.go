@@ -6,60 +6,17 @@ import (
 
 	"northmere.example/rebound/internal/decide/forecast"
 	"northmere.example/rebound/internal/decide/planner"
+	"northmere.example/rebound/internal/model/commitment"
 	"northmere.example/rebound/internal/state/shard"
 	"northmere.example/rebound/protocol"
 )
 
+// mostWatts keeps the sum of a few orders within the planner's 32 bits.
+const mostWatts = 1 << 30
+
 // LaterOutlook implements planner.Section.
 func (s *section) LaterOutlook(at protocol.Instant) *forecast.Outlook {
 	return s.owner.models.LaterOutlook(s.stored().Feeder, s.owner.now, at)
-}
-
-// order puts an order in the planner's terms, and counts the enrolled homes in its scope.
-func (s *section) order(order *shard.Order) (planned planner.Order, homes int) {
-	o := s.owner
-	planned = planner.Order{Event: order.Event, Start: order.Start, End: order.End, CeilingPct: order.CeilingPct}
-	scope := s.members
-	if t, ok := o.state.FindTransformer(order.Shed); ok && order.Shed != "" {
-		scope, planned.Only, planned.Shed = []int32{t}, []int{o.transformers[t].position}, true
-	}
-	for _, t := range scope {
-		homes += o.transformers[t].enrolled
-	}
-	planned.Ask = askOf(0, order.AskPerHome, homes)
-	if e := o.state.Event(order.Event); e != nil {
-		if share := e.Share(s.index); share != nil {
-			current := *share
-			if share.Revision < order.Revision {
-				current = share.Revised(order)
-			}
-			setPromise(&planned, &current)
-		}
-	}
-	return planned, homes
-}
-
-// askOf adds so much for each home to an ask, short of overflow.
-func askOf(ask, perHome protocol.Watts, homes int) protocol.Watts {
-	const mostAsked = 1 << 30
-	return protocol.Watts(min(int64(ask)+int64(perHome)*int64(homes), mostAsked))
-}
-
-func setPromise(order *planner.Order, share *shard.Share) {
-	order.Promised, order.Earlier = share.Firm, share.Earlier
-}
-
-// released returns the orders in force on the section, but for one event.
-func (s *section) released(except protocol.EventID) []planner.Order {
-	var orders []planner.Order
-	for _, e := range s.owner.active {
-		if e.Event != except && s.owner.state.Covers(&e.Order, s.index) {
-			order, homes := s.order(&e.Order)
-			s.owner.addMakeUp(&order, homes)
-			orders = append(orders, order)
-		}
-	}
-	return orders
 }
 
 // covered returns the sections in an order's scope.
@@ -73,53 +30,136 @@ func (o *Owner) covered(order *shard.Order) []*section {
 	return sections
 }
 
-// offer asks the planner what the section can give to an order, on top of the others.
+// order puts an order in the planner's terms, with what the section has promised it, and counts the enrolled homes in its scope.
+func (s *section) order(order *shard.Order) (planned planner.Order, homes int) {
+	o := s.owner
+	planned = planner.Order{Event: order.Event, Start: order.Start, End: order.End, CeilingPct: order.CeilingPct, Shed: order.Shed != ""}
+	whole := order.Lists(s.stored().Feeder)
+	for position, t := range s.members {
+		if whole || o.state.InScope(order, t) {
+			if homes += o.transformers[t].enrolled; !whole {
+				planned.Only = append(planned.Only, position)
+			}
+		}
+	}
+	planned.Ask = askOf(0, order.AskPerHome, homes)
+	if c := s.commitment(order.Event); c != nil {
+		setPromise(&planned, c.Promised.Within(order.Cut()), o.state.Unanswered(order, s.index))
+	}
+	return planned, homes
+}
+
+// commitment returns the section's commitment to an event, or nil.
+func (s *section) commitment(id protocol.EventID) *shard.Commitment {
+	if e := s.owner.state.Event(id); e != nil {
+		return e.Commitment(s.index)
+	}
+	return nil
+}
+
+// askOf adds so much for each home to an ask.
+func askOf(ask, perHome protocol.Watts, homes int) protocol.Watts {
+	return narrow(commitment.Watts(ask) + commitment.Watts(perHome)*commitment.Watts(homes))
+}
+
+func narrow(w commitment.Watts) protocol.Watts { return protocol.Watts(min(w, mostWatts)) }
+
+// setPromise gives an order a promise in the planner's two parts: one figure for the end of the cut, and a
+// schedule for the time before. If some minutes are unanswered, they are the end.
+func setPromise(order *planner.Order, promised commitment.Profile, unanswered commitment.Span) {
+	last := unanswered.From
+	if unanswered.Empty() {
+		last = order.Start
+		for _, step := range promised {
+			if step.From < order.End {
+				last = step.From
+			}
+		}
+	}
+	order.Promised, order.Earlier = narrow(promised.At(last)), nil
+	if last > order.Start {
+		order.Earlier = order.Earlier.Then(order.Start, 0)
+		for _, step := range promised {
+			if step.From < last {
+				order.Earlier = order.Earlier.Then(step.From, narrow(step.Watts))
+			}
+		}
+		order.Earlier = order.Earlier.Then(last, protocol.Free)
+	}
+}
+
+// released returns the orders in force on the section, but for one event. Each asks for what the section should aim at.
+func (s *section) released(except protocol.EventID) []planner.Order {
+	var orders []planner.Order
+	for _, e := range s.owner.active {
+		c := e.Commitment(s.index)
+		if e.Event == except || !s.owner.state.Covers(&e.Order, s.index) || c != nil && c.Idle() {
+			continue
+		}
+		order, homes := s.order(&e.Order)
+		if c != nil && c.Capped {
+			order.Ask = order.Promised
+		} else if roomy(order.Ask, order.PromisedAt(s.owner.now.Minute())) {
+			order.Ask = askOf(order.Ask, e.MakeUp, homes)
+		}
+		orders = append(orders, order)
+	}
+	return orders
+}
+
+// offer asks the planner what the section can give to an order's unanswered minutes, on top of all that it has promised.
 func (s *section) offer(order *shard.Order) planner.Offer {
 	planned, _ := s.order(order)
 	return s.planner.Offer(s.owner.now, s, s.released(order.Event), planned)
 }
 
-// outdated returns an event whose latest revision the section has not yet answered, or nil.
+// owes reports whether the section has yet to answer an event's latest revision.
+func (s *section) owes(e *shard.Event) bool {
+	c := e.Commitment(s.index)
+	behind := c == nil && e.End > max(e.Start, s.owner.now.Minute()) || c != nil && c.Revision < e.Revision
+	return behind && len(s.members) > 0 && s.owner.state.Covers(&e.Order, s.index)
+}
+
+// outdated returns an event that the section owes an answer, or nil.
 // That is read from the state, so a new owner finishes what the last one began.
 func (s *section) outdated() *shard.Event {
-	for _, e := range s.owner.active {
-		if share := e.Share(s.index); (share == nil || share.Revision < e.Revision) && len(s.members) > 0 && s.owner.state.Covers(&e.Order, s.index) {
-			return e
-		}
+	if i := slices.IndexFunc(s.owner.active, s.owes); i >= 0 {
+		return s.owner.active[i]
 	}
 	return nil
 }
 
 // catchUp makes a section's promise and first plans for an order that is new to it, or has been revised.
 func (s *section) catchUp(e *shard.Event) {
-	o, before := s.owner, e.Share(s.index)
-	if before == nil && e.End > max(e.Start, o.now.Minute()) {
+	o := s.owner
+	if e.Commitment(s.index) == nil {
 		s.promise(&e.Order, false)
 		return
 	}
-	share := shard.Share{Revision: e.Revision, End: e.End}
-	if before != nil {
-		share = before.Revised(&e.Order)
-		if e.End > before.End {
-			share.Firm = s.offer(&e.Order).Firm
+	promise, orders := &shard.Promise{Order: e.Order}, s.released(0)
+	if !o.state.Unanswered(&e.Order, s.index).Empty() {
+		offer := s.offer(&e.Order)
+		promise.Firm, promise.Beside, promise.Capped = offer.Firm, offer.Beside, offer.Capped
+		if i := slices.IndexFunc(orders, func(order planner.Order) bool { return order.Event == e.Event }); i >= 0 {
+			if orders[i].Promised = offer.Firm; offer.Capped {
+				orders[i].Ask = offer.Firm
+			}
 		}
 	}
-	orders := s.released(0)
-	setPromise(&orders[slices.IndexFunc(orders, func(order planner.Order) bool { return order.Event == e.Event })], &share)
 	s.urgent = true
-	s.book(orders, s.planner.Replan(o.now, s, orders), &shard.Promise{Order: e.Order, Share: share}, nil)
+	s.book(orders, s.planner.Replan(o.now, s, orders), promise, nil)
 }
 
 // promise books a section's first plans for an order, with the offer that they make good.
 func (s *section) promise(order *shard.Order, reserve bool) {
 	offer := s.offer(order)
-	share := shard.Share{Revision: order.Revision, End: order.End, Firm: offer.Firm}
+	promise := &shard.Promise{Order: *order, Firm: offer.Firm, Beside: offer.Beside, Capped: offer.Capped, Reserve: reserve}
 	if reserve {
-		share.Limits = s.limits(&offer)
+		promise.Limits = s.limits(&offer)
 	}
 	orders := append(s.released(order.Event), planner.Order{Event: order.Event, End: order.End})
 	s.urgent = true
-	s.book(orders, offer.Proposals, &shard.Promise{Order: *order, Share: share, Reserve: reserve}, offer.Shares)
+	s.book(orders, offer.Proposals, promise, offer.Shares)
 	s.plannedAt, s.totalledAt, s.urgent = s.owner.now, 0, false
 	if s.owner.arming() {
 		s.pause = protocol.Millis(crc32.ChecksumIEEE([]byte(s.stored().Feeder))) % replanSpread

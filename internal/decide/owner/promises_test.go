@@ -6,6 +6,7 @@ import (
 	"testing"
 
 	"northmere.example/rebound/internal/decide/owner"
+	"northmere.example/rebound/internal/model/commitment"
 	"northmere.example/rebound/internal/model/grid"
 	"northmere.example/rebound/internal/state/shard"
 	"northmere.example/rebound/protocol"
@@ -27,7 +28,7 @@ func TestNoPlanLeavesBeforeItIsCommittedAndReleased(t *testing.T) {
 		t.Fatal("want an offer, and no reserved plan sent or shown")
 	}
 	r.stalled = true
-	r.send(owner.Request{Change: &shard.Release{Order: order}})
+	r.send(owner.Request{Change: &shard.Verdict{Stage: shard.Admitted, Order: order}})
 	if r.run(1); len(r.sent) > 0 {
 		t.Fatal("plans left before their release was committed")
 	}
@@ -46,7 +47,7 @@ func TestAcknowledgedEventSurvivesItsOwner(t *testing.T) {
 		t.Fatalf("the next owner offers %+v, not %+v", again, offered)
 	}
 	r.each(func(h *home) { h.deaf = true })
-	r.change(&shard.Release{Order: order})
+	r.change(&shard.Verdict{Stage: shard.Admitted, Order: order})
 	r.failOver()
 	r.each(func(h *home) { h.deaf = false })
 	if r.settle(); r.armed() != offered.PlannedHomes {
@@ -60,7 +61,7 @@ func TestAcknowledgedChangeSurvivesItsOwner(t *testing.T) {
 	r.run(30)
 	order.Revision, order.End = 2, order.End+30
 	r.stalled = true
-	r.send(owner.Request{Change: &shard.Revise{Order: order}})
+	r.send(owner.Request{Change: &shard.Verdict{Stage: shard.Admitted, Order: order}})
 	r.commit() // the revision, but none of the plans that follow from it
 	r.failOver()
 	r.run(20)
@@ -81,12 +82,12 @@ func TestEventThatCannotFitIsScaledDownNotOverbooked(t *testing.T) {
 	tight.Limit = 20_000
 	r.change(&shard.Enrol{Fleet: grid.Fleet{Transformers: []grid.Transformer{tight}}})
 	order := r.order(1)
-	offer := r.reserve(order)
-	named := slices.ContainsFunc(offer.Limits, func(l schema.Limit) bool {
+	offer, limits := r.reserve(order), r.ask(owner.Request{Reserve: &order}).Limits
+	named := slices.ContainsFunc(limits, func(l schema.Limit) bool {
 		return l.Transformer == tight.ID && l.OfferedKW < l.AskedKW && l.Reason != ""
 	})
-	if offer.Firm >= 40*order.AskPerHome || !named {
-		t.Errorf("offer of %d W with limits %+v", offer.Firm, offer.Limits)
+	if offer.Firm >= 40*commitment.Watts(order.AskPerHome) || !named {
+		t.Errorf("offer of %d W with limits %+v", offer.Firm, limits)
 	}
 	if risk := r.view(owner.Query{Status: true}).Status.AtRiskKW; risk > 0 {
 		t.Errorf("%.1f kW was booked beyond the headroom", risk)
@@ -97,8 +98,8 @@ func TestRefusedEventIsNoticedByNoHome(t *testing.T) {
 	r := newRig(t, 2, 20)
 	order := r.order(1)
 	first := r.reserve(order)
-	r.change(&shard.Abort{Event: 1})
-	r.change(&shard.Abort{Event: 2})
+	r.change(&shard.Verdict{Stage: shard.Refused, Order: shard.Order{Event: 1}})
+	r.change(&shard.Verdict{Stage: shard.Refused, Order: shard.Order{Event: 2}})
 	late := r.order(2)
 	if r.replies[r.send(owner.Request{Reserve: &late})].Err == nil {
 		t.Error("a reservation was made after its event was refused")
@@ -261,12 +262,12 @@ func (r *rig) upset(orders []shard.Order) []shard.Order {
 	case 4:
 		if order.End > r.minute(0) {
 			order.Revision, order.End = order.Revision+1, max(r.minute(0), order.End+protocol.Minute(r.random.IntN(90)-30))
-			r.send(owner.Request{Change: &shard.Revise{Order: *order}})
+			r.send(owner.Request{Change: &shard.Verdict{Stage: shard.Admitted, Order: *order}})
 		}
 	case 5:
 		if next := r.order(protocol.EventID(len(orders) + 1)); len(orders) < 4 {
 			r.send(owner.Request{Reserve: &next})
-			r.send(owner.Request{Change: &shard.Release{Order: next}})
+			r.send(owner.Request{Change: &shard.Verdict{Stage: shard.Admitted, Order: next}})
 			return append(orders, next)
 		}
 	case 6:

@@ -20,7 +20,7 @@ func newRecoveringRig(t *testing.T) *rig {
 	order := r.order(1)
 	order.End += 60
 	r.reserve(order)
-	r.change(&shard.Release{Order: order})
+	r.change(&shard.Verdict{Stage: shard.Admitted, Order: order})
 	r.run(140)
 	return r
 }

@@ -1,6 +1,8 @@
 package owner
 
 import (
+	"northmere.example/rebound/internal/decide/settle"
+	"northmere.example/rebound/internal/model/commitment"
 	"northmere.example/rebound/internal/model/grid"
 	"northmere.example/rebound/internal/state/shard"
 	"northmere.example/rebound/protocol"
@@ -20,7 +22,7 @@ type Request struct {
 	// Reserve books plans for an undecided event. The reply has an Offer.
 	Reserve *shard.Order `wire:"4"`
 	// Preview works out an Offer, and books nothing. If the order's event is
-	// released, it gives the consequences of revising it so.
+	// admitted, it gives the consequences of revising it so.
 	Preview *shard.Order `wire:"5"`
 	// History is learned from, and the models are committed. Set the weather first.
 	History []grid.History `wire:"6"`
@@ -38,29 +40,14 @@ type Revised struct {
 type Reply struct {
 	ID uint64 `wire:"1"`
 	// Err has the code schema.Unavailable if the request is worth repeating.
-	Err     *schema.Error `wire:"2"`
-	Offer   *Offer        `wire:"3"`
-	Receipt shard.Receipt `wire:"4"`
-	View    *View         `wire:"5,json"`
-}
-
-// Offer is what a shard can give to an order.
-type Offer struct {
-	// Homes counts the enrolled homes in scope, and PlannedHomes those that get a new plan.
-	Homes        int `wire:"1"`
-	PlannedHomes int `wire:"2"`
-	// RoomyHomes counts the homes of the sections that give all they were asked for, and so might give more.
-	RoomyHomes int `wire:"3"`
-	// Firm is the reduction promised for every 15 minutes. After a revision, it is
-	// what is booked so far, and Moving is what should follow as restart slots move.
-	Firm   protocol.Watts `wire:"4"`
-	Moving protocol.Watts `wire:"5"`
-	// RecoveredBy is when the last plan ends.
-	RecoveredBy protocol.Minute `wire:"6"`
-	// Limits has an entry for each transformer that gives less than it was asked for.
-	Limits []schema.Limit `wire:"7"`
-	// Load, in a preview, is the scope's forecast load on each quarter hour through recovery.
-	Load []schema.LoadPoint `wire:"8"`
+	Err   *schema.Error     `wire:"2"`
+	Offer *commitment.Offer `wire:"3"`
+	// Limits goes with an offer, and has an entry for each transformer that gives less than it was asked for.
+	Limits []schema.Limit `wire:"13"`
+	// Load goes with a preview's offer. It is the scope's forecast load on each quarter hour through recovery.
+	Load    []schema.LoadPoint `wire:"14"`
+	Receipt shard.Receipt      `wire:"4"`
+	View    *View              `wire:"5,json"`
 }
 
 // Query selects one view: set exactly one field.
@@ -75,8 +62,8 @@ type Query struct {
 	Settlement   protocol.EventID
 	// Heating names a transformer, or is empty for all.
 	Heating *string
-	// Balance is the coordinator's, and may also steer the planner.
-	Balance *BalanceQuery `json:",omitempty"`
+	// Balance names an event, to compare with its promise.
+	Balance protocol.EventID `json:",omitempty"`
 }
 
 // LedgerQuery selects minutes of one transformer's ledger.
@@ -101,6 +88,7 @@ type View struct {
 	Home         *schema.Home         `json:",omitempty"`
 	Reduction    *schema.Reduction    `json:",omitempty"`
 	Settlement   []schema.Settlement  `json:",omitempty"`
+	Moved        []settle.Part        `json:",omitempty"` // goes with Settlement
 	Heating      []schema.Heating     `json:",omitempty"`
 	Balance      *Balance             `json:",omitempty"`
 	// Archived, in place of a Reduction or Settlement, says that the event's

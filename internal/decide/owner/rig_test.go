@@ -12,6 +12,7 @@ import (
 	"northmere.example/rebound/device"
 	"northmere.example/rebound/internal/base/wire"
 	"northmere.example/rebound/internal/decide/owner"
+	"northmere.example/rebound/internal/model/commitment"
 	"northmere.example/rebound/internal/model/grid"
 	"northmere.example/rebound/internal/state/shard"
 	"northmere.example/rebound/protocol"
@@ -251,7 +252,7 @@ func (r *rig) order(event protocol.EventID) shard.Order {
 }
 
 // reserve demands an offer of more than nothing.
-func (r *rig) reserve(order shard.Order) *owner.Offer {
+func (r *rig) reserve(order shard.Order) *commitment.Offer {
 	r.Helper()
 	offer := r.ask(owner.Request{Reserve: &order}).Offer
 	if offer.Firm <= 0 {
@@ -265,7 +266,7 @@ func (r *rig) call(event protocol.EventID) shard.Order {
 	r.Helper()
 	order := r.order(event)
 	r.reserve(order)
-	r.change(&shard.Release{Order: order})
+	r.change(&shard.Verdict{Stage: shard.Admitted, Order: order})
 	return order
 }
 

@@ -25,6 +25,8 @@ type section struct {
 	pause protocol.Millis
 	// failedAt is when the log last lost or refused a booking for no reason of ours.
 	failedAt protocol.Instant
+	// expected has an entry for each of its commitments whose cut is not over.
+	expected []expectation
 }
 
 // newSection starts each section at its own phase, so that their periodic work is spread out.

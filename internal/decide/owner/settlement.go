@@ -10,43 +10,67 @@ import (
 	"northmere.example/rebound/protocol"
 )
 
-// measureEvents tells the book of every event that some section has yet to settle.
+// measureEvents tells the book of every commitment that has yet to be settled.
 func (o *Owner) measureEvents() {
 	for _, e := range slices.Concat(o.recent, o.active) {
-		for _, share := range e.Shares {
-			if slices.Contains(e.Settled, share.Section) {
-				continue
+		for i := range e.Commitments {
+			if c := &e.Commitments[i]; !slices.Contains(e.Settled, c.Section) {
+				o.book.SetEvent(o.measured(e, c))
 			}
-			measured := settle.Event{ID: e.Event, Feeder: o.state.Sections[share.Section].Feeder, Start: e.Start, End: e.End, Admitted: share.Firm}
-			if e.Shed != "" {
-				measured.Only = []string{e.Shed}
-			}
-			o.book.SetEvent(measured)
 		}
 	}
 }
 
-// unanswered returns the plans that a device may have taken without being heard to.
-func (o *Owner) unanswered(slot grid.Slot) []*protocol.Plan {
-	if o.contacts[slot].offered == nil {
+// measured puts a commitment in the book's terms. Its scope keeps the transformers that have left the section, with what they gave there.
+func (o *Owner) measured(e *shard.Event, c *shard.Commitment) settle.Event {
+	peak, _ := c.Promised.Peak()
+	measured := settle.Event{ID: e.Event, Feeder: o.state.Sections[c.Section].Feeder, Start: e.Start, End: e.End, Admitted: narrow(peak)}
+	if e.Shed != "" {
+		measured.Only = []string{e.Shed}
+	} else if !e.Lists(measured.Feeder) {
+		for _, t := range e.Carried {
+			measured.Only = append(measured.Only, o.state.Transformers[t].ID)
+		}
+		measured.Outside = len(e.Carried) == 0
+	}
+	return measured
+}
+
+// roll is the book's window on the state. It implements settle.Roll.
+type roll struct{ *Owner }
+
+func (r roll) Serves(slot grid.Slot, event protocol.EventID) bool {
+	plan := r.held(slot)
+	return plan != nil && slices.Contains(r.state.EventsOf(slot, plan.Version), event)
+}
+
+func (r roll) Planned(slot grid.Slot, event protocol.EventID) bool {
+	e := r.state.Event(event)
+	return e != nil && e.Planned.Has(slot)
+}
+
+func (r roll) Arrived(slot grid.Slot) protocol.Instant { return r.state.Devices[slot].Arrived }
+
+func (r roll) Unanswered(slot grid.Slot) []*protocol.Plan {
+	if r.contacts[slot].offered == nil {
 		return nil
 	}
-	return o.state.Account(slot).Unanswered()
+	return r.state.Account(slot).Unanswered()
 }
 
 // archiveEvents moves final figures to the record, and forgets them once they are there.
 func (o *Owner) archiveEvents() {
 	for _, id := range o.book.Events() {
 		e := o.state.Event(id)
-		if e == nil || len(e.Settled) >= len(e.Shares) {
+		if e == nil || len(e.Settled) >= len(e.Commitments) {
 			o.book.Forget(id)
 			continue
 		}
 		if !o.book.Final(id) {
 			continue
 		}
-		for _, share := range e.Shares {
-			if s := o.sections[share.Section]; !slices.Contains(e.Settled, s.index) {
+		for _, c := range e.Commitments {
+			if s := o.sections[c.Section]; !slices.Contains(e.Settled, s.index) {
 				s.saveTotals(&shard.Learn{Finals: []shard.Final{{Event: id, Figures: o.book.Archive(id, s.stored().Feeder)}}}, nil)
 			}
 		}

@@ -20,7 +20,7 @@ func TestACallIsAdmittedJustAfterAFailoverInAShardsFirstMinute(t *testing.T) {
 	r.settle()
 	r.failOver()
 	r.reserve(order)
-	r.change(&shard.Release{Order: order})
+	r.change(&shard.Verdict{Stage: shard.Admitted, Order: order})
 	if r.run(1); r.armed() == 0 {
 		t.Error("no home is armed")
 	}

@@ -32,8 +32,9 @@ func (o *Owner) view(q *Query) (*View, error) {
 	case q.Reduction != nil:
 		o.reductionView(q.Reduction, &view)
 	case q.Settlement != 0:
-		view.Settlement, view.Archived = o.book.Settlements(q.Settlement, o.held), o.archived(q.Settlement)
-	case q.Balance != nil:
+		view.Settlement, view.Moved = o.book.Settlements(q.Settlement, o.held)
+		view.Archived = o.archived(q.Settlement)
+	case q.Balance != 0:
 		view.Balance = o.balance(q.Balance)
 	case q.Heating != nil:
 		view.Heating, err = o.heatingView(*q.Heating)
@@ -64,7 +65,7 @@ func (o *Owner) status() *schema.Status {
 
 func (o *Owner) eventStatus(id protocol.EventID) *schema.EventStatus {
 	status, e := &schema.EventStatus{AsOf: o.now.Time()}, o.state.Event(id)
-	if e == nil || e.Stage != shard.Released {
+	if e == nil || e.Stage != shard.Admitted {
 		return status
 	}
 	progress := o.progress(e)
@@ -75,12 +76,10 @@ func (o *Owner) eventStatus(id protocol.EventID) *schema.EventStatus {
 	}
 	status.Devices = schema.DeviceCounts{Planned: e.Planned.Len(), Armed: e.Armed.Len()}
 	live := slices.Contains(o.active, e)
-	for _, s := range o.covered(&e.Order) {
-		for _, t := range s.members {
-			o.countEvent(e, t, live, status)
-			if live && (e.Shed == "" || e.Shed == o.state.Transformers[t].ID) {
-				status.AtRiskKW += o.surveyed().transformers[t].AtRiskKW
-			}
+	// Its homes may have moved to any transformer.
+	for t := range int32(len(o.transformers)) {
+		if o.countEvent(e, t, live, status); live && o.state.InScope(&e.Order, t) {
+			status.AtRiskKW += o.surveyed().transformers[t].AtRiskKW
 		}
 	}
 	return status
@@ -114,12 +113,12 @@ func (o *Owner) countEvent(e *shard.Event, t int32, live bool, status *schema.Ev
 
 func (o *Owner) worstTransformers(q *schema.TransformerQuery) []schema.Transformer {
 	e := o.state.Event(q.Event)
-	if q.Event != 0 && (e == nil || e.Stage == shard.Aborted) {
+	if q.Event != 0 && (e == nil || e.Stage == shard.Refused) {
 		return nil
 	}
 	var worst []schema.Transformer
 	for i, t := range o.surveyed().transformers {
-		inScope := e == nil || o.state.Covers(&e.Order, o.state.Transformers[i].Section) && (e.Shed == "" || e.Shed == t.ID)
+		inScope := e == nil || o.state.InScope(&e.Order, int32(i))
 		if inScope && (q.Feeder == "" || q.Feeder == t.Feeder) {
 			worst = append(worst, t)
 		}

@@ -11,93 +11,10 @@ import (
 // WireMessages returns a blank of each of this package's messages, for tests.
 func WireMessages() []wire.Message {
 	return []wire.Message{
-		new(Offer),
 		new(Reply),
 		new(Request),
 		new(Revised),
 	}
-}
-
-// WriteWire is for package wire.
-func (m *Offer) WriteWire(w *wire.Writer) {
-	if m.Homes != 0 {
-		w.Int(1, int64(m.Homes))
-	}
-	if m.PlannedHomes != 0 {
-		w.Int(2, int64(m.PlannedHomes))
-	}
-	if m.RoomyHomes != 0 {
-		w.Int(3, int64(m.RoomyHomes))
-	}
-	if m.Firm != 0 {
-		w.Int(4, int64(m.Firm))
-	}
-	if m.Moving != 0 {
-		w.Int(5, int64(m.Moving))
-	}
-	if m.RecoveredBy != 0 {
-		w.Int(6, int64(m.RecoveredBy))
-	}
-	if len(m.Limits) > 0 {
-		for i := range m.Limits {
-			at := w.Begin(7)
-			(*public.Limit)(&m.Limits[i]).WriteWire(w)
-			w.End(at)
-			w.Break()
-		}
-	}
-	if len(m.Load) > 0 {
-		for i := range m.Load {
-			at := w.Begin(8)
-			(*public.LoadPoint)(&m.Load[i]).WriteWire(w)
-			w.End(at)
-			w.Break()
-		}
-	}
-}
-
-// ReadWire is for package wire.
-func (m *Offer) ReadWire(r *wire.Reader) {
-	for r.More() {
-		switch r.Field() {
-		case 1:
-			wire.ReadInt(r, &m.Homes)
-		case 2:
-			wire.ReadInt(r, &m.PlannedHomes)
-		case 3:
-			wire.ReadInt(r, &m.RoomyHomes)
-		case 4:
-			wire.ReadInt(r, &m.Firm)
-		case 5:
-			wire.ReadInt(r, &m.Moving)
-		case 6:
-			wire.ReadInt(r, &m.RecoveredBy)
-		case 7:
-			next := wire.Next(r, &m.Limits)
-			end := r.Enter()
-			(*public.Limit)(next).ReadWire(r)
-			r.Leave(end)
-		case 8:
-			next := wire.Next(r, &m.Load)
-			end := r.Enter()
-			(*public.LoadPoint)(next).ReadWire(r)
-			r.Leave(end)
-		default:
-			r.Skip()
-		}
-	}
-}
-
-// ClearWire is for package wire.
-func (m *Offer) ClearWire() {
-	wire.Zero(&m.Homes)
-	wire.Zero(&m.PlannedHomes)
-	wire.Zero(&m.RoomyHomes)
-	wire.Zero(&m.Firm)
-	wire.Zero(&m.Moving)
-	wire.Zero(&m.RecoveredBy)
-	wire.Zero(&m.Limits)
-	wire.Zero(&m.Load)
 }
 
 // WriteWire is for package wire.
@@ -123,6 +40,22 @@ func (m *Reply) WriteWire(w *wire.Writer) {
 	if m.View != nil {
 		w.JSON(5, &m.View)
 	}
+	if len(m.Limits) > 0 {
+		for i := range m.Limits {
+			at := w.Begin(13)
+			(*public.Limit)(&m.Limits[i]).WriteWire(w)
+			w.End(at)
+			w.Break()
+		}
+	}
+	if len(m.Load) > 0 {
+		for i := range m.Load {
+			at := w.Begin(14)
+			(*public.LoadPoint)(&m.Load[i]).WriteWire(w)
+			w.End(at)
+			w.Break()
+		}
+	}
 }
 
 // ReadWire is for package wire.
@@ -147,6 +80,16 @@ func (m *Reply) ReadWire(r *wire.Reader) {
 			r.Leave(end)
 		case 5:
 			r.JSON(&m.View)
+		case 13:
+			next := wire.Next(r, &m.Limits)
+			end := r.Enter()
+			(*public.Limit)(next).ReadWire(r)
+			r.Leave(end)
+		case 14:
+			next := wire.Next(r, &m.Load)
+			end := r.Enter()
+			(*public.LoadPoint)(next).ReadWire(r)
+			r.Leave(end)
 		default:
 			r.Skip()
 		}
@@ -160,6 +103,8 @@ func (m *Reply) ClearWire() {
 	wire.Zero(&m.Offer)
 	m.Receipt.ClearWire()
 	wire.Zero(&m.View)
+	wire.Zero(&m.Limits)
+	wire.Zero(&m.Load)
 }
 
 // WriteWire is for package wire.

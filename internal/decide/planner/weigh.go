@@ -148,9 +148,9 @@ func (o *Offer) blamePromises(others []Order, order Order) {
 	}
 }
 
-// Expect returns what an admitted order is now expected to get in the rest of its cut, or false if that cannot be told yet.
+// Expect returns what an admitted order is now expected to get in the rest of its cut, and the minutes that it could see.
 // Orders that overlap share a loss by what each was promised. If frozen, no plan can be changed.
-func Expect(now protocol.Instant, section Section, others []Order, order Order, frozen bool) (commitment.Profile, bool) {
+func Expect(now protocol.Instant, section Section, others []Order, order Order, frozen bool) (commitment.Profile, commitment.Span) {
 	n := around(now, section, others, order)
 	r := n.round(order)
 	defer r.close()
@@ -166,7 +166,7 @@ func Expect(now protocol.Instant, section Section, others []Order, order Order, 
 			expected = expected.Plus(commitment.Flat(commitment.Span{From: step.from, Until: step.until}, commitment.Watts(watts(own))))
 		}
 	}
-	return expected, r.end() >= order.End
+	return expected, commitment.Span{From: r.origin(), Until: r.end()}
 }
 
 // vantage returns the time from which an order is weighed with those that it touches, and when the last of them ends.

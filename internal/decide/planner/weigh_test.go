@@ -89,8 +89,8 @@ func TestExpectationFallsWhenHomesAreTakenOut(t *testing.T) {
 	offer := s.call(s.order(5*60, 120, 900))
 	s.runUntil(evening + 30)
 	expect := func() protocol.Watts {
-		profile, known := Expect(s.now.Start(), s, nil, s.orders[0], false)
-		if !known {
+		profile, seen := Expect(s.now.Start(), s, nil, s.orders[0], false)
+		if !seen.Has(s.orders[0].End) {
 			t.Fatal("nothing is expected")
 		}
 		return protocol.Watts(profile.At(s.orders[0].Start + 60))

@@ -39,10 +39,10 @@ type transformerTotals struct {
 	rebound float64  `wire:"4"`
 }
 
-// totalsOf returns a transformer's totals, or nil if it is not in scope.
+// totalsOf returns a transformer's totals, adding them if need be.
 func (a *account) totalsOf(name string) *transformerTotals {
 	t := a.byName[name]
-	if t == nil && a.covers(name) {
+	if t == nil {
 		t = &transformerTotals{name: name}
 		a.transformers, a.byName[name] = append(a.transformers, t), t
 	}
@@ -50,7 +50,7 @@ func (a *account) totalsOf(name string) *transformerTotals {
 }
 
 func (a *account) covers(transformer string) bool {
-	return a.Only == nil || slices.Contains(a.Only, transformer)
+	return a.Only == nil && !a.Outside || slices.Contains(a.Only, transformer)
 }
 
 // clone copies the totals, so that estimates can be added to them.
@@ -91,7 +91,8 @@ type poster struct {
 	only, into *account
 
 	transformer string
-	targets     []target // for that transformer
+	guestIn     []protocol.EventID
+	targets     []target // for an entry with those two
 	entry       *entry
 	variance    float32
 }
@@ -106,12 +107,12 @@ type target struct {
 func (p *poster) begin(e *entry, sample *forecast.Sample) {
 	// With no event a heater would have been on or off, not at its mean.
 	p.entry, p.variance = e, max(sample.Normal*(float32(sample.Rated)-sample.Normal), 0)+sample.NormalError*sample.NormalError
-	if sample.Transformer == p.transformer {
+	if e.transformer == p.transformer && slices.Equal(e.guestIn, p.guestIn) {
 		return
 	}
-	p.transformer, p.targets = sample.Transformer, p.targets[:0]
+	p.transformer, p.guestIn, p.targets = e.transformer, e.guestIn, p.targets[:0]
 	for _, a := range p.sheet.accounts {
-		if !a.covers(p.transformer) {
+		if !a.measures(e) {
 			continue
 		}
 		t := target{event: &a.Event}

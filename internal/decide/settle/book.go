@@ -15,13 +15,14 @@ import (
 
 	"northmere.example/rebound/internal/base/wire"
 	"northmere.example/rebound/internal/decide/forecast"
+	"northmere.example/rebound/internal/model/commitment"
 	"northmere.example/rebound/internal/model/grid"
 	"northmere.example/rebound/protocol"
 )
 
 const (
 	// Recovery is how long after a cut its rebound is measured.
-	Recovery protocol.Minute = 12 * 60
+	Recovery = commitment.Rebound
 	// Patience is how much longer silent devices have to confirm, before their estimates become final.
 	Patience protocol.Minute = 12 * 60
 )
@@ -35,8 +36,10 @@ type Event struct {
 	End   protocol.Minute `wire:"4"`
 	// Admitted decides its share of the minutes in which events overlap.
 	Admitted protocol.Watts `wire:"5"`
-	// Only names the transformers in scope. Nil means all.
+	// Only names the transformers in scope. Nil means all, unless Outside.
 	Only []string `wire:"6"`
+	// Outside means that none is. The section measures only the homes that have moved in from the event's scope.
+	Outside bool `wire:"7"`
 }
 
 func (e *Event) until() protocol.Minute {
@@ -48,11 +51,11 @@ func (e *Event) until() protocol.Minute {
 
 // Book holds the measurements of one shard's events.
 type Book struct {
-	source     Source
-	unanswered Unanswered
-	sheets     []*sheet
-	bySlot     []*entry
-	now        protocol.Instant // of the last Tick
+	source Source
+	roll   Roll
+	sheets []*sheet
+	bySlot []*entry
+	now    protocol.Instant // of the last Tick
 }
 
 // Source is where a Book gets readings and baselines. A *forecast.Models is one.
@@ -61,10 +64,19 @@ type Source interface {
 	OverrideRate(feeder string) float64
 }
 
-// New returns an empty book.
-func New(source Source, unanswered Unanswered) *Book {
-	return &Book{source: source, unanswered: unanswered}
+// Roll is what the shard's replicated state says of each device.
+type Roll interface {
+	// Unanswered returns the plans that it was sent and has not answered, oldest first. The book keeps the slice.
+	Unanswered(grid.Slot) []*protocol.Plan
+	// Serves reports whether the plan that it holds serves an event, and Planned whether any that it was given did.
+	Serves(grid.Slot, protocol.EventID) bool
+	Planned(grid.Slot, protocol.EventID) bool
+	// Arrived returns when it last came from another shard, or zero.
+	Arrived(grid.Slot) protocol.Instant
 }
+
+// New returns an empty book.
+func New(source Source, roll Roll) *Book { return &Book{source: source, roll: roll} }
 
 // sheet is one section's part of a book. It exists only while the section has events.
 type sheet struct {
@@ -119,25 +131,30 @@ func (b *Book) Tick(now protocol.Instant, held forecast.Held) {
 	if b.now = max(now, last); b.now.Minute() == last.Minute() {
 		return
 	}
+	var booked []*sheet
 	for _, s := range b.sheets {
-		s.through = b.now.Minute()
-		if slices.ContainsFunc(s.accounts, func(a *account) bool { return !a.final }) {
-			b.tickSheet(s, held)
+		since := s.through
+		if s.through = b.now.Minute(); slices.ContainsFunc(s.accounts, func(a *account) bool { return !a.final }) {
+			b.tickSheet(s, since, held)
+			booked = append(booked, s)
 		}
+	}
+	for _, s := range booked {
+		s.endStays()
 	}
 }
 
-func (b *Book) tickSheet(s *sheet, held forecast.Held) {
+func (b *Book) tickSheet(s *sheet, since protocol.Minute, held forecast.Held) {
 	p := poster{sheet: s}
 	confirmed := s.through
 	b.source.Samples(s.feeder, func(sample *forecast.Sample) {
-		e := b.entry(s, sample)
-		e.watch(sample, s, held)
+		e := b.entry(s, sample, since)
+		e.watch(sample, s, b.roll)
 		if e.ready(sample) {
 			p.begin(e, sample)
 			e.advance(sample, held, &p)
 		} else {
-			e.noteSilence(sample, held, b.unanswered(e.slot))
+			e.noteSilence(sample, held, b.roll.Unanswered(e.slot))
 		}
 		if e.counted {
 			confirmed = min(confirmed, e.at.Minute())
@@ -148,41 +165,6 @@ func (b *Book) tickSheet(s *sheet, held forecast.Held) {
 			b.conclude(s, a, held)
 		}
 	}
-}
-
-// entry returns a device's entry in a sheet, and opens one if need be.
-func (b *Book) entry(s *sheet, sample *forecast.Sample) *entry {
-	if e := b.find(s, sample.Slot); e != nil {
-		return e
-	}
-	// Nothing is known of its totals yet, so the time up to its next report will be estimated.
-	from := s.through
-	for _, a := range s.accounts {
-		if len(a.minutes) == 0 {
-			from = min(from, a.Start)
-		}
-	}
-	e := &entry{slot: sample.Slot, home: sample.Home, transformer: sample.Transformer, first: sample.First, at: from.Start(), normal: sample.Normal}
-	if sample.At != 0 && sample.At <= e.at {
-		e.moveTo(sample)
-	}
-	b.index(s, e)
-	s.entries = append(s.entries, e)
-	return e
-}
-
-func (b *Book) find(s *sheet, slot grid.Slot) *entry {
-	if int(slot) < len(b.bySlot) && b.bySlot[slot] != nil && b.bySlot[slot].sheet == s {
-		return b.bySlot[slot]
-	}
-	return nil
-}
-
-func (b *Book) index(s *sheet, e *entry) {
-	for int(e.slot) >= len(b.bySlot) {
-		b.bySlot = append(b.bySlot, nil)
-	}
-	e.sheet, b.bySlot[e.slot] = s, e
 }
 
 // Final reports whether an event is in the book and its figures will not change again.
@@ -214,12 +196,14 @@ func (b *Book) Events() (ids []protocol.EventID) {
 func (b *Book) Forget(id protocol.EventID) {
 	for _, s := range b.sheets {
 		s.accounts = slices.DeleteFunc(s.accounts, func(a *account) bool { return a.ID == id })
-		for _, e := range s.entries {
+		s.entries = slices.DeleteFunc(s.entries, func(e *entry) bool {
 			e.rows = slices.DeleteFunc(e.rows, func(r row) bool { return r.event == id })
-			if len(s.accounts) == 0 && b.bySlot[e.slot] == e {
+			spent := len(s.accounts) == 0 || e.left != 0 && len(e.rows) == 0
+			if spent && b.bySlot[e.slot] == e {
 				b.bySlot[e.slot] = nil
 			}
-		}
+			return spent
+		})
 	}
 	b.sheets = slices.DeleteFunc(b.sheets, func(s *sheet) bool { return len(s.accounts) == 0 })
 }

@@ -1,8 +1,6 @@
 package settle
 
 import (
-	"slices"
-
 	"northmere.example/rebound/internal/decide/forecast"
 	"northmere.example/rebound/internal/model/grid"
 	"northmere.example/rebound/protocol"
@@ -11,13 +9,19 @@ import (
 // Energy between reports this close together is spread evenly. Over a longer gap, or the start of a cut, it follows the plan.
 const shortGap = 100 * protocol.Second
 
-// entry is how far one device's energy has been booked.
+// entry is how far one device's energy has been booked, during one stay behind a transformer.
 type entry struct {
 	sheet       *sheet    `wire:"-"`
 	slot        grid.Slot `wire:"1"`
 	home        string    `wire:"2"`
 	transformer string    `wire:"3"`
 	first       bool      `wire:"4"` // it stands for its home when homes are counted
+	// The stay began at since, if the device moved here, and ended at left, if it has.
+	since protocol.Instant `wire:"13"`
+	left  protocol.Instant `wire:"14"`
+	// guestIn lists the events that it had plans for before it moved out of their scope.
+	guestIn []protocol.EventID `wire:"15"`
+	seen    protocol.Minute    `wire:"-"` // when the source last had it
 
 	// Everything before at is booked. If counted, drawn and supplied were its totals then.
 	at       protocol.Instant   `wire:"5"`
@@ -59,8 +63,8 @@ func (e *entry) row(event protocol.EventID) *row {
 }
 
 // watch notes power cuts, and which events the device takes part in.
-func (e *entry) watch(sample *forecast.Sample, s *sheet, held forecast.Held) {
-	e.transformer = sample.Transformer
+func (e *entry) watch(sample *forecast.Sample, s *sheet, roll Roll) {
+	e.seen = s.through
 	if sample.Dark {
 		if e.darkUntil < s.through-1 {
 			e.darkFrom = s.through - 2 // the reading that shows it is a little late
@@ -72,10 +76,7 @@ func (e *entry) watch(sample *forecast.Sample, s *sheet, held forecast.Held) {
 			continue
 		}
 		r := e.row(a.ID)
-		if !r.served {
-			plan := held(e.slot)
-			r.served = plan != nil && slices.Contains(plan.Events, a.ID)
-		}
+		r.served = r.served || roll.Serves(e.slot, a.ID)
 		overriding := sample.Mode == protocol.ModeOverride && sample.At.Minute() >= a.Start && sample.At.Minute() < a.End
 		r.overrode = r.overrode || overriding || sample.OverrodeAt >= a.Start && sample.OverrodeAt < a.End
 	}

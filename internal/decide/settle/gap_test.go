@@ -24,7 +24,7 @@ func TestAGapFollowsThePlanThatWasHeldInIt(t *testing.T) {
 		h.silent = true
 		h.runUntil(restart + 10)
 		if saved := h.book.Save("F"); failover {
-			h.book = New(h, h.unanswered)
+			h.book = New(h, h)
 			if err := h.book.Restore(saved); err != nil {
 				t.Fatal(err)
 			}

@@ -5,12 +5,8 @@ import (
 	"slices"
 
 	"northmere.example/rebound/internal/decide/forecast"
-	"northmere.example/rebound/internal/model/grid"
 	"northmere.example/rebound/protocol"
 )
-
-// Unanswered returns the plans that a device was sent and has not answered, oldest first. The book keeps the slice.
-type Unanswered func(grid.Slot) []*protocol.Plan
 
 // plans is what a device followed during a gap. Any of them may be nil.
 type plans struct {

@@ -33,7 +33,7 @@ func (b *Book) Reduction(id protocol.EventID, query schema.ReductionQuery, held 
 			continue
 		}
 		homes := s.homes(a)
-		if query.Transformer != "" && homes[query.Transformer] == 0 {
+		if query.Transformer != "" && homes[query.Transformer] == 0 && a.byName[query.Transformer] == nil {
 			continue
 		}
 		parts = append(parts, b.draft(s, a, held, nil).account.report(b.asOf(s), homes, query))
@@ -41,7 +41,7 @@ func (b *Book) Reduction(id protocol.EventID, query schema.ReductionQuery, held 
 	return Merge(parts...), len(parts) > 0
 }
 
-// homes counts the homes of each transformer in an account's scope.
+// homes counts the homes of each transformer in an account's scope. One that has moved counts where it was when the cut began.
 func (s *sheet) homes(a *account) map[string]int {
 	counts := make(map[string]int, len(a.transformers))
 	var run struct {
@@ -58,7 +58,7 @@ func (s *sheet) homes(a *account) map[string]int {
 			flush()
 			run.transformer, run.homes = e.transformer, 0
 		}
-		if e.first {
+		if e.first && e.spans(a.Start) {
 			run.homes++
 		}
 	}

@@ -45,9 +45,12 @@ func (b *Book) Archive(id protocol.EventID, feeder string) []byte {
 	}
 	part := sheet{feeder: feeder, through: s.through, accounts: []*account{s.account(id)}}
 	for _, e := range s.entries {
-		if s.account(id).covers(e.transformer) {
+		if s.account(id).measures(e) {
 			rows := slices.DeleteFunc(slices.Clone(e.rows), func(r row) bool { return r.event != id })
-			part.entries = append(part.entries, &entry{home: e.home, transformer: e.transformer, first: e.first, rows: rows})
+			part.entries = append(part.entries, &entry{
+				home: e.home, transformer: e.transformer, first: e.first,
+				since: e.since, left: e.left, guestIn: e.guestIn, rows: rows,
+			})
 		}
 	}
 	return wire.Append(nil, &part)

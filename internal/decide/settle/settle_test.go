@@ -48,7 +48,7 @@ func newHomes() *homes {
 			Slot: grid.Slot(i), Home: fmt.Sprint("H", i), Transformer: fmt.Sprint("T", i/2), First: true, Rated: 3000, Most: 3000, Running: 3000, Normal: 1000, Swing: 90_000,
 		})
 	}
-	h.book = New(h, h.unanswered)
+	h.book = New(h, h)
 	h.book.SetEvent(Event{ID: 1, Feeder: "F", Start: start, End: end, Admitted: 3000})
 	return h
 }
@@ -59,9 +59,19 @@ func (h *homes) Samples(_ string, visit func(*forecast.Sample)) {
 	}
 }
 
-func (h *homes) OverrideRate(string) float64           { return 0 }
-func (h *homes) held(grid.Slot) *protocol.Plan         { return cmp.Or(h.acknowledged, h.plan) }
-func (h *homes) unanswered(grid.Slot) []*protocol.Plan { return h.sent }
+func (h *homes) OverrideRate(string) float64                         { return 0 }
+func (h *homes) held(grid.Slot) *protocol.Plan                       { return cmp.Or(h.acknowledged, h.plan) }
+func (h *homes) Unanswered(grid.Slot) []*protocol.Plan               { return h.sent }
+func (h *homes) Arrived(grid.Slot) protocol.Instant                  { return 0 }
+func (h *homes) Planned(slot grid.Slot, event protocol.EventID) bool { return h.Serves(slot, event) }
+func (h *homes) Serves(slot grid.Slot, event protocol.EventID) bool {
+	return slices.Contains(h.held(slot).Events, event)
+}
+
+func (h *homes) settlements() []schema.Settlement {
+	rows, _ := h.book.Settlements(1, h.held)
+	return rows
+}
 
 func (h *homes) runUntil(until protocol.Minute) {
 	for h.now < until {
@@ -165,7 +175,7 @@ func TestSilenceIsUnconfirmedUntilTheTotalsFillIt(t *testing.T) {
 	wantWhole(t, r)
 	near(t, "unconfirmed before the silence", r.Points[30].UnconfirmedKW, 0)
 	near(t, "unconfirmed in it", r.Points[50].UnconfirmedKW, 4)
-	if home := h.book.Settlements(1, h.held)[0]; !home.Unconfirmed || home.Final {
+	if home := h.settlements()[0]; !home.Unconfirmed || home.Final {
 		t.Errorf("settlement is %+v", home)
 	}
 	h.silent = false
@@ -187,7 +197,7 @@ func TestAnOverrideMadeOfflineIsPutInItsPlace(t *testing.T) {
 	r := h.report(1)
 	near(t, "reduction before the override", r.Points[30].ReductionKW, 4)
 	near(t, "and after it", r.Points[50].ReductionKW, 1.3)
-	if homes := h.book.Settlements(1, h.held); !homes[0].Overrode || homes[1].Overrode {
+	if homes := h.settlements(); !homes[0].Overrode || homes[1].Overrode {
 		t.Errorf("settlements are %+v", homes)
 	}
 }
@@ -234,13 +244,13 @@ func TestAFailoverLosesNoEnergy(t *testing.T) {
 	h.runUntil(end - 10)
 	saved := h.book.Save("F")
 	h.runUntil(end + 20)
-	h.book = New(h, h.unanswered)
+	h.book = New(h, h)
 	if err := h.book.Restore(saved); err != nil {
 		t.Fatal(err)
 	}
 	h.runUntil(end + 120)
 	wantWhole(t, h.report(1))
-	if New(h, h.unanswered).Restore(saved[:len(saved)/2]) == nil {
+	if New(h, h).Restore(saved[:len(saved)/2]) == nil {
 		t.Error("half of a save was accepted")
 	}
 }
@@ -252,14 +262,14 @@ func TestFinalFiguresReadBackFromTheArchive(t *testing.T) {
 		t.Fatal("it is final before recovery is over")
 	}
 	h.runUntil(end + Recovery + 1)
-	want := h.book.Settlements(1, h.held)
+	want := h.settlements()
 	archive, err := Open(h.book.Archive(1, "F"))
 	if err != nil {
 		t.Fatal(err)
 	}
 	r, _ := archive.Reduction(1, schema.ReductionQuery{}, nil)
 	wantWhole(t, r)
-	if got := archive.Settlements(1, nil); !reflect.DeepEqual(got, want) || len(got) != 4 || !got[0].Final || got[0].Unconfirmed {
+	if got, _ := archive.Settlements(1, nil); !reflect.DeepEqual(got, want) || len(got) != 4 || !got[0].Final || got[0].Unconfirmed {
 		t.Errorf("settlements are %+v, want %+v", got, want)
 	}
 	near(t, "one home's kWh", want[0].ReductionKWh, 1)
@@ -273,7 +283,7 @@ func TestADeviceThatNeverReturnsIsSettledOnItsPlan(t *testing.T) {
 	h.runUntil(start + 10)
 	h.silent = true
 	h.runUntil(end + Recovery + Patience)
-	if home := h.book.Settlements(1, h.held)[0]; !home.Final || !home.Unconfirmed {
+	if home := h.settlements()[0]; !home.Final || !home.Unconfirmed {
 		t.Errorf("settlement is %+v", home)
 	}
 	wantWhole(t, h.report(1))

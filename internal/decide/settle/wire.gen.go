@@ -42,6 +42,9 @@ func (m *Event) WriteWire(w *wire.Writer) {
 			w.Break()
 		}
 	}
+	if m.Outside {
+		w.Bool(7, bool(m.Outside))
+	}
 }
 
 // ReadWire is for package wire.
@@ -61,6 +64,8 @@ func (m *Event) ReadWire(r *wire.Reader) {
 		case 6:
 			next := wire.Next(r, &m.Only)
 			wire.ReadString(r, next)
+		case 7:
+			wire.ReadBool(r, &m.Outside)
 		default:
 			r.Skip()
 		}
@@ -75,6 +80,7 @@ func (m *Event) ClearWire() {
 	wire.Zero(&m.End)
 	wire.Zero(&m.Admitted)
 	wire.Zero(&m.Only)
+	wire.Zero(&m.Outside)
 }
 
 // WriteWire is for package wire.
@@ -238,6 +244,19 @@ func (m *entry) WriteWire(w *wire.Writer) {
 			w.Break()
 		}
 	}
+	if m.since != 0 {
+		w.Int(13, int64(m.since))
+	}
+	if m.left != 0 {
+		w.Int(14, int64(m.left))
+	}
+	if len(m.guestIn) > 0 {
+		at := w.Begin(15)
+		for i := range m.guestIn {
+			w.PutUint(uint64(m.guestIn[i]))
+		}
+		w.End(at)
+	}
 }
 
 // ReadWire is for package wire.
@@ -271,6 +290,15 @@ func (m *entry) ReadWire(r *wire.Reader) {
 			end := r.Enter()
 			next.ReadWire(r)
 			r.Leave(end)
+		case 13:
+			wire.ReadInt(r, &m.since)
+		case 14:
+			wire.ReadInt(r, &m.left)
+		case 15:
+			rows := wire.Extend(&m.guestIn, r.Packed(wire.Varint))
+			for i := range rows {
+				wire.ReadUint(r, &rows[i])
+			}
 		default:
 			r.Skip()
 		}
@@ -291,6 +319,9 @@ func (m *entry) ClearWire() {
 	wire.Zero(&m.darkFrom)
 	wire.Zero(&m.darkUntil)
 	wire.Zero(&m.rows)
+	wire.Zero(&m.since)
+	wire.Zero(&m.left)
+	wire.Zero(&m.guestIn)
 }
 
 // WriteWire is for package wire.

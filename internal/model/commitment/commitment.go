@@ -32,6 +32,8 @@ const (
 	Recovery protocol.Minute = 9 * 60
 	// margin allows for a recovery that runs late.
 	margin protocol.Minute = 60
+	// Rebound is how long after a cut its homes' draw is still measured and settled.
+	Rebound protocol.Minute = 12 * 60
 )
 
 // Claim returns the time for which a cut has a claim on its homes. A cut of no length has none.

@@ -6,6 +6,7 @@ import (
 
 	"northmere.example/rebound/internal/decide/coordinator"
 	"northmere.example/rebound/internal/decide/owner"
+	"northmere.example/rebound/internal/model/commitment"
 	"northmere.example/rebound/internal/model/grid"
 	"northmere.example/rebound/internal/state/control"
 	"northmere.example/rebound/internal/state/shard"
@@ -65,7 +66,7 @@ func (b *Backend) Change(ctx context.Context, by string, id protocol.EventID, ch
 
 func (b *Backend) consider(ctx context.Context, id protocol.EventID, command *control.Command) (schema.ChangeResult, error) {
 	var order shard.Order
-	var result func(control.Yield) schema.ChangeResult
+	var result func(commitment.Offer) schema.ChangeResult
 	shards, err := read(ctx, b, func(s *control.State) (_ []grid.Shard, err error) {
 		command.At = b.Host.Clock.Now()
 		if order, result, err = s.Consider(command); err != nil {
@@ -80,15 +81,15 @@ func (b *Backend) consider(ctx context.Context, id protocol.EventID, command *co
 	if err != nil {
 		return schema.ChangeResult{}, err
 	}
-	return result(yieldOf(replies)), nil
+	return result(sumOffers(replies).Offer), nil
 }
 
-func yieldOf(replies []shardReply) control.Yield {
-	offers := make([]*owner.Offer, len(replies))
-	for i, r := range replies {
-		offers[i] = r.Offer
+func sumOffers(replies []shardReply) coordinator.Offers {
+	plain := make([]*owner.Reply, len(replies))
+	for i := range replies {
+		plain[i] = replies[i].Reply
 	}
-	return coordinator.YieldOf(offers...)
+	return coordinator.Sum(plain...)
 }
 
 // Events implements api.Events.

@@ -5,6 +5,7 @@ import (
 	"context"
 	"slices"
 
+	"northmere.example/rebound/internal/decide/coordinator"
 	"northmere.example/rebound/internal/decide/owner"
 	"northmere.example/rebound/internal/state/control"
 	"northmere.example/rebound/internal/state/shard"
@@ -56,35 +57,26 @@ func (b *Backend) addOffer(ctx context.Context, preview *schema.Preview, call sc
 		if err != nil {
 			return err
 		}
-		next, again := round.Next(yieldOf(replies))
-		if !again || missing > 0 {
+		offers := sumOffers(replies)
+		offers.Missing = missing
+		next, again := offers.Next(round)
+		if !again {
 			preview.Homes, preview.MissingShards = reach.Homes, max(preview.MissingShards, missing)
-			preview.Offers = append(preview.Offers, mergeOffers(round, replies))
+			preview.Offers = append(preview.Offers, describeOffers(round, &offers))
 			return nil
 		}
 		round = next
 	}
 }
 
-func mergeOffers(round control.Round, replies []shardReply) schema.Offer {
-	call, homes, yield := round.Call, round.Homes, yieldOf(replies)
-	offer := schema.Offer{DurationMin: call.DurationMin, PlannedHomes: yield.PlannedHomes}
-	offer.FirmKW = min(float64(yield.FirmWatts)/1000, call.AskKWPerHome*float64(homes))
-	offer.FirmKWPerHome = offer.FirmKW / float64(homes)
-	if yield.RecoveredBy != 0 {
-		offer.RecoveredBy = yield.RecoveredBy.Start().Time()
+func describeOffers(round control.Round, offers *coordinator.Offers) schema.Offer {
+	offer := schema.Offer{DurationMin: round.Call.DurationMin, PlannedHomes: offers.PlannedHomes, Load: offers.Load}
+	offer.FirmKW = min(offers.Firm, round.Asked()).KW()
+	offer.FirmKWPerHome = offer.FirmKW / float64(round.Homes)
+	if offers.RecoveredBy != 0 {
+		offer.RecoveredBy = offers.RecoveredBy.Start().Time()
 	}
-	var limits control.Limits
-	for _, r := range replies {
-		limits = append(limits, round.Restate(r.Offer.Limits)...)
-		for i, point := range r.Offer.Load {
-			if i == len(offer.Load) {
-				offer.Load = append(offer.Load, schema.LoadPoint{At: point.At})
-			}
-			offer.Load[i].BaselineKW += point.BaselineKW
-			offer.Load[i].PredictedKW += point.PredictedKW
-		}
-	}
+	limits := offers.Short(round)
 	slices.SortStableFunc(limits, func(a, b schema.Limit) int { return cmp.Compare(a.OfferedKW/a.AskedKW, b.OfferedKW/b.AskedKW) })
 	offer.Limited, offer.Limits = limits.ByReason(), limits[:min(len(limits), previewLimits)]
 	return offer

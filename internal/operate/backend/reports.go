@@ -74,12 +74,13 @@ func (b *Backend) selection(id grid.Shard, query schema.RecordQuery) (selection 
 	return selection
 }
 
-// Settlement implements api.Events. It holds one shard's homes in memory at a time.
+// Settlement implements api.Events. It holds one shard's homes in memory at a time, and those that have moved until the end.
 func (b *Backend) Settlement(ctx context.Context, id protocol.EventID, yield func(schema.Settlement) error) error {
 	_, shards, err := b.event(ctx, id)
 	if err != nil {
 		return err
 	}
+	var moved []settle.Part
 	for _, holder := range shards {
 		view, err := b.query(ctx, holder, owner.Query{Settlement: id})
 		if err != nil {
@@ -90,13 +91,14 @@ func (b *Backend) Settlement(ctx context.Context, id protocol.EventID, yield fun
 			if err != nil {
 				return err
 			}
-			view.Settlement = book.Settlements(id, nil)
+			view.Settlement, view.Moved = book.Settlements(id, nil)
 		}
 		if err := yieldAll(view.Settlement, yield); err != nil {
 			return err
 		}
+		moved = append(moved, view.Moved...)
 	}
-	return nil
+	return yieldAll(settle.Join(moved), yield)
 }
 
 // Record implements api.Events. It reads this server's replicas.

@@ -19,7 +19,7 @@ declare namespace API {
   interface DeviceState { credential_version?: number; held?: number; home: string; id: string; indoor_c?: number; kind: 'heat_pump' | 'resistance' | 'furnace' | 'battery'; last_report?: string; mode: number; plans?: Plan[] | null; power_kw: number; rated_kw: number; setpoint_c?: number; silent?: boolean; stored_kwh?: number }
   interface Diff { added: number; changed: number; unchanged: number }
   interface Entry { action?: Action; at: string; device?: string; events?: number[] | null; headroom?: Step[] | null; home?: string; kind: string; note?: Note; plan?: Plan; transformer?: string; version?: number }
-  interface Event { admitted_kw: number; admitted_kw_per_home: number; asked_kw: number; call: Call; called_at: string; called_by: string; cancelled?: boolean; changes?: Change[] | null; decision: 'pending' | 'admitted' | 'scaled_down' | 'refused'; end: string; homes: number; id: number; limits?: Limit[] | null; phase: 'reserving' | 'scheduled' | 'cutting' | 'recovering' | 'ended'; reason?: string; revision: number; shed?: string }
+  interface Event { admitted_kw: number; admitted_kw_per_home: number; asked_kw: number; call: Call; called_at: string; called_by: string; cancelled?: boolean; changes?: Change[] | null; decision: 'pending' | 'admitted' | 'scaled_down' | 'refused'; end: string; expected_kw: number; homes: number; id: number; limits?: Limit[] | null; phase: 'reserving' | 'scheduled' | 'cutting' | 'recovering' | 'ended'; reason?: string; revision: number; shed?: string; shortfall?: Shortfall }
   interface EventStatus { as_of: string; at_risk_kw: number; booked_kw: number; devices: DeviceCounts; event: Event; homes: HomeCounts; missing_shards?: number; moving_kw: number; recovered_by?: string }
   interface Fallback { on: number; period: number; until: number; wait: number }
   interface Fault { block?: string[] | null; clock_step_s?: number; disk_full?: boolean; fsync_ms?: number }
@@ -65,6 +65,7 @@ declare namespace API {
   interface Shard { epoch: number; feeders?: string[] | null; homes: number; id: number; owner?: string; transformers: number }
   interface ShardMove { scope?: string[] | null; shards?: number[] | null; to?: string }
   interface Shed { duration_min: number; request_id: string }
+  interface Shortfall { admitted_kw: number; at: string; causes: string[] | null; expected_kw: number; reason: string; since: string }
   interface Status { as_of?: string; at_risk_kw: number; devices: number; freeze: Freeze; health: Health; homes: number; load_kw: number; now: string; reporting: number; speed?: number; time_zone: string; transformers: number }
   interface Step { from: number; watts: number }
   interface Story { home: Home; lines: StoryLine[] | null }

@@ -115,9 +115,6 @@ type SetSettings struct {
 }
 
 func (n *SetSettings) apply(s *State, c *Command) (Outcome, error) {
-	if n.RetentionDays != s.settings.RetentionDays {
-		s.settingsChanged()
-	}
 	s.settings = *n
 	// A webhook's URL often holds a secret, and viewers can read the record.
 	detail := fmt.Sprintf("changed the settings: time zone %s, retention %d days, webhook set: %t", n.TimeZone, n.RetentionDays, n.AlarmWebhook != "")

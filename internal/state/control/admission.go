@@ -8,6 +8,7 @@ import (
 	"slices"
 	"strings"
 
+	"northmere.example/rebound/internal/model/commitment"
 	"northmere.example/rebound/internal/model/grid"
 	"northmere.example/rebound/internal/state/shard"
 	"northmere.example/rebound/protocol"
@@ -136,8 +137,8 @@ func (s *State) pending() *event {
 type Decide struct {
 	Event protocol.EventID `wire:"1"`
 	// Round counts the raises before the offers. Those of an earlier round are void.
-	Round int   `wire:"2"`
-	Yield Yield `wire:"3"`
+	Round int              `wire:"2"`
+	Offer commitment.Offer `wire:"3"`
 	// Missing counts the shards that made no offer in time. They promise nothing.
 	Missing int `wire:"4"`
 	// Limits can run to a megabyte, so the state does not keep them. The host may, if the outcome names the event.
@@ -156,16 +157,16 @@ func (d *Decide) apply(s *State, c *Command) (Outcome, error) {
 	}
 	e.decision, e.reason = d.judge(e, s.freeze.Frozen, c.At.Minute())
 	if e.decision != schema.Refused {
-		yield := &e.revision(1).yield
-		if *yield = d.Yield; e.order.Shed == "" {
-			yield.FirmWatts = min(yield.FirmWatts, e.round().askedWatts())
+		offer := &e.revision(1).offer
+		if *offer = d.Offer; e.order.Shed == "" {
+			offer.Firm = min(offer.Firm, e.round().Asked())
 		}
 	}
 	s.orderChanged(e)
 	// The call's row in the record gains its answer.
 	for i := len(s.actions) - 1; i >= 0; i-- {
 		if row := &s.actions[i]; row.event == d.Event {
-			row.detail += fmt.Sprintf("; %s, with %.1f kW promised", strings.ReplaceAll(string(e.decision), "_", " "), kilowatts(e.revision(1).yield.FirmWatts))
+			row.detail += fmt.Sprintf("; %s, with %.1f kW promised", strings.ReplaceAll(string(e.decision), "_", " "), e.revision(1).offer.Firm.KW())
 			break
 		}
 	}
@@ -173,18 +174,18 @@ func (d *Decide) apply(s *State, c *Command) (Outcome, error) {
 }
 
 func (d *Decide) judge(e *event, frozen bool, now protocol.Minute) (schema.Decision, string) {
-	firm, minimum := d.Yield.FirmWatts, e.round().minimumWatts()
-	perHome := kilowatts(firm) / float64(e.homes)
+	firm, minimum := d.Offer.Firm, e.round().Minimum()
+	perHome := firm.KW() / float64(e.homes)
 	switch {
 	case frozen:
 		return schema.Refused, "New plans are frozen."
 	case now >= e.order.End:
 		return schema.Refused, "The event was over before it could be decided."
-	case firm <= 0 && (e.order.Shed == "" || d.Yield.PlannedHomes == 0):
+	case firm <= 0 && (e.order.Shed == "" || d.Offer.PlannedHomes == 0):
 		return schema.Refused, "No reduction can be promised" + d.causes()
 	case firm < minimum:
 		return schema.Refused, fmt.Sprintf("Only %.3f kW a home can be promised, below the minimum of %.3f", perHome, e.call.MinKWPerHome) + d.causes()
-	case firm*1000 < e.round().askedWatts()*wholeAskPerMille:
+	case firm*1000 < e.round().Asked()*wholeAskPerMille:
 		return schema.ScaledDown, fmt.Sprintf("Only %.3f of the %.3f kW a home can be promised", perHome, e.call.AskKWPerHome) + d.causes()
 	}
 	return schema.Admitted, ""

@@ -11,6 +11,7 @@ import (
 	"northmere.example/rebound/internal/base/wire"
 	"northmere.example/rebound/internal/decide/coordinator"
 	"northmere.example/rebound/internal/decide/owner"
+	"northmere.example/rebound/internal/model/commitment"
 	"northmere.example/rebound/internal/model/grid"
 	"northmere.example/rebound/internal/state/control"
 	"northmere.example/rebound/internal/state/shard"
@@ -21,7 +22,7 @@ import (
 func (c *cluster) expectStage(id protocol.EventID, want shard.Stage) {
 	c.Helper()
 	for i, s := range c.shards {
-		if e := s.state.Event(id); e == nil || e.Stage != want || (s.released > 0) != (want == shard.Released) {
+		if e := s.state.Event(id); e == nil || e.Stage != want || (s.released > 0) != (want == shard.Admitted) {
 			c.Errorf("shard %d has released %d plans, and has the event as %+v", i+1, s.released, e)
 		}
 	}
@@ -32,7 +33,7 @@ func TestAnAdmissionIsFinishedAfterACrashAtAnyStep(t *testing.T) {
 		if event := c.event(1); event.Decision != schema.Admitted || event.AdmittedKW != 3 {
 			c.Errorf("got %+v, want all of 3 kW admitted", event)
 		}
-		c.expectStage(1, shard.Released)
+		c.expectStage(1, shard.Admitted)
 	})
 }
 
@@ -50,9 +51,9 @@ func TestFeedersWithRoomMakeUpForATightOneAfterACrashAtAnyStep(t *testing.T) {
 		if event := c.event(1); event.Decision != schema.Admitted || event.AskedKW != 3 {
 			c.Errorf("with one feeder of three excluded, got %+v", event)
 		}
-		var promised protocol.Watts
+		var promised commitment.Watts
 		for _, s := range c.shards {
-			promised += s.state.Event(1).Share(0).Firm
+			promised += s.state.Event(1).Promised(0).At(s.state.Event(1).Start)
 		}
 		if promised.KW() < c.event(1).AdmittedKW {
 			c.Errorf("the shards have promised only %d W", promised)
@@ -67,7 +68,7 @@ func TestARefusalReachesNoHomeAfterACrashAtAnyStep(t *testing.T) {
 		if event := c.event(1); event.Decision != schema.Refused || event.AdmittedKW != 0 || !strings.Contains(event.Reason, "below the minimum") {
 			c.Errorf("got %+v", event)
 		}
-		c.expectStage(1, shard.Aborted)
+		c.expectStage(1, shard.Refused)
 		if next := c.call(smallCall("modest")); next.Decision != schema.Admitted {
 			c.Errorf("the refused event's reservation was not freed: %+v", next)
 		}
@@ -115,7 +116,7 @@ func TestAShardThatMissesTheDeadlineCountsAsZero(t *testing.T) {
 	}
 	c.elect(down)
 	c.settle()
-	if e := down.state.Event(1); e == nil || e.Stage != shard.Released {
+	if e := down.state.Event(1); e == nil || e.Stage != shard.Admitted {
 		t.Errorf("the shard that was down has %+v", e)
 	}
 }
@@ -257,7 +258,7 @@ func TestACallThatWasUndecidedAtABackupIsRefusedAfterTheRestore(t *testing.T) {
 	c.failOver()
 	c.electAll()
 	c.settle()
-	if event := c.event(id); event.Decision != schema.Refused || c.shardOf("f0-t0").state.Event(id).Stage != shard.Aborted {
+	if event := c.event(id); event.Decision != schema.Refused || c.shardOf("f0-t0").state.Event(id).Stage != shard.Refused {
 		t.Fatalf("it was %s, with %g kW promised and %d plans", event.Decision, event.AdmittedKW, c.shardOf("f0-t0").released)
 	}
 	if next := c.call(smallCall("next", "f0")); next.Decision != schema.Admitted {

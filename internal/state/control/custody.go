@@ -5,6 +5,7 @@ import (
 
 	"northmere.example/rebound/internal/model/grid"
 	"northmere.example/rebound/internal/state/shard"
+	"northmere.example/rebound/protocol"
 )
 
 // custody is a home on its way between shards. A home with none is held by the shard of its transformer.
@@ -77,7 +78,7 @@ func (s *State) homeChanged(id, wasBehind string, in Lane) {
 }
 
 // handOver gives a home that has been let go to the shard that it is now wished in.
-func (s *State) handOver(departure shard.Departure) {
+func (s *State) handOver(departure shard.Departure, now protocol.Minute) {
 	move := s.desired.moves.get(departure.Home)
 	if move == nil || move.arriving() || move.epoch != departure.Epoch {
 		return
@@ -85,6 +86,7 @@ func (s *State) handOver(departure shard.Departure) {
 	row, _, _ := s.Directory.Home(move.home)
 	// The old holder's copy of the handover can go. No change waits for that, so it has a version of its own.
 	s.desired.owe(s.shardOf(move.behind), Bulk, mark{kind: homeKey, id: move.home})
+	s.followHome(s.shardOf(move.behind), s.shardOf(row.Transformer), now)
 	move.behind, move.handover = row.Transformer, departure.Handover
 	s.turn(move, Arrivals)
 }

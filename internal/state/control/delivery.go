@@ -61,7 +61,7 @@ func (b *builder) add(key mark) {
 	b.rows++
 	switch s, u := b.state, b.update; key.kind {
 	case settingsKey:
-		u.Settings = &shard.Settings{Freeze: shard.Freeze{Frozen: s.freeze.Frozen}, Retain: shard.Retain{Days: int32(s.settings.RetentionDays)}}
+		u.Settings = &shard.Settings{Freeze: shard.Freeze{Frozen: s.freeze.Frozen}, Retain: s.retained}
 	case orderKey:
 		if e := s.event(key.event); e != nil {
 			u.Verdicts = append(u.Verdicts, e.verdict())
@@ -114,7 +114,7 @@ func (d *Delivered) apply(s *State, c *Command) (Outcome, error) {
 		d.noteRejection(s, c, &r, marks)
 	}
 	for _, departure := range d.Receipt.Departures {
-		s.handOver(departure)
+		s.handOver(departure, c.At.Minute())
 	}
 	for _, m := range marks {
 		if m.kind == homeKey && s.Holder(m.id) == d.Shard {

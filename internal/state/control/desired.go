@@ -165,7 +165,7 @@ func (s *State) settingsChanged() {
 
 // orderChanged tells an event's shards of its verdict.
 func (s *State) orderChanged(e *event) {
-	for _, to := range e.shards {
+	for _, to := range e.audience() {
 		s.desired.owe(to, Orders, mark{kind: orderKey, event: e.order.Event})
 	}
 }

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"slices"
 
+	"northmere.example/rebound/internal/model/commitment"
 	"northmere.example/rebound/internal/model/grid"
 	"northmere.example/rebound/internal/state/shard"
 	"northmere.example/rebound/protocol"
@@ -12,7 +13,7 @@ import (
 
 // event is a call, its answer and its changes.
 type event struct {
-	// order is the call as the shards get it, with the ask of the last of its raises. Later revisions differ only in their end.
+	// order is the call as the shards get it, with the asks of the last of its raises. Later revisions differ only in their end.
 	order  shard.Order `wire:"1"`
 	raises int         `wire:"2"`
 	call   Call        `wire:"3"`
@@ -24,6 +25,9 @@ type event struct {
 	reason   string          `wire:"7"`
 	// revisions starts with the call itself.
 	revisions []revision `wire:"8"`
+	// hosts are the other shards to which its homes may have moved.
+	hosts     []grid.Shard `wire:"19"`
+	shortfall *Shortfall   `wire:"20"`
 }
 
 // revision is one acknowledged version of an event's order.
@@ -34,28 +38,9 @@ type revision struct {
 	byMin     protocol.Minute  `wire:"4"`
 	cancel    bool             `wire:"5"`
 	end       protocol.Minute  `wire:"6"`
-	yield     Yield            `wire:"7"`
+	// offer sums the shards' answers to it.
+	offer commitment.Offer `wire:"7"`
 }
-
-// Yield sums shards' offers to one order. A fleet's watts can pass the range of protocol.Watts.
-type Yield struct {
-	FirmWatts    int64           `wire:"1"`
-	MovingWatts  int64           `wire:"2"`
-	PlannedHomes int             `wire:"3"`
-	RoomyHomes   int             `wire:"4"`
-	RecoveredBy  protocol.Minute `wire:"5"`
-}
-
-// Add adds another shard's yield.
-func (y *Yield) Add(other Yield) {
-	y.FirmWatts += other.FirmWatts
-	y.MovingWatts += other.MovingWatts
-	y.PlannedHomes += other.PlannedHomes
-	y.RoomyHomes += other.RoomyHomes
-	y.RecoveredBy = max(y.RecoveredBy, other.RecoveredBy)
-}
-
-func kilowatts(watts int64) float64 { return float64(watts) / 1000 }
 
 func (s *State) event(id protocol.EventID) *event {
 	if i, found := slices.BinarySearchFunc(s.events, id, func(e *event, id protocol.EventID) int { return cmp.Compare(e.order.Event, id) }); found {
@@ -85,18 +70,18 @@ func (e *event) lastEnd() protocol.Minute {
 // currentOrder returns the order of the latest revision.
 func (e *event) currentOrder() shard.Order {
 	order := e.order
-	order.Revision, order.End = int32(len(e.revisions)), e.latest().end
+	order.Revision, order.End, order.Raises = int32(len(e.revisions)), e.latest().end, int32(e.raises)
 	return order
 }
 
 // verdict returns the event as its shards should have it.
 func (e *event) verdict() shard.Verdict {
-	verdict := shard.Verdict{Order: e.currentOrder(), Stage: shard.Released}
+	verdict := shard.Verdict{Order: e.currentOrder(), Stage: shard.Admitted}
 	switch e.decision {
 	case schema.Pending:
 		verdict.Stage = shard.Reserving
 	case schema.Refused:
-		verdict.Stage = shard.Aborted
+		verdict.Stage = shard.Refused
 	}
 	return verdict
 }
@@ -119,21 +104,28 @@ func (s *State) Events(now protocol.Instant) []schema.Event {
 	return views
 }
 
-// OldestEvent returns the lowest id that retention has not dropped.
-func (s *State) OldestEvent() protocol.EventID {
-	if len(s.events) == 0 {
-		return s.lastEvent + 1
-	}
-	return s.events[0].order.Event
-}
-
-// EventShards returns the shards that an event's scope held.
+// EventShards returns the shards that an event's scope held, and those to which its homes may have moved.
 func (s *State) EventShards(id protocol.EventID) ([]grid.Shard, error) {
 	e, err := s.findEvent(id)
 	if err != nil {
 		return nil, err
 	}
-	return e.shards, nil
+	return e.audience(), nil
+}
+
+func (e *event) audience() []grid.Shard { return slices.Concat(e.shards, e.hosts) }
+
+// followHome tells a shard of the recent events of another, from which a home is coming.
+func (s *State) followHome(from, to grid.Shard, now protocol.Minute) {
+	for _, e := range s.events {
+		if e.decision == schema.Refused || e.lastEnd()+shard.RollKept < now {
+			continue
+		}
+		if audience := e.audience(); slices.Contains(audience, from) && !slices.Contains(audience, to) {
+			e.hosts = append(e.hosts, to)
+			s.orderChanged(e)
+		}
+	}
 }
 
 func (e *event) view(now protocol.Instant) schema.Event {
@@ -142,13 +134,14 @@ func (e *event) view(now protocol.Instant) schema.Event {
 		ID: e.order.Event, Call: e.call.Call, Shed: e.call.Shed, CalledBy: called.by, CalledAt: called.at.Time(),
 		Decision: e.decision, Reason: e.reason, Phase: e.phase(now.Minute()),
 		End: e.latest().end.Start().Time(), Cancelled: e.cancelled(), Revision: len(e.revisions),
-		Homes: e.homes, AskedKW: kilowatts(e.round().askedWatts()), AdmittedKW: kilowatts(called.yield.FirmWatts),
+		Homes: e.homes, AskedKW: e.round().Asked().KW(), AdmittedKW: called.offer.Firm.KW(),
 	}
+	view.ExpectedKW, view.Shortfall = e.expectation(now.Minute())
 	view.AdmittedKWPerHome = view.AdmittedKW / float64(max(e.homes, 1))
 	for _, r := range e.revisions[1:] {
 		change := schema.Change{RequestID: r.requestID, By: r.by, At: r.at.Time(), ByMin: int(r.byMin), Cancel: r.cancel, End: r.end.Start().Time()}
 		if r.byMin > 0 {
-			change.AdmittedKW = min(kilowatts(r.yield.FirmWatts+r.yield.MovingWatts), view.AdmittedKW)
+			change.AdmittedKW = e.extended(&r).KW()
 		}
 		view.Changes = append(view.Changes, change)
 	}
@@ -158,7 +151,7 @@ func (e *event) view(now protocol.Instant) schema.Event {
 // phase goes by the recovery that the shards last foresaw. Replanning may move it a little.
 func (e *event) phase(now protocol.Minute) schema.Phase {
 	end := e.latest().end
-	recovered := cmp.Or(e.latest().yield.RecoveredBy, e.revision(1).yield.RecoveredBy)
+	recovered := cmp.Or(e.latest().offer.RecoveredBy, e.revision(1).offer.RecoveredBy)
 	switch {
 	case e.decision == schema.Pending:
 		return schema.Reserving

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"slices"
 
+	"northmere.example/rebound/internal/model/commitment"
 	"northmere.example/rebound/internal/state/shard"
 	"northmere.example/rebound/protocol"
 	"northmere.example/rebound/schema"
@@ -89,15 +90,15 @@ func (r *Revise) revised(s *State, c *Command) (*event, error) {
 
 // Consider tries a command from ReviseCommand without making the change. It returns the
 // order for the shards to preview, and a function that turns their offers into the answer.
-func (s *State) Consider(c *Command) (shard.Order, func(Yield) schema.ChangeResult, error) {
+func (s *State) Consider(c *Command) (shard.Order, func(commitment.Offer) schema.ChangeResult, error) {
 	revised, err := c.Change.(*Revise).revised(s, c)
 	if err != nil {
 		return shard.Order{}, nil, err
 	}
 	e := *revised
 	e.revisions = slices.Clone(e.revisions)
-	return e.currentOrder(), func(yield Yield) schema.ChangeResult {
-		e.latest().yield = yield
+	return e.currentOrder(), func(offer commitment.Offer) schema.ChangeResult {
+		e.latest().offer = offer
 		result := e.changeResult(int32(len(e.revisions)), c.At)
 		result.DryRun = true
 		return result
@@ -115,12 +116,12 @@ func (s *State) ChangeResult(outcome Outcome, now protocol.Instant) (schema.Chan
 
 func (e *event) changeResult(number int32, now protocol.Instant) schema.ChangeResult {
 	r := e.revision(number)
-	result := schema.ChangeResult{Event: e.view(now), Homes: r.yield.PlannedHomes}
+	result := schema.ChangeResult{Event: e.view(now), Homes: r.offer.PlannedHomes}
 	if r.byMin > 0 {
-		result.BookedKW, result.MovingKW = kilowatts(r.yield.FirmWatts), kilowatts(r.yield.MovingWatts)
+		result.BookedKW, result.MovingKW = r.offer.Firm.KW(), r.offer.Moving.KW()
 	}
-	if r.yield.RecoveredBy != 0 {
-		result.RecoveredBy = r.yield.RecoveredBy.Start().Time()
+	if r.offer.RecoveredBy != 0 {
+		result.RecoveredBy = r.offer.RecoveredBy.Start().Time()
 	}
 	return result
 }

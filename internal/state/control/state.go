@@ -11,8 +11,8 @@
 //	record    a Call enters this log, as pending
 //	reserve   each shard books plans, holds them back, and makes an offer
 //	          (if some feeders fall short while others have room, a Raise repeats this with a higher ask)
-//	decide    a Decide enters this log, with the sum of the offers
-//	release   each shard serves its plans; or aborts, and no home notices
+//	decide    a Decide enters this log, with the sum of the committed offers
+//	admit     each shard serves its plans; or aborts, and no home notices
 //
 // The package has no I/O, clocks or goroutines. A host applies committed commands
 // on every replica, and on the leader also runs a coordinator. A State is not
@@ -50,8 +50,10 @@ type State struct {
 
 	events    []*event         `wire:"8"` // in rising order of id
 	lastEvent protocol.EventID `wire:"9"`
-	desired   desired          `wire:"10"`
-	staged    []staging        `wire:"11"`
+	// retained is what the shards are to keep of the record.
+	retained shard.Retain `wire:"40"`
+	desired  desired      `wire:"10"`
+	staged   []staging    `wire:"11"`
 
 	requests  table[request, *request]         `wire:"12"`
 	actions   []action                         `wire:"13"`
@@ -143,22 +145,11 @@ func (*Sweep) apply(s *State, c *Command) (Outcome, error) {
 	s.swept = c.At
 	s.desired.sweep(now)
 	s.staged = slices.DeleteFunc(s.staged, func(g staging) bool { return now.Sub(g.began) > day })
-	if s.settings.RetentionDays > 0 {
-		s.forget(now.Add(-day * protocol.Millis(s.settings.RetentionDays)))
-	}
+	s.expire(now)
 	for i := len(s.requests.rows) - 1; i >= 0; i-- {
 		if r := &s.requests.rows[i]; now.Sub(r.at) > requestsKept && s.event(r.outcome.Event) == nil {
 			s.requests.remove(r.id)
 		}
 	}
 	return Outcome{}, nil
-}
-
-// forget drops the oldest events, if all their plans had ended by the given time, and the actions up to it.
-func (s *State) forget(before protocol.Instant) {
-	for len(s.events) > 0 && s.events[0].decision != schema.Pending && (s.events[0].lastEnd()+protocol.Horizon).Start() < before {
-		s.events = s.events[1:]
-	}
-	s.actions = slices.DeleteFunc(s.actions, func(a action) bool { return a.at < before && s.event(a.event) == nil })
-	s.history.forget(before)
 }

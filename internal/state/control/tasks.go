@@ -1,6 +1,7 @@
 package control
 
 import (
+	"northmere.example/rebound/internal/model/commitment"
 	"northmere.example/rebound/internal/model/grid"
 	"northmere.example/rebound/internal/state/shard"
 	"northmere.example/rebound/protocol"
@@ -14,10 +15,13 @@ type Task struct {
 	Shards   []grid.Shard
 	Round    Round
 	CalledAt protocol.Instant
+	// Promised is what the operator was told, and Shortfall what the event now says of that, or nil.
+	Promised  commitment.Profile
+	Shortfall *Shortfall
 }
 
 func (e *event) task() *Task {
-	return &Task{Order: e.currentOrder(), Shards: e.shards, Round: e.round(), CalledAt: e.revision(1).at}
+	return &Task{Order: e.currentOrder(), Shards: e.shards, Round: e.round(), CalledAt: e.revision(1).at, Promised: e.promised(), Shortfall: e.standingShortfall()}
 }
 
 // Pending returns the event that is to be decided next, or nil.
@@ -28,10 +32,10 @@ func (s *State) Pending() *Task {
 	return nil
 }
 
-// Cutting lists the events whose cut is under way.
-func (s *State) Cutting(now protocol.Minute) (tasks []*Task) {
+// Committed lists the admitted events whose cut is under way or still to come.
+func (s *State) Committed(now protocol.Minute) (tasks []*Task) {
 	for _, e := range s.events {
-		if e.phase(now) == schema.Cutting {
+		if phase := e.phase(now); phase == schema.Scheduled || phase == schema.Cutting {
 			tasks = append(tasks, e.task())
 		}
 	}

@@ -30,6 +30,7 @@ func WireMessages() []wire.Message {
 		new(PutDocument),
 		new(PutOperator),
 		new(Raise),
+		new(Reassess),
 		new(Reenrol),
 		new(RemoveOperator),
 		new(Revise),
@@ -39,6 +40,7 @@ func WireMessages() []wire.Message {
 		new(SetMedical),
 		new(SetSettings),
 		new(SetWeather),
+		new(Shortfall),
 		new(Stage),
 		new(StartClock),
 		new(State),
@@ -46,7 +48,6 @@ func WireMessages() []wire.Message {
 		new(Tally),
 		new(TrackAlarms),
 		new(Unenrol),
-		new(Yield),
 		new(YieldWanted),
 		new(Yielded),
 		new(action),
@@ -191,6 +192,10 @@ func WriteWireChange(w *wire.Writer, v Change) {
 		at := w.Begin(30)
 		v.WriteWire(w)
 		w.End(at)
+	case *Reassess:
+		at := w.Begin(41)
+		v.WriteWire(w)
+		w.End(at)
 	case *SetMedical:
 		at := w.Begin(50)
 		v.WriteWire(w)
@@ -319,6 +324,10 @@ func ReadWireChange(r *wire.Reader, v *Change) {
 			r.Member(m)
 		case 30:
 			m := new(Yielded)
+			*v = m
+			r.Member(m)
+		case 41:
+			m := new(Reassess)
 			*v = m
 			r.Member(m)
 		case 50:
@@ -515,7 +524,7 @@ func (m *Decide) WriteWire(w *wire.Writer) {
 	}
 	{
 		at := w.Enter(3)
-		m.Yield.WriteWire(w)
+		m.Offer.WriteWire(w)
 		w.Leave(3, at)
 	}
 	if m.Missing != 0 {
@@ -538,7 +547,7 @@ func (m *Decide) ReadWire(r *wire.Reader) {
 			wire.ReadInt(r, &m.Round)
 		case 3:
 			end := r.Enter()
-			m.Yield.ReadWire(r)
+			m.Offer.ReadWire(r)
 			r.Leave(end)
 		case 4:
 			wire.ReadInt(r, &m.Missing)
@@ -556,7 +565,7 @@ func (m *Decide) ReadWire(r *wire.Reader) {
 func (m *Decide) ClearWire() {
 	wire.Zero(&m.Event)
 	wire.Zero(&m.Round)
-	m.Yield.ClearWire()
+	m.Offer.ClearWire()
 	wire.Zero(&m.Missing)
 	m.Limits.ClearWire()
 }
@@ -1118,6 +1127,9 @@ func (m *Raise) WriteWire(w *wire.Writer) {
 	if m.AskPerHome != 0 {
 		w.Int(3, int64(m.AskPerHome))
 	}
+	if m.Admitted {
+		w.Bool(4, bool(m.Admitted))
+	}
 }
 
 // ReadWire is for package wire.
@@ -1130,6 +1142,8 @@ func (m *Raise) ReadWire(r *wire.Reader) {
 			wire.ReadInt(r, &m.Round)
 		case 3:
 			wire.ReadInt(r, &m.AskPerHome)
+		case 4:
+			wire.ReadBool(r, &m.Admitted)
 		default:
 			r.Skip()
 		}
@@ -1141,6 +1155,48 @@ func (m *Raise) ClearWire() {
 	wire.Zero(&m.Event)
 	wire.Zero(&m.Round)
 	wire.Zero(&m.AskPerHome)
+	wire.Zero(&m.Admitted)
+}
+
+// WriteWire is for package wire.
+func (m *Reassess) WriteWire(w *wire.Writer) {
+	if m.Event != 0 {
+		w.Uint(1, uint64(m.Event))
+	}
+	if m.Revision != 0 {
+		w.Int(2, int64(m.Revision))
+	}
+	if m.Shortfall != nil {
+		at := w.Begin(3)
+		m.Shortfall.WriteWire(w)
+		w.End(at)
+	}
+}
+
+// ReadWire is for package wire.
+func (m *Reassess) ReadWire(r *wire.Reader) {
+	for r.More() {
+		switch r.Field() {
+		case 1:
+			wire.ReadUint(r, &m.Event)
+		case 2:
+			wire.ReadInt(r, &m.Revision)
+		case 3:
+			wire.New(&m.Shortfall)
+			end := r.Enter()
+			m.Shortfall.ReadWire(r)
+			r.Leave(end)
+		default:
+			r.Skip()
+		}
+	}
+}
+
+// ClearWire is for package wire.
+func (m *Reassess) ClearWire() {
+	wire.Zero(&m.Event)
+	wire.Zero(&m.Revision)
+	wire.Zero(&m.Shortfall)
 }
 
 // WriteWire is for package wire.
@@ -1406,6 +1462,52 @@ func (m *SetWeather) ClearWire() {
 }
 
 // WriteWire is for package wire.
+func (m *Shortfall) WriteWire(w *wire.Writer) {
+	if m.At != 0 {
+		w.Int(1, int64(m.At))
+	}
+	if m.Expected != 0 {
+		w.Int(2, int64(m.Expected))
+	}
+	if len(m.Causes) > 0 {
+		for i := range m.Causes {
+			w.String(3, string(m.Causes[i]))
+			w.Break()
+		}
+	}
+	if m.Since != 0 {
+		w.Int(4, int64(m.Since))
+	}
+}
+
+// ReadWire is for package wire.
+func (m *Shortfall) ReadWire(r *wire.Reader) {
+	for r.More() {
+		switch r.Field() {
+		case 1:
+			wire.ReadInt(r, &m.At)
+		case 2:
+			wire.ReadInt(r, &m.Expected)
+		case 3:
+			next := wire.Next(r, &m.Causes)
+			wire.ReadString(r, next)
+		case 4:
+			wire.ReadInt(r, &m.Since)
+		default:
+			r.Skip()
+		}
+	}
+}
+
+// ClearWire is for package wire.
+func (m *Shortfall) ClearWire() {
+	wire.Zero(&m.At)
+	wire.Zero(&m.Expected)
+	wire.Zero(&m.Causes)
+	wire.Zero(&m.Since)
+}
+
+// WriteWire is for package wire.
 func (m *Stage) WriteWire(w *wire.Writer) {
 	if m.Staging != "" {
 		w.String(1, string(m.Staging))
@@ -1587,6 +1689,11 @@ func (m *State) WriteWire(w *wire.Writer) {
 		m.history.WriteWire(w)
 		w.Leave(32, at)
 	}
+	{
+		at := w.Enter(40)
+		m.retained.WriteWire(w)
+		w.Leave(40, at)
+	}
 }
 
 // ReadWire is for package wire.
@@ -1672,6 +1779,10 @@ func (m *State) ReadWire(r *wire.Reader) {
 			end := r.Enter()
 			m.history.ReadWire(r)
 			r.Leave(end)
+		case 40:
+			end := r.Enter()
+			m.retained.ReadWire(r)
+			r.Leave(end)
 		default:
 			r.Skip()
 		}
@@ -1700,6 +1811,7 @@ func (m *State) ClearWire() {
 	wire.Zero(&m.index)
 	wire.Zero(&m.subjects)
 	m.history.ClearWire()
+	m.retained.ClearWire()
 }
 
 // FinishWire is for package wire.
@@ -1853,54 +1965,6 @@ func (m *Unenrol) ClearWire() {
 }
 
 // WriteWire is for package wire.
-func (m *Yield) WriteWire(w *wire.Writer) {
-	if m.FirmWatts != 0 {
-		w.Int(1, int64(m.FirmWatts))
-	}
-	if m.MovingWatts != 0 {
-		w.Int(2, int64(m.MovingWatts))
-	}
-	if m.PlannedHomes != 0 {
-		w.Int(3, int64(m.PlannedHomes))
-	}
-	if m.RoomyHomes != 0 {
-		w.Int(4, int64(m.RoomyHomes))
-	}
-	if m.RecoveredBy != 0 {
-		w.Int(5, int64(m.RecoveredBy))
-	}
-}
-
-// ReadWire is for package wire.
-func (m *Yield) ReadWire(r *wire.Reader) {
-	for r.More() {
-		switch r.Field() {
-		case 1:
-			wire.ReadInt(r, &m.FirmWatts)
-		case 2:
-			wire.ReadInt(r, &m.MovingWatts)
-		case 3:
-			wire.ReadInt(r, &m.PlannedHomes)
-		case 4:
-			wire.ReadInt(r, &m.RoomyHomes)
-		case 5:
-			wire.ReadInt(r, &m.RecoveredBy)
-		default:
-			r.Skip()
-		}
-	}
-}
-
-// ClearWire is for package wire.
-func (m *Yield) ClearWire() {
-	wire.Zero(&m.FirmWatts)
-	wire.Zero(&m.MovingWatts)
-	wire.Zero(&m.PlannedHomes)
-	wire.Zero(&m.RoomyHomes)
-	wire.Zero(&m.RecoveredBy)
-}
-
-// WriteWire is for package wire.
 func (m *YieldWanted) WriteWire(w *wire.Writer) {
 	if m.Event != 0 {
 		w.Uint(1, uint64(m.Event))
@@ -1945,7 +2009,7 @@ func (m *Yielded) WriteWire(w *wire.Writer) {
 	}
 	{
 		at := w.Enter(2)
-		m.Yield.WriteWire(w)
+		m.Offer.WriteWire(w)
 		w.Leave(2, at)
 	}
 }
@@ -1960,7 +2024,7 @@ func (m *Yielded) ReadWire(r *wire.Reader) {
 			r.Leave(end)
 		case 2:
 			end := r.Enter()
-			m.Yield.ReadWire(r)
+			m.Offer.ReadWire(r)
 			r.Leave(end)
 		default:
 			r.Skip()
@@ -1971,7 +2035,7 @@ func (m *Yielded) ReadWire(r *wire.Reader) {
 // ClearWire is for package wire.
 func (m *Yielded) ClearWire() {
 	m.YieldWanted.ClearWire()
-	m.Yield.ClearWire()
+	m.Offer.ClearWire()
 }
 
 // WriteWire is for package wire.
@@ -2373,6 +2437,18 @@ func (m *event) WriteWire(w *wire.Writer) {
 			w.Break()
 		}
 	}
+	if len(m.hosts) > 0 {
+		at := w.Begin(19)
+		for i := range m.hosts {
+			w.PutUint(uint64(m.hosts[i]))
+		}
+		w.End(at)
+	}
+	if m.shortfall != nil {
+		at := w.Begin(20)
+		m.shortfall.WriteWire(w)
+		w.End(at)
+	}
 }
 
 // ReadWire is for package wire.
@@ -2405,6 +2481,16 @@ func (m *event) ReadWire(r *wire.Reader) {
 			end := r.Enter()
 			next.ReadWire(r)
 			r.Leave(end)
+		case 19:
+			rows := wire.Extend(&m.hosts, r.Packed(wire.Varint))
+			for i := range rows {
+				wire.ReadUint(r, &rows[i])
+			}
+		case 20:
+			wire.New(&m.shortfall)
+			end := r.Enter()
+			m.shortfall.ReadWire(r)
+			r.Leave(end)
 		default:
 			r.Skip()
 		}
@@ -2421,6 +2507,8 @@ func (m *event) ClearWire() {
 	wire.Zero(&m.decision)
 	wire.Zero(&m.reason)
 	wire.Zero(&m.revisions)
+	wire.Zero(&m.hosts)
+	wire.Zero(&m.shortfall)
 }
 
 // WriteWire is for package wire.
@@ -2973,7 +3061,7 @@ func (m *revision) WriteWire(w *wire.Writer) {
 	}
 	{
 		at := w.Enter(7)
-		m.yield.WriteWire(w)
+		m.offer.WriteWire(w)
 		w.Leave(7, at)
 	}
 }
@@ -2996,7 +3084,7 @@ func (m *revision) ReadWire(r *wire.Reader) {
 			wire.ReadInt(r, &m.end)
 		case 7:
 			end := r.Enter()
-			m.yield.ReadWire(r)
+			m.offer.ReadWire(r)
 			r.Leave(end)
 		default:
 			r.Skip()
@@ -3012,7 +3100,7 @@ func (m *revision) ClearWire() {
 	wire.Zero(&m.byMin)
 	wire.Zero(&m.cancel)
 	wire.Zero(&m.end)
-	m.yield.ClearWire()
+	m.offer.ClearWire()
 }
 
 // WriteWire is for package wire.

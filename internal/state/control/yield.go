@@ -3,6 +3,7 @@ package control
 import (
 	"slices"
 
+	"northmere.example/rebound/internal/model/commitment"
 	"northmere.example/rebound/internal/model/grid"
 	"northmere.example/rebound/protocol"
 )
@@ -30,14 +31,14 @@ func (s *State) YieldsWanted() []YieldWanted { return s.desired.yields }
 //wire:kind 30
 type Yielded struct {
 	YieldWanted `wire:"1"`
-	Yield       Yield `wire:"2"`
+	Offer       commitment.Offer `wire:"2"`
 }
 
 func (y *Yielded) apply(s *State, _ *Command) (Outcome, error) {
 	if i := slices.Index(s.desired.yields, y.YieldWanted); i >= 0 {
 		s.desired.yields = slices.Delete(s.desired.yields, i, i+1)
 		if e := s.event(y.Event); e != nil {
-			e.revision(y.Revision).yield.Add(y.Yield)
+			e.revision(y.Revision).offer.Add(y.Offer)
 		}
 	}
 	return Outcome{}, nil

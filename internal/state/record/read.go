@@ -19,6 +19,9 @@ type Scanner func(start, end []byte, visit func(key, value []byte) error) error
 // reference to the shard, so the scan can run on any goroutine. The zero value selects nothing.
 type Selection struct {
 	First, Last Day
+	// FirstEvent is the lowest id that retention has kept. What is only about earlier events
+	// is left out, although it stays in the store until its whole day can go.
+	FirstEvent protocol.EventID
 	// Event, if not zero, selects only the entries that belong to it.
 	Event protocol.EventID
 	// Home, if not empty, selects only its entries.
@@ -73,7 +76,10 @@ func (s *Selection) Expand(b *Block, yield func(schema.Entry) error) error {
 }
 
 func (s *Selection) matches(events []protocol.EventID) bool {
-	return s.Event == 0 || slices.Contains(events, s.Event)
+	if s.Event != 0 {
+		return slices.Contains(events, s.Event)
+	}
+	return len(events) == 0 || slices.Max(events) >= s.FirstEvent
 }
 
 func (e *Entry) public(entry schema.Entry) schema.Entry {

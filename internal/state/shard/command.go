@@ -112,6 +112,7 @@ type applier struct {
 	index  uint64
 	blocks map[int32]int  // positions in result.Record.Blocks, by transformer
 	spare  []record.Entry // room for the entries of the next block
+	live   []*Event       // those that a new plan may serve, or nil until it is needed
 }
 
 // expect makes room for about n entries in the record, which the blocks then share.

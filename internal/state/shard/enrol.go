@@ -74,6 +74,7 @@ func (a *applier) putTransformer(row grid.Transformer) {
 	}
 	t, section := a.Transformers[i], a.sectionOf(row.Feeder)
 	if known && t.Section != section {
+		a.carryCommitments(i, t.Section, section)
 		old := a.Sections[t.Section]
 		old.Transformers = slices.DeleteFunc(old.Transformers, func(j int32) bool { return j == i })
 		old.Basis++
@@ -118,6 +119,7 @@ func (a *applier) putHome(row grid.Home) {
 		for _, slot := range home.Devices {
 			if a.Account(slot) != nil {
 				a.open(slot, transformer, a.depart(slot))
+				a.goOnMeasuring(slot)
 			}
 		}
 	}
@@ -169,7 +171,7 @@ func (a *applier) open(slot grid.Slot, transformer int32, account ledger.Account
 	a.changed(transformer)
 	a.result.Devices = append(a.result.Devices, slot)
 	if newest := account.Newest(); newest != nil && account.End() > a.now {
-		a.block(transformer).Headroom = &record.Headroom{Events: newest.Events, Committed: a.bookkeeper.Standing(l, a.now), Forecast: l.Headroom}
+		a.block(transformer).Headroom = &record.Headroom{Events: a.EventsOf(slot, newest.Version), Committed: a.bookkeeper.Standing(l, a.now), Forecast: l.Headroom}
 	}
 }
 

@@ -24,6 +24,10 @@ type Order struct {
 	AskPerHome protocol.Watts `wire:"7"`
 	// CeilingPct bounds each feeder's recovery, against its no-event peak. Zero means 100.
 	CeilingPct int32 `wire:"8"`
+	// MakeUp is asked on top, of each home where there is room, while the cut falls short elsewhere. It is not promised.
+	MakeUp protocol.Watts `wire:"9"`
+	// Raises counts the changes to AskPerHome and MakeUp.
+	Raises int32 `wire:"10"`
 }
 
 // Cut returns the minutes of the cut.
@@ -70,16 +74,14 @@ const (
 	Reserving Stage = iota
 	Admitted
 	Refused
-
-	Released, Aborted = Admitted, Refused
 )
 
 // Event is one event's part in this shard.
 type Event struct {
 	Order `wire:"1"`
 	Stage Stage `wire:"2"`
-	// Shares holds what each section last promised.
-	Shares []Share `wire:"3"`
+	// Commitments holds what each section has promised.
+	Commitments []Commitment `wire:"3"`
 	// PlansEnd is when the last plan released for it ends.
 	PlansEnd protocol.Minute `wire:"4"`
 	// Settled lists the sections whose final figures are in the record.
@@ -95,53 +97,9 @@ type Event struct {
 	Carried []int32 `wire:"11"`
 }
 
-// Share is what one section promised to an event.
-type Share struct {
-	Section int32 `wire:"1"`
-	// Firm is promised until End, under the given revision of the order.
-	Revision int32           `wire:"2"`
-	End      protocol.Minute `wire:"3"`
-	Firm     protocol.Watts  `wire:"4"`
-	// Earlier is what was promised, minute by minute, before the last extension. It stands in place of Firm.
-	Earlier protocol.Schedule `wire:"5,columns,delta"`
-	// Limits is kept only until the decision, so that a new owner can repeat the offer.
-	Limits []Limit `wire:"6"`
-}
-
-// Revised returns the share under a revision of its order, with nothing yet promised for any minutes that adds.
-func (s *Share) Revised(order *Order) Share {
-	revised := Share{Section: s.Section, Revision: order.Revision, End: order.End, Firm: s.Firm}
-	kept := min(s.End, order.End)
-	for _, step := range slices.Clone(s.Earlier).Then(max(s.Earlier.End(), order.Start), s.Firm) {
-		if step.From < kept {
-			revised.Earlier = append(revised.Earlier, step)
-		}
-	}
-	revised.Earlier = revised.Earlier.Then(kept, protocol.Free)
-	if order.End > s.End {
-		revised.Firm = 0
-	} else if n := len(revised.Earlier); n > 0 {
-		revised.Firm = revised.Earlier[n-2].Watts
-	}
-	return revised
-}
-
-// Limit says why a transformer offers less than it was asked for.
-type Limit struct {
-	Transformer int32          `wire:"1"`
-	Asked       protocol.Watts `wire:"2"`
-	Firm        protocol.Watts `wire:"3"`
-	Reason      string         `wire:"4"`
-}
-
-// Share returns a section's share, or nil if it has promised nothing.
-func (e *Event) Share(section int32) *Share {
-	for i := range e.Shares {
-		if e.Shares[i].Section == section {
-			return &e.Shares[i]
-		}
-	}
-	return nil
+// measuring reports whether a section can still begin to measure the event.
+func (e *Event) measuring(now protocol.Minute) bool {
+	return e.Start < e.End && now < e.End+commitment.Rebound && len(e.Settled) == 0
 }
 
 // Event returns an event, or nil if the shard has not heard of it.
@@ -159,7 +117,7 @@ func (s *State) searchEvents(id protocol.EventID) (int, bool) {
 // ReservedFor returns the undecided event that holds a reservation on a section, or zero.
 func (s *State) ReservedFor(section int32) protocol.EventID {
 	for _, e := range s.Events {
-		if e.Stage == Reserving && e.Share(section) != nil {
+		if e.Stage == Reserving && e.Commitment(section) != nil {
 			return e.Event
 		}
 	}

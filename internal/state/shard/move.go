@@ -7,7 +7,6 @@ import (
 	"northmere.example/rebound/internal/base/wire"
 	"northmere.example/rebound/internal/model/grid"
 	"northmere.example/rebound/internal/state/ledger"
-	"northmere.example/rebound/protocol"
 )
 
 // Departure says that a shard has let a home go. It gives the home no
@@ -29,8 +28,9 @@ type Handover struct {
 }
 
 type traveller struct {
-	device  Device         `wire:"1"`
-	account ledger.Account `wire:"2"`
+	device  Device          `wire:"1"`
+	account ledger.Account  `wire:"2"`
+	events  []Participation `wire:"3"`
 }
 
 // letGo takes a home out of the shard, and keeps its handover until the control group has it.
@@ -66,7 +66,7 @@ func (s *State) seat(slot grid.Slot, home *Home) {
 // pack takes a device out of the shard. One that is Gone already still has
 // a serial, without which a revoked password would work again on its return.
 func (a *applier) pack(slot grid.Slot) traveller {
-	t := traveller{device: a.Devices[slot]}
+	t := traveller{device: a.Devices[slot], events: a.leaveEvents(slot)}
 	if t.device.Standing != Gone {
 		t.account = a.remove(slot)
 	}
@@ -94,20 +94,7 @@ func (a *applier) arrive(row grid.Home, handover []byte) error {
 		if t.device.Standing != Gone {
 			a.open(slot, home.Behind(), t.account)
 		}
-		for _, plan := range t.account.Plans {
-			a.adopt(slot, plan, plan.Version <= t.account.Held)
-		}
+		a.joinEvents(slot, t.events)
 	}
 	return nil
-}
-
-// adopt counts a device that arrives with a plan as part of that plan's events.
-func (a *applier) adopt(slot grid.Slot, plan *protocol.Plan, armed bool) {
-	a.mention(plan.Events, func(e *Event) {
-		e.Planned.add(slot)
-		e.PlansEnd = max(e.PlansEnd, plan.End())
-		if armed {
-			e.Armed.add(slot)
-		}
-	})
 }

@@ -151,26 +151,10 @@ func TestRefusedBookingLowersTheOffer(t *testing.T) {
 	r := newReplica(t)
 	r.must(r.booking("a", turn))
 	book := r.booking("b", turn)
-	book.Promise = &shard.Promise{Order: shard.Order{Event: 2, Revision: 1}, Share: shard.Share{Firm: 1500}, Reserve: true}
+	book.Promise = &shard.Promise{Order: shard.Order{Event: 2, Revision: 1, Start: now + 10, End: turn}, Firm: 1500, Reserve: true}
 	r.try(book)
-	if share := r.Event(2).Share(0); share.Firm != 500 || share.Limits[0].Reason != shard.ReasonRefused {
-		t.Errorf("%+v", share)
-	}
-}
-
-func TestExtensionKeepsWhatWasPromisedForEarlierMinutes(t *testing.T) {
-	share := shard.Share{End: 200, Firm: 900}
-	for _, step := range []struct {
-		end           protocol.Minute
-		kept, offered protocol.Watts
-	}{{260, 0, 500}, {300, 0, 200}, {230, 500, 500}, {280, 0, 100}} {
-		if share = share.Revised(&shard.Order{Start: 100, End: step.end}); share.Firm != step.kept {
-			t.Fatalf("until %d: %d W is promised at the end, want %d", step.end, share.Firm, step.kept)
-		}
-		share.Firm = step.offered
-	}
-	if want := (protocol.Schedule{{From: 100, Watts: 900}, {From: 200, Watts: 500}, {From: 230, Watts: protocol.Free}}); !slices.Equal(share.Earlier, want) {
-		t.Errorf("got %v, want %v", share.Earlier, want)
+	if c := r.Event(2).Commitment(0); c.Promised.At(now+10) != 500 || c.Limits[0].Reason != shard.ReasonRefused {
+		t.Errorf("%+v", c)
 	}
 }
 
@@ -179,7 +163,7 @@ func TestBookingPlannedBeforeAChangeIsRefused(t *testing.T) {
 		"derating":    &shard.Enrol{Fleet: grid.Fleet{Transformers: []grid.Transformer{{ID: "t", Feeder: "elm", Limit: pump - 1}}}},
 		"move":        departure("b", 1),
 		"unenrolment": &shard.Unenrol{Home: "a"},
-		"new order":   &shard.Release{Order: shard.Order{Event: 1}},
+		"new order":   &shard.Verdict{Stage: shard.Admitted, Order: shard.Order{Event: 1}},
 		"freeze":      &shard.Freeze{Frozen: true},
 		"restore":     &shard.Restore{Generation: 1},
 	} {
@@ -326,12 +310,11 @@ func TestWeatherReplacesOnlyItsOwnSpan(t *testing.T) {
 func TestEveryChangeSurvivesEncoding(t *testing.T) {
 	order := shard.Order{Event: 1, Revision: 2, Start: 3, End: 4, Feeders: []string{"elm"}, Shed: "t", AskPerHome: 5, CeilingPct: 6}
 	book := newReplica(t).booking("a", turn)
-	book.Promise = &shard.Promise{Order: order, Reserve: true, Share: shard.Share{Section: 1, Revision: 2, End: 3, Firm: 4, Limits: []shard.Limit{{Transformer: 1, Asked: 2, Firm: 3, Reason: "load"}}}}
+	book.Promise = &shard.Promise{Order: order, Reserve: true, Firm: 4, Limits: []shard.Limit{{Transformer: 1, Asked: 2, Firm: 3, Reason: "load"}}}
 	for _, change := range []shard.Change{
-		book, &shard.Release{Order: order}, &shard.Revise{Order: order}, &shard.Abort{Event: 1}, &shard.Unenrol{Home: "a"},
+		book, &shard.Verdict{Stage: shard.Admitted, Order: order}, &shard.Unenrol{Home: "a"},
 		departure("a", 1), arrivalAt("t", []byte{1}, 2), &shard.Revoke{Device: "a", Serial: 1, Reset: true},
-		&shard.Freeze{Frozen: true}, &shard.Retain{Days: 1}, &shard.Restore{Generation: 1}, &shard.Fence{Slots: []grid.Slot{1}}, &shard.Sweep{ReportGap: 1},
-		&shard.Unreserve{Event: 1, AskPerHome: 2},
+		&shard.Freeze{Frozen: true}, &shard.Retain{FirstEvent: 1, FirstDay: 2}, &shard.Restore{Generation: 1}, &shard.Fence{Slots: []grid.Slot{1}}, &shard.Sweep{ReportGap: 1},
 		&shard.FreeHome{Home: "a", Action: record.Action{Operator: "b", RequestID: "c", Reason: "d"}},
 		&shard.Learn{Section: 1, Models: []byte{2}, Totals: []byte{3}, Finals: []shard.Final{{Event: 4, Figures: []byte{5}}}},
 		&shard.Reports{Statements: []shard.Statement{{Slot: 1, Serial: 2, Held: 3, Declined: 4, Notes: []protocol.Note{{Number: 5, Kind: 6, At: 7, Plan: 8, Until: 9}}}}},

@@ -34,12 +34,11 @@ type State struct {
 	SettingsVersion Version `wire:"5"`
 	// ReportGap is the usual time between a device's reports, as an owner last saw it.
 	ReportGap protocol.Millis `wire:"6"`
-	// FirstDay and LastDay bound the record. RetentionDays of zero keeps it for ever.
-	FirstDay      record.Day `wire:"7"`
-	LastDay       record.Day `wire:"8"`
-	RetentionDays int32      `wire:"9"`
+	// FirstDay and LastDay bound the record.
+	FirstDay record.Day `wire:"7"`
+	LastDay  record.Day `wire:"8"`
 	// FirstEvent is the lowest id that retention has not dropped.
-	FirstEvent protocol.EventID `wire:"30"`
+	FirstEvent protocol.EventID `wire:"9"`
 
 	Sections     []*Section     `wire:"10"`
 	Transformers []*Transformer `wire:"11"`
@@ -250,7 +249,7 @@ func (s *State) NextVersion(a *ledger.Account) protocol.Version {
 // Select returns the part of the record that concerns an event, a home and a
 // transformer. Any of them may be left out. One that is unknown here selects nothing.
 func (s *State) Select(event protocol.EventID, home, transformer string) record.Selection {
-	selection := record.Selection{First: s.FirstDay, Last: s.LastDay, Event: event, Home: home}
+	selection := record.Selection{First: s.FirstDay, Last: s.LastDay, FirstEvent: s.FirstEvent, Event: event, Home: home}
 	e, h := s.Event(event), s.FindHome(home)
 	only, known := s.transformers[transformer]
 	if event != 0 && e == nil || home != "" && h == nil || transformer != "" && !known {

@@ -13,8 +13,8 @@ const (
 	// planGrace is how long an ended plan is kept. It is charged nothing, but an
 	// owner whose clock has jumped ahead cannot then erase a plan still in force.
 	planGrace protocol.Minute = 2 * 60
-	// deviceSetsKept is for how many days an event remembers which devices took part.
-	deviceSetsKept record.Day = 14
+	// RollKept is how long an event remembers which devices took part.
+	RollKept = 14 * protocol.Horizon
 )
 
 // Learn saves what an owner has learned about a section, for the next owner. Only an owner makes one.
@@ -54,20 +54,8 @@ func (l *Learn) apply(a *applier) error {
 	return nil
 }
 
-// Retain sets for how many days the record is kept. Zero means for ever.
-//
-//wire:kind 8
-type Retain struct {
-	Days int32 `wire:"1"`
-}
-
-func (r *Retain) apply(a *applier) error {
-	a.RetentionDays = max(0, r.Days)
-	return nil
-}
-
-// Sweep forgets what has ended: plans, devices that have left, and the record
-// past its retention. It frees no charge that time had not freed already.
+// Sweep forgets what has ended: plans, and devices that have
+// left. It frees no charge that time had not freed already.
 //
 //wire:kind 18
 type Sweep struct {
@@ -82,14 +70,11 @@ func (s *Sweep) apply(a *applier) error {
 	for i := range a.Transformers {
 		a.sweepLedger(int32(i), at.Minute()-planGrace)
 	}
-	today := record.DayOf(at)
+	kept := record.DayOf((at.Minute() - RollKept).Start())
 	for _, e := range a.Events {
-		if e.LastDay+deviceSetsKept < today {
+		if e.LastDay < kept {
 			e.Planned, e.Armed, e.Overrode = nil, nil, nil
 		}
-	}
-	if a.RetentionDays > 0 && int32(today)-a.RetentionDays > int32(a.FirstDay) && a.FirstDay != 0 {
-		a.dropRecord(today-record.Day(a.RetentionDays), at.Minute())
 	}
 	return nil
 }
@@ -132,17 +117,4 @@ func (a *applier) closeAccounts(transformer int32) {
 		}
 	}
 	a.changed(transformer)
-}
-
-// dropRecord drops the days before keep, but none of an event that is still under way.
-func (a *applier) dropRecord(keep record.Day, now protocol.Minute) {
-	for _, e := range a.Events {
-		if e.Stage == Reserving || max(e.End, e.PlansEnd)+protocol.Horizon > now {
-			keep = min(keep, e.FirstDay)
-		}
-	}
-	if keep > a.FirstDay {
-		a.Events = slices.DeleteFunc(a.Events, func(e *Event) bool { return e.LastDay < keep })
-		a.FirstDay, a.LastDay, a.result.Record.KeepFrom = keep, max(a.LastDay, keep), keep
-	}
 }

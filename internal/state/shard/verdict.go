@@ -2,68 +2,59 @@ package shard
 
 import (
 	"northmere.example/rebound/internal/state/ledger"
-	"northmere.example/rebound/protocol"
 )
 
-// Release admits an event, and lets its reserved plans be served. A shard that
-// reserved nothing in time promises nothing, but still plans what it can.
+// Verdict is an event as the control group has it. A shard may get one twice, late, or not at all
+// if a later one follows, so it takes from each only what is news.
 //
-//wire:kind 11
-type Release struct {
+//wire:kind 40
+type Verdict struct {
 	Order Order `wire:"1"`
+	Stage Stage `wire:"2"`
 }
 
-func (r *Release) apply(a *applier) error {
-	e := a.event(&r.Order)
-	if e.Stage == Reserving {
-		e.Order = r.Order
-		a.expect(len(a.Devices))
-		a.decide(e, Released, func(account *ledger.Account) {
-			if plan := account.Release(); plan != nil {
-				a.release(account.Slot, plan)
-			}
-		})
+func (v *Verdict) apply(a *applier) error {
+	if v.Order.Event < a.FirstEvent {
+		return nil
+	}
+	switch e := a.event(&v.Order); {
+	case e.Stage == Reserving && v.Stage == Admitted:
+		a.admit(e, &v.Order)
+	case e.Stage == Reserving && (v.Stage == Refused || v.Order.AskPerHome > e.AskPerHome):
+		// A refusal is remembered, so that a late reservation is void. A higher ask is reserved afresh.
+		a.endReservation(e, (*ledger.Account).Abort)
+		e.Order, e.Stage, e.Commitments = v.Order, v.Stage, nil
+	case e.Stage != Admitted || v.Stage != Admitted:
+	case v.Order.Revision > e.Revision:
+		// No plan changes yet. The owner books new ones, as the ledgers allow.
+		e.Order, a.live = v.Order, nil
+		a.rebase(&e.Order)
+	case v.Order.Revision == e.Revision && v.Order.Raises > e.Raises:
+		e.Order = v.Order
 	}
 	return nil
 }
 
-// Abort refuses an event, and frees its reserved plans. It is remembered, so a late reservation is void.
-//
-//wire:kind 12
-type Abort struct {
-	Event protocol.EventID `wire:"1"`
+// admit lets an event's reserved plans be served, unless it has been shortened since they were
+// made. A shard that reserved nothing in time is not counted on, but still plans what it can.
+func (a *applier) admit(e *Event, order *Order) {
+	shortened := order.End < e.End
+	e.Order, e.Stage, a.live = *order, Admitted, nil
+	a.expect(len(a.Devices))
+	a.endReservation(e, func(account *ledger.Account) {
+		if shortened {
+			account.Abort()
+		} else if plan := account.Release(); plan != nil {
+			a.release(account.Slot, plan)
+		}
+	})
+	a.rebase(&e.Order)
 }
 
-func (r *Abort) apply(a *applier) error {
-	if e := a.event(&Order{Event: r.Event}); e.Stage == Reserving {
-		a.decide(e, Aborted, (*ledger.Account).Abort)
-		e.Shares = nil
-	}
-	return nil
-}
-
-// Unreserve frees an undecided event's reserved plans, so that it can be reserved
-// again with a higher ask. It is void unless the ask is higher, so a repeat is harmless.
-//
-//wire:kind 19
-type Unreserve struct {
-	Event      protocol.EventID `wire:"1"`
-	AskPerHome protocol.Watts   `wire:"2"`
-}
-
-func (u *Unreserve) apply(a *applier) error {
-	if e := a.Event(u.Event); e != nil && e.Stage == Reserving && u.AskPerHome > e.AskPerHome {
-		a.decide(e, Reserving, (*ledger.Account).Abort)
-		e.Shares, e.AskPerHome = nil, u.AskPerHome
-	}
-	return nil
-}
-
-// decide ends an event's reservation, and calls settle for each account in the ledgers that it held.
-func (a *applier) decide(e *Event, stage Stage, settle func(*ledger.Account)) {
-	e.Stage = stage
-	for i := range e.Shares {
-		e.Shares[i].Limits = nil
+// endReservation calls settle for each account in the ledgers that an event had reserved.
+func (a *applier) endReservation(e *Event, settle func(*ledger.Account)) {
+	for i := range e.Commitments {
+		e.Commitments[i].Limits = nil
 	}
 	for _, t := range a.Transformers {
 		if t.ReservedFor == e.Event {
@@ -72,9 +63,6 @@ func (a *applier) decide(e *Event, stage Stage, settle func(*ledger.Account)) {
 				settle(&t.Ledger.Accounts[i])
 			}
 		}
-	}
-	if stage == Released {
-		a.rebase(&e.Order)
 	}
 }
 
@@ -85,41 +73,4 @@ func (a *applier) rebase(order *Order) {
 			section.Basis++
 		}
 	}
-}
-
-// Revise extends, shortens or cancels a released event. It changes no plan by
-// itself: the owner books new ones, as the ledgers allow.
-//
-//wire:kind 13
-type Revise struct {
-	Order Order `wire:"1"`
-}
-
-func (r *Revise) apply(a *applier) error {
-	if e := a.Event(r.Order.Event); e != nil && e.Stage == Released && r.Order.Revision > e.Revision {
-		e.Order = r.Order
-		a.rebase(&e.Order)
-	}
-	return nil
-}
-
-// Verdict is an event's order and stage as the control group has them. It may skip revisions, and one that is out of date is void.
-//
-//wire:kind 40
-type Verdict struct {
-	Order Order `wire:"1"`
-	Stage Stage `wire:"2"`
-}
-
-func (v *Verdict) apply(a *applier) error {
-	switch v.Stage {
-	case Reserving:
-		return (&Unreserve{Event: v.Order.Event, AskPerHome: v.Order.AskPerHome}).apply(a)
-	case Aborted:
-		return (&Abort{Event: v.Order.Event}).apply(a)
-	}
-	if err := (&Release{Order: v.Order}).apply(a); err != nil {
-		return err
-	}
-	return (&Revise{Order: v.Order}).apply(a)
 }

@@ -10,11 +10,11 @@ import (
 // WireMessages returns a blank of each of this package's messages, for tests.
 func WireMessages() []wire.Message {
 	return []wire.Message{
-		new(Abort),
 		new(Action),
 		new(ActionLog),
 		new(Book),
 		new(Command),
+		new(Commitment),
 		new(Departure),
 		new(Device),
 		new(Enrol),
@@ -32,25 +32,23 @@ func WireMessages() []wire.Message {
 		new(Order),
 		new(Papers),
 		new(Part),
+		new(Participation),
 		new(Promise),
 		new(Receipt),
 		new(Rejection),
-		new(Release),
 		new(Reports),
+		new(Resources),
 		new(Restore),
 		new(Retain),
-		new(Revise),
 		new(Revoke),
 		new(Section),
 		new(Service),
 		new(Settings),
-		new(Share),
 		new(State),
 		new(Statement),
 		new(Sweep),
 		new(Transformer),
 		new(Unenrol),
-		new(Unreserve),
 		new(Update),
 		new(Verdict),
 		new(Zone),
@@ -89,18 +87,6 @@ func WriteWireChange(w *wire.Writer, v Change) {
 		at := w.Begin(10)
 		v.WriteWire(w)
 		w.End(at)
-	case *Release:
-		at := w.Begin(11)
-		v.WriteWire(w)
-		w.End(at)
-	case *Abort:
-		at := w.Begin(12)
-		v.WriteWire(w)
-		w.End(at)
-	case *Revise:
-		at := w.Begin(13)
-		v.WriteWire(w)
-		w.End(at)
 	case *FreeHome:
 		at := w.Begin(14)
 		v.WriteWire(w)
@@ -119,10 +105,6 @@ func WriteWireChange(w *wire.Writer, v Change) {
 		w.End(at)
 	case *Sweep:
 		at := w.Begin(18)
-		v.WriteWire(w)
-		w.End(at)
-	case *Unreserve:
-		at := w.Begin(19)
 		v.WriteWire(w)
 		w.End(at)
 	case *Update:
@@ -171,18 +153,6 @@ func ReadWireChange(r *wire.Reader, v *Change) {
 			m := new(Book)
 			*v = m
 			r.Member(m)
-		case 11:
-			m := new(Release)
-			*v = m
-			r.Member(m)
-		case 12:
-			m := new(Abort)
-			*v = m
-			r.Member(m)
-		case 13:
-			m := new(Revise)
-			*v = m
-			r.Member(m)
 		case 14:
 			m := new(FreeHome)
 			*v = m
@@ -203,10 +173,6 @@ func ReadWireChange(r *wire.Reader, v *Change) {
 			m := new(Sweep)
 			*v = m
 			r.Member(m)
-		case 19:
-			m := new(Unreserve)
-			*v = m
-			r.Member(m)
 		case 30:
 			m := new(Update)
 			*v = m
@@ -219,30 +185,6 @@ func ReadWireChange(r *wire.Reader, v *Change) {
 			r.Member(nil)
 		}
 	}
-}
-
-// WriteWire is for package wire.
-func (m *Abort) WriteWire(w *wire.Writer) {
-	if m.Event != 0 {
-		w.Uint(1, uint64(m.Event))
-	}
-}
-
-// ReadWire is for package wire.
-func (m *Abort) ReadWire(r *wire.Reader) {
-	for r.More() {
-		switch r.Field() {
-		case 1:
-			wire.ReadUint(r, &m.Event)
-		default:
-			r.Skip()
-		}
-	}
-}
-
-// ClearWire is for package wire.
-func (m *Abort) ClearWire() {
-	wire.Zero(&m.Event)
 }
 
 // WriteWire is for package wire.
@@ -452,6 +394,90 @@ func (m *Command) ClearWire() {
 }
 
 // WriteWire is for package wire.
+func (m *Commitment) WriteWire(w *wire.Writer) {
+	if m.Section != 0 {
+		w.Int(1, int64(m.Section))
+	}
+	if m.Revision != 0 {
+		w.Int(2, int64(m.Revision))
+	}
+	{
+		at := w.Enter(3)
+		m.Cut.WriteWire(w)
+		w.Leave(3, at)
+	}
+	if len(m.Promised) > 0 {
+		for i := range m.Promised {
+			at := w.Begin(4)
+			m.Promised[i].WriteWire(w)
+			w.End(at)
+			w.Break()
+		}
+	}
+	if m.Capped {
+		w.Bool(5, bool(m.Capped))
+	}
+	{
+		at := w.Enter(6)
+		m.Resources.WriteWire(w)
+		w.Leave(6, at)
+	}
+	if len(m.Limits) > 0 {
+		for i := range m.Limits {
+			at := w.Begin(7)
+			m.Limits[i].WriteWire(w)
+			w.End(at)
+			w.Break()
+		}
+	}
+}
+
+// ReadWire is for package wire.
+func (m *Commitment) ReadWire(r *wire.Reader) {
+	for r.More() {
+		switch r.Field() {
+		case 1:
+			wire.ReadInt(r, &m.Section)
+		case 2:
+			wire.ReadInt(r, &m.Revision)
+		case 3:
+			end := r.Enter()
+			m.Cut.ReadWire(r)
+			r.Leave(end)
+		case 4:
+			next := wire.Next(r, &m.Promised)
+			end := r.Enter()
+			next.ReadWire(r)
+			r.Leave(end)
+		case 5:
+			wire.ReadBool(r, &m.Capped)
+		case 6:
+			end := r.Enter()
+			m.Resources.ReadWire(r)
+			r.Leave(end)
+		case 7:
+			next := wire.Next(r, &m.Limits)
+			end := r.Enter()
+			next.ReadWire(r)
+			r.Leave(end)
+		default:
+			r.Skip()
+		}
+	}
+}
+
+// ClearWire is for package wire.
+func (m *Commitment) ClearWire() {
+	wire.Zero(&m.Section)
+	wire.Zero(&m.Revision)
+	m.Cut.ClearWire()
+	wire.Zero(&m.Promised)
+	wire.Zero(&m.Capped)
+	m.Resources.ClearWire()
+	wire.Zero(&m.Limits)
+}
+
+// WriteWire is for package wire.
 func (m *Departure) WriteWire(w *wire.Writer) {
 	if m.Home != "" {
 		w.String(1, string(m.Home))
@@ -587,10 +613,10 @@ func (m *Event) WriteWire(w *wire.Writer) {
 	if m.Stage != 0 {
 		w.Uint(2, uint64(m.Stage))
 	}
-	if len(m.Shares) > 0 {
-		for i := range m.Shares {
+	if len(m.Commitments) > 0 {
+		for i := range m.Commitments {
 			at := w.Begin(3)
-			m.Shares[i].WriteWire(w)
+			m.Commitments[i].WriteWire(w)
 			w.End(at)
 			w.Break()
 		}
@@ -652,7 +678,7 @@ func (m *Event) ReadWire(r *wire.Reader) {
 		case 2:
 			wire.ReadUint(r, &m.Stage)
 		case 3:
-			next := wire.Next(r, &m.Shares)
+			next := wire.Next(r, &m.Commitments)
 			end := r.Enter()
 			next.ReadWire(r)
 			r.Leave(end)
@@ -697,7 +723,7 @@ func (m *Event) ReadWire(r *wire.Reader) {
 func (m *Event) ClearWire() {
 	m.Order.ClearWire()
 	wire.Zero(&m.Stage)
-	wire.Zero(&m.Shares)
+	wire.Zero(&m.Commitments)
 	wire.Zero(&m.PlansEnd)
 	wire.Zero(&m.Settled)
 	wire.Zero(&m.Planned)
@@ -1197,6 +1223,12 @@ func (m *Order) WriteWire(w *wire.Writer) {
 	if m.CeilingPct != 0 {
 		w.Int(8, int64(m.CeilingPct))
 	}
+	if m.MakeUp != 0 {
+		w.Int(9, int64(m.MakeUp))
+	}
+	if m.Raises != 0 {
+		w.Int(10, int64(m.Raises))
+	}
 }
 
 // ReadWire is for package wire.
@@ -1220,6 +1252,10 @@ func (m *Order) ReadWire(r *wire.Reader) {
 			wire.ReadInt(r, &m.AskPerHome)
 		case 8:
 			wire.ReadInt(r, &m.CeilingPct)
+		case 9:
+			wire.ReadInt(r, &m.MakeUp)
+		case 10:
+			wire.ReadInt(r, &m.Raises)
 		default:
 			r.Skip()
 		}
@@ -1236,6 +1272,8 @@ func (m *Order) ClearWire() {
 	wire.Zero(&m.Shed)
 	wire.Zero(&m.AskPerHome)
 	wire.Zero(&m.CeilingPct)
+	wire.Zero(&m.MakeUp)
+	wire.Zero(&m.Raises)
 }
 
 // WriteWire is for package wire.
@@ -1357,19 +1395,75 @@ func (m *Part) ClearWire() {
 }
 
 // WriteWire is for package wire.
+func (m *Participation) WriteWire(w *wire.Writer) {
+	{
+		at := w.Enter(1)
+		m.Order.WriteWire(w)
+		w.Leave(1, at)
+	}
+	if m.Armed {
+		w.Bool(2, bool(m.Armed))
+	}
+	if m.Overrode {
+		w.Bool(3, bool(m.Overrode))
+	}
+}
+
+// ReadWire is for package wire.
+func (m *Participation) ReadWire(r *wire.Reader) {
+	for r.More() {
+		switch r.Field() {
+		case 1:
+			end := r.Enter()
+			m.Order.ReadWire(r)
+			r.Leave(end)
+		case 2:
+			wire.ReadBool(r, &m.Armed)
+		case 3:
+			wire.ReadBool(r, &m.Overrode)
+		default:
+			r.Skip()
+		}
+	}
+}
+
+// ClearWire is for package wire.
+func (m *Participation) ClearWire() {
+	m.Order.ClearWire()
+	wire.Zero(&m.Armed)
+	wire.Zero(&m.Overrode)
+}
+
+// WriteWire is for package wire.
 func (m *Promise) WriteWire(w *wire.Writer) {
 	{
 		at := w.Enter(1)
 		m.Order.WriteWire(w)
 		w.Leave(1, at)
 	}
-	{
-		at := w.Enter(2)
-		m.Share.WriteWire(w)
-		w.Leave(2, at)
-	}
 	if m.Reserve {
-		w.Bool(3, bool(m.Reserve))
+		w.Bool(2, bool(m.Reserve))
+	}
+	if m.Firm != 0 {
+		w.Int(3, int64(m.Firm))
+	}
+	if len(m.Beside) > 0 {
+		at := w.Begin(4)
+		for i := range m.Beside {
+			w.PutUint(uint64(m.Beside[i]))
+		}
+		w.End(at)
+	}
+	if m.Capped {
+		w.Bool(5, bool(m.Capped))
+	}
+	if len(m.Limits) > 0 {
+		for i := range m.Limits {
+			at := w.Begin(6)
+			m.Limits[i].WriteWire(w)
+			w.End(at)
+			w.Break()
+		}
 	}
 }
 
@@ -1382,11 +1476,21 @@ func (m *Promise) ReadWire(r *wire.Reader) {
 			m.Order.ReadWire(r)
 			r.Leave(end)
 		case 2:
-			end := r.Enter()
-			m.Share.ReadWire(r)
-			r.Leave(end)
-		case 3:
 			wire.ReadBool(r, &m.Reserve)
+		case 3:
+			wire.ReadInt(r, &m.Firm)
+		case 4:
+			rows := wire.Extend(&m.Beside, r.Packed(wire.Varint))
+			for i := range rows {
+				wire.ReadUint(r, &rows[i])
+			}
+		case 5:
+			wire.ReadBool(r, &m.Capped)
+		case 6:
+			next := wire.Next(r, &m.Limits)
+			end := r.Enter()
+			next.ReadWire(r)
+			r.Leave(end)
 		default:
 			r.Skip()
 		}
@@ -1396,8 +1500,11 @@ func (m *Promise) ReadWire(r *wire.Reader) {
 // ClearWire is for package wire.
 func (m *Promise) ClearWire() {
 	m.Order.ClearWire()
-	m.Share.ClearWire()
 	wire.Zero(&m.Reserve)
+	wire.Zero(&m.Firm)
+	wire.Zero(&m.Beside)
+	wire.Zero(&m.Capped)
+	wire.Zero(&m.Limits)
 }
 
 // WriteWire is for package wire.
@@ -1487,34 +1594,6 @@ func (m *Rejection) ClearWire() {
 }
 
 // WriteWire is for package wire.
-func (m *Release) WriteWire(w *wire.Writer) {
-	{
-		at := w.Enter(1)
-		m.Order.WriteWire(w)
-		w.Leave(1, at)
-	}
-}
-
-// ReadWire is for package wire.
-func (m *Release) ReadWire(r *wire.Reader) {
-	for r.More() {
-		switch r.Field() {
-		case 1:
-			end := r.Enter()
-			m.Order.ReadWire(r)
-			r.Leave(end)
-		default:
-			r.Skip()
-		}
-	}
-}
-
-// ClearWire is for package wire.
-func (m *Release) ClearWire() {
-	m.Order.ClearWire()
-}
-
-// WriteWire is for package wire.
 func (m *Reports) WriteWire(w *wire.Writer) {
 	if len(m.Statements) > 0 {
 		for i := range m.Statements {
@@ -1547,6 +1626,36 @@ func (m *Reports) ClearWire() {
 }
 
 // WriteWire is for package wire.
+func (m *Resources) WriteWire(w *wire.Writer) {
+	if m.Rated != 0 {
+		w.Int(1, int64(m.Rated))
+	}
+	if m.Limit != 0 {
+		w.Int(2, int64(m.Limit))
+	}
+}
+
+// ReadWire is for package wire.
+func (m *Resources) ReadWire(r *wire.Reader) {
+	for r.More() {
+		switch r.Field() {
+		case 1:
+			wire.ReadInt(r, &m.Rated)
+		case 2:
+			wire.ReadInt(r, &m.Limit)
+		default:
+			r.Skip()
+		}
+	}
+}
+
+// ClearWire is for package wire.
+func (m *Resources) ClearWire() {
+	wire.Zero(&m.Rated)
+	wire.Zero(&m.Limit)
+}
+
+// WriteWire is for package wire.
 func (m *Restore) WriteWire(w *wire.Writer) {
 	if m.Generation != 0 {
 		w.Uint(1, uint64(m.Generation))
@@ -1572,8 +1681,11 @@ func (m *Restore) ClearWire() {
 
 // WriteWire is for package wire.
 func (m *Retain) WriteWire(w *wire.Writer) {
-	if m.Days != 0 {
-		w.Int(1, int64(m.Days))
+	if m.FirstEvent != 0 {
+		w.Uint(1, uint64(m.FirstEvent))
+	}
+	if m.FirstDay != 0 {
+		w.Uint(2, uint64(m.FirstDay))
 	}
 }
 
@@ -1582,7 +1694,9 @@ func (m *Retain) ReadWire(r *wire.Reader) {
 	for r.More() {
 		switch r.Field() {
 		case 1:
-			wire.ReadInt(r, &m.Days)
+			wire.ReadUint(r, &m.FirstEvent)
+		case 2:
+			wire.ReadUint(r, &m.FirstDay)
 		default:
 			r.Skip()
 		}
@@ -1591,35 +1705,8 @@ func (m *Retain) ReadWire(r *wire.Reader) {
 
 // ClearWire is for package wire.
 func (m *Retain) ClearWire() {
-	wire.Zero(&m.Days)
-}
-
-// WriteWire is for package wire.
-func (m *Revise) WriteWire(w *wire.Writer) {
-	{
-		at := w.Enter(1)
-		m.Order.WriteWire(w)
-		w.Leave(1, at)
-	}
-}
-
-// ReadWire is for package wire.
-func (m *Revise) ReadWire(r *wire.Reader) {
-	for r.More() {
-		switch r.Field() {
-		case 1:
-			end := r.Enter()
-			m.Order.ReadWire(r)
-			r.Leave(end)
-		default:
-			r.Skip()
-		}
-	}
-}
-
-// ClearWire is for package wire.
-func (m *Revise) ClearWire() {
-	m.Order.ClearWire()
+	wire.Zero(&m.FirstEvent)
+	wire.Zero(&m.FirstDay)
 }
 
 // WriteWire is for package wire.
@@ -1789,114 +1876,6 @@ func (m *Settings) ClearWire() {
 }
 
 // WriteWire is for package wire.
-func (m *Share) WriteWire(w *wire.Writer) {
-	if m.Section != 0 {
-		w.Int(1, int64(m.Section))
-	}
-	if m.Revision != 0 {
-		w.Int(2, int64(m.Revision))
-	}
-	if m.End != 0 {
-		w.Int(3, int64(m.End))
-	}
-	if m.Firm != 0 {
-		w.Int(4, int64(m.Firm))
-	}
-	if len(m.Earlier) > 0 {
-		at := w.Begin(5)
-		{
-			at := w.Begin(1)
-			for i := range m.Earlier {
-				step := m.Earlier[i].From
-				if i > 0 {
-					step -= m.Earlier[i-1].From
-				}
-				w.PutInt(int64(step))
-			}
-			w.End(at)
-		}
-		{
-			at := w.Begin(2)
-			for i := range m.Earlier {
-				step := m.Earlier[i].Watts
-				if i > 0 {
-					step -= m.Earlier[i-1].Watts
-				}
-				w.PutInt(int64(step))
-			}
-			w.End(at)
-		}
-		w.End(at)
-	}
-	if len(m.Limits) > 0 {
-		for i := range m.Limits {
-			at := w.Begin(6)
-			m.Limits[i].WriteWire(w)
-			w.End(at)
-			w.Break()
-		}
-	}
-}
-
-// ReadWire is for package wire.
-func (m *Share) ReadWire(r *wire.Reader) {
-	for r.More() {
-		switch r.Field() {
-		case 1:
-			wire.ReadInt(r, &m.Section)
-		case 2:
-			wire.ReadInt(r, &m.Revision)
-		case 3:
-			wire.ReadInt(r, &m.End)
-		case 4:
-			wire.ReadInt(r, &m.Firm)
-		case 5:
-			end := r.Enter()
-			for r.More() {
-				switch r.Field() {
-				case 1:
-					rows := wire.Column(&m.Earlier, r.Packed(wire.Varint))
-					for i := range rows {
-						wire.ReadInt(r, &rows[i].From)
-						if i > 0 {
-							rows[i].From += rows[i-1].From
-						}
-					}
-				case 2:
-					rows := wire.Column(&m.Earlier, r.Packed(wire.Varint))
-					for i := range rows {
-						wire.ReadInt(r, &rows[i].Watts)
-						if i > 0 {
-							rows[i].Watts += rows[i-1].Watts
-						}
-					}
-				default:
-					r.Skip()
-				}
-			}
-			r.Leave(end)
-		case 6:
-			next := wire.Next(r, &m.Limits)
-			end := r.Enter()
-			next.ReadWire(r)
-			r.Leave(end)
-		default:
-			r.Skip()
-		}
-	}
-}
-
-// ClearWire is for package wire.
-func (m *Share) ClearWire() {
-	wire.Zero(&m.Section)
-	wire.Zero(&m.Revision)
-	wire.Zero(&m.End)
-	wire.Zero(&m.Firm)
-	wire.Zero(&m.Earlier)
-	wire.Zero(&m.Limits)
-}
-
-// WriteWire is for package wire.
 func (m *State) WriteWire(w *wire.Writer) {
 	w.Stamp()
 	if m.Generation != 0 {
@@ -1920,8 +1899,8 @@ func (m *State) WriteWire(w *wire.Writer) {
 	if m.LastDay != 0 {
 		w.Uint(8, uint64(m.LastDay))
 	}
-	if m.RetentionDays != 0 {
-		w.Int(9, int64(m.RetentionDays))
+	if m.FirstEvent != 0 {
+		w.Uint(9, uint64(m.FirstEvent))
 	}
 	if len(m.Sections) > 0 {
 		for i := range m.Sections {
@@ -1971,9 +1950,6 @@ func (m *State) WriteWire(w *wire.Writer) {
 			w.Break()
 		}
 	}
-	if m.FirstEvent != 0 {
-		w.Uint(30, uint64(m.FirstEvent))
-	}
 }
 
 // ReadWire is for package wire.
@@ -1996,7 +1972,7 @@ func (m *State) ReadWire(r *wire.Reader) {
 		case 8:
 			wire.ReadUint(r, &m.LastDay)
 		case 9:
-			wire.ReadInt(r, &m.RetentionDays)
+			wire.ReadUint(r, &m.FirstEvent)
 		case 10:
 			next := wire.Next(r, &m.Sections)
 			wire.New(next)
@@ -2030,8 +2006,6 @@ func (m *State) ReadWire(r *wire.Reader) {
 			end := r.Enter()
 			(*next).ReadWire(r)
 			r.Leave(end)
-		case 30:
-			wire.ReadUint(r, &m.FirstEvent)
 		default:
 			r.Skip()
 		}
@@ -2047,14 +2021,13 @@ func (m *State) ClearWire() {
 	wire.Zero(&m.ReportGap)
 	wire.Zero(&m.FirstDay)
 	wire.Zero(&m.LastDay)
-	wire.Zero(&m.RetentionDays)
+	wire.Zero(&m.FirstEvent)
 	wire.Zero(&m.Sections)
 	wire.Zero(&m.Transformers)
 	wire.Zero(&m.Homes)
 	wire.Zero(&m.Devices)
 	wire.Zero(&m.Weather)
 	wire.Zero(&m.Events)
-	wire.Zero(&m.FirstEvent)
 }
 
 // FinishWire is for package wire.
@@ -2222,36 +2195,6 @@ func (m *Unenrol) ReadWire(r *wire.Reader) {
 // ClearWire is for package wire.
 func (m *Unenrol) ClearWire() {
 	wire.Zero(&m.Home)
-}
-
-// WriteWire is for package wire.
-func (m *Unreserve) WriteWire(w *wire.Writer) {
-	if m.Event != 0 {
-		w.Uint(1, uint64(m.Event))
-	}
-	if m.AskPerHome != 0 {
-		w.Int(2, int64(m.AskPerHome))
-	}
-}
-
-// ReadWire is for package wire.
-func (m *Unreserve) ReadWire(r *wire.Reader) {
-	for r.More() {
-		switch r.Field() {
-		case 1:
-			wire.ReadUint(r, &m.Event)
-		case 2:
-			wire.ReadInt(r, &m.AskPerHome)
-		default:
-			r.Skip()
-		}
-	}
-}
-
-// ClearWire is for package wire.
-func (m *Unreserve) ClearWire() {
-	wire.Zero(&m.Event)
-	wire.Zero(&m.AskPerHome)
 }
 
 // WriteWire is for package wire.
@@ -2435,6 +2378,14 @@ func (m *traveller) WriteWire(w *wire.Writer) {
 		m.account.WriteWire(w)
 		w.Leave(2, at)
 	}
+	if len(m.events) > 0 {
+		for i := range m.events {
+			at := w.Begin(3)
+			m.events[i].WriteWire(w)
+			w.End(at)
+			w.Break()
+		}
+	}
 }
 
 // ReadWire is for package wire.
@@ -2449,6 +2400,11 @@ func (m *traveller) ReadWire(r *wire.Reader) {
 			end := r.Enter()
 			m.account.ReadWire(r)
 			r.Leave(end)
+		case 3:
+			next := wire.Next(r, &m.events)
+			end := r.Enter()
+			next.ReadWire(r)
+			r.Leave(end)
 		default:
 			r.Skip()
 		}
@@ -2459,4 +2415,5 @@ func (m *traveller) ReadWire(r *wire.Reader) {
 func (m *traveller) ClearWire() {
 	m.device.ClearWire()
 	m.account.ClearWire()
+	wire.Zero(&m.events)
 }

@@ -1,0 +1,91 @@
+package coordinator
+
+import (
+	"math"
+
+	"northmere.example/rebound/internal/decide/owner"
+	"northmere.example/rebound/internal/state/control"
+	"northmere.example/rebound/protocol"
+)
+
+// An owner makes up for tight transformers and lost homes only within their section. When whole feeders fall
+// short, the others must give more. There is one answer to that, a control.Raise, which spreads the
+// shortfall over the homes of the sections that have room. Before the decision the shortfall is
+// that of the offers, against the ask. During the cut it is that of the measured reduction, against the promise.
+
+const (
+	maxRounds = 3
+	// tolerableShortfallPct is how much of an ask may be missing before it is worth
+	// another round of planning, which every home's plan has to wait for.
+	tolerableShortfallPct = 5
+
+	// takingEffect is how long new plans take to reach devices and show in the balance.
+	takingEffect = (owner.BalanceMinutes + 3) * protocol.OneMinute
+	// In a cut, a shortfall is made up makeUpGain times over, since the homes that caused it are among those asked.
+	makeUpGain = 2.5
+	// Beyond ampleShare of the promise, half of the excess is given back.
+	ampleShare = 1.25
+	// chanceWatts times the root of the number of homes is a shortfall that their thermostats make by chance.
+	chanceWatts = 500
+)
+
+// spread returns an ask of each home, changed so that the homes with room give a shortfall between them.
+func spread(ask protocol.Watts, shortfall float64, roomyHomes int) protocol.Watts {
+	return protocol.Watts(min(max(0, float64(ask)+math.Ceil(shortfall/float64(roomyHomes))), float64(control.MostAsked)))
+}
+
+// Next returns the round that would make up for these offers. It reports false if theirs should be the last.
+func (o *Offers) Next(round control.Round) (control.Round, bool) {
+	shortfall := round.Asked() - o.Firm
+	tolerable := shortfall*100 <= round.Asked()*tolerableShortfallPct && o.Firm >= round.Minimum()
+	// Another round would wait for a missing shard all over again.
+	if tolerable || o.RoomyHomes == 0 || o.Missing > 0 || round.Raises+1 == maxRounds {
+		return round, false
+	}
+	round.Raises, round.AskPerHome = round.Raises+1, spread(round.AskPerHome, float64(shortfall), o.RoomyHomes)
+	return round, true
+}
+
+// makeUpChange is when a make-up was last changed, and what it was before.
+type makeUpChange struct {
+	at     protocol.Instant
+	before protocol.Watts
+}
+
+// makeUp proposes the raise that a cut's balance calls for, if any.
+func (k *Coordinator) makeUp(e *control.Task, balance *owner.Balance) {
+	if !adjustable(e, k.now) {
+		return
+	}
+	id, present := e.Order.Event, e.Order.MakeUp
+	makeUp := wanted(e, balance, present)
+	if last := k.watch.changes[id]; k.now.Sub(last.at) < takingEffect {
+		// The balance does not show the last change yet, so only a shortfall that has grown by a quarter is news.
+		if makeUp = wanted(e, balance, last.before); makeUp < present+present/4 || last.before > present {
+			return
+		}
+	} else if makeUp != present {
+		k.watch.changes[id] = makeUpChange{k.now, present}
+	}
+	if makeUp != present {
+		k.propose(&control.Raise{Event: id, Round: e.Round.Raises, AskPerHome: e.Order.AskPerHome + makeUp, Admitted: true})
+	}
+}
+
+// adjustable reports whether the event's cut has had time to show in the balance, and has time left to be changed.
+func adjustable(e *control.Task, now protocol.Instant) bool {
+	shown := max(e.Order.Start.Start().Add(owner.BalanceMinutes*protocol.OneMinute), e.CalledAt.Add(takingEffect))
+	return e.Order.Shed == "" && shown < now && now.Add(takingEffect) < e.Order.End.Start()
+}
+
+// wanted returns the make-up that would restore the promise, given the one that the balance shows. It at most doubles the ask.
+func wanted(e *control.Task, b *owner.Balance, shown protocol.Watts) protocol.Watts {
+	switch shortfall := float64(b.Promised - b.Measured); {
+	case b.RoomyHomes == 0:
+	case shortfall > chanceWatts*math.Sqrt(float64(e.Round.Homes)):
+		return min(spread(shown, makeUpGain*shortfall, b.RoomyHomes), e.Order.AskPerHome)
+	case float64(b.Measured) > ampleShare*float64(b.Promised):
+		return spread(shown, shortfall/2, b.RoomyHomes)
+	}
+	return shown
+}

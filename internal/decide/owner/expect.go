@@ -1,0 +1,115 @@
+package owner
+
+import (
+	"slices"
+
+	"northmere.example/rebound/internal/decide/planner"
+	"northmere.example/rebound/internal/model/commitment"
+	"northmere.example/rebound/internal/model/grid"
+	"northmere.example/rebound/internal/state/shard"
+	"northmere.example/rebound/protocol"
+	"northmere.example/rebound/schema"
+)
+
+const (
+	// What a section will give is worked out every expectEvery, or expectAfter a change to the shard. The pause
+	// lets a new event's plans be acknowledged, and a new owner hear from its devices.
+	expectEvery, expectAfter = 10 * protocol.OneMinute, 2 * protocol.OneMinute
+	// Some devices are always silent or overridden, and a promise allows for that. More than one in manyAway is news.
+	manyAway = 5
+)
+
+// expectation is what a section is now expected to give to an event. It is soft, and only ever shown.
+type expectation struct {
+	event protocol.EventID
+	due   protocol.Instant
+	// revision is that of the commitment that it was worked out for, or zero until it has been.
+	revision int32
+	gives    commitment.Profile
+	// causes says why that is less than was promised, if it is.
+	causes []string
+}
+
+// doubtExpectations brings forward the next look at every event, since something has changed.
+func (o *Owner) doubtExpectations() {
+	for _, s := range o.sections {
+		for i := range s.expected {
+			s.expected[i].due = min(s.expected[i].due, o.now.Add(expectAfter))
+		}
+	}
+}
+
+// expectation returns the section's entry for an event, adding it if need be.
+func (s *section) expectation(id protocol.EventID) *expectation {
+	i := slices.IndexFunc(s.expected, func(x expectation) bool { return x.event == id })
+	if i < 0 {
+		i, s.expected = len(s.expected), append(s.expected, expectation{event: id, due: s.owner.now.Add(expectAfter)})
+	}
+	return &s.expected[i]
+}
+
+// expect works out one expectation that is due, unless a call is waiting.
+func (o *Owner) expect() {
+	if len(o.jobs) > 0 || o.suspect {
+		return
+	}
+	now := o.now.Minute()
+	for _, s := range o.sections {
+		s.expected = slices.DeleteFunc(s.expected, func(x expectation) bool {
+			e := o.state.Event(x.event)
+			return e == nil || e.End <= max(e.Start, now)
+		})
+		for _, e := range o.active {
+			if e.End <= max(e.Start, now) || e.Commitment(s.index) == nil {
+				continue
+			}
+			if x := s.expectation(e.Event); o.now >= x.due || x.due.Sub(o.now) > expectEvery {
+				*x = s.expect(e)
+				return
+			}
+		}
+	}
+}
+
+func (s *section) expect(e *shard.Event) expectation {
+	o, orders := s.owner, s.released(0)
+	x := expectation{event: e.Event, due: o.now.Add(expectEvery), revision: e.Commitment(s.index).Revision}
+	if i := slices.IndexFunc(orders, func(order planner.Order) bool { return order.Event == e.Event }); i >= 0 && len(s.members) > 0 {
+		order := orders[i]
+		gives, seen := planner.Expect(o.now, s, slices.Delete(orders, i, i+1), order, o.state.Frozen)
+		// Where the planner cannot see, nothing speaks against the promise.
+		promised := e.Promised(s.index)
+		x.gives = promised.Over(promised.Within(seen)).Plus(gives)
+	}
+	if len(e.Promised(s.index).Over(x.gives)) > 0 {
+		x.causes = s.causes(e)
+	}
+	return x
+}
+
+// causes says what has changed in a section since its promise to an event. With nothing else to blame, it is the forecast.
+func (s *section) causes(e *shard.Event) (causes []string) {
+	o := s.owner
+	then, now := e.Commitment(s.index).Resources, o.state.Resources(e.Cut(), s.members...)
+	blame := func(cause string, applies bool) {
+		if applies {
+			causes = append(causes, cause)
+		}
+	}
+	blame(schema.CauseWithdrawn, now.Rated < then.Rated)
+	blame(schema.CauseDerated, now.Limit < then.Limit)
+	blame(schema.CauseFrozen, o.state.Frozen)
+	blame(schema.CauseShed, slices.ContainsFunc(o.active, func(shed *shard.Event) bool {
+		return shed.Shed != "" && shed.Event > e.Event && commitment.Touch(shed.Cut(), e.Cut()) && o.state.Covers(&shed.Order, s.index)
+	}))
+	var homes, away int
+	for _, t := range s.members {
+		homes += o.transformers[t].enrolled
+		away += o.countHomes(t, func(slot grid.Slot) bool {
+			return o.silent(slot) || o.state.Devices[slot].OverriddenUntil > o.now.Minute()
+		})
+	}
+	blame(schema.CauseUnavailable, away*manyAway > homes)
+	blame(schema.CauseForecast, len(causes) == 0)
+	return causes
+}
