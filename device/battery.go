@@ -29,31 +29,41 @@ func NewBattery(spec BatterySpec, boot Boot) (Battery, error) {
 	return Battery{spec: spec, Follower: follower}, err
 }
 
-// Step returns the power to draw until the next call. Below zero, the battery supplies it.
+// Step returns the power to draw until the next call, for a battery that rests at a charge. Below zero, the battery supplies it.
 func (b *Battery) Step(timer protocol.Millis, charge Charge) protocol.Watts {
+	return b.Follow(timer, charge, b.overOneTick(charge.Resting-charge.Stored))
+}
+
+// Follow is Step for a battery with a programme of its own, which would draw wish if it held no plan.
+// A cap limits its charging. Where the plan names a discharge, that replaces its own.
+func (b *Battery) Follow(timer protocol.Millis, charge Charge, wish protocol.Watts) protocol.Watts {
 	limit := b.govern(timer, 0)
-	if supply := b.supply(timer, charge); supply > 0 {
+	switch supply, planned := b.supply(timer, charge); {
+	case supply > 0:
 		return -supply
+	case planned || b.mode == protocol.ModeFallback:
+		wish = max(wish, 0)
 	}
-	draw := min(limit, b.overOneTick(charge.Resting-charge.Stored))
+	draw := min(limit, wish)
 	if draw > 0 {
 		b.noteRestart(timer)
 	}
 	return draw
 }
 
-func (b *Battery) supply(timer protocol.Millis, charge Charge) protocol.Watts {
+// supply returns what the plan has the battery supply, and whether it names a discharge for this minute.
+func (b *Battery) supply(timer protocol.Millis, charge Charge) (supply protocol.Watts, planned bool) {
 	plan := b.memory.Plan
 	if plan == nil || !b.clock.known || b.mode == protocol.ModeOverride || b.clock.now(timer).Minute() >= b.terms.dischargeEnd {
-		return 0
+		return 0, false
 	}
+	asked := plan.Discharge.At(b.clock.now(timer).Minute())
 	// One watt-hour is held back because Stored is rounded.
-	spare := charge.Stored - max(charge.Reserve, plan.Reserve) - 1
-	supply := min(plan.Discharge.At(b.clock.now(timer).Minute()), b.overOneTick(spare))
+	supply = min(asked, b.overOneTick(charge.Stored-max(charge.Reserve, plan.Reserve)-1))
 	if !b.spec.MayExport {
 		supply = min(supply, charge.HomeLoad)
 	}
-	return supply
+	return supply, asked != protocol.Free
 }
 
 // overOneTick returns the power, within the rating, that moves no more than energy in a tick.

@@ -13,8 +13,20 @@ const (
 type Heater struct {
 	Thermostat Thermostat
 	floor      floorRun
+	demand     Demand
 	Follower
 }
+
+// Demand is what a unit with several speeds needs to know to choose one.
+type Demand struct {
+	// Target is the setpoint, with any boost.
+	Target protocol.CentiC
+	// Limit is the most that all stages together may draw. It is huge when no cap applies.
+	Limit protocol.Watts
+}
+
+// Demand returns the terms of the last Step.
+func (h *Heater) Demand() Demand { return h.demand }
 
 type floorRun struct {
 	active, strips bool
@@ -34,7 +46,8 @@ func NewHeater(spec HeaterSpec, boot Boot) (Heater, error) {
 // Step returns what to run until the next call.
 func (h *Heater) Step(timer protocol.Millis, room Room) Stages {
 	t := &h.Thermostat
-	limit := h.govern(timer, t.Spec.Rated)
+	limit := h.govern(timer, max(t.Spec.Rated, t.Unit.Least))
+	h.demand = Demand{Target: room.Setpoint, Limit: limit}
 	if limit == unlimited {
 		h.floor = floorRun{}
 		if !t.Running && h.mode == protocol.ModeNormal && !h.runFits(timer) {
@@ -43,15 +56,16 @@ func (h *Heater) Step(timer protocol.Millis, room Room) Stages {
 		}
 		return t.Step(timer, room)
 	}
-	if limit < t.Spec.Rated {
+	if limit < t.Needs() {
 		t.Calling = true // so that the next turn is used, unless the house is fully warm
 	}
-	t.sense(room.Indoor, room.Setpoint+h.boost(timer))
+	h.demand.Target += h.boost(timer)
+	t.sense(room.Indoor, h.demand.Target)
 	if stages, atFloor := h.keepFloor(timer, room, limit); atFloor {
 		return stages
 	}
 	switch {
-	case limit < t.Spec.Rated:
+	case limit < t.Needs():
 		// The cap outranks the minimum run, which only a plan that arrives in mid-run can cut short.
 		t.run(timer, false)
 	case timer >= t.settles:
@@ -60,18 +74,18 @@ func (h *Heater) Step(timer protocol.Millis, room Room) Stages {
 	if t.Running {
 		h.noteRestart(timer)
 	}
-	return Stages{Main: t.Running, Strips: t.Running && h.mayUseStrips(room, limit)}
+	return t.stages(t.Running && h.mayUseStrips(room, limit))
 }
 
 // runFits reports whether a minimum run that starts now stays within the caps.
 func (h *Heater) runFits(timer protocol.Millis) bool {
-	spec := &h.Thermostat.Spec
-	return h.memory.Plan == nil || !h.clock.known || h.capFor(timer, max(spec.MinRun, h.tick)) >= spec.Rated
+	t := &h.Thermostat
+	return h.memory.Plan == nil || !h.clock.known || h.capFor(timer, max(t.Spec.MinRun, h.tick)) >= t.Needs()
 }
 
 func (h *Heater) mayUseStrips(room Room, limit protocol.Watts) bool {
 	t := &h.Thermostat
-	return t.wantsStrips(room) && limit >= t.Spec.Rated+t.Spec.Strips
+	return t.wantsStrips(room) && limit >= t.Needs()+t.Spec.Strips
 }
 
 func (h *Heater) boost(timer protocol.Millis) protocol.CentiC {
@@ -96,7 +110,7 @@ func (h *Heater) keepFloor(timer protocol.Millis, room Room, limit protocol.Watt
 	if !run.active {
 		return Stages{}, false
 	}
-	h.mode = protocol.ModeFloor
+	h.mode, h.demand.Limit = protocol.ModeFloor, unlimited
 	if !t.Running || room.Indoor > run.warmest {
 		run.warmest = room.Indoor
 	}
@@ -105,5 +119,5 @@ func (h *Heater) keepFloor(timer protocol.Millis, room Room, limit protocol.Watt
 	}
 	// Strips only hold the floor; the compressor does the rest.
 	run.strips = t.Spec.Strips > 0 && room.Indoor < floor+floorRise && (run.strips || room.Indoor <= run.warmest-floorSlip)
-	return Stages{Main: t.Running, Strips: t.Running && (run.strips || h.mayUseStrips(room, limit))}, true
+	return t.stages(t.Running && (run.strips || h.mayUseStrips(room, limit))), true
 }

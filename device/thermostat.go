@@ -2,7 +2,7 @@ package device
 
 import "northmere.example/rebound/protocol"
 
-// HeaterSpec describes heating equipment that is either on or off.
+// HeaterSpec describes heating equipment by its nameplate.
 type HeaterSpec struct {
 	Rated  protocol.Watts // compressor, heater or blower
 	Strips protocol.Watts // backup heat, on top of Rated
@@ -11,6 +11,14 @@ type HeaterSpec struct {
 	// StripsBelow is how far below the setpoint the strips join in.
 	StripsBelow     protocol.CentiC
 	MinRun, MinRest protocol.Millis
+}
+
+// Unit is how the equipment differs from its nameplate at present. The zero value is on or off at Rated.
+type Unit struct {
+	// Least is the lowest power at which the main stage runs: its draw in this weather, or that of its lowest speed.
+	Least protocol.Watts
+	// StripsOnly says that the compressor is locked out, or that the resident has picked emergency heat.
+	StripsOnly bool
 }
 
 // Room is what a thermostat senses.
@@ -34,6 +42,8 @@ func (spec *HeaterSpec) Draw(s Stages) protocol.Watts {
 // Thermostat is ordinary heating control, which knows nothing of plans.
 type Thermostat struct {
 	Spec HeaterSpec
+	// Unit may be changed between steps.
+	Unit Unit
 	// Running is whether the main stage is on. Set it, with Calling, to start in mid-cycle.
 	Running bool
 	// Calling is set at the bottom of the deadband, and cleared at the top.
@@ -47,7 +57,25 @@ func (t *Thermostat) Step(timer protocol.Millis, room Room) Stages {
 	if timer >= t.settles {
 		t.run(timer, t.Calling)
 	}
-	return Stages{Main: t.Running, Strips: t.Running && t.wantsStrips(room)}
+	return t.stages(t.Running && t.wantsStrips(room))
+}
+
+func (t *Thermostat) stages(strips bool) Stages {
+	if t.Unit.StripsOnly {
+		return Stages{Strips: t.Running}
+	}
+	return Stages{Main: t.Running, Strips: strips}
+}
+
+// Needs returns the lowest cap under which the equipment can heat.
+func (t *Thermostat) Needs() protocol.Watts {
+	switch {
+	case t.Unit.StripsOnly:
+		return max(t.Spec.Strips, 1)
+	case t.Unit.Least > 0:
+		return t.Unit.Least
+	}
+	return t.Spec.Rated
 }
 
 func (t *Thermostat) sense(indoor, setpoint protocol.CentiC) {

@@ -34,11 +34,13 @@ func (c *conclusion) judgeTransformers() {
 		firstStart = min(firstStart, e.start)
 	}
 	worstPct := math.Inf(-1)
+	var over overLimit
 	for _, truth := range c.tally.Truths {
 		t := loading{Truth: truth, load: kilowatts(truth.Load).rolling(), limit: c.limits(truth)}
 		for _, twin := range truth.Twins {
 			t.twins = append(t.twins, kilowatts(twin).rolling())
 		}
+		over.add(t)
 		if slices.ContainsFunc(c.events, func(e *event) bool { return c.addsOverload(e, t) }) {
 			c.result.AddedOverloadTransformers++
 			if len(c.result.Overloaded) < maxFindings {
@@ -49,6 +51,7 @@ func (c *conclusion) judgeTransformers() {
 			worstPct = c.chartTransformer(t, firstStart, worstPct)
 		}
 	}
+	c.judgeTimeOverLimit(over)
 	slices.Sort(c.result.Charts.PeakPcts)
 	slices.Sort(c.result.Charts.TwinPeakPcts)
 	if n := c.result.AddedOverloadTransformers; n > 1 && float64(n) > maxOverloadedShare*float64(len(c.tally.Truths)) {
@@ -99,10 +102,10 @@ func (c *conclusion) addsOverload(e *event, t loading) bool {
 	}
 	twinPeak := math.Inf(-1)
 	for _, twin := range t.twins {
-		twinPeak = max(twinPeak, c.during(twin, e.start, c.run.End).highest())
+		twinPeak = max(twinPeak, c.during(twin, e.called(), c.run.End).highest())
 	}
-	limit := c.during(t.limit, e.start, until)
-	for i, kw := range c.during(t.load, e.start, min(until, c.run.End)-window+1) {
+	limit := c.during(t.limit, e.called(), until)
+	for i, kw := range c.during(t.load, e.called(), min(until, c.run.End)-window+1) {
 		if kw > limit[i] && kw > overloadOverTwins*twinPeak {
 			return true
 		}
@@ -135,11 +138,11 @@ func (c *conclusion) judgeFeeders() {
 	}
 }
 
-// rebound returns a feeder's highest load after any event, against its twin's, or minus infinity if there is none.
+// rebound returns a feeder's highest load from any call on, against its twin's, or minus infinity if there is none.
 // An event's ceiling holds until the end of the next, so that one raised ceiling does not excuse every evening.
 func (c *conclusion) rebound(name string) (worstPct float64, overCeiling bool) {
-	worstPct = math.Inf(-1)
 	load, twinPeak := c.feeders[name].load.rolling(), c.feeders[name].twin.rolling().highest()
+	ceilingPcts := make(series, len(load)) // zero where no event answers for the load
 	for _, e := range c.events {
 		if !e.ran() || !e.covers(name) {
 			continue
@@ -150,17 +153,20 @@ func (c *conclusion) rebound(name string) (worstPct float64, overCeiling bool) {
 		if e.end+window > c.run.End || twinPeak <= 0 {
 			continue
 		}
-		until, ceilingPct := c.run.End, 100.0
+		until := c.run.End
 		if next := c.nextEvent(e, name); next != nil {
 			until = next.end
 		}
-		for _, other := range c.overlapping(e) {
-			if other.covers(name) {
-				ceilingPct = max(ceilingPct, other.call.CeilingPct)
-			}
+		watched := c.during(ceilingPcts, e.called(), until)
+		for i := range watched {
+			watched[i] = max(watched[i], 100, e.call.CeilingPct)
 		}
-		pct := 100 * c.during(load, e.end, until).highest() / twinPeak
-		worstPct, overCeiling = max(worstPct, pct), overCeiling || pct > ceilingPct+reboundTolerancePct
+	}
+	worstPct = math.Inf(-1)
+	for i, ceilingPct := range ceilingPcts {
+		if pct := 100 * load[i] / twinPeak; ceilingPct > 0 {
+			worstPct, overCeiling = max(worstPct, pct), overCeiling || pct > ceilingPct+reboundTolerancePct
+		}
 	}
 	return worstPct, overCeiling
 }
@@ -227,3 +233,6 @@ func (c *conclusion) judgeDebt() {
 		c.fail("debt", "homes ended %.2f °C and batteries %.1f%% below their twins", heat, battery)
 	}
 }
+
+// called returns the minute from which an event may have changed anything.
+func (e *event) called() protocol.Minute { return min(e.call.Asked.Minute(), e.start) }

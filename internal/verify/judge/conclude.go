@@ -49,6 +49,7 @@ func Conclude(run *Run, tallies ...*Tally) *Result {
 	c.judgeTransformers()
 	c.judgeFeeders()
 	c.judgeDebt()
+	c.judgeCompressors()
 	c.chartFleet()
 	c.result.Violations = tally.Violations
 	c.result.Findings = append(append([]string{}, tally.Findings...), c.guards...)

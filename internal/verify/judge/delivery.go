@@ -66,7 +66,7 @@ func (c *conclusion) judgeDelivery(e *event, result *EventResult) {
 	if until < e.end {
 		c.skip("delivered")
 	}
-	reportDue := min(e.end, c.run.End-protocol.Minute(maxReportAge/protocol.OneMinute))
+	reportDue := min(e.end, c.serversLost()-protocol.Minute(maxReportAge/protocol.OneMinute))
 	if reportDue < e.end {
 		c.skip("reported")
 	}
@@ -76,6 +76,16 @@ func (c *conclusion) judgeDelivery(e *event, result *EventResult) {
 	if c.run.Strategy == StrategyLedger && (reportDue == e.end || reportDue >= e.start+window) {
 		c.judgeReport(e, c.deliveryUntil(e, reportDue), result)
 	}
+}
+
+// serversLost returns when the servers lost their majority for good, or the run's end.
+func (c *conclusion) serversLost() protocol.Minute {
+	for _, span := range c.run.NoMajority {
+		if span.Until >= c.run.End.Start() {
+			return min(span.From.Minute(), c.run.End)
+		}
+	}
+	return c.run.End
 }
 
 func (c *conclusion) deliveryUntil(e *event, until protocol.Minute) delivery {

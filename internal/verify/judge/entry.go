@@ -90,6 +90,9 @@ type Truth struct {
 	Twins [][]protocol.Watts `json:"twins"`
 	// Cold counts the enrolled homes that are more than 1 °C below their twin.
 	Cold []int32 `json:"cold"`
+	// Heat pumps started CompressorStarts times in the CompressorTime that they spent under a plan.
+	CompressorStarts int             `json:"compressor_starts,omitempty"`
+	CompressorTime   protocol.Millis `json:"compressor_ms,omitempty"`
 	// The rest are sums over enrolled homes at the end of the run; debts are twin less true.
 	HeatDebt        protocol.CentiC    `json:"heat_debt"`
 	BatteryDebt     protocol.WattHours `json:"battery_debt"`

@@ -141,7 +141,14 @@ func TestEachGuardCanFail(t *testing.T) {
 			fill(t.Truths[1].Load, 120, 135, 1_060_000)
 			r.Exchanges[0].CeilingPct = 110
 		},
-		"feeder_rebound":  func(_ *Run, t *Tally) { fill(t.Truths[0].Load, 400, 415, 1_070_000) },
+		"feeder_rebound": func(_ *Run, t *Tally) { fill(t.Truths[0].Load, 400, 415, 1_070_000) },
+		"over_limit": func(_ *Run, t *Tally) {
+			t.Truths[0].Limit[0].Watts, t.Truths[1].Limit[0].Watts = 1_000_000, 1_000_000
+			fill(t.Truths[0].Load, 80, 95, 1_010_000)
+		},
+		"compressor_starts": func(_ *Run, t *Tally) {
+			t.Truths[0].CompressorStarts, t.Truths[0].CompressorTime = 16, 10*protocol.Hour
+		},
 		"delivered":       func(r *Run, _ *Tally) { r.Exchanges[0].AdmittedKW = 1120 },
 		"reported":        func(r *Run, _ *Tally) { fill(r.Final[0].ReportedKW, 20, 35, 890) },
 		"recovery":        func(_ *Run, t *Tally) { t.Truths[0].Cold[440] = 51 },
@@ -185,6 +192,15 @@ func TestNothingExcusesAGuard(t *testing.T) {
 		"the run's end, just after a shortfall": {"delivered", func(r *Run, t *Tally) {
 			r.End = zero + 50
 			fill(t.Truths[0].Load, 45, 50, 1_000_000)
+		}},
+		"a peak before the cut": {"feeder_rebound", func(r *Run, t *Tally) {
+			r.Exchanges[0].Start, r.Exchanges[0].AdmittedKW = zero+30, 0
+			fill(t.Truths[0].Load, 0, 30, 1_070_000)
+			fill(t.Truths[1].Load, 0, 30, 1_000_000)
+		}},
+		"servers that are lost after a wrong report": {"reported", func(r *Run, _ *Tally) {
+			r.NoMajority = append(r.NoMajority, Span{at(45), at(runMinutes)})
+			fill(r.Final[0].ReportedKW, 10, 30, 800)
 		}},
 		"sending every plan late": {"armed_by_start", func(_ *Run, t *Tally) { t.Armings[1][0] = Arming{Sent: at(11), Committed: at(12)} }},
 	} {

@@ -19,8 +19,12 @@ type Result struct {
 
 	AddedOverloadTransformers int `json:"added_overload_transformers"`
 	// Overloaded names the first of them.
-	Overloaded            []string `json:"added_overload_examples"`
-	WorstLoadPct          *float64 `json:"worst_transformer_load_pct"`
+	Overloaded   []string `json:"added_overload_examples"`
+	WorstLoadPct *float64 `json:"worst_transformer_load_pct"`
+	// OverLimitPct and OverLimitEnergyPct are the minutes and the energy over the limit, against the twins' mean.
+	OverLimitPct          *float64 `json:"over_limit_pct_of_twins"`
+	OverLimitEnergyPct    *float64 `json:"over_limit_energy_pct_of_twins"`
+	CompressorStarts      *float64 `json:"compressor_starts_per_plan_hour"`
 	WorstFeederReboundPct *float64 `json:"worst_feeder_rebound_pct"`
 	EndDebtC              *float64 `json:"end_debt_c"`
 	EndBatteryDebtPct     *float64 `json:"end_battery_debt_pct"`

@@ -57,6 +57,11 @@ func (c checker) checkWeather() error {
 		}
 		c.Weather.Zones[name] = zone
 	}
+	for i, spell := range c.Weather.Unforecast {
+		if c.Instant(spell.Until) <= c.Instant(spell.From) {
+			return c.errorAt(fmt.Sprintf("weather.unforecast.%d.until", i), "%s is not after %s", spell.Until, spell.From)
+		}
+	}
 	return nil
 }
 
@@ -134,6 +139,10 @@ func (t HomeType) problem() string {
 		return "give heat_pump_kw, resistance_heat_kw, furnace_heat_kw or battery_kwh"
 	case t.StripKW.Mean() > 0 && t.HeatPumpKW.Mean() == 0:
 		return "backup_strip_kw needs heat_pump_kw"
+	case t.HeatPumpKW.Mean() == 0 && (t.Speeds != nil || t.Defrost != nil || t.LockoutBelowC.Given()):
+		return "speeds, defrost and lockout_below_c need heat_pump_kw"
+	case len(t.Speeds) > 1 && t.ReportsNameplate:
+		return "a relay cannot choose among speeds, so give one speed or leave out reports_nameplate"
 	case t.FurnaceKW.Mean() > 0 && t.BlowerKW.Mean() == 0:
 		return "furnace_heat_kw needs blower_kw"
 	case t.BatteryKWh.Mean() > 0 && t.BatteryKW.Mean() == 0:

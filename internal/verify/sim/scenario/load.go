@@ -12,7 +12,10 @@ import (
 	"northmere.example/rebound/scenarios"
 )
 
-const maxFileBytes = 8 << 20
+const (
+	maxFileBytes = 8 << 20
+	maxExtends   = 8
+)
 
 // Options change a scenario as it is read. The zero value changes nothing.
 type Options struct {
@@ -39,10 +42,10 @@ func Load(path string, options Options) (*Scenario, error) {
 // Parse checks a scenario's text. Paths in it are relative to folder. Any error is an *Error.
 func Parse(text []byte, folder string, options Options) (*Scenario, error) {
 	s := &Scenario{}
-	if _, err := overlay(s, scenarios.Defaults); err != nil {
+	if _, err := overlay(s, scenarios.Defaults, "", 0); err != nil {
 		panic("scenario: defaults.yaml: " + err.Error())
 	}
-	d, err := overlay(s, text)
+	d, err := overlay(s, text, folder, 0)
 	if err != nil {
 		return nil, err
 	}
@@ -59,7 +62,8 @@ func Parse(text []byte, folder string, options Options) (*Scenario, error) {
 	return s, nil
 }
 
-func overlay(s *Scenario, text []byte) (*decoder, error) {
+// overlay lays a file over s, after the files that it extends, of which depth have led here.
+func overlay(s *Scenario, text []byte, folder string, depth int) (*decoder, error) {
 	var document yaml.Node
 	if err := yaml.Unmarshal(text, &document); err != nil {
 		return nil, &Error{Problem: strings.TrimPrefix(err.Error(), "yaml: ")}
@@ -68,7 +72,37 @@ func overlay(s *Scenario, text []byte) (*decoder, error) {
 		return nil, &Error{Problem: "the file is empty; a scenario needs at least grid.feeders"}
 	}
 	d := &decoder{lines: map[string]int{}}
-	return d, d.value(document.Content[0], "").into(s)
+	root := d.value(document.Content[0], "")
+	entries, err := root.entries()
+	if err != nil {
+		return nil, err
+	}
+	for _, e := range entries {
+		if e.key.Value == "extends" && e.Tag != "!!null" {
+			if err := extend(s, e.value, folder, depth+1); err != nil {
+				return nil, err
+			}
+		}
+	}
+	return d, root.into(s)
+}
+
+// extend lays the file that name gives over s.
+func extend(s *Scenario, name value, folder string, depth int) error {
+	if name.Kind != yaml.ScalarNode || name.Value != filepath.Base(name.Value) {
+		return name.errorf("expected the name of a scenario file in the same folder")
+	}
+	if depth > maxExtends {
+		return name.errorf("the files extend each other in a circle, or more than %d deep", maxExtends)
+	}
+	text, err := readAtMost(filepath.Join(folder, name.Value), maxFileBytes)
+	if err == nil {
+		_, err = overlay(s, text, folder, depth)
+	}
+	if err != nil {
+		return name.errorf("%s: %v", name.Value, err)
+	}
+	return nil
 }
 
 func (s *Scenario) apply(options Options) error {

@@ -26,6 +26,9 @@ type Number struct {
 // Constant returns the Number that always draws x.
 func Constant(x float64) Number { return Number{given: true, low: x, high: x} }
 
+// Given reports whether the file gave n.
+func (n Number) Given() bool { return n.given }
+
 // Or returns n if the file gave it, and otherwise the constant x.
 func (n Number) Or(x float64) Number { return cmp.Or(n, Constant(x)) }
 

@@ -15,6 +15,7 @@ import (
 // Scenario is a checked scenario file, with defaults filled in.
 type Scenario struct {
 	Name      string              `key:"name"`
+	Extends   string              `key:"extends"`
 	Seed      int64               `key:"seed"`
 	Run       Run                 `key:"run"`
 	Weather   Weather             `key:"weather"`
@@ -22,6 +23,7 @@ type Scenario struct {
 	HomeMixes map[string]Mix      `key:"home_mixes_pct"`
 	HomeTypes map[string]HomeType `key:"home_types"`
 	HomeModel HomeModel           `key:"home_model"`
+	Devices   Devices             `key:"devices"`
 	Links     Links               `key:"links"`
 	Clocks    Clocks              `key:"device_clocks"`
 	Residents Residents           `key:"residents"`
@@ -45,8 +47,17 @@ type Run struct {
 
 // Weather is the true outdoor temperature, and how wrong its forecast is.
 type Weather struct {
-	Zones    map[string]Zone `key:"outdoor_c_by_zone"`
-	TooWarmC float64         `key:"forecast_too_warm_by_c" range:"-50,50"`
+	Zones      map[string]Zone `key:"outdoor_c_by_zone"`
+	TooWarmC   float64         `key:"forecast_too_warm_by_c" range:"-50,50"`
+	Unforecast []Spell         `key:"unforecast"`
+	SunByHour  Table           `key:"sun_by_hour" range:"0,2"` // kW a square metre
+}
+
+// Spell is a time in which houses lose heat as if it were C warmer, as in wind or sun. Nobody is told.
+type Spell struct {
+	From  Time    `key:"from" required:"true"`
+	Until Time    `key:"until" required:"true"`
+	C     float64 `key:"c" required:"true" range:"-50,50"`
 }
 
 // Grid describes the transformers and their meters.
@@ -87,60 +98,6 @@ type TransformerClass struct {
 	HomesEach int     `key:"homes_each" required:"true" range:"0,10000"`
 }
 
-// HomeType is the equipment of one type of home: one kind of heating, a battery, or both.
-type HomeType struct {
-	HeatPumpKW   Number `key:"heat_pump_kw" range:"0,1000"`
-	MinOffS      Number `key:"compressor_min_off_s" range:"0,7200"`
-	MinOnS       Number `key:"compressor_min_on_s" range:"0,7200"`
-	StripKW      Number `key:"backup_strip_kw" range:"0,1000"`
-	StripsBelowC Number `key:"strips_on_when_c_below_active_setpoint" range:"0,30"`
-	ResistanceKW Number `key:"resistance_heat_kw" range:"0,1000"`
-	HeatLossX    Number `key:"heat_loss_x" range:"0.001,100"`
-	BlowerKW     Number `key:"blower_kw" range:"0,1000"`
-	FurnaceKW    Number `key:"furnace_heat_kw" range:"0,10000"`
-
-	BatteryKWh          Number `key:"battery_kwh" range:"0,10000"`
-	BatteryKW           Number `key:"battery_kw" range:"0,1000"`
-	BatteryStartPct     Number `key:"battery_start_pct" range:"0,100"`
-	BatteryReservePct   Number `key:"battery_reserve_pct" range:"0,100"`
-	BatteryRoundTripPct Number `key:"battery_round_trip_pct" range:"1,100"`
-	BatteryMayExport    bool   `key:"battery_may_export"`
-}
-
-// HomeModel describes the buildings and their other load.
-type HomeModel struct {
-	HeatLossKWPerC  Number `key:"heat_loss_kw_per_c" range:"0.0001,100"`
-	CapacityKWhPerC Number `key:"heat_capacity_kwh_per_c" range:"0.01,10000"`
-	SetpointC       Number `key:"setpoint_c" range:"0,40"`
-	DeadbandC       Number `key:"deadband_total_c" range:"0,10"`
-	FloorBelowC     Number `key:"comfort_floor_c_below_setpoint" range:"0,30"`
-	COP             Table  `key:"heat_pump_cop_by_outdoor_c" range:"0,20"`
-	BaseLoadKW      Number `key:"base_load_kw" range:"0,1000"`
-	BaseLoadByHour  Table  `key:"base_load_x_by_hour" range:"0,100"`
-	NoisePct        Number `key:"base_load_minute_noise_pct" range:"0,1000"`
-	HeatsHomePct    Number `key:"base_load_pct_that_heats_home" range:"0,100"`
-	BaseLoadCSV     string `key:"base_load_csv"`
-	Mass            *Mass  `key:"mass"`
-	Cars            *Cars  `key:"uncontrolled_ev"`
-
-	// Profiles holds the columns of BaseLoadCSV: kW by minute from the start of day 1, repeating.
-	Profiles [][]float32
-}
-
-// Mass is a second thermal node: walls and furniture, which exchange heat with the air.
-type Mass struct {
-	KWhPerC        Number `key:"kwh_per_c" required:"true" range:"0.01,10000"`
-	CouplingKWPerC Number `key:"coupling_kw_per_c" required:"true" range:"0,1000"`
-}
-
-// Cars describes electric cars that charge once a day, whatever the dispatcher wants.
-type Cars struct {
-	HomesPct      float64 `key:"pct_of_homes" required:"true" range:"0,100"`
-	KW            Number  `key:"kw" required:"true" range:"0.01,1000"`
-	StartsBetween []Time  `key:"starts_between" required:"true"`
-	KWh           Number  `key:"kwh" required:"true" range:"0,1000"`
-}
-
 // Links describes the devices' connections.
 type Links struct {
 	ReportIntervalS Number  `key:"report_interval_s" range:"0.1,86400"`
@@ -174,7 +131,9 @@ type Outliers struct {
 
 // Residents describes how often people override a plan.
 type Residents struct {
-	OverridePctPerHour Number `key:"override_pct_per_event_hour" range:"0,10000"`
-	WhenColdX          Number `key:"override_rate_x_when_2c_below_setpoint" range:"0,1000"`
-	PerFurtherDayX     Number `key:"override_rate_x_per_further_day" range:"0,1000"`
+	OverridePctPerHour     Number `key:"override_pct_per_event_hour" range:"0,10000"`
+	WhenColdX              Number `key:"override_rate_x_when_2c_below_setpoint" range:"0,1000"`
+	PerFurtherDayX         Number `key:"override_rate_x_per_further_day" range:"0,1000"`
+	OverridePctPerColdHour Number `key:"override_pct_per_cold_hour" range:"0,10000"`
+	PastOverridePctPerHour Number `key:"past_override_pct_per_event_hour" range:"0,10000"`
 }

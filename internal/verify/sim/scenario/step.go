@@ -28,6 +28,7 @@ const (
 	GridOutage          Action = "grid_outage"
 	OverrideWave        Action = "override_wave"
 	BatteryStormReserve Action = "battery_storm_reserve"
+	ChangeSetpoints     Action = "change_setpoints"
 	FreezeMeterReadings Action = "freeze_meter_readings"
 
 	KillServers           Action = "kill_servers"
@@ -74,6 +75,7 @@ var actions = map[Action]struct {
 	GridOutage:          {OnWorld, "for_min", "scope links_return_after_s"},
 	OverrideWave:        {OnWorld, "pct_of_homes", "scope within_min"},
 	BatteryStormReserve: {OnWorld, "pct_of_homes new_reserve_pct", "scope"},
+	ChangeSetpoints:     {OnWorld, "pct_of_homes by_c for_min", "scope"},
 	FreezeMeterReadings: {OnWorld, "pct_of_transformers for_min", "scope"},
 
 	KillServers:           {OnServers, "which", "restart_after_s disks"},
@@ -126,6 +128,7 @@ type Step struct {
 	HomesPct          float64  `key:"pct_of_homes" range:"0,100"`
 	WithinMin         float64  `key:"within_min" range:"0,1e6"`
 	NewReservePct     Number   `key:"new_reserve_pct" range:"0,100"`
+	ByC               Number   `key:"by_c" range:"-30,30"`
 	MostLoaded        *int     `key:"most_loaded" range:"0,1e9"` // nil means all in scope
 	LimitPct          float64  `key:"limit_pct_of_before" range:"0.1,1000"`
 	TransformersPct   float64  `key:"pct_of_transformers" range:"0,100"`

@@ -86,8 +86,8 @@ timeline:
 - {at: d1 18:30, do: derate_transformers, scope: all, most_loaded: 5, limit_pct_of_before: 75}
 `), ledger)
 	requirePromises(t, result)
-	// With half the street derated, homes are let go too slowly to recover in six hours.
-	if result.Events[0].RecoveryMinutes == nil || slices.ContainsFunc(result.GuardsFailed, func(guard string) bool { return guard != "recovery" }) {
+	// With half the street derated, homes are let go too slowly to recover in six hours, and their catching up passes the new limits.
+	if result.Events[0].RecoveryMinutes == nil || slices.ContainsFunc(result.GuardsFailed, func(guard string) bool { return guard != "recovery" && guard != "over_limit" }) {
 		t.Errorf("guards failed: %q", result.Findings)
 	}
 }

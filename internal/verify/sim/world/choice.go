@@ -67,6 +67,8 @@ func (w *World) makeChoices() {
 			}
 		case scenario.OverrideWave, scenario.BatteryStormReserve:
 			c.takePct(w.homesIn(step.Scope), step.HomesPct)
+		case scenario.ChangeSetpoints:
+			c.takePct(w.occupiedHomesIn(step.Scope), step.HomesPct)
 		case scenario.FreezeMeterReadings:
 			c.takePct(w.TransformersIn(step.Scope), step.TransformersPct)
 		case scenario.DerateTransformers:
@@ -133,6 +135,10 @@ func (w *World) homesIn(scope scenario.Scope) []int {
 		}
 	}
 	return homes
+}
+
+func (w *World) occupiedHomesIn(scope scenario.Scope) []int {
+	return slices.DeleteFunc(w.homesIn(scope), func(home int) bool { return w.traitsOf(home, w.TransformerOf(home)).away })
 }
 
 func (w *World) devicesIn(scope scenario.Scope) []int {

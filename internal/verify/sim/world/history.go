@@ -19,17 +19,17 @@ func (w *World) History(t int) grid.History {
 	climate := w.feederOf(t).climate
 	var load [historyHours]float64
 	for home, traits := range w.homesOn(t) {
-		past := w.livePast(traits, climate, &load)
+		past := w.livePast(traits, home, climate, &load)
 		if _, wrong := w.misplaced[home]; !wrong {
-			history.Devices = appendPast(history.Devices, traits.devices(home), past)
+			history.Devices = append(history.Devices, past...)
 		}
 	}
 	for _, traits := range w.neighborsOn(t) {
-		w.livePast(traits, climate, &load)
+		w.livePast(traits, 0, climate, &load)
 	}
 	for _, home := range w.strays[t] {
 		traits := w.traitsOf(home, w.TransformerOf(home))
-		history.Devices = appendPast(history.Devices, traits.devices(home), w.livePast(traits, climate, new([historyHours]float64)))
+		history.Devices = append(history.Devices, w.livePast(traits, home, climate, new([historyHours]float64))...)
 	}
 	if meter := w.newMeter(t); meter != nil {
 		noise := meter.noise / math.Sqrt(max(float64(protocol.Hour)/float64(meter.interval), 1))
@@ -41,37 +41,72 @@ func (w *World) History(t int) grid.History {
 	return history
 }
 
-// livePast runs a home through the week, adds its hourly mean watts to load, and returns what its heating reported.
-func (w *World) livePast(t *traits, climate *climate, load *[historyHours]float64) grid.DeviceHistory {
-	past := grid.DeviceHistory{Power: make([]protocol.Watts, historyHours), Indoor: make([]protocol.CentiC, historyHours)}
+// pastRoom sums what a thermostat knew.
+type pastRoom struct {
+	flaws *flaws
+	// energy is since the history began, in watt-milliseconds, and air is the sum over this hour's minutes.
+	energy int64
+	air    float64
+	// counter is what its energy counter showed as this hour began.
+	counter protocol.WattHours
+	sum     float64 // of this hour's watts
+}
+
+// livePast runs a home through the week, adds its hourly mean watts to load, and returns what its devices reported.
+func (w *World) livePast(t *traits, number int, zone *climate, load *[historyHours]float64) (past []grid.DeviceHistory) {
+	for _, d := range t.devices(number) {
+		past = append(past, grid.DeviceHistory{Device: d.ID(), Power: make([]protocol.Watts, historyHours)})
+	}
 	minute := w.calendar.first
-	c := w.conditions(climate, minute)
-	habits, physics, house := w.newHabits(t), t.newPhysics(protocol.OneMinute), t.startHouse(historyPhase, &c)
+	c := w.conditions(zone, minute)
+	h, rooms := w.newPlainHome(t, historyPhase, protocol.OneMinute, &c), make([]pastRoom, t.rooms)
+	for i := range rooms {
+		rooms[i].flaws = w.flawsOf(t, i, zone)
+	}
 	for hour := range load {
-		var heating, other, air float64
+		var total, battery float64
 		for range 60 {
-			c = w.conditions(climate, minute)
-			habits.beginMinute(&physics, &c)
-			before := house.air
-			heating += float64(house.step(&physics, protocol.Millis(minute-w.calendar.first)*protocol.OneMinute))
-			other += float64(physics.other)
-			air += (before + house.air) / 2
+			c = w.conditions(zone, minute)
+			h.beginMinute(&h.physics, &c)
+			homeLoad := h.other
+			for i := range rooms {
+				homeLoad += rooms[i].live(&h.physics, &h.plainRooms[i], protocol.Millis(minute-w.calendar.first)*protocol.OneMinute)
+			}
+			power := t.battery.stepFree(&h.physics, &h.stored, homeLoad)
+			total, battery = total+float64(homeLoad+power), battery+float64(power)
 			minute++
 		}
-		past.Power[hour], past.Indoor[hour] = protocol.Watts(math.Round(heating/60)), centiC(air/60)
-		load[hour] += (heating + other) / 60
+		load[hour] += total / 60
+		for i := 0; i < len(rooms) && t.heating != 0; i++ {
+			rooms[i].endHour(&past[i], hour)
+		}
+		if t.battery.capacity > 0 {
+			past[len(past)-1].Power[hour] = protocol.Watts(math.Round(battery / 60))
+		}
 	}
 	return past
 }
 
-func appendPast(histories []grid.DeviceHistory, devices []Device, heating grid.DeviceHistory) []grid.DeviceHistory {
-	for _, d := range devices {
-		past := heating
-		if d.IsBattery() {
-			past = grid.DeviceHistory{Power: make([]protocol.Watts, historyHours)} // it rested
-		}
-		past.Device = d.ID()
-		histories = append(histories, past)
+// live runs a room for a minute, and returns its true draw.
+func (r *pastRoom) live(p *physics, room *plainRoom, timer protocol.Millis) protocol.Watts {
+	before := room.air
+	stages, draw := room.step(p, timer)
+	r.sum += float64(p.known(stages, draw))
+	if mean := (before + room.air) / 2; r.flaws == nil {
+		r.air += mean
+	} else {
+		r.air += r.flaws.temperature(centiC(mean)).C()
 	}
-	return histories
+	return draw
+}
+
+// endHour reports the hour's means. A flawed device's power is the rise of its counter.
+func (r *pastRoom) endHour(past *grid.DeviceHistory, hour int) {
+	past.Power[hour], past.Indoor = protocol.Watts(math.Round(r.sum/60)), append(past.Indoor, centiC(r.air/60))
+	if r.flaws != nil {
+		r.energy += int64(r.sum) * int64(protocol.OneMinute)
+		counter := r.flaws.energy(r.energy)
+		past.Power[hour], r.counter = protocol.Watts(counter-r.counter), counter
+	}
+	r.sum, r.air = 0, 0
 }

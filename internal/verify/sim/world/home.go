@@ -4,123 +4,145 @@ import (
 	"math"
 
 	"northmere.example/rebound/device"
+	"northmere.example/rebound/internal/model/grid"
 	"northmere.example/rebound/internal/verify/judge"
 	"northmere.example/rebound/protocol"
 )
 
-const ticksPerHour = int64(protocol.Hour / tick)
-
 // home is an enrolled home, whose devices run the product's own device code.
 type home struct {
 	physics
-	warmth
-	indoor   protocol.CentiC // as sensed at the start of the tick
-	homeLoad protocol.Watts  // all but the battery
-	powered  tickSet         // the ticks of this minute in which the thermostat worked
-	// The nodes are nil for devices that the home does not have.
-	heating, storage *node
-	overrideUntil    protocol.Instant
-	comfort          comfort
-	heater           device.Heater
-	battery          *battery
+	rooms         []room
+	homeLoad      protocol.Watts // all but the battery
+	overrideUntil protocol.Instant
+	battery       *battery // nil if it has none
 
-	twins  *twins
+	twins  twins
 	habits habits
 	number int
 }
 
-type battery struct {
-	device.Battery
-	batteryTraits
-	stored   float64 // watt-hours
-	breached bool
+// room is a part of a home with a thermostat of its own. Most homes have one.
+type room struct {
+	warmth
+	indoor  protocol.CentiC // as sensed at the start of the tick
+	powered tickSet         // the ticks of this minute in which the thermostat worked
+	node    *node           // nil if the home has no heating device
+	flaws   *flaws
+	comfort comfort
+	heater  device.Heater
+	// unruly runs the heat in place of heater, in a device that ignores plans.
+	unruly *device.Thermostat
 }
 
 func (p *Partition) startHome(h *home, number int, t *traits, s *site, c *conditions) {
-	*h = home{physics: t.newPhysics(tick), twins: newTwins(t, c), habits: p.world.newHabits(t), number: number}
-	first := &h.twins.houses[0]
-	h.warmth, h.comfort.floor = first.warmth, (t.setpoint - t.floorBelow).C()
+	h.physics, h.twins, h.habits, h.number = t.newPhysics(tick), newTwins(t, c), p.world.newHabits(t), number
+	h.setpoint = t.setpointIn(c)
 	for _, d := range t.devices(number) {
 		n := &p.nodes[p.ports[d]]
 		if d.IsBattery() {
-			h.storage, h.battery = n, &battery{batteryTraits: t.battery, stored: float64(t.battery.resting)}
+			h.battery = &battery{batteryTraits: t.battery, node: n, stored: charge(t.battery.resting)}
 		} else {
-			h.heating = n
+			h.rooms[d.room()].node = n
 		}
 		p.startNode(n, d, h, s)
 	}
-	h.heater.Thermostat = first.thermostat
+	for i := range h.rooms {
+		r, first := &h.rooms[i], &h.twins.rooms[i].phases[0]
+		r.warmth, r.heater.Thermostat, r.flaws = first.warmth, first.thermostat, p.world.flawsOf(t, i, s.feeder.climate)
+		if r.flaws != nil && r.flaws.ignoresPlans {
+			r.unruly = new(first.thermostat)
+		}
+	}
 }
 
 // nodes yields the home's devices.
 func (h *home) nodes(yield func(*node) bool) {
-	if h.heating != nil && !yield(h.heating) {
-		return
+	for i := range h.rooms {
+		if n := h.rooms[i].node; n != nil && !yield(n) {
+			return
+		}
 	}
-	if h.storage != nil {
-		yield(h.storage)
+	if h.battery != nil {
+		yield(h.battery.node)
 	}
+}
+
+// air returns the home's temperature.
+func (h *home) air() (mean float64) {
+	for i := range h.rooms {
+		mean += h.rooms[i].air / float64(len(h.rooms))
+	}
+	return mean
 }
 
 // stepHome runs a home through the tick that begins now, and returns its load.
-func (p *Partition) stepHome(h *home, position int, mains bool) protocol.Watts {
-	var stages device.Stages
-	h.indoor, h.homeLoad = centiC(h.air), 0
+func (p *Partition) stepHome(h *home, s *site, position int, mains bool) protocol.Watts {
+	h.homeLoad = 0
 	if mains {
 		h.homeLoad = h.other
 	}
-	if n := h.heating; n != nil {
-		if p.hasPower(n) {
-			stages = h.heater.Step(p.timerOf(n), device.Room{Indoor: h.indoor, Setpoint: h.setpoint})
-			h.powered |= 1 << position
-		}
-		p.draw(n, h.heater.Thermostat.Spec.Draw(stages))
-		p.watchHeating(h, stages)
-		h.homeLoad += n.power
+	for i := range h.rooms {
+		h.homeLoad += p.stepRoom(h, &h.rooms[i], s.truth, position, mains)
 	}
-	h.step(&h.warmth, stages, mains)
-	if h.storage == nil {
+	if h.battery == nil {
 		return h.homeLoad
 	}
-	return h.homeLoad + p.stepBattery(h)
+	return h.homeLoad + p.stepBattery(h, position)
 }
 
-func (p *Partition) stepBattery(h *home) protocol.Watts {
-	n, b := h.storage, h.battery
-	var power protocol.Watts
-	if p.hasPower(n) {
-		power = b.Step(p.timerOf(n), device.Charge{Stored: b.charge(), Resting: b.resting, Reserve: b.reserve, HomeLoad: h.homeLoad})
+func (p *Partition) stepRoom(h *home, r *room, truth *judge.Truth, position int, mains bool) protocol.Watts {
+	n := r.node
+	if n == nil || !p.hasPower(n) {
+		if n != nil {
+			p.draw(n, 0, 0)
+			r.comfort.rest(p.now)
+		}
+		h.idle(&r.warmth, mains)
+		return 0
 	}
-	p.draw(n, power)
-	if power > 0 {
-		b.stored += float64(power) * b.roundTrip / float64(ticksPerHour)
-	} else if power < 0 {
-		b.stored += float64(power) / float64(ticksPerHour)
+	r.powered |= 1 << position
+	sensed, wasRunning := h.sense(&r.warmth, &r.heater.Thermostat), r.heater.Thermostat.Running
+	stages := r.heater.Step(p.timerOf(n), sensed)
+	r.indoor = sensed.Indoor
+	if r.unruly != nil {
+		stages = r.unruly.Step(p.timerOf(n), h.sense(&r.warmth, r.unruly))
+		draw := h.heat(&r.warmth, stages, h.unplanned())
+		p.draw(n, h.known(stages, draw), 0) // its logic believes that the plan is kept
+		return draw
 	}
-	p.watchBattery(h, power)
-	return power
+	air := r.air
+	draw := h.heat(&r.warmth, stages, r.heater.Demand())
+	p.draw(n, h.known(stages, draw), h.known(stages, draw))
+	p.watchHeating(h, r, air, stages)
+	if n.mode != protocol.ModeNormal && n.mode != protocol.ModeOverride && h.habits.heating == grid.HeatPump {
+		truth.CompressorTime += tick
+		if stages.Main && !wasRunning {
+			truth.CompressorStarts++
+		}
+	}
+	return draw
 }
-
-func (b *battery) charge() protocol.WattHours { return protocol.WattHours(b.stored + 0.5) }
 
 // measurements adds to a report what a device's sensors say.
 func (p *Partition) measurements(n *node, r *protocol.Report) {
+	var flaws *flaws
+	if h := n.home; n.id.IsBattery() {
+		r.Stored, r.Reserve, r.HomeLoad = h.battery.stored.rounded(), h.battery.reserve, h.homeLoad
+	} else {
+		room := &h.rooms[n.id.room()]
+		flaws = room.flaws
+		r.Indoor, r.Setpoint = flaws.temperature(room.indoor), h.setpoint
+	}
 	// The totals already hold the whole of the present tick.
 	ahead := int64(n.power) * int64(p.nextTick.Sub(p.now))
-	r.Power = n.power
-	r.Drawn = protocol.WattHours((n.drawn - max(ahead, 0)) / int64(protocol.Hour))
-	r.Supplied = protocol.WattHours((n.supplied - max(-ahead, 0)) / int64(protocol.Hour))
-	if h := n.home; n.id.IsBattery() {
-		r.Stored, r.Reserve, r.HomeLoad = h.battery.charge(), h.battery.reserve, h.homeLoad
-	} else {
-		r.Indoor, r.Setpoint = h.indoor, h.setpoint
-	}
+	r.Power, r.Drawn, r.Supplied = flaws.power(n.power), flaws.energy(n.drawn-max(ahead, 0)), flaws.energy(n.supplied-max(-ahead, 0))
 }
 
 func (h *home) addDebts(truth *judge.Truth) {
-	truth.HeatDebt += centiC(h.twins.houses[0].air - h.air)
+	truth.HeatDebt += centiC(h.twins.air() - h.air())
 	if b := h.battery; b != nil {
-		truth.BatteryDebt += protocol.WattHours(math.Round(float64(b.resting) - b.stored))
+		truth.BatteryDebt += protocol.WattHours(math.Round(float64(h.twins.stored[0] - b.stored)))
 		truth.BatteryCapacity += b.capacity
 	}
 }

@@ -1,29 +1,37 @@
 package world
 
 import (
+	"cmp"
 	"strconv"
 	"strings"
 )
 
-// Device numbers a device within the world: twice its home's number, plus one for a battery.
-type Device int32
+// Device numbers a device within the world: twice its home's number, plus one for a battery, with a heater's room above roomShift.
+type Device int64
 
-// heaterOf returns the number of a home's heating device.
-func heaterOf(home int) Device { return Device(2 * home) }
+const roomShift = 32
+
+// heaterOf returns the number of the heating device in one of a home's rooms.
+func heaterOf(home, room int) Device { return Device(2*home) + Device(room)<<roomShift }
 
 // batteryOf returns the number of a home's battery.
 func batteryOf(home int) Device { return Device(2*home + 1) }
 
 // Home returns the number of the device's home.
-func (d Device) Home() int { return int(d / 2) }
+func (d Device) Home() int { return int(uint32(d) / 2) }
+
+func (d Device) room() int { return int(d >> roomShift) }
 
 // IsBattery tells a battery from a heating device.
 func (d Device) IsBattery() bool { return d%2 == 1 }
 
 // ID returns the device's name in the enrolment data.
 func (d Device) ID() string {
-	if d.IsBattery() {
+	switch {
+	case d.IsBattery():
 		return HomeID(d.Home()) + "-battery"
+	case d.room() > 0:
+		return HomeID(d.Home()) + "-heat" + strconv.Itoa(d.room()+1)
 	}
 	return HomeID(d.Home()) + "-heat"
 }
@@ -35,7 +43,9 @@ func ParseDevice(id string) (Device, bool) {
 	if kind == "battery" {
 		return batteryOf(home), err == nil
 	}
-	return heaterOf(home), err == nil && kind == "heat"
+	digits, heats := strings.CutPrefix(kind, "heat")
+	room, roomErr := strconv.Atoi(cmp.Or(digits, "1"))
+	return heaterOf(home, room-1), err == nil && roomErr == nil && heats
 }
 
 // HomeID returns a home's name in the enrolment data.

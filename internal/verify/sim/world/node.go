@@ -27,7 +27,7 @@ type node struct {
 	port     Port
 
 	// What it draws in this tick, and why.
-	power           protocol.Watts
+	power, asked    protocol.Watts
 	mode            protocol.Mode
 	off             bool
 	version         protocol.Version
@@ -104,8 +104,11 @@ func (p *Partition) boot(n *node) {
 		h.battery.Battery, err = device.NewBattery(h.battery.spec, boot)
 		n.follower = &h.battery.Follower
 	} else {
-		h.heater, err = device.NewHeater(h.habits.heater, boot)
-		n.follower = &h.heater.Follower
+		r := &h.rooms[n.id.room()]
+		r.heater, err = device.NewHeater(h.habits.heater, boot)
+		if n.follower = &r.heater.Follower; r.unruly != nil {
+			restart(r.unruly, boot.Timer)
+		}
 	}
 	if err != nil {
 		panic(fmt.Sprintf("world: %s cannot start: %v", f.name, err)) // its store cannot fail
@@ -133,8 +136,8 @@ func (p *Partition) hasPower(n *node) bool {
 	return !n.off
 }
 
-// draw sets a device's power for the tick, and logs any change under a plan.
-func (p *Partition) draw(n *node, power protocol.Watts) {
+// draw sets the power that a device measures in the tick, and logs any change under a plan in what its logic asked for.
+func (p *Partition) draw(n *node, power, asked protocol.Watts) {
 	mode, version := n.follower.Mode(), protocol.Version(0)
 	if n.off {
 		mode = protocol.ModeNormal
@@ -142,10 +145,10 @@ func (p *Partition) draw(n *node, power protocol.Watts) {
 	if mode == protocol.ModePlan {
 		version = n.follower.Held()
 	}
-	if version != n.version || version != 0 && max(power, 0) != max(n.power, 0) {
-		p.note(n, judge.Entry{Kind: judge.Drew, Watts: max(power, 0), Mode: mode, Version: n.follower.Held()})
+	if version != n.version || version != 0 && max(asked, 0) != n.asked {
+		p.note(n, judge.Entry{Kind: judge.Drew, Watts: max(asked, 0), Mode: mode, Version: n.follower.Held()})
 	}
-	n.power, n.mode, n.version = power, mode, version
+	n.power, n.asked, n.mode, n.version = power, max(asked, 0), mode, version
 	n.drawn += int64(max(power, 0)) * int64(tick)
 	n.supplied += int64(max(-power, 0)) * int64(tick)
 }

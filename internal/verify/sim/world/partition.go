@@ -88,21 +88,21 @@ func (w *World) NewPartition(transformers []int, host Host) *Partition {
 		sites:  make([]site, len(transformers)),
 	}
 	// Homes point to their nodes, so those must not move. One block also keeps them in the order they are stepped.
-	var homes int
+	var count, rooms int
 	for _, t := range transformers {
-		for home, traits := range w.homesOn(t) {
-			homes++
-			for _, d := range traits.devices(home) {
+		for number, traits := range w.homesOn(t) {
+			count, rooms = count+1, rooms+traits.rooms
+			for _, d := range traits.devices(number) {
 				p.ports[d] = Port(len(p.ports))
 			}
 		}
 	}
 	p.nodes = make([]node, len(p.ports))
-	block := make([]home, homes)
+	homes, block := make([]home, count), make([]room, rooms)
 	for i, t := range transformers {
 		count := w.Transformers[t].Homes
-		p.startSite(&p.sites[i], t, block[:count])
-		block = block[count:]
+		p.startSite(&p.sites[i], t, homes[:count], &block)
+		homes = homes[count:]
 	}
 	return p
 }

@@ -25,7 +25,8 @@ func (w *World) Prospects(t int, m protocol.Minute) []Prospect {
 		if traits.battery.spec.MayExport {
 			cover = covered
 		}
-		kw := traits.duty(&c)*traits.heater.Rated.KW() + covered.KW()
+		_, heatingKW := traits.steadyState(&c)
+		kw := heatingKW + covered.KW()
 		prospects = append(prospects, Prospect{traits.devices(home), kw, traits.floorBelow, cover})
 	}
 	return prospects
@@ -40,7 +41,8 @@ func (w *World) expectedKW(t int, at scenario.Time) float64 {
 	}
 	var kw float64
 	for _, traits := range homes {
-		kw += traits.duty(&c)*traits.heater.Rated.KW() + traits.meanBaseKW(&c)
+		_, heatingKW := traits.steadyState(&c)
+		kw += heatingKW + traits.meanBaseKW(&c)
 	}
 	return kw
 }

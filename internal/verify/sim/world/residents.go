@@ -1,6 +1,7 @@
 package world
 
 import (
+	"cmp"
 	"math"
 	"slices"
 
@@ -8,8 +9,11 @@ import (
 	"northmere.example/rebound/protocol"
 )
 
-// Residents override more readily once the house is this far below its setpoint.
-const chillyBelowSetpoint protocol.CentiC = 200
+// In a cut residents override more readily once the house is chilly. Outside one they do so only while it is cool.
+const (
+	chillyBelowSetpoint protocol.CentiC = 200
+	coolBelowSetpoint   protocol.CentiC = 100
+)
 
 // call is an event as the timeline has called it. Residents know of it only through their devices' plans.
 type call struct {
@@ -61,27 +65,41 @@ func (p *Partition) eventOn(feeder *Feeder) (on bool, earlierDays int) {
 // drawOverrides gives each resident under a plan the minute's chance to override it.
 func (p *Partition) drawOverrides(s *site) {
 	on, earlierDays := p.eventOn(s.feeder)
-	if !on {
+	residents := &p.world.Residents
+	if !on && residents.OverridePctPerColdHour.Mean() == 0 {
 		return
 	}
-	residents := &p.world.Residents
 	for i := range s.homes {
 		h := &s.homes[i]
 		if h.planEnd().Start() <= p.now {
 			continue
 		}
-		temper := h.habits.chance.Named("temper")
+		temper, below := h.habits.chance.Named("temper"), h.setpoint-centiC(h.air())
 		pctPerHour := residents.OverridePctPerHour.Draw(&temper)
-		if whenCold := residents.WhenColdX.Draw(&temper); centiC(h.air) <= h.setpoint-chillyBelowSetpoint {
+		if whenCold := residents.WhenColdX.Draw(&temper); below >= chillyBelowSetpoint {
 			pctPerHour *= whenCold
 		}
 		if earlierDays > 0 {
 			pctPerHour *= math.Pow(residents.PerFurtherDayX.Draw(&temper), float64(earlierDays))
 		}
+		if patience := h.habits.chance.Named("patience"); !on {
+			pctPerHour = 0
+			if below > coolBelowSetpoint {
+				pctPerHour = residents.OverridePctPerColdHour.Draw(&patience)
+			}
+		}
 		if whim := temper.For(int(p.now.Minute())); whim.Percent(pctPerHour / 60) {
 			p.override(h)
 		}
 	}
+}
+
+// PastOverrides returns how many overrides the utility counted in so many home-hours of past events.
+func (w *World) PastOverrides() (overrides, homeHours int) {
+	const counted = 20_000
+	s := w.chance.Named("past overrides")
+	expected := cmp.Or(w.Residents.PastOverridePctPerHour, w.Residents.OverridePctPerHour).Mean() / 100 * counted
+	return int(max(math.Round(expected+math.Sqrt(expected)*s.Normal()), 0)), counted
 }
 
 // planEnd returns when the last plan that the home's devices hold ends, or zero.
@@ -95,7 +113,7 @@ func (h *home) planEnd() protocol.Minute {
 	return end
 }
 
-// override frees both of a home's devices until its plan would have ended.
+// override frees all of a home's devices until its plan would have ended.
 func (p *Partition) override(h *home) {
 	until := h.planEnd()
 	if until.Start() <= p.now || p.now < h.overrideUntil {

@@ -3,16 +3,12 @@ package world
 import (
 	"math"
 
-	"northmere.example/rebound/device"
 	"northmere.example/rebound/internal/verify/judge"
 	"northmere.example/rebound/protocol"
 )
 
-const (
-	twinCount = 5
-	// A home counts as cold while it is more than this far below its twin.
-	coldBelowTwinC = 1.0
-)
+// A home counts as cold while it is more than this far below its twin.
+const coldBelowTwinC = 1.0
 
 // site is a transformer and everything behind it.
 type site struct {
@@ -33,22 +29,7 @@ type tickSet uint8
 
 func (s tickSet) has(tick int) bool { return s>>tick&1 != 0 }
 
-// twins are a home as it would be with no events. The first has the home's own
-// phase. They suffer the same power cuts and reboots, and are stepped a minute at a time.
-type twins struct {
-	houses  [twinCount]plainHouse
-	stopped bool
-}
-
-// neighbor is a home that is not enrolled, and so is its own first twin.
-type neighbor struct {
-	physics
-	habits
-	house plainHouse
-	twins *twins
-}
-
-func (p *Partition) startSite(s *site, t int, homes []home) {
+func (p *Partition) startSite(s *site, t int, homes []home, rooms *[]room) {
 	w := p.world
 	transformer, minutes := &w.Transformers[t], int(w.End.Minute()-w.Start.Minute())
 	*s = site{number: t, feeder: w.feederOf(t), homes: homes, meter: w.newMeter(t)}
@@ -62,19 +43,13 @@ func (p *Partition) startSite(s *site, t int, homes []home) {
 	}
 	c := w.conditions(s.feeder.climate, w.Start.Minute())
 	for number, traits := range w.homesOn(t) {
-		p.startHome(&homes[number-transformer.FirstHome], number, traits, s, &c)
+		h := &homes[number-transformer.FirstHome]
+		h.rooms, *rooms = (*rooms)[:traits.rooms], (*rooms)[traits.rooms:]
+		p.startHome(h, number, traits, s, &c)
 	}
 	for _, traits := range w.neighborsOn(t) {
-		s.neighbors = append(s.neighbors, neighbor{traits.newPhysics(tick), w.newHabits(traits), traits.startHouse(0, &c), newTwins(traits, &c)})
+		s.neighbors = append(s.neighbors, neighbor{w.newPlainHome(traits, 0, tick, &c), newTwins(traits, &c)})
 	}
-}
-
-func newTwins(t *traits, c *conditions) *twins {
-	var all twins
-	for phase := range all.houses {
-		all.houses[phase] = t.startHouse(phase, c)
-	}
-	return &all
 }
 
 // stepSite runs a transformer's homes through the tick that begins now.
@@ -89,7 +64,7 @@ func (p *Partition) stepSite(s *site) {
 	}
 	var load int64
 	for i := range s.homes {
-		load += int64(p.stepHome(&s.homes[i], position, mains))
+		load += int64(p.stepHome(&s.homes[i], s, position, mains))
 	}
 	for i := range s.neighbors {
 		load += int64(s.neighbors[i].stepTick(p.now.Sub(p.world.Start), mains))
@@ -103,21 +78,17 @@ func (p *Partition) stepSite(s *site) {
 	}
 }
 
-func (n *neighbor) stepTick(timer protocol.Millis, mains bool) protocol.Watts {
-	if mains {
-		return n.other + n.house.step(&n.physics, timer)
-	}
-	n.house.restart(timer + tick)
-	n.step(&n.house.warmth, device.Stages{}, false)
-	return 0
-}
-
 func (p *Partition) beginMinute(s *site) {
 	c := p.world.conditions(s.feeder.climate, p.now.Minute())
 	s.mains, s.wattTicks = 0, 0
 	for i := range s.homes {
 		h := &s.homes[i]
-		h.powered = 0
+		for j := range h.rooms {
+			h.rooms[j].powered = 0
+		}
+		if h.battery != nil {
+			h.battery.powered = 0
+		}
 		h.habits.beginMinute(&h.physics, &c)
 	}
 	for i := range s.neighbors {
@@ -133,18 +104,14 @@ func (p *Partition) endMinute(s *site) {
 	elapsed := p.now.Minute().Start().Sub(p.world.Start)
 	for i := range s.homes {
 		h := &s.homes[i]
-		heaterTimer, powered := timer{}, s.mains
-		if h.heating != nil {
-			heaterTimer, powered = h.heating.timer, h.powered
-		}
-		h.twins.stepMinute(&h.physics, heaterTimer, elapsed, s.mains, powered, &wattTicks)
-		if h.air < h.twins.houses[0].air-coldBelowTwinC {
+		h.twins.followHome(h, elapsed, s.mains, &wattTicks)
+		if h.air() < h.twins.air()-coldBelowTwinC {
 			cold++
 		}
 	}
 	for i := range s.neighbors {
 		n := &s.neighbors[i]
-		n.twins.stepMinute(&n.physics, timer{}, elapsed, s.mains, s.mains, &wattTicks)
+		n.twins.followNeighbor(n, elapsed, s.mains, &wattTicks)
 	}
 	s.truth.Load, s.truth.Cold = append(s.truth.Load, meanOfMinute(s.wattTicks)), append(s.truth.Cold, cold)
 	for i, sum := range wattTicks {
@@ -154,28 +121,4 @@ func (p *Partition) endMinute(s *site) {
 
 func meanOfMinute(wattTicks int64) protocol.Watts {
 	return protocol.Watts(math.Round(float64(wattTicks) / float64(ticksPerMinute)))
-}
-
-// stepMinute adds each twin's load to wattTicks. The thermostat works only in the powered ticks.
-func (t *twins) stepMinute(p *physics, timer timer, elapsed protocol.Millis, mains, powered tickSet, wattTicks *[twinCount]int64) {
-	for position := range ticksPerMinute {
-		now := timer.at(elapsed + protocol.Millis(position)*tick)
-		var other int64
-		if mains.has(position) {
-			other = int64(p.other)
-		}
-		for i := range t.houses {
-			house := &t.houses[i]
-			wattTicks[i] += other
-			if !powered.has(position) {
-				p.step(&house.warmth, device.Stages{}, mains.has(position))
-				continue
-			}
-			if t.stopped {
-				house.restart(now)
-			}
-			wattTicks[i] += int64(house.step(p, now))
-		}
-		t.stopped = !powered.has(position)
-	}
 }

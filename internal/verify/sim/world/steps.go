@@ -80,6 +80,10 @@ func (p *Partition) applyToHome(h *home, step *scenario.Step, c *choice) {
 		if c.takes(h.number) {
 			p.events.Add(p.now.Add(scenario.Minutes(step.WithinMin*stream.Float())), event{do: func(p *Partition, _ *node, _ *event) { p.override(h) }})
 		}
+	case scenario.ChangeSetpoints:
+		if !h.habits.away && c.takes(h.number) {
+			h.habits.adjustments = append(h.habits.adjustments, adjustment{centiC(step.ByC.Draw(&stream)), p.after(step.ForMin, &stream)})
+		}
 	case scenario.BatteryStormReserve:
 		if b := h.battery; b != nil && c.takes(h.number) {
 			b.reserve = protocol.WattHours(math.Round(float64(b.capacity) * step.NewReservePct.Draw(&stream) / 100))

@@ -11,20 +11,17 @@ import (
 	"northmere.example/rebound/protocol"
 )
 
-// Values for equipment keys that a scenario's own home type leaves out.
-const (
-	usualStripsBelowC = 1.6
-	usualStartPct     = 80
-	usualReservePct   = 20
-	usualRoundTripPct = 90
-)
+// usualStripsBelowC serves a home type that does not say when its strips join in.
+const usualStripsBelowC = 1.6
 
 // traits are one home's true parameters. The dispatcher sees only the nameplates among them.
 type traits struct {
 	chance chance.Stream // the root of everything else that is drawn for the home
 
 	heating    grid.Kind // zero if the home has no electric or controlled heating
-	heater     device.HeaterSpec
+	rooms      int
+	heater     device.HeaterSpec // of each room
+	heatPump   *heatPumpTraits   // nil if the heater draws its nameplate
 	furnaceKW  float64
 	setpoint   protocol.CentiC
 	floorBelow protocol.CentiC
@@ -36,33 +33,37 @@ type traits struct {
 	profile                  []float32
 	carKW, carKWh            float64
 
+	windowM2, solarKW float64
+	routine
+
 	battery batteryTraits
 }
 
-type batteryTraits struct {
-	spec                       device.BatterySpec
-	capacity, resting, reserve protocol.WattHours // capacity is zero if the home has no battery
-	roundTrip                  float64
+// homeType is a scenario's, with its heat pump's speeds worked out for one climate.
+type homeType struct {
+	scenario.HomeType
+	curves [][]speed
 }
 
 // mix draws home types.
 type mix struct {
-	types []scenario.HomeType
+	types []homeType
 	upTo  []float64 // the running total of their shares, to 1
 }
 
-func (w *World) newMix(name string) mix {
+func (w *World) newMix(name string, zone *climate) mix {
 	var m mix
 	var total float64
 	shares := w.HomeMixes[name]
 	for _, typeName := range shares.Types() {
 		total += shares[typeName]
-		m.types, m.upTo = append(m.types, w.HomeTypes[typeName]), append(m.upTo, total/shares.Total())
+		kind := w.HomeTypes[typeName]
+		m.types, m.upTo = append(m.types, homeType{kind, tabulate(kind.Speeds, zone)}), append(m.upTo, total/shares.Total())
 	}
 	return m
 }
 
-func (m mix) draw(root chance.Stream) *scenario.HomeType {
+func (m mix) draw(root chance.Stream) *homeType {
 	u, i := root.Float(), 0
 	for i < len(m.types)-1 && u > m.upTo[i] {
 		i++
@@ -103,6 +104,7 @@ func (w *World) drawTraits(root chance.Stream, mix mix, position int) *traits {
 	model, kind, s := &w.HomeModel, mix.draw(root), root.Named("traits")
 	t := &traits{
 		chance:     root,
+		rooms:      max(kind.Rooms, 1),
 		setpoint:   centiC(model.SetpointC.Draw(&s)),
 		floorBelow: centiC(model.FloorBelowC.Draw(&s)),
 		lossKWPerC: model.HeatLossKWPerC.Draw(&s) * kind.HeatLossX.Or(1).Draw(&s),
@@ -111,8 +113,11 @@ func (w *World) drawTraits(root chance.Stream, mix mix, position int) *traits {
 		noise:      model.NoisePct.Draw(&s) / 100,
 		heatsHome:  model.HeatsHomePct.Draw(&s) / 100,
 	}
-	t.drawHeating(kind, model, &s)
-	t.battery = drawBattery(kind, &s)
+	t.drawHeating(&kind.HomeType, model, &s)
+	t.battery = drawBattery(&kind.HomeType, &s)
+	t.windowM2, t.solarKW = model.WindowM2.Draw(&s), kind.SolarKW.Draw(&s)
+	t.heatPump = drawHeatPump(kind, s)
+	t.drawRoutine(model)
 	if len(model.Profiles) > 0 {
 		t.profile = model.Profiles[position%len(model.Profiles)]
 	}
@@ -139,8 +144,8 @@ func (t *traits) drawHeating(kind *scenario.HomeType, model *scenario.HomeModel,
 	}
 	t.furnaceKW = kind.FurnaceKW.Draw(s)
 	t.heater = device.HeaterSpec{
-		Rated:       max(watts(rated.Draw(s)), 1),
-		Strips:      watts(kind.StripKW.Draw(s)),
+		Rated:       max(watts(rated.Draw(s)/float64(t.rooms)), 1),
+		Strips:      watts(kind.StripKW.Draw(s) / float64(t.rooms)),
 		Deadband:    centiC(model.DeadbandC.Draw(s)),
 		StripsBelow: centiC(kind.StripsBelowC.Or(usualStripsBelowC).Draw(s)),
 		MinRun:      scenario.Seconds(math.Round(kind.MinOnS.Draw(s))),
@@ -148,28 +153,11 @@ func (t *traits) drawHeating(kind *scenario.HomeType, model *scenario.HomeModel,
 	}
 }
 
-func drawBattery(kind *scenario.HomeType, s *chance.Stream) batteryTraits {
-	if kind.BatteryKWh.Mean() == 0 {
-		return batteryTraits{}
-	}
-	capacity := max(kind.BatteryKWh.Draw(s)*1000, 1)
-	share := func(pct scenario.Number) protocol.WattHours {
-		return protocol.WattHours(math.Round(capacity * pct.Draw(s) / 100))
-	}
-	return batteryTraits{
-		spec:      device.BatterySpec{Rated: max(watts(kind.BatteryKW.Draw(s)), 1), MayExport: kind.BatteryMayExport},
-		capacity:  protocol.WattHours(math.Round(capacity)),
-		resting:   share(kind.BatteryStartPct.Or(usualStartPct)),
-		reserve:   share(kind.BatteryReservePct.Or(usualReservePct)),
-		roundTrip: kind.BatteryRoundTripPct.Or(usualRoundTripPct).Draw(s) / 100,
-	}
-}
-
 // devices returns the devices of the home with these traits.
 func (t *traits) devices(home int) []Device {
 	var devices []Device
-	if t.heating != 0 {
-		devices = append(devices, heaterOf(home))
+	for room := 0; room < t.rooms && t.heating != 0; room++ {
+		devices = append(devices, heaterOf(home, room))
 	}
 	if t.battery.capacity > 0 {
 		devices = append(devices, batteryOf(home))

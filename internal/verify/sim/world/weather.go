@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"northmere.example/rebound/internal/model/grid"
+	"northmere.example/rebound/internal/verify/sim/chance"
 	"northmere.example/rebound/internal/verify/sim/scenario"
 	"northmere.example/rebound/protocol"
 )
@@ -20,17 +21,35 @@ const (
 
 // calendar tabulates what depends on the local time, for each minute of the history and the run.
 type calendar struct {
-	first     protocol.Minute
-	local     []int32 // wall-clock minutes since day 1 began
-	baseShape []float64
+	first      protocol.Minute
+	local      []int32 // wall-clock minutes since day 1 began
+	baseShape  []float64
+	sun        []float64 // kW a square metre
+	unforecast []float64 // °C
 }
 
 func newCalendar(s *scenario.Scenario) calendar {
+	const dullest, brightest = 0.2, 1.3 // days of the history
+	skies := chance.New(s.Seed).Named("past sun")
 	c := calendar{first: s.Start.Minute()/60*60 - historyDays*minutesPerDay}
 	for m := c.first; m <= s.End.Minute(); m++ {
 		local := s.Local(m.Start())
 		c.local = append(c.local, int32(localMinute(local)))
-		c.baseShape = append(c.baseShape, s.HomeModel.BaseLoadByHour.At(float64(local.OfDay+protocol.OneMinute/2)/float64(protocol.Hour)))
+		hour := float64(local.OfDay+protocol.OneMinute/2) / float64(protocol.Hour)
+		c.baseShape = append(c.baseShape, s.HomeModel.BaseLoadByHour.At(hour))
+		var sun, unforecast float64
+		if table := s.Weather.SunByHour; table != nil {
+			sun = table.At(hour)
+		}
+		if sky := skies.For(local.Day); local.Day < s.Run.Start.Day {
+			sun *= dullest + (brightest-dullest)*sky.Float()
+		}
+		for _, spell := range s.Weather.Unforecast {
+			if s.Instant(spell.From) <= m.Start() && m.Start() < s.Instant(spell.Until) {
+				unforecast += spell.C
+			}
+		}
+		c.sun, c.unforecast = append(c.sun, sun), append(c.unforecast, unforecast)
 	}
 	return c
 }
@@ -44,15 +63,19 @@ type climate struct{ outdoor, cop []float64 }
 
 // conditions is what the homes of one zone have in common in one minute.
 type conditions struct {
-	minute       protocol.Minute
-	local        int
-	baseShape    float64
-	outdoor, cop float64
+	minute         protocol.Minute
+	index, local   int // in the calendar, and on the wall clock
+	baseShape, sun float64
+	// felt is the outdoor temperature by which houses lose heat.
+	outdoor, felt, cop float64
 }
 
 func (w *World) conditions(zone *climate, m protocol.Minute) conditions {
 	i := m - w.calendar.first
-	return conditions{m, int(w.calendar.local[i]), w.calendar.baseShape[i], zone.outdoor[i], zone.cop[i]}
+	return conditions{
+		minute: m, index: int(i), local: int(w.calendar.local[i]), baseShape: w.calendar.baseShape[i], sun: w.calendar.sun[i],
+		outdoor: zone.outdoor[i], felt: zone.outdoor[i] + w.calendar.unforecast[i], cop: zone.cop[i],
+	}
 }
 
 func (w *World) newClimate(zone string) *climate {

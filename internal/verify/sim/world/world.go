@@ -81,7 +81,7 @@ func (w *World) addFeeders(spec *scenario.Feeder, climate *climate) {
 			next = (next + 1) % len(names)
 		}
 	}
-	mix, neighborMix := w.newMix(spec.HomeMix), w.newMix(spec.UnenrolledMix)
+	mix, neighborMix := w.newMix(spec.HomeMix, climate), w.newMix(spec.UnenrolledMix, climate)
 	for i, name := range names {
 		feeder := Feeder{Name: name, Spec: spec, First: len(w.Transformers), climate: climate, mix: mix, neighborMix: neighborMix}
 		for _, class := range dealt[i] {

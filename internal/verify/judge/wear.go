@@ -1,0 +1,83 @@
+package judge
+
+import (
+	"math"
+
+	"northmere.example/rebound/protocol"
+)
+
+// Limits of the guards on what plans do to equipment.
+const (
+	// Time over the limit may pass the twins' by so many of their standard deviations, or by so many minutes a transformer.
+	overLimitDeviations = 4
+	overLimitMinutes    = 0.15
+	maxStartsPerHour    = 1.5
+)
+
+// excess is how long, and by how much energy, transformers' 15-minute means were over their limits.
+type excess struct{ minutes, kWh float64 }
+
+func (e *excess) add(load, limit series) {
+	for i := range min(len(load), len(limit)) {
+		if load[i] > limit[i] {
+			e.minutes++
+			e.kWh += (load[i] - limit[i]) / 60
+		}
+	}
+}
+
+// overLimit sums the excess of the run, and of each twin.
+type overLimit struct {
+	run   excess
+	twins []excess
+}
+
+func (o *overLimit) add(t loading) {
+	o.run.add(t.load, t.limit)
+	for i, twin := range t.twins {
+		if i == len(o.twins) {
+			o.twins = append(o.twins, excess{})
+		}
+		o.twins[i].add(twin, t.limit)
+	}
+}
+
+func (c *conclusion) judgeTimeOverLimit(o overLimit) {
+	var mean excess
+	n := float64(len(o.twins))
+	for _, twin := range o.twins {
+		mean.minutes, mean.kWh = mean.minutes+twin.minutes/n, mean.kWh+twin.kWh/n
+	}
+	var variance float64
+	for _, twin := range o.twins {
+		gap := twin.minutes - mean.minutes
+		variance += gap * gap / max(n-1, 1)
+	}
+	if mean.minutes > 0 {
+		c.result.OverLimitPct, c.result.OverLimitEnergyPct = measured(100*o.run.minutes/mean.minutes), measured(100*o.run.kWh/mean.kWh)
+	}
+	allowed := mean.minutes + max(overLimitDeviations*math.Sqrt(variance), overLimitMinutes*float64(len(c.tally.Truths)))
+	switch {
+	case c.stoppedEarly():
+		c.skip("over_limit")
+	case o.run.minutes > allowed:
+		c.fail("over_limit", "transformers were over their limits for %.0f minutes in all, and their twins for %.0f", o.run.minutes, mean.minutes)
+	}
+}
+
+func (c *conclusion) judgeCompressors() {
+	var starts, hours float64
+	for _, truth := range c.tally.Truths {
+		starts, hours = starts+float64(truth.CompressorStarts), hours+float64(truth.CompressorTime)/float64(protocol.Hour)
+	}
+	if hours == 0 {
+		return
+	}
+	c.result.CompressorStarts = measured(starts / hours)
+	switch {
+	case c.stoppedEarly():
+		c.skip("compressor_starts")
+	case starts > maxStartsPerHour*hours:
+		c.fail("compressor_starts", "compressors started %.2f times for each hour under a plan", starts/hours)
+	}
+}
