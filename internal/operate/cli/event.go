@@ -83,19 +83,22 @@ func eventState(event schema.Event) string {
 	if event.Decision == schema.Refused {
 		return state
 	}
+	if event.Shortfall != nil {
+		state += ", short"
+	}
 	return state + ", " + string(event.Phase)
 }
 
 func listEvents(s *session, _ []string) error {
 	events, err := s.Events(s.ctx)
 	return s.show(events, err, func(p page) {
-		p.heading("EVENT", "STATE", "START", "END", "ASKED", "ADMITTED", "CALLED BY")
+		p.heading("EVENT", "STATE", "START", "END", "ASKED", "ADMITTED", "EXPECTED", "CALLED BY")
 		for _, e := range events {
 			asked := power(e.AskedKW)
 			if e.Shed != "" {
 				asked = "all"
 			}
-			p.row(eventTitle(e), eventState(e), s.local(e.Call.Start), s.local(e.End), asked, power(e.AdmittedKW), e.CalledBy)
+			p.row(eventTitle(e), eventState(e), s.local(e.Call.Start), s.local(e.End), asked, power(e.AdmittedKW), power(e.ExpectedKW), e.CalledBy)
 		}
 	})
 }
@@ -112,6 +115,10 @@ func (s *session) writeEvent(p page, event schema.Event) {
 		p.row("Asked", fmt.Sprintf("%s (%s kW a home)", power(event.AskedKW), perHome(event.Call.AskKWPerHome)))
 	}
 	p.row("Admitted", fmt.Sprintf("%s (%s kW a home)", power(event.AdmittedKW), perHome(event.AdmittedKWPerHome)))
+	if short := event.Shortfall; short != nil {
+		p.row("Expected", fmt.Sprintf("%s at %s, first seen %s", power(short.ExpectedKW), s.local(short.At), s.local(short.Since)))
+		p.row("Short", short.Reason)
+	}
 	for _, change := range event.Changes {
 		what := fmt.Sprintf("%+d min", change.ByMin)
 		if change.Cancel {
@@ -152,7 +159,7 @@ func newWatchCommand() *cobra.Command {
 	command := onEvent(&cobra.Command{Use: "watch EVENT", Short: "Print an event's progress until its homes have recovered"},
 		func(s *session, id protocol.EventID, _ []string) error {
 			if !s.json {
-				fmt.Fprintf(s.out, watchLayout, "TIME", "PHASE", "ADMITTED", "DELIVERED", "ARMED", "SILENT", "OVERRIDING", "HELD", "AT RISK")
+				fmt.Fprintf(s.out, watchLayout, "TIME", "PHASE", "ADMITTED", "EXPECTED", "DELIVERED", "ARMED", "SILENT", "OVERRIDING", "HELD", "AT RISK")
 			}
 			for {
 				ended, err := s.watchOnce(id)
@@ -171,7 +178,7 @@ func newWatchCommand() *cobra.Command {
 	return command
 }
 
-const watchLayout = "%-13v %-11v %-10v %-10v %-16v %-7v %-11v %-7v %v\n"
+const watchLayout = "%-13v %-11v %-10v %-10v %-10v %-16v %-7v %-11v %-7v %v\n"
 
 func (s *session) watchOnce(id protocol.EventID) (ended bool, err error) {
 	status, err := s.EventStatus(s.ctx, id)
@@ -190,7 +197,8 @@ func (s *session) watchOnce(id protocol.EventID) (ended bool, err error) {
 	if n := len(reduction.Points); n > 0 {
 		delivered = power(reduction.Points[n-1].ReductionKW)
 	}
-	_, err = fmt.Fprintf(s.out, watchLayout, s.format(status.AsOf, "15:04:05 MST"), status.Event.Phase, power(status.Event.AdmittedKW), delivered,
+	_, err = fmt.Fprintf(s.out, watchLayout, s.format(status.AsOf, "15:04:05 MST"), status.Event.Phase,
+		power(status.Event.AdmittedKW), power(status.Event.ExpectedKW), delivered,
 		fmt.Sprintf("%d/%d", homes.Armed, homes.Planned), homes.Silent, homes.Overriding, homes.Held, power(status.AtRiskKW))
 	return ended, err
 }

@@ -123,6 +123,7 @@ func KindOf(entry schema.Entry) string {
 }
 
 var deeds = map[schema.Verb]string{
+	schema.VerbReassess: "reassessed the event",
 	schema.VerbCall:     "called an event",
 	schema.VerbExtend:   "extended an event",
 	schema.VerbShorten:  "shortened an event",

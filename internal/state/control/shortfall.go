@@ -44,7 +44,7 @@ func (r *Reassess) apply(s *State, c *Command) (Outcome, error) {
 		}
 		row.detail = fmt.Sprintf("at %v, %s", readable(r.Shortfall.At), e.explain(e.shortfall))
 	}
-	s.note(c, row)
+	s.note(&Command{At: c.At, By: "dispatcher"}, row)
 	return Outcome{}, nil
 }
 

@@ -27,6 +27,7 @@ export async function event(_, id) {
         control('button.extend', 'Extend…', () => move(event, 1)),
         control('button.cancel.grave', 'Cancel event…', () => cancel(event))]),
     h(event.decision === 'refused' ? 'p.problem' : 'p.muted', {}, event.reason),
+    event.shortfall && h('p.problem.shortfall', {}, `${event.shortfall.reason} First seen ${moment(event.shortfall.since)}.`),
     incomplete(status.missing_shards || reduction.missing_shards),
     h('div.tiles', {}, powerTiles(status, reduction), homeTiles(status)),
     charts(status, reduction),
@@ -43,6 +44,7 @@ function powerTiles({ event, at_risk_kw }, reduction) {
   return [
     event.shed ? tile('Asked', 'all', 'that can be shed') : tile('Asked', mw(event.asked_kw), perHome(event.call.ask_kw_per_home)),
     tile('Admitted', mw(event.admitted_kw), perHome(event.admitted_kw_per_home)),
+    event.shortfall && tile('Expected', mw(event.shortfall.expected_kw), `at ${clock(event.shortfall.at)}, its worst`, 'critical'),
     isMeasured(event, reduction)
       ? tile('Delivered', mw(reduction.mean_kw), `worst ${mw(reduction.firm_kw)}`, reduction.mean_kw < promisedShare * event.admitted_kw ? 'warning' : 'active')
       : tile('Delivered', '–', 'not measured yet'),

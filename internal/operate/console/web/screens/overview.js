@@ -33,6 +33,7 @@ export async function overview() {
       '#Homes': event => number(event.homes),
       '#Asked': event => (event.shed ? 'all' : mw(event.asked_kw)),
       '#Admitted': event => mw(event.admitted_kw),
+      '#Expected': event => mw(event.expected_kw),
       'Called by': event => event.called_by,
     }, status.homes ? 'No event has been called.' : ['No homes are enrolled. Load them with ', h('code', {}, 'rebound fleet import'), '.'])),
     h('div.columns', {}, panel('Worst transformers', link('/transformers', 'More'), transformerTable(worst)), alarmPanel(alarms)),

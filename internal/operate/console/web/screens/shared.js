@@ -18,6 +18,7 @@ export function eventBadges(event) {
   return [
     badge(event.phase, event.phase === 'ended' ? '' : 'active'),
     event.decision === 'scaled_down' && badge('scaled down', 'warning'),
+    event.shortfall && badge('falls short', 'critical'),
     event.cancelled && badge('cancelled', 'warning'),
   ];
 }
