@@ -25,11 +25,16 @@ func (b *Backend) dispatch(ctx context.Context, command control.Command) (contro
 	if err != nil {
 		return outcome, err
 	}
-	awaited, err := b.awaitChange(ctx, outcome.Version, DeliveryGrace)
+	return outcome, b.confirm(ctx, outcome.Version, DeliveryGrace)
+}
+
+// confirm succeeds once a change has reached all its shards, and none has refused it.
+func (b *Backend) confirm(ctx context.Context, version shard.Version, patience time.Duration) error {
+	awaited, err := b.awaitChange(ctx, version, patience)
 	if err == nil && len(awaited) > 0 {
 		err = schema.Errorf(schema.Unavailable, "the change is recorded and will take effect, but has yet to reach %s; retry to learn when it has", schema.Count(len(awaited), "shard"))
 	}
-	return outcome, err
+	return err
 }
 
 // order is dispatch for a change with no outcome.

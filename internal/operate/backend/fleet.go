@@ -37,17 +37,18 @@ func (b *Backend) ImportFleet(ctx context.Context, by string, fleet grid.Fleet, 
 		change.Digest = digest[:]
 	}
 	var first control.Outcome
-	var repeated bool
-	changed, err := read(ctx, b, func(s *control.State) (changed grid.Fleet, err error) {
+	repeated, err := read(ctx, b, func(s *control.State) (repeated bool, err error) {
 		if first, repeated, err = s.Answered(&command); repeated {
-			return changed, err
+			return true, err
 		}
-		if err := s.Directory.CheckSpellings(fleet.Transformers); err != nil {
-			return changed, err
-		}
-		changed, result, err = s.Directory.Diff(fleet)
-		return changed, err
+		return false, s.Directory.CheckSpellings(fleet.Transformers)
 	})
+	var changed grid.Fleet
+	if err == nil && !repeated {
+		changed, result, err = control.DiffInSteps(fleet, func(step func(*control.Directory)) {
+			b.Host.PeekControl(func(s *control.State) { step(&s.Directory) })
+		})
+	}
 	if result.DryRun = dryRun; err != nil || dryRun {
 		return result, err
 	}
@@ -66,7 +67,10 @@ func (b *Backend) ImportFleet(ctx context.Context, by string, fleet grid.Fleet, 
 			*diff = schema.Diff{Added: tally.Added[i], Changed: tally.Changed[i], Unchanged: rows[i] - tally.Added[i] - tally.Changed[i]}
 		}
 	}
-	return result, b.awaitDelivery(ctx, loadPatience)
+	if first.Version == 0 { // an earlier import may have brought these rows, and still be on its way
+		return result, b.awaitDelivery(ctx, loadPatience)
+	}
+	return result, b.confirm(ctx, first.Version, loadPatience)
 }
 
 // stage gives an import its rows, by committing them first if they do not fit in its own log entry.
@@ -199,17 +203,23 @@ func (b *Backend) serials(ctx context.Context, devices []string) ([]uint32, erro
 		return nil, err
 	}
 	serials := make([]uint32, len(devices))
+	var missing []int
 	for _, id := range shards {
 		b.Host.PeekShard(id, func(s *shard.State) {
 			for _, i := range positions[id] {
 				var enrolled bool
 				if _, serials[i], enrolled = s.Lookup(devices[i]); !enrolled {
-					err = errNotEnrolled(devices[i])
+					missing = append(missing, i)
 				}
 			}
 		})
 	}
-	return serials, err
+	for _, i := range missing { // its home may have set out for another shard meanwhile
+		if serials[i], err = b.serial(ctx, devices[i]); err != nil {
+			return nil, err
+		}
+	}
+	return serials, nil
 }
 
 // RevokeDevice implements api.Fleet.
@@ -241,15 +251,11 @@ func (b *Backend) serial(ctx context.Context, device string) (serial uint32, err
 		}
 		var enrolled bool
 		if b.Host.PeekShard(holder, func(s *shard.State) { _, serial, enrolled = s.Lookup(device) }); !enrolled {
-			return errNotEnrolled(device)
+			return schema.Errorf(schema.NotFound, "device %q is not enrolled any more", device)
 		}
 		return nil
 	})
 	return serial, err
-}
-
-func errNotEnrolled(device string) error {
-	return schema.Errorf(schema.NotFound, "device %q is not enrolled any more", device)
 }
 
 // revoke answers only once the old password is of no more use.

@@ -9,17 +9,32 @@ import (
 	"northmere.example/rebound/schema"
 )
 
-// maxRowChanges bounds schema.ImportResult.Changes.
-const maxRowChanges = 100
+const (
+	// maxRowChanges bounds schema.ImportResult.Changes.
+	maxRowChanges = 100
+	// rowsPerStep takes a few milliseconds to compare.
+	rowsPerStep = 4096
+)
 
 // Diff checks an import against the directory. It returns the rows that are
 // new or differ, and a summary; or an error that lists the faulty rows.
 // Ids must be unique within each table of the import.
 func (d *Directory) Diff(fleet grid.Fleet) (grid.Fleet, schema.ImportResult, error) {
-	c := comparison{directory: d, refitted: map[homeSocket]bool{}}
-	c.transformers(fleet.Transformers)
-	c.homes(fleet.Homes)
-	c.devices(fleet.Devices)
+	return DiffInSteps(fleet, func(step func(*Directory)) { step(d) })
+}
+
+// DiffInSteps is Diff for a reader that must not keep the log waiting. It calls look for every few thousand rows,
+// and the directory may change in between. That is safe, since the rows that differ are checked again on apply.
+func DiffInSteps(fleet grid.Fleet, look func(step func(*Directory))) (grid.Fleet, schema.ImportResult, error) {
+	c := comparison{newTransformers: make(map[string]bool, len(fleet.Transformers)), sockets: make(map[string][2]string, len(fleet.Homes)), refitted: map[homeSocket]bool{}}
+	for _, part := range split(fleet, rowsPerStep) {
+		look(func(d *Directory) {
+			c.directory = d
+			c.transformers(part.Transformers)
+			c.homes(part.Homes)
+			c.devices(part.Devices)
+		})
+	}
 	if err := c.refusal(); err != nil {
 		return grid.Fleet{}, schema.ImportResult{}, err
 	}
@@ -63,7 +78,6 @@ func (c *comparison) fault(table, id, format string, args ...any) {
 }
 
 func (c *comparison) transformers(rows []grid.Transformer) {
-	c.newTransformers = make(map[string]bool, len(rows))
 	for _, t := range rows {
 		c.newTransformers[t.ID] = true
 		old := c.directory.transformers.get(t.ID)
@@ -85,7 +99,6 @@ func (c *comparison) transformers(rows []grid.Transformer) {
 }
 
 func (c *comparison) homes(rows []grid.Home) {
-	c.sockets = make(map[string][2]string, len(rows))
 	for _, h := range rows {
 		if !c.newTransformers[h.Transformer] && c.directory.transformers.get(h.Transformer) == nil {
 			c.fault(schema.TableHomes, h.ID, "transformer %q is neither enrolled nor in this import", h.Transformer)

@@ -17,14 +17,16 @@ const (
 )
 
 // Split cuts a fleet into parts that each fit a log entry, with every row after those that it refers to.
-func Split(fleet grid.Fleet) []grid.Fleet {
+func Split(fleet grid.Fleet) []grid.Fleet { return split(fleet, rowsPerEntry) }
+
+func split(fleet grid.Fleet, rows int) []grid.Fleet {
 	var parts []grid.Fleet
 	for fleet.Transformers != nil || fleet.Homes != nil || fleet.Devices != nil {
-		room := rowsPerEntry
+		room := rows
 		part := grid.Fleet{Transformers: take(&fleet.Transformers, &room)}
 		part.Homes = take(&fleet.Homes, &room)
 		part.Devices = take(&fleet.Devices, &room)
-		if room < rowsPerEntry {
+		if room < rows {
 			parts = append(parts, part)
 		}
 	}

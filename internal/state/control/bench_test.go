@@ -1,0 +1,60 @@
+package control_test
+
+import (
+	"testing"
+
+	"northmere.example/rebound/internal/model/grid"
+	"northmere.example/rebound/internal/state/control"
+	"northmere.example/rebound/internal/state/shard"
+)
+
+// deliverAll brings shards with no owners up to date, and returns the number of updates that it took.
+func deliverAll(b *testing.B, state *control.State, shards []*shard.State) (updates int) {
+	for !state.DeliveredThrough(state.Version()) {
+		for i, s := range shards {
+			for lane := range control.Lanes {
+				if from, until := state.Owed(grid.Shard(i+1), lane); from == until {
+					continue
+				}
+				batch, update := state.Update(grid.Shard(i+1), lane)
+				receipt := s.Apply(&shard.Command{At: evening, Change: update}, 0, 1).Receipt
+				mustApply(b, state, &control.Delivered{Batch: batch, Receipt: receipt})
+				updates++
+			}
+		}
+	}
+	return updates
+}
+
+func mustApply(b *testing.B, state *control.State, change control.Change) {
+	if _, err := state.Apply(&control.Command{At: evening, Change: change}); err != nil {
+		b.Fatal(err)
+	}
+}
+
+// BenchmarkFirstImport is how long the control log stands still for 600,000 new homes.
+func BenchmarkFirstImport(b *testing.B) {
+	fleet := town(600, 100)
+	for b.Loop() {
+		mustApply(b, control.New(32), &control.Import{Fleet: fleet})
+	}
+}
+
+// BenchmarkMoves is the work of one replica of every group, when 60,000 of 600,000 homes change shard.
+func BenchmarkMoves(b *testing.B) {
+	fleet, state, shards := town(600, 100), control.New(32), make([]*shard.State, 32)
+	for i := range shards {
+		shards[i] = shard.New()
+	}
+	mustApply(b, state, &control.Import{Fleet: fleet})
+	deliverAll(b, state, shards)
+	moved := make([]grid.Home, len(fleet.Transformers))
+	for round := 1; b.Loop(); round++ {
+		for t := range moved {
+			moved[t] = fleet.Homes[10*t]
+			moved[t].Transformer = fleet.Transformers[(t+100*round)%len(moved)].ID
+		}
+		mustApply(b, state, &control.Import{Fleet: grid.Fleet{Homes: moved}})
+		b.ReportMetric(float64(deliverAll(b, state, shards)), "updates")
+	}
+}
