@@ -2,7 +2,6 @@ package main
 
 import (
 	"bytes"
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -38,8 +37,7 @@ type server struct {
 	*cluster
 	index     int
 	name, dir string
-	port      int    // the first of its own
-	program   string // the cluster's binary, or an earlier one
+	port      int // the first of its own
 	process   *exec.Cmd
 	exited    chan struct{}
 	paused    bool
@@ -63,7 +61,7 @@ func found(ctx context.Context, r *run) (*cluster, error) {
 		gateways = append(gateways, s.listening(mqttPort))
 	}
 	r.gateways = strings.Join(gateways, ",")
-	err := c.create(ctx, cmp.Or(r.earlier, c.binary), filepath.Join(r.out, "cluster"),
+	err := c.create(ctx, filepath.Join(r.out, "cluster"),
 		"init", "--simulate-from", "2027-01-18T17:00:00Z", "--speed", fmt.Sprint(r.speed))
 	if err != nil {
 		c.stop()
@@ -73,17 +71,17 @@ func found(ctx context.Context, r *run) (*cluster, error) {
 }
 
 // create runs a command that writes the servers' directories, and starts them.
-func (c *cluster) create(ctx context.Context, program, dir string, command ...string) error {
+func (c *cluster) create(ctx context.Context, dir string, command ...string) error {
 	command = append(command, "--dir", dir, "--listen", c.host())
 	for _, s := range c.servers {
 		command = append(command, "--server", s.name+"="+s.address(peerPort))
 	}
-	if err := execute(ctx, program, command...); err != nil {
+	if err := execute(ctx, c.binary, command...); err != nil {
 		return err
 	}
 	c.run.profile = filepath.Join(dir, "admin.json")
 	for _, s := range c.servers {
-		s.program, s.dir = program, filepath.Join(dir, s.name)
+		s.dir = filepath.Join(dir, s.name)
 		if err := s.start(); err != nil {
 			return err
 		}
@@ -165,7 +163,7 @@ func (s *server) start() error {
 		return err
 	}
 	defer log.Close()
-	process := exec.Command(s.program, "server", "--dir", s.dir, "--stop-with-stdin")
+	process := exec.Command(s.binary, "server", "--dir", s.dir, "--stop-with-stdin")
 	process.Stdout, process.Stderr = log, log
 	if _, err := process.StdinPipe(); err != nil {
 		return err

@@ -104,17 +104,10 @@ func (c *cluster) torment(ctx context.Context, until, cutEnd time.Time) {
 		} else {
 			deck = deck[len(hand):]
 		}
-		err := c.round(ctx, random, hand, hold)
-		if err == nil {
-			err = c.upgrade(ctx, 1-float64(time.Until(until))/float64(c.run.length))
-		}
-		if err != nil {
+		if err := c.round(ctx, random, hand, hold); err != nil {
 			c.run.incident(audit.Progress, "after %v: %v", hand, err)
 			return
 		}
-	}
-	if err := c.finishUpgrade(ctx); err != nil {
-		c.run.incident(audit.Progress, "%v", err)
 	}
 }
 

@@ -35,7 +35,6 @@ type options struct {
 	profile  string
 	gateways string
 	judge    string
-	earlier  string
 	restore  bool
 	delay    time.Duration
 }
@@ -48,7 +47,6 @@ func main() {
 	flag.Float64Var(&o.speed, "speed", 20, "how many times as fast the cluster's clock runs")
 	flag.StringVar(&o.out, "out", "", "an empty `directory` for logs and the history (default a temporary one)")
 	flag.StringVar(&o.faults, "faults", "", "only these `kinds` of fault, separated by commas (default all)")
-	flag.StringVar(&o.earlier, "upgrade-from", "", "found the cluster with this earlier `binary`, and upgrade it during the faults")
 	flag.DurationVar(&o.delay, "delay", 0, "delay what servers send each other by this much, and lose 1% of it")
 	flag.BoolVar(&o.restore, "restore", false, "in place of the faults, lose every disk and restore an old backup")
 	flag.StringVar(&o.profile, "profile", "", "an admin's profile `file`: use that running cluster, and inject no faults")
@@ -75,8 +73,8 @@ func obtain(o options) (history *audit.History, err error) {
 	if (o.profile == "") != (o.gateways == "") {
 		return nil, errors.New("give -profile and -gateways together")
 	}
-	if o.profile != "" && (o.faults != "" || o.earlier != "" || o.delay != 0 || o.restore) {
-		return nil, errors.New("-faults, -upgrade-from, -delay and -restore act on a cluster that this program starts; leave out -profile")
+	if o.profile != "" && (o.faults != "" || o.delay != 0 || o.restore) {
+		return nil, errors.New("-faults, -delay and -restore act on a cluster that this program starts; leave out -profile")
 	}
 	for kind := range strings.SplitSeq(o.faults, ",") {
 		if kind != "" && faults[kind] == nil {

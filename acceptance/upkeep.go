@@ -56,7 +56,7 @@ func (b blow) rejoin() error {
 	if err := errors.Join(err, os.RemoveAll(b.dir), os.RemoveAll(b.oldStore()), os.WriteFile(file, []byte(invitation.Token), 0o600)); err != nil {
 		return err
 	}
-	return errors.Join(execute(b.ctx, b.program, "join", file, "--dir", b.dir, "--listen", b.host()), b.start())
+	return errors.Join(execute(b.ctx, b.binary, "join", file, "--dir", b.dir, "--listen", b.host()), b.start())
 }
 
 // forceGate cuts all power, starts a bare majority, and has them go on without the others.

@@ -130,11 +130,11 @@ func (g *controlGroup) changed(command *control.Command) {
 	signal(g.wake)
 }
 
-func (g *controlGroup) Snapshot() []byte { return wire.Append(nil, g.state) }
+func (g *controlGroup) Snapshot(put func([]byte) error) error { return replica.Split(g.state, put) }
 
-func (g *controlGroup) Restore(snapshot []byte) error {
+func (g *controlGroup) Restore(pieces replica.Pieces) error {
 	state := new(control.State)
-	if err := wire.Decode(snapshot, state); err != nil {
+	if err := replica.Join(pieces, state); err != nil {
 		return fmt.Errorf("reading the control state: %w", err)
 	}
 	g.mu.Lock()

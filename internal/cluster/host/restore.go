@@ -1,11 +1,11 @@
 package host
 
 import (
+	"errors"
 	"fmt"
 	"time"
 
 	"northmere.example/rebound/internal/base/clock"
-	"northmere.example/rebound/internal/base/wire"
 	"northmere.example/rebound/internal/cluster/replica"
 	"northmere.example/rebound/internal/state/control"
 	"northmere.example/rebound/internal/state/shard"
@@ -27,21 +27,21 @@ type Restore struct {
 }
 
 // rebase returns a replica.Config.Rebase, which sees the control group first.
-func (r Restore) rebase(base clock.Clock) func(replica.GroupID, []byte) ([]byte, error) {
+func (r Restore) rebase(base clock.Clock) func(replica.GroupID, replica.Pieces, func([]byte) error) error {
 	var generation uint32
 	var now protocol.Instant
-	return func(group replica.GroupID, snapshot []byte) ([]byte, error) {
+	return func(group replica.GroupID, pieces replica.Pieces, put func([]byte) error) error {
 		if group != ControlGroup {
 			state := new(shard.State)
-			if err := wire.Decode(snapshot, state); err != nil {
-				return nil, fmt.Errorf("reading shard %d of the backup: %w", group, err)
+			if err := replica.Join(pieces, state); err != nil {
+				return fmt.Errorf("reading shard %d of the backup: %w", group, err)
 			}
-			result := state.Apply(&shard.Command{Format: state.Format, At: now, Change: &shard.Restore{Generation: generation}}, 0, 0)
-			return wire.Append(nil, state), result.Err
+			result := state.Apply(&shard.Command{At: now, Change: &shard.Restore{Generation: generation}}, 0, 0)
+			return errors.Join(result.Err, replica.Split(state, put))
 		}
 		state := new(control.State)
-		if err := wire.Decode(snapshot, state); err != nil {
-			return nil, fmt.Errorf("reading the control state of the backup: %w", err)
+		if err := replica.Join(pieces, state); err != nil {
+			return fmt.Errorf("reading the control state of the backup: %w", err)
 		}
 		generation = max(state.Generation()+1, uint32(max(0, r.At.Sub(generationZero)/time.Second)))
 		now = startedAt(base, state.ClockOrigin()).At(r.At)
@@ -49,6 +49,6 @@ func (r Restore) rebase(base clock.Clock) func(replica.GroupID, []byte) ([]byte,
 		state.Refound(r.Founders)
 		admin := &control.PutOperator{Operator: schema.Operator{Name: control.FirstAdmin, Role: schema.RoleAdmin}, TokenHash: r.AdminHash}
 		_, err := state.Apply(&control.Command{At: now, By: "restore", Change: admin})
-		return wire.Append(nil, state), err
+		return errors.Join(err, replica.Split(state, put))
 	}
 }

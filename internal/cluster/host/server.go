@@ -8,6 +8,7 @@ import (
 	"northmere.example/rebound/internal/base/clock"
 	"northmere.example/rebound/internal/base/sched"
 	"northmere.example/rebound/internal/cluster/identity"
+	"northmere.example/rebound/internal/cluster/migrate"
 	"northmere.example/rebound/internal/cluster/replica"
 	"northmere.example/rebound/internal/edge/relay"
 	"northmere.example/rebound/internal/model/grid"
@@ -63,6 +64,7 @@ func Open(config Config) (*Server, error) {
 	setup.Now = s.Clock.machine
 	setup.Rebase = config.Restore.rebase(config.Clock)
 	setup.Machines = s.Machines()
+	migrate.Equip(&setup)
 	var err error
 	if s.Node, err = replica.Open(setup); err != nil {
 		s.Hub.Close()

@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"sync"
 
-	"northmere.example/rebound/internal/base/wire"
 	"northmere.example/rebound/internal/cluster/replica"
 	"northmere.example/rebound/internal/decide/owner"
 	"northmere.example/rebound/internal/edge/relay"
@@ -28,8 +27,6 @@ type Shard struct {
 	// Logins take only stateMu, and so never wait for the planner.
 	stateMu sync.RWMutex
 	state   *shard.State
-	// snapshotBytes is the size of the last, which spares the next from growing by steps.
-	snapshotBytes int
 
 	mu    sync.Mutex
 	term  uint64       // zero unless this server leads
@@ -94,16 +91,12 @@ func (g *Shard) ApplyCommand(command *shard.Command, term, index uint64) *shard.
 }
 
 // Snapshot implements replica.StateMachine.
-func (g *Shard) Snapshot() []byte {
-	snapshot := wire.Append(make([]byte, 0, g.snapshotBytes+g.snapshotBytes/8), g.state)
-	g.snapshotBytes = len(snapshot)
-	return snapshot
-}
+func (g *Shard) Snapshot(put func([]byte) error) error { return replica.Split(g.state, put) }
 
 // Restore implements replica.StateMachine.
-func (g *Shard) Restore(snapshot []byte) error {
+func (g *Shard) Restore(pieces replica.Pieces) error {
 	state := new(shard.State)
-	if err := wire.Decode(snapshot, state); err != nil {
+	if err := replica.Join(pieces, state); err != nil {
 		return fmt.Errorf("reading shard %d: %w", g.id, err)
 	}
 	g.mu.Lock()

@@ -25,16 +25,11 @@ var ErrNoSuchServer = errors.New("no server has that name")
 // verdict is a leader's answer to an administrative request.
 type verdict struct {
 	// Retry means that it does not lead, or not any more. Every such request can be repeated.
-	Retry  bool
-	Member core.Member
+	Retry  bool        `wire:"1"`
+	Member core.Member `wire:"2"`
 }
 
-func (v *verdict) Code(c *wire.Codec) {
-	wire.Bool(c, &v.Retry)
-	v.Member.Code(c)
-}
-
-func verdictOf(member core.Member, err error) (wire.Coder, error) {
+func verdictOf(member core.Member, err error) (wire.Message, error) {
 	if errors.Is(err, ErrNotLeader) || errors.Is(err, ErrUnknownOutcome) || errors.Is(err, ErrNotJoined) || errors.Is(err, ErrClosed) {
 		return &verdict{Retry: true}, nil
 	}
@@ -42,7 +37,7 @@ func verdictOf(member core.Member, err error) (wire.Coder, error) {
 }
 
 // askLeader sends a request to whichever server leader names, until one gives a verdict.
-func (n *Node) askLeader(ctx context.Context, leader func() ServerID, kind string, request wire.Coder) (core.Member, error) {
+func (n *Node) askLeader(ctx context.Context, leader func() ServerID, kind string, request wire.Message) (core.Member, error) {
 	ctx, cancel := context.WithTimeout(ctx, leaderTimeout)
 	defer cancel()
 	for {
@@ -66,7 +61,7 @@ func (n *Node) amend(ctx context.Context, amendment core.Amendment) (core.Member
 	return n.askLeader(ctx, func() ServerID { return n.picture.Load().RosterLeader }, callAmend, &amendment)
 }
 
-func (n *Node) serveAmend(ctx context.Context, amendment *core.Amendment) (wire.Coder, error) {
+func (n *Node) serveAmend(ctx context.Context, amendment *core.Amendment) (wire.Message, error) {
 	return verdictOf(request(ctx, n, func(c *core.Core, reply func(core.Member, error)) { c.Amend(*amendment, reply) }))
 }
 
@@ -133,13 +128,8 @@ func (n *Node) awaitRelief(ctx context.Context, id ServerID) error {
 }
 
 type transfer struct {
-	Group GroupID
-	To    ServerID
-}
-
-func (t *transfer) Code(c *wire.Codec) {
-	wire.Int(c, &t.Group)
-	wire.Int(c, &t.To)
+	Group GroupID  `wire:"1"`
+	To    ServerID `wire:"2"`
 }
 
 // Transfer makes a server the leader of a group, and waits until it is. It may
@@ -160,7 +150,7 @@ func (n *Node) Transfer(ctx context.Context, group GroupID, to ServerID) error {
 	}
 }
 
-func (n *Node) serveTransfer(ctx context.Context, t *transfer) (wire.Coder, error) {
+func (n *Node) serveTransfer(ctx context.Context, t *transfer) (wire.Message, error) {
 	if int(t.Group) >= len(n.config.Machines) {
 		return nil, fmt.Errorf("there is no group %d", t.Group)
 	}
@@ -169,9 +159,8 @@ func (n *Node) serveTransfer(ctx context.Context, t *transfer) (wire.Coder, erro
 	}))
 }
 
+//wire:message
 type serverIDs []ServerID
-
-func (s *serverIDs) Code(c *wire.Codec) { wire.Slice(c, s, wire.Int) }
 
 // ForceGate opens the start-up gate on every reachable server without the word
 // of the missing ones, and returns their names. Nothing is lost if the disks
@@ -187,7 +176,7 @@ func (n *Node) ForceGate(ctx context.Context) (missing []string, err error) {
 	for _, m := range members {
 		var without serverIDs
 		if m.Reachable && !m.Ready {
-			if failure := n.call(ctx, m.Address, callForce, nothing{}, &without); failure != nil {
+			if failure := n.call(ctx, m.Address, callForce, &nothing{}, &without); failure != nil {
 				err = errors.Join(err, fmt.Errorf("%s is still gated: %w", m.Name, failure))
 			}
 		}
@@ -201,7 +190,7 @@ func (n *Node) ForceGate(ctx context.Context) (missing []string, err error) {
 	return missing, err
 }
 
-func (n *Node) serveForce(ctx context.Context, _ *nothing) (wire.Coder, error) {
+func (n *Node) serveForce(ctx context.Context, _ *nothing) (wire.Message, error) {
 	absent, err := request(ctx, n, func(c *core.Core, reply func([]ServerID, error)) { reply(c.ForceGate()) })
 	if err == nil {
 		n.config.Log.Warn("the start-up gate was forced open", "server", n.config.Name, "without", absent)

@@ -1,40 +1,20 @@
 package replica
 
 import (
-	"bufio"
 	"context"
 	"errors"
 	"fmt"
-	"hash"
 	"io"
-	"os"
 	"slices"
 	"sync"
 	"time"
 
-	"northmere.example/rebound/internal/base/wire"
 	"northmere.example/rebound/internal/cluster/replica/core"
 	"northmere.example/rebound/internal/cluster/replica/frame"
 	"northmere.example/rebound/internal/cluster/replica/store"
 )
 
-const (
-	backupMagic = "rebound backup"
-	cutAttempts = 50
-)
-
-// backupHeader opens a backup. The image of each group follows, in order.
-type backupHeader struct {
-	Magic   string
-	Version uint64
-	Groups  int
-}
-
-func (h *backupHeader) Code(c *wire.Codec) {
-	wire.String(c, &h.Magic)
-	wire.Int(c, &h.Version)
-	wire.Int(c, &h.Groups)
-}
+const cutAttempts = 50
 
 // Backup writes every group, rows included, as they all stood at one moment
 // during the call. Proposals wait while that moment is fixed, for two seconds
@@ -45,12 +25,13 @@ func (n *Node) Backup(ctx context.Context, w io.Writer) error {
 		return err
 	}
 	defer release()
-	cut := &cut{node: n, images: make([]*store.Image, len(n.config.Machines))}
+	groups := len(n.config.Machines)
+	cut := &cut{node: n, positions: make([]store.Position, groups), images: make([]*store.Image, groups)}
 	defer cut.close()
 	if err := cut.fix(ctx); err != nil {
 		return err
 	}
-	if err := frame.Write(w, &backupHeader{Magic: backupMagic, Version: store.FormatVersion, Groups: len(cut.images)}); err != nil {
+	if err := frame.WriteBytes(w, appendBackupHeader(nil, len(cut.images))); err != nil {
 		return err
 	}
 	for _, image := range cut.images {
@@ -64,15 +45,18 @@ func (n *Node) Backup(ctx context.Context, w io.Writer) error {
 // cut is an image of every group.
 type cut struct {
 	node *Node
+	// positions are where the last round of barriers found the groups.
+	positions []store.Position
 	// mu guards against a barrier that ends after its backup has been given up.
 	mu     sync.Mutex
 	images []*store.Image
 	closed bool
 }
 
-// fix takes images until a whole round of barriers finds that none has moved.
-// Each was then its group's committed state at the start of that round. The
-// pause only makes such a round likely; the cut is right without it.
+// fix passes rounds of barriers until one finds that no group has moved. Each was
+// then at its committed state at the start of that round. The pause only makes such a
+// round likely; the cut is right without it. Taking an image is slow and would use
+// the pause up, so it is left for the round after the first in which none moved.
 func (k *cut) fix(ctx context.Context) error {
 	n := k.node
 	if err := n.post(func(c *core.Core) { c.Pause(true) }); err != nil {
@@ -80,35 +64,39 @@ func (k *cut) fix(ctx context.Context) error {
 	}
 	defer func() { _ = n.post(func(c *core.Core) { c.Pause(false) }) }()
 	time.Sleep(3 * core.TickInterval) // for the pause to reach every leader
+	still := false
 	for range cutAttempts {
 		moved, errs := make([]bool, len(k.images)), make([]error, len(k.images))
 		var round sync.WaitGroup
 		for group := range k.images {
-			round.Go(func() { moved[group], errs[group] = k.refresh(ctx, GroupID(group)) })
+			round.Go(func() { moved[group], errs[group] = k.visit(ctx, GroupID(group), still) })
 		}
 		round.Wait()
 		if at := slices.IndexFunc(errs, func(err error) bool { return err != nil }); at >= 0 {
 			return fmt.Errorf("group %d: %w", at, errs[at])
 		}
-		if !slices.Contains(moved, true) {
+		captured := still
+		if still = !slices.Contains(moved, true); still && captured {
 			return nil
 		}
 	}
 	return errors.New("the cluster never stood still long enough for a backup; try again")
 }
 
-// refresh brings a group's image up to date, and reports whether it was behind.
-func (k *cut) refresh(ctx context.Context, group GroupID) (moved bool, err error) {
-	applier := k.node.appliers[group]
-	return request(ctx, k.node, func(c *core.Core, reply func(bool, error)) {
+// visit reports whether a group has moved since the last round. If it has not, it may capture its image.
+func (k *cut) visit(ctx context.Context, group GroupID, capture bool) (moved bool, err error) {
+	applier, before := k.node.appliers[group], k.positions[group]
+	k.positions[group], err = request(ctx, k.node, func(c *core.Core, reply func(store.Position, error)) {
 		c.Barrier(group, func(err error) {
-			moved := err == nil && !k.holds(group, applier.Position())
-			if moved {
-				k.replace(group, applier.Capture())
+			if err == nil && capture && applier.Position() == before && !k.holds(group, before) {
+				var image *store.Image
+				image, err = applier.Capture()
+				k.replace(group, image)
 			}
-			reply(moved, err)
+			reply(applier.Position(), err)
 		})
 	})
+	return k.positions[group] != before, err
 }
 
 func (k *cut) holds(group GroupID, position store.Position) bool {
@@ -124,7 +112,7 @@ func (k *cut) replace(group GroupID, image *store.Image) {
 		image, k.images[group] = k.images[group], image
 	}
 	if image != nil {
-		image.Rows.Close()
+		image.Close()
 	}
 }
 
@@ -134,39 +122,7 @@ func (k *cut) close() {
 	k.closed = true
 	for _, image := range k.images {
 		if image != nil {
-			image.Rows.Close()
+			image.Close()
 		}
 	}
-}
-
-// stageBackup reads Config.RestoreFrom onto the empty disk, and adds what it read to digest.
-func (n *Node) stageBackup(digest hash.Hash) ([]*store.Checkpoint, error) {
-	file, err := os.Open(n.config.RestoreFrom)
-	if err != nil {
-		return nil, err
-	}
-	defer file.Close()
-	stream := io.TeeReader(bufio.NewReader(file), digest)
-	var header backupHeader
-	if err := frame.Read(stream, &header); err != nil || header.Magic != backupMagic {
-		return nil, errors.New("the file is not a backup")
-	}
-	if err := errors.Join(store.CheckFormat(header.Version), n.checkGroups(header.Groups)); err != nil {
-		return nil, err
-	}
-	checkpoints := make([]*store.Checkpoint, header.Groups)
-	for i := range checkpoints {
-		k, err := n.disk.Stage(GroupID(i), stream)
-		if err != nil {
-			return nil, fmt.Errorf("the backup is damaged or incomplete in group %d: %w", i, err)
-		}
-		if n.config.Rebase != nil {
-			if k.State, err = n.config.Rebase(GroupID(i), k.State); err != nil {
-				return nil, err
-			}
-			digest.Write(k.State)
-		}
-		checkpoints[i] = k
-	}
-	return checkpoints, nil
 }

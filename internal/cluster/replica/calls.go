@@ -65,8 +65,8 @@ func (n *Node) addressOf(id ServerID) (string, error) {
 // handler adapts a function of decoded values to the transport.
 func handler[T any, P interface {
 	*T
-	wire.Coder
-}](serve func(context.Context, P) (wire.Coder, error)) peer.Handler {
+	wire.Message
+}](serve func(context.Context, P) (wire.Message, error)) peer.Handler {
 	return func(ctx context.Context, body io.Reader) ([]byte, error) {
 		encoded, err := peer.ReadAll(body)
 		request := P(new(T))
@@ -82,7 +82,7 @@ func handler[T any, P interface {
 }
 
 // call is the other side of handler.
-func (n *Node) call(ctx context.Context, address, kind string, request, reply wire.Coder) error {
+func (n *Node) call(ctx context.Context, address, kind string, request, reply wire.Message) error {
 	encoded, err := n.transport.Call(ctx, address, kind, bytes.NewReader(wire.Append(nil, request)))
 	if err != nil {
 		return err
@@ -91,6 +91,6 @@ func (n *Node) call(ctx context.Context, address, kind string, request, reply wi
 }
 
 // nothing is an empty request or reply.
+//
+//wire:message
 type nothing struct{}
-
-func (nothing) Code(*wire.Codec) {}

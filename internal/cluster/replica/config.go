@@ -12,6 +12,7 @@ import (
 	"crypto/tls"
 	"errors"
 	"fmt"
+	"io"
 	"log/slog"
 	"net"
 	"time"
@@ -19,6 +20,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"northmere.example/rebound/internal/base/quiet"
+	"northmere.example/rebound/internal/base/wire"
 	"northmere.example/rebound/internal/cluster/replica/core"
 	"northmere.example/rebound/internal/cluster/replica/peer"
 	"northmere.example/rebound/internal/cluster/replica/store"
@@ -32,6 +34,7 @@ type (
 	Entry        = core.Entry
 	Rows         = core.Rows
 	Costly       = core.Costly
+	Pieces       = store.Pieces
 	Pressing     = core.Pressing
 	GroupStatus  = core.GroupStatus
 	Stage        = core.Stage
@@ -105,8 +108,25 @@ type Config struct {
 	// RestoreFrom names a backup to found the cluster from. Every founder needs the same one.
 	RestoreFrom string
 	// Rebase rewrites each group's snapshot as it is restored, identically on every founder.
-	Rebase func(group GroupID, state []byte) ([]byte, error)
+	Rebase func(group GroupID, state Pieces, put func(piece []byte) error) error
+	// Converter reads data of other formats, which is otherwise refused.
+	Converter Converter
 }
+
+// Converter brings the data of earlier releases to this one's format. It refuses a version that it does not know.
+type Converter interface {
+	// Directory rewrites a database, so that a crash leaves it in one format
+	// or the other. It gives up, and changes nothing, once room returns an error.
+	Directory(version int64, kv store.KV, room func() error) error
+	// Image reads the next group from a backup.
+	Image(version int64, group GroupID, backup io.Reader) (*store.Image, error)
+}
+
+// Split gives put a message in pieces, as a StateMachine's Snapshot must.
+func Split(m wire.Message, put func(piece []byte) error) error { return store.Split(m, put) }
+
+// Join fills a message from the pieces that Split gave.
+func Join(pieces Pieces, m wire.Message) error { return store.Join(pieces, m) }
 
 func (c *Config) complete() error {
 	if c.Dir == "" || c.Name == "" || c.Address == "" || len(c.Machines) == 0 {

@@ -29,20 +29,14 @@ const (
 // introduction is what a server tells one that has an empty disk.
 type introduction struct {
 	// Established means that there is a cluster to join, and too late to found one.
-	Established bool
+	Established bool `wire:"1"`
 	// Cluster is the one that it belongs to or would found. It is zero while that is unknown.
-	Cluster uint64
-	Groups  int
-}
-
-func (i *introduction) Code(c *wire.Codec) {
-	wire.Bool(c, &i.Established)
-	wire.Int(c, &i.Cluster)
-	wire.Int(c, &i.Groups)
+	Cluster uint64 `wire:"2"`
+	Groups  int    `wire:"3"`
 }
 
 // serveIntroduce also takes note that the caller's disk is empty.
-func (n *Node) serveIntroduce(_ context.Context, caller *core.Member) (wire.Coder, error) {
+func (n *Node) serveIntroduce(_ context.Context, caller *core.Member) (wire.Message, error) {
 	established := n.picture.Load().Established
 	if established {
 		if err := n.post(func(c *core.Core) { c.Emptied(*caller) }); err != nil {
@@ -52,12 +46,12 @@ func (n *Node) serveIntroduce(_ context.Context, caller *core.Member) (wire.Code
 	return &introduction{Established: established, Cluster: n.cluster.Load(), Groups: len(n.config.Machines)}, nil
 }
 
-func (n *Node) serveJoin(ctx context.Context, joiner *core.Member) (wire.Coder, error) {
+func (n *Node) serveJoin(ctx context.Context, joiner *core.Member) (wire.Message, error) {
 	member, err := n.amend(ctx, core.Amendment{Action: core.Join, Member: *joiner})
 	if err != nil {
 		return nil, err
 	}
-	return request(ctx, n, func(c *core.Core, reply func(wire.Coder, error)) { reply(new(c.IdentityFor(member)), nil) })
+	return request(ctx, n, func(c *core.Core, reply func(wire.Message, error)) { reply(new(c.IdentityFor(member)), nil) })
 }
 
 // obtainIdentity makes an empty disk part of a cluster. It founds one only

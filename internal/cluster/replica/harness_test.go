@@ -14,7 +14,6 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"northmere.example/rebound/internal/base/wire"
 	"northmere.example/rebound/internal/cluster/identity"
 	"northmere.example/rebound/internal/cluster/replica"
 	"northmere.example/rebound/internal/cluster/replica/fault"
@@ -49,14 +48,23 @@ func (l *list) Apply(e replica.Entry, rows replica.Rows) any {
 	return len(l.items)
 }
 
-func (l *list) Code(c *wire.Codec) { wire.Slice(c, &l.items, wire.String) }
+func (l *list) Snapshot(put func([]byte) error) error {
+	for _, item := range l.items {
+		if err := put([]byte(item)); err != nil {
+			return err
+		}
+	}
+	return nil
+}
 
-func (l *list) Snapshot() []byte { return wire.Append(nil, l) }
-
-func (l *list) Restore(state []byte) error {
+func (l *list) Restore(pieces replica.Pieces) error {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	err := wire.Decode(state, l)
+	l.items = nil
+	err := pieces(func(item []byte) error {
+		l.items = append(l.items, string(item))
+		return nil
+	})
 	l.restored = len(l.items)
 	return err
 }

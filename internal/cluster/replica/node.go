@@ -45,7 +45,9 @@ type Node struct {
 	running sync.WaitGroup
 	// reading is held by callers that have a view of the database, to keep it open.
 	reading sync.RWMutex
-	closing func() error
+	// spooling guards the name under which spools are made.
+	spooling sync.Mutex
+	closing  func() error
 }
 
 // Open starts a server. It does not wait for any other: until Status says
@@ -103,7 +105,8 @@ func (n *Node) openDisk() (c *core.Core, err error) {
 		return nil, err
 	}
 	n.disk = store.New(n.database)
-	identity, err := n.disk.Identity()
+	n.disk.NewSpool = n.newSpool
+	identity, err := n.convertDisk()
 	switch {
 	case err != nil:
 	case identity != nil:
@@ -115,6 +118,18 @@ func (n *Node) openDisk() (c *core.Core, err error) {
 		return nil, errors.Join(err, n.database.Close())
 	}
 	return c, nil
+}
+
+// convertDisk brings the disk to this release's format, and returns its identity if it has one.
+func (n *Node) convertDisk() (*store.Identity, error) {
+	version, err := n.disk.Version()
+	if err == nil && version != 0 && version != store.FormatVersion && n.config.Converter != nil {
+		err = n.config.Converter.Directory(version, n.database, n.checkRoom)
+	}
+	if err != nil {
+		return nil, err
+	}
+	return n.disk.Identity()
 }
 
 func (n *Node) startCore(identity store.Identity) (*core.Core, error) {

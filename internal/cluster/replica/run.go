@@ -180,7 +180,7 @@ func (n *Node) ship(shipment *core.Shipment) error {
 		}
 		return shipment.Image.Stream(w)
 	})
-	shipment.Image.Rows.Close()
+	shipment.Image.Close()
 	if err != nil && n.Err() == nil {
 		n.config.Log.Warn("could not send a snapshot; will retry", "group", shipment.Header.Group, "to", shipment.Address, "error", err)
 	}
@@ -205,7 +205,7 @@ func (n *Node) receiveSnapshot(stream io.Reader) error {
 	if err != nil || taken {
 		return err
 	}
-	return n.disk.Table(header.Group, staged.Generation).Drop()
+	return n.disk.Unstage(header.Group, staged)
 }
 
 func (n *Node) watchDisk() error {

@@ -1,17 +1,27 @@
 package server_test
 
 import (
-	"fmt"
-	"maps"
+	"context"
+	"encoding/json"
+	"encoding/pem"
+	"errors"
+	"net/http"
+	"net/http/httptest"
+	"net/http/httputil"
+	"net/url"
 	"os"
 	"path/filepath"
+	"reflect"
+	"slices"
 	"strings"
 	"testing"
 	"time"
 
+	"northmere.example/rebound/client"
 	"northmere.example/rebound/internal/base/clock"
 	"northmere.example/rebound/internal/cluster/identity"
 	"northmere.example/rebound/internal/cluster/local"
+	"northmere.example/rebound/internal/cluster/setup"
 	"northmere.example/rebound/protocol"
 	"northmere.example/rebound/schema"
 )
@@ -19,127 +29,320 @@ import (
 // releasesDir names the setting that gives a directory of released programs, each named after its commit.
 const releasesDir = "REBOUND_TEST_RELEASES"
 
-// releases says of each whether its log formats are older than this one's.
-var releases = map[string]bool{"f10456f": true, "4558ad1": false}
-
-// upgrade is a cluster in the middle of an event, and what its record must hold.
-type upgrade struct {
-	*utility
-	event     schema.Event
-	devices   map[string]*thermostat
-	steps     int
-	overrides map[string]int // by device
-}
-
-// TestRollingUpgradeDuringAnEvent follows docs/operations.md, with a change of mind and a new server on the way.
-func TestRollingUpgradeDuringAnEvent(t *testing.T) {
+func eachRelease(t *testing.T, test func(t *testing.T, program string)) {
 	dir := os.Getenv(releasesDir)
 	if dir == "" {
 		t.Skipf("set %s to a directory of the released programs", releasesDir)
 	}
 	t.Parallel()
-	for commit, olderFormat := range releases {
-		t.Run(commit, func(t *testing.T) { upgradeFrom(t, filepath.Join(dir, commit), olderFormat) })
+	for _, commit := range []string{"f10456f", "4558ad1", "1bad0f5"} {
+		t.Run(commit, func(t *testing.T) {
+			t.Parallel()
+			test(t, filepath.Join(dir, commit))
+		})
 	}
 }
 
-func upgradeFrom(t *testing.T, released string, olderFormat bool) {
-	t.Parallel()
-	u, current := beginUpgrade(t, released), must(os.Executable())(t)
-	servers, gateway := u.Servers(), u.Nodes()[3]
-
-	u.restart(servers[0], current)
-	u.eventually("the upgrade shows as unfinished if formats differ", func() bool { return u.alarmed("upgrade_unfinished") == olderFormat })
-	u.restart(servers[0], released)
-	for _, server := range servers[:2] {
-		u.restart(server, current)
+// viaEarlier is via for servers of an earlier release, which refuse the request id that today's client adds to a query.
+func (u *utility) viaEarlier(servers ...*local.Process) *client.Client {
+	config := client.Config{Token: u.Profile.Token}
+	for _, server := range servers {
+		target := must(url.Parse(server.URL()))(u)
+		proxy := httptest.NewTLSServer(&httputil.ReverseProxy{
+			Transport: &http.Transport{TLSClientConfig: must(identity.TrustTLS([]byte(u.Profile.CAPEM), ""))(u)},
+			Rewrite: func(r *httputil.ProxyRequest) {
+				query := r.In.URL.Query()
+				query.Del("request_id")
+				r.Out.URL.RawQuery = query.Encode()
+				r.SetURL(target)
+			},
+			ErrorHandler: func(http.ResponseWriter, *http.Request, error) { panic(http.ErrAbortHandler) },
+		})
+		u.Cleanup(proxy.Close)
+		config.Servers = append(config.Servers, proxy.URL)
+		config.CAPEM = string(pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: proxy.Certificate().Raw}))
 	}
-	// The released program must be able to read the snapshots and the log of owners that run this one.
-	u.check(u.admin.DrainMember(u.ctx, servers[2].Name, true))
-	joiner := must(u.Add(u.ctx, "server4", identity.Server))(t)
-	u.awaitHealthy(4)
-	u.work()
-	for _, node := range []*local.Process{servers[2], joiner, gateway} {
-		u.restart(node, current)
-	}
-	u.eventually("the upgrade shows as finished", func() bool { return !u.alarmed("upgrade_unfinished") })
-	// A device numbers its notes from 1 again, hours later, which only format 2 tells from a repeat.
-	u.override("f0-t0-h0-hp", protocol.Note{Number: 1, At: u.now().Add(2 * protocol.Hour)})
-	u.checkRecord()
+	c := must(client.New(config))(u)
+	u.Cleanup(c.Close)
+	return c
 }
 
-func beginUpgrade(t *testing.T, released string) *upgrade {
-	running := clock.Clock{Origin: time.Now(), Start: protocol.InstantOf(evening), Speed: 10}
-	u := &upgrade{utility: start(t, local.Options{Servers: 3, Gateways: 1, Binary: released, Clock: running}), overrides: map[string]int{}}
+// upgrade is a cluster of an earlier release, with one event settled and another in its cut.
+type upgrade struct {
+	*utility
+	devices          map[string]*thermostat
+	settled, cutting schema.Event
+	// ana has the token of an operator.
+	ana string
+}
+
+// kept is what an upgrade must leave as it was.
+type kept struct {
+	answers
+	Passwords []schema.Credential
+	Limits    []schema.Limit
+	Settled   []schema.Settlement
+	Moved     schema.Home
+}
+
+const (
+	movedHome     = "f0-t0-h1"
+	revokedDevice = "f2-t1-h9-hp"
+)
+
+func TestServersKilledInMidEventWithUnequalLogsAreUpgraded(t *testing.T) {
+	eachRelease(t, func(t *testing.T, released string) {
+		u := beginUpgrade(t, released, 3)
+		leader, second, behind := u.Servers()[0], u.Servers()[1], u.Servers()[2]
+		u.gatherGroupsOn(leader)
+		behind.Kill()
+		u.admin = u.viaEarlier(leader)
+		longer := schema.ChangeRequest{RequestID: "longer", ByMin: 5}
+		u.cutting = must(u.admin.Change(u.ctx, u.cutting.ID, longer))(t).Event
+		u.awaitArmed(u.cutting.ID)
+		before := u.kept()
+
+		// Only the leader stores this one, so the next election decides its fate.
+		second.Kill()
+		brief, cancel := context.WithTimeout(u.ctx, 300*time.Millisecond)
+		defer cancel()
+		if u.admin.SetSettings(brief, schema.Settings{TimeZone: "Europe/Oslo"}) == nil {
+			t.Fatal("one server of three confirmed a change")
+		}
+		leader.Kill()
+
+		u.run(must(os.Executable())(t))
+		for _, server := range u.Servers() {
+			u.admin = u.via(server)
+			u.expectKept(before)
+			if mine, theirs := must(u.admin.Settings(u.ctx))(t), must(u.via(leader).Settings(u.ctx))(t); mine != theirs {
+				t.Errorf("%s has the settings %+v, and %s has %+v", server.Name, mine, leader.Name, theirs)
+			}
+		}
+		if repeated := must(u.admin.Change(u.ctx, u.cutting.ID, longer))(t).Event; !repeated.End.Equal(u.cutting.End) {
+			t.Errorf("a repeated request moved the event's end from %v to %v", u.cutting.End, repeated.End)
+		}
+		u.finishEvent()
+
+		behind.Kill()
+		behind.Binary = released
+		u.check(behind.Start())
+		u.awaitExit(behind, 1)
+		u.awaitLogged(behind, "it is version 3 and this release reads version 1")
+	})
+}
+
+func TestABackupOfAnEarlierReleaseIsRestored(t *testing.T) {
+	eachRelease(t, func(t *testing.T, released string) {
+		u := beginUpgrade(t, released, 1)
+		before := u.kept()
+		backup := must(os.Create(filepath.Join(t.TempDir(), "backup")))(t)
+		u.check(errors.Join(u.admin.Backup(u.ctx, backup), backup.Close()))
+		u.Servers()[0].Kill()
+
+		dir := filepath.Join(t.TempDir(), "restored")
+		must(setup.Restore(dir, backup.Name(), []setup.Founder{{Name: "spare", Addresses: u.Servers()[0].Addresses}}))(t)
+		u.utility = start(t, local.Options{Dir: dir})
+		u.expectKept(before)
+		u.finishEvent()
+	})
+}
+
+func TestNodesOfTwoFormatsRefuseEachOther(t *testing.T) {
+	eachRelease(t, func(t *testing.T, released string) {
+		u := start(t, local.Options{Servers: 3, Binary: released})
+		u.admin = u.viaEarlier(u.Servers()[1:]...)
+		u.load()
+		upgraded := u.Servers()[0]
+		upgraded.Stop()
+		upgraded.Binary = must(os.Executable())(t)
+		u.check(upgraded.Start())
+		u.awaitLogged(upgraded, "stop every server, then start all on the newer release")
+		if !strings.HasSuffix(released, "f10456f") { // which only shows the server as out of reach
+			u.awaitLogged(u.Servers()[1], "check that the two run releases of the same format")
+		}
+		// The others go on without it, and it catches up when they follow.
+		must(u.admin.PutOperator(u.ctx, schema.Operator{Name: "ana", Role: schema.RoleOperator}))(t)
+		for _, node := range u.Nodes() {
+			node.Kill()
+			node.Binary = upgraded.Binary
+		}
+		for _, node := range u.Nodes() {
+			u.check(node.Start())
+		}
+		u.check(u.WaitReady(u.ctx))
+		if operators := must(u.via(upgraded).Operators(u.ctx))(t); len(operators) != 2 {
+			t.Errorf("the first server to be upgraded has the operators %+v", operators)
+		}
+	})
+}
+
+func beginUpgrade(t *testing.T, released string, servers int) *upgrade {
+	running := clock.Clock{Origin: time.Now(), Start: protocol.InstantOf(evening), Speed: 60}
+	u := &upgrade{utility: start(t, local.Options{Servers: servers, Binary: released, Clock: running})}
+	u.admin = u.viaEarlier(u.Servers()...)
 	u.load()
-	u.devices = u.connect(u.Nodes()...)
+	u.ana = must(u.admin.PutOperator(u.ctx, schema.Operator{Name: "ana", Role: schema.RoleOperator}))(t).Token
+	u.devices = u.connect(u.Servers()...)
 	go keepReporting(u.ctx, u.devices)
-	call := smallCall("through the upgrade")
-	call.Start = u.now().Time().Truncate(time.Minute).Add(5 * time.Minute)
-	u.event = u.call(u.admin, call)
-	u.work()
+	u.settled = u.cutSoon("settled", 15)
+	u.settle(u.settled)
+
+	u.makeCold()
+	u.check(u.admin.RevokeDevice(u.ctx, revokedDevice))
+	u.cutting = u.cutSoon("cutting", 60, "f0", "f1")
+	u.check(u.admin.MoveHome(u.ctx, movedHome, schema.Move{Transformer: "f1-t0"}))
+	u.eventually("the move is done", func() bool {
+		home, err := u.admin.Home(u.ctx, movedHome)
+		return err == nil && home.Transformer == "f1-t0"
+	})
 	return u
 }
 
-func (u *upgrade) restart(node *local.Process, binary string) {
-	if node.Role == identity.Server {
-		u.eventually(node.Name+" is safe to stop", func() bool { return must(u.admin.SafeToStop(u.ctx, node.Name))(u).Safe })
-	}
-	node.Stop()
-	node.Binary = binary
-	u.check(node.Start())
-	u.check(node.WaitReady(u.ctx))
-	u.work()
+// cutSoon calls an event, and waits until its cut has been measured for some minutes.
+func (u *upgrade) cutSoon(name string, minutes int, scope ...string) schema.Event {
+	call := smallCall(name, scope...)
+	call.Start, call.DurationMin = u.now().Truncate(time.Minute).Add(4*time.Minute), minutes
+	event := u.call(u.admin, call)
+	u.awaitArmed(event.ID)
+	u.eventually("totals have been committed", func() bool { return u.now().After(call.Start.Add(7 * time.Minute)) })
+	return event
 }
 
-// work has each server in turn extend the event and report on it, and a device of each shard override.
-func (u *upgrade) work() {
+func (u *upgrade) now() time.Time { return must(u.admin.Status(u.ctx))(u).Now }
+
+// run starts every server on a program.
+func (u *upgrade) run(program string) {
 	for _, server := range u.Servers() {
-		u.steps++
-		via := u.via(server)
-		u.event = must(via.Change(u.ctx, u.event.ID, schema.ChangeRequest{RequestID: fmt.Sprint("step ", u.steps), ByMin: 1}))(u).Event
-		must(via.Reduction(u.ctx, u.event.ID, schema.ReductionQuery{}))(u)
+		server.Binary = program
+		u.check(server.Start())
 	}
-	u.awaitArmed(u.event.ID)
-	for feeder := range 3 {
-		id := fmt.Sprintf("f%d-t0-h0-hp", feeder)
-		u.override(id, protocol.Note{Number: uint32(u.overrides[id] + 1), At: u.now(), Plan: u.devices[id].held()})
+	u.check(u.WaitReady(u.ctx))
+}
+
+// settle stops the servers for longer than an event's figures stay open, and returns them once they are final.
+func (u *upgrade) settle(event schema.Event) (rows []schema.Settlement) {
+	for _, server := range u.Servers() {
+		server.Kill()
+		config := must(setup.LoadConfig(server.Dir))(u)
+		config.Cluster.Clock.Start = config.Cluster.Clock.Start.Add(15 * protocol.Hour)
+		u.check(os.WriteFile(filepath.Join(server.Dir, "config.json"), must(json.Marshal(config))(u), 0o600))
+	}
+	u.run(u.Servers()[0].Binary)
+	u.eventually("the settlement is final", func() bool {
+		rows = u.settlement(event.ID)
+		return len(rows) > 0 && !slices.ContainsFunc(rows, func(r schema.Settlement) bool { return !r.Final })
+	})
+	return rows
+}
+
+func (u *upgrade) settlement(id protocol.EventID) (rows []schema.Settlement) {
+	u.check(u.admin.Settlement(u.ctx, id, func(row schema.Settlement) error {
+		rows = append(rows, row)
+		return nil
+	}))
+	slices.SortFunc(rows, func(a, b schema.Settlement) int { return strings.Compare(a.Home, b.Home) })
+	return rows
+}
+
+func (u *upgrade) gatherGroupsOn(leader *local.Process) {
+	for _, server := range without(u.Servers(), leader) {
+		u.check(u.admin.DrainMember(u.ctx, server.Name, true))
+	}
+	u.member(func(m schema.Member) bool { return m.Name == leader.Name && m.Control })
+}
+
+func (u *upgrade) kept() kept {
+	k := kept{answers: u.answers(), Settled: u.settlement(u.settled.ID), Limits: must(u.admin.EventLimits(u.ctx, u.cutting.ID))(u)}
+	k.Moved = must(u.admin.Home(u.ctx, movedHome))(u)
+	u.check(u.admin.Credentials(u.ctx, schema.CredentialsRequest{}, func(c schema.Credential) error {
+		k.Passwords = append(k.Passwords, c)
+		return nil
+	}))
+	return k
+}
+
+// expectKept lets the new owners replan, and so add to the record.
+func (u *upgrade) expectKept(want kept) {
+	got := u.kept()
+	for _, entry := range want.Record {
+		if !slices.ContainsFunc(got.Record, func(e schema.Entry) bool { return says(e, entry) }) {
+			u.Fatalf("the record has lost %+v", entry)
+		}
+	}
+	for id, was := range want.Holdings {
+		if is := got.Holdings[id]; is.Version < was.Version || is.Version == was.Version && !reflect.DeepEqual(is, was) {
+			u.Errorf("the ledger has %s holding %+v, and it held %+v", id, is, was)
+		}
+	}
+	want.Record, want.Holdings, want.Moved = nil, nil, schema.Home{ID: want.Moved.ID, Transformer: want.Moved.Transformer}
+	if !says(got, want) {
+		u.Errorf("the cluster answers\n%+v\nand it used to answer\n%+v", got, want)
 	}
 	if u.alarmed("models_lost") {
-		u.Fatal("one release cannot read the models or totals that the other saved")
+		u.Error("the learned models or the settlement's totals could not be read")
 	}
+	ana := must(client.New(client.Config{Servers: []string{u.Servers()[0].URL()}, Token: u.ana, CAPEM: u.Profile.CAPEM}))(u)
+	defer ana.Close()
+	must(ana.Me(u.ctx))(u)
 }
 
-// override has a device repeat a note with every report, until the record holds one more.
-func (u *upgrade) override(id string, note protocol.Note) {
-	u.overrides[id]++
-	note.Kind, note.Until = protocol.NoteOverride, note.At.Minute()+1
-	d := u.devices[id]
-	d.send(func() { d.report.Notes = []protocol.Note{note} })
-	u.eventually("the override of "+id+" is recorded", func() bool { return u.recordedOverrides()[id] >= u.overrides[id] })
+// says reports whether got has all that want has. It may have more, where this release fills a field that the earlier one lacks.
+func says(got, want any) bool { return hasAll(reflect.ValueOf(got), reflect.ValueOf(want)) }
+
+func hasAll(got, want reflect.Value) bool {
+	switch {
+	case want.IsZero():
+		return true
+	case want.Kind() == reflect.Pointer:
+		return !got.IsNil() && hasAll(got.Elem(), want.Elem())
+	case want.Kind() == reflect.Slice:
+		same := got.Len() == want.Len()
+		for i := 0; same && i < want.Len(); i++ {
+			same = hasAll(got.Index(i), want.Index(i))
+		}
+		return same
+	case want.Kind() == reflect.Struct && want.Type() != reflect.TypeFor[time.Time]():
+		for i := range want.NumField() {
+			if !hasAll(got.Field(i), want.Field(i)) {
+				return false
+			}
+		}
+		return true
+	}
+	return reflect.DeepEqual(got.Interface(), want.Interface())
 }
 
-func (u *upgrade) recordedOverrides() map[string]int {
-	counts := map[string]int{}
-	for id := range u.overrides {
-		for _, entry := range u.record(schema.RecordQuery{Home: strings.TrimSuffix(id, "-hp")})[schema.EntryNote] {
-			counts[entry.Device]++
+// finishEvent requires devices to come back with their old passwords, take new plans, and be settled.
+func (u *upgrade) finishEvent() {
+	u.eventually("every device but the revoked one reports", func() bool {
+		return must(u.admin.Status(u.ctx))(u).Reporting == len(u.devices)-1
+	})
+	u.eventually("every device that can has said what it holds", func() bool { return u.restorePendingOnlyOn("f2") })
+	if report := must(u.admin.Reduction(u.ctx, u.cutting.ID, schema.ReductionQuery{}))(u); len(report.Points) == 0 || report.Points[0].ActualKW <= 0 {
+		u.Errorf("the minutes that the earlier release measured are gone: %+v", report.Points)
+	}
+	plans := func() int { return len(u.record(schema.RecordQuery{Event: u.cutting.ID})[schema.EntryPlan]) }
+	before := plans()
+	must(u.admin.Change(u.ctx, u.cutting.ID, schema.ChangeRequest{RequestID: "shorter", ByMin: -10}))(u)
+	u.eventually("new plans are released", func() bool { return plans() > before })
+	u.awaitArmed(u.cutting.ID)
+	rows := u.settle(u.cutting)
+	for _, ack := range u.record(schema.RecordQuery{Event: u.cutting.ID})[schema.EntryAck] {
+		if !slices.ContainsFunc(rows, func(r schema.Settlement) bool { return r.Home == ack.Home }) {
+			u.Errorf("%s served the event, and is not settled", ack.Home)
 		}
 	}
-	return counts
+	if phase := must(u.admin.EventStatus(u.ctx, u.cutting.ID))(u).Event.Phase; phase != schema.Ended {
+		u.Errorf("the event is %s", phase)
+	}
 }
 
-func (u *upgrade) now() protocol.Instant {
-	return protocol.InstantOf(must(u.admin.Status(u.ctx))(u).Now)
+func (u *upgrade) restorePendingOnlyOn(feeder string) bool {
+	return !slices.ContainsFunc(must(u.admin.Alarms(u.ctx))(u), func(a schema.Alarm) bool { return a.Code == "restore_pending" && a.Feeder != feeder })
 }
 
-func (u *upgrade) checkRecord() {
-	if got := u.recordedOverrides(); !maps.Equal(got, u.overrides) {
-		u.Errorf("the record has the overrides %v, want %v", got, u.overrides)
-	}
-	for _, server := range u.Servers() {
-		if got := must(u.via(server).Events(u.ctx))(u); len(got) != 1 || !got[0].End.Equal(u.event.End) {
-			u.Errorf("%s has the events %+v, want one that ends at %v", server.Name, got, u.event.End)
-		}
-	}
+func (u *utility) awaitLogged(node *local.Process, text string) {
+	u.Helper()
+	u.eventually(node.Name+" logs "+text, func() bool { return strings.Contains(string(must(os.ReadFile(node.LogPath()))(u)), text) })
 }

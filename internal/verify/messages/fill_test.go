@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"northmere.example/rebound/internal/base/wire"
+	"northmere.example/rebound/internal/cluster/replica/core"
 	"northmere.example/rebound/protocol"
 )
 
@@ -43,6 +44,9 @@ func (f *filler) fill(v reflect.Value, depth int) {
 	f.count++
 	n := 1 + f.count%120 // fits every type of number
 	switch value := v.Addr().Interface().(type) {
+	case *core.Message: // Raft's own type has fields that are never sent
+		_ = value.UnmarshalBinary([]byte{1 << 3, byte(n)})
+		return
 	case *time.Time:
 		*value = time.Unix(int64(n), int64(n)).UTC()
 		return

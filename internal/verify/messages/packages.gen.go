@@ -5,6 +5,9 @@ package messages
 import (
 	"northmere.example/rebound/internal/base/wire"
 	"northmere.example/rebound/internal/cluster/host"
+	"northmere.example/rebound/internal/cluster/replica"
+	"northmere.example/rebound/internal/cluster/replica/core"
+	"northmere.example/rebound/internal/cluster/replica/store"
 	"northmere.example/rebound/internal/decide/forecast"
 	"northmere.example/rebound/internal/decide/owner"
 	"northmere.example/rebound/internal/decide/settle"
@@ -17,11 +20,15 @@ import (
 	"northmere.example/rebound/internal/state/record"
 	"northmere.example/rebound/internal/state/shard"
 	"northmere.example/rebound/internal/verify/messages/sample"
+	"northmere.example/rebound/internal/verify/sim/cluster"
 )
 
 // ByFolder has a blank of every message, under its package's folder.
 var ByFolder = map[string][]wire.Message{
 	"internal/cluster/host":           host.WireMessages(),
+	"internal/cluster/replica":        replica.WireMessages(),
+	"internal/cluster/replica/core":   core.WireMessages(),
+	"internal/cluster/replica/store":  store.WireMessages(),
 	"internal/decide/forecast":        forecast.WireMessages(),
 	"internal/decide/owner":           owner.WireMessages(),
 	"internal/decide/settle":          settle.WireMessages(),
@@ -34,4 +41,5 @@ var ByFolder = map[string][]wire.Message{
 	"internal/state/record":           record.WireMessages(),
 	"internal/state/shard":            shard.WireMessages(),
 	"internal/verify/messages/sample": sample.WireMessages(),
+	"internal/verify/sim/cluster":     cluster.WireMessages(),
 }

@@ -33,14 +33,21 @@ type Rows interface {
 type StateMachine interface {
 	// Apply must depend on nothing but the state and the entry. Its result goes to the proposer.
 	Apply(e Entry, rows Rows) any
-	// Snapshot returns the state, less the rows, in bytes that the caller keeps.
-	Snapshot() []byte
-	// Restore replaces the state. It is never called between Lead and Follow.
-	Restore(state []byte) error
+	// Snapshot gives put the state, less the rows, in pieces of about store.PieceBytes. It stops at put's first error.
+	Snapshot(put func(piece []byte) error) error
+	// Restore replaces the state with one that Snapshot gave. It is never called between Lead and Follow.
+	Restore(pieces store.Pieces) error
 	// Lead says that this server leads in term, and has applied every entry of earlier terms.
 	Lead(term uint64)
 	// Follow says that the leadership announced by Lead has ended. It may have ended some time ago.
 	Follow()
+}
+
+// TermWatcher may be implemented by a StateMachine.
+type TermWatcher interface {
+	// BeginTerm applies the empty entry with which a leader begins. That entry precedes all its others,
+	// and every read in its term. If the work was costly, a checkpoint follows. An error stops the server.
+	BeginTerm() (costly bool, err error)
 }
 
 // Costly may be implemented by a result of Apply. Checkpoints are otherwise due by the size of the log.
@@ -54,6 +61,7 @@ type Task struct {
 	Group GroupID
 
 	restore       *store.Checkpoint
+	obsolete      *store.State // to delete
 	entries       []*pb.Entry
 	proposals     []proposal          // those among entries that were made here
 	configuration store.Configuration // after entries
@@ -107,13 +115,15 @@ func (a *Applier) Run(task Task) (Outcome, error) {
 	case task.restore != nil:
 		err = a.restore(task.restore)
 	case task.entries != nil:
-		if err = a.apply(&task); !task.hurried {
-			outcome.checkpoint = a.checkpointIfDue()
+		if err = a.apply(&task); err == nil && !task.hurried {
+			outcome.checkpoint, err = a.checkpointIfDue()
 		}
+	case task.obsolete != nil:
+		err = a.disk.DropState(a.group, *task.obsolete)
 	case task.follow:
 		a.machine.Follow()
 	case task.shipment != nil:
-		task.shipment.Image = a.Capture()
+		task.shipment.Image, err = a.Capture()
 	default:
 		task.then()
 	}
@@ -126,13 +136,13 @@ func (a *Applier) Run(task Task) (Outcome, error) {
 
 func (a *Applier) restore(k *store.Checkpoint) error {
 	// A founder's first checkpoint is empty, and stands for the machine as it was made.
-	if len(k.State) > 0 {
-		if err := a.machine.Restore(k.State); err != nil {
+	if k.State != (store.State{}) {
+		if err := a.machine.Restore(a.disk.ReadState(a.group, k.State)); err != nil {
 			return fmt.Errorf("%w: the checkpoint of group %d: %w", store.ErrDamaged, a.group, err)
 		}
 	}
 	a.position, a.configuration = k.Position, k.Configuration
-	a.unsaved, a.lastBytes = 0, len(k.State)
+	a.unsaved, a.lastBytes = 0, k.State.Bytes
 	if k.Generation == a.generation {
 		return nil
 	}
@@ -149,7 +159,13 @@ func (a *Applier) apply(task *Task) error {
 	for _, e := range task.entries {
 		a.position = store.PositionOf(e)
 		a.unsaved += len(e.GetData()) + entryOverhead
-		if e.GetType() != pb.EntryNormal || len(e.GetData()) == 0 {
+		if e.GetType() != pb.EntryNormal {
+			continue
+		}
+		if len(e.GetData()) == 0 {
+			if err := a.beginTerm(); err != nil {
+				return err
+			}
 			continue
 		}
 		result := a.machine.Apply(Entry{Term: e.GetTerm(), Index: e.GetIndex(), Data: e.GetData()}, rows)
@@ -171,27 +187,39 @@ func (a *Applier) apply(task *Task) error {
 	return nil
 }
 
-func (a *Applier) threshold() int { return max(a.minBytes, a.lastBytes/2) }
-
-func (a *Applier) checkpointIfDue() *store.Checkpoint {
-	if a.unsaved < a.threshold() {
+func (a *Applier) beginTerm() error {
+	watcher, ok := a.machine.(TermWatcher)
+	if !ok {
 		return nil
 	}
-	k := a.checkpoint()
-	a.unsaved, a.lastBytes = 0, len(k.State)
-	return &k
+	costly, err := watcher.BeginTerm()
+	if costly {
+		a.unsaved += a.threshold()
+	}
+	return err
 }
 
-func (a *Applier) checkpoint() store.Checkpoint {
-	return store.Checkpoint{Position: a.position, Configuration: a.configuration, State: a.machine.Snapshot(), Generation: a.generation}
+func (a *Applier) threshold() int { return max(a.minBytes, a.lastBytes/2) }
+
+// checkpointIfDue stores the state. That counts only once the core has stored the checkpoint that names it.
+func (a *Applier) checkpointIfDue() (*store.Checkpoint, error) {
+	if a.unsaved < a.threshold() {
+		return nil, nil
+	}
+	state, err := a.disk.SaveState(a.group, a.machine.Snapshot)
+	if err != nil {
+		return nil, err
+	}
+	a.unsaved, a.lastBytes = 0, state.Bytes
+	return &store.Checkpoint{Position: a.position, Configuration: a.configuration, State: state, Generation: a.generation}, nil
 }
 
 func (a *Applier) table() store.Table { return a.disk.Table(a.group, a.generation) }
 
-// Capture returns the group's image. Like Position, it may be called only
-// from within a task, such as a barrier's callback.
-func (a *Applier) Capture() *store.Image {
-	return &store.Image{Checkpoint: a.checkpoint(), Rows: a.Rows()}
+// Capture returns the group's image, which must be closed. Like Position, it
+// may be called only from within a task, such as a barrier's callback.
+func (a *Applier) Capture() (*store.Image, error) {
+	return a.disk.Capture(store.Heading{Position: a.position, Configuration: a.configuration}, a.machine.Snapshot, a.table())
 }
 
 // Position returns the last entry applied.

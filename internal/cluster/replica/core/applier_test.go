@@ -1,8 +1,10 @@
 package core
 
 import (
+	"log/slog"
 	"testing"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
 	pb "go.etcd.io/raft/v3/raftpb"
 
 	"northmere.example/rebound/internal/cluster/replica/store"
@@ -13,12 +15,17 @@ type echo struct{ StateMachine }
 
 type word string
 
-func (echo) Apply(e Entry, _ Rows) any { return word(e.Data) }
-func (echo) Snapshot() []byte          { return nil }
-func (w word) Costly() bool            { return w == "costly" }
+func (echo) Apply(e Entry, _ Rows) any         { return word(e.Data) }
+func (echo) Snapshot(func([]byte) error) error { return nil }
+func (w word) Costly() bool                    { return w == "costly" }
 
 func TestACheckpointFollowsACostlyEntryHoweverSmall(t *testing.T) {
-	applier := newApplier(0, echo{}, store.New(nil), &store.Checkpoint{}, 1<<20)
+	db, err := store.OpenPebble(vfs.NewMem(), "data", slog.New(slog.DiscardHandler), func(error) {})
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer db.Close()
+	applier := newApplier(0, echo{}, store.New(db), &store.Checkpoint{}, 1<<20)
 	for _, data := range []string{"cheap", "costly", "cheap"} {
 		outcome, err := applier.Run(Task{entries: []*pb.Entry{{Data: []byte(data)}}})
 		if saved := outcome.checkpoint != nil; err != nil || saved != (data == "costly") {

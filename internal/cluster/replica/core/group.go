@@ -32,6 +32,8 @@ type group struct {
 	configuration store.Configuration
 	applied       uint64
 	checkpoint    store.Position
+	// state is that of the checkpoint on disk.
+	state store.State
 	// incoming is the checkpoint of the snapshot being offered to Raft.
 	incoming  *store.Checkpoint
 	shipments int
@@ -51,7 +53,7 @@ func newGroup(c *Core, id GroupID, saved *store.Saved) (*group, error) {
 		term: saved.Hard.Term, commit: saved.Hard.Commit,
 		last: saved.Last(), durable: saved.Last(),
 		handed: saved.Checkpoint.Position, checkpoint: saved.Checkpoint.Position,
-		configuration: saved.Checkpoint.Configuration,
+		configuration: saved.Checkpoint.Configuration, state: saved.Checkpoint.State,
 	}
 	must(g.log.ApplySnapshot(snapshotAt(saved.Base, g.configuration)))
 	must(g.log.Append(saved.Entries))
@@ -225,6 +227,10 @@ func (g *group) stored(change *store.Change) {
 		if first, _ := g.log.FirstIndex(); change.Base.Index >= first {
 			must(g.log.Compact(change.Base.Index))
 		}
+	}
+	if change.Checkpoint != nil {
+		g.discard(g.state)
+		g.state = change.Checkpoint.State
 	}
 	if n := len(change.Entries); n > 0 {
 		must(g.log.Append(change.Entries))

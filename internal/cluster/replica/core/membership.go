@@ -23,13 +23,15 @@ func Found(founders []Member, checkpoints []*store.Checkpoint) []store.Change {
 		configuration.Voters = append(configuration.Voters, m.ID)
 	}
 	var changes []store.Change
-	for id, k := range append(slices.Clone(checkpoints), &store.Checkpoint{State: wire.Append(nil, &roster)}) {
+	seed := wire.Append(nil, &roster)
+	for id, k := range append(slices.Clone(checkpoints), &store.Checkpoint{State: store.SeedState(seed)}) {
 		// A restored group carries on from its old position, so that terms and indexes never go back.
 		k.Term, k.Index, k.Configuration = max(k.Term, 1), max(k.Index, 1), configuration
 		change := store.Install(GroupID(id), k)
 		change.Hard = &store.HardState{Term: k.Term, Commit: k.Index}
 		changes = append(changes, change)
 	}
+	changes[len(checkpoints)].Seed = seed
 	return changes
 }
 

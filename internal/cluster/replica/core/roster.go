@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"northmere.example/rebound/internal/base/wire"
+	"northmere.example/rebound/internal/cluster/replica/store"
 )
 
 // MaxMembers bounds the roster. Every server votes in every group, so more only slow it down.
@@ -27,37 +28,21 @@ func (s Stage) String() string { return [...]string{"joining", "voting", "leavin
 
 // Member is a server of the cluster.
 type Member struct {
-	ID      ServerID
-	Name    string
-	Address string
-	Stage   Stage
+	ID      ServerID `wire:"1"`
+	Name    string   `wire:"2"`
+	Address string   `wire:"3"`
+	Stage   Stage    `wire:"4"`
 	// Draining members lead a group only when no other can.
-	Draining bool
+	Draining bool `wire:"5"`
 	// Token identifies the request that it joined by, so that a retry adds no second member.
-	Token uint64
-}
-
-// Code implements wire.Coder.
-func (m *Member) Code(c *wire.Codec) {
-	wire.Int(c, &m.ID)
-	wire.String(c, &m.Name)
-	wire.String(c, &m.Address)
-	wire.Int(c, &m.Stage)
-	wire.Bool(c, &m.Draining)
-	wire.Int(c, &m.Token)
+	Token uint64 `wire:"6"`
 }
 
 // Roster is the servers that every group should have. It is the state of a
 // group of its own, so a change that was begun is finished whoever crashes.
 type Roster struct {
-	Members []Member
-	LastID  ServerID
-}
-
-// Code implements wire.Coder.
-func (r *Roster) Code(c *wire.Codec) {
-	wire.Structs(c, &r.Members)
-	wire.Int(c, &r.LastID)
+	Members []Member `wire:"1"`
+	LastID  ServerID `wire:"2"`
 }
 
 func (r *Roster) byID(id ServerID) *Member {
@@ -93,14 +78,8 @@ const (
 
 // Amendment is a command to the roster. Its result is the Member as it then stands.
 type Amendment struct {
-	Action Action
-	Member Member
-}
-
-// Code implements wire.Coder.
-func (a *Amendment) Code(c *wire.Codec) {
-	wire.Int(c, &a.Action)
-	a.Member.Code(c)
+	Action Action `wire:"1"`
+	Member Member `wire:"2"`
 }
 
 // amend changes the roster, or leaves it alone and says why.
@@ -169,10 +148,14 @@ func (m *rosterMachine) Apply(e Entry, _ Rows) any {
 	return member
 }
 
-func (m *rosterMachine) Snapshot() []byte           { return wire.Append(nil, &m.roster) }
-func (m *rosterMachine) Restore(state []byte) error { return wire.Decode(state, &m.roster) }
-func (m *rosterMachine) Lead(uint64)                {}
-func (m *rosterMachine) Follow()                    {}
+func (m *rosterMachine) Snapshot(put func([]byte) error) error {
+	return put(wire.Append(nil, &m.roster))
+}
+
+func (m *rosterMachine) Restore(pieces store.Pieces) error { return store.Join(pieces, &m.roster) }
+
+func (m *rosterMachine) Lead(uint64) {}
+func (m *rosterMachine) Follow()     {}
 
 func (m *rosterMachine) current() *Roster {
 	return &Roster{Members: slices.Clone(m.roster.Members), LastID: m.roster.LastID}

@@ -67,7 +67,7 @@ func (c *Core) Shipped(header SnapshotHeader, delivered bool) {
 	g.advance()
 }
 
-// Install offers a staged image. If it is not taken, the host drops its rows.
+// Install offers a staged image. If it is not taken, the host must Unstage it.
 func (c *Core) Install(header SnapshotHeader, staged *store.Checkpoint) (taken bool) {
 	p, g := c.admit(header.From, header.To, nil), c.group(header.Group)
 	if p == nil || g == nil {
@@ -104,7 +104,8 @@ func (g *group) restore(k *store.Checkpoint) {
 // A leader that knows of such an absence keeps more.
 func (g *group) saveCheckpoint(k *store.Checkpoint) {
 	if k.Index <= g.checkpoint.Index {
-		return // overtaken by a snapshot
+		g.discard(k.State) // overtaken by a snapshot
+		return
 	}
 	change := store.Change{Group: g.id, Checkpoint: k}
 	if g.spared++; !g.followerNeeds(g.checkpoint) {
@@ -117,6 +118,10 @@ func (g *group) saveCheckpoint(k *store.Checkpoint) {
 	g.checkpoint = k.Position
 	g.core.queued.Changes = append(g.core.queued.Changes, change)
 }
+
+// discard deletes a state that no stored checkpoint names. The applier
+// does that, in its turn, since it may have yet to restore that very state.
+func (g *group) discard(state store.State) { g.queueAhead(Task{obsolete: &state}) }
 
 // followerNeeds reports whether this server leads one that may lack the entry at a position.
 func (g *group) followerNeeds(at store.Position) (needs bool) {

@@ -18,7 +18,7 @@ import (
 
 const (
 	headerBytes = 8
-	// MaxBytes bounds one value. The largest is a state machine's snapshot.
+	// MaxBytes bounds one value. It keeps a damaged length from being believed.
 	MaxBytes = 1 << 30
 	// trustedBytes is how much a header can make Read allocate before the bytes arrive.
 	trustedBytes = 4 << 20
@@ -37,9 +37,18 @@ func recycle(buffer *[]byte, used []byte) {
 }
 
 // Write writes v as one frame.
-func Write(w io.Writer, v wire.Coder) error {
+func Write(w io.Writer, v wire.Message) error {
+	return write(w, func(b []byte) []byte { return wire.Append(b, v) })
+}
+
+// WriteBytes writes a value that is already encoded.
+func WriteBytes(w io.Writer, value []byte) error {
+	return write(w, func(b []byte) []byte { return append(b, value...) })
+}
+
+func write(w io.Writer, appendValue func([]byte) []byte) error {
 	buffer := buffers.Get().(*[]byte)
-	b := wire.Append(append(*buffer, make([]byte, headerBytes)...), v)
+	b := appendValue(append(*buffer, make([]byte, headerBytes)...))
 	defer recycle(buffer, b)
 	value := b[headerBytes:]
 	if len(value) > MaxBytes {
@@ -52,7 +61,12 @@ func Write(w io.Writer, v wire.Coder) error {
 }
 
 // Read fills v from the next frame.
-func Read(r io.Reader, v wire.Coder) error {
+func Read(r io.Reader, v wire.Message) error {
+	return ReadBytes(r, func(value []byte) error { return wire.Decode(value, v) })
+}
+
+// ReadBytes gives the next frame's value to use, which must not keep it.
+func ReadBytes(r io.Reader, use func(value []byte) error) error {
 	var header [headerBytes]byte
 	if _, err := io.ReadFull(r, header[:]); err != nil {
 		return err
@@ -70,5 +84,5 @@ func Read(r io.Reader, v wire.Coder) error {
 	if crc32.Checksum(value.Bytes(), castagnoli) != binary.BigEndian.Uint32(header[4:]) {
 		return wire.ErrCorrupt
 	}
-	return wire.Decode(value.Bytes(), v)
+	return use(value.Bytes())
 }

@@ -46,7 +46,7 @@ func (l *link) probe() {
 	ctx, cancel := context.WithTimeout(l.ctx, probeTimeout)
 	defer cancel()
 	began, ours := time.Now(), l.transport.config.Now()
-	reply, err := l.transport.post(ctx, l.address, "/call/clock", nil)
+	reply, err := l.transport.post(ctx, l.address, callPath+"clock", nil)
 	halfTrip := time.Since(began) / 2
 	l.timeProbe(2 * halfTrip)
 	l.transport.config.Probed()

@@ -4,13 +4,11 @@ import (
 	"bufio"
 	"bytes"
 	"context"
-	"errors"
 	"net/http"
 	"strconv"
 	"sync"
 	"time"
 
-	"northmere.example/rebound/internal/base/wire"
 	"northmere.example/rebound/internal/cluster/replica/core"
 	"northmere.example/rebound/internal/cluster/replica/frame"
 )
@@ -146,6 +144,7 @@ func (l *link) stream(lane int, first *core.Envelope) {
 	l.mu.Unlock()
 	defer cancel()
 	body := &laneBody{ctx: ctx, queue: l.lanes[lane], next: first}
+	body.frames.WriteString(greeting)
 	_, err := l.transport.post(ctx, l.address, "/lane/"+strconv.Itoa(lane), body)
 	l.transport.config.Log.Debug("stream to a peer ended", "address", l.address, "lane", lane, "error", err)
 }
@@ -163,7 +162,7 @@ func (b *laneBody) Read(p []byte) (int, error) {
 	if b.frames.Len() == 0 && b.frames.Cap() > keptBytes {
 		b.frames = bytes.Buffer{}
 	}
-	for b.frames.Len() == 0 || b.frames.Len() < len(p) && len(b.queue) > 0 {
+	for b.frames.Len() == 0 || b.frames.Len() < len(p) && (b.next != nil || len(b.queue) > 0) {
 		if b.next == nil {
 			select {
 			case b.next = <-b.queue:
@@ -182,29 +181,17 @@ func (b *laneBody) Read(p []byte) (int, error) {
 func (t *Transport) serveLane(_ http.ResponseWriter, r *http.Request) {
 	body := bufio.NewReaderSize(r.Body, bufferBytes)
 	var sender core.Sender
-	for {
+	for open := t.greeted(body, r.RemoteAddr); open; {
 		envelope := new(core.Envelope)
-		if err := frame.Read(body, envelope); err != nil {
-			t.noteUnreadable(r.RemoteAddr, err)
-			break
+		if open = frame.Read(body, envelope) == nil; open {
+			sender = envelope.From
+			t.config.Receive(envelope)
 		}
-		sender = envelope.From
-		t.config.Receive(envelope)
 	}
 	if r.PathValue("lane") == "0" {
 		t.config.Disconnected(sender)
 	}
 	panic(http.ErrAbortHandler) // a stream has no reply, and its connection no further use
-}
-
-// noteUnreadable says why a peer that connects well seems out of reach. The peer redials several times a second, so it says so seldom.
-func (t *Transport) noteUnreadable(from string, err error) {
-	t.mu.Lock()
-	defer t.mu.Unlock()
-	if errors.Is(err, wire.ErrCorrupt) && time.Since(t.warned) > time.Minute {
-		t.warned = time.Now()
-		t.config.Log.Error("cannot read another server's messages; check that the two run releases of the same format", "from", from)
-	}
 }
 
 func sleep(ctx context.Context, d time.Duration) {

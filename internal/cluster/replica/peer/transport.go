@@ -67,7 +67,7 @@ type Transport struct {
 
 	mu      sync.Mutex
 	links   map[string]*link // by address
-	warned  time.Time        // of an unreadable message
+	warned  time.Time        // of a peer with another format
 	running sync.WaitGroup   // added to only under mu and before ctx ends
 }
 
@@ -89,10 +89,11 @@ func New(config Config) *Transport {
 	}
 	mux := http.NewServeMux()
 	mux.HandleFunc("POST /lane/{lane}", t.serveLane)
-	mux.HandleFunc("POST /call/clock", t.serveCall(t.tellTime))
+	mux.HandleFunc("POST "+callPath+"clock", t.serveCall(t.tellTime))
 	for name, handler := range config.Handlers {
-		mux.HandleFunc("POST /call/"+name, t.serveCall(handler))
+		mux.HandleFunc("POST "+callPath+name, t.serveCall(handler))
 	}
+	mux.HandleFunc("/", t.refuseCall)
 	t.server = &http.Server{
 		Handler: http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 			if !t.enter() {
@@ -161,7 +162,7 @@ func (t *Transport) Call(ctx context.Context, address, handler string, request i
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	defer context.AfterFunc(t.link(address).session(), cancel)()
-	return t.post(ctx, address, "/call/"+handler, request)
+	return t.post(ctx, address, callPath+handler, request)
 }
 
 // Upload is Call with a request that write produces as it is sent.
@@ -189,6 +190,9 @@ func (t *Transport) post(ctx context.Context, address, path string, body io.Read
 	switch {
 	case err != nil:
 		return nil, fmt.Errorf("%w at %s: %w", ErrUnreachable, address, err)
+	case response.StatusCode == http.StatusNotFound:
+		t.warnOfFormat(address)
+		return nil, fmt.Errorf("%s: %w", address, errOtherFormat)
 	case response.StatusCode != http.StatusOK:
 		return nil, RemoteError(bytes.TrimSpace(reply))
 	}

@@ -3,93 +3,137 @@ package store
 import (
 	"errors"
 	"io"
-	"slices"
 
-	"northmere.example/rebound/internal/base/wire"
 	"northmere.example/rebound/internal/cluster/replica/frame"
 )
 
 // chunkBytes is about how much of a table is in memory at once while it travels.
 const chunkBytes = 1 << 20
 
-// Image is a whole group at one entry, as sent to a new server or kept in a
-// backup. As a stream it is the checkpoint, chunks of rows, and an empty chunk.
+// RowSource gives visit some rows, and stops at the first error. A row is valid only during its visit.
+type RowSource = func(visit func(key, value []byte) error) error
+
+// Heading says where in a group's history an image belongs.
+type Heading struct {
+	Position      `wire:"1"`
+	Configuration Configuration `wire:"2"`
+}
+
+// Image is a whole group at one entry, as sent to a new server or kept in a backup. It is never
+// in memory all at once. As a stream it is the heading and two runs of chunks, each ended by an
+// empty one: the state's pieces, and the rows. State must be read before Rows, and each only once.
 type Image struct {
-	Checkpoint
-	// Rows must be closed by whoever was given the image.
-	Rows View
+	Heading
+	State Pieces
+	Rows  RowSource
+	// Close releases a captured image.
+	Close func()
 }
 
-type row struct{ key, value []byte }
-
-func (r *row) Code(c *wire.Codec) {
-	wire.Bytes(c, &r.key)
-	wire.Bytes(c, &r.value)
+type row struct {
+	key   []byte `wire:"1"`
+	value []byte `wire:"2"`
 }
 
-type chunk []row
-
-func (k *chunk) Code(c *wire.Codec) { wire.Structs(c, k) }
+type chunk struct {
+	rows []row `wire:"1"`
+}
 
 // Stream writes the image to w.
 func (im *Image) Stream(w io.Writer) error {
-	var rows chunk
-	size := 0
-	err := frame.Write(w, &im.Checkpoint)
-	flush := func() {
-		if err == nil {
-			err = frame.Write(w, &rows)
-		}
-		rows, size = rows[:0], 0
+	if err := frame.Write(w, &im.Heading); err != nil {
+		return err
 	}
-	if scanErr := im.Rows.Scan(nil, nil, func(key, value []byte) bool {
-		rows = append(rows, row{slices.Clone(key), slices.Clone(value)})
-		size += len(key) + len(value)
-		if size >= chunkBytes {
-			flush()
-		}
-		return err == nil
-	}); scanErr != nil {
-		return scanErr
+	if err := writePieces(w, im.State); err != nil {
+		return err
 	}
-	if len(rows) > 0 {
-		flush()
-	}
-	flush()
-	return err
+	return writeRows(w, im.Rows)
 }
 
-// Stage reads an image and stores its rows in a fresh generation. The caller
-// must Install the checkpoint, or else Drop that generation's table.
+// ReadImage begins to read what Stream wrote.
+func ReadImage(r io.Reader) (*Image, error) {
+	image := &Image{State: readPieces(r), Rows: readRows(r)}
+	return image, frame.Read(r, &image.Heading)
+}
+
+func writePieces(w io.Writer, pieces Pieces) error {
+	return writeRows(w, func(put func(key, value []byte) error) error {
+		return pieces(func(piece []byte) error { return put(nil, piece) })
+	})
+}
+
+func readPieces(r io.Reader) Pieces {
+	return func(visit func([]byte) error) error {
+		return readRows(r)(func(_, piece []byte) error { return visit(piece) })
+	}
+}
+
+func writeRows(w io.Writer, source RowSource) error {
+	var next chunk
+	var copies []byte // of the keys and values in next
+	keep := func(b []byte) []byte {
+		copies = append(copies, b...)
+		return copies[len(copies)-len(b):]
+	}
+	flush := func() error {
+		err := frame.Write(w, &next)
+		next.rows, copies = next.rows[:0], copies[:0]
+		return err
+	}
+	err := source(func(key, value []byte) error {
+		if next.rows = append(next.rows, row{keep(key), keep(value)}); len(copies) < chunkBytes {
+			return nil
+		}
+		return flush()
+	})
+	if err == nil && len(next.rows) > 0 {
+		err = flush()
+	}
+	if err != nil {
+		return err
+	}
+	return flush()
+}
+
+func readRows(r io.Reader) RowSource {
+	return func(visit func(key, value []byte) error) error {
+		for {
+			var next chunk
+			if err := frame.Read(r, &next); err != nil || len(next.rows) == 0 {
+				return err
+			}
+			for _, row := range next.rows {
+				if err := visit(row.key, row.value); err != nil {
+					return err
+				}
+			}
+		}
+	}
+}
+
+// Stage is StageImage for what Stream wrote.
 func (s *Store) Stage(group GroupID, r io.Reader) (*Checkpoint, error) {
-	var checkpoint Checkpoint
-	if err := frame.Read(r, &checkpoint); err != nil {
+	image, err := ReadImage(r)
+	if err != nil {
 		return nil, err
 	}
-	checkpoint.Generation = s.lastGeneration.Add(1)
-	table := s.Table(group, checkpoint.Generation)
-	// An attempt to found this disk may have been cut short in the same generation.
-	if err := table.Drop(); err != nil {
-		return nil, err
-	}
-	if err := table.fill(r); err != nil {
-		return nil, errors.Join(err, table.Drop())
-	}
-	return &checkpoint, nil
+	return s.StageImage(group, image)
 }
 
-func (t Table) fill(r io.Reader) error {
-	rows := t.NewRows()
-	for {
-		var next chunk
-		if err := frame.Read(r, &next); err != nil || len(next) == 0 {
-			return err
-		}
-		for _, row := range next {
-			rows.Put(row.key, row.value)
-		}
-		if err := rows.Flush(); err != nil {
-			return err
-		}
+// StageImage stores an image's state and rows in fresh generations.
+// The caller must Install the checkpoint, or else Unstage it.
+func (s *Store) StageImage(group GroupID, image *Image) (_ *Checkpoint, err error) {
+	k := &Checkpoint{Position: image.Position, Configuration: image.Configuration}
+	if k.State, err = s.SaveState(group, image.State); err != nil {
+		return nil, err
 	}
+	if k.Generation, err = s.fill(tagRow, group, image.Rows); err != nil {
+		return nil, errors.Join(err, s.DropState(group, k.State))
+	}
+	return k, nil
+}
+
+// Unstage deletes what StageImage stored.
+func (s *Store) Unstage(group GroupID, k *Checkpoint) error {
+	return errors.Join(s.DropState(group, k.State), s.Table(group, k.Generation).Drop())
 }

@@ -12,17 +12,14 @@ import (
 )
 
 // Position names a log entry.
-type Position struct{ Term, Index uint64 }
+type Position struct {
+	Term  uint64 `wire:"1"`
+	Index uint64 `wire:"2"`
+}
 
 // Compare orders the ends of two logs as a Raft election does.
 func (p Position) Compare(other Position) int {
 	return cmp.Or(cmp.Compare(p.Term, other.Term), cmp.Compare(p.Index, other.Index))
-}
-
-// Code implements wire.Coder.
-func (p *Position) Code(c *wire.Codec) {
-	wire.Int(c, &p.Term)
-	wire.Int(c, &p.Index)
 }
 
 // PositionOf returns an entry's position.
@@ -31,75 +28,51 @@ func PositionOf(e *pb.Entry) Position { return Position{Term: e.GetTerm(), Index
 // Configuration is the servers of one group.
 type Configuration struct {
 	// Index is that of the entry that made this configuration.
-	Index            uint64
-	Voters, Learners []uint64
-}
-
-// Code implements wire.Coder.
-func (f *Configuration) Code(c *wire.Codec) {
-	wire.Int(c, &f.Index)
-	wire.Slice(c, &f.Voters, wire.Int)
-	wire.Slice(c, &f.Learners, wire.Int)
+	Index    uint64   `wire:"1"`
+	Voters   []uint64 `wire:"2"`
+	Learners []uint64 `wire:"3"`
 }
 
 // Checkpoint is a group's state after one entry.
 type Checkpoint struct {
-	Position
-	Configuration Configuration
-	State         []byte
+	Position      `wire:"1"`
+	Configuration Configuration `wire:"2"`
+	State         State         `wire:"3"`
 	// Generation says which rows on this disk belong to the state.
-	Generation uint64
-}
-
-// Code implements wire.Coder.
-func (k *Checkpoint) Code(c *wire.Codec) {
-	k.Position.Code(c)
-	k.Configuration.Code(c)
-	wire.Bytes(c, &k.State)
-	wire.Int(c, &k.Generation)
+	Generation uint64 `wire:"4"`
 }
 
 // HardState is what Raft must remember besides its log.
-type HardState struct{ Term, Vote, Commit uint64 }
-
-// Code implements wire.Coder.
-func (h *HardState) Code(c *wire.Codec) {
-	wire.Int(c, &h.Term)
-	wire.Int(c, &h.Vote)
-	wire.Int(c, &h.Commit)
+type HardState struct {
+	Term   uint64 `wire:"1"`
+	Vote   uint64 `wire:"2"`
+	Commit uint64 `wire:"3"`
 }
 
-// CodeEntry codes a log entry, for the disk and for the network.
-func CodeEntry(c *wire.Codec, e **pb.Entry) {
-	if c.Reading() {
-		*e = new(pb.Entry)
-	}
-	CodeField(c, &(*e).Term)
-	CodeField(c, &(*e).Index)
-	CodeField(c, &(*e).Type)
-	wire.Bytes(c, &(*e).Data)
+// Entry is the layout of a log entry, for the disk and for the network.
+type Entry struct {
+	Term  uint64 `wire:"1"`
+	Index uint64 `wire:"2"`
+	Type  int32  `wire:"3"`
+	Data  []byte `wire:"4"`
 }
 
-// CodeField codes an optional protobuf number, taking absent as zero.
-func CodeField[T ~uint64 | ~int32](c *wire.Codec, field **T) {
-	var value T
-	if *field != nil {
-		value = **field
-	}
-	wire.Int(c, &value)
-	if c.Reading() {
-		*field = new(value)
-	}
+// EntryOf returns the layout of e, which shares its data.
+func EntryOf(e *pb.Entry) Entry {
+	return Entry{Term: e.GetTerm(), Index: e.GetIndex(), Type: int32(e.GetType()), Data: e.GetData()}
 }
 
-type storedEntry struct{ *pb.Entry }
-
-func (e *storedEntry) Code(c *wire.Codec) { CodeEntry(c, &e.Entry) }
+// Raft is the reverse of EntryOf.
+func (e Entry) Raft() *pb.Entry {
+	return &pb.Entry{Term: &e.Term, Index: &e.Index, Type: new(pb.EntryType(e.Type)), Data: e.Data}
+}
 
 // Change is one step in a group's stored history. Its parts take effect in the order given.
 type Change struct {
 	Group      GroupID
 	Checkpoint *Checkpoint
+	// Seed, if set, is the one piece of that checkpoint's state, for a group founded with a small one.
+	Seed []byte
 	// Base, if set, drops the log up to and including that entry.
 	Base *Position
 	// CutFrom, if not zero, drops the log from that index on.
@@ -114,6 +87,9 @@ func Install(group GroupID, k *Checkpoint) Change {
 }
 
 func (ch *Change) addTo(w Writer) {
+	if ch.Seed != nil {
+		w.Put(pieceKey(ch.Group, ch.Checkpoint.State.Generation, 0), ch.Seed)
+	}
 	if ch.Checkpoint != nil {
 		put(w, groupKey(tagCheckpoint, ch.Group), ch.Checkpoint)
 	}
@@ -125,7 +101,7 @@ func (ch *Change) addTo(w Writer) {
 		w.DeleteRange(numberedKey(tagLog, ch.Group, ch.CutFrom), groupKey(tagLog, ch.Group+1))
 	}
 	for _, e := range ch.Entries {
-		put(w, numberedKey(tagLog, ch.Group, e.GetIndex()), &storedEntry{e})
+		put(w, numberedKey(tagLog, ch.Group, e.GetIndex()), new(EntryOf(e)))
 	}
 	if ch.Hard != nil {
 		put(w, groupKey(tagHardState, ch.Group), ch.Hard)
@@ -158,7 +134,7 @@ func (s *Saved) Last() Position {
 	return PositionOf(s.Entries[len(s.Entries)-1])
 }
 
-// Load reads so many groups at start-up, side by side, and deletes rows left by unfinished snapshot transfers.
+// Load reads so many groups at start-up, side by side, and deletes what unfinished checkpoints and snapshots have left.
 func (s *Store) Load(groups int) ([]Saved, error) {
 	view := s.kv.View()
 	defer view.Close()
@@ -170,7 +146,7 @@ func (s *Store) Load(groups int) ([]Saved, error) {
 	loading.Wait()
 	err := cmp.Or(errs...)
 	for group := 0; group < groups && err == nil; group++ {
-		err = s.keepOnly(GroupID(group), all[group].Checkpoint.Generation)
+		err = s.keepOnly(GroupID(group), &all[group].Checkpoint)
 	}
 	return all, err
 }
@@ -193,9 +169,9 @@ func (s *Saved) load(view View, group GroupID) error {
 func (s *Saved) loadEntries(view View, group GroupID) error {
 	intact := true
 	err := view.Scan(groupKey(tagLog, group), groupKey(tagLog, group+1), func(_, value []byte) bool {
-		var e storedEntry
-		if intact = wire.Decode(value, &e) == nil && e.GetIndex() == s.Last().Index+1; intact {
-			s.Entries = append(s.Entries, e.Entry)
+		var e Entry
+		if intact = wire.Decode(value, &e) == nil && e.Index == s.Last().Index+1; intact {
+			s.Entries = append(s.Entries, e.Raft())
 		}
 		return intact
 	})

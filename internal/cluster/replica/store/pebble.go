@@ -1,7 +1,6 @@
 package store
 
 import (
-	"cmp"
 	"errors"
 	"fmt"
 	"log/slog"
@@ -57,14 +56,11 @@ func OpenPebble(fs vfs.FS, dir string, log *slog.Logger, damaged func(error)) (*
 func (p *Pebble) verify() error {
 	view := p.View()
 	defer view.Close()
-	span, err := verifyMarks(view)
-	if err = cmp.Or(err, p.chain.verify(view)); err != nil {
+	if err := p.chain.verify(view); err != nil {
 		return err
 	}
-	// The span is written again because opening has put it in a table, which the new manifest can lose.
-	batch := p.NewBatch()
-	put(batch, []byte{tagMarkSpan}, &span)
-	return batch.Commit(true)
+	// Opening has put the last link in a table, which the new manifest can lose. The next link shows it if so.
+	return p.NewBatch().Commit(true)
 }
 
 func classify(err error) error {

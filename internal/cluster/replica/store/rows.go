@@ -1,6 +1,9 @@
 package store
 
-import "bytes"
+import (
+	"bytes"
+	"errors"
+)
 
 // Table is one generation of a group's rows. A snapshot is staged in a fresh
 // generation, so that adopting any number of rows is one small write.
@@ -11,21 +14,51 @@ type Table struct {
 
 // Table returns one generation of a group's rows.
 func (s *Store) Table(group GroupID, generation uint64) Table {
-	return Table{
-		kv:     s.kv,
-		prefix: numberedKey(tagRow, group, generation),
-		end:    numberedKey(tagRow, group, generation+1),
-	}
+	return s.table(tagRow, group, generation)
 }
 
-// keepOnly deletes a group's other generations and reserves this one's number.
-func (s *Store) keepOnly(group GroupID, generation uint64) error {
+func (s *Store) table(tag byte, group GroupID, generation uint64) Table {
+	return Table{kv: s.kv, prefix: numberedKey(tag, group, generation), end: numberedKey(tag, group, generation+1)}
+}
+
+// Reserve keeps a generation, and all below it, from being given out.
+// It must not be called while anything else uses the store.
+func (s *Store) Reserve(generation uint64) {
 	s.lastGeneration.Store(max(s.lastGeneration.Load(), generation))
-	kept := s.Table(group, generation)
+}
+
+// keepOnly deletes the rows and states of a group that are not its checkpoint's.
+func (s *Store) keepOnly(group GroupID, k *Checkpoint) error {
 	batch := s.kv.NewBatch()
-	batch.DeleteRange(groupKey(tagRow, group), kept.prefix)
-	batch.DeleteRange(kept.end, groupKey(tagRow, group+1))
+	keep := func(tag byte, generation uint64) {
+		s.Reserve(generation)
+		kept := s.table(tag, group, generation)
+		batch.DeleteRange(groupKey(tag, group), kept.prefix)
+		batch.DeleteRange(kept.end, groupKey(tag, group+1))
+	}
+	keep(tagRow, k.Generation)
+	keep(tagState, k.State.Generation)
 	return batch.Commit(false)
+}
+
+// fill stores rows in a fresh generation, a chunk at a time. After an error it leaves none.
+func (s *Store) fill(tag byte, group GroupID, source RowSource) (generation uint64, err error) {
+	generation = s.lastGeneration.Add(1)
+	table := s.table(tag, group, generation)
+	rows, size := table.NewRows(), 0
+	rows.DeleteRange(nil, nil) // an attempt to found or convert this disk may have been cut short in the same generation
+	err = source(func(key, value []byte) error {
+		rows.Put(key, value)
+		if size += len(key) + len(value); size < chunkBytes {
+			return nil
+		}
+		size = 0
+		return rows.Flush()
+	})
+	if err = errors.Join(err, rows.Flush()); err != nil {
+		return 0, errors.Join(err, table.Drop())
+	}
+	return generation, nil
 }
 
 func (t Table) key(key []byte) []byte {

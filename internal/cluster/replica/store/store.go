@@ -7,17 +7,18 @@
 //	"b" group                    position that the log follows
 //	"l" group index              log entry
 //	"c" group                    Checkpoint
+//	"s" group generation number  piece of a checkpoint's state
 //	"r" group generation key     row written by the state machine
 //	"k", "k" number              the chain, by which Pebble is checked for holes
-//	"m" number, "n"              marks, which the first release used for that
 //
 // All writes go through one write-ahead log, so a crash keeps a prefix of them.
 // Two things rest on that: rows need no sync, because the checkpoint that stops
-// them being written again comes later; and rows staged from a snapshot are
-// durable before the checkpoint that adopts their generation.
+// them being written again comes later; and a state, or rows staged from a snapshot,
+// are durable before the checkpoint that adopts their generation.
 package store
 
 import (
+	"cmp"
 	"encoding/binary"
 	"errors"
 	"fmt"
@@ -26,8 +27,9 @@ import (
 	"northmere.example/rebound/internal/base/wire"
 )
 
-// FormatVersion names the layout of these keys and values. Commands and snapshots name their own.
-const FormatVersion = 1
+// FormatVersion names the layout of these keys and values, and of backups. It is
+// stored as a signed varint, in every release, so that any can say what it has met.
+const FormatVersion = 3
 
 var (
 	// ErrDamaged means that the stored data cannot be what was written.
@@ -65,48 +67,45 @@ type View interface {
 	Close()
 }
 
+// Each is Scan for a visit that can fail.
+func Each(view View, from, until []byte, visit func(key, value []byte) error) (err error) {
+	scanErr := view.Scan(from, until, func(key, value []byte) bool {
+		err = visit(key, value)
+		return err == nil
+	})
+	return cmp.Or(scanErr, err)
+}
+
 // GroupID numbers a Raft group.
 type GroupID uint32
 
 // Identity says whose disk this is.
 type Identity struct {
-	Cluster uint64
-	Server  uint64
-	Name    string
-	Groups  int
+	Cluster uint64 `wire:"1"`
+	Server  uint64 `wire:"2"`
+	Name    string `wire:"3"`
+	Groups  int    `wire:"4"`
 	// Contacts are the members that a server was told of when it joined.
-	Contacts []Contact
+	Contacts []Contact `wire:"5"`
 }
 
 // Contact is a server and where to find it.
 type Contact struct {
-	Server  uint64
-	Address string
-}
-
-// Code implements wire.Coder.
-func (k *Contact) Code(c *wire.Codec) {
-	wire.Int(c, &k.Server)
-	wire.String(c, &k.Address)
-}
-
-// Code implements wire.Coder.
-func (i *Identity) Code(c *wire.Codec) {
-	wire.Int(c, &i.Cluster)
-	wire.Int(c, &i.Server)
-	wire.String(c, &i.Name)
-	wire.Int(c, &i.Groups)
-	wire.Structs(c, &i.Contacts)
+	Server  uint64 `wire:"1"`
+	Address string `wire:"2"`
 }
 
 // Store is one server's replicated data. It is safe for concurrent use.
 type Store struct {
+	// NewSpool makes room for a captured state. Unless it is replaced before use, that is in memory.
+	NewSpool func() (Spool, error)
+
 	kv             KV
 	lastGeneration atomic.Uint64
 }
 
 // New returns the store kept in kv.
-func New(kv KV) *Store { return &Store{kv: kv} }
+func New(kv KV) *Store { return &Store{kv: kv, NewSpool: newMemorySpool} }
 
 const (
 	tagVersion    = 'v'
@@ -117,8 +116,7 @@ const (
 	tagCheckpoint = 'c'
 	tagRow        = 'r'
 	tagChain      = 'k'
-	tagMark       = 'm'
-	tagMarkSpan   = 'n'
+	tagState      = 's'
 )
 
 func groupKey(tag byte, group GroupID) []byte {
@@ -129,17 +127,30 @@ func numberedKey(tag byte, group GroupID, number uint64) []byte {
 	return binary.BigEndian.AppendUint64(groupKey(tag, group), number)
 }
 
-// Identity returns the disk's identity, or nil if it has none yet.
-func (s *Store) Identity() (*Identity, error) {
+// Version returns the format of the data, or zero for an empty disk.
+func (s *Store) Version() (version int64, err error) {
 	view := s.kv.View()
 	defer view.Close()
-	var version number
-	if found, err := get(view, []byte{tagVersion}, &version); err != nil || !found {
+	err = Each(view, []byte{tagVersion}, []byte{tagVersion, 0}, func(_, value []byte) error {
+		if version, _ = binary.Varint(value); version == 0 {
+			return fmt.Errorf("%w: its format cannot be read", ErrDamaged)
+		}
+		return nil
+	})
+	return version, err
+}
+
+// Identity returns the disk's identity, or nil if it has none yet.
+func (s *Store) Identity() (*Identity, error) {
+	version, err := s.Version()
+	if err != nil || version == 0 {
 		return nil, err
 	}
-	if err := CheckFormat(uint64(version)); err != nil {
+	if err := CheckFormat(version); err != nil {
 		return nil, err
 	}
+	view := s.kv.View()
+	defer view.Close()
 	var identity Identity
 	found, err := get(view, []byte{tagIdentity}, &identity)
 	if err == nil && !found {
@@ -149,7 +160,7 @@ func (s *Store) Identity() (*Identity, error) {
 }
 
 // CheckFormat refuses data of any version but this release's.
-func CheckFormat(version uint64) error {
+func CheckFormat(version int64) error {
 	if version != FormatVersion {
 		return fmt.Errorf("%w: it is version %d and this release reads version %d; run the release that wrote it",
 			ErrFormat, version, FormatVersion)
@@ -157,10 +168,10 @@ func CheckFormat(version uint64) error {
 	return nil
 }
 
-// Create durably gives an empty disk its identity, together with its groups' first contents.
+// Create durably gives a disk its identity and this release's format, together with its groups' first contents.
 func (s *Store) Create(identity Identity, changes []Change) error {
 	batch := s.kv.NewBatch()
-	put(batch, []byte{tagVersion}, new(number(FormatVersion)))
+	batch.Put([]byte{tagVersion}, binary.AppendVarint(nil, FormatVersion))
 	put(batch, []byte{tagIdentity}, &identity)
 	for i := range changes {
 		changes[i].addTo(batch)
@@ -168,13 +179,9 @@ func (s *Store) Create(identity Identity, changes []Change) error {
 	return batch.Commit(true)
 }
 
-type number uint64
+func put(w Writer, key []byte, v wire.Message) { w.Put(key, wire.Append(nil, v)) }
 
-func (n *number) Code(c *wire.Codec) { wire.Int(c, n) }
-
-func put(w Writer, key []byte, v wire.Coder) { w.Put(key, wire.Append(nil, v)) }
-
-func get(view View, key []byte, v wire.Coder) (found bool, err error) {
+func get(view View, key []byte, v wire.Message) (found bool, err error) {
 	var decodeErr error
 	err = view.Scan(key, append(key[:len(key):len(key)], 0), func(_, value []byte) bool {
 		found, decodeErr = true, wire.Decode(value, v)

@@ -2,6 +2,7 @@ package store
 
 import (
 	"bytes"
+	"encoding/binary"
 	"errors"
 	"fmt"
 	"log/slog"
@@ -81,7 +82,7 @@ func TestAnotherFormatIsRefused(t *testing.T) {
 	s := open(t)
 	must(t, s.Create(Identity{Server: 1}, nil))
 	batch := s.kv.NewBatch()
-	put(batch, []byte{tagVersion}, new(number(FormatVersion+1)))
+	batch.Put([]byte{tagVersion}, binary.AppendVarint(nil, FormatVersion+1))
 	must(t, batch.Commit(true))
 	if _, err := s.Identity(); !errors.Is(err, ErrFormat) {
 		t.Errorf("got %v", err)
@@ -153,10 +154,11 @@ func TestAnImageCountsOnlyOnceInstalled(t *testing.T) {
 		rows.Put(fmt.Append(nil, i), make([]byte, 1000))
 	}
 	must(t, rows.Flush())
-	image := Image{Checkpoint: Checkpoint{Position: Position{2, 9}, State: []byte("state")}, Rows: from.Table(0, 0).View()}
+	image, err := from.Capture(Heading{Position: Position{2, 9}}, numbered(count), from.Table(0, 0))
+	must(t, err)
 	var stream bytes.Buffer
 	must(t, image.Stream(&stream))
-	image.Rows.Close()
+	image.Close()
 
 	if _, err := to.Stage(0, bytes.NewReader(stream.Bytes()[:stream.Len()/2])); err == nil {
 		t.Error("half an image was staged")
@@ -169,10 +171,11 @@ func TestAnImageCountsOnlyOnceInstalled(t *testing.T) {
 
 	saved, err := load(to, 0)
 	must(t, err)
-	if n := len(keys(t, to.Table(0, saved.Checkpoint.Generation), "", "")); n != count || string(saved.Checkpoint.State) != "state" {
-		t.Errorf("installed %d rows and %q", n, saved.Checkpoint.State)
+	if n := len(keys(t, to.Table(0, saved.Checkpoint.Generation), "", "")); n != count {
+		t.Errorf("installed %d rows", n)
 	}
-	if n := len(keys(t, to.Table(0, abandoned.Generation), "", "")); n != 0 {
+	expectNumbered(t, to.ReadState(0, saved.Checkpoint.State), count)
+	if n := len(keys(t, to.Table(0, abandoned.Generation), "", "")) + len(keys(t, to.table(tagState, 0, abandoned.State.Generation), "", "")); n != 0 {
 		t.Errorf("%d abandoned rows are left", n)
 	}
 }
@@ -228,17 +231,6 @@ func TestLosingAnyBatchButTheLastIsDamage(t *testing.T) {
 			t.Errorf("losing batch %d of %d gave %v", lost, batches, err)
 		}
 		must(t, errors.Join(db.Close(), elsewhere.Close()))
-	}
-}
-
-func TestAMissingMarkOfTheFirstReleaseIsDamage(t *testing.T) {
-	s := open(t)
-	batch := s.kv.NewBatch()
-	batch.Put(markKey(1), nil)
-	put(batch, []byte{tagMarkSpan}, &markSpan{first: 0, next: 2})
-	must(t, batch.Commit(true))
-	if err := s.kv.(*Pebble).verify(); !errors.Is(err, ErrDamaged) {
-		t.Errorf("got %v", err)
 	}
 }
 

@@ -4,8 +4,8 @@ import (
 	"encoding/binary"
 	"errors"
 
-	"northmere.example/rebound/internal/base/wire"
 	"northmere.example/rebound/internal/cluster/replica/core"
+	"northmere.example/rebound/internal/cluster/replica/store"
 )
 
 // logs is the plain workload: numbered proposals and reads, to any server at any time.
@@ -83,8 +83,9 @@ func (l *logs) conclude() {}
 
 // tally sums proposals. It writes, overwrites and deletes rows, to exercise their replay.
 type tally struct {
-	logs       *logs
-	count, sum uint64
+	logs  *logs  `wire:"-"`
+	count uint64 `wire:"1"`
+	sum   uint64 `wire:"2"`
 }
 
 func (t *tally) Apply(e core.Entry, rows core.Rows) any {
@@ -100,12 +101,13 @@ func (t *tally) Apply(e core.Entry, rows core.Rows) any {
 	return number
 }
 
-func (t *tally) Code(c *wire.Codec) {
-	wire.Int(c, &t.count)
-	wire.Int(c, &t.sum)
+func (t *tally) Snapshot(put func([]byte) error) error { return store.Split(t, put) }
+
+func (t *tally) Restore(pieces store.Pieces) error {
+	logs := t.logs
+	defer func() { t.logs = logs }()
+	return store.Join(pieces, t)
 }
 
-func (t *tally) Snapshot() []byte           { return wire.Append(nil, t) }
-func (t *tally) Restore(state []byte) error { return wire.Decode(state, t) }
-func (t *tally) Lead(uint64)                {}
-func (t *tally) Follow()                    {}
+func (t *tally) Lead(uint64) {}
+func (t *tally) Follow()     {}

@@ -287,7 +287,7 @@ func (p *process) ship(shipment *core.Shipment) {
 			if q.core.Install(header, staged) {
 				q.note("snapshot", q.name, "group", header.Group, "at", staged.Index)
 			} else {
-				must(q.store.Table(header.Group, staged.Generation).Drop())
+				must(q.store.Unstage(header.Group, staged))
 			}
 			q.network.carry(to, p.machine, callLane, func() { p.input(func() { end(true) }) })
 		})

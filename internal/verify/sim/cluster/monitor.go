@@ -6,6 +6,7 @@ import (
 	"hash/crc64"
 
 	"northmere.example/rebound/internal/cluster/replica/core"
+	"northmere.example/rebound/internal/cluster/replica/store"
 )
 
 var checksums = crc64.MakeTable(crc64.ECMA)
@@ -36,7 +37,7 @@ func newMonitor(s *simulation) monitor {
 	return m
 }
 
-// watched is a state machine under the monitor's eye. Its snapshots begin with its count.
+// watched is a state machine under the monitor's eye. The first piece of its snapshots is its count.
 type watched struct {
 	core.StateMachine
 	*history
@@ -69,17 +70,29 @@ func (w *watched) Apply(e core.Entry, rows core.Rows) any {
 	return w.StateMachine.Apply(e, rows)
 }
 
-func (w *watched) Snapshot() []byte {
-	return append(binary.BigEndian.AppendUint64(nil, uint64(w.count)), w.StateMachine.Snapshot()...)
+func (w *watched) Snapshot(put func([]byte) error) error {
+	if err := put(binary.BigEndian.AppendUint64(nil, uint64(w.count))); err != nil {
+		return err
+	}
+	return w.StateMachine.Snapshot(put)
 }
 
-func (w *watched) Restore(state []byte) error {
-	count := int(binary.BigEndian.Uint64(state))
+func (w *watched) Restore(pieces store.Pieces) error {
+	count := -1
+	err := w.StateMachine.Restore(func(visit func([]byte) error) error {
+		return pieces(func(piece []byte) error {
+			if count >= 0 {
+				return visit(piece)
+			}
+			count = int(binary.BigEndian.Uint64(piece))
+			return nil
+		})
+	})
 	if w.leading || count < w.count {
 		fail("%s restored group %d while leading, or to an earlier state", w.process.name, w.group)
 	}
 	w.count = count
-	return w.StateMachine.Restore(state[8:])
+	return err
 }
 
 func (w *watched) Lead(term uint64) {
@@ -153,7 +166,11 @@ func (m *monitor) converged() bool {
 }
 
 func (p *process) checksum(group int) uint64 {
-	sum := crc64.Checksum(p.watched[group].Snapshot(), checksums)
+	var sum uint64
+	must(p.watched[group].Snapshot(func(piece []byte) error {
+		sum = crc64.Update(sum, checksums, piece)
+		return nil
+	}))
 	must(p.appliers[group].Rows().Scan(nil, nil, func(key, value []byte) bool {
 		sum = crc64.Update(crc64.Update(sum, checksums, key), checksums, value)
 		return true

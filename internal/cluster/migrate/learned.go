@@ -1,0 +1,34 @@
+package migrate
+
+import (
+	"errors"
+
+	oldforecast "northmere.example/rebound/internal/cluster/migrate/old/forecast"
+	oldsettle "northmere.example/rebound/internal/cluster/migrate/old/settle"
+	old "northmere.example/rebound/internal/cluster/migrate/old/shard"
+	"northmere.example/rebound/internal/cluster/replica/store"
+	"northmere.example/rebound/internal/decide/forecast"
+	"northmere.example/rebound/internal/decide/settle"
+)
+
+// A section holds what its owner last saved of its forecast and its settlement.
+func init() {
+	rule(func(s *old.Section) any {
+		return fieldsOf(s).
+			with("Models", either(orUnreadable(reencode[forecast.Saved](s.Models, new(oldforecast.Saved))))).
+			with("Totals", either(convertSheet(s.Totals)))
+	})
+}
+
+// convertSheet converts running totals, or a final settlement.
+func convertSheet(encoded []byte) ([]byte, error) {
+	return orUnreadable(reencode[settle.Saved](encoded, new(oldsettle.Sheet)))
+}
+
+// orUnreadable keeps what the earlier release could not read unreadable. That raised an alarm, and stopped no server.
+func orUnreadable(converted []byte, err error) ([]byte, error) {
+	if errors.Is(err, store.ErrDamaged) {
+		return []byte{0}, nil
+	}
+	return converted, err
+}

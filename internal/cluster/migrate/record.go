@@ -1,0 +1,18 @@
+package migrate
+
+import (
+	old "northmere.example/rebound/internal/cluster/migrate/old/record"
+	"northmere.example/rebound/internal/state/record"
+)
+
+// convertRecordRow converts a shard's row, which is a block of history or a final settlement.
+func convertRecordRow(key, value []byte) ([]byte, error) {
+	if old.IsSettlement(key) {
+		return convertSheet(value)
+	}
+	return reencode[record.Block](value, new(old.Block))
+}
+
+func init() {
+	rule(func(b *old.Block) any { return fieldsOf(b, "Number", "Index") }) // those are in the key
+}

@@ -1,0 +1,25 @@
+package migrate
+
+import (
+	"northmere.example/rebound/internal/base/wire"
+	"northmere.example/rebound/internal/cluster/migrate/old/codec"
+	old "northmere.example/rebound/internal/cluster/migrate/old/shard"
+	"northmere.example/rebound/internal/cluster/replica"
+	"northmere.example/rebound/internal/state/shard"
+)
+
+type oldShard struct{ *old.State }
+
+func newOldShard() oldState { return oldShard{old.New()} }
+
+func (s oldShard) apply(e replica.Entry, rows replica.Rows) {
+	var command old.Command
+	if codec.Decode(e.Data, &command) == nil { // or else every replica refused it
+		s.Apply(&command, e.Term, e.Index).Record.WriteTo(rows)
+	}
+}
+
+func (s oldShard) convert() (wire.Message, error) {
+	s.Upgrade()
+	return convert[shard.State](fieldsOf(s.State, "Format", "Sequence", "RetentionDays"))
+}
