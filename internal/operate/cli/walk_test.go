@@ -86,9 +86,7 @@ func TestFromLoadingAFleetToSettlement(t *testing.T) {
 	ana.run("home story "+plan.Home, "day-shift called event 1", "ana released the home", "newborn")
 	ana.run("home opt-out H-01 --until 2027-01-25", "until Mon 25 Jan 00:00 EST")
 	ana.run("transformer derate T-1001 --limit-kw 20", "is changed")
-	admin.run(files, "homes         0      0        8")
-	ana.run("home show H-01", "opted out")
-	ana.run("transformer ledger T-1001 --json", `"limit_kw": 20,`)
+	correct(ana, admin, files)
 
 	settlement := filepath.Join(dir, "settlement.csv")
 	apitest.Eventually(t, "the settlement has the home", func() bool {

@@ -72,8 +72,15 @@ func TestAnOperatorsEveningInTheBrowser(t *testing.T) {
 	b.click("td a[href^='#/homes']", "")
 	b.await(".story .action", "day-shift called event 1 (Evening peak), from 16:44 EST")
 	b.await(".story .override", "The resident overrode the plan")
+	correctTheHome(b, town)
 	b.click(".heading a", "")
 	b.await("main", "Ledger by minute")
+	b.click("button", "Change limit")
+	b.click("dialog button", "Set ")
+	b.await("h1", "limit set by an operator")
+	b.click("button", "Use the imported limit")
+	b.click("dialog button", "Set ")
+	b.await("body:not(:has(dialog)) .heading .actions:not(:has(button + button + button))", "Change limit")
 	b.click("nav a", "Cluster")
 	b.await("main", "server3")
 
@@ -176,4 +183,39 @@ func (b browser) signIn(token string) {
 	b.await("h1", "Sign in")
 	b.do(chromedp.SendKeys(chromedp.CSS("[name=token]"), token))
 	b.click("button", "Sign in")
+}
+
+// correctTheHome works the enrolment panel of the home that is shown.
+func correctTheHome(b browser, town apitest.Town) {
+	b.t.Helper()
+	confirm := func(verb, then string) {
+		b.t.Helper()
+		b.click("main button", verb+"…")
+		b.click("dialog button", verb)
+		b.await("body:not(:has(dialog)) main", then)
+	}
+	confirm("Exclude", "yes, by an operator")
+	b.click("main button", "Add an opt-out")
+	b.await("dialog", "Until")
+	b.evaluate(`(input => (input.value = '2027-02-01T00:00', input.dispatchEvent(new Event('change', {bubbles: true}))))(document.querySelector('[name=until]'))`)
+	b.click("dialog button", "Add an opt-out")
+	b.await("h1", "until Feb 1, 00:00 EST")
+	confirm("End this opt-out", "and is now none")
+
+	// Someone else changes the home while the dialog is open.
+	b.click("main button", "Unenrol")
+	b.await("dialog button:enabled", "Unenrol")
+	home, err := chromedp.Run(b.ctx, chromedp.Evaluate[string](`location.hash.match(/homes\/([^?]+)/)[1]`))
+	if err == nil {
+		err = town.Admin.SetMedical(b.t.Context(), home, false)
+	}
+	if err != nil {
+		b.t.Fatal(err)
+	}
+	b.click("dialog button", "Unenrol")
+	b.await("dialog .problem", "last changed by admin")
+	b.click("dialog button", "Go back")
+	b.await("main", "medical was yes and is now no")
+	confirm("Unenrol", "no import changes that")
+	confirm("Enrol again", "ana enrolled the home again")
 }

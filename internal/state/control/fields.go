@@ -75,6 +75,9 @@ func homeChanges(before, after grid.Home) (changes fieldChanges) {
 // sourceChanges gives what changed in force, and then what changed in the imported row but is overruled.
 func sourceChanges(before, after homeSources) fieldChanges {
 	changes := homeChanges(before.inForce(), after.inForce())
+	if !before.corrected() {
+		return changes
+	}
 	for _, imported := range homeChanges(before.imported, after.imported) {
 		if !slices.Contains(changes, imported) {
 			imported.field = "imported_" + imported.field
