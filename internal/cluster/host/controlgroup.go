@@ -1,7 +1,6 @@
 package host
 
 import (
-	"cmp"
 	"context"
 	"encoding/binary"
 	"fmt"
@@ -182,12 +181,18 @@ func (g *controlGroup) coordinate(ctx context.Context, term uint64) {
 			h.Go(func() { g.ask(ctx, k, request) })
 		}
 		wait := coordinator.RetryAfter.Duration()
-		if idle {
-			wait = cmp.Or(h.with.IdleStep, idleStep)
+		switch {
+		case idle && h.with.ShardClock != nil:
+			wait = sched.Forever // each turn would stop all the shards
+		case idle:
+			wait = idleStep
 		}
 		h.pause(ctx, wait, g.wake)
 	}
 }
+
+// Prompt gives the coordinator a turn.
+func (h *Host) Prompt() { signal(h.control.wake) }
 
 // timer is for the coordinator's deadlines, which wait for machines.
 func (h *Host) timer() protocol.Millis { return protocol.Millis(h.Elapsed().Milliseconds()) }

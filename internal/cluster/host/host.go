@@ -84,12 +84,10 @@ type Surroundings struct {
 	// Propose takes the place of Replica.Submit for a log that holds commands as they
 	// are, and gives them to ApplyControl and Shard.ApplyCommand. It saves encoding them.
 	Propose func(group replica.GroupID, term uint64, command any, done func(result any, err error))
-	// ShardClock is for shards that each run in a time of their own. Their caller gives them their turns.
+	// ShardClock is for shards that each run in a time of their own. Their caller gives them their turns, and calls Prompt.
 	ShardClock func(grid.Shard) Clock
 	// PreviewWorkers is how many processors previews may take. The default is one.
 	PreviewWorkers int
-	// IdleStep, if not zero, is how often an idle coordinator has a turn.
-	IdleStep time.Duration
 }
 
 // Host is one server's running state machines. It is safe for concurrent use.

@@ -4,7 +4,6 @@ import (
 	"context"
 	"log/slog"
 	"slices"
-	"time"
 
 	"northmere.example/rebound/internal/cluster/host"
 	"northmere.example/rebound/internal/cluster/setup"
@@ -23,8 +22,6 @@ const (
 	shardCount = setup.DefaultShards
 	// While a request to a shard is open, the cells pause this often for its reply to be collected.
 	collectEvery protocol.Millis = 10
-	// idleStep is the longest that an idle coordinator may go without a turn, since each stops the cells.
-	idleStep = 30 * time.Second
 )
 
 // product is the strategy that is rebound itself. One host stands for whichever server leads each group.
@@ -46,6 +43,8 @@ type product struct {
 	log  commitLog
 	rows rows
 	lead lead
+	// prompted is when the coordinator last had a turn because the cells were at rest.
+	prompted protocol.Instant
 }
 
 func newProduct(s *simulation) *product {
@@ -61,7 +60,7 @@ func newProduct(s *simulation) *product {
 	}
 	m := model{p}
 	p.host = host.New(host.Surroundings{
-		Shards: shardCount, Scheduler: &s.tasks, Clock: m, Link: m, Log: log, Propose: m.propose, IdleStep: idleStep,
+		Shards: shardCount, Scheduler: &s.tasks, Clock: m, Link: m, Log: log, Propose: m.propose,
 		Found:        &control.Found{TimeZone: s.world.Run.TimeZone},
 		ShardClock:   func(id grid.Shard) host.Clock { return p.shards[id-1] },
 		ShardApplied: func(id grid.Shard, state *shard.State, result *shard.Result) { p.shards[id-1].applied(state, result) },
@@ -90,6 +89,10 @@ func (p *product) work() {
 	p.cluster.advance(p.now)
 	p.followCluster()
 	p.log.commit(p.now, p.apply)
+	if p.prompted != p.now {
+		p.prompted = p.now
+		p.host.Prompt()
+	}
 }
 
 func (p *product) apply(command any) any {
