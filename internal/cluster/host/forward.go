@@ -33,6 +33,8 @@ type call struct {
 	Readings []grid.MeterReading `wire:"4"`
 	Renew    bool                `wire:"5"`
 	Index    bool                `wire:"6"` // asks for the control group's
+	// For, if not zero, asks the server to pass the call on to that one, which the caller has no link to.
+	For replica.ServerID `wire:"7"`
 }
 
 // answer is the reply to a call.
@@ -118,10 +120,11 @@ func (h *Host) withLeader(ctx context.Context, group replica.GroupID, try attemp
 }
 
 // whileLeading makes one attempt. No answer comes from a leader that is paused, or
-// to a server that is cut off, so it ends once the leader is replaced or the majority is lost.
+// to a server that is cut off, so it ends once the leader is replaced, the way to it changes, or the majority is lost.
 func (h *Host) whileLeading(ctx context.Context, group replica.GroupID, try attempt) error {
 	changed := h.Node.Changed()
 	leader := h.Node.Leader(group)
+	via := h.via(leader)
 	if leader == 0 || !h.HasMajority() {
 		return schema.Errorf(schema.Unavailable, "this server cannot reach a majority of the cluster; try another")
 	}
@@ -129,7 +132,7 @@ func (h *Host) whileLeading(ctx context.Context, group replica.GroupID, try atte
 	defer cancel()
 	h.Go(func() {
 		defer cancel()
-		for h.Node.Leader(group) == leader && h.HasMajority() && h.pause(ctx, time.Second, changed) {
+		for h.Node.Leader(group) == leader && h.via(leader) == via && h.HasMajority() && h.pause(ctx, time.Second, changed) {
 			changed = h.Node.Changed()
 		}
 	})
@@ -169,6 +172,10 @@ func (h *Host) call(ctx context.Context, to replica.ServerID, c *call) (a answer
 	if to == h.Node.ID() {
 		return h.serve(ctx, c)
 	}
+	if via := h.via(to); via != 0 {
+		around := *c
+		c, around.For, to = &around, to, via
+	}
 	encoded, err := h.Node.Call(ctx, to, wire.Append(nil, c))
 	if err != nil {
 		return a, err
@@ -182,6 +189,16 @@ func (h *Host) call(ctx context.Context, to replica.ServerID, c *call) (a answer
 	return a, nil
 }
 
+// via returns the third server through which to call another, or zero if there is no need or no way.
+func (h *Host) via(to replica.ServerID) replica.ServerID {
+	for _, m := range h.Node.Status().Members {
+		if m.ID == to {
+			return m.Via
+		}
+	}
+	return 0
+}
+
 // Handle answers another server.
 func (h *Host) Handle(ctx context.Context, request []byte) ([]byte, error) {
 	if !closed(h.opened) {
@@ -193,9 +210,13 @@ func (h *Host) Handle(ctx context.Context, request []byte) ([]byte, error) {
 	}
 	var a answer
 	var err error
-	if c.Command != nil && h.Awake() != nil {
+	switch to := c.For; {
+	case c.Command != nil && h.Awake() != nil:
 		err = errPaused
-	} else {
+	case to != 0:
+		c.For = 0
+		return h.Node.Call(ctx, to, wire.Append(nil, &c))
+	default:
 		a, err = h.serve(ctx, &c)
 	}
 	if err != nil {

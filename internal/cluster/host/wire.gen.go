@@ -159,6 +159,9 @@ func (m *call) WriteWire(w *wire.Writer) {
 	if m.Index {
 		w.Bool(6, bool(m.Index))
 	}
+	if m.For != 0 {
+		w.Uint(7, uint64(m.For))
+	}
 }
 
 // ReadWire is for package wire.
@@ -186,6 +189,8 @@ func (m *call) ReadWire(r *wire.Reader) {
 			wire.ReadBool(r, &m.Renew)
 		case 6:
 			wire.ReadBool(r, &m.Index)
+		case 7:
+			wire.ReadUint(r, &m.For)
 		default:
 			r.Skip()
 		}
@@ -200,4 +205,5 @@ func (m *call) ClearWire() {
 	wire.Zero(&m.Readings)
 	wire.Zero(&m.Renew)
 	wire.Zero(&m.Index)
+	wire.Zero(&m.For)
 }

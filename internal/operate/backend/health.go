@@ -50,6 +50,9 @@ func (b *Backend) Health() schema.Health {
 			problem(schema.Degraded, "%s has not caught up", m.Name)
 		default:
 			health.ServersUp++
+			if m.Indirect {
+				problem(schema.Degraded, "the link to %s is down, so messages go through another server", m.Name)
+			}
 			if m.Stage != replica.Voting {
 				problem(schema.Degraded, "%s is %v", m.Name, m.Stage)
 			}

@@ -140,9 +140,8 @@ func (c *Core) Effects() Effects {
 			if envelope == nil || envelope.canWait() {
 				continue
 			}
-			if p.outbox[lane] = nil; p.address != "" {
-				c.effects.Send = append(c.effects.Send, Outbound{Address: p.address, Lane: lane, Envelope: envelope})
-			}
+			p.outbox[lane] = nil
+			c.post(p, lane, envelope)
 		}
 	}
 	effects := c.effects
@@ -172,10 +171,15 @@ func (c *Core) TickCanWait() bool {
 
 // Receive takes an envelope from a peer.
 func (c *Core) Receive(e *Envelope) {
+	if e.Via == c.self.ID {
+		c.passOn(e)
+		return
+	}
 	p := c.admit(e.From, e.To, e.Beacon)
 	if p == nil {
 		return
 	}
+	c.noteWay(p, e)
 	c.leaving, c.dismissed = c.leaving || e.Leaving, c.dismissed || e.Dismissed
 	if e.Word != nil {
 		c.hearWord(p, e.Word)
@@ -234,12 +238,15 @@ func (c *Core) group(id GroupID) *group {
 }
 
 func (c *Core) send(group GroupID, m *pb.Message) {
-	lane := 0
-	if m.GetType() == pb.MsgApp {
-		lane = 1 + int(group)%(Lanes-1)
-	}
-	e := c.envelope(c.peer(m.GetTo()), lane)
+	e := c.envelope(c.peer(m.GetTo()), laneOf(group, m))
 	e.Messages = append(e.Messages, Message{Group: group, Raft: m})
+}
+
+func laneOf(group GroupID, m *pb.Message) int {
+	if m.GetType() == pb.MsgApp {
+		return 1 + int(group)%(Lanes-1)
+	}
+	return 0
 }
 
 // envelope returns the one being filled for a peer's lane.

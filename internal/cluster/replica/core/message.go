@@ -38,6 +38,8 @@ type Envelope struct {
 	// ended. Its own copy of the roster may have been cut off before either.
 	Leaving   bool `wire:"7"`
 	Dismissed bool `wire:"8"`
+	// Via is the third server, if the envelope takes a detour.
+	Via ServerID `wire:"9"`
 }
 
 // canWait reports whether it holds only answers to heartbeats that confirm no read.
@@ -62,6 +64,8 @@ type Beacon struct {
 	Configured []ServerID `wire:"6"`
 	// Changes has the latest change of configuration in each group for which the sender knows no leader.
 	Changes []CommittedChange `wire:"7"`
+	// Indirect is those of Hears that it hears only by a detour.
+	Indirect []ServerID `wire:"8"`
 }
 
 // CommittedChange names a committed change of configuration.

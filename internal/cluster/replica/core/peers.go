@@ -37,8 +37,10 @@ type peer struct {
 	id          ServerID
 	address     string
 	incarnation uint64
-	// heard is when its last envelope came. It means nothing unless connected.
-	heard     ticks
+	// heard is when its last envelope came, and heardDirectly the last with no detour. They mean nothing unless connected.
+	heard, heardDirectly ticks
+	// linkDown means that its envelopes come only by a detour.
+	linkDown  bool
 	connected bool
 	patience  patience
 	beacon    Beacon
@@ -117,7 +119,7 @@ func (c *Core) tickPeers() {
 
 func (c *Core) sendBeacon(to ...*peer) {
 	beacon := &Beacon{
-		Address: c.address, Gated: !c.open(), Fit: c.fit(c.self.ID), Hears: c.heardLately(),
+		Address: c.address, Gated: !c.open(), Fit: c.fit(c.self.ID), Hears: c.heardLately(), Indirect: c.heardIndirectly(),
 		Pause: c.now < c.pausingUntil, Configured: c.configured(), Changes: c.leaderlessChanges(),
 	}
 	for _, p := range to {
@@ -171,11 +173,12 @@ func (c *Core) reachable(id ServerID) bool {
 	return id == c.self.ID || (c.hears(id) && slices.Contains(c.peer(id).beacon.Hears, c.self.ID))
 }
 
-// reachesMajority reports whether this server could win an election.
+// reachesMajority reports whether this server has its own links to a majority. Leaders
+// should, so that any two have a server between them, and can send snapshots to most.
 func (c *Core) reachesMajority() bool {
 	voters, reached := c.rosterGroup().configuration.Voters, 0
 	for _, id := range voters {
-		if c.reachable(id) {
+		if c.linked(id) {
 			reached++
 		}
 	}

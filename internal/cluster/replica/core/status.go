@@ -36,6 +36,9 @@ type MemberStatus struct {
 	Ready bool
 	// Fit means ready, and able and willing to lead.
 	Fit bool
+	// Indirect means reachable only by a detour. Via is then a server with links to both, or zero if none has.
+	Indirect bool
+	Via      ServerID
 }
 
 // GroupStatus is one server's replica of a group.
@@ -72,6 +75,7 @@ func (c *Core) Status() Status {
 		}
 		status.Members = append(status.Members, MemberStatus{
 			Member: m, Heard: c.hears(m.ID), Reachable: c.reachable(m.ID), Ready: c.ready(m.ID), Fit: c.fit(m.ID),
+			Indirect: c.reachable(m.ID) && !c.linked(m.ID), Via: c.via(m.ID),
 		})
 		if slices.Contains(awaited, m.ID) {
 			status.Waiting = append(status.Waiting, m.Name)

@@ -94,6 +94,13 @@ func (m *Beacon) WriteWire(w *wire.Writer) {
 			w.Break()
 		}
 	}
+	if len(m.Indirect) > 0 {
+		at := w.Begin(8)
+		for i := range m.Indirect {
+			w.PutUint(uint64(m.Indirect[i]))
+		}
+		w.End(at)
+	}
 }
 
 // ReadWire is for package wire.
@@ -123,6 +130,11 @@ func (m *Beacon) ReadWire(r *wire.Reader) {
 			end := r.Enter()
 			next.ReadWire(r)
 			r.Leave(end)
+		case 8:
+			rows := wire.Extend(&m.Indirect, r.Packed(wire.Varint))
+			for i := range rows {
+				wire.ReadUint(r, &rows[i])
+			}
 		default:
 			r.Skip()
 		}
@@ -138,6 +150,7 @@ func (m *Beacon) ClearWire() {
 	wire.Zero(&m.Hears)
 	wire.Zero(&m.Configured)
 	wire.Zero(&m.Changes)
+	wire.Zero(&m.Indirect)
 }
 
 // WriteWire is for package wire.
@@ -214,6 +227,9 @@ func (m *Envelope) WriteWire(w *wire.Writer) {
 	if m.Dismissed {
 		w.Bool(8, bool(m.Dismissed))
 	}
+	if m.Via != 0 {
+		w.Uint(9, uint64(m.Via))
+	}
 }
 
 // ReadWire is for package wire.
@@ -248,6 +264,8 @@ func (m *Envelope) ReadWire(r *wire.Reader) {
 			wire.ReadBool(r, &m.Leaving)
 		case 8:
 			wire.ReadBool(r, &m.Dismissed)
+		case 9:
+			wire.ReadUint(r, &m.Via)
 		default:
 			r.Skip()
 		}
@@ -264,6 +282,7 @@ func (m *Envelope) ClearWire() {
 	wire.Zero(&m.Checks)
 	wire.Zero(&m.Leaving)
 	wire.Zero(&m.Dismissed)
+	wire.Zero(&m.Via)
 }
 
 // WriteWire is for package wire.

@@ -184,7 +184,9 @@ func (t *Transport) serveLane(_ http.ResponseWriter, r *http.Request) {
 	for open := t.greeted(body, r.RemoteAddr); open; {
 		envelope := new(core.Envelope)
 		if open = frame.Read(body, envelope) == nil; open {
-			sender = envelope.From
+			if envelope.Via == 0 { // or it may be another server's, passed on
+				sender = envelope.From
+			}
 			t.config.Receive(envelope)
 		}
 	}

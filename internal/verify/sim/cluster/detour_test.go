@@ -1,0 +1,31 @@
+package cluster
+
+import "testing"
+
+func TestAReplicaBehindABrokenLinkStaysCurrent(t *testing.T) {
+	for name, ways := range map[string]struct{ out, back bool }{"both ways": {true, true}, "from the leader": {out: true}, "to the leader": {back: true}} {
+		t.Run(name, func(t *testing.T) {
+			tell(t, 3, func(s story) {
+				leader := s.leader()
+				far, third := s.others(leader)[0], s.others(leader)[1]
+				s.network.cut[route{leader, far}], s.network.cut[route{far, leader}] = ways.out, ways.back
+				s.wait(2 * second)
+				s.commit(leader)
+				read := false
+				far.process.input(func() { far.process.barrier(0, func() { read = true }) })
+				s.wait(second / 10)
+				if !read || s.leader() != leader {
+					t.Errorf("the far server has caught up: %v; the leader stayed: %v", read, s.leader() == leader)
+				}
+				via := func() uint64 { return far.process.core.Status().Members[leader.process.id-1].Via }
+				if via() != third.process.id {
+					t.Errorf("it would call the leader through server %d, want %d", via(), third.process.id)
+				}
+				s.network.heal()
+				if s.wait(second / 2); via() != 0 {
+					t.Error("the detour outlasts the fault")
+				}
+			})
+		})
+	}
+}
