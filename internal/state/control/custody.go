@@ -74,7 +74,7 @@ func (s *State) homeChanged(id, wasBehind string, in Lane) {
 		}
 		holder, move.changes = s.shardOf(move.behind), append(move.changes, followingChange{d.next(), in})
 	}
-	d.owe(holder, in, mark{kind: homeKey, id: row.ID})
+	d.owe(holder, in, mark{kind: HomeKey, id: row.ID})
 }
 
 // handOver gives a home that has been let go to the shard that it is now wished in.
@@ -85,7 +85,7 @@ func (s *State) handOver(departure shard.Departure, now protocol.Minute) {
 	}
 	row, _, _ := s.Directory.Home(move.home)
 	// The old holder's copy of the handover can go. No change waits for that, so it has a version of its own.
-	s.desired.owe(s.shardOf(move.behind), Bulk, mark{kind: homeKey, id: move.home})
+	s.desired.owe(s.shardOf(move.behind), Bulk, mark{kind: HomeKey, id: move.home})
 	s.followHome(s.shardOf(move.behind), s.shardOf(row.Transformer), now)
 	move.behind, move.handover = row.Transformer, departure.Handover
 	s.turn(move, Arrivals)
@@ -96,7 +96,7 @@ func (s *State) turn(move *custody, in Lane) {
 	move.epoch = s.desired.next()
 	lanes := s.desired.lanesOf(s.shardOf(move.behind))
 	for _, change := range move.changes {
-		following := mark{version: change.version, kind: homeKey, id: move.home}
+		following := mark{version: change.version, kind: HomeKey, id: move.home}
 		if change.lane == Urgent {
 			lanes[Urgent].add(following)
 		} else {

@@ -60,20 +60,20 @@ func (b *builder) add(key mark) {
 	b.added[key] = true
 	b.rows++
 	switch s, u := b.state, b.update; key.kind {
-	case settingsKey:
+	case SettingsKey:
 		u.Settings = &shard.Settings{Freeze: shard.Freeze{Frozen: s.freeze.Frozen}, Retain: s.retained}
-	case orderKey:
+	case OrderKey:
 		if e := s.event(key.event); e != nil {
 			u.Verdicts = append(u.Verdicts, e.verdict())
 		}
-	case zoneKey:
+	case ZoneKey:
 		if z := s.desired.zones.get(key.id); z != nil {
-			u.Weather, b.rows = append(u.Weather, z.Weather), b.rows+len(z.Points)/pointsPerRow
+			u.Weather, b.rows = append(u.Weather, z.pieces()...), b.rows+len(z.Points)/pointsPerRow
 		}
-	case transformerKey:
+	case TransformerKey:
 		row, _, _ := s.Directory.Transformer(key.id)
 		u.Transformers = append(u.Transformers, row)
-	case homeKey:
+	case HomeKey:
 		b.addHome(key.id)
 	}
 }
@@ -96,7 +96,7 @@ func (b *builder) addHome(id string) {
 		b.rows += handoverRows
 	}
 	// The home may have overtaken its transformer, in another lane.
-	b.add(mark{kind: transformerKey, id: home.Home.Transformer})
+	b.add(mark{kind: TransformerKey, id: home.Home.Transformer})
 	b.update.Homes = append(b.update.Homes, home)
 }
 
@@ -117,7 +117,7 @@ func (d *Delivered) apply(s *State, c *Command) (Outcome, error) {
 		s.handOver(departure, c.At.Minute())
 	}
 	for _, m := range marks {
-		if m.kind == homeKey && s.Holder(m.id) == d.Shard {
+		if m.kind == HomeKey && s.Holder(m.id) == d.Shard {
 			s.homeDelivered(m.id, d.Version)
 		}
 	}
@@ -141,7 +141,7 @@ func (d *Delivered) noteRejection(s *State, c *Command, r *shard.Rejection, mark
 		}
 	}
 	for _, m := range marks {
-		if r.Action == 0 && m.kind == homeKey && m.id == r.Home {
+		if r.Action == 0 && m.kind == HomeKey && m.id == r.Home {
 			refuse(m.version, "")
 		}
 	}

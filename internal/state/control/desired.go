@@ -46,14 +46,16 @@ func (l Lane) unless(restriction bool) Lane {
 	return l
 }
 
-type keyKind uint8
+// KeyKind says what a key names.
+type KeyKind uint8
 
+// The kinds of key.
 const (
-	settingsKey keyKind = iota
-	orderKey
-	zoneKey
-	transformerKey
-	homeKey
+	SettingsKey KeyKind = iota
+	OrderKey
+	ZoneKey
+	TransformerKey
+	HomeKey
 )
 
 // mark says that a change touched a key.
@@ -61,7 +63,7 @@ type mark struct {
 	version shard.Version    `wire:"1"`
 	id      string           `wire:"2"`
 	event   protocol.EventID `wire:"3"`
-	kind    keyKind          `wire:"4"`
+	kind    KeyKind          `wire:"4"`
 }
 
 // lane holds the marks that a shard has yet to answer, oldest first.
@@ -159,21 +161,21 @@ func (d *desired) owe(to grid.Shard, in Lane, m mark) {
 // settingsChanged tells every shard of the freeze and the retention.
 func (s *State) settingsChanged() {
 	for _, to := range s.Directory.Shards() {
-		s.desired.owe(to, Orders, mark{kind: settingsKey})
+		s.desired.owe(to, Orders, mark{kind: SettingsKey})
 	}
 }
 
 // orderChanged tells an event's shards of its verdict.
 func (s *State) orderChanged(e *event) {
 	for _, to := range e.audience() {
-		s.desired.owe(to, Orders, mark{kind: orderKey, event: e.order.Event})
+		s.desired.owe(to, Orders, mark{kind: OrderKey, event: e.order.Event})
 	}
 }
 
 // transformerChanged tells a transformer's shard of the row now in force.
 func (s *State) transformerChanged(id string, in Lane) {
 	row, to, _ := s.Directory.Transformer(id)
-	s.desired.owe(to, in, mark{kind: transformerKey, id: row.ID})
+	s.desired.owe(to, in, mark{kind: TransformerKey, id: row.ID})
 	s.useZone(row.WeatherZone, to)
 }
 

@@ -36,6 +36,7 @@ func WireMessages() []wire.Message {
 		new(Revise),
 		new(Revoke),
 		new(RevokeNode),
+		new(Series),
 		new(SetFreeze),
 		new(SetMedical),
 		new(SetSettings),
@@ -1341,6 +1342,48 @@ func (m *RevokeNode) ReadWire(r *wire.Reader) {
 func (m *RevokeNode) ClearWire() {
 	wire.Zero(&m.Name)
 	wire.Zero(&m.Below)
+}
+
+// WriteWire is for package wire.
+func (m *Series) WriteWire(w *wire.Writer) {
+	{
+		at := w.Enter(1)
+		m.Weather.WriteWire(w)
+		w.Leave(1, at)
+	}
+	if len(m.Given) > 0 {
+		for i := range m.Given {
+			at := w.Begin(2)
+			m.Given[i].WriteWire(w)
+			w.End(at)
+			w.Break()
+		}
+	}
+}
+
+// ReadWire is for package wire.
+func (m *Series) ReadWire(r *wire.Reader) {
+	for r.More() {
+		switch r.Field() {
+		case 1:
+			end := r.Enter()
+			m.Weather.ReadWire(r)
+			r.Leave(end)
+		case 2:
+			next := wire.Next(r, &m.Given)
+			end := r.Enter()
+			next.ReadWire(r)
+			r.Leave(end)
+		default:
+			r.Skip()
+		}
+	}
+}
+
+// ClearWire is for package wire.
+func (m *Series) ClearWire() {
+	m.Weather.ClearWire()
+	wire.Zero(&m.Given)
 }
 
 // WriteWire is for package wire.
@@ -3241,7 +3284,7 @@ func (m *transformerRow) ClearWire() {
 func (m *zone) WriteWire(w *wire.Writer) {
 	{
 		at := w.Enter(1)
-		m.Weather.WriteWire(w)
+		m.Series.WriteWire(w)
 		w.Leave(1, at)
 	}
 	if len(m.shards) > 0 {
@@ -3259,7 +3302,7 @@ func (m *zone) ReadWire(r *wire.Reader) {
 		switch r.Field() {
 		case 1:
 			end := r.Enter()
-			m.Weather.ReadWire(r)
+			m.Series.ReadWire(r)
 			r.Leave(end)
 		case 2:
 			rows := wire.Extend(&m.shards, r.Packed(wire.Varint))
@@ -3274,6 +3317,6 @@ func (m *zone) ReadWire(r *wire.Reader) {
 
 // ClearWire is for package wire.
 func (m *zone) ClearWire() {
-	m.Weather.ClearWire()
+	m.Series.ClearWire()
 	wire.Zero(&m.shards)
 }

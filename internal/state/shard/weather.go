@@ -12,12 +12,13 @@ type Zone struct {
 	Version      Version `wire:"2"`
 }
 
+// putWeather replaces a zone's points from the first given to the last. One update may have several pieces of a zone.
 func (a *applier) putWeather(weather grid.Weather, version Version) {
 	i := slices.IndexFunc(a.Weather, func(known Zone) bool { return known.Zone == weather.Zone })
 	if i < 0 {
 		i, a.Weather = len(a.Weather), append(a.Weather, Zone{Weather: grid.Weather{Zone: weather.Zone}})
 	}
-	if zone := &a.Weather[i]; version > zone.Version {
+	if zone := &a.Weather[i]; version >= zone.Version {
 		*zone = Zone{zone.With(weather.Points, a.now), version}
 	}
 }
