@@ -8,14 +8,10 @@ import (
 	"syscall"
 	_ "time/tzdata" // local times must not depend on the host's zone files
 
-	"northmere.example/rebound/internal/base/quiet"
 	"northmere.example/rebound/internal/operate/cli"
 )
 
 func main() {
-	if len(os.Args) > 1 && os.Args[1] == "gateway" {
-		quiet.Slacken()
-	}
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
 	status := cli.Run(ctx, os.Args[1:], os.Stdin, os.Stdout, os.Stderr)
 	stop()

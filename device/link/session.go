@@ -47,8 +47,6 @@ func (s *session) publish(payload []byte) error {
 	return s.conn.Send(packets)
 }
 
-func (*session) Prefetch() {}
-
 func (s *session) Receive(data []byte, now time.Time) (int, error) {
 	return mqtt.Each(data, func(p mqtt.Packet) error { return s.handle(p, now) })
 }

@@ -4,7 +4,6 @@ package main
 
 import (
 	"bufio"
-	"context"
 	"fmt"
 	"log"
 	"net"
@@ -13,12 +12,12 @@ import (
 	"os/user"
 	"path/filepath"
 	"runtime"
+	"runtime/debug"
 	"runtime/pprof"
 	"strings"
 	"time"
 
 	"northmere.example/rebound/experiments/edge/rig"
-	"northmere.example/rebound/internal/base/quiet"
 	"northmere.example/rebound/internal/cluster/identity"
 	"northmere.example/rebound/internal/edge/gateway"
 	"northmere.example/rebound/internal/edge/gateway/gatewaytest"
@@ -56,12 +55,11 @@ func run(program string, arguments ...string) {
 }
 
 func runGateway(dir, server string) {
-	quiet.Slacken()
+	debug.SetGCPercent(gateway.GCPercent)
 	credentials := rig.Must(identity.Load(dir))
 	g := rig.Must(gateway.Start(gateway.Config{
 		Address: "127.0.0.1:0", TLS: credentials.PublicTLS(), Upstream: relay.Upstream{Servers: []string{server}, TLS: credentials.DialTLS()},
 	}))
-	go g.TuneCollector(context.Background())
 	for g.Stats().Servers < servers {
 		time.Sleep(10 * time.Millisecond)
 	}

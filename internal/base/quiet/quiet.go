@@ -6,7 +6,6 @@
 //
 // An ordinary system call wakes the Go runtime's monitor thread, which then polls
 // every 20 µs in case the call blocks. Calls on a socket never do, so [Conn] makes them unannounced.
-// Where some must be made, as in accepting connections, [Slacken] has it poll less often.
 package quiet
 
 import "time"

@@ -139,9 +139,6 @@ func (g *Shard) reports(batch relay.Reports) input {
 		if o == nil {
 			return
 		}
-		for slot := range batch.Slots {
-			o.Prefetch(slot)
-		}
 		batch.Each(g.valid, func(slot grid.Slot, report *protocol.Report) { o.Report(now, slot, report) })
 	}
 }

@@ -92,7 +92,7 @@ func RunGateway(ctx context.Context, dir string, log *slog.Logger) error {
 		return err
 	}
 	defer devices.Close()
-	go devices.TuneCollector(ctx)
+	debug.SetGCPercent(gateway.GCPercent)
 	routes := http.NewServeMux()
 	routes.HandleFunc("GET /healthz", func(http.ResponseWriter, *http.Request) {})
 	routes.HandleFunc("GET /readyz", func(w http.ResponseWriter, _ *http.Request) {

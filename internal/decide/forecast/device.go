@@ -1,7 +1,6 @@
 package forecast
 
 import (
-	"northmere.example/rebound/internal/base/prefetch"
 	"northmere.example/rebound/internal/model/grid"
 	"northmere.example/rebound/protocol"
 )
@@ -38,7 +37,7 @@ func PossibleEnergy(rise protocol.WattHours, most protocol.Watts, during protoco
 	return rise >= 0 && float32(rise) <= 2*float32(most)*hours(during+SilentAfter)
 }
 
-// device is one enrolled device. The fields that each report writes come first, to share a cache line.
+// device is one enrolled device. The fields that each report writes come first, to share cache lines.
 type device struct {
 	sequence uint64
 	Reading
@@ -94,15 +93,6 @@ type deviceMemory struct {
 	resting     protocol.WattHours `wire:"18"` // its charge with no event
 	lately      mean               `wire:"19"` // its power when last left alone
 	household   mean               `wire:"20"` // its home's load, against the section's typical home
-}
-
-// Prefetch asks for the memory that Observe is about to need.
-func (m *Models) Prefetch(slot grid.Slot) {
-	if int(slot) < len(m.devices) {
-		prefetch.Value(&m.devices[slot].sequence)
-		prefetch.Value(&m.devices[slot].Reading)
-		prefetch.Value(&m.devices[slot].drift)
-	}
 }
 
 // Observe stores a report, unless a newer one has been seen.

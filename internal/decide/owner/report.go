@@ -5,7 +5,6 @@ import (
 	"math"
 	"slices"
 
-	"northmere.example/rebound/internal/base/prefetch"
 	"northmere.example/rebound/internal/model/grid"
 	"northmere.example/rebound/internal/state/shard"
 	"northmere.example/rebound/protocol"
@@ -52,18 +51,6 @@ type mailbag struct {
 	waiting []grid.Slot
 	// draining says that waiting is long, and was answered briskly in the last second.
 	draining bool
-}
-
-// Prefetch asks for the memory that a device's report is about to need. It was last used
-// ten seconds ago, so a host that names a whole batch first waits for it once, and not for each device.
-func (o *Owner) Prefetch(slot grid.Slot) {
-	if int(slot) < len(o.contacts) {
-		prefetch.Value(&o.contacts[slot].heard)
-		prefetch.Value(&o.contacts[slot].offered)
-		prefetch.Value(&o.state.Devices[slot].Standing)
-		prefetch.Value(&o.state.Devices[slot].Serial)
-		o.models.Prefetch(slot)
-	}
 }
 
 // Report takes one report. It keeps no reference to r.

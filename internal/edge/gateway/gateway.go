@@ -20,6 +20,10 @@ import (
 	"northmere.example/rebound/internal/edge/relay"
 )
 
+// GCPercent is the collector's setting for a process that is only a gateway.
+// Its heap is nearly all long-lived TLS state, so the usual room would be wasted.
+const GCPercent = 30
+
 // Config describes a gateway.
 type Config struct {
 	// Address is where devices connect.
@@ -44,7 +48,6 @@ type Gateway struct {
 	drops                      relay.Drops
 	logins, reports, downlinks atomic.Uint64
 	pacer                      pacer
-	collector                  *collector
 	started                    time.Time
 }
 
@@ -63,7 +66,6 @@ func Start(config Config) (*Gateway, error) {
 	// Resuming saves little next to what a ticket costs to make, and would not work across gateways.
 	g.tls.SessionTicketsDisabled = true
 	g.devices = newRegistry(connections, &g.drops)
-	g.collector = newCollector(g.devices.size)
 	g.relay = relay.Dial(config.Upstream, g.devices, &g.drops)
 	g.poller = poll.New(g.afterTurn)
 	g.running.Go(g.accept)

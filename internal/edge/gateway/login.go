@@ -70,7 +70,6 @@ func (g *Gateway) welcome(v *visitor) {
 	if err == nil {
 		return
 	}
-	g.collector.note()
 	if reason, ok := errors.AsType[mqtt.Reason](err); ok {
 		g.count(reason)
 		_ = conn.Send(mqtt.AppendRefusal(nil, connect, reason)) // it is closed either way

@@ -45,7 +45,6 @@ func (p *pacer) next(now time.Time, usual time.Duration, hurried bool) (telemetr
 }
 
 func (g *Gateway) expectAnswer() {
-	g.collector.note()
 	if g.pacer.expect() {
 		g.poller.Wake()
 	}

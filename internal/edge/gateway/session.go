@@ -7,7 +7,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"northmere.example/rebound/internal/base/prefetch"
 	"northmere.example/rebound/internal/edge/mqtt"
 	"northmere.example/rebound/internal/edge/poll"
 	"northmere.example/rebound/internal/edge/relay"
@@ -68,13 +67,6 @@ func (s *session) end(reason mqtt.Reason) {
 		s.send(mqtt.AppendDisconnect(nil, reason))
 		s.conn.Close(reason)
 	}
-}
-
-// Prefetch implements poll.Handler.
-func (s *session) Prefetch() {
-	prefetch.Value(s)
-	prefetch.Value(s.device)
-	prefetch.String(s.upTopic)
 }
 
 // Receive implements poll.Handler.

@@ -4,8 +4,6 @@ import (
 	"net"
 	"sync/atomic"
 	"time"
-
-	"northmere.example/rebound/internal/base/prefetch"
 )
 
 const (
@@ -82,7 +80,6 @@ func (l *loop) turn() (caughtUp bool) {
 	patience := idleWait
 	for range turnSize / groupSize {
 		group := l.queue.wait(room[:0], patience)
-		l.prefetch(group)
 		now := time.Now()
 		for _, fd := range group {
 			l.serve(fd, now)
@@ -93,25 +90,6 @@ func (l *loop) turn() (caughtUp bool) {
 		patience = 0
 	}
 	return false
-}
-
-// prefetch asks for what serving some connections will need. Ten seconds after they last spoke, none of it is in the cache.
-func (l *loop) prefetch(group []int) {
-	var room [groupSize]*Conn
-	conns := room[:0]
-	for _, fd := range group {
-		if c := l.conns[fd%loopSize].Load(); c != nil {
-			prefetch.Value(c)
-			conns = append(conns, c)
-		}
-	}
-	for _, c := range conns {
-		c.handler.Prefetch()
-	}
-	for _, c := range conns {
-		prefetch.Value(c.tls)
-		prefetch.Bytes(c.socket.filled)
-	}
 }
 
 func (l *loop) serve(fd int, now time.Time) {

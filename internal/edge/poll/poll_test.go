@@ -32,7 +32,6 @@ func (e *echo) Receive(data []byte, _ time.Time) (int, error) {
 	return used, e.conn.Send(data[:used])
 }
 
-func (e *echo) Prefetch()                    {}
 func (e *echo) Tick(time.Time) time.Duration { return time.Hour }
 func (e *echo) Closed(cause error)           { e.closed <- cause }
 

@@ -25,8 +25,6 @@ type Handler interface {
 	// Receive gets the bytes that it has not yet used, and returns how many it
 	// now has. It must not keep data, and must bound how much it leaves unused.
 	Receive(data []byte, now time.Time) (used int, err error)
-	// Prefetch is a chance to ask for the memory that Receive is about to need.
-	Prefetch()
 	// Tick is for timeouts. It is first called soon after Attach, and returns how long until the next call.
 	Tick(now time.Time) time.Duration
 	// Closed is the last call. Its cause is the first error, or the one given to Close.

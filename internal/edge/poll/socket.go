@@ -16,9 +16,6 @@ import (
 // kernelBufferBytes bounds what the system holds for a connection, in each direction.
 const kernelBufferBytes = 32 << 10
 
-// usualReadBytes covers a report in its TLS record.
-const usualReadBytes = 128
-
 // ErrSlowPeer means that a peer stopped reading.
 var ErrSlowPeer = errors.New("peer is not reading")
 
@@ -36,8 +33,6 @@ func (drained) Temporary() bool { return true }
 // detach, and then reads from bytes that the loop fetched and writes without waiting.
 type socket struct {
 	arrived []byte
-	// filled is where Read last put bytes, and so probably will again. It is kept only to be prefetched.
-	filled []byte
 
 	// mu keeps writers off a descriptor that is being closed, and so may be reused.
 	mu        sync.Mutex
@@ -95,7 +90,7 @@ func (s *socket) Read(b []byte) (int, error) {
 		return 0, errDrained
 	}
 	n := copy(b, s.arrived)
-	s.arrived, s.filled = s.arrived[n:], b[:min(n, usualReadBytes)]
+	s.arrived = s.arrived[n:]
 	return n, nil
 }
 

@@ -58,15 +58,6 @@ type Reports struct {
 // Bytes returns the size of the batch.
 func (r Reports) Bytes() int { return len(r.parcels) }
 
-// Slots yields the slot of each report, valid or not.
-func (r Reports) Slots(yield func(grid.Slot) bool) {
-	for grant := range r.parcels.all {
-		if !yield(grant.Slot) {
-			return
-		}
-	}
-}
-
 // Each visits the reports in order, skipping those whose grant is no longer
 // valid. The report is overwritten after each visit.
 func (r Reports) Each(valid func(Grant) bool, visit func(grid.Slot, *protocol.Report)) {
