@@ -115,3 +115,21 @@ The one collection that follows a surge, about 4 µs a device, falls between its
 | Connect, µs | 399, 372, 397 | 755, 786, 753 | 1.9 |
 
 Connects are still just short of twice. Mosquitto's cost 620 µs in the last round, so part of the better ratio is not ours.
+
+## Taken out again
+
+Prefetching, timer slack and the collector's watcher each saved about a tenth of a core or less on the whole fleet, and a report at rest is not on the critical path.
+They cost an assembly file, a method in every handler, a program that executes itself twice, and a goroutine that overrode the runtime. `experiments/edge/runtime-tuning.patch` brings all three back.
+It applies to "edge: drop prefetching, re-execution and the collector's watcher", and the older patches in that folder to commits before it.
+
+`go run ./experiments/edge -designs loop`, 15,000 devices, on a busy machine. Each build ran at the same time as one with the tuning.
+
+| | Runs | A steady report, µs | A connect, µs | KiB that a device adds, just after connecting |
+|---|---|---|---|---|
+| With all three | 5 | 9.0 to 11.3 | 426 to 491 | 5.1 to 5.2 |
+| Without, and the collector fixed at 50 | 3 | 10.3 to 12.0 | 476 to 541 | 6.8 to 7.0 |
+| **Fixed at 30, which ships** | 2 | 10.6, 11.8 | 508, 484 | 6.3, 6.2 |
+| Fixed at 15 | 2 | 10.3, 10.2 | 588, 560 | 5.7, 5.6 |
+
+So it costs about 1 µs a report, a tenth more for a connect, and 1.1 KiB a device, or 19 MB for a full gateway. The memory is probably what the watcher gave back after a burst.
+The owners' prefetching went too, and was not timed again; [it had saved](servers-at-rest.md) 12 ms of a core each second.
