@@ -51,11 +51,7 @@ type Message interface {
 type finisher interface{ FinishWire(*Reader) }
 
 // Append appends the encoding of m to b.
-func Append(b []byte, v any) []byte {
-	m, ok := v.(Message)
-	if !ok {
-		return appendPositional(b, v.(Coder))
-	}
+func Append(b []byte, m Message) []byte {
 	w := Writer{buf: b}
 	m.WriteWire(&w)
 	return w.buf
@@ -63,11 +59,7 @@ func Append(b []byte, v any) []byte {
 
 // Decode sets every numbered field of m from b, and keeps no reference to b.
 // After an error, m holds some part of the data.
-func Decode(b []byte, v any) error {
-	m, ok := v.(Message)
-	if !ok {
-		return decodePositional(b, v.(Coder))
-	}
+func Decode(b []byte, m Message) error {
 	r := Reader{buf: b, end: len(b)}
 	m.ClearWire()
 	m.ReadWire(&r)
