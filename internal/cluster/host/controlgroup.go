@@ -66,7 +66,7 @@ func limitsKey(id protocol.EventID) []byte {
 
 func (g *controlGroup) Apply(e replica.Entry, rows replica.Rows) any {
 	var command control.Command
-	if err := decodeEntry(e.Data, control.Format, &command); err != nil {
+	if err := decodeEntry(e.Data, &command); err != nil {
 		g.host.log.Error("refused a malformed control command", "index", e.Index, "error", err)
 		return applied{err: schema.Errorf(schema.Internal, "the command could not be read back: %v", err)}
 	}

@@ -11,7 +11,7 @@ package host
 
 import (
 	"context"
-	"encoding/binary"
+	"errors"
 	"fmt"
 	"log/slog"
 	"time"
@@ -209,12 +209,13 @@ func post[T any](queue chan<- T, item T) bool {
 // signal wakes a task that waits on a channel of capacity one.
 func signal(wake chan<- struct{}) { post(wake, struct{}{}) }
 
-// decodeEntry reads a log entry, which starts with its format. Every replica of
-// this release fails alike on a malformed entry, so that is only a refusal. An
-// entry of a later format may be one that others apply, so this server must stop.
-func decodeEntry(data []byte, format int64, command wire.Message) error {
-	if written, _ := binary.Varint(data); written > format {
-		panic(fmt.Sprintf("the log has an entry of format %d, and this release reads up to %d; upgrade this server", written, format))
+// decodeEntry reads a log entry. Every replica of this release fails alike on a
+// malformed entry, so that is only a refusal. An entry from a later release may
+// be one that others apply, so this server must stop.
+func decodeEntry(data []byte, command wire.Message) error {
+	err := wire.Decode(data, command)
+	if errors.Is(err, wire.ErrNewer) {
+		panic(fmt.Sprint("cannot apply an entry of the log: ", err))
 	}
-	return wire.Decode(data, command)
+	return err
 }

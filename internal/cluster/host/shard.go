@@ -61,7 +61,7 @@ func newShard(h *Host, id grid.Shard) *Shard {
 // Apply implements replica.StateMachine.
 func (g *Shard) Apply(e replica.Entry, rows replica.Rows) any {
 	command := new(shard.Command)
-	if err := decodeEntry(e.Data, shard.Format, command); err != nil {
+	if err := decodeEntry(e.Data, command); err != nil {
 		g.host.log.Error("refused a malformed command", "shard", g.id, "index", e.Index, "error", err)
 		return err
 	}

@@ -22,8 +22,7 @@ import (
 // State is one shard. Transformers, sections, homes and devices are known by
 // their positions here, which never change and are never reused.
 type State struct {
-	_      wire.Stamp `wire:"1"`
-	Format int        `wire:"-"`
+	_ wire.Stamp `wire:"1"`
 	// Generation is that of new plan versions. A restore from backup raises it.
 	Generation uint32 `wire:"2"`
 	// Frozen stops all booking. Plans already released are still served.
