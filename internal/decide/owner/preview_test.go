@@ -3,6 +3,7 @@ package owner_test
 import (
 	"reflect"
 	"testing"
+	"time"
 
 	"northmere.example/rebound/internal/decide/owner"
 )
@@ -31,4 +32,23 @@ func TestAPreviewIsOfASnapshotAndHoldsUpNothing(t *testing.T) {
 	if r.replies[abandoned].Err == nil || len(aside) != 2 {
 		t.Error("an abandoned preview was worked out")
 	}
+}
+
+// BenchmarkPreview reports how long a section of 5,000 homes keeps its owner, and how long it is aside.
+func BenchmarkPreview(b *testing.B) {
+	r := newRig(b, 500, 20)
+	order := r.order(1)
+	var aside time.Duration
+	sections := 0
+	r.owner.SetAside(func(work, then func()) {
+		began := time.Now()
+		work()
+		aside, sections = aside+time.Since(began), sections+1
+		then()
+	})
+	for b.Loop() {
+		r.ask(owner.Request{Preview: &order})
+	}
+	b.ReportMetric((b.Elapsed()-aside).Seconds()*1000/float64(sections), "owner-ms/section")
+	b.ReportMetric(aside.Seconds()*1000/float64(sections), "aside-ms/section")
 }
