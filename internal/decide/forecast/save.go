@@ -98,6 +98,23 @@ func (m *Models) Restore(encoded []byte) error {
 	return nil
 }
 
+// SaveDevice encodes what has been learned about one device, for another shard.
+func (m *Models) SaveDevice(slot grid.Slot) []byte {
+	d := &m.devices[slot]
+	return wire.Append(nil, &savedDevice{Mode: d.Mode, Power: d.Power, deviceMemory: d.deviceMemory})
+}
+
+// RestoreDevice takes what SaveDevice gave, once the device has been set.
+func (m *Models) RestoreDevice(slot grid.Slot, encoded []byte) error {
+	var saved savedDevice
+	if err := wire.Decode(encoded, &saved); err != nil {
+		return fmt.Errorf("restore a moved device's model: %w", err)
+	}
+	saved.Slot = slot
+	m.restoreDevice(&saved)
+	return nil
+}
+
 func (m *Models) restoreDevice(from *savedDevice) {
 	if int(from.Slot) >= len(m.devices) || m.devices[from.Slot].plant != from.plant {
 		return

@@ -26,6 +26,7 @@ type transformer struct {
 func (o *Owner) follow(result *shard.Result) {
 	if len(result.Transformers) > 0 {
 		o.followFleet(result)
+		o.takeModels(result.Learned)
 	}
 	o.followDevices(result.Devices)
 	o.forgetCredential(result.Revoked, false)
@@ -69,7 +70,9 @@ func (o *Owner) followFleet(result *shard.Result) {
 		o.models.SetTransformer(s.Transformers[t].Transformer)
 		o.touch(t)
 		o.transformers[t].tracedUntil = 0
-		o.sections[s.Transformers[t].Section].urgent = true
+		// Both ends of a move are saved soon, so that a new owner finds the home's stays joined up.
+		section := o.sections[s.Transformers[t].Section]
+		section.urgent, section.totalledAt = true, 0
 	}
 	for _, slot := range result.Devices {
 		if d := &s.Devices[slot]; d.Standing == shard.Gone {

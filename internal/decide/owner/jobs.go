@@ -79,7 +79,10 @@ func (o *Owner) change(id uint64, change shard.Change) {
 		o.reply(id, Reply{}, schema.Errorf(schema.Internal, "only a shard's owner can make a change of kind %T", change))
 		return
 	}
-	command := o.propose(change, func(result *shard.Result) { o.reply(id, Reply{Receipt: result.Receipt}, result.Err) })
 	update, ok := change.(*shard.Update)
+	if ok {
+		change = o.withModels(update)
+	}
+	command := o.propose(change, func(result *shard.Result) { o.reply(id, Reply{Receipt: result.Receipt}, result.Err) })
 	command.OrdersOnly = ok && !update.HasRows()
 }

@@ -110,7 +110,14 @@ func (s *section) released(except protocol.EventID) []planner.Order {
 // offer asks the planner what the section can give to an order's unanswered minutes, on top of all that it has promised.
 func (s *section) offer(order *shard.Order) planner.Offer {
 	planned, _ := s.order(order)
-	return s.planner.Offer(s.owner.now, s, s.released(order.Event), planned)
+	o := s.owner
+	offer := s.planner.Offer(o.now, s, s.released(order.Event), planned)
+	// Replicas would refuse such an offer as often as it was made, and the section would get no further.
+	if o.state.Allows(&shard.Promise{Order: *order, Firm: offer.Firm, Beside: offer.Beside}, s.index, o.now.Minute()) != nil {
+		o.stats.BookingsRefused++
+		return planner.Offer{Capped: true}
+	}
+	return offer
 }
 
 // owes reports whether the section has yet to answer an event's latest revision.

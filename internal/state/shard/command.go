@@ -76,6 +76,8 @@ type Result struct {
 	Refused []Refusal
 	// Revoked lists the devices that have a new credential, and Reset those of them that lost their storage.
 	Revoked, Reset []grid.Slot
+	// Learned has the models of the devices that have come from other shards.
+	Learned []Learned
 	// Receipt answers an Update.
 	Receipt Receipt
 }

@@ -25,6 +25,13 @@ type Handover struct {
 	_          wire.Stamp  `wire:"1"`
 	travellers []traveller `wire:"2"`
 	actions    ActionLog   `wire:"3"`
+	learned    []Learned   `wire:"20"`
+}
+
+// Learned is a device's model, as package forecast coded it. Without it, a moved home's baseline would be a guess.
+type Learned struct {
+	Device string `wire:"1"`
+	Model  []byte `wire:"2"`
 }
 
 type traveller struct {
@@ -34,8 +41,8 @@ type traveller struct {
 }
 
 // letGo takes a home out of the shard, and keeps its handover until the control group has it.
-func (a *applier) letGo(home *Home, epoch Version) {
-	h := Handover{actions: home.Actions}
+func (a *applier) letGo(home *Home, epoch Version, learned []Learned) {
+	h := Handover{actions: home.Actions, learned: learned}
 	for _, slot := range a.everyDeviceOf(home) {
 		h.travellers = append(h.travellers, a.pack(slot))
 	}
@@ -84,7 +91,7 @@ func (a *applier) arrive(row grid.Home, handover []byte) error {
 	}
 	a.putHome(row)
 	home := a.FindHome(row.ID)
-	home.Actions = h.actions
+	home.Actions, a.result.Learned = h.actions, append(a.result.Learned, h.learned...)
 	for _, t := range h.travellers {
 		slot := a.slotFor(t.device.ID)
 		// Its positions were those of the other shard, and one that is Gone gets no account to put them right.

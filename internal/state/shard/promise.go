@@ -40,15 +40,20 @@ func (p *Promise) check(a *applier, section int32) error {
 	if !p.answers(a.Event(p.Order.Event), section) || p.Order.Event < a.FirstEvent {
 		return ErrStale
 	}
-	span := a.Unanswered(&p.Order, section)
+	return a.Allows(p, section, a.now)
+}
+
+// Allows returns why a section cannot add a promise to those that it has made, or nil. It trusts no forecast, and so is a wide bound.
+func (s *State) Allows(p *Promise, section int32, now protocol.Minute) error {
+	span := s.Unanswered(&p.Order, section)
 	if p.Firm < 0 {
 		return fmt.Errorf("promise of %d W is negative", p.Firm)
 	} else if p.Firm == 0 || span.Empty() {
 		return nil
 	}
 	total := commitment.Flat(span, commitment.Watts(p.Firm))
-	for _, e := range a.Events {
-		if e.Event == p.Order.Event || e.End <= a.now || !commitment.Touch(e.Cut(), p.Order.Cut()) {
+	for _, e := range s.Events {
+		if e.Event == p.Order.Event || e.End <= now || !commitment.Touch(e.Cut(), p.Order.Cut()) {
 			continue
 		}
 		promised := e.Promised(section)
@@ -58,7 +63,7 @@ func (p *Promise) check(a *applier, section int32) error {
 		total = total.Plus(promised.Within(span))
 	}
 	peak, _ := total.Peak()
-	if rated := a.Resources(span, a.Sections[section].Transformers...).Rated; peak > rated {
+	if rated := s.Resources(span, s.Sections[section].Transformers...).Rated; peak > rated {
 		return fmt.Errorf("promises would come to %d W, and the section's devices are rated at %d W", peak, rated)
 	}
 	return nil

@@ -46,6 +46,8 @@ type HomeUpdate struct {
 	Handover []byte `wire:"5"`
 	// Leave, if not zero, is the epoch of the move for which the shard must let the home go.
 	Leave Version `wire:"6"`
+	// Learned is added by the owner of the shard that the home leaves, and goes into the handover.
+	Learned []Learned `wire:"20"`
 }
 
 // Action is something done to a home once, which no later value replaces. Set exactly one field besides Number.
@@ -160,7 +162,7 @@ func (u *HomeUpdate) enter(a *applier) error {
 	}
 	a.act(home, u.Actions)
 	if u.Leave != 0 {
-		a.letGo(home, u.Leave)
+		a.letGo(home, u.Leave, u.Learned)
 	}
 	return nil
 }

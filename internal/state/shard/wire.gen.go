@@ -27,6 +27,7 @@ func WireMessages() []wire.Message {
 		new(Home),
 		new(HomeUpdate),
 		new(Learn),
+		new(Learned),
 		new(Limit),
 		new(NoteMarks),
 		new(Order),
@@ -869,6 +870,14 @@ func (m *Handover) WriteWire(w *wire.Writer) {
 		m.actions.WriteWire(w)
 		w.Leave(3, at)
 	}
+	if len(m.learned) > 0 {
+		for i := range m.learned {
+			at := w.Begin(20)
+			m.learned[i].WriteWire(w)
+			w.End(at)
+			w.Break()
+		}
+	}
 }
 
 // ReadWire is for package wire.
@@ -885,6 +894,11 @@ func (m *Handover) ReadWire(r *wire.Reader) {
 			end := r.Enter()
 			m.actions.ReadWire(r)
 			r.Leave(end)
+		case 20:
+			next := wire.Next(r, &m.learned)
+			end := r.Enter()
+			next.ReadWire(r)
+			r.Leave(end)
 		default:
 			r.Skip()
 		}
@@ -895,6 +909,7 @@ func (m *Handover) ReadWire(r *wire.Reader) {
 func (m *Handover) ClearWire() {
 	wire.Zero(&m.travellers)
 	m.actions.ClearWire()
+	wire.Zero(&m.learned)
 }
 
 // WriteWire is for package wire.
@@ -1018,6 +1033,14 @@ func (m *HomeUpdate) WriteWire(w *wire.Writer) {
 	if m.Leave != 0 {
 		w.Uint(6, uint64(m.Leave))
 	}
+	if len(m.Learned) > 0 {
+		for i := range m.Learned {
+			at := w.Begin(20)
+			m.Learned[i].WriteWire(w)
+			w.End(at)
+			w.Break()
+		}
+	}
 }
 
 // ReadWire is for package wire.
@@ -1044,6 +1067,11 @@ func (m *HomeUpdate) ReadWire(r *wire.Reader) {
 			wire.ReadBytes(r, &m.Handover)
 		case 6:
 			wire.ReadUint(r, &m.Leave)
+		case 20:
+			next := wire.Next(r, &m.Learned)
+			end := r.Enter()
+			next.ReadWire(r)
+			r.Leave(end)
 		default:
 			r.Skip()
 		}
@@ -1058,6 +1086,7 @@ func (m *HomeUpdate) ClearWire() {
 	wire.Zero(&m.Actions)
 	wire.Zero(&m.Handover)
 	wire.Zero(&m.Leave)
+	wire.Zero(&m.Learned)
 }
 
 // WriteWire is for package wire.
@@ -1108,6 +1137,36 @@ func (m *Learn) ClearWire() {
 	wire.Zero(&m.Models)
 	wire.Zero(&m.Totals)
 	wire.Zero(&m.Finals)
+}
+
+// WriteWire is for package wire.
+func (m *Learned) WriteWire(w *wire.Writer) {
+	if m.Device != "" {
+		w.String(1, string(m.Device))
+	}
+	if len(m.Model) > 0 {
+		w.Bytes(2, m.Model)
+	}
+}
+
+// ReadWire is for package wire.
+func (m *Learned) ReadWire(r *wire.Reader) {
+	for r.More() {
+		switch r.Field() {
+		case 1:
+			wire.ReadString(r, &m.Device)
+		case 2:
+			wire.ReadBytes(r, &m.Model)
+		default:
+			r.Skip()
+		}
+	}
+}
+
+// ClearWire is for package wire.
+func (m *Learned) ClearWire() {
+	wire.Zero(&m.Device)
+	wire.Zero(&m.Model)
 }
 
 // WriteWire is for package wire.
