@@ -7,6 +7,8 @@ step. Imports, weather, freezes and moves of homes have the same shape: one deci
 
 ## One outbox for everything
 
+[Versioned desired state](desired-state.md) has since replaced it.
+
 Each of these could have had a state machine of its own in the control group. We gave every shard one durable, ordered
 outbox instead. An operator's command is applied once, in one log, and what the shards must do is queued in the same entry.
 The coordinator sends each queue's head and commits that it arrived. It keeps nothing that matters, so a new leader has nothing to recover.

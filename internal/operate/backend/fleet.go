@@ -1,6 +1,7 @@
 package backend
 
 import (
+	"cmp"
 	"context"
 	"crypto/rand"
 	"crypto/sha256"
@@ -55,6 +56,8 @@ func (b *Backend) ImportFleet(ctx context.Context, by string, fleet grid.Fleet, 
 	// An import that changes nothing is committed too if it has an id, so that a late copy of it changes nothing either.
 	if parts := control.Split(changed); !repeated && (len(parts) > 0 || command.RequestID != "") {
 		if err = b.stage(ctx, by, change, parts); err == nil {
+			// A large import can outlast its leader. With an id, the repeat gets the first copy's answer.
+			command.RequestID = cmp.Or(command.RequestID, change.Staging)
 			first, err = b.submit(ctx, command)
 		}
 		if err != nil {

@@ -23,7 +23,8 @@ func arrivalAt(transformer string, handover []byte, version shard.Version) *shar
 	return &shard.Update{Version: version, Homes: []shard.HomeUpdate{arriving}}
 }
 
-func (r *replica) letGo(home string, epoch shard.Version) (handover []byte) {
+// letGo sends home "a" away.
+func (r *replica) letGo(epoch shard.Version) (handover []byte) {
 	r.Helper()
-	return r.must(departure(home, epoch)).Receipt.Departures[0].Handover
+	return r.must(departure("a", epoch)).Receipt.Departures[0].Handover
 }

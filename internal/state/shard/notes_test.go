@@ -63,8 +63,8 @@ func (r *replica) holdNextPlan() {
 func TestNoteMarksMoveWithTheHome(t *testing.T) {
 	from, to := newReplica(t), newReplica(t)
 	from.expectRecorded("before the move", 1, note(1, 0, -1))
-	to.letGo("a", 1)
-	to.must(arrivalAt("t", from.letGo("a", 1), 2))
+	to.letGo(1)
+	to.must(arrivalAt("t", from.letGo(1), 2))
 	to.expectRecorded("a repeat after the move", 0, note(1, 0, -1))
 	to.expectRecorded("a reset after the move", 1, note(1, 0, 120))
 }

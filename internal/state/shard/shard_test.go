@@ -223,8 +223,8 @@ func TestMoveBetweenShardsHandsOverCounterAndPlans(t *testing.T) {
 	from.must(from.booking("a", turn+60))
 	from.must(&shard.Revoke{Device: "a", Serial: 3})
 
-	handover := from.letGo("a", 1)
-	if !bytes.Equal(handover, from.letGo("a", 1)) {
+	handover := from.letGo(1)
+	if !bytes.Equal(handover, from.letGo(1)) {
 		t.Error("a repeat gave another handover")
 	}
 	arrival := arrivalAt("v", handover, 2)
@@ -238,7 +238,7 @@ func TestMoveBetweenShardsHandsOverCounterAndPlans(t *testing.T) {
 	if to.must(arrival); to.account("a").Held != 2 {
 		t.Error("a repeat of the arrival undid an acknowledgement")
 	}
-	from.must(arrivalAt("t", to.letGo("a", 3), 4))
+	from.must(arrivalAt("t", to.letGo(3), 4))
 	if from.account("a").Held != 2 || from.granted("t", turn+90) != pump {
 		t.Errorf("after moving back: %+v, with %d W granted", from.account("a"), from.granted("t", turn+90))
 	}
@@ -249,7 +249,7 @@ func TestRevocationOutlastsUnenrolmentAndAMove(t *testing.T) {
 	from.must(&shard.Revoke{Device: "a", Serial: 3})
 	from.must(&shard.Unenrol{Home: "a"})
 	to.must(&shard.Enrol{Fleet: grid.Fleet{Transformers: []grid.Transformer{{ID: "v", Feeder: "oak", Limit: pump}}}})
-	to.must(arrivalAt("v", from.letGo("a", 1), 2))
+	to.must(arrivalAt("v", from.letGo(1), 2))
 	if _, serial, _ := to.Lookup("a"); serial != 3 {
 		t.Errorf("the serial is %d", serial)
 	}
