@@ -9,6 +9,9 @@ import (
 // unlimited is the cap of a device that no plan restrains.
 const unlimited protocol.Watts = math.MaxInt32
 
+// Under a plan the time is saved every passedEvery, so a clock that has stopped for longer is found out.
+const passedEvery protocol.Minute = 15
+
 // govern sets the mode for the coming tick, and returns the most that the device may draw in it.
 // fallbackDraw is what it may draw in the on part of a no-clock duty cycle.
 func (f *Follower) govern(timer protocol.Millis, fallbackDraw protocol.Watts) protocol.Watts {
@@ -17,17 +20,17 @@ func (f *Follower) govern(timer protocol.Millis, fallbackDraw protocol.Watts) pr
 	}
 	m := &f.memory
 	f.mode = protocol.ModeNormal
-	if m.Plan == nil && m.OverrideUntil == 0 {
+	if f.Plan() == nil && !f.overridden() {
 		return unlimited
 	}
 	if f.clock.known {
-		f.expire(timer)
+		f.passTime(timer)
 	}
 	switch {
-	case m.OverrideUntil != 0:
+	case f.overridden():
 		f.mode = protocol.ModeOverride
 		return unlimited
-	case m.Plan == nil:
+	case f.Plan() == nil:
 		return unlimited
 	case !f.clock.known:
 		return f.fallbackCap(timer, fallbackDraw)
@@ -44,19 +47,15 @@ func (f *Follower) govern(timer protocol.Millis, fallbackDraw protocol.Watts) pr
 	return limit
 }
 
-// expire drops what has surely ended, so that losing the clock later cannot bring it back.
-func (f *Follower) expire(timer protocol.Millis) {
+// passTime notes what has surely ended, so that losing the clock later cannot bring it back.
+// A clock that is put back can, since then it had not ended at all.
+func (f *Follower) passTime(timer protocol.Millis) {
 	m := &f.memory
 	earliest, _ := f.clock.bounds(timer)
-	overrideEnded := m.OverrideUntil != 0 && earliest >= m.OverrideUntil.Start()
-	planEnded := m.Plan != nil && earliest.Add(-protocol.ClockTolerance) >= f.terms.end.Start()
-	if overrideEnded {
-		m.OverrideUntil = 0
-	}
-	if planEnded {
-		m.Plan, m.Engaged = nil, false
-	}
-	if overrideEnded || planEnded || m.Clockless != 0 {
+	before, planned, overridden := m.Passed, f.Plan() != nil, f.overridden()
+	m.Passed = earliest.Add(-protocol.ClockTolerance).Minute()
+	stale := planned && m.Passed/passedEvery != before/passedEvery || m.Passed < before-1
+	if stale || planned != (f.Plan() != nil) || overridden != f.overridden() || m.Clockless != 0 {
 		m.Clockless = 0
 		f.save()
 	}

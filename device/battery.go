@@ -53,7 +53,7 @@ func (b *Battery) Follow(timer protocol.Millis, charge Charge, wish protocol.Wat
 
 // supply returns what the plan has the battery supply, and whether it names a discharge for this minute.
 func (b *Battery) supply(timer protocol.Millis, charge Charge) (supply protocol.Watts, planned bool) {
-	plan := b.memory.Plan
+	plan := b.Plan()
 	if plan == nil || !b.clock.known || b.mode == protocol.ModeOverride || b.clock.now(timer).Minute() >= b.terms.dischargeEnd {
 		return 0, false
 	}

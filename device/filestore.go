@@ -1,9 +1,11 @@
 package device
 
 import (
+	"bytes"
 	"encoding/json"
 	"errors"
 	"fmt"
+	"hash/crc32"
 	"io/fs"
 	"os"
 
@@ -11,32 +13,49 @@ import (
 )
 
 // FileStore is the path of a file that holds a Memory. A power cut leaves the old contents or the new.
+//
+// The file has the memory twice, each as a checksum, a space and JSON on one line, so that damage to one half loses nothing.
 type FileStore string
 
-// Load returns what was last saved, or a zero Memory if nothing was.
+// Load returns what was last saved, or a zero Memory if nothing was. If that cannot be read it returns
+// the cause and a Memory that is marked Lost. Log the one, and boot with the other: the house still needs heat.
 func (s FileStore) Load() (Memory, error) {
-	var m Memory
 	data, err := os.ReadFile(string(s))
 	if errors.Is(err, fs.ErrNotExist) {
-		return m, nil
+		return Memory{}, nil
 	}
 	if err != nil {
-		return m, err
+		return Memory{Lost: true}, err
 	}
-	if err = json.Unmarshal(data, &m); err == nil && m.Plan != nil {
+	var m Memory
+	if err = json.Unmarshal(soundCopy(data), &m); err == nil && m.Plan != nil {
 		err = m.Plan.Validate()
 	}
 	if err != nil {
-		return Memory{}, fmt.Errorf("%s is damaged; the device needs a factory reset: %w", s, err)
+		return Memory{Lost: true}, fmt.Errorf("%s is damaged; the device needs a factory reset: %w", s, err)
 	}
 	return m, nil
 }
 
+// soundCopy returns the JSON of a copy whose checksum holds, or else the whole file, which is JSON only if it predates checksums.
+func soundCopy(file []byte) []byte {
+	first, _, _ := bytes.Cut(file, []byte("\n"))
+	for _, line := range [][]byte{first, file[len(file)/2:]} {
+		line = bytes.TrimSuffix(line, []byte("\n"))
+		if _, text, _ := bytes.Cut(line, []byte(" ")); len(text) > 0 && bytes.Equal(line, seal(text)) {
+			return text
+		}
+	}
+	return file
+}
+
+func seal(text []byte) []byte { return fmt.Appendf(nil, "%08x %s", crc32.ChecksumIEEE(text), text) }
+
 // Save implements Store.
 func (s FileStore) Save(m *Memory) error {
-	data, err := json.Marshal(m)
+	text, err := json.Marshal(m)
 	if err != nil {
 		return err
 	}
-	return durable.WriteFile(string(s), data)
+	return durable.WriteFile(string(s), bytes.Repeat(append(seal(text), '\n'), 2))
 }

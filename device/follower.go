@@ -10,6 +10,7 @@
 //
 // Every call takes the reading of a timer that never runs backwards within one
 // boot. Nothing here depends on being connected, so losing contact changes nothing.
+// Nor does it depend on the Store: if that fails the device goes on heating, and says so in its reports.
 // Values are not safe for concurrent use.
 package device
 
@@ -64,9 +65,7 @@ func newFollower(boot Boot) (Follower, error) {
 	if boot.PowerLost != 0 && len(f.memory.Notes) < maxPowerCutNotes {
 		f.note(boot.Timer, protocol.Note{Kind: protocol.NotePowerCut, At: boot.PowerLost})
 	}
-	if err := f.store.Save(&f.memory); err != nil {
-		return Follower{}, fmt.Errorf("device: saving at start: %w", err)
-	}
+	f.save()
 	return f, nil
 }
 
@@ -74,7 +73,26 @@ func newFollower(boot Boot) (Follower, error) {
 func (f *Follower) Held() protocol.Version { return f.memory.Held }
 
 // Plan returns the plan that the device follows, or nil if it has none or that has ended.
-func (f *Follower) Plan() *protocol.Plan { return f.memory.Plan }
+func (f *Follower) Plan() *protocol.Plan {
+	if f.memory.Passed >= f.terms.end {
+		return nil
+	}
+	return f.memory.Plan
+}
+
+// Fault says whether the device's storage has failed. Every report tells the dispatcher.
+func (f *Follower) Fault() protocol.Fault {
+	switch {
+	case f.memory.Lost:
+		return protocol.FaultMemoryLost
+	case f.unsaved:
+		return protocol.FaultCannotSave
+	}
+	return 0
+}
+
+// overridden reports whether an override had yet to end when the time was last known.
+func (f *Follower) overridden() bool { return f.memory.OverrideUntil > f.memory.Passed }
 
 // Mode returns what governed the last Step.
 func (f *Follower) Mode() protocol.Mode { return f.mode }
@@ -85,11 +103,12 @@ func (f *Follower) Receive(timer protocol.Millis, d *protocol.Downlink) (reportN
 	if d.Time != 0 && f.clock.answer(timer, f.memory.Boots, d.TimeEcho, d.Time) {
 		f.dateNotes(timer)
 		f.rememberDoubt(timer)
+		f.passTime(timer)
 	} else if d.Time == 0 && d.TimeEcho != 0 && askedInBoot(d.TimeEcho, f.memory.Boots) {
 		f.undated = nil // the dispatcher cannot tell the time either, and a note with none beats no note
 	}
 	f.forgetNotes(d.Recorded)
-	if p := d.Plan; p != nil {
+	if p := d.Plan; p != nil && !f.memory.Lost {
 		newest := max(f.memory.Held, f.memory.Declined)
 		if p.Version <= newest {
 			reportNow = p.Version == newest // a repeat means that the acknowledgement was lost
@@ -98,7 +117,7 @@ func (f *Follower) Receive(timer protocol.Millis, d *protocol.Downlink) (reportN
 			reportNow = f.clock.hurry()
 		}
 	}
-	if f.offered != nil && f.clock.confirmed {
+	if f.offered != nil && f.clock.settled() {
 		reportNow = f.decide(timer) || reportNow
 	}
 	if d.AskPlan && f.memory.Held != 0 {
@@ -127,13 +146,14 @@ func (f *Follower) decide(timer protocol.Millis) bool {
 	f.offered = nil
 	if _, latest := f.clock.bounds(timer); latest.Minute() < plan.AdoptBy {
 		next.Held, next.Plan = plan.Version, plan
+		next.Engaged = next.Engaged && f.Plan() != nil
 	} else {
 		next.Declined = plan.Version
 	}
-	if f.store.Save(&next) != nil {
+	if f.unsaved = f.store.Save(&next) != nil; f.unsaved {
 		return false // the dispatcher repeats the plan
 	}
-	f.memory, f.caps, f.terms, f.unsaved = next, cursor{}, termsOf(next.Plan), false
+	f.memory, f.caps, f.terms = next, cursor{}, termsOf(next.Plan)
 	return true
 }
 
@@ -141,10 +161,10 @@ func (f *Follower) decide(timer protocol.Millis) bool {
 // plan, whichever is later. Newer plans do not end it. It reports whether
 // there was anything to override; if so, send a report now.
 func (f *Follower) Override(timer protocol.Millis, until protocol.Minute) bool {
-	if plan := f.memory.Plan; plan != nil {
+	if plan := f.Plan(); plan != nil {
 		until = max(until, plan.End())
 	}
-	if until <= f.memory.OverrideUntil {
+	if until <= max(f.memory.OverrideUntil, f.memory.Passed) {
 		return false
 	}
 	f.memory.OverrideUntil = until
@@ -158,12 +178,12 @@ func (f *Follower) FillReport(timer protocol.Millis, r *protocol.Report) {
 	f.reports++
 	r.Sequence = uint64(f.memory.Boots)<<32 | uint64(f.reports)
 	r.At = f.clock.now(timer)
-	r.Held, r.Declined, r.Mode = f.memory.Held, f.memory.Declined, f.mode
+	r.Held, r.Declined, r.Mode, r.Fault = f.memory.Held, f.memory.Declined, f.mode, f.Fault()
 	r.AskTime = f.clock.ask(timer, f.memory.Boots)
 	r.Notes, r.Plan = f.reportableNotes(), nil
 	if f.askedForPlan {
-		// A plan that has ended is forgotten, and one with no caps says as much.
-		f.askedForPlan, r.Plan = false, cmp.Or(f.memory.Plan, &protocol.Plan{Version: f.memory.Held, AdoptBy: 1})
+		// One with no caps says that it has ended.
+		f.askedForPlan, r.Plan = false, cmp.Or(f.Plan(), &protocol.Plan{Version: f.memory.Held, AdoptBy: 1})
 	}
 }
 

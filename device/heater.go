@@ -80,7 +80,7 @@ func (h *Heater) Step(timer protocol.Millis, room Room) Stages {
 // runFits reports whether a minimum run that starts now stays within the caps.
 func (h *Heater) runFits(timer protocol.Millis) bool {
 	t := &h.Thermostat
-	return h.memory.Plan == nil || !h.clock.known || h.capFor(timer, max(t.Spec.MinRun, h.tick)) >= t.Needs()
+	return h.Plan() == nil || !h.clock.known || h.capFor(timer, max(t.Spec.MinRun, h.tick)) >= t.Needs()
 }
 
 func (h *Heater) mayUseStrips(room Room, limit protocol.Watts) bool {

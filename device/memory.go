@@ -11,9 +11,13 @@ type Memory struct {
 	Boots    uint32           `json:"boots"`
 	Held     protocol.Version `json:"held"`
 	Declined protocol.Version `json:"declined"`
-	// Plan has version Held. It is nil once it has ended.
+	// Plan has version Held. It and the override stay when they have ended, since the clock that says so may be wrong.
 	Plan          *protocol.Plan  `json:"plan"`
 	OverrideUntil protocol.Minute `json:"override_until"`
+	// Passed is a minute that had begun when the memory was saved, or zero. A clock that reads less after a reboot has stopped.
+	Passed protocol.Minute `json:"passed"`
+	// Lost says that an earlier memory was damaged. The device adopts no plan until a factory reset, as it may have acknowledged a newer one.
+	Lost bool `json:"lost"`
 	// ClockDoubt is how far off the real-time clock was last found to be, if that was more than it claimed.
 	ClockDoubt protocol.Millis `json:"clock_doubt"`
 	// Clockless is how long the fallback has run.

@@ -40,7 +40,7 @@ func AppendReport(b []byte, r *Report) []byte {
 	if r.Plan != nil {
 		b = appendBytes(b, 16, AppendPlan(nil, r.Plan))
 	}
-	return b
+	return appendUint(b, 17, r.Fault)
 }
 
 // DecodeReport overwrites r with the report in b. It reuses the array behind r.Notes.
@@ -88,6 +88,8 @@ func DecodeReport(b []byte, r *Report) error {
 			r.Notes = append(r.Notes, note)
 		case 16:
 			r.Plan, _ = DecodePlan(f.bytes) // a plan that makes no sense stays unknown, and the rest still counts
+		case 17:
+			r.Fault = Fault(f.value)
 		}
 	}
 	return f.err

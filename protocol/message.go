@@ -54,7 +54,18 @@ type Report struct {
 	Notes []Note `json:"notes,omitempty"`
 	// Plan answers AskPlan with the plan of version Held. One that has ended may have lost its schedules.
 	Plan *Plan `json:"plan,omitempty"`
+	// Fault, if not zero, says why the device can take no new plan.
+	Fault Fault `json:"fault,omitempty"`
 }
+
+// Fault is a failure of a device's storage. Such a device goes on heating.
+type Fault uint8
+
+// The faults.
+const (
+	FaultCannotSave Fault = iota + 1 // it follows the plan that it has, and stores nothing new
+	FaultMemoryLost                  // it cannot tell which plans it has acknowledged, and needs a factory reset
+)
 
 // NoteKind says what a note is about.
 type NoteKind uint8

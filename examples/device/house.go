@@ -29,6 +29,7 @@ type house struct {
 	meterFile string
 }
 
+// openHouse returns a house even with an error. Its meter then starts again from zero.
 func openHouse(meterFile string) (*house, error) {
 	h := &house{indoorC: 20.3, updated: time.Now(), meterFile: meterFile}
 	saved, err := os.ReadFile(meterFile)

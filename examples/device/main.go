@@ -91,18 +91,15 @@ type thermostat struct {
 }
 
 func boot(state string) (*thermostat, error) {
-	if err := os.MkdirAll(state, 0o700); err != nil {
-		return nil, err
-	}
+	// No failure of storage may keep the house from being heated.
 	store := device.FileStore(filepath.Join(state, "memory.json"))
+	folderErr := os.MkdirAll(state, 0o700)
 	memory, err := store.Load()
-	if err != nil {
-		return nil, err
+	house, meterErr := openHouse(filepath.Join(state, "meter"))
+	if err := errors.Join(folderErr, err, meterErr); err != nil {
+		log.Printf("storage has failed: %v", err)
 	}
-	t := &thermostat{booted: time.Now(), downlinks: make(chan protocol.Downlink, 16), ups: make(chan struct{}, 1), overrides: make(chan struct{})}
-	if t.house, err = openHouse(filepath.Join(state, "meter")); err != nil {
-		return nil, err
-	}
+	t := &thermostat{house: house, booted: time.Now(), downlinks: make(chan protocol.Downlink, 16), ups: make(chan struct{}, 1), overrides: make(chan struct{})}
 	t.heater, err = device.NewHeater(spec, device.Boot{
 		Tick: tick, Store: store, Memory: memory, Clock: protocol.InstantOf(t.booted), ClockError: 30 * protocol.Second,
 	})

@@ -20,8 +20,9 @@ const (
 // contact is the soft side of a device. What every report reads comes first.
 type contact struct {
 	heard protocol.Instant
-	// reserve is a battery's, as last reported.
+	// reserve, which is a battery's, and fault are as last reported.
 	reserve protocol.WattHours
+	fault   protocol.Fault
 	// A report that names these versions tells the state nothing new.
 	held, declined protocol.Version
 	// offered is the released plan that the device has yet to answer, or nil.
@@ -61,8 +62,8 @@ func (o *Owner) Report(now protocol.Instant, slot grid.Slot, r *protocol.Report)
 	o.stats.Reports++
 	c := &o.contacts[slot]
 	gap := now.Sub(c.heard)
-	if gap >= o.silentAfter() || r.Reserve != c.reserve {
-		c.reserve = r.Reserve
+	if gap >= o.silentAfter() || r.Reserve != c.reserve || r.Fault != c.fault {
+		c.reserve, c.fault = r.Reserve, r.Fault
 		o.touch(o.state.Devices[slot].Transformer)
 	}
 	if c.heard != 0 && c.offered == nil {

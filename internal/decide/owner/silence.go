@@ -26,12 +26,12 @@ func (o *Owner) silentAfter() protocol.Millis {
 	return max(protocol.OneMinute, missedReports*o.reportGap)
 }
 
-// silent reports whether a device is known to be out of touch. A new owner gives
+// silent reports whether a device is known to be out of touch, or can take no plan. A new owner gives
 // each one time to be heard, but less to one that no earlier owner heard either,
 // and none if nothing in the shard has ever reported, or if the device is an absentee.
 func (o *Owner) silent(slot grid.Slot) bool {
 	if heard := o.contacts[slot].heard; heard != 0 {
-		return o.now.Sub(heard) >= o.silentAfter()
+		return o.now.Sub(heard) >= o.silentAfter() || o.contacts[slot].fault != 0
 	}
 	if o.models.Latest(slot).Heard != 0 {
 		return o.now.Sub(o.started) >= missedReports*o.reportGap || o.contacts[slot].absent

@@ -159,7 +159,9 @@ func (o *Owner) alarms() []schema.Alarm {
 		}
 	}
 	for slot := range grid.Slot(len(o.contacts)) {
-		if d := &o.state.Devices[slot]; o.forgetful(slot) {
+		if d, fault := &o.state.Devices[slot], o.contacts[slot].fault; fault != 0 && o.state.Account(slot) != nil {
+			alarms = append(alarms, storageAlarm(d.ID, &o.state.Transformers[d.Transformer].Transformer, fault))
+		} else if o.forgetful(slot) {
 			t := o.state.Transformers[d.Transformer]
 			alarms = append(alarms, schema.Alarm{
 				ID: "device_forgot:" + d.ID, Code: "device_forgot", Severity: schema.Warning, Feeder: t.Feeder, Transformer: t.ID,
@@ -174,4 +176,14 @@ func (o *Owner) alarms() []schema.Alarm {
 		})
 	}
 	return alarms
+}
+
+func storageAlarm(device string, t *grid.Transformer, fault protocol.Fault) schema.Alarm {
+	message := "Device %s cannot save anything, so it takes no new plan. It follows the one that it has. Have it serviced."
+	if fault == protocol.FaultMemoryLost {
+		message = "Device %s has lost its memory, so it heats normally and takes no plan. Have it reset, and record that with 'rebound credential reset'."
+	}
+	return schema.Alarm{
+		ID: "device_storage:" + device, Code: "device_storage", Severity: schema.Warning, Feeder: t.Feeder, Transformer: t.ID, Message: fmt.Sprintf(message, device),
+	}
 }
