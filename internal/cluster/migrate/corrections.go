@@ -1,8 +1,12 @@
 package migrate
 
 import (
+	"strings"
+
+	oldcontrol "northmere.example/rebound/internal/cluster/migrate/old/control"
 	old "northmere.example/rebound/internal/cluster/migrate/old/grid"
 	"northmere.example/rebound/internal/model/grid"
+	"northmere.example/rebound/schema"
 )
 
 // A home had room for one opt-out.
@@ -14,4 +18,89 @@ func init() {
 		}
 		return home
 	})
+}
+
+// directoryOf tells operators' corrections from imported values, which shared one row.
+func directoryOf(s *oldcontrol.State) fields {
+	d := &s.Directory
+	transformers := make([]any, len(d.Transformers.Rows))
+	for i := range transformers {
+		t := &d.Transformers.Rows[i]
+		if transformers[i] = t; t.Limit != t.ImportedLimit {
+			transformers[i] = fieldsOf(t).with("deratedTo", t.Limit)
+		}
+	}
+	moves, sockets := movesOf(s.Actions), socketsOfUnenrolled(d)
+	homes := make([]any, len(d.Homes.Rows))
+	for i := range homes {
+		h := &d.Homes.Rows[i]
+		sources := sourcesOf(h.Home, moves[h.ID])
+		if homes[i] = h; sources == nil && !h.Unenrolled {
+			continue
+		}
+		row := fieldsOf(h).with("apart", sources)
+		if homes[i] = row; h.Unenrolled {
+			row["Devices"] = sockets[h.ID]
+		}
+	}
+	return fieldsOf(d).with("Transformers", fields{"Rows": transformers}).with("Homes", fields{"Rows": homes})
+}
+
+// sourcesOf returns nil for a home with no corrections. Who made an opt-out is not known, so it is the operators', which no import ends.
+func sourcesOf(home old.Home, moved move) fields {
+	sources := fields{}
+	if home.OptOutFrom < home.OptOutUntil {
+		sources["optOuts"] = grid.Spans{{From: home.OptOutFrom, Until: home.OptOutUntil}}
+		home.OptOutFrom, home.OptOutUntil = 0, 0
+	}
+	if moved.to == home.Transformer && moved.from != moved.to {
+		sources["transformer"], home.Transformer = moved.to, moved.from
+	}
+	if len(sources) == 0 {
+		return nil
+	}
+	return sources.with("imported", home)
+}
+
+// move is where operators last put a home, and where an import had it before they did.
+type move struct{ from, to string }
+
+// movesOf reads operators' moves from the record, as far as retention has left it.
+func movesOf(actions []oldcontrol.Action) map[string]move {
+	moves := map[string]move{}
+	for _, a := range actions {
+		from, begins := strings.CutPrefix(a.Detail, "from transformer ")
+		from, ends := strings.CutSuffix(from, " to "+a.Transformer)
+		if a.Verb != schema.VerbMove || !begins || !ends {
+			continue
+		}
+		if earlier := moves[a.Home]; earlier.to == from {
+			from = earlier.from
+		}
+		moves[a.Home] = move{from, a.Transformer}
+	}
+	return moves
+}
+
+// socketsOfUnenrolled finds the newest heater and battery of each unenrolled home. Unenrolling emptied its sockets.
+func socketsOfUnenrolled(d *oldcontrol.Directory) map[string][2]string {
+	sockets := map[string][2]string{}
+	for i := range d.Homes.Rows {
+		if h := &d.Homes.Rows[i]; h.Unenrolled {
+			sockets[h.ID] = [2]string{}
+		}
+	}
+	for _, device := range d.Devices.Rows {
+		pair, unenrolled := sockets[device.Home]
+		if !unenrolled {
+			continue
+		}
+		if device.Kind == old.Battery {
+			pair[1] = device.ID
+		} else {
+			pair[0] = device.ID
+		}
+		sockets[device.Home] = pair
+	}
+	return sockets
 }

@@ -142,6 +142,7 @@ func (s *State) importRows(c *Command, rows grid.Fleet) {
 	for n, t := range rows.Transformers {
 		inForce.Transformers[n].Limit = d.transformers.get(t.ID).limitAfter(t.Limit)
 	}
+	s.history.unwritten = slices.Grow(s.history.unwritten, min(len(rows.Homes), len(d.homes.rows)))
 	// Both filter the rows in place, which spares a first import a second copy of the fleet.
 	inForce.Homes = rows.Homes[:0]
 	for _, h := range rows.Homes {

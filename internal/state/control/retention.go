@@ -18,6 +18,7 @@ func (s *State) expire(now protocol.Instant) {
 	}
 	before := now.Add(-day * protocol.Millis(s.settings.RetentionDays))
 	for len(s.events) > 0 && s.events[0].decision != schema.Pending && (s.events[0].lastEnd()+protocol.Horizon).Start() < before {
+		s.subjects.remove(subjectOfEvent(s.events[0].order.Event).String())
 		s.events = s.events[1:]
 	}
 	s.actions = slices.DeleteFunc(s.actions, func(a action) bool { return s.event(a.event) == nil && (a.at < before || a.event != 0) })
