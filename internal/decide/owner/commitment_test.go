@@ -116,3 +116,12 @@ func TestBalanceSaysWhatARestrictionHasTakenAway(t *testing.T) {
 		}
 	}
 }
+
+func TestPreviewOfALaterDayCountsItsHomes(t *testing.T) {
+	r := newRig(t, 2, 20)
+	order := r.order(0)
+	order.Start, order.End = r.minute(30*60), r.minute(31*60)
+	if offer := r.ask(owner.Request{Preview: &order}).Offer; offer.Firm == 0 || offer.PlannedHomes < 30 || offer.PlannedHomes > 40 || offer.RecoveredBy <= order.End {
+		t.Errorf("%+v", offer)
+	}
+}

@@ -68,6 +68,7 @@ func (s *section) preview(order *shard.Order, total *Reply) {
 		for _, p := range offer.Proposals {
 			addPlans(total.Offer, snapshot.Transformers[p.Transformer].Homes, p.Booking.Grants)
 		}
+		total.Offer.Add(commitment.Offer{PlannedHomes: offer.Later.Homes, RecoveredBy: offer.Later.RecoveredBy})
 		total.addLoad(order, &offer)
 	})
 }

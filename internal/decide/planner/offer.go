@@ -25,7 +25,7 @@ func (p *Planner) Offer(now protocol.Instant, section Section, admitted []Order,
 		near[len(near)-1].Ask = weighed.Firm
 	}
 	planned := firstPlans(now, section, near, order.Ask)
-	weighed.Proposals, weighed.Baseline, weighed.Load = planned.Proposals, planned.Baseline, planned.Load
+	weighed.Proposals, weighed.Later, weighed.Baseline, weighed.Load = planned.Proposals, Sketch{}, planned.Baseline, planned.Load
 	if planned.Firm < weighed.Firm {
 		weighed.Firm, weighed.Shares = planned.Firm, planned.Shares
 		weighed.blamePromises(admitted, order)

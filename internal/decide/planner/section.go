@@ -92,12 +92,20 @@ type Offer struct {
 	Shares []Share
 	// Proposals holds the first plans.
 	Proposals []Proposal
+	// Later stands in for them if the order is too far ahead for plans to be made yet.
+	Later Sketch
 	// Baseline and Load are the section's expected load without any event, and with
 	// these plans. They step about every 15 minutes, through recovery.
 	Baseline, Load protocol.Schedule
 
 	// yielded means that it was lowered for the sake of other promises.
 	yielded bool
+}
+
+// Sketch describes plans that have yet to be made: how many homes should get one, and when the last should end.
+type Sketch struct {
+	Homes       int
+	RecoveredBy protocol.Minute
 }
 
 // Share is one transformer's part of an offer.

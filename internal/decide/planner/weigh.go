@@ -117,11 +117,34 @@ func (n *neighbourhood) try(order Order, ask protocol.Watts) (Offer, []float32) 
 			offer.Shares[i].Firm, offer.Shares[i].Bound = 0, BoundReach
 		}
 	}
+	if offer.Firm > 0 {
+		offer.Later = r.sketch(&order)
+	}
 	kept := make([]float32, len(r.orders))
 	for i := range r.orders {
 		kept[i] = r.kept(&r.orders[i], load)
 	}
 	return offer, kept
+}
+
+// sketch describes the plans that the last simulation gave for an order.
+func (r *round) sketch(order *Order) (sketch Sketch) {
+	for i := range r.sites {
+		s := &r.sites[i]
+		planned := make([]bool, len(s.Homes))
+		for m := range s.members {
+			for k, step := range r.steps {
+				if !m.ideal.held.has(k) {
+					continue
+				}
+				if order.cut().Has(step.from) && !planned[m.index] {
+					planned[m.index], sketch.Homes = true, sketch.Homes+1
+				}
+				sketch.RecoveredBy = max(sketch.RecoveredBy, step.until)
+			}
+		}
+	}
+	return sketch
 }
 
 // kept returns the share of an order's promise that can be given, and repaid, in its worst step. It is at most 1.

@@ -110,3 +110,40 @@ func TestExpectationFallsWhenHomesAreTakenOut(t *testing.T) {
 		t.Errorf("%.0f W a home were expected, and %.0f to %.0f W given", expected, low, high)
 	}
 }
+
+func TestCallBeyondWhatCanBeSimulatedIsRefusedWithThatReason(t *testing.T) {
+	s := newStreet(t, 5, roomy, 0)
+	s.call(s.order(10, 720, 100))
+	if offer := s.call(s.order(23*60, 720, 100)); offer.Firm > 0 || offer.Shares[0].Bound != BoundReach {
+		t.Errorf("a second cut of 12 hours was promised %d W, bound by %v", offer.Firm, offer.Shares[0].Bound)
+	}
+	s.orders = s.orders[:1]
+	if offer := s.call(s.order(23*60, 180, 100)); offer.Firm == 0 {
+		t.Errorf("a cut of three hours was refused, bound by %v", offer.Shares[0].Bound)
+	}
+}
+
+func BenchmarkOfferBeside(b *testing.B) {
+	s := newStreet(b, 50, tight, 0)
+	order := func(event protocol.EventID, notice protocol.Minute, ask protocol.Watts) Order {
+		o := s.order(notice, 180, ask)
+		o.Event, o.CeilingPct = event, 300
+		return o
+	}
+	for _, c := range []struct {
+		name   string
+		notice protocol.Minute
+		ask    protocol.Watts
+	}{{"none that it touches", 23 * 60, 300}, {"one that it leaves whole", 13 * 60, 300}, {"one that caps it", 4 * 60, 3000}} {
+		other := order(1, c.notice, c.ask)
+		other.Promised = s.planner.Offer(s.now.Start(), s, nil, other).Firm
+		b.Run(c.name, func(b *testing.B) {
+			var offer Offer
+			for b.Loop() {
+				offer = s.planner.Offer(s.now.Start(), s, []Order{other}, order(2, 10, 3000))
+			}
+			b.ReportMetric(float64(b.Elapsed().Microseconds())/float64(b.N*s.homes()), "µs/home")
+			b.ReportMetric(float64(offer.Firm)/float64(s.homes()), "W/home")
+		})
+	}
+}
