@@ -30,6 +30,7 @@ func (p *promises) add(latest promise, asked millis) {
 		fail("admitted kW exceeds what can be given: %s has %.1f kW, and the homes that were not excluded when it was called have %.1f", latest.event.name, latest.kw, most)
 	}
 	p.made = append(p.made, latest)
+	p.expectCut(latest)
 	for _, other := range p.made {
 		m, total := max(other.from, latest.from), 0.0
 		var names []string
@@ -41,6 +42,29 @@ func (p *promises) add(latest promise, asked millis) {
 		if most := p.most(latest.from, latest.until, 0); total > most {
 			fail("admitted kW exceeds what can be given: %v have %.1f kW in minute %d, and the homes have %.1f", names, total, m, most)
 		}
+	}
+}
+
+// expectCut makes it a duty that some home is to be cut for a promise, so that a dispatcher that sends nothing cannot pass.
+func (p *promises) expectCut(made promise) {
+	const severalHomes = 4 // kW
+	if made.kw < severalHomes || made.from > p.world.End.Minute() {
+		return
+	}
+	u := p.confirm("the kW of "+made.event.name, nil)
+	u.unmet = func(now protocol.Minute) bool {
+		from := max(now, made.from)
+		if p.restricted || made.event.lowered || from+5 > made.until || len(u.due) < len(p.devices) {
+			return false
+		}
+		return !slices.ContainsFunc(p.devices, func(d *device) bool {
+			for m := from; d.holds != nil && m < made.until; m++ {
+				if cuts(d.holds.Plan, m) {
+					return true
+				}
+			}
+			return false
+		})
 	}
 }
 

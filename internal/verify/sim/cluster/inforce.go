@@ -21,6 +21,8 @@ type inForce struct {
 	byID    map[string]*device
 	events  []*event
 	duties  []*duty
+	// restricted means that the office has asked for something that may take kW from any event.
+	restricted bool
 }
 
 // device is what is known of one from outside.
@@ -52,6 +54,8 @@ type duty struct {
 	lapsed bool
 	// broken, if not nil, says what is wrong with a device in which it is due.
 	broken func(d *device, due millis) string
+	// unmet, if not nil, looks at all the devices together.
+	unmet func(now protocol.Minute) bool
 	// excludes is a home that no event may cut.
 	excludes       string
 	reachesRevoked bool
@@ -131,6 +135,11 @@ func (w *inForce) check(calm millis) {
 				u.due[d] = w.now
 				w.counts["change due"]++
 			}
+		}
+	}
+	for _, u := range w.duties {
+		if u.unmet != nil && u.unmet(now) {
+			fail("a confirmed change is not in force: %s, confirmed at %d ms; in minute %d no device is to be cut for it", u.what, u.confirmed, now)
 		}
 	}
 	for _, d := range w.devices {

@@ -10,9 +10,10 @@ import (
 	"northmere.example/rebound/schema"
 )
 
-// home is most often one of two, so that actions meet.
+// home chooses one to act on. It is most often one of two, so that actions meet.
 func (s *shift) home() *grid.Home {
 	homes := s.rows.Homes
+	s.watch.restricted = true
 	return &homes[pick(s.simulation, 0, 0, len(homes)-1, s.random.IntN(len(homes)))]
 }
 
@@ -103,6 +104,7 @@ func (s *shift) derate() { s.derateTransformer(s.transformer()) }
 
 func (s *shift) derateTransformer(t *grid.Transformer) {
 	id, limit := s.newID("derate "+t.ID), t.Limit/2+protocol.Watts(s.random.IntN(int(t.Limit/4)))
+	s.watch.restricted = true
 	about, _ := s.about("limit " + t.ID)
 	about.lapse()
 	s.set("limit "+t.ID, id, func(ctx context.Context, b *backend.Backend) error {
@@ -151,6 +153,7 @@ func (s *shift) freeze() {
 		}
 	}
 	id := s.newID("freeze")
+	s.watch.restricted = true
 	s.set("freeze", id, put(true), func() *duty { return s.watch.confirm(id, frozen) })
 	if s.chance(0.5) {
 		s.at(60, 120, func() {
