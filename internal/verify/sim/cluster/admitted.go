@@ -69,7 +69,7 @@ func (p *promises) expectCut(made promise) {
 }
 
 // most returns the kW of the homes that had not been excluded by some time, in the best of some minutes.
-// Tomorrow's are taken to be those of today.
+// Tomorrow's are those of today, since the weather is steady.
 func (p *promises) most(from, until protocol.Minute, asOf millis) (most float64) {
 	if from > p.world.End.Minute() {
 		from, until = from-protocol.Horizon, until-protocol.Horizon
