@@ -18,8 +18,7 @@ var (
 
 // Command is one entry in a shard's log.
 type Command struct {
-	_      wire.Stamp `wire:"1"`
-	Format int        `wire:"-"`
+	_ wire.Stamp `wire:"1"`
 	// Epoch is the term in which its owner took over. Number counts that owner's commands.
 	Epoch  uint64 `wire:"2"`
 	Number uint64 `wire:"3"`
