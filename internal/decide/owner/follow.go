@@ -65,7 +65,7 @@ func (o *Owner) followFleet(result *shard.Result) {
 	o.models.Expect(len(s.Devices))
 	o.book.Leave(slices.DeleteFunc(slices.Clone(result.Devices), func(slot grid.Slot) bool { return s.Devices[slot].Standing != shard.Gone }), o.held)
 	o.followSections()
-	o.listHomes()
+	o.listHomes(result)
 	for _, t := range result.Transformers {
 		o.models.SetTransformer(s.Transformers[t].Transformer)
 		o.touch(t)
@@ -98,19 +98,30 @@ func (o *Owner) followSections() {
 	}
 }
 
-func (o *Owner) listHomes() {
-	for i := range o.transformers {
-		t := &o.transformers[i]
-		t.homes, t.enrolled = t.homes[:0], 0
-	}
-	for i := range o.state.Homes {
+// listHomes brings up to date the lists of the transformers that a command touched.
+func (o *Owner) listHomes(result *shard.Result) {
+	touched := slices.Clone(result.Transformers)
+	for _, i := range result.Homes {
 		home := &o.state.Homes[i]
 		t := &o.transformers[home.Behind()]
-		if home.Standing == shard.Enrolled {
-			t.enrolled++
+		if at, listed := slices.BinarySearch(t.homes, i); !listed {
+			t.homes = slices.Insert(t.homes, at, i)
 		}
-		if home.Standing == shard.Enrolled || o.state.Account(home.Devices[shard.Heating]) != nil || o.state.Account(home.Devices[shard.Battery]) != nil {
-			t.homes = append(t.homes, int32(i))
+		touched = append(touched, home.Transformers...)
+	}
+	slices.Sort(touched)
+	for _, index := range slices.Compact(touched) {
+		t := &o.transformers[index]
+		t.homes = slices.DeleteFunc(t.homes, func(i int32) bool {
+			home := &o.state.Homes[i]
+			connects := o.state.Account(home.Devices[shard.Heating]) != nil || o.state.Account(home.Devices[shard.Battery]) != nil
+			return home.Behind() != index || home.Standing != shard.Enrolled && !connects
+		})
+		t.enrolled = 0
+		for _, i := range t.homes {
+			if o.state.Homes[i].Standing == shard.Enrolled {
+				t.enrolled++
+			}
 		}
 	}
 }

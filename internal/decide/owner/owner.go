@@ -114,6 +114,9 @@ func New(state *shard.State, term uint64, now protocol.Instant) *Owner {
 	for i := range all.Transformers {
 		all.Transformers[i] = int32(i)
 	}
+	for i := range state.Homes {
+		all.Homes = append(all.Homes, int32(i))
+	}
 	for i := range all.Devices {
 		all.Devices[i] = grid.Slot(i)
 	}

@@ -116,6 +116,7 @@ func (k *clerk) checkShards() {
 	}
 	for i, s := range k.shards {
 		k.checkAccounts(grid.Shard(i+1), s.state)
+		k.checkHomeCounts(grid.Shard(i + 1))
 		last := protocol.EventID(len(k.state.Events(k.now)))
 		for _, query := range []owner.Query{{Status: true}, {Alarms: true}, {EventStatus: last}, {Settlement: last}, {Home: "f0-t0-h0"}} {
 			k.request(coordinator.Request{Shard: grid.Shard(i + 1), Request: &owner.Request{Query: &query}}, func(owner.Reply) {})
@@ -134,4 +135,19 @@ func (k *clerk) checkAccounts(id grid.Shard, s *shard.State) {
 			}
 		}
 	}
+}
+
+// checkHomeCounts requires an owner to count behind each transformer the homes that the directory has there.
+func (k *clerk) checkHomeCounts(id grid.Shard) {
+	query := owner.Query{Transformers: &schema.TransformerQuery{Limit: len(k.fleet.Transformers)}}
+	k.request(coordinator.Request{Shard: id, Request: &owner.Request{Query: &query}}, func(reply owner.Reply) {
+		counted := 0
+		for _, t := range reply.View.Transformers {
+			counted += t.Homes
+		}
+		if want := k.state.Directory.Placement()[id-1].Homes; counted != want {
+			k.Fatalf("the owner of shard %d counts %d homes, and the directory %d", id, counted, want)
+		}
+	})
+	k.settle()
 }

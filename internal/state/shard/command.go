@@ -69,6 +69,8 @@ type Result struct {
 
 	// Devices lists those whose account or enrolment changed.
 	Devices []grid.Slot
+	// Homes lists the positions of those that were given a row.
+	Homes []int32
 	// Transformers lists those whose enrolment, or list of accounts, changed.
 	Transformers []int32
 	// Refused lists the parts of a Book that did not fit.

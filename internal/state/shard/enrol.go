@@ -114,6 +114,7 @@ func (a *applier) putHome(row grid.Home) {
 		home = &a.Homes[len(a.Homes)-1]
 	}
 	home.Home, home.Standing, home.Handover = row, Enrolled, nil
+	a.result.Homes = append(a.result.Homes, a.homes[row.ID])
 	if home.Behind() != transformer {
 		home.Transformers = append(slices.DeleteFunc(home.Transformers, func(t int32) bool { return t == transformer }), transformer)
 		for _, slot := range home.Devices {
