@@ -177,7 +177,7 @@ func (f *Follower) Override(timer protocol.Millis, until protocol.Minute) bool {
 func (f *Follower) FillReport(timer protocol.Millis, r *protocol.Report) {
 	f.reports++
 	r.Sequence = uint64(f.memory.Boots)<<32 | uint64(f.reports)
-	r.At = f.clock.now(timer)
+	r.At, r.Uptime = f.clock.now(timer), timer-f.clock.booted
 	r.Held, r.Declined, r.Mode, r.Fault = f.memory.Held, f.memory.Declined, f.mode, f.Fault()
 	r.AskTime = f.clock.ask(timer, f.memory.Boots)
 	r.Notes, r.Plan = f.reportableNotes(), nil

@@ -38,3 +38,16 @@ A first answer after a reboot that is wrong by less than that is believed until 
 | After damage, take no plan until a factory reset (chosen) | The reset changes the password, which is what fences the old life. It costs that home's kW until somebody acts, so it is an alarm. |
 
 A device that reports a fault counts as silent, so nothing is promised on its account.
+
+## A reboot while offline
+
+With links down for three hours and one 30 s reboot in every thermostat, the report said -0.47 kW a home against a true 0.64. The dispatcher saw a new boot count
+after a long silence, and took the whole silence for a power cut, in which there is no baseline.
+
+| Change | Reported | Worst 15 minutes |
+|---|---|---|
+| A device whose energy counter moved was not off throughout | 0.81 | off by 0.61 |
+| And the report gives its uptime | 0.61 | off by 0.24 |
+
+We expected the first to be enough. But a rebooted thermostat forgets that it was calling for heat, so the no-event load itself dips for a quarter of an hour, and only the
+device knows when. The dip's shape is still too rough for the guard of 0.07 when every device reboots in the same minute. A device that sends no uptime gets the first row.

@@ -40,7 +40,8 @@ func AppendReport(b []byte, r *Report) []byte {
 	if r.Plan != nil {
 		b = appendBytes(b, 16, AppendPlan(nil, r.Plan))
 	}
-	return appendUint(b, 17, r.Fault)
+	b = appendUint(b, 17, r.Fault)
+	return appendUint(b, 18, r.Uptime)
 }
 
 // DecodeReport overwrites r with the report in b. It reuses the array behind r.Notes.
@@ -90,6 +91,8 @@ func DecodeReport(b []byte, r *Report) error {
 			r.Plan, _ = DecodePlan(f.bytes) // a plan that makes no sense stays unknown, and the rest still counts
 		case 17:
 			r.Fault = Fault(f.value)
+		case 18:
+			r.Uptime = Millis(f.value)
 		}
 	}
 	return f.err

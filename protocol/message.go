@@ -56,6 +56,8 @@ type Report struct {
 	Plan *Plan `json:"plan,omitempty"`
 	// Fault, if not zero, says why the device can take no new plan.
 	Fault Fault `json:"fault,omitempty"`
+	// Uptime, if not zero, is how long ago the device started. It dates a reboot that came while the link was down.
+	Uptime Millis `json:"uptime,omitempty"`
 }
 
 // Fault is a failure of a device's storage. Such a device goes on heating.

@@ -106,7 +106,7 @@ func (m *Models) Observe(slot grid.Slot, now protocol.Instant, r *protocol.Repor
 	}
 	at := madeAt(r, now)
 	if boots := uint32(r.Sequence >> 32); boots != d.boots {
-		d.noteBoot(boots, at)
+		d.noteBoot(boots, at, r)
 	}
 	d.sequence, d.heard, d.At = r.Sequence, now, max(at, d.At)
 	d.Drawn, d.Supplied, d.Power, d.Mode = r.Drawn, r.Supplied, r.Power, r.Mode

@@ -5,18 +5,25 @@ import "northmere.example/rebound/protocol"
 // A restart is taken to explain a silence up to this long. A longer one may be the link's.
 const longestRestart = 5 * protocol.OneMinute
 
-// noteBoot takes a leap in the sequence for a restart. The heater was off
-// meanwhile, event or no event, so that time counts as a power cut.
-func (d *device) noteBoot(boots uint32, at protocol.Instant) {
-	if d.heard != 0 && boots > d.boots {
-		d.PowerCutAt = d.At.Add(15 * protocol.Second).Minute()
-		if d.At == 0 { // a new owner does not know when it stopped
-			d.PowerCutAt = at.Minute() - 1
-		}
-		d.PowerBackAt = max(at.Minute(), d.PowerCutAt+1)
-		d.restartInDoubt = d.At != 0 && at.Sub(d.At) > longestRestart
+// noteBoot takes a leap in the sequence for a restart. The heater was off until then, event or no event, so that time
+// counts as a power cut. But one whose counters have moved was at work in its silence, and was off only for a moment.
+func (d *device) noteBoot(boots uint32, at protocol.Instant, r *protocol.Report) {
+	restarted := d.heard != 0 && boots > d.boots
+	if d.boots = boots; !restarted {
+		return
 	}
-	d.boots = boots
+	moved := float32(r.Drawn + r.Supplied - d.Drawn - d.Supplied)
+	worked := d.At != 0 && moved > d.plant.most()*float32(longestRestart)/float32(protocol.Hour)
+	if worked && r.Uptime <= 0 {
+		return // only its notes can say whether it ever lacked power
+	}
+	back := max(at.Add(-max(r.Uptime, 0)), d.At)
+	d.PowerCutAt = d.At.Add(15 * protocol.Second).Minute()
+	if d.At == 0 || worked { // a new owner does not know when it stopped either
+		d.PowerCutAt = back.Minute() - 1
+	}
+	d.PowerBackAt = max(back.Minute(), d.PowerCutAt+1)
+	d.restartInDoubt = !worked && d.At != 0 && back.Sub(d.At) > longestRestart
 }
 
 // judgeRestarts decides whether devices that restarted in a long silence were down throughout.
