@@ -47,6 +47,29 @@ type Entry struct {
 	Version  protocol.Version  `json:"version,omitempty"`
 	Note     *protocol.Note    `json:"note,omitempty"`
 	Headroom protocol.Schedule `json:"headroom,omitempty" doc:"Watts by minute. It replaces earlier headroom from its first step on."`
+	Figures  *BookingFigures   `json:"figures,omitempty" doc:"What the booking rested on. Left out of an event's record."`
+}
+
+// BookingFigures is the limit, the forecast and the devices that a booking was checked against.
+type BookingFigures struct {
+	Limit     protocol.Watts   `json:"limit"`
+	OtherFrom protocol.Minute  `json:"other_from"`
+	Other     []protocol.Watts `json:"other" doc:"The forecast of other load, for each quarter of an hour from other_from."`
+	Devices   []DeviceFigures  `json:"devices"`
+}
+
+// DeviceFigures is one device's nameplate, forecast and plans, as of a booking.
+type DeviceFigures struct {
+	Device  string             `json:"device"`
+	Rated   protocol.Watts     `json:"rated"`
+	Strips  protocol.Watts     `json:"strips,omitempty"`
+	Battery bool               `json:"battery,omitempty"`
+	Usable  protocol.WattHours `json:"usable,omitempty" doc:"A battery's capacity above its reserve."`
+	Normal  protocol.Watts     `json:"normal,omitempty" doc:"The forecast of its draw with no cap."`
+	Owed    protocol.WattHours `json:"owed,omitempty" doc:"What it had to catch up."`
+	Held    protocol.Version   `json:"held,omitempty" doc:"The last plan that it had acknowledged."`
+	Issued  protocol.Version   `json:"issued,omitempty" doc:"The last plan booked for it."`
+	Booked  bool               `json:"booked,omitempty" doc:"Whether this booking made that plan."`
 }
 
 // Action is something that an operator did.

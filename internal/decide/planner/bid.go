@@ -129,22 +129,28 @@ func (s *site) admitBids() {
 	for i := range s.bids {
 		drawn, booked = drawn+s.bids[i].drawn, booked+s.bids[i].booked
 	}
-	if s.refused = lowestClaim; drawn <= s.room-s.doubt && booked <= s.bookable {
+	if s.refused = lowestClaim; drawn <= s.room-s.doubt && booked <= least(s.bookable, s.underCeiling) {
 		return
 	}
 	sortBids(s.bids)
 	drawn, booked = 0, 0
+	var leaving float32 // what the ledger charges for the catching up of those that leave
 	kept := s.bids[:0]
 	for _, b := range s.bids {
 		room := s.room
 		if b.claim < patientClaim {
 			room -= s.doubt
 		}
+		var catchUp float32
 		if b.mayLeave && booked+b.booked > s.bookable {
-			b.leaves, b.booked = true, 0
+			if b.leaves = true; s.heaters[b.device].held {
+				catchUp = b.booked
+			}
+			b.booked = 0
 		}
-		if drawn+b.drawn <= room && (b.leaves || booked+b.booked <= s.bookable) {
-			kept, drawn, booked = append(kept, b), drawn+b.drawn, booked+b.booked
+		underCeiling := b.booked+catchUp == 0 || booked+leaving+b.booked+catchUp <= s.underCeiling
+		if drawn+b.drawn <= room && underCeiling && (b.leaves || booked+b.booked <= s.bookable) {
+			kept, drawn, booked, leaving = append(kept, b), drawn+b.drawn, booked+b.booked, leaving+catchUp
 		} else {
 			s.refused = most(s.refused, b.claim)
 		}

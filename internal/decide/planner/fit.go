@@ -7,12 +7,8 @@ import (
 	"northmere.example/rebound/protocol"
 )
 
-const (
-	// maxTrims bounds the work spent on fitting one plan.
-	maxTrims = 100
-	// A turn that begins within imminent of the origin cannot wait for a later wave.
-	imminent protocol.Minute = 10
-)
+// A turn that begins within imminent of the origin cannot wait for a later wave.
+const imminent protocol.Minute = 10
 
 // fitter adapts wishes to what a ledger can take now.
 //
@@ -42,7 +38,7 @@ type attempt struct {
 
 // fit returns the grants that come closest to the wishes under the booking's forecast, and the wishes not fully met.
 func fit(draft *ledger.Draft, l *ledger.Ledger, b *ledger.Booking, wishes []wish, now protocol.Minute) (grants []ledger.Grant, left []wish) {
-	draft.Open(l, b.Headroom, b.Normal, now, min(now+ledger.Reach, max(b.Headroom.Until(), l.End()+1)))
+	draft.Open(l, l.ForecastOf(b), b.Normal, now, max(now+protocol.Horizon, min(now+ledger.Reach, l.End()))+ledger.LongestCatchUp)
 	f := fitter{Draft: draft, accounts: l.Accounts, now: now, origin: now + lead, keptFrom: ledger.Never}
 	attempts := make([]attempt, len(wishes))
 	for i, w := range wishes {
@@ -92,7 +88,7 @@ func (f *fitter) begin(w wish) attempt {
 // chooseSlot names the restart slot nearest to the plan's first turn that the ledger allows, and removes any turn before it.
 func (f *fitter) chooseSlot(a *attempt) {
 	plan, old := a.next, a.old
-	wanted := firstTurn(plan, plan.CutEnd)
+	wanted := ledger.FirstTurn(plan, plan.CutEnd)
 	if plan.Restart = wanted; old == nil {
 		return
 	}
@@ -104,13 +100,13 @@ func (f *fitter) chooseSlot(a *attempt) {
 	// A probe with the old caps asks about the move alone, and holds its place.
 	for slot := wanted; slot != plan.Restart; {
 		probe := protocol.Plan{Restart: slot}
-		probe.Caps = rewrite(old.Caps, slot, slot+1, func(protocol.Minute, protocol.Watts) protocol.Watts { return plan.RestartLoad() })
+		probe.Caps = ledger.Rewrite(old.Caps, slot, slot+1, func(protocol.Minute, protocol.Watts) protocol.Watts { return plan.RestartLoad() })
 		full, fits := f.Try(a.account, &probe)
 		switch {
 		case fits:
 			plan.Restart = slot
 		case slot < old.Restart:
-			slot = min(old.Restart, firstTurn(plan, max(full+1, slot+fineStep)))
+			slot = min(old.Restart, ledger.FirstTurn(plan, max(full+1, slot+fineStep)))
 		case slot > plan.CutEnd:
 			slot = plan.CutEnd
 		default:
@@ -118,7 +114,7 @@ func (f *fitter) chooseSlot(a *attempt) {
 		}
 	}
 	if plan.Restart > wanted {
-		plan.Caps = rewrite(plan.Caps, wanted, plan.Restart, func(_ protocol.Minute, limit protocol.Watts) protocol.Watts { return min(limit, 0) })
+		plan.Caps = ledger.Rewrite(plan.Caps, wanted, plan.Restart, func(_ protocol.Minute, limit protocol.Watts) protocol.Watts { return min(limit, 0) })
 		f.keptFrom, f.keptUntil = min(f.keptFrom, wanted), max(f.keptUntil, plan.Restart+1)
 	}
 	if plan.Restart < plan.CutEnd {
@@ -136,28 +132,20 @@ func (f *fitter) fitTurns(a *attempt) {
 			from = max(from, a.old.Restart) // it has paid for the minutes before
 		}
 		if from < until {
-			kept := a.withoutAdditions(from, until)
+			kept := ledger.WithoutAdditions(plan.Caps, a.old, from, until)
 			plan.Caps, a.whole = kept, a.whole && slices.Equal(kept, plan.Caps)
 		}
 	}
-	for range maxTrims {
-		if plan.End() <= f.now {
-			plan.Restart = min(plan.Restart, f.now)
-		} else if a.old != nil && plan.Caps.Peak() == 0 {
-			plan.Restart = min(a.old.Restart, plan.End())
-		}
-		full, fits := f.Try(a.account, plan)
-		if fits {
-			return
-		}
-		trimmed := a.trim(full)
-		if slices.Equal(trimmed, plan.Caps) || len(trimmed) > protocol.MaxSteps {
-			break
-		}
-		plan.Caps, a.whole = trimmed, false
+	if plan.End() <= f.now {
+		plan.Restart = min(plan.Restart, f.now)
+	} else if a.old != nil && plan.Caps.Peak() == 0 {
+		plan.Restart = min(a.old.Restart, plan.End())
 	}
-	f.Undo(a.account)
-	a.next, a.whole = nil, false
+	wished := plan.Caps
+	if !f.Fit(a.account, plan, a.old, f.origin) {
+		a.next = nil
+	}
+	a.whole = a.whole && a.next != nil && slices.Equal(wished, plan.Caps)
 }
 
 // splice returns a schedule that is old from now until the origin, and next from then on.
@@ -173,19 +161,6 @@ func (f *fitter) splice(old, next protocol.Schedule) protocol.Schedule {
 	return append(result, next[next.Index(f.origin)+1:]...)
 }
 
-// firstTurn returns the first minute, from the given one on, in which a plan lets its device draw.
-func firstTurn(plan *protocol.Plan, from protocol.Minute) protocol.Minute {
-	if plan.Caps.At(from) > 0 || from >= plan.Caps.End() {
-		return from
-	}
-	for _, step := range plan.Caps[plan.Caps.Index(from)+1:] {
-		if step.Watts > 0 {
-			return step.From
-		}
-	}
-	return plan.Caps.End()
-}
-
 // finish completes a plan that fits, and reports whether it is valid and worth sending.
 func (f *fitter) finish(a *attempt) bool {
 	account := &f.accounts[a.account]
@@ -198,7 +173,7 @@ func (f *fitter) finish(a *attempt) bool {
 	}
 	// The slot follows a first turn that has become later, if there is room to spare.
 	restarted := a.next.CutEnd <= a.next.Restart && a.next.Restart < f.origin || a.next.CutEnd < f.origin && a.old != nil && a.old.Restart < f.origin
-	if slot := firstTurn(a.next, a.next.CutEnd); slot > a.next.Restart && !restarted && a.next.End() >= slot {
+	if slot := ledger.FirstTurn(a.next, a.next.CutEnd); slot > a.next.Restart && !restarted && a.next.End() >= slot {
 		moved := *a.next
 		moved.Restart = slot
 		if _, fits := f.Try(a.account, &moved); fits {
@@ -208,46 +183,4 @@ func (f *fitter) finish(a *attempt) bool {
 	check := *a.next
 	check.Version = account.Issued + 1
 	return account.Admits(&check, f.now) == nil
-}
-
-// trim returns the next plan's caps less what they add to the old one in the quarter of an hour around a minute that is full.
-func (a *attempt) trim(full protocol.Minute) protocol.Schedule {
-	caps, from, until := a.next.Caps, full, (full/ledger.Block+1)*ledger.Block
-	if i := caps.Index(full); i >= 0 && i+1 < len(caps) {
-		// What is left of a turn must be long enough to use.
-		if full-caps[i].From < 2*phases {
-			from = caps[i].From
-		}
-		if caps[i+1].From < until+2*phases {
-			until = caps[i+1].From
-		}
-	}
-	return a.withoutAdditions(from, until)
-}
-
-// withoutAdditions returns the next plan's caps less what they add to the old one, if any, in a range of minutes.
-func (a *attempt) withoutAdditions(from, until protocol.Minute) protocol.Schedule {
-	return rewrite(a.next.Caps, from, until, func(m protocol.Minute, wanted protocol.Watts) protocol.Watts {
-		held := protocol.Free
-		if a.old != nil {
-			held = a.old.Caps.At(m)
-		}
-		switch {
-		case wanted > 0:
-			return max(0, min(wanted, held))
-		case wanted == protocol.Free && held == 0:
-			return 0
-		}
-		return wanted
-	})
-}
-
-// rewrite returns a copy of a schedule, with each minute in a range passed through change.
-func rewrite(s protocol.Schedule, from, until protocol.Minute, change func(protocol.Minute, protocol.Watts) protocol.Watts) protocol.Schedule {
-	result := append(make(protocol.Schedule, 0, len(s)+2), s[:s.Index(from-1)+1]...)
-	for m := from; m < until; m++ {
-		result = result.Then(m, change(m, s.At(m)))
-	}
-	result = result.Then(until, s.At(until))
-	return append(result, s[s.Index(until)+1:]...)
 }

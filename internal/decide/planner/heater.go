@@ -134,6 +134,9 @@ func (h *heater) runHeld(turn bool, normal, hours float32) (draw float32) {
 
 // release ends a plan. A thermostat that has been held back goes on to the top of its swing.
 func (h *heater) release() {
+	if h.held {
+		h.debt.Release()
+	}
 	h.held, h.on, h.switches = false, !h.satisfied, 0
 }
 

@@ -30,6 +30,8 @@ type member struct {
 	deciding bool
 	// allowance is what the ledger sets aside wherever it may have no cap.
 	allowance float32
+	// debt is what the ledger will reckon that it owes, at the present step of a simulation, and firstDebt at the first.
+	debt, firstDebt ledger.Debt
 	// unplanned means that it has acknowledged no plan, so the allowance applies everywhere.
 	unplanned bool
 	enrolment *grid.Home

@@ -7,6 +7,7 @@ import (
 	"testing"
 
 	"northmere.example/rebound/internal/model/grid"
+	"northmere.example/rebound/internal/state/ledger"
 	"northmere.example/rebound/protocol"
 )
 
@@ -86,7 +87,7 @@ func TestRestartsAndEndsAreStaggered(t *testing.T) {
 			plan := g.Plan
 			restarts[plan.Restart]++
 			ends[plan.End()]++
-			if plan.Restart != firstTurn(plan, plan.CutEnd) {
+			if plan.Restart != ledger.FirstTurn(plan, plan.CutEnd) {
 				t.Errorf("slot %d is not the first turn of %v", plan.Restart, plan.Caps)
 			}
 			if f := plan.Fallback; f.On == 0 || f.On*3 > f.Period*2 || f.Until < 240 || plan.FloorBelow != 250 {

@@ -110,21 +110,22 @@ func (r *round) renderDischarge(s *site, b *battery) protocol.Schedule {
 
 // book fits the wishes for a site into its ledger.
 func (r *round) book(s *site, wishes []wish) (proposal Proposal, left []wish) {
-	booking := ledger.Booking{Headroom: s.headroom, Normal: committedNormal(s.Ledger)}
+	booking := ledger.Booking{Headroom: s.headroom, Normal: s.normal()}
 	booking.Headroom.Other, booking.Headroom.Reserve = slices.Clone(s.headroom.Other), slices.Clone(s.headroom.Reserve)
-	for i := range s.heaters {
-		booking.Normal[s.heaters[i].account] = protocol.Watts(s.heaters[i].allowance * 1000)
-	}
 	if len(wishes) > 0 {
 		booking.Grants, left = fit(&r.draft, s.Ledger, &booking, wishes, r.now.Minute())
 	}
 	return Proposal{Transformer: s.position, Booking: booking}, left
 }
 
-func committedNormal(l *ledger.Ledger) []protocol.Watts {
-	normal := make([]protocol.Watts, len(l.Accounts))
+// normal returns the forecast of each account's normal draw.
+func (s *site) normal() []protocol.Watts {
+	normal := make([]protocol.Watts, len(s.Ledger.Accounts))
 	for i := range normal {
-		normal[i] = l.Accounts[i].Normal
+		normal[i] = s.Ledger.Accounts[i].Normal
+	}
+	for i := range s.heaters {
+		normal[s.heaters[i].account] = protocol.Watts(s.heaters[i].allowance * 1000)
 	}
 	return normal
 }

@@ -67,6 +67,8 @@ type progress struct {
 	relieving bool
 	// room and bookable are what is left for new turns, as they would be drawn and as the ledger counts.
 	room, bookable float32
+	// underCeiling is what is left for new turns and catching up, under the ledger's ceiling.
+	underCeiling float32
 	// doubt is the room that bids which can wait must leave, and refused the strongest claim that found none.
 	doubt, refused float32
 }
@@ -81,6 +83,7 @@ func (s *site) reset(mode mode) {
 	clear(s.result.catchUp)
 	for i := range s.heaters {
 		s.heaters[i].heaterState, s.heaters[i].ideal = s.heaters[i].initial, turns{}
+		s.heaters[i].debt = s.heaters[i].firstDebt
 	}
 	for i := range s.batteries {
 		s.batteries[i].batteryState, s.batteries[i].ideal = s.batteries[i].initial, turns{}
@@ -92,8 +95,9 @@ func (s *site) isQuiet(step *step) bool { return step.elapsed > s.heldUntil+echo
 
 // usage is what a site's devices take of its room in one step, before any new turn.
 type usage struct {
-	booked float32 // as the ledger counts
-	drawn  float32 // if every turn is used, and free thermostats do as foreseen
+	booked  float32 // as the ledger counts
+	catchUp float32 // what it counts on top, for heaters that are catching up
+	drawn   float32 // if every turn is used, and free thermostats do as foreseen
 	// These are the variances of the free thermostats that cannot be foreseen, and of all the free ones.
 	unforeseen, free float32
 	// beyond is what the free devices draw beyond their allowances, and owing the part of those that are catching up.
@@ -136,6 +140,7 @@ func (r *round) openStep(s *site, k int, deciding bool) float32 {
 	s.result.catchUp[k] = clamp(use.beyond, 0, use.owing)
 	s.room = s.available[k] - use.drawn - freeSigmas*sqrt(use.unforeseen) - blindShare*r.blindness(k)*sqrt(use.free)
 	s.bookable, s.doubt = s.grantable[k]-use.booked, freeSigmas*sqrt(use.free)
+	s.underCeiling = s.ceiling - s.other[k] - use.booked - use.catchUp
 	if deciding {
 		s.admitBids()
 		r.auction.enter(s.bids)
@@ -196,6 +201,7 @@ func (r *round) openHeater(s *site, i, k int, deciding bool, use *usage) (idle f
 func (r *round) hold(s *site, h *heater, k int, turn bool) float32 {
 	step := &r.steps[k]
 	draw := h.runHeld(turn, h.normal[k], step.hours)
+	h.noteHeld(turn, step)
 	s.result.load[k] += (1 - h.overridden) * draw
 	if h.battery != nil {
 		h.battery.heating = draw
@@ -217,6 +223,7 @@ func (r *round) leaveFree(s *site, h *heater, k int, use *usage) float32 {
 	if use.free += variance; h.switches >= lostSwitches {
 		use.unforeseen += variance
 	}
+	use.catchUp += h.noteFree(k, &r.steps[k])
 	h.owing = h.on && (h.owing || h.droop > h.band)
 	draw := h.runFree(h.normal[k], r.steps[k].hours)
 	if use.beyond += draw - h.allowance; h.owing {

@@ -35,6 +35,8 @@ type site struct {
 	inScope, shed stepSet
 
 	headroom ledger.Headroom
+	// ceiling is the ledger's bound on the whole load with catching up, in kW.
+	ceiling float32
 
 	// By step, in kW.
 	other     []float32 // load that is not enrolled
@@ -82,6 +84,7 @@ func (r *round) load(s *site, position int) bool {
 	}
 	r.loadHomes(s)
 	r.setHeadroom(s)
+	r.openDebts(s)
 	return true
 }
 

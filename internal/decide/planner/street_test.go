@@ -80,7 +80,7 @@ func newStreet(t testing.TB, transformers int, limit protocol.Watts, batteryEver
 		enrol := func(home *testHome, row grid.Device) testDevice {
 			row.ID, row.Home = fmt.Sprint("d", slot), home.enrolment.ID
 			s.models.SetDevice(slot, tr.id, row)
-			tr.ledger.Accounts = append(tr.ledger.Accounts, ledger.Account{Slot: slot})
+			tr.ledger.Accounts = append(tr.ledger.Accounts, ledger.Account{Slot: slot, Nameplate: ledger.NameplateOf(&row)})
 			slot++
 			return testDevice{nameplate: &row, account: len(tr.ledger.Accounts) - 1}
 		}
@@ -211,9 +211,9 @@ func (s *street) deliver(position int, home *testHome) {
 		if plan := account.Newest(); plan != nil && plan.Version > account.Held {
 			if plan.AdoptBy > s.now {
 				d.plan, s.held[account.Slot] = plan, plan
-				account.Acknowledge(plan.Version, 0)
+				account.Acknowledge(plan.Version, 0, s.now)
 			} else {
-				account.Acknowledge(account.Held, plan.Version)
+				account.Acknowledge(account.Held, plan.Version, s.now)
 			}
 			s.planner.Touch(position)
 		}

@@ -71,7 +71,7 @@ func (p *Planner) wave(now protocol.Instant, position int) (proposal Proposal, s
 	}
 	r := rounds.Get().(*round)
 	defer r.close()
-	booking := ledger.Booking{Headroom: l.Headroom, Normal: committedNormal(l)}
+	var booking ledger.Booking
 	booking.Grants, ready = fit(&r.draft, l, &booking, ready, now.Minute())
 	if n.left = append(n.left, ready...); len(booking.Grants) == 0 {
 		return Proposal{}, false

@@ -6,6 +6,7 @@ declare namespace API {
   interface AlarmGroup { alarms: number; feeder?: string; kinds: AlarmKind[] | null; worst: Alarm[] | null }
   interface AlarmKind { alarms: number; code: string; severity: 'warning' | 'critical'; unacknowledged: number }
   interface AlarmSummary { feeders: number; groups: AlarmGroup[] | null; unacknowledged: number }
+  interface BookingFigures { devices: DeviceFigures[] | null; limit: number; other: number[] | null; other_from: number }
   interface Call { ask_kw_per_home: number; duration_min: number; min_kw_per_home?: number; name?: string; rebound_ceiling_pct?: number; request_id: string; scope?: string[] | null; start: string }
   interface Change { admitted_kw?: number; at: string; by: string; by_min?: number; cancel?: boolean; end: string; request_id: string }
   interface ChangeRequest { by_min?: number; cancel?: boolean; dry_run?: boolean; request_id: string }
@@ -16,9 +17,10 @@ declare namespace API {
   interface CredentialsRequest { devices?: string[] | null; scope?: string[] | null }
   interface Derate { limit_kw?: number; pct_of_before?: number; request_id: string }
   interface DeviceCounts { armed: number; current: number; planned: number }
+  interface DeviceFigures { battery?: boolean; booked?: boolean; device: string; held?: number; issued?: number; normal?: number; owed?: number; rated: number; strips?: number; usable?: number }
   interface DeviceState { credential_version?: number; held?: number; home: string; id: string; indoor_c?: number; kind: 'heat_pump' | 'resistance' | 'furnace' | 'battery'; last_report?: string; mode: number; plans?: Plan[] | null; power_kw: number; rated_kw: number; setpoint_c?: number; silent?: boolean; stored_kwh?: number }
   interface Diff { added: number; changed: number; unchanged: number }
-  interface Entry { action?: Action; at: string; device?: string; events?: number[] | null; headroom?: Step[] | null; home?: string; kind: string; note?: Note; plan?: Plan; transformer?: string; version?: number }
+  interface Entry { action?: Action; at: string; device?: string; events?: number[] | null; figures?: BookingFigures; headroom?: Step[] | null; home?: string; kind: string; note?: Note; plan?: Plan; transformer?: string; version?: number }
   interface Event { admitted_kw: number; admitted_kw_per_home: number; asked_kw: number; call: Call; called_at: string; called_by: string; cancelled?: boolean; changes?: Change[] | null; decision: 'pending' | 'admitted' | 'scaled_down' | 'refused'; end: string; expected_kw: number; homes: number; id: number; limits?: Limit[] | null; phase: 'reserving' | 'scheduled' | 'cutting' | 'recovering' | 'ended'; reason?: string; revision: number; shed?: string; shortfall?: Shortfall }
   interface EventStatus { as_of: string; at_risk_kw: number; booked_kw: number; devices: DeviceCounts; event: Event; homes: HomeCounts; missing_shards?: number; moving_kw: number; recovered_by?: string }
   interface Fallback { on: number; period: number; until: number; wait: number }

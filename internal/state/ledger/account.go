@@ -17,6 +17,8 @@ const Never protocol.Minute = math.MaxInt32
 // the array behind Plans is ever changed in place.
 type Account struct {
 	Slot grid.Slot `wire:"1"`
+	// Nameplate is a copy from the device's enrolment.
+	Nameplate Nameplate `wire:"-"`
 	// Normal is the forecast of its draw where it has no cap.
 	Normal protocol.Watts `wire:"2"`
 	// Issued is the highest version ever booked, and Held the highest acknowledged.
@@ -30,6 +32,9 @@ type Account struct {
 	// Departed marks a device that has moved to another transformer. It is
 	// still charged here for the plans it took along, and gets no new ones.
 	Departed bool `wire:"7"`
+	// Owed is what it had to catch up as minute OwedAt began. Its plans say how that has changed since.
+	Owed   WattMinutes     `wire:"8"`
+	OwedAt protocol.Minute `wire:"9"`
 }
 
 // Acknowledged returns the plan that the device is known to have stored, or nil.
@@ -129,6 +134,8 @@ func (a *Account) Admits(p *protocol.Plan, now protocol.Minute) error {
 		return fmt.Errorf("version %d is not above %d, which was issued", p.Version, a.Issued)
 	case max(p.End(), p.AdoptBy) > now+Reach || p.Restart > max(p.End(), now):
 		return errors.New("plan ends more than 48 hours from now, or before its restart slot")
+	case p.End() > now && p.Restart < a.EarliestSlot(p, now):
+		return errors.New("plan's restart slot is before its first turn, and before that of any plan in force")
 	case p.RestartLoad() > maxCap:
 		return fmt.Errorf("plan has a cap above %d W", maxCap)
 	case p.AdoptBy <= now:
@@ -140,8 +147,9 @@ func (a *Account) Admits(p *protocol.Plan, now protocol.Minute) error {
 }
 
 // Add enters p with no check. Bookkeeper.Book is the way to grant; this is for
-// a plan with no caps, which grants nothing.
-func (a *Account) Add(p *protocol.Plan, reserved bool) {
+// a release that is an override. Its catching up is charged, and at risk if it does not fit.
+func (a *Account) Add(p *protocol.Plan, now protocol.Minute, reserved bool) {
+	a.settle(now)
 	a.Plans = append(slices.Clip(a.Plans), p)
 	a.Issued, a.Reserved = p.Version, reserved
 }
@@ -184,10 +192,11 @@ func (a *Account) credible(held, declined protocol.Version) bool {
 
 // Acknowledge rules out what a report does: every plan below the one held, and
 // every later one up to the one declined. It reports whether anything changed.
-func (a *Account) Acknowledge(held, declined protocol.Version) bool {
+func (a *Account) Acknowledge(held, declined protocol.Version, now protocol.Minute) bool {
 	if !a.Learns(held, declined) {
 		return false
 	}
+	a.settle(now)
 	a.Held = held
 	for len(a.Plans) > 0 && a.Plans[0].Version < held {
 		a.Plans = a.Plans[1:]
@@ -198,7 +207,7 @@ func (a *Account) Acknowledge(held, declined protocol.Version) bool {
 	return true
 }
 
-// Expire forgets plans that ended by minute m. One that follows a plan still in
+// Expire forgets plans that ended, and were caught up with, by minute m. One that follows a plan still in
 // force is kept, and so is one that can still be adopted: the device may have yet to receive it.
 func (a *Account) Expire(m protocol.Minute) {
 	for a.Expires(m) {
@@ -211,5 +220,5 @@ func (a *Account) Expire(m protocol.Minute) {
 
 // Expires reports whether Expire would forget anything.
 func (a *Account) Expires(m protocol.Minute) bool {
-	return len(a.released()) > 0 && max(a.Plans[0].End(), a.Plans[0].AdoptBy) <= m
+	return len(a.released()) > 0 && max(a.Plans[0].End(), a.Plans[0].AdoptBy) <= m && a.owedUnder(a.Plans[0], m) == 0
 }

@@ -6,73 +6,89 @@ import "northmere.example/rebound/protocol"
 type Span struct {
 	From, Until protocol.Minute
 	Granted     protocol.Watts
-	// MayBeFree means that the device may have no cap in these minutes.
-	MayBeFree bool
+	// CatchUp is its full draw, if it may be free and owing in these minutes.
+	CatchUp protocol.Watts
+	// Load is granted plus allowance: its normal draw, if it may have no cap and that is more.
+	Load protocol.Watts
 }
 
-// Load returns granted plus allowance, for a device with the given normal draw.
-func (s Span) Load(normal protocol.Watts) protocol.Watts {
-	if s.MayBeFree {
-		return max(s.Granted, normal)
-	}
-	return s.Granted
-}
-
-// AppendCharge appends the device's charge from now until the given minute, as
-// adjoining spans. If next is not nil, it is counted as one more plan that may be held.
-func (a *Account) AppendCharge(spans []Span, next *protocol.Plan, now, until protocol.Minute) []Span {
-	var room [8]cursor
-	cursors, unplanned := room[:0], a.Acknowledged() == nil
+// appendCharge appends the device's charge from now until the given minute, as adjoining spans, under a forecast
+// of its normal draw. If next is not nil, it is counted as one more plan that may be held.
+func (a *Account) appendCharge(spans []Span, next *protocol.Plan, normal protocol.Watts, now, until protocol.Minute) []Span {
+	var room [6]course
+	courses, d, owed := room[:0], a.debtor(normal), a.Owes(now)
 	restarts := restartRange{earliest: Never}
 	for i := 0; i <= len(a.Plans); i++ {
 		p := next
 		if i < len(a.Plans) {
 			p = a.Plans[i]
 		}
-		switch {
-		case p == nil:
-		case p.End() <= now:
-			unplanned = true
-		default:
-			cursors = append(cursors, cursor{rest: p.Caps, cap: protocol.Free})
+		if p == nil {
+			continue
+		}
+		if courses = append(courses, newCourse(p, owed)); p.End() > now {
 			restarts.include(p)
 		}
 	}
+	var between cursor
 	if restarts.earliest < restarts.latest {
-		cursors = append(cursors, restarts.cursor(&[2]protocol.Step{}))
+		between = restarts.cursor(&[2]protocol.Step{})
 	}
+	unplanned := a.Acknowledged() == nil
 	for from := now; from < until; {
-		span := Span{From: from, Until: until, MayBeFree: unplanned}
-		for i := range cursors {
-			c := &cursors[i]
-			span.Until = min(span.Until, c.advance(from))
-			span.Granted = max(span.Granted, c.cap)
-			span.MayBeFree = span.MayBeFree || c.cap == protocol.Free
+		span, free := Span{From: from, Until: min(until, between.advance(from))}, unplanned
+		span.Granted = between.watts
+		for i := range courses {
+			c := &courses[i]
+			span.Until = min(span.Until, c.enter(&d, from))
+			span.Granted, span.CatchUp = max(span.Granted, c.caps.watts), max(span.CatchUp, c.catchUp)
+			free = free || c.caps.watts == protocol.Free
+		}
+		for i := range courses {
+			courses[i].pass(&d, from, span.Until)
+		}
+		if span.Load = span.Granted; free {
+			span.Load = max(span.Load, d.normal)
 		}
 		spans, from = append(spans, span), span.Until
 	}
 	return spans
 }
 
+func (s Span) charge() charge {
+	return charge{s.Granted, s.Load, max(s.Load, s.CatchUp), max(s.Granted, s.CatchUp)}
+}
+
 // Raises reports whether p, as one more plan that may be held, would add to the
 // device's charge in any minute from now on. One that does not always fits.
 func (a *Account) Raises(p *protocol.Plan, now protocol.Minute) bool {
-	before, after := a.AppendCharge(nil, nil, now, Never), a.AppendCharge(nil, p, now, Never)
-	return len(appendChanges(nil, before, after, a.Normal)) > 0
+	before, after := a.appendCharge(nil, nil, a.Normal, now, Never), a.appendCharge(nil, p, a.Normal, now, Never)
+	return len(appendChanges(nil, before, after)) > 0
+}
+
+// charge is the sums that the bounds apply to.
+type charge struct{ granted, load, total, driven protocol.Watts }
+
+func (c charge) plus(d charge) charge {
+	return charge{c.granted + d.granted, c.load + d.load, c.total + d.total, c.driven + d.driven}
+}
+
+func (c charge) minus(d charge) charge {
+	return charge{c.granted - d.granted, c.load - d.load, c.total - d.total, c.driven - d.driven}
 }
 
 // change is what one more plan adds to a device's charge in a run of minutes.
 type change struct {
-	from, until   protocol.Minute
-	granted, load protocol.Watts
+	from, until protocol.Minute
+	charge
 }
 
 // appendChanges compares two charges over the same minutes. One more plan never lowers a charge.
-func appendChanges(changes []change, before, after []Span, normal protocol.Watts) []change {
+func appendChanges(changes []change, before, after []Span) []change {
 	for len(before) > 0 {
 		was, is := before[0], after[0]
-		c := change{max(was.From, is.From), min(was.Until, is.Until), is.Granted - was.Granted, is.Load(normal) - was.Load(normal)}
-		if c.granted > 0 || c.load > 0 {
+		c := change{max(was.From, is.From), min(was.Until, is.Until), is.charge().minus(was.charge())}
+		if c.charge != (charge{}) {
 			changes = append(changes, c)
 		}
 		if was.Until == c.until {
@@ -87,8 +103,8 @@ func appendChanges(changes []change, before, after []Span, normal protocol.Watts
 
 // cursor walks a schedule forwards.
 type cursor struct {
-	rest protocol.Schedule
-	cap  protocol.Watts
+	rest  protocol.Schedule
+	watts protocol.Watts
 }
 
 // advance moves to minute m, and returns the minute of the next step.
@@ -97,7 +113,7 @@ func (c *cursor) advance(m protocol.Minute) protocol.Minute {
 		if c.rest[0].From > m {
 			return c.rest[0].From
 		}
-		c.cap, c.rest = c.rest[0].Watts, c.rest[1:]
+		c.watts, c.rest = c.rest[0].Watts, c.rest[1:]
 	}
 	return Never
 }

@@ -18,6 +18,11 @@ type Draft struct {
 	// Granted is the sum of the devices' charges.
 	Granted []protocol.Watts
 
+	// Spare is what the Total bound leaves, once catching up is counted. It is negative where that is passed.
+	Spare []protocol.Watts
+
+	sums     []charge // by minute, as opened; Try keeps only driven up to date
+	ceilings ceilings
 	ledger   *Ledger
 	headroom Headroom
 	normal   []protocol.Watts
@@ -30,34 +35,28 @@ type Draft struct {
 // forecast. Normal is in the order of l.Accounts; nil means the committed figures.
 func (d *Draft) Open(l *Ledger, h Headroom, normal []protocol.Watts, now, until protocol.Minute) {
 	d.From, d.ledger, d.headroom, d.normal = now, l, h, normal
-	d.tried = zeroed(d.tried, len(l.Accounts))
+	d.tried, d.ceilings = zeroed(d.tried, len(l.Accounts)), l.ceilings(&h, normal, now)
 	// Steps are entered as differences and summed once, so the cost is in steps, not in devices times minutes.
 	n := int(max(0, until-now))
-	room, granted := zeroed(d.Room, n+1), zeroed(d.Granted, n+1)
-	for m := max(now, h.From); m < min(until, h.Until()); {
-		next := min(until, m+Block-(m-h.From)%Block)
-		available := h.Available(m)
-		room[m-now] += available
-		room[next-now] -= available
-		m = next
-	}
+	d.sums = zeroed(d.sums, n+1)
 	for i := range l.Accounts {
-		d.old = l.Accounts[i].AppendCharge(d.old[:0], nil, now, until)
-		normal := d.Normal(i)
+		d.old = l.Accounts[i].appendCharge(d.old[:0], nil, d.Normal(i), now, until)
+		var last charge
 		for _, span := range d.old {
-			load := span.Load(normal)
-			room[span.From-now] -= load
-			room[span.Until-now] += load
-			granted[span.From-now] += span.Granted
-			granted[span.Until-now] -= span.Granted
+			step := &d.sums[span.From-now]
+			*step, last = step.plus(span.charge().minus(last)), span.charge()
 		}
 	}
-	var roomSum, grantedSum protocol.Watts
-	d.Room, d.Granted = room[:n], granted[:n]
-	for i := range d.Room {
-		roomSum += room[i]
-		grantedSum += granted[i]
-		room[i], granted[i] = roomSum, grantedSum
+	d.Room, d.Granted, d.Spare = zeroed(d.Room, n), zeroed(d.Granted, n), zeroed(d.Spare, n)
+	var sum charge
+	var available, ceiling protocol.Watts
+	for i, step := range d.sums[:n] {
+		if m := now + protocol.Minute(i); i == 0 || (m-h.From)%Block == 0 {
+			available, ceiling = h.Available(m), d.ceiling(m)
+		}
+		sum = sum.plus(step)
+		d.Room[i], d.Granted[i], d.Spare[i] = available-sum.load, sum.granted, ceiling-sum.total
+		d.sums[i] = sum
 	}
 }
 
@@ -72,10 +71,7 @@ func (d *Draft) Until() protocol.Minute { return d.From + protocol.Minute(len(d.
 
 // Normal returns the normal draw that the draft assumes for an account.
 func (d *Draft) Normal(account int) protocol.Watts {
-	if d.normal == nil {
-		return d.ledger.Accounts[account].Normal
-	}
-	return d.normal[account]
+	return d.ledger.normal(account, d.normal)
 }
 
 // Wanted returns the headroom in minute m, which the draft must cover.
@@ -95,7 +91,7 @@ func (d *Draft) AtRisk(m protocol.Minute) protocol.Watts {
 
 // AppendCharge appends an account's charge over the draft's minutes, with any plan tried for it.
 func (d *Draft) AppendCharge(spans []Span, account int) []Span {
-	return d.ledger.Accounts[account].AppendCharge(spans, d.tried[account], d.From, d.Until())
+	return d.ledger.Accounts[account].appendCharge(spans, d.tried[account], d.Normal(account), d.From, d.Until())
 }
 
 // Tried returns the plan that Try last accepted for an account, or nil.
@@ -104,18 +100,19 @@ func (d *Draft) Tried(account int) *protocol.Plan { return d.tried[account] }
 // Try adds p as an account's next plan if it fits, in place of any tried
 // before. If not, it returns the first minute that lacks room and changes
 // nothing. It reads only p's schedules and restart slot, and keeps p.
+// The draft must reach LongestCatchUp past p's end.
 func (d *Draft) Try(account int, p *protocol.Plan) (full protocol.Minute, fits bool) {
-	if p.End() > d.Until() {
+	if max(p.End(), d.From)+LongestCatchUp > d.Until() {
 		return d.Until(), false
 	}
 	previous := d.tried[account]
 	d.Undo(account)
 	d.compare(account, p)
 	for _, c := range d.changes {
-		for i := c.from - d.From; i < c.until-d.From; i++ {
-			if d.Room[i] < c.load && d.Granted[i]+c.granted > 0 {
+		for m := c.from; m < c.until; m++ {
+			if _, broken := d.breach(m, c.charge); broken {
 				d.restore(account, previous)
-				return d.From + i, false
+				return m, false
 			}
 		}
 	}
@@ -144,9 +141,9 @@ func (d *Draft) restore(account int, p *protocol.Plan) {
 // compare lists the minutes in which p would raise an account's charge.
 func (d *Draft) compare(account int, p *protocol.Plan) {
 	a, normal := &d.ledger.Accounts[account], d.Normal(account)
-	d.old = a.AppendCharge(d.old[:0], nil, d.From, d.Until())
-	d.new = a.AppendCharge(d.new[:0], p, d.From, d.Until())
-	d.changes = appendChanges(d.changes[:0], d.old, d.new, normal)
+	d.old = a.appendCharge(d.old[:0], nil, normal, d.From, d.Until())
+	d.new = a.appendCharge(d.new[:0], p, normal, d.From, d.Until())
+	d.changes = appendChanges(d.changes[:0], d.old, d.new)
 }
 
 func (d *Draft) add(sign protocol.Watts) {
@@ -154,6 +151,8 @@ func (d *Draft) add(sign protocol.Watts) {
 		for i := c.from - d.From; i < c.until-d.From; i++ {
 			d.Room[i] -= sign * c.load
 			d.Granted[i] += sign * c.granted
+			d.Spare[i] -= sign * c.total
+			d.sums[i].driven += sign * c.driven
 		}
 	}
 }

@@ -23,6 +23,7 @@ type Headroom struct {
 	Limit protocol.Watts  `wire:"1"`
 	From  protocol.Minute `wire:"2"`
 	// Other is all load but that of enrolled devices. Solar panels can make it negative.
+	// It then counts as zero, since a cloud can take that room away.
 	Other []protocol.Watts `wire:"3"`
 	// Reserve covers forecast error, overrides and floor runs. It is as long as Other.
 	Reserve []protocol.Watts `wire:"4"`
@@ -37,7 +38,7 @@ func (h *Headroom) Parts(m protocol.Minute) (other, reserve protocol.Watts, cove
 		return 0, 0, false
 	}
 	block := (m - h.From) / Block
-	return h.Other[block], h.Reserve[block], true
+	return max(0, h.Other[block]), h.Reserve[block], true
 }
 
 // Available returns what enrolled devices may draw together in minute m. It can be negative.
@@ -47,6 +48,11 @@ func (h *Headroom) Available(m protocol.Minute) protocol.Watts {
 		return 0
 	}
 	return h.Limit - other - reserve
+}
+
+// nearest returns the minute that the forecast covers which is nearest to m.
+func (h *Headroom) nearest(m protocol.Minute) protocol.Minute {
+	return min(max(m, h.From), h.Until()-1)
 }
 
 func (h *Headroom) validate() error {

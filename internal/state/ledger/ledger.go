@@ -7,11 +7,12 @@
 //	granted   the largest cap among them; and while they name different restart
 //	          slots, its full restart load from the earliest slot through the latest
 //	allowance where it may have no cap at all, its normal draw, less what is granted
+//	catch-up  where it may have no cap and still owes heat or charge, its rated power
 //	wanted    limit - other load - reserve - allowance, and at least zero
 //
-// A booking that raises granted or allowance in some minute must leave granted
-// at or below wanted in that minute. Only two things ever free a charge: its
-// minutes pass, or a report rules its plan out. Silence frees nothing.
+// In each minute to which a booking adds, it must keep to the three bounds of
+// rule.go. Only two things ever free a charge: its minutes pass, or a report
+// rules its plan out. Silence frees nothing.
 //
 // The sums are not stored. They are worked out from the plans whenever they are
 // needed, so they cannot drift from them. docs/ledger.md has worked examples.
@@ -35,12 +36,29 @@ type Ledger struct {
 	// Begun is the last minute in which an answer came, and what was granted in it until then.
 	// That may have been drawn, so the minute's headroom is never committed below it.
 	Begun protocol.Step `wire:"3"`
+	// PassedPeak is the highest other load in the blocks of earlier forecasts that have passed, since plans were first booked.
+	PassedPeak protocol.Watts `wire:"4"`
+}
+
+// passedPeak brings PassedPeak up to date. The evening's peak still counts while its homes recover at night.
+func (l *Ledger) passedPeak(now protocol.Minute) protocol.Watts {
+	if l.End() <= now {
+		return 0
+	}
+	peak := l.PassedPeak
+	for i, other := range l.Headroom.Other {
+		if l.Headroom.From+Block*protocol.Minute(i) < now {
+			peak = max(peak, other)
+		}
+	}
+	return peak
 }
 
 // Booking is a forecast and the new plans that rest on it. It is accepted or refused whole.
 type Booking struct {
 	Headroom Headroom `wire:"1"`
 	// Normal is each account's forecast normal draw, in the order of Ledger.Accounts.
+	// If it is empty, the booking has no forecast, and rests on the one last committed.
 	Normal []protocol.Watts `wire:"2"`
 	// Grants are in rising order of account, with at most one for each.
 	Grants []Grant `wire:"3"`
@@ -52,15 +70,12 @@ type Grant struct {
 	Plan    *protocol.Plan `wire:"2"`
 }
 
-// OverbookedError says where a booking did not fit.
-type OverbookedError struct {
-	Minute          protocol.Minute
-	Granted, Wanted protocol.Watts
-}
-
-func (e *OverbookedError) Error() string {
-	return fmt.Sprintf("booking would grant %d W at %s, where the headroom is %d W",
-		e.Granted, e.Minute.Start().Time().Format("2006-01-02 15:04 UTC"), e.Wanted)
+// ForecastOf returns the headroom that a booking rests on.
+func (l *Ledger) ForecastOf(b *Booking) Headroom {
+	if len(b.Normal) == 0 {
+		return l.Headroom
+	}
+	return b.Headroom
 }
 
 // Find returns the position of a device's account, or -1.
@@ -95,24 +110,27 @@ type Bookkeeper struct {
 //
 // A reserved plan is charged like any other, but not served until Release.
 func (k *Bookkeeper) Book(l *Ledger, b *Booking, now protocol.Minute, reserved bool) (protocol.Schedule, error) {
-	until, err := l.checkShape(b, now)
+	forecast := l.ForecastOf(b)
+	until, err := l.checkShape(b, forecast.Until(), now)
 	if err != nil {
 		return nil, err
 	}
 	// Both sums use the new forecast, so that only the new plans can count as a rise.
-	k.before.Open(l, b.Headroom, b.Normal, now, until)
+	k.before.Open(l, forecast, b.Normal, now, until)
 	k.trial.Accounts = append(k.trial.Accounts[:0], l.Accounts...)
 	for _, g := range b.Grants {
-		k.trial.Accounts[g.Account].Add(g.Plan, reserved)
+		k.trial.Accounts[g.Account].Add(g.Plan, now, reserved)
 	}
-	k.after.Open(&k.trial, b.Headroom, b.Normal, now, until)
+	k.after.Open(&k.trial, forecast, b.Normal, now, until)
 	committed, err := l.commit(&k.before, &k.after)
 	if err != nil {
 		return nil, err
 	}
+	l.PassedPeak = l.passedPeak(now)
 	copy(l.Accounts, k.trial.Accounts)
-	l.Headroom = b.Headroom
+	l.Headroom = forecast
 	for i, normal := range b.Normal {
+		l.Accounts[i].settle(now)
 		l.Accounts[i].Normal = normal
 	}
 	return committed, nil
@@ -135,7 +153,9 @@ func (k *Bookkeeper) Begin(l *Ledger, now protocol.Minute) {
 
 // horizon returns the minute before which sums must be worked out, for plans
 // that end by until. A restart slot may be the very minute in which its plan ends.
-func horizon(until, now protocol.Minute) protocol.Minute { return min(max(until, now), now+Reach) + 1 }
+func horizon(until, now protocol.Minute) protocol.Minute {
+	return min(max(until, now), now+Reach+LongestCatchUp) + 1
+}
 
 // commit applies the booking rule to the sums before and after a booking.
 func (l *Ledger) commit(before, after *Draft) (protocol.Schedule, error) {
@@ -144,8 +164,11 @@ func (l *Ledger) commit(before, after *Draft) (protocol.Schedule, error) {
 	for i, granted := range after.Granted {
 		minute := after.From + protocol.Minute(i)
 		wanted := max(0, after.Room[i]+granted)
-		if granted > wanted && (granted > before.Granted[i] || after.Room[i] < before.Room[i]) {
-			return nil, &OverbookedError{Minute: minute, Granted: granted, Wanted: wanted}
+		added := charge{granted - before.Granted[i], before.Room[i] - after.Room[i], after.sums[i].total - before.sums[i].total, after.sums[i].driven - before.sums[i].driven}
+		if added != (charge{}) {
+			if full, broken := before.breach(minute, added); broken {
+				return nil, new(full)
+			}
 		}
 		committed := max(wanted, before.Granted[i])
 		if minute == l.Begun.From {
@@ -159,14 +182,14 @@ func (l *Ledger) commit(before, after *Draft) (protocol.Schedule, error) {
 }
 
 // checkShape checks all but the sums, and returns the minute up to which they must be compared.
-func (l *Ledger) checkShape(b *Booking, now protocol.Minute) (protocol.Minute, error) {
+func (l *Ledger) checkShape(b *Booking, forecastEnd, now protocol.Minute) (protocol.Minute, error) {
 	if err := b.Headroom.validate(); err != nil {
 		return 0, err
 	}
-	if len(b.Normal) != len(l.Accounts) || slices.ContainsFunc(b.Normal, outOfRange) {
+	if len(b.Normal) > 0 && len(b.Normal) != len(l.Accounts) || slices.ContainsFunc(b.Normal, outOfRange) {
 		return 0, fmt.Errorf("booking needs a normal draw from 0 to %d W for each of %d accounts", maxWatts, len(l.Accounts))
 	}
-	until, previous := max(l.End(), b.Headroom.Until()), -1
+	until, previous := max(l.End(), forecastEnd), -1
 	for _, g := range b.Grants {
 		if g.Account <= previous || g.Account >= len(l.Accounts) || g.Plan == nil {
 			return 0, fmt.Errorf("grant for account %d is unknown, out of order or empty", g.Account)
@@ -174,7 +197,7 @@ func (l *Ledger) checkShape(b *Booking, now protocol.Minute) (protocol.Minute, e
 		if err := l.Accounts[g.Account].Admits(g.Plan, now); err != nil {
 			return 0, fmt.Errorf("slot %d: %w", l.Accounts[g.Account].Slot, err)
 		}
-		until, previous = max(until, g.Plan.End()), g.Account
+		until, previous = max(until, max(g.Plan.End(), now)+LongestCatchUp), g.Account
 	}
 	return horizon(until, now), nil
 }

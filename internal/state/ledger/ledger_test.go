@@ -18,7 +18,7 @@ const (
 	pump     protocol.Watts  = 3000
 )
 
-// street is a transformer with twenty heat pumps.
+// street is a transformer with twenty heat pumps. Unless a test gives them nameplates, they owe nothing and only their turns count.
 type street struct {
 	ledger.Ledger
 	keeper    ledger.Bookkeeper
@@ -98,7 +98,7 @@ func TestGrantedRestartLoadNeverExceedsHeadroom(t *testing.T) {
 func TestUnreachableDeviceIsChargedFromEarliestSlotThroughLatest(t *testing.T) {
 	s := newStreet(pump)
 	s.mustBook(t, s.plan(0, cutEnd, 10))
-	s.Accounts[0].Acknowledge(1, 0)
+	s.Accounts[0].Acknowledge(1, 0, s.now)
 	s.mustBook(t, s.plan(0, cutEnd+100, 10))
 	for m, want := range map[protocol.Minute]protocol.Watts{cutEnd - 1: 0, cutEnd: pump, cutEnd + 50: pump, cutEnd + 109: pump, cutEnd + 110: 0} {
 		if got := s.granted(m); got != want {
@@ -106,7 +106,7 @@ func TestUnreachableDeviceIsChargedFromEarliestSlotThroughLatest(t *testing.T) {
 		}
 	}
 	s.mustRefuse(t, cutEnd+50, s.plan(1, cutEnd+50, 10))
-	s.Accounts[0].Acknowledge(2, 0)
+	s.Accounts[0].Acknowledge(2, 0, s.now)
 	s.mustBook(t, s.plan(1, cutEnd+50, 10))
 }
 
@@ -118,7 +118,7 @@ func TestSilenceFreesNothing(t *testing.T) {
 	if s.granted(cutEnd) != pump {
 		t.Fatal("a plan that was never answered is no longer charged")
 	}
-	s.Accounts[0].Acknowledge(0, 1)
+	s.Accounts[0].Acknowledge(0, 1, s.now)
 	if s.granted(cutEnd) != 0 {
 		t.Fatal("a declined plan is still charged")
 	}
@@ -136,7 +136,7 @@ func TestHalfDeliveredEventStaysUnderTheLimit(t *testing.T) {
 	s.available = 40_000
 	s.mustBook(t, waiting...)
 	for i := 10; i < 20; i++ {
-		s.Accounts[i].Acknowledge(1, 0)
+		s.Accounts[i].Acknowledge(1, 0, s.now)
 	}
 	s.available = 30_000
 	s.mustBook(t, s.all(inTwoTurns)[:10]...)
@@ -146,7 +146,7 @@ func TestLoweringIsAcceptedWhenHeadroomHasFallen(t *testing.T) {
 	s := newStreet(30_000)
 	s.mustBook(t, s.all(inTwoTurns)...)
 	for i := range s.Accounts {
-		s.Accounts[i].Acknowledge(1, 0)
+		s.Accounts[i].Acknowledge(1, 0, s.now)
 	}
 	s.available = 20_000
 	shorter := s.plan(0, cutEnd, 10)
@@ -158,7 +158,7 @@ func TestLoweringIsAcceptedWhenHeadroomHasFallen(t *testing.T) {
 		t.Fatalf("error %v, committed %d W, at risk %d W", err, committed.At(cutEnd+30), s.draft().AtRisk(cutEnd+30))
 	}
 	s.mustRefuse(t, cutEnd+60, s.plan(1, cutEnd, 61))
-	s.Accounts[0].Acknowledge(2, 0)
+	s.Accounts[0].Acknowledge(2, 0, s.now)
 	if committed, _ = s.keeper.Book(&s.Ledger, s.booking(), now, false); committed.At(cutEnd+30) != 27_000 {
 		t.Errorf("committed %d W after the acknowledgement, want 27000", committed.At(cutEnd+30))
 	}
@@ -173,12 +173,14 @@ func TestMalformedBookingsAreRefused(t *testing.T) {
 		"unknown account":                     func(_ *street, b *ledger.Booking) { b.Grants[0].Account = 20 },
 		"departed device":                     func(s *street, _ *ledger.Booking) { s.Accounts[0].Departed = true },
 		"turn before its slot":                func(_ *street, b *ledger.Booking) { b.Grants[0].Plan.Restart++ },
+		"slot before its first turn":          func(_ *street, b *ledger.Booking) { b.Grants[0].Plan.Restart-- },
+		"no slot":                             func(_ *street, b *ledger.Booking) { b.Grants[0].Plan.Restart = 0 },
 		"cap that would overflow":             func(_ *street, b *ledger.Booking) { b.Grants[0].Plan.Caps[1].Watts = math.MaxInt32 },
 		"negative reserve":                    func(_ *street, b *ledger.Booking) { b.Headroom.Reserve[0] = -1 },
 		"negative normal draw":                func(_ *street, b *ledger.Booking) { b.Normal[3] = -1 },
 		"turn beyond the forecast":            func(_ *street, b *ledger.Booking) { b.Headroom.Other, b.Headroom.Reserve = nil, nil },
 		"built on a reserved plan": func(s *street, b *ledger.Booking) {
-			s.Accounts[0].Add(s.plan(0, cutEnd, 60).Plan, true)
+			s.Accounts[0].Add(s.plan(0, cutEnd, 60).Plan, now, true)
 			b.Grants[0].Plan.Version++
 		},
 	} {
@@ -195,16 +197,16 @@ func TestIncredibleReportsFreeNothing(t *testing.T) {
 	s := newStreet(30_000)
 	a := &s.Accounts[0]
 	s.mustBook(t, s.plan(0, cutEnd, 60))
-	a.Acknowledge(1, 0)
-	a.Add(s.plan(0, cutEnd, 50).Plan, true)
+	a.Acknowledge(1, 0, s.now)
+	a.Add(s.plan(0, cutEnd, 50).Plan, now, true)
 	a.Abort()
 	s.mustBook(t, s.plan(0, cutEnd, 40))
-	a.Add(s.plan(0, cutEnd, 30).Plan, true)
+	a.Add(s.plan(0, cutEnd, 30).Plan, now, true)
 	for name, report := range map[string]answer{
 		"aborted": {held: 2}, "reserved": {held: 4}, "never issued": {held: math.MaxUint64},
 		"declined while reserved": {held: 1, declined: 4}, "behind its own acknowledgement": {declined: 3},
 	} {
-		if a.Acknowledge(report.held, report.declined) {
+		if a.Acknowledge(report.held, report.declined, s.now) {
 			t.Errorf("believed a report of a plan that was %s", name)
 		}
 	}

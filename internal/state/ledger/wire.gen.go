@@ -44,6 +44,12 @@ func (m *Account) WriteWire(w *wire.Writer) {
 	if m.Departed {
 		w.Bool(7, bool(m.Departed))
 	}
+	if m.Owed != 0 {
+		w.Int(8, int64(m.Owed))
+	}
+	if m.OwedAt != 0 {
+		w.Int(9, int64(m.OwedAt))
+	}
 }
 
 // ReadWire is for package wire.
@@ -65,6 +71,10 @@ func (m *Account) ReadWire(r *wire.Reader) {
 			wire.ReadBool(r, &m.Reserved)
 		case 7:
 			wire.ReadBool(r, &m.Departed)
+		case 8:
+			wire.ReadInt(r, &m.Owed)
+		case 9:
+			wire.ReadInt(r, &m.OwedAt)
 		default:
 			r.Skip()
 		}
@@ -80,6 +90,8 @@ func (m *Account) ClearWire() {
 	wire.Zero(&m.Plans)
 	wire.Zero(&m.Reserved)
 	wire.Zero(&m.Departed)
+	wire.Zero(&m.Owed)
+	wire.Zero(&m.OwedAt)
 }
 
 // WriteWire is for package wire.
@@ -243,6 +255,9 @@ func (m *Ledger) WriteWire(w *wire.Writer) {
 		(*public.Step)(&m.Begun).WriteWire(w)
 		w.Leave(3, at)
 	}
+	if m.PassedPeak != 0 {
+		w.Int(4, int64(m.PassedPeak))
+	}
 }
 
 // ReadWire is for package wire.
@@ -262,6 +277,8 @@ func (m *Ledger) ReadWire(r *wire.Reader) {
 			end := r.Enter()
 			(*public.Step)(&m.Begun).ReadWire(r)
 			r.Leave(end)
+		case 4:
+			wire.ReadInt(r, &m.PassedPeak)
 		default:
 			r.Skip()
 		}
@@ -273,4 +290,5 @@ func (m *Ledger) ClearWire() {
 	m.Headroom.ClearWire()
 	wire.Zero(&m.Accounts)
 	(*public.Step)(&m.Begun).ClearWire()
+	wire.Zero(&m.PassedPeak)
 }

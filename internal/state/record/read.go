@@ -61,6 +61,9 @@ func (s *Selection) Expand(b *Block, yield func(schema.Entry) error) error {
 	if h := b.Headroom; h != nil && s.Home == "" && s.matches(h.Events) {
 		entry := base
 		entry.Kind, entry.Events, entry.Headroom = schema.EntryHeadroom, h.Events, h.Committed
+		if s.Event == 0 && len(h.Accounts) > 0 {
+			entry.Figures = h.figures()
+		}
 		if err := yield(entry); err != nil {
 			return err
 		}
@@ -105,4 +108,12 @@ func (s *Selection) ReadSettlements(scan Scanner, yield func(figures []byte) err
 	first := Settlement{Day: s.First, Event: s.Event}
 	last := Settlement{Day: s.First, Event: s.Event, Section: math.MaxUint32}
 	return scan(first.appendKey(nil), last.appendKey(nil), func(_, value []byte) error { return yield(value) })
+}
+
+func (h *Headroom) figures() *schema.BookingFigures {
+	f := &schema.BookingFigures{Limit: h.Forecast.Limit, OtherFrom: h.Forecast.From, Other: h.Forecast.Other, Devices: make([]schema.DeviceFigures, len(h.Accounts))}
+	for i, account := range h.Accounts {
+		f.Devices[i] = schema.DeviceFigures(account)
+	}
+	return f
 }

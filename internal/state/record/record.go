@@ -50,6 +50,22 @@ type Headroom struct {
 	// Neighbouring steps are close in both time and watts, so differences take half the bytes.
 	Committed protocol.Schedule `wire:"2,columns,delta"`
 	Forecast  ledger.Headroom   `wire:"3"`
+	// Accounts is empty unless the headroom came with a booking.
+	Accounts []Account `wire:"4"`
+}
+
+// Account is one device as a booking left it. It has the fields of schema.DeviceFigures.
+type Account struct {
+	Device  string             `wire:"1"`
+	Rated   protocol.Watts     `wire:"2"`
+	Strips  protocol.Watts     `wire:"3"`
+	Battery bool               `wire:"4"`
+	Usable  protocol.WattHours `wire:"5"`
+	Normal  protocol.Watts     `wire:"6"`
+	Owed    protocol.WattHours `wire:"7"`
+	Held    protocol.Version   `wire:"8"`
+	Issued  protocol.Version   `wire:"9"`
+	Booked  bool               `wire:"10"`
 }
 
 // Kind says what an Entry records.

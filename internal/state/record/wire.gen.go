@@ -10,11 +10,90 @@ import (
 // WireMessages returns a blank of each of this package's messages, for tests.
 func WireMessages() []wire.Message {
 	return []wire.Message{
+		new(Account),
 		new(Action),
 		new(Block),
 		new(Entry),
 		new(Headroom),
 	}
+}
+
+// WriteWire is for package wire.
+func (m *Account) WriteWire(w *wire.Writer) {
+	if m.Device != "" {
+		w.String(1, string(m.Device))
+	}
+	if m.Rated != 0 {
+		w.Int(2, int64(m.Rated))
+	}
+	if m.Strips != 0 {
+		w.Int(3, int64(m.Strips))
+	}
+	if m.Battery {
+		w.Bool(4, bool(m.Battery))
+	}
+	if m.Usable != 0 {
+		w.Int(5, int64(m.Usable))
+	}
+	if m.Normal != 0 {
+		w.Int(6, int64(m.Normal))
+	}
+	if m.Owed != 0 {
+		w.Int(7, int64(m.Owed))
+	}
+	if m.Held != 0 {
+		w.Uint(8, uint64(m.Held))
+	}
+	if m.Issued != 0 {
+		w.Uint(9, uint64(m.Issued))
+	}
+	if m.Booked {
+		w.Bool(10, bool(m.Booked))
+	}
+}
+
+// ReadWire is for package wire.
+func (m *Account) ReadWire(r *wire.Reader) {
+	for r.More() {
+		switch r.Field() {
+		case 1:
+			wire.ReadString(r, &m.Device)
+		case 2:
+			wire.ReadInt(r, &m.Rated)
+		case 3:
+			wire.ReadInt(r, &m.Strips)
+		case 4:
+			wire.ReadBool(r, &m.Battery)
+		case 5:
+			wire.ReadInt(r, &m.Usable)
+		case 6:
+			wire.ReadInt(r, &m.Normal)
+		case 7:
+			wire.ReadInt(r, &m.Owed)
+		case 8:
+			wire.ReadUint(r, &m.Held)
+		case 9:
+			wire.ReadUint(r, &m.Issued)
+		case 10:
+			wire.ReadBool(r, &m.Booked)
+		default:
+			r.Skip()
+		}
+	}
+}
+
+// ClearWire is for package wire.
+func (m *Account) ClearWire() {
+	wire.Zero(&m.Device)
+	wire.Zero(&m.Rated)
+	wire.Zero(&m.Strips)
+	wire.Zero(&m.Battery)
+	wire.Zero(&m.Usable)
+	wire.Zero(&m.Normal)
+	wire.Zero(&m.Owed)
+	wire.Zero(&m.Held)
+	wire.Zero(&m.Issued)
+	wire.Zero(&m.Booked)
 }
 
 // WriteWire is for package wire.
@@ -230,6 +309,14 @@ func (m *Headroom) WriteWire(w *wire.Writer) {
 		m.Forecast.WriteWire(w)
 		w.Leave(3, at)
 	}
+	if len(m.Accounts) > 0 {
+		for i := range m.Accounts {
+			at := w.Begin(4)
+			m.Accounts[i].WriteWire(w)
+			w.End(at)
+			w.Break()
+		}
+	}
 }
 
 // ReadWire is for package wire.
@@ -270,6 +357,11 @@ func (m *Headroom) ReadWire(r *wire.Reader) {
 			end := r.Enter()
 			m.Forecast.ReadWire(r)
 			r.Leave(end)
+		case 4:
+			next := wire.Next(r, &m.Accounts)
+			end := r.Enter()
+			next.ReadWire(r)
+			r.Leave(end)
 		default:
 			r.Skip()
 		}
@@ -281,4 +373,5 @@ func (m *Headroom) ClearWire() {
 	wire.Zero(&m.Events)
 	wire.Zero(&m.Committed)
 	m.Forecast.ClearWire()
+	wire.Zero(&m.Accounts)
 }

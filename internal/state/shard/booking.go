@@ -89,7 +89,7 @@ func (b *Book) enter(a *applier, part *Part) error {
 		return err
 	}
 	block := a.block(part.Transformer)
-	block.Headroom = &record.Headroom{Events: b.Events, Committed: committed, Forecast: booking.Headroom}
+	block.Headroom = &record.Headroom{Events: b.Events, Committed: committed, Forecast: t.Ledger.Headroom, Accounts: a.figures(&t.Ledger, booking.Grants)}
 	if b.reserves() {
 		t.ReservedFor = b.Promise.Order.Event
 		return nil

@@ -67,7 +67,7 @@ func (f *FreeHome) free(a *applier, slot grid.Slot, until protocol.Minute) {
 func (a *applier) lift(slot grid.Slot, events []protocol.EventID, adoptBy protocol.Minute) {
 	account := a.Account(slot)
 	plan := &protocol.Plan{Version: a.NextVersion(account), Events: events, AdoptBy: adoptBy}
-	account.Add(plan, false)
+	account.Add(plan, a.now, false)
 	a.release(slot, plan)
 }
 

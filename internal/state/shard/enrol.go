@@ -141,6 +141,7 @@ func (a *applier) putDevice(row grid.Device) {
 	case d.Transformer != home.Behind():
 		a.open(slot, home.Behind(), a.depart(slot))
 	default:
+		a.Account(slot).Nameplate = ledger.NameplateOf(&d.Device)
 		a.changed(d.Transformer)
 		a.result.Devices = append(a.result.Devices, slot)
 	}
@@ -162,7 +163,7 @@ func (a *applier) slotFor(id string) grid.Slot {
 // are a fact, not a grant: they are charged, and at risk if they do not fit.
 func (a *applier) open(slot grid.Slot, transformer int32, account ledger.Account) {
 	l, d := &a.Transformers[transformer].Ledger, &a.Devices[slot]
-	account.Slot = slot
+	account.Slot, account.Nameplate = slot, ledger.NameplateOf(&d.Device)
 	i := l.Find(slot) // a device that comes back takes over the account it left
 	if i < 0 {
 		i, l.Accounts = len(l.Accounts), append(l.Accounts, ledger.Account{})

@@ -67,7 +67,7 @@ func (a *applier) acknowledge(account *ledger.Account, s *Statement) {
 	}
 	a.beginMinute(&a.Homes[d.home])
 	before := *account
-	if !account.Acknowledge(s.Held, s.Declined) {
+	if !account.Acknowledge(s.Held, s.Declined, a.now) {
 		return
 	}
 	if events, ours := d.eventsOf(s.Held); ours && s.Held > before.Held {

@@ -20,6 +20,8 @@ const (
 	turn                 = now + 70
 	pump protocol.Watts  = 3000
 	term                 = 5
+	// limit has room for one turn, beside the least that a neighbour with no plan is allowed.
+	limit = pump + pump/4
 )
 
 // replica is a shard that keeps its log, with a snapshot from before each entry.
@@ -33,7 +35,7 @@ type replica struct {
 // newReplica enrols transformers t and u, each with room for one heat pump, and puts homes a and b behind t.
 func newReplica(t *testing.T) *replica {
 	r := &replica{T: t, State: shard.New(), at: now}
-	fleet := grid.Fleet{Transformers: []grid.Transformer{{ID: "t", Feeder: "elm", Limit: pump}, {ID: "u", Feeder: "elm", Limit: pump}}}
+	fleet := grid.Fleet{Transformers: []grid.Transformer{{ID: "t", Feeder: "elm", Limit: limit}, {ID: "u", Feeder: "elm", Limit: limit}}}
 	for _, id := range []string{"a", "b"} {
 		fleet.Homes = append(fleet.Homes, grid.Home{ID: id, Transformer: "t"})
 		fleet.Devices = append(fleet.Devices, grid.Device{ID: id, Home: id, Kind: grid.HeatPump, Rated: pump})
@@ -142,7 +144,7 @@ func TestRunningMinuteKeepsTheHeadroomThatWasGrantedInIt(t *testing.T) {
 	r.acknowledge("a")
 	forecast.Basis = r.Sections[0].Basis
 	committed := r.must(forecast).Record.Blocks[0].Headroom.Committed
-	if committed.At(turn) != pump || committed.At(turn+1) != pump-1000 {
+	if committed.At(turn) != pump || committed.At(turn+1) != limit-1000-pump/4 {
 		t.Errorf("it commits %v, want %d W in the running minute", committed, pump)
 	}
 }
@@ -160,7 +162,7 @@ func TestRefusedBookingLowersTheOffer(t *testing.T) {
 
 func TestBookingPlannedBeforeAChangeIsRefused(t *testing.T) {
 	for name, change := range map[string]shard.Change{
-		"derating":    &shard.Enrol{Fleet: grid.Fleet{Transformers: []grid.Transformer{{ID: "t", Feeder: "elm", Limit: pump - 1}}}},
+		"derating":    &shard.Enrol{Fleet: grid.Fleet{Transformers: []grid.Transformer{{ID: "t", Feeder: "elm", Limit: limit - 1}}}},
 		"move":        departure("b", 1),
 		"unenrolment": &shard.Unenrol{Home: "a"},
 		"new order":   &shard.Verdict{Stage: shard.Admitted, Order: shard.Order{Event: 1}},

@@ -195,6 +195,13 @@ func (s *State) afterDecode() {
 			s.replaced[d.home] = append(s.replaced[d.home], grid.Slot(i))
 		}
 	}
+	for _, t := range s.Transformers {
+		for i := range t.Ledger.Accounts {
+			if account := &t.Ledger.Accounts[i]; int(account.Slot) < len(s.Devices) {
+				account.Nameplate = ledger.NameplateOf(&s.Devices[account.Slot].Device)
+			}
+		}
+	}
 }
 
 // Lookup returns the slot and credential serial of a device that may connect.

@@ -24,6 +24,14 @@ type deviceLog struct {
 	recordedPlans         []protocol.Version
 	recordedAcks          []timedVersion
 	recordedNotes         []madeNote
+
+	// reckoned means that a booking has given its figures. The rest is kept from then on.
+	reckoned  bool
+	debt      debt
+	following *protocol.Plan
+	awaited   []awaitedPlan
+	// earlier lists the plans sent that the dispatcher may still count, since it hears acknowledgements late.
+	earlier []*protocol.Plan
 }
 
 type sentPlan struct {
@@ -72,13 +80,15 @@ func (d *deviceLog) sent(at protocol.Instant, plan *protocol.Plan, ledger *ledge
 // now on, for all that its own acknowledgements tell.
 func (d *deviceLog) mayHold(ledger *ledgerLog, now protocol.Minute, plans []*protocol.Plan) []*protocol.Plan {
 	for _, plan := range d.plans {
-		v := plan.Version
-		possible := v == d.acked || v == d.held || v > max(d.acked, d.declined)
-		if possible && plan.ledger == ledger && plan.Caps.End() > now {
+		if d.possible(plan.Version) && plan.ledger == ledger && plan.Caps.End() > now {
 			plans = append(plans, plan.Plan)
 		}
 	}
 	return plans
+}
+
+func (d *deviceLog) possible(v protocol.Version) bool {
+	return v == d.acked || v == d.held || v > max(d.acked, d.declined)
 }
 
 func (d *deviceLog) auditLedgers(tally *Tally) {
@@ -98,7 +108,8 @@ func (d *deviceLog) stored(e *Entry, tally *Tally) {
 		tally.violate(stale, e.At, "%s adopted plan %d after its adopt-by time", d.id, e.Version)
 	}
 	d.closeHeldPlan(e.At)
-	d.held = e.Version
+	d.debt.advance(d.following, e.At.Minute())
+	d.held, d.following = e.Version, d.find(e.Version)
 }
 
 // closeHeldPlan notes how long the held plan applied, given that it applies no longer than until.

@@ -17,7 +17,7 @@ const (
 	// Sent: Plan, booked on Transformer, left a server, delivered or not. Repeats may be left out.
 	Sent Kind = "sent"
 	// Headroom: Transformer's committed headroom is Schedule, and zero where that is Free.
-	// It precedes the plans that were booked with it.
+	// It precedes the plans that were booked with it, and Figures is what they rested on.
 	Headroom Kind = "headroom"
 )
 
@@ -68,6 +68,7 @@ type Entry struct {
 	Version     protocol.Version  `json:"version,omitempty"`
 	Plan        *protocol.Plan    `json:"plan,omitempty"`
 	Schedule    protocol.Schedule `json:"schedule,omitempty"`
+	Figures     *Figures          `json:"figures,omitempty"`
 	Note        protocol.Note     `json:"note,omitzero"`
 	Mode        protocol.Mode     `json:"mode,omitempty"`
 	Watts       protocol.Watts    `json:"watts,omitempty"`

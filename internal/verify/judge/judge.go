@@ -27,7 +27,7 @@ func NewJudge(history io.Writer) *Judge {
 	return j
 }
 
-// Add takes the next entry. It keeps e.Plan, e.Schedule and e.Truth.
+// Add takes the next entry. It keeps e.Plan, e.Schedule, e.Figures and e.Truth.
 func (j *Judge) Add(e Entry) {
 	if j.history != nil && j.err == nil {
 		line := e // a copy, so that e stays off the heap when there is no history
@@ -37,7 +37,9 @@ func (j *Judge) Add(e Entry) {
 	case Headroom:
 		ledger := j.ledger(e.Transformer)
 		ledger.touch(e.At, &j.tally)
-		ledger.headroom = e.Schedule
+		if ledger.headroom = e.Schedule; e.Figures != nil {
+			j.addFigures(ledger, e.At, e.Figures)
+		}
 	case Load:
 		j.tally.Truths = append(j.tally.Truths, e.Truth)
 	default:
@@ -53,6 +55,7 @@ func (j *Judge) addDeviceEntry(d *deviceLog, e *Entry) {
 			ledger.touch(e.At, &j.tally)
 			ledger.enrol(d)
 			d.sent(e.At, e.Plan, ledger)
+			d.match(e.At, e.Plan, &j.tally)
 		}
 	case Stored:
 		d.stored(e, &j.tally)

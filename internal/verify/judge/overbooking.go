@@ -17,6 +17,9 @@ type ledgerLog struct {
 	// Waiting lets one audit cover a whole booking.
 	changed    protocol.Instant
 	overbooked map[protocol.Minute]bool
+	// unjudged lists the bookings whose plans have left since.
+	unjudged  []*booking
+	peakOther protocol.Watts
 }
 
 func (l *ledgerLog) enrol(d *deviceLog) {
@@ -40,6 +43,7 @@ func (l *ledgerLog) audit(tally *Tally) {
 	}
 	at := l.changed
 	l.changed = 0
+	l.judgeBookings(at, tally)
 	now := at.Minute()
 	// rise[i] is how much more is charged in minute now+i than in the one before.
 	var rise [protocol.Horizon * 3]int64

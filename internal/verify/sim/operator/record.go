@@ -21,6 +21,12 @@ func Evidence(entry schema.Entry) (judge.Entry, bool) {
 		evidence.Kind = judge.Headroom
 		evidence.Transformer = entry.Transformer
 		evidence.Schedule = entry.Headroom
+		if f := entry.Figures; f != nil {
+			evidence.Figures = &judge.Figures{Minute: evidence.At.Minute(), Limit: f.Limit, OtherFrom: f.OtherFrom, Other: f.Other, Devices: make([]judge.DeviceFigures, len(f.Devices))}
+			for i, device := range f.Devices {
+				evidence.Figures.Devices[i] = judge.DeviceFigures(device)
+			}
+		}
 	default:
 		return judge.Entry{}, false
 	}

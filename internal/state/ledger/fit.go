@@ -1,0 +1,82 @@
+package ledger
+
+import (
+	"slices"
+
+	"northmere.example/rebound/protocol"
+)
+
+const (
+	// maxTrims bounds the work spent on fitting one plan.
+	maxTrims = 200
+	// shortestTurn is the least that is worth leaving of a turn.
+	shortestTurn protocol.Minute = 10
+)
+
+// Fit tries as much of p as fits. Wherever a turn has no room, it is cut back to the cap of the plan that the
+// device follows, which may be nil. Wherever the device would be free and has no room to catch up, it is held
+// off. Nothing changes before minute from. Fit rewrites p's caps, keeps p, and reports whether it fits now.
+func (d *Draft) Fit(account int, p, follows *protocol.Plan, from protocol.Minute) bool {
+	a := &d.ledger.Accounts[account]
+	for range maxTrims {
+		p.Restart = max(p.Restart, a.EarliestSlot(p, d.From))
+		full, fits := d.Try(account, p)
+		if fits {
+			return true
+		}
+		trimmed := trim(p.Caps, follows, full, from)
+		if slices.Equal(trimmed, p.Caps) || len(trimmed) > protocol.MaxSteps || trimmed.End() > d.From+protocol.Horizon {
+			break
+		}
+		p.Caps = trimmed
+	}
+	d.Undo(account)
+	return false
+}
+
+// trim returns caps less what they add in the quarter of an hour around a minute that is full.
+func trim(caps protocol.Schedule, follows *protocol.Plan, full, earliest protocol.Minute) protocol.Schedule {
+	from, until := full, (full/Block+1)*Block
+	if i := caps.Index(full); i >= 0 {
+		if full-caps[i].From < shortestTurn {
+			from = caps[i].From
+		}
+		if i+1 < len(caps) && caps[i+1].From < until+shortestTurn {
+			until = caps[i+1].From
+		}
+	}
+	if from = max(from, earliest); from >= until {
+		return caps
+	}
+	if caps.At(full) == protocol.Free {
+		return Rewrite(caps, from, until, func(protocol.Minute, protocol.Watts) protocol.Watts { return 0 })
+	}
+	return WithoutAdditions(caps, follows, from, until)
+}
+
+// WithoutAdditions returns caps less what they add, in a range of minutes, to the plan that a device follows, which may be nil.
+func WithoutAdditions(caps protocol.Schedule, follows *protocol.Plan, from, until protocol.Minute) protocol.Schedule {
+	return Rewrite(caps, from, until, func(m protocol.Minute, wanted protocol.Watts) protocol.Watts {
+		held := protocol.Free
+		if follows != nil {
+			held = follows.Caps.At(m)
+		}
+		switch {
+		case wanted > 0:
+			return max(0, min(wanted, held))
+		case wanted == protocol.Free && held == 0:
+			return 0
+		}
+		return wanted
+	})
+}
+
+// Rewrite returns a copy of a schedule, with each minute in a range passed through change.
+func Rewrite(s protocol.Schedule, from, until protocol.Minute, change func(protocol.Minute, protocol.Watts) protocol.Watts) protocol.Schedule {
+	result := append(make(protocol.Schedule, 0, len(s)+2), s[:s.Index(from-1)+1]...)
+	for m := from; m < until; m++ {
+		result = result.Then(m, change(m, s.At(m)))
+	}
+	result = result.Then(until, s.At(until))
+	return append(result, s[s.Index(until)+1:]...)
+}

@@ -1,0 +1,215 @@
+package judge
+
+import (
+	"slices"
+
+	"northmere.example/rebound/protocol"
+)
+
+const (
+	// grace is the minutes by which the judge's clock and rounding may differ from the dispatcher's, on the end of a catching up.
+	grace = 3
+	// roundingWatts is the like for sums.
+	roundingWatts = 2
+)
+
+// booking checks that the plans booked together pass no limit, however they end, and whatever their forecast says.
+// It is judged once they have left a server.
+type booking struct {
+	*Figures
+	ledger  *ledgerLog
+	parties []party
+	// peakOther is the highest other load in its forecast, or in any earlier one.
+	peakOther protocol.Watts
+}
+
+// party is one device's part in a booking.
+type party struct {
+	*DeviceFigures
+	house
+	log *deviceLog
+	// owed is its debt at the time, by the judge's own count.
+	owed float64
+	// fresh is the plan that the booking gave it, from when that is sent until it is judged.
+	fresh *protocol.Plan
+}
+
+// awaitedPlan is one that has been booked, and not yet sent.
+type awaitedPlan struct {
+	*booking
+	party *party
+}
+
+func (j *Judge) addFigures(ledger *ledgerLog, at protocol.Instant, f *Figures) {
+	ledger.judgeBookings(at, &j.tally)
+	ledger.peakOther = max(ledger.peakOther, slices.Max(append([]protocol.Watts{0}, f.Other...)))
+	b := &booking{Figures: f, ledger: ledger, peakOther: ledger.peakOther, parties: make([]party, len(f.Devices))}
+	for i := range f.Devices {
+		row := &f.Devices[i]
+		d := j.device(row.Device)
+		d.debt.advance(d.following, f.Minute)
+		d.debt.house, d.reckoned = houseOf(row), true
+		if len(d.awaited) == 0 {
+			d.earlier = slices.DeleteFunc(d.earlier, func(p *protocol.Plan) bool { return p.Version < row.Held })
+		}
+		if b.parties[i] = (party{DeviceFigures: row, house: d.debt.house, log: d, owed: d.debt.owed}); row.Booked {
+			d.awaited = append(d.awaited, awaitedPlan{b, &b.parties[i]})
+		}
+	}
+}
+
+// match finds the booking of a plan that has just been sent, and checks its restart slot. An operator's release has no booking.
+func (d *deviceLog) match(at protocol.Instant, plan *protocol.Plan, tally *Tally) {
+	if !d.reckoned {
+		return
+	}
+	if i := slices.IndexFunc(d.awaited, func(a awaitedPlan) bool { return a.party.Issued == plan.Version }); i >= 0 {
+		a := d.awaited[i]
+		if a.party.fresh = plan; !slices.Contains(a.ledger.unjudged, a.booking) {
+			a.ledger.unjudged = append(a.ledger.unjudged, a.booking)
+		}
+		if slot, ok := d.honestSlot(plan, a.Minute); !ok {
+			tally.violate(&tally.Violations.OverbookedMinutes, at, "%s: plan %d restarts at %s, and names %s as its slot",
+				d.id, plan.Version, stamp(slot.Start()), stamp(plan.Restart.Start()))
+		}
+	}
+	d.awaited = slices.DeleteFunc(d.awaited, func(a awaitedPlan) bool { return a.party.Issued <= plan.Version })
+	d.earlier = append(d.earlier, plan)
+}
+
+// honestSlot returns a plan's first turn after its cut, and reports whether its slot is that, or is no earlier
+// than the slot of a plan that it replaces. Any other would escape the charge from earliest slot through latest.
+func (d *deviceLog) honestSlot(plan *protocol.Plan, now protocol.Minute) (first protocol.Minute, ok bool) {
+	first = min(max(plan.CutEnd, plan.Caps.End()), plan.End())
+	for i, step := range plan.Caps {
+		if step.Watts > 0 && i+1 < len(plan.Caps) && plan.Caps[i+1].From > plan.CutEnd {
+			first = max(step.From, plan.CutEnd)
+			break
+		}
+	}
+	inherited := slices.ContainsFunc(d.earlier, func(p *protocol.Plan) bool { return p.End() > now && p.Restart <= plan.Restart })
+	return first, plan.End() <= now || plan.Restart == first || plan.Restart < first && inherited
+}
+
+func (l *ledgerLog) judgeBookings(at protocol.Instant, tally *Tally) {
+	for _, b := range l.unjudged {
+		b.judge(at, tally)
+	}
+	l.unjudged = nil
+}
+
+// judge finds the minutes that are past a bound, and to which one of the booking's plans has added.
+func (b *booking) judge(at protocol.Instant, tally *Tally) {
+	var normal float64
+	var sums, own []demand
+	for i := range b.parties {
+		p := &b.parties[i]
+		own, normal = p.after(own[:0], b.Minute), normal+p.normal
+		sums = append(sums, make([]demand, max(0, len(own)-len(sums)))...)
+		for k, d := range own {
+			sum := &sums[k] // less the normal draws, which go on for ever
+			sum.turns, sum.driven = sum.turns+d.turns, sum.driven+d.driven
+			sum.withNormal, sum.total = sum.withNormal+d.withNormal-p.normal, sum.total+d.total-p.normal
+		}
+	}
+	usual, largest := usualAndLargest(b.parties)
+	var added []demand
+	for k, sum := range sums {
+		m := b.Minute + protocol.Minute(k)
+		room := float64(b.Limit - b.otherLoad(m))
+		over := demand{withNormal: sum.withNormal + normal - room, total: sum.total + normal - max(room, usual+float64(b.peakOther-b.otherLoad(m))), driven: sum.driven - max(float64(b.Limit), largest)}
+		if sum.turns == 0 {
+			over.withNormal = 0
+		}
+		excess := max(over.withNormal, over.total, over.driven)
+		if excess <= roundingWatts || b.ledger.overbooked[m] {
+			continue
+		}
+		if added == nil {
+			added = b.additions(len(sums))
+		}
+		if a := added[k]; min(a.turns+a.withNormal, over.withNormal) > roundingWatts || min(a.total, over.total) > roundingWatts || min(a.driven, over.driven) > roundingWatts {
+			b.ledger.overbooked[m] = true
+			tally.violate(&tally.Violations.OverbookedMinutes, at, "%s: a booking lets devices draw %.0f W at %s, %.0f W more than fits",
+				b.ledger.id, sum.total+normal, stamp(m.Start()), excess)
+		}
+	}
+	for i := range b.parties {
+		b.parties[i].fresh = nil
+	}
+}
+
+// otherLoad returns the forecast for minute m, or for the nearest that has one. It is never less than nothing.
+func (f *Figures) otherLoad(m protocol.Minute) protocol.Watts {
+	if len(f.Other) == 0 {
+		return 0
+	}
+	return max(0, f.Other[min(max(0, int(m-f.OtherFrom)/15), len(f.Other)-1)])
+}
+
+// after returns the device's demand once the booking was made, for all that its own acknowledgements tell.
+func (p *party) after(minutes []demand, from protocol.Minute) []demand {
+	for _, plan := range p.log.plans {
+		if plan.Version <= p.Issued && p.log.possible(plan.Version) {
+			minutes = p.worstOf(minutes, plan.Plan, p.owed, grace, from)
+		}
+	}
+	if p.log.acked == 0 && p.log.held == 0 {
+		p.mayHoldNone(minutes)
+	}
+	return minutes
+}
+
+// before returns the most that the dispatcher can have been counting for it until then, in so many minutes.
+func (p *party) before(length int, from protocol.Minute) []demand {
+	var minutes []demand
+	var inForce []*protocol.Plan
+	acknowledged := false
+	for _, plan := range p.log.earlier {
+		if plan.Version < p.Issued {
+			owed := max(p.owed, float64(p.Owed)*60)
+			minutes, acknowledged = p.worstOf(minutes, plan, owed, 0, from), acknowledged || plan.Version == p.Held
+			if plan.End() > from {
+				inForce = append(inForce, plan)
+			}
+		}
+	}
+	for len(minutes) < length {
+		minutes = append(minutes, demand{withNormal: p.normal, total: p.normal})
+	}
+	for k := 0; k < length && len(inForce) > 1; k++ {
+		granted, _ := chargeOf(inForce, from+protocol.Minute(k))
+		minutes[k].atLeast(float64(granted), float64(granted), 0)
+	}
+	if !acknowledged {
+		p.mayHoldNone(minutes)
+	}
+	return minutes
+}
+
+func (p *party) mayHoldNone(minutes []demand) {
+	for k := range minutes {
+		minutes[k].atLeast(0, p.normal, 0)
+	}
+}
+
+// additions returns what the booking's own plans add in each minute.
+func (b *booking) additions(length int) []demand {
+	added := make([]demand, length)
+	for i := range b.parties {
+		p := &b.parties[i]
+		if p.fresh == nil {
+			continue
+		}
+		before, after := p.before(length, b.Minute), p.worstOf(nil, p.fresh, p.owed, grace, b.Minute)
+		for k := range added {
+			is, was, a := demand{withNormal: p.normal, total: p.normal}, before[k], &added[k]
+			if k < len(after) {
+				is = after[k]
+			}
+			a.turns, a.withNormal = a.turns+max(0, is.turns-was.turns), a.withNormal+max(0, is.withNormal-was.withNormal)
+			a.total, a.driven = a.total+max(0, is.total-was.total), a.driven+max(0, is.driven-was.driven)
+		}
+	}
+	return added
+}

@@ -1,0 +1,174 @@
+package judge
+
+import (
+	"math"
+
+	"northmere.example/rebound/protocol"
+)
+
+// Figures is what a booking rested on, as the dispatcher committed it. Histories of earlier releases have none.
+type Figures struct {
+	Minute protocol.Minute `json:"minute"`
+	Limit  protocol.Watts  `json:"limit"`
+	// Other is the forecast of other load, for each quarter of an hour from OtherFrom.
+	OtherFrom protocol.Minute  `json:"other_from"`
+	Other     []protocol.Watts `json:"other"`
+	Devices   []DeviceFigures  `json:"devices"`
+}
+
+// DeviceFigures is one device's nameplate, forecast and plans, as of a booking.
+type DeviceFigures struct {
+	Device  string             `json:"device"`
+	Rated   protocol.Watts     `json:"rated"`
+	Strips  protocol.Watts     `json:"strips,omitempty"`
+	Battery bool               `json:"battery,omitempty"`
+	Usable  protocol.WattHours `json:"usable,omitempty"`
+	Normal  protocol.Watts     `json:"normal,omitempty"`
+	// Owed is the dispatcher's own idea of its debt. The judge uses it only to tell what had been booked already.
+	Owed protocol.WattHours `json:"owed,omitempty"`
+	// It may have held any plan from Held through Issued. Booked says that the booking made the last.
+	Held   protocol.Version `json:"held,omitempty"`
+	Issued protocol.Version `json:"issued,omitempty"`
+	Booked bool             `json:"booked,omitempty"`
+}
+
+// house is the judge's own reading of how a device falls behind and catches up, in watts and
+// watt-minutes. It follows docs/ledger.md one minute at a time.
+type house struct {
+	rated, strips, normal float64
+	// loses is what a minute with no heat costs, and gains what a minute flat out makes up.
+	loses, gains, deepest float64
+}
+
+func houseOf(f *DeviceFigures) house {
+	h := house{rated: float64(f.Rated), strips: float64(f.Strips), normal: float64(f.Normal)}
+	if !f.Battery {
+		h.normal = float64(max(f.Normal, f.Rated/4))
+	}
+	h.loses = h.normal * 7 / 8
+	h.gains = max(h.rated-h.loses, h.rated/8)
+	if h.deepest = 360 * h.gains; f.Battery {
+		h.deepest = min(h.deepest, max(15*h.gains, float64(f.Usable)*60*9/8))
+	}
+	return h
+}
+
+// stay follows a house through a plan.
+type stay struct {
+	*house
+	caps, discharge protocol.Schedule // from the step in force on
+	owed            float64
+}
+
+func valueAt(rest *protocol.Schedule, m protocol.Minute) protocol.Watts {
+	for len(*rest) > 1 && (*rest)[1].From <= m {
+		*rest = (*rest)[1:]
+	}
+	if len(*rest) == 0 || (*rest)[0].From > m {
+		return protocol.Free
+	}
+	return (*rest)[0].Watts
+}
+
+// live lets minute m pass, and returns its cap, and what the device draws in it to catch up.
+func (s *stay) live(m protocol.Minute) (limit protocol.Watts, catchingUp float64) {
+	limit = valueAt(&s.caps, m)
+	supplied := valueAt(&s.discharge, m)
+	if supplied > 0 {
+		s.owed += min(float64(supplied), s.rated) * 9 / 8
+	}
+	switch {
+	case limit != protocol.Free:
+		if s.owed += s.loses - min(float64(limit), s.rated); valueAt(&s.caps, m+1) == protocol.Free {
+			s.owed = max(s.owed, 15*s.gains)
+		}
+	case supplied > 0 || s.owed <= 0:
+	case s.strips > 0 && s.owed > 180*s.normal:
+		s.owed, catchingUp = s.owed-s.gains-s.strips/3, s.rated+s.strips
+	default:
+		s.owed, catchingUp = s.owed-s.gains, s.rated
+	}
+	if s.owed < 0 {
+		s.owed = 0
+	} else if s.owed > s.deepest {
+		s.owed = s.deepest
+	}
+	return limit, catchingUp
+}
+
+// debt is what a device has had to go without, under the plans that it really stored.
+type debt struct {
+	house
+	owed float64
+	at   protocol.Minute
+}
+
+func (d *debt) advance(plan *protocol.Plan, until protocol.Minute) {
+	if plan != nil && until > d.at {
+		s := stay{&d.house, plan.Caps, plan.Discharge, d.owed}
+		for m := d.at; m < until && (m < plan.End() || s.owed > 0); m++ {
+			s.live(m)
+		}
+		d.owed = s.owed
+	}
+	d.at = max(d.at, until)
+}
+
+// demand is what devices may draw in one minute, counted in the three ways that have a bound.
+type demand struct {
+	turns      float64
+	withNormal float64 // turns, and the normal draw of those that are free
+	total      float64 // that, and catching up
+	driven     float64 // turns and catching up
+}
+
+// worstOf raises each minute of a device's demand, from the given one on, to what it is under a plan.
+// Minutes after the end of the result have only its normal draw. Grace is taken off each spell of catching up.
+func (h *house) worstOf(minutes []demand, plan *protocol.Plan, owed, grace float64, from protocol.Minute) []demand {
+	s, end, known := stay{h, plan.Caps, plan.Discharge, min(owed, h.deepest)}, plan.End(), len(minutes)
+	for m := from; m <= max(end, from) || s.owed > 0 || int(m-from) < known; m++ {
+		limit, catchingUp := s.live(m)
+		if s.owed < grace*h.gains {
+			catchingUp = 0
+		} else if grace > 0 && s.owed < 180*h.normal+grace*(h.gains+h.strips) {
+			catchingUp = min(catchingUp, h.rated)
+		}
+		turn, load := float64(max(limit, 0)), h.normal
+		if limit != protocol.Free {
+			load = turn
+		}
+		if int(m-from) == len(minutes) {
+			minutes = append(minutes, demand{})
+			if known > 0 {
+				load = max(load, h.normal) // an earlier plan has ended
+			}
+		}
+		minutes[m-from].atLeast(turn, load, catchingUp)
+	}
+	return minutes
+}
+
+func (d *demand) atLeast(turn, load, catchingUp float64) {
+	raise := func(x *float64, to float64) {
+		if to > *x {
+			*x = to
+		}
+	}
+	raise(&d.turns, turn)
+	raise(&d.withNormal, load)
+	raise(&d.driven, turn)
+	raise(&d.driven, catchingUp)
+	raise(&d.total, load)
+	raise(&d.total, catchingUp)
+}
+
+// usualAndLargest returns what a transformer's devices draw on any night, and the most that one of them can.
+func usualAndLargest(parties []party) (usual, largest float64) {
+	var variance, start float64
+	for i := range parties {
+		h := &parties[i].house
+		usual, variance = usual+h.normal, variance+h.normal*max(0, h.rated-h.normal)
+		start, largest = max(start, h.rated+h.strips-h.normal), max(largest, h.rated+h.strips)
+	}
+	return usual + max(start, 2*math.Sqrt(variance)), largest
+}
