@@ -6,6 +6,7 @@ import (
 	"math"
 	"math/rand/v2"
 	"reflect"
+	"slices"
 	"testing"
 
 	"northmere.example/rebound/internal/model/grid"
@@ -188,13 +189,18 @@ func TestARestartCountsAsAShortPowerCut(t *testing.T) {
 }
 
 func TestARestartExplainsALongSilenceUnlessOthersSharedIt(t *testing.T) {
-	for restarted, down := range map[int]protocol.Minute{2: 0, 9: 40} {
-		s := newStreet(10)
+	for _, c := range []struct {
+		restarted int
+		drawn     float64 // in the silence
+		down      protocol.Minute
+	}{{2, 0, 0}, {9, 0, 40}, {9, 900, 0}} {
+		s, restarted, down := newStreet(10), c.restarted, c.down
 		s.run(2)
 		s.silent = true
+		before := slices.Clone(s.homes)
 		s.run(39)
 		for i := range restarted {
-			s.homes[i].sequence = 1 << 32
+			s.homes[i].sequence, s.homes[i].drawn = 1<<32, before[i].drawn+c.drawn
 		}
 		s.silent = false
 		s.run(1)
