@@ -58,7 +58,8 @@ func Next[S ~[]T, T any](r *Reader, list *S) *T {
 	case cap(*list) == 0:
 		*list = make(S, 0, r.run())
 	case cap(*list) == old:
-		*list = slices.Grow(*list, r.run())
+		// A list that comes in many chunks would be copied five times over if it grew as append has it.
+		*list = slices.Grow(*list, max(r.run(), old))
 	}
 	*list = (*list)[:old+1]
 	return &(*list)[old]

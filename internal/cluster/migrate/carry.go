@@ -157,8 +157,8 @@ func carryField(to reflect.Value, name string, from reflect.Value) error {
 // layout is what carry needs to know of a struct type.
 type layout struct {
 	fields []reflect.StructField
-	// places has the stored fields, promoted ones too, by their names in lower case.
-	places map[string][]int
+	// stored has the stored fields, promoted ones too, the least deep first.
+	stored []reflect.StructField
 }
 
 var layouts sync.Map // by reflect.Type
@@ -167,15 +167,19 @@ func layoutOf(t reflect.Type) *layout {
 	if known, ok := layouts.Load(t); ok {
 		return known.(*layout)
 	}
-	l := &layout{fields: slices.Collect(t.Fields()), places: map[string][]int{}}
-	for _, field := range reflect.VisibleFields(t) {
-		name := strings.ToLower(field.Name)
-		if rival, taken := l.places[name]; field.Tag.Get("wire") != "-" && (!taken || len(field.Index) < len(rival)) {
-			l.places[name] = field.Index
-		}
-	}
+	l := &layout{fields: slices.Collect(t.Fields()), stored: reflect.VisibleFields(t)}
+	l.stored = slices.DeleteFunc(l.stored, func(f reflect.StructField) bool { return f.Tag.Get("wire") == "-" })
+	slices.SortStableFunc(l.stored, func(a, b reflect.StructField) int { return len(a.Index) - len(b.Index) })
 	layouts.Store(t, l)
 	return l
 }
 
-func (l *layout) place(name string) []int { return l.places[strings.ToLower(name)] }
+// place returns the index of the stored field that has a name, or nil.
+func (l *layout) place(name string) []int {
+	for i := range l.stored {
+		if f := &l.stored[i]; len(f.Name) == len(name) && strings.EqualFold(f.Name, name) {
+			return f.Index
+		}
+	}
+	return nil
+}
