@@ -161,6 +161,7 @@ func TestNodesOfTwoFormatsRefuseEachOther(t *testing.T) {
 		if !strings.HasSuffix(released, "f10456f") { // which only shows the server as out of reach
 			u.awaitLogged(u.Servers()[1], "check that the two run releases of the same format")
 		}
+		u.awaitLogged(upgraded, "gateways and servers must run the same release")
 		// The others go on without it, and it catches up when they follow.
 		must(u.admin.PutOperator(u.ctx, schema.Operator{Name: "ana", Role: schema.RoleOperator}))(t)
 		for _, node := range u.Nodes() {

@@ -3,6 +3,7 @@ package relay
 import (
 	"context"
 	"crypto/tls"
+	"errors"
 	"log/slog"
 	"math/rand/v2"
 	"net"
@@ -100,16 +101,17 @@ func (c *Client) discover(addresses []string) {
 }
 
 func (c *Client) keepStream(address string) {
-	logged := false // an outage is logged once
+	logged, mismatched := false, false // an outage is logged once, and again if it turns out to be a matter of releases
 	for c.stillWanted(address) {
 		reached, err := c.runStream(address)
 		if identity.IsRevoked(err) && c.upstream.Revoked != nil {
 			c.upstream.Revoked()
 		}
-		if (reached || !logged) && c.ctx.Err() == nil {
+		mismatch := errors.Is(err, errOtherRelease)
+		if (reached || !logged || mismatch && !mismatched) && c.ctx.Err() == nil {
 			slog.Warn("gateway cannot reach a server, and will keep trying", "address", address, "error", err)
 		}
-		logged = true
+		logged, mismatched = true, mismatch || mismatched && !reached
 		if !clock.Sleep(c.ctx, redialInterval/2+rand.N(redialInterval)) {
 			return
 		}

@@ -29,6 +29,7 @@ type Hub struct {
 	tenures  uint64
 	owned    map[grid.Shard]*directory
 	gateways map[*gatewayStream]struct{}
+	warned   time.Time // of a gateway of another release
 }
 
 // NewHub returns the hub of the server whose relay is advertised at address.
@@ -71,9 +72,21 @@ func (h *Hub) Accept(conn net.Conn) {
 	h.gateways[gateway] = struct{}{}
 	h.running.Go(func() {
 		err := gateway.run(h.ctx, gateway.collect, gateway.receive)
-		slog.Debug("gateway left", "address", conn.RemoteAddr(), "error", err)
+		h.logDeparture(conn.RemoteAddr(), err)
 		h.forget(gateway)
 	})
+}
+
+// logDeparture names a gateway of another release only now and then, since it keeps redialling.
+func (h *Hub) logDeparture(gateway net.Addr, cause error) {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	if errors.Is(cause, errOtherRelease) && time.Since(h.warned) > time.Minute {
+		h.warned = time.Now()
+		slog.Error("refused a gateway", "address", gateway, "reason", cause)
+	} else {
+		slog.Debug("gateway left", "address", gateway, "error", cause)
+	}
 }
 
 func (h *Hub) forget(gateway *gatewayStream) {

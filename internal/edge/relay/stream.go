@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"encoding/binary"
+	"errors"
 	"fmt"
 	"io"
 	"net"
@@ -29,6 +30,8 @@ const (
 	// A burst's buffer is not kept for the quiet hours that follow.
 	keptBufferBytes = 256 << 10
 )
+
+var errOtherRelease = errors.New("gateways and servers must run the same release")
 
 // stream is either end of a connection between a gateway and a server. Senders
 // never touch the socket: they queue their work and call flush, and one writer
@@ -95,7 +98,7 @@ func (s *stream) read(receive func([]byte) error) error {
 		}
 		length := int64(binary.BigEndian.Uint32(header[1:]))
 		if header[0] != frameVersion {
-			return fmt.Errorf("the peer sends frames of version %d, not %d; gateways and servers must run the same release", header[0], frameVersion)
+			return fmt.Errorf("the peer sends frames of version %d, not %d; %w", header[0], frameVersion, errOtherRelease)
 		}
 		if length > maxFrameBytes {
 			return fmt.Errorf("got a frame of %d bytes, and the limit is %d", length, maxFrameBytes)
