@@ -7,8 +7,9 @@ import (
 	"northmere.example/rebound/internal/cluster/replica/frame"
 )
 
-// chunkBytes is about how much of a table is in memory at once while it travels.
-const chunkBytes = 1 << 20
+// chunkBytes is about how much of a table is in memory at once while it travels or is stored.
+// Pebble reuses the memory of a batch only up to a megabyte, and grows it by doubling.
+const chunkBytes = 256 << 10
 
 // RowSource gives visit some rows, and stops at the first error. A row is valid only during its visit.
 type RowSource = func(visit func(key, value []byte) error) error
@@ -20,8 +21,8 @@ type Heading struct {
 }
 
 // Image is a whole group at one entry, as sent to a new server or kept in a backup. It is never
-// in memory all at once. As a stream it is the heading and two runs of chunks, each ended by an
-// empty one: the state's pieces, and the rows. State must be read before Rows, and each only once.
+// in memory all at once. As a stream it is frames: the heading, the state's pieces, an empty
+// piece, chunks of rows, and an empty chunk. State must be read before Rows, and each only once.
 type Image struct {
 	Heading
 	State Pieces
@@ -57,14 +58,29 @@ func ReadImage(r io.Reader) (*Image, error) {
 }
 
 func writePieces(w io.Writer, pieces Pieces) error {
-	return writeRows(w, func(put func(key, value []byte) error) error {
-		return pieces(func(piece []byte) error { return put(nil, piece) })
+	err := pieces(func(piece []byte) error {
+		if len(piece) == 0 {
+			return nil
+		}
+		return frame.WriteBytes(w, piece)
 	})
+	if err != nil {
+		return err
+	}
+	return frame.WriteBytes(w, nil)
 }
 
 func readPieces(r io.Reader) Pieces {
-	return func(visit func([]byte) error) error {
-		return readRows(r)(func(_, piece []byte) error { return visit(piece) })
+	return func(visit func([]byte) error) (err error) {
+		for more := true; more && err == nil; {
+			err = frame.ReadBytes(r, func(piece []byte) error {
+				if more = len(piece) > 0; !more {
+					return nil
+				}
+				return visit(piece)
+			})
+		}
+		return err
 	}
 }
 

@@ -10,7 +10,8 @@ import (
 // PieceBytes is about how large a piece of a state should be.
 const PieceBytes = 256 << 10
 
-// Pieces gives visit the pieces of a state, in order, and stops at the first error. A piece is valid only during its visit.
+// Pieces gives visit the pieces of a state, in order, and stops at the first error.
+// A piece is valid only during its visit, and an empty one may be left out.
 type Pieces = func(visit func(piece []byte) error) error
 
 // Split gives put a message in pieces.
