@@ -1,5 +1,7 @@
 # Changing a format under a running cluster
 
+This is how format 1 became format 2. Format 3 came by [another way](converting-released-data.md), and the code described here last ran in 1bad0f5.
+
 The first release promised that a new rule takes effect only when every server can apply it. Reading the code, half of that was there: servers told each other their formats, an alarm showed a difference,
 and a server stopped at an entry of a later format. Nothing decided when to start writing one. Raising the constant would have stopped every old server at the first entry, and made the new one refuse its own snapshots.
 

@@ -2,7 +2,6 @@ package migrate
 
 import (
 	"errors"
-	"fmt"
 	"reflect"
 	"strings"
 	"testing"
@@ -105,16 +104,16 @@ func TestFieldsAreCarriedByName(t *testing.T) {
 		added  int
 	}
 	got, err := convert[after](&before{Place{"Elm"}, [2]int8{3, -4}, &Place{"Oak"}, 5})
-	if want := "{Elm {[3 -4]} {Oak} 0}"; err != nil || fmt.Sprint(*got) != want {
-		t.Errorf("got %v and %v, want %s", got, err, want)
+	if want := (after{"Elm", memory{[]int64{3, -4}}, struct{ street string }{"Oak"}, 0}); err != nil || !reflect.DeepEqual(*got, want) {
+		t.Errorf("got %v and %v, want %v", got, err, want)
 	}
 }
 
 func TestNothingIsDroppedOrBentUnnoticed(t *testing.T) {
 	type after struct {
-		small   int8
-		pair    [2]int
-		derived int `wire:"-"`
+		Small   int8
+		Pair    [2]int
+		Derived int `wire:"-"`
 	}
 	for want, old := range map[string]any{
 		"no stored field for the old Gone":    struct{ Gone int }{},

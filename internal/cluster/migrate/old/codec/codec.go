@@ -1,13 +1,5 @@
-// Package wire is the binary codec for log commands, snapshots and calls
-// between nodes. A type describes its layout once, in a Code method that both
-// writes and reads, so the two directions cannot disagree:
-//
-//	func (s *Span) Code(c *codec.Codec) {
-//		codec.Int(c, &s.From)
-//		codec.Int(c, &s.Until)
-//	}
-//
-// The layout has no field tags. A field can be added only with a new format: see [Format].
+// Package codec is the encoding of formats 1 and 2. It has no field tags. A type
+// describes its layout once, in a Code method that both writes and reads.
 package codec
 
 import (

@@ -1,23 +1,5 @@
-// Package control is the replicated state of the control group, and the
-// coordinator that carries its decisions to the shards.
-//
-// Everything that an operator changes is first a Command in this group's log.
-// Applying it changes the State, records who did it, and queues whatever the
-// shards must do in their outboxes. That one entry is the moment at which the
-// change happens: the rest follows from the state, so whichever server leads the
-// group after a crash finishes it.
-//
-// An event is admitted in four steps, each in a log:
-//
-//	record    a Call enters this log, as pending
-//	reserve   each shard books plans, holds them back, and makes an offer
-//	          (if some feeders fall short while others have room, a Raise repeats this with a higher ask)
-//	decide    a Decide enters this log, with the sum of the offers
-//	release   each shard serves its plans; or aborts, and no home notices
-//
-// The package has no I/O, clocks or goroutines. A host applies committed commands
-// on every replica, and on the leader also runs a Coordinator. Neither type is
-// safe for concurrent use, but State's other methods only read.
+// Package control is the control group's state in format 1, and the rules by which its entries
+// were applied. It is frozen, faults included: an old log must give the state that it gave then.
 package control
 
 import (

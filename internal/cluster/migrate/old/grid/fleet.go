@@ -1,5 +1,4 @@
-// Package grid describes what a utility knows before any event: its
-// transformers, the homes behind them, their devices, and their readings.
+// Package grid is the fleet as formats 1 and 2 stored it. It is frozen.
 package grid
 
 import (

@@ -54,12 +54,6 @@ func (a *Account) AppendCharge(spans []Span, next *protocol.Plan, now, until pro
 	return spans
 }
 
-// change is what one more plan adds to a device's charge in a run of minutes.
-type change struct {
-	from, until   protocol.Minute
-	granted, load protocol.Watts
-}
-
 // cursor walks a schedule forwards.
 type cursor struct {
 	rest protocol.Schedule

@@ -22,8 +22,7 @@ type Draft struct {
 	headroom Headroom
 	normal   []protocol.Watts
 	tried    []*protocol.Plan // by account
-	old, new []Span
-	changes  []change
+	old      []Span
 }
 
 // Open works out the sums of l from now until the given minute, under a

@@ -1,20 +1,5 @@
-// Package ledger counts what one transformer has granted, in whole watts and
-// one-minute windows, and refuses whatever would overbook it.
-//
-// A device may hold its last acknowledged plan or any later one, so it is
-// charged for all of them at once:
-//
-//	granted   the largest cap among them; and while they name different restart
-//	          slots, its full restart load from the earliest slot through the latest
-//	allowance where it may have no cap at all, its normal draw, less what is granted
-//	wanted    limit - other load - reserve - allowance, and at least zero
-//
-// A booking that raises granted or allowance in some minute must leave granted
-// at or below wanted in that minute. Only two things ever free a charge: its
-// minutes pass, or a report rules its plan out. Silence frees nothing.
-//
-// The sums are not stored. They are worked out from the plans whenever they are
-// needed, so they cannot drift from them. docs/ledger.md has worked examples.
+// Package ledger is the counting rule of formats 1 and 2. It is frozen: a booking
+// in an old log must be accepted or refused just as it was, whatever today's rule says.
 package ledger
 
 import (

@@ -1,16 +1,7 @@
-// Package record lays out a shard's part of the audit record: each plan
-// released, each acknowledgement, each note, and the headroom committed.
-//
-// The record outgrows memory, so a shard hands it to its host as rows for an
-// ordered key-value store, written with the log entry that made them. A row is
-// all that one entry did on one transformer. Keys are big-endian:
+// Package record is the audit record's rows in formats 1 and 2. It is frozen. Keys are big-endian:
 //
 //	'h' | day (2) | transformer (4) | log index (8)    a Block
 //	's' | day (2) | event (4) | section (4)            a final settlement
-//
-// The day comes first so that retention is one range delete. The transformer
-// comes next so that a home's story is one short scan for each day. Keys depend
-// only on the log, so every replica writes the same rows, and a replay rewrites them.
 package record
 
 import (

@@ -1,12 +1,5 @@
-// Package shard is the replicated state of one shard: its transformers with
-// their ledgers, their homes and devices, and the events that touch them.
-//
-// The state changes only by Apply, which depends on nothing but the state, the
-// command and its place in the log, so every replica comes to the same bytes.
-// Apply trusts no proposer. It checks the epoch and the headroom again, and a
-// deposed owner or a faulty planner gets a refusal, not a grant.
-//
-// Fields are exported to be read. A State is not safe for concurrent use.
+// Package shard is a shard's state in formats 1 and 2, and the rules by which its entries
+// were applied. It is frozen, faults included: an old log must give the state that it gave then.
 package shard
 
 import (
