@@ -16,14 +16,14 @@ type Status struct {
 	// Ready means that the start-up gate is open in every group.
 	Ready bool
 	// Waiting names the servers that the gate needs to hear from if there is no leader.
-	Waiting  []string
-	Members  []MemberStatus
-	Groups   []GroupStatus
-	Hearing  core.Hearing
-	DiskFree uint64
+	Waiting          []string
+	Members          []MemberStatus
+	Groups           []GroupStatus
+	Hearing, Detours core.Hearing
+	DiskFree         uint64
 }
 
-// InTouch returns the most of the given servers that any one of them is in touch with, itself included.
+// InTouch returns the most of the given servers that any one of them has its own links to, itself included.
 func (s Status) InTouch(servers []ServerID) (most int) {
 	for _, leader := range servers {
 		apart := func(id ServerID) bool { return !s.Hearing.Mutual(leader, id) }
@@ -75,7 +75,7 @@ func (n *Node) Changed() <-chan struct{} { return n.picture.Load().changed }
 // Status returns the present picture. Its slices must not be modified.
 func (n *Node) Status() Status {
 	p := n.picture.Load()
-	status := Status{Self: p.Self, Ready: p.Ready, Waiting: p.Waiting, Groups: p.Groups, Hearing: p.Hearing, DiskFree: n.diskFree.Load()}
+	status := Status{Self: p.Self, Ready: p.Ready, Waiting: p.Waiting, Groups: p.Groups, Hearing: p.Hearing, Detours: p.Detours, DiskFree: n.diskFree.Load()}
 	for _, m := range p.Members {
 		clock := peer.Clock{Known: true}
 		if m.ID != p.Self {

@@ -222,6 +222,10 @@ func TestADeafServerIsNotCountedOn(t *testing.T) {
 
 	// The server asked is in touch with both others, but they could not go on without it.
 	u.check(u.via(other).InjectFault(u.ctx, schema.Fault{Block: &[]string{deaf.Name}}))
+	u.eventually("a detour", func() bool {
+		alarms, err := u.via(asked).Alarms(u.ctx)
+		return err == nil && slices.ContainsFunc(alarms, func(a schema.Alarm) bool { return a.ID == "link_down:"+other.Name+":"+deaf.Name })
+	})
 	u.eventually("the only link between two servers may not stop", unsafeToStop(asked))
 
 	u.check(u.via(asked).InjectFault(u.ctx, schema.Fault{Block: &[]string{deaf.Name}}))

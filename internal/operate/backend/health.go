@@ -50,13 +50,13 @@ func (b *Backend) Health() schema.Health {
 			problem(schema.Degraded, "%s has not caught up", m.Name)
 		default:
 			health.ServersUp++
-			if m.Indirect {
-				problem(schema.Degraded, "the link to %s is down, so messages go through another server", m.Name)
-			}
 			if m.Stage != replica.Voting {
 				problem(schema.Degraded, "%s is %v", m.Name, m.Stage)
 			}
 		}
+	}
+	for _, link := range linksDown(status) {
+		problem(schema.Degraded, "the link from %s to %s is down, so messages go through another server", link.from, link.to)
 	}
 	if n := Leaderless(status); n > 0 && health.State != schema.Down {
 		problem(schema.Degraded, "%d groups have no leader", n)
@@ -65,6 +65,19 @@ func (b *Backend) Health() schema.Health {
 		problem(schema.Degraded, "this server's clock has jumped or disagrees with its peers'")
 	}
 	return health
+}
+
+type link struct{ from, to string }
+
+func linksDown(status replica.Status) (down []link) {
+	for _, to := range status.Members {
+		for _, from := range status.Members {
+			if slices.Contains(status.Detours[to.ID], from.ID) {
+				down = append(down, link{from.Name, to.Name})
+			}
+		}
+	}
+	return down
 }
 
 // Leaderless counts the groups for which a server knows no leader.
@@ -140,6 +153,12 @@ func (b *Backend) Cluster(context.Context) (schema.Cluster, error) {
 }
 
 func (b *Backend) serverAlarms() (alarms []schema.Alarm) {
+	for _, link := range linksDown(b.Host.Node.Status()) {
+		alarms = append(alarms, schema.Alarm{
+			ID: "link_down:" + link.from + ":" + link.to, Code: "link_down", Severity: schema.Warning,
+			Message: fmt.Sprintf("The link from server %s to %s is down. Their messages go through another server; mend it before stopping any.", link.from, link.to),
+		})
+	}
 	for _, m := range b.Host.Node.Status().Members {
 		raise := func(code, format string, args ...any) {
 			alarms = append(alarms, schema.Alarm{ID: code + ":" + m.Name, Code: code, Severity: schema.Warning, Message: fmt.Sprintf(format, args...)})

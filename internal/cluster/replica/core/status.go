@@ -15,8 +15,9 @@ type Status struct {
 	// Groups are the host's. RosterLeader leads the one more that holds Members.
 	Groups       []GroupStatus
 	RosterLeader ServerID
-	// Hearing is whom each member that this server hears has heard lately, by its own account.
-	Hearing Hearing
+	// Hearing is whom each member that this server hears has heard lately, by its own account,
+	// over their own link. Detours is whom it has heard only through a third server.
+	Hearing, Detours Hearing
 }
 
 // Hearing lists, by server, the servers that it hears.
@@ -36,9 +37,8 @@ type MemberStatus struct {
 	Ready bool
 	// Fit means ready, and able and willing to lead.
 	Fit bool
-	// Indirect means reachable only by a detour. Via is then a server with links to both, or zero if none has.
-	Indirect bool
-	Via      ServerID
+	// Via, if the link to it is down, is a server with links to both. It is zero if there is none.
+	Via ServerID
 }
 
 // GroupStatus is one server's replica of a group.
@@ -49,10 +49,17 @@ type GroupStatus struct {
 	Voters                []ServerID
 }
 
+func (s *Status) noteHearing(id ServerID, all, indirect []ServerID) {
+	if s.Hearing[id] = all; len(indirect) > 0 {
+		s.Hearing[id] = slices.DeleteFunc(slices.Clone(all), func(other ServerID) bool { return slices.Contains(indirect, other) })
+		s.Detours[id] = indirect
+	}
+}
+
 // Status returns the present picture.
 func (c *Core) Status() Status {
 	roster := c.rosterGroup()
-	status := Status{Self: c.self.ID, Ready: c.open(), RosterLeader: roster.leader, Hearing: Hearing{}}
+	status := Status{Self: c.self.ID, Ready: c.open(), RosterLeader: roster.leader, Hearing: Hearing{}, Detours: Hearing{}}
 	var awaited []ServerID
 	for _, g := range c.groups {
 		if !g.gate.open && g.leader == 0 {
@@ -69,13 +76,13 @@ func (c *Core) Status() Status {
 	status.Established = status.Established || roster.term != 1
 	for _, m := range c.roster.Members {
 		if m.ID == c.self.ID {
-			m.Address, status.Hearing[m.ID] = c.address, c.heardLately()
+			m.Address = c.address
+			status.noteHearing(m.ID, c.heardLately(), c.heardIndirectly())
 		} else if m.Address = c.peer(m.ID).address; c.hears(m.ID) {
-			status.Hearing[m.ID] = c.peer(m.ID).beacon.Hears
+			status.noteHearing(m.ID, c.peer(m.ID).beacon.Hears, c.peer(m.ID).beacon.Indirect)
 		}
 		status.Members = append(status.Members, MemberStatus{
-			Member: m, Heard: c.hears(m.ID), Reachable: c.reachable(m.ID), Ready: c.ready(m.ID), Fit: c.fit(m.ID),
-			Indirect: c.reachable(m.ID) && !c.linked(m.ID), Via: c.via(m.ID),
+			Member: m, Heard: c.hears(m.ID), Reachable: c.reachable(m.ID), Ready: c.ready(m.ID), Fit: c.fit(m.ID), Via: c.via(m.ID),
 		})
 		if slices.Contains(awaited, m.ID) {
 			status.Waiting = append(status.Waiting, m.Name)
