@@ -25,6 +25,9 @@ func (o *Owner) reserved(order *shard.Order) *Reply {
 			part.PlannedHomes += o.countHomes(t, func(slot grid.Slot) bool { return o.state.Account(slot).Reserved || e.Planned.Has(slot) })
 			part.RecoveredBy = max(part.RecoveredBy, o.state.Transformers[t].Ledger.End())
 		}
+		if part.Firm > 0 && part.RecoveredBy <= order.End { // its plans are made later
+			part.RecoveredBy = order.End + commitment.Recovery
+		}
 		reply.Offer.Add(part)
 		reply.Limits = o.appendLimits(reply.Limits, c.Limits)
 	}

@@ -13,7 +13,7 @@ func (p *Planner) Offer(now protocol.Instant, section Section, admitted []Order,
 	order.Promised = 0
 	near := inReach(now.Minute(), append(slices.Clip(admitted), order))
 	// Replan makes the plans of an order that is out of reach, when its time comes.
-	deferred := near[len(near)-1].Event != order.Event || order.Start > now.Minute()+protocol.Horizon
+	deferred := len(near) == 0 || near[len(near)-1].Event != order.Event
 	if !deferred && !slices.ContainsFunc(admitted, order.touches) {
 		return firstPlans(now, section, near, order.Ask)
 	}
@@ -66,6 +66,14 @@ func (r *round) offer(order *Order, ask protocol.Watts) (Offer, []float32) {
 func (r *round) simulateFirst() []float32 {
 	r.first = true
 	r.addAll()
+	for i := range r.sites {
+		for m := range r.sites[i].members {
+			// A device whose plan is for a cut out of reach, as after an extension, cannot be counted on to take another in time.
+			if m.plan != nil && m.plan.CutEnd > max(r.cutEnd(), r.now.Minute()+reach) {
+				m.movable = false
+			}
+		}
+	}
 	r.simulate(afresh)
 	return r.total(func(s *site) []float32 { return s.ideal.load })
 }

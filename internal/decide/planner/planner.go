@@ -78,7 +78,7 @@ func (p *Planner) Touch(transformer int) {
 // It returns quickly if there is nothing to do.
 func (p *Planner) Replan(now protocol.Instant, section Section, released []Order) []Proposal {
 	p.noteOrders(now, inReach(now.Minute(), released))
-	if len(released) == 0 {
+	if len(p.orders) == 0 {
 		*p = Planner{}
 		return nil
 	}

@@ -21,7 +21,7 @@ type Snapshot struct {
 // NewSnapshot copies all that Planner.Offer would need of a section, given the same arguments.
 func NewSnapshot(now protocol.Instant, section Section, admitted []Order, order Order) *Snapshot {
 	s := &Snapshot{Transformers: make([]Transformer, section.Len()), outlook: section.Outlook(), now: now, admitted: admitted, order: order}
-	if at, _ := vantage(admitted, order); at > now {
+	if at, _ := vantage(now, admitted, order); at > now {
 		s.later = section.LaterOutlook(at)
 	}
 	for position := range s.Transformers {

@@ -1,9 +1,9 @@
 package planner
 
 import (
-	"math"
 	"slices"
 
+	"northmere.example/rebound/internal/model/commitment"
 	"northmere.example/rebound/protocol"
 )
 
@@ -27,6 +27,8 @@ const (
 	maxSteps = 128
 	// planLength is the longest time that one plan covers.
 	planLength = protocol.Horizon - idleStep
+	// reach is how far ahead a cut may end, for one plan to hold its recovery too.
+	reach = planLength - commitment.Recovery
 )
 
 // stepSet is a set of a timeline's steps.
@@ -110,16 +112,11 @@ func newTimeline(now, length protocol.Minute, orders []Order, lightAir bool) tim
 	return t
 }
 
-// inReach returns the orders that can be planned now. One plan lasts at most a day,
-// so an order that is far behind another waits until it and its recovery come into view.
+// inReach returns the orders that can be planned now: those that a plan which began now could see through
+// their recovery. A later one waits, even if it is the only one. Devices that held its plans could take none
+// for a call in between, since moving a restart slot by many hours needs room in all of them.
 func inReach(now protocol.Minute, orders []Order) []Order {
-	begins := protocol.Minute(math.MaxInt32)
-	for _, o := range orders {
-		begins = min(begins, max(now, o.Start-fineMargin))
-	}
-	far := func(o Order) bool {
-		return o.Start-fineMargin > begins && o.End+60*settledHours > begins+planLength
-	}
+	far := func(o Order) bool { return o.Start-fineMargin > now && o.End > now+reach }
 	if !slices.ContainsFunc(orders, far) {
 		return orders
 	}

@@ -29,13 +29,13 @@ type neighbourhood struct {
 	lastEnd protocol.Minute
 }
 
-// around returns an order's neighbourhood. One that lies far ahead is simulated as on its own day, for that day's weather.
+// around returns an order's neighbourhood. One that the forecast does not cover is simulated as on its own day, for that day's weather.
 func around(now protocol.Instant, section Section, admitted []Order, order Order) *neighbourhood {
 	n := &neighbourhood{section: section}
-	if n.at, n.lastEnd = vantage(admitted, order); n.at > now {
+	if n.at, n.lastEnd = vantage(now, admitted, order); n.at > now {
 		n.outlook = section.LaterOutlook(n.at)
 	} else {
-		n.at, n.outlook = now, section.Outlook()
+		n.outlook = section.Outlook()
 	}
 	for _, o := range admitted {
 		if order.touches(o) || o.Start < n.lastEnd && commitment.Claim(o.cut()).Until > n.at.Minute() {
@@ -43,6 +43,20 @@ func around(now protocol.Instant, section Section, admitted []Order, order Order
 		}
 	}
 	return n
+}
+
+// vantage returns the time from which an order is weighed with those that it touches, and when the last of them ends.
+func vantage(now protocol.Instant, admitted []Order, order Order) (at protocol.Instant, lastEnd protocol.Minute) {
+	first, lastEnd := order.Start, order.End
+	for _, o := range admitted {
+		if order.touches(o) {
+			first, lastEnd = min(first, o.Start), max(lastEnd, o.End)
+		}
+	}
+	if lastEnd <= now.Minute()+protocol.Horizon {
+		return now, lastEnd
+	}
+	return max(now, (first - vantageLead).Start()), lastEnd
 }
 
 // round returns a round of the neighbourhood with one more order, which comes last.
@@ -190,15 +204,4 @@ func Expect(now protocol.Instant, section Section, others []Order, order Order, 
 		}
 	}
 	return expected, commitment.Span{From: r.origin(), Until: r.end()}
-}
-
-// vantage returns the time from which an order is weighed with those that it touches, and when the last of them ends.
-func vantage(admitted []Order, order Order) (at protocol.Instant, lastEnd protocol.Minute) {
-	first, lastEnd := order.Start, order.End
-	for _, o := range admitted {
-		if order.touches(o) {
-			first, lastEnd = min(first, o.Start), max(lastEnd, o.End)
-		}
-	}
-	return (first - vantageLead).Start(), lastEnd
 }

@@ -147,3 +147,21 @@ func BenchmarkOfferBeside(b *testing.B) {
 		})
 	}
 }
+
+func TestTodaysCallIsDeliveredWhateverIsBookedForLater(t *testing.T) {
+	for _, notice := range []protocol.Minute{9 * 60, 13 * 60, 23 * 60} {
+		s := newStreet(t, 10, roomy, 0)
+		later := s.order(notice, 120, 500)
+		later.CeilingPct = 300
+		s.call(later)
+		s.runUntil(evening + 20)
+		s.call(s.order(10, 120, 700))
+		s.runUntil(later.End)
+		for _, order := range s.orders {
+			if s.wantKept(order); order.Promised != order.Ask {
+				t.Errorf("with a cut %d hours ahead, event %d was promised %d W of %d W", notice/60, order.Event, order.Promised, order.Ask)
+			}
+		}
+		s.wantSafe()
+	}
+}
