@@ -30,13 +30,13 @@ would then bring back a resident who had left. So that recipe gains a step.
 A row holds the value in force, and a pointer to its sources that is nil unless it has corrections. Changes to a home are rows on disk, keyed by day and then home, so retention is one range delete.
 A first enrolment writes none, since the first change has the old values.
 
-For 600,000 homes, in the control state alone; medians of three on a busy 32-core machine:
+For 600,000 homes, in the control state alone; medians of three on a busy 32-core machine, where the last figure ranged from 1.4 to 2.7 s over three such sets:
 
 | | Before | After |
 |---|---|---|
-| Heap, bytes a home with its device, before the shards have them | 322 | 355 |
-| Applying a first import | 2.1 s | 2.4 s |
-| Applying one that changes every home | 1.4 s | 2.3 s |
+| Heap, bytes a home with its device, before the shards have them | 322 | 371 |
+| Applying a first import | 1.9 s | 2.4 s |
+| Applying one that changes every home | 1.1 s | 1.8 s |
 
 Through the Go client to one server, in one run, the first import took 11 s, the same files 4.5 s, and a change to every home 8.3 s. A correction then took 5 to 21 ms, and a home's story 38 to 50 ms.
 `go test ./internal/state/control -bench ImportThatChanges` repeats the last row of the table.

@@ -40,10 +40,11 @@ After a standstill of 1 to 2 s, requests get the index from before it. After a l
 ## Smaller findings
 
 - **A request that changes nothing must still count.** "Move to t1" hangs, and "move to t2" is confirmed for a home that is already there. Unless that raises the home's version, the first then undoes it.
-  Likewise an import that differs in nothing is committed if it has an id.
 - **A retry is not the same command.** A server works out an import's changed rows and an operator's token anew each time, so the fingerprint leaves them out. An import is known by a hash of its rows.
 - **Giving a token twice.** Tokens are stored only as hashes. Deriving one from the request id would bring a removed operator's token back when the id was used again. It is derived from the caller's own token and a random nonce,
   which the first outcome keeps, so neither a backup nor another admin can work it out.
 - **Query parameters, not headers.** `If-Match` is the custom, but a misspelt header is ignored in silence, and this API refuses an unknown parameter.
 - **A release has no stamp.** It undoes nothing, and a cold resident should not be refused because the nightly import touched the home.
-- An import is late only for the rows that it would change. So if a later import repeated a row as it was, an earlier one that is still on its way, and has no id that was seen before, can change that row.
+- **So must a row that an import only repeats.** Only rows that differ enter the log, so a late file could clear a medical flag that a later file had confirmed. Refusing any import that another has overtaken
+  would stop regions' files from being sent side by side. An import instead carries one bit for each row that it lists, 150 KB for 600,000 homes and their devices, and a row keeps the index of the last that did.
+  That is apart from its version, or every version would change each night.

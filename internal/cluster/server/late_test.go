@@ -2,12 +2,17 @@ package server_test
 
 import (
 	"context"
+	"errors"
+	"io"
+	"mime/multipart"
+	"net/http"
 	"strings"
 	"sync"
 	"testing"
 	"time"
 
 	"northmere.example/rebound/client"
+	"northmere.example/rebound/internal/cluster/identity"
 	"northmere.example/rebound/internal/cluster/local"
 	"northmere.example/rebound/internal/operate/fleetcsv"
 	"northmere.example/rebound/schema"
@@ -68,6 +73,38 @@ func TestAServerThatLagsRefusesNoRequestThatFollowsAnother(t *testing.T) {
 	for i := range 8 {
 		// Neither waits for a shard, so the next request comes before the slow disk has this one.
 		must(servers[i%2].PutOperator(u.ctx, schema.Operator{Name: "bob", Role: schema.RoleViewer}))(t)
+	}
+}
+
+func TestASlowUploadUndoesNoLaterImport(t *testing.T) {
+	u := simulated(t, 3)
+	fleet := town(3, 2)
+	stale := fleetcsv.WriteFleet(fleet)[schema.TableHomes]
+	fleet.Homes[0].Medical = true
+	leader, other := u.leaderAndFollower()
+	importing := func() { must(u.via(leader).ImportFleet(u.ctx, fleetcsv.WriteFleet(fleet), schema.ImportOptions{}))(t) }
+	importing()
+
+	body, upload := io.Pipe()
+	parts := multipart.NewWriter(upload)
+	request := must(http.NewRequestWithContext(u.ctx, http.MethodPost, other.URL()+"/v1/imports/fleet", body))(t)
+	request.Header = http.Header{"Authorization": {"Bearer " + u.Profile.Token}, "Content-Type": {parts.FormDataContentType()}, "Expect": {"100-continue"}}
+	transport := &http.Transport{TLSClientConfig: must(identity.TrustTLS([]byte(u.Profile.CAPEM), ""))(t), ExpectContinueTimeout: patience}
+	defer transport.CloseIdleConnections()
+	answered := make(chan int, 1)
+	go func() {
+		defer close(answered)
+		if response, err := transport.RoundTrip(request); err == nil {
+			response.Body.Close()
+			answered <- response.StatusCode
+		}
+	}()
+	file := must(parts.CreateFormFile(schema.TableHomes, "homes.csv"))(t) // returns once the server reads the body
+	importing()                                                           // repeats every row
+	must(file.Write(stale))(t)
+	u.check(errors.Join(parts.Close(), upload.Close()))
+	if status := <-answered; status != http.StatusConflict && status != http.StatusServiceUnavailable || !must(u.admin.Home(u.ctx, lateHome))(t).Medical {
+		t.Errorf("the earlier upload was answered with %d", status)
 	}
 }
 

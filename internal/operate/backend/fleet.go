@@ -45,17 +45,17 @@ func (b *Backend) ImportFleet(ctx context.Context, by string, fleet grid.Fleet, 
 		return false, s.Directory.CheckSpellings(fleet.Transformers)
 	})
 	var changed grid.Fleet
+	locked := func(step func(*control.Directory)) { b.Host.PeekControl(func(s *control.State) { step(&s.Directory) }) }
 	if err == nil && !repeated {
-		changed, result, err = control.DiffInSteps(fleet, func(step func(*control.Directory)) {
-			b.Host.PeekControl(func(s *control.State) { step(&s.Directory) })
-		})
+		changed, result, err = control.DiffInSteps(fleet, locked)
 	}
 	if result.DryRun = dryRun; err != nil || dryRun {
 		return result, err
 	}
-	// An import that changes nothing is committed too if it has an id, so that a late copy of it changes nothing either.
-	if parts := control.Split(changed); !repeated && (len(parts) > 0 || command.RequestID != "") {
-		if err = b.stage(ctx, by, change, parts); err == nil {
+	// An import that changes nothing is committed too, so that an earlier one cannot undo what it confirms.
+	if !repeated {
+		change.Listed = control.ListingOf(fleet, locked)
+		if err = b.stage(ctx, by, change, control.Split(changed)); err == nil {
 			// A large import can outlast its leader. With an id, the repeat gets the first copy's answer.
 			command.RequestID = cmp.Or(command.RequestID, change.Staging)
 			first, err = b.submit(ctx, command)

@@ -29,6 +29,7 @@ type transformerRow struct {
 	// deratedTo is the limit that an operator set, or zero.
 	deratedTo protocol.Watts `wire:"5"`
 	changed   uint64         `wire:"6"` // the index of the last command that named it
+	listed    uint64         `wire:"7"` // and of the last import that listed it
 }
 
 type homeRow struct {
@@ -41,10 +42,12 @@ type homeRow struct {
 	// apart is nil if the row in force is simply the imported one.
 	apart   *homeSources `wire:"4"`
 	changed uint64       `wire:"5"` // the index of the last command that named it
+	listed  uint64       `wire:"6"` // and of the last import that listed it
 }
 
 type deviceRow struct {
 	grid.Device `wire:"1"`
+	listed      uint64 `wire:"2"` // the index of the last import that listed it
 }
 
 var socketNames = [...]string{"heater", "battery"}

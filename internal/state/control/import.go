@@ -94,7 +94,8 @@ type Import struct {
 	Staging string     `wire:"2"`
 	Parts   int        `wire:"3"`
 	// Digest identifies the files. The rows cannot, since they are only those that differed at the time.
-	Digest []byte `wire:"4"`
+	Digest []byte  `wire:"4"`
+	Listed Listing `wire:"5"`
 }
 
 // Tally counts what an import did to transformers, homes and devices, in that order.
@@ -132,6 +133,7 @@ func (i *Import) apply(s *State, c *Command) (Outcome, error) {
 		s.note(c, action{verb: schema.VerbImport, detail: fmt.Sprintf("added %d transformers, %d homes and %d devices; changed %d, %d and %d",
 			tally.Added[0], tally.Added[1], tally.Added[2], tally.Changed[0], tally.Changed[1], tally.Changed[2])})
 	}
+	s.markListed(i.Listed, changed.Devices)
 	return Outcome{Imported: tally}, nil
 }
 
@@ -143,14 +145,14 @@ func (s *State) importRows(c *Command, rows grid.Fleet) {
 		inForce.Transformers[n].Limit = d.transformers.get(t.ID).limitAfter(t.Limit)
 	}
 	s.history.unwritten = slices.Grow(s.history.unwritten, min(len(rows.Homes), len(d.homes.rows)))
-	// Both filter the rows in place, which spares a first import a second copy of the fleet.
+	// Filtering in place spares a first import a second copy of the fleet.
 	inForce.Homes = rows.Homes[:0]
 	for _, h := range rows.Homes {
 		if h, differs := s.importHome(c, h); differs {
 			inForce.Homes = append(inForce.Homes, h)
 		}
 	}
-	inForce.Devices = rows.Devices[:0]
+	inForce.Devices = make([]grid.Device, 0, len(rows.Devices))
 	for _, device := range rows.Devices {
 		if s.importDevice(c, device) {
 			inForce.Devices = append(inForce.Devices, device)
@@ -272,5 +274,5 @@ func (d *Directory) putDevice(device grid.Device) {
 		d.enrolledDevices++
 	}
 	*socket, device.Home = device.ID, home.ID
-	d.devices.put(deviceRow{device})
+	d.devices.put(deviceRow{Device: device})
 }

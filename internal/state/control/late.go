@@ -7,7 +7,6 @@ import (
 	"strconv"
 	"time"
 
-	"northmere.example/rebound/internal/model/grid"
 	"northmere.example/rebound/protocol"
 	"northmere.example/rebound/schema"
 )
@@ -152,20 +151,6 @@ func (s *State) checkStamp(c *Command, k subject) error {
 		return schema.Errorf(Overtaken, "%s changed while this request was on its way%s; nothing was changed", k, s.lastChange(k))
 	}
 	return nil
-}
-
-// checkImportTimely refuses an import that would change a row which has changed since its stamp.
-func (s *State) checkImportTimely(c *Command, changed grid.Fleet) (err error) {
-	for i := 0; err == nil && i < len(changed.Transformers); i++ {
-		err = s.checkStamp(c, subject{transformerSubject, changed.Transformers[i].ID})
-	}
-	for i := 0; err == nil && i < len(changed.Homes); i++ {
-		err = s.checkStamp(c, subject{homeSubject, changed.Homes[i].ID})
-	}
-	for i := 0; err == nil && i < len(changed.Devices); i++ {
-		err = s.checkStamp(c, subject{homeSubject, changed.Devices[i].Home})
-	}
-	return err
 }
 
 // lastChange says in brackets who last changed a subject, and how, if the record has that.

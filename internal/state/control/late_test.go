@@ -63,6 +63,28 @@ func TestALateRequestUndoesNoLaterOne(t *testing.T) {
 	}
 }
 
+func TestALateImportUndoesNoRowThatALaterOneRepeated(t *testing.T) {
+	c := loaded(t)
+	stamp, fleet := c.state.Index(), town(3, 1)
+	repeated := grid.Fleet{Transformers: fleet.Transformers[1:2], Homes: fleet.Homes[9:10], Devices: fleet.Devices[17:18]}
+	c.do(&control.Import{Listed: control.ListingOf(repeated, func(step func(*control.Directory)) { step(&c.state.Directory) })})
+	for i, late := range []*control.Import{
+		importOf(func(f *grid.Fleet) { f.Transformers[1].Limit++ }),
+		importOf(func(f *grid.Fleet) { f.Homes[9].FloorBelow++ }),
+		importOf(func(f *grid.Fleet) { f.Devices[17].Rated++ }),
+	} {
+		if _, err := c.apply(&control.Command{Stamp: stamp, Change: late}); schema.CodeOf(err) != control.Overtaken {
+			t.Errorf("late import %d got %v", i, err)
+		}
+	}
+	// Files of other rows may be imported side by side.
+	c.must(&control.Command{Stamp: stamp, Change: importOf(func(f *grid.Fleet) {
+		f.Transformers[0].Limit++
+		f.Homes[17].FloorBelow++
+		f.Devices[9].Rated++
+	})})
+}
+
 func TestAChangeToSomethingElseMakesNoRequestLate(t *testing.T) {
 	c := loaded(t)
 	stamp := c.state.Index()

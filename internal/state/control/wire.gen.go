@@ -23,6 +23,7 @@ func WireMessages() []wire.Message {
 		new(Import),
 		new(InviteNode),
 		new(Limits),
+		new(Listing),
 		new(MoveHome),
 		new(Note),
 		new(OptOut),
@@ -812,6 +813,11 @@ func (m *Import) WriteWire(w *wire.Writer) {
 	if len(m.Digest) > 0 {
 		w.Bytes(4, m.Digest)
 	}
+	{
+		at := w.Enter(5)
+		m.Listed.WriteWire(w)
+		w.Leave(5, at)
+	}
 }
 
 // ReadWire is for package wire.
@@ -828,6 +834,10 @@ func (m *Import) ReadWire(r *wire.Reader) {
 			wire.ReadInt(r, &m.Parts)
 		case 4:
 			wire.ReadBytes(r, &m.Digest)
+		case 5:
+			end := r.Enter()
+			m.Listed.ReadWire(r)
+			r.Leave(end)
 		default:
 			r.Skip()
 		}
@@ -840,6 +850,7 @@ func (m *Import) ClearWire() {
 	wire.Zero(&m.Staging)
 	wire.Zero(&m.Parts)
 	wire.Zero(&m.Digest)
+	m.Listed.ClearWire()
 }
 
 // WriteWire is for package wire.
@@ -902,6 +913,42 @@ func (m *Limits) ReadWire(r *wire.Reader) {
 // ClearWire is for package wire.
 func (m *Limits) ClearWire() {
 	wire.Zero(m)
+}
+
+// WriteWire is for package wire.
+func (m *Listing) WriteWire(w *wire.Writer) {
+	if len(m.Transformers) > 0 {
+		w.Bytes(1, m.Transformers)
+	}
+	if len(m.Homes) > 0 {
+		w.Bytes(2, m.Homes)
+	}
+	if len(m.Devices) > 0 {
+		w.Bytes(3, m.Devices)
+	}
+}
+
+// ReadWire is for package wire.
+func (m *Listing) ReadWire(r *wire.Reader) {
+	for r.More() {
+		switch r.Field() {
+		case 1:
+			wire.ReadBytes(r, &m.Transformers)
+		case 2:
+			wire.ReadBytes(r, &m.Homes)
+		case 3:
+			wire.ReadBytes(r, &m.Devices)
+		default:
+			r.Skip()
+		}
+	}
+}
+
+// ClearWire is for package wire.
+func (m *Listing) ClearWire() {
+	wire.Zero(&m.Transformers)
+	wire.Zero(&m.Homes)
+	wire.Zero(&m.Devices)
 }
 
 // WriteWire is for package wire.
@@ -2420,6 +2467,9 @@ func (m *deviceRow) WriteWire(w *wire.Writer) {
 		m.Device.WriteWire(w)
 		w.Leave(1, at)
 	}
+	if m.listed != 0 {
+		w.Uint(2, uint64(m.listed))
+	}
 }
 
 // ReadWire is for package wire.
@@ -2430,6 +2480,8 @@ func (m *deviceRow) ReadWire(r *wire.Reader) {
 			end := r.Enter()
 			m.Device.ReadWire(r)
 			r.Leave(end)
+		case 2:
+			wire.ReadUint(r, &m.listed)
 		default:
 			r.Skip()
 		}
@@ -2439,6 +2491,7 @@ func (m *deviceRow) ReadWire(r *wire.Reader) {
 // ClearWire is for package wire.
 func (m *deviceRow) ClearWire() {
 	m.Device.ClearWire()
+	wire.Zero(&m.listed)
 }
 
 // WriteWire is for package wire.
@@ -2760,6 +2813,9 @@ func (m *homeRow) WriteWire(w *wire.Writer) {
 	if m.changed != 0 {
 		w.Uint(5, uint64(m.changed))
 	}
+	if m.listed != 0 {
+		w.Uint(6, uint64(m.listed))
+	}
 }
 
 // ReadWire is for package wire.
@@ -2784,6 +2840,8 @@ func (m *homeRow) ReadWire(r *wire.Reader) {
 			r.Leave(end)
 		case 5:
 			wire.ReadUint(r, &m.changed)
+		case 6:
+			wire.ReadUint(r, &m.listed)
 		default:
 			r.Skip()
 		}
@@ -2797,6 +2855,7 @@ func (m *homeRow) ClearWire() {
 	wire.Zero(&m.unenrolled)
 	wire.Zero(&m.apart)
 	wire.Zero(&m.changed)
+	wire.Zero(&m.listed)
 }
 
 // WriteWire is for package wire.
@@ -3244,6 +3303,9 @@ func (m *transformerRow) WriteWire(w *wire.Writer) {
 	if m.changed != 0 {
 		w.Uint(6, uint64(m.changed))
 	}
+	if m.listed != 0 {
+		w.Uint(7, uint64(m.listed))
+	}
 }
 
 // ReadWire is for package wire.
@@ -3264,6 +3326,8 @@ func (m *transformerRow) ReadWire(r *wire.Reader) {
 			wire.ReadInt(r, &m.deratedTo)
 		case 6:
 			wire.ReadUint(r, &m.changed)
+		case 7:
+			wire.ReadUint(r, &m.listed)
 		default:
 			r.Skip()
 		}
@@ -3278,6 +3342,7 @@ func (m *transformerRow) ClearWire() {
 	wire.Zero(&m.importedLimit)
 	wire.Zero(&m.deratedTo)
 	wire.Zero(&m.changed)
+	wire.Zero(&m.listed)
 }
 
 // WriteWire is for package wire.
