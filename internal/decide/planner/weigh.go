@@ -37,8 +37,11 @@ func around(now protocol.Instant, section Section, admitted []Order, order Order
 	} else {
 		n.outlook = section.Outlook()
 	}
+	// What those orders touch in turn decides how warm their homes begin. Any other is left
+	// out, or its day's peak would raise the ceiling under which this one has to recover.
+	touched := slices.DeleteFunc(slices.Clone(admitted), func(o Order) bool { return !order.touches(o) })
 	for _, o := range admitted {
-		if order.touches(o) || o.Start < n.lastEnd && commitment.Claim(o.cut()).Until > n.at.Minute() {
+		if order.touches(o) || o.Start < n.lastEnd && commitment.Claim(o.cut()).Until > n.at.Minute() && slices.ContainsFunc(touched, o.touches) {
 			n.others = append(n.others, o)
 		}
 	}

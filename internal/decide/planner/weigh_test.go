@@ -165,3 +165,14 @@ func TestTodaysCallIsDeliveredWhateverIsBookedForLater(t *testing.T) {
 		s.wantSafe()
 	}
 }
+
+func TestEventThatIsNotTouchedAddsNothingToAnOffer(t *testing.T) {
+	s := newStreet(t, 10, roomy, 0)
+	order := s.order(17*60, 120, 3000)
+	order.Event = 2
+	alone := s.planner.Offer(s.now.Start(), s, nil, order).Firm
+	s.call(s.order(10, 120, 500))
+	if beside := s.call(order).Firm; beside > alone+alone/20 {
+		t.Errorf("tomorrow morning is promised %d W alone, and %d W with an event tonight", alone, beside)
+	}
+}
