@@ -15,7 +15,8 @@ func (r *Reader) Packed(kind protowire.Type) (count int) {
 	}
 	n := r.length()
 	r.tag = r.tag&^7 | uint64(kind)
-	values, whole := r.buf[r.at:r.at+n], true
+	values := r.buf[r.at : r.at+n]
+	var whole bool
 	switch kind {
 	case Fixed32:
 		count, whole = n/4, n%4 == 0

@@ -185,7 +185,7 @@ func beginUpgrade(t *testing.T, released string, servers int) *upgrade {
 	u.load()
 	u.ana = must(u.admin.PutOperator(u.ctx, schema.Operator{Name: "ana", Role: schema.RoleOperator}))(t).Token
 	u.devices = u.connect(u.Servers()...)
-	go keepReporting(u.ctx, u.devices)
+	go keepReporting(t.Context(), u.devices)
 	u.settled = u.cutSoon("settled", 15)
 	u.settle(u.settled)
 
