@@ -52,6 +52,16 @@ func (f Fallback) Heats(elapsed Minute) bool {
 	return elapsed >= f.Wait && f.Period != 0 && (elapsed-f.Wait)%f.Period < f.On
 }
 
+// Start returns the first minute in which the plan applies, or zero if it never does.
+func (p *Plan) Start() (first Minute) {
+	for _, s := range [...]Schedule{p.Caps, p.Discharge} {
+		if len(s) > 0 && (first == 0 || s[0].From < first) {
+			first = s[0].From
+		}
+	}
+	return first
+}
+
 // End returns the minute from which the plan no longer applies.
 func (p *Plan) End() Minute { return max(p.Caps.End(), p.Discharge.End()) }
 

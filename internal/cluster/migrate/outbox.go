@@ -138,7 +138,7 @@ func (o *owing) add(d delivery) {
 	case *oldshard.MoveIn:
 		o.oweHome(d, change.Home.ID, control.Routine)
 	case *oldshard.FreeHome:
-		o.act(d, change.Home, "Release", change)
+		o.act(d, change.Home, "Release", fieldsOf(change).with("Force", true)) // it was confirmed
 	case *oldshard.Revoke:
 		o.act(d, o.homeOf[change.Device], "Revoke", change)
 	case *oldshard.SetWeather:

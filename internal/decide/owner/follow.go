@@ -20,6 +20,7 @@ type transformer struct {
 	// trace holds as far as tracedUntil, which a change to the ledger resets.
 	tracedUntil protocol.Minute
 	trace       trace
+	backlog
 }
 
 // follow brings the soft state up to date with an applied command.
@@ -29,6 +30,7 @@ func (o *Owner) follow(result *shard.Result) {
 		o.takeModels(result.Learned)
 	}
 	o.followDevices(result.Devices)
+	o.followBacklog(result)
 	o.forgetCredential(result.Revoked, false)
 	o.forgetCredential(result.Reset, true)
 	switch change := result.Command.Change.(type) {

@@ -83,6 +83,6 @@ func (o *Owner) change(id uint64, change shard.Change) {
 	if ok {
 		change = o.withModels(update)
 	}
-	command := o.propose(change, func(result *shard.Result) { o.reply(id, Reply{Receipt: result.Receipt}, result.Err) })
+	command := o.propose(o.withSilence(change), func(result *shard.Result) { o.reply(id, Reply{Receipt: result.Receipt}, result.Err) })
 	command.OrdersOnly = ok && !update.HasRows()
 }

@@ -21,6 +21,7 @@ import (
 	"slices"
 
 	"northmere.example/rebound/internal/decide/forecast"
+	"northmere.example/rebound/internal/decide/reconcile"
 	"northmere.example/rebound/internal/decide/settle"
 	"northmere.example/rebound/internal/model/grid"
 	"northmere.example/rebound/internal/state/ledger"
@@ -45,6 +46,12 @@ type Owner struct {
 	book         *settle.Book
 	// active lists the admitted events whose cut or plans have yet to end, and recent those of the last days.
 	active, recent []*shard.Event
+
+	// backlog lists the transformers on which some change may not be in force.
+	backlog    []int32
+	reviewedIn protocol.Minute
+	frozen     bool // as last seen
+	reconciler reconcile.Reconciler
 
 	mail mailbag
 	// Previews wait apart from other jobs, and come after all else. previewing means that a section is aside.
@@ -126,6 +133,7 @@ func New(state *shard.State, term uint64, now protocol.Instant) *Owner {
 	o.noteAbsentees()
 	o.reportsSaved = slices.ContainsFunc(all.Devices, func(slot grid.Slot) bool { return o.models.Latest(slot).Heard != 0 })
 	o.followEvents()
+	o.listAll()
 	return o
 }
 
@@ -154,16 +162,17 @@ func (o *Owner) Meter(now protocol.Instant, reading grid.MeterReading) {
 
 // Tick does what is due, but plans at most one section, so that one booking
 // replicates while the next is planned. It reports whether more is due now.
-// Operators' changes and calls come first, then replanning, and previews last.
+// Withdrawals come first, then calls, then replanning, and previews last.
 func (o *Owner) Tick(now protocol.Instant) (more bool) {
 	o.now = now
 	o.postMail()
 	if o.elapsed(o.secondAt, protocol.Second) {
 		o.secondAt = now
 		o.resend()
+		o.reviewBacklog()
 		o.upkeep()
 	}
-	return o.advance(&o.jobs) || o.replan() || o.advance(&o.previews)
+	return o.reconcile() || o.advance(&o.jobs) || o.replan() || o.advance(&o.previews)
 }
 
 // elapsed reports whether d has passed since t. If the clock has been set back by that much, so it has.

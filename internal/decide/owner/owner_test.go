@@ -183,7 +183,7 @@ func TestFreezeStopsNewPlansButNotAChangeOrARelease(t *testing.T) {
 	h := r.held()
 	release := &shard.FreeHome{Home: h.id, Action: record.Action{Operator: "ann", Reason: "newborn"}}
 	r.change(release)
-	r.change(release)
+	r.send(owner.Request{Change: release})
 	r.change(&shard.Freeze{})
 	r.run(15)
 	actions := r.entries(1, h.id, schema.EntryAction)
@@ -295,10 +295,12 @@ func TestUnenrolledHomeStaysChargedUntilItsPlanEnds(t *testing.T) {
 	r.run(20)
 	h := r.held()
 	slot := r.slot(h)
+	h.deaf = true // or it would be brought out at once
 	r.change(&shard.Unenrol{Home: h.id})
 	if r.run(5); r.state.Account(slot).End() < h.heater.Plan().End() {
 		t.Fatal("the ledger forgot a plan that is in force")
 	}
+	h.deaf = false
 	r.run(16 * 60)
 	if _, _, ok := r.state.Lookup(h.device); ok || len(r.state.Transformers[0].Ledger.Accounts) != 19 {
 		t.Fatal("the device never left")
@@ -340,15 +342,14 @@ func TestFactoryResetStartsNotesAgain(t *testing.T) {
 
 func TestRestoreGrantsNothingUntilLostPlansAreOver(t *testing.T) {
 	r := newRig(t, 2, 20)
+	r.each(func(h *home) { h.keepsPlanToItself = true })
 	backup := roundTrip(t, r.state)
 	lost := r.order(1)
 	lost.Feeders = []string{"elm"}
 	r.reserve(lost)
 	r.change(&shard.Verdict{Stage: shard.Admitted, Order: lost})
 	r.run(20)
-	r.state, r.follower = backup, roundTrip(t, backup)
-	r.failOver()
-	r.change(&shard.Restore{Generation: 1})
+	r.restoreTo(backup)
 	r.run(1)
 	if !r.alarmed("restore_pending", "t0") || r.alarmed("restore_pending", "t1") {
 		t.Fatal("want doubt on the transformer with lost plans, and only there")

@@ -21,7 +21,7 @@ const (
 	loweringEvery = 10 * protocol.OneMinute
 )
 
-// barred reports whether a section cannot be booked until something outside this owner changes.
+// barred reports whether a section cannot be planned until something outside this owner changes.
 func (s *section) barred() bool {
 	return s.owner.suspect || s.owner.state.Frozen || s.owner.state.ReservedFor(s.index) != 0
 }
@@ -37,19 +37,23 @@ func (o *Owner) replan() bool {
 		return false
 	}
 	for _, s := range o.sections {
-		e := s.outdated()
-		if e == nil && !s.urgent && !o.elapsed(s.plannedAt, s.pause) || !s.ready() {
-			continue
+		if (s.urgent || o.elapsed(s.plannedAt, s.pause) || s.outdated() != nil) && s.ready() {
+			s.plan()
+			return true
 		}
-		if s.pause = replanEvery; e != nil {
-			s.catchUp(e)
-		} else if orders := s.released(0); len(orders) > 0 {
-			s.book(orders, s.planner.Replan(o.now, s, orders), nil, nil)
-		}
-		s.plannedAt, s.urgent = o.now, false
-		return true
 	}
 	return false
+}
+
+// plan gives the planner a turn.
+func (s *section) plan() {
+	s.pause = replanEvery
+	if e := s.outdated(); e != nil {
+		s.catchUp(e)
+	} else if orders := s.released(0); len(orders) > 0 {
+		s.book(orders, s.planner.Replan(s.owner.now, s, orders), nil, nil)
+	}
+	s.plannedAt, s.urgent = s.owner.now, false
 }
 
 // book proposes what the planner did, unless that is nothing.
@@ -69,7 +73,15 @@ func (s *section) book(orders []planner.Order, proposals []planner.Proposal, pro
 	for i, p := range proposals {
 		part := &book.Parts[i]
 		*part = shard.Part{Transformer: s.members[p.Transformer], Asked: offered[p.Transformer].Asked, Firm: offered[p.Transformer].Firm, Booking: p.Booking}
-		part.Booking.Grants = s.issue(&s.owner.state.Transformers[part.Transformer].Ledger, p.Booking.Grants, cutEnd)
+		part.Booking.Grants = s.issue(book, part.Transformer, p.Booking.Grants, cutEnd)
+	}
+	s.submit(book)
+}
+
+// submit proposes a booking. The planner's and the reconciler's both pass here, one at a time.
+func (s *section) submit(book *shard.Book) {
+	for i := range book.Parts {
+		book.Parts[i].Basis = s.owner.state.Transformers[book.Parts[i].Transformer].Basis
 	}
 	slices.SortFunc(book.Parts, func(a, b shard.Part) int { return cmp.Compare(a.Transformer, b.Transformer) })
 	s.booking = true
@@ -78,25 +90,32 @@ func (s *section) book(orders []planner.Order, proposals []planner.Proposal, pro
 
 // issue gives plans their versions and adopt-by times, and leaves out those that
 // a device must not be given. What remains of a booking that fits still fits.
-func (s *section) issue(l *ledger.Ledger, grants []ledger.Grant, cutEnd protocol.Minute) []ledger.Grant {
+func (s *section) issue(book *shard.Book, transformer int32, grants []ledger.Grant, cutEnd protocol.Minute) []ledger.Grant {
 	o, proposed := s.owner, len(grants)
 	slices.SortFunc(grants, func(a, b ledger.Grant) int { return a.Account - b.Account })
 	grants = slices.DeleteFunc(grants, func(g ledger.Grant) bool {
-		account := &l.Accounts[g.Account]
-		g.Plan.Version = max(o.state.NextVersion(account), o.contacts[account.Slot].highest+1)
+		account := o.state.Transformers[transformer].Ledger.Accounts[g.Account]
+		if book.Withdrawal {
+			account.Abort()
+		}
+		g.Plan.Version = max(o.state.NextVersion(&account), o.contacts[account.Slot].highest+1)
 		g.Plan.AdoptBy = min(g.Plan.AdoptBy, account.AdoptBy(g.Plan, o.now.Minute()))
-		return !s.mayIssue(account, g.Plan, cutEnd)
+		return !s.mayIssue(&account, g.Plan, book.Withdrawal, cutEnd)
 	})
 	o.stats.PlansWithheld += uint64(proposed - len(grants))
 	return grants
 }
 
-func (s *section) mayIssue(account *ledger.Account, plan *protocol.Plan, cutEnd protocol.Minute) bool {
+func (s *section) mayIssue(account *ledger.Account, plan *protocol.Plan, withdrawal bool, cutEnd protocol.Minute) bool {
 	o, now := s.owner, s.owner.now.Minute()
 	switch {
 	case account.Admits(plan, now) != nil:
 		return false // an invalid plan must not even reach the log, where no replica could decode it
-	case plan.End() > max(cutEnd+protocol.Horizon, account.End()) || o.state.Intrudes(account, plan):
+	case o.state.Forbids(account, plan, withdrawal, now) != nil:
+		return false
+	case withdrawal:
+		return account.Pending() < 2*maxPending
+	case plan.End() > max(cutEnd+protocol.Horizon, account.End()):
 		return false // whatever a planner thinks, an event lets go of every home within a day of its cut
 	case account.Pending() >= maxPending:
 		return !account.Raises(plan, now) && (s.urgent || o.elapsed(o.contacts[account.Slot].issuedAt, loweringEvery))
@@ -110,7 +129,9 @@ func (s *section) booked(book *shard.Book, result *shard.Result) {
 	s.booking = false
 	o.stats.BookingsRefused += uint64(len(result.Refused))
 	for _, refusal := range result.Refused {
-		o.touch(refusal.Transformer)
+		if o.touch(refusal.Transformer); book.Withdrawal && errors.Is(refusal.Err, shard.ErrStale) {
+			o.list(refusal.Transformer, true)
+		}
 	}
 	if result.Err == nil {
 		for i := range book.Parts {
@@ -123,6 +144,8 @@ func (s *section) booked(book *shard.Book, result *shard.Result) {
 		s.failedAt = o.now
 	}
 	for i := range book.Parts {
-		o.touch(book.Parts[i].Transformer)
+		if o.touch(book.Parts[i].Transformer); book.Withdrawal {
+			o.list(book.Parts[i].Transformer, true)
+		}
 	}
 }

@@ -93,7 +93,7 @@ func (s *section) released(except protocol.EventID) []planner.Order {
 	var orders []planner.Order
 	for _, e := range s.owner.active {
 		c := e.Commitment(s.index)
-		if e.Event == except || !s.owner.state.Covers(&e.Order, s.index) || c != nil && c.Idle() {
+		if e.Event == except || e.End <= e.Start || !s.owner.state.Covers(&e.Order, s.index) || c != nil && c.Idle() {
 			continue
 		}
 		order, homes := s.order(&e.Order)

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"testing"
 
+	"northmere.example/rebound/internal/decide/owner"
 	"northmere.example/rebound/internal/model/grid"
 	"northmere.example/rebound/internal/state/shard"
 	"northmere.example/rebound/protocol"
@@ -33,7 +34,7 @@ func (r *rig) setLimit(limit protocol.Watts) {
 
 func (r *rig) release(homes ...*home) {
 	for _, h := range homes {
-		r.change(&shard.FreeHome{Home: h.id})
+		r.send(owner.Request{Change: &shard.FreeHome{Home: h.id, Force: true}})
 	}
 }
 

@@ -35,9 +35,11 @@ type contact struct {
 	highest protocol.Version
 	// behindSince is when its reports began to name less than it has acknowledged, or zero.
 	behindSince protocol.Instant
-	statement   int32 // one more than its position in the mailbag, or zero
-	noteHour    int32
-	notes       int32 // taken in that hour
+	// askedAt is when it was last asked for a plan that a restore lost.
+	askedAt   protocol.Instant
+	statement int32 // one more than its position in the mailbag, or zero
+	noteHour  int32
+	notes     int32 // taken in that hour
 	// absent means that it seems to have been out of touch when this owner took over.
 	absent bool
 }
@@ -46,7 +48,7 @@ type contact struct {
 // It has at most one statement for each device.
 type mailbag struct {
 	statements []shard.Statement
-	fence      []grid.Slot
+	fence      shard.Fence
 	inFlight   bool
 	// waiting lists the devices that are due to have their plan repeated.
 	waiting []grid.Slot
@@ -111,6 +113,9 @@ func (o *Owner) answer(slot grid.Slot, c *contact, r *protocol.Report) {
 		reply.TimeEcho = r.AskTime // with no time, so that it stops holding back its undated notes
 	}
 	reply.Plan = o.planFor(c, r)
+	if d.UnsureUntil != 0 && !o.state.Learns(slot, r.Held, r.Declined) {
+		reply.AskPlan = o.pursueLostPlan(slot, c, r)
+	}
 	if reply != (protocol.Downlink{}) {
 		o.send(slot, reply)
 	}
@@ -129,22 +134,11 @@ func (o *Owner) takeVersions(slot grid.Slot, c *contact, r *protocol.Report) {
 		if r.Held >= s.Held && r.Declined >= s.Declined || !o.state.Learns(slot, s.Held, s.Declined) {
 			s.Held, s.Declined = r.Held, r.Declined
 		}
-	case o.state.Devices[slot].UnsureUntil != 0:
-		o.considerFence(slot, c, r)
+	case o.state.Devices[slot].UnsureUntil != 0: // see pursueLostPlan
 	case r.Held < o.state.Account(slot).Held:
 		c.held, c.behindSince = unseen, cmp.Or(behindSince, o.now)
 	default:
 		c.held, c.declined = r.Held, r.Declined
-	}
-}
-
-// considerFence deals with a device that holds a plan which a restore lost. It
-// is left to follow that plan, and fenced off from it as soon as it is unrestrained.
-func (o *Owner) considerFence(slot grid.Slot, c *contact, r *protocol.Report) {
-	fencing := c.offered != nil && c.offered.Version.Generation() == o.state.Generation && max(r.Held, r.Declined) < c.offered.Version
-	if r.Mode == protocol.ModeNormal && !fencing && !o.suspect && o.elapsed(c.issuedAt, protocol.OneMinute) {
-		c.issuedAt = o.now
-		o.mail.fence = append(o.mail.fence, slot)
 	}
 }
 
@@ -177,9 +171,9 @@ func (o *Owner) statement(slot grid.Slot, c *contact, r *protocol.Report) *shard
 // the log, the larger the batch. A lost batch needs no retry: devices repeat themselves.
 func (o *Owner) postMail() {
 	m := &o.mail
-	if len(m.fence) > 0 {
-		o.propose(&shard.Fence{Slots: m.fence}, nil)
-		m.fence = nil
+	if len(m.fence.Slots)+len(m.fence.Held) > 0 {
+		o.propose(new(m.fence), nil)
+		m.fence = shard.Fence{}
 	}
 	if m.inFlight || len(m.statements) == 0 {
 		return
@@ -207,7 +201,9 @@ func (o *Owner) confirmNotes(reports *shard.Reports) {
 // forgetCredential keeps what a device says from now on apart from what it said under its old credential.
 func (o *Owner) forgetCredential(slots []grid.Slot, reset bool) {
 	for _, slot := range slots {
-		o.contacts[slot].statement = 0
+		// It is silent until it signs in again, so nobody counts on it to make room.
+		c := &o.contacts[slot]
+		c.statement, c.heard, c.absent = 0, 0, true
 		if reset {
 			o.models.ResetDevice(slot)
 		}

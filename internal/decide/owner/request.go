@@ -60,6 +60,7 @@ type Query struct {
 	Home         string
 	Reduction    *ReductionQuery
 	Settlement   protocol.EventID
+	Outstanding  *schema.OutstandingQuery `json:",omitempty"`
 	// Heating names a transformer, or is empty for all.
 	Heating *string
 	// Balance names an event, to compare with its promise.
@@ -91,6 +92,7 @@ type View struct {
 	Moved        []settle.Part        `json:",omitempty"` // goes with Settlement
 	Heating      []schema.Heating     `json:",omitempty"`
 	Balance      *Balance             `json:",omitempty"`
+	Outstanding  *schema.Outstanding  `json:",omitempty"`
 	// Archived, in place of a Reduction or Settlement, says that the event's
 	// figures are final and have moved to the record. OpenArchive reads them.
 	Archived bool `json:",omitempty"`

@@ -57,6 +57,8 @@ type home struct {
 	power      protocol.Watts
 	// deaf loses what is sent to it, and mute what it sends.
 	deaf, mute bool
+	// keepsPlanToItself makes it a device that never sends its plan back.
+	keepsPlanToItself bool
 }
 
 // store is a record in memory.
@@ -146,7 +148,9 @@ func (h *home) live(timer protocol.Millis) {
 
 func (r *rig) report(h *home) {
 	report := protocol.Report{Power: h.power, Drawn: protocol.WattHours(h.drawn), Indoor: protocol.CentiC(100 * h.indoor), Setpoint: 2100}
-	h.heater.FillReport(r.timer(), &report)
+	if h.heater.FillReport(r.timer(), &report); h.keepsPlanToItself {
+		report.Plan = nil
+	}
 	if slot, _, ok := r.state.Lookup(h.device); ok && !h.mute {
 		r.owner.Report(r.now, slot, &report)
 	}

@@ -21,6 +21,8 @@ type section struct {
 	urgent                         bool
 	plannedAt, savedAt, totalledAt protocol.Instant
 	modelsDue, totalsDue           bool
+	// reconcileDue says that some transformer's backlog is due, and yielded that the planner has had its try at it.
+	reconcileDue, yielded bool
 	// pause is how long after plannedAt its turn comes.
 	pause protocol.Millis
 	// failedAt is when the log last lost or refused a booking for no reason of ours.
@@ -75,6 +77,10 @@ func (o *Owner) readDevice(slot grid.Slot, barred bool, into *planner.Device) {
 		return
 	}
 	d, latest := &o.state.Devices[slot], o.models.Latest(slot)
+	// An excluded home's way out is the reconciler's, so the planner must take its plan as given.
+	if plan, now := o.state.Account(slot).Newest(), o.now.Minute(); plan != nil && plan.End() > now {
+		barred = barred || o.state.Excluded(slot, plan.Events, max(now, plan.Start()), plan.End())
+	}
 	*into = planner.Device{
 		Nameplate: &d.Device, Account: int(d.Account), Silent: barred || o.silent(slot), OverriddenUntil: d.OverriddenUntil,
 		Heard: latest.Heard, Mode: latest.Mode, Power: latest.Power, HomeLoad: latest.HomeLoad,

@@ -131,7 +131,7 @@ func (o *Owner) describeLedger(l *ledger.Ledger, end protocol.Minute, view *sche
 
 // alarms lists the conditions that hold now. Their ids are the same on any owner.
 func (o *Owner) alarms() []schema.Alarm {
-	var alarms []schema.Alarm
+	alarms := o.overdueAlarms()
 	s := o.surveyed()
 	for i, t := range s.transformers {
 		raise := func(code string, severity schema.Severity, format string, args ...any) {
@@ -155,7 +155,7 @@ func (o *Owner) alarms() []schema.Alarm {
 			raise("power_cut", schema.Warning, "Its meter reads nothing and its devices are silent.")
 		}
 		if o.state.Unsure(o.state.Transformers[i], o.now.Minute()) {
-			raise("restore_pending", schema.Warning, "Nothing is granted here until each device reports a plan that the backup knows, or has run an unknown one to its end. A silent device holds that up for 48 hours.")
+			raise("restore_pending", schema.Warning, "No new cut is planned here until each device has sent back its plan, or has run it to its end. A silent device holds that up for 48 hours.")
 		}
 	}
 	for slot := range grid.Slot(len(o.contacts)) {

@@ -36,6 +36,8 @@ func (o *Owner) view(q *Query) (*View, error) {
 		view.Archived = o.archived(q.Settlement)
 	case q.Balance != 0:
 		view.Balance = o.balance(q.Balance)
+	case q.Outstanding != nil:
+		view.Outstanding = new(o.outstanding(*q.Outstanding))
 	case q.Heating != nil:
 		view.Heating, err = o.heatingView(*q.Heating)
 	default:

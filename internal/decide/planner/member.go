@@ -55,7 +55,7 @@ func (r *round) newMember(s *site, index int, d *Device) member {
 	}
 	acknowledged := account.Acknowledged()
 	m.unplanned = acknowledged == nil || acknowledged.End() <= now
-	m.excluded = !enrolled(m.enrolment, d, r.origin(), max(s.cutEnd, r.origin()+1))
+	m.excluded = !s.enrolled(m.enrolment, d, r.origin())
 	m.stale = s.outdates(m.plan, m.enrolment, d, r.origin()) || m.slotInCut(s, r.origin())
 	m.movable = d.reachable(account, now) && (account.Pending() == 0 || m.stale)
 	if m.plan != nil {

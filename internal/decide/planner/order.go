@@ -6,6 +6,7 @@ import (
 
 	"northmere.example/rebound/internal/model/commitment"
 	"northmere.example/rebound/internal/model/grid"
+	"northmere.example/rebound/internal/state/ledger"
 	"northmere.example/rebound/protocol"
 )
 
@@ -37,14 +38,26 @@ type served struct {
 	due    []protocol.EventID
 	newest protocol.EventID
 	cutEnd protocol.Minute
+	// claim is when their plans may apply, from any preheating until the last home is free, or the whole of a cut under way.
+	claim grid.Span
 }
 
 func servedBy(orders []Order, position int, now protocol.Minute) (s served) {
 	var named []*Order
+	first, ahead := ledger.Never, ledger.Never
 	for i := range orders {
 		if o := &orders[i]; o.Start < o.End && o.covers(position) {
 			named, s.cutEnd = append(named, o), max(s.cutEnd, o.End)
+			if first = min(first, o.Start); o.End > now {
+				ahead = min(ahead, o.Start)
+			}
 		}
+	}
+	if s.claim = (grid.Span{From: now, Until: now + 1}); len(named) > 0 {
+		s.claim.Until = max(now+1, (&cut{start: first, end: s.cutEnd}).deadline())
+	}
+	if ahead != ledger.Never {
+		s.claim.From = min(ahead, max(now, ahead-fineMargin))
 	}
 	// Plans stop naming an event long past, so that it can be closed.
 	named = slices.DeleteFunc(named, func(o *Order) bool { return o.End <= min(now, s.cutEnd)-namedFor })
@@ -64,16 +77,16 @@ func servedBy(orders []Order, position int, now protocol.Minute) (s served) {
 
 // outdates reports whether the orders have changed since a plan was made. The plan may be nil.
 func (s served) outdates(plan *protocol.Plan, home *grid.Home, d *Device, origin protocol.Minute) bool {
-	if s.cutEnd <= origin || !enrolled(home, d, origin, s.cutEnd) {
+	if s.cutEnd <= origin || !s.enrolled(home, d, origin) {
 		return plan != nil && plan.CutEnd > origin
 	}
 	return plan == nil || plan.CutEnd != s.cutEnd ||
 		slices.ContainsFunc(s.due, func(id protocol.EventID) bool { return !slices.Contains(plan.Events, id) })
 }
 
-// enrolled reports whether the resident lets the device be held between two minutes.
-func enrolled(home *grid.Home, d *Device, from, until protocol.Minute) bool {
-	return !home.Medical && d.OverriddenUntil <= from && !home.OptOuts.Overlaps(from, until)
+// enrolled reports whether the resident lets the device be held for the orders, their recovery included.
+func (s served) enrolled(home *grid.Home, d *Device, origin protocol.Minute) bool {
+	return !home.Medical && d.OverriddenUntil <= origin && !home.OptOuts.Overlaps(s.claim.From, s.claim.Until)
 }
 
 // lot returns a device's draw, from 0 to 1, for the newest event. Steps of the golden

@@ -16,13 +16,16 @@ import (
 //wire:kind 10
 type Book struct {
 	Section int32 `wire:"1"`
-	// Basis is the section's when the plans were made.
+	// Basis is the section's when the plans were made. A withdrawal needs none.
 	Basis uint64 `wire:"2"`
 	// Events lists those that the booking is for.
 	Events []protocol.EventID `wire:"3"`
 	// Promise, if not nil, adds to the section's commitments.
 	Promise *Promise `wire:"4"`
 	Parts   []Part   `wire:"5"`
+	// Withdrawal says that the plans only take from those that devices may hold. Such a booking waits for no freeze,
+	// reservation or restore, and takes the place of any reserved plan of the same device.
+	Withdrawal bool `wire:"6"`
 }
 
 func (b *Book) reserves() bool { return b.Promise != nil && b.Promise.Reserve }
@@ -34,6 +37,8 @@ type Part struct {
 	Asked   protocol.Watts `wire:"2"`
 	Firm    protocol.Watts `wire:"3"`
 	Booking ledger.Booking `wire:"4"`
+	// Basis is the transformer's when the plans were made.
+	Basis uint64 `wire:"5"`
 }
 
 func (b *Book) apply(a *applier) error {
@@ -60,7 +65,10 @@ func (b *Book) check(a *applier) error {
 	if b.Section < 0 || int(b.Section) >= len(a.Sections) {
 		return fmt.Errorf("section %d is unknown", b.Section)
 	}
-	if a.Frozen || b.Basis != a.Sections[b.Section].Basis || a.ReservedFor(b.Section) != 0 {
+	if b.Withdrawal && b.Promise != nil {
+		return errors.New("a withdrawal promises nothing")
+	}
+	if !b.Withdrawal && (a.Frozen || b.Basis != a.Sections[b.Section].Basis || a.ReservedFor(b.Section) != 0) {
 		return ErrStale
 	}
 	if b.Promise != nil {
@@ -81,12 +89,23 @@ func (b *Book) check(a *applier) error {
 
 func (b *Book) enter(a *applier, part *Part) error {
 	t, booking := a.Transformers[part.Transformer], &part.Booking
-	if err := a.mayBook(t, booking); err != nil {
+	if err := b.allows(a, t, part); err != nil {
 		return err
+	}
+	before, inForce := t.Ledger.Accounts, t.Ledger.End() > a.now
+	if b.Withdrawal && t.ReservedFor != 0 {
+		t.Ledger.Accounts = slices.Clone(before)
+		for _, g := range booking.Grants {
+			t.Ledger.Accounts[g.Account].Abort()
+		}
 	}
 	committed, err := a.bookkeeper.Book(&t.Ledger, booking, a.now, b.reserves())
 	if err != nil {
+		t.Ledger.Accounts = before
 		return err
+	}
+	if !inForce || t.Limit > t.BookedLimit {
+		t.BookedLimit = t.Limit
 	}
 	block := a.block(part.Transformer)
 	block.Headroom = &record.Headroom{Events: b.Events, Committed: committed, Forecast: t.Ledger.Headroom, Accounts: a.figures(&t.Ledger, booking.Grants)}
@@ -101,33 +120,44 @@ func (b *Book) enter(a *applier, part *Part) error {
 	return nil
 }
 
-// mayBook checks what a ledger cannot know.
-func (a *applier) mayBook(t *Transformer, booking *ledger.Booking) error {
+// allows checks what a ledger cannot know.
+func (b *Book) allows(a *applier, t *Transformer, part *Part) error {
+	booking, unsure := &part.Booking, a.Unsure(t, a.now)
 	switch {
-	case t.ReservedFor != 0:
+	case part.Basis != t.Basis || t.ReservedFor != 0 && !b.Withdrawal:
 		return ErrStale
 	case booking.Headroom.Limit > t.Limit:
 		return fmt.Errorf("booking assumes a limit of %d W, and the limit is %d W", booking.Headroom.Limit, t.Limit)
-	case a.Unsure(t, a.now):
-		return errors.New("since the restore, some device has not said which plan it holds")
+	case unsure && !b.Withdrawal:
+		return errUnsure
 	}
 	for _, g := range booking.Grants {
 		if g.Plan == nil || g.Account < 0 || g.Account >= len(t.Ledger.Accounts) {
-			continue // the ledger refuses it
+			return fmt.Errorf("grant for account %d is unknown or empty", g.Account)
 		}
+		account := &t.Ledger.Accounts[g.Account]
 		if g.Plan.Version.Generation() != a.Generation {
 			return fmt.Errorf("plan is of generation %d, not %d", g.Plan.Version.Generation(), a.Generation)
 		}
-		if a.Intrudes(&t.Ledger.Accounts[g.Account], g.Plan) {
-			return errors.New("plan would hold a medically excluded or unenrolled home for longer than it is held already")
+		if a.Devices[account.Slot].UnsureUntil > a.now {
+			return errUnsure
 		}
+		if err := a.Forbids(account, g.Plan, b.Withdrawal, a.now); err != nil {
+			return err
+		}
+	}
+	if unsure {
+		return a.fitsBesideLostPlans(t, booking)
 	}
 	return nil
 }
 
-// Intrudes reports whether a plan would begin or prolong the holding of a home
-// that must not be held. Such a home may only be brought out of the plans it has.
-func (s *State) Intrudes(account *ledger.Account, plan *protocol.Plan) bool {
-	d := &s.Devices[account.Slot]
-	return plan.End() > account.End() && (d.Standing != Enrolled || s.Homes[d.home].Medical)
+var errUnsure = errors.New("since the restore, some device has not said which plan it holds")
+
+// fitsBesideLostPlans tries a booking on a copy of the ledger that charges the most for whatever a restore lost.
+func (a *applier) fitsBesideLostPlans(t *Transformer, booking *ledger.Booking) error {
+	var cautious ledger.Ledger
+	a.Cautious(&cautious, t, new(ledger.Booking), a.now)
+	_, err := a.bookkeeper.Book(&cautious, booking, a.now, false)
+	return err
 }

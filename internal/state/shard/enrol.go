@@ -101,7 +101,7 @@ func (a *applier) sectionOf(feeder string) int32 {
 func (a *applier) changed(transformer int32) {
 	if n := len(a.result.Transformers); n == 0 || a.result.Transformers[n-1] != transformer {
 		a.result.Transformers = append(a.result.Transformers, transformer)
-		a.Sections[a.Transformers[transformer].Section].Basis++
+		a.Transformers[transformer].Basis++
 	}
 }
 

@@ -24,6 +24,8 @@ type Statement struct {
 	Held     protocol.Version `wire:"3"`
 	Declined protocol.Version `wire:"4"`
 	Notes    []protocol.Note  `wire:"5"`
+	// Plan, if not nil, is the one that it holds, and that a restore lost.
+	Plan *protocol.Plan `wire:"60"`
 }
 
 func (r *Reports) apply(a *applier) error {
@@ -56,6 +58,10 @@ func (s *State) reassures(d *Device, held protocol.Version) bool {
 
 func (a *applier) acknowledge(account *ledger.Account, s *Statement) {
 	d := &a.Devices[s.Slot]
+	if a.Recovers(s.Slot, s.Held, s.Plan, a.now) {
+		a.recoverPlan(account, s)
+		return
+	}
 	if d.UnsureUntil != 0 {
 		if !a.reassures(d, s.Held) {
 			return

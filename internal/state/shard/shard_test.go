@@ -101,7 +101,7 @@ func (r *replica) booking(device string, slot protocol.Minute) *shard.Book {
 		Normal:   make([]protocol.Watts, len(t.Ledger.Accounts)),
 		Grants:   []ledger.Grant{{Account: int(d.Account), Plan: plan}},
 	}
-	return &shard.Book{Section: t.Section, Basis: r.Sections[t.Section].Basis, Parts: []shard.Part{{Transformer: d.Transformer, Firm: 1000, Booking: booking}}}
+	return &shard.Book{Section: t.Section, Basis: r.Sections[t.Section].Basis, Parts: []shard.Part{{Transformer: d.Transformer, Basis: t.Basis, Firm: 1000, Booking: booking}}}
 }
 
 func (r *replica) acknowledge(device string) {
@@ -142,7 +142,7 @@ func TestRunningMinuteKeepsTheHeadroomThatWasGrantedInIt(t *testing.T) {
 	r.at = turn
 	r.must(&shard.FreeHome{Home: "a"})
 	r.acknowledge("a")
-	forecast.Basis = r.Sections[0].Basis
+	forecast.Parts[0].Basis = r.Transformers[0].Basis
 	committed := r.must(forecast).Record.Blocks[0].Headroom.Committed
 	if committed.At(turn) != pump || committed.At(turn+1) != limit-1000-pump/4 {
 		t.Errorf("it commits %v, want %d W in the running minute", committed, pump)
@@ -172,8 +172,12 @@ func TestBookingPlannedBeforeAChangeIsRefused(t *testing.T) {
 		r := newReplica(t)
 		book := r.booking("a", turn)
 		r.must(change)
-		if err := r.try(book).Err; !errors.Is(err, shard.ErrStale) {
-			t.Errorf("after a %s: %v", name, err)
+		result := r.try(book)
+		if len(result.Refused) > 0 {
+			result.Err = result.Refused[0].Err
+		}
+		if !errors.Is(result.Err, shard.ErrStale) {
+			t.Errorf("after a %s: %v", name, result.Err)
 		}
 	}
 }

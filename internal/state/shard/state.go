@@ -25,7 +25,7 @@ type State struct {
 	_ wire.Stamp `wire:"1"`
 	// Generation is that of new plan versions. A restore from backup raises it.
 	Generation uint32 `wire:"2"`
-	// Frozen stops all booking. Plans already released are still served.
+	// Frozen stops all booking but withdrawals. Plans already released are still served.
 	Frozen bool `wire:"3"`
 	// Clock is the time of the last command.
 	Clock protocol.Instant `wire:"4"`
@@ -58,8 +58,7 @@ type State struct {
 type Section struct {
 	Feeder       string  `wire:"1"`
 	Transformers []int32 `wire:"2"`
-	// Basis rises whenever accounts come or go, or enrolment or orders change.
-	// A booking that was planned on an older basis is refused.
+	// Basis rises whenever its orders or its list of transformers change. A planner's booking from before that is refused.
 	Basis uint64 `wire:"3"`
 	// Models and Totals are what the owner last saved of its forecast and settlement.
 	Models []byte `wire:"4"`
@@ -73,6 +72,10 @@ type Transformer struct {
 	Ledger           ledger.Ledger `wire:"3"`
 	// ReservedFor is the undecided event that the ledger's reserved plans serve, or zero.
 	ReservedFor protocol.EventID `wire:"4"`
+	// Basis rises whenever its accounts come or go, or its enrolment changes. Its part of a booking from before that is refused.
+	Basis uint64 `wire:"60"`
+	// BookedLimit is the highest limit under which the plans in force were booked.
+	BookedLimit protocol.Watts `wire:"61"`
 	// Version is that of its row.
 	Version Version `wire:"10"`
 }
@@ -134,6 +137,9 @@ type Papers struct {
 	NoteMarks `wire:"2"`
 	// OverriddenUntil is when its latest override ends.
 	OverriddenUntil protocol.Minute `wire:"3"`
+	// ReleasedUntil is when the latest one that an operator made ends.
+	ReleasedUntil protocol.Minute `wire:"60"`
+	Recall        Recall          `wire:"61"`
 	// After a restore, the device may hold a plan above version Known that this
 	// ledger never saw. That lasts until it says otherwise, or until UnsureUntil.
 	UnsureUntil protocol.Minute  `wire:"4"`
@@ -237,7 +243,7 @@ func (s *State) Account(slot grid.Slot) *ledger.Account {
 }
 
 // Unsure reports whether some device on t may hold a plan that a restore lost.
-// Nothing can be granted there until that is settled.
+// Only withdrawals can be booked there until that is settled.
 func (s *State) Unsure(t *Transformer, now protocol.Minute) bool {
 	for i := range t.Ledger.Accounts {
 		if a := &t.Ledger.Accounts[i]; !a.Departed && s.Devices[a.Slot].UnsureUntil > now {

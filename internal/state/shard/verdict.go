@@ -27,7 +27,10 @@ func (v *Verdict) apply(a *applier) error {
 	case e.Stage != Admitted || v.Stage != Admitted:
 	case v.Order.Revision > e.Revision:
 		// No plan changes yet. The owner books new ones, as the ledgers allow.
-		e.Order, a.live = v.Order, nil
+		formerEnd := e.End
+		if e.Order, a.live = v.Order, nil; e.End < formerEnd {
+			a.recall(e, formerEnd)
+		}
 		a.rebase(&e.Order)
 	case v.Order.Revision == e.Revision && v.Order.Raises > e.Raises:
 		e.Order = v.Order
@@ -44,8 +47,8 @@ func (a *applier) admit(e *Event, order *Order) {
 	a.endReservation(e, func(account *ledger.Account) {
 		if shortened {
 			account.Abort()
-		} else if plan := account.Release(); plan != nil {
-			a.release(account.Slot, plan)
+		} else {
+			a.releaseReserved(account)
 		}
 	})
 	a.rebase(&e.Order)

@@ -35,6 +35,7 @@ func WireMessages() []wire.Message {
 		new(Part),
 		new(Participation),
 		new(Promise),
+		new(Recall),
 		new(Receipt),
 		new(Rejection),
 		new(Reports),
@@ -300,6 +301,9 @@ func (m *Book) WriteWire(w *wire.Writer) {
 			w.Break()
 		}
 	}
+	if m.Withdrawal {
+		w.Bool(6, bool(m.Withdrawal))
+	}
 }
 
 // ReadWire is for package wire.
@@ -325,6 +329,8 @@ func (m *Book) ReadWire(r *wire.Reader) {
 			end := r.Enter()
 			next.ReadWire(r)
 			r.Leave(end)
+		case 6:
+			wire.ReadBool(r, &m.Withdrawal)
 		default:
 			r.Skip()
 		}
@@ -338,6 +344,7 @@ func (m *Book) ClearWire() {
 	wire.Zero(&m.Events)
 	wire.Zero(&m.Promise)
 	wire.Zero(&m.Parts)
+	wire.Zero(&m.Withdrawal)
 }
 
 // WriteWire is for package wire.
@@ -744,6 +751,13 @@ func (m *Fence) WriteWire(w *wire.Writer) {
 		}
 		w.End(at)
 	}
+	if len(m.Held) > 0 {
+		at := w.Begin(2)
+		for i := range m.Held {
+			w.PutUint(uint64(m.Held[i]))
+		}
+		w.End(at)
+	}
 }
 
 // ReadWire is for package wire.
@@ -752,6 +766,11 @@ func (m *Fence) ReadWire(r *wire.Reader) {
 		switch r.Field() {
 		case 1:
 			rows := wire.Extend(&m.Slots, r.Packed(wire.Varint))
+			for i := range rows {
+				wire.ReadUint(r, &rows[i])
+			}
+		case 2:
+			rows := wire.Extend(&m.Held, r.Packed(wire.Varint))
 			for i := range rows {
 				wire.ReadUint(r, &rows[i])
 			}
@@ -764,6 +783,7 @@ func (m *Fence) ReadWire(r *wire.Reader) {
 // ClearWire is for package wire.
 func (m *Fence) ClearWire() {
 	wire.Zero(&m.Slots)
+	wire.Zero(&m.Held)
 }
 
 // WriteWire is for package wire.
@@ -806,6 +826,15 @@ func (m *FreeHome) WriteWire(w *wire.Writer) {
 		m.Action.WriteWire(w)
 		w.Leave(2, at)
 	}
+	if m.Force {
+		w.Bool(3, bool(m.Force))
+	}
+	if len(m.Silent) > 0 {
+		for i := range m.Silent {
+			w.String(4, string(m.Silent[i]))
+			w.Break()
+		}
+	}
 }
 
 // ReadWire is for package wire.
@@ -818,6 +847,11 @@ func (m *FreeHome) ReadWire(r *wire.Reader) {
 			end := r.Enter()
 			m.Action.ReadWire(r)
 			r.Leave(end)
+		case 3:
+			wire.ReadBool(r, &m.Force)
+		case 4:
+			next := wire.Next(r, &m.Silent)
+			wire.ReadString(r, next)
 		default:
 			r.Skip()
 		}
@@ -828,6 +862,8 @@ func (m *FreeHome) ReadWire(r *wire.Reader) {
 func (m *FreeHome) ClearWire() {
 	wire.Zero(&m.Home)
 	m.Action.ClearWire()
+	wire.Zero(&m.Force)
+	wire.Zero(&m.Silent)
 }
 
 // WriteWire is for package wire.
@@ -1365,6 +1401,14 @@ func (m *Papers) WriteWire(w *wire.Writer) {
 			w.Break()
 		}
 	}
+	if m.ReleasedUntil != 0 {
+		w.Int(60, int64(m.ReleasedUntil))
+	}
+	{
+		at := w.Enter(61)
+		m.Recall.WriteWire(w)
+		w.Leave(61, at)
+	}
 }
 
 // ReadWire is for package wire.
@@ -1390,6 +1434,12 @@ func (m *Papers) ReadWire(r *wire.Reader) {
 			end := r.Enter()
 			next.ReadWire(r)
 			r.Leave(end)
+		case 60:
+			wire.ReadInt(r, &m.ReleasedUntil)
+		case 61:
+			end := r.Enter()
+			m.Recall.ReadWire(r)
+			r.Leave(end)
 		default:
 			r.Skip()
 		}
@@ -1405,6 +1455,8 @@ func (m *Papers) ClearWire() {
 	wire.Zero(&m.Known)
 	wire.Zero(&m.Issued)
 	wire.Zero(&m.Served)
+	wire.Zero(&m.ReleasedUntil)
+	m.Recall.ClearWire()
 }
 
 // WriteWire is for package wire.
@@ -1423,6 +1475,9 @@ func (m *Part) WriteWire(w *wire.Writer) {
 		m.Booking.WriteWire(w)
 		w.Leave(4, at)
 	}
+	if m.Basis != 0 {
+		w.Uint(5, uint64(m.Basis))
+	}
 }
 
 // ReadWire is for package wire.
@@ -1439,6 +1494,8 @@ func (m *Part) ReadWire(r *wire.Reader) {
 			end := r.Enter()
 			m.Booking.ReadWire(r)
 			r.Leave(end)
+		case 5:
+			wire.ReadUint(r, &m.Basis)
 		default:
 			r.Skip()
 		}
@@ -1451,6 +1508,7 @@ func (m *Part) ClearWire() {
 	wire.Zero(&m.Asked)
 	wire.Zero(&m.Firm)
 	m.Booking.ClearWire()
+	wire.Zero(&m.Basis)
 }
 
 // WriteWire is for package wire.
@@ -1564,6 +1622,48 @@ func (m *Promise) ClearWire() {
 	wire.Zero(&m.Beside)
 	wire.Zero(&m.Capped)
 	wire.Zero(&m.Limits)
+}
+
+// WriteWire is for package wire.
+func (m *Recall) WriteWire(w *wire.Writer) {
+	if m.Event != 0 {
+		w.Uint(1, uint64(m.Event))
+	}
+	if m.Through != 0 {
+		w.Uint(2, uint64(m.Through))
+	}
+	if m.From != 0 {
+		w.Int(3, int64(m.From))
+	}
+	if m.Until != 0 {
+		w.Int(4, int64(m.Until))
+	}
+}
+
+// ReadWire is for package wire.
+func (m *Recall) ReadWire(r *wire.Reader) {
+	for r.More() {
+		switch r.Field() {
+		case 1:
+			wire.ReadUint(r, &m.Event)
+		case 2:
+			wire.ReadUint(r, &m.Through)
+		case 3:
+			wire.ReadInt(r, &m.From)
+		case 4:
+			wire.ReadInt(r, &m.Until)
+		default:
+			r.Skip()
+		}
+	}
+}
+
+// ClearWire is for package wire.
+func (m *Recall) ClearWire() {
+	wire.Zero(&m.Event)
+	wire.Zero(&m.Through)
+	wire.Zero(&m.From)
+	wire.Zero(&m.Until)
 }
 
 // WriteWire is for package wire.
@@ -2118,6 +2218,9 @@ func (m *Statement) WriteWire(w *wire.Writer) {
 			w.Break()
 		}
 	}
+	if m.Plan != nil {
+		w.Plan(60, m.Plan)
+	}
 }
 
 // ReadWire is for package wire.
@@ -2137,6 +2240,8 @@ func (m *Statement) ReadWire(r *wire.Reader) {
 			end := r.Enter()
 			(*public.Note)(next).ReadWire(r)
 			r.Leave(end)
+		case 60:
+			r.Plan(&m.Plan)
 		default:
 			r.Skip()
 		}
@@ -2150,6 +2255,7 @@ func (m *Statement) ClearWire() {
 	wire.Zero(&m.Held)
 	wire.Zero(&m.Declined)
 	wire.Zero(&m.Notes)
+	wire.Zero(&m.Plan)
 }
 
 // WriteWire is for package wire.
@@ -2197,6 +2303,12 @@ func (m *Transformer) WriteWire(w *wire.Writer) {
 	if m.Version != 0 {
 		w.Uint(10, uint64(m.Version))
 	}
+	if m.Basis != 0 {
+		w.Uint(60, uint64(m.Basis))
+	}
+	if m.BookedLimit != 0 {
+		w.Int(61, int64(m.BookedLimit))
+	}
 }
 
 // ReadWire is for package wire.
@@ -2217,6 +2329,10 @@ func (m *Transformer) ReadWire(r *wire.Reader) {
 			wire.ReadUint(r, &m.ReservedFor)
 		case 10:
 			wire.ReadUint(r, &m.Version)
+		case 60:
+			wire.ReadUint(r, &m.Basis)
+		case 61:
+			wire.ReadInt(r, &m.BookedLimit)
 		default:
 			r.Skip()
 		}
@@ -2230,6 +2346,8 @@ func (m *Transformer) ClearWire() {
 	m.Ledger.ClearWire()
 	wire.Zero(&m.ReservedFor)
 	wire.Zero(&m.Version)
+	wire.Zero(&m.Basis)
+	wire.Zero(&m.BookedLimit)
 }
 
 // WriteWire is for package wire.

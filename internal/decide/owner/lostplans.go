@@ -1,0 +1,51 @@
+package owner
+
+import (
+	"northmere.example/rebound/internal/model/grid"
+	"northmere.example/rebound/protocol"
+)
+
+// liftGap is the time between lifts of lost plans on one transformer. Its meter shows the last before the next.
+const liftGap = 3 * protocol.OneMinute
+
+// pursueLostPlan deals with a device that holds a plan which a restore lost, and reports whether to ask it for that plan.
+//
+// A plan that comes back is charged and withdrawn like any other. A device that does not answer is left to follow its plan,
+// and fenced off from it as soon as it is unrestrained. If it must not be held, its plan is lifted sooner. No ledger can
+// book that, so such homes go one at a time, each when the transformer's present load has room for it.
+func (o *Owner) pursueLostPlan(slot grid.Slot, c *contact, r *protocol.Report) (ask bool) {
+	if o.state.Recovers(slot, r.Held, r.Plan, o.now.Minute()) {
+		s := o.statement(slot, c, r)
+		s.Held, s.Declined, s.Plan = r.Held, r.Declined, r.Plan
+		return false
+	}
+	fencing := c.offered != nil && c.offered.Version.Generation() == o.state.Generation && max(r.Held, r.Declined) < c.offered.Version
+	if fencing || o.suspect {
+		return false
+	}
+	due := o.elapsed(c.askedAt, protocol.OneMinute)
+	switch {
+	case r.Mode == protocol.ModeNormal:
+		if o.elapsed(c.issuedAt, protocol.OneMinute) {
+			c.issuedAt, o.mail.fence.Slots = o.now, append(o.mail.fence.Slots, slot)
+		}
+		return false
+	case due && c.askedAt != 0 && o.mayLift(slot, r):
+		o.transformers[o.state.Devices[slot].Transformer].liftedAt = o.now
+		c.issuedAt, o.mail.fence.Held = o.now, append(o.mail.fence.Held, slot)
+	}
+	if due {
+		c.askedAt = o.now
+	}
+	return due
+}
+
+// mayLift reports whether a device's lost plan must go, and it is its turn.
+func (o *Owner) mayLift(slot grid.Slot, r *protocol.Report) bool {
+	d := &o.state.Devices[slot]
+	if _, exceeds := o.state.MayExceed(slot, o.now.Minute()); !exceeds || !o.elapsed(o.transformers[d.Transformer].liftedAt, liftGap) {
+		return false
+	}
+	view := &o.surveyed().transformers[d.Transformer]
+	return view.LoadKW+(d.Rated-r.Power).KW() <= view.LimitKW
+}

@@ -1,0 +1,259 @@
+package owner
+
+import (
+	"slices"
+
+	"northmere.example/rebound/internal/decide/forecast"
+	"northmere.example/rebound/internal/decide/reconcile"
+	"northmere.example/rebound/internal/model/grid"
+	"northmere.example/rebound/internal/state/ledger"
+	"northmere.example/rebound/internal/state/shard"
+	"northmere.example/rebound/protocol"
+)
+
+const (
+	// wavePatience is how long a transformer's next wave waits for the answers to its last.
+	wavePatience = 15 * protocol.Second
+	// plainSigmas is the reserve for error in a forecast that no planner has made.
+	plainSigmas = 3
+)
+
+// backlog is what a transformer has yet to bring into force. Only transformers that have some are ever looked at.
+type backlog struct {
+	// listed means that it is in its section's list, and due that something has happened since its last wave.
+	listed, due bool
+	// marked says that marks is up to date.
+	marked bool
+	marks  []mark
+	// wavedAt is when it was last sent withdrawals, and liftedAt when a lost plan was last lifted there.
+	wavedAt, liftedAt protocol.Instant
+}
+
+// mark is a device in which some change is not in force.
+type mark struct {
+	reconcile.Mark
+	// since is when it was marked, or last found silent.
+	since protocol.Instant
+}
+
+// followBacklog lists the transformers on which an applied command may have left something to withdraw.
+func (o *Owner) followBacklog(result *shard.Result) {
+	ordered := true
+	switch result.Command.Change.(type) {
+	case *shard.Reports, *shard.Book, *shard.Sweep:
+		ordered = false
+	}
+	for _, slot := range result.Devices {
+		if t := o.state.Devices[slot].Transformer; o.transformers[t].listed || o.unsettled(slot) {
+			o.list(t, ordered)
+		}
+	}
+	for _, t := range result.Transformers {
+		o.listIfBehind(t)
+	}
+	if o.state.Frozen != o.frozen {
+		o.listAll() // the planner may have been halfway through ending a cut
+	}
+}
+
+// listAll looks at every transformer once.
+func (o *Owner) listAll() {
+	o.frozen = o.state.Frozen
+	for t := range o.transformers {
+		o.listIfBehind(int32(t))
+	}
+}
+
+func (o *Owner) listIfBehind(index int32) {
+	if t := o.state.Transformers[index]; o.transformers[index].listed || o.state.Squeezed(t, o.now.Minute()) || o.anyUnsettled(t) {
+		o.list(index, true)
+	}
+}
+
+func (o *Owner) anyUnsettled(t *shard.Transformer) bool {
+	return slices.ContainsFunc(t.Ledger.Accounts, func(a ledger.Account) bool { return !a.Departed && o.unsettled(a.Slot) })
+}
+
+// unsettled reports whether the reconciler has anything to do for a device.
+func (o *Owner) unsettled(slot grid.Slot) bool {
+	_, found := o.state.MayExceed(slot, o.now.Minute())
+	if account := o.state.Account(slot); !found && account != nil && account.Newest() != nil {
+		_, found = o.state.Hastened(slot, account.Newest(), o.now.Minute())
+	}
+	return found
+}
+
+// list makes a transformer due. What an operator has ordered does not wait for the answers to an earlier wave.
+func (o *Owner) list(index int32, ordered bool) {
+	t := &o.transformers[index]
+	if !t.listed {
+		o.backlog = append(o.backlog, index)
+	}
+	if t.listed, t.due, t.marked = true, true, false; ordered {
+		t.wavedAt = 0
+	}
+	o.sections[o.state.Transformers[index].Section].reconcileDue = true
+}
+
+// reviewBacklog runs once a second. Each minute everything listed is due again, since plans lapse and devices fall silent.
+func (o *Owner) reviewBacklog() {
+	again := o.reviewedIn != o.now.Minute()
+	o.reviewedIn = o.now.Minute()
+	for _, index := range o.backlog {
+		if t := &o.transformers[index]; again || t.due {
+			o.list(index, false)
+		}
+	}
+}
+
+// reconcile books the next wave of withdrawals in one section, and reports whether any was due.
+func (o *Owner) reconcile() bool {
+	for _, s := range o.sections {
+		if !s.reconcileDue || s.booking || o.suspect || !o.elapsed(s.failedAt, protocol.Second) {
+			continue
+		}
+		// A planner knows the houses and the feeder, and so brings homes back better. It gets one try, if it can run at all.
+		if s.yielded = !s.yielded && s.ready() && len(o.active) > 0 && (s.urgent || s.outdated() != nil); s.yielded {
+			s.plan()
+		} else {
+			s.reconcileDue = false
+			s.withdraw()
+		}
+		return true
+	}
+	return false
+}
+
+// withdraw books a wave on each of the section's transformers that is due.
+func (s *section) withdraw() {
+	o := s.owner
+	book := &shard.Book{Section: s.index, Withdrawal: true}
+	var outlook *forecast.Outlook
+	for _, index := range s.members {
+		t := &o.transformers[index]
+		if !t.due || o.awaitsAnswers(index) {
+			continue
+		}
+		t.due = false
+		street := o.street(index)
+		if !o.review(index) {
+			continue
+		}
+		if l := &street.Transformer.Ledger; l.Headroom.Until() < l.End() || l.Headroom.Until() <= street.Now {
+			if outlook == nil {
+				outlook = o.models.Survey(s.stored().Feeder, o.now)
+			}
+			street.Forecast = plainForecast(outlook, street.Transformer, street.Now)
+		}
+		part := shard.Part{Transformer: index, Booking: street.Forecast}
+		if part.Booking.Grants = s.issue(book, index, o.reconciler.Withdraw(street), 0); len(part.Booking.Grants) > 0 {
+			book.Parts, t.wavedAt = append(book.Parts, part), o.now
+			book.Events = appendEvents(book.Events, part.Booking.Grants)
+		}
+	}
+	o.backlog = slices.DeleteFunc(o.backlog, func(index int32) bool { return !o.transformers[index].listed })
+	if len(book.Parts) > 0 {
+		s.submit(book)
+	}
+}
+
+func appendEvents(events []protocol.EventID, grants []ledger.Grant) []protocol.EventID {
+	for _, g := range grants {
+		for _, id := range g.Plan.Events {
+			if at, listed := slices.BinarySearch(events, id); !listed {
+				events = slices.Insert(events, at, id)
+			}
+		}
+	}
+	return events
+}
+
+func (o *Owner) street(index int32) reconcile.Street {
+	return reconcile.Street{State: o.state, Transformer: o.state.Transformers[index], Now: o.now.Minute(), Silent: o.silent}
+}
+
+// awaitsAnswers reports whether a transformer's last wave is recent, and some reachable device has yet to answer.
+func (o *Owner) awaitsAnswers(index int32) bool {
+	return !o.elapsed(o.transformers[index].wavedAt, wavePatience) &&
+		slices.ContainsFunc(o.state.Transformers[index].Ledger.Accounts, func(a ledger.Account) bool {
+			return !a.Departed && o.contacts[a.Slot].offered != nil && !o.silent(a.Slot)
+		})
+}
+
+// review reports whether a transformer has anything to withdraw, and takes it off the list once it never can have.
+func (o *Owner) review(index int32) bool {
+	t, stored := &o.transformers[index], o.state.Transformers[index]
+	work := len(o.marksOf(index)) > 0 || o.anyUnsettled(stored)
+	t.listed = work || o.state.Squeezed(stored, o.now.Minute())
+	return work
+}
+
+// marksOf returns a transformer's marks, working them out again if anything has changed.
+func (o *Owner) marksOf(index int32) []mark {
+	t := &o.transformers[index]
+	if !t.listed || t.marked {
+		return t.marks
+	}
+	var marks []mark
+	for _, found := range o.reconciler.Outstanding(nil, o.street(index)) {
+		m := mark{found, o.now}
+		if i := slices.IndexFunc(t.marks, func(old mark) bool { return old.Slot == m.Slot }); i >= 0 && !o.silent(m.Slot) {
+			m.since = t.marks[i].since
+		}
+		marks = append(marks, m)
+	}
+	t.marks, t.marked = marks, true
+	return marks
+}
+
+// plainForecast returns a forecast for a transformer whose plans were not booked on it: they came with a home that moved, or back after a restore.
+func plainForecast(outlook *forecast.Outlook, t *shard.Transformer, now protocol.Minute) ledger.Booking {
+	i := slices.IndexFunc(outlook.Transformers, func(expected forecast.Transformer) bool { return expected.ID == t.ID })
+	if i < 0 {
+		return ledger.Booking{}
+	}
+	expected := &outlook.Transformers[i]
+	booking := ledger.Booking{
+		Headroom: ledger.Headroom{Limit: t.Limit, From: outlook.Start, Other: slices.Clone(expected.Other[:])},
+		Normal:   make([]protocol.Watts, len(t.Ledger.Accounts)),
+	}
+	for _, sigma := range expected.Error {
+		booking.Headroom.Reserve = append(booking.Headroom.Reserve, plainSigmas*sigma)
+	}
+	for i := range expected.Heaters {
+		if account := t.Ledger.Find(expected.Heaters[i].Slot); account >= 0 {
+			booking.Normal[account] = expected.Heaters[i].Normal(now)
+		}
+	}
+	return booking
+}
+
+// withSilence returns an update in which each release names the neighbours that cannot make room for it. Only an owner knows them.
+func (o *Owner) withSilence(change shard.Change) shard.Change {
+	switch change := change.(type) {
+	case *shard.FreeHome:
+		release := *change
+		if home := o.state.FindHome(release.Home); home != nil {
+			for _, a := range o.state.Transformers[home.Behind()].Ledger.Accounts {
+				if !a.Departed && o.silent(a.Slot) {
+					release.Silent = append(release.Silent, o.state.Devices[a.Slot].ID)
+				}
+			}
+		}
+		return &release
+	case *shard.Update:
+		update := *change
+		update.Homes = slices.Clone(update.Homes)
+		for i := range update.Homes {
+			actions := slices.Clone(update.Homes[i].Actions)
+			for j := range actions {
+				if actions[j].Release != nil {
+					actions[j].Release = o.withSilence(actions[j].Release).(*shard.FreeHome)
+				}
+			}
+			update.Homes[i].Actions = actions
+		}
+		return &update
+	}
+	return change
+}

@@ -1,0 +1,370 @@
+package owner_test
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+	"testing"
+
+	"northmere.example/rebound/internal/decide/owner"
+	"northmere.example/rebound/internal/model/grid"
+	"northmere.example/rebound/internal/state/shard"
+	"northmere.example/rebound/protocol"
+	"northmere.example/rebound/schema"
+)
+
+// These tests go by the plans that devices have stored, and by what they draw.
+
+// newStreet has twenty homes on one transformer, which have acknowledged their second plans for a cut of two hours, half an hour ahead.
+func newStreet(t *testing.T, limit protocol.Watts) (*rig, shard.Order) {
+	r := newRig(t, 1, 20)
+	r.setLimit(limit)
+	r.run(120)
+	order := r.order(1)
+	order.Start, order.End = r.minute(35), r.minute(155)
+	r.reserve(order)
+	r.change(&shard.Verdict{Stage: shard.Admitted, Order: order})
+	r.run(5)
+	t.Cleanup(func() {
+		if r.checkReplicas(); len(r.refused) > 0 {
+			t.Errorf("the ledger refused %v", r.refused)
+		}
+	})
+	return r, order
+}
+
+// heldOff counts the minutes between two in which a home's stored plan allows it no heat.
+func (h *home) heldOff(from, until protocol.Minute) (minutes protocol.Minute) {
+	for m, plan := from, h.heater.Plan(); plan != nil && m < min(until, plan.End()); m++ {
+		if plan.Caps.At(m) == 0 {
+			minutes++
+		}
+	}
+	return minutes
+}
+
+func (r *rig) endCut(order shard.Order) {
+	order.Revision, order.End = order.Revision+1, max(order.Start, r.minute(0))
+	r.change(&shard.Verdict{Stage: shard.Admitted, Order: order})
+}
+
+func (r *rig) edit(h *home, change func(*grid.Home)) {
+	row := r.state.FindHome(h.id).Home
+	change(&row)
+	r.change(&shard.Enrol{Fleet: grid.Fleet{Homes: []grid.Home{row}}})
+}
+
+func (r *rig) outstanding(query schema.OutstandingQuery) schema.Outstanding {
+	return *r.view(owner.Query{Outstanding: &query}).Outstanding
+}
+
+// obstacles are the states in which a change must take effect all the same.
+var obstacles = map[string]func(*rig){
+	"healthy": func(*rig) {},
+	"frozen":  func(r *rig) { r.change(&shard.Freeze{Frozen: true}) },
+	"reserving": func(r *rig) {
+		next := r.order(2)
+		next.Start, next.End = r.minute(10*60), r.minute(11*60)
+		r.ask(owner.Request{Reserve: &next})
+	},
+	"renamed": func(r *rig) {
+		row := r.state.Transformers[0].Transformer
+		row.Feeder = "ash"
+		r.change(&shard.Enrol{Fleet: grid.Fleet{Transformers: []grid.Transformer{row}}})
+	},
+	"frozen under a new owner": func(r *rig) {
+		r.change(&shard.Freeze{Frozen: true})
+		r.run(1)
+		r.failOver()
+	},
+}
+
+func eachObstacle(t *testing.T, test func(t *testing.T, r *rig, order shard.Order, obstruct func())) {
+	for name, obstacle := range obstacles {
+		for _, limit := range []protocol.Watts{100_000, 72_000, 66_000} {
+			t.Run(fmt.Sprint(name, " ", limit), func(t *testing.T) {
+				r, order := newStreet(t, limit)
+				test(t, r, order, func() { obstacle(r) })
+			})
+		}
+	}
+}
+
+func TestCancelBeforeTheStartLeavesNoCutInAnyPlan(t *testing.T) {
+	eachObstacle(t, func(t *testing.T, r *rig, order shard.Order, obstruct func()) {
+		obstruct()
+		r.endCut(order)
+		check := func(until protocol.Minute) {
+			r.each(func(h *home) {
+				if off := h.heldOff(order.Start, until); off > 0 {
+					t.Fatalf("%s is to be held off for %d minutes: %v", h.id, off, h.heater.Plan())
+				}
+			})
+		}
+		check(order.End) // no time has passed
+		r.run(2)         // on a full transformer, a home that was in a turn of preheating needs that minute to end
+		check(order.End + protocol.Horizon)
+		r.run(25)
+		if left := r.outstanding(schema.OutstandingQuery{}); !left.InForce() {
+			t.Errorf("outstanding: %+v", left)
+		}
+	})
+}
+
+func TestCancelInMidCutBringsHeatBackInWaves(t *testing.T) {
+	eachObstacle(t, func(t *testing.T, r *rig, order shard.Order, obstruct func()) {
+		r.run(70)
+		obstruct()
+		r.endCut(order)
+		if e := r.state.Event(2); e != nil {
+			r.run(1)
+			r.change(&shard.Verdict{Stage: shard.Refused, Order: e.Order})
+		}
+		room := r.state.Transformers[0].Limit - 66_000 + roomForPumps
+		heated, drawing, mostStarts := map[*home]bool{}, map[*home]bool{}, 0
+		var quarters [4]protocol.Watts
+		for minute := range 60 {
+			r.run(1)
+			starts := 0
+			r.each(func(h *home) {
+				if h.power > 0 && !drawing[h] {
+					starts++
+				}
+				quarters[minute/15], drawing[h] = quarters[minute/15]+h.power/15, h.power > 0
+				heated[h] = heated[h] || h.heldOff(r.minute(0), r.minute(1)) == 0
+			})
+			mostStarts = max(mostStarts, starts)
+		}
+		peak := slices.Max(quarters[:])
+		if peak > room || mostStarts > len(r.homes)/2 {
+			t.Errorf("the homes drew %d W with room for %d W, and %d started in one minute", peak, room, mostStarts)
+		}
+		waiting := 0
+		r.each(func(h *home) {
+			if plan := h.heater.Plan(); plan != nil && plan.CutEnd > r.minute(0) {
+				t.Errorf("%s is still to be cut: %v", h.id, plan)
+			}
+			if !heated[h] && h.indoor < 20.5 {
+				waiting++
+			}
+		})
+		// On a full transformer a late slot can find no room to move.
+		if full := room < 16*pump; waiting > 0 && !full || waiting > len(r.homes)/4 {
+			t.Errorf("after an hour, %d cold homes have had no heat", waiting)
+		}
+		if r.alarmed("not_in_force", "t0") {
+			t.Error("the alarm is raised")
+		}
+	})
+}
+
+func TestExcludedHomeIsBroughtOutInAnyPhase(t *testing.T) {
+	exclusions := []func(*rig, *home){
+		func(r *rig, h *home) { r.edit(h, func(row *grid.Home) { row.Medical = true }) },
+		func(r *rig, h *home) { r.change(&shard.Unenrol{Home: h.id}) },
+		func(r *rig, h *home) {
+			r.edit(h, func(row *grid.Home) { row.OptOuts = grid.Spans{{From: r.minute(10), Until: r.minute(24 * 60)}} })
+		},
+	}
+	for phase, minutes := range map[string]int{"before": 0, "cutting": 70, "recovering": 160} {
+		t.Run(phase, func(t *testing.T) {
+			eachObstacle(t, func(t *testing.T, r *rig, _ shard.Order, obstruct func()) {
+				r.run(minutes)
+				obstruct()
+				homes := slices.DeleteFunc(slices.Clone(r.homes), func(h *home) bool { return h.heldOff(r.minute(10), r.minute(600)) == 0 })[:3]
+				for i, h := range homes {
+					exclusions[i](r, h)
+				}
+				r.run(1)
+				for range 6 {
+					for _, h := range homes {
+						if off := h.heldOff(r.minute(shard.Notice+1), r.minute(protocol.Horizon)); off > 0 {
+							t.Fatalf("in minute %d, %s is to be held off for %d minutes: %v", r.minute(0), h.id, off, h.heater.Plan())
+						}
+					}
+					r.run(10)
+				}
+			})
+		})
+	}
+}
+
+func TestNoPlanHoldsAHomeInAnOptOutOrCutsItForAnEventThatOverlapsOne(t *testing.T) {
+	r := newRig(t, 1, 20)
+	order := r.order(1)
+	order.End += 60
+	spans := []grid.Spans{
+		{{From: order.Start - 60, Until: order.Start + 5}},
+		{{From: order.Start - 600, Until: order.Start - 500}, {From: order.End, Until: order.End + 600}},
+		{{From: order.Start - 600, Until: order.Start - 500}, {From: order.End + 2000, Until: order.End + 3000}},
+	}
+	for i, optOuts := range spans {
+		r.edit(r.homes[i], func(row *grid.Home) { row.OptOuts = optOuts })
+	}
+	r.reserve(order)
+	r.change(&shard.Verdict{Stage: shard.Admitted, Order: order})
+	r.run(200)
+	for i := range spans {
+		if sent := r.sent[r.homes[i].device]; len(sent) > 0 != (i == 2) {
+			t.Errorf("the home opted out in %v was sent %d plans", spans[i], len(sent))
+		}
+	}
+}
+
+func TestShorteningTheFirstOfTwoCutsInAFreezeKeepsTheSecond(t *testing.T) {
+	r, first := newStreet(t, 150_000)
+	second := r.order(2)
+	second.Start, second.End = first.End+4*60, first.End+5*60
+	r.reserve(second)
+	r.change(&shard.Verdict{Stage: shard.Admitted, Order: second})
+	r.run(60)
+	r.change(&shard.Freeze{Frozen: true})
+	heldOff := func(from, until protocol.Minute) (sum protocol.Minute) {
+		r.each(func(h *home) { sum += h.heldOff(from, until) })
+		return sum
+	}
+	later := heldOff(second.Start, second.End)
+	r.endCut(first)
+	if rest := heldOff(r.minute(15), first.End); rest > 0 || later == 0 || heldOff(second.Start, second.End) != later {
+		t.Errorf("homes are held off for %d minutes of the first cut, and %d of the second, down from %d", rest, heldOff(second.Start, second.End), later)
+	}
+}
+
+func TestDeratingInAFreezeTakesBackTheTurnsThatNoLongerFit(t *testing.T) {
+	r, order := newStreet(t, 100_000)
+	r.run(100)
+	r.change(&shard.Freeze{Frozen: true})
+	turns := func() (peak protocol.Watts) {
+		for m := r.minute(shard.Notice); m < order.End+120; m++ {
+			var sum protocol.Watts
+			r.each(func(h *home) { sum += max(0, h.heater.Plan().Caps.At(m)) })
+			peak = max(peak, sum)
+		}
+		return peak
+	}
+	before := turns()
+	if r.setLimit(66_000); before <= roomForPumps || turns() > roomForPumps {
+		t.Errorf("turns peaked at %d W, and now at %d W", before, turns())
+	}
+}
+
+func TestSilentDeviceGetsOneWithdrawalAndRaisesNoAlarm(t *testing.T) {
+	r, order := newStreet(t, 100_000)
+	silent, deaf := r.homes[0], r.homes[1]
+	silent.mute, silent.deaf, deaf.deaf = true, true, true
+	r.run(2)
+	issued := r.state.Account(r.slot(silent)).Issued
+	r.endCut(order)
+	r.run(1)
+	if got := r.outstanding(schema.OutstandingQuery{Event: 1}); got != (schema.Outstanding{Reachable: 1, Silent: 1}) || r.alarmed("not_in_force", "t0") {
+		t.Errorf("after a minute, outstanding: %+v", got)
+	}
+	if r.run(6); !r.alarmed("not_in_force", "t0") {
+		t.Error("a device that reports and takes no plan raises no alarm")
+	}
+	deaf.deaf = false
+	r.run(15)
+	if got := r.outstanding(schema.OutstandingQuery{Home: silent.id}); got != (schema.Outstanding{Silent: 1}) || r.alarmed("not_in_force", "t0") {
+		t.Errorf("with only a silent home left, outstanding: %+v", got)
+	}
+	if got := r.state.Account(r.slot(silent)).Issued; got != issued+1 {
+		t.Errorf("the silent device was issued %d plans", got-issued)
+	}
+	r.run(30) // it misses the start, so that withdrawal is now too late
+	silent.mute, silent.deaf = false, false
+	if r.run(2); silent.heldOff(r.minute(shard.Notice), order.End+protocol.Horizon) > 0 || !r.outstanding(schema.OutstandingQuery{}).InForce() {
+		t.Errorf("on its return it holds %v", silent.heater.Plan())
+	}
+}
+
+func TestReleaseThatCannotFitIsRefusedUnlessForced(t *testing.T) {
+	r, order := newStreet(t, 66_000)
+	r.run(int(order.End - r.minute(2)))
+	r.change(&shard.Freeze{Frozen: true})
+	// All are in the log before any is applied.
+	r.stalled = true
+	var ids []uint64
+	r.each(func(h *home) { ids = append(ids, r.send(owner.Request{Change: &shard.FreeHome{Home: h.id}})) })
+	r.stalled = false
+	r.settle()
+	var refused []*home
+	for i, id := range ids {
+		if err := r.replies[id].Err; err != nil && err.Code == schema.Conflict && strings.Contains(err.Message, "limit of 66.0 kW") {
+			refused = append(refused, r.homes[i])
+		}
+	}
+	r.run(int(shard.Notice))
+	if peak := r.peakQuarterHour(45); len(refused) < 4 || len(refused) > 12 || peak > roomForPumps+2*pump {
+		t.Fatalf("%d releases were refused, and the homes drew %d W", len(refused), peak)
+	}
+	for _, h := range refused {
+		r.change(&shard.FreeHome{Home: h.id, Force: true})
+	}
+	r.each(func(h *home) {
+		if h.heldOff(r.minute(0), r.minute(600)) > 0 {
+			t.Errorf("%s is still held", h.id)
+		}
+	})
+}
+
+func TestReleasingAHomeUnderNoPlanRecordsNothing(t *testing.T) {
+	r := newRig(t, 1, 20)
+	h := r.homes[0]
+	if err := r.replies[r.send(owner.Request{Change: &shard.FreeHome{Home: h.id}})].Err; err == nil || err.Code != shard.NoPlan {
+		t.Errorf("the answer was %v", err)
+	}
+	if r.call(1); len(r.entries(0, h.id, schema.EntryAction)) > 0 || r.state.Devices[r.slot(h)].OverriddenUntil != 0 {
+		t.Error("it counts as an override")
+	}
+}
+
+// restoreTo puts the shard back to a backup.
+func (r *rig) restoreTo(backup *shard.State) {
+	r.state, r.follower = backup, roundTrip(r, backup)
+	r.failOver()
+	r.change(&shard.Restore{Generation: 1})
+}
+
+func TestPlansLostToARestoreAreSentBackAndWithdrawn(t *testing.T) {
+	r := newRig(t, 1, 20)
+	backup := roundTrip(t, r.state)
+	r.call(1)
+	r.run(20)
+	r.restoreTo(backup)
+	r.run(1)
+	r.each(func(h *home) {
+		shown := r.view(owner.Query{Home: h.id}).Home.Devices[0].Plans
+		if plan := h.heater.Plan(); h.heater.Mode() == protocol.ModePlan && (len(shown) != 1 || !slices.Equal(shown[0].Caps, plan.Caps)) {
+			t.Errorf("%s holds %v, and is shown with %v", h.id, plan, shown)
+		}
+	})
+	h := r.held()
+	r.edit(h, func(row *grid.Home) { row.Medical = true })
+	if h.heldOff(r.minute(shard.Notice), r.minute(600)) > 0 || r.alarmed("restore_pending", "t0") || len(r.refused) > 0 {
+		t.Errorf("the medical home holds %v, and the ledger refused %v", h.heater.Plan(), r.refused)
+	}
+}
+
+func TestLostPlansThatAreNotSentBackAreLiftedOneAtATime(t *testing.T) {
+	r := newRig(t, 1, 20)
+	r.each(func(h *home) { h.keepsPlanToItself = true })
+	backup := roundTrip(t, r.state)
+	r.call(1)
+	r.run(20)
+	r.restoreTo(backup)
+	r.run(1)
+	homes := slices.DeleteFunc(slices.Clone(r.homes), func(h *home) bool { return h.heldOff(r.minute(0), r.minute(20)) < 20 })[:4]
+	r.release(homes[0])
+	for _, h := range homes[1:] {
+		r.edit(h, func(row *grid.Home) { row.Medical = true })
+	}
+	if got := r.outstanding(schema.OutstandingQuery{}); got.Reachable != 3 {
+		t.Errorf("outstanding: %+v", got)
+	}
+	for _, want := range []int{2, 1, 0} {
+		r.run(3)
+		if held := slices.DeleteFunc(slices.Clone(homes), func(h *home) bool { return h.heldOff(r.minute(0), r.minute(600)) == 0 }); len(held) != want {
+			t.Fatalf("%d homes are still held, want %d", len(held), want)
+		}
+	}
+}

@@ -1,0 +1,180 @@
+package reconcile
+
+import (
+	"slices"
+
+	"northmere.example/rebound/internal/state/ledger"
+	"northmere.example/rebound/protocol"
+)
+
+// shortestTurn is the least that is worth giving or leaving of a turn.
+const shortestTurn protocol.Minute = 10
+
+// neighbour is a device that could give up turns.
+type neighbour struct {
+	account int
+	old     *protocol.Plan
+	caps    protocol.Schedule
+	owed    ledger.WattMinutes
+	silent  bool
+}
+
+// makeRoom takes back the turns that an operator's change has left no room for, and those that keep
+// an excluded home held or a restart slot from moving.
+func (r *Reconciler) makeRoom(leavers, waiting []*leaver) {
+	var wishes []ledger.Grant
+	for _, l := range leavers {
+		if l.Excluded && !r.isFreed(l) {
+			wishes = append(wishes, ledger.Grant{Account: l.account, Plan: r.whole(l, l.From)})
+		} else if slices.Contains(waiting, l) && !r.served(l) {
+			wishes = append(wishes, ledger.Grant{Account: l.account, Plan: r.restartingAt(l, l.From+staggerMinutes)})
+		}
+	}
+	squeezed := r.State.Squeezed(r.Transformer, r.Now)
+	if len(wishes) == 0 && !squeezed {
+		return
+	}
+	r.hope(wishes)
+	neighbours := r.neighbours(squeezed)
+	for m := r.origin(); m < r.ledger.End(); m++ {
+		for lacksRoom(&r.hoped, m) && r.takeTurn(neighbours, m) {
+		}
+	}
+	for i := range neighbours {
+		r.lower(&neighbours[i])
+	}
+}
+
+// isFreed reports whether this wave brings a leaver within what it may be held for.
+func (r *Reconciler) isFreed(l *leaver) bool {
+	plan := r.draft.Tried(l.account)
+	if plan == nil {
+		return false
+	}
+	_, exceeds := r.State.Excess(r.ledger.Accounts[l.account].Slot, plan, r.Now)
+	return !exceeds
+}
+
+// hope works out the sums as they would be once every reachable device had answered, and some wishes were granted on top.
+func (r *Reconciler) hope(wishes []ledger.Grant) {
+	hoped := ledger.Ledger{Headroom: r.ledger.Headroom, Accounts: slices.Clone(r.ledger.Accounts)}
+	for i := range hoped.Accounts {
+		a := &hoped.Accounts[i]
+		if a.Departed || r.Silent(a.Slot) {
+			continue
+		}
+		if a.Abort(); r.draft.Tried(i) != nil {
+			a.Add(numbered(r.draft.Tried(i), a), r.Now, false)
+		}
+		if newest := a.Newest(); newest != nil {
+			a.Acknowledge(newest.Version, 0, r.Now)
+		}
+	}
+	for _, wish := range wishes {
+		a := &hoped.Accounts[wish.Account]
+		a.Add(numbered(wish.Plan, a), r.Now, false)
+	}
+	r.hoped.Open(&hoped, hoped.Headroom, nil, r.Now, r.draft.Until())
+}
+
+func numbered(plan *protocol.Plan, a *ledger.Account) *protocol.Plan {
+	next := *plan
+	next.Version = a.Issued + 1
+	return &next
+}
+
+// neighbours lists the devices whose turns could be taken. A silent one is asked only once, and only for room that is lacking already.
+func (r *Reconciler) neighbours(silentToo bool) (neighbours []neighbour) {
+	for i := range r.ledger.Accounts {
+		a, old := &r.ledger.Accounts[i], r.changeable(i)
+		if old == nil || r.draft.Tried(i) != nil || r.State.Excluded(a.Slot, old.Events, r.Now, old.End()) {
+			continue
+		}
+		if silent := r.Silent(a.Slot); !silent || silentToo && a.Pending() == 0 {
+			neighbours = append(neighbours, neighbour{account: i, old: old, caps: old.Caps, owed: a.Owes(r.Now), silent: silent})
+		}
+	}
+	return neighbours
+}
+
+// takeTurn takes the turn in minute m from the neighbour that can best spare it, and reports whether any had one.
+func (r *Reconciler) takeTurn(neighbours []neighbour, m protocol.Minute) bool {
+	var best *neighbour
+	for i := range neighbours {
+		if n := &neighbours[i]; n.caps.At(m) > 0 && (best == nil || r.sparesBefore(n, best)) {
+			best = n
+		}
+	}
+	if best == nil {
+		return false
+	}
+	step := best.caps.Index(m)
+	turn, until := best.caps[step].Watts, best.caps[step+1].From
+	if until >= m+ledger.Block+shortestTurn {
+		until = m + ledger.Block
+	}
+	if from := best.caps[step].From; from >= r.origin() && m-from < shortestTurn {
+		m = from
+	}
+	best.caps, best.owed = fill(best.caps, m, until, 0), best.owed+ledger.WattMinutes(turn)*ledger.WattMinutes(until-m)
+	for ; m < until; m++ {
+		r.hoped.Room[m-r.Now] += turn
+		r.hoped.Spare[m-r.Now] += turn
+	}
+	return true
+}
+
+// sparesBefore puts the reachable before the silent, then batteries before heaters, then the warmer before the colder.
+func (r *Reconciler) sparesBefore(a, b *neighbour) bool {
+	isBattery := func(n *neighbour) bool { return r.ledger.Accounts[n.account].Nameplate.Battery }
+	switch {
+	case a.silent != b.silent:
+		return b.silent
+	case isBattery(a) != isBattery(b):
+		return isBattery(a)
+	}
+	return a.owed < b.owed
+}
+
+// lower adds a neighbour's plan to the wave. With fewer turns it ends colder, and its catching up may then lack room.
+// So it ends later, if it may. Otherwise it gives up only its nearer turns for now.
+func (r *Reconciler) lower(n *neighbour) {
+	oldCap := func(m protocol.Minute, _ protocol.Watts) protocol.Watts { return n.old.Caps.At(m) }
+	for _, ahead := range []protocol.Minute{ledger.Reach, 4 * 60, 60, ledger.Block} {
+		caps := n.caps
+		if from := r.origin() + ahead; from < caps.End() {
+			caps = ledger.Rewrite(caps, from, caps.End(), oldCap)
+		}
+		if slices.Equal(caps, n.old.Caps) {
+			return
+		}
+		plan := r.successor(n.old, caps)
+		if _, fits := r.try(n.account, plan); fits {
+			return
+		}
+		if !r.State.Frozen && r.draft.Fit(n.account, plan, n.old, r.origin()) {
+			if r.admits(n.account, plan) {
+				return
+			}
+			r.draft.Undo(n.account)
+		}
+	}
+}
+
+// turnAtRisk reports whether a device may hold a turn that has no room, and that is far enough ahead to be taken back.
+func (r *Reconciler) turnAtRisk(a *ledger.Account) bool {
+	for _, plan := range a.Plans {
+		for i, step := range plan.Caps {
+			for m := max(step.From, r.origin()); step.Watts > 0 && m < plan.Caps[i+1].From; m++ {
+				if lacksRoom(&r.draft, m) {
+					return true
+				}
+			}
+		}
+	}
+	return false
+}
+
+func lacksRoom(d *ledger.Draft, m protocol.Minute) bool {
+	return min(d.Room[m-d.From], d.Spare[m-d.From]) < 0
+}

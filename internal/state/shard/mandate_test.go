@@ -1,0 +1,74 @@
+package shard_test
+
+import (
+	"slices"
+	"testing"
+
+	"northmere.example/rebound/internal/model/grid"
+	"northmere.example/rebound/internal/state/shard"
+	"northmere.example/rebound/protocol"
+)
+
+func TestImportOnAnotherTransformerVoidsNoBooking(t *testing.T) {
+	r := newReplica(t)
+	book := r.booking("a", turn)
+	r.must(&shard.Enrol{Fleet: grid.Fleet{Homes: []grid.Home{{ID: "c", Transformer: "u"}}}})
+	r.must(book)
+}
+
+func TestReplicasRefuseAPlanThatARestrictionForbids(t *testing.T) {
+	optOut := func(from, until protocol.Minute) shard.Change {
+		return &shard.Enrol{Fleet: grid.Fleet{Homes: []grid.Home{{ID: "a", Transformer: "t", OptOuts: grid.Spans{{From: from, Until: until}}}}}}
+	}
+	event := func(end protocol.Minute) shard.Change {
+		return &shard.Verdict{Stage: shard.Admitted, Order: shard.Order{Event: 1, Revision: 1, Start: now - 30, End: end}}
+	}
+	for name, changes := range map[string][]shard.Change{
+		"opt-out in its recovery":           {optOut(turn+30, turn+600)},
+		"opt-out earlier in the same event": {event(turn), optOut(now-60, now-20)},
+		"cancelled event":                   {event(now - 30)},
+		"shorter event":                     {event(turn - 30)},
+	} {
+		r := newReplica(t)
+		for _, change := range changes {
+			r.must(change)
+		}
+		if len(r.try(r.booking("a", turn)).Refused) != 1 {
+			t.Errorf("%s: the plan was accepted", name)
+		}
+	}
+}
+
+func TestFreezeAllowsOnlyPlansThatStartNoCutAndEndNoLater(t *testing.T) {
+	for name, c := range map[string]struct {
+		caps    protocol.Schedule
+		allowed bool
+	}{
+		"sooner end":     {protocol.Schedule{{From: now + 10}, {From: turn, Watts: pump}, {From: turn + 50, Watts: protocol.Free}}, true},
+		"later end":      {protocol.Schedule{{From: now + 10}, {From: turn, Watts: pump}, {From: turn + 70, Watts: protocol.Free}}, false},
+		"an earlier cut": {protocol.Schedule{{From: now + 5}, {From: turn, Watts: pump}, {From: turn + 60, Watts: protocol.Free}}, false},
+	} {
+		r := newReplica(t)
+		r.must(r.booking("a", turn))
+		r.acknowledge("a")
+		r.must(&shard.Freeze{Frozen: true})
+		book := r.booking("a", turn)
+		plan := book.Parts[0].Booking.Grants[0].Plan
+		book.Withdrawal, plan.Caps, plan.AdoptBy = true, c.caps, now+1
+		result := r.try(book)
+		if booked := slices.Contains(r.account("a").Plans, plan); booked != c.allowed {
+			t.Errorf("%s: booked: %v; %v %v", name, booked, result.Err, result.Refused)
+		}
+	}
+}
+
+func TestReservedPlanThatARestrictionOvertookIsNeverSent(t *testing.T) {
+	r := newReplica(t)
+	book, order := r.booking("a", turn), shard.Order{Event: 1, Revision: 1, Start: now + 10, End: turn}
+	book.Promise = &shard.Promise{Order: order, Firm: 1000, Reserve: true}
+	r.must(book)
+	r.must(&shard.Enrol{Fleet: grid.Fleet{Homes: []grid.Home{{ID: "a", Transformer: "t", Medical: true}}}})
+	if r.must(&shard.Verdict{Stage: shard.Admitted, Order: order}); r.account("a").Newest() != nil {
+		t.Error("the medical home has a plan")
+	}
+}

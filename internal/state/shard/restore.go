@@ -1,0 +1,138 @@
+package shard
+
+import (
+	"slices"
+
+	"northmere.example/rebound/internal/model/grid"
+	"northmere.example/rebound/internal/state/ledger"
+	"northmere.example/rebound/internal/state/record"
+	"northmere.example/rebound/protocol"
+)
+
+// Restore follows a restore from backup. The plans issued since the backup are
+// lost to the ledger, but not to the devices, so each device is doubted until it
+// has said what it holds, or until any such plan must have ended.
+//
+//wire:kind 9
+type Restore struct {
+	Generation uint32 `wire:"1"`
+}
+
+func (r *Restore) apply(a *applier) error {
+	if r.Generation <= a.Generation {
+		return nil
+	}
+	a.Generation = r.Generation
+	for i := range a.Devices {
+		account, d := a.Account(grid.Slot(i)), &a.Devices[i]
+		if account == nil {
+			continue
+		}
+		if d.UnsureUntil == 0 {
+			// A reserved plan may since have been released, so it is not among the known.
+			d.Known = account.Issued
+			if account.Reserved {
+				d.Known--
+			}
+		}
+		account.Abort()
+		d.UnsureUntil = a.now + ledger.Reach
+		a.result.Devices = append(a.result.Devices, grid.Slot(i))
+	}
+	for _, t := range a.Transformers {
+		t.Basis++
+	}
+	return nil
+}
+
+// fenceWindow is how long a device has to adopt the plan that a Fence gives it.
+const fenceWindow protocol.Minute = 5
+
+// Fence gives an empty plan of the new generation to devices that hold one that a restore lost. Once they
+// acknowledge it, they can never act on the lost one. Only an owner makes a Fence.
+//
+//wire:kind 15
+type Fence struct {
+	// Slots have reported that their plan does not restrain them.
+	Slots []grid.Slot `wire:"1"`
+	// Held are restrained by theirs, and must not be.
+	Held []grid.Slot `wire:"2"`
+}
+
+func (f *Fence) apply(a *applier) error {
+	for i, slot := range slices.Concat(f.Slots, f.Held) {
+		account := a.Account(slot)
+		if account == nil || a.Devices[slot].UnsureUntil == 0 || account.Reserved {
+			continue
+		}
+		owed := account.Owes(a.now)
+		if a.lift(slot, nil, max(a.now+fenceWindow, a.Devices[slot].ReleasedUntil)); i < len(f.Slots) {
+			account.Owed = owed
+		}
+	}
+	return nil
+}
+
+// lostDebt returns what a device is taken to have to catch up, after a cut of which the ledger knows nothing.
+func lostDebt(account *ledger.Account) ledger.WattMinutes {
+	const minutes = 60
+	return ledger.WattMinutes(account.Nameplate.Rated) * minutes
+}
+
+// Recovers reports whether a plan that a device has sent back is one that a restore lost, and that the ledger can charge.
+func (s *State) Recovers(slot grid.Slot, held protocol.Version, plan *protocol.Plan, now protocol.Minute) bool {
+	d := &s.Devices[slot]
+	return plan != nil && d.UnsureUntil != 0 && plan.Version == held && held > d.Known && held.Generation() < s.Generation &&
+		max(plan.End(), plan.AdoptBy, plan.Restart) <= now+ledger.Reach && plan.RestartLoad() <= d.Rated+d.Strips
+}
+
+// recoverPlan enters a plan that a device has sent back. It is a fact, not a grant: it is charged, and at risk if it does not fit.
+func (a *applier) recoverPlan(account *ledger.Account, s *Statement) {
+	d, plan := &a.Devices[s.Slot], s.Plan
+	owed := account.Owes(a.now)
+	if plan.Start() <= a.now && plan.End() > a.now {
+		owed = max(owed, lostDebt(account))
+	}
+	later := slices.DeleteFunc(slices.Clone(account.Plans), func(p *protocol.Plan) bool { return p.Version <= plan.Version })
+	account.Plans, account.Owed, account.OwedAt = append([]*protocol.Plan{plan}, later...), owed, a.now
+	account.Held, account.Issued = plan.Version, max(account.Issued, plan.Version)
+	if s.Declined.Generation() < a.Generation {
+		account.Issued = max(account.Issued, s.Declined)
+	}
+	d.UnsureUntil, d.Known = 0, 0
+	if len(later) == 0 {
+		// The numbers of lost events will be given out again, so the plan is credited only to those that the backup knows.
+		events := slices.DeleteFunc(slices.Clone(plan.Events), func(id protocol.EventID) bool { return a.Event(id) == nil })
+		d.serve(plan.Version, events)
+		a.mention(events, func(e *Event) {
+			e.Planned.add(s.Slot)
+			e.Armed.add(s.Slot)
+			e.PlansEnd = max(e.PlansEnd, plan.End())
+		})
+		a.record(d, record.Entry{Kind: record.Released, Events: events, Plan: plan})
+		a.record(d, record.Entry{Kind: record.Acknowledged, Events: events, Version: plan.Version})
+	}
+	if d.Recall.Until > a.now {
+		d.Recall.Through = max(d.Recall.Through, plan.Version)
+	}
+	a.changed(d.Transformer)
+}
+
+// Cautious fills in a copy of a transformer's ledger, under a booking's forecast if that has one.
+// A device that may hold a lost plan is charged its rated power throughout.
+func (s *State) Cautious(l *ledger.Ledger, t *Transformer, forecast *ledger.Booking, now protocol.Minute) {
+	l.Headroom, l.Accounts = t.Ledger.Headroom, append(l.Accounts[:0], t.Ledger.Accounts...)
+	if forecast.Normal != nil {
+		l.Headroom = forecast.Headroom
+	}
+	for i := range l.Accounts {
+		a := &l.Accounts[i]
+		if i < len(forecast.Normal) {
+			a.Owed, a.OwedAt, a.Normal = a.Owes(now), now, forecast.Normal[i]
+		}
+		if d := &s.Devices[a.Slot]; !a.Departed && d.UnsureUntil > now {
+			caps := protocol.Schedule{{From: now, Watts: d.Rated}, {From: max(t.Ledger.End(), now+1), Watts: protocol.Free}}
+			a.Plans, a.Reserved = []*protocol.Plan{{Version: a.Held, Caps: caps}}, false
+		}
+	}
+}
