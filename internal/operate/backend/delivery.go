@@ -65,12 +65,12 @@ func (b *Backend) awaitOrder(ctx context.Context, id protocol.EventID) {
 }
 
 // awaitDelivery waits until the shards have committed every change acknowledged so far.
-func (b *Backend) awaitDelivery(ctx context.Context, patience time.Duration) error {
+func (b *Backend) awaitDelivery(ctx context.Context) error {
 	version, err := read(ctx, b, surely((*control.State).Version))
 	if err != nil {
 		return err
 	}
-	return b.await(ctx, patience, func(s *control.State) bool { return s.DeliveredThrough(version) })
+	return b.await(ctx, loadPatience, func(s *control.State) bool { return s.DeliveredThrough(version) })
 }
 
 func (b *Backend) await(ctx context.Context, patience time.Duration, done func(*control.State) bool) error {

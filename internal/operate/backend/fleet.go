@@ -71,7 +71,7 @@ func (b *Backend) ImportFleet(ctx context.Context, by string, fleet grid.Fleet, 
 		}
 	}
 	if first.Version == 0 { // an earlier import may have brought these rows, and still be on its way
-		return result, b.awaitDelivery(ctx, loadPatience)
+		return result, b.awaitDelivery(ctx)
 	}
 	return result, b.confirm(ctx, first.Version, loadPatience)
 }
@@ -118,7 +118,7 @@ func byShard[Row any](s *control.State, rows []Row, transformer func(*Row) strin
 // ImportHistory implements api.Fleet.
 func (b *Backend) ImportHistory(ctx context.Context, _ string, history []grid.History, dryRun bool) error {
 	// Models learn from the fleet and the weather as their shard has them.
-	if err := b.awaitDelivery(ctx, loadPatience); err != nil {
+	if err := b.awaitDelivery(ctx); err != nil {
 		return err
 	}
 	var sorted map[grid.Shard][]grid.History
@@ -186,7 +186,7 @@ func (b *Backend) credential(device string, serial uint32) schema.Credential {
 
 // serials returns the devices' credential serials, with every acknowledged import and revocation in them.
 func (b *Backend) serials(ctx context.Context, devices []string) ([]uint32, error) {
-	if err := b.awaitDelivery(ctx, loadPatience); err != nil {
+	if err := b.awaitDelivery(ctx); err != nil {
 		return nil, err
 	}
 	positions, err := peek(b, func(s *control.State) (map[grid.Shard][]int, error) {

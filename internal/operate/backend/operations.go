@@ -136,7 +136,7 @@ func (b *Backend) SetFreeze(ctx context.Context, by string, freeze schema.Freeze
 	if err := b.change(ctx, by, &control.SetFreeze{Freeze: freeze}); err != nil {
 		return err
 	}
-	return b.awaitDelivery(ctx, loadPatience)
+	return b.awaitDelivery(ctx)
 }
 
 // Documents implements api.Documents.
