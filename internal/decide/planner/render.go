@@ -112,6 +112,10 @@ func (r *round) renderDischarge(s *site, b *battery) protocol.Schedule {
 func (r *round) book(s *site, wishes []wish) (proposal Proposal, left []wish) {
 	booking := ledger.Booking{Headroom: s.headroom, Normal: s.normal()}
 	booking.Headroom.Other, booking.Headroom.Reserve = slices.Clone(s.headroom.Other), slices.Clone(s.headroom.Reserve)
+	// Fitting can put a plan's end, and so its slot, past the timeline. Moving that slot back needs headroom all the way.
+	for h := &booking.Headroom; h.Until() <= s.Ledger.End() && len(h.Other) <= int(ledger.Reach/ledger.Block); {
+		h.Other, h.Reserve = append(h.Other, h.Other[len(h.Other)-1]), append(h.Reserve, h.Reserve[len(h.Reserve)-1])
+	}
 	if len(wishes) > 0 {
 		booking.Grants, left = fit(&r.draft, s.Ledger, &booking, wishes, r.now.Minute())
 	}
