@@ -21,5 +21,9 @@ func (s oldShard) apply(e replica.Entry, rows replica.Rows) {
 
 func (s oldShard) convert() (wire.Message, error) {
 	s.Upgrade()
-	return convert[shard.State](fieldsOf(s.State, "Format", "Sequence", "RetentionDays"))
+	state, err := convert[shard.State](fieldsOf(s.State, "Format", "Sequence", "RetentionDays"))
+	if err == nil {
+		assumeDebts(state)
+	}
+	return state, err
 }

@@ -167,6 +167,9 @@ func (a *Account) Debt(normal protocol.Watts, now protocol.Minute) Debt {
 	return Debt{a.debtor(normal), a.Owes(now)}
 }
 
+// Owed returns what is owed so far.
+func (d *Debt) Owed() WattMinutes { return d.owed }
+
 // Hold lets some minutes pass under a cap, and with a limit on discharge.
 func (d *Debt) Hold(limit, discharge protocol.Watts, minutes protocol.Minute) {
 	d.owed = min(max(0, d.owed+(d.capped(limit)+d.discharging(discharge))*WattMinutes(minutes)), d.most)
