@@ -14,28 +14,65 @@ import (
 	"northmere.example/rebound/internal/verify/sim/scenario"
 )
 
-// beyondReach lists the guards that a scenario's own steps make it impossible to meet.
-var beyondReach = map[string][]string{
-	"half-delivered": {"delivered", "reported", "armed_by_start"},
+// knownFailures lists the guards that a scenario is known to fail. docs/performance.md gives the reasons.
+var knownFailures = map[string][]string{
+	"half-delivered": {"armed_by_start", "delivered", "reported"},
+	"derated":        {"over_limit"},
+}
+
+// notKinds are the files that only set defaults, or time a short stretch of a large fleet, or a month of a small one.
+var notKinds = strings.Fields("defaults double-surge month rest separate-machines speed surge")
+
+// everyKind returns the name of each scenario, so that a new file is judged unless it is listed above.
+func everyKind(t *testing.T) []string {
+	paths, err := filepath.Glob(scenarioFolder + "*.yaml")
+	if err != nil || len(paths) == 0 {
+		t.Fatal("no scenarios: ", err)
+	}
+	names := []string{"ckt24"}
+	for _, path := range paths {
+		if name := strings.TrimSuffix(filepath.Base(path), ".yaml"); !slices.Contains(notKinds, name) {
+			names = append(names, name)
+		}
+	}
+	return names
 }
 
 func TestGuardsHoldInEveryKindOfScenario(t *testing.T) {
 	if !*kinds {
 		t.Skip("run with -kinds")
 	}
-	for _, name := range strings.Fields(`textbook rough-night two-node morning cold-spell neighbours electric-cars
-		slow-meters no-meters warm-forecast half-delivered burlington ckt24`) {
+	for _, name := range everyKind(t) {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			_, result := simulate(t, loadKind(t, name), ledger)
 			requirePromises(t, result)
 			for _, e := range result.Events {
-				t.Logf("%s: admitted %.3f, firm %.3f, added overload on %d of %d", e.Event, e.Admitted, *e.Firm, result.AddedOverloadTransformers, result.Transformers)
+				if e.Firm != nil {
+					t.Logf("%s: admitted %.3f, firm %.3f, added overload on %d of %d", e.Event, e.Admitted, *e.Firm, result.AddedOverloadTransformers, result.Transformers)
+				}
 			}
-			if slices.ContainsFunc(result.GuardsFailed, func(guard string) bool { return !slices.Contains(beyondReach[name], guard) }) {
-				t.Errorf("guards failed:\n%s", strings.Join(result.Findings, "\n"))
+			if slices.ContainsFunc(result.GuardsFailed, func(guard string) bool { return !slices.Contains(knownFailures[name], guard) }) {
+				t.Errorf("guards failed, where only %q may:\n%s", knownFailures[name], strings.Join(result.Findings, "\n"))
 			}
 		})
+	}
+}
+
+func TestKnownFailuresAreTheDocumentedOnes(t *testing.T) {
+	doc, err := os.ReadFile(scenarioFolder + "../docs/performance.md")
+	if err != nil {
+		t.Fatal(err)
+	}
+	_, table, _ := strings.Cut(string(doc), "| Known failure | Guards | Why |\n|---|---|---|\n")
+	table, _, _ = strings.Cut(table, "\n\n")
+	documented := map[string][]string{}
+	for row := range strings.Lines(strings.NewReplacer("`", "", ",", "").Replace(table)) {
+		cells := strings.Split(row, "|")
+		documented[strings.TrimSpace(cells[1])] = strings.Fields(cells[2])
+	}
+	if !maps.EqualFunc(documented, knownFailures, slices.Equal) {
+		t.Errorf("docs/performance.md lists %v, and the test allows %v", documented, knownFailures)
 	}
 }
 
@@ -47,6 +84,8 @@ func loadKind(t *testing.T, name string) *scenario.Scenario {
 			t.Fatal(err)
 		}
 		return parse(t, strings.ReplaceAll(string(text), "../../shared/data", testData(t)))
+	case "northmere":
+		return load(t, name, scenario.Options{Scale: 0.02})
 	case "ckt24":
 		return parse(t, ckt24(t))
 	}
