@@ -167,6 +167,10 @@ func TestDoctoredHistoriesFail(t *testing.T) {
 			s.transformer.Record[secondAck].Kind = schema.EntryDecline
 			*s.transformer.Record[otherPlan].Plan = turn(1, 70)
 		}},
+		{"too much freed at once", Headroom, "plans free 12000 W", func(s sample) {
+			s.transformer.Record[headroomEntry].Figures = &schema.BookingFigures{Devices: []schema.DeviceFigures{{Device: "first", Rated: 6000}, {Device: "second", Rated: 6000}}}
+			s.transformer.Record[otherPlan].Plan.Caps = s.transformer.Record[3].Plan.Caps
+		}},
 		{"headroom over the limit", Headroom, "over the limit", func(s sample) { s.transformer.Record[headroomEntry].Headroom[0].Watts = 10001 }},
 		{"true draw over the headroom", Headroom, "under plans", func(s sample) { s.first.Draws[0].Watts++ }},
 		{"headroom lowered under a draw", Headroom, "under plans", func(s sample) { s.recommit(2999, false) }},

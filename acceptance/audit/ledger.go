@@ -29,6 +29,7 @@ func newLedger() *ledger {
 
 func (v *Verdict) checkLedger(h *History, t *Transformer, records map[string][]schema.Entry, planned map[protocol.Minute]planDraws) {
 	l := newLedger()
+	rated, highestLimit := map[string]protocol.Watts{}, t.Limit
 	for i, entry := range t.Record {
 		if len(entry.Headroom) > 0 { // a later rise must not cover what was drawn before it
 			m := entry.Headroom[0].From
@@ -40,12 +41,23 @@ func (v *Verdict) checkLedger(h *History, t *Transformer, records map[string][]s
 			peak := peakOf(entry.Headroom)
 			v.expect(peak <= t.Limit, Headroom, "%s: entry %d commits %d W of headroom, over the limit of %d W", t.ID, i, peak, t.Limit)
 		}
+		if f := entry.Figures; f != nil {
+			highestLimit = max(highestLimit, f.Limit)
+			for _, d := range f.Devices {
+				rated[d.Device], highestLimit = d.Rated, max(highestLimit, d.Rated+d.Strips)
+			}
+		}
 		// A further plan only adds, so a run of plans is checked at its end.
 		morePlans := i+1 < len(t.Record) && t.Record[i+1].Kind == schema.EntryPlan
 		if entry.Kind != schema.EntryHeadroom && (entry.Kind != schema.EntryPlan || morePlans) {
 			continue
 		}
 		now := minuteOf(entry.At)
+		if entry.Kind == schema.EntryPlan {
+			m, freed := l.mostFreed(rated, now)
+			v.expect(freed <= highestLimit, Headroom, "%s: after entry %d, plans free %d W of devices in the quarter of an hour to %s, and the limit is %d W",
+				t.ID, i, freed, clockFace(m), highestLimit)
+		}
 		for offset, granted := range l.granted(now) {
 			m := now + protocol.Minute(offset)
 			if granted > 0 && !v.expect(granted <= l.headroom[m], Headroom,
@@ -124,6 +136,23 @@ func (l *ledger) granted(now protocol.Minute) []protocol.Watts {
 		}
 	}
 	return sum
+}
+
+// mostFreed returns the most rated power that is let go within a quarter of an hour, and when. All of it may then run at once.
+func (l *ledger) mostFreed(rated map[string]protocol.Watts, now protocol.Minute) (at protocol.Minute, most protocol.Watts) {
+	running := map[protocol.Minute]protocol.Watts{}
+	for device, plans := range l.mayHold {
+		if len(plans) == 0 {
+			continue
+		}
+		end := endOf(plans[len(plans)-1].Caps)
+		for m := max(now, end); m < end+15; m++ {
+			if running[m] += rated[device]; running[m] > most {
+				at, most = m, running[m]
+			}
+		}
+	}
+	return at, most
 }
 
 // charge returns one device's part: the largest cap among the plans that it may

@@ -177,6 +177,14 @@ func (p *party) before(length int, from protocol.Minute) []demand {
 	for len(minutes) < length {
 		minutes = append(minutes, demand{withNormal: p.normal, total: p.normal})
 	}
+	// Rounding may have let the dispatcher's catching up last a little longer.
+	for k := len(minutes) - 1; k > 0; k-- {
+		for _, earlier := range minutes[max(0, k-grace):k] {
+			if earlier.driven > earlier.turns {
+				minutes[k].atLeast(0, 0, earlier.driven)
+			}
+		}
+	}
 	for k := 0; k < length && len(inForce) > 1; k++ {
 		granted, _ := chargeOf(inForce, from+protocol.Minute(k))
 		minutes[k].atLeast(float64(granted), float64(granted), 0)

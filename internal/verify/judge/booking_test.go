@@ -1,0 +1,69 @@
+package judge
+
+import (
+	"strconv"
+	"testing"
+
+	"northmere.example/rebound/protocol"
+)
+
+// bookStreet books plan v for each of twenty 3 kW heat pumps on 50 kW, with ample headroom committed, and has them adopt it.
+func bookStreet(j *Judge, m protocol.Minute, v protocol.Version, other, normal protocol.Watts, plan func(i int) protocol.Plan) {
+	figures := &Figures{Minute: zero + m, Limit: 50_000, OtherFrom: zero, Other: []protocol.Watts{other}}
+	for i := range 20 {
+		figures.Devices = append(figures.Devices, DeviceFigures{Device: strconv.Itoa(i), Rated: 3000, Normal: normal, Held: v - 1, Issued: v, Booked: true})
+	}
+	j.Add(Entry{At: at(m), Kind: Headroom, Transformer: "T", Schedule: protocol.Schedule{{From: zero, Watts: 70_000}}, Figures: figures})
+	for i := range 20 {
+		p := plan(i)
+		p.Version, p.AdoptBy = v, zero+m+2
+		j.Add(sent(m, strconv.Itoa(i), &p)[0])
+	}
+	for i := range 20 {
+		for _, e := range adopted(m+1, strconv.Itoa(i), v) {
+			j.Add(e)
+		}
+	}
+}
+
+func heldOff(from, until protocol.Minute) protocol.Plan {
+	return protocol.Plan{CutEnd: zero + 190, Restart: zero + until, Caps: protocol.Schedule{}.Then(zero+from, 0).Then(zero+until, protocol.Free)}
+}
+
+func TestJudgeTrustsNeitherPlansEndsNorForecasts(t *testing.T) {
+	together := func(int) protocol.Plan { return heldOff(10, 190) }
+	inFours := func(i int) protocol.Plan { return heldOff(10, 190+[]protocol.Minute{0, 120, 300, 600, 960}[i/4]) }
+	turnsTogether := func(i int) protocol.Plan {
+		p := inFours(i)
+		p.Restart, p.Caps = zero+190, protocol.Schedule{}.Then(zero+10, 0).Then(zero+190, 3000).Then(zero+200, 0).Then(p.End()+20, protocol.Free)
+		return p
+	}
+	for name, c := range map[string]struct {
+		book   func(*Judge)
+		broken bool
+	}{
+		"four at a time":     {func(j *Judge) { bookStreet(j, 0, 1, 16_000, 1200, inFours) }, false},
+		"over with no event": {func(j *Judge) { bookStreet(j, 0, 1, 40_000, 1200, inFours) }, false},
+		"freed together":     {func(j *Judge) { bookStreet(j, 0, 1, 16_000, 1200, together) }, true},
+		"no normal draw":     {func(j *Judge) { bookStreet(j, 0, 1, 0, 0, together) }, true},
+		"always flat out":    {func(j *Judge) { bookStreet(j, 0, 1, 0, 3000, together) }, true},
+		"negative forecast":  {func(j *Judge) { bookStreet(j, 0, 1, -20_000, 1200, turnsTogether) }, true},
+		"the cut replaced away": {func(j *Judge) {
+			bookStreet(j, 0, 1, 16_000, 1200, inFours)
+			bookStreet(j, 180, 2, 16_000, 1200, func(i int) protocol.Plan { return heldOff(180, 190+protocol.Minute(i/4*20)) })
+		}, true},
+		"a worse forecast, and the same plans": {func(j *Judge) {
+			bookStreet(j, 0, 1, 16_000, 1200, inFours)
+			bookStreet(j, 5, 2, 60_000, 2900, inFours)
+		}, false},
+		"no restart slot": {func(j *Judge) {
+			bookStreet(j, 0, 1, 16_000, 1200, func(i int) protocol.Plan { p := inFours(i); p.Restart = 0; return p })
+		}, true},
+	} {
+		j := NewJudge(nil)
+		c.book(j)
+		if tally, _ := j.Finish(); tally.Violations.OverbookedMinutes > 0 != c.broken {
+			t.Errorf("%s: %+v\n%v", name, tally.Violations, tally.Findings)
+		}
+	}
+}
