@@ -14,7 +14,7 @@ type Call struct {
 	RequestID string    `json:"request_id" minLength:"1" maxLength:"128" doc:"Chosen by the caller. A retry with the same id makes no second event."`
 	Name      string    `json:"name,omitempty" maxLength:"128"`
 	Scope     Scope     `json:"scope,omitempty" maxItems:"4096" doc:"Region and feeder names. Empty means the whole fleet."`
-	Start     time.Time `json:"start" doc:"On a whole minute."`
+	Start     time.Time `json:"start" doc:"A start with seconds moves to the next whole minute."`
 
 	DurationMin  int     `json:"duration_min" minimum:"1" maximum:"720"`
 	AskKWPerHome float64 `json:"ask_kw_per_home" exclusiveMinimum:"0" maximum:"100" doc:"Over all enrolled homes in scope."`
@@ -228,3 +228,6 @@ type LoadPoint struct {
 	BaselineKW  float64   `json:"baseline_kw" doc:"With no event."`
 	PredictedKW float64   `json:"predicted_kw"`
 }
+
+// NextMinute returns t if it is on a whole minute, and otherwise the next one. Cuts begin and end on those.
+func NextMinute(t time.Time) time.Time { return t.Add(time.Minute - 1).Truncate(time.Minute) }

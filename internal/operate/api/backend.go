@@ -4,6 +4,7 @@ package api
 
 import (
 	"context"
+	"crypto/cipher"
 	"io"
 	"time"
 
@@ -134,6 +135,8 @@ type Cluster interface {
 
 // Documents is a small replicated store, in which OpenADR keeps its programs and events.
 type Documents interface {
+	// Sealer seals what a client is given to keep, so that any server of the cluster can open it and nobody else.
+	Sealer() cipher.AEAD
 	// Documents returns those whose keys start with prefix, including every acknowledged change.
 	Documents(ctx context.Context, prefix string) (map[string][]byte, error)
 	// PutDocument stores a value of up to 64 KiB. An empty one deletes the key.

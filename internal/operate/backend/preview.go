@@ -26,7 +26,7 @@ func (b *Backend) Preview(ctx context.Context, request schema.PreviewRequest) (s
 		return schema.Preview{}, err
 	}
 	defer done()
-	preview := schema.Preview{AsOf: b.Now(), Start: request.Start}
+	preview := schema.Preview{AsOf: b.Now(), Start: schema.NextMinute(request.Start)}
 	call := schema.Call{
 		Scope: request.Scope, Start: request.Start,
 		AskKWPerHome: cmp.Or(request.AskKWPerHome, control.MostAsked.KW()), ReboundCeilingPct: request.ReboundCeilingPct,

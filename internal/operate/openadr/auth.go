@@ -1,8 +1,11 @@
 package openadr
 
 import (
+	"encoding/base64"
 	"net/http"
 	"net/url"
+	"slices"
+	"strings"
 
 	"northmere.example/rebound/schema"
 )
@@ -11,9 +14,21 @@ func describeAuth(w http.ResponseWriter, r *http.Request) {
 	write(w, http.StatusOK, map[string]string{"tokenURL": "https://" + r.Host + Root + "/auth/token"})
 }
 
-// issueToken is the client credentials grant of RFC 6749. A client is an
-// operator, and its secret is that operator's token. The access token is the
-// same token, so every server honours it and removing the operator ends it at once.
+// The standard's scopes that this server grants.
+const (
+	readAll       = "read_all"
+	readTargets   = "read_targets"
+	readReports   = "read_ven_objects"
+	writePrograms = "write_programs"
+	writeEvents   = "write_events"
+)
+
+// scopedPrefix marks an access token that holds its scopes and its operator's token, sealed with the cluster's key.
+// So every server honours it, nothing is stored, and removing the operator ends it at once.
+const scopedPrefix = "rbs_"
+
+// issueToken is the client credentials grant of RFC 6749. A client is an operator, and its secret
+// is that operator's token. A client that asks for no scope in particular gets that same token.
 func (s *server) issueToken(w http.ResponseWriter, r *http.Request) {
 	id, secret := r.PostFormValue("client_id"), r.PostFormValue("client_secret")
 	if user, password, basic := r.BasicAuth(); basic {
@@ -32,16 +47,51 @@ func (s *server) issueToken(w http.ResponseWriter, r *http.Request) {
 		w.Header().Set("WWW-Authenticate", `Basic realm="rebound"`)
 		refuseGrant(w, http.StatusUnauthorized, "invalid_client", "client_id is an operator's name, and client_secret is their token")
 	default:
-		write(w, http.StatusOK, map[string]string{"access_token": secret, "token_type": "Bearer", "scope": scopeOf(operator.Role)})
+		s.grant(w, secret, scopesOf(operator.Role), strings.Fields(r.PostFormValue("scope")))
 	}
 }
 
-func scopeOf(role schema.Role) string {
-	const reading = "read_all read_targets read_ven_objects"
-	if role.Allows(schema.RoleOperator) {
-		return reading + " write_programs write_events"
+func (s *server) grant(w http.ResponseWriter, secret string, allowed, asked []string) {
+	token, granted := secret, strings.Join(allowed, " ")
+	if len(asked) > 0 {
+		both := slices.DeleteFunc(allowed, func(scope string) bool { return !slices.Contains(asked, scope) })
+		if len(both) == 0 {
+			refuseGrant(w, http.StatusBadRequest, "invalid_scope", "this client may ask for "+granted)
+			return
+		}
+		granted = strings.Join(both, " ")
+		token = scopedPrefix + base64.RawURLEncoding.EncodeToString(s.backend.Sealer().Seal(nil, nil, []byte(secret+" "+granted), nil))
 	}
-	return reading
+	w.Header().Set("Cache-Control", "no-store")
+	write(w, http.StatusOK, map[string]string{"access_token": token, "token_type": "Bearer", "scope": granted})
+}
+
+func scopesOf(role schema.Role) []string {
+	if role.Allows(schema.RoleOperator) {
+		return []string{readAll, readTargets, readReports, writePrograms, writeEvents}
+	}
+	return []string{readAll, readTargets, readReports}
+}
+
+// admit lets in an operator who has the role, by their own token or by one that has any of the scopes.
+func (s *server) admit(r *http.Request, role schema.Role, scopes ...string) (schema.Operator, error) {
+	_, encoded, scoped := strings.Cut(r.Header.Get("Authorization"), " "+scopedPrefix)
+	if !scoped {
+		return s.gatekeeper.Admit(r, role)
+	}
+	sealed, _ := base64.RawURLEncoding.DecodeString(encoded) // what is left of a damaged token does not open
+	text, err := s.backend.Sealer().Open(nil, nil, sealed, nil)
+	if err != nil {
+		return schema.Operator{}, schema.Errorf(schema.Unauthenticated, "this cluster did not issue that access token; fetch another")
+	}
+	secret, granted, _ := strings.Cut(string(text), " ")
+	unsealed := r.Clone(r.Context())
+	unsealed.Header.Set("Authorization", "Bearer "+secret)
+	operator, err := s.gatekeeper.Admit(unsealed, role)
+	if err == nil && !slices.ContainsFunc(strings.Fields(granted), func(scope string) bool { return slices.Contains(scopes, scope) }) {
+		err = schema.Errorf(schema.Forbidden, "the access token has the scopes %s, and this needs %s", granted, strings.Join(scopes, " or "))
+	}
+	return operator, err
 }
 
 func refuseGrant(w http.ResponseWriter, status int, code, description string) {

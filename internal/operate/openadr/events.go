@@ -7,6 +7,7 @@ import (
 	"encoding/json"
 	"fmt"
 	"slices"
+	"strconv"
 	"strings"
 	"time"
 	"unicode/utf8"
@@ -32,9 +33,14 @@ type linked struct {
 
 func (l linked) key() string { return eventPrefix + l.actual.Call.RequestID }
 
-func (l linked) signal() signal {
-	asked, _ := signalOf(l.sent, l.actual.Call.Start) // checked before it was stored
-	return asked
+// origin returns what "now" meant in a body that led to this event.
+func (l linked) origin(sent eventRequest) time.Time {
+	epoch := time.Unix(0, 0)
+	asked, _ := signalOf(sent, epoch)
+	if wait := asked.start.Sub(epoch); wait >= 0 && wait < 365*24*time.Hour { // no event that gives its start is then
+		return l.actual.Call.Start.Add(-wait)
+	}
+	return time.Time{}
 }
 
 // view is the event as sent, with its span put right if it started "now" or has been changed elsewhere.
@@ -80,9 +86,13 @@ func (s *server) searchEvents(ctx context.Context, r request) ([]event, error) {
 	if err != nil {
 		return nil, err
 	}
+	onlyActive, err := strconv.ParseBool(cmp.Or(r.URL.Query().Get("active"), "false"))
+	if err != nil {
+		return nil, invalid("active must be true or false")
+	}
 	var found []event
 	for _, e := range events {
-		timely := r.URL.Query().Get("active") != "true" || s.isOpen(e.actual)
+		timely := !onlyActive || s.isOpen(e.actual)
 		if timely && r.matches("programID", e.sent.ProgramID) && r.matches("targets", e.sent.Targets...) {
 			found = append(found, e.view())
 		}
@@ -135,12 +145,22 @@ func (s *server) call(ctx context.Context, by string, l *linked) (err error) {
 
 // callFor translates an event. Targets are its scope, and default to its program's.
 func (s *server) callFor(ctx context.Context, sent eventRequest) (schema.Call, error) {
-	asked, err := signalOf(sent, s.backend.Now().Add(immediateNotice).Truncate(time.Minute))
+	now := s.backend.Now()
+	soonest := now.Add(immediateNotice).Truncate(time.Minute)
+	asked, err := signalOf(sent, soonest)
+	if !asked.start.Before(now) {
+		soonest = now // only an event that has begun is put off
+	}
+	if err == nil {
+		asked, err = asked.cut(soonest)
+	}
 	switch {
 	case err != nil:
 		return schema.Call{}, err
 	case asked.value == 0:
 		return schema.Call{}, invalid("the event asks for nothing; give it an interval with a duration and a value above 0")
+	case !asked.end.After(asked.start):
+		return schema.Call{}, invalid("the event is over, or will be before devices can hear of it")
 	case utf8.RuneCountInString(sent.Name) > maxNameLength:
 		return schema.Call{}, invalid("eventName may have %d characters", maxNameLength)
 	}
@@ -198,6 +218,7 @@ func (s *server) updateEvent(ctx context.Context, r request) (event, error) {
 	if err := r.decode(&sent); err != nil {
 		return event{}, err
 	}
+	sent = current.sent.updatedBy(sent)
 	change, err := current.changeTo(sent)
 	if err != nil {
 		return event{}, err
@@ -220,23 +241,6 @@ func (s *server) update(ctx context.Context, by string, l *linked, sent eventReq
 	}
 	l.sent = sent
 	return s.store(ctx, by, l.key(), sent)
-}
-
-// changeTo returns the change that turns the event into sent, which may be none.
-func (l linked) changeTo(sent eventRequest) (schema.ChangeRequest, error) {
-	was := l.signal()
-	asked, err := signalOf(sent, l.actual.Call.Start)
-	switch {
-	case sent.ProgramID != l.sent.ProgramID:
-		return schema.ChangeRequest{}, invalid("programID must stay %s", l.sent.ProgramID)
-	case l.sent.zeroedBy(sent) || err == nil && asked.value == 0:
-		return schema.ChangeRequest{Cancel: true}, nil
-	case err != nil:
-		return schema.ChangeRequest{}, err
-	case asked.payload != was.payload || asked.value != was.value || !asked.start.Equal(was.start) || !slices.Equal(sent.Targets, l.sent.Targets):
-		return schema.ChangeRequest{}, schema.Errorf(schema.Conflict, "only an event's end can change; delete it and create another")
-	}
-	return schema.ChangeRequest{ByMin: int(asked.end.Sub(l.actual.End).Minutes())}, nil
 }
 
 // apply makes a change, unless there is nothing left for it to do.

@@ -10,12 +10,14 @@ package openadr
 import (
 	"cmp"
 	"context"
+	"crypto/cipher"
 	"encoding/json"
 	"errors"
 	"fmt"
 	"net/http"
 	"slices"
 	"strconv"
+	"strings"
 	"time"
 
 	"northmere.example/rebound/protocol"
@@ -33,6 +35,7 @@ const (
 // Backend is the part of the dispatcher that OpenADR uses. api.Backend documents it.
 type Backend interface {
 	Now() time.Time
+	Sealer() cipher.AEAD
 	Authenticate(ctx context.Context, token string) (schema.Operator, error)
 	Fleet(ctx context.Context) (schema.Fleet, error)
 	Call(ctx context.Context, by string, call schema.Call) (schema.Event, error)
@@ -83,7 +86,7 @@ func New(backend Backend, gatekeeper Gatekeeper) http.Handler {
 	route(s, http.MethodGet, "/reports/{id}", s.readReport)
 
 	s.mux.HandleFunc("/", func(w http.ResponseWriter, r *http.Request) {
-		if _, err := gatekeeper.Admit(r, schema.RoleViewer); err != nil {
+		if _, err := s.admit(r, schema.RoleViewer, scopesOf(schema.RoleOperator)...); err != nil {
 			s.fail(w, err)
 			return
 		}
@@ -94,15 +97,21 @@ func New(backend Backend, gatekeeper Gatekeeper) http.Handler {
 
 // route adds a route that viewers may use if it reads, and operators if it writes.
 func route[Out any](s *server, method, path string, handle func(context.Context, request) (Out, error)) {
-	role, status := schema.RoleOperator, http.StatusOK
-	switch method {
-	case http.MethodGet:
-		role = schema.RoleViewer
-	case http.MethodPost:
+	role, status, scopes := schema.RoleViewer, http.StatusOK, []string{readAll, readTargets}
+	switch {
+	case method == http.MethodGet && strings.HasPrefix(path, "/reports"):
+		scopes = []string{readAll, readReports}
+	case method == http.MethodGet:
+	case strings.HasPrefix(path, "/events"):
+		role, scopes = schema.RoleOperator, []string{writeEvents}
+	default:
+		role, scopes = schema.RoleOperator, []string{writePrograms}
+	}
+	if method == http.MethodPost {
 		status = http.StatusCreated
 	}
 	s.mux.HandleFunc(method+" "+Root+path, func(w http.ResponseWriter, r *http.Request) {
-		operator, err := s.gatekeeper.Admit(r, role)
+		operator, err := s.admit(r, role, scopes...)
 		if err != nil {
 			s.fail(w, err)
 			return

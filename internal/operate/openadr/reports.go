@@ -58,7 +58,7 @@ func (s *server) reportOn(ctx context.Context, e schema.Event) (report, error) {
 		length := time.Duration(point.Minutes) * time.Minute
 		intervals[i] = interval{ID: int32(i), Period: periodOf(point.At, length), Payloads: []valuesMap{
 			payloadOf("BASELINE", point.BaselineKW),
-			payloadOf("DEMAND", point.ActualKW),
+			payloadOf("DEMAND", max(point.ActualKW, 0)), // the standard has no demand below zero
 			payloadOf("DELTA_USAGE", -point.ReductionKW*length.Hours()),
 		}}
 	}

@@ -9,6 +9,8 @@ import (
 	"strconv"
 	"strings"
 	"time"
+
+	"northmere.example/rebound/schema"
 )
 
 // The payloads that can be honoured.
@@ -30,73 +32,115 @@ type signal struct {
 	start, end time.Time
 }
 
-// signalOf reads an event. A start that the standard spells as "now" becomes now.
-func signalOf(e eventRequest, now time.Time) (signal, error) {
-	if len(e.Intervals) == 0 {
+// signalOf reads an event, and widens or narrows nothing. A start that the standard spells as "now" becomes now.
+func signalOf(e eventRequest, now time.Time) (asked signal, err error) {
+	parts, err := partsOf(e, now)
+	if err != nil || len(parts) == 0 {
+		return asked, err
+	}
+	// PT0S is the standard's default, which generated clients send unasked.
+	whole, err := parseDuration(cmp.Or(e.Duration, "PT0S"))
+	if err != nil {
+		return asked, err
+	}
+	first, round := parts[0].start, parts[len(parts)-1].end.Sub(parts[0].start)
+	end := first.Add(cmp.Or(whole, round))
+	// The intervals repeat until the event's duration is up. A third round could only be like the second.
+	for _, shift := range []time.Duration{0, round} {
+		for _, part := range parts {
+			if part.start, part.end = part.start.Add(shift), earlier(part.end.Add(shift), end); !part.start.Before(end) {
+				break
+			}
+			if asked, err = asked.then(part); err != nil {
+				return signal{}, err
+			}
+		}
+	}
+	if asked.value == 0 {
 		return signal{}, nil
 	}
+	if asked.end.Sub(asked.start) == 2*round {
+		asked.end = end
+	}
+	return asked, check(e, asked)
+}
+
+func earlier(a, b time.Time) time.Time {
+	if b.Before(a) {
+		return b
+	}
+	return a
+}
+
+// partsOf lists an event's intervals that have a length. One with several values is as many equal parts.
+func partsOf(e eventRequest, now time.Time) (parts []signal, err error) {
 	whole := *cmp.Or(e.Period, &period{})
-	var asked signal
-	var first, next time.Time
+	var next time.Time
 	for i, interval := range e.Intervals {
 		own := *cmp.Or(interval.Period, &period{})
 		// Many clients write an unset time as the year 1, so that means now only if no other start applies.
 		if meansNow(own.Start) && (i > 0 || whole.Start != "") {
 			own.Start = ""
 		}
-		if i == 0 {
+		if next.IsZero() {
 			own.Start = cmp.Or(own.Start, whole.Start)
 		}
 		own.Duration = cmp.Or(own.Duration, whole.Duration)
-		part, err := partOf(own, interval.Payloads, next, now)
-		if err == nil {
-			asked, err = asked.then(part)
+		if parts, err = appendParts(parts, own, interval.Payloads, next, now); err != nil {
+			return nil, invalid("interval %d: %v", interval.ID, err)
 		}
-		if err != nil {
-			return signal{}, invalid("interval %d: %v", interval.ID, err)
+		if len(parts) > 0 {
+			next = parts[len(parts)-1].end
 		}
-		first, next = cmp.Or(first, part.start), part.end
 	}
-	if asked.value == 0 {
-		return signal{}, nil
-	}
-	return asked, check(e, asked, next.Sub(first))
+	return parts, nil
 }
 
 func meansNow(start string) bool { return strings.HasPrefix(start, "0001-01-01") }
 
-// partOf reads one interval, which starts at next unless it says otherwise.
-func partOf(own period, payloads []valuesMap, next, now time.Time) (part signal, err error) {
+// appendParts reads one interval, which starts at next unless it says otherwise.
+func appendParts(parts []signal, own period, payloads []valuesMap, next, now time.Time) ([]signal, error) {
 	length, err := parseDuration(own.Duration)
 	if err != nil || length == 0 {
-		return signal{start: next, end: next}, err
+		return parts, err
 	}
-	switch {
-	case meansNow(own.Start):
-		part.start = now
-	case own.Start == "" && !next.IsZero():
-		part.start = next
-	default:
-		if part.start, err = time.Parse(time.RFC3339, own.Start); err != nil {
-			return part, invalid("start must be a time such as 2027-01-18T17:30:00-05:00")
+	if meansNow(own.Start) {
+		next = now
+	} else if own.Start != "" || next.IsZero() {
+		if next, err = time.Parse(time.RFC3339, own.Start); err != nil {
+			return nil, invalid("start must be a time such as 2027-01-18T17:30:00-05:00")
 		}
 	}
-	part.end = part.start.Add(length)
-	if len(payloads) != 1 || len(payloads[0].Values) != 1 {
-		return part, invalid("it must have one payload with one value")
+	if len(payloads) != 1 || len(payloads[0].Values) == 0 {
+		return nil, invalid("it must have one payload, with a value")
 	}
-	var isNumber bool
-	part.payload = payloads[0].Type
-	part.value, isNumber = payloads[0].Values[0].(float64)
-	switch {
-	case part.payload != payloadSimple && part.payload != payloadRelative:
-		return part, invalid("payload %.130s cannot be honoured; send %s or %s", part.payload, payloadSimple, payloadRelative)
-	case !isNumber || part.value < 0:
-		return part, invalid("its value must be a number, 0 or more")
-	case part.payload == payloadSimple && (part.value > maxLevel || part.value != math.Trunc(part.value)):
-		return part, invalid("a SIMPLE level is 0, 1, 2 or 3")
+	payload, values := payloads[0].Type, payloads[0].Values
+	for _, raw := range values {
+		switch value, isNumber := raw.(float64); {
+		case payload != payloadSimple && payload != payloadRelative:
+			return nil, invalid("payload %.130s cannot be honoured; send %s or %s", payload, payloadSimple, payloadRelative)
+		case !isNumber || value < 0:
+			return nil, invalid("its value must be a number, 0 or more")
+		case payload == payloadSimple && (value > maxLevel || value != math.Trunc(value)):
+			return nil, invalid("a SIMPLE level is 0, 1, 2 or 3")
+		default:
+			end := next.Add(length / time.Duration(len(values)))
+			parts, next = append(parts, signal{payload, value, next, end}), end
+		}
 	}
-	return part, nil
+	return parts, nil
+}
+
+// cut returns what is left of the signal from a time on, with each end on the next whole minute.
+func (s signal) cut(from time.Time) (signal, error) {
+	if s.start.Before(from) {
+		s.start = from
+	}
+	s.start, s.end = schema.NextMinute(s.start), schema.NextMinute(s.end)
+	if s.end.Sub(s.start) > maxLength {
+		return s, invalid("an event lasts %.0f hours at most", maxLength.Hours())
+	}
+	return s, nil
 }
 
 // then joins the next interval on. Those that ask for nothing may only come before or after the rest.
@@ -113,16 +157,8 @@ func (s signal) then(next signal) (signal, error) {
 	return s, nil
 }
 
-// check refuses what an event says beyond its signal, if that cannot be honoured. Its intervals last for span.
-func check(e eventRequest, asked signal, span time.Duration) error {
-	length := asked.end.Sub(asked.start)
-	if !asked.start.Truncate(time.Minute).Equal(asked.start) || length%time.Minute != 0 || length > maxLength {
-		return invalid("an event starts and ends on whole minutes, and lasts %.0f hours at most", maxLength.Hours())
-	}
-	// PT0S is the standard's default, which generated clients send unasked.
-	if whole, err := parseDuration(cmp.Or(e.Duration, "PT0S")); err != nil || whole != 0 && whole != span {
-		return invalid("duration must be absent or equal to the intervals' length; they cannot be repeated or cut short")
-	}
+// check refuses what an event says beyond its signal, if that cannot be honoured.
+func check(e eventRequest, asked signal) error {
 	inKW := func(d descriptor) bool { return d.PayloadType == payloadRelative && d.Units == "KW" }
 	if asked.payload == payloadRelative && !slices.ContainsFunc(e.PayloadDescriptors, inKW) {
 		return invalid("%s needs a payload descriptor with the units KW", payloadRelative)

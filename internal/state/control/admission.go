@@ -51,7 +51,7 @@ func (k *Call) apply(s *State, c *Command) (Outcome, error) {
 	if k.Shed != "" {
 		call.Start = (c.At.Minute() + 1).Start().Time()
 	}
-	call.Start = call.Start.UTC()
+	call.Start = schema.NextMinute(call.Start).UTC()
 	order, reach, err := s.OrderFor(call, c.At, maxNotice)
 	if err != nil {
 		return Outcome{}, err
@@ -80,7 +80,7 @@ func (s *State) OrderFor(call Call, now protocol.Instant, notice protocol.Minute
 	if err != nil {
 		return shard.Order{}, Reach{}, err
 	}
-	start := protocol.InstantOf(call.Start)
+	start := protocol.InstantOf(schema.NextMinute(call.Start))
 	order := shard.Order{
 		Revision: 1, Start: start.Minute(), End: start.Minute() + protocol.Minute(call.DurationMin),
 		Feeders: reach.Feeders, Shed: call.Shed, AskPerHome: protocol.WattsOf(call.AskKWPerHome), CeilingPct: int32(math.Round(call.ReboundCeilingPct)),
@@ -90,8 +90,6 @@ func (s *State) OrderFor(call Call, now protocol.Instant, notice protocol.Minute
 		err = schema.Errorf(schema.Invalid, "the start has passed, by %s; choose a later one", schema.Count(max(1, int(now.Minute()-order.Start)), "minute"))
 	case start > (now.Minute() + notice).Start():
 		err = schema.Errorf(schema.Invalid, "the start is over %d hours ahead; ask again nearer the time", notice/60)
-	case start != order.Start.Start():
-		err = schema.Errorf(schema.Invalid, "the start must be on a whole minute")
 	case call.DurationMin < 1 || call.DurationMin > int(maxCut):
 		err = schema.Errorf(schema.Invalid, "an event lasts from 1 to %d minutes", maxCut)
 	case call.AskKWPerHome > MostAsked.KW(): // on the float, since an overflowing conversion differs between processors

@@ -153,11 +153,21 @@ func TestLateRepeatsFromADeposedCoordinatorUndoNothing(t *testing.T) {
 	}
 }
 
+func TestAStartWithSecondsMovesToTheNextMinute(t *testing.T) {
+	c, call := loaded(t), smallCall("seconds")
+	want := call.Start.Add(time.Minute)
+	call.Start = call.Start.Add(17 * time.Second)
+	outcome, err := c.apply(control.CallCommand("ann", call))
+	event, _ := c.state.Event(outcome.Event, 0)
+	if err != nil || !event.Call.Start.Equal(want) || event.End.Sub(want) != time.Duration(call.DurationMin)*time.Minute {
+		t.Errorf("it runs from %v until %v: %v", event.Call.Start, event.End, err)
+	}
+}
+
 func TestAFaultyCallChangesNothing(t *testing.T) {
 	for name, spoil := range map[string]func(*schema.Call){
 		"has passed":         func(c *schema.Call) { c.Start = c.Start.Add(-time.Hour) },
 		"over 24 hours":      func(c *schema.Call) { c.Start = c.Start.AddDate(9000, 0, 0) },
-		"whole minute":       func(c *schema.Call) { c.Start = c.Start.Add(time.Second) },
 		"from 1 to 720":      func(c *schema.Call) { c.DurationMin = 721 },
 		"at least 0.001":     func(c *schema.Call) { c.AskKWPerHome = 0.0001 },
 		"at most 100 kW":     func(c *schema.Call) { c.AskKWPerHome = 1e12 },
