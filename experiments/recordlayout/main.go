@@ -90,7 +90,7 @@ func traffic(write func([]record.Block)) {
 		homes := random.Perm(transformers * homesEach)
 		for section := range slices.Chunk(slices.Sorted(slices.Values(homes)), 2500) {
 			entry(section, func(e *record.Entry) {
-				e.Kind, e.Plan = record.Released, &protocol.Plan{Version: protocol.Version(round + 1), Events: events, AdoptBy: now + 2}
+				e.Kind, e.Plan = record.Issued, &protocol.Plan{Version: protocol.Version(round + 1), Events: events, AdoptBy: now + 2}
 				for step := range protocol.Minute(12) {
 					e.Plan.Caps = e.Plan.Caps.Then(now+40*step+protocol.Minute(random.IntN(30)), protocol.Watts(step%2*3000))
 				}

@@ -29,7 +29,7 @@ type delivery struct {
 	listed                       bool // in mailbag.waiting
 }
 
-// offer pushes a device's newest released plan, if the device has not answered it and it is new to this owner.
+// offer pushes a device's newest issued plan, if the device has not answered it and it is new to this owner.
 // Only committed state is read here, which is why no plan can leave before its booking is durable.
 func (o *Owner) offer(slot grid.Slot) {
 	c := &o.contacts[slot]

@@ -72,7 +72,7 @@ func (o *Owner) expect() {
 }
 
 func (s *section) expect(e *shard.Event) expectation {
-	o, orders := s.owner, s.released(0)
+	o, orders := s.owner, s.admitted(0)
 	x := expectation{event: e.Event, due: o.now.Add(expectEvery), revision: e.Commitment(s.index).Revision}
 	if i := slices.IndexFunc(orders, func(order planner.Order) bool { return order.Event == e.Event }); i >= 0 && len(s.members) > 0 {
 		order := orders[i]

@@ -139,7 +139,7 @@ func New(state *shard.State, term uint64, now protocol.Instant) *Owner {
 
 // TrustClock says whether this server's clock agrees with its peers'. While it
 // does not, the owner books nothing and tells no device the time, but still
-// serves released plans, and commits and measures what devices report.
+// serves issued plans, and commits and measures what devices report.
 func (o *Owner) TrustClock(trusted bool) { o.suspect = !trusted }
 
 // Stats returns the owner's counters.

@@ -50,7 +50,7 @@ func (s *section) plan() {
 	s.pause = replanEvery
 	if e := s.outdated(); e != nil {
 		s.catchUp(e)
-	} else if orders := s.released(0); len(orders) > 0 {
+	} else if orders := s.admitted(0); len(orders) > 0 {
 		s.book(orders, s.planner.Replan(s.owner.now, s, orders), nil, nil)
 	}
 	s.plannedAt, s.urgent = s.owner.now, false

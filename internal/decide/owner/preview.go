@@ -49,7 +49,7 @@ func (o *Owner) preview(order *shard.Order) func() (bool, *Reply) {
 func (s *section) preview(order *shard.Order, total *Reply) {
 	o := s.owner
 	asked, homes := s.order(order)
-	snapshot := planner.NewSnapshot(o.now, s, s.released(order.Event), asked)
+	snapshot := planner.NewSnapshot(o.now, s, s.admitted(order.Event), asked)
 	// The section may have other members by the time that the offer is there.
 	was := &section{owner: o, index: s.index, members: slices.Clone(s.members)}
 	var offer planner.Offer

@@ -88,8 +88,8 @@ func setPromise(order *planner.Order, promised commitment.Profile, unanswered co
 	}
 }
 
-// released returns the orders in force on the section, but for one event. Each asks for what the section should aim at.
-func (s *section) released(except protocol.EventID) []planner.Order {
+// admitted returns the orders in force on the section, but for one event. Each asks for what the section should aim at.
+func (s *section) admitted(except protocol.EventID) []planner.Order {
 	var orders []planner.Order
 	for _, e := range s.owner.active {
 		c := e.Commitment(s.index)
@@ -111,7 +111,7 @@ func (s *section) released(except protocol.EventID) []planner.Order {
 func (s *section) offer(order *shard.Order) planner.Offer {
 	planned, _ := s.order(order)
 	o := s.owner
-	offer := s.planner.Offer(o.now, s, s.released(order.Event), planned)
+	offer := s.planner.Offer(o.now, s, s.admitted(order.Event), planned)
 	// Replicas would refuse such an offer as often as it was made, and the section would get no further.
 	if o.state.Allows(&shard.Promise{Order: *order, Firm: offer.Firm, Beside: offer.Beside}, s.index, o.now.Minute()) != nil {
 		o.stats.BookingsRefused++
@@ -143,7 +143,7 @@ func (s *section) catchUp(e *shard.Event) {
 		s.promise(&e.Order, false)
 		return
 	}
-	promise, orders := &shard.Promise{Order: e.Order}, s.released(0)
+	promise, orders := &shard.Promise{Order: e.Order}, s.admitted(0)
 	if !o.state.Unanswered(&e.Order, s.index).Empty() {
 		offer := s.offer(&e.Order)
 		promise.Firm, promise.Beside, promise.Capped = offer.Firm, offer.Beside, offer.Capped
@@ -164,7 +164,7 @@ func (s *section) promise(order *shard.Order, reserve bool) {
 	if reserve {
 		promise.Limits = s.limits(&offer)
 	}
-	orders := append(s.released(order.Event), planner.Order{Event: order.Event, End: order.End})
+	orders := append(s.admitted(order.Event), planner.Order{Event: order.Event, End: order.End})
 	s.urgent = true
 	s.book(orders, offer.Proposals, promise, offer.Shares)
 	s.plannedAt, s.totalledAt, s.urgent = s.owner.now, 0, false

@@ -76,8 +76,8 @@ func (p *Planner) Touch(transformer int) {
 // Replan returns the bookings that would improve on the plans now held. Call it
 // every 10 seconds or so while there are orders, and at once when they change.
 // It returns quickly if there is nothing to do.
-func (p *Planner) Replan(now protocol.Instant, section Section, released []Order) []Proposal {
-	p.noteOrders(now, inReach(now.Minute(), released))
+func (p *Planner) Replan(now protocol.Instant, section Section, admitted []Order) []Proposal {
+	p.noteOrders(now, inReach(now.Minute(), admitted))
 	if len(p.orders) == 0 {
 		*p = Planner{}
 		return nil

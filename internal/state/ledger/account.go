@@ -45,25 +45,25 @@ func (a *Account) Acknowledged() *protocol.Plan {
 	return nil
 }
 
-// Newest returns the newest released plan that the device may hold, or nil.
+// Newest returns the newest issued plan that the device may hold, or nil.
 func (a *Account) Newest() *protocol.Plan {
-	if released := a.released(); len(released) > 0 {
-		return released[len(released)-1]
+	if issued := a.issued(); len(issued) > 0 {
+		return issued[len(issued)-1]
 	}
 	return nil
 }
 
-// Unanswered returns the released plans that the device has neither acknowledged nor declined, oldest first.
+// Unanswered returns the issued plans that the device has neither acknowledged nor declined, oldest first.
 func (a *Account) Unanswered() []*protocol.Plan {
 	if a.Acknowledged() != nil {
-		return a.released()[1:]
+		return a.issued()[1:]
 	}
-	return a.released()
+	return a.issued()
 }
 
-// Plan returns the released plan with version v, if the device may hold it.
+// Plan returns the issued plan with version v, if the device may hold it.
 func (a *Account) Plan(v protocol.Version) *protocol.Plan {
-	for _, p := range a.released() {
+	for _, p := range a.issued() {
 		if p.Version == v {
 			return p
 		}
@@ -71,7 +71,7 @@ func (a *Account) Plan(v protocol.Version) *protocol.Plan {
 	return nil
 }
 
-func (a *Account) released() []*protocol.Plan {
+func (a *Account) issued() []*protocol.Plan {
 	if a.Reserved {
 		return a.Plans[:len(a.Plans)-1]
 	}
@@ -154,8 +154,8 @@ func (a *Account) Add(p *protocol.Plan, now protocol.Minute, reserved bool) {
 	a.Issued, a.Reserved = p.Version, reserved
 }
 
-// Release lets the reserved plan be served, and returns it, or nil if there is none.
-func (a *Account) Release() *protocol.Plan {
+// Issue lets the reserved plan be served, and returns it, or nil if there is none.
+func (a *Account) Issue() *protocol.Plan {
 	if !a.Reserved {
 		return nil
 	}
@@ -164,7 +164,7 @@ func (a *Account) Release() *protocol.Plan {
 }
 
 // Abort frees the reserved plan, if any. That is safe only because it was never sent.
-func (a *Account) Abort() { a.Plans, a.Reserved = a.released(), false }
+func (a *Account) Abort() { a.Plans, a.Reserved = a.issued(), false }
 
 // Learns reports whether Acknowledge would change the account.
 func (a *Account) Learns(held, declined protocol.Version) bool {
@@ -174,7 +174,7 @@ func (a *Account) Learns(held, declined protocol.Version) bool {
 	if held > a.Held {
 		return true
 	}
-	return slices.ContainsFunc(a.released(), func(p *protocol.Plan) bool { return held < p.Version && p.Version <= declined })
+	return slices.ContainsFunc(a.issued(), func(p *protocol.Plan) bool { return held < p.Version && p.Version <= declined })
 }
 
 // credible rejects a report that names a version which was never sent, or that
@@ -220,5 +220,5 @@ func (a *Account) Expire(m protocol.Minute) {
 
 // Expires reports whether Expire would forget anything.
 func (a *Account) Expires(m protocol.Minute) bool {
-	return len(a.released()) > 0 && max(a.Plans[0].End(), a.Plans[0].AdoptBy) <= m && a.owedUnder(a.Plans[0], m) == 0
+	return len(a.issued()) > 0 && max(a.Plans[0].End(), a.Plans[0].AdoptBy) <= m && a.owedUnder(a.Plans[0], m) == 0
 }

@@ -108,7 +108,7 @@ type Bookkeeper struct {
 // headroom now committed for each minute from now on: what is wanted, or, where
 // that has fallen below earlier grants, as much of them as still stands.
 //
-// A reserved plan is charged like any other, but not served until Release.
+// A reserved plan is charged like any other, but not served until Issue.
 func (k *Bookkeeper) Book(l *Ledger, b *Booking, now protocol.Minute, reserved bool) (protocol.Schedule, error) {
 	forecast := l.ForecastOf(b)
 	until, err := l.checkShape(b, forecast.Until(), now)

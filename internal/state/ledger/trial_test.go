@@ -179,7 +179,7 @@ func (r *trial) step() {
 		a.Abort()
 		d.plans, d.reserved = d.plans[:len(d.plans)-1], false
 	case d.reserved:
-		a.Release()
+		a.Issue()
 		d.reserved = false
 	case choice < 11 && len(d.plans) > 0:
 		r.receive(i, d.plans[len(d.plans)-1-r.random.IntN(min(2, len(d.plans)))])

@@ -88,7 +88,7 @@ func (s *Selection) matches(events []protocol.EventID) bool {
 func (e *Entry) public(entry schema.Entry) schema.Entry {
 	entry.Home, entry.Device, entry.Events = e.Home, e.Device, e.Events
 	switch e.Kind {
-	case Released:
+	case Issued:
 		entry.Kind, entry.Plan, entry.Version = schema.EntryPlan, e.Plan, e.Plan.Version
 	case Acknowledged:
 		entry.Kind, entry.Version = schema.EntryAck, e.Version

@@ -1,5 +1,5 @@
 // Package record lays out a shard's part of the audit record: each plan
-// released, each acknowledgement, each note, and the headroom committed.
+// issued, each acknowledgement, each note, and the headroom committed.
 //
 // The record outgrows memory, so a shard hands it to its host as rows for an
 // ordered key-value store, written with the log entry that made them. A row is
@@ -73,7 +73,7 @@ type Kind uint8
 
 // The kinds of entry.
 const (
-	Released     Kind = iota + 1 // Plan may now be sent
+	Issued       Kind = iota + 1 // Plan may now be sent
 	Acknowledged                 // the device stored Version
 	Declined                     // Version reached the device too late
 	Noted                        // the device reported Note

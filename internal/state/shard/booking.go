@@ -115,7 +115,7 @@ func (b *Book) enter(a *applier, part *Part) error {
 	}
 	block.Entries = slices.Grow(block.Entries, len(booking.Grants))
 	for _, g := range booking.Grants {
-		a.release(t.Ledger.Accounts[g.Account].Slot, g.Plan)
+		a.issue(t.Ledger.Accounts[g.Account].Slot, g.Plan)
 	}
 	return nil
 }

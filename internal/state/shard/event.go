@@ -82,7 +82,7 @@ type Event struct {
 	Stage Stage `wire:"2"`
 	// Commitments holds what each section has promised.
 	Commitments []Commitment `wire:"3"`
-	// PlansEnd is when the last plan released for it ends.
+	// PlansEnd is when the last plan issued for it ends.
 	PlansEnd protocol.Minute `wire:"4"`
 	// Settled lists the sections whose final figures are in the record.
 	Settled []int32 `wire:"5"`

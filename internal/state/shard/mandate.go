@@ -246,8 +246,8 @@ func nextStep(plan *protocol.Plan, m protocol.Minute) protocol.Minute {
 	return next
 }
 
-// releaseReserved lets a reserved plan be served, unless a restriction has overtaken it.
-func (a *applier) releaseReserved(account *ledger.Account) {
+// issueReserved lets a reserved plan be served, unless a restriction has overtaken it.
+func (a *applier) issueReserved(account *ledger.Account) {
 	if !account.Reserved {
 		return
 	}
@@ -255,5 +255,5 @@ func (a *applier) releaseReserved(account *ledger.Account) {
 		account.Abort()
 		return
 	}
-	a.release(account.Slot, account.Release())
+	a.issue(account.Slot, account.Issue())
 }

@@ -129,7 +129,7 @@ func (a *applier) lift(slot grid.Slot, events []protocol.EventID, adoptBy protoc
 	account := a.Account(slot)
 	plan := &protocol.Plan{Version: a.NextVersion(account), Events: events, AdoptBy: adoptBy}
 	a.addLift(account, plan)
-	a.release(slot, plan)
+	a.issue(slot, plan)
 }
 
 func (a *applier) addLift(account *ledger.Account, plan *protocol.Plan) {

@@ -109,7 +109,7 @@ func (a *applier) recoverPlan(account *ledger.Account, s *Statement) {
 			e.Armed.add(s.Slot)
 			e.PlansEnd = max(e.PlansEnd, plan.End())
 		})
-		a.record(d, record.Entry{Kind: record.Released, Events: events, Plan: plan})
+		a.record(d, record.Entry{Kind: record.Issued, Events: events, Plan: plan})
 		a.record(d, record.Entry{Kind: record.Acknowledged, Events: events, Version: plan.Version})
 	}
 	if d.Recall.Until > a.now {

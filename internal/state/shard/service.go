@@ -12,8 +12,8 @@ import (
 // servedFor is how long after its cut an event is still served by the plans of a later one.
 const servedFor protocol.Minute = 4 * 60
 
-// release records a plan that may now be sent. No plan leaves a server without passing here.
-func (a *applier) release(slot grid.Slot, plan *protocol.Plan) {
+// issue records a plan that may now be sent. No plan leaves a server without passing here.
+func (a *applier) issue(slot grid.Slot, plan *protocol.Plan) {
 	d := &a.Devices[slot]
 	events := a.servedBy(d, plan)
 	d.serve(plan.Version, events)
@@ -21,7 +21,7 @@ func (a *applier) release(slot grid.Slot, plan *protocol.Plan) {
 		e.Planned.add(slot)
 		e.PlansEnd = max(e.PlansEnd, plan.End())
 	})
-	a.record(d, record.Entry{Kind: record.Released, Events: events, Plan: plan})
+	a.record(d, record.Entry{Kind: record.Issued, Events: events, Plan: plan})
 	a.result.Devices = append(a.result.Devices, slot)
 }
 

@@ -25,7 +25,7 @@ type State struct {
 	_ wire.Stamp `wire:"1"`
 	// Generation is that of new plan versions. A restore from backup raises it.
 	Generation uint32 `wire:"2"`
-	// Frozen stops all booking but withdrawals. Plans already released are still served.
+	// Frozen stops all booking but withdrawals. Plans already issued are still served.
 	Frozen bool `wire:"3"`
 	// Clock is the time of the last command.
 	Clock protocol.Instant `wire:"4"`

@@ -48,7 +48,7 @@ func (a *applier) admit(e *Event, order *Order) {
 		if shortened {
 			account.Abort()
 		} else {
-			a.releaseReserved(account)
+			a.issueReserved(account)
 		}
 	})
 	a.rebase(&e.Order)
