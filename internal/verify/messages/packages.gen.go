@@ -9,6 +9,7 @@ import (
 	"northmere.example/rebound/internal/cluster/replica/core"
 	"northmere.example/rebound/internal/cluster/replica/store"
 	"northmere.example/rebound/internal/decide/forecast"
+	"northmere.example/rebound/internal/decide/intake"
 	"northmere.example/rebound/internal/decide/owner"
 	"northmere.example/rebound/internal/decide/settle"
 	"northmere.example/rebound/internal/edge/relay"
@@ -30,6 +31,7 @@ var ByFolder = map[string][]wire.Message{
 	"internal/cluster/replica/core":   core.WireMessages(),
 	"internal/cluster/replica/store":  store.WireMessages(),
 	"internal/decide/forecast":        forecast.WireMessages(),
+	"internal/decide/intake":          intake.WireMessages(),
 	"internal/decide/owner":           owner.WireMessages(),
 	"internal/decide/settle":          settle.WireMessages(),
 	"internal/edge/relay":             relay.WireMessages(),
