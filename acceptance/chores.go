@@ -54,7 +54,7 @@ func (o *operator) release(ctx context.Context) {
 		x := o.begin(schema.VerbRelease)
 		x.Home = home.ID
 		o.order(ctx, x, func(server *client.Client) error {
-			return server.ReleaseHome(ctx, x.Home, schema.Release{RequestID: x.RequestID})
+			return server.ReleaseHome(ctx, x.Home, schema.Release{RequestID: x.RequestID, Force: true})
 		})
 	}
 }

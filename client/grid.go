@@ -54,10 +54,10 @@ func (c *Client) Story(ctx context.Context, query schema.RecordQuery) (schema.St
 	return fetch[schema.Story](ctx, c, get(pathOf("homes", query.Home, "story"), parameters("event", query.Event)))
 }
 
-// ReleaseHome frees a home from its plans now.
+// ReleaseHome is Release for a caller that needs only the error.
 func (c *Client) ReleaseHome(ctx context.Context, home string, release schema.Release) error {
-	release.RequestID = c.requestID(release.RequestID)
-	return c.do(ctx, post(pathOf("homes", home, "release"), release))
+	_, err := c.Release(ctx, home, release)
+	return err
 }
 
 // MoveHome corrects the transformer that a home is behind.

@@ -155,6 +155,8 @@ type ChangeResult struct {
 	MovingKW    float64   `json:"moving_kw" doc:"Expected on top, as acknowledgements let restart slots move."`
 	Homes       int       `json:"homes" doc:"Homes whose plans change."`
 	RecoveredBy time.Time `json:"recovered_by,omitzero" doc:"When the last plan ends."`
+
+	Outstanding Outstanding `json:"outstanding" doc:"What a cancelling or shortening has yet to reach."`
 }
 
 // EventStatus is an event as it runs.
@@ -169,6 +171,8 @@ type EventStatus struct {
 	MovingKW    float64   `json:"moving_kw"`
 	AtRiskKW    float64   `json:"at_risk_kw"`
 	RecoveredBy time.Time `json:"recovered_by,omitzero"`
+
+	Outstanding Outstanding `json:"outstanding,omitzero" doc:"What its cancelling or shortening has yet to reach."`
 
 	MissingShards int `json:"missing_shards,omitempty" doc:"Shards that did not answer, and are left out."`
 }

@@ -20,6 +20,8 @@ type Home struct {
 
 	Devices []DeviceState `json:"devices"`
 
+	Outstanding Outstanding `json:"outstanding,omitzero" doc:"Whether a confirmed change has yet to reach it."`
+
 	OptOuts     []OptOut        `json:"opt_outs,omitempty" doc:"All of them, in order of time."`
 	Corrections HomeCorrections `json:"corrections,omitzero"`
 	Version     Version         `json:"version,omitempty"`
@@ -71,6 +73,7 @@ type StoryLine struct {
 type Release struct {
 	RequestID string `json:"request_id" minLength:"1" maxLength:"128"`
 	Reason    string `json:"reason,omitempty" maxLength:"500"`
+	Force     bool   `json:"force,omitempty" doc:"Release it even if its transformer would pass its limit with every reachable neighbour held off."`
 }
 
 // Move corrects the transformer that a home is behind.

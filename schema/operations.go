@@ -68,6 +68,8 @@ type Status struct {
 	Reporting    int       `json:"reporting" doc:"Devices that are not silent."`
 	LoadKW       float64   `json:"load_kw"`
 	AtRiskKW     float64   `json:"at_risk_kw"`
+
+	Outstanding Outstanding `json:"outstanding,omitzero" doc:"What confirmed changes have yet to reach."`
 }
 
 // Severity ranks alarms.

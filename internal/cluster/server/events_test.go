@@ -115,6 +115,39 @@ func TestAHomeKeepsItsPlanAndItsStoryAcrossShards(t *testing.T) {
 	})
 }
 
+func TestACancelInAFreezeIsOutstandingUntilItIsInForce(t *testing.T) {
+	t.Parallel()
+	u := simulated(t, 1)
+	u.load()
+	u.connect(u.Servers()...)
+	event := u.call(u.admin, smallCall("first"))
+	u.awaitArmed(event.ID)
+	planned := u.record(schema.RecordQuery{Event: event.ID})[schema.EntryPlan][0]
+	u.check(u.admin.SetFreeze(u.ctx, schema.Freeze{Frozen: true}))
+	u.check(u.admin.RevokeDevice(u.ctx, planned.Device))
+
+	if answer := must(u.admin.Change(u.ctx, event.ID, schema.ChangeRequest{Cancel: true}))(t); answer.Outstanding.Silent != 1 {
+		t.Errorf("the answer has %+v outstanding, want the home that cannot sign in", answer.Outstanding)
+	}
+	one := schema.Outstanding{Silent: 1}
+	u.eventually("the others have their withdrawals", func() bool {
+		return must(u.admin.Outstanding(u.ctx, schema.OutstandingQuery{}))(t) == one
+	})
+	views := []schema.Outstanding{
+		must(u.admin.Status(u.ctx))(t).Outstanding,
+		must(u.admin.EventStatus(u.ctx, event.ID))(t).Outstanding,
+		must(u.admin.Home(u.ctx, planned.Home))(t).Outstanding,
+	}
+	if !slices.Equal(views, []schema.Outstanding{one, one, one}) {
+		t.Errorf("the status, the event and the home show %+v", views)
+	}
+	for _, home := range town(2, 3).Homes[:3] {
+		if result := must(u.admin.Release(u.ctx, home.ID, schema.Release{}))(t); result.Released != (home.ID == planned.Home) {
+			t.Errorf("releasing %s gave %+v", home.ID, result)
+		}
+	}
+}
+
 func TestAFaultyImportChangesNothing(t *testing.T) {
 	t.Parallel()
 	u := start(t, local.Options{Servers: 1})

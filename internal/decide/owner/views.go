@@ -48,7 +48,7 @@ func (o *Owner) view(q *Query) (*View, error) {
 
 func (o *Owner) status() *schema.Status {
 	s := o.surveyed()
-	status := &schema.Status{AsOf: s.at.Time(), Transformers: len(s.transformers)}
+	status := &schema.Status{AsOf: s.at.Time(), Transformers: len(s.transformers), Outstanding: o.outstanding(schema.OutstandingQuery{})}
 	for _, t := range s.transformers {
 		status.Homes += t.Homes
 		status.LoadKW += t.LoadKW
@@ -70,6 +70,7 @@ func (o *Owner) eventStatus(id protocol.EventID) *schema.EventStatus {
 	if e == nil || e.Stage != shard.Admitted {
 		return status
 	}
+	status.Outstanding = o.outstanding(schema.OutstandingQuery{Event: id})
 	progress := o.progress(e)
 	status.BookedKW, status.MovingKW = progress.Firm.KW(), progress.Moving.KW()
 	status.RecoveredBy = timeOf(progress.RecoveredBy)
@@ -200,6 +201,7 @@ func (o *Owner) homeView(id string) (*schema.Home, error) {
 		ID: id, Transformer: home.Transformer, Feeder: o.state.Transformers[home.Behind()].Feeder,
 		FloorBelowC: home.FloorBelow.C(), Medical: home.Medical,
 		Unenrolled: home.Standing == shard.Leaving, Devices: []schema.DeviceState{},
+		Outstanding: o.outstanding(schema.OutstandingQuery{Home: id}),
 	}
 	for _, optOut := range home.OptOuts {
 		view.OptOuts = append(view.OptOuts, schema.OptOut{From: timeOf(optOut.From), Until: timeOf(optOut.Until)})

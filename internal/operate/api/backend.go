@@ -83,10 +83,13 @@ type Grid interface {
 	Heating(ctx context.Context, transformer string, yield func(schema.Heating) error) error
 
 	Home(ctx context.Context, home string) (schema.Home, error)
-	ReleaseHome(ctx context.Context, by, home string, release schema.Release) error
+	// Release reports whether the home was under any plan.
+	Release(ctx context.Context, by, home string, release schema.Release) (bool, error)
 	MoveHome(ctx context.Context, by, home string, move schema.Move) error
 	UnenrolHome(ctx context.Context, by, home string) error
 	OptOut(ctx context.Context, by, home string, optOut schema.OptOut) error
+	// Outstanding counts what confirmed changes have yet to reach. A shard that does not answer is counted, and is no error.
+	Outstanding(ctx context.Context, query schema.OutstandingQuery) (schema.Outstanding, error)
 }
 
 // Operations holds operators, settings and alarms.

@@ -24,7 +24,7 @@ type endOptOutInput struct {
 
 func (s *service) routeCorrections() {
 	onHome := func(route, id, summary string, handle func(ctx context.Context, by, home string) error) {
-		act(s, operation(route, schema.RoleOperator, id, summary),
+		restrict(s, operation(route, schema.RoleOperator, id, summary),
 			func(ctx context.Context, in *HomePath) error { return handle(ctx, caller(ctx), in.Home) })
 	}
 	onHome("PUT /v1/homes/{home}/medical", "exclude-home", "Exclude a home on medical grounds",
@@ -40,7 +40,7 @@ func (s *service) routeCorrections() {
 			}
 			return s.backend.EndOptOut(ctx, caller(ctx), in.Home, in.At)
 		})
-	act(s, operation("DELETE /v1/transformers/{transformer}/derate", schema.RoleOperator, "use-imported-limit", "Go back to a transformer's imported limit"),
+	restrict(s, operation("DELETE /v1/transformers/{transformer}/derate", schema.RoleOperator, "use-imported-limit", "Go back to a transformer's imported limit"),
 		func(ctx context.Context, in *TransformerPath) error {
 			return s.backend.UseImportedLimit(ctx, caller(ctx), in.Transformer)
 		})

@@ -30,19 +30,17 @@ type storyInput struct {
 
 func (s *service) routeHomes() {
 	s.routeCorrections()
+	s.routeOutstanding()
 	answer(s, operation("GET /v1/homes/{home}", schema.RoleViewer, "home", "Read a home's enrolment and present state"),
 		func(ctx context.Context, in *HomePath) (schema.Home, error) { return s.backend.Home(ctx, in.Home) })
 	answer(s, operation("GET /v1/homes/{home}/story", schema.RoleViewer, "story", "Read a home's record in plain words"), s.story)
-	act(s, operation("POST /v1/homes/{home}/release", schema.RoleOperator, "release-home", "Free a home from its plans now"),
-		func(ctx context.Context, in *homeInput[schema.Release]) error {
-			return s.backend.ReleaseHome(ctx, caller(ctx), in.Home, in.Body)
-		})
-	act(s, operation("PUT /v1/homes/{home}/opt-out", schema.RoleOperator, "opt-out", "Keep a home out of events for a time"), s.optOut)
-	act(s, operation("PUT /v1/homes/{home}/transformer", schema.RoleOperator, "move-home", "Correct a home's transformer"),
+	answer(s, operation("POST /v1/homes/{home}/release", schema.RoleOperator, "release-home", "Free a home from its plans now"), s.release)
+	restrict(s, operation("PUT /v1/homes/{home}/opt-out", schema.RoleOperator, "opt-out", "Keep a home out of events for a time"), s.optOut)
+	restrict(s, operation("PUT /v1/homes/{home}/transformer", schema.RoleOperator, "move-home", "Correct a home's transformer"),
 		func(ctx context.Context, in *homeInput[schema.Move]) error {
 			return s.backend.MoveHome(ctx, caller(ctx), in.Home, in.Body)
 		})
-	act(s, operation("DELETE /v1/homes/{home}", schema.RoleOperator, "unenrol-home", "Take a home out of the programme"),
+	restrict(s, operation("DELETE /v1/homes/{home}", schema.RoleOperator, "unenrol-home", "Take a home out of the programme"),
 		func(ctx context.Context, in *HomePath) error { return s.backend.UnenrolHome(ctx, caller(ctx), in.Home) })
 }
 

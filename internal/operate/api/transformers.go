@@ -36,7 +36,7 @@ func (s *service) routeTransformers() {
 			return s.backend.Transformers(ctx, *in)
 		})
 	answer(s, operation("GET /v1/transformers/{transformer}/ledger", schema.RoleViewer, "ledger", "Read a transformer's bookings by minute"), s.ledger)
-	act(s, operation("POST /v1/transformers/{transformer}/derate", schema.RoleOperator, "derate", "Set a transformer's limit"), s.derate)
+	restrict(s, operation("POST /v1/transformers/{transformer}/derate", schema.RoleOperator, "derate", "Set a transformer's limit"), s.derate)
 	answer(s, operation("POST /v1/transformers/{transformer}/shed", schema.RoleOperator, "shed", "Cut all that can be cut on a transformer now"),
 		func(ctx context.Context, in *transformerInput[schema.Shed]) (schema.Event, error) {
 			return s.backend.Shed(ctx, caller(ctx), in.Transformer, in.Body)

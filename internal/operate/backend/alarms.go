@@ -45,6 +45,7 @@ func (b *Backend) alarms(ctx context.Context) (alarms []schema.Alarm, news contr
 	}
 	alarms = b.serverAlarms()
 	b.Host.PeekControl(func(s *control.State) { alarms = append(alarms, s.ShortfallAlarms(b.Host.Clock.Now().Minute())...) })
+	alarms = append(alarms, b.deliveryAlarms(ctx, reach.Shards)...)
 	if missing > 0 {
 		alarms = append(alarms, schema.Alarm{ID: "shards_silent", Code: "shards_silent", Severity: schema.Critical,
 			Message: fmt.Sprintf("%d shards did not answer, so their alarms are not shown.", missing)})

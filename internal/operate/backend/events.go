@@ -59,9 +59,13 @@ func (b *Backend) Change(ctx context.Context, by string, id protocol.EventID, ch
 		return schema.ChangeResult{}, err
 	}
 	b.awaitOrder(ctx, id)
-	return read(ctx, b, func(s *control.State) (schema.ChangeResult, error) {
+	result, err := read(ctx, b, func(s *control.State) (schema.ChangeResult, error) {
 		return s.ChangeResult(outcome, b.Host.Clock.Now())
 	})
+	if err == nil && change.ByMin <= 0 {
+		result.Outstanding, err = b.Outstanding(ctx, schema.OutstandingQuery{Event: id})
+	}
+	return result, err
 }
 
 func (b *Backend) consider(ctx context.Context, id protocol.EventID, command *control.Command) (schema.ChangeResult, error) {
@@ -126,9 +130,14 @@ func (b *Backend) EventStatus(ctx context.Context, id protocol.EventID) (schema.
 	if err != nil {
 		return schema.EventStatus{}, err
 	}
-	status := schema.EventStatus{Event: event, AsOf: b.Now(), MissingShards: missing}
+	status := schema.EventStatus{Event: event, AsOf: b.Now(), MissingShards: missing, Outstanding: schema.Outstanding{Shards: missing}}
 	for _, r := range replies {
 		addStatus(&status, r.View.EventStatus)
+		b.Host.PeekControl(func(s *control.State) {
+			if s.OrderAwaited(id, r.shard) {
+				status.Outstanding.Shards++
+			}
+		})
 	}
 	// The owners know better than the control group when the last plan ends.
 	if over := event.Phase == schema.Recovering || event.Phase == schema.Ended; over && missing == 0 {
@@ -153,6 +162,7 @@ func addStatus(sum, part *schema.EventStatus) {
 	sum.BookedKW += part.BookedKW
 	sum.MovingKW += part.MovingKW
 	sum.AtRiskKW += part.AtRiskKW
+	sum.Outstanding.Add(part.Outstanding)
 	if part.RecoveredBy.After(sum.RecoveredBy) {
 		sum.RecoveredBy = part.RecoveredBy
 	}

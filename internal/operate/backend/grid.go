@@ -8,6 +8,7 @@ import (
 	"northmere.example/rebound/internal/decide/owner"
 	"northmere.example/rebound/internal/model/grid"
 	"northmere.example/rebound/internal/state/control"
+	"northmere.example/rebound/internal/state/shard"
 	"northmere.example/rebound/protocol"
 	"northmere.example/rebound/schema"
 )
@@ -90,6 +91,7 @@ func (b *Backend) Home(ctx context.Context, home string) (found schema.Home, err
 		view, err := b.query(ctx, holder, owner.Query{Home: home})
 		if err == nil {
 			found = *view.Home
+			found.Outstanding.Shards = len(b.behind([]grid.Shard{holder}))
 			b.Host.PeekControl(func(s *control.State) { s.DescribeHome(&found) })
 		}
 		return err
@@ -97,9 +99,13 @@ func (b *Backend) Home(ctx context.Context, home string) (found schema.Home, err
 	return found, err
 }
 
-// ReleaseHome implements api.Grid.
-func (b *Backend) ReleaseHome(ctx context.Context, by, home string, release schema.Release) error {
-	return b.order(ctx, by, release.RequestID, &control.FreeHome{Home: home, Reason: release.Reason})
+// Release implements api.Grid.
+func (b *Backend) Release(ctx context.Context, by, home string, release schema.Release) (bool, error) {
+	err := b.order(ctx, by, release.RequestID, &control.FreeHome{Home: home, Reason: release.Reason, Force: release.Force})
+	if schema.CodeOf(err) == shard.NoPlan {
+		return false, nil
+	}
+	return err == nil, err
 }
 
 // MoveHome implements api.Grid.

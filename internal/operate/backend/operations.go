@@ -92,7 +92,7 @@ func (b *Backend) Status(ctx context.Context) (status schema.Status, _ error) {
 		fleet := s.Directory.Summary()
 		status.Transformers, status.Homes, status.Devices = fleet.Transformers, fleet.Homes, fleet.Devices
 		status.TimeZone, status.Freeze = s.Settings().TimeZone, s.Freeze()
-		status.Freeze.Version = s.FreezeVersion()
+		status.Freeze.Version, status.Outstanding.Shards = s.FreezeVersion(), len(s.Behind())
 	})
 	status.Now, status.Speed, status.Health = b.Now(), b.Config.Cluster.Clock.Speed, health
 	return status, nil
@@ -113,6 +113,7 @@ func (b *Backend) StatusOf(ctx context.Context, shards []grid.Shard) (sum schema
 		sum.Reporting += part.Reporting
 		sum.LoadKW += part.LoadKW
 		sum.AtRiskKW += part.AtRiskKW
+		sum.Outstanding.Add(part.Outstanding)
 	}
 	return sum, nil
 }

@@ -220,4 +220,5 @@ func (s *session) writeChange(p page, change schema.ChangeRequest, result schema
 	}
 	p.row("Homes replanned", result.Homes)
 	p.row("Last plan ends", s.local(result.RecoveredBy))
+	p.outstanding(result.Outstanding)
 }

@@ -35,7 +35,7 @@ func newOptOutCommand() *cobra.Command {
 			if err != nil {
 				return err
 			}
-			return s.done(s.OptOut(s.ctx, args[0], schema.OptOut(span)),
+			return s.restricted(s.OptOut(s.ctx, args[0], schema.OptOut(span)), schema.OutstandingQuery{Home: args[0]},
 				"Home %s is opted out from %s until %s.", args[0], s.local(span.From), s.local(span.Until))
 		})
 	command.Flags().StringVar(&from, "from", "-1m", "`time`: "+timeForms)
@@ -65,7 +65,7 @@ func newMedicalCommand() *cobra.Command {
 	command := changing(&cobra.Command{Use: "medical HOME", Short: "Exclude a home on medical grounds, whatever imports say"},
 		func(s *session, args []string) error {
 			if !end {
-				return s.done(s.SetMedical(s.ctx, args[0], true), "Home %s is medically excluded.", args[0])
+				return s.restricted(s.SetMedical(s.ctx, args[0], true), schema.OutstandingQuery{Home: args[0]}, "Home %s is medically excluded.", args[0])
 			}
 			confirmed, err := s.confirmOnHome(args[0], "Its heating may be cut again, unless its imported row says that it is medical.")
 			if err != nil {
@@ -87,7 +87,7 @@ func newMoveCommand() *cobra.Command {
 			case imported:
 				return s.done(s.UseImportedTransformer(s.ctx, args[0]), "Home %s is behind its imported transformer.", args[0])
 			}
-			return s.done(s.MoveHome(s.ctx, args[0], schema.Move{Transformer: args[1]}), "Home %s is now behind %s.", args[0], args[1])
+			return s.restricted(s.MoveHome(s.ctx, args[0], schema.Move{Transformer: args[1]}), schema.OutstandingQuery{Home: args[0]}, "Home %s is now behind %s.", args[0], args[1])
 		})
 	command.Flags().BoolVar(&imported, "imported", false, "drop the correction, and go by what imports say")
 	return command
@@ -98,7 +98,7 @@ func unenrolHome(s *session, args []string) error {
 	if err != nil {
 		return err
 	}
-	return s.done(confirmed.UnenrolHome(s.ctx, args[0]), "Home %s is unenrolled.", args[0])
+	return s.restricted(confirmed.UnenrolHome(s.ctx, args[0]), schema.OutstandingQuery{Home: args[0]}, "Home %s is unenrolled.", args[0])
 }
 
 func enrolHome(s *session, args []string) error {

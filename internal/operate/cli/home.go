@@ -22,6 +22,7 @@ func showHome(s *session, args []string) error {
 
 func (s *session) writeHome(p page, home schema.Home) {
 	s.writeEnrolment(p, home)
+	p.outstanding(home.Outstanding)
 	p.gap()
 	s.writeDevices(p, home.Devices)
 }
@@ -53,9 +54,17 @@ func newReleaseCommand() *cobra.Command {
 	var release schema.Release
 	command := remote(&cobra.Command{Use: "release HOME", Short: "Free a home from its plans now, recorded as an override"},
 		func(s *session, args []string) error {
-			return s.done(howToRepeat(s.ReleaseHome(s.ctx, args[0], release), release.RequestID),
-				"Home %s is released as soon as its devices hear of it. If they are offline, the resident can override at the device.", args[0])
+			result, err := s.Release(s.ctx, args[0], release)
+			return s.show(result, howToRepeat(err, release.RequestID), func(p page) {
+				if !result.Released {
+					p.line("Home %s is under no plan, so there is nothing to release.", args[0])
+					return
+				}
+				p.line("Home %s is released as soon as its devices hear of it. If they are offline, the resident can override at the device.", args[0])
+				p.outstanding(result.Outstanding)
+			})
 		})
 	command.Flags().StringVar(&release.Reason, "reason", "", "for the record")
+	command.Flags().BoolVar(&release.Force, "force", false, "release it even if its transformer would pass its limit")
 	return requestIDFlag(command, &release.RequestID)
 }

@@ -26,7 +26,7 @@ func newAlarmCommand() *cobra.Command {
 }
 
 func newFreezeCommand() *cobra.Command {
-	return freezeCommand(true, "freeze", "Issue no new plans; devices follow the ones they hold", "New plans are frozen.")
+	return freezeCommand(true, "freeze", "Plan no new cuts; cancellations, exclusions and releases still reach homes", "New plans are frozen. Withdrawals still go out.")
 }
 
 func newUnfreezeCommand() *cobra.Command {
@@ -44,8 +44,9 @@ func showStatus(s *session, _ []string) error {
 		writeHealth(p, status.Health)
 		p.row("Fleet", grouped.Sprintf("%d homes behind %d transformers", status.Homes, status.Transformers))
 		if status.Freeze.Frozen {
-			p.row("Frozen", cmp.Or(status.Freeze.Reason, "no new plans are issued"))
+			p.row("Frozen", cmp.Or(status.Freeze.Reason, "no new cuts are planned"))
 		}
+		p.outstanding(status.Outstanding)
 		if status.AsOf.IsZero() {
 			p.row("Load", "unknown")
 			return

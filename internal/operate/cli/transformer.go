@@ -148,7 +148,8 @@ func newDerateCommand() *cobra.Command {
 			return s.done(howToRepeat(err, derate.RequestID), "%s has its imported limit.", args[0])
 		}
 		err := s.Derate(s.ctx, args[0], derate)
-		return s.done(howToRepeat(err, derate.RequestID), "The limit of %s is changed. Its ledger shows anything that is now at risk.", args[0])
+		return s.restricted(howToRepeat(err, derate.RequestID), schema.OutstandingQuery{Transformer: args[0]},
+			"The limit of %s is changed. Its ledger shows anything that is now at risk.", args[0])
 	})
 	command.Flags().Float64Var(&derate.LimitKW, "limit-kw", 0, "the new limit")
 	command.Flags().Float64Var(&derate.PctOfBefore, "pct", 0, "the new limit, as a percentage of the present one")

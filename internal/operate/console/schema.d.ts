@@ -10,9 +10,10 @@ declare namespace API {
   interface Call { ask_kw_per_home: number; duration_min: number; min_kw_per_home?: number; name?: string; rebound_ceiling_pct?: number; request_id: string; scope?: string[] | null; start: string }
   interface Change { admitted_kw?: number; at: string; by: string; by_min?: number; cancel?: boolean; end: string; request_id: string }
   interface ChangeRequest { by_min?: number; cancel?: boolean; dry_run?: boolean; request_id: string }
-  interface ChangeResult { booked_kw: number; dry_run?: boolean; event: Event; homes: number; moving_kw: number; recovered_by?: string }
+  interface ChangeResult { booked_kw: number; dry_run?: boolean; event: Event; homes: number; moving_kw: number; outstanding: Outstanding; recovered_by?: string }
   interface ClockStart { origin: string }
   interface Cluster { gateways?: string[] | null; generation: number; health: Health; members: Member[] | null; shards: Shard[] | null }
+  interface Confirmation { outstanding: Outstanding }
   interface Credential { device: string; password: string }
   interface CredentialsRequest { devices?: string[] | null; scope?: string[] | null }
   interface Derate { limit_kw?: number; pct_of_before?: number; request_id: string }
@@ -22,7 +23,7 @@ declare namespace API {
   interface Diff { added: number; changed: number; unchanged: number }
   interface Entry { action?: Action; at: string; device?: string; events?: number[] | null; figures?: BookingFigures; headroom?: Step[] | null; home?: string; kind: string; note?: Note; plan?: Plan; transformer?: string; version?: number }
   interface Event { admitted_kw: number; admitted_kw_per_home: number; asked_kw: number; call: Call; called_at: string; called_by: string; cancelled?: boolean; changes?: Change[] | null; decision: 'pending' | 'admitted' | 'scaled_down' | 'refused'; end: string; expected_kw: number; homes: number; id: number; limits?: Limit[] | null; phase: 'reserving' | 'scheduled' | 'cutting' | 'recovering' | 'ended'; reason?: string; revision: number; shed?: string; shortfall?: Shortfall }
-  interface EventStatus { as_of: string; at_risk_kw: number; booked_kw: number; devices: DeviceCounts; event: Event; homes: HomeCounts; missing_shards?: number; moving_kw: number; recovered_by?: string }
+  interface EventStatus { as_of: string; at_risk_kw: number; booked_kw: number; devices: DeviceCounts; event: Event; homes: HomeCounts; missing_shards?: number; moving_kw: number; outstanding?: Outstanding; recovered_by?: string }
   interface Fallback { on: number; period: number; until: number; wait: number }
   interface Fault { block?: string[] | null; clock_step_s?: number; disk_full?: boolean; fsync_ms?: number }
   interface Feeder { homes: number; name: string; region?: string; transformers: number }
@@ -33,7 +34,7 @@ declare namespace API {
   interface Gate { missing?: string[] | null; open: boolean; server: string }
   interface Health { problems?: string[] | null; server: string; servers: number; servers_up: number; state: 'healthy' | 'degraded' | 'down' }
   interface Heating { from?: string; limit_kw: number; loss_of_life_min: number; nameplate_kw: number; peak_hot_spot_c: number; proposed_limit_kw: number; transformer: string; until?: string }
-  interface Home { corrections?: HomeCorrections; devices: DeviceState[] | null; feeder: string; floor_below_c: number; id: string; medical?: boolean; opt_out_from?: string; opt_out_until?: string; opt_outs?: OptOut[] | null; transformer: string; unenrolled?: boolean; version?: number }
+  interface Home { corrections?: HomeCorrections; devices: DeviceState[] | null; feeder: string; floor_below_c: number; id: string; medical?: boolean; opt_out_from?: string; opt_out_until?: string; opt_outs?: OptOut[] | null; outstanding?: Outstanding; transformer: string; unenrolled?: boolean; version?: number }
   interface HomeCorrections { imported_transformer?: string; medical?: boolean }
   interface HomeCounts { armed: number; at_floor: number; held: number; overriding: number; planned: number; silent: number }
   interface ImportResult { changes?: RowChange[] | null; devices: Diff; dry_run?: boolean; homes: Diff; ignored_columns?: string[] | null; overruled?: number; overruled_rows?: RowChange[] | null; transformers: Diff }
@@ -51,6 +52,7 @@ declare namespace API {
   interface Operator { name: string; role: 'viewer' | 'operator' | 'admin'; version?: number }
   interface OperatorToken { name: string; role: 'viewer' | 'operator' | 'admin'; token: string; version?: number }
   interface OptOut { from?: string; until?: string }
+  interface Outstanding { reachable: number; shards: number; silent: number }
   interface Plan { adopt_by: number; boost?: number; boost_until?: number; caps?: Step[] | null; cut_end: number; discharge?: Step[] | null; events?: number[] | null; fallback: Fallback; floor_below?: number; reserve?: number; restart: number; version: number }
   interface Preview { as_of: string; homes: number; missing_shards?: number; offers: Offer[] | null; start: string }
   interface PreviewRequest { ask_kw_per_home?: number; durations_min: number[] | null; rebound_ceiling_pct?: number; scope?: string[] | null; start: string }
@@ -58,7 +60,8 @@ declare namespace API {
   interface Reduction { as_of: string; cut_kwh: number; end: string; event: number; firm_kw: number; homes: number; mean_kw: number; missing_shards?: number; parts?: ReductionPart[] | null; points: ReductionPoint[] | null; rebound_kwh: number; start: string }
   interface ReductionPart { homes: number; mean_kw: number; name: string; rebound_kwh: number }
   interface ReductionPoint { actual_kw: number; at: string; baseline_kw: number; error_kw: number; minutes: number; reduction_kw: number; unconfirmed_kw: number }
-  interface Release { reason?: string; request_id: string }
+  interface Release { force?: boolean; reason?: string; request_id: string }
+  interface ReleaseResult { outstanding: Outstanding; released: boolean }
   interface RowChange { change: string; id: string; table: string }
   interface RowError { id?: string; line?: number; message: string; table: string }
   interface SafeToStop { reason: string; safe: boolean; server: string }
@@ -68,7 +71,7 @@ declare namespace API {
   interface ShardMove { scope?: string[] | null; shards?: number[] | null; to?: string }
   interface Shed { duration_min: number; request_id: string }
   interface Shortfall { admitted_kw: number; at: string; causes: string[] | null; expected_kw: number; reason: string; since: string }
-  interface Status { as_of?: string; at_risk_kw: number; devices: number; freeze: Freeze; health: Health; homes: number; load_kw: number; now: string; reporting: number; speed?: number; time_zone: string; transformers: number }
+  interface Status { as_of?: string; at_risk_kw: number; devices: number; freeze: Freeze; health: Health; homes: number; load_kw: number; now: string; outstanding?: Outstanding; reporting: number; speed?: number; time_zone: string; transformers: number }
   interface Step { from: number; watts: number }
   interface Story { home: Home; lines: StoryLine[] | null }
   interface StoryLine { at: string; kind: string; override?: boolean; text: string }

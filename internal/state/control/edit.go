@@ -1,31 +1,9 @@
 package control
 
 import (
-	"fmt"
-
-	"northmere.example/rebound/internal/state/record"
 	"northmere.example/rebound/internal/state/shard"
 	"northmere.example/rebound/schema"
 )
-
-// FreeHome lifts a home's plans now, on its resident's behalf.
-//
-//wire:kind 13
-type FreeHome struct {
-	Home   string `wire:"1"`
-	Reason string `wire:"2"`
-}
-
-func (f *FreeHome) apply(s *State, c *Command) (Outcome, error) {
-	home, _, err := s.Directory.Home(f.Home)
-	if err != nil {
-		return Outcome{}, err
-	}
-	s.act(c, f.Home, shard.Action{Release: &shard.FreeHome{Home: f.Home, Action: record.Action{Operator: c.By, RequestID: c.RequestID, Reason: f.Reason}}})
-	// The shard puts the override in the home's own record, so this row does not name the home as its subject.
-	s.note(c, action{verb: schema.VerbRelease, transformer: home.Transformer, detail: fmt.Sprintf("home %s: %s", f.Home, f.Reason)})
-	return Outcome{}, nil
-}
 
 // Revoke ends a device's credential, by having its shard raise its serial.
 //

@@ -775,6 +775,9 @@ func (m *FreeHome) WriteWire(w *wire.Writer) {
 	if m.Reason != "" {
 		w.String(2, string(m.Reason))
 	}
+	if m.Force {
+		w.Bool(3, bool(m.Force))
+	}
 }
 
 // ReadWire is for package wire.
@@ -785,6 +788,8 @@ func (m *FreeHome) ReadWire(r *wire.Reader) {
 			wire.ReadString(r, &m.Home)
 		case 2:
 			wire.ReadString(r, &m.Reason)
+		case 3:
+			wire.ReadBool(r, &m.Force)
 		default:
 			r.Skip()
 		}
@@ -795,6 +800,7 @@ func (m *FreeHome) ReadWire(r *wire.Reader) {
 func (m *FreeHome) ClearWire() {
 	wire.Zero(&m.Home)
 	wire.Zero(&m.Reason)
+	wire.Zero(&m.Force)
 }
 
 // WriteWire is for package wire.

@@ -89,7 +89,7 @@ export const shed = (id, shed) => call('POST', path`/transformers/${id}/shed`, s
 
 /** @type {(home: string, event: string) => Promise<API.Story>} */
 export const story = (home, event) => call('GET', path`/homes/${home}/story?event=${event}`);
-/** @type {(home: string, release: API.Release) => Promise<void>} */
+/** @type {(home: string, release: API.Release) => Promise<API.ReleaseResult>} */
 export const release = (home, release) => call('POST', path`/homes/${home}/release`, release);
 /** @type {(home: string, optOut: API.OptOut, conditions: Conditions) => Promise<void>} */
 export const optOut = (home, optOut, conditions) => change('PUT', path`/homes/${home}/opt-out`, conditions, optOut);

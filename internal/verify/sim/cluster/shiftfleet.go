@@ -31,7 +31,8 @@ func (s *shift) release() {
 	home, asked := s.home().ID, s.now
 	id := s.newID("release " + home)
 	s.ask(id, func(ctx context.Context, b *backend.Backend) error {
-		return b.ReleaseHome(ctx, operatorName, home, schema.Release{RequestID: id})
+		_, err := b.Release(ctx, operatorName, home, schema.Release{RequestID: id})
+		return err
 	}, always, func() { s.watch.confirm(id, released(home, asked)) })
 }
 

@@ -6,7 +6,7 @@ import { h } from '../dom.js';
 import { age, clock, count, length, minuteMs, moment, mw, number, percent, perHome, power } from '../format.js';
 import { now } from '../session.js';
 import { confirmAction, control, empty, facts, field, heading, link, panel, select, table, tile } from '../widgets.js';
-import { alarmPanel, eventBadges, eventName, incomplete, promises, scopeName, transformerTable } from './shared.js';
+import { alarmPanel, eventBadges, eventName, incomplete, outstanding, promises, scopeName, transformerTable } from './shared.js';
 
 const lengthsOfChange = [15, 30, 60, 90, 120];
 /** Delivery under this share of what was admitted is flagged. */
@@ -29,6 +29,7 @@ export async function event(_, id) {
     h(event.decision === 'refused' ? 'p.problem' : 'p.muted', {}, event.reason),
     event.shortfall && h('p.problem.shortfall', {}, `${event.shortfall.reason} First seen ${moment(event.shortfall.since)}.`),
     incomplete(status.missing_shards || reduction.missing_shards),
+    outstanding(status.outstanding),
     h('div.tiles', {}, powerTiles(status, reduction), homeTiles(status)),
     charts(status, reduction),
     h('div.columns', {}, panel('Worst transformers', link(`/transformers?event=${event.id}`, 'More'), transformerTable(worst)), alarmPanel(alarms)),

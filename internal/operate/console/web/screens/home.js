@@ -5,6 +5,7 @@ import { h } from '../dom.js';
 import { age, clock, kw, minuteMs, moment, number, words } from '../format.js';
 import { badge, confirmAction, control, empty, exportButtons, field, heading, link, panel, table, transformerLink } from '../widgets.js';
 import { during, enrolment, optOutsOf } from './corrections.js';
+import { outstanding } from './shared.js';
 
 /** By the protocol's number. @type {[string, import('../widgets.js').Tone][]} */
 const modes = [['normal', ''], ['under a plan', 'active'], ['at the comfort floor', 'warning'], ['overridden', 'warning'], ['no clock', 'warning']];
@@ -22,6 +23,7 @@ export async function home(query, id) {
       optOut && badge(`opted out ${during(optOut)}`)],
     ['Transformer ', transformerLink(home.transformer), ` · feeder ${home.feeder} · comfort floor ${number(home.floor_below_c, 1)} °C below the setpoint`],
     control('button.release', 'Release this home…', () => release(home))),
+    outstanding(home.outstanding),
     panel('Devices', '', table(home.devices, {
       Device: device => device.id,
       Kind: device => words(device.kind),
@@ -51,11 +53,15 @@ function release(home) {
   const reason = /** @type {HTMLInputElement} */ (h('input', { maxlength: 500, onchange: event => event.stopPropagation() }));
   confirmAction({
     title: `Release home ${home.id}`,
-    fields: field('Reason, for the record', reason),
-    prepare: async (_, requestID) => ({
-      consequences: h('p', {}, 'Its devices run normally as soon as they hear of it, and this is recorded as an override. If they are silent, the resident can override at the device.'),
-      verb: 'Release',
-      act: () => api.release(home.id, { request_id: requestID, reason: reason.value }),
+    fields: [field('Reason, for the record', reason), field('Force it, even past the transformer’s limit', h('input', { type: 'checkbox', name: 'force' }))],
+    prepare: async ({ force }, requestID) => ({
+      consequences: h('p', {}, 'Its devices run normally as soon as they hear of it, and this is recorded as an override. If they are silent, the resident can override at the device. ',
+        force ? 'Its transformer may be overloaded.' : 'Its neighbours make room, and it is refused if they cannot.'),
+      verb: force ? 'Force the release' : 'Release',
+      act: async () => {
+        const { released } = await api.release(home.id, { request_id: requestID, reason: reason.value, force: Boolean(force) });
+        if (!released) alert(`Home ${home.id} is under no plan, so there was nothing to release.`);
+      },
     }),
   });
 }

@@ -5,7 +5,7 @@ import { h } from '../dom.js';
 import { clock, moment, mw, number, percent, power } from '../format.js';
 import { now, session } from '../session.js';
 import { confirmAction, control, field, heading, link, panel, table, tile } from '../widgets.js';
-import { alarmPanel, eventBadges, eventName, promises, scopeName, transformerTable } from './shared.js';
+import { alarmPanel, eventBadges, eventName, outstanding, promises, scopeName, transformerTable } from './shared.js';
 
 const mostEvents = 50;
 const fewReporting = 0.8;
@@ -25,6 +25,7 @@ export async function overview() {
       tile('Devices reporting', percent(status.reporting, status.devices), `${number(status.reporting)} of ${number(status.devices)}`,
         status.reporting < fewReporting * status.devices ? 'warning' : ''),
       tile('At risk', power(status.at_risk_kw), 'granted above headroom that has fallen', status.at_risk_kw > 0 ? 'critical' : '')),
+    outstanding(status.outstanding),
     panel('Latest events', '', table(events.slice(0, mostEvents), {
       Event: event => link(`/events/${event.id}`, eventName(event)),
       State: eventBadges,

@@ -40,6 +40,16 @@ export function incomplete(shards) {
   return h('p.problem', {}, shards ? `Incomplete: ${shards} shards did not answer, and their transformers are left out.` : '');
 }
 
+/** What confirmed changes have yet to reach. @param {API.Outstanding | undefined} left */
+export function outstanding(left) {
+  const parts = [
+    left?.reachable && count(left.reachable, 'reachable home'),
+    left?.silent && count(left.silent, 'silent home'),
+    left?.shards && `the homes of ${count(left.shards, 'shard')}`,
+  ].filter(Boolean);
+  return h('p.problem', {}, parts.length ? `A confirmed change is not yet in force in ${parts.join(', ')}.` : '');
+}
+
 /** @param {API.Transformer} t */
 export function transformerBadges(t) {
   return [

@@ -1,0 +1,54 @@
+package api
+
+import (
+	"context"
+
+	"github.com/danielgtaylor/huma/v2"
+
+	"northmere.example/rebound/schema"
+)
+
+// subject is a request that names the home or transformer which it changes.
+type subject interface {
+	subject() schema.OutstandingQuery
+}
+
+func (p HomePath) subject() schema.OutstandingQuery { return schema.OutstandingQuery{Home: p.Home} }
+
+func (p TransformerPath) subject() schema.OutstandingQuery {
+	return schema.OutstandingQuery{Transformer: p.Transformer}
+}
+
+func (s *service) routeOutstanding() {
+	answer(s, operation("GET /v1/outstanding", schema.RoleViewer, "outstanding", "Count the homes that confirmed changes have yet to reach"),
+		func(ctx context.Context, in *schema.OutstandingQuery) (schema.Outstanding, error) {
+			return s.backend.Outstanding(ctx, *in)
+		})
+}
+
+// restrict adds a route for a change that may have to take plans back from homes.
+func restrict[In subject](s *service, op huma.Operation, handle func(context.Context, *In) error) {
+	answer(s, op, func(ctx context.Context, in *In) (schema.Confirmation, error) {
+		if err := handle(ctx, in); err != nil {
+			return schema.Confirmation{}, err
+		}
+		return schema.Confirmation{Outstanding: s.outstandingAfter(ctx, (*in).subject())}, nil
+	})
+}
+
+// outstandingAfter counts what is left of a change that has been made. A failure to count must not hide that it has.
+func (s *service) outstandingAfter(ctx context.Context, query schema.OutstandingQuery) schema.Outstanding {
+	outstanding, err := s.backend.Outstanding(ctx, query)
+	if err != nil {
+		outstanding.Shards = max(outstanding.Shards, 1)
+	}
+	return outstanding
+}
+
+func (s *service) release(ctx context.Context, in *homeInput[schema.Release]) (schema.ReleaseResult, error) {
+	released, err := s.backend.Release(ctx, caller(ctx), in.Home, in.Body)
+	if err != nil {
+		return schema.ReleaseResult{}, err
+	}
+	return schema.ReleaseResult{Released: released, Outstanding: s.outstandingAfter(ctx, in.subject())}, nil
+}
