@@ -200,7 +200,7 @@ func correctTheHome(b browser, town apitest.Town) {
 	b.evaluate(`(input => (input.value = '2027-02-01T00:00', input.dispatchEvent(new Event('change', {bubbles: true}))))(document.querySelector('[name=until]'))`)
 	b.click("dialog button", "Add an opt-out")
 	b.await("h1", "until Feb 1, 00:00 EST")
-	confirm("End this opt-out", "and is now none")
+	confirm("End this opt-out", "no longer opted out from")
 
 	// Someone else changes the home while the dialog is open.
 	b.click("main button", "Unenrol")

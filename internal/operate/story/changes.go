@@ -3,6 +3,7 @@ package story
 import (
 	"cmp"
 	"fmt"
+	"slices"
 	"strings"
 	"time"
 
@@ -13,12 +14,13 @@ import (
 func (t Teller) describeChanges(entry schema.Entry) string {
 	parts := make([]string, len(entry.Action.Changes))
 	for i, change := range entry.Action.Changes {
-		old, now := cmp.Or(change.Old, "none"), cmp.Or(change.New, "none")
 		field, overruled := strings.CutPrefix(change.Field, "imported_")
+		parts[i] = fmt.Sprintf("%s was %s and is now %s", field, cmp.Or(change.Old, "none"), cmp.Or(change.New, "none"))
 		if field == "opt_outs" {
-			field, old, now = "opt-outs", t.optOuts(change.Old), t.optOuts(change.New)
+			before, after := strings.Fields(change.Old), strings.Fields(change.New)
+			parts[i] = strings.Join(slices.Concat(t.optOuts("no longer opted out", before, after), t.optOuts("opted out", after, before)), "; ")
 		}
-		if parts[i] = fmt.Sprintf("%s was %s and is now %s", field, old, now); overruled {
+		if overruled {
 			parts[i] = "in the imported row, " + parts[i]
 		}
 	}
@@ -28,8 +30,8 @@ func (t Teller) describeChanges(entry schema.Entry) string {
 	return strings.Join(parts, "; ")
 }
 
-// optOuts gives the spans of a schema.FieldChange in local time.
-func (t Teller) optOuts(spans string) string {
+// optOuts words, in local time, those spans of a schema.FieldChange that are not among others.
+func (t Teller) optOuts(words string, spans, others []string) (parts []string) {
 	local := func(text string) string {
 		at, err := time.Parse(time.RFC3339, text)
 		if err != nil {
@@ -37,10 +39,10 @@ func (t Teller) optOuts(spans string) string {
 		}
 		return at.In(t.Zone).Format("2 Jan 2006 15:04 MST")
 	}
-	var parts []string
-	for span := range strings.FieldsSeq(spans) {
-		from, until, _ := strings.Cut(span, "/")
-		parts = append(parts, local(from)+" to "+local(until))
+	for _, span := range spans {
+		if from, until, _ := strings.Cut(span, "/"); !slices.Contains(others, span) {
+			parts = append(parts, fmt.Sprintf("%s from %s to %s", words, local(from), local(until)))
+		}
 	}
-	return cmp.Or(strings.Join(parts, ", "), "none")
+	return parts
 }
