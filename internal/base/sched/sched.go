@@ -84,9 +84,7 @@ func (Machine) Go(task func()) { go task() }
 // Wait implements Scheduler.
 func (Machine) Wait(ctx context.Context, d time.Duration, signals ...<-chan struct{}) Woken {
 	var each [2]<-chan struct{}
-	for i, signal := range signals {
-		each[i] = signal
-	}
+	copy(each[:], signals)
 	var timeout <-chan time.Time
 	if d < Forever {
 		timer := time.NewTimer(d)
