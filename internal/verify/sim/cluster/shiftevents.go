@@ -29,7 +29,8 @@ func (s *shift) callAt(start protocol.Minute, minutes int, scope schema.Scope) {
 }
 
 func (s *shift) shed() {
-	shed, transformer := schema.Shed{RequestID: s.newID("shed"), DurationMin: 30}, s.transformer().ID
+	transformer := s.transformer().ID
+	shed := schema.Shed{RequestID: s.newID("shed " + transformer), DurationMin: 30}
 	now := s.clock().Minute()
 	s.admit(&event{name: shed.RequestID, start: now, end: now + protocol.Horizon}, func(ctx context.Context, b *backend.Backend) (schema.Event, error) {
 		return b.Shed(ctx, operatorName, transformer, shed)
