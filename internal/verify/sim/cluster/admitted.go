@@ -29,8 +29,10 @@ func (p *promises) add(latest promise, asked millis) {
 	if most := p.most(latest.from, latest.until, asked); latest.kw > most {
 		fail("admitted kW exceeds what can be given: %s has %.1f kW, and the homes that were not excluded when it was called have %.1f", latest.event.name, latest.kw, most)
 	}
+	if p.expectCut(latest); latest.event.shed {
+		return // it takes what it needs from other events, which then show the loss
+	}
 	p.made = append(p.made, latest)
-	p.expectCut(latest)
 	for _, other := range p.made {
 		m, total := max(other.from, latest.from), 0.0
 		var names []string

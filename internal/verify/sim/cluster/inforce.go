@@ -23,6 +23,8 @@ type inForce struct {
 	duties  []*duty
 	// restricted means that the office has asked for something that may take kW from any event.
 	restricted bool
+	// deratings holds the transformers that it has asked to derate.
+	deratings map[string]bool
 }
 
 // device is what is known of one from outside.
@@ -36,6 +38,7 @@ type device struct {
 	governed      bool
 	// Once the office has asked to move it or to revoke its password, it may be elsewhere or out of reach.
 	moved, revoked bool
+	excuse         *excuse
 }
 
 type sentPlan struct {
@@ -73,10 +76,11 @@ type event struct {
 	shortened map[*duty]protocol.Minute
 	// lowered means that the office has asked to shorten or cancel it.
 	lowered bool
+	shed    bool
 }
 
 func newInForce(f *fleet) *inForce {
-	w := &inForce{fleet: f, byID: map[string]*device{}}
+	w := &inForce{fleet: f, byID: map[string]*device{}, deratings: map[string]bool{}}
 	rows := f.world.Fleet(f.world.TransformersIn(nil))
 	w.devices = make([]*device, f.homes.Ports())
 	for _, row := range rows.Devices {
@@ -181,17 +185,17 @@ func (w *inForce) checkCuts(d *device, now protocol.Minute) {
 	}
 	plan := d.holds.Plan
 	for m := max(now+1, wantedUntil); m < plan.CutEnd; m++ {
-		if cuts(plan, m) {
+		if cuts(plan, m) && !w.excused(d) {
 			w.blame(d, cause, fmt.Sprintf("is still to be cut in minute %d", m))
 		}
 	}
-	// A home that has been cut waits for its turns. One that has not has nothing to wait for, though it may preheat in turns.
+	// A home that has been cut waits for its turns. One that has not has nothing to wait for, though a later event may hold it early.
 	const longestWait = 30
 	run := 0
 	for m := now + 1; !d.governed && m < min(wantedFrom, plan.End()); m++ {
 		if run++; !cuts(plan, m) {
 			run = 0
-		} else if run >= longestWait || wantedUntil == 0 {
+		} else if (wantedUntil == 0 || run >= longestWait && d.holds.first < cause.confirmed) && !w.excused(d) {
 			w.blame(d, cause, fmt.Sprintf("has not been held yet, and is to be in minute %d", m))
 		}
 	}
@@ -216,71 +220,4 @@ func (w *inForce) wanted(e *event, d *device) (end protocol.Minute, cause *duty)
 
 func cuts(plan *protocol.Plan, m protocol.Minute) bool {
 	return plan.Caps.At(m) == 0 || plan.Discharge.At(m) > 0
-}
-
-// released is the duty to lift the plans that a home had been sent when its release was asked for.
-func released(home string, asked millis) func(*device, millis) string {
-	return func(d *device, _ millis) string {
-		if d.home == home && d.holds.first < asked {
-			return "still holds its plan"
-		}
-		return ""
-	}
-}
-
-// revoked is the duty to send a device nothing more.
-func revoked(id string) func(*device, millis) string {
-	return func(d *device, due millis) string {
-		if d.id == id && d.holds.first > due {
-			return "has been given a new plan"
-		}
-		return ""
-	}
-}
-
-// moved is the duty to book a home's new plans on its new transformer.
-func moved(home, to string) func(*device, millis) string {
-	return func(d *device, due millis) string {
-		if d.home == home && d.holds.first > due && d.holds.transformer != to {
-			return "has a new plan from " + d.holds.transformer
-		}
-		return ""
-	}
-}
-
-// frozen is the duty to start no new cut.
-func frozen(d *device, due millis) string {
-	servedBefore := func(id protocol.EventID) bool {
-		return slices.ContainsFunc(d.sent, func(p sentPlan) bool { return p.first <= due && slices.Contains(p.Events, id) })
-	}
-	for _, id := range d.holds.Events {
-		if d.holds.first > due && len(d.holds.Caps) > 0 && !servedBefore(id) {
-			return fmt.Sprintf("has been given a plan for event %d", id)
-		}
-	}
-	return ""
-}
-
-// derated is the duty to keep the turns behind a transformer within a limit. It counts the devices that it has had time to reach.
-func (w *inForce) derated(what, transformer string, limit protocol.Watts) *duty {
-	u := w.confirm(what, nil)
-	counts := func(d *device) bool { return d.transformer == transformer && !d.moved && d.holds != nil && u.binds(d) }
-	u.broken = func(d *device, _ millis) string {
-		for _, step := range d.holds.Caps {
-			if !counts(d) || step.From <= w.clock().Minute() {
-				continue
-			}
-			var turns protocol.Watts
-			for _, other := range w.devices {
-				if counts(other) {
-					turns += max(0, other.holds.Caps.At(step.From))
-				}
-			}
-			if turns > limit {
-				return fmt.Sprintf("and its neighbours have turns of %d W in minute %d", turns, step.From)
-			}
-		}
-		return ""
-	}
-	return u
 }

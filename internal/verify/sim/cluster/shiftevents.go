@@ -32,7 +32,7 @@ func (s *shift) shed() {
 	transformer := s.transformer().ID
 	shed := schema.Shed{RequestID: s.newID("shed " + transformer), DurationMin: 30}
 	now := s.clock().Minute()
-	s.admit(&event{name: shed.RequestID, start: now, end: now + protocol.Horizon}, func(ctx context.Context, b *backend.Backend) (schema.Event, error) {
+	s.admit(&event{name: shed.RequestID, shed: true, start: now, end: now + protocol.Horizon}, func(ctx context.Context, b *backend.Backend) (schema.Event, error) {
 		return b.Shed(ctx, operatorName, transformer, shed)
 	})
 }

@@ -105,7 +105,7 @@ func (s *shift) derate() { s.derateTransformer(s.transformer()) }
 
 func (s *shift) derateTransformer(t *grid.Transformer) {
 	id, limit := s.newID("derate "+t.ID), t.Limit/2+protocol.Watts(s.random.IntN(int(t.Limit/4)))
-	s.watch.restricted = true
+	s.watch.restricted, s.watch.deratings[t.ID] = true, true
 	about, _ := s.about("limit " + t.ID)
 	about.lapse()
 	s.set("limit "+t.ID, id, func(ctx context.Context, b *backend.Backend) error {

@@ -1,0 +1,75 @@
+package cluster
+
+import (
+	"fmt"
+	"slices"
+
+	"northmere.example/rebound/protocol"
+)
+
+// released is the duty to lift the plans that a home had been sent when its release was asked for.
+func released(home string, asked millis) func(*device, millis) string {
+	return func(d *device, _ millis) string {
+		if d.home == home && d.holds.first < asked {
+			return "still holds its plan"
+		}
+		return ""
+	}
+}
+
+// revoked is the duty to send a device nothing more.
+func revoked(id string) func(*device, millis) string {
+	return func(d *device, due millis) string {
+		if d.id == id && d.holds.first > due {
+			return "has been given a new plan"
+		}
+		return ""
+	}
+}
+
+// moved is the duty to book a home's new plans on its new transformer.
+func moved(home, to string) func(*device, millis) string {
+	return func(d *device, due millis) string {
+		if d.home == home && d.holds.first > due && d.holds.transformer != to {
+			return "has a new plan from " + d.holds.transformer
+		}
+		return ""
+	}
+}
+
+// frozen is the duty to start no new cut.
+func frozen(d *device, due millis) string {
+	servedBefore := func(id protocol.EventID) bool {
+		return slices.ContainsFunc(d.sent, func(p sentPlan) bool { return p.first <= due && slices.Contains(p.Events, id) })
+	}
+	for _, id := range d.holds.Events {
+		if d.holds.first > due && len(d.holds.Caps) > 0 && !servedBefore(id) {
+			return fmt.Sprintf("has been given a plan for event %d", id)
+		}
+	}
+	return ""
+}
+
+// derated is the duty to keep the turns behind a transformer within a limit. It counts the devices that it has had time to reach.
+func (w *inForce) derated(what, transformer string, limit protocol.Watts) *duty {
+	u := w.confirm(what, nil)
+	counts := func(d *device) bool { return d.transformer == transformer && !d.moved && d.holds != nil && u.binds(d) }
+	u.broken = func(d *device, _ millis) string {
+		for _, step := range d.holds.Caps {
+			if !counts(d) || step.From <= w.clock().Minute() {
+				continue
+			}
+			var turns protocol.Watts
+			for _, other := range w.devices {
+				if counts(other) {
+					turns += max(0, other.holds.Caps.At(step.From))
+				}
+			}
+			if turns > limit {
+				return fmt.Sprintf("and its neighbours have turns of %d W in minute %d", turns, step.From)
+			}
+		}
+		return ""
+	}
+	return u
+}
