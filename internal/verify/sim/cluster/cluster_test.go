@@ -21,17 +21,11 @@ var (
 	first  = flag.Uint64("first", 1, "the first seed")
 	replay = flag.Uint64("replay", 0, "a seed to run alone, with a trace")
 	enough = flag.Int("enough", 5, "how many failures end a run")
-	orders = flag.Bool("orders", false, "run TestOrders")
 )
 
 func TestSeeds(t *testing.T) { runSeeds(t, cluster.Run, cmp.Or(*seeds, 100)) }
 
-func TestOrders(t *testing.T) {
-	if !*orders {
-		t.Skip("the dispatcher does not pass these checks yet; run them with -orders")
-	}
-	runSeeds(t, cluster.RunOrders, cmp.Or(*seeds, 40))
-}
+func TestOrders(t *testing.T) { runSeeds(t, cluster.RunOrders, cmp.Or(*seeds, 40)) }
 
 func runSeeds(t *testing.T, run func(uint64, io.Writer) (cluster.Result, error), count uint64) {
 	if *replay != 0 {
@@ -71,12 +65,16 @@ func runSeeds(t *testing.T, run func(uint64, io.Writer) (cluster.Result, error),
 }
 
 func TestASeedReplaysExactly(t *testing.T) {
-	for seed := range uint64(8) {
-		once, err := cluster.Run(seed, nil)
+	for seed := range uint64(12) {
+		run := cluster.Run
+		if seed >= 8 {
+			run = cluster.RunOrders
+		}
+		once, err := run(seed, nil)
 		if err != nil {
 			t.Fatal(err)
 		}
-		if again, _ := cluster.Run(seed, nil); once.Digest != again.Digest || !maps.Equal(once.Counts, again.Counts) {
+		if again, _ := run(seed, nil); once.Digest != again.Digest || !maps.Equal(once.Counts, again.Counts) {
 			t.Errorf("seed %d ran differently the second time", seed)
 		}
 	}

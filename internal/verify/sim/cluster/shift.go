@@ -49,9 +49,9 @@ func (o *office) planShift(watch *inForce) {
 		}
 	}
 	if o.chance(0.3) {
-		o.at(0, 40, func() {
+		o.at(0, 15, func() {
 			for range 12 {
-				s.pollPreviews(o.now + 30*second)
+				s.pollPreviews(o.now + 60*second)
 			}
 		})
 	}
