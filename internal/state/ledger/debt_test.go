@@ -65,7 +65,9 @@ func heldOff(from, until protocol.Minute) protocol.Schedule {
 func together(int) protocol.Schedule { return heldOff(cutStart, coldEnd) }
 
 // inFours frees four homes at a time, as the last four have caught up.
-func inFours(i int) protocol.Schedule { return heldOff(cutStart, coldEnd+[]protocol.Minute{0, 120, 300, 600, 960}[i/4]) }
+func inFours(i int) protocol.Schedule {
+	return heldOff(cutStart, coldEnd+[]protocol.Minute{0, 120, 300, 600, 960}[i/4])
+}
 
 func TestColdHomesAreNotFreedTogether(t *testing.T) {
 	for name, caps := range map[string]func(int) protocol.Schedule{

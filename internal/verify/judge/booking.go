@@ -104,6 +104,9 @@ func (b *booking) judge(at protocol.Instant, tally *Tally) {
 	var sums, own []demand
 	for i := range b.parties {
 		p := &b.parties[i]
+		if p.log.acked > p.Issued {
+			continue // a reserved plan is sent late, and this neighbour has since left the plans that it was booked beside
+		}
 		own, normal = p.after(own[:0], b.Minute), normal+p.normal
 		sums = append(sums, make([]demand, max(0, len(own)-len(sums)))...)
 		for k, d := range own {
