@@ -3,6 +3,7 @@ package client
 import (
 	"context"
 	"io"
+	"net/url"
 
 	"northmere.example/rebound/schema"
 )
@@ -37,9 +38,16 @@ func (c *Client) Settings(ctx context.Context) (schema.Settings, error) {
 	return fetch[schema.Settings](ctx, c, get(pathOf("settings"), nil))
 }
 
-// SetSettings replaces the cluster's options.
+// SetSettings replaces the cluster's options. It refuses to shorten the retention.
 func (c *Client) SetSettings(ctx context.Context, settings schema.Settings) error {
 	return c.do(ctx, put(pathOf("settings"), settings))
+}
+
+// ConfirmSettings is SetSettings, and may shorten the retention. Older records are erased a day later.
+func (c *Client) ConfirmSettings(ctx context.Context, settings schema.Settings) error {
+	r := put(pathOf("settings"), settings)
+	r.query = url.Values{"confirm": {"true"}}
+	return c.do(ctx, r)
 }
 
 // SetFreeze stops or resumes the issuing of new plans.

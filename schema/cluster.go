@@ -46,6 +46,9 @@ type Member struct {
 	Transformers int `json:"transformers"`
 
 	CertificateExpires time.Time `json:"certificate_expires,omitzero"`
+
+	ClockAheadS  float64 `json:"clock_ahead_s,omitempty" doc:"How far its wall clock is ahead of the cluster's time, if it is over 2 s off. Negative means behind."`
+	ClockDoubted bool    `json:"clock_doubted,omitempty" doc:"It is not sure of the time, so it grants nothing."`
 }
 
 // Shard is a set of transformers with one owner.

@@ -35,6 +35,14 @@ func (c Clock) At(t time.Time) protocol.Instant {
 	return c.Start.Add(c.Scaled(t.Sub(c.Origin)))
 }
 
+// When is the inverse of At. It fails for zero, and for the time at which a simulated clock stands.
+func (c Clock) When(at protocol.Instant) (time.Time, bool) {
+	if !c.Simulated() {
+		return at.Time(), at != 0
+	}
+	return c.Origin.Add(c.Real(at.Sub(c.Start))), !c.Origin.IsZero() && at > c.Start
+}
+
 // Scaled returns how far c advances in the machine's duration d.
 func (c Clock) Scaled(d time.Duration) protocol.Millis {
 	return protocol.Millis(float64(d) * c.rate() / float64(time.Millisecond))

@@ -2,51 +2,52 @@ package host
 
 import (
 	"context"
+	"hash/crc32"
+	"slices"
 	"sync/atomic"
 	"time"
 
 	"northmere.example/rebound/internal/base/clock"
+	"northmere.example/rebound/internal/base/sched"
+	"northmere.example/rebound/internal/cluster/timekeeper"
+	"northmere.example/rebound/internal/model/grid"
+	"northmere.example/rebound/internal/state/control"
 	"northmere.example/rebound/protocol"
+	"northmere.example/rebound/schema"
 )
 
 const (
-	clockCheck = 100 * time.Millisecond
-	// clockQuarantine is how long a clock that has jumped is doubted, so that it has been compared afresh.
-	clockQuarantine = 5 * time.Second
+	// Servers vote on the time at every clockCheck while something is amiss, and otherwise at every clockRest.
+	clockCheck = 200 * time.Millisecond
+	clockRest  = 2 * time.Second
+	// clockTimeout bounds the wait for a peer's reading, and for the trust that a call needs.
+	clockTimeout = time.Second
+	// witnessesInABatch is how many of a batch's reports or readings are heard on the time.
+	witnessesInABatch = 8
 )
 
-// MachineClock is the cluster's time on this server. It runs on the machine's monotonic
-// timer, and follows the machine's wall clock only while the peers agree with that.
-// So a wall clock that jumps moves no plan, even before the jump is noticed.
-type MachineClock struct {
-	base    clock.Clock
-	started time.Time
+var errClockDoubted = schema.Errorf(schema.Unavailable, "the leader is not sure of the time; see 'rebound cluster show', and correct the clocks that it names")
 
+// MachineClock is the cluster's time on a real machine.
+type MachineClock struct {
+	*timekeeper.Keeper
+	base   clock.Clock
 	origin atomic.Int64 // protocol.Instant at which a simulation's clock started, or zero
 	step   atomic.Int64 // time.Duration added to the wall clock by an injected fault
-	// adopted is how far the wall clock was from the timer when last trusted.
-	adopted atomic.Int64
-	trusted atomic.Bool
 }
 
 func newClock(base clock.Clock) *MachineClock {
-	c := &MachineClock{base: base, started: time.Now()}
-	c.trusted.Store(true)
+	c := &MachineClock{base: base}
+	c.Keeper = timekeeper.New(timekeeper.Machine{
+		Wall: c.wall, Timer: sched.Machine{}.Elapsed, Calendar: func() clock.Clock { return startedAt(base, protocol.Instant(c.origin.Load())) },
+	})
 	return c
-}
-
-// Now returns the present moment.
-func (c *MachineClock) Now() protocol.Instant {
-	return startedAt(c.base, protocol.Instant(c.origin.Load())).At(c.started.Round(0).Add(c.elapsed() + time.Duration(c.adopted.Load())))
-}
-
-// Trusted reports whether this server may grant, and tell devices the time.
-func (c *MachineClock) Trusted() bool {
-	return c.trusted.Load() && (c.drift()-time.Duration(c.adopted.Load())).Abs() <= c.tolerance()
 }
 
 // Step moves this server's wall clock by d of the cluster's time. It is for simulations.
 func (c *MachineClock) Step(d protocol.Millis) { c.step.Add(int64(c.base.Real(d))) }
+
+func (c *MachineClock) wall() time.Time { return time.Now().Round(0).Add(time.Duration(c.step.Load())) }
 
 func startedAt(base clock.Clock, origin protocol.Instant) clock.Clock {
 	if origin != 0 {
@@ -55,43 +56,118 @@ func startedAt(base clock.Clock, origin protocol.Instant) clock.Clock {
 	return base
 }
 
-// machine reads the wall clock, as the peers see it.
-func (c *MachineClock) machine() time.Time {
-	return time.Now().Round(0).Add(time.Duration(c.step.Load()))
+// Unproven returns how much of the time on Clock may not have passed.
+func (h *Host) Unproven() protocol.Millis {
+	if h.with.Keeper == nil {
+		return 0
+	}
+	return h.with.Keeper.Unproven()
 }
 
-func (c *MachineClock) elapsed() time.Duration { return time.Since(c.started) }
-
-func (c *MachineClock) tolerance() time.Duration { return c.base.Real(protocol.ClockTolerance) }
-
-// drift returns how much further the wall clock has gone than the timer.
-func (c *MachineClock) drift() time.Duration {
-	now := time.Now()
-	return now.Round(0).Sub(c.started.Round(0)) - now.Sub(c.started) + time.Duration(c.step.Load())
-}
-
-// watchClock decides whether to trust the clock. A server that does not hands its shards to the others.
-func (s *Server) watchClock(ctx context.Context) {
-	c := s.Clock
-	var last, doubtUntil time.Duration
-	for s.pause(ctx, s.UntilBeat(clockCheck), nil) {
-		drift := c.drift()
-		if (drift - last).Abs() > c.tolerance() {
-			doubtUntil = c.elapsed() + clockQuarantine
-		}
-		last = drift
-		trusted := c.elapsed() >= doubtUntil && s.Node.ClockAgrees(c.tolerance())
-		if trusted {
-			c.adopted.Store(int64(drift))
-		}
-		if c.trusted.Swap(trusted) == trusted {
-			continue
-		}
-		s.Node.SetWilling(trusted)
-		if trusted {
-			s.log.Info("this server's clock agrees with its peers' again")
-		} else {
-			s.log.Warn("this server's clock has jumped or disagrees with its peers', so it grants nothing and tells no device the time")
+// WallError returns how far this server's wall clock is ahead of the cluster's time, or zero if it is within tolerance.
+func (h *Host) WallError() protocol.Millis {
+	if k := h.with.Keeper; k != nil {
+		if off := k.WallError(); max(off, -off) > protocol.ClockTolerance {
+			return off
 		}
 	}
+	return 0
+}
+
+func (h *Host) clockJumps() uint64 {
+	if h.with.Keeper == nil {
+		return 0
+	}
+	return h.with.Keeper.Jumps()
+}
+
+// keepTime votes until ctx ends. A server that stays unsure of the time hands its shards to the others.
+func (h *Host) keepTime(ctx context.Context) {
+	if h.AwaitReady(ctx) != nil {
+		return
+	}
+	willing, votedAt, trustedAt := true, h.Elapsed(), h.Elapsed()
+	for h.pause(ctx, h.UntilBeat(clockCheck), nil) {
+		if !h.Clock.Trusted() || h.WallError() != 0 || h.Elapsed()-votedAt >= clockRest {
+			votedAt = h.Elapsed()
+			h.voteOnTime(ctx)
+		}
+		if h.Clock.Trusted() {
+			trustedAt = h.Elapsed()
+		}
+		if willing == (h.Elapsed()-trustedAt < clockTimeout) {
+			continue
+		}
+		willing = !willing
+		if h.with.SetWilling(willing); willing {
+			h.log.Info("this server is sure of the time again")
+		} else {
+			h.log.Warn("this server is not sure of the time, so it grants nothing and tells no device the time")
+		}
+	}
+}
+
+func (h *Host) voteOnTime(ctx context.Context) {
+	ctx, cancel := h.WithTimeout(ctx, clockTimeout)
+	defer cancel()
+	members, k := h.Node.Status().Members, h.with.Keeper
+	peers := make([]timekeeper.Peer, len(members))
+	sched.Each(h, len(members), func(i int) {
+		if asked := h.Elapsed(); members[i].Reachable && members[i].ID != h.Node.ID() {
+			if a, err := h.call(ctx, members[i].ID, &call{Time: true}); err == nil {
+				peers[i] = timekeeper.Peer{Reading: a.Time, Asked: asked, Answered: h.Elapsed()}
+			}
+		}
+	})
+	peers = slices.DeleteFunc(peers, func(p timekeeper.Peer) bool { return p.Reading == nil })
+	voters, _ := CountVoters(h.Node.Status(), "")
+	jumps, before := k.Jumps(), k.Now()
+	h.PeekControl(func(s *control.State) {
+		k.Vote(peers, voters, timekeeper.Log{At: s.Swept(), Passed: s.Passed(), Devices: s.DeviceCount(), Events: s.HasEvents(), Busy: s.Busy})
+	})
+	if k.Jumps() != jumps {
+		h.log.Warn("this server's time has moved", "from", before.Time(), "to", k.Now().Time(), "unproven", k.Unproven().Duration())
+	}
+}
+
+// awaitTrust gives a clock that is being checked a moment to be found right.
+func (h *Host) awaitTrust(ctx context.Context) error {
+	for giveUp := h.Elapsed() + clockTimeout; !h.Clock.Trusted(); {
+		if h.Elapsed() > giveUp || !h.pause(ctx, retryPause, nil) {
+			return errClockDoubted
+		}
+	}
+	return nil
+}
+
+// hearDevice lets a report bear witness to the time.
+func (g *Shard) hearDevice(slot grid.Slot, report *protocol.Report) {
+	if k := g.host.with.Keeper; k != nil {
+		k.HearDevice(uint32(slot)+7*uint32(g.id), report.At)
+	}
+}
+
+// hearMeters lets the last of some readings, which are most likely the latest, bear witness to the time.
+func (g *Shard) hearMeters(readings []grid.MeterReading) {
+	if k := g.host.with.Keeper; k != nil {
+		for _, r := range readings[max(0, len(readings)-witnessesInABatch):] {
+			k.HearMeter(crc32.ChecksumIEEE([]byte(r.Transformer)), r.End)
+		}
+	}
+}
+
+// now is the time for the owner, which never sees it leap: it stands still until another owner begins.
+func (g *Shard) now() protocol.Instant {
+	if now := g.clock.Now(); g.jumps == g.host.clockJumps() {
+		g.lastNow = now
+	}
+	return g.lastNow
+}
+
+// MachineTime is Clock's time as a right wall clock would show it, even in a simulation. Certificates are dated by it.
+func (h *Host) MachineTime() time.Time {
+	if h.with.Keeper == nil {
+		return h.Clock.Now().Time()
+	}
+	return h.with.Keeper.MachineTime()
 }

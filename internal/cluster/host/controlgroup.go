@@ -205,6 +205,7 @@ func (g *controlGroup) step(k *coordination) (effects coordinator.Effects, idle 
 	if found := g.host.with.Found; found != nil && !g.state.Founded() {
 		return coordinator.Effects{Proposals: []*control.Command{{At: g.host.Clock.Now(), Change: found}}}, true
 	}
+	k.TrustClock(g.host.Clock.Trusted(), g.host.Unproven())
 	return k.Step(g.host.Clock.Now(), g.host.timer()), k.Idle()
 }
 
@@ -225,8 +226,10 @@ func (g *controlGroup) ask(ctx context.Context, k *coordination, request coordin
 
 // propose stamps a command with the leader's time, and commits it.
 func (g *controlGroup) propose(ctx context.Context, command control.Command) (control.Outcome, error) {
-	if command.NeedsTrustedClock() && !g.host.Clock.Trusted() {
-		return control.Outcome{}, schema.Errorf(schema.Unavailable, "the leader's clock disagrees with its peers'; correct the servers' clocks")
+	if command.NeedsTrustedClock() {
+		if err := g.host.awaitTrust(ctx); err != nil {
+			return control.Outcome{}, err
+		}
 	}
 	if g.term.Load() == 0 {
 		return control.Outcome{}, replica.ErrNotLeader

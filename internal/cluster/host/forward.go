@@ -9,6 +9,7 @@ import (
 	"northmere.example/rebound/internal/base/sched"
 	"northmere.example/rebound/internal/base/wire"
 	"northmere.example/rebound/internal/cluster/replica"
+	"northmere.example/rebound/internal/cluster/timekeeper"
 	"northmere.example/rebound/internal/decide/owner"
 	"northmere.example/rebound/internal/model/grid"
 	"northmere.example/rebound/internal/state/control"
@@ -34,17 +35,19 @@ type call struct {
 	Renew    bool                `wire:"5"`
 	Index    bool                `wire:"6"` // asks for the control group's
 	// For, if not zero, asks the server to pass the call on to that one, which the caller has no link to.
-	For replica.ServerID `wire:"7"`
+	For  replica.ServerID `wire:"7"`
+	Time bool             `wire:"20"`
 }
 
 // answer is the reply to a call.
 type answer struct {
 	// Err has an empty code on success.
-	Err         schema.Error    `wire:"1"`
-	Outcome     control.Outcome `wire:"2"`
-	Reply       *owner.Reply    `wire:"3"`
-	Description *Description    `wire:"4"`
-	Index       uint64          `wire:"5"`
+	Err         schema.Error        `wire:"1"`
+	Outcome     control.Outcome     `wire:"2"`
+	Reply       *owner.Reply        `wire:"3"`
+	Description *Description        `wire:"4"`
+	Index       uint64              `wire:"5"`
+	Time        *timekeeper.Reading `wire:"20"`
 }
 
 // Submit commits a control command, on whichever server leads, and repeats it through a change of leader.
@@ -229,6 +232,8 @@ func (h *Host) serve(ctx context.Context, c *call) (a answer, err error) {
 	switch g := h.Shard(c.Shard); {
 	case c.Renew:
 		err = h.with.RenewCertificate()
+	case c.Time:
+		a.Time = h.with.Keeper.Reading()
 	case c.Index:
 		a.Index = h.control.leadingIndex()
 	case c.Command != nil:
@@ -240,7 +245,7 @@ func (h *Host) serve(ctx context.Context, c *call) (a answer, err error) {
 	case c.Request != nil:
 		a.Reply, err = g.request(ctx, *c.Request)
 	default:
-		err = g.send(g.inputs, meter(c.Readings))
+		err = g.send(g.inputs, g.meter(c.Readings))
 	}
 	return a, err
 }

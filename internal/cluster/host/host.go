@@ -21,6 +21,7 @@ import (
 	"northmere.example/rebound/internal/base/wire"
 	"northmere.example/rebound/internal/cluster/identity"
 	"northmere.example/rebound/internal/cluster/replica"
+	"northmere.example/rebound/internal/cluster/timekeeper"
 	"northmere.example/rebound/internal/model/grid"
 	"northmere.example/rebound/internal/state/control"
 	"northmere.example/rebound/internal/state/shard"
@@ -61,7 +62,7 @@ type Link interface {
 	Kick(...grid.Route)
 }
 
-// Surroundings is what a host runs in. The fields from Describe on are optional.
+// Surroundings is what a host runs in. The fields from Keeper on are optional.
 type Surroundings struct {
 	Shards    int
 	Scheduler sched.Scheduler
@@ -74,6 +75,10 @@ type Surroundings struct {
 	// Found, on a founding server, gives a new cluster its first admin.
 	Found *control.Found
 
+	// Keeper is what Clock reads, unless that is always right. The host gives it witnesses and holds its votes.
+	// SetWilling goes with it, and is described on replica.Node.
+	Keeper     *timekeeper.Keeper
+	SetWilling func(bool)
 	// Describe returns what this server tells its peers, and RenewCertificate replaces its certificate.
 	Describe         func() Description
 	RenewCertificate func() error
@@ -143,6 +148,9 @@ func (h *Host) Run(ctx context.Context) {
 			work = append(work, g.run)
 		}
 	}
+	if h.with.Keeper != nil {
+		work = append(work, h.keepTime)
+	}
 	sched.Each(h, len(work), func(i int) { work[i](ctx) })
 }
 
@@ -154,9 +162,13 @@ func (h *Host) synchronize(ctx context.Context) {
 			return
 		}
 	}
-	if h.AwaitControl(ctx, (*control.State).Founded) == nil {
-		close(h.synced)
+	if h.AwaitControl(ctx, (*control.State).Founded) != nil {
+		return
 	}
+	if h.with.Keeper != nil {
+		h.voteOnTime(ctx)
+	}
+	close(h.synced)
 }
 
 // AwaitReady waits until Ready.

@@ -23,6 +23,8 @@ type Description struct {
 	CertificateExpires protocol.Instant `wire:"3"`
 	ClockDoubted       bool             `wire:"4"`
 	DiskFree           uint64           `wire:"5"` // bytes
+	// ClockAhead is the Host's WallError.
+	ClockAhead protocol.Millis `wire:"20"`
 }
 
 // peers holds the latest description of each member.
@@ -33,7 +35,7 @@ type peers struct {
 
 func (h *Host) describe() *Description {
 	d := h.with.Describe()
-	d.ClockDoubted = !h.Clock.Trusted()
+	d.ClockDoubted, d.ClockAhead = h.Ready() && !h.Clock.Trusted(), h.WallError()
 	d.DiskFree = h.Node.Status().DiskFree
 	return &d
 }

@@ -68,7 +68,8 @@ func (g *Shard) request(ctx context.Context, request owner.Request) (*owner.Repl
 }
 
 // meter returns the input that gives readings to an owner. They are soft state, so nobody waits.
-func meter(readings []grid.MeterReading) input {
+func (g *Shard) meter(readings []grid.MeterReading) input {
+	g.hearMeters(readings)
 	return func(o *owner.Owner, now protocol.Instant) {
 		for i := 0; o != nil && i < len(readings); i++ {
 			o.Meter(now, readings[i])

@@ -55,13 +55,14 @@ func Open(config Config) (*Server, error) {
 	s.Host = New(Surroundings{
 		Shards: config.Shards, Scheduler: sched.Machine{}, Clock: s.Clock, Pace: config.Clock, Devices: config.Devices,
 		Log: config.Replica.Log, Found: config.Found, Describe: config.Describe, RenewCertificate: config.RenewCertificate,
+		Keeper: s.Clock.Keeper, SetWilling: func(willing bool) { s.Node.SetWilling(willing) },
 		ControlApplied: s.controlApplied, ShardApplied: s.shardApplied, PreviewWorkers: runtime.GOMAXPROCS(0) / 2,
 	})
 	s.Hub = relay.NewHub(s.Gateways(), config.Describe().Relay)
 	s.with.Link = s.Hub
 	setup := config.Replica
 	setup.Handle = s.Handle
-	setup.Now = s.Clock.machine
+	setup.Now = s.Clock.wall
 	setup.Rebase = config.Restore.rebase(config.Clock)
 	setup.Machines = s.Machines()
 	migrate.Equip(&setup)
@@ -73,7 +74,7 @@ func Open(config Config) (*Server, error) {
 	s.Attach(s.Node)
 	var ctx context.Context
 	ctx, s.stop = context.WithCancel(context.Background())
-	for _, work := range []func(context.Context){s.Run, s.watchClock, s.watchPeers} {
+	for _, work := range []func(context.Context){s.Run, s.watchPeers} {
 		s.running.Go(func() { work(ctx) })
 	}
 	return s, nil

@@ -34,6 +34,9 @@ type Shard struct {
 	// open holds the requests that the owner has yet to answer.
 	open   map[uint64]*openRequest
 	lastID uint64
+	// jumps is how often the time had leapt when the owner began, and lastNow the last time that it was given.
+	jumps   uint64
+	lastNow protocol.Instant
 	// retired sums the counters of earlier owners.
 	retired owner.Stats
 
@@ -83,7 +86,7 @@ func (g *Shard) ApplyCommand(command *shard.Command, term, index uint64) *shard.
 		for _, slot := range result.Disconnect {
 			g.host.with.Link.Kick(grid.Route{Shard: g.id, Slot: slot})
 		}
-		g.owner.Applied(g.clock.Now(), result)
+		g.owner.Applied(g.now(), result)
 		g.flush()
 		signal(g.wake)
 	}
@@ -119,8 +122,14 @@ func (g *Shard) Lead(term uint64) {
 func (g *Shard) Follow() {
 	g.mu.Lock()
 	defer g.mu.Unlock()
-	g.retired, g.term, g.owner = g.stats(), 0, nil
+	g.term = 0
 	g.host.with.Link.Disown(g.id)
+	g.retire()
+}
+
+// retire drops the owner, if there is one.
+func (g *Shard) retire() {
+	g.retired, g.owner = g.stats(), nil
 	for _, open := range g.open {
 		open.answer(owner.Reply{Err: errNotOwner})
 	}
@@ -139,7 +148,13 @@ func (g *Shard) reports(batch relay.Reports) input {
 		if o == nil {
 			return
 		}
-		batch.Each(g.valid, func(slot grid.Slot, report *protocol.Report) { o.Report(now, slot, report) })
+		heard := 0
+		batch.Each(g.valid, func(slot grid.Slot, report *protocol.Report) {
+			if heard++; heard <= witnessesInABatch {
+				g.hearDevice(slot, report)
+			}
+			o.Report(now, slot, report)
+		})
 	}
 }
 
@@ -179,6 +194,6 @@ func (g *Shard) dropped(command *shard.Command) {
 	g.mu.Lock()
 	defer g.mu.Unlock()
 	if g.owner != nil {
-		g.owner.Dropped(g.clock.Now(), command)
+		g.owner.Dropped(g.now(), command)
 	}
 }

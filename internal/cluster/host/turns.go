@@ -72,25 +72,34 @@ func (g *Shard) hear(queue *backlog, work input, bytes int) bool {
 func (g *Shard) Turn(onBeat bool) (owned, worked bool) {
 	g.mu.Lock()
 	defer g.mu.Unlock()
+	if g.owner != nil && g.jumps != g.host.clockJumps() && !g.owner.Proposing() {
+		g.retire() // what it holds is dated by the time before the leap
+	}
 	if g.owner == nil && g.term != 0 {
-		g.owner = owner.New(g.state, g.term, g.clock.Now())
+		g.jumps, g.lastNow = g.host.clockJumps(), g.clock.Now()
+		g.owner = owner.New(g.state, g.term, g.now())
 		if g.host.with.ShardClock == nil { // or the shard has no scheduler to put work aside on
 			g.owner.SetAside(g.aside(g.owner))
 		}
 		g.host.with.Link.Own(g.id, g.term)
 	}
 	if g.owner != nil {
-		g.owner.TrustClock(g.clock.Trusted())
+		trusted, unproven := g.clock.Trusted(), g.host.Unproven()
+		if g.jumps != g.host.clockJumps() {
+			return true, false
+		}
+		g.owner.TrustClock(trusted)
+		g.owner.SetUnproven(unproven)
 	}
 	for _, work := range g.waiting(onBeat) {
-		work(g.owner, g.clock.Now())
+		work(g.owner, g.now())
 	}
 	if g.owner == nil {
 		g.serveOptional(false)
 		return false, len(g.optional.queue) > 0
 	}
 	g.flush() // so that no answer waits for a plan
-	worked = g.owner.Tick(g.clock.Now())
+	worked = g.owner.Tick(g.now())
 	g.flush()
 	if len(g.optional.queue) == 0 {
 		return true, worked
@@ -118,7 +127,7 @@ func (g *Shard) waiting(onBeat bool) (inputs []input) {
 // so it is only for a caller that gives the shard its turns and its entries too.
 func (g *Shard) Report(slot grid.Slot, report *protocol.Report) bool {
 	if g.owner != nil {
-		g.owner.Report(g.clock.Now(), slot, report)
+		g.owner.Report(g.now(), slot, report)
 	}
 	return g.owner != nil
 }
@@ -127,7 +136,7 @@ func (g *Shard) Report(slot grid.Slot, report *protocol.Report) bool {
 func (g *Shard) Meter(readings []grid.MeterReading) {
 	g.mu.Lock()
 	defer g.mu.Unlock()
-	meter(readings)(g.owner, g.clock.Now())
+	g.meter(readings)(g.owner, g.now())
 }
 
 // Requests returns how many wait for the next turn, and how many more for the owner's answer.

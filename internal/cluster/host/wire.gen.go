@@ -33,6 +33,9 @@ func (m *Description) WriteWire(w *wire.Writer) {
 	if m.DiskFree != 0 {
 		w.Uint(5, uint64(m.DiskFree))
 	}
+	if m.ClockAhead != 0 {
+		w.Int(20, int64(m.ClockAhead))
+	}
 }
 
 // ReadWire is for package wire.
@@ -49,6 +52,8 @@ func (m *Description) ReadWire(r *wire.Reader) {
 			wire.ReadBool(r, &m.ClockDoubted)
 		case 5:
 			wire.ReadUint(r, &m.DiskFree)
+		case 20:
+			wire.ReadInt(r, &m.ClockAhead)
 		default:
 			r.Skip()
 		}
@@ -62,6 +67,7 @@ func (m *Description) ClearWire() {
 	wire.Zero(&m.CertificateExpires)
 	wire.Zero(&m.ClockDoubted)
 	wire.Zero(&m.DiskFree)
+	wire.Zero(&m.ClockAhead)
 }
 
 // WriteWire is for package wire.
@@ -89,6 +95,11 @@ func (m *answer) WriteWire(w *wire.Writer) {
 	if m.Index != 0 {
 		w.Uint(5, uint64(m.Index))
 	}
+	if m.Time != nil {
+		at := w.Begin(20)
+		m.Time.WriteWire(w)
+		w.End(at)
+	}
 }
 
 // ReadWire is for package wire.
@@ -115,6 +126,11 @@ func (m *answer) ReadWire(r *wire.Reader) {
 			r.Leave(end)
 		case 5:
 			wire.ReadUint(r, &m.Index)
+		case 20:
+			wire.New(&m.Time)
+			end := r.Enter()
+			m.Time.ReadWire(r)
+			r.Leave(end)
 		default:
 			r.Skip()
 		}
@@ -128,6 +144,7 @@ func (m *answer) ClearWire() {
 	wire.Zero(&m.Reply)
 	wire.Zero(&m.Description)
 	wire.Zero(&m.Index)
+	wire.Zero(&m.Time)
 }
 
 // WriteWire is for package wire.
@@ -162,6 +179,9 @@ func (m *call) WriteWire(w *wire.Writer) {
 	if m.For != 0 {
 		w.Uint(7, uint64(m.For))
 	}
+	if m.Time {
+		w.Bool(20, bool(m.Time))
+	}
 }
 
 // ReadWire is for package wire.
@@ -191,6 +211,8 @@ func (m *call) ReadWire(r *wire.Reader) {
 			wire.ReadBool(r, &m.Index)
 		case 7:
 			wire.ReadUint(r, &m.For)
+		case 20:
+			wire.ReadBool(r, &m.Time)
 		default:
 			r.Skip()
 		}
@@ -206,4 +228,5 @@ func (m *call) ClearWire() {
 	wire.Zero(&m.Renew)
 	wire.Zero(&m.Index)
 	wire.Zero(&m.For)
+	wire.Zero(&m.Time)
 }

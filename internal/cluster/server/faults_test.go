@@ -134,14 +134,14 @@ func TestAServerThatIsCutOffGivesNoStaleAnswer(t *testing.T) {
 	}
 }
 
-func TestAServerWhoseClockJumpsGivesUpItsShards(t *testing.T) {
+func TestAServerWhoseClockJumpsIsNamedAndKeepsTheTime(t *testing.T) {
 	t.Parallel()
 	u := simulated(t, 3)
 	u.load()
 	u.connect(u.Servers()...)
 	wrong := u.member(func(m schema.Member) bool { return m.Shards > 0 })
 	u.check(u.via(wrong).InjectFault(u.ctx, schema.Fault{ClockStepS: 7200}))
-	u.member(func(m schema.Member) bool { return m.Name == wrong.Name && m.Shards == 0 && !m.Control })
+	u.member(func(m schema.Member) bool { return m.Name == wrong.Name && m.ClockAheadS == 7200 })
 	status := must(u.via(wrong).Status(u.ctx))(t)
 	if status.Health.State != schema.Degraded || status.Now.After(evening.Add(time.Hour)) {
 		t.Errorf("it says that it is %v, and its health is %+v", status.Now, status.Health)

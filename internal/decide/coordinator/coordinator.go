@@ -31,6 +31,9 @@ type Coordinator struct {
 	// now and timer are those of the call in progress.
 	now   protocol.Instant
 	timer protocol.Millis
+	// suspect and unproven are as TrustClock last said.
+	suspect  bool
+	unproven protocol.Millis
 
 	lines     [][control.Lanes]line // by shard, less one
 	yields    map[control.YieldWanted]*question
@@ -82,13 +85,24 @@ func (k *Coordinator) Step(now protocol.Instant, timer protocol.Millis) Effects 
 	k.askYields()
 	k.admit()
 	k.askBalances()
-	if since := now.Sub(k.state.Swept()); max(since, -since) >= sweepEvery && timer >= k.sweepAt {
-		k.sweepAt = timer + lostAfter
-		k.propose(&control.Sweep{})
-	}
+	k.sweep()
 	effects := k.effects
 	k.effects = Effects{}
 	return effects
+}
+
+// TrustClock says whether this server is sure of the time, and how much of that time may not have passed.
+func (k *Coordinator) TrustClock(trusted bool, unproven protocol.Millis) {
+	k.suspect, k.unproven = !trusted, unproven
+}
+
+// sweep records the time, and has the state forget what is surely old.
+func (k *Coordinator) sweep() {
+	since, proven := k.now.Sub(k.state.Swept()), k.now.Add(-k.unproven).Sub(k.state.Passed())
+	if !k.suspect && max(since, -since, proven) >= sweepEvery && k.timer >= k.sweepAt {
+		k.sweepAt = k.timer + lostAfter
+		k.propose(&control.Sweep{Unproven: k.unproven})
+	}
 }
 
 // Reply takes a shard's answer to a Request from this coordinator. It does not read the state.

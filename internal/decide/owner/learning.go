@@ -39,7 +39,7 @@ func (o *Owner) upkeep() {
 	o.expect()
 	if !o.suspect && o.elapsed(o.sweptAt, sweepEvery) && len(o.state.Transformers) > 0 {
 		o.sweptAt = o.now
-		o.propose(&shard.Sweep{ReportGap: o.reportGap}, nil)
+		o.propose(&shard.Sweep{ReportGap: o.reportGap, Unproven: o.unproven}, nil)
 	}
 }
 
@@ -81,6 +81,9 @@ func (s *section) save(done func(*shard.Result)) {
 // saveTotals adds a section's totals to learn, and proposes it.
 func (s *section) saveTotals(learn *shard.Learn, done func(*shard.Result)) {
 	s.totalledAt, s.totalsDue = s.owner.now.Minute().Start(), false
+	if learn.At, learn.Unproven = s.owner.now, s.owner.unproven; learn.Models == nil && s.stored().Leapt(learn.At) {
+		learn.Models = s.owner.models.Save(s.stored().Feeder)
+	}
 	learn.Section, learn.Totals = s.index, s.owner.book.Save(s.stored().Feeder)
 	s.owner.propose(learn, done)
 }
@@ -90,7 +93,8 @@ func (s *section) saveTotals(learn *shard.Learn, done func(*shard.Result)) {
 func (o *Owner) restoreLearning() {
 	for _, s := range o.sections {
 		stored := s.stored()
-		o.modelsLost = errors.Join(o.modelsLost, o.models.Restore(stored.Models), o.book.Restore(stored.Totals))
+		models, totals := stored.Saved(o.now)
+		o.modelsLost = errors.Join(o.modelsLost, o.models.Restore(models), o.book.Restore(totals))
 		s.savedAt = o.models.AsOf(stored.Feeder)
 		o.learnedAt = max(o.learnedAt, s.savedAt)
 	}

@@ -36,6 +36,8 @@ type Owner struct {
 	started protocol.Instant
 	now     protocol.Instant // of the call in progress
 	suspect bool             // the host doubts its clock
+	// unproven is how much of now may not have passed.
+	unproven protocol.Millis
 	// witnesses is how many more of this minute's reports bear a doubted clock out than contradict it.
 	witnesses int
 
@@ -137,10 +139,19 @@ func New(state *shard.State, term uint64, now protocol.Instant) *Owner {
 	return o
 }
 
-// TrustClock says whether this server's clock agrees with its peers'. While it
-// does not, the owner books nothing and tells no device the time, but still
+// TrustClock says whether this server is sure of the time. While it
+// is not, the owner books nothing and tells no device the time, but still
 // serves issued plans, and commits and measures what devices report.
 func (o *Owner) TrustClock(trusted bool) { o.suspect = !trusted }
+
+// SetUnproven says how much of the time may not have passed. The owner drops no plan, and makes no settlement final, on that part's account.
+func (o *Owner) SetUnproven(d protocol.Millis) {
+	o.unproven = d
+	o.book.SetUnproven(d)
+}
+
+// Proposing reports whether any command is in flight. If none is, a new Owner can take this one's place within the term.
+func (o *Owner) Proposing() bool { return len(o.proposals) > 0 }
 
 // Stats returns the owner's counters.
 func (o *Owner) Stats() Stats { return o.stats }

@@ -56,6 +56,8 @@ type Book struct {
 	sheets []*sheet
 	bySlot []*entry
 	now    protocol.Instant // of the last Tick
+	// unproven is how much of now may not have passed.
+	unproven protocol.Millis
 }
 
 // Source is where a Book gets readings and baselines. A *forecast.Models is one.
@@ -124,6 +126,9 @@ func (b *Book) SetEvent(e Event) {
 	s.accounts = append(s.accounts, &account{Event: e, byName: map[string]*transformerTotals{}})
 }
 
+// SetUnproven says how much of the time may not have passed. Nothing becomes final on that part's account.
+func (b *Book) SetUnproven(d protocol.Millis) { b.unproven = d }
+
 // Tick moves reports on to now. Call it every second or so, and never in a minute
 // before the models' Tick. It books what devices have reported once a minute.
 func (b *Book) Tick(now protocol.Instant, held forecast.Held) {
@@ -160,8 +165,9 @@ func (b *Book) tickSheet(s *sheet, since protocol.Minute, held forecast.Held) {
 			confirmed = min(confirmed, e.at.Minute())
 		}
 	})
+	passed := b.now.Add(-b.unproven).Minute()
 	for _, a := range s.accounts {
-		if !a.final && (confirmed >= a.until() || s.through >= a.until()+Patience) {
+		if !a.final && (min(confirmed, passed) >= a.until() || passed >= a.until()+Patience) {
 			b.conclude(s, a, held)
 		}
 	}

@@ -109,7 +109,8 @@ type Operations interface {
 	// Status answers even when the cluster is down, with what this server knows.
 	Status(ctx context.Context) (schema.Status, error)
 	Settings(ctx context.Context) (schema.Settings, error)
-	SetSettings(ctx context.Context, by string, settings schema.Settings) error
+	// SetSettings refuses to shorten the retention unless that is confirmed.
+	SetSettings(ctx context.Context, by string, settings schema.Settings, confirmed bool) error
 	SetFreeze(ctx context.Context, by string, freeze schema.Freeze) error
 	Alarms(ctx context.Context) ([]schema.Alarm, error)
 	AcknowledgeAlarms(ctx context.Context, by string, ids []string) error

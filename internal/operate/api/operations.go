@@ -24,7 +24,7 @@ func (s *service) routeOperations() {
 
 	// A webhook's URL often holds a secret, so only admins read the settings.
 	answer(s, operation("GET /v1/settings", schema.RoleAdmin, "settings", "Read the cluster's options"), plain(s.backend.Settings))
-	act(s, operation("PUT /v1/settings", schema.RoleAdmin, "set-settings", "Replace the cluster's options"), onBehalf(s.setSettings))
+	act(s, operation("PUT /v1/settings", schema.RoleAdmin, "set-settings", "Replace the cluster's options"), s.setSettings)
 
 	answer(s, operation("GET /v1/me", schema.RoleViewer, "me", "Name the holder of the token"),
 		func(ctx context.Context, _ *nothing) (schema.Operator, error) { return operatorOf(ctx), nil })
@@ -36,7 +36,13 @@ func (s *service) routeOperations() {
 		})
 }
 
-func (s *service) setSettings(ctx context.Context, by string, settings schema.Settings) error {
+type settingsInput struct {
+	Confirm bool `query:"confirm" doc:"Needed to shorten the retention, which erases older records after a day."`
+	Body    schema.Settings
+}
+
+func (s *service) setSettings(ctx context.Context, in *settingsInput) error {
+	settings := in.Body
 	if _, err := localtime.Zone(settings.TimeZone); err != nil {
 		return schema.Errorf(schema.Invalid, "time_zone: %v", err)
 	}
@@ -46,7 +52,7 @@ func (s *service) setSettings(ctx context.Context, by string, settings schema.Se
 			return schema.Errorf(schema.Invalid, "alarm_webhook must be an http or https URL")
 		}
 	}
-	return s.backend.SetSettings(ctx, by, settings)
+	return s.backend.SetSettings(ctx, caller(ctx), settings, in.Confirm)
 }
 
 func (s *service) putOperator(ctx context.Context, in *body[schema.Operator]) (schema.OperatorToken, error) {

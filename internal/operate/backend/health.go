@@ -61,8 +61,10 @@ func (b *Backend) Health() schema.Health {
 	if n := Leaderless(status); n > 0 && health.State != schema.Down {
 		problem(schema.Degraded, "%d groups have no leader", n)
 	}
-	if !b.Host.Clock.Trusted() {
-		problem(schema.Degraded, "this server's clock has jumped or disagrees with its peers'")
+	for _, m := range status.Members {
+		if fault := b.clockOf(m).fault(m.Name); fault != "" {
+			problem(schema.Degraded, "%s", fault)
+		}
 	}
 	return health
 }
@@ -135,6 +137,8 @@ func (b *Backend) Cluster(context.Context) (schema.Cluster, error) {
 			Up: m.Reachable, Voter: m.Stage == replica.Voting, Gated: m.Reachable && !m.Ready, Draining: m.Draining,
 			Control: status.Groups[host.ControlGroup].Leader == m.ID,
 		}
+		clock := b.clockOf(m)
+		row.ClockAheadS, row.ClockDoubted = clock.ahead.Duration().Round(time.Second).Seconds(), clock.doubted
 		if said.CertificateExpires != 0 {
 			row.CertificateExpires = said.CertificateExpires.Time()
 		}
@@ -153,6 +157,7 @@ func (b *Backend) Cluster(context.Context) (schema.Cluster, error) {
 }
 
 func (b *Backend) serverAlarms() (alarms []schema.Alarm) {
+	b.Host.PeekControl(func(s *control.State) { alarms = s.RetentionAlarms() })
 	for _, link := range linksDown(b.Host.Node.Status()) {
 		alarms = append(alarms, schema.Alarm{
 			ID: "link_down:" + link.from + ":" + link.to, Code: "link_down", Severity: schema.Warning,
@@ -168,13 +173,13 @@ func (b *Backend) serverAlarms() (alarms []schema.Alarm) {
 			raise("server_down", "Server %s is out of reach, or has not caught up.", m.Name)
 			continue
 		}
-		if said.ClockDoubted {
-			raise("clock_wrong", "The clock of server %s disagrees with its peers', so it grants nothing.", m.Name)
+		if fault := b.clockOf(m).fault(m.Name); fault != "" {
+			raise("clock_wrong", "Check the time source: %s.", fault)
 		}
 		if said.DiskFree != 0 && said.DiskFree < diskWarningBytes {
 			raise("disk_low", "Server %s has %d MiB of disk left, and stops when that is nearly gone.", m.Name, said.DiskFree>>20)
 		}
-		if expires := said.CertificateExpires.Time(); said.CertificateExpires != 0 && time.Until(expires) < certificateWarning {
+		if expires := said.CertificateExpires.Time(); said.CertificateExpires != 0 && expires.Sub(b.Host.MachineTime()) < certificateWarning {
 			raise("certificate_expiring", "The certificate of server %s runs out on %s.", m.Name, expires.Format(time.DateOnly))
 		}
 	}

@@ -128,8 +128,8 @@ func (b *Backend) Settings(ctx context.Context) (schema.Settings, error) {
 }
 
 // SetSettings implements api.Operations.
-func (b *Backend) SetSettings(ctx context.Context, by string, settings schema.Settings) error {
-	return b.order(ctx, by, "", &control.SetSettings{Settings: settings})
+func (b *Backend) SetSettings(ctx context.Context, by string, settings schema.Settings, confirmed bool) error {
+	return b.order(ctx, by, "", &control.SetSettings{Settings: settings, Unconfirmed: !confirmed})
 }
 
 // SetFreeze implements api.Operations. It answers only once every shard is bound by the change.

@@ -51,7 +51,10 @@ func showCluster(s *session, _ []string) error {
 		p.gap()
 		p.heading("SERVER", "ADDRESS", "SHARDS", "TRANSFORMERS", "VERSION", "CERTIFICATE ENDS", "STATE")
 		for _, m := range cluster.Members {
-			state := marks(map[string]bool{"down": !m.Up, "learner": !m.Voter, "gated": m.Gated, "draining": m.Draining, "leads control": m.Control})
+			state := marks(map[string]bool{
+				"down": !m.Up, "learner": !m.Voter, "gated": m.Gated, "draining": m.Draining, "leads control": m.Control,
+				fmt.Sprintf("clock %+.0f s", m.ClockAheadS): m.ClockAheadS != 0, "unsure of the time": m.ClockDoubted,
+			})
 			p.row(m.Name, m.Address, m.Shards, m.Transformers, cmp.Or(m.Version, "-"), s.format(m.CertificateExpires, "2 Jan 2006"), cmp.Or(state, "up"))
 		}
 		if len(cluster.Gateways) > 0 {

@@ -114,17 +114,23 @@ func newSettingsCommand() *cobra.Command {
 		if given("retention-days") {
 			settings.RetentionDays = typed.RetentionDays
 		}
+		if schema.ShortensRetention(before.RetentionDays, settings.RetentionDays) {
+			const warning = "In a day, events, settlements and operators' actions that are over %d days old will be erased for good."
+			if err := s.confirmThat(warning, settings.RetentionDays); err != nil {
+				return err
+			}
+		}
 		if settings != before {
 			settings.TimeZone = cmp.Or(settings.TimeZone, "UTC")
-			err = s.Expecting(before.Version).SetSettings(s.ctx, settings)
+			err = s.Expecting(before.Version).ConfirmSettings(s.ctx, settings)
 			settings.Version = 0 // it has a new one
 		}
 		return s.show(settings, err, func(p page) { writeSettings(p, settings) })
 	})
 	command.Flags().StringVar(&typed.TimeZone, "time-zone", "", "the `zone` in which times are shown and typed, such as America/New_York")
 	command.Flags().StringVar(&typed.AlarmWebhook, "alarm-webhook", "", "a `URL` that is sent each new alarm; '' for none")
-	command.Flags().IntVar(&typed.RetentionDays, "retention-days", 0, "how long the record is kept; 0 is for ever")
-	return command
+	command.Flags().IntVar(&typed.RetentionDays, "retention-days", 0, "how long the record is kept; 0 is for ever. A shorter one takes effect after a day")
+	return confirming(command)
 }
 
 func writeSettings(p page, settings schema.Settings) {

@@ -43,7 +43,7 @@ declare namespace API {
   interface LedgerMinute { allowance_kw: number; at: string; at_risk_kw?: number; granted_kw: number; headroom_kw: number; limit_kw: number; meter_kw?: number; other_kw: number; reserve_kw: number }
   interface Limit { asked_kw: number; detail?: string; feeder: string; offered_kw: number; reason: string; transformer: string }
   interface LoadPoint { at: string; baseline_kw: number; predicted_kw: number }
-  interface Member { address: string; certificate_expires?: string; control?: boolean; draining?: boolean; gated?: boolean; name: string; shards: number; transformers: number; up: boolean; version?: string; voter: boolean }
+  interface Member { address: string; certificate_expires?: string; clock_ahead_s?: number; clock_doubted?: boolean; control?: boolean; draining?: boolean; gated?: boolean; name: string; shards: number; transformers: number; up: boolean; version?: string; voter: boolean }
   interface MeterReading { end: string; interval_s: number; load_kw: number; transformer: string }
   interface Move { transformer: string }
   interface NewMember { address?: string; gateway?: boolean; name: string }

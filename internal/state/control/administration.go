@@ -112,10 +112,16 @@ func (s *State) Operators() []schema.Operator {
 //wire:kind 16
 type SetSettings struct {
 	schema.Settings `wire:"1"`
+	// Unconfirmed has it refused if it shortens the retention.
+	Unconfirmed bool `wire:"2"`
 }
 
 func (n *SetSettings) apply(s *State, c *Command) (Outcome, error) {
-	s.settings = *n
+	if n.Unconfirmed && schema.ShortensRetention(s.settings.RetentionDays, n.RetentionDays) {
+		return Outcome{}, schema.Errorf(schema.Conflict, "a retention of %d days is shorter than the present one, and after a day erases all that is older; to go ahead, repeat the request with confirm=true", n.RetentionDays)
+	}
+	s.setRetention(n.RetentionDays, c.At)
+	s.settings = SetSettings{Settings: n.Settings}
 	// A webhook's URL often holds a secret, and viewers can read the record.
 	detail := fmt.Sprintf("changed the settings: time zone %s, retention %d days, webhook set: %t", n.TimeZone, n.RetentionDays, n.AlarmWebhook != "")
 	s.note(c, action{verb: schema.VerbAdmin, detail: detail})

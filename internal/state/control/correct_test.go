@@ -243,6 +243,7 @@ func TestAHomesRecordHasEveryChangeUntilRetentionDropsIt(t *testing.T) {
 		t.Errorf("the record also has %+v", twice)
 	}
 	do(&control.SetSettings{Settings: schema.Settings{TimeZone: "UTC", RetentionDays: 5}})
+	c.now = c.now.Add(24 * protocol.Hour)
 	do(&control.Sweep{})
 	do(&control.Sweep{})
 	if got := read(); !reflect.DeepEqual(got, want[1:]) || len(stored) != 3 {

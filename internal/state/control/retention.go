@@ -1,6 +1,7 @@
 package control
 
 import (
+	"fmt"
 	"slices"
 
 	"northmere.example/rebound/internal/state/record"
@@ -9,14 +10,58 @@ import (
 	"northmere.example/rebound/schema"
 )
 
+// shortening is a cut in the retention that has yet to take effect, so that a slip can be put right.
+type shortening struct {
+	// due is when it does, or zero. Until then the retention is the former one.
+	due    protocol.Instant `wire:"1"`
+	former int              `wire:"2"`
+}
+
+// advance ends the wait once it has surely passed. A wait that was dated by a clock that was ahead starts again.
+func (w *shortening) advance(now, passed protocol.Instant) {
+	if w.due = min(w.due, now.Add(day)); w.due <= passed {
+		*w = shortening{}
+	}
+}
+
+// retentionDays returns the retention in force. Zero is for ever.
+func (s *State) retentionDays() int {
+	if s.shortening.due != 0 {
+		return s.shortening.former
+	}
+	return s.settings.RetentionDays
+}
+
+// setRetention must come before the settings change. A longer retention is in force at once, and a shorter one after a day.
+func (s *State) setRetention(days int, at protocol.Instant) {
+	switch inForce := s.retentionDays(); {
+	case days == s.settings.RetentionDays:
+	case schema.ShortensRetention(inForce, days):
+		s.shortening = shortening{due: max(at, s.swept).Add(day), former: inForce}
+	default:
+		s.shortening = shortening{}
+	}
+}
+
+// RetentionAlarms warns of a shortening while it can still be taken back.
+func (s *State) RetentionAlarms() []schema.Alarm {
+	if s.shortening.due == 0 {
+		return nil
+	}
+	return []schema.Alarm{{
+		ID: "retention_shortened", Code: "retention_shortened", Severity: schema.Warning,
+		Message: fmt.Sprintf("Retention has been cut to %d days. A day after that change, older events, settlements and actions are erased for good. To keep them, lengthen it again.", s.settings.RetentionDays),
+	}}
+}
+
 // expire is the one rule of retention, which the shards follow. It drops the oldest events, each whole, once the
 // retention has passed since their last plan must have ended. The rest of the record goes by whole days,
 // but no day on which an event that is kept has an entry.
 func (s *State) expire(now protocol.Instant) {
-	if s.settings.RetentionDays <= 0 {
+	if s.retentionDays() <= 0 {
 		return
 	}
-	before := now.Add(-day * protocol.Millis(s.settings.RetentionDays))
+	before := now.Add(-day * protocol.Millis(s.retentionDays()))
 	for len(s.events) > 0 && s.events[0].decision != schema.Pending && (s.events[0].lastEnd()+protocol.Horizon).Start() < before {
 		s.subjects.remove(subjectOfEvent(s.events[0].order.Event).String())
 		s.events = s.events[1:]

@@ -20,8 +20,6 @@
 package control
 
 import (
-	"slices"
-
 	"northmere.example/rebound/internal/base/wire"
 	"northmere.example/rebound/internal/state/shard"
 	"northmere.example/rebound/protocol"
@@ -46,7 +44,10 @@ type State struct {
 	clockOrigin protocol.Instant `wire:"4"`
 	swept       protocol.Instant `wire:"5"`
 	settings    SetSettings      `wire:"6"`
-	freeze      SetFreeze        `wire:"7"`
+	// unproven is the last Sweep's, and shortening a change of the retention that has yet to take effect.
+	unproven   protocol.Millis `wire:"80"`
+	shortening shortening      `wire:"81"`
+	freeze     SetFreeze       `wire:"7"`
 
 	events    []*event         `wire:"8"` // in rising order of id
 	lastEvent protocol.EventID `wire:"9"`
@@ -133,23 +134,3 @@ func (k *StartClock) apply(s *State, _ *Command) (Outcome, error) {
 
 // ClockOrigin returns what StartClock set, or zero.
 func (s *State) ClockOrigin() protocol.Instant { return s.clockOrigin }
-
-// Sweep forgets old request ids, abandoned imports, and the record past its retention.
-//
-//wire:kind 24
-type Sweep struct{}
-
-func (*Sweep) apply(s *State, c *Command) (Outcome, error) {
-	// Going by the earlier of two sweeps' times, one wild clock reading erases nothing.
-	now := min(c.At, s.swept)
-	s.swept = c.At
-	s.desired.sweep(now)
-	s.staged = slices.DeleteFunc(s.staged, func(g staging) bool { return now.Sub(g.began) > day })
-	s.expire(now)
-	for i := len(s.requests.rows) - 1; i >= 0; i-- {
-		if r := &s.requests.rows[i]; now.Sub(r.at) > requestsKept && s.event(r.outcome.Event) == nil {
-			s.requests.remove(r.id)
-		}
-	}
-	return Outcome{}, nil
-}

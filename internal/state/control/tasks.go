@@ -41,6 +41,3 @@ func (s *State) Committed(now protocol.Minute) (tasks []*Task) {
 	}
 	return tasks
 }
-
-// Swept returns the time of the last Sweep.
-func (s *State) Swept() protocol.Instant { return s.swept }

@@ -72,6 +72,7 @@ func WireMessages() []wire.Message {
 		new(refusal),
 		new(request),
 		new(revision),
+		new(shortening),
 		new(staging),
 		new(subjectIndex),
 		new(transformerRow),
@@ -1504,6 +1505,9 @@ func (m *SetSettings) WriteWire(w *wire.Writer) {
 		(*public.Settings)(&m.Settings).WriteWire(w)
 		w.Leave(1, at)
 	}
+	if m.Unconfirmed {
+		w.Bool(2, bool(m.Unconfirmed))
+	}
 }
 
 // ReadWire is for package wire.
@@ -1514,6 +1518,8 @@ func (m *SetSettings) ReadWire(r *wire.Reader) {
 			end := r.Enter()
 			(*public.Settings)(&m.Settings).ReadWire(r)
 			r.Leave(end)
+		case 2:
+			wire.ReadBool(r, &m.Unconfirmed)
 		default:
 			r.Skip()
 		}
@@ -1523,6 +1529,7 @@ func (m *SetSettings) ReadWire(r *wire.Reader) {
 // ClearWire is for package wire.
 func (m *SetSettings) ClearWire() {
 	(*public.Settings)(&m.Settings).ClearWire()
+	wire.Zero(&m.Unconfirmed)
 }
 
 // WriteWire is for package wire.
@@ -1790,6 +1797,14 @@ func (m *State) WriteWire(w *wire.Writer) {
 		m.retained.WriteWire(w)
 		w.Leave(40, at)
 	}
+	if m.unproven != 0 {
+		w.Int(80, int64(m.unproven))
+	}
+	{
+		at := w.Enter(81)
+		m.shortening.WriteWire(w)
+		w.Leave(81, at)
+	}
 }
 
 // ReadWire is for package wire.
@@ -1879,6 +1894,12 @@ func (m *State) ReadWire(r *wire.Reader) {
 			end := r.Enter()
 			m.retained.ReadWire(r)
 			r.Leave(end)
+		case 80:
+			wire.ReadInt(r, &m.unproven)
+		case 81:
+			end := r.Enter()
+			m.shortening.ReadWire(r)
+			r.Leave(end)
 		default:
 			r.Skip()
 		}
@@ -1908,6 +1929,8 @@ func (m *State) ClearWire() {
 	wire.Zero(&m.subjects)
 	m.history.ClearWire()
 	m.retained.ClearWire()
+	wire.Zero(&m.unproven)
+	m.shortening.ClearWire()
 }
 
 // FinishWire is for package wire.
@@ -1936,12 +1959,17 @@ func (m *State) FinishWire(r *wire.Reader) {
 
 // WriteWire is for package wire.
 func (m *Sweep) WriteWire(w *wire.Writer) {
+	if m.Unproven != 0 {
+		w.Int(1, int64(m.Unproven))
+	}
 }
 
 // ReadWire is for package wire.
 func (m *Sweep) ReadWire(r *wire.Reader) {
 	for r.More() {
 		switch r.Field() {
+		case 1:
+			wire.ReadInt(r, &m.Unproven)
 		default:
 			r.Skip()
 		}
@@ -1950,6 +1978,7 @@ func (m *Sweep) ReadWire(r *wire.Reader) {
 
 // ClearWire is for package wire.
 func (m *Sweep) ClearWire() {
+	wire.Zero(&m.Unproven)
 }
 
 // WriteWire is for package wire.
@@ -3209,6 +3238,36 @@ func (m *revision) ClearWire() {
 	wire.Zero(&m.cancel)
 	wire.Zero(&m.end)
 	m.offer.ClearWire()
+}
+
+// WriteWire is for package wire.
+func (m *shortening) WriteWire(w *wire.Writer) {
+	if m.due != 0 {
+		w.Int(1, int64(m.due))
+	}
+	if m.former != 0 {
+		w.Int(2, int64(m.former))
+	}
+}
+
+// ReadWire is for package wire.
+func (m *shortening) ReadWire(r *wire.Reader) {
+	for r.More() {
+		switch r.Field() {
+		case 1:
+			wire.ReadInt(r, &m.due)
+		case 2:
+			wire.ReadInt(r, &m.former)
+		default:
+			r.Skip()
+		}
+	}
+}
+
+// ClearWire is for package wire.
+func (m *shortening) ClearWire() {
+	wire.Zero(&m.due)
+	wire.Zero(&m.former)
 }
 
 // WriteWire is for package wire.

@@ -63,6 +63,9 @@ type Section struct {
 	// Models and Totals are what the owner last saved of its forecast and settlement.
 	Models []byte `wire:"4"`
 	Totals []byte `wire:"5"`
+	// SavedAt is when, or zero if that is not known. Shelved is what was saved before the time last leapt, or nil.
+	SavedAt protocol.Instant `wire:"20"`
+	Shelved *Shelved         `wire:"21"`
 }
 
 // Transformer is one transformer and its ledger.

@@ -27,6 +27,9 @@ type Learn struct {
 	Totals []byte `wire:"3"`
 	// Finals are settlements that will change no more, and move to the record.
 	Finals []Final `wire:"4"`
+	// At is the time by which the owner measured, and Unproven how much of it may not have passed.
+	At       protocol.Instant `wire:"5"`
+	Unproven protocol.Millis  `wire:"6"`
 }
 
 // Final is one event's last figures in a section.
@@ -40,10 +43,11 @@ func (l *Learn) apply(a *applier) error {
 		return fmt.Errorf("section %d is unknown", l.Section)
 	}
 	section := a.Sections[l.Section]
+	section.shelve(l)
 	if len(l.Models) > 0 {
 		section.Models = l.Models
 	}
-	section.Totals = l.Totals
+	section.Totals, section.SavedAt = l.Totals, l.At
 	for _, final := range l.Finals {
 		if e := a.Event(final.Event); e != nil && !slices.Contains(e.Settled, l.Section) {
 			e.Settled = append(e.Settled, l.Section)
@@ -61,12 +65,14 @@ func (l *Learn) apply(a *applier) error {
 type Sweep struct {
 	// ReportGap is kept for the next owner.
 	ReportGap protocol.Millis `wire:"1"`
+	// Unproven is how much of the command's time may not have passed, since it rests on wall clocks alone.
+	Unproven protocol.Millis `wire:"2"`
 }
 
 func (s *Sweep) apply(a *applier) error {
 	a.ReportGap = s.ReportGap
 	// Going by the earlier of two commands' times, one wild clock reading erases nothing.
-	at := min(a.at, a.Clock)
+	at := min(a.at.Add(-s.Unproven), a.Clock)
 	for i := range a.Transformers {
 		a.sweepLedger(int32(i), at.Minute()-planGrace)
 	}

@@ -46,6 +46,7 @@ func WireMessages() []wire.Message {
 		new(Section),
 		new(Service),
 		new(Settings),
+		new(Shelved),
 		new(State),
 		new(Statement),
 		new(Sweep),
@@ -1144,6 +1145,12 @@ func (m *Learn) WriteWire(w *wire.Writer) {
 			w.Break()
 		}
 	}
+	if m.At != 0 {
+		w.Int(5, int64(m.At))
+	}
+	if m.Unproven != 0 {
+		w.Int(6, int64(m.Unproven))
+	}
 }
 
 // ReadWire is for package wire.
@@ -1161,6 +1168,10 @@ func (m *Learn) ReadWire(r *wire.Reader) {
 			end := r.Enter()
 			next.ReadWire(r)
 			r.Leave(end)
+		case 5:
+			wire.ReadInt(r, &m.At)
+		case 6:
+			wire.ReadInt(r, &m.Unproven)
 		default:
 			r.Skip()
 		}
@@ -1173,6 +1184,8 @@ func (m *Learn) ClearWire() {
 	wire.Zero(&m.Models)
 	wire.Zero(&m.Totals)
 	wire.Zero(&m.Finals)
+	wire.Zero(&m.At)
+	wire.Zero(&m.Unproven)
 }
 
 // WriteWire is for package wire.
@@ -1925,6 +1938,14 @@ func (m *Section) WriteWire(w *wire.Writer) {
 	if len(m.Totals) > 0 {
 		w.Bytes(5, m.Totals)
 	}
+	if m.SavedAt != 0 {
+		w.Int(20, int64(m.SavedAt))
+	}
+	if m.Shelved != nil {
+		at := w.Begin(21)
+		m.Shelved.WriteWire(w)
+		w.End(at)
+	}
 }
 
 // ReadWire is for package wire.
@@ -1944,6 +1965,13 @@ func (m *Section) ReadWire(r *wire.Reader) {
 			wire.ReadBytes(r, &m.Models)
 		case 5:
 			wire.ReadBytes(r, &m.Totals)
+		case 20:
+			wire.ReadInt(r, &m.SavedAt)
+		case 21:
+			wire.New(&m.Shelved)
+			end := r.Enter()
+			m.Shelved.ReadWire(r)
+			r.Leave(end)
 		default:
 			r.Skip()
 		}
@@ -1957,6 +1985,8 @@ func (m *Section) ClearWire() {
 	wire.Zero(&m.Basis)
 	wire.Zero(&m.Models)
 	wire.Zero(&m.Totals)
+	wire.Zero(&m.SavedAt)
+	wire.Zero(&m.Shelved)
 }
 
 // WriteWire is for package wire.
@@ -2032,6 +2062,48 @@ func (m *Settings) ReadWire(r *wire.Reader) {
 func (m *Settings) ClearWire() {
 	m.Freeze.ClearWire()
 	m.Retain.ClearWire()
+}
+
+// WriteWire is for package wire.
+func (m *Shelved) WriteWire(w *wire.Writer) {
+	if len(m.Models) > 0 {
+		w.Bytes(1, m.Models)
+	}
+	if len(m.Totals) > 0 {
+		w.Bytes(2, m.Totals)
+	}
+	if m.At != 0 {
+		w.Int(3, int64(m.At))
+	}
+	if m.Until != 0 {
+		w.Int(4, int64(m.Until))
+	}
+}
+
+// ReadWire is for package wire.
+func (m *Shelved) ReadWire(r *wire.Reader) {
+	for r.More() {
+		switch r.Field() {
+		case 1:
+			wire.ReadBytes(r, &m.Models)
+		case 2:
+			wire.ReadBytes(r, &m.Totals)
+		case 3:
+			wire.ReadInt(r, &m.At)
+		case 4:
+			wire.ReadInt(r, &m.Until)
+		default:
+			r.Skip()
+		}
+	}
+}
+
+// ClearWire is for package wire.
+func (m *Shelved) ClearWire() {
+	wire.Zero(&m.Models)
+	wire.Zero(&m.Totals)
+	wire.Zero(&m.At)
+	wire.Zero(&m.Until)
 }
 
 // WriteWire is for package wire.
@@ -2263,6 +2335,9 @@ func (m *Sweep) WriteWire(w *wire.Writer) {
 	if m.ReportGap != 0 {
 		w.Int(1, int64(m.ReportGap))
 	}
+	if m.Unproven != 0 {
+		w.Int(2, int64(m.Unproven))
+	}
 }
 
 // ReadWire is for package wire.
@@ -2271,6 +2346,8 @@ func (m *Sweep) ReadWire(r *wire.Reader) {
 		switch r.Field() {
 		case 1:
 			wire.ReadInt(r, &m.ReportGap)
+		case 2:
+			wire.ReadInt(r, &m.Unproven)
 		default:
 			r.Skip()
 		}
@@ -2280,6 +2357,7 @@ func (m *Sweep) ReadWire(r *wire.Reader) {
 // ClearWire is for package wire.
 func (m *Sweep) ClearWire() {
 	wire.Zero(&m.ReportGap)
+	wire.Zero(&m.Unproven)
 }
 
 // WriteWire is for package wire.

@@ -8,6 +8,7 @@ import (
 	"northmere.example/rebound/internal/cluster/replica"
 	"northmere.example/rebound/internal/cluster/replica/core"
 	"northmere.example/rebound/internal/cluster/replica/store"
+	"northmere.example/rebound/internal/cluster/timekeeper"
 	"northmere.example/rebound/internal/decide/forecast"
 	"northmere.example/rebound/internal/decide/intake"
 	"northmere.example/rebound/internal/decide/owner"
@@ -30,6 +31,7 @@ var ByFolder = map[string][]wire.Message{
 	"internal/cluster/replica":        replica.WireMessages(),
 	"internal/cluster/replica/core":   core.WireMessages(),
 	"internal/cluster/replica/store":  store.WireMessages(),
+	"internal/cluster/timekeeper":     timekeeper.WireMessages(),
 	"internal/decide/forecast":        forecast.WireMessages(),
 	"internal/decide/intake":          intake.WireMessages(),
 	"internal/decide/owner":           owner.WireMessages(),

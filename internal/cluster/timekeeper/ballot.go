@@ -1,0 +1,293 @@
+package timekeeper
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"northmere.example/rebound/internal/base/clock"
+	"northmere.example/rebound/protocol"
+)
+
+const (
+	// quarantine is how long a jump must stand before anything is made of it, on the machines' time.
+	quarantine = 5 * time.Second
+	// hearing is how long devices get to speak, if enough do not speak sooner.
+	hearing       = 30 * protocol.Second
+	enoughDevices = 8
+	// probation is how long all the wall clocks must stand against devices or the log, before they win. They must
+	// be able to: both only repeat what the cluster once believed, and it may have been founded on a wrong clock.
+	probation = 15 * protocol.OneMinute
+	// contradiction is how far the devices must be from a time to speak against it.
+	contradiction = 5 * protocol.OneMinute
+	// routineGap is the most that an ordinary restart leaves unproven, since the log records the time hourly.
+	routineGap = 2 * protocol.Hour
+	// provenAfter is how long a gap that no witness speaks for must stand, with no restart of all servers.
+	provenAfter = 7 * 24 * protocol.Hour
+)
+
+// ballot is the evidence for one vote. Every server counts much the same one, so they need no leader.
+type ballot struct {
+	*Keeper
+	last     *verdict
+	log      Log
+	calendar clock.Clock
+	timer    time.Duration
+
+	// walls has this server's first. kept has those of the servers that are not guessing, and theirs their walls.
+	walls  []estimate
+	kept   []timeline
+	theirs []estimate
+	// quorum means that most servers have answered.
+	quorum          bool
+	devices, meters testimony
+	clockless       int
+}
+
+func (k *Keeper) newBallot(last *verdict, peers []Peer, servers int, log Log) *ballot {
+	b := &ballot{Keeper: k, last: last, log: log, calendar: k.machine.Calendar(), timer: k.machine.Timer(), quorum: 2*(len(peers)+1) > servers}
+	b.devices = testimony{early: b.real(earlyBy), late: b.real(deviceDelay), fewest: max(1, min(fewestWitnesses, log.Devices))}
+	b.meters = testimony{early: b.real(earlyBy), late: b.real(meterDelay), fewest: 1}
+	own := new(Reading)
+	k.witnesses.testify(own, b.timer, b.calendar)
+	b.hear(own, b.timer)
+	b.walls = []estimate{{epoch: k.wall()}}
+	if last.set {
+		b.kept, b.theirs = []timeline{last.timeline}, []estimate{b.walls[0]}
+	}
+	for _, p := range peers {
+		margin := (p.Answered - p.Asked) / 2
+		read := p.Asked + margin
+		wall := estimate{epoch(p.Wall) - read, margin}
+		if b.walls = append(b.walls, wall); p.Kept != 0 {
+			b.kept = append(b.kept, timeline{estimate{epoch(p.Kept) - read, margin + time.Duration(p.Margin)}, time.Duration(p.Unproven), p.Echoed})
+			b.theirs = append(b.theirs, wall)
+		}
+		b.hear(p.Reading, read)
+	}
+	return b
+}
+
+func (b *ballot) hear(r *Reading, read time.Duration) {
+	for _, at := range r.Devices {
+		b.devices.times = append(b.devices.times, epoch(at)-read)
+	}
+	for _, at := range r.Meters {
+		b.meters.times = append(b.meters.times, epoch(at)-read)
+	}
+	b.clockless += r.Clockless
+}
+
+func (b *ballot) real(d protocol.Millis) time.Duration { return b.calendar.Real(d) }
+
+func (b *ballot) agree(x, y estimate) bool {
+	return (x.epoch - y.epoch).Abs() <= b.real(protocol.ClockTolerance)+x.margin+y.margin
+}
+
+// wallsFor counts the wall clocks that agree with a time, and keptBy the servers that keep it.
+func (b *ballot) wallsFor(e estimate) (n int) {
+	for _, wall := range b.walls {
+		if b.agree(wall, e) {
+			n++
+		}
+	}
+	return n
+}
+
+func (b *ballot) keptBy(e estimate) (n int) {
+	for _, t := range b.kept {
+		if b.agree(t.estimate, e) {
+			n++
+		}
+	}
+	return n
+}
+
+// bestWall returns the wall time that most servers have, of those that pass a test.
+func (b *ballot) bestWall(passes func(estimate) bool) (best estimate, found bool) {
+	for _, wall := range b.walls {
+		if passes(wall) && (!found || b.wallsFor(wall) > b.wallsFor(best)) {
+			best, found = wall, true
+		}
+	}
+	return best, found
+}
+
+func (b *ballot) majorityHas(wall estimate) bool {
+	return b.quorum && 2*b.wallsFor(wall) > len(b.walls)
+}
+
+// count decides.
+func (b *ballot) count() verdict {
+	v := verdict{wall: b.walls[0].epoch}
+	if running, found := b.running(); found {
+		v.timeline, v.set = b.challenge(running), true
+	} else {
+		v.timeline, v.set = b.start()
+	}
+	if !v.set {
+		return v
+	}
+	v.estimate = b.trim(v.estimate)
+	witnessed := b.devices.bearsOut(v.epoch) || b.meters.bearsOut(v.epoch)
+	if b.provenByStanding(v.timeline) || b.meters.bearsOut(v.epoch) || v.unproven == 0 {
+		v.unproven, v.echoed = 0, v.echoed && !b.devices.bearsOut(v.epoch)
+	}
+	dissent := len(b.kept) - b.keptBy(v.estimate)
+	if b.last.set && !b.agree(b.last.estimate, v.estimate) {
+		dissent-- // its own former time
+	}
+	v.trusted = dissent <= b.keptBy(v.estimate) && (witnessed || b.wallsFor(v.estimate) > 0) && v.margin <= b.real(protocol.ClockTolerance)
+	return v
+}
+
+// running returns the time that most running servers keep, unless the devices deny it.
+func (b *ballot) running() (timeline, bool) {
+	standing := slices.DeleteFunc(slices.Clone(b.kept), b.denied)
+	if len(standing) == 0 {
+		return timeline{}, false
+	}
+	// Of equals, this server's own comes first.
+	best := slices.MaxFunc(standing, func(x, y timeline) int {
+		if b.agree(x.estimate, y.estimate) {
+			return 0
+		}
+		return cmp.Or(b.keptBy(x.estimate)-b.keptBy(y.estimate), b.wallsFor(x.estimate)-b.wallsFor(y.estimate), cmp.Compare(y.epoch, x.epoch))
+	})
+	for _, t := range standing {
+		if b.agree(t.estimate, best.estimate) {
+			best.unproven = min(best.unproven, t.unproven)
+		}
+	}
+	return best, true
+}
+
+// denied reports whether the devices agree on another time, which is no earlier than has surely passed.
+// They cannot deny a proven time, so a fleet with bad clocks or long delays stops nothing.
+func (b *ballot) denied(t timeline) bool {
+	theirs, agreed := b.devices.consensus()
+	slack := b.real(contradiction)
+	return agreed && !t.echoed && t.unproven > slack && (theirs-t.epoch).Abs() > slack && theirs > t.epoch-t.unproven-slack
+}
+
+// stood returns for how long a wall time has been waiting to be believed.
+func (b *ballot) stood(wall estimate) time.Duration {
+	if !b.agree(wall, estimate{epoch: b.challenger}) {
+		b.challenged = b.timer
+	}
+	b.challenger = wall.epoch
+	return b.timer - b.challenged
+}
+
+// devicesHeard reports whether the devices have had their chance to speak.
+func (b *ballot) devicesHeard(waited time.Duration) bool {
+	return len(b.devices.times)+b.clockless >= min(enoughDevices, b.log.Devices) || waited >= max(b.real(hearing), quarantine)
+}
+
+func (b *ballot) busy(e epoch) bool { return b.log.Busy(b.read(e)) }
+
+// challenge returns the running time, or a wall time that has earned its place.
+func (b *ballot) challenge(running timeline) timeline {
+	devicesPrefer := func(wall estimate) bool { return b.devices.prefers(wall.epoch, running.epoch) }
+	wall, found := b.bestWall(func(wall estimate) bool { return !b.agree(wall, running.estimate) && b.majorityHas(wall) })
+	if !found {
+		b.challenger = 0
+		return running
+	}
+	waited, step := b.stood(wall), wall.epoch-running.epoch
+	jumped := timeline{wall, max(0, running.unproven+step), running.echoed || b.devices.prefers(running.epoch, wall.epoch)}
+	switch {
+	case waited < quarantine:
+	case devicesPrefer(wall) && !running.echoed:
+		return timeline{estimate: wall} // the timers stood still
+	case b.busy(running.epoch), b.meters.prefers(running.epoch, wall.epoch):
+		// Plans in force were written in the running time, whether or not it is right.
+	case step < 0 && running.unproven+step >= -b.real(protocol.ClockTolerance)-wall.margin:
+		return jumped // the clocks take back a gap that rested on their word alone
+	case b.wallsFor(wall) < len(b.walls) || !b.devicesHeard(waited):
+	case b.meters.prefers(wall.epoch, running.epoch), devicesPrefer(wall), waited >= b.real(probation):
+		return jumped
+	case !b.devices.bearsOut(running.epoch) && (step > 0 || !b.log.Events):
+		return jumped // only the timers are against it
+	}
+	return running
+}
+
+// start finds the time when no server is keeping it. If it cannot yet, it returns the best guess.
+func (b *ballot) start() (_ timeline, set bool) {
+	floor, logged := b.logged(b.log.Passed)
+	since := func(e estimate) timeline {
+		if !logged {
+			return timeline{estimate: e}
+		}
+		return timeline{estimate: e, unproven: max(0, e.epoch-floor)}
+	}
+	recorded, _ := b.logged(b.log.At)
+	theirs, agreed := b.devices.consensus()
+	// If the log's last time was itself unproven, devices that are as late may have had it from this cluster.
+	echoed := logged && recorded-floor > b.real(routineGap) && (!agreed || theirs > recorded-b.real(contradiction))
+
+	wall, found := b.bestWall(func(wall estimate) bool { return b.meters.bearsOut(wall.epoch) && b.majorityHas(wall) })
+	if !found && !echoed {
+		wall, found = b.bestWall(func(wall estimate) bool { return b.devices.bearsOut(wall.epoch) })
+	}
+	if found && b.quorum {
+		return timeline{estimate: wall, echoed: echoed}, true
+	}
+
+	wall, found = b.bestWall(b.majorityHas)
+	if !found {
+		wall = b.walls[0]
+	}
+	proposed, waited := since(wall), b.stood(wall)
+	proposed.echoed = echoed
+	slack := b.real(contradiction)
+	switch {
+	case agreed && !echoed && (theirs-wall.epoch).Abs() > slack && (!logged || theirs > floor-slack):
+		if proposed.echoed = true; !found || waited < b.real(probation) || b.busy(theirs) || b.meters.prefers(theirs, wall.epoch) {
+			return b.guess(since(estimate{epoch: theirs})), false
+		}
+	case logged && b.log.Events && wall.epoch < floor-slack:
+		if !found || waited < b.real(probation) {
+			return b.guess(timeline{estimate: estimate{epoch: floor}}), false
+		}
+	case !found, logged && b.log.Busy(b.log.At) && !b.devicesHeard(waited):
+		return proposed, false
+	}
+	return proposed, true
+}
+
+// logged returns a clock that would read a time from the log now. A simulation's has none until it runs.
+func (b *ballot) logged(at protocol.Instant) (epoch, bool) {
+	when, dated := b.calendar.When(at)
+	return epoch(when.UnixNano()) - b.timer, dated
+}
+
+// guess keeps the last guess while a new one is near it, so that the time runs evenly.
+func (b *ballot) guess(t timeline) timeline {
+	if ahead := b.last.epoch - t.epoch; ahead > -b.real(earlyBy) && ahead < b.real(probation) {
+		t.epoch, t.unproven = b.last.epoch, max(0, t.unproven+ahead)
+	}
+	return t
+}
+
+// trim corrects the timer's drift, by this server's wall clock or else by that of a server whose own is right.
+func (b *ballot) trim(e estimate) estimate {
+	if b.agree(b.walls[0], e) {
+		return b.walls[0]
+	}
+	for i, t := range b.kept {
+		if b.agree(t.estimate, e) && b.agree(b.theirs[i], e) && (t.margin < e.margin || (t.epoch-e.epoch).Abs() > t.margin+e.margin) {
+			e = t.estimate
+		}
+	}
+	return e
+}
+
+// provenByStanding reports whether a gap has gone unchallenged for provenAfter.
+func (b *ballot) provenByStanding(t timeline) bool {
+	if !b.last.set || !b.agree(b.last.estimate, t.estimate) {
+		b.setAt = b.timer
+	}
+	return b.timer-b.setAt >= b.real(provenAfter)
+}

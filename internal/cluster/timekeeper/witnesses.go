@@ -1,0 +1,118 @@
+package timekeeper
+
+import (
+	"slices"
+	"sync"
+	"time"
+
+	"northmere.example/rebound/internal/base/clock"
+	"northmere.example/rebound/protocol"
+)
+
+const (
+	// seats is how many devices, and how many meters, a server remembers. Each has one seat, however often it speaks.
+	seats = 32
+	// fewestWitnesses must speak, in a fleet that has so many.
+	fewestWitnesses = 3
+
+	// A word counts for so long, and on a sped-up clock for shortestMemory at least.
+	deviceMemory   = protocol.OneMinute
+	meterMemory    = 20 * protocol.OneMinute
+	shortestMemory = 3 * time.Second
+
+	// A witness bears out a time that is from earlyBy before its own, to the usual delay after.
+	earlyBy     = protocol.OneMinute
+	deviceDelay = 3 * protocol.OneMinute
+	meterDelay  = 20 * protocol.OneMinute
+
+	// farFuture keeps garbage from overflowing a duration. It is in the year 2191.
+	farFuture protocol.Instant = 7e12
+)
+
+// word is what a witness said the time was, or zero, when the timer read heard.
+type word struct {
+	at    protocol.Instant
+	heard time.Duration
+	given bool
+}
+
+type witnesses struct {
+	mu              sync.Mutex
+	devices, meters [seats]word
+}
+
+// HearDevice takes the time in a report, which is zero if the device has no clock. who is any number that stays the device's.
+func (k *Keeper) HearDevice(who uint32, at protocol.Instant) {
+	k.witnesses.hear(&k.witnesses.devices[who%seats], at, k.machine.Timer())
+}
+
+// HearMeter takes the time at which a meter's reading ended.
+func (k *Keeper) HearMeter(who uint32, at protocol.Instant) {
+	k.witnesses.hear(&k.witnesses.meters[who%seats], at, k.machine.Timer())
+}
+
+func (w *witnesses) hear(seat *word, at protocol.Instant, timer time.Duration) {
+	if at < 0 || at > farFuture {
+		at = 0
+	}
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	*seat = word{at, timer, true}
+}
+
+func (w *witnesses) forget() {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	w.devices, w.meters = [seats]word{}, [seats]word{}
+}
+
+func (w *witnesses) testify(r *Reading, timer time.Duration, calendar clock.Clock) {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	recent := func(words []word, memory protocol.Millis) (times []int64, undated int) {
+		for _, said := range words {
+			age := timer - said.heard
+			switch when, dated := calendar.When(said.at); {
+			case !said.given || age > max(calendar.Real(memory), shortestMemory):
+			case dated:
+				times = append(times, when.Add(age).UnixNano())
+			default:
+				undated++
+			}
+		}
+		return times, undated
+	}
+	r.Devices, r.Clockless = recent(w.devices[:], deviceMemory)
+	r.Meters, _ = recent(w.meters[:], meterMemory)
+}
+
+// testimony is what one kind of witness says, through all the servers.
+type testimony struct {
+	times []epoch
+	// A time is borne out from early before a witness's, until late after it.
+	early, late time.Duration
+	fewest      int
+}
+
+// bearsOut reports whether most of the witnesses agree with a clock.
+func (t testimony) bearsOut(e epoch) bool {
+	agree := 0
+	for _, said := range t.times {
+		if -t.early <= e-said && e-said <= t.late {
+			agree++
+		}
+	}
+	return agree >= t.fewest && 2*agree > len(t.times)
+}
+
+// prefers reports whether the witnesses bear out one clock and not another.
+func (t testimony) prefers(e, other epoch) bool { return t.bearsOut(e) && !t.bearsOut(other) }
+
+// consensus returns the witnesses' own time, if most agree on one. Delays only make it early.
+func (t testimony) consensus() (epoch, bool) {
+	if len(t.times) == 0 {
+		return 0, false
+	}
+	median := slices.Sorted(slices.Values(t.times))[len(t.times)/2]
+	return median, t.bearsOut(median)
+}
