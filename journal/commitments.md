@@ -43,6 +43,9 @@ The release refused this call too, but by accident: it sized every order by the 
 Two wrong guesses. We first simulated every distant call from four hours before its start, for that day's weather. With 12 hours' notice in deep cold that admitted 0.29 where 0.35 had been right, so it is done only beyond the forecast's 24 hours.
 Then we let every order still in force into the simulation. Tonight's peak became the ceiling for tomorrow morning's recovery, and a promise of about 40 kW grew to 140.
 
+The seeded cluster simulation then found sheds promising more than their homes had, on one seed in 400. A shed was credited with whatever its whole section gave beyond its promises.
+Beside a deep cut, three sheds of one transformer were promised 90 kW from 20 homes that draw 27. Each now gets only its own transformer's, and none of 600 seeds overpromises.
+
 ## Tomorrow first
 
 Turning the calls round found a worse fault than the one we came for. In `tomorrow-first`, tomorrow's cut is promised, and then one is called for ten minutes on.

@@ -88,6 +88,9 @@ func (r *round) promise(order *Order, load []float32) protocol.Watts {
 				reduction = least(reduction, step.cut.safeLevel)
 			}
 			firm = least(firm, (reduction-r.noise())/promiseMargin-step.promised)
+			if order.Only != nil {
+				firm = least(firm, r.unpromisedWithin(order, k))
+			}
 		}
 	}
 	switch {
@@ -97,6 +100,22 @@ func (r *round) promise(order *Order, load []float32) protocol.Watts {
 		return watts(firm)
 	}
 	return min(watts(firm), order.Ask)
+}
+
+// unpromisedWithin returns what an order's own transformers give in step k, less what they alone have promised
+// already. The rest of the section may be giving more than it promised, and that is not this order's to promise.
+func (r *round) unpromisedWithin(order *Order, k int) (left float32) {
+	for i := range r.sites {
+		if s := &r.sites[i]; order.covers(s.position) {
+			left += (s.baseline[k] - s.ideal.load[k]) / promiseMargin
+		}
+	}
+	for i := range r.orders {
+		if o, from := &r.orders[i], r.steps[k].from; o.cut().Has(from) && slices.Equal(o.Only, order.Only) {
+			left -= kW(o.PromisedAt(from))
+		}
+	}
+	return left
 }
 
 // shares divides a promise among the transformers in scope, by what the held devices of each give up.

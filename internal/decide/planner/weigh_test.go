@@ -176,3 +176,20 @@ func TestEventThatIsNotTouchedAddsNothingToAnOffer(t *testing.T) {
 		t.Errorf("tomorrow morning is promised %d W alone, and %d W with an event tonight", alone, beside)
 	}
 }
+
+func TestShedsPromiseOnlyWhatTheirOwnTransformerGives(t *testing.T) {
+	s := newStreet(t, 20, roomy, 0)
+	s.call(s.order(10, 120, 3000))
+	s.runUntil(evening + 30)
+	var total protocol.Watts
+	for range 3 {
+		shed := s.order(1, 30, 0)
+		shed.Shed, shed.Only = true, []int{3}
+		total += s.call(shed).Firm
+		s.runUntil(s.now + 1)
+	}
+	// With every heater off, a home gives 1.36 kW.
+	if total == 0 || total > 20*1500 {
+		t.Errorf("three sheds of 20 homes were promised %d W", total)
+	}
+}
