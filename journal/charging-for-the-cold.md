@@ -47,6 +47,7 @@ Derated by half, the chosen rule had added overload on 3 transformers of 30, whe
 
 ## What was given up
 
+- **Time and space.** `BenchmarkBookTwentyHomes` takes about three times as long: 27 to 41 µs against 9 to 15, on a busy machine. There are four sums where there were two, over six more hours. On every-fault.yaml, 17% more plans are sent than by 1bad0f5, and the history is half as large again.
 - **Lowering does not always fit.** If it did, a planner could book warm homes to leave together, and then take their turns away. It fits in the minutes lowered, and `Draft.Fit` moves the end.
 - **A slot may lag behind its first turn**, if it is kept from a plan in force. Otherwise withdrawing a first turn would need room in every minute up to the next, just when there is none.
 - **Forecasts have no command of their own.** The same owner would write both, so that would add a commit to every call and no safety. A booking may carry a forecast, plans or both. The floors and the third bound are what a false forecast cannot move.

@@ -22,6 +22,7 @@ type Draft struct {
 	Spare []protocol.Watts
 
 	sums     []charge // by minute, as opened; Try keeps only driven up to date
+	differs  []bool   // whether a minute, as opened, may differ from the one before
 	ceilings ceilings
 	ledger   *Ledger
 	headroom Headroom
@@ -47,16 +48,17 @@ func (d *Draft) Open(l *Ledger, h Headroom, normal []protocol.Watts, now, until 
 			*step, last = step.plus(span.charge().minus(last)), span.charge()
 		}
 	}
-	d.Room, d.Granted, d.Spare = zeroed(d.Room, n), zeroed(d.Granted, n), zeroed(d.Spare, n)
+	d.Room, d.Granted, d.Spare, d.differs = zeroed(d.Room, n), zeroed(d.Granted, n), zeroed(d.Spare, n), zeroed(d.differs, n)
 	var sum charge
-	var available, ceiling protocol.Watts
-	for i, step := range d.sums[:n] {
-		if m := now + protocol.Minute(i); i == 0 || (m-h.From)%Block == 0 {
-			available, ceiling = h.Available(m), d.ceiling(m)
+	for i := 0; i < n; {
+		m := now + protocol.Minute(i)
+		sum, d.differs[i] = sum.plus(d.sums[i]), true
+		room, spare, granted := h.Available(m)-sum.load, d.ceiling(m)-sum.total, sum.granted
+		// The same figures hold until the next step, or the next block.
+		blockEnd := min(n, i+int(Block-((m-h.From)%Block+Block)%Block))
+		for first := i; i < blockEnd && (i == first || d.sums[i] == charge{}); i++ {
+			d.Room[i], d.Granted[i], d.Spare[i], d.sums[i] = room, granted, spare, sum
 		}
-		sum = sum.plus(step)
-		d.Room[i], d.Granted[i], d.Spare[i] = available-sum.load, sum.granted, ceiling-sum.total
-		d.sums[i] = sum
 	}
 }
 

@@ -163,6 +163,9 @@ func (l *Ledger) commit(before, after *Draft) (protocol.Schedule, error) {
 	steps, last := room[:0], protocol.Free
 	for i, granted := range after.Granted {
 		minute := after.From + protocol.Minute(i)
+		if !before.differs[i] && !after.differs[i] && minute != l.Begun.From && minute != l.Begun.From+1 {
+			continue
+		}
 		wanted := max(0, after.Room[i]+granted)
 		added := charge{granted - before.Granted[i], before.Room[i] - after.Room[i], after.sums[i].total - before.sums[i].total, after.sums[i].driven - before.sums[i].driven}
 		if added != (charge{}) {
