@@ -71,6 +71,8 @@ var (
 	ErrNotJoined = errors.New("this server has not joined a cluster yet")
 	// ErrRemoved stops a node that is no longer a member.
 	ErrRemoved = errors.New("this server has been removed from the cluster; to add it again, start it with an empty data directory")
+	// ErrOtherHistory stops a node whose disk holds changes that the cluster does not, or keeps it from starting.
+	ErrOtherHistory = errors.New("the data is from another history than the cluster's")
 	// ErrDiskFull stops a node, or keeps it from starting, before a write can fail halfway.
 	ErrDiskFull = errors.New("the disk is nearly full; make room and start the server again")
 )
@@ -105,6 +107,11 @@ type Config struct {
 	Dial peer.Dialer
 	// CheckpointBytes is the least log to apply between two checkpoints of a group. The default is 4 MiB.
 	CheckpointBytes int
+	// Origin is drawn anew for each founding, and is the same on every founder.
+	Origin []byte
+	// MemberOf is the Status.Cluster of an earlier run, kept outside Dir. If it is
+	// set, an empty disk only ever joins, and a disk of another cluster is refused.
+	MemberOf uint64
 	// RestoreFrom names a backup to found the cluster from. Every founder needs the same one.
 	RestoreFrom string
 	// Rebase rewrites each group's snapshot as it is restored, identically on every founder.

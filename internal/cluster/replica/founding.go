@@ -70,6 +70,7 @@ func (n *Node) obtainIdentity() (store.Identity, error) {
 	for warned := time.Now(); ; {
 		identity, changes, err := n.foundOrJoin(founding, &self)
 		if err == nil {
+			identity.Origin = n.config.Origin
 			return identity, n.disk.Create(identity, changes)
 		}
 		if errors.As(err, new(mismatchError)) {
@@ -85,6 +86,8 @@ func (n *Node) obtainIdentity() (store.Identity, error) {
 	}
 }
 
+var errLostStore = errors.New("this server has lost its data, and no other of its cluster has answered; start them, or if their data is lost too, restore a backup")
+
 // mismatchError is a disagreement in configuration, which waiting will not mend.
 type mismatchError struct{ error }
 
@@ -94,7 +97,7 @@ type founding struct {
 	changes  []store.Change
 }
 
-// prepareFounding returns nil if this server is not among the founders.
+// prepareFounding returns nil if this server is not among the founders, or has been a member before.
 func (n *Node) prepareFounding() (*founding, error) {
 	var members []core.Member
 	for _, f := range n.config.Founders {
@@ -102,22 +105,25 @@ func (n *Node) prepareFounding() (*founding, error) {
 	}
 	slices.SortFunc(members, func(a, b core.Member) int { return strings.Compare(a.Name, b.Name) })
 	at := slices.IndexFunc(members, func(m core.Member) bool { return m.Name == n.config.Name })
-	if at < 0 {
+	if at < 0 || n.config.MemberOf != 0 {
 		return nil, nil
 	}
 	// The cluster is named by all that founders must agree on.
 	digest := sha256.New()
 	digest.Write(wire.Append(nil, &core.Roster{Members: members}))
+	digest.Write(n.config.Origin)
 	checkpoints, err := n.firstCheckpoints(digest)
 	if err != nil {
 		return nil, err
 	}
+	changes := core.Found(members, checkpoints)
 	identity := store.Identity{
-		Cluster: binary.BigEndian.Uint64(digest.Sum(nil)) | 1,
-		Server:  ServerID(at + 1), Name: n.config.Name, Groups: len(checkpoints),
+		FoundingTerms: core.FoundingTerms(changes),
+		Cluster:       binary.BigEndian.Uint64(digest.Sum(nil)) | 1,
+		Server:        ServerID(at + 1), Name: n.config.Name, Groups: len(checkpoints),
 	}
 	n.cluster.Store(identity.Cluster)
-	return &founding{identity: identity, changes: core.Found(members, checkpoints)}, nil
+	return &founding{identity: identity, changes: changes}, nil
 }
 
 func (n *Node) firstCheckpoints(digest hash.Hash) ([]*store.Checkpoint, error) {
@@ -154,6 +160,9 @@ func (n *Node) foundOrJoin(founding *founding, self *core.Member) (store.Identit
 	if slices.ContainsFunc(answers, func(a introduction) bool { return a.Established }) {
 		identity, err := n.join(ctx, self, others, answers)
 		return identity, nil, err
+	}
+	if n.config.MemberOf != 0 {
+		return store.Identity{}, nil, errors.Join(append(errs, errLostStore)...)
 	}
 	if founding == nil {
 		return store.Identity{}, nil, errors.Join(append(errs, errors.New("the founders have not formed a cluster yet"))...)

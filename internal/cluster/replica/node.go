@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"fmt"
@@ -89,6 +90,9 @@ func explain(dir string, err error) error {
 	if errors.Is(err, ErrDamaged) {
 		return fmt.Errorf("%s: %w; if the other servers are sound, move this directory aside and start again to copy their data", dir, err)
 	}
+	if errors.Is(err, ErrOtherHistory) {
+		return fmt.Errorf("%s: %w; move this directory aside and start again", dir, err)
+	}
 	return fmt.Errorf("%s: %w", dir, err)
 }
 
@@ -109,6 +113,10 @@ func (n *Node) openDisk() (c *core.Core, err error) {
 	identity, err := n.convertDisk()
 	switch {
 	case err != nil:
+	case identity != nil && n.config.MemberOf != 0 && n.config.MemberOf != identity.Cluster:
+		err = fmt.Errorf("%w: it belongs to another cluster, or to the one before a restore", ErrOtherHistory)
+	case identity != nil && n.config.RestoreFrom != "" && !bytes.Equal(identity.Origin, n.config.Origin):
+		err = fmt.Errorf("%w: it was here before the restore", ErrOtherHistory)
 	case identity != nil:
 		c, err = n.startCore(*identity)
 	case len(n.config.Founders) == 0:

@@ -18,7 +18,7 @@ import (
 // varints. That much is the same in every release, so that any can say what it has met. Then comes each group's image.
 const backupMagic = "\x1crebound backup"
 
-var errNotABackup = errors.New("the file is not a backup")
+var errNotABackup = errors.New("the backup is damaged or incomplete where its data begins")
 
 func appendBackupHeader(b []byte, groups int) []byte {
 	return binary.AppendVarint(binary.AppendVarint(append(b, backupMagic...), store.FormatVersion), int64(groups))
@@ -49,33 +49,50 @@ func (n *Node) stageBackup(digest hash.Hash) ([]*store.Checkpoint, error) {
 		return nil, err
 	}
 	defer file.Close()
-	stream := io.TeeReader(bufio.NewReader(file), digest)
-	version, groups, err := readBackupHeader(stream)
-	if err != nil {
-		return nil, err
-	}
-	if err := n.checkGroups(int(groups)); err != nil {
-		return nil, err
-	}
-	checkpoints := make([]*store.Checkpoint, groups)
-	for group := range GroupID(groups) {
-		image, err := n.readImage(version, group, stream)
-		if err == nil {
-			checkpoints[group], err = n.disk.StageImage(group, n.rebased(group, image, digest))
-		}
-		if errors.Is(err, ErrFormat) {
-			return nil, err
-		}
-		if err != nil {
-			return nil, fmt.Errorf("the backup is damaged or incomplete in group %d: %w", group, err)
-		}
-	}
-	return checkpoints, nil
+	var checkpoints []*store.Checkpoint
+	err = ReadBackup(io.TeeReader(file, digest), len(n.config.Machines), n.config.Converter, func(group GroupID, image *Image) error {
+		staged, err := n.disk.StageImage(group, n.rebased(group, image, digest))
+		checkpoints = append(checkpoints, staged)
+		return err
+	})
+	return checkpoints, err
 }
 
-func (n *Node) readImage(version int64, group GroupID, backup io.Reader) (*store.Image, error) {
-	if version != store.FormatVersion && n.config.Converter != nil {
-		return n.config.Converter.Image(version, group, backup)
+// Image is one group of a backup.
+type Image = store.Image
+
+// ReadBackup gives visit each group of a backup in turn, which must read all of its state and then all of its rows.
+// If it returns nil, the backup is whole, and every byte has passed its checksum. The converter may be nil.
+func ReadBackup(backup io.Reader, groups int, converter Converter, visit func(GroupID, *Image) error) error {
+	stream := bufio.NewReader(backup)
+	version, found, err := readBackupHeader(stream)
+	if err != nil {
+		return err
+	}
+	if found != int64(groups) {
+		return fmt.Errorf("the backup has %d groups, and %d were expected", found, groups)
+	}
+	for group := range GroupID(groups) {
+		image, err := readImage(converter, version, group, stream)
+		if err == nil {
+			err = visit(group, image)
+		}
+		if errors.Is(err, ErrFormat) {
+			return err
+		}
+		if err != nil {
+			return fmt.Errorf("the backup is damaged or incomplete in group %d: %w", group, err)
+		}
+	}
+	if _, err := stream.ReadByte(); !errors.Is(err, io.EOF) {
+		return errors.New("the backup is damaged: there is more after its end")
+	}
+	return nil
+}
+
+func readImage(converter Converter, version int64, group GroupID, backup io.Reader) (*store.Image, error) {
+	if version != store.FormatVersion && converter != nil {
+		return converter.Image(version, group, backup)
 	}
 	if err := store.CheckFormat(version); err != nil {
 		return nil, err

@@ -72,6 +72,7 @@ func (n *Node) tick(c *core.Core, beat *metronome) {
 	n.drainInbox(c) // a heartbeat that is waiting here is not late
 	c.Starved(time.Since(beat.ringing))
 	c.SetWilling(!n.unwilling.Load() && !n.resigned.Load() && !n.choked.Load())
+	c.ProbeDisk()
 	c.Tick()
 	n.publish(c, false)
 	beat.schedule(time.Now(), c.TickCanWait())
@@ -100,6 +101,9 @@ func (n *Node) dispatch(c *core.Core, writes chan<- *core.Write) error {
 	if effects.Dismissed {
 		return ErrRemoved
 	}
+	if effects.Forked {
+		return explain(n.config.Dir, fmt.Errorf("%w: the gate was forced without this server, and changes that it holds were given up", ErrOtherHistory))
+	}
 	return nil
 }
 
@@ -107,7 +111,7 @@ func (n *Node) keepWriting(writes <-chan *core.Write) error {
 	for {
 		select {
 		case write := <-writes:
-			if len(write.Changes) > 0 {
+			if write.Sync || len(write.Changes) > 0 {
 				if err := n.disk.Write(write.Changes, write.Sync); err != nil {
 					return explain(n.config.Dir, err)
 				}

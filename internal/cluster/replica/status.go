@@ -13,6 +13,8 @@ import (
 type Status struct {
 	// Self is zero until the server has founded or joined a cluster.
 	Self ServerID
+	// Cluster names the one that it belongs to.
+	Cluster uint64
 	// Ready means that the start-up gate is open in every group.
 	Ready bool
 	// Waiting names the servers that the gate needs to hear from if there is no leader.
@@ -75,7 +77,7 @@ func (n *Node) Changed() <-chan struct{} { return n.picture.Load().changed }
 // Status returns the present picture. Its slices must not be modified.
 func (n *Node) Status() Status {
 	p := n.picture.Load()
-	status := Status{Self: p.Self, Ready: p.Ready, Waiting: p.Waiting, Groups: p.Groups, Hearing: p.Hearing, Detours: p.Detours, DiskFree: n.diskFree.Load()}
+	status := Status{Self: p.Self, Cluster: n.cluster.Load(), Ready: p.Ready, Waiting: p.Waiting, Groups: p.Groups, Hearing: p.Hearing, Detours: p.Detours, DiskFree: n.diskFree.Load()}
 	for _, m := range p.Members {
 		clock := peer.Clock{Known: true}
 		if m.ID != p.Self {

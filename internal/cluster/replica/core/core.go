@@ -59,8 +59,11 @@ type Core struct {
 	// pausingUntil ends this server's request for a pause.
 	pausingUntil                  ticks
 	unwilling, leaving, dismissed bool
-	shipments                     int
-	lastRead                      uint64
+	forked                        bool
+	// foundingTerms is Identity.FoundingTerms.
+	foundingTerms uint64
+	shipments     int
+	lastRead      uint64
 
 	queued     Write  // waits for writing to end
 	writing    *Write // with the host
@@ -77,6 +80,8 @@ type Effects struct {
 	Changed bool
 	// Dismissed means that this server has been removed from the cluster, and should stop.
 	Dismissed bool
+	// Forked means that this server has committed entries that the cluster went on without, and must stop.
+	Forked bool
 }
 
 // Outbound is an envelope and the way to send it.
@@ -98,11 +103,12 @@ type Write struct {
 // group. The roster's applier follows those of the given machines.
 func Start(config Config, disk *store.Store, machines []StateMachine) (*Core, []*Applier, error) {
 	c := &Core{
-		self:     Sender{Cluster: config.Identity.Cluster, ID: config.Identity.Server, Incarnation: config.Incarnation},
-		address:  config.Address,
-		log:      config.Log,
-		random:   rand.New(rand.NewPCG(config.Incarnation, config.Identity.Server)),
-		lastRead: config.Incarnation >> 1, // so that an answer meant for an earlier run matches nothing
+		self:          Sender{Cluster: config.Identity.Cluster, ID: config.Identity.Server, Incarnation: config.Incarnation},
+		address:       config.Address,
+		foundingTerms: config.Identity.FoundingTerms,
+		log:           config.Log,
+		random:        rand.New(rand.NewPCG(config.Incarnation, config.Identity.Server)),
+		lastRead:      config.Incarnation >> 1, // so that an answer meant for an earlier run matches nothing
 	}
 	for _, contact := range config.Identity.Contacts {
 		c.peer(contact.Server).address = contact.Address
@@ -130,7 +136,7 @@ func Start(config Config, disk *store.Store, machines []StateMachine) (*Core, []
 
 // Effects returns what has come of the inputs since the last call.
 func (c *Core) Effects() Effects {
-	if c.writing == nil && len(c.queued.Changes)+len(c.queued.responses) > 0 {
+	if c.writing == nil && (c.queued.Sync || len(c.queued.Changes)+len(c.queued.responses) > 0) {
 		c.writing, c.writeBegan = new(c.queued), c.now
 		c.queued = Write{}
 		c.effects.Write = c.writing
@@ -145,7 +151,7 @@ func (c *Core) Effects() Effects {
 		}
 	}
 	effects := c.effects
-	effects.Dismissed = c.dismissed
+	effects.Dismissed, effects.Forked = c.dismissed, c.forked
 	c.effects = Effects{}
 	return effects
 }
@@ -198,6 +204,9 @@ func (c *Core) Receive(e *Envelope) {
 		}
 	}
 }
+
+// ProbeDisk asks for a sync if there has been no write lately, so that an idle server notices a hung disk too.
+func (c *Core) ProbeDisk() { c.queued.Sync = c.queued.Sync || c.now-c.writeBegan > probeAfter }
 
 // Written reports that the last Write has been stored.
 func (c *Core) Written() {

@@ -104,7 +104,7 @@ func (c *Core) hearWord(from *peer, word *Word) {
 func (c *Core) Emptied(joiner Member) {
 	for _, p := range c.peers {
 		itself := c.roster.byID(p.id) != nil && c.roster.byID(p.id).Token == joiner.Token
-		if p.address == joiner.Address && !itself && !c.hears(p.id) {
+		if p.address == joiner.Address && !itself && !c.hears(p.id) && c.maySucceed(p.id, joiner.Name) {
 			p.emptied = true
 		}
 	}
@@ -192,8 +192,16 @@ func (v *canvass) floor() (f floor) {
 // replaced reports whether a peer's address now belongs to an empty disk, or to a server that joined later.
 func (c *Core) replaced(old *peer) bool {
 	return old.emptied || slices.ContainsFunc(c.peers, func(p *peer) bool {
-		return p.id > old.id && p.word != nil && p.address == old.address
+		later := c.roster.byID(p.id)
+		return p.id > old.id && p.word != nil && p.address == old.address && (later == nil || c.maySucceed(old.id, later.Name))
 	})
+}
+
+// maySucceed reports whether a server that speaks from a member's address shows the member's disk to be gone.
+// One of another name does not: it may have moved there, and the member elsewhere.
+func (c *Core) maySucceed(old ServerID, name string) bool {
+	m := c.roster.byID(old)
+	return m == nil || m.Name == name || m.Stage == Leaving
 }
 
 // vanished reports whether a server can have nothing to say, as far as this one or its peers know.
@@ -265,8 +273,11 @@ func (c *Core) ForceGate() (missing []ServerID, err error) {
 	}
 	for _, g := range gated {
 		v := g.canvass()
-		missing = append(missing, v.missing...)
-		g.setFloor(v.floor())
+		f := v.floor()
+		if missing = append(missing, v.missing...); len(v.missing) > 0 && g.gate.floor == nil {
+			f.term = c.leap(f.term)
+		}
+		g.setFloor(f)
 	}
 	slices.Sort(missing)
 	return slices.Compact(missing), nil

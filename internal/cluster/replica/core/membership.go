@@ -35,6 +35,14 @@ func Found(founders []Member, checkpoints []*store.Checkpoint) []store.Change {
 	return changes
 }
 
+// FoundingTerms returns the Identity.FoundingTerms that goes with what Found returned.
+func FoundingTerms(changes []store.Change) (sum uint64) {
+	for _, change := range changes {
+		sum += change.Hard.Term
+	}
+	return sum
+}
+
 // IdentityFor returns what a member that has just joined should store.
 func (c *Core) IdentityFor(joiner Member) store.Identity {
 	identity := store.Identity{Cluster: c.self.Cluster, Server: joiner.ID, Name: joiner.Name, Groups: len(c.groups) - 1}
@@ -50,6 +58,7 @@ func (c *Core) IdentityFor(joiner Member) store.Identity {
 func (c *Core) rosterGroup() *group { return c.groups[len(c.groups)-1] }
 
 func (c *Core) setRoster(roster Roster) {
+	earlier := c.roster
 	c.roster, c.effects.Changed = roster, true
 	c.peers = slices.DeleteFunc(c.peers, func(p *peer) bool { return roster.Removed(p.id) })
 	for _, m := range roster.Members {
@@ -57,7 +66,7 @@ func (c *Core) setRoster(roster Roster) {
 			continue
 		}
 		// A beacon's address wins, so that a server can move with its disk.
-		if p := c.peer(m.ID); p.address == "" {
+		if p := c.peer(m.ID); p.address == "" || p.incarnation == 0 && earlier.byID(m.ID) != nil && earlier.byID(m.ID).Address != m.Address {
 			p.address = m.Address
 		}
 	}
@@ -118,7 +127,7 @@ func (c *Core) canSpare(g *group, leaver ServerID) bool {
 func (c *Core) displaced(id ServerID) bool {
 	old := c.roster.byID(id)
 	return old != nil && slices.ContainsFunc(c.roster.Members, func(m Member) bool {
-		return m.ID > id && m.Address == old.Address && c.hears(m.ID)
+		return m.ID > id && c.hears(m.ID) && c.addressOf(m.ID) == c.addressOf(id)
 	})
 }
 
@@ -146,8 +155,18 @@ func (c *Core) reconcile() {
 			c.Amend(Amendment{Action: promote, Member: m}, func(Member, error) {})
 		case m.Stage == Leaving && c.outOfEveryGroup(m.ID):
 			c.Amend(Amendment{Action: forget, Member: m}, func(Member, error) {})
+		case c.hears(m.ID) && c.addressOf(m.ID) != m.Address:
+			c.Amend(Amendment{Action: move, Member: Member{ID: m.ID, Address: c.addressOf(m.ID)}}, func(Member, error) {})
 		}
 	}
+}
+
+// addressOf returns where a member last said that it is.
+func (c *Core) addressOf(id ServerID) string {
+	if id == c.self.ID {
+		return c.address
+	}
+	return c.peer(id).address
 }
 
 // configured returns the servers in any group, as this one knows them.

@@ -66,6 +66,8 @@ type Beacon struct {
 	Changes []CommittedChange `wire:"7"`
 	// Indirect is those of Hears that it hears only by a detour.
 	Indirect []ServerID `wire:"8"`
+	// Hung means that the sender's disk has stopped answering.
+	Hung bool `wire:"9"`
 }
 
 // CommittedChange names a committed change of configuration.

@@ -13,6 +13,9 @@ const (
 	maxPatience = 4 * second
 	// stallLimit is how long one write may take before this server stops leading.
 	stallLimit = 3 * second
+	// hangLimit is how long before it no longer counts as up. An idle disk is tried after probeAfter.
+	hangLimit  = 10 * second
+	probeAfter = 5 * second
 )
 
 // patience is how long silence must last to be taken for death. It grows when
@@ -75,6 +78,10 @@ func (c *Core) admit(from Sender, to ServerID, beacon *Beacon) *peer {
 		return nil
 	}
 	if to != c.self.ID {
+		// Servers that have taken each other's addresses all call the wrong one, and still say where they are.
+		if beacon != nil && c.roster.byID(from.ID) != nil {
+			c.peer(from.ID).address = beacon.Address
+		}
 		return nil
 	}
 	p := c.peer(from.ID)
@@ -120,7 +127,7 @@ func (c *Core) tickPeers() {
 func (c *Core) sendBeacon(to ...*peer) {
 	beacon := &Beacon{
 		Address: c.address, Gated: !c.open(), Fit: c.fit(c.self.ID), Hears: c.heardLately(), Indirect: c.heardIndirectly(),
-		Pause: c.now < c.pausingUntil, Configured: c.configured(), Changes: c.leaderlessChanges(),
+		Pause: c.now < c.pausingUntil, Configured: c.configured(), Changes: c.leaderlessChanges(), Hung: c.hung(c.self.ID),
 	}
 	for _, p := range to {
 		envelope := c.envelope(p, 0)
@@ -185,12 +192,20 @@ func (c *Core) reachesMajority() bool {
 	return reached >= Majority(len(voters))
 }
 
-// ready reports whether a server is reachable and through its gate.
+// hung reports whether a running server's disk has stopped answering.
+func (c *Core) hung(id ServerID) bool {
+	if id == c.self.ID {
+		return c.writing != nil && c.now-c.writeBegan > hangLimit
+	}
+	return c.hears(id) && c.peer(id).beacon.Hung
+}
+
+// ready reports whether a server is reachable, through its gate, and able to store entries.
 func (c *Core) ready(id ServerID) bool {
 	if id == c.self.ID {
-		return c.open()
+		return c.open() && !c.hung(id)
 	}
-	return c.reachable(id) && !c.peer(id).beacon.Gated
+	return c.reachable(id) && !c.peer(id).beacon.Gated && !c.hung(id)
 }
 
 // fit reports whether a server is a good choice of leader.

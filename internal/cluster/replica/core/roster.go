@@ -74,6 +74,8 @@ const (
 	// promote and forget record that every group has added or dropped Member.ID.
 	promote
 	forget
+	// move records that Member.ID now speaks from Member.Address.
+	move
 )
 
 // Amendment is a command to the roster. Its result is the Member as it then stands.
@@ -99,6 +101,8 @@ func (r *Roster) amend(a Amendment) (Member, error) {
 		m.Stage = Leaving
 	case Drain:
 		m.Draining = a.Member.Draining
+	case move:
+		m.Address = a.Member.Address
 	case promote:
 		m.Stage = max(m.Stage, Voting)
 	case forget:

@@ -33,8 +33,8 @@ type MemberStatus struct {
 	Member
 	// Heard means that it is running, and Reachable that it also hears this server.
 	Heard, Reachable bool
-	// Ready means reachable, and through its gate.
-	Ready bool
+	// Ready means reachable, through its gate, and not Hung, which is a disk that has stopped answering.
+	Ready, Hung bool
 	// Fit means ready, and able and willing to lead.
 	Fit bool
 	// Via, if the link to it is down, is a server with links to both. It is zero if there is none.
@@ -61,19 +61,20 @@ func (c *Core) Status() Status {
 	roster := c.rosterGroup()
 	status := Status{Self: c.self.ID, Ready: c.open(), RosterLeader: roster.leader, Hearing: Hearing{}, Detours: Hearing{}}
 	var awaited []ServerID
+	var terms uint64
 	for _, g := range c.groups {
 		if !g.gate.open && g.leader == 0 {
 			awaited = append(awaited, g.canvass().missing...)
 		}
-		status.Established = status.Established || g.leader != 0
+		terms += g.term
 		if g != roster {
 			status.Groups = append(status.Groups, GroupStatus{
 				Leader: g.leader, Term: g.term, Commit: g.commit, Applied: g.applied, Voters: g.configuration.Voters,
 			})
 		}
 	}
-	// The roster starts in term 1 even when the other groups come from a backup.
-	status.Established = status.Established || roster.term != 1
+	// Any one group may have elected, and committed, before the others.
+	status.Established = terms != c.foundingTerms || c.foundingTerms == 0
 	for _, m := range c.roster.Members {
 		if m.ID == c.self.ID {
 			m.Address = c.address
@@ -82,7 +83,7 @@ func (c *Core) Status() Status {
 			status.noteHearing(m.ID, c.peer(m.ID).beacon.Hears, c.peer(m.ID).beacon.Indirect)
 		}
 		status.Members = append(status.Members, MemberStatus{
-			Member: m, Heard: c.hears(m.ID), Reachable: c.reachable(m.ID), Ready: c.ready(m.ID), Fit: c.fit(m.ID), Via: c.via(m.ID),
+			Member: m, Heard: c.hears(m.ID), Reachable: c.reachable(m.ID), Ready: c.ready(m.ID), Fit: c.fit(m.ID), Via: c.via(m.ID), Hung: c.hung(m.ID),
 		})
 		if slices.Contains(awaited, m.ID) {
 			status.Waiting = append(status.Waiting, m.Name)

@@ -101,6 +101,9 @@ func (m *Beacon) WriteWire(w *wire.Writer) {
 		}
 		w.End(at)
 	}
+	if m.Hung {
+		w.Bool(9, bool(m.Hung))
+	}
 }
 
 // ReadWire is for package wire.
@@ -135,6 +138,8 @@ func (m *Beacon) ReadWire(r *wire.Reader) {
 			for i := range rows {
 				wire.ReadUint(r, &rows[i])
 			}
+		case 9:
+			wire.ReadBool(r, &m.Hung)
 		default:
 			r.Skip()
 		}
@@ -151,6 +156,7 @@ func (m *Beacon) ClearWire() {
 	wire.Zero(&m.Configured)
 	wire.Zero(&m.Changes)
 	wire.Zero(&m.Indirect)
+	wire.Zero(&m.Hung)
 }
 
 // WriteWire is for package wire.

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"log/slog"
 	"os"
+	"syscall"
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/record"
@@ -39,7 +40,7 @@ func OpenPebble(fs vfs.FS, dir string, log *slog.Logger, damaged func(error)) (*
 		LBaseMaxBytes:         1 << 30,
 	})
 	if err != nil {
-		return nil, classify(err)
+		return nil, classifyOpening(err)
 	}
 	p := &Pebble{db: db}
 	if err = p.verify(); err == nil {
@@ -61,6 +62,14 @@ func (p *Pebble) verify() error {
 	}
 	// Opening has put the last link in a table, which the new manifest can lose. The next link shows it if so.
 	return p.NewBatch().Commit(true)
+}
+
+// classifyOpening takes any failure that is not the system's for damage. Pebble marks only some: not a table of the wrong size.
+func classifyOpening(err error) error {
+	if _, system := errors.AsType[syscall.Errno](err); system || errors.Is(err, os.ErrPermission) {
+		return classify(err)
+	}
+	return fmt.Errorf("%w: %w", ErrDamaged, err)
 }
 
 func classify(err error) error {

@@ -87,6 +87,10 @@ type Identity struct {
 	Groups  int    `wire:"4"`
 	// Contacts are the members that a server was told of when it joined.
 	Contacts []Contact `wire:"5"`
+	// FoundingTerms is the sum of a founder's first terms, so any other sum shows that there has been an election.
+	FoundingTerms uint64 `wire:"6"`
+	// Origin tells a founder's disk from that of an earlier founding by the same servers.
+	Origin []byte `wire:"7"`
 }
 
 // Contact is a server and where to find it.

@@ -295,6 +295,12 @@ func (m *Identity) WriteWire(w *wire.Writer) {
 			w.Break()
 		}
 	}
+	if m.FoundingTerms != 0 {
+		w.Uint(6, uint64(m.FoundingTerms))
+	}
+	if len(m.Origin) > 0 {
+		w.Bytes(7, m.Origin)
+	}
 }
 
 // ReadWire is for package wire.
@@ -314,6 +320,10 @@ func (m *Identity) ReadWire(r *wire.Reader) {
 			end := r.Enter()
 			next.ReadWire(r)
 			r.Leave(end)
+		case 6:
+			wire.ReadUint(r, &m.FoundingTerms)
+		case 7:
+			wire.ReadBytes(r, &m.Origin)
 		default:
 			r.Skip()
 		}
@@ -327,6 +337,8 @@ func (m *Identity) ClearWire() {
 	wire.Zero(&m.Name)
 	wire.Zero(&m.Groups)
 	wire.Zero(&m.Contacts)
+	wire.Zero(&m.FoundingTerms)
+	wire.Zero(&m.Origin)
 }
 
 // WriteWire is for package wire.
