@@ -184,8 +184,9 @@ func (o *Owner) awaitsAnswers(index int32) bool {
 func (o *Owner) review(index int32) bool {
 	t, stored := &o.transformers[index], o.state.Transformers[index]
 	work := len(o.marksOf(index)) > 0 || o.anyUnsettled(stored)
-	t.listed = work || o.state.Squeezed(stored, o.now.Minute())
-	return work
+	squeezed := o.state.Squeezed(stored, o.now.Minute())
+	t.listed = work || squeezed
+	return work || squeezed && o.state.Frozen
 }
 
 // marksOf returns a transformer's marks, working them out again if anything has changed.

@@ -1,6 +1,7 @@
 package owner_test
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"strings"
@@ -245,6 +246,26 @@ func TestDeratingInAFreezeTakesBackTheTurnsThatNoLongerFit(t *testing.T) {
 	before := turns()
 	if r.setLimit(66_000); before <= roomForPumps || turns() > roomForPumps {
 		t.Errorf("turns peaked at %d W, and now at %d W", before, turns())
+	}
+}
+
+func TestHomesAreLetGoInAFreezeBehindATransformerDeratedBelowTheirNormalDraw(t *testing.T) {
+	// With no event they reach about 40 kW, and their old plans had turns of 54 kW. A cancel frees them on
+	// the ledger's estimate of their debt, which is too low here, so it only does no worse than those plans.
+	for cancelled, most := range map[bool]protocol.Watts{false: 14 * pump, true: 18 * pump} {
+		r, order := newStreet(t, 100_000)
+		r.run(90)
+		r.change(&shard.Freeze{Frozen: true})
+		if r.setLimit(45_000); cancelled {
+			r.endCut(order)
+		} else {
+			r.run(int(order.End - r.minute(0)))
+		}
+		peak := r.peakQuarterHour(5 * 60)
+		coldest := slices.MinFunc(r.homes, func(a, b *home) int { return cmp.Compare(a.indoor, b.indoor) })
+		if peak > most || coldest.indoor < 19.5 {
+			t.Errorf("cancelled: %v; the homes drew %d W, and after five hours %s is at %.1f °C", cancelled, peak, coldest.id, coldest.indoor)
+		}
 	}
 }
 

@@ -14,6 +14,10 @@ const (
 	staggerMinutes = 10
 	// slotStep is how far apart the restart slots are that a home tries for.
 	slotStep protocol.Minute = 5
+	// runningOn is how long a thermostat that has been held takes to reach the top of its swing, which the ledger's debt leaves out.
+	runningOn protocol.Minute = 45
+	// runningOnUncapped also covers an error in that debt, where no turn bounds what a home draws.
+	runningOnUncapped = 2 * runningOn
 	// worthMoving is the least by which a slot is brought forward once its cut is withdrawn.
 	worthMoving protocol.Minute = 30
 )
@@ -29,8 +33,8 @@ type leaver struct {
 	turn protocol.Watts
 	// unanswered means that it has a plan to answer, so it gets no other unless that is the last.
 	unanswered bool
-	// uncut means that its cut has not begun, so it has no restart to stagger and needs no turns.
-	uncut bool
+	// turnless means that it is let go with no turns: its cut has not begun, or its transformer has none to give.
+	turnless bool
 	// hastened means that its cut is withdrawn already, and only its recovery could be sooner.
 	hastened bool
 }
@@ -76,9 +80,14 @@ func (r *Reconciler) leaver(account int) *leaver {
 	excess, found := r.State.Excess(a.Slot, old, r.Now)
 	hastened := !found
 	if hastened {
-		if excess, found = r.State.Hastened(a.Slot, old, r.Now); !found {
-			return nil
-		}
+		excess, found = r.State.Hastened(a.Slot, old, r.Now)
+	}
+	if !found && r.starved && r.State.Frozen && r.State.Squeezed(r.Transformer, r.Now) {
+		// Its turns are being taken away, and no planner will end its plan before it is cold.
+		excess, found = shard.Excess{From: max(old.CutEnd, r.origin()), Until: ledger.Never}, true
+	}
+	if !found {
+		return nil
 	}
 	l := &leaver{account: account, old: old, Excess: excess, hastened: hastened, unanswered: len(a.Unanswered()) > 0, turn: a.Nameplate.Rated}
 	if a.Nameplate.Battery {
@@ -90,7 +99,7 @@ func (r *Reconciler) leaver(account int) *leaver {
 	}
 	l.owed = r.owes(l, old.Caps, l.From)
 	e := r.State.Event(excess.Event)
-	l.uncut = l.owed == 0 || excess.From == 0 && e != nil && r.Now < e.Start
+	l.turnless = r.starved || l.owed == 0 || excess.From == 0 && e != nil && r.Now < e.Start
 	return l
 }
 
@@ -108,14 +117,15 @@ func (r *Reconciler) nearlyCaughtUp(l *leaver, owed ledger.WattMinutes) bool {
 	return owed <= ledger.WattMinutes(max(spare, 0))*ledger.WattMinutes(ledger.ShortestCatchUp)
 }
 
-// topping returns for how long a leaver stays in booked turns once it has caught up. A thermostat that
-// has been held runs on to the top of its swing, which the ledger's debt leaves out.
+// topping returns for how long a leaver is taken to run on once it has caught up.
 func (r *Reconciler) topping(l *leaver) protocol.Minute {
-	const minutes = 30
-	if r.ledger.Accounts[l.account].Nameplate.Battery {
+	switch {
+	case r.ledger.Accounts[l.account].Nameplate.Battery:
 		return 0
+	case r.starved:
+		return runningOnUncapped
 	}
-	return minutes
+	return runningOn
 }
 
 // served reports whether a leaver has a plan in this wave.
@@ -125,7 +135,7 @@ func (r *Reconciler) served(l *leaver) bool { return r.draft.Tried(l.account) !=
 // move needs room in every minute between two slots, and none would be left once the turns were shared out.
 // It returns the neediest of those that wait for room.
 func (r *Reconciler) letGo(leavers []*leaver) (waiting []*leaver) {
-	if r.letAllGo(leavers) {
+	if !r.starved && r.letAllGo(leavers) {
 		return nil
 	}
 	var sharing []*leaver
@@ -133,7 +143,7 @@ func (r *Reconciler) letGo(leavers []*leaver) (waiting []*leaver) {
 	for i, l := range leavers {
 		soonest := r.staggered(leavers, i)
 		switch {
-		case (l.Excluded || l.uncut) && r.tryWhole(l, soonest):
+		case (l.Excluded || l.turnless && (!r.starved || l.old.Start() > r.Now && l.owed == 0)) && r.tryWhole(l, soonest):
 		case l.unanswered:
 		case !r.cutGoesOn(l) && !r.slotIsLate(l):
 			sharing = append(sharing, l)
@@ -169,7 +179,7 @@ func (r *Reconciler) letAllGo(leavers []*leaver) bool {
 // staggered returns the soonest that the leaver at position i may restart.
 func (r *Reconciler) staggered(leavers []*leaver, i int) protocol.Minute {
 	l := leavers[i]
-	if l.Excluded || l.hastened || l.uncut {
+	if l.Excluded || l.hastened || l.turnless {
 		return l.From
 	}
 	return l.From + protocol.Minute(i*staggerMinutes/len(leavers))
@@ -190,7 +200,7 @@ func (r *Reconciler) whole(l *leaver, start protocol.Minute) *protocol.Plan {
 	end := min(l.Until, l.old.Caps.End())
 	caps := fill(l.old.Caps, start, end, l.turn)
 	free := start
-	for topped := protocol.Minute(0); !l.uncut && free < end && l.old.Caps.At(free) != protocol.Free; free += slotStep {
+	for topped := protocol.Minute(0); !l.turnless && free < end && l.old.Caps.At(free) != protocol.Free; free += slotStep {
 		if r.nearlyCaughtUp(l, r.owes(l, caps, free)) {
 			if topped += slotStep; topped > r.topping(l) {
 				break
@@ -211,8 +221,8 @@ func (r *Reconciler) relabel(l *leaver, caps protocol.Schedule) *protocol.Plan {
 		return plan // a later cut stands, and the slot is after it
 	}
 	plan.CutEnd, plan.BoostUntil = min(plan.CutEnd, l.From), min(plan.BoostUntil, l.From)
-	if !l.uncut && plan.Restart > l.From {
-		plan.Restart = min(plan.Restart, heatsFrom(plan.Caps, l.From))
+	if plan.Restart > l.From && !l.turnless {
+		plan.Restart = min(plan.Restart, ledger.FirstTurn(plan, l.From))
 	}
 	plan.Restart = min(plan.Restart, plan.End())
 	return plan
@@ -228,12 +238,12 @@ func heatsFrom(caps protocol.Schedule, m protocol.Minute) protocol.Minute {
 
 // cutGoesOn reports whether a leaver's plan still names a cut that only a move of its restart slot can end.
 func (r *Reconciler) cutGoesOn(l *leaver) bool {
-	return !l.uncut && !l.hastened && l.Until == ledger.Never && min(l.old.CutEnd, l.old.Restart) > l.From
+	return !l.turnless && !l.hastened && l.Until == ledger.Never && min(l.old.CutEnd, l.old.Restart) > l.From
 }
 
 // slotIsLate reports whether a leaver's restart slot is still worth moving.
 func (r *Reconciler) slotIsLate(l *leaver) bool {
-	return !l.uncut && l.Until == ledger.Never && min(l.old.Restart, heatsFrom(l.old.Caps, l.From)) >= l.From+staggerMinutes+worthMoving
+	return !l.turnless && l.Until == ledger.Never && min(l.old.Restart, heatsFrom(l.old.Caps, l.From)) >= l.From+staggerMinutes+worthMoving
 }
 
 // moveSlot ends a leaver's cut, with the first turn that there is room for.

@@ -49,6 +49,8 @@ type Reconciler struct {
 	ledger       ledger.Ledger // as State.Cautious gives it
 	draft, hoped ledger.Draft
 	spans        []ledger.Span
+	// starved means that the transformer has too little room for turns to warm its homes.
+	starved bool
 }
 
 // Outstanding appends a mark for each device that may hold more than the state allows, or a turn that an operator's change has left no room for.
@@ -70,9 +72,16 @@ func (r *Reconciler) Outstanding(marks []Mark, street Street) []Mark {
 }
 
 // Withdraw returns the next wave, in rising order of account. Its plans have no version or adopt-by time yet.
-func (r *Reconciler) Withdraw(street Street) (grants []ledger.Grant) {
+func (r *Reconciler) Withdraw(street Street) []ledger.Grant {
 	r.Street = street
 	r.open()
+	r.starved = r.isStarved()
+	if r.starved && r.State.Squeezed(r.Transformer, r.Now) {
+		// Turns above the no-event peak must go before their homes are freed, or the same load would come with no cap.
+		if r.takeTurns(nil, true, lacksSpare); len(r.wave()) > 0 {
+			return r.wave()
+		}
+	}
 	reachable, silent := r.leavers()
 	waiting := r.letGo(reachable)
 	if !slices.ContainsFunc(reachable, r.served) {
@@ -80,6 +89,10 @@ func (r *Reconciler) Withdraw(street Street) (grants []ledger.Grant) {
 		r.letGo(silent)
 	}
 	r.makeRoom(reachable, waiting)
+	return r.wave()
+}
+
+func (r *Reconciler) wave() (grants []ledger.Grant) {
 	for i := range r.ledger.Accounts {
 		if plan := r.draft.Tried(i); plan != nil {
 			grants = append(grants, ledger.Grant{Account: i, Plan: plan})
@@ -93,6 +106,24 @@ func (r *Reconciler) open() {
 	// A neighbour that gives up turns may have to end later.
 	const postponement = 4 * 60
 	r.draft.Open(&r.ledger, r.ledger.Headroom, nil, r.Now, max(r.ledger.End(), r.Now)+postponement+ledger.LongestCatchUp)
+}
+
+// isStarved reports whether, over the next hours, the homes' normal draw passes the limit, or hardly a turn fits.
+// The ledger then lets them go a few at a time, up to the load that the transformer would carry with no event.
+func (r *Reconciler) isStarved() bool {
+	const blocks = 8
+	var normal, turn, room, available protocol.Watts
+	for i := range r.ledger.Accounts {
+		if a := &r.ledger.Accounts[i]; !a.Departed && !a.Nameplate.Battery {
+			normal, turn = normal+r.draft.Normal(i), max(turn, a.Nameplate.Rated)
+		}
+	}
+	h := &r.ledger.Headroom
+	for i := range protocol.Minute(blocks) {
+		other, reserve, _ := h.Parts(r.Now + i*ledger.Block)
+		room, available = room+(h.Limit-other)/blocks, available+(h.Limit-other-reserve)/blocks
+	}
+	return room < normal || available < turn
 }
 
 // origin returns the first minute that a plan in force may be changed in.

@@ -31,13 +31,17 @@ func (r *Reconciler) makeRoom(leavers, waiting []*leaver) {
 		}
 	}
 	squeezed := r.State.Squeezed(r.Transformer, r.Now)
-	if len(wishes) == 0 && !squeezed {
-		return
+	if len(wishes) > 0 || squeezed {
+		r.takeTurns(wishes, squeezed, lacksRoom)
 	}
+}
+
+// takeTurns adds plans with fewer turns to the wave, until no minute would lack anything once they were answered and the wishes granted.
+func (r *Reconciler) takeTurns(wishes []ledger.Grant, silentToo bool, lacks func(*ledger.Draft, protocol.Minute) bool) {
 	r.hope(wishes)
-	neighbours := r.neighbours(squeezed)
+	neighbours := r.neighbours(silentToo)
 	for m := r.origin(); m < r.ledger.End(); m++ {
-		for lacksRoom(&r.hoped, m) && r.takeTurn(neighbours, m) {
+		for lacks(&r.hoped, m) && r.takeTurn(neighbours, m) {
 		}
 	}
 	for i := range neighbours {
@@ -176,5 +180,7 @@ func (r *Reconciler) turnAtRisk(a *ledger.Account) bool {
 }
 
 func lacksRoom(d *ledger.Draft, m protocol.Minute) bool {
-	return min(d.Room[m-d.From], d.Spare[m-d.From]) < 0
+	return d.Room[m-d.From] < 0 || lacksSpare(d, m)
 }
+
+func lacksSpare(d *ledger.Draft, m protocol.Minute) bool { return d.Spare[m-d.From] < 0 }

@@ -30,7 +30,7 @@ type claim struct {
 // budget is what is left to share in each minute, under the bounds of ledger.Draft's Room and Spare.
 type budget struct {
 	room, spare []protocol.Watts
-	// overLimit is the part of Spare that lies above the limit, up to the peak with no event. Only uncut homes may use it.
+	// overLimit is the part of Spare that lies above the limit, up to the peak with no event. Only turnless leavers may use it.
 	overLimit protocol.Watts
 }
 
@@ -46,6 +46,9 @@ func (r *Reconciler) share(leavers, waiting []*leaver) {
 			left.room[m-r.Now] -= l.turn
 			left.spare[m-r.Now] -= l.turn
 		}
+	}
+	if r.starved {
+		r.allowForRunningOn(left.spare)
 	}
 	claims, end := make([]claim, len(leavers)), r.Now
 	for i, l := range leavers {
@@ -72,11 +75,29 @@ func (r *Reconciler) share(leavers, waiting []*leaver) {
 	}
 }
 
-// least returns the caps that a leaver can have with no room at all. An uncut one is free wherever it had a turn.
+// allowForRunningOn takes from the spare room what homes that are freed with no turns draw after the ledger has them caught up.
+func (r *Reconciler) allowForRunningOn(spare []protocol.Watts) {
+	for account := range r.ledger.Accounts {
+		a := &r.ledger.Accounts[account]
+		plate, left := &a.Nameplate, runningOnUncapped
+		for left > 0 && a.Owes(r.Now-runningOnUncapped+left) == 0 { // it may have caught up a while ago
+			left -= slotStep
+		}
+		for i, span := range r.charges(account) {
+			if span.CatchUp > 0 {
+				left = runningOnUncapped
+			} else if left > 0 && span.Load > 0 && !plate.Battery {
+				spare[i], left = spare[i]-max(0, plate.Rated-span.Load), left-1
+			}
+		}
+	}
+}
+
+// least returns the caps that a leaver can have with no room at all. A turnless one is free wherever it had a turn.
 // That adds no load, and once nobody has a turn the ledger lets homes draw what they would with no event.
 func (r *Reconciler) least(l *leaver) protocol.Schedule {
 	end := min(l.Until, l.old.Caps.End())
-	if !l.uncut || l.From >= end {
+	if !l.turnless || l.From >= end {
 		return l.old.Caps
 	}
 	return ledger.Rewrite(l.old.Caps, l.From, end, func(_ protocol.Minute, was protocol.Watts) protocol.Watts {
@@ -105,15 +126,15 @@ func (r *Reconciler) award(c *claim, left budget, from, until protocol.Minute) {
 	limit, load, draw := c.turn, c.turn, c.turn
 	caughtUp := r.nearlyCaughtUp(c.leaver, c.owing)
 	switch {
-	case !c.uncut && c.Until == ledger.Never && from < c.old.Restart:
+	case !c.turnless && c.Until == ledger.Never && from < c.old.Restart:
 		return // its slot stays where it is
-	case !c.uncut && c.caps.At(from) != protocol.Free && (!caughtUp || c.topped < r.topping(c.leaver)):
-	case c.owing == 0:
+	case !c.turnless && c.caps.At(from) != protocol.Free && (!caughtUp || c.topped < r.topping(c.leaver)):
+	case c.owing == 0 && (!r.starved || c.owed == 0 || c.topped >= r.topping(c.leaver)):
 		limit, load, draw = protocol.Free, normal, normal
-	case c.uncut || caughtUp:
+	case c.turnless || caughtUp:
 		limit, load, draw = protocol.Free, normal, r.ledger.Accounts[c.account].Nameplate.Rated
 	}
-	if c.uncut {
+	if c.turnless {
 		left.overLimit = 0
 	}
 	added := func(i protocol.Minute) (toLoad, toDraw protocol.Watts) {
@@ -132,7 +153,7 @@ func (r *Reconciler) award(c *claim, left budget, from, until protocol.Minute) {
 		left.room[i], left.spare[i] = left.room[i]-toLoad, left.spare[i]-toDraw
 	}
 	if from < until {
-		if caughtUp {
+		if c.owing == 0 || caughtUp && !c.turnless {
 			c.topped += until - from
 		}
 		c.caps = ledger.Rewrite(c.caps, from, until, func(_ protocol.Minute, was protocol.Watts) protocol.Watts {
@@ -176,14 +197,14 @@ func (r *Reconciler) book(c *claim) {
 func (r *Reconciler) worthSending(l *leaver, plan *protocol.Plan) bool {
 	_, exceeds := r.State.Excess(r.ledger.Accounts[l.account].Slot, plan, r.Now)
 	return !exceeds && !l.hastened || gains(l.old, plan, r.Now) || !slices.Equal(plan.Discharge, since(l.old.Discharge, r.Now)) ||
-		l.uncut && (plan.RestartLoad() < l.old.RestartLoad() || plan.End() < l.old.End())
+		l.turnless && (plan.RestartLoad() < l.old.RestartLoad() || plan.End() < l.old.End())
 }
 
-// keepingSlot keeps one minute of an uncut leaver's plan, if that would otherwise end before its restart slot.
+// keepingSlot keeps one minute of a turnless leaver's plan, if that would otherwise end before its restart slot.
 // A slot needs room to move while its plan has turns, and none once they are gone, so the next wave can drop that minute.
 func (r *Reconciler) keepingSlot(l *leaver, caps protocol.Schedule) protocol.Schedule {
 	slot := l.old.Restart
-	if !l.uncut || l.old.RestartLoad() == 0 || caps.End() <= r.Now || caps.End() >= slot {
+	if !l.turnless || l.old.RestartLoad() == 0 || caps.End() <= r.Now || caps.End() >= slot {
 		return caps
 	}
 	m := min(slot, l.old.Caps.End()-1)

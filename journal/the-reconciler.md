@@ -1,0 +1,45 @@
+# The reconciler
+
+## The problem
+
+A cancel was confirmed, and homes were cut anyway. Letting a home go was only a side effect of planning an event, so whatever stopped the planner stopped that too:
+a freeze, an open reservation, a renamed feeder, a restore. Even on a healthy cluster, plans could still hold the whole cut a quarter of an hour later.
+
+## What was chosen
+
+The state says what each device may be held for (`shard.State.Excess`). Replicas refuse to add to the rest, and `decide/reconcile` withdraws it, with only the ledger as its guide.
+
+Three servers on loopback, 200 homes on ten transformers, a clock at ten times real speed, one run each. The event is cancelled three hours before its start. Times are real, from the request until no device's stored plan has a cut.
+
+| | Before (1bad0f5) | Now | Plans sent, before and now |
+|---|---|---|---|
+| 60 kVA | 3.20 s | 0.19 s | 400, 314 |
+| 48 kVA | 3.12 s | 0.18 s | 400, 402 |
+| 60 kVA, frozen | All 200 still cut after 30 s | 0.16 s | 0, 314 |
+
+Twenty releases on one transformer at the end of a cut: twelve are accepted, and it peaks at 55.0 kW against 53.9, for two minutes, while the neighbours' turns are taken back.
+
+In mid-cut the planner still gets one try first, when it can run, since it knows the feeder's ceiling and the houses. So the scenarios hardly move. `rough-night` at full size and `northmere` at 0.05 give the same figures
+with and without the reconciler. `derated` goes from 0.946 to 0.948 firm kW a home, and from one transformer with added overload to none.
+
+## What was tried
+
+These use the owner's test rig: twenty 3 kW heat pumps and 30 kW of other load, under limits of 100, 72 and 66 kW.
+
+| Option | Result |
+|---|---|
+| Lift a cancelled plan with no booking | Not built. Silent neighbours keep turns that were fitted beside this home being off |
+| Free a home wherever there is room, and otherwise keep its old caps | Deadlock at 72 and 66 kW. Each home's turns are why the others cannot be freed, and each hole earns it more turns. One home kept 301 minutes of holds |
+| Also free it wherever it had a turn | That adds no load, and with no turn granted the ledger allows the no-event load. No hold is left in the cut at once, and none after it within two minutes. Chosen |
+| In mid-cut, move each restart slot as far as fits, once | At 72 kW, eleven cold homes had no heat for an hour while 15 kW was free. A slot needs room in every minute that it crosses, and the late minutes were full |
+| Also take neighbours' turns for the two neediest slots, wave after wave | All but one then had a turn within the hour. It costs 131 plans for twenty homes, against 70. Chosen |
+| Keep the old slot, and put turns before it | Not built. It would need no room to move, but only by making the slot a fiction |
+| Free a home when the ledger has it caught up | 38.6 kW for a quarter of an hour, with room for 36. A held thermostat runs on to the top of its swing. Half an hour more of turns mended it, and 45 minutes are given |
+
+My wrong guess was that lowering always fits. A home that loses turns ends colder, and its catching up must fit too. Outside a freeze its plan ends later. In one, only its nearer turns go.
+
+## What is still wrong
+
+Derated to 45 kW in a freeze, the street is below its normal draw and no turn fits. Taking the turns away left homes off for hours, so they are now freed a few at a time, up to the no-event peak of about 40 kW.
+Turning their turns into free minutes before trimming them drew 60 kW. Trimming first drew 55 kW, because freed homes run on after the ledger has them caught up. Allowing 90 minutes for that, also for homes that caught up a while ago, gives 40 kW.
+With a mid-cut cancel as well it is 52 kW, against 54 kW of turns in the old plans. The homes' reported temperatures would give a better debt than their plans do.
