@@ -27,6 +27,11 @@ groups:
     for: 10m
     labels: {severity: warning, runbook: a-disk-is-full}
     annotations: {summary: "The disk of {{ $labels.instance }} is nearly full, or will be in three days."}
+  - alert: ReboundBackupOld
+    expr: min(rebound_backup_age_seconds and on(instance) rebound_ready == 1) > 36 * 3600
+    for: 10m
+    labels: {severity: warning, runbook: the-backup-is-old}
+    annotations: {summary: No backup has been taken for 36 hours.}
   - alert: ReboundCertificateExpiring
     expr: rebound_certificate_expiry_timestamp_seconds - time() < 30 * 86400
     labels: {severity: warning, runbook: a-certificate-is-expiring}

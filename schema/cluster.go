@@ -28,6 +28,8 @@ type Cluster struct {
 	Members    []Member `json:"members"`
 	Gateways   []string `json:"gateways,omitempty" doc:"Those invited and not removed, running or not."`
 	Shards     []Shard  `json:"shards"`
+
+	LastBackup time.Time `json:"last_backup,omitzero" doc:"When the latest backup that was sent whole was taken."`
 }
 
 // Member is one server.
@@ -39,6 +41,7 @@ type Member struct {
 	Up       bool `json:"up"`
 	Voter    bool `json:"voter" doc:"False while it catches up as a learner."`
 	Gated    bool `json:"gated,omitempty" doc:"Started, and not yet known to have caught up."`
+	DiskHung bool `json:"disk_hung,omitempty" doc:"Its disk has not answered for 10 s, so it is no help to a majority."`
 	Draining bool `json:"draining,omitempty"`
 	Control  bool `json:"control,omitempty" doc:"Leads the group that holds events and operators."`
 

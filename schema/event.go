@@ -63,6 +63,10 @@ type Event struct {
 	Cancelled bool      `json:"cancelled,omitempty"`
 	Revision  int       `json:"revision" doc:"1 for the call; each change adds 1."`
 
+	Unconfirmed    bool             `json:"unconfirmed,omitempty" doc:"A restore has suspended it, and it cuts nobody until it is confirmed. Meanwhile its end is its start."`
+	UnconfirmedEnd time.Time        `json:"unconfirmed_end,omitzero" doc:"When its cut will end if it is confirmed."`
+	ContinuedAs    protocol.EventID `json:"continued_as,omitempty" doc:"The event that confirming it made."`
+
 	Homes             int     `json:"homes" doc:"Enrolled homes in scope."`
 	AskedKW           float64 `json:"asked_kw"`
 	AdmittedKW        float64 `json:"admitted_kw" doc:"A promise, net of expected overrides and silent devices."`
@@ -133,6 +137,7 @@ type ChangeRequest struct {
 	RequestID string `json:"request_id" minLength:"1" maxLength:"128" doc:"A retry with the same id makes no second change."`
 	ByMin     int    `json:"by_min,omitempty" minimum:"-720" maximum:"720" doc:"Moves the end of the cut; negative shortens."`
 	Cancel    bool   `json:"cancel,omitempty"`
+	Confirm   bool   `json:"confirm,omitempty" doc:"Calls what is left of an event that a restore suspended. The answer has the new event, which may be scaled down or refused."`
 	DryRun    bool   `json:"dry_run,omitempty" doc:"Give the consequences and change nothing."`
 }
 

@@ -85,7 +85,7 @@ func (h *Host) ApplyControl(command *control.Command, rows replica.Rows) any {
 		rows.Put(limitsKey(outcome.Event), wire.Append(nil, &decide.Limits))
 	}
 	switch command.Change.(type) {
-	case *control.Call, *control.Revise:
+	case *control.Call, *control.Revise, *control.Confirm:
 		g.clearTheWay(outcome.Event)
 	}
 	if kept := g.state.OldestEvent(); kept > oldest {

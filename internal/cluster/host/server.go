@@ -63,7 +63,7 @@ func Open(config Config) (*Server, error) {
 	setup := config.Replica
 	setup.Handle = s.Handle
 	setup.Now = s.Clock.wall
-	setup.Rebase = config.Restore.rebase(config.Clock)
+	setup.Rebase = config.Restore.Rebase(config.Clock)
 	setup.Machines = s.Machines()
 	migrate.Equip(&setup)
 	var err error

@@ -87,7 +87,7 @@ func contents(t *testing.T, kv store.KV) string {
 	return text + fmt.Sprint("draining: ", amendment.Member.Draining)
 }
 
-const converted = `&{Cluster:7 Server:2 Name:b Groups:2 Contacts:[]}
+const converted = `&{Cluster:7 Server:2 Name:b Groups:2 Contacts:[] FoundingTerms:0 Origin:[]}
 {Term:4 Vote:3 Commit:11}, checkpoint {2 10}, log {2 10} to {3 19}, 30 rows, a piece
 {Term:0 Vote:0 Commit:0}, checkpoint {0 0}, log {0 0} to {0 0}, 0 rows
 {Term:4 Vote:3 Commit:11}, checkpoint {2 10}, log {2 10} to {3 11}, 0 rows, a piece

@@ -12,6 +12,7 @@ import (
 	"northmere.example/rebound/internal/edge/gateway"
 	"northmere.example/rebound/internal/edge/relay"
 	"northmere.example/rebound/internal/operate/backend"
+	"northmere.example/rebound/internal/state/control"
 	"northmere.example/rebound/schema"
 )
 
@@ -87,6 +88,9 @@ func (c serverCollector) Collect(out chan<- prometheus.Metric) {
 	s.gauge("groups_without_leader", "Shards with no owner, and the control group if it has no leader.", float64(backend.Leaderless(status)))
 	s.gauge("clock_agrees", "Whether this server's clock agrees with its peers'.", oneIf(c.Host.Clock.Trusted()))
 	s.gauge("disk_free_bytes", "Room left for the store.", float64(status.DiskFree))
+	c.Host.PeekControl(func(state *control.State) {
+		s.gauge("backup_age_seconds", "Time since the last backup, or since the cluster was first used if there has been none.", state.Unsaved(c.Host.Clock.Now()).Duration().Seconds())
+	})
 	s.drops("server", c.Server.Hub.Stats().Drops)
 
 	owned, stats := c.Host.Owned()

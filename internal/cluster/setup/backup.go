@@ -2,6 +2,7 @@ package setup
 
 import (
 	"bufio"
+	"bytes"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -21,37 +22,70 @@ const (
 	maxHeaderBytes = 64 << 10
 )
 
-// backupHeader is the first line of a backup. The replicated data follows it.
+// BackupHeader is the first line of a backup. The replicated data follows it.
 // It holds the cluster's keys, since a restore that no device could log in to would be of little use.
-type backupHeader struct {
+type BackupHeader struct {
 	Magic   string  `json:"magic"`
 	Cluster Cluster `json:"cluster"`
 	Secrets Secrets `json:"secrets"`
+	// Taken is the real time, if it is known.
+	Taken time.Time `json:"taken,omitzero"`
+	// Salvaged means that it was made from one server's disk.
+	Salvaged bool     `json:"salvaged,omitempty"`
+	Checksum checksum `json:"checksum,omitempty"`
+}
+
+func (h BackupHeader) sum() checksum {
+	h.Checksum = ""
+	return checksumOf(h)
 }
 
 // WriteBackupHeader begins a backup.
-func WriteBackupHeader(w io.Writer, cluster Cluster, secrets Secrets) error {
-	return json.NewEncoder(w).Encode(backupHeader{backupMagic, cluster, Secrets{Authority: secrets.Authority, Devices: secrets.Devices}})
+func WriteBackupHeader(w io.Writer, header BackupHeader) error {
+	header.Magic, header.Secrets = backupMagic, Secrets{Authority: header.Secrets.Authority, Devices: header.Secrets.Devices}
+	header.Checksum = header.sum()
+	return json.NewEncoder(w).Encode(header)
+}
+
+// OpenBackup checks a backup's header, and returns it with the file, which is at the start of the data.
+func OpenBackup(path string) (header BackupHeader, data *os.File, err error) {
+	if data, err = os.Open(path); err != nil {
+		return header, nil, err
+	}
+	line, err := bufio.NewReaderSize(data, maxHeaderBytes).ReadSlice('\n')
+	switch {
+	case !bytes.Contains(line, []byte(backupMagic)) && !bytes.Contains(line, []byte(`"secrets"`)):
+		err = fmt.Errorf("%s is not a backup from 'rebound cluster backup'", path)
+	case err != nil || decodeJSON(line, &header) != nil || header.Magic != backupMagic || !header.Checksum.admits(header.sum()) || !header.Secrets.sound():
+		err = fmt.Errorf("%s: the backup is damaged in its header, which holds the cluster's keys; use another copy of it, or an earlier backup", path)
+	default:
+		_, err = data.Seek(int64(len(line)), io.SeekStart)
+	}
+	if err != nil {
+		return header, nil, errors.Join(err, data.Close())
+	}
+	return header, data, nil
 }
 
 // Restore is Found for a cluster that starts from a backup, with the same keys. Each server's directory gets a copy of the data.
+// Only the header is checked here.
 func Restore(dir, backup string, founders []Founder) (client.Config, error) {
-	file, err := os.Open(backup)
+	header, file, err := OpenBackup(backup)
 	if err != nil {
 		return client.Config{}, err
 	}
 	defer file.Close()
-	var header backupHeader
-	line, err := bufio.NewReaderSize(file, maxHeaderBytes).ReadSlice('\n')
-	if err != nil || json.Unmarshal(line, &header) != nil || header.Magic != backupMagic {
-		return client.Config{}, fmt.Errorf("%s is not a backup from 'rebound cluster backup'", backup)
+	start, err := file.Seek(0, io.SeekCurrent)
+	if err != nil {
+		return client.Config{}, err
 	}
-	header.Secrets.RestoredAt = time.Now().UTC()
-	return found(dir, header.Cluster, header.Secrets, founders, func(serverDir string) error {
+	secrets := header.Secrets
+	secrets.RestoredAt, secrets.BackupTaken, secrets.Salvaged = time.Now().UTC(), header.Taken, header.Salvaged
+	return found(dir, header.Cluster, secrets, founders, func(serverDir string) error {
 		if err := durable.MkdirAll(serverDir); err != nil {
 			return err
 		}
-		if _, err := file.Seek(int64(len(line)), io.SeekStart); err != nil {
+		if _, err := file.Seek(start, io.SeekStart); err != nil {
 			return err
 		}
 		data, err := os.OpenFile(filepath.Join(serverDir, restoreFile), os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o600)

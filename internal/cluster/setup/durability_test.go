@@ -51,7 +51,7 @@ func restoreInto(t *testing.T, dir string) {
 	}
 	var header bytes.Buffer
 	backup := filepath.Join(old, "backup")
-	if err := errors.Join(setup.WriteBackupHeader(&header, cluster, secrets), os.WriteFile(backup, header.Bytes(), 0o600)); err != nil {
+	if err := errors.Join(setup.WriteBackupHeader(&header, setup.BackupHeader{Cluster: cluster, Secrets: secrets}), os.WriteFile(backup, header.Bytes(), 0o600)); err != nil {
 		t.Fatal(err)
 	}
 	if _, err := setup.Restore(dir, backup, founders); err != nil {

@@ -1,6 +1,6 @@
 // Package setup founds clusters, and reads and writes the directory that a node runs from:
 //
-//	config.json    who the node is and where it listens; an administrator may edit it
+//	config.json    who the node is and where it listens; an administrator may edit the addresses
 //	secrets.json   the authority's key and the devices' secret; servers only
 //	ca.pem         the authority's certificate
 //	node.pem       the node's certificate and key
@@ -45,8 +45,9 @@ type Config struct {
 	// ListenHost, if set, is bound in place of each address's own host: 0.0.0.0 behind a NAT, for example.
 	ListenHost string `json:"listen_host,omitempty"`
 	// Servers are the founders, or the members when this node was invited. It learns of the rest from them.
-	Servers []Contact `json:"servers"`
-	Cluster Cluster   `json:"cluster"`
+	Servers  []Contact `json:"servers"`
+	Cluster  Cluster   `json:"cluster"`
+	Checksum checksum  `json:"checksum,omitempty"`
 }
 
 // Addresses says at which host:port a node is reached. A gateway has only MQTT, and API for its health and metrics.
@@ -81,6 +82,12 @@ type Secrets struct {
 	FirstAdmin []byte `json:"first_admin,omitempty"`
 	// RestoredAt is when the founders were made from a backup, if they were.
 	RestoredAt time.Time `json:"restored_at,omitzero"`
+	// BackupTaken and Salvaged are from that backup's header.
+	BackupTaken time.Time `json:"backup_taken,omitzero"`
+	Salvaged    bool      `json:"salvaged,omitempty"`
+	// MemberOf names the cluster once this server has been part of it. It is kept here so that it outlasts store/.
+	MemberOf uint64   `json:"member_of,omitempty,string"`
+	Checksum checksum `json:"checksum,omitempty"`
 }
 
 // Node is everything in a node's directory but its store.
@@ -135,26 +142,37 @@ func (n Node) Save(dir string) error {
 		return err
 	}
 	if n.Secrets != nil {
-		if err := writeJSON(filepath.Join(dir, secretsFile), n.Secrets); err != nil {
+		if err := saveSecrets(dir, *n.Secrets); err != nil {
 			return err
 		}
 	}
-	return writeJSON(filepath.Join(dir, configFile), n.Config)
+	return saveConfig(dir, n.Config)
 }
 
 // LoadConfig reads the configuration in dir. Its error is fs.ErrNotExist if dir holds no node.
 func LoadConfig(dir string) (config Config, err error) {
-	err = readJSON(filepath.Join(dir, configFile), &config)
+	path := filepath.Join(dir, configFile)
+	data, err := os.ReadFile(path)
 	if errors.Is(err, fs.ErrNotExist) {
 		err = fmt.Errorf("%s is not a node's directory; make one with 'rebound init' or 'rebound join': %w", dir, err)
 	}
-	return config, err
+	if err != nil {
+		return config, err
+	}
+	if err = decodeJSON(data, &config); err == nil && !config.Checksum.admits(config.sum()) {
+		err = errors.New("its name, role, invitation or cluster has changed, and only addresses may")
+	}
+	if err != nil {
+		return config, fmt.Errorf("%s is damaged: %w; put it right, or replace the node with 'rebound cluster add'", path, err)
+	}
+	return config, nil
 }
 
 // LoadSecrets reads the secrets of the server in dir.
 func LoadSecrets(dir string) (secrets Secrets, err error) {
 	path := filepath.Join(dir, secretsFile)
-	if err = readJSON(path, &secrets); err == nil && len(secrets.Devices) != len(identity.Secret{}) {
+	data, err := os.ReadFile(path)
+	if err == nil && (decodeJSON(data, &secrets) != nil || !secrets.Checksum.admits(secrets.sum()) || !secrets.sound()) {
 		err = fmt.Errorf("%s is damaged; copy it from another server", path)
 	}
 	return secrets, err
@@ -168,15 +186,8 @@ func writeJSON(path string, value any) error {
 	return durable.WriteFile(path, append(data, '\n'))
 }
 
-func readJSON(path string, value any) error {
-	data, err := os.ReadFile(path)
-	if err != nil {
-		return err
-	}
+func decodeJSON(data []byte, value any) error {
 	decoder := json.NewDecoder(bytes.NewReader(data))
 	decoder.DisallowUnknownFields()
-	if err := decoder.Decode(value); err != nil {
-		return fmt.Errorf("%s: %w", path, err)
-	}
-	return nil
+	return decoder.Decode(value)
 }

@@ -50,7 +50,7 @@ func (s *service) routeEvents() {
 			event.Limits = explained(event.Limits)
 			return event, err
 		})
-	answer(s, operation("POST /v1/events/{event}/changes", schema.RoleOperator, "change", "Extend, shorten or cancel an event"), s.change)
+	answer(s, operation("POST /v1/events/{event}/changes", schema.RoleOperator, "change", "Extend, shorten, cancel or confirm an event"), s.change)
 	list(s, operation("GET /v1/events", schema.RoleViewer, "events", "List events, newest first"), plain(s.backend.Events))
 	answer(s, operation("GET /v1/events/{event}", schema.RoleViewer, "event-status", "Read an event as it runs"),
 		func(ctx context.Context, in *EventPath) (schema.EventStatus, error) {
@@ -94,7 +94,11 @@ func (s *service) record(ctx context.Context, in *recordInput, yield func(schema
 }
 
 func (s *service) change(ctx context.Context, in *changeInput) (schema.ChangeResult, error) {
-	if in.Body.Cancel == (in.Body.ByMin != 0) {
+	if in.Body.Confirm {
+		if in.Body.Cancel || in.Body.ByMin != 0 || in.Body.DryRun {
+			return schema.ChangeResult{}, schema.Errorf(schema.Invalid, "give confirm by itself; a preview says what the event could give")
+		}
+	} else if in.Body.Cancel == (in.Body.ByMin != 0) {
 		return schema.ChangeResult{}, schema.Errorf(schema.Invalid, "give either cancel or a by_min other than 0")
 	}
 	return s.backend.Change(ctx, caller(ctx), in.Event, in.Body)

@@ -91,10 +91,18 @@ func destination(status replica.Status, id grid.Shard, name string) (replica.Ser
 // Backup implements api.Cluster.
 func (b *Backend) Backup(ctx context.Context, by string, to io.Writer) error {
 	return b.administer(ctx, by, "take a backup", func() error {
-		if err := setup.WriteBackupHeader(to, b.Config.Cluster, b.Secrets); err != nil {
+		taken := b.Host.Clock.Now()
+		if err := setup.WriteBackupHeader(to, setup.BackupHeader{Cluster: b.Config.Cluster, Secrets: b.Secrets, Taken: b.Host.MachineTime().UTC()}); err != nil {
 			return err
 		}
-		return b.Server.Node.Backup(ctx, to)
+		if err := b.Server.Node.Backup(ctx, to); err != nil {
+			return err
+		}
+		// A backup is never more wanted than when the cluster fails straight after it.
+		if err := b.change(ctx, "", &control.BackedUp{Taken: taken}); err != nil {
+			b.Log.Warn("a backup was sent, and its time could not be recorded", "error", err)
+		}
+		return nil
 	})
 }
 

@@ -50,6 +50,10 @@ func (b *Backend) admit(ctx context.Context, command *control.Command) (event sc
 
 // Change implements api.Events.
 func (b *Backend) Change(ctx context.Context, by string, id protocol.EventID, change schema.ChangeRequest) (schema.ChangeResult, error) {
+	if change.Confirm {
+		event, err := b.admit(ctx, &control.Command{By: by, RequestID: change.RequestID, Change: &control.Confirm{Event: id}})
+		return schema.ChangeResult{Event: event}, err
+	}
 	command := control.ReviseCommand(by, id, change)
 	if change.DryRun {
 		return b.consider(ctx, id, command)

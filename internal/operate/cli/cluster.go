@@ -52,13 +52,14 @@ func showCluster(s *session, _ []string) error {
 		p.heading("SERVER", "ADDRESS", "SHARDS", "TRANSFORMERS", "VERSION", "CERTIFICATE ENDS", "STATE")
 		for _, m := range cluster.Members {
 			state := marks(map[string]bool{
-				"down": !m.Up, "learner": !m.Voter, "gated": m.Gated, "draining": m.Draining, "leads control": m.Control,
+				"down": !m.Up, "learner": !m.Voter, "gated": m.Gated, "disk hung": m.DiskHung, "draining": m.Draining, "leads control": m.Control,
 				fmt.Sprintf("clock %+.0f s", m.ClockAheadS): m.ClockAheadS != 0, "unsure of the time": m.ClockDoubted,
 			})
 			p.row(m.Name, m.Address, m.Shards, m.Transformers, cmp.Or(m.Version, "-"), s.format(m.CertificateExpires, "2 Jan 2006"), cmp.Or(state, "up"))
 		}
+		p.gap()
+		p.line("Last backup: %s", s.local(cluster.LastBackup))
 		if len(cluster.Gateways) > 0 {
-			p.gap()
 			p.line("Gateways invited: %s", strings.Join(cluster.Gateways, ", "))
 		}
 	})

@@ -23,6 +23,7 @@ func newEventCommand() *cobra.Command {
 		newChangeCommand("extend EVENT LENGTH", "Make an event end later", 1),
 		newChangeCommand("shorten EVENT LENGTH", "Make an event end sooner", -1),
 		newChangeCommand("cancel EVENT", "End an event now, with restarts in turns", 0),
+		newConfirmCommand(),
 		timed(&cobra.Command{Use: "list", Short: "List events, newest first"}, listEvents),
 		onEvent(&cobra.Command{Use: "show EVENT", Short: "Show an event as it runs"}, showEvent),
 		onEvent(&cobra.Command{Use: "limits EVENT", Short: "Say why transformers gave less than asked"}, showLimits),
@@ -80,8 +81,13 @@ func eventState(event schema.Event) string {
 	if event.Cancelled {
 		state = "cancelled"
 	}
-	if event.Decision == schema.Refused {
+	switch {
+	case event.Decision == schema.Refused:
 		return state
+	case event.Unconfirmed:
+		return "unconfirmed"
+	case event.ContinuedAs != 0:
+		return fmt.Sprint("goes on as ", event.ContinuedAs)
 	}
 	if event.Shortfall != nil {
 		state += ", short"
@@ -111,6 +117,9 @@ func (s *session) writeEvent(p page, event schema.Event) {
 	p.row("Called", s.local(event.CalledAt)+" by "+event.CalledBy)
 	p.row("Scope", cmp.Or(event.Shed, strings.Join(event.Call.Scope, ", "), "whole fleet")+", "+schema.Count(event.Homes, "home"))
 	p.row("Cut", s.local(event.Call.Start)+" to "+s.local(event.End))
+	if event.Unconfirmed {
+		p.row("If confirmed", "until "+s.local(event.UnconfirmedEnd))
+	}
 	if event.Shed == "" {
 		p.row("Asked", fmt.Sprintf("%s (%s kW a home)", power(event.AskedKW), perHome(event.Call.AskKWPerHome)))
 	}

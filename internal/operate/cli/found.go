@@ -48,21 +48,6 @@ func newInitCommand() *cobra.Command {
 	return command
 }
 
-func newRestoreCommand() *cobra.Command {
-	command := &cobra.Command{
-		Use: "restore BACKUP", Short: "Found a cluster from a backup", Args: cobra.ExactArgs(1),
-		Long: `Found a cluster from a backup, when a majority of the old one's disks are lost.
-
-Everything after the backup is lost, so never run this beside the old cluster. Devices keep their
-passwords. Nothing is granted on a transformer until its devices have said which plans they hold.`,
-	}
-	founding(command, func(dir string, founders []setup.Founder, args []string) error {
-		_, err := setup.Restore(dir, args[0], founders)
-		return err
-	})
-	return command
-}
-
 // founding makes command one that writes a new cluster's directories.
 func founding(command *cobra.Command, found func(dir string, founders []setup.Founder, args []string) error) {
 	flags := command.Flags()

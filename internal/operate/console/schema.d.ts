@@ -9,10 +9,10 @@ declare namespace API {
   interface BookingFigures { devices: DeviceFigures[] | null; limit: number; other: number[] | null; other_from: number }
   interface Call { ask_kw_per_home: number; duration_min: number; min_kw_per_home?: number; name?: string; rebound_ceiling_pct?: number; request_id: string; scope?: string[] | null; start: string }
   interface Change { admitted_kw?: number; at: string; by: string; by_min?: number; cancel?: boolean; end: string; request_id: string }
-  interface ChangeRequest { by_min?: number; cancel?: boolean; dry_run?: boolean; request_id: string }
+  interface ChangeRequest { by_min?: number; cancel?: boolean; confirm?: boolean; dry_run?: boolean; request_id: string }
   interface ChangeResult { booked_kw: number; dry_run?: boolean; event: Event; homes: number; moving_kw: number; outstanding: Outstanding; recovered_by?: string }
   interface ClockStart { origin: string }
-  interface Cluster { gateways?: string[] | null; generation: number; health: Health; members: Member[] | null; shards: Shard[] | null }
+  interface Cluster { gateways?: string[] | null; generation: number; health: Health; last_backup?: string; members: Member[] | null; shards: Shard[] | null }
   interface Confirmation { outstanding: Outstanding }
   interface Credential { device: string; password: string }
   interface CredentialsRequest { devices?: string[] | null; scope?: string[] | null }
@@ -22,7 +22,7 @@ declare namespace API {
   interface DeviceState { credential_version?: number; held?: number; home: string; id: string; indoor_c?: number; kind: 'heat_pump' | 'resistance' | 'furnace' | 'battery'; last_report?: string; mode: number; plans?: Plan[] | null; power_kw: number; rated_kw: number; setpoint_c?: number; silent?: boolean; stored_kwh?: number }
   interface Diff { added: number; changed: number; unchanged: number }
   interface Entry { action?: Action; at: string; device?: string; events?: number[] | null; figures?: BookingFigures; headroom?: Step[] | null; home?: string; kind: string; note?: Note; plan?: Plan; transformer?: string; version?: number }
-  interface Event { admitted_kw: number; admitted_kw_per_home: number; asked_kw: number; call: Call; called_at: string; called_by: string; cancelled?: boolean; changes?: Change[] | null; decision: 'pending' | 'admitted' | 'scaled_down' | 'refused'; end: string; expected_kw: number; homes: number; id: number; limits?: Limit[] | null; phase: 'reserving' | 'scheduled' | 'cutting' | 'recovering' | 'ended'; reason?: string; revision: number; shed?: string; shortfall?: Shortfall }
+  interface Event { admitted_kw: number; admitted_kw_per_home: number; asked_kw: number; call: Call; called_at: string; called_by: string; cancelled?: boolean; changes?: Change[] | null; continued_as?: number; decision: 'pending' | 'admitted' | 'scaled_down' | 'refused'; end: string; expected_kw: number; homes: number; id: number; limits?: Limit[] | null; phase: 'reserving' | 'scheduled' | 'cutting' | 'recovering' | 'ended'; reason?: string; revision: number; shed?: string; shortfall?: Shortfall; unconfirmed?: boolean; unconfirmed_end?: string }
   interface EventStatus { as_of: string; at_risk_kw: number; booked_kw: number; devices: DeviceCounts; event: Event; homes: HomeCounts; missing_shards?: number; moving_kw: number; outstanding?: Outstanding; recovered_by?: string }
   interface Fallback { on: number; period: number; until: number; wait: number }
   interface Fault { block?: string[] | null; clock_step_s?: number; disk_full?: boolean; fsync_ms?: number }
@@ -43,7 +43,7 @@ declare namespace API {
   interface LedgerMinute { allowance_kw: number; at: string; at_risk_kw?: number; granted_kw: number; headroom_kw: number; limit_kw: number; meter_kw?: number; other_kw: number; reserve_kw: number }
   interface Limit { asked_kw: number; detail?: string; feeder: string; offered_kw: number; reason: string; transformer: string }
   interface LoadPoint { at: string; baseline_kw: number; predicted_kw: number }
-  interface Member { address: string; certificate_expires?: string; clock_ahead_s?: number; clock_doubted?: boolean; control?: boolean; draining?: boolean; gated?: boolean; name: string; shards: number; transformers: number; up: boolean; version?: string; voter: boolean }
+  interface Member { address: string; certificate_expires?: string; clock_ahead_s?: number; clock_doubted?: boolean; control?: boolean; disk_hung?: boolean; draining?: boolean; gated?: boolean; name: string; shards: number; transformers: number; up: boolean; version?: string; voter: boolean }
   interface MeterReading { end: string; interval_s: number; load_kw: number; transformer: string }
   interface Move { transformer: string }
   interface NewMember { address?: string; gateway?: boolean; name: string }

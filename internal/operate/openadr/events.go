@@ -102,7 +102,7 @@ func (s *server) searchEvents(ctx context.Context, r request) ([]event, error) {
 
 // isOpen reports whether some of an event's cut is still to come.
 func (s *server) isOpen(e schema.Event) bool {
-	return e.Decision != schema.Refused && !e.Cancelled && e.End.After(s.backend.Now())
+	return e.Unconfirmed || e.ContinuedAs != 0 || e.Decision != schema.Refused && !e.Cancelled && e.End.After(s.backend.Now())
 }
 
 func (s *server) readEvent(ctx context.Context, r request) (event, error) {
@@ -247,6 +247,13 @@ func (s *server) update(ctx context.Context, by string, l *linked, sent eventReq
 func (s *server) apply(ctx context.Context, by string, e schema.Event, change schema.ChangeRequest) (schema.Event, error) {
 	if change.ByMin == 0 && (!change.Cancel || !s.isOpen(e)) {
 		return e, nil
+	}
+	if change.Cancel && e.ContinuedAs != 0 { // the caller knows nothing of the restore
+		all, err := s.backend.Events(ctx)
+		if at := slices.IndexFunc(all, func(next schema.Event) bool { return next.ID == e.ContinuedAs }); at >= 0 {
+			_, err = s.apply(ctx, by, all[at], change)
+		}
+		return e, err
 	}
 	// Two copies of one update see the same revision, and so make one change.
 	change.RequestID = fmt.Sprintf("openadr-%d-%d-%d", e.ID, e.Revision, change.ByMin)

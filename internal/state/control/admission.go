@@ -159,6 +159,8 @@ func (d *Decide) apply(s *State, c *Command) (Outcome, error) {
 		if *offer = d.Offer; e.order.Shed == "" {
 			offer.Firm = min(offer.Firm, e.round().Asked())
 		}
+	} else {
+		s.refusedConfirmation(e)
 	}
 	s.orderChanged(e)
 	// The call's row in the record gains its answer.

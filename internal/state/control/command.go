@@ -30,7 +30,7 @@ type Command struct {
 // NeedsTrustedClock reports whether a leader must refuse the command while its peers doubt its clock.
 func (c *Command) NeedsTrustedClock() bool {
 	switch c.Change.(type) {
-	case *Call, *Revise:
+	case *Call, *Revise, *Confirm:
 		return true
 	}
 	return false
@@ -91,6 +91,7 @@ func (s *State) Apply(c *Command) (Outcome, error) {
 		s.index = before
 		return outcome, err
 	}
+	s.webhookDropped = s.webhookDropped && s.settings.AlarmWebhook == ""
 	if named, changes := subjectOf(c.Change); changes {
 		s.touch(named)
 	}

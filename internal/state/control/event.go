@@ -28,6 +28,9 @@ type event struct {
 	// hosts are the other shards to which its homes may have moved.
 	hosts     []grid.Shard `wire:"19"`
 	shortfall *Shortfall   `wire:"20"`
+	// successor is the event that a Confirm made of this one, whose predecessor this is.
+	successor   protocol.EventID `wire:"90"`
+	predecessor protocol.EventID `wire:"91"`
 }
 
 // revision is one acknowledged version of an event's order.
@@ -40,6 +43,8 @@ type revision struct {
 	end       protocol.Minute  `wire:"6"`
 	// offer sums the shards' answers to it.
 	offer commitment.Offer `wire:"7"`
+	// suspends marks the one with which a restore took back the whole cut.
+	suspends bool `wire:"90"`
 }
 
 func (s *State) event(id protocol.EventID) *event {
@@ -137,6 +142,7 @@ func (e *event) view(now protocol.Instant) schema.Event {
 		Homes: e.homes, AskedKW: e.round().Asked().KW(), AdmittedKW: called.offer.Firm.KW(),
 	}
 	view.ExpectedKW, view.Shortfall = e.expectation(now.Minute())
+	e.explainSuspension(&view, now.Minute())
 	view.AdmittedKWPerHome = view.AdmittedKW / float64(max(e.homes, 1))
 	for _, r := range e.revisions[1:] {
 		change := schema.Change{RequestID: r.requestID, By: r.by, At: r.at.Time(), ByMin: int(r.byMin), Cancel: r.cancel, End: r.end.Start().Time()}

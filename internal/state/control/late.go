@@ -64,6 +64,8 @@ func subjectOf(change Change) (_ subject, changes bool) {
 		}
 	case *Revise:
 		return subjectOfEvent(change.Event), true
+	case *Confirm:
+		return subjectOfEvent(change.Event), true
 	case *SetFreeze:
 		return subject{kind: freezeSubject}, true
 	case *SetSettings:

@@ -70,6 +70,10 @@ func (r *Revise) revised(s *State, c *Command) (*event, error) {
 		return nil, schema.Errorf(schema.Unavailable, "event %d is still being decided; try again shortly", r.Event)
 	case e.decision == schema.Refused:
 		return nil, schema.Errorf(schema.Conflict, "event %d was refused, so there is nothing to change", r.Event)
+	case e.successor != 0:
+		return nil, e.errContinued()
+	case !r.Cancel && e.unconfirmed(now):
+		return nil, schema.Errorf(schema.Conflict, "event %d has been suspended by a restore; confirm it first, or cancel it", r.Event)
 	case r.Cancel && e.cancelled():
 		return e, nil
 	case r.Cancel:

@@ -62,6 +62,10 @@ type State struct {
 	alarms    table[alarm, *alarm]             `wire:"15"`
 	documents table[PutDocument, *PutDocument] `wire:"16"`
 
+	// webhookDropped lasts from a restore that turned the webhook off until the settings next name one.
+	webhookDropped bool             `wire:"90"`
+	lastBackup     protocol.Instant `wire:"91"`
+
 	nodes          table[node, *node] `wire:"17"`
 	lastInvitation uint64             `wire:"18"`
 
@@ -79,22 +83,6 @@ func New(shards int) *State {
 
 // Generation returns the generation of new plan versions.
 func (s *State) Generation() uint32 { return s.generation }
-
-// Restore prepares a state read from a backup to run again, in a higher generation.
-// The host must apply shard.Restore to every shard before any of them has an owner.
-func (s *State) Restore(generation uint32, now protocol.Instant) {
-	s.generation = generation
-	s.lastEvent += eventsSkipped
-	s.desired.version, s.lastInvitation = shard.Version(generation)<<32, uint64(generation)<<32
-	// The shards free their reserved plans, so no offer made before the backup stands.
-	for e := s.pending(); e != nil; e = s.pending() {
-		noOffers := Decide{Event: e.order.Event, Round: e.raises}
-		_, _ = noOffers.apply(s, &Command{At: now}) // a decision cannot fail
-		e.reason = "The cluster was restored from a backup taken before it was decided."
-	}
-	s.desired.seal()
-	s.note(&Command{At: now, By: "restore"}, action{verb: schema.VerbAdmin, detail: "restored the cluster from a backup"})
-}
 
 // SetFreeze stops or resumes the issuing of new plans.
 //

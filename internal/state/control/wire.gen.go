@@ -11,9 +11,11 @@ import (
 func WireMessages() []wire.Message {
 	return []wire.Message{
 		new(AcknowledgeAlarms),
+		new(BackedUp),
 		new(Batch),
 		new(Call),
 		new(Command),
+		new(Confirm),
 		new(Decide),
 		new(Delivered),
 		new(Derate),
@@ -207,6 +209,14 @@ func WriteWireChange(w *wire.Writer, v Change) {
 		at := w.Begin(51)
 		v.WriteWire(w)
 		w.End(at)
+	case *Confirm:
+		at := w.Begin(90)
+		v.WriteWire(w)
+		w.End(at)
+	case *BackedUp:
+		at := w.Begin(91)
+		v.WriteWire(w)
+		w.End(at)
 	case nil:
 	default:
 		panic("a Change has no kind")
@@ -341,6 +351,14 @@ func ReadWireChange(r *wire.Reader, v *Change) {
 			m := new(Reenrol)
 			*v = m
 			r.Member(m)
+		case 90:
+			m := new(Confirm)
+			*v = m
+			r.Member(m)
+		case 91:
+			m := new(BackedUp)
+			*v = m
+			r.Member(m)
 		default:
 			r.Member(nil)
 		}
@@ -373,6 +391,30 @@ func (m *AcknowledgeAlarms) ReadWire(r *wire.Reader) {
 // ClearWire is for package wire.
 func (m *AcknowledgeAlarms) ClearWire() {
 	wire.Zero(&m.IDs)
+}
+
+// WriteWire is for package wire.
+func (m *BackedUp) WriteWire(w *wire.Writer) {
+	if m.Taken != 0 {
+		w.Int(1, int64(m.Taken))
+	}
+}
+
+// ReadWire is for package wire.
+func (m *BackedUp) ReadWire(r *wire.Reader) {
+	for r.More() {
+		switch r.Field() {
+		case 1:
+			wire.ReadInt(r, &m.Taken)
+		default:
+			r.Skip()
+		}
+	}
+}
+
+// ClearWire is for package wire.
+func (m *BackedUp) ClearWire() {
+	wire.Zero(&m.Taken)
 }
 
 // WriteWire is for package wire.
@@ -515,6 +557,30 @@ func (m *Command) ClearWire() {
 	wire.Zero(&m.Expected)
 	wire.Zero(&m.Stamp)
 	wire.Zero(&m.Nonce)
+}
+
+// WriteWire is for package wire.
+func (m *Confirm) WriteWire(w *wire.Writer) {
+	if m.Event != 0 {
+		w.Uint(1, uint64(m.Event))
+	}
+}
+
+// ReadWire is for package wire.
+func (m *Confirm) ReadWire(r *wire.Reader) {
+	for r.More() {
+		switch r.Field() {
+		case 1:
+			wire.ReadUint(r, &m.Event)
+		default:
+			r.Skip()
+		}
+	}
+}
+
+// ClearWire is for package wire.
+func (m *Confirm) ClearWire() {
+	wire.Zero(&m.Event)
 }
 
 // WriteWire is for package wire.
@@ -1805,6 +1871,12 @@ func (m *State) WriteWire(w *wire.Writer) {
 		m.shortening.WriteWire(w)
 		w.Leave(81, at)
 	}
+	if m.webhookDropped {
+		w.Bool(90, bool(m.webhookDropped))
+	}
+	if m.lastBackup != 0 {
+		w.Int(91, int64(m.lastBackup))
+	}
 }
 
 // ReadWire is for package wire.
@@ -1900,6 +1972,10 @@ func (m *State) ReadWire(r *wire.Reader) {
 			end := r.Enter()
 			m.shortening.ReadWire(r)
 			r.Leave(end)
+		case 90:
+			wire.ReadBool(r, &m.webhookDropped)
+		case 91:
+			wire.ReadInt(r, &m.lastBackup)
 		default:
 			r.Skip()
 		}
@@ -1931,6 +2007,8 @@ func (m *State) ClearWire() {
 	m.retained.ClearWire()
 	wire.Zero(&m.unproven)
 	m.shortening.ClearWire()
+	wire.Zero(&m.webhookDropped)
+	wire.Zero(&m.lastBackup)
 }
 
 // FinishWire is for package wire.
@@ -2580,6 +2658,12 @@ func (m *event) WriteWire(w *wire.Writer) {
 		m.shortfall.WriteWire(w)
 		w.End(at)
 	}
+	if m.successor != 0 {
+		w.Uint(90, uint64(m.successor))
+	}
+	if m.predecessor != 0 {
+		w.Uint(91, uint64(m.predecessor))
+	}
 }
 
 // ReadWire is for package wire.
@@ -2622,6 +2706,10 @@ func (m *event) ReadWire(r *wire.Reader) {
 			end := r.Enter()
 			m.shortfall.ReadWire(r)
 			r.Leave(end)
+		case 90:
+			wire.ReadUint(r, &m.successor)
+		case 91:
+			wire.ReadUint(r, &m.predecessor)
 		default:
 			r.Skip()
 		}
@@ -2640,6 +2728,8 @@ func (m *event) ClearWire() {
 	wire.Zero(&m.revisions)
 	wire.Zero(&m.hosts)
 	wire.Zero(&m.shortfall)
+	wire.Zero(&m.successor)
+	wire.Zero(&m.predecessor)
 }
 
 // WriteWire is for package wire.
@@ -3201,6 +3291,9 @@ func (m *revision) WriteWire(w *wire.Writer) {
 		m.offer.WriteWire(w)
 		w.Leave(7, at)
 	}
+	if m.suspends {
+		w.Bool(90, bool(m.suspends))
+	}
 }
 
 // ReadWire is for package wire.
@@ -3223,6 +3316,8 @@ func (m *revision) ReadWire(r *wire.Reader) {
 			end := r.Enter()
 			m.offer.ReadWire(r)
 			r.Leave(end)
+		case 90:
+			wire.ReadBool(r, &m.suspends)
 		default:
 			r.Skip()
 		}
@@ -3238,6 +3333,7 @@ func (m *revision) ClearWire() {
 	wire.Zero(&m.cancel)
 	wire.Zero(&m.end)
 	m.offer.ClearWire()
+	wire.Zero(&m.suspends)
 }
 
 // WriteWire is for package wire.

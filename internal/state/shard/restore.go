@@ -16,6 +16,9 @@ import (
 //wire:kind 9
 type Restore struct {
 	Generation uint32 `wire:"1"`
+	// SuspendFrom, unless zero, takes back the cut of each event that starts then or later. The control
+	// group's verdict will say the same, but an owner must not send their plans in the meantime.
+	SuspendFrom protocol.Minute `wire:"2"`
 }
 
 func (r *Restore) apply(a *applier) error {
@@ -41,6 +44,12 @@ func (r *Restore) apply(a *applier) error {
 	}
 	for _, t := range a.Transformers {
 		t.Basis++
+	}
+	for _, e := range a.Events {
+		if formerEnd := e.End; r.SuspendFrom != 0 && e.Stage == Admitted && e.Start >= r.SuspendFrom && e.cuts() {
+			e.End, a.live = e.Start, nil
+			a.recall(e, formerEnd)
+		}
 	}
 	return nil
 }

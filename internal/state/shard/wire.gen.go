@@ -1832,6 +1832,9 @@ func (m *Restore) WriteWire(w *wire.Writer) {
 	if m.Generation != 0 {
 		w.Uint(1, uint64(m.Generation))
 	}
+	if m.SuspendFrom != 0 {
+		w.Int(2, int64(m.SuspendFrom))
+	}
 }
 
 // ReadWire is for package wire.
@@ -1840,6 +1843,8 @@ func (m *Restore) ReadWire(r *wire.Reader) {
 		switch r.Field() {
 		case 1:
 			wire.ReadUint(r, &m.Generation)
+		case 2:
+			wire.ReadInt(r, &m.SuspendFrom)
 		default:
 			r.Skip()
 		}
@@ -1849,6 +1854,7 @@ func (m *Restore) ReadWire(r *wire.Reader) {
 // ClearWire is for package wire.
 func (m *Restore) ClearWire() {
 	wire.Zero(&m.Generation)
+	wire.Zero(&m.SuspendFrom)
 }
 
 // WriteWire is for package wire.

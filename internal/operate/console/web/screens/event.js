@@ -20,13 +20,16 @@ export async function event(_, id) {
   const open = !event.cancelled && (event.phase === 'scheduled' || event.phase === 'cutting');
   return [
     heading([eventName(event), eventBadges(event)].flat(),
-      `${moment(event.call.start)} to ${clock(event.end)} · ${event.shed ?? scopeName(event.call.scope)}, ${count(event.homes, 'home')} · called by ${event.called_by}`,
+      `${moment(event.call.start)} to ${clock(event.unconfirmed_end ?? event.end)} · ${event.shed ?? scopeName(event.call.scope)}, ${count(event.homes, 'home')} · called by ${event.called_by}`,
       h('a.button', { href: `#/record?event=${event.id}` }, 'Record'),
+      event.unconfirmed && [
+        control('button.confirm', 'Confirm event…', () => confirmEvent(event)),
+        control('button.cancel.grave', 'Cancel event…', () => cancel(event))],
       open && [
         control('button.shorten', 'Shorten…', () => move(event, -1)),
         control('button.extend', 'Extend…', () => move(event, 1)),
         control('button.cancel.grave', 'Cancel event…', () => cancel(event))]),
-    h(event.decision === 'refused' ? 'p.problem' : 'p.muted', {}, event.reason),
+    h(event.decision === 'refused' || event.unconfirmed ? 'p.problem' : 'p.muted', {}, event.reason),
     event.shortfall && h('p.problem.shortfall', {}, `${event.shortfall.reason} First seen ${moment(event.shortfall.since)}.`),
     incomplete(status.missing_shards || reduction.missing_shards),
     outstanding(status.outstanding),
@@ -151,5 +154,22 @@ function cancel(event) {
     title: `Cancel ${eventName(event)}`,
     grave: true,
     prepare: (_, requestID) => prepareChange(event, { request_id: requestID, cancel: true }, 'Cancel the event'),
+  });
+}
+
+/** Calls what is left of an event that a restore suspended. @param {API.Event} event */
+function confirmEvent(event) {
+  confirmAction({
+    title: `Confirm ${eventName(event)}`,
+    prepare: async (_, requestID) => ({
+      consequences: [
+        facts({ 'Cut ends': moment(event.unconfirmed_end), Asked: event.shed ? 'all that can be shed' : mw(event.asked_kw) }),
+        h('p.muted', {}, 'What is left of it is called as a new event, which may be scaled down or refused. Check first that nobody cancelled it after the backup.')],
+      verb: 'Confirm the event',
+      act: async () => {
+        const result = await api.changeEvent(event, { request_id: requestID, confirm: true });
+        location.hash = `#/events/${result.event.id}`;
+      },
+    }),
   });
 }

@@ -15,6 +15,8 @@ export const scopeName = scope => scope?.join(', ') || 'Whole fleet';
 /** @param {API.Event} event */
 export function eventBadges(event) {
   if (event.decision === 'refused') return badge('refused', 'critical');
+  if (event.unconfirmed) return badge('unconfirmed', 'critical');
+  if (event.continued_as) return badge(`goes on as ${event.continued_as}`);
   return [
     badge(event.phase, event.phase === 'ended' ? '' : 'active'),
     event.decision === 'scaled_down' && badge('scaled down', 'warning'),

@@ -1,0 +1,123 @@
+// Package backup works on backups with no server running: it verifies them, and makes one from a stopped server's disk.
+package backup
+
+import (
+	"fmt"
+	"io"
+	"log/slog"
+	"os"
+	"time"
+
+	"northmere.example/rebound/internal/base/localtime"
+	"northmere.example/rebound/internal/base/sched"
+	"northmere.example/rebound/internal/cluster/host"
+	"northmere.example/rebound/internal/cluster/migrate"
+	"northmere.example/rebound/internal/cluster/replica"
+	"northmere.example/rebound/internal/cluster/setup"
+	"northmere.example/rebound/internal/state/control"
+	"northmere.example/rebound/internal/state/shard"
+	"northmere.example/rebound/protocol"
+	"northmere.example/rebound/schema"
+)
+
+// Contents is what a restore of a backup would bring back.
+type Contents struct {
+	// Taken is by the cluster's clock, in its zone. Undated means that the backup does not say, and this is the latest time in it.
+	Taken    time.Time `json:"taken"`
+	Undated  bool      `json:"undated,omitempty"`
+	Salvaged bool      `json:"salvaged,omitempty"`
+	Devices  int       `json:"devices"`
+	// Rows counts the entries of the record.
+	Rows      int               `json:"rows"`
+	Operators []schema.Operator `json:"operators"`
+	Gateways  []string          `json:"gateways,omitempty"`
+	// Scheduled events had not begun, and Cutting ones had.
+	Scheduled []schema.Event `json:"scheduled,omitempty"`
+	Cutting   []schema.Event `json:"cutting,omitempty"`
+	Webhook   bool           `json:"webhook,omitempty"`
+	// RealTime is when it was taken by a wall clock, or zero.
+	RealTime time.Time `json:"-"`
+}
+
+// Verify reads all of a backup as a restore would, and fails unless it is whole.
+func Verify(path string) (Contents, error) {
+	header, data, err := setup.OpenBackup(path)
+	if err != nil {
+		return Contents{}, err
+	}
+	defer data.Close()
+	contents := Contents{RealTime: header.Taken, Undated: header.Taken.IsZero(), Salvaged: header.Salvaged}
+	config := offline(header.Cluster)
+	err = replica.ReadBackup(data, len(config.Machines), config.Converter, func(group replica.GroupID, image *replica.Image) error {
+		if group == host.ControlGroup {
+			state := new(control.State)
+			if err := replica.Join(image.State, state); err != nil {
+				return err
+			}
+			contents.describe(state, host.BackupTime(state, header.Cluster.Clock, header.Taken))
+		} else if err := replica.Join(image.State, new(shard.State)); err != nil {
+			return err
+		}
+		return image.Rows(func(_, _ []byte) error {
+			contents.Rows++
+			return nil
+		})
+	})
+	if err != nil {
+		return Contents{}, fmt.Errorf("%s: %w; use another copy of it, or an earlier backup", path, err)
+	}
+	return contents, nil
+}
+
+func (c *Contents) describe(state *control.State, taken protocol.Instant) {
+	c.Taken, c.Devices, c.Operators, c.Gateways = taken.Time(), state.DeviceCount(), state.Operators(), state.Gateways()
+	c.Webhook = state.Settings().AlarmWebhook != ""
+	if zone, err := localtime.Zone(state.Settings().TimeZone); err == nil {
+		c.Taken = c.Taken.In(zone)
+	}
+	for _, event := range state.Events(taken) {
+		if event.Unconfirmed {
+			event.End, event.Phase = event.UnconfirmedEnd, schema.Scheduled
+		}
+		switch event.Phase {
+		case schema.Scheduled:
+			c.Scheduled = append(c.Scheduled, event)
+		case schema.Cutting:
+			c.Cutting = append(c.Cutting, event)
+		default:
+		}
+	}
+}
+
+// Salvage writes a backup from the directory of a stopped server, which it leaves as it is. It copies the data into scratch to work on.
+func Salvage(dir, scratch string, w io.Writer) error {
+	node, err := setup.LoadConfig(dir)
+	if err != nil {
+		return err
+	}
+	secrets, err := setup.LoadSecrets(dir)
+	if err != nil {
+		return err
+	}
+	config := offline(node.Cluster)
+	config.Dir = setup.StoreDir(dir)
+	// The disk may have stopped hearing of changes long before its last write, so the backup goes undated.
+	if err := setup.WriteBackupHeader(w, setup.BackupHeader{Cluster: node.Cluster, Secrets: secrets, Salvaged: true}); err != nil {
+		return err
+	}
+	work, err := os.MkdirTemp(scratch, "salvage-")
+	if err != nil {
+		return err
+	}
+	defer os.RemoveAll(work)
+	return replica.Salvage(config, work, w)
+}
+
+// offline returns state machines that can apply entries of any release, and lead nothing.
+func offline(cluster setup.Cluster) replica.Config {
+	log := slog.New(slog.DiscardHandler)
+	idle := host.New(host.Surroundings{Shards: cluster.Shards, Scheduler: sched.Machine{}, Log: log})
+	config := replica.Config{Machines: idle.Machines(), Log: log}
+	migrate.Equip(&config)
+	return config
+}

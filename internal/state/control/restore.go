@@ -1,0 +1,157 @@
+package control
+
+import (
+	"fmt"
+
+	"northmere.example/rebound/internal/state/shard"
+	"northmere.example/rebound/protocol"
+	"northmere.example/rebound/schema"
+)
+
+// restorer signs what a restore does.
+const restorer = "restore"
+
+// Restore prepares a state read from a backup to run again, in a higher generation.
+// The host must apply shard.Restore to every shard before any of them has an owner.
+func (s *State) Restore(generation uint32, now protocol.Instant) {
+	s.generation = generation
+	s.lastEvent += eventsSkipped
+	s.desired.version, s.lastInvitation = shard.Version(generation)<<32, uint64(generation)<<32
+	// The shards free their reserved plans, so no offer made before the backup stands.
+	for e := s.pending(); e != nil; e = s.pending() {
+		noOffers := Decide{Event: e.order.Event, Round: e.raises}
+		_, _ = noOffers.apply(s, &Command{At: now}) // a decision cannot fail
+		e.reason = "The cluster was restored from a backup taken before it was decided."
+	}
+	s.desired.seal()
+	// Nothing tells a drill from the real thing, and a drill must wake nobody.
+	s.webhookDropped = s.webhookDropped || s.settings.AlarmWebhook != ""
+	s.settings.AlarmWebhook = ""
+	s.note(&Command{At: now, By: restorer}, action{verb: schema.VerbAdmin, detail: "restored the cluster from a backup"})
+}
+
+// Suspend follows Restore. It takes back the cut of each event that had not begun when the backup
+// was taken, since that may have been cancelled since. A Confirm calls it again.
+func (s *State) Suspend(taken, now protocol.Instant) {
+	s.lastBackup = max(s.lastBackup, taken)
+	for _, e := range s.events {
+		if start, end := e.order.Start, e.latest().end; e.phase(taken.Minute()) == schema.Scheduled {
+			e.revisions = append(e.revisions, revision{by: restorer, at: now, byMin: start - end, end: start, suspends: true})
+			s.orderChanged(e)
+			s.wantYield(e)
+			s.note(&Command{At: now, By: restorer}, action{verb: schema.VerbShorten, event: e.order.Event, detail: "it had not begun when the backup was taken, so it cuts nobody until it is confirmed"})
+		}
+	}
+	s.desired.seal()
+}
+
+// Resend follows Restore, if the backup's groups are not of one moment. The shards may
+// lack what they are thought to have, or have what this state lacks, so they are given it all again.
+func (s *State) Resend(now protocol.Instant) {
+	s.settingsChanged()
+	for _, e := range s.events {
+		if e.lastEnd()+shard.RollKept >= now.Minute() {
+			s.orderChanged(e)
+		}
+	}
+	for i := range s.Directory.transformers.rows {
+		s.transformerChanged(s.Directory.transformers.rows[i].ID, Routine)
+	}
+	for i := range s.Directory.homes.rows {
+		s.homeChanged(s.Directory.homes.rows[i].ID, "", Routine)
+	}
+	s.desired.seal()
+}
+
+// LastKnown returns the latest time in the state. It stands in for that of a backup which has none.
+func (s *State) LastKnown() protocol.Instant {
+	if len(s.actions) == 0 {
+		return s.swept
+	}
+	return max(s.swept, s.actions[len(s.actions)-1].at)
+}
+
+// suspendedEnd returns when the cut of a suspended event was to end, or zero for any other.
+func (e *event) suspendedEnd() protocol.Minute {
+	if r := e.latest(); r.suspends {
+		return r.end - r.byMin
+	}
+	return 0
+}
+
+// unconfirmed reports whether an event waits for a Confirm.
+func (e *event) unconfirmed(now protocol.Minute) bool {
+	return e.successor == 0 && e.suspendedEnd() > now+1
+}
+
+// explainSuspension adds to the view of an event that a restore suspended.
+func (e *event) explainSuspension(view *schema.Event, now protocol.Minute) {
+	switch view.ContinuedAs = e.successor; {
+	case !e.latest().suspends:
+	case e.successor != 0:
+		view.Reason = fmt.Sprintf("It was confirmed after a restore, and goes on as event %d.", e.successor)
+	case e.unconfirmed(now):
+		view.Unconfirmed, view.UnconfirmedEnd = true, e.suspendedEnd().Start().Time()
+		view.Reason = "It had not begun when the restored backup was taken, and may have been cancelled since. It cuts nobody until it is confirmed."
+	default:
+		view.Reason = "It had not begun when the restored backup was taken, and was not confirmed."
+	}
+}
+
+// Confirm calls what is left of a suspended event, as a new one. The old one's plans
+// have been withdrawn and its room may have been taken, so its promise has to be made afresh.
+//
+//wire:kind 90
+type Confirm struct {
+	Event protocol.EventID `wire:"1"`
+}
+
+func (k *Confirm) apply(s *State, c *Command) (Outcome, error) {
+	e, err := s.findEvent(k.Event)
+	switch {
+	case err != nil:
+		return Outcome{}, err
+	case e.successor != 0:
+		return Outcome{}, e.errContinued()
+	case !e.unconfirmed(c.At.Minute()):
+		return Outcome{}, schema.Errorf(schema.Conflict, "event %d is not waiting to be confirmed; call a new event instead", k.Event)
+	}
+	call, start := e.call, max(e.order.Start, c.At.Minute()+1)
+	call.RequestID, call.Start, call.DurationMin = c.RequestID, start.Start().Time(), int(e.suspendedEnd()-start)
+	outcome, err := call.apply(s, c)
+	if err == nil {
+		e.successor, s.event(outcome.Event).predecessor = outcome.Event, k.Event
+		s.note(c, action{verb: schema.VerbCall, event: k.Event, detail: fmt.Sprintf("confirmed after a restore, as event %d", outcome.Event)})
+	}
+	return outcome, err
+}
+
+func (e *event) errContinued() error {
+	return schema.Errorf(schema.Conflict, "event %d has been confirmed, and goes on as event %d", e.order.Event, e.successor)
+}
+
+// refusedConfirmation lets the event that a refused one was to continue be confirmed again.
+func (s *State) refusedConfirmation(refused *event) {
+	if e := s.event(refused.predecessor); e != nil {
+		e.successor = 0
+	}
+}
+
+// RestoreAlarms lists what a restore has left for operators to do.
+func (s *State) RestoreAlarms(now protocol.Minute) (alarms []schema.Alarm) {
+	for _, e := range s.events {
+		if id := e.order.Event; e.unconfirmed(now) {
+			alarms = append(alarms, schema.Alarm{
+				ID: fmt.Sprint("event_unconfirmed:", id), Code: "event_unconfirmed", Severity: schema.Critical,
+				Message: fmt.Sprintf("Event %d had not begun when the restored backup was taken, so it cuts nobody. Confirm it if it is still wanted, or cancel it.", id),
+			})
+		}
+	}
+	if s.webhookDropped {
+		alarms = append(alarms, schema.Alarm{
+			ID: "webhook_dropped", Code: "webhook_dropped", Severity: schema.Warning,
+			Message: "The restore turned the alarm webhook off, so nobody is told of alarms. Unless this is a drill, set it again.",
+		})
+	}
+	return alarms
+}
