@@ -31,6 +31,8 @@ type Config struct {
 	// Gateways are host:port addresses. Each link starts at a random one.
 	Gateways []string
 	// TLS must trust the cluster's certificate authority. Without a ServerName, the gateway's host is expected.
+	// A clock that is behind fails no certificate, since the device connects to learn the time. If the
+	// clock may be over a year ahead, set Time to return the last time that the dispatcher gave.
 	TLS *tls.Config
 	// KeepAlive is the silence after which a link tests its connection, which then has half as long
 	// to answer, and at most 15 seconds. Zero means 75 seconds.
@@ -104,6 +106,7 @@ func tlsFor(host string, base *tls.Config) *tls.Config {
 		// A post-quantum key share would add 2 KB to each handshake on a metered link, and X25519 costs both ends more.
 		config.CurvePreferences = []tls.CurveID{tls.CurveP256}
 	}
+	allowSlowClock(config)
 	return config
 }
 

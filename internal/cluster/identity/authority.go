@@ -38,13 +38,14 @@ const (
 	GatewayName = "gateway." + reservedDomain
 )
 
-const (
-	// NodeLifetime is how long a node's certificate lasts.
-	NodeLifetime = 2 * 365 * 24 * time.Hour
-	// Devices pin the authority and stay on the wall for decades.
-	authorityLifetime = 30 * 365 * 24 * time.Hour
-	// A new certificate must also work for a peer whose clock is behind.
-	backdating = 24 * time.Hour
+// NodeLifetime is how long a node's certificate lasts. It is renewed when half has gone.
+const NodeLifetime = 2 * 365 * 24 * time.Hour
+
+// A device learns the time over TLS, so a certificate must be good on a clock that has just started from nothing.
+// Devices pin the authority for life, so its end is the one that RFC 5280 gives for none.
+var (
+	alwaysFrom  = time.Date(1950, time.January, 1, 0, 0, 0, 0, time.UTC)
+	alwaysUntil = time.Date(9999, time.December, 31, 23, 59, 59, 0, time.UTC)
 )
 
 // Node is the subject of a node's certificate.
@@ -62,6 +63,8 @@ type Authority struct {
 	certificate *x509.Certificate
 	key         crypto.Signer
 	pair        []byte
+	// public is the certificate to hand out, in DER.
+	public []byte
 }
 
 // NewAuthority generates the authority of a new cluster.
@@ -72,7 +75,7 @@ func NewAuthority(cluster string) (*Authority, error) {
 		BasicConstraintsValid: true,
 		IsCA:                  true,
 		MaxPathLenZero:        true,
-	}, authorityLifetime, nil)
+	}, alwaysUntil, nil)
 	if err != nil {
 		return nil, err
 	}
@@ -89,17 +92,55 @@ func ParseAuthority(privatePEM []byte) (*Authority, error) {
 	if !ok || !pair.Leaf.IsCA {
 		return nil, errors.New("reading the certificate authority: this certificate cannot sign others")
 	}
-	return &Authority{pair.Leaf, key, privatePEM}, nil
+	a := &Authority{certificate: pair.Leaf, key: key, pair: privatePEM, public: pair.Leaf.Raw}
+	if pair.Leaf.NotBefore.After(alwaysFrom) {
+		// With the same name and key, it vouches for the same nodes as the dated one that devices may hold.
+		template := timeless(pair.Leaf)
+		template.SerialNumber = nil
+		a.public, err = x509.CreateCertificate(rand.Reader, template, template, key.Public(), key)
+	}
+	return a, err
+}
+
+// timeless returns a copy of an authority's certificate that is good on any clock.
+func timeless(certificate *x509.Certificate) *x509.Certificate {
+	widened := *certificate
+	widened.NotBefore, widened.NotAfter = alwaysFrom, alwaysUntil
+	return &widened
 }
 
 // PrivatePEM returns the certificate and its key. Whoever has them can make nodes.
 func (a *Authority) PrivatePEM() []byte { return a.pair }
 
 // CertificatePEM returns the public certificate that devices, operators and nodes trust.
-func (a *Authority) CertificatePEM() []byte { return certificatePEM(a.certificate.Raw) }
+func (a *Authority) CertificatePEM() []byte { return certificatePEM(a.public) }
 
 // Issue generates a key and a certificate for a node.
 func (a *Authority) Issue(node Node) (Bundle, error) {
+	return a.IssueUntil(node, time.Now().Add(NodeLifetime))
+}
+
+// IssueUntil is Issue for a certificate with a given end.
+func (a *Authority) IssueUntil(node Node, expires time.Time) (Bundle, error) {
+	template, err := templateOf(node)
+	if err != nil {
+		return Bundle{}, err
+	}
+	pair, err := sign(template, expires, a)
+	return Bundle{Authority: a.CertificatePEM(), Node: pair}, err
+}
+
+// Extend returns, in DER, a certificate for the same node and key with a later end.
+func (a *Authority) Extend(old *x509.Certificate, expires time.Time) ([]byte, error) {
+	template, err := templateOf(nodeOf(old))
+	if err != nil {
+		return nil, err
+	}
+	template.NotBefore, template.NotAfter = alwaysFrom, expires
+	return x509.CreateCertificate(rand.Reader, template, a.certificate, old.PublicKey, a.key)
+}
+
+func templateOf(node Node) (*x509.Certificate, error) {
 	template := &x509.Certificate{
 		Subject:     pkix.Name{CommonName: node.Name, OrganizationalUnit: []string{string(node.Role)}, SerialNumber: strconv.FormatUint(node.Invitation, 10)},
 		KeyUsage:    x509.KeyUsageDigitalSignature,
@@ -111,24 +152,23 @@ func (a *Authority) Issue(node Node) (Bundle, error) {
 	case Gateway:
 		template.DNSNames = []string{GatewayName}
 	default:
-		return Bundle{}, fmt.Errorf("unknown node role %q; use %s or %s", node.Role, Server, Gateway)
+		return nil, fmt.Errorf("unknown node role %q; use %s or %s", node.Role, Server, Gateway)
 	}
 	for _, host := range node.Hosts {
 		switch ip := net.ParseIP(host); {
 		case ip != nil:
 			template.IPAddresses = append(template.IPAddresses, ip)
 		case host == "" || strings.Contains(strings.ToLower(host), reservedDomain):
-			return Bundle{}, fmt.Errorf("%q cannot be a node's host; give a DNS name or an IP address", host)
+			return nil, fmt.Errorf("%q cannot be a node's host; give a DNS name or an IP address", host)
 		default:
 			template.DNSNames = append(template.DNSNames, host)
 		}
 	}
-	pair, err := sign(template, NodeLifetime, a)
-	return Bundle{Authority: a.CertificatePEM(), Node: pair}, err
+	return template, nil
 }
 
 // sign returns a new certificate followed by its key. With no issuer, it signs itself.
-func sign(template *x509.Certificate, lifetime time.Duration, issuer *Authority) ([]byte, error) {
+func sign(template *x509.Certificate, expires time.Time, issuer *Authority) ([]byte, error) {
 	key, err := ecdsa.GenerateKey(elliptic.P256(), rand.Reader)
 	if err != nil {
 		return nil, err
@@ -136,7 +176,7 @@ func sign(template *x509.Certificate, lifetime time.Duration, issuer *Authority)
 	if issuer == nil {
 		issuer = &Authority{certificate: template, key: key}
 	}
-	template.NotBefore, template.NotAfter = time.Now().Add(-backdating), time.Now().Add(lifetime)
+	template.NotBefore, template.NotAfter = alwaysFrom, expires
 	certificate, err := x509.CreateCertificate(rand.Reader, template, issuer.certificate, key.Public(), issuer.key)
 	if err != nil {
 		return nil, fmt.Errorf("signing a certificate for %q: %w", template.Subject.CommonName, err)

@@ -3,6 +3,7 @@ package identity
 import (
 	"crypto/tls"
 	"crypto/x509"
+	"encoding/pem"
 	"errors"
 	"fmt"
 	"log/slog"
@@ -55,7 +56,7 @@ func Load(dir string) (*Credentials, error) {
 		return nil, fmt.Errorf("reading this node's credentials: %w", err)
 	}
 	c := &Credentials{path: filepath.Join(dir, NodeFile)}
-	if c.roots, err = pool(authority); err != nil {
+	if c.roots, err = timelessPool(authority); err != nil {
 		return nil, err
 	}
 	if err := c.refresh(); err != nil {
@@ -82,11 +83,18 @@ func (c *Credentials) refresh() error {
 	if err != nil {
 		return err
 	}
-	if _, err := certificate.Leaf.Verify(x509.VerifyOptions{Roots: c.roots}); err != nil {
+	if err := c.verify(certificate.Leaf, ""); err != nil {
 		return err
 	}
 	c.certificate = &certificate
 	return nil
+}
+
+// verify checks that a certificate is this cluster's, and has a name unless that is empty. It ignores the dates: a node
+// that was off past its expiry, or whose clock is wrong, must reach the others to be put right. Revocation is what bars a node.
+func (c *Credentials) verify(leaf *x509.Certificate, name string) error {
+	_, err := leaf.Verify(x509.VerifyOptions{Roots: c.roots, DNSName: name, CurrentTime: leaf.NotBefore})
+	return err
 }
 
 func (c *Credentials) current() *tls.Certificate {
@@ -116,9 +124,11 @@ func (c *Credentials) PublicTLS() *tls.Config {
 func (c *Credentials) ListenTLS(roles ...NodeRole) *tls.Config {
 	config := c.PublicTLS()
 	config.MinVersion = tls.VersionTLS13
-	config.ClientAuth = tls.RequireAndVerifyClientCert
-	config.ClientCAs = c.roots
+	config.ClientAuth = tls.RequireAnyClientCert // VerifyConnection checks it
 	config.VerifyConnection = func(state tls.ConnectionState) error {
+		if err := c.verify(state.PeerCertificates[0], ""); err != nil {
+			return err
+		}
 		if node := nodeOf(state.PeerCertificates[0]); !slices.Contains(roles, node.Role) {
 			return fmt.Errorf("node %q is a %s; this port admits only %v", node.Name, node.Role, roles)
 		}
@@ -132,6 +142,8 @@ func (c *Credentials) DialTLS() *tls.Config {
 	return &tls.Config{
 		MinVersion:           tls.VersionTLS13,
 		RootCAs:              c.roots,
+		InsecureSkipVerify:   true, //nolint:gosec // VerifyConnection does all that it would, but for the dates
+		VerifyConnection:     func(state tls.ConnectionState) error { return c.verify(state.PeerCertificates[0], ServerName) },
 		ServerName:           ServerName,
 		GetClientCertificate: func(*tls.CertificateRequestInfo) (*tls.Certificate, error) { return c.current(), nil },
 	}
@@ -152,5 +164,19 @@ func pool(authorityPEM []byte) (*x509.CertPool, error) {
 	if !roots.AppendCertsFromPEM(authorityPEM) {
 		return nil, errors.New("no certificate found; give the cluster's " + AuthorityFile)
 	}
+	return roots, nil
+}
+
+func timelessPool(authorityPEM []byte) (*x509.CertPool, error) {
+	block, _ := pem.Decode(authorityPEM)
+	if block == nil {
+		return nil, errors.New("no certificate found in " + AuthorityFile + "; copy it from another node")
+	}
+	authority, err := x509.ParseCertificate(block.Bytes)
+	if err != nil {
+		return nil, fmt.Errorf("reading %s: %w", AuthorityFile, err)
+	}
+	roots := x509.NewCertPool()
+	roots.AddCert(timeless(authority))
 	return roots, nil
 }

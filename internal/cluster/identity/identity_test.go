@@ -49,7 +49,7 @@ func TestWhoMayTalkToWhom(t *testing.T) {
 	gateway := issue(t, a, Node{Name: "g", Role: Gateway, Hosts: []string{"edge.example"}}, t.TempDir())
 	stranger := issue(t, must(NewAuthority("theirs")), Node{Name: "s", Role: Server}, t.TempDir())
 	strangerTrustingUs := stranger.DialTLS()
-	strangerTrustingUs.RootCAs = server.roots
+	strangerTrustingUs.VerifyConnection = nil
 	trust := func(name string) *tls.Config { return must(TrustTLS(a.CertificatePEM(), name)) }
 
 	for name, test := range map[string]struct {

@@ -21,6 +21,8 @@ type node struct {
 	config      setup.Config
 	credentials *identity.Credentials
 	log         *slog.Logger
+	// certificates is nil on a gateway.
+	certificates *certificates
 	// revocations is a server's list of other nodes. revoked is closed once this node learns that it is on one.
 	revocations identity.Revocations
 	revoked     chan struct{}
@@ -62,10 +64,14 @@ func (n *node) relays() (addresses []string) {
 
 // startGateway starts the node's gateway. On a server it reaches local through memory.
 func (n *node) startGateway(local *relay.Hub, maxConnections int) (*gateway.Gateway, error) {
+	upstream := relay.Upstream{Servers: n.relays(), TLS: n.credentials.DialTLS(), Local: local, Revoked: sync.OnceFunc(func() { close(n.revoked) })}
+	if local == nil {
+		upstream.Renewed = n.credentials
+	}
 	return gateway.Start(gateway.Config{
 		MaxConnections: maxConnections,
 		Address:        n.config.Bind(n.config.MQTT), TLS: n.credentials.PublicTLS(),
-		Upstream: relay.Upstream{Servers: n.relays(), TLS: n.credentials.DialTLS(), Local: local, Revoked: sync.OnceFunc(func() { close(n.revoked) })},
+		Upstream: upstream,
 	})
 }
 

@@ -19,7 +19,6 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"northmere.example/rebound/internal/base/clock"
 	"northmere.example/rebound/internal/base/quiet"
 	"northmere.example/rebound/internal/cluster/host"
 	"northmere.example/rebound/internal/cluster/identity"
@@ -36,7 +35,6 @@ import (
 const (
 	// handOverPatience bounds the wait, on a planned stop, for others to take this server's groups.
 	handOverPatience = 10 * time.Second
-	certificateCheck = 24 * time.Hour
 )
 
 // ErrRemoved ends a node that is no longer a member of its cluster.
@@ -53,6 +51,9 @@ func Run(ctx context.Context, dir string, log *slog.Logger) (err error) {
 	if b.Secrets, err = setup.LoadSecrets(dir); err != nil {
 		return err
 	}
+	if n.certificates, err = newCertificates(n, b.Secrets); err != nil {
+		return err
+	}
 	if n.config.Cluster.Clock.Simulated() {
 		b.Faults = &backend.Faults{Disk: fault.NewDisk(vfs.Default), Network: fault.NewNetwork()}
 	}
@@ -61,6 +62,9 @@ func Run(ctx context.Context, dir string, log *slog.Logger) (err error) {
 	}
 	b.Host = b.Server.Host
 	defer func() { err = errors.Join(err, b.Server.Close()) }()
+	n.certificates.host.Store(b.Host)
+	b.Server.Hub.SetRenewer(n.certificates.extend)
+	b.GatewayCertificates = n.certificates.overdue
 	relays, err := n.listen(n.config.Relay, "gateways")
 	if err != nil {
 		return err
@@ -97,7 +101,7 @@ func (n *node) serve(ctx context.Context, b *backend.Backend) error {
 	ctx, stop := context.WithCancel(ctx)
 	defer stop()
 	chores.Go(func() { b.WatchAlarms(ctx) })
-	chores.Go(func() { n.keepCertificateFresh(ctx, b.Secrets) })
+	chores.Go(func() { n.certificates.keepFresh(ctx) })
 	chores.Go(func() { n.finishStarting(ctx, b.Host) })
 	chores.Go(func() { b.RetirePredecessors(ctx) })
 	select {
@@ -137,7 +141,7 @@ func (n *node) openHost(secrets setup.Secrets, faults *backend.Faults) (*host.Se
 		Describe: func() host.Description {
 			return host.Description{Relay: n.config.Relay, Version: Version(), CertificateExpires: protocol.InstantOf(n.credentials.Expires())}
 		},
-		RenewCertificate: func() error { return n.renewCertificate(secrets) },
+		RenewCertificate: n.certificates.renew,
 	}
 	for _, contact := range n.config.Servers {
 		config.Replica.Founders = append(config.Replica.Founders, replica.Founder{Name: contact.Name, Address: contact.Peer})
@@ -163,32 +167,6 @@ func (n *node) finishStarting(ctx context.Context, h *host.Host) {
 			n.log.Error("could not remove the restored backup; remove it yourself", "error", err)
 		}
 	}
-}
-
-// keepCertificateFresh renews the server's certificate when half its life has gone.
-func (n *node) keepCertificateFresh(ctx context.Context, secrets setup.Secrets) {
-	for {
-		if time.Until(n.credentials.Expires()) < identity.NodeLifetime/2 {
-			if err := n.renewCertificate(secrets); err != nil {
-				n.log.Error("could not renew the certificate", "error", err)
-			}
-		}
-		if !clock.Sleep(ctx, certificateCheck) {
-			return
-		}
-	}
-}
-
-func (n *node) renewCertificate(secrets setup.Secrets) error {
-	renewed, err := secrets.Issue(n.config)
-	if err != nil {
-		return err
-	}
-	if err := renewed.Bundle.Save(n.dir); err != nil {
-		return err
-	}
-	n.log.Info("renewed the certificate")
-	return nil
 }
 
 func (n *node) listen(address, whom string) (net.Listener, error) {

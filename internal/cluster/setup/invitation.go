@@ -31,7 +31,7 @@ func ParseInvitation(text string) (Node, error) {
 }
 
 // Join makes dir the directory of an invited node. The only node that it will
-// replace is the same gateway, which is how a gateway's certificate is renewed.
+// replace is the same gateway, which is how a gateway gets a new key.
 func (n Node) Join(dir string) error {
 	old, err := LoadConfig(dir)
 	switch {

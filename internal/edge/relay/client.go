@@ -29,6 +29,8 @@ type Upstream struct {
 	Local *Hub
 	// Revoked, if set, is called when a server says that this node's certificate is revoked.
 	Revoked func()
+	// Renewed, if set, is kept fresh by the servers.
+	Renewed *identity.Credentials
 }
 
 // Devices is what a client needs of its gateway. It is called with no lock of the client held.
@@ -49,6 +51,8 @@ type Client struct {
 	ctx     context.Context
 	cancel  context.CancelFunc
 	running sync.WaitGroup
+	// renewing is held while a certificate is saved, since every server offers one.
+	renewing sync.Mutex
 
 	mu        sync.Mutex
 	dialling  map[string]bool

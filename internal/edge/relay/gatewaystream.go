@@ -74,6 +74,7 @@ func (g *gatewayStream) receive(frame []byte) error {
 	if err := wire.Decode(frame, &message); err != nil {
 		return err
 	}
+	g.renew(message.Certificate)
 	g.authenticate(message.Logins)
 	directory := g.hub.directory(message.Shard)
 	if directory == nil {

@@ -17,6 +17,7 @@ import (
 type Hub struct {
 	cluster Cluster
 	address string
+	renew   Renewer
 	drops   Drops
 
 	ctx     context.Context

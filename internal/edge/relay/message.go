@@ -8,19 +8,21 @@ import (
 
 // upward is one frame from a gateway: logins, or one shard's traffic. An empty one is a heartbeat.
 type upward struct {
-	Logins   []login    `wire:"1"`
-	Shard    grid.Shard `wire:"2"`
-	Presence []presence `wire:"3"`
-	Urgent   parcels    `wire:"4"`
-	Routine  parcels    `wire:"5"`
+	Logins      []login    `wire:"1"`
+	Shard       grid.Shard `wire:"2"`
+	Presence    []presence `wire:"3"`
+	Urgent      parcels    `wire:"4"`
+	Routine     parcels    `wire:"5"`
+	Certificate *term      `wire:"20"`
 }
 
 // downward is one frame from a server. An empty one is a heartbeat.
 type downward struct {
-	Status    *status      `wire:"1"`
-	Verdicts  []verdict    `wire:"2"`
-	Kicks     []grid.Route `wire:"3"`
-	Downlinks parcels      `wire:"4"`
+	Status      *status      `wire:"1"`
+	Verdicts    []verdict    `wire:"2"`
+	Kicks       []grid.Route `wire:"3"`
+	Downlinks   parcels      `wire:"4"`
+	Certificate []byte       `wire:"20"` // in DER, to replace the gateway's
 }
 
 type login struct {

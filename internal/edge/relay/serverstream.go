@@ -21,6 +21,7 @@ type serverStream struct {
 	hasUrgent, hasRoutine bool
 	logins                []login                 // not yet sent
 	waiting               map[uint64]chan verdict // not yet answered
+	toldTerm              time.Time
 }
 
 // Authenticate has a server check a device's password. Concurrent calls share
@@ -93,7 +94,7 @@ func (s *serverStream) abandonLogins() {
 func (s *serverStream) collect(b []byte) []byte {
 	s.client.mu.Lock()
 	defer s.client.mu.Unlock()
-	b = appendFrame(b, &upward{Logins: s.logins})
+	b = appendFrame(b, &upward{Logins: s.logins, Certificate: s.termDue()})
 	s.logins, s.hasUrgent, s.hasRoutine = nil, false, false
 	for _, claim := range s.status.Claims {
 		if queue := s.client.shards[claim.Shard]; queue.owner.server == s {
@@ -111,6 +112,7 @@ func (s *serverStream) receive(frame []byte) error {
 	if message.Status != nil {
 		s.client.setStatus(s, message.Status)
 	}
+	s.client.acceptCertificate(message.Certificate)
 	s.answer(message.Verdicts)
 	for _, route := range message.Kicks {
 		s.client.devices.Kick(route)

@@ -15,6 +15,7 @@ func WireMessages() []wire.Message {
 		new(login),
 		new(presence),
 		new(status),
+		new(term),
 		new(upward),
 		new(verdict),
 	}
@@ -116,6 +117,9 @@ func (m *downward) WriteWire(w *wire.Writer) {
 	if len(m.Downlinks) > 0 {
 		w.Bytes(4, m.Downlinks)
 	}
+	if len(m.Certificate) > 0 {
+		w.Bytes(20, m.Certificate)
+	}
 }
 
 // ReadWire is for package wire.
@@ -139,6 +143,8 @@ func (m *downward) ReadWire(r *wire.Reader) {
 			r.Leave(end)
 		case 4:
 			wire.ReadBytes(r, &m.Downlinks)
+		case 20:
+			wire.ReadBytes(r, &m.Certificate)
 		default:
 			r.Skip()
 		}
@@ -151,6 +157,7 @@ func (m *downward) ClearWire() {
 	wire.Zero(&m.Verdicts)
 	wire.Zero(&m.Kicks)
 	wire.Zero(&m.Downlinks)
+	wire.Zero(&m.Certificate)
 }
 
 // WriteWire is for package wire.
@@ -274,6 +281,36 @@ func (m *status) ClearWire() {
 }
 
 // WriteWire is for package wire.
+func (m *term) WriteWire(w *wire.Writer) {
+	if m.From != 0 {
+		w.Int(1, int64(m.From))
+	}
+	if m.Until != 0 {
+		w.Int(2, int64(m.Until))
+	}
+}
+
+// ReadWire is for package wire.
+func (m *term) ReadWire(r *wire.Reader) {
+	for r.More() {
+		switch r.Field() {
+		case 1:
+			wire.ReadInt(r, &m.From)
+		case 2:
+			wire.ReadInt(r, &m.Until)
+		default:
+			r.Skip()
+		}
+	}
+}
+
+// ClearWire is for package wire.
+func (m *term) ClearWire() {
+	wire.Zero(&m.From)
+	wire.Zero(&m.Until)
+}
+
+// WriteWire is for package wire.
 func (m *upward) WriteWire(w *wire.Writer) {
 	if len(m.Logins) > 0 {
 		for i := range m.Logins {
@@ -300,6 +337,11 @@ func (m *upward) WriteWire(w *wire.Writer) {
 	if len(m.Routine) > 0 {
 		w.Bytes(5, m.Routine)
 	}
+	if m.Certificate != nil {
+		at := w.Begin(20)
+		m.Certificate.WriteWire(w)
+		w.End(at)
+	}
 }
 
 // ReadWire is for package wire.
@@ -322,6 +364,11 @@ func (m *upward) ReadWire(r *wire.Reader) {
 			wire.ReadBytes(r, &m.Urgent)
 		case 5:
 			wire.ReadBytes(r, &m.Routine)
+		case 20:
+			wire.New(&m.Certificate)
+			end := r.Enter()
+			m.Certificate.ReadWire(r)
+			r.Leave(end)
 		default:
 			r.Skip()
 		}
@@ -335,6 +382,7 @@ func (m *upward) ClearWire() {
 	wire.Zero(&m.Presence)
 	wire.Zero(&m.Urgent)
 	wire.Zero(&m.Routine)
+	wire.Zero(&m.Certificate)
 }
 
 // WriteWire is for package wire.

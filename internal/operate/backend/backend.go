@@ -35,6 +35,8 @@ type Backend struct {
 	Log     *slog.Logger
 	// Faults is nil unless the cluster was founded for simulation.
 	Faults *Faults
+	// GatewayCertificates, if set, returns when those end that gateways have failed to renew.
+	GatewayCertificates func() map[string]time.Time
 }
 
 // Faults is the disk and the network of a simulation's server.

@@ -6,6 +6,7 @@ import (
 
 	"northmere.example/rebound/internal/cluster/replica"
 	"northmere.example/rebound/protocol"
+	"northmere.example/rebound/schema"
 )
 
 // serverClock is what a server says of its clock. The zero value is a sound one.
@@ -50,4 +51,21 @@ func roughly(d protocol.Millis) string {
 		return fmt.Sprint(int64((d+day/2)/day), " days")
 	}
 	return d.Duration().Round(time.Second).String()
+}
+
+func (b *Backend) gatewayCertificateAlarms() (alarms []schema.Alarm) {
+	if b.GatewayCertificates == nil {
+		return nil
+	}
+	for name, expires := range b.GatewayCertificates() {
+		alarm := schema.Alarm{
+			ID: "certificate_expiring:" + name, Code: "certificate_expiring", Severity: schema.Warning,
+			Message: fmt.Sprintf("Gateway %s has not saved its renewed certificate, and devices cannot connect to it from %s. See its log.", name, expires.UTC().Format(time.DateOnly)),
+		}
+		if expires.Sub(b.Host.MachineTime()) < certificateWarning {
+			alarm.Severity = schema.Critical
+		}
+		alarms = append(alarms, alarm)
+	}
+	return alarms
 }

@@ -158,6 +158,7 @@ func (b *Backend) Cluster(context.Context) (schema.Cluster, error) {
 
 func (b *Backend) serverAlarms() (alarms []schema.Alarm) {
 	b.Host.PeekControl(func(s *control.State) { alarms = s.RetentionAlarms() })
+	alarms = append(alarms, b.gatewayCertificateAlarms()...)
 	for _, link := range linksDown(b.Host.Node.Status()) {
 		alarms = append(alarms, schema.Alarm{
 			ID: "link_down:" + link.from + ":" + link.to, Code: "link_down", Severity: schema.Warning,

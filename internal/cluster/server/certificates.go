@@ -1,0 +1,122 @@
+package server
+
+import (
+	"context"
+	"crypto/x509"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"northmere.example/rebound/internal/base/clock"
+	"northmere.example/rebound/internal/cluster/host"
+	"northmere.example/rebound/internal/cluster/identity"
+	"northmere.example/rebound/internal/cluster/setup"
+)
+
+const (
+	// certificateCheck is short because the time may be put right at any moment.
+	certificateCheck = 10 * time.Second
+	// gatewayForgotten is how long after its last word a gateway's certificate is no longer warned of.
+	gatewayForgotten = time.Minute
+)
+
+// certificates renews a server's certificate, and those of the gateways that it serves.
+type certificates struct {
+	node      *node
+	authority *identity.Authority
+	host      atomic.Pointer[host.Host] // nil until it is open
+
+	mu       sync.Mutex
+	gateways map[string]offer // those whose last word was that theirs is due
+}
+
+// offer is a run of renewals that a gateway has been sent.
+type offer struct {
+	expires time.Time // of the certificate that it still has
+	last    time.Time
+	count   int
+}
+
+// newCertificates renews the server's own at once if it is due, so that no caller sees one that has run out.
+func newCertificates(n *node, secrets setup.Secrets) (*certificates, error) {
+	authority, err := identity.ParseAuthority(secrets.Authority)
+	if err != nil {
+		return nil, err
+	}
+	c := &certificates{node: n, authority: authority, gateways: map[string]offer{}}
+	c.renewIfDue()
+	return c, nil
+}
+
+// now needs no trust: a time that is ahead makes a certificate last longer, and one that is behind changes nothing.
+func (c *certificates) now() time.Time {
+	if h := c.host.Load(); h != nil {
+		return h.MachineTime()
+	}
+	return time.Now()
+}
+
+func (c *certificates) keepFresh(ctx context.Context) {
+	if c.host.Load().AwaitReady(ctx) == nil {
+		c.renewIfDue()
+	}
+	for clock.Sleep(ctx, certificateCheck) {
+		c.renewIfDue()
+	}
+}
+
+func (c *certificates) renewIfDue() {
+	if !c.node.credentials.Term().Due(c.now()) {
+		return
+	}
+	if err := c.renew(); err != nil {
+		c.node.log.Error("could not renew the certificate", "error", err)
+	}
+}
+
+// renew gives the server a new key and certificate.
+func (c *certificates) renew() error {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	n := c.node
+	bundle, err := c.authority.IssueUntil(n.config.Subject(), n.credentials.Term().Next(c.now()))
+	if err != nil {
+		return err
+	}
+	if err := bundle.Save(n.dir); err != nil {
+		return err
+	}
+	n.log.Info("renewed the certificate", "until", n.credentials.Expires())
+	return nil
+}
+
+// extend is a relay.Renewer. A server that is not ready may not know that the gateway has been revoked.
+func (c *certificates) extend(presented *x509.Certificate, held identity.Term) []byte {
+	name, now := presented.Subject.CommonName, c.now()
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if !held.Due(now) || !c.host.Load().Ready() {
+		delete(c.gateways, name)
+		return nil
+	}
+	c.gateways[name] = offer{held.Until, time.Now(), c.gateways[name].count + 1}
+	// The end goes by the certificate that was signed, and not by the gateway's word.
+	der, err := c.authority.Extend(presented, identity.Term{Until: presented.NotAfter}.Next(now))
+	if err != nil {
+		c.node.log.Error("could not renew a gateway's certificate", "gateway", name, "error", err)
+	}
+	return der
+}
+
+// overdue returns when the certificates end of the gateways that have failed to take a new one.
+func (c *certificates) overdue() map[string]time.Time {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	ends := map[string]time.Time{}
+	for name, o := range c.gateways {
+		if o.count > 1 && time.Since(o.last) < gatewayForgotten {
+			ends[name] = o.expires
+		}
+	}
+	return ends
+}

@@ -1,0 +1,25 @@
+package server_test
+
+import (
+	"testing"
+	"time"
+
+	"northmere.example/rebound/internal/cluster/identity"
+	"northmere.example/rebound/internal/cluster/local"
+	"northmere.example/rebound/internal/cluster/setup"
+)
+
+func TestNodesThatWereOffPastTheirExpiryRenewThemselves(t *testing.T) {
+	t.Parallel()
+	u := start(t, local.Options{Servers: 1, Gateways: 1})
+	authority := must(identity.ParseAuthority(must(setup.LoadSecrets(u.Servers()[0].Dir))(t).Authority))(t)
+	for _, node := range u.Nodes() {
+		node.Kill()
+		subject := must(setup.LoadConfig(node.Dir))(t).Subject()
+		u.check(must(authority.IssueUntil(subject, time.Now().Add(-time.Hour)))(t).Save(node.Dir))
+		u.check(node.Start())
+	}
+	for _, node := range u.Nodes() {
+		u.eventually(node.Name+" has a new certificate", func() bool { return !must(identity.Load(node.Dir))(t).Term().Due(time.Now()) })
+	}
+}
