@@ -9,11 +9,11 @@ import (
 )
 
 const (
-	pauseCheck = 500 * time.Millisecond
+	pauseCheck = 100 * time.Millisecond
 	// longPause is a standstill after which a client may have given up on this server, and gone on through another.
 	longPause = 2 * time.Second
 	// shortPause is one too short to drop requests for. They get the stamp that they would have had before it.
-	shortPause = pauseCheck + promptAnswer
+	shortPause = 3 * pauseCheck
 	// wakingTime is how long it takes to read what had been waiting in the sockets.
 	wakingTime = time.Second / 2
 )
