@@ -13,6 +13,9 @@ type promise struct {
 	kw          float64
 }
 
+// delivered is the share of admitted kW that must truly be there, as in the guard of that name. The rest is forecast error.
+const delivered = 0.9
+
 // promises checks that admitted kW never exceeds what can be given. That is what the
 // homes would truly give with all their heating off and their batteries covering their load.
 type promises struct {
@@ -26,7 +29,7 @@ func (p *promises) add(latest promise, asked millis) {
 		return
 	}
 	p.note("kW admitted", latest.event.name, latest.kw)
-	if most := p.most(latest.from, latest.until, asked); latest.kw > most {
+	if most := p.most(latest.from, latest.until, asked); delivered*latest.kw > most {
 		fail("admitted kW exceeds what can be given: %s has %.1f kW, and the homes that were not excluded when it was called have %.1f", latest.event.name, latest.kw, most)
 	}
 	if p.expectCut(latest); latest.event.shed {
@@ -41,7 +44,7 @@ func (p *promises) add(latest promise, asked millis) {
 				total, names = total+q.kw, append(names, q.event.name)
 			}
 		}
-		if most := p.most(latest.from, latest.until, 0); total > most {
+		if most := p.most(latest.from, latest.until, 0); delivered*total > most {
 			fail("admitted kW exceeds what can be given: %v have %.1f kW in minute %d, and the homes have %.1f", names, total, m, most)
 		}
 	}

@@ -1,10 +1,13 @@
 package cluster
 
 import (
+	"context"
 	"fmt"
 	"slices"
 
+	"northmere.example/rebound/internal/operate/backend"
 	"northmere.example/rebound/protocol"
+	"northmere.example/rebound/schema"
 )
 
 // released is the duty to lift the plans that a home had been sent when its release was asked for.
@@ -53,6 +56,10 @@ func frozen(d *device, due millis) string {
 // derated is the duty to keep the turns behind a transformer within a limit. It counts the devices that it has had time to reach.
 func (w *inForce) derated(what, transformer string, limit protocol.Watts) *duty {
 	u := w.confirm(what, nil)
+	u.shown = func(ctx context.Context, b *backend.Backend) (bool, error) {
+		view, err := b.Ledger(ctx, transformer, schema.Span{})
+		return view.Transformer.LimitKW <= limit.KW(), err
+	}
 	counts := func(d *device) bool { return d.transformer == transformer && !d.moved && d.holds != nil && u.binds(d) }
 	u.broken = func(d *device, _ millis) string {
 		for _, step := range d.holds.Caps {
@@ -72,4 +79,32 @@ func (w *inForce) derated(what, transformer string, limit protocol.Watts) *duty 
 		return ""
 	}
 	return u
+}
+
+// inHome has the duty's change looked for in a home's view, once the run is over.
+func (u *duty) inHome(id string, shows func(schema.Home) bool) *duty {
+	u.shown = func(ctx context.Context, b *backend.Backend) (bool, error) {
+		home, err := b.Home(ctx, id)
+		if schema.CodeOf(err) == schema.NotFound {
+			return true, nil // it has been unenrolled
+		}
+		return home.Unenrolled || shows(home), err
+	}
+	return u
+}
+
+// checkNoneUndone catches an older request that undid a change, even if no plan happened to show it.
+func (w *inForce) checkNoneUndone() {
+	for _, u := range w.duties {
+		if u.lapsed || u.shown == nil {
+			continue
+		}
+		w.office.insist("reading back", func(ctx context.Context, b *backend.Backend) error {
+			shown, err := u.shown(ctx, b)
+			if err == nil && !shown {
+				fail("a confirmed change was undone: %s, confirmed at %d ms", u.what, u.confirmed)
+			}
+			return err
+		})
+	}
 }

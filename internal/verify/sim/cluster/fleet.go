@@ -51,6 +51,8 @@ type fleet struct {
 	// steady means that the cluster has recovered, so a report that an owner takes must reach the record.
 	steady     bool
 	steadyFrom millis
+	// disturbed is the end of the latest pause that came with a request, on top of any other fault.
+	disturbed millis
 }
 
 func newFleet(s *simulation, file []byte) *fleet {
@@ -75,9 +77,9 @@ func (f *fleet) log(entry judge.Entry) {
 func (f *fleet) calm() millis {
 	switch {
 	case f.outages != nil:
-		return f.outages.began
+		return max(f.outages.began, f.disturbed)
 	case f.steady:
-		return f.steadyFrom
+		return max(f.steadyFrom, f.disturbed)
 	}
 	return f.now
 }
@@ -160,5 +162,7 @@ func (f *fleet) conclude() {
 	f.homes.Advance(f.world.End)
 	f.homes.Finish()
 	f.audit()
-	f.office.checkAccount()
+	if f.office.checkAccount(); f.watch != nil {
+		f.watch.checkNoneUndone()
+	}
 }

@@ -1,9 +1,11 @@
 package cluster
 
 import (
+	"context"
 	"fmt"
 	"slices"
 
+	"northmere.example/rebound/internal/operate/backend"
 	"northmere.example/rebound/internal/verify/judge"
 	"northmere.example/rebound/internal/verify/sim/world"
 	"northmere.example/rebound/protocol"
@@ -59,6 +61,8 @@ type duty struct {
 	broken func(d *device, due millis) string
 	// unmet, if not nil, looks at all the devices together.
 	unmet func(now protocol.Minute) bool
+	// shown, if not nil, reports whether the API still shows the change.
+	shown func(context.Context, *backend.Backend) (bool, error)
 	// excludes is a home that no event may cut.
 	excludes       string
 	reachesRevoked bool

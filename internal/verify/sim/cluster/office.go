@@ -16,6 +16,8 @@ const (
 	operatorName = "night-shift"
 	// patience is how long the office waits for one server before it also tries another.
 	patience = 4 * second
+	// answerWithin allows for trying two servers that stand still, and then for the bound.
+	answerWithin = 2*patience + bound
 )
 
 // office is the control room. It repeats each request, under one id, until it is answered.
@@ -41,7 +43,7 @@ func (o *office) submit(name string, ask request, then func(error)) {
 // submitWhile is submit, but gives up once the request is no longer wanted.
 func (o *office) submitWhile(name string, ask request, wanted func() bool, then func(error)) {
 	o.open++
-	answered := false
+	answered, asked, turn := false, o.now, o.random.IntN(len(o.machines))
 	var attempt func()
 	attempt = func() {
 		if !answered && !wanted() {
@@ -51,9 +53,16 @@ func (o *office) submitWhile(name string, ask request, wanted func() bool, then 
 		if answered {
 			return
 		}
+		if o.outages != nil && o.now-max(asked, o.calm()) > answerWithin {
+			fail("%s has had no answer since %d ms, though a majority can reach each other", name, asked)
+		}
 		retry := sync.OnceFunc(attempt)
 		o.after(patience, retry)
-		o.send(ask, func(err error) {
+		running := o.processes()
+		if turn++; len(running) == 0 {
+			return
+		}
+		o.sendTo(running[turn%len(running)], ask, func(err error) {
 			switch code := schema.CodeOf(err); {
 			case answered:
 			case err != nil && (code == "" || code == schema.Unavailable):
@@ -72,10 +81,12 @@ func (o *office) submitWhile(name string, ask request, wanted func() bool, then 
 
 // send gives a request to any server. The answer may never come.
 func (o *office) send(ask request, answer func(error)) {
-	p := pick(o.simulation, o.processes()...)
-	if p == nil {
-		return
+	if p := pick(o.simulation, o.processes()...); p != nil {
+		o.sendTo(p, ask, answer)
 	}
+}
+
+func (o *office) sendTo(p *process, ask request, answer func(error)) {
 	p.input(func() {
 		p.server.tasks.Go(func() {
 			err := ask(p.server.backend.Receive(context.Background()), p.server.backend)

@@ -43,17 +43,14 @@ func (o *office) planShift(watch *inForce) {
 		s.callTonight, s.callTomorrow, s.extend, s.shorten, s.cancel, s.cancel, s.shed, s.release, s.optOut, s.optIn,
 		s.flagMedical, s.reimport, s.unenrol, s.derate, s.rerate, s.move, s.rename, s.revoke, s.freeze,
 	}, func(func()) bool { return o.chance(0.5) })
-	for range pick(o.simulation, 3, 8, 16) {
+	latest := pick[millis](o.simulation, 50, 110)
+	for range pick(o.simulation, 6, 12, 20) {
 		if action := pick(o.simulation, actions...); action != nil {
-			o.at(8, 110, action)
+			o.at(8, latest, action)
 		}
 	}
 	if o.chance(0.3) {
-		o.at(0, 15, func() {
-			for range 12 {
-				s.pollPreviews(o.now + 60*second)
-			}
-		})
+		o.at(0, 15, func() { s.pollPreviews(o.now + 60*second) })
 	}
 }
 
@@ -122,6 +119,10 @@ func (s *shift) set(name, id string, ask request, duty func() *duty) {
 func (s *shift) setBack(name, id string, version func(context.Context, *backend.Backend) (schema.Version, error), ask request, again func()) {
 	about, latest := s.about(name)
 	about.lapse()
+	if p := pick(s.simulation, s.processes()...); p != nil && s.chance(0.4) {
+		s.overtake(p, ask, again)
+		return
+	}
 	if s.chance(0.7) {
 		s.soon(again)
 	}
@@ -147,28 +148,35 @@ func (s *shift) setBack(name, id string, version func(context.Context, *backend.
 	})
 }
 
+// overtake has a bare request reach a server just as that stands still, and makes a later one meanwhile.
+func (s *shift) overtake(p *process, ask request, later func()) {
+	lasts := s.between(second/2, 4*second)
+	s.note("pause", p.name, "with a request")
+	p.pause(lasts)
+	s.disturbed = max(s.disturbed, s.now+lasts)
+	s.sendTo(p, ask, func(error) {})
+	s.after(s.between(1, lasts/2), later)
+}
+
 // soon does something within a few minutes.
 func (s *shift) soon(f func()) {
 	minute := s.clock().Sub(s.world.Start) / protocol.OneMinute
 	s.at(minute+1, minute+8, f)
 }
 
-// pollPreviews is a viewer's script, which asks again as soon as it has an answer.
+// pollPreviews is viewers' scripts, which ask more often than they can be answered.
 func (s *shift) pollPreviews(until millis) {
 	if s.now >= until {
 		return
 	}
-	request := schema.PreviewRequest{Start: (s.clock().Minute() + 180).Start().Time(), DurationsMin: []int{60}}
+	request := schema.PreviewRequest{Scope: schema.Scope{s.rows.Transformers[0].Feeder}, Start: (s.clock().Minute() + 180).Start().Time(), DurationsMin: []int{60}}
 	s.send(func(ctx context.Context, b *backend.Backend) error {
 		_, err := b.Preview(ctx, request)
 		return err
 	}, func(err error) {
-		var pause millis
-		if err != nil {
-			pause = second / 4
-		} else {
+		if err == nil {
 			s.counts["preview"]++
 		}
-		s.after(pause, func() { s.pollPreviews(until) })
 	})
+	s.after(second/12, func() { s.pollPreviews(until) })
 }

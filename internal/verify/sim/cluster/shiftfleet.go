@@ -44,7 +44,9 @@ func (s *shift) optHomeOut(home string) {
 	span := schema.OptOut{From: s.world.Start.Time(), Until: (s.clock().Minute() + 2*protocol.Horizon).Start().Time()}
 	s.set("opt-out "+home, id, func(ctx context.Context, b *backend.Backend) error {
 		return b.OptOut(ctx, operatorName, home, span)
-	}, func() *duty { return s.exclusion(id, home) })
+	}, func() *duty {
+		return s.exclusion(id, home).inHome(home, func(h schema.Home) bool { return len(h.OptOuts) > 0 })
+	})
 }
 
 func (s *shift) optIn() {
@@ -62,7 +64,7 @@ func (s *shift) unenrol() {
 	id := s.newID("unenrol " + home)
 	s.ask(id, func(ctx context.Context, b *backend.Backend) error {
 		return b.UnenrolHome(ctx, operatorName, home)
-	}, always, func() { s.exclusion(id, home) })
+	}, always, func() { s.exclusion(id, home).inHome(home, func(schema.Home) bool { return false }) })
 }
 
 func (s *shift) flagMedical() {
@@ -95,7 +97,7 @@ func (s *shift) importRows(why string) {
 	}, latest, func() {
 		for _, home := range rows.Homes {
 			if home.Medical {
-				s.exclusion(id, home.ID)
+				s.exclusion(id, home.ID).inHome(home.ID, func(h schema.Home) bool { return h.Medical })
 			}
 		}
 	})
@@ -134,7 +136,9 @@ func (s *shift) move() {
 	about.lapse()
 	s.set("place "+home, id, func(ctx context.Context, b *backend.Backend) error {
 		return b.MoveHome(ctx, operatorName, home, schema.Move{Transformer: to})
-	}, func() *duty { return s.watch.confirm(id, moved(home, to)) })
+	}, func() *duty {
+		return s.watch.confirm(id, moved(home, to)).inHome(home, func(h schema.Home) bool { return h.Transformer == to })
+	})
 }
 
 func (s *shift) revoke() {
