@@ -104,10 +104,12 @@ func (b *booking) judge(at protocol.Instant, tally *Tally) {
 	var sums, own []demand
 	for i := range b.parties {
 		p := &b.parties[i]
-		if p.log.acked > p.Issued {
-			continue // a reserved plan is sent late, and this neighbour has since left the plans that it was booked beside
+		if own = p.after(own[:0], b.Minute); len(own) == 0 && p.Issued > 0 {
+			// Its plans are not known here, and it may well be held. Either it has left them since
+			// this booking was reserved, or it is on the wrong transformer, and logged by another part of the run.
+			continue
 		}
-		own, normal = p.after(own[:0], b.Minute), normal+p.normal
+		normal += p.normal
 		sums = append(sums, make([]demand, max(0, len(own)-len(sums)))...)
 		for k, d := range own {
 			sum := &sums[k] // less the normal draws, which go on for ever

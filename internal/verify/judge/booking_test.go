@@ -30,6 +30,20 @@ func heldOff(from, until protocol.Minute) protocol.Plan {
 	return protocol.Plan{CutEnd: zero + 190, Restart: zero + until, Caps: protocol.Schedule{}.Then(zero+from, 0).Then(zero+until, protocol.Free)}
 }
 
+func TestNeighbourWhosePlansAreUnknownIsNotCountedAsFree(t *testing.T) {
+	for issued, broken := range []bool{true, false} {
+		j := NewJudge(nil)
+		figures := &Figures{Minute: zero, Limit: 4000, Devices: []DeviceFigures{
+			{Device: "a", Rated: 3000, Issued: 1, Booked: true}, {Device: "b", Rated: 3000, Normal: 1500, Issued: protocol.Version(issued)},
+		}}
+		j.Add(Entry{At: at(0), Kind: Headroom, Transformer: "T", Schedule: protocol.Schedule{{From: zero, Watts: 4000}}, Figures: figures})
+		j.Add(sent(0, "a", turn(1, 40))[0])
+		if tally, _ := j.Finish(); tally.Violations.OverbookedMinutes > 0 != broken {
+			t.Errorf("with %d plans issued to the neighbour: %v", issued, tally.Findings)
+		}
+	}
+}
+
 func TestJudgeTrustsNeitherPlansEndsNorForecasts(t *testing.T) {
 	together := func(int) protocol.Plan { return heldOff(10, 190) }
 	inFours := func(i int) protocol.Plan { return heldOff(10, 190+[]protocol.Minute{0, 120, 300, 600, 960}[i/4]) }
