@@ -49,12 +49,12 @@ func importRequest(what string, files map[string][]byte, options schema.ImportOp
 	}
 }
 
-// SetWeather sends observed and forecast temperatures.
+// SetWeather is FeedWeather without its answer.
 func (c *Client) SetWeather(ctx context.Context, zones []schema.Weather) error {
 	return c.do(ctx, post(pathOf("feeds", "weather"), zones))
 }
 
-// FeedMeters sends transformer meter readings. Those of unknown transformers are not counted.
+// FeedMeters sends transformer meter readings. The answer says which were not used, and why.
 func (c *Client) FeedMeters(ctx context.Context, readings []schema.MeterReading) (schema.Accepted, error) {
 	return fetch[schema.Accepted](ctx, c, post(pathOf("feeds", "meters"), readings))
 }

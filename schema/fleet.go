@@ -76,7 +76,10 @@ type RowChange struct {
 // Accepted counts the readings that a feed or a history import took.
 type Accepted struct {
 	DryRun   bool `json:"dry_run,omitempty"`
-	Readings int  `json:"readings"`
+	Readings int  `json:"readings" doc:"How many were used."`
+
+	Skipped int      `json:"skipped,omitempty" doc:"How many were not."`
+	Unused  []Unused `json:"unused,omitempty" doc:"Why, for the first 1,000 sources and reasons."`
 
 	IgnoredColumns []string `json:"ignored_columns,omitempty"`
 }

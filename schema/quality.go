@@ -39,7 +39,7 @@ type Source struct {
 // QualityQuery selects doubted sources.
 type QualityQuery struct {
 	Kind  SourceKind `query:"kind" enum:"meter,history,weather,device" json:",omitempty"`
-	Scope Scope      `query:"scope" doc:"Feeders or regions. The default is all."`
+	Scope Scope      `query:"scope,explode" doc:"Feeders or regions. The default is all."`
 	Limit int        `query:"limit" minimum:"0" maximum:"100000" doc:"How many to list. The default is 100."`
 }
 
@@ -48,7 +48,7 @@ type Quality struct {
 	AsOf    time.Time     `json:"as_of"`
 	Kinds   []KindQuality `json:"kinds" doc:"Totals over the scope, whatever is listed."`
 	Sources []Source      `json:"sources" doc:"The doubted sources, the costliest first."`
-	// Incomplete is how many shards did not answer.
+
 	Incomplete int `json:"shards_missing,omitempty" doc:"Shards that did not answer, and whose sources are left out."`
 }
 
@@ -60,6 +60,9 @@ type KindQuality struct {
 	SetAside int        `json:"set_aside"`
 	CostKW   float64    `json:"cost_kw"`
 }
+
+// MaxUnused bounds the list in an answer to a feed or an import.
+const MaxUnused = 1000
 
 // Unused is the readings of one source that a feed or an import sent, and that were not used for one reason.
 type Unused struct {

@@ -95,7 +95,7 @@ func (t *trial) enrol(transformers []int) {
 	}
 	for i := 0; i < len(transformers) && !t.noHistory; i++ {
 		history := t.world.History(transformers[i])
-		t.models.LearnHistory([]grid.History{history}, nil)
+		t.models.LearnHistory(t.world.Start, []grid.History{history}, nil)
 	}
 }
 

@@ -28,12 +28,11 @@ var errNotReady = schema.Errorf(schema.Unavailable, "this server has not caught 
 
 // call is a request to another server. One field besides Shard is set, or none to ask for its Description.
 type call struct {
-	Shard    grid.Shard          `wire:"1"`
-	Command  *control.Command    `wire:"2"`
-	Request  *owner.Request      `wire:"3"`
-	Readings []grid.MeterReading `wire:"4"`
-	Renew    bool                `wire:"5"`
-	Index    bool                `wire:"6"` // asks for the control group's
+	Shard   grid.Shard       `wire:"1"`
+	Command *control.Command `wire:"2"`
+	Request *owner.Request   `wire:"3"`
+	Renew   bool             `wire:"5"`
+	Index   bool             `wire:"6"` // asks for the control group's
 	// For, if not zero, asks the server to pass the call on to that one, which the caller has no link to.
 	For  replica.ServerID `wire:"7"`
 	Time bool             `wire:"20"`
@@ -77,12 +76,6 @@ func (h *Host) Submit(ctx context.Context, command control.Command) (outcome con
 func (h *Host) Ask(ctx context.Context, id grid.Shard, request owner.Request) (*owner.Reply, error) {
 	a, err := h.callLeader(ctx, replica.GroupID(id), &call{Shard: id, Request: &request})
 	return a.Reply, err
-}
-
-// Meter gives readings, of which there must be some, to a shard's owner.
-func (h *Host) Meter(ctx context.Context, id grid.Shard, readings []grid.MeterReading) error {
-	_, err := h.callLeader(ctx, replica.GroupID(id), &call{Shard: id, Readings: readings})
-	return err
 }
 
 // RenewCertificate has a server replace its certificate.
@@ -244,8 +237,6 @@ func (h *Host) serve(ctx context.Context, c *call) (a answer, err error) {
 		err = errNotReady
 	case c.Request != nil:
 		a.Reply, err = g.request(ctx, *c.Request)
-	default:
-		err = g.send(g.inputs, g.meter(c.Readings))
 	}
 	return a, err
 }

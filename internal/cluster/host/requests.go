@@ -34,6 +34,9 @@ func (g *Shard) request(ctx context.Context, request owner.Request) (*owner.Repl
 			return nil, err
 		}
 	}
+	if request.Readings != nil {
+		g.hearMeters(request.Readings)
+	}
 	open := &openRequest{done: make(chan struct{})}
 	queue := g.inputs
 	if request.Query != nil || request.Preview != nil || request.History != nil {

@@ -162,14 +162,6 @@ func (m *call) WriteWire(w *wire.Writer) {
 		m.Request.WriteWire(w)
 		w.End(at)
 	}
-	if len(m.Readings) > 0 {
-		for i := range m.Readings {
-			at := w.Begin(4)
-			m.Readings[i].WriteWire(w)
-			w.End(at)
-			w.Break()
-		}
-	}
 	if m.Renew {
 		w.Bool(5, bool(m.Renew))
 	}
@@ -200,11 +192,6 @@ func (m *call) ReadWire(r *wire.Reader) {
 			end := r.Enter()
 			m.Request.ReadWire(r)
 			r.Leave(end)
-		case 4:
-			next := wire.Next(r, &m.Readings)
-			end := r.Enter()
-			next.ReadWire(r)
-			r.Leave(end)
 		case 5:
 			wire.ReadBool(r, &m.Renew)
 		case 6:
@@ -224,7 +211,6 @@ func (m *call) ClearWire() {
 	wire.Zero(&m.Shard)
 	wire.Zero(&m.Command)
 	wire.Zero(&m.Request)
-	wire.Zero(&m.Readings)
 	wire.Zero(&m.Renew)
 	wire.Zero(&m.Index)
 	wire.Zero(&m.For)

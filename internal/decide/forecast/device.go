@@ -50,8 +50,9 @@ type device struct {
 
 	sweptAt        protocol.Instant   // At, as of the last sweep
 	sweptEnergy    protocol.WattHours // Drawn less Supplied, at that time
-	restartInDoubt bool               // it restarted in a silence that may have been the link's
-	shadowed       float32            // watts that it would have drawn in the last sweep, with no event
+	sweptPower     protocol.Watts
+	restartInDoubt bool    // it restarted in a silence that may have been the link's
+	shadowed       float32 // watts that it would have drawn in the last sweep, with no event
 
 	// Of a heater:
 	sweptSetpoint              protocol.CentiC // as of the last sweep that heard from it

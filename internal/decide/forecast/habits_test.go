@@ -160,7 +160,7 @@ func TestEventsInAHistoryTeachNoHabit(t *testing.T) {
 			for i := 0; i < len(history.Devices) && !c.indoor; i++ {
 				history.Devices[i].Indoor = nil
 			}
-			s.LearnHistory([]grid.History{*history}, c.known)
+			s.LearnHistory(s.now, []grid.History{*history}, c.known)
 			var foreseen, normal float64
 			for i, heater := range s.view().Heaters {
 				foreseen, normal = foreseen+float64(heater.NoEvent(dawn+18*60+30)), normal+s.normal(&s.homes[i])
@@ -271,7 +271,7 @@ func TestABatterysHistoryShowsItsChargingAndNotItsEvents(t *testing.T) {
 		row.Power, history.Load[hour] = append(row.Power, power), history.Load[hour]+power
 	}
 	history.Devices = append(history.Devices, row)
-	s.LearnHistory([]grid.History{*history}, events)
+	s.LearnHistory(s.now, []grid.History{*history}, events)
 	view := s.view()
 	near(t, "supply at 18:00", float64(view.Batteries[0].Supply(dawn+18*60)), 1500, 60)
 	near(t, "other load at 02:00", float64(view.Other[2*4]), s.other+3000, 60)

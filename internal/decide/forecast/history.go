@@ -3,6 +3,7 @@ package forecast
 import (
 	"slices"
 
+	"northmere.example/rebound/internal/decide/intake"
 	"northmere.example/rebound/internal/model/grid"
 	"northmere.example/rebound/protocol"
 )
@@ -37,10 +38,10 @@ type past struct {
 
 func (p *past) minute(hour int) protocol.Minute { return p.start + protocol.Minute(60*hour) }
 
-// LearnHistory learns from transformers' pasts, which it does not keep. They, their devices and the weather of
-// those days must be set first. Hours already imported for a transformer are skipped, so a repeat changes nothing.
+// LearnHistory learns from transformers' pasts, and says which meters' readings it will not use. They, their devices and the
+// weather of those days must be set first. Hours that were imported before are corrected, so a repeat changes nothing.
 // No habit is learned from the events given, nor from others that the heaters show by stopping together.
-func (m *Models) LearnHistory(histories []grid.History, events []Span) {
+func (m *Models) LearnHistory(now protocol.Instant, histories []grid.History, events []Span) (unused intake.Refusals) {
 	var pasts []*past
 	crowds := map[*zone]crowd{}
 	for i := range histories {
@@ -49,7 +50,8 @@ func (m *Models) LearnHistory(histories []grid.History, events []Span) {
 		if t == nil || h.Interval <= 0 {
 			continue
 		}
-		p := newPast(h, t)
+		t.section.prepareSites()
+		p := newPast(h, t, now.Minute(), &unused)
 		if len(p.air) == 0 {
 			continue
 		}
@@ -57,7 +59,7 @@ func (m *Models) LearnHistory(histories []grid.History, events []Span) {
 			crowds[t.zone] = crowd{}
 		}
 		p.readDevices(m.devices, crowds[t.zone])
-		pasts, t.importedUntil = append(pasts, p), p.minute(len(p.air))
+		pasts = append(pasts, p)
 	}
 	cuts := map[*zone][]Span{}
 	for _, p := range pasts {
@@ -67,9 +69,10 @@ func (m *Models) LearnHistory(histories []grid.History, events []Span) {
 		}
 		p.markDisturbed(events)
 		p.markDisturbed(cuts[z])
-		p.teach(m.devices)
+		p.teach(m.devices, now.Minute(), &unused)
 		s.prepared = false
 	}
+	return unused
 }
 
 // readDevices averages each device's history into hours, and adds the heaters to their crowd.
@@ -92,56 +95,20 @@ func (p *past) readDevices(devices []device, c crowd) {
 	}
 }
 
-// teach gives each device its history, the zone the free heat that they show, and the transformer what is left of its load.
-func (p *past) teach(devices []device) {
-	t, other := p.transformer, hourly(p, p.history.Load, 1)
-	t.meter.remember(p, other)
-	other.dropPowerCuts()
-	gains := make([]survey, len(p.air))
-	for i, slot := range t.slots {
-		switch d := &devices[slot]; {
-		case p.power[i].known == nil:
-		case d.plant.heats():
-			d.learnHistory(p, p.power[i], p.indoor[i], gains)
-			d.learnSchedule(p, p.power[i], p.indoor[i])
-		default:
-			d.learnUse(p, p.power[i])
-		}
-		other.subtract(p.power[i], p.disturbed)
-	}
-	for hour, seen := range gains {
-		if seen.perDegree > 0 && !p.disturbed[hour] {
-			t.zone.gains.add(hourOf(p.minute(hour)), p.outdoor[hour], -seen.excess/seen.perDegree, seen.homes, unlimited)
-		}
-	}
-	for hour := range other.hours {
-		t.other.add(hourOf(p.minute(hour)), p.outdoor[hour], other.value[hour], 1, profileDays)
-	}
-	slope := t.other.pooled().slope(0, slopeStrength)
-	for hour := range other.hours {
-		t.section.weekdays.add(t, p.minute(hour), p.outdoor[hour], slope, other.value[hour])
-	}
-}
-
 const unlimited = 1e9
 
-// remember keeps a history's last day, for a meter that has no readings of its own yet.
-func (m *meter) remember(p *past, load series) {
-	hoursKnown := protocol.Minute(len(p.air))
-	for minute := 60 * max(hoursKnown-hoursPerDay, 0); minute < 60*hoursKnown && m.end == 0; minute++ {
-		if load.known[minute/60] {
-			m.day.add(p.start+minute, load.value[minute/60])
-		}
-	}
-}
-
-func newPast(h *grid.History, t *transformer) *past {
+func newPast(h *grid.History, t *transformer, now protocol.Minute, unused *intake.Refusals) *past {
 	length := len(h.Load)
 	for _, d := range h.Devices {
 		length = max(length, len(d.Power))
 	}
 	end := h.Start + protocol.Minute(length)*h.Interval
-	p := &past{history: h, transformer: t, start: (max(h.Start, t.importedUntil, end-2*profileDays*hoursPerDay*60) + 59) / 60 * 60}
+	p := &past{history: h, transformer: t}
+	if ahead := p.readings(now+60, end); ahead > 0 {
+		unused.Add(t.id, intake.Finding{Reason: intake.MeterAhead, Seen: float32(end - now)}, ahead)
+	}
+	end = min(end, now+60)
+	p.start = (max(h.Start, end-2*profileDays*hoursPerDay*60) + 59) / 60 * 60
 	for m := p.start; m+60 <= end; m += 60 {
 		outdoor := t.zone.forecastAt(m + 30)
 		p.outdoor, p.air = append(p.outdoor, outdoor), append(p.air, newAir(outdoor, usualGain))
@@ -178,18 +145,6 @@ func (s series) dropPowerCuts() {
 	for _, hour := range slices.Collect(s.hours) {
 		if s.value[hour] == 0 {
 			clear(s.known[max(hour-1, 0):min(hour+2, len(s.known))])
-		}
-	}
-}
-
-// subtract takes away the hours that a device's series has. Any that it lacks stay in,
-// which errs toward more load, unless the device may then have been in an event.
-func (s series) subtract(device series, disturbed []bool) {
-	for hour := range s.value {
-		if hour < len(device.known) && device.known[hour] {
-			s.value[hour] -= device.value[hour]
-		} else if disturbed[hour] {
-			s.known[hour] = false
 		}
 	}
 }

@@ -1,6 +1,10 @@
 package forecast
 
 import (
+	"cmp"
+	"slices"
+
+	"northmere.example/rebound/internal/decide/intake"
 	"northmere.example/rebound/internal/model/grid"
 	"northmere.example/rebound/protocol"
 )
@@ -12,24 +16,53 @@ const (
 	frozenRepeats = 2
 )
 
-// enrolledDraw is what a transformer's enrolled devices drew in one minute. The
-// three figures agree if every device was heard.
+// enrolledDraw is what a transformer's enrolled devices drew in one minute.
 type enrolledDraw struct {
-	minute              protocol.Minute
-	least, likely, most float32
+	minute protocol.Minute
+	intake.Draw
 }
 
-func (d *enrolledDraw) add(least, likely, most float32) {
-	d.least, d.likely, d.most = d.least+least, d.likely+likely, d.most+most
+// add takes one device's draw. The three figures agree if it was heard.
+func (d *enrolledDraw) add(from *device, least, likely, most float32) {
+	d.Least, d.Likely, d.Most = d.Least+least, d.Likely+likely, d.Most+most
+	if least == most {
+		d.Heard++
+	}
+	if !from.plant.heats() {
+		d.Batteries += likely
+	}
+}
+
+// noteSwitch adds a heater's change of power since the last sweep. One that is reported late would be laid to the wrong minute, and is left out.
+func (m *meter) noteSwitch(d *device, now protocol.Instant) {
+	const prompt = 40 * protocol.Second
+	if d.plant.heats() && now.Sub(d.At) <= prompt && now.Sub(d.sweptAt) <= protocol.OneMinute+prompt {
+		m.switched += float32(d.lastPower() - d.sweptPower)
+	}
+	d.sweptPower = d.lastPower()
+}
+
+// reading is a meter's mean load over an interval.
+type reading struct {
+	end      protocol.Instant
+	interval protocol.Millis
+	load     protocol.Watts
+}
+
+// span returns the minutes that it covers.
+func (r reading) span() (from, until protocol.Minute) {
+	until = r.end.Add(30 * protocol.Second).Minute()
+	return max(until-max(protocol.Minute(r.interval/protocol.OneMinute), 1), 0), until
 }
 
 // meter is a transformer's meter, and what is needed to judge its readings.
 type meter struct {
-	// The newest reading, and whether it has yet to be learned from.
+	// The newest reading.
 	end      protocol.Instant `wire:"1"`
 	interval protocol.Millis  `wire:"2"`
 	load     protocol.Watts   `wire:"3"`
-	unread   bool             `wire:"-"`
+	// unread are the readings that have yet to be checked and learned from.
+	unread []reading `wire:"-"`
 
 	repeats int32 `wire:"4"`
 	dark    bool  `wire:"-"`
@@ -38,73 +71,223 @@ type meter struct {
 	trusted   protocol.Watts   `wire:"6"`
 
 	draws [drawMinutes]enrolledDraw `wire:"-"`
-	// The readings, for display.
+	// The readings, for display and for correcting.
 	minutes [drawMinutes]shownLoad `wire:"-"`
 	day     dayOfLoad              `wire:"7,columns,delta,whole"`
+
+	checks intake.Meter `wire:"8"`
+	// use is what the checks allowed of the last reading.
+	use intake.Use `wire:"9"`
+	// overload is the mean of the last quarter hour's readings while that is above the limit, and else zero.
+	overload protocol.Watts `wire:"10"`
+	// switched sums the heaters' changes of power, and switchedBefore is what it was a minute ago.
+	switched       float32 `wire:"-"`
+	switchedBefore float32 `wire:"-"`
+	// watched is for how many minutes this owner has had devices reporting. Until it has, it cannot miss a reading.
+	watched protocol.Minute `wire:"-"`
 }
 
 type shownLoad struct {
-	minute protocol.Minute
-	load   protocol.Watts
+	minute  protocol.Minute
+	load    protocol.Watts
+	learned bool
 }
 
-func (m *meter) take(now protocol.Instant, r grid.MeterReading, limit protocol.Watts) {
-	// A derated transformer can carry many times its limit.
-	impossible := max(20*float64(limit), 1e6)
-	if r.End <= m.end || r.End > now.Add(SilentAfter) || r.Interval <= 0 || max(float64(r.Load), -float64(r.Load)) > impossible {
-		return
+// ObserveMeter takes one reading, as ObserveMeters does.
+func (m *Models) ObserveMeter(now protocol.Instant, r grid.MeterReading) {
+	m.ObserveMeters(now, []grid.MeterReading{r})
+}
+
+// ObserveMeters takes transformers' readings, in any order, and says which it will not use. One for
+// a time that has been read already is a correction. It leaves the slice as it is.
+func (m *Models) ObserveMeters(now protocol.Instant, readings []grid.MeterReading) (unused intake.Refusals) {
+	byTime := func(a, b grid.MeterReading) int { return cmp.Compare(a.End, b.End) }
+	if !slices.IsSortedFunc(readings, byTime) {
+		readings = slices.SortedStableFunc(slices.Values(readings), byTime)
+	}
+	var corrected []*transformer
+	late := map[*transformer][]reading{}
+	for _, given := range readings {
+		t, r := m.transformers[given.Transformer], reading{given.End, min(max(given.Interval, protocol.Second), protocol.Hour), given.Load}
+		if t == nil {
+			unused.Add(given.Transformer, intake.Finding{Reason: intake.MeterUnknown}, 1)
+			continue
+		}
+		t.section.prepareSites()
+		if f := t.admit(now, r); f.Reason != intake.Sound {
+			unused.Add(t.id, f, 1)
+			continue
+		}
+		if t.meter.take(now, r) {
+			if t.meter.checks.Faulty() {
+				unused.Add(t.id, t.meter.checks.Finding, 1)
+			}
+		} else if late[t] = append(late[t], r); len(late[t]) == 1 {
+			corrected = append(corrected, t)
+		}
+	}
+	for _, t := range corrected {
+		t.correct(now.Minute(), late[t], &unused)
+	}
+	return unused
+}
+
+func (t *transformer) admit(now protocol.Instant, r reading) intake.Finding {
+	was := t.meter.checks.Faulty()
+	f := t.meter.checks.Admit(now, r.end, float32(r.load), t.site)
+	if !was && t.meter.checks.Faulty() {
+		t.distrust(now.Minute())
+	}
+	return f
+}
+
+// take queues a reading, unless it is too old to compare with the devices or is not the newest.
+func (m *meter) take(now protocol.Instant, r reading) bool {
+	if r.end <= m.end {
+		return false
 	}
 	m.repeats++
-	if r.Load != m.load || m.end == 0 {
+	if r.load != m.load || m.end == 0 {
 		m.repeats = 0
 	}
-	m.end, m.interval, m.load, m.unread = r.End, min(r.Interval, protocol.Hour), r.Load, true
-	if m.repeats >= frozenRepeats && r.Load != 0 {
-		return
+	m.end, m.interval, m.load = r.end, r.interval, r.load
+	from, until := r.span()
+	if until <= now.Minute()-drawMinutes || until-from <= BlockMinutes && from <= now.Minute()-drawMinutes {
+		return false
 	}
-	for minute, until := m.span(); minute < until; minute++ {
-		m.minutes[minute%drawMinutes].minute, m.minutes[minute%drawMinutes].load = minute, r.Load
-		m.day.add(minute, float32(r.Load))
+	const mostUnread = 6 * drawMinutes // a meter may read every ten seconds
+	m.unread = append(m.unread[max(len(m.unread)-mostUnread, 0):], r)
+	if m.repeats >= frozenRepeats && r.load != 0 || m.checks.Faulty() {
+		return true
 	}
+	for minute := from; minute < until; minute++ {
+		m.minutes[minute%drawMinutes] = shownLoad{minute: minute, load: r.load}
+		m.day.add(minute, float32(r.load))
+	}
+	return true
 }
 
-// span returns the minutes that the newest reading covers.
-func (m *meter) span() (from, until protocol.Minute) {
-	until = m.end.Add(30 * protocol.Second).Minute()
-	return max(until-max(protocol.Minute(m.interval/protocol.OneMinute), 1), 0), until
-}
-
-func (m *meter) noteDraw(minute protocol.Minute, draw enrolledDraw) {
-	draw.minute = minute
+func (m *meter) noteDraw(minute protocol.Minute, draw enrolledDraw, devices int) {
+	// A heater that switches does so, on average, in the middle of the minute.
+	draw.Heaters = (m.switched + m.switchedBefore) / 2
+	m.switchedBefore = m.switched
+	draw.minute, draw.Heard = minute, draw.Heard/float32(max(devices, 1))
+	if m.watched++; draw.Heard == 0 && devices > 0 {
+		m.watched = 0 // the power may be off, and the meter with it
+	}
 	m.draws[minute%drawMinutes] = draw
 }
 
-// drawDuring returns the devices' mean draw during the newest reading, or false if they were not watched for most of it.
-func (m *meter) drawDuring() (enrolledDraw, bool) {
-	from, until := m.span()
-	var sum enrolledDraw
+// drawDuring returns the devices' mean draw over some minutes, or false if they were not watched for most of them.
+func (m *meter) drawDuring(from, until protocol.Minute) (intake.Draw, bool) {
+	var sum intake.Draw
 	var seen float32
 	for minute := from; minute < until; minute++ {
-		if draw := m.draws[minute%drawMinutes]; draw.minute == minute {
-			sum.add(draw.least, draw.likely, draw.most)
+		if draw := &m.draws[minute%drawMinutes]; draw.minute == minute {
 			seen++
+			sum.Blend(&draw.Draw, 1/seen)
 		}
 	}
-	if seen == 0 || seen < 0.75*float32(until-from) {
-		return enrolledDraw{}, false
+	return sum, seen > 0 && seen >= 0.75*float32(until-from)
+}
+
+// readMeter has each new reading checked, and learns what the checks allow.
+func (t *transformer) readMeter(now protocol.Instant) {
+	m := &t.meter
+	waiting := m.unread[:0]
+	for _, r := range m.unread {
+		from, until := r.span()
+		if draw, known := m.drawDuring(from, until); known {
+			t.read(now, r, draw)
+		} else if until > now.Minute() {
+			waiting = append(waiting, r)
+		}
 	}
-	return enrolledDraw{least: sum.least / seen, likely: sum.likely / seen, most: sum.most / seen}, true
+	m.unread = waiting
+	overdue := 2*protocol.Minute(m.interval/protocol.OneMinute) + intake.LateMinutes
+	if age := now.Minute() - m.end.Minute(); m.end != 0 && min(age, m.watched) > overdue {
+		m.checks.Miss(now.Minute(), age)
+	}
+	t.watchOverload(now)
+}
+
+func (t *transformer) read(now protocol.Instant, r reading, draw intake.Draw) {
+	m := &t.meter
+	from, until := r.span()
+	evidence := t.evidence(from, until, float32(r.load), draw)
+	evidence.Minutes = float32(r.interval) / float32(protocol.OneMinute)
+	was := m.checks.Faulty()
+	m.use, m.dark = m.checks.Check(now.Minute(), &evidence), r.load == 0 && draw.Heard < 0.5
+	if !was && m.checks.Faulty() {
+		t.distrust(now.Minute())
+	}
+
+	other, sure := evidence.Load-draw.Likely, draw.Most-draw.Least <= float32(t.limit)/3
+	if !sure {
+		other = evidence.Load - draw.Most // with so many devices silent, the meter can only prove a surge
+	}
+	switch {
+	case m.use == intake.Heed:
+		t.heeded += (max(other-t.level(), 0) - t.heeded) * evidence.Minutes / (evidence.Minutes + quickMinutes)
+	case m.use == intake.Learn && (sure || other > t.otherNow(now)):
+		t.learnLoad(now, r, other)
+		for minute := from; minute < until; minute++ {
+			m.minutes[minute%drawMinutes].learned = true
+		}
+	case m.use == intake.Learn || m.checks.Trust == intake.SetAside:
+		t.heeded = 0
+	}
+}
+
+// evidence gathers what the intake checks a load by.
+func (t *transformer) evidence(from, until protocol.Minute, load float32, draw intake.Draw) intake.Reading {
+	middle := (from + until) / 2
+	return intake.Reading{
+		Until: until, Minutes: float32(until - from), Load: load, Devices: draw, Rating: t.site.Rating,
+		Usual: t.usualLoad(middle, t.zone.outdoor(middle)), Spread: t.spread(middle), OwnPast: t.knowsHour(middle), Enrolled: t.enrolledSince,
+	}
+}
+
+// watchOverload goes by the meter, or where that is faulty by what the devices alone report.
+func (t *transformer) watchOverload(now protocol.Instant) {
+	m := &t.meter
+	var load mean
+	if state := m.state(now); state == MeterLive || state == MeterUnconfirmed {
+		_, until := reading{m.end, m.interval, m.load}.span()
+		for minute := until - BlockMinutes; minute < until; minute++ {
+			if shown := m.minutes[minute%drawMinutes]; shown.minute == minute {
+				// A leap is believed only once it has lasted.
+				if load.add(float32(shown.load), unlimited); !shown.learned && shown.load > t.limit && m.use == intake.Heed {
+					return
+				}
+			}
+		}
+	} else if draw, known := m.drawDuring(now.Minute()-BlockMinutes, now.Minute()); known {
+		load = mean{draw.Least, float32(BlockMinutes)}
+	}
+	const fewestMinutes, clearsAt = 10, 0.95
+	switch limit := float32(t.limit); {
+	case load.count < fewestMinutes && m.watched < BlockMinutes: // a new owner goes by what the last one saw
+	case load.count >= fewestMinutes && (load.value > limit || m.overload != 0 && load.value > clearsAt*limit):
+		m.overload = protocol.Watts(load.value)
+	default:
+		m.overload = 0
+	}
 }
 
 func (m *meter) state(now protocol.Instant) MeterState {
 	patience := 2*m.interval + 3*protocol.OneMinute
-	switch {
+	switch fresh := now.Sub(m.end) <= patience; {
+	case m.checks.Faulty() && m.checks.Finding.Reason != intake.MeterFrozen:
+		return MeterFaulty
 	case m.end == 0:
 		return MeterMissing
-	case m.dark && now.Sub(m.end) <= patience:
+	case m.dark && fresh:
 		return MeterDark
-	case m.repeats >= frozenRepeats:
+	case m.repeats >= frozenRepeats || m.checks.Faulty():
 		return MeterFrozen
+	case fresh && m.checks.Odd() && m.use != intake.Learn:
+		return MeterUnconfirmed
 	case now.Sub(m.trustedAt) > patience:
 		return MeterStale
 	}

@@ -65,7 +65,7 @@ func (m *Models) SetTransformer(row grid.Transformer) {
 		t.section, s.transformers = s, append(s.transformers, t)
 	}
 	t.limit, t.otherHomes, t.zone = row.Limit, row.OtherHomes, s.zone(row.WeatherZone)
-	s.prepared = false
+	t.site.Rating, s.prepared, s.sited = float32(max(row.Nameplate, row.Limit)), false, false
 }
 
 // Expect makes room for so many slots in all. Growing by steps would be half the cost of taking over a shard.
@@ -93,7 +93,7 @@ func (m *Models) SetDevice(slot grid.Slot, transformerID string, row grid.Device
 	}
 	d.id, d.home, d.transformer = row.ID, row.Home, t
 	d.rest, d.capacity = 60*hours(row.MinRest), row.Capacity
-	t.section.prepared = false
+	t.section.prepared, t.section.sited = false, false
 }
 
 // RemoveDevice forgets a device. A heater stays in its house, so its normal draw becomes other load.
@@ -109,16 +109,9 @@ func (m *Models) RemoveDevice(slot grid.Slot) {
 // draw. Either the heater is still there unenrolled, or it never was and was wrongly subtracted.
 func (m *Models) detach(slot grid.Slot) {
 	if t := m.devices[slot].transformer; t != nil {
-		t.raise(m.devices[slot].normal)
+		t.raise(m.devices[slot].normal, m.devices[slot].plant.rated)
 		t.slots = slices.DeleteFunc(t.slots, func(s grid.Slot) bool { return s == slot })
-		t.section.prepared = false
-	}
-}
-
-// ObserveMeter takes a transformer's reading. One that is old, repeated or impossible is ignored.
-func (m *Models) ObserveMeter(now protocol.Instant, reading grid.MeterReading) {
-	if t := m.transformers[reading.Transformer]; t != nil {
-		t.meter.take(now, reading, t.limit)
+		t.section.prepared, t.section.sited = false, false
 	}
 }
 

@@ -4,6 +4,7 @@ import (
 	"math"
 	"slices"
 
+	"northmere.example/rebound/internal/decide/intake"
 	"northmere.example/rebound/internal/model/grid"
 	"northmere.example/rebound/protocol"
 )
@@ -21,6 +22,10 @@ const (
 	quickMinutes, slowMinutes = 8, 120
 	// How long each part of a departure takes to fade.
 	passingMinutes, surgeMinutes, lastingMinutes = 60, 180, 720
+
+	// lullSpreads is how far below the usual a meter can bring the forecast. A doubted one
+	// raises it by doubtSpreads, but by no more than mostAllowance of the rating.
+	lullSpreads, doubtSpreads, mostAllowance = 1.5, 2, 0.2
 )
 
 // transformer learns the load that its meter shows and no enrolled device explains.
@@ -32,12 +37,17 @@ type transformer struct {
 	section           *section
 	zone              *zone
 	slots             []grid.Slot
+	site              intake.Site
+	rated             float32 // of all its devices
 
 	// What has been fitted to it.
 	usual    curve // at 0 °C
 	slope    float32
 	dayToDay float32 // the variance of an hour's mean, over all hours
 	variance [hoursPerDay]float32
+	// ownPast says that enough is kept to judge the meter by. enrolledSince is the most of usual that can be devices which it lacks.
+	ownPast       bool
+	enrolledSince float32
 }
 
 // transformerMemory is the part of a transformer that is saved for the next owner.
@@ -51,6 +61,19 @@ type transformerMemory struct {
 	slow          float32         `wire:"7"`
 	swing         mean            `wire:"8"` // of the square of quick
 	departed      float32         `wire:"9"` // the draw of heaters that have left the programme
+	// heeded is the watts above its level that a meter shows while it is not learned from.
+	heeded  float32       `wire:"10"`
+	sound   soundState    `wire:"11"`
+	kept    kept          `wire:"12"`
+	history intake.Source `wire:"13"`
+}
+
+// soundState is what had been learned when the meter's level was last ordinary.
+type soundState struct {
+	minute protocol.Minute `wire:"1"`
+	quick  float32         `wire:"2"`
+	slow   float32         `wire:"3"`
+	swing  mean            `wire:"4"`
 }
 
 type readHour struct {
@@ -79,12 +102,17 @@ func (t *transformer) size() float32 { return float32(t.homes + unenrolledSize*t
 // level is the load at the last few readings.
 func (t *transformer) level() float32 { return t.anchor.usual + t.quick }
 
-// raise adds a lasting load.
-func (t *transformer) raise(watts float32) {
+// raise adds the lasting load of a device that has left.
+func (t *transformer) raise(watts, rated float32) {
 	t.departed, t.anchor.usual = t.departed+watts, t.anchor.usual+watts
 	for hour := range t.other {
 		if t.other[hour].weight > 0 {
 			t.other[hour].value += watts
+		}
+	}
+	for i := range t.kept.hours {
+		if h := &t.kept.hours[i]; h.draw != notKept {
+			h.draw, h.rated = h.draw-keep(watts), h.rated-keep(rated)
 		}
 	}
 }
@@ -93,48 +121,30 @@ func (t *transformer) usualLoad(m protocol.Minute, outdoor float32) float32 {
 	return (t.usual.at(m) + t.slope*outdoor) * t.section.weekdays.scale(m)
 }
 
-// readMeter learns from the newest reading, if it is believable.
-func (t *transformer) readMeter(now protocol.Instant) {
+// learnLoad takes the other load over a reading's interval.
+func (t *transformer) learnLoad(now protocol.Instant, r reading, other float32) {
 	m := &t.meter
-	if !m.unread {
-		return
-	}
-	draw, known := m.drawDuring()
-	if !known {
-		return
-	}
-	load, limit := float32(m.load), float32(t.limit)
-	m.unread, m.dark = false, m.load == 0 && draw.least < draw.most
-	// Homes mapped to the wrong transformer explain a small shortfall. A large one is the meter's fault.
-	if m.repeats > 0 || m.load == 0 || load < draw.least/2-0.2*limit {
-		return
-	}
-	if draw.most-draw.least <= limit/3 {
-		t.learnLoad(now, load-draw.likely)
-	} else if atLeast := load - draw.most; atLeast > t.otherNow(now) {
-		t.learnLoad(now, atLeast) // with so many devices silent, the meter can only prove a surge
-	}
-}
-
-// learnLoad takes the other load over the newest reading's interval.
-func (t *transformer) learnLoad(now protocol.Instant, other float32) {
-	m := &t.meter
-	minutes := float32(min(m.end.Sub(m.trustedAt), max(m.interval, protocol.OneMinute))) / float32(protocol.OneMinute)
-	middle := m.end.Add(-m.interval / 2).Minute()
+	minutes := float32(min(r.end.Sub(m.trustedAt), max(r.interval, protocol.OneMinute))) / float32(protocol.OneMinute)
+	middle := r.end.Add(-r.interval / 2).Minute()
 	usual := t.usualLoad(middle, t.zone.outdoorNow)
 	first := m.trustedAt == 0
-	m.trustedAt, m.trusted = min(m.end, now), m.load
+	m.trustedAt, m.trusted = min(r.end, now), r.load
 	t.anchor.minute, t.anchor.outdoor, t.anchor.usual = middle, t.zone.outdoorNow, usual
 	if first && t.other[hourOf(middle)].weight == 0 {
 		t.quick, t.slow, t.section.prepared = other-usual, other-usual, false // what was usual was only a guess
 		return
 	}
 
+	// What was heeded has either lasted, and is now learned, or gone.
+	t.quick, t.heeded = t.quick+min(t.heeded, max(other-usual-t.quick, 0)), 0
 	t.quick += (other - usual - t.quick) * minutes / (minutes + quickMinutes)
 	t.slow += (other - usual - t.slow) * minutes / (minutes + slowMinutes)
 	surprise := t.quick - t.slow
 	t.swing.add(surprise*surprise, 3*hoursPerDay*60/max(minutes, 1))
 	t.addToHour(middle, other, minutes)
+	if !m.checks.Odd() {
+		t.sound = soundState{middle, t.quick, t.slow, t.swing}
+	}
 }
 
 // addToHour averages readings into hours, and hands each finished hour to the profile.
@@ -144,6 +154,7 @@ func (t *transformer) addToHour(m protocol.Minute, other, minutes float32) {
 		if h.minutes >= 30 {
 			outdoor, load := t.zone.outdoor(h.start+30), h.load/h.minutes
 			t.other.add(hourOf(h.start), outdoor, load, 1, profileDays)
+			t.keepOther(h.start, load, outdoor)
 			t.section.weekdays.add(t, h.start, outdoor, t.slope, load)
 			t.section.prepared = false
 		}
@@ -178,7 +189,43 @@ func (t *transformer) departure(now protocol.Instant) (d departure) {
 	if d.passing = t.quick - d.lasting - d.surge; !live {
 		d.passing = max(d.passing, 0)
 	}
+	d.surge += t.heeded
+	// A meter that reads a little low cannot be told from a quiet evening, so a lull earns only part of the reserve.
+	if floor := -lullSpreads*t.spread(t.anchor.minute) - t.enrolledSince; t.knowsHour(t.anchor.minute) {
+		d.lasting = max(d.lasting, floor)
+		d.passing = max(d.passing, floor-d.lasting-d.surge)
+	}
 	return d
+}
+
+// spread returns the standard deviation of the load about the usual, in minute m.
+func (t *transformer) spread(m protocol.Minute) float32 {
+	swing := t.swing.value
+	if t.meter.checks.Odd() {
+		swing = t.sound.swing.value // or an odd level would excuse itself
+	}
+	return float32(math.Sqrt(float64(t.variance[hourOf(m)] + max(swing-t.dayToDay, swing/4))))
+}
+
+// knowsHour reports whether the usual load in minute m is the meter's own, from enough days to judge it by.
+func (t *transformer) knowsHour(m protocol.Minute) bool {
+	return t.ownPast && t.other[hourOf(m)].weight >= 2
+}
+
+// meterAllowance is the load that a doubted meter may be hiding, beyond what the reserve covers.
+func (t *transformer) meterAllowance(m protocol.Minute) float32 {
+	if checks := &t.meter.checks; checks.Trust == intake.Trusted || checks.Finding.Reason == intake.MeterUnusual {
+		return 0
+	}
+	return min(doubtSpreads*t.spread(m), mostAllowance*t.site.Rating)
+}
+
+// weatherAllowance is the load that would come of a doubted forecast being too warm.
+func (t *transformer) weatherAllowance() float32 {
+	if t.zone.checks.Trust == intake.Trusted {
+		return 0
+	}
+	return 2 * forecastError * max(t.slope, -t.slope)
 }
 
 func (t *transformer) otherNow(now protocol.Instant) float32 {
@@ -198,7 +245,7 @@ func (t *transformer) forecast(view *Transformer, now protocol.Instant, c *clima
 	for block := range view.Other {
 		middle := middleOf(c.start, block)
 		usual := t.usualLoad(middle, c.outdoor[block])
-		view.Other[block] = protocol.Watts(usual + d.total())
+		view.Other[block] = protocol.Watts(usual + d.total() + t.meterAllowance(middle) + t.weatherAllowance())
 		// A surge may not end as expected, and a lull may end at once.
 		doubt := (surge - d.surge - min(d.passing, 0)) / 2
 		variance := t.variance[hourOf(middle)] + swing + commonError*commonError*usual*usual + doubt*doubt

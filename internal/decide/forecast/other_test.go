@@ -47,7 +47,7 @@ func TestABadMeterNeverRaisesHeadroom(t *testing.T) {
 	}{
 		{"stopped", func(protocol.Watts) (protocol.Watts, bool) { return 0, false }, MeterStale},
 		{"stuck at zero", func(protocol.Watts) (protocol.Watts, bool) { return 0, true }, MeterFrozen},
-		{"absurd", func(protocol.Watts) (protocol.Watts, bool) { return -2_000_000_000, true }, MeterStale},
+		{"absurd", func(protocol.Watts) (protocol.Watts, bool) { return -2_000_000_000, true }, MeterFaulty},
 		{"frozen", nil, MeterFrozen},
 	} {
 		for _, change := range []float64{-6000, 9000} {

@@ -63,13 +63,15 @@ type MeterState uint8
 const (
 	MeterMissing MeterState = iota // it has never been read
 	MeterLive
-	MeterStale  // its readings have stopped, or contradict the devices
-	MeterFrozen // it keeps repeating one value
-	MeterDark   // it reads nothing and the devices are silent: a power cut
+	MeterStale       // its readings have stopped, or too many devices are silent to use them
+	MeterFrozen      // it keeps repeating one value
+	MeterDark        // it reads nothing and the devices are silent: a power cut
+	MeterUnconfirmed // its level is odd, and the devices have yet to bear it out
+	MeterFaulty      // the intake doubts what it reads
 )
 
 func (s MeterState) String() string {
-	return [...]string{"missing", "live", "stale", "frozen", "dark"}[s]
+	return [...]string{"missing", "live", "stale", "frozen", "dark", "unconfirmed", "faulty"}[s]
 }
 
 // Transformer is the outlook for one transformer.

@@ -51,10 +51,14 @@ func (m *Models) Metered(id string, minute protocol.Minute) (protocol.Watts, boo
 	if t == nil || minute < 0 {
 		return 0, false
 	}
-	if reading := t.meter.minutes[minute%drawMinutes]; reading.minute == minute {
+	return t.meter.at(minute)
+}
+
+func (m *meter) at(minute protocol.Minute) (protocol.Watts, bool) {
+	if reading := m.minutes[minute%drawMinutes]; reading.minute == minute {
 		return reading.load, true
 	}
-	return t.meter.day.at(minute)
+	return m.day.at(minute)
 }
 
 // Day is a transformer's recent load and weather.
@@ -111,11 +115,20 @@ func (d *dayOfLoad) add(m protocol.Minute, watts float32) {
 	block.load.add(watts, float32(BlockMinutes))
 }
 
+// set replaces the block that begins at start, unless a later one has taken its place.
+func (d *dayOfLoad) set(start protocol.Minute, load mean) {
+	if block := &d[int(max(start, 0)/BlockMinutes)%len(d)]; block.start <= start {
+		*block = blockOfLoad{start, load}
+	}
+}
+
+// fewestInBlock is the minutes that can stand for a whole block.
+const fewestInBlock = 10
+
 // at returns the mean of the block that holds m, if enough of it was seen to stand for the whole.
 func (d *dayOfLoad) at(m protocol.Minute) (protocol.Watts, bool) {
-	const fewestMinutes = 10
 	block := d[int(max(m, 0)/BlockMinutes)%len(d)]
-	if block.start != m-m%BlockMinutes || block.load.count < fewestMinutes {
+	if block.start != m-m%BlockMinutes || block.load.count < fewestInBlock {
 		return 0, false
 	}
 	return protocol.Watts(block.load.value), true

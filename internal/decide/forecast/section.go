@@ -18,6 +18,8 @@ type section struct {
 	scheduled bool // some heater has had a schedule
 	// prepared is false if the fits must be made again before they are used.
 	prepared bool
+	// sited is false if the transformers' homes and devices must be counted again.
+	sited bool
 }
 
 // sectionMemory is the part of a section that is saved for the next owner.
@@ -74,10 +76,12 @@ func (s *section) prepare(now protocol.Instant) {
 		return
 	}
 	s.prepared = true
-	heaters := map[string]grid.Slot{}
-	s.batteries = 0
+	s.prepareSites()
 	for _, t := range s.transformers {
-		s.pairDevices(t, heaters)
+		t.surveyKept()
+	}
+	for _, z := range s.zones {
+		z.checkWeather(now.Minute())
 	}
 	n := s.fitNeighbourhood()
 	s.weekdays.fit()
@@ -92,6 +96,23 @@ func (s *section) prepare(now protocol.Instant) {
 	s.fitOtherLoad(n)
 }
 
+// prepareSites counts each transformer's homes and devices again after a change to the fleet.
+func (s *section) prepareSites() {
+	if s.sited {
+		return
+	}
+	heaters := map[string]grid.Slot{}
+	s.sited, s.batteries = true, 0
+	for _, t := range s.transformers {
+		s.pairDevices(t, heaters)
+		t.site.Homes, t.site.OtherHomes, t.site.Devices, t.rated = t.homes, t.otherHomes, 0, 0
+		for _, slot := range t.slots {
+			plant := s.models.devices[slot].plant
+			t.site.Devices, t.rated = t.site.Devices+plant.most(), t.rated+plant.rated
+		}
+	}
+}
+
 // sweep takes in the minute's reports and meter readings.
 func (s *section) sweep(now protocol.Instant, held Held) {
 	s.prepare(now)
@@ -101,12 +122,14 @@ func (s *section) sweep(now protocol.Instant, held Held) {
 	}
 	s.sweptAt = now
 	for _, z := range s.zones {
+		z.checkWeather(now.Minute())
 		z.now, z.minuteAgo, z.outdoorNow = z.air(now.Minute()), z.air(now.Minute()-1), z.outdoor(now.Minute())
 	}
 	s.judgeRestarts()
 	var other, heating float32
 	for _, t := range s.transformers {
 		heating += s.sweepDevices(t, now, elapsed, held)
+		t.keepDraw(now.Minute())
 		t.readMeter(now)
 		other += t.otherNow(now)
 	}
@@ -134,20 +157,21 @@ func (s *section) sweepDevices(t *transformer, now protocol.Instant, elapsed flo
 		}
 		if noEvent += d.shadowed; d.silent(now) {
 			power := d.likelyPower(now, plan, d.shadowed)
-			draw.add(d.plant.least(), power, d.plant.most())
+			draw.add(d, d.plant.least(), power, d.plant.most())
 			d.coast(power, elapsed, plan)
 		} else {
 			power := d.recentPower()
-			draw.add(power, power, power)
+			draw.add(d, power, power, power)
 			if d.plant.heats() {
 				s.overrides.watch(d, held, slot)
 			} else {
 				d.watchHousehold(now, s)
 			}
 		}
+		t.meter.noteSwitch(d, now)
 		d.sweptAt, d.sweptEnergy = d.At, d.Drawn-d.Supplied
 	}
-	t.meter.noteDraw(now.Minute()-1, draw)
+	t.meter.noteDraw(now.Minute()-1, draw, len(t.slots))
 	return noEvent
 }
 

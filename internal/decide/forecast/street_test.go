@@ -137,7 +137,7 @@ func (s *street) history() *grid.History {
 	return h
 }
 
-func (s *street) learn(h *grid.History) { s.LearnHistory([]grid.History{*h}, nil) }
+func (s *street) learn(h *grid.History) { s.LearnHistory(s.now, []grid.History{*h}, nil) }
 
 // powerCut lets the homes cool unheard, and tell of it afterwards.
 func (s *street) powerCut(minutes int) {

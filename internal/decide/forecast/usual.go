@@ -133,6 +133,7 @@ func (t *transformer) fit(n *neighbourhood, guess *[hoursPerDay]float32) {
 		// What the curve has taken up of the meter's departure must not be counted twice.
 		shift := t.usualLoad(a.minute, a.outdoor) - a.usual
 		t.quick, t.slow, a.usual = t.quick-shift, t.slow-shift, a.usual+shift
+		t.sound.quick, t.sound.slow = t.sound.quick-shift, t.sound.slow-shift
 	}
 }
 

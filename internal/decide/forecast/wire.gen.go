@@ -16,6 +16,8 @@ func WireMessages() []wire.Message {
 		new(evidence),
 		new(house),
 		new(inertia),
+		new(kept),
+		new(keptHour),
 		new(mean),
 		new(meter),
 		new(overrides),
@@ -30,6 +32,7 @@ func WireMessages() []wire.Message {
 		new(scatter),
 		new(sectionMemory),
 		new(shadow),
+		new(soundState),
 		new(transformerMemory),
 		new(twin),
 		new(wallFit),
@@ -451,6 +454,162 @@ func (m *inertia) ClearWire() {
 }
 
 // WriteWire is for package wire.
+func (m *kept) WriteWire(w *wire.Writer) {
+	if m.until != 0 {
+		w.Int(1, int64(m.until))
+	}
+	if len(m.hours) > 0 {
+		at := w.Begin(2)
+		{
+			at := w.Begin(1)
+			for i := range m.hours {
+				step := m.hours[i].load
+				if i > 0 {
+					step -= m.hours[i-1].load
+				}
+				w.PutInt(int64(step))
+			}
+			w.End(at)
+		}
+		{
+			at := w.Begin(2)
+			for i := range m.hours {
+				step := m.hours[i].draw
+				if i > 0 {
+					step -= m.hours[i-1].draw
+				}
+				w.PutInt(int64(step))
+			}
+			w.End(at)
+		}
+		{
+			at := w.Begin(3)
+			for i := range m.hours {
+				step := m.hours[i].rated
+				if i > 0 {
+					step -= m.hours[i-1].rated
+				}
+				w.PutInt(int64(step))
+			}
+			w.End(at)
+		}
+		{
+			at := w.Begin(4)
+			for i := range m.hours {
+				step := m.hours[i].outdoor
+				if i > 0 {
+					step -= m.hours[i-1].outdoor
+				}
+				w.PutInt(int64(step))
+			}
+			w.End(at)
+		}
+		w.End(at)
+	}
+}
+
+// ReadWire is for package wire.
+func (m *kept) ReadWire(r *wire.Reader) {
+	for r.More() {
+		switch r.Field() {
+		case 1:
+			wire.ReadInt(r, &m.until)
+		case 2:
+			end := r.Enter()
+			for r.More() {
+				switch r.Field() {
+				case 1:
+					rows := wire.Column(&m.hours, r.Packed(wire.Varint))
+					for i := range rows {
+						wire.ReadInt(r, &rows[i].load)
+						if i > 0 {
+							rows[i].load += rows[i-1].load
+						}
+					}
+				case 2:
+					rows := wire.Column(&m.hours, r.Packed(wire.Varint))
+					for i := range rows {
+						wire.ReadInt(r, &rows[i].draw)
+						if i > 0 {
+							rows[i].draw += rows[i-1].draw
+						}
+					}
+				case 3:
+					rows := wire.Column(&m.hours, r.Packed(wire.Varint))
+					for i := range rows {
+						wire.ReadInt(r, &rows[i].rated)
+						if i > 0 {
+							rows[i].rated += rows[i-1].rated
+						}
+					}
+				case 4:
+					rows := wire.Column(&m.hours, r.Packed(wire.Varint))
+					for i := range rows {
+						wire.ReadInt(r, &rows[i].outdoor)
+						if i > 0 {
+							rows[i].outdoor += rows[i-1].outdoor
+						}
+					}
+				default:
+					r.Skip()
+				}
+			}
+			r.Leave(end)
+		default:
+			r.Skip()
+		}
+	}
+}
+
+// ClearWire is for package wire.
+func (m *kept) ClearWire() {
+	wire.Zero(&m.until)
+	wire.Zero(&m.hours)
+}
+
+// WriteWire is for package wire.
+func (m *keptHour) WriteWire(w *wire.Writer) {
+	if m.load != 0 {
+		w.Int(1, int64(m.load))
+	}
+	if m.draw != 0 {
+		w.Int(2, int64(m.draw))
+	}
+	if m.rated != 0 {
+		w.Int(3, int64(m.rated))
+	}
+	if m.outdoor != 0 {
+		w.Int(4, int64(m.outdoor))
+	}
+}
+
+// ReadWire is for package wire.
+func (m *keptHour) ReadWire(r *wire.Reader) {
+	for r.More() {
+		switch r.Field() {
+		case 1:
+			wire.ReadInt(r, &m.load)
+		case 2:
+			wire.ReadInt(r, &m.draw)
+		case 3:
+			wire.ReadInt(r, &m.rated)
+		case 4:
+			wire.ReadInt(r, &m.outdoor)
+		default:
+			r.Skip()
+		}
+	}
+}
+
+// ClearWire is for package wire.
+func (m *keptHour) ClearWire() {
+	wire.Zero(&m.load)
+	wire.Zero(&m.draw)
+	wire.Zero(&m.rated)
+	wire.Zero(&m.outdoor)
+}
+
+// WriteWire is for package wire.
 func (m *mean) WriteWire(w *wire.Writer) {
 	if m.value != 0 {
 		w.Float32(1, float32(m.value))
@@ -533,6 +692,17 @@ func (m *meter) WriteWire(w *wire.Writer) {
 		}
 		w.End(at)
 	}
+	{
+		at := w.Enter(8)
+		m.checks.WriteWire(w)
+		w.Leave(8, at)
+	}
+	if m.use != 0 {
+		w.Uint(9, uint64(m.use))
+	}
+	if m.overload != 0 {
+		w.Int(10, int64(m.overload))
+	}
 }
 
 // ReadWire is for package wire.
@@ -587,6 +757,14 @@ func (m *meter) ReadWire(r *wire.Reader) {
 				}
 			}
 			r.Leave(end)
+		case 8:
+			end := r.Enter()
+			m.checks.ReadWire(r)
+			r.Leave(end)
+		case 9:
+			wire.ReadUint(r, &m.use)
+		case 10:
+			wire.ReadInt(r, &m.overload)
 		default:
 			r.Skip()
 		}
@@ -602,6 +780,9 @@ func (m *meter) ClearWire() {
 	wire.Zero(&m.trustedAt)
 	wire.Zero(&m.trusted)
 	wire.Zero(&m.day)
+	m.checks.ClearWire()
+	wire.Zero(&m.use)
+	wire.Zero(&m.overload)
 }
 
 // WriteWire is for package wire.
@@ -1294,6 +1475,52 @@ func (m *shadow) ClearWire() {
 }
 
 // WriteWire is for package wire.
+func (m *soundState) WriteWire(w *wire.Writer) {
+	if m.minute != 0 {
+		w.Int(1, int64(m.minute))
+	}
+	if m.quick != 0 {
+		w.Float32(2, float32(m.quick))
+	}
+	if m.slow != 0 {
+		w.Float32(3, float32(m.slow))
+	}
+	{
+		at := w.Enter(4)
+		m.swing.WriteWire(w)
+		w.Leave(4, at)
+	}
+}
+
+// ReadWire is for package wire.
+func (m *soundState) ReadWire(r *wire.Reader) {
+	for r.More() {
+		switch r.Field() {
+		case 1:
+			wire.ReadInt(r, &m.minute)
+		case 2:
+			wire.ReadFloat32(r, &m.quick)
+		case 3:
+			wire.ReadFloat32(r, &m.slow)
+		case 4:
+			end := r.Enter()
+			m.swing.ReadWire(r)
+			r.Leave(end)
+		default:
+			r.Skip()
+		}
+	}
+}
+
+// ClearWire is for package wire.
+func (m *soundState) ClearWire() {
+	wire.Zero(&m.minute)
+	wire.Zero(&m.quick)
+	wire.Zero(&m.slow)
+	m.swing.ClearWire()
+}
+
+// WriteWire is for package wire.
 func (m *transformerMemory) WriteWire(w *wire.Writer) {
 	{
 		at := w.Enter(1)
@@ -1384,6 +1611,24 @@ func (m *transformerMemory) WriteWire(w *wire.Writer) {
 	if m.departed != 0 {
 		w.Float32(9, float32(m.departed))
 	}
+	if m.heeded != 0 {
+		w.Float32(10, float32(m.heeded))
+	}
+	{
+		at := w.Enter(11)
+		m.sound.WriteWire(w)
+		w.Leave(11, at)
+	}
+	{
+		at := w.Enter(12)
+		m.kept.WriteWire(w)
+		w.Leave(12, at)
+	}
+	{
+		at := w.Enter(13)
+		m.history.WriteWire(w)
+		w.Leave(13, at)
+	}
 }
 
 // ReadWire is for package wire.
@@ -1467,6 +1712,20 @@ func (m *transformerMemory) ReadWire(r *wire.Reader) {
 			r.Leave(end)
 		case 9:
 			wire.ReadFloat32(r, &m.departed)
+		case 10:
+			wire.ReadFloat32(r, &m.heeded)
+		case 11:
+			end := r.Enter()
+			m.sound.ReadWire(r)
+			r.Leave(end)
+		case 12:
+			end := r.Enter()
+			m.kept.ReadWire(r)
+			r.Leave(end)
+		case 13:
+			end := r.Enter()
+			m.history.ReadWire(r)
+			r.Leave(end)
 		default:
 			r.Skip()
 		}
@@ -1484,6 +1743,10 @@ func (m *transformerMemory) ClearWire() {
 	wire.Zero(&m.slow)
 	m.swing.ClearWire()
 	wire.Zero(&m.departed)
+	wire.Zero(&m.heeded)
+	m.sound.ClearWire()
+	m.kept.ClearWire()
+	m.history.ClearWire()
 }
 
 // WriteWire is for package wire.
@@ -1839,6 +2102,11 @@ func (m *zoneMemory) WriteWire(w *wire.Writer) {
 		m.walls.WriteWire(w)
 		w.Leave(8, at)
 	}
+	{
+		at := w.Enter(9)
+		m.checks.WriteWire(w)
+		w.Leave(9, at)
+	}
 }
 
 // ReadWire is for package wire.
@@ -1923,6 +2191,10 @@ func (m *zoneMemory) ReadWire(r *wire.Reader) {
 			end := r.Enter()
 			m.walls.ReadWire(r)
 			r.Leave(end)
+		case 9:
+			end := r.Enter()
+			m.checks.ReadWire(r)
+			r.Leave(end)
 		default:
 			r.Skip()
 		}
@@ -1939,4 +2211,5 @@ func (m *zoneMemory) ClearWire() {
 	m.switches.ClearWire()
 	wire.Zero(&m.typical)
 	m.walls.ClearWire()
+	m.checks.ClearWire()
 }

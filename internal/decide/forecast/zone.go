@@ -1,6 +1,7 @@
 package forecast
 
 import (
+	"northmere.example/rebound/internal/decide/intake"
 	"northmere.example/rebound/internal/model/grid"
 	"northmere.example/rebound/protocol"
 )
@@ -13,7 +14,7 @@ const (
 	// A weather forecast is wrong by about forecastError degrees, which changes by about forecastDrift in an hour.
 	forecastError = 2.5
 	forecastDrift = 0.5
-	mostColder    = 25
+	mostColder    = 40 // enough to undo Fahrenheit
 	// fewestHomes is the size below which a survey says nothing of a zone.
 	fewestHomes = 10
 	// earlySurveys is how many it takes for lessons to have shown the walls.
@@ -51,6 +52,7 @@ type zoneMemory struct {
 	// typical is the mean house of each kind of heater.
 	typical [grid.Battery]house `wire:"7"`
 	walls   wallFit             `wire:"8"`
+	checks  intake.Weather      `wire:"9"`
 }
 
 func newZone(weather *grid.Weather, index int) *zone {
@@ -62,10 +64,20 @@ func newZone(weather *grid.Weather, index int) *zone {
 	return z
 }
 
-// forecastAt returns the weather feed's temperature.
+// checkWeather has the forecast judged. The houses feel the same whichever forecast is believed.
+func (z *zone) checkWeather(now protocol.Minute) {
+	disputed := z.checks.Disputed()
+	rise := z.checks.Check(now, z.weather, intake.Houses{Heard: z.surveys > earlySurveys, Colder: z.colder})
+	z.colder, z.usualColder.value = z.colder+rise, z.usualColder.value+rise
+	if z.checks.Disputed() && !disputed {
+		z.colderVariance = forecastError * forecastError // so that they speak soon
+	}
+}
+
+// forecastAt returns the temperature of the forecast that the intake believes.
 func (z *zone) forecastAt(m protocol.Minute) float32 {
-	if outdoor, known := z.weather.At(m); known {
-		return min(max(celsius(outdoor), -70), 60)
+	if outdoor, known := z.checks.At(z.weather, m); known {
+		return outdoor
 	}
 	return unknownOutdoor
 }
@@ -181,10 +193,19 @@ func (z *zone) correct(s survey, inEvent float32, now protocol.Minute) {
 	const unfairness = 3 // degrees, if they were the last few
 	unfair := unfairness * missing
 	variance += unfair * unfair
+	// A miss this large is no drift: the feed is wrong, and houses must not learn it as their own.
+	const grossMiss = 3 * forecastError
+	if miss := s.excess / s.perDegree; miss*miss > max(grossMiss*grossMiss, 16*variance) {
+		z.colderVariance = miss * miss
+	}
 	trust := z.colderVariance / (z.colderVariance + variance)
 	z.colder = min(max(z.colder+trust*s.excess/s.perDegree, -mostColder), mostColder)
 	z.colderVariance *= 1 - trust
 
+	if z.checks.Disputed() || z.checks.Trust == intake.SetAside || max(z.colder, -z.colder) > grossMiss {
+		z.usualColder.value = z.colder
+		return
+	}
 	// What departs from the day's usual error is put down to the hour.
 	z.usualColder.add(z.colder, hoursPerDay/perLesson)
 	outdoor := z.outdoor(now)

@@ -1,6 +1,8 @@
 package intake
 
 import (
+	"math"
+
 	"northmere.example/rebound/protocol"
 	"northmere.example/rebound/schema"
 )
@@ -52,6 +54,11 @@ func (s *Source) Judge(now protocol.Minute, f Finding, p Patience) {
 	if s.Finding, s.foundAt = f, now; now-s.Since >= p.SetAsideAfter {
 		s.Trust = SetAside
 	}
+}
+
+// Suspect takes a finding that is never enough to set a source aside.
+func (s *Source) Suspect(now protocol.Minute, f Finding) {
+	s.Judge(now, f, Patience{SetAsideAfter: math.MaxInt32})
 }
 
 // Condemn sets a source aside at once, for a finding that leaves no doubt.

@@ -27,7 +27,7 @@ func TestASourceLosesTrustAndReturnsByItself(t *testing.T) {
 }
 
 func TestAFindingIsASentence(t *testing.T) {
-	if got := (Finding{MeterSilent, 12, 0}).String(); got != "No reading has come for 12 minutes." {
+	if got := (Finding{MeterFrozen, 12, 0}).String(); got != "It keeps repeating 12.0 kW." {
 		t.Error(got)
 	}
 }

@@ -10,7 +10,11 @@ import (
 func WireMessages() []wire.Message {
 	return []wire.Message{
 		new(Finding),
+		new(Meter),
 		new(Source),
+		new(Weather),
+		new(gain),
+		new(repeat),
 	}
 }
 
@@ -48,6 +52,118 @@ func (m *Finding) ClearWire() {
 	wire.Zero(&m.Reason)
 	wire.Zero(&m.Seen)
 	wire.Zero(&m.Expected)
+}
+
+// WriteWire is for package wire.
+func (m *Meter) WriteWire(w *wire.Writer) {
+	{
+		at := w.Enter(1)
+		m.Source.WriteWire(w)
+		w.Leave(1, at)
+	}
+	if m.excess != 0 {
+		w.Float32(2, float32(m.excess))
+	}
+	if m.load != 0 {
+		w.Float32(3, float32(m.load))
+	}
+	if m.oddSince != 0 {
+		w.Int(4, int64(m.oddSince))
+	}
+	if m.sudden {
+		w.Bool(5, bool(m.sudden))
+	}
+	if m.cleared {
+		w.Bool(6, bool(m.cleared))
+	}
+	{
+		at := w.Enter(7)
+		m.recent.WriteWire(w)
+		w.Leave(7, at)
+	}
+	{
+		at := w.Enter(8)
+		m.whileOdd.WriteWire(w)
+		w.Leave(8, at)
+	}
+	if m.darkAt != 0 {
+		w.Int(9, int64(m.darkAt))
+	}
+	if m.last != 0 {
+		w.Float32(10, float32(m.last))
+	}
+	if m.rises != 0 {
+		w.Int(11, int64(m.rises))
+	}
+	{
+		at := w.Enter(12)
+		m.repeat.WriteWire(w)
+		w.Leave(12, at)
+	}
+	if m.unrest != 0 {
+		w.Float32(13, float32(m.unrest))
+	}
+}
+
+// ReadWire is for package wire.
+func (m *Meter) ReadWire(r *wire.Reader) {
+	for r.More() {
+		switch r.Field() {
+		case 1:
+			end := r.Enter()
+			m.Source.ReadWire(r)
+			r.Leave(end)
+		case 2:
+			wire.ReadFloat32(r, &m.excess)
+		case 3:
+			wire.ReadFloat32(r, &m.load)
+		case 4:
+			wire.ReadInt(r, &m.oddSince)
+		case 5:
+			wire.ReadBool(r, &m.sudden)
+		case 6:
+			wire.ReadBool(r, &m.cleared)
+		case 7:
+			end := r.Enter()
+			m.recent.ReadWire(r)
+			r.Leave(end)
+		case 8:
+			end := r.Enter()
+			m.whileOdd.ReadWire(r)
+			r.Leave(end)
+		case 9:
+			wire.ReadInt(r, &m.darkAt)
+		case 10:
+			wire.ReadFloat32(r, &m.last)
+		case 11:
+			wire.ReadInt(r, &m.rises)
+		case 12:
+			end := r.Enter()
+			m.repeat.ReadWire(r)
+			r.Leave(end)
+		case 13:
+			wire.ReadFloat32(r, &m.unrest)
+		default:
+			r.Skip()
+		}
+	}
+}
+
+// ClearWire is for package wire.
+func (m *Meter) ClearWire() {
+	m.Source.ClearWire()
+	wire.Zero(&m.excess)
+	wire.Zero(&m.load)
+	wire.Zero(&m.oddSince)
+	wire.Zero(&m.sudden)
+	wire.Zero(&m.cleared)
+	m.recent.ClearWire()
+	m.whileOdd.ClearWire()
+	wire.Zero(&m.darkAt)
+	wire.Zero(&m.last)
+	wire.Zero(&m.rises)
+	m.repeat.ClearWire()
+	wire.Zero(&m.unrest)
 }
 
 // WriteWire is for package wire.
@@ -94,4 +210,154 @@ func (m *Source) ClearWire() {
 	m.Finding.ClearWire()
 	wire.Zero(&m.Since)
 	wire.Zero(&m.foundAt)
+}
+
+// WriteWire is for package wire.
+func (m *Weather) WriteWire(w *wire.Writer) {
+	{
+		at := w.Enter(1)
+		m.Source.WriteWire(w)
+		w.Leave(1, at)
+	}
+	if m.start != 0 {
+		w.Int(2, int64(m.start))
+	}
+	if len(m.held) > 0 {
+		at := w.Begin(3)
+		for i := range m.held {
+			step := m.held[i]
+			if i > 0 {
+				step -= m.held[i-1]
+			}
+			w.PutInt(int64(step))
+		}
+		w.End(at)
+	}
+	if m.disputed {
+		w.Bool(4, bool(m.disputed))
+	}
+	if m.refuted {
+		w.Bool(5, bool(m.refuted))
+	}
+}
+
+// ReadWire is for package wire.
+func (m *Weather) ReadWire(r *wire.Reader) {
+	for r.More() {
+		switch r.Field() {
+		case 1:
+			end := r.Enter()
+			m.Source.ReadWire(r)
+			r.Leave(end)
+		case 2:
+			wire.ReadInt(r, &m.start)
+		case 3:
+			rows := wire.Extend(&m.held, r.Packed(wire.Varint))
+			for i := range rows {
+				wire.ReadInt(r, &rows[i])
+				if i > 0 {
+					rows[i] += rows[i-1]
+				}
+			}
+		case 4:
+			wire.ReadBool(r, &m.disputed)
+		case 5:
+			wire.ReadBool(r, &m.refuted)
+		default:
+			r.Skip()
+		}
+	}
+}
+
+// ClearWire is for package wire.
+func (m *Weather) ClearWire() {
+	m.Source.ClearWire()
+	wire.Zero(&m.start)
+	wire.Zero(&m.held)
+	wire.Zero(&m.disputed)
+	wire.Zero(&m.refuted)
+}
+
+// WriteWire is for package wire.
+func (m *gain) WriteWire(w *wire.Writer) {
+	if m.steps != 0 {
+		w.Float32(1, float32(m.steps))
+	}
+	if m.xx != 0 {
+		w.Float32(2, float32(m.xx))
+	}
+	if m.xy != 0 {
+		w.Float32(3, float32(m.xy))
+	}
+	if m.yy != 0 {
+		w.Float32(4, float32(m.yy))
+	}
+}
+
+// ReadWire is for package wire.
+func (m *gain) ReadWire(r *wire.Reader) {
+	for r.More() {
+		switch r.Field() {
+		case 1:
+			wire.ReadFloat32(r, &m.steps)
+		case 2:
+			wire.ReadFloat32(r, &m.xx)
+		case 3:
+			wire.ReadFloat32(r, &m.xy)
+		case 4:
+			wire.ReadFloat32(r, &m.yy)
+		default:
+			r.Skip()
+		}
+	}
+}
+
+// ClearWire is for package wire.
+func (m *gain) ClearWire() {
+	wire.Zero(&m.steps)
+	wire.Zero(&m.xx)
+	wire.Zero(&m.xy)
+	wire.Zero(&m.yy)
+}
+
+// WriteWire is for package wire.
+func (m *repeat) WriteWire(w *wire.Writer) {
+	if m.readings != 0 {
+		w.Int(1, int64(m.readings))
+	}
+	if m.minutes != 0 {
+		w.Float32(2, float32(m.minutes))
+	}
+	if m.least != 0 {
+		w.Float32(3, float32(m.least))
+	}
+	if m.most != 0 {
+		w.Float32(4, float32(m.most))
+	}
+}
+
+// ReadWire is for package wire.
+func (m *repeat) ReadWire(r *wire.Reader) {
+	for r.More() {
+		switch r.Field() {
+		case 1:
+			wire.ReadInt(r, &m.readings)
+		case 2:
+			wire.ReadFloat32(r, &m.minutes)
+		case 3:
+			wire.ReadFloat32(r, &m.least)
+		case 4:
+			wire.ReadFloat32(r, &m.most)
+		default:
+			r.Skip()
+		}
+	}
+}
+
+// ClearWire is for package wire.
+func (m *repeat) ClearWire() {
+	wire.Zero(&m.readings)
+	wire.Zero(&m.minutes)
+	wire.Zero(&m.least)
+	wire.Zero(&m.most)
 }

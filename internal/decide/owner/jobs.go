@@ -26,6 +26,10 @@ func (o *Owner) Request(now protocol.Instant, r *Request) {
 	case r.Query != nil:
 		view, err := o.view(r.Query)
 		o.reply(r.ID, Reply{View: view}, err)
+	case r.Readings != nil:
+		o.reply(r.ID, Reply{Unused: o.models.ObserveMeters(now, r.Readings).List}, nil)
+	case r.DryRun:
+		o.reply(r.ID, Reply{Unused: o.models.CheckHistory(now, r.History).List}, nil)
 	case r.Change != nil: // the coordinator bounds these, and no other work may crowd them out
 		o.change(r.ID, r.Change)
 	case len(o.jobs)+len(o.previews)+len(o.proposals) >= maxOpen:

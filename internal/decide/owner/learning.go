@@ -114,7 +114,7 @@ func (o *Owner) pastEvents() (spans []forecast.Span) {
 
 // learnHistory answers once the models of every section that learned something are committed.
 func (o *Owner) learnHistory(id uint64, history []grid.History) {
-	o.models.LearnHistory(history, o.pastEvents())
+	unused := o.models.LearnHistory(o.now, history, o.pastEvents()).List
 	var sections []*section
 	for i := range history {
 		if t, ok := o.state.FindTransformer(history[i].Transformer); ok {
@@ -132,7 +132,7 @@ func (o *Owner) learnHistory(id uint64, history []grid.History) {
 		s.save(func(result *shard.Result) {
 			failure = errors.Join(failure, result.Err)
 			if left--; left == 0 {
-				o.reply(id, Reply{}, failure)
+				o.reply(id, Reply{Unused: unused}, failure)
 			}
 		})
 	}

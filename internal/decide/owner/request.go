@@ -28,6 +28,10 @@ type Request struct {
 	History []grid.History `wire:"6"`
 	// Query reads. The reply has a View.
 	Query *Query `wire:"7,json"`
+	// Readings are meters'. They are not committed. The reply to them, or to History, has Unused.
+	Readings []grid.MeterReading `wire:"20"`
+	// DryRun goes with History, which is then only checked.
+	DryRun bool `wire:"21"`
 }
 
 // Revised names a revision of an event's order.
@@ -48,6 +52,7 @@ type Reply struct {
 	Load    []schema.LoadPoint `wire:"14"`
 	Receipt shard.Receipt      `wire:"4"`
 	View    *View              `wire:"5,json"`
+	Unused  []schema.Unused    `wire:"20"`
 }
 
 // Query selects one view: set exactly one field.
@@ -61,6 +66,7 @@ type Query struct {
 	Reduction    *ReductionQuery
 	Settlement   protocol.EventID
 	Outstanding  *schema.OutstandingQuery `json:",omitempty"`
+	Quality      *QualityQuery            `json:",omitempty"`
 	// Heating names a transformer, or is empty for all.
 	Heating *string
 	// Balance names an event, to compare with its promise.
@@ -93,6 +99,7 @@ type View struct {
 	Heating      []schema.Heating     `json:",omitempty"`
 	Balance      *Balance             `json:",omitempty"`
 	Outstanding  *schema.Outstanding  `json:",omitempty"`
+	Quality      *Quality             `json:",omitempty"`
 	// Archived, in place of a Reduction or Settlement, says that the event's
 	// figures are final and have moved to the record. OpenArchive reads them.
 	Archived bool `json:",omitempty"`

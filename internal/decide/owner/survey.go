@@ -131,7 +131,7 @@ func (o *Owner) describeLedger(l *ledger.Ledger, end protocol.Minute, view *sche
 
 // alarms lists the conditions that hold now. Their ids are the same on any owner.
 func (o *Owner) alarms() []schema.Alarm {
-	alarms := o.overdueAlarms()
+	alarms := append(o.overdueAlarms(), o.qualityAlarms()...)
 	s := o.surveyed()
 	for i, t := range s.transformers {
 		raise := func(code string, severity schema.Severity, format string, args ...any) {
@@ -141,6 +141,9 @@ func (o *Owner) alarms() []schema.Alarm {
 		}
 		if t.AtRiskKW > 0 {
 			raise("at_risk", schema.Critical, "Up to %.1f kW already granted no longer fits, in %d minutes, and has not been withdrawn.", t.AtRiskKW, t.AtRiskMin)
+		}
+		if load := o.models.Overload(t.ID).KW(); load > 0 {
+			raise("overload", schema.Critical, "It has carried %.1f kW over the last quarter hour, against a limit of %.1f kW.", load, t.LimitKW)
 		}
 		if t.OverWithoutEvent {
 			raise("over_without_event", schema.Warning, "It is forecast to pass its limit of %.1f kW in the next 12 hours, even with no event.", t.LimitKW)

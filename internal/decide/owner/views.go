@@ -38,6 +38,8 @@ func (o *Owner) view(q *Query) (*View, error) {
 		view.Balance = o.balance(q.Balance)
 	case q.Outstanding != nil:
 		view.Outstanding = new(o.outstanding(*q.Outstanding))
+	case q.Quality != nil:
+		view.Quality = o.quality(q.Quality)
 	case q.Heating != nil:
 		view.Heating, err = o.heatingView(*q.Heating)
 	default:

@@ -56,6 +56,14 @@ func (m *Reply) WriteWire(w *wire.Writer) {
 			w.Break()
 		}
 	}
+	if len(m.Unused) > 0 {
+		for i := range m.Unused {
+			at := w.Begin(20)
+			(*public.Unused)(&m.Unused[i]).WriteWire(w)
+			w.End(at)
+			w.Break()
+		}
+	}
 }
 
 // ReadWire is for package wire.
@@ -90,6 +98,11 @@ func (m *Reply) ReadWire(r *wire.Reader) {
 			end := r.Enter()
 			(*public.LoadPoint)(next).ReadWire(r)
 			r.Leave(end)
+		case 20:
+			next := wire.Next(r, &m.Unused)
+			end := r.Enter()
+			(*public.Unused)(next).ReadWire(r)
+			r.Leave(end)
 		default:
 			r.Skip()
 		}
@@ -105,6 +118,7 @@ func (m *Reply) ClearWire() {
 	wire.Zero(&m.View)
 	wire.Zero(&m.Limits)
 	wire.Zero(&m.Load)
+	wire.Zero(&m.Unused)
 }
 
 // WriteWire is for package wire.
@@ -143,6 +157,17 @@ func (m *Request) WriteWire(w *wire.Writer) {
 	if m.Query != nil {
 		w.JSON(7, &m.Query)
 	}
+	if len(m.Readings) > 0 {
+		for i := range m.Readings {
+			at := w.Begin(20)
+			m.Readings[i].WriteWire(w)
+			w.End(at)
+			w.Break()
+		}
+	}
+	if m.DryRun {
+		w.Bool(21, bool(m.DryRun))
+	}
 }
 
 // ReadWire is for package wire.
@@ -177,6 +202,13 @@ func (m *Request) ReadWire(r *wire.Reader) {
 			r.Leave(end)
 		case 7:
 			r.JSON(&m.Query)
+		case 20:
+			next := wire.Next(r, &m.Readings)
+			end := r.Enter()
+			next.ReadWire(r)
+			r.Leave(end)
+		case 21:
+			wire.ReadBool(r, &m.DryRun)
 		default:
 			r.Skip()
 		}
@@ -192,6 +224,8 @@ func (m *Request) ClearWire() {
 	wire.Zero(&m.Preview)
 	wire.Zero(&m.History)
 	wire.Zero(&m.Query)
+	wire.Zero(&m.Readings)
+	wire.Zero(&m.DryRun)
 }
 
 // WriteWire is for package wire.

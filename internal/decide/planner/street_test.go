@@ -33,6 +33,8 @@ type street struct {
 	// load is the true load in each minute since the evening, and plans counts those booked.
 	load  []protocol.Watts
 	plans int
+	// meter, if set, turns each true reading into those that are sent.
+	meter func(grid.MeterReading) []grid.MeterReading
 }
 
 type testTransformer struct {
@@ -189,7 +191,11 @@ func (s *street) minute() {
 				held++
 			}
 		}
-		s.models.ObserveMeter((s.now + 1).Start(), grid.MeterReading{Transformer: tr.id, End: (s.now + 1).Start(), Interval: protocol.OneMinute, Load: load})
+		readings := []grid.MeterReading{{Transformer: tr.id, End: (s.now + 1).Start(), Interval: protocol.OneMinute, Load: load}}
+		if s.meter != nil {
+			readings = s.meter(readings[0])
+		}
+		s.models.ObserveMeters((s.now + 1).Start(), readings)
 		if total += load; 4*held >= 3*len(tr.homes) {
 			tr.peak = max(tr.peak, load)
 		}

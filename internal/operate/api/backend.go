@@ -40,12 +40,15 @@ type Fleet interface {
 	ImportFleet(ctx context.Context, by string, fleet grid.Fleet, dryRun bool) (schema.ImportResult, error)
 	// TransformersOf returns each device's transformer, or "" for an unknown device.
 	TransformersOf(ctx context.Context, devices []string) ([]string, error)
-	// ImportHistory takes at most one History for each transformer, and refuses unknown transformers.
-	ImportHistory(ctx context.Context, by string, history []grid.History, dryRun bool) error
+	// ImportHistory takes at most one History for each transformer, and says which meter readings it did not use.
+	ImportHistory(ctx context.Context, by string, history []grid.History, dryRun bool) ([]schema.Unused, error)
+	// CheckWeather returns the zones that are fit to be set, and says which points will not be used.
+	CheckWeather(ctx context.Context, weather []grid.Weather, confirmed bool) ([]grid.Weather, []schema.Unused, error)
 	// SetWeather replaces each zone's points from the first given to the last.
 	SetWeather(ctx context.Context, by string, weather []grid.Weather) error
-	// FeedMeters skips unknown transformers, and returns how many readings it took.
-	FeedMeters(ctx context.Context, readings []grid.MeterReading) (int, error)
+	// FeedMeters says which readings it did not use.
+	FeedMeters(ctx context.Context, readings []grid.MeterReading) ([]schema.Unused, error)
+	Quality(ctx context.Context, query schema.QualityQuery) (schema.Quality, error)
 
 	Credentials(ctx context.Context, request schema.CredentialsRequest, yield func(schema.Credential) error) error
 	// RevokeDevice ends the device's password and connection. Credentials then gives a new password.

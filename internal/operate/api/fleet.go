@@ -1,8 +1,10 @@
 package api
 
 import (
+	"cmp"
 	"context"
 	"math"
+	"slices"
 
 	"northmere.example/rebound/internal/model/grid"
 	"northmere.example/rebound/protocol"
@@ -13,6 +15,11 @@ type devicePath struct {
 	Device string `path:"device"`
 }
 
+type weatherInput struct {
+	Confirm bool `query:"confirm" doc:"Take even temperatures that look like Fahrenheit."`
+	Body    []schema.Weather
+}
+
 type credentialsInput struct {
 	Export
 	Body schema.CredentialsRequest
@@ -21,7 +28,11 @@ type credentialsInput struct {
 func (s *service) routeFleet() {
 	answer(s, operation("GET /v1/fleet", schema.RoleViewer, "fleet", "Sum up what is enrolled"), plain(s.backend.Fleet))
 	answer(s, bulky(operation("POST /v1/feeds/meters", schema.RoleOperator, "feed-meters", "Send transformer meter readings")), s.feedMeters)
-	act(s, bulky(operation("POST /v1/feeds/weather", schema.RoleOperator, "feed-weather", "Send observed and forecast temperatures")), s.feedWeather)
+	answer(s, bulky(operation("POST /v1/feeds/weather", schema.RoleOperator, "feed-weather", "Send observed and forecast temperatures")), s.feedWeather)
+	answer(s, operation("GET /v1/quality", schema.RoleViewer, "quality", "List the sources whose data is doubted"),
+		func(ctx context.Context, in *schema.QualityQuery) (schema.Quality, error) {
+			return s.backend.Quality(ctx, *in)
+		})
 
 	export(s, bulky(operation("POST /v1/credentials", schema.RoleAdmin, "credentials", "Export devices' credentials")), credentialSheet,
 		func(ctx context.Context, in *credentialsInput, yield func(schema.Credential) error) error {
@@ -47,21 +58,44 @@ func (s *service) feedMeters(ctx context.Context, in *body[[]schema.MeterReading
 			Load:        protocol.WattsOf(reading.LoadKW),
 		}
 	}
-	taken, err := s.backend.FeedMeters(ctx, readings)
-	return schema.Accepted{Readings: taken}, err
+	unused, err := s.backend.FeedMeters(ctx, readings)
+	return less(schema.Accepted{Readings: len(readings)}, unused), err
 }
 
-func (s *service) feedWeather(ctx context.Context, in *body[[]schema.Weather]) error {
+func (s *service) feedWeather(ctx context.Context, in *weatherInput) (schema.Accepted, error) {
 	zones := make([]grid.Weather, len(in.Body))
 	for i, weather := range in.Body {
 		zones[i].Zone = weather.Zone
 		for j, point := range weather.Points {
 			at := protocol.InstantOf(point.At).Minute()
 			if j > 0 && at <= zones[i].Points[j-1].At {
-				return schema.Errorf(schema.Invalid, "zone %s, point %d: points must be in time order, at least a minute apart", weather.Zone, j)
+				return schema.Accepted{}, schema.Errorf(schema.Invalid, "zone %s, point %d: points must be in time order, at least a minute apart", weather.Zone, j)
 			}
 			zones[i].Points = append(zones[i].Points, grid.Temperature{At: at, Outdoor: protocol.CentiC(math.Round(point.OutdoorC * 100))})
 		}
 	}
-	return s.backend.SetWeather(ctx, caller(ctx), zones)
+	return s.takeWeather(ctx, zones, schema.Accepted{}, in.Confirm)
+}
+
+// takeWeather sets the zones that pass the intake, unless the answer is that of a dry run.
+func (s *service) takeWeather(ctx context.Context, zones []grid.Weather, answer schema.Accepted, confirmed bool) (schema.Accepted, error) {
+	answer.Readings = 0
+	for _, zone := range zones {
+		answer.Readings += len(zone.Points)
+	}
+	sound, unused, err := s.backend.CheckWeather(ctx, zones, confirmed)
+	if err == nil && !answer.DryRun && len(sound) > 0 {
+		err = s.backend.SetWeather(ctx, caller(ctx), sound)
+	}
+	return less(answer, unused), err
+}
+
+// less takes the readings that were not used out of an answer's count, and lists the first of them.
+func less(answer schema.Accepted, unused []schema.Unused) schema.Accepted {
+	for _, u := range unused {
+		answer.Skipped += u.Readings
+	}
+	slices.SortStableFunc(unused, func(a, b schema.Unused) int { return cmp.Compare(a.ID, b.ID) })
+	answer.Readings, answer.Unused = max(answer.Readings-answer.Skipped, 0), unused[:min(len(unused), schema.MaxUnused)]
+	return answer
 }

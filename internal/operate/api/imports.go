@@ -132,18 +132,19 @@ func (s *service) importFleet(ctx context.Context, files *fleetcsv.Reader, dryRu
 
 func (s *service) importHistory(ctx context.Context, files *fleetcsv.Reader, dryRun bool) (schema.Accepted, error) {
 	history, err := files.History(func(devices []string) ([]string, error) { return s.backend.TransformersOf(ctx, devices) })
-	if err == nil {
-		err = s.backend.ImportHistory(ctx, caller(ctx), history, dryRun)
+	if err != nil {
+		return schema.Accepted{}, err
 	}
-	return accepted(files, dryRun), err
+	unused, err := s.backend.ImportHistory(ctx, caller(ctx), history, dryRun)
+	return less(accepted(files, dryRun), unused), err
 }
 
 func (s *service) importWeather(ctx context.Context, files *fleetcsv.Reader, dryRun bool) (schema.Accepted, error) {
 	zones, err := files.Weather()
-	if err == nil && !dryRun {
-		err = s.backend.SetWeather(ctx, caller(ctx), zones)
+	if err != nil {
+		return schema.Accepted{}, err
 	}
-	return accepted(files, dryRun), err
+	return s.takeWeather(ctx, zones, accepted(files, dryRun), false)
 }
 
 func accepted(files *fleetcsv.Reader, dryRun bool) schema.Accepted {

@@ -56,6 +56,7 @@ func (b *Backend) alarms(ctx context.Context) (alarms []schema.Alarm, news contr
 	slices.SortFunc(alarms, func(a, b schema.Alarm) int {
 		return cmp.Or(cmp.Compare(a.Severity, b.Severity), cmp.Compare(a.Feeder, b.Feeder), cmp.Compare(a.ID, b.ID))
 	})
+	alarms = slices.CompactFunc(alarms, func(a, b schema.Alarm) bool { return a.ID == b.ID }) // shards share feeders and weather zones
 	b.Host.PeekControl(func(s *control.State) { news = s.Annotate(alarms, b.Host.Clock.Now()) })
 	if missing > 0 {
 		news.Ended = nil

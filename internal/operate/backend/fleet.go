@@ -10,16 +10,12 @@ import (
 	"slices"
 
 	"northmere.example/rebound/internal/base/wire"
-	"northmere.example/rebound/internal/decide/owner"
 	"northmere.example/rebound/internal/model/grid"
 	"northmere.example/rebound/internal/operate/api"
 	"northmere.example/rebound/internal/state/control"
 	"northmere.example/rebound/internal/state/shard"
 	"northmere.example/rebound/schema"
 )
-
-// historiesPerRequest keeps a request to some tens of megabytes, and its owner's pause short.
-const historiesPerRequest = 256
 
 // Fleet implements api.Fleet.
 func (b *Backend) Fleet(ctx context.Context) (schema.Fleet, error) {
@@ -103,64 +99,6 @@ func (b *Backend) TransformersOf(ctx context.Context, devices []string) ([]strin
 		}
 		return transformers
 	}))
-}
-
-// byShard sorts rows by the shard of their transformer. Those of unknown transformers go under zero.
-func byShard[Row any](s *control.State, rows []Row, transformer func(*Row) string) map[grid.Shard][]Row {
-	sorted := map[grid.Shard][]Row{}
-	for i := range rows {
-		_, id, _ := s.Directory.Transformer(transformer(&rows[i]))
-		sorted[id] = append(sorted[id], rows[i])
-	}
-	return sorted
-}
-
-// ImportHistory implements api.Fleet.
-func (b *Backend) ImportHistory(ctx context.Context, _ string, history []grid.History, dryRun bool) error {
-	// Models learn from the fleet and the weather as their shard has them.
-	if err := b.awaitDelivery(ctx); err != nil {
-		return err
-	}
-	var sorted map[grid.Shard][]grid.History
-	b.Host.PeekControl(func(s *control.State) {
-		sorted = byShard(s, history, func(h *grid.History) string { return h.Transformer })
-	})
-	if unknown := sorted[0]; len(unknown) > 0 {
-		err := schema.Errorf(schema.Invalid, "%d transformers are not enrolled, so nothing was imported; import the fleet first", len(unknown))
-		for _, h := range unknown[:min(len(unknown), schema.MaxRowErrors)] {
-			err.Rows = append(err.Rows, schema.RowError{Table: schema.TableMeterHistory, ID: h.Transformer, Message: "no transformer has this id"})
-		}
-		return err
-	}
-	if dryRun {
-		return nil
-	}
-	return errors.Join(b.each(slices.Sorted(maps.Keys(sorted)), func(_ int, id grid.Shard) error {
-		for part := range slices.Chunk(sorted[id], historiesPerRequest) {
-			if _, err := b.Host.Ask(ctx, id, owner.Request{History: part}); err != nil {
-				return err
-			}
-		}
-		return nil
-	})...)
-}
-
-// SetWeather implements api.Fleet.
-func (b *Backend) SetWeather(ctx context.Context, by string, weather []grid.Weather) error {
-	return b.order(ctx, by, "", &control.SetWeather{Zones: weather})
-}
-
-// FeedMeters implements api.Fleet.
-func (b *Backend) FeedMeters(ctx context.Context, readings []grid.MeterReading) (int, error) {
-	sorted, err := read(ctx, b, surely(func(s *control.State) map[grid.Shard][]grid.MeterReading {
-		return byShard(s, readings, func(r *grid.MeterReading) string { return r.Transformer })
-	}))
-	if err != nil {
-		return 0, err
-	}
-	taken := len(readings) - len(sorted[0])
-	delete(sorted, 0)
-	return taken, errors.Join(b.each(slices.Sorted(maps.Keys(sorted)), func(_ int, id grid.Shard) error { return b.Host.Meter(ctx, id, sorted[id]) })...)
 }
 
 // Credentials implements api.Fleet.

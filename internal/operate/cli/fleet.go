@@ -105,6 +105,7 @@ func importReadings(send func(*session, context.Context, map[string][]byte, sche
 		accepted, err := send(s, s.ctx, files, options)
 		return s.show(accepted, err, func(p page) {
 			p.line("Readings: %d.", accepted.Readings)
+			writeUnused(p, accepted)
 			writeImportNotes(p, accepted.IgnoredColumns, accepted.DryRun)
 		})
 	}

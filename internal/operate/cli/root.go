@@ -49,7 +49,7 @@ func newRoot() *cobra.Command {
 	})
 	addGroup(root, "Control room:",
 		newAlarmCommand(), newConsoleCommand(), newEventCommand(), newFreezeCommand(), newHomeCommand(),
-		newPreviewCommand(), newRecordCommand(), newStatusCommand(), newTransformerCommand(), newUnfreezeCommand(),
+		newPreviewCommand(), newQualityCommand(), newRecordCommand(), newStatusCommand(), newTransformerCommand(), newUnfreezeCommand(),
 	)
 	addGroup(root, "Administration:",
 		newClusterCommand(), newCredentialCommand(), newFleetCommand(), newOperatorCommand(), newSettingsCommand(),

@@ -1,6 +1,6 @@
 // Generated from the OpenAPI document by: go test ./internal/operate/api -update
 declare namespace API {
-  interface Accepted { dry_run?: boolean; ignored_columns?: string[] | null; readings: number }
+  interface Accepted { dry_run?: boolean; ignored_columns?: string[] | null; readings: number; skipped?: number; unused?: Unused[] | null }
   interface Action { changes?: FieldChange[] | null; detail?: string; operator: string; request_id?: string; verb: string }
   interface Alarm { acknowledged_at?: string; acknowledged_by?: string; code: string; feeder?: string; id: string; message: string; severity: 'warning' | 'critical'; since?: string; transformer?: string }
   interface AlarmGroup { alarms: number; feeder?: string; kinds: AlarmKind[] | null; worst: Alarm[] | null }
@@ -39,6 +39,7 @@ declare namespace API {
   interface HomeCounts { armed: number; at_floor: number; held: number; overriding: number; planned: number; silent: number }
   interface ImportResult { changes?: RowChange[] | null; devices: Diff; dry_run?: boolean; homes: Diff; ignored_columns?: string[] | null; overruled?: number; overruled_rows?: RowChange[] | null; transformers: Diff }
   interface Invitation { name: string; token: string }
+  interface KindQuality { cost_kw: number; kind: 'meter' | 'history' | 'weather' | 'device'; set_aside: number; suspect: number; trusted: number }
   interface Ledger { as_of: string; devices: DeviceState[] | null; minutes: LedgerMinute[] | null; transformer: Transformer }
   interface LedgerMinute { allowance_kw: number; at: string; at_risk_kw?: number; granted_kw: number; headroom_kw: number; limit_kw: number; meter_kw?: number; other_kw: number; reserve_kw: number }
   interface Limit { asked_kw: number; detail?: string; feeder: string; offered_kw: number; reason: string; transformer: string }
@@ -57,6 +58,7 @@ declare namespace API {
   interface Preview { as_of: string; homes: number; missing_shards?: number; offers: Offer[] | null; start: string }
   interface PreviewRequest { ask_kw_per_home?: number; durations_min: number[] | null; rebound_ceiling_pct?: number; scope?: string[] | null; start: string }
   interface Problem { code: string; message: string; rows?: RowError[] | null }
+  interface Quality { as_of: string; kinds: KindQuality[] | null; shards_missing?: number; sources: Source[] | null }
   interface Reduction { as_of: string; cut_kwh: number; end: string; event: number; firm_kw: number; homes: number; mean_kw: number; missing_shards?: number; parts?: ReductionPart[] | null; points: ReductionPoint[] | null; rebound_kwh: number; start: string }
   interface ReductionPart { homes: number; mean_kw: number; name: string; rebound_kwh: number }
   interface ReductionPoint { actual_kw: number; at: string; baseline_kw: number; error_kw: number; minutes: number; reduction_kw: number; unconfirmed_kw: number }
@@ -71,11 +73,13 @@ declare namespace API {
   interface ShardMove { scope?: string[] | null; shards?: number[] | null; to?: string }
   interface Shed { duration_min: number; request_id: string }
   interface Shortfall { admitted_kw: number; at: string; causes: string[] | null; expected_kw: number; reason: string; since: string }
+  interface Source { cost_kw: number; feeder?: string; home?: string; id: string; kind: 'meter' | 'history' | 'weather' | 'device'; message: string; reason: string; since: string; state: 'suspect' | 'set_aside'; transformer?: string }
   interface Status { as_of?: string; at_risk_kw: number; devices: number; freeze: Freeze; health: Health; homes: number; load_kw: number; now: string; outstanding?: Outstanding; reporting: number; speed?: number; time_zone: string; transformers: number }
   interface Step { from: number; watts: number }
   interface Story { home: Home; lines: StoryLine[] | null }
   interface StoryLine { at: string; kind: string; override?: boolean; text: string }
   interface Temperature { at: string; outdoor_c: number }
   interface Transformer { at_risk_kw: number; at_risk_min: number; derated?: boolean; feeder: string; homes: number; id: string; imported_limit_kw?: number; limit_kw: number; load_kw: number; meter_at?: string; meter_stale?: boolean; nameplate_kw: number; over_without_event?: boolean; peak_kw: number; region?: string; shard: number; version?: number; weather_zone?: string }
+  interface Unused { id: string; message: string; readings: number; reason: string }
   interface Weather { points: Temperature[] | null; zone: string }
 }

@@ -90,3 +90,20 @@ func (d *desired) dropUnusedZones(now protocol.Minute) {
 		}
 	}
 }
+
+// Weather returns what is known of a zone's weather. Its points must not be changed.
+func (s *State) Weather(name string) grid.Weather {
+	if z := s.desired.zones.get(name); z != nil {
+		return z.Weather
+	}
+	return grid.Weather{Zone: name}
+}
+
+// WeatherZones returns the zones that some transformer is in.
+func (d *Directory) WeatherZones() map[string]bool {
+	zones := map[string]bool{}
+	for i := range d.transformers.rows {
+		zones[d.transformers.rows[i].WeatherZone] = true
+	}
+	return zones
+}

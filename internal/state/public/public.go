@@ -56,3 +56,8 @@ type Settings schema.Settings
 //
 //wire:fields Frozen=1 Reason=2 Version=-
 type Freeze schema.Freeze
+
+// Unused stands in for schema.Unused.
+//
+//wire:fields ID=1 Readings=2 Reason=3 Message=4
+type Unused schema.Unused

@@ -19,6 +19,7 @@ func WireMessages() []wire.Message {
 		new(RowError),
 		new(Settings),
 		new(Step),
+		new(Unused),
 	}
 }
 
@@ -440,4 +441,46 @@ func (m *Step) ReadWire(r *wire.Reader) {
 func (m *Step) ClearWire() {
 	wire.Zero(&m.From)
 	wire.Zero(&m.Watts)
+}
+
+// WriteWire is for package wire.
+func (m *Unused) WriteWire(w *wire.Writer) {
+	if m.ID != "" {
+		w.String(1, string(m.ID))
+	}
+	if m.Readings != 0 {
+		w.Int(2, int64(m.Readings))
+	}
+	if m.Reason != "" {
+		w.String(3, string(m.Reason))
+	}
+	if m.Message != "" {
+		w.String(4, string(m.Message))
+	}
+}
+
+// ReadWire is for package wire.
+func (m *Unused) ReadWire(r *wire.Reader) {
+	for r.More() {
+		switch r.Field() {
+		case 1:
+			wire.ReadString(r, &m.ID)
+		case 2:
+			wire.ReadInt(r, &m.Readings)
+		case 3:
+			wire.ReadString(r, &m.Reason)
+		case 4:
+			wire.ReadString(r, &m.Message)
+		default:
+			r.Skip()
+		}
+	}
+}
+
+// ClearWire is for package wire.
+func (m *Unused) ClearWire() {
+	wire.Zero(&m.ID)
+	wire.Zero(&m.Readings)
+	wire.Zero(&m.Reason)
+	wire.Zero(&m.Message)
 }

@@ -78,6 +78,8 @@ export const reduction = id => call('GET', path`/events/${id}/reduction`);
 
 /** @type {(query: {feeder?: string, event?: string, limit: number}) => Promise<API.Transformer[]>} */
 export const transformers = ({ feeder = '', event = '', limit }) => call('GET', path`/transformers?feeder=${feeder}&event=${event}&limit=${limit}`);
+/** @type {(query: {kind: string, scope: string, limit: number}) => Promise<API.Quality>} */
+export const quality = query => call('GET', `/quality?${new URLSearchParams(Object.entries(query).filter(([, value]) => value).map(([name, value]) => [name, String(value)]))}`);
 /** @type {(id: string) => Promise<API.Ledger>} */
 export const ledger = id => call('GET', path`/transformers/${id}/ledger`);
 /** @type {(t: API.Transformer, derate: API.Derate) => Promise<void>} */

@@ -9,6 +9,7 @@ const tabs = /** @type {const} */ ([
   ['/', 'Events', /^(#\/?)?$|^#\/events/],
   ['/plan', 'Plan and call', /^#\/plan/],
   ['/transformers', 'Transformers', /^#\/transformers/],
+  ['/quality', 'Data', /^#\/quality/],
   ['/record', 'Record', /^#\/(record|homes)/],
   ['/cluster', 'Cluster', /^#\/cluster/],
 ]);

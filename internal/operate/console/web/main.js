@@ -9,6 +9,7 @@ import { home } from './screens/home.js';
 import { ledger } from './screens/ledger.js';
 import { overview } from './screens/overview.js';
 import { plan } from './screens/plan.js';
+import { quality } from './screens/quality.js';
 import { record } from './screens/record.js';
 import { transformers } from './screens/transformers.js';
 import { session } from './session.js';
@@ -26,6 +27,7 @@ const routes = [
   [/^\/homes\/(.+)$/, home, 'live'],
   [/^\/transformers\/(.+)$/, ledger, 'live'],
   [/^\/transformers$/, transformers, 'live'],
+  [/^\/quality$/, quality, 'live'],
   [/^\/cluster$/, cluster, 'live'],
 ];
 

@@ -118,7 +118,8 @@ func (o *office) load() {
 		history = append(history, o.world.History(t))
 	}
 	o.insist("the history", func(ctx context.Context, b *backend.Backend) error {
-		return b.ImportHistory(ctx, operatorName, history, false)
+		_, err := b.ImportHistory(ctx, operatorName, history, false)
+		return err
 	})
 }
 

@@ -1,0 +1,354 @@
+package intake
+
+import "northmere.example/rebound/protocol"
+
+const (
+	// A reading is odd once the last minutes' mean is oddSpreads from the usual, until it is back within settledSpreads.
+	// A single one is if it is suddenSpreads away, and suddenShare of the transformer's rating.
+	oddSpreads, settledSpreads, suddenSpreads, suddenShare = 3.5, 2, 6, 0.2
+	levelMinutes                                           = 8
+	// spikeMinutes is how long a leap is kept out of what is learned, in case it comes straight back.
+	spikeMinutes = 10
+	// A level unusualSpreads from the usual has unusualMinutes to be borne out before it is named.
+	unusualSpreads, unusualMinutes = 6, 40
+	// pickupMinutes is how long after a power cut any load may be high.
+	pickupMinutes = 4 * 60
+	// It takes these log odds from the gain to blame a meter for an odd level, or to clear it.
+	blameOdds, clearOdds = 6, 2
+)
+
+var meterPatience = Patience{SetAsideAfter: 20, Probation: 30}
+
+// Site is what bounds a transformer's load, in watts.
+type Site struct {
+	Rating float32
+	// Devices is the most that its enrolled devices can draw.
+	Devices           float32
+	Homes, OtherHomes int32
+}
+
+// Ceiling returns a load that no true reading passes, even when every home restarts after a power cut.
+func (s Site) Ceiling() float32 {
+	const perHome, perOtherHome = 4000, 15_000 // one that is not enrolled may have electric heat
+	return s.Devices + max(2.5*s.Rating, perHome*float32(s.Homes)+perOtherHome*float32(s.OtherHomes))
+}
+
+// Draw is what a transformer's enrolled devices drew, in watts. The first three agree if every device was heard.
+type Draw struct {
+	Least, Likely, Most float32
+	// Heaters sums the changes in their power that were reported promptly. Only its differences mean anything, but they are sharper than Likely's.
+	Heaters float32
+	// Batteries is their part of Likely.
+	Batteries float32
+	// Heard is the share of the devices that were reporting.
+	Heard float32
+}
+
+// Blend moves a mean draw toward another, by a share of the way.
+func (d *Draw) Blend(to *Draw, share float32) {
+	move := func(from, to float32) float32 { return from + share*(to-from) }
+	*d = Draw{
+		move(d.Least, to.Least), move(d.Likely, to.Likely), move(d.Most, to.Most),
+		move(d.Heaters, to.Heaters), move(d.Batteries, to.Batteries), move(d.Heard, to.Heard),
+	}
+}
+
+// Reading is a meter's mean load over some minutes, and all that is known to check it by. Loads are in watts.
+type Reading struct {
+	Until   protocol.Minute
+	Minutes float32
+	Load    float32
+	Devices Draw
+	// Usual is the load besides the devices' that is usual then, and Spread its standard deviation.
+	// OwnPast says that they come from this meter's past, and are not a guess.
+	Usual, Spread float32
+	OwnPast       bool
+	// Enrolled is how much of Usual may be devices that have been enrolled since, or had no history.
+	Enrolled float32
+	Rating   float32
+}
+
+// Use is what may be done with a reading.
+type Use uint8
+
+// The uses of a reading.
+const (
+	Ignore Use = iota
+	Heed       // allow for it while it lasts if it adds load, but learn nothing
+	Learn
+)
+
+// Meter checks one transformer's meter against its rating, its devices and its own past.
+//
+// A level that is odd is not yet wrong: the sun, an overload and a power cut all give one. It is heeded
+// if it adds load and ignored if not, until the meter's gain either bears it out or explains it.
+type Meter struct {
+	Source `wire:"1"`
+
+	// excess is the mean watts above what was expected in the last minutes, and load the mean reading.
+	excess float32 `wire:"2"`
+	load   float32 `wire:"3"`
+	// oddSince is when the level became odd, or zero. sudden says that it leapt there.
+	oddSince protocol.Minute `wire:"4"`
+	sudden   bool            `wire:"5"`
+	cleared  bool            `wire:"6"` // the gain has borne the odd level out
+	recent   gain            `wire:"7"`
+	whileOdd gain            `wire:"8"`
+
+	// unrest is the mean of the square of excess, in spreads, over the last half hour.
+	unrest float32 `wire:"13"`
+
+	darkAt protocol.Minute `wire:"9"`
+	// last is the reading before, and rises how many in a row were above theirs.
+	last  float32 `wire:"10"`
+	rises int32   `wire:"11"`
+	// repeat follows a run of equal readings.
+	repeat repeat `wire:"12"`
+
+	stepper stepper `wire:"-"`
+}
+
+type repeat struct {
+	readings int32   `wire:"1"`
+	minutes  float32 `wire:"2"`
+	// least and most are the heaters' draw meanwhile.
+	least float32 `wire:"3"`
+	most  float32 `wire:"4"`
+}
+
+// Admit checks a reading by itself, as it arrives. One with a finding must not be used.
+func (m *Meter) Admit(now, end protocol.Instant, load float32, site Site) Finding {
+	const skew = 150 * protocol.Second
+	var f Finding
+	switch {
+	case end > now.Add(skew):
+		f = Finding{Reason: MeterAhead, Seen: float32(end.Sub(now) / protocol.OneMinute)}
+	case abs(load) > site.Ceiling():
+		m.follow(load)
+		f = site.beyond(load, m.counts(load))
+	default:
+		return f
+	}
+	m.Judge(now.Minute(), f, meterPatience)
+	return f
+}
+
+// beyond names a reading above the ceiling.
+func (s Site) beyond(load float32, counts bool) Finding {
+	switch {
+	case counts:
+		return Finding{Reason: MeterRunningTotal, Seen: kW(load)}
+	case load > 50*s.Rating && load < 1000*s.Ceiling():
+		return Finding{MeterWrongUnit, kW(load), kW(load) / 1000}
+	}
+	return Finding{MeterImpossible, kW(load), kW(s.Ceiling())}
+}
+
+func (m *Meter) follow(load float32) {
+	if load != m.last {
+		if m.rises++; load < m.last {
+			m.rises = 0
+		}
+	}
+	m.last = load
+}
+
+// counts reports whether the readings look like a register of energy.
+func (m *Meter) counts(load float32) bool { return m.rises >= 10 && load > 0 }
+
+// Miss notes that the newest reading is overdue, and ended so many minutes ago. It leaves any other finding to speak.
+func (m *Meter) Miss(now, age protocol.Minute) {
+	const stillSpeaks = 15
+	if m.Trust == Trusted || m.Finding.Reason == MeterSilent || now-m.foundAt > stillSpeaks {
+		m.Suspect(now, Finding{Reason: MeterSilent, Seen: float32(age)})
+	}
+}
+
+// Odd reports whether the level is odd, whatever the cause.
+func (m *Meter) Odd() bool { return m.oddSince != 0 }
+
+// Faulty reports whether the meter is doubted for what it reads, and not only for being late or high.
+func (m *Meter) Faulty() bool {
+	return m.Trust != Trusted && m.Finding.Reason != MeterSilent && m.Finding.Reason != MeterUnusual
+}
+
+// Check compares a reading that was admitted with the devices and the past.
+func (m *Meter) Check(now protocol.Minute, r *Reading) Use {
+	m.followRepeats(r)
+	m.follow(r.Load)
+	if r.Load == 0 && r.Devices.Heard < 0.5 {
+		m.darkAt, m.repeat, m.stepper, m.oddSince, m.excess = now, repeat{}, stepper{}, 0, 0
+		return Ignore // a power cut
+	}
+	if m.frozen(r) {
+		m.Condemn(now, Finding{Reason: MeterFrozen, Seen: kW(r.Load)})
+	}
+	if m.repeat.readings > 0 || r.Load == 0 {
+		return Ignore
+	}
+	spike := m.followLevel(now, r)
+	if r.Devices.Heard < 0.5 && r.Devices.Most > 0 {
+		m.stepper = stepper{}
+	} else if heaters, meter, stepped := m.stepper.add(r); stepped {
+		m.recent.add(heaters, meter, 1-1.0/gainSteps)
+		m.whileOdd.add(heaters, meter, 1-1.0/(2*gainSteps))
+	}
+	m.judge(now, r, spike)
+
+	switch doubtful := m.Odd() && !m.cleared; {
+	case m.Trust == SetAside || doubtful && m.excess < 0:
+		return Ignore
+	case m.Faulty() || m.Odd() && m.sudden && m.excess > 0 && r.Until-m.oddSince < spikeMinutes:
+		return Heed
+	}
+	return Learn
+}
+
+func (m *Meter) followRepeats(r *Reading) {
+	if p, heaters := &m.repeat, r.Devices.Heaters; r.Load != m.last {
+		*p = repeat{least: heaters, most: heaters}
+	} else {
+		*p = repeat{p.readings + 1, p.minutes + r.Minutes, min(p.least, heaters), max(p.most, heaters)}
+	}
+}
+
+// frozen allows for a meter that reads in whole kW, on a street that is steady.
+func (m *Meter) frozen(r *Reading) bool {
+	p := &m.repeat
+	return p.readings >= 2 && p.minutes >= 10 && p.most-p.least > max(r.Rating/25, 2000) || p.readings >= 5 && p.minutes >= 50
+}
+
+// surprise returns the watts by which a reading is outside what the devices and the past allow for, and their spread.
+func (r *Reading) surprise() (watts, spread float32) {
+	const deviceError = 0.04 // of their draw, from late reports and rough counters
+	spread = max(sqrt(r.Spread*r.Spread+deviceError*deviceError*r.Devices.Likely*r.Devices.Likely), r.Rating/50)
+	// Silent devices are seldom all on or all off, unless most are silent.
+	d, reach := r.Devices, min(2*(1-r.Devices.Heard), 1)
+	least, most := r.Load-d.Likely-reach*(d.Most-d.Likely), r.Load-d.Likely+reach*(d.Likely-d.Least)
+	switch {
+	case least > r.Usual:
+		return least - r.Usual, spread
+	case r.OwnPast:
+		return min(most-(r.Usual-r.Enrolled), 0), spread
+	}
+	// A guess allows for any load, but not for export.
+	return min(most, 0), r.Rating / 50
+}
+
+// followLevel notes when the level becomes odd and ordinary again. It returns a finding if a leap has come straight back.
+func (m *Meter) followLevel(now protocol.Minute, r *Reading) (spike Finding) {
+	surprise, spread := r.surprise()
+	far := max(suddenSpreads*spread, suddenShare*r.Rating)
+	// The meter itself must have moved: reports that lag behind a cut leave a gap too.
+	leapt := abs(surprise-m.excess) > max(far, 0.7*abs(m.excess)) && abs(r.Load-m.load) > far
+	if leapt && m.Odd() && m.sudden && r.Until-m.oddSince <= spikeMinutes && abs(surprise) < far && m.excess > r.Rating/2 && !m.pickingUp(now) {
+		spike = Finding{MeterSpike, kW(m.load), kW(r.Load)}
+	}
+	share := r.Minutes / (r.Minutes + levelMinutes)
+	if leapt || m.load == 0 {
+		// What the gain showed before the leap, or across it, says nothing of the meter now.
+		share, m.stepper, m.oddSince = 1, stepper{}, 0
+	}
+	m.excess += share * (surprise - m.excess)
+	m.load += share * (r.Load - m.load)
+	size := abs(m.excess) / spread
+	m.unrest += (min(size*size, 100) - m.unrest) * r.Minutes / (r.Minutes + 30)
+	switch {
+	case size > oddSpreads && !m.Odd():
+		m.oddSince, m.sudden, m.cleared, m.whileOdd = r.Until, leapt, false, gain{}
+	case size < settledSpreads:
+		m.oddSince = 0
+	}
+	return spike
+}
+
+func (m *Meter) pickingUp(now protocol.Minute) bool {
+	return m.darkAt != 0 && now-m.darkAt < pickupMinutes
+}
+
+func (m *Meter) judge(now protocol.Minute, r *Reading, spike Finding) {
+	f := m.explainLevel(r)
+	if f.Reason == Sound {
+		f = m.explainGain(r)
+	}
+	value, doubt := m.recent.estimate()
+	switch unproven := m.Odd() && !m.cleared; {
+	case f.Reason != Sound:
+		m.Judge(now, f, meterPatience)
+	case spike.Reason != Sound:
+		m.Suspect(now, spike)
+	case m.Faulty() && (unproven || m.Finding.Reason == MeterUnrelated && value < 0.5 && doubt < 0.5):
+		m.foundAt = now // it has yet to behave
+	case m.Finding.Reason == MeterSpike && now-m.foundAt < 2*spikeMinutes: // another may follow
+	case unproven && m.unusual(now, r):
+		m.Suspect(now, Finding{MeterUnusual, kW(m.load), kW(m.load - m.excess)})
+	case m.Finding.Reason == MeterSilent && now-r.Until <= protocol.Minute(r.Minutes)+LateMinutes:
+		m.Source = Source{}
+	default:
+		m.Judge(now, Finding{}, meterPatience)
+	}
+}
+
+// unusual reports whether an odd level has lasted, and is beyond what appliances do. The sun does not set in with a leap and stay.
+func (m *Meter) unusual(now protocol.Minute, r *Reading) bool {
+	_, spread := r.surprise()
+	far := abs(m.excess) > unusualSpreads*spread && m.unrest > 0.7*unusualSpreads*unusualSpreads || m.Finding.Reason == MeterUnusual
+	return far && (m.excess > 0 || m.sudden) && r.OwnPast && r.Until-m.oddSince >= unusualMinutes && !m.pickingUp(now)
+}
+
+// LateMinutes is how long after it was due a reading is missed.
+const LateMinutes = 20
+
+// explainLevel asks whether an odd level is the usual one, multiplied by a wrong gain.
+func (m *Meter) explainLevel(r *Reading) Finding {
+	if !m.Odd() {
+		return Finding{}
+	}
+	expected := m.load - m.excess
+	if !r.OwnPast {
+		expected = r.Devices.Likely + r.Usual
+	}
+	scale := m.load / max(expected, r.Rating/10)
+	value, doubt := m.whileOdd.estimate()
+	odds := m.whileOdd.favours(scale)
+	m.cleared = abs(value-1) < max(3*doubt, 0.4) && (odds < -clearOdds || m.cleared && odds < clearOdds)
+	switch {
+	case m.sudden && !m.cleared && abs(scale+1) < 0.25 && r.Until-m.oddSince >= spikeMinutes: // no cloud leaves the exact mirror of a load
+		return Finding{MeterReversed, kW(r.Load), kW(expected)}
+	case odds < blameOdds:
+		return Finding{}
+	case m.counts(r.Load):
+		return Finding{Reason: MeterRunningTotal, Seen: kW(r.Load)}
+	case scale < 0 && value < -0.3:
+		return Finding{MeterReversed, kW(r.Load), kW(expected)}
+	case scale > 0 && abs(value-scale) < max(3*doubt, scale/2):
+		return Finding{Reason: MeterWrongScale, Seen: scale}
+	}
+	return Finding{}
+}
+
+// explainGain finds a meter that does not follow its devices, whatever its level.
+func (m *Meter) explainGain(r *Reading) Finding {
+	// This is asked at every step, so it takes long odds, and a level that has been restless.
+	const unrelatedOdds, leastUnrest = 12, 4
+	value, _ := m.recent.estimate()
+	switch {
+	case m.recent.steps < gainSteps/2 || m.unrest < leastUnrest || m.recent.favours(0) < unrelatedOdds || value > 0.25 || m.Faulty() && m.Finding.Reason != MeterUnrelated && !m.Odd():
+		return Finding{}
+	case m.counts(r.Load):
+		return Finding{Reason: MeterRunningTotal, Seen: kW(r.Load)}
+	case value < -0.5 && r.Load < 0:
+		return Finding{MeterReversed, kW(r.Load), kW(r.Devices.Likely + r.Usual)}
+	}
+	return Finding{Reason: MeterUnrelated}
+}
+
+// CheckLate checks readings that fill a gap or correct the past. No gain can bear them out, so they must not lower the load by much.
+func (m *Meter) CheckLate(r *Reading) Finding {
+	if surprise, spread := r.surprise(); surprise < -suddenSpreads*spread {
+		return Finding{MeterBelowUsual, kW(r.Load), kW(r.Load - surprise)}
+	} else if surprise > oddSpreads*spread && m.Faulty() {
+		return m.Finding
+	}
+	return Finding{}
+}

@@ -1,0 +1,189 @@
+package intake
+
+import (
+	"slices"
+
+	"northmere.example/rebound/internal/model/grid"
+	"northmere.example/rebound/protocol"
+)
+
+// What can be wrong with a zone's weather. Their figures are in °C, unless the sentence says otherwise.
+const (
+	WeatherMissing Reason = iota + 40
+	WeatherStale
+	WeatherFahrenheit
+	WeatherRevised
+	WeatherUnlikeHouses
+	WeatherUnknownZone
+)
+
+var weatherReasons = map[Reason]wording{
+	WeatherMissing:      {"missing", "No weather has been sent for this zone, so only its houses show how cold it is. Check the zone's spelling in the feed."},
+	WeatherStale:        {"stale", "Its forecast reaches only %.0[1]f hours ahead, and its last temperature stands in for the rest."},
+	WeatherFahrenheit:   {"fahrenheit", "It gives %.0[1]f where about %.0[2]f °C is expected, which is the same in Fahrenheit. Send Celsius."},
+	WeatherRevised:      {"sudden_change", "Its forecast has changed to %.0[1]f °C from %.0[2]f °C, and the houses have yet to bear that out."},
+	WeatherUnlikeHouses: {"unlike_houses", "It gives %.0[1]f °C, and the houses heat as at %.0[2]f °C. It may be another zone's."},
+	WeatherUnknownZone:  {"unknown_zone", "No transformer is in this zone. Its weather is kept in case one is enrolled there. Check the spelling, and the capitals."},
+}
+
+const (
+	// heldHours is how much of the last forecast that was believed is kept, and watchedHours how much of a new one is compared with it.
+	heldHours, watchedHours = 36, 12
+	// Forecasts are seldom revised by this many degrees, and houses seldom feel this many from a sound one.
+	suddenDegrees, unlikeDegrees = 5, 9
+	// shortestReach is the least that a forecast must cover: a cut, and the start of its recovery.
+	shortestReach protocol.Minute = 3 * 60
+)
+
+var weatherPatience = Patience{SetAsideAfter: 30, Probation: 30}
+
+func degrees(c protocol.CentiC) float32 { return min(max(float32(c)/100, -70), 60) }
+
+func inFahrenheit(given, celsius float32) bool {
+	const apart, within = 12, 5 // near -40 the two scales agree
+	return abs(given-celsius) > apart && abs(given-(1.8*celsius+32)) < within
+}
+
+// CheckForecast compares points that a feed sends with those that they would replace. With a finding, they must not be used.
+func CheckForecast(known grid.Weather, points []grid.Temperature) (f Finding) {
+	var compared, alike int
+	for _, p := range points {
+		if n := len(known.Points); n > 0 && p.At >= known.Points[0].At && p.At <= known.Points[n-1].At {
+			before, _ := known.At(p.At)
+			if compared++; inFahrenheit(degrees(p.Outdoor), degrees(before)) {
+				alike, f = alike+1, Finding{WeatherFahrenheit, degrees(p.Outdoor), degrees(before)}
+			}
+		}
+	}
+	if 4*alike <= 3*compared {
+		return Finding{}
+	}
+	return f
+}
+
+// Houses is what a zone's houses show of the weather.
+type Houses struct {
+	// Heard says that enough of them have been surveyed to be a witness.
+	Heard bool
+	// Colder is how many degrees colder than Weather.At they find it.
+	Colder float32
+}
+
+// Weather checks one zone's forecast against the one before it, and against the houses.
+// When the two forecasts differ by much, it holds to the earlier until the houses decide between them.
+type Weather struct {
+	Source `wire:"1"`
+	// held is the last forecast that was believed, for each hour from start. It is empty before the first.
+	start protocol.Minute   `wire:"2"`
+	held  []protocol.CentiC `wire:"3,delta"`
+	// disputed says that the feed now differs from held, and refuted that the houses are against it.
+	disputed bool `wire:"4"`
+	refuted  bool `wire:"5"`
+}
+
+// At returns the temperature to use for minute m, or false if there is none. Of two forecasts in dispute, the colder is the safer.
+func (w *Weather) At(feed *grid.Weather, m protocol.Minute) (float32, bool) {
+	given, known := feed.At(m)
+	switch {
+	case !w.disputed || m < w.start:
+		return degrees(given), known
+	case w.refuted || m < w.foundAt+15: // the present is for the houses to correct
+		return w.heldAt(m), true
+	}
+	return min(degrees(given), w.heldAt(m)), true
+}
+
+// Disputed reports whether the houses are being asked to decide between two forecasts.
+func (w *Weather) Disputed() bool { return w.disputed }
+
+// heldAt repeats the last day beyond its end.
+func (w *Weather) heldAt(m protocol.Minute) float32 {
+	at := func(hour int) float32 {
+		for hour >= len(w.held) {
+			hour -= hoursPerDay
+		}
+		return degrees(w.held[hour])
+	}
+	m = max(m-w.start, 0)
+	hour := int(m / 60)
+	return at(hour) + (at(hour+1)-at(hour))*float32(m%60)/60
+}
+
+// Check judges the feed as it stands. It returns by how many degrees At has risen for the present, where the houses already knew better.
+func (w *Weather) Check(now protocol.Minute, feed *grid.Weather, houses Houses) (rise float32) {
+	if len(feed.Points) == 0 {
+		w.Suspect(now, Finding{Reason: WeatherMissing})
+		return 0
+	}
+	present, _ := feed.At(now)
+	given := degrees(present)
+	var f Finding
+	if len(w.held) == heldHours && houses.Heard {
+		if f = w.dispute(now, feed, houses); w.Trust != Trusted && !w.disputed {
+			rise = given - w.heldAt(now)
+		}
+	} else if w.disputed = false; w.Finding.Reason == WeatherMissing {
+		w.Source = Source{}
+	}
+	w.hold(now, feed)
+
+	felt, reach := given-houses.Colder-rise, feed.Points[len(feed.Points)-1].At-now
+	switch {
+	case w.disputed && w.refuted:
+		w.Judge(now, f, weatherPatience)
+	case w.disputed:
+		w.Suspect(now, f)
+	case houses.Heard && abs(given-felt) > unlikeDegrees:
+		w.Judge(now, unlike(given, felt), weatherPatience)
+	case reach < shortestReach:
+		w.Suspect(now, Finding{Reason: WeatherStale, Seen: float32(max(reach, 0) / 60)})
+	case w.Finding.Reason == WeatherStale:
+		w.Source = Source{}
+	default:
+		w.Judge(now, Finding{}, weatherPatience)
+	}
+	return rise
+}
+
+func unlike(given, felt float32) Finding {
+	if inFahrenheit(given, felt) {
+		return Finding{WeatherFahrenheit, given, felt}
+	}
+	return Finding{WeatherUnlikeHouses, given, felt}
+}
+
+// dispute compares the feed with the forecast that is held.
+func (w *Weather) dispute(now protocol.Minute, feed *grid.Weather, houses Houses) (f Finding) {
+	at := func(m protocol.Minute) (given, held float32) {
+		c, _ := feed.At(m)
+		return degrees(c), w.heldAt(m)
+	}
+	// A forecast that had run out has nothing to say of the hours ahead.
+	for hour := range protocol.Minute(watchedHours) {
+		if given, held := at(now + 60*hour); abs(given-held) > max(abs(f.Seen-f.Expected), suddenDegrees) && (hour == 0 || w.Finding.Reason != WeatherStale) {
+			f = Finding{WeatherRevised, given, held}
+		}
+	}
+	given, held := at(now)
+	felt, decides := held-houses.Colder, abs(given-held) > suddenDegrees/2.0
+	w.disputed = f.Reason != Sound && (!decides || abs(felt-given) > abs(felt-held))
+	if w.disputed && w.Trust == Trusted {
+		w.refuted = false
+	} else if w.refuted = w.disputed && decides && now-w.Since >= weatherPatience.SetAsideAfter; w.refuted {
+		f = unlike(given, felt)
+	}
+	return f
+}
+
+// hold moves the held forecast on to the present hour.
+func (w *Weather) hold(now protocol.Minute, feed *grid.Weather) {
+	var held [heldHours]protocol.CentiC
+	start := now - now%60
+	for hour := range held {
+		m := start + protocol.Minute(60*hour)
+		if held[hour], _ = feed.At(m); w.disputed {
+			held[hour] = protocol.CentiC(100 * w.heldAt(m))
+		}
+	}
+	w.start, w.held = start, append(slices.Grow(w.held[:0], heldHours), held[:]...)
+}

@@ -1,0 +1,145 @@
+package backend
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"maps"
+	"slices"
+
+	"northmere.example/rebound/internal/decide/intake"
+	"northmere.example/rebound/internal/decide/owner"
+	"northmere.example/rebound/internal/model/grid"
+	"northmere.example/rebound/internal/state/control"
+	"northmere.example/rebound/schema"
+)
+
+const (
+	// historiesPerRequest keeps a request to some tens of megabytes, and its owner's pause short.
+	historiesPerRequest = 256
+	usualSourcesListed  = 100
+)
+
+// byShard sorts rows by the shard of their transformer. Those of unknown transformers go under zero.
+func byShard[Row any](s *control.State, rows []Row, transformer func(*Row) string) map[grid.Shard][]Row {
+	sorted := map[grid.Shard][]Row{}
+	for i := range rows {
+		_, id, _ := s.Directory.Transformer(transformer(&rows[i]))
+		sorted[id] = append(sorted[id], rows[i])
+	}
+	return sorted
+}
+
+// handIn gives each shard's owner its rows, so many at a time, and adds what they did not use to unused.
+func handIn[Row any](ctx context.Context, b *Backend, sorted map[grid.Shard][]Row, most int, unused []schema.Unused, request func([]Row) owner.Request) ([]schema.Unused, error) {
+	delete(sorted, 0)
+	parts := make([][]schema.Unused, len(sorted))
+	err := errors.Join(b.each(slices.Sorted(maps.Keys(sorted)), func(i int, id grid.Shard) error {
+		for rows := range slices.Chunk(sorted[id], most) {
+			reply, err := b.Host.Ask(ctx, id, request(rows))
+			if err != nil {
+				return err
+			}
+			parts[i] = append(parts[i], reply.Unused...)
+		}
+		return nil
+	})...)
+	return append(unused, slices.Concat(parts...)...), err
+}
+
+// ImportHistory implements api.Fleet.
+func (b *Backend) ImportHistory(ctx context.Context, _ string, history []grid.History, dryRun bool) ([]schema.Unused, error) {
+	// Models learn from the fleet and the weather as their shard has them.
+	if err := b.awaitDelivery(ctx); err != nil {
+		return nil, err
+	}
+	var sorted map[grid.Shard][]grid.History
+	b.Host.PeekControl(func(s *control.State) {
+		sorted = byShard(s, history, func(h *grid.History) string { return h.Transformer })
+	})
+	unknown := sorted[0]
+	if len(unknown) > 0 && len(sorted) == 1 {
+		err := schema.Errorf(schema.Invalid, "none of these transformers is enrolled, so nothing was imported; import the fleet first")
+		for _, h := range unknown[:min(len(unknown), schema.MaxRowErrors)] {
+			err.Rows = append(err.Rows, schema.RowError{Table: schema.TableMeterHistory, ID: h.Transformer, Message: "no transformer has this id"})
+		}
+		return nil, err
+	}
+	var unused intake.Refusals
+	for _, h := range unknown {
+		readings := 0
+		for _, load := range h.Load {
+			if load != grid.Missing {
+				readings++
+			}
+		}
+		unused.Add(h.Transformer, intake.Finding{Reason: intake.MeterUnknown}, readings)
+	}
+	return handIn(ctx, b, sorted, historiesPerRequest, unused.List, func(part []grid.History) owner.Request {
+		return owner.Request{History: part, DryRun: dryRun}
+	})
+}
+
+// FeedMeters implements api.Fleet.
+func (b *Backend) FeedMeters(ctx context.Context, readings []grid.MeterReading) ([]schema.Unused, error) {
+	sorted, err := read(ctx, b, surely(func(s *control.State) map[grid.Shard][]grid.MeterReading {
+		return byShard(s, readings, func(r *grid.MeterReading) string { return r.Transformer })
+	}))
+	if err != nil {
+		return nil, err
+	}
+	var unused intake.Refusals
+	for _, r := range sorted[0] {
+		unused.Add(r.Transformer, intake.Finding{Reason: intake.MeterUnknown}, 1)
+	}
+	return handIn(ctx, b, sorted, max(len(readings), 1), unused.List, func(part []grid.MeterReading) owner.Request { return owner.Request{Readings: part} })
+}
+
+// CheckWeather implements api.Fleet.
+func (b *Backend) CheckWeather(ctx context.Context, weather []grid.Weather, confirmed bool) (sound []grid.Weather, _ []schema.Unused, _ error) {
+	unused, err := read(ctx, b, surely(func(s *control.State) (unused intake.Refusals) {
+		sound = nil
+		inUse := s.Directory.WeatherZones()
+		for _, zone := range weather {
+			if f := intake.CheckForecast(s.Weather(zone.Zone), zone.Points); f.Reason != intake.Sound && !confirmed {
+				unused.Add(zone.Zone, f, len(zone.Points))
+				unused.List[len(unused.List)-1].Message += " If it is right, confirm it."
+				continue
+			}
+			if sound = append(sound, zone); !inUse[zone.Zone] {
+				unused.Add(zone.Zone, intake.Finding{Reason: intake.WeatherUnknownZone}, len(zone.Points))
+			}
+		}
+		return unused
+	}))
+	return sound, unused.List, err
+}
+
+// SetWeather implements api.Fleet.
+func (b *Backend) SetWeather(ctx context.Context, by string, weather []grid.Weather) error {
+	return b.order(ctx, by, "", &control.SetWeather{Zones: weather})
+}
+
+// Quality implements api.Fleet.
+func (b *Backend) Quality(ctx context.Context, query schema.QualityQuery) (schema.Quality, error) {
+	reach, err := b.reach(ctx, query.Scope)
+	if err != nil {
+		return schema.Quality{}, err
+	}
+	ask := &owner.QualityQuery{Feeders: reach.Feeders, Kind: query.Kind, Limit: cmp.Or(query.Limit, usualSourcesListed)}
+	replies, missing, err := b.gather(ctx, reach.Shards, owner.Request{Query: &owner.Query{Quality: ask}})
+	if err != nil {
+		return schema.Quality{}, err
+	}
+	all := intake.Tally{Kinds: []schema.KindQuality{}, Sources: []schema.Source{}}
+	var zones []schema.Source
+	for _, r := range replies {
+		all.Merge(r.View.Quality.Tally)
+		zones = append(zones, r.View.Quality.Zones...)
+	}
+	for _, zone := range intake.MergeZones(zones) {
+		all.Add(zone, query.Kind)
+	}
+	all.Trim(ask.Limit)
+	return schema.Quality{AsOf: b.Now(), Kinds: all.Kinds, Sources: all.Sources, Incomplete: missing}, nil
+}
