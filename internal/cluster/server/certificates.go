@@ -3,6 +3,7 @@ package server
 import (
 	"context"
 	"crypto/x509"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -66,7 +67,9 @@ func (c *certificates) keepFresh(ctx context.Context) {
 }
 
 func (c *certificates) renewIfDue() {
-	if !c.node.credentials.Term().Due(c.now()) {
+	named := c.node.credentials.Node().Hosts
+	moved := slices.ContainsFunc(c.node.config.Subject().Hosts, func(host string) bool { return !slices.Contains(named, host) })
+	if !moved && !c.node.credentials.Term().Due(c.now()) {
 		return
 	}
 	if err := c.renew(); err != nil {

@@ -78,6 +78,7 @@ func openFixture(t *testing.T, path string) (*utility, answers) {
 	u := start(t, local.Options{Servers: 1, Shards: cluster.Shards, Clock: standing})
 	server := u.Servers()[0]
 	u.destroy(server)
+	u.check(setup.Settle(server.Dir, 0)) // like a released directory, it does not name its cluster
 	u.check(os.Rename(setup.StoreDir(unpacked), server.StoreDir()))
 	u.check(server.Start())
 	u.check(server.WaitReady(u.ctx))

@@ -36,9 +36,12 @@ func loadNode(dir string, role identity.NodeRole, log *slog.Logger) (*node, erro
 	if config.Role != role {
 		return nil, fmt.Errorf("%s belongs to a %s; run 'rebound %[2]s' on it", dir, config.Role)
 	}
+	if err := setup.CheckAuthority(dir); err != nil {
+		return nil, err
+	}
 	credentials, err := identity.Load(dir)
 	if err != nil {
-		return nil, err
+		return nil, fmt.Errorf("%w; if it is damaged, invite this node again with 'rebound cluster add'", err)
 	}
 	log = log.With("node", config.Name)
 	log.Info("starting", "role", role, "version", Version(), "simulation", config.Cluster.Clock.Simulated())
@@ -53,8 +56,19 @@ func Version() string {
 	return "unknown"
 }
 
-func (n *node) relays() (addresses []string) {
-	for _, contact := range n.config.Servers {
+func (n *node) relays() []string { return relaysIn(n.config) }
+
+// invitedRelays returns the relay addresses in the directory as it is now. A running gateway may have been invited again, after a restore.
+func (n *node) invitedRelays() []string {
+	config, err := setup.LoadConfig(n.dir)
+	if err != nil {
+		return n.relays()
+	}
+	return relaysIn(config)
+}
+
+func relaysIn(config setup.Config) (addresses []string) {
+	for _, contact := range config.Servers {
 		if contact.Relay != "" {
 			addresses = append(addresses, contact.Relay)
 		}
@@ -66,7 +80,7 @@ func (n *node) relays() (addresses []string) {
 func (n *node) startGateway(local *relay.Hub, maxConnections int) (*gateway.Gateway, error) {
 	upstream := relay.Upstream{Servers: n.relays(), TLS: n.credentials.DialTLS(), Local: local, Revoked: sync.OnceFunc(func() { close(n.revoked) })}
 	if local == nil {
-		upstream.Renewed = n.credentials
+		upstream.Renewed, upstream.Reread = n.credentials, n.invitedRelays
 	}
 	return gateway.Start(gateway.Config{
 		MaxConnections: maxConnections,

@@ -13,7 +13,6 @@ import (
 	"log/slog"
 	"net"
 	"net/http"
-	"os"
 	"sync"
 	"time"
 
@@ -134,10 +133,11 @@ func (n *node) openHost(secrets setup.Secrets, faults *backend.Faults) (*host.Se
 	config := host.Config{
 		Replica: replica.Config{
 			Dir: setup.StoreDir(n.dir), Name: n.config.Name, Address: n.config.Peer, Listener: peers, Log: n.log,
-			ServerTLS: peerTLS, ClientTLS: n.credentials.DialTLS(), RestoreFrom: setup.PendingRestore(n.dir),
+			ServerTLS: peerTLS, ClientTLS: n.credentials.DialTLS(), Origin: secrets.FirstAdmin, MemberOf: secrets.MemberOf,
 		},
 		Shards: n.config.Cluster.Shards, Clock: n.config.Cluster.Clock, Devices: identity.Secret(secrets.Devices), Relays: n.relays(),
-		Restore: host.Restore{At: secrets.RestoredAt, AdminHash: secrets.FirstAdmin}, Revocations: &n.revocations,
+		Restore:     host.Restore{At: secrets.RestoredAt, Taken: secrets.BackupTaken, Salvaged: secrets.Salvaged, AdminHash: secrets.FirstAdmin},
+		Revocations: &n.revocations,
 		Describe: func() host.Description {
 			return host.Description{Relay: n.config.Relay, Version: Version(), CertificateExpires: protocol.InstantOf(n.credentials.Expires())}
 		},
@@ -146,6 +146,9 @@ func (n *node) openHost(secrets setup.Secrets, faults *backend.Faults) (*host.Se
 	for _, contact := range n.config.Servers {
 		config.Replica.Founders = append(config.Replica.Founders, replica.Founder{Name: contact.Name, Address: contact.Peer})
 		config.Restore.Founders = append(config.Restore.Founders, contact.Name)
+	}
+	if secrets.MemberOf == 0 {
+		config.Replica.RestoreFrom = setup.PendingRestore(n.dir)
 	}
 	if secrets.FirstAdmin != nil {
 		config.Found = &control.Found{TokenHash: secrets.FirstAdmin, TimeZone: n.config.Cluster.TimeZone}
@@ -156,17 +159,15 @@ func (n *node) openHost(secrets setup.Secrets, faults *backend.Faults) (*host.Se
 	return host.Open(config)
 }
 
-// finishStarting removes a restore's data once the cluster runs, so that it can never be founded again in the same generation.
+// finishStarting sees to it that once the cluster runs, this server never founds it again: empty, or from the same backup.
 func (n *node) finishStarting(ctx context.Context, h *host.Host) {
 	if h.AwaitReady(ctx) != nil {
 		return
 	}
-	n.log.Info("ready", "api", "https://"+n.config.API, "mqtt", n.config.MQTT)
-	if path := setup.PendingRestore(n.dir); path != "" {
-		if err := os.Remove(path); err != nil {
-			n.log.Error("could not remove the restored backup; remove it yourself", "error", err)
-		}
+	if err := setup.Settle(n.dir, h.Node.Status().Cluster); err != nil {
+		n.log.Error("could not record that this server has joined its cluster; let it write to its directory, and restart it", "error", err)
 	}
+	n.log.Info("ready", "api", "https://"+n.config.API, "mqtt", n.config.MQTT)
 }
 
 func (n *node) listen(address, whom string) (net.Listener, error) {

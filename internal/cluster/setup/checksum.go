@@ -36,6 +36,11 @@ func (s Secrets) sum() checksum {
 	return checksumOf(s)
 }
 
+func (n Node) sum() checksum {
+	n.Checksum = ""
+	return checksumOf(n)
+}
+
 // sound makes the checks that need no checksum.
 func (s Secrets) sound() bool {
 	_, err := identity.ParseAuthority(s.Authority)

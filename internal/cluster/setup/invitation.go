@@ -15,6 +15,7 @@ const invitationPrefix = "rebound-invitation-"
 
 // Invitation returns the node as one line of text, to carry to its host. It holds the node's keys.
 func (n Node) Invitation() (string, error) {
+	n.Checksum = n.sum()
 	data, err := json.Marshal(n)
 	return invitationPrefix + base64.RawURLEncoding.EncodeToString(data), err
 }
@@ -24,9 +25,10 @@ func ParseInvitation(text string) (Node, error) {
 	var node Node
 	encoded, found := strings.CutPrefix(strings.TrimSpace(text), invitationPrefix)
 	data, err := base64.RawURLEncoding.DecodeString(encoded)
-	if !found || err != nil || json.Unmarshal(data, &node) != nil {
+	if !found || err != nil || decodeJSON(data, &node) != nil || !node.Checksum.admits(node.sum()) {
 		return Node{}, errors.New("this is not a whole invitation; get one with 'rebound cluster add'")
 	}
+	node.Checksum = ""
 	return node, nil
 }
 

@@ -95,6 +95,8 @@ type Node struct {
 	Config  Config          `json:"config"`
 	Secrets *Secrets        `json:"secrets,omitempty"`
 	Bundle  identity.Bundle `json:"bundle"`
+	// Checksum is set only in an invitation.
+	Checksum checksum `json:"checksum,omitempty"`
 }
 
 // DefaultPort is the first of the four ports that a node takes unless told otherwise.

@@ -23,6 +23,8 @@ const redialInterval = 250 * time.Millisecond
 type Upstream struct {
 	// Servers are relay addresses to start from. One that answers names the rest.
 	Servers []string
+	// Reread, if set, returns Servers as it should be now. It is called whenever a server cannot be reached.
+	Reread func() []string
 	// TLS is the node's DialTLS.
 	TLS *tls.Config
 	// Local is the hub in this process, if any. It is reached through memory.
@@ -116,10 +118,22 @@ func (c *Client) keepStream(address string) {
 			slog.Warn("gateway cannot reach a server, and will keep trying", "address", address, "error", err)
 		}
 		logged, mismatched = true, mismatch || mismatched && !reached
+		c.reread()
 		if !clock.Sleep(c.ctx, redialInterval/2+rand.N(redialInterval)) {
 			return
 		}
 	}
+}
+
+func (c *Client) reread() {
+	if c.upstream.Reread == nil || c.ctx.Err() != nil {
+		return
+	}
+	addresses := c.upstream.Reread()
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.upstream.Servers = addresses
+	c.discover(addresses)
 }
 
 // stillWanted gives up on an address once the servers within reach all leave it out of the cluster.

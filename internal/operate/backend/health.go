@@ -35,6 +35,8 @@ func (b *Backend) Health() schema.Health {
 		problem(schema.Down, "this server is waiting for the others, to found or join a cluster")
 	case !status.Ready && len(status.Waiting) > 0:
 		problem(schema.Down, "this server is behind its start-up gate, and waits for a leader or for %s", strings.Join(status.Waiting, ", "))
+	case slices.ContainsFunc(status.Members, func(m replica.MemberStatus) bool { return m.ID == status.Self && m.Hung }):
+		problem(schema.Down, "this server can store nothing")
 	case !status.Ready || !b.Host.Ready():
 		problem(schema.Down, "this server is catching up")
 	case ready < replica.Majority(voters):
@@ -46,6 +48,8 @@ func (b *Backend) Health() schema.Health {
 			problem(schema.Degraded, "%s is out of reach", m.Name)
 		case !m.Reachable:
 			problem(schema.Degraded, "%s is running, but does not hear this server", m.Name)
+		case m.Hung:
+			problem(schema.Degraded, "the disk of %s has stopped answering", m.Name)
 		case !m.Ready:
 			problem(schema.Degraded, "%s has not caught up", m.Name)
 		default:
@@ -105,6 +109,9 @@ func (b *Backend) SafeToStop(ctx context.Context, name string) (schema.SafeToSto
 	verdict := schema.SafeToStop{Server: name, Safe: ready >= replica.Majority(voters)}
 	verdict.Reason = fmt.Sprintf("%d of %d servers would be left up and in touch, and a majority is %d", ready, voters, replica.Majority(voters))
 	for _, m := range status.Members {
+		if m.Hung && m.Name != name {
+			verdict.Reason += fmt.Sprintf("; the disk of %s has stopped answering", m.Name)
+		}
 		if verdict.Safe && m.Stage != replica.Voting && m.Name != name {
 			verdict.Safe, verdict.Reason = false, fmt.Sprintf("%s is still %v, so the majority is changing", m.Name, m.Stage)
 		}
@@ -128,13 +135,16 @@ func (b *Backend) Cluster(context.Context) (schema.Cluster, error) {
 	b.Host.PeekControl(func(s *control.State) {
 		cluster.Generation = s.Generation()
 		cluster.Gateways = s.Gateways()
+		if taken := s.LastBackup(); taken != 0 {
+			cluster.LastBackup = taken.Time()
+		}
 		cluster.Shards = s.Directory.Placement()
 	})
 	for _, m := range status.Members {
 		said := b.Host.Description(m.ID)
 		row := schema.Member{
 			Name: m.Name, Address: m.Address, Version: said.Version,
-			Up: m.Reachable, Voter: m.Stage == replica.Voting, Gated: m.Reachable && !m.Ready, Draining: m.Draining,
+			Up: m.Reachable, Voter: m.Stage == replica.Voting, Gated: m.Reachable && !m.Ready && !m.Hung, DiskHung: m.Hung, Draining: m.Draining,
 			Control: status.Groups[host.ControlGroup].Leader == m.ID,
 		}
 		clock := b.clockOf(m)
@@ -157,7 +167,13 @@ func (b *Backend) Cluster(context.Context) (schema.Cluster, error) {
 }
 
 func (b *Backend) serverAlarms() (alarms []schema.Alarm) {
-	b.Host.PeekControl(func(s *control.State) { alarms = s.RetentionAlarms() })
+	b.Host.PeekControl(func(s *control.State) {
+		now := b.Host.Clock.Now()
+		alarms = append(s.RetentionAlarms(), s.RestoreAlarms(now.Minute())...)
+		if inEarnest := b.Server != nil && !b.Config.Cluster.Clock.Simulated(); inEarnest || s.LastBackup() != 0 {
+			alarms = append(alarms, s.BackupAlarms(now)...)
+		}
+	})
 	alarms = append(alarms, b.gatewayCertificateAlarms()...)
 	for _, link := range linksDown(b.Host.Node.Status()) {
 		alarms = append(alarms, schema.Alarm{
@@ -170,6 +186,10 @@ func (b *Backend) serverAlarms() (alarms []schema.Alarm) {
 			alarms = append(alarms, schema.Alarm{ID: code + ":" + m.Name, Code: code, Severity: schema.Warning, Message: fmt.Sprintf(format, args...)})
 		}
 		said := b.Host.Description(m.ID)
+		if m.Hung {
+			raise("disk_hung", "The disk of server %s has stopped answering, so it is no help to a majority. Stop no other server.", m.Name)
+			continue
+		}
 		if !m.Ready {
 			raise("server_down", "Server %s is out of reach, or has not caught up.", m.Name)
 			continue
