@@ -29,8 +29,10 @@ const (
 	lastCeiling    = 16 * time.Second
 	refusedCeiling = 5 * time.Minute
 	// A connection that lasted this long was a success, and the ceiling starts again.
-	steadyAfter    = 10 * time.Second
+	steadyAfter = 10 * time.Second
+	// A gateway has connectTimeout to answer. On a link that proves slower it gets more, up to longestTimeout.
 	connectTimeout = 15 * time.Second
+	longestTimeout = 8 * time.Minute
 )
 
 // Handler is told what happens on a link. Any field may be nil. Calls for one
@@ -54,6 +56,7 @@ type Link struct {
 	// Only the present attempt uses these.
 	gateway  int
 	failures int
+	timeout  time.Duration // if above connectTimeout
 
 	mu      sync.Mutex
 	session *session // nil between attempts
@@ -118,12 +121,13 @@ func (l *Link) connect() {
 	if !l.setSession(nil) {
 		return
 	}
+	began := time.Now()
 	conn, err := l.dial(d.gateways[l.gateway])
 	if err != nil {
 		l.lost(err, 0)
 		return
 	}
-	s := newSession(l, conn)
+	s := newSession(l, conn, began)
 	if !l.setSession(s) {
 		conn.Close(net.ErrClosed)
 		return
@@ -144,16 +148,24 @@ func (l *Link) dial(g gateway) (*poll.Conn, error) {
 		tcp.Close()
 		return nil, fmt.Errorf("link: Dial returned a %T, which has no file descriptor", tcp)
 	}
+	ctx, cancel = context.WithTimeout(l.dialer.ctx, l.patience())
+	defer cancel()
 	defer context.AfterFunc(ctx, func() { tcp.Close() })()
 	hello := mqtt.AppendConnect(nil, mqtt.Connect{
 		UserName: l.device, Password: l.password, KeepAliveSeconds: uint16(l.dialer.config.KeepAlive / time.Second),
 	})
 	conn := poll.NewConn(transport, tls.Client, g.tls)
 	if err := conn.Send(mqtt.AppendSubscribe(hello, 1, protocol.DownTopic(l.device))); err != nil {
+		if ctx.Err() != nil {
+			err = errSilent
+		}
 		return nil, fmt.Errorf("link: connecting to %s: %w", g.address, err)
 	}
 	return conn, nil
 }
+
+// patience returns how long the present attempt waits for each answer.
+func (l *Link) patience() time.Duration { return max(l.timeout, connectTimeout) }
 
 // lost schedules the next attempt, at another gateway.
 func (l *Link) lost(cause error, lasted time.Duration) {
@@ -162,6 +174,9 @@ func (l *Link) lost(cause error, lasted time.Duration) {
 	}
 	if l.handler.Down != nil {
 		l.handler.Down(cause)
+	}
+	if errors.Is(cause, errSilent) && lasted == 0 {
+		l.timeout = min(2*l.patience(), longestTimeout)
 	}
 	if lasted >= steadyAfter {
 		l.failures = 0

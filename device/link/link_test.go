@@ -122,7 +122,7 @@ func TestAGatewayThatStopsAnsweringIsLeft(t *testing.T) {
 
 	conn := must(listener.Accept())
 	defer conn.Close()
-	must(conn.Write(mqtt.AppendSuback(mqtt.AppendConnack(nil, mqtt.Connack{}), mqtt.TypeSubscribe, 1, []mqtt.Reason{mqtt.Success})))
+	must(conn.Write(mqtt.V5.AppendSuback(mqtt.V5.AppendConnack(nil, mqtt.Connack{}), mqtt.TypeSubscribe, 1, []mqtt.Reason{mqtt.Success})))
 	receive(t, up)
 	if cause := receive(t, causes); !errors.Is(cause, errSilent) {
 		t.Errorf("the link went down with %v", cause)

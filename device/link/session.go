@@ -23,7 +23,8 @@ type session struct {
 	began time.Time
 	up    atomic.Bool
 
-	keepAlive time.Duration
+	dialled             time.Time
+	keepAlive, patience time.Duration
 	// answered is when the gateway last answered a ping or the subscription, which proves both directions.
 	answered time.Duration
 	// wantPing is set a little before a ping is due, so that it can share a write with a report.
@@ -31,8 +32,8 @@ type session struct {
 	asked    bool
 }
 
-func newSession(l *Link, conn *poll.Conn) *session {
-	return &session{link: l, conn: conn, began: time.Now(), keepAlive: l.dialer.config.KeepAlive}
+func newSession(l *Link, conn *poll.Conn, dialled time.Time) *session {
+	return &session{link: l, conn: conn, began: time.Now(), dialled: dialled, keepAlive: l.dialer.config.KeepAlive, patience: l.patience()}
 }
 
 var packetBuffers = sync.Pool{New: func() any { return new([mqtt.MaxPacketBytes]byte) }}
@@ -40,7 +41,7 @@ var packetBuffers = sync.Pool{New: func() any { return new([mqtt.MaxPacketBytes]
 func (s *session) publish(payload []byte) error {
 	room := packetBuffers.Get().(*[mqtt.MaxPacketBytes]byte)
 	defer packetBuffers.Put(room)
-	packets := mqtt.AppendPublish(room[:0], s.link.upTopic, 0, payload)
+	packets := mqtt.V5.AppendPublish(room[:0], s.link.upTopic, 0, payload)
 	if s.wantPing.CompareAndSwap(true, false) {
 		packets = mqtt.AppendEmpty(packets, mqtt.TypePingreq)
 	}
@@ -67,6 +68,9 @@ func (s *session) handle(p mqtt.Packet, now time.Time) error {
 	case mqtt.TypeSuback:
 		// The first ping comes at a random moment, so that devices which returned together do not ping together.
 		s.answered = now.Sub(s.began) - rand.N(s.pingAfter())
+		// How long this attempt took is the measure for its pings, and for the next attempt.
+		s.link.timeout = min(2*now.Sub(s.dialled), longestTimeout)
+		s.patience = s.link.timeout
 		return s.suback(p)
 	case mqtt.TypeDisconnect:
 		reason, _ := mqtt.ParseDisconnect(p)
@@ -110,13 +114,15 @@ func (s *session) suback(p mqtt.Packet) error {
 func (s *session) pingAfter() time.Duration { return s.keepAlive - min(s.keepAlive/4, reportInterval) }
 
 // answerWithin need be no longer than a new connection is given, which takes three round trips.
-func (s *session) answerWithin() time.Duration { return min(s.keepAlive/2, connectTimeout) }
+func (s *session) answerWithin() time.Duration {
+	return max(min(s.keepAlive/2, connectTimeout), s.patience)
+}
 
 func (s *session) Tick(now time.Time) time.Duration {
 	quiet := now.Sub(s.began) - s.answered
 	switch {
 	case !s.up.Load():
-		if quiet > connectTimeout {
+		if quiet > s.patience {
 			s.conn.Close(errSilent)
 		}
 	case quiet < s.pingAfter():

@@ -102,7 +102,7 @@ func behindBroker(credentials *identity.Credentials, broker string, count func(*
 	return func(downlink *protocol.Downlink) {
 		var packets []byte
 		for n := range *devices {
-			packets = mqtt.AppendPublish(packets, protocol.DownTopic(gatewaytest.DeviceID(n)), 0, protocol.AppendDownlink(nil, downlink))
+			packets = mqtt.V5.AppendPublish(packets, protocol.DownTopic(gatewaytest.DeviceID(n)), 0, protocol.AppendDownlink(nil, downlink))
 		}
 		rig.Must(conn.Write(packets))
 	}

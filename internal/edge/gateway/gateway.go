@@ -1,4 +1,4 @@
-// Package gateway holds devices' connections: MQTT 5 over TLS, with the device's
+// Package gateway holds devices' connections: MQTT over TLS, with the device's
 // id as its user name. It is no general broker. A device may publish reports on
 // its own up topic and subscribe to its own down topic, and nothing outlives a
 // connection. Package relay carries the messages to and from the owners.
@@ -33,6 +33,8 @@ type Config struct {
 	Upstream relay.Upstream
 	// MaxConnections is the most that it holds. Zero means what the open-file limit allows.
 	MaxConnections int
+	// OtherFiles is how many open files the rest of the process may take, beyond a few hundred.
+	OtherFiles int
 }
 
 // Gateway is a running gateway.
@@ -53,7 +55,7 @@ type Gateway struct {
 
 // Start listens for devices. It does not wait for the servers: until one answers, logins are told to retry.
 func Start(config Config) (*Gateway, error) {
-	connections, handshakes, err := capacity(config.MaxConnections)
+	connections, handshakes, err := capacity(config.MaxConnections, config.OtherFiles)
 	if err != nil {
 		return nil, err
 	}
@@ -73,14 +75,14 @@ func Start(config Config) (*Gateway, error) {
 }
 
 // capacity divides the open-file limit among connections, handshakes and the rest of the process.
-func capacity(wanted int) (connections, handshakes int, err error) {
+func capacity(wanted, others int) (connections, handshakes int, err error) {
 	var limit syscall.Rlimit
 	if err := syscall.Getrlimit(syscall.RLIMIT_NOFILE, &limit); err != nil {
 		return 0, 0, fmt.Errorf("reading the open-file limit: %w", err)
 	}
 	files := int(min(limit.Cur, 1<<22))
 	handshakes = min(max(files/40, 32), 4096)
-	connections = files - handshakes - min(files/4, max(files/50, 400))
+	connections = files - others - handshakes - min(files/4, max(files/50, 400))
 	switch {
 	case wanted < 0 || wanted > connections:
 		return 0, 0, fmt.Errorf("cannot hold %d connections: the open-file limit of %d allows %d; raise it with ulimit -n", wanted, files, connections)

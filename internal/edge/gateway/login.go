@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"cmp"
 	"crypto/rand"
 	"crypto/tls"
 	"errors"
@@ -17,6 +18,8 @@ import (
 const (
 	// A device that asks for no keep-alive, or a longer one, is given this.
 	maxKeepAliveSeconds = 300
+	// Before MQTT 5 a client cannot be told so, and keeps its own up to this.
+	maxOldKeepAliveSeconds = 3600
 	// With no server in reach, only one caller in this long is given a handshake and told so.
 	// Otherwise a whole fleet's retries would take the processors just as the servers come back.
 	apologyInterval = 100 * time.Millisecond
@@ -43,7 +46,7 @@ func (g *Gateway) accept() {
 			}
 			apologised = time.Now()
 		}
-		if v := g.lobby.enter(conn); v != nil {
+		if v := g.lobby.enter(conn, g.devices.limit-g.devices.size()); v != nil {
 			g.running.Go(func() { g.welcome(v) })
 		} else {
 			// Saying "server busy" would take the very handshake that there is no room for.
@@ -72,7 +75,7 @@ func (g *Gateway) welcome(v *visitor) {
 	}
 	if reason, ok := errors.AsType[mqtt.Reason](err); ok {
 		g.count(reason)
-		_ = conn.Send(mqtt.AppendRefusal(nil, connect, reason)) // it is closed either way
+		_ = conn.Send(connect.Version.AppendConnack(nil, mqtt.Connack{Reason: reason})) // it is closed either way
 	} else {
 		g.drops.Add(DropHandshakeFailed, 1)
 	}
@@ -89,9 +92,6 @@ func growStack() {
 
 // logIn starts a session, or returns the mqtt.Reason for not doing so.
 func (g *Gateway) logIn(conn *poll.Conn, connect mqtt.Connect) error {
-	if connect.WillTopic != "" {
-		return mqtt.NotAuthorized // a report made in advance would not be true when it was sent
-	}
 	grant, err := g.relay.Authenticate(connect.UserName, connect.Password)
 	switch {
 	case errors.Is(err, relay.ErrRefused):
@@ -101,15 +101,16 @@ func (g *Gateway) logIn(conn *poll.Conn, connect mqtt.Connect) error {
 	case err != nil:
 		return mqtt.ServerUnavailable
 	}
-	connack := mqtt.Connack{KeepAliveSeconds: connect.KeepAliveSeconds}
-	if connack.KeepAliveSeconds == 0 || connack.KeepAliveSeconds > maxKeepAliveSeconds {
-		connack.KeepAliveSeconds = maxKeepAliveSeconds
+	var longest uint16 = maxKeepAliveSeconds
+	if connect.Version != mqtt.V5 {
+		longest = maxOldKeepAliveSeconds
 	}
+	connack := mqtt.Connack{KeepAliveSeconds: min(cmp.Or(connect.KeepAliveSeconds, longest), longest)}
 	if connect.ClientID == "" {
 		connack.AssignedClientID = rand.Text()
 	}
 	s := &session{
-		gateway: g, conn: conn, grant: grant, clientID: connect.ClientID,
+		gateway: g, conn: conn, grant: grant, version: connect.Version, clientID: connect.ClientID,
 		upTopic: protocol.UpTopic(connect.UserName), downTopic: protocol.DownTopic(connect.UserName),
 		maxPacketBytes: connect.MaximumPacketSize,
 		patience:       time.Duration(connack.KeepAliveSeconds) * time.Second * 3 / 2, // [MQTT-3.1.2-22]

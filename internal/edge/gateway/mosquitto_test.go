@@ -75,10 +75,34 @@ func TestStockClientsActAsADeviceAndOnlyAsThatDevice(t *testing.T) {
 	expect(r, owner.reports, heard{device: device, held: 2, urgent: true})
 }
 
-func TestAnMQTT3ClientIsToldToUpgrade(t *testing.T) {
-	r := newRig(t, 0)
-	output, _ := r.stockClient("mosquitto_pub", 1, "-V", "311", "-t", "any", "-n").CombinedOutput()
-	if !bytes.Contains(output, []byte("unacceptable protocol version")) {
-		t.Errorf("got %q", output)
+func TestStockClientsWorkOnTheirDefaultsWithAWillAndRetain(t *testing.T) {
+	const device = 1
+	up, down := protocol.UpTopic(gatewaytest.DeviceID(device)), protocol.DownTopic(gatewaytest.DeviceID(device))
+	for _, version := range []string{"31", "311", "5"} {
+		r := newRig(t, 0)
+		owner, received := r.servers[0], new(bytes.Buffer)
+		habits := []string{"-V", version, "--will-topic", "status", "--will-payload", "gone", "--will-retain", "--will-qos", "1"}
+		subscribe := r.stockClient("mosquitto_sub", device, append(habits, "-t", down, "-U", "other", "-C", "1", "-N")...)
+		subscribe.Stdout = received
+		r.check(subscribe.Start())
+		expect(r, owner.subscribed, device)
+
+		publish := r.stockClient("mosquitto_pub", device, append(habits, "-t", up, "-r", "-s")...)
+		publish.Stdin = bytes.NewReader(protocol.AppendReport(nil, &protocol.Report{Held: 1}))
+		r.check(publish.Run())
+		expect(r, owner.reports, heard{device: device, held: 1, urgent: true})
+
+		owner.Send(gatewaytest.Route(device), &protocol.Downlink{Recorded: 7})
+		owner.Flush()
+		r.check(subscribe.Wait())
+		if downlink, err := protocol.DecodeDownlink(received.Bytes()); err != nil || downlink.Recorded != 7 {
+			t.Errorf("version %s got %+v, %v", version, downlink, err)
+		}
+		if output, _ := r.stockClient("mosquitto_sub", 2, "-V", version, "-t", down).CombinedOutput(); !bytes.Contains(output, []byte("denied")) {
+			t.Errorf("version %s: another device's subscription gave %q", version, output)
+		}
+		if output, _ := r.stockClient("mosquitto_pub", device, "-V", version, "-P", "wrong", "-t", up, "-n").CombinedOutput(); !bytes.Contains(bytes.ToLower(output), []byte("bad user name")) {
+			t.Errorf("version %s: a wrong password gave %q", version, output)
+		}
 	}
 }

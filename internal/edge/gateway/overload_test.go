@@ -2,6 +2,8 @@ package gateway
 
 import (
 	"bytes"
+	"crypto/tls"
+	"errors"
 	"io"
 	"net"
 	"testing"
@@ -27,8 +29,7 @@ func TestBadInputIsRefusedWithItsReason(t *testing.T) {
 		mqtt.MalformedPacket:      {0x00, 0x00},
 		mqtt.ProtocolError:        mqtt.AppendConnect(nil, connectOf(1, 0)),
 		mqtt.QoSNotSupported:      withFlags(2 << 1),
-		mqtt.RetainNotSupported:   withFlags(1<<1 | 1),
-		mqtt.PayloadFormatInvalid: mqtt.AppendPublish(nil, protocol.UpTopic(gatewaytest.DeviceID(1)), 0, []byte{0xff}),
+		mqtt.PayloadFormatInvalid: mqtt.V5.AppendPublish(nil, protocol.UpTopic(gatewaytest.DeviceID(1)), 0, []byte{0xff}),
 	} {
 		c := r.logIn(r.Gateway, 1)
 		c.write(input)
@@ -112,18 +113,39 @@ func TestIdleSocketsAreBoundedAndCannotLockDevicesOut(t *testing.T) {
 	r.lobby.limit = limit
 	r.lobby.mu.Unlock()
 	var last net.Conn
-	for range 3 * limit {
+	for range 3 * waitingFactor * limit {
 		conn, err := net.Dial("tcp", r.Addr())
 		r.check(err)
 		defer conn.Close()
 		last = conn
+		time.Sleep(time.Millisecond) // so that it is waiting for its network when the next comes
 	}
 	_, _ = io.Copy(io.Discard, last)
-	if stats := r.Stats(); stats.Handshakes > limit || stats.Drops[DropHandshakesFull] == 0 {
+	if stats := r.Stats(); stats.Handshakes > waitingFactor*limit || stats.Drops[DropHandshakesFull] == 0 {
 		t.Fatalf("the lobby was not bounded: %+v", stats)
 	}
 	time.Sleep(lobbyPatience)
 	r.logIn(r.Gateway, 1)
+}
+
+// Each device needs longer than anyone may stand in a full lobby, and newcomers never stop.
+func TestAStormOfSlowDevicesDrains(t *testing.T) {
+	r := newRig(t, 0)
+	r.lobby.mu.Lock()
+	r.lobby.limit = 2
+	r.lobby.mu.Unlock()
+	var conns []net.Conn
+	for began := time.Now(); time.Since(began) < lobbyPatience+time.Second; time.Sleep(20 * time.Millisecond) {
+		conn, err := net.Dial("tcp", r.Addr())
+		r.check(err)
+		defer conn.Close()
+		conns = append(conns, conn)
+	}
+	// A refusal shows that the handshake was seen through, as this client trusts no authority.
+	err := tls.Client(conns[0], &tls.Config{ServerName: "any"}).HandshakeContext(t.Context())
+	if _, answered := errors.AsType[*tls.CertificateVerificationError](err); !answered {
+		t.Errorf("the first to come was not let finish: %v", err)
+	}
 }
 
 func TestStrandedDevicesAreSentAwayGradually(t *testing.T) {

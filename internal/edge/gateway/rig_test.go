@@ -188,7 +188,7 @@ func (c *client) subscribe(filter string, want mqtt.Reason) {
 }
 
 func publishOf(device int, packetID uint16, report protocol.Report) []byte {
-	return mqtt.AppendPublish(nil, protocol.UpTopic(gatewaytest.DeviceID(device)), packetID, protocol.AppendReport(nil, &report))
+	return mqtt.V5.AppendPublish(nil, protocol.UpTopic(gatewaytest.DeviceID(device)), packetID, protocol.AppendReport(nil, &report))
 }
 
 func (c *client) report(report protocol.Report) { c.write(publishOf(c.device, 0, report)) }

@@ -27,6 +27,7 @@ type session struct {
 	conn               *poll.Conn
 	device             *device
 	grant              relay.Grant
+	version            mqtt.Version
 	clientID           string
 	upTopic, downTopic string
 	maxPacketBytes     uint32 // zero for no limit
@@ -45,7 +46,7 @@ func (s *session) open(connack mqtt.Connack) error {
 	s.farewell.Lock()
 	displaced, err := s.gateway.devices.add(s)
 	if err == nil {
-		s.send(mqtt.AppendConnack(nil, connack))
+		s.send(s.version.AppendConnack(nil, connack))
 	}
 	s.farewell.Unlock()
 	for _, other := range displaced {
@@ -64,7 +65,9 @@ func (s *session) end(reason mqtt.Reason) {
 	if !s.ended {
 		s.ended = true
 		s.gateway.count(reason)
-		s.send(mqtt.AppendDisconnect(nil, reason))
+		if farewell := s.version.AppendDisconnect(nil, reason); farewell != nil {
+			s.send(farewell)
+		}
 		s.conn.Close(reason)
 	}
 }
@@ -79,7 +82,7 @@ func (s *session) Receive(data []byte, now time.Time) (int, error) {
 }
 
 func (s *session) handle(p mqtt.Packet, now time.Time) error {
-	s.heard = now.Sub(s.began)
+	s.heard, p.Version = now.Sub(s.began), s.version
 	pace := s.device.meter.admit(now.Sub(s.gateway.started), s.gateway.relay.Speed())
 	switch {
 	case pace == flooding:
@@ -103,14 +106,14 @@ func (s *session) publish(p mqtt.Packet, pace pace) error {
 		return err
 	}
 	outcome := s.report(publish, pace)
-	switch {
-	case publish.PacketID != 0:
-		s.send(mqtt.AppendPuback(nil, publish.PacketID, outcome))
-		if outcome == mqtt.NotAuthorized || outcome == mqtt.PayloadFormatInvalid {
-			s.gateway.count(outcome)
+	if outcome == mqtt.NotAuthorized || outcome == mqtt.PayloadFormatInvalid {
+		if publish.PacketID == 0 || s.version != mqtt.V5 {
+			return outcome // closing is the only way to tell the sender
 		}
-	case outcome == mqtt.NotAuthorized, outcome == mqtt.PayloadFormatInvalid:
-		return outcome // at QoS 0, closing is the only way to tell the sender
+		s.gateway.count(outcome)
+	}
+	if publish.PacketID != 0 {
+		s.send(s.version.AppendPuback(nil, publish.PacketID, outcome))
 	}
 	return nil
 }
@@ -151,7 +154,7 @@ func (s *session) subscribe(p mqtt.Packet) error {
 			own = true
 		}
 	}
-	s.send(mqtt.AppendSuback(nil, p.Type, request.PacketID, reasons))
+	s.send(s.version.AppendSuback(nil, p.Type, request.PacketID, reasons))
 	if own {
 		s.gateway.devices.setListening(s, p.Type == mqtt.TypeSubscribe)
 	}
@@ -163,7 +166,7 @@ var packetBuffers = sync.Pool{New: func() any { return new([mqtt.MaxPacketBytes]
 func (s *session) deliver(payload []byte) {
 	room := packetBuffers.Get().(*[mqtt.MaxPacketBytes]byte)
 	defer packetBuffers.Put(room)
-	packet := mqtt.AppendPublish(room[:0], s.downTopic, 0, payload)
+	packet := s.version.AppendPublish(room[:0], s.downTopic, 0, payload)
 	if s.maxPacketBytes != 0 && uint32(len(packet)) > s.maxPacketBytes { // [MQTT-3.1.2-24]
 		s.gateway.drops.Add(DropDownlinkTooBig, 1)
 		return

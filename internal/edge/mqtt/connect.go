@@ -2,8 +2,6 @@ package mqtt
 
 import "encoding/binary"
 
-const version = 5
-
 // The connect flags, from section 3.1.2.3.
 const (
 	flagReserved   = 0x01
@@ -21,15 +19,13 @@ type Connect struct {
 	KeepAliveSeconds             uint16
 	// MaximumPacketSize is the most that the client will take, or zero for no limit.
 	MaximumPacketSize uint32
-	// WillTopic is empty unless the client left a will. AppendConnect leaves none.
-	WillTopic string
 	// Version is the protocol level that the client spoke. AppendConnect speaks 5.
-	Version byte
+	Version Version
 }
 
 // AppendConnect appends a CONNECT for a clean start.
 func AppendConnect(b []byte, c Connect) []byte {
-	body := append(appendString(nil, "MQTT"), version, flagUserName|flagPassword|flagCleanStart)
+	body := append(appendString(nil, "MQTT"), byte(V5), flagUserName|flagPassword|flagCleanStart)
 	body = binary.BigEndian.AppendUint16(body, c.KeepAliveSeconds)
 	var properties []byte
 	if c.MaximumPacketSize != 0 {
@@ -44,8 +40,9 @@ func ParseConnect(p Packet) (Connect, error) {
 	r := reader{rest: p.Body}
 	r.require(p.Type == TypeConnect, ProtocolError) // [MQTT-3.1.0-1]
 	name := string(r.text())
-	c := Connect{Version: r.byte()}
-	r.require(name == "MQTT" && c.Version == version, UnsupportedVersion)
+	c := Connect{Version: Version(r.byte())}
+	r.version = c.Version
+	r.require(name == "MQTT" && (c.Version == V5 || c.Version == V311) || name == "MQIsdp" && c.Version == V31, UnsupportedVersion)
 	flags := r.byte()
 	r.require(flags&flagReserved == 0, MalformedPacket) // [MQTT-3.1.2-3]
 	c.KeepAliveSeconds = r.uint16()
@@ -54,7 +51,7 @@ func ParseConnect(p Packet) (Connect, error) {
 	r.require(!properties.present.has(authenticationData), ProtocolError)
 	c.MaximumPacketSize = properties.maximumPacketSize
 	c.ClientID = string(r.text())
-	c.WillTopic = r.will(flags)
+	r.skipWill(flags)
 	if flags&flagUserName != 0 {
 		c.UserName = string(r.text())
 	}
@@ -64,16 +61,16 @@ func ParseConnect(p Packet) (Connect, error) {
 	return c, r.finish()
 }
 
-func (r *reader) will(flags byte) (topic string) {
+// skipWill checks a will and drops it. A report made in advance would not be true when it was sent.
+func (r *reader) skipWill(flags byte) {
 	if flags&flagWill == 0 {
 		r.require(flags&(flagWillQoS|flagWillRetain) == 0, MalformedPacket) // [MQTT-3.1.2-11], [MQTT-3.1.2-13]
-		return ""
+		return
 	}
-	r.delivery(flags&flagWillQoS>>3, flags&flagWillRetain != 0)
+	r.require(flags&flagWillQoS != flagWillQoS, MalformedPacket) // [MQTT-3.1.2-12]
 	r.properties(willProperties)
-	topic = string(r.topicName())
+	r.topicName()
 	r.binary()
-	return topic
 }
 
 // Connack answers a Connect.
@@ -86,14 +83,16 @@ type Connack struct {
 }
 
 // AppendConnack appends a CONNACK. One that accepts also declares the limits of this package:
-// no sessions, QoS 2, retained messages or subscription identifiers. Wildcards and shared subscriptions
+// no sessions, QoS 2 or subscription identifiers. Wildcards and shared subscriptions
 // are left to be refused one by one: to declare them missing is to close the connection of whoever asks (3.2.2.3.11).
-func AppendConnack(b []byte, c Connack) []byte {
+func (v Version) AppendConnack(b []byte, c Connack) []byte {
+	if v.old() {
+		return appendPacket(b, TypeConnack, []byte{0, returnCode(c.Reason)})
+	}
 	var properties []byte
 	if !c.Reason.Failed() {
 		properties = binary.BigEndian.AppendUint32([]byte{
-			sessionExpiry, 0, 0, 0, 0, maximumQoS, 1, retainAvailable, 0,
-			subscriptionIDsAvailable, 0, maximumPacketSize,
+			sessionExpiry, 0, 0, 0, 0, maximumQoS, 1, subscriptionIDsAvailable, 0, maximumPacketSize,
 		}, MaxPacketBytes)
 	}
 	if c.KeepAliveSeconds != 0 {
@@ -103,15 +102,6 @@ func AppendConnack(b []byte, c Connack) []byte {
 		properties = appendString(append(properties, assignedClientID), c.AssignedClientID)
 	}
 	return appendPacket(b, TypeConnack, appendSized([]byte{0, byte(c.Reason)}, properties))
-}
-
-// AppendRefusal appends the CONNACK that refuses c, in a form that a client of MQTT 3 can read too.
-func AppendRefusal(b []byte, c Connect, reason Reason) []byte {
-	if reason == UnsupportedVersion && c.Version < version {
-		const unacceptableProtocolVersion = 1
-		return appendPacket(b, TypeConnack, []byte{0, unacceptableProtocolVersion})
-	}
-	return AppendConnack(b, Connack{Reason: reason})
 }
 
 // ParseConnack parses a CONNACK.

@@ -42,15 +42,15 @@ var samples = []struct {
 	value   any
 }{
 	{AppendConnect(nil, sampleConnect), sampleConnect},
-	{AppendConnack(nil, Connack{KeepAliveSeconds: 30, AssignedClientID: "x"}), Connack{KeepAliveSeconds: 30}},
-	{AppendConnack(nil, Connack{Reason: ServerBusy}), Connack{Reason: ServerBusy}},
-	{AppendPublish(nil, "a/b", 0, []byte("x")), Publish{[]byte("a/b"), 0, []byte("x")}},
-	{AppendPublish(nil, "a/b", 7, make([]byte, 300)), Publish{[]byte("a/b"), 7, make([]byte, 300)}},
+	{V5.AppendConnack(nil, Connack{KeepAliveSeconds: 30, AssignedClientID: "x"}), Connack{KeepAliveSeconds: 30}},
+	{V5.AppendConnack(nil, Connack{Reason: ServerBusy}), Connack{Reason: ServerBusy}},
+	{V5.AppendPublish(nil, "a/b", 0, []byte("x")), Publish{[]byte("a/b"), 0, []byte("x")}},
+	{V5.AppendPublish(nil, "a/b", 7, make([]byte, 300)), Publish{[]byte("a/b"), 7, make([]byte, 300)}},
 	{[]byte{0x30, 12, 0, 1, 'a', 7, userProperty, 0, 1, 'k', 0, 1, 'v', 'x'}, Publish{[]byte("a"), 0, []byte("x")}},
 	{AppendSubscribe(nil, 3, "a/#"), Subscribe{3, [][]byte{[]byte("a/#")}}},
 	{[]byte{0xa2, 6, 0, 3, 0, 0, 1, 'a'}, Subscribe{3, [][]byte{[]byte("a")}}},
-	{AppendSuback(nil, TypeSubscribe, 3, []Reason{NotAuthorized}), NotAuthorized},
-	{AppendDisconnect(nil, SessionTakenOver), SessionTakenOver},
+	{V5.AppendSuback(nil, TypeSubscribe, 3, []Reason{NotAuthorized}), NotAuthorized},
+	{V5.AppendDisconnect(nil, SessionTakenOver), SessionTakenOver},
 	{AppendEmpty(nil, TypeDisconnect), Success},
 }
 
@@ -79,7 +79,7 @@ func TestWhatTheStandardForbidsIsRefused(t *testing.T) {
 		"a padded length":          {[]byte{0xc0, 0x80, 0}, MalformedPacket},
 		"a length past the limit":  {[]byte{0x30, 0xff, 0x7f}, PacketTooLarge},
 		"reserved flags":           {[]byte{0x80, 0}, MalformedPacket},
-		"MQTT 3.1.1":               {connect(4, 2, 0, 0, 0, 0), UnsupportedVersion},
+		"MQTT 6":                   {connect(6, 2, 0, 0, 0, 0), UnsupportedVersion},
 		"the reserved connect bit": {connect(5, 3, 0, 0, 0, 0, 0), MalformedPacket},
 		"will QoS with no will":    {connect(5, 0x0a, 0, 0, 0, 0, 0), MalformedPacket},
 		"bytes left over":          {connect(5, 2, 0, 0, 0, 0, 0, 0), MalformedPacket},
@@ -90,9 +90,9 @@ func TestWhatTheStandardForbidsIsRefused(t *testing.T) {
 		"QoS 3":                    {[]byte{0x36, 6, 0, 1, 'a', 0, 1, 0}, MalformedPacket},
 		"packet id 0":              {[]byte{0x32, 6, 0, 1, 'a', 0, 0, 0}, ProtocolError},
 		"a duplicate at QoS 0":     {[]byte{0x38, 4, 0, 1, 'a', 0}, MalformedPacket},
-		"a wildcard in a topic":    {AppendPublish(nil, "a/#", 0, nil), TopicNameInvalid},
-		"a null in a topic":        {AppendPublish(nil, "a\x00", 0, nil), MalformedPacket},
-		"bad UTF-8":                {AppendPublish(nil, "\xff", 0, nil), MalformedPacket},
+		"a wildcard in a topic":    {V5.AppendPublish(nil, "a/#", 0, nil), TopicNameInvalid},
+		"a null in a topic":        {V5.AppendPublish(nil, "a\x00", 0, nil), MalformedPacket},
+		"bad UTF-8":                {V5.AppendPublish(nil, "\xff", 0, nil), MalformedPacket},
 		"a topic alias":            {[]byte{0x30, 7, 0, 1, 'a', 3, topicAlias, 0, 1}, TopicAliasInvalid},
 		"no filters":               {[]byte{0x82, 3, 0, 1, 0}, ProtocolError},
 		"reserved options":         {[]byte{0x82, 7, 0, 1, 0, 0, 1, 'a', 0x40}, MalformedPacket},
@@ -105,7 +105,7 @@ func TestWhatTheStandardForbidsIsRefused(t *testing.T) {
 }
 
 func TestParsingAPublishDoesNotAllocate(t *testing.T) {
-	p := whole(t, AppendPublish(nil, "v1/device/up", 1, make([]byte, 60)))
+	p := whole(t, V5.AppendPublish(nil, "v1/device/up", 1, make([]byte, 60)))
 	if allocations := testing.AllocsPerRun(100, func() { _, _ = ParsePublish(p) }); allocations != 0 {
 		t.Errorf("%v allocations", allocations)
 	}
@@ -125,7 +125,7 @@ func FuzzParse(f *testing.F) {
 			}
 			value, err := parse(p)
 			if publish, ok := value.(Publish); ok && err == nil {
-				again, err := ParsePublish(whole(t, AppendPublish(nil, string(publish.Topic), publish.PacketID, publish.Payload)))
+				again, err := ParsePublish(whole(t, V5.AppendPublish(nil, string(publish.Topic), publish.PacketID, publish.Payload)))
 				if err != nil || !reflect.DeepEqual(again, publish) {
 					t.Fatalf("%+v came back as %+v, %v", publish, again, err)
 				}

@@ -1,4 +1,4 @@
-// Package mqtt codes the part of MQTT 5 that devices and gateways speak. It
+// Package mqtt codes the part of MQTT 5 and 3.1.1 that devices and gateways speak. It
 // validates what it reads, refuses a packet by its declared length before any of
 // the body is stored, and parses in place: byte slices alias the input.
 //
@@ -46,7 +46,11 @@ type Packet struct {
 	Type  Type
 	Flags byte
 	Body  []byte
+	// Version is the connection's, for the caller to set before parsing. Zero means 5.
+	Version Version
 }
+
+func (p Packet) reader() reader { return reader{rest: p.Body, version: p.Version} }
 
 // Split returns the packet at the front of b and its size. A size of zero means that more bytes are needed.
 func Split(b []byte) (p Packet, size int, err error) {
@@ -54,7 +58,7 @@ func Split(b []byte) (p Packet, size int, err error) {
 	if err != nil || size == 0 || size > len(b) {
 		return Packet{}, 0, err
 	}
-	return Packet{Type(b[0] >> 4), b[0] & 0x0f, b[header:size]}, size, nil
+	return Packet{Type: Type(b[0] >> 4), Flags: b[0] & 0x0f, Body: b[header:size]}, size, nil
 }
 
 // Each passes the whole packets at the front of b to handle, and returns how many bytes they took.

@@ -60,6 +60,9 @@ type properties struct {
 }
 
 func (r *reader) properties(allowed propertySet) (p properties) {
+	if r.version.old() {
+		return p
+	}
 	list := reader{rest: r.take(r.varint())}
 	for list.more() {
 		id := list.byte()

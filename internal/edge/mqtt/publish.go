@@ -14,22 +14,26 @@ type Publish struct {
 }
 
 // AppendPublish appends a PUBLISH, at QoS 0 if packetID is zero and otherwise at QoS 1.
-func AppendPublish(b []byte, topic string, packetID uint16, payload []byte) []byte {
-	start, length := len(b), 2+len(topic)+1+len(payload)
-	if packetID == 0 {
-		b = appendString(appendHeader(b, TypePublish, length), topic)
-	} else {
-		b = binary.BigEndian.AppendUint16(appendString(appendHeader(b, TypePublish, length+2), topic), packetID)
+func (v Version) AppendPublish(b []byte, topic string, packetID uint16, payload []byte) []byte {
+	var room [3]byte
+	start, heading := len(b), room[:0]
+	if packetID != 0 {
+		heading = binary.BigEndian.AppendUint16(heading, packetID)
+	}
+	heading = v.noProperties(heading)
+	b = appendString(appendHeader(b, TypePublish, 2+len(topic)+len(heading)+len(payload)), topic)
+	if packetID != 0 {
 		b[start] |= 1 << 1
 	}
-	return append(append(b, 0), payload...)
+	return append(append(b, heading...), payload...)
 }
 
-// ParsePublish parses a PUBLISH without allocating.
+// ParsePublish parses a PUBLISH without allocating. Nobody subscribes to reports, so the retain flag means nothing.
 func ParsePublish(p Packet) (Publish, error) {
-	r := reader{rest: p.Body}
-	duplicate, qos, retain := p.Flags&8 != 0, p.Flags>>1&3, p.Flags&1 != 0
-	r.delivery(qos, retain)
+	r := p.reader()
+	duplicate, qos := p.Flags&8 != 0, p.Flags>>1&3
+	r.require(qos < 3, MalformedPacket) // [MQTT-3.3.1-4]
+	r.require(qos < 2, QoSNotSupported)
 	r.require(qos > 0 || !duplicate, MalformedPacket) // [MQTT-3.3.1-2]
 	publish := Publish{Topic: r.topicName()}
 	if qos > 0 {
@@ -40,13 +44,6 @@ func ParsePublish(p Packet) (Publish, error) {
 	return publish, r.finish()
 }
 
-// delivery checks how a message or a will asks to be delivered.
-func (r *reader) delivery(qos byte, retain bool) {
-	r.require(qos < 3, MalformedPacket) // [MQTT-3.3.1-4]
-	r.require(qos < 2, QoSNotSupported)
-	r.require(!retain, RetainNotSupported)
-}
-
 func (r *reader) topicName() []byte {
 	topic := r.text()
 	wild := bytes.IndexByte(topic, '+') >= 0 || bytes.IndexByte(topic, '#') >= 0
@@ -55,6 +52,9 @@ func (r *reader) topicName() []byte {
 }
 
 // AppendPuback appends a PUBACK.
-func AppendPuback(b []byte, packetID uint16, reason Reason) []byte {
+func (v Version) AppendPuback(b []byte, packetID uint16, reason Reason) []byte {
+	if v.old() {
+		return binary.BigEndian.AppendUint16(appendHeader(b, TypePuback, 2), packetID)
+	}
 	return append(binary.BigEndian.AppendUint16(appendHeader(b, TypePuback, 3), packetID), byte(reason))
 }

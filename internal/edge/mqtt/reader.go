@@ -9,6 +9,7 @@ import (
 type reader struct {
 	rest    []byte
 	failure Reason
+	version Version
 }
 
 func (r *reader) more() bool { return len(r.rest) > 0 }

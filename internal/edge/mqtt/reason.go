@@ -27,7 +27,6 @@ const (
 	QuotaExceeded              Reason = 0x97
 	AdministrativeAction       Reason = 0x98
 	PayloadFormatInvalid       Reason = 0x99
-	RetainNotSupported         Reason = 0x9a
 	QoSNotSupported            Reason = 0x9b
 	UseAnotherServer           Reason = 0x9c
 	SubscriptionIDsUnsupported Reason = 0xa1
@@ -54,7 +53,6 @@ var reasonNames = map[Reason]string{
 	QuotaExceeded:              "quota exceeded",
 	AdministrativeAction:       "administrative action",
 	PayloadFormatInvalid:       "payload format invalid",
-	RetainNotSupported:         "retain not supported",
 	QoSNotSupported:            "qos not supported",
 	UseAnotherServer:           "use another server",
 	SubscriptionIDsUnsupported: "subscription identifiers not supported",
@@ -71,8 +69,11 @@ func (r Reason) Error() string {
 	return fmt.Sprintf("reason code %#02x", byte(r))
 }
 
-// AppendDisconnect appends a DISCONNECT.
-func AppendDisconnect(b []byte, reason Reason) []byte {
+// AppendDisconnect appends a server's DISCONNECT, which old versions lack.
+func (v Version) AppendDisconnect(b []byte, reason Reason) []byte {
+	if v.old() {
+		return b
+	}
 	return appendPacket(b, TypeDisconnect, []byte{byte(reason), 0})
 }
 

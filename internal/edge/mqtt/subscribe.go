@@ -16,7 +16,7 @@ func AppendSubscribe(b []byte, packetID uint16, filter string) []byte {
 
 // ParseSubscribe parses a SUBSCRIBE or an UNSUBSCRIBE.
 func ParseSubscribe(p Packet) (Subscribe, error) {
-	r, allowed := reader{rest: p.Body}, propertySet(0)
+	r, allowed := p.reader(), propertySet(0)
 	if p.Type == TypeSubscribe {
 		allowed = subscribeProperties
 	}
@@ -38,10 +38,16 @@ func ParseSubscribe(p Packet) (Subscribe, error) {
 
 // AppendSuback answers a request of the given type with a SUBACK or an
 // UNSUBACK, which has a reason for each filter. Success grants QoS 0.
-func AppendSuback(b []byte, request Type, packetID uint16, reasons []Reason) []byte {
-	body := append(binary.BigEndian.AppendUint16(nil, packetID), 0)
+func (v Version) AppendSuback(b []byte, request Type, packetID uint16, reasons []Reason) []byte {
+	const failure = 0x80 // the only one that old versions have
+	body := v.noProperties(binary.BigEndian.AppendUint16(nil, packetID))
 	for _, reason := range reasons {
-		body = append(body, byte(reason))
+		switch {
+		case !v.old():
+			body = append(body, byte(reason))
+		case request == TypeSubscribe:
+			body = append(body, byte(reason)&failure)
+		}
 	}
 	return appendPacket(b, request+1, body)
 }
