@@ -34,11 +34,22 @@ These use the owner's test rig: twenty 3 kW heat pumps and 30 kW of other load, 
 | In mid-cut, move each restart slot as far as fits, once | At 72 kW, eleven cold homes had no heat for an hour while 15 kW was free. A slot needs room in every minute that it crosses, and the late minutes were full |
 | Also take neighbours' turns for the two neediest slots, wave after wave | All but one then had a turn within the hour. It costs 131 plans for twenty homes, against 70. Chosen |
 | Keep the old slot, and put turns before it | Not built. It would need no room to move, but only by making the slot a fiction |
-| Free a home when the ledger has it caught up | 38.6 kW for a quarter of an hour, with room for 36. A held thermostat runs on to the top of its swing. Half an hour more of turns mended it, and 45 minutes are given |
+| Free a home when the ledger has it caught up | 38.6 kW for a quarter of an hour, with room for 36. A held thermostat runs on to the top of its swing. Half an hour more of turns mended it. An excluded home is given 45 minutes |
 
 My wrong guess was that lowering always fits. A home that loses turns ends colder, and its catching up must fit too. Outside a freeze its plan ends later. In one, only its nearer turns go.
 
+`northmere` at a scale of 0.006 (182 transformers), with no faults, cancelled 75 minutes into its cut. A patched build froze the shards at the cancel, so that the reconciler worked alone. No run broke a promise.
+
+| | Transformers with added overload | Feeder rebound | Recovery |
+|---|---|---|---|
+| With the planner | 0 | 98.7% | 125 min |
+| Alone, freeing homes once they have caught up | 11 | 110.5% | 140 min |
+| Alone, only adding turns and keeping each plan's end. Chosen | 3 | 110.5% | 138 min |
+| The same, and no higher than the load already booked on each transformer | 3 | 110.5% | 137 min |
+
 ## What is still wrong
+
+The reconciler knows no feeder's ceiling, as that table shows.
 
 Derated to 45 kW in a freeze, the street is below its normal draw and no turn fits. Taking the turns away left homes off for hours, so they are now freed a few at a time, up to the no-event peak of about 40 kW.
 Turning their turns into free minutes before trimming them drew 60 kW. Trimming first drew 55 kW, because freed homes run on after the ledger has them caught up. Allowing 90 minutes for that, also for homes that caught up a while ago, gives 40 kW.

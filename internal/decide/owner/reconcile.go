@@ -14,6 +14,8 @@ import (
 const (
 	// wavePatience is how long a transformer's next wave waits for the answers to its last.
 	wavePatience = 15 * protocol.Second
+	// idleReview is how often a transformer is looked at when it waits for nothing but silent devices or more room.
+	idleReview protocol.Minute = 10
 	// plainSigmas is the reserve for error in a forecast that no planner has made.
 	plainSigmas = 3
 )
@@ -95,12 +97,26 @@ func (o *Owner) list(index int32, ordered bool) {
 	o.sections[o.state.Transformers[index].Section].reconcileDue = true
 }
 
-// reviewBacklog runs once a second. Each minute everything listed is due again, since plans lapse and devices fall silent.
+// reviewBacklog runs once a second. Plans lapse and devices return with no command to say so. So a transformer
+// is due again each minute while a reachable device is marked, and otherwise every idleReview.
 func (o *Owner) reviewBacklog() {
-	again := o.reviewedIn != o.now.Minute()
-	o.reviewedIn = o.now.Minute()
+	now := o.now.Minute()
+	again := o.reviewedIn != now
+	o.reviewedIn = now
 	for _, index := range o.backlog {
-		if t := &o.transformers[index]; again || t.due {
+		t := &o.transformers[index]
+		due := t.due
+		if again {
+			t.marked, due = false, due || (now+protocol.Minute(index))%idleReview == 0
+			for i := range t.marks {
+				if o.silent(t.marks[i].Slot) {
+					t.marks[i].since = o.now
+				} else {
+					due = true
+				}
+			}
+		}
+		if due {
 			o.list(index, false)
 		}
 	}

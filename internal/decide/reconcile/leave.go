@@ -35,6 +35,8 @@ type leaver struct {
 	unanswered bool
 	// turnless means that it is let go with no turns: its cut has not begun, or its transformer has none to give.
 	turnless bool
+	// keepsEnd means that it only gets more turns. Homes that were freed as they caught up would cycle in step, and the old ends are staggered.
+	keepsEnd bool
 	// hastened means that its cut is withdrawn already, and only its recovery could be sooner.
 	hastened bool
 }
@@ -100,6 +102,7 @@ func (r *Reconciler) leaver(account int) *leaver {
 	l.owed = r.owes(l, old.Caps, l.From)
 	e := r.State.Event(excess.Event)
 	l.turnless = r.starved || l.owed == 0 || excess.From == 0 && e != nil && r.Now < e.Start
+	l.keepsEnd = !l.turnless && excess.From != 0 && excess.Until == ledger.Never
 	return l
 }
 
@@ -135,7 +138,7 @@ func (r *Reconciler) served(l *leaver) bool { return r.draft.Tried(l.account) !=
 // move needs room in every minute between two slots, and none would be left once the turns were shared out.
 // It returns the neediest of those that wait for room.
 func (r *Reconciler) letGo(leavers []*leaver) (waiting []*leaver) {
-	if !r.starved && r.letAllGo(leavers) {
+	if !r.starved && !slices.ContainsFunc(leavers, func(l *leaver) bool { return l.keepsEnd }) && r.letAllGo(leavers) {
 		return nil
 	}
 	var sharing []*leaver

@@ -128,6 +128,8 @@ func (r *Reconciler) award(c *claim, left budget, from, until protocol.Minute) {
 	switch {
 	case !c.turnless && c.Until == ledger.Never && from < c.old.Restart:
 		return // its slot stays where it is
+	case c.keepsEnd && (caughtUp || c.caps.At(from) == protocol.Free):
+		return
 	case !c.turnless && c.caps.At(from) != protocol.Free && (!caughtUp || c.topped < r.topping(c.leaver)):
 	case c.owing == 0 && (!r.starved || c.owed == 0 || c.topped >= r.topping(c.leaver)):
 		limit, load, draw = protocol.Free, normal, normal
