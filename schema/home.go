@@ -48,8 +48,9 @@ type DeviceState struct {
 	SetpointC  float64       `json:"setpoint_c,omitempty"`
 	StoredKWh  float64       `json:"stored_kwh,omitempty"`
 
-	Held  protocol.Version `json:"held,omitempty" doc:"The last version acknowledged."`
-	Plans []protocol.Plan  `json:"plans,omitempty" doc:"Every plan that it may hold, oldest first."`
+	Held        protocol.Version `json:"held,omitempty" doc:"The last version acknowledged."`
+	Plans       []protocol.Plan  `json:"plans,omitempty" doc:"Every plan that it may hold, oldest first."`
+	PlanUnknown bool             `json:"plan_unknown,omitempty" doc:"After a restore: it may hold a plan that the backup never saw, so the backup's are not shown."`
 
 	CredentialVersion Version `json:"credential_version,omitempty" doc:"Given when one home is read."`
 }

@@ -35,7 +35,10 @@ func (d devices) Authenticate(device, password string) (grant relay.Grant, err e
 		return grant, relay.ErrUnavailable
 	}
 	var expected, enrolled bool
+	var generation uint32
+	var number uint64
 	d.PeekControl(func(s *control.State) {
+		generation = s.Generation()
 		var home grid.Home
 		if home, _, err = s.Directory.Device(device); err == nil {
 			grant.Shard = s.Holder(home.ID)
@@ -43,24 +46,30 @@ func (d devices) Authenticate(device, password string) (grant relay.Grant, err e
 		}
 	})
 	if err != nil {
-		return grant, d.turnAway(device, password, 0)
+		if d.with.Devices.CheckDevice(device, 0, password) {
+			return grant, relay.ErrUnavailable
+		}
+		return grant, d.turnAway(device, password, shard.PasswordNumber(generation, 1))
 	}
-	d.PeekShard(grant.Shard, func(s *shard.State) { grant.Slot, grant.Serial, enrolled = s.Lookup(device) })
+	d.PeekShard(grant.Shard, func(s *shard.State) {
+		grant.Slot, grant.Serial, _ = s.Lookup(device)
+		number, enrolled = s.PasswordNumber(device)
+	})
 	switch {
 	case !enrolled && expected:
 		return grant, relay.ErrUnavailable // it may be on its way to this shard, or to this replica of it
 	case !enrolled:
 		return grant, relay.ErrRefused
-	case !d.with.Devices.CheckDevice(device, grant.Serial, password):
-		return grant, d.turnAway(device, password, grant.Serial+1)
+	case !d.with.Devices.CheckDevice(device, number, password):
+		return grant, d.turnAway(device, password, shard.PasswordNumber(generation, grant.Serial+1))
 	}
 	return grant, nil
 }
 
 // turnAway answers a login that this replica cannot accept. A password with a serial that it has yet to hear
 // of was issued by this cluster all the same, so the device is to try again, where a refusal would make it stop.
-func (d devices) turnAway(device, password string, unheard uint32) error {
-	for ahead := range uint32(serialsAhead) {
+func (d devices) turnAway(device, password string, unheard uint64) error {
+	for ahead := range uint64(serialsAhead) {
 		if d.with.Devices.CheckDevice(device, unheard+ahead, password) {
 			return relay.ErrUnavailable
 		}

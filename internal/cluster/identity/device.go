@@ -6,6 +6,7 @@ import (
 	"crypto/sha256"
 	"encoding/binary"
 	"encoding/hex"
+	"math"
 )
 
 // Secret is the key from which a cluster derives its devices' passwords. Only servers hold it.
@@ -19,14 +20,17 @@ func NewSecret() Secret {
 }
 
 // DevicePassword returns a device's MQTT password: 128 bits, in hexadecimal.
-// Raising the serial revokes it, so no password is ever stored.
-func (s Secret) DevicePassword(device string, serial uint32) string {
-	mac := hmac.New(sha256.New, s[:])
-	mac.Write(append(binary.BigEndian.AppendUint32([]byte("device password"), serial), device...))
+// Changing its number revokes it, so no password is ever stored.
+func (s Secret) DevicePassword(device string, number uint64) string {
+	mac, prefix := hmac.New(sha256.New, s[:]), binary.BigEndian.AppendUint32([]byte("device password"), uint32(number))
+	if number > math.MaxUint32 {
+		prefix = binary.BigEndian.AppendUint64([]byte("password after a restore"), number)
+	}
+	mac.Write(append(prefix, device...))
 	return hex.EncodeToString(mac.Sum(nil)[:16])
 }
 
-// CheckDevice reports, in constant time, whether password is the device's at that serial.
-func (s Secret) CheckDevice(device string, serial uint32, password string) bool {
-	return hmac.Equal([]byte(password), []byte(s.DevicePassword(device, serial)))
+// CheckDevice reports, in constant time, whether password is the device's with that number.
+func (s Secret) CheckDevice(device string, number uint64, password string) bool {
+	return hmac.Equal([]byte(password), []byte(s.DevicePassword(device, number)))
 }

@@ -101,7 +101,7 @@ func (o *Owner) countEvent(e *shard.Event, t int32, live bool, status *schema.Ev
 	homes.Overriding += count(e.Overrode.Has)
 	accounts := o.state.Transformers[t].Ledger.Accounts
 	for i := range accounts {
-		if a := &accounts[i]; !a.Departed && e.Armed.Has(a.Slot) && o.contacts[a.Slot].offered == nil {
+		if a := &accounts[i]; !a.Departed && e.Armed.Has(a.Slot) && !o.planUnknown(a.Slot) && o.contacts[a.Slot].offered == nil {
 			status.Devices.Current++
 		}
 	}
@@ -111,6 +111,9 @@ func (o *Owner) countEvent(e *shard.Event, t int32, live bool, status *schema.Ev
 	homes.Silent += count(o.silent)
 	homes.AtFloor += count(func(slot grid.Slot) bool { return o.models.Latest(slot).Mode == protocol.ModeFloor })
 	homes.Held += count(func(slot grid.Slot) bool {
+		if o.planUnknown(slot) {
+			return o.models.Latest(slot).Mode == protocol.ModePlan
+		}
 		plan := o.held(slot)
 		return plan != nil && plan.End() > now && o.state.Devices[slot].OverriddenUntil <= now
 	})
@@ -231,12 +234,23 @@ func (o *Owner) deviceView(account *ledger.Account) schema.DeviceState {
 			view.IndoorC, view.SetpointC = latest.Indoor.C(), latest.Setpoint.C()
 		}
 	}
+	if view.PlanUnknown = o.planUnknown(account.Slot); view.PlanUnknown {
+		view.Held = 0
+	}
 	for _, plan := range account.Plans {
+		if view.PlanUnknown && plan.Version.Generation() < o.state.Generation {
+			continue
+		}
 		if account.Plan(plan.Version) != nil { // a reserved plan must not leave the server by this door either
 			view.Plans = append(view.Plans, *plan)
 		}
 	}
 	return view
+}
+
+// planUnknown reports whether a restore has left it open which plan a device holds.
+func (o *Owner) planUnknown(slot grid.Slot) bool {
+	return o.state.Devices[slot].UnsureUntil > o.now.Minute()
 }
 
 // timeOf returns the start of a minute, or the zero time for minute zero.

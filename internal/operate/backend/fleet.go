@@ -111,19 +111,19 @@ func (b *Backend) Credentials(ctx context.Context, request schema.CredentialsReq
 		}
 		b.Host.PeekControl(func(s *control.State) { devices = s.Directory.DevicesIn(reach) })
 	}
-	serials, err := b.serials(ctx, devices)
+	numbers, err := b.passwordNumbers(ctx, devices)
 	for i := 0; err == nil && i < len(devices); i++ {
-		err = yield(b.credential(devices[i], serials[i]))
+		err = yield(b.credential(devices[i], numbers[i]))
 	}
 	return err
 }
 
-func (b *Backend) credential(device string, serial uint32) schema.Credential {
-	return schema.Credential{Device: device, Password: b.deviceSecret().DevicePassword(device, serial)}
+func (b *Backend) credential(device string, number uint64) schema.Credential {
+	return schema.Credential{Device: device, Password: b.deviceSecret().DevicePassword(device, number)}
 }
 
-// serials returns the devices' credential serials, with every acknowledged import and revocation in them.
-func (b *Backend) serials(ctx context.Context, devices []string) ([]uint32, error) {
+// passwordNumbers returns the devices' password numbers, with every acknowledged import and revocation in them.
+func (b *Backend) passwordNumbers(ctx context.Context, devices []string) ([]uint64, error) {
 	if err := b.awaitDelivery(ctx); err != nil {
 		return nil, err
 	}
@@ -143,24 +143,24 @@ func (b *Backend) serials(ctx context.Context, devices []string) ([]uint32, erro
 	if err = errors.Join(err, b.syncShards(ctx, shards)); err != nil {
 		return nil, err
 	}
-	serials := make([]uint32, len(devices))
+	numbers := make([]uint64, len(devices))
 	var missing []int
 	for _, id := range shards {
 		b.Host.PeekShard(id, func(s *shard.State) {
 			for _, i := range positions[id] {
 				var enrolled bool
-				if _, serials[i], enrolled = s.Lookup(devices[i]); !enrolled {
+				if numbers[i], enrolled = s.PasswordNumber(devices[i]); !enrolled {
 					missing = append(missing, i)
 				}
 			}
 		})
 	}
 	for _, i := range missing { // its home may have set out for another shard meanwhile
-		if serials[i], err = b.serial(ctx, devices[i]); err != nil {
+		if numbers[i], err = b.passwordNumber(ctx, devices[i]); err != nil {
 			return nil, err
 		}
 	}
-	return serials, nil
+	return numbers, nil
 }
 
 // RevokeDevice implements api.Fleet.
@@ -173,12 +173,12 @@ func (b *Backend) ResetDevice(ctx context.Context, by, device string) (schema.Cr
 	if err := b.revoke(ctx, by, device, true); err != nil {
 		return schema.Credential{}, err
 	}
-	serial, err := b.serial(ctx, device)
-	return b.credential(device, serial), err
+	number, err := b.passwordNumber(ctx, device)
+	return b.credential(device, number), err
 }
 
-// serial returns one device's credential serial, without waiting for other homes' changes.
-func (b *Backend) serial(ctx context.Context, device string) (serial uint32, err error) {
+// passwordNumber returns one device's password number, without waiting for other homes' changes.
+func (b *Backend) passwordNumber(ctx context.Context, device string) (number uint64, err error) {
 	home, err := peek(b, func(s *control.State) (grid.Home, error) {
 		home, _, err := s.Directory.Device(device)
 		return home, err
@@ -191,12 +191,12 @@ func (b *Backend) serial(ctx context.Context, device string) (serial uint32, err
 			return err
 		}
 		var enrolled bool
-		if b.Host.PeekShard(holder, func(s *shard.State) { _, serial, enrolled = s.Lookup(device) }); !enrolled {
+		if b.Host.PeekShard(holder, func(s *shard.State) { number, enrolled = s.PasswordNumber(device) }); !enrolled {
 			return schema.Errorf(schema.NotFound, "device %q is not enrolled any more", device)
 		}
 		return nil
 	})
-	return serial, err
+	return number, err
 }
 
 // revoke answers only once the old password is of no more use.

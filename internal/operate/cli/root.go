@@ -55,7 +55,7 @@ func newRoot() *cobra.Command {
 		newClusterCommand(), newCredentialCommand(), newFleetCommand(), newOperatorCommand(), newSettingsCommand(),
 	)
 	addGroup(root, "Running servers:",
-		newDevCommand(), newGatewayCommand(), newInitCommand(), newJoinCommand(), newRestoreCommand(),
+		newBackupCommand(), newDevCommand(), newGatewayCommand(), newInitCommand(), newJoinCommand(), newRestoreCommand(),
 		newServerCommand(),
 	)
 	addGroup(root, "Simulation and testing:",

@@ -122,6 +122,9 @@ func (s *session) writeDevices(p page, devices []schema.DeviceState) {
 }
 
 func (s *session) turns(device schema.DeviceState) string {
+	if device.PlanUnknown {
+		return "unknown since the restore"
+	}
 	if len(device.Plans) == 0 {
 		return "no plan"
 	}

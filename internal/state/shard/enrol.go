@@ -250,7 +250,7 @@ func (r *Revoke) apply(a *applier) error {
 	if r.Serial != 0 && r.Serial <= d.Serial {
 		return nil
 	}
-	d.Serial = max(r.Serial, d.Serial+1)
+	d.Serial, d.RevokedIn = max(r.Serial, d.Serial+1), a.Generation
 	a.result.Revoked = append(a.result.Revoked, slot)
 	if r.Reset {
 		d.NoteMarks, d.OverriddenUntil = NoteMarks{}, 0

@@ -136,7 +136,9 @@ type Device struct {
 // Papers is what goes with a device wherever it is enrolled.
 type Papers struct {
 	// Serial goes into its password. Raising it revokes the old one.
-	Serial    uint32 `wire:"1"`
+	Serial uint32 `wire:"1"`
+	// RevokedIn is the generation in which that last happened. It goes into the password too, since a restore takes serials back.
+	RevokedIn uint32 `wire:"90"`
 	NoteMarks `wire:"2"`
 	// OverriddenUntil is when its latest override ends.
 	OverriddenUntil protocol.Minute `wire:"3"`
@@ -211,6 +213,18 @@ func (s *State) afterDecode() {
 			}
 		}
 	}
+}
+
+// PasswordNumber returns what a password is derived from.
+func PasswordNumber(generation, serial uint32) uint64 { return uint64(generation)<<32 | uint64(serial) }
+
+// PasswordNumber returns that of a device that may connect.
+func (s *State) PasswordNumber(device string) (number uint64, ok bool) {
+	slot, serial, ok := s.Lookup(device)
+	if !ok {
+		return 0, false
+	}
+	return PasswordNumber(s.Devices[slot].RevokedIn, serial), true
 }
 
 // Lookup returns the slot and credential serial of a device that may connect.

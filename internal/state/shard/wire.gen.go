@@ -1422,6 +1422,9 @@ func (m *Papers) WriteWire(w *wire.Writer) {
 		m.Recall.WriteWire(w)
 		w.Leave(61, at)
 	}
+	if m.RevokedIn != 0 {
+		w.Uint(90, uint64(m.RevokedIn))
+	}
 }
 
 // ReadWire is for package wire.
@@ -1453,6 +1456,8 @@ func (m *Papers) ReadWire(r *wire.Reader) {
 			end := r.Enter()
 			m.Recall.ReadWire(r)
 			r.Leave(end)
+		case 90:
+			wire.ReadUint(r, &m.RevokedIn)
 		default:
 			r.Skip()
 		}
@@ -1470,6 +1475,7 @@ func (m *Papers) ClearWire() {
 	wire.Zero(&m.Served)
 	wire.Zero(&m.ReleasedUntil)
 	m.Recall.ClearWire()
+	wire.Zero(&m.RevokedIn)
 }
 
 // WriteWire is for package wire.

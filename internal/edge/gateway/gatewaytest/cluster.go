@@ -23,7 +23,7 @@ func DeviceID(n int) string { return "device-" + strconv.Itoa(n) }
 
 // Password returns a device's password at a serial. The secret is all zeros.
 func Password(n int, serial uint32) string {
-	return identity.Secret{}.DevicePassword(DeviceID(n), serial)
+	return identity.Secret{}.DevicePassword(DeviceID(n), uint64(serial))
 }
 
 // Route returns where device number n lives.

@@ -31,7 +31,7 @@ export async function home(query, id) {
       Heard: device => age(device.last_report),
       '#Power': device => kw(device.power_kw),
       '#Reading': reading,
-      '#Restart slot': device => clock((device.plans?.at(-1)?.restart ?? 0) * minuteMs),
+      '#Restart slot': device => device.plan_unknown ? 'unknown since the restore' : clock((device.plans?.at(-1)?.restart ?? 0) * minuteMs),
     }, 'No devices are enrolled.')),
     enrolment(home),
     panel(event ? `Its story in event ${event}` : 'Its story',
