@@ -140,10 +140,10 @@ func (h *Host) awaitTrust(ctx context.Context) error {
 	return nil
 }
 
-// hearDevice lets a report bear witness to the time.
+// hearDevice lets a report bear witness to the time, before the owner answers it.
 func (g *Shard) hearDevice(slot grid.Slot, report *protocol.Report) {
-	if k := g.host.with.Keeper; k != nil {
-		k.HearDevice(uint32(slot)+7*uint32(g.id), report.At)
+	if k := g.host.with.Keeper; k != nil && k.HearDevice(uint32(slot)+7*uint32(g.id), report.At) {
+		g.owner.TrustClock(false)
 	}
 }
 

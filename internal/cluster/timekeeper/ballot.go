@@ -15,11 +15,15 @@ const (
 	// hearing is how long devices get to speak, if enough do not speak sooner.
 	hearing       = 30 * protocol.Second
 	enoughDevices = 8
+	// promptWithin is how near the truth the promptest reports are.
+	promptWithin = 10 * protocol.Second
 	// probation is how long all the wall clocks must stand against devices or the log, before they win. They must
 	// be able to: both only repeat what the cluster once believed, and it may have been founded on a wrong clock.
 	probation = 15 * protocol.OneMinute
-	// contradiction is how far the devices must be from a time to speak against it.
-	contradiction = 5 * protocol.OneMinute
+	// longProbation is for going back past what the log says has surely come. What is then recorded would look old.
+	longProbation = 24 * protocol.Hour
+	// slack covers the delays in what devices and the log say.
+	slack = 5 * protocol.OneMinute
 	// routineGap is the most that an ordinary restart leaves unproven, since the log records the time hourly.
 	routineGap = 2 * protocol.Hour
 	// provenAfter is how long a gap that no witness speaks for must stand, with no restart of all servers.
@@ -60,7 +64,7 @@ func (k *Keeper) newBallot(last *verdict, peers []Peer, servers int, log Log) *b
 		read := p.Asked + margin
 		wall := estimate{epoch(p.Wall) - read, margin}
 		if b.walls = append(b.walls, wall); p.Kept != 0 {
-			b.kept = append(b.kept, timeline{estimate{epoch(p.Kept) - read, margin + time.Duration(p.Margin)}, time.Duration(p.Unproven), p.Echoed})
+			b.kept = append(b.kept, timeline{estimate{epoch(p.Kept) - read, margin}, time.Duration(p.Unproven), p.Echoed})
 			b.theirs = append(b.theirs, wall)
 		}
 		b.hear(p.Reading, read)
@@ -129,15 +133,22 @@ func (b *ballot) count() verdict {
 		return v
 	}
 	v.estimate = b.trim(v.estimate)
-	witnessed := b.devices.bearsOut(v.epoch) || b.meters.bearsOut(v.epoch)
-	if b.provenByStanding(v.timeline) || b.meters.bearsOut(v.epoch) || v.unproven == 0 {
-		v.unproven, v.echoed = 0, v.echoed && !b.devices.bearsOut(v.epoch)
+	// Timers alone are not enough, since all may have stood still.
+	witnessed := b.devices.bearsOut(v.epoch) || b.meters.bearsOut(v.epoch) || b.wallsFor(estimate{v.epoch, b.real(slack)}) > 0
+	switch {
+	case b.provenByStanding(v.timeline), b.meters.bearsOut(v.epoch) && b.devices.bearsOut(v.epoch):
+		v.unproven = 0
+	case b.meters.bearsOut(v.epoch):
+		v.unproven = min(v.unproven, b.real(meterDelay))
 	}
+	v.echoed = v.echoed && (v.unproven > 0 || !b.devices.bearsOut(v.epoch))
 	dissent := len(b.kept) - b.keptBy(v.estimate)
 	if b.last.set && !b.agree(b.last.estimate, v.estimate) {
 		dissent-- // its own former time
 	}
-	v.trusted = dissent <= b.keptBy(v.estimate) && (witnessed || b.wallsFor(v.estimate) > 0) && v.margin <= b.real(protocol.ClockTolerance)
+	// The first devices to return after a start on wall clocks alone are too few to deny it, and must not be misled meanwhile.
+	v.wary = v.unproven > 0 && !v.echoed && !b.devices.bearsOut(v.epoch) && b.busy(v.epoch-v.unproven)
+	v.trusted = (!v.wary || len(b.devices.times) == 0) && dissent <= b.keptBy(v.estimate) && witnessed && v.margin <= b.real(protocol.ClockTolerance)
 	return v
 }
 
@@ -166,8 +177,7 @@ func (b *ballot) running() (timeline, bool) {
 // They cannot deny a proven time, so a fleet with bad clocks or long delays stops nothing.
 func (b *ballot) denied(t timeline) bool {
 	theirs, agreed := b.devices.consensus()
-	slack := b.real(contradiction)
-	return agreed && !t.echoed && t.unproven > slack && (theirs-t.epoch).Abs() > slack && theirs > t.epoch-t.unproven-slack
+	return agreed && !t.echoed && t.unproven > 0 && !b.devices.bearsOut(t.epoch) && theirs > t.epoch-t.unproven-b.real(slack)
 }
 
 // stood returns for how long a wall time has been waiting to be believed.
@@ -188,7 +198,6 @@ func (b *ballot) busy(e epoch) bool { return b.log.Busy(b.read(e)) }
 
 // challenge returns the running time, or a wall time that has earned its place.
 func (b *ballot) challenge(running timeline) timeline {
-	devicesPrefer := func(wall estimate) bool { return b.devices.prefers(wall.epoch, running.epoch) }
 	wall, found := b.bestWall(func(wall estimate) bool { return !b.agree(wall, running.estimate) && b.majorityHas(wall) })
 	if !found {
 		b.challenger = 0
@@ -196,19 +205,28 @@ func (b *ballot) challenge(running timeline) timeline {
 	}
 	waited, step := b.stood(wall), wall.epoch-running.epoch
 	jumped := timeline{wall, max(0, running.unproven+step), running.echoed || b.devices.prefers(running.epoch, wall.epoch)}
+	// A burst of late reports can favour a clock that is a little behind, but not for long.
+	if waited == 0 || !b.prompt(wall) || b.prompt(running.estimate) {
+		b.favoured = b.timer
+	}
+	devicesPrefer := b.devices.prefers(wall.epoch, running.epoch) || b.timer-b.favoured >= max(b.real(hearing), quarantine)
 	switch {
 	case waited < quarantine:
-	case devicesPrefer(wall) && !running.echoed:
-		return timeline{estimate: wall} // the timers stood still
+	case devicesPrefer && !running.echoed && !b.echoesLog():
+		return timeline{estimate: wall} // the timers stood still, or the cluster started on a clock that was a little off
 	case b.busy(running.epoch), b.meters.prefers(running.epoch, wall.epoch):
 		// Plans in force were written in the running time, whether or not it is right.
 	case step < 0 && running.unproven+step >= -b.real(protocol.ClockTolerance)-wall.margin:
 		return jumped // the clocks take back a gap that rested on their word alone
 	case b.wallsFor(wall) < len(b.walls) || !b.devicesHeard(waited):
-	case b.meters.prefers(wall.epoch, running.epoch), devicesPrefer(wall), waited >= b.real(probation):
+	case b.meters.prefers(wall.epoch, running.epoch), devicesPrefer:
 		return jumped
-	case !b.devices.bearsOut(running.epoch) && (step > 0 || !b.log.Events):
-		return jumped // only the timers are against it
+	case b.log.Events && running.unproven+step < -b.real(routineGap):
+		if waited >= b.real(longProbation) {
+			return jumped
+		}
+	case waited >= b.real(probation), !b.devices.bearsOut(running.epoch):
+		return jumped
 	}
 	return running
 }
@@ -220,41 +238,58 @@ func (b *ballot) start() (_ timeline, set bool) {
 		if !logged {
 			return timeline{estimate: e}
 		}
-		return timeline{estimate: e, unproven: max(0, e.epoch-floor)}
+		return timeline{estimate: e, unproven: max(b.real(protocol.ClockTolerance), e.epoch-floor)}
 	}
-	recorded, _ := b.logged(b.log.At)
 	theirs, agreed := b.devices.consensus()
-	// If the log's last time was itself unproven, devices that are as late may have had it from this cluster.
-	echoed := logged && recorded-floor > b.real(routineGap) && (!agreed || theirs > recorded-b.real(contradiction))
-
-	wall, found := b.bestWall(func(wall estimate) bool { return b.meters.bearsOut(wall.epoch) && b.majorityHas(wall) })
-	if !found && !echoed {
-		wall, found = b.bestWall(func(wall estimate) bool { return b.devices.bearsOut(wall.epoch) })
-	}
-	if found && b.quorum {
-		return timeline{estimate: wall, echoed: echoed}, true
+	echoed := b.echoesLog()
+	if wall, found := b.wallNearest(); found && b.quorum && !echoed {
+		return timeline{estimate: wall}, true
 	}
 
-	wall, found = b.bestWall(b.majorityHas)
+	wall, found := b.bestWall(func(wall estimate) bool { return b.quorum && b.meters.bearsOut(wall.epoch) })
+	metered := found
+	if !found {
+		wall, found = b.bestWall(b.majorityHas)
+	}
 	if !found {
 		wall = b.walls[0]
 	}
 	proposed, waited := since(wall), b.stood(wall)
 	proposed.echoed = echoed
-	slack := b.real(contradiction)
 	switch {
-	case agreed && !echoed && (theirs-wall.epoch).Abs() > slack && (!logged || theirs > floor-slack):
-		if proposed.echoed = true; !found || waited < b.real(probation) || b.busy(theirs) || b.meters.prefers(theirs, wall.epoch) {
+	case agreed && !echoed && !b.devices.bearsOut(wall.epoch) && (!logged || theirs > floor-b.real(slack)):
+		proposed.echoed = true
+		if !found || waited < b.real(probation) || b.busy(theirs) || b.meters.prefers(theirs, wall.epoch) {
 			return b.guess(since(estimate{epoch: theirs})), false
 		}
-	case logged && b.log.Events && wall.epoch < floor-slack:
-		if !found || waited < b.real(probation) {
-			return b.guess(timeline{estimate: estimate{epoch: floor}}), false
+	case logged && b.log.Events && !metered && wall.epoch < floor-b.real(slack):
+		if !found || waited < b.real(longProbation) {
+			return timeline{estimate: estimate{epoch: floor + waited}}, false
 		}
-	case !found, logged && b.log.Busy(b.log.At) && !b.devicesHeard(waited):
+	case !found, logged && (b.log.Busy(b.log.At) || b.log.Busy(b.log.Passed)) && !b.devicesHeard(waited):
 		return proposed, false
 	}
 	return proposed, true
+}
+
+// echoesLog reports whether the log's last time was far from proven, and the devices are late enough to have had it from this cluster.
+func (b *ballot) echoesLog() bool {
+	recorded, logged := b.logged(b.log.At)
+	theirs, agreed := b.devices.consensus()
+	return logged && agreed && b.log.At.Sub(b.log.Passed) > routineGap && theirs > recorded-b.real(slack)
+}
+
+// prompt reports whether a clock is as near to the least delayed devices' as a right one would be.
+func (b *ballot) prompt(e estimate) bool {
+	return b.devices.bearsOut(e.epoch) && (e.epoch-b.devices.promptest()).Abs() <= b.real(promptWithin)+e.margin
+}
+
+// wallNearest returns the wall time that the devices bear out best. Where they cannot tell two apart, it is the one that more servers have.
+func (b *ballot) wallNearest() (estimate, bool) {
+	if wall, found := b.bestWall(b.prompt); found {
+		return wall, true
+	}
+	return b.bestWall(func(wall estimate) bool { return b.devices.bearsOut(wall.epoch) })
 }
 
 // logged returns a clock that would read a time from the log now. A simulation's has none until it runs.
@@ -265,8 +300,8 @@ func (b *ballot) logged(at protocol.Instant) (epoch, bool) {
 
 // guess keeps the last guess while a new one is near it, so that the time runs evenly.
 func (b *ballot) guess(t timeline) timeline {
-	if ahead := b.last.epoch - t.epoch; ahead > -b.real(earlyBy) && ahead < b.real(probation) {
-		t.epoch, t.unproven = b.last.epoch, max(0, t.unproven+ahead)
+	if ahead := b.last.epoch - t.epoch; ahead > -b.real(earlyBy) && ahead < b.real(deviceDelay) {
+		t.epoch, t.unproven = b.last.epoch, t.unproven+max(0, ahead)
 	}
 	return t
 }
@@ -277,7 +312,7 @@ func (b *ballot) trim(e estimate) estimate {
 		return b.walls[0]
 	}
 	for i, t := range b.kept {
-		if b.agree(t.estimate, e) && b.agree(b.theirs[i], e) && (t.margin < e.margin || (t.epoch-e.epoch).Abs() > t.margin+e.margin) {
+		if drifted := b.agree(b.theirs[i], e) && (t.epoch-e.epoch).Abs() > t.margin+e.margin; b.agree(t.estimate, e) && (drifted || t.margin < e.margin) {
 			e = t.estimate
 		}
 	}

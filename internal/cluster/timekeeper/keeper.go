@@ -42,6 +42,8 @@ type Keeper struct {
 	// challenger is the wall time that has been waiting to be believed since the timer read challenged.
 	challenger epoch
 	challenged time.Duration
+	// favoured is since when the promptest devices have been nearer to it.
+	favoured time.Duration
 	// setAt is the timer's reading when the time last leapt.
 	setAt time.Duration
 }
@@ -51,6 +53,8 @@ type verdict struct {
 	timeline
 	// set is false while the timeline is only the best guess.
 	set, trusted bool
+	// wary means that plans may be in force, and no witness has yet spoken for the time.
+	wary bool
 	// wall is this server's wall clock at the vote.
 	wall  epoch
 	jumps uint64
@@ -117,7 +121,7 @@ func (k *Keeper) Unproven() protocol.Millis {
 // jumped since the last vote may mean that the timer stood still, so it ends the trust until the next.
 func (k *Keeper) Trusted() bool {
 	v := k.verdict.Load()
-	return v.trusted && !k.jumpedSince(v)
+	return v.trusted && !k.jumpedSince(v) && (!v.wary || !k.witnesses.spoke.Load())
 }
 
 func (k *Keeper) jumpedSince(v *verdict) bool {
@@ -135,9 +139,8 @@ func (k *Keeper) Jumps() uint64 { return k.verdict.Load().jumps }
 // Reading is what a server tells the others of the time. Its moments are nanoseconds from 1970, on the machines' time.
 type Reading struct {
 	Wall int64 `wire:"1"`
-	// Kept is zero while the server has only a guess. The next three describe it as a timeline does.
+	// Kept is zero while the server has only a guess. The next two describe it as a timeline does.
 	Kept     int64 `wire:"2"`
-	Margin   int64 `wire:"3"`
 	Unproven int64 `wire:"4"`
 	Echoed   bool  `wire:"5"`
 	// Devices and Meters are what a few of each have lately said the time is, carried forward. Clockless devices said none.
@@ -151,7 +154,7 @@ func (k *Keeper) Reading() *Reading {
 	v, wall, timer := k.verdict.Load(), k.wall(), k.machine.Timer()
 	r := &Reading{Wall: int64(wall + timer)}
 	if v.set {
-		r.Kept, r.Margin, r.Unproven, r.Echoed = int64(v.epoch+timer), int64(v.margin), int64(v.unproven), v.echoed
+		r.Kept, r.Unproven, r.Echoed = int64(v.epoch+timer), int64(v.unproven), v.echoed
 	}
 	if !k.jumpedSince(v) {
 		k.witnesses.testify(r, timer, k.machine.Calendar())
@@ -184,6 +187,7 @@ func (k *Keeper) Vote(peers []Peer, servers int, log Log) {
 	if k.jumpedSince(last) {
 		k.witnesses.forget() // the timer by which they were dated may have stood still
 	}
+	k.witnesses.spoke.Store(false)
 	b := k.newBallot(last, peers, servers, log)
 	next := b.count()
 	if next.jumps = last.jumps; (next.epoch - last.epoch).Abs() > b.real(protocol.OneMinute) {

@@ -21,9 +21,6 @@ func (m *Reading) WriteWire(w *wire.Writer) {
 	if m.Kept != 0 {
 		w.Int(2, int64(m.Kept))
 	}
-	if m.Margin != 0 {
-		w.Int(3, int64(m.Margin))
-	}
 	if m.Unproven != 0 {
 		w.Int(4, int64(m.Unproven))
 	}
@@ -57,8 +54,6 @@ func (m *Reading) ReadWire(r *wire.Reader) {
 			wire.ReadInt(r, &m.Wall)
 		case 2:
 			wire.ReadInt(r, &m.Kept)
-		case 3:
-			wire.ReadInt(r, &m.Margin)
 		case 4:
 			wire.ReadInt(r, &m.Unproven)
 		case 5:
@@ -85,7 +80,6 @@ func (m *Reading) ReadWire(r *wire.Reader) {
 func (m *Reading) ClearWire() {
 	wire.Zero(&m.Wall)
 	wire.Zero(&m.Kept)
-	wire.Zero(&m.Margin)
 	wire.Zero(&m.Unproven)
 	wire.Zero(&m.Echoed)
 	wire.Zero(&m.Devices)

@@ -3,6 +3,7 @@ package timekeeper
 import (
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"northmere.example/rebound/internal/base/clock"
@@ -39,11 +40,18 @@ type word struct {
 type witnesses struct {
 	mu              sync.Mutex
 	devices, meters [seats]word
+	// spoke means that a device has given a time since the last vote, which was wary.
+	spoke atomic.Bool
 }
 
 // HearDevice takes the time in a report, which is zero if the device has no clock. who is any number that stays the device's.
-func (k *Keeper) HearDevice(who uint32, at protocol.Instant) {
+// It reports whether that has ended the trust until the next vote.
+func (k *Keeper) HearDevice(who uint32, at protocol.Instant) (doubt bool) {
 	k.witnesses.hear(&k.witnesses.devices[who%seats], at, k.machine.Timer())
+	if doubt = at != 0 && k.verdict.Load().wary; doubt {
+		k.witnesses.spoke.Store(true)
+	}
+	return doubt
 }
 
 // HearMeter takes the time at which a meter's reading ended.
@@ -116,3 +124,6 @@ func (t testimony) consensus() (epoch, bool) {
 	median := slices.Sorted(slices.Values(t.times))[len(t.times)/2]
 	return median, t.bearsOut(median)
 }
+
+// promptest returns the time of the witnesses that were least delayed, leaving out a few whose clocks may be ahead. There must be some.
+func (t testimony) promptest() epoch { return slices.Sorted(slices.Values(t.times))[len(t.times)*3/4] }

@@ -183,7 +183,9 @@ func (o *Owner) Tick(now protocol.Instant) (more bool) {
 		o.reviewBacklog()
 		o.upkeep()
 	}
-	return o.reconcile() || o.advance(&o.jobs) || o.replan() || o.advance(&o.previews)
+	// Until a device speaks, nothing says that an unproven time is right, and no new plan could be delivered anyway.
+	alone := o.unproven > 0 && o.stats.Reports == 0
+	return !alone && o.reconcile() || o.advance(&o.jobs) || !alone && o.replan() || o.advance(&o.previews)
 }
 
 // elapsed reports whether d has passed since t. If the clock has been set back by that much, so it has.

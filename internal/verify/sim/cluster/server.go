@@ -37,7 +37,8 @@ type server struct {
 	changed chan struct{}
 }
 
-func newServer(f *fleet, p *process) *server {
+// newServer starts a server, after any amendments to what it runs in.
+func newServer(f *fleet, p *process, amendments ...func(*server, *host.Surroundings)) *server {
 	s, log := &server{process: p, fleet: f, changed: make(chan struct{})}, slog.New(slog.DiscardHandler)
 	s.tasks.Timer = func() time.Duration { return s.now.Duration() }
 	s.tasks.Cost = func(size sched.Size) time.Duration {
@@ -46,10 +47,14 @@ func newServer(f *fleet, p *process) *server {
 		}
 		return s.between(1, 3).Duration()
 	}
-	s.host = host.New(host.Surroundings{
+	with := host.Surroundings{
 		Shards: shardCount, Scheduler: &s.tasks, Clock: s, Pace: clock.Clock{Speed: speedUp}, Link: link{s}, Log: log,
 		Found: &control.Found{TimeZone: f.world.Run.TimeZone}, ShardApplied: link{s}.applied,
-	})
+	}
+	for _, amend := range amendments {
+		amend(s, &with)
+	}
+	s.host = host.New(with)
 	s.host.Attach(s)
 	s.backend = &backend.Backend{Host: s.host, Log: log, Secrets: setup.Secrets{Devices: make([]byte, len(identity.Secret{}))}}
 	s.tasks.Go(func() { s.host.Run(context.Background()) })

@@ -1,0 +1,10 @@
+package cluster_test
+
+import (
+	"cmp"
+	"testing"
+
+	"northmere.example/rebound/internal/verify/sim/cluster"
+)
+
+func TestClocks(t *testing.T) { runSeeds(t, cluster.RunClocks, cmp.Or(*seeds, 40)) }
