@@ -76,10 +76,10 @@ func TestStockClientsActAsADeviceAndOnlyAsThatDevice(t *testing.T) {
 }
 
 func TestStockClientsWorkOnTheirDefaultsWithAWillAndRetain(t *testing.T) {
-	const device = 1
-	up, down := protocol.UpTopic(gatewaytest.DeviceID(device)), protocol.DownTopic(gatewaytest.DeviceID(device))
-	for _, version := range []string{"31", "311", "5"} {
-		r := newRig(t, 0)
+	r := newRig(t, 0)
+	for i, version := range []string{"31", "311", "5"} {
+		device := 3 + 2*i
+		up, down := protocol.UpTopic(gatewaytest.DeviceID(device)), protocol.DownTopic(gatewaytest.DeviceID(device))
 		owner, received := r.servers[0], new(bytes.Buffer)
 		habits := []string{"-V", version, "--will-topic", "status", "--will-payload", "gone", "--will-retain", "--will-qos", "1"}
 		subscribe := r.stockClient("mosquitto_sub", device, append(habits, "-t", down, "-U", "other", "-C", "1", "-N")...)
