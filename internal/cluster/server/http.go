@@ -10,10 +10,12 @@ import (
 	"net/http/pprof"
 	"strconv"
 	"strings"
+	"syscall"
 	"time"
 
 	"northmere.example/rebound/internal/cluster/host"
 	"northmere.example/rebound/internal/operate/backend"
+	"northmere.example/rebound/internal/operate/callers"
 	"northmere.example/rebound/protocol"
 	"northmere.example/rebound/schema"
 )
@@ -25,7 +27,7 @@ const (
 	profilesPath   = "/debug/pprof/"
 	headerTimeout  = 10 * time.Second
 	idleTimeout    = 2 * time.Minute
-	maxHeaderBytes = 64 << 10
+	maxHeaderBytes = 16 << 10
 	// requestGrace is how long a stop waits for requests in hand. Their callers then repeat them elsewhere.
 	requestGrace = 2 * time.Second
 )
@@ -40,6 +42,7 @@ func (n *node) serveHTTP(routes http.Handler) (stop func(), err error) {
 		Handler: routes, TLSConfig: n.credentials.PublicTLS(), ErrorLog: slog.NewLogLogger(n.log.Handler(), slog.LevelDebug),
 		ReadHeaderTimeout: headerTimeout, IdleTimeout: idleTimeout, MaxHeaderBytes: maxHeaderBytes,
 	}
+	callers.Guard(web, operatorConnections())
 	go func() {
 		if err := web.ServeTLS(listener, "", ""); !errors.Is(err, http.ErrServerClosed) {
 			n.log.Error("stopped serving HTTP", "error", err)
@@ -54,10 +57,18 @@ func (n *node) serveHTTP(routes http.Handler) (stop func(), err error) {
 	}, nil
 }
 
+// operatorConnections returns the share of the open-file limit that callers of the API may take.
+func operatorConnections() int {
+	var limit syscall.Rlimit
+	_ = syscall.Getrlimit(syscall.RLIMIT_NOFILE, &limit) // the gateway reads it too, and says if it cannot
+	return int(min(max(limit.Cur/16, 16), 2048))
+}
+
 // requireRole guards a route outside the operator API with the same tokens.
 func requireRole(b *backend.Backend, role schema.Role, next http.Handler) http.Handler {
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		operator, err := b.Authenticate(r.Context(), strings.TrimPrefix(r.Header.Get("Authorization"), "Bearer "))
+		callers.Identify(r.Context(), operator.Name)
 		switch {
 		case schema.CodeOf(err) == schema.Unavailable:
 			http.Error(w, err.Error(), http.StatusServiceUnavailable)

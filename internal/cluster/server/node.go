@@ -83,8 +83,8 @@ func (n *node) startGateway(local *relay.Hub, maxConnections int) (*gateway.Gate
 		upstream.Renewed, upstream.Reread = n.credentials, n.invitedRelays
 	}
 	return gateway.Start(gateway.Config{
-		MaxConnections: maxConnections,
-		Address:        n.config.Bind(n.config.MQTT), TLS: n.credentials.PublicTLS(),
+		MaxConnections: maxConnections, OtherFiles: operatorConnections(),
+		Address: n.config.Bind(n.config.MQTT), TLS: n.credentials.PublicTLS(),
 		Upstream: upstream,
 	})
 }

@@ -11,6 +11,7 @@ import (
 	"github.com/danielgtaylor/huma/v2/adapters/humago"
 	"github.com/klauspost/compress/gzhttp"
 
+	"northmere.example/rebound/internal/operate/callers"
 	"northmere.example/rebound/internal/operate/console"
 	"northmere.example/rebound/internal/operate/openadr"
 	"northmere.example/rebound/schema"
@@ -28,7 +29,9 @@ type service struct {
 	backend Backend
 	log     *slog.Logger
 	api     huma.API
-	// importing admits one import at a time, which bounds their memory.
+	// memory is for JSON in hand, and uploads for the files of all imports together.
+	memory, uploads *callers.Budget
+	// importing carries out one import at a time, once it has arrived.
 	importing chan struct{}
 }
 
@@ -37,7 +40,8 @@ type service struct {
 func New(backend Backend, log *slog.Logger) http.Handler {
 	mux := http.NewServeMux()
 	s := &service{backend: backend, log: log, api: humago.New(mux, config()), importing: make(chan struct{}, 1)}
-	s.api.UseMiddleware(s.authorize, s.readConditions)
+	s.memory, s.uploads = callers.NewBudget(jsonBudget), callers.NewBudget(maxImportBytes)
+	s.api.UseMiddleware(s.authorize, s.readConditions, s.weighBody)
 	s.routeEvents()
 	s.routeFleet()
 	s.routeImports()
@@ -47,6 +51,7 @@ func New(backend Backend, log *slog.Logger) http.Handler {
 	s.routeCluster()
 	s.routeHealth(mux)
 	describeConditions(s.api.OpenAPI())
+	checkListsByItem(s.api.OpenAPI())
 	mux.Handle(openadr.Root+"/", openadr.New(backend, s))
 	mux.Handle("/", console.Handler())
 	mux.HandleFunc("/v1/", func(w http.ResponseWriter, r *http.Request) {
@@ -115,6 +120,7 @@ func (s *service) Admit(request *http.Request, needed schema.Role) (schema.Opera
 		return schema.Operator{}, schema.Errorf(schema.Unauthenticated, "send an operator's token in the header Authorization: Bearer TOKEN")
 	}
 	operator, err := s.backend.Authenticate(request.Context(), token)
+	callers.Identify(request.Context(), operator.Name)
 	if err == nil && !operator.Role.Allows(needed) {
 		err = schema.Errorf(schema.Forbidden, "%s has the role %s, and this needs %s; ask an admin", operator.Name, operator.Role, needed)
 	}

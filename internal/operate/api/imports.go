@@ -12,12 +12,17 @@ import (
 	"github.com/danielgtaylor/huma/v2"
 	"github.com/danielgtaylor/huma/v2/adapters/humago"
 
+	"northmere.example/rebound/internal/operate/callers"
 	"northmere.example/rebound/internal/operate/fleetcsv"
 	"northmere.example/rebound/schema"
 )
 
-// uploadTimeout keeps a stalled upload from holding up other imports for ever.
-const uploadTimeout = 10 * time.Minute
+const (
+	// uploadTimeout frees what a stalled upload holds.
+	uploadTimeout = 10 * time.Minute
+	// An upload this small is not counted against the others.
+	smallUpload callers.Bytes = 256 << 10
+)
 
 // upload is a multipart request of CSV files, read as it arrives.
 type upload struct {
@@ -50,15 +55,17 @@ func importing[Result any](s *service, op huma.Operation, tables []string,
 		parts.Properties[table] = &huma.Schema{Type: huma.TypeString, Format: "binary"}
 	}
 	answer(s, op, func(ctx context.Context, in *upload) (none Result, _ error) {
+		share := s.uploads.Open(caller(ctx), smallUpload)
+		defer share.Close()
+		files, err := in.read(tables, share)
+		if err != nil {
+			return none, err
+		}
 		select {
 		case s.importing <- struct{}{}:
 			defer func() { <-s.importing }()
 		case <-ctx.Done():
 			return none, ctx.Err()
-		}
-		files, err := in.read(tables)
-		if err != nil {
-			return none, err
 		}
 		result, err := apply(ctx, files, in.DryRun)
 		if refusal, ok := errors.AsType[*schema.Error](err); ok {
@@ -73,7 +80,7 @@ func importing[Result any](s *service, op huma.Operation, tables []string,
 	}
 }
 
-func (u *upload) read(tables []string) (*fleetcsv.Reader, error) {
+func (u *upload) read(tables []string, share *callers.Share) (*fleetcsv.Reader, error) {
 	files, err := fleetcsv.NewReader(u.ImportOptions)
 	if err != nil {
 		return nil, err
@@ -82,7 +89,8 @@ func (u *upload) read(tables []string) (*fleetcsv.Reader, error) {
 	if u.request.ContentLength > maxImportBytes {
 		return nil, tooLarge
 	}
-	u.request.Body = http.MaxBytesReader(u.answer, u.request.Body, maxImportBytes)
+	sent := http.MaxBytesReader(u.answer, u.request.Body, maxImportBytes)
+	u.request.Body = io.NopCloser(share.Meter(sent, 1))
 	connection := http.NewResponseController(u.answer)
 	_ = connection.SetReadDeadline(time.Now().Add(uploadTimeout)) // a broken connection fails the read too
 	defer func() { _ = connection.SetReadDeadline(time.Time{}) }()
@@ -92,7 +100,7 @@ func (u *upload) read(tables []string) (*fleetcsv.Reader, error) {
 		return nil, tooLarge
 	}
 	// A client that is still sending would see a reset instead of the refusal.
-	_, _ = io.Copy(io.Discard, u.request.Body)
+	_, _ = io.Copy(io.Discard, sent)
 	if err != nil && schema.CodeOf(err) == "" {
 		return nil, schema.Errorf(schema.Invalid, "send multipart/form-data with a CSV file in each part: %v", err)
 	}

@@ -8,7 +8,6 @@ import (
 	"io"
 	"net/http"
 	"reflect"
-	"time"
 
 	"github.com/danielgtaylor/huma/v2"
 	"github.com/danielgtaylor/huma/v2/adapters/humago"
@@ -16,8 +15,6 @@ import (
 
 const (
 	streamBuffer = 64 << 10
-	// stallTimeout frees what a stream holds, such as a snapshot, when its reader stops reading.
-	stallTimeout = 2 * time.Minute
 
 	typeCSV       = "text/csv"
 	typeJSONLines = "application/jsonl"
@@ -70,7 +67,6 @@ func (s *service) stream(contentType string, produce func(io.Writer) error) *hum
 		_, w := humago.Unwrap(ctx)
 		w.Header().Set("Content-Type", contentType)
 		sent := &sender{w: w}
-		defer sent.allow(time.Time{})
 		buffered := bufio.NewWriterSize(sent, streamBuffer)
 		err := produce(buffered)
 		if err == nil {
@@ -95,10 +91,5 @@ type sender struct {
 
 func (s *sender) Write(p []byte) (int, error) {
 	s.begun = true
-	s.allow(time.Now().Add(stallTimeout))
 	return s.w.Write(p)
-}
-
-func (s *sender) allow(until time.Time) {
-	_ = http.NewResponseController(s.w).SetWriteDeadline(until) // a broken connection fails the write too
 }
