@@ -25,7 +25,7 @@ const (
 
 	// lullSpreads is how far below the usual a meter can bring the forecast. A doubted one
 	// raises it by doubtSpreads, but by no more than mostAllowance of the rating.
-	lullSpreads, doubtSpreads, mostAllowance = 1.5, 2, 0.2
+	lullSpreads, doubtSpreads, mostAllowance = 1.5, 2.5, 0.2
 )
 
 // transformer learns the load that its meter shows and no enrolled device explains.
@@ -39,6 +39,7 @@ type transformer struct {
 	slots             []grid.Slot
 	site              intake.Site
 	rated             float32 // of all its devices
+	noEvent           float32 // what they would have drawn in the last minute
 
 	// What has been fitted to it.
 	usual    curve // at 0 °C
@@ -214,18 +215,17 @@ func (t *transformer) knowsHour(m protocol.Minute) bool {
 
 // meterAllowance is the load that a doubted meter may be hiding, beyond what the reserve covers.
 func (t *transformer) meterAllowance(m protocol.Minute) float32 {
-	if checks := &t.meter.checks; checks.Trust == intake.Trusted || checks.Finding.Reason == intake.MeterUnusual {
+	if !t.meter.checks.Blind() {
 		return 0
 	}
 	return min(doubtSpreads*t.spread(m), mostAllowance*t.site.Rating)
 }
 
-// weatherAllowance is the load that would come of a doubted forecast being too warm.
-func (t *transformer) weatherAllowance() float32 {
-	if t.zone.checks.Trust == intake.Trusted {
-		return 0
-	}
-	return 2 * forecastError * max(t.slope, -t.slope)
+// weatherAllowance is the load, its heaters' too, that would come in minute m of a doubted forecast being too warm.
+func (t *transformer) weatherAllowance(m protocol.Minute) float32 {
+	const leastLift = 15 // degrees
+	perDegree := max(-t.slope, 0) + max(t.noEvent, 0)/max(celsius(usualSetpoint)-usualGain-t.zone.outdoorNow, leastLift)
+	return t.zone.checks.Doubt(t.zone.weather, m) * perDegree
 }
 
 func (t *transformer) otherNow(now protocol.Instant) float32 {
@@ -242,10 +242,14 @@ func (t *transformer) forecast(view *Transformer, now protocol.Instant, c *clima
 	if view.Meter != MeterLive {
 		swing *= 2 // it is not known where in its swing the load is now
 	}
+	doubted := t.meter.checks.Blind() || t.zone.checks.Trust != intake.Trusted
 	for block := range view.Other {
 		middle := middleOf(c.start, block)
 		usual := t.usualLoad(middle, c.outdoor[block])
-		view.Other[block] = protocol.Watts(usual + d.total() + t.meterAllowance(middle) + t.weatherAllowance())
+		view.Other[block] = protocol.Watts(usual + d.total())
+		if doubted {
+			view.Allowance[block] = protocol.Watts(t.meterAllowance(middle) + t.weatherAllowance(middle))
+		}
 		// A surge may not end as expected, and a lull may end at once.
 		doubt := (surge - d.surge - min(d.passing, 0)) / 2
 		variance := t.variance[hourOf(middle)] + swing + commonError*commonError*usual*usual + doubt*doubt

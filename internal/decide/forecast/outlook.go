@@ -83,6 +83,8 @@ type Transformer struct {
 	Other Blocks
 	// Error is one standard deviation of Other.
 	Error Blocks
+	// Allowance is headroom to hold back while its meter or its weather is doubted. It is no part of the expected load.
+	Allowance Blocks
 	// Metered is the meter's last usable reading, for the interval that ended at MeteredAt.
 	Metered   protocol.Watts
 	MeteredAt protocol.Instant

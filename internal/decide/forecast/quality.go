@@ -30,7 +30,7 @@ func (m *Models) Doubts(feeder string, now protocol.Instant, visit func(schema.S
 		if t.importedUntil != 0 || t.history.Trust != intake.Trusted {
 			describe(&t.history, schema.SourceHistory, t.id, t.id, t.historyCost(now))
 		}
-		weatherCosts[t.zone.index], inUse[t.zone.index] = weatherCosts[t.zone.index]+t.weatherAllowance(), true
+		weatherCosts[t.zone.index], inUse[t.zone.index] = weatherCosts[t.zone.index]+max(t.weatherAllowance(now.Minute()), t.weatherAllowance(now.Minute()+3*60)), true
 	}
 	for i, z := range s.zones {
 		if inUse[i] {
@@ -41,7 +41,7 @@ func (m *Models) Doubts(feeder string, now protocol.Instant, visit func(schema.S
 
 // meterCost is the headroom given up for doubt of the meter.
 func (t *transformer) meterCost(now protocol.Instant) float32 {
-	if t.meter.checks.Finding.Reason == intake.MeterUnusual {
+	if !t.meter.checks.Blind() {
 		return max(t.departure(now).total(), 0)
 	}
 	return t.meterAllowance(now.Minute()) + t.heeded

@@ -128,7 +128,8 @@ func (s *section) sweep(now protocol.Instant, held Held) {
 	s.judgeRestarts()
 	var other, heating float32
 	for _, t := range s.transformers {
-		heating += s.sweepDevices(t, now, elapsed, held)
+		t.noEvent = s.sweepDevices(t, now, elapsed, held)
+		heating += t.noEvent
 		t.keepDraw(now.Minute())
 		t.readMeter(now)
 		other += t.otherNow(now)

@@ -66,12 +66,8 @@ func newZone(weather *grid.Weather, index int) *zone {
 
 // checkWeather has the forecast judged. The houses feel the same whichever forecast is believed.
 func (z *zone) checkWeather(now protocol.Minute) {
-	disputed := z.checks.Disputed()
 	rise := z.checks.Check(now, z.weather, intake.Houses{Heard: z.surveys > earlySurveys, Colder: z.colder})
 	z.colder, z.usualColder.value = z.colder+rise, z.usualColder.value+rise
-	if z.checks.Disputed() && !disputed {
-		z.colderVariance = forecastError * forecastError // so that they speak soon
-	}
 }
 
 // forecastAt returns the temperature of the forecast that the intake believes.
@@ -202,7 +198,7 @@ func (z *zone) correct(s survey, inEvent float32, now protocol.Minute) {
 	z.colder = min(max(z.colder+trust*s.excess/s.perDegree, -mostColder), mostColder)
 	z.colderVariance *= 1 - trust
 
-	if z.checks.Disputed() || z.checks.Trust == intake.SetAside || max(z.colder, -z.colder) > grossMiss {
+	if max(z.colder, -z.colder) > grossMiss {
 		z.usualColder.value = z.colder
 		return
 	}

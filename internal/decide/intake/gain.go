@@ -8,7 +8,7 @@ import (
 
 const (
 	// stepMinutes is the shortest span over which a meter is compared with its heaters. Reports lag by up to two minutes.
-	stepMinutes = 3
+	stepMinutes = 4
 	// A step counts as no more than the rating divided by this.
 	largestStep = 15
 	// gainSteps is about how many steps a gain remembers, and fewestSteps how many it needs.
@@ -40,6 +40,9 @@ func (g *gain) estimate() (value, doubt float32) {
 	scatter := max(g.yy-value*g.xy, 0) / (g.steps - 2)
 	return value, sqrt(scatter/g.xx + bias*bias)
 }
+
+// misfit returns the mean square of what the heaters leave unexplained in a step, if the meter is right.
+func (g *gain) misfit() float32 { return (g.yy - 2*g.xy + g.xx) / max(g.steps, 1) }
 
 // favours returns the log of how much likelier the gain is to be wrong, as given, than 1.
 func (g *gain) favours(wrong float32) float32 {

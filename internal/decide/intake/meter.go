@@ -5,16 +5,23 @@ import "northmere.example/rebound/protocol"
 const (
 	// A reading is odd once the last minutes' mean is oddSpreads from the usual, until it is back within settledSpreads.
 	// A single one is if it is suddenSpreads away, and suddenShare of the transformer's rating.
-	oddSpreads, settledSpreads, suddenSpreads, suddenShare = 3.5, 2, 6, 0.2
+	oddSpreads, settledSpreads, suddenSpreads, suddenShare = 3.5, 2, 5, 0.2
 	levelMinutes                                           = 8
 	// spikeMinutes is how long a leap is kept out of what is learned, in case it comes straight back.
 	spikeMinutes = 10
 	// A level unusualSpreads from the usual has unusualMinutes to be borne out before it is named.
 	unusualSpreads, unusualMinutes = 6, 40
+	// mostOfOneHome is the watts that one home can switch on and off, which is no spike.
+	mostOfOneHome = 25_000
+	risesOfATotal = 10
+	// A level is restless once its unrest passes this.
+	leastUnrest = 4
+	// leastWrongScale is the smallest error that a gain is believed about. Heaters that switch in step, as after a power cut, bend it.
+	leastWrongScale = 0.35
 	// pickupMinutes is how long after a power cut any load may be high.
 	pickupMinutes = 4 * 60
 	// It takes these log odds from the gain to blame a meter for an odd level, or to clear it.
-	blameOdds, clearOdds = 6, 2
+	blameOdds, clearOdds = 6, 5
 )
 
 var meterPatience = Patience{SetAsideAfter: 20, Probation: 30}
@@ -91,9 +98,13 @@ type Meter struct {
 	// oddSince is when the level became odd, or zero. sudden says that it leapt there.
 	oddSince protocol.Minute `wire:"4"`
 	sudden   bool            `wire:"5"`
-	cleared  bool            `wire:"6"` // the gain has borne the odd level out
-	recent   gain            `wire:"7"`
-	whileOdd gain            `wire:"8"`
+	// scale is the reading that it leapt to, over what was expected.
+	scale    float32 `wire:"15"`
+	cleared  bool    `wire:"6"` // the gain has borne the odd level out
+	recent   gain    `wire:"7"`
+	whileOdd gain    `wire:"8"`
+	// calm is the gain over the last day or so, from the times when the level was steady.
+	calm gain `wire:"14"`
 
 	// unrest is the mean of the square of excess, in spreads, over the last half hour.
 	unrest float32 `wire:"13"`
@@ -154,7 +165,7 @@ func (m *Meter) follow(load float32) {
 }
 
 // counts reports whether the readings look like a register of energy.
-func (m *Meter) counts(load float32) bool { return m.rises >= 10 && load > 0 }
+func (m *Meter) counts(load float32) bool { return m.rises >= risesOfATotal && load > 0 }
 
 // Miss notes that the newest reading is overdue, and ended so many minutes ago. It leaves any other finding to speak.
 func (m *Meter) Miss(now, age protocol.Minute) {
@@ -167,7 +178,13 @@ func (m *Meter) Miss(now, age protocol.Minute) {
 // Odd reports whether the level is odd, whatever the cause.
 func (m *Meter) Odd() bool { return m.oddSince != 0 }
 
-// Faulty reports whether the meter is doubted for what it reads, and not only for being late or high.
+// Blind reports whether the meter may be hiding load: it has leapt down, or is doubted for anything but being high.
+func (m *Meter) Blind() bool {
+	low := m.Odd() && m.sudden && !m.cleared && m.excess < 0
+	return low || m.Trust != Trusted && m.Finding.Reason != MeterUnusual
+}
+
+// Faulty reports whether the meter is doubted for what it reads, and not only for being late or odd.
 func (m *Meter) Faulty() bool {
 	return m.Trust != Trusted && m.Finding.Reason != MeterSilent && m.Finding.Reason != MeterUnusual
 }
@@ -192,6 +209,9 @@ func (m *Meter) Check(now protocol.Minute, r *Reading) Use {
 	} else if heaters, meter, stepped := m.stepper.add(r); stepped {
 		m.recent.add(heaters, meter, 1-1.0/gainSteps)
 		m.whileOdd.add(heaters, meter, 1-1.0/(2*gainSteps))
+		if m.Trust == Trusted && m.unrest < leastUnrest/2 {
+			m.calm.add(heaters, meter, 1-1.0/(20*gainSteps))
+		}
 	}
 	m.judge(now, r, spike)
 
@@ -241,9 +261,13 @@ func (m *Meter) followLevel(now protocol.Minute, r *Reading) (spike Finding) {
 	far := max(suddenSpreads*spread, suddenShare*r.Rating)
 	// The meter itself must have moved: reports that lag behind a cut leave a gap too.
 	leapt := abs(surprise-m.excess) > max(far, 0.7*abs(m.excess)) && abs(r.Load-m.load) > far
-	if leapt && m.Odd() && m.sudden && r.Until-m.oddSince <= spikeMinutes && abs(surprise) < far && m.excess > r.Rating/2 && !m.pickingUp(now) {
+	if m.Odd() && m.sudden && surprise*m.excess > 0 && abs(surprise) > far/2 {
+		leapt = false // a wrong scale makes every large switch look like a leap
+	}
+	if leapt && m.Odd() && m.sudden && r.Until-m.oddSince <= spikeMinutes && abs(surprise) < far && m.excess > max(0.75*r.Rating, mostOfOneHome) && !m.pickingUp(now) {
 		spike = Finding{MeterSpike, kW(m.load), kW(r.Load)}
 	}
+	steady := m.unrest < leastUnrest // under passing clouds, a leap down is no news
 	share := r.Minutes / (r.Minutes + levelMinutes)
 	if leapt || m.load == 0 {
 		// What the gain showed before the leap, or across it, says nothing of the meter now.
@@ -255,9 +279,12 @@ func (m *Meter) followLevel(now protocol.Minute, r *Reading) (spike Finding) {
 	m.unrest += (min(size*size, 100) - m.unrest) * r.Minutes / (r.Minutes + 30)
 	switch {
 	case size > oddSpreads && !m.Odd():
-		m.oddSince, m.sudden, m.cleared, m.whileOdd = r.Until, leapt, false, gain{}
+		m.oddSince, m.sudden, m.cleared, m.whileOdd = r.Until, leapt && (m.excess > 0 || steady), false, gain{}
+		m.scale = r.Load / max(r.Load-surprise, 1)
 	case size < settledSpreads:
 		m.oddSince = 0
+	case m.excess < 0 && float32(m.rises)*r.Minutes < float32(r.Until-m.oddSince) && abs(m.load/max(m.load-m.excess, 1)-m.scale) > 0.25:
+		m.sudden = false // a wrong scale stays as it is, and a total only rises; sunshine does neither
 	}
 	return spike
 }
@@ -292,7 +319,7 @@ func (m *Meter) judge(now protocol.Minute, r *Reading, spike Finding) {
 // unusual reports whether an odd level has lasted, and is beyond what appliances do. The sun does not set in with a leap and stay.
 func (m *Meter) unusual(now protocol.Minute, r *Reading) bool {
 	_, spread := r.surprise()
-	far := abs(m.excess) > unusualSpreads*spread && m.unrest > 0.7*unusualSpreads*unusualSpreads || m.Finding.Reason == MeterUnusual
+	far := abs(m.excess) > unusualSpreads*spread && m.unrest > unusualSpreads*unusualSpreads || m.Finding.Reason == MeterUnusual
 	return far && (m.excess > 0 || m.sudden) && r.OwnPast && r.Until-m.oddSince >= unusualMinutes && !m.pickingUp(now)
 }
 
@@ -311,17 +338,17 @@ func (m *Meter) explainLevel(r *Reading) Finding {
 	scale := m.load / max(expected, r.Rating/10)
 	value, doubt := m.whileOdd.estimate()
 	odds := m.whileOdd.favours(scale)
-	m.cleared = abs(value-1) < max(3*doubt, 0.4) && (odds < -clearOdds || m.cleared && odds < clearOdds)
+	m.cleared = abs(value-1) < max(3*doubt, 0.4) && (odds < -clearOdds || m.cleared && odds < -1)
 	switch {
 	case m.sudden && !m.cleared && abs(scale+1) < 0.25 && r.Until-m.oddSince >= spikeMinutes: // no cloud leaves the exact mirror of a load
 		return Finding{MeterReversed, kW(r.Load), kW(expected)}
+	case m.counts(r.Load) && (odds >= blameOdds || m.sudden && m.rises >= 2*risesOfATotal):
+		return Finding{Reason: MeterRunningTotal, Seen: kW(r.Load)}
 	case odds < blameOdds:
 		return Finding{}
-	case m.counts(r.Load):
-		return Finding{Reason: MeterRunningTotal, Seen: kW(r.Load)}
 	case scale < 0 && value < -0.3:
 		return Finding{MeterReversed, kW(r.Load), kW(expected)}
-	case scale > 0 && abs(value-scale) < max(3*doubt, scale/2):
+	case scale > 0 && abs(value-scale) < max(3*doubt, scale/2) && abs(scale-1) > leastWrongScale:
 		return Finding{Reason: MeterWrongScale, Seen: scale}
 	}
 	return Finding{}
@@ -329,11 +356,17 @@ func (m *Meter) explainLevel(r *Reading) Finding {
 
 // explainGain finds a meter that does not follow its devices, whatever its level.
 func (m *Meter) explainGain(r *Reading) Finding {
-	// This is asked at every step, so it takes long odds, and a level that has been restless.
-	const unrelatedOdds, leastUnrest = 12, 4
+	// This is asked at every step, so it takes long odds and a restless level. Where the meter's
+	// past is known, it takes instead that the devices explain its steps far worse than they used to.
+	odds := float32(12)
+	if m.calm.steps >= gainSteps {
+		if odds = 2.5; m.recent.misfit() < 2.5*m.calm.misfit() {
+			return Finding{}
+		}
+	}
 	value, _ := m.recent.estimate()
 	switch {
-	case m.recent.steps < gainSteps/2 || m.unrest < leastUnrest || m.recent.favours(0) < unrelatedOdds || value > 0.25 || m.Faulty() && m.Finding.Reason != MeterUnrelated && !m.Odd():
+	case m.recent.steps < gainSteps/2 || m.unrest < leastUnrest || m.recent.favours(0) < odds || value > 0.4 || m.Faulty() && m.Finding.Reason != MeterUnrelated && !m.Odd():
 		return Finding{}
 	case m.counts(r.Load):
 		return Finding{Reason: MeterRunningTotal, Seen: kW(r.Load)}

@@ -28,9 +28,11 @@ var weatherReasons = map[Reason]wording{
 
 const (
 	// heldHours is how much of the last forecast that was believed is kept, and watchedHours how much of a new one is compared with it.
-	heldHours, watchedHours = 36, 12
+	heldHours, watchedHours = 38, 12
+	// heldBack is how much of that is past. Lessons and hourly means look back.
+	heldBack protocol.Minute = 2 * 60
 	// Forecasts are seldom revised by this many degrees, and houses seldom feel this many from a sound one.
-	suddenDegrees, unlikeDegrees = 5, 9
+	suddenDegrees, unlikeDegrees = 3, 9
 	// shortestReach is the least that a forecast must cover: a cut, and the start of its recovery.
 	shortestReach protocol.Minute = 3 * 60
 )
@@ -81,20 +83,35 @@ type Weather struct {
 	refuted  bool `wire:"5"`
 }
 
-// At returns the temperature to use for minute m, or false if there is none. Of two forecasts in dispute, the colder is the safer.
+// At returns the temperature to use for minute m, or false if there is none.
 func (w *Weather) At(feed *grid.Weather, m protocol.Minute) (float32, bool) {
-	given, known := feed.At(m)
-	switch {
-	case !w.disputed || m < w.start:
-		return degrees(given), known
-	case w.refuted || m < w.foundAt+15: // the present is for the houses to correct
+	if w.disputed && m >= w.start {
 		return w.heldAt(m), true
 	}
-	return min(degrees(given), w.heldAt(m)), true
+	given, known := feed.At(m)
+	return degrees(given), known
 }
 
-// Disputed reports whether the houses are being asked to decide between two forecasts.
-func (w *Weather) Disputed() bool { return w.disputed }
+// Doubt returns how many degrees colder than At it may be in minute m, beyond a sound forecast's error.
+func (w *Weather) Doubt(feed *grid.Weather, m protocol.Minute) float32 {
+	const unsure = 2
+	switch {
+	case w.Trust == Trusted || w.Finding.Reason == WeatherMissing: // the houses stand in for it
+		return 0
+	case w.disputed && !w.refuted:
+		given, _ := feed.At(m)
+		return max(w.heldAt(m)-degrees(given), unsure)
+	case w.Finding.Reason == WeatherStale:
+		// Its last temperature stands in for all later ones, but the night may be as cold as the last.
+		last := feed.Points[len(feed.Points)-1]
+		if m <= last.At {
+			return 0
+		}
+		dayBefore, _ := feed.At(last.At - protocol.Horizon + (m-last.At)%protocol.Horizon)
+		return max(degrees(last.Outdoor)-degrees(dayBefore), 0)
+	}
+	return unsure
+}
 
 // heldAt repeats the last day beyond its end.
 func (w *Weather) heldAt(m protocol.Minute) float32 {
@@ -118,8 +135,9 @@ func (w *Weather) Check(now protocol.Minute, feed *grid.Weather, houses Houses) 
 	present, _ := feed.At(now)
 	given := degrees(present)
 	var f Finding
-	if len(w.held) == heldHours && houses.Heard {
-		if f = w.dispute(now, feed, houses); w.Trust != Trusted && !w.disputed {
+	if len(w.held) == heldHours && houses.Heard && now-w.start < watchedHours*60 {
+		const rounding = 1 // held has only whole hours
+		if f = w.dispute(now, feed, houses); !w.disputed && abs(given-w.heldAt(now)) > rounding && now-w.start < heldBack+2*60 {
 			rise = given - w.heldAt(now)
 		}
 	} else if w.disputed = false; w.Finding.Reason == WeatherMissing {
@@ -136,7 +154,7 @@ func (w *Weather) Check(now protocol.Minute, feed *grid.Weather, houses Houses) 
 	case houses.Heard && abs(given-felt) > unlikeDegrees:
 		w.Judge(now, unlike(given, felt), weatherPatience)
 	case reach < shortestReach:
-		w.Suspect(now, Finding{Reason: WeatherStale, Seen: float32(max(reach, 0) / 60)})
+		w.Suspect(now, Finding{Reason: WeatherStale, Seen: float32(max(reach, 0)) / 60})
 	case w.Finding.Reason == WeatherStale:
 		w.Source = Source{}
 	default:
@@ -178,7 +196,7 @@ func (w *Weather) dispute(now protocol.Minute, feed *grid.Weather, houses Houses
 // hold moves the held forecast on to the present hour.
 func (w *Weather) hold(now protocol.Minute, feed *grid.Weather) {
 	var held [heldHours]protocol.CentiC
-	start := now - now%60
+	start := now - now%60 - heldBack
 	for hour := range held {
 		m := start + protocol.Minute(60*hour)
 		if held[hour], _ = feed.At(m); w.disputed {

@@ -103,6 +103,14 @@ func (m *Meter) WriteWire(w *wire.Writer) {
 	if m.unrest != 0 {
 		w.Float32(13, float32(m.unrest))
 	}
+	{
+		at := w.Enter(14)
+		m.calm.WriteWire(w)
+		w.Leave(14, at)
+	}
+	if m.scale != 0 {
+		w.Float32(15, float32(m.scale))
+	}
 }
 
 // ReadWire is for package wire.
@@ -143,6 +151,12 @@ func (m *Meter) ReadWire(r *wire.Reader) {
 			r.Leave(end)
 		case 13:
 			wire.ReadFloat32(r, &m.unrest)
+		case 14:
+			end := r.Enter()
+			m.calm.ReadWire(r)
+			r.Leave(end)
+		case 15:
+			wire.ReadFloat32(r, &m.scale)
 		default:
 			r.Skip()
 		}
@@ -164,6 +178,8 @@ func (m *Meter) ClearWire() {
 	wire.Zero(&m.rises)
 	m.repeat.ClearWire()
 	wire.Zero(&m.unrest)
+	m.calm.ClearWire()
+	wire.Zero(&m.scale)
 }
 
 // WriteWire is for package wire.

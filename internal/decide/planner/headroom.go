@@ -136,6 +136,8 @@ func (r *round) setHeadroom(s *site) {
 		if r.first {
 			reserve = most(0, reserve-share*e.surge) // the allowances of homes that are off stand in for overrides
 		}
+		allowance := kW(s.outlook.Allowance[block])
+		available, reserve = available-allowance, reserve+allowance
 		room.Other, room.Reserve = append(room.Other, other), append(room.Reserve, watts(reserve))
 		r.margins = append(r.margins, kW(s.Limit-other)-reserve-available)
 	}
@@ -168,7 +170,7 @@ func (r *round) setRoom(s *site, e *exposure) {
 		calm, _ := e.room(s, s.other[k], kW(s.outlook.Error[block]), normal, 0)
 		doubt := kW(s.outlook.Error[block])
 		underLimit := kW(s.Limit) - s.other[k] - limitSigmas*doubt - surgeSigmas*most(0, doubt-usualError*most(0, s.other[k]))
-		s.spare[k] = s.inTurns(least(calm-sizingSigmas*doubt, underLimit)) - normal
+		s.spare[k] = s.inTurns(least(calm-sizingSigmas*doubt, underLimit)-kW(s.outlook.Allowance[block])) - normal
 
 		s.available[k], s.grantable[k] = math.MaxFloat32, math.MaxFloat32
 		for m, until := r.boundary(k, s.phase), r.boundary(k+1, s.phase); m < until; m += ledger.Block - m%ledger.Block {

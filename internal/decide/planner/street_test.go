@@ -71,6 +71,12 @@ type testDevice struct {
 
 // newStreet builds transformers of 20 homes, every batteryEvery-th with a battery, and lets two days pass.
 func newStreet(t testing.TB, transformers int, limit protocol.Watts, batteryEvery int, habits ...func(*testHome)) *street {
+	s := buildStreet(t, transformers, limit, batteryEvery, habits...)
+	s.runUntil(evening)
+	return s
+}
+
+func buildStreet(t testing.TB, transformers int, limit protocol.Watts, batteryEvery int, habits ...func(*testHome)) *street {
 	s := &street{t: t, now: evening - 2*24*60, models: forecast.New(), held: map[grid.Slot]*protocol.Plan{}}
 	s.models.SetWeather(grid.Weather{Zone: "zone", Points: []grid.Temperature{{At: s.now, Outdoor: outdoors * 100}}})
 	random := rand.New(rand.NewPCG(1, 2))
@@ -102,7 +108,6 @@ func newStreet(t testing.TB, transformers int, limit protocol.Watts, batteryEver
 			tr.homes = append(tr.homes, home)
 		}
 	}
-	s.runUntil(evening)
 	return s
 }
 
