@@ -12,6 +12,21 @@ groups:
     for: 2m
     labels: {severity: warning, runbook: a-server-is-down}
     annotations: {summary: "{{ $value }} servers are down or have not caught up."}
+  - alert: ReboundGatewayDown
+    expr: max by (gateway) (rebound_gateway_up and on(instance) rebound_ready == 1) == 0
+    for: 2m
+    labels: {severity: warning, runbook: a-gateway-is-down}
+    annotations: {summary: "Gateway {{ $labels.gateway }} is connected to no server."}
+  - alert: ReboundGatewayLinkDown
+    expr: min by (gateway) (rebound_gateway_links_down and rebound_gateway_up == 1) > 0
+    for: 2m
+    labels: {severity: warning, runbook: a-gateway-is-down}
+    annotations: {summary: "Gateway {{ $labels.gateway }} cannot reach {{ $value }} servers."}
+  - alert: ReboundWebhookFailing
+    expr: min(rebound_webhook_failing and on(instance) rebound_ready == 1) == 1
+    for: 2m
+    labels: {severity: critical, runbook: the-webhook-is-failing}
+    annotations: {summary: Alarms are not reaching the webhook.}
   - alert: ReboundShardWithoutOwner
     expr: min(rebound_groups_without_leader) > 0
     for: 30s
@@ -23,7 +38,7 @@ groups:
     labels: {severity: critical, runbook: a-clock-is-wrong}
     annotations: {summary: "The clock of {{ $labels.instance }} disagrees with its peers."}
   - alert: ReboundDiskFilling
-    expr: rebound_disk_free_bytes < 5e9 or predict_linear(rebound_disk_free_bytes[6h], 3 * 86400) < 0
+    expr: rebound_disk_free_bytes < rebound_disk_warning_bytes or (predict_linear(rebound_disk_free_bytes[1d], 3 * 86400) < 0 and rebound_disk_free_bytes offset 1d)
     for: 10m
     labels: {severity: warning, runbook: a-disk-is-full}
     annotations: {summary: "The disk of {{ $labels.instance }} is nearly full, or will be in three days."}

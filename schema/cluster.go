@@ -29,13 +29,23 @@ type Cluster struct {
 	Gateways   []string `json:"gateways,omitempty" doc:"Those invited and not removed, running or not."`
 	Shards     []Shard  `json:"shards"`
 
+	GatewayLinks []GatewayLinks `json:"gateway_links,omitempty" doc:"The state of each of the gateways."`
+
 	LastBackup time.Time `json:"last_backup,omitzero" doc:"When the latest backup that was sent whole was taken."`
+}
+
+// GatewayLinks says whether a gateway is connected to the servers.
+type GatewayLinks struct {
+	Name    string   `json:"name"`
+	Up      bool     `json:"up" doc:"It is connected to at least one."`
+	Missing []string `json:"missing,omitempty" doc:"The servers that are up, and that it is not connected to."`
 }
 
 // Member is one server.
 type Member struct {
 	Name    string `json:"name"`
 	Address string `json:"address" doc:"For other servers."`
+	URL     string `json:"url,omitempty" doc:"For operators. Absent until it has been heard."`
 	Version string `json:"version,omitempty"`
 
 	Up       bool `json:"up"`

@@ -10,6 +10,7 @@ type Role string
 
 // The roles.
 const (
+	RoleMetrics  Role = "metrics"  // reads /metrics, and nothing else
 	RoleViewer   Role = "viewer"   // reads and previews
 	RoleOperator Role = "operator" // runs events, acts on homes and transformers, sends feeds
 	RoleAdmin    Role = "admin"    // changes the fleet, credentials, operators and the cluster
@@ -17,7 +18,7 @@ const (
 
 // Allows reports whether r includes needed.
 func (r Role) Allows(needed Role) bool {
-	order := []Role{RoleViewer, RoleOperator, RoleAdmin}
+	order := []Role{RoleMetrics, RoleViewer, RoleOperator, RoleAdmin}
 	rank := slices.Index(order, needed)
 	return rank >= 0 && slices.Index(order, r) >= rank
 }
@@ -25,15 +26,21 @@ func (r Role) Allows(needed Role) bool {
 // Operator is a named person or system.
 type Operator struct {
 	Name string `json:"name" minLength:"1" maxLength:"64"`
-	Role Role   `json:"role" enum:"viewer,operator,admin"`
+	Role Role   `json:"role" enum:"metrics,viewer,operator,admin"`
 
-	Version Version `json:"version,omitempty" readOnly:"true" doc:"Given in the list of operators."`
+	Expires time.Time `json:"expires,omitzero" doc:"When the token stops working. Absent means never."`
+	Version Version   `json:"version,omitempty" readOnly:"true" doc:"Given in the list of operators."`
 }
 
 // OperatorToken is an operator with a fresh credential. The token is shown only once.
 type OperatorToken struct {
 	Operator
 	Token string `json:"token"`
+}
+
+// Ticket signs in to the console of the server that gave it: once, within five minutes.
+type Ticket struct {
+	Ticket string `json:"ticket" doc:"Open the server's address followed by /#ticket= and this."`
 }
 
 // Settings are the cluster's options.

@@ -25,6 +25,11 @@ type Description struct {
 	DiskFree           uint64           `wire:"5"` // bytes
 	// ClockAhead is the Host's WallError.
 	ClockAhead protocol.Millis `wire:"20"`
+
+	API string `wire:"30"`
+	// Gateways are those connected to it, and Index is how far its control state has got.
+	Gateways []string `wire:"31"`
+	Index    uint64   `wire:"32"`
 }
 
 // peers holds the latest description of each member.
@@ -37,6 +42,7 @@ func (h *Host) describe() *Description {
 	d := h.with.Describe()
 	d.ClockDoubted, d.ClockAhead = h.Ready() && !h.Clock.Trusted(), h.WallError()
 	d.DiskFree = h.Node.Status().DiskFree
+	d.Index = h.control.index.Load()
 	return &d
 }
 

@@ -54,7 +54,7 @@ func Open(config Config) (*Server, error) {
 	s := &Server{config: config, Clock: newClock(config.Clock)}
 	s.Host = New(Surroundings{
 		Shards: config.Shards, Scheduler: sched.Machine{}, Clock: s.Clock, Pace: config.Clock, Devices: config.Devices,
-		Log: config.Replica.Log, Found: config.Found, Describe: config.Describe, RenewCertificate: config.RenewCertificate,
+		Log: config.Replica.Log, Found: config.Found, Describe: s.describeMachine, RenewCertificate: config.RenewCertificate,
 		Keeper: s.Clock.Keeper, SetWilling: func(willing bool) { s.Node.SetWilling(willing) },
 		ControlApplied: s.controlApplied, ShardApplied: s.shardApplied, PreviewWorkers: runtime.GOMAXPROCS(0) / 2,
 	})
@@ -87,6 +87,12 @@ func (s *Server) Close() error {
 	err := s.Node.Close()
 	s.running.Wait()
 	return err
+}
+
+func (s *Server) describeMachine() Description {
+	d := s.config.Describe()
+	d.Gateways = s.Hub.Connected()
+	return d
 }
 
 func (s *Server) controlApplied(state *control.State, command *control.Command) {

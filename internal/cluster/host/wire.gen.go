@@ -36,6 +36,18 @@ func (m *Description) WriteWire(w *wire.Writer) {
 	if m.ClockAhead != 0 {
 		w.Int(20, int64(m.ClockAhead))
 	}
+	if m.API != "" {
+		w.String(30, string(m.API))
+	}
+	if len(m.Gateways) > 0 {
+		for i := range m.Gateways {
+			w.String(31, string(m.Gateways[i]))
+			w.Break()
+		}
+	}
+	if m.Index != 0 {
+		w.Uint(32, uint64(m.Index))
+	}
 }
 
 // ReadWire is for package wire.
@@ -54,6 +66,13 @@ func (m *Description) ReadWire(r *wire.Reader) {
 			wire.ReadUint(r, &m.DiskFree)
 		case 20:
 			wire.ReadInt(r, &m.ClockAhead)
+		case 30:
+			wire.ReadString(r, &m.API)
+		case 31:
+			next := wire.Next(r, &m.Gateways)
+			wire.ReadString(r, next)
+		case 32:
+			wire.ReadUint(r, &m.Index)
 		default:
 			r.Skip()
 		}
@@ -68,6 +87,9 @@ func (m *Description) ClearWire() {
 	wire.Zero(&m.ClockDoubted)
 	wire.Zero(&m.DiskFree)
 	wire.Zero(&m.ClockAhead)
+	wire.Zero(&m.API)
+	wire.Zero(&m.Gateways)
+	wire.Zero(&m.Index)
 }
 
 // WriteWire is for package wire.

@@ -1,6 +1,7 @@
 package identity
 
 import (
+	"context"
 	"crypto/hmac"
 	"crypto/rand"
 	"crypto/sha256"
@@ -18,6 +19,19 @@ func DeriveToken(from, nonce string) string {
 	mac := hmac.New(sha256.New, []byte(from))
 	mac.Write([]byte(nonce))
 	return "rbt_" + base32.StdEncoding.EncodeToString(mac.Sum(nil))[:26]
+}
+
+type tokenKey struct{}
+
+// WithToken returns the context of work that is done on a token's authority, and so must stop if the token ends.
+func WithToken(ctx context.Context, token string) context.Context {
+	return context.WithValue(ctx, tokenKey{}, token)
+}
+
+// TokenOf returns what WithToken was given, or "".
+func TokenOf(ctx context.Context) string {
+	token, _ := ctx.Value(tokenKey{}).(string)
+	return token
 }
 
 // HashToken returns the hash of a token. Tokens are random, so a fast hash is enough.

@@ -82,7 +82,7 @@ func Run(ctx context.Context, dir string, log *slog.Logger) (err error) {
 
 	routes := http.NewServeMux()
 	routes.Handle("/", api.New(b, n.log))
-	routes.Handle("GET /metrics", requireRole(b, schema.RoleViewer, n.metrics(devices, serverCollector{b})))
+	routes.Handle("GET /metrics", requireRole(b, schema.RoleMetrics, n.metrics(devices, serverCollector{b}, alarmCollector{b})))
 	routes.Handle(profilesPath, requireRole(b, schema.RoleAdmin, profiles()))
 	routes.Handle("GET "+CommitsPath, requireRole(b, schema.RoleAdmin, commits(b.Server)))
 	stopHTTP, err := n.serveHTTP(routes)
@@ -139,7 +139,7 @@ func (n *node) openHost(secrets setup.Secrets, faults *backend.Faults) (*host.Se
 		Restore:     host.Restore{At: secrets.RestoredAt, Taken: secrets.BackupTaken, Salvaged: secrets.Salvaged, AdminHash: secrets.FirstAdmin},
 		Revocations: &n.revocations,
 		Describe: func() host.Description {
-			return host.Description{Relay: n.config.Relay, Version: Version(), CertificateExpires: protocol.InstantOf(n.credentials.Expires())}
+			return host.Description{Relay: n.config.Relay, API: n.config.API, Version: Version(), CertificateExpires: protocol.InstantOf(n.credentials.Expires())}
 		},
 		RenewCertificate: n.certificates.renew,
 	}

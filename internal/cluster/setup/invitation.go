@@ -42,7 +42,7 @@ func (n Node) Join(dir string) error {
 	case err != nil:
 		return err
 	case old.Name == n.Config.Name && old.Role == identity.Gateway && n.Config.Role == identity.Gateway:
-		return n.Save(dir)
+		return n.rejoin(dir, old)
 	}
 	return fmt.Errorf("%s already belongs to the %s %s; name another directory", dir, old.Role, old.Name)
 }

@@ -2,6 +2,8 @@ package setup
 
 import (
 	"bytes"
+	"errors"
+	"io/fs"
 	"os"
 	"path/filepath"
 
@@ -25,8 +27,17 @@ func BeginRecovery(dir string) (profile client.Config, end func() error, err err
 	}
 	profile = client.Config{Servers: []string{"https://" + config.API}, CAPEM: string(authority), Token: identity.NewToken()}
 	hash, path := identity.HashToken(profile.Token), filepath.Join(dir, recoveryFile)
+	// The server's user owns the directory and root may be writing, so no link that is there may be followed.
+	if err := os.Remove(path); err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return profile, nil, err
+	}
+	file, err := os.OpenFile(path, os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o600)
+	if err != nil {
+		return profile, nil, err
+	}
+	_, err = file.Write(hash[:])
 	// A hash is no secret, and the server must be able to read one that root wrote.
-	return profile, func() error { return os.Remove(path) }, os.WriteFile(path, hash[:], 0o644)
+	return profile, func() error { return os.Remove(path) }, errors.Join(err, file.Chmod(0o644), file.Close())
 }
 
 // Recovering reports whether hash is that of the token from BeginRecovery.

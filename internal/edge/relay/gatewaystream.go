@@ -20,7 +20,8 @@ const (
 // gatewayStream is a hub's stream to one gateway.
 type gatewayStream struct {
 	*stream
-	hub *Hub
+	hub  *Hub
+	name atomic.Pointer[string] // nil until it has been heard
 
 	hasDownlinks atomic.Bool
 	mu           sync.Mutex
@@ -75,6 +76,7 @@ func (g *gatewayStream) receive(frame []byte) error {
 		return err
 	}
 	g.renew(message.Certificate)
+	g.identify()
 	g.authenticate(message.Logins)
 	directory := g.hub.directory(message.Shard)
 	if directory == nil {

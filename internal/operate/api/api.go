@@ -50,6 +50,7 @@ func New(backend Backend, log *slog.Logger) http.Handler {
 	s.routeOperations()
 	s.routeCluster()
 	s.routeHealth(mux)
+	s.routeTickets(mux)
 	describeConditions(s.api.OpenAPI())
 	checkListsByItem(s.api.OpenAPI())
 	mux.Handle(openadr.Root+"/", openadr.New(backend, s))

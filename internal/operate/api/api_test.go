@@ -44,11 +44,11 @@ func TestEveryRouteRefusesNoCredentialAndTooLowARole(t *testing.T) {
 		routes["DELETE "+openadr.Root+object+"/{id}"] = schema.RoleOperator
 	}
 	for route, needed := range routes {
-		if needed == schema.RoleViewer && !strings.HasPrefix(route, "GET ") && route != "POST /v1/previews" {
+		if needed == schema.RoleViewer && !strings.HasPrefix(route, "GET ") && route != "POST /v1/previews" && route != "POST /v1/tickets" {
 			t.Errorf("%s lets a viewer change something", route)
 		}
 		want := map[schema.Role]int{"": http.StatusUnauthorized, "stranger": http.StatusUnauthorized}
-		for _, role := range []schema.Role{schema.RoleViewer, schema.RoleOperator} {
+		for _, role := range []schema.Role{schema.RoleMetrics, schema.RoleViewer, schema.RoleOperator} {
 			if !role.Allows(needed) {
 				want[role] = http.StatusForbidden
 			}
@@ -133,7 +133,6 @@ func TestBadInputSaysWhatToChange(t *testing.T) {
 		{"PUT /v1/settings", `{"time_zone":"UTC","retention_days":4294967297}`, 400, "retention_days"},
 		{"PUT /v1/settings", `{"time_zone":"Mars"}`, 400, "America/New_York"},
 		{"PUT /v1/settings", `{"time_zone":"UTC","alarm_webhook":"pager"}`, 400, "https URL"},
-		{"POST /v1/operators", `{"name":"ana ","role":"admin"}`, 400, "no space"},
 		{"POST /v1/imports/fleet", "home_id", 400, "multipart/form-data"},
 		{"POST /v1/imports/fleet?dryrun=true", "", 400, "unknown query parameter"},
 		{"GET /v1/evnts", "", 404, "/openapi.json"},

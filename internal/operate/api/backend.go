@@ -104,6 +104,10 @@ type Operations interface {
 	// Authenticate returns the holder of a token, or an Unauthenticated error.
 	// It answers from local state, so that a cluster with no majority can still be inspected.
 	Authenticate(ctx context.Context, token string) (schema.Operator, error)
+	// CheckCaller returns an error if the request's token has ended, or if this server would not know. It answers at once.
+	CheckCaller(ctx context.Context) error
+	// Note records an act that leaves no row of its own. It comes before the act, so that none goes unrecorded.
+	Note(ctx context.Context, by, detail string) error
 	Operators(ctx context.Context) ([]schema.Operator, error)
 	// PutOperator adds or replaces an operator, with a fresh token. The last admin cannot be demoted or removed.
 	PutOperator(ctx context.Context, by string, operator schema.Operator) (schema.OperatorToken, error)

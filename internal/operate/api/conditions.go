@@ -11,6 +11,7 @@ import (
 	"github.com/danielgtaylor/huma/v2"
 	"github.com/danielgtaylor/huma/v2/adapters/humago"
 
+	"northmere.example/rebound/internal/cluster/identity"
 	"northmere.example/rebound/schema"
 )
 
@@ -31,8 +32,6 @@ func versioned(path string) bool {
 // Arrival is what is known of a changing request, besides its route and its body.
 type Arrival struct {
 	schema.Conditions
-	// Token is the caller's. A secret derived from it can be given again to a retry, and need not be stored.
-	Token string
 }
 
 type arrivalKey struct{}
@@ -48,13 +47,14 @@ func ArrivalOf(ctx context.Context) Arrival {
 	return arrival
 }
 
-// receive stamps a request that may change something. That comes before all that can wait, even the check of its token.
+// receive ties a request to its token, and stamps one that may change something. That comes before all that can wait, even the check of its token.
 func (s *service) receive(r *http.Request) *http.Request {
 	token := bearerToken(r)
-	if r.Method == http.MethodGet || token == "" {
-		return r
+	ctx := identity.WithToken(r.Context(), token)
+	if r.Method != http.MethodGet && token != "" {
+		ctx = s.backend.Receive(ctx)
 	}
-	return r.WithContext(WithArrival(s.backend.Receive(r.Context()), Arrival{Token: token}))
+	return r.WithContext(ctx)
 }
 
 // readConditions takes the parameters that changing routes share out of the query, so that no route has to declare them.

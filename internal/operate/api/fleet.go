@@ -3,8 +3,10 @@ package api
 import (
 	"cmp"
 	"context"
+	"fmt"
 	"math"
 	"slices"
+	"strings"
 
 	"northmere.example/rebound/internal/model/grid"
 	"northmere.example/rebound/protocol"
@@ -36,6 +38,9 @@ func (s *service) routeFleet() {
 
 	export(s, bulky(operation("POST /v1/credentials", schema.RoleAdmin, "credentials", "Export devices' credentials")), credentialSheet,
 		func(ctx context.Context, in *credentialsInput, yield func(schema.Credential) error) error {
+			if err := s.backend.Note(ctx, caller(ctx), "asked to export the passwords of "+whose(in.Body)); err != nil {
+				return err
+			}
 			return s.backend.Credentials(ctx, in.Body, yield)
 		})
 	act(s, operation("POST /v1/devices/{device}/revoke", schema.RoleAdmin, "revoke-device", "End a device's password and connection"),
@@ -46,6 +51,17 @@ func (s *service) routeFleet() {
 		func(ctx context.Context, in *devicePath) (schema.Credential, error) {
 			return s.backend.ResetDevice(ctx, caller(ctx), in.Device)
 		})
+}
+
+// whose says, at a bounded length, which devices a request is for.
+func whose(request schema.CredentialsRequest) string {
+	switch {
+	case len(request.Devices) > 0:
+		return fmt.Sprintf("%s: %.300s", schema.Count(len(request.Devices), "device"), strings.Join(request.Devices, ", "))
+	case len(request.Scope) > 0:
+		return fmt.Sprintf("all devices in %.300s", strings.Join(request.Scope, ", "))
+	}
+	return "all devices"
 }
 
 func (s *service) feedMeters(ctx context.Context, in *body[[]schema.MeterReading]) (schema.Accepted, error) {

@@ -67,6 +67,9 @@ func importing[Result any](s *service, op huma.Operation, tables []string,
 		case <-ctx.Done():
 			return none, ctx.Err()
 		}
+		if err := s.noteImport(ctx, tables, in.DryRun); err != nil {
+			return none, err
+		}
 		result, err := apply(ctx, files, in.DryRun)
 		if refusal, ok := errors.AsType[*schema.Error](err); ok {
 			files.Locate(refusal.Rows)
@@ -78,6 +81,17 @@ func importing[Result any](s *service, op huma.Operation, tables []string,
 		Required: true,
 		Content:  map[string]*huma.MediaType{"multipart/form-data": {Schema: parts}},
 	}
+}
+
+// noteImport records an import of history or weather. One of the fleet records itself, with what it changed.
+func (s *service) noteImport(ctx context.Context, tables []string, dryRun bool) error {
+	switch {
+	case dryRun || slices.Contains(tables, schema.TableHomes):
+		return nil
+	case slices.Contains(tables, schema.TableMeterHistory):
+		return s.backend.Note(ctx, caller(ctx), "asked to import history")
+	}
+	return s.backend.Note(ctx, caller(ctx), "asked to import weather")
 }
 
 func (u *upload) read(tables []string, share *callers.Share) (*fleetcsv.Reader, error) {

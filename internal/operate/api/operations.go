@@ -3,8 +3,6 @@ package api
 import (
 	"context"
 	"net/url"
-	"strings"
-	"unicode"
 
 	"northmere.example/rebound/internal/base/localtime"
 	"northmere.example/rebound/schema"
@@ -56,10 +54,5 @@ func (s *service) setSettings(ctx context.Context, in *settingsInput) error {
 }
 
 func (s *service) putOperator(ctx context.Context, in *body[schema.Operator]) (schema.OperatorToken, error) {
-	// Names that look alike would let one operator pass for another in the record.
-	name := in.Body.Name
-	if name != strings.TrimSpace(name) || strings.Trim(name, ".") == "" || strings.ContainsFunc(name, func(c rune) bool { return !unicode.IsPrint(c) }) {
-		return schema.OperatorToken{}, schema.Errorf(schema.Invalid, "name must be visible text, with no space at either end")
-	}
 	return s.backend.PutOperator(ctx, caller(ctx), in.Body)
 }

@@ -31,11 +31,15 @@ type backend struct {
 }
 
 func (b *backend) Authenticate(_ context.Context, token string) (schema.Operator, error) {
-	if role := schema.Role(token); role.Allows(schema.RoleViewer) {
+	if role := schema.Role(token); role.Allows(schema.RoleMetrics) {
 		return schema.Operator{Name: "the " + token, Role: role}, nil
 	}
 	return schema.Operator{}, schema.Errorf(schema.Unauthenticated, "unknown token")
 }
+
+func (b *backend) CheckCaller(context.Context) error { return nil }
+
+func (b *backend) Note(context.Context, string, string) error { return nil }
 
 func (b *backend) Receive(ctx context.Context) context.Context { return ctx }
 

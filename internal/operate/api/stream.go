@@ -66,7 +66,7 @@ func (s *service) stream(contentType string, produce func(io.Writer) error) *hum
 	return &huma.StreamResponse{Body: func(ctx huma.Context) {
 		_, w := humago.Unwrap(ctx)
 		w.Header().Set("Content-Type", contentType)
-		sent := &sender{w: w}
+		sent := &sender{w: w, check: func() error { return s.backend.CheckCaller(ctx.Context()) }}
 		buffered := bufio.NewWriterSize(sent, streamBuffer)
 		err := produce(buffered)
 		if err == nil {
@@ -87,9 +87,14 @@ func (s *service) stream(contentType string, produce func(io.Writer) error) *hum
 type sender struct {
 	w     http.ResponseWriter
 	begun bool
+	// check ends a long answer once its reader has lost access.
+	check func() error
 }
 
 func (s *sender) Write(p []byte) (int, error) {
+	if err := s.check(); err != nil {
+		return 0, err
+	}
 	s.begun = true
 	return s.w.Write(p)
 }

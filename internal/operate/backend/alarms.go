@@ -1,18 +1,14 @@
 package backend
 
 import (
-	"bytes"
 	"cmp"
 	"context"
-	"encoding/json"
-	"errors"
 	"fmt"
-	"net/http"
-	"net/url"
 	"slices"
+	"sync"
 	"time"
 
-	"northmere.example/rebound/internal/cluster/host"
+	"northmere.example/rebound/internal/base/clock"
 	"northmere.example/rebound/internal/decide/owner"
 	"northmere.example/rebound/internal/state/control"
 	"northmere.example/rebound/protocol"
@@ -23,8 +19,6 @@ const (
 	alarmCheck = 30 * protocol.Second
 	// shortestAlarmCheck keeps a sped-up clock from spending the servers on surveys.
 	shortestAlarmCheck = 3 * time.Second
-	webhookTimeout     = 10 * time.Second
-	alarmsPerPost      = 500
 )
 
 // Alarms implements api.Operations. The critical ones come first.
@@ -43,7 +37,8 @@ func (b *Backend) alarms(ctx context.Context) (alarms []schema.Alarm, news contr
 	if err != nil {
 		return nil, news, err
 	}
-	alarms = b.serverAlarms()
+	alarms = append(b.serverAlarms(), b.gatewayAlarms()...)
+	b.Host.PeekControl(func(s *control.State) { alarms = append(alarms, s.WebhookAlarms()...) })
 	b.Host.PeekControl(func(s *control.State) { alarms = append(alarms, s.ShortfallAlarms(b.Host.Clock.Now().Minute())...) })
 	alarms = append(alarms, b.deliveryAlarms(ctx, reach.Shards)...)
 	if missing > 0 {
@@ -81,87 +76,29 @@ func (b *Backend) AcknowledgeAlarms(ctx context.Context, by string, ids []string
 }
 
 // WatchAlarms runs until ctx ends. While this server leads the control group it
-// records which alarms have begun and ended, and posts new ones to the webhook.
-// A new leader does not know what the last one posted, so an alarm may be posted twice.
+// records which alarms have begun and ended, and queues new ones for the webhook.
 func (b *Backend) WatchAlarms(ctx context.Context) {
-	var posted map[string]bool
-	ticker := time.NewTicker(max(b.Config.Cluster.Clock.Real(alarmCheck), shortestAlarmCheck))
-	defer ticker.Stop()
-	for {
-		select {
-		case <-ticker.C:
-		case <-ctx.Done():
-			return
+	var posting sync.WaitGroup
+	defer posting.Wait()
+	posting.Go(func() { b.postAlarms(ctx) }) // apart, so that a slow receiver makes it miss no alarm
+	for clock.Sleep(ctx, max(b.Config.Cluster.Clock.Real(alarmCheck), shortestAlarmCheck)) {
+		if !b.leadsControl() {
+			continue
 		}
-		var err error
-		if !b.Host.Ready() || b.Host.Node.Leader(host.ControlGroup) != b.Host.Node.ID() {
-			posted = nil
-		} else if posted, err = b.passOnAlarms(ctx, posted); err != nil && ctx.Err() == nil {
-			b.Log.Warn("could not pass on the alarms; will try again", "error", err)
+		if err := b.trackAlarms(ctx); err != nil && ctx.Err() == nil {
+			b.Log.Warn("could not record the alarms; will try again", "error", err)
 		}
 	}
 }
 
-func (b *Backend) passOnAlarms(ctx context.Context, posted map[string]bool) (map[string]bool, error) {
+func (b *Backend) trackAlarms(ctx context.Context) error {
 	alarms, news, err := b.alarms(ctx)
-	if err == nil && len(news.Raised)+len(news.Ended) > 0 {
-		err = b.change(ctx, "", &news)
-	}
-	var webhook string
-	b.Host.PeekControl(func(s *control.State) { webhook = s.Settings().AlarmWebhook })
-	if err != nil || webhook == "" {
-		return posted, err
-	}
-	return postNew(ctx, webhook, alarms, posted)
-}
-
-// postNew posts the alarms that are neither acknowledged nor posted already, and returns which of the present ones have been posted.
-func postNew(ctx context.Context, webhook string, alarms []schema.Alarm, before map[string]bool) (map[string]bool, error) {
-	posted := map[string]bool{}
-	var fresh []schema.Alarm
-	for _, alarm := range alarms {
-		if before[alarm.ID] {
-			posted[alarm.ID] = true
-		} else if alarm.AcknowledgedBy == "" {
-			fresh = append(fresh, alarm)
-		}
-	}
-	for batch := range slices.Chunk(fresh, alarmsPerPost) {
-		if err := post(ctx, webhook, batch); err != nil {
-			return posted, err
-		}
-		for _, alarm := range batch {
-			posted[alarm.ID] = true
-		}
-	}
-	return posted, nil
-}
-
-// webhookClient posts only to the URL that an admin set, and follows no redirect from it.
-var webhookClient = &http.Client{
-	Timeout:       webhookTimeout,
-	CheckRedirect: func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse },
-}
-
-func post(ctx context.Context, webhook string, alarms []schema.Alarm) error {
-	body, err := json.Marshal(map[string][]schema.Alarm{"alarms": alarms})
 	if err != nil {
 		return err
 	}
-	request, err := http.NewRequestWithContext(ctx, http.MethodPost, webhook, bytes.NewReader(body))
-	if err != nil {
-		return errors.New("the webhook's URL is malformed")
+	b.Host.PeekControl(func(s *control.State) { news.Notices = s.Unposted(alarms, b.Host.Clock.Now()) })
+	if len(news.Raised)+len(news.Ended)+len(news.Notices) == 0 {
+		return nil
 	}
-	request.Header.Set("Content-Type", "application/json")
-	response, err := webhookClient.Do(request)
-	if failure, ok := errors.AsType[*url.Error](err); ok {
-		return fmt.Errorf("posting to the webhook: %w", failure.Err) // without the URL, which may hold a secret
-	} else if err != nil {
-		return err
-	}
-	defer response.Body.Close()
-	if response.StatusCode >= http.StatusMultipleChoices {
-		return fmt.Errorf("the webhook answered %s", response.Status)
-	}
-	return nil
+	return b.change(ctx, "", &news)
 }

@@ -52,9 +52,14 @@ func (b *Backend) Now() time.Time { return b.Host.Clock.Now().Time() }
 
 func (b *Backend) deviceSecret() identity.Secret { return identity.Secret(b.Secrets.Devices) }
 
-// read returns what view finds in the control state, once that holds everything acknowledged so far.
+// read returns what view finds in the control state, once that holds everything acknowledged so far,
+// and if the caller still has access then.
 func read[T any](ctx context.Context, b *Backend, view func(*control.State) (T, error)) (T, error) {
-	if err := b.Host.Sync(ctx, host.ControlGroup); err != nil {
+	err := b.Host.Sync(ctx, host.ControlGroup)
+	if err == nil {
+		err = b.checkCaller(ctx)
+	}
+	if err != nil {
 		var none T
 		return none, err
 	}

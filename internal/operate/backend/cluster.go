@@ -1,6 +1,7 @@
 package backend
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -63,7 +64,7 @@ func (b *Backend) MoveShards(ctx context.Context, by string, move schema.ShardMo
 	}
 	status := b.Host.Node.Status()
 	return b.administer(ctx, by, fmt.Sprintf("move shards %v", reach.Shards), func() error {
-		return errors.Join(b.each(reach.Shards, func(_ int, id grid.Shard) error {
+		return cmp.Or(b.each(reach.Shards, func(_ int, id grid.Shard) error {
 			to, err := destination(status, id, move.To)
 			if err != nil {
 				return err

@@ -15,8 +15,6 @@ import (
 
 const (
 	certificateWarning = 30 * 24 * time.Hour
-	// Every server holds the same data, so disks of one size fill together and the whole cluster stops.
-	diskWarningBytes = 2 << 30
 )
 
 // Health implements api.Cluster.
@@ -140,6 +138,7 @@ func (b *Backend) Cluster(context.Context) (schema.Cluster, error) {
 		}
 		cluster.Shards = s.Directory.Placement()
 	})
+	cluster.GatewayLinks = b.GatewayLinks()
 	for _, m := range status.Members {
 		said := b.Host.Description(m.ID)
 		row := schema.Member{
@@ -149,6 +148,9 @@ func (b *Backend) Cluster(context.Context) (schema.Cluster, error) {
 		}
 		clock := b.clockOf(m)
 		row.ClockAheadS, row.ClockDoubted = clock.ahead.Duration().Round(time.Second).Seconds(), clock.doubted
+		if said.API != "" {
+			row.URL = "https://" + said.API
+		}
 		if said.CertificateExpires != 0 {
 			row.CertificateExpires = said.CertificateExpires.Time()
 		}
@@ -197,7 +199,7 @@ func (b *Backend) serverAlarms() (alarms []schema.Alarm) {
 		if fault := b.clockOf(m).fault(m.Name); fault != "" {
 			raise("clock_wrong", "Check the time source: %s.", fault)
 		}
-		if said.DiskFree != 0 && said.DiskFree < diskWarningBytes {
+		if said.DiskFree != 0 && said.DiskFree < b.DiskWarning() {
 			raise("disk_low", "Server %s has %d MiB of disk left, and stops when that is nearly gone.", m.Name, said.DiskFree>>20)
 		}
 		if expires := said.CertificateExpires.Time(); said.CertificateExpires != 0 && expires.Sub(b.Host.MachineTime()) < certificateWarning {

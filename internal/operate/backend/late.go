@@ -11,7 +11,7 @@ import (
 // Receive implements api.Operations.
 func (b *Backend) Receive(ctx context.Context) context.Context { return b.Host.Receive(ctx) }
 
-// submit commits a command, with the id and the expected version of the request that it carries out.
+// submit commits a command, with the id, the expected version and the authority of the request that it carries out.
 func (b *Backend) submit(ctx context.Context, command control.Command) (control.Outcome, error) {
 	switch command.Change.(type) {
 	case *control.Stage, *control.Note, *control.InviteNode, *control.RevokeNode, *control.PutDocument:
@@ -20,5 +20,6 @@ func (b *Backend) submit(ctx context.Context, command control.Command) (control.
 		arrival := api.ArrivalOf(ctx)
 		command.RequestID, command.Expected = cmp.Or(command.RequestID, arrival.RequestID), arrival.ExpectedVersion
 	}
+	command.Authority = b.authority(ctx)
 	return b.Host.Submit(ctx, command)
 }

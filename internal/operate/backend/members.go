@@ -84,8 +84,10 @@ func (b *Backend) RemoveMember(ctx context.Context, by, name string) error {
 	}
 	status := b.Host.Node.Status()
 	_, notServer := member(status, name)
+	// A restored cluster knows neither the old one's founders nor those invited since the backup, whose certificates it would accept.
+	generation, _ := peek(b, surely((*control.State).Generation))
 	switch {
-	case notServer != nil && invitation == 0:
+	case notServer != nil && invitation == 0 && generation == 0:
 		return schema.Errorf(schema.NotFound, "no server or gateway is named %q", name)
 	case name == b.Config.Name && len(status.Members) > 1:
 		return schema.Errorf(schema.Unavailable, "a server cannot see its own removal through; ask another")
@@ -100,7 +102,11 @@ func (b *Backend) RemoveMember(ctx context.Context, by, name string) error {
 				return err
 			}
 		}
-		return b.change(ctx, by, &control.RevokeNode{Name: name})
+		if err := b.change(ctx, by, &control.RevokeNode{Name: name}); err != nil {
+			return err
+		}
+		b.spread(ctx)
+		return nil
 	})
 }
 

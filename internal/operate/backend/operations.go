@@ -1,78 +1,17 @@
 package backend
 
 import (
-	"cmp"
 	"context"
-	"crypto/rand"
 	"time"
 
-	"northmere.example/rebound/internal/cluster/host"
-	"northmere.example/rebound/internal/cluster/identity"
-	"northmere.example/rebound/internal/cluster/setup"
 	"northmere.example/rebound/internal/decide/owner"
 	"northmere.example/rebound/internal/model/grid"
-	"northmere.example/rebound/internal/operate/api"
 	"northmere.example/rebound/internal/state/control"
 	"northmere.example/rebound/schema"
 )
 
 // glancePatience bounds the wait for other servers in answers that must come even without them.
 const glancePatience = 2 * time.Second
-
-// tokenPatience bounds the wait to learn whether a token has changed.
-const tokenPatience = time.Second
-
-// Authenticate implements api.Operations. While there is a majority it sees every acknowledged change of a token.
-func (b *Backend) Authenticate(ctx context.Context, token string) (operator schema.Operator, err error) {
-	current, health := false, b.Health()
-	if health.State != schema.Down {
-		ctx, cancel := b.Host.WithTimeout(ctx, tokenPatience)
-		defer cancel()
-		current = b.Host.Sync(ctx, host.ControlGroup) == nil
-	}
-	hash, known := identity.HashToken(token), false
-	b.Host.PeekControl(func(s *control.State) { operator, known = s.Authenticate(hash[:]) })
-	switch {
-	case known:
-		return operator, nil
-	case setup.Recovering(b.Dir, hash):
-		return schema.Operator{Name: "recovery on server " + b.Config.Name, Role: schema.RoleAdmin}, nil
-	case !current && health.State == schema.Down:
-		return operator, schema.Errorf(schema.Unavailable, "it cannot check the token yet: %s", health.Problems[0])
-	case !current:
-		return operator, schema.Errorf(schema.Unavailable, "this server does not know the token, but may be out of date; try another")
-	}
-	return operator, schema.Errorf(schema.Unauthenticated, "the token is unknown or has been replaced; ask an admin for a new one")
-}
-
-// Operators implements api.Operations.
-func (b *Backend) Operators(ctx context.Context) ([]schema.Operator, error) {
-	return read(ctx, b, surely(func(s *control.State) []schema.Operator {
-		operators := s.Operators()
-		for i := range operators {
-			operators[i].Version = s.OperatorVersion(operators[i].Name)
-		}
-		return operators
-	}))
-}
-
-// PutOperator implements api.Operations.
-func (b *Backend) PutOperator(ctx context.Context, by string, operator schema.Operator) (schema.OperatorToken, error) {
-	// A retry must get the token that is in force, and that is not stored. So it is derived from the caller's own.
-	caller, nonce := cmp.Or(api.ArrivalOf(ctx).Token, identity.NewToken()), rand.Text()
-	hash := identity.HashToken(identity.DeriveToken(caller, nonce))
-	operator.Version = 0
-	outcome, err := b.submit(ctx, control.Command{By: by, Nonce: nonce, Change: &control.PutOperator{Operator: operator, TokenHash: hash[:]}})
-	if err != nil {
-		return schema.OperatorToken{}, err
-	}
-	return schema.OperatorToken{Operator: operator, Token: identity.DeriveToken(caller, outcome.Nonce)}, nil
-}
-
-// RemoveOperator implements api.Operations.
-func (b *Backend) RemoveOperator(ctx context.Context, by, name string) error {
-	return b.change(ctx, by, &control.RemoveOperator{Name: name})
-}
 
 // Status implements api.Operations. The live figures are left out unless every owner answers.
 func (b *Backend) Status(ctx context.Context) (status schema.Status, _ error) {

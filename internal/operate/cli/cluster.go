@@ -8,6 +8,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"northmere.example/rebound/internal/base/durable"
 	"northmere.example/rebound/schema"
 )
 
@@ -59,8 +60,13 @@ func showCluster(s *session, _ []string) error {
 		}
 		p.gap()
 		p.line("Last backup: %s", s.local(cluster.LastBackup))
-		if len(cluster.Gateways) > 0 {
-			p.line("Gateways invited: %s", strings.Join(cluster.Gateways, ", "))
+		if len(cluster.GatewayLinks) > 0 {
+			p.gap()
+			p.heading("GATEWAY", "STATE")
+		}
+		for _, g := range cluster.GatewayLinks {
+			state := marks(map[string]bool{"down": !g.Up, "cannot reach " + strings.Join(g.Missing, ", "): g.Up && len(g.Missing) > 0})
+			p.row(g.Name, cmp.Or(state, "up"))
 		}
 	})
 }
@@ -97,11 +103,16 @@ func removeMember(s *session, name string) error {
 
 func newAddMemberCommand() *cobra.Command {
 	var member schema.NewMember
-	command := remote(&cobra.Command{Use: "add NAME", Short: "Print the invitation that 'rebound join' needs on a new node"}, func(s *session, args []string) error {
+	var out string
+	command := remote(&cobra.Command{Use: "add NAME", Short: "Make the invitation that 'rebound join' needs on a new node"}, revealing(func(s *session, args []string) error {
 		member.Name = args[0]
 		invitation, err := s.AddMember(s.ctx, member)
-		return s.show(invitation, err, func(p page) { p.row(invitation.Token) })
-	})
+		if err != nil || out == "" {
+			return s.show(invitation, err, func(p page) { p.row(invitation.Token) })
+		}
+		return s.done(durable.WriteFile(out, []byte(invitation.Token+"\n")), "The invitation is in %s. It holds keys, so delete it after 'rebound join'.", out)
+	}))
+	command.Flags().StringVarP(&out, "out", "o", "", "write it to this `file`, which only you can read, instead of printing it")
 	command.Flags().StringVar(&member.Address, "address", "", "`host[:port]` at which it will be reached")
 	command.Flags().BoolVar(&member.Gateway, "gateway", false, "it holds device connections only")
 	return required(command, "address")

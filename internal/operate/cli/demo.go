@@ -77,6 +77,15 @@ func runDemo(ctx context.Context, stdout io.Writer, out string) error {
 	return verdict(result)
 }
 
+func consoleLink(ctx context.Context, cluster *local.Cluster) (string, error) {
+	admin, err := cluster.Client(cluster.Servers()...)
+	if err != nil {
+		return "", err
+	}
+	defer admin.Close()
+	return admin.ConsoleLink(ctx)
+}
+
 func runLivingFleet(ctx context.Context, stdout io.Writer, out string) error {
 	w, err := builtInWorld("living-fleet.yaml")
 	if err != nil {
@@ -84,7 +93,10 @@ func runLivingFleet(ctx context.Context, stdout io.Writer, out string) error {
 	}
 	_, _, err = live.RunLocal(ctx, w, live.Local{Out: out, Progress: stdout, Started: func(cluster *local.Cluster) {
 		fmt.Fprintf(stdout, "\nThe clock runs %g times as fast as life. Press Ctrl-C to stop.\n", w.Run.Speedup)
-		fmt.Fprintf(stdout, "Console: %s/#token=%s (its certificate is the cluster's own)\n", cluster.Profile.Servers[0], cluster.Profile.Token)
+		if link, err := consoleLink(ctx, cluster); err == nil {
+			fmt.Fprintf(stdout, "Console: %s (its certificate is the cluster's own)\n", link)
+		}
+		fmt.Fprintf(stdout, "A link works once, within five minutes. For another: %s console --profile %s\n", os.Args[0], cluster.ProfilePath())
 		fmt.Fprintf(stdout, "CLI:     %s status --profile %s\n\n", os.Args[0], cluster.ProfilePath())
 	}})
 	if ctx.Err() == nil {

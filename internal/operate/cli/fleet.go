@@ -27,7 +27,7 @@ func newCredentialCommand() *cobra.Command {
 	return family("credential", "Provision, revoke and reset devices' credentials",
 		newCredentialExportCommand(),
 		confirming(changing(&cobra.Command{Use: "revoke DEVICE", Short: "End a device's password and its connection"}, revokeDevice)),
-		confirming(changing(&cobra.Command{Use: "reset DEVICE", Short: "Take back a device after a factory reset, with a new password"}, resetDevice)),
+		confirming(changing(&cobra.Command{Use: "reset DEVICE", Short: "Take back a device after a factory reset, with a new password"}, revealing(resetDevice))),
 	)
 }
 
@@ -123,10 +123,10 @@ func writeImportNotes(p page, ignored []string, dryRun bool) {
 func newCredentialExportCommand() *cobra.Command {
 	var request schema.CredentialsRequest
 	command := remote(&cobra.Command{Use: "export [DEVICE...]", Short: "Export the passwords of some devices, a scope, or the whole fleet"},
-		func(s *session, devices []string) error {
+		revealing(func(s *session, devices []string) error {
 			request.Devices = devices
 			return s.export(func(format client.Format, w io.Writer) error { return s.ExportCredentials(s.ctx, request, format, w) })
-		})
+		}))
 	scopeFlag(command, &request.Scope)
 	return exporting(command)
 }

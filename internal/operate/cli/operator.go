@@ -5,17 +5,19 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 
 	"github.com/spf13/cobra"
 
 	"northmere.example/rebound/client"
+	"northmere.example/rebound/internal/base/durable"
 	"northmere.example/rebound/internal/cluster/setup"
 	"northmere.example/rebound/schema"
 )
 
 func newOperatorCommand() *cobra.Command {
 	return family("operator", "Manage who may view, operate and administer",
-		remote(&cobra.Command{Use: "list", Short: "List operators"}, listOperators),
+		timed(&cobra.Command{Use: "list", Short: "List operators"}, listOperators),
 		newOperatorAddCommand(), newOperatorRecoverCommand(),
 		changing(&cobra.Command{Use: "remove NAME", Short: "End an operator's access"}, func(s *session, args []string) error {
 			return s.done(s.RemoveOperator(s.ctx, args[0]), "%s has no access any more.", args[0])
@@ -26,39 +28,82 @@ func newOperatorCommand() *cobra.Command {
 func listOperators(s *session, _ []string) error {
 	operators, err := s.Operators(s.ctx)
 	return s.show(operators, err, func(p page) {
-		p.heading("OPERATOR", "ROLE")
+		p.heading("OPERATOR", "ROLE", "TOKEN EXPIRES")
 		for _, operator := range operators {
-			p.row(operator.Name, operator.Role)
+			p.row(operator.Name, operator.Role, s.format(operator.Expires, "2 Jan 2006 15:04 MST"))
 		}
 	})
 }
 
+// newOperator is what 'operator add' is given.
+type newOperator struct{ role, expires, profile, tokenFile string }
+
 func newOperatorAddCommand() *cobra.Command {
-	var role, profile string
-	command := changing(&cobra.Command{Use: "add NAME", Short: "Add an operator, or give one a new role and token"}, func(s *session, args []string) error {
-		added, err := s.PutOperator(s.ctx, schema.Operator{Name: args[0], Role: schema.Role(role)})
-		if err != nil {
-			return err
-		}
-		// The old token has ended, so the new one is shown if it cannot be saved.
-		var saveErr error
-		if profile != "" {
-			config := s.config
-			config.Token = added.Token
-			if saveErr = config.Save(profile); saveErr == nil {
-				return s.done(nil, "%s has the role %s. Give them %s, which is as secret as a password.", added.Name, added.Role, profile)
-			}
-		}
-		return cmp.Or(saveErr, s.show(added, nil, func(p page) {
-			p.line("%s has the role %s. This token is shown only once:", added.Name, added.Role)
-			p.row(added.Token)
-		}))
-	})
-	command.Flags().StringVar(&role, "role", "", "viewer, operator or admin")
-	command.Flags().StringVarP(&profile, "out", "o", "", "write their profile to this `file` instead of printing the token")
-	roles := []string{string(schema.RoleViewer), string(schema.RoleOperator), string(schema.RoleAdmin)}
+	var given newOperator
+	command := changing(&cobra.Command{Use: "add NAME", Short: "Add an operator, or give one a new role and token"}, revealing(given.add))
+	flags := command.Flags()
+	flags.StringVar(&given.role, "role", "", "metrics, viewer, operator or admin")
+	flags.StringVar(&given.expires, "expires", "", "the `time` at which the token stops working, such as 2027-04-01 or +12h (default never)")
+	flags.StringVarP(&given.profile, "out", "o", "", "write their profile to this `file` instead of printing the token")
+	flags.StringVar(&given.tokenFile, "token-out", "", "write just the token to this `file`, as Prometheus wants it")
+	command.MarkFlagsMutuallyExclusive("out", "token-out")
+	roles := []string{string(schema.RoleMetrics), string(schema.RoleViewer), string(schema.RoleOperator), string(schema.RoleAdmin)}
 	cobra.CheckErr(command.RegisterFlagCompletionFunc("role", cobra.FixedCompletions(roles, cobra.ShellCompDirectiveNoFileComp)))
 	return required(command, "role")
+}
+
+func (n *newOperator) add(s *session, args []string) (err error) {
+	operator := schema.Operator{Name: args[0], Role: schema.Role(n.role)}
+	if _, err := s.readClock(); err != nil {
+		return err
+	}
+	if operator.Expires, err = s.moment(n.expires); err != nil {
+		return err
+	}
+	cluster, err := s.Cluster(s.ctx) // before the caller's own token may end
+	if err != nil {
+		return err
+	}
+	added, err := s.PutOperator(s.ctx, operator)
+	if err != nil {
+		return err
+	}
+	var saveErr error
+	if n.profile != "" {
+		config := s.config
+		config.Token, config.Servers = added.Token, presentServers(config.Servers, cluster.Members)
+		saveErr = config.Save(n.profile)
+	} else if n.tokenFile != "" {
+		saveErr = durable.WriteFile(n.tokenFile, []byte(added.Token+"\n"))
+	}
+	if file := cmp.Or(n.profile, n.tokenFile); file != "" && saveErr == nil {
+		return s.done(nil, "%s has the role %s. Give them %s, which is as secret as a password.", added.Name, added.Role, file)
+	}
+	// The old token has ended, so the new one is shown if it cannot be saved.
+	if err := s.keepPrivate(); err != nil {
+		return errors.Join(saveErr, err)
+	}
+	return cmp.Or(saveErr, s.show(added, nil, func(p page) {
+		p.line("%s has the role %s. This token is shown only once:", added.Name, added.Role)
+		p.row(added.Token)
+	}))
+}
+
+// presentServers brings a profile's servers up to date. One that names no member by
+// its own address goes by a proxy or by other names, which only its writer knows.
+func presentServers(known []string, members []schema.Member) []string {
+	var present []string
+	for _, m := range members {
+		present = append(present, m.URL)
+	}
+	if !slices.ContainsFunc(known, func(server string) bool { return slices.Contains(present, server) }) {
+		return known
+	}
+	if slices.Contains(present, "") { // one has not been heard, and may be among those known
+		present = append(present, known...)
+	}
+	slices.Sort(present)
+	return slices.DeleteFunc(slices.Compact(present), func(server string) bool { return server == "" })
 }
 
 func newOperatorRecoverCommand() *cobra.Command {
@@ -71,7 +116,7 @@ func newOperatorRecoverCommand() *cobra.Command {
 				err = profile.Save(out)
 			}
 			if err == nil {
-				fmt.Fprintf(command.OutOrStdout(), "%s is an admin, with the profile %s. It names only this server, so add the others to it.\n", args[0], out)
+				fmt.Fprintf(command.OutOrStdout(), "%s is an admin, with the profile %s.\n", args[0], out)
 			}
 			return err
 		},
@@ -92,8 +137,12 @@ func recoverAdmin(ctx context.Context, dir, name string) (_ client.Config, err e
 		return profile, err
 	}
 	defer server.Close()
+	cluster, err := server.Cluster(ctx)
+	if err != nil {
+		return profile, err
+	}
 	added, err := server.PutOperator(ctx, schema.Operator{Name: name, Role: schema.RoleAdmin})
-	profile.Token = added.Token
+	profile.Token, profile.Servers = added.Token, presentServers(profile.Servers, cluster.Members)
 	return profile, err
 }
 

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"io/fs"
 	"maps"
 	"os"
 	"path/filepath"
@@ -61,7 +62,7 @@ func (p page) missing(shards int) {
 	}
 }
 
-// printable keeps users' text from steering the terminal.
+// printable keeps users' text within its cell.
 func printable(text string) string {
 	return strings.Map(func(c rune) rune {
 		if unicode.IsGraphic(c) {
@@ -102,6 +103,9 @@ func (s *session) export(write func(client.Format, io.Writer) error) error {
 	if s.json || filepath.Ext(path) == ".jsonl" {
 		format = client.JSONLines
 	}
+	if _, mode := fileBehind(s.out); path == "" && format == client.CSV && mode&fs.ModeCharDevice != 0 {
+		return write(format, &oneLineRows{to: s.out})
+	}
 	if path == "" {
 		return write(format, s.out)
 	}
@@ -119,6 +123,18 @@ func saveWhole(path string, write func(io.Writer) error) error {
 		return err
 	}
 	return os.Rename(file.Name(), path)
+}
+
+// revealing wraps a command that prints a secret unless it is given --out.
+func revealing(run func(*session, []string) error) func(*session, []string) error {
+	return func(s *session, args []string) error {
+		if out, _ := s.command.Flags().GetString("out"); out == "" {
+			if err := s.keepPrivate(); err != nil {
+				return err
+			}
+		}
+		return run(s, args)
+	}
 }
 
 // power writes kW, or MW from 1,000 kW up.

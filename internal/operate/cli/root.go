@@ -8,6 +8,8 @@ import (
 	"io"
 
 	"github.com/spf13/cobra"
+
+	"northmere.example/rebound/internal/cluster/server"
 )
 
 // exitError is an error that ends the program with a status of its own. Any other gives 1.
@@ -21,6 +23,7 @@ func (e exitError) Unwrap() error { return e.err }
 
 // Run runs one command line, and returns its exit status. Ending ctx asks the command to stop.
 func Run(ctx context.Context, args []string, stdin io.Reader, stdout, stderr io.Writer) int {
+	stdout, stderr = &terminal{to: stdout}, &terminal{to: stderr}
 	root := newRoot()
 	root.SetArgs(args)
 	root.SetIn(stdin)
@@ -41,6 +44,7 @@ func newRoot() *cobra.Command {
 	root := &cobra.Command{
 		Use:           "rebound",
 		Short:         "Cut peaks with heat pumps, thermostats and batteries, without overloading a transformer afterwards",
+		Version:       server.Version(),
 		SilenceUsage:  true,
 		SilenceErrors: true,
 	}

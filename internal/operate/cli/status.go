@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
-	"net/url"
 	"slices"
 
 	"github.com/spf13/cobra"
@@ -17,7 +16,7 @@ func newStatusCommand() *cobra.Command {
 }
 
 func newConsoleCommand() *cobra.Command {
-	return remote(&cobra.Command{Use: "console", Short: "Print a link that opens the web console as you"}, showConsoleLink)
+	return remote(&cobra.Command{Use: "console", Short: "Print a link that opens the web console as you, once, within five minutes"}, revealing(showConsoleLink))
 }
 
 func newAlarmCommand() *cobra.Command {
@@ -65,9 +64,7 @@ func writeHealth(p page, health schema.Health) {
 }
 
 func showConsoleLink(s *session, _ []string) error {
-	_, err := s.Me(s.ctx)
-	// Browsers send no fragment to the server, and the console takes it out of the address at once.
-	link := s.Server() + "/#token=" + url.QueryEscape(s.config.Token)
+	link, err := s.ConsoleLink(s.ctx)
 	return s.show(map[string]string{"url": link}, err, func(p page) { p.row(link) })
 }
 

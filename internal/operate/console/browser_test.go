@@ -84,7 +84,7 @@ func TestAnOperatorsEveningInTheBrowser(t *testing.T) {
 	b.click("nav a", "Cluster")
 	b.await("main", "server3")
 
-	b.do(chromedp.Navigate(town.Profile.Servers[1] + "/#token=" + tokenFor(t, town, "vic", schema.RoleViewer)))
+	b.do(chromedp.Navigate(linkFor(t, town, town.Profile.Servers[1], "vic", schema.RoleViewer)))
 	b.await("button:disabled", "Freeze new plans")
 	if !b.evaluate(`document.title === 'rebound' && !location.href.includes('token')`) {
 		t.Error("markup was run, or the token stayed in the address")

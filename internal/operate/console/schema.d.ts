@@ -12,7 +12,7 @@ declare namespace API {
   interface ChangeRequest { by_min?: number; cancel?: boolean; confirm?: boolean; dry_run?: boolean; request_id: string }
   interface ChangeResult { booked_kw: number; dry_run?: boolean; event: Event; homes: number; moving_kw: number; outstanding: Outstanding; recovered_by?: string }
   interface ClockStart { origin: string }
-  interface Cluster { gateways?: string[] | null; generation: number; health: Health; last_backup?: string; members: Member[] | null; shards: Shard[] | null }
+  interface Cluster { gateway_links?: GatewayLinks[] | null; gateways?: string[] | null; generation: number; health: Health; last_backup?: string; members: Member[] | null; shards: Shard[] | null }
   interface Confirmation { outstanding: Outstanding }
   interface Credential { device: string; password: string }
   interface CredentialsRequest { devices?: string[] | null; scope?: string[] | null }
@@ -32,6 +32,7 @@ declare namespace API {
   interface ForceGate { accept_loss?: boolean }
   interface Freeze { frozen: boolean; reason?: string; version?: number }
   interface Gate { missing?: string[] | null; open: boolean; server: string }
+  interface GatewayLinks { missing?: string[] | null; name: string; up: boolean }
   interface Health { problems?: string[] | null; server: string; servers: number; servers_up: number; state: 'healthy' | 'degraded' | 'down' }
   interface Heating { from?: string; limit_kw: number; loss_of_life_min: number; nameplate_kw: number; peak_hot_spot_c: number; proposed_limit_kw: number; transformer: string; until?: string }
   interface Home { corrections?: HomeCorrections; devices: DeviceState[] | null; feeder: string; floor_below_c: number; id: string; medical?: boolean; opt_out_from?: string; opt_out_until?: string; opt_outs?: OptOut[] | null; outstanding?: Outstanding; transformer: string; unenrolled?: boolean; version?: number }
@@ -44,14 +45,14 @@ declare namespace API {
   interface LedgerMinute { allowance_kw: number; at: string; at_risk_kw?: number; granted_kw: number; headroom_kw: number; limit_kw: number; meter_kw?: number; other_kw: number; reserve_kw: number }
   interface Limit { asked_kw: number; detail?: string; feeder: string; offered_kw: number; reason: string; transformer: string }
   interface LoadPoint { at: string; baseline_kw: number; predicted_kw: number }
-  interface Member { address: string; certificate_expires?: string; clock_ahead_s?: number; clock_doubted?: boolean; control?: boolean; disk_hung?: boolean; draining?: boolean; gated?: boolean; name: string; shards: number; transformers: number; up: boolean; version?: string; voter: boolean }
+  interface Member { address: string; certificate_expires?: string; clock_ahead_s?: number; clock_doubted?: boolean; control?: boolean; disk_hung?: boolean; draining?: boolean; gated?: boolean; name: string; shards: number; transformers: number; up: boolean; url?: string; version?: string; voter: boolean }
   interface MeterReading { end: string; interval_s: number; load_kw: number; transformer: string }
   interface Move { transformer: string }
   interface NewMember { address?: string; gateway?: boolean; name: string }
   interface Note { at: number; kind: number; number: number; plan: number; until?: number }
   interface Offer { duration_min: number; firm_kw: number; firm_kw_per_home: number; limited?: Record<string, number>; limits?: Limit[] | null; load?: LoadPoint[] | null; planned_homes: number; recovered_by?: string }
-  interface Operator { name: string; role: 'viewer' | 'operator' | 'admin'; version?: number }
-  interface OperatorToken { name: string; role: 'viewer' | 'operator' | 'admin'; token: string; version?: number }
+  interface Operator { expires?: string; name: string; role: 'metrics' | 'viewer' | 'operator' | 'admin'; version?: number }
+  interface OperatorToken { expires?: string; name: string; role: 'metrics' | 'viewer' | 'operator' | 'admin'; token: string; version?: number }
   interface OptOut { from?: string; until?: string }
   interface Outstanding { reachable: number; shards: number; silent: number }
   interface Plan { adopt_by: number; boost?: number; boost_until?: number; caps?: Step[] | null; cut_end: number; discharge?: Step[] | null; events?: number[] | null; fallback: Fallback; floor_below?: number; reserve?: number; restart: number; version: number }
@@ -79,6 +80,7 @@ declare namespace API {
   interface Story { home: Home; lines: StoryLine[] | null }
   interface StoryLine { at: string; kind: string; override?: boolean; text: string }
   interface Temperature { at: string; outdoor_c: number }
+  interface Ticket { ticket: string }
   interface Transformer { at_risk_kw: number; at_risk_min: number; derated?: boolean; feeder: string; homes: number; id: string; imported_limit_kw?: number; limit_kw: number; load_kw: number; meter_at?: string; meter_stale?: boolean; nameplate_kw: number; over_without_event?: boolean; peak_kw: number; region?: string; shard: number; version?: number; weather_zone?: string }
   interface Unused { id: string; message: string; readings: number; reason: string }
   interface Weather { points: Temperature[] | null; zone: string }

@@ -52,7 +52,7 @@ func TestEveryInterfaceSaysWhenAnEventFallsShort(t *testing.T) {
 	}
 
 	b := openBrowser(t, chromium)
-	b.do(chromedp.Navigate(town.Profile.Servers[0] + "/#token=" + tokenFor(t, town, "vic", schema.RoleViewer)))
+	b.do(chromedp.Navigate(linkFor(t, town, town.Profile.Servers[0], "vic", schema.RoleViewer)))
 	b.await("td", "falls short")
 	b.click("td a", "tomorrow")
 	b.await(".shortfall", cause)

@@ -7,6 +7,7 @@ import (
 	"slices"
 	"strings"
 
+	"northmere.example/rebound/internal/cluster/identity"
 	"northmere.example/rebound/schema"
 )
 
@@ -46,6 +47,8 @@ func (s *server) issueToken(w http.ResponseWriter, r *http.Request) {
 	case err != nil || operator.Name != id:
 		w.Header().Set("WWW-Authenticate", `Basic realm="rebound"`)
 		refuseGrant(w, http.StatusUnauthorized, "invalid_client", "client_id is an operator's name, and client_secret is their token")
+	case !operator.Role.Allows(schema.RoleViewer):
+		refuseGrant(w, http.StatusBadRequest, "unauthorized_client", "this token reads only metrics")
 	default:
 		s.grant(w, secret, scopesOf(operator.Role), strings.Fields(r.PostFormValue("scope")))
 	}
@@ -74,24 +77,25 @@ func scopesOf(role schema.Role) []string {
 }
 
 // admit lets in an operator who has the role, by their own token or by one that has any of the scopes.
-func (s *server) admit(r *http.Request, role schema.Role, scopes ...string) (schema.Operator, error) {
+func (s *server) admit(r *http.Request, role schema.Role, scopes ...string) (request, error) {
 	_, encoded, scoped := strings.Cut(r.Header.Get("Authorization"), " "+scopedPrefix)
 	if !scoped {
-		return s.gatekeeper.Admit(r, role)
+		operator, err := s.gatekeeper.Admit(r, role)
+		return request{r, operator.Name}, err
 	}
 	sealed, _ := base64.RawURLEncoding.DecodeString(encoded) // what is left of a damaged token does not open
 	text, err := s.backend.Sealer().Open(nil, nil, sealed, nil)
 	if err != nil {
-		return schema.Operator{}, schema.Errorf(schema.Unauthenticated, "this cluster did not issue that access token; fetch another")
+		return request{}, schema.Errorf(schema.Unauthenticated, "this cluster did not issue that access token; fetch another")
 	}
 	secret, granted, _ := strings.Cut(string(text), " ")
-	unsealed := r.Clone(r.Context())
+	unsealed := r.Clone(identity.WithToken(r.Context(), secret))
 	unsealed.Header.Set("Authorization", "Bearer "+secret)
 	operator, err := s.gatekeeper.Admit(unsealed, role)
 	if err == nil && !slices.ContainsFunc(strings.Fields(granted), func(scope string) bool { return slices.Contains(scopes, scope) }) {
 		err = schema.Errorf(schema.Forbidden, "the access token has the scopes %s, and this needs %s", granted, strings.Join(scopes, " or "))
 	}
-	return operator, err
+	return request{unsealed, operator.Name}, err
 }
 
 func refuseGrant(w http.ResponseWriter, status int, code, description string) {

@@ -22,6 +22,8 @@ type oneOperator struct {
 
 func (*oneOperator) Sealer() cipher.AEAD { return identity.Secret{1}.Sealer() }
 
+func (*oneOperator) Note(context.Context, string, string) error { return nil }
+
 func (o *oneOperator) Authenticate(_ context.Context, token string) (schema.Operator, error) {
 	if token != o.token {
 		return schema.Operator{}, schema.Errorf(schema.Unauthenticated, "unknown token")

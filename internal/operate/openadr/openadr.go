@@ -37,6 +37,7 @@ type Backend interface {
 	Now() time.Time
 	Sealer() cipher.AEAD
 	Authenticate(ctx context.Context, token string) (schema.Operator, error)
+	Note(ctx context.Context, by, detail string) error
 	Fleet(ctx context.Context) (schema.Fleet, error)
 	Call(ctx context.Context, by string, call schema.Call) (schema.Event, error)
 	Change(ctx context.Context, by string, id protocol.EventID, change schema.ChangeRequest) (schema.ChangeResult, error)
@@ -111,12 +112,12 @@ func route[Out any](s *server, method, path string, handle func(context.Context,
 		status = http.StatusCreated
 	}
 	s.mux.HandleFunc(method+" "+Root+path, func(w http.ResponseWriter, r *http.Request) {
-		operator, err := s.admit(r, role, scopes...)
+		admitted, err := s.admit(r, role, scopes...)
 		if err != nil {
 			s.fail(w, err)
 			return
 		}
-		out, err := handle(r.Context(), request{r, operator.Name})
+		out, err := handle(admitted.Context(), admitted)
 		if err != nil {
 			s.fail(w, err)
 			return

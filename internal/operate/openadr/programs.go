@@ -4,8 +4,10 @@ import (
 	"cmp"
 	"context"
 	"crypto/rand"
+	"fmt"
 	"maps"
 	"slices"
+	"strings"
 	"unicode/utf8"
 
 	"northmere.example/rebound/schema"
@@ -79,6 +81,10 @@ func (s *server) saveProgram(ctx context.Context, r request, identity metadata) 
 	case len(others) >= maxPrograms:
 		return saved, schema.Errorf(schema.Conflict, "there can be %d programs; delete one", maxPrograms)
 	}
+	targets := cmp.Or(strings.Join(saved.Targets, ", "), "the whole fleet")
+	if err := s.backend.Note(ctx, r.by, fmt.Sprintf("asked to set the OpenADR program %q, for %.300s", saved.Name, targets)); err != nil {
+		return saved, err
+	}
 	return saved, s.store(ctx, r.by, programPrefix+saved.ID, saved)
 }
 
@@ -95,6 +101,9 @@ func (s *server) deleteProgram(ctx context.Context, r request) (program, error) 
 		if e.sent.ProgramID == deleted.ID {
 			return deleted, schema.Errorf(schema.Conflict, "event %d is in this program; delete its events first", e.actual.ID)
 		}
+	}
+	if err := s.backend.Note(ctx, r.by, fmt.Sprintf("asked to delete the OpenADR program %q", deleted.Name)); err != nil {
+		return deleted, err
 	}
 	return deleted, s.backend.PutDocument(ctx, r.by, programPrefix+deleted.ID, nil)
 }

@@ -1,9 +1,7 @@
 package control
 
 import (
-	"bytes"
 	"fmt"
-	"slices"
 	"strings"
 
 	"northmere.example/rebound/schema"
@@ -11,30 +9,9 @@ import (
 
 // Bounds on what administrators and other systems can store.
 const (
-	maxOperators     = 10_000
 	maxDocuments     = 10_000
 	maxDocumentBytes = 64 << 10
 )
-
-// PutOperator adds an operator, or replaces one's role and token.
-//
-//wire:kind 17
-type PutOperator struct {
-	schema.Operator `wire:"1"`
-	TokenHash       []byte `wire:"2"`
-}
-
-func (p *PutOperator) apply(s *State, c *Command) (Outcome, error) {
-	if p.Role != schema.RoleAdmin && s.lastAdmin(p.Name) {
-		return Outcome{}, errLastAdmin(p.Name)
-	}
-	if s.operators.get(p.Name) == nil && len(s.operators.rows) >= maxOperators {
-		return Outcome{}, schema.Errorf(schema.TooLarge, "there are already %d operators; remove some first", maxOperators)
-	}
-	s.operators.put(*p)
-	s.note(c, action{verb: schema.VerbAdmin, detail: fmt.Sprintf("gave %s a new token, with the role %s", p.Name, p.Role)})
-	return Outcome{}, nil
-}
 
 // Found gives a new cluster its first admin and its time zone. It does nothing to a cluster that has operators.
 //
@@ -49,7 +26,7 @@ const FirstAdmin = "admin"
 
 func (f *Found) apply(s *State, _ *Command) (Outcome, error) {
 	if !s.Founded() {
-		s.operators.put(PutOperator{schema.Operator{Name: FirstAdmin, Role: schema.RoleAdmin}, f.TokenHash})
+		s.operators.put(PutOperator{Operator: schema.Operator{Name: FirstAdmin, Role: schema.RoleAdmin}, TokenHash: f.TokenHash})
 		s.settings.TimeZone = f.TimeZone
 	}
 	return Outcome{}, nil
@@ -57,55 +34,6 @@ func (f *Found) apply(s *State, _ *Command) (Outcome, error) {
 
 // Founded reports whether the cluster has had its first admin.
 func (s *State) Founded() bool { return len(s.operators.rows) > 0 }
-
-// RemoveOperator ends an operator's access.
-//
-//wire:kind 18
-type RemoveOperator struct {
-	Name string `wire:"1"`
-}
-
-func (r *RemoveOperator) apply(s *State, c *Command) (Outcome, error) {
-	switch {
-	case s.operators.get(r.Name) == nil:
-		return Outcome{}, schema.Errorf(schema.NotFound, "no operator is named %q", r.Name)
-	case s.lastAdmin(r.Name):
-		return Outcome{}, errLastAdmin(r.Name)
-	}
-	s.operators.remove(r.Name)
-	s.note(c, action{verb: schema.VerbAdmin, detail: "removed operator " + r.Name})
-	return Outcome{}, nil
-}
-
-func errLastAdmin(name string) error {
-	return schema.Errorf(schema.Conflict, "%s is the only admin; add another first", name)
-}
-
-func (s *State) lastAdmin(name string) bool {
-	operator := s.operators.get(name)
-	return operator != nil && operator.Role == schema.RoleAdmin &&
-		!slices.ContainsFunc(s.operators.rows, func(o PutOperator) bool { return o.Role == schema.RoleAdmin && o.Name != name })
-}
-
-// Authenticate returns the holder of the token that has the given hash.
-func (s *State) Authenticate(hash []byte) (schema.Operator, bool) {
-	for _, o := range s.operators.rows {
-		if bytes.Equal(o.TokenHash, hash) {
-			return o.Operator, true
-		}
-	}
-	return schema.Operator{}, false
-}
-
-// Operators lists the operators by name.
-func (s *State) Operators() []schema.Operator {
-	var all []schema.Operator
-	for _, o := range s.operators.rows {
-		all = append(all, o.Operator)
-	}
-	slices.SortFunc(all, func(a, b schema.Operator) int { return strings.Compare(a.Name, b.Name) })
-	return all
-}
 
 // SetSettings replaces the cluster's options.
 //
@@ -119,6 +47,9 @@ type SetSettings struct {
 func (n *SetSettings) apply(s *State, c *Command) (Outcome, error) {
 	if n.Unconfirmed && schema.ShortensRetention(s.settings.RetentionDays, n.RetentionDays) {
 		return Outcome{}, schema.Errorf(schema.Conflict, "a retention of %d days is shorter than the present one, and after a day erases all that is older; to go ahead, repeat the request with confirm=true", n.RetentionDays)
+	}
+	if s.settings.AlarmWebhook == "" || n.AlarmWebhook == "" {
+		s.resetWebhook()
 	}
 	s.setRetention(n.RetentionDays, c.At)
 	s.settings = SetSettings{Settings: n.Settings}
@@ -164,5 +95,4 @@ func (s *State) Documents(prefix string) map[string][]byte {
 	return found
 }
 
-func (p *PutOperator) key() string { return p.Name }
 func (p *PutDocument) key() string { return p.Key }

@@ -280,7 +280,7 @@ func TestTheLastAdminStays(t *testing.T) {
 	c := newCluster(t, 1)
 	c.do(&control.Found{TokenHash: []byte("first")})
 	c.do(&control.Found{TokenHash: []byte("second")})
-	if _, known := c.state.Authenticate([]byte("second")); known {
+	if _, err := c.state.Authenticate([]byte("second"), 0); err == nil {
 		t.Error("a cluster was founded twice")
 	}
 	demote := &control.PutOperator{Operator: schema.Operator{Name: control.FirstAdmin, Role: schema.RoleViewer}}
@@ -291,7 +291,7 @@ func TestTheLastAdminStays(t *testing.T) {
 	}
 	c.do(&control.PutOperator{Operator: schema.Operator{Name: "ann", Role: schema.RoleAdmin}, TokenHash: []byte("hers")})
 	c.do(&control.RemoveOperator{Name: control.FirstAdmin})
-	if _, known := c.state.Authenticate([]byte("first")); known {
+	if _, err := c.state.Authenticate([]byte("first"), 0); err == nil {
 		t.Error("a removed operator's token still works")
 	}
 }

@@ -1,6 +1,8 @@
 package control
 
 import (
+	"strings"
+
 	"northmere.example/rebound/protocol"
 	"northmere.example/rebound/schema"
 )
@@ -11,6 +13,9 @@ type alarm struct {
 	since          protocol.Instant `wire:"2"`
 	acknowledgedBy string           `wire:"3"`
 	acknowledgedAt protocol.Instant `wire:"4"`
+	// queued means that it waits for the webhook or has been posted. refusedAt is when the receiver last would not take it.
+	queued    bool             `wire:"5"`
+	refusedAt protocol.Instant `wire:"6"`
 }
 
 // TrackAlarms notes which alarms have begun and ended. One that returns is new again.
@@ -19,6 +24,8 @@ type alarm struct {
 type TrackAlarms struct {
 	Raised []string `wire:"1"`
 	Ended  []string `wire:"2"`
+	// Notices join the webhook's queue.
+	Notices []Notice `wire:"3"`
 }
 
 func (t *TrackAlarms) apply(s *State, c *Command) (Outcome, error) {
@@ -28,6 +35,7 @@ func (t *TrackAlarms) apply(s *State, c *Command) (Outcome, error) {
 	for _, id := range t.Ended {
 		s.alarms.remove(id)
 	}
+	s.enqueue(t.Notices, c.At)
 	return Outcome{}, nil
 }
 
@@ -46,10 +54,20 @@ type AcknowledgeAlarms struct {
 }
 
 func (k *AcknowledgeAlarms) apply(s *State, c *Command) (Outcome, error) {
+	const mostNamed = 5
+	var seen []string
 	for _, id := range k.IDs {
 		if a := s.raise(id, c.At); a.acknowledgedAt == 0 {
 			a.acknowledgedBy, a.acknowledgedAt = c.By, c.At
+			seen = append(seen, id)
 		}
+	}
+	if len(seen) > 0 {
+		detail := "acknowledged " + strings.Join(seen[:min(len(seen), mostNamed)], ", ")
+		if len(seen) > mostNamed {
+			detail += " and " + schema.Count(len(seen)-mostNamed, "other alarm")
+		}
+		s.note(c, action{verb: schema.VerbAdmin, detail: detail})
 	}
 	return Outcome{}, nil
 }

@@ -1,6 +1,7 @@
 package control
 
 import (
+	"cmp"
 	"crypto/sha256"
 
 	"northmere.example/rebound/internal/base/wire"
@@ -25,6 +26,8 @@ type Command struct {
 	Stamp uint64 `wire:"7"`
 	// Nonce comes back in the outcome, so that a retry can derive the secret that the first attempt issued.
 	Nonce string `wire:"8"`
+	// Authority, unless empty, is the hash of the token that the request came with. It must still be good when the command is applied.
+	Authority []byte `wire:"9"`
 }
 
 // NeedsTrustedClock reports whether a leader must refuse the command while its peers doubt its clock.
@@ -81,7 +84,7 @@ func (s *State) Apply(c *Command) (Outcome, error) {
 	if outcome, answered, err := s.Answered(c); answered {
 		return outcome, err
 	}
-	if err := s.checkTimely(c); err != nil {
+	if err := cmp.Or(s.checkAuthority(c), s.checkTimely(c)); err != nil {
 		return Outcome{}, err
 	}
 	before := s.index
@@ -120,7 +123,7 @@ func fingerprint(change Change) string {
 	case *Import:
 		change = &Import{Digest: asked.Digest}
 	case *PutOperator:
-		change = &PutOperator{Operator: asked.Operator}
+		change = &PutOperator{Operator: asked.Operator, Until: asked.Until}
 	case *AcknowledgeAlarms:
 		change = &AcknowledgeAlarms{}
 	}

@@ -30,6 +30,12 @@ func (i *InviteNode) apply(s *State, _ *Command) (Outcome, error) {
 	if s.nodes.get(i.Name) == nil && len(s.nodes.rows) >= maxNodes {
 		return Outcome{}, schema.Errorf(schema.TooLarge, "%d names have been given to nodes, which is the limit; use one of them again", maxNodes)
 	}
+	if n := s.nodes.get(i.Name); n != nil && n.invited() && n.gateway != i.Gateway {
+		if n.gateway {
+			return Outcome{}, schema.Errorf(schema.Conflict, "%s is a gateway; to renew it add --gateway, or to make it a server remove it first", i.Name)
+		}
+		return Outcome{}, schema.Errorf(schema.Conflict, "%s was invited as a server; leave out --gateway, or to make it a gateway remove it first", i.Name)
+	}
 	s.lastInvitation++
 	n := s.node(i.Name)
 	n.gateway, n.newest = i.Gateway, s.lastInvitation
@@ -82,7 +88,7 @@ func (s *State) Revocations() map[string]uint64 {
 // Gateways lists those that have been invited and not removed.
 func (s *State) Gateways() (names []string) {
 	for _, n := range s.nodes.rows {
-		if n.gateway && n.newest >= n.oldestValid {
+		if n.gateway && n.invited() {
 			names = append(names, n.name)
 		}
 	}
@@ -97,4 +103,5 @@ func (s *State) Refound(founders []string) {
 	}
 }
 
-func (n *node) key() string { return n.name }
+func (n *node) invited() bool { return n.newest >= n.oldestValid }
+func (n *node) key() string   { return n.name }

@@ -66,6 +66,8 @@ type State struct {
 	webhookDropped bool             `wire:"90"`
 	lastBackup     protocol.Instant `wire:"91"`
 
+	webhook webhook `wire:"70"`
+
 	nodes          table[node, *node] `wire:"17"`
 	lastInvitation uint64             `wire:"18"`
 

@@ -28,8 +28,10 @@ func WireMessages() []wire.Message {
 		new(Listing),
 		new(MoveHome),
 		new(Note),
+		new(Notice),
 		new(OptOut),
 		new(Outcome),
+		new(Posted),
 		new(PutDocument),
 		new(PutOperator),
 		new(Raise),
@@ -78,6 +80,7 @@ func WireMessages() []wire.Message {
 		new(staging),
 		new(subjectIndex),
 		new(transformerRow),
+		new(webhook),
 		new(zone),
 	}
 }
@@ -207,6 +210,10 @@ func WriteWireChange(w *wire.Writer, v Change) {
 		w.End(at)
 	case *Reenrol:
 		at := w.Begin(51)
+		v.WriteWire(w)
+		w.End(at)
+	case *Posted:
+		at := w.Begin(70)
 		v.WriteWire(w)
 		w.End(at)
 	case *Confirm:
@@ -349,6 +356,10 @@ func ReadWireChange(r *wire.Reader, v *Change) {
 			r.Member(m)
 		case 51:
 			m := new(Reenrol)
+			*v = m
+			r.Member(m)
+		case 70:
+			m := new(Posted)
 			*v = m
 			r.Member(m)
 		case 90:
@@ -519,6 +530,9 @@ func (m *Command) WriteWire(w *wire.Writer) {
 	if m.Nonce != "" {
 		w.String(8, string(m.Nonce))
 	}
+	if len(m.Authority) > 0 {
+		w.Bytes(9, m.Authority)
+	}
 }
 
 // ReadWire is for package wire.
@@ -542,6 +556,8 @@ func (m *Command) ReadWire(r *wire.Reader) {
 			wire.ReadUint(r, &m.Stamp)
 		case 8:
 			wire.ReadString(r, &m.Nonce)
+		case 9:
+			wire.ReadBytes(r, &m.Authority)
 		default:
 			r.Skip()
 		}
@@ -557,6 +573,7 @@ func (m *Command) ClearWire() {
 	wire.Zero(&m.Expected)
 	wire.Zero(&m.Stamp)
 	wire.Zero(&m.Nonce)
+	wire.Zero(&m.Authority)
 }
 
 // WriteWire is for package wire.
@@ -1079,6 +1096,42 @@ func (m *Note) ClearWire() {
 }
 
 // WriteWire is for package wire.
+func (m *Notice) WriteWire(w *wire.Writer) {
+	if m.Number != 0 {
+		w.Uint(1, uint64(m.Number))
+	}
+	if m.Alarm != "" {
+		w.String(2, string(m.Alarm))
+	}
+	if len(m.JSON) > 0 {
+		w.Bytes(3, m.JSON)
+	}
+}
+
+// ReadWire is for package wire.
+func (m *Notice) ReadWire(r *wire.Reader) {
+	for r.More() {
+		switch r.Field() {
+		case 1:
+			wire.ReadUint(r, &m.Number)
+		case 2:
+			wire.ReadString(r, &m.Alarm)
+		case 3:
+			wire.ReadBytes(r, &m.JSON)
+		default:
+			r.Skip()
+		}
+	}
+}
+
+// ClearWire is for package wire.
+func (m *Notice) ClearWire() {
+	wire.Zero(&m.Number)
+	wire.Zero(&m.Alarm)
+	wire.Zero(&m.JSON)
+}
+
+// WriteWire is for package wire.
 func (m *OptOut) WriteWire(w *wire.Writer) {
 	if m.Home != "" {
 		w.String(1, string(m.Home))
@@ -1174,6 +1227,42 @@ func (m *Outcome) ClearWire() {
 }
 
 // WriteWire is for package wire.
+func (m *Posted) WriteWire(w *wire.Writer) {
+	if m.Through != 0 {
+		w.Uint(1, uint64(m.Through))
+	}
+	if m.Refused {
+		w.Bool(2, bool(m.Refused))
+	}
+	if m.Failure != "" {
+		w.String(3, string(m.Failure))
+	}
+}
+
+// ReadWire is for package wire.
+func (m *Posted) ReadWire(r *wire.Reader) {
+	for r.More() {
+		switch r.Field() {
+		case 1:
+			wire.ReadUint(r, &m.Through)
+		case 2:
+			wire.ReadBool(r, &m.Refused)
+		case 3:
+			wire.ReadString(r, &m.Failure)
+		default:
+			r.Skip()
+		}
+	}
+}
+
+// ClearWire is for package wire.
+func (m *Posted) ClearWire() {
+	wire.Zero(&m.Through)
+	wire.Zero(&m.Refused)
+	wire.Zero(&m.Failure)
+}
+
+// WriteWire is for package wire.
 func (m *PutDocument) WriteWire(w *wire.Writer) {
 	if m.Key != "" {
 		w.String(1, string(m.Key))
@@ -1213,6 +1302,12 @@ func (m *PutOperator) WriteWire(w *wire.Writer) {
 	if len(m.TokenHash) > 0 {
 		w.Bytes(2, m.TokenHash)
 	}
+	if m.Until != 0 {
+		w.Int(3, int64(m.Until))
+	}
+	if m.Likeness != "" {
+		w.String(4, string(m.Likeness))
+	}
 }
 
 // ReadWire is for package wire.
@@ -1225,6 +1320,10 @@ func (m *PutOperator) ReadWire(r *wire.Reader) {
 			r.Leave(end)
 		case 2:
 			wire.ReadBytes(r, &m.TokenHash)
+		case 3:
+			wire.ReadInt(r, &m.Until)
+		case 4:
+			wire.ReadString(r, &m.Likeness)
 		default:
 			r.Skip()
 		}
@@ -1235,6 +1334,8 @@ func (m *PutOperator) ReadWire(r *wire.Reader) {
 func (m *PutOperator) ClearWire() {
 	(*public.Operator)(&m.Operator).ClearWire()
 	wire.Zero(&m.TokenHash)
+	wire.Zero(&m.Until)
+	wire.Zero(&m.Likeness)
 }
 
 // WriteWire is for package wire.
@@ -1863,6 +1964,11 @@ func (m *State) WriteWire(w *wire.Writer) {
 		m.retained.WriteWire(w)
 		w.Leave(40, at)
 	}
+	{
+		at := w.Enter(70)
+		m.webhook.WriteWire(w)
+		w.Leave(70, at)
+	}
 	if m.unproven != 0 {
 		w.Int(80, int64(m.unproven))
 	}
@@ -1966,6 +2072,10 @@ func (m *State) ReadWire(r *wire.Reader) {
 			end := r.Enter()
 			m.retained.ReadWire(r)
 			r.Leave(end)
+		case 70:
+			end := r.Enter()
+			m.webhook.ReadWire(r)
+			r.Leave(end)
 		case 80:
 			wire.ReadInt(r, &m.unproven)
 		case 81:
@@ -2005,6 +2115,7 @@ func (m *State) ClearWire() {
 	wire.Zero(&m.subjects)
 	m.history.ClearWire()
 	m.retained.ClearWire()
+	m.webhook.ClearWire()
 	wire.Zero(&m.unproven)
 	m.shortening.ClearWire()
 	wire.Zero(&m.webhookDropped)
@@ -2119,6 +2230,14 @@ func (m *TrackAlarms) WriteWire(w *wire.Writer) {
 			w.Break()
 		}
 	}
+	if len(m.Notices) > 0 {
+		for i := range m.Notices {
+			at := w.Begin(3)
+			m.Notices[i].WriteWire(w)
+			w.End(at)
+			w.Break()
+		}
+	}
 }
 
 // ReadWire is for package wire.
@@ -2131,6 +2250,11 @@ func (m *TrackAlarms) ReadWire(r *wire.Reader) {
 		case 2:
 			next := wire.Next(r, &m.Ended)
 			wire.ReadString(r, next)
+		case 3:
+			next := wire.Next(r, &m.Notices)
+			end := r.Enter()
+			next.ReadWire(r)
+			r.Leave(end)
 		default:
 			r.Skip()
 		}
@@ -2141,6 +2265,7 @@ func (m *TrackAlarms) ReadWire(r *wire.Reader) {
 func (m *TrackAlarms) ClearWire() {
 	wire.Zero(&m.Raised)
 	wire.Zero(&m.Ended)
+	wire.Zero(&m.Notices)
 }
 
 // WriteWire is for package wire.
@@ -2333,6 +2458,12 @@ func (m *alarm) WriteWire(w *wire.Writer) {
 	if m.acknowledgedAt != 0 {
 		w.Int(4, int64(m.acknowledgedAt))
 	}
+	if m.queued {
+		w.Bool(5, bool(m.queued))
+	}
+	if m.refusedAt != 0 {
+		w.Int(6, int64(m.refusedAt))
+	}
 }
 
 // ReadWire is for package wire.
@@ -2347,6 +2478,10 @@ func (m *alarm) ReadWire(r *wire.Reader) {
 			wire.ReadString(r, &m.acknowledgedBy)
 		case 4:
 			wire.ReadInt(r, &m.acknowledgedAt)
+		case 5:
+			wire.ReadBool(r, &m.queued)
+		case 6:
+			wire.ReadInt(r, &m.refusedAt)
 		default:
 			r.Skip()
 		}
@@ -2359,6 +2494,8 @@ func (m *alarm) ClearWire() {
 	wire.Zero(&m.since)
 	wire.Zero(&m.acknowledgedBy)
 	wire.Zero(&m.acknowledgedAt)
+	wire.Zero(&m.queued)
+	wire.Zero(&m.refusedAt)
 }
 
 // WriteWire is for package wire.
@@ -3504,6 +3641,50 @@ func (m *transformerRow) ClearWire() {
 	wire.Zero(&m.deratedTo)
 	wire.Zero(&m.changed)
 	wire.Zero(&m.listed)
+}
+
+// WriteWire is for package wire.
+func (m *webhook) WriteWire(w *wire.Writer) {
+	if len(m.queue) > 0 {
+		for i := range m.queue {
+			at := w.Begin(1)
+			m.queue[i].WriteWire(w)
+			w.End(at)
+			w.Break()
+		}
+	}
+	if m.last != 0 {
+		w.Uint(2, uint64(m.last))
+	}
+	if m.failure != "" {
+		w.String(3, string(m.failure))
+	}
+}
+
+// ReadWire is for package wire.
+func (m *webhook) ReadWire(r *wire.Reader) {
+	for r.More() {
+		switch r.Field() {
+		case 1:
+			next := wire.Next(r, &m.queue)
+			end := r.Enter()
+			next.ReadWire(r)
+			r.Leave(end)
+		case 2:
+			wire.ReadUint(r, &m.last)
+		case 3:
+			wire.ReadString(r, &m.failure)
+		default:
+			r.Skip()
+		}
+	}
+}
+
+// ClearWire is for package wire.
+func (m *webhook) ClearWire() {
+	wire.Zero(&m.queue)
+	wire.Zero(&m.last)
+	wire.Zero(&m.failure)
 }
 
 // WriteWire is for package wire.

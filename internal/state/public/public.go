@@ -44,7 +44,7 @@ type RowError schema.RowError
 
 // Operator stands in for schema.Operator.
 //
-//wire:fields Name=1 Role=2 Version=-
+//wire:fields Name=1 Role=2 Expires=- Version=-
 type Operator schema.Operator
 
 // Settings stands in for schema.Settings.

@@ -148,7 +148,7 @@ func (c *Core) Transfer(id GroupID, to ServerID) error {
 	case to == c.self.ID:
 		return nil
 	case !slices.Contains(g.configuration.Voters, to) || !c.fit(to):
-		return fmt.Errorf("server %d cannot lead now: it must be a reachable voter that has caught up and is not draining", to)
+		return fmt.Errorf("%s cannot lead now: it must be a reachable voter that has caught up and is not draining", c.roster.nameOf(to))
 	}
 	g.beginHandOver(to)
 	return nil

@@ -93,10 +93,18 @@ func (c *Core) Amend(a Amendment, done func(Member, error)) {
 	c.Propose(g.id, 0, wire.Append(nil, &a), finish)
 }
 
+// nameOf returns a server as an operator knows it.
+func (r *Roster) nameOf(id ServerID) string {
+	if m := r.byID(id); m != nil {
+		return "server " + m.Name
+	}
+	return "a server that has left"
+}
+
 // vet refuses changes that are well formed but would hurt the running cluster.
 func (c *Core) vet(a Amendment) error {
 	if a.Action == Remove && !c.canSpare(c.rosterGroup(), a.Member.ID) {
-		return fmt.Errorf("without server %d too few servers would be running to form a majority; restart or remove the ones that are down first", a.Member.ID)
+		return fmt.Errorf("without %s too few servers would be running to form a majority; restart or remove the ones that are down first", c.roster.nameOf(a.Member.ID))
 	}
 	for _, m := range c.roster.Members {
 		if a.Action == Join && m.Name == a.Member.Name && m.Token != a.Member.Token && m.Stage != Leaving && c.hears(m.ID) {

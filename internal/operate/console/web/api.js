@@ -16,6 +16,14 @@ export const token = {
   forget: () => sessionStorage.removeItem('token'),
 };
 
+/** Exchanges the ticket of a sign-in link for its token. @param {string} ticket */
+export async function redeem(ticket) {
+  const response = await fetch('/sign-in', { method: 'POST', headers: { Ticket: ticket } });
+  const answer = await response.json();
+  if (!response.ok) throw new Refusal(answer.code, answer.message);
+  token.set(answer.token);
+}
+
 /** Escapes what is put into a path or a query. @param {TemplateStringsArray} parts @param {(string | number)[]} values */
 export function path(parts, ...values) {
   return String.raw(parts, ...values.map(encodeURIComponent));

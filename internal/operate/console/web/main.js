@@ -80,12 +80,14 @@ async function drawScreen() {
 }
 
 async function navigate() {
-  if (location.hash.startsWith('#token=')) {
-    api.token.set(decodeURIComponent(location.hash.slice('#token='.length)));
-    session.operator = undefined;
+  let problem = '';
+  if (location.hash.startsWith('#ticket=')) {
+    const ticket = location.hash.slice('#ticket='.length);
     history.replaceState(null, '', '#/');
+    await api.redeem(ticket).catch(error => { problem = explain(error); });
+    session.operator = undefined;
   }
-  if (!api.token.get()) return signIn('');
+  if (!api.token.get()) return signIn(problem);
   drawing++;
   byID('screen').replaceChildren(empty('Loading…'));
   if (!session.operator) await readStatus();

@@ -62,7 +62,7 @@ func (s *shift) newID(kind string) string {
 // under returns a request that carries conditions.
 func under(conditions schema.Conditions, ask request) request {
 	return func(ctx context.Context, b *backend.Backend) error {
-		return ask(api.WithArrival(ctx, api.Arrival{Conditions: conditions, Token: operatorName}), b)
+		return ask(api.WithArrival(ctx, api.Arrival{Conditions: conditions}), b)
 	}
 }
 

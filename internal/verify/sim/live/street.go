@@ -2,9 +2,11 @@ package live
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"sync"
 	"sync/atomic"
+	"syscall"
 	"time"
 
 	"northmere.example/rebound/device/link"
@@ -38,6 +40,8 @@ type street struct {
 	inbox []func() // what other goroutines want done, in order
 	// listening is set once the part's clock may be read.
 	listening atomic.Bool
+	// failure is why a link last failed.
+	failure atomic.Pointer[error]
 }
 
 // line is one device's connection.
@@ -91,8 +95,15 @@ func (s *street) connect(ctx context.Context) error {
 	defer cancel()
 	for port := range s.lines {
 		for l := s.lines[port].link; l != nil && !l.Connected(); {
+			var cause error
+			if last := s.failure.Load(); last != nil {
+				cause = *last
+			}
+			if errors.Is(cause, syscall.EADDRNOTAVAIL) || errors.Is(cause, syscall.EADDRINUSE) {
+				return fmt.Errorf("this machine is out of local ports; add gateways or machines, or widen net.ipv4.ip_local_port_range: %w", cause)
+			}
 			if !clock.Sleep(ctx, 50*time.Millisecond) {
-				return fmt.Errorf("%s could not connect to a gateway: %w", ids[port], ctx.Err())
+				return fmt.Errorf("%s could not connect to a gateway: %w", ids[port], errors.Join(ctx.Err(), cause))
 			}
 		}
 	}
@@ -111,6 +122,7 @@ func (s *street) open(port world.Port) {
 	l.link = s.dialer.Open(s.homes.Device(port).ID(), l.password, link.Handler{
 		Up:      func() { s.post(func() { s.flush(port) }) },
 		Receive: func(payload []byte) { s.receive(port, payload) },
+		Down:    func(cause error) { s.failure.Store(&cause) },
 	})
 }
 

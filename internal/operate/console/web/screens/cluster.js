@@ -6,7 +6,7 @@ import { number } from '../format.js';
 import { badge, heading, panel, table } from '../widgets.js';
 
 export async function cluster() {
-  const { health, members, shards, generation } = await api.cluster();
+  const { health, members, shards, generation, gateway_links: gateways } = await api.cluster();
   return [
     heading('Cluster', `As ${health.server} sees it · generation ${generation}`),
     panel('Servers', `${health.servers_up} of ${health.servers} up`, table(members, {
@@ -22,6 +22,12 @@ export async function cluster() {
       '#Transformers': member => number(member.transformers),
       Version: member => member.version ?? '–',
       'Certificate ends': member => member.certificate_expires?.slice(0, 10) ?? '–',
+    })),
+    gateways && panel('Gateways', '', table(gateways, {
+      Gateway: gateway => gateway.name,
+      State: gateway => gateway.up
+        ? [badge('up', 'good'), gateway.missing && badge(`cannot reach ${gateway.missing.join(', ')}`, 'warning')]
+        : badge('down', 'critical'),
     })),
     panel('Shards', '', table(shards, {
       '#Shard': shard => shard.id,

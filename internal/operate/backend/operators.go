@@ -1,0 +1,162 @@
+package backend
+
+import (
+	"cmp"
+	"context"
+	"crypto/rand"
+	"slices"
+	"time"
+
+	"northmere.example/rebound/internal/base/clock"
+	"northmere.example/rebound/internal/cluster/host"
+	"northmere.example/rebound/internal/cluster/identity"
+	"northmere.example/rebound/internal/cluster/replica"
+	"northmere.example/rebound/internal/cluster/setup"
+	"northmere.example/rebound/internal/state/control"
+	"northmere.example/rebound/protocol"
+	"northmere.example/rebound/schema"
+)
+
+const (
+	// tokenPatience bounds the wait to learn whether a token has changed.
+	tokenPatience = time.Second
+	// spreadPatience bounds the wait for every server to have a revocation, so that one with a hung disk cannot hold it up.
+	spreadPatience = 6 * time.Second
+	spreadCheck    = 20 * time.Millisecond
+)
+
+// Authenticate implements api.Operations. While there is a majority it sees every acknowledged change of a token.
+func (b *Backend) Authenticate(ctx context.Context, token string) (schema.Operator, error) {
+	current, health := false, b.Health()
+	if health.State != schema.Down {
+		ctx, cancel := b.Host.WithTimeout(ctx, tokenPatience)
+		defer cancel()
+		current = b.Host.Sync(ctx, host.ControlGroup) == nil
+	}
+	hash := identity.HashToken(token)
+	operator, err := peek(b, func(s *control.State) (schema.Operator, error) { return s.Authenticate(hash[:], b.Host.Clock.Now()) })
+	switch {
+	case err == nil:
+		return operator, nil
+	case setup.Recovering(b.Dir, hash):
+		return schema.Operator{Name: identity.RecoveryActor + b.Config.Name, Role: schema.RoleAdmin}, nil
+	case !current && health.State == schema.Down:
+		return operator, schema.Errorf(schema.Unavailable, "it cannot check the token yet: %s", health.Problems[0])
+	case !current:
+		return operator, schema.Errorf(schema.Unavailable, "this server does not know the token, but may be out of date; try another")
+	}
+	return operator, err
+}
+
+// authority returns the hash of the token that ctx acts on. It is nil for the server's own work, and for a recovery.
+func (b *Backend) authority(ctx context.Context) []byte {
+	token := identity.TokenOf(ctx)
+	if token == "" {
+		return nil
+	}
+	hash := identity.HashToken(token)
+	if setup.Recovering(b.Dir, hash) {
+		return nil
+	}
+	return hash[:]
+}
+
+// checkCaller refuses a request whose token has ended, as far as this server knows.
+func (b *Backend) checkCaller(ctx context.Context) (err error) {
+	if hash := b.authority(ctx); hash != nil {
+		b.Host.PeekControl(func(s *control.State) { _, err = s.Authenticate(hash, b.Host.Clock.Now()) })
+	}
+	return err
+}
+
+// CheckCaller implements api.Operations.
+func (b *Backend) CheckCaller(ctx context.Context) error {
+	if !b.Host.HasMajority() {
+		return schema.Errorf(schema.Unavailable, "this server cannot reach a majority of the cluster; try another")
+	}
+	return b.checkCaller(ctx)
+}
+
+// Note implements api.Operations.
+func (b *Backend) Note(ctx context.Context, by, detail string) error {
+	return b.change(ctx, by, &control.Note{Detail: detail})
+}
+
+// spread waits for every server within reach to apply what has been acknowledged. They
+// judge certificates, and what they answer without a majority, by their own replicas.
+func (b *Backend) spread(ctx context.Context) {
+	ctx, cancel := b.Host.WithTimeout(ctx, spreadPatience)
+	defer cancel()
+	if b.Server == nil || b.Host.Sync(ctx, host.ControlGroup) != nil {
+		return
+	}
+	index, _ := peek(b, surely((*control.State).Index))
+	behind := func(m replica.MemberStatus) bool {
+		return m.Reachable && m.Ready && b.Host.Description(m.ID).Index < index
+	}
+	for b.Host.DescribeAll(ctx); slices.ContainsFunc(b.Host.Node.Status().Members, behind) && clock.Sleep(ctx, spreadCheck); {
+		b.Host.DescribeAll(ctx)
+	}
+}
+
+// Operators implements api.Operations.
+func (b *Backend) Operators(ctx context.Context) ([]schema.Operator, error) {
+	return read(ctx, b, surely(func(s *control.State) []schema.Operator {
+		operators := s.Operators()
+		for i := range operators {
+			operators[i].Version = s.OperatorVersion(operators[i].Name)
+		}
+		return operators
+	}))
+}
+
+// PutOperator implements api.Operations.
+func (b *Backend) PutOperator(ctx context.Context, by string, operator schema.Operator) (schema.OperatorToken, error) {
+	change := &control.PutOperator{Operator: schema.Operator{Name: operator.Name, Role: operator.Role}, Likeness: identity.Likeness(operator.Name)}
+	if operator.Version = 0; !operator.Expires.IsZero() {
+		change.Until = max(protocol.InstantOf(operator.Expires), 1)
+	}
+	known, err := read(ctx, b, surely(func(s *control.State) bool { return s.IsOperator(operator.Name) }))
+	if err == nil && !known {
+		err = b.checkNewName(operator.Name)
+	}
+	if err != nil {
+		return schema.OperatorToken{}, err
+	}
+	// A retry must get the token that is in force, and that is not stored. So it is derived from the caller's own.
+	caller, nonce := cmp.Or(identity.TokenOf(ctx), identity.NewToken()), rand.Text()
+	hash := identity.HashToken(identity.DeriveToken(caller, nonce))
+	change.TokenHash = hash[:]
+	outcome, err := b.submit(ctx, control.Command{By: by, Nonce: nonce, Change: change})
+	if err != nil {
+		return schema.OperatorToken{}, err
+	}
+	if known {
+		b.spread(ctx)
+	}
+	return schema.OperatorToken{Operator: operator, Token: identity.DeriveToken(caller, outcome.Nonce)}, nil
+}
+
+// checkNewName refuses a name that could pass for another in the record. A removed operator may come back under their own.
+func (b *Backend) checkNewName(name string) error {
+	if err := identity.CheckName(name); err != nil {
+		return schema.Errorf(schema.Invalid, "%v", err)
+	}
+	actors, _ := peek(b, surely((*control.State).Actors))
+	likeness := identity.Likeness(name)
+	for _, other := range actors {
+		if other != name && identity.Likeness(other) == likeness {
+			return control.LooksLike(name, other)
+		}
+	}
+	return nil
+}
+
+// RemoveOperator implements api.Operations.
+func (b *Backend) RemoveOperator(ctx context.Context, by, name string) error {
+	err := b.change(ctx, by, &control.RemoveOperator{Name: name})
+	if err == nil || schema.CodeOf(err) == schema.NotFound { // which a repeat gets
+		b.spread(ctx)
+	}
+	return err
+}

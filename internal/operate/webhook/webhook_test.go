@@ -1,0 +1,65 @@
+package webhook_test
+
+import (
+	"encoding/json"
+	"net/http"
+	"net/http/httptest"
+	"slices"
+	"strconv"
+	"testing"
+
+	"northmere.example/rebound/internal/operate/webhook"
+	"northmere.example/rebound/internal/state/control"
+)
+
+func TestEveryAlarmThatAReceiverTakesArrivesOnceAndInOrder(t *testing.T) {
+	const alarms, odd = 500, 77
+	for name, receiver := range map[string]struct {
+		fails    func(post int, batch []uint64) bool
+		status   int
+		setAside []uint64
+	}{
+		"takes small bodies":   {func(_ int, batch []uint64) bool { return len(batch) > 7 }, http.StatusRequestEntityTooLarge, nil},
+		"is slow on many":      {func(_ int, batch []uint64) bool { return len(batch) > 20 }, http.StatusGatewayTimeout, nil},
+		"is down for a time":   {func(post int, _ []uint64) bool { return post > 1 && post < 40 }, http.StatusInternalServerError, nil},
+		"refuses one alarm":    {func(_ int, batch []uint64) bool { return slices.Contains(batch, odd) }, http.StatusBadRequest, []uint64{odd}},
+		"crashes on one alarm": {func(_ int, batch []uint64) bool { return slices.Contains(batch, odd) }, http.StatusInternalServerError, []uint64{odd}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			var taken, setAside, want []uint64
+			posts := 0
+			pager := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+				var body struct{ Alarms []uint64 }
+				if err := json.NewDecoder(r.Body).Decode(&body); err != nil {
+					t.Error(err)
+				}
+				if posts++; receiver.fails(posts, body.Alarms) {
+					w.WriteHeader(receiver.status)
+				} else {
+					taken = append(taken, body.Alarms...)
+				}
+			}))
+			defer pager.Close()
+			var queue []control.Notice
+			for n := uint64(1); n <= alarms; n++ {
+				queue = append(queue, control.Notice{Number: n, JSON: strconv.AppendUint(nil, n, 10)})
+				if !slices.Contains(receiver.setAside, n) {
+					want = append(want, n)
+				}
+			}
+			var sender webhook.Sender
+			for try := 0; len(queue) > 0 && try < alarms; try++ {
+				if posted, _ := sender.Send(t.Context(), pager.URL, queue); posted != nil {
+					queue = slices.DeleteFunc(queue, func(n control.Notice) bool { return n.Number <= posted.Through })
+					if posted.Refused {
+						setAside = append(setAside, posted.Through)
+					}
+				}
+			}
+			pager.Close()
+			if t.Log(posts, "posts"); !slices.Equal(taken, want) || !slices.Equal(setAside, receiver.setAside) {
+				t.Errorf("it took %v, and %v were set aside", taken, setAside)
+			}
+		})
+	}
+}
