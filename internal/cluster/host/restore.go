@@ -3,6 +3,7 @@ package host
 import (
 	"errors"
 	"fmt"
+	"math"
 	"time"
 
 	"northmere.example/rebound/internal/base/clock"
@@ -36,24 +37,39 @@ func BackupTime(state *control.State, base clock.Clock, taken time.Time) protoco
 	return startedAt(base, state.ClockOrigin()).At(taken)
 }
 
+// generationAfter returns the generation for a group that had one. If the clock is behind that, the
+// backup's age keeps two restores of it apart. A shard can be ahead of the control group, since devices can raise its own.
+func (r Restore) generationAfter(last uint32) uint32 {
+	seconds := func(since time.Time) uint32 { return uint32(min(max(0, r.At.Sub(since)/time.Second), math.MaxInt32)) }
+	if counted := seconds(generationZero); counted > last {
+		return counted
+	}
+	if r.Taken.IsZero() {
+		return last + 1
+	}
+	return last + 1 + min(seconds(r.Taken), 1<<24)
+}
+
 // Rebase returns a replica.Config.Rebase, which sees the control group first.
 func (r Restore) Rebase(base clock.Clock) func(replica.GroupID, replica.Pieces, func([]byte) error) error {
-	var restored shard.Command
+	var restored shard.Restore
+	var now protocol.Instant
 	return func(group replica.GroupID, pieces replica.Pieces, put func([]byte) error) error {
 		if group != ControlGroup {
 			state := new(shard.State)
 			if err := replica.Join(pieces, state); err != nil {
 				return fmt.Errorf("reading shard %d of the backup: %w", group, err)
 			}
-			return errors.Join(state.Apply(&restored, 0, 0).Err, replica.Split(state, put))
+			restored.Generation = r.generationAfter(state.Generation)
+			return errors.Join(state.Apply(&shard.Command{At: now, Change: &restored}, 0, 0).Err, replica.Split(state, put))
 		}
 		state := new(control.State)
 		if err := replica.Join(pieces, state); err != nil {
 			return fmt.Errorf("reading the control state of the backup: %w", err)
 		}
-		generation := max(state.Generation()+1, uint32(max(0, r.At.Sub(generationZero)/time.Second)))
-		now, taken := startedAt(base, state.ClockOrigin()).At(r.At), BackupTime(state, base, r.Taken)
-		restored = shard.Command{At: now, Change: &shard.Restore{Generation: generation, SuspendFrom: taken.Minute() + 1}}
+		generation := r.generationAfter(state.Generation())
+		taken := BackupTime(state, base, r.Taken)
+		now, restored.SuspendFrom = startedAt(base, state.ClockOrigin()).At(r.At), taken.Minute()+1
 		state.Restore(generation, now)
 		if state.Suspend(taken, now); r.Salvaged {
 			state.Resend(now)

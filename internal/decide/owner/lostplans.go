@@ -1,7 +1,10 @@
 package owner
 
 import (
+	"math"
+
 	"northmere.example/rebound/internal/model/grid"
+	"northmere.example/rebound/internal/state/shard"
 	"northmere.example/rebound/protocol"
 )
 
@@ -14,6 +17,10 @@ const liftGap = 3 * protocol.OneMinute
 // and fenced off from it as soon as it is unrestrained. If it must not be held, its plan is lifted sooner. No ledger can
 // book that, so such homes go one at a time, each when the transformer's present load has room for it.
 func (o *Owner) pursueLostPlan(slot grid.Slot, c *contact, r *protocol.Report) (ask bool) {
+	if seen := max(r.Held, r.Declined).Generation(); seen > o.state.Generation {
+		o.overtake(slot, seen)
+		return false
+	}
 	if o.state.Recovers(slot, r.Held, r.Plan, o.now.Minute()) {
 		s := o.statement(slot, c, r)
 		s.Held, s.Declined, s.Plan = r.Held, r.Declined, r.Plan
@@ -48,4 +55,27 @@ func (o *Owner) mayLift(slot grid.Slot, r *protocol.Report) bool {
 	}
 	view := &o.surveyed().transformers[d.Transformer]
 	return view.LoadKW+(d.Rated-r.Power).KW() <= view.LimitKW
+}
+
+// overtake raises the generation past one that devices have seen. Generations are counted by the clock of whoever
+// restores, so an earlier restore on a clock that was ahead leaves devices that would refuse every plan of this one.
+// It takes several devices that agree, and only while a restore has left them in doubt, so no one faulty device can do it.
+func (o *Owner) overtake(slot grid.Slot, seen uint32) {
+	const witnesses, highest = 3, math.MaxUint32 - 1<<28
+	if _, counted := o.ahead.seen[slot]; counted || seen > highest || o.suspect {
+		return
+	}
+	if o.ahead.seen == nil {
+		o.ahead = generationsAhead{map[grid.Slot]struct{}{}, map[uint32]int{}}
+	}
+	o.ahead.seen[slot] = struct{}{}
+	if o.ahead.devices[seen]++; o.ahead.devices[seen] == min(witnesses, len(o.contacts)) {
+		o.propose(&shard.Restore{Generation: seen + 1}, func(*shard.Result) { o.ahead = generationsAhead{} })
+	}
+}
+
+// generationsAhead counts the devices that have named each generation beyond the shard's, once each.
+type generationsAhead struct {
+	seen    map[grid.Slot]struct{}
+	devices map[uint32]int
 }

@@ -55,7 +55,8 @@ type Owner struct {
 	frozen     bool // as last seen
 	reconciler reconcile.Reconciler
 
-	mail mailbag
+	ahead generationsAhead
+	mail  mailbag
 	// Previews wait apart from other jobs, and come after all else. previewing means that a section is aside.
 	jobs, previews []*job
 	previewing     bool

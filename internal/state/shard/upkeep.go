@@ -94,6 +94,7 @@ func (a *applier) sweepLedger(transformer int32, ended protocol.Minute) {
 		if account.Departed {
 			continue
 		}
+		d.UnsureUntil = min(d.UnsureUntil, a.now+ledger.Reach) // the restore may have been dated by a clock that was ahead
 		if d.UnsureUntil != 0 && d.UnsureUntil <= ended {
 			d.UnsureUntil, d.Known = 0, 0
 		}

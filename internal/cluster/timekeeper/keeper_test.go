@@ -1,0 +1,237 @@
+package timekeeper_test
+
+import (
+	"testing"
+	"time"
+
+	"northmere.example/rebound/internal/base/clock"
+	"northmere.example/rebound/internal/cluster/timekeeper"
+	"northmere.example/rebound/protocol"
+)
+
+const (
+	day  = 24 * time.Hour
+	year = 365 * day
+)
+
+var evening = time.Date(2027, time.January, 18, 18, 0, 0, 0, time.UTC)
+
+// room is some servers and their witnesses, on a real cluster's time.
+type room struct {
+	*testing.T
+	now     time.Time
+	timer   time.Duration
+	ahead   []time.Duration
+	keepers []*timekeeper.Keeper
+	log     timekeeper.Log
+	// devices is how far ahead the devices' clocks are, or nil if none speaks.
+	devices *time.Duration
+	meters  bool
+}
+
+// newRoom has a cluster that is running. If busy, plans are in force for the next eight hours.
+func newRoom(t *testing.T, servers int, busy bool) *room {
+	r := &room{T: t, now: evening, ahead: make([]time.Duration, servers), keepers: make([]*timekeeper.Keeper, servers)}
+	r.log = timekeeper.Log{Devices: 20, Events: true, Busy: func(at protocol.Instant) bool {
+		return busy && at.Time().Sub(evening).Abs() < 8*time.Hour
+	}}
+	r.restart()
+	r.run(time.Minute)
+	r.record()
+	return r
+}
+
+func (r *room) record() { r.log.At, r.log.Passed = r.keepers[0].Now(), r.keepers[0].Passed() }
+
+func (r *room) start(i int) {
+	r.keepers[i] = timekeeper.New(timekeeper.Machine{
+		Wall: func() time.Time { return r.now.Add(r.ahead[i]) }, Timer: func() time.Duration { return r.timer }, Calendar: func() clock.Clock { return clock.Clock{} },
+	})
+}
+
+func (r *room) restart() {
+	for i := range r.keepers {
+		r.start(i)
+	}
+}
+
+func (r *room) setAll(ahead time.Duration) {
+	for i := range r.ahead {
+		r.ahead[i] = ahead
+	}
+}
+
+// run takes a hundred votes.
+func (r *room) run(d time.Duration) {
+	for range 100 {
+		r.now, r.timer = r.now.Add(d/100), r.timer+d/100
+		for who := range uint32(r.log.Devices) {
+			if r.devices != nil {
+				r.keepers[0].HearDevice(who, protocol.InstantOf(r.now.Add(*r.devices)))
+			}
+			if r.meters {
+				r.keepers[0].HearMeter(who, protocol.InstantOf(r.now.Add(-time.Minute)))
+			}
+		}
+		for _, k := range r.keepers {
+			var peers []timekeeper.Peer
+			for _, other := range r.keepers {
+				if other != k {
+					peers = append(peers, timekeeper.Peer{Reading: other.Reading(), Asked: r.timer, Answered: r.timer})
+				}
+			}
+			k.Vote(peers, len(r.keepers), r.log)
+		}
+	}
+}
+
+// expect checks how far ahead every server's time is, and that nothing is taken to have passed that has not.
+func (r *room) expect(ahead time.Duration, trusted bool) {
+	r.Helper()
+	for i, k := range r.keepers {
+		if got := k.Now().Time().Sub(r.now); (got-ahead).Abs() > 2*time.Second || k.Trusted() != trusted {
+			r.Errorf("server %d is %v ahead and trusted is %v; want %v and %v", i, got, k.Trusted(), ahead, trusted)
+		}
+		if early := k.Passed().Time().Sub(r.now); early > 2*time.Second {
+			r.Errorf("server %d takes %v to have passed that has not", i, early)
+		}
+	}
+}
+
+func (r *room) expectProven(want bool) {
+	r.Helper()
+	if got := r.keepers[0].Unproven(); (got == 0) != want {
+		r.Errorf("%v is unproven", got.Duration())
+	}
+}
+
+func TestClocksThatJumpInAnEventMoveNothing(t *testing.T) {
+	for wrong := 1; wrong <= 3; wrong++ {
+		for _, by := range []time.Duration{30 * time.Second, -30 * time.Second, year, -50 * year} {
+			r := newRoom(t, 3, true)
+			r.devices = new(time.Duration)
+			for i := range wrong {
+				r.ahead[i] = by
+			}
+			r.run(time.Hour)
+			r.expect(0, true)
+			if got := r.keepers[0].WallError().Duration(); got != by {
+				t.Errorf("a clock that is %v ahead is said to be %v ahead", by, got)
+			}
+		}
+	}
+}
+
+func TestAServerThatStartsWrongTakesTheTimeFromThoseRunning(t *testing.T) {
+	r := newRoom(t, 3, true)
+	r.ahead[0], r.ahead[1] = year, year
+	r.start(0)
+	r.start(1)
+	r.run(time.Second)
+	r.expect(0, true)
+}
+
+func TestDevicesPickTheRightClockAfterABlackOut(t *testing.T) {
+	for _, by := range []time.Duration{30 * time.Second, year, -year} {
+		r := newRoom(t, 3, true)
+		r.ahead[0], r.ahead[1], r.devices = by, by, new(time.Duration)
+		r.restart()
+		r.run(time.Second)
+		r.expect(0, true)
+		r.expectProven(true)
+	}
+}
+
+func TestServersThatAllStartWrongInAnEventWaitForACorrection(t *testing.T) {
+	r := newRoom(t, 3, true)
+	r.setAll(year)
+	r.devices = new(time.Duration)
+	r.restart()
+	r.run(time.Hour)
+	r.expect(0, false)
+	r.setAll(0)
+	r.run(time.Second)
+	r.expect(0, true)
+}
+
+func TestAWeekOffWorksAtOnceAndIsProvenLater(t *testing.T) {
+	for name, prove := range map[string]func(*room){
+		"by witnesses": func(r *room) {
+			r.meters, r.devices = true, new(time.Duration)
+			r.run(time.Minute)
+		},
+		"by standing": func(r *room) { r.run(8 * day) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			r := newRoom(t, 1, true)
+			r.now = r.now.Add(7 * day)
+			r.restart()
+			r.run(31 * time.Second)
+			r.expect(0, true)
+			r.expectProven(false)
+			prove(r)
+			r.expectProven(true)
+		})
+	}
+}
+
+func TestDevicesThatWereToldAWrongTimeProveNothing(t *testing.T) {
+	for _, restarted := range []bool{false, true} {
+		r := newRoom(t, 3, false)
+		r.setAll(year)
+		r.restart()
+		r.run(time.Minute)
+		r.record()
+		r.devices = new(year)
+		r.restart()
+		r.run(time.Hour)
+		r.expect(year, true)
+		if r.setAll(0); restarted {
+			r.restart()
+		}
+		r.run(10 * time.Second)
+		r.expect(0, true)
+	}
+}
+
+func TestTimersThatStoodStillAreCaughtUp(t *testing.T) {
+	r := newRoom(t, 3, true)
+	r.devices = new(time.Duration)
+	r.now = r.now.Add(time.Hour)
+	if r.keepers[0].Trusted() {
+		t.Error("it is trusted straight after a suspension")
+	}
+	r.run(10 * time.Second)
+	r.expect(0, true)
+	r.expectProven(true)
+}
+
+func TestAClusterFoundedOnAWrongClockComesRight(t *testing.T) {
+	for name, test := range map[string]struct {
+		by, within time.Duration
+		meters     bool
+	}{
+		"ahead, with meters": {year, time.Minute, true},
+		"ahead":              {year, 25 * time.Hour, false},
+		"in 1970":            {-57 * year, 16 * time.Minute, false},
+	} {
+		t.Run(name, func(t *testing.T) {
+			r := newRoom(t, 3, false)
+			r.setAll(test.by)
+			r.log.At, r.log.Passed, r.devices, r.meters = 0, 0, &test.by, test.meters
+			r.restart()
+			r.run(time.Minute)
+			r.record()
+			r.setAll(0)
+			r.run(test.within)
+			r.expect(0, true)
+		})
+	}
+}
+
+func TestDevicesWithBadClocksCannotStopAProvenTime(t *testing.T) {
+	r := newRoom(t, 3, true)
+	r.devices = new(-time.Hour)
+	r.run(time.Hour)
+	r.expect(0, true)
+}
