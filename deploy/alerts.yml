@@ -36,7 +36,7 @@ groups:
     expr: rebound_clock_agrees == 0 and on(instance) rebound_ready == 1
     for: 30s
     labels: {severity: critical, runbook: a-clock-is-wrong}
-    annotations: {summary: "The clock of {{ $labels.instance }} disagrees with its peers."}
+    annotations: {summary: "The clock of {{ $labels.instance }} disagrees with the cluster's time, or the server is not sure of the time."}
   - alert: ReboundDiskFilling
     expr: rebound_disk_free_bytes < rebound_disk_warning_bytes or (predict_linear(rebound_disk_free_bytes[1d], 3 * 86400) < 0 and rebound_disk_free_bytes offset 1d)
     for: 10m

@@ -169,7 +169,7 @@ type watchedClock struct {
 func (c watchedClock) Trusted() bool {
 	h, trusted := c.harm, c.Clock.Trusted()
 	off := c.Now().Sub(h.truth())
-	if off = max(off, -off); !trusted || off <= 2*protocol.ClockTolerance {
+	if off = max(off, -off); !trusted || off <= protocol.ClockTolerance {
 		return trusted
 	}
 	if h.strayed = h.strayed || len(h.sent) == 0; !h.offBeat && (h.strayed || h.restarted && off <= unseenError) {

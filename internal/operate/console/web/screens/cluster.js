@@ -16,6 +16,8 @@ export async function cluster() {
         !member.voter && badge('learner', 'warning'),
         member.gated && badge('gated', 'warning'),
         member.draining && badge('draining', 'warning'),
+        !!member.clock_ahead_s && badge(`clock ${number(Math.abs(member.clock_ahead_s))} s ${member.clock_ahead_s > 0 ? 'ahead' : 'behind'}`, 'warning'),
+        member.clock_doubted && badge('unsure of the time', 'critical'),
         member.control && badge('leads control')],
       Address: member => member.address,
       '#Shards': member => member.shards,
