@@ -61,9 +61,10 @@ func TestARemovalEndsRequestsUnderWay(t *testing.T) {
 	removed := make(chan struct{})
 	var requests sync.WaitGroup
 	for path, body := range map[string]string{
-		"/v1/operators":    `{"name":"spare","role":"admin"}`,
-		"/v1/credentials":  `{}`,
-		"/v1/feeds/meters": `[]`,
+		"/v1/operators":            `{"name":"spare","role":"admin"}`,
+		"/v1/credentials":          `{}`,
+		"/v1/feeds/meters":         `[]`,
+		"/openadr3/3.1.0/programs": `{"programName":"late"}`,
 	} {
 		slow, send := io.Pipe()
 		requests.Go(func() {

@@ -132,7 +132,10 @@ func (b *Backend) ForceGate(ctx context.Context, by string, acceptLoss bool) (sc
 	if !acceptLoss || (gate.Open && b.Host.HasMajority()) {
 		return gate, nil
 	}
-	var err error
+	err := b.checkCaller(ctx)
+	if err != nil {
+		return gate, err
+	}
 	if gate.Missing, err = b.Server.Node.ForceGate(ctx); err != nil {
 		return gate, schema.Errorf(schema.Conflict, "could not force the gate: %v", err)
 	}

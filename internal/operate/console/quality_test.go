@@ -66,7 +66,7 @@ func TestEveryInterfaceSaysWhatDataIsDoubted(t *testing.T) {
 		t.Skip("chromium is not installed")
 	}
 	b := openBrowser(t, chromium)
-	b.do(chromedp.Navigate(town.Profile.Servers[0] + "/#token=" + tokenFor(t, town, "vic", schema.RoleViewer)))
+	b.do(chromedp.Navigate(linkFor(t, town, town.Profile.Servers[0], "vic", schema.RoleViewer)))
 	b.click("nav a", "Data")
 	b.await("td", why)
 }
