@@ -58,7 +58,6 @@ type device struct {
 	sweptSetpoint              protocol.CentiC // as of the last sweep that heard from it
 	lesson                     checkpoint      // where its next lesson begins
 	rest                       float32         // minutes for which its compressor rests between runs
-	running                    float32         // watts when it was last heard to run, less strips; zero until then
 	house                      house
 	normalError, capacityError float32
 	normal                     float32         // watts, now
@@ -80,7 +79,7 @@ type deviceMemory struct {
 	reserve  protocol.WattHours `wire:"6"`
 	// drift is the degrees, or a battery's watt-hours, that it has probably gained since it fell silent.
 	drift     float32          `wire:"7"`
-	plant     plant            `wire:"8"`
+	plant     plant            `wire:"8"` // as it now runs
 	disturbed protocol.Instant `wire:"9"` // when it was last known to be under a plan
 	// habit is a heater's setpoint or a battery's power through the week. It is nil if that has never varied.
 	habit       *week              `wire:"10"`
@@ -94,6 +93,8 @@ type deviceMemory struct {
 	resting     protocol.WattHours `wire:"18"` // its charge with no event
 	lately      mean               `wire:"19"` // its power when last left alone
 	household   mean               `wire:"20"` // its home's load, against the section's typical home
+	nameplate   plant              `wire:"21"`
+	unit        unit               `wire:"22"`
 }
 
 // Observe stores a report, unless a newer one has been seen.
@@ -175,7 +176,10 @@ func (d *device) lastPower() protocol.Watts { return protocol.Watts(d.plausible(
 
 // plausible keeps a draw near what the nameplate allows.
 func (d *device) plausible(power float32) float32 {
-	return min(max(power, 1.5*d.plant.least()), 1.5*d.plant.most())
+	return min(max(power, 1.5*d.plant.least()), 1.5*d.most())
 }
+
+// most returns the highest draw that it is known to have.
+func (d *device) most() float32 { return max(d.plant.most(), d.nameplate.most()) }
 
 func hours(d protocol.Millis) float32 { return float32(d) * (1 / float32(protocol.Hour)) }

@@ -47,7 +47,7 @@ const copSlope = 0.02
 // Thermostats call for strips only once the house has sagged by two or three Fahrenheit.
 const stripsSag = 1.5
 
-// plant is a device's nameplate.
+// plant is a device's equipment: its nameplate, or what it has been seen to be.
 type plant struct {
 	kind   grid.Kind `wire:"1"`
 	rated  float32   `wire:"2"`
@@ -57,6 +57,8 @@ type plant struct {
 func (p plant) heats() bool { return p.kind < grid.Battery }
 
 func (p plant) most() float32 { return p.rated + p.strips }
+
+func (p plant) times(scale float32) plant { return plant{p.kind, scale * p.rated, scale * p.strips} }
 
 func (p plant) least() float32 {
 	if p.kind == grid.Battery {
@@ -154,6 +156,17 @@ func (e *evidence) fade(keep float64) {
 	for _, sum := range e.sums() {
 		*sum *= keep
 	}
+}
+
+// rescale multiplies every heat that has been seen.
+func (e *evidence) rescale(by float64) {
+	e.heatHeat, e.heatLift, e.heatGap, e.heatRise = e.heatHeat*by*by, e.heatLift*by, e.heatGap*by, e.heatRise*by
+}
+
+// loosen fades the evidence until it tells a house's loss no better than to a share of itself.
+func (e *evidence) loosen(h house, share float64) {
+	cooling := float64(h.warming*h.loss) * share
+	e.fade(min(1/(e.liftLift*cooling*cooling), 1))
 }
 
 func (e *evidence) sums() [9]*float64 {

@@ -88,8 +88,8 @@ func (m *Models) SetDevice(slot grid.Slot, transformerID string, row grid.Device
 		m.detach(slot)
 		t.slots = append(t.slots, slot)
 	}
-	if d.plant != plant {
-		*d = device{deviceMemory: deviceMemory{plant: plant, indoor: usualSetpoint, setpoint: usualSetpoint}}
+	if d.nameplate != plant {
+		*d = device{deviceMemory: deviceMemory{plant: plant, nameplate: plant, indoor: usualSetpoint, setpoint: usualSetpoint}}
 	}
 	d.id, d.home, d.transformer = row.ID, row.Home, t
 	d.rest, d.capacity = 60*hours(row.MinRest), row.Capacity
@@ -109,7 +109,7 @@ func (m *Models) RemoveDevice(slot grid.Slot) {
 // draw. Either the heater is still there unenrolled, or it never was and was wrongly subtracted.
 func (m *Models) detach(slot grid.Slot) {
 	if t := m.devices[slot].transformer; t != nil {
-		t.raise(m.devices[slot].normal, m.devices[slot].plant.rated)
+		t.raise(m.devices[slot].normal, m.devices[slot].nameplate.rated)
 		t.slots = slices.DeleteFunc(t.slots, func(s grid.Slot) bool { return s == slot })
 		t.section.prepared, t.section.sited = false, false
 	}

@@ -97,8 +97,8 @@ func (m *Models) Samples(feeder string, visit func(*Sample)) {
 			d := &m.devices[slot]
 			sample.Reading, sample.Slot, sample.Battery = d.Reading, slot, d.plant.kind == grid.Battery
 			sample.Home, sample.First = d.home, !d.paired
-			sample.Rated, sample.Most = protocol.Watts(d.plant.rated), protocol.Watts(d.plant.most())
-			sample.Running = cmp.Or(d.running, d.plant.rated)
+			sample.Rated, sample.Most = protocol.Watts(d.fullCap(d.unit.stripsOnly)), protocol.Watts(d.most())
+			sample.Running = min(cmp.Or(d.unit.ran, d.plant.rated), d.plant.rated)
 			sample.Normal, sample.Luck = d.baseline(m.swept.Start())
 			sample.NormalError = d.normal * d.normalError
 			sample.NoEvent.device, sample.Swing = d, d.swing(t.zone)

@@ -1,6 +1,7 @@
 package forecast
 
 import (
+	"cmp"
 	"fmt"
 
 	"northmere.example/rebound/internal/base/wire"
@@ -116,7 +117,8 @@ func (m *Models) RestoreDevice(slot grid.Slot, encoded []byte) error {
 }
 
 func (m *Models) restoreDevice(from *savedDevice) {
-	if int(from.Slot) >= len(m.devices) || m.devices[from.Slot].plant != from.plant {
+	from.nameplate = cmp.Or(from.nameplate, from.plant)
+	if int(from.Slot) >= len(m.devices) || m.devices[from.Slot].nameplate != from.nameplate {
 		return
 	}
 	d := &m.devices[from.Slot]

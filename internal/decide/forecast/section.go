@@ -107,7 +107,7 @@ func (s *section) prepareSites() {
 		s.pairDevices(t, heaters)
 		t.site.Homes, t.site.OtherHomes, t.site.Devices, t.rated = t.homes, t.otherHomes, 0, 0
 		for _, slot := range t.slots {
-			plant := s.models.devices[slot].plant
+			plant := s.models.devices[slot].nameplate
 			t.site.Devices, t.rated = t.site.Devices+plant.most(), t.rated+plant.rated
 		}
 	}
@@ -158,7 +158,7 @@ func (s *section) sweepDevices(t *transformer, now protocol.Instant, elapsed flo
 		}
 		if noEvent += d.shadowed; d.silent(now) {
 			power := d.likelyPower(now, plan, d.shadowed)
-			draw.add(d, d.plant.least(), power, d.plant.most())
+			draw.add(d, d.plant.least(), power, d.most())
 			d.coast(power, elapsed, plan)
 		} else {
 			power := d.recentPower()
@@ -179,13 +179,13 @@ func (s *section) sweepDevices(t *transformer, now protocol.Instant, elapsed flo
 // sweepHeater returns what the heater would have drawn since the last sweep with no event.
 func (s *section) sweepHeater(d *device, now protocol.Instant, elapsed float32) float32 {
 	z := d.transformer.zone
+	if d.At != d.sweptAt {
+		d.watchUnit(now)
+	}
 	d.normal = d.plant.normal(d.house, celsius(d.setpoint), z.now)
 	duty := d.normal / d.plant.rated
 	rise := (duty - d.plant.normal(d.house, celsius(d.setpoint), z.minuteAgo)/d.plant.rated) * 60 * elapsed
 	d.inertia.run(elapsed, duty, rise, d.house.warming*d.plant.output(z.now)/z.deadband())
-	if power := float32(d.Power); power > idleShare*d.plant.rated {
-		d.running = min(power, d.plant.rated)
-	}
 	d.followTwin()
 	d.followSetpoint(now)
 	s.scheduled = s.scheduled || d.habit != nil

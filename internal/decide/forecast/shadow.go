@@ -89,17 +89,17 @@ func (d *device) noEventDraw(s *shadow, hours float32, a air, deadband float32) 
 func (d *device) addNoEventLoad(load *[BlockCount]float32, h *Heater, deadband float32, now protocol.Minute) {
 	if !h.Steady() {
 		for block, draw := range h.prospect.draw {
-			load[block] += draw
+			load[block] += h.scale * draw
 		}
 		return
 	}
 	const followed = 24 // blocks; following it further is slow and gains little
 	c, s, block := h.climate, d.shadow, 0
 	for minutes := c.start + BlockMinutes - now; block < followed && s.belief() > 0; block, minutes = block+1, BlockMinutes {
-		load[block] += d.noEventDraw(&s, float32(minutes)/60, c.air[block], deadband)
+		load[block] += h.scale * d.noEventDraw(&s, float32(minutes)/60, c.air[block], deadband)
 	}
 	for setpoint := celsius(d.setpoint); block < BlockCount; block++ {
-		load[block] += d.plant.normal(d.house, setpoint, c.air[block])
+		load[block] += h.plant.normal(d.house, setpoint, c.air[block])
 	}
 }
 

@@ -42,7 +42,7 @@ func (p *past) sumDevices(devices []device) (draw series, rated []float32, corre
 	for i, slot := range t.slots {
 		for hour := range p.power[i].hours {
 			draw.value[hour], draw.known[hour] = draw.value[hour]+p.power[i].value[hour], true
-			rated[hour] += devices[slot].plant.rated
+			rated[hour] += devices[slot].nameplate.rated
 		}
 	}
 	for hour := range n {

@@ -35,6 +35,7 @@ func WireMessages() []wire.Message {
 		new(soundState),
 		new(transformerMemory),
 		new(twin),
+		new(unit),
 		new(wallFit),
 		new(walls),
 		new(weekHour),
@@ -221,6 +222,16 @@ func (m *deviceMemory) WriteWire(w *wire.Writer) {
 		m.household.WriteWire(w)
 		w.Leave(20, at)
 	}
+	{
+		at := w.Enter(21)
+		m.nameplate.WriteWire(w)
+		w.Leave(21, at)
+	}
+	{
+		at := w.Enter(22)
+		m.unit.WriteWire(w)
+		w.Leave(22, at)
+	}
 }
 
 // ReadWire is for package wire.
@@ -285,6 +296,14 @@ func (m *deviceMemory) ReadWire(r *wire.Reader) {
 			end := r.Enter()
 			m.household.ReadWire(r)
 			r.Leave(end)
+		case 21:
+			end := r.Enter()
+			m.nameplate.ReadWire(r)
+			r.Leave(end)
+		case 22:
+			end := r.Enter()
+			m.unit.ReadWire(r)
+			r.Leave(end)
 		default:
 			r.Skip()
 		}
@@ -313,6 +332,8 @@ func (m *deviceMemory) ClearWire() {
 	wire.Zero(&m.resting)
 	m.lately.ClearWire()
 	m.household.ClearWire()
+	m.nameplate.ClearWire()
+	m.unit.ClearWire()
 }
 
 // WriteWire is for package wire.
@@ -1839,6 +1860,88 @@ func (m *twin) ClearWire() {
 	wire.Zero(&m.darkUntil)
 	wire.Zero(&m.setpoint)
 	wire.Zero(&m.phases)
+}
+
+// WriteWire is for package wire.
+func (m *unit) WriteWire(w *wire.Writer) {
+	{
+		at := w.Enter(1)
+		m.running.WriteWire(w)
+		w.Leave(1, at)
+	}
+	if m.least != 0 {
+		w.Float32(2, float32(m.least))
+	}
+	if m.most != 0 {
+		w.Float32(3, float32(m.most))
+	}
+	if m.flatOut {
+		w.Bool(4, bool(m.flatOut))
+	}
+	if m.switches {
+		w.Bool(5, bool(m.switches))
+	}
+	if m.holds {
+		w.Bool(6, bool(m.holds))
+	}
+	if m.stripsOnly {
+		w.Bool(7, bool(m.stripsOnly))
+	}
+	if m.locksOut {
+		w.Bool(8, bool(m.locksOut))
+	}
+	if m.lockoutAt != 0 {
+		w.Float32(9, float32(m.lockoutAt))
+	}
+	if m.refused != 0 {
+		w.Float32(10, float32(m.refused))
+	}
+}
+
+// ReadWire is for package wire.
+func (m *unit) ReadWire(r *wire.Reader) {
+	for r.More() {
+		switch r.Field() {
+		case 1:
+			end := r.Enter()
+			m.running.ReadWire(r)
+			r.Leave(end)
+		case 2:
+			wire.ReadFloat32(r, &m.least)
+		case 3:
+			wire.ReadFloat32(r, &m.most)
+		case 4:
+			wire.ReadBool(r, &m.flatOut)
+		case 5:
+			wire.ReadBool(r, &m.switches)
+		case 6:
+			wire.ReadBool(r, &m.holds)
+		case 7:
+			wire.ReadBool(r, &m.stripsOnly)
+		case 8:
+			wire.ReadBool(r, &m.locksOut)
+		case 9:
+			wire.ReadFloat32(r, &m.lockoutAt)
+		case 10:
+			wire.ReadFloat32(r, &m.refused)
+		default:
+			r.Skip()
+		}
+	}
+}
+
+// ClearWire is for package wire.
+func (m *unit) ClearWire() {
+	m.running.ClearWire()
+	wire.Zero(&m.least)
+	wire.Zero(&m.most)
+	wire.Zero(&m.flatOut)
+	wire.Zero(&m.switches)
+	wire.Zero(&m.holds)
+	wire.Zero(&m.stripsOnly)
+	wire.Zero(&m.locksOut)
+	wire.Zero(&m.lockoutAt)
+	wire.Zero(&m.refused)
 }
 
 // WriteWire is for package wire.

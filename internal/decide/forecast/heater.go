@@ -1,0 +1,166 @@
+package forecast
+
+import (
+	"northmere.example/rebound/internal/model/grid"
+	"northmere.example/rebound/protocol"
+)
+
+// Heater is the model and present state of one heating device and its house.
+// Power and energy are as a meter would see them, and suppose that backup strips stay off unless they alone heat it.
+type Heater struct {
+	Slot grid.Slot
+	// Heard is when its last report arrived, or zero. With none, it is taken to be at its setpoint.
+	Heard protocol.Instant
+	Mode  protocol.Mode
+	Power protocol.Watts
+	// For a silent or Blind device, Indoor is carried forward to now by what it has drawn.
+	Indoor, Setpoint protocol.CentiC
+	// Deadband is the whole swing of its thermostat, centred on Setpoint.
+	Deadband protocol.CentiC
+	// NormalError and CapacityError are one standard deviation of Normal and of
+	// Capacity, as shares of them. Both are about 0.3 for a home that is new.
+	NormalError, CapacityError float32
+	Walls                      Walls
+
+	// Wanted is the setpoint that it will have after the cut. It is above Setpoint if the resident has turned down for it.
+	Wanted protocol.CentiC
+	// Sag is the degrees by which it would now be under its setpoint with no event, because its heater cannot keep up.
+	Sag float32
+	// Blind means that its temperature is not known. Indoor is then a guess, on the cold side.
+	Blind bool
+	// Disobeys means that a plan would not change its draw: it ignores plans, or it has stopped heating.
+	Disobeys bool
+	// Cooling means that what it draws cools the house.
+	Cooling bool
+
+	house    house
+	plant    plant
+	scale    float32 // true watts for each that it reports
+	caps     caps
+	climate  *climate
+	prospect *prospect // nil if it has no schedule and has not been upset
+}
+
+// Normal returns the mean draw that holds the setpoint of minute m, over a whole
+// thermostat cycle. It includes strips if the compressor cannot keep up.
+func (h *Heater) Normal(m protocol.Minute) protocol.Watts {
+	return protocol.Watts(h.normal(m))
+}
+
+func (h *Heater) normal(m protocol.Minute) float32 {
+	return h.plant.normal(h.house, h.SetpointAt(m), h.climate.at(m))
+}
+
+// Steady reports whether NoEvent is always Normal, and the setpoint is expected to hold.
+func (h *Heater) Steady() bool { return h.prospect == nil }
+
+// SetpointAt returns the resident's setpoint in minute m, in degrees, going by their schedule.
+func (h *Heater) SetpointAt(m protocol.Minute) float32 {
+	if h.Steady() {
+		return celsius(h.Setpoint)
+	}
+	return h.prospect.setpoint[blockIndex(h.climate.start, m)]
+}
+
+// NoEvent returns the mean draw in minute m with no event. It differs
+// from Normal for some hours after a power cut or a change of setpoint.
+func (h *Heater) NoEvent(m protocol.Minute) protocol.Watts {
+	if h.Steady() {
+		return h.Normal(m)
+	}
+	return protocol.Watts(h.scale * h.prospect.draw[blockIndex(h.climate.start, m)])
+}
+
+// NormalEnergy returns the sum of Normal over the minutes from one until another.
+func (h *Heater) NormalEnergy(from, until protocol.Minute) protocol.WattHours {
+	var wattMinutes float32
+	for from < until {
+		next := min(until, (from/BlockMinutes+1)*BlockMinutes)
+		wattMinutes += h.normal(from) * float32(next-from)
+		from = next
+	}
+	return protocol.WattHours(wattMinutes / 60)
+}
+
+// Capacity returns the watt-hours above Normal that warm the house by one degree
+// in minute m. Drawing P, it warms by (P - Normal) / Capacity degrees an hour.
+func (h *Heater) Capacity(m protocol.Minute) float32 {
+	return h.plant.rated / (h.house.warming * h.plant.output(h.climate.at(m)))
+}
+
+// Leak returns the share of a debt that is forgiven each hour, because a cooler house loses less heat.
+func (h *Heater) Leak() float32 { return h.house.warming * h.house.loss }
+
+// Debt returns the energy above Normal that would bring the house back to its
+// setpoint now. It is negative for a house that is warmer.
+func (h *Heater) Debt() protocol.WattHours {
+	return protocol.WattHours(celsius(h.Setpoint-h.Indoor) * h.Capacity(h.climate.start))
+}
+
+// caps are what a heater needs of a plan, in watts.
+type caps struct {
+	least, full, strips float32
+	// Only strips heat it now, or will once it is colder outdoors than lockoutAt.
+	stripsOnly bool
+	lockoutAt  float32
+}
+
+// StripsOnly reports whether only strips may heat it in minute m, for a lockout or emergency heat.
+func (h *Heater) StripsOnly(m protocol.Minute) bool {
+	return h.caps.stripsOnly || h.climate.outdoor[blockIndex(h.climate.start, m)] < h.caps.lockoutAt
+}
+
+// Running returns its mean draw flat out in minute m, defrosts included.
+func (h *Heater) Running(protocol.Minute) protocol.Watts { return protocol.Watts(h.plant.rated) }
+
+// Cap returns the least cap under which it is sure to run flat out in minute m.
+func (h *Heater) Cap(m protocol.Minute) protocol.Watts {
+	if h.StripsOnly(m) {
+		return protocol.Watts(h.caps.strips)
+	}
+	return protocol.Watts(h.caps.full)
+}
+
+// Least returns the least cap under which a modulating unit heats in minute m. It is zero for one that is on or off.
+func (h *Heater) Least(m protocol.Minute) protocol.Watts {
+	if h.StripsOnly(m) {
+		return 0
+	}
+	return protocol.Watts(h.caps.least)
+}
+
+// PartGain returns the heat that each watt gives at its Normal draw, over what each gives flat out.
+func (h *Heater) PartGain(m protocol.Minute) float32 {
+	if h.Least(m) == 0 || h.plant.kind != grid.HeatPump {
+		return 1
+	}
+	return 1 + partLoadGain*max(1-max(h.normal(m), h.caps.least)/h.plant.rated, 0)
+}
+
+func (d *device) heater(slot grid.Slot, z *zone, climate *climate, now protocol.Minute) Heater {
+	scale := d.scale()
+	h := Heater{
+		Slot: slot, Heard: d.heard, Mode: d.Mode, Power: protocol.Watts(scale * float32(d.lastPower())),
+		Indoor: d.indoor + protocol.CentiC(100*d.drift), Setpoint: d.setpoint, Wanted: d.setpoint, Deadband: protocol.CentiC(100 * z.deadband()),
+		NormalError: d.normalError, CapacityError: d.capacityError, Sag: d.sag(z.now),
+		house: d.deepHouse(), plant: d.plant.times(scale), scale: scale, climate: climate,
+		Walls: d.describeWalls(), prospect: d.prospect(climate, now),
+		caps: caps{least: d.leastCap(), full: d.fullCap(false), strips: d.fullCap(true), stripsOnly: d.unit.stripsOnly, lockoutAt: -unlimited},
+	}
+	if d.unit.locksOut {
+		h.caps.lockoutAt = d.unit.lockoutAt + lockoutMargin
+	}
+	return h
+}
+
+func (d *device) scale() float32 { return 1 }
+
+// sag returns how far below its setpoint a house settles, if its heater cannot keep up.
+func (d *device) sag(a air) float32 {
+	sag := celsius(d.setpoint) - a.balance - d.plant.output(a)/d.house.loss
+	if d.plant.strips > 0 {
+		sag = min(sag, stripsSag)
+	}
+	// It takes a day or more to get there, so it is no colder than it was when last left alone.
+	return max(min(sag, -d.shadow.offset), 0)
+}

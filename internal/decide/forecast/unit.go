@@ -1,0 +1,180 @@
+package forecast
+
+import (
+	"northmere.example/rebound/internal/model/grid"
+	"northmere.example/rebound/protocol"
+)
+
+const (
+	// Two readings a minute apart are one level of power if they are within sameLevel of each other. Others caught it changing.
+	sameLevel = 0.05
+	// A unit modulates if it has run at under modulatingRange of its own highest power. No
+	// single-speed compressor draws under leastShare of its nameplate, even at -25 °C.
+	modulatingRange, leastShare = 0.75, 0.6
+	// topShare is the part of its nameplate that an inverter draws flat out, until it has been seen to.
+	topShare = 0.9
+	// flatOutSag is the degrees under its setpoint from which an inverter holds nothing back.
+	flatOutSag = 1
+	// partLoadGain is how much more heat each watt would give near no load than flat out, from RESNET's mean inverter.
+	partLoadGain = 0.25
+	// holdingMinutes is longer than a unit that is on or off can run without leaving its setpoint.
+	holdingMinutes = 60
+	// rerateAt is the share by which the running draw must move before the model follows it.
+	rerateAt = 0.03
+	// wrongestNameplate is how many times its nameplate a heater can be believed to draw.
+	wrongestNameplate = 4
+	// lockoutMargin is the degrees by which the weather must pass a lockout's temperature to end it.
+	lockoutMargin = 1
+)
+
+// unit is what a heater's reports have shown of its equipment. Its watts are as the device reports them.
+type unit struct {
+	// running is the main stage's draw, and least and most its range over the last day or so.
+	running mean    `wire:"1"`
+	least   float32 `wire:"2"`
+	most    float32 `wire:"3"`
+	// flatOut says that most is all that it has.
+	flatOut bool `wire:"4"`
+	// switches says that it has gone straight between off and running, and holds that it has sat at part power instead.
+	switches bool `wire:"5"`
+	holds    bool `wire:"6"`
+	// stripsOnly is a lockout or emergency heat. If locksOut, it was lockoutAt outdoors when one began.
+	stripsOnly bool    `wire:"7"`
+	locksOut   bool    `wire:"8"`
+	lockoutAt  float32 `wire:"9"`
+	// refused is the highest cap under which it left a turn unused.
+	refused float32 `wire:"10"`
+
+	last       float32 `wire:"-"` // at the last sweep
+	ran        float32 `wire:"-"` // at the last one in which it ran
+	holdingFor uint8   `wire:"-"`
+}
+
+// off reports whether a draw is no more than controls, a crankcase heater or a fan take.
+func (d *device) off(watts float32) bool {
+	const mostIdle = 400
+	return watts <= min(idleShare*d.nameplate.rated, mostIdle)
+}
+
+// watchUnit learns from the minute's draw which stages the heater has, and what they take.
+func (d *device) watchUnit(now protocol.Instant) {
+	u, n := &d.unit, d.nameplate
+	power, last := float32(d.Power), u.last
+	if u.last = power; !d.off(power) {
+		u.ran = power
+	}
+	if d.off(power) != d.off(last) && d.sweptAt != 0 && d.undisturbed(now) {
+		u.switches = true
+	}
+	if d.off(power) || power > wrongestNameplate*n.most() || max(power-last, last-power) > sameLevel*power {
+		u.holdingFor = 0
+		return
+	}
+	main := u.running.or(n.rated)
+	switch stripsShow := n.strips > (1+4*sameLevel)*max(main, n.rated); {
+	case stripsShow && power > (main+n.strips)/2 && power < n.strips+n.rated/6:
+		if !u.stripsOnly && u.running.count > 0 {
+			u.locksOut, u.lockoutAt = true, d.transformer.zone.outdoorNow
+		}
+		u.stripsOnly = true
+	case n.strips > 0 && power > max(main, n.rated)+n.strips/2:
+		u.stripsOnly = false
+	default:
+		d.watchMainStage(power, now)
+	}
+	d.rerate()
+}
+
+func (d *device) watchMainStage(power float32, now protocol.Instant) {
+	const memory, forgets = 30, 1.0 / (24 * 60) // minutes of running; of the range, in each
+	u, offset := &d.unit, celsius(d.indoor-d.setpoint)
+	if u.running.count == 0 {
+		u.least, u.most = power, power
+	}
+	if u.stripsOnly = false; u.locksOut && d.transformer.zone.outdoorNow < u.lockoutAt-lockoutMargin {
+		u.locksOut = false // so it was the resident's choice
+	}
+	u.running.add(power, memory)
+	u.least, u.most = min(power, u.least+forgets*(power-u.least)), max(power, u.most+forgets*(power-u.most))
+	u.flatOut = u.flatOut || offset < -flatOutSag && d.Mode != protocol.ModePlan && d.Mode != protocol.ModeFallback
+	const near = 0.15 // degrees
+	if u.holdingFor++; max(offset, -offset) > near || power > topShare*d.nameplate.rated || !d.undisturbed(now) {
+		u.holdingFor = 0
+	}
+	u.holds = u.holds || u.holdingFor >= holdingMinutes
+}
+
+// modulates reports whether the main stage runs at part power, under a cap too.
+func (d *device) modulates() bool {
+	u := &d.unit
+	inverter := d.nameplate.kind == grid.HeatPump && (u.holds || u.least < leastShare*d.nameplate.rated && !u.flatOut)
+	return u.running.count > 0 && !u.stripsOnly && (inverter || u.least < modulatingRange*u.most)
+}
+
+// relay reports whether the watts that it reports are only its nameplate.
+func (d *device) relay() bool {
+	return d.unit.running.count == 0 || d.unit.least == d.nameplate.rated && d.unit.most == d.nameplate.rated
+}
+
+// learnedPlant returns the equipment as it now runs.
+func (d *device) learnedPlant() plant {
+	const fewestMinutes = 3
+	u, p := &d.unit, d.nameplate
+	switch {
+	case u.stripsOnly:
+		return plant{kind: grid.Resistance, rated: p.strips}
+	case u.running.count < fewestMinutes:
+	case d.modulates() && u.flatOut:
+		p.rated = u.most
+	case d.modulates():
+		p.rated = max(u.most, topShare*p.rated)
+	case u.switches || u.flatOut || u.running.value > p.rated:
+		p.rated = u.running.value
+	}
+	return p
+}
+
+// rerate puts the house's model in terms of the equipment as it now runs.
+func (d *device) rerate() {
+	p, was := d.learnedPlant(), d.plant
+	if p.kind == was.kind && max(p.rated-was.rated, was.rated-p.rated) < rerateAt*was.rated {
+		return
+	}
+	ratio := was.rated / p.rated
+	d.plant, d.foreseen = p, nil
+	d.evidence.rescale(float64(ratio))
+	d.house.warming, d.house.loss = d.house.warming/ratio, d.house.loss*ratio
+	if p.kind != was.kind {
+		// The compressor's efficiency was only a typical one, and a history does not say which stage its hours were.
+		const doubt = 0.2
+		d.evidence.loosen(d.house, doubt)
+		d.lesson = checkpoint{}
+	}
+}
+
+// fullCap returns the least cap under which the heater is sure to run flat out.
+func (d *device) fullCap(stripsOnly bool) float32 {
+	n, u := d.nameplate, &d.unit
+	needs := n.rated
+	if stripsOnly {
+		needs = n.strips
+	} else if draws := d.plant.rated * d.scale(); draws > (1+2*sameLevel)*n.rated && !u.stripsOnly {
+		needs = draws // its nameplate is wrong
+	}
+	// It goes by its own figures, which may be any of these.
+	for _, next := range [...]float32{n.rated, (1 + sameLevel) * u.most, n.strips, n.most()} {
+		if needs <= u.refused {
+			needs = max(needs, next)
+		}
+	}
+	return needs
+}
+
+// leastCap returns the least cap under which a modulating unit is sure to heat, and else zero.
+func (d *device) leastCap() float32 {
+	least := (1 + sameLevel) * d.unit.least
+	if !d.modulates() || least <= d.unit.refused {
+		return 0
+	}
+	return min(least, d.fullCap(false))
+}
