@@ -9,7 +9,6 @@
 package client
 
 import (
-	"bytes"
 	"cmp"
 	"context"
 	"crypto/rand"
@@ -122,7 +121,8 @@ type final struct{ error }
 func (c *Client) do(ctx context.Context, r request) error {
 	if r.body != nil {
 		var err error
-		if r.upload, err = json.Marshal(r.body); err != nil {
+		encoded, err := json.Marshal(r.body)
+		if r.upload = [][]byte{encoded}; err != nil {
 			return err
 		}
 		r.contentType = "application/json"
@@ -209,10 +209,11 @@ func (c *Client) send(ctx context.Context, server string, r request) (*http.Resp
 	if len(r.query) > 0 {
 		target += "?" + r.query.Encode()
 	}
-	outgoing, err := http.NewRequestWithContext(ctx, r.method, target, bytes.NewReader(r.upload))
+	outgoing, err := http.NewRequestWithContext(ctx, r.method, target, nil)
 	if err != nil {
 		return nil, final{err}
 	}
+	r.attach(outgoing)
 	outgoing.Header.Set("Authorization", "Bearer "+c.config.Token)
 	if r.contentType != "" {
 		outgoing.Header.Set("Content-Type", r.contentType)

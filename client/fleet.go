@@ -17,8 +17,8 @@ func (c *Client) Fleet(ctx context.Context) (schema.Fleet, error) {
 	return fetch[schema.Fleet](ctx, c, get(pathOf("fleet"), nil))
 }
 
-// ImportFleet adds and updates transformers, homes and devices, all or nothing.
-// It takes CSV files by table name, such as schema.TableHomes.
+// ImportFleet adds, updates and removes transformers, homes and devices, all or nothing. It takes CSV files by table name,
+// such as schema.TableHomes. One that looks like a mistake fails with schema.Unconfirmed, unless the options confirm it.
 func (c *Client) ImportFleet(ctx context.Context, files map[string][]byte, options schema.ImportOptions) (schema.ImportResult, error) {
 	return fetch[schema.ImportResult](ctx, c, importRequest("fleet", files, options))
 }
@@ -34,18 +34,21 @@ func (c *Client) ImportWeather(ctx context.Context, files map[string][]byte, opt
 }
 
 func importRequest(what string, files map[string][]byte, options schema.ImportOptions) request {
-	var upload bytes.Buffer
-	parts := multipart.NewWriter(&upload)
+	// The files are sent from where they are, between the small pieces that frame them.
+	var upload [][]byte
+	var frame bytes.Buffer
+	parts := multipart.NewWriter(&frame)
 	for _, table := range slices.Sorted(maps.Keys(files)) {
-		part, _ := parts.CreateFormFile(table, table+".csv") // writes to memory cannot fail
-		_, _ = part.Write(files[table])
+		_, _ = parts.CreateFormFile(table, table+".csv") // writes to memory cannot fail
+		upload = append(upload, bytes.Clone(frame.Bytes()), files[table])
+		frame.Reset()
 	}
 	parts.Close()
-	query := parameters("dry_run", options.DryRun, "map", options.Map, "set", options.Set,
+	query := parameters("dry_run", options.DryRun, "confirm", options.Confirm, "map", options.Map, "set", options.Set, "unit", options.Unit,
 		"time_zone", options.TimeZone, "date_order", options.DateOrder, "decimal", options.Decimal)
 	return request{
 		method: http.MethodPost, path: pathOf("imports", what), query: query,
-		upload: upload.Bytes(), contentType: parts.FormDataContentType(), timeout: slowAttempt,
+		upload: append(upload, frame.Bytes()), contentType: parts.FormDataContentType(), timeout: slowAttempt,
 	}
 }
 

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"net"
 	"net/http"
 	"net/url"
 	"reflect"
@@ -19,14 +20,26 @@ import (
 type request struct {
 	method, path string
 	query        url.Values
-	body         any    // sent as JSON, unless upload is set
-	upload       []byte // sent as contentType
+	body         any      // sent as JSON, unless upload is set
+	upload       [][]byte // sent end to end, as contentType
 	contentType  string
 	timeout      time.Duration // for the answer to begin, if longer than the configured one
 	// partial takes the body of a successful answer that cannot be taken twice.
 	// If it is nil, the answer is decoded into result, unless that is nil too.
 	partial func(io.Reader) error
 	result  any
+}
+
+// attach gives an HTTP request the upload, if there is one.
+func (r *request) attach(outgoing *http.Request) {
+	if r.upload == nil {
+		return
+	}
+	for _, piece := range r.upload {
+		outgoing.ContentLength += int64(len(piece))
+	}
+	outgoing.GetBody = func() (io.ReadCloser, error) { return io.NopCloser(new(net.Buffers(slices.Clone(r.upload)))), nil }
+	outgoing.Body, _ = outgoing.GetBody() // it cannot fail
 }
 
 // fetch makes a request whose answer is one JSON value.

@@ -15,7 +15,8 @@ const (
 	Unauthenticated Code = "unauthenticated" // no credential, or an unknown one
 	Forbidden       Code = "forbidden"       // the operator's role is too low
 	NotFound        Code = "not_found"
-	Conflict        Code = "conflict" // the present state rules the request out
+	Conflict        Code = "conflict"    // the present state rules the request out
+	Unconfirmed     Code = "unconfirmed" // it looks like a mistake; if it is meant, repeat it with confirm=true
 	TooLarge        Code = "too_large"
 	Unavailable     Code = "unavailable" // no majority or owner answered; a change may yet take effect
 	Internal        Code = "internal"

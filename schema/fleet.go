@@ -34,9 +34,11 @@ type Feeder struct {
 
 // ImportOptions say how to read imported CSV files.
 type ImportOptions struct {
-	DryRun bool     `query:"dry_run" doc:"Check and compare, and change nothing."`
-	Map    []string `query:"map,explode" doc:"table.column=Header takes a column from under another header."`
-	Set    []string `query:"set,explode" doc:"table.column=value fills a column that the file lacks."`
+	DryRun  bool     `query:"dry_run" doc:"Check and compare, and change nothing."`
+	Confirm bool     `query:"confirm" doc:"Go ahead with an import that looks like a mistake. Its refusal, or its dry run, says why it does."`
+	Map     []string `query:"map,explode" doc:"table.column=Header takes a column from under another header."`
+	Set     []string `query:"set,explode" doc:"table.column=value fills a column that the file lacks."`
+	Unit    []string `query:"unit,explode" doc:"table.column=unit gives a column's unit, such as kWh, W or F, where its header does not."`
 
 	TimeZone  string `query:"time_zone" doc:"For times without an offset: an IANA name, or an offset such as -05:00."`
 	DateOrder string `query:"date_order" enum:"mdy,dmy" doc:"For dates such as 01/02/2027."`
@@ -56,7 +58,12 @@ type ImportResult struct {
 	Overruled     int         `json:"overruled,omitempty" doc:"Rows of the files that an operator's correction overrules."`
 	OverruledRows []RowChange `json:"overruled_rows,omitempty" doc:"The first 100 of them, each with what stays in force."`
 
+	SkippedRows []RowChange `json:"skipped_rows,omitempty" doc:"The first 100 rows that were skipped, each with the reason."`
+
+	NeedsConfirming *NeedsConfirming `json:"needs_confirming,omitempty" doc:"Why the import is refused unless it is confirmed."`
+
 	IgnoredColumns []string `json:"ignored_columns,omitempty"`
+	Notes          []string `json:"notes,omitempty" doc:"Rows of the files that were skipped or combined as they were read."`
 }
 
 // Diff counts one table's rows by what an import does to them.
@@ -64,6 +71,8 @@ type Diff struct {
 	Added     int `json:"added"`
 	Changed   int `json:"changed"`
 	Unchanged int `json:"unchanged"`
+	Removed   int `json:"removed,omitempty"`
+	Skipped   int `json:"skipped,omitempty"`
 }
 
 // RowChange describes one changed row.
@@ -82,6 +91,7 @@ type Accepted struct {
 	Unused  []Unused `json:"unused,omitempty" doc:"Why, for the first 1,000 sources and reasons."`
 
 	IgnoredColumns []string `json:"ignored_columns,omitempty"`
+	Notes          []string `json:"notes,omitempty" doc:"Rows of the files that were skipped as they were read."`
 }
 
 // MeterReading is a transformer's mean load over the interval that ended at End.

@@ -16,10 +16,8 @@ func Zone(name string) (*time.Location, error) {
 	return zone, nil
 }
 
-// Resolve returns the moment at which clocks in zone show the date and time
-// that wall has in UTC. Its error continues a sentence about the time.
-func Resolve(wall time.Time, zone *time.Location) (time.Time, error) {
-	var found []time.Time
+// Moments returns, in order, those at which clocks in zone show the date and time that wall has in UTC: none, one or two.
+func Moments(wall time.Time, zone *time.Location) (found []time.Time) {
 	// The offsets a day either side are the only ones that can apply.
 	for _, side := range []time.Duration{-24 * time.Hour, 24 * time.Hour} {
 		_, offset := wall.Add(side).In(zone).Zone()
@@ -28,6 +26,12 @@ func Resolve(wall time.Time, zone *time.Location) (time.Time, error) {
 			found = append(found, at)
 		}
 	}
+	return found
+}
+
+// Resolve returns the only one of Moments. Its error continues a sentence about the time.
+func Resolve(wall time.Time, zone *time.Location) (time.Time, error) {
+	found := Moments(wall, zone)
 	switch len(found) {
 	case 0:
 		return time.Time{}, fmt.Errorf("does not exist in %s, whose clocks go forward then; correct it or add its offset", zone)

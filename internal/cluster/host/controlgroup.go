@@ -95,13 +95,13 @@ func (h *Host) ApplyControl(command *control.Command, rows replica.Rows) any {
 	return applied{outcome, err, g.endsLargeImport(command.Change)}
 }
 
-// endsLargeImport reports whether the shards now have all of a staged import. The entry that carries one out is
+// endsLargeImport reports whether the shards now have all of a staged import. The entries that carry one out are
 // tiny, so every restart would do it again. A checkpoint before then would also list every key as owed.
 func (g *controlGroup) endsLargeImport(change control.Change) bool {
 	if imported, ok := change.(*control.Import); ok && imported.Parts > 0 {
 		g.importing = true
 	}
-	ends := g.importing && g.state.DeliveredThrough(g.state.Version())
+	ends := g.importing && !g.state.Importing() && g.state.DeliveredThrough(g.state.Version())
 	g.importing = g.importing && !ends
 	return ends
 }

@@ -36,7 +36,7 @@ func TestAReplicaThatLagsDoesNotCallAGoodPasswordBad(t *testing.T) {
 		Devices:      []grid.Device{{ID: "pump", Home: "h", Kind: grid.HeatPump}},
 	}
 	expect("before this replica has heard of the device", relay.ErrUnavailable)
-	deliver(&control.Import{Fleet: fleet})
+	deliver(&control.Import{Rows: fleet.Rows()})
 	expect("before this replica has the import", relay.ErrUnavailable)
 	h.shards[0].state.Apply(&shard.Command{Change: &shard.Enrol{Fleet: fleet}}, 0, 1)
 	expect("once it has", nil)

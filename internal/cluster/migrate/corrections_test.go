@@ -47,7 +47,7 @@ func TestOldCorrectionsOutlastTheNextImport(t *testing.T) {
 
 	fleet, err := convert[grid.Fleet](&files)
 	check(t, err)
-	_, result, err := s.Directory.Diff(*fleet)
+	_, result, err := s.Directory.Diff(fleet.Rows())
 	if err != nil || result.Transformers.Unchanged != 3 || result.Homes.Unchanged != 5 || result.Devices.Unchanged != 5 || result.Overruled != 3 {
 		t.Fatalf("the same files give %+v, %v", result, err)
 	}
@@ -55,7 +55,7 @@ func TestOldCorrectionsOutlastTheNextImport(t *testing.T) {
 	for i := range fleet.Homes {
 		fleet.Homes[i].FloorBelow, fleet.Homes[i].OptOuts = 100, grid.NoOptOuts
 	}
-	do(&control.Import{Fleet: *fleet})
+	do(&control.Import{Rows: (*fleet).Rows()})
 	derated, _, _ := s.Directory.Transformer("t2")
 	if derated.Limit != 30_000 || home("moved").Transformer != "t3" || !slices.Equal(home("out").OptOuts, grid.Spans{{From: 100, Until: 200}}) || s.Directory.Enrolled("left-hp") {
 		t.Errorf("after an import: %+v, %+v, %+v, %+v", derated, home("moved"), home("out"), s.Directory.Summary())

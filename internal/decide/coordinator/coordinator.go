@@ -39,6 +39,7 @@ type Coordinator struct {
 	yields    map[control.YieldWanted]*question
 	admission *admission
 	watch     watch
+	importer  importer
 	// sweepAt is the timer reading from which a sweep may be proposed again.
 	sweepAt protocol.Millis
 
@@ -73,7 +74,7 @@ func New(state *control.State) *Coordinator {
 
 // Idle reports whether every event is decided and the shards are up to date. Step then has only to watch any cut, for which twice a minute is enough.
 func (k *Coordinator) Idle() bool {
-	return k.state.Pending() == nil && len(k.state.YieldsWanted()) == 0 && k.state.DeliveredThrough(k.state.Version())
+	return k.state.Pending() == nil && !k.state.Importing() && len(k.state.YieldsWanted()) == 0 && k.state.DeliveredThrough(k.state.Version())
 }
 
 // Step returns what there is to do. Call it after each Apply and each Reply, and
@@ -82,6 +83,7 @@ func (k *Coordinator) Step(now protocol.Instant, timer protocol.Millis) Effects 
 	k.now, k.timer = now, timer
 	k.forget()
 	k.deliver()
+	k.continueImport()
 	k.askYields()
 	k.admit()
 	k.askBalances()

@@ -11,14 +11,18 @@ func WireMessages() []wire.Message {
 	return []wire.Message{
 		new(Device),
 		new(DeviceHistory),
+		new(DeviceRow),
 		new(Fleet),
 		new(History),
 		new(Home),
+		new(HomeRow),
 		new(MeterReading),
 		new(Route),
+		new(Rows),
 		new(Span),
 		new(Temperature),
 		new(Transformer),
+		new(TransformerRow),
 		new(Weather),
 	}
 }
@@ -155,6 +159,46 @@ func (m *DeviceHistory) ClearWire() {
 	wire.Zero(&m.Device)
 	wire.Zero(&m.Power)
 	wire.Zero(&m.Indoor)
+}
+
+// WriteWire is for package wire.
+func (m *DeviceRow) WriteWire(w *wire.Writer) {
+	{
+		at := w.Enter(1)
+		m.Device.WriteWire(w)
+		w.Leave(1, at)
+	}
+	if m.Status != 0 {
+		w.Uint(2, uint64(m.Status))
+	}
+	if m.Blank != 0 {
+		w.Uint(3, uint64(m.Blank))
+	}
+}
+
+// ReadWire is for package wire.
+func (m *DeviceRow) ReadWire(r *wire.Reader) {
+	for r.More() {
+		switch r.Field() {
+		case 1:
+			end := r.Enter()
+			m.Device.ReadWire(r)
+			r.Leave(end)
+		case 2:
+			wire.ReadUint(r, &m.Status)
+		case 3:
+			wire.ReadUint(r, &m.Blank)
+		default:
+			r.Skip()
+		}
+	}
+}
+
+// ClearWire is for package wire.
+func (m *DeviceRow) ClearWire() {
+	m.Device.ClearWire()
+	wire.Zero(&m.Status)
+	wire.Zero(&m.Blank)
 }
 
 // WriteWire is for package wire.
@@ -337,6 +381,46 @@ func (m *Home) ClearWire() {
 }
 
 // WriteWire is for package wire.
+func (m *HomeRow) WriteWire(w *wire.Writer) {
+	{
+		at := w.Enter(1)
+		m.Home.WriteWire(w)
+		w.Leave(1, at)
+	}
+	if m.Status != 0 {
+		w.Uint(2, uint64(m.Status))
+	}
+	if m.Blank != 0 {
+		w.Uint(3, uint64(m.Blank))
+	}
+}
+
+// ReadWire is for package wire.
+func (m *HomeRow) ReadWire(r *wire.Reader) {
+	for r.More() {
+		switch r.Field() {
+		case 1:
+			end := r.Enter()
+			m.Home.ReadWire(r)
+			r.Leave(end)
+		case 2:
+			wire.ReadUint(r, &m.Status)
+		case 3:
+			wire.ReadUint(r, &m.Blank)
+		default:
+			r.Skip()
+		}
+	}
+}
+
+// ClearWire is for package wire.
+func (m *HomeRow) ClearWire() {
+	m.Home.ClearWire()
+	wire.Zero(&m.Status)
+	wire.Zero(&m.Blank)
+}
+
+// WriteWire is for package wire.
 func (m *MeterReading) WriteWire(w *wire.Writer) {
 	if m.Transformer != "" {
 		w.String(1, string(m.Transformer))
@@ -406,6 +490,66 @@ func (m *Route) ReadWire(r *wire.Reader) {
 func (m *Route) ClearWire() {
 	wire.Zero(&m.Shard)
 	wire.Zero(&m.Slot)
+}
+
+// WriteWire is for package wire.
+func (m *Rows) WriteWire(w *wire.Writer) {
+	if len(m.Transformers) > 0 {
+		for i := range m.Transformers {
+			at := w.Begin(1)
+			m.Transformers[i].WriteWire(w)
+			w.End(at)
+			w.Break()
+		}
+	}
+	if len(m.Homes) > 0 {
+		for i := range m.Homes {
+			at := w.Begin(2)
+			m.Homes[i].WriteWire(w)
+			w.End(at)
+			w.Break()
+		}
+	}
+	if len(m.Devices) > 0 {
+		for i := range m.Devices {
+			at := w.Begin(3)
+			m.Devices[i].WriteWire(w)
+			w.End(at)
+			w.Break()
+		}
+	}
+}
+
+// ReadWire is for package wire.
+func (m *Rows) ReadWire(r *wire.Reader) {
+	for r.More() {
+		switch r.Field() {
+		case 1:
+			next := wire.Next(r, &m.Transformers)
+			end := r.Enter()
+			next.ReadWire(r)
+			r.Leave(end)
+		case 2:
+			next := wire.Next(r, &m.Homes)
+			end := r.Enter()
+			next.ReadWire(r)
+			r.Leave(end)
+		case 3:
+			next := wire.Next(r, &m.Devices)
+			end := r.Enter()
+			next.ReadWire(r)
+			r.Leave(end)
+		default:
+			r.Skip()
+		}
+	}
+}
+
+// ClearWire is for package wire.
+func (m *Rows) ClearWire() {
+	wire.Zero(&m.Transformers)
+	wire.Zero(&m.Homes)
+	wire.Zero(&m.Devices)
 }
 
 // WriteWire is for package wire.
@@ -526,6 +670,58 @@ func (m *Transformer) ClearWire() {
 	wire.Zero(&m.Nameplate)
 	wire.Zero(&m.Limit)
 	wire.Zero(&m.OtherHomes)
+}
+
+// WriteWire is for package wire.
+func (m *TransformerRow) WriteWire(w *wire.Writer) {
+	{
+		at := w.Enter(1)
+		m.Transformer.WriteWire(w)
+		w.Leave(1, at)
+	}
+	if m.Rating != 0 {
+		w.Int(2, int64(m.Rating))
+	}
+	if m.PowerFactor != 0 {
+		w.Float64(3, float64(m.PowerFactor))
+	}
+	if m.Status != 0 {
+		w.Uint(4, uint64(m.Status))
+	}
+	if m.Blank != 0 {
+		w.Uint(5, uint64(m.Blank))
+	}
+}
+
+// ReadWire is for package wire.
+func (m *TransformerRow) ReadWire(r *wire.Reader) {
+	for r.More() {
+		switch r.Field() {
+		case 1:
+			end := r.Enter()
+			m.Transformer.ReadWire(r)
+			r.Leave(end)
+		case 2:
+			wire.ReadInt(r, &m.Rating)
+		case 3:
+			wire.ReadFloat64(r, &m.PowerFactor)
+		case 4:
+			wire.ReadUint(r, &m.Status)
+		case 5:
+			wire.ReadUint(r, &m.Blank)
+		default:
+			r.Skip()
+		}
+	}
+}
+
+// ClearWire is for package wire.
+func (m *TransformerRow) ClearWire() {
+	m.Transformer.ClearWire()
+	wire.Zero(&m.Rating)
+	wire.Zero(&m.PowerFactor)
+	wire.Zero(&m.Status)
+	wire.Zero(&m.Blank)
 }
 
 // WriteWire is for package wire.

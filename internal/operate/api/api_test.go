@@ -154,7 +154,7 @@ func TestInternalCausesStayHidden(t *testing.T) {
 
 func TestImportGivesTheDispatchersFaultsTheirLines(t *testing.T) {
 	r := newRig(t)
-	r.importFleet = func(fleet grid.Fleet, dryRun bool) (schema.ImportResult, error) {
+	r.importFleet = func(fleet grid.Rows, dryRun bool) (schema.ImportResult, error) {
 		if !dryRun || len(fleet.Homes) != 2 {
 			t.Errorf("got %+v, dry run %v", fleet, dryRun)
 		}

@@ -33,11 +33,13 @@ type Backend interface {
 // Fleet takes enrolment data, feeds and device credentials.
 type Fleet interface {
 	Fleet(ctx context.Context) (schema.Fleet, error)
-	// ImportFleet adds and updates rows, all or nothing. Each row is sound by
-	// itself and ids are unique within a table. The backend checks references
-	// and that a home has at most one heater and one battery, and reports faults
-	// as schema.RowError with Table and ID. It undoes no operator's correction.
-	ImportFleet(ctx context.Context, by string, fleet grid.Fleet, dryRun bool) (schema.ImportResult, error)
+	// ImportFleet adds, updates and removes rows, all or nothing. Each cell is sound by itself and ids are unique
+	// within a table. The backend checks each row over the known one, and reports faults as schema.RowError with
+	// Table and ID. It undoes no operator's correction. Of the options, it heeds DryRun and Confirm.
+	ImportFleet(ctx context.Context, by string, rows grid.Rows, options schema.ImportOptions) (schema.ImportResult, error)
+	// Homes and Devices list every row that has been imported.
+	Homes(ctx context.Context, yield func(schema.HomeRow) error) error
+	Devices(ctx context.Context, yield func(schema.DeviceRow) error) error
 	// TransformersOf returns each device's transformer, or "" for an unknown device.
 	TransformersOf(ctx context.Context, devices []string) ([]string, error)
 	// ImportHistory takes at most one History for each transformer, and says which meter readings it did not use.

@@ -41,7 +41,7 @@ func TestABodyThatCanOnlyBeRefusedCostsLittle(t *testing.T) {
 
 func TestAStalledUploadDelaysNoOther(t *testing.T) {
 	r := newRig(t)
-	r.importFleet = func(grid.Fleet, bool) (schema.ImportResult, error) { return schema.ImportResult{}, nil }
+	r.importFleet = func(grid.Rows, bool) (schema.ImportResult, error) { return schema.ImportResult{}, nil }
 	const head = "--X\r\nContent-Disposition: form-data; name=\"transformers\"\r\n\r\ntransformer_id,feeder,kva\nt,f,50\n"
 	send := func(body io.Reader) int {
 		request, _ := http.NewRequestWithContext(t.Context(), http.MethodPost, r.server.URL+"/v1/imports/fleet", body)

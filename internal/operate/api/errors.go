@@ -18,6 +18,7 @@ var statusByCode = map[schema.Code]int{
 	schema.Forbidden:       http.StatusForbidden,
 	schema.NotFound:        http.StatusNotFound,
 	schema.Conflict:        http.StatusConflict,
+	schema.Unconfirmed:     http.StatusPreconditionRequired,
 	schema.TooLarge:        http.StatusRequestEntityTooLarge,
 	schema.Unavailable:     http.StatusServiceUnavailable,
 	schema.Internal:        http.StatusInternalServerError,

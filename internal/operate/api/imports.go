@@ -12,6 +12,7 @@ import (
 	"github.com/danielgtaylor/huma/v2"
 	"github.com/danielgtaylor/huma/v2/adapters/humago"
 
+	"northmere.example/rebound/internal/base/localtime"
 	"northmere.example/rebound/internal/operate/callers"
 	"northmere.example/rebound/internal/operate/fleetcsv"
 	"northmere.example/rebound/schema"
@@ -38,7 +39,8 @@ func (u *upload) Resolve(ctx huma.Context) []error {
 }
 
 func (s *service) routeImports() {
-	importing(s, operation("POST /v1/imports/fleet", schema.RoleAdmin, "import-fleet", "Add and update transformers, homes and devices"),
+	s.routeListings()
+	importing(s, operation("POST /v1/imports/fleet", schema.RoleAdmin, "import-fleet", "Add, update and remove transformers, homes and devices"),
 		fleetcsv.FleetTables, s.importFleet)
 	importing(s, operation("POST /v1/imports/history", schema.RoleAdmin, "import-history", "Import meter and device history"),
 		fleetcsv.HistoryTables, s.importHistory)
@@ -48,7 +50,7 @@ func (s *service) routeImports() {
 
 // importing adds a route that takes one part for each of some tables, and passes what was read to apply.
 func importing[Result any](s *service, op huma.Operation, tables []string,
-	apply func(ctx context.Context, files *fleetcsv.Reader, dryRun bool) (Result, error),
+	apply func(ctx context.Context, files *fleetcsv.Reader, options schema.ImportOptions) (Result, error),
 ) {
 	parts := &huma.Schema{Type: huma.TypeObject, Properties: map[string]*huma.Schema{}}
 	for _, table := range tables {
@@ -57,7 +59,11 @@ func importing[Result any](s *service, op huma.Operation, tables []string,
 	answer(s, op, func(ctx context.Context, in *upload) (none Result, _ error) {
 		share := s.uploads.Open(caller(ctx), smallUpload)
 		defer share.Close()
-		files, err := in.read(tables, share)
+		now, err := s.localNow(ctx)
+		if err != nil {
+			return none, err
+		}
+		files, err := in.read(tables, share, now)
 		if err != nil {
 			return none, err
 		}
@@ -70,7 +76,7 @@ func importing[Result any](s *service, op huma.Operation, tables []string,
 		if err := s.noteImport(ctx, tables, in.DryRun); err != nil {
 			return none, err
 		}
-		result, err := apply(ctx, files, in.DryRun)
+		result, err := apply(ctx, files, in.ImportOptions)
 		if refusal, ok := errors.AsType[*schema.Error](err); ok {
 			files.Locate(refusal.Rows)
 		}
@@ -94,11 +100,25 @@ func (s *service) noteImport(ctx context.Context, tables []string, dryRun bool) 
 	return s.backend.Note(ctx, caller(ctx), "asked to import weather")
 }
 
-func (u *upload) read(tables []string, share *callers.Share) (*fleetcsv.Reader, error) {
+// localNow returns the cluster's time, in its zone.
+func (s *service) localNow(ctx context.Context) (time.Time, error) {
+	settings, err := s.backend.Settings(ctx)
+	if err != nil {
+		return time.Time{}, err
+	}
+	zone, err := localtime.Zone(settings.TimeZone)
+	if err != nil {
+		return time.Time{}, err
+	}
+	return s.backend.Now().In(zone), nil
+}
+
+func (u *upload) read(tables []string, share *callers.Share, now time.Time) (*fleetcsv.Reader, error) {
 	files, err := fleetcsv.NewReader(u.ImportOptions)
 	if err != nil {
 		return nil, err
 	}
+	files.SetClock(now)
 	tooLarge := schema.Errorf(schema.TooLarge, "an import may have %d MiB; split it", maxImportBytes>>20)
 	if u.request.ContentLength > maxImportBytes {
 		return nil, tooLarge
@@ -142,33 +162,36 @@ func readParts(request *http.Request, tables []string, files *fleetcsv.Reader) e
 	}
 }
 
-func (s *service) importFleet(ctx context.Context, files *fleetcsv.Reader, dryRun bool) (schema.ImportResult, error) {
-	fleet, err := files.Fleet()
+func (s *service) importFleet(ctx context.Context, files *fleetcsv.Reader, options schema.ImportOptions) (schema.ImportResult, error) {
+	rows, err := files.Rows()
 	if err != nil {
 		return schema.ImportResult{}, err
 	}
-	result, err := s.backend.ImportFleet(ctx, caller(ctx), fleet, dryRun)
-	result.DryRun, result.IgnoredColumns = dryRun, files.IgnoredColumns()
+	result, err := s.backend.ImportFleet(ctx, caller(ctx), rows, options)
+	result.DryRun, result.IgnoredColumns, result.Notes = options.DryRun, files.IgnoredColumns(), files.Notes()
+	if result.NeedsConfirming != nil {
+		files.Locate(result.NeedsConfirming.Rows)
+	}
 	return result, err
 }
 
-func (s *service) importHistory(ctx context.Context, files *fleetcsv.Reader, dryRun bool) (schema.Accepted, error) {
+func (s *service) importHistory(ctx context.Context, files *fleetcsv.Reader, options schema.ImportOptions) (schema.Accepted, error) {
 	history, err := files.History(func(devices []string) ([]string, error) { return s.backend.TransformersOf(ctx, devices) })
 	if err != nil {
 		return schema.Accepted{}, err
 	}
-	unused, err := s.backend.ImportHistory(ctx, caller(ctx), history, dryRun)
-	return less(accepted(files, dryRun), unused), err
+	unused, err := s.backend.ImportHistory(ctx, caller(ctx), history, options.DryRun)
+	return less(accepted(files, options), unused), err
 }
 
-func (s *service) importWeather(ctx context.Context, files *fleetcsv.Reader, dryRun bool) (schema.Accepted, error) {
+func (s *service) importWeather(ctx context.Context, files *fleetcsv.Reader, options schema.ImportOptions) (schema.Accepted, error) {
 	zones, err := files.Weather()
 	if err != nil {
 		return schema.Accepted{}, err
 	}
-	return s.takeWeather(ctx, zones, accepted(files, dryRun), false)
+	return s.takeWeather(ctx, zones, accepted(files, options), options.Confirm)
 }
 
-func accepted(files *fleetcsv.Reader, dryRun bool) schema.Accepted {
-	return schema.Accepted{DryRun: dryRun, Readings: files.Readings(), IgnoredColumns: files.IgnoredColumns()}
+func accepted(files *fleetcsv.Reader, options schema.ImportOptions) schema.Accepted {
+	return schema.Accepted{DryRun: options.DryRun, Readings: files.Readings(), IgnoredColumns: files.IgnoredColumns(), Notes: files.Notes()}
 }

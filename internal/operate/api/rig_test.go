@@ -24,7 +24,7 @@ import (
 type backend struct {
 	api.Backend
 	call        func(by string, call schema.Call) (schema.Event, error)
-	importFleet func(grid.Fleet, bool) (schema.ImportResult, error)
+	importFleet func(grid.Rows, bool) (schema.ImportResult, error)
 	settlement  func(yield func(schema.Settlement) error) error
 	record      []schema.Entry
 	arrivals    []api.Arrival
@@ -52,8 +52,14 @@ func (b *backend) Call(_ context.Context, by string, call schema.Call) (schema.E
 	return b.call(by, call)
 }
 
-func (b *backend) ImportFleet(_ context.Context, _ string, fleet grid.Fleet, dryRun bool) (schema.ImportResult, error) {
-	return b.importFleet(fleet, dryRun)
+func (b *backend) ImportFleet(_ context.Context, _ string, rows grid.Rows, options schema.ImportOptions) (schema.ImportResult, error) {
+	return b.importFleet(rows, options.DryRun)
+}
+
+func (b *backend) Now() time.Time { return evening.Start }
+
+func (b *backend) Settings(context.Context) (schema.Settings, error) {
+	return schema.Settings{TimeZone: "UTC"}, nil
 }
 
 func (b *backend) Settlement(_ context.Context, _ protocol.EventID, yield func(schema.Settlement) error) error {

@@ -66,10 +66,10 @@ func (b *Backend) awaitOrder(ctx context.Context, id protocol.EventID) {
 
 // awaitDelivery waits until the shards have committed every change acknowledged so far.
 func (b *Backend) awaitDelivery(ctx context.Context) error {
-	version, err := read(ctx, b, surely((*control.State).Version))
-	if err != nil {
+	if err := b.awaitImport(ctx); err != nil {
 		return err
 	}
+	version, _ := peek(b, surely((*control.State).Version))
 	return b.await(ctx, loadPatience, func(s *control.State) bool { return s.DeliveredThrough(version) })
 }
 

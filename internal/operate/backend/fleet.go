@@ -1,17 +1,12 @@
 package backend
 
 import (
-	"cmp"
 	"context"
-	"crypto/rand"
-	"crypto/sha256"
 	"errors"
 	"maps"
 	"slices"
 
-	"northmere.example/rebound/internal/base/wire"
 	"northmere.example/rebound/internal/model/grid"
-	"northmere.example/rebound/internal/operate/api"
 	"northmere.example/rebound/internal/state/control"
 	"northmere.example/rebound/internal/state/shard"
 	"northmere.example/rebound/schema"
@@ -20,73 +15,6 @@ import (
 // Fleet implements api.Fleet.
 func (b *Backend) Fleet(ctx context.Context) (schema.Fleet, error) {
 	return read(ctx, b, func(s *control.State) (schema.Fleet, error) { return s.Directory.Summary(), nil })
-}
-
-// ImportFleet implements api.Fleet. Only the rows that differ enter the log, where they are checked again.
-func (b *Backend) ImportFleet(ctx context.Context, by string, fleet grid.Fleet, dryRun bool) (result schema.ImportResult, err error) {
-	change := &control.Import{}
-	command := control.Command{By: by, Change: change}
-	if !dryRun {
-		command.RequestID = api.ArrivalOf(ctx).RequestID
-	}
-	if command.RequestID != "" {
-		digest := sha256.Sum256(wire.Append(nil, &fleet))
-		change.Digest = digest[:]
-	}
-	var first control.Outcome
-	repeated, err := read(ctx, b, func(s *control.State) (repeated bool, err error) {
-		if first, repeated, err = s.Answered(&command); repeated {
-			return true, err
-		}
-		return false, s.Directory.CheckSpellings(fleet.Transformers)
-	})
-	var changed grid.Fleet
-	locked := func(step func(*control.Directory)) { b.Host.PeekControl(func(s *control.State) { step(&s.Directory) }) }
-	if err == nil && !repeated {
-		changed, result, err = control.DiffInSteps(fleet, locked)
-	}
-	if result.DryRun = dryRun; err != nil || dryRun {
-		return result, err
-	}
-	// An import that changes nothing is committed too, so that an earlier one cannot undo what it confirms.
-	if !repeated {
-		change.Listed = control.ListingOf(fleet, locked)
-		if err = b.stage(ctx, by, change, control.Split(changed)); err == nil {
-			// A large import can outlast its leader. With an id, the repeat gets the first copy's answer.
-			command.RequestID = cmp.Or(command.RequestID, change.Staging)
-			first, err = b.submit(ctx, command)
-		}
-		if err != nil {
-			return schema.ImportResult{}, err
-		}
-	}
-	if tally := first.Imported; tally != nil {
-		rows := [...]int{len(fleet.Transformers), len(fleet.Homes), len(fleet.Devices)}
-		for i, diff := range []*schema.Diff{&result.Transformers, &result.Homes, &result.Devices} {
-			*diff = schema.Diff{Added: tally.Added[i], Changed: tally.Changed[i], Unchanged: rows[i] - tally.Added[i] - tally.Changed[i]}
-		}
-	}
-	if first.Version == 0 { // an earlier import may have brought these rows, and still be on its way
-		return result, b.awaitDelivery(ctx)
-	}
-	return result, b.confirm(ctx, first.Version, loadPatience)
-}
-
-// stage gives an import its rows, by committing them first if they do not fit in its own log entry.
-func (b *Backend) stage(ctx context.Context, by string, change *control.Import, parts []grid.Fleet) error {
-	if len(parts) == 1 {
-		change.Fleet = parts[0]
-	}
-	if len(parts) <= 1 {
-		return nil
-	}
-	change.Staging, change.Parts = rand.Text(), len(parts)
-	for i, part := range parts {
-		if err := b.change(ctx, by, &control.Stage{Staging: change.Staging, Part: i, Fleet: part}); err != nil {
-			return err
-		}
-	}
-	return nil
 }
 
 // TransformersOf implements api.Fleet.

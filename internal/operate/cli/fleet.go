@@ -3,8 +3,10 @@ package cli
 import (
 	"cmp"
 	"context"
+	"fmt"
 	"io"
 	"os"
+	"slices"
 	"strings"
 
 	"github.com/spf13/cobra"
@@ -17,7 +19,9 @@ import (
 func newFleetCommand() *cobra.Command {
 	return family("fleet", "Import and show transformers, homes, devices, history and weather",
 		remote(&cobra.Command{Use: "show", Short: "Sum up what is enrolled, by feeder"}, showFleet),
-		newImportCommand("import", "Add and update transformers, homes and devices, all or nothing", fleetcsv.FleetTables, importFleet),
+		newListCommand("homes", "List every home, as CSV that imports back unchanged", (*session).ExportHomes),
+		newListCommand("devices", "List every device, as CSV that imports back unchanged", (*session).ExportDevices),
+		newImportCommand("import", "Add, update and remove transformers, homes and devices, all or nothing", fleetcsv.FleetTables, importFleet),
 		newImportCommand("import-history", "Import meter and device history", fleetcsv.HistoryTables, importReadings((*session).ImportHistory)),
 		newImportCommand("import-weather", "Import observed and forecast temperatures", []string{schema.TableWeather}, importReadings((*session).ImportWeather)),
 	)
@@ -40,6 +44,12 @@ func showFleet(s *session, _ []string) error {
 			p.row(feeder.Name, cmp.Or(feeder.Region, "-"), feeder.Transformers, feeder.Homes)
 		}
 	})
+}
+
+func newListCommand(use, short string, list func(*session, context.Context, client.Format, io.Writer) error) *cobra.Command {
+	return exporting(remote(&cobra.Command{Use: use, Short: short}, func(s *session, _ []string) error {
+		return s.export(func(format client.Format, w io.Writer) error { return list(s, s.ctx, format, w) })
+	}))
 }
 
 type importFunc func(s *session, files fleetcsv.Files, options schema.ImportOptions) error
@@ -68,8 +78,10 @@ func newImportCommand(use, short string, tables []string, send importFunc) *cobr
 	}
 	command.MarkFlagsOneRequired(fileFlags...)
 	flags.BoolVar(&options.DryRun, "dry-run", false, "check and compare, and change nothing")
+	flags.BoolVarP(&options.Confirm, "yes", "y", false, "go ahead with an import that is refused as needing confirming")
 	flags.StringArrayVar(&options.Map, "map", nil, "take a column from under another header: `table.column=Header`")
 	flags.StringArrayVar(&options.Set, "set", nil, "fill a column that is absent or blank: `table.column=value`")
+	flags.StringArrayVar(&options.Unit, "unit", nil, "give a column's unit, such as kWh, W or F: `table.column=unit`")
 	flags.StringVar(&options.TimeZone, "time-zone", "", "`zone` of times without an offset, such as America/New_York or -05:00")
 	flags.StringVar(&options.DateOrder, "date-order", "", "mdy or dmy, for dates such as 01/02/2027")
 	flags.StringVar(&options.Decimal, "decimal", "", "point or comma, for numbers such as 1,250")
@@ -79,24 +91,31 @@ func newImportCommand(use, short string, tables []string, send importFunc) *cobr
 func importFleet(s *session, files fleetcsv.Files, options schema.ImportOptions) error {
 	result, err := s.ImportFleet(s.ctx, files, options)
 	return s.show(result, err, func(p page) {
-		p.heading("TABLE", "ADDED", "CHANGED", "UNCHANGED")
+		p.heading("TABLE", "ADDED", "CHANGED", "UNCHANGED", "REMOVED", "SKIPPED")
 		for i, diff := range []schema.Diff{result.Transformers, result.Homes, result.Devices} {
-			p.row(fleetcsv.FleetTables[i], diff.Added, diff.Changed, diff.Unchanged)
+			p.row(fleetcsv.FleetTables[i], diff.Added, diff.Changed, diff.Unchanged, diff.Removed, diff.Skipped)
 		}
-		if len(result.Changes) > 0 {
+		if len(result.Changes)+len(result.SkippedRows) > 0 {
 			p.gap()
 		}
-		for _, change := range result.Changes {
+		for _, change := range slices.Concat(result.Changes, result.SkippedRows) {
 			p.row(change.Table, change.ID, change.Change)
 		}
 		if result.Overruled > 0 {
 			p.gap()
-			p.line("Operators' corrections overrule %s of these files:", schema.Count(result.Overruled, "row"))
+			p.line("Operators' corrections and earlier removals overrule %s of these files:", schema.Count(result.Overruled, "row"))
 		}
 		for _, row := range result.OverruledRows {
 			p.row(row.Table, row.ID, row.Change)
 		}
-		writeImportNotes(p, result.IgnoredColumns, result.DryRun)
+		if needs := result.NeedsConfirming; needs != nil && result.DryRun {
+			p.gap()
+			p.line("This import needs confirming with --yes: %s.", strings.Join(needs.Reasons, "; "))
+			for _, row := range needs.Rows {
+				p.row(row.Table, fmt.Sprint("line ", row.Line), row.ID, row.Message)
+			}
+		}
+		writeImportNotes(p, result.Notes, result.IgnoredColumns, result.DryRun)
 	})
 }
 
@@ -106,12 +125,15 @@ func importReadings(send func(*session, context.Context, map[string][]byte, sche
 		return s.show(accepted, err, func(p page) {
 			p.line("Readings: %d.", accepted.Readings)
 			writeUnused(p, accepted)
-			writeImportNotes(p, accepted.IgnoredColumns, accepted.DryRun)
+			writeImportNotes(p, accepted.Notes, accepted.IgnoredColumns, accepted.DryRun)
 		})
 	}
 }
 
-func writeImportNotes(p page, ignored []string, dryRun bool) {
+func writeImportNotes(p page, notes, ignored []string, dryRun bool) {
+	for _, note := range notes {
+		p.line("%s", note)
+	}
 	if len(ignored) > 0 {
 		p.line("Columns not used: %s.", strings.Join(ignored, ", "))
 	}

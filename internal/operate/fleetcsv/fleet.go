@@ -9,89 +9,124 @@ import (
 	"northmere.example/rebound/schema"
 )
 
-// What a blank optional column means.
-const (
-	defaultZone         = "default"
-	defaultPowerFactor  = 0.98
-	defaultFloorBelowC  = 2.5
-	defaultCompressorS  = 300
-	defaultRoundTripPct = 90
-)
+// FleetTables lists the tables that Rows draws on.
+var FleetTables = []string{schema.TableTransformers, schema.TableHomes, schema.TableDevices}
+
+// none clears a value, where a blank cell would keep it.
+const none = "none"
 
 // maxLimitOverNameplate is far above any winter rating, and catches a limit given in watts.
 const maxLimitOverNameplate = 5
 
-var transformerTable = table{
-	columns:  []string{"transformer_id", "feeder", "kva", "power_factor", "limit_kw", "region", "weather_zone", "other_homes"},
-	required: []string{"transformer_id", "feeder", "kva"},
-	add:      (*Reader).addTransformer,
+// Only the id is required of a file. What a new row needs besides is for the dispatcher to say, which knows the rest.
+var (
+	transformerTable = table{
+		columns:  []string{"transformer_id", "feeder", "kva", "power_factor", "limit_kw", "region", "weather_zone", "other_homes", "phase", "status"},
+		required: []string{"transformer_id"},
+		add:      (*Reader).addTransformer,
+	}
+	homeTable = table{
+		columns:  []string{"home_id", "transformer_id", "medical", "floor_below_c", "opt_out_from", "opt_out_until", "status"},
+		required: []string{"home_id"},
+		add:      (*Reader).addHome,
+	}
+	deviceTable = table{
+		columns: []string{"device_id", "home_id", "kind", "rated_kw", "strips_kw", "min_run_s", "min_rest_s",
+			"capacity_kwh", "reserve_kwh", "round_trip_pct", "may_export", "status"},
+		required: []string{"device_id"},
+		add:      (*Reader).addDevice,
+	}
+)
+
+// cellsByColumn names the cell that a column fills.
+var cellsByColumn = map[string]grid.Cells{
+	"feeder": grid.FeederCell, "kva": grid.KVACell, "power_factor": grid.PowerFactorCell, "limit_kw": grid.LimitCell,
+	"region": grid.RegionCell, "weather_zone": grid.ZoneCell, "other_homes": grid.OtherHomesCell,
+	"transformer_id": grid.TransformerCell, "medical": grid.MedicalCell, "floor_below_c": grid.FloorCell,
+	"home_id": grid.HomeCell, "kind": grid.KindCell, "rated_kw": grid.RatedCell, "strips_kw": grid.StripsCell,
+	"min_run_s": grid.MinRunCell, "min_rest_s": grid.MinRestCell, "capacity_kwh": grid.CapacityCell, "reserve_kwh": grid.ReserveCell,
+	"round_trip_pct": grid.RoundTripCell, "may_export": grid.MayExportCell,
 }
 
-// The column medical is required, because a file that lost it would enrol those homes.
-var homeTable = table{
-	columns:  []string{"home_id", "transformer_id", "medical", "floor_below_c", "opt_out_from", "opt_out_until"},
-	required: []string{"home_id", "transformer_id", "medical"},
-	add:      (*Reader).addHome,
-}
+// These have folded names, with the words that utilities also use.
+var (
+	kindsByName = map[string]grid.Kind{
+		"heatpump": grid.HeatPump, "resistance": grid.Resistance, "baseboard": grid.Resistance,
+		"furnace": grid.Furnace, "battery": grid.Battery,
+	}
+	statusesByName = map[string]grid.Status{
+		"active": grid.Active, "enrolled": grid.Active, "installed": grid.Active, "inservice": grid.Active,
+		"removed": grid.Removed, "terminated": grid.Removed, "inactive": grid.Removed, "closed": grid.Removed, "retired": grid.Removed,
+		"unenrolled": grid.Removed, "withdrawn": grid.Removed, "cancelled": grid.Removed, "canceled": grid.Removed, "replaced": grid.Removed,
+		"left": grid.Removed, "movedout": grid.Removed, "decommissioned": grid.Removed,
+	}
+)
 
-var deviceTable = table{
-	columns: []string{"device_id", "home_id", "kind", "rated_kw", "strips_kw", "min_run_s", "min_rest_s",
-		"capacity_kwh", "reserve_kwh", "round_trip_pct", "may_export"},
-	required: []string{"device_id", "home_id", "kind", "rated_kw"},
-	add:      (*Reader).addDevice,
+// Rows returns the transformers, homes and devices read, or the faults in their rows.
+func (r *Reader) Rows() (grid.Rows, error) {
+	r.noteBanks()
+	return r.rows, r.err()
 }
-
-// kindsByName has folded names, with the words that utilities also use.
-var kindsByName = map[string]grid.Kind{
-	"heatpump": grid.HeatPump, "resistance": grid.Resistance, "baseboard": grid.Resistance,
-	"furnace": grid.Furnace, "battery": grid.Battery,
-}
-
-// Fleet returns the transformers, homes and devices read, or the faults in their rows.
-func (r *Reader) Fleet() (grid.Fleet, error) { return r.fleet, r.err() }
 
 func (r *Reader) addTransformer(row *row) {
-	id := row.uniqueID()
-	nameplateKW := row.number("kva", bounds{0.1, 100_000}) * row.optionalNumber("power_factor", bounds{0.1, 1}, defaultPowerFactor)
-	otherHomes := row.optionalNumber("other_homes", bounds{0, 100_000}, 0)
-	if otherHomes != math.Trunc(otherHomes) {
+	t := grid.TransformerRow{Status: row.status(), Blank: row.blanks()}
+	t.ID, _ = row.id()
+	if t.Status == grid.Removed {
+		// It is only named. A unit that was changed out may share its id with the one in service.
+		t.Transformer, t.Blank = grid.Transformer{ID: t.ID}, math.MaxUint32
+		if r.lines[row.table][t.ID] == row.line {
+			delete(r.lines[row.table], t.ID)
+		}
+		r.rows.Transformers = append(r.rows.Transformers, t)
+		return
+	}
+	kva, mostKW := row.number("kva", bounds{0.1, 100_000}), 100_000.0
+	t.Rating, t.PowerFactor = scaled[grid.VoltAmps](kva, 1000), row.number("power_factor", bounds{0.1, 1})
+	if kva > 0 {
+		mostKW = maxLimitOverNameplate * kva
+	}
+	if !row.clears("limit_kw") {
+		t.Limit = scaled[protocol.Watts](row.number("limit_kw", bounds{0.001, mostKW}), 1000)
+	}
+	otherHomes := row.number("other_homes", bounds{0, 100_000})
+	if t.OtherHomes = int32(otherHomes); otherHomes != math.Trunc(otherHomes) {
 		row.fail("other_homes must be a whole number")
 	}
-	limitKW := row.optionalNumber("limit_kw", bounds{0.001, maxLimitOverNameplate * nameplateKW}, nameplateKW)
-	r.fleet.Transformers = append(r.fleet.Transformers, grid.Transformer{
-		ID:          id,
-		Feeder:      row.group("feeder", row.name("feeder")),
-		Region:      row.group("region", row.optionalName("region", "")),
-		WeatherZone: row.group("weather_zone", row.optionalName("weather_zone", defaultZone)),
-		Nameplate:   scaled[protocol.Watts](nameplateKW, 1000),
-		Limit:       scaled[protocol.Watts](limitKW, 1000),
-		OtherHomes:  int32(otherHomes),
-	})
+	t.Feeder, t.WeatherZone = row.group("feeder", row.optionalName("feeder", "")), row.group("weather_zone", row.optionalName("weather_zone", ""))
+	if !row.clears("region") {
+		t.Region = row.group("region", row.optionalName("region", ""))
+	}
+	if phase := fold(row.text("phase")); phase != "" {
+		r.addPhase(row, t, phase)
+		return
+	}
+	row.uniqueID()
+	r.rows.Transformers = append(r.rows.Transformers, t)
 }
 
 func (r *Reader) addHome(row *row) {
-	home := grid.Home{
+	home := grid.HomeRow{Status: row.status(), Blank: row.blanks(), Home: grid.Home{
 		ID:          row.uniqueID(),
-		Transformer: row.name("transformer_id"),
+		Transformer: row.optionalName("transformer_id", ""),
 		Medical:     row.flag("medical"),
-		FloorBelow:  scaled[protocol.CentiC](row.optionalNumber("floor_below_c", bounds{0, 20}, defaultFloorBelowC), 100),
+		FloorBelow:  scaled[protocol.CentiC](row.number("floor_below_c", bounds{0, 20}), 100),
 		OptOuts:     readOptOuts(row),
+	}}
+	if !row.has("medical") {
+		home.Blank |= grid.MedicalColumn
 	}
-	r.fleet.Homes = append(r.fleet.Homes, home)
+	r.rows.Homes = append(r.rows.Homes, home)
 }
-
-// noOptOuts, as opt_out_from, ends the opt-outs of earlier imports.
-const noOptOuts = "none"
 
 // readOptOuts pairs the times in two cells, each of which may list several.
 func readOptOuts(row *row) (optOuts grid.Spans) {
-	if strings.EqualFold(row.text("opt_out_from"), noOptOuts) && (isBlank(row.text("opt_out_until")) || strings.EqualFold(row.text("opt_out_until"), noOptOuts)) {
+	if row.clears("opt_out_from") && (isBlank(row.text("opt_out_until")) || row.clears("opt_out_until")) {
 		return grid.NoOptOuts
 	}
 	from, until := row.minutes("opt_out_from"), row.minutes("opt_out_until")
 	for i := range max(len(from), len(until)) {
 		if len(from) != len(until) || from[i] <= 0 || until[i] <= from[i] {
-			row.fail("an opt-out needs opt_out_from and a later opt_out_until")
+			row.fail("an opt-out needs opt_out_from and a later opt_out_until; a date alone is the start of that day")
 			return nil
 		}
 		optOuts = optOuts.With(grid.Span{From: from[i], Until: until[i]})
@@ -100,35 +135,52 @@ func readOptOuts(row *row) (optOuts grid.Spans) {
 }
 
 func (r *Reader) addDevice(row *row) {
-	device := grid.Device{ID: row.uniqueID(), Home: row.name("home_id"), Kind: kindsByName[fold(row.text("kind"))]}
-	if strings.ContainsAny(device.ID, "/+#") {
+	d := grid.DeviceRow{Status: row.status(), Blank: row.blanks()}
+	d.ID, d.Home, d.Kind = row.uniqueID(), row.optionalName("home_id", ""), kindsByName[fold(row.text("kind"))]
+	if strings.ContainsAny(d.ID, "/+#") {
 		row.fail("device_id is part of an MQTT topic, so it cannot contain / + or #")
 	}
-	if device.Kind == 0 {
+	if d.Kind == 0 && !d.Blank.Has(grid.KindCell) {
 		row.fail("kind is %.40q; write one of %s", row.text("kind"), strings.Join(grid.KindNames[1:], ", "))
 	}
-	device.Rated = scaled[protocol.Watts](row.number("rated_kw", bounds{0.001, 200}), 1000)
-	device.Strips = scaled[protocol.Watts](row.optionalNumber("strips_kw", bounds{0, 200}, 0), 1000)
-
-	protectionS := 0.0
-	if device.Kind == grid.HeatPump {
-		protectionS = defaultCompressorS
+	d.Rated = scaled[protocol.Watts](row.number("rated_kw", bounds{0.001, 200}), 1000)
+	d.Strips = scaled[protocol.Watts](row.number("strips_kw", bounds{0, 200}), 1000)
+	d.MinRun = scaled[protocol.Millis](row.number("min_run_s", bounds{0, 7200}), 1000)
+	d.MinRest = scaled[protocol.Millis](row.number("min_rest_s", bounds{0, 7200}), 1000)
+	// Exports fill a heater's battery columns with zeros.
+	if d.Kind == grid.Battery || d.Kind == 0 && row.number("capacity_kwh", bounds{0, 1000}) > 0 || d.Kind == 0 && d.Blank.Has(grid.CapacityCell) {
+		d.Capacity = scaled[protocol.WattHours](row.number("capacity_kwh", bounds{0.001, 1000}), 1000)
+		d.Reserve = scaled[protocol.WattHours](row.number("reserve_kwh", bounds{0, 1000}), 1000)
+		d.RoundTripPct = scaled[uint8](row.number("round_trip_pct", bounds{2, 100}), 1)
+		d.MayExport = row.flag("may_export")
+	} else {
+		d.Blank |= grid.CapacityCell | grid.ReserveCell | grid.RoundTripCell | grid.MayExportCell
 	}
-	device.MinRun = scaled[protocol.Millis](row.optionalNumber("min_run_s", bounds{0, 7200}, protectionS), 1000)
-	device.MinRest = scaled[protocol.Millis](row.optionalNumber("min_rest_s", bounds{0, 7200}, protectionS), 1000)
-	if device.Kind == grid.Battery {
-		readBattery(row, &device)
-	}
-	r.fleet.Devices = append(r.fleet.Devices, device)
+	r.rows.Devices = append(r.rows.Devices, d)
 }
 
-func readBattery(row *row, battery *grid.Device) {
-	capacityKWh := row.number("capacity_kwh", bounds{0.001, 1000})
-	battery.Capacity = scaled[protocol.WattHours](capacityKWh, 1000)
-	battery.Reserve = scaled[protocol.WattHours](row.optionalNumber("reserve_kwh", bounds{0, capacityKWh}, 0), 1000)
-	battery.RoundTripPct = scaled[uint8](row.optionalNumber("round_trip_pct", bounds{2, 100}, defaultRoundTripPct), 1)
-	battery.MayExport = row.flag("may_export")
+// blanks returns the cells that give no value. A name may be spelt like one of the words for that, so only an empty one is blank.
+func (r *row) blanks() (blank grid.Cells) {
+	for _, source := range r.cellSources {
+		if text := r.textAt(source); text == "" || !source.cell.Has(nameCells) && isBlank(text) || strings.EqualFold(text, "null") {
+			blank |= source.cell
+		}
+	}
+	return blank
 }
 
-// FleetTables lists the tables that Fleet draws on.
-var FleetTables = []string{schema.TableTransformers, schema.TableHomes, schema.TableDevices}
+const nameCells = grid.FeederCell | grid.RegionCell | grid.ZoneCell | grid.TransformerCell | grid.HomeCell
+
+func (r *row) clears(column string) bool { return strings.EqualFold(r.text(column), none) }
+
+func (r *row) status() grid.Status {
+	text := r.text("status")
+	if isBlank(text) {
+		return 0
+	}
+	status := statusesByName[fold(text)]
+	if status == 0 {
+		r.fail("status is %.40q; write active or removed, or leave the column out with map %s.status=", text, r.table)
+	}
+	return status
+}

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"fmt"
 	"reflect"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -32,7 +33,19 @@ func readFleet(files fleetcsv.Files, options schema.ImportOptions) (grid.Fleet, 
 	if err != nil {
 		return grid.Fleet{}, err
 	}
-	return reader.Fleet()
+	rows, err := reader.Rows()
+	var fleet grid.Fleet // as a first import would leave it
+	for _, row := range rows.Transformers {
+		transformer, _ := row.Over(nil, grid.DefaultPowerFactor)
+		fleet.Transformers = append(fleet.Transformers, transformer)
+	}
+	for _, row := range rows.Homes {
+		fleet.Homes = append(fleet.Homes, row.Over(nil))
+	}
+	for _, row := range rows.Devices {
+		fleet.Devices = append(fleet.Devices, row.Over(nil))
+	}
+	return fleet, err
 }
 
 // readHistory puts every device whose id starts with "d" behind transformer t.
@@ -89,6 +102,9 @@ func TestFilesAsSpreadsheetsSaveThem(t *testing.T) {
 	for name, file := range map[string]string{
 		"plain":          plain,
 		"windows":        "\ufeff" + strings.ReplaceAll(plain, "\n", "\r\n"),
+		"old mac":        strings.ReplaceAll(plain, "\n", "\r"),
+		"summed":         plain + "Total,,37.5\n(1 row affected)\n",
+		"in VA":          "transformer_id,feeder,VA\nT1,Côte,37500\n",
 		"unicode text":   utf16,
 		"european":       "sep=;\ntransformer_id;feeder;kva\nT1;Côte;37,5",
 		"report":         "Northmere \"assets\",,\n,,\n\nKVA, Transformer ID ,Owner,Feeder,,\n 37.50 ,T1,us,\"Côte\",,\n,,,,,\n",
@@ -109,18 +125,21 @@ func TestFaultsNameTheLineAndTheFix(t *testing.T) {
 		{"transformers", transformers + "T1,f,37,5,40\n", "the header has 4 cells and this row has 5"},
 		{"transformers", transformers + "T1,f,50\n", "the header has 4 cells and this row has 3"},
 		{"transformers", transformers + "T1,Mill Road,50,\nT2,MILL\u00a0ROAD,50,\n", `"MILL ROAD" is spelt "Mill Road" above`},
-		{"transformers", "transformer_id,feeder,kva\rT1,f,50\r", "no LF or CRLF ending"},
 		{"transformers", transformers + "T1,f,50 kVA,\n", "is not a number"},
 		{"transformers", transformers + "T1,f,Inf,\n", "it must be from"},
 		{"transformers", transformers + "T1,f,50,60000\n", "limit_kw is 60000"},
 		{"transformers", transformers + "T1,C\xf4te,50,\n", "save the file as CSV UTF-8"},
 		{"transformers", transformers + "T1,\"f,50,\nT2,f,50,\n", "line 2: extraneous or missing \""},
 		{"transformers", transformers, "no rows"},
-		{"homes", "home_id,transformer_id,medicl\nH1,T1,yes\n", "no column medical"},
+		{"homes", "home_id,transformer_id,medicl\nH1,T1,yes\n", "no column medical, but there is \"medicl\""},
 		{"homes", homes + "H1,T1,maybe\n", "write yes or no"},
 		{"homes", homes + "1.23457E+11,T1,no\n", "rounded by a spreadsheet"},
 		{"homes", "home_id,transformer_id,medical,Medical\nH1,T1,no,yes\n", "appears twice"},
-		{"devices", "device_id,home_id,kind,rated_kw\nD1,H1,battery,5\n", "capacity_kwh is empty"},
+		{"homes", "home_id,name\nH1,Ann\n", "no column transformer_id"},
+		{"homes", "home_id,status\nH1,pending\n", "write active or removed"},
+		{"homes", homes + "5E+07,T1,no\n", "rounded by a spreadsheet"},
+		{"transformers", "transformer_id,feeder,kva,phase\nB,f,25,A\nB,g,25,B\n", "may differ only in kva"},
+		{"transformers", "transformer_id,feeder,kva,phase\nB,f,25,A\nB,f,25,A\n", "also on line 2"},
 		{"devices", "device_id,home_id,kind,rated_kw\nD/1,H1,furnace,1\n", "MQTT topic"},
 		{"devices", "device_id,home_id,kind,rated_kw\nD1,H1,stove,1\n", "write one of heat_pump"},
 		{"devices", "device_id,home_id,kind,rated_kw\nD1,H1,Heat Pump,3000\n", "rated_kw is 3000"},
@@ -202,6 +221,13 @@ func TestHistoryFaults(t *testing.T) {
 	}
 }
 
+// whole reports whether new devices have all that they need.
+func whole(fleet grid.Fleet) bool {
+	return !slices.ContainsFunc(fleet.Devices, func(d grid.Device) bool {
+		return d.Kind == 0 || d.Rated == 0 || d.Kind == grid.Battery && d.Capacity == 0
+	})
+}
+
 // Whatever is accepted must survive being written and read again.
 func FuzzRead(f *testing.F) {
 	f.Add("transformer_id;feeder;kva\n'=T1;f;37,5\n")
@@ -216,7 +242,7 @@ func FuzzRead(f *testing.F) {
 				continue
 			}
 			again, err := readFleet(fleetcsv.WriteFleet(fleet), schema.ImportOptions{})
-			if table != schema.TableTransformers && (err != nil || !reflect.DeepEqual(again, fleet)) {
+			if table != schema.TableTransformers && whole(fleet) && (err != nil || !reflect.DeepEqual(again, fleet)) {
 				t.Fatalf("read %+v, then %+v, %v", fleet, again, err)
 			}
 		}

@@ -20,25 +20,24 @@ const (
 // HistoryTables lists the tables that History draws on.
 var HistoryTables = []string{schema.TableMeterHistory, schema.TableDeviceHistory}
 
+// A history needs interval_end, or else interval_start. Either may be a time of day, with the date in a column of its own.
 var meterTable = table{
-	columns:  []string{"transformer_id", "interval_end", "load_kw"},
+	columns:  []string{"transformer_id", "interval_end", "load_kw", "interval_start", "date"},
 	required: []string{"transformer_id", "interval_end", "load_kw"},
 	add: func(r *Reader, row *row) {
 		id, _ := row.id()
-		addSample(r.meters, id, row, sample{
-			at:    row.minute("interval_end"),
-			power: row.reading("load_kw", bounds{-100_000, 100_000}, 1000),
-		})
+		r.meters.starts, r.meters.energy = row.starts, row.sources["load_kw"].unit.energy
+		r.meters.add(id, row, sample{power: row.reading("load_kw", bounds{-100_000, 100_000}, 1000), temperature: grid.Missing})
 	},
 }
 
 var deviceHistoryTable = table{
-	columns:  []string{"device_id", "interval_end", "power_kw", "indoor_c"},
+	columns:  []string{"device_id", "interval_end", "power_kw", "indoor_c", "interval_start", "date"},
 	required: []string{"device_id", "interval_end", "power_kw"},
 	add: func(r *Reader, row *row) {
 		id, _ := row.id()
-		addSample(r.devices, id, row, sample{
-			at:          row.minute("interval_end"),
+		r.devices.starts, r.devices.energy = row.starts, row.sources["power_kw"].unit.energy
+		r.devices.add(id, row, sample{
 			power:       row.reading("power_kw", bounds{-400, 400}, 1000),
 			temperature: row.reading("indoor_c", bounds{-30, 45}, 100),
 		})
@@ -48,8 +47,8 @@ var deviceHistoryTable = table{
 // Readings counts the rows of history and weather read.
 func (r *Reader) Readings() int {
 	count := 0
-	for _, series := range []map[string][]sample{r.meters, r.devices, r.weather} {
-		for _, samples := range series {
+	for _, all := range []*series{r.meters, r.devices, r.weather} {
+		for _, samples := range all.samples {
 			count += len(samples)
 		}
 	}
@@ -60,19 +59,28 @@ func (r *Reader) Readings() int {
 // transformersOf gives each device's transformer, or "" for an unknown device.
 func (r *Reader) History(transformersOf func(devices []string) ([]string, error)) ([]grid.History, error) {
 	devicesOn := map[string][]string{}
-	for _, transformer := range r.order(schema.TableMeterHistory, r.meters) {
+	metered, devices := r.order(r.meters), r.order(r.devices)
+	r.toMeans(r.meters, metered)
+	r.toMeans(r.devices, devices)
+	for _, transformer := range metered {
 		devicesOn[transformer] = nil
 	}
-	devices := r.order(schema.TableDeviceHistory, r.devices)
 	transformers, err := transformersOf(devices)
 	if err != nil {
 		return nil, err
 	}
+	unknown := 0
 	for i, device := range devices {
 		if transformers[i] == "" {
-			r.fault(schema.TableDeviceHistory, r.lines[schema.TableDeviceHistory][device], device, "no such device; import the fleet first")
+			unknown++
+			r.note("Device %s is not enrolled, so its %s were skipped.", device, schema.Count(len(r.devices.samples[device]), "reading"))
+			delete(r.devices.samples, device)
+			continue
 		}
 		devicesOn[transformers[i]] = append(devicesOn[transformers[i]], device)
+	}
+	if unknown > 0 && unknown == len(devices) {
+		r.fault(schema.TableDeviceHistory, r.lines[schema.TableDeviceHistory][devices[0]], devices[0], "no such device, nor any other in this file; import the fleet first")
 	}
 	if err := r.err(); err != nil {
 		return nil, err
@@ -84,9 +92,9 @@ func (r *Reader) histories(devicesOn map[string][]string) ([]grid.History, error
 	var histories []grid.History
 	values := 0
 	for _, transformer := range slices.Sorted(maps.Keys(devicesOn)) {
-		series := [][]sample{r.meters[transformer]}
+		series := [][]sample{r.meters.samples[transformer]}
 		for _, device := range devicesOn[transformer] {
-			series = append(series, r.devices[device])
+			series = append(series, r.devices.samples[device])
 		}
 		frame := frameOf(series)
 		if days := int(frame.interval) * frame.count / (24 * 60); days > maxHistoryDays {

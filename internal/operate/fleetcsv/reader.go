@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"northmere.example/rebound/internal/model/grid"
+	"northmere.example/rebound/protocol"
 	"northmere.example/rebound/schema"
 )
 
@@ -18,20 +19,24 @@ import (
 type Reader struct {
 	headers map[columnKey]string // from ImportOptions.Map
 	fills   map[columnKey]string // from ImportOptions.Set
+	units   map[columnKey]string // from ImportOptions.Unit
 	decimal string
 	times   timeParser
+	// now is the cluster's time, or zero if that is not known.
+	now protocol.Minute
 
 	read    map[string]bool
 	ignored []string
+	notes   []string
+	noted   int
 	faults  []schema.RowError
 	faulty  int
 
-	fleet     grid.Fleet
-	lines     map[string]map[string]int // by table and id, the first line that named it
-	spellings map[[2]string]string      // by column and loosely spelt name, the first spelling
-	meters    map[string][]sample
-	devices   map[string][]sample
-	weather   map[string][]sample
+	rows                     grid.Rows
+	banks                    map[string]*bank
+	lines                    map[string]map[string]int // by table and id, the first line that named it
+	spellings                map[[2]string]string      // by column and loosely spelt name, the first spelling
+	meters, devices, weather *series
 }
 
 type columnKey struct{ table, column string }
@@ -40,13 +45,14 @@ type columnKey struct{ table, column string }
 func NewReader(options schema.ImportOptions) (*Reader, error) {
 	r := &Reader{
 		decimal:   options.Decimal,
-		times:     timeParser{order: options.DateOrder, seen: map[string]time.Time{}},
+		times:     timeParser{order: options.DateOrder, seen: map[string]moment{}},
 		read:      map[string]bool{},
 		lines:     map[string]map[string]int{},
 		spellings: map[[2]string]string{},
-		meters:    map[string][]sample{},
-		devices:   map[string][]sample{},
-		weather:   map[string][]sample{},
+		banks:     map[string]*bank{},
+		meters:    newSeries(schema.TableMeterHistory),
+		devices:   newSeries(schema.TableDeviceHistory),
+		weather:   newSeries(schema.TableWeather),
 	}
 	var err error
 	if r.headers, err = parseAssignments("map", options.Map); err != nil {
@@ -55,10 +61,18 @@ func NewReader(options schema.ImportOptions) (*Reader, error) {
 	if r.fills, err = parseAssignments("set", options.Set); err != nil {
 		return nil, err
 	}
+	if r.units, err = parseAssignments("unit", options.Unit); err != nil {
+		return nil, err
+	}
 	if r.times.zone, err = parseZone(options.TimeZone); err != nil {
 		return nil, err
 	}
 	return r, nil
+}
+
+// SetClock gives the cluster's time, after which there is no history, and its zone, in which an opt-out's date begins.
+func (r *Reader) SetClock(now time.Time) {
+	r.now, r.times.local = protocol.InstantOf(now).Minute(), now.Location()
 }
 
 // parseAssignments reads options of the form table.column=text.
@@ -83,6 +97,23 @@ func parseAssignments(option string, assignments []string) (map[columnKey]string
 
 // IgnoredColumns lists the headers that matched no column, as table.header.
 func (r *Reader) IgnoredColumns() []string { return r.ignored }
+
+// maxNotes bounds Notes.
+const maxNotes = 100
+
+// Notes tells of rows that were skipped or combined.
+func (r *Reader) Notes() []string {
+	if more := r.noted - len(r.notes); more > 0 {
+		return append(slices.Clip(r.notes), fmt.Sprintf("There are %d more such notes.", more))
+	}
+	return r.notes
+}
+
+func (r *Reader) note(format string, args ...any) {
+	if r.noted++; r.noted <= maxNotes {
+		r.notes = append(r.notes, fmt.Sprintf(format, args...))
+	}
+}
 
 // Locate adds lines to the faults that the dispatcher found in rows that r read.
 func (r *Reader) Locate(faults []schema.RowError) {

@@ -23,6 +23,11 @@ type row struct {
 	key       string // the column that identifies it
 	separator rune
 	sources   map[string]source
+	// cellSources are those that fill one of grid.Cells.
+	cellSources []source
+	// timeColumn has a reading's time, which starts its interval or else ends it.
+	timeColumn string
+	starts     bool
 
 	cells  []string
 	line   int
@@ -33,6 +38,8 @@ type row struct {
 type source struct {
 	position int
 	fill     string
+	unit     unit
+	cell     grid.Cells
 }
 
 func (r *row) fail(format string, args ...any) {
@@ -46,8 +53,20 @@ func (r *row) fail(format string, args ...any) {
 	}
 }
 
+// has reports whether the file, or an option, gives a column at all.
+func (r *row) has(column string) bool {
+	source, known := r.sources[column]
+	return known && (source.position >= 0 || source.fill != "")
+}
+
 func (r *row) text(column string) string {
-	source := r.sources[column]
+	if source, known := r.sources[column]; known {
+		return r.textAt(source)
+	}
+	return ""
+}
+
+func (r *row) textAt(source source) string {
 	if source.position >= 0 && source.position < len(r.cells) {
 		if cell := strings.TrimSpace(r.cells[source.position]); cell != "" {
 			return cell
@@ -57,7 +76,7 @@ func (r *row) text(column string) string {
 }
 
 // roundedID matches a long number that a spreadsheet has turned into 1.23457E+11.
-var roundedID = regexp.MustCompile(`^\d[.,]\d+E\+\d+$`)
+var roundedID = regexp.MustCompile(`^\d([.,]\d+)?[Ee]\+\d+$`)
 
 // optionalName returns an id or a name, or otherwise if it is blank.
 func (r *row) optionalName(column, otherwise string) string {
@@ -71,7 +90,7 @@ func (r *row) optionalName(column, otherwise string) string {
 		r.fail("%s %q is not UTF-8; save the file as CSV UTF-8", column, name)
 	case strings.ContainsFunc(name, invisible) || name == "." || name == "..":
 		r.fail("%s %q cannot be a name; use visible text on one line", column, name)
-	case strings.Contains(name, "E+") && roundedID.MatchString(name):
+	case strings.Contains(name, "+") && roundedID.MatchString(name):
 		r.fail("%s %s has been rounded by a spreadsheet; format the column as text and export it again", column, name)
 	}
 	return name
@@ -112,7 +131,7 @@ func (r *row) id() (id string, firstLine int) {
 func (r *row) uniqueID() string {
 	id, firstLine := r.id()
 	if firstLine != r.line {
-		r.fail("this %s is also on line %d; keep one", r.key, firstLine)
+		r.fail("this %s is also on line %d; keep one%s", r.key, firstLine, map[string]string{"transformer_id": ", or for a bank give each unit's phase in a column phase"}[r.key])
 	}
 	return id
 }
@@ -127,19 +146,21 @@ func (r *row) optionalNumber(column string, within bounds, otherwise float64) fl
 		return otherwise
 	}
 	number, err := parseNumber(text, r.reader.decimal, r.separator)
-	switch {
+	number = r.sources[column].unit.convert(number)
+	switch _, measured := quantities[column]; {
 	case err != nil:
 		r.fail("%s %.40q %v", column, text, err)
-	case number < within.least || number > within.most:
+	case number >= within.least && number <= within.most:
+	case measured:
+		r.fail("%s is %.6g; it must be from %g to %g. If the file has another unit, give the option unit %s.%[1]s=UNIT", column, number, within.least, within.most, r.table)
+	default:
 		r.fail("%s is %.40s; it must be from %g to %g", column, text, within.least, within.most)
 	}
 	return number
 }
 
+// number returns zero for a blank.
 func (r *row) number(column string, within bounds) float64 {
-	if isBlank(r.text(column)) {
-		r.fail("%s is empty; it needs a number", column)
-	}
 	return r.optionalNumber(column, within, 0)
 }
 
@@ -155,14 +176,16 @@ func isBlank(text string) bool {
 	return false
 }
 
-// flag reads yes or no. Blank is no.
+// flag reads yes or no. Blank reads as no.
 func (r *row) flag(column string) bool {
 	switch text := r.text(column); strings.ToLower(text) {
 	case "yes", "y", "true", "t", "1", "x":
 		return true
-	case "no", "n", "false", "f", "0", "":
+	case "no", "n", "false", "f", "0":
 	default:
-		r.fail("%s is %.40q; write yes or no", column, text)
+		if !isBlank(text) {
+			r.fail("%s is %.40q; write yes or no", column, text)
+		}
 	}
 	return false
 }
@@ -178,27 +201,33 @@ func (r *row) minutes(column string) (all []protocol.Minute) {
 			return nil
 		}
 		if text = strings.TrimSpace(text); !isBlank(text) {
-			all = append(all, r.parseMinute(column, text))
+			at, err := r.reader.times.parseOne(text)
+			if err != nil {
+				r.fail("%s %.60q %v", column, text, err)
+			}
+			all = append(all, at)
 		}
 	}
 	return all
 }
 
-func (r *row) minute(column string) protocol.Minute {
-	text := r.text(column)
-	if isBlank(text) {
-		r.fail("%s is empty; it needs a time", column)
-		return 0
+// timeText returns a reading's date and time, which may be in two columns.
+func (r *row) timeText() string {
+	text := r.text(r.timeColumn)
+	if !r.has("date") {
+		return text
 	}
-	return r.parseMinute(column, text)
+	return joinDate(r.text("date"), text)
 }
 
-func (r *row) parseMinute(column, text string) protocol.Minute {
-	at, err := r.reader.times.parse(text)
-	if err != nil {
-		r.fail("%s %.60q %v", column, text, err)
+func (r *row) moment() (moment, error) {
+	text := r.timeText()
+	if isBlank(text) {
+		return moment{}, errNoTime
 	}
-	return protocol.InstantOf(at).Minute()
+	when, err := r.reader.times.parse(text)
+	when.midnight = when.midnight && text != r.text(r.timeColumn)
+	return when, err
 }
 
 // scaled converts a number to an integer unit that is factor times as fine.

@@ -11,7 +11,7 @@ import (
 	"northmere.example/rebound/schema"
 )
 
-// sample is one row of a time series, in watts and hundredths of a degree. Either may be grid.Missing.
+// sample is one row of a time series, in watts (or watt-hours) and hundredths of a degree. Either may be grid.Missing.
 type sample struct {
 	at          protocol.Minute
 	power       int32
@@ -19,12 +19,28 @@ type sample struct {
 	line        int32
 }
 
+func (s sample) blank() bool { return s.power == grid.Missing && s.temperature == grid.Missing }
+
+// series holds one table's samples by id, at first in the order of the file.
+type series struct {
+	table   string
+	samples map[string][]sample
+	// twice holds, by line, how far off the other moment is at which the clocks showed a row's time.
+	twice map[int32]protocol.Minute
+	// starts and energy say that its times begin their intervals, and that its power is in watt-hours.
+	starts, energy bool
+}
+
+func newSeries(table string) *series {
+	return &series{table: table, samples: map[string][]sample{}, twice: map[int32]protocol.Minute{}}
+}
+
 var weatherTable = table{
-	columns:  []string{"zone", "time", "temp_c"},
+	columns:  []string{"zone", "time", "temp_c", "date"},
 	required: []string{"time", "temp_c"},
 	add: func(r *Reader, row *row) {
-		zone := row.group("zone", row.optionalName("zone", defaultZone))
-		addSample(r.weather, zone, row, sample{at: row.minute("time"), temperature: row.reading("temp_c", bounds{-70, 60}, 100)})
+		zone := row.group("zone", row.optionalName("zone", grid.DefaultZone))
+		r.weather.add(zone, row, sample{power: grid.Missing, temperature: row.reading("temp_c", bounds{-70, 60}, 100)})
 	},
 }
 
@@ -37,42 +53,100 @@ func (r *row) reading(column string, within bounds, factor float64) int32 {
 	return scaled[int32](number, factor)
 }
 
-func addSample(series map[string][]sample, id string, row *row, s sample) {
-	if !row.failed {
-		s.line = int32(row.line)
-		series[id] = append(series[id], s)
+// add gives a sample its row's time.
+func (all *series) add(id string, row *row, s sample) {
+	when, err := row.moment()
+	if err != nil && !s.blank() { // exports fill the hour that the clocks skip with blank rows
+		row.fail("%s %.60q %v", row.timeColumn, row.timeText(), err)
 	}
+	if err != nil || row.failed {
+		return
+	}
+	s.at, s.line = when.at, int32(row.line)
+	earlier := all.samples[id]
+	if n := len(earlier); n > 0 && when.midnight && !all.starts && earlier[n-1].at >= when.at+23*hour && earlier[n-1].at < when.at+24*hour {
+		s.at += 24 * hour // a day's last interval ends at 00:00, under that day's date
+	}
+	if when.other != 0 {
+		all.twice[s.line] = when.other
+	}
+	all.samples[id] = append(earlier, s)
 }
 
-// order sorts each series by time and drops exact repeats, and returns the ids in order.
-func (r *Reader) order(table string, series map[string][]sample) []string {
-	ids := slices.Sorted(maps.Keys(series))
+// order sorts each series by time and drops repeats, and returns the ids in order.
+func (r *Reader) order(all *series) []string {
+	ids := slices.Sorted(maps.Keys(all.samples))
 	for _, id := range ids {
-		slices.SortStableFunc(series[id], func(a, b sample) int { return cmp.Compare(a.at, b.at) })
-		series[id] = slices.CompactFunc(series[id], func(a, b sample) bool {
-			if a.at == b.at && (a.power != b.power || a.temperature != b.temperature) {
-				r.fault(table, int(max(a.line, b.line)), id, "line %d has another value for the same time; keep one", min(a.line, b.line))
+		samples := all.samples[id]
+		if len(all.twice) > 0 {
+			r.unfold(all, id)
+		}
+		slices.SortStableFunc(samples, func(a, b sample) int { return cmp.Compare(a.at, b.at) })
+		kept := samples[:0]
+		for _, s := range samples {
+			switch last := len(kept) - 1; {
+			case last < 0 || kept[last].at != s.at:
+				kept = append(kept, s)
+			case kept[last].blank(): // such as an archive's summary of the day
+				kept[last] = s
+			case !s.blank() && (s.power != kept[last].power || s.temperature != kept[last].temperature):
+				r.fault(all.table, int(s.line), id, "line %d has another value for the same time; keep one", kept[last].line)
 			}
-			return a.at == b.at
-		})
+		}
+		all.samples[id] = kept
 	}
 	return ids
+}
+
+// unfold tells apart the two passes of the hour that is repeated when the clocks go back, by the order of the rows.
+func (r *Reader) unfold(all *series, id string) {
+	samples := all.samples[id]
+	if samples[0].at > samples[len(samples)-1].at {
+		slices.Reverse(samples)
+	}
+	count := map[protocol.Minute]int{}
+	for _, s := range samples {
+		if all.twice[s.line] != 0 {
+			count[s.at]++
+		}
+	}
+	met, previous := map[protocol.Minute]int{}, protocol.Minute(0)
+	for i := range samples {
+		s := &samples[i]
+		first, second := min(s.at, s.at+all.twice[s.line]), max(s.at, s.at+all.twice[s.line])
+		switch shown := s.at; {
+		case first == second:
+		case count[shown] > 1:
+			if s.at, met[shown] = first, met[shown]+1; met[shown]%2 == 0 {
+				s.at = second
+			}
+		case len(samples) == 1 && shown == first:
+			r.fault(all.table, int(s.line), id, "its time happens twice in %s, whose clocks go back then; add its offset, %s or %s",
+				r.times.zone, r.times.offsetAt(first), r.times.offsetAt(second))
+		case previous >= first && previous < second:
+			s.at = second
+		}
+		previous = s.at
+	}
 }
 
 // Weather returns the zones read, or the faults in their rows.
 func (r *Reader) Weather() ([]grid.Weather, error) {
 	var zones []grid.Weather
-	for _, zone := range r.order(schema.TableWeather, r.weather) {
-		weather := grid.Weather{Zone: zone}
-		for _, s := range r.weather[zone] {
+	for _, zone := range r.order(r.weather) {
+		weather, samples := grid.Weather{Zone: zone}, r.weather.samples[zone]
+		for _, s := range samples {
 			if s.temperature != grid.Missing {
 				weather.Points = append(weather.Points, grid.Temperature{At: s.at, Outdoor: protocol.CentiC(s.temperature)})
 			}
 		}
 		if len(weather.Points) == 0 {
-			r.fault(schema.TableWeather, int(r.weather[zone][0].line), zone, "this zone has no temperatures")
+			r.fault(schema.TableWeather, int(samples[0].line), zone, "this zone has no temperatures")
 		}
 		zones = append(zones, weather)
 	}
-	return zones, r.err()
+	if err := r.err(); err != nil || len(zones) > 0 {
+		return zones, err
+	}
+	return nil, schema.Errorf(schema.Invalid, "weather: no row has a time and a temperature")
 }

@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"regexp"
 	"slices"
 	"strings"
 	"unicode"
@@ -60,7 +61,7 @@ func (r *Reader) Read(tableName string, file io.Reader) error {
 	r.read[tableName] = true
 	r.lines[tableName] = map[string]int{}
 
-	decoded := transform.NewReader(file, textunicode.BOMOverride(textunicode.UTF8.NewDecoder()))
+	decoded := transform.NewReader(file, transform.Chain(textunicode.BOMOverride(textunicode.UTF8.NewDecoder()), &lineFeeds{}))
 	text := bufio.NewReaderSize(decoded, maxHeaderBytes)
 	header, err := r.findHeader(tableName, table, text)
 	if err != nil {
@@ -79,8 +80,8 @@ func (r *Reader) findHeader(tableName string, table table, text *bufio.Reader) (
 	var fewestMissing []string
 	for number := 1; number <= maxLinesAboveHeader+1; number++ {
 		line, err := text.ReadSlice('\n')
-		if errors.Is(err, bufio.ErrBufferFull) || bytes.ContainsRune(bytes.TrimSpace(line), '\r') {
-			return header{}, schema.Errorf(schema.Invalid, "%s: line %d has no LF or CRLF ending; save the file as CSV UTF-8", tableName, number)
+		if errors.Is(err, bufio.ErrBufferFull) {
+			return header{}, schema.Errorf(schema.Invalid, "%s: line %d has no end; save the file as CSV UTF-8", tableName, number)
 		}
 		if err != nil && !errors.Is(err, io.EOF) {
 			return header{}, err
@@ -91,7 +92,7 @@ func (r *Reader) findHeader(tableName string, table table, text *bufio.Reader) (
 			if len(missing) == 0 && len(cells) > 0 {
 				return header{number, separator, cells}, nil
 			}
-			if fewestMissing == nil || len(missing) < len(fewestMissing) {
+			if fewestMissing == nil || len(missing) < len(fewestMissing) || len(missing) == len(fewestMissing) && len(cells) > len(closest.cells) && number == closest.line {
 				closest, fewestMissing = header{number, separator, cells}, missing
 			}
 		}
@@ -106,31 +107,46 @@ func (r *Reader) findHeader(tableName string, table table, text *bufio.Reader) (
 
 func (r *Reader) missingColumns(tableName string, table table, cells []string) []string {
 	var missing []string
+	given := 0
+	gives := func(column string) bool {
+		key := columnKey{tableName, column}
+		_, filled := r.fills[key]
+		return filled || len(r.positions(key, cells)) > 0
+	}
 	for _, column := range table.columns {
 		key := columnKey{tableName, column}
-		_, mapped := r.headers[key]
-		_, filled := r.fills[key]
-		needed := mapped || slices.Contains(table.required, column) && !filled
-		if needed && len(r.positions(key, cells)) == 0 {
+		switch mapped := r.headers[key] != ""; {
+		case mapped && len(r.positions(key, cells)) == 0:
+			missing = append(missing, column)
+		case gives(column):
+			given++
+		case slices.Contains(table.required, column) && (column != "interval_end" || !gives("interval_start")):
 			missing = append(missing, column)
 		}
+	}
+	if len(missing) == 0 && given < 2 {
+		return table.columns[1:2] // ids alone would change nothing, in silence
 	}
 	return missing
 }
 
-// positions returns where a column's header is among cells.
+// positions returns where a column's header is among cells. One that is mapped to nothing is left out.
 func (r *Reader) positions(key columnKey, cells []string) []int {
-	name, mapped := r.headers[key]
-	if !mapped {
-		name = key.column
-	}
-	var found []int
-	for i, cell := range cells {
-		if fold(cell) == fold(name) {
-			found = append(found, i)
+	where := func(heads func(cell string) bool) (found []int) {
+		for i, cell := range cells {
+			if heads(cell) {
+				found = append(found, i)
+			}
 		}
+		return found
 	}
-	return found
+	if name, mapped := r.headers[key]; mapped {
+		return where(func(cell string) bool { return name != "" && fold(cell) == fold(name) })
+	}
+	if found := where(func(cell string) bool { return fold(cell) == fold(key.column) }); found != nil {
+		return found
+	}
+	return where(quantities[key.column].heads)
 }
 
 // fold makes "Rated (kW)" equal to "rated_kw".
@@ -143,23 +159,44 @@ func fold(name string) string {
 	}, name)
 }
 
+var (
+	timeColumns = []string{"time", "interval_end", "interval_start"}
+	startHeader = regexp.MustCompile(`(?i)start|begin`)
+	// A list of medical homes must not pass for one that changes nothing.
+	medicalHeader = regexp.MustCompile(`(?i)medic|life.?support|critical.?care|vulnerab`)
+)
+
 // layOut returns a row that knows where each column is.
 func (r *Reader) layOut(tableName string, table table, header header) (*row, error) {
 	row := &row{reader: r, table: tableName, key: table.columns[0], separator: header.separator, sources: map[string]source{}}
 	used := make([]bool, len(header.cells))
 	for _, column := range table.columns {
 		key := columnKey{tableName, column}
-		source := source{position: -1, fill: r.fills[key]}
+		source, heading := source{position: -1, fill: r.fills[key], cell: cellsByColumn[column]}, ""
 		switch found := r.positions(key, header.cells); len(found) {
 		case 0:
 		case 1:
-			source.position, used[found[0]] = found[0], true
+			source.position, used[found[0]], heading = found[0], true, header.cells[found[0]]
 		default:
-			return nil, schema.Errorf(schema.Invalid, "%s, line %d: column %s appears twice; remove one", tableName, header.line, column)
+			return nil, schema.Errorf(schema.Invalid, "%s, line %d: column %s appears twice; remove one, or choose with map %[1]s.%[3]s=HEADER", tableName, header.line, column)
+		}
+		var err error
+		if source.unit, err = r.unitOf(key, heading); err != nil {
+			return nil, schema.Errorf(schema.Invalid, "%s, line %d: %v", tableName, header.line, err)
 		}
 		row.sources[column] = source
+		if source.cell != 0 && column != row.key {
+			row.cellSources = append(row.cellSources, source)
+		}
+		if row.timeColumn == "" && slices.Contains(timeColumns, column) && row.has(column) {
+			row.timeColumn, row.starts = column, column == "interval_start" || column == "interval_end" && startHeader.MatchString(heading)
+		}
 	}
+	_, leftOut := r.headers[columnKey{tableName, "medical"}]
 	for i, cell := range header.cells {
+		if tableName == schema.TableHomes && !used[i] && !leftOut && row.sources["medical"].position < 0 && medicalHeader.MatchString(cell) {
+			return nil, schema.Errorf(schema.Invalid, "homes, line %d: there is no column medical, but there is %.60q; use map homes.medical=HEADER, with no header if it means something else", header.line, cell)
+		}
 		if !used[i] && fold(cell) != "" {
 			r.ignored = append(r.ignored, tableName+"."+strings.TrimSpace(cell))
 		}
@@ -188,9 +225,13 @@ func (r *Reader) readRows(table table, header header, row *row, text io.Reader) 
 		case filledWidth(cells) == 0 || slices.Equal(cells, header.cells):
 			continue
 		}
-		rows++
 		line, _ := records.FieldPos(0)
 		row.cells, row.line, row.failed = cells, header.line+line, false
+		if label := row.summary(width); label != "" {
+			r.note("In %s, line %d is a summary (%.40q), and was skipped.", row.table, row.line, label)
+			continue
+		}
+		rows++
 		// A stray or lost separator would shift values into the wrong columns.
 		if len(cells) < width || filledWidth(cells) > len(header.cells) {
 			row.fail("the header has %d cells and this row has %d", width, len(cells))

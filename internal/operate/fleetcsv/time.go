@@ -4,11 +4,13 @@ import (
 	"cmp"
 	"errors"
 	"regexp"
+	"slices"
 	"strconv"
 	"strings"
 	"time"
 
 	"northmere.example/rebound/internal/base/localtime"
+	"northmere.example/rebound/protocol"
 	"northmere.example/rebound/schema"
 )
 
@@ -17,63 +19,146 @@ const maxRemembered = 1 << 16
 
 var (
 	errNotTime       = errors.New("is not a date and time; write it as 2027-01-18 17:30-05:00")
+	errNoTime        = errors.New("is empty; it needs a time")
 	errNoZone        = errors.New("has no offset; add one, or give the option time_zone, such as America/New_York or -05:00")
 	errAmbiguousDate = errors.New("could be month first or day first; give the option date_order as mdy or dmy")
 	errSeconds       = errors.New("is not on a whole minute")
 
-	namedMonth  = regexp.MustCompile(`^(\d{1,2})[- ]([A-Za-z]{3})[- ](\d{4})(.*)`)
-	timePattern = regexp.MustCompile(`(?i)^(\d{1,4})([-/.])(\d{1,2})[-/.](\d{1,4})(?:T|,? +)` +
-		`(\d{1,2}):(\d\d)(?::(\d\d(?:[.,]\d+)?))?[\s\x{202f}]*([AP]M)? *(Z|UTC|GMT|[-+]\d\d(?::?\d\d)?)?$`)
+	namedMonth     = regexp.MustCompile(`^(\d{1,2}[- ][A-Za-z]{3,9}[- ]\d{2,4}|[A-Za-z]{3,9}\.? \d{1,2},? \d{4})(.*)`)
+	timeOfDayAlone = regexp.MustCompile(`^(\d{1,4}$|\d{1,2}:\d\d)`)
+	// midnightSuffix is what databases add to a date.
+	midnightSuffix = regexp.MustCompile(`[T ](0?0:00(:00(\.0+)?)?|12:00(:00)? AM)$`)
+	timePattern    = regexp.MustCompile(`(?i)^(\d{1,4})([-/.])(\d{1,2})[-/.](\d{1,4})(?:T|,? +)` +
+		`(\d{1,2}):(\d\d)(?::(\d\d(?:[.,]\d+)?))?[\s\x{202f}]*([AP]M)? *(Z|[A-Z]{3,4}|[-+]\d\d(?::?\d\d)?)?$`)
 )
+
+// zoneOffsets gives the hours from UTC of the abbreviations that North American and European exports write.
+var zoneOffsets = map[string]float64{
+	"NST": -3.5, "NDT": -2.5, "AST": -4, "ADT": -3, "EST": -5, "EDT": -4, "CST": -6, "CDT": -5, "MST": -7, "MDT": -6,
+	"PST": -8, "PDT": -7, "AKST": -9, "AKDT": -8, "BST": 1, "CET": 1, "CEST": 2, "EET": 2, "EEST": 3,
+}
+
+// moment is a time that was read.
+type moment struct {
+	at protocol.Minute
+	// other, unless zero, is how far off another moment is at which the clocks showed the same.
+	other protocol.Minute
+	// midnight says that it was written as 00:00.
+	midnight bool
+}
 
 // timeParser reads times as people and spreadsheets write them.
 type timeParser struct {
 	zone  *time.Location // nil if times must carry their own offset
+	local *time.Location // the cluster's, or nil
 	order string
-	seen  map[string]time.Time
+	seen  map[string]moment
 }
 
-func (p timeParser) parse(text string) (time.Time, error) {
-	if at, ok := p.seen[text]; ok {
-		return at, nil
-	}
-	at, err := p.parseAnew(text)
-	if err == nil && len(p.seen) < maxRemembered {
-		p.seen[text] = at
-	}
-	return at, err
+func (p timeParser) offsetAt(m protocol.Minute) string {
+	return m.Start().Time().In(p.zone).Format("-07:00")
 }
 
-func (p timeParser) parseAnew(text string) (time.Time, error) {
-	if named := namedMonth.FindStringSubmatch(text); named != nil {
-		if day, err := time.Parse("2 Jan 2006", strings.Join(named[1:4], " ")); err == nil {
-			text = day.Format(time.DateOnly) + named[4]
+// joinDate puts a date before a time of day, which may be a bare hour or lack its colon. Any other time is left as it is.
+func joinDate(date, clock string) string {
+	switch date = midnightSuffix.ReplaceAllString(date, ""); {
+	case !timeOfDayAlone.MatchString(clock):
+		return clock
+	case strings.Contains(clock, ":"):
+		return date + " " + clock
+	case len(clock) <= 2:
+		return date + " " + clock + ":00"
+	}
+	return date + " " + clock[:len(clock)-2] + ":" + clock[len(clock)-2:]
+}
+
+// parseOne reads a time that has no neighbours to settle it. A date alone is the start of that day.
+func (p timeParser) parseOne(text string) (protocol.Minute, error) {
+	if !strings.Contains(text, ":") {
+		text, p.zone = text+" 00:00", cmp.Or(p.zone, p.local)
+	}
+	wall, zone, err := p.wallClock(text)
+	if err != nil {
+		return 0, err
+	}
+	at, err := localtime.Resolve(wall, zone)
+	return protocol.InstantOf(at).Minute(), err
+}
+
+// parse reads the time of a reading.
+func (p timeParser) parse(text string) (moment, error) {
+	if when, ok := p.seen[text]; ok {
+		return when, nil
+	}
+	wall, zone, err := p.wallClock(text)
+	if err != nil {
+		return moment{}, err
+	}
+	// An interval that ends as the clocks change may be labelled by the time that it ran in.
+	found := localtime.Moments(wall, zone)
+	for _, before := range localtime.Moments(wall.Add(-time.Minute), zone) {
+		if at := before.Add(time.Minute); !slices.ContainsFunc(found, at.Equal) {
+			found = append(found, at)
 		}
 	}
-	parts := timePattern.FindStringSubmatch(text)
+	if len(found) == 0 {
+		_, err := localtime.Resolve(wall, zone)
+		return moment{}, err
+	}
+	when := moment{at: protocol.InstantOf(found[0]).Minute(), midnight: wall.Hour() == 0 && wall.Minute() == 0 && !strings.Contains(text, "24:00")}
+	if len(found) > 1 {
+		when.other = protocol.InstantOf(found[1]).Minute() - when.at
+	}
+	if len(p.seen) < maxRemembered {
+		p.seen[text] = when
+	}
+	return when, nil
+}
+
+// wallClock returns the date and time that a text shows, as if in UTC, and the zone of its clock.
+func (p timeParser) wallClock(text string) (time.Time, *time.Location, error) {
+	parts := timePattern.FindStringSubmatch(numberMonth(text))
 	if parts == nil {
-		return time.Time{}, errNotTime
+		return time.Time{}, nil, errNotTime
 	}
 	day, err := p.date(parts[1], parts[3], parts[4], parts[2])
 	if err != nil {
-		return time.Time{}, err
+		return time.Time{}, nil, err
 	}
 	sinceMidnight, err := timeOfDay(integer(parts[5]), integer(parts[6]), strings.ToUpper(parts[8]))
-	if err != nil {
-		return time.Time{}, err
-	}
-	if strings.Trim(parts[7], "0.,") != "" {
-		return time.Time{}, errSeconds
+	switch {
+	case err != nil:
+		return time.Time{}, nil, err
+	case strings.HasPrefix(parts[7], "59"): // the last second of an interval
+		sinceMidnight += time.Minute
+	case strings.Trim(parts[7], "0.,") != "":
+		return time.Time{}, nil, errSeconds
 	}
 	ownZone, err := parseZone(parts[9])
+	if hours, known := zoneOffsets[strings.ToUpper(parts[9])]; known {
+		ownZone, err = time.FixedZone(parts[9], int(hours*3600)), nil
+	}
 	if err != nil {
-		return time.Time{}, errNotTime
+		return time.Time{}, nil, errNotTime
 	}
 	zone := cmp.Or(ownZone, p.zone)
 	if zone == nil {
-		return time.Time{}, errNoZone
+		return time.Time{}, nil, errNoZone
 	}
-	return localtime.Resolve(day.Add(sinceMidnight), zone)
+	return day.Add(sinceMidnight), zone, nil
+}
+
+// numberMonth rewrites a date that names its month as year, month and day.
+func numberMonth(text string) string {
+	if named := namedMonth.FindStringSubmatch(text); named != nil {
+		date := strings.Join(strings.FieldsFunc(named[1], func(c rune) bool { return strings.ContainsRune("- ,.", c) }), " ")
+		for _, layout := range []string{"2 Jan 2006", "2 January 2006", "2 Jan 06", "Jan 2 2006", "January 2 2006"} {
+			if day, err := time.Parse(layout, date); err == nil {
+				return day.Format(time.DateOnly) + named[2]
+			}
+		}
+	}
+	return text
 }
 
 // date returns the midnight, in UTC, of a date given as its three numbers and the mark between them.

@@ -2,7 +2,9 @@ package fleetcsv
 
 import (
 	"bytes"
+	"cmp"
 	"encoding/csv"
+	"slices"
 	"strconv"
 	"strings"
 	"time"
@@ -39,10 +41,11 @@ func unguard(cell string) string {
 type Files map[string][]byte
 
 // add writes one table, whose rows come from calls to the function that rows is given.
-func (f Files) add(tableName string, rows func(write func(cells ...string))) {
+// They fill so many of its columns, from the first.
+func (f Files) add(tableName string, columns int, rows func(write func(cells ...string))) {
 	var file bytes.Buffer
 	records := csv.NewWriter(&file)
-	_ = records.Write(tables[tableName].columns) // writes to memory cannot fail
+	_ = records.Write(tables[tableName].columns[:columns]) // writes to memory cannot fail
 	empty := true
 	rows(func(cells ...string) {
 		empty = false
@@ -57,42 +60,62 @@ func (f Files) add(tableName string, rows func(write func(cells ...string))) {
 // WriteFleet returns files that import as fleet.
 func WriteFleet(fleet grid.Fleet) Files {
 	files := Files{}
-	files.add(schema.TableTransformers, func(write func(...string)) {
+	files.add(schema.TableTransformers, 8, func(write func(...string)) {
 		for _, t := range fleet.Transformers {
 			write(Text(t.ID), Text(t.Feeder), decimal(t.Nameplate, 1000), "1", decimal(t.Limit, 1000),
-				Text(t.Region), Text(t.WeatherZone), decimal(t.OtherHomes, 1))
+				Text(cmp.Or(t.Region, none)), Text(t.WeatherZone), decimal(t.OtherHomes, 1))
 		}
 	})
-	files.add(schema.TableHomes, func(write func(...string)) {
+	files.add(schema.TableHomes, 6, func(write func(...string)) {
 		for _, h := range fleet.Homes {
 			var from, until []string
 			for _, optOut := range h.OptOuts {
 				from, until = append(from, stamp(optOut.From)), append(until, stamp(optOut.Until))
 			}
-			write(Text(h.ID), Text(h.Transformer), yesNo(h.Medical), decimal(h.FloorBelow, 100), strings.Join(from, ";"), strings.Join(until, ";"))
+			write(Text(h.ID), Text(h.Transformer), YesNo(h.Medical), decimal(h.FloorBelow, 100), strings.Join(from, ";"), strings.Join(until, ";"))
 		}
 	})
-	files.add(schema.TableDevices, func(write func(...string)) {
+	files.add(schema.TableDevices, 11, func(write func(...string)) {
 		for _, d := range fleet.Devices {
 			write(Text(d.ID), Text(d.Home), d.Kind.String(), decimal(d.Rated, 1000), decimal(d.Strips, 1000),
 				decimal(d.MinRun, 1000), decimal(d.MinRest, 1000),
-				decimal(d.Capacity, 1000), decimal(d.Reserve, 1000), decimal(d.RoundTripPct, 1), yesNo(d.MayExport))
+				decimal(d.Capacity, 1000), decimal(d.Reserve, 1000), decimal(d.RoundTripPct, 1), YesNo(d.MayExport))
 		}
 	})
 	return files
 }
 
+// HomeCells returns a listed home under Columns(schema.TableHomes), as it imports back unchanged.
+func HomeCells(h schema.HomeRow) []string {
+	var from, until []string
+	for _, optOut := range h.OptOuts {
+		from, until = append(from, optOut.From.UTC().Format(time.RFC3339)), append(until, optOut.Until.UTC().Format(time.RFC3339))
+	}
+	return []string{Text(h.ID), Text(h.Transformer), YesNo(h.Medical), plain(h.FloorBelowC), strings.Join(from, ";"), strings.Join(until, ";"), string(h.Status)}
+}
+
+// DeviceCells is HomeCells for a device.
+func DeviceCells(d schema.DeviceRow) []string {
+	battery := make([]string, 4)
+	if d.Kind == grid.Battery.String() {
+		battery = []string{plain(d.CapacityKWh), plain(d.ReserveKWh), strconv.Itoa(d.RoundTripPct), YesNo(d.MayExport)}
+	}
+	return slices.Concat([]string{Text(d.ID), Text(d.Home), d.Kind, plain(d.RatedKW), plain(d.StripsKW), plain(d.MinRunS), plain(d.MinRestS)}, battery, []string{string(d.Status)})
+}
+
+func plain(number float64) string { return strconv.FormatFloat(number, 'f', -1, 64) }
+
 // WriteHistory returns files that import as histories, whose intervals must divide an hour.
 func WriteHistory(histories []grid.History) Files {
 	files := Files{}
-	files.add(schema.TableMeterHistory, func(write func(...string)) {
+	files.add(schema.TableMeterHistory, 3, func(write func(...string)) {
 		for _, h := range histories {
 			for i, load := range h.Load {
 				write(Text(h.Transformer), intervalEnd(h, i), decimal(load, 1000))
 			}
 		}
 	})
-	files.add(schema.TableDeviceHistory, func(write func(...string)) {
+	files.add(schema.TableDeviceHistory, 4, func(write func(...string)) {
 		for _, h := range histories {
 			for _, d := range h.Devices {
 				for i := range max(len(d.Power), len(d.Indoor)) {
@@ -107,7 +130,7 @@ func WriteHistory(histories []grid.History) Files {
 // WriteWeather returns a file that imports as zones.
 func WriteWeather(zones []grid.Weather) Files {
 	files := Files{}
-	files.add(schema.TableWeather, func(write func(...string)) {
+	files.add(schema.TableWeather, 3, func(write func(...string)) {
 		for _, weather := range zones {
 			for _, point := range weather.Points {
 				write(Text(weather.Zone), stamp(point.At), decimal(point.Outdoor, 100))
@@ -122,7 +145,7 @@ func decimal[Unit ~int32 | ~int64 | ~uint8](value Unit, factor float64) string {
 	if int64(value) == grid.Missing {
 		return ""
 	}
-	return strconv.FormatFloat(float64(value)/factor, 'f', -1, 64)
+	return plain(float64(value) / factor)
 }
 
 func decimalAt[Unit ~int32](series []Unit, i int, factor float64) string {
@@ -143,7 +166,8 @@ func stamp(m protocol.Minute) string {
 	return m.Start().Time().Format(time.RFC3339)
 }
 
-func yesNo(yes bool) string {
+// YesNo returns a flag's cell.
+func YesNo(yes bool) string {
 	if yes {
 		return "yes"
 	}

@@ -43,7 +43,7 @@ func TestFeedersWithRoomMakeUpForATightOneAfterACrashAtAnyStep(t *testing.T) {
 		for i := range excluded.Homes {
 			excluded.Homes[i].Medical = true
 		}
-		c.do(&control.Import{Fleet: excluded})
+		c.do(&control.Import{Rows: excluded.Rows()})
 		call := smallCall("first")
 		call.MinKWPerHome = 0.09
 		c.must(control.CallCommand("ann", call))

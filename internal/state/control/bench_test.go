@@ -36,7 +36,7 @@ func mustApply(b *testing.B, state *control.State, change control.Change) {
 func BenchmarkFirstImport(b *testing.B) {
 	fleet := town(600, 100)
 	for b.Loop() {
-		mustApply(b, control.New(32), &control.Import{Fleet: fleet})
+		mustApply(b, control.New(32), &control.Import{Rows: fleet.Rows()})
 	}
 }
 
@@ -46,7 +46,7 @@ func BenchmarkMoves(b *testing.B) {
 	for i := range shards {
 		shards[i] = shard.New()
 	}
-	mustApply(b, state, &control.Import{Fleet: fleet})
+	mustApply(b, state, &control.Import{Rows: fleet.Rows()})
 	deliverAll(b, state, shards)
 	moved := make([]grid.Home, len(fleet.Transformers))
 	for round := 1; b.Loop(); round++ {
@@ -54,7 +54,7 @@ func BenchmarkMoves(b *testing.B) {
 			moved[t] = fleet.Homes[10*t]
 			moved[t].Transformer = fleet.Transformers[(t+100*round)%len(moved)].ID
 		}
-		mustApply(b, state, &control.Import{Fleet: grid.Fleet{Homes: moved}})
+		mustApply(b, state, &control.Import{Rows: grid.Fleet{Homes: moved}.Rows()})
 		b.ReportMetric(float64(deliverAll(b, state, shards)), "updates")
 	}
 }

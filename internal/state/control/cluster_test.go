@@ -56,7 +56,7 @@ func newCluster(t *testing.T, shards int) *cluster {
 // loaded returns a cluster with a feeder in each of three shards, on a cold day.
 func loaded(t *testing.T) *cluster {
 	c := newCluster(t, 3)
-	c.do(&control.Import{Fleet: town(3, 1)})
+	c.do(&control.Import{Rows: town(3, 1).Rows()})
 	c.do(&control.SetWeather{Zones: []grid.Weather{{Zone: "town", Points: []grid.Temperature{{At: evening.Minute(), Outdoor: -800}}}}})
 	return c
 }

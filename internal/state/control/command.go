@@ -66,6 +66,8 @@ type request struct {
 	fingerprint string           `wire:"2"`
 	at          protocol.Instant `wire:"3"`
 	outcome     Outcome          `wire:"4"`
+	// slices stand for the version in the outcome of a staged import, once that is carried out.
+	slices []shard.Version `wire:"5"`
 }
 
 const (
@@ -78,12 +80,13 @@ const (
 // Index rises with each command that takes effect, and leaps at a restore. A command that is being applied sees its own.
 func (s *State) Index() uint64 { return max(s.index, uint64(s.generation)<<generationBits, firstIndex) }
 
-// Apply applies a committed command. After an error, which is a *schema.Error, nothing has changed.
+// Apply applies a committed command. After an error, which is a *schema.Error, it has changed nothing of its own.
 func (s *State) Apply(c *Command) (Outcome, error) {
 	s.history.unwritten = nil
 	if outcome, answered, err := s.Answered(c); answered {
 		return outcome, err
 	}
+	s.hurryImport(c)
 	if err := cmp.Or(s.checkAuthority(c), s.checkTimely(c)); err != nil {
 		return Outcome{}, err
 	}
@@ -99,7 +102,7 @@ func (s *State) Apply(c *Command) (Outcome, error) {
 		s.touch(named)
 	}
 	if outcome.Nonce = c.Nonce; c.RequestID != "" {
-		s.requests.put(request{c.RequestID, fingerprint(c.Change), c.At, outcome})
+		s.requests.put(request{c.RequestID, fingerprint(c.Change), c.At, outcome, nil})
 	}
 	return outcome, nil
 }

@@ -42,7 +42,7 @@ func (d *Derate) apply(s *State, c *Command) (Outcome, error) {
 	if row.deratedTo = t.Limit; d.Imported {
 		row.deratedTo, detail = 0, detail+", as imported"
 	}
-	s.enrol(Urgent, grid.Fleet{Transformers: []grid.Transformer{t}})
+	s.setTransformer(t, Urgent)
 	s.note(c, action{verb: schema.VerbDerate, transformer: t.ID, detail: detail})
 	return Outcome{}, nil
 }
@@ -62,8 +62,7 @@ func (s *State) correct(c *Command, id string, verb schema.Verb, edit func(*home
 		return Outcome{}, err
 	}
 	// Even if nothing differs, the answer must wait until the home's shard has the row.
-	s.enrol(Urgent, grid.Fleet{Homes: []grid.Home{after.inForce()}})
-	s.Directory.homes.get(id).setSources(after)
+	s.setHome(after)
 	if detail != "" {
 		s.noteOnHome(c, id, action{verb: verb, detail: detail}, sourceChanges(before, after))
 	}
@@ -191,8 +190,7 @@ func (r *Reenrol) apply(s *State, c *Command) (Outcome, error) {
 	}
 	sources, returned := s.Directory.homes.get(r.Home).sources(), s.Directory.setEnrolled(r.Home, true)
 	after := sources.inForce()
-	s.enrol(Urgent, grid.Fleet{Homes: []grid.Home{after}})
-	s.Directory.homes.get(r.Home).setSources(sources)
+	s.setHome(sources)
 	if returned {
 		s.noteOnHome(c, r.Home, action{verb: schema.VerbEnrol}, append(fieldChanges{{"enrolled", cell(false), cell(true)}}, homeChanges(before, after)...))
 	}
@@ -202,7 +200,7 @@ func (r *Reenrol) apply(s *State, c *Command) (Outcome, error) {
 // setEnrolled counts a home and its devices in or out, and reports whether that is a change.
 func (d *Directory) setEnrolled(id string, enrolled bool) bool {
 	home := d.homes.get(id)
-	if home.unenrolled != enrolled {
+	if home.removedByImport = false; home.unenrolled != enrolled {
 		return false
 	}
 	step := 1

@@ -29,8 +29,8 @@ func (c *cluster) importHome(change func(*grid.Home)) schema.ImportResult {
 	c.Helper()
 	fleet := grid.Fleet{Homes: town(1, 1).Homes[:1]}
 	change(&fleet.Homes[0])
-	_, result, _ := c.state.Directory.Diff(fleet)
-	c.do(&control.Import{Fleet: fleet})
+	_, result, _ := c.state.Directory.Diff(fleet.Rows())
+	c.do(&control.Import{Rows: fleet.Rows()})
 	return result
 }
 
@@ -45,7 +45,7 @@ func TestRepeatingAnImportUndoesNoCorrection(t *testing.T) {
 	c, random := loaded(t), rand.New(rand.NewPCG(3, 4))
 	fleet := town(3, 1)
 	fleet.Homes[0].OptOuts, fleet.Homes[1].Medical = spans(100, 200, 300, 400), true
-	c.do(&control.Import{Fleet: fleet})
+	c.do(&control.Import{Rows: fleet.Rows()})
 	for range 300 {
 		home, transformer := fleet.Homes[random.IntN(3)].ID, fleet.Transformers[random.IntN(3)].ID
 		from := protocol.Minute(1 + random.IntN(500))
@@ -61,7 +61,7 @@ func TestRepeatingAnImportUndoesNoCorrection(t *testing.T) {
 		_, _ = c.apply(&control.Command{Change: change}) // some are refused
 		c.settle()
 		before := wire.Append(nil, &c.state.Directory)
-		if c.do(&control.Import{Fleet: fleet}); !bytes.Equal(before, wire.Append(nil, &c.state.Directory)) {
+		if c.do(&control.Import{Rows: fleet.Rows()}); !bytes.Equal(before, wire.Append(nil, &c.state.Directory)) {
 			t.Fatalf("after %T%+v, the same files changed the directory", change, change)
 		}
 		if got := c.state.Directory.Summary(); got.Homes != got.Devices || got.Homes != len(c.state.Directory.DevicesIn(control.Reach{})) {
@@ -117,7 +117,7 @@ func TestWhenARatingChangesTheLowerLimitHolds(t *testing.T) {
 		{derate: 40, want: 40}, {want: 75}, {rating: 90, want: 90},
 	} {
 		if fleet.Transformers[0].Limit = 1000 * step.rating; step.rating != 0 {
-			c.do(&control.Import{Fleet: fleet})
+			c.do(&control.Import{Rows: fleet.Rows()})
 		} else {
 			c.do(&control.Derate{Transformer: theTransformer, Limit: 1000 * step.derate, Imported: step.derate == 0})
 		}
@@ -176,7 +176,7 @@ func TestOnlyAPastOptOutMakesRoomForAnother(t *testing.T) {
 func TestAnUnenrolledHomeStaysOutUntilItIsEnrolled(t *testing.T) {
 	c := loaded(t)
 	c.do(&control.Unenrol{Home: theHome})
-	c.do(&control.Import{Fleet: town(3, 1)})
+	c.do(&control.Import{Rows: town(3, 1).Rows()})
 	result := c.importHome(func(h *grid.Home) { h.Transformer, h.Medical = "f1-t0", true })
 	if c.inForce().Standing == shard.Enrolled || c.state.Directory.Enrolled(theHome+"-hp") || result.Overruled != 1 {
 		t.Fatalf("the home is %+v, and the import says %+v", c.inForce(), result)
@@ -211,8 +211,8 @@ func TestAHomesRecordHasEveryChangeUntilRetentionDropsIt(t *testing.T) {
 		c.must(&control.Command{By: "ann", Change: change})
 		c.state.WriteRows(stored)
 	}
-	read := func() (changes []string) {
-		entries, err := recode(t, c.state).HomeChanges(theHome)(stored.scan)
+	readOf := func(home string) (changes []string) {
+		entries, err := recode(t, c.state).HomeChanges(home)(stored.scan)
 		if err != nil {
 			t.Fatal(err)
 		}
@@ -226,18 +226,27 @@ func TestAHomesRecordHasEveryChangeUntilRetentionDropsIt(t *testing.T) {
 	fleet := town(3, 1)
 	do(&control.MoveHome{Home: theHome, Transformer: "f1-t0"})
 	// Another home's id begins with this one's.
-	do(&control.Import{Fleet: grid.Fleet{Homes: []grid.Home{{ID: theHome + "0", Transformer: theTransformer}}}})
+	do(&control.Import{Rows: grid.Fleet{Homes: []grid.Home{{ID: theHome + "0", Transformer: theTransformer}}}.Rows()})
 	do(&control.SetMedical{Home: theHome + "0", Medical: true})
 	c.now = c.now.Add(10 * 24 * protocol.Hour)
 	fleet.Homes[0].Transformer, fleet.Homes[0].FloorBelow, fleet.Devices[0].Rated = "f2-t0", 150, 4500
-	do(&control.Import{Fleet: fleet})
+	do(&control.Import{Rows: fleet.Rows()})
 	do(&control.Unenrol{Home: theHome})
 	want := []string{
 		"ann move transformer f0-t0 f1-t0", "ann import floor_below_c 2.5 1.5", "ann import imported_transformer f0-t0 f2-t0",
 		"ann import f0-t0-h0-hprated_kw 3 4.5", "ann unenrol enrolled yes no",
 	}
-	if got := read(); !reflect.DeepEqual(got, want) {
+	if got := readOf(theHome); !reflect.DeepEqual(got, want) {
 		t.Errorf("the record has %q", got)
+	}
+	first := grid.Fleet{
+		Homes:   []grid.Home{{ID: "first", Transformer: theTransformer, Medical: true}},
+		Devices: []grid.Device{{ID: "hp", Home: "first", Kind: grid.HeatPump, Rated: 3000}},
+	}
+	do(&control.Import{Rows: first.Rows()})
+	if got := strings.Join(readOf("first"), ","); got != "ann import enrolled  yes,ann import transformer  f0-t0,ann import medical  yes,"+
+		"ann import hpheater  hp,ann import hpkind  heat_pump,ann import hprated_kw  3" {
+		t.Errorf("the record of a first enrolment has %q", got)
 	}
 	if twice := c.state.Actions(schema.RecordQuery{Home: theHome}, nil); len(twice) > 0 {
 		t.Errorf("the record also has %+v", twice)
@@ -246,7 +255,7 @@ func TestAHomesRecordHasEveryChangeUntilRetentionDropsIt(t *testing.T) {
 	c.now = c.now.Add(24 * protocol.Hour)
 	do(&control.Sweep{})
 	do(&control.Sweep{})
-	if got := read(); !reflect.DeepEqual(got, want[1:]) || len(stored) != 3 {
+	if got := readOf(theHome); !reflect.DeepEqual(got, want[1:]) || len(stored) != 5 {
 		t.Errorf("after retention the record has %q, in %d rows", got, len(stored))
 	}
 }
@@ -254,7 +263,7 @@ func TestAHomesRecordHasEveryChangeUntilRetentionDropsIt(t *testing.T) {
 func BenchmarkImportThatChangesEveryHome(b *testing.B) {
 	state, fleet := control.New(64), town(300, 200)
 	apply := func() {
-		if _, err := state.Apply(&control.Command{By: "nightly", At: evening, Change: &control.Import{Fleet: fleet}}); err != nil {
+		if _, err := state.Apply(&control.Command{By: "nightly", At: evening, Change: &control.Import{Rows: fleet.Rows()}}); err != nil {
 			b.Fatal(err)
 		}
 	}

@@ -43,7 +43,7 @@ func TestUrgentChangesAndCallsOvertakeAnImportThatIsStuck(t *testing.T) {
 	c.lose = func(r coordinator.Request) bool {
 		return carries(r, func(u *shard.Update) bool { return len(u.Homes) > 5 })
 	}
-	imported := c.submit(&control.Import{Fleet: town(3, 4)})
+	imported := c.submit(&control.Import{Rows: town(3, 4).Rows()})
 	c.run()
 	changes := map[string]control.Change{
 		"derating":                          &control.Derate{Transformer: "f0-t0", Limit: 70_000},
@@ -144,9 +144,9 @@ func TestAReleaseInMidMoveTakesEffect(t *testing.T) {
 func TestARefusalIsNeverAnsweredAsDone(t *testing.T) {
 	atEveryStep(t, func(c *cluster) {
 		// The shard first hears of the home when it has left the programme again, and so never of its device.
-		c.submit(&control.Import{Fleet: grid.Fleet{
+		c.submit(&control.Import{Rows: grid.Fleet{
 			Homes: []grid.Home{{ID: "brief", Transformer: "f0-t0"}}, Devices: []grid.Device{{ID: "pump", Home: "brief", Kind: grid.HeatPump}},
-		}})
+		}.Rows()})
 		c.submit(&control.Unenrol{Home: "brief"})
 		c.submit(&control.Revoke{Device: "pump"})
 	}, func(c *cluster) {
@@ -167,7 +167,7 @@ func TestWeatherGoesOnlyToShardsThatUseTheZone(t *testing.T) {
 	c.do(&control.SetWeather{Zones: []grid.Weather{{Zone: "hills", Points: []grid.Temperature{{At: evening.Minute(), Outdoor: -1500}}}}})
 	row := town(1, 1).Transformers[0]
 	row.WeatherZone = "hills"
-	c.do(&control.Import{Fleet: grid.Fleet{Transformers: []grid.Transformer{row}}})
+	c.do(&control.Import{Rows: grid.Fleet{Transformers: []grid.Transformer{row}}.Rows()})
 	if !slices.Equal(zones("f0-t0"), []string{"town", "hills"}) || !slices.Equal(zones("f1-t0"), []string{"town"}) {
 		t.Errorf("the shard in the hills has %v, and the one in town %v", zones("f0-t0"), zones("f1-t0"))
 	}
@@ -176,7 +176,7 @@ func TestWeatherGoesOnlyToShardsThatUseTheZone(t *testing.T) {
 func TestBulkWorkGoesInBatchesAndIsNotHeldTwice(t *testing.T) {
 	c, fleet := newCluster(t, 2), town(2, 600)
 	c.quiet = true
-	c.submit(&control.Import{Fleet: fleet})
+	c.submit(&control.Import{Rows: fleet.Rows()})
 	owing := len(wire.Append(nil, c.state))
 	c.settle()
 	if rows := len(wire.Append(nil, c.state)); owing > rows*3/2 {
@@ -186,7 +186,7 @@ func TestBulkWorkGoesInBatchesAndIsNotHeldTwice(t *testing.T) {
 		fleet.Homes[i].Transformer = fleet.Transformers[(i/10+600)%1200].ID
 	}
 	c.sent = nil
-	c.do(&control.Import{Fleet: fleet})
+	c.do(&control.Import{Rows: fleet.Rows()})
 	if len(c.sent) > len(fleet.Homes)/200 || slices.ContainsFunc(c.sent, func(r coordinator.Request) bool { return len(wire.Append(nil, r.Request)) > 1<<20 }) {
 		t.Errorf("moving %d homes took %d requests, or one over a megabyte", len(fleet.Homes), len(c.sent))
 	}

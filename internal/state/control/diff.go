@@ -1,6 +1,7 @@
 package control
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"strings"
@@ -9,36 +10,99 @@ import (
 	"northmere.example/rebound/schema"
 )
 
+// maxRowChanges bounds the lists of rows in a schema.ImportResult.
+const maxRowChanges = 100
+
+// The positions of the tables, in a Tally and elsewhere.
 const (
-	// maxRowChanges bounds schema.ImportResult.Changes.
-	maxRowChanges = 100
-	// rowsPerStep takes a few milliseconds to compare.
-	rowsPerStep = 4096
+	transformersTable = iota
+	homesTable
+	devicesTable
 )
 
-// Diff checks an import against the directory. It returns the rows that are
-// new or differ, and a summary; or an error that lists the faulty rows.
-// Ids must be unique within each table of the import.
-func (d *Directory) Diff(fleet grid.Fleet) (grid.Fleet, schema.ImportResult, error) {
-	return DiffInSteps(fleet, func(step func(*Directory)) { step(d) })
+var tableNames = [...]string{schema.TableTransformers, schema.TableHomes, schema.TableDevices}
+
+// Diff checks an import against the directory. It returns the items that change anything, transformers first, and a summary;
+// or an error that lists the faulty rows. Ids must be unique within each table of the import.
+func (d *Directory) Diff(rows grid.Rows) ([]Item, schema.ImportResult, error) {
+	c := comparison{look: func(step func(*Directory)) { step(d) }}
+	items, err := c.compare(rows)
+	return items, c.result, err
 }
 
-// DiffInSteps is Diff for a reader that must not keep the log waiting. It calls look for every few thousand rows,
-// and the directory may change in between. That is safe, since the rows that differ are checked again on apply.
-func DiffInSteps(fleet grid.Fleet, look func(step func(*Directory))) (grid.Fleet, schema.ImportResult, error) {
-	c := comparison{newTransformers: make(map[string]bool, len(fleet.Transformers)), sockets: make(map[string][2]string, len(fleet.Homes)), refitted: map[homeSocket]bool{}}
-	for _, part := range split(fleet, rowsPerStep) {
-		look(func(d *Directory) {
+// comparison is one import's check against the directory.
+type comparison struct {
+	// look runs a short step with the directory.
+	look      func(step func(*Directory))
+	directory *Directory
+	// arriving holds the import's new transformers.
+	arriving map[string]bool
+
+	result schema.ImportResult
+	faults []schema.RowError
+	faulty int
+
+	doubts doubts
+	// changedHomes counts the enrolled ones that change, in their own row or in a device.
+	changedHomes int
+	// added holds the new ids of each table, if reviewing.
+	added     [len(tableNames)][]string
+	reviewing bool
+}
+
+func (c *comparison) compare(rows grid.Rows) ([]Item, error) {
+	c.arriving = map[string]bool{}
+	items := c.itemsOf(rows)
+	changed := items[:0]
+	for _, slice := range sliceUp(items) {
+		c.look(func(d *Directory) {
 			c.directory = d
-			c.transformers(part.Transformers)
-			c.homes(part.Homes)
-			c.devices(part.Devices)
+			for _, item := range slice {
+				if item.Transformer != nil {
+					c.transformer(&item)
+				} else {
+					c.homeAndDevices(&item)
+				}
+				if item.rows() > 0 {
+					changed = append(changed, item)
+				}
+			}
 		})
 	}
-	if err := c.refusal(); err != nil {
-		return grid.Fleet{}, schema.ImportResult{}, err
+	return changed, c.refusal()
+}
+
+// itemsOf gathers rows by their subject. The items point into the rows.
+func (c *comparison) itemsOf(rows grid.Rows) []Item {
+	items := make([]Item, 0, len(rows.Transformers)+len(rows.Homes))
+	for i := range rows.Transformers {
+		items = append(items, Item{Transformer: &rows.Transformers[i]})
 	}
-	return c.changed, c.result, nil
+	positions := make(map[string]int32, min(len(rows.Homes), len(rows.Devices)))
+	for i := range rows.Homes {
+		if len(rows.Devices) > 0 {
+			positions[rows.Homes[i].ID] = int32(len(items))
+		}
+		items = append(items, Item{HomeID: rows.Homes[i].ID, Home: &rows.Homes[i]})
+	}
+	for i := range rows.Devices {
+		device := &rows.Devices[i]
+		home := device.Home
+		if device.Blank.Has(grid.HomeCell) {
+			c.look(func(d *Directory) {
+				if known := d.devices.get(device.ID); known != nil {
+					home = known.Home
+				}
+			})
+		}
+		at, listed := positions[home]
+		if !listed {
+			at = int32(len(items))
+			positions[home], items = at, append(items, Item{HomeID: home})
+		}
+		items[at].Devices = append(items[at].Devices, device)
+	}
+	return items
 }
 
 // refusal lists the faulty rows, if there are any.
@@ -48,27 +112,10 @@ func (c *comparison) refusal() error {
 	}
 	err := schema.Errorf(schema.Invalid, "nothing was imported, because of %s; correct the files and import again", schema.Count(c.faulty, "faulty row"))
 	err.Rows = c.faults
+	slices.SortStableFunc(err.Rows, func(a, b schema.RowError) int {
+		return cmp.Compare(slices.Index(tableNames[:], a.Table), slices.Index(tableNames[:], b.Table))
+	})
 	return err
-}
-
-// comparison is one run of Diff.
-type comparison struct {
-	directory *Directory
-	// The import's transformers, and its homes with the devices that they would have.
-	newTransformers map[string]bool
-	sockets         map[string][2]string
-	// refitted holds the sockets of unenrolled homes that this import has filled. Any other may take a new device.
-	refitted map[homeSocket]bool
-
-	changed grid.Fleet
-	result  schema.ImportResult
-	faults  []schema.RowError
-	faulty  int
-}
-
-type homeSocket struct {
-	home   string
-	socket int
 }
 
 func (c *comparison) fault(table, id, format string, args ...any) {
@@ -77,69 +124,136 @@ func (c *comparison) fault(table, id, format string, args ...any) {
 	}
 }
 
-func (c *comparison) transformers(rows []grid.Transformer) {
-	for _, t := range rows {
-		c.newTransformers[t.ID] = true
-		old := c.directory.transformers.get(t.ID)
-		inForce := t
-		if inForce.Limit = old.limitAfter(t.Limit); inForce.Limit != t.Limit {
-			c.overrule(schema.TableTransformers, t.ID, fmt.Sprintf("its limit is %g kW, as an operator set it", inForce.Limit.KW()))
+// transformer checks an item, and empties it if it changes nothing.
+func (c *comparison) transformer(item *Item) {
+	row, count := item.Transformer, &c.result.Transformers
+	old := c.directory.transformers.get(row.ID)
+	t, _ := old.withImport(row)
+	if limit := old.limitAfter(t.Limit); limit != t.Limit {
+		c.overrule(schema.TableTransformers, t.ID, fmt.Sprintf("its limit is %g kW, as an operator set it", limit.KW()))
+	}
+	switch {
+	case row.Status == grid.Removed:
+		c.skip(count, schema.TableTransformers, t.ID, "it is retired")
+		item.Transformer = nil
+	case old == nil:
+		if row.Blank.Has(grid.FeederCell | grid.KVACell) {
+			c.fault(schema.TableTransformers, t.ID, "it is new, so it needs feeder and kva")
 		}
-		switch {
-		case old == nil:
-			c.result.Transformers.Added++
-		case old.imported() == t:
-			c.result.Transformers.Unchanged++
-			continue
-		default:
-			c.change(&c.result.Transformers, schema.TableTransformers, t.ID, func() fieldChanges { return transformerChanges(old.imported(), t) })
-		}
-		c.changed.Transformers = append(c.changed.Transformers, t)
+		c.arriving[t.ID], item.isNewTransformer = true, true
+		count.Added++
+		c.adds(transformersTable, t.ID)
+		c.doubtTransformer(row, &grid.Transformer{}, &t)
+	case old.imported() == t:
+		count.Unchanged++
+		item.Transformer = nil
+	default:
+		before := old.imported()
+		count.Changed++
+		item.restricts = t.Limit < old.Limit
+		c.describe(schema.TableTransformers, t.ID, func() string { return transformerChanges(before, t).String() })
+		c.doubtTransformer(row, &before, &t)
 	}
 }
 
-func (c *comparison) homes(rows []grid.Home) {
-	for _, h := range rows {
-		if !c.newTransformers[h.Transformer] && c.directory.transformers.get(h.Transformer) == nil {
-			c.fault(schema.TableHomes, h.ID, "transformer %q is neither enrolled nor in this import", h.Transformer)
+// homeAndDevices checks an item, and leaves in it only the rows that change anything.
+func (c *comparison) homeAndDevices(item *Item) {
+	home := c.directory.homes.get(item.HomeID)
+	switch row := item.Home; {
+	case row == nil:
+	case home == nil && row.Status == grid.Removed:
+		c.skip(&c.result.Homes, schema.TableHomes, row.ID, "it is removed, and was never enrolled")
+		for _, device := range item.Devices {
+			c.skip(&c.result.Devices, schema.TableDevices, device.ID, "its home is removed, and was never enrolled")
 		}
-		if old := c.directory.homes.get(h.ID); old == nil {
-			c.sockets[h.ID] = [2]string{}
-			c.result.Homes.Added++
-		} else if !c.knownHome(old, h) {
-			continue
-		}
-		c.changed.Homes = append(c.changed.Homes, h)
+		*item = Item{}
+	case home == nil:
+		c.newHome(row)
+	default:
+		c.knownHome(item, home)
+	}
+	var refits bool
+	if item.Devices, refits = c.devices(item, home); home != nil && !home.unenrolled && (refits || item.Home != nil) {
+		c.changedHomes++
 	}
 }
 
-// knownHome reports whether a row differs from the one that was last imported for its home.
-func (c *comparison) knownHome(old *homeRow, row grid.Home) bool {
-	before := old.sources()
-	after := before.withImport(row)
+func (c *comparison) newHome(row *grid.HomeRow) {
+	switch {
+	case row.Blank.Has(grid.TransformerCell):
+		c.fault(schema.TableHomes, row.ID, "it is new, so it needs transformer_id%s", c.likeHint(row.ID))
+	case row.Blank.Has(grid.MedicalColumn):
+		c.fault(schema.TableHomes, row.ID, "it is new, and the file has no column medical; add one, or use set homes.medical=no%s", c.likeHint(row.ID))
+	default:
+		c.checkTransformer(row)
+	}
+	c.result.Homes.Added++
+	c.adds(homesTable, row.ID)
+	c.doubtHome(&grid.Home{}, new(row.Over(nil)))
+}
+
+func (c *comparison) checkTransformer(row *grid.HomeRow) {
+	if !c.hasTransformer(row) {
+		c.fault(schema.TableHomes, row.ID, "transformer %q is neither enrolled nor in this import", row.Transformer)
+	}
+}
+
+func (c *comparison) hasTransformer(row *grid.HomeRow) bool {
+	return row.Blank.Has(grid.TransformerCell) || c.arriving[row.Transformer] || c.directory.transformers.get(row.Transformer) != nil
+}
+
+func (c *comparison) knownHome(item *Item, home *homeRow) {
+	row, count := item.Home, &c.result.Homes
+	if row.Status == grid.Removed && !c.hasTransformer(row) {
+		// A closed account may name a transformer that is long gone, which is no reason to keep it enrolled.
+		row = new(*row)
+		row.Transformer, row.Blank, item.Home = "", row.Blank|grid.TransformerCell, row
+	}
+	c.checkTransformer(row)
+	before := home.sources()
+	stated := row.Over(&before.imported)
+	after := before.withImport(stated)
 	if len(after.imported.OptOuts) > maxOptOuts {
 		c.fault(schema.TableHomes, row.ID, "imports have given it over %d opt-outs; import it once with none as its opt_out_from", maxOptOuts)
 	}
-	if standing := overruling(old, &after, row); len(standing) > 0 {
+	if standing := overruling(home, &after, row); len(standing) > 0 {
 		c.overrule(schema.TableHomes, row.ID, strings.Join(standing, "; "))
 	}
-	if after.imported.Equal(before.imported) {
-		c.result.Homes.Unchanged++
-		return false
+	switch status := home.statusAfter(row); {
+	case status == home.status() && after.imported.Equal(before.imported):
+		count.Unchanged++
+		item.Home = nil
+		return
+	case row.Status == grid.Removed && !home.removed:
+		count.Removed++
+		item.restricts = true
+	default:
+		count.Changed++
+		item.restricts = restricts(&before.imported, &after.imported)
 	}
-	c.change(&c.result.Homes, schema.TableHomes, row.ID, func() fieldChanges { return homeChanges(before.imported, after.imported) })
-	return true
+	c.doubtHome(&before.imported, &after.imported)
+	c.describe(schema.TableHomes, row.ID, func() string {
+		changes := homeChanges(before.imported, after.imported)
+		compare(&changes, "status", home.status(), home.statusAfter(row))
+		return changes.String()
+	})
 }
 
 // overruling lists the corrections that contradict a home's row in an import.
-func overruling(home *homeRow, sources *homeSources, row grid.Home) (standing []string) {
-	if home.unenrolled {
+func overruling(home *homeRow, sources *homeSources, row *grid.HomeRow) (standing []string) {
+	if home.unenrolled && !home.removedByImport && row.Status != grid.Removed {
 		standing = append(standing, "it stays unenrolled until an operator enrols it")
+	}
+	if home.removedByImport && row.Status == 0 {
+		standing = append(standing, "it stays removed unless its status is active")
+	}
+	if home.removed && !home.unenrolled && row.Status == grid.Removed {
+		standing = append(standing, "it stays enrolled, as an operator has enrolled it again")
 	}
 	if sources.transformer != "" {
 		standing = append(standing, "it stays behind "+sources.transformer+", where an operator moved it")
 	}
-	if sources.medical && !row.Medical {
+	if sources.medical && !sources.imported.Medical {
 		standing = append(standing, "it stays medically excluded by an operator")
 	}
 	if slices.ContainsFunc(row.OptOuts, sources.wasEnded) {
@@ -154,47 +268,21 @@ func (c *comparison) overrule(table, id, standing string) {
 	}
 }
 
-func (c *comparison) devices(rows []grid.Device) {
-	for _, device := range rows {
-		sockets, known := c.sockets[device.Home]
-		home := c.directory.homes.get(device.Home)
-		if !known && home != nil {
-			sockets, known = home.devices, true
-		}
-		socket, old := socketOf(device.Kind), c.directory.devices.get(device.ID)
-		if place := (homeSocket{device.Home, socket}); home != nil && home.unenrolled && !c.refitted[place] {
-			if c.refitted[place] = true; sockets[socket] != device.ID {
-				sockets[socket] = ""
-			}
-		}
-		switch {
-		case !known:
-			c.fault(schema.TableDevices, device.ID, "home %q is neither enrolled nor in this import", device.Home)
-		case old != nil && old.Home != device.Home:
-			c.fault(schema.TableDevices, device.ID, "it belongs to home %q; a device that moves house needs a new id", old.Home)
-		case old != nil && socketOf(old.Kind) != socket:
-			c.fault(schema.TableDevices, device.ID, "a heater cannot become a battery, nor a battery a heater; give it a new id")
-		case sockets[socket] != "" && sockets[socket] != device.ID:
-			c.fault(schema.TableDevices, device.ID,
-				"home %q already has %q, and may have one heater and one battery; to replace a device, unenrol the home, import the new one, and enrol the home again",
-				device.Home, sockets[socket])
-		case sockets[socket] == "":
-			sockets[socket] = device.ID
-			c.sockets[device.Home] = sockets
-			c.result.Devices.Added++
-			c.changed.Devices = append(c.changed.Devices, device)
-		case old.Device == device:
-			c.result.Devices.Unchanged++
-		default:
-			c.change(&c.result.Devices, schema.TableDevices, device.ID, func() fieldChanges { return deviceChanges(old.Device, device) })
-			c.changed.Devices = append(c.changed.Devices, device)
-		}
+func (c *comparison) skip(count *schema.Diff, table, id, why string) {
+	if count.Skipped++; len(c.result.SkippedRows) < maxRowChanges {
+		c.result.SkippedRows = append(c.result.SkippedRows, schema.RowChange{Table: table, ID: id, Change: why})
 	}
 }
 
-// change counts a changed row, and describes the first few field by field.
-func (c *comparison) change(count *schema.Diff, table, id string, changes func() fieldChanges) {
-	if count.Changed++; len(c.result.Changes) < maxRowChanges {
-		c.result.Changes = append(c.result.Changes, schema.RowChange{Table: table, ID: id, Change: changes().String()})
+// describe lists a changed row, if it is among the first few.
+func (c *comparison) describe(table, id string, change func() string) {
+	if len(c.result.Changes) < maxRowChanges {
+		c.result.Changes = append(c.result.Changes, schema.RowChange{Table: table, ID: id, Change: change()})
+	}
+}
+
+func (c *comparison) adds(table int, id string) {
+	if c.reviewing {
+		c.added[table] = append(c.added[table], id)
 	}
 }

@@ -17,7 +17,8 @@ type Directory struct {
 	homes        table[homeRow, *homeRow]               `wire:"3"`
 	devices      table[deviceRow, *deviceRow]           `wire:"4"`
 	// enrolledDevices counts those in the sockets of enrolled homes.
-	enrolledDevices int `wire:"5"`
+	enrolledDevices int   `wire:"5"`
+	alike           alike `wire:"-"`
 }
 
 type transformerRow struct {
@@ -30,6 +31,8 @@ type transformerRow struct {
 	deratedTo protocol.Watts `wire:"5"`
 	changed   uint64         `wire:"6"` // the index of the last command that named it
 	listed    uint64         `wire:"7"` // and of the last import that listed it
+	// powerFactor is zero if an earlier release imported the row.
+	powerFactor float64 `wire:"8"`
 }
 
 type homeRow struct {
@@ -39,6 +42,9 @@ type homeRow struct {
 	devices [2]string `wire:"2"`
 	// An unenrolled home stays known, since its devices may still hold plans, and imports may still list it.
 	unenrolled bool `wire:"3"`
+	// removed is its imported status, and removedByImport says that it is unenrolled for that reason alone.
+	removed         bool `wire:"7"`
+	removedByImport bool `wire:"8"`
 	// apart is nil if the row in force is simply the imported one.
 	apart   *homeSources `wire:"4"`
 	changed uint64       `wire:"5"` // the index of the last command that named it

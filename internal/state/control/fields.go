@@ -27,6 +27,14 @@ func compare[T comparable](changes *fieldChanges, field string, before, after T)
 	}
 }
 
+// asFirst makes changes from a zero row into the values with which a row begins.
+func (changes fieldChanges) asFirst() fieldChanges {
+	for i := range changes {
+		changes[i].old = ""
+	}
+	return changes
+}
+
 func cell(value any) string {
 	decimal := func(number float64) string { return strconv.FormatFloat(number, 'f', -1, 64) }
 	switch v := value.(type) {
@@ -39,7 +47,12 @@ func cell(value any) string {
 	case protocol.Millis:
 		return decimal(v.Duration().Seconds())
 	case bool:
-		return map[bool]string{true: "yes", false: "no"}[v]
+		if v {
+			return "yes"
+		}
+		return "no"
+	case string:
+		return v
 	}
 	return fmt.Sprint(value)
 }

@@ -20,7 +20,7 @@ func TestAnImportIsAllOrNothing(t *testing.T) {
 	fleet.Devices[2].Kind = grid.Battery
 	fleet.Devices = append(fleet.Devices, grid.Device{ID: "second", Home: "f1-t0-h0", Kind: grid.Resistance}, grid.Device{ID: "stray", Home: "nowhere", Kind: grid.Battery})
 	before := wire.Append(nil, c.state)
-	_, err := c.apply(&control.Command{Change: &control.Import{Fleet: fleet}})
+	_, err := c.apply(&control.Command{Change: &control.Import{Rows: fleet.Rows()}})
 	refusal, ok := errors.AsType[*schema.Error](err)
 	if !ok {
 		t.Fatalf("got %v", err)
@@ -38,7 +38,7 @@ func TestAnImportIsAllOrNothing(t *testing.T) {
 }
 
 func TestAnImportReachesTheShardsAfterACrashAtAnyStep(t *testing.T) {
-	atEveryStep(t, func(c *cluster) { c.must(&control.Command{Change: &control.Import{Fleet: town(4, 2)}}) }, func(c *cluster) {
+	atEveryStep(t, func(c *cluster) { c.must(&control.Command{Change: &control.Import{Rows: town(4, 2).Rows()}}) }, func(c *cluster) {
 		for _, device := range town(4, 2).Devices {
 			_, id, _ := c.state.Directory.Device(device.ID)
 			if _, _, enrolled := c.shards[id-1].state.Lookup(device.ID); !enrolled {
@@ -49,19 +49,24 @@ func TestAnImportReachesTheShardsAfterACrashAtAnyStep(t *testing.T) {
 }
 
 func TestAStagedImportCountsOnlyOnceWhole(t *testing.T) {
-	c, fleet := newCluster(t, 4), town(3, 900)
-	parts := control.Split(fleet)
+	c, fleet := newCluster(t, 4), town(3, 200)
+	review, err := c.review(fleet.Rows())
+	if err != nil {
+		t.Fatal(err)
+	}
+	parts := review.Slices
 	commit := &control.Command{Change: &control.Import{Staging: "big", Parts: len(parts)}}
 	for i, part := range parts {
 		if _, err := c.apply(commit); err == nil || c.state.Directory.Summary().Transformers != 0 {
 			t.Fatalf("%d of %d parts were imported", i, len(parts))
 		}
 		for range 2 { // the second is a retry
-			c.must(&control.Command{Change: &control.Stage{Staging: "big", Part: i, Fleet: part}})
+			c.must(&control.Command{Change: &control.Stage{Staging: "big", Part: i, Slice: part}})
 		}
 		c.failOver()
 	}
 	c.must(commit)
+	c.settle()
 	if got := c.state.Directory.Summary(); len(parts) < 3 || got.Homes != len(fleet.Homes) || got.Devices != len(fleet.Devices) {
 		t.Errorf("%d parts gave %d homes and %d devices", len(parts), got.Homes, got.Devices)
 	}
@@ -98,10 +103,10 @@ func TestAnUnenrolledHomeCanReturnWithAnotherDevice(t *testing.T) {
 	if got := c.state.Directory.Summary(); got.Homes != 29 || got.Devices != 29 || c.call(smallCall("first")).Homes != 29 {
 		t.Errorf("after unenrolling one of 30: %+v", got)
 	}
-	c.do(&control.Import{Fleet: grid.Fleet{
+	c.do(&control.Import{Rows: grid.Fleet{
 		Homes:   []grid.Home{{ID: "f0-t0-h0", Transformer: "f1-t0"}},
 		Devices: []grid.Device{{ID: "new", Home: "f0-t0-h0", Kind: grid.Resistance, Rated: 6000}},
-	}})
+	}.Rows()})
 	c.do(&control.Reenrol{Home: "f0-t0-h0"})
 	if _, _, enrolled := c.shardOf("f1-t0").state.Lookup("new"); !enrolled || c.state.Directory.Summary().Devices != 30 {
 		t.Errorf("the new device is enrolled: %t; the fleet is %+v", enrolled, c.state.Directory.Summary())
@@ -126,9 +131,9 @@ func TestFeedersStayWholeUnlessTheyAreLarge(t *testing.T) {
 	for i := range 1200 {
 		fleet.Transformers = append(fleet.Transformers, grid.Transformer{ID: string(rune('A' + i)), Feeder: "large", Nameplate: 25_000})
 	}
-	c.must(&control.Command{Change: &control.Import{Fleet: fleet}})
+	c.must(&control.Command{Change: &control.Import{Rows: fleet.Rows()}})
 	// Later transformers join their feeder.
-	c.must(&control.Command{Change: &control.Import{Fleet: town(9, 110)}})
+	c.must(&control.Command{Change: &control.Import{Rows: town(9, 110).Rows()}})
 	sections, fewest, most := map[string]int{}, len(fleet.Transformers), 0
 	for _, s := range c.state.Directory.Placement() {
 		fewest, most = min(fewest, s.Transformers), max(most, s.Transformers)
@@ -147,11 +152,15 @@ func TestFeedersStayWholeUnlessTheyAreLarge(t *testing.T) {
 }
 
 func TestASecondSpellingOfAnEnrolledFeederIsRefused(t *testing.T) {
-	directory := &loaded(t).state.Directory
-	if err := directory.CheckSpellings([]grid.Transformer{{ID: "new", Feeder: "f0"}, {ID: "newer", Feeder: "F77"}}); err != nil {
+	c := loaded(t)
+	check := func(transformers []grid.Transformer) error {
+		_, err := c.review(grid.Fleet{Transformers: transformers}.Rows())
+		return err
+	}
+	if err := check([]grid.Transformer{{ID: "new", Feeder: "f0"}, {ID: "newer", Feeder: "F77"}}); err != nil {
 		t.Errorf("an enrolled spelling and a new feeder: %v", err)
 	}
-	refusal, _ := errors.AsType[*schema.Error](directory.CheckSpellings([]grid.Transformer{{ID: "new", Feeder: "F0."}}))
+	refusal, _ := errors.AsType[*schema.Error](check([]grid.Transformer{{ID: "new", Feeder: "F0."}}))
 	if refusal == nil || len(refusal.Rows) != 1 || refusal.Rows[0].Message != `feeder "F0." is enrolled as "f0"; use that spelling` {
 		t.Errorf("got %+v", refusal)
 	}
@@ -159,7 +168,7 @@ func TestASecondSpellingOfAnEnrolledFeederIsRefused(t *testing.T) {
 	for i := range respelt {
 		respelt[i].Feeder = "F0"
 	}
-	if err := directory.CheckSpellings(respelt); err != nil {
+	if err := check(respelt); err != nil {
 		t.Errorf("respelling a whole feeder: %v", err)
 	}
 }

@@ -19,7 +19,10 @@ import (
 const Overtaken schema.Code = "overtaken"
 
 // subject names one thing that has a version.
-type subject struct{ kind, id string }
+type subject struct {
+	kind string `wire:"1"`
+	id   string `wire:"2"`
+}
 
 // The kinds of subject, in the words of a refusal.
 const (
@@ -116,6 +119,7 @@ func (s *State) changedAt(k subject) uint64 {
 }
 
 func (s *State) touch(k subject) {
+	s.imports.overtake(k)
 	if index := s.indexOf(k); index != nil {
 		*index = s.Index()
 	} else {

@@ -15,7 +15,7 @@ import (
 func importOf(change func(*grid.Fleet)) *control.Import {
 	fleet := town(3, 1)
 	change(&fleet)
-	return &control.Import{Fleet: fleet}
+	return &control.Import{Rows: fleet.Rows()}
 }
 
 // undoings pairs a change with a later one that it would undo.
@@ -67,7 +67,7 @@ func TestALateImportUndoesNoRowThatALaterOneRepeated(t *testing.T) {
 	c := loaded(t)
 	stamp, fleet := c.state.Index(), town(3, 1)
 	repeated := grid.Fleet{Transformers: fleet.Transformers[1:2], Homes: fleet.Homes[9:10], Devices: fleet.Devices[17:18]}
-	c.do(&control.Import{Listed: control.ListingOf(repeated, func(step func(*control.Directory)) { step(&c.state.Directory) })})
+	c.do(&control.Import{Listed: control.ListingOf(repeated.Rows(), func(step func(*control.Directory)) { step(&c.state.Directory) })})
 	for i, late := range []*control.Import{
 		importOf(func(f *grid.Fleet) { f.Transformers[1].Limit++ }),
 		importOf(func(f *grid.Fleet) { f.Homes[9].FloorBelow++ }),

@@ -13,18 +13,20 @@ type Listing struct {
 	Devices      []byte `wire:"3"`
 }
 
-// ListingOf returns the known rows that a fleet lists. Like DiffInSteps, it has locked run each of its short steps.
-func ListingOf(fleet grid.Fleet, locked func(step func(*Directory))) (l Listing) {
-	for _, part := range Split(fleet) {
-		locked(func(d *Directory) {
-			for i := range part.Transformers {
-				setBit(&l.Transformers, d.transformers.index, part.Transformers[i].ID)
-			}
-			for i := range part.Homes {
-				setBit(&l.Homes, d.homes.index, part.Homes[i].ID)
-			}
-			for i := range part.Devices {
-				setBit(&l.Devices, d.devices.index, part.Devices[i].ID)
+// ListingOf returns the known rows that an import lists. Like ReviewImport, it has look run each of its short steps.
+func ListingOf(rows grid.Rows, look func(step func(*Directory))) (l Listing) {
+	for from := 0; from < max(len(rows.Transformers), len(rows.Homes), len(rows.Devices)); from += SliceRows {
+		look(func(d *Directory) {
+			for i := from; i < from+SliceRows; i++ {
+				if i < len(rows.Transformers) {
+					setBit(&l.Transformers, d.transformers.index, rows.Transformers[i].ID)
+				}
+				if i < len(rows.Homes) {
+					setBit(&l.Homes, d.homes.index, rows.Homes[i].ID)
+				}
+				if i < len(rows.Devices) {
+					setBit(&l.Devices, d.devices.index, rows.Devices[i].ID)
+				}
 			}
 		})
 	}
@@ -47,46 +49,45 @@ func eachListed[Row any](bits []byte, rows []Row, visit func(*Row)) {
 }
 
 // markListed gives the present index to the rows that an import listed. The homes and transformers that it changed have it as their version.
-func (s *State) markListed(listed Listing, changed []grid.Device) {
+func (s *State) markListed(listed Listing) {
 	d, index := &s.Directory, s.Index()
 	eachListed(listed.Transformers, d.transformers.rows, func(t *transformerRow) { t.listed = index })
 	eachListed(listed.Homes, d.homes.rows, func(h *homeRow) { h.listed = index })
 	eachListed(listed.Devices, d.devices.rows, func(device *deviceRow) { device.listed = index })
-	for i := range changed {
-		d.devices.get(changed[i].ID).listed = index
-	}
 }
 
-// checkImportTimely refuses an import that would change a row which has been changed or listed since its stamp.
-func (s *State) checkImportTimely(c *Command, changed grid.Fleet) error {
+// checkImportTimely refuses items that would change a row which has been changed or listed since the import's stamp.
+func (s *State) checkImportTimely(c *Command, items []Item) error {
 	if c.Stamp == 0 || c.Stamp >= s.Index()-1 {
 		return nil // no command has come between
 	}
 	d := &s.Directory
-	overtaken := func(k subject) error {
-		if err := s.checkStamp(c, k); err != nil {
-			return err
+	for i := range items {
+		item := &items[i]
+		if item.Transformer != nil {
+			if t := d.transformers.get(item.Transformer.ID); t != nil && max(t.changed, t.listed) > c.Stamp {
+				return s.overtaken(c, item.subject())
+			}
+			continue
 		}
-		return schema.Errorf(Overtaken, "another import listed %s while this one was on its way; nothing was changed", k)
-	}
-	for i := range changed.Transformers {
-		if t := d.transformers.get(changed.Transformers[i].ID); t != nil && max(t.changed, t.listed) > c.Stamp {
-			return overtaken(subject{transformerSubject, t.ID})
+		home := d.homes.get(item.HomeID)
+		if home != nil && item.Home != nil && max(home.changed, home.listed) > c.Stamp {
+			return s.overtaken(c, item.subject())
 		}
-	}
-	for i := range changed.Homes {
-		if h := d.homes.get(changed.Homes[i].ID); h != nil && max(h.changed, h.listed) > c.Stamp {
-			return overtaken(subject{homeSubject, h.ID})
-		}
-	}
-	for i := range changed.Devices {
-		device := &changed.Devices[i]
-		// A new device may replace the one in its socket.
-		if h := d.homes.get(device.Home); h != nil {
-			if present := d.devices.get(h.devices[socketOf(device.Kind)]); present != nil && present.listed > c.Stamp {
-				return overtaken(subject{"device", present.ID})
+		for _, f := range d.fitAll(home, item.Devices) {
+			for _, device := range []*deviceRow{f.known, f.replaces} {
+				if device != nil && device.listed > c.Stamp {
+					return s.overtaken(c, subject{"device", device.ID})
+				}
 			}
 		}
 	}
 	return nil
+}
+
+func (s *State) overtaken(c *Command, k subject) error {
+	if err := s.checkStamp(c, k); err != nil {
+		return err
+	}
+	return schema.Errorf(Overtaken, "another import listed %s while this one was on its way; nothing was changed", k)
 }

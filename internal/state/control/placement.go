@@ -30,39 +30,49 @@ type section struct {
 	shard  grid.Shard
 }
 
-// place returns a shard for each of an import's new transformers.
-func (d *Directory) place(fleet grid.Fleet) map[string]grid.Shard {
-	fresh := slices.DeleteFunc(slices.Clone(fleet.Transformers), func(t grid.Transformer) bool { return d.transformers.get(t.ID) != nil })
+// place chooses a shard for each of an import's new transformers, given the known ones.
+func place(shards int, known []transformerRow, items []Item) {
+	var fresh []*Item
+	for i := range items {
+		if items[i].isNewTransformer {
+			fresh = append(fresh, &items[i])
+		}
+	}
 	if len(fresh) == 0 {
-		return nil
+		return
 	}
 	arriving := make(map[string]int32, len(fresh))
-	for i := range fleet.Homes {
-		arriving[fleet.Homes[i].Transformer]++
+	for _, item := range items {
+		if item.Home != nil {
+			arriving[item.Home.Transformer]++
+		}
 	}
-	p := placer{load: make([]int, d.shards+1), sections: map[string][]grid.Shard{}, size: map[section]int{}}
-	for _, t := range d.transformers.rows {
+	weightOf := func(item *Item) int {
+		t, _ := item.Transformer.Over(nil, grid.DefaultPowerFactor)
+		return weight(t, arriving[t.ID])
+	}
+	p := placer{load: make([]int, shards+1), sections: map[string][]grid.Shard{}, size: map[section]int{}}
+	for _, t := range known {
 		p.add(section{t.Feeder, t.shard}, weight(t.Transformer, t.homes))
 	}
-	byFeeder, growth := map[string][]grid.Transformer{}, map[string]int{}
-	for _, t := range fresh {
-		byFeeder[t.Feeder] = append(byFeeder[t.Feeder], t)
-		growth[t.Feeder] += weight(t, arriving[t.ID])
+	byFeeder, growth := map[string][]*Item{}, map[string]int{}
+	for _, item := range fresh {
+		feeder := item.Transformer.Feeder
+		byFeeder[feeder] = append(byFeeder[feeder], item)
+		growth[feeder] += weightOf(item)
 	}
 	// The largest feeders go first, and the small ones fill the gaps.
 	feeders := slices.SortedFunc(maps.Keys(byFeeder), func(a, b string) int {
 		return cmp.Or(growth[b]-growth[a], cmp.Compare(a, b))
 	})
-	shards := make(map[string]grid.Shard, len(fresh))
 	for _, feeder := range feeders {
 		p.open(feeder, growth[feeder])
-		for _, t := range byFeeder[feeder] {
+		for _, item := range byFeeder[feeder] {
 			s := p.smallest(feeder)
-			p.add(s, weight(t, arriving[t.ID]))
-			shards[t.ID] = s.shard
+			p.add(s, weightOf(item))
+			item.Shard = s.shard
 		}
 	}
-	return shards
 }
 
 func weight(t grid.Transformer, homes int32) int {

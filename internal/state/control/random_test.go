@@ -30,7 +30,7 @@ func TestShardsFollowTheDirectoryThroughAnyEditsAndCrashes(t *testing.T) {
 			k := clerk{loaded(t), rand.New(rand.NewPCG(seed, 0)), town(3, 1), map[string]uint32{}}
 			// Shards of unequal size, so that a position in one means nothing in another.
 			k.fleet.Transformers = append(k.fleet.Transformers, town(1, 3).Transformers[1:]...)
-			k.do(&control.Import{Fleet: k.fleet})
+			k.do(&control.Import{Rows: k.fleet.Rows()})
 			for range 30 {
 				for range 1 + k.random.IntN(4) {
 					// Many of these are refused, such as a move of a home that is not enrolled.
@@ -66,10 +66,10 @@ func (k *clerk) edit() control.Change {
 			{ID: home + "-battery", Home: home, Kind: grid.Battery, Rated: 5000, Capacity: 10_000},
 		}
 		homes := []grid.Home{{ID: home, Transformer: transformer.ID, FloorBelow: 250}}
-		return &control.Import{Fleet: grid.Fleet{Homes: homes, Devices: devices[:k.random.IntN(3)]}}
+		return &control.Import{Rows: grid.Fleet{Homes: homes, Devices: devices[:k.random.IntN(3)]}.Rows()}
 	case 7:
 		transformer.Feeder, transformer.Limit = pick(k.random, "f0", "f1", "f9"), pick[protocol.Watts](k.random, 20_000, 75_000)
-		return &control.Import{Fleet: grid.Fleet{Transformers: []grid.Transformer{transformer}}}
+		return &control.Import{Rows: grid.Fleet{Transformers: []grid.Transformer{transformer}}.Rows()}
 	case 8:
 		return &control.FreeHome{Home: home}
 	case 9:

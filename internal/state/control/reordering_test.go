@@ -52,7 +52,7 @@ func TestNoDeliveryUndoesALaterOneAndOneShardHoldsEachHome(t *testing.T) {
 				cluster: loaded(t), random: rand.New(rand.NewPCG(seed, 1)), wishes: map[shard.Version]wish{}, floor: map[string]shard.Version{},
 				seen: map[string]shard.Version{}, issued: map[string]protocol.Version{}, revocations: map[string]uint32{},
 			}
-			s.do(&control.Import{Fleet: grid.Fleet{Transformers: town(1, 2).Transformers}})
+			s.do(&control.Import{Rows: grid.Fleet{Transformers: town(1, 2).Transformers}.Rows()})
 			all := smallCall("all")
 			all.AskKWPerHome = 10
 			s.call(all)
@@ -126,10 +126,11 @@ func (s *storm) edit() {
 	case 0, 1, 2:
 		change = &control.MoveHome{Home: key, Transformer: behind}
 	case 3, 4:
-		change = &control.Import{Fleet: grid.Fleet{
+		change = &control.Import{Rows: grid.Fleet{
 			Homes:   []grid.Home{{ID: key, Transformer: behind, FloorBelow: protocol.CentiC(100 + s.random.IntN(200)), Medical: s.random.IntN(4) == 0}},
 			Devices: []grid.Device{{ID: key + "-hp", Home: key, Kind: grid.HeatPump, Rated: 3000}},
-		}}
+		}.Rows()}
+
 	case 5:
 		change = &control.Unenrol{Home: key}
 	case 6, 7:

@@ -5,6 +5,7 @@ import (
 
 	"northmere.example/rebound/internal/model/grid"
 	"northmere.example/rebound/protocol"
+	"northmere.example/rebound/schema"
 )
 
 // Imports and operators never write the same value. Each has its own, and the value in force is derived from both,
@@ -78,11 +79,29 @@ func (h *homeRow) setSources(sources homeSources) {
 	}
 }
 
+// status returns a home's imported status.
+func (h *homeRow) status() schema.RowStatus { return h.statusAfter(&grid.HomeRow{}) }
+
+func (h *homeRow) statusAfter(row *grid.HomeRow) schema.RowStatus {
+	if row.Status == grid.Removed || h.removed && row.Status != grid.Active {
+		return schema.StatusRemoved
+	}
+	return schema.StatusActive
+}
+
 // imported returns a transformer's row as it was last imported.
 func (t *transformerRow) imported() grid.Transformer {
 	row := t.Transformer
 	row.Limit = t.importedLimit
 	return row
+}
+
+// withImport returns the imported row and power factor of a transformer, which may be nil, after a row is imported.
+func (t *transformerRow) withImport(row *grid.TransformerRow) (grid.Transformer, float64) {
+	if t == nil {
+		return row.Over(nil, grid.DefaultPowerFactor)
+	}
+	return row.Over(new(t.imported()), t.powerFactor)
 }
 
 // limitAfter returns the limit in force once a limit is imported. When the imported one changes, the lower of it and an operator's holds.

@@ -7,32 +7,39 @@ import (
 	"northmere.example/rebound/schema"
 )
 
-// CheckSpellings refuses imported transformers that spell a feeder, region or zone otherwise than an enrolled
-// transformer does. An import that has every transformer of a group may respell it.
+// checkSpellings refuses imported transformers that spell a feeder, region or zone otherwise than a known
+// transformer does. An import that respells every transformer of a group may do so.
 //
 // This is no part of applying an Import, since Unicode's tables may differ between the servers' releases.
-func (d *Directory) CheckSpellings(rows []grid.Transformer) error {
-	imported := make(map[string]bool, len(rows))
-	for _, t := range rows {
-		imported[t.ID] = true
+func (c *comparison) checkSpellings(known []transformerRow, items []Item) {
+	imported := map[string]*grid.TransformerRow{}
+	for _, item := range items {
+		if item.Transformer != nil {
+			imported[item.Transformer.ID] = item.Transformer
+		}
 	}
 	enrolled, usual := map[group]bool{}, map[group]string{}
-	for _, t := range d.transformers.rows {
-		for _, g := range groupsOf(t.Transformer) {
-			if !imported[t.ID] && !enrolled[g] {
+	for i := range known {
+		before, after := known[i].Transformer, known[i].Transformer
+		if row := imported[before.ID]; row != nil {
+			after, _ = known[i].withImport(row)
+		}
+		for n, g := range groupsOf(before) {
+			if !enrolled[g] && g == groupsOf(after)[n] {
 				enrolled[g], usual[g.folded()] = true, g.name
 			}
 		}
 	}
-	var c comparison
-	for _, t := range rows {
-		for _, g := range groupsOf(t) {
+	for _, item := range items {
+		if item.Transformer == nil {
+			continue
+		}
+		for _, g := range groupsOf(item.Transformer.Transformer) {
 			if name, known := usual[g.folded()]; known && !enrolled[g] {
-				c.fault(schema.TableTransformers, t.ID, "%v is enrolled as %q; use that spelling", g, name)
+				c.fault(schema.TableTransformers, item.Transformer.ID, "%v is enrolled as %q; use that spelling", g, name)
 			}
 		}
 	}
-	return c.refusal()
 }
 
 // group is a name that several transformers share, and the column that holds it.

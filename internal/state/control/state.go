@@ -54,7 +54,7 @@ type State struct {
 	// retained is what the shards are to keep of the record.
 	retained shard.Retain `wire:"40"`
 	desired  desired      `wire:"10"`
-	staged   []staging    `wire:"11"`
+	imports  imports      `wire:"11"`
 
 	requests  table[request, *request]         `wire:"12"`
 	actions   []action                         `wire:"13"`

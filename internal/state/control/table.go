@@ -1,5 +1,7 @@
 package control
 
+import "slices"
+
 // row is a pointer to a value that has an id.
 type row[T any] interface {
 	*T
@@ -21,12 +23,8 @@ func (t *table[T, P]) get(id string) *T {
 	return nil
 }
 
-// reserve makes room for n rows in an empty table, which spares a first import from regrowing it.
-func (t *table[T, P]) reserve(n int) {
-	if len(t.rows) == 0 {
-		t.rows, t.index = make([]T, 0, n), make(map[string]int32, n)
-	}
-}
+// reserve makes room for n more rows, so that a large import moves the table once at most.
+func (t *table[T, P]) reserve(n int) { t.rows = slices.Grow(t.rows, n) }
 
 // put adds r, or replaces the row that has its id.
 func (t *table[T, P]) put(r T) {
@@ -35,7 +33,9 @@ func (t *table[T, P]) put(r T) {
 		*old = r
 		return
 	}
-	t.reserve(cap(t.rows))
+	if t.index == nil {
+		t.index = map[string]int32{}
+	}
 	t.index[id] = int32(len(t.rows))
 	t.rows = append(t.rows, r)
 }

@@ -29,7 +29,7 @@ func (w *Sweep) apply(s *State, c *Command) (Outcome, error) {
 	// Going by the earlier of two sweeps, one wild reading erases nothing.
 	now := min(before, s.Passed())
 	s.desired.sweep(now)
-	s.staged = slices.DeleteFunc(s.staged, func(g staging) bool { return now.Sub(g.began) > day })
+	s.imports.sweep(now)
 	s.shortening.advance(c.At, now)
 	s.expire(now)
 	for i := len(s.requests.rows) - 1; i >= 0; i-- {

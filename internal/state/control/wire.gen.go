@@ -16,6 +16,7 @@ func WireMessages() []wire.Message {
 		new(Call),
 		new(Command),
 		new(Confirm),
+		new(ContinueImport),
 		new(Decide),
 		new(Delivered),
 		new(Derate),
@@ -24,6 +25,7 @@ func WireMessages() []wire.Message {
 		new(FreeHome),
 		new(Import),
 		new(InviteNode),
+		new(Item),
 		new(Limits),
 		new(Listing),
 		new(MoveHome),
@@ -47,6 +49,7 @@ func WireMessages() []wire.Message {
 		new(SetSettings),
 		new(SetWeather),
 		new(Shortfall),
+		new(Slice),
 		new(Stage),
 		new(StartClock),
 		new(State),
@@ -56,6 +59,7 @@ func WireMessages() []wire.Message {
 		new(Unenrol),
 		new(YieldWanted),
 		new(Yielded),
+		new(acceptedImport),
 		new(action),
 		new(alarm),
 		new(askedAction),
@@ -70,6 +74,7 @@ func WireMessages() []wire.Message {
 		new(homeHistory),
 		new(homeRow),
 		new(homeSources),
+		new(imports),
 		new(lane),
 		new(mark),
 		new(node),
@@ -78,6 +83,7 @@ func WireMessages() []wire.Message {
 		new(revision),
 		new(shortening),
 		new(staging),
+		new(subject),
 		new(subjectIndex),
 		new(transformerRow),
 		new(webhook),
@@ -210,6 +216,10 @@ func WriteWireChange(w *wire.Writer, v Change) {
 		w.End(at)
 	case *Reenrol:
 		at := w.Begin(51)
+		v.WriteWire(w)
+		w.End(at)
+	case *ContinueImport:
+		at := w.Begin(60)
 		v.WriteWire(w)
 		w.End(at)
 	case *Posted:
@@ -356,6 +366,10 @@ func ReadWireChange(r *wire.Reader, v *Change) {
 			r.Member(m)
 		case 51:
 			m := new(Reenrol)
+			*v = m
+			r.Member(m)
+		case 60:
+			m := new(ContinueImport)
 			*v = m
 			r.Member(m)
 		case 70:
@@ -601,6 +615,36 @@ func (m *Confirm) ClearWire() {
 }
 
 // WriteWire is for package wire.
+func (m *ContinueImport) WriteWire(w *wire.Writer) {
+	if m.Import != 0 {
+		w.Uint(1, uint64(m.Import))
+	}
+	if m.Slice != 0 {
+		w.Int(2, int64(m.Slice))
+	}
+}
+
+// ReadWire is for package wire.
+func (m *ContinueImport) ReadWire(r *wire.Reader) {
+	for r.More() {
+		switch r.Field() {
+		case 1:
+			wire.ReadUint(r, &m.Import)
+		case 2:
+			wire.ReadInt(r, &m.Slice)
+		default:
+			r.Skip()
+		}
+	}
+}
+
+// ClearWire is for package wire.
+func (m *ContinueImport) ClearWire() {
+	wire.Zero(&m.Import)
+	wire.Zero(&m.Slice)
+}
+
+// WriteWire is for package wire.
 func (m *Decide) WriteWire(w *wire.Writer) {
 	if m.Event != 0 {
 		w.Uint(1, uint64(m.Event))
@@ -819,6 +863,9 @@ func (m *Directory) FinishWire(r *wire.Reader) {
 	if !r.Failed() {
 		m.devices.afterDecode()
 	}
+	if !r.Failed() {
+		m.afterDecode()
+	}
 }
 
 // WriteWire is for package wire.
@@ -891,7 +938,7 @@ func (m *FreeHome) ClearWire() {
 func (m *Import) WriteWire(w *wire.Writer) {
 	{
 		at := w.Enter(1)
-		m.Fleet.WriteWire(w)
+		m.Rows.WriteWire(w)
 		w.Leave(1, at)
 	}
 	if m.Staging != "" {
@@ -908,6 +955,14 @@ func (m *Import) WriteWire(w *wire.Writer) {
 		m.Listed.WriteWire(w)
 		w.Leave(5, at)
 	}
+	if m.Basis != 0 {
+		w.Uint(6, uint64(m.Basis))
+	}
+	{
+		at := w.Enter(7)
+		m.Tally.WriteWire(w)
+		w.Leave(7, at)
+	}
 }
 
 // ReadWire is for package wire.
@@ -916,7 +971,7 @@ func (m *Import) ReadWire(r *wire.Reader) {
 		switch r.Field() {
 		case 1:
 			end := r.Enter()
-			m.Fleet.ReadWire(r)
+			m.Rows.ReadWire(r)
 			r.Leave(end)
 		case 2:
 			wire.ReadString(r, &m.Staging)
@@ -928,6 +983,12 @@ func (m *Import) ReadWire(r *wire.Reader) {
 			end := r.Enter()
 			m.Listed.ReadWire(r)
 			r.Leave(end)
+		case 6:
+			wire.ReadUint(r, &m.Basis)
+		case 7:
+			end := r.Enter()
+			m.Tally.ReadWire(r)
+			r.Leave(end)
 		default:
 			r.Skip()
 		}
@@ -936,11 +997,13 @@ func (m *Import) ReadWire(r *wire.Reader) {
 
 // ClearWire is for package wire.
 func (m *Import) ClearWire() {
-	m.Fleet.ClearWire()
+	m.Rows.ClearWire()
 	wire.Zero(&m.Staging)
 	wire.Zero(&m.Parts)
 	wire.Zero(&m.Digest)
 	m.Listed.ClearWire()
+	wire.Zero(&m.Basis)
+	m.Tally.ClearWire()
 }
 
 // WriteWire is for package wire.
@@ -971,6 +1034,73 @@ func (m *InviteNode) ReadWire(r *wire.Reader) {
 func (m *InviteNode) ClearWire() {
 	wire.Zero(&m.Name)
 	wire.Zero(&m.Gateway)
+}
+
+// WriteWire is for package wire.
+func (m *Item) WriteWire(w *wire.Writer) {
+	if m.Transformer != nil {
+		at := w.Begin(1)
+		m.Transformer.WriteWire(w)
+		w.End(at)
+	}
+	if m.Shard != 0 {
+		w.Uint(2, uint64(m.Shard))
+	}
+	if m.HomeID != "" {
+		w.String(3, string(m.HomeID))
+	}
+	if m.Home != nil {
+		at := w.Begin(4)
+		m.Home.WriteWire(w)
+		w.End(at)
+	}
+	if len(m.Devices) > 0 {
+		for i := range m.Devices {
+			at := w.Begin(5)
+			m.Devices[i].WriteWire(w)
+			w.End(at)
+			w.Break()
+		}
+	}
+}
+
+// ReadWire is for package wire.
+func (m *Item) ReadWire(r *wire.Reader) {
+	for r.More() {
+		switch r.Field() {
+		case 1:
+			wire.New(&m.Transformer)
+			end := r.Enter()
+			m.Transformer.ReadWire(r)
+			r.Leave(end)
+		case 2:
+			wire.ReadUint(r, &m.Shard)
+		case 3:
+			wire.ReadString(r, &m.HomeID)
+		case 4:
+			wire.New(&m.Home)
+			end := r.Enter()
+			m.Home.ReadWire(r)
+			r.Leave(end)
+		case 5:
+			next := wire.Next(r, &m.Devices)
+			wire.New(next)
+			end := r.Enter()
+			(*next).ReadWire(r)
+			r.Leave(end)
+		default:
+			r.Skip()
+		}
+	}
+}
+
+// ClearWire is for package wire.
+func (m *Item) ClearWire() {
+	wire.Zero(&m.Transformer)
+	wire.Zero(&m.Shard)
+	wire.Zero(&m.HomeID)
+	wire.Zero(&m.Home)
+	wire.Zero(&m.Devices)
 }
 
 // WriteWire is for package wire.
@@ -1778,6 +1908,38 @@ func (m *Shortfall) ClearWire() {
 }
 
 // WriteWire is for package wire.
+func (m *Slice) WriteWire(w *wire.Writer) {
+	if len((*m)) > 0 {
+		for i := range *m {
+			at := w.Begin(1)
+			(*m)[i].WriteWire(w)
+			w.End(at)
+			w.Break()
+		}
+	}
+}
+
+// ReadWire is for package wire.
+func (m *Slice) ReadWire(r *wire.Reader) {
+	for r.More() {
+		switch r.Field() {
+		case 1:
+			next := wire.Next(r, m)
+			end := r.Enter()
+			next.ReadWire(r)
+			r.Leave(end)
+		default:
+			r.Skip()
+		}
+	}
+}
+
+// ClearWire is for package wire.
+func (m *Slice) ClearWire() {
+	wire.Zero(m)
+}
+
+// WriteWire is for package wire.
 func (m *Stage) WriteWire(w *wire.Writer) {
 	if m.Staging != "" {
 		w.String(1, string(m.Staging))
@@ -1785,10 +1947,13 @@ func (m *Stage) WriteWire(w *wire.Writer) {
 	if m.Part != 0 {
 		w.Int(2, int64(m.Part))
 	}
-	{
+	if len(m.Slice) > 0 {
 		at := w.Enter(3)
-		m.Fleet.WriteWire(w)
+		m.Slice.WriteWire(w)
 		w.Leave(3, at)
+	}
+	if m.Abandon {
+		w.Bool(4, bool(m.Abandon))
 	}
 }
 
@@ -1802,8 +1967,10 @@ func (m *Stage) ReadWire(r *wire.Reader) {
 			wire.ReadInt(r, &m.Part)
 		case 3:
 			end := r.Enter()
-			m.Fleet.ReadWire(r)
+			m.Slice.ReadWire(r)
 			r.Leave(end)
+		case 4:
+			wire.ReadBool(r, &m.Abandon)
 		default:
 			r.Skip()
 		}
@@ -1814,7 +1981,8 @@ func (m *Stage) ReadWire(r *wire.Reader) {
 func (m *Stage) ClearWire() {
 	wire.Zero(&m.Staging)
 	wire.Zero(&m.Part)
-	m.Fleet.ClearWire()
+	m.Slice.ClearWire()
+	wire.Zero(&m.Abandon)
 }
 
 // WriteWire is for package wire.
@@ -1884,13 +2052,10 @@ func (m *State) WriteWire(w *wire.Writer) {
 		m.desired.WriteWire(w)
 		w.Leave(10, at)
 	}
-	if len(m.staged) > 0 {
-		for i := range m.staged {
-			at := w.Begin(11)
-			m.staged[i].WriteWire(w)
-			w.End(at)
-			w.Break()
-		}
+	{
+		at := w.Enter(11)
+		m.imports.WriteWire(w)
+		w.Leave(11, at)
 	}
 	if len(m.requests.rows) > 0 {
 		for i := range m.requests.rows {
@@ -2021,9 +2186,8 @@ func (m *State) ReadWire(r *wire.Reader) {
 			m.desired.ReadWire(r)
 			r.Leave(end)
 		case 11:
-			next := wire.Next(r, &m.staged)
 			end := r.Enter()
-			next.ReadWire(r)
+			m.imports.ReadWire(r)
 			r.Leave(end)
 		case 12:
 			next := wire.Next(r, &m.requests.rows)
@@ -2103,7 +2267,7 @@ func (m *State) ClearWire() {
 	wire.Zero(&m.events)
 	wire.Zero(&m.lastEvent)
 	m.desired.ClearWire()
-	wire.Zero(&m.staged)
+	m.imports.ClearWire()
 	wire.Zero(&m.requests)
 	wire.Zero(&m.actions)
 	wire.Zero(&m.operators)
@@ -2186,12 +2350,28 @@ func (m *Tally) WriteWire(w *wire.Writer) {
 		}
 		w.End(at)
 	}
+	if !wire.IsZero(&m.Removed) {
+		at := w.Begin(3)
+		for i := range m.Removed {
+			w.PutInt(int64(m.Removed[i]))
+		}
+		w.End(at)
+	}
+	if !wire.IsZero(&m.Skipped) {
+		at := w.Begin(4)
+		for i := range m.Skipped {
+			w.PutInt(int64(m.Skipped[i]))
+		}
+		w.End(at)
+	}
 }
 
 // ReadWire is for package wire.
 func (m *Tally) ReadWire(r *wire.Reader) {
 	var used1 int
 	var used2 int
+	var used3 int
+	var used4 int
 	for r.More() {
 		switch r.Field() {
 		case 1:
@@ -2201,6 +2381,16 @@ func (m *Tally) ReadWire(r *wire.Reader) {
 			}
 		case 2:
 			rows := wire.Fill(r, m.Changed[:], &used2, r.Packed(wire.Varint))
+			for i := range rows {
+				wire.ReadInt(r, &rows[i])
+			}
+		case 3:
+			rows := wire.Fill(r, m.Removed[:], &used3, r.Packed(wire.Varint))
+			for i := range rows {
+				wire.ReadInt(r, &rows[i])
+			}
+		case 4:
+			rows := wire.Fill(r, m.Skipped[:], &used4, r.Packed(wire.Varint))
 			for i := range rows {
 				wire.ReadInt(r, &rows[i])
 			}
@@ -2214,6 +2404,8 @@ func (m *Tally) ReadWire(r *wire.Reader) {
 func (m *Tally) ClearWire() {
 	wire.Zero(&m.Added)
 	wire.Zero(&m.Changed)
+	wire.Zero(&m.Removed)
+	wire.Zero(&m.Skipped)
 }
 
 // WriteWire is for package wire.
@@ -2364,6 +2556,76 @@ func (m *Yielded) ReadWire(r *wire.Reader) {
 func (m *Yielded) ClearWire() {
 	m.YieldWanted.ClearWire()
 	m.Offer.ClearWire()
+}
+
+// WriteWire is for package wire.
+func (m *acceptedImport) WriteWire(w *wire.Writer) {
+	{
+		at := w.Enter(1)
+		m.staging.WriteWire(w)
+		w.Leave(1, at)
+	}
+	if m.next != 0 {
+		w.Int(2, int64(m.next))
+	}
+	if m.index != 0 {
+		w.Uint(3, uint64(m.index))
+	}
+	if m.by != "" {
+		w.String(4, string(m.by))
+	}
+	if m.requestID != "" {
+		w.String(5, string(m.requestID))
+	}
+	if len(m.versions) > 0 {
+		at := w.Begin(6)
+		for i := range m.versions {
+			w.PutUint(uint64(m.versions[i]))
+		}
+		w.End(at)
+	}
+}
+
+// ReadWire is for package wire.
+func (m *acceptedImport) ReadWire(r *wire.Reader) {
+	for r.More() {
+		switch r.Field() {
+		case 1:
+			end := r.Enter()
+			m.staging.ReadWire(r)
+			r.Leave(end)
+		case 2:
+			wire.ReadInt(r, &m.next)
+		case 3:
+			wire.ReadUint(r, &m.index)
+		case 4:
+			wire.ReadString(r, &m.by)
+		case 5:
+			wire.ReadString(r, &m.requestID)
+		case 6:
+			rows := wire.Extend(&m.versions, r.Packed(wire.Varint))
+			for i := range rows {
+				wire.ReadUint(r, &rows[i])
+			}
+		default:
+			r.Skip()
+		}
+	}
+}
+
+// ClearWire is for package wire.
+func (m *acceptedImport) ClearWire() {
+	m.staging.ClearWire()
+	wire.Zero(&m.next)
+	wire.Zero(&m.index)
+	wire.Zero(&m.by)
+	wire.Zero(&m.requestID)
+	wire.Zero(&m.versions)
+}
+
+// FinishWire is for package wire.
+func (m *acceptedImport) FinishWire(r *wire.Reader) {
+	m.staging.FinishWire(r)
 }
 
 // WriteWire is for package wire.
@@ -3078,6 +3340,12 @@ func (m *homeRow) WriteWire(w *wire.Writer) {
 	if m.listed != 0 {
 		w.Uint(6, uint64(m.listed))
 	}
+	if m.removed {
+		w.Bool(7, bool(m.removed))
+	}
+	if m.removedByImport {
+		w.Bool(8, bool(m.removedByImport))
+	}
 }
 
 // ReadWire is for package wire.
@@ -3104,6 +3372,10 @@ func (m *homeRow) ReadWire(r *wire.Reader) {
 			wire.ReadUint(r, &m.changed)
 		case 6:
 			wire.ReadUint(r, &m.listed)
+		case 7:
+			wire.ReadBool(r, &m.removed)
+		case 8:
+			wire.ReadBool(r, &m.removedByImport)
 		default:
 			r.Skip()
 		}
@@ -3118,6 +3390,8 @@ func (m *homeRow) ClearWire() {
 	wire.Zero(&m.apart)
 	wire.Zero(&m.changed)
 	wire.Zero(&m.listed)
+	wire.Zero(&m.removed)
+	wire.Zero(&m.removedByImport)
 }
 
 // WriteWire is for package wire.
@@ -3186,6 +3460,58 @@ func (m *homeSources) ClearWire() {
 	wire.Zero(&m.medical)
 	wire.Zero(&m.optOuts)
 	wire.Zero(&m.ended)
+}
+
+// WriteWire is for package wire.
+func (m *imports) WriteWire(w *wire.Writer) {
+	if len(m.staged) > 0 {
+		for i := range m.staged {
+			at := w.Begin(1)
+			m.staged[i].WriteWire(w)
+			w.End(at)
+			w.Break()
+		}
+	}
+	if m.accepted != nil {
+		at := w.Begin(2)
+		m.accepted.WriteWire(w)
+		w.End(at)
+	}
+	if m.basis != 0 {
+		w.Uint(3, uint64(m.basis))
+	}
+}
+
+// ReadWire is for package wire.
+func (m *imports) ReadWire(r *wire.Reader) {
+	for r.More() {
+		switch r.Field() {
+		case 1:
+			next := wire.Next(r, &m.staged)
+			wire.New(next)
+			end := r.Enter()
+			(*next).ReadWire(r)
+			r.Leave(end)
+			(*next).FinishWire(r)
+		case 2:
+			wire.New(&m.accepted)
+			end := r.Enter()
+			m.accepted.ReadWire(r)
+			r.Leave(end)
+			m.accepted.FinishWire(r)
+		case 3:
+			wire.ReadUint(r, &m.basis)
+		default:
+			r.Skip()
+		}
+	}
+}
+
+// ClearWire is for package wire.
+func (m *imports) ClearWire() {
+	wire.Zero(&m.staged)
+	wire.Zero(&m.accepted)
+	wire.Zero(&m.basis)
 }
 
 // WriteWire is for package wire.
@@ -3373,6 +3699,13 @@ func (m *request) WriteWire(w *wire.Writer) {
 		m.outcome.WriteWire(w)
 		w.Leave(4, at)
 	}
+	if len(m.slices) > 0 {
+		at := w.Begin(5)
+		for i := range m.slices {
+			w.PutUint(uint64(m.slices[i]))
+		}
+		w.End(at)
+	}
 }
 
 // ReadWire is for package wire.
@@ -3389,6 +3722,11 @@ func (m *request) ReadWire(r *wire.Reader) {
 			end := r.Enter()
 			m.outcome.ReadWire(r)
 			r.Leave(end)
+		case 5:
+			rows := wire.Extend(&m.slices, r.Packed(wire.Varint))
+			for i := range rows {
+				wire.ReadUint(r, &rows[i])
+			}
 		default:
 			r.Skip()
 		}
@@ -3401,6 +3739,7 @@ func (m *request) ClearWire() {
 	wire.Zero(&m.fingerprint)
 	wire.Zero(&m.at)
 	m.outcome.ClearWire()
+	wire.Zero(&m.slices)
 }
 
 // WriteWire is for package wire.
@@ -3511,12 +3850,17 @@ func (m *staging) WriteWire(w *wire.Writer) {
 	if m.began != 0 {
 		w.Int(2, int64(m.began))
 	}
-	if m.parts != 0 {
-		w.Int(3, int64(m.parts))
+	if len(m.slices) > 0 {
+		for i := range m.slices {
+			at := w.Begin(3)
+			m.slices[i].WriteWire(w)
+			w.End(at)
+			w.Break()
+		}
 	}
 	{
 		at := w.Enter(4)
-		m.fleet.WriteWire(w)
+		m.overtaken.WriteWire(w)
 		w.Leave(4, at)
 	}
 }
@@ -3530,10 +3874,13 @@ func (m *staging) ReadWire(r *wire.Reader) {
 		case 2:
 			wire.ReadInt(r, &m.began)
 		case 3:
-			wire.ReadInt(r, &m.parts)
+			next := wire.Next(r, &m.slices)
+			end := r.Enter()
+			next.ReadWire(r)
+			r.Leave(end)
 		case 4:
 			end := r.Enter()
-			m.fleet.ReadWire(r)
+			m.overtaken.ReadWire(r)
 			r.Leave(end)
 		default:
 			r.Skip()
@@ -3545,8 +3892,45 @@ func (m *staging) ReadWire(r *wire.Reader) {
 func (m *staging) ClearWire() {
 	wire.Zero(&m.id)
 	wire.Zero(&m.began)
-	wire.Zero(&m.parts)
-	m.fleet.ClearWire()
+	wire.Zero(&m.slices)
+	m.overtaken.ClearWire()
+}
+
+// FinishWire is for package wire.
+func (m *staging) FinishWire(r *wire.Reader) {
+	if !r.Failed() {
+		m.afterDecode()
+	}
+}
+
+// WriteWire is for package wire.
+func (m *subject) WriteWire(w *wire.Writer) {
+	if m.kind != "" {
+		w.String(1, string(m.kind))
+	}
+	if m.id != "" {
+		w.String(2, string(m.id))
+	}
+}
+
+// ReadWire is for package wire.
+func (m *subject) ReadWire(r *wire.Reader) {
+	for r.More() {
+		switch r.Field() {
+		case 1:
+			wire.ReadString(r, &m.kind)
+		case 2:
+			wire.ReadString(r, &m.id)
+		default:
+			r.Skip()
+		}
+	}
+}
+
+// ClearWire is for package wire.
+func (m *subject) ClearWire() {
+	wire.Zero(&m.kind)
+	wire.Zero(&m.id)
 }
 
 // WriteWire is for package wire.
@@ -3604,6 +3988,9 @@ func (m *transformerRow) WriteWire(w *wire.Writer) {
 	if m.listed != 0 {
 		w.Uint(7, uint64(m.listed))
 	}
+	if m.powerFactor != 0 {
+		w.Float64(8, float64(m.powerFactor))
+	}
 }
 
 // ReadWire is for package wire.
@@ -3626,6 +4013,8 @@ func (m *transformerRow) ReadWire(r *wire.Reader) {
 			wire.ReadUint(r, &m.changed)
 		case 7:
 			wire.ReadUint(r, &m.listed)
+		case 8:
+			wire.ReadFloat64(r, &m.powerFactor)
 		default:
 			r.Skip()
 		}
@@ -3641,6 +4030,7 @@ func (m *transformerRow) ClearWire() {
 	wire.Zero(&m.deratedTo)
 	wire.Zero(&m.changed)
 	wire.Zero(&m.listed)
+	wire.Zero(&m.powerFactor)
 }
 
 // WriteWire is for package wire.

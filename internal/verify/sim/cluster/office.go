@@ -107,7 +107,7 @@ func (o *office) finished() bool { return o.open == 0 }
 func (o *office) load() {
 	all := o.world.TransformersIn(nil)
 	o.insist("the fleet", func(ctx context.Context, b *backend.Backend) error {
-		_, err := b.ImportFleet(ctx, operatorName, o.world.Fleet(all), false)
+		_, err := b.ImportFleet(ctx, operatorName, o.world.Fleet(all).Rows(), schema.ImportOptions{Confirm: true})
 		return err
 	})
 	o.insist("the weather", func(ctx context.Context, b *backend.Backend) error {

@@ -92,7 +92,7 @@ func (s *shift) importRows(why string) {
 	rows.Transformers, rows.Homes = slices.Clone(rows.Transformers), slices.Clone(rows.Homes)
 	_, latest := s.about("import")
 	s.ask(id, func(ctx context.Context, b *backend.Backend) error {
-		_, err := b.ImportFleet(ctx, operatorName, rows, false)
+		_, err := b.ImportFleet(ctx, operatorName, rows.Rows(), schema.ImportOptions{Confirm: true})
 		return err
 	}, latest, func() {
 		for _, home := range rows.Homes {

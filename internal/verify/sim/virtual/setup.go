@@ -10,6 +10,7 @@ import (
 	"northmere.example/rebound/internal/state/control"
 	"northmere.example/rebound/internal/verify/sim/operator"
 	"northmere.example/rebound/internal/verify/sim/world"
+	"northmere.example/rebound/schema"
 )
 
 const (
@@ -67,7 +68,7 @@ func (p *product) load(ctx context.Context) error {
 		return err
 	}
 	all := p.world.TransformersIn(nil)
-	if _, err := p.backend.ImportFleet(ctx, operator.Name, p.world.Fleet(all), false); err != nil {
+	if _, err := p.backend.ImportFleet(ctx, operator.Name, p.world.Fleet(all).Rows(), schema.ImportOptions{Confirm: true}); err != nil {
 		return err
 	}
 	if err := p.backend.SetWeather(ctx, operator.Name, p.world.Forecast()); err != nil {

@@ -1,0 +1,59 @@
+package fleetcsv
+
+import (
+	"regexp"
+	"strings"
+
+	"golang.org/x/text/transform"
+)
+
+// lineFeeds turns a carriage return that ends a line by itself into a line feed. encoding/csv knows only LF and CRLF.
+type lineFeeds struct{ afterReturn bool }
+
+func (l *lineFeeds) Reset() { *l = lineFeeds{} }
+
+func (l *lineFeeds) Transform(to, from []byte, _ bool) (written, read int, err error) {
+	for ; read < len(from); read++ {
+		if written == len(to) {
+			return written, read, transform.ErrShortDst
+		}
+		c := from[read]
+		if c != '\n' || !l.afterReturn {
+			if to[written] = c; c == '\r' {
+				to[written] = '\n'
+			}
+			written++
+		}
+		l.afterReturn = c == '\r'
+	}
+	return written, read, nil
+}
+
+// summaryLabel is what reports write in a row that sums others up.
+var summaryLabel = regexp.MustCompile(`(?i)^((grand |sub-? ?|daily |monthly )?(totals?|sum|summary|average)|(row|record) count|end of (report|file)|\(?\d+ (rows?|records?))([ :)].*)?$`)
+
+// summary returns the label of a row that sums up others, or "". It stands for the time of a reading,
+// or else comes first in a row that is not complete.
+func (r *row) summary(width int) string {
+	if when := r.text(r.timeColumn); when != "" && when[0] > '9' && summaryLabel.MatchString(when) {
+		return when
+	}
+	first, filled := "", 0
+	for _, cell := range r.cells {
+		if cell = strings.TrimSpace(cell); cell != "" {
+			if filled++; filled == 1 {
+				first = cell
+			}
+		}
+	}
+	// Only the id's cell can tell it from a home whose first cell is a name such as Total Care.
+	if id := r.text(r.key); filled < width && (id == "" || id == first) && mayBeLabel(first) && summaryLabel.MatchString(first) {
+		return first
+	}
+	return ""
+}
+
+// mayBeLabel spares most ids the pattern: a label has a space, or else no digit.
+func mayBeLabel(text string) bool {
+	return strings.ContainsAny(text, " :") || !strings.ContainsAny(text, "0123456789")
+}

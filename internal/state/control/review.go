@@ -1,0 +1,94 @@
+package control
+
+import (
+	"slices"
+
+	"northmere.example/rebound/internal/model/grid"
+	"northmere.example/rebound/schema"
+)
+
+// Review is a server's check of an import before any of it enters the log.
+type Review struct {
+	Result schema.ImportResult
+	Listed Listing
+	// Rows are those that change anything, if they fit one entry. Otherwise there are Slices, with the restrictions first.
+	Rows   grid.Rows
+	Slices []Slice
+}
+
+// ReviewImport checks an import, and finds what needs confirming. It reads the directory only through look, a few milliseconds
+// at a time, so the log goes on meanwhile. Operators' corrections cannot make a sound import unsound, but another import can:
+// the review holds only while ImportBasis is as it was before. It points into the rows.
+func ReviewImport(rows grid.Rows, look func(step func(*Directory))) (*Review, error) {
+	c := comparison{look: look, reviewing: true}
+	items, err := c.compare(rows)
+	if err != nil {
+		return nil, err
+	}
+	if len(items) > 0 && items[0].Transformer != nil {
+		shards, known := copyTransformers(look)
+		if c.checkSpellings(known, items); c.faulty > 0 {
+			return nil, c.refusal()
+		}
+		place(shards, known, items)
+	}
+	c.doubtIDs()
+	look(func(d *Directory) { c.result.NeedsConfirming = c.unconfirmed(d.enrolledHomes(c.changedHomes)) })
+
+	review := &Review{Result: c.result, Listed: ListingOf(rows, look)}
+	if review.Slices = sliceUp(items); len(review.Slices) > 1 {
+		restrictionsFirst(items)
+		review.Slices = sliceUp(items)
+	} else {
+		review.Slices, review.Rows = nil, rowsOf(items)
+	}
+	return review, nil
+}
+
+// enrolledHomes counts them, but stops once some number is no more than a quarter of them.
+func (d *Directory) enrolledHomes(some int) (n int) {
+	for i := 0; i < len(d.transformers.rows) && n < 4*some; i++ {
+		n += int(d.transformers.rows[i].homes)
+	}
+	return n
+}
+
+func copyTransformers(look func(step func(*Directory))) (shards int, known []transformerRow) {
+	for more := true; more; {
+		known = slices.Grow(known, SliceRows)
+		look(func(d *Directory) {
+			rest := d.transformers.rows[len(known):]
+			shards, more, known = d.shards, len(rest) > SliceRows, append(known, rest[:min(len(rest), SliceRows)]...)
+		})
+	}
+	return shards, known
+}
+
+func (c *comparison) doubtIDs() {
+	for table, added := range c.added {
+		for ids := range slices.Chunk(added, SliceRows) {
+			c.look(func(d *Directory) {
+				for _, id := range ids {
+					if original := d.original(table, id); original != "" {
+						c.doubts.add(damagedID, tableNames[table], id, "it would be added as new, but looks like a damaged copy of the enrolled %q", original)
+					}
+				}
+			})
+		}
+	}
+}
+
+func rowsOf(items []Item) (rows grid.Rows) {
+	for _, item := range items {
+		if item.Transformer != nil {
+			rows.Transformers = append(rows.Transformers, *item.Transformer)
+		}
+		if item.Home != nil {
+			rows.Homes = append(rows.Homes, *item.Home)
+		}
+		for _, device := range item.Devices {
+			rows.Devices = append(rows.Devices, *device)
+		}
+	}
+	return rows
+}
