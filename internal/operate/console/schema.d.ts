@@ -1,6 +1,6 @@
 // Generated from the OpenAPI document by: go test ./internal/operate/api -update
 declare namespace API {
-  interface Accepted { dry_run?: boolean; ignored_columns?: string[] | null; readings: number; skipped?: number; unused?: Unused[] | null }
+  interface Accepted { dry_run?: boolean; ignored_columns?: string[] | null; notes?: string[] | null; readings: number; skipped?: number; unused?: Unused[] | null }
   interface Action { changes?: FieldChange[] | null; detail?: string; operator: string; request_id?: string; verb: string }
   interface Alarm { acknowledged_at?: string; acknowledged_by?: string; code: string; feeder?: string; id: string; message: string; severity: 'warning' | 'critical'; since?: string; transformer?: string }
   interface AlarmGroup { alarms: number; feeder?: string; kinds: AlarmKind[] | null; worst: Alarm[] | null }
@@ -19,8 +19,9 @@ declare namespace API {
   interface Derate { limit_kw?: number; pct_of_before?: number; request_id: string }
   interface DeviceCounts { armed: number; current: number; planned: number }
   interface DeviceFigures { battery?: boolean; booked?: boolean; device: string; held?: number; issued?: number; normal?: number; owed?: number; rated: number; strips?: number; usable?: number }
+  interface DeviceRow { capacity_kwh?: number; device_id: string; home_id: string; kind: string; may_export?: boolean; min_rest_s: number; min_run_s: number; rated_kw: number; reserve_kwh?: number; round_trip_pct?: number; status: 'active' | 'removed'; strips_kw: number }
   interface DeviceState { credential_version?: number; held?: number; home: string; id: string; indoor_c?: number; kind: 'heat_pump' | 'resistance' | 'furnace' | 'battery'; last_report?: string; mode: number; plan_unknown?: boolean; plans?: Plan[] | null; power_kw: number; rated_kw: number; setpoint_c?: number; silent?: boolean; stored_kwh?: number }
-  interface Diff { added: number; changed: number; unchanged: number }
+  interface Diff { added: number; changed: number; removed?: number; skipped?: number; unchanged: number }
   interface Entry { action?: Action; at: string; device?: string; events?: number[] | null; figures?: BookingFigures; headroom?: Step[] | null; home?: string; kind: string; note?: Note; plan?: Plan; transformer?: string; version?: number }
   interface Event { admitted_kw: number; admitted_kw_per_home: number; asked_kw: number; call: Call; called_at: string; called_by: string; cancelled?: boolean; changes?: Change[] | null; continued_as?: number; decision: 'pending' | 'admitted' | 'scaled_down' | 'refused'; end: string; expected_kw: number; homes: number; id: number; limits?: Limit[] | null; phase: 'reserving' | 'scheduled' | 'cutting' | 'recovering' | 'ended'; reason?: string; revision: number; shed?: string; shortfall?: Shortfall; unconfirmed?: boolean; unconfirmed_end?: string }
   interface EventStatus { as_of: string; at_risk_kw: number; booked_kw: number; devices: DeviceCounts; event: Event; homes: HomeCounts; missing_shards?: number; moving_kw: number; outstanding?: Outstanding; recovered_by?: string }
@@ -38,7 +39,9 @@ declare namespace API {
   interface Home { corrections?: HomeCorrections; devices: DeviceState[] | null; feeder: string; floor_below_c: number; id: string; medical?: boolean; opt_out_from?: string; opt_out_until?: string; opt_outs?: OptOut[] | null; outstanding?: Outstanding; transformer: string; unenrolled?: boolean; version?: number }
   interface HomeCorrections { imported_transformer?: string; medical?: boolean }
   interface HomeCounts { armed: number; at_floor: number; held: number; overriding: number; planned: number; silent: number }
-  interface ImportResult { changes?: RowChange[] | null; devices: Diff; dry_run?: boolean; homes: Diff; ignored_columns?: string[] | null; overruled?: number; overruled_rows?: RowChange[] | null; transformers: Diff }
+  interface HomeInForce { enrolled: boolean; medical: boolean; transformer_id: string }
+  interface HomeRow { floor_below_c: number; home_id: string; in_force: HomeInForce; medical: boolean; opt_outs?: OptOut[] | null; status: 'active' | 'removed'; transformer_id: string }
+  interface ImportResult { changes?: RowChange[] | null; devices: Diff; dry_run?: boolean; homes: Diff; ignored_columns?: string[] | null; needs_confirming?: NeedsConfirming; notes?: string[] | null; overruled?: number; overruled_rows?: RowChange[] | null; skipped_rows?: RowChange[] | null; transformers: Diff }
   interface Invitation { name: string; token: string }
   interface KindQuality { cost_kw: number; kind: 'meter' | 'history' | 'weather' | 'device'; set_aside: number; suspect: number; trusted: number }
   interface Ledger { as_of: string; devices: DeviceState[] | null; minutes: LedgerMinute[] | null; transformer: Transformer }
@@ -48,6 +51,7 @@ declare namespace API {
   interface Member { address: string; certificate_expires?: string; clock_ahead_s?: number; clock_doubted?: boolean; control?: boolean; disk_hung?: boolean; draining?: boolean; gated?: boolean; name: string; shards: number; transformers: number; up: boolean; url?: string; version?: string; voter: boolean }
   interface MeterReading { end: string; interval_s: number; load_kw: number; transformer: string }
   interface Move { transformer: string }
+  interface NeedsConfirming { reasons: string[] | null; rows?: RowError[] | null }
   interface NewMember { address?: string; gateway?: boolean; name: string }
   interface Note { at: number; kind: number; number: number; plan: number; until?: number }
   interface Offer { duration_min: number; firm_kw: number; firm_kw_per_home: number; limited?: Record<string, number>; limits?: Limit[] | null; load?: LoadPoint[] | null; planned_homes: number; recovered_by?: string }
