@@ -104,7 +104,7 @@ func TestAHomeKeepsItsPlanAndItsStoryAcrossShards(t *testing.T) {
 	for _, e := range u.record(schema.RecordQuery{Home: planned.Home})[schema.EntryAction] {
 		verbs = append(verbs, e.Action.Verb)
 	}
-	if want := []schema.Verb{schema.VerbCall, schema.VerbMove, schema.VerbRelease}; !slices.Equal(verbs, want) {
+	if want := []schema.Verb{schema.VerbImport, schema.VerbImport, schema.VerbCall, schema.VerbMove, schema.VerbRelease}; !slices.Equal(verbs, want) {
 		t.Errorf("the home's record has %v, want %v", verbs, want)
 	}
 

@@ -87,7 +87,7 @@ func TestASlowUploadUndoesNoLaterImport(t *testing.T) {
 
 	body, upload := io.Pipe()
 	parts := multipart.NewWriter(upload)
-	request := must(http.NewRequestWithContext(u.ctx, http.MethodPost, other.URL()+"/v1/imports/fleet", body))(t)
+	request := must(http.NewRequestWithContext(u.ctx, http.MethodPost, other.URL()+"/v1/imports/fleet?confirm=true", body))(t)
 	request.Header = http.Header{"Authorization": {"Bearer " + u.Profile.Token}, "Content-Type": {parts.FormDataContentType()}, "Expect": {"100-continue"}}
 	transport := &http.Transport{TLSClientConfig: must(identity.TrustTLS([]byte(u.Profile.CAPEM), ""))(t), ExpectContinueTimeout: patience}
 	defer transport.CloseIdleConnections()
@@ -192,7 +192,9 @@ func TestAHomesChangesOutlastARestart(t *testing.T) {
 	for _, line := range must(u.admin.Story(u.ctx, schema.RecordQuery{Home: lateHome}))(t).Lines {
 		told = append(told, line.Text)
 	}
-	want := "admin imported data: floor_below_c was 2.5 and is now 1. admin moved the home to another transformer: transformer was f0-t0 and is now f1-t0."
+	want := "admin imported data: enrolled is yes; transformer is f0-t0; floor_below_c is 2.5. " +
+		"admin imported data: for the heat pump, heater is f0-t0-h0-hp; kind is heat_pump; rated_kw is 3. " +
+		"admin imported data: floor_below_c was 2.5 and is now 1. admin moved the home to another transformer: transformer was f0-t0 and is now f1-t0."
 	if got := strings.Join(told, " "); got != want {
 		t.Errorf("the story is %q", got)
 	}

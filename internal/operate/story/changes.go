@@ -15,7 +15,10 @@ func (t Teller) describeChanges(entry schema.Entry) string {
 	parts := make([]string, len(entry.Action.Changes))
 	for i, change := range entry.Action.Changes {
 		field, overruled := strings.CutPrefix(change.Field, "imported_")
-		parts[i] = fmt.Sprintf("%s was %s and is now %s", field, cmp.Or(change.Old, "none"), cmp.Or(change.New, "none"))
+		parts[i] = fmt.Sprintf("%s was %s and is now %s", field, change.Old, cmp.Or(change.New, "none"))
+		if change.Old == "" {
+			parts[i] = field + " is " + change.New
+		}
 		if field == "opt_outs" {
 			before, after := strings.Fields(change.Old), strings.Fields(change.New)
 			parts[i] = strings.Join(slices.Concat(t.optOuts("no longer opted out", before, after), t.optOuts("opted out", after, before)), "; ")

@@ -59,9 +59,9 @@ func (c *comparison) unconfirmed(enrolled int) *schema.NeedsConfirming {
 const (
 	// Pad-mounted units end at 2,500 kVA, and the smallest on a pole is 5,000 VA.
 	largestNameplate protocol.Watts = 4_000_000
-	// mostOverNameplate is above any winter rating, and leastOfNameplate below any summer one.
+	// mostOverNameplate is above any winter rating, and leastOfNameplate below any derating.
 	mostOverNameplate = 2
-	leastOfNameplate  = 0.25
+	leastOfNameplate  = 0.05
 	// deepestFloor is far less than any indoor temperature, which is what a deeper one usually is.
 	deepestFloor    protocol.CentiC    = 800
 	largestStrips   protocol.Watts     = 40_000
