@@ -26,55 +26,6 @@ const (
 
 var meterPatience = Patience{SetAsideAfter: 20, Probation: 30}
 
-// Site is what bounds a transformer's load, in watts.
-type Site struct {
-	Rating float32
-	// Devices is the most that its enrolled devices can draw.
-	Devices           float32
-	Homes, OtherHomes int32
-}
-
-// Ceiling returns a load that no true reading passes, even when every home restarts after a power cut.
-func (s Site) Ceiling() float32 {
-	const perHome, perOtherHome = 4000, 15_000 // one that is not enrolled may have electric heat
-	return s.Devices + max(2.5*s.Rating, perHome*float32(s.Homes)+perOtherHome*float32(s.OtherHomes))
-}
-
-// Draw is what a transformer's enrolled devices drew, in watts. The first three agree if every device was heard.
-type Draw struct {
-	Least, Likely, Most float32
-	// Heaters sums the changes in their power that were reported promptly. Only its differences mean anything, but they are sharper than Likely's.
-	Heaters float32
-	// Batteries is their part of Likely.
-	Batteries float32
-	// Heard is the share of the devices that were reporting.
-	Heard float32
-}
-
-// Blend moves a mean draw toward another, by a share of the way.
-func (d *Draw) Blend(to *Draw, share float32) {
-	move := func(from, to float32) float32 { return from + share*(to-from) }
-	*d = Draw{
-		move(d.Least, to.Least), move(d.Likely, to.Likely), move(d.Most, to.Most),
-		move(d.Heaters, to.Heaters), move(d.Batteries, to.Batteries), move(d.Heard, to.Heard),
-	}
-}
-
-// Reading is a meter's mean load over some minutes, and all that is known to check it by. Loads are in watts.
-type Reading struct {
-	Until   protocol.Minute
-	Minutes float32
-	Load    float32
-	Devices Draw
-	// Usual is the load besides the devices' that is usual then, and Spread its standard deviation.
-	// OwnPast says that they come from this meter's past, and are not a guess.
-	Usual, Spread float32
-	OwnPast       bool
-	// Enrolled is how much of Usual may be devices that have been enrolled since, or had no history.
-	Enrolled float32
-	Rating   float32
-}
-
 // Use is what may be done with a reading.
 type Use uint8
 
@@ -108,6 +59,8 @@ type Meter struct {
 
 	// unrest is the mean of the square of excess, in spreads, over the last half hour.
 	unrest float32 `wire:"13"`
+	// astray is for how many minutes it has seemed not to follow its devices.
+	astray float32 `wire:"16"`
 
 	darkAt protocol.Minute `wire:"9"`
 	// last is the reading before, and rises how many in a row were above theirs.
@@ -238,23 +191,6 @@ func (m *Meter) frozen(r *Reading) bool {
 	return p.readings >= 2 && p.minutes >= 10 && p.most-p.least > max(r.Rating/25, 2000) || p.readings >= 5 && p.minutes >= 50
 }
 
-// surprise returns the watts by which a reading is outside what the devices and the past allow for, and their spread.
-func (r *Reading) surprise() (watts, spread float32) {
-	const deviceError = 0.04 // of their draw, from late reports and rough counters
-	spread = max(sqrt(r.Spread*r.Spread+deviceError*deviceError*r.Devices.Likely*r.Devices.Likely), r.Rating/50)
-	// Silent devices are seldom all on or all off, unless most are silent.
-	d, reach := r.Devices, min(2*(1-r.Devices.Heard), 1)
-	least, most := r.Load-d.Likely-reach*(d.Most-d.Likely), r.Load-d.Likely+reach*(d.Likely-d.Least)
-	switch {
-	case least > r.Usual:
-		return least - r.Usual, spread
-	case r.OwnPast:
-		return min(most-(r.Usual-r.Enrolled), 0), spread
-	}
-	// A guess allows for any load, but not for export.
-	return min(most, 0), r.Rating / 50
-}
-
 // followLevel notes when the level becomes odd and ordinary again. It returns a finding if a leap has come straight back.
 func (m *Meter) followLevel(now protocol.Minute, r *Reading) (spike Finding) {
 	surprise, spread := r.surprise()
@@ -264,7 +200,7 @@ func (m *Meter) followLevel(now protocol.Minute, r *Reading) (spike Finding) {
 	if m.Odd() && m.sudden && surprise*m.excess > 0 && abs(surprise) > far/2 {
 		leapt = false // a wrong scale makes every large switch look like a leap
 	}
-	if leapt && m.Odd() && m.sudden && r.Until-m.oddSince <= spikeMinutes && abs(surprise) < far && m.excess > max(0.75*r.Rating, mostOfOneHome) && !m.pickingUp(now) {
+	if leapt && m.Odd() && m.sudden && r.Until-m.oddSince <= spikeMinutes && abs(surprise) < far && m.excess > max(r.Rating, mostOfOneHome) && !m.pickingUp(now) {
 		spike = Finding{MeterSpike, kW(m.load), kW(r.Load)}
 	}
 	steady := m.unrest < leastUnrest // under passing clouds, a leap down is no news
@@ -291,89 +227,6 @@ func (m *Meter) followLevel(now protocol.Minute, r *Reading) (spike Finding) {
 
 func (m *Meter) pickingUp(now protocol.Minute) bool {
 	return m.darkAt != 0 && now-m.darkAt < pickupMinutes
-}
-
-func (m *Meter) judge(now protocol.Minute, r *Reading, spike Finding) {
-	f := m.explainLevel(r)
-	if f.Reason == Sound {
-		f = m.explainGain(r)
-	}
-	value, doubt := m.recent.estimate()
-	switch unproven := m.Odd() && !m.cleared; {
-	case f.Reason != Sound:
-		m.Judge(now, f, meterPatience)
-	case spike.Reason != Sound:
-		m.Suspect(now, spike)
-	case m.Faulty() && (unproven || m.Finding.Reason == MeterUnrelated && value < 0.5 && doubt < 0.5):
-		m.foundAt = now // it has yet to behave
-	case m.Finding.Reason == MeterSpike && now-m.foundAt < 2*spikeMinutes: // another may follow
-	case unproven && m.unusual(now, r):
-		m.Suspect(now, Finding{MeterUnusual, kW(m.load), kW(m.load - m.excess)})
-	case m.Finding.Reason == MeterSilent && now-r.Until <= protocol.Minute(r.Minutes)+LateMinutes:
-		m.Source = Source{}
-	default:
-		m.Judge(now, Finding{}, meterPatience)
-	}
-}
-
-// unusual reports whether an odd level has lasted, and is beyond what appliances do. The sun does not set in with a leap and stay.
-func (m *Meter) unusual(now protocol.Minute, r *Reading) bool {
-	_, spread := r.surprise()
-	far := abs(m.excess) > unusualSpreads*spread && m.unrest > unusualSpreads*unusualSpreads || m.Finding.Reason == MeterUnusual
-	return far && (m.excess > 0 || m.sudden) && r.OwnPast && r.Until-m.oddSince >= unusualMinutes && !m.pickingUp(now)
-}
-
-// LateMinutes is how long after it was due a reading is missed.
-const LateMinutes = 20
-
-// explainLevel asks whether an odd level is the usual one, multiplied by a wrong gain.
-func (m *Meter) explainLevel(r *Reading) Finding {
-	if !m.Odd() {
-		return Finding{}
-	}
-	expected := m.load - m.excess
-	if !r.OwnPast {
-		expected = r.Devices.Likely + r.Usual
-	}
-	scale := m.load / max(expected, r.Rating/10)
-	value, doubt := m.whileOdd.estimate()
-	odds := m.whileOdd.favours(scale)
-	m.cleared = abs(value-1) < max(3*doubt, 0.4) && (odds < -clearOdds || m.cleared && odds < -1)
-	switch {
-	case m.sudden && !m.cleared && abs(scale+1) < 0.25 && r.Until-m.oddSince >= spikeMinutes: // no cloud leaves the exact mirror of a load
-		return Finding{MeterReversed, kW(r.Load), kW(expected)}
-	case m.counts(r.Load) && (odds >= blameOdds || m.sudden && m.rises >= 2*risesOfATotal):
-		return Finding{Reason: MeterRunningTotal, Seen: kW(r.Load)}
-	case odds < blameOdds:
-		return Finding{}
-	case scale < 0 && value < -0.3:
-		return Finding{MeterReversed, kW(r.Load), kW(expected)}
-	case scale > 0 && abs(value-scale) < max(3*doubt, scale/2) && abs(scale-1) > leastWrongScale:
-		return Finding{Reason: MeterWrongScale, Seen: scale}
-	}
-	return Finding{}
-}
-
-// explainGain finds a meter that does not follow its devices, whatever its level.
-func (m *Meter) explainGain(r *Reading) Finding {
-	// This is asked at every step, so it takes long odds and a restless level. Where the meter's
-	// past is known, it takes instead that the devices explain its steps far worse than they used to.
-	odds := float32(12)
-	if m.calm.steps >= gainSteps {
-		if odds = 2.5; m.recent.misfit() < 2.5*m.calm.misfit() {
-			return Finding{}
-		}
-	}
-	value, _ := m.recent.estimate()
-	switch {
-	case m.recent.steps < gainSteps/2 || m.unrest < leastUnrest || m.recent.favours(0) < odds || value > 0.4 || m.Faulty() && m.Finding.Reason != MeterUnrelated && !m.Odd():
-		return Finding{}
-	case m.counts(r.Load):
-		return Finding{Reason: MeterRunningTotal, Seen: kW(r.Load)}
-	case value < -0.5 && r.Load < 0:
-		return Finding{MeterReversed, kW(r.Load), kW(r.Devices.Likely + r.Usual)}
-	}
-	return Finding{Reason: MeterUnrelated}
 }
 
 // CheckLate checks readings that fill a gap or correct the past. No gain can bear them out, so they must not lower the load by much.

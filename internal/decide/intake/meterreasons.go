@@ -27,7 +27,7 @@ var meterReasons = map[Reason]wording{
 	MeterImpossible:   {"impossible", "It reads %.0[1]f kW, and its homes cannot draw or export more than %.0[2]f kW."},
 	MeterWrongUnit:    {"wrong_unit", "It reads %.0[1]f kW where about %.0[2]f kW is expected, so it seems to be in watts."},
 	MeterRunningTotal: {"running_total", "It has risen to %.0[1]f and never falls, like a running total of energy. Send each interval's mean kW."},
-	MeterReversed:     {"reversed", "It reads %.1[1]f kW where about %.0[2]f kW is expected, and falls when the load rises. Its clamp or its sign is reversed."},
+	MeterReversed:     {"reversed", "It reads %.1[1]f kW where about %.0[2]f kW is expected. Its clamp or its sign is reversed."},
 	MeterWrongScale:   {"wrong_scale", "It reads about %.2[1]f times the true load, going by its devices. Check its multiplier, and that it sends kW and not kWh."},
 	MeterUnrelated:    {"unrelated", "It does not follow its devices' draw. It may belong to another transformer, or have the wrong time."},
 	MeterSpike:        {"spike", "It leapt to %.0[1]f kW from about %.0[2]f kW and straight back, and no device explains that."},

@@ -111,6 +111,9 @@ func (m *Meter) WriteWire(w *wire.Writer) {
 	if m.scale != 0 {
 		w.Float32(15, float32(m.scale))
 	}
+	if m.astray != 0 {
+		w.Float32(16, float32(m.astray))
+	}
 }
 
 // ReadWire is for package wire.
@@ -157,6 +160,8 @@ func (m *Meter) ReadWire(r *wire.Reader) {
 			r.Leave(end)
 		case 15:
 			wire.ReadFloat32(r, &m.scale)
+		case 16:
+			wire.ReadFloat32(r, &m.astray)
 		default:
 			r.Skip()
 		}
@@ -180,6 +185,7 @@ func (m *Meter) ClearWire() {
 	wire.Zero(&m.unrest)
 	m.calm.ClearWire()
 	wire.Zero(&m.scale)
+	wire.Zero(&m.astray)
 }
 
 // WriteWire is for package wire.

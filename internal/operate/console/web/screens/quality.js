@@ -39,7 +39,7 @@ export async function quality(query) {
       State: s => badge(words(s.state), s.state === 'set_aside' ? 'critical' : 'warning'),
       Since: s => moment(s.since),
       '#Cost': s => power(s.cost_kw),
-      Why: s => s.message,
+      Why: s => h('span.prose', {}, s.message),
     }, 'No source is doubted.')),
   ];
 }
