@@ -147,7 +147,12 @@ func (n *Node) startCore(identity store.Identity) (*core.Core, error) {
 	if err := n.checkGroups(identity.Groups); err != nil {
 		return nil, err
 	}
+	var hints []string
+	for _, founder := range n.config.Founders {
+		hints = append(hints, founder.Address)
+	}
 	c, appliers, err := core.Start(core.Config{
+		Hints:    hints,
 		Identity: identity, Address: n.config.Address, Incarnation: rand.Uint64(),
 		CheckpointBytes: n.config.CheckpointBytes, Log: n.config.Log,
 	}, n.disk, n.config.Machines)

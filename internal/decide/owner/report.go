@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"northmere.example/rebound/internal/model/grid"
+	"northmere.example/rebound/internal/state/ledger"
 	"northmere.example/rebound/internal/state/shard"
 	"northmere.example/rebound/protocol"
 )
@@ -113,7 +114,7 @@ func (o *Owner) answer(slot grid.Slot, c *contact, r *protocol.Report) {
 		reply.TimeEcho = r.AskTime // with no time, so that it stops holding back its undated notes
 	}
 	reply.Plan = o.planFor(c, r)
-	if d.UnsureUntil != 0 && !o.state.Learns(slot, r.Held, r.Declined) {
+	if d.UnsureUntil != 0 && !o.predatesRestore(slot, r) && !o.state.Learns(slot, r.Held, r.Declined) {
 		reply.AskPlan = o.pursueLostPlan(slot, c, r)
 	}
 	if reply != (protocol.Downlink{}) {
@@ -129,6 +130,7 @@ func (o *Owner) takeVersions(slot grid.Slot, c *contact, r *protocol.Report) {
 	behindSince := c.behindSince
 	c.behindSince = 0
 	switch {
+	case o.predatesRestore(slot, r):
 	case o.state.Learns(slot, r.Held, r.Declined):
 		s := o.statement(slot, c, r)
 		if r.Held >= s.Held && r.Declined >= s.Declined || !o.state.Learns(slot, s.Held, s.Declined) {
@@ -140,6 +142,13 @@ func (o *Owner) takeVersions(slot grid.Slot, c *contact, r *protocol.Report) {
 	default:
 		c.held, c.declined = r.Held, r.Declined
 	}
+}
+
+// predatesRestore reports whether a doubted device made a report too long ago for it to say what the device holds.
+// Links keep reports through an outage, and the lost cluster may have sent a plan since.
+func (o *Owner) predatesRestore(slot grid.Slot, r *protocol.Report) bool {
+	until := o.state.Devices[slot].UnsureUntil
+	return until != 0 && r.At != 0 && r.At < min((until-ledger.Reach).Start(), o.now.Add(-protocol.OneMinute))
 }
 
 func (o *Owner) takeNotes(slot grid.Slot, c *contact, r *protocol.Report, unrecorded []protocol.Note) {

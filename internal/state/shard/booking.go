@@ -92,6 +92,10 @@ func (b *Book) enter(a *applier, part *Part) error {
 	if err := b.allows(a, t, part); err != nil {
 		return err
 	}
+	cautious, err := a.bookBesideLostPlans(t, booking)
+	if err != nil {
+		return err
+	}
 	before, inForce := t.Ledger.Accounts, t.Ledger.End() > a.now
 	if b.Withdrawal && t.ReservedFor != 0 {
 		t.Ledger.Accounts = slices.Clone(before)
@@ -103,6 +107,9 @@ func (b *Book) enter(a *applier, part *Part) error {
 	if err != nil {
 		t.Ledger.Accounts = before
 		return err
+	}
+	if cautious != nil {
+		committed = cautious
 	}
 	if !inForce || t.Limit > t.BookedLimit {
 		t.BookedLimit = t.Limit
@@ -146,18 +153,18 @@ func (b *Book) allows(a *applier, t *Transformer, part *Part) error {
 			return err
 		}
 	}
-	if unsure {
-		return a.fitsBesideLostPlans(t, booking)
-	}
 	return nil
 }
 
 var errUnsure = errors.New("since the restore, some device has not said which plan it holds")
 
-// fitsBesideLostPlans tries a booking on a copy of the ledger that charges the most for whatever a restore lost.
-func (a *applier) fitsBesideLostPlans(t *Transformer, booking *ledger.Booking) error {
+// bookBesideLostPlans tries a booking on a copy of the ledger that charges the most for whatever a restore lost.
+// It returns the headroom that the booking then rests on, or nil if nothing is in doubt.
+func (a *applier) bookBesideLostPlans(t *Transformer, booking *ledger.Booking) (protocol.Schedule, error) {
+	if !a.Unsure(t, a.now) {
+		return nil, nil
+	}
 	var cautious ledger.Ledger
 	a.Cautious(&cautious, t, new(ledger.Booking), a.now)
-	_, err := a.bookkeeper.Book(&cautious, booking, a.now, false)
-	return err
+	return a.bookkeeper.Book(&cautious, booking, a.now, false)
 }

@@ -48,7 +48,7 @@ func (s *State) Learns(slot grid.Slot, held, declined protocol.Version) bool {
 	if d := &s.Devices[slot]; d.UnsureUntil != 0 {
 		return s.reassures(d, held)
 	}
-	return s.Account(slot).Learns(held, declined)
+	return s.strayed(slot, held) || s.Account(slot).Learns(held, declined)
 }
 
 // reassures reports whether a device that holds the given version holds nothing that a restore lost.
@@ -58,6 +58,9 @@ func (s *State) reassures(d *Device, held protocol.Version) bool {
 
 func (a *applier) acknowledge(account *ledger.Account, s *Statement) {
 	d := &a.Devices[s.Slot]
+	if d.UnsureUntil == 0 && a.strayed(s.Slot, s.Held) {
+		a.doubtAgain(account)
+	}
 	if a.Recovers(s.Slot, s.Held, s.Plan, a.now) {
 		a.recoverPlan(account, s)
 		return

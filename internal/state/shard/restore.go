@@ -25,7 +25,7 @@ func (r *Restore) apply(a *applier) error {
 	if r.Generation <= a.Generation {
 		return nil
 	}
-	a.Generation = r.Generation
+	a.Generation, a.LostPlansEnd = r.Generation, a.now+ledger.Reach
 	for i := range a.Devices {
 		account, d := a.Account(grid.Slot(i)), &a.Devices[i]
 		if account == nil {
@@ -52,6 +52,26 @@ func (r *Restore) apply(a *applier) error {
 		}
 	}
 	return nil
+}
+
+// strayed reports whether a device that was cleared of doubt holds a lost plan after all, which was still on its way to it.
+func (s *State) strayed(slot grid.Slot, held protocol.Version) bool {
+	account := s.Account(slot)
+	if s.LostPlansEnd == 0 || held.Generation() >= s.Generation || held <= account.Held {
+		return false
+	}
+	return held > account.Issued || account.Issued.Generation() == s.Generation && account.Plan(held) == nil
+}
+
+// doubtAgain puts a device that has strayed back in doubt. Once no lost plan can be in force, no report is believed to show one.
+func (a *applier) doubtAgain(account *ledger.Account) {
+	if a.LostPlansEnd <= a.now {
+		a.LostPlansEnd = 0
+		return
+	}
+	d := &a.Devices[account.Slot]
+	d.UnsureUntil, d.Known = a.LostPlansEnd, account.Held
+	a.changed(d.Transformer)
 }
 
 // fenceWindow is how long a device has to adopt the plan that a Fence gives it.
@@ -140,7 +160,7 @@ func (s *State) Cautious(l *ledger.Ledger, t *Transformer, forecast *ledger.Book
 			a.Owed, a.OwedAt, a.Normal = a.Owes(now), now, forecast.Normal[i]
 		}
 		if d := &s.Devices[a.Slot]; !a.Departed && d.UnsureUntil > now {
-			caps := protocol.Schedule{{From: now, Watts: d.Rated}, {From: max(t.Ledger.End(), now+1), Watts: protocol.Free}}
+			caps := protocol.Schedule{{From: now, Watts: d.Rated}, {From: min(d.UnsureUntil, now+ledger.Reach), Watts: protocol.Free}}
 			a.Plans, a.Reserved = []*protocol.Plan{{Version: a.Held, Caps: caps}}, false
 		}
 	}

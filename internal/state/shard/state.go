@@ -25,6 +25,8 @@ type State struct {
 	_ wire.Stamp `wire:"1"`
 	// Generation is that of new plan versions. A restore from backup raises it.
 	Generation uint32 `wire:"2"`
+	// LostPlansEnd is when any plan that the last restore lost must have ended, or zero.
+	LostPlansEnd protocol.Minute `wire:"90"`
 	// Frozen stops all booking but withdrawals. Plans already issued are still served.
 	Frozen bool `wire:"3"`
 	// Clock is the time of the last command.

@@ -2193,6 +2193,9 @@ func (m *State) WriteWire(w *wire.Writer) {
 			w.Break()
 		}
 	}
+	if m.LostPlansEnd != 0 {
+		w.Int(90, int64(m.LostPlansEnd))
+	}
 }
 
 // ReadWire is for package wire.
@@ -2249,6 +2252,8 @@ func (m *State) ReadWire(r *wire.Reader) {
 			end := r.Enter()
 			(*next).ReadWire(r)
 			r.Leave(end)
+		case 90:
+			wire.ReadInt(r, &m.LostPlansEnd)
 		default:
 			r.Skip()
 		}
@@ -2271,6 +2276,7 @@ func (m *State) ClearWire() {
 	wire.Zero(&m.Devices)
 	wire.Zero(&m.Weather)
 	wire.Zero(&m.Events)
+	wire.Zero(&m.LostPlansEnd)
 }
 
 // FinishWire is for package wire.

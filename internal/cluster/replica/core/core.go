@@ -35,6 +35,8 @@ var (
 type Config struct {
 	Identity store.Identity
 	Address  string
+	// Hints are addresses at which a server that has moved may be found.
+	Hints []string
 	// Incarnation must be random and differ from that of every earlier run. It also seeds all jitter.
 	Incarnation uint64
 	// CheckpointBytes is the least log to apply between two checkpoints of a group.
@@ -46,6 +48,7 @@ type Config struct {
 type Core struct {
 	self    Sender
 	address string
+	hints   []string
 	log     *slog.Logger
 	random  *rand.Rand
 	now     ticks
@@ -105,6 +108,7 @@ func Start(config Config, disk *store.Store, machines []StateMachine) (*Core, []
 	c := &Core{
 		self:          Sender{Cluster: config.Identity.Cluster, ID: config.Identity.Server, Incarnation: config.Incarnation},
 		address:       config.Address,
+		hints:         config.Hints,
 		foundingTerms: config.Identity.FoundingTerms,
 		log:           config.Log,
 		random:        rand.New(rand.NewPCG(config.Incarnation, config.Identity.Server)),

@@ -122,13 +122,39 @@ func (c *Core) tickPeers() {
 	if c.beaconDue() {
 		c.sendBeacon(c.peers...)
 	}
+	if c.now%second == 1 {
+		c.callAround()
+	}
 }
 
-func (c *Core) sendBeacon(to ...*peer) {
-	beacon := &Beacon{
+// callAround looks for silent members at the hints, and at the addresses that others have left. Whoever is there learns where this server is.
+func (c *Core) callAround() {
+	at := slices.IndexFunc(c.peers, func(p *peer) bool { return !c.hears(p.id) })
+	if at < 0 {
+		return
+	}
+	addresses := slices.Clone(c.hints)
+	for _, m := range c.roster.Members {
+		addresses = append(addresses, m.Address)
+	}
+	slices.Sort(addresses)
+	for _, address := range slices.Compact(addresses) {
+		if address != c.address && !slices.ContainsFunc(c.peers, func(p *peer) bool { return p.address == address }) {
+			call := &Envelope{From: c.self, To: c.peers[at].id, Beacon: c.beacon()}
+			c.effects.Send = append(c.effects.Send, Outbound{Address: address, Envelope: call})
+		}
+	}
+}
+
+func (c *Core) beacon() *Beacon {
+	return &Beacon{
 		Address: c.address, Gated: !c.open(), Fit: c.fit(c.self.ID), Hears: c.heardLately(), Indirect: c.heardIndirectly(),
 		Pause: c.now < c.pausingUntil, Configured: c.configured(), Changes: c.leaderlessChanges(), Hung: c.hung(c.self.ID),
 	}
+}
+
+func (c *Core) sendBeacon(to ...*peer) {
+	beacon := c.beacon()
 	for _, p := range to {
 		envelope := c.envelope(p, 0)
 		envelope.Beacon, envelope.Leaving = beacon, c.roster.unwanted(p.id)

@@ -18,6 +18,8 @@ type gateway struct {
 	*fleet
 	sessions []relay.Grant // by port; zero while logged out
 	claims   [shardCount + 1][]*server
+	// closedUntil is when devices can first reach a restored cluster.
+	closedUntil millis
 }
 
 // Uplink implements world.Network.
@@ -44,7 +46,7 @@ func (g *gateway) Uplink(_ protocol.Instant, from world.Port, report *protocol.R
 
 func (g *gateway) logIn(port world.Port) bool {
 	p, id := pick(g.simulation, g.processes()...), g.homes.Device(port).ID()
-	if p == nil || p.paused() {
+	if p == nil || p.paused() || g.now < g.closedUntil {
 		return false
 	}
 	var secret identity.Secret

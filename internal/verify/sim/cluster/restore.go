@@ -1,0 +1,147 @@
+package cluster
+
+import (
+	"bytes"
+	"encoding/binary"
+	"io"
+	"slices"
+
+	"northmere.example/rebound/internal/base/clock"
+	"northmere.example/rebound/internal/cluster/host"
+	"northmere.example/rebound/internal/cluster/replica/core"
+	"northmere.example/rebound/internal/cluster/replica/store"
+	"northmere.example/rebound/internal/model/grid"
+	"northmere.example/rebound/internal/state/control"
+	"northmere.example/rebound/internal/state/shard"
+	"northmere.example/rebound/internal/verify/sim/world"
+	"northmere.example/rebound/protocol"
+	"northmere.example/rebound/schema"
+)
+
+// RunRestores is Run for a small fleet whose cluster, amid the other faults, is backed up, lost whole
+// and restored, once or twice. It is judged by what the devices hold and which passwords they are given.
+func RunRestores(seed uint64, trace io.Writer) (Result, error) {
+	return run(seed, trace, func(s *simulation) {
+		f := newFleet(s, ordersScenario)
+		f.watch = newInForce(f)
+		d := &disasters{office: &f.office, passwords: map[string]bool{}, writtenOff: map[string]protocol.Version{}}
+		f.homes = f.world.NewPartition(f.world.TransformersIn(nil), world.Host{Network: &f.gateway, Log: d.log, Grain: protocol.Second})
+		s.assemble(d, pick(s, 3, 3, 5))
+		s.storm()
+	})
+}
+
+// backup is what one server had applied at one moment.
+type backup struct {
+	images [][]byte // by group
+	taken  protocol.Instant
+	// issued is the newest plan in it for each device.
+	issued map[string]protocol.Version
+	// salvaged means that the server may have been behind, by more in one group than in another.
+	salvaged bool
+	// notBegun are the events in it whose cut was still to come.
+	notBegun []schema.Event
+}
+
+// backUp gives then a backup, as soon as some server can make one.
+func (d *disasters) backUp(then func(*backup)) {
+	p, b := pick(d.simulation, d.processes()...), &backup{taken: d.clock(), issued: map[string]protocol.Version{}, salvaged: d.chance(0.2)}
+	behind := func(w *watched) bool { return w.count < len(w.entries) }
+	// One that has applied all that any has is a true moment of the cluster.
+	if p == nil || !p.server.host.Ready() || !b.salvaged && slices.ContainsFunc(p.watched, behind) {
+		d.soon(func() { d.backUp(then) })
+		return
+	}
+	for _, applier := range p.appliers[:len(p.watched)] {
+		var stream bytes.Buffer
+		image, err := applier.Capture()
+		must(err)
+		must(image.Stream(&stream))
+		b.images = append(b.images, stream.Bytes())
+	}
+	p.server.host.PeekControl(func(s *control.State) {
+		b.notBegun = slices.DeleteFunc(s.Events(b.taken), func(e schema.Event) bool {
+			return !e.Unconfirmed && (e.Decision == schema.Pending || !e.Call.Start.After(b.taken.Time()))
+		})
+	})
+	for number := grid.Shard(1); number <= shardCount; number++ {
+		p.server.host.PeekShard(number, func(s *shard.State) {
+			for slot := range grid.Slot(len(s.Devices)) {
+				if b.issued[s.Devices[slot].ID] = s.Account(slot).Issued; s.Account(slot).Reserved {
+					b.issued[s.Devices[slot].ID]--
+				}
+			}
+		})
+	}
+	d.note("backup taken", p.name, "salvaged", b.salvaged)
+	then(b)
+}
+
+func (d *disasters) soon(f func()) {
+	d.open++
+	d.after(second/10, func() {
+		d.open--
+		f()
+	})
+}
+
+// restore destroys every machine, and founds a cluster on new ones.
+func (d *disasters) restore(b *backup) {
+	d.note("restore", "of", b.taken.Minute(), "at", d.clock().Minute())
+	for _, m := range d.inService() {
+		m.halt(true)
+		m.retired = true
+	}
+	clear(d.gateway.sessions)
+	d.gateway.closedUntil = d.now + longestDelay
+	digest := d.monitor.digest
+	d.monitor = newMonitor(d.simulation)
+	d.monitor.digest = digest
+	var founders []core.Member
+	for range pick(d.simulation, 3, 3, 5) {
+		m := d.addMachine()
+		founders = append(founders, core.Member{Name: m.name, Address: m.name})
+	}
+	f := &d.faults
+	f.voters, f.forgetful, f.resizing, f.removed, f.removing = len(founders), nil, false, map[core.ServerID]bool{}, nil
+	d.restores++
+	how := host.Restore{At: d.clock().Time(), Taken: b.taken.Time(), Salvaged: b.salvaged, AdminHash: []byte{byte(d.restores)}}
+	if b.salvaged {
+		how.Taken = how.Taken.Add(-d.between(0, protocol.Hour).Duration()) // its time is only known to be no earlier than this
+	}
+	downFor := d.between(0, pick(d.simulation, second, 10*second))
+	for i, m := range d.inService() {
+		disk, rebase := store.New(m.disk), how.Rebase(clock.Clock{})
+		var checkpoints []*store.Checkpoint
+		for group, stream := range b.images {
+			checkpoints = append(checkpoints, stage(disk, core.GroupID(group), stream, rebase))
+		}
+		identity := store.Identity{Cluster: uint64(1 + d.restores), Server: uint64(i + 1), Name: m.name, Groups: len(checkpoints)}
+		must(disk.Create(identity, core.Found(founders, checkpoints)))
+		m.disk.first = m.disk.synced
+		d.after(downFor, m.boot)
+	}
+	d.restored(b)
+}
+
+// stage does what a founder does with one group of a backup. The monitor's count, which leads each state, starts again.
+func stage(disk *store.Store, group core.GroupID, stream []byte, rebase func(core.GroupID, store.Pieces, func([]byte) error) error) *store.Checkpoint {
+	image, err := store.ReadImage(bytes.NewReader(stream))
+	must(err)
+	counted := image.State
+	image.State = func(put func([]byte) error) error {
+		must(put(binary.BigEndian.AppendUint64(nil, 0)))
+		return rebase(group, func(visit func([]byte) error) error {
+			pieces := 0
+			return counted(func(piece []byte) error {
+				if pieces++; pieces == 1 {
+					return nil
+				}
+				return visit(piece)
+			})
+		}, put)
+	}
+	checkpoint, err := disk.StageImage(group, image)
+	must(err)
+	return checkpoint
+}

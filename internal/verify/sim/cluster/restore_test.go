@@ -1,0 +1,10 @@
+package cluster_test
+
+import (
+	"cmp"
+	"testing"
+
+	"northmere.example/rebound/internal/verify/sim/cluster"
+)
+
+func TestRestores(t *testing.T) { runSeeds(t, cluster.RunRestores, cmp.Or(*seeds, 20)) }
