@@ -39,7 +39,7 @@ func (o *Owner) pursueLostPlan(slot grid.Slot, c *contact, r *protocol.Report) (
 		return false
 	case due && c.askedAt != 0 && o.mayLift(slot, r):
 		o.transformers[o.state.Devices[slot].Transformer].liftedAt = o.now
-		c.issuedAt, o.mail.fence.Held = o.now, append(o.mail.fence.Held, slot)
+		c.issuedAt, o.mail.fence.Slots = o.now, append(o.mail.fence.Slots, slot)
 	}
 	if due {
 		c.askedAt = o.now

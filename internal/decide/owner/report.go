@@ -180,7 +180,7 @@ func (o *Owner) statement(slot grid.Slot, c *contact, r *protocol.Report) *shard
 // the log, the larger the batch. A lost batch needs no retry: devices repeat themselves.
 func (o *Owner) postMail() {
 	m := &o.mail
-	if len(m.fence.Slots)+len(m.fence.Held) > 0 {
+	if len(m.fence.Slots) > 0 {
 		o.propose(new(m.fence), nil)
 		m.fence = shard.Fence{}
 	}

@@ -82,22 +82,17 @@ const fenceWindow protocol.Minute = 5
 //
 //wire:kind 15
 type Fence struct {
-	// Slots have reported that their plan does not restrain them.
+	// Slots are charged for catching up, even if their plan no longer restrains them: it may have only just ended.
 	Slots []grid.Slot `wire:"1"`
-	// Held are restrained by theirs, and must not be.
-	Held []grid.Slot `wire:"2"`
 }
 
 func (f *Fence) apply(a *applier) error {
-	for i, slot := range slices.Concat(f.Slots, f.Held) {
+	for _, slot := range f.Slots {
 		account := a.Account(slot)
 		if account == nil || a.Devices[slot].UnsureUntil == 0 || account.Reserved {
 			continue
 		}
-		owed := account.Owes(a.now)
-		if a.lift(slot, nil, max(a.now+fenceWindow, a.Devices[slot].ReleasedUntil)); i < len(f.Slots) {
-			account.Owed = owed
-		}
+		a.lift(slot, nil, max(a.now+fenceWindow, a.Devices[slot].ReleasedUntil))
 	}
 	return nil
 }

@@ -752,13 +752,6 @@ func (m *Fence) WriteWire(w *wire.Writer) {
 		}
 		w.End(at)
 	}
-	if len(m.Held) > 0 {
-		at := w.Begin(2)
-		for i := range m.Held {
-			w.PutUint(uint64(m.Held[i]))
-		}
-		w.End(at)
-	}
 }
 
 // ReadWire is for package wire.
@@ -767,11 +760,6 @@ func (m *Fence) ReadWire(r *wire.Reader) {
 		switch r.Field() {
 		case 1:
 			rows := wire.Extend(&m.Slots, r.Packed(wire.Varint))
-			for i := range rows {
-				wire.ReadUint(r, &rows[i])
-			}
-		case 2:
-			rows := wire.Extend(&m.Held, r.Packed(wire.Varint))
 			for i := range rows {
 				wire.ReadUint(r, &rows[i])
 			}
@@ -784,7 +772,6 @@ func (m *Fence) ReadWire(r *wire.Reader) {
 // ClearWire is for package wire.
 func (m *Fence) ClearWire() {
 	wire.Zero(&m.Slots)
-	wire.Zero(&m.Held)
 }
 
 // WriteWire is for package wire.
