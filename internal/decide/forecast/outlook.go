@@ -33,8 +33,8 @@ type Outlook struct {
 	Load Blocks
 	// Passed is the no-event load in the blocks before Start, newest first. It is zero where unknown.
 	Passed [PassedBlocks]protocol.Watts
-	// OverrideRate is the share of homes expected to override in each hour of a cut.
-	OverrideRate float64
+	// OverrideRate is the share of homes expected to override in each hour of a cut, and OverrideError its standard deviation.
+	OverrideRate, OverrideError float64
 	// Colder is how much colder than its weather forecast the homes show it to be.
 	Colder protocol.CentiC
 }
@@ -130,7 +130,7 @@ func (m *Models) outlookOfParts(feeder string, now, later protocol.Instant) *Out
 		return o
 	}
 	s.prepare(now)
-	o.OverrideRate = s.overrides.rate()
+	o.OverrideRate, o.OverrideError = s.overrides.rate(), s.overrides.doubt()
 	for age := range o.Passed {
 		o.Passed[age], _ = s.passed.at(o.Start - protocol.Minute(age+1)*BlockMinutes)
 	}

@@ -1,6 +1,8 @@
 package forecast
 
 import (
+	"math"
+
 	"northmere.example/rebound/internal/model/grid"
 	"northmere.example/rebound/protocol"
 )
@@ -35,5 +37,8 @@ func (o *overrides) watch(d *device, held Held, slot grid.Slot) {
 
 // guessedOverrides is a cautious 6% an hour, which a few hundred home-hours outweigh.
 var guessedOverrides = overrides{count: 12, hours: 200}
+
+// doubt returns one standard deviation of rate.
+func (o *overrides) doubt() float64 { return math.Sqrt(o.count) / o.hours }
 
 func (o *overrides) rate() float64 { return o.count / o.hours }
