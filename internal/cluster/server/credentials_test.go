@@ -119,7 +119,7 @@ func TestExportsAndImportsAreRecordedUnderANameOfTheirOwn(t *testing.T) {
 			t.Errorf("%q is not among her acts:\n%s", act, hers)
 		}
 	}
-	for name, code := range map[string]schema.Code{"Ana": schema.Conflict, "\u0430dmin": schema.Conflict, "restore": schema.Invalid, "bob ": schema.Invalid, "ana": ""} {
+	for name, code := range map[string]schema.Code{"Ana": schema.Conflict, "\u0430dmin": schema.Conflict, "restore": schema.Invalid, "bob\u3164": schema.Invalid, "ana": ""} {
 		_, err := u.admin.PutOperator(u.ctx, schema.Operator{Name: name, Role: schema.RoleViewer})
 		u.expect(code, err)
 	}
@@ -234,5 +234,29 @@ func TestTheWebhookGoesOnThroughAChangeOfLeader(t *testing.T) {
 		if times > 1 {
 			t.Fatalf("%s was posted %d times", id, times)
 		}
+	}
+}
+
+func TestNoImportBringsBackARevokedPassword(t *testing.T) {
+	t.Parallel()
+	const home, device = "f0-t0-h0", "f0-t0-h0-hp"
+	u := simulated(t, 1)
+	u.load()
+	password := func() (password string) {
+		u.check(u.admin.Credentials(u.ctx, schema.CredentialsRequest{Devices: []string{device}}, func(c schema.Credential) error {
+			password = c.Password
+			return nil
+		}))
+		return password
+	}
+	stolen := password()
+	u.check(u.admin.RevokeDevice(u.ctx, device))
+	u.command("home", "unenrol", home, "--yes", "--profile", u.ProfilePath())
+	fleet := town(3, 2)
+	fleet.Homes[0].Transformer = "f2-t0" // in another shard
+	must(u.admin.ImportFleet(u.ctx, fleetcsv.WriteFleet(fleet), schema.ImportOptions{}))(t)
+	u.command("home", "enrol", home, "--profile", u.ProfilePath())
+	if password() == stolen {
+		t.Error("the revoked password is back")
 	}
 }

@@ -6,6 +6,7 @@ import (
 	"io"
 	"io/fs"
 	"os"
+	"slices"
 	"sync"
 	"unicode"
 	"unicode/utf16"
@@ -24,7 +25,7 @@ type terminal struct {
 func (t *terminal) Write(p []byte) (int, error) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	text := append(t.partial, p...)
+	text := slices.Concat(t.partial, p)
 	shown := make([]byte, 0, len(text))
 	for utf8.FullRune(text) {
 		c, size := utf8.DecodeRune(text)
