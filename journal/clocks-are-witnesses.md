@@ -42,6 +42,7 @@ The first version passed the reproductions, and failed 29 of its first 200 seeds
 | Meters "proved" a clock that was 6 minutes ahead, since readings may be 20 minutes late | Meters alone leave those 20 minutes unproven |
 | A clock 24 years behind won after 15 minutes. Entries got its dates, and retention erased them after the correction | Going back past the log waits 24 hours |
 | Errors of measurement added up as servers took the time from each other, until none was sure | Only the last round trip counts |
+| An owner in doubt dated its commands by the last one, which was itself a year ahead, and a later booking did not fit | It takes the earliest of that, its guess, and an hour after what has surely passed |
 | A paused server's queue of old reports favoured a clock that was 16 s behind | A small correction must be favoured for 30 s |
 
 Most of the rest were clocks that were seconds or a few minutes wrong on every server at a start. Picking the clock nearest to the promptest quarter of the devices mends that when one server is right.

@@ -74,6 +74,15 @@ func (h *Host) WallError() protocol.Millis {
 	return 0
 }
 
+// commandTime dates the control group's commands. A guess that is far beyond the log must make no time pass.
+func (h *Host) commandTime() protocol.Instant {
+	now, unproven := h.Clock.Now(), h.Unproven()
+	if h.Ready() && unproven > timekeeper.RoutineGap && !h.Clock.Trusted() {
+		return now.Add(-unproven)
+	}
+	return now
+}
+
 func (h *Host) clockJumps() uint64 {
 	if h.with.Keeper == nil {
 		return 0

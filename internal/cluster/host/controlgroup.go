@@ -206,7 +206,7 @@ func (g *controlGroup) step(k *coordination) (effects coordinator.Effects, idle 
 		return coordinator.Effects{Proposals: []*control.Command{{At: g.host.Clock.Now(), Change: found}}}, true
 	}
 	k.TrustClock(g.host.Clock.Trusted(), g.host.Unproven())
-	return k.Step(g.host.Clock.Now(), g.host.timer()), k.Idle()
+	return k.Step(g.host.commandTime(), g.host.timer()), k.Idle()
 }
 
 func (g *controlGroup) ask(ctx context.Context, k *coordination, request coordinator.Request) {
@@ -220,7 +220,7 @@ func (g *controlGroup) ask(ctx context.Context, k *coordination, request coordin
 	reply.ID = request.ID
 	k.Lock()
 	defer k.Unlock()
-	k.Reply(h.Clock.Now(), h.timer(), reply)
+	k.Reply(h.commandTime(), h.timer(), reply)
 	signal(g.wake)
 }
 
@@ -234,7 +234,7 @@ func (g *controlGroup) propose(ctx context.Context, command control.Command) (co
 	if g.term.Load() == 0 {
 		return control.Outcome{}, replica.ErrNotLeader
 	}
-	command.At = g.host.Clock.Now()
+	command.At = g.host.commandTime()
 	var result applied
 	done := make(chan struct{})
 	g.host.submit(ControlGroup, 0, &command, func(value any, err error) {

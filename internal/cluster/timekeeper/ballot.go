@@ -24,8 +24,8 @@ const (
 	longProbation = 24 * protocol.Hour
 	// slack covers the delays in what devices and the log say.
 	slack = 5 * protocol.OneMinute
-	// routineGap is the most that an ordinary restart leaves unproven, since the log records the time hourly.
-	routineGap = 2 * protocol.Hour
+	// RoutineGap is the most that an ordinary restart leaves unproven, since the log records the time hourly.
+	RoutineGap = 2 * protocol.Hour
 	// provenAfter is how long a gap that no witness speaks for must stand, with no restart of all servers.
 	provenAfter = 7 * 24 * protocol.Hour
 )
@@ -221,7 +221,7 @@ func (b *ballot) challenge(running timeline) timeline {
 	case b.wallsFor(wall) < len(b.walls) || !b.devicesHeard(waited):
 	case b.meters.prefers(wall.epoch, running.epoch), devicesPrefer:
 		return jumped
-	case b.log.Events && running.unproven+step < -b.real(routineGap):
+	case b.log.Events && running.unproven+step < -b.real(RoutineGap):
 		if waited >= b.real(longProbation) {
 			return jumped
 		}
@@ -276,7 +276,7 @@ func (b *ballot) start() (_ timeline, set bool) {
 func (b *ballot) echoesLog() bool {
 	recorded, logged := b.logged(b.log.At)
 	theirs, agreed := b.devices.consensus()
-	return logged && agreed && b.log.At.Sub(b.log.Passed) > routineGap && theirs > recorded-b.real(slack)
+	return logged && agreed && b.log.At.Sub(b.log.Passed) > RoutineGap && theirs > recorded-b.real(slack)
 }
 
 // prompt reports whether a clock is as near to the least delayed devices' as a right one would be.

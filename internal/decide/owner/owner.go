@@ -198,7 +198,8 @@ func (o *Owner) elapsed(t protocol.Instant, d protocol.Millis) bool {
 func (o *Owner) propose(change shard.Change, done func(*shard.Result)) *shard.Command {
 	at := o.now
 	if o.suspect && o.state.Clock != 0 {
-		at = o.state.Clock // a doubtful clock must not make any minute pass
+		// A doubtful clock must not make any minute pass. Nor must the last command's, if that was dated by a wrong one.
+		at = min(o.state.Clock, o.now, o.now.Add(protocol.Hour-o.unproven))
 	}
 	o.proposed++
 	command := &shard.Command{Epoch: o.epoch, Number: o.proposed, At: at, Change: change}
