@@ -38,6 +38,8 @@ func TestMeterExportsAsUtilitiesWriteThem(t *testing.T) {
 		{"kWh", "interval_end,kWh", quarters, "", "", "01-18 05:00 15 [4000 8000]"},
 		{"mapped Wh", "interval_end,Delivered (Wh)", quarters, "meter_history.load_kw=Delivered (Wh)", "", "15 [4 8]"},
 		{"watts", "interval_end,Load (W)", quarters, "", "", "15 [1 2]"},
+		{"accounts", plain, "2027-01-18 00:15,(1.5)|2027-01-18 00:30,2-|2027-01-18 00:45,1\u00a0250", "", "", "15 [-1500 -2000 1250000]"},
+		{"another unit in a cell", plain, "2027-01-18 00:15,1 kWh", "", "", "is not a number"},
 		{"doubtful unit", "interval_end,Usage", quarters, usage, "", "give the option unit meter_history.load_kw=UNIT"},
 		{"settled unit", "interval_end,Usage", quarters, usage, "meter_history.load_kw=kwh", "15 [4000 8000]"},
 		{"apparent power", "interval_end,kVA", quarters, "meter_history.load_kw=kVA", "", "is in doubt"},

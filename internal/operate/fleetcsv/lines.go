@@ -2,6 +2,7 @@ package fleetcsv
 
 import (
 	"regexp"
+	"slices"
 	"strings"
 
 	"golang.org/x/text/transform"
@@ -27,6 +28,12 @@ func (l *lineFeeds) Transform(to, from []byte, _ bool) (written, read int, err e
 		l.afterReturn = c == '\r'
 	}
 	return written, read, nil
+}
+
+// unitsRow reports whether the row below a header gives its columns' units.
+func unitsRow(cells []string) bool {
+	return !strings.ContainsAny(strings.Join(cells, ""), "0123456789") && fold(cells[0]) == "" &&
+		slices.ContainsFunc(cells, func(cell string) bool { return unitWords[fold(cell)] != "" })
 }
 
 // summaryLabel is what reports write in a row that sums others up.

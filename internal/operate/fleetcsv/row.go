@@ -145,7 +145,7 @@ func (r *row) optionalNumber(column string, within bounds, otherwise float64) fl
 	if isBlank(text) {
 		return otherwise
 	}
-	number, err := parseNumber(text, r.reader.decimal, r.separator)
+	number, err := parseNumber(r.withoutUnit(column, text), r.reader.decimal, r.separator)
 	number = r.sources[column].unit.convert(number)
 	switch _, measured := quantities[column]; {
 	case err != nil:
@@ -157,6 +157,18 @@ func (r *row) optionalNumber(column string, within bounds, otherwise float64) fl
 		r.fail("%s is %.40s; it must be from %g to %g", column, text, within.least, within.most)
 	}
 	return number
+}
+
+// withoutUnit takes a unit off the end of a cell, if it is the one that the column is read in.
+func (r *row) withoutUnit(column, text string) string {
+	if text[len(text)-1] <= '9' {
+		return text
+	}
+	digits := strings.TrimRightFunc(text, func(c rune) bool { return unicode.IsLetter(c) || unicode.IsSpace(c) || c == '°' })
+	if u, known := quantities[column].units[unitWords[fold(text[len(digits):])]]; known && u == r.sources[column].unit {
+		return digits
+	}
+	return text
 }
 
 // number returns zero for a blank.

@@ -227,6 +227,12 @@ func (r *Reader) readRows(table table, header header, row *row, text io.Reader) 
 		}
 		line, _ := records.FieldPos(0)
 		row.cells, row.line, row.failed = cells, header.line+line, false
+		if rows == 0 && unitsRow(cells) {
+			if err := r.takeUnits(row, header); err != nil {
+				return err
+			}
+			continue
+		}
 		if label := row.summary(width); label != "" {
 			r.note("In %s, line %d is a summary (%.40q), and was skipped.", row.table, row.line, label)
 			continue

@@ -6,6 +6,8 @@ import (
 	"regexp"
 	"slices"
 	"strings"
+
+	"northmere.example/rebound/schema"
 )
 
 // unit converts a file's numbers to those that its column is named for.
@@ -94,12 +96,13 @@ func (r *Reader) unitOf(key columnKey, header string) (unit, error) {
 	var named, usable []string
 	for _, word := range headerWord.FindAllString(header, -1) {
 		name := unitWords[strings.ToLower(word)]
-		if _, known := q.units[name]; known && !slices.Contains(usable, name) {
+		if _, known := q.units[name]; known {
 			usable = append(usable, name)
 		} else if len(word) > 1 && name != "" { // a lone letter may be a phase
 			named = append(named, name)
 		}
 	}
+	usable = slices.Compact(usable)
 	_, metered := q.units["MWh"]
 	switch {
 	case len(usable) == 1:
@@ -108,4 +111,19 @@ func (r *Reader) unitOf(key columnKey, header string) (unit, error) {
 		return unit{}, fmt.Errorf("the unit of the column %.60q is in doubt; give the option unit %s.%s=UNIT, with one of %s", header, key.table, key.column, choices)
 	}
 	return sameUnit, nil
+}
+
+// takeUnits reads a row of units as part of the header above it.
+func (r *Reader) takeUnits(row *row, header header) (err error) {
+	for _, column := range tables[row.table].columns {
+		source := row.sources[column]
+		if source.position < 0 || source.position >= len(row.cells) {
+			continue
+		}
+		if source.unit, err = r.unitOf(columnKey{row.table, column}, header.cells[source.position]+" "+row.cells[source.position]); err != nil {
+			return schema.Errorf(schema.Invalid, "%s, line %d: %v", row.table, row.line, err)
+		}
+		row.sources[column] = source
+	}
+	return nil
 }

@@ -2,6 +2,7 @@ package control_test
 
 import (
 	"testing"
+	"time"
 
 	"northmere.example/rebound/internal/model/grid"
 	"northmere.example/rebound/internal/state/control"
@@ -32,11 +33,35 @@ func mustApply(b *testing.B, state *control.State, change control.Change) {
 	}
 }
 
-// BenchmarkFirstImport is how long the control log stands still for 600,000 new homes.
+// importInSlices does what the servers do with a large import. It reports the longest that one step held the state.
+func importInSlices(b *testing.B, state *control.State, rows grid.Rows) {
+	var longest, total time.Duration
+	timed := func(step func()) {
+		began := time.Now()
+		step()
+		longest, total = max(longest, time.Since(began)), total+time.Since(began)
+	}
+	review, err := control.ReviewImport(rows, func(step func(*control.Directory)) { timed(func() { step(&state.Directory) }) })
+	if err != nil {
+		b.Fatal(err)
+	}
+	for i, slice := range review.Slices {
+		timed(func() { mustApply(b, state, &control.Stage{Staging: "large", Part: i, Slice: slice}) })
+	}
+	accept := &control.Import{Staging: "large", Parts: len(review.Slices), Basis: state.ImportBasis(), Listed: review.Listed, Tally: control.TallyOf(&review.Result)}
+	timed(func() { mustApply(b, state, accept) })
+	for state.Importing() {
+		timed(func() { mustApply(b, state, new(state.NextSlice())) })
+	}
+	b.ReportMetric(longest.Seconds()*1000, "ms/longest")
+	b.ReportMetric(total.Seconds()*1000/float64(len(review.Slices)), "ms/slice")
+}
+
+// BenchmarkFirstImport is one replica's work for 600,000 new homes.
 func BenchmarkFirstImport(b *testing.B) {
-	fleet := town(600, 100)
+	rows := town(600, 100).Rows()
 	for b.Loop() {
-		mustApply(b, control.New(32), &control.Import{Rows: fleet.Rows()})
+		importInSlices(b, control.New(32), rows)
 	}
 }
 

@@ -262,11 +262,7 @@ func TestAHomesRecordHasEveryChangeUntilRetentionDropsIt(t *testing.T) {
 
 func BenchmarkImportThatChangesEveryHome(b *testing.B) {
 	state, fleet := control.New(64), town(300, 200)
-	apply := func() {
-		if _, err := state.Apply(&control.Command{By: "nightly", At: evening, Change: &control.Import{Rows: fleet.Rows()}}); err != nil {
-			b.Fatal(err)
-		}
-	}
+	apply := func() { importInSlices(b, state, fleet.Rows()) }
 	apply()
 	fleet.Transformers, fleet.Devices = nil, nil
 	for b.Loop() {
