@@ -47,9 +47,21 @@ My wrong guess was that lowering always fits. A home that loses turns ends colde
 | Alone, only adding turns and keeping each plan's end. Chosen | 3 | 110.5% | 138 min |
 | The same, and no higher than the load already booked on each transformer | 3 | 110.5% | 137 min |
 
+That rebound fails the guard, so the reconciler was given a ceiling. The same runs, cancelled 30, 75 and 150 minutes into the cut:
+
+| Added turns stay under | Feeder rebound | Recovery | Transformers with added overload |
+|---|---|---|---|
+| Each transformer's own no-event peak, from the ledger's figures | 104.7% at 75 min | 157 min | 3 |
+| The same, and only in the minutes that the cut gave up | 105.9, 105.0, 106.7% | 544, 327, 77 min | 0, 3, 1 |
+| The feeder's forecast peak, shared out by heaters | 103.0, 102.9, 100.3% | 135, 292, 354 min | 1, 4, 0 |
+| The same, leaving room for one turn on each transformer. Chosen | 102.6, 101.7, 99.9% | 183, 294, 347 min | 1, 3, 0 |
+
+I expected the first to be enough, as transformers peak at about the same time. The likely reasons that it was not: the ledger's normal draw is an allowance and not a mean, and the planner shares a feeder's room unevenly, so filling the low transformers up adds to a full feeder.
+The feeder's room is worked out once a minute. Working it out for each wave meant 4,870 forecasts in one run.
+
 ## What is still wrong
 
-The reconciler knows no feeder's ceiling, as that table shows.
+In a freeze nothing replans around overrides or a wrong forecast, and a few transformers get added overload.
 
 Derated to 45 kW in a freeze, the street is below its normal draw and no turn fits. Taking the turns away left homes off for hours, so they are now freed a few at a time, up to the no-event peak of about 40 kW.
 Turning their turns into free minutes before trimming them drew 60 kW. Trimming first drew 55 kW, because freed homes run on after the ledger has them caught up. Allowing 90 minutes for that, also for homes that caught up a while ago, gives 40 kW.

@@ -161,6 +161,7 @@ func (s *section) withdraw() {
 			}
 			street.Forecast = plainForecast(outlook, street.Transformer, street.Now)
 		}
+		street.Feeder = s.feederRoom
 		part := shard.Part{Transformer: index, Booking: street.Forecast}
 		if part.Booking.Grants = s.issue(book, index, o.reconciler.Withdraw(street), 0); len(part.Booking.Grants) > 0 {
 			book.Parts, t.wavedAt = append(book.Parts, part), o.now
@@ -171,6 +172,14 @@ func (s *section) withdraw() {
 	if len(book.Parts) > 0 {
 		s.submit(book)
 	}
+}
+
+// feederRoom returns the room under the feeder's ceiling. It is worked out once a minute, and after the planner has used some.
+func (s *section) feederRoom() *reconcile.Feeder {
+	if now := s.owner.now; s.roomAt.Minute() != now.Minute() || s.roomAt <= s.plannedAt {
+		s.room, s.roomAt = reconcile.NewFeeder(s.owner.state, s.owner.models.Outlook(s.stored().Feeder, now), now.Minute()), now
+	}
+	return s.room
 }
 
 func appendEvents(events []protocol.EventID, grants []ledger.Grant) []protocol.EventID {

@@ -159,6 +159,17 @@ func TestCancelInMidCutBringsHeatBackInWaves(t *testing.T) {
 	})
 }
 
+func TestCancelInAFreezeKeepsUnderTheFeedersPeak(t *testing.T) {
+	r, order := newStreet(t, 100_000)
+	noEvent := r.peakQuarterHour(30) // the forecast has its peak a little higher, later on
+	r.run(70)
+	r.change(&shard.Freeze{Frozen: true})
+	r.endCut(order)
+	if peak := r.peakQuarterHour(45); peak > noEvent+4*pump || peak < noEvent/2 {
+		t.Errorf("the homes drew %d W, and %d W before the event", peak, noEvent)
+	}
+}
+
 func TestExcludedHomeIsBroughtOutInAnyPhase(t *testing.T) {
 	exclusions := []func(*rig, *home){
 		func(r *rig, h *home) { r.edit(h, func(row *grid.Home) { row.Medical = true }) },

@@ -3,6 +3,7 @@ package owner
 import (
 	"northmere.example/rebound/internal/decide/forecast"
 	"northmere.example/rebound/internal/decide/planner"
+	"northmere.example/rebound/internal/decide/reconcile"
 	"northmere.example/rebound/internal/model/grid"
 	"northmere.example/rebound/internal/state/shard"
 	"northmere.example/rebound/protocol"
@@ -23,6 +24,9 @@ type section struct {
 	modelsDue, totalsDue           bool
 	// reconcileDue says that some transformer's backlog is due, and yielded that the planner has had its try at it.
 	reconcileDue, yielded bool
+	// room is what the reconciler may add under the feeder's ceiling, as worked out at roomAt.
+	room   *reconcile.Feeder
+	roomAt protocol.Instant
 	// pause is how long after plannedAt its turn comes.
 	pause protocol.Millis
 	// failedAt is when the log last lost or refused a booking for no reason of ours.

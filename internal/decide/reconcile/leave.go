@@ -41,6 +41,9 @@ type leaver struct {
 	hastened bool
 }
 
+// keepsCeiling reports whether its added turns must make no new peak. An excluded home's heat comes before that.
+func (l *leaver) keepsCeiling() bool { return l.keepsEnd && !l.Excluded }
+
 // leavers lists the devices to withdraw from, neediest first.
 func (r *Reconciler) leavers() (reachable, silent []*leaver) {
 	for i := range r.ledger.Accounts {
@@ -256,7 +259,12 @@ func (r *Reconciler) moveSlot(l *leaver, soonest protocol.Minute) bool {
 		latest -= worthMoving
 	}
 	for slot := min(soonest, latest); slot <= latest; slot = min(slot+slotStep, max(latest, slot+1)) {
+		until := min(slot+ledger.Block, heatsFrom(l.old.Caps, l.From))
+		if l.keepsCeiling() && !r.allotted.fits(l.old.Caps, slot, until, l.turn) {
+			continue
+		}
 		if _, fits := r.try(l.account, r.restartingAt(l, slot)); fits {
+			r.allotted.give(l.old.Caps, slot, until, l.turn)
 			return true
 		}
 	}

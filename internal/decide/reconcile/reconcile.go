@@ -11,7 +11,7 @@
 // once. Each call returns one wave, which fits now and is safe if it turns out to be the last. Its acknowledgements
 // make room for the next.
 //
-// It needs no event, forecast of houses or planner, and remembers nothing, so a new owner carries on from the state
+// It needs no event or planner, and remembers nothing, so a new owner carries on from the state
 // alone. docs/ledger.md has the rules.
 package reconcile
 
@@ -33,6 +33,8 @@ type Street struct {
 	Silent func(grid.Slot) bool
 	// Forecast, if it has one, takes the place of the forecast last committed.
 	Forecast ledger.Booking
+	// Feeder returns the room on its feeder. Only Withdraw asks, and only to end a cut early.
+	Feeder func() *Feeder
 }
 
 // Mark names a device in which some change is not yet in force.
@@ -49,6 +51,7 @@ type Reconciler struct {
 	ledger       ledger.Ledger // as State.Cautious gives it
 	draft, hoped ledger.Draft
 	spans        []ledger.Span
+	allotted     allotment // of the feeder's room
 	// starved means that the transformer has too little room for turns to warm its homes.
 	starved bool
 }
@@ -83,6 +86,12 @@ func (r *Reconciler) Withdraw(street Street) []ledger.Grant {
 		}
 	}
 	reachable, silent := r.leavers()
+	if slices.ContainsFunc(slices.Concat(reachable, silent), (*leaver).keepsCeiling) {
+		feeder := r.Feeder()
+		heaters, turn := r.heaters()
+		feeder.lend(&r.allotted, heaters, turn)
+		defer feeder.takeBack(&r.allotted)
+	}
 	waiting := r.letGo(reachable)
 	if !slices.ContainsFunc(reachable, r.served) {
 		// A plan that is never answered takes room for good, so the silent go last.
@@ -90,6 +99,16 @@ func (r *Reconciler) Withdraw(street Street) []ledger.Grant {
 	}
 	r.makeRoom(reachable, waiting)
 	return r.wave()
+}
+
+// heaters returns how many the transformer has, and the largest turn of any.
+func (r *Reconciler) heaters() (n int, turn protocol.Watts) {
+	for i := range r.ledger.Accounts {
+		if a := &r.ledger.Accounts[i]; !a.Departed && !a.Nameplate.Battery {
+			n, turn = n+1, max(turn, a.Nameplate.Rated)
+		}
+	}
+	return n, turn
 }
 
 func (r *Reconciler) wave() (grants []ledger.Grant) {
@@ -112,10 +131,10 @@ func (r *Reconciler) open() {
 // The ledger then lets them go a few at a time, up to the load that the transformer would carry with no event.
 func (r *Reconciler) isStarved() bool {
 	const blocks = 8
-	var normal, turn, room, available protocol.Watts
+	var normal, room, available protocol.Watts
 	for i := range r.ledger.Accounts {
 		if a := &r.ledger.Accounts[i]; !a.Departed && !a.Nameplate.Battery {
-			normal, turn = normal+r.draft.Normal(i), max(turn, a.Nameplate.Rated)
+			normal += r.draft.Normal(i)
 		}
 	}
 	h := &r.ledger.Headroom
@@ -123,6 +142,7 @@ func (r *Reconciler) isStarved() bool {
 		other, reserve, _ := h.Parts(r.Now + i*ledger.Block)
 		room, available = room+(h.Limit-other)/blocks, available+(h.Limit-other-reserve)/blocks
 	}
+	_, turn := r.heaters()
 	return room < normal || available < turn
 }
 

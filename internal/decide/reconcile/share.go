@@ -128,7 +128,7 @@ func (r *Reconciler) award(c *claim, left budget, from, until protocol.Minute) {
 	switch {
 	case !c.turnless && c.Until == ledger.Never && from < c.old.Restart:
 		return // its slot stays where it is
-	case c.keepsEnd && (caughtUp || c.caps.At(from) == protocol.Free):
+	case c.keepsEnd && (caughtUp || c.caps.At(from) == protocol.Free), c.keepsCeiling() && !r.allotted.fits(c.caps, from, until, c.turn):
 		return
 	case !c.turnless && c.caps.At(from) != protocol.Free && (!caughtUp || c.topped < r.topping(c.leaver)):
 	case c.owing == 0 && (!r.starved || c.owed == 0 || c.topped >= r.topping(c.leaver)):
@@ -139,6 +139,10 @@ func (r *Reconciler) award(c *claim, left budget, from, until protocol.Minute) {
 	if c.turnless {
 		left.overLimit = 0
 	}
+	var kept protocol.Watts
+	if c.keepsCeiling() {
+		kept = c.turn // nothing will replan these turns when a neighbour overrides
+	}
 	added := func(i protocol.Minute) (toLoad, toDraw protocol.Watts) {
 		was := &c.charged[i]
 		return max(0, load-was.Load), max(0, draw-max(was.Load, was.CatchUp))
@@ -146,7 +150,7 @@ func (r *Reconciler) award(c *claim, left budget, from, until protocol.Minute) {
 	for i := from - r.Now; i < until-r.Now; i++ {
 		// Room binds only where somebody has a turn.
 		toLoad, toDraw := added(i)
-		if toLoad > max(0, left.room[i]) && (limit != protocol.Free || r.draft.Granted[i] > 0) || toDraw > max(0, left.spare[i]-left.overLimit) {
+		if toLoad > max(0, left.room[i]-kept) && (limit != protocol.Free || r.draft.Granted[i] > 0) || toDraw > max(0, left.spare[i]-left.overLimit) {
 			return
 		}
 	}
@@ -155,6 +159,7 @@ func (r *Reconciler) award(c *claim, left budget, from, until protocol.Minute) {
 		left.room[i], left.spare[i] = left.room[i]-toLoad, left.spare[i]-toDraw
 	}
 	if from < until {
+		r.allotted.give(c.caps, from, until, c.turn)
 		if c.owing == 0 || caughtUp && !c.turnless {
 			c.topped += until - from
 		}
