@@ -97,6 +97,8 @@ export const useImportedLimit = (id, conditions) => change('DELETE', path`/trans
 /** @type {(id: string, shed: API.Shed) => Promise<API.Event>} */
 export const shed = (id, shed) => call('POST', path`/transformers/${id}/shed`, shed);
 
+/** @type {(id: string) => Promise<API.Home>} */
+export const home = id => call('GET', path`/homes/${id}`);
 /** @type {(home: string, event: string) => Promise<API.Story>} */
 export const story = (home, event) => call('GET', path`/homes/${home}/story?event=${event}`);
 /** @type {(home: string, release: API.Release) => Promise<API.ReleaseResult>} */

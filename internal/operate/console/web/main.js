@@ -1,6 +1,7 @@
 // The frame around every screen: signing in, routes, and refreshing.
 
 import * as api from './api.js';
+import { closeDialogs } from './dialog.js';
 import { byID, h, update } from './dom.js';
 import { banners, header } from './header.js';
 import { cluster } from './screens/cluster.js';
@@ -80,6 +81,7 @@ async function drawScreen() {
 }
 
 async function navigate() {
+  closeDialogs();
   let problem = '';
   if (location.hash.startsWith('#ticket=')) {
     const ticket = location.hash.slice('#ticket='.length);
@@ -97,6 +99,7 @@ async function navigate() {
 
 /** @param {string} problem */
 function signIn(problem) {
+  closeDialogs();
   drawing++;
   api.token.forget();
   session.operator = session.status = undefined;

@@ -1,7 +1,7 @@
 // The parts that screens are made of.
 
 import * as api from './api.js';
-import { h, svg, update } from './dom.js';
+import { h, svg } from './dom.js';
 import { mayOperate, refresh } from './session.js';
 
 /** @typedef {import('./dom.js').Content} Content */
@@ -108,62 +108,4 @@ export function busyWith(work) {
     await work().catch(error => alert(explain(error)));
     button?.toggleAttribute('disabled', false);
   };
-}
-
-/**
- * Shows an action's consequences, and carries it out only if the operator confirms them.
- * Trying again after a failure repeats the request id, so the action happens once at most.
- * @param {object} dialog
- * @param {string} dialog.title
- * @param {Content} [dialog.fields] changing one works out the consequences again
- * @param {boolean} [dialog.grave]
- * @param {(values: Record<string, string>, requestID: string) => Promise<{consequences: Content, verb: string, act: () => Promise<unknown>}>} dialog.prepare
- */
-export function confirmAction({ title, fields, grave, prepare }) {
-  const [outcome, problem] = [h('div.consequences'), h('p.problem', { role: 'alert' })];
-  const go = h(grave ? 'button.confirm.grave' : 'button.confirm.primary', { type: 'button', disabled: true }, 'Confirm');
-  const back = h('button', { type: 'button', autofocus: true, onclick: () => dialog.close() }, 'Go back');
-  const form = /** @type {HTMLFormElement} */ (h('form', { onchange: consider, onsubmit: event => event.preventDefault() }, fields));
-  const dialog = /** @type {HTMLDialogElement} */ (h('dialog', { onclose: () => dialog.remove() },
-    h('h2', {}, title), form, outcome, problem, h('div.actions', {}, back, go)));
-  let latest = '';
-
-  async function consider() {
-    const requestID = (latest = crypto.randomUUID());
-    go.toggleAttribute('disabled', true);
-    problem.replaceChildren();
-    update(outcome, empty('Working out the consequences…'));
-    try {
-      const values = Object.fromEntries([...new FormData(form)].map(([name, value]) => [name, String(value)]));
-      const { consequences, verb, act } = await prepare(values, requestID);
-      if (requestID !== latest) return;
-      update(outcome, consequences);
-      update(go, verb);
-      go.onclick = () => carryOut(act);
-      go.toggleAttribute('disabled', false);
-    } catch (error) {
-      if (requestID !== latest) return;
-      outcome.replaceChildren();
-      update(problem, explain(error));
-    }
-  }
-
-  /** @param {() => Promise<unknown>} act */
-  async function carryOut(act) {
-    go.toggleAttribute('disabled', true);
-    try {
-      await act();
-      dialog.close();
-      refresh();
-    } catch (error) {
-      const unknown = error instanceof api.Refusal && error.code === 'unavailable';
-      form.inert = unknown;
-      update(problem, explain(error), unknown && ' It may have taken effect. Confirming again is safe.');
-      go.toggleAttribute('disabled', false);
-    }
-  }
-
-  document.body.append(dialog);
-  dialog.showModal();
-  consider();
 }

@@ -1,10 +1,11 @@
 // What operators lay over a home's imported row: opt-outs, a medical exclusion, its transformer, and whether it is enrolled.
 
 import * as api from '../api.js';
+import { confirmAction } from '../dialog.js';
 import { h } from '../dom.js';
 import { moment, parseLocal } from '../format.js';
 import { now, zone } from '../session.js';
-import { confirmAction, control, facts, field, panel, transformerLink } from '../widgets.js';
+import { control, facts, field, panel, transformerLink } from '../widgets.js';
 
 /** @typedef {import('../dom.js').Content} Content */
 

@@ -2,10 +2,11 @@
 
 import * as api from '../api.js';
 import { legend, timeChart } from '../chart.js';
+import { confirmAction } from '../dialog.js';
 import { h } from '../dom.js';
 import { age, clock, count, length, minuteMs, moment, mw, number, percent, perHome, power } from '../format.js';
 import { now } from '../session.js';
-import { confirmAction, control, empty, facts, field, heading, link, panel, select, table, tile } from '../widgets.js';
+import { control, empty, facts, field, heading, link, panel, select, table, tile } from '../widgets.js';
 import { alarmPanel, eventBadges, eventName, incomplete, outstanding, promises, scopeName, transformerTable } from './shared.js';
 
 const lengthsOfChange = [15, 30, 60, 90, 120];

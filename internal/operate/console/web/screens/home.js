@@ -1,9 +1,10 @@
 // One home: its devices now, and its story in plain words.
 
 import * as api from '../api.js';
+import { confirmAction } from '../dialog.js';
 import { h } from '../dom.js';
 import { age, clock, kw, minuteMs, moment, number, words } from '../format.js';
-import { badge, confirmAction, control, empty, exportButtons, field, heading, link, panel, table, transformerLink } from '../widgets.js';
+import { badge, control, empty, exportButtons, field, heading, link, panel, table, transformerLink } from '../widgets.js';
 import { during, enrolment, optOutsOf } from './corrections.js';
 import { outstanding } from './shared.js';
 
@@ -50,7 +51,7 @@ function reading({ indoor_c, setpoint_c, stored_kwh }) {
 
 /** @param {API.Home} home */
 function release(home) {
-  const reason = /** @type {HTMLInputElement} */ (h('input', { maxlength: 500, onchange: event => event.stopPropagation() }));
+  const reason = /** @type {HTMLInputElement} */ (h('input', { maxlength: 500 }));
   confirmAction({
     title: `Release home ${home.id}`,
     fields: [field('Reason, for the record', reason), field('Force it, even past the transformer’s limit', h('input', { type: 'checkbox', name: 'force' }))],

@@ -2,9 +2,10 @@
 
 import * as api from '../api.js';
 import { laneMargin, lanes, legend, timeChart } from '../chart.js';
+import { confirmAction } from '../dialog.js';
 import { h } from '../dom.js';
 import { age, clock, kw, length, minuteMs, number, percent } from '../format.js';
-import { confirmAction, control, empty, field, heading, link, panel, select, table, tile } from '../widgets.js';
+import { control, empty, field, heading, link, panel, select, table, tile } from '../widgets.js';
 import { transformerBadges } from './shared.js';
 
 const overridden = 3;

@@ -1,10 +1,11 @@
 // The first screen: events, the worst transformers and alarms.
 
 import * as api from '../api.js';
+import { confirmAction } from '../dialog.js';
 import { h } from '../dom.js';
 import { clock, moment, mw, number, percent, power } from '../format.js';
 import { now, session } from '../session.js';
-import { confirmAction, control, field, heading, link, panel, table, tile } from '../widgets.js';
+import { control, field, heading, link, panel, table, tile } from '../widgets.js';
 import { alarmPanel, eventBadges, eventName, outstanding, promises, scopeName, transformerTable } from './shared.js';
 
 const mostEvents = 50;
@@ -43,7 +44,7 @@ export async function overview() {
 
 /** @param {boolean} frozen @param {number | undefined} version */
 function freeze(frozen, version) {
-  const reason = /** @type {HTMLInputElement} */ (h('input', { maxlength: 500, onchange: event => event.stopPropagation() }));
+  const reason = /** @type {HTMLInputElement} */ (h('input', { maxlength: 500 }));
   confirmAction({
     title: frozen ? 'Freeze new plans' : 'Issue plans again',
     fields: field('Reason, for the record', reason),

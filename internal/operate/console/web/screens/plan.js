@@ -2,10 +2,11 @@
 
 import * as api from '../api.js';
 import { columnChart, legend, timeChart } from '../chart.js';
+import { confirmAction } from '../dialog.js';
 import { h } from '../dom.js';
 import { clock, kw, length, minuteMs, moment, mw, number, parseLocal, perHome, words } from '../format.js';
 import { now, zone } from '../session.js';
-import { confirmAction, control, empty, explain, facts, field, heading, panel, search, table, tile, transformerLink } from '../widgets.js';
+import { control, empty, explain, facts, field, heading, panel, search, table, tile, transformerLink } from '../widgets.js';
 import { incomplete, scopeName } from './shared.js';
 
 const noticeMin = 10;

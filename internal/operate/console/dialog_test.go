@@ -1,0 +1,75 @@
+package console_test
+
+import (
+	"os/exec"
+	"testing"
+
+	"github.com/chromedp/chromedp"
+
+	"northmere.example/rebound/internal/operate/api/apitest"
+	"northmere.example/rebound/schema"
+)
+
+// atTheConsole starts the town, and signs the operator ana in to it.
+func atTheConsole(t *testing.T) (apitest.Town, browser) {
+	t.Helper()
+	chromium, err := exec.LookPath("chromium")
+	if err != nil {
+		t.Skip("chromium is not installed")
+	}
+	town, b := apitest.Start(t), openBrowser(t, chromium)
+	b.do(chromedp.Navigate(linkFor(t, town, town.Profile.Servers[0], "ana", schema.RoleOperator)))
+	b.await("h1", "Events")
+	return town, b
+}
+
+// script runs statements in the page.
+func (b browser) script(statements string) {
+	b.t.Helper()
+	if _, err := chromedp.Run(b.ctx, chromedp.Evaluate[bool]("{"+statements+"}; true")); err != nil {
+		b.t.Fatal(err)
+	}
+}
+
+// visit goes to a route of the console.
+func (b browser) visit(route string) { b.t.Helper(); b.script("location.hash = '#" + route + "'") }
+
+// fill replaces what a field holds, as typing does.
+func (b browser) fill(selector, value string) {
+	b.t.Helper()
+	b.find(selector, "", "(found.value = '"+value+"', found.dispatchEvent(new Event('input', {bubbles: true})), true)")
+}
+
+// delay holds up the answers to POSTs whose address matches a pattern, until the returned function is called.
+func (b browser) delay(pattern string) (resume func()) {
+	b.t.Helper()
+	b.script(`const prompt = fetch, resumed = new Promise(resolve => { window.resume = resolve; });
+		window.fetch = (url, options) => prompt(url, options).then(answer =>
+			options.method === 'POST' && new RegExp('` + pattern + `').test(url) ? resumed.then(() => answer) : answer)`)
+	return func() { b.t.Helper(); b.script("resume()") }
+}
+
+func TestTheDialogShowsWhatWillHappen(t *testing.T) {
+	town, b := atTheConsole(t)
+
+	t.Run("Go back waits for a call that is being sent", func(t *testing.T) {
+		b := browser{t, b.ctx}
+		b.visit("/plan?scope=east&mw=0.01&name=sent&start=2027-01-18T23:00")
+		b.click("button", "Call this event")
+		resume := b.delay("/events$")
+		b.click("dialog button", "Call 0.010 MW")
+		b.await("dialog button:disabled", "Go back")
+		b.script("document.querySelector('dialog').close(); history.back()")
+		b.await("dialog[open]", "Sending")
+		resume()
+		b.await("body:not(:has(dialog)) h1", newestEvent(t, town).Call.Name)
+	})
+
+	t.Run("it does not outlive its screen", func(t *testing.T) {
+		b := browser{t, b.ctx}
+		b.click("button", "Extend")
+		b.await("dialog button:enabled", "Extend by")
+		b.script("history.back()")
+		b.await("body:not(:has(dialog))", "")
+	})
+}

@@ -1,0 +1,126 @@
+// The dialog in which an operator confirms a change. What it shows is what will happen.
+
+import { Refusal } from './api.js';
+import { h, update } from './dom.js';
+import { clockToSecond } from './format.js';
+import { now, refresh, session } from './session.js';
+import { empty, explain } from './widgets.js';
+
+/** @typedef {import('./dom.js').Content} Content */
+/**
+ * @typedef {object} Proposal
+ * @property {Content} consequences
+ * @property {string} verb
+ * @property {(() => Promise<unknown>) | false} act false if the change would be refused
+ */
+
+/** Consequences older than this are worked out again before they are acted on. */
+const freshMs = 20_000;
+const typingMs = 300;
+
+/** Closes every dialog but one whose outcome has yet to be shown. */
+export function closeDialogs() {
+  document.querySelectorAll('dialog').forEach(dialog => dialog.ariaBusy !== 'true' && dialog.close());
+}
+
+/**
+ * Shows an action's consequences, and carries it out only if the operator confirms them.
+ *
+ * They are worked out again whenever a named field is edited, and after a refusal, so prepare should read what it
+ * relies on afresh and have act expect that version. Trying again after no answer repeats the request id, so the
+ * action happens once at most.
+ * @param {object} dialog
+ * @param {string} dialog.title
+ * @param {Content} [dialog.fields]
+ * @param {boolean} [dialog.grave]
+ * @param {(values: Record<string, string>, requestID: string) => Promise<Proposal>} dialog.prepare
+ */
+export function confirmAction({ title, fields, grave, prepare }) {
+  const [outcome, asOf, problem] = [h('div.consequences'), h('p.muted.as-of'), h('p.problem', { role: 'alert' })];
+  const go = h(grave ? 'button.confirm.grave' : 'button.confirm.primary', { type: 'button', disabled: true }, 'Confirm');
+  const back = h('button', { type: 'button', autofocus: true, onclick: () => dialog.close() }, 'Go back');
+  const form = /** @type {HTMLFormElement} */ (h('form', { oninput: edited, onchange: edited, onsubmit: event => event.preventDefault() }, fields));
+  // A browser lets Escape close any dialog, so one that is sending opens again.
+  const onclose = () => (dialog.ariaBusy === 'true' ? dialog.showModal() : dialog.remove());
+  const dialog = /** @type {HTMLDialogElement} */ (h('dialog', { onclose }, h('h2', {}, title), form, outcome, asOf, problem, h('div.actions', {}, back, go)));
+  const values = () => Object.fromEntries([...new FormData(form)].map(([name, value]) => [name, String(value)]));
+  /** The request that is being worked out or is shown, and the fields that it is for. */
+  let [latest, typed] = ['', ''];
+
+  function withdraw() {
+    [latest, typed] = [crypto.randomUUID(), JSON.stringify(values())];
+    go.toggleAttribute('disabled', true);
+    update(go, 'Confirm');
+    update(outcome, empty('Working out the consequences…'));
+    update(asOf);
+    update(problem);
+    return latest;
+  }
+
+  function edited() {
+    if (JSON.stringify(values()) === typed) return;
+    const mine = withdraw();
+    setTimeout(() => mine === latest && consider(), typingMs);
+  }
+
+  /** @param {string} [refusal] why the last attempt changed nothing @returns {Promise<Proposal | undefined>} */
+  async function consider(refusal = '') {
+    const [requestID, freeze] = [withdraw(), session.status?.freeze.version];
+    update(problem, refusal);
+    try {
+      const proposal = await prepare(values(), requestID);
+      if (requestID !== latest) return;
+      const [{ act }, shownAt] = [proposal, performance.now()];
+      const fresh = () => performance.now() - shownAt < freshMs && session.status?.freeze.version === freeze;
+      update(outcome, proposal.consequences);
+      update(asOf, `As of ${clockToSecond(now())}`);
+      update(go, proposal.verb);
+      go.onclick = () => act && (fresh() ? carryOut(act) : reconsider());
+      go.toggleAttribute('disabled', !act);
+      return proposal;
+    } catch (error) {
+      if (requestID !== latest) return;
+      update(outcome);
+      update(problem, refusal, refusal !== explain(error) && ` ${explain(error)}`);
+    }
+  }
+
+  /** Acts on old consequences only if they still read the same. */
+  async function reconsider() {
+    const reading = () => `${outcome.textContent} ${go.textContent}`;
+    const shown = reading();
+    const proposal = await consider();
+    if (!proposal || !dialog.open) return;
+    if (proposal.act && reading() === shown) carryOut(proposal.act);
+    else update(problem, 'This has changed since it was shown, and nothing was done. Read it again.');
+  }
+
+  /** @param {boolean} busy */
+  function sending(busy) {
+    dialog.ariaBusy = String((form.inert = busy));
+    for (const button of [go, back]) button.toggleAttribute('disabled', busy);
+    update(problem, busy && h('span.muted', {}, 'Sending. It can no longer be taken back.'));
+  }
+
+  /** @param {() => Promise<unknown>} act */
+  async function carryOut(act) {
+    sending(true);
+    try {
+      await act();
+      sending(false);
+      dialog.close();
+    } catch (error) {
+      sending(false);
+      if (error instanceof Refusal && error.code === 'unavailable') {
+        form.inert = true;
+        go.onclick = () => carryOut(act);
+        update(problem, explain(error), ' It may have taken effect. Confirming again is safe.');
+      } else consider(explain(error));
+    }
+    refresh();
+  }
+
+  document.body.append(dialog);
+  dialog.showModal();
+  consider();
+}
