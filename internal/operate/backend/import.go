@@ -127,8 +127,8 @@ func (f *fleetImport) commit(ctx context.Context, command *control.Command, revi
 		return f.submit(ctx, *command)
 	}
 	change.Staging, change.Parts = rand.Text(), len(review.Slices)
-	for i := 0; err == nil && i < change.Parts; i++ {
-		err = f.change(ctx, f.by, &control.Stage{Staging: change.Staging, Part: i, Slice: review.Slices[i]})
+	for i := 0; err == nil && i < change.Parts; i += control.SlicesPerStage {
+		err = f.change(ctx, f.by, &control.Stage{Staging: change.Staging, Part: i, Slices: review.Slices[i:min(i+control.SlicesPerStage, change.Parts)]})
 	}
 	if err == nil {
 		// A large import can outlast its leader. With an id, the repeat gets the first copy's answer.

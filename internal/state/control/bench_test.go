@@ -46,7 +46,7 @@ func importInSlices(b *testing.B, state *control.State, rows grid.Rows) {
 		b.Fatal(err)
 	}
 	for i, slice := range review.Slices {
-		timed(func() { mustApply(b, state, &control.Stage{Staging: "large", Part: i, Slice: slice}) })
+		timed(func() { mustApply(b, state, &control.Stage{Staging: "large", Part: i, Slices: []control.Slice{slice}}) })
 	}
 	accept := &control.Import{Staging: "large", Parts: len(review.Slices), Basis: state.ImportBasis(), Listed: review.Listed, Tally: control.TallyOf(&review.Result)}
 	timed(func() { mustApply(b, state, accept) })

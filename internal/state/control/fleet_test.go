@@ -61,7 +61,7 @@ func TestAStagedImportCountsOnlyOnceWhole(t *testing.T) {
 			t.Fatalf("%d of %d parts were imported", i, len(parts))
 		}
 		for range 2 { // the second is a retry
-			c.must(&control.Command{Change: &control.Stage{Staging: "big", Part: i, Slice: part}})
+			c.must(&control.Command{Change: &control.Stage{Staging: "big", Part: i, Slices: []control.Slice{part}}})
 		}
 		c.failOver()
 	}

@@ -20,6 +20,8 @@ import (
 const (
 	// SliceRows is the most rows that one entry checks or carries out. They take about 20 ms.
 	SliceRows = 4096
+	// SlicesPerStage keeps an entry near a megabyte. Staging a slice takes a fifth as long as carrying it out.
+	SlicesPerStage = 5
 	// maxStagings bounds the imports under way. One more drops the oldest.
 	maxStagings = 4
 )
@@ -36,13 +38,13 @@ type imports struct {
 	basis uint64 `wire:"3"`
 }
 
-// Stage holds one slice of a large import. It changes nothing until an Import names it.
+// Stage holds some slices of a large import. It changes nothing until an Import names it.
 //
 //wire:kind 6
 type Stage struct {
-	Staging string `wire:"1"`
-	Part    int    `wire:"2"` // from 0, in order
-	Slice   Slice  `wire:"3"`
+	Staging string  `wire:"1"`
+	Part    int     `wire:"2"` // the position of the first, from 0 and in order
+	Slices  []Slice `wire:"3"`
 	// Abandon drops all that is staged instead.
 	Abandon bool `wire:"4"`
 }
@@ -86,16 +88,20 @@ func (p *Stage) apply(s *State, c *Command) (Outcome, error) {
 	case g != nil && p.Part < len(g.slices):
 		return Outcome{}, nil
 	}
-	if err := s.checkImportTimely(c, p.Slice); err != nil {
-		return Outcome{}, err
+	for _, slice := range p.Slices {
+		if err := s.checkImportTimely(c, slice); err != nil {
+			return Outcome{}, err
+		}
 	}
 	if g == nil {
 		g = &staging{id: p.Staging, began: c.At, items: map[subject]*Item{}}
 		m.staged = append(slices.Delete(m.staged, 0, max(0, len(m.staged)+1-maxStagings)), g)
 	}
-	slice := slices.Clone(p.Slice) // its items are erased as they are carried out
-	g.slices = append(g.slices, slice)
-	g.index(slice)
+	for _, slice := range p.Slices {
+		slice = slices.Clone(slice) // its items are erased as they are carried out
+		g.slices = append(g.slices, slice)
+		g.index(slice)
+	}
 	return Outcome{}, nil
 }
 

@@ -17,7 +17,7 @@ func (c *cluster) stage(fleet grid.Fleet) *control.Command {
 		c.Fatalf("the review gave %v", err)
 	}
 	for i, slice := range review.Slices {
-		c.must(&control.Command{Stamp: stamp, Change: &control.Stage{Staging: "big", Part: i, Slice: slice}})
+		c.must(&control.Command{Stamp: stamp, Change: &control.Stage{Staging: "big", Part: i, Slices: []control.Slice{slice}}})
 	}
 	return &control.Command{By: "nightly", RequestID: "big", Stamp: stamp, Change: &control.Import{
 		Staging: "big", Parts: len(review.Slices), Basis: c.state.ImportBasis(), Tally: control.TallyOf(&review.Result),

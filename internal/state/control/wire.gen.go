@@ -1947,10 +1947,13 @@ func (m *Stage) WriteWire(w *wire.Writer) {
 	if m.Part != 0 {
 		w.Int(2, int64(m.Part))
 	}
-	if len(m.Slice) > 0 {
-		at := w.Enter(3)
-		m.Slice.WriteWire(w)
-		w.Leave(3, at)
+	if len(m.Slices) > 0 {
+		for i := range m.Slices {
+			at := w.Begin(3)
+			m.Slices[i].WriteWire(w)
+			w.End(at)
+			w.Break()
+		}
 	}
 	if m.Abandon {
 		w.Bool(4, bool(m.Abandon))
@@ -1966,8 +1969,9 @@ func (m *Stage) ReadWire(r *wire.Reader) {
 		case 2:
 			wire.ReadInt(r, &m.Part)
 		case 3:
+			next := wire.Next(r, &m.Slices)
 			end := r.Enter()
-			m.Slice.ReadWire(r)
+			next.ReadWire(r)
 			r.Leave(end)
 		case 4:
 			wire.ReadBool(r, &m.Abandon)
@@ -1981,7 +1985,7 @@ func (m *Stage) ReadWire(r *wire.Reader) {
 func (m *Stage) ClearWire() {
 	wire.Zero(&m.Staging)
 	wire.Zero(&m.Part)
-	m.Slice.ClearWire()
+	wire.Zero(&m.Slices)
 	wire.Zero(&m.Abandon)
 }
 
