@@ -65,6 +65,11 @@ func (c *Client) ExportSettlement(ctx context.Context, id protocol.EventID, form
 	return c.copyTo(ctx, settlementRequest(id, format), w)
 }
 
+// SettlementTotal adds up an event's settlement, by feeder.
+func (c *Client) SettlementTotal(ctx context.Context, id protocol.EventID) (schema.SettlementTotal, error) {
+	return fetch[schema.SettlementTotal](ctx, c, get(pathOf("events", id, "settlement", "total"), nil))
+}
+
 func settlementRequest(id protocol.EventID, format Format) request {
 	return get(pathOf("events", id, "settlement"), parameters("format", format))
 }
@@ -72,6 +77,12 @@ func settlementRequest(id protocol.EventID, format Format) request {
 // Record yields entries of the record.
 func (c *Client) Record(ctx context.Context, query schema.RecordQuery, yield func(schema.Entry) error) error {
 	return each(ctx, c, recordRequest(query, JSONLines), yield)
+}
+
+// RecordPage returns entries in the order in which things happened. after is the Next of the page before, or empty.
+func (c *Client) RecordPage(ctx context.Context, query schema.RecordQuery, after string) (schema.RecordPage, error) {
+	narrow := parameters("event", query.Event, "home", query.Home, "transformer", query.Transformer, "kind", query.Kind, "after", after)
+	return fetch[schema.RecordPage](ctx, c, get(pathOf("record", "page"), narrow).within(slowAttempt))
 }
 
 // ExportRecord writes entries of the record to w.

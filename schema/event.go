@@ -17,8 +17,10 @@ type Call struct {
 	Start     time.Time `json:"start" doc:"A start with seconds moves to the next whole minute."`
 
 	DurationMin  int     `json:"duration_min" minimum:"1" maximum:"720"`
-	AskKWPerHome float64 `json:"ask_kw_per_home" exclusiveMinimum:"0" maximum:"100" doc:"Over all enrolled homes in scope."`
+	AskKWPerHome float64 `json:"ask_kw_per_home,omitempty" exclusiveMinimum:"0" maximum:"100" doc:"Over all enrolled homes in scope. Give this or ask_kw."`
 	MinKWPerHome float64 `json:"min_kw_per_home,omitempty" minimum:"0" maximum:"100" doc:"Below this the event is refused whole."`
+	AskKW        float64 `json:"ask_kw,omitempty" exclusiveMinimum:"0" maximum:"1e9" doc:"The ask in all. More than the scope can give is scaled down."`
+	MinKW        float64 `json:"min_kw,omitempty" minimum:"0" maximum:"1e9" doc:"The minimum in all, in place of min_kw_per_home."`
 
 	ReboundCeilingPct float64 `json:"rebound_ceiling_pct,omitempty" minimum:"0" maximum:"1000" doc:"Each feeder's limit in recovery, against its no-event peak. Absent means 100."`
 }
@@ -60,7 +62,7 @@ type Event struct {
 	Phase    Phase    `json:"phase" enum:"reserving,scheduled,cutting,recovering,ended"`
 
 	End       time.Time `json:"end" doc:"The end of the cut, after all changes."`
-	Cancelled bool      `json:"cancelled,omitempty"`
+	Cancelled bool      `json:"cancelled,omitempty" doc:"Also if it was shortened to nothing."`
 	Revision  int       `json:"revision" doc:"1 for the call; each change adds 1."`
 
 	Unconfirmed    bool             `json:"unconfirmed,omitempty" doc:"A restore has suspended it, and it cuts nobody until it is confirmed. Meanwhile its end is its start."`
@@ -69,14 +71,33 @@ type Event struct {
 
 	Homes             int     `json:"homes" doc:"Enrolled homes in scope."`
 	AskedKW           float64 `json:"asked_kw"`
-	AdmittedKW        float64 `json:"admitted_kw" doc:"A promise, net of expected overrides and silent devices."`
+	AdmittedKW        float64 `json:"admitted_kw" doc:"What the call was promised, net of expected overrides and silent devices. An extension may get less: see promises."`
 	AdmittedKWPerHome float64 `json:"admitted_kw_per_home"`
+
+	Promises []Promise `json:"promises,omitempty" doc:"What is admitted for each part of the cut as it now stands, in order."`
 
 	ExpectedKW float64    `json:"expected_kw" doc:"What can be counted on now: the shortfall's figure if there is one, or else what was admitted for the present minute of the cut."`
 	Shortfall  *Shortfall `json:"shortfall,omitempty" doc:"Present while less is expected than was admitted. An event that ended so keeps it."`
 
 	Changes []Change `json:"changes,omitempty"`
 	Limits  []Limit  `json:"limits,omitempty" doc:"In the answer to a call, and in an event's limits."`
+}
+
+// Promise is what is admitted for the minutes from From up to Until.
+type Promise struct {
+	From       time.Time `json:"from"`
+	Until      time.Time `json:"until"`
+	AdmittedKW float64   `json:"admitted_kw"`
+}
+
+// AdmittedAt returns the kW admitted for a moment of the cut, and zero outside it.
+func (e Event) AdmittedAt(t time.Time) float64 {
+	for _, p := range e.Promises {
+		if !t.Before(p.From) && t.Before(p.Until) {
+			return p.AdmittedKW
+		}
+	}
+	return 0
 }
 
 // Shortfall says that something has taken away part of what an event was admitted with.
@@ -159,7 +180,11 @@ type ChangeResult struct {
 	BookedKW    float64   `json:"booked_kw" doc:"Firm in the added minutes with the plans booked so far."`
 	MovingKW    float64   `json:"moving_kw" doc:"Expected on top, as acknowledgements let restart slots move."`
 	Homes       int       `json:"homes" doc:"Homes whose plans change."`
-	RecoveredBy time.Time `json:"recovered_by,omitzero" doc:"When the last plan ends."`
+	RecoveredBy time.Time `json:"recovered_by,omitzero" doc:"When the last plan ends, by the first round of new plans. Absent if no cut is left."`
+
+	FormerEnd      time.Time `json:"former_end,omitzero" doc:"The end of the cut before the change."`
+	FormerRevision int       `json:"former_revision,omitempty" doc:"The revision that was changed. Expect it, to make the change that a dry run showed."`
+	GivenUp        []Promise `json:"given_up,omitempty" doc:"What was admitted for the minutes that are taken off."`
 
 	Outstanding Outstanding `json:"outstanding" doc:"What a cancelling or shortening has yet to reach."`
 }
@@ -189,7 +214,7 @@ type HomeCounts struct {
 	Silent     int `json:"silent"`
 	Overriding int `json:"overriding"`
 	AtFloor    int `json:"at_floor"`
-	Held       int `json:"held" doc:"Still under a plan."`
+	Held       int `json:"held" doc:"Still under a plan for this event. Once a cut that ends later has begun, its homes count there."`
 }
 
 // DeviceCounts counts the devices in an event.
@@ -197,45 +222,6 @@ type DeviceCounts struct {
 	Planned int `json:"planned"`
 	Armed   int `json:"armed"`
 	Current int `json:"current" doc:"Hold their newest plan."`
-}
-
-// PreviewRequest asks how much an event could give. Nothing is reserved.
-type PreviewRequest struct {
-	Scope        Scope     `json:"scope,omitempty" maxItems:"4096"`
-	Start        time.Time `json:"start"`
-	DurationsMin []int     `json:"durations_min" minItems:"1" maxItems:"8"`
-
-	AskKWPerHome      float64 `json:"ask_kw_per_home,omitempty" minimum:"0" maximum:"100" doc:"Absent means all that can be had."`
-	ReboundCeilingPct float64 `json:"rebound_ceiling_pct,omitempty" minimum:"0" maximum:"1000"`
-}
-
-// Preview answers a PreviewRequest, with one offer for each duration.
-type Preview struct {
-	AsOf          time.Time `json:"as_of"`
-	Start         time.Time `json:"start"`
-	Homes         int       `json:"homes" doc:"Enrolled homes in scope."`
-	Offers        []Offer   `json:"offers"`
-	MissingShards int       `json:"missing_shards,omitempty"`
-}
-
-// Offer is what an event of one length would give.
-type Offer struct {
-	DurationMin   int       `json:"duration_min"`
-	FirmKW        float64   `json:"firm_kw"`
-	FirmKWPerHome float64   `json:"firm_kw_per_home"`
-	PlannedHomes  int       `json:"planned_homes"`
-	RecoveredBy   time.Time `json:"recovered_by,omitzero"`
-
-	Load    []LoadPoint    `json:"load,omitempty" doc:"Every 15 minutes, through recovery."`
-	Limited map[string]int `json:"limited,omitempty" doc:"Transformers by the reason that bound."`
-	Limits  []Limit        `json:"limits,omitempty" doc:"The transformers that fall shortest, at most 100."`
-}
-
-// LoadPoint is the forecast mean load of a scope in the 15 minutes from At.
-type LoadPoint struct {
-	At          time.Time `json:"at"`
-	BaselineKW  float64   `json:"baseline_kw" doc:"With no event."`
-	PredictedKW float64   `json:"predicted_kw"`
 }
 
 // NextMinute returns t if it is on a whole minute, and otherwise the next one. Cuts begin and end on those.

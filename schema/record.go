@@ -14,7 +14,7 @@ type RecordQuery struct {
 
 	Transformer string `query:"transformer" doc:"Every entry about this transformer. It cannot be given with a home or an event."`
 
-	// Kind is applied by the API, so a backend may ignore it.
+	// Kind is applied by the API. With nothing else, any kind but action is looked for in the whole record.
 	Kind string `query:"kind" enum:"action,plan,ack,decline,note,headroom,override,floor_run,fallback,held,restart,power_cut" doc:"Only entries of this kind, or notes of this kind."`
 }
 
@@ -48,6 +48,22 @@ type Entry struct {
 	Note     *protocol.Note    `json:"note,omitempty"`
 	Headroom protocol.Schedule `json:"headroom,omitempty" doc:"Watts by minute. It replaces earlier headroom from its first step on."`
 	Figures  *BookingFigures   `json:"figures,omitempty" doc:"What the booking rested on. Left out of an event's record."`
+}
+
+// HappenedAt returns when an entry's fact happened. That is when it was committed, unless it is a note from a device that knew the time.
+func (e *Entry) HappenedAt() time.Time {
+	if e.Note != nil && e.Note.At > 0 && e.Note.At <= protocol.InstantOf(e.At).Add(24*protocol.Hour) {
+		return e.Note.At.Time()
+	}
+	return e.At
+}
+
+// RecordPage is a part of the record, in the order in which things happened.
+type RecordPage struct {
+	Entries []Entry `json:"entries"`
+	Before  int     `json:"before" doc:"Entries on earlier pages."`
+	Total   int     `json:"total"`
+	Next    string  `json:"next,omitempty" doc:"Give it as after, for the next page. Absent on the last."`
 }
 
 // BookingFigures is the limit, the forecast and the devices that a booking was checked against.

@@ -1,6 +1,7 @@
 package schema
 
 import (
+	"math"
 	"time"
 
 	"northmere.example/rebound/protocol"
@@ -21,7 +22,8 @@ type Reduction struct {
 	End   time.Time        `json:"end" doc:"Of the cut. The points go on for 12 hours more."`
 
 	MeanKW     float64 `json:"mean_kw" doc:"Over the cut so far."`
-	FirmKW     float64 `json:"firm_kw" doc:"In the cut's worst 15 minutes so far."`
+	FirmKW     float64 `json:"firm_kw" doc:"In the cut's worst 15 minutes so far, and never above the mean."`
+	LatestKW   float64 `json:"latest_kw" doc:"In the last 5 minutes of the cut so far, or in a transformer's report the last point."`
 	CutKWh     float64 `json:"cut_kwh"`
 	ReboundKWh float64 `json:"rebound_kwh" doc:"Drawn above the baseline since the cut ended."`
 
@@ -55,6 +57,7 @@ type Settlement struct {
 	Event       protocol.EventID `json:"event"`
 	Home        string           `json:"home"`
 	Transformer string           `json:"transformer"`
+	Feeder      string           `json:"feeder" doc:"The transformer's, at present."`
 
 	BaselineKWh  float64 `json:"baseline_kwh"`
 	ActualKWh    float64 `json:"actual_kwh"`
@@ -64,4 +67,41 @@ type Settlement struct {
 	Overrode    bool `json:"overrode"`
 	Unconfirmed bool `json:"unconfirmed" doc:"A device has not reported since the cut ended."`
 	Final       bool `json:"final" doc:"False while the figures are provisional."`
+}
+
+// SettledSum adds up some rows of a settlement.
+type SettledSum struct {
+	Homes       int     `json:"homes" doc:"Rows."`
+	Provisional int     `json:"provisional" doc:"Rows that are not final."`
+	SettledKWh  float64 `json:"settled_kwh" doc:"The sum of their reduction_kwh, each to the watt-hour as in CSV."`
+}
+
+// Sum returns the sum of this one row.
+func (s Settlement) Sum() SettledSum {
+	sum := SettledSum{Homes: 1, SettledKWh: math.Round(1000*s.ReductionKWh) / 1000}
+	if !s.Final {
+		sum.Provisional = 1
+	}
+	return sum
+}
+
+// Plus returns the sum of both.
+func (s SettledSum) Plus(t SettledSum) SettledSum {
+	return SettledSum{s.Homes + t.Homes, s.Provisional + t.Provisional, s.SettledKWh + t.SettledKWh}
+}
+
+// SettlementTotal is what an event's settlement adds up to, beside its report.
+type SettlementTotal struct {
+	Event protocol.EventID `json:"event"`
+	AsOf  time.Time        `json:"as_of"`
+	SettledSum
+	CutKWh       float64            `json:"cut_kwh" doc:"The reduction report's figure at the same moment."`
+	UnsettledKWh float64            `json:"unsettled_kwh" doc:"cut_kwh less settled_kwh. The report also counts homes in scope that earn no credit, such as those that held no plan."`
+	Feeders      []FeederSettlement `json:"feeders"`
+}
+
+// FeederSettlement is one feeder's part of a SettlementTotal.
+type FeederSettlement struct {
+	Feeder string `json:"feeder"`
+	SettledSum
 }

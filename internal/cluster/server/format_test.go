@@ -131,7 +131,7 @@ func (a *answers) dropLaterFields() {
 		a.Operators[i].Version = 0
 	}
 	for i := range a.Events {
-		a.Events[i].ExpectedKW = 0
+		a.Events[i].ExpectedKW, a.Events[i].Promises = 0, nil
 	}
 }
 

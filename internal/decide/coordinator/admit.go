@@ -118,7 +118,7 @@ func (o *Offers) Short(round control.Round) (short control.Limits) {
 		return o.limits
 	}
 	for _, l := range o.limits {
-		if l.AskedKW *= round.Call.AskKWPerHome / round.AskPerHome.KW(); l.OfferedKW < l.AskedKW {
+		if l.AskedKW *= min(1, round.Asked().KW()/float64(round.Homes)/round.AskPerHome.KW()); l.OfferedKW < l.AskedKW {
 			short = append(short, l)
 		}
 	}

@@ -50,13 +50,12 @@ func (o *Owner) progress(e *shard.Event) *commitment.Offer {
 				if accounts[i].Departed || plan == nil || plan.End() == 0 || !slices.Contains(o.state.EventsOf(accounts[i].Slot, plan.Version), e.Event) {
 					continue
 				}
-				offer.RecoveredBy = max(offer.RecoveredBy, plan.End())
 				serving++
 				if min(plan.CutEnd, plan.Restart) >= e.End {
 					moved++
 				}
 			}
-			offer.PlannedHomes += o.countHomes(t, e.Planned.Has)
+			offer.Add(commitment.Offer{PlannedHomes: o.concerned(e, t), RecoveredBy: o.recoveredBy(&e.Order, t, nil)})
 		}
 		if promised := e.Promised(s.index).At(e.End - 1); e.End > o.now.Minute() {
 			booked := promised * commitment.Watts(moved) / commitment.Watts(max(serving, 1))

@@ -39,7 +39,11 @@ func (o *Owner) preview(order *shard.Order) func() (bool, *Reply) {
 		}
 		s := sections[0]
 		sections = sections[1:]
-		if len(s.members) > 0 && o.state.Covers(order, s.index) {
+		switch e := o.state.Event(order.Event); {
+		case len(s.members) == 0 || !o.state.Covers(order, s.index):
+		case e != nil && e.Stage == shard.Admitted:
+			s.previewRevision(order, reply)
+		default:
 			s.preview(order, reply)
 		}
 		return true, nil
@@ -60,11 +64,7 @@ func (s *section) preview(order *shard.Order, total *Reply) {
 			total.Offer.RoomyHomes += homes
 		}
 		total.Limits = o.appendLimits(total.Limits, was.limits(&offer))
-		if e := o.state.Event(order.Event); e != nil && e.Stage == shard.Admitted {
-			total.Offer.Moving += commitment.Watts(offer.Firm)
-		} else {
-			total.Offer.Firm += commitment.Watts(offer.Firm)
-		}
+		total.Offer.Firm += commitment.Watts(offer.Firm)
 		for _, p := range offer.Proposals {
 			addPlans(total.Offer, snapshot.Transformers[p.Transformer].Homes, p.Booking.Grants)
 		}

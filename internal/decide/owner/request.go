@@ -69,6 +69,8 @@ type Query struct {
 	Quality      *QualityQuery            `json:",omitempty"`
 	// Heating names a transformer, or is empty for all.
 	Heating *string
+	// Settled names an event, whose settlement is added up.
+	Settled protocol.EventID `json:",omitempty"`
 	// Balance names an event, to compare with its promise.
 	Balance protocol.EventID `json:",omitempty"`
 }
@@ -96,6 +98,7 @@ type View struct {
 	Reduction    *schema.Reduction    `json:",omitempty"`
 	Settlement   []schema.Settlement  `json:",omitempty"`
 	Moved        []settle.Part        `json:",omitempty"` // goes with Settlement
+	Settled      *Settled             `json:",omitempty"`
 	Heating      []schema.Heating     `json:",omitempty"`
 	Balance      *Balance             `json:",omitempty"`
 	Outstanding  *schema.Outstanding  `json:",omitempty"`

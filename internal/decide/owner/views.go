@@ -34,6 +34,8 @@ func (o *Owner) view(q *Query) (*View, error) {
 	case q.Settlement != 0:
 		view.Settlement, view.Moved = o.book.Settlements(q.Settlement, o.held)
 		view.Archived = o.archived(q.Settlement)
+	case q.Settled != 0:
+		view.Settled, view.Archived = SumSettlement(o.book, q.Settled, o.held), o.archived(q.Settled)
 	case q.Balance != 0:
 		view.Balance = o.balance(q.Balance)
 	case q.Outstanding != nil:
@@ -75,12 +77,9 @@ func (o *Owner) eventStatus(id protocol.EventID) *schema.EventStatus {
 	status.Outstanding = o.outstanding(schema.OutstandingQuery{Event: id})
 	progress := o.progress(e)
 	status.BookedKW, status.MovingKW = progress.Firm.KW(), progress.Moving.KW()
-	status.RecoveredBy = timeOf(progress.RecoveredBy)
-	if progress.RecoveredBy == 0 {
-		status.RecoveredBy = timeOf(min(e.PlansEnd, o.now.Minute()))
-	}
+	status.RecoveredBy = timeOf(o.lastHold(e))
 	status.Devices = schema.DeviceCounts{Planned: e.Planned.Len(), Armed: e.Armed.Len()}
-	live := slices.Contains(o.active, e)
+	live := slices.Contains(o.active, e) && (o.now.Minute() < e.End || status.RecoveredBy.After(status.AsOf) || o.anyPlanUnknown(e))
 	// Its homes may have moved to any transformer.
 	for t := range int32(len(o.transformers)) {
 		if o.countEvent(e, t, live, status); live && o.state.InScope(&e.Order, t) {
@@ -108,14 +107,14 @@ func (o *Owner) countEvent(e *shard.Event, t int32, live bool, status *schema.Ev
 	if !live {
 		return
 	}
-	homes.Silent += count(o.silent)
-	homes.AtFloor += count(func(slot grid.Slot) bool { return o.models.Latest(slot).Mode == protocol.ModeFloor })
+	its := func(slot grid.Slot) bool { return now < e.End || o.state.MayHoldUntil(e, slot, now) > now }
+	homes.Silent += count(func(slot grid.Slot) bool { return o.silent(slot) && its(slot) })
+	homes.AtFloor += count(func(slot grid.Slot) bool { return o.models.Latest(slot).Mode == protocol.ModeFloor && its(slot) })
 	homes.Held += count(func(slot grid.Slot) bool {
 		if o.planUnknown(slot) {
 			return o.models.Latest(slot).Mode == protocol.ModePlan
 		}
-		plan := o.held(slot)
-		return plan != nil && plan.End() > now && o.state.Devices[slot].OverriddenUntil <= now
+		return o.state.IssuedUntil(&e.Order, slot, o.held(slot), now) > now
 	})
 }
 

@@ -73,6 +73,7 @@ type Events interface {
 	EventLimits(ctx context.Context, id protocol.EventID) ([]schema.Limit, error)
 	Reduction(ctx context.Context, id protocol.EventID, query schema.ReductionQuery) (schema.Reduction, error)
 	Settlement(ctx context.Context, id protocol.EventID, yield func(schema.Settlement) error) error
+	SettlementTotal(ctx context.Context, id protocol.EventID) (schema.SettlementTotal, error)
 	Record(ctx context.Context, query schema.RecordQuery, yield func(schema.Entry) error) error
 }
 

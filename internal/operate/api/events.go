@@ -69,7 +69,15 @@ func (s *service) routeEvents() {
 		func(ctx context.Context, in *settlementInput, yield func(schema.Settlement) error) error {
 			return s.backend.Settlement(ctx, in.Event, yield)
 		})
-	export(s, operation("GET /v1/record", schema.RoleViewer, "record", "Export the record of an event, a home, a transformer or operators' actions"), recordSheet, s.record)
+	answer(s, operation("GET /v1/events/{event}/settlement/total", schema.RoleViewer, "settlement-total", "Add up the settlement, by feeder"),
+		func(ctx context.Context, in *EventPath) (schema.SettlementTotal, error) {
+			return s.backend.SettlementTotal(ctx, in.Event)
+		})
+	answer(s, operation("GET /v1/record/page", schema.RoleViewer, "record-page", "Read the record in the order in which things happened"), s.recordPage)
+	export(s, operation("GET /v1/record", schema.RoleViewer, "record", "Export the record of an event, a home, a transformer or operators' actions"), recordSheet,
+		func(ctx context.Context, in *recordInput, yield func(schema.Entry) error) error {
+			return s.selectRecord(ctx, in.RecordQuery, yield)
+		})
 }
 
 // explained adds the words for each reason. They are not worth storing with every transformer.
@@ -81,11 +89,11 @@ func explained(limits []schema.Limit) []schema.Limit {
 	return limits
 }
 
-func (s *service) record(ctx context.Context, in *recordInput, yield func(schema.Entry) error) error {
+func (s *service) selectRecord(ctx context.Context, in schema.RecordQuery, yield func(schema.Entry) error) error {
 	if in.Transformer != "" && (in.Home != "" || in.Event != 0) {
 		return schema.Errorf(schema.Invalid, "give transformer by itself, without home or event")
 	}
-	return s.backend.Record(ctx, in.RecordQuery, func(entry schema.Entry) error {
+	return s.backend.Record(ctx, in, func(entry schema.Entry) error {
 		if in.Kind != "" && in.Kind != string(entry.Kind) && in.Kind != story.KindOf(entry) {
 			return nil
 		}

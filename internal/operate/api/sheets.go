@@ -18,12 +18,12 @@ type sheet[Row any] struct {
 }
 
 var settlementSheet = sheet[schema.Settlement]{
-	header: []string{"event", "home_id", "transformer_id", "baseline_kwh", "actual_kwh", "reduction_kwh", "rebound_kwh", "overrode", "unconfirmed", "final"},
+	header: []string{"event", "home_id", "transformer_id", "baseline_kwh", "actual_kwh", "reduction_kwh", "rebound_kwh", "overrode", "unconfirmed", "final", "feeder"},
 	cells: func(s schema.Settlement) []string {
 		return []string{
 			fmt.Sprint(s.Event), fleetcsv.Text(s.Home), fleetcsv.Text(s.Transformer),
 			number(s.BaselineKWh), number(s.ActualKWh), number(s.ReductionKWh), number(s.ReboundKWh),
-			strconv.FormatBool(s.Overrode), strconv.FormatBool(s.Unconfirmed), strconv.FormatBool(s.Final),
+			strconv.FormatBool(s.Overrode), strconv.FormatBool(s.Unconfirmed), strconv.FormatBool(s.Final), fleetcsv.Text(s.Feeder),
 		}
 	},
 }

@@ -102,7 +102,34 @@ func sumOffers(replies []shardReply) coordinator.Offers {
 
 // Events implements api.Events.
 func (b *Backend) Events(ctx context.Context) ([]schema.Event, error) {
-	return read(ctx, b, func(s *control.State) ([]schema.Event, error) { return s.Events(b.Host.Clock.Now()), nil })
+	events, err := read(ctx, b, func(s *control.State) ([]schema.Event, error) { return s.Events(b.Host.Clock.Now()), nil })
+	for i := range events {
+		b.followRecovery(&events[i])
+	}
+	return events, err
+}
+
+// followRecovery sets the phase of an event whose cut is over from the plans in this server's replicas,
+// since later events and replanning move its end. It asks no owner, so it waits for none.
+func (b *Backend) followRecovery(event *schema.Event) {
+	now := b.Host.Clock.Now()
+	over := event.Phase == schema.Recovering || event.Phase == schema.Ended
+	if !over || len(event.Promises) == 0 || now.Minute() >= protocol.InstantOf(event.End).Minute()+protocol.Horizon {
+		return
+	}
+	shards, _ := peek(b, func(s *control.State) ([]grid.Shard, error) { return s.EventShards(event.ID) })
+	known, holds := true, false
+	for i := 0; i < len(shards) && !holds; i++ {
+		b.Host.PeekShard(shards[i], func(s *shard.State) {
+			e := s.Event(event.ID)
+			known, holds = known && e != nil, e != nil && s.Holds(e, now.Minute())
+		})
+	}
+	if holds {
+		event.Phase = schema.Recovering
+	} else if known {
+		event.Phase = schema.Ended
+	}
 }
 
 // event returns an event and the shards in its scope.
@@ -143,13 +170,7 @@ func (b *Backend) EventStatus(ctx context.Context, id protocol.EventID) (schema.
 			}
 		})
 	}
-	// The owners know better than the control group when the last plan ends.
-	if over := event.Phase == schema.Recovering || event.Phase == schema.Ended; over && missing == 0 {
-		status.Event.Phase = schema.Ended
-		if status.RecoveredBy.After(status.AsOf) && event.End.After(event.Call.Start) {
-			status.Event.Phase = schema.Recovering
-		}
-	}
+	b.followRecovery(&status.Event)
 	return status, nil
 }
 

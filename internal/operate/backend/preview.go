@@ -17,6 +17,8 @@ const (
 	previewLimits = 100
 	// previewNotice is how far ahead a previewed cut may start: any time tomorrow, even after a day of 25 hours.
 	previewNotice = 2*protocol.Horizon + 60
+	// unboundedKW asks for all that can be had. It is above any ask or minimum that the API takes.
+	unboundedKW = 2e9
 )
 
 // Preview implements api.Events.
@@ -28,8 +30,11 @@ func (b *Backend) Preview(ctx context.Context, request schema.PreviewRequest) (s
 	defer done()
 	preview := schema.Preview{AsOf: b.Now(), Start: schema.NextMinute(request.Start)}
 	call := schema.Call{
-		Scope: request.Scope, Start: request.Start,
-		AskKWPerHome: cmp.Or(request.AskKWPerHome, control.MostAsked.KW()), ReboundCeilingPct: request.ReboundCeilingPct,
+		Scope: request.Scope, Start: request.Start, ReboundCeilingPct: request.ReboundCeilingPct,
+		AskKW: request.AskKW, AskKWPerHome: request.AskKWPerHome, MinKW: request.MinKW, MinKWPerHome: request.MinKWPerHome,
+	}
+	if call.AskKW == 0 && call.AskKWPerHome == 0 {
+		call.AskKW = unboundedKW
 	}
 	for _, call.DurationMin = range request.DurationsMin {
 		if err := b.addOffer(ctx, &preview, call); err != nil {
@@ -62,14 +67,14 @@ func (b *Backend) addOffer(ctx context.Context, preview *schema.Preview, call sc
 		next, again := offers.Next(round)
 		if !again {
 			preview.Homes, preview.MissingShards = reach.Homes, max(preview.MissingShards, missing)
-			preview.Offers = append(preview.Offers, describeOffers(round, &offers))
+			preview.Offers = append(preview.Offers, b.describeOffers(round, &order, &offers))
 			return nil
 		}
 		round = next
 	}
 }
 
-func describeOffers(round control.Round, offers *coordinator.Offers) schema.Offer {
+func (b *Backend) describeOffers(round control.Round, order *shard.Order, offers *coordinator.Offers) schema.Offer {
 	offer := schema.Offer{DurationMin: round.Call.DurationMin, PlannedHomes: offers.PlannedHomes, Load: offers.Load}
 	offer.FirmKW = min(offers.Firm, round.Asked()).KW()
 	offer.FirmKWPerHome = offer.FirmKW / float64(round.Homes)
@@ -79,5 +84,16 @@ func describeOffers(round control.Round, offers *coordinator.Offers) schema.Offe
 	limits := offers.Short(round)
 	slices.SortStableFunc(limits, func(a, b schema.Limit) int { return cmp.Compare(a.OfferedKW/a.AskedKW, b.OfferedKW/b.AskedKW) })
 	offer.Limited, offer.Limits = limits.ByReason(), limits[:min(len(limits), previewLimits)]
+	if round.Call.AskKW == unboundedKW { // the call would ask for what is offered
+		round.Call.AskKW = max(offers.Firm, round.Minimum()).KW()
+	}
+	b.Host.PeekControl(func(s *control.State) {
+		now := b.Host.Clock.Now()
+		offer.Decision, offer.Reason = s.Foresee(round, order, &control.Decide{Offer: offers.Offer, Missing: offers.Missing, Limits: limits}, now.Minute())
+		offer.Beside = s.Beside(order, now)
+	})
+	for i := range offer.Beside {
+		b.followRecovery(&offer.Beside[i])
+	}
 	return offer
 }

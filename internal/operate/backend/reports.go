@@ -41,8 +41,21 @@ func (b *Backend) Reduction(ctx context.Context, id protocol.EventID, query sche
 	if reduction.Event == 0 {
 		reduction = schema.Reduction{Event: id, AsOf: b.Now(), Start: event.Call.Start, End: event.End, Points: []schema.ReductionPoint{}}
 	}
-	reduction.MissingShards = missing
+	// The first and last minutes are in few windows of 15, so the worst of those can be above the mean.
+	reduction.FirmKW, reduction.LatestKW, reduction.MissingShards = min(reduction.FirmKW, reduction.MeanKW), latest(&reduction), missing
 	return reduction, nil
+}
+
+// latest returns the mean reduction in the last few minutes of the cut so far. One minute alone jumps with the thermostats.
+func latest(r *schema.Reduction) float64 {
+	const window = 5
+	var sum, minutes float64
+	for _, p := range slices.Backward(r.Points) {
+		if p.At.Before(r.End) && minutes < window {
+			sum, minutes = sum+p.ReductionKW*float64(p.Minutes), minutes+float64(p.Minutes)
+		}
+	}
+	return sum / max(minutes, 1)
 }
 
 // narrow leaves those of an event's shards that hold what a query names.
@@ -72,33 +85,6 @@ func (b *Backend) archive(ctx context.Context, id grid.Shard, event protocol.Eve
 func (b *Backend) selection(id grid.Shard, query schema.RecordQuery) (selection record.Selection) {
 	b.Host.PeekShard(id, func(s *shard.State) { selection = s.Select(query.Event, query.Home, query.Transformer) })
 	return selection
-}
-
-// Settlement implements api.Events. It holds one shard's homes in memory at a time, and those that have moved until the end.
-func (b *Backend) Settlement(ctx context.Context, id protocol.EventID, yield func(schema.Settlement) error) error {
-	_, shards, err := b.event(ctx, id)
-	if err != nil {
-		return err
-	}
-	var moved []settle.Part
-	for _, holder := range shards {
-		view, err := b.query(ctx, holder, owner.Query{Settlement: id})
-		if err != nil {
-			return err
-		}
-		if view.Archived {
-			book, err := b.archive(ctx, holder, id)
-			if err != nil {
-				return err
-			}
-			view.Settlement, view.Moved = book.Settlements(id, nil)
-		}
-		if err := yieldAll(view.Settlement, yield); err != nil {
-			return err
-		}
-		moved = append(moved, view.Moved...)
-	}
-	return yieldAll(settle.Join(moved), yield)
 }
 
 // Record implements api.Events. It reads this server's replicas.
@@ -135,7 +121,7 @@ func recordHolders(s *control.State, query schema.RecordQuery) ([]grid.Shard, er
 	if query.Home != "" && err == nil {
 		_, _, err = s.Directory.Home(query.Home)
 	}
-	if query == (schema.RecordQuery{}) {
+	if control.OnlyActions(query) {
 		return nil, nil
 	}
 	return s.Directory.Shards(), err

@@ -2,16 +2,15 @@ package cli
 
 import (
 	"cmp"
-	"errors"
 	"fmt"
 	"io"
 	"maps"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/spf13/cobra"
 
-	"northmere.example/rebound/internal/state/control"
 	"northmere.example/rebound/protocol"
 	"northmere.example/rebound/schema"
 )
@@ -62,6 +61,20 @@ func (s *session) writePreview(p page, preview schema.Preview) {
 			homes = "chosen later" // plans wait until an earlier event has made way
 		}
 		p.row(fmt.Sprintf("%d min", offer.DurationMin), power(offer.FirmKW), perHome(offer.FirmKWPerHome), homes, s.local(offer.RecoveredBy), limit)
+	}
+	var notes []string
+	for _, offer := range preview.Offers {
+		for _, other := range offer.Beside {
+			notes = append(notes, fmt.Sprintf("This is on top of event %s, which draws on the same homes: %s to %s.", eventTitle(other), s.local(other.Call.Start), s.local(other.End)))
+		}
+		if offer.Decision != schema.Admitted {
+			notes = append(notes, fmt.Sprintf("A call for %d min would be %s. %s", offer.DurationMin, strings.ReplaceAll(string(offer.Decision), "_", " "), offer.Reason))
+		}
+	}
+	for i, note := range notes {
+		if slices.Index(notes, note) == i {
+			p.line("%s", note)
+		}
 	}
 	p.missing(preview.MissingShards)
 }
@@ -121,35 +134,20 @@ func (s *session) resolveCall(typed callFlags) (call schema.Call, err error) {
 	if call.DurationMin, err = parseMinutes(typed.length); err != nil {
 		return call, err
 	}
-	if typed.askMW == 0 && typed.minMW == 0 {
-		return call, nil
-	}
-	fleet, err := s.Fleet(s.ctx)
-	if err != nil {
-		return call, err
-	}
-	homes := float64(fleet.HomesIn(call.Scope))
-	if homes == 0 {
-		return call, errors.New("no home is enrolled in that scope; 'rebound fleet show' lists the regions and feeders")
-	}
-	call.AskKWPerHome = cmp.Or(call.AskKWPerHome, typed.askMW*1000/homes)
-	call.MinKWPerHome = cmp.Or(call.MinKWPerHome, typed.minMW*1000/homes)
-	if most := control.MostAsked.KW(); typed.askMW*1000 > most*homes {
-		return call, fmt.Errorf("%g MW is over %g kW a home, since the scope has %s; is the unit right?", typed.askMW, most, schema.Count(int(homes), "home"))
-	}
+	call.AskKW, call.MinKW = 1000*typed.askMW, 1000*typed.minMW
 	return call, nil
 }
 
 func (s *session) writeCallConsequences(w io.Writer, call schema.Call) error {
 	preview, err := s.Preview(s.ctx, schema.PreviewRequest{
-		Scope: call.Scope, Start: call.Start, DurationsMin: []int{call.DurationMin},
-		AskKWPerHome: call.AskKWPerHome, ReboundCeilingPct: call.ReboundCeilingPct,
+		Scope: call.Scope, Start: call.Start, DurationsMin: []int{call.DurationMin}, ReboundCeilingPct: call.ReboundCeilingPct,
+		AskKW: call.AskKW, AskKWPerHome: call.AskKWPerHome, MinKW: call.MinKW, MinKWPerHome: call.MinKWPerHome,
 	})
 	if err != nil {
 		return err
 	}
 	return writePage(w, func(p page) {
-		p.line("You are asking for %s.", power(call.AskKWPerHome*float64(preview.Homes)))
+		p.line("You are asking for %s.", power(call.AskKW+call.AskKWPerHome*float64(preview.Homes)))
 		s.writePreview(p, preview)
 	})
 }
@@ -190,10 +188,7 @@ func (s *session) changeEvent(id protocol.EventID, change schema.ChangeRequest) 
 			if err != nil {
 				return err
 			}
-			shown = schema.Version(result.Event.Revision)
-			if changes := result.Event.Changes; len(changes) > 0 && changes[len(changes)-1].RequestID == change.RequestID {
-				shown--
-			}
+			shown = schema.Version(result.FormerRevision)
 			return writePage(w, func(p page) { s.writeChange(p, trial, result) })
 		})
 		if err != nil {
@@ -209,16 +204,21 @@ func (s *session) writeChange(p page, change schema.ChangeRequest, result schema
 	if change.DryRun {
 		verb = "would be"
 	}
-	if change.Cancel {
-		p.line("Event %s %s cancelled. Homes restart in turns, not together.", eventTitle(result.Event), verb)
+	if result.Event.Cancelled {
+		p.line("Event %s %s cancelled. Homes that have been held restart in turns, not together.", eventTitle(result.Event), verb)
 	} else {
-		p.line("Event %s %s changed to end at %s.", eventTitle(result.Event), verb, s.local(result.Event.End))
+		p.line("Event %s %s changed to end at %s, not %s.", eventTitle(result.Event), verb, s.local(result.Event.End), s.local(result.FormerEnd))
 	}
 	if change.ByMin > 0 {
-		p.row("Booked so far", power(result.BookedKW))
-		p.row("Still moving", power(result.MovingKW))
+		p.row("In the added minutes", power(result.BookedKW+result.MovingKW)+" admitted")
 	}
+	if change.ByMin > 0 && !change.DryRun {
+		p.row("Booked so far", power(result.BookedKW)+", and "+power(result.MovingKW)+" still moving")
+	}
+	s.writePromises(p, "Given up", result.GivenUp)
 	p.row("Homes replanned", result.Homes)
-	p.row("Last plan ends", s.local(result.RecoveredBy))
+	if !result.RecoveredBy.IsZero() {
+		p.row("Last plan ends", "about "+s.local(result.RecoveredBy))
+	}
 	p.outstanding(result.Outstanding)
 }

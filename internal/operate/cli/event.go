@@ -4,14 +4,12 @@ import (
 	"cmp"
 	"encoding/json"
 	"fmt"
-	"io"
 	"strconv"
 	"strings"
 	"time"
 
 	"github.com/spf13/cobra"
 
-	"northmere.example/rebound/client"
 	"northmere.example/rebound/internal/base/clock"
 	"northmere.example/rebound/protocol"
 	"northmere.example/rebound/schema"
@@ -29,6 +27,7 @@ func newEventCommand() *cobra.Command {
 		onEvent(&cobra.Command{Use: "limits EVENT", Short: "Say why transformers gave less than asked"}, showLimits),
 		newWatchCommand(),
 		newReductionCommand(),
+		onEvent(&cobra.Command{Use: "settled EVENT", Short: "Add up the settlement, by feeder"}, showSettled),
 		exporting(onEvent(&cobra.Command{Use: "settlement EVENT", Short: "Export what each home gave, as CSV or JSON Lines"}, exportSettlement)),
 	)
 }
@@ -104,7 +103,7 @@ func listEvents(s *session, _ []string) error {
 			if e.Shed != "" {
 				asked = "all"
 			}
-			p.row(eventTitle(e), eventState(e), s.local(e.Call.Start), s.local(e.End), asked, power(e.AdmittedKW), power(e.ExpectedKW), e.CalledBy)
+			p.row(eventTitle(e), eventState(e), s.local(e.Call.Start), s.local(e.End), asked, admitted(e), power(e.ExpectedKW), e.CalledBy)
 		}
 	})
 }
@@ -124,6 +123,9 @@ func (s *session) writeEvent(p page, event schema.Event) {
 		p.row("Asked", fmt.Sprintf("%s (%s kW a home)", power(event.AskedKW), perHome(event.Call.AskKWPerHome)))
 	}
 	p.row("Admitted", fmt.Sprintf("%s (%s kW a home)", power(event.AdmittedKW), perHome(event.AdmittedKWPerHome)))
+	if len(event.Promises) > 1 {
+		s.writePromises(p, "Admitted", event.Promises[1:])
+	}
 	if short := event.Shortfall; short != nil {
 		p.row("Expected", fmt.Sprintf("%s at %s, first seen %s", power(short.ExpectedKW), s.local(short.At), s.local(short.Since)))
 		p.row("Short", short.Reason)
@@ -137,6 +139,27 @@ func (s *session) writeEvent(p page, event schema.Event) {
 		}
 		p.row("Changed", fmt.Sprintf("%s by %s: %s", s.local(change.At), change.By, what))
 	}
+}
+
+func (s *session) writePromises(p page, label string, promises []schema.Promise) {
+	for _, promise := range promises {
+		p.row(label, fmt.Sprintf("%s from %s to %s", power(promise.AdmittedKW), s.local(promise.From), s.local(promise.Until)))
+	}
+}
+
+// admitted gives what is admitted for the cut, as a range if an extension got less.
+func admitted(event schema.Event) string {
+	least := event.AdmittedKW
+	for _, promise := range event.Promises {
+		least = min(least, promise.AdmittedKW)
+	}
+	switch {
+	case event.Decision != schema.Refused && len(event.Promises) == 0:
+		return "-"
+	case power(least) != power(event.AdmittedKW):
+		return power(least) + " to " + power(event.AdmittedKW)
+	}
+	return power(event.AdmittedKW)
 }
 
 func showEvent(s *session, id protocol.EventID, _ []string) error {
@@ -203,69 +226,20 @@ func (s *session) watchOnce(id protocol.EventID) (ended bool, err error) {
 	if s.json {
 		return ended, json.NewEncoder(s.out).Encode(map[string]any{"status": status, "reduction": reduction})
 	}
-	delivered, homes := "-", status.Homes
+	promised, expected, delivered, homes := "-", "-", "-", status.Homes
+	if event := status.Event; event.Phase == schema.Scheduled {
+		promised, expected = power(event.AdmittedKW), power(event.ExpectedKW)
+	} else if event.Phase == schema.Cutting {
+		promised, expected = power(event.AdmittedAt(status.AsOf)), power(event.ExpectedKW)
+	}
 	if n := len(reduction.Points); n > 0 {
 		delivered = power(reduction.Points[n-1].ReductionKW)
 	}
+	if status.Event.Phase == schema.Cutting && delivered != "-" {
+		delivered = power(reduction.LatestKW)
+	}
 	_, err = fmt.Fprintf(s.out, watchLayout, s.format(status.AsOf, "15:04:05 MST"), status.Event.Phase,
-		power(status.Event.AdmittedKW), power(status.Event.ExpectedKW), delivered,
+		promised, expected, delivered,
 		fmt.Sprintf("%d/%d", homes.Armed, homes.Planned), homes.Silent, homes.Overriding, homes.Held, power(status.AtRiskKW))
 	return ended, err
-}
-
-func newReductionCommand() *cobra.Command {
-	var query schema.ReductionQuery
-	command := onEvent(&cobra.Command{Use: "reduction EVENT", Short: "Report what an event has delivered"},
-		func(s *session, id protocol.EventID, _ []string) error {
-			reduction, err := s.Reduction(s.ctx, id, query)
-			return s.show(reduction, err, func(p page) { s.writeReduction(p, reduction) })
-		})
-	command.Flags().StringVar(&query.Feeder, "feeder", "", "only this feeder, by transformer")
-	command.Flags().StringVar(&query.Transformer, "transformer", "", "only this transformer")
-	return command
-}
-
-func (s *session) writeReduction(p page, r schema.Reduction) {
-	if len(r.Points) == 0 {
-		p.line("Nothing is measured yet. The first figures come a minute or two into the cut.")
-		p.missing(r.MissingShards)
-		return
-	}
-	p.row("Delivered", fmt.Sprintf("%s on average, %s in the worst 15 minutes", power(r.MeanKW), power(r.FirmKW)))
-	p.row("Energy", grouped.Sprintf("%.1f kWh cut, %.1f kWh of rebound", r.CutKWh, r.ReboundKWh))
-	p.row("Data from", s.age(r.AsOf))
-	p.missing(r.MissingShards)
-	p.gap()
-	p.heading("FROM", "BASELINE", "ACTUAL", "REDUCTION", "±", "UNCONFIRMED")
-	for _, point := range r.Points {
-		p.row(s.local(point.At), power(point.BaselineKW), power(point.ActualKW), power(point.ReductionKW), power(point.ErrorKW), power(point.UnconfirmedKW))
-	}
-	if len(r.Parts) > 0 {
-		p.gap()
-		p.heading("PART", "HOMES", "MEAN REDUCTION", "REBOUND KWH")
-	}
-	for _, part := range r.Parts {
-		p.row(part.Name, part.Homes, power(part.MeanKW), part.ReboundKWh)
-	}
-}
-
-func exportSettlement(s *session, id protocol.EventID, _ []string) error {
-	return s.export(func(format client.Format, w io.Writer) error { return s.ExportSettlement(s.ctx, id, format, w) })
-}
-
-func newRecordCommand() *cobra.Command {
-	var query schema.RecordQuery
-	var event string
-	command := remote(&cobra.Command{Use: "record", Short: "Export the record of an event, a home, a transformer or operators' actions, as CSV or JSON Lines"},
-		func(s *session, _ []string) (err error) {
-			if query.Event, err = s.findEvent(event); err != nil {
-				return err
-			}
-			return s.export(func(format client.Format, w io.Writer) error { return s.ExportRecord(s.ctx, query, format, w) })
-		})
-	command.Flags().StringVar(&event, "event", "", "an event's number or name")
-	command.Flags().StringVar(&query.Home, "home", "", "a home's id")
-	command.Flags().StringVar(&query.Transformer, "transformer", "", "a transformer's id")
-	command.Flags().StringVar(&query.Kind, "kind", "", "only entries of this kind, such as override, plan, ack or action")
-	return exporting(command)
 }

@@ -7,10 +7,10 @@ declare namespace API {
   interface AlarmKind { alarms: number; code: string; severity: 'warning' | 'critical'; unacknowledged: number }
   interface AlarmSummary { feeders: number; groups: AlarmGroup[] | null; unacknowledged: number }
   interface BookingFigures { devices: DeviceFigures[] | null; limit: number; other: number[] | null; other_from: number }
-  interface Call { ask_kw_per_home: number; duration_min: number; min_kw_per_home?: number; name?: string; rebound_ceiling_pct?: number; request_id: string; scope?: string[] | null; start: string }
+  interface Call { ask_kw?: number; ask_kw_per_home?: number; duration_min: number; min_kw?: number; min_kw_per_home?: number; name?: string; rebound_ceiling_pct?: number; request_id: string; scope?: string[] | null; start: string }
   interface Change { admitted_kw?: number; at: string; by: string; by_min?: number; cancel?: boolean; end: string; request_id: string }
   interface ChangeRequest { by_min?: number; cancel?: boolean; confirm?: boolean; dry_run?: boolean; request_id: string }
-  interface ChangeResult { booked_kw: number; dry_run?: boolean; event: Event; homes: number; moving_kw: number; outstanding: Outstanding; recovered_by?: string }
+  interface ChangeResult { booked_kw: number; dry_run?: boolean; event: Event; former_end?: string; former_revision?: number; given_up?: Promise[] | null; homes: number; moving_kw: number; outstanding: Outstanding; recovered_by?: string }
   interface ClockStart { origin: string }
   interface Cluster { gateway_links?: GatewayLinks[] | null; gateways?: string[] | null; generation: number; health: Health; last_backup?: string; members: Member[] | null; shards: Shard[] | null }
   interface Confirmation { outstanding: Outstanding }
@@ -23,11 +23,12 @@ declare namespace API {
   interface DeviceState { credential_version?: number; held?: number; home: string; id: string; indoor_c?: number; kind: 'heat_pump' | 'resistance' | 'furnace' | 'battery'; last_report?: string; mode: number; plan_unknown?: boolean; plans?: Plan[] | null; power_kw: number; rated_kw: number; setpoint_c?: number; silent?: boolean; stored_kwh?: number }
   interface Diff { added: number; changed: number; removed?: number; skipped?: number; unchanged: number }
   interface Entry { action?: Action; at: string; device?: string; events?: number[] | null; figures?: BookingFigures; headroom?: Step[] | null; home?: string; kind: string; note?: Note; plan?: Plan; transformer?: string; version?: number }
-  interface Event { admitted_kw: number; admitted_kw_per_home: number; asked_kw: number; call: Call; called_at: string; called_by: string; cancelled?: boolean; changes?: Change[] | null; continued_as?: number; decision: 'pending' | 'admitted' | 'scaled_down' | 'refused'; end: string; expected_kw: number; homes: number; id: number; limits?: Limit[] | null; phase: 'reserving' | 'scheduled' | 'cutting' | 'recovering' | 'ended'; reason?: string; revision: number; shed?: string; shortfall?: Shortfall; unconfirmed?: boolean; unconfirmed_end?: string }
+  interface Event { admitted_kw: number; admitted_kw_per_home: number; asked_kw: number; call: Call; called_at: string; called_by: string; cancelled?: boolean; changes?: Change[] | null; continued_as?: number; decision: 'pending' | 'admitted' | 'scaled_down' | 'refused'; end: string; expected_kw: number; homes: number; id: number; limits?: Limit[] | null; phase: 'reserving' | 'scheduled' | 'cutting' | 'recovering' | 'ended'; promises?: Promise[] | null; reason?: string; revision: number; shed?: string; shortfall?: Shortfall; unconfirmed?: boolean; unconfirmed_end?: string }
   interface EventStatus { as_of: string; at_risk_kw: number; booked_kw: number; devices: DeviceCounts; event: Event; homes: HomeCounts; missing_shards?: number; moving_kw: number; outstanding?: Outstanding; recovered_by?: string }
   interface Fallback { on: number; period: number; until: number; wait: number }
   interface Fault { block?: string[] | null; clock_step_s?: number; disk_full?: boolean; fsync_ms?: number }
   interface Feeder { homes: number; name: string; region?: string; transformers: number }
+  interface FeederSettlement { feeder: string; homes: number; provisional: number; settled_kwh: number }
   interface FieldChange { field: string; new: string; old: string }
   interface Fleet { devices: number; feeders: Feeder[] | null; homes: number; transformers: number }
   interface ForceGate { accept_loss?: boolean }
@@ -54,17 +55,19 @@ declare namespace API {
   interface NeedsConfirming { reasons: string[] | null; rows?: RowError[] | null }
   interface NewMember { address?: string; gateway?: boolean; name: string }
   interface Note { at: number; kind: number; number: number; plan: number; until?: number }
-  interface Offer { duration_min: number; firm_kw: number; firm_kw_per_home: number; limited?: Record<string, number>; limits?: Limit[] | null; load?: LoadPoint[] | null; planned_homes: number; recovered_by?: string }
+  interface Offer { beside?: Event[] | null; decision: 'admitted' | 'scaled_down' | 'refused'; duration_min: number; firm_kw: number; firm_kw_per_home: number; limited?: Record<string, number>; limits?: Limit[] | null; load?: LoadPoint[] | null; planned_homes: number; reason?: string; recovered_by?: string }
   interface Operator { expires?: string; name: string; role: 'metrics' | 'viewer' | 'operator' | 'admin'; version?: number }
   interface OperatorToken { expires?: string; name: string; role: 'metrics' | 'viewer' | 'operator' | 'admin'; token: string; version?: number }
   interface OptOut { from?: string; until?: string }
   interface Outstanding { reachable: number; shards: number; silent: number }
   interface Plan { adopt_by: number; boost?: number; boost_until?: number; caps?: Step[] | null; cut_end: number; discharge?: Step[] | null; events?: number[] | null; fallback: Fallback; floor_below?: number; reserve?: number; restart: number; version: number }
   interface Preview { as_of: string; homes: number; missing_shards?: number; offers: Offer[] | null; start: string }
-  interface PreviewRequest { ask_kw_per_home?: number; durations_min: number[] | null; rebound_ceiling_pct?: number; scope?: string[] | null; start: string }
+  interface PreviewRequest { ask_kw?: number; ask_kw_per_home?: number; durations_min: number[] | null; min_kw?: number; min_kw_per_home?: number; rebound_ceiling_pct?: number; scope?: string[] | null; start: string }
   interface Problem { code: string; message: string; rows?: RowError[] | null }
+  interface Promise { admitted_kw: number; from: string; until: string }
   interface Quality { as_of: string; kinds: KindQuality[] | null; shards_missing?: number; sources: Source[] | null }
-  interface Reduction { as_of: string; cut_kwh: number; end: string; event: number; firm_kw: number; homes: number; mean_kw: number; missing_shards?: number; parts?: ReductionPart[] | null; points: ReductionPoint[] | null; rebound_kwh: number; start: string }
+  interface RecordPage { before: number; entries: Entry[] | null; next?: string; total: number }
+  interface Reduction { as_of: string; cut_kwh: number; end: string; event: number; firm_kw: number; homes: number; latest_kw: number; mean_kw: number; missing_shards?: number; parts?: ReductionPart[] | null; points: ReductionPoint[] | null; rebound_kwh: number; start: string }
   interface ReductionPart { homes: number; mean_kw: number; name: string; rebound_kwh: number }
   interface ReductionPoint { actual_kw: number; at: string; baseline_kw: number; error_kw: number; minutes: number; reduction_kw: number; unconfirmed_kw: number }
   interface Release { force?: boolean; reason?: string; request_id: string }
@@ -73,7 +76,8 @@ declare namespace API {
   interface RowError { id?: string; line?: number; message: string; table: string }
   interface SafeToStop { reason: string; safe: boolean; server: string }
   interface Settings { alarm_webhook?: string; retention_days?: number; time_zone: string; version?: number }
-  interface Settlement { actual_kwh: number; baseline_kwh: number; event: number; final: boolean; home: string; overrode: boolean; rebound_kwh: number; reduction_kwh: number; transformer: string; unconfirmed: boolean }
+  interface Settlement { actual_kwh: number; baseline_kwh: number; event: number; feeder: string; final: boolean; home: string; overrode: boolean; rebound_kwh: number; reduction_kwh: number; transformer: string; unconfirmed: boolean }
+  interface SettlementTotal { as_of: string; cut_kwh: number; event: number; feeders: FeederSettlement[] | null; homes: number; provisional: number; settled_kwh: number; unsettled_kwh: number }
   interface Shard { epoch: number; feeders?: string[] | null; homes: number; id: number; owner?: string; transformers: number }
   interface ShardMove { scope?: string[] | null; shards?: number[] | null; to?: string }
   interface Shed { duration_min: number; request_id: string }

@@ -3,7 +3,6 @@ package control
 import (
 	"cmp"
 	"fmt"
-	"maps"
 	"math"
 	"slices"
 	"strings"
@@ -21,8 +20,6 @@ const (
 	maxCut    = protocol.Horizon / 2
 	// maxPending bounds the calls that wait for a decision.
 	maxPending = 64
-	// An offer this close to the ask differs from it only by rounding.
-	wholeAskPerMille = 995
 )
 
 // Call records a call as a pending event. The coordinator then has it decided.
@@ -67,8 +64,12 @@ func (k *Call) apply(s *State, c *Command) (Outcome, error) {
 	})
 	row := action{verb: schema.VerbShed, event: order.Event, transformer: k.Shed, detail: fmt.Sprintf("for %d minutes", k.DurationMin)}
 	if k.Shed == "" {
-		row.verb, row.detail = schema.VerbCall, fmt.Sprintf("%.3f kW a home from %s, for %d minutes from %v",
-			k.AskKWPerHome, cmp.Or(strings.Join(k.Scope, ", "), "the whole fleet"), k.DurationMin, readable(order.Start))
+		ask := fmt.Sprintf("%.3f kW a home", k.AskKWPerHome)
+		if k.AskKW > 0 {
+			ask = megawatts(k.AskKW)
+		}
+		row.verb, row.detail = schema.VerbCall, fmt.Sprintf("%s from %s, for %d minutes from %v",
+			ask, cmp.Or(strings.Join(k.Scope, ", "), "the whole fleet"), k.DurationMin, readable(order.Start))
 	}
 	s.note(c, row)
 	return Outcome{Event: order.Event, Revision: 1}, nil
@@ -85,6 +86,10 @@ func (s *State) OrderFor(call Call, now protocol.Instant, notice protocol.Minute
 		Revision: 1, Start: start.Minute(), End: start.Minute() + protocol.Minute(call.DurationMin),
 		Feeders: reach.Feeders, Shed: call.Shed, AskPerHome: protocol.WattsOf(call.AskKWPerHome), CeilingPct: int32(math.Round(call.ReboundCeilingPct)),
 	}
+	round := Round{Call: call.Call, Homes: reach.Homes}
+	if call.AskKW > 0 {
+		order.AskPerHome = protocol.Watts(min(math.Ceil(1000*call.AskKW/float64(max(reach.Homes, 1))), float64(MostAsked)))
+	}
 	switch {
 	case start < now.Minute().Start():
 		err = schema.Errorf(schema.Invalid, "the start has passed, by %s; choose a later one", schema.Count(max(1, int(now.Minute()-order.Start)), "minute"))
@@ -94,12 +99,14 @@ func (s *State) OrderFor(call Call, now protocol.Instant, notice protocol.Minute
 		err = schema.Errorf(schema.Invalid, "an event lasts from 1 to %d minutes", maxCut)
 	case call.AskKWPerHome > MostAsked.KW(): // on the float, since an overflowing conversion differs between processors
 		err = schema.Errorf(schema.Invalid, "the ask must be at most %g kW a home", MostAsked.KW())
+	case call.AskKW > 0 && call.AskKWPerHome > 0 || call.MinKW > 0 && call.MinKWPerHome > 0:
+		err = schema.Errorf(schema.Invalid, "give the ask, and the minimum, either in all or for each home, and not both")
 	case call.Shed == "" && order.AskPerHome < 1:
-		err = schema.Errorf(schema.Invalid, "the ask must be at least 0.001 kW a home")
-	case call.MinKWPerHome > call.AskKWPerHome:
-		err = schema.Errorf(schema.Invalid, "the minimum is above the ask; lower the one or raise the other")
+		err = schema.Errorf(schema.Invalid, "give an ask: in all, or of at least 0.001 kW a home")
 	case reach.Homes == 0:
 		err = schema.Errorf(schema.Invalid, "no enrolled home is in scope; import a fleet, or widen the scope")
+	case call.MinKWPerHome > MostAsked.KW() || round.Minimum() > round.Asked():
+		err = schema.Errorf(schema.Invalid, "the minimum is above the ask; lower the one or raise the other")
 	}
 	return order, reach, err
 }
@@ -153,7 +160,7 @@ func (d *Decide) apply(s *State, c *Command) (Outcome, error) {
 	if e == nil || e.order.Event != d.Event || e.raises != d.Round {
 		return Outcome{}, nil
 	}
-	e.decision, e.reason = d.judge(e, s.freeze.Frozen, c.At.Minute())
+	e.decision, e.reason = d.judge(e.round(), &e.order, s.freeze.Frozen, c.At.Minute())
 	if e.decision != schema.Refused {
 		offer := &e.revision(1).offer
 		if *offer = d.Offer; e.order.Shed == "" {
@@ -171,47 +178,4 @@ func (d *Decide) apply(s *State, c *Command) (Outcome, error) {
 		}
 	}
 	return Outcome{Event: d.Event, Revision: 1}, nil
-}
-
-func (d *Decide) judge(e *event, frozen bool, now protocol.Minute) (schema.Decision, string) {
-	firm, minimum := d.Offer.Firm, e.round().Minimum()
-	perHome := firm.KW() / float64(e.homes)
-	switch {
-	case frozen:
-		return schema.Refused, "New plans are frozen."
-	case now >= e.order.End:
-		return schema.Refused, "The event was over before it could be decided."
-	case firm <= 0 && (e.order.Shed == "" || d.Offer.PlannedHomes == 0):
-		return schema.Refused, "No reduction can be promised" + d.causes()
-	case firm < minimum:
-		return schema.Refused, fmt.Sprintf("Only %.3f kW a home can be promised, below the minimum of %.3f", perHome, e.call.MinKWPerHome) + d.causes()
-	case firm*1000 < e.round().Asked()*wholeAskPerMille:
-		return schema.ScaledDown, fmt.Sprintf("Only %.3f of the %.3f kW a home can be promised", perHome, e.call.AskKWPerHome) + d.causes()
-	}
-	return schema.Admitted, ""
-}
-
-// causes ends a sentence with the limits that bound, the commonest first.
-func (d *Decide) causes() string {
-	counts := d.Limits.ByReason()
-	var parts []string
-	for _, reason := range slices.SortedFunc(maps.Keys(counts), func(a, b string) int { return cmp.Or(counts[b]-counts[a], cmp.Compare(a, b)) }) {
-		parts = append(parts, fmt.Sprintf("on %s, %s", schema.Count(counts[reason], "transformer"), schema.ExplainReason(reason)))
-	}
-	if d.Missing > 0 {
-		parts = append(parts, schema.Count(d.Missing, "shard")+" made no offer in time")
-	}
-	if len(parts) == 0 {
-		return "."
-	}
-	return ": " + strings.Join(parts, "; ") + "."
-}
-
-// ByReason counts the transformers that each reason limited.
-func (l Limits) ByReason() map[string]int {
-	counts := map[string]int{}
-	for i := range l {
-		counts[l[i].Reason]++
-	}
-	return counts
 }

@@ -21,7 +21,7 @@ type action struct {
 	home        string           `wire:"8"`
 
 	index uint64 `wire:"9"` // of the command
-	// filed means that the home's own record has this action, with the values that it changed.
+	// filed means that the home's own record has this action, with what came of it.
 	filed bool `wire:"10"`
 }
 
@@ -61,12 +61,17 @@ func (n *Note) apply(s *State, c *Command) (Outcome, error) {
 	return Outcome{}, nil
 }
 
+// OnlyActions reports whether a query is for every operator's action, which the control group has by itself.
+func OnlyActions(query schema.RecordQuery) bool {
+	return query == schema.RecordQuery{} || query == schema.RecordQuery{Kind: string(schema.EntryAction)}
+}
+
 // Actions returns what operators did, oldest first. With a home, it gives what
 // was done to that home but is not among its HomeChanges, and to the events that the query or served names.
 func (s *State) Actions(query schema.RecordQuery, served []protocol.EventID) []schema.Entry {
 	var entries []schema.Entry
 	for _, a := range s.actions {
-		everything := query == schema.RecordQuery{}
+		everything := OnlyActions(query)
 		ofEvent := a.event != 0 && (a.event == query.Event || query.Event == 0 && slices.Contains(served, a.event))
 		ofHome := a.home != "" && a.home == query.Home && !a.filed
 		ofTransformer := a.transformer != "" && a.transformer == query.Transformer

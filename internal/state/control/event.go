@@ -65,7 +65,11 @@ func (e *event) revision(number int32) *revision { return &e.revisions[number-1]
 
 func (e *event) latest() *revision { return &e.revisions[len(e.revisions)-1] }
 
-func (e *event) cancelled() bool { return e.latest().cancel }
+// cancelled is true too of an event that an operator has shortened to nothing.
+func (e *event) cancelled() bool {
+	r := e.latest()
+	return r.cancel || r.end <= e.order.Start && !r.suspends
+}
 
 // lastEnd returns the latest end of the cut that any revision had.
 func (e *event) lastEnd() protocol.Minute {
@@ -141,6 +145,10 @@ func (e *event) view(now protocol.Instant) schema.Event {
 		End: e.latest().end.Start().Time(), Cancelled: e.cancelled(), Revision: len(e.revisions),
 		Homes: e.homes, AskedKW: e.round().Asked().KW(), AdmittedKW: called.offer.Firm.KW(),
 	}
+	view.Promises = e.promises(commitment.Span{From: e.order.Start, Until: e.latest().end})
+	if view.Call.AskKW > 0 {
+		view.Call.AskKWPerHome = e.round().each(e.round().Asked())
+	}
 	view.ExpectedKW, view.Shortfall = e.expectation(now.Minute())
 	e.explainSuspension(&view, now.Minute())
 	view.AdmittedKWPerHome = view.AdmittedKW / float64(max(e.homes, 1))
@@ -154,7 +162,26 @@ func (e *event) view(now protocol.Instant) schema.Event {
 	return view
 }
 
-// phase goes by the recovery that the shards last foresaw. Replanning may move it a little.
+// promises returns what is admitted for some minutes of the cut. Minutes with nothing admitted have an entry too.
+func (e *event) promises(span commitment.Span) (promises []schema.Promise) {
+	if e.verdict().Stage != shard.Admitted {
+		return nil
+	}
+	promised, from := e.promised(), span.From
+	add := func(until protocol.Minute) {
+		if until > from {
+			promises = append(promises, schema.Promise{From: from.Start().Time(), Until: until.Start().Time(), AdmittedKW: promised.At(from).KW()})
+			from = until
+		}
+	}
+	for _, step := range promised {
+		add(min(step.From, span.Until))
+	}
+	add(span.Until)
+	return promises
+}
+
+// phase goes by the recovery that the shards foresaw at the last revision. Only their plans say when it really ends.
 func (e *event) phase(now protocol.Minute) schema.Phase {
 	end := e.latest().end
 	recovered := cmp.Or(e.latest().offer.RecoveredBy, e.revision(1).offer.RecoveredBy)

@@ -1,6 +1,8 @@
 package control
 
 import (
+	"math"
+
 	"northmere.example/rebound/internal/model/commitment"
 	"northmere.example/rebound/protocol"
 	"northmere.example/rebound/schema"
@@ -47,11 +49,16 @@ type Round struct {
 func (e *event) round() Round { return Round{e.call.Call, e.homes, e.raises, e.order.AskPerHome} }
 
 // Asked returns what the operator asked of the whole scope.
-func (r Round) Asked() commitment.Watts { return r.ofAll(r.Call.AskKWPerHome) }
+func (r Round) Asked() commitment.Watts { return r.ofAll(r.Call.AskKW, r.Call.AskKWPerHome) }
 
 // Minimum returns the least that the operator will take.
-func (r Round) Minimum() commitment.Watts { return r.ofAll(r.Call.MinKWPerHome) }
+func (r Round) Minimum() commitment.Watts { return r.ofAll(r.Call.MinKW, r.Call.MinKWPerHome) }
 
-func (r Round) ofAll(kWPerHome float64) commitment.Watts {
+func (r Round) each(all commitment.Watts) float64 { return all.KW() / float64(max(r.Homes, 1)) }
+
+func (r Round) ofAll(kW, kWPerHome float64) commitment.Watts {
+	if kW > 0 {
+		return commitment.Watts(math.Round(1000 * kW))
+	}
 	return commitment.Watts(protocol.WattsOf(kWPerHome)) * commitment.Watts(r.Homes)
 }

@@ -24,11 +24,11 @@ func (f *FreeHome) apply(s *State, c *Command) (Outcome, error) {
 	}
 	by := record.Action{Operator: c.By, RequestID: c.RequestID, Reason: f.Reason}
 	s.act(c, f.Home, shard.Action{Release: &shard.FreeHome{Home: f.Home, Action: by, Force: f.Force}})
-	// Only the shard knows whether it fits. It puts the override in the home's own record, so this row does not name the home as its subject.
+	// Only the shard knows whether it fits. It puts the override in the home's own record.
 	asked := "asked for"
 	if f.Force {
 		asked = "forced for"
 	}
-	s.note(c, action{verb: schema.VerbRelease, transformer: home.Transformer, detail: fmt.Sprintf("%s home %s: %s", asked, f.Home, f.Reason)})
+	s.note(c, action{verb: schema.VerbRelease, transformer: home.Transformer, home: f.Home, filed: true, detail: fmt.Sprintf("%s home %s: %s", asked, f.Home, f.Reason)})
 	return Outcome{}, nil
 }

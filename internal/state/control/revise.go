@@ -51,6 +51,9 @@ func (r *Revise) apply(s *State, c *Command) (Outcome, error) {
 	if order.End == before.End {
 		row.detail = fmt.Sprintf("the end of the cut stays at %v", readable(order.End))
 	}
+	if !r.Cancel && e.cancelled() {
+		row.detail = "no cut is left, so it is cancelled"
+	}
 	s.note(c, row)
 	return Outcome{Event: r.Event, Revision: order.Revision}, nil
 }
@@ -76,9 +79,13 @@ func (r *Revise) revised(s *State, c *Command) (*event, error) {
 		return nil, schema.Errorf(schema.Conflict, "event %d has been suspended by a restore; confirm it first, or cancel it", r.Event)
 	case r.Cancel && e.cancelled():
 		return e, nil
+	case r.Cancel && now >= before && !e.latest().suspends:
+		return nil, schema.Errorf(schema.Conflict, "the cut of event %d is over, so there is nothing to cancel; its homes recover in their turns", r.Event)
 	case r.Cancel:
 		end = soonest
-	case e.cancelled() || now >= before || before <= e.order.Start:
+	case e.cancelled():
+		return nil, schema.Errorf(schema.Conflict, "event %d has been cancelled; call a new event instead", r.Event)
+	case now >= before || before <= e.order.Start:
 		return nil, schema.Errorf(schema.Conflict, "the cut of event %d is over; call a new event instead", r.Event)
 	case r.ByMin > 0 && s.freeze.Frozen:
 		return nil, schema.Errorf(schema.Conflict, "new plans are frozen, so no event can be extended; unfreeze them first")
@@ -99,12 +106,12 @@ func (s *State) Consider(c *Command) (shard.Order, func(commitment.Offer) schema
 	if err != nil {
 		return shard.Order{}, nil, err
 	}
-	e := *revised
+	e, revision := *revised, len(s.event(revised.order.Event).revisions)
 	e.revisions = slices.Clone(e.revisions)
 	return e.currentOrder(), func(offer commitment.Offer) schema.ChangeResult {
 		e.latest().offer = offer
 		result := e.changeResult(int32(len(e.revisions)), c.At)
-		result.DryRun = true
+		result.DryRun, result.FormerRevision = true, revision
 		return result
 	}, nil
 }
@@ -121,10 +128,15 @@ func (s *State) ChangeResult(outcome Outcome, now protocol.Instant) (schema.Chan
 func (e *event) changeResult(number int32, now protocol.Instant) schema.ChangeResult {
 	r := e.revision(number)
 	result := schema.ChangeResult{Event: e.view(now), Homes: r.offer.PlannedHomes}
+	former := *e
+	former.revisions = e.revisions[:max(number-1, 1)]
+	result.FormerEnd, result.FormerRevision = former.latest().end.Start().Time(), len(former.revisions)
+	result.GivenUp = former.promises(commitment.Span{From: r.end, Until: former.latest().end})
 	if r.byMin > 0 {
-		result.BookedKW, result.MovingKW = r.offer.Firm.KW(), r.offer.Moving.KW()
+		booked := min(r.offer.Firm, e.extended(r))
+		result.BookedKW, result.MovingKW = booked.KW(), (e.extended(r) - booked).KW()
 	}
-	if r.offer.RecoveredBy != 0 {
+	if r.offer.RecoveredBy != 0 && r.end > e.order.Start {
 		result.RecoveredBy = r.offer.RecoveredBy.Start().Time()
 	}
 	return result

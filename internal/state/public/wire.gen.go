@@ -52,6 +52,12 @@ func (m *Call) WriteWire(w *wire.Writer) {
 	if m.ReboundCeilingPct != 0 {
 		w.Float64(8, float64(m.ReboundCeilingPct))
 	}
+	if m.AskKW != 0 {
+		w.Float64(9, float64(m.AskKW))
+	}
+	if m.MinKW != 0 {
+		w.Float64(10, float64(m.MinKW))
+	}
 }
 
 // ReadWire is for package wire.
@@ -75,6 +81,10 @@ func (m *Call) ReadWire(r *wire.Reader) {
 			wire.ReadFloat64(r, &m.MinKWPerHome)
 		case 8:
 			wire.ReadFloat64(r, &m.ReboundCeilingPct)
+		case 9:
+			wire.ReadFloat64(r, &m.AskKW)
+		case 10:
+			wire.ReadFloat64(r, &m.MinKW)
 		default:
 			r.Skip()
 		}
@@ -91,6 +101,8 @@ func (m *Call) ClearWire() {
 	wire.Zero(&m.AskKWPerHome)
 	wire.Zero(&m.MinKWPerHome)
 	wire.Zero(&m.ReboundCeilingPct)
+	wire.Zero(&m.AskKW)
+	wire.Zero(&m.MinKW)
 }
 
 // WriteWire is for package wire.

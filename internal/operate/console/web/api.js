@@ -31,7 +31,7 @@ export function path(parts, ...values) {
 
 /** @param {string} method @param {string} target @param {unknown} [body] @param {AbortSignal} [signal] */
 async function request(method, target, body, signal) {
-  const headers = { Authorization: `Bearer ${token.get()}`, 'Content-Type': 'application/json' };
+  const headers = { Authorization: `Bearer ${token.get()}`, 'Content-Type': 'application/json', Prefer: 'return=representation' };
   const response = await fetch(`/v1${target}`, { method, headers, body: JSON.stringify(body), signal }).catch(() => {
     throw new Refusal('unavailable', 'this server does not answer');
   });
@@ -75,7 +75,7 @@ export const acknowledge = ids => call('POST', '/alarms/acknowledge', ids);
 export const preview = preview => call('POST', '/previews', preview);
 /** @type {(event: API.Call) => Promise<API.Event>} */
 export const callEvent = event => call('POST', '/events', event);
-/** @type {(event: API.Event, asked: API.ChangeRequest) => Promise<API.ChangeResult>} */
+/** @type {(event: {id: number, revision?: number}, asked: API.ChangeRequest) => Promise<API.ChangeResult>} */
 export const changeEvent = (event, asked) => change('POST', path`/events/${event.id}/changes`, { requestID: asked.request_id, version: event.revision }, asked);
 /** @type {() => Promise<API.Event[]>} */
 export const events = () => call('GET', '/events');
@@ -83,6 +83,8 @@ export const events = () => call('GET', '/events');
 export const eventStatus = id => call('GET', path`/events/${id}`);
 /** @type {(id: string) => Promise<API.Reduction>} */
 export const reduction = id => call('GET', path`/events/${id}/reduction`);
+/** @type {(id: number) => Promise<API.SettlementTotal>} */
+export const settlementTotal = id => call('GET', path`/events/${id}/settlement/total`);
 
 /** @type {(query: {feeder?: string, event?: string, limit: number}) => Promise<API.Transformer[]>} */
 export const transformers = ({ feeder = '', event = '', limit }) => call('GET', path`/transformers?feeder=${feeder}&event=${event}&limit=${limit}`);
@@ -118,21 +120,8 @@ export const unenrol = (home, conditions) => change('DELETE', path`/homes/${home
 /** @type {(home: string, conditions: Conditions) => Promise<void>} */
 export const enrol = (home, conditions) => change('POST', path`/homes/${home}/enrol`, conditions);
 
-/**
- * Reads the start of the record, which may be far too long to read whole.
- * @param {string} event @param {string} kind @param {number} most
- * @returns {Promise<API.Entry[]>}
- */
-export async function firstEntries(event, kind, most) {
-  const response = await request('GET', path`/record?event=${event}&kind=${kind}`);
-  const reader = /** @type {ReadableStream} */ (response.body).pipeThrough(new TextDecoderStream()).getReader();
-  let text = '';
-  for (let chunk = await reader.read(); !chunk.done; chunk = await reader.read()) {
-    text += chunk.value;
-    if (text.split('\n').length > most) await reader.cancel();
-  }
-  return text.split('\n').slice(0, -1).slice(0, most).map(line => JSON.parse(line));
-}
+/** It has no time limit, since a large event's record takes long to sort. @type {(event: string, kind: string, after: string) => Promise<API.RecordPage>} */
+export const recordPage = async (event, kind, after) => (await request('GET', path`/record/page?event=${event}&kind=${kind}&after=${after}`)).json();
 
 /** Saves an export, once all of it has arrived. @param {string} target @param {string} name */
 export async function download(target, name) {

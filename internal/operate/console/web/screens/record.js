@@ -2,11 +2,9 @@
 
 import * as api from '../api.js';
 import { h } from '../dom.js';
-import { clock, kw, minuteMs, moment, words } from '../format.js';
-import { exportButtons, field, heading, homeLink, panel, search, select, table, transformerLink } from '../widgets.js';
+import { clock, kw, minuteMs, moment, number, words } from '../format.js';
+import { explain, exportButtons, field, heading, homeLink, link, panel, search, select, table, transformerLink } from '../widgets.js';
 import { eventName } from './shared.js';
-
-const most = 200;
 
 /** @type {[string, string][]} */
 const kinds = [
@@ -19,35 +17,55 @@ const notes = ['', 'Resident’s override', 'Ran at the comfort floor', 'Lost it
 /** @param {URLSearchParams} query */
 export async function record(query) {
   const [home, event, kind] = ['home', 'event', 'kind'].map(name => query.get(name) ?? '');
-  if (home) {
-    location.replace(api.path`#/homes/${home}?event=${event}`);
-    return [];
-  }
-  const [events, entries] = await Promise.all([api.events(), api.firstEntries(event, kind, most)]);
+  const [events, found] = await Promise.all([api.events(), (home ? openHome(home, event) : entryPanel(query, event, kind)).catch(error => h('p.problem', {}, explain(error)))]);
   const choices = events.map(each => /** @type {[number, string]} */ ([each.id, `${eventName(each)}, ${moment(each.call.start)}`]));
-  return [
-    heading('Record', 'Who called what, what changed in each home, and every override.'),
-    search('form.panel.row', '/record',
-      field('Home', h('input', { name: 'home', placeholder: 'id' })),
-      field('Event', select('event', [['', 'Any'], ...choices], event)),
-      field('Show', select('kind', kinds, kind)),
-      h('button.primary', {}, 'Search'),
-      h('span.grow'),
-      event !== '' && h('div.actions', {}, h('span.muted', {}, 'Settlement'), exportButtons(api.path`/events/${event}/settlement?`, `settlement-${event}`))),
-    panel(event ? `Event ${event}` : 'Operators’ actions',
-      [entries.length === most && `Only ${most} are shown. Export all as`, ...exportButtons(api.path`/record?event=${event}&kind=${kind}&`, `record${event && `-${event}`}`)],
-      table(entries.toSorted((a, b) => happenedAt(a) - happenedAt(b)), {
-        When: entry => moment(happenedAt(entry)),
-        Home: entry => (entry.home ? homeLink(entry.home) : '–'),
-        Transformer: entry => (entry.transformer ? transformerLink(entry.transformer) : '–'),
-        Who: entry => entry.action?.operator ?? entry.device ?? '–',
-        What: entry => h('span.prose', {}, summary(entry)),
-      }, 'Nothing of this kind is recorded.')),
-  ];
+  const chosen = events.find(each => String(each.id) === event);
+  const form = /** @type {HTMLFormElement} */ (search('form.panel.row', '/record',
+    field('Home', h('input', { name: 'home', placeholder: 'id', value: home })),
+    field('Event', select('event', [['', 'Any'], ...choices], event)),
+    field('Show', select('kind', kinds, kind)),
+    h('button.primary', {}, 'Search'),
+    h('span.grow'),
+    chosen && h('div.actions', {}, h('span.muted', {}, `Settlement of event ${event}`), exportButtons(api.path`/events/${event}/settlement?`, `settlement-event-${event}`))));
+  // A choice takes effect at once, so that no list or export is of another event than the form names.
+  form.onchange = ({ target }) => target instanceof HTMLSelectElement && target.form?.requestSubmit();
+  return [heading('Record', 'Who called what, what changed in each home, and every override.'), form, found];
 }
 
-/** @param {API.Entry} entry */
-const happenedAt = entry => entry.note?.at || Date.parse(entry.at);
+/** Leaves for a home's screen, but only if there is such a home. @param {string} home @param {string} event */
+async function openHome(home, event) {
+  const asked = location.hash;
+  await api.home(home);
+  if (location.hash === asked) location.replace(api.path`#/homes/${home}?event=${event}`);
+  return null;
+}
+
+/** @param {URLSearchParams} query its afters are those of every page up to this one @param {string} event @param {string} kind */
+async function entryPanel(query, event, kind) {
+  const trail = query.getAll('after');
+  const { entries, before, total, next } = await api.recordPage(event, kind, trail.at(-1) ?? '');
+  const page = (/** @type {string[]} */ afters, /** @type {string} */ text) =>
+    link(`/record?${new URLSearchParams([['event', event], ['kind', kind], ...afters.map(after => ['after', after])])}`, text);
+  const shown = kinds.find(([value]) => value === (kind || (event ? '' : 'action')))?.[1] ?? words(kind);
+  return panel(event ? `Event ${event}: ${shown}` : shown,
+    [total > 0 && h('span.rows', {}, `${number(before + 1)} to ${number(before + (entries?.length ?? 0))} of ${number(total)}`),
+      trail.length > 0 && page(trail.slice(0, -1), 'Earlier'), next && page([...trail, next], 'Later'),
+      ...exportButtons(api.path`/record?event=${event}&kind=${kind}&`, ['record', event && `event-${event}`, kind].filter(Boolean).join('-'))],
+    table(entries, {
+      When: entry => moment(happenedAt(entry)),
+      Event: entry => entry.events?.flatMap((id, i) => [i > 0 && ', ', link(`/events/${id}`, id)]) ?? '–',
+      Home: entry => (entry.home ? homeLink(entry.home) : '–'),
+      Transformer: entry => (entry.transformer ? transformerLink(entry.transformer) : '–'),
+      Who: entry => entry.action?.operator ?? entry.device ?? '–',
+      What: entry => h('span.prose', {}, summary(entry)),
+    }, 'Nothing of this kind is recorded.'));
+}
+
+/** A note has its own time, unless its device had no clock. @param {API.Entry} entry */
+function happenedAt({ at, note }) {
+  const committed = Date.parse(at);
+  return note?.at && note.at <= committed + 24 * 60 * minuteMs ? note.at : committed;
+}
 
 /** @param {API.Entry} entry */
 function summary({ kind, action, plan, note, headroom }) {

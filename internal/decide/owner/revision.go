@@ -1,0 +1,93 @@
+package owner
+
+import (
+	"slices"
+
+	"northmere.example/rebound/internal/decide/planner"
+	"northmere.example/rebound/internal/model/commitment"
+	"northmere.example/rebound/internal/model/grid"
+	"northmere.example/rebound/internal/state/shard"
+	"northmere.example/rebound/protocol"
+)
+
+// previewRevision works out what catchUp would do if an admitted event were changed to order.
+func (s *section) previewRevision(order *shard.Order, total *Reply) {
+	o, members := s.owner, slices.Clone(s.members)
+	now, before, others := o.now, s.admitted(0), s.admitted(order.Event)
+	revised, _ := s.order(order)
+	snapshot, extends := planner.NewSnapshot(now, s, others, revised), !o.state.Unanswered(order, s.index).Empty()
+	var offer planner.Offer
+	var proposals []planner.Proposal
+	o.previewing = true
+	o.aside(func() {
+		if extends {
+			offer = snapshot.Offer()
+			if revised.Promised = offer.Firm; offer.Capped {
+				revised.Ask = offer.Firm
+			}
+		}
+		if order.Start < order.End {
+			// A planner plans afresh when the orders that it knows have changed.
+			p := new(planner.Planner)
+			p.Replan(now, snapshot, before)
+			proposals = p.Replan(now, snapshot, append(slices.Clip(others), revised))
+		}
+	}, func() {
+		o.previewing = false
+		total.Offer.Moving += commitment.Watts(offer.Firm)
+		plans := map[grid.Slot]*protocol.Plan{}
+		for _, p := range proposals {
+			for _, g := range p.Booking.Grants {
+				plans[snapshot.Transformers[p.Transformer].Ledger.Accounts[g.Account].Slot] = g.Plan
+			}
+		}
+		if e := o.state.Event(order.Event); e != nil {
+			for _, t := range members {
+				total.Offer.Add(commitment.Offer{PlannedHomes: o.concerned(e, t), RecoveredBy: o.recoveredBy(order, t, plans)})
+			}
+		}
+	})
+}
+
+// concerned counts those of a transformer's homes that a change to an event gives new plans.
+func (o *Owner) concerned(e *shard.Event, transformer int32) int {
+	now := o.now.Minute()
+	return o.countHomes(transformer, func(slot grid.Slot) bool {
+		return e.Planned.Has(slot) && o.state.Devices[slot].OverriddenUntil <= now && !o.state.Excluded(slot, nil, max(now, e.Start), max(now, e.Start)+1)
+	})
+}
+
+// recoveredBy returns when an order's last hold on a transformer ends, if some devices' newest plans were replaced.
+func (o *Owner) recoveredBy(order *shard.Order, transformer int32, replaced map[grid.Slot]*protocol.Plan) (last protocol.Minute) {
+	accounts, now := o.state.Transformers[transformer].Ledger.Accounts, o.now.Minute()
+	for i := range accounts {
+		if a, plan := &accounts[i], replaced[accounts[i].Slot]; plan != nil {
+			last = max(last, o.state.HeldUntil(order, a.Slot, plan, plan.Events, now))
+		} else if !a.Departed {
+			last = max(last, o.state.IssuedUntil(order, a.Slot, a.Newest(), now))
+		}
+	}
+	return last
+}
+
+// lastHold returns when an event lets go of its last home. It is zero if that is past, and later plans have left no trace of it.
+func (o *Owner) lastHold(e *shard.Event) (last protocol.Minute) {
+	now := o.now.Minute()
+	for slot := range grid.Slot(len(o.state.Devices)) {
+		last = max(last, o.state.MayHoldUntil(e, slot, now))
+	}
+	if last == 0 && e.PlansEnd <= now {
+		return e.PlansEnd
+	}
+	return last
+}
+
+// anyPlanUnknown reports whether a restore has left it open what some device in an event holds.
+func (o *Owner) anyPlanUnknown(e *shard.Event) bool {
+	for slot := range grid.Slot(len(o.state.Devices)) {
+		if e.Planned.Has(slot) && o.planUnknown(slot) {
+			return true
+		}
+	}
+	return false
+}

@@ -1,0 +1,29 @@
+package owner
+
+import (
+	"northmere.example/rebound/internal/decide/forecast"
+	"northmere.example/rebound/internal/decide/settle"
+	"northmere.example/rebound/protocol"
+	"northmere.example/rebound/schema"
+)
+
+// Settled is a shard's settlement of one event added up, and its report of the same moment.
+type Settled struct {
+	// Transformers leaves out the homes that have moved, whose rows are joined across shards.
+	Transformers map[string]schema.SettledSum
+	Moved        []settle.Part
+	Reduction    *schema.Reduction
+}
+
+// SumSettlement adds up an event's rows in a book.
+func SumSettlement(book *settle.Book, id protocol.EventID, held forecast.Held) *Settled {
+	rows, moved := book.Settlements(id, held)
+	settled := &Settled{Transformers: map[string]schema.SettledSum{}, Moved: moved}
+	for _, row := range rows {
+		settled.Transformers[row.Transformer] = settled.Transformers[row.Transformer].Plus(row.Sum())
+	}
+	if reduction, ok := book.Reduction(id, schema.ReductionQuery{}, held); ok {
+		reduction.Points, settled.Reduction = nil, &reduction
+	}
+	return settled
+}

@@ -1,0 +1,97 @@
+package backend
+
+import (
+	"context"
+	"maps"
+	"slices"
+
+	"northmere.example/rebound/internal/decide/owner"
+	"northmere.example/rebound/internal/decide/settle"
+	"northmere.example/rebound/internal/state/control"
+	"northmere.example/rebound/protocol"
+	"northmere.example/rebound/schema"
+)
+
+// Settlement implements api.Events. It holds one shard's homes in memory at a time, and those that have moved until the end.
+func (b *Backend) Settlement(ctx context.Context, id protocol.EventID, yield func(schema.Settlement) error) error {
+	_, shards, err := b.event(ctx, id)
+	if err != nil {
+		return err
+	}
+	var moved []settle.Part
+	for _, holder := range shards {
+		view, err := b.query(ctx, holder, owner.Query{Settlement: id})
+		if err != nil {
+			return err
+		}
+		if view.Archived {
+			book, err := b.archive(ctx, holder, id)
+			if err != nil {
+				return err
+			}
+			view.Settlement, view.Moved = book.Settlements(id, nil)
+		}
+		if err := yieldAll(b.withFeeders(view.Settlement), yield); err != nil {
+			return err
+		}
+		moved = append(moved, view.Moved...)
+	}
+	return yieldAll(b.withFeeders(settle.Join(moved)), yield)
+}
+
+func (b *Backend) withFeeders(rows []schema.Settlement) []schema.Settlement {
+	b.Host.PeekControl(func(s *control.State) {
+		for i := range rows {
+			rows[i].Feeder = feederOf(s, rows[i].Transformer)
+		}
+	})
+	return rows
+}
+
+func feederOf(s *control.State, transformer string) string {
+	t, _, _ := s.Directory.Transformer(transformer) // one that is unknown has no feeder
+	return t.Feeder
+}
+
+// SettlementTotal implements api.Events. A total that left a shard out would be taken for the whole, so all must answer.
+func (b *Backend) SettlementTotal(ctx context.Context, id protocol.EventID) (schema.SettlementTotal, error) {
+	total := schema.SettlementTotal{Event: id, AsOf: b.Now(), Feeders: []schema.FeederSettlement{}}
+	_, shards, err := b.event(ctx, id)
+	if err != nil {
+		return total, err
+	}
+	replies, err := b.gatherAll(ctx, shards, owner.Request{Query: &owner.Query{Settled: id}})
+	if err != nil {
+		return total, err
+	}
+	feeders := map[string]schema.SettledSum{}
+	var moved []settle.Part
+	for _, r := range replies {
+		part := r.View.Settled
+		if r.View.Archived {
+			book, err := b.archive(ctx, r.shard, id)
+			if err != nil {
+				return total, err
+			}
+			part = owner.SumSettlement(book, id, nil)
+		}
+		if moved = append(moved, part.Moved...); part.Reduction != nil {
+			total.CutKWh += part.Reduction.CutKWh
+		}
+		b.Host.PeekControl(func(s *control.State) {
+			for _, transformer := range slices.Sorted(maps.Keys(part.Transformers)) {
+				feeder := feederOf(s, transformer)
+				feeders[feeder] = feeders[feeder].Plus(part.Transformers[transformer])
+			}
+		})
+	}
+	for _, row := range b.withFeeders(settle.Join(moved)) {
+		feeders[row.Feeder] = feeders[row.Feeder].Plus(row.Sum())
+	}
+	for _, name := range slices.Sorted(maps.Keys(feeders)) {
+		total.Feeders = append(total.Feeders, schema.FeederSettlement{Feeder: name, SettledSum: feeders[name]})
+		total.SettledSum = total.Plus(feeders[name])
+	}
+	total.UnsettledKWh = total.CutKWh - total.SettledKWh
+	return total, nil
+}

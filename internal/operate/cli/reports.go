@@ -1,0 +1,84 @@
+package cli
+
+import (
+	"fmt"
+	"io"
+
+	"github.com/spf13/cobra"
+
+	"northmere.example/rebound/client"
+	"northmere.example/rebound/protocol"
+	"northmere.example/rebound/schema"
+)
+
+func newReductionCommand() *cobra.Command {
+	var query schema.ReductionQuery
+	command := onEvent(&cobra.Command{Use: "reduction EVENT", Short: "Report what an event has delivered"},
+		func(s *session, id protocol.EventID, _ []string) error {
+			reduction, err := s.Reduction(s.ctx, id, query)
+			return s.show(reduction, err, func(p page) { s.writeReduction(p, reduction) })
+		})
+	command.Flags().StringVar(&query.Feeder, "feeder", "", "only this feeder, by transformer")
+	command.Flags().StringVar(&query.Transformer, "transformer", "", "only this transformer")
+	return command
+}
+
+func (s *session) writeReduction(p page, r schema.Reduction) {
+	if len(r.Points) == 0 {
+		p.line("Nothing is measured yet. The first figures come a minute or two into the cut.")
+		p.missing(r.MissingShards)
+		return
+	}
+	p.row("Delivered", fmt.Sprintf("%s on average, %s in the worst 15 minutes, %s in the cut's latest minutes", power(r.MeanKW), power(r.FirmKW), power(r.LatestKW)))
+	p.row("Energy", grouped.Sprintf("%.1f kWh cut, %.1f kWh of rebound", r.CutKWh, r.ReboundKWh))
+	p.row("Data from", s.age(r.AsOf))
+	p.missing(r.MissingShards)
+	p.gap()
+	p.heading("FROM", "BASELINE", "ACTUAL", "REDUCTION", "±", "UNCONFIRMED")
+	for _, point := range r.Points {
+		p.row(s.local(point.At), power(point.BaselineKW), power(point.ActualKW), power(point.ReductionKW), power(point.ErrorKW), power(point.UnconfirmedKW))
+	}
+	if len(r.Parts) > 0 {
+		p.gap()
+		p.heading("PART", "HOMES", "MEAN REDUCTION", "REBOUND KWH")
+	}
+	for _, part := range r.Parts {
+		p.row(part.Name, part.Homes, power(part.MeanKW), part.ReboundKWh)
+	}
+}
+
+func showSettled(s *session, id protocol.EventID, _ []string) error {
+	total, err := s.SettlementTotal(s.ctx, id)
+	return s.show(total, err, func(p page) {
+		p.row("Settled", grouped.Sprintf("%.1f kWh in %s, of which %d are provisional", total.SettledKWh, schema.Count(total.Homes, "row"), total.Provisional))
+		p.row("In no row", grouped.Sprintf("%.1f kWh, from homes in scope that earn no credit, such as those that held no plan", total.UnsettledKWh))
+		p.row("Reported", grouped.Sprintf("%.1f kWh cut", total.CutKWh))
+		p.row("As of", s.local(total.AsOf))
+		p.gap()
+		p.heading("FEEDER", "ROWS", "SETTLED KWH")
+		for _, feeder := range total.Feeders {
+			p.row(feeder.Feeder, feeder.Homes, feeder.SettledKWh)
+		}
+	})
+}
+
+func exportSettlement(s *session, id protocol.EventID, _ []string) error {
+	return s.export(func(format client.Format, w io.Writer) error { return s.ExportSettlement(s.ctx, id, format, w) })
+}
+
+func newRecordCommand() *cobra.Command {
+	var query schema.RecordQuery
+	var event string
+	command := remote(&cobra.Command{Use: "record", Short: "Export the record of an event, a home, a transformer or operators' actions, as CSV or JSON Lines"},
+		func(s *session, _ []string) (err error) {
+			if query.Event, err = s.findEvent(event); err != nil {
+				return err
+			}
+			return s.export(func(format client.Format, w io.Writer) error { return s.ExportRecord(s.ctx, query, format, w) })
+		})
+	command.Flags().StringVar(&event, "event", "", "an event's number or name")
+	command.Flags().StringVar(&query.Home, "home", "", "a home's id")
+	command.Flags().StringVar(&query.Transformer, "transformer", "", "a transformer's id")
+	command.Flags().StringVar(&query.Kind, "kind", "", "only entries of this kind, such as override, plan, ack or action")
+	return exporting(command)
+}

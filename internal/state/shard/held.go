@@ -1,0 +1,63 @@
+package shard
+
+import (
+	"slices"
+
+	"northmere.example/rebound/internal/model/grid"
+	"northmere.example/rebound/protocol"
+)
+
+// HeldUntil returns until when a plan holds its device on one order's account, or zero if it never does.
+// A plan may serve several events. Once a cut that ends later has begun, the home is that event's.
+func (s *State) HeldUntil(order *Order, slot grid.Slot, plan *protocol.Plan, serves []protocol.EventID, now protocol.Minute) protocol.Minute {
+	if !slices.Contains(serves, order.Event) || s.Devices[slot].OverriddenUntil > now || plan.Start() > max(order.End, now+Notice) {
+		return 0
+	}
+	limit := plan.End()
+	for _, id := range serves {
+		if later := s.Event(id); id != order.Event && later != nil && later.cuts() && later.End > order.End {
+			limit = min(limit, max(later.Start, order.End))
+		}
+	}
+	return max(lastBound(plan.Caps, limit), lastBound(plan.Discharge, limit))
+}
+
+// lastBound returns when a schedule last binds before a limit.
+func lastBound(schedule protocol.Schedule, limit protocol.Minute) protocol.Minute {
+	for i := len(schedule) - 2; i >= 0; i-- {
+		if schedule[i].Watts != protocol.Free && schedule[i].From < limit {
+			return min(schedule[i+1].From, limit)
+		}
+	}
+	return 0
+}
+
+// IssuedUntil is HeldUntil for a plan that has been issued, or nil.
+func (s *State) IssuedUntil(order *Order, slot grid.Slot, plan *protocol.Plan, now protocol.Minute) protocol.Minute {
+	if plan == nil {
+		return 0
+	}
+	return s.HeldUntil(order, slot, plan, s.EventsOf(slot, plan.Version), now)
+}
+
+// MayHoldUntil returns until when an event holds a device, under the plan that it has or the one on its way.
+func (s *State) MayHoldUntil(e *Event, slot grid.Slot, now protocol.Minute) protocol.Minute {
+	account := s.Account(slot)
+	if account == nil || !e.Planned.Has(slot) {
+		return 0
+	}
+	return max(s.IssuedUntil(&e.Order, slot, account.Acknowledged(), now), s.IssuedUntil(&e.Order, slot, account.Newest(), now))
+}
+
+// Holds reports whether an event still holds any device.
+func (s *State) Holds(e *Event, now protocol.Minute) bool {
+	if e.PlansEnd <= now {
+		return false
+	}
+	for slot := range grid.Slot(len(s.Devices)) {
+		if s.MayHoldUntil(e, slot, now) > now {
+			return true
+		}
+	}
+	return false
+}

@@ -1,0 +1,49 @@
+package schema
+
+import "time"
+
+// PreviewRequest asks how much an event could give. Nothing is reserved.
+type PreviewRequest struct {
+	Scope        Scope     `json:"scope,omitempty" maxItems:"4096"`
+	Start        time.Time `json:"start"`
+	DurationsMin []int     `json:"durations_min" minItems:"1" maxItems:"8"`
+
+	AskKWPerHome      float64 `json:"ask_kw_per_home,omitempty" minimum:"0" maximum:"100" doc:"Absent means all that can be had."`
+	AskKW             float64 `json:"ask_kw,omitempty" minimum:"0" maximum:"1e9" doc:"The ask in all, in place of ask_kw_per_home."`
+	MinKWPerHome      float64 `json:"min_kw_per_home,omitempty" minimum:"0" maximum:"100"`
+	MinKW             float64 `json:"min_kw,omitempty" minimum:"0" maximum:"1e9"`
+	ReboundCeilingPct float64 `json:"rebound_ceiling_pct,omitempty" minimum:"0" maximum:"1000"`
+}
+
+// Preview answers a PreviewRequest, with one offer for each duration.
+type Preview struct {
+	AsOf          time.Time `json:"as_of"`
+	Start         time.Time `json:"start"`
+	Homes         int       `json:"homes" doc:"Enrolled homes in scope."`
+	Offers        []Offer   `json:"offers"`
+	MissingShards int       `json:"missing_shards,omitempty"`
+}
+
+// Offer is what an event of one length would give.
+type Offer struct {
+	DurationMin   int       `json:"duration_min"`
+	FirmKW        float64   `json:"firm_kw"`
+	FirmKWPerHome float64   `json:"firm_kw_per_home"`
+	PlannedHomes  int       `json:"planned_homes"`
+	RecoveredBy   time.Time `json:"recovered_by,omitzero"`
+
+	Decision Decision `json:"decision" enum:"admitted,scaled_down,refused" doc:"How a call for it would be answered now."`
+	Reason   string   `json:"reason,omitempty"`
+	Beside   []Event  `json:"beside,omitempty" doc:"The admitted events that draw on the same homes. The offer is on top of them, and the predicted load includes them."`
+
+	Load    []LoadPoint    `json:"load,omitempty" doc:"Every 15 minutes, through recovery."`
+	Limited map[string]int `json:"limited,omitempty" doc:"Transformers by the reason that bound."`
+	Limits  []Limit        `json:"limits,omitempty" doc:"The transformers that fall shortest, at most 100."`
+}
+
+// LoadPoint is the forecast mean load of a scope in the 15 minutes from At.
+type LoadPoint struct {
+	At          time.Time `json:"at"`
+	BaselineKW  float64   `json:"baseline_kw" doc:"With no event."`
+	PredictedKW float64   `json:"predicted_kw"`
+}
