@@ -32,6 +32,7 @@ It backs up or salvages, loses every machine and restores, amid the storm of fau
 | The record gave the headroom without the doubted devices, which is not what the booking rested on | Recording the cautious one: 12 became 7 |
 | A fenced device was taken to owe nothing, though its lost plan had just ended: 478 W too much | Charging it an hour's catching up |
 | A lost plan can arrive after its device was cleared of doubt; one came 14 minutes late | Its report puts the device back in doubt. Until then it is not charged |
+| A device that a salvaged shard lacked was enrolled afresh, and taken to hold nothing (1 seed in 2,000). Imports repeated after a restore do the same | Doubting each device enrolled in the next 48 hours until it reports |
 | A report kept through an outage could clear a device that had taken a plan since | Ignoring reports made before the restore. This was a wrong guess at the headroom failures (13 became 12), but the hole was real |
 
 The others were the check's own. A withdrawal may keep the cut's end for a wave or two, and the judge counts a plan as possible until it is declined, which a plan that died with its cluster never is.

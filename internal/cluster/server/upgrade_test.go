@@ -43,6 +43,32 @@ func eachRelease(t *testing.T, test func(t *testing.T, program string)) {
 	}
 }
 
+// startEarlier is start for the program of an earlier release. This one founds the cluster, and then its traces are removed.
+func startEarlier(t *testing.T, options local.Options) *utility {
+	released := options.Binary
+	options.Dir, options.Binary = filepath.Join(t.TempDir(), "cluster"), ""
+	founded := start(t, options)
+	for _, node := range founded.Nodes() {
+		node.Kill()
+		founded.check(os.RemoveAll(node.StoreDir()))
+		founded.dropChecksums(node)
+	}
+	founded.Close()
+	options.Binary = released
+	return start(t, options)
+}
+
+// dropChecksums leaves a node's files as earlier releases wrote them.
+func (u *utility) dropChecksums(node *local.Process) {
+	for _, path := range must(filepath.Glob(filepath.Join(node.Dir, "*.json")))(u) {
+		var fields map[string]json.RawMessage
+		u.check(json.Unmarshal(must(os.ReadFile(path))(u), &fields))
+		delete(fields, "checksum")
+		delete(fields, "member_of")
+		u.check(os.WriteFile(path, must(json.Marshal(fields))(u), 0o600))
+	}
+}
+
 // viaEarlier is via for servers of an earlier release, which refuse the request id that today's client adds to a query.
 func (u *utility) viaEarlier(servers ...*local.Process) *client.Client {
 	config := client.Config{Token: u.Profile.Token}
@@ -128,6 +154,10 @@ func TestServersKilledInMidEventWithUnequalLogsAreUpgraded(t *testing.T) {
 		behind.Binary = released
 		u.check(behind.Start())
 		u.awaitExit(behind, 1)
+		u.awaitLogged(behind, `unknown field "checksum"`)
+		u.dropChecksums(behind)
+		u.check(behind.Start())
+		u.awaitExit(behind, 1)
 		u.awaitLogged(behind, "it is version 3 and this release reads version 1")
 	})
 }
@@ -143,6 +173,18 @@ func TestABackupOfAnEarlierReleaseIsRestored(t *testing.T) {
 		dir := filepath.Join(t.TempDir(), "restored")
 		must(setup.Restore(dir, backup.Name(), []setup.Founder{{Name: "spare", Addresses: u.Servers()[0].Addresses}}))(t)
 		u.utility = start(t, local.Options{Dir: dir})
+		u.eventually("the devices have said what they hold", func() bool {
+			for _, d := range u.devices {
+				d.send(func() {})
+			}
+			holdings := u.answers().Holdings
+			for id, was := range before.Holdings {
+				if holdings[id].Version < was.Version {
+					return false
+				}
+			}
+			return true
+		})
 		u.expectKept(before)
 		u.finishEvent()
 	})
@@ -150,7 +192,7 @@ func TestABackupOfAnEarlierReleaseIsRestored(t *testing.T) {
 
 func TestNodesOfTwoFormatsRefuseEachOther(t *testing.T) {
 	eachRelease(t, func(t *testing.T, released string) {
-		u := start(t, local.Options{Servers: 3, Binary: released})
+		u := startEarlier(t, local.Options{Servers: 3, Binary: released})
 		u.admin = u.viaEarlier(u.Servers()[1:]...)
 		u.load()
 		upgraded := u.Servers()[0]
@@ -180,7 +222,7 @@ func TestNodesOfTwoFormatsRefuseEachOther(t *testing.T) {
 
 func beginUpgrade(t *testing.T, released string, servers int) *upgrade {
 	running := clock.Clock{Origin: time.Now(), Start: protocol.InstantOf(evening), Speed: 60}
-	u := &upgrade{utility: start(t, local.Options{Servers: servers, Binary: released, Clock: running})}
+	u := &upgrade{utility: startEarlier(t, local.Options{Servers: servers, Binary: released, Clock: running})}
 	u.admin = u.viaEarlier(u.Servers()...)
 	u.load()
 	u.ana = must(u.admin.PutOperator(u.ctx, schema.Operator{Name: "ana", Role: schema.RoleOperator}))(t).Token

@@ -28,8 +28,10 @@ func checksumOf(value any) checksum {
 // admits passes a file with no checksum, as earlier releases wrote. Damage to the field's name leaves an unknown field, which is refused.
 func (stored checksum) admits(found checksum) bool { return stored == "" || stored == found }
 
-// sum leaves out the addresses, which an administrator may edit.
-func (c Config) sum() checksum { return checksumOf([]any{c.Name, c.Role, c.Invitation, c.Cluster}) }
+// sum leaves out the addresses, which an administrator may edit, and the setting of a simulation's clock.
+func (c Config) sum() checksum {
+	return checksumOf([]any{c.Name, c.Role, c.Invitation, c.Cluster.Shards, c.Cluster.TimeZone, c.Cluster.Clock.Simulated()})
+}
 
 func (s Secrets) sum() checksum {
 	s.Checksum = ""

@@ -155,6 +155,9 @@ func (a *applier) slotFor(id string) grid.Slot {
 		slot = grid.Slot(len(a.Devices))
 		a.slots[id] = slot
 		a.Devices = append(a.Devices, Device{Device: grid.Device{ID: id}, Standing: Gone})
+		if a.LostPlansEnd > a.now { // the lost cluster may have known it, and given it a plan
+			a.Devices[slot].UnsureUntil = a.LostPlansEnd
+		}
 	}
 	return slot
 }

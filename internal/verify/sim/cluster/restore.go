@@ -48,7 +48,8 @@ func (d *disasters) backUp(then func(*backup)) {
 	p, b := pick(d.simulation, d.processes()...), &backup{taken: d.clock(), issued: map[string]protocol.Version{}, salvaged: d.chance(0.2)}
 	behind := func(w *watched) bool { return w.count < len(w.entries) }
 	// One that has applied all that any has is a true moment of the cluster.
-	if p == nil || !p.server.host.Ready() || !b.salvaged && slices.ContainsFunc(p.watched, behind) {
+	unloaded := func(a *core.Applier) bool { return a.Position().Index == 0 }
+	if p == nil || !p.server.host.Ready() || slices.ContainsFunc(p.appliers, unloaded) || !b.salvaged && slices.ContainsFunc(p.watched, behind) {
 		d.soon(func() { d.backUp(then) })
 		return
 	}
