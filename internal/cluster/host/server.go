@@ -18,7 +18,7 @@ import (
 
 // Config describes a server.
 type Config struct {
-	// Replica is complete but for its machines, its handler, its clock and Rebase.
+	// Replica is complete but for its machines, its handler and Rebase.
 	Replica replica.Config
 	Shards  int
 	Clock   clock.Clock
@@ -62,7 +62,6 @@ func Open(config Config) (*Server, error) {
 	s.with.Link = s.Hub
 	setup := config.Replica
 	setup.Handle = s.Handle
-	setup.Now = s.Clock.wall
 	setup.Rebase = config.Restore.Rebase(config.Clock)
 	setup.Machines = s.Machines()
 	migrate.Equip(&setup)

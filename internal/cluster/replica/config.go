@@ -15,7 +15,6 @@ import (
 	"io"
 	"log/slog"
 	"net"
-	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -80,7 +79,7 @@ var (
 // Founder is one of the servers that a cluster starts with.
 type Founder struct{ Name, Address string }
 
-// Config describes a server. The fields from Now on are optional.
+// Config describes a server. The fields from Log on are optional.
 type Config struct {
 	// Dir holds the data, and is created if need be.
 	Dir string
@@ -100,8 +99,6 @@ type Config struct {
 	// Handle answers Call. Only the text of its error reaches another server.
 	Handle func(ctx context.Context, request []byte) ([]byte, error)
 
-	// Now is the clock that is compared with the peers'. It must run at real speed.
-	Now  func() time.Time
 	Log  *slog.Logger
 	FS   vfs.FS
 	Dial peer.Dialer
@@ -151,9 +148,6 @@ func (c *Config) complete() error {
 				return fmt.Errorf("founders %s and %s share a name or an address; give each its own", other.Name, founder.Name)
 			}
 		}
-	}
-	if c.Now == nil {
-		c.Now = time.Now
 	}
 	if c.Log == nil {
 		c.Log = slog.Default()

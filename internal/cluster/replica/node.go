@@ -73,7 +73,7 @@ func Open(config Config) (_ *Node, err error) {
 	n.closing = sync.OnceValue(n.close)
 	n.transport = peer.New(peer.Config{
 		Listener: config.Listener, ServerTLS: config.ServerTLS, ClientTLS: config.ClientTLS,
-		Dial: config.Dial, Now: config.Now, Log: config.Log,
+		Dial: config.Dial, Log: config.Log,
 		Receive:      n.receive,
 		Disconnected: func(from core.Sender) { _ = n.post(func(c *core.Core) { c.Disconnected(from) }) },
 		Probed:       n.judgeLinks,

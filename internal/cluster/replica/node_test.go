@@ -181,26 +181,6 @@ func TestCall(t *testing.T) {
 	}
 }
 
-func TestOnlyTheOddClockDisagrees(t *testing.T) {
-	t.Parallel()
-	c := newCluster(t, 3, 1)
-	c.adjust = func(config *replica.Config) {
-		if config.Name == "s3" {
-			config.Now = func() time.Time { return time.Now().Add(time.Hour) }
-		}
-	}
-	c.start(c.servers...)
-	c.awaitReady()
-	for _, s := range c.servers {
-		c.await("clock readings", func() bool {
-			return !slices.ContainsFunc(s.Status().Members, func(m replica.MemberStatus) bool { return !m.Clock.Known })
-		})
-		if agrees := s.ClockAgrees(time.Second); agrees != (s.name != "s3") {
-			t.Errorf("%s: agrees is %v", s.name, agrees)
-		}
-	}
-}
-
 func TestAServerOfAnotherAuthorityCannotJoin(t *testing.T) {
 	c := startCluster(t, 1, 1)
 	c.credentials = issue(t)

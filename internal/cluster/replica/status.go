@@ -3,10 +3,8 @@ package replica
 import (
 	"context"
 	"slices"
-	"time"
 
 	"northmere.example/rebound/internal/cluster/replica/core"
-	"northmere.example/rebound/internal/cluster/replica/peer"
 )
 
 // Status is the cluster as one server saw it within the last tick.
@@ -37,7 +35,6 @@ func (s Status) InTouch(servers []ServerID) (most int) {
 // MemberStatus is one member, this server included.
 type MemberStatus struct {
 	core.MemberStatus
-	Clock peer.Clock
 }
 
 // picture is the core's status, published for other goroutines.
@@ -79,32 +76,15 @@ func (n *Node) Status() Status {
 	p := n.picture.Load()
 	status := Status{Self: p.Self, Cluster: n.cluster.Load(), Ready: p.Ready, Waiting: p.Waiting, Groups: p.Groups, Hearing: p.Hearing, Detours: p.Detours, DiskFree: n.diskFree.Load()}
 	for _, m := range p.Members {
-		clock := peer.Clock{Known: true}
 		if m.ID != p.Self {
-			clock = n.transport.Clock(m.Address)
+			n.transport.Watch(m.Address)
 		}
-		status.Members = append(status.Members, MemberStatus{MemberStatus: m, Clock: clock})
+		status.Members = append(status.Members, MemberStatus{MemberStatus: m})
 	}
 	if p.Groups == nil {
 		status.Groups = make([]GroupStatus, len(n.config.Machines))
 	}
 	return status
-}
-
-// ClockAgrees reports whether this server's clock is not known to be wrong: of
-// the clocks that it can read, its own included, most may be within tolerance of it.
-func (n *Node) ClockAgrees(tolerance time.Duration) bool {
-	agree, differ := 0, 0
-	for _, m := range n.Status().Members {
-		switch {
-		case !m.Clock.Known:
-		case m.Clock.Offset.Abs()-m.Clock.Uncertainty > tolerance:
-			differ++
-		default:
-			agree++
-		}
-	}
-	return differ == 0 || agree > differ
 }
 
 // judgeLinks notes whether every majority that this server could lead needs a congested link. It

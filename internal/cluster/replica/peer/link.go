@@ -40,7 +40,6 @@ type link struct {
 	// streams ends with current, and also when congestion does. Calls go on then: a snapshot makes its own queue.
 	streams    context.Context
 	endStreams context.CancelFunc
-	samples    []Clock // the latest few, oldest first
 	congestion congestion
 }
 
@@ -108,7 +107,6 @@ func (l *link) endSession() {
 	defer l.mu.Unlock()
 	l.endCurrent()
 	l.beginSession()
-	l.samples = nil
 	// Idle connections to this address are as dead as the busy ones.
 	l.transport.client.CloseIdleConnections()
 }

@@ -45,7 +45,6 @@ type Config struct {
 	// ServerTLS must admit only servers of this cluster.
 	ServerTLS, ClientTLS *tls.Config
 	Dial                 Dialer
-	Now                  func() time.Time
 	Log                  *slog.Logger
 
 	// Receive takes each envelope. While it blocks, that sender's lane waits.
@@ -89,7 +88,7 @@ func New(config Config) *Transport {
 	}
 	mux := http.NewServeMux()
 	mux.HandleFunc("POST /lane/{lane}", t.serveLane)
-	mux.HandleFunc("POST "+callPath+"clock", t.serveCall(t.tellTime))
+	mux.HandleFunc("POST "+callPath+"clock", t.serveCall(answerProbe))
 	for name, handler := range config.Handlers {
 		mux.HandleFunc("POST "+callPath+name, t.serveCall(handler))
 	}
