@@ -1,7 +1,5 @@
 package control
 
-import "slices"
-
 // row is a pointer to a value that has an id.
 type row[T any] interface {
 	*T
@@ -24,7 +22,12 @@ func (t *table[T, P]) get(id string) *T {
 }
 
 // reserve makes room for n more rows, so that a large import moves the table once at most.
-func (t *table[T, P]) reserve(n int) { t.rows = slices.Grow(t.rows, n) }
+// Unlike slices.Grow, make leaves fresh pages untouched, which for millions of rows takes seconds.
+func (t *table[T, P]) reserve(n int) {
+	if have := len(t.rows); have+n > cap(t.rows) {
+		t.rows = append(make([]T, 0, have+max(n, have/4)), t.rows...)
+	}
+}
 
 // put adds r, or replaces the row that has its id.
 func (t *table[T, P]) put(r T) {
