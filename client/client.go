@@ -215,6 +215,7 @@ func (c *Client) send(ctx context.Context, server string, r request) (*http.Resp
 	}
 	r.attach(outgoing)
 	outgoing.Header.Set("Authorization", "Bearer "+c.config.Token)
+	outgoing.Header.Set("Prefer", "return=representation")
 	if r.contentType != "" {
 		outgoing.Header.Set("Content-Type", r.contentType)
 	}

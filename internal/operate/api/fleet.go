@@ -30,7 +30,7 @@ type credentialsInput struct {
 func (s *service) routeFleet() {
 	answer(s, operation("GET /v1/fleet", schema.RoleViewer, "fleet", "Sum up what is enrolled"), plain(s.backend.Fleet))
 	answer(s, bulky(operation("POST /v1/feeds/meters", schema.RoleOperator, "feed-meters", "Send transformer meter readings")), s.feedMeters)
-	answer(s, bulky(operation("POST /v1/feeds/weather", schema.RoleOperator, "feed-weather", "Send observed and forecast temperatures")), s.feedWeather)
+	acknowledge(s, bulky(operation("POST /v1/feeds/weather", schema.RoleOperator, "feed-weather", "Send observed and forecast temperatures")), s.feedWeather)
 	answer(s, operation("GET /v1/quality", schema.RoleViewer, "quality", "List the sources whose data is doubted"),
 		func(ctx context.Context, in *schema.QualityQuery) (schema.Quality, error) {
 			return s.backend.Quality(ctx, *in)

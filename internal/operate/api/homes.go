@@ -34,7 +34,7 @@ func (s *service) routeHomes() {
 	answer(s, operation("GET /v1/homes/{home}", schema.RoleViewer, "home", "Read a home's enrolment and present state"),
 		func(ctx context.Context, in *HomePath) (schema.Home, error) { return s.backend.Home(ctx, in.Home) })
 	answer(s, operation("GET /v1/homes/{home}/story", schema.RoleViewer, "story", "Read a home's record in plain words"), s.story)
-	answer(s, operation("POST /v1/homes/{home}/release", schema.RoleOperator, "release-home", "Free a home from its plans now"), s.release)
+	acknowledge(s, operation("POST /v1/homes/{home}/release", schema.RoleOperator, "release-home", "Free a home from its plans now"), s.release)
 	restrict(s, operation("PUT /v1/homes/{home}/opt-out", schema.RoleOperator, "opt-out", "Keep a home out of events for a time"), s.optOut)
 	restrict(s, operation("PUT /v1/homes/{home}/transformer", schema.RoleOperator, "move-home", "Correct a home's transformer"),
 		func(ctx context.Context, in *homeInput[schema.Move]) error {

@@ -2,6 +2,7 @@ package api
 
 import (
 	"context"
+	"fmt"
 
 	"github.com/danielgtaylor/huma/v2"
 
@@ -28,7 +29,7 @@ func (s *service) routeOutstanding() {
 
 // restrict adds a route for a change that may have to take plans back from homes.
 func restrict[In subject](s *service, op huma.Operation, handle func(context.Context, *In) error) {
-	answer(s, op, func(ctx context.Context, in *In) (schema.Confirmation, error) {
+	acknowledge(s, op, func(ctx context.Context, in *In) (schema.Confirmation, error) {
 		if err := handle(ctx, in); err != nil {
 			return schema.Confirmation{}, err
 		}
@@ -43,6 +44,20 @@ func (s *service) outstandingAfter(ctx context.Context, query schema.Outstanding
 		outstanding.Shards = max(outstanding.Shards, 1)
 	}
 	return outstanding
+}
+
+// outstandingHeader gives an answer's counts as a structured field (RFC 8941), or nothing if it has none.
+func outstandingHeader(answer any) string {
+	var left schema.Outstanding
+	switch answer := answer.(type) {
+	case schema.Confirmation:
+		left = answer.Outstanding
+	case schema.ReleaseResult:
+		left = answer.Outstanding
+	default:
+		return ""
+	}
+	return fmt.Sprintf("reachable=%d, silent=%d, shards=%d", left.Reachable, left.Silent, left.Shards)
 }
 
 func (s *service) release(ctx context.Context, in *homeInput[schema.Release]) (schema.ReleaseResult, error) {
