@@ -1,11 +1,13 @@
 package local
 
 import (
+	"bytes"
 	"context"
 	"fmt"
 	"net/http"
 	"os"
 	"os/exec"
+	"path/filepath"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -132,8 +134,23 @@ func (p *Process) Kill() { p.end(syscall.SIGKILL) }
 // Stop has the process hand over what it owns and exit, and waits for that.
 func (p *Process) Stop() { p.end(syscall.SIGTERM) }
 
-// Pause freezes the process. Its connections stay open.
-func (p *Process) Pause() { p.run().signal(syscall.SIGSTOP) }
+// Pause freezes the process. Its connections stay open. Threads run on for a while after
+// the signal is sent, so it waits until all have stopped, unless another caller resumes them first.
+func (p *Process) Pause() {
+	r := p.run()
+	r.signal(syscall.SIGSTOP)
+	for giveUp := time.Now().Add(time.Second); r.alive() && !r.stopped() && time.Now().Before(giveUp); {
+		time.Sleep(time.Millisecond)
+	}
+}
+
+func (r *run) stopped() bool {
+	threads, _ := filepath.Glob(fmt.Sprintf("/proc/%d/task/*/status", r.process.Pid)) // the pattern is sound
+	return !slices.ContainsFunc(threads, func(path string) bool {
+		status, err := os.ReadFile(path)
+		return err == nil && !bytes.Contains(status, []byte("State:\tT"))
+	})
+}
 
 // Resume wakes a paused process.
 func (p *Process) Resume() { p.run().signal(syscall.SIGCONT) }
