@@ -158,6 +158,7 @@ func (g *group) advance() {
 			case kind == pb.MsgStorageApply:
 				g.handOver(m)
 			case m.GetTo() == standIn:
+			case (kind == pb.MsgHeartbeat || kind == pb.MsgApp) && g.deaf():
 			case kind == pb.MsgSnap:
 				g.ship(m)
 			default:

@@ -20,6 +20,8 @@ const (
 	handOverLimit = second
 	// settleTime is how long a leader, or a returned server, is left alone before leaders are evened out.
 	settleTime = 10 * second
+	// deafAfter is how long a leader goes on speaking to a group when it hears no majority.
+	deafAfter = 2 * second
 	// pauseLimit is the longest that a backup holds proposals back.
 	pauseLimit = 2 * second
 )
@@ -49,6 +51,18 @@ type leadership struct {
 }
 
 func (g *group) established() bool { return g.leadership != nil && g.leadership.established }
+
+// deaf reports whether this server has not heard a majority for some time. A leader must then fall silent:
+// followers that still hear it would refuse to elect another, and Raft can take many seconds to unseat it.
+func (g *group) deaf() bool {
+	c, heard := g.core, 0
+	for _, id := range g.configuration.Voters {
+		if id == c.self.ID || c.now-c.peer(id).heard < deafAfter {
+			heard++
+		}
+	}
+	return heard < Majority(len(g.configuration.Voters))
+}
 
 // Propose appends data to a group's log, if this server leads it in the given
 // term; zero means any. Proposals are applied in the order made. done is

@@ -1,6 +1,9 @@
 package cluster
 
-import "testing"
+import (
+	"slices"
+	"testing"
+)
 
 func TestAReplicaBehindABrokenLinkStaysCurrent(t *testing.T) {
 	for name, ways := range map[string]struct{ out, back bool }{"both ways": {true, true}, "from the leader": {out: true}, "to the leader": {back: true}} {
@@ -28,4 +31,17 @@ func TestAReplicaBehindABrokenLinkStaysCurrent(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestALeaderThatHearsNobodyHoldsUpNoElection(t *testing.T) {
+	tell(t, 3, func(s story) {
+		deaf := s.leader()
+		for _, other := range s.others(deaf) {
+			s.network.cut[route{other, deaf}] = true
+		}
+		s.wait(3500)
+		if !slices.ContainsFunc(s.others(deaf), func(m *machine) bool { return m.process.watched[0].leading }) {
+			t.Error("the others have no leader after 3.5 s")
+		}
+	})
 }
