@@ -17,7 +17,8 @@ So a server stamps each request with an index of the control group, and apply re
 | None, but drop what waited through a pause | Yes: a server that is cut off is not paused. Planted as `late-request` | No |
 | The index after a read barrier, which the check of the token already waits for | Yes: a slow barrier includes the later change (`SLOW_ANSWER`; in the model only) | No |
 | The server's own, on reading the request | No | Yes. Planted as `stale-stamp` |
-| **The leader's if it comes within 0.5 s, or else the server's own** | No | No; in doubt it answers 503 |
+| The leader's if it comes within 0.5 s, or else the server's own | Yes, if the later change is confirmed within that time: 1 of 10,000 simulated nights | No; in doubt it answers 503 |
+| **The one that the leader had when the request arrived, or else the server's own** | No | No; in doubt it answers 503 |
 
 The server's own index was the first design. To measure it, one change went to the leader and the next, to the same operator, to a follower with a slow disk. Three servers ran on one busy machine.
 
@@ -29,13 +30,16 @@ The server's own index was the first design. To measure it, one change went to t
 
 A barrier that is merely bounded in time would not do either, since it waits for the slow disk. Asking the leader is one round trip, and needs no quorum: a deposed leader's index is too low, which is safe.
 
+Taking the leader's present index assumed that only a client that has given up sends a later change. But a second operator waits for nobody. So the leader now gives its latest 32 indexes with their ages,
+and the server takes the newest that is older than the request. That errs by the answer's time on the way. A confirmation and the next request cannot go round by the client much quicker than that, and the server asks up to eight times in case an answer was held up.
+
 ## What cannot be known
 
 A server that was out of touch cannot tell a change confirmed just before a request arrived from one confirmed just after. It changes nothing and answers 503, not 409.
 A client that still wants the change repeats it, as after any 503, and one that has given up does not. This also keeps older programs working, which repeat on 503 only.
 
-The rule rests on time in one place. A standstill of under a second goes unnoticed, and the leader may take half a second more, so a client must wait 1.5 s before it gives up and sends something else.
-After a standstill of 1 to 2 s, requests get the index from before it. After a longer one they are dropped. Both rules are needed besides the stamp: a server that wakes may apply the log before it reads its sockets (`NO_DROP`).
+The rule rests on time in one place. A standstill of under 0.3 s goes unnoticed, so a request counts as arrived when it is read.
+After a standstill of up to 2 s, requests get the index from before it. After a longer one they are dropped. Both rules are needed besides the stamp: a server that wakes may apply the log before it reads its sockets (`NO_DROP`).
 
 ## Smaller findings
 

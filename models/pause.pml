@@ -3,21 +3,21 @@
  *
  * One key is changed, and that is confirmed. The client then sends a second
  * change to a server whose replica may lag, and which may be paused between any
- * two of its steps, or cut off from the leader. The client may give up on it,
- * and have a third change confirmed elsewhere.
+ * two of its steps, or cut off from the leader. Meanwhile anyone may have a
+ * third change confirmed elsewhere.
  *
  * The server stamps the request with the index that it knows, and drops it if it
- * may have waited through a pause. It raises the stamp to the leader's index if
- * that comes promptly: sooner than any client gives up. Apply refuses a request
- * whose key has changed since its stamp. The client hears "conflict" if the stamp
- * was the leader's, and otherwise "send it again".
+ * may have waited through a pause. It raises the stamp to an index that the leader
+ * is sure to have had when the request was read. Apply refuses a request whose key
+ * has changed since its stamp. The client hears "conflict" if the stamp was the
+ * leader's latest, and otherwise "send it again".
  *
  * Checked: the second change never undoes the third, and a conflict always means
  * that the key changed after the request arrived. Each -D but the last breaks one.
  *
  *   NO_STAMP     apply checks nothing
  *   NO_DROP      a request is taken although it may have waited through a pause
- *   SLOW_ANSWER  the leader's index is taken however late it comes
+ *   SLOW_ANSWER  the leader's index is taken as it is when the question comes
  *   OWN_INDEX    the server's own index is taken to be current
  *   NETWORK      the request is delayed before it reaches the server
  *   EXPECTED     the request names the version that the client read, which covers NETWORK
@@ -26,7 +26,6 @@ byte index = 1; /* the leader's, and the key's version */
 byte known;     /* the server's */
 bool sent, arrived, read, paused;
 bool waited;    /* the server has been paused since the request arrived */
-bool overdue;   /* the request arrived too long ago for an answer to be prompt */
 bool confirmed; /* the third change */
 bool changedSinceArrival;
 
@@ -35,12 +34,12 @@ inline arrive() { arrived = true; waited = paused }
 active proctype client() {
 #ifdef NETWORK
 	sent = true;
-endGiveUp:
-	!arrived || overdue;
+endThird:
+	!arrived || waited || read;
 #else
 	d_step { sent = true; arrive() };
-endGiveUp:
-	overdue;
+endThird:
+	waited || read; /* a server that is running reads a request at once */
 #endif
 	d_step { index++; confirmed = true; changedSinceArrival = arrived }
 }
@@ -52,17 +51,15 @@ end:
 	:: d_step { !paused -> paused = true; waited = arrived }
 	:: d_step { paused -> paused = false }
 	:: d_step { !paused && known < index -> known++ }
-	/* A server that is running reads a request at once. */
-	:: d_step { arrived && !overdue && (waited || read) -> overdue = true }
 	od
 }
 
 active proctype server() {
-	byte stamp;
+	byte stamp, indexAtRead;
 	bool current, dropped;
 endRead:
 	d_step {
-		arrived && !paused -> read = true; stamp = known;
+		arrived && !paused -> read = true; stamp = known; indexAtRead = index;
 #ifndef NO_DROP
 		dropped = waited
 #endif
@@ -74,8 +71,8 @@ endAsk:
 #elif defined(SLOW_ANSWER)
 	:: d_step { !paused -> stamp = index; current = true }
 #else
-	:: d_step { !paused && !overdue -> stamp = index; current = true }
-	:: !paused && overdue
+	:: d_step { !paused -> stamp = indexAtRead; current = (stamp == index) }
+	:: !paused /* no answer, or too slow a one to vouch for that index */
 #endif
 	fi;
 endApply:

@@ -40,6 +40,7 @@ type controlGroup struct {
 
 	// index is the state's, for readers that must not wait for the lock.
 	index atomic.Uint64
+	times indexTimes
 	term  atomic.Uint64 // zero unless this server leads
 	wake  chan struct{}
 }
@@ -124,6 +125,7 @@ func (g *controlGroup) changed(command *control.Command) {
 		observe(g.state, command)
 	}
 	g.index.Store(g.state.Index())
+	g.times.note(g.state.Index(), g.host.Elapsed())
 	close(g.applied)
 	g.applied = make(chan struct{})
 	signal(g.wake)

@@ -45,7 +45,7 @@ type answer struct {
 	Outcome     control.Outcome     `wire:"2"`
 	Reply       *owner.Reply        `wire:"3"`
 	Description *Description        `wire:"4"`
-	Index       uint64              `wire:"5"`
+	Indexes     []agedIndex         `wire:"5"`
 	Time        *timekeeper.Reading `wire:"20"`
 }
 
@@ -228,7 +228,7 @@ func (h *Host) serve(ctx context.Context, c *call) (a answer, err error) {
 	case c.Time:
 		a.Time = h.with.Keeper.Reading()
 	case c.Index:
-		a.Index = h.control.leadingIndex()
+		a.Indexes = h.control.leadingIndexes()
 	case c.Command != nil:
 		a.Outcome, err = h.control.propose(ctx, *c.Command)
 	case g == nil:

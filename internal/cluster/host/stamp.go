@@ -2,19 +2,27 @@ package host
 
 import (
 	"context"
+	"math"
+	"slices"
+	"sync"
 	"time"
 
 	"northmere.example/rebound/internal/state/control"
 	"northmere.example/rebound/schema"
 )
 
-// promptAnswer is shorter than any client waits before it gives up on a request and sends a later one.
-const promptAnswer = 500 * time.Millisecond
+const (
+	// stampTimeout and stampTries bound the asking for the leader's index.
+	stampTimeout = 500 * time.Millisecond
+	stampTries   = 8
+	// keptIndexes is how many of its latest indexes a server can date.
+	keptIndexes = 32
+)
 
 // arrival is what this server knew as it read a request. models/pause.pml checks how it is used.
 type arrival struct {
 	at time.Duration // on the scheduler's timer
-	// stamp is an index of the control group. If current, it covers every change confirmed before the request arrived.
+	// stamp is an index that the control group had reached by then. If current, it covers every change confirmed before.
 	stamp   uint64
 	current bool
 }
@@ -24,7 +32,7 @@ type arrivalKey struct{}
 // Receive marks ctx as that of a request which this server has just read. Call it before anything that may wait.
 //
 // This server's own index is a safe stamp, but if it lags, a request that honestly follows another would look late.
-// So it asks the leader, and uses the answer if that comes too soon to include a change made after the client gave up.
+// So it asks the leader which index that had when the request arrived.
 func (h *Host) Receive(ctx context.Context) context.Context {
 	if _, marked := ctx.Value(arrivalKey{}).(arrival); marked {
 		return ctx
@@ -32,32 +40,82 @@ func (h *Host) Receive(ctx context.Context) context.Context {
 	a := arrival{stamp: max(h.control.index.Load(), 1), at: h.Elapsed()}
 	if before, stalled := h.pauses.indexBeforeStall(a.at); stalled {
 		a.stamp = before
-	} else if index, ok := h.leaderIndex(ctx); ok && h.Elapsed()-a.at <= promptAnswer {
-		a.stamp, a.current = max(a.stamp, index), true
+	} else {
+		a = h.raiseStamp(ctx, a)
 	}
 	return context.WithValue(ctx, arrivalKey{}, a)
 }
 
-func (h *Host) leaderIndex(ctx context.Context) (uint64, bool) {
+// raiseStamp takes the latest index that the leader is sure to have had at the arrival. The answer's own time on the
+// way is in doubt, and it may be quicker at another try.
+func (h *Host) raiseStamp(ctx context.Context, a arrival) arrival {
 	if !h.Ready() {
-		return 0, false
+		return a
 	}
-	leader := h.Node.Leader(ControlGroup)
-	if leader == 0 {
-		return 0, false
-	}
-	ctx, cancel := h.WithTimeout(ctx, promptAnswer)
+	ctx, cancel := h.WithTimeout(ctx, stampTimeout)
 	defer cancel()
-	a, err := h.call(ctx, leader, &call{Index: true})
-	return a.Index, err == nil && a.Index != 0
+	enough := uint64(math.MaxUint64)
+	for try := 0; try < stampTries && !a.current; try++ {
+		leader := h.Node.Leader(ControlGroup)
+		if leader == 0 {
+			break
+		}
+		told, err := h.call(ctx, leader, &call{Index: true})
+		if err != nil || len(told.Indexes) == 0 {
+			break
+		}
+		enough = min(enough, told.Indexes[0].Index)
+		a.stamp = max(a.stamp, indexAsOf(told.Indexes, h.Elapsed()-a.at))
+		a.current = a.stamp >= enough
+	}
+	return a
 }
 
-// leadingIndex returns the control group's index if this server leads it, or else zero.
-func (g *controlGroup) leadingIndex() uint64 {
-	if g.term.Load() == 0 {
-		return 0
+// agedIndex is an index, and how long its server has had it. Ages need no agreement between clocks.
+type agedIndex struct {
+	Index uint64        `wire:"1"`
+	Age   time.Duration `wire:"2"`
+}
+
+// indexAsOf returns the first of some indexes, newest first, that is at least so old, or zero.
+func indexAsOf(indexes []agedIndex, ago time.Duration) uint64 {
+	for _, known := range indexes {
+		if known.Age >= ago {
+			return known.Index
+		}
 	}
-	return g.index.Load()
+	return 0
+}
+
+// indexTimes dates the control group's latest indexes. It has its own lock, since an apply can take long.
+type indexTimes struct {
+	mu      sync.Mutex
+	reached []datedIndex
+}
+
+type datedIndex struct {
+	index uint64
+	at    time.Duration
+}
+
+func (t *indexTimes) note(index uint64, at time.Duration) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	t.reached = append(t.reached[max(0, len(t.reached)+1-keptIndexes):], datedIndex{index, at})
+}
+
+// leadingIndexes returns the control group's latest indexes, newest first, if this server leads it.
+func (g *controlGroup) leadingIndexes() (indexes []agedIndex) {
+	if g.term.Load() == 0 {
+		return nil
+	}
+	g.times.mu.Lock()
+	defer g.times.mu.Unlock()
+	now := g.host.Elapsed()
+	for _, known := range slices.Backward(g.times.reached) {
+		indexes = append(indexes, agedIndex{known.index, now - known.at})
+	}
+	return indexes
 }
 
 // explain words a refusal on account of the stamp. If that may have been old, the request may be in order, and only its sender knows.

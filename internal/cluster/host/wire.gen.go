@@ -11,6 +11,7 @@ import (
 func WireMessages() []wire.Message {
 	return []wire.Message{
 		new(Description),
+		new(agedIndex),
 		new(answer),
 		new(call),
 	}
@@ -93,6 +94,36 @@ func (m *Description) ClearWire() {
 }
 
 // WriteWire is for package wire.
+func (m *agedIndex) WriteWire(w *wire.Writer) {
+	if m.Index != 0 {
+		w.Uint(1, uint64(m.Index))
+	}
+	if m.Age != 0 {
+		w.Int(2, int64(m.Age))
+	}
+}
+
+// ReadWire is for package wire.
+func (m *agedIndex) ReadWire(r *wire.Reader) {
+	for r.More() {
+		switch r.Field() {
+		case 1:
+			wire.ReadUint(r, &m.Index)
+		case 2:
+			wire.ReadInt(r, &m.Age)
+		default:
+			r.Skip()
+		}
+	}
+}
+
+// ClearWire is for package wire.
+func (m *agedIndex) ClearWire() {
+	wire.Zero(&m.Index)
+	wire.Zero(&m.Age)
+}
+
+// WriteWire is for package wire.
 func (m *answer) WriteWire(w *wire.Writer) {
 	{
 		at := w.Enter(1)
@@ -114,8 +145,13 @@ func (m *answer) WriteWire(w *wire.Writer) {
 		m.Description.WriteWire(w)
 		w.End(at)
 	}
-	if m.Index != 0 {
-		w.Uint(5, uint64(m.Index))
+	if len(m.Indexes) > 0 {
+		for i := range m.Indexes {
+			at := w.Begin(5)
+			m.Indexes[i].WriteWire(w)
+			w.End(at)
+			w.Break()
+		}
 	}
 	if m.Time != nil {
 		at := w.Begin(20)
@@ -147,7 +183,10 @@ func (m *answer) ReadWire(r *wire.Reader) {
 			m.Description.ReadWire(r)
 			r.Leave(end)
 		case 5:
-			wire.ReadUint(r, &m.Index)
+			next := wire.Next(r, &m.Indexes)
+			end := r.Enter()
+			next.ReadWire(r)
+			r.Leave(end)
 		case 20:
 			wire.New(&m.Time)
 			end := r.Enter()
@@ -165,7 +204,7 @@ func (m *answer) ClearWire() {
 	m.Outcome.ClearWire()
 	wire.Zero(&m.Reply)
 	wire.Zero(&m.Description)
-	wire.Zero(&m.Index)
+	wire.Zero(&m.Indexes)
 	wire.Zero(&m.Time)
 }
 
