@@ -183,7 +183,7 @@ func (b *ballot) denied(t timeline) bool {
 // stood returns for how long a wall time has been waiting to be believed.
 func (b *ballot) stood(wall estimate) time.Duration {
 	if !b.agree(wall, estimate{epoch: b.challenger}) {
-		b.challenged = b.timer
+		b.challenged, b.deniedUntil = b.timer, 0
 	}
 	b.challenger = wall.epoch
 	return b.timer - b.challenged
@@ -258,10 +258,12 @@ func (b *ballot) start() (_ timeline, set bool) {
 	proposed.echoed = echoed
 	switch {
 	case agreed && !echoed && !b.devices.bearsOut(wall.epoch) && (!logged || theirs > floor-b.real(slack)):
-		proposed.echoed = true
+		proposed.echoed, b.deniedUntil = true, b.timer+b.real(probation)
 		if !found || waited < b.real(probation) || b.busy(theirs) || b.meters.prefers(theirs, wall.epoch) {
 			return b.guess(since(estimate{epoch: theirs})), false
 		}
+	case b.timer < b.deniedUntil && !agreed && !b.last.set:
+		return b.last.timeline, false
 	case logged && b.log.Events && !metered && wall.epoch < floor-b.real(slack):
 		if !found || waited < b.real(longProbation) {
 			return timeline{estimate: estimate{epoch: floor + waited}}, false

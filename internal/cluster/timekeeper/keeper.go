@@ -44,6 +44,8 @@ type Keeper struct {
 	challenged time.Duration
 	// favoured is since when the promptest devices have been nearer to it.
 	favoured time.Duration
+	// deniedUntil is until when the devices' word against it stands, though they fall silent.
+	deniedUntil time.Duration
 	// setAt is the timer's reading when the time last leapt.
 	setAt time.Duration
 }

@@ -149,6 +149,10 @@ func TestServersThatAllStartWrongInAnEventWaitForACorrection(t *testing.T) {
 	r.restart()
 	r.run(time.Hour)
 	r.expect(0, false)
+	r.devices = nil
+	r.run(5 * time.Minute)
+	r.expect(0, false)
+	r.devices = new(time.Duration)
 	r.setAll(0)
 	r.run(time.Second)
 	r.expect(0, true)
