@@ -39,3 +39,6 @@ The others were the check's own. A withdrawal may keep the cut's end for a wave 
 Raising the judge's headroom to the highest seen since the restore was tried first. It hid too much and still failed 13 in 400, and went once the record was right.
 
 The simulation keeps devices away for 12 minutes after a loss, and then tells the judge that lost plans which have not arrived never will. So it does not judge the window in the fourth row.
+
+Still open: of 4,000 seeds one left a battery discharging for a suspended event for over 16 minutes, and of 1,000 more, two showed a transformer overbooked, by 1.0 and 2.4 kW.
+In both, a device had just adopted a lost plan late. Whether the ledger or the judge is wrong there is not known.

@@ -153,7 +153,7 @@ func TestARestoreKeepsTheRecordAndRaisesTheGeneration(t *testing.T) {
 	t.Parallel()
 	old := simulated(t, 1)
 	old.load()
-	old.connect(old.Servers()...)
+	devices := old.connect(old.Servers()...)
 	event := old.call(old.admin, smallCall("first", "f0"))
 	old.awaitArmed(event.ID)
 	plans := old.record(schema.RecordQuery{Event: event.ID})[schema.EntryPlan]
@@ -172,8 +172,10 @@ func TestARestoreKeepsTheRecordAndRaisesTheGeneration(t *testing.T) {
 	if got := u.record(schema.RecordQuery{Event: event.ID})[schema.EntryPlan]; len(got) < len(plans) {
 		t.Errorf("the record has %d plans, and had %d", len(got), len(plans))
 	}
-	u.connect(u.Servers()...)
 	u.eventually("every device on f1 has said what it holds", func() bool {
+		for _, d := range devices {
+			d.send(func() {})
+		}
 		return !slices.ContainsFunc(must(u.admin.Alarms(u.ctx))(t), func(a schema.Alarm) bool { return a.Code == "restore_pending" && a.Feeder == "f1" })
 	})
 	next := u.call(u.admin, smallCall("next", "f1"))

@@ -42,6 +42,12 @@ func (u *utility) restoreAt(path, address string) (*utility, string) {
 	return start(u.TB, local.Options{Dir: dir}), said
 }
 
+func vacantAddress(t *testing.T) string {
+	server := start(t, local.Options{Servers: 1}).Servers()[0]
+	server.Kill()
+	return server.Peer
+}
+
 func TestAnEventThatHadNotBegunWaitsAfterARestore(t *testing.T) {
 	t.Parallel()
 	old := simulated(t, 1)
@@ -56,7 +62,7 @@ func TestAnEventThatHadNotBegunWaitsAfterARestore(t *testing.T) {
 	leaked := must(old.admin.ResetDevice(old.ctx, "f2-t0-h0-hp"))(t)
 	old.Servers()[0].Kill()
 
-	u, said := old.restoreAt(path, old.Servers()[0].Peer)
+	u, said := old.restoreAt(path, vacantAddress(t)) // where the old devices cannot find it
 	for _, want := range []string{"18 Jan 2027 21:0", "admin (admin)", "Event not begun", "event confirm", "webhook is off"} {
 		if !strings.Contains(said, want) {
 			t.Errorf("restore did not say %q:\n%s", want, said)
@@ -132,10 +138,8 @@ func TestARunningGatewayFollowsARestoreToNewAddresses(t *testing.T) {
 	old.load()
 	path, gateway := old.saveBackup(), old.Nodes()[1]
 	old.Servers()[0].Kill()
-	elsewhere := start(t, local.Options{Servers: 1}).Servers()[0]
-	elsewhere.Kill()
 
-	u, _ := old.restoreAt(path, elsewhere.Peer)
+	u, _ := old.restoreAt(path, vacantAddress(t))
 	invitation := must(u.admin.AddMember(u.ctx, schema.NewMember{Name: gateway.Name, Address: "127.0.0.1", Gateway: true}))(t)
 	u.check(must(setup.ParseInvitation(invitation.Token))(t).Join(gateway.Dir))
 	u.connect(gateway)
