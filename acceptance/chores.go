@@ -39,7 +39,7 @@ func (o *operator) takeOn(t *audit.Transformer) {
 		x := o.begin(schema.VerbDerate)
 		x.Transformer, x.Pct = t.ID, 90
 		o.order(ctx, x, func(server *client.Client) error {
-			return server.Derate(ctx, t.ID, schema.Derate{RequestID: x.RequestID, PctOfBefore: x.Pct})
+			return server.Derate(ctx, t.ID, schema.Derate{RequestID: x.RequestID, PctOfBefore: x.Pct, Confirm: true})
 		})
 	})
 }

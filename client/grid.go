@@ -18,10 +18,12 @@ func (c *Client) Ledger(ctx context.Context, transformer string, span schema.Spa
 	return fetch[schema.Ledger](ctx, c, get(pathOf("transformers", transformer, "ledger"), parameters("from", span.From, "until", span.Until)))
 }
 
-// Derate sets a transformer's limit.
+// Derate sets a transformer's limit. One far from its nameplate fails with schema.Unconfirmed, unless derate confirms it.
 func (c *Client) Derate(ctx context.Context, transformer string, derate schema.Derate) error {
 	derate.RequestID = c.requestID(derate.RequestID)
-	return c.do(ctx, post(pathOf("transformers", transformer, "derate"), derate))
+	request := post(pathOf("transformers", transformer, "derate"), derate)
+	request.query = parameters("confirm", derate.Confirm)
+	return c.do(ctx, request)
 }
 
 // Shed cuts all that can be cut on one transformer, starting now.

@@ -52,13 +52,29 @@ type DeviceState struct {
 	Plans       []protocol.Plan  `json:"plans,omitempty" doc:"Every plan that it may hold, oldest first."`
 	PlanUnknown bool             `json:"plan_unknown,omitempty" doc:"After a restore: it may hold a plan that the backup never saw, so the backup's are not shown."`
 
+	Course  Course `json:"course,omitzero" doc:"What the plan that it has acknowledged does from now on. Absent if it is under none."`
+	Summary string `json:"summary,omitempty" doc:"Whether it is held and when that ends, in words. Given when one home is read."`
+
 	CredentialVersion Version `json:"credential_version,omitempty" doc:"Given when one home is read."`
+}
+
+// Course is what lies ahead of a device under a plan.
+type Course struct {
+	Held      bool      `json:"held" doc:"It may draw nothing in this minute."`
+	NextHold  time.Time `json:"next_hold,omitzero" doc:"When it is next held, if it is not now."`
+	NextTurn  time.Time `json:"next_turn,omitzero" doc:"When it may draw again, after the present or the next hold. Absent if that lasts until it is free."`
+	TurnUntil time.Time `json:"turn_until,omitzero" doc:"The end of that turn."`
+	FreeFrom  time.Time `json:"free_from" doc:"When it runs normally again."`
+
+	OverriddenUntil time.Time `json:"overridden_until,omitzero" doc:"The other times are for after its resident's override."`
 }
 
 // Story is a home's record in plain words, oldest first.
 type Story struct {
 	Home  Home        `json:"home"`
 	Lines []StoryLine `json:"lines"`
+	// Absent says why there is nothing to tell of the event that was asked for.
+	Absent string `json:"absent,omitempty" doc:"Why the home had no part in the event, if one was asked for and it had none."`
 }
 
 // StoryLine is one sentence of a Story.
@@ -68,6 +84,7 @@ type StoryLine struct {
 	Text string    `json:"text"`
 
 	Override bool `json:"override,omitempty" doc:"By the resident, or by an operator on their behalf."`
+	Replaced bool `json:"replaced,omitempty" doc:"It is about a plan whose place a later one has taken, in the same events."`
 }
 
 // Release frees a home from its plans now. It is recorded as an override.

@@ -56,12 +56,29 @@ type Span struct {
 	Until time.Time `query:"until"`
 }
 
-// Ledger is a transformer's bookings. By default it runs from an hour ago until its last plan ends.
+// Ledger is a transformer's bookings, at any time within retention. By default it runs from an hour ago until its last plan ends.
 type Ledger struct {
 	Transformer Transformer    `json:"transformer"`
 	AsOf        time.Time      `json:"as_of"`
-	Minutes     []LedgerMinute `json:"minutes"`
-	Devices     []DeviceState  `json:"devices" doc:"Each device's turns are the caps of its plans."`
+	Minutes     []LedgerMinute `json:"minutes" doc:"Those that are booked or metered."`
+	Devices     []DeviceState  `json:"devices" doc:"As they are now. Each device's turns are the caps of its plans."`
+
+	From    time.Time     `json:"from"`
+	Until   time.Time     `json:"until"`
+	Limits  []LedgerLimit `json:"limits,omitempty" doc:"The first limit that is known in this time, and each change."`
+	NotKept []Gap         `json:"not_kept,omitempty" doc:"What was booked then is not known: it is beyond retention, or a server failed before it had filed those minutes."`
+}
+
+// LedgerLimit is a transformer's limit from some minute on.
+type LedgerLimit struct {
+	From    time.Time `json:"from"`
+	LimitKW float64   `json:"limit_kw"`
+}
+
+// Gap is a stretch of time for which something is not known.
+type Gap struct {
+	From  time.Time `json:"from"`
+	Until time.Time `json:"until"`
 }
 
 // LedgerMinute is one window of a ledger. Granted never exceeds headroom.
@@ -74,7 +91,8 @@ type LedgerMinute struct {
 	HeadroomKW  float64   `json:"headroom_kw" doc:"As committed."`
 	GrantedKW   float64   `json:"granted_kw"`
 	AtRiskKW    float64   `json:"at_risk_kw,omitempty"`
-	MeterKW     *float64  `json:"meter_kw,omitempty"`
+	MeterKW     *float64  `json:"meter_kw,omitempty" doc:"Over an hour ago, and with nothing booked, the mean of its quarter hour."`
+	Booked      bool      `json:"booked" doc:"If false, only the limit and the meter mean anything."`
 }
 
 // Derate sets a transformer's limit, in kW or against its present one. Exactly one is given.
@@ -82,6 +100,8 @@ type Derate struct {
 	RequestID   string  `json:"request_id" minLength:"1" maxLength:"128"`
 	LimitKW     float64 `json:"limit_kw,omitempty" minimum:"0" maximum:"100000"`
 	PctOfBefore float64 `json:"pct_of_before,omitempty" minimum:"0" maximum:"200"`
+	// Confirm sets a limit that would be refused as Unconfirmed. It travels in the query.
+	Confirm bool `json:"-"`
 }
 
 // Shed cuts all that can be cut on one transformer, starting now.

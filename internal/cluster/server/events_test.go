@@ -189,7 +189,7 @@ func TestANewAlarmIsPostedToTheWebhook(t *testing.T) {
 	u := start(t, local.Options{Servers: 1, Clock: fastClock})
 	u.load()
 	u.check(u.admin.SetSettings(u.ctx, schema.Settings{TimeZone: "UTC", AlarmWebhook: pager.URL}))
-	u.check(u.admin.Derate(u.ctx, "f0-t0", schema.Derate{RequestID: "damaged", LimitKW: 1}))
+	u.check(u.admin.Derate(u.ctx, "f0-t0", schema.Derate{RequestID: "damaged", LimitKW: 1, Confirm: true}))
 	u.check(u.admin.StartClock(u.ctx, schema.ClockStart{Origin: time.Now()}))
 	const id = "over_without_event:f0-t0"
 	u.eventually("the alarm is posted", func() bool {

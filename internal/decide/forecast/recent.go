@@ -44,14 +44,24 @@ func (m *Models) Meter(id string, now protocol.Instant) (grid.MeterReading, Mete
 	return grid.MeterReading{Transformer: id, End: t.meter.end, Interval: t.meter.interval, Load: t.meter.load}, t.meter.state(now)
 }
 
-// Metered returns what a transformer's meter read in a minute of the last hour,
-// or else its mean over that quarter hour of the last day. It reports false if it has neither.
+// Metered returns what a transformer's meter read in a minute of the last hour, if this owner had that reading.
 func (m *Models) Metered(id string, minute protocol.Minute) (protocol.Watts, bool) {
 	t := m.transformers[id]
 	if t == nil || minute < 0 {
 		return 0, false
 	}
-	return t.meter.at(minute)
+	reading := t.meter.minutes[minute%drawMinutes]
+	return reading.load, reading.minute == minute
+}
+
+// MeteredQuarter returns a meter's mean over a quarter hour of the last day, if it has one, and whether that lacks a few minutes.
+func (m *Models) MeteredQuarter(id string, start protocol.Minute) (load protocol.Watts, partial, read bool) {
+	t := m.transformers[id]
+	if t == nil || start < 0 {
+		return 0, false, false
+	}
+	load, read = t.meter.day.at(start)
+	return load, t.meter.day[int(start/BlockMinutes)%len(t.meter.day)].load.count < float32(BlockMinutes), read
 }
 
 func (m *meter) at(minute protocol.Minute) (protocol.Watts, bool) {

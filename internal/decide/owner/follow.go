@@ -20,6 +20,8 @@ type transformer struct {
 	// trace holds as far as tracedUntil, which a change to the ledger resets.
 	tracedUntil protocol.Minute
 	trace       trace
+	// lostUntil ends the minutes that may have been booked and were not traced.
+	lostUntil protocol.Minute
 	backlog
 }
 
@@ -46,7 +48,7 @@ func (o *Owner) follow(result *shard.Result) {
 		o.followEvents()
 		o.doubtExpectations()
 		o.survey.stale()
-	case *shard.Learn:
+	case *shard.Learn, *shard.File:
 	default:
 		o.followEvents()
 		o.survey.stale()

@@ -79,7 +79,7 @@ func (o *Owner) advance(jobs *[]*job) (worked bool) {
 
 func (o *Owner) change(id uint64, change shard.Change) {
 	switch change.(type) {
-	case *shard.Book, *shard.Reports, *shard.Learn, *shard.Fence, *shard.Sweep:
+	case *shard.Book, *shard.Reports, *shard.Learn, *shard.Fence, *shard.Sweep, *shard.File:
 		o.reply(id, Reply{}, schema.Errorf(schema.Internal, "only a shard's owner can make a change of kind %T", change))
 		return
 	}

@@ -37,6 +37,7 @@ func (o *Owner) upkeep() {
 		}
 	}
 	o.expect()
+	o.filePast()
 	if !o.suspect && o.elapsed(o.sweptAt, sweepEvery) && len(o.state.Transformers) > 0 {
 		o.sweptAt = o.now
 		o.propose(&shard.Sweep{ReportGap: o.reportGap, Unproven: o.unproven}, nil)

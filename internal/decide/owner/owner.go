@@ -65,6 +65,7 @@ type Owner struct {
 	proposed       uint64
 	survey         survey
 	draft          ledger.Draft
+	filing         filing
 
 	// reportGap is the usual time between a device's reports.
 	reportGap protocol.Millis

@@ -221,7 +221,7 @@ func TestWhatCannotBeWithdrawnShowsAsAtRisk(t *testing.T) {
 		t.Fatalf("the worst transformer is %+v", worst)
 	}
 	var atRisk float64
-	for _, m := range r.view(owner.Query{Ledger: &owner.LedgerQuery{Transformer: "t0"}}).Ledger.Minutes {
+	for _, m := range r.ledger(schema.Span{}).Minutes {
 		atRisk = max(atRisk, m.AtRiskKW)
 	}
 	if atRisk < worst.AtRiskKW {
@@ -232,11 +232,10 @@ func TestWhatCannotBeWithdrawnShowsAsAtRisk(t *testing.T) {
 func TestLedgerViewRemembersTheLastHour(t *testing.T) {
 	r := newRig(t, 1, 20)
 	r.call(1)
-	query := owner.Query{Ledger: &owner.LedgerQuery{Transformer: "t0"}}
 	seen := map[int64]float64{}
 	for range 100 {
 		r.run(1)
-		for _, m := range r.view(query).Ledger.Minutes {
+		for _, m := range r.ledger(schema.Span{}).Minutes {
 			if granted, past := seen[m.At.Unix()]; m.At.Equal(r.now.Time()) {
 				seen[m.At.Unix()] = m.GrantedKW
 			} else if past && m.GrantedKW != granted {
@@ -244,7 +243,7 @@ func TestLedgerViewRemembersTheLastHour(t *testing.T) {
 			}
 		}
 	}
-	if first := r.view(query).Ledger.Minutes[0].At; !first.Equal(r.minute(-60).Start().Time()) {
+	if first := r.ledger(schema.Span{}).Minutes[0].At; !first.Equal(r.minute(-60).Start().Time()) {
 		t.Errorf("at %v the view begins at %v", r.now.Time(), first)
 	}
 }

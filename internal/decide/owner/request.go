@@ -93,7 +93,7 @@ type View struct {
 	Alarms       []schema.Alarm       `json:",omitempty"`
 	EventStatus  *schema.EventStatus  `json:",omitempty"` // without Event
 	Transformers []schema.Transformer `json:",omitempty"`
-	Ledger       *schema.Ledger       `json:",omitempty"`
+	Ledger       *LedgerView          `json:",omitempty"`
 	Home         *schema.Home         `json:",omitempty"`
 	Reduction    *schema.Reduction    `json:",omitempty"`
 	Settlement   []schema.Settlement  `json:",omitempty"`

@@ -137,49 +137,6 @@ func (o *Owner) worstTransformers(q *schema.TransformerQuery) []schema.Transform
 	return worst
 }
 
-func (o *Owner) ledgerView(q *LedgerQuery) (*schema.Ledger, error) {
-	index, ok := o.state.FindTransformer(q.Transformer)
-	if !ok {
-		return nil, schema.Errorf(schema.NotFound, "no transformer is named %q", q.Transformer)
-	}
-	t, now := o.state.Transformers[index], o.now.Minute()
-	view := &schema.Ledger{Transformer: o.surveyed().transformers[index], AsOf: o.now.Time(), Minutes: []schema.LedgerMinute{}, Devices: []schema.DeviceState{}}
-	from, until := within(q.Span.From, now-traceBehind, now), within(q.Span.Until, max(t.Ledger.End(), now+1), now)
-	o.draft.Open(&t.Ledger, t.Ledger.Headroom, nil, now, until)
-	for m := from; m < until; m++ {
-		w := window{minute: m}
-		if past := &o.transformers[index].trace[m%traceMinutes]; past.minute == m {
-			w = *past
-		}
-		if m >= now {
-			w.fill(&o.draft, &t.Ledger.Headroom, m)
-		}
-		minute := w.public(t.Limit)
-		if load, read := o.models.Metered(t.ID, m); read && m < now {
-			minute.MeterKW = new(load.KW())
-		}
-		// Headroom is committed only with a booking. Without one, its zeros would read as a full transformer.
-		_, _, committed := t.Ledger.Headroom.Parts(m)
-		if m >= now && (committed || m < t.Ledger.End()) || m < now && w.booked || minute.MeterKW != nil {
-			view.Minutes = append(view.Minutes, minute)
-		}
-	}
-	for i := range t.Ledger.Accounts {
-		if account := &t.Ledger.Accounts[i]; !account.Departed || account.End() > now {
-			view.Devices = append(view.Devices, o.deviceView(account))
-		}
-	}
-	return view, nil
-}
-
-// within returns the minute of t, or a default if t is zero, kept to what a ledger view can show.
-func within(t time.Time, otherwise, now protocol.Minute) protocol.Minute {
-	if t.IsZero() {
-		return otherwise
-	}
-	return min(max(protocol.InstantOf(t), (now-traceBehind).Start()), (now + ledger.Reach).Start()).Minute()
-}
-
 func (o *Owner) heatingView(id string) ([]schema.Heating, error) {
 	transformers := o.state.Transformers
 	if id != "" {
@@ -225,7 +182,7 @@ func (o *Owner) deviceView(account *ledger.Account) schema.DeviceState {
 	d, latest := &o.state.Devices[account.Slot], o.models.Latest(account.Slot)
 	view := schema.DeviceState{
 		ID: d.ID, Home: d.Home, Kind: d.Kind.String(), RatedKW: d.Rated.KW(), Held: account.Held,
-		Silent: o.silent(account.Slot), Mode: latest.Mode, PowerKW: latest.Power.KW(),
+		Silent: o.silent(account.Slot), Mode: latest.Mode, PowerKW: latest.Power.KW(), Course: o.course(account),
 	}
 	if latest.Heard != 0 {
 		view.LastReport, view.StoredKWh = latest.Heard.Time(), float64(latest.Stored)/1000

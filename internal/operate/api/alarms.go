@@ -14,6 +14,15 @@ const (
 	summaryAlarms  = 5
 )
 
+type alarmsInput struct {
+	Feeder string `query:"feeder" doc:"Absent means all."`
+}
+
+func (s *service) alarms(ctx context.Context, in *alarmsInput) ([]schema.Alarm, error) {
+	alarms, err := s.backend.Alarms(ctx)
+	return slices.DeleteFunc(alarms, func(alarm schema.Alarm) bool { return in.Feeder != "" && alarm.Feeder != in.Feeder }), err
+}
+
 func (s *service) summariseAlarms(ctx context.Context) (schema.AlarmSummary, error) {
 	alarms, err := s.backend.Alarms(ctx)
 	return summarise(alarms), err

@@ -2,6 +2,7 @@ package api
 
 import (
 	"context"
+	"slices"
 	"time"
 
 	"northmere.example/rebound/internal/base/localtime"
@@ -32,7 +33,10 @@ func (s *service) routeHomes() {
 	s.routeCorrections()
 	s.routeOutstanding()
 	answer(s, operation("GET /v1/homes/{home}", schema.RoleViewer, "home", "Read a home's enrolment and present state"),
-		func(ctx context.Context, in *HomePath) (schema.Home, error) { return s.backend.Home(ctx, in.Home) })
+		func(ctx context.Context, in *HomePath) (schema.Home, error) {
+			home, _, err := s.home(ctx, in.Home)
+			return home, err
+		})
 	answer(s, operation("GET /v1/homes/{home}/story", schema.RoleViewer, "story", "Read a home's record in plain words"), s.story)
 	acknowledge(s, operation("POST /v1/homes/{home}/release", schema.RoleOperator, "release-home", "Free a home from its plans now"), s.release)
 	restrict(s, operation("PUT /v1/homes/{home}/opt-out", schema.RoleOperator, "opt-out", "Keep a home out of events for a time"), s.optOut)
@@ -55,27 +59,43 @@ func (s *service) optOut(ctx context.Context, in *homeInput[schema.OptOut]) erro
 	return s.backend.OptOut(ctx, caller(ctx), in.Home, in.Body)
 }
 
-func (s *service) story(ctx context.Context, in *storyInput) (schema.Story, error) {
-	home, err := s.backend.Home(ctx, in.Home)
+// home also returns a teller for it.
+func (s *service) home(ctx context.Context, id string) (schema.Home, story.Teller, error) {
+	home, err := s.backend.Home(ctx, id)
 	if err != nil {
-		return schema.Story{}, err
-	}
-	events, err := s.backend.Events(ctx)
-	if err != nil {
-		return schema.Story{}, err
+		return home, story.Teller{}, err
 	}
 	settings, err := s.backend.Settings(ctx)
+	teller := story.Teller{Zone: time.UTC, Devices: home.Devices} // unless a zone has been set
+	if zone, err := localtime.Zone(settings.TimeZone); err == nil {
+		teller.Zone = zone
+	}
+	for i, device := range home.Devices {
+		home.Devices[i].Summary = teller.Summary(device, s.backend.Now())
+	}
+	return home, teller, err
+}
+
+func (s *service) story(ctx context.Context, in *storyInput) (schema.Story, error) {
+	home, teller, err := s.home(ctx, in.Home)
 	if err != nil {
 		return schema.Story{}, err
-	}
-	zone, err := localtime.Zone(settings.TimeZone)
-	if err != nil {
-		zone = time.UTC // none has been set
 	}
 	var entries []schema.Entry
 	err = s.backend.Record(ctx, schema.RecordQuery{Home: in.Home, Event: in.Event}, func(entry schema.Entry) error {
 		entries = append(entries, entry)
 		return nil
 	})
-	return schema.Story{Home: home, Lines: story.Teller{Zone: zone, Devices: home.Devices}.Tell(entries, events)}, err
+	if err != nil {
+		return schema.Story{}, err
+	}
+	events, err := s.backend.Events(ctx)
+	if in.Event != 0 {
+		events = slices.DeleteFunc(events, func(event schema.Event) bool { return event.ID != in.Event })
+	}
+	told := schema.Story{Home: home, Lines: teller.Tell(entries, events)}
+	if in.Event != 0 && len(events) > 0 {
+		told.Absent = story.Absence(entries, events[0])
+	}
+	return told, err
 }

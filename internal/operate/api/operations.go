@@ -15,7 +15,7 @@ type namePath struct {
 func (s *service) routeOperations() {
 	answer(s, operation("GET /v1/status", schema.RoleViewer, "status", "Read the fleet and the cluster at a glance"), plain(s.backend.Status))
 	act(s, operation("PUT /v1/freeze", schema.RoleOperator, "freeze", "Stop or resume the issuing of new plans"), onBehalf(s.backend.SetFreeze))
-	list(s, operation("GET /v1/alarms", schema.RoleViewer, "alarms", "List the present alarms"), plain(s.backend.Alarms))
+	list(s, operation("GET /v1/alarms", schema.RoleViewer, "alarms", "List the present alarms"), s.alarms)
 	answer(s, operation("GET /v1/alarms/summary", schema.RoleViewer, "alarm-summary", "Count the present alarms by feeder"), plain(s.summariseAlarms))
 	act(s, bulky(operation("POST /v1/alarms/acknowledge", schema.RoleOperator, "acknowledge-alarms", "Mark alarms as seen, by id")),
 		onBehalf(s.backend.AcknowledgeAlarms))

@@ -1,6 +1,7 @@
 package api
 
 import (
+	"cmp"
 	"context"
 	"time"
 
@@ -18,6 +19,12 @@ type TransformerPath struct {
 type transformerInput[T any] struct {
 	TransformerPath
 	Body T
+}
+
+type derateInput struct {
+	TransformerPath
+	Confirm bool `query:"confirm" doc:"Set a limit that is over twice the nameplate, or under a twentieth of it."`
+	Body    schema.Derate
 }
 
 type ledgerInput struct {
@@ -47,24 +54,31 @@ func (s *service) routeTransformers() {
 		})
 }
 
+// ledger shows a day if it is given only one end, and that is long ago.
 func (s *service) ledger(ctx context.Context, in *ledgerInput) (schema.Ledger, error) {
-	from, until := in.From, in.Until
-	if from.IsZero() {
-		from = s.backend.Now()
+	const day = 24 * time.Hour
+	span, now := in.Span, s.backend.Now()
+	switch {
+	case span.Until.IsZero() && !span.From.IsZero() && span.From.Before(now.Add(-day)):
+		span.Until = span.From.Add(day)
+	case span.From.IsZero() && !span.Until.IsZero() && span.Until.Before(now):
+		span.From = span.Until.Add(-day)
 	}
-	if until.IsZero() {
-		until = s.backend.Now()
-	}
-	backwards := !in.From.IsZero() && !in.Until.IsZero() && !until.After(from)
+	from, until := cmp.Or(span.From, now), cmp.Or(span.Until, now)
+	backwards := !span.From.IsZero() && !span.Until.IsZero() && !until.After(from)
 	if backwards || until.Sub(from) > maxLedgerSpan {
 		return schema.Ledger{}, schema.Errorf(schema.Invalid, "until must be after from, by at most %.0f hours", maxLedgerSpan.Hours())
 	}
-	return s.backend.Ledger(ctx, in.Transformer, in.Span)
+	if from.Year() < firstOptOutYear || from.Year() > lastOptOutYear {
+		return schema.Ledger{}, schema.Errorf(schema.Invalid, "from must lie in the years from %d to %d", firstOptOutYear, lastOptOutYear)
+	}
+	return s.backend.Ledger(ctx, in.Transformer, span)
 }
 
-func (s *service) derate(ctx context.Context, in *transformerInput[schema.Derate]) error {
+func (s *service) derate(ctx context.Context, in *derateInput) error {
 	if (in.Body.LimitKW > 0) == (in.Body.PctOfBefore > 0) {
 		return schema.Errorf(schema.Invalid, "give either limit_kw or pct_of_before, above 0")
 	}
+	in.Body.Confirm = in.Confirm
 	return s.backend.Derate(ctx, caller(ctx), in.Transformer, in.Body)
 }

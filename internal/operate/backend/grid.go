@@ -57,14 +57,18 @@ func (b *Backend) Ledger(ctx context.Context, transformer string, span schema.Sp
 	if err != nil {
 		return schema.Ledger{}, err
 	}
-	view.Ledger.Transformer.Shard = int(id)
-	b.Host.PeekControl(func(s *control.State) { s.DescribeTransformer(&view.Ledger.Transformer) })
-	return *view.Ledger, nil
+	if err := b.syncShards(ctx, []grid.Shard{id}); err != nil {
+		return schema.Ledger{}, err
+	}
+	ledger, err := view.Ledger.Join(b.Host.Record(id))
+	ledger.Transformer.Shard = int(id)
+	b.Host.PeekControl(func(s *control.State) { s.DescribeTransformer(&ledger.Transformer) })
+	return ledger, err
 }
 
 // Derate implements api.Grid.
 func (b *Backend) Derate(ctx context.Context, by, transformer string, derate schema.Derate) error {
-	change := &control.Derate{Transformer: transformer, Limit: protocol.WattsOf(derate.LimitKW), PctOfBefore: derate.PctOfBefore}
+	change := &control.Derate{Transformer: transformer, Limit: protocol.WattsOf(derate.LimitKW), PctOfBefore: derate.PctOfBefore, Confirm: derate.Confirm}
 	return b.order(ctx, by, derate.RequestID, change)
 }
 

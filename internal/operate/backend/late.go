@@ -3,9 +3,13 @@ package backend
 import (
 	"cmp"
 	"context"
+	"errors"
+	"time"
 
+	"northmere.example/rebound/internal/base/localtime"
 	"northmere.example/rebound/internal/operate/api"
 	"northmere.example/rebound/internal/state/control"
+	"northmere.example/rebound/schema"
 )
 
 // Receive implements api.Operations.
@@ -21,5 +25,22 @@ func (b *Backend) submit(ctx context.Context, command control.Command) (control.
 		command.RequestID, command.Expected = cmp.Or(command.RequestID, arrival.RequestID), arrival.ExpectedVersion
 	}
 	command.Authority = b.authority(ctx)
-	return b.Host.Submit(ctx, command)
+	outcome, err := b.Host.Submit(ctx, command)
+	if refusal, ok := errors.AsType[*schema.Error](err); ok {
+		reworded := *refusal
+		if reworded.Message = localtime.Reword(refusal.Message, b.zone()); reworded.Message != refusal.Message {
+			err = &reworded
+		}
+	}
+	return outcome, err
+}
+
+// zone returns the cluster's, or UTC if none has been set.
+func (b *Backend) zone() *time.Location {
+	var name string
+	b.Host.PeekControl(func(s *control.State) { name = s.Settings().TimeZone })
+	if zone, err := localtime.Zone(name); err == nil {
+		return zone
+	}
+	return time.UTC
 }

@@ -23,12 +23,16 @@ func showHome(s *session, args []string) error {
 func (s *session) writeHome(p page, home schema.Home) {
 	s.writeEnrolment(p, home)
 	p.outstanding(home.Outstanding)
+	for _, device := range home.Devices {
+		p.line("%s", device.Summary)
+	}
 	p.gap()
 	s.writeDevices(p, home.Devices)
 }
 
 func newStoryCommand() *cobra.Command {
 	var event string
+	var all bool
 	command := timed(&cobra.Command{Use: "story HOME", Short: "Tell what happened in a home, in plain words"}, func(s *session, args []string) error {
 		id, err := s.findEvent(event)
 		if err != nil {
@@ -38,16 +42,31 @@ func newStoryCommand() *cobra.Command {
 		return s.show(story, err, func(p page) {
 			s.writeHome(p, story.Home)
 			p.gap()
-			for _, line := range story.Lines {
-				p.row(s.local(line.At), line.Text)
-			}
-			if len(story.Lines) == 0 {
-				p.line("Nothing is recorded for this home.")
-			}
+			s.writeStory(p, story, all)
 		})
 	})
 	command.Flags().StringVar(&event, "event", "", "only this event")
+	command.Flags().BoolVar(&all, "all", false, "also the plans that later ones replaced")
 	return command
+}
+
+func (s *session) writeStory(p page, story schema.Story, all bool) {
+	left := 0
+	for _, line := range story.Lines {
+		if line.Replaced && !all {
+			left++
+			continue
+		}
+		p.row(s.local(line.At), line.Text)
+	}
+	switch {
+	case story.Absent != "":
+		p.line("%s", story.Absent)
+	case len(story.Lines) == 0:
+		p.line("Nothing is recorded for this home.")
+	case left > 0:
+		p.line("--all shows %s about plans that later ones replaced.", schema.Count(left, "more line"))
+	}
 }
 
 func newReleaseCommand() *cobra.Command {

@@ -76,31 +76,45 @@ func listAlarms(s *session, _ []string) error {
 			p.line("There are no alarms.")
 			return
 		}
-		p.heading("FEEDER", "ALARM", "SEVERITY", "SINCE", "SEEN BY", "MESSAGE")
-		for _, alarm := range alarms {
-			p.row(cmp.Or(alarm.Feeder, "-"), alarm.ID, alarm.Severity, s.local(alarm.Since), cmp.Or(alarm.AcknowledgedBy, "-"), alarm.Message)
-		}
+		s.writeAlarms(p, alarms)
 	})
+}
+
+func (s *session) writeAlarms(p page, alarms []schema.Alarm) {
+	p.heading("FEEDER", "ALARM", "SEVERITY", "SINCE", "SEEN BY", "MESSAGE")
+	for _, alarm := range alarms {
+		p.row(cmp.Or(alarm.Feeder, "-"), alarm.ID, alarm.Severity, s.local(alarm.Since), cmp.Or(alarm.AcknowledgedBy, "-"), alarm.Message)
+	}
 }
 
 func newAcknowledgeCommand() *cobra.Command {
 	var feeder string
-	command := remote(&cobra.Command{Use: "ack [ALARM...]", Short: "Mark alarms as seen"}, func(s *session, ids []string) error {
-		if feeder != "" {
-			alarms, err := s.Alarms(s.ctx)
-			if err != nil {
-				return err
-			}
-			for _, alarm := range alarms {
-				if alarm.Feeder == feeder {
-					ids = append(ids, alarm.ID)
-				}
-			}
+	command := timed(&cobra.Command{Use: "ack [ALARM...]", Short: "Mark alarms as seen, and show them"}, func(s *session, named []string) error {
+		alarms, err := s.Alarms(s.ctx)
+		if err != nil {
+			return err
 		}
-		if len(ids) == 0 {
+		alarms = slices.DeleteFunc(alarms, func(a schema.Alarm) bool {
+			return !slices.Contains(named, a.ID) && (feeder == "" || a.Feeder != feeder)
+		})
+		if len(alarms) == 0 && len(named) == 0 {
 			return errors.New("name alarms from 'rebound alarm list', or with --feeder a feeder that has some")
 		}
-		return s.done(s.AcknowledgeAlarms(s.ctx, ids), "Alarms acknowledged: %d.", len(ids))
+		ids := make([]string, len(alarms))
+		for i, alarm := range alarms {
+			ids[i] = alarm.ID
+		}
+		return s.show(map[string]bool{"done": true}, s.AcknowledgeAlarms(s.ctx, ids), func(p page) {
+			if len(alarms) > 0 {
+				s.writeAlarms(p, alarms)
+			}
+			for _, id := range named {
+				if !slices.Contains(ids, id) {
+					p.line("There is no alarm %s. It may have ended.", id)
+				}
+			}
+			p.line("Alarms acknowledged: %d.", len(ids))
+		})
 	})
 	command.Flags().StringVar(&feeder, "feeder", "", "all of this feeder's")
 	return command

@@ -28,8 +28,9 @@ func parseMoment(text string, now time.Time, zone *time.Location) (time.Time, er
 	}
 	spelt := strings.Replace(text, "T", " ", 1)
 	today := now.In(zone)
-	if clock, tomorrow := strings.CutPrefix(spelt, "tomorrow "); tomorrow {
-		spelt = time.Date(today.Year(), today.Month(), today.Day()+1, 0, 0, 0, 0, time.UTC).Format(time.DateOnly) + " " + clock
+	word, clock, _ := strings.Cut(spelt, " ")
+	if days := map[string]int{"yesterday": -1, "tomorrow": 1}[word]; days != 0 && clock != "" {
+		spelt = time.Date(today.Year(), today.Month(), today.Day()+days, 0, 0, 0, 0, time.UTC).Format(time.DateOnly) + " " + clock
 	} else if !strings.Contains(spelt, " ") && strings.Contains(spelt, ":") {
 		spelt = today.Format(time.DateOnly) + " " + spelt
 	}

@@ -1,11 +1,12 @@
 package cli
 
 import (
-	"cmp"
 	"errors"
 	"fmt"
 	"io"
+	"slices"
 	"strings"
+	"time"
 
 	"github.com/spf13/cobra"
 
@@ -61,7 +62,7 @@ func newLedgerCommand() *cobra.Command {
 			ledger, err := s.Ledger(s.ctx, args[0], span)
 			return s.show(ledger, err, func(p page) { s.writeLedger(p, ledger) })
 		})
-	command.Flags().StringVar(&from, "from", "", "`time` (default an hour ago)")
+	command.Flags().StringVar(&from, "from", "", "`time`, such as 'yesterday 16:00' (default an hour ago)")
 	command.Flags().StringVar(&until, "until", "", "`time` (default the end of the last plan)")
 	return command
 }
@@ -75,29 +76,40 @@ func (s *session) span(from, until string) (schema.Span, error) {
 func (s *session) writeLedger(p page, ledger schema.Ledger) {
 	s.writeTransformers(p, ledger.Transformer)
 	p.gap()
-	s.writeMinutes(p, ledger.Minutes)
-	p.gap()
-	s.writeDevices(p, ledger.Devices)
+	p.line("From %s until %s.", s.local(ledger.From), s.local(ledger.Until))
+	for _, limit := range ledger.Limits {
+		p.line("The limit is %g kW from %s.", limit.LimitKW, s.local(limit.From))
+	}
+	for _, gap := range ledger.NotKept {
+		p.line("What was booked from %s until %s is not kept.", s.local(gap.From), s.local(gap.Until))
+	}
+	if len(ledger.Minutes) > 0 {
+		s.writeMinutes(p, ledger.Minutes)
+	} else if len(ledger.NotKept) == 0 {
+		p.line("Nothing is booked or metered in that time.")
+	}
+	if ledger.Until.After(ledger.AsOf) {
+		p.gap()
+		s.writeDevices(p, ledger.Devices)
+	}
 }
 
 func (s *session) writeMinutes(p page, minutes []schema.LedgerMinute) {
-	if len(minutes) == 0 {
-		p.line("Nothing is booked or metered. 'rebound preview' says what there is room for.")
-		return
-	}
 	p.line("In kW. A minute that is the same as the one before is left out.")
 	p.heading("FROM", "LIMIT", "OTHER", "RESERVE", "ALLOWANCE", "HEADROOM", "GRANTED", "AT RISK", "METER")
-	var previous schema.LedgerMinute
-	for _, m := range minutes {
-		if previous.At = m.At; m == previous {
-			continue
+	var previous []any
+	for i, m := range minutes {
+		cells := []any{m.LimitKW, "-", "-", "-", "-", "-", "-", "-"}
+		if m.Booked {
+			cells = []any{m.LimitKW, m.OtherKW, m.ReserveKW, m.AllowanceKW, m.HeadroomKW, m.GrantedKW, m.AtRiskKW, "-"}
 		}
-		previous = m
-		var meter any = "-"
 		if m.MeterKW != nil {
-			meter = *m.MeterKW
+			cells[len(cells)-1] = *m.MeterKW
 		}
-		p.row(s.local(m.At), m.LimitKW, m.OtherKW, m.ReserveKW, m.AllowanceKW, m.HeadroomKW, m.GrantedKW, m.AtRiskKW, meter)
+		if !slices.Equal(cells, previous) || m.At.Sub(minutes[i-1].At) > time.Minute {
+			p.row(append([]any{s.local(m.At)}, cells...)...)
+		}
+		previous = cells
 	}
 }
 
@@ -107,7 +119,7 @@ var modeNames = map[protocol.Mode]string{
 }
 
 func (s *session) writeDevices(p page, devices []schema.DeviceState) {
-	p.heading("DEVICE", "HOME", "KIND", "HEARD", "MODE", "KW", "INDOOR °C", "TURNS OF ITS NEWEST PLAN")
+	p.heading("DEVICE", "HOME", "KIND", "HEARD", "MODE", "KW", "INDOOR °C", "TURNS AHEAD, IN THE PLAN THAT IT HOLDS")
 	for _, d := range devices {
 		var indoor any = "-"
 		if d.IndoorC != 0 {
@@ -125,21 +137,24 @@ func (s *session) turns(device schema.DeviceState) string {
 	if device.PlanUnknown {
 		return "unknown since the restore"
 	}
-	if len(device.Plans) == 0 {
-		return "no plan"
-	}
-	plan := device.Plans[len(device.Plans)-1]
 	clock := func(m protocol.Minute) string { return s.format(m.Start().Time(), "15:04") }
 	var turns []string
-	for i, step := range plan.Caps {
-		if step.Watts > 0 {
-			turns = append(turns, clock(step.From)+"-"+clock(plan.Caps[i+1].From))
+	for _, plan := range device.Plans {
+		for i, step := range plan.Caps {
+			if plan.Version == device.Held && step.Watts > 0 && plan.Caps[i+1].From.Start().Time().After(s.now) {
+				turns = append(turns, clock(step.From)+"-"+clock(plan.Caps[i+1].From))
+			}
 		}
 	}
-	if plan.Version != device.Held {
-		turns = append(turns, "(not yet acknowledged)")
+	if device.Course == (schema.Course{}) {
+		turns = []string{"no plan"}
+	} else {
+		turns = append(turns, "free from "+s.format(device.Course.FreeFrom, "Mon 15:04"))
 	}
-	return cmp.Or(strings.Join(turns, " "), "none")
+	if n := len(device.Plans); n > 0 && device.Plans[n-1].Version != device.Held {
+		turns = append(turns, "(a newer plan is not acknowledged)")
+	}
+	return strings.Join(turns, " ")
 }
 
 func newDerateCommand() *cobra.Command {
@@ -151,6 +166,13 @@ func newDerateCommand() *cobra.Command {
 			return s.done(howToRepeat(err, derate.RequestID), "%s has its imported limit.", args[0])
 		}
 		err := s.Derate(s.ctx, args[0], derate)
+		if schema.CodeOf(err) == schema.Unconfirmed {
+			if err := s.confirmThat("%v.", err); err != nil {
+				return err
+			}
+			derate.Confirm = true
+			err = s.Derate(s.ctx, args[0], derate)
+		}
 		return s.restricted(howToRepeat(err, derate.RequestID), schema.OutstandingQuery{Transformer: args[0]},
 			"The limit of %s is changed. Its ledger shows anything that is now at risk.", args[0])
 	})
@@ -159,7 +181,7 @@ func newDerateCommand() *cobra.Command {
 	command.Flags().BoolVar(&imported, "imported", false, "go back to the imported limit")
 	command.MarkFlagsOneRequired("limit-kw", "pct", "imported")
 	command.MarkFlagsMutuallyExclusive("limit-kw", "pct", "imported")
-	return requestIDFlag(command, &derate.RequestID)
+	return confirming(requestIDFlag(command, &derate.RequestID))
 }
 
 func newShedCommand() *cobra.Command {

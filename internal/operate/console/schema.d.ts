@@ -14,13 +14,14 @@ declare namespace API {
   interface ClockStart { origin: string }
   interface Cluster { gateway_links?: GatewayLinks[] | null; gateways?: string[] | null; generation: number; health: Health; last_backup?: string; members: Member[] | null; shards: Shard[] | null }
   interface Confirmation { outstanding: Outstanding }
+  interface Course { free_from: string; held: boolean; next_hold?: string; next_turn?: string; overridden_until?: string; turn_until?: string }
   interface Credential { device: string; password: string }
   interface CredentialsRequest { devices?: string[] | null; scope?: string[] | null }
   interface Derate { limit_kw?: number; pct_of_before?: number; request_id: string }
   interface DeviceCounts { armed: number; current: number; planned: number }
   interface DeviceFigures { battery?: boolean; booked?: boolean; device: string; held?: number; issued?: number; normal?: number; owed?: number; rated: number; strips?: number; usable?: number }
   interface DeviceRow { capacity_kwh?: number; device_id: string; home_id: string; kind: string; may_export?: boolean; min_rest_s: number; min_run_s: number; rated_kw: number; reserve_kwh?: number; round_trip_pct?: number; status: 'active' | 'removed'; strips_kw: number }
-  interface DeviceState { credential_version?: number; held?: number; home: string; id: string; indoor_c?: number; kind: 'heat_pump' | 'resistance' | 'furnace' | 'battery'; last_report?: string; mode: number; plan_unknown?: boolean; plans?: Plan[] | null; power_kw: number; rated_kw: number; setpoint_c?: number; silent?: boolean; stored_kwh?: number }
+  interface DeviceState { course?: Course; credential_version?: number; held?: number; home: string; id: string; indoor_c?: number; kind: 'heat_pump' | 'resistance' | 'furnace' | 'battery'; last_report?: string; mode: number; plan_unknown?: boolean; plans?: Plan[] | null; power_kw: number; rated_kw: number; setpoint_c?: number; silent?: boolean; stored_kwh?: number; summary?: string }
   interface Diff { added: number; changed: number; removed?: number; skipped?: number; unchanged: number }
   interface Entry { action?: Action; at: string; device?: string; events?: number[] | null; figures?: BookingFigures; headroom?: Step[] | null; home?: string; kind: string; note?: Note; plan?: Plan; transformer?: string; version?: number }
   interface Event { admitted_kw: number; admitted_kw_per_home: number; asked_kw: number; call: Call; called_at: string; called_by: string; cancelled?: boolean; changes?: Change[] | null; continued_as?: number; decision: 'pending' | 'admitted' | 'scaled_down' | 'refused'; end: string; expected_kw: number; homes: number; id: number; limits?: Limit[] | null; phase: 'reserving' | 'scheduled' | 'cutting' | 'recovering' | 'ended'; promises?: Promise[] | null; reason?: string; revision: number; shed?: string; shortfall?: Shortfall; unconfirmed?: boolean; unconfirmed_end?: string }
@@ -33,6 +34,7 @@ declare namespace API {
   interface Fleet { devices: number; feeders: Feeder[] | null; homes: number; transformers: number }
   interface ForceGate { accept_loss?: boolean }
   interface Freeze { frozen: boolean; reason?: string; version?: number }
+  interface Gap { from: string; until: string }
   interface Gate { missing?: string[] | null; open: boolean; server: string }
   interface GatewayLinks { missing?: string[] | null; name: string; up: boolean }
   interface Health { problems?: string[] | null; server: string; servers: number; servers_up: number; state: 'healthy' | 'degraded' | 'down' }
@@ -45,8 +47,9 @@ declare namespace API {
   interface ImportResult { changes?: RowChange[] | null; devices: Diff; dry_run?: boolean; homes: Diff; ignored_columns?: string[] | null; needs_confirming?: NeedsConfirming; notes?: string[] | null; overruled?: number; overruled_rows?: RowChange[] | null; skipped_rows?: RowChange[] | null; transformers: Diff }
   interface Invitation { name: string; token: string }
   interface KindQuality { cost_kw: number; kind: 'meter' | 'history' | 'weather' | 'device'; set_aside: number; suspect: number; trusted: number }
-  interface Ledger { as_of: string; devices: DeviceState[] | null; minutes: LedgerMinute[] | null; transformer: Transformer }
-  interface LedgerMinute { allowance_kw: number; at: string; at_risk_kw?: number; granted_kw: number; headroom_kw: number; limit_kw: number; meter_kw?: number; other_kw: number; reserve_kw: number }
+  interface Ledger { as_of: string; devices: DeviceState[] | null; from: string; limits?: LedgerLimit[] | null; minutes: LedgerMinute[] | null; not_kept?: Gap[] | null; transformer: Transformer; until: string }
+  interface LedgerLimit { from: string; limit_kw: number }
+  interface LedgerMinute { allowance_kw: number; at: string; at_risk_kw?: number; booked: boolean; granted_kw: number; headroom_kw: number; limit_kw: number; meter_kw?: number; other_kw: number; reserve_kw: number }
   interface Limit { asked_kw: number; detail?: string; feeder: string; offered_kw: number; reason: string; transformer: string }
   interface LoadPoint { at: string; baseline_kw: number; predicted_kw: number }
   interface Member { address: string; certificate_expires?: string; clock_ahead_s?: number; clock_doubted?: boolean; control?: boolean; disk_hung?: boolean; draining?: boolean; gated?: boolean; name: string; shards: number; transformers: number; up: boolean; url?: string; version?: string; voter: boolean }
@@ -85,8 +88,8 @@ declare namespace API {
   interface Source { cost_kw: number; feeder?: string; home?: string; id: string; kind: 'meter' | 'history' | 'weather' | 'device'; message: string; reason: string; since: string; state: 'suspect' | 'set_aside'; transformer?: string }
   interface Status { as_of?: string; at_risk_kw: number; devices: number; freeze: Freeze; health: Health; homes: number; load_kw: number; now: string; outstanding?: Outstanding; reporting: number; speed?: number; time_zone: string; transformers: number }
   interface Step { from: number; watts: number }
-  interface Story { home: Home; lines: StoryLine[] | null }
-  interface StoryLine { at: string; kind: string; override?: boolean; text: string }
+  interface Story { absent?: string; home: Home; lines: StoryLine[] | null }
+  interface StoryLine { at: string; kind: string; override?: boolean; replaced?: boolean; text: string }
   interface Temperature { at: string; outdoor_c: number }
   interface Ticket { ticket: string }
   interface Transformer { at_risk_kw: number; at_risk_min: number; derated?: boolean; feeder: string; homes: number; id: string; imported_limit_kw?: number; limit_kw: number; load_kw: number; meter_at?: string; meter_stale?: boolean; nameplate_kw: number; over_without_event?: boolean; peak_kw: number; region?: string; shard: number; version?: number; weather_zone?: string }

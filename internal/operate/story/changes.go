@@ -5,8 +5,8 @@ import (
 	"fmt"
 	"slices"
 	"strings"
-	"time"
 
+	"northmere.example/rebound/internal/base/localtime"
 	"northmere.example/rebound/schema"
 )
 
@@ -35,16 +35,10 @@ func (t Teller) describeChanges(entry schema.Entry) string {
 
 // optOuts words, in local time, those spans of a schema.FieldChange that are not among others.
 func (t Teller) optOuts(words string, spans, others []string) (parts []string) {
-	local := func(text string) string {
-		at, err := time.Parse(time.RFC3339, text)
-		if err != nil {
-			return text
-		}
-		return at.In(t.Zone).Format("2 Jan 2006 15:04 MST")
-	}
+	local := func(text string) string { return localtime.Reword(text, t.Zone) }
 	for _, span := range spans {
 		if from, until, _ := strings.Cut(span, "/"); !slices.Contains(others, span) {
-			parts = append(parts, fmt.Sprintf("%s from %s to %s", words, local(from), local(until)))
+			parts = append(parts, fmt.Sprintf("%s from %s until %s", words, local(from), local(until)))
 		}
 	}
 	return parts

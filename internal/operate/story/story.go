@@ -21,24 +21,21 @@ type Teller struct {
 }
 
 // Tell returns one home's entries in the order in which things happened, with
-// the calls and changes of the events that they mention.
+// the calls and changes of the events that it had a part in.
 func (t Teller) Tell(entries []schema.Entry, events []schema.Event) []schema.StoryLine {
 	lines := []schema.StoryLine{}
-	mentioned := map[protocol.EventID]bool{}
-	for _, entry := range entries {
-		for _, id := range entry.Events {
-			mentioned[id] = true
-		}
-	}
 	for _, event := range events {
-		if mentioned[event.ID] {
+		if tookPart(entries, event.ID) {
 			lines = append(lines, t.eventLines(event)...)
 		}
 	}
+	replaced := replacedPlans(entries)
 	for _, entry := range entries {
 		// An action on no home in particular is a call or a change, and is told already.
 		if entry.Kind != schema.EntryHeadroom && (entry.Kind != schema.EntryAction || entry.Home != "") {
-			lines = append(lines, t.Line(entry))
+			line := t.Line(entry)
+			line.Replaced = replaced[planOf(entry)]
+			lines = append(lines, line)
 		}
 	}
 	slices.SortStableFunc(lines, func(a, b schema.StoryLine) int { return a.At.Compare(b.At) })
@@ -86,7 +83,7 @@ func (t Teller) Line(entry schema.Entry) schema.StoryLine {
 		}
 		line.Text = describeAction(action)
 	case entry.Plan != nil:
-		line.Text = fmt.Sprintf("Plan %s was issued to %s: %s.", version(entry.Plan.Version), device, t.describePlan(entry.Plan))
+		line.Text = fmt.Sprintf("Plan %s was issued to %s: %s.", version(entry.Plan.Version), device, t.describePlan(entry.Plan, protocol.InstantOf(entry.At).Minute()))
 	case entry.Note != nil && (entry.Note.At <= 0 || entry.Note.At > protocol.InstantOf(entry.At).Add(24*protocol.Hour)):
 		line.Text = t.describeNote(*entry.Note, device) + " The device had no clock; this is when it was recorded."
 	case entry.Note != nil:
@@ -173,26 +170,6 @@ func (t Teller) describeNote(note protocol.Note, device string) string {
 		return fmt.Sprintf("A power cut stopped %s until %s.", device, t.minute(note.Until))
 	}
 	return fmt.Sprintf("A note of kind %d came from %s.", note.Kind, device)
-}
-
-func (t Teller) describePlan(plan *protocol.Plan) string {
-	if len(plan.Caps) == 0 && len(plan.Discharge) == 0 {
-		return "run normally"
-	}
-	var parts []string
-	if plan.Boost > 0 {
-		parts = append(parts, fmt.Sprintf("preheat by %.1f °C until %s", plan.Boost.C(), t.minute(plan.BoostUntil)))
-	}
-	if peak := plan.Discharge.Peak(); peak > 0 {
-		parts = append(parts, fmt.Sprintf("supply the home with up to %.1f kW until %s", peak.KW(), t.minute(plan.CutEnd)))
-	}
-	if held := slices.IndexFunc(plan.Caps, func(step protocol.Step) bool { return step.Watts == 0 }); held >= 0 {
-		parts = append(parts, "hold back from "+t.minute(plan.Caps[held].From))
-	}
-	if plan.Restart > 0 && plan.Restart < plan.End() {
-		parts = append(parts, fmt.Sprintf("recover from %s at up to %.1f kW", t.minute(plan.Restart), plan.RestartLoad().KW()))
-	}
-	return strings.Join(append(parts, "run normally from "+t.minute(plan.End())), ", ")
 }
 
 var deviceWords = map[string]string{

@@ -1,6 +1,7 @@
 package story_test
 
 import (
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -56,5 +57,80 @@ func TestANoteDatedFarAheadIsToldWhenItWasRecorded(t *testing.T) {
 	note := &protocol.Note{Kind: protocol.NoteOverride, At: protocol.Instant(recorded.UnixMicro())}
 	if line := (story.Teller{Zone: time.UTC}).Line(schema.Entry{Kind: schema.EntryNote, At: recorded, Note: note}); !line.At.Equal(recorded) {
 		t.Errorf("it is told at %v", line.At)
+	}
+}
+
+var (
+	eastern = time.FixedZone("EST", -5*3600)
+	// midnight begins Tuesday.
+	midnight = protocol.InstantOf(time.Date(2027, 1, 19, 0, 0, 0, 0, eastern)).Minute()
+)
+
+func timeAt(offset protocol.Minute) time.Time { return (midnight + offset).Start().Time() }
+
+// caps takes minutes from midnight and watts, in turn.
+func caps(steps ...int) (s protocol.Schedule) {
+	for step := range slices.Chunk(steps, 2) {
+		s = s.Then(midnight+protocol.Minute(step[0]), protocol.Watts(step[1]))
+	}
+	return s
+}
+
+const free = int(protocol.Free)
+
+func TestAPlanIsToldFromWhenItWasIssued(t *testing.T) {
+	for want, plan := range map[string]protocol.Plan{
+		// A shed's plan keeps the slot of Monday's, and has no turn.
+		"hold back from 00:12 EST, run normally from 01:12 EST":                                         {Restart: midnight - 42, Caps: caps(12, 0, 72, free)},
+		"go on holding back, recover from 00:40 EST at up to 3.0 kW, run normally from 01:12 EST":       {Restart: midnight - 42, Caps: caps(-42, 5000, -5, 0, 40, 3000, 72, free)},
+		"go on recovering at up to 3.0 kW, hold back from 00:20 EST, run normally from 01:12 EST":       {Restart: midnight, Caps: caps(0, 3000, 20, 0, 72, free)},
+		"hold back from 00:30 EST, recover from 01:00 EST at up to 3.0 kW, run normally from 01:12 EST": {CutEnd: midnight + 50, Caps: caps(0, 4000, 30, 0, 60, 3000, 72, free)},
+		"run normally": {Caps: caps(-60, 0, 5, free)},
+	} {
+		plan.Version = 7
+		line := story.Teller{Zone: eastern}.Line(schema.Entry{Kind: schema.EntryPlan, At: timeAt(10), Device: "d", Plan: &plan})
+		if line.Text != "Plan 7 was issued to device d: "+want+"." {
+			t.Errorf("got %q, want %q", line.Text, want)
+		}
+	}
+}
+
+func TestOnlyTheFirstAndLastPlansOfANightStandOut(t *testing.T) {
+	var entries []schema.Entry
+	for i, issued := range []int{0, 10, 20, 30, 40, 1440, 1450} {
+		plan := &protocol.Plan{Version: protocol.Version(i + 1), Caps: caps(issued+5, 0, issued+300, free)}
+		entries = append(entries, schema.Entry{Kind: schema.EntryPlan, At: timeAt(protocol.Minute(issued)), Device: "d", Plan: plan})
+		if plan.Version != 5 {
+			entries = append(entries, schema.Entry{Kind: schema.EntryAck, At: timeAt(protocol.Minute(issued)), Device: "d", Version: plan.Version})
+		}
+	}
+	var kept []string
+	for _, line := range (story.Teller{Zone: eastern}).Tell(entries, nil) {
+		if !line.Replaced {
+			kept = append(kept, strings.Fields(line.Text)[1])
+		}
+	}
+	// The device never took plan 5, so plan 4 is the one that it followed.
+	if got := strings.Join(kept, " "); got != "1 1 4 4 5 6 6 7 7" {
+		t.Errorf("the lines that stand out are about plans %s", got)
+	}
+}
+
+func TestAnOfflineDeviceIsToldByThePlanThatItHolds(t *testing.T) {
+	holds := protocol.Plan{Version: 1, Caps: caps(0, 0, 120, 3000, 140, 0, 300, free)}
+	d := schema.DeviceState{
+		ID: "d", Kind: "heat_pump", Mode: protocol.ModePlan, Silent: true, LastReport: timeAt(5), Held: 1,
+		Course: schema.Course{Held: true, NextTurn: timeAt(120), TurnUntil: timeAt(140), FreeFrom: timeAt(300)},
+	}
+	const held = "The heat pump is held now. Its next turn is from 02:00 EST to 02:20 EST. It runs normally from 05:00 EST. It was last heard at 00:05 EST."
+	for change, newer := range map[string]protocol.Plan{
+		"run normally": {Version: 2},
+		"go on holding back, recover from 01:00 EST at up to 3.0 kW, run normally from 04:00 EST": {Version: 2, Caps: caps(0, 0, 60, 3000, 240, free)},
+	} {
+		d.Plans = []protocol.Plan{holds, newer}
+		got := story.Teller{Zone: eastern, Devices: []schema.DeviceState{d}}.Summary(d, timeAt(30))
+		if want := held + " It has not acknowledged plan 2, which may not have reached it: " + change + "."; got != want {
+			t.Errorf("got\n%s\nwant\n%s", got, want)
+		}
 	}
 }

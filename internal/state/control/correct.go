@@ -19,6 +19,8 @@ type Derate struct {
 	PctOfBefore float64        `wire:"3"`
 	// Imported drops the operator's limit instead.
 	Imported bool `wire:"4"`
+	// Confirm lets an implausible limit through.
+	Confirm bool `wire:"5"`
 }
 
 func (d *Derate) apply(s *State, c *Command) (Outcome, error) {
@@ -37,6 +39,10 @@ func (d *Derate) apply(s *State, c *Command) (Outcome, error) {
 	}
 	if t.Limit <= 0 {
 		return Outcome{}, schema.Errorf(schema.Invalid, "that would leave transformer %q a limit of under one watt", t.ID)
+	}
+	if !d.Confirm && t.Limit != before && t.Limit != row.importedLimit && implausibleLimit(t.Limit, t.Nameplate) {
+		return Outcome{}, schema.Errorf(schema.Unconfirmed, "%g kW is %.3g times the %g kW nameplate of transformer %q, whose limit is %g kW; confirm it if that is meant",
+			t.Limit.KW(), t.Limit.KW()/t.Nameplate.KW(), t.Nameplate.KW(), t.ID, before.KW())
 	}
 	detail := fmt.Sprintf("from %g kW to %g kW", before.KW(), t.Limit.KW())
 	if row.deratedTo = t.Limit; d.Imported {

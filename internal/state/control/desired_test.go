@@ -77,7 +77,7 @@ func TestAShardReservesOnlyOnceItHasEveryEarlierRestriction(t *testing.T) {
 	c.lose = func(r coordinator.Request) bool {
 		return carries(r, func(u *shard.Update) bool { return len(u.Transformers) > 0 })
 	}
-	c.submit(&control.Derate{Transformer: "f0-t0", Limit: 1000})
+	c.submit(&control.Derate{Transformer: "f0-t0", Limit: 1000, Confirm: true})
 	id := c.must(control.CallCommand("ann", smallCall("first"))).Event
 	if c.run(); c.shardOf("f0-t0").state.Event(id) != nil || c.shardOf("f1-t0").state.Event(id) == nil {
 		t.Fatal("the shards that lack no restriction should have reserved, and only they")

@@ -71,6 +71,10 @@ const (
 // largestRated is a home's electric draw. A furnace's is its blower's, and not its burner's.
 var largestRated = map[grid.Kind]protocol.Watts{grid.HeatPump: 20_000, grid.Resistance: 50_000, grid.Furnace: 3000, grid.Battery: 50_000}
 
+func implausibleLimit(limit, nameplate protocol.Watts) bool {
+	return limit.KW() > mostOverNameplate*nameplate.KW() || limit.KW() < leastOfNameplate*nameplate.KW()
+}
+
 func (c *comparison) doubtTransformer(row *grid.TransformerRow, before, after *grid.Transformer) {
 	doubt := func(kind doubt, format string, args ...any) {
 		c.doubts.add(kind, schema.TableTransformers, after.ID, format, args...)
@@ -80,7 +84,7 @@ func (c *comparison) doubtTransformer(row *grid.TransformerRow, before, after *g
 	case after.Limit == before.Limit && after.Nameplate == before.Nameplate:
 	case after.Nameplate > largestNameplate && after.Nameplate != before.Nameplate:
 		doubt(implausible, "kva gives it %g kW, far more than a service transformer; is it in VA?", nameplate)
-	case limit > mostOverNameplate*nameplate || limit < leastOfNameplate*nameplate:
+	case implausibleLimit(after.Limit, after.Nameplate):
 		doubt(implausible, "its limit_kw is %g on a nameplate of %g kW", limit, nameplate)
 	case row.Blank.Has(grid.LimitCell) && after.Nameplate < before.Nameplate && after.Limit > after.Nameplate:
 		doubt(implausible, "its nameplate falls to %g kW and it keeps a limit_kw of %g; give the new one, or none", nameplate, limit)

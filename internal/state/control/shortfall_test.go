@@ -89,7 +89,7 @@ func TestShardsKeepAnEventExactlyAsLongAsControlDoes(t *testing.T) {
 	c := loaded(t)
 	c.call(smallCall("old"))
 	c.do(&control.SetSettings{Settings: schema.Settings{TimeZone: "UTC", RetentionDays: 3}})
-	called := c.shards[0].state.FirstDay
+	called := c.shards[0].state.Event(1).FirstDay
 	for hours := protocol.Millis(0); hours < 6*24; hours += 5 {
 		c.now = evening.Add(hours * protocol.Hour)
 		c.pass(1)
@@ -100,7 +100,7 @@ func TestShardsKeepAnEventExactlyAsLongAsControlDoes(t *testing.T) {
 			}
 		}
 	}
-	if len(c.state.Events(c.now)) > 0 || c.shards[0].state.FirstDay == called {
+	if len(c.state.Events(c.now)) > 0 || c.shards[0].state.FirstDay <= called {
 		t.Error("the event outlived its retention")
 	}
 }

@@ -752,6 +752,9 @@ func (m *Derate) WriteWire(w *wire.Writer) {
 	if m.Imported {
 		w.Bool(4, bool(m.Imported))
 	}
+	if m.Confirm {
+		w.Bool(5, bool(m.Confirm))
+	}
 }
 
 // ReadWire is for package wire.
@@ -766,6 +769,8 @@ func (m *Derate) ReadWire(r *wire.Reader) {
 			wire.ReadFloat64(r, &m.PctOfBefore)
 		case 4:
 			wire.ReadBool(r, &m.Imported)
+		case 5:
+			wire.ReadBool(r, &m.Confirm)
 		default:
 			r.Skip()
 		}
@@ -778,6 +783,7 @@ func (m *Derate) ClearWire() {
 	wire.Zero(&m.Limit)
 	wire.Zero(&m.PctOfBefore)
 	wire.Zero(&m.Imported)
+	wire.Zero(&m.Confirm)
 }
 
 // WriteWire is for package wire.

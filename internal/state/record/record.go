@@ -5,8 +5,9 @@
 // ordered key-value store, written with the log entry that made them. A row is
 // all that one entry did on one transformer. Keys are big-endian:
 //
-//	'h' | day (2) | transformer (4) | log index (8)    a Block
-//	's' | day (2) | event (4) | section (4)            a final settlement
+//	'h' | day (2) | transformer (4) | log index (8)        a Block
+//	's' | day (2) | event (4) | section (4)                a final settlement
+//	'p' | day (2) | run (4) | until (4) | log index (8)    a Page of past ledgers
 //
 // The day comes first so that retention is one range delete. The transformer
 // comes next so that a home's story is one short scan for each day. Keys depend
@@ -30,6 +31,7 @@ func DayOf(t protocol.Instant) Day { return Day(t.Minute() / protocol.Horizon) }
 const (
 	historyTable    = 'h'
 	settlementTable = 's'
+	pageTable       = 'p'
 )
 
 // Block is what one log entry did on one transformer.
@@ -130,6 +132,7 @@ func (s *Settlement) appendKey(key []byte) []byte {
 type Writes struct {
 	Blocks      []Block
 	Settlements []Settlement
+	Pages       []Page
 	// KeepFrom, if not zero, drops every earlier day.
 	KeepFrom Day
 }
@@ -152,8 +155,12 @@ func (w *Writes) WriteTo(batch Writer) {
 		key = w.Settlements[i].appendKey(key[:0])
 		batch.Put(key, w.Settlements[i].Figures)
 	}
+	for i := range w.Pages {
+		key, value = w.Pages[i].appendKey(key[:0]), wire.Append(value[:0], &w.Pages[i])
+		batch.Put(key, value)
+	}
 	if w.KeepFrom != 0 {
-		for _, table := range []byte{historyTable, settlementTable} {
+		for _, table := range []byte{historyTable, settlementTable, pageTable} {
 			batch.DeleteRange(appendDay(nil, table, 0), appendDay(nil, table, w.KeepFrom))
 		}
 	}

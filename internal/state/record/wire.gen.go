@@ -15,6 +15,9 @@ func WireMessages() []wire.Message {
 		new(Block),
 		new(Entry),
 		new(Headroom),
+		new(Page),
+		new(Stretch),
+		new(Window),
 	}
 }
 
@@ -374,4 +377,638 @@ func (m *Headroom) ClearWire() {
 	wire.Zero(&m.Committed)
 	m.Forecast.ClearWire()
 	wire.Zero(&m.Accounts)
+}
+
+// WriteWire is for package wire.
+func (m *Page) WriteWire(w *wire.Writer) {
+	if m.Run != 0 {
+		w.Uint(1, uint64(m.Run))
+	}
+	if m.Until != 0 {
+		w.Int(2, int64(m.Until))
+	}
+	if len(m.Windows) > 0 {
+		at := w.Begin(3)
+		{
+			at := w.Begin(1)
+			for i := range m.Windows {
+				step := m.Windows[i].Transformer
+				if i > 0 {
+					step -= m.Windows[i-1].Transformer
+				}
+				w.PutInt(int64(step))
+			}
+			w.End(at)
+		}
+		{
+			at := w.Begin(2)
+			for i := range m.Windows {
+				step := m.Windows[i].Minute
+				if i > 0 {
+					step -= m.Windows[i-1].Minute
+				}
+				w.PutInt(int64(step))
+			}
+			w.End(at)
+		}
+		{
+			at := w.Begin(3)
+			for i := range m.Windows {
+				step := m.Windows[i].Limit
+				if i > 0 {
+					step -= m.Windows[i-1].Limit
+				}
+				w.PutInt(int64(step))
+			}
+			w.End(at)
+		}
+		{
+			at := w.Begin(4)
+			for i := range m.Windows {
+				step := m.Windows[i].Other
+				if i > 0 {
+					step -= m.Windows[i-1].Other
+				}
+				w.PutInt(int64(step))
+			}
+			w.End(at)
+		}
+		{
+			at := w.Begin(5)
+			for i := range m.Windows {
+				step := m.Windows[i].Reserve
+				if i > 0 {
+					step -= m.Windows[i-1].Reserve
+				}
+				w.PutInt(int64(step))
+			}
+			w.End(at)
+		}
+		{
+			at := w.Begin(6)
+			for i := range m.Windows {
+				step := m.Windows[i].Allowance
+				if i > 0 {
+					step -= m.Windows[i-1].Allowance
+				}
+				w.PutInt(int64(step))
+			}
+			w.End(at)
+		}
+		{
+			at := w.Begin(7)
+			for i := range m.Windows {
+				step := m.Windows[i].Granted
+				if i > 0 {
+					step -= m.Windows[i-1].Granted
+				}
+				w.PutInt(int64(step))
+			}
+			w.End(at)
+		}
+		{
+			at := w.Begin(8)
+			for i := range m.Windows {
+				step := m.Windows[i].Meter
+				if i > 0 {
+					step -= m.Windows[i-1].Meter
+				}
+				w.PutInt(int64(step))
+			}
+			w.End(at)
+		}
+		{
+			at := w.Begin(9)
+			for i := range m.Windows {
+				w.PutBool(bool(m.Windows[i].Metered))
+			}
+			w.End(at)
+		}
+		w.End(at)
+	}
+	if len(m.Lost) > 0 {
+		at := w.Begin(4)
+		{
+			at := w.Begin(1)
+			for i := range m.Lost {
+				step := m.Lost[i].Transformer
+				if i > 0 {
+					step -= m.Lost[i-1].Transformer
+				}
+				w.PutInt(int64(step))
+			}
+			w.End(at)
+		}
+		{
+			at := w.Begin(2)
+			for i := range m.Lost {
+				step := m.Lost[i].From
+				if i > 0 {
+					step -= m.Lost[i-1].From
+				}
+				w.PutInt(int64(step))
+			}
+			w.End(at)
+		}
+		{
+			at := w.Begin(3)
+			for i := range m.Lost {
+				step := m.Lost[i].Until
+				if i > 0 {
+					step -= m.Lost[i-1].Until
+				}
+				w.PutInt(int64(step))
+			}
+			w.End(at)
+		}
+		{
+			at := w.Begin(4)
+			for i := range m.Lost {
+				step := m.Lost[i].Watts
+				if i > 0 {
+					step -= m.Lost[i-1].Watts
+				}
+				w.PutInt(int64(step))
+			}
+			w.End(at)
+		}
+		{
+			at := w.Begin(5)
+			for i := range m.Lost {
+				w.PutBool(bool(m.Lost[i].Partial))
+			}
+			w.End(at)
+		}
+		w.End(at)
+	}
+	if len(m.Limits) > 0 {
+		at := w.Begin(5)
+		{
+			at := w.Begin(1)
+			for i := range m.Limits {
+				step := m.Limits[i].Transformer
+				if i > 0 {
+					step -= m.Limits[i-1].Transformer
+				}
+				w.PutInt(int64(step))
+			}
+			w.End(at)
+		}
+		{
+			at := w.Begin(2)
+			for i := range m.Limits {
+				step := m.Limits[i].From
+				if i > 0 {
+					step -= m.Limits[i-1].From
+				}
+				w.PutInt(int64(step))
+			}
+			w.End(at)
+		}
+		{
+			at := w.Begin(3)
+			for i := range m.Limits {
+				step := m.Limits[i].Until
+				if i > 0 {
+					step -= m.Limits[i-1].Until
+				}
+				w.PutInt(int64(step))
+			}
+			w.End(at)
+		}
+		{
+			at := w.Begin(4)
+			for i := range m.Limits {
+				step := m.Limits[i].Watts
+				if i > 0 {
+					step -= m.Limits[i-1].Watts
+				}
+				w.PutInt(int64(step))
+			}
+			w.End(at)
+		}
+		{
+			at := w.Begin(5)
+			for i := range m.Limits {
+				w.PutBool(bool(m.Limits[i].Partial))
+			}
+			w.End(at)
+		}
+		w.End(at)
+	}
+	if len(m.Meters) > 0 {
+		at := w.Begin(6)
+		{
+			at := w.Begin(1)
+			for i := range m.Meters {
+				step := m.Meters[i].Transformer
+				if i > 0 {
+					step -= m.Meters[i-1].Transformer
+				}
+				w.PutInt(int64(step))
+			}
+			w.End(at)
+		}
+		{
+			at := w.Begin(2)
+			for i := range m.Meters {
+				step := m.Meters[i].From
+				if i > 0 {
+					step -= m.Meters[i-1].From
+				}
+				w.PutInt(int64(step))
+			}
+			w.End(at)
+		}
+		{
+			at := w.Begin(3)
+			for i := range m.Meters {
+				step := m.Meters[i].Until
+				if i > 0 {
+					step -= m.Meters[i-1].Until
+				}
+				w.PutInt(int64(step))
+			}
+			w.End(at)
+		}
+		{
+			at := w.Begin(4)
+			for i := range m.Meters {
+				step := m.Meters[i].Watts
+				if i > 0 {
+					step -= m.Meters[i-1].Watts
+				}
+				w.PutInt(int64(step))
+			}
+			w.End(at)
+		}
+		{
+			at := w.Begin(5)
+			for i := range m.Meters {
+				w.PutBool(bool(m.Meters[i].Partial))
+			}
+			w.End(at)
+		}
+		w.End(at)
+	}
+}
+
+// ReadWire is for package wire.
+func (m *Page) ReadWire(r *wire.Reader) {
+	for r.More() {
+		switch r.Field() {
+		case 1:
+			wire.ReadUint(r, &m.Run)
+		case 2:
+			wire.ReadInt(r, &m.Until)
+		case 3:
+			end := r.Enter()
+			for r.More() {
+				switch r.Field() {
+				case 1:
+					rows := wire.Column(&m.Windows, r.Packed(wire.Varint))
+					for i := range rows {
+						wire.ReadInt(r, &rows[i].Transformer)
+						if i > 0 {
+							rows[i].Transformer += rows[i-1].Transformer
+						}
+					}
+				case 2:
+					rows := wire.Column(&m.Windows, r.Packed(wire.Varint))
+					for i := range rows {
+						wire.ReadInt(r, &rows[i].Minute)
+						if i > 0 {
+							rows[i].Minute += rows[i-1].Minute
+						}
+					}
+				case 3:
+					rows := wire.Column(&m.Windows, r.Packed(wire.Varint))
+					for i := range rows {
+						wire.ReadInt(r, &rows[i].Limit)
+						if i > 0 {
+							rows[i].Limit += rows[i-1].Limit
+						}
+					}
+				case 4:
+					rows := wire.Column(&m.Windows, r.Packed(wire.Varint))
+					for i := range rows {
+						wire.ReadInt(r, &rows[i].Other)
+						if i > 0 {
+							rows[i].Other += rows[i-1].Other
+						}
+					}
+				case 5:
+					rows := wire.Column(&m.Windows, r.Packed(wire.Varint))
+					for i := range rows {
+						wire.ReadInt(r, &rows[i].Reserve)
+						if i > 0 {
+							rows[i].Reserve += rows[i-1].Reserve
+						}
+					}
+				case 6:
+					rows := wire.Column(&m.Windows, r.Packed(wire.Varint))
+					for i := range rows {
+						wire.ReadInt(r, &rows[i].Allowance)
+						if i > 0 {
+							rows[i].Allowance += rows[i-1].Allowance
+						}
+					}
+				case 7:
+					rows := wire.Column(&m.Windows, r.Packed(wire.Varint))
+					for i := range rows {
+						wire.ReadInt(r, &rows[i].Granted)
+						if i > 0 {
+							rows[i].Granted += rows[i-1].Granted
+						}
+					}
+				case 8:
+					rows := wire.Column(&m.Windows, r.Packed(wire.Varint))
+					for i := range rows {
+						wire.ReadInt(r, &rows[i].Meter)
+						if i > 0 {
+							rows[i].Meter += rows[i-1].Meter
+						}
+					}
+				case 9:
+					rows := wire.Column(&m.Windows, r.Packed(wire.Varint))
+					for i := range rows {
+						wire.ReadBool(r, &rows[i].Metered)
+					}
+				default:
+					r.Skip()
+				}
+			}
+			r.Leave(end)
+		case 4:
+			end := r.Enter()
+			for r.More() {
+				switch r.Field() {
+				case 1:
+					rows := wire.Column(&m.Lost, r.Packed(wire.Varint))
+					for i := range rows {
+						wire.ReadInt(r, &rows[i].Transformer)
+						if i > 0 {
+							rows[i].Transformer += rows[i-1].Transformer
+						}
+					}
+				case 2:
+					rows := wire.Column(&m.Lost, r.Packed(wire.Varint))
+					for i := range rows {
+						wire.ReadInt(r, &rows[i].From)
+						if i > 0 {
+							rows[i].From += rows[i-1].From
+						}
+					}
+				case 3:
+					rows := wire.Column(&m.Lost, r.Packed(wire.Varint))
+					for i := range rows {
+						wire.ReadInt(r, &rows[i].Until)
+						if i > 0 {
+							rows[i].Until += rows[i-1].Until
+						}
+					}
+				case 4:
+					rows := wire.Column(&m.Lost, r.Packed(wire.Varint))
+					for i := range rows {
+						wire.ReadInt(r, &rows[i].Watts)
+						if i > 0 {
+							rows[i].Watts += rows[i-1].Watts
+						}
+					}
+				case 5:
+					rows := wire.Column(&m.Lost, r.Packed(wire.Varint))
+					for i := range rows {
+						wire.ReadBool(r, &rows[i].Partial)
+					}
+				default:
+					r.Skip()
+				}
+			}
+			r.Leave(end)
+		case 5:
+			end := r.Enter()
+			for r.More() {
+				switch r.Field() {
+				case 1:
+					rows := wire.Column(&m.Limits, r.Packed(wire.Varint))
+					for i := range rows {
+						wire.ReadInt(r, &rows[i].Transformer)
+						if i > 0 {
+							rows[i].Transformer += rows[i-1].Transformer
+						}
+					}
+				case 2:
+					rows := wire.Column(&m.Limits, r.Packed(wire.Varint))
+					for i := range rows {
+						wire.ReadInt(r, &rows[i].From)
+						if i > 0 {
+							rows[i].From += rows[i-1].From
+						}
+					}
+				case 3:
+					rows := wire.Column(&m.Limits, r.Packed(wire.Varint))
+					for i := range rows {
+						wire.ReadInt(r, &rows[i].Until)
+						if i > 0 {
+							rows[i].Until += rows[i-1].Until
+						}
+					}
+				case 4:
+					rows := wire.Column(&m.Limits, r.Packed(wire.Varint))
+					for i := range rows {
+						wire.ReadInt(r, &rows[i].Watts)
+						if i > 0 {
+							rows[i].Watts += rows[i-1].Watts
+						}
+					}
+				case 5:
+					rows := wire.Column(&m.Limits, r.Packed(wire.Varint))
+					for i := range rows {
+						wire.ReadBool(r, &rows[i].Partial)
+					}
+				default:
+					r.Skip()
+				}
+			}
+			r.Leave(end)
+		case 6:
+			end := r.Enter()
+			for r.More() {
+				switch r.Field() {
+				case 1:
+					rows := wire.Column(&m.Meters, r.Packed(wire.Varint))
+					for i := range rows {
+						wire.ReadInt(r, &rows[i].Transformer)
+						if i > 0 {
+							rows[i].Transformer += rows[i-1].Transformer
+						}
+					}
+				case 2:
+					rows := wire.Column(&m.Meters, r.Packed(wire.Varint))
+					for i := range rows {
+						wire.ReadInt(r, &rows[i].From)
+						if i > 0 {
+							rows[i].From += rows[i-1].From
+						}
+					}
+				case 3:
+					rows := wire.Column(&m.Meters, r.Packed(wire.Varint))
+					for i := range rows {
+						wire.ReadInt(r, &rows[i].Until)
+						if i > 0 {
+							rows[i].Until += rows[i-1].Until
+						}
+					}
+				case 4:
+					rows := wire.Column(&m.Meters, r.Packed(wire.Varint))
+					for i := range rows {
+						wire.ReadInt(r, &rows[i].Watts)
+						if i > 0 {
+							rows[i].Watts += rows[i-1].Watts
+						}
+					}
+				case 5:
+					rows := wire.Column(&m.Meters, r.Packed(wire.Varint))
+					for i := range rows {
+						wire.ReadBool(r, &rows[i].Partial)
+					}
+				default:
+					r.Skip()
+				}
+			}
+			r.Leave(end)
+		default:
+			r.Skip()
+		}
+	}
+}
+
+// ClearWire is for package wire.
+func (m *Page) ClearWire() {
+	wire.Zero(&m.Run)
+	wire.Zero(&m.Until)
+	wire.Zero(&m.Windows)
+	wire.Zero(&m.Lost)
+	wire.Zero(&m.Limits)
+	wire.Zero(&m.Meters)
+}
+
+// WriteWire is for package wire.
+func (m *Stretch) WriteWire(w *wire.Writer) {
+	if m.Transformer != 0 {
+		w.Int(1, int64(m.Transformer))
+	}
+	if m.From != 0 {
+		w.Int(2, int64(m.From))
+	}
+	if m.Until != 0 {
+		w.Int(3, int64(m.Until))
+	}
+	if m.Watts != 0 {
+		w.Int(4, int64(m.Watts))
+	}
+	if m.Partial {
+		w.Bool(5, bool(m.Partial))
+	}
+}
+
+// ReadWire is for package wire.
+func (m *Stretch) ReadWire(r *wire.Reader) {
+	for r.More() {
+		switch r.Field() {
+		case 1:
+			wire.ReadInt(r, &m.Transformer)
+		case 2:
+			wire.ReadInt(r, &m.From)
+		case 3:
+			wire.ReadInt(r, &m.Until)
+		case 4:
+			wire.ReadInt(r, &m.Watts)
+		case 5:
+			wire.ReadBool(r, &m.Partial)
+		default:
+			r.Skip()
+		}
+	}
+}
+
+// ClearWire is for package wire.
+func (m *Stretch) ClearWire() {
+	wire.Zero(&m.Transformer)
+	wire.Zero(&m.From)
+	wire.Zero(&m.Until)
+	wire.Zero(&m.Watts)
+	wire.Zero(&m.Partial)
+}
+
+// WriteWire is for package wire.
+func (m *Window) WriteWire(w *wire.Writer) {
+	if m.Transformer != 0 {
+		w.Int(1, int64(m.Transformer))
+	}
+	if m.Minute != 0 {
+		w.Int(2, int64(m.Minute))
+	}
+	if m.Limit != 0 {
+		w.Int(3, int64(m.Limit))
+	}
+	if m.Other != 0 {
+		w.Int(4, int64(m.Other))
+	}
+	if m.Reserve != 0 {
+		w.Int(5, int64(m.Reserve))
+	}
+	if m.Allowance != 0 {
+		w.Int(6, int64(m.Allowance))
+	}
+	if m.Granted != 0 {
+		w.Int(7, int64(m.Granted))
+	}
+	if m.Meter != 0 {
+		w.Int(8, int64(m.Meter))
+	}
+	if m.Metered {
+		w.Bool(9, bool(m.Metered))
+	}
+}
+
+// ReadWire is for package wire.
+func (m *Window) ReadWire(r *wire.Reader) {
+	for r.More() {
+		switch r.Field() {
+		case 1:
+			wire.ReadInt(r, &m.Transformer)
+		case 2:
+			wire.ReadInt(r, &m.Minute)
+		case 3:
+			wire.ReadInt(r, &m.Limit)
+		case 4:
+			wire.ReadInt(r, &m.Other)
+		case 5:
+			wire.ReadInt(r, &m.Reserve)
+		case 6:
+			wire.ReadInt(r, &m.Allowance)
+		case 7:
+			wire.ReadInt(r, &m.Granted)
+		case 8:
+			wire.ReadInt(r, &m.Meter)
+		case 9:
+			wire.ReadBool(r, &m.Metered)
+		default:
+			r.Skip()
+		}
+	}
+}
+
+// ClearWire is for package wire.
+func (m *Window) ClearWire() {
+	wire.Zero(&m.Transformer)
+	wire.Zero(&m.Minute)
+	wire.Zero(&m.Limit)
+	wire.Zero(&m.Other)
+	wire.Zero(&m.Reserve)
+	wire.Zero(&m.Allowance)
+	wire.Zero(&m.Granted)
+	wire.Zero(&m.Meter)
+	wire.Zero(&m.Metered)
 }

@@ -83,6 +83,9 @@ func (a *applier) putTransformer(row grid.Transformer) {
 	if at, listed := slices.BinarySearch(*members, i); !listed {
 		*members = slices.Insert(*members, at, i)
 	}
+	if known && t.Limit != row.Limit {
+		t.FormerLimits = append(t.FormerLimits, FormerLimit{a.now, t.Limit})
+	}
 	t.Transformer, t.Section = row, section
 	// A lower limit shows at once as risk. A higher one waits for the next booking.
 	t.Ledger.Headroom.Limit = min(t.Ledger.Headroom.Limit, row.Limit)

@@ -40,6 +40,7 @@ type State struct {
 	LastDay  record.Day `wire:"8"`
 	// FirstEvent is the lowest id that retention has not dropped.
 	FirstEvent protocol.EventID `wire:"9"`
+	Filed      Filed            `wire:"45"`
 
 	Sections     []*Section     `wire:"10"`
 	Transformers []*Transformer `wire:"11"`
@@ -83,6 +84,8 @@ type Transformer struct {
 	BookedLimit protocol.Watts `wire:"61"`
 	// Version is that of its row.
 	Version Version `wire:"10"`
+	// FormerLimits has, oldest first, those that are not yet filed.
+	FormerLimits []FormerLimit `wire:"45"`
 }
 
 // NoDevice marks an empty place in Home.Devices.

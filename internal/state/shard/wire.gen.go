@@ -20,7 +20,10 @@ func WireMessages() []wire.Message {
 		new(Enrol),
 		new(Event),
 		new(Fence),
+		new(File),
+		new(Filed),
 		new(Final),
+		new(FormerLimit),
 		new(FreeHome),
 		new(Freeze),
 		new(Handover),
@@ -118,6 +121,10 @@ func WriteWireChange(w *wire.Writer, v Change) {
 		at := w.Begin(40)
 		v.WriteWire(w)
 		w.End(at)
+	case *File:
+		at := w.Begin(45)
+		v.WriteWire(w)
+		w.End(at)
 	case nil:
 	default:
 		panic("a Change has no kind")
@@ -182,6 +189,10 @@ func ReadWireChange(r *wire.Reader, v *Change) {
 			r.Member(m)
 		case 40:
 			m := new(Verdict)
+			*v = m
+			r.Member(m)
+		case 45:
+			m := new(File)
 			*v = m
 			r.Member(m)
 		default:
@@ -775,6 +786,78 @@ func (m *Fence) ClearWire() {
 }
 
 // WriteWire is for package wire.
+func (m *File) WriteWire(w *wire.Writer) {
+	{
+		at := w.Enter(1)
+		m.Filed.WriteWire(w)
+		w.Leave(1, at)
+	}
+	if len(m.Pages) > 0 {
+		for i := range m.Pages {
+			at := w.Begin(2)
+			m.Pages[i].WriteWire(w)
+			w.End(at)
+			w.Break()
+		}
+	}
+}
+
+// ReadWire is for package wire.
+func (m *File) ReadWire(r *wire.Reader) {
+	for r.More() {
+		switch r.Field() {
+		case 1:
+			end := r.Enter()
+			m.Filed.ReadWire(r)
+			r.Leave(end)
+		case 2:
+			next := wire.Next(r, &m.Pages)
+			end := r.Enter()
+			next.ReadWire(r)
+			r.Leave(end)
+		default:
+			r.Skip()
+		}
+	}
+}
+
+// ClearWire is for package wire.
+func (m *File) ClearWire() {
+	m.Filed.ClearWire()
+	wire.Zero(&m.Pages)
+}
+
+// WriteWire is for package wire.
+func (m *Filed) WriteWire(w *wire.Writer) {
+	if m.Bookings != 0 {
+		w.Int(1, int64(m.Bookings))
+	}
+	if m.Meters != 0 {
+		w.Int(2, int64(m.Meters))
+	}
+}
+
+// ReadWire is for package wire.
+func (m *Filed) ReadWire(r *wire.Reader) {
+	for r.More() {
+		switch r.Field() {
+		case 1:
+			wire.ReadInt(r, &m.Bookings)
+		case 2:
+			wire.ReadInt(r, &m.Meters)
+		default:
+			r.Skip()
+		}
+	}
+}
+
+// ClearWire is for package wire.
+func (m *Filed) ClearWire() {
+	wire.Zero(&m.Bookings)
+	wire.Zero(&m.Meters)
+}
+
+// WriteWire is for package wire.
 func (m *Final) WriteWire(w *wire.Writer) {
 	if m.Event != 0 {
 		w.Uint(1, uint64(m.Event))
@@ -802,6 +885,36 @@ func (m *Final) ReadWire(r *wire.Reader) {
 func (m *Final) ClearWire() {
 	wire.Zero(&m.Event)
 	wire.Zero(&m.Figures)
+}
+
+// WriteWire is for package wire.
+func (m *FormerLimit) WriteWire(w *wire.Writer) {
+	if m.Until != 0 {
+		w.Int(1, int64(m.Until))
+	}
+	if m.Limit != 0 {
+		w.Int(2, int64(m.Limit))
+	}
+}
+
+// ReadWire is for package wire.
+func (m *FormerLimit) ReadWire(r *wire.Reader) {
+	for r.More() {
+		switch r.Field() {
+		case 1:
+			wire.ReadInt(r, &m.Until)
+		case 2:
+			wire.ReadInt(r, &m.Limit)
+		default:
+			r.Skip()
+		}
+	}
+}
+
+// ClearWire is for package wire.
+func (m *FormerLimit) ClearWire() {
+	wire.Zero(&m.Until)
+	wire.Zero(&m.Limit)
 }
 
 // WriteWire is for package wire.
@@ -2180,6 +2293,11 @@ func (m *State) WriteWire(w *wire.Writer) {
 			w.Break()
 		}
 	}
+	{
+		at := w.Enter(45)
+		m.Filed.WriteWire(w)
+		w.Leave(45, at)
+	}
 	if m.LostPlansEnd != 0 {
 		w.Int(90, int64(m.LostPlansEnd))
 	}
@@ -2239,6 +2357,10 @@ func (m *State) ReadWire(r *wire.Reader) {
 			end := r.Enter()
 			(*next).ReadWire(r)
 			r.Leave(end)
+		case 45:
+			end := r.Enter()
+			m.Filed.ReadWire(r)
+			r.Leave(end)
 		case 90:
 			wire.ReadInt(r, &m.LostPlansEnd)
 		default:
@@ -2263,6 +2385,7 @@ func (m *State) ClearWire() {
 	wire.Zero(&m.Devices)
 	wire.Zero(&m.Weather)
 	wire.Zero(&m.Events)
+	m.Filed.ClearWire()
 	wire.Zero(&m.LostPlansEnd)
 }
 
@@ -2386,6 +2509,14 @@ func (m *Transformer) WriteWire(w *wire.Writer) {
 	if m.Version != 0 {
 		w.Uint(10, uint64(m.Version))
 	}
+	if len(m.FormerLimits) > 0 {
+		for i := range m.FormerLimits {
+			at := w.Begin(45)
+			m.FormerLimits[i].WriteWire(w)
+			w.End(at)
+			w.Break()
+		}
+	}
 	if m.Basis != 0 {
 		w.Uint(60, uint64(m.Basis))
 	}
@@ -2412,6 +2543,11 @@ func (m *Transformer) ReadWire(r *wire.Reader) {
 			wire.ReadUint(r, &m.ReservedFor)
 		case 10:
 			wire.ReadUint(r, &m.Version)
+		case 45:
+			next := wire.Next(r, &m.FormerLimits)
+			end := r.Enter()
+			next.ReadWire(r)
+			r.Leave(end)
 		case 60:
 			wire.ReadUint(r, &m.Basis)
 		case 61:
@@ -2429,6 +2565,7 @@ func (m *Transformer) ClearWire() {
 	m.Ledger.ClearWire()
 	wire.Zero(&m.ReservedFor)
 	wire.Zero(&m.Version)
+	wire.Zero(&m.FormerLimits)
 	wire.Zero(&m.Basis)
 	wire.Zero(&m.BookedLimit)
 }

@@ -45,7 +45,7 @@ func (o *Operator) tell(ctx context.Context, c Client, index, subject int) error
 	switch step := &o.world.Timeline[index]; step.Do {
 	case scenario.DerateTransformers:
 		id := world.TransformerID(subject)
-		return c.Derate(ctx, id, schema.Derate{RequestID: fmt.Sprintf("%s-%s", o.requestID(index), id), PctOfBefore: step.LimitPct})
+		return c.Derate(ctx, id, schema.Derate{RequestID: fmt.Sprintf("%s-%s", o.requestID(index), id), PctOfBefore: step.LimitPct, Confirm: true})
 	case scenario.CorrectTransformerMap:
 		return c.MoveHome(ctx, world.HomeID(subject), schema.Move{Transformer: world.TransformerID(o.world.TransformerOf(subject))})
 	}

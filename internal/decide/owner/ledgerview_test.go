@@ -1,0 +1,134 @@
+package owner_test
+
+import (
+	"reflect"
+	"slices"
+	"testing"
+	"time"
+
+	"northmere.example/rebound/internal/decide/owner"
+	"northmere.example/rebound/internal/model/grid"
+	"northmere.example/rebound/internal/state/record"
+	"northmere.example/rebound/internal/state/shard"
+	"northmere.example/rebound/protocol"
+	"northmere.example/rebound/schema"
+)
+
+// ledger reads t0's, with the follower's record.
+func (r *rig) ledger(span schema.Span) schema.Ledger {
+	r.Helper()
+	ledger, err := r.view(owner.Query{Ledger: &owner.LedgerQuery{Transformer: "t0", Span: span}}).Ledger.Join(r.record.scan)
+	if err != nil {
+		r.Fatal(err)
+	}
+	return ledger
+}
+
+// runMetered lets some minutes pass, with a meter on t0, and returns its readings.
+func (r *rig) runMetered(minutes int) (loads []protocol.Watts) {
+	for range minutes {
+		r.run(1)
+		load := 20_000 + protocol.Watts(r.random.IntN(2000))
+		r.each(func(h *home) { load += h.power })
+		r.owner.Meter(r.now, grid.MeterReading{Transformer: "t0", End: r.now, Interval: protocol.OneMinute, Load: load})
+		loads = append(loads, load)
+	}
+	return loads
+}
+
+func TestANightsLedgerStaysAsItWasThroughADeratingAndNewOwners(t *testing.T) {
+	r := newRig(t, 1, 8)
+	r.setLimit(60_000)
+	r.runMetered(28)
+	quiet := schema.Span{From: r.minute(-15).Start().Time(), Until: r.now.Time()}
+	var quietKW float64
+	for _, m := range r.ledger(quiet).Minutes {
+		quietKW += *m.MeterKW / 15
+	}
+	r.call(1)
+	night := schema.Span{From: r.minute(1).Start().Time(), Until: r.minute(151).Start().Time()}
+	r.runMetered(1)
+	var seen []schema.LedgerMinute
+	for range 150 {
+		minute := r.ledger(schema.Span{From: r.now.Time()}).Minutes[0]
+		minute.MeterKW = new(r.runMetered(1)[0].KW())
+		seen = append(seen, minute)
+	}
+	if !slices.ContainsFunc(seen, func(m schema.LedgerMinute) bool { return m.GrantedKW > 0 }) {
+		t.Fatal("nothing was granted")
+	}
+	check := func(when string) {
+		t.Helper()
+		past := r.ledger(night)
+		if !reflect.DeepEqual(past.Minutes, seen) || len(past.NotKept) > 0 {
+			t.Fatalf("%s the night reads\n%+v\nless %v, and it was\n%+v", when, past.Minutes, past.NotKept, seen)
+		}
+		before := r.ledger(quiet).Minutes
+		if len(before) != 15 || before[0].Booked || before[0].LimitKW != 60 || max(*before[0].MeterKW-quietKW, quietKW-*before[0].MeterKW) > 0.01 {
+			t.Fatalf("%s the quarter hour before the call, which read %.2f kW, is %+v", when, quietKW, before)
+		}
+	}
+	derated := r.now.Time()
+	r.setLimit(45_000)
+	check("after a derating")
+	r.runMetered(30)
+	r.failOver()
+	check("under a new owner")
+	r.runMetered(30 * 60)
+	r.failOver()
+	check("a day later")
+	want := []schema.LedgerLimit{{From: night.From, LimitKW: 60}, {From: derated, LimitKW: 45}}
+	if got := r.ledger(schema.Span{From: night.From}).Limits; !reflect.DeepEqual(got, want) || len(r.state.Transformers[0].FormerLimits) > 0 {
+		t.Errorf("the limits are %+v, and the state still has %+v", got, r.state.Transformers[0].FormerLimits)
+	}
+
+	r.change(&shard.Retain{FirstEvent: 2, FirstDay: record.DayOf(r.now)})
+	if past := r.ledger(night); len(past.Minutes) > 0 || !reflect.DeepEqual(past.NotKept, []schema.Gap{schema.Gap(night)}) {
+		t.Errorf("beyond retention it has %d minutes, and lacks %v", len(past.Minutes), past.NotKept)
+	}
+}
+
+func TestMinutesThatAnOwnerTookWithItAreNotShownAsUnbooked(t *testing.T) {
+	r := newRig(t, 1, 8)
+	r.call(1)
+	r.run(34)
+	r.failOver()
+	died := r.now.Time()
+	for _, wait := range []int{1, 120} {
+		r.run(wait)
+		ledger := r.ledger(schema.Span{From: died.Add(-30 * time.Minute), Until: died.Add(time.Minute)})
+		if len(ledger.NotKept) != 1 || ledger.NotKept[0].Until.Sub(died) > time.Minute || died.Sub(ledger.NotKept[0].From) > 7*time.Minute {
+			t.Fatalf("the owner died at %v, and %v is not kept", died, ledger.NotKept)
+		}
+		if lost := int(ledger.NotKept[0].Until.Sub(ledger.NotKept[0].From).Minutes()); len(ledger.Minutes)+lost != 31 {
+			t.Errorf("of 31 minutes, %d are booked and %d not kept", len(ledger.Minutes), lost)
+		}
+	}
+}
+
+func TestAHomesCourseIsThatOfThePlanThatItHolds(t *testing.T) {
+	r := newRig(t, 1, 20)
+	order := r.call(1)
+	r.run(20)
+	h := r.held()
+	course := func() schema.Course { return r.view(owner.Query{Home: h.id}).Home.Devices[0].Course }
+	h.deaf = true
+	before := course()
+	order.Revision, order.End = 2, r.minute(3)
+	r.change(&shard.Verdict{Stage: shard.Admitted, Order: order})
+	r.change(&shard.FreeHome{Home: h.id, Force: true})
+	if r.run(1); !before.Held || course() != before {
+		t.Fatalf("changes that never reached it took it from %+v to %+v", before, course())
+	}
+	for plan := h.heater.Plan(); r.minute(0) < plan.End(); r.run(1) {
+		c, now := course(), r.minute(0)
+		turn := protocol.InstantOf(c.NextTurn).Minute()
+		if c.Held != (plan.Caps.At(now) == 0) || !c.FreeFrom.Equal(plan.End().Start().Time()) ||
+			!c.NextTurn.IsZero() && (turn <= now || plan.Caps.At(turn) == 0 || plan.Caps.At(turn-1) != 0) {
+			t.Fatalf("in minute %d its course is %+v, under %v", now, c, plan.Caps)
+		}
+	}
+	if c := course(); c != (schema.Course{}) {
+		t.Errorf("after its plan its course is %+v", c)
+	}
+}

@@ -1,0 +1,168 @@
+package story
+
+import (
+	"cmp"
+	"fmt"
+	"maps"
+	"slices"
+	"strings"
+	"time"
+
+	"northmere.example/rebound/protocol"
+	"northmere.example/rebound/schema"
+)
+
+// describePlan words what a plan does from the minute of its issue. It may repeat earlier minutes, and a restart slot that has passed.
+func (t Teller) describePlan(plan *protocol.Plan, issued protocol.Minute) string {
+	if plan.End() <= issued {
+		return "run normally"
+	}
+	var parts []string
+	if plan.Boost > 0 && plan.BoostUntil > issued {
+		parts = append(parts, fmt.Sprintf("preheat by %.1f °C until %s", plan.Boost.C(), t.minute(plan.BoostUntil)))
+	}
+	if peak := plan.Discharge.Peak(); peak > 0 && plan.CutEnd > issued {
+		parts = append(parts, fmt.Sprintf("supply the home with up to %.1f kW until %s", peak.KW(), t.minute(plan.CutEnd)))
+	}
+	var held, recovers protocol.Minute
+	var peak protocol.Watts
+	for i, step := range plan.Caps {
+		switch {
+		case step.Watts < 0 || plan.Caps[i+1].From <= issued:
+		case step.Watts == 0:
+			held = cmp.Or(held, step.From)
+		case plan.Caps[i+1].From > plan.CutEnd:
+			recovers, peak = cmp.Or(recovers, max(step.From, plan.CutEnd)), max(peak, step.Watts)
+		}
+	}
+	switch {
+	case held == 0:
+	case held > issued:
+		parts = append(parts, "hold back from "+t.minute(held))
+	default:
+		parts = append(parts, "go on holding back")
+	}
+	switch {
+	case recovers == 0:
+	case recovers > issued:
+		parts = append(parts, fmt.Sprintf("recover from %s at up to %.1f kW", t.minute(recovers), peak.KW()))
+	default:
+		parts = slices.Insert(parts, 0, fmt.Sprintf("go on recovering at up to %.1f kW", peak.KW()))
+	}
+	return strings.Join(append(parts, "run normally from "+t.minute(plan.End())), ", ")
+}
+
+// planKey names one plan of one device.
+type planKey struct {
+	device  string
+	version protocol.Version
+}
+
+// planOf names the plan that an entry issues, answers or brings into effect. For any other entry it is zero.
+func planOf(entry schema.Entry) planKey {
+	switch {
+	case entry.Plan != nil:
+		return planKey{entry.Device, entry.Plan.Version}
+	case entry.Kind == schema.EntryAck || entry.Kind == schema.EntryDecline:
+		return planKey{entry.Device, entry.Version}
+	}
+	return planKey{}
+}
+
+// replacedPlans finds the plans in the middle of a run: each followed one still in force, and gave way to one that was acknowledged.
+// The first is kept, and so are the last and the one under which the hold began.
+func replacedPlans(entries []schema.Entry) map[planKey]bool {
+	replaced, engaged := map[planKey]bool{}, map[planKey]bool{}
+	runs := map[string][]*protocol.Plan{}
+	for _, entry := range entries {
+		run := runs[entry.Device]
+		switch {
+		case entry.Plan != nil:
+			if len(run) > 0 && run[len(run)-1].End() <= protocol.InstantOf(entry.At).Minute() {
+				run = nil
+			}
+			runs[entry.Device] = append(run, entry.Plan)
+		case entry.Kind == schema.EntryAck:
+			for i, plan := range run {
+				replaced[planKey{entry.Device, plan.Version}] = i > 0 && plan.Version < entry.Version
+			}
+		case entry.Note != nil && entry.Note.Kind == protocol.NoteHeld:
+			engaged[planKey{entry.Device, entry.Note.Plan}] = true
+		}
+	}
+	maps.DeleteFunc(replaced, func(plan planKey, _ bool) bool { return engaged[plan] })
+	return replaced
+}
+
+// tookPart reports whether anything of an event reached the home whose entries these are.
+func tookPart(entries []schema.Entry, event protocol.EventID) bool {
+	return slices.ContainsFunc(entries, func(e schema.Entry) bool { return e.Home+e.Device != "" && slices.Contains(e.Events, event) })
+}
+
+// Absence says why a home has no story in an event, or is empty if it has one.
+func Absence(entries []schema.Entry, event schema.Event) string {
+	switch {
+	case tookPart(entries, event.ID):
+		return ""
+	case event.Decision == schema.Refused:
+		return "It was not in this event, which was refused."
+	case event.Phase == schema.Recovering || event.Phase == schema.Ended:
+		return "It was not in this event: it was given no plan for it."
+	}
+	return "It is not in this event: it has been given no plan for it so far."
+}
+
+// Summary says whether a device is held at a moment and when that ends, by the plan that it has acknowledged, and what has yet to reach it.
+func (t Teller) Summary(d schema.DeviceState, now time.Time) string {
+	t.told = now
+	name := t.device(d.ID)
+	name = strings.ToUpper(name[:1]) + name[1:]
+	if d.PlanUnknown {
+		return name + " has not said which plan it holds since the restore."
+	}
+	sentences := []string{name + t.describeCourse(d)}
+	switch {
+	case d.Silent && d.LastReport.IsZero():
+		sentences = append(sentences, "It has not been heard from.")
+	case d.Silent:
+		sentences = append(sentences, fmt.Sprintf("It was last heard at %s.", t.clock(d.LastReport)))
+	}
+	minute := protocol.InstantOf(now).Minute()
+	if n := len(d.Plans); n > 0 && d.Plans[n-1].Version > d.Held && (d.Plans[n-1].End() > minute || d.Course != schema.Course{}) {
+		newest := &d.Plans[n-1]
+		sentences = append(sentences, fmt.Sprintf("It has not acknowledged plan %s, which may not have reached it: %s.", version(newest.Version), t.describePlan(newest, minute)))
+	}
+	return strings.Join(sentences, " ")
+}
+
+func (t Teller) describeCourse(d schema.DeviceState) string {
+	c := d.Course
+	held := "held"
+	if d.Kind == "battery" {
+		held = "kept from charging"
+	}
+	var text string
+	switch {
+	case d.Mode == protocol.ModeFallback:
+		return " has lost its clock, and follows its fallback cycle rather than any times."
+	case c == schema.Course{} && d.Mode == protocol.ModeOverride:
+		return " is overridden by its resident, and runs normally."
+	case c == schema.Course{}:
+		return " is under no plan, and runs normally."
+	case !c.OverriddenUntil.IsZero():
+		text = fmt.Sprintf(" is overridden by its resident until %s.", t.clock(c.OverriddenUntil))
+	case c.Held && d.Mode == protocol.ModeFloor:
+		text = " is held now, but runs to keep the comfort floor."
+	case c.Held:
+		text = " is " + held + " now."
+	default:
+		text = " is not " + held + " now."
+	}
+	if !c.NextHold.IsZero() {
+		text += fmt.Sprintf(" It is %s from %s.", held, t.clock(c.NextHold))
+	}
+	if !c.NextTurn.IsZero() {
+		text += fmt.Sprintf(" Its next turn is from %s to %s.", t.clock(c.NextTurn), t.clock(c.TurnUntil))
+	}
+	return text + fmt.Sprintf(" It runs normally from %s.", t.clock(c.FreeFrom))
+}
