@@ -31,7 +31,8 @@ export function path(parts, ...values) {
 
 /** @param {string} method @param {string} target @param {unknown} [body] @param {AbortSignal} [signal] */
 async function request(method, target, body, signal) {
-  const headers = { Authorization: `Bearer ${token.get()}`, 'Content-Type': 'application/json', Prefer: 'return=representation' };
+  // A header takes only ASCII. With the rest replaced, a mistyped token reaches the server, which says that it is wrong.
+  const headers = { Authorization: `Bearer ${token.get()?.replace(/[^ -~]/g, '?')}`, 'Content-Type': 'application/json', Prefer: 'return=representation' };
   const response = await fetch(`/v1${target}`, { method, headers, body: JSON.stringify(body), signal }).catch(() => {
     throw new Refusal('unavailable', 'this server does not answer');
   });
@@ -64,8 +65,8 @@ export const fleet = () => call('GET', '/fleet');
 export const cluster = () => call('GET', '/cluster');
 /** @type {(freeze: API.Freeze, conditions: Conditions) => Promise<void>} */
 export const setFreeze = (freeze, conditions) => change('PUT', '/freeze', conditions, freeze);
-/** @type {() => Promise<API.Alarm[]>} */
-export const alarms = () => call('GET', '/alarms');
+/** @type {(feeder: string) => Promise<API.Alarm[]>} */
+export const alarms = feeder => call('GET', path`/alarms?feeder=${feeder}`);
 /** @type {() => Promise<API.AlarmSummary>} */
 export const alarmSummary = () => call('GET', '/alarms/summary');
 /** @type {(ids: string[]) => Promise<void>} */
@@ -90,10 +91,10 @@ export const settlementTotal = id => call('GET', path`/events/${id}/settlement/t
 export const transformers = ({ feeder = '', event = '', limit }) => call('GET', path`/transformers?feeder=${feeder}&event=${event}&limit=${limit}`);
 /** @type {(query: {kind: string, scope: string, limit: number}) => Promise<API.Quality>} */
 export const quality = query => call('GET', `/quality?${new URLSearchParams(Object.entries(query).filter(([, value]) => value).map(([name, value]) => [name, String(value)]))}`);
-/** @type {(id: string) => Promise<API.Ledger>} */
-export const ledger = id => call('GET', path`/transformers/${id}/ledger`);
-/** @type {(t: API.Transformer, derate: API.Derate) => Promise<void>} */
-export const derate = (t, derate) => change('POST', path`/transformers/${t.id}/derate`, { requestID: derate.request_id, version: t.version }, derate);
+/** @type {(id: string, from?: string, until?: string) => Promise<API.Ledger>} */
+export const ledger = (id, from = '', until = '') => call('GET', path`/transformers/${id}/ledger?from=${from}&until=${until}`);
+/** @type {(t: API.Transformer, derate: API.Derate, confirm: boolean) => Promise<void>} */
+export const derate = (t, derate, confirm) => change('POST', path`/transformers/${t.id}/derate?confirm=${String(confirm)}`, { requestID: derate.request_id, version: t.version }, derate);
 /** @type {(id: string, conditions: Conditions) => Promise<void>} */
 export const useImportedLimit = (id, conditions) => change('DELETE', path`/transformers/${id}/derate`, conditions);
 /** @type {(id: string, shed: API.Shed) => Promise<API.Event>} */

@@ -38,7 +38,7 @@ export function closeDialogs() {
 export function confirmAction({ title, fields, grave, prepare }) {
   const [outcome, asOf, problem] = [h('div.consequences'), h('p.muted.as-of'), h('p.problem', { role: 'alert' })];
   const go = h(grave ? 'button.confirm.grave' : 'button.confirm.primary', { type: 'button', disabled: true }, 'Confirm');
-  const back = h('button', { type: 'button', autofocus: true, onclick: () => dialog.close() }, 'Go back');
+  const back = h('button', { type: 'button', autofocus: true, onclick: () => { dialog.close(); dialog.remove(); } }, 'Go back');
   const form = /** @type {HTMLFormElement} */ (h('form', { oninput: edited, onchange: edited, onsubmit: event => event.preventDefault() }, fields));
   // A browser lets Escape close any dialog, so one that is sending opens again.
   const onclose = () => (dialog.ariaBusy === 'true' ? dialog.showModal() : dialog.remove());

@@ -6,7 +6,7 @@ import { age, clockToSecond, day, mw } from './format.js';
 import { now, session } from './session.js';
 
 const tabs = /** @type {const} */ ([
-  ['/', 'Events', /^(#\/?)?$|^#\/events/],
+  ['/', 'Events', /^(#\/?)?$|^#\/(events|alarms)/],
   ['/plan', 'Plan and call', /^#\/plan/],
   ['/transformers', 'Transformers', /^#\/transformers/],
   ['/quality', 'Data', /^#\/quality/],
@@ -31,7 +31,7 @@ function signOut() {
 export function header() {
   const brand = h('a.brand', { href: '#/' }, h('img', { src: 'icon.svg', alt: '' }), 'rebound');
   const { status, operator } = session;
-  if (!status || !operator) return brand;
+  if (!status || !operator) return [brand, token.get() && h('button.readout', { onclick: signOut }, 'Sign out')];
   const { health } = status;
   return [
     brand,
@@ -43,8 +43,15 @@ export function header() {
     lostContact()
       ? readout('Cluster', 'no contact', 'critical')
       : readout('Cluster', `${health.state} · ${health.servers_up} of ${health.servers}`, healthTones[health.state]),
-    h('button.readout', { onclick: signOut, title: 'Sign out' }, h('div.label', {}, `${operator.role} · sign out`), operator.name),
+    h('button.readout.operator', { onclick: signOut, title: `Sign out ${operator.name}` }, h('div.label', {}, `${operator.role} · sign out`), operator.name),
   ];
+}
+
+/** Links to this screen on each other server. A token stays with the server that it was given to, so each asks for it again. */
+function otherServers() {
+  const others = session.servers.filter(({ name, url }) => url?.startsWith('https://') && name !== session.status?.health.server);
+  if (others.length === 0) return 'Every server has this console.';
+  return ['Sign in at ', ...others.flatMap(({ name, url }, i) => [i > 0 && ' or ', h('a', { href: `${url}/${location.hash}` }, name)]), '.'];
 }
 
 /** @param {string} failure why the screen could not be refreshed, if it could not */
@@ -52,7 +59,7 @@ export function banners(failure) {
   const { status } = session;
   return [
     (failure || (status && lostContact())) && h('div.banner.critical', {}, h('b', {}, 'What you see is not current. '), failure,
-      ' Devices go on following their plans. Every server has this console.'),
+      ' Devices go on following their plans. ', otherServers()),
     status?.freeze.frozen && h('div.banner.warning', {}, h('b', {}, 'New plans are frozen. '), status.freeze.reason),
     status?.health.problems?.length ? h('div.banner.warning', {}, status.health.problems.join(' · ')) : null,
   ];

@@ -4,6 +4,7 @@ import * as api from './api.js';
 import { closeDialogs } from './dialog.js';
 import { byID, h, update } from './dom.js';
 import { banners, header } from './header.js';
+import { alarms } from './screens/alarms.js';
 import { cluster } from './screens/cluster.js';
 import { event } from './screens/event.js';
 import { home } from './screens/home.js';
@@ -19,6 +20,7 @@ import { empty, explain, field } from './widgets.js';
 /** @typedef {(query: URLSearchParams, id: string) => Promise<import('./dom.js').Content>} Screen */
 
 const refreshMs = 2000;
+const serversMs = 60_000;
 
 /** A live screen is redrawn all the time; the others ask costly questions, once. @type {[RegExp, Screen, 'live'?][]} */
 const routes = [
@@ -29,6 +31,7 @@ const routes = [
   [/^\/transformers\/(.+)$/, ledger, 'live'],
   [/^\/transformers$/, transformers, 'live'],
   [/^\/quality$/, quality, 'live'],
+  [/^\/alarms$/, alarms, 'live'],
   [/^\/cluster$/, cluster, 'live'],
 ];
 
@@ -36,6 +39,7 @@ const routes = [
 const failures = { status: '', screen: '' };
 /** Counts drawings, so that a slow one cannot overwrite a later one. */
 let drawing = 0;
+let serversAt = -Infinity;
 
 function drawFrame() {
   update(byID('header'), header());
@@ -47,11 +51,19 @@ async function readStatus() {
     session.operator ??= await api.me();
     Object.assign(session, { status: await api.status(), statusAt: performance.now() });
     failures.status = '';
+    noteServers();
   } catch (error) {
     failures.status = explain(error);
     if (error instanceof api.Refusal && error.code === 'unauthenticated') signIn(failures.status);
   }
   drawFrame();
+}
+
+/** The other servers' addresses must be at hand before this one is lost. */
+function noteServers() {
+  if (performance.now() - serversAt < serversMs) return;
+  serversAt = performance.now();
+  api.cluster().then(({ members }) => { session.servers = members ?? []; }, () => { serversAt = -Infinity; });
 }
 
 async function watchStatus() {
@@ -117,6 +129,14 @@ function signIn(problem) {
   drawFrame();
 }
 
+/** The second click of a double click would land on whatever the first has put under the pointer. @param {MouseEvent} click */
+function ignoreRepeat(click) {
+  if (click.detail < 2 || !(click.target instanceof Element && click.target.closest('button'))) return;
+  click.preventDefault();
+  click.stopPropagation();
+}
+
+addEventListener('click', ignoreRepeat, { capture: true });
 addEventListener('hashchange', navigate);
 addEventListener('refresh', () => readStatus().then(drawScreen));
 setInterval(drawFrame, 1000);

@@ -7,6 +7,8 @@ export const session = {
   status: undefined,
   /** When status arrived, by performance.now(). */
   statusAt: 0,
+  /** @type {API.Member[]} */
+  servers: [],
 };
 
 /** The cluster's time in milliseconds. The browser's own clock is never trusted. */

@@ -15,16 +15,26 @@ export const optOutsOf = home => (home.opt_outs ?? []).filter(optOut => Date.par
 export const during = ({ from, until }) => `from ${moment(from)} until ${moment(until)}`;
 
 /** @param {API.Home} home */
+const standing = home => facts({
+  'Transformer now': home.unenrolled ? 'none; it is unenrolled' : home.transformer,
+  'Medically excluded': home.medical ? 'yes' : 'no',
+  'Opted out': optOutsOf(home).map(during).join('; ') || 'no',
+});
+
+/** @param {API.Home} home */
 export function enrolment(home) {
   /**
-   * A button whose change is made only to the home as it is shown.
-   * @param {string} verb @param {string} consequences @param {(conditions: api.Conditions, values: Record<string, string>) => Promise<void>} act
-   * @param {() => Content} [fields]
+   * A button whose change is made only to the home as its dialog shows it.
+   * @param {string} verb @param {string | ((values: Record<string, string>) => string)} consequences
+   * @param {(conditions: api.Conditions, values: Record<string, string>) => Promise<void>} act @param {() => Content} [fields]
    */
   const button = (verb, consequences, act, fields) => control('button.small', `${verb}…`, () => confirmAction({
     title: `Home ${home.id}`,
     fields: fields?.(),
-    prepare: async (values, requestID) => ({ consequences: h('p', {}, consequences), verb, act: () => act({ requestID, version: home.version }, values) }),
+    prepare: async (values, requestID) => {
+      const [text, fresh] = [typeof consequences === 'string' ? consequences : consequences(values), await api.home(home.id)];
+      return { consequences: [standing(fresh), h('p', {}, text)], verb, act: () => act({ requestID, version: fresh.version }, values) };
+    },
   }));
   if (home.unenrolled) {
     return panel('Enrolment', button('Enrol again', 'It takes part in events again, with its imported devices.', conditions => api.enrol(home.id, conditions)),
@@ -40,7 +50,7 @@ export function enrolment(home) {
     button('Unenrol', 'It will be in no further event, whatever is imported. Its record stays.', conditions => api.unenrol(home.id, conditions)),
     facts({
       Transformer: row(transformerLink(home.transformer), imported && h('span.muted', {}, `corrected; imported as ${imported}`),
-        button('Move', 'Imports do not undo this.', (conditions, { to }) => api.move(home.id, { transformer: to.trim() }, conditions),
+        button('Move', ({ to }) => `It goes behind ${to.trim()}. Imports do not undo this.`, (conditions, { to }) => api.move(home.id, { transformer: to.trim() }, conditions),
           () => field('The transformer that it is behind', h('input', { name: 'to', value: home.transformer }))),
         imported && button('Use the imported one', `It goes back behind ${imported}.`, conditions => api.useImportedTransformer(home.id, conditions))),
       'Medically excluded': row(h('span', {}, byOperator ? 'yes, by an operator' : home.medical ? 'yes, as imported' : 'no'), byOperator
@@ -50,8 +60,8 @@ export function enrolment(home) {
         optOuts.map(optOut => row(h('span', {}, during(optOut)),
           button('End this opt-out', `It is no longer opted out ${during(optOut)}.`, conditions => api.endOptOut(home.id, optOut.from ?? '', conditions)))),
         row(optOuts.length === 0 && h('span', {}, 'no'),
-          button('Add an opt-out', 'No event that overlaps this time cuts the home. A blank start is now.',
-            (conditions, values) => api.optOut(home.id, typedSpan(values), conditions), () => [time('From', 'from'), time('Until', 'until')]),
+          button('Add an opt-out', values => `No event that overlaps the time ${values.from ? during(typedSpan(values)) : `from now until ${moment(typedSpan(values).until)}`} cuts the home. Its other opt-outs stay.`,
+            (conditions, values) => api.optOut(home.id, typedSpan(values), conditions), () => [time('From, or blank for now', 'from'), time('Until', 'until')]),
           optOuts.length > 1 && button('End all opt-outs', 'It takes part in every event again.', conditions => api.optOut(home.id, {}, conditions)))],
     }));
 }

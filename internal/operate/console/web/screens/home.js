@@ -3,7 +3,8 @@
 import * as api from '../api.js';
 import { confirmAction } from '../dialog.js';
 import { h } from '../dom.js';
-import { age, clock, kw, minuteMs, moment, number, words } from '../format.js';
+import { age, count, kw, minuteMs, moment, number, words } from '../format.js';
+import { now } from '../session.js';
 import { badge, control, empty, exportButtons, field, heading, link, panel, table, transformerLink } from '../widgets.js';
 import { during, enrolment, optOutsOf } from './corrections.js';
 import { outstanding } from './shared.js';
@@ -14,32 +15,46 @@ const modes = [['normal', ''], ['under a plan', 'active'], ['at the comfort floo
 /** @param {URLSearchParams} query @param {string} id */
 export async function home(query, id) {
   const event = query.get('event') ?? '';
-  const { home, lines } = await api.story(id, event);
+  const { home, lines, absent } = await api.story(id, event);
   const [optOut] = optOutsOf(home);
   return [
     heading([
       `Home ${home.id}`,
       home.medical && badge('medically excluded', 'warning'),
       home.unenrolled && badge('unenrolled'),
-      optOut && badge(`opted out ${during(optOut)}`)],
+      optOut && (Date.parse(optOut.from ?? '') > now() ? badge(`will be opted out ${during(optOut)}`) : badge(`opted out now, until ${moment(optOut.until)}`, 'warning'))],
     ['Transformer ', transformerLink(home.transformer), ` · feeder ${home.feeder} · comfort floor ${number(home.floor_below_c, 1)} °C below the setpoint`],
-    control('button.release', 'Release this home…', () => release(home))),
+    control('button.release', 'Release this home…', () => release(home.id))),
     outstanding(home.outstanding),
+    panel('Now', '', summary(home)),
     panel('Devices', '', table(home.devices, {
       Device: device => device.id,
       Kind: device => words(device.kind),
-      State: device => [badge(...modes[device.mode] ?? ['unknown', '']), device.silent && badge('silent', 'warning')],
+      State: device => [badge(...(device.last_report && modes[device.mode]) || ['unknown', '']), device.silent && badge('silent', 'warning')],
       Heard: device => age(device.last_report),
-      '#Power': device => kw(device.power_kw),
+      '#Power': device => (device.last_report ? kw(device.power_kw) : '–'),
       '#Reading': reading,
-      '#Restart slot': device => device.plan_unknown ? 'unknown since the restore' : clock((device.plans?.at(-1)?.restart ?? 0) * minuteMs),
     }, 'No devices are enrolled.')),
     enrolment(home),
     panel(event ? `Its story in event ${event}` : 'Its story',
       [event !== '' && link(api.path`/homes/${id}`, 'All events'), ...exportButtons(api.path`/record?home=${id}&event=${event}&`, 'record-home')],
-      lines?.length
-        ? h('ol.story', {}, lines.map(line => h(`li.${line.override ? 'override' : line.kind}`, {}, h('time', {}, moment(line.at)), h('span', {}, line.text))))
-        : empty('Nothing is recorded for this home.')),
+      story(lines ?? [], absent, query.has('all'), api.path`/homes/${id}?event=${event}`)),
+  ];
+}
+
+/** Whether each device is held, and when that ends. @param {API.Home} home */
+const summary = home => h('div.now-of-home', {}, home.devices?.map(device => h('p', {}, device.summary)));
+
+/** @param {API.StoryLine[]} lines @param {string | undefined} absent @param {boolean} all whether replaced plans are told too @param {string} route */
+function story(lines, absent, all, route) {
+  const shown = lines.filter(line => all || !line.replaced);
+  return [
+    h('p.absent', {}, absent),
+    h('ol.story', {}, shown.map(line => h(`li.${line.override ? 'override' : line.kind}`, {}, h('time', {}, moment(line.at)), h('span', {}, line.text)))),
+    lines.length === 0 && !absent && empty('Nothing is recorded for this home.'),
+    lines.some(line => line.replaced) && empty(all
+      ? link(route, 'Leave out plans that later ones replaced')
+      : link(`${route}&all`, `Show ${count(lines.length - shown.length, 'more line')} about plans that later ones replaced`)),
   ];
 }
 
@@ -49,20 +64,29 @@ function reading({ indoor_c, setpoint_c, stored_kwh }) {
   return stored_kwh ? `${number(stored_kwh, 1)} kWh stored` : '–';
 }
 
-/** @param {API.Home} home */
-function release(home) {
+/** @param {API.DeviceState} device */
+const mayBeHeld = ({ plan_unknown, plans }) => plan_unknown || plans?.some(plan => [plan.caps, plan.discharge].some(steps => (steps?.at(-1)?.from ?? 0) * minuteMs > now()));
+
+/** @param {string} id */
+function release(id) {
   const reason = /** @type {HTMLInputElement} */ (h('input', { maxlength: 500 }));
+  const noPlan = `Home ${id} is under no plan, so there is nothing to release. To keep it out of cuts, opt it out.`;
   confirmAction({
-    title: `Release home ${home.id}`,
+    title: `Release home ${id}`,
     fields: [field('Reason, for the record', reason), field('Force it, even past the transformer’s limit', h('input', { type: 'checkbox', name: 'force' }))],
-    prepare: async ({ force }, requestID) => ({
-      consequences: h('p', {}, 'Its devices run normally as soon as they hear of it, and this is recorded as an override. If they are silent, the resident can override at the device. ',
-        force ? 'Its transformer may be overloaded.' : 'Its neighbours make room, and it is refused if they cannot.'),
-      verb: force ? 'Force the release' : 'Release',
-      act: async () => {
-        const { released } = await api.release(home.id, { request_id: requestID, reason: reason.value, force: Boolean(force) });
-        if (!released) alert(`Home ${home.id} is under no plan, so there was nothing to release.`);
-      },
-    }),
+    prepare: async ({ force }, requestID) => {
+      const { devices } = await api.home(id);
+      if (!devices?.some(mayBeHeld)) return { consequences: h('p', {}, noPlan), verb: 'Release', act: false };
+      return {
+        consequences: h('p', {}, 'Its devices run normally as soon as they hear of it, and this is recorded as an override. ',
+          devices.some(device => device.silent) && 'It is silent, so that may be late; the resident can override at the device. ',
+          force ? 'Its transformer may be overloaded.' : 'Its neighbours make room, and it is refused if they cannot.'),
+        verb: force ? 'Force the release' : 'Release',
+        act: async () => {
+          const { released } = await api.release(id, { request_id: requestID, reason: reason.value, force: Boolean(force) });
+          if (!released) throw new Error('nothing was done');
+        },
+      };
+    },
   });
 }

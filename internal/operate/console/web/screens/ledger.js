@@ -4,56 +4,94 @@ import * as api from '../api.js';
 import { laneMargin, lanes, legend, timeChart } from '../chart.js';
 import { confirmAction } from '../dialog.js';
 import { h } from '../dom.js';
-import { age, clock, kw, length, minuteMs, number, percent } from '../format.js';
-import { control, empty, field, heading, link, panel, select, table, tile } from '../widgets.js';
+import { age, clock, kw, length, minuteMs, moment, number, offsetAt, parseLocal, percent } from '../format.js';
+import { now, zone } from '../session.js';
+import { control, empty, explain, field, heading, homeLink, link, panel, search, select, table, tile } from '../widgets.js';
 import { transformerBadges } from './shared.js';
 
 const overridden = 3;
 
-/** @param {URLSearchParams} _ @param {string} id */
-export async function ledger(_, id) {
-  const ledger = await api.ledger(id);
-  const [t, minutes] = [ledger.transformer, ledger.minutes ?? []];
+/** @param {URLSearchParams} query its from and until are wall-clock times @param {string} id */
+export async function ledger(query, id) {
+  const typed = { from: query.get('from') ?? '', until: query.get('until') ?? '' };
+  const [from, until] = [typed.from, typed.until].map(text => text && new Date(parseLocal(text)).toISOString());
+  let problem = '';
+  const ledger = await api.ledger(id, from, until).catch(error => {
+    if (!(error instanceof api.Refusal && error.code === 'invalid')) throw error;
+    problem = explain(error);
+    return api.ledger(id);
+  });
+  const t = ledger.transformer;
   return [
     heading([`Transformer ${t.id}`, ...transformerBadges(t)],
       ['Feeder ', link(api.path`/transformers?feeder=${t.feeder}`, t.feeder), ` · ${t.homes} enrolled homes · shard ${t.shard}`],
-      t.derated && control('button', 'Use the imported limit…', () => useImportedLimit(t)),
+      t.derated && control('button', 'Use the imported limit…', () => useImportedLimit(t.id)),
       control('button', 'Change limit…', () => derate(t)), control('button.grave', 'Shed now…', () => shed(t))),
     h('div.tiles', {},
-      tile('Limit', kw(t.limit_kw), `nameplate ${kw(t.nameplate_kw)}`),
-      tile('Load now', kw(t.load_kw), t.meter_at ? `metered ${age(t.meter_at)}` : 'estimated, with no meter', t.load_kw > t.limit_kw ? 'warning' : ''),
+      tile('Limit now', kw(t.limit_kw), `nameplate ${kw(t.nameplate_kw)}`),
+      tile('Load now', kw(t.load_kw), loadSource(t), t.load_kw > t.limit_kw ? 'warning' : ''),
       tile('Peak ahead', kw(t.peak_kw), `${percent(t.peak_kw, t.limit_kw)} of the limit`, t.peak_kw > t.limit_kw ? 'warning' : ''),
-      tile('At risk', kw(t.at_risk_kw), `for ${length(t.at_risk_min)}`, t.at_risk_kw > 0 ? 'critical' : '')),
-    minutes.length ? bookings(minutes, ledger.devices ?? []) : empty('Nothing is booked or metered.'),
+      tile('At risk ahead', kw(t.at_risk_kw), `for ${length(t.at_risk_min)}`, t.at_risk_kw > 0 ? 'critical' : '')),
+    spanForm(t.id, typed),
+    problem ? h('p.problem', {}, problem) : bookings(ledger),
   ];
 }
 
-/** @param {API.LedgerMinute[]} minutes @param {API.DeviceState[]} devices */
-function bookings(minutes, devices) {
-  const span = { from: Date.parse(minutes[0].at), until: Date.parse(minutes[minutes.length - 1].at) + minuteMs };
-  const series = seriesOf(minutes);
+/** @param {API.Transformer} t */
+function loadSource({ meter_at, meter_stale }) {
+  if (!meter_at) return 'estimated, with no meter';
+  return meter_stale ? `estimated; the meter was last read ${age(meter_at)}` : `metered ${age(meter_at)}`;
+}
+
+/** @param {string} id @param {{from: string, until: string}} typed */
+function spanForm(id, typed) {
+  const route = api.path`/transformers/${id}`;
+  /** A night runs from noon to noon. The last one is that which began yesterday. @param {number} daysAgo */
+  const noon = daysAgo => `${new Date(now() + offsetAt(now()) - daysAgo * 24 * 60 * minuteMs).toISOString().slice(0, 10)}T12:00`;
+  /** @param {string} label @param {'from' | 'until'} name */
+  const time = (label, name) => field(`${label}, in ${zone()}`, h('input', { name, type: 'datetime-local', value: typed[name] }));
+  return search('form.panel.row', route, time('From', 'from'), time('Until', 'until'), h('button', {}, 'Show'),
+    h('a.button', { href: `#${route}?from=${noon(1)}&until=${noon(0)}` }, 'Last night'), h('a.button', { href: `#${route}` }, 'Now'));
+}
+
+/** @param {API.Ledger} ledger */
+function bookings(ledger) {
+  const [minutes, limits, gaps] = [ledger.minutes ?? [], ledger.limits ?? [], ledger.not_kept ?? []];
+  const span = { from: Date.parse(ledger.from), until: Date.parse(ledger.until) };
+  const series = seriesOf(minutes, limits, span.until);
   const turnKeys = [
     { name: 'Held', look: 'other' }, { name: 'Turn', look: 'granted' }, { name: 'Battery supplies', look: 'supply' },
     { name: 'Not yet acknowledged', look: 'pending' }];
+  /** @param {(m: API.LedgerMinute) => number} figure */
+  const ifBooked = figure => (/** @type {API.LedgerMinute} */ m) => (m.booked ? number(figure(m), 1) : '–');
+  const notes = [
+    h('p.muted.limits', {}, `${moment(span.from)} to ${moment(span.until)}.`, limits.map(({ from, limit_kw }) => ` Limit ${exactKW(limit_kw)} from ${moment(from)}.`)),
+    h('p.problem', {}, gaps.map(gap => `What was booked from ${moment(gap.from)} until ${moment(gap.until)} is not kept. `))];
+  if (minutes.length === 0) return panel('Ledger', '', notes, gaps.length === 0 && empty('Nothing is booked or metered in that time.'));
   return [
-    panel('Ledger by minute', legend(series), timeChart({ unit: 'kW', span, series, share: 1, left: laneMargin })),
-    panel('Turns', legend(turnKeys), lanes(span, devices.map(laneOf))),
+    panel('Ledger by minute', legend(series), notes, timeChart({ unit: 'kW', span, series, share: 1, left: laneMargin })),
+    span.until > now()
+      ? panel('Turns ahead', legend(turnKeys), lanes(span, (ledger.devices ?? []).map(laneOf)))
+      : panel('Homes', 'Each one’s story has its plans', h('div.actions', {}, [...new Set(ledger.devices?.map(device => device.home))].map(homeLink))),
     h('details.panel', {}, h('summary', {}, h('h2', {}, 'The ledger in figures, kW')), h('div.scroll.short', {}, table(minutes, {
-      Minute: m => clock(m.at),
+      Minute: m => moment(m.at),
       '#Limit': m => number(m.limit_kw, 1),
-      '#Other load': m => number(m.other_kw, 1),
-      '#Reserve': m => number(m.reserve_kw, 1),
-      '#Without a plan': m => number(m.allowance_kw, 1),
-      '#Headroom': m => number(m.headroom_kw, 1),
-      '#Granted': m => number(m.granted_kw, 1),
-      '#At risk': m => number(m.at_risk_kw ?? 0, 1),
+      '#Other load': ifBooked(m => m.other_kw),
+      '#Reserve': ifBooked(m => m.reserve_kw),
+      '#Without a plan': ifBooked(m => m.allowance_kw),
+      '#Headroom': ifBooked(m => m.headroom_kw),
+      '#Granted': ifBooked(m => m.granted_kw),
+      '#At risk': ifBooked(m => m.at_risk_kw ?? 0),
       '#Meter': m => (m.meter_kw === undefined ? '–' : number(m.meter_kw, 1)),
     }))),
   ];
 }
 
-/** The parts of the load, stacked under the limit. @param {API.LedgerMinute[]} minutes */
-function seriesOf(minutes) {
+/** A limit is shown as it was typed. @param {number} value */
+const exactKW = value => `${value} kW`;
+
+/** The parts of the load, stacked under the limit. @param {API.LedgerMinute[]} minutes @param {API.LedgerLimit[]} limits @param {number} until */
+function seriesOf(minutes, limits, until) {
   /** @param {(m: API.LedgerMinute) => number | undefined} size @param {(m: API.LedgerMinute) => number} [base] */
   const steps = (size, base = () => 0) => minutes.flatMap(m => {
     const [from, value] = [Date.parse(m.at), size(m)];
@@ -66,7 +104,7 @@ function seriesOf(minutes) {
     { name: 'Granted', look: 'granted', area: true, steps: steps(m => m.granted_kw, unplanned) },
     { name: 'Reserve', look: 'reserve', area: true, steps: steps(m => m.reserve_kw, m => m.limit_kw - m.reserve_kw) },
     { name: 'At risk', look: 'risk', area: true, steps: steps(m => m.at_risk_kw, m => unplanned(m) + m.granted_kw - (m.at_risk_kw ?? 0)) },
-    { name: 'Limit', look: 'limit', steps: steps(m => m.limit_kw || undefined) },
+    { name: 'Limit', look: 'limit', steps: limits.map((limit, i) => ({ from: Date.parse(limit.from), until: i + 1 < limits.length ? Date.parse(limits[i + 1].from) : until, value: limit.limit_kw })) },
     { name: 'Meter', look: 'meter', smooth: true, steps: steps(m => m.meter_kw) },
   ];
 }
@@ -87,34 +125,53 @@ function laneOf(device) {
 function barsOf(schedule, lookOf) {
   return (schedule ?? []).flatMap(({ from, watts }, i, all) => {
     const look = watts >= 0 && lookOf(watts);
-    if (!look) return [];
+    // A plan need not say what earlier ones did before it.
+    if (!look || all[i + 1].from * minuteMs <= now()) return [];
     const span = { from: from * minuteMs, until: all[i + 1].from * minuteMs };
-    return { ...span, look, title: `${clock(span.from)} to ${clock(span.until)}: up to ${kw(watts / 1000)}` };
+    return { ...span, from: Math.max(span.from, now()), look, title: `${clock(span.from)} to ${clock(span.until)}: up to ${kw(watts / 1000)}` };
   });
 }
 
-/** @param {API.Transformer} t */
-function derate(t) {
+/** @param {API.Transformer} shown */
+function derate(shown) {
+  const checked = /** @type {HTMLInputElement} */ (h('input', { type: 'checkbox', name: 'checked' }));
+  const challenge = field('I have checked this figure, and it is meant', checked);
+  /** The limit that the server has doubted. */
+  let doubted = '';
   confirmAction({
-    title: `Change the limit of ${t.id}`,
-    fields: field('New limit, kW', h('input', { name: 'limit', type: 'number', min: 0.1, step: 'any', value: t.limit_kw })),
-    prepare: async ({ limit }, requestID) => ({
-      consequences: h('p', {}, `The limit is ${kw(t.limit_kw)} now. Under a lower one, homes that can be reached are replanned, and what cannot be withdrawn shows as at risk.`),
-      verb: `Set ${kw(Number(limit))}`,
-      act: () => api.derate(t, { request_id: requestID, limit_kw: Number(limit) }),
-    }),
+    title: `Change the limit of ${shown.id}`,
+    fields: [field('New limit, kW', h('input', { name: 'limit', type: 'number', min: 0.1, step: 'any', value: shown.limit_kw })), challenge],
+    prepare: async ({ limit }, requestID) => {
+      if ((challenge.hidden = !doubted || limit !== doubted)) checked.checked = false;
+      if (!(Number(limit) > 0)) throw new Error('give a limit above 0');
+      const [{ transformer: t }, confirm] = [await api.ledger(shown.id), checked.checked];
+      const act = () => api.derate(t, { request_id: requestID, limit_kw: Number(limit) }, confirm).catch(error => {
+        if (error instanceof api.Refusal && error.code === 'unconfirmed') doubted = limit;
+        throw error;
+      });
+      return {
+        consequences: h('p', {}, `The limit is ${exactKW(t.limit_kw)} now, and the nameplate ${exactKW(t.nameplate_kw)}. `, Number(limit) > t.limit_kw
+          ? 'Homes are then planned up to the higher limit.'
+          : 'Under a lower one, homes that can be reached are replanned, and what cannot be withdrawn shows as at risk.'),
+        verb: `Set ${exactKW(Number(limit))}`,
+        act: (limit !== doubted || confirm) && act,
+      };
+    },
   });
 }
 
-/** @param {API.Transformer} t */
-function useImportedLimit(t) {
+/** @param {string} id */
+function useImportedLimit(id) {
   confirmAction({
-    title: `Go back to the imported limit of ${t.id}`,
-    prepare: async (_, requestID) => ({
-      consequences: h('p', {}, `The limit is ${kw(t.limit_kw)} now, as an operator set it.`),
-      verb: `Set ${kw(t.imported_limit_kw ?? 0)}`,
-      act: () => api.useImportedLimit(t.id, { requestID, version: t.version }),
-    }),
+    title: `Go back to the imported limit of ${id}`,
+    prepare: async (_, requestID) => {
+      const { transformer: t } = await api.ledger(id);
+      return {
+        consequences: h('p', {}, `The limit is ${exactKW(t.limit_kw)} now, as ${t.derated ? 'an operator set it' : 'imported'}.`),
+        verb: `Set ${exactKW(t.imported_limit_kw ?? 0)}`,
+        act: () => api.useImportedLimit(id, { requestID, version: t.version }),
+      };
+    },
   });
 }
 

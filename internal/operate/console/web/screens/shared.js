@@ -2,9 +2,11 @@
 
 import * as api from '../api.js';
 import { h } from '../dom.js';
-import { age, clock, count, kw, minuteMs, number, percent, words } from '../format.js';
+import { age, clock, count, kw, minuteMs, moment, number, percent, words } from '../format.js';
 import { refresh } from '../session.js';
-import { badge, busyWith, control, empty, gauge, panel, table, transformerLink } from '../widgets.js';
+import { badge, busyWith, control, empty, gauge, link, panel, table, transformerLink } from '../widgets.js';
+
+/** @typedef {import('../dom.js').Content} Content */
 
 /** @param {API.Event} event */
 export const eventName = event => `Event ${event.id}${event.call.name ? ` · ${event.call.name}` : ''}`;
@@ -56,7 +58,7 @@ export function outstanding(left) {
 export function transformerBadges(t) {
   return [
     t.at_risk_kw > 0 && badge(`at risk: ${kw(t.at_risk_kw)}, ${t.at_risk_min} min`, 'critical'),
-    t.derated && badge(`limit set by an operator; imported as ${kw(t.imported_limit_kw ?? 0)}`),
+    t.derated && badge(`limit set by an operator; imported as ${kw(t.imported_limit_kw ?? 0)}`, 'warning'),
     t.over_without_event && badge('over with no event', 'warning'),
     t.meter_stale && (t.meter_at ? badge('stale meter', 'warning') : badge('no meter', '')),
   ];
@@ -80,32 +82,45 @@ export function transformerTable(transformers, detailed = false) {
   }, 'No transformers.');
 }
 
-/** @param {() => Promise<string[]>} ids */
-const acknowledgeButton = ids => control('button.small', 'Acknowledge', busyWith(() => ids().then(api.acknowledge).then(refresh)));
+/**
+ * Acknowledges only alarms that are on the screen. Its key keeps it from standing for others when rows move.
+ * @param {API.Alarm[]} alarms
+ */
+function acknowledgeButton(alarms) {
+  const ids = alarms.map(alarm => alarm.id);
+  const button = control('button.small', ids.length > 1 ? `Acknowledge these ${ids.length}` : 'Acknowledge', busyWith(() => api.acknowledge(ids).then(refresh)));
+  button.dataset.key = ids.join(' ');
+  return button;
+}
 
-/** A summary names only a few of a feeder's alarms. @param {string | undefined} feeder */
-const alarmsOf = async feeder => (await api.alarms()).filter(alarm => alarm.feeder === feeder).map(alarm => alarm.id);
+/** @param {API.Alarm[]} alarms @param {Content} more what leads to those that are not shown */
+export function alarmTable(alarms, more, detailed = false) {
+  const unseen = alarms.filter(alarm => !alarm.acknowledged_by);
+  return [
+    table(alarms, {
+      Since: alarm => (detailed ? moment : clock)(alarm.since),
+      ...(detailed && { Feeder: alarm => alarm.feeder ?? '–', Severity: alarm => badge(alarm.severity, alarm.acknowledged_by ? '' : alarm.severity) }),
+      Transformer: alarm => (alarm.transformer ? transformerLink(alarm.transformer) : '–'),
+      Alarm: alarm => h('span.prose', {}, alarm.message),
+      Seen: alarm => alarm.acknowledged_by ?? acknowledgeButton([alarm]),
+    }, 'No alarms.'),
+    h('div.actions.foot', {}, h('span.actions.grow', {}, more), unseen.length > 1 && acknowledgeButton(unseen)),
+  ];
+}
 
 /** @param {API.AlarmGroup} group */
 function alarmGroup({ feeder, alarms, kinds, worst }) {
   const shown = worst ?? [];
   const badges = (kinds ?? []).map(kind => badge(`${number(kind.alarms)} ${words(kind.code)}`, kind.unacknowledged ? kind.severity : ''));
   return h('details.alarms', { 'data-key': feeder ?? '' },
-    h('summary', {}, h('b', {}, feeder ?? 'Cluster'), h('span.grow', {}, badges),
-      shown.some(alarm => !alarm.acknowledged_by) && acknowledgeButton(() => alarmsOf(feeder))),
-    table(shown, {
-      Since: alarm => clock(alarm.since),
-      Transformer: alarm => (alarm.transformer ? transformerLink(alarm.transformer) : '–'),
-      Alarm: alarm => h('span.prose', {}, alarm.message),
-      Seen: alarm => alarm.acknowledged_by ?? acknowledgeButton(async () => [alarm.id]),
-    }),
-    alarms > shown.length && empty(`And ${number(alarms - shown.length)} more.`));
+    h('summary', {}, h('b', {}, feeder ?? 'Cluster'), h('span.grow', {}, badges)),
+    alarmTable(shown, alarms > shown.length && link(api.path`/alarms?feeder=${feeder ?? ''}`, `Read all ${number(alarms)}`)));
 }
 
 /** Alarms by feeder, the most urgent first. @param {API.AlarmSummary} summary */
 export function alarmPanel(summary) {
   const groups = summary.groups ?? [];
-  return panel('Alarms', `${number(summary.unacknowledged)} to acknowledge`,
+  return panel('Alarms', [`${number(summary.unacknowledged)} to acknowledge`, link('/alarms', 'All')],
     h('div.scroll.short', {}, groups.map(alarmGroup),
       groups.length === 0 && empty('No alarms.'),
       summary.feeders > groups.length && empty(`And ${count(summary.feeders - groups.length, 'more feeder')}.`)));
