@@ -76,6 +76,9 @@ func (s *service) routeEvents() {
 	answer(s, operation("GET /v1/record/page", schema.RoleViewer, "record-page", "Read the record in the order in which things happened"), s.recordPage)
 	export(s, operation("GET /v1/record", schema.RoleViewer, "record", "Export the record of an event, a home, a transformer or operators' actions"), recordSheet,
 		func(ctx context.Context, in *recordInput, yield func(schema.Entry) error) error {
+			if in.wantsCSV() {
+				return s.selectInWords(ctx, in.RecordQuery, yield)
+			}
 			return s.selectRecord(ctx, in.RecordQuery, yield)
 		})
 }

@@ -59,17 +59,23 @@ func (s *service) optOut(ctx context.Context, in *homeInput[schema.OptOut]) erro
 	return s.backend.OptOut(ctx, caller(ctx), in.Home, in.Body)
 }
 
+// zone returns the cluster's, or UTC if none has been set.
+func (s *service) zone(ctx context.Context) (*time.Location, error) {
+	settings, err := s.backend.Settings(ctx)
+	if zone, unset := localtime.Zone(settings.TimeZone); unset == nil {
+		return zone, err
+	}
+	return time.UTC, err
+}
+
 // home also returns a teller for it.
 func (s *service) home(ctx context.Context, id string) (schema.Home, story.Teller, error) {
 	home, err := s.backend.Home(ctx, id)
 	if err != nil {
 		return home, story.Teller{}, err
 	}
-	settings, err := s.backend.Settings(ctx)
-	teller := story.Teller{Zone: time.UTC, Devices: home.Devices} // unless a zone has been set
-	if zone, err := localtime.Zone(settings.TimeZone); err == nil {
-		teller.Zone = zone
-	}
+	zone, err := s.zone(ctx)
+	teller := story.Teller{Zone: zone, Devices: home.Devices}
 	for i, device := range home.Devices {
 		home.Devices[i].Summary = teller.Summary(device, s.backend.Now())
 	}

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"slices"
 
+	"northmere.example/rebound/internal/base/localtime"
 	"northmere.example/rebound/schema"
 )
 
@@ -35,7 +36,7 @@ func (s *service) recordPage(ctx context.Context, in *recordPageInput) (page sch
 		page.Entries = page.Entries[:min(len(page.Entries), in.Limit)]
 	}
 	tied, full := 0, false
-	err = s.selectRecord(ctx, in.RecordQuery, func(entry schema.Entry) error {
+	err = s.selectInWords(ctx, in.RecordQuery, func(entry schema.Entry) error {
 		milli := milliOf(&entry)
 		if page.Total++; milli == after.milli {
 			tied++
@@ -65,3 +66,18 @@ func (s *service) recordPage(ctx context.Context, in *recordPageInput) (page sch
 }
 
 func milliOf(entry *schema.Entry) int64 { return entry.HappenedAt().UnixMilli() }
+
+// selectInWords is selectRecord for people. The times in actions' details are local.
+func (s *service) selectInWords(ctx context.Context, query schema.RecordQuery, yield func(schema.Entry) error) error {
+	zone, err := s.zone(ctx)
+	if err != nil {
+		return err
+	}
+	return s.selectRecord(ctx, query, func(entry schema.Entry) error {
+		if entry.Action != nil {
+			entry.Action = new(*entry.Action)
+			entry.Action.Detail = localtime.Reword(entry.Action.Detail, zone)
+		}
+		return yield(entry)
+	})
+}

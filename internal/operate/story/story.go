@@ -7,11 +7,12 @@ import (
 	"strings"
 	"time"
 
+	"northmere.example/rebound/internal/base/localtime"
 	"northmere.example/rebound/protocol"
 	"northmere.example/rebound/schema"
 )
 
-// Teller words entries, with times in Zone. It calls Devices by their kind, and any other by its id.
+// Teller words entries, with times in Zone. It calls Devices by their kind, with the id where two share one, and any other by its id.
 type Teller struct {
 	Zone    *time.Location
 	Devices []schema.DeviceState
@@ -78,6 +79,7 @@ func (t Teller) Line(entry schema.Entry) schema.StoryLine {
 	switch {
 	case entry.Action != nil:
 		action := *entry.Action
+		action.Detail = localtime.Reword(action.Detail, t.Zone)
 		if len(action.Changes) > 0 {
 			action.Detail = t.describeChanges(entry)
 		}
@@ -179,6 +181,9 @@ var deviceWords = map[string]string{
 func (t Teller) device(id string) string {
 	for _, device := range t.Devices {
 		if word, known := deviceWords[device.Kind]; known && device.ID == id {
+			if slices.ContainsFunc(t.Devices, func(other schema.DeviceState) bool { return other.Kind == device.Kind && other.ID != id }) {
+				return word + " " + id
+			}
 			return word
 		}
 	}
