@@ -60,6 +60,32 @@ func (w Weather) At(m protocol.Minute) (protocol.CentiC, bool) {
 // Missing marks an interval of a history that has no reading.
 const Missing = -1 << 31
 
+// Histories makes transformers' histories as they are needed, since all at once might not fit in memory.
+type Histories struct {
+	Transformers []string
+	// Of may be called from several goroutines.
+	Of func(transformer string) History
+}
+
+// HistoriesOf wraps histories that are made already.
+func HistoriesOf(made []History) Histories {
+	var all Histories
+	byID := make(map[string]History, len(made))
+	for _, h := range made {
+		all.Transformers, byID[h.Transformer] = append(all.Transformers, h.Transformer), h
+	}
+	all.Of = func(transformer string) History { return byID[transformer] }
+	return all
+}
+
+// Make returns the histories of some transformers.
+func (h Histories) Make(transformers []string) (made []History) {
+	for _, id := range transformers {
+		made = append(made, h.Of(id))
+	}
+	return made
+}
+
 // History is the past of one transformer and its devices, in equal intervals
 // from Start. Any series may be empty, and any value Missing.
 type History struct {

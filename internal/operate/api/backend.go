@@ -42,8 +42,8 @@ type Fleet interface {
 	Devices(ctx context.Context, yield func(schema.DeviceRow) error) error
 	// TransformersOf returns each device's transformer, or "" for an unknown device.
 	TransformersOf(ctx context.Context, devices []string) ([]string, error)
-	// ImportHistory takes at most one History for each transformer, and says which meter readings it did not use.
-	ImportHistory(ctx context.Context, by string, history []grid.History, dryRun bool) ([]schema.Unused, error)
+	// ImportHistory says which meter readings it did not use.
+	ImportHistory(ctx context.Context, by string, history grid.Histories, dryRun bool) ([]schema.Unused, error)
 	// CheckWeather returns the zones that are fit to be set, and says which points will not be used.
 	CheckWeather(ctx context.Context, weather []grid.Weather, confirmed bool) ([]grid.Weather, []schema.Unused, error)
 	// SetWeather replaces each zone's points from the first given to the last.

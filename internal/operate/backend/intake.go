@@ -15,8 +15,8 @@ import (
 )
 
 const (
-	// historiesPerRequest keeps a request to some tens of megabytes, and its owner's pause short.
-	historiesPerRequest = 256
+	// valuesPerRequest keeps a request for each shard in memory at once, and its owner's pause short.
+	valuesPerRequest = 1 << 20
 	usualSourcesListed  = 100
 )
 
@@ -48,36 +48,48 @@ func handIn[Row any](ctx context.Context, b *Backend, sorted map[grid.Shard][]Ro
 }
 
 // ImportHistory implements api.Fleet.
-func (b *Backend) ImportHistory(ctx context.Context, _ string, history []grid.History, dryRun bool) ([]schema.Unused, error) {
+func (b *Backend) ImportHistory(ctx context.Context, _ string, history grid.Histories, dryRun bool) ([]schema.Unused, error) {
 	// Models learn from the fleet and the weather as their shard has them.
 	if err := b.awaitDelivery(ctx); err != nil {
 		return nil, err
 	}
-	var sorted map[grid.Shard][]grid.History
+	var sorted map[grid.Shard][]string
 	b.Host.PeekControl(func(s *control.State) {
-		sorted = byShard(s, history, func(h *grid.History) string { return h.Transformer })
+		sorted = byShard(s, history.Transformers, func(id *string) string { return *id })
 	})
 	unknown := sorted[0]
 	if len(unknown) > 0 && len(sorted) == 1 {
 		err := schema.Errorf(schema.Invalid, "none of these transformers is enrolled, so nothing was imported; import the fleet first")
-		for _, h := range unknown[:min(len(unknown), schema.MaxRowErrors)] {
-			err.Rows = append(err.Rows, schema.RowError{Table: schema.TableMeterHistory, ID: h.Transformer, Message: "no transformer has this id"})
+		for _, id := range unknown[:min(len(unknown), schema.MaxRowErrors)] {
+			err.Rows = append(err.Rows, schema.RowError{Table: schema.TableMeterHistory, ID: id, Message: "no transformer has this id"})
 		}
 		return nil, err
 	}
 	var unused intake.Refusals
-	for _, h := range unknown {
+	for _, id := range unknown {
 		readings := 0
-		for _, load := range h.Load {
+		for _, load := range history.Of(id).Load {
 			if load != grid.Missing {
 				readings++
 			}
 		}
-		unused.Add(h.Transformer, intake.Finding{Reason: intake.MeterUnknown}, readings)
+		unused.Add(id, intake.Finding{Reason: intake.MeterUnknown}, readings)
 	}
-	return handIn(ctx, b, sorted, historiesPerRequest, unused.List, func(part []grid.History) owner.Request {
-		return owner.Request{History: part, DryRun: dryRun}
+	return handIn(ctx, b, sorted, partSize(history), unused.List, func(part []string) owner.Request {
+		return owner.Request{History: history.Make(part), DryRun: dryRun}
 	})
+}
+
+// partSize returns how many histories go in one request, going by the first.
+func partSize(history grid.Histories) int {
+	values := 1
+	for _, h := range history.Make(history.Transformers[:min(1, len(history.Transformers))]) {
+		values += len(h.Load)
+		for _, d := range h.Devices {
+			values += len(d.Power) + len(d.Indoor)
+		}
+	}
+	return min(max(1, valuesPerRequest/values), 256)
 }
 
 // FeedMeters implements api.Fleet.

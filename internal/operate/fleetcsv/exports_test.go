@@ -24,7 +24,7 @@ func meterSummary(header, rows string, options schema.ImportOptions) string {
 	if err != nil {
 		return err.Error()
 	}
-	h := histories[0]
+	h := histories.Of(histories.Transformers[0])
 	return fmt.Sprint(h.Start.Start().Time().Format("01-02 15:04 "), int(h.Interval), h.Load)
 }
 

@@ -54,7 +54,7 @@ func readHistory(files fleetcsv.Files) ([]grid.History, error) {
 	if err != nil {
 		return nil, err
 	}
-	return reader.History(func(devices []string) ([]string, error) {
+	histories, err := reader.History(func(devices []string) ([]string, error) {
 		transformers := make([]string, len(devices))
 		for i, device := range devices {
 			if strings.HasPrefix(device, "d") {
@@ -63,6 +63,7 @@ func readHistory(files fleetcsv.Files) ([]grid.History, error) {
 		}
 		return transformers, nil
 	})
+	return histories.Make(histories.Transformers), err
 }
 
 func minute(text string) protocol.Minute {

@@ -13,7 +13,7 @@ const (
 	hour protocol.Minute = 60
 	// maxHistoryDays bounds one transformer's history in one import.
 	maxHistoryDays = 62
-	// maxHistoryValues bounds memory: a few rows far apart stand for many intervals.
+	// maxHistoryValues bounds the work: a few rows far apart stand for many intervals.
 	maxHistoryValues = 200_000_000
 )
 
@@ -49,7 +49,7 @@ func (r *Reader) Readings() int {
 	count := 0
 	for _, all := range []*series{r.meters, r.devices, r.weather} {
 		for _, samples := range all.samples {
-			count += len(samples)
+			count += samples.count
 		}
 	}
 	return count
@@ -57,7 +57,7 @@ func (r *Reader) Readings() int {
 
 // History returns what was read for each transformer, or the faults in the rows.
 // transformersOf gives each device's transformer, or "" for an unknown device.
-func (r *Reader) History(transformersOf func(devices []string) ([]string, error)) ([]grid.History, error) {
+func (r *Reader) History(transformersOf func(devices []string) ([]string, error)) (grid.Histories, error) {
 	devicesOn := map[string][]string{}
 	metered, devices := r.order(r.meters), r.order(r.devices)
 	r.toMeans(r.meters, metered)
@@ -67,13 +67,13 @@ func (r *Reader) History(transformersOf func(devices []string) ([]string, error)
 	}
 	transformers, err := transformersOf(devices)
 	if err != nil {
-		return nil, err
+		return grid.Histories{}, err
 	}
 	unknown := 0
 	for i, device := range devices {
 		if transformers[i] == "" {
 			unknown++
-			r.note("Device %s is not enrolled, so its %s were skipped.", device, schema.Count(len(r.devices.samples[device]), "reading"))
+			r.note("Device %s is not enrolled, so its %s were skipped.", device, schema.Count(r.devices.samples[device].count, "reading"))
 			delete(r.devices.samples, device)
 			continue
 		}
@@ -83,39 +83,48 @@ func (r *Reader) History(transformersOf func(devices []string) ([]string, error)
 		r.fault(schema.TableDeviceHistory, r.lines[schema.TableDeviceHistory][devices[0]], devices[0], "no such device, nor any other in this file; import the fleet first")
 	}
 	if err := r.err(); err != nil {
-		return nil, err
+		return grid.Histories{}, err
 	}
 	return r.histories(devicesOn)
 }
 
-func (r *Reader) histories(devicesOn map[string][]string) ([]grid.History, error) {
-	var histories []grid.History
-	values := 0
-	for _, transformer := range slices.Sorted(maps.Keys(devicesOn)) {
-		series := [][]sample{r.meters.samples[transformer]}
+func (r *Reader) histories(devicesOn map[string][]string) (grid.Histories, error) {
+	seriesOf := func(transformer string) [][]sample {
+		series := [][]sample{r.meters.samples[transformer].unpack()}
 		for _, device := range devicesOn[transformer] {
-			series = append(series, r.devices.samples[device])
+			series = append(series, r.devices.samples[device].unpack())
 		}
+		return series
+	}
+	transformers, values := slices.Sorted(maps.Keys(devicesOn)), 0
+	for _, transformer := range transformers {
+		series := seriesOf(transformer)
 		frame := frameOf(series)
 		if days := int(frame.interval) * frame.count / (24 * 60); days > maxHistoryDays {
-			return nil, schema.Errorf(schema.Invalid, "the history of transformer %s spans %d days; give the latest %d at most", transformer, days, maxHistoryDays)
+			return grid.Histories{}, schema.Errorf(schema.Invalid, "the history of transformer %s spans %d days; give the latest %d at most", transformer, days, maxHistoryDays)
 		}
-		values += 2 * frame.count * len(series)
-		if values > maxHistoryValues {
-			return nil, schema.Errorf(schema.TooLarge, "the history is too large for one import; split it by transformer")
+		if values += 2 * frame.count * len(series); values > maxHistoryValues {
+			return grid.Histories{}, schema.Errorf(schema.TooLarge, "the history is too large for one import; split it by transformer")
 		}
-		history := grid.History{Transformer: transformer, Start: frame.start, Interval: frame.interval}
-		history.Load = means[protocol.Watts](frame, series[0], powerOf)
-		for i, device := range devicesOn[transformer] {
-			history.Devices = append(history.Devices, grid.DeviceHistory{
-				Device: device,
-				Power:  means[protocol.Watts](frame, series[i+1], powerOf),
-				Indoor: means[protocol.CentiC](frame, series[i+1], temperatureOf),
-			})
-		}
-		histories = append(histories, history)
 	}
-	return histories, nil
+	return grid.Histories{Transformers: transformers, Of: func(transformer string) grid.History {
+		return historyOf(transformer, devicesOn[transformer], seriesOf(transformer))
+	}}, nil
+}
+
+// historyOf takes the meter's samples, and then each device's.
+func historyOf(transformer string, devices []string, series [][]sample) grid.History {
+	frame := frameOf(series)
+	history := grid.History{Transformer: transformer, Start: frame.start, Interval: frame.interval}
+	history.Load = means[protocol.Watts](frame, series[0], powerOf)
+	for i, device := range devices {
+		history.Devices = append(history.Devices, grid.DeviceHistory{
+			Device: device,
+			Power:  means[protocol.Watts](frame, series[i+1], powerOf),
+			Indoor: means[protocol.CentiC](frame, series[i+1], temperatureOf),
+		})
+	}
+	return history
 }
 
 // frame is a run of equal intervals.

@@ -18,10 +18,10 @@ const (
 func (r *Reader) toMeans(all *series, ids []string) {
 	finest := protocol.Minute(math.MaxInt32)
 	for _, samples := range all.samples {
-		finest = min(finest, shortestGap(samples))
+		finest = min(finest, shortestGap(samples.unpack()))
 	}
 	for _, id := range ids {
-		samples := all.samples[id]
+		samples := all.samples[id].unpack()
 		fault := func(s sample, format string, args ...any) { r.fault(all.table, int(s.line), id, format, args...) }
 		interval := shortestGap(samples)
 		if interval > hour {
@@ -40,6 +40,7 @@ func (r *Reader) toMeans(all *series, ids []string) {
 				fault(samples[at], "its interval is %d minutes here and %d elsewhere; import the two periods separately", samples[at].at-samples[at-1].at, interval)
 			}
 			all.rescale(samples, interval)
+			all.samples[id] = pack(samples)
 		}
 	}
 }

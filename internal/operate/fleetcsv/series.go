@@ -24,7 +24,7 @@ func (s sample) blank() bool { return s.power == grid.Missing && s.temperature =
 // series holds one table's samples by id, at first in the order of the file.
 type series struct {
 	table   string
-	samples map[string][]sample
+	samples map[string]*packed
 	// twice holds, by line, how far off the other moment is at which the clocks showed a row's time.
 	twice map[int32]protocol.Minute
 	// starts and energy say that its times begin their intervals, and that its power is in watt-hours.
@@ -32,7 +32,7 @@ type series struct {
 }
 
 func newSeries(table string) *series {
-	return &series{table: table, samples: map[string][]sample{}, twice: map[int32]protocol.Minute{}}
+	return &series{table: table, samples: map[string]*packed{}, twice: map[int32]protocol.Minute{}}
 }
 
 var weatherTable = table{
@@ -64,22 +64,26 @@ func (all *series) add(id string, row *row, s sample) {
 	}
 	s.at, s.line = when.at, int32(row.line)
 	earlier := all.samples[id]
-	if n := len(earlier); n > 0 && when.midnight && !all.starts && earlier[n-1].at >= when.at+23*hour && earlier[n-1].at < when.at+24*hour {
+	if earlier == nil {
+		earlier = new(packed)
+		all.samples[id] = earlier
+	}
+	if when.midnight && !all.starts && earlier.last.at >= when.at+23*hour && earlier.last.at < when.at+24*hour {
 		s.at += 24 * hour // a day's last interval ends at 00:00, under that day's date
 	}
 	if when.other != 0 {
 		all.twice[s.line] = when.other
 	}
-	all.samples[id] = append(earlier, s)
+	earlier.add(s)
 }
 
 // order sorts each series by time and drops repeats, and returns the ids in order.
 func (r *Reader) order(all *series) []string {
 	ids := slices.Sorted(maps.Keys(all.samples))
 	for _, id := range ids {
-		samples := all.samples[id]
+		samples := all.samples[id].unpack()
 		if len(all.twice) > 0 {
-			r.unfold(all, id)
+			r.unfold(all, id, samples)
 		}
 		slices.SortStableFunc(samples, func(a, b sample) int { return cmp.Compare(a.at, b.at) })
 		kept := samples[:0]
@@ -93,14 +97,13 @@ func (r *Reader) order(all *series) []string {
 				r.fault(all.table, int(s.line), id, "line %d has another value for the same time; keep one", kept[last].line)
 			}
 		}
-		all.samples[id] = kept
+		all.samples[id] = pack(kept)
 	}
 	return ids
 }
 
 // unfold tells apart the two passes of the hour that is repeated when the clocks go back, by the order of the rows.
-func (r *Reader) unfold(all *series, id string) {
-	samples := all.samples[id]
+func (r *Reader) unfold(all *series, id string, samples []sample) {
 	if samples[0].at > samples[len(samples)-1].at {
 		slices.Reverse(samples)
 	}
@@ -134,7 +137,7 @@ func (r *Reader) unfold(all *series, id string) {
 func (r *Reader) Weather() ([]grid.Weather, error) {
 	var zones []grid.Weather
 	for _, zone := range r.order(r.weather) {
-		weather, samples := grid.Weather{Zone: zone}, r.weather.samples[zone]
+		weather, samples := grid.Weather{Zone: zone}, r.weather.samples[zone].unpack()
 		for _, s := range samples {
 			if s.temperature != grid.Missing {
 				weather.Points = append(weather.Points, grid.Temperature{At: s.at, Outdoor: protocol.CentiC(s.temperature)})

@@ -118,7 +118,7 @@ func (o *office) load() {
 		history = append(history, o.world.History(t))
 	}
 	o.insist("the history", func(ctx context.Context, b *backend.Backend) error {
-		_, err := b.ImportHistory(ctx, operatorName, history, false)
+		_, err := b.ImportHistory(ctx, operatorName, grid.HistoriesOf(history), false)
 		return err
 	})
 }

@@ -100,7 +100,7 @@ func (p *product) loadHistory(ctx context.Context, byShard [][]int) error {
 			at, _ := slices.BinarySearch(batch, t)
 			histories[at] = p.world.History(t)
 		})
-		if _, err := p.backend.ImportHistory(ctx, operator.Name, histories, false); err != nil {
+		if _, err := p.backend.ImportHistory(ctx, operator.Name, grid.HistoriesOf(histories), false); err != nil {
 			return err
 		}
 	}
