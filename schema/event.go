@@ -200,7 +200,7 @@ type EventStatus struct {
 	BookedKW    float64   `json:"booked_kw" doc:"Firm in the rest of the cut with the plans booked so far."`
 	MovingKW    float64   `json:"moving_kw"`
 	AtRiskKW    float64   `json:"at_risk_kw"`
-	RecoveredBy time.Time `json:"recovered_by,omitzero"`
+	RecoveredBy time.Time `json:"recovered_by,omitzero" doc:"When it lets go of its last home, or a later cut takes over."`
 
 	Outstanding Outstanding `json:"outstanding,omitzero" doc:"What its cancelling or shortening has yet to reach."`
 
@@ -214,7 +214,7 @@ type HomeCounts struct {
 	Silent     int `json:"silent"`
 	Overriding int `json:"overriding"`
 	AtFloor    int `json:"at_floor"`
-	Held       int `json:"held" doc:"Still under a plan for this event. Once a cut that ends later has begun, its homes count there."`
+	Held       int `json:"held" doc:"Still under a plan for this event. Once a later cut has begun, its homes count there."`
 }
 
 // DeviceCounts counts the devices in an event.

@@ -47,7 +47,7 @@ func TestAnOperatorsEveningInTheBrowser(t *testing.T) {
 	b.await("h1", "Event 2 · "+markup)
 
 	b.click("button", "Extend")
-	b.await("dialog", "Booked at once")
+	b.await("dialog", "In the added minutes")
 	if changes := newestEvent(t, town).Changes; len(changes) > 0 {
 		t.Fatalf("showing the consequences changed the event: %+v", changes)
 	}

@@ -23,6 +23,15 @@ func atTheConsole(t *testing.T) (apitest.Town, browser) {
 	return town, b
 }
 
+// step is one part of a test, which may rely on those before it.
+func (b browser) step(name string, run func(t *testing.T, b browser)) {
+	b.t.Run(name, func(t *testing.T) {
+		b := browser{t, b.ctx}
+		b.script("document.querySelectorAll('dialog').forEach(dialog => dialog.close())")
+		run(t, b)
+	})
+}
+
 // script runs statements in the page.
 func (b browser) script(statements string) {
 	b.t.Helper()
@@ -52,8 +61,7 @@ func (b browser) delay(pattern string) (resume func()) {
 func TestTheDialogShowsWhatWillHappen(t *testing.T) {
 	town, b := atTheConsole(t)
 
-	t.Run("Go back waits for a call that is being sent", func(t *testing.T) {
-		b := browser{t, b.ctx}
+	b.step("Go back waits for a call that is being sent", func(t *testing.T, b browser) {
 		b.visit("/plan?scope=east&mw=0.01&name=sent&start=2027-01-18T23:00")
 		b.click("button", "Call this event")
 		resume := b.delay("/events$")
@@ -65,8 +73,7 @@ func TestTheDialogShowsWhatWillHappen(t *testing.T) {
 		b.await("body:not(:has(dialog)) h1", newestEvent(t, town).Call.Name)
 	})
 
-	t.Run("it does not outlive its screen", func(t *testing.T) {
-		b := browser{t, b.ctx}
+	b.step("it does not outlive its screen", func(_ *testing.T, b browser) {
 		b.click("button", "Extend")
 		b.await("dialog button:enabled", "Extend by")
 		b.script("history.back()")

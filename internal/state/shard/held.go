@@ -8,15 +8,15 @@ import (
 )
 
 // HeldUntil returns until when a plan holds its device on one order's account, or zero if it never does.
-// A plan may serve several events. Once a cut that ends later has begun, the home is that event's.
+// A plan may serve several events. Those that overlap share their recovery, and a later cut takes the home over when it begins.
 func (s *State) HeldUntil(order *Order, slot grid.Slot, plan *protocol.Plan, serves []protocol.EventID, now protocol.Minute) protocol.Minute {
 	if !slices.Contains(serves, order.Event) || s.Devices[slot].OverriddenUntil > now || plan.Start() > max(order.End, now+Notice) {
 		return 0
 	}
 	limit := plan.End()
 	for _, id := range serves {
-		if later := s.Event(id); id != order.Event && later != nil && later.cuts() && later.End > order.End {
-			limit = min(limit, max(later.Start, order.End))
+		if later := s.Event(id); id != order.Event && later != nil && later.cuts() && later.Start >= order.End {
+			limit = min(limit, later.Start)
 		}
 	}
 	return max(lastBound(plan.Caps, limit), lastBound(plan.Discharge, limit))

@@ -40,13 +40,15 @@ export function select(name, choices, chosen) {
   return h('select', { name }, choices.map(([value, text]) => h('option', { value, selected: String(value) === String(chosen) }, text)));
 }
 
+/** The fields of a form that are filled in. @param {HTMLFormElement} form */
+export const queryOf = form => new URLSearchParams([...new FormData(form)].map(([key, value]) => [key, String(value).trim()]).filter(([, value]) => value));
+
 /** A form that leads to a route with its fields as the query. @param {string} name @param {string} route @param {Content[]} content */
 export function search(name, route, ...content) {
   /** @param {SubmitEvent & {target: HTMLFormElement}} event */
   const onsubmit = event => {
     event.preventDefault();
-    const fields = [...new FormData(event.target)].map(([key, value]) => [key, String(value).trim()]);
-    const target = `#${route}?${new URLSearchParams(fields.filter(([, value]) => value))}`;
+    const target = `#${route}?${queryOf(event.target)}`;
     if (location.hash === target) refresh();
     else location.hash = target;
   };

@@ -2,14 +2,17 @@
 
 import * as api from '../api.js';
 import { legend, timeChart } from '../chart.js';
-import { confirmAction } from '../dialog.js';
 import { h } from '../dom.js';
 import { age, clock, count, length, minuteMs, moment, mw, number, percent, perHome, power } from '../format.js';
 import { now } from '../session.js';
-import { control, empty, facts, field, heading, link, panel, select, table, tile } from '../widgets.js';
-import { alarmPanel, eventBadges, eventName, incomplete, outstanding, promises, scopeName, transformerTable } from './shared.js';
+import { control, empty, heading, link, panel, table, tile } from '../widgets.js';
+import { cancel, changeName, confirmEvent, move } from './changes.js';
+import { admittedBetween, promises, promiseText } from './promises.js';
+import { settlementPanel } from './settlement.js';
+import { alarmPanel, eventBadges, eventName, incomplete, outstanding, scopeName, transformerTable } from './shared.js';
 
-const lengthsOfChange = [15, 30, 60, 90, 120];
+/** The minutes that a reduction's latest_kw is the mean of. */
+const latestMin = 5;
 /** Delivery under this share of what was admitted is flagged. */
 const promisedShare = 0.9;
 
@@ -36,8 +39,9 @@ export async function event(_, id) {
     outstanding(status.outstanding),
     h('div.tiles', {}, powerTiles(status, reduction), homeTiles(status)),
     charts(status, reduction),
-    h('div.columns', {}, panel('Worst transformers', link(`/transformers?event=${event.id}`, 'More'), transformerTable(worst)), alarmPanel(alarms)),
+    h('div.columns', {}, panel('Worst transformers now', link(`/transformers?event=${event.id}`, 'More'), transformerTable(worst)), alarmPanel(alarms)),
     h('div.columns', {}, feederPanel(event, reduction), historyPanel(status)),
+    isMeasured(event, reduction) && settlementPanel(event),
   ];
 }
 
@@ -45,16 +49,26 @@ export async function event(_, id) {
 const isMeasured = (event, reduction) => Boolean(reduction.points?.some(point => Date.parse(point.at) >= Date.parse(event.call.start)));
 
 /** @param {API.EventStatus} status @param {API.Reduction} reduction */
-function powerTiles({ event, at_risk_kw }, reduction) {
+function powerTiles({ event, as_of, at_risk_kw }, reduction) {
+  const [cutting, at, measuredAt] = [event.phase === 'cutting', Date.parse(as_of), Date.parse(reduction.as_of)];
+  /** @param {number} kw @param {number} from */
+  const toneOf = (kw, from) => (kw < promisedShare * admittedBetween(event, from, measuredAt) ? 'warning' : 'active');
+  const parts = event.promises ?? [];
+  const admitted = cutting ? admittedBetween(event, at, at + 1) : admittedBetween(event, 0, Infinity);
   return [
-    event.shed ? tile('Asked', 'all', 'that can be shed') : tile('Asked', mw(event.asked_kw), perHome(event.call.ask_kw_per_home)),
-    tile('Admitted', mw(event.admitted_kw), perHome(event.admitted_kw_per_home)),
+    event.shed ? tile('Asked', 'all', 'that can be shed') : tile('Asked', mw(event.asked_kw), perHome(event.call.ask_kw_per_home ?? 0)),
+    parts.length === 0
+      ? tile('Admitted', '–', event.admitted_kw > 0 ? `no cut is left; it was ${mw(event.admitted_kw)}` : 'there is no cut')
+      : tile(cutting ? 'Admitted now' : parts.length > 1 ? 'Admitted, mean' : 'Admitted', mw(admitted),
+        parts.length > 1 ? parts.map(part => h('div', {}, promiseText(part))) : perHome(admitted / event.homes)),
     event.shortfall && tile('Expected', mw(event.shortfall.expected_kw), `at ${clock(event.shortfall.at)}, its worst`, 'critical'),
+    cutting && isMeasured(event, reduction)
+      && tile('Delivered now', mw(reduction.latest_kw), `last ${latestMin} minutes, ${age(reduction.as_of)}`, toneOf(reduction.latest_kw, measuredAt - latestMin * minuteMs)),
     isMeasured(event, reduction)
-      ? tile('Delivered', mw(reduction.mean_kw), `worst ${mw(reduction.firm_kw)}`, reduction.mean_kw < promisedShare * event.admitted_kw ? 'warning' : 'active')
-      : tile('Delivered', '–', 'not measured yet'),
+      ? tile(cutting ? 'Delivered, mean so far' : 'Delivered, mean', mw(reduction.mean_kw), `worst 15 minutes ${mw(reduction.firm_kw)}`, toneOf(reduction.mean_kw, 0))
+      : tile('Delivered', '–', parts.length ? 'not measured yet' : 'there is no cut'),
     tile('At risk', power(at_risk_kw), 'above headroom', at_risk_kw > 0 ? 'critical' : ''),
-  ];
+  ].filter(Boolean);
 }
 
 /** @param {API.EventStatus} status */
@@ -62,7 +76,7 @@ function homeTiles({ event, homes }) {
   return [
     tile('Armed homes', number(homes.armed), `${percent(homes.armed, homes.planned)} of ${number(homes.planned)}`),
     tile('Silent', number(homes.silent), 'follow their plans'),
-    tile('Overriding', number(homes.overriding), link(`/record?event=${event.id}&kind=override`, 'find them')),
+    tile('Overrode', number(homes.overriding), link(`/record?event=${event.id}&kind=override`, 'find them')),
     tile('Still held', number(homes.held), `${number(homes.at_floor)} at the floor`),
   ];
 }
@@ -101,7 +115,7 @@ function feederPanel(event, reduction) {
   return panel('By feeder', isMeasured(event, reduction) && `measured ${age(reduction.as_of)}`, h('div.scroll.short', {}, table(isMeasured(event, reduction) ? reduction.parts : [], {
     Feeder: part => link(api.path`/transformers?feeder=${part.name}`, part.name),
     '#Homes': part => number(part.homes),
-    '#Delivered': part => mw(part.mean_kw),
+    '#Delivered, mean': part => mw(part.mean_kw),
     '#kW a home': part => number(part.mean_kw / Math.max(part.homes, 1), 2),
     '#Rebound': part => `${number(part.rebound_kwh / 1000, 2)} MWh`,
   }, 'Nothing is measured yet.')));
@@ -111,66 +125,8 @@ function feederPanel(event, reduction) {
 function historyPanel({ event, moving_kw, recovered_by }) {
   const orders = [
     { at: event.called_at, by: event.called_by, what: `Called for ${length(event.call.duration_min)}` },
-    ...(event.changes ?? []).map(({ at, by, by_min = 0, cancel }) => ({
-      at, by, what: cancel ? 'Cancelled' : `${by_min > 0 ? 'Extended' : 'Shortened'} by ${length(Math.abs(by_min))}`,
-    })),
+    ...(event.changes ?? []).map(change => ({ at: change.at, by: change.by, what: changeName(change) })),
   ];
-  return panel('Orders', [moving_kw > 0 && `${power(moving_kw)} still moving · `, `last plan ends ${moment(recovered_by)}`],
+  return panel('Orders', [moving_kw > 0 && `${power(moving_kw)} still moving · `, recovered_by && `last plan ${event.phase === 'ended' ? 'ended' : 'ends'} ${moment(recovered_by)}`],
     table(orders, { When: order => moment(order.at), Who: order => order.by, What: order => order.what }));
-}
-
-/** @param {API.Event} event @param {API.ChangeRequest} change @param {string} verb */
-async function prepareChange(event, change, verb) {
-  const result = await api.changeEvent(event, { ...change, dry_run: true });
-  const extending = (change.by_min ?? 0) > 0;
-  return {
-    consequences: [
-      facts({
-        'Cut ends': `${moment(result.event.end)}, not ${clock(event.end)}`,
-        'Given up': !extending && `${mw(event.admitted_kw)} of reduction`,
-        'In the added minutes': extending && `${mw(result.booked_kw + result.moving_kw)} expected`,
-        'Booked at once': extending && `${mw(result.booked_kw)}, and the rest as homes acknowledge`,
-        'Homes replanned': number(result.homes),
-        'Last plan ends': moment(result.recovered_by),
-      }),
-      h('p.muted', {}, 'Homes restart in turns, not together. One that cannot be reached follows the plan that it holds.')],
-    verb,
-    act: () => api.changeEvent(event, change),
-  };
-}
-
-/** @param {API.Event} event @param {1 | -1} sign */
-function move(event, sign) {
-  const verb = sign > 0 ? 'Extend' : 'Shorten';
-  confirmAction({
-    title: `${verb} ${eventName(event)}`,
-    fields: field('By', select('minutes', lengthsOfChange.map(minutes => [minutes, length(minutes)]), 30)),
-    prepare: ({ minutes }, requestID) => prepareChange(event, { request_id: requestID, by_min: sign * Number(minutes) }, `${verb} by ${length(Number(minutes))}`),
-  });
-}
-
-/** @param {API.Event} event */
-function cancel(event) {
-  confirmAction({
-    title: `Cancel ${eventName(event)}`,
-    grave: true,
-    prepare: (_, requestID) => prepareChange(event, { request_id: requestID, cancel: true }, 'Cancel the event'),
-  });
-}
-
-/** Calls what is left of an event that a restore suspended. @param {API.Event} event */
-function confirmEvent(event) {
-  confirmAction({
-    title: `Confirm ${eventName(event)}`,
-    prepare: async (_, requestID) => ({
-      consequences: [
-        facts({ 'Cut ends': moment(event.unconfirmed_end), Asked: event.shed ? 'all that can be shed' : mw(event.asked_kw) }),
-        h('p.muted', {}, 'What is left of it is called as a new event, which may be scaled down or refused. Check first that nobody cancelled it after the backup.')],
-      verb: 'Confirm the event',
-      act: async () => {
-        const result = await api.changeEvent(event, { request_id: requestID, confirm: true });
-        location.hash = `#/events/${result.event.id}`;
-      },
-    }),
-  });
 }

@@ -3,95 +3,126 @@
 import * as api from '../api.js';
 import { columnChart, legend, timeChart } from '../chart.js';
 import { confirmAction } from '../dialog.js';
-import { h } from '../dom.js';
-import { clock, kw, length, minuteMs, moment, mw, number, parseLocal, perHome, words } from '../format.js';
+import { byID, h, update } from '../dom.js';
+import { clock, clockToSecond, day, kw, length, minuteMs, moment, mw, number, parseLocal, perHome, words } from '../format.js';
 import { now, zone } from '../session.js';
-import { control, empty, explain, facts, field, heading, panel, search, table, tile, transformerLink } from '../widgets.js';
-import { incomplete, scopeName } from './shared.js';
+import { control, empty, explain, facts, field, heading, link, panel, queryOf, table, tile, transformerLink } from '../widgets.js';
+import { eventName, incomplete, scopeName } from './shared.js';
 
 const noticeMin = 10;
 const usualLengths = [60, 120, 180, 240];
 
-/** The form's fields. @param {URLSearchParams} query @param {API.Fleet} fleet */
-function readForm(query, fleet) {
-  const scope = query.getAll('scope');
-  const inScope = (fleet.feeders ?? []).filter(f => !scope.length || scope.includes(f.name) || scope.includes(f.region ?? ''));
-  const homes = inScope.reduce((sum, feeder) => sum + feeder.homes, 0);
-  const eachHome = (/** @type {string} */ name) => (1000 * Number(query.get(name))) / Math.max(homes, 1);
+/** The form's fields. @param {URLSearchParams} query */
+function readForm(query) {
   const typed = query.get('start');
   return {
-    scope,
     name: query.get('name') ?? '',
     minutes: Number(query.get('minutes') ?? 120),
-    ask: eachHome('mw'),
-    least: eachHome('least_mw'),
-    ceiling: Number(query.get('ceiling')),
-    start: () => new Date(typed ? parseLocal(typed) : (Math.ceil(now() / minuteMs) + noticeMin) * minuteMs).toISOString(),
+    askKW: 1000 * Number(query.get('mw')),
+    /** What a preview and a call have in common. A blank start moves on with the clock. */
+    terms: () => ({
+      scope: query.getAll('scope'),
+      start: new Date(typed ? parseLocal(typed) : (Math.ceil(now() / minuteMs) + noticeMin) * minuteMs).toISOString(),
+      min_kw: 1000 * Number(query.get('least_mw')),
+      rebound_ceiling_pct: Number(query.get('ceiling')),
+    }),
   };
 }
 
 /** @typedef {ReturnType<typeof readForm>} Form */
 
-/** @param {Form} form @param {number[]} lengths @param {number} ask */
-async function previewOf(form, lengths, ask) {
-  const preview = await api.preview({ scope: form.scope, start: form.start(), durations_min: lengths, ask_kw_per_home: ask, rebound_ceiling_pct: form.ceiling });
+/** @param {Form} form @param {number[]} lengths @param {number} askKW zero for all that is available */
+async function previewOf(form, lengths, askKW) {
+  const terms = form.terms();
+  const preview = await api.preview({ ...terms, durations_min: lengths, ask_kw: askKW });
   const offers = preview.offers ?? [];
-  return { ...preview, offers, chosen: offers[lengths.indexOf(form.minutes)] };
+  return { ...preview, terms, offers, chosen: offers[lengths.indexOf(form.minutes)] };
 }
 
-/** @param {URLSearchParams} query */
+const formNow = () => /** @type {HTMLFormElement} */ (byID('plan'));
+
+/** Counts previews and edits, so that no preview is shown beside a form that it is not for. */
+let previews = 0;
+
+/** The form is drawn at once and then left alone. Only the outlook beside it waits for the planner. @param {URLSearchParams} query */
 export async function plan(query) {
   const fleet = await api.fleet();
-  const form = readForm(query, fleet);
+  setTimeout(() => formNow() && showOutlook());
   return [
     heading('Plan and call', 'The real planner works this out, and reserves nothing until you call.'),
-    h('div.with-side', {}, formOf(query, form, fleet),
-      h('div.stack', {}, await outlook(query, form).catch(error => h('p.problem', {}, explain(error))))),
+    h('div.with-side', {}, formOf(query, fleet), h('div.stack', { id: 'outlook' })),
   ];
 }
 
-/** @param {URLSearchParams} query @param {Form} form @param {API.Fleet} fleet */
-function formOf(query, form, fleet) {
+/** Takes the outlook away, and keeps the form in the address, where a reload finds it. @param {string} text */
+function withdrawOutlook(text) {
+  history.replaceState(null, '', `#/plan?${queryOf(formNow())}`);
+  update(byID('outlook'), h('div.panel', { id: 'call' }, empty(text)));
+  return ++previews;
+}
+
+async function showOutlook() {
+  const [mine, place] = [withdrawOutlook('Working out the preview…'), byID('outlook')];
+  const content = await outlook(readForm(queryOf(formNow()))).catch(error => h('p.problem', {}, explain(error)));
+  if (mine === previews) update(place, content);
+}
+
+/** @param {number} minutes */
+function chooseLength(minutes) {
+  /** @type {HTMLInputElement} */ (formNow().elements.namedItem('minutes')).value = String(minutes);
+  formNow().requestSubmit();
+}
+
+/** @param {URLSearchParams} query @param {API.Fleet} fleet */
+function formOf(query, fleet) {
   /** @param {string} name @param {import('../dom.js').Attributes} attributes */
   const input = (name, attributes) => h('input', { name, value: query.get(name) ?? undefined, ...attributes });
   const feeders = fleet.feeders ?? [];
   const names = new Set([...feeders.flatMap(feeder => feeder.region || []), ...feeders.map(feeder => feeder.name)]);
-  const element = search('form.panel.stack', '/plan',
+  const onsubmit = (/** @type {Event} */ event) => {
+    event.preventDefault();
+    showOutlook();
+  };
+  return h('form.panel.stack', { id: 'plan', onsubmit, oninput: () => withdrawOutlook('Update the preview to call.') },
     field('Name', input('name', { maxlength: 128, placeholder: 'optional' })),
     field(`Start, in ${zone()}`, [input('start', { type: 'datetime-local' }), h('span.muted', {}, `Blank is ${noticeMin} minutes after the call.`)]),
-    field('Length, minutes', input('minutes', { type: 'number', min: 1, max: 720, value: form.minutes, required: true })),
+    field('Length, minutes', input('minutes', { type: 'number', min: 1, max: 720, value: readForm(query).minutes, required: true })),
     field('Ask, MW', input('mw', { type: 'number', min: 0, step: 'any', placeholder: 'all that is available' })),
     field('Refuse below, MW', input('least_mw', { type: 'number', min: 0, step: 'any', placeholder: 'no minimum' })),
     field('Feeder ceiling in recovery, %', input('ceiling', { type: 'number', min: 1, max: 1000, placeholder: '100' })),
     h('fieldset', {}, h('legend.label', {}, 'Scope: none ticked is the whole fleet'), h('div.choices', {}, [...names].map(name =>
-      h('label', {}, h('input', { type: 'checkbox', name: 'scope', value: name, checked: form.scope.includes(name) }), name)))),
+      h('label', {}, h('input', { type: 'checkbox', name: 'scope', value: name, checked: query.getAll('scope').includes(name) }), name)))),
     h('button', { id: 'preview' }, 'Update the preview'));
-  // What is called must be what the form says, so an edit takes the button away until the preview is updated.
-  element.oninput = () => document.getElementById('call')?.replaceChildren(h('span.muted', {}, 'Update the preview to call.'));
-  return element;
 }
 
-/** @param {URLSearchParams} query @param {Form} form */
-async function outlook(query, form) {
+/** @param {Form} form */
+async function outlook(form) {
   const lengths = [...new Set([...usualLengths, form.minutes])].sort((a, b) => a - b);
-  const [available, asked] = await Promise.all([previewOf(form, lengths, 0), form.ask ? previewOf(form, [form.minutes], form.ask) : null]);
+  const [available, asked] = await Promise.all([previewOf(form, lengths, 0), form.askKW ? previewOf(form, [form.minutes], form.askKW) : null]);
   const offer = (asked ?? available).chosen;
-  const ask = form.ask || offer.firm_kw_per_home;
-  const withLength = (/** @type {number} */ minutes) =>
-    `#/plan?${new URLSearchParams([...[...query].filter(([name]) => name !== 'minutes'), ['minutes', String(minutes)]])}`;
   return [
     incomplete(available.missing_shards),
+    ...remarks(offer),
     h('div.tiles', {},
-      tile(`Firm for ${length(form.minutes)}`, mw(offer.firm_kw), perHome(offer.firm_kw_per_home), offer.firm_kw_per_home < 0.99 * ask ? 'warning' : 'active'),
+      tile(`Firm for ${length(form.minutes)}`, mw(offer.firm_kw), `${perHome(offer.firm_kw_per_home)}, as of ${clockToSecond(available.as_of)}`, offer.decision === 'admitted' ? 'active' : 'warning'),
       tile('Homes given a plan', plannedHomes(offer), `of ${number(available.homes)} in scope`),
-      tile('Cut from', clock(available.start), `last plan ends ${moment(offer.recovered_by)}`),
-      h('div.tile.centred', { id: 'call' }, ask > 0 ? control('button.primary.large', 'Call this event…', () => call(form, ask)) : 'Nothing is available.')),
+      tile('Cut from', clock(available.start), `${day(available.start)}${offer.recovered_by ? `; last plan ends ${moment(offer.recovered_by)}` : ''}`),
+      h('div.tile.centred', { id: 'call' }, control('button.primary.large', 'Call this event…', () => call(form)))),
     h('div.columns.even', {},
       panel('Available against length', 'firm in every 15 minutes', columnChart(available.offers.map(each => ({
-        label: length(each.duration_min), text: mw(each.firm_kw), value: each.firm_kw, href: withLength(each.duration_min), chosen: each === available.chosen,
+        label: length(each.duration_min), text: mw(each.firm_kw), value: each.firm_kw, choose: () => chooseLength(each.duration_min), chosen: each === available.chosen,
       })))),
       loadPanel(offer, Date.parse(available.start))),
     limitPanel(offer),
+  ];
+}
+
+/** How a call would be answered, unless in full, and the events that it comes on top of. @param {API.Offer} offer */
+function remarks({ decision, reason, beside }) {
+  return [
+    decision !== 'admitted' && h('p.problem.decision', {}, `This would be ${words(decision)}. ${reason}`),
+    ...(beside ?? []).map(other => h('p.beside', {}, 'It comes on top of ', link(`/events/${other.id}`, eventName(other)),
+      `, which draws on the same homes: ${moment(other.call.start)} to ${clock(other.end)}.`)),
   ];
 }
 
@@ -102,7 +133,7 @@ function loadPanel(offer, start) {
   const steps = kwOf => points.map(point => ({ from: Date.parse(point.at), until: Date.parse(point.at) + 15 * minuteMs, value: kwOf(point) / 1000 }));
   const series = [
     { name: 'No event', look: 'baseline', steps: steps(point => point.baseline_kw) },
-    { name: 'Predicted', look: 'actual', steps: steps(point => point.predicted_kw) },
+    { name: offer.beside?.length ? 'Predicted, with every event' : 'Predicted', look: 'actual', steps: steps(point => point.predicted_kw) },
   ];
   const all = series[0].steps;
   return panel('Load through recovery', legend(series), all.length === 0 ? empty('Nothing would be planned.') : timeChart({
@@ -121,28 +152,33 @@ function limitPanel(offer) {
   }, 'Every transformer can give its share.')));
 }
 
-/** @param {Form} form @param {number} ask kW a home */
-function call(form, ask) {
+/** A blank ask is for all that is available when the dialog is worked out. @param {Form} form */
+function call(form) {
   confirmAction({
     title: 'Call this event',
     prepare: async (_, requestID) => {
-      const { chosen, homes, start } = await previewOf(form, [form.minutes], ask);
+      let preview = await previewOf(form, [form.minutes], form.askKW);
+      const askKW = form.askKW || preview.chosen.firm_kw;
+      if (!form.askKW && preview.chosen.decision !== 'refused') preview = await previewOf(form, [form.minutes], askKW);
+      const { chosen, homes, start, terms, missing_shards } = preview;
+      const refused = chosen.decision === 'refused';
       /** @type {API.Call} */
-      const request = {
-        request_id: requestID, name: form.name, scope: form.scope, start, duration_min: form.minutes,
-        ask_kw_per_home: ask, min_kw_per_home: form.least, rebound_ceiling_pct: form.ceiling,
-      };
+      const request = { ...terms, request_id: requestID, name: form.name, duration_min: form.minutes, ask_kw: askKW };
       return {
-        consequences: facts({
-          Scope: `${scopeName(form.scope)}, ${number(homes)} homes`,
-          Cut: `${moment(start)} to ${clock(Date.parse(start) + form.minutes * minuteMs)}`,
-          Asked: `${mw(ask * homes)} (${perHome(ask)})`,
-          Expected: `${mw(chosen.firm_kw)} ${chosen.planned_homes ? `from ${number(chosen.planned_homes)} homes` : ''}`,
-          'Refused below': form.least > 0 && mw(form.least * homes),
-          'Last plan ends': moment(chosen.recovered_by),
-        }),
-        verb: `Call ${mw(ask * homes)} from ${number(homes)} homes`,
-        act: async () => { location.hash = `#/events/${(await api.callEvent(request)).id}`; },
+        consequences: [
+          facts({
+            Name: form.name !== '' && form.name,
+            Scope: `${scopeName(terms.scope)}, ${number(homes)} homes`,
+            Cut: `${moment(start)} to ${clock(Date.parse(start) + form.minutes * minuteMs)}`,
+            Asked: form.askKW ? mw(askKW) : 'all that is available',
+            'Refused below': terms.min_kw > 0 && mw(terms.min_kw),
+            Expected: !refused && `${mw(chosen.firm_kw)} ${chosen.planned_homes ? `from ${number(chosen.planned_homes)} homes` : ''}`,
+            'Last plan ends': !refused && moment(chosen.recovered_by),
+          }),
+          Boolean(missing_shards) && incomplete(missing_shards),
+          ...remarks(chosen)],
+        verb: refused ? 'Call' : `Call ${mw(chosen.firm_kw)} from ${number(homes)} homes`,
+        act: !refused && (async () => { location.hash = `#/events/${(await api.callEvent(request)).id}`; }),
       };
     },
   });

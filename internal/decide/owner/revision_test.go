@@ -1,0 +1,84 @@
+package owner_test
+
+import (
+	"testing"
+
+	"northmere.example/rebound/internal/decide/owner"
+	"northmere.example/rebound/internal/state/shard"
+	"northmere.example/rebound/protocol"
+	"northmere.example/rebound/schema"
+)
+
+func TestAPreviewOfAChangeSaysWhatItThenDoes(t *testing.T) {
+	for name, by := range map[string]protocol.Minute{"cancel": -40, "shorten": -20, "extend": 30} {
+		t.Run(name, func(t *testing.T) {
+			r := newRig(t, 4, 20)
+			order := r.call(1)
+			r.run(30)
+			r.held().heater.Override(r.timer(), 0)
+			r.run(1)
+			before := map[string]int{}
+			r.each(func(h *home) { before[h.id] = len(r.entries(1, h.id, schema.EntryPlan)) })
+
+			order.Revision, order.End = 2, max(order.End+by, r.minute(0))
+			shown := r.ask(owner.Request{Preview: &order}).Offer
+			r.change(&shard.Verdict{Stage: shard.Admitted, Order: order})
+			answer := r.ask(owner.Request{Revised: &owner.Revised{Event: 1, Revision: 2}}).Offer
+			r.run(5)
+			replanned, last := 0, protocol.Minute(0)
+			r.each(func(h *home) {
+				if plan := h.heater.Plan(); plan != nil && h.heater.Mode() != protocol.ModeOverride {
+					last = max(last, plan.End())
+				}
+				if len(r.entries(1, h.id, schema.EntryPlan)) > before[h.id] {
+					replanned++
+				}
+			})
+			t.Logf("shown: %d homes and %d minutes; answered: %d and %d; five minutes on: %d and %d",
+				shown.PlannedHomes, shown.RecoveredBy-order.End, answer.PlannedHomes, answer.RecoveredBy-order.End, replanned, last-order.End)
+			if shown.PlannedHomes != answer.PlannedHomes || 10*max(shown.PlannedHomes-replanned, replanned-shown.PlannedHomes) > replanned {
+				t.Error("the homes differ")
+			}
+			if max(shown.RecoveredBy-last, last-shown.RecoveredBy) > 60 {
+				t.Error("the last plan's end is out by over an hour")
+			}
+		})
+	}
+}
+
+func TestAnEventCountsOnlyTheHomesThatItHolds(t *testing.T) {
+	r := newRig(t, 2, 20)
+	first := r.call(1)
+	r.run(30)
+	second := r.order(2)
+	second.Start, second.End, second.AskPerHome = first.End+150, first.End+210, 300
+	r.decide(second)
+	expect := func(when string, id protocol.EventID, holds bool) {
+		t.Helper()
+		status := r.view(owner.Query{EventStatus: id}).EventStatus
+		if (status.Homes.Held > 0) != holds || status.RecoveredBy.After(status.AsOf) != holds || r.follower.Holds(r.follower.Event(id), r.minute(0)) != holds {
+			t.Errorf("%s, event %d holds %d homes, until %v", when, id, status.Homes.Held, status.RecoveredBy)
+		}
+	}
+	r.run(45)
+	expect("in its recovery", 1, true)
+	r.run(int(second.Start-r.minute(0)) + 10)
+	expect("in the later cut", 1, false)
+	expect("in its cut", 2, true)
+	r.run(55)
+	expect("after the later cut", 1, false)
+}
+
+func TestAPreviewDuringACutPredictsItsLoad(t *testing.T) {
+	r := newRig(t, 2, 20)
+	first := r.order(1)
+	first.AskPerHome, first.End = 10_000, first.Start+180
+	r.decide(first)
+	r.run(30)
+	measured := r.view(owner.Query{Reduction: &owner.ReductionQuery{Event: 1}}).Reduction.MeanKW
+	second := r.order(2)
+	reply := r.ask(owner.Request{Preview: &second})
+	if now := reply.Load[1]; now.BaselineKW-now.PredictedKW < measured/2 {
+		t.Errorf("with %.1f kW being cut and %.1f kW more on offer, it predicts %+v", measured, reply.Offer.Firm.KW(), now)
+	}
+}

@@ -1,0 +1,42 @@
+// What an event's settlement adds up to.
+
+import * as api from '../api.js';
+import { h } from '../dom.js';
+import { age, count, minuteMs, number } from '../format.js';
+import { empty, explain, exportButtons, facts, panel, table } from '../widgets.js';
+
+/** Adding up every home of a large event is costly. So the screen does not wait for it, and asks again only after this many times as long as it took. */
+const restFactor = 30;
+
+/** @type {{event: number, dueAt: number, total?: API.SettlementTotal, problem?: string}} */
+let latest = { event: 0, dueAt: 0 };
+
+/** @param {number} event */
+function totalOf(event) {
+  if (latest.event !== event) latest = { event, dueAt: 0 };
+  const [mine, began] = [latest, performance.now()];
+  if (began >= mine.dueAt) {
+    mine.dueAt = Infinity;
+    api.settlementTotal(event)
+      .then(total => Object.assign(mine, { total, problem: '' }), error => { mine.problem = explain(error); })
+      .then(() => { mine.dueAt = began + Math.min(restFactor * (performance.now() - began), minuteMs); });
+  }
+  return mine;
+}
+
+/** @param {number} value */
+const kwh = value => `${number(value, 1)} kWh`;
+
+/** @param {API.Event} event one whose cut has been measured */
+export function settlementPanel({ id }) {
+  const { total, problem } = totalOf(id);
+  return panel('Settlement', [total && h('span', {}, `added up ${age(total.as_of)}`), ...exportButtons(api.path`/events/${id}/settlement?`, `settlement-event-${id}`)],
+    h('p.problem', {}, problem),
+    !total ? empty('Not added up yet.') : h('div.columns.even.settlement', {},
+      facts({
+        Settled: `${kwh(total.settled_kwh)} in ${count(total.homes, 'row')}, ${total.provisional ? `${number(total.provisional)} of them provisional` : 'all final'}`,
+        'In no row': `${kwh(total.unsettled_kwh)}, from homes in scope that earn no credit, such as those that held no plan`,
+        'Delivered in all': kwh(total.cut_kwh),
+      }),
+      h('div.scroll.short', {}, table(total.feeders, { Feeder: part => part.feeder, '#Rows': part => number(part.homes), '#Settled': part => kwh(part.settled_kwh) }))));
+}
