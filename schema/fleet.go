@@ -99,7 +99,7 @@ type MeterReading struct {
 	Transformer string    `json:"transformer" minLength:"1"`
 	End         time.Time `json:"end"`
 	IntervalS   int       `json:"interval_s" minimum:"1" maximum:"3600"`
-	LoadKW      float64   `json:"load_kw" minimum:"-100000" maximum:"100000"`
+	LoadKW      float64   `json:"load_kw"`
 }
 
 // Weather is a zone's outdoor temperature, observed or forecast. It replaces

@@ -18,6 +18,7 @@ const (
 	MeterTooLate
 	MeterUnknown
 	MeterBelowUsual
+	MeterEmpty
 )
 
 var meterReasons = map[Reason]wording{
@@ -36,5 +37,6 @@ var meterReasons = map[Reason]wording{
 	MeterShifted:      {"shifted", "It follows its devices only if its times are moved by %+.0[1]f hours. Check the time zone."},
 	MeterTooLate:      {"too_late", "Loads are kept by the quarter hour for a day, and by the hour for two weeks. These readings are older, or cover too little of such a span."},
 	MeterBelowUsual:   {"below_usual", "It gives %.1[1]f kW for a time when about %.0[2]f kW was usual, too late to be checked. If that is right, import it as history."},
+	MeterEmpty:        {"empty", "The reading has no load."},
 	MeterUnknown:      {"unknown_transformer", "No enrolled transformer has this id."},
 }

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"io"
+	"math"
 	"net/http"
 	"slices"
 	"strings"
@@ -23,6 +24,8 @@ const (
 	uploadTimeout = 10 * time.Minute
 	// An upload this small is not counted against the others.
 	smallUpload callers.Bytes = 256 << 10
+	// shortImport is the bytes of an import that takes about a second: a list of 100,000 homes.
+	shortImport = 4 << 20
 )
 
 // upload is a multipart request of CSV files, read as it arrives.
@@ -30,6 +33,7 @@ type upload struct {
 	schema.ImportOptions
 	request *http.Request
 	answer  http.ResponseWriter
+	size    int64 // of what has been read
 }
 
 // Resolve implements huma.Resolver.
@@ -67,9 +71,13 @@ func importing[Result any](s *service, op huma.Operation, tables []string,
 		if err != nil {
 			return none, err
 		}
+		turn := s.largeImport
+		if in.size <= shortImport {
+			turn = s.smallImport
+		}
 		select {
-		case s.importing <- struct{}{}:
-			defer func() { <-s.importing }()
+		case turn <- struct{}{}:
+			defer func() { <-turn }()
 		case <-ctx.Done():
 			return none, ctx.Err()
 		}
@@ -124,7 +132,9 @@ func (u *upload) read(tables []string, share *callers.Share, now time.Time) (*fl
 		return nil, tooLarge
 	}
 	sent := http.MaxBytesReader(u.answer, u.request.Body, maxImportBytes)
-	u.request.Body = io.NopCloser(share.Meter(sent, 1))
+	counted := &io.LimitedReader{R: share.Meter(sent, 1), N: math.MaxInt64}
+	defer func() { u.size = math.MaxInt64 - counted.N }()
+	u.request.Body = io.NopCloser(counted)
 	connection := http.NewResponseController(u.answer)
 	_ = connection.SetReadDeadline(time.Now().Add(uploadTimeout)) // a broken connection fails the read too
 	defer func() { _ = connection.SetReadDeadline(time.Time{}) }()

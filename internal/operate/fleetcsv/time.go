@@ -55,6 +55,21 @@ type timeParser struct {
 	seen  map[string]moment
 }
 
+// ParseTime reads a time that carries its own offset, as a file may write it. One whose date is in order from the year may have seconds.
+func ParseTime(text string) (time.Time, error) {
+	if at, err := time.Parse(time.RFC3339, strings.Replace(text, " ", "T", 1)); err == nil {
+		return at, nil
+	}
+	wall, zone, err := timeParser{}.wallClock(strings.TrimSpace(text))
+	if errors.Is(err, errNoZone) || errors.Is(err, errAmbiguousDate) {
+		err = errors.New("needs its year first and its offset, as in 2027-01-18T17:30:00-05:00")
+	}
+	if err != nil {
+		return time.Time{}, err
+	}
+	return localtime.Resolve(wall, zone)
+}
+
 func (p timeParser) offsetAt(m protocol.Minute) string {
 	return m.Start().Time().In(p.zone).Format("-07:00")
 }

@@ -1,0 +1,121 @@
+package api
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"math"
+	"slices"
+	"time"
+
+	"github.com/danielgtaylor/huma/v2"
+
+	"northmere.example/rebound/internal/decide/intake"
+	"northmere.example/rebound/internal/model/grid"
+	"northmere.example/rebound/internal/operate/fleetcsv"
+	"northmere.example/rebound/protocol"
+	"northmere.example/rebound/schema"
+)
+
+// mostKW is about the most that protocol.Watts holds. The intake names any load near it.
+const mostKW = 2e6
+
+// meterReading is schema.MeterReading as meter systems write it. No load is refused here,
+// or one meter in watts would cost every other its reading.
+type meterReading struct {
+	Transformer string   `json:"transformer" minLength:"1"`
+	End         feedTime `json:"end"`
+	IntervalS   float64  `json:"interval_s" minimum:"1" maximum:"3600"`
+	LoadKW      *float64 `json:"load_kw" nullable:"true" doc:"The mean over the interval, or null if the meter gave none."`
+}
+
+// weather is schema.Weather, with times as feeds write them.
+type weather struct {
+	Zone   string        `json:"zone" minLength:"1"`
+	Points []temperature `json:"points" minItems:"1"`
+}
+
+type temperature struct {
+	At       feedTime `json:"at"`
+	OutdoorC float64  `json:"outdoor_c" minimum:"-70" maximum:"60"`
+}
+
+type weatherInput struct {
+	Confirm bool `query:"confirm" doc:"Take even temperatures that look like Fahrenheit."`
+	Body    []weather
+}
+
+// feedTime is a time in RFC 3339, or in any form with an offset that a file may have.
+type feedTime time.Time
+
+// Schema implements huma.SchemaProvider.
+func (feedTime) Schema(huma.Registry) *huma.Schema {
+	return &huma.Schema{Type: huma.TypeString, Description: "A time with its offset.", Examples: []any{"2027-01-18T17:30:00-05:00"}}
+}
+
+// UnmarshalText implements encoding.TextUnmarshaler.
+func (t *feedTime) UnmarshalText(text []byte) error {
+	at, err := fleetcsv.ParseTime(string(text))
+	if err != nil {
+		return fmt.Errorf("the time %.60q %w", text, err)
+	}
+	*t = feedTime(at)
+	return nil
+}
+
+func (s *service) feedMeters(ctx context.Context, in *body[[]meterReading]) (schema.Accepted, error) {
+	readings := make([]grid.MeterReading, 0, len(in.Body))
+	var empty intake.Refusals
+	for _, reading := range in.Body {
+		if reading.LoadKW == nil {
+			empty.Add(reading.Transformer, intake.Finding{Reason: intake.MeterEmpty}, 1)
+			continue
+		}
+		readings = append(readings, grid.MeterReading{
+			Transformer: reading.Transformer,
+			End:         protocol.InstantOf(time.Time(reading.End)),
+			Interval:    protocol.Millis(math.Round(reading.IntervalS)) * protocol.Second,
+			Load:        protocol.WattsOf(min(max(*reading.LoadKW, -mostKW), mostKW)),
+		})
+	}
+	unused, err := s.backend.FeedMeters(ctx, readings)
+	return less(schema.Accepted{Readings: len(in.Body)}, append(unused, empty.List...)), err
+}
+
+func (s *service) feedWeather(ctx context.Context, in *weatherInput) (schema.Accepted, error) {
+	zones := make([]grid.Weather, len(in.Body))
+	for i, zone := range in.Body {
+		zones[i].Zone = zone.Zone
+		for j, point := range zone.Points {
+			at := protocol.InstantOf(time.Time(point.At)).Minute()
+			if j > 0 && at <= zones[i].Points[j-1].At {
+				return schema.Accepted{}, schema.Errorf(schema.Invalid, "zone %s, point %d: points must be in time order, at least a minute apart", zone.Zone, j)
+			}
+			zones[i].Points = append(zones[i].Points, grid.Temperature{At: at, Outdoor: protocol.CentiC(math.Round(point.OutdoorC * 100))})
+		}
+	}
+	return s.takeWeather(ctx, zones, schema.Accepted{}, in.Confirm)
+}
+
+// takeWeather sets the zones that pass the intake, unless the answer is that of a dry run.
+func (s *service) takeWeather(ctx context.Context, zones []grid.Weather, answer schema.Accepted, confirmed bool) (schema.Accepted, error) {
+	answer.Readings = 0
+	for _, zone := range zones {
+		answer.Readings += len(zone.Points)
+	}
+	sound, unused, err := s.backend.CheckWeather(ctx, zones, confirmed)
+	if err == nil && !answer.DryRun && len(sound) > 0 {
+		err = s.backend.SetWeather(ctx, caller(ctx), sound)
+	}
+	return less(answer, unused), err
+}
+
+// less takes the readings that were not used out of an answer's count, and lists the first of them.
+func less(answer schema.Accepted, unused []schema.Unused) schema.Accepted {
+	for _, u := range unused {
+		answer.Skipped += u.Readings
+	}
+	slices.SortStableFunc(unused, func(a, b schema.Unused) int { return cmp.Compare(a.ID, b.ID) })
+	answer.Readings, answer.Unused = max(answer.Readings-answer.Skipped, 0), unused[:min(len(unused), schema.MaxUnused)]
+	return answer
+}
