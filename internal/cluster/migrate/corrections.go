@@ -1,6 +1,7 @@
 package migrate
 
 import (
+	"slices"
 	"strings"
 
 	oldcontrol "northmere.example/rebound/internal/cluster/migrate/old/control"
@@ -18,6 +19,15 @@ func init() {
 		}
 		return home
 	})
+}
+
+// A home had one socket for a heater and one for a battery.
+func init() {
+	rule(func(h *oldcontrol.HomeRow) any { return fieldsOf(h).with("Devices", devicesIn(h.Devices)) })
+}
+
+func devicesIn(sockets [2]string) []string {
+	return slices.DeleteFunc(sockets[:], func(id string) bool { return id == "" })
 }
 
 // directoryOf tells operators' corrections from imported values, which shared one row.
@@ -39,8 +49,8 @@ func directoryOf(s *oldcontrol.State) fields {
 			continue
 		}
 		row := fieldsOf(h).with("apart", sources)
-		if homes[i] = row; h.Unenrolled {
-			row["Devices"] = sockets[h.ID]
+		if homes[i] = row.with("Devices", devicesIn(h.Devices)); h.Unenrolled {
+			row["Devices"] = devicesIn(sockets[h.ID])
 		}
 	}
 	return fieldsOf(d).with("Transformers", fields{"Rows": transformers}).with("Homes", fields{"Rows": homes})

@@ -118,7 +118,7 @@ func (o *Owner) listHomes(result *shard.Result) {
 		t := &o.transformers[index]
 		t.homes = slices.DeleteFunc(t.homes, func(i int32) bool {
 			home := &o.state.Homes[i]
-			connects := o.state.Account(home.Devices[shard.Heating]) != nil || o.state.Account(home.Devices[shard.Battery]) != nil
+			connects := slices.ContainsFunc(home.Devices, func(slot grid.Slot) bool { return o.state.Account(slot) != nil })
 			return home.Behind() != index || home.Standing != shard.Enrolled && !connects
 		})
 		t.enrolled = 0

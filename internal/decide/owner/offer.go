@@ -69,7 +69,7 @@ func (o *Owner) progress(e *shard.Event) *commitment.Offer {
 func (o *Owner) countHomes(transformer int32, test func(grid.Slot) bool) int {
 	n := 0
 	for _, i := range o.transformers[transformer].homes {
-		if slices.ContainsFunc(o.state.Homes[i].Devices[:], func(slot grid.Slot) bool { return o.state.Account(slot) != nil && test(slot) }) {
+		if slices.ContainsFunc(o.state.Homes[i].Devices, func(slot grid.Slot) bool { return o.state.Account(slot) != nil && test(slot) }) {
 			n++
 		}
 	}

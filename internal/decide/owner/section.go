@@ -1,6 +1,8 @@
 package owner
 
 import (
+	"slices"
+
 	"northmere.example/rebound/internal/decide/forecast"
 	"northmere.example/rebound/internal/decide/planner"
 	"northmere.example/rebound/internal/decide/reconcile"
@@ -71,8 +73,15 @@ func (s *section) Read(position int, into *planner.Transformer) {
 			excluded := stored.Home
 			excluded.Medical, home.Enrolment = true, &excluded
 		}
-		o.readDevice(stored.Devices[shard.Heating], barred, &home.Heating)
-		o.readDevice(stored.Devices[shard.Battery], barred, &home.Battery)
+		for _, slot := range stored.Devices {
+			switch d := &o.state.Devices[slot]; {
+			case d.Transformer != index:
+			case d.Kind == grid.Battery:
+				o.readDevice(slot, barred, &home.Battery)
+			default:
+				o.readDevice(slot, barred, &home.Heating)
+			}
+		}
 	}
 }
 
@@ -96,7 +105,7 @@ func (o *Owner) readDevice(slot grid.Slot, barred bool, into *planner.Device) {
 func (o *Owner) burden(home *shard.Home) protocol.Minute {
 	var minutes protocol.Minute
 	for _, e := range o.recent {
-		if e.Armed.Has(home.Devices[shard.Heating]) {
+		if slices.ContainsFunc(home.Devices, func(slot grid.Slot) bool { return e.Armed.Has(slot) && o.state.Devices[slot].Kind != grid.Battery }) {
 			minutes += max(0, e.End-e.Start)
 		}
 	}

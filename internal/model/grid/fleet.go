@@ -71,7 +71,11 @@ func (k Kind) String() string {
 	return ""
 }
 
-// Device is one device's nameplate. A home has at most one heating device and one battery.
+// MaxHomeDevices is how many heaters and batteries a home may have in all: a thermostat in every room of a mansion.
+// It bounds the work of changing or moving one home, and stops a file that puts every device in the same one.
+const MaxHomeDevices = 64
+
+// Device is one device's nameplate.
 type Device struct {
 	ID   string `wire:"1"`
 	Home string `wire:"2"`

@@ -92,6 +92,9 @@ type DeviceRow struct {
 	Device `wire:"1"`
 	Status Status `wire:"2"`
 	Blank  Cells  `wire:"3"`
+	// Replaces names the device whose place it takes, and Adds says that there is none. With neither, the import works it out.
+	Replaces string `wire:"4"`
+	Adds     bool   `wire:"5"`
 }
 
 // Rows returns rows that give every value of a fleet.

@@ -174,6 +174,12 @@ func (m *DeviceRow) WriteWire(w *wire.Writer) {
 	if m.Blank != 0 {
 		w.Uint(3, uint64(m.Blank))
 	}
+	if m.Replaces != "" {
+		w.String(4, string(m.Replaces))
+	}
+	if m.Adds {
+		w.Bool(5, bool(m.Adds))
+	}
 }
 
 // ReadWire is for package wire.
@@ -188,6 +194,10 @@ func (m *DeviceRow) ReadWire(r *wire.Reader) {
 			wire.ReadUint(r, &m.Status)
 		case 3:
 			wire.ReadUint(r, &m.Blank)
+		case 4:
+			wire.ReadString(r, &m.Replaces)
+		case 5:
+			wire.ReadBool(r, &m.Adds)
 		default:
 			r.Skip()
 		}
@@ -199,6 +209,8 @@ func (m *DeviceRow) ClearWire() {
 	m.Device.ClearWire()
 	wire.Zero(&m.Status)
 	wire.Zero(&m.Blank)
+	wire.Zero(&m.Replaces)
+	wire.Zero(&m.Adds)
 }
 
 // WriteWire is for package wire.

@@ -32,7 +32,7 @@ var (
 	}
 	deviceTable = table{
 		columns: []string{"device_id", "home_id", "kind", "rated_kw", "strips_kw", "min_run_s", "min_rest_s",
-			"capacity_kwh", "reserve_kwh", "round_trip_pct", "may_export", "status"},
+			"capacity_kwh", "reserve_kwh", "round_trip_pct", "may_export", "status", "replaces"},
 		required: []string{"device_id"},
 		add:      (*Reader).addDevice,
 	}
@@ -139,6 +139,9 @@ func (r *Reader) addDevice(row *row) {
 	d.ID, d.Home, d.Kind = row.uniqueID(), row.optionalName("home_id", ""), kindsByName[fold(row.text("kind"))]
 	if strings.ContainsAny(d.ID, "/+#") {
 		row.fail("device_id is part of an MQTT topic, so it cannot contain / + or #")
+	}
+	if d.Adds = row.clears("replaces"); !d.Adds && !isBlank(row.text("replaces")) {
+		d.Replaces = row.name("replaces")
 	}
 	if d.Kind == 0 && !d.Blank.Has(grid.KindCell) {
 		row.fail("kind is %.40q; write one of %s", row.text("kind"), strings.Join(grid.KindNames[1:], ", "))

@@ -100,7 +100,7 @@ func DeviceCells(d schema.DeviceRow) []string {
 	if d.Kind == grid.Battery.String() {
 		battery = []string{plain(d.CapacityKWh), plain(d.ReserveKWh), strconv.Itoa(d.RoundTripPct), YesNo(d.MayExport)}
 	}
-	return slices.Concat([]string{Text(d.ID), Text(d.Home), d.Kind, plain(d.RatedKW), plain(d.StripsKW), plain(d.MinRunS), plain(d.MinRestS)}, battery, []string{string(d.Status)})
+	return slices.Concat([]string{Text(d.ID), Text(d.Home), d.Kind, plain(d.RatedKW), plain(d.StripsKW), plain(d.MinRunS), plain(d.MinRestS)}, battery, []string{string(d.Status), ""})
 }
 
 func plain(number float64) string { return strconv.FormatFloat(number, 'f', -1, 64) }

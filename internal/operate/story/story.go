@@ -36,7 +36,10 @@ func (t Teller) Tell(entries []schema.Entry, events []schema.Event) []schema.Sto
 		if entry.Kind != schema.EntryHeadroom && (entry.Kind != schema.EntryAction || entry.Home != "") {
 			line := t.Line(entry)
 			line.Replaced = replaced[planOf(entry)]
-			lines = append(lines, line)
+			// A release is recorded for each device that it frees, and told once.
+			if entry.Action == nil || entry.Action.Verb != schema.VerbRelease || !slices.Contains(lines, line) {
+				lines = append(lines, line)
+			}
 		}
 	}
 	slices.SortStableFunc(lines, func(a, b schema.StoryLine) int { return a.At.Compare(b.At) })

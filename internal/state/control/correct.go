@@ -214,10 +214,6 @@ func (d *Directory) setEnrolled(id string, enrolled bool) bool {
 		step = -1
 	}
 	d.transformers.get(home.Transformer).homes += int32(step)
-	for _, device := range home.devices {
-		if device != "" {
-			d.enrolledDevices += step
-		}
-	}
+	d.enrolledDevices += step * len(home.devices)
 	return true
 }

@@ -16,7 +16,7 @@ type Directory struct {
 	transformers table[transformerRow, *transformerRow] `wire:"2"`
 	homes        table[homeRow, *homeRow]               `wire:"3"`
 	devices      table[deviceRow, *deviceRow]           `wire:"4"`
-	// enrolledDevices counts those in the sockets of enrolled homes.
+	// enrolledDevices counts the present devices of enrolled homes.
 	enrolledDevices int   `wire:"5"`
 	alike           alike `wire:"-"`
 }
@@ -38,8 +38,8 @@ type transformerRow struct {
 type homeRow struct {
 	// The embedded row is the one in force. It stays as it is while the home is unenrolled.
 	grid.Home `wire:"1"`
-	// devices holds the ids of the heater and the battery, by socketOf.
-	devices [2]string `wire:"2"`
+	// devices holds the ids of its present heaters and batteries.
+	devices []string `wire:"2"`
 	// An unenrolled home stays known, since its devices may still hold plans, and imports may still list it.
 	unenrolled bool `wire:"3"`
 	// removed is its imported status, and removedByImport says that it is unenrolled for that reason alone.
@@ -56,15 +56,8 @@ type deviceRow struct {
 	listed      uint64 `wire:"2"` // the index of the last import that listed it
 }
 
-var socketNames = [...]string{"heater", "battery"}
-
-// socketOf returns the place that a kind of device takes in a home.
-func socketOf(kind grid.Kind) int {
-	if kind == grid.Battery {
-		return 1
-	}
-	return 0
-}
+// has reports whether a device is among the present ones of a home, which may be nil.
+func (h *homeRow) has(device string) bool { return h != nil && slices.Contains(h.devices, device) }
 
 // Shards lists every shard, empty ones included.
 func (d *Directory) Shards() []grid.Shard {
@@ -105,8 +98,8 @@ func (d *Directory) Device(id string) (grid.Home, grid.Shard, error) {
 // enrolment returns a known home's row in force, and its present devices.
 func (d *Directory) enrolment(id string) (row grid.Home, devices []grid.Device, enrolled bool) {
 	h := d.homes.get(id)
-	for _, device := range h.devices {
-		if device != "" && !h.unenrolled {
+	if !h.unenrolled {
+		for _, device := range h.devices {
 			devices = append(devices, d.devices.get(device).Device)
 		}
 	}
@@ -120,7 +113,7 @@ func (d *Directory) Enrolled(id string) bool {
 		return false
 	}
 	home := d.homes.get(device.Home)
-	return !home.unenrolled && home.devices[socketOf(device.Kind)] == id
+	return !home.unenrolled && home.has(id)
 }
 
 // Reach is the part of the fleet that a scope selects.
@@ -182,11 +175,7 @@ func (d *Directory) DevicesIn(reach Reach) []string {
 		if h.unenrolled || !reach.Covers(d.transformers.get(h.Transformer).Feeder) {
 			continue
 		}
-		for _, id := range h.devices {
-			if id != "" {
-				ids = append(ids, id)
-			}
-		}
+		ids = append(ids, h.devices...)
 	}
 	return ids
 }

@@ -1,6 +1,9 @@
 package control
 
 import (
+	"slices"
+	"strings"
+
 	"northmere.example/rebound/internal/model/grid"
 	"northmere.example/rebound/schema"
 )
@@ -13,27 +16,35 @@ type fitting struct {
 	known *deviceRow
 	// wasIn and isIn say whether the home has it, before and after.
 	wasIn, isIn bool
-	// replaces is the device whose place it takes, or nil.
+	// replaces is the device that its row names, or nil, and evicts says that the home still has that one.
 	replaces *deviceRow
+	evicts   bool
+}
+
+// roleOf says what a kind of device is to its home. No device changes its role, or replaces one that has the other.
+func roleOf(kind grid.Kind) string {
+	if kind == grid.Battery {
+		return "battery"
+	}
+	return "heater"
 }
 
 // fit works out a row's fitting in a home, which is nil if it is new. A device that was removed or replaced
 // comes back only if its row says so, since exports go on listing old devices.
 func (d *Directory) fit(home *homeRow, row *grid.DeviceRow) fitting {
-	f := fitting{known: d.devices.get(row.ID)}
-	var earlier *grid.Device
-	if f.known != nil {
-		earlier = &f.known.Device
-		f.wasIn = home != nil && home.devices[socketOf(earlier.Kind)] == row.ID
-	}
+	f := fitting{known: d.devices.get(row.ID), wasIn: home.has(row.ID)}
 	f.isIn = row.Status == grid.Active || row.Status != grid.Removed && (f.wasIn || f.known == nil)
-	f.device = row.Over(earlier)
-	if f.isIn && !f.wasIn && home != nil {
-		f.replaces = d.devices.get(home.devices[socketOf(f.device.Kind)])
+	if f.isIn && row.Replaces != "" {
+		f.replaces, f.evicts = d.devices.get(row.Replaces), home.has(row.Replaces)
 	}
-	if f.replaces != nil && f.known == nil {
+	switch {
+	case f.known != nil:
+		f.device = row.Over(&f.known.Device)
+	case f.replaces != nil:
 		// A new thermostat is on the same equipment, whose strips and compressor still need allowing for.
 		f.device = row.Over(&f.replaces.Device)
+	default:
+		f.device = row.Over(nil)
 	}
 	return f
 }
@@ -47,22 +58,26 @@ func (d *Directory) fitAll(home *homeRow, rows []*grid.DeviceRow) []fitting {
 	return all
 }
 
-// importDevices carries out and records the rows of one home's devices.
+// importDevices carries out and records the rows of one home's devices, as a comparison has left them.
 func (s *State) importDevices(c *Command, index uint64, home *homeRow, rows []*grid.DeviceRow) {
-	d := &s.Directory
+	d, before := &s.Directory, len(home.devices)
 	for _, f := range d.fitAll(home, rows) {
-		id, socket := f.device.ID, socketOf(f.device.Kind)
+		id, role := f.device.ID, roleOf(f.device.Kind)
 		var changes fieldChanges
 		switch {
-		case f.wasIn && f.isIn:
-			changes = deviceChanges(d.devices.get(id).Device, f.device)
+		case f.isIn && f.evicts && home.remove(f.replaces.ID):
+			compare(&changes, role, f.replaces.ID, id)
+		case f.isIn && !f.wasIn:
+			compare(&changes, role, "", id)
+		case !f.isIn && home.remove(id): // unless another row has replaced it
+			compare(&changes, role, id, "")
+		}
+		switch {
+		case f.isIn && f.wasIn:
+			changes = append(changes, deviceChanges(d.devices.get(id).Device, f.device)...)
 		case f.isIn:
-			compare(&changes, socketNames[socket], home.devices[socket], id)
 			changes = append(changes, deviceChanges(grid.Device{}, f.device).asFirst()...)
-			d.setSocket(home, socket, id)
-		case home.devices[socket] == id: // unless another row has replaced it
-			compare(&changes, socketNames[socket], id, "")
-			d.setSocket(home, socket, "")
+			home.devices = append(home.devices, id)
 		}
 		if f.device.Home = home.ID; f.known == nil {
 			d.alike.add(devicesTable, id, len(d.devices.rows))
@@ -72,41 +87,35 @@ func (s *State) importDevices(c *Command, index uint64, home *homeRow, rows []*g
 			s.fileImport(c, &home.Home, id, changes)
 		}
 	}
+	if !home.unenrolled {
+		d.enrolledDevices += len(home.devices) - before
+	}
 }
 
-func (d *Directory) setSocket(home *homeRow, socket int, device string) {
-	switch was := home.devices[socket]; {
-	case home.unenrolled:
-	case was == "":
-		d.enrolledDevices++
-	case device == "":
-		d.enrolledDevices--
+// remove takes a device out of a home, and reports whether it was there.
+func (h *homeRow) remove(device string) bool {
+	at := slices.Index(h.devices, device)
+	if at >= 0 {
+		h.devices = slices.Delete(h.devices, at, at+1)
 	}
-	home.devices[socket] = device
+	return at >= 0
 }
 
 // devices checks the rows of one home's devices. It returns those that change anything, and whether one changes a device that the home has.
 func (c *comparison) devices(item *Item, home *homeRow) (changed []*grid.DeviceRow, refits bool) {
-	var taken [len(socketNames)]string
-	for i, f := range c.directory.fitAll(home, item.Devices) {
-		row, socket := item.Devices[i], socketOf(f.device.Kind)
-		switch {
+	r := refit{comparison: c, homeID: item.HomeID, home: home, rows: item.Devices, fittings: c.directory.fitAll(home, item.Devices)}
+	if !r.withinLimit() {
+		return nil, false
+	}
+	r.findReplaced()
+	for i, row := range r.rows {
+		switch f := &r.fittings[i]; {
 		case !f.wasIn && !f.isIn:
 			if c.result.Devices.Unchanged++; row.Status != grid.Removed {
 				c.overrule(schema.TableDevices, row.ID, "it was removed or replaced, and stays so unless its status is active")
 			}
-			continue
-		case !c.soundDevice(row, &f, home != nil || item.Home != nil):
-			continue
-		case f.isIn && taken[socket] != "":
-			c.fault(schema.TableDevices, row.ID, "this import also gives home %q the %s %q, and a home may have one; give the old one the status removed",
-				item.HomeID, socketNames[socket], taken[socket])
-			continue
-		case f.isIn:
-			taken[socket] = row.ID
-		}
-		if c.countDevice(&f) {
-			changed, refits = append(changed, row), refits || f.wasIn || f.replaces != nil
+		case r.soundReplacement(row, f) && c.soundDevice(row, f, home != nil || item.Home != nil) && r.count(f):
+			changed, refits = append(changed, row), refits || f.wasIn || f.evicts
 		}
 	}
 	return changed, refits
@@ -116,13 +125,13 @@ func (c *comparison) soundDevice(row *grid.DeviceRow, f *fitting, housed bool) b
 	faulty := c.faulty
 	fault := func(format string, args ...any) { c.fault(schema.TableDevices, row.ID, format, args...) }
 	switch device := &f.device; {
-	case f.known == nil && row.Blank.Has(grid.HomeCell|grid.KindCell), device.Rated == 0 && row.Blank.Has(grid.RatedCell):
+	case f.known == nil && row.Blank.Has(grid.HomeCell), device.Kind == 0 && row.Blank.Has(grid.KindCell), device.Rated == 0 && row.Blank.Has(grid.RatedCell):
 		fault("it is new, so it needs home_id, kind and rated_kw")
 	case !housed:
 		fault("home %q is neither enrolled nor in this import", device.Home)
 	case f.known != nil && f.known.Home != device.Home:
 		fault("it belongs to home %q; a device that moves house needs a new id", f.known.Home)
-	case f.known != nil && socketOf(f.known.Kind) != socketOf(device.Kind):
+	case f.known != nil && roleOf(f.known.Kind) != roleOf(device.Kind):
 		fault("a heater cannot become a battery, nor a battery a heater; give it a new id")
 	case device.Kind == grid.Battery && device.Capacity == 0 && row.Blank.Has(grid.CapacityCell):
 		fault("capacity_kwh is empty; a new battery needs it")
@@ -132,9 +141,13 @@ func (c *comparison) soundDevice(row *grid.DeviceRow, f *fitting, housed bool) b
 	return c.faulty == faulty
 }
 
-// countDevice tallies a sound fitting, and reports whether it changes anything.
-func (c *comparison) countDevice(f *fitting) bool {
-	id, count := f.device.ID, &c.result.Devices
+// count tallies a sound fitting, and reports whether it changes anything.
+func (r *refit) count(f *fitting) bool {
+	c, id, count := r.comparison, f.device.ID, &r.result.Devices
+	if f.evicts {
+		c.doubtReplacement(&f.replaces.Device, &f.device)
+		c.describe(schema.TableDevices, id, func() string { return "replaces " + f.replaces.ID + " in home " + r.homeID })
+	}
 	switch {
 	case !f.isIn:
 		count.Removed++
@@ -145,10 +158,11 @@ func (c *comparison) countDevice(f *fitting) bool {
 		if f.known == nil {
 			c.adds(devicesTable, id)
 		}
-		if old := f.replaces; old != nil {
-			c.doubtReplacement(&old.Device, &f.device)
-			c.describe(schema.TableDevices, id, func() string { return "replaces " + old.ID + " in home " + old.Home })
+		if others := r.unlisted(roleOf(f.device.Kind)); len(others) > 0 && !f.evicts {
+			c.describe(schema.TableDevices, id, func() string { return "is added beside " + strings.Join(others, ", ") + " in home " + r.homeID })
 		}
+	case f.known.Device == f.device && f.evicts:
+		count.Changed++
 	case f.known.Device == f.device:
 		count.Unchanged++
 		return false

@@ -18,7 +18,7 @@ func TestAnImportIsAllOrNothing(t *testing.T) {
 	fleet.Homes[35].Transformer = "nowhere"
 	fleet.Devices[0].Home = "f0-t0-h1"
 	fleet.Devices[2].Kind = grid.Battery
-	fleet.Devices = append(fleet.Devices, grid.Device{ID: "second", Home: "f1-t0-h0", Kind: grid.Resistance}, grid.Device{ID: "stray", Home: "nowhere", Kind: grid.Battery})
+	fleet.Devices = append(fleet.Devices, grid.Device{ID: "overfull", Home: "f1-t0-h0", Kind: grid.Battery, Reserve: 1}, grid.Device{ID: "stray", Home: "nowhere", Kind: grid.Battery})
 	before := wire.Append(nil, c.state)
 	_, err := c.apply(&control.Command{Change: &control.Import{Rows: fleet.Rows()}})
 	refusal, ok := errors.AsType[*schema.Error](err)
@@ -29,7 +29,7 @@ func TestAnImportIsAllOrNothing(t *testing.T) {
 	for _, row := range refusal.Rows {
 		faulty = append(faulty, row.ID)
 	}
-	if want := []string{"f3-t0-h5", "f0-t0-h0-hp", "f0-t0-h2-hp", "second", "stray"}; !slices.Equal(faulty, want) {
+	if want := []string{"f3-t0-h5", "f0-t0-h0-hp", "f0-t0-h2-hp", "overfull", "stray"}; !slices.Equal(faulty, want) {
 		t.Errorf("the faulty rows are %v, want %v", faulty, want)
 	}
 	if !bytes.Equal(before, wire.Append(nil, c.state)) {
@@ -105,7 +105,7 @@ func TestAnUnenrolledHomeCanReturnWithAnotherDevice(t *testing.T) {
 	}
 	c.do(&control.Import{Rows: grid.Fleet{
 		Homes:   []grid.Home{{ID: "f0-t0-h0", Transformer: "f1-t0"}},
-		Devices: []grid.Device{{ID: "new", Home: "f0-t0-h0", Kind: grid.Resistance, Rated: 6000}},
+		Devices: []grid.Device{{ID: "new", Home: "f0-t0-h0", Kind: grid.Furnace, Rated: 600}},
 	}.Rows()})
 	c.do(&control.Reenrol{Home: "f0-t0-h0"})
 	if _, _, enrolled := c.shardOf("f1-t0").state.Lookup("new"); !enrolled || c.state.Directory.Summary().Devices != 30 {

@@ -200,7 +200,10 @@ func (s *storm) check() {
 				s.Fatalf("shard %d holds %s, whose holder is shard %d", i+1, id, s.state.Holder(id))
 			}
 			s.checkKey(i, id, home.Version, describeHome(home.Home, home.Standing == shard.Enrolled))
-			if account := state.Account(home.Devices[shard.Heating]); account != nil {
+			if len(home.Devices) == 0 {
+				continue
+			}
+			if account := state.Account(home.Devices[0]); account != nil {
 				if account.Issued < s.issued[id] {
 					s.Fatalf("the plans of %s went back from %v to %v", id, s.issued[id], account.Issued)
 				}
@@ -237,8 +240,8 @@ func (s *storm) checkSettled() {
 		if s.state.Moving(id) || home == nil || home.Standing == shard.Gone || state.Transformers[home.Behind()].ID != row.Transformer {
 			s.Fatalf("%s is not behind %s: %+v", id, row.Transformer, home)
 		}
-		if slot := home.Devices[shard.Heating]; slot != shard.NoDevice && state.Devices[slot].Serial != s.revocations[id] {
-			s.Errorf("%s has the serial %d after %d revocations", id, state.Devices[slot].Serial, s.revocations[id])
+		if len(home.Devices) > 0 && state.Devices[home.Devices[0]].Serial != s.revocations[id] {
+			s.Errorf("%s has the serial %d after %d revocations", id, state.Devices[home.Devices[0]].Serial, s.revocations[id])
 		}
 	}
 	for i, each := range s.shards {

@@ -1,7 +1,6 @@
 package control
 
 import (
-	"northmere.example/rebound/internal/model/grid"
 	"northmere.example/rebound/protocol"
 	"northmere.example/rebound/schema"
 )
@@ -37,7 +36,7 @@ func (d *Directory) ListDevices(from int) (devices []schema.DeviceRow, next int)
 			CapacityKWh: kwh(v.Capacity), ReserveKWh: kwh(v.Reserve), RoundTripPct: int(v.RoundTripPct), MayExport: v.MayExport,
 			Status: schema.StatusRemoved,
 		}
-		if d.fit(d.homes.get(v.Home), &grid.DeviceRow{Device: *v}).wasIn {
+		if d.homes.get(v.Home).has(v.ID) {
 			row.Status = schema.StatusActive
 		}
 		devices = append(devices, row)

@@ -3331,9 +3331,10 @@ func (m *homeRow) WriteWire(w *wire.Writer) {
 		m.Home.WriteWire(w)
 		w.Leave(1, at)
 	}
-	if !wire.IsZero(&m.devices) {
+	if len(m.devices) > 0 {
 		for i := range m.devices {
 			w.String(2, string(m.devices[i]))
+			w.Break()
 		}
 	}
 	if m.unenrolled {
@@ -3360,7 +3361,6 @@ func (m *homeRow) WriteWire(w *wire.Writer) {
 
 // ReadWire is for package wire.
 func (m *homeRow) ReadWire(r *wire.Reader) {
-	var used2 int
 	for r.More() {
 		switch r.Field() {
 		case 1:
@@ -3368,9 +3368,8 @@ func (m *homeRow) ReadWire(r *wire.Reader) {
 			m.Home.ReadWire(r)
 			r.Leave(end)
 		case 2:
-			if next := wire.Fill(r, m.devices[:], &used2, 1); next != nil {
-				wire.ReadString(r, &next[0])
-			}
+			next := wire.Next(r, &m.devices)
+			wire.ReadString(r, next)
 		case 3:
 			wire.ReadBool(r, &m.unenrolled)
 		case 4:

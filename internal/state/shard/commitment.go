@@ -80,7 +80,7 @@ func (s *State) Resources(cut commitment.Span, transformers ...int32) (sum Resou
 			if home := &s.Homes[d.home]; account.Departed || d.Standing != Enrolled || home.Medical || home.OptOuts.Overlaps(cut.From, cut.Until) {
 				continue
 			}
-			if sum.Rated += commitment.Watts(d.Rated + d.Strips); placeOf(d.Kind) == Battery {
+			if sum.Rated += commitment.Watts(d.Rated + d.Strips); isBattery(&d.Device) {
 				sum.Rated += commitment.Watts(d.Rated) // from charging to discharging
 			}
 		}

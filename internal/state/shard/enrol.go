@@ -1,6 +1,7 @@
 package shard
 
 import (
+	"cmp"
 	"slices"
 
 	"northmere.example/rebound/internal/model/grid"
@@ -51,19 +52,14 @@ func (a *applier) checkReferences(fleet *grid.Fleet) error {
 		if home := a.FindHome(d.Home); !homes[d.Home] && (home == nil || home.Standing != Enrolled) {
 			return schema.Errorf(schema.Invalid, "device %q is in home %q, which is not enrolled in its shard", d.ID, d.Home)
 		}
-		if slot, known := a.slots[d.ID]; known && (a.Devices[slot].Home != d.Home || placeOf(a.Devices[slot].Kind) != placeOf(d.Kind)) {
+		if slot, known := a.slots[d.ID]; known && (a.Devices[slot].Home != d.Home || isBattery(&a.Devices[slot].Device) != isBattery(&d)) {
 			return schema.Errorf(schema.Invalid, "device %q cannot change its home, nor between heater and battery; give it a new id", d.ID)
 		}
 	}
 	return nil
 }
 
-func placeOf(kind grid.Kind) int {
-	if kind == grid.Battery {
-		return Battery
-	}
-	return Heating
-}
+func isBattery(d *grid.Device) bool { return d.Kind == grid.Battery }
 
 func (a *applier) putTransformer(row grid.Transformer) {
 	i, known := a.transformers[row.ID]
@@ -113,7 +109,7 @@ func (a *applier) putHome(row grid.Home) {
 	home := a.FindHome(row.ID)
 	if home == nil {
 		a.homes[row.ID] = int32(len(a.Homes))
-		a.Homes = append(a.Homes, Home{Transformers: []int32{transformer}, Devices: [2]grid.Slot{NoDevice, NoDevice}})
+		a.Homes = append(a.Homes, Home{Transformers: []int32{transformer}})
 		home = &a.Homes[len(a.Homes)-1]
 	}
 	home.Home, home.Standing, home.Handover = row, Enrolled, nil
@@ -132,12 +128,9 @@ func (a *applier) putHome(row grid.Home) {
 
 func (a *applier) putDevice(row grid.Device) {
 	slot, home := a.slotFor(row.ID), a.FindHome(row.Home)
-	if present := home.Devices[placeOf(row.Kind)]; present != slot && a.Account(present) != nil {
-		a.retire(present)
-	}
 	d := &a.Devices[slot]
 	d.Device = row
-	a.seat(slot, home)
+	a.seat(slot)
 	switch {
 	case d.Standing == Gone:
 		a.open(slot, home.Behind(), ledger.Account{Issued: d.Issued})
@@ -149,6 +142,25 @@ func (a *applier) putDevice(row grid.Device) {
 		a.result.Devices = append(a.result.Devices, slot)
 	}
 	d.Standing = Enrolled
+}
+
+// seat lists a device in its home. The order does not depend on when it came, so that a snapshot gives the same.
+func (s *State) seat(slot grid.Slot) {
+	d := &s.Devices[slot]
+	d.home = s.homes[d.Home]
+	list := &s.Homes[d.home].Devices
+	at, listed := slices.BinarySearchFunc(*list, slot, func(a, b grid.Slot) int {
+		switch battery := isBattery(&s.Devices[a].Device); {
+		case battery == isBattery(&s.Devices[b].Device):
+			return cmp.Compare(a, b)
+		case battery:
+			return 1
+		}
+		return -1
+	})
+	if !listed {
+		*list = slices.Insert(*list, at, slot)
+	}
 }
 
 // slotFor returns a device's slot. A new one is Gone until it has an account.

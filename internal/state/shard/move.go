@@ -2,7 +2,6 @@ package shard
 
 import (
 	"fmt"
-	"slices"
 
 	"northmere.example/rebound/internal/base/wire"
 	"northmere.example/rebound/internal/model/grid"
@@ -43,31 +42,12 @@ type traveller struct {
 // letGo takes a home out of the shard, and keeps its handover until the control group has it.
 func (a *applier) letGo(home *Home, epoch Version, learned []Learned) {
 	h := Handover{actions: home.Actions, learned: learned}
-	for _, slot := range a.everyDeviceOf(home) {
+	// Those that are Gone travel too, because each logs in at its home's shard, and may be enrolled there again.
+	for _, slot := range home.Devices {
 		h.travellers = append(h.travellers, a.pack(slot))
 	}
 	home.Standing, home.Left, home.Handover = Gone, epoch, wire.Append(nil, &h)
 	a.changed(home.Behind())
-}
-
-// everyDeviceOf lists the devices that a home has replaced, and then its present ones.
-// All must travel, because each logs in at its home's shard, and may be enrolled there again.
-func (s *State) everyDeviceOf(home *Home) []grid.Slot {
-	slots := slices.Concat(s.replaced[s.homes[home.ID]], home.Devices[:])
-	return slices.DeleteFunc(slots, func(slot grid.Slot) bool { return slot == NoDevice })
-}
-
-// seat makes a device the one in its place in a home.
-func (s *State) seat(slot grid.Slot, home *Home) {
-	d := &s.Devices[slot]
-	d.home = s.homes[home.ID]
-	place := &home.Devices[placeOf(d.Kind)]
-	if *place != slot && *place != NoDevice {
-		replaced := append(slices.DeleteFunc(s.replaced[d.home], func(other grid.Slot) bool { return other == slot }), *place)
-		slices.Sort(replaced) // as after a snapshot
-		s.replaced[d.home] = replaced
-	}
-	*place = slot
 }
 
 // pack takes a device out of the shard. One that is Gone already still has
@@ -97,7 +77,7 @@ func (a *applier) arrive(row grid.Home, handover []byte) error {
 		// Its positions were those of the other shard, and one that is Gone gets no account to put them right.
 		t.device.Transformer, t.device.Account = home.Behind(), 0
 		a.Devices[slot] = t.device
-		a.seat(slot, home)
+		a.seat(slot)
 		if t.device.Standing != Gone {
 			a.open(slot, home.Behind(), t.account)
 		}

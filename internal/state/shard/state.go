@@ -52,9 +52,7 @@ type State struct {
 	// These follow from the above, and are rebuilt after a snapshot.
 	transformers, homes map[string]int32     `wire:"-"`
 	slots               map[string]grid.Slot `wire:"-"`
-	// replaced lists the devices that have lost their place in a home, by its position.
-	replaced   map[int32][]grid.Slot `wire:"-"`
-	bookkeeper ledger.Bookkeeper     `wire:"-"`
+	bookkeeper          ledger.Bookkeeper    `wire:"-"`
 }
 
 // Section is the transformers of one feeder in this shard.
@@ -88,15 +86,6 @@ type Transformer struct {
 	FormerLimits []FormerLimit `wire:"45"`
 }
 
-// NoDevice marks an empty place in Home.Devices.
-const NoDevice = ^grid.Slot(0)
-
-// The places in Home.Devices.
-const (
-	Heating = iota
-	Battery
-)
-
 // Standing says whether a home or a device takes part.
 type Standing uint8
 
@@ -112,8 +101,10 @@ type Home struct {
 	grid.Home `wire:"1"`
 	Standing  Standing `wire:"2"`
 	// Transformers lists those it has been behind in this shard, with the present one last.
-	Transformers []int32      `wire:"3"`
-	Devices      [2]grid.Slot `wire:"4"`
+	Transformers []int32 `wire:"3"`
+	// Devices lists all that it has had in this shard, heaters first, and is rebuilt after a snapshot. Those that are Gone
+	// have no account. One that was replaced may still hold a plan, so it is moved and released with the rest.
+	Devices []grid.Slot `wire:"-"`
 	// Handover is kept from when the home is let go, for the move whose epoch is Left, until the control group has it.
 	Handover []byte  `wire:"5"`
 	Left     Version `wire:"6"`
@@ -201,15 +192,12 @@ func (s *State) afterDecode() {
 	}
 	s.homes = make(map[string]int32, len(s.Homes))
 	for i := range s.Homes {
-		s.homes[s.Homes[i].ID] = int32(i)
+		s.homes[s.Homes[i].ID], s.Homes[i].Devices = int32(i), nil
 	}
-	s.slots, s.replaced = make(map[string]grid.Slot, len(s.Devices)), map[int32][]grid.Slot{}
+	s.slots = make(map[string]grid.Slot, len(s.Devices))
 	for i := range s.Devices {
-		d := &s.Devices[i]
-		s.slots[d.ID], d.home = grid.Slot(i), s.homes[d.Home]
-		if !slices.Contains(s.Homes[d.home].Devices[:], grid.Slot(i)) {
-			s.replaced[d.home] = append(s.replaced[d.home], grid.Slot(i))
-		}
+		s.slots[s.Devices[i].ID] = grid.Slot(i)
+		s.seat(grid.Slot(i))
 	}
 	for _, t := range s.Transformers {
 		for i := range t.Ledger.Accounts {

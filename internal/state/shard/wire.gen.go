@@ -1066,13 +1066,6 @@ func (m *Home) WriteWire(w *wire.Writer) {
 		}
 		w.End(at)
 	}
-	if !wire.IsZero(&m.Devices) {
-		at := w.Begin(4)
-		for i := range m.Devices {
-			w.PutUint(uint64(m.Devices[i]))
-		}
-		w.End(at)
-	}
 	if len(m.Handover) > 0 {
 		w.Bytes(5, m.Handover)
 	}
@@ -1091,7 +1084,6 @@ func (m *Home) WriteWire(w *wire.Writer) {
 
 // ReadWire is for package wire.
 func (m *Home) ReadWire(r *wire.Reader) {
-	var used4 int
 	for r.More() {
 		switch r.Field() {
 		case 1:
@@ -1104,11 +1096,6 @@ func (m *Home) ReadWire(r *wire.Reader) {
 			rows := wire.Extend(&m.Transformers, r.Packed(wire.Varint))
 			for i := range rows {
 				wire.ReadInt(r, &rows[i])
-			}
-		case 4:
-			rows := wire.Fill(r, m.Devices[:], &used4, r.Packed(wire.Varint))
-			for i := range rows {
-				wire.ReadUint(r, &rows[i])
 			}
 		case 5:
 			wire.ReadBytes(r, &m.Handover)
@@ -1131,7 +1118,6 @@ func (m *Home) ClearWire() {
 	m.Home.ClearWire()
 	wire.Zero(&m.Standing)
 	wire.Zero(&m.Transformers)
-	wire.Zero(&m.Devices)
 	wire.Zero(&m.Handover)
 	wire.Zero(&m.Left)
 	wire.Zero(&m.Version)

@@ -109,16 +109,19 @@ function seriesOf(minutes, limits, until) {
   ];
 }
 
-/** The plan that a device holds, with the turns of any newer one on top. @param {API.DeviceState} device */
-function laneOf(device) {
+/** The plan that a device holds, with the turns of any newer one on top. It is labelled by its home, unless that has another like it.
+ * @param {API.DeviceState} device @param {number} _index @param {API.DeviceState[]} all */
+function laneOf(device, _index, all) {
+  const battery = device.kind === 'battery';
+  const alike = all.filter(other => other.home === device.home && (other.kind === 'battery') === battery);
   const bars = (device.plans ?? []).flatMap(plan => {
     const held = plan.version === device.held;
     return [
       ...barsOf(plan.caps, watts => (watts > 0 ? (held ? 'granted' : 'pending') : held && 'other')),
       ...barsOf(plan.discharge, watts => held && watts > 0 && 'supply')];
   });
-  const note = device.mode === overridden ? 'override' : device.silent ? 'silent' : device.kind === 'battery' ? 'battery' : '';
-  return { label: device.home, href: api.path`#/homes/${device.home}`, note, bars };
+  const note = device.mode === overridden ? 'override' : device.silent ? 'silent' : battery ? 'battery' : '';
+  return { label: alike.length > 1 ? device.id : device.home, href: api.path`#/homes/${device.home}`, note, bars };
 }
 
 /** @param {API.Step[] | null | undefined} schedule @param {(watts: number) => string | false} lookOf */
