@@ -59,6 +59,17 @@ That rebound fails the guard, so the reconciler was given a ceiling. The same ru
 I expected the first to be enough, as transformers peak at about the same time. The likely reasons that it was not: the ledger's normal draw is an allowance and not a mean, and the planner shares a feeder's room unevenly, so filling the low transformers up adds to a full feeder.
 The feeder's room is worked out once a minute. Working it out for each wave meant 4,870 forecasts in one run.
 
+## What 10,000 seeds found
+
+In 20 seeds a hold stayed after a confirmed change. Printing the ledger at each wave of eight such seeds showed these causes:
+
+| Cause | The cure |
+|---|---|
+| Once its neighbours were free, their allowances left less than one turn, so a cold or excluded home could never move its slot | It is freed with no cap, where the Total bound lets it |
+| A battery could end its cut only by moving its slot, and had no room to charge | It stops supplying at once, and keeps its slot |
+| A home had moved to another shard, and its old turns were charged for hours | The coordinator carries its acknowledgement back. Dropping the charge unasked is wrong: the move may be the mistake |
+| A silent neighbour held a turn | Nothing. The first promise wins. The check now excuses it, if the alarm names the transformer |
+
 ## What is still wrong
 
 In a freeze nothing replans around overrides or a wrong forecast, and a few transformers get added overload.

@@ -40,6 +40,7 @@ type Coordinator struct {
 	admission *admission
 	watch     watch
 	importer  importer
+	emigrants []emigrants // that have yet to be traced
 	// sweepAt is the timer reading from which a sweep may be proposed again.
 	sweepAt protocol.Millis
 
@@ -87,6 +88,7 @@ func (k *Coordinator) Step(now protocol.Instant, timer protocol.Millis) Effects 
 	k.askYields()
 	k.admit()
 	k.askBalances()
+	k.traceEmigrants()
 	k.sweep()
 	effects := k.effects
 	k.effects = Effects{}

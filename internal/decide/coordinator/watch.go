@@ -31,6 +31,7 @@ func (k *Coordinator) askBalances() {
 	if since := now.Sub(k.watch.askedAt); max(since, -since) < watchEvery {
 		return
 	}
+	k.askEmigrants()
 	changes := k.watch.changes
 	k.watch = watch{askedAt: now, changes: map[protocol.EventID]makeUpChange{}}
 	for _, e := range k.state.Committed(now.Minute()) {

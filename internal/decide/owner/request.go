@@ -73,6 +73,9 @@ type Query struct {
 	Settled protocol.EventID `json:",omitempty"`
 	// Balance names an event, to compare with its promise.
 	Balance protocol.EventID `json:",omitempty"`
+	// Emigrants asks for the devices whose old plans hold up a change, and Answered what is known of another shard's. Both give Emigrants.
+	Emigrants bool             `json:",omitempty"`
+	Answered  []shard.Emigrant `json:",omitempty"`
 }
 
 // LedgerQuery selects minutes of one transformer's ledger.
@@ -101,6 +104,7 @@ type View struct {
 	Settled      *Settled             `json:",omitempty"`
 	Heating      []schema.Heating     `json:",omitempty"`
 	Balance      *Balance             `json:",omitempty"`
+	Emigrants    []shard.Emigrant     `json:",omitempty"`
 	Outstanding  *schema.Outstanding  `json:",omitempty"`
 	Quality      *Quality             `json:",omitempty"`
 	// Archived, in place of a Reduction or Settlement, says that the event's

@@ -38,6 +38,12 @@ func (o *Owner) view(q *Query) (*View, error) {
 		view.Settled, view.Archived = SumSettlement(o.book, q.Settled, o.held), o.archived(q.Settled)
 	case q.Balance != 0:
 		view.Balance = o.balance(q.Balance)
+	case q.Emigrants:
+		for _, index := range o.backlog {
+			view.Emigrants = o.state.Emigrants(view.Emigrants, o.state.Transformers[index], o.now.Minute())
+		}
+	case q.Answered != nil:
+		view.Emigrants = o.state.Answered(q.Answered)
 	case q.Outstanding != nil:
 		view.Outstanding = new(o.outstanding(*q.Outstanding))
 	case q.Quality != nil:

@@ -155,6 +155,12 @@ func (r *Reconciler) letGo(leavers []*leaver) (waiting []*leaver) {
 			sharing = append(sharing, l)
 		case r.moveSlot(l, soonest):
 			moved = true
+		case r.ledger.Accounts[l.account].Nameplate.Battery && r.cutGoesOn(l):
+			// It stops supplying its home at once, and can wait for room to charge.
+			r.try(l.account, r.relabel(l, l.old.Caps))
+		case (l.Excluded || r.cutGoesOn(l) && len(waiting) < keptTurns) && r.lacksRoomForGood(l):
+			l.turnless, l.keepsEnd = true, false
+			sharing = append(sharing, l)
 		default:
 			if waiting = append(waiting, l); !r.cutGoesOn(l) {
 				sharing = append(sharing, l)
@@ -167,6 +173,21 @@ func (r *Reconciler) letGo(leavers []*leaver) (waiting []*leaver) {
 	waiting = waiting[:min(len(waiting), keptTurns)]
 	r.share(sharing, waiting)
 	return waiting
+}
+
+// lacksRoomForGood reports whether a leaver's first turn would not fit even once every reachable neighbour had given up its own.
+// With no cap it is charged only its normal draw and its catching up, and that may fit.
+func (r *Reconciler) lacksRoomForGood(l *leaver) bool {
+	r.hope([]ledger.Grant{{Account: l.account, Plan: r.restartingAt(l, l.From)}})
+	yielding := r.neighbours(false)
+	for m := l.From; m <= max(l.From, l.old.Restart); m++ {
+		for lacksRoom(&r.hoped, m) {
+			if !r.takeTurn(yielding, m) {
+				return true
+			}
+		}
+	}
+	return false
 }
 
 // letAllGo gives every leaver all that it wants, or else none of them anything.

@@ -6,6 +6,7 @@ import (
 	"northmere.example/rebound/internal/base/wire"
 	"northmere.example/rebound/internal/model/grid"
 	"northmere.example/rebound/internal/state/ledger"
+	"northmere.example/rebound/protocol"
 )
 
 // Departure says that a shard has let a home go. It gives the home no
@@ -37,6 +38,31 @@ type traveller struct {
 	device  Device          `wire:"1"`
 	account ledger.Account  `wire:"2"`
 	events  []Participation `wire:"3"`
+}
+
+// Emigrant is a device that has left a transformer for another shard, and a version that it has been issued or has acknowledged.
+type Emigrant struct {
+	Transformer string           `wire:"1"`
+	Home        string           `wire:"2"`
+	Device      string           `wire:"3"`
+	Held        protocol.Version `wire:"4"`
+}
+
+// hearFrom stops charging an emigrant's former transformer, if it holds a plan that was booked elsewhere.
+func (a *applier) hearFrom(e Emigrant) {
+	t, known := a.FindTransformer(e.Transformer)
+	slot, seen := a.slots[e.Device]
+	if !known || !seen {
+		return
+	}
+	l := &a.Transformers[t].Ledger
+	a.bookkeeper.Begin(l, a.now)
+	for i := range l.Accounts {
+		if left := &l.Accounts[i]; left.Departed && left.Slot == slot && e.Held > left.Issued {
+			left.Plans = nil
+			a.changed(t)
+		}
+	}
 }
 
 // letGo takes a home out of the shard, and keeps its handover until the control group has it.
@@ -84,4 +110,26 @@ func (a *applier) arrive(row grid.Home, handover []byte) error {
 		a.joinEvents(slot, t.events)
 	}
 	return nil
+}
+
+// Emigrants appends the devices that have left a transformer for other shards, and are still charged there.
+func (s *State) Emigrants(left []Emigrant, t *Transformer, now protocol.Minute) []Emigrant {
+	for i := range t.Ledger.Accounts {
+		a := &t.Ledger.Accounts[i]
+		if d := &s.Devices[a.Slot]; a.Departed && a.End() > now && d.Standing == Gone {
+			left = append(left, Emigrant{Transformer: t.ID, Home: s.Homes[d.home].ID, Device: d.ID, Held: a.Issued})
+		}
+	}
+	return left
+}
+
+// Answered returns those of another shard's emigrants that have since acknowledged a later plan here.
+func (s *State) Answered(asked []Emigrant) (answered []Emigrant) {
+	for _, e := range asked {
+		if slot, _, here := s.Lookup(e.Device); here && s.Account(slot).Held > e.Held {
+			e.Held = s.Account(slot).Held
+			answered = append(answered, e)
+		}
+	}
+	return answered
 }

@@ -27,6 +27,8 @@ type Update struct {
 	Homes []HomeUpdate `wire:"6"`
 	// Elsewhere lists homes that other shards now hold, whose handovers need not be kept.
 	Elsewhere []string `wire:"7"`
+	// Answered lists devices that have left, with what they have acknowledged since. It needs no version.
+	Answered []Emigrant `wire:"8"`
 }
 
 // Settings is what every shard is told alike.
@@ -98,6 +100,9 @@ func (u *Update) apply(a *applier) error {
 	}
 	for i := range u.Homes {
 		a.updateHome(&u.Homes[i], u.Version)
+	}
+	for _, e := range u.Answered {
+		a.hearFrom(e)
 	}
 	for _, id := range u.Elsewhere {
 		if home := a.FindHome(id); home != nil && u.Version > home.Version {

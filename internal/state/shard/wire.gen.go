@@ -17,6 +17,7 @@ func WireMessages() []wire.Message {
 		new(Commitment),
 		new(Departure),
 		new(Device),
+		new(Emigrant),
 		new(Enrol),
 		new(Event),
 		new(Fence),
@@ -593,6 +594,48 @@ func (m *Device) ClearWire() {
 	wire.Zero(&m.Account)
 	m.Papers.ClearWire()
 	wire.Zero(&m.Arrived)
+}
+
+// WriteWire is for package wire.
+func (m *Emigrant) WriteWire(w *wire.Writer) {
+	if m.Transformer != "" {
+		w.String(1, string(m.Transformer))
+	}
+	if m.Home != "" {
+		w.String(2, string(m.Home))
+	}
+	if m.Device != "" {
+		w.String(3, string(m.Device))
+	}
+	if m.Held != 0 {
+		w.Uint(4, uint64(m.Held))
+	}
+}
+
+// ReadWire is for package wire.
+func (m *Emigrant) ReadWire(r *wire.Reader) {
+	for r.More() {
+		switch r.Field() {
+		case 1:
+			wire.ReadString(r, &m.Transformer)
+		case 2:
+			wire.ReadString(r, &m.Home)
+		case 3:
+			wire.ReadString(r, &m.Device)
+		case 4:
+			wire.ReadUint(r, &m.Held)
+		default:
+			r.Skip()
+		}
+	}
+}
+
+// ClearWire is for package wire.
+func (m *Emigrant) ClearWire() {
+	wire.Zero(&m.Transformer)
+	wire.Zero(&m.Home)
+	wire.Zero(&m.Device)
+	wire.Zero(&m.Held)
 }
 
 // WriteWire is for package wire.
@@ -2628,6 +2671,14 @@ func (m *Update) WriteWire(w *wire.Writer) {
 			w.Break()
 		}
 	}
+	if len(m.Answered) > 0 {
+		for i := range m.Answered {
+			at := w.Begin(8)
+			m.Answered[i].WriteWire(w)
+			w.End(at)
+			w.Break()
+		}
+	}
 }
 
 // ReadWire is for package wire.
@@ -2664,6 +2715,11 @@ func (m *Update) ReadWire(r *wire.Reader) {
 		case 7:
 			next := wire.Next(r, &m.Elsewhere)
 			wire.ReadString(r, next)
+		case 8:
+			next := wire.Next(r, &m.Answered)
+			end := r.Enter()
+			next.ReadWire(r)
+			r.Leave(end)
 		default:
 			r.Skip()
 		}
@@ -2679,6 +2735,7 @@ func (m *Update) ClearWire() {
 	wire.Zero(&m.Verdicts)
 	wire.Zero(&m.Homes)
 	wire.Zero(&m.Elsewhere)
+	wire.Zero(&m.Answered)
 }
 
 // WriteWire is for package wire.

@@ -2,20 +2,23 @@ package cluster
 
 import (
 	"context"
+	"slices"
 
 	"northmere.example/rebound/internal/operate/backend"
+	"northmere.example/rebound/internal/state/ledger"
 )
 
-// excuse is a spell in which a device on a derated transformer is held against a confirmed change.
+// excuse is a spell in which a device is held against a confirmed change for lack of room.
 type excuse struct {
 	from, until millis
 	alarmed     bool
 }
 
-// excused reports whether a device may go on being held. A derating can leave no room for a turn, and the limit comes first.
+// excused reports whether a device may go on being held. A derating can leave no room for a turn, and so can the turns of
+// a neighbour that is out of reach. The limit comes first.
 // But then the operator must be shown an alarm for that transformer, within the bound.
 func (w *inForce) excused(d *device) bool {
-	if !w.deratings[d.transformer] && (!d.moved || len(w.deratings) == 0) {
+	if !w.deratings[d.transformer] && (!d.moved || len(w.deratings) == 0) && !w.crowded(d) {
 		return false
 	}
 	if d.excuse == nil || w.now-d.excuse.until > second {
@@ -34,4 +37,15 @@ func (w *inForce) excused(d *device) bool {
 	}
 	spell.until = w.now
 	return spell.alarmed || w.now-max(spell.from, w.calm(), d.reachableFrom) < bound || !w.homes.Connected(d.port) || d.revoked
+}
+
+// crowded reports whether a device has a neighbour that has not been in reach for the bound, and may hold a turn that is yet to end.
+func (w *inForce) crowded(d *device) bool {
+	now := w.clock().Minute()
+	return slices.ContainsFunc(w.devices, func(n *device) bool {
+		away := !w.homes.Connected(n.port) || n.revoked || w.now-n.reachableFrom < bound
+		return n != d && n.transformer == d.transformer && away && slices.ContainsFunc(n.sent, func(p sentPlan) bool {
+			return (n.holds == nil || p.Version >= n.holds.Version) && ledger.FirstTurn(p.Plan, now) < p.End()
+		})
+	})
 }
