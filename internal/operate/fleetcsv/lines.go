@@ -1,6 +1,8 @@
 package fleetcsv
 
 import (
+	"bytes"
+	"io"
 	"regexp"
 	"slices"
 	"strings"
@@ -28,6 +30,25 @@ func (l *lineFeeds) Transform(to, from []byte, _ bool) (written, read int, err e
 		l.afterReturn = c == '\r'
 	}
 	return written, read, nil
+}
+
+// maxRowBytes bounds a row, since encoding/csv takes some 40 bytes for each cell of one, however empty.
+const maxRowBytes = 64 << 10
+
+// rowBound stops reading once a row is too long. Line feeds are not counted, so any number of blank lines may precede it.
+type rowBound struct {
+	text io.Reader
+	// taken is set to zero before each row.
+	taken int
+}
+
+func (b *rowBound) Read(p []byte) (int, error) {
+	if b.taken > maxRowBytes {
+		return 0, io.ErrShortBuffer
+	}
+	n, err := b.text.Read(p)
+	b.taken += n - bytes.Count(p[:n], []byte{'\n'})
+	return n, err
 }
 
 // unitsRow reports whether the row below a header gives its columns' units.

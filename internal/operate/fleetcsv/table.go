@@ -205,11 +205,17 @@ func (r *Reader) layOut(tableName string, table table, header header) (*row, err
 }
 
 func (r *Reader) readRows(table table, header header, row *row, text io.Reader) error {
-	records := newCSV(text, header.separator)
+	bounded := &rowBound{text: text}
+	records := newCSV(bounded, header.separator)
 	records.ReuseRecord = true
 	width := filledWidth(header.cells)
 	for rows := 0; ; {
+		bounded.taken = 0
 		cells, err := records.Read()
+		if bounded.taken > maxRowBytes {
+			return schema.Errorf(schema.Invalid, "%s: a row after line %d is longer than %d KiB; look for a quote that is not closed, and save the file as CSV UTF-8",
+				row.table, max(header.line, row.line), maxRowBytes>>10)
+		}
 		if parse, ok := errors.AsType[*csv.ParseError](err); ok {
 			r.fault(row.table, header.line+parse.StartLine, "", "%v; put the cell in quotes and double any quote in it", parse.Err)
 			rows++
