@@ -21,8 +21,8 @@ The first two were not built. The sender halves a post that fails and grows by a
 
 So not remembering a limit costs about twice the posts. It is kept because a limit in bytes is no fixed number of alarms, and a slow receiver recovers.
 
-**One bad alarm, or a receiver that is down?** A 400, 413 or 422 for one alarm by itself settles it. A 500 does not. Trying the next alarm would tell, but a receiver that recovers between
-the two would get them out of order. So after three failures the sender posts an empty list, and then the alarm again. Only if the first succeeds and the second fails is the alarm set aside.
-A receiver that both rejects empty lists and crashes on one alarm still blocks the queue; `webhook_failing` says so.
+**One bad alarm, or a receiver that is down?** A 400, 413 or 422 for one alarm by itself settles it. A 500 does not. The first answer was to post an empty list after three failures,
+which keeps the order. It was wrong both ways. A receiver that rejects empty lists blocked the queue for good. One that loops over the list takes an empty one while its pager is down, so each alarm in turn was set aside, and those that had ended were lost.
+Now the sender tries a later alarm, and then the first again. Only if the one succeeds and the other fails is it set aside. The price is that one alarm can arrive early.
 
 An alarm that is set aside is offered again every ten minutes while it lasts. Dropping it would lose every alarm to a receiver that answers 400 to all of them until someone mends it.

@@ -1,7 +1,7 @@
 // Package webhook posts a queue of alarms to a receiver whose limits are unknown.
 //
 // A post that fails is tried again at half the size, which finds both a limit on bodies and a receiver too slow
-// for a large one. Nothing passes the head of the queue, unless the receiver refuses that alarm in particular.
+// for a large one. When the head of the queue keeps failing by itself, a later alarm is tried, to tell whether the receiver is down.
 package webhook
 
 import (
@@ -11,6 +11,7 @@ import (
 	"fmt"
 	"net/http"
 	"net/url"
+	"slices"
 	"time"
 
 	"northmere.example/rebound/internal/state/control"
@@ -36,6 +37,8 @@ var client = &http.Client{
 type Sender struct {
 	size     int // of the next post; zero means MaxAlarms
 	failures int // in a row, of one alarm by itself
+	// early has the notices that the receiver took out of turn, and that are still in the queue.
+	early []uint64
 }
 
 // Send posts some notices from the head of a queue, which must not be empty. It returns
@@ -44,6 +47,12 @@ func (s *Sender) Send(ctx context.Context, address string, queue []control.Notic
 	if s.size == 0 {
 		s.size = MaxAlarms
 	}
+	head := queue[0].Number
+	s.early = slices.DeleteFunc(s.early, func(number uint64) bool { return number < head })
+	if slices.Contains(s.early, head) {
+		return &control.Posted{Through: head}, 0
+	}
+	queue = slices.DeleteFunc(slices.Clone(queue), func(n control.Notice) bool { return slices.Contains(s.early, n.Number) })
 	batch := queue[:min(s.size, len(queue))]
 	status, err := post(ctx, address, batch)
 	refused := status == http.StatusBadRequest || status == http.StatusRequestEntityTooLarge || status == http.StatusUnprocessableEntity
@@ -53,9 +62,12 @@ func (s *Sender) Send(ctx context.Context, address string, queue []control.Notic
 		}
 		return &control.Posted{Failure: err.Error()}, firstWait
 	}
-	if err != nil && !refused && s.failures >= suspicion {
-		// If an empty post goes through and the alarm still does not, the receiver is not simply down.
-		if _, down := post(ctx, address, nil); down == nil {
+	if err != nil && !refused && s.failures >= suspicion && len(queue) > 1 {
+		// If another alarm goes through and this one still does not, the receiver is not simply down.
+		// An empty list would prove nothing: a receiver may refuse it, or take it while its pager is down.
+		other := queue[1+(s.failures-suspicion)%(len(queue)-1)]
+		if _, down := post(ctx, address, []control.Notice{other}); down == nil {
+			s.early = append(s.early, other.Number)
 			status, err = post(ctx, address, batch)
 			refused = err != nil && status != http.StatusTooManyRequests && status != http.StatusServiceUnavailable
 		}
