@@ -31,6 +31,7 @@ type Weather struct {
 const WeatherKept = 31 * protocol.Horizon
 
 // With returns the weather with its points replaced from the first given to the last, and without earlier ones that are too old to keep.
+// Those are old both by now and by the points given, so a clock that is ahead erases nothing.
 func (w Weather) With(points []Temperature, now protocol.Minute) Weather {
 	if len(points) == 0 {
 		return w
@@ -39,7 +40,8 @@ func (w Weather) With(points []Temperature, now protocol.Minute) Weather {
 		return sort.Search(len(w.Points), func(i int) bool { return w.Points[i].At >= m })
 	}
 	from, until := search(points[0].At), search(points[len(points)-1].At+1)
-	w.Points = slices.Concat(w.Points[min(search(now-WeatherKept), from):from], points, w.Points[max(from, until):])
+	oldest := min(now, points[len(points)-1].At) - WeatherKept
+	w.Points = slices.Concat(w.Points[min(search(oldest), from):from], points, w.Points[max(from, until):])
 	return w
 }
 
