@@ -148,7 +148,14 @@ func (b *ballot) count() verdict {
 	}
 	// The first devices to return after a start on wall clocks alone are too few to deny it, and must not be misled meanwhile.
 	v.wary = v.unproven > 0 && !v.echoed && !b.devices.bearsOut(v.epoch) && b.busy(v.epoch-v.unproven)
-	v.trusted = (!v.wary || len(b.devices.times) == 0) && dissent <= b.keptBy(v.estimate) && witnessed && v.margin <= b.real(protocol.ClockTolerance)
+	// One with no clock may be the very first, so it waits for those that have one.
+	if !v.wary {
+		b.firstClockless = 0
+	} else if b.clockless > 0 {
+		b.firstClockless = cmp.Or(b.firstClockless, b.timer)
+	}
+	v.waited = b.firstClockless != 0 && b.devicesHeard(b.timer-b.firstClockless)
+	v.trusted = (!v.wary || len(b.devices.times) == 0 && (b.clockless == 0 || v.waited)) && dissent <= b.keptBy(v.estimate) && witnessed && v.margin <= b.real(protocol.ClockTolerance)
 	return v
 }
 

@@ -46,6 +46,8 @@ type Keeper struct {
 	favoured time.Duration
 	// deniedUntil is until when the devices' word against it stands, though they fall silent.
 	deniedUntil time.Duration
+	// firstClockless is when a device with no clock first spoke to a wary server, or zero.
+	firstClockless time.Duration
 	// setAt is the timer's reading when the time last leapt.
 	setAt time.Duration
 }
@@ -57,6 +59,8 @@ type verdict struct {
 	set, trusted bool
 	// wary means that plans may be in force, and no witness has yet spoken for the time.
 	wary bool
+	// waited means that only devices with no clock have spoken, and the others have had their chance.
+	waited bool
 	// wall is this server's wall clock at the vote.
 	wall  epoch
 	jumps uint64

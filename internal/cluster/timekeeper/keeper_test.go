@@ -158,6 +158,29 @@ func TestServersThatAllStartWrongInAnEventWaitForACorrection(t *testing.T) {
 	r.expect(0, true)
 }
 
+func TestADeviceWithNoClockIsNotToldAnUnprovenTimeBeforeOthersCanSpeak(t *testing.T) {
+	for _, othersSpeak := range []bool{false, true} {
+		r := newRoom(t, 1, true)
+		r.setAll(year)
+		r.restart()
+		r.run(time.Minute)
+		r.expect(year, true)
+		r.keepers[0].HearDevice(1, 0)
+		r.expect(year, false)
+		r.run(20 * time.Second)
+		r.expect(year, false)
+		if othersSpeak {
+			r.devices = new(time.Duration)
+			r.run(15 * time.Second)
+			r.expect(0, false)
+			continue
+		}
+		r.run(15 * time.Second)
+		r.keepers[0].HearDevice(1, 0)
+		r.expect(year, true)
+	}
+}
+
 func TestAWeekOffWorksAtOnceAndIsProvenLater(t *testing.T) {
 	for name, prove := range map[string]func(*room){
 		"by witnesses": func(r *room) {

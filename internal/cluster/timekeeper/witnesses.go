@@ -40,7 +40,7 @@ type word struct {
 type witnesses struct {
 	mu              sync.Mutex
 	devices, meters [seats]word
-	// spoke means that a device has given a time since the last vote, which was wary.
+	// spoke means that a device has spoken since the last vote, which was wary.
 	spoke atomic.Bool
 }
 
@@ -48,7 +48,8 @@ type witnesses struct {
 // It reports whether that has ended the trust until the next vote.
 func (k *Keeper) HearDevice(who uint32, at protocol.Instant) (doubt bool) {
 	k.witnesses.hear(&k.witnesses.devices[who%seats], at, k.machine.Timer())
-	if doubt = at != 0 && k.verdict.Load().wary; doubt {
+	v := k.verdict.Load()
+	if doubt = v.wary && (at != 0 || !v.waited); doubt {
 		k.witnesses.spoke.Store(true)
 	}
 	return doubt
