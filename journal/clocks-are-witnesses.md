@@ -46,7 +46,9 @@ The first version passed the reproductions, and failed 29 of its first 200 seeds
 | A paused server's queue of old reports favoured a clock that was 16 s behind | A small correction must be favoured for 30 s |
 
 Most of the rest were clocks that were seconds or a few minutes wrong on every server at a start. Picking the clock nearest to the promptest quarter of the devices mends that when one server is right.
-When none is, we could have taken the time from the devices. We did not, because a fleet whose links are all slow would then set the cluster minutes behind. That limit stands, and the simulation waives two checks in such seeds.
+When none is, we could have taken the time from the devices. We did not, because a fleet whose links are all slow would then set the cluster minutes behind. That limit stands, and the simulation allows for it.
+At first it waived the checks on overbooking and stale plans in such seeds, a fifth of all. With the waiver off, 40 of 500 seeds failed, all on errors under 30 seconds: 29 turns that began or ended that much out, 10 grants in a minute that
+the dispatcher took to be over, and one booking. None needed a waiver of versions or watts, so the judge now takes the size of the error and allows only that.
 
 ## Certificates
 

@@ -104,7 +104,7 @@ func (d *deviceLog) stored(e *Entry, tally *Tally) {
 		tally.violate(stale, e.At, "%s stored plan %d after plan %d", d.id, e.Version, max(d.held, d.declined))
 	case plan == nil:
 		tally.violate(stale, e.At, "%s stored plan %d, which no server sent", d.id, e.Version)
-	case e.At >= plan.AdoptBy.Start():
+	case e.At >= plan.AdoptBy.Start().Add(tally.skew):
 		tally.violate(stale, e.At, "%s adopted plan %d after its adopt-by time", d.id, e.Version)
 	}
 	d.closeHeldPlan(e.At)
@@ -136,9 +136,10 @@ func (d *deviceLog) acknowledge(e *Entry) {
 // drew closes the last stretch, which must have kept to its plan's caps in true time, and opens the next.
 func (d *deviceLog) drew(e *Entry, tally *Tally) {
 	stale := &tally.Violations.StalePlanActions
-	if last := d.drawing; last.plan != nil && last.watts > 0 && e.At > last.since {
+	from, until := d.drawing.since.Add(tally.skew), e.At.Add(-tally.skew)
+	if last := d.drawing; last.plan != nil && last.watts > 0 && until > from {
 		caps := last.plan.Caps
-		for i := max(caps.Index(last.since.Minute()), 0); i < len(caps) && caps[i].From.Start() < e.At; i++ {
+		for i := max(caps.Index(from.Minute()), 0); i < len(caps) && caps[i].From.Start() < until; i++ {
 			if caps[i].Watts != protocol.Free && last.watts > caps[i].Watts {
 				tally.violate(stale, last.since, "%s drew %d W where plan %d allows %d W", d.id, last.watts, last.plan.Version, caps[i].Watts)
 				break

@@ -3,6 +3,7 @@ package judge
 import (
 	"encoding/json"
 	"io"
+	"slices"
 
 	"northmere.example/rebound/protocol"
 )
@@ -88,6 +89,18 @@ func (j *Judge) addDeviceEntry(d *deviceLog, e *Entry) {
 		d.recordedNotes = append(d.recordedNotes, madeNote{e.Note.At, e.Note.Number, e.Note.Kind})
 	case Ended:
 		d.end(e, &j.tally)
+	}
+}
+
+// AllowSkew is for a run in which the dispatcher has gone by a time that is wrong by so much, and nothing could show it.
+// From now on, what is mistimed by no more than that is not a violation. Versions and watts are judged as ever.
+func (j *Judge) AllowSkew(skew protocol.Millis) { j.tally.skew = max(j.tally.skew, skew) }
+
+// Undeliverable says that a plan which was sent can no longer reach its device. It changes nothing if the device has stored it.
+func (j *Judge) Undeliverable(device string, version protocol.Version) {
+	if d := j.device(device); version > d.held {
+		d.auditLedgers(&j.tally)
+		d.plans = slices.DeleteFunc(d.plans, func(p sentPlan) bool { return p.Version == version })
 	}
 }
 

@@ -44,7 +44,7 @@ func (l *ledgerLog) audit(tally *Tally) {
 	at := l.changed
 	l.changed = 0
 	l.judgeBookings(at, tally)
-	now := at.Minute()
+	now := at.Add(tally.skew).Minute()
 	// rise[i] is how much more is charged in minute now+i than in the one before.
 	var rise [protocol.Horizon * 3]int64
 	last := now

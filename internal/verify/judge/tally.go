@@ -29,6 +29,9 @@ type Tally struct {
 	LastPlanEnds map[string]protocol.Minute    `json:"last_plan_ends"` // by true transformer
 	Armings      map[protocol.EventID][]Arming `json:"armings"`
 	Reconnects   []protocol.Millis             `json:"reconnects"`
+
+	// skew is how far the dispatcher's and the devices' clocks may be from the judge's. See [Judge.AllowSkew].
+	skew protocol.Millis
 }
 
 func newTally() Tally {

@@ -31,8 +31,13 @@ type disasters struct {
 	// calmFrom is since when the cluster has been whole and free of faults.
 	calmFrom  millis
 	passwords map[string]bool
-	// writtenOff is the highest lost plan of each device that the judge has been told will never arrive.
-	writtenOff map[string]protocol.Version
+	// writtenOff has the lost plans that the judge has been told will never arrive.
+	writtenOff map[lostPlan]bool
+}
+
+type lostPlan struct {
+	device  string
+	version protocol.Version
 }
 
 func (d *disasters) start() millis {
@@ -104,26 +109,18 @@ func (d *disasters) restored(b *backup) {
 // writeOff tells the judge that plans which only the lost cluster knew, and which have not arrived by now, never will.
 func (d *disasters) writeOff(b *backup) {
 	for _, device := range d.watch.devices {
-		var held protocol.Version
-		if device.holds != nil {
-			held = device.holds.Version
-		}
-		// A plan that the backup knows may be sent again, and the judge's word would rule that out too.
-		mayYetAdopt := slices.ContainsFunc(device.sent, func(p sentPlan) bool {
-			return held < p.Version && p.Version <= b.issued[device.id] && p.AdoptBy > d.clock().Minute()
-		})
 		for _, plan := range device.sent {
-			if d.now-plan.first >= longestDelay && plan.Version > max(held, b.issued[device.id]) && !mayYetAdopt {
-				d.writtenOff[device.id] = plan.Version
-				d.judge.Add(judge.Entry{At: d.clock(), Kind: judge.Declined, Device: device.id, Version: plan.Version})
+			if d.now-plan.first >= longestDelay && plan.Version > b.issued[device.id] && (device.holds == nil || plan.Version > device.holds.Version) {
+				d.writtenOff[lostPlan{device.id, plan.Version}] = true
+				d.judge.Undeliverable(device.id, plan.Version)
 			}
 		}
 	}
 }
 
-// log spares the judge a plan that arrives after all, which it would take for a step back.
+// log spares the judge a plan that arrives after all, which it would take for one that no server sent.
 func (d *disasters) log(entry judge.Entry) {
-	if entry.Kind == judge.Stored && entry.Version == d.writtenOff[entry.Device] {
+	if entry.Kind == judge.Stored && d.writtenOff[lostPlan{entry.Device, entry.Version}] {
 		d.note("lost plan came late", entry.Device)
 		d.watch.see(entry)
 		return

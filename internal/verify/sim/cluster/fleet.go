@@ -51,8 +51,6 @@ type fleet struct {
 	// steady means that the cluster has recovered, so a report that an owner takes must reach the record.
 	steady     bool
 	steadyFrom millis
-	// offBeat means that the cluster has gone by a wrong time that nothing could show up, so its minutes are not the judge's.
-	offBeat bool
 	// disturbed is the end of the latest pause that came with a request, on top of any other fault.
 	disturbed millis
 }
@@ -135,9 +133,6 @@ func (f *fleet) beat() {
 func (f *fleet) audit() {
 	tally, err := f.judge.Finish()
 	must(err)
-	if f.offBeat {
-		tally.Violations.OverbookedMinutes, tally.Violations.StalePlanActions = 0, 0
-	}
 	if tally.Violations != (judge.Violations{}) {
 		fail("a promise was broken: %s\n%+v", strings.Join(tally.Findings, "\n"), tally.Violations)
 	}

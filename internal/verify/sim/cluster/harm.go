@@ -34,6 +34,8 @@ type harm struct {
 	strayed bool
 	// restarted means that at some moment no server was keeping the time.
 	restarted bool
+	// excused is the largest error that the judge has been told to allow for.
+	excused protocol.Millis
 }
 
 func newHarm(c *clocks) harm {
@@ -72,7 +74,7 @@ func (l watchedLink) Send(to grid.Route, downlink *protocol.Downlink) {
 
 func (h *harm) told(to grid.Route, at protocol.Instant) {
 	off := at.Sub(h.truth())
-	if max(off, -off) <= unseenError {
+	if h.excuse(max(off, -off)); max(off, -off) <= unseenError {
 		delete(h.misled, to)
 		return
 	}
@@ -165,16 +167,30 @@ type watchedClock struct {
 	harm *harm
 }
 
-// Trusted excuses two errors, which no witness can show: any while there is no event, and a small one after a black-out.
+// Trusted excuses an error only once plans are out. Until then it can matter only by being told to a device.
 func (c watchedClock) Trusted() bool {
 	h, trusted := c.harm, c.Clock.Trusted()
 	off := c.Now().Sub(h.truth())
-	if off = max(off, -off); !trusted || off <= protocol.ClockTolerance {
-		return trusted
-	}
-	if h.strayed = h.strayed || len(h.sent) == 0; !h.offBeat && (h.strayed || h.restarted && off <= unseenError) {
-		h.offBeat = true
-		h.note("unseen error", off.Duration())
+	if off = max(off, -off); trusted && off > protocol.ClockTolerance {
+		if h.strayed = h.strayed || len(h.sent) == 0; len(h.sent) > 0 {
+			h.excuse(off)
+		}
 	}
 	return trusted
+}
+
+// excuse lets the judge allow for the two errors that no witness can show: one that began
+// before the first plan, and a small one after a black-out. It allows that much, and no more.
+func (h *harm) excuse(off protocol.Millis) {
+	if off <= protocol.ClockTolerance || !h.strayed && (!h.restarted || off > unseenError) {
+		return
+	}
+	if h.excused == 0 {
+		h.note("unseen error", off.Duration())
+	}
+	if h.excused <= unseenError && off > unseenError {
+		h.note("large unseen error", off.Duration())
+	}
+	h.excused = max(h.excused, off)
+	h.judge.AllowSkew(off + protocol.ClockTolerance)
 }

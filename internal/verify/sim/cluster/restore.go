@@ -24,7 +24,7 @@ func RunRestores(seed uint64, trace io.Writer) (Result, error) {
 	return run(seed, trace, func(s *simulation) {
 		f := newFleet(s, ordersScenario)
 		f.watch = newInForce(f)
-		d := &disasters{office: &f.office, passwords: map[string]bool{}, writtenOff: map[string]protocol.Version{}}
+		d := &disasters{office: &f.office, passwords: map[string]bool{}, writtenOff: map[lostPlan]bool{}}
 		f.homes = f.world.NewPartition(f.world.TransformersIn(nil), world.Host{Network: &f.gateway, Log: d.log, Grain: protocol.Second})
 		s.assemble(d, pick(s, 3, 3, 5))
 		s.storm()
