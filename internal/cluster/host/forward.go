@@ -24,6 +24,8 @@ const (
 )
 
 // errNotReady is the answer of a server that is behind its start-up gate.
+var errHung = schema.Errorf(schema.Unavailable, "the disk of this server has stopped answering; try another")
+
 var errNotReady = schema.Errorf(schema.Unavailable, "this server has not caught up with its cluster yet; try another")
 
 // call is a request to another server. One field besides Shard is set, or none to ask for its Description.
@@ -100,6 +102,9 @@ func (h *Host) withLeader(ctx context.Context, group replica.GroupID, try attemp
 	if !h.Ready() {
 		return errNotReady
 	}
+	if h.Hung() {
+		return errHung
+	}
 	giveUp := sched.Forever
 	for {
 		changed := h.Node.Changed()
@@ -139,6 +144,12 @@ func (h *Host) whileLeading(ctx context.Context, group replica.GroupID, try atte
 func (h *Host) HasMajority() bool {
 	voters, ready := CountVoters(h.Node.Status(), "")
 	return ready >= replica.Majority(voters)
+}
+
+// Hung reports whether this server's disk has stopped answering.
+func (h *Host) Hung() bool {
+	status := h.Node.Status()
+	return slices.ContainsFunc(status.Members, func(m replica.MemberStatus) bool { return m.ID == status.Self && m.Hung })
 }
 
 // CountVoters returns how many members vote, and how many of those are ready

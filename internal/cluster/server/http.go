@@ -96,6 +96,17 @@ func commits(h *host.Server) http.Handler {
 	})
 }
 
+// requireMajority refuses what a token must not get from a server that may have missed its removal.
+func requireMajority(b *backend.Backend, next http.Handler) http.Handler {
+	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if err := b.CheckCaller(r.Context()); err != nil {
+			http.Error(w, err.Error(), http.StatusServiceUnavailable)
+			return
+		}
+		next.ServeHTTP(w, r)
+	})
+}
+
 func profiles() http.Handler {
 	routes := http.NewServeMux()
 	routes.HandleFunc(profilesPath, pprof.Index)

@@ -117,4 +117,24 @@ func TestAServerThatCannotCheckATokenDoesNotCallItBad(t *testing.T) {
 	if response.StatusCode != http.StatusServiceUnavailable {
 		t.Errorf("answered %s", response.Status)
 	}
+	u.eventually("profiles are refused, since the admin may have been removed", func() bool {
+		return u.exchange(http.MethodGet, u.Servers()[0].URL()+"/debug/pprof/heap", "Authorization", "Bearer "+u.Profile.Token, nil) == http.StatusServiceUnavailable
+	})
+}
+
+func TestAServerWhoseDiskHasHungSendsCallersToAnother(t *testing.T) {
+	t.Parallel()
+	u := simulated(t, 3)
+	u.awaitHealthy(3)
+	hung := u.Servers()[0]
+	u.check(u.via(hung).InjectFault(u.ctx, schema.Fault{FsyncMs: new(600_000.0)}))
+	must(u.via(u.Servers()[1]).PutOperator(u.ctx, schema.Operator{Name: "ann", Role: schema.RoleViewer}))(t)
+	u.eventually("it knows", func() bool { return must(u.via(hung).Cluster(u.ctx))(t).Health.State == schema.Down })
+	if _, err := u.once(hung, u.Profile.Token).Settings(u.ctx); err == nil || !strings.Contains(err.Error(), "has stopped answering") {
+		t.Errorf("it answered a read with %v", err)
+	}
+	if shown := u.run(0, "cluster", "show", "--profile", u.ProfilePath()); !strings.Contains(shown, "degraded") || !strings.Contains(shown, "disk hung") {
+		t.Errorf("the cluster is shown as:\n%s", shown)
+	}
+	hung.Kill()
 }

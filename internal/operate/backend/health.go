@@ -33,7 +33,7 @@ func (b *Backend) Health() schema.Health {
 		problem(schema.Down, "this server is waiting for the others, to found or join a cluster")
 	case !status.Ready && len(status.Waiting) > 0:
 		problem(schema.Down, "this server is behind its start-up gate, and waits for a leader or for %s", strings.Join(status.Waiting, ", "))
-	case slices.ContainsFunc(status.Members, func(m replica.MemberStatus) bool { return m.ID == status.Self && m.Hung }):
+	case b.Host.Hung():
 		problem(schema.Down, "this server can store nothing")
 	case !status.Ready || !b.Host.Ready():
 		problem(schema.Down, "this server is catching up")

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"fmt"
 	"io"
+	"slices"
 	"strings"
 
 	"github.com/spf13/cobra"
@@ -47,6 +48,12 @@ func onMember(verb, short string, run func(s *session, name string) error) *cobr
 
 func showCluster(s *session, _ []string) error {
 	cluster, err := s.Cluster(s.ctx)
+	// A server whose disk has hung is down, and its cluster need not be.
+	if slices.ContainsFunc(cluster.Members, func(m schema.Member) bool { return m.DiskHung && m.Name == cluster.Health.Server }) {
+		servers := s.config.Servers
+		s.Prefer(servers[(slices.Index(servers, s.Server())+1)%len(servers)])
+		cluster, err = s.Cluster(s.ctx)
+	}
 	return s.show(cluster, err, func(p page) {
 		writeHealth(p, cluster.Health)
 		p.gap()
