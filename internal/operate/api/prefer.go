@@ -27,7 +27,7 @@ type preferred[T any] struct {
 
 // acknowledge adds a route that answers 204, as programs that check for that status expect, or its result if the caller prefers.
 func acknowledge[In, Out any](s *service, op huma.Operation, handle func(context.Context, *In) (Out, error)) {
-	op.Responses = map[string]*huma.Response{"204": {Description: "Done. For the result, send Prefer: " + preferRepresentation + "."}}
+	op.Responses = map[string]*huma.Response{}
 	op.Middlewares = append(op.Middlewares, func(ctx huma.Context, next func(huma.Context)) {
 		request, _ := humago.Unwrap(ctx)
 		next(huma.WithValue(ctx, preferenceKey{}, slices.ContainsFunc(request.Header.Values("Prefer"), representation.MatchString)))
@@ -43,4 +43,6 @@ func acknowledge[In, Out any](s *service, op huma.Operation, handle func(context
 		}
 		return answer, nil
 	})
+	// Had this been there before, huma would have left the errors out of the document.
+	op.Responses["204"] = &huma.Response{Description: "Done. For the result, send Prefer: " + preferRepresentation + "."}
 }
