@@ -35,9 +35,10 @@ type subject struct {
 // planShift chooses a random subset of the actions, so that some come often.
 func (o *office) planShift(watch *inForce) {
 	s := &shift{
-		office: o, watch: watch, promises: promises{inForce: watch}, rows: o.world.Fleet(o.world.TransformersIn(nil)),
+		office: o, watch: watch, promises: promises{inForce: watch, scopes: map[*event]scope{}}, rows: o.world.Fleet(o.world.TransformersIn(nil)),
 		bare: o.chance(0.3), subjects: map[string]*subject{},
 	}
+	s.promises.nameplates = s.rows.Devices
 	o.at(2, 10, s.callTonight)
 	actions := slices.DeleteFunc([]func(){
 		s.callTonight, s.callTomorrow, s.extend, s.shorten, s.cancel, s.cancel, s.shed, s.release, s.optOut, s.optIn,

@@ -2,6 +2,7 @@ package cluster
 
 import (
 	"context"
+	"slices"
 	"time"
 
 	"northmere.example/rebound/internal/operate/backend"
@@ -23,7 +24,13 @@ func (s *shift) callTomorrow() {
 
 func (s *shift) callAt(start protocol.Minute, minutes int, scope schema.Scope) {
 	call := schema.Call{RequestID: s.newID("call"), Scope: scope, Start: start.Start().Time(), DurationMin: minutes, AskKWPerHome: pick(s.simulation, 0.4, 0.8, 3)}
-	s.admit(&event{name: call.RequestID, start: start, end: start + protocol.Minute(minutes)}, func(ctx context.Context, b *backend.Backend) (schema.Event, error) {
+	e := &event{name: call.RequestID, start: start, end: start + protocol.Minute(minutes)}
+	for _, t := range s.rows.Transformers {
+		if slices.Contains(scope, t.Feeder) {
+			s.promises.scopes[e] = append(s.promises.scopes[e], t.ID)
+		}
+	}
+	s.admit(e, func(ctx context.Context, b *backend.Backend) (schema.Event, error) {
 		return b.Call(ctx, operatorName, call)
 	})
 }
@@ -32,7 +39,9 @@ func (s *shift) shed() {
 	transformer := s.transformer().ID
 	shed := schema.Shed{RequestID: s.newID("shed " + transformer), DurationMin: 30}
 	now := s.clock().Minute()
-	s.admit(&event{name: shed.RequestID, shed: true, start: now, end: now + protocol.Horizon}, func(ctx context.Context, b *backend.Backend) (schema.Event, error) {
+	e := &event{name: shed.RequestID, shed: true, start: now, end: now + protocol.Horizon}
+	s.promises.scopes[e] = scope{transformer}
+	s.admit(e, func(ctx context.Context, b *backend.Backend) (schema.Event, error) {
 		return b.Shed(ctx, operatorName, transformer, shed)
 	})
 }
