@@ -37,9 +37,8 @@ func (o *Owner) pursueLostPlan(slot grid.Slot, c *contact, r *protocol.Report) (
 			c.issuedAt, o.mail.fence.Slots = o.now, append(o.mail.fence.Slots, slot)
 		}
 		return false
-	case due && c.askedAt != 0 && o.mayLift(slot, r):
-		o.transformers[o.state.Devices[slot].Transformer].liftedAt = o.now
-		c.issuedAt, o.mail.fence.Slots = o.now, append(o.mail.fence.Slots, slot)
+	case due && c.askedAt != 0 && o.mayLift(slot, r.Power):
+		o.lift(slot, c)
 	}
 	if due {
 		c.askedAt = o.now
@@ -47,14 +46,27 @@ func (o *Owner) pursueLostPlan(slot grid.Slot, c *contact, r *protocol.Report) (
 	return due
 }
 
-// mayLift reports whether a device's lost plan must go, and it is its turn.
-func (o *Owner) mayLift(slot grid.Slot, r *protocol.Report) bool {
+// liftIfStranded lets an excluded home go in the same way, if lost plans beside it have kept its withdrawal from being booked.
+func (o *Owner) liftIfStranded(m *mark) {
+	if o.state.LostPlansEnd > o.now.Minute() && !o.suspect && o.state.Devices[m.Slot].UnsureUntil == 0 && o.elapsed(m.since, protocol.OneMinute) &&
+		o.state.Stranded(m.Slot, o.now.Minute()) && o.mayLift(m.Slot, o.models.Latest(m.Slot).Power) {
+		o.lift(m.Slot, &o.contacts[m.Slot])
+	}
+}
+
+func (o *Owner) lift(slot grid.Slot, c *contact) {
+	o.transformers[o.state.Devices[slot].Transformer].liftedAt = o.now
+	c.issuedAt, o.mail.fence.Slots = o.now, append(o.mail.fence.Slots, slot)
+}
+
+// mayLift reports whether a device's plan must go, and it is its turn.
+func (o *Owner) mayLift(slot grid.Slot, power protocol.Watts) bool {
 	d := &o.state.Devices[slot]
 	if _, exceeds := o.state.MayExceed(slot, o.now.Minute()); !exceeds || !o.elapsed(o.transformers[d.Transformer].liftedAt, liftGap) {
 		return false
 	}
 	view := &o.surveyed().transformers[d.Transformer]
-	return view.LoadKW+(d.Rated-r.Power).KW() <= view.LimitKW
+	return view.LoadKW+(d.Rated-power).KW() <= view.LimitKW
 }
 
 // overtake raises the generation past one that devices have seen. Generations are counted by the clock of whoever

@@ -113,6 +113,7 @@ func (o *Owner) reviewBacklog() {
 					t.marks[i].since = o.now
 				} else {
 					due = true
+					o.liftIfStranded(&t.marks[i])
 				}
 			}
 		}

@@ -78,7 +78,7 @@ func (a *applier) doubtAgain(account *ledger.Account) {
 const fenceWindow protocol.Minute = 5
 
 // Fence gives an empty plan of the new generation to devices that hold one that a restore lost. Once they
-// acknowledge it, they can never act on the lost one. Only an owner makes a Fence.
+// acknowledge it, they can never act on the lost one. It also frees those that are Stranded. Only an owner makes a Fence.
 //
 //wire:kind 15
 type Fence struct {
@@ -89,12 +89,18 @@ type Fence struct {
 func (f *Fence) apply(a *applier) error {
 	for _, slot := range f.Slots {
 		account := a.Account(slot)
-		if account == nil || a.Devices[slot].UnsureUntil == 0 || account.Reserved {
+		if account == nil || a.Devices[slot].UnsureUntil == 0 && !a.Stranded(slot, a.now) || account.Reserved {
 			continue
 		}
 		a.lift(slot, nil, max(a.now+fenceWindow, a.Devices[slot].ReleasedUntil))
 	}
 	return nil
+}
+
+// Stranded reports whether a device must not be held at all, on a transformer where lost plans may take up the whole ledger.
+func (s *State) Stranded(slot grid.Slot, now protocol.Minute) bool {
+	excess, found := s.MayExceed(slot, now)
+	return found && excess.Excluded && s.Unsure(s.Transformers[s.Devices[slot].Transformer], now)
 }
 
 // lostDebt returns what a device is taken to have to catch up, after a cut of which the ledger knows nothing.
