@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"northmere.example/rebound/internal/model/grid"
+	"northmere.example/rebound/internal/state/shard"
 	"northmere.example/rebound/protocol"
 )
 
@@ -21,6 +22,9 @@ type scope []string
 func (s scope) covers(d *device) bool {
 	return s == nil || d.moved || slices.Contains(s, d.transformer)
 }
+
+// cycling is how far the thermostats of one small feeder may be above their mean in the minutes of a cut.
+const cycling = 0.1
 
 // promises checks that admitted kW never exceeds what can be given. That is what the
 // homes would truly give with all their heating off and their batteries covering their load.
@@ -40,7 +44,9 @@ func (p *promises) add(latest promise, asked millis) {
 	if most := p.most(latest, asked, latest.event); latest.kw > most {
 		fail("admitted kW exceeds what can be given: %s has %.1f kW, and the homes that were not excluded when it was called have %.1f", latest.event.name, latest.kw, most)
 	}
-	p.expectCut(latest)
+	if p.expectCut(latest); latest.event.shed {
+		latest.from += shard.Notice // it is dated from its call, but no plan under way can change sooner
+	}
 	p.made = append(p.made, latest)
 	for _, other := range p.made {
 		m, total := max(other.from, latest.from), 0.0
@@ -103,7 +109,7 @@ func (p *promises) most(during promise, asOf millis, events ...*event) (most flo
 					// It has a few homes for half an hour, and their thermostats may all be calling then.
 					called += p.ratedKW(d.home)
 				} else {
-					called += home.KW
+					called += home.KW * (1 + cycling)
 				}
 			}
 		}
