@@ -13,6 +13,8 @@ import (
 
 // A section holds what its owner last saved of its forecast and its settlement.
 func init() {
+	// Restarts are now known by the uptime.
+	rule(func(d *oldforecast.Device) any { return fieldsOf(d, "Boots") })
 	rule(func(s *old.Section) any {
 		return fieldsOf(s).
 			with("Models", either(orUnreadable(reencode[forecast.Saved](s.Models, new(oldforecast.Saved))))).

@@ -1,7 +1,8 @@
 package forecast
 
 import (
-	"northmere.example/rebound/internal/model/grid"
+	"cmp"
+
 	"northmere.example/rebound/protocol"
 )
 
@@ -12,38 +13,191 @@ const (
 	leastUse = 0.02
 )
 
-// usualPower returns what a battery would draw in minute m with no event. In an
-// hour that it has not been seen in, it goes on as it was going until it is spent.
-func (d *device) usualPower(m protocol.Minute) float32 {
+// use is what a battery does for its owner.
+type use struct {
+	// follows says that it has been seen to supply just what its home draws, and following that it did when it last had the choice.
+	follows   bool `wire:"1"`
+	following bool `wire:"2"`
+	// fills says that it charges when it is below its reserve.
+	fills bool `wire:"3"`
+	// spentAt is when it last would have run down to its reserve, with no event.
+	spentAt protocol.Minute `wire:"4"`
+	// limit is the most that it supplies unasked, if it has been seen to stop short of its home's load.
+	limit float32 `wire:"5"`
+	// exports says that it is supplying more than its home and its plan account for.
+	exports bool `wire:"-"`
+	// own says that no plan has altered its power in the last minute.
+	own                  bool            `wire:"-"`
+	matchedFor, shortFor protocol.Minute `wire:"-"`
+}
+
+// readCharge takes a report's charge and load, as far as they are possible.
+func (d *device) readCharge(r *protocol.Report) {
+	const mostLoad = 100_000 // watts, in either direction
+	d.stored, d.reserve, d.drift = min(max(r.Stored, 0), d.capacity), min(max(r.Reserve, 0), d.capacity), 0
+	if r.HomeLoad > -mostLoad && r.HomeLoad < mostLoad {
+		d.homeLoad = r.HomeLoad
+	}
+}
+
+// margin is the watt-hours within which a battery counts as spent or full.
+func (d *device) margin() float32 { return float32(d.capacity) / 200 }
+
+// wish returns what a battery would draw in minute m with no event, if it had the charge and the room. In an hour
+// that it has not been seen in, it goes on as it was going. One that covers its home goes on until it is spent, or its clock stops it.
+func (d *device) wish(m protocol.Minute, homeLoad float32) float32 {
 	if d.habit == nil {
 		return 0
 	}
-	if level, known := d.habit.at(m); known {
-		return level * powerStep * d.plant.rated
+	level, known := d.habit.at(m)
+	power, little := level*powerStep*d.plant.rated, leastUse*d.plant.rated
+	if !known {
+		power = min(d.lately.value, 0)
 	}
-	if d.resting <= d.reserve {
-		return 0
+	if d.use.follows && power < -little || d.use.following && power <= little && (!known || !d.stoppedByClock(m)) {
+		return min(max(-homeLoad, -cmp.Or(d.use.limit, d.plant.rated)), d.plant.rated)
 	}
-	return min(d.lately.value, 0)
+	return power
 }
 
-// followCharge learns what a battery does when it is left alone, and the charge that it would have if it were.
-func (d *device) followCharge(now protocol.Instant, elapsed float32, s *section) {
+// stoppedByClock reports whether a battery that usually rests in minute m stopped supplying at a set hour. One that just runs out does so at different hours.
+func (d *device) stoppedByClock(m protocol.Minute) bool {
+	const longest = 8 * 60
+	for at := m; at > m-longest; at -= slotMinutes {
+		if d.habit.lowest(at) < 0 {
+			level, _ := d.habit.at(at)
+			return at != m && level < d.habit.lowest(at)/2
+		}
+	}
+	return true
+}
+
+// runUse moves a charge through some hours at a wish, and returns the mean power.
+func (d *device) runUse(charge *float32, wish, hours float32) float32 {
+	moved := min(max(wish*hours, min(float32(d.reserve)-*charge, 0)), max(float32(d.capacity)-*charge, 0))
+	*charge += moved
+	return moved / hours
+}
+
+// usualHomeLoad returns a battery's share of its home's load with no event, when its neighbours' other load is as given.
+func (d *device) usualHomeLoad(perHome float32) float32 {
+	load := d.household.or(1) * perHome
+	for heater := range d.heaters {
+		load += heater.scale() * heater.normal
+	}
+	return d.share() * load
+}
+
+// noEventHomeLoad returns a battery's share of what its home would now draw with no event.
+func (d *device) noEventHomeLoad(now protocol.Instant, s *section) float32 {
+	if d.silent(now) || !d.heatersHeard(now) {
+		return d.usualHomeLoad(s.perHome)
+	}
+	load := d.houseLoad()
+	for heater := range d.heaters {
+		if !heater.undisturbed(now) {
+			load += heater.scale() * (heater.shadowed - float32(heater.lastPower()))
+		}
+	}
+	return d.share() * load
+}
+
+// pastUse returns what a battery would have drawn in an earlier minute, when homes' load was a share of what it is now.
+func (d *device) pastUse(m protocol.Minute, share float32) float32 {
+	wish := d.wish(m, d.usualHomeLoad(share*d.transformer.section.perHome))
+	if wish < 0 && m >= d.use.spentAt && d.use.spentAt != 0 {
+		return 0
+	}
+	return wish
+}
+
+// sweepBattery learns what a battery does when it is left alone, and returns what it would have drawn since the last sweep if it were.
+func (s *section) sweepBattery(d *device, now protocol.Instant, elapsed float32, plan *protocol.Plan) (noEvent float32) {
 	if !d.undisturbed(now) && d.Power > 0 && d.stored < d.resting {
 		d.disturbed = now // it is still making up for a plan
 	}
+	heard := !d.silent(now) && !d.energy.Unmeasured()
+	if heard && d.At != d.sweptAt {
+		d.watchSupply(now.Minute(), plan)
+	}
 	// One that covers its home does less of it while the heater is held.
-	if d.silent(now) || !d.undisturbed(now) || d.paired && d.habit != nil && !s.models.devices[d.partner].undisturbed(now) {
-		moved := protocol.WattHours(d.usualPower(now.Minute()-1) * elapsed)
-		d.resting = max(min(max(d.resting+moved, min(d.reserve, d.resting)), d.capacity), d.stored)
+	leftAlone := d.undisturbed(now) && (d.habit == nil || d.heatersAre(func(h *device) bool { return h.undisturbed(now) }))
+	if d.use.own = heard && (leftAlone || d.use.exports); heard && leftAlone {
+		d.learnWish(now.Minute())
+		noEvent = d.recentPower()
+	} else {
+		charge, wish := float32(d.resting), d.wish(now.Minute()-1, d.noEventHomeLoad(now, s))
+		if d.use.own {
+			wish = d.recentPower()
+		} else if d.use.fills && d.resting < d.reserve {
+			wish = min(d.plant.rated, float32(d.reserve-d.resting)/elapsed)
+		}
+		noEvent = d.runUse(&charge, wish, elapsed)
+		if d.resting = protocol.WattHours(charge + 0.5); d.habit == nil && !d.use.exports {
+			d.resting = max(d.resting, d.stored)
+		}
+	}
+	if float32(d.resting-d.reserve) > d.margin() || elapsed > hours(15*protocol.OneMinute) {
+		d.use.spentAt = 0
+	} else if d.use.spentAt == 0 {
+		d.use.spentAt = now.Minute()
+	}
+	return noEvent
+}
+
+// watchSupply compares a battery's power with its plan and its home's load.
+func (d *device) watchSupply(now protocol.Minute, plan *protocol.Plan) {
+	const slack = 0.1 // of its rating
+	power, load, little := float32(d.Power), max(d.houseLoad(), 0), slack*d.plant.rated
+	limit, asked := d.binding(plan), float32(protocol.Free)
+	if limit != protocol.Free {
+		asked = float32(plan.Discharge.At(d.At.Minute()))
+	}
+	accounted := load
+	if d.mayExport {
+		accounted = max(load, asked)
+	} else if asked >= 0 && !d.use.follows {
+		accounted = min(load, asked)
+	}
+	// One that gives no load for its home can only be taken at its word.
+	d.use.exports = (d.homeLoad != 0 || d.Mode != protocol.ModePlan) && -power > accounted+little && -d.recentPower() > accounted+little/2
+	if limit == protocol.Free {
+		d.conduct.judge(now, false, false, 0, 0)
 		return
 	}
-	power := d.recentPower()
-	if d.lately.add(power, float32(slotMinutes/2)); d.habit == nil && power < -leastUse*d.plant.rated {
+	var due float32
+	if float32(d.stored-max(d.reserve, plan.Reserve)) > slack*float32(d.capacity) {
+		due = min(max(asked, 0), max(float32(d.homeLoad), 0))
+	}
+	if power > float32(limit)+little {
+		d.conduct.judge(now, true, false, power, float32(limit))
+	} else {
+		d.conduct.judge(now, due > little && -power < due/4, due > little && -power >= due/2, power, -due)
+	}
+}
+
+// learnWish takes a minute in which a battery was left alone.
+func (d *device) learnWish(now protocol.Minute) {
+	const matchMinutes, tolerance = 3, 0.1
+	u, power, little := &d.use, d.recentPower(), leastUse*d.plant.rated
+	if d.lately.add(power, float32(slotMinutes/2)); d.habit == nil && power < -little {
 		d.habit, d.lately = new(week), mean{value: power, count: 1}
 	}
-	if d.habit != nil && now.Minute()%slotMinutes == 0 {
-		d.habit.set(now.Minute()-1, d.lately.value/(powerStep*d.plant.rated))
+	if d.habit != nil && now%slotMinutes == 0 {
+		d.habit.set(now-1, d.lately.value/(powerStep*d.plant.rated))
+	}
+	if load := min(d.share()*d.houseLoad(), d.plant.rated); load > little && float32(d.stored-d.reserve) > d.margin() {
+		miss := float32(d.Power) + load
+		u.following = count(&u.matchedFor, max(miss, -miss) <= tolerance*load+little/2) >= matchMinutes || u.following && d.Power < 0
+		u.follows = u.follows || u.following
+		if supply := -float32(d.Power); count(&u.shortFor, supply > little && miss > 2*tolerance*load) >= matchMinutes {
+			u.limit = supply
+		} else if supply > (1+2*tolerance)*u.limit {
+			u.limit = 0
+		}
+	}
+	if float32(d.reserve-d.stored) > d.margin() {
+		u.fills = float32(d.Power) > little && d.homeLoad >= 0
 	}
 	if d.Power == 0 || d.habit != nil {
 		d.resting = d.stored
@@ -53,13 +207,12 @@ func (d *device) followCharge(now protocol.Instant, elapsed float32, s *section)
 
 // watchHousehold learns a home's load from its battery's view of it.
 func (d *device) watchHousehold(now protocol.Instant, s *section) {
-	load := float32(d.homeLoad)
-	if d.paired {
-		heater := &s.models.devices[d.partner]
-		if heater.silent(now) {
-			return
-		}
-		load -= float32(heater.Power)
+	if !d.heatersHeard(now) {
+		return
+	}
+	load := d.houseLoad()
+	for heater := range d.heaters {
+		load -= heater.scale() * float32(heater.lastPower())
 	}
 	const mostLoad, memory = 50_000, 6 * 60 // watts, minutes
 	load = min(max(load, 0), mostLoad)
@@ -84,58 +237,4 @@ func (d *device) learnUse(p *past, power series) {
 	if used && d.habit == nil {
 		d.habit = new(habit)
 	}
-}
-
-// battery describes a battery. What it usually draws to charge is added to its transformer's other load.
-func (d *device) battery(slot grid.Slot, o *Outlook, view *Transformer, sectionSize float32) Battery {
-	b := Battery{Slot: slot, Heard: d.heard, Mode: d.Mode, Power: d.lastPower(), section: o}
-	b.Stored, b.Reserve, b.Resting = d.stored+protocol.WattHours(d.drift), d.reserve, max(d.resting, d.stored)
-	b.Wanted = max(b.Resting, b.Reserve)
-	b.household = d.household.or(1) / sectionSize
-	if d.habit == nil {
-		return b
-	}
-	b.supply = new(Blocks)
-	for block := range b.supply {
-		usual := protocol.Watts(d.usualPower(middleOf(o.Start, block)))
-		b.supply[block] = max(-usual, 0)
-		view.Other[block] += max(usual, 0)
-		o.Load[block] += usual
-	}
-	return b
-}
-
-// Battery is the present state of one battery.
-type Battery struct {
-	Slot  grid.Slot
-	Heard protocol.Instant // zero if never, and then its charge is unknown and given as zero
-	Mode  protocol.Mode
-	Power protocol.Watts
-	// Resting is the charge that it would have now with no event. Reserve is its resident's.
-	// For a silent battery, Stored is carried forward to now by the plan that it holds.
-	Stored, Resting, Reserve protocol.WattHours
-	// Wanted is the charge that it will go back to once it is free: Resting, or a reserve above that, as for a storm.
-	Wanted protocol.WattHours
-	// Disobeys means that a plan would not change its power.
-	Disobeys bool
-
-	household float32 // as a share of the section's other load
-	section   *Outlook
-	supply    *Blocks // nil if it rests
-}
-
-// Supply returns what it gives its home in minute m with no event, for its owner's own ends.
-func (b *Battery) Supply(m protocol.Minute) protocol.Watts {
-	if b.supply == nil {
-		return 0
-	}
-	return b.supply[b.section.Block(m)]
-}
-
-// HomeLoad returns its home's expected load in minute m, less the heating device.
-func (b *Battery) HomeLoad(m protocol.Minute) protocol.Watts {
-	if b.section == nil {
-		return 0
-	}
-	return protocol.Watts(b.household * float32(b.section.Other[b.section.Block(m)]))
 }

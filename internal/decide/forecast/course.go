@@ -28,7 +28,7 @@ func (c *Course) Steady(m protocol.Minute) float32 {
 	if d == nil || !d.plant.heats() {
 		return 0
 	}
-	return d.plant.normal(d.house, celsius(d.setpoint), c.airIn(m))
+	return d.plant.normal(d.house, d.noEventSetpoint(), c.airIn(m))
 }
 
 // PowerCut takes it through a loss of power that the device has yet to tell of.
@@ -45,8 +45,8 @@ func (c *Course) Draw(m protocol.Minute, normal float32) float32 {
 	switch {
 	case d == nil:
 	case !d.plant.heats() && d.habit != nil:
-		if _, known := d.habit.at(m); known {
-			return d.usualPower(m)
+		if m < d.transformer.section.sweptAt.Add(-SilentAfter).Minute() {
+			return d.pastUse(m, c.LoadShare(m))
 		}
 	case c.own.at == 0 && d.twin != nil:
 		c.own = *d.twin

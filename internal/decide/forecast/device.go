@@ -1,6 +1,9 @@
 package forecast
 
 import (
+	"cmp"
+
+	"northmere.example/rebound/internal/decide/intake"
 	"northmere.example/rebound/internal/model/grid"
 	"northmere.example/rebound/protocol"
 )
@@ -30,13 +33,6 @@ type Reading struct {
 	ClockBackAt protocol.Minute
 }
 
-// PossibleEnergy reports whether a lifetime total can have risen by this much
-// in the time given. It cannot if the device was reset or its report is damaged.
-func PossibleEnergy(rise protocol.WattHours, most protocol.Watts, during protocol.Millis) bool {
-	// Generous, as nameplates are approximate and so are the times of reports.
-	return rise >= 0 && float32(rise) <= 2*float32(most)*hours(during+SilentAfter)
-}
-
 // device is one enrolled device. The fields that each report writes come first, to share cache lines.
 type device struct {
 	sequence uint64
@@ -47,6 +43,7 @@ type device struct {
 
 	transformer *transformer // nil if the slot is not in use
 	id, home    string
+	first       bool // it stands for its home when homes are counted
 
 	sweptAt        protocol.Instant   // At, as of the last sweep
 	sweptEnergy    protocol.WattHours // Drawn less Supplied, at that time
@@ -65,19 +62,18 @@ type device struct {
 	poweredSince               protocol.Minute // the end of the last power cut that it has been followed through
 
 	// Of a battery:
-	partner grid.Slot // its home's heater, if paired
-	paired  bool
+	housemates *household
+	mayExport  bool
 }
 
 // deviceMemory is the part of a device that is saved for the next owner.
 type deviceMemory struct {
-	boots    uint32             `wire:"1"` // the high half of the sequence
 	heard    protocol.Instant   `wire:"2"`
 	indoor   protocol.CentiC    `wire:"3"`
 	setpoint protocol.CentiC    `wire:"4"`
 	stored   protocol.WattHours `wire:"5"`
 	reserve  protocol.WattHours `wire:"6"`
-	// drift is the degrees, or a battery's watt-hours, that it has probably gained since it fell silent.
+	// drift is the degrees, or a battery's watt-hours, that it has probably gained since it last said.
 	drift     float32          `wire:"7"`
 	plant     plant            `wire:"8"` // as it now runs
 	disturbed protocol.Instant `wire:"9"` // when it was last known to be under a plan
@@ -95,6 +91,17 @@ type deviceMemory struct {
 	household   mean               `wire:"20"` // its home's load, against the section's typical home
 	nameplate   plant              `wire:"21"`
 	unit        unit               `wire:"22"`
+	uptime      protocol.Millis    `wire:"23"`
+	energy      intake.Energy      `wire:"24"`
+	thermometer intake.Thermometer `wire:"25"`
+	standing    intake.Source      `wire:"26"`
+	conduct     conduct            `wire:"27"`
+	use         use                `wire:"28"`
+	// unseen is the degrees by which its house has probably warmed since its reading last moved.
+	unseen float32 `wire:"29"`
+	// called is the setpoint that it had before the event for which it holds a plan, or zero.
+	called protocol.CentiC `wire:"30"`
+	upkeep upkeep          `wire:"31"`
 }
 
 // Observe stores a report, unless a newer one has been seen.
@@ -107,17 +114,24 @@ func (m *Models) Observe(slot grid.Slot, now protocol.Instant, r *protocol.Repor
 		return
 	}
 	at := madeAt(r, now)
-	if boots := uint32(r.Sequence >> 32); boots != d.boots {
-		d.noteBoot(boots, at, r)
+	during := max(at.Sub(cmp.Or(d.At, d.heard)), 0)
+	if rating := (intake.Rating{Most: d.most(), Supplies: !d.plant.heats()}); d.At == 0 {
+		d.energy.Start(r, rating)
+	} else {
+		d.energy.Read(r, during, rating)
 	}
-	d.sequence, d.heard, d.At = r.Sequence, now, max(at, d.At)
-	d.Drawn, d.Supplied, d.Power, d.Mode = r.Drawn, r.Supplied, r.Power, r.Mode
-	if d.Clockless, d.drift = r.At == 0, 0; d.Clockless {
+	if d.restarted(r, during) {
+		d.noteRestart(at, r.Uptime)
+	}
+	d.sequence, d.heard, d.At, d.uptime = r.Sequence, now, max(at, d.At), r.Uptime
+	d.Drawn, d.Supplied, d.Power, d.Mode = d.energy.Drawn.Total, d.energy.Supplied.Total, d.energy.Power, r.Mode
+	if d.Clockless = r.At == 0; d.Clockless {
 		d.ClockBackAt = now.Minute()
 	}
-	d.stored, d.reserve, d.homeLoad = min(max(r.Stored, 0), d.capacity), min(max(r.Reserve, 0), d.capacity), r.HomeLoad
-	if habitable(r.Indoor) && habitable(r.Setpoint) {
-		d.indoor, d.setpoint = r.Indoor, r.Setpoint
+	if d.plant.heats() {
+		d.readRoom(r, during)
+	} else {
+		d.readCharge(r)
 	}
 	for i := len(r.Notes) - 1; i >= 0; i-- { // so that the oldest of each kind is kept
 		d.takeNote(&r.Notes[i], slot, now)
@@ -136,9 +150,6 @@ func madeAt(r *protocol.Report, now protocol.Instant) protocol.Instant {
 	}
 	return r.At
 }
-
-// habitable tells a room's temperature from a missing or broken sensor's.
-func habitable(t protocol.CentiC) bool { return t > 0 && t < 4500 }
 
 func (d *device) takeNote(note *protocol.Note, slot grid.Slot, now protocol.Instant) {
 	if note.At <= 0 || note.At > now.Add(oldestReport) {

@@ -131,29 +131,31 @@ func (h *Heater) Least(m protocol.Minute) protocol.Watts {
 
 // PartGain returns the heat that each watt gives at its Normal draw, over what each gives flat out.
 func (h *Heater) PartGain(m protocol.Minute) float32 {
-	if h.Least(m) == 0 || h.plant.kind != grid.HeatPump {
+	if h.Least(m) == 0 {
 		return 1
 	}
-	return 1 + partLoadGain*max(1-max(h.normal(m), h.caps.least)/h.plant.rated, 0)
+	return h.plant.partGain(max(h.normal(m), h.caps.least) / h.plant.rated)
 }
 
 func (d *device) heater(slot grid.Slot, z *zone, climate *climate, now protocol.Minute) Heater {
 	scale := d.scale()
 	h := Heater{
 		Slot: slot, Heard: d.heard, Mode: d.Mode, Power: protocol.Watts(scale * float32(d.lastPower())),
-		Indoor: d.indoor + protocol.CentiC(100*d.drift), Setpoint: d.setpoint, Wanted: d.setpoint, Deadband: protocol.CentiC(100 * z.deadband()),
+		Blind: d.thermometer.Blind(), Disobeys: d.disobeys(), Cooling: d.conduct.cooling,
+		Indoor: d.cautiousIndoor(), Setpoint: d.setpoint, Wanted: max(d.setpoint, d.called), Deadband: protocol.CentiC(100 * z.deadband()),
 		NormalError: d.normalError, CapacityError: d.capacityError, Sag: d.sag(z.now),
 		house: d.deepHouse(), plant: d.plant.times(scale), scale: scale, climate: climate,
 		Walls: d.describeWalls(), prospect: d.prospect(climate, now),
 		caps: caps{least: d.leastCap(), full: d.fullCap(false), strips: d.fullCap(true), stripsOnly: d.unit.stripsOnly, lockoutAt: -unlimited},
+	}
+	if d.conduct.leftAlone() {
+		h.house.loss, h.prospect, h.Sag = 0, nil, 0
 	}
 	if d.unit.locksOut {
 		h.caps.lockoutAt = d.unit.lockoutAt + lockoutMargin
 	}
 	return h
 }
-
-func (d *device) scale() float32 { return 1 }
 
 // sag returns how far below its setpoint a house settles, if its heater cannot keep up.
 func (d *device) sag(a air) float32 {

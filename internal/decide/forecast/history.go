@@ -95,6 +95,9 @@ func (p *past) readDevices(devices []device, c crowd) {
 	}
 }
 
+// weekError is the share by which a house's past days differ from today.
+const weekError = 0.015
+
 const unlimited = 1e9
 
 func newPast(h *grid.History, t *transformer, now protocol.Minute, unused *intake.Refusals) *past {
@@ -181,9 +184,10 @@ func (d *device) learnHistory(p *past, power, indoor series, gains []survey) {
 	} else {
 		scale = typicalHouse(d.plant.kind).warming
 	}
-	// The house ended within about a degree of where it began, and its days differ a little from today.
-	const weekError = 0.015
-	d.evidence.add(heatSum, liftSum, 0, 0, 0.5+weekError*scale*heatSum)
+	// The house ended within about a degree of where it began.
+	if d.upkeep.add(hoursSeen, heatSum, liftSum); !d.upkeep.used {
+		d.evidence.add(heatSum, liftSum, 0, 0, 0.5+weekError*scale*heatSum)
+	}
 	if d.heard == 0 {
 		d.guessSetpoint(indoor)
 	}

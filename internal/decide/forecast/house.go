@@ -52,13 +52,17 @@ type plant struct {
 	kind   grid.Kind `wire:"1"`
 	rated  float32   `wire:"2"`
 	strips float32   `wire:"3"`
+	// bend is how much more heat each watt would give near no load than flat out.
+	bend float32 `wire:"4"`
 }
 
 func (p plant) heats() bool { return p.kind < grid.Battery }
 
 func (p plant) most() float32 { return p.rated + p.strips }
 
-func (p plant) times(scale float32) plant { return plant{p.kind, scale * p.rated, scale * p.strips} }
+func (p plant) times(scale float32) plant {
+	return plant{p.kind, scale * p.rated, scale * p.strips, p.bend}
+}
 
 func (p plant) least() float32 {
 	if p.kind == grid.Battery {
@@ -80,8 +84,11 @@ func (p plant) heat(watts float32, a air) float32 {
 	if p.strips > 0 && watts > p.rated {
 		return p.output(a) + (watts-p.rated)/p.rated
 	}
-	return watts / p.rated * p.output(a)
+	return watts / p.rated * p.partGain(watts/p.rated) * p.output(a)
 }
+
+// partGain returns the heat that each watt gives at a share of full power, over what each gives flat out.
+func (p plant) partGain(share float32) float32 { return 1 + p.bend*max(1-share, 0) }
 
 // duty returns the share of the time that the main stage must run to hold a temperature. It may exceed 1.
 func (p plant) duty(h house, indoor float32, a air) float32 {
@@ -98,6 +105,8 @@ func (p plant) normal(h house, setpoint float32, a air) float32 {
 	switch {
 	case duty <= 0:
 		return 0
+	case duty <= 1 && p.bend > 0:
+		return 2 * duty / (1 + p.bend + sqrt((1+p.bend)*(1+p.bend)-4*p.bend*duty)) * p.rated
 	case duty <= 1:
 		return duty * p.rated
 	}
@@ -163,10 +172,12 @@ func (e *evidence) rescale(by float64) {
 	e.heatHeat, e.heatLift, e.heatGap, e.heatRise = e.heatHeat*by*by, e.heatLift*by, e.heatGap*by, e.heatRise*by
 }
 
-// loosen fades the evidence until it tells a house's loss no better than to a share of itself.
-func (e *evidence) loosen(h house, share float64) {
-	cooling := float64(h.warming*h.loss) * share
-	e.fade(min(1/(e.liftLift*cooling*cooling), 1))
+// dropLift takes a loss as known, and leaves what the heat beyond it has shown.
+func (e *evidence) dropLift(loss float64) {
+	*e = evidence{
+		heatHeat: max(e.heatHeat-2*loss*e.heatLift+loss*loss*e.liftLift, 0), heatGap: e.heatGap - loss*e.liftGap,
+		heatRise: e.heatRise - loss*e.liftRise, gapGap: e.gapGap, gapRise: e.gapRise,
+	}
 }
 
 func (e *evidence) sums() [9]*float64 {

@@ -181,8 +181,8 @@ func TestAHeaterIsKnownToRunUnderItsRating(t *testing.T) {
 
 func TestARestartCountsAsAShortPowerCut(t *testing.T) {
 	s := newStreet(1)
-	s.Observe(0, s.now, &protocol.Report{Sequence: 1<<32 | 9})
-	s.Observe(0, s.now.Add(3*protocol.OneMinute), &protocol.Report{Sequence: 2<<32 | 1})
+	s.Observe(0, s.now, &protocol.Report{Sequence: 9, Uptime: protocol.Hour})
+	s.Observe(0, s.now.Add(4*protocol.OneMinute), &protocol.Report{Sequence: 10, Uptime: protocol.OneMinute})
 	if got := s.Latest(0); got.PowerCutAt != dawn || got.PowerBackAt != dawn+3 {
 		t.Errorf("it was off from minute %d until %d, want 0 until 3", got.PowerCutAt-dawn, got.PowerBackAt-dawn)
 	}
@@ -193,14 +193,14 @@ func TestARestartExplainsALongSilenceUnlessOthersSharedIt(t *testing.T) {
 		restarted int
 		drawn     float64 // in the silence
 		down      protocol.Minute
-	}{{2, 0, 0}, {9, 0, 40}, {9, 900, 0}} {
+	}{{2, 0, 0}, {9, 0, 39}, {9, 900, 1}} {
 		s, restarted, down := newStreet(10), c.restarted, c.down
 		s.run(2)
 		s.silent = true
 		before := slices.Clone(s.homes)
 		s.run(39)
 		for i := range restarted {
-			s.homes[i].sequence, s.homes[i].drawn = 1<<32, before[i].drawn+c.drawn
+			s.homes[i].startedAt, s.homes[i].drawn = s.now, before[i].drawn+c.drawn
 		}
 		s.silent = false
 		s.run(1)

@@ -3,6 +3,7 @@ package forecast
 import (
 	"slices"
 
+	"northmere.example/rebound/internal/decide/intake"
 	"northmere.example/rebound/internal/model/grid"
 	"northmere.example/rebound/protocol"
 )
@@ -13,6 +14,8 @@ const (
 	// lessonNoise is the error in one lesson's rise in temperature, in degrees.
 	// A coarse sensor's is larger, but cancels from one lesson to the next.
 	lessonNoise = 0.008
+	// modulatingNoise is that for a modulating unit, which shows its house only in a few lessons that are all alike.
+	modulatingNoise = 0.04
 	// A miss of more degrees than this is put down to an open window or a sunlit sensor.
 	surprising = 0.3
 	// Evidence fades over about a week.
@@ -41,13 +44,23 @@ func (d *device) pendingLesson() (lesson, bool) {
 
 func (d *device) sinceCheckpoint() (lesson, bool) {
 	during, energy := d.At.Sub(d.lesson.at), d.Drawn-d.lesson.drawn
-	if during < 2*protocol.OneMinute || during > 3*protocol.Hour || !PossibleEnergy(energy, protocol.Watts(d.plant.most()), during) {
+	if during < 2*protocol.OneMinute || during > 3*protocol.Hour || !intake.PossibleEnergy(energy, protocol.Watts(d.most()), during) || d.unteachable() {
 		return lesson{}, false
 	}
 	l := lesson{hours: hours(during), indoor: celsius(d.indoor+d.lesson.indoor) / 2, rise: celsius(d.indoor - d.lesson.indoor)}
 	l.watts, l.aboveWalls = float32(energy)/l.hours, l.indoor-d.wallTemperature()
 	const fastestRise = 30 // degrees an hour; beyond it the sensor is at fault
 	return l, max(l.rise, -l.rise) <= fastestRise*l.hours
+}
+
+// unteachable reports whether its reports say nothing of how its heater warms its house.
+func (d *device) unteachable() bool {
+	return d.thermometer.Blind() || d.conduct.leftAlone() || d.energy.Unmeasured()
+}
+
+// surprise is the most that a lesson can ordinarily miss by. Light air moves further than surprising in one.
+func (d *device) surprise() float32 {
+	return max(surprising, d.house.warming*d.plant.output(d.transformer.zone.now)*float32(lessonMinutes)/60) + d.step()
 }
 
 // miss returns how much more the house warmed than its model says.
@@ -65,21 +78,61 @@ func (d *device) surveyInto(s *survey, l lesson, a air, typical house) {
 	if d.plant.kind == grid.HeatPump {
 		perDegree += copSlope * d.house.loss * (l.indoor - a.balance)
 	}
-	s.add(-min(max(d.miss(l, a), -surprising), surprising)/fullRise, l.hours*d.house.warming*perDegree/fullRise)
+	miss := d.miss(l, a)
+	excess := -min(max(miss, -d.surprise()), d.surprise()) / fullRise
+	s.add(excess, l.hours*d.house.warming*perDegree/fullRise)
+	if d.upkeep.used {
+		s.anchored++
+	}
+	s.cooling += (miss - l.rise) / fullRise
+	if !d.seesFinely() {
+		s.rounding += excess * excess
+	}
 	s.shared += d.wallError(l) / fullRise
 }
 
+// study takes a lesson into the house's evidence.
 func (d *device) study(l lesson, a air) {
-	heat, lift := d.plant.heat(l.watts, a)*l.hours, (l.indoor-a.balance)*l.hours
+	heat, lift, gap := d.plant.heat(l.watts, a)*l.hours, (l.indoor-a.balance)*l.hours, l.aboveWalls*l.hours
 	miss := d.miss(l, a)
-	noise := max(lessonNoise, d.wallError(l))
+	// A sensor's rounding counts only at the ends of a run of a dozen lessons or so.
+	const stepShare = 1.0 / 8
+	noise := max(lessonNoise, d.wallError(l), stepShare*d.step())
 	if d.transformer.zone.findingWalls() {
 		// The weather's error is not being corrected, comes again in each lesson, and is not the house's.
 		const repeated = 3
 		noise = max(noise, repeated*forecastError*l.hours*d.house.warming*d.house.loss)
 	}
+	if !d.seesFinely() && !d.house.heavy() {
+		gap = 0 // its steps would pass for walls
+	}
+	if d.modulates() {
+		noise = max(noise, modulatingNoise)
+	}
+	if d.upkeep.used {
+		heat, lift = heat-d.house.loss*lift, 0
+	}
 	d.evidence.fade(lessonKeep)
-	d.evidence.add(heat, lift, l.aboveWalls*l.hours, l.rise, noise*max(1, miss*miss/(surprising*surprising)))
+	d.evidence.add(heat, lift, gap, l.rise, noise*max(1, miss*miss/(d.surprise()*d.surprise())))
+}
+
+// takeLesson learns what the house has done since its checkpoint. A modulating unit answers every chance draught, so
+// while it is in charge, more heat seems to go with a colder house. It is studied only while a plan holds it off.
+func (d *device) takeLesson(a air) {
+	d.chooseUpkeep()
+	l, ordinary := d.pendingLesson()
+	if ordinary {
+		d.upkeep.fade(float32(lessonKeep))
+		d.upkeep.rise += l.rise
+		d.upkeep.add(l.hours, l.hours*d.plant.heat(l.watts, a), l.hours*(l.indoor-a.balance))
+	}
+	if d.modulates() {
+		l, ordinary = d.sinceCheckpoint()
+		ordinary = ordinary && d.Mode == protocol.ModePlan && l.hours < 0.25 && l.watts < d.unit.least/2 && d.lesson.at >= d.PowerBackAt.Start()
+	}
+	if ordinary {
+		d.study(l, a)
+	}
 }
 
 // learn gives each house its lesson. The weather is corrected first, from the
@@ -87,25 +140,26 @@ func (d *device) study(l lesson, a air) {
 func (s *section) learn(now protocol.Instant) {
 	middle := now.Minute() - lessonMinutes/2 - 1
 	for _, z := range s.zones {
-		var seen survey
+		var seen, held survey
 		var inEvent wallSurvey
 		a, walled := z.air(middle), slices.ContainsFunc(z.typical[:], func(h house) bool { return h.exchange > 0 })
 		s.eachHeater(z, func(d *device) {
 			if l, ok := d.pendingLesson(); ok && d.normalError < wellKnown && (!walled || !d.inStep(now)) {
 				d.surveyInto(&seen, l, a, z.typical[d.plant.kind])
 			} else if l, ok := d.sinceCheckpoint(); ok && !d.undisturbed(now) && l.hours < 0.25 {
-				inEvent.add(d, l, a)
+				if inEvent.add(d, l, a); !walled && !d.upkeep.used && d.normalError < wellKnown && d.lesson.at >= d.PowerBackAt.Start() {
+					d.surveyInto(&held, l, a, z.typical[d.plant.kind])
+				}
 			}
 		})
 		z.correct(seen, inEvent.homes, middle)
+		z.correctInEvent(held)
 		slower := z.walls.correct(inEvent)
 		a = z.air(middle)
 		wallHours := z.walls.hours()
 		s.eachHeater(z, func(d *device) {
 			d.walls.temperature += slower * d.walls.ifSlower
-			if l, ok := d.pendingLesson(); ok {
-				d.study(l, a)
-			}
+			d.takeLesson(a)
 			if l, ok := d.sinceCheckpoint(); ok {
 				d.followWalls(l, wallHours)
 			}
@@ -120,43 +174,64 @@ func (s *section) learn(now protocol.Instant) {
 	}
 }
 
+// kindSum adds up a zone's houses with one kind of heater.
+type kindSum struct {
+	loss, warming, rated mean // of those that have shown each
+	heard, heat, lift    float32
+	vote                 vote
+}
+
 // fitHouses solves each house, and then takes their mean as the zone's typical house.
 func (s *section) fitHouses(z *zone, now protocol.Instant) {
-	var sums [grid.Battery]struct{ houses, warming, loss, heard, heat, lift float32 }
-	var votes [grid.Battery]vote
+	var sums [grid.Battery]kindSum
+	var perWatt mean // the warming that a watt of electric heating gives
+	var votes vote
 	a := z.air(now.Minute())
 	s.eachHeater(z, func(d *device) {
 		var v vote
-		d.house, d.normalError, d.capacityError, v = d.evidence.solve(z.typical[d.plant.kind])
-		votes[d.plant.kind].add(v)
+		evidence, sum := d.allEvidence(), &sums[d.plant.kind]
+		d.house, d.normalError, d.capacityError, v = evidence.solve(z.typical[d.plant.kind])
 		d.foreseen = nil
-		sum := &sums[d.plant.kind]
-		if !d.evidence.empty() {
-			sum.houses, sum.warming, sum.loss = sum.houses+1, sum.warming+d.house.warming, sum.loss+d.house.loss
+		sum.vote.add(v)
+		votes.add(v)
+		if sum.rated.add(d.plant.rated, unlimited); !evidence.empty() {
+			sum.loss.add(d.house.loss, unlimited)
 		}
-		if !d.silent(now) && d.undisturbed(now) {
+		if !d.evidence.empty() {
+			if sum.warming.add(d.house.warming, unlimited); d.plant.kind != grid.Furnace {
+				perWatt.add(d.house.warming/d.plant.rated, unlimited)
+			}
+		}
+		if !d.silent(now) && d.undisturbed(now) && !d.conduct.leftAlone() {
 			sum.heard++
 			sum.heat += d.plant.heat(min(max(float32(d.Power), 0), d.plant.most()), a)
 			sum.lift += celsius(d.indoor) - a.balance
 		}
 	})
 	var houses, heavy float32
-	for kind, sum := range sums {
-		const guessWeight = 2 // houses
-		guess := typicalHouse(grid.Kind(kind))
-		if sum.houses == 0 && sum.lift > 5*sum.heard {
-			// Before any lesson, the share of heaters running gives their mean duty.
-			const usualLift = 30
-			guess.loss = (sum.heat + guessWeight*guess.loss*usualLift) / (sum.lift + guessWeight*usualLift)
+	for kind := range sums {
+		sum, guess := &sums[kind], typicalHouse(grid.Kind(kind))
+		if sum.warming.count < fewestHomes && sum.loss.count > sum.warming.count && perWatt.count >= fewestHomes && grid.Kind(kind) != grid.Furnace {
+			// They all modulate, and are taken to be built like their neighbours.
+			guess.warming, sum.vote = perWatt.value*sum.rated.value, votes
 		}
-		z.typical[kind] = house{
-			warming:  (sum.warming + guessWeight*guess.warming) / (sum.houses + guessWeight),
-			loss:     (sum.loss + guessWeight*guess.loss) / (sum.houses + guessWeight),
-			exchange: votes[kind].exchange(),
-		}
-		if houses += sum.houses; z.typical[kind].exchange > 0 {
-			heavy += sum.houses
+		z.typical[kind] = sum.typical(guess)
+		if houses += sum.loss.count; z.typical[kind].exchange > 0 {
+			heavy += sum.loss.count
 		}
 	}
 	z.heavy = 2*heavy > houses
+}
+
+func (sum *kindSum) typical(guess house) house {
+	const guessWeight = 2 // houses
+	if sum.loss.count == 0 && sum.lift > 5*sum.heard {
+		// Before any lesson, the share of heaters running gives their mean duty.
+		const usualLift = 30
+		guess.loss = (sum.heat + guessWeight*guess.loss*usualLift) / (sum.lift + guessWeight*usualLift)
+	}
+	blend := func(seen mean, guess float32) float32 {
+		return (seen.value*seen.count + guessWeight*guess) / (seen.count + guessWeight)
+	}
+	return house{warming: blend(sum.warming, guess.warming), loss: blend(sum.loss, guess.loss), exchange: sum.vote.exchange()}
 }

@@ -92,7 +92,7 @@ func (m *Models) SetDevice(slot grid.Slot, transformerID string, row grid.Device
 		*d = device{deviceMemory: deviceMemory{plant: plant, nameplate: plant, indoor: usualSetpoint, setpoint: usualSetpoint}}
 	}
 	d.id, d.home, d.transformer = row.ID, row.Home, t
-	d.rest, d.capacity = 60*hours(row.MinRest), row.Capacity
+	d.rest, d.capacity, d.mayExport = 60*hours(row.MinRest), row.Capacity, row.MayExport
 	t.section.prepared, t.section.sited = false, false
 }
 
@@ -126,6 +126,7 @@ func (m *Models) Tick(now protocol.Instant, held Held) {
 		s.sweep(now, held)
 		if m.swept/lessonMinutes != last/lessonMinutes {
 			s.learn(now)
+			s.calibrate()
 		}
 		if s.scheduled {
 			s.prepare(now)

@@ -40,6 +40,9 @@ type transformer struct {
 	site              intake.Site
 	rated             float32 // of all its devices
 	noEvent           float32 // what they would have drawn in the last minute
+	// overstated is what its heaters now report and do not draw, with no event.
+	overstated float32
+	switches   switchLog
 
 	// What has been fitted to it.
 	usual    curve // at 0 °C

@@ -5,19 +5,17 @@ import "northmere.example/rebound/protocol"
 // A restart is taken to explain a silence up to this long. A longer one may be the link's.
 const longestRestart = 5 * protocol.OneMinute
 
-// noteBoot takes a leap in the sequence for a restart. The heater was off until then, event or no event, so that time
-// counts as a power cut. But one whose counters have moved was at work in its silence, and was off only for a moment.
-func (d *device) noteBoot(boots uint32, at protocol.Instant, r *protocol.Report) {
-	restarted := d.heard != 0 && boots > d.boots
-	if d.boots = boots; !restarted {
-		return
-	}
-	moved := float32(r.Drawn + r.Supplied - d.Drawn - d.Supplied)
-	worked := d.At != 0 && moved > d.plant.most()*float32(longestRestart)/float32(protocol.Hour)
-	if worked && r.Uptime <= 0 {
-		return // only its notes can say whether it ever lacked power
-	}
-	back := max(at.Add(-max(r.Uptime, 0)), d.At)
+// restarted goes by the uptime, since the protocol says only that the sequence rises.
+func (d *device) restarted(r *protocol.Report, during protocol.Millis) bool {
+	return d.heard != 0 && r.Uptime > 0 && (r.Uptime < d.uptime || r.Uptime+SilentAfter < during)
+}
+
+// noteRestart counts the time until a restart as a power cut, since the heater was off, event or no event.
+// But one whose counters have moved was at work in its silence, and was off only for a moment.
+func (d *device) noteRestart(at protocol.Instant, uptime protocol.Millis) {
+	moved := float32(d.energy.Drawn.Total + d.energy.Supplied.Total - d.Drawn - d.Supplied)
+	worked := d.At != 0 && moved > d.most()*float32(longestRestart)/float32(protocol.Hour)+d.energy.Drawn.Step
+	back := max(at.Add(-uptime), d.At)
 	d.PowerCutAt = d.At.Add(15 * protocol.Second).Minute()
 	if d.At == 0 || worked { // a new owner does not know when it stopped either
 		d.PowerCutAt = back.Minute() - 1

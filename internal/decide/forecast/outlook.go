@@ -143,6 +143,8 @@ func (m *Models) outlookOfParts(feeder string, now, later protocol.Instant) *Out
 	for i, t := range s.transformers {
 		view := &o.Transformers[i]
 		t.forecast(view, later, &climates[t.zone.index])
+		t.addOverstated(view, &climates[t.zone.index])
+		t.holdBackSunshine(view, o.Start)
 		for block, other := range view.Other {
 			o.Other[block] += other
 		}
@@ -169,7 +171,9 @@ func (m *Models) sumLoad(o *Outlook, now protocol.Minute) {
 		heaters := o.Transformers[i].Heaters
 		for j := range heaters {
 			d := &m.devices[heaters[j].Slot]
-			d.addNoEventLoad(&heating, &heaters[j], d.transformer.zone.deadband(), now)
+			if !d.conduct.leftAlone() {
+				d.addNoEventLoad(&heating, &heaters[j], d.transformer.zone.deadband(), now)
+			}
 		}
 	}
 	for block := range o.Load {

@@ -30,6 +30,15 @@ func (m *Models) Doubts(feeder string, now protocol.Instant, visit func(schema.S
 		if t.importedUntil != 0 || t.history.Trust != intake.Trusted {
 			describe(&t.history, schema.SourceHistory, t.id, t.id, t.historyCost(now))
 		}
+		for _, slot := range t.slots {
+			if d := &m.devices[slot]; d.standing.Trust != intake.Trusted {
+				view := d.standing.Describe(schema.SourceDevice, d.id, protocol.Watts(d.cost()))
+				view.Feeder, view.Transformer, view.Home = feeder, t.id, d.home
+				visit(view)
+			} else if d.heard != 0 {
+				visit(schema.Source{Kind: schema.SourceDevice, ID: d.id})
+			}
+		}
 		weatherCosts[t.zone.index], inUse[t.zone.index] = weatherCosts[t.zone.index]+max(t.weatherAllowance(now.Minute()), t.weatherAllowance(now.Minute()+3*60)), true
 	}
 	for i, z := range s.zones {

@@ -31,6 +31,12 @@ type Sample struct {
 	HomeLoad protocol.Watts
 	// Heater is the one in a battery's home. Its Rated is zero if there is none.
 	Heater Partner
+	// Scale turns its watts and its baseline into true ones. It is zero if its draw is unknown, or is not for heating.
+	Scale float32
+	// Own means that no plan has altered what it drew in the last minute, so that is its baseline.
+	Own bool
+	// Defiant means that it ignores plans.
+	Defiant bool
 	// Dark means that its transformer's meter shows a power cut.
 	Dark bool
 }
@@ -48,6 +54,16 @@ type Partner struct {
 	Slot   grid.Slot
 	Rated  protocol.Watts
 	Normal float32
+}
+
+// partner lumps a battery's share of its home's heaters into the first of them.
+func (d *device) partner() (p Partner) {
+	for heater := range d.heaters {
+		p.Slot = d.housemates.heaters[0]
+		p.Rated += protocol.Watts(d.share() * heater.scale() * heater.plant.rated)
+		p.Normal += d.share() * heater.scale() * heater.normal
+	}
+	return p
 }
 
 // baseline returns the draw that a device's reduction is measured from, and the part of it that is luck.
@@ -79,7 +95,7 @@ func (d *device) houseState(swing float32) House {
 	if d.heard == 0 || !d.plant.heats() || d.house.heavy() {
 		return House{}
 	}
-	swings := celsius(d.setpoint-d.indoor) / (d.transformer.zone.deadband() / 2)
+	swings := (celsius(d.setpoint) - d.temperature()) / (d.transformer.zone.deadband() / 2)
 	return House{Known: true, Heating: float32(d.Power) > idleShare*d.plant.rated, Debt: swings * swing}
 }
 
@@ -90,23 +106,25 @@ func (m *Models) Samples(feeder string, visit func(*Sample)) {
 	if s == nil {
 		return
 	}
+	s.prepareSites()
 	var sample Sample
 	for _, t := range s.transformers {
 		sample.Transformer, sample.Dark = t.id, t.meter.state(m.swept.Start()) == MeterDark
 		for _, slot := range t.slots {
 			d := &m.devices[slot]
 			sample.Reading, sample.Slot, sample.Battery = d.Reading, slot, d.plant.kind == grid.Battery
-			sample.Home, sample.First = d.home, !d.paired
+			sample.Home, sample.First = d.home, d.first
 			sample.Rated, sample.Most = protocol.Watts(d.fullCap(d.unit.stripsOnly)), protocol.Watts(d.most())
 			sample.Running = min(cmp.Or(d.unit.ran, d.plant.rated), d.plant.rated)
 			sample.Normal, sample.Luck = d.baseline(m.swept.Start())
+			if sample.Scale, sample.Own, sample.Defiant = d.scale(), d.use.own, d.conduct.defiedAt != 0; d.energy.Unmeasured() || d.conduct.leftAlone() {
+				sample.Scale = 0
+			}
 			sample.NormalError = d.normal * d.normalError
 			sample.NoEvent.device, sample.Swing = d, d.swing(t.zone)
 			sample.House = d.houseState(sample.Swing)
-			sample.HomeLoad = protocol.Watts(d.household.or(1) * s.perHome)
-			if sample.Heater = (Partner{}); d.paired {
-				heater := &m.devices[d.partner]
-				sample.Heater = Partner{Slot: d.partner, Rated: protocol.Watts(heater.plant.rated), Normal: heater.normal}
+			if sample.HomeLoad, sample.Heater = 0, (Partner{}); sample.Battery {
+				sample.HomeLoad, sample.Heater = protocol.Watts(d.share()*d.household.or(1)*s.perHome), d.partner()
 			}
 			visit(&sample)
 		}

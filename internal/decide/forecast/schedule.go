@@ -1,6 +1,7 @@
 package forecast
 
 import (
+	"cmp"
 	"slices"
 
 	"northmere.example/rebound/protocol"
@@ -27,12 +28,44 @@ func (d *device) scheduled(m protocol.Minute, otherwise float32) float32 {
 	return otherwise
 }
 
+// noEventSetpoint is the setpoint that baselines go by. One that was raised for an event lifts none.
+func (d *device) noEventSetpoint() float32 {
+	return celsius(min(d.setpoint, cmp.Or(d.called, d.setpoint)))
+}
+
+// noteCall remembers the setpoint from before an event, for as long as a change may be an answer to it.
+func (d *device) noteCall(now protocol.Minute, plan *protocol.Plan) {
+	const turnsBackIn = 120 // minutes after the cut
+	if plan == nil || len(plan.Caps) == 0 || now >= plan.CutEnd+turnsBackIn {
+		d.called = 0
+		return
+	}
+	d.called = cmp.Or(d.called, d.sweptSetpoint, d.setpoint)
+	if changed := d.setpoint != d.sweptSetpoint; d.setpoint != d.called && (changed && now >= plan.CutEnd || d.usuallySet(now)) {
+		d.called = d.setpoint
+	}
+}
+
+// usuallySet reports whether its setpoint is the one that it usually has at about this time.
+func (d *device) usuallySet(now protocol.Minute) bool {
+	const about = 60
+	for m := now - about; d.habit != nil && m <= now+about; m += slotMinutes {
+		usual, setpoint := d.scheduled(m, unlimited), celsius(d.setpoint)
+		if max(usual-setpoint, setpoint-usual) < leastSetback/2 {
+			return true
+		}
+	}
+	return false
+}
+
 // followSetpoint learns the resident's schedule, and gives any change to the shadow and the twin.
-func (d *device) followSetpoint(now protocol.Instant) {
-	before, setpoint := celsius(d.sweptSetpoint), celsius(d.setpoint)
+func (d *device) followSetpoint(now protocol.Instant, plan *protocol.Plan) {
 	if d.silent(now) {
 		return
 	}
+	before := celsius(min(d.sweptSetpoint, cmp.Or(d.called, d.sweptSetpoint)))
+	d.noteCall(now.Minute(), plan)
+	setpoint, ordinary := d.noEventSetpoint(), cmp.Or(d.called, d.setpoint) == d.setpoint
 	if d.sweptSetpoint = d.setpoint; before != 0 && max(setpoint-before, before-setpoint) >= leastChange {
 		changed := d.At
 		if d.sweptAt != 0 {
@@ -40,12 +73,12 @@ func (d *device) followSetpoint(now protocol.Instant) {
 		}
 		d.twin = new(d.twinAt(changed.Minute(), before))
 		d.twin.retarget(setpoint)
-		if d.shadow.offset += before - setpoint; d.habit == nil {
+		if d.shadow.offset += before - setpoint; d.habit == nil && ordinary {
 			d.habit = new(week)
 		}
 	}
 	// What a resident sets in answer to an event is no habit.
-	if m := now.Minute(); d.habit != nil && m%slotMinutes <= slotMinutes/2 && d.Mode != protocol.ModeOverride {
+	if m := now.Minute(); d.habit != nil && m%slotMinutes <= slotMinutes/2 && d.Mode != protocol.ModeOverride && ordinary {
 		d.habit.set(m, setpointLevel(setpoint))
 	}
 }

@@ -1,7 +1,6 @@
 package forecast
 
 import (
-	"northmere.example/rebound/internal/model/grid"
 	"northmere.example/rebound/protocol"
 )
 
@@ -28,9 +27,10 @@ type sectionMemory struct {
 	overrides overrides        `wire:"2"`
 	sweptAt   protocol.Instant `wire:"3"`
 	// households is the load that the section's batteries see in their homes, heaters aside.
-	households profile  `wire:"4,columns"`
-	weekdays   weekdays `wire:"5"`
-	perHome    float32  `wire:"6"` // other load now, for each unit of size
+	households  profile     `wire:"4,columns"`
+	weekdays    weekdays    `wire:"5"`
+	perHome     float32     `wire:"6"` // other load now, for each unit of size
+	calibration calibration `wire:"7"`
 }
 
 func (s *section) zone(name string) *zone {
@@ -101,10 +101,10 @@ func (s *section) prepareSites() {
 	if s.sited {
 		return
 	}
-	heaters := map[string]grid.Slot{}
+	homes := map[string]*household{}
 	s.sited, s.batteries = true, 0
 	for _, t := range s.transformers {
-		s.pairDevices(t, heaters)
+		s.groupHomes(t, homes)
 		t.site.Homes, t.site.OtherHomes, t.site.Devices, t.rated = t.homes, t.otherHomes, 0, 0
 		for _, slot := range t.slots {
 			plant := s.models.devices[slot].nameplate
@@ -116,7 +116,7 @@ func (s *section) prepareSites() {
 // sweep takes in the minute's reports and meter readings.
 func (s *section) sweep(now protocol.Instant, held Held) {
 	s.prepare(now)
-	elapsed := hours(min(now.Sub(s.sweptAt), protocol.Hour))
+	elapsed := hours(min(max(now.Sub(s.sweptAt), protocol.Second), protocol.Hour))
 	if s.sweptAt == 0 {
 		elapsed = hours(protocol.OneMinute)
 	}
@@ -132,8 +132,10 @@ func (s *section) sweep(now protocol.Instant, held Held) {
 		heating += t.noEvent
 		t.keepDraw(now.Minute())
 		t.readMeter(now)
+		s.calibration.compare(t)
 		other += t.otherNow(now)
 	}
+	s.calibration.solve()
 	s.perHome = other / max(s.size(), 1)
 	s.passed.add(now.Minute()-1, other+heating)
 }
@@ -141,63 +143,77 @@ func (s *section) sweep(now protocol.Instant, held Held) {
 // sweepDevices notes what a transformer's devices drew, and returns what they would have drawn with no event.
 func (s *section) sweepDevices(t *transformer, now protocol.Instant, elapsed float32, held Held) (noEvent float32) {
 	var draw enrolledDraw
+	t.overstated = 0
 	for _, slot := range t.slots {
-		d := &s.models.devices[slot]
-		var plan *protocol.Plan // matters only if it is silent
-		if d.silent(now) {
-			plan = held(slot)
-		}
-		if d.Mode != protocol.ModeNormal || plan != nil && plan.Caps.At(now.Minute()) != protocol.Free {
+		d, plan := &s.models.devices[slot], held(slot)
+		if d.Mode != protocol.ModeNormal || d.silent(now) && plan != nil && plan.Caps.At(now.Minute()) != protocol.Free {
 			d.disturbed = now
 		}
 		if d.plant.heats() {
-			d.shadowed = s.sweepHeater(d, now, elapsed)
+			d.shadowed = s.sweepHeater(d, now, elapsed, plan)
 		} else {
-			d.followCharge(now, elapsed, s)
-			d.shadowed = d.usualPower(now.Minute() - 1)
+			d.shadowed = s.sweepBattery(d, now, elapsed, plan)
 		}
-		if noEvent += d.shadowed; d.silent(now) {
+		// What it usually reports and does not draw is left out of other load, until the outlook is made.
+		scale := d.scale()
+		overstated := (1 - scale) * d.normal
+		t.overstated += overstated
+		if noEvent += d.shadowed; d.silent(now) || d.energy.Unmeasured() {
 			power := d.likelyPower(now, plan, d.shadowed)
-			draw.add(d, d.plant.least(), power, d.most())
+			draw.add(d, d.plant.least(), scale*power+overstated, d.most())
 			d.coast(power, elapsed, plan)
 		} else {
 			power := d.recentPower()
-			draw.add(d, power, power, power)
-			if d.plant.heats() {
+			metered := scale*power + overstated
+			if draw.add(d, metered, metered, metered); d.plant.heats() {
 				s.overrides.watch(d, held, slot)
+				d.reckon(now, power, elapsed, plan)
 			} else {
 				d.watchHousehold(now, s)
 			}
 		}
+		if d.At != d.sweptAt {
+			d.judgeDevice(now.Minute())
+		}
+		if d.plant.heats() {
+			t.switches.note(d, now)
+		}
 		t.meter.noteSwitch(d, now)
 		d.sweptAt, d.sweptEnergy = d.At, d.Drawn-d.Supplied
 	}
+	t.switches.endMinute(now.Minute() - 1)
 	t.meter.noteDraw(now.Minute()-1, draw, len(t.slots))
 	return noEvent
 }
 
 // sweepHeater returns what the heater would have drawn since the last sweep with no event.
-func (s *section) sweepHeater(d *device, now protocol.Instant, elapsed float32) float32 {
+func (s *section) sweepHeater(d *device, now protocol.Instant, elapsed float32, plan *protocol.Plan) float32 {
 	z := d.transformer.zone
-	if d.At != d.sweptAt {
-		d.watchUnit(now)
+	if d.At != d.sweptAt && !d.energy.Unmeasured() {
+		if d.watchConduct(now, plan); !d.energy.Estimated() && !d.conduct.cooling {
+			d.watchUnit(now)
+		}
 	}
-	d.normal = d.plant.normal(d.house, celsius(d.setpoint), z.now)
-	duty := d.normal / d.plant.rated
-	rise := (duty - d.plant.normal(d.house, celsius(d.setpoint), z.minuteAgo)/d.plant.rated) * 60 * elapsed
-	d.inertia.run(elapsed, duty, rise, d.house.warming*d.plant.output(z.now)/z.deadband())
 	d.followTwin()
-	d.followSetpoint(now)
+	d.followSetpoint(now, plan)
+	if d.conduct.leftAlone() {
+		d.normal = 0
+		return d.recentPower()
+	}
+	d.normal = d.plant.normal(d.house, d.noEventSetpoint(), z.now)
+	duty := d.normal / d.plant.rated
+	rise := (duty - d.plant.normal(d.house, d.noEventSetpoint(), z.minuteAgo)/d.plant.rated) * 60 * elapsed
+	d.inertia.run(elapsed, duty, rise, d.house.warming*d.plant.output(z.now)/z.deadband())
 	s.scheduled = s.scheduled || d.habit != nil
 	if d.followOutage(now.Minute() - 1) {
 		s.outages++
 	}
-	if d.At == d.sweptAt || !d.undisturbed(now) {
+	if d.At == d.sweptAt || !d.undisturbed(now) || d.energy.Unmeasured() {
 		return d.noEventDraw(&d.shadow, elapsed, z.now, z.deadband())
 	}
 	before := d.shadow
 	d.copyIntoShadow()
-	if offset := d.shadow.offset; d.ownSwitch(now) && before.known && before.slip == 0 && before.on != d.shadow.on && max(offset, -offset) < 2 {
+	if offset := d.shadow.offset; d.ownSwitch(now) && d.seesFinely() && before.known && before.slip == 0 && before.on != d.shadow.on && max(offset, -offset) < 2 {
 		// It turned between the two readings, and so a little beyond the further of them.
 		moved := offset - before.offset
 		z.noteSwitch(max(offset, -offset, before.offset, -before.offset) + max(moved, -moved)/4)
@@ -208,23 +224,4 @@ func (s *section) sweepHeater(d *device, now protocol.Instant, elapsed float32) 
 // ownSwitch reports whether a switch now would be at the edge of the deadband, and not forced by an upset.
 func (d *device) ownSwitch(now protocol.Instant) bool {
 	return d.twin == nil || now.Minute() > d.twin.settledAt+BlockMinutes
-}
-
-// pairDevices counts a transformer's homes and batteries, and finds the heater in each battery's home.
-func (s *section) pairDevices(t *transformer, heaters map[string]grid.Slot) {
-	clear(heaters)
-	for _, slot := range t.slots {
-		if d := &s.models.devices[slot]; d.plant.heats() {
-			heaters[d.home] = slot
-		}
-	}
-	t.homes = int32(len(heaters))
-	for _, slot := range t.slots {
-		if d := &s.models.devices[slot]; !d.plant.heats() {
-			s.batteries++
-			if d.partner, d.paired = heaters[d.home]; !d.paired {
-				t.homes++
-			}
-		}
-	}
 }

@@ -63,12 +63,13 @@ func (s *shadow) run(hours, duty, fullSpeed, deadband, modelError float32) float
 // copyIntoShadow sets the shadow to the heater's present state.
 func (d *device) copyIntoShadow() {
 	share := float32(d.Power) / d.plant.rated
-	d.shadow = shadow{offset: celsius(d.indoor - d.setpoint), on: share > 0.5, known: share < idleShare || share > 0.8}
+	known := (share < idleShare || share > 0.8) && !d.modulates() && !d.thermometer.Blind()
+	d.shadow = shadow{offset: celsius(d.indoor-d.setpoint) + d.drift, on: share > 0.5, known: known}
 }
 
 // noEventDraw advances a shadow of the heater, and returns its likeliest mean draw meanwhile.
 func (d *device) noEventDraw(s *shadow, hours float32, a air, deadband float32) float32 {
-	setpoint := celsius(d.setpoint)
+	setpoint := d.noEventSetpoint()
 	normal, belief := d.plant.normal(d.house, setpoint, a), s.belief()
 	if belief == 0 || normal > d.plant.rated {
 		return normal

@@ -43,6 +43,7 @@ type testHome struct {
 	indoor, drawn                          float64
 	on                                     bool
 	sequence                               uint64
+	startedAt                              protocol.Instant
 }
 
 func newStreet(homes int) *street {
@@ -99,7 +100,7 @@ func (s *street) run(minutes int) {
 			load += watts
 			h.sequence++
 			report := protocol.Report{
-				Sequence: h.sequence, At: s.now, Power: protocol.Watts(watts), Drawn: protocol.WattHours(h.drawn),
+				Sequence: h.sequence, At: s.now, Uptime: s.now.Sub(h.startedAt), Power: protocol.Watts(watts), Drawn: protocol.WattHours(h.drawn),
 				Indoor: protocol.CentiC(math.Round(h.indoor*100/float64(s.sensor))) * s.sensor, Setpoint: protocol.CentiC(100 * s.setpoint(s.now.Minute())), Notes: s.notes,
 			}
 			if held {

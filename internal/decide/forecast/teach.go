@@ -114,7 +114,7 @@ func (p *past) teachDevices(devices []device, corrected bool) {
 		case !slices.Contains(power.known, true):
 		case d.plant.heats():
 			if again {
-				d.evidence = evidence{}
+				d.evidence, d.upkeep = evidence{}, upkeep{}
 			}
 			d.learnHistory(p, power, p.indoor[i], gains)
 			d.learnSchedule(p, power, p.indoor[i])

@@ -106,6 +106,9 @@ func (t *twin) draw(d *device, until protocol.Minute, a air, normal float32) flo
 		return normal
 	}
 	watts := t.run(d, until, a) * 60 / float32(minutes)
+	if d.plant.bend > 0 { // it is run as if on or off, and truly runs at part power
+		watts /= d.plant.partGain(watts / d.plant.rated)
+	}
 	return normal + t.belief()*t.inPhase(d, a, normal)*(watts-normal)
 }
 

@@ -120,6 +120,9 @@ func (d *device) relay() bool {
 func (d *device) learnedPlant() plant {
 	const fewestMinutes = 3
 	u, p := &d.unit, d.nameplate
+	if d.modulates() && p.kind == grid.HeatPump {
+		p.bend = partLoadGain
+	}
 	switch {
 	case u.stripsOnly:
 		return plant{kind: grid.Resistance, rated: p.strips}
@@ -137,18 +140,21 @@ func (d *device) learnedPlant() plant {
 // rerate puts the house's model in terms of the equipment as it now runs.
 func (d *device) rerate() {
 	p, was := d.learnedPlant(), d.plant
-	if p.kind == was.kind && max(p.rated-was.rated, was.rated-p.rated) < rerateAt*was.rated {
+	if p.kind == was.kind && p.bend == was.bend && max(p.rated-was.rated, was.rated-p.rated) < rerateAt*was.rated {
 		return
 	}
 	ratio := was.rated / p.rated
+	if u := &d.upkeep; u.hours > 0 && was.kind == grid.HeatPump {
+		usual := u.heat / u.hours * d.transformer.zone.now.perCOP // share of full power
+		ratio *= p.partGain(usual*ratio) / was.partGain(usual)
+	}
 	d.plant, d.foreseen = p, nil
 	d.evidence.rescale(float64(ratio))
+	d.upkeep.heat *= ratio
 	d.house.warming, d.house.loss = d.house.warming/ratio, d.house.loss*ratio
 	if p.kind != was.kind {
 		// The compressor's efficiency was only a typical one, and a history does not say which stage its hours were.
-		const doubt = 0.2
-		d.evidence.loosen(d.house, doubt)
-		d.lesson = checkpoint{}
+		d.evidence, d.lesson, d.upkeep = evidence{}, checkpoint{}, upkeep{used: d.upkeep.used}
 	}
 }
 

@@ -63,7 +63,7 @@ func (f wallFit) likelyHours() float32 {
 type wallSurvey struct{ homes, effectEffect, effectMiss, missMiss float32 }
 
 func (s *wallSurvey) add(d *device, l lesson, a air) {
-	effect, miss := l.hours*d.house.exchange*d.walls.ifSlower, min(max(d.miss(l, a), -surprising), surprising)
+	effect, miss := l.hours*d.house.exchange*d.walls.ifSlower, min(max(d.miss(l, a), -d.surprise()), d.surprise())
 	s.homes++
 	s.effectEffect += effect * effect
 	s.effectMiss += effect * miss
@@ -119,3 +119,5 @@ func (d *device) describeWalls() Walls {
 }
 
 func exp(x float32) float32 { return float32(math.Exp(float64(x))) }
+
+func sqrt(x float32) float32 { return float32(math.Sqrt(float64(x))) }

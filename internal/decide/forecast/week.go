@@ -50,6 +50,16 @@ func (w *week) at(m protocol.Minute) (float32, bool) {
 	return float32(level) - 128, level != 0
 }
 
+// lowest returns the least level that any day had at the time of day of minute m, or zero if none is known.
+func (w *week) lowest(m protocol.Minute) (level float32) {
+	for slot := slotOf(m) % slotsPerDay; slot < len(w); slot += slotsPerDay {
+		if w[slot] != 0 {
+			level = min(level, float32(w[slot])-128)
+		}
+	}
+	return level
+}
+
 // weekdayRange returns how far apart the weekdays' levels were at the time of day of minute m.
 func (w *week) weekdayRange(m protocol.Minute) float32 {
 	least, most := uint8(math.MaxUint8), uint8(0)

@@ -12,6 +12,8 @@ func WireMessages() []wire.Message {
 		new(Saved),
 		new(anchor),
 		new(blockOfLoad),
+		new(calibration),
+		new(conduct),
 		new(deviceMemory),
 		new(evidence),
 		new(house),
@@ -33,9 +35,12 @@ func WireMessages() []wire.Message {
 		new(sectionMemory),
 		new(shadow),
 		new(soundState),
+		new(swifter),
 		new(transformerMemory),
 		new(twin),
 		new(unit),
+		new(upkeep),
+		new(use),
 		new(wallFit),
 		new(walls),
 		new(weekHour),
@@ -145,10 +150,141 @@ func (m *blockOfLoad) ClearWire() {
 }
 
 // WriteWire is for package wire.
-func (m *deviceMemory) WriteWire(w *wire.Writer) {
-	if m.boots != 0 {
-		w.Uint(1, uint64(m.boots))
+func (m *calibration) WriteWire(w *wire.Writer) {
+	if !wire.IsZero(&m.products) {
+		at := w.Begin(1)
+		for i := range m.products {
+			w.PutFloat64(float64(m.products[i]))
+		}
+		w.End(at)
 	}
+	if !wire.IsZero(&m.misses) {
+		at := w.Begin(2)
+		for i := range m.misses {
+			w.PutFloat64(float64(m.misses[i]))
+		}
+		w.End(at)
+	}
+	if m.squares != 0 {
+		w.Float64(3, float64(m.squares))
+	}
+	if m.pairs != 0 {
+		w.Float64(4, float64(m.pairs))
+	}
+	if !wire.IsZero(&m.errors) {
+		at := w.Begin(5)
+		for i := range m.errors {
+			w.PutFloat32(float32(m.errors[i]))
+		}
+		w.End(at)
+	}
+	if !wire.IsZero(&m.usual) {
+		at := w.Begin(6)
+		for i := range m.usual {
+			w.PutFloat32(float32(m.usual[i]))
+		}
+		w.End(at)
+	}
+}
+
+// ReadWire is for package wire.
+func (m *calibration) ReadWire(r *wire.Reader) {
+	var used1 int
+	var used2 int
+	var used5 int
+	var used6 int
+	for r.More() {
+		switch r.Field() {
+		case 1:
+			rows := wire.Fill(r, m.products[:], &used1, r.Packed(wire.Fixed64))
+			for i := range rows {
+				wire.ReadFloat64(r, &rows[i])
+			}
+		case 2:
+			rows := wire.Fill(r, m.misses[:], &used2, r.Packed(wire.Fixed64))
+			for i := range rows {
+				wire.ReadFloat64(r, &rows[i])
+			}
+		case 3:
+			wire.ReadFloat64(r, &m.squares)
+		case 4:
+			wire.ReadFloat64(r, &m.pairs)
+		case 5:
+			rows := wire.Fill(r, m.errors[:], &used5, r.Packed(wire.Fixed32))
+			for i := range rows {
+				wire.ReadFloat32(r, &rows[i])
+			}
+		case 6:
+			rows := wire.Fill(r, m.usual[:], &used6, r.Packed(wire.Fixed32))
+			for i := range rows {
+				wire.ReadFloat32(r, &rows[i])
+			}
+		default:
+			r.Skip()
+		}
+	}
+}
+
+// ClearWire is for package wire.
+func (m *calibration) ClearWire() {
+	wire.Zero(&m.products)
+	wire.Zero(&m.misses)
+	wire.Zero(&m.squares)
+	wire.Zero(&m.pairs)
+	wire.Zero(&m.errors)
+	wire.Zero(&m.usual)
+}
+
+// WriteWire is for package wire.
+func (m *conduct) WriteWire(w *wire.Writer) {
+	if m.defiedAt != 0 {
+		w.Int(1, int64(m.defiedAt))
+	}
+	if m.defiance != 0 {
+		w.Float32(2, float32(m.defiance))
+	}
+	if m.allowed != 0 {
+		w.Float32(3, float32(m.allowed))
+	}
+	if m.stopped {
+		w.Bool(4, bool(m.stopped))
+	}
+	if m.cooling {
+		w.Bool(5, bool(m.cooling))
+	}
+}
+
+// ReadWire is for package wire.
+func (m *conduct) ReadWire(r *wire.Reader) {
+	for r.More() {
+		switch r.Field() {
+		case 1:
+			wire.ReadInt(r, &m.defiedAt)
+		case 2:
+			wire.ReadFloat32(r, &m.defiance)
+		case 3:
+			wire.ReadFloat32(r, &m.allowed)
+		case 4:
+			wire.ReadBool(r, &m.stopped)
+		case 5:
+			wire.ReadBool(r, &m.cooling)
+		default:
+			r.Skip()
+		}
+	}
+}
+
+// ClearWire is for package wire.
+func (m *conduct) ClearWire() {
+	wire.Zero(&m.defiedAt)
+	wire.Zero(&m.defiance)
+	wire.Zero(&m.allowed)
+	wire.Zero(&m.stopped)
+	wire.Zero(&m.cooling)
+}
+
+// WriteWire is for package wire.
+func (m *deviceMemory) WriteWire(w *wire.Writer) {
 	if m.heard != 0 {
 		w.Int(2, int64(m.heard))
 	}
@@ -232,14 +368,51 @@ func (m *deviceMemory) WriteWire(w *wire.Writer) {
 		m.unit.WriteWire(w)
 		w.Leave(22, at)
 	}
+	if m.uptime != 0 {
+		w.Int(23, int64(m.uptime))
+	}
+	{
+		at := w.Enter(24)
+		m.energy.WriteWire(w)
+		w.Leave(24, at)
+	}
+	{
+		at := w.Enter(25)
+		m.thermometer.WriteWire(w)
+		w.Leave(25, at)
+	}
+	{
+		at := w.Enter(26)
+		m.standing.WriteWire(w)
+		w.Leave(26, at)
+	}
+	{
+		at := w.Enter(27)
+		m.conduct.WriteWire(w)
+		w.Leave(27, at)
+	}
+	{
+		at := w.Enter(28)
+		m.use.WriteWire(w)
+		w.Leave(28, at)
+	}
+	if m.unseen != 0 {
+		w.Float32(29, float32(m.unseen))
+	}
+	if m.called != 0 {
+		w.Int(30, int64(m.called))
+	}
+	{
+		at := w.Enter(31)
+		m.upkeep.WriteWire(w)
+		w.Leave(31, at)
+	}
 }
 
 // ReadWire is for package wire.
 func (m *deviceMemory) ReadWire(r *wire.Reader) {
 	for r.More() {
 		switch r.Field() {
-		case 1:
-			wire.ReadUint(r, &m.boots)
 		case 2:
 			wire.ReadInt(r, &m.heard)
 		case 3:
@@ -304,6 +477,36 @@ func (m *deviceMemory) ReadWire(r *wire.Reader) {
 			end := r.Enter()
 			m.unit.ReadWire(r)
 			r.Leave(end)
+		case 23:
+			wire.ReadInt(r, &m.uptime)
+		case 24:
+			end := r.Enter()
+			m.energy.ReadWire(r)
+			r.Leave(end)
+		case 25:
+			end := r.Enter()
+			m.thermometer.ReadWire(r)
+			r.Leave(end)
+		case 26:
+			end := r.Enter()
+			m.standing.ReadWire(r)
+			r.Leave(end)
+		case 27:
+			end := r.Enter()
+			m.conduct.ReadWire(r)
+			r.Leave(end)
+		case 28:
+			end := r.Enter()
+			m.use.ReadWire(r)
+			r.Leave(end)
+		case 29:
+			wire.ReadFloat32(r, &m.unseen)
+		case 30:
+			wire.ReadInt(r, &m.called)
+		case 31:
+			end := r.Enter()
+			m.upkeep.ReadWire(r)
+			r.Leave(end)
 		default:
 			r.Skip()
 		}
@@ -312,7 +515,6 @@ func (m *deviceMemory) ReadWire(r *wire.Reader) {
 
 // ClearWire is for package wire.
 func (m *deviceMemory) ClearWire() {
-	wire.Zero(&m.boots)
 	wire.Zero(&m.heard)
 	wire.Zero(&m.indoor)
 	wire.Zero(&m.setpoint)
@@ -334,6 +536,15 @@ func (m *deviceMemory) ClearWire() {
 	m.household.ClearWire()
 	m.nameplate.ClearWire()
 	m.unit.ClearWire()
+	wire.Zero(&m.uptime)
+	m.energy.ClearWire()
+	m.thermometer.ClearWire()
+	m.standing.ClearWire()
+	m.conduct.ClearWire()
+	m.use.ClearWire()
+	wire.Zero(&m.unseen)
+	wire.Zero(&m.called)
+	m.upkeep.ClearWire()
 }
 
 // WriteWire is for package wire.
@@ -883,6 +1094,9 @@ func (m *plant) WriteWire(w *wire.Writer) {
 	if m.strips != 0 {
 		w.Float32(3, float32(m.strips))
 	}
+	if m.bend != 0 {
+		w.Float32(4, float32(m.bend))
+	}
 }
 
 // ReadWire is for package wire.
@@ -895,6 +1109,8 @@ func (m *plant) ReadWire(r *wire.Reader) {
 			wire.ReadFloat32(r, &m.rated)
 		case 3:
 			wire.ReadFloat32(r, &m.strips)
+		case 4:
+			wire.ReadFloat32(r, &m.bend)
 		default:
 			r.Skip()
 		}
@@ -906,6 +1122,7 @@ func (m *plant) ClearWire() {
 	wire.Zero(&m.kind)
 	wire.Zero(&m.rated)
 	wire.Zero(&m.strips)
+	wire.Zero(&m.bend)
 }
 
 // WriteWire is for package wire.
@@ -1330,6 +1547,11 @@ func (m *sectionMemory) WriteWire(w *wire.Writer) {
 	if m.perHome != 0 {
 		w.Float32(6, float32(m.perHome))
 	}
+	{
+		at := w.Enter(7)
+		m.calibration.WriteWire(w)
+		w.Leave(7, at)
+	}
 }
 
 // ReadWire is for package wire.
@@ -1437,6 +1659,10 @@ func (m *sectionMemory) ReadWire(r *wire.Reader) {
 			r.Leave(end)
 		case 6:
 			wire.ReadFloat32(r, &m.perHome)
+		case 7:
+			end := r.Enter()
+			m.calibration.ReadWire(r)
+			r.Leave(end)
 		default:
 			r.Skip()
 		}
@@ -1451,6 +1677,7 @@ func (m *sectionMemory) ClearWire() {
 	wire.Zero(&m.households)
 	m.weekdays.ClearWire()
 	wire.Zero(&m.perHome)
+	m.calibration.ClearWire()
 }
 
 // WriteWire is for package wire.
@@ -1539,6 +1766,42 @@ func (m *soundState) ClearWire() {
 	wire.Zero(&m.quick)
 	wire.Zero(&m.slow)
 	m.swing.ClearWire()
+}
+
+// WriteWire is for package wire.
+func (m *swifter) WriteWire(w *wire.Writer) {
+	if m.share != 0 {
+		w.Float32(1, float32(m.share))
+	}
+	if m.variance != 0 {
+		w.Float32(2, float32(m.variance))
+	}
+	if m.covariance != 0 {
+		w.Float32(3, float32(m.covariance))
+	}
+}
+
+// ReadWire is for package wire.
+func (m *swifter) ReadWire(r *wire.Reader) {
+	for r.More() {
+		switch r.Field() {
+		case 1:
+			wire.ReadFloat32(r, &m.share)
+		case 2:
+			wire.ReadFloat32(r, &m.variance)
+		case 3:
+			wire.ReadFloat32(r, &m.covariance)
+		default:
+			r.Skip()
+		}
+	}
+}
+
+// ClearWire is for package wire.
+func (m *swifter) ClearWire() {
+	wire.Zero(&m.share)
+	wire.Zero(&m.variance)
+	wire.Zero(&m.covariance)
 }
 
 // WriteWire is for package wire.
@@ -1945,6 +2208,102 @@ func (m *unit) ClearWire() {
 }
 
 // WriteWire is for package wire.
+func (m *upkeep) WriteWire(w *wire.Writer) {
+	if m.hours != 0 {
+		w.Float32(1, float32(m.hours))
+	}
+	if m.heat != 0 {
+		w.Float32(2, float32(m.heat))
+	}
+	if m.lift != 0 {
+		w.Float32(3, float32(m.lift))
+	}
+	if m.used {
+		w.Bool(4, bool(m.used))
+	}
+	if m.rise != 0 {
+		w.Float32(5, float32(m.rise))
+	}
+}
+
+// ReadWire is for package wire.
+func (m *upkeep) ReadWire(r *wire.Reader) {
+	for r.More() {
+		switch r.Field() {
+		case 1:
+			wire.ReadFloat32(r, &m.hours)
+		case 2:
+			wire.ReadFloat32(r, &m.heat)
+		case 3:
+			wire.ReadFloat32(r, &m.lift)
+		case 4:
+			wire.ReadBool(r, &m.used)
+		case 5:
+			wire.ReadFloat32(r, &m.rise)
+		default:
+			r.Skip()
+		}
+	}
+}
+
+// ClearWire is for package wire.
+func (m *upkeep) ClearWire() {
+	wire.Zero(&m.hours)
+	wire.Zero(&m.heat)
+	wire.Zero(&m.lift)
+	wire.Zero(&m.used)
+	wire.Zero(&m.rise)
+}
+
+// WriteWire is for package wire.
+func (m *use) WriteWire(w *wire.Writer) {
+	if m.follows {
+		w.Bool(1, bool(m.follows))
+	}
+	if m.following {
+		w.Bool(2, bool(m.following))
+	}
+	if m.fills {
+		w.Bool(3, bool(m.fills))
+	}
+	if m.spentAt != 0 {
+		w.Int(4, int64(m.spentAt))
+	}
+	if m.limit != 0 {
+		w.Float32(5, float32(m.limit))
+	}
+}
+
+// ReadWire is for package wire.
+func (m *use) ReadWire(r *wire.Reader) {
+	for r.More() {
+		switch r.Field() {
+		case 1:
+			wire.ReadBool(r, &m.follows)
+		case 2:
+			wire.ReadBool(r, &m.following)
+		case 3:
+			wire.ReadBool(r, &m.fills)
+		case 4:
+			wire.ReadInt(r, &m.spentAt)
+		case 5:
+			wire.ReadFloat32(r, &m.limit)
+		default:
+			r.Skip()
+		}
+	}
+}
+
+// ClearWire is for package wire.
+func (m *use) ClearWire() {
+	wire.Zero(&m.follows)
+	wire.Zero(&m.following)
+	wire.Zero(&m.fills)
+	wire.Zero(&m.spentAt)
+	wire.Zero(&m.limit)
+}
+
+// WriteWire is for package wire.
 func (m *wallFit) WriteWire(w *wire.Writer) {
 	if m.slower != 0 {
 		w.Float32(1, float32(m.slower))
@@ -2210,6 +2569,16 @@ func (m *zoneMemory) WriteWire(w *wire.Writer) {
 		m.checks.WriteWire(w)
 		w.Leave(9, at)
 	}
+	{
+		at := w.Enter(10)
+		m.swifter.WriteWire(w)
+		w.Leave(10, at)
+	}
+	{
+		at := w.Enter(11)
+		m.lag.WriteWire(w)
+		w.Leave(11, at)
+	}
 }
 
 // ReadWire is for package wire.
@@ -2298,6 +2667,14 @@ func (m *zoneMemory) ReadWire(r *wire.Reader) {
 			end := r.Enter()
 			m.checks.ReadWire(r)
 			r.Leave(end)
+		case 10:
+			end := r.Enter()
+			m.swifter.ReadWire(r)
+			r.Leave(end)
+		case 11:
+			end := r.Enter()
+			m.lag.ReadWire(r)
+			r.Leave(end)
 		default:
 			r.Skip()
 		}
@@ -2315,4 +2692,6 @@ func (m *zoneMemory) ClearWire() {
 	wire.Zero(&m.typical)
 	m.walls.ClearWire()
 	m.checks.ClearWire()
+	m.swifter.ClearWire()
+	m.lag.ClearWire()
 }

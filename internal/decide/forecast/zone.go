@@ -53,6 +53,8 @@ type zoneMemory struct {
 	typical [grid.Battery]house `wire:"7"`
 	walls   wallFit             `wire:"8"`
 	checks  intake.Weather      `wire:"9"`
+	swifter swifter             `wire:"10"`
+	lag     mean                `wire:"11"` // the last few surveys' misses
 }
 
 func newZone(weather *grid.Weather, index int) *zone {
@@ -152,6 +154,12 @@ type survey struct {
 	homes, excess, excessSquared, perDegree float32
 	// shared is the error in excess that the homes may have in common.
 	shared float32
+	// anchored counts the houses whose losses do not follow their lessons.
+	anchored float32
+	// rounding is the part of excessSquared that comes from coarse sensors.
+	rounding float32
+	// cooling is how fast their models have them cool.
+	cooling float32
 }
 
 func (s *survey) add(excess, perDegree float32) {
@@ -159,6 +167,18 @@ func (s *survey) add(excess, perDegree float32) {
 	s.excess += excess
 	s.excessSquared += excess * excess
 	s.perDegree += perDegree
+}
+
+// scatter returns the variance of excess. Most of a coarse sensor's miss is rounding, which the next lessons undo.
+func (s *survey) scatter() float32 {
+	const undone = 0.99
+	return max(s.excessSquared-s.excess*s.excess/s.homes, 0) * (1 - undone*s.rounding/(s.excessSquared+1e-9))
+}
+
+// leastNoise returns the variance to suppose of a survey, so that rounding moves an estimate of that variance by no more than mostJitter degrees.
+func (s *survey) leastNoise(variance float32) float32 {
+	const mostJitter = 0.4
+	return variance * (sqrt(s.rounding)/s.perDegree/mostJitter - 1)
 }
 
 // findingWalls reports whether the first lessons are showing heavy houses. History
@@ -183,18 +203,27 @@ func (z *zone) correct(s survey, inEvent float32, now protocol.Minute) {
 		z.colder, z.colderVariance, z.usualColder = 0, forecastError*forecastError, mean{}
 		return
 	}
+	if s.excessSquared-s.rounding > s.homes {
+		return // the houses miss by more than their heaters can give, so it is their models that are wrong
+	}
 	// One lesson's errors are mostly the models', and come again in the next.
 	const repeated = 3
-	variance := (repeated*max(s.excessSquared-s.excess*s.excess/s.homes, 0)+s.shared*s.shared)/(s.perDegree*s.perDegree) + 0.001
+	variance := (repeated*s.scatter()+s.shared*s.shared)/(s.perDegree*s.perDegree) + 0.001
 	const unfairness = 3 // degrees, if they were the last few
 	unfair := unfairness * missing
 	variance += unfair * unfair
 	// A miss this large is no drift: the feed is wrong, and houses must not learn it as their own.
 	const grossMiss = 3 * forecastError
-	if miss := s.excess / s.perDegree; miss*miss > max(grossMiss*grossMiss, 16*variance) {
+	if miss := s.excess / s.perDegree; miss*miss > max(grossMiss*grossMiss, 16*(variance+s.rounding/(s.perDegree*s.perDegree))) {
 		z.colderVariance = miss * miss
 	}
-	trust := z.colderVariance / (z.colderVariance + variance)
+	// Misses that keep one sign show that it is changing faster than weather does, as at the end of a sunny day.
+	const lagMemory, lagShare = 3, 0.25 // surveys
+	if 2*s.anchored > s.homes && s.rounding < s.excessSquared/2 && z.surveys > earlySurveys {
+		z.lag.add(fair*s.excess/s.perDegree, lagMemory)
+		z.colderVariance += lagShare * max(z.lag.value*z.lag.value-variance/(repeated*lagMemory), 0)
+	}
+	trust := z.colderVariance / (z.colderVariance + max(variance, s.leastNoise(z.colderVariance)))
 	z.colder = min(max(z.colder+trust*s.excess/s.perDegree, -mostColder), mostColder)
 	z.colderVariance *= 1 - trust
 

@@ -13,7 +13,7 @@ const Sound Reason = 0
 type wording struct{ code, sentence string }
 
 func (r Reason) wording() wording {
-	for _, kind := range [...]map[Reason]wording{meterReasons, weatherReasons} {
+	for _, kind := range [...]map[Reason]wording{meterReasons, weatherReasons, deviceReasons} {
 		if w, found := kind[r]; found {
 			return w
 		}

@@ -9,13 +9,78 @@ import (
 // WireMessages returns a blank of each of this package's messages, for tests.
 func WireMessages() []wire.Message {
 	return []wire.Message{
+		new(Counter),
+		new(Energy),
 		new(Finding),
 		new(Meter),
 		new(Source),
+		new(Thermometer),
 		new(Weather),
 		new(gain),
 		new(repeat),
 	}
+}
+
+// WriteWire is for package wire.
+func (m *Counter) WriteWire(w *wire.Writer) {
+	if m.Step != 0 {
+		w.Float32(1, float32(m.Step))
+	}
+}
+
+// ReadWire is for package wire.
+func (m *Counter) ReadWire(r *wire.Reader) {
+	for r.More() {
+		switch r.Field() {
+		case 1:
+			wire.ReadFloat32(r, &m.Step)
+		default:
+			r.Skip()
+		}
+	}
+}
+
+// ClearWire is for package wire.
+func (m *Counter) ClearWire() {
+	wire.Zero(&m.Step)
+}
+
+// WriteWire is for package wire.
+func (m *Energy) WriteWire(w *wire.Writer) {
+	{
+		at := w.Enter(1)
+		m.Drawn.WriteWire(w)
+		w.Leave(1, at)
+	}
+	{
+		at := w.Enter(2)
+		m.Supplied.WriteWire(w)
+		w.Leave(2, at)
+	}
+}
+
+// ReadWire is for package wire.
+func (m *Energy) ReadWire(r *wire.Reader) {
+	for r.More() {
+		switch r.Field() {
+		case 1:
+			end := r.Enter()
+			m.Drawn.ReadWire(r)
+			r.Leave(end)
+		case 2:
+			end := r.Enter()
+			m.Supplied.ReadWire(r)
+			r.Leave(end)
+		default:
+			r.Skip()
+		}
+	}
+}
+
+// ClearWire is for package wire.
+func (m *Energy) ClearWire() {
+	m.Drawn.ClearWire()
+	m.Supplied.ClearWire()
 }
 
 // WriteWire is for package wire.
@@ -232,6 +297,54 @@ func (m *Source) ClearWire() {
 	m.Finding.ClearWire()
 	wire.Zero(&m.Since)
 	wire.Zero(&m.foundAt)
+}
+
+// WriteWire is for package wire.
+func (m *Thermometer) WriteWire(w *wire.Writer) {
+	if m.Step != 0 {
+		w.Int(1, int64(m.Step))
+	}
+	if m.Shown != 0 {
+		w.Int(2, int64(m.Shown))
+	}
+	if m.fault != 0 {
+		w.Uint(3, uint64(m.fault))
+	}
+	if m.owed != 0 {
+		w.Uint(4, uint64(m.owed))
+	}
+	if m.fahrenheit {
+		w.Bool(5, bool(m.fahrenheit))
+	}
+}
+
+// ReadWire is for package wire.
+func (m *Thermometer) ReadWire(r *wire.Reader) {
+	for r.More() {
+		switch r.Field() {
+		case 1:
+			wire.ReadInt(r, &m.Step)
+		case 2:
+			wire.ReadInt(r, &m.Shown)
+		case 3:
+			wire.ReadUint(r, &m.fault)
+		case 4:
+			wire.ReadUint(r, &m.owed)
+		case 5:
+			wire.ReadBool(r, &m.fahrenheit)
+		default:
+			r.Skip()
+		}
+	}
+}
+
+// ClearWire is for package wire.
+func (m *Thermometer) ClearWire() {
+	wire.Zero(&m.Step)
+	wire.Zero(&m.Shown)
+	wire.Zero(&m.fault)
+	wire.Zero(&m.owed)
+	wire.Zero(&m.fahrenheit)
 }
 
 // WriteWire is for package wire.

@@ -95,6 +95,7 @@ type poster struct {
 	targets     []target // for an entry with those two
 	entry       *entry
 	variance    float32
+	scale       float32
 }
 
 type target struct {
@@ -107,7 +108,7 @@ type target struct {
 func (p *poster) begin(e *entry, sample *forecast.Sample) {
 	// With no event a heater would have been on or off, not at its mean.
 	p.entry, p.variance = e, max(sample.Normal*(float32(sample.Rated)-sample.Normal), 0)+sample.NormalError*sample.NormalError
-	if e.transformer == p.transformer && slices.Equal(e.guestIn, p.guestIn) {
+	if p.scale = sample.Scale; e.transformer == p.transformer && slices.Equal(e.guestIn, p.guestIn) {
 		return
 	}
 	p.transformer, p.guestIn, p.targets = e.transformer, e.guestIn, p.targets[:0]
@@ -132,6 +133,7 @@ func (p *poster) begin(e *entry, sample *forecast.Sample) {
 // promised. If none is, those in recovery share it by the energy each promised.
 // So no watt is counted twice.
 func (p *poster) post(m protocol.Minute, part, baseline, actual float32, c certainty) {
+	baseline, actual = p.scale*baseline, p.scale*actual
 	var cuts, recoveries float32
 	for _, t := range p.targets {
 		if weight, cutting := t.event.claim(m); cutting {

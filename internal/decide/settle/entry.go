@@ -2,6 +2,7 @@ package settle
 
 import (
 	"northmere.example/rebound/internal/decide/forecast"
+	"northmere.example/rebound/internal/decide/intake"
 	"northmere.example/rebound/internal/model/grid"
 	"northmere.example/rebound/protocol"
 )
@@ -129,12 +130,15 @@ func (e *entry) ready(sample *forecast.Sample) bool {
 func (e *entry) advance(sample *forecast.Sample, held forecast.Held, p *poster) {
 	during := sample.At.Sub(e.at)
 	drawn, supplied := sample.Drawn-e.drawn, sample.Supplied-e.supplied
-	measured := e.counted && forecast.PossibleEnergy(drawn, sample.Most, during) && forecast.PossibleEnergy(supplied, sample.Most, during)
+	measured := e.counted && intake.PossibleEnergy(drawn, sample.Most, during) && intake.PossibleEnergy(supplied, sample.Most, during)
 	g := gap{entry: e, sample: sample, until: sample.At}
 	switch {
 	case measured && during <= shortGap && !p.sheet.cutBegins(e.at, g.until):
 		watts := float32(drawn-supplied) * float32(protocol.Hour) / float32(during)
 		for m, baseline := range g.baselines {
+			if sample.Own {
+				baseline = watts
+			}
 			p.post(m, g.part(m), baseline, watts, confirmed)
 		}
 	case measured:

@@ -139,7 +139,7 @@ func (g *gap) heaterDraw(m protocol.Minute) float32 {
 	switch {
 	case plan == nil || plan.Caps.At(m) == protocol.Free:
 		return heater.Normal
-	case plan.Caps.At(m) >= heater.Rated:
+	case plan.Caps.At(m) > 0:
 		return float32(heater.Rated)
 	}
 	return 0

@@ -45,7 +45,7 @@ func newHomes() *homes {
 	}
 	for i := range 4 {
 		h.samples = append(h.samples, forecast.Sample{
-			Slot: grid.Slot(i), Home: fmt.Sprint("H", i), Transformer: fmt.Sprint("T", i/2), First: true, Rated: 3000, Most: 3000, Running: 3000, Normal: 1000, Swing: 90_000,
+			Slot: grid.Slot(i), Home: fmt.Sprint("H", i), Transformer: fmt.Sprint("T", i/2), First: true, Scale: 1, Rated: 3000, Most: 3000, Running: 3000, Normal: 1000, Swing: 90_000,
 		})
 	}
 	h.book = New(h, h)

@@ -1,0 +1,62 @@
+package forecast
+
+import (
+	"northmere.example/rebound/internal/model/grid"
+	"northmere.example/rebound/protocol"
+)
+
+// battery describes a battery. What it usually draws to charge is added to its transformer's other load.
+func (d *device) battery(slot grid.Slot, o *Outlook, view *Transformer, sectionSize float32) Battery {
+	b := Battery{Slot: slot, Heard: d.heard, Mode: d.Mode, Power: d.lastPower(), section: o}
+	b.Stored, b.Reserve, b.Resting = d.stored+protocol.WattHours(d.drift), d.reserve, max(d.resting, d.stored)
+	b.Wanted, b.Disobeys = max(b.Resting, b.Reserve), d.disobeys() || d.use.exports
+	b.household = d.share() * d.household.or(1) / sectionSize
+	if d.habit == nil {
+		return b
+	}
+	b.supply = new(Blocks)
+	charge := float32(d.resting)
+	for block := range b.supply {
+		wish := d.wish(middleOf(o.Start, block), d.usualHomeLoad(float32(o.Other[block])/sectionSize))
+		usual := protocol.Watts(d.runUse(&charge, wish, float32(BlockMinutes)/60))
+		b.supply[block] = max(-usual, 0)
+		view.Other[block] += max(usual, 0)
+		o.Load[block] += usual
+	}
+	return b
+}
+
+// Battery is the present state of one battery.
+type Battery struct {
+	Slot  grid.Slot
+	Heard protocol.Instant // zero if never, and then its charge is unknown and given as zero
+	Mode  protocol.Mode
+	Power protocol.Watts
+	// Resting is the charge that it would have now with no event. Reserve is its resident's.
+	// For a silent battery, Stored is carried forward to now by the plan that it holds.
+	Stored, Resting, Reserve protocol.WattHours
+	// Wanted is the charge that it will go back to once it is free: Resting, or a reserve above that, as for a storm.
+	Wanted protocol.WattHours
+	// Disobeys means that a plan would not change its power.
+	Disobeys bool
+
+	household float32 // as a share of the section's other load
+	section   *Outlook
+	supply    *Blocks // nil if it rests
+}
+
+// Supply returns what it gives its home in minute m with no event, for its owner's own ends.
+func (b *Battery) Supply(m protocol.Minute) protocol.Watts {
+	if b.supply == nil {
+		return 0
+	}
+	return b.supply[b.section.Block(m)]
+}
+
+// HomeLoad returns its home's expected load in minute m, less the heating devices. Several batteries share it by their ratings.
+func (b *Battery) HomeLoad(m protocol.Minute) protocol.Watts {
+	if b.section == nil {
+		return 0
+	}
+	return protocol.Watts(b.household * float32(b.section.Other[b.section.Block(m)]))
+}

@@ -1,0 +1,218 @@
+package forecast
+
+import (
+	"northmere.example/rebound/internal/model/grid"
+	"northmere.example/rebound/protocol"
+)
+
+// Many thermostats only estimate their watts: a relay knows just its nameplate. When a heater
+// switches, its transformer's meter shows the truth. One switch is lost in the street's noise,
+// so the meters' changes are regressed on those of three kinds of report, over a whole section.
+const (
+	byRelay     = iota // the watts of heat pumps that report just their nameplate
+	byOthers           // those of all other heaters
+	byNameplate        // the nameplate less the report, for those others that are on or off
+	terms
+	// Changes within a run follow the sun and the household, as the meter does, so they are taken as reported.
+	withinRuns = terms
+)
+
+const (
+	// compareMinutes is how far apart two readings are. Nearer ones would catch reports on their way.
+	compareMinutes = 3
+	// calibrationKeep fades what each minute has shown over about a day, since draws change with the weather.
+	calibrationKeep = 1 - 1.0/(24*60)
+	// scaleFloor is the error that timing leaves in a scale, however many switches are seen.
+	scaleFloor = 0.015
+)
+
+// termSpread is how far each term may be out, before any meter has been heard.
+var termSpread = [terms]float64{byRelay: 0.2, byOthers: 0.1, byNameplate: 0.6}
+
+// switching is the running total of a transformer's heaters' changes of power, in each term.
+type switching [terms + 1]float32
+
+// switchLog is a transformer's switching in each of the last few minutes, and its last reading that was compared.
+type switchLog struct {
+	total, before switching
+	minutes       [switchMinutes]switching
+	// The minutes from since are whole, and free of plans. Under plans, silent heaters switch along with those that are heard.
+	since, until protocol.Minute
+	comparedAt   protocol.Instant
+	earlier      [compareMinutes]comparison // by minute
+}
+
+// switchMinutes covers a quarter-hour reading and its lag. Longer ones blur the switches away.
+const switchMinutes = 20
+
+// comparison is a reading less what the devices reported, and their switching over its interval.
+type comparison struct {
+	until     protocol.Minute
+	rest      float32
+	switching switching
+}
+
+// note takes a heater's change of power since the last sweep. One that is reported late would be laid to the wrong minute.
+func (l *switchLog) note(d *device, now protocol.Instant) {
+	const prompt = 40 * protocol.Second
+	if d.Mode != protocol.ModeNormal {
+		l.since = now.Minute() + 1
+	}
+	change := float32(d.lastPower() - d.sweptPower)
+	if change == 0 || now.Sub(d.At) > prompt || now.Sub(d.sweptAt) > protocol.OneMinute+prompt || d.energy.Estimated() {
+		return
+	}
+	level, rated := float32(max(d.lastPower(), d.sweptPower)), d.nameplate.rated
+	switch whole := d.off(float32(min(d.lastPower(), d.sweptPower))); {
+	case !whole:
+		l.total[withinRuns] += change
+	case d.nameplate.kind == grid.HeatPump && level == rated:
+		l.total[byRelay] += change
+	case !d.modulates() && level < rated+max(d.nameplate.strips, rated)/2:
+		l.total[byNameplate] += change * (rated/level - 1)
+		fallthrough
+	default:
+		l.total[byOthers] += change
+	}
+}
+
+func (l *switchLog) endMinute(m protocol.Minute) {
+	if m != l.until {
+		l.since = max(l.since, m+1)
+	}
+	for i := range l.total { // a heater that switches does so, on average, in the middle of the minute
+		l.minutes[m%switchMinutes][i] = (l.total[i] + l.before[i]) / 2
+	}
+	l.before, l.until = l.total, m+1
+}
+
+// calibration is a section's normal equations for the error in each term, and what they come to.
+type calibration struct {
+	products [terms * terms]float64 `wire:"1"`
+	misses   [terms]float64         `wire:"2"`
+	squares  float64                `wire:"3"`
+	pairs    float64                `wire:"4"`
+	errors   [terms]float32         `wire:"5"`
+	// usual is the mean error of the heaters that have been seen to run, by kind.
+	usual [grid.Battery]float32 `wire:"6"`
+}
+
+// compare takes a transformer's newest believed reading, if it has a new one.
+func (c *calibration) compare(t *transformer) {
+	m, l := &t.meter, &t.switches
+	if m.trustedAt == l.comparedAt {
+		return
+	}
+	l.comparedAt = m.trustedAt
+	from, until := reading{end: m.trustedAt, interval: m.interval}.span()
+	draw, known := m.drawDuring(from, until)
+	if !known || from < max(l.since, l.until-switchMinutes) || until > l.until {
+		return
+	}
+	now := comparison{until: until, rest: float32(m.trusted) - draw.Batteries}
+	for minute := from; minute < until; minute++ {
+		for i, watts := range l.minutes[minute%switchMinutes] {
+			now.switching[i] += watts / float32(until-from)
+		}
+	}
+	now.rest -= now.switching[byRelay] + now.switching[byOthers] + now.switching[withinRuns]
+	back := until - max(until-from, compareMinutes)
+	for _, then := range l.earlier {
+		if then.until <= back && then.until > back-(until-from) && then.until > l.since {
+			// Noise grows with the number of homes, and each switch comes into several pairs.
+			c.add(&now, &then, float64(until-from)/float64(until-back)/float64(max(t.size(), 1)))
+		}
+	}
+	l.earlier[until/(until-from)%compareMinutes] = now
+}
+
+func (c *calibration) add(now, then *comparison, weight float64) {
+	miss := float64(now.rest - then.rest)
+	for i := range terms {
+		change := float64(now.switching[i]-then.switching[i]) * weight
+		c.misses[i] += change * miss
+		for j := range terms {
+			c.products[i*terms+j] += change * float64(now.switching[j]-then.switching[j])
+		}
+	}
+	c.squares, c.pairs = c.squares+miss*miss*weight, c.pairs+1
+}
+
+// solve fades the evidence by a minute, and finds each term's error. One that could be chance counts for nothing.
+func (c *calibration) solve() {
+	const fewestPairs, rounds, sigmas = 30, 8, 2
+	if c.pairs < fewestPairs {
+		return
+	}
+	for i := range c.products {
+		c.products[i] *= calibrationKeep
+	}
+	for i := range c.misses {
+		c.misses[i] *= calibrationKeep
+	}
+	c.squares, c.pairs = c.squares*calibrationKeep, c.pairs*calibrationKeep
+	noise := compareMinutes*c.squares/c.pairs + 1
+	var errors, precision [terms]float64
+	for range rounds {
+		for i := range terms {
+			left := c.misses[i]
+			for j := range terms {
+				if j != i {
+					left -= c.products[i*terms+j] * errors[j]
+				}
+			}
+			precision[i] = c.products[i*terms+i]/noise + 1/(termSpread[i]*termSpread[i])
+			errors[i] = left / noise / precision[i]
+		}
+	}
+	for i, e := range errors {
+		chance := sigmas * sigmas * (1/precision[i] + scaleFloor*scaleFloor)
+		c.errors[i] = float32(e * min(max(2*(1-chance/(e*e+1e-12)), 0), 1))
+	}
+	// Where report and nameplate disagree, neither has the benefit of the doubt.
+	c.errors[byNameplate] = float32(min(max(errors[byNameplate], 0), 1))
+}
+
+// scale returns a heater's true watts for each that it reports.
+func (d *device) scale() float32 {
+	c, u := &d.transformer.section.calibration, &d.unit
+	var off float32
+	switch {
+	case !d.plant.heats():
+	case u.running.count == 0 && !u.stripsOnly:
+		off = c.usual[d.nameplate.kind]
+	case d.nameplate.kind == grid.HeatPump && d.relay() && !u.stripsOnly:
+		off = c.errors[byRelay]
+	case u.stripsOnly || d.modulates():
+		off = c.errors[byOthers]
+	default:
+		off = c.errors[byOthers] + c.errors[byNameplate]*min(max(d.nameplate.rated/u.running.value-1, -0.5), 0.5)
+	}
+	return 1 + min(max(off, -0.5), 0.5)
+}
+
+// calibrate brings the section's scales up to date.
+func (s *section) calibrate() {
+	var seen [grid.Battery]mean
+	for _, z := range s.zones {
+		s.eachHeater(z, func(d *device) {
+			if d.unit.running.count > 0 {
+				seen[d.nameplate.kind].add(d.scale()-1, unlimited)
+			}
+		})
+	}
+	for kind := range seen {
+		s.calibration.usual[kind] = seen[kind].value
+	}
+}
+
+// addOverstated puts back into other load what the heaters usually report and do not draw.
+// Other load is learned without it, so that a change of scale leaves its past right.
+func (t *transformer) addOverstated(view *Transformer, c *climate) {
+	need := func(a air) float32 { return max(celsius(usualSetpoint)-a.balance, 0) * a.perCOP }
+	if now := need(t.zone.now); t.overstated != 0 && now > 0 {
+		for block := range view.Other {
+			view.Other[block] += protocol.Watts(t.overstated * min(need(c.air[block])/now, 2))
+		}
+	}
+}

@@ -1,0 +1,158 @@
+package forecast
+
+import (
+	"northmere.example/rebound/internal/decide/intake"
+	"northmere.example/rebound/internal/model/grid"
+	"northmere.example/rebound/protocol"
+)
+
+const (
+	// defiantMinutes running above its cap cannot be a slow clock, or a compressor's least run.
+	defiantMinutes = 8
+	// obedientMinutes held while cold win trust back. So does retryAfter, since one that is not counted on gets few plans.
+	obedientMinutes, retryAfter protocol.Minute = 30, 7 * 24 * 60
+	// unusedMinutes of a turn, beyond its compressor's rest, show that its cap is too low.
+	unusedMinutes = 3
+	// A heater has stopped if it leaves a cold house for coldMinutes, or skips the heat of idleSwings whole deadbands.
+	coldMinutes, idleSwings = 20, 3
+	// coolingWeather is the outdoor temperature below which nothing is taken to be cooling.
+	coolingWeather = 12
+)
+
+// conduct is whether a device does what its thermostat and its plan call for.
+type conduct struct {
+	// defiedAt is when it last ignored a plan, drawing defiance where that said allowed. It is zero if it is trusted to obey.
+	defiedAt protocol.Minute `wire:"1"`
+	defiance float32         `wire:"2"`
+	allowed  float32         `wire:"3"`
+	stopped  bool            `wire:"4"` // it no longer heats with electricity
+	cooling  bool            `wire:"5"`
+
+	// Each counts the minutes running for which something has been so.
+	defiantFor, obedientFor, unusedFor, idleFor, coldFor protocol.Minute `wire:"-"`
+	// skipped is the degrees that the house would have lost since it last drew.
+	skipped float32 `wire:"-"`
+}
+
+// leftAlone reports whether its draw is not that of heating.
+func (c *conduct) leftAlone() bool { return c.stopped || c.cooling }
+
+// count adds a minute to a run, or ends it.
+func count(run *protocol.Minute, goesOn bool) protocol.Minute {
+	if *run++; !goesOn {
+		*run = 0
+	}
+	return *run
+}
+
+// judge takes a minute in which the device defied its plan, plainly obeyed it, or neither.
+func (c *conduct) judge(now protocol.Minute, defies, obeys bool, power, allowed float32) {
+	if count(&c.defiantFor, defies) >= defiantMinutes {
+		c.defiedAt, c.defiance, c.allowed = now, power, allowed
+	}
+	if count(&c.obedientFor, obeys) >= obedientMinutes || now-c.defiedAt > retryAfter {
+		c.defiedAt = 0
+	}
+}
+
+// binding returns the cap that a device should have been keeping to in the last minute, or Free.
+func (d *device) binding(plan *protocol.Plan) protocol.Watts {
+	if plan == nil || d.Clockless || d.Mode != protocol.ModePlan && d.Mode != protocol.ModeNormal {
+		return protocol.Free
+	}
+	return plan.Caps.At(d.At.Minute())
+}
+
+// watchConduct compares a heater's draw with its plan and its house.
+func (d *device) watchConduct(now protocol.Instant, plan *protocol.Plan) {
+	c, z, power, limit := &d.conduct, d.transformer.zone, float32(d.Power), d.binding(plan)
+	off, capped, offset := d.off(power), limit != protocol.Free, d.temperature()-celsius(d.setpoint)
+	cold := offset < -z.deadband()
+	// Its own figure for its watts may be half too high.
+	const overstated = 1.5
+	c.judge(now.Minute(), capped && !off && power > overstated*float32(limit), limit == 0 && off && cold, power, float32(limit))
+	d.watchTurn(float32(limit), off, cold && !d.thermometer.Blind())
+
+	started := !off && c.idleFor > 0
+	free := !capped && d.Mode != protocol.ModeFallback
+	count(&c.idleFor, off)
+	if c.skipped += d.house.warming * d.house.loss * (celsius(d.setpoint) - z.now.balance) / 60; !off || !free || offset > z.deadband() {
+		c.skipped = 0
+	}
+	const longestRest = 120 // minutes; a heavy house's walls can keep it warm for an hour
+	skips := c.idleFor > longestRest && c.skipped > idleSwings*z.deadband()*d.house.heft(z.walls.hours())
+	neglects := count(&c.coldFor, free && off && offset < -stripsSag-z.deadband()/2 && d.normal > 0) >= coldMinutes
+	c.stopped = off && (c.stopped || skips || neglects && !d.thermometer.Blind())
+
+	switch outdoor := z.forecastAt(now.Minute()); {
+	case d.nameplate.kind != grid.HeatPump && d.nameplate.kind != grid.Furnace || outdoor < coolingWeather:
+		c.cooling = false
+	case outdoor > celsius(d.setpoint):
+		c.cooling = true
+	case started && d.undisturbed(now) && !d.thermometer.Blind():
+		c.cooling = offset > 0
+	}
+}
+
+// watchTurn takes a turn that a cold house leaves unused as evidence that its cap is too low.
+func (d *device) watchTurn(limit float32, off, cold bool) {
+	u := &d.unit
+	if count(&d.conduct.unusedFor, limit > 0 && off && cold) > protocol.Minute(d.rest)+unusedMinutes {
+		u.refused, d.conduct.unusedFor = max(u.refused, limit), 0
+	}
+	if limit > 0 && limit <= u.refused && !off && d.conduct.idleFor == 0 {
+		u.refused = 0
+	}
+}
+
+// disobeys reports whether a plan cannot be counted on to change the device's draw.
+func (d *device) disobeys() bool {
+	return d.conduct.defiedAt != 0 || d.conduct.stopped || d.energy.Unmeasured()
+}
+
+// finding returns the worst that is wrong with a device.
+func (d *device) finding() intake.Finding {
+	const kW = 1000
+	c, worst := &d.conduct, d.energy.Finding()
+	found := func(is bool, reason intake.Reason, seen, expected float32) {
+		if is && reason > worst.Reason {
+			worst = intake.Finding{Reason: reason, Seen: seen, Expected: expected}
+		}
+	}
+	found(c.defiedAt != 0, intake.DeviceIgnoresPlans, c.defiance/kW, c.allowed/kW)
+	if !d.plant.heats() {
+		found(d.use.exports, intake.DeviceOtherProgramme, -float32(d.Power)/kW, max(float32(d.homeLoad), 0)/kW)
+		return worst
+	}
+	sensor, scale := d.thermometer.Finding(), d.scale()
+	draws, rated := d.plant.rated*scale, d.nameplate.rated
+	const notable, wrong = 0.1, 1.3
+	found(true, sensor.Reason, sensor.Seen, 0)
+	found(c.stopped, intake.DeviceNotHeating, d.plant.normal(d.house, celsius(d.setpoint), d.transformer.zone.now)/kW, 0)
+	found(d.unit.running.count > 0 && max(scale-1, 1-scale) > notable, intake.DeviceEstimatesPower, d.plant.rated/kW, draws/kW)
+	found(!d.unit.stripsOnly && (draws > wrong*rated || draws < leastShare*rated/wrong), intake.DeviceWrongNameplate, draws/kW, rated/kW)
+	return worst
+}
+
+// judgeDevice gives a device its standing. Each check has its own patience, so this has none.
+func (d *device) judgeDevice(now protocol.Minute) {
+	if f := d.finding(); f.Reason >= intake.DeviceNotHeating {
+		d.standing.Condemn(now, f)
+	} else if f.Reason != intake.Sound {
+		d.standing.Suspect(now, f)
+		d.standing.Trust = intake.Suspect
+	} else {
+		d.standing = intake.Source{}
+	}
+}
+
+// cost returns the watts of cut that are given up for doubt of a device.
+func (d *device) cost() float32 {
+	switch {
+	case d.standing.Trust != intake.SetAside:
+		return 0
+	case d.plant.heats():
+		return d.scale() * d.plant.normal(d.house, celsius(d.setpoint), d.transformer.zone.now)
+	}
+	return d.household.or(1) * d.transformer.section.perHome
+}

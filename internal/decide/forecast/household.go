@@ -1,0 +1,77 @@
+package forecast
+
+import (
+	"northmere.example/rebound/internal/model/grid"
+	"northmere.example/rebound/protocol"
+)
+
+// household is the devices of a home that has a battery.
+type household struct {
+	heaters, batteries []grid.Slot
+	inverters          float32 // the batteries' ratings together
+}
+
+// groupHomes counts a transformer's homes and batteries, and tells each battery what else is in its home.
+func (s *section) groupHomes(t *transformer, homes map[string]*household) {
+	clear(homes)
+	devices := s.models.devices
+	for _, slot := range t.slots {
+		if d := &devices[slot]; d.plant.heats() {
+			_, seen := homes[d.home]
+			homes[d.home], d.first = nil, !seen
+		}
+	}
+	for _, slot := range t.slots {
+		if d := &devices[slot]; !d.plant.heats() {
+			h, seen := homes[d.home]
+			if h == nil {
+				h = new(household)
+			}
+			h.batteries, h.inverters = append(h.batteries, slot), h.inverters+d.plant.rated
+			homes[d.home], d.housemates, d.first = h, h, !seen
+			s.batteries++
+		}
+	}
+	for _, slot := range t.slots {
+		if h := homes[devices[slot].home]; h != nil && devices[slot].plant.heats() {
+			h.heaters = append(h.heaters, slot)
+		}
+	}
+	t.homes = int32(len(homes))
+}
+
+// heaters yields the heaters of a battery's home.
+func (d *device) heaters(yield func(*device) bool) {
+	for _, slot := range d.housemates.heaters {
+		if !yield(&d.transformer.section.models.devices[slot]) {
+			return
+		}
+	}
+}
+
+// heatersAre reports whether all the heaters of a battery's home pass a test.
+func (d *device) heatersAre(test func(*device) bool) bool {
+	for heater := range d.heaters {
+		if !test(heater) {
+			return false
+		}
+	}
+	return true
+}
+
+// heatersHeard reports whether the draw of every heater in a battery's home is known.
+func (d *device) heatersHeard(now protocol.Instant) bool {
+	return d.heatersAre(func(h *device) bool { return !h.silent(now) && !h.energy.Unmeasured() })
+}
+
+// share returns the part of its home's load that falls to a battery.
+func (d *device) share() float32 { return d.plant.rated / d.housemates.inverters }
+
+// houseLoad returns what a battery's home draws. The load that it reports has the home's other batteries in it.
+func (d *device) houseLoad() float32 {
+	load := float32(d.homeLoad + d.lastPower())
+	for _, slot := range d.housemates.batteries {
+		load -= float32(d.transformer.section.models.devices[slot].lastPower())
+	}
+	return load
+}

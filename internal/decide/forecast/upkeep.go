@@ -1,0 +1,53 @@
+package forecast
+
+// upkeep is the heat that a house has lately used, and the degree-hours that it stood above its balance temperature.
+//
+// Lessons of five minutes teach a loss quickly, but only where the house warms as one and its heater is on or off.
+// Elsewhere they take a sunny afternoon for the house's nature, so the loss comes from these totals, and only the rest from lessons.
+type upkeep struct {
+	hours float32 `wire:"1"`
+	heat  float32 `wire:"2"`
+	lift  float32 `wire:"3"`
+	rise  float32 `wire:"5"` // in its temperature meanwhile
+	used  bool    `wire:"4"`
+}
+
+func (u *upkeep) add(hours, heat, lift float32) {
+	u.hours, u.heat, u.lift = u.hours+hours, u.heat+heat, u.lift+lift
+}
+
+func (u *upkeep) fade(keep float32) {
+	u.hours, u.heat, u.lift, u.rise = keep*u.hours, keep*u.heat, keep*u.lift, keep*u.rise
+}
+
+// chooseUpkeep turns to the totals for good, once the house is seen to need that.
+func (d *device) chooseUpkeep() {
+	u := &d.upkeep
+	const lightAir = 0.5 // an exchange
+	if u.used || !d.modulates() && d.house.exchange < lightAir {
+		return
+	}
+	if u.hours < hoursPerDay && d.normalError < wellKnown {
+		// What it knows came before its totals were kept, or faster than they can show it.
+		const lift = 30 * hoursPerDay
+		u.add(hoursPerDay, d.house.loss*lift, lift)
+	}
+	if u.used = true; d.modulates() {
+		d.evidence = evidence{}
+	} else {
+		d.evidence.dropLift(float64(d.house.loss))
+	}
+}
+
+// allEvidence adds a house's upkeep to its evidence, if that is used.
+func (d *device) allEvidence() evidence {
+	e, u := d.evidence, d.upkeep
+	if u.used && u.lift > 0 && d.house.warming > 0 {
+		// Sun and walls move one hour's heat by about hourError, and a week's by weekError.
+		const hourError = 0.15
+		stored := u.rise / d.deepHouse().warming
+		heat := max(u.heat-stored, 0)
+		e.add(heat, u.lift, 0, 0, d.house.warming*(max(heat, d.house.loss*u.lift)*max(hourError/sqrt(u.hours), weekError)+max(stored, -stored)/2))
+	}
+	return e
+}

@@ -1,0 +1,34 @@
+package intake
+
+// What can be wrong with a device, mildest first.
+const (
+	DeviceCoarseSensor Reason = iota + 80
+	DeviceCoarseCounter
+	DeviceFahrenheit
+	DeviceEstimatesPower
+	DeviceWrongNameplate
+	DeviceWildPower
+	DeviceWildCounter
+	DeviceOtherProgramme
+	DeviceStuckSensor
+	DeviceNoTemperature
+	DeviceNotHeating
+	DeviceIgnoresPlans
+	DeviceUnmeasured
+)
+
+var deviceReasons = map[Reason]wording{
+	DeviceCoarseSensor:   {"coarse_sensor", "Its temperature moves in steps of %.2[1]f °C, so its house is learned more slowly."},
+	DeviceCoarseCounter:  {"coarse_counter", "Its energy total moves in steps of about %.0[1]f Wh, or not at all. Its watts fill in between them."},
+	DeviceFahrenheit:     {"fahrenheit", "Its temperatures seem to be in Fahrenheit, and are converted."},
+	DeviceEstimatesPower: {"estimated_power", "It reports %.1[1]f kW when it runs, and the meters show that such devices draw %.1[2]f kW. Its figures are scaled."},
+	DeviceWrongNameplate: {"wrong_nameplate", "It draws %.1[1]f kW and is enrolled at %.1[2]f kW. Plans go by its draw. Correct its rating."},
+	DeviceWildPower:      {"wild_power", "Its watts leap about or disagree with its energy total, so only the total is used."},
+	DeviceWildCounter:    {"wild_counter", "Its energy total keeps falling or leaping, so only its watts are used."},
+	DeviceOtherProgramme: {"other_programme", "It supplies %.1[1]f kW to a home that uses %.1[2]f kW, and no plan asked for that. It gets no credit for it."},
+	DeviceStuckSensor:    {"stuck_sensor", "Its temperature has stayed at %.1[1]f °C while the house must have warmed or cooled. It is reckoned from the heat instead."},
+	DeviceNoTemperature:  {"no_temperature", "It gives no temperature that a room could have. That is reckoned from the heat instead."},
+	DeviceNotHeating:     {"not_heating", "It draws nothing in weather that calls for %.1[1]f kW. It may be off at the unit, or burning gas. It is not counted on or credited."},
+	DeviceIgnoresPlans:   {"ignores_plans", "It acknowledges plans, but drew %.1[1]f kW where its plan said %.1[2]f kW. It is not counted on."},
+	DeviceUnmeasured:     {"unmeasured", "Neither its watts nor its energy total can be believed. It is not counted on or credited."},
+}

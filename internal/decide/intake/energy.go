@@ -1,0 +1,171 @@
+package intake
+
+import "northmere.example/rebound/protocol"
+
+const (
+	// Over a longer time between reports, the watts at each end say little of the energy.
+	longestStep = 150 * protocol.Second
+	// fineStep is the watt-hours that a counter may lag its watts without being coarse: about 20 seconds of heat.
+	fineStep = 20
+	// A figure is wild once wildShare of its last few reports were wrong, and until soundShare were.
+	wildShare, soundShare, wildMemory = 0.5, 0.1, 12
+)
+
+// PossibleEnergy reports whether a lifetime total can have risen by this much
+// in the time given. It cannot if the device was reset or its report is damaged.
+func PossibleEnergy(rise protocol.WattHours, most protocol.Watts, during protocol.Millis) bool {
+	// Generous, as nameplates are approximate and so are the times of reports.
+	return rise >= 0 && float32(rise) <= 2*float32(most)*hours(during+longestStep)
+}
+
+func hours(d protocol.Millis) float32 { return float32(d) * (1 / float32(protocol.Hour)) }
+
+// Energy checks a device's watts and its lifetime totals against each other, and mends each from the other.
+type Energy struct {
+	// Drawn and Supplied are the totals to go by, and Power the watts.
+	Drawn    Counter        `wire:"1"`
+	Supplied Counter        `wire:"2"`
+	Power    protocol.Watts `wire:"-"`
+
+	watts, totals streak         `wire:"-"`
+	reported      protocol.Watts `wire:"-"`
+}
+
+// streak is how often a figure has lately been wrong.
+type streak struct {
+	share float32
+	wild  bool
+}
+
+func (s *streak) add(wrong bool) {
+	if s.share -= s.share / wildMemory; wrong {
+		s.share += 1.0 / wildMemory
+	} else if s.share < soundShare/10 {
+		s.share = 0
+	}
+	s.wild = s.share > wildShare || s.wild && s.share > soundShare
+}
+
+// Counter follows one lifetime total. Many move in steps of up to a kilowatt-hour, or only once an hour.
+type Counter struct {
+	Total protocol.WattHours `wire:"-"`
+	// Step is the watt-hours by which it moves, or zero if that is too little to matter.
+	Step float32 `wire:"1"`
+	// shown is what the device last said, and ahead what it has used since that moved.
+	shown protocol.WattHours `wire:"-"`
+	ahead float32            `wire:"-"`
+}
+
+// Rating is what a device can draw, and whether it may supply as much.
+type Rating struct {
+	Most     float32
+	Supplies bool
+}
+
+// Start takes the first report since the totals were last known.
+func (e *Energy) Start(r *protocol.Report, rating Rating) {
+	e.Drawn.restart(r.Drawn)
+	e.Supplied.restart(r.Supplied)
+	if e.reported, e.Power = r.Power, 0; rating.allows(r.Power) {
+		e.Power = r.Power
+	}
+}
+
+// wrongestNameplate is how many times its nameplate a device can be believed to draw.
+const wrongestNameplate = 4
+
+func (r Rating) allows(power protocol.Watts) bool {
+	watts := float32(power)
+	return watts <= wrongestNameplate*r.Most && (watts >= -r.Most/10 || r.Supplies && watts >= -wrongestNameplate*r.Most)
+}
+
+// Read takes a report that was made some time after the last.
+func (e *Energy) Read(r *protocol.Report, during protocol.Millis, rating Rating) {
+	possible, was := rating.allows(r.Power), e.reported
+	power := e.Power
+	if e.reported = r.Power; possible && !e.watts.wild {
+		power = r.Power
+	}
+	var used float32
+	if during <= longestStep && !e.watts.wild {
+		used = float32(e.Power+power) / 2 * hours(during)
+		if e.Drawn.Step == 0 && e.Supplied.Step == 0 && !e.totals.wild && abs(float32(power-e.Power)) > abs(float32(power+e.Power))/2 {
+			used = 0 // it may have switched at either end, so a counter that stands still proves nothing
+		}
+	}
+	before := e.Drawn.shown - e.Supplied.shown
+	counts := e.Drawn.read(r.Drawn, max(used, 0), during, rating.Most, e.totals.wild)
+	if rating.Supplies {
+		counts = e.Supplied.read(r.Supplied, max(-used, 0), during, rating.Most, e.totals.wild) && counts
+	}
+	e.totals.add(!counts)
+
+	counted := float32(e.Drawn.shown - e.Supplied.shown - before)
+	fine := counts && !e.totals.wild && e.Drawn.Step == 0 && e.Supplied.Step == 0 && during > 0 && during <= longestStep
+	// A battery follows its home's load, which does leap about.
+	leaps := !rating.Supplies && abs(float32(r.Power)-float32(was)) > rating.Most/4
+	const slack, rounding = 0.5, 2 // of the energy; watt-hours
+	claimed := (float32(r.Power) + float32(was)) / 2 * hours(during)
+	disagrees := fine && counted != 0 && abs(counted-claimed) > slack*abs(counted)+rounding
+	if !possible || r.Power != 0 || was != 0 || counted != 0 {
+		e.watts.add(!possible || leaps || disagrees)
+	}
+	if e.Power = power; e.watts.wild && fine {
+		const smoothing = 30 * protocol.Second // each watt-hour in ten seconds is 360 W
+		e.Power += protocol.Watts((counted/hours(during) - float32(power)) * min(float32(during)/float32(smoothing), 1))
+	}
+}
+
+func (c *Counter) restart(shown protocol.WattHours) { c.Total, c.shown, c.ahead = shown, shown, 0 }
+
+// read takes what the counter shows, and the energy that the watts have claimed since the last time. It reports whether the rise was possible.
+func (c *Counter) read(shown protocol.WattHours, used float32, during protocol.Millis, most float32, wild bool) bool {
+	rise := shown - c.shown
+	possible := rise >= 0 && PossibleEnergy(max(rise-protocol.WattHours(2*max(c.Step, c.ahead)), 0), protocol.Watts(most), during)
+	switch c.shown = shown; {
+	case wild:
+		whole := protocol.WattHours(c.ahead + used)
+		c.Total, c.ahead = c.Total+whole, c.ahead+used-float32(whole)
+		return possible
+	case !possible || c.Total-shown > protocol.WattHours(2*max(c.Step, c.ahead, fineStep)) && c.Step == 0:
+		c.restart(shown) // whoever books energy leaves the leap out
+		return possible
+	case rise == 0:
+		if c.ahead += used; c.ahead > fineStep+used {
+			c.Step = max(c.Step, c.ahead)
+		}
+	case during > longestStep:
+		c.ahead = c.Step / 2
+	case c.ahead == 0 && (c.Step == 0 || float32(rise) <= 2*used+1):
+		c.Step, c.ahead = 0, 0 // it keeps up with its watts
+	default:
+		if c.ahead = 0; c.Step > 0 {
+			c.Step = float32(rise)
+		}
+	}
+	if c.Total = max(c.Total, shown); c.Step > 0 {
+		c.Total = max(c.Total, shown+protocol.WattHours(c.ahead))
+	}
+	return true
+}
+
+// Unmeasured reports whether nothing is known of the device's draw.
+func (e *Energy) Unmeasured() bool { return e.watts.wild && e.totals.wild }
+
+// Estimated reports whether only one of the watts and the totals is believed.
+func (e *Energy) Estimated() bool { return e.watts.wild || e.totals.wild }
+
+// Finding returns the worst that is wrong.
+func (e *Energy) Finding() Finding {
+	switch step := max(e.Drawn.Step, e.Supplied.Step); {
+	case e.Unmeasured():
+		return Finding{Reason: DeviceUnmeasured}
+	case e.totals.wild:
+		return Finding{Reason: DeviceWildCounter}
+	case e.watts.wild:
+		return Finding{Reason: DeviceWildPower}
+	case step > 0:
+		return Finding{Reason: DeviceCoarseCounter, Seen: step}
+	}
+	return Finding{}
+}
