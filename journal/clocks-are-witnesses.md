@@ -49,6 +49,8 @@ Most of the rest were clocks that were seconds or a few minutes wrong on every s
 When none is, we could have taken the time from the devices. We did not, because a fleet whose links are all slow would then set the cluster minutes behind. That limit stands, and the simulation allows for it.
 At first it waived the checks on overbooking and stale plans in such seeds, a fifth of all. With the waiver off, 40 of 500 seeds failed, all on errors under 30 seconds: 29 turns that began or ended that much out, 10 grants in a minute that
 the dispatcher took to be over, and one booking. None needed a waiver of versions or watts, so the judge now takes the size of the error and allows only that.
+That showed a real fault, in 2 of the first 600 seeds. An acknowledgement taken while the clock was behind dated the device's debt back, and the ledger then saw it repaid in the months between. Batteries were freed together, up to 3.5 kW over the bound.
+An answer now never dates a debt back.
 
 ## Certificates
 

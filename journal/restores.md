@@ -40,5 +40,7 @@ Raising the judge's headroom to the highest seen since the restore was tried fir
 
 The simulation keeps devices away for 12 minutes after a loss, and then tells the judge that lost plans which have not arrived never will. So it does not judge the window in the fourth row.
 
-Still open: of 4,000 seeds one left a battery discharging for a suspended event for over 16 minutes, and of 1,000 more, two showed a transformer overbooked, by 1.0 and 2.4 kW.
-In both, a device had just adopted a lost plan late. Whether the ledger or the judge is wrong there is not known.
+Two seeds in 1,000 showed a transformer overbooked, by 1.0 and 2.4 kW, just after a device adopted a plan late. That was the check's fault too. It wrote lost plans off as declined, which would also have ruled out
+an older plan that the backup knew, so it left such devices alone and went on charging a plan that could never arrive. It now writes off each plan by itself.
+
+One seed in 4,000 left a battery discharging for a suspended event for over 16 minutes. Its only way out was an earlier restart slot, and its transformer had no room for one.

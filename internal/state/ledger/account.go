@@ -149,7 +149,7 @@ func (a *Account) Admits(p *protocol.Plan, now protocol.Minute) error {
 // Add enters p with no check. Bookkeeper.Book is the way to grant; this is for
 // a release that is an override. Its catching up is charged, and at risk if it does not fit.
 func (a *Account) Add(p *protocol.Plan, now protocol.Minute, reserved bool) {
-	a.settle(now)
+	a.advance(now)
 	a.Plans = append(slices.Clip(a.Plans), p)
 	a.Issued, a.Reserved = p.Version, reserved
 }
@@ -196,7 +196,7 @@ func (a *Account) Acknowledge(held, declined protocol.Version, now protocol.Minu
 	if !a.Learns(held, declined) {
 		return false
 	}
-	a.settle(now)
+	a.advance(now)
 	a.Held = held
 	for len(a.Plans) > 0 && a.Plans[0].Version < held {
 		a.Plans = a.Plans[1:]

@@ -156,6 +156,10 @@ func (a *Account) settle(now protocol.Minute) {
 	a.Owed, a.OwedAt = a.Owes(now), now
 }
 
+// advance is settle for an answer or a release, which are taken even on a clock that may be behind.
+// Dating the debt back would let it be repaid in minutes that are already counted.
+func (a *Account) advance(now protocol.Minute) { a.settle(max(now, a.OwedAt)) }
+
 // Debt follows what a device owes through a plan that is still being made, so that a planner can leave room for its catching up.
 type Debt struct {
 	debtor

@@ -192,3 +192,18 @@ func TestBookingWithNoForecastRestsOnTheCommittedOne(t *testing.T) {
 		t.Errorf("%v, and the committed limit is %d W", err, s.Headroom.Limit)
 	}
 }
+
+func TestAnAnswerTakenOnAClockThatIsBehindForgivesNoDebt(t *testing.T) {
+	owes := func(behind protocol.Minute) ledger.WattMinutes {
+		a := ledger.Account{Nameplate: ledger.Nameplate{Rated: pump}, Normal: 1200}
+		for i, now := range []protocol.Minute{cutStart, cutStart + 60} {
+			version := protocol.Version(i + 1)
+			a.Add(&protocol.Plan{Version: version, Caps: protocol.Schedule{}.Then(now, 0).Then(coldEnd, protocol.Free)}, now, false)
+			a.Acknowledge(version, 0, now-protocol.Minute(i)*behind)
+		}
+		return a.Owes(cutStart + 120)
+	}
+	if got, want := owes(600), owes(0); got != want || want == 0 {
+		t.Errorf("it owes %d, and %d on a right clock", got, want)
+	}
+}
