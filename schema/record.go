@@ -129,4 +129,6 @@ const (
 	VerbUnfreeze Verb = "unfreeze"
 	VerbImport   Verb = "import"
 	VerbAdmin    Verb = "admin" // operators, settings and membership
+
+	VerbReleaseRefused Verb = "release_refused" // the home was under no plan, or its transformer had no room
 )

@@ -28,6 +28,7 @@ func (o *Owner) ledgerView(q *LedgerQuery) (*LedgerView, error) {
 	t, now := o.state.Transformers[index], o.now.Minute()
 	view := &LedgerView{Number: index, From: now - traceBehind, Until: max(t.Ledger.End(), now+1)}
 	view.Ledger = schema.Ledger{Transformer: o.surveyed().transformers[index], AsOf: o.now.Time(), Devices: []schema.DeviceState{}}
+	view.Ledger.Transformer.LimitKW = t.Limit.KW() // the survey may be older than a derating
 	if !q.Span.From.IsZero() {
 		view.From = protocol.InstantOf(q.Span.From).Minute()
 	}

@@ -1,7 +1,6 @@
 package story
 
 import (
-	"cmp"
 	"fmt"
 	"maps"
 	"slices"
@@ -24,30 +23,32 @@ func (t Teller) describePlan(plan *protocol.Plan, issued protocol.Minute) string
 	if peak := plan.Discharge.Peak(); peak > 0 && plan.CutEnd > issued {
 		parts = append(parts, fmt.Sprintf("supply the home with up to %.1f kW until %s", peak.KW(), t.minute(plan.CutEnd)))
 	}
-	var held, recovers protocol.Minute
-	var peak protocol.Watts
-	for i, step := range plan.Caps {
-		switch {
-		case step.Watts < 0 || plan.Caps[i+1].From <= issued:
-		case step.Watts == 0:
-			held = cmp.Or(held, step.From)
-		case plan.Caps[i+1].From > plan.CutEnd:
-			recovers, peak = cmp.Or(recovers, max(step.From, plan.CutEnd)), max(peak, step.Watts)
+	caps := plan.Caps[max(0, plan.Caps.Index(issued)):]
+	from := func(step protocol.Step, begun, ahead string) string {
+		if step.From <= issued {
+			return begun
 		}
+		return ahead + " from " + t.minute(step.From)
 	}
-	switch {
-	case held == 0:
-	case held > issued:
-		parts = append(parts, "hold back from "+t.minute(held))
-	default:
-		parts = append(parts, "go on holding back")
+	held := slices.IndexFunc(caps, func(step protocol.Step) bool { return step.Watts == 0 })
+	before, after := caps, protocol.Schedule(nil)
+	if held >= 0 {
+		before, after = caps[:held], caps[held:]
 	}
-	switch {
-	case recovers == 0:
-	case recovers > issued:
-		parts = append(parts, fmt.Sprintf("recover from %s at up to %.1f kW", t.minute(recovers), peak.KW()))
-	default:
-		parts = slices.Insert(parts, 0, fmt.Sprintf("go on recovering at up to %.1f kW", peak.KW()))
+	if peak := before.Peak(); peak > 0 && max(before[0].From, issued) >= plan.CutEnd {
+		parts = append(parts, fmt.Sprintf("%s at up to %.1f kW", from(before[0], "go on recovering", "recover"), peak.KW()))
+	} else if peak > 0 {
+		parts = append(parts, fmt.Sprintf("%s at up to %.1f kW", from(before[0], "go on running", "run"), peak.KW()))
+	}
+	if held >= 0 {
+		parts = append(parts, from(after[0], "go on holding back", "hold back"))
+	}
+	if i := slices.IndexFunc(after, func(step protocol.Step) bool { return step.Watts > 0 }); i >= 0 {
+		verb := "recover"
+		if after[i].From < plan.CutEnd {
+			verb = "take turns"
+		}
+		parts = append(parts, fmt.Sprintf("%s at up to %.1f kW", from(after[i], "", verb), after.Peak().KW()))
 	}
 	return strings.Join(append(parts, "run normally from "+t.minute(plan.End())), ", ")
 }

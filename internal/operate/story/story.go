@@ -143,6 +143,8 @@ var deeds = map[schema.Verb]string{
 	schema.VerbFreeze:   "froze new plans",
 	schema.VerbUnfreeze: "allowed new plans again",
 	schema.VerbImport:   "imported data",
+
+	schema.VerbReleaseRefused: "tried to release the home, which changed nothing",
 }
 
 func describeAction(action schema.Action) string {

@@ -81,10 +81,11 @@ const free = int(protocol.Free)
 func TestAPlanIsToldFromWhenItWasIssued(t *testing.T) {
 	for want, plan := range map[string]protocol.Plan{
 		// A shed's plan keeps the slot of Monday's, and has no turn.
-		"hold back from 00:12 EST, run normally from 01:12 EST":                                         {Restart: midnight - 42, Caps: caps(12, 0, 72, free)},
-		"go on holding back, recover from 00:40 EST at up to 3.0 kW, run normally from 01:12 EST":       {Restart: midnight - 42, Caps: caps(-42, 5000, -5, 0, 40, 3000, 72, free)},
-		"go on recovering at up to 3.0 kW, hold back from 00:20 EST, run normally from 01:12 EST":       {Restart: midnight, Caps: caps(0, 3000, 20, 0, 72, free)},
-		"hold back from 00:30 EST, recover from 01:00 EST at up to 3.0 kW, run normally from 01:12 EST": {CutEnd: midnight + 50, Caps: caps(0, 4000, 30, 0, 60, 3000, 72, free)},
+		"hold back from 00:12 EST, run normally from 01:12 EST":                                                                        {Restart: midnight - 42, Caps: caps(12, 0, 72, free)},
+		"go on holding back, recover from 00:40 EST at up to 3.0 kW, run normally from 01:12 EST":                                      {Restart: midnight - 42, Caps: caps(-42, 5000, -5, 0, 40, 3000, 72, free)},
+		"go on recovering at up to 3.0 kW, hold back from 00:20 EST, run normally from 01:12 EST":                                      {Restart: midnight, Caps: caps(0, 3000, 20, 0, 72, free)},
+		"go on running at up to 4.0 kW, hold back from 00:30 EST, recover from 01:00 EST at up to 3.0 kW, run normally from 01:12 EST": {CutEnd: midnight + 50, Caps: caps(0, 4000, 30, 0, 60, 3000, 72, free)},
+		"hold back from 00:12 EST, take turns from 00:30 EST at up to 3.0 kW, run normally from 01:12 EST":                             {CutEnd: midnight + 50, Caps: caps(12, 0, 30, 3000, 40, 0, 72, free)},
 		"run normally": {Caps: caps(-60, 0, 5, free)},
 	} {
 		plan.Version = 7

@@ -3,6 +3,7 @@ package control
 import (
 	"slices"
 
+	"northmere.example/rebound/internal/state/shard"
 	"northmere.example/rebound/protocol"
 	"northmere.example/rebound/schema"
 )
@@ -23,6 +24,8 @@ type action struct {
 	index uint64 `wire:"9"` // of the command
 	// filed means that the home's own record has this action, with what came of it.
 	filed bool `wire:"10"`
+	// number is that of a release, by which its shard may yet refuse it.
+	number shard.Version `wire:"11"`
 }
 
 func (a *action) entry() schema.Entry {

@@ -129,6 +129,9 @@ func (d *Delivered) noteRejection(s *State, c *Command, r *shard.Rejection, mark
 	refuse := func(version shard.Version, by string) {
 		if s.desired.refusal(version) == nil {
 			s.desired.refusals = append(s.desired.refusals, refusal{version: version, at: c.At, err: r.Err})
+			if r.Action != 0 && s.noteRefusedRelease(version, r.Err.Message) {
+				return
+			}
 			detail := fmt.Sprintf("shard %d refused a change to home %s: %s", d.Shard, r.Home, r.Err.Message)
 			s.note(&Command{At: c.At, By: by}, action{verb: schema.VerbAdmin, home: r.Home, detail: detail})
 		}

@@ -1,7 +1,7 @@
 package control
 
 import (
-	"fmt"
+	"slices"
 
 	"northmere.example/rebound/internal/state/record"
 	"northmere.example/rebound/internal/state/shard"
@@ -25,10 +25,24 @@ func (f *FreeHome) apply(s *State, c *Command) (Outcome, error) {
 	by := record.Action{Operator: c.By, RequestID: c.RequestID, Reason: f.Reason}
 	s.act(c, f.Home, shard.Action{Release: &shard.FreeHome{Home: f.Home, Action: by, Force: f.Force}})
 	// Only the shard knows whether it fits. It puts the override in the home's own record.
-	asked := "asked for"
+	detail := "asked for home " + f.Home
 	if f.Force {
-		asked = "forced for"
+		detail = "forced for home " + f.Home
 	}
-	s.note(c, action{verb: schema.VerbRelease, transformer: home.Transformer, home: f.Home, filed: true, detail: fmt.Sprintf("%s home %s: %s", asked, f.Home, f.Reason)})
+	if f.Reason != "" {
+		detail += ": " + f.Reason
+	}
+	s.note(c, action{verb: schema.VerbRelease, transformer: home.Transformer, home: f.Home, filed: true, detail: detail, number: s.desired.next()})
 	return Outcome{}, nil
+}
+
+// noteRefusedRelease completes the row of a release that lifted nothing, so that it is not taken for an override. It reports whether there is one.
+func (s *State) noteRefusedRelease(number shard.Version, why string) bool {
+	for i := range slices.Backward(s.actions) {
+		if a := &s.actions[i]; a.number == number {
+			a.verb, a.detail, a.filed = schema.VerbReleaseRefused, a.detail+"; "+why, false
+			return true
+		}
+	}
+	return false
 }

@@ -2670,6 +2670,9 @@ func (m *action) WriteWire(w *wire.Writer) {
 	if m.filed {
 		w.Bool(10, bool(m.filed))
 	}
+	if m.number != 0 {
+		w.Uint(11, uint64(m.number))
+	}
 }
 
 // ReadWire is for package wire.
@@ -2696,6 +2699,8 @@ func (m *action) ReadWire(r *wire.Reader) {
 			wire.ReadUint(r, &m.index)
 		case 10:
 			wire.ReadBool(r, &m.filed)
+		case 11:
+			wire.ReadUint(r, &m.number)
 		default:
 			r.Skip()
 		}
@@ -2714,6 +2719,7 @@ func (m *action) ClearWire() {
 	wire.Zero(&m.home)
 	wire.Zero(&m.index)
 	wire.Zero(&m.filed)
+	wire.Zero(&m.number)
 }
 
 // WriteWire is for package wire.

@@ -14,11 +14,10 @@ const overridden = 3;
 /** @param {URLSearchParams} query its from and until are wall-clock times @param {string} id */
 export async function ledger(query, id) {
   const typed = { from: query.get('from') ?? '', until: query.get('until') ?? '' };
-  const [from, until] = [typed.from, typed.until].map(text => text && new Date(parseLocal(text)).toISOString());
   let problem = '';
-  const ledger = await api.ledger(id, from, until).catch(error => {
-    if (!(error instanceof api.Refusal && error.code === 'invalid')) throw error;
-    problem = explain(error);
+  const ledger = await read(id, typed).catch(error => {
+    if (error instanceof api.Refusal && error.code !== 'invalid') throw error;
+    problem = explain(error); // the times are at fault, so the form must stay
     return api.ledger(id);
   });
   const t = ledger.transformer;
@@ -36,6 +35,9 @@ export async function ledger(query, id) {
     problem ? h('p.problem', {}, problem) : bookings(ledger),
   ];
 }
+
+/** @param {string} id @param {{from: string, until: string}} typed */
+const read = async (id, { from, until }) => api.ledger(id, ...[from, until].map(text => text && new Date(parseLocal(text)).toISOString()));
 
 /** @param {API.Transformer} t */
 function loadSource({ meter_at, meter_stale }) {
