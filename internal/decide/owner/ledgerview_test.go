@@ -88,6 +88,25 @@ func TestANightsLedgerStaysAsItWasThroughADeratingAndNewOwners(t *testing.T) {
 	}
 }
 
+func TestACorrectedReadingReplacesThoseFiledWithItsMinutes(t *testing.T) {
+	r := newRig(t, 1, 8)
+	r.setLimit(60_000)
+	r.runMetered(28)
+	r.call(1)
+	r.runMetered(30)
+	quarter := schema.Span{From: r.minute(-15).Start().Time(), Until: r.now.Time()}
+	corrected := grid.MeterReading{Transformer: "t0", End: r.now, Interval: 15 * protocol.OneMinute, Load: 33_000}
+	r.runMetered(30)
+	r.owner.Meter(r.now, corrected)
+	for _, wait := range []int{1, 24 * 60} {
+		r.runMetered(wait)
+		minutes := r.ledger(quarter).Minutes
+		if len(minutes) != 15 || slices.ContainsFunc(minutes, func(m schema.LedgerMinute) bool { return !m.Booked || *m.MeterKW != 33 }) {
+			t.Fatalf("%d minutes later, the quarter hour has %d minutes and begins at %g kW", wait, len(minutes), *minutes[0].MeterKW)
+		}
+	}
+}
+
 func TestMinutesThatAnOwnerTookWithItAreNotShownAsUnbooked(t *testing.T) {
 	r := newRig(t, 1, 8)
 	r.call(1)

@@ -30,5 +30,7 @@ func TestAnswersAboutHomesAndTransformers(t *testing.T) {
 			t.Errorf("its story in event %s is:\n%s", event, out)
 		}
 	}
+	admin.run("freeze", "frozen")
+	admin.expect(1, "", "transformer shed t3", "this shed will be refused")
 	admin.run("alarm ack overload:t9", "There is no alarm overload:t9", "acknowledged: 0")
 }

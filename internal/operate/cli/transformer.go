@@ -192,7 +192,11 @@ func newShedCommand() *cobra.Command {
 			if shed.DurationMin, err = parseMinutes(length); err != nil {
 				return err
 			}
-			if err := s.confirmThat("Every home on %s that can be held back will be, for %d minutes from now.", args[0], shed.DurationMin); err != nil {
+			consequences := fmt.Sprintf("Every home on %s that can be held back will be, for %d minutes from now.", args[0], shed.DurationMin)
+			if status, err := s.readClock(); err == nil && status.Freeze.Frozen {
+				consequences = "New plans are frozen, so this shed will be refused. Run 'rebound unfreeze' first."
+			}
+			if err := s.confirmThat("%s", consequences); err != nil {
 				return err
 			}
 			event, err := s.Shed(s.ctx, args[0], shed)

@@ -146,6 +146,16 @@ func TestHomesTransformersAndAlarmsInTheBrowser(t *testing.T) {
 		b.await(".problem", "from Jan 2, 12:00 EST until Jan 3, 12:00 EST is not kept")
 		b.visit("/transformers/t1?from=2027-01-02T12:00&until=2027-01-01T12:00")
 		b.await("main:has(form) .problem", "Until must be after from")
+		b.visit("/transformers/t1?from=2026-11-01T01:30")
+		b.await("main:has(form) .problem", "change then")
+	})
+
+	step("a shed is not offered in a freeze", func(t *testing.T, b browser) {
+		b.visit("/transformers/t2")
+		b.await("h1", "t2")
+		must(t, town.Admin.SetFreeze(t.Context(), schema.Freeze{Frozen: true}))
+		b.click("button", "Shed now")
+		b.await("dialog:has(.confirm:disabled)", "would be refused")
 	})
 }
 

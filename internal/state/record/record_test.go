@@ -23,21 +23,22 @@ func (s *store) DeleteRange(start, end []byte) {
 	maps.DeleteFunc(s.rows, func(key string, _ []byte) bool { return key >= string(start) && key < string(end) })
 }
 
+func (s *store) scan(start, end []byte, visit func(key, value []byte) error) error {
+	for _, key := range slices.Sorted(maps.Keys(s.rows)) {
+		if key < string(start) || key >= string(end) {
+			continue
+		}
+		s.visited++
+		if err := visit([]byte(key), s.rows[key]); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
 func (s *store) read(t *testing.T, selection record.Selection) (entries []schema.Entry) {
 	s.visited = 0
-	scan := func(start, end []byte, visit func(key, value []byte) error) error {
-		for _, key := range slices.Sorted(maps.Keys(s.rows)) {
-			if key < string(start) || key >= string(end) {
-				continue
-			}
-			s.visited++
-			if err := visit([]byte(key), s.rows[key]); err != nil {
-				return err
-			}
-		}
-		return nil
-	}
-	if err := selection.Read(scan, func(e schema.Entry) error { entries = append(entries, e); return nil }); err != nil {
+	if err := selection.Read(s.scan, func(e schema.Entry) error { entries = append(entries, e); return nil }); err != nil {
 		t.Fatal(err)
 	}
 	return entries

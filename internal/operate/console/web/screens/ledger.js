@@ -186,10 +186,14 @@ function shed(t) {
     title: `Shed ${t.id} now`,
     fields: field('For', select('minutes', [15, 30, 60, 120].map(minutes => [minutes, length(minutes)]), 60)),
     grave: true,
-    prepare: async ({ minutes }, requestID) => ({
-      consequences: h('p', {}, `Up to ${t.homes} homes are held back, and then recover in turns.`),
-      verb: `Shed for ${length(Number(minutes))}`,
-      act: async () => { location.hash = `#/events/${(await api.shed(t.id, { request_id: requestID, duration_min: Number(minutes) })).id}`; },
-    }),
+    prepare: async ({ minutes }, requestID) => {
+      const { frozen } = (await api.status()).freeze;
+      const act = async () => { location.hash = `#/events/${(await api.shed(t.id, { request_id: requestID, duration_min: Number(minutes) })).id}`; };
+      return {
+        consequences: h('p', {}, frozen ? 'New plans are frozen, so a shed would be refused. Unfreeze first.' : `Up to ${t.homes} homes are held back, and then recover in turns.`),
+        verb: `Shed for ${length(Number(minutes))}`,
+        act: !frozen && act,
+      };
+    },
   });
 }
