@@ -103,7 +103,7 @@ func listEvents(s *session, _ []string) error {
 			if e.Shed != "" {
 				asked = "all"
 			}
-			p.row(eventTitle(e), eventState(e), s.local(e.Call.Start), s.local(e.End), asked, admitted(e), power(e.ExpectedKW), e.CalledBy)
+			p.row(eventTitle(e), eventState(e), s.local(e.Call.Start), s.local(e.End), asked, admitted(e), expected(e), e.CalledBy)
 		}
 	})
 }
@@ -122,9 +122,13 @@ func (s *session) writeEvent(p page, event schema.Event) {
 	if event.Shed == "" {
 		p.row("Asked", fmt.Sprintf("%s (%s kW a home)", power(event.AskedKW), perHome(event.Call.AskKWPerHome)))
 	}
-	p.row("Admitted", fmt.Sprintf("%s (%s kW a home)", power(event.AdmittedKW), perHome(event.AdmittedKWPerHome)))
-	if len(event.Promises) > 1 {
-		s.writePromises(p, "Admitted", event.Promises[1:])
+	switch {
+	case len(event.Promises) > 1:
+		s.writePromises(p, "Admitted", event.Promises)
+	case len(event.Promises) == 0 && event.AdmittedKW > 0:
+		p.row("Admitted", "no cut is left; it was "+power(event.AdmittedKW))
+	default:
+		p.row("Admitted", fmt.Sprintf("%s (%s kW a home)", power(event.AdmittedKW), perHome(event.AdmittedKWPerHome)))
 	}
 	if short := event.Shortfall; short != nil {
 		p.row("Expected", fmt.Sprintf("%s at %s, first seen %s", power(short.ExpectedKW), s.local(short.At), s.local(short.Since)))
@@ -154,7 +158,7 @@ func admitted(event schema.Event) string {
 		least = min(least, promise.AdmittedKW)
 	}
 	switch {
-	case event.Decision != schema.Refused && len(event.Promises) == 0:
+	case len(event.Promises) == 0:
 		return "-"
 	case power(least) != power(event.AdmittedKW):
 		return power(least) + " to " + power(event.AdmittedKW)
@@ -162,14 +166,24 @@ func admitted(event schema.Event) string {
 	return power(event.AdmittedKW)
 }
 
+// expected gives what can be counted on, while any of the cut is left.
+func expected(event schema.Event) string {
+	if event.Phase != schema.Scheduled && event.Phase != schema.Cutting {
+		return "-"
+	}
+	return power(event.ExpectedKW)
+}
+
 func showEvent(s *session, id protocol.EventID, _ []string) error {
 	status, err := s.EventStatus(s.ctx, id)
 	return s.show(status, err, func(p page) {
 		homes := status.Homes
 		s.writeEvent(p, status.Event)
-		p.row("Booked", power(status.BookedKW)+", and "+power(status.MovingKW)+" still moving")
+		if expected(status.Event) != "-" {
+			p.row("Booked", power(status.BookedKW)+" for the end of the cut, and "+power(status.MovingKW)+" still moving")
+		}
 		p.row("At risk", power(status.AtRiskKW))
-		p.row("Homes", grouped.Sprintf("%d planned, %d armed, %d silent, %d overriding, %d at the floor, %d still held",
+		p.row("Homes", grouped.Sprintf("%d planned, %d armed, %d silent, %d overrode, %d at the floor, %d still held",
 			homes.Planned, homes.Armed, homes.Silent, homes.Overriding, homes.AtFloor, homes.Held))
 		p.row("Last plan ends", s.local(status.RecoveredBy))
 		p.outstanding(status.Outstanding)
@@ -192,7 +206,7 @@ func newWatchCommand() *cobra.Command {
 	command := onEvent(&cobra.Command{Use: "watch EVENT", Short: "Print an event's progress until its homes have recovered"},
 		func(s *session, id protocol.EventID, _ []string) error {
 			if !s.json {
-				fmt.Fprintf(s.out, watchLayout, "TIME", "PHASE", "ADMITTED", "EXPECTED", "DELIVERED", "ARMED", "SILENT", "OVERRIDING", "HELD", "AT RISK")
+				fmt.Fprintf(s.out, watchLayout, "TIME", "PHASE", "ADMITTED", "EXPECTED", "DELIVERED", "ARMED", "SILENT", "OVERRODE", "HELD", "AT RISK")
 			}
 			for {
 				ended, err := s.watchOnce(id)
@@ -226,11 +240,11 @@ func (s *session) watchOnce(id protocol.EventID) (ended bool, err error) {
 	if s.json {
 		return ended, json.NewEncoder(s.out).Encode(map[string]any{"status": status, "reduction": reduction})
 	}
-	promised, expected, delivered, homes := "-", "-", "-", status.Homes
+	promised, delivered, homes := "-", "-", status.Homes
 	if event := status.Event; event.Phase == schema.Scheduled {
-		promised, expected = power(event.AdmittedKW), power(event.ExpectedKW)
+		promised = admitted(event)
 	} else if event.Phase == schema.Cutting {
-		promised, expected = power(event.AdmittedAt(status.AsOf)), power(event.ExpectedKW)
+		promised = power(event.AdmittedAt(status.AsOf))
 	}
 	if n := len(reduction.Points); n > 0 {
 		delivered = power(reduction.Points[n-1].ReductionKW)
@@ -239,7 +253,7 @@ func (s *session) watchOnce(id protocol.EventID) (ended bool, err error) {
 		delivered = power(reduction.LatestKW)
 	}
 	_, err = fmt.Fprintf(s.out, watchLayout, s.format(status.AsOf, "15:04:05 MST"), status.Event.Phase,
-		promised, expected, delivered,
+		promised, expected(status.Event), delivered,
 		fmt.Sprintf("%d/%d", homes.Armed, homes.Planned), homes.Silent, homes.Overriding, homes.Held, power(status.AtRiskKW))
 	return ended, err
 }

@@ -25,7 +25,7 @@ func newReductionCommand() *cobra.Command {
 
 func (s *session) writeReduction(p page, r schema.Reduction) {
 	if len(r.Points) == 0 {
-		p.line("Nothing is measured yet. The first figures come a minute or two into the cut.")
+		p.line("Nothing is measured. The first figures come a minute or two into a cut.")
 		p.missing(r.MissingShards)
 		return
 	}

@@ -37,7 +37,8 @@ export async function event(_, id) {
     event.shortfall && h('p.problem.shortfall', {}, `${event.shortfall.reason} First seen ${moment(event.shortfall.since)}.`),
     incomplete(status.missing_shards || reduction.missing_shards),
     outstanding(status.outstanding),
-    h('div.tiles', {}, powerTiles(status, reduction), homeTiles(status)),
+    h('div.tiles', {}, powerTiles(status, reduction)),
+    h('div.tiles', {}, homeTiles(status)),
     charts(status, reduction),
     h('div.columns', {}, panel('Worst transformers now', link(`/transformers?event=${event.id}`, 'More'), transformerTable(worst)), alarmPanel(alarms)),
     h('div.columns', {}, feederPanel(event, reduction), historyPanel(status)),
@@ -117,7 +118,7 @@ function feederPanel(event, reduction) {
     '#Homes': part => number(part.homes),
     '#Delivered, mean': part => mw(part.mean_kw),
     '#kW a home': part => number(part.mean_kw / Math.max(part.homes, 1), 2),
-    '#Rebound': part => `${number(part.rebound_kwh / 1000, 2)} MWh`,
+    '#Rebound': part => `${number(part.rebound_kwh, 1)} kWh`,
   }, 'Nothing is measured yet.')));
 }
 

@@ -6,7 +6,8 @@ import { h } from '../dom.js';
 import { clock, moment, mw, number, percent, power } from '../format.js';
 import { now, session } from '../session.js';
 import { control, field, heading, link, panel, table, tile } from '../widgets.js';
-import { alarmPanel, eventBadges, eventName, outstanding, promises, scopeName, transformerTable } from './shared.js';
+import { admittedRange, promises } from './promises.js';
+import { alarmPanel, eventBadges, eventName, outstanding, scopeName, transformerTable } from './shared.js';
 
 const mostEvents = 50;
 const fewReporting = 0.8;
@@ -21,8 +22,8 @@ export async function overview() {
       control('button', frozen ? 'Unfreeze' : 'Freeze new plans', () => freeze(!frozen, status.freeze.version)),
       h('a.button.primary', { href: '#/plan' }, 'Plan an event')),
     h('div.tiles', {},
-      tile('Fleet load', mw(status.load_kw), 'at the transformers'),
-      tile('Being cut', mw(promised.reduce((sum, step) => sum + 1000 * step.value, 0)), 'admitted for now'),
+      tile('Fleet load', status.as_of ? mw(status.load_kw) : 'unknown', 'at the transformers'),
+      tile('Admitted now', mw(promised.reduce((sum, step) => sum + 1000 * step.value, 0)), 'over all events'),
       tile('Devices reporting', percent(status.reporting, status.devices), `${number(status.reporting)} of ${number(status.devices)}`,
         status.reporting < fewReporting * status.devices ? 'warning' : ''),
       tile('At risk', power(status.at_risk_kw), 'granted above headroom that has fallen', status.at_risk_kw > 0 ? 'critical' : '')),
@@ -34,8 +35,8 @@ export async function overview() {
       Cut: event => `${moment(event.call.start)} to ${clock(event.end)}`,
       '#Homes': event => number(event.homes),
       '#Asked': event => (event.shed ? 'all' : mw(event.asked_kw)),
-      '#Admitted': event => mw(event.admitted_kw),
-      '#Expected': event => mw(event.expected_kw),
+      '#Admitted': admittedRange,
+      '#Expected now': event => (event.phase === 'scheduled' || event.phase === 'cutting' ? mw(event.expected_kw) : '–'),
       'Called by': event => event.called_by,
     }, status.homes ? 'No event has been called.' : ['No homes are enrolled. Load them with ', h('code', {}, 'rebound fleet import'), '.'])),
     h('div.columns', {}, panel('Worst transformers', link('/transformers', 'More'), transformerTable(worst)), alarmPanel(alarms)),
@@ -51,7 +52,7 @@ function freeze(frozen, version) {
     grave: frozen,
     prepare: async (_, requestID) => ({
       consequences: h('p', {}, frozen
-        ? 'No new plan is issued until you unfreeze. Every device goes on following the plan that it holds, so a running event is not stopped.'
+        ? 'No new plan is issued until you unfreeze. Every device goes on following the plan that it holds, so a running event is not stopped. You can still cancel, shorten, derate, exclude and release.'
         : 'Events can be called, and homes are replanned again.'),
       verb: frozen ? 'Freeze' : 'Unfreeze',
       act: () => api.setFreeze({ frozen, reason: reason.value }, { requestID, version }),

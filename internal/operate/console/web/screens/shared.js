@@ -2,7 +2,7 @@
 
 import * as api from '../api.js';
 import { h } from '../dom.js';
-import { age, clock, count, kw, minuteMs, moment, number, percent, words } from '../format.js';
+import { age, clock, count, kw, moment, number, percent, words } from '../format.js';
 import { refresh } from '../session.js';
 import { badge, busyWith, control, empty, gauge, link, panel, table, transformerLink } from '../widgets.js';
 
@@ -25,18 +25,6 @@ export function eventBadges(event) {
     event.shortfall && badge('falls short', 'critical'),
     event.cancelled && badge('cancelled', 'warning'),
   ];
-}
-
-/** The MW admitted, for the call and for each extension. @param {API.Event} event */
-export function promises(event) {
-  const start = Date.parse(event.call.start);
-  let steps = [{ from: start, until: start + event.call.duration_min * minuteMs, value: event.admitted_kw / 1000 }];
-  for (const change of event.changes ?? []) {
-    const end = Date.parse(change.end);
-    steps.push({ from: steps.at(-1)?.until ?? start, until: end, value: (change.admitted_kw ?? 0) / 1000 });
-    steps = steps.filter(step => step.from < end).map(step => ({ ...step, until: Math.min(step.until, end) }));
-  }
-  return steps;
 }
 
 /** @param {number | undefined} shards */
