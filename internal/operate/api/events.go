@@ -96,8 +96,9 @@ func (s *service) selectRecord(ctx context.Context, in schema.RecordQuery, yield
 	if in.Transformer != "" && (in.Home != "" || in.Event != 0) {
 		return schema.Errorf(schema.Invalid, "give transformer by itself, without home or event")
 	}
+	seen := overrides{}
 	return s.backend.Record(ctx, in, func(entry schema.Entry) error {
-		if in.Kind != "" && in.Kind != string(entry.Kind) && in.Kind != story.KindOf(entry) {
+		if kind := story.KindOf(entry); in.Kind != "" && (in.Kind != string(entry.Kind) && in.Kind != kind || kind == "override" && seen.echoes(&entry)) {
 			return nil
 		}
 		return yield(entry)

@@ -38,3 +38,21 @@ func TestPagesOfTheRecordHaveEachEntryOnceInOrderOfTime(t *testing.T) {
 		t.Errorf("a made-up place got %v", err)
 	}
 }
+
+func TestAnOverrideIsListedOnceForItsHome(t *testing.T) {
+	r := newRig(t)
+	for i, after := range []time.Duration{0, time.Second, time.Hour} {
+		at := evening.Start.Add(after)
+		note := &protocol.Note{Kind: protocol.NoteOverride, At: protocol.InstantOf(at)}
+		r.record = append(r.record, schema.Entry{Kind: schema.EntryNote, At: at, Home: "h1", Device: fmt.Sprint(i % 2), Note: note})
+	}
+	for _, device := range []string{"heater", "battery"} {
+		release := &schema.Action{Verb: schema.VerbRelease, RequestID: "r1"}
+		r.record = append(r.record, schema.Entry{Kind: schema.EntryAction, At: evening.Start, Home: "h2", Device: device, Action: release})
+	}
+	for kind, want := range map[string]int{"override": 3, "action": 1, "": 5} {
+		if page, err := r.client(schema.RoleViewer).RecordPage(t.Context(), schema.RecordQuery{Event: 1, Kind: kind}, ""); err != nil || page.Total != want {
+			t.Errorf("kind %q has %d entries, want %d (error: %v)", kind, page.Total, want, err)
+		}
+	}
+}
