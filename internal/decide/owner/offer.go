@@ -55,7 +55,6 @@ func (o *Owner) progress(e *shard.Event) *commitment.Offer {
 					moved++
 				}
 			}
-			offer.Add(commitment.Offer{PlannedHomes: o.concerned(e, t), RecoveredBy: o.recoveredBy(&e.Order, t, nil)})
 		}
 		if promised := e.Promised(s.index).At(e.End - 1); e.End > o.now.Minute() {
 			booked := promised * commitment.Watts(moved) / commitment.Watts(max(serving, 1))
@@ -126,11 +125,16 @@ func (o *Owner) revised(id protocol.EventID) func() (bool, *Reply) {
 		if e == nil || !slices.Contains(o.active, e) {
 			return false, &Reply{Offer: new(commitment.Offer)}
 		}
-		for _, s := range o.covered(&e.Order) {
-			if s.owes(e) && !s.barred() {
-				return false, nil
+		sections := o.covered(&e.Order)
+		if slices.ContainsFunc(sections, func(s *section) bool { return s.owes(e) && !s.barred() }) {
+			return false, nil
+		}
+		offer := o.progress(e)
+		for _, s := range sections {
+			for _, t := range s.members {
+				offer.Add(commitment.Offer{PlannedHomes: o.concerned(e, t), RecoveredBy: o.recoveredBy(&e.Order, t, nil)})
 			}
 		}
-		return false, &Reply{Offer: o.progress(e)}
+		return false, &Reply{Offer: offer}
 	}
 }
