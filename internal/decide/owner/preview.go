@@ -53,12 +53,19 @@ func (o *Owner) preview(order *shard.Order) func() (bool, *Reply) {
 func (s *section) preview(order *shard.Order, total *Reply) {
 	o := s.owner
 	asked, homes := s.order(order)
-	snapshot := planner.NewSnapshot(o.now, s, s.admitted(order.Event), asked)
+	now, admitted := o.now, s.admitted(order.Event)
+	snapshot := planner.NewSnapshot(now, s, admitted, asked)
 	// The section may have other members by the time that the offer is there.
 	was := &section{owner: o, index: s.index, members: slices.Clone(s.members)}
 	var offer planner.Offer
 	o.previewing = true
-	o.aside(func() { offer = snapshot.Offer() }, func() {
+	o.aside(func() {
+		if offer = snapshot.Offer(); offer.Firm == 0 && len(admitted) > 0 {
+			// An offer of nothing leaves the other events out of its load. A shed of no transformer has just theirs.
+			idle := planner.Order{Start: asked.Start, End: asked.Start + 1, Shed: true, Only: []int{}}
+			offer.Load = new(planner.Planner).Offer(now, snapshot, admitted, idle).Load
+		}
+	}, func() {
 		o.previewing = false
 		if !offer.Capped && roomy(asked.Ask, offer.Firm) {
 			total.Offer.RoomyHomes += homes

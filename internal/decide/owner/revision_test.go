@@ -76,9 +76,12 @@ func TestAPreviewDuringACutPredictsItsLoad(t *testing.T) {
 	r.decide(first)
 	r.run(30)
 	measured := r.view(owner.Query{Reduction: &owner.ReductionQuery{Event: 1}}).Reduction.MeanKW
-	second := r.order(2)
-	reply := r.ask(owner.Request{Preview: &second})
-	if now := reply.Load[1]; now.BaselineKW-now.PredictedKW < measured/2 {
-		t.Errorf("with %.1f kW being cut and %.1f kW more on offer, it predicts %+v", measured, reply.Offer.Firm.KW(), now)
+	for _, ceiling := range []int32{300, 1} { // the second leaves nothing to offer
+		second := r.order(2)
+		second.End, second.CeilingPct = second.Start+600, ceiling
+		reply := r.ask(owner.Request{Preview: &second})
+		if now := reply.Load[1]; now.BaselineKW-now.PredictedKW < measured/2 || ceiling == 1 && reply.Offer.Firm > 0 {
+			t.Errorf("with %.1f kW being cut and %.1f kW more on offer, it predicts %+v", measured, reply.Offer.Firm.KW(), now)
+		}
 	}
 }
