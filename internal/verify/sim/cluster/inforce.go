@@ -172,13 +172,17 @@ func (w *inForce) blame(d *device, u *duty, wrong string) {
 
 // checkCuts requires every cut that a device has yet to make to serve an event that may still want it.
 func (w *inForce) checkCuts(d *device, now protocol.Minute) {
-	var wantedUntil protocol.Minute
+	// servedUntil leaves out the events that begin after the plan's cut and that it does not name.
+	var wantedUntil, servedUntil protocol.Minute
 	var cause *duty
 	wantedFrom := now + 2*protocol.Horizon
 	for _, e := range w.events {
 		end, shortenedBy := w.wanted(e, d)
 		if end > e.start {
 			wantedFrom, wantedUntil = min(wantedFrom, e.start), max(wantedUntil, end)
+			if e.start < d.holds.CutEnd || e.id == 0 || slices.Contains(d.holds.Events, e.id) {
+				servedUntil = max(servedUntil, end)
+			}
 		}
 		if shortenedBy != nil && (cause == nil || e.id != 0 && slices.Contains(d.holds.Events, e.id)) {
 			cause = shortenedBy
@@ -188,7 +192,7 @@ func (w *inForce) checkCuts(d *device, now protocol.Minute) {
 		return
 	}
 	plan := d.holds.Plan
-	for m := max(now+1, wantedUntil); m < plan.CutEnd; m++ {
+	for m := max(now+1, servedUntil); m < plan.CutEnd; m++ {
 		if cuts(plan, m) && !w.excused(d) {
 			w.blame(d, cause, fmt.Sprintf("is still to be cut in minute %d", m))
 		}
