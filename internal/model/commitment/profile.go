@@ -77,6 +77,11 @@ func (p Profile) Part(n int) Profile {
 	return combine(p, nil, func(a, _ Watts) Watts { return a / Watts(n) })
 }
 
+// Share returns p in the proportion of part to whole, rounded down.
+func (p Profile) Share(part, whole Watts) Profile {
+	return combine(p, nil, func(a, _ Watts) Watts { return a * part / whole })
+}
+
 func combine(p, q Profile, value func(a, b Watts) Watts) Profile {
 	var result Profile
 	var a, b, last Watts

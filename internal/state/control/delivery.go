@@ -92,7 +92,10 @@ func (b *builder) addHome(id string) {
 		}
 	}
 	if move := s.desired.moves.get(id); move != nil {
-		move.describe(&home)
+		if move.describe(&home); home.Leave != 0 {
+			next, _, _ := s.Directory.Transformer(row.Transformer) // a home's transformer is always known
+			home.NextFeeder = next.Feeder
+		}
 		b.rows += handoverRows
 	}
 	// The home may have overtaken its transformer, in another lane.

@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"northmere.example/rebound/internal/model/commitment"
+	"northmere.example/rebound/internal/model/grid"
 	"northmere.example/rebound/protocol"
 )
 
@@ -76,16 +77,24 @@ func (s *State) Resources(cut commitment.Span, transformers ...int32) (sum Resou
 		sum.Limit += commitment.Watts(t.Limit)
 		for j := range t.Ledger.Accounts {
 			account := &t.Ledger.Accounts[j]
-			d := &s.Devices[account.Slot]
-			if home := &s.Homes[d.home]; account.Departed || d.Standing != Enrolled || home.Medical || home.OptOuts.Overlaps(cut.From, cut.Until) {
-				continue
-			}
-			if sum.Rated += commitment.Watts(d.Rated + d.Strips); isBattery(&d.Device) {
-				sum.Rated += commitment.Watts(d.Rated) // from charging to discharging
+			if !account.Departed {
+				sum.Rated += s.ratedFor(cut, account.Slot)
 			}
 		}
 	}
 	return sum
+}
+
+// ratedFor returns one device's part of Resources.Rated.
+func (s *State) ratedFor(cut commitment.Span, slot grid.Slot) commitment.Watts {
+	d := &s.Devices[slot]
+	if home := &s.Homes[d.home]; d.Standing != Enrolled || home.Medical || home.OptOuts.Overlaps(cut.From, cut.Until) {
+		return 0
+	}
+	if isBattery(&d.Device) {
+		return commitment.Watts(2*d.Rated + d.Strips) // from charging to discharging
+	}
+	return commitment.Watts(d.Rated + d.Strips)
 }
 
 // carryCommitments keeps a transformer in its events as it leaves one section for another, as when its feeder is

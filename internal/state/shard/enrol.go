@@ -115,6 +115,9 @@ func (a *applier) putHome(row grid.Home) {
 	home.Home, home.Standing, home.Handover = row, Enrolled, nil
 	a.result.Homes = append(a.result.Homes, a.homes[row.ID])
 	if home.Behind() != transformer {
+		if from, to := a.Transformers[home.Behind()], a.Transformers[transformer]; from.Section != to.Section {
+			a.addShares(a.takeShares(home, to.Feeder), transformer)
+		}
 		home.Transformers = append(slices.DeleteFunc(home.Transformers, func(t int32) bool { return t == transformer }), transformer)
 		for _, slot := range home.Devices {
 			if a.Account(slot) != nil {

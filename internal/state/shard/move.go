@@ -26,6 +26,7 @@ type Handover struct {
 	travellers []traveller `wire:"2"`
 	actions    ActionLog   `wire:"3"`
 	learned    []Learned   `wire:"20"`
+	shares     []share     `wire:"21"`
 }
 
 // Learned is a device's model, as package forecast coded it. Without it, a moved home's baseline would be a guess.
@@ -66,13 +67,13 @@ func (a *applier) hearFrom(e Emigrant) {
 }
 
 // letGo takes a home out of the shard, and keeps its handover until the control group has it.
-func (a *applier) letGo(home *Home, epoch Version, learned []Learned) {
-	h := Handover{actions: home.Actions, learned: learned}
+func (a *applier) letGo(home *Home, u *HomeUpdate) {
+	h := Handover{actions: home.Actions, learned: u.Learned, shares: a.takeShares(home, u.NextFeeder)}
 	// Those that are Gone travel too, because each logs in at its home's shard, and may be enrolled there again.
 	for _, slot := range home.Devices {
 		h.travellers = append(h.travellers, a.pack(slot))
 	}
-	home.Standing, home.Left, home.Handover = Gone, epoch, wire.Append(nil, &h)
+	home.Standing, home.Left, home.Handover = Gone, u.Leave, wire.Append(nil, &h)
 	a.changed(home.Behind())
 }
 
@@ -98,6 +99,7 @@ func (a *applier) arrive(row grid.Home, handover []byte) error {
 	a.putHome(row)
 	home := a.FindHome(row.ID)
 	home.Actions, a.result.Learned = h.actions, append(a.result.Learned, h.learned...)
+	a.addShares(h.shares, home.Behind())
 	for _, t := range h.travellers {
 		slot := a.slotFor(t.device.ID)
 		// Its positions were those of the other shard, and one that is Gone gets no account to put them right.

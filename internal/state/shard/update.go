@@ -48,6 +48,8 @@ type HomeUpdate struct {
 	Handover []byte `wire:"5"`
 	// Leave, if not zero, is the epoch of the move for which the shard must let the home go.
 	Leave Version `wire:"6"`
+	// NextFeeder goes with Leave, and is where the home is bound.
+	NextFeeder string `wire:"21"`
 	// Learned is added by the owner of the shard that the home leaves, and goes into the handover.
 	Learned []Learned `wire:"20"`
 }
@@ -167,7 +169,7 @@ func (u *HomeUpdate) enter(a *applier) error {
 	}
 	a.act(home, u.Actions)
 	if u.Leave != 0 {
-		a.letGo(home, u.Leave, u.Learned)
+		a.letGo(home, u)
 	}
 	return nil
 }

@@ -59,6 +59,7 @@ func WireMessages() []wire.Message {
 		new(Update),
 		new(Verdict),
 		new(Zone),
+		new(share),
 		new(traveller),
 	}
 }
@@ -1058,6 +1059,14 @@ func (m *Handover) WriteWire(w *wire.Writer) {
 			w.Break()
 		}
 	}
+	if len(m.shares) > 0 {
+		for i := range m.shares {
+			at := w.Begin(21)
+			m.shares[i].WriteWire(w)
+			w.End(at)
+			w.Break()
+		}
+	}
 }
 
 // ReadWire is for package wire.
@@ -1079,6 +1088,11 @@ func (m *Handover) ReadWire(r *wire.Reader) {
 			end := r.Enter()
 			next.ReadWire(r)
 			r.Leave(end)
+		case 21:
+			next := wire.Next(r, &m.shares)
+			end := r.Enter()
+			next.ReadWire(r)
+			r.Leave(end)
 		default:
 			r.Skip()
 		}
@@ -1090,6 +1104,7 @@ func (m *Handover) ClearWire() {
 	wire.Zero(&m.travellers)
 	m.actions.ClearWire()
 	wire.Zero(&m.learned)
+	wire.Zero(&m.shares)
 }
 
 // WriteWire is for package wire.
@@ -1207,6 +1222,9 @@ func (m *HomeUpdate) WriteWire(w *wire.Writer) {
 			w.Break()
 		}
 	}
+	if m.NextFeeder != "" {
+		w.String(21, string(m.NextFeeder))
+	}
 }
 
 // ReadWire is for package wire.
@@ -1238,6 +1256,8 @@ func (m *HomeUpdate) ReadWire(r *wire.Reader) {
 			end := r.Enter()
 			next.ReadWire(r)
 			r.Leave(end)
+		case 21:
+			wire.ReadString(r, &m.NextFeeder)
 		default:
 			r.Skip()
 		}
@@ -1253,6 +1273,7 @@ func (m *HomeUpdate) ClearWire() {
 	wire.Zero(&m.Handover)
 	wire.Zero(&m.Leave)
 	wire.Zero(&m.Learned)
+	wire.Zero(&m.NextFeeder)
 }
 
 // WriteWire is for package wire.
@@ -2804,6 +2825,50 @@ func (m *Zone) ReadWire(r *wire.Reader) {
 func (m *Zone) ClearWire() {
 	m.Weather.ClearWire()
 	wire.Zero(&m.Version)
+}
+
+// WriteWire is for package wire.
+func (m *share) WriteWire(w *wire.Writer) {
+	if m.event != 0 {
+		w.Uint(1, uint64(m.event))
+	}
+	if len(m.promised) > 0 {
+		for i := range m.promised {
+			at := w.Begin(2)
+			m.promised[i].WriteWire(w)
+			w.End(at)
+			w.Break()
+		}
+	}
+	if m.rated != 0 {
+		w.Int(3, int64(m.rated))
+	}
+}
+
+// ReadWire is for package wire.
+func (m *share) ReadWire(r *wire.Reader) {
+	for r.More() {
+		switch r.Field() {
+		case 1:
+			wire.ReadUint(r, &m.event)
+		case 2:
+			next := wire.Next(r, &m.promised)
+			end := r.Enter()
+			next.ReadWire(r)
+			r.Leave(end)
+		case 3:
+			wire.ReadInt(r, &m.rated)
+		default:
+			r.Skip()
+		}
+	}
+}
+
+// ClearWire is for package wire.
+func (m *share) ClearWire() {
+	wire.Zero(&m.event)
+	wire.Zero(&m.promised)
+	wire.Zero(&m.rated)
 }
 
 // WriteWire is for package wire.
