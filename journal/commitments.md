@@ -78,3 +78,16 @@ The first test compared each row with a run in which nobody moved. It showed tha
 ## What it cost the main job
 
 Nothing. northmere at `--scale 0.05` admitted 0.903 and gave 1.147, before and after.
+
+## A home's share moves with it
+
+At first only a transformer took its part of a promise to another section. The seeded simulation found the gap once its check of admitted kW lost its 10% tolerance: 1 night in 700.
+With real servers, 200 homes were called for all that they had, 50 were moved to the other feeder, and the same call was made again.
+
+| | First call admitted | Then expected | Second call admitted |
+|---|---|---|---|
+| The promise stays behind | 196 kW | 155 to 157 kW | 50 kW |
+| **The share goes with the home** | 196 kW | 196 kW | 1.6 to 1.7 kW |
+
+The homes' whole heating was 242 kW. The share is by nameplate, since replicas have no forecast, so a home that gives more or less than its nameplate suggests leaves a small error, which shows as a shortfall.
+Copying the share instead was not tried: promises would grow with each move. Always taking it would lower a promise that the old section might still keep, so a home that leaves the scope takes none.

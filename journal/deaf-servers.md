@@ -31,3 +31,9 @@ A server now answers with a beacon as soon as it hears one that it had not been 
 ## Left
 
 A deaf leader keeps its groups until check-quorum unseats it, within 8 s, because its followers still get its heartbeats.
+
+## A deaf leader
+
+A leader that hears nobody, but is still heard, keeps its followers from voting for another. Raft's own check took 13 s to unseat one in 1 of 10,000 simulated nights:
+it needs up to two periods of 4 s, and each attempt to hand over starts the period again. The library has no call to step down, so a leader now stops sending heartbeats and entries once it has
+heard no majority for 2 s. The others then have a leader within 3.5 s of the fault. The limit is fixed, and longer than the usual patience, so that a short stall unseats nobody.
