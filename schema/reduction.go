@@ -40,6 +40,7 @@ type ReductionPoint struct {
 	BaselineKW    float64   `json:"baseline_kw"`
 	ActualKW      float64   `json:"actual_kw"`
 	ReductionKW   float64   `json:"reduction_kw"`
+	OtherEventsKW float64   `json:"other_events_kw,omitempty" doc:"The part of baseline_kw less actual_kw that overlapping events count, and reduction_kw leaves out."`
 	ErrorKW       float64   `json:"error_kw" doc:"Half the width of the error band."`
 	UnconfirmedKW float64   `json:"unconfirmed_kw" doc:"The part of the reduction that silent devices have yet to confirm."`
 }
@@ -61,7 +62,7 @@ type Settlement struct {
 
 	BaselineKWh  float64 `json:"baseline_kwh"`
 	ActualKWh    float64 `json:"actual_kwh"`
-	ReductionKWh float64 `json:"reduction_kwh"`
+	ReductionKWh float64 `json:"reduction_kwh" doc:"The credit: baseline less actual, less other events' shares, with the luck of thermostats' cycles pooled. Only an override makes it negative."`
 	ReboundKWh   float64 `json:"rebound_kwh"`
 
 	Overrode    bool `json:"overrode"`
@@ -96,7 +97,7 @@ type SettlementTotal struct {
 	AsOf  time.Time        `json:"as_of"`
 	SettledSum
 	CutKWh       float64            `json:"cut_kwh" doc:"The reduction report's figure at the same moment."`
-	UnsettledKWh float64            `json:"unsettled_kwh" doc:"cut_kwh less settled_kwh. The report also counts homes in scope that earn no credit, such as those that held no plan."`
+	UnsettledKWh float64            `json:"unsettled_kwh" doc:"cut_kwh less settled_kwh. The report also counts homes in scope that earn no credit, such as those that held no plan, were excused or ignored theirs."`
 	Feeders      []FeederSettlement `json:"feeders"`
 }
 

@@ -219,7 +219,8 @@ func (t *trial) log(entry judge.Entry) {
 
 // A trial is its book's settle.Roll. It has one event, and no home moves.
 
-func (t *trial) Unanswered(grid.Slot) []*protocol.Plan          { return nil }
-func (t *trial) Serves(slot grid.Slot, _ protocol.EventID) bool { return t.held(slot) != nil }
-func (t *trial) Planned(grid.Slot, protocol.EventID) bool       { return false }
-func (t *trial) Arrived(grid.Slot) protocol.Instant             { return 0 }
+func (t *trial) Unanswered(grid.Slot) []*protocol.Plan                     { return nil }
+func (t *trial) Serves(slot grid.Slot, _ protocol.EventID) bool            { return t.held(slot) != nil }
+func (t *trial) Planned(grid.Slot, protocol.EventID) bool                  { return false }
+func (t *trial) Arrived(grid.Slot) protocol.Instant                        { return 0 }
+func (t *trial) Excused(grid.Slot, protocol.EventID, protocol.Minute) bool { return false }

@@ -15,6 +15,8 @@ import (
 func init() {
 	// Restarts are now known by the uptime.
 	rule(func(d *oldforecast.Device) any { return fieldsOf(d, "Boots") })
+	// Every home that held a plan was credited.
+	rule(func(r *oldsettle.Row) any { return fieldsOf(r).with("gave", r.Served) })
 	rule(func(s *old.Section) any {
 		return fieldsOf(s).
 			with("Models", either(orUnreadable(reencode[forecast.Saved](s.Models, new(oldforecast.Saved))))).

@@ -35,8 +35,8 @@ type Sample struct {
 	Scale float32
 	// Own means that no plan has altered what it drew in the last minute, so that is its baseline.
 	Own bool
-	// Defiant means that it ignores plans.
-	Defiant bool
+	// Defiant means that it ignores plans, and Raised that its setpoint has been raised since an event was called.
+	Defiant, Raised bool
 	// Dark means that its transformer's meter shows a power cut.
 	Dark bool
 }
@@ -120,6 +120,7 @@ func (m *Models) Samples(feeder string, visit func(*Sample)) {
 			if sample.Scale, sample.Own, sample.Defiant = d.scale(), d.use.own, d.conduct.defiedAt != 0; d.energy.Unmeasured() || d.conduct.leftAlone() {
 				sample.Scale = 0
 			}
+			sample.Raised = d.called != 0 && d.setpoint > d.called
 			sample.NormalError = d.normal * d.normalError
 			sample.NoEvent.device, sample.Swing = d, d.swing(t.zone)
 			sample.House = d.houseState(sample.Swing)

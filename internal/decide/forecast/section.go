@@ -160,7 +160,11 @@ func (s *section) sweepDevices(t *transformer, now protocol.Instant, elapsed flo
 		t.overstated += overstated
 		if noEvent += d.shadowed; d.silent(now) || d.energy.Unmeasured() {
 			power := d.likelyPower(now, plan, d.shadowed)
-			draw.add(d, d.plant.least(), scale*power+overstated, d.most())
+			if metered := scale*power + overstated; d.silent(now) {
+				draw.add(d, d.plant.least(), metered, d.most())
+			} else { // it will stay unknown, so its error is learned as the street's
+				draw.add(d, metered, metered, metered)
+			}
 			d.coast(power, elapsed, plan)
 		} else {
 			power := d.recentPower()

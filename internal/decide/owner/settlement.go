@@ -24,7 +24,7 @@ func (o *Owner) measureEvents() {
 // measured puts a commitment in the book's terms. Its scope keeps the transformers that have left the section, with what they gave there.
 func (o *Owner) measured(e *shard.Event, c *shard.Commitment) settle.Event {
 	peak, _ := c.Promised.Peak()
-	measured := settle.Event{ID: e.Event, Feeder: o.state.Sections[c.Section].Feeder, Start: e.Start, End: e.End, Admitted: narrow(peak)}
+	measured := settle.Event{ID: e.Event, Feeder: o.state.Sections[c.Section].Feeder, Start: e.Start, End: e.End, Admitted: narrow(peak), Shed: e.Shed != ""}
 	if e.Shed != "" {
 		measured.Only = []string{e.Shed}
 	} else if !e.Lists(measured.Feeder) {
@@ -47,6 +47,10 @@ func (r roll) Serves(slot grid.Slot, event protocol.EventID) bool {
 func (r roll) Planned(slot grid.Slot, event protocol.EventID) bool {
 	e := r.state.Event(event)
 	return e != nil && e.Planned.Has(slot)
+}
+
+func (r roll) Excused(slot grid.Slot, event protocol.EventID, m protocol.Minute) bool {
+	return r.state.Excluded(slot, []protocol.EventID{event}, m, m+1)
 }
 
 func (r roll) Arrived(slot grid.Slot) protocol.Instant { return r.state.Devices[slot].Arrived }

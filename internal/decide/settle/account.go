@@ -13,6 +13,7 @@ type account struct {
 	final        bool                          `wire:"2"`
 	minutes      []totals                      `wire:"3,columns"` // from Start
 	transformers []*transformerTotals          `wire:"4"`
+	load         float32                       `wire:"5"` // the normal draw of its devices, when it was last booked
 	byName       map[string]*transformerTotals `wire:"-"`
 }
 
@@ -22,13 +23,17 @@ type totals struct {
 	actual      float64 `wire:"2,float32"`
 	unconfirmed float64 `wire:"3,float32"` // the part of baseline less actual that is an estimate
 	variance    float64 `wire:"4,float32"` // of the baseline in one minute, from causes that differ from home to home
+	elsewhere   float64 `wire:"5,float32"` // the part of baseline less actual that belongs to other events
 }
+
+func (t totals) reduction() float64 { return t.baseline - t.actual - t.elsewhere }
 
 func (t *totals) add(other totals) {
 	t.baseline += other.baseline
 	t.actual += other.actual
 	t.unconfirmed += other.unconfirmed
 	t.variance += other.variance
+	t.elsewhere += other.elsewhere
 }
 
 // transformerTotals is one transformer's part of an account.
@@ -55,7 +60,7 @@ func (a *account) covers(transformer string) bool {
 
 // clone copies the totals, so that estimates can be added to them.
 func (a *account) clone() *account {
-	c := &account{Event: a.Event, minutes: slices.Clone(a.minutes), byName: make(map[string]*transformerTotals, len(a.byName))}
+	c := &account{Event: a.Event, load: a.load, minutes: slices.Clone(a.minutes), byName: make(map[string]*transformerTotals, len(a.byName))}
 	for _, t := range a.transformers {
 		own := *t
 		own.blocks = slices.Clone(t.blocks)
@@ -64,16 +69,27 @@ func (a *account) clone() *account {
 	return c
 }
 
+// leastShed is the weight that a shed keeps, however much other events have promised.
+const leastShed = 0.1
+
+// depth returns the share of its devices' draw that an event promised to cut. A shed's is what the others leave.
+func (a *account) depth(others float32) float32 {
+	if a.Shed {
+		return max(1-others, leastShed)
+	}
+	promised := float32(max(a.Admitted, 1))
+	return promised / max(a.load, promised/2)
+}
+
 // claim returns the event's weight in minute m, and whether it is cutting then.
-func (e *Event) claim(m protocol.Minute) (weight float32, cutting bool) {
-	promised := float32(max(e.Admitted, 1))
-	switch {
+func (t *target) claim(m protocol.Minute) (weight float32, cutting bool) {
+	switch e := t.event; {
 	case m < e.Start || m >= e.until():
 		return 0, false
 	case m < e.End:
-		return promised, true
+		return t.depth, true
 	}
-	return promised * float32(e.End-e.Start), false
+	return t.depth * float32(t.event.End-t.event.Start), false
 }
 
 // certainty says whether a device has reported the energy that is posted.
@@ -100,6 +116,7 @@ type poster struct {
 
 type target struct {
 	event       *Event
+	depth       float32
 	account     *account // nil for an event that takes a share but is not being posted to
 	transformer *transformerTotals
 }
@@ -116,7 +133,7 @@ func (p *poster) begin(e *entry, sample *forecast.Sample) {
 		if !a.measures(e) {
 			continue
 		}
-		t := target{event: &a.Event}
+		t := target{event: &a.Event, depth: a.depth(p.sheet.depthBeside(a, e))}
 		if a == p.only {
 			t.account = p.into
 		} else if p.only == nil && !a.final {
@@ -129,32 +146,45 @@ func (p *poster) begin(e *entry, sample *forecast.Sample) {
 	}
 }
 
-// post books part of minute m. Events that are cutting share it by what each
-// promised. If none is, those in recovery share it by the energy each promised.
-// So no watt is counted twice.
+// depthBeside returns the depth of the events, other than sheds, that cut a device at some time when one does.
+func (s *sheet) depthBeside(one *account, e *entry) (depth float32) {
+	for _, a := range s.accounts {
+		if !a.Shed && a.Start < one.End && one.Start < a.End && a.measures(e) {
+			depth += a.depth(0)
+		}
+	}
+	return depth
+}
+
+// post books part of minute m. Each event gets the true baseline and draw. Those that are cutting share the difference
+// by their depths. If none is, those in recovery share it by depth and length. So no watt is counted twice.
 func (p *poster) post(m protocol.Minute, part, baseline, actual float32, c certainty) {
 	baseline, actual = p.scale*baseline, p.scale*actual
 	var cuts, recoveries float32
 	for _, t := range p.targets {
-		if weight, cutting := t.event.claim(m); cutting {
+		if weight, cutting := t.claim(m); cutting {
 			cuts += weight
 		} else {
 			recoveries += weight
 		}
 	}
 	for _, t := range p.targets {
-		weight, cutting := t.event.claim(m)
-		if t.account == nil || weight == 0 || cuts > 0 && !cutting {
+		weight, cutting := t.claim(m)
+		if t.account == nil || weight == 0 {
 			continue
 		}
-		all := recoveries
+		var share float32
 		if cutting {
-			all = cuts
+			share = weight / cuts
+		} else if cuts == 0 {
+			share = weight / recoveries
 		}
-		share := weight / all
-		sum := totals{baseline: float64(baseline * part * share), actual: float64(actual * part * share), variance: float64(p.variance * part * share * share)}
+		sum := totals{
+			baseline: float64(baseline * part), actual: float64(actual * part),
+			elsewhere: float64((baseline - actual) * part * (1 - share)), variance: float64(p.variance * part * share * share),
+		}
 		if c == unconfirmed {
-			sum.unconfirmed = sum.baseline - sum.actual
+			sum.unconfirmed = sum.reduction()
 		}
 		t.add(m, sum, p.entry.row(t.event.ID), c)
 	}
@@ -165,11 +195,12 @@ func (t target) add(m protocol.Minute, sum totals, r *row, c certainty) {
 	grown(&t.account.minutes, int(since)).add(sum)
 	grown(&t.transformer.blocks, int(since/forecast.BlockMinutes)).add(sum)
 	if m >= t.event.End {
-		t.transformer.rebound += sum.actual - sum.baseline
-		r.rebound += float32(sum.actual - sum.baseline)
+		t.transformer.rebound -= sum.reduction()
+		r.rebound -= float32(sum.reduction())
 		return
 	}
-	t.transformer.cut += sum.baseline - sum.actual
+	t.transformer.cut += sum.reduction()
+	r.elsewhere += float32(sum.elsewhere)
 	r.baseline, r.actual = r.baseline+float32(sum.baseline), r.actual+float32(sum.actual)
 	r.estimated = r.estimated || c == unconfirmed
 }

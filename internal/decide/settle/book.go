@@ -40,6 +40,8 @@ type Event struct {
 	Only []string `wire:"6"`
 	// Outside means that none is. The section measures only the homes that have moved in from the event's scope.
 	Outside bool `wire:"7"`
+	// Shed means that it promises no figure, and takes all that it can.
+	Shed bool `wire:"8"`
 }
 
 func (e *Event) until() protocol.Minute {
@@ -73,6 +75,8 @@ type Roll interface {
 	// Serves reports whether the plan that it holds serves an event, and Planned whether any that it was given did.
 	Serves(grid.Slot, protocol.EventID) bool
 	Planned(grid.Slot, protocol.EventID) bool
+	// Excused reports whether it has been unenrolled, released or otherwise let out of an event, as of a minute.
+	Excused(grid.Slot, protocol.EventID, protocol.Minute) bool
 	// Arrived returns when it last came from another shard, or zero.
 	Arrived(grid.Slot) protocol.Instant
 }
@@ -150,11 +154,16 @@ func (b *Book) Tick(now protocol.Instant, held forecast.Held) {
 }
 
 func (b *Book) tickSheet(s *sheet, since protocol.Minute, held forecast.Held) {
-	p := poster{sheet: s}
-	confirmed := s.through
+	p, opening := poster{sheet: s}, s.opening()
+	confirmed, loads := s.through, make([]float32, len(s.accounts))
 	b.source.Samples(s.feeder, func(sample *forecast.Sample) {
-		e := b.entry(s, sample, since)
-		e.watch(sample, s, b.roll)
+		e := b.entry(s, sample, since, opening)
+		e.watch(sample, s, b.roll, held)
+		for i, a := range s.accounts {
+			if a.measures(e) {
+				loads[i] += sample.Scale * max(sample.Normal, 0)
+			}
+		}
 		if e.ready(sample) {
 			p.begin(e, sample)
 			e.advance(sample, held, &p)
@@ -166,8 +175,8 @@ func (b *Book) tickSheet(s *sheet, since protocol.Minute, held forecast.Held) {
 		}
 	})
 	passed := b.now.Add(-b.unproven).Minute()
-	for _, a := range s.accounts {
-		if !a.final && (min(confirmed, passed) >= a.until() || passed >= a.until()+Patience) {
+	for i, a := range s.accounts {
+		if a.load = loads[i]; !a.final && (min(confirmed, passed) >= a.until() || passed >= a.until()+Patience) {
 			b.conclude(s, a, held)
 		}
 	}

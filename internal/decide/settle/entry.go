@@ -51,6 +51,12 @@ type row struct {
 	served    bool             `wire:"5"` // it held a plan for the event
 	overrode  bool             `wire:"6"`
 	estimated bool             `wire:"7"` // some of the cut was never confirmed
+	elsewhere float32          `wire:"8"` // the part of baseline less actual that belongs to other events
+	// gave says that its plan restrained it during the cut, while it was in the programme.
+	gave bool `wire:"9"`
+	// defied says that it ignored that plan, and raised that its resident turned up the heat.
+	defied bool `wire:"10"`
+	raised bool `wire:"11"`
 }
 
 func (e *entry) row(event protocol.EventID) *row {
@@ -64,7 +70,7 @@ func (e *entry) row(event protocol.EventID) *row {
 }
 
 // watch notes power cuts, and which events the device takes part in.
-func (e *entry) watch(sample *forecast.Sample, s *sheet, roll Roll) {
+func (e *entry) watch(sample *forecast.Sample, s *sheet, roll Roll, held forecast.Held) {
 	e.seen = s.through
 	if sample.Dark {
 		if e.darkUntil < s.through-1 {
@@ -80,6 +86,11 @@ func (e *entry) watch(sample *forecast.Sample, s *sheet, roll Roll) {
 		r.served = r.served || roll.Serves(e.slot, a.ID)
 		overriding := sample.Mode == protocol.ModeOverride && sample.At.Minute() >= a.Start && sample.At.Minute() < a.End
 		r.overrode = r.overrode || overriding || sample.OverrodeAt >= a.Start && sample.OverrodeAt < a.End
+		r.defied, r.raised = r.defied || sample.Defiant, r.raised || sample.Raised
+		if from, until := max(e.at.Minute(), a.Start), min(s.through, a.End); !r.gave && roll.Serves(e.slot, a.ID) {
+			freed := sample.Mode == protocol.ModeOverride && sample.OverrodeAt < from
+			r.gave = !freed && restrains(held(e.slot), from, until) && !roll.Excused(e.slot, a.ID, from)
+		}
 	}
 }
 

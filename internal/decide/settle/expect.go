@@ -14,6 +14,8 @@ type expectation struct {
 	part         float32 // of the minute that is in the gap
 	baseline     float32
 	draw, supply float32
+	// asked is the most that its plan had it supply.
+	asked float32
 	// loose means that the device was not in a cut, where its plan says just what it drew.
 	loose bool
 }
@@ -29,6 +31,9 @@ func (g *gap) expectations(yield func(expectation) bool) {
 		calling = owed > swing || (calling || held) && owed > -swing
 		e.loose = freed || plan == nil || m >= plan.CutEnd || plan.Caps.At(m) == protocol.Free || g.since(m, g.sample.FloorRunAt, protocol.ModeFloor)
 		e.draw, e.supply = g.expected(m, baseline, freed, calling)
+		if plan != nil && !freed {
+			e.asked = float32(plan.Discharge.At(m))
+		}
 		if owed += (baseline - e.draw + e.supply) * e.part; !yield(e) {
 			return
 		}

@@ -103,9 +103,14 @@ func (g *gap) fill(drawn, supplied float32, p *poster) {
 			untilSpent := min(e.supply, charge/e.part)
 			supply, charge = (supply+untilSpent)/2, charge-untilSpent*e.part
 		}
-		p.post(e.minute, e.part, e.baseline, e.draw-supply, confirmed)
+		// What its plan and its habit cannot explain was for another programme, and would have been anyway.
+		unasked := max(supply-mostScale*max(e.supply, e.asked), 0)
+		p.post(e.minute, e.part, e.baseline-unasked, e.draw-supply, confirmed)
 	}
 }
+
+// mostScale is how far above its expectation a device can be and still have followed its plan.
+const mostScale = 1.25
 
 // tally sums the power expected over some minutes.
 type tally struct{ energy, minutes float32 }
@@ -118,7 +123,6 @@ func (t *tally) add(watts, minutes float32) {
 // was measured. It scales them, unless the measure is so much larger that the
 // plan cannot explain it: that excess is spread evenly.
 func (t tally) stretch(power, measured float32) float32 {
-	const mostScale = 1.25
 	if t.energy > 0 && measured <= mostScale*t.energy {
 		return power * measured / t.energy
 	}

@@ -44,3 +44,11 @@ func heaterPlan(sample *forecast.Sample, held forecast.Held) *protocol.Plan {
 	}
 	return held(sample.Heater.Slot)
 }
+
+// restrains reports whether a plan has a cap in any minute from one until another.
+func restrains(plan *protocol.Plan, from, until protocol.Minute) bool {
+	capped := func(step protocol.Step) bool {
+		return step.From >= from && step.From < until && step.Watts != protocol.Free
+	}
+	return plan != nil && from < until && (plan.Caps.At(from) != protocol.Free || slices.ContainsFunc(plan.Caps, capped))
+}

@@ -116,7 +116,7 @@ func (t totals) point(at protocol.Minute, minutes float64) schema.ReductionPoint
 	p := schema.ReductionPoint{
 		At: at.Start().Time(), Minutes: int(math.Ceil(minutes)),
 		BaselineKW: t.baseline / perKW, ActualKW: t.actual / perKW,
-		ReductionKW: (t.baseline - t.actual) / perKW, UnconfirmedKW: t.unconfirmed / perKW,
+		ReductionKW: t.reduction() / perKW, OtherEventsKW: t.elsewhere / perKW, UnconfirmedKW: t.unconfirmed / perKW,
 	}
 	p.ErrorKW = band(p, t.variance/perKW/1000)
 	return p
@@ -174,6 +174,7 @@ func addPoints(a, b schema.ReductionPoint) schema.ReductionPoint {
 	a.BaselineKW += b.BaselineKW
 	a.ActualKW += b.ActualKW
 	a.ReductionKW += b.ReductionKW
+	a.OtherEventsKW += b.OtherEventsKW
 	a.UnconfirmedKW += b.UnconfirmedKW
 	a.ErrorKW = band(a, variance)
 	return a

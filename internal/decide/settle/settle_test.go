@@ -33,6 +33,7 @@ type homes struct {
 	// acknowledged, if not nil, is the plan that they are known to hold, and sent those that they have not answered.
 	acknowledged *protocol.Plan
 	sent         []*protocol.Plan
+	excused      []grid.Slot
 	// draw, if not nil, changes what a home would draw in the present minute.
 	draw func(home int, planned protocol.Watts) protocol.Watts
 }
@@ -59,9 +60,12 @@ func (h *homes) Samples(_ string, visit func(*forecast.Sample)) {
 	}
 }
 
-func (h *homes) OverrideRate(string) float64                         { return 0 }
-func (h *homes) held(grid.Slot) *protocol.Plan                       { return cmp.Or(h.acknowledged, h.plan) }
-func (h *homes) Unanswered(grid.Slot) []*protocol.Plan               { return h.sent }
+func (h *homes) OverrideRate(string) float64           { return 0 }
+func (h *homes) held(grid.Slot) *protocol.Plan         { return cmp.Or(h.acknowledged, h.plan) }
+func (h *homes) Unanswered(grid.Slot) []*protocol.Plan { return h.sent }
+func (h *homes) Excused(slot grid.Slot, _ protocol.EventID, _ protocol.Minute) bool {
+	return slices.Contains(h.excused, slot)
+}
 func (h *homes) Arrived(grid.Slot) protocol.Instant                  { return 0 }
 func (h *homes) Planned(slot grid.Slot, event protocol.EventID) bool { return h.Serves(slot, event) }
 func (h *homes) Serves(slot grid.Slot, event protocol.EventID) bool {
@@ -225,7 +229,11 @@ func TestOverlappingEventsShareEachWatt(t *testing.T) {
 	h.book.SetEvent(Event{ID: 2, Feeder: "F", Start: start + 20, End: start + 40, Admitted: 1000, Only: []string{"T1"}})
 	h.runUntil(end + 120)
 	first, second := h.report(1), h.report(2)
-	near(t, "the second event's kW", second.MeanKW, 0.5)
+	// On T1 the first has promised 1.5 kW, and the second 1.
+	near(t, "the second event's kW", second.MeanKW, 0.8)
+	both := first.Points[30]
+	near(t, "the first's baseline meanwhile", both.BaselineKW, 4)
+	near(t, "its kW that went to the second", both.OtherEventsKW, 0.8)
 	near(t, "kWh cut by both", first.CutKWh+second.CutKWh, 4)
 	near(t, "kWh of rebound from both", first.ReboundKWh+second.ReboundKWh, 4)
 }
@@ -298,5 +306,57 @@ func TestMergedShardsAddUpAndAreAsOldAsTheOldest(t *testing.T) {
 	near(t, "error band", both.Points[0].ErrorKW, math.Sqrt2*one.Points[0].ErrorKW)
 	if !both.AsOf.Equal(one.AsOf) || len(both.Points) != 30 || len(both.Parts) != 1 || both.Parts[0].Homes != 8 {
 		t.Errorf("as of %v, with %d points and parts %v", both.AsOf, len(both.Points), both.Parts)
+	}
+}
+
+func TestAShedTakesWhatAnEventLeaves(t *testing.T) {
+	h := newHomes()
+	h.book.SetEvent(Event{ID: 1, Feeder: "F", Start: start, End: end, Admitted: 1000})
+	h.book.SetEvent(Event{ID: 2, Feeder: "F", Start: start + 20, End: start + 40, Shed: true, Only: []string{"T1"}})
+	h.runUntil(end)
+	near(t, "the shed's kW", h.report(2).MeanKW, 1.5)
+}
+
+func TestABookOpenedAfterTheCutGoesByThatHoursBaseline(t *testing.T) {
+	h := newHomes()
+	h.now = end + 300
+	for i := range h.samples {
+		h.samples[i].Normal, h.samples[i].Luck = 1600, 600
+	}
+	h.runUntil(h.now + 2)
+	near(t, "baseline as the cut began", h.report(1).Points[0].BaselineKW, 4)
+}
+
+func credits(rows []schema.Settlement) (kWh []float64) {
+	for _, row := range rows {
+		kWh = append(kWh, math.Round(100*row.ReductionKWh)/100)
+	}
+	return kWh
+}
+
+func TestOnlyWhatWasGivenIsCredited(t *testing.T) {
+	drawing := func(watts protocol.Watts) func(int, protocol.Watts) protocol.Watts {
+		return func(home int, planned protocol.Watts) protocol.Watts {
+			return []protocol.Watts{watts, planned}[min(home, 1)]
+		}
+	}
+	for name, c := range map[string]struct {
+		arrange func(*homes)
+		want    []float64
+	}{
+		"bad luck is pooled":        {func(h *homes) { h.draw = drawing(1600) }, []float64{0, 0.8, 0.8, 0.8}},
+		"turning up costs no other": {func(h *homes) { h.draw, h.samples[0].Raised = drawing(1600), true }, []float64{0, 1, 1, 1}},
+		"an override is its own":    {func(h *homes) { h.draw, h.samples[0].OverrodeAt = drawing(1600), start+5 }, []float64{-0.6, 1, 1, 1}},
+		"excused before the cut":    {func(h *homes) { h.excused = []grid.Slot{0} }, []float64{0, 1, 1, 1}},
+		"overridden before the cut": {func(h *homes) { h.draw, h.samples[0].Mode = drawing(0), protocol.ModeOverride }, []float64{0, 1, 1, 1}},
+		"ignoring its plan":         {func(h *homes) { h.samples[0].Defiant = true }, []float64{0, 1, 1, 1}},
+		"unmeasured":                {func(h *homes) { h.samples[0].Scale = 0 }, []float64{0, 1, 1, 1}},
+		"overstating its watts":     {func(h *homes) { h.samples[0].Scale = 0.8 }, []float64{0.8, 1, 1, 1}},
+	} {
+		h := newHomes()
+		c.arrange(h)
+		if h.runUntil(end + 1); !slices.Equal(credits(h.settlements()), c.want) {
+			t.Errorf("%s: the credits are %v, want %v", name, credits(h.settlements()), c.want)
+		}
 	}
 }

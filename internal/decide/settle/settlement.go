@@ -29,6 +29,7 @@ func (b *Book) Settlements(id protocol.EventID, held forecast.Held) (homes []sch
 			continue
 		}
 		estimated := b.draft(s, a, held, map[*entry]row{}).rows
+		var claims []claim
 		for _, e := range s.entries {
 			r, found := estimated[e]
 			if i := slices.IndexFunc(e.rows, func(r row) bool { return r.event == id }); !found && i >= 0 {
@@ -38,9 +39,10 @@ func (b *Book) Settlements(id protocol.EventID, held forecast.Held) (homes []sch
 				movers[e.home] = true
 			}
 			if found && a.measures(e) {
-				parts = append(parts, r.part(e, a.final))
+				claims = append(claims, claim{Part: r.part(e, a.final), row: r})
 			}
 		}
+		parts = append(parts, credit(claims)...)
 	}
 	parts = slices.DeleteFunc(parts, func(p Part) bool {
 		if movers[p.Home] {
@@ -55,7 +57,7 @@ func (r *row) part(e *entry, final bool) Part {
 	return Part{Served: r.served, Since: e.since, Settlement: schema.Settlement{
 		Event: r.event, Home: e.home, Transformer: e.transformer,
 		BaselineKWh: float64(r.baseline) / perKWh, ActualKWh: float64(r.actual) / perKWh,
-		ReductionKWh: float64(r.baseline-r.actual) / perKWh, ReboundKWh: float64(r.rebound) / perKWh,
+		ReductionKWh: float64(r.baseline-r.actual-r.elsewhere) / perKWh, ReboundKWh: float64(r.rebound) / perKWh,
 		Overrode: r.overrode, Unconfirmed: r.estimated, Final: final,
 	}}
 }

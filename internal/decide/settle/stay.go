@@ -16,8 +16,8 @@ import (
 // find a stay's end saved, but not the beginning of the next.
 const resumeWithin = 30 * protocol.OneMinute
 
-// entry returns the entry of a device's present stay, and opens one if need be. The sheet was last booked at since.
-func (b *Book) entry(s *sheet, sample *forecast.Sample, since protocol.Minute) *entry {
+// entry returns the entry of a device's present stay, and opens one if need be. The sheet was last booked at since, and a new device is booked from opening.
+func (b *Book) entry(s *sheet, sample *forecast.Sample, since, opening protocol.Minute) *entry {
 	last := b.latest(sample.Slot)
 	if last != nil && last.left == 0 && last.sheet == s && last.transformer == sample.Transformer {
 		return last
@@ -34,10 +34,11 @@ func (b *Book) entry(s *sheet, sample *forecast.Sample, since protocol.Minute) *
 		e.at, e.since, e.normal = arrived, arrived, sample.Normal
 	default:
 		// Nothing is known of its totals yet, so the time up to its next report will be estimated.
-		e.at, e.since, e.normal = max(s.opening().Start(), arrived), arrived, sample.Normal
+		e.at, e.since = max(opening.Start(), arrived), arrived
 		if last != nil {
 			e.at, e.since = max(e.at, last.left), s.through.Start()
 		}
+		e.normal = sample.Normal - sample.Luck + sample.NoEvent.Steady(e.at.Minute()) - sample.NoEvent.Steady(s.through)
 	}
 	if !e.counted && sample.At != 0 && sample.At <= e.at {
 		e.moveTo(sample)
@@ -82,7 +83,7 @@ func (b *Book) Leave(slots []grid.Slot, held forecast.Held) {
 			if !leaving[e] {
 				return
 			}
-			e.watch(sample, s, b.roll)
+			e.watch(sample, s, b.roll, held)
 			if p.begin(e, sample); e.ready(sample) {
 				e.advance(sample, held, &p)
 			}

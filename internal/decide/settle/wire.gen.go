@@ -45,6 +45,9 @@ func (m *Event) WriteWire(w *wire.Writer) {
 	if m.Outside {
 		w.Bool(7, bool(m.Outside))
 	}
+	if m.Shed {
+		w.Bool(8, bool(m.Shed))
+	}
 }
 
 // ReadWire is for package wire.
@@ -66,6 +69,8 @@ func (m *Event) ReadWire(r *wire.Reader) {
 			wire.ReadString(r, next)
 		case 7:
 			wire.ReadBool(r, &m.Outside)
+		case 8:
+			wire.ReadBool(r, &m.Shed)
 		default:
 			r.Skip()
 		}
@@ -81,6 +86,7 @@ func (m *Event) ClearWire() {
 	wire.Zero(&m.Admitted)
 	wire.Zero(&m.Only)
 	wire.Zero(&m.Outside)
+	wire.Zero(&m.Shed)
 }
 
 // WriteWire is for package wire.
@@ -123,6 +129,13 @@ func (m *account) WriteWire(w *wire.Writer) {
 			}
 			w.End(at)
 		}
+		{
+			at := w.Begin(5)
+			for i := range m.minutes {
+				w.PutFloat32(float32(m.minutes[i].elsewhere))
+			}
+			w.End(at)
+		}
 		w.End(at)
 	}
 	if len(m.transformers) > 0 {
@@ -132,6 +145,9 @@ func (m *account) WriteWire(w *wire.Writer) {
 			w.End(at)
 			w.Break()
 		}
+	}
+	if m.load != 0 {
+		w.Float32(5, float32(m.load))
 	}
 }
 
@@ -169,6 +185,11 @@ func (m *account) ReadWire(r *wire.Reader) {
 					for i := range rows {
 						wire.ReadFloat32(r, &rows[i].variance)
 					}
+				case 5:
+					rows := wire.Column(&m.minutes, r.Packed(wire.Fixed32))
+					for i := range rows {
+						wire.ReadFloat32(r, &rows[i].elsewhere)
+					}
 				default:
 					r.Skip()
 				}
@@ -180,6 +201,8 @@ func (m *account) ReadWire(r *wire.Reader) {
 			end := r.Enter()
 			(*next).ReadWire(r)
 			r.Leave(end)
+		case 5:
+			wire.ReadFloat32(r, &m.load)
 		default:
 			r.Skip()
 		}
@@ -192,6 +215,7 @@ func (m *account) ClearWire() {
 	wire.Zero(&m.final)
 	wire.Zero(&m.minutes)
 	wire.Zero(&m.transformers)
+	wire.Zero(&m.load)
 }
 
 // FinishWire is for package wire.
@@ -347,6 +371,18 @@ func (m *row) WriteWire(w *wire.Writer) {
 	if m.estimated {
 		w.Bool(7, bool(m.estimated))
 	}
+	if m.elsewhere != 0 {
+		w.Float32(8, float32(m.elsewhere))
+	}
+	if m.gave {
+		w.Bool(9, bool(m.gave))
+	}
+	if m.defied {
+		w.Bool(10, bool(m.defied))
+	}
+	if m.raised {
+		w.Bool(11, bool(m.raised))
+	}
 }
 
 // ReadWire is for package wire.
@@ -367,6 +403,14 @@ func (m *row) ReadWire(r *wire.Reader) {
 			wire.ReadBool(r, &m.overrode)
 		case 7:
 			wire.ReadBool(r, &m.estimated)
+		case 8:
+			wire.ReadFloat32(r, &m.elsewhere)
+		case 9:
+			wire.ReadBool(r, &m.gave)
+		case 10:
+			wire.ReadBool(r, &m.defied)
+		case 11:
+			wire.ReadBool(r, &m.raised)
 		default:
 			r.Skip()
 		}
@@ -382,6 +426,10 @@ func (m *row) ClearWire() {
 	wire.Zero(&m.served)
 	wire.Zero(&m.overrode)
 	wire.Zero(&m.estimated)
+	wire.Zero(&m.elsewhere)
+	wire.Zero(&m.gave)
+	wire.Zero(&m.defied)
+	wire.Zero(&m.raised)
 }
 
 // WriteWire is for package wire.
@@ -461,6 +509,9 @@ func (m *totals) WriteWire(w *wire.Writer) {
 	if m.variance != 0 {
 		w.Float32(4, float32(m.variance))
 	}
+	if m.elsewhere != 0 {
+		w.Float32(5, float32(m.elsewhere))
+	}
 }
 
 // ReadWire is for package wire.
@@ -475,6 +526,8 @@ func (m *totals) ReadWire(r *wire.Reader) {
 			wire.ReadFloat32(r, &m.unconfirmed)
 		case 4:
 			wire.ReadFloat32(r, &m.variance)
+		case 5:
+			wire.ReadFloat32(r, &m.elsewhere)
 		default:
 			r.Skip()
 		}
@@ -487,6 +540,7 @@ func (m *totals) ClearWire() {
 	wire.Zero(&m.actual)
 	wire.Zero(&m.unconfirmed)
 	wire.Zero(&m.variance)
+	wire.Zero(&m.elsewhere)
 }
 
 // WriteWire is for package wire.
@@ -521,6 +575,13 @@ func (m *transformerTotals) WriteWire(w *wire.Writer) {
 			at := w.Begin(4)
 			for i := range m.blocks {
 				w.PutFloat32(float32(m.blocks[i].variance))
+			}
+			w.End(at)
+		}
+		{
+			at := w.Begin(5)
+			for i := range m.blocks {
+				w.PutFloat32(float32(m.blocks[i].elsewhere))
 			}
 			w.End(at)
 		}
@@ -563,6 +624,11 @@ func (m *transformerTotals) ReadWire(r *wire.Reader) {
 					rows := wire.Column(&m.blocks, r.Packed(wire.Fixed32))
 					for i := range rows {
 						wire.ReadFloat32(r, &rows[i].variance)
+					}
+				case 5:
+					rows := wire.Column(&m.blocks, r.Packed(wire.Fixed32))
+					for i := range rows {
+						wire.ReadFloat32(r, &rows[i].elsewhere)
 					}
 				default:
 					r.Skip()

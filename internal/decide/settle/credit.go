@@ -1,0 +1,51 @@
+package settle
+
+// claim is a device's figures as measured.
+type claim struct {
+	Part
+	row row
+}
+
+// standing is what a home's devices in one section did together.
+type standing struct {
+	kWh float64
+	// gave says that a plan restrained one of them, and chose that the resident had a hand in the figure.
+	gave, overrode, chose bool
+	credited              bool
+}
+
+// credit turns one section's measured reductions into what each home is credited with.
+//
+// A home's baseline is its mean, so its figure is out by wherever its thermostat was in its cycle, and may be negative though it
+// did as it was asked. That luck is pooled: such a home gets nothing, and the others that obeyed give up as much between them, in proportion.
+func credit(claims []claim) []Part {
+	homes := make(map[string]standing, len(claims))
+	for i := range claims {
+		c := &claims[i]
+		h := homes[c.Home]
+		if !c.row.defied {
+			h.kWh, h.gave = h.kWh+c.ReductionKWh, h.gave || c.row.gave
+		}
+		h.overrode, h.chose = h.overrode || c.Overrode, h.chose || c.Overrode || c.row.raised
+		homes[c.Home] = h
+	}
+	var gained, lost float64
+	for i := range claims { // in their order, so that the sums are the same each time
+		if h := homes[claims[i].Home]; h.gave && !h.chose && !h.credited {
+			gained, lost, h.credited = gained+max(h.kWh, 0), lost+max(-h.kWh, 0), true
+			homes[claims[i].Home] = h
+		}
+	}
+	parts := make([]Part, len(claims))
+	for i := range claims {
+		c, h := &claims[i], homes[claims[i].Home]
+		switch {
+		case !h.gave || c.row.defied || h.kWh <= 0 && !h.overrode:
+			c.ReductionKWh = 0
+		case !h.chose:
+			c.ReductionKWh *= max(1-lost/gained, 0)
+		}
+		parts[i] = c.Part
+	}
+	return parts
+}
