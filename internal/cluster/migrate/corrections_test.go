@@ -55,7 +55,7 @@ func TestOldCorrectionsOutlastTheNextImport(t *testing.T) {
 	for i := range fleet.Homes {
 		fleet.Homes[i].FloorBelow, fleet.Homes[i].OptOuts = 100, grid.NoOptOuts
 	}
-	do(&control.Import{Rows: (*fleet).Rows()})
+	do(&control.Import{Rows: fleet.Rows()})
 	derated, _, _ := s.Directory.Transformer("t2")
 	if derated.Limit != 30_000 || home("moved").Transformer != "t3" || !slices.Equal(home("out").OptOuts, grid.Spans{{From: 100, Until: 200}}) || s.Directory.Enrolled("left-hp") {
 		t.Errorf("after an import: %+v, %+v, %+v, %+v", derated, home("moved"), home("out"), s.Directory.Summary())

@@ -9,7 +9,9 @@ import (
 
 // A home that has left a shard has a handover there. Its list of devices is no longer stored.
 func init() {
-	rule(func(h *old.Home) any { return fieldsOf(h, "Devices").with("Handover", either(convertHandover(h.Handover))) })
+	rule(func(h *old.Home) any {
+		return fieldsOf(h, "Devices").with("Handover", either(convertHandover(h.Handover)))
+	})
 }
 
 func convertHandover(encoded []byte) ([]byte, error) {

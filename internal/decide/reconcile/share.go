@@ -214,6 +214,9 @@ func (r *Reconciler) keepingSlot(l *leaver, caps protocol.Schedule) protocol.Sch
 	if !l.turnless || l.old.RestartLoad() == 0 || caps.End() <= r.Now || caps.End() >= slot {
 		return caps
 	}
+	if l.old.Caps.At(slot-1) == 0 {
+		return fill(caps, slot-1, slot, 0) // an excluded home may get no hold that it did not have
+	}
 	m := min(slot, l.old.Caps.End()-1)
 	if l.old.Caps.At(m) == protocol.Free {
 		m = l.old.Caps[l.old.Caps.Index(m)+1].From

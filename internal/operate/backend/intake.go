@@ -16,8 +16,8 @@ import (
 
 const (
 	// valuesPerRequest keeps a request for each shard in memory at once, and its owner's pause short.
-	valuesPerRequest = 1 << 20
-	usualSourcesListed  = 100
+	valuesPerRequest   = 1 << 20
+	usualSourcesListed = 100
 )
 
 // byShard sorts rows by the shard of their transformer. Those of unknown transformers go under zero.
