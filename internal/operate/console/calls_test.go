@@ -63,6 +63,15 @@ func TestACallIsWhatItsFormAndDialogSay(t *testing.T) {
 		b.await("dialog:has(.confirm:disabled) .decision", "New plans are frozen")
 		b.await("dialog .problem", "nothing was done")
 	})
+	b.step("two operators freeze", func(t *testing.T, b browser) {
+		b.visit("/")
+		b.click("main button", "Freeze new plans")
+		b.await("dialog button:enabled", "Freeze")
+		freeze(t, town, true)
+		defer freeze(t, town, false)
+		b.click("dialog button", "Freeze")
+		b.await("dialog:has(.confirm:disabled)", "Someone has done that meanwhile")
+	})
 	b.step("an old dialog is worked out again", func(t *testing.T, b browser) {
 		b.await("body:not(:has(.banner))", "")
 		b.visit("/plan?scope=east&mw=0.005")

@@ -12,13 +12,13 @@ import (
 
 	"northmere.example/rebound/client"
 	"northmere.example/rebound/internal/operate/api/apitest"
-	"northmere.example/rebound/protocol"
 	"northmere.example/rebound/schema"
 )
 
-func change(t *testing.T, town apitest.Town, id protocol.EventID, request schema.ChangeRequest) schema.ChangeResult {
+// changeFirst changes the town's own event.
+func changeFirst(t *testing.T, town apitest.Town, request schema.ChangeRequest) schema.ChangeResult {
 	t.Helper()
-	result, err := town.Admin.Change(t.Context(), id, request)
+	result, err := town.Admin.Change(t.Context(), 1, request)
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -52,7 +52,7 @@ func TestAnEventsScreenTellsItsTrueState(t *testing.T) {
 		b.visit("/events/1")
 		b.click("button", "Extend")
 		b.await("dialog", "19:14 EST, not 18:44")
-		change(t, town, 1, schema.ChangeRequest{ByMin: 30})
+		changeFirst(t, town, schema.ChangeRequest{ByMin: 30})
 		b.click("dialog button", "Extend by 30 min")
 		b.await("dialog", "admin has changed this event meanwhile. Extended by 30 min")
 		b.await("dialog", "19:44 EST, not 19:14")
@@ -62,8 +62,8 @@ func TestAnEventsScreenTellsItsTrueState(t *testing.T) {
 	})
 
 	b.step("an extension that gets less has its own figure", func(t *testing.T, b browser) {
-		change(t, town, 1, schema.ChangeRequest{ByMin: -145})
-		extended := change(t, town, 1, schema.ChangeRequest{ByMin: 685}).Event
+		changeFirst(t, town, schema.ChangeRequest{ByMin: -145})
+		extended := changeFirst(t, town, schema.ChangeRequest{ByMin: 685}).Event
 		last := extended.Promises[len(extended.Promises)-1]
 		if last.AdmittedKW >= first.AdmittedKW || extended.AdmittedAt(extended.End.Add(-time.Minute)) != extended.Changes[2].AdmittedKW {
 			t.Fatalf("the promises are %+v, after %+v", extended.Promises, extended.Changes)
@@ -73,11 +73,11 @@ func TestAnEventsScreenTellsItsTrueState(t *testing.T) {
 		b.await(".tile", "from 16:49 to 04:14")
 		b.await(".tile", "Delivered now")
 		b.await(".tile", "Delivered, mean so far")
-		if given := change(t, town, 1, schema.ChangeRequest{ByMin: -30, DryRun: true}).GivenUp; len(given) != 1 || given[0].AdmittedKW != last.AdmittedKW {
+		if given := changeFirst(t, town, schema.ChangeRequest{ByMin: -30, DryRun: true}).GivenUp; len(given) != 1 || given[0].AdmittedKW != last.AdmittedKW {
 			t.Errorf("shortening gives up %+v of %+v", given, last)
 		}
 		says(t, town, "event show 1", fmt.Sprintf("%.1f kW from Mon 18 Jan 16:49 EST", last.AdmittedKW))
-		change(t, town, 1, schema.ChangeRequest{ByMin: -570})
+		changeFirst(t, town, schema.ChangeRequest{ByMin: -570})
 	})
 
 	b.step("shortening past the start cancels", func(t *testing.T, b browser) {
@@ -93,7 +93,7 @@ func TestAnEventsScreenTellsItsTrueState(t *testing.T) {
 	})
 
 	b.step("a cancel in the cut counts its homes", func(t *testing.T, b browser) {
-		shown := change(t, town, 1, schema.ChangeRequest{Cancel: true, DryRun: true})
+		shown := changeFirst(t, town, schema.ChangeRequest{Cancel: true, DryRun: true})
 		if shown.Homes == 0 || !shown.RecoveredBy.After(shown.Event.End) {
 			t.Errorf("a cancel would replan %d homes, the last until %v", shown.Homes, shown.RecoveredBy)
 		}
@@ -104,7 +104,7 @@ func TestAnEventsScreenTellsItsTrueState(t *testing.T) {
 	})
 
 	b.step("it is recovering beside a later event, and cannot be cancelled", func(t *testing.T, b browser) {
-		ended := change(t, town, 1, schema.ChangeRequest{ByMin: -119}).Event
+		ended := changeFirst(t, town, schema.ChangeRequest{ByMin: -119}).Event
 		morning, err := town.Admin.Call(t.Context(), schema.Call{Scope: schema.Scope{"west"}, Start: first.Call.Start.Add(11 * time.Hour), DurationMin: 60, AskKW: 15})
 		if err != nil || morning.Decision == schema.Refused {
 			t.Fatalf("%s (error: %v)", morning.Reason, err)

@@ -19,7 +19,7 @@ export async function overview() {
   const { frozen } = status.freeze;
   return [
     heading('Events', `${number(status.homes)} homes behind ${number(status.transformers)} transformers`,
-      control('button', frozen ? 'Unfreeze' : 'Freeze new plans', () => freeze(!frozen, status.freeze.version)),
+      control('button', frozen ? 'Unfreeze' : 'Freeze new plans', () => freeze(!frozen)),
       h('a.button.primary', { href: '#/plan' }, 'Plan an event')),
     h('div.tiles', {},
       tile('Fleet load', status.as_of ? mw(status.load_kw) : 'unknown', 'at the transformers'),
@@ -43,19 +43,23 @@ export async function overview() {
   ];
 }
 
-/** @param {boolean} frozen @param {number | undefined} version */
-function freeze(frozen, version) {
+/** @param {boolean} frozen */
+function freeze(frozen) {
   const reason = /** @type {HTMLInputElement} */ (h('input', { maxlength: 500 }));
   confirmAction({
     title: frozen ? 'Freeze new plans' : 'Issue plans again',
     fields: field('Reason, for the record', reason),
     grave: frozen,
-    prepare: async (_, requestID) => ({
-      consequences: h('p', {}, frozen
+    prepare: async (_, requestID) => {
+      const present = (await api.status()).freeze;
+      const effect = frozen
         ? 'No new plan is issued until you unfreeze. Every device goes on following the plan that it holds, so a running event is not stopped. You can still cancel, shorten, derate, exclude and release.'
-        : 'Events can be called, and homes are replanned again.'),
-      verb: frozen ? 'Freeze' : 'Unfreeze',
-      act: () => api.setFreeze({ frozen, reason: reason.value }, { requestID, version }),
-    }),
+        : `Events can be called, and homes are replanned again. ${present.reason ? `The reason for the freeze is: ${present.reason}` : ''}`;
+      return {
+        consequences: h('p', {}, present.frozen === frozen ? 'Someone has done that meanwhile.' : effect),
+        verb: frozen ? 'Freeze' : 'Unfreeze',
+        act: present.frozen !== frozen && (() => api.setFreeze({ frozen, reason: reason.value }, { requestID, version: present.version })),
+      };
+    },
   });
 }

@@ -47,7 +47,7 @@ let previews = 0;
 /** The form is drawn at once and then left alone. Only the outlook beside it waits for the planner. @param {URLSearchParams} query */
 export async function plan(query) {
   const fleet = await api.fleet();
-  setTimeout(() => formNow() && showOutlook());
+  setTimeout(() => location.hash.startsWith('#/plan') && formNow() && showOutlook());
   return [
     heading('Plan and call', 'The real planner works this out, and reserves nothing until you call.'),
     h('div.with-side', {}, formOf(query, fleet), h('div.stack', { id: 'outlook' })),
