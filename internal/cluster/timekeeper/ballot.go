@@ -64,7 +64,7 @@ func (k *Keeper) newBallot(last *verdict, peers []Peer, servers int, log Log) *b
 		read := p.Asked + margin
 		wall := estimate{epoch(p.Wall) - read, margin}
 		if b.walls = append(b.walls, wall); p.Kept != 0 {
-			b.kept = append(b.kept, timeline{estimate{epoch(p.Kept) - read, margin}, time.Duration(p.Unproven), p.Echoed})
+			b.kept = append(b.kept, timeline{estimate{epoch(p.Kept) - read, margin + time.Duration(p.Margin)}, time.Duration(p.Unproven), p.Echoed})
 			b.theirs = append(b.theirs, wall)
 		}
 		b.hear(p.Reading, read)

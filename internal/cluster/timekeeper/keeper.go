@@ -145,8 +145,9 @@ func (k *Keeper) Jumps() uint64 { return k.verdict.Load().jumps }
 // Reading is what a server tells the others of the time. Its moments are nanoseconds from 1970, on the machines' time.
 type Reading struct {
 	Wall int64 `wire:"1"`
-	// Kept is zero while the server has only a guess. The next two describe it as a timeline does.
+	// Kept is zero while the server has only a guess. The next three describe it as a timeline does.
 	Kept     int64 `wire:"2"`
+	Margin   int64 `wire:"9"`
 	Unproven int64 `wire:"4"`
 	Echoed   bool  `wire:"5"`
 	// Devices and Meters are what a few of each have lately said the time is, carried forward. Clockless devices said none.
@@ -160,7 +161,7 @@ func (k *Keeper) Reading() *Reading {
 	v, wall, timer := k.verdict.Load(), k.wall(), k.machine.Timer()
 	r := &Reading{Wall: int64(wall + timer)}
 	if v.set {
-		r.Kept, r.Unproven, r.Echoed = int64(v.epoch+timer), int64(v.unproven), v.echoed
+		r.Kept, r.Margin, r.Unproven, r.Echoed = int64(v.epoch+timer), int64(v.margin), int64(v.unproven), v.echoed
 	}
 	if !k.jumpedSince(v) {
 		k.witnesses.testify(r, timer, k.machine.Calendar())

@@ -131,6 +131,23 @@ func TestAServerThatStartsWrongTakesTheTimeFromThoseRunning(t *testing.T) {
 	r.expect(0, true)
 }
 
+func TestATimeThatCameOverASlowLinkMovesNoOtherServers(t *testing.T) {
+	r := newRoom(t, 3, true)
+	r.ahead[0], r.ahead[1], r.ahead[2] = day, -day, year
+	r.start(1)
+	vote := func(k, from int, delay time.Duration) {
+		peer := timekeeper.Peer{Reading: r.keepers[from].Reading(), Asked: r.timer}
+		r.now, r.timer = r.now.Add(delay), r.timer+delay
+		peer.Answered = r.timer
+		r.keepers[k].Vote([]timekeeper.Peer{peer}, 3, r.log)
+	}
+	vote(1, 0, 10*time.Second)
+	vote(0, 1, 0)
+	if off := r.keepers[0].Now().Time().Sub(r.now); off != 0 {
+		t.Errorf("the server that had the time is now %v off", off)
+	}
+}
+
 func TestDevicesPickTheRightClockAfterABlackOut(t *testing.T) {
 	for _, by := range []time.Duration{30 * time.Second, year, -year} {
 		r := newRoom(t, 3, true)

@@ -44,6 +44,9 @@ func (m *Reading) WriteWire(w *wire.Writer) {
 	if m.Clockless != 0 {
 		w.Int(8, int64(m.Clockless))
 	}
+	if m.Margin != 0 {
+		w.Int(9, int64(m.Margin))
+	}
 }
 
 // ReadWire is for package wire.
@@ -70,6 +73,8 @@ func (m *Reading) ReadWire(r *wire.Reader) {
 			}
 		case 8:
 			wire.ReadInt(r, &m.Clockless)
+		case 9:
+			wire.ReadInt(r, &m.Margin)
 		default:
 			r.Skip()
 		}
@@ -85,4 +90,5 @@ func (m *Reading) ClearWire() {
 	wire.Zero(&m.Devices)
 	wire.Zero(&m.Meters)
 	wire.Zero(&m.Clockless)
+	wire.Zero(&m.Margin)
 }

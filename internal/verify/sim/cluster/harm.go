@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"northmere.example/rebound/internal/cluster/host"
+	"northmere.example/rebound/internal/cluster/timekeeper"
 	"northmere.example/rebound/internal/model/commitment"
 	"northmere.example/rebound/internal/model/grid"
 	"northmere.example/rebound/internal/operate/backend"
@@ -84,9 +85,17 @@ func (h *harm) told(to grid.Route, at protocol.Instant) {
 	}
 }
 
+// keepsTime reports whether a server has more than a guess at the time.
+func keepsTime(p *process) bool {
+	if p.server == nil || !p.server.host.Ready() {
+		return false
+	}
+	return p.server.host.Clock.(watchedClock).Clock.(*timekeeper.Keeper).Reading().Kept != 0
+}
+
 func (h *harm) watch(s *server, with *host.Surroundings) {
 	applied := with.ShardApplied
-	h.restarted = h.restarted || h.origin != 0 && !slices.ContainsFunc(h.processes(), func(p *process) bool { return p.server != nil && p.server.host.Ready() })
+	h.restarted = h.restarted || h.origin != 0 && !slices.ContainsFunc(h.processes(), keepsTime)
 	with.Clock = watchedClock{with.Clock, h}
 	with.Link = watchedLink{link{s}, h}
 	with.ShardApplied = func(number grid.Shard, state *shard.State, result *shard.Result) {
