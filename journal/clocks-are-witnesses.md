@@ -51,6 +51,8 @@ At first it waived the checks on overbooking and stale plans in such seeds, a fi
 the dispatcher took to be over, and one booking. None needed a waiver of versions or watts, so the judge now takes the size of the error and allows only that.
 That showed a real fault, in 2 of the first 600 seeds. An acknowledgement taken while the clock was behind dated the device's debt back, and the ledger then saw it repaid in the months between. Batteries were freed together, up to 3.5 kW over the bound.
 An answer now never dates a debt back.
+Another seed showed that a server which got the time over a slow link passed it on as exact, and pulled the others 34 seconds off. A reading now carries its margin.
+Demanding a narrow margin before trimming to a wall clock was the first guess, and changed nothing.
 
 ## Certificates
 
