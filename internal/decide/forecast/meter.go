@@ -216,6 +216,9 @@ func (t *transformer) read(now protocol.Instant, r reading, draw intake.Draw) {
 	from, until := r.span()
 	evidence := t.evidence(from, until, float32(r.load), draw)
 	evidence.Minutes = float32(r.interval) / float32(protocol.OneMinute)
+	if evidence.Covered() && m.load == 0 {
+		m.repeats = 0
+	}
 	was := m.checks.Faulty()
 	m.use, m.dark = m.checks.Check(now.Minute(), &evidence), r.load == 0 && draw.Heard < 0.5
 	if !was && m.checks.Faulty() {

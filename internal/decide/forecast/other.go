@@ -25,7 +25,7 @@ const (
 
 	// lullSpreads is how far below the usual a meter can bring the forecast. A doubted one
 	// raises it by doubtSpreads, but by no more than mostAllowance of the rating.
-	lullSpreads, doubtSpreads, mostAllowance = 1.5, 2.5, 0.2
+	lullSpreads, doubtSpreads, mostAllowance = 1.5, 3.5, 0.2
 )
 
 // transformer learns the load that its meter shows and no enrolled device explains.

@@ -50,30 +50,37 @@ func (g *gain) favours(wrong float32) float32 {
 	return ((value-1)*(value-1) - (value-wrong)*(value-wrong)) / (2 * doubt * doubt)
 }
 
-// stepper averages readings into spans of at least stepMinutes, and gives the change from each to the next.
-type stepper struct {
-	until                   protocol.Minute
-	minutes, heaters, meter float32
-	lastHeaters, lastMeter  float32
-	chained                 bool
+// step is a change, or a level, in kW: of the heaters by their switching and by their counters, and of the meter.
+type step struct{ heaters, counted, meter float32 }
+
+// bounded scales a step down so that it alone cannot decide a gain: at the start of a cut the reports and the meter can fall in different spans.
+func (s step) bounded(rating float32) (heaters, meter float32) {
+	share := min(kW(rating)/largestStep/max(abs(s.heaters), 0.001), 1)
+	return share * s.heaters, share * s.meter
 }
 
-func (s *stepper) add(r *Reading) (heaters, meter float32, stepped bool) {
+// stepper averages readings into spans of at least stepMinutes, and gives the change from each to the next.
+type stepper struct {
+	until     protocol.Minute
+	minutes   float32
+	sum, last step
+	chained   bool
+}
+
+func (s *stepper) add(r *Reading) (_ step, stepped bool) {
 	if r.Until-protocol.Minute(r.Minutes) > s.until+1 {
 		*s = stepper{}
 	}
 	s.until, s.minutes = r.Until, s.minutes+r.Minutes
-	s.heaters += r.Minutes * kW(r.Devices.Heaters)
-	s.meter += r.Minutes * kW(r.Load-r.Devices.Batteries) // batteries follow their homes, so they are no independent witness
+	s.sum.heaters += r.Minutes * kW(r.Devices.Heaters)
+	s.sum.counted += r.Minutes * kW(r.Devices.Likely-r.Devices.Batteries)
+	s.sum.meter += r.Minutes * kW(r.Load-r.Devices.Batteries) // batteries follow their homes, so they are no independent witness
 	if s.minutes < stepMinutes {
-		return 0, 0, false
+		return step{}, false
 	}
-	last := *s
-	*s = stepper{until: r.Until, lastHeaters: s.heaters / s.minutes, lastMeter: s.meter / s.minutes, chained: true}
-	heaters, meter = s.lastHeaters-last.lastHeaters, s.lastMeter-last.lastMeter
-	// No one step may decide: at the start of a cut the reports and the meter can fall in different spans.
-	share := min(kW(r.Rating)/largestStep/max(abs(heaters), 0.001), 1)
-	return share * heaters, share * meter, last.chained
+	now, last, chained := step{s.sum.heaters / s.minutes, s.sum.counted / s.minutes, s.sum.meter / s.minutes}, s.last, s.chained
+	*s = stepper{until: r.Until, last: now, chained: true}
+	return step{now.heaters - last.heaters, now.counted - last.counted, now.meter - last.meter}, chained
 }
 
 func kW(watts float32) float32 { return watts / 1000 }

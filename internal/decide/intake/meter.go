@@ -5,19 +5,21 @@ import "northmere.example/rebound/protocol"
 const (
 	// A reading is odd once the last minutes' mean is oddSpreads from the usual, until it is back within settledSpreads.
 	// A single one is if it is suddenSpreads away, and suddenShare of the transformer's rating.
-	oddSpreads, settledSpreads, suddenSpreads, suddenShare = 3.5, 2, 5, 0.2
+	oddSpreads, settledSpreads, suddenSpreads, suddenShare = 3.5, 2, 3.5, 0.2
 	levelMinutes                                           = 8
 	// spikeMinutes is how long a leap is kept out of what is learned, in case it comes straight back.
 	spikeMinutes = 10
 	// A level unusualSpreads from the usual has unusualMinutes to be borne out before it is named.
 	unusualSpreads, unusualMinutes = 6, 40
+	// A reading that comes too late to be checked may be lateSpreads below the usual.
+	lateSpreads = 5
 	// mostOfOneHome is the watts that one home can switch on and off, which is no spike.
 	mostOfOneHome = 25_000
 	risesOfATotal = 10
 	// A level is restless once its unrest passes this.
 	leastUnrest = 4
-	// leastWrongScale is the smallest error that a gain is believed about. Heaters that switch in step, as after a power cut, bend it.
-	leastWrongScale = 0.35
+	// leastWrongScale is the smallest error that a gain is believed about. Heaters that switch in step after a power cut bend it more.
+	leastWrongScale, leastWrongInPickup = 0.25, 0.35
 	// pickupMinutes is how long after a power cut any load may be high.
 	pickupMinutes = 4 * 60
 	// It takes these log odds from the gain to blame a meter for an odd level, or to clear it.
@@ -55,7 +57,8 @@ type Meter struct {
 	recent   gain    `wire:"7"`
 	whileOdd gain    `wire:"8"`
 	// calm is the gain over the last day or so, from the times when the level was steady.
-	calm gain `wire:"14"`
+	calm    gain    `wire:"14"`
+	kinship kinship `wire:"17"`
 
 	// unrest is the mean of the square of excess, in spreads, over the last half hour.
 	unrest float32 `wire:"13"`
@@ -153,13 +156,19 @@ func (m *Meter) Check(now protocol.Minute, r *Reading) Use {
 	if m.frozen(r) {
 		m.Condemn(now, Finding{Reason: MeterFrozen, Seen: kW(r.Load)})
 	}
-	if m.repeat.readings > 0 || r.Load == 0 {
+	if m.repeat.readings > 0 || r.Load == 0 && !r.Covered() {
 		return Ignore
 	}
 	spike := m.followLevel(now, r)
 	if r.Devices.Heard < 0.5 && r.Devices.Most > 0 {
 		m.stepper = stepper{}
-	} else if heaters, meter, stepped := m.stepper.add(r); stepped {
+	} else if change, stepped := m.stepper.add(r); stepped {
+		if m.Faulty() && m.Finding.Reason != MeterUnrelated {
+			m.kinship.deaf, m.kinship.stray = 0, 0 // its steps are explained already
+		} else {
+			m.kinship.add(change)
+		}
+		heaters, meter := change.bounded(r.Rating)
 		m.recent.add(heaters, meter, 1-1.0/gainSteps)
 		m.whileOdd.add(heaters, meter, 1-1.0/(2*gainSteps))
 		if m.Trust == Trusted && m.unrest < leastUnrest/2 {
@@ -178,7 +187,7 @@ func (m *Meter) Check(now protocol.Minute, r *Reading) Use {
 }
 
 func (m *Meter) followRepeats(r *Reading) {
-	if p, heaters := &m.repeat, r.Devices.Heaters; r.Load != m.last {
+	if p, heaters := &m.repeat, r.Devices.Heaters; r.Load != m.last || r.Covered() {
 		*p = repeat{least: heaters, most: heaters}
 	} else {
 		*p = repeat{p.readings + 1, p.minutes + r.Minutes, min(p.least, heaters), max(p.most, heaters)}
@@ -231,7 +240,7 @@ func (m *Meter) pickingUp(now protocol.Minute) bool {
 
 // CheckLate checks readings that fill a gap or correct the past. No gain can bear them out, so they must not lower the load by much.
 func (m *Meter) CheckLate(r *Reading) Finding {
-	if surprise, spread := r.surprise(); surprise < -suddenSpreads*spread {
+	if surprise, spread := r.surprise(); surprise < -lateSpreads*spread {
 		return Finding{MeterBelowUsual, kW(r.Load), kW(r.Load - surprise)}
 	} else if surprise > oddSpreads*spread && m.Faulty() {
 		return m.Finding

@@ -51,6 +51,9 @@ type Reading struct {
 	Rating   float32
 }
 
+// Covered reports whether the load is nil while batteries supply more than the heaters draw. Those that may not export hold it there.
+func (r *Reading) Covered() bool { return r.Load == 0 && r.Devices.Likely < 0 }
+
 // surprise returns the watts by which a reading is outside what the devices and the past allow for, and their spread.
 func (r *Reading) surprise() (watts, spread float32) {
 	const deviceError = 0.04 // of their draw, from late reports and rough counters

@@ -3,14 +3,14 @@ package intake
 import "northmere.example/rebound/protocol"
 
 func (m *Meter) judge(now protocol.Minute, r *Reading, spike Finding) {
-	f := m.explainLevel(r)
+	f := m.explainLevel(now, r)
 	if f.Reason == Sound {
 		f = m.explainGain(r)
 	}
 	// A burst of appliances can hide the heaters for a step or two.
 	if m.astray += r.Minutes; f.Reason != MeterUnrelated {
 		m.astray = 0
-	} else if m.astray < 3*stepMinutes && !m.Faulty() {
+	} else if m.astray < 3*stepMinutes && !m.Faulty() && !m.kinship.lost() {
 		f = Finding{}
 	}
 	value, doubt := m.recent.estimate()
@@ -42,7 +42,7 @@ func (m *Meter) unusual(now protocol.Minute, r *Reading) bool {
 const LateMinutes = 20
 
 // explainLevel asks whether an odd level is the usual one, multiplied by a wrong gain.
-func (m *Meter) explainLevel(r *Reading) Finding {
+func (m *Meter) explainLevel(now protocol.Minute, r *Reading) Finding {
 	if !m.Odd() {
 		return Finding{}
 	}
@@ -54,6 +54,10 @@ func (m *Meter) explainLevel(r *Reading) Finding {
 	value, doubt := m.whileOdd.estimate()
 	odds := m.whileOdd.favours(scale)
 	m.cleared = abs(value-1) < max(3*doubt, 0.4) && (odds < -clearOdds || m.cleared && odds < -1)
+	least := float32(leastWrongScale)
+	if m.pickingUp(now) {
+		least = leastWrongInPickup
+	}
 	switch {
 	case m.sudden && !m.cleared && abs(scale+1) < 0.25 && r.Until-m.oddSince >= spikeMinutes: // no cloud leaves the exact mirror of a load
 		return Finding{MeterReversed, kW(r.Load), kW(expected)}
@@ -63,7 +67,7 @@ func (m *Meter) explainLevel(r *Reading) Finding {
 		return Finding{}
 	case scale < 0 && value < -0.3:
 		return Finding{MeterReversed, kW(r.Load), kW(expected)}
-	case scale > 0 && abs(value-scale) < max(3*doubt, scale/2) && abs(scale-1) > leastWrongScale:
+	case scale > 0 && abs(value-scale) < max(3*doubt, scale/2) && abs(scale-1) > least:
 		return Finding{Reason: MeterWrongScale, Seen: scale}
 	}
 	return Finding{}
@@ -71,6 +75,11 @@ func (m *Meter) explainLevel(r *Reading) Finding {
 
 // explainGain finds a meter that does not follow its devices, whatever its level.
 func (m *Meter) explainGain(r *Reading) Finding {
+	const deafOdds = 6
+	strays := m.kinship.lost() || m.kinship.deaf >= deafOdds && m.unrest >= leastUnrest
+	if strays && (!m.Faulty() || m.Finding.Reason == MeterUnrelated) && !m.counts(r.Load) && r.Load > 0 {
+		return Finding{Reason: MeterUnrelated}
+	}
 	// This is asked at every step, so it takes long odds and a restless level. Where the meter's
 	// past is known, it takes instead that the devices explain its steps far worse than they used to.
 	odds := float32(12)

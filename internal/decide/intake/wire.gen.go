@@ -17,6 +17,7 @@ func WireMessages() []wire.Message {
 		new(Thermometer),
 		new(Weather),
 		new(gain),
+		new(kinship),
 		new(repeat),
 	}
 }
@@ -179,6 +180,11 @@ func (m *Meter) WriteWire(w *wire.Writer) {
 	if m.astray != 0 {
 		w.Float32(16, float32(m.astray))
 	}
+	{
+		at := w.Enter(17)
+		m.kinship.WriteWire(w)
+		w.Leave(17, at)
+	}
 }
 
 // ReadWire is for package wire.
@@ -227,6 +233,10 @@ func (m *Meter) ReadWire(r *wire.Reader) {
 			wire.ReadFloat32(r, &m.scale)
 		case 16:
 			wire.ReadFloat32(r, &m.astray)
+		case 17:
+			end := r.Enter()
+			m.kinship.ReadWire(r)
+			r.Leave(end)
 		default:
 			r.Skip()
 		}
@@ -251,6 +261,7 @@ func (m *Meter) ClearWire() {
 	m.calm.ClearWire()
 	wire.Zero(&m.scale)
 	wire.Zero(&m.astray)
+	m.kinship.ClearWire()
 }
 
 // WriteWire is for package wire.
@@ -453,6 +464,60 @@ func (m *gain) ClearWire() {
 	wire.Zero(&m.xx)
 	wire.Zero(&m.xy)
 	wire.Zero(&m.yy)
+}
+
+// WriteWire is for package wire.
+func (m *kinship) WriteWire(w *wire.Writer) {
+	if m.steps != 0 {
+		w.Float32(1, float32(m.steps))
+	}
+	if m.heaters != 0 {
+		w.Float32(2, float32(m.heaters))
+	}
+	if m.misfit != 0 {
+		w.Float32(3, float32(m.misfit))
+	}
+	if m.bursts != 0 {
+		w.Float32(4, float32(m.bursts))
+	}
+	if m.deaf != 0 {
+		w.Float32(5, float32(m.deaf))
+	}
+	if m.stray != 0 {
+		w.Float32(6, float32(m.stray))
+	}
+}
+
+// ReadWire is for package wire.
+func (m *kinship) ReadWire(r *wire.Reader) {
+	for r.More() {
+		switch r.Field() {
+		case 1:
+			wire.ReadFloat32(r, &m.steps)
+		case 2:
+			wire.ReadFloat32(r, &m.heaters)
+		case 3:
+			wire.ReadFloat32(r, &m.misfit)
+		case 4:
+			wire.ReadFloat32(r, &m.bursts)
+		case 5:
+			wire.ReadFloat32(r, &m.deaf)
+		case 6:
+			wire.ReadFloat32(r, &m.stray)
+		default:
+			r.Skip()
+		}
+	}
+}
+
+// ClearWire is for package wire.
+func (m *kinship) ClearWire() {
+	wire.Zero(&m.steps)
+	wire.Zero(&m.heaters)
+	wire.Zero(&m.misfit)
+	wire.Zero(&m.bursts)
+	wire.Zero(&m.deaf)
+	wire.Zero(&m.stray)
 }
 
 // WriteWire is for package wire.

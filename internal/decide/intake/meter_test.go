@@ -1,0 +1,65 @@
+package intake
+
+import (
+	"math/rand/v2"
+	"testing"
+
+	"northmere.example/rebound/protocol"
+)
+
+// heaters are twenty of 3 kW, each of which switches about once an hour.
+type heaters [20]bool
+
+func (h *heaters) draw(random *rand.Rand) (watts float32) {
+	for i := range h {
+		if h[i] = h[i] != (random.IntN(60) == 0); h[i] {
+			watts += 3000
+		}
+	}
+	return watts
+}
+
+// In some hours too few heaters switch to tell.
+func TestAMeterThatBecomesAnothersIsMostlyNamedWithinAnHourAndAlwaysInTwo(t *testing.T) {
+	const swapAt = 36 * 60
+	late := 0
+	for seed := range uint64(50) {
+		random := rand.New(rand.NewPCG(seed, 1))
+		var m Meter
+		var own, other heaters
+		now := protocol.Minute(1)
+		for ; m.Trust == Trusted && now <= swapAt+120; now++ {
+			draw, metered := own.draw(random), other.draw(random)
+			if now < swapAt {
+				metered = draw
+			}
+			m.Check(now, &Reading{
+				Until: now, Minutes: 1, Load: metered + 20_000 + 800*float32(random.NormFloat64()), Usual: 20_000, Spread: 4000, OwnPast: true, Rating: 60_000,
+				Devices: Draw{Least: draw, Likely: draw, Most: draw, Heaters: draw, Heard: 1},
+			})
+		}
+		if now < swapAt || m.Finding.Reason != MeterUnrelated {
+			t.Errorf("seed %d, %d minutes after the swap: %v", seed, now-swapAt, m.Finding)
+		} else if now > swapAt+61 {
+			late++
+		}
+	}
+	if late > 5 {
+		t.Errorf("%d of 50 took over an hour", late)
+	}
+}
+
+func TestAMeterAtZeroIsFrozenUnlessBatteriesCoverItsLoad(t *testing.T) {
+	for draw, want := range map[float32]Reason{-1200: Sound, 3000: MeterFrozen} {
+		var m Meter
+		for now := protocol.Minute(1); now < 120; now++ {
+			m.Check(now, &Reading{
+				Until: now, Minutes: 1, Usual: 1200, Spread: 1000, OwnPast: true, Rating: 12_000,
+				Devices: Draw{Least: draw, Likely: draw, Most: draw, Batteries: min(draw, 0), Heard: 1},
+			})
+		}
+		if m.Finding.Reason != want {
+			t.Errorf("with devices that draw %v W: %v", draw, m.Finding)
+		}
+	}
+}
