@@ -34,6 +34,8 @@ On the practice fleet, shortening one of two overlapping events then gave a last
 **A stale dialog is worked out again, not refreshed.** Figures that change under the pointer are not the ones confirmed. Checking before every click would add a preview to every call, and a blank start moves each minute.
 So a dialog is trusted for 20 s, unless the freeze changes. After that a click works it out again, and goes ahead only if it reads the same.
 
+**Cancelling a finished cut succeeds, and changes nothing.** It was first refused with 409. But a script that cancels to be sure has what it wanted, and used to be told so. The answer says `unchanged`.
+
 **The worst 15 minutes could pass the mean,** and not through a bug: the first and last minutes are in one window each, and the middle ones in fifteen. The report gives the lower of the two.
 
 **Pages of the record are sorted on reading.** It is stored by transformer, for homes' stories. An index by time would double the rows of every booking, to serve a screen that is seldom opened.

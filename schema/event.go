@@ -177,6 +177,7 @@ type Change struct {
 type ChangeResult struct {
 	Event       Event     `json:"event" doc:"As it stands, or would stand, after the change."`
 	DryRun      bool      `json:"dry_run,omitempty"`
+	Unchanged   bool      `json:"unchanged,omitempty" doc:"There was nothing to cancel: the cut is over, or cancelled already."`
 	BookedKW    float64   `json:"booked_kw" doc:"Firm in the added minutes with the plans booked so far."`
 	MovingKW    float64   `json:"moving_kw" doc:"Expected on top, as acknowledgements let restart slots move."`
 	Homes       int       `json:"homes" doc:"Homes whose plans change."`

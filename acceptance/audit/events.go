@@ -87,12 +87,15 @@ func (v *Verdict) checkChange(x *Exchange, event schema.Event) {
 				"%s by %s of %d minutes became %+v", x.Verb, x.Operator, x.ByMin, change)
 		}
 	}
-	// Cancelling a cancelled event changes nothing, and shows only among operators' actions.
+	// Cancelling an event that is cancelled, or whose cut is over, changes nothing, and shows only among operators' actions.
 	if answers := x.Acknowledged(); count == 0 && x.Verb == schema.VerbCancel && len(answers) > 0 {
 		for _, answer := range answers {
-			already := slices.ContainsFunc(answer.Event.Changes, func(c schema.Change) bool { return c.Cancel && c.RequestID != x.RequestID })
-			v.expect(already && event.Cancelled && event.End.Equal(answer.Event.End), Durability,
-				"event %d is no longer cancelled as %s was told", event.ID, x.RequestID)
+			already := slices.ContainsFunc(answer.Event.Changes, func(c schema.Change) bool {
+				return c.RequestID != x.RequestID && (c.Cancel || !c.End.After(event.Call.Start))
+			})
+			over := answer.Event.Phase == schema.Recovering || answer.Event.Phase == schema.Ended
+			v.expect((already && event.Cancelled || !already && over) && event.End.Equal(answer.Event.End), Durability,
+				"event %d is no longer cancelled, or over, as %s was told", event.ID, x.RequestID)
 		}
 	} else {
 		v.checkOnce(x, Durability, "its event's changes", count)

@@ -2,6 +2,7 @@ package backend
 
 import (
 	"context"
+	"slices"
 	"time"
 
 	"northmere.example/rebound/internal/decide/coordinator"
@@ -54,6 +55,15 @@ func (b *Backend) Change(ctx context.Context, by string, id protocol.EventID, ch
 		event, err := b.admit(ctx, &control.Command{By: by, RequestID: change.RequestID, Change: &control.Confirm{Event: id}})
 		return schema.ChangeResult{Event: event}, err
 	}
+	result, err := b.revise(ctx, by, id, change)
+	if err == nil && !slices.ContainsFunc(result.Event.Changes, func(made schema.Change) bool { return made.RequestID == change.RequestID }) {
+		result = schema.ChangeResult{Event: result.Event, DryRun: change.DryRun, Unchanged: true, Outstanding: result.Outstanding}
+	}
+	b.followRecovery(&result.Event)
+	return result, err
+}
+
+func (b *Backend) revise(ctx context.Context, by string, id protocol.EventID, change schema.ChangeRequest) (schema.ChangeResult, error) {
 	command := control.ReviseCommand(by, id, change)
 	if change.DryRun {
 		return b.consider(ctx, id, command)

@@ -200,6 +200,11 @@ func (s *session) changeEvent(id protocol.EventID, change schema.ChangeRequest) 
 }
 
 func (s *session) writeChange(p page, change schema.ChangeRequest, result schema.ChangeResult) {
+	if result.Unchanged {
+		p.line("There is nothing to cancel: event %s is %s.", eventTitle(result.Event), eventState(result.Event))
+		p.outstanding(result.Outstanding)
+		return
+	}
 	verb := "is"
 	if change.DryRun {
 		verb = "would be"

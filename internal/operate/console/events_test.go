@@ -112,8 +112,11 @@ func TestAnEventsScreenTellsItsTrueState(t *testing.T) {
 		awaitTime(t, town, ended.End.Add(3*time.Minute))
 		b.visit("/")
 		b.await("tr", "Event 1 · Evening peakrecovering")
-		says(t, town, "event list", "admitted, recovering")
 		says(t, town, "event cancel 1 --yes", "nothing to cancel")
+		says(t, town, "event list", "admitted, recovering")
+		if newest, _ := town.Admin.EventStatus(t.Context(), 1); newest.Event.Cancelled || newest.Event.Revision != ended.Revision {
+			t.Errorf("cancelling it made %+v", newest.Event)
+		}
 	})
 
 	b.step("its settled total equals the file", func(t *testing.T, b browser) {

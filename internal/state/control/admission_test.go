@@ -201,7 +201,7 @@ func TestChangesMoveTheEndWithinTheRules(t *testing.T) {
 		{name: "shorten into the past", at: 70, change: schema.ChangeRequest{ByMin: -20}, end: 70},
 		{name: "cancel before", at: 5, change: schema.ChangeRequest{Cancel: true}, end: 20},
 		{name: "cancel during", at: 50, change: schema.ChangeRequest{Cancel: true}, end: 50},
-		{name: "cancel in recovery", at: 90, change: schema.ChangeRequest{Cancel: true}, end: 80, refusal: schema.Conflict},
+		{name: "cancel in recovery", at: 90, change: schema.ChangeRequest{Cancel: true}, end: 80},
 		{name: "shorten past the start", at: 5, change: schema.ChangeRequest{ByMin: -90}, end: 20},
 	} {
 		t.Run(test.name, func(t *testing.T) {
@@ -218,7 +218,7 @@ func TestChangesMoveTheEndWithinTheRules(t *testing.T) {
 			if got := c.event(id).End; !got.Equal(want.Start().Time()) || c.shardOf("f2-t0").state.Event(id).End != want {
 				t.Errorf("it ends at %v, want %v", got, want.Start().Time())
 			}
-			if e := c.event(id); e.Cancelled != (test.refusal == "" && (test.change.Cancel || test.end == 20)) || (len(e.Promises) == 0) != (test.end == 20) {
+			if e := c.event(id); e.Cancelled != (test.change.Cancel && test.at < 80 || test.end == 20) || (len(e.Promises) == 0) != (test.end == 20) {
 				t.Errorf("cancelled is %v, with the promises %+v", e.Cancelled, e.Promises)
 			}
 			if c.shardOf("f1-t0").state.Event(id) != nil {

@@ -51,7 +51,9 @@ func (r *Revise) apply(s *State, c *Command) (Outcome, error) {
 	if order.End == before.End {
 		row.detail = fmt.Sprintf("the end of the cut stays at %v", readable(order.End))
 	}
-	if !r.Cancel && e.cancelled() {
+	if order.Revision == before.Revision {
+		row.detail = "there was nothing to cancel"
+	} else if !r.Cancel && e.cancelled() {
 		row.detail = "no cut is left, so it is cancelled"
 	}
 	s.note(c, row)
@@ -77,10 +79,8 @@ func (r *Revise) revised(s *State, c *Command) (*event, error) {
 		return nil, e.errContinued()
 	case !r.Cancel && e.unconfirmed(now):
 		return nil, schema.Errorf(schema.Conflict, "event %d has been suspended by a restore; confirm it first, or cancel it", r.Event)
-	case r.Cancel && e.cancelled():
+	case r.Cancel && (e.cancelled() || now >= before && !e.latest().suspends):
 		return e, nil
-	case r.Cancel && now >= before && !e.latest().suspends:
-		return nil, schema.Errorf(schema.Conflict, "the cut of event %d is over, so there is nothing to cancel; its homes recover in their turns", r.Event)
 	case r.Cancel:
 		end = soonest
 	case e.cancelled():
@@ -106,12 +106,12 @@ func (s *State) Consider(c *Command) (shard.Order, func(commitment.Offer) schema
 	if err != nil {
 		return shard.Order{}, nil, err
 	}
-	e, revision := *revised, len(s.event(revised.order.Event).revisions)
+	e := *revised
 	e.revisions = slices.Clone(e.revisions)
 	return e.currentOrder(), func(offer commitment.Offer) schema.ChangeResult {
 		e.latest().offer = offer
 		result := e.changeResult(int32(len(e.revisions)), c.At)
-		result.DryRun, result.FormerRevision = true, revision
+		result.DryRun = true
 		return result
 	}, nil
 }

@@ -13,10 +13,12 @@ const lengthsOfChange = [15, 30, 60, 90, 120];
 /**
  * Tries a change on the event as it is now, which may not be as the screen had it, and makes it only to that revision.
  * @param {API.Event} shown @param {API.ChangeRequest} change @param {string} verb
+ * @returns {Promise<import('../dialog.js').Proposal>}
  */
 async function prepareChange({ id, revision }, change, verb) {
   const result = await api.changeEvent({ id }, { ...change, dry_run: true });
   const { event, former_revision = revision } = result;
+  if (result.unchanged) return { consequences: h('p', {}, `There is nothing to cancel: ${event.cancelled ? 'it has been cancelled' : 'the cut is over'}.`), verb, act: false };
   const [extending, uncut] = [(change.by_min ?? 0) > 0, !event.promises?.length];
   const meanwhile = event.changes?.slice(revision - 1, former_revision - 1) ?? [];
   return {
@@ -31,7 +33,10 @@ async function prepareChange({ id, revision }, change, verb) {
       }),
       h('p.muted', {}, 'Homes that have been held restart in turns, not together. One that cannot be reached follows the plan that it holds.')],
     verb: uncut ? 'Cancel the event' : verb,
-    act: event.revision > former_revision && (() => api.changeEvent({ id, revision: former_revision }, change)),
+    act: async () => {
+      const { unchanged } = await api.changeEvent({ id, revision: former_revision }, change);
+      if (unchanged) throw new Error('the cut ended meanwhile');
+    },
   };
 }
 
