@@ -7,6 +7,8 @@ const (
 	// A single one is if it is suddenSpreads away, and suddenShare of the transformer's rating.
 	oddSpreads, settledSpreads, suddenSpreads, suddenShare = 3.5, 2, 3.5, 0.2
 	levelMinutes                                           = 8
+	// A smaller fall counts, since that may hide load.
+	suddenFallShare = 0.15
 	// spikeMinutes is how long a leap is kept out of what is learned, in case it comes straight back.
 	spikeMinutes = 10
 	// A level unusualSpreads from the usual has unusualMinutes to be borne out before it is named.
@@ -204,6 +206,9 @@ func (m *Meter) frozen(r *Reading) bool {
 func (m *Meter) followLevel(now protocol.Minute, r *Reading) (spike Finding) {
 	surprise, spread := r.surprise()
 	far := max(suddenSpreads*spread, suddenShare*r.Rating)
+	if surprise < 0 {
+		far = max(suddenSpreads*spread, suddenFallShare*r.Rating)
+	}
 	// The meter itself must have moved: reports that lag behind a cut leave a gap too.
 	leapt := abs(surprise-m.excess) > max(far, 0.7*abs(m.excess)) && abs(r.Load-m.load) > far
 	if m.Odd() && m.sudden && surprise*m.excess > 0 && abs(surprise) > far/2 {
@@ -242,8 +247,8 @@ func (m *Meter) pickingUp(now protocol.Minute) bool {
 func (m *Meter) CheckLate(r *Reading) Finding {
 	if surprise, spread := r.surprise(); surprise < -lateSpreads*spread {
 		return Finding{MeterBelowUsual, kW(r.Load), kW(r.Load - surprise)}
-	} else if surprise > oddSpreads*spread && m.Faulty() {
-		return m.Finding
+	} else if m.Faulty() && (surprise > oddSpreads*spread || surprise < -settledSpreads*spread) {
+		return m.Finding // many feeds send each reading again, as wrong as before
 	}
 	return Finding{}
 }

@@ -63,3 +63,17 @@ func TestAMeterAtZeroIsFrozenUnlessBatteriesCoverItsLoad(t *testing.T) {
 		}
 	}
 }
+
+func TestAFaultyMeterCannotLowerThePastBySendingItAgain(t *testing.T) {
+	var m Meter
+	late := func(load float32) Reason {
+		return m.CheckLate(&Reading{Minutes: 60, Load: load, Devices: Draw{Heard: 1}, Usual: 40_000, Spread: 3000, OwnPast: true, Rating: 50_000}).Reason
+	}
+	if got := late(28_000); got != Sound {
+		t.Errorf("a sound meter's correction is %v", got)
+	}
+	m.Condemn(1, Finding{Reason: MeterWrongScale, Seen: 0.7})
+	if again, corrected := late(28_000), late(39_000); again != MeterWrongScale || corrected != Sound {
+		t.Errorf("the same reading again is %v, and the right one %v", again, corrected)
+	}
+}
