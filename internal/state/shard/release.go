@@ -1,6 +1,7 @@
 package shard
 
 import (
+	"math"
 	"slices"
 
 	"northmere.example/rebound/internal/model/grid"
@@ -98,6 +99,7 @@ func (f *FreeHome) check(a *applier, t *Transformer, slots []grid.Slot) error {
 	var draft ledger.Draft
 	draft.Open(&trial, ledger.Headroom{}, nil, a.now, a.now+Notice+ledger.LongestCatchUp)
 	own, unyielding := make([]protocol.Watts, len(draft.Room)), make([]protocol.Watts, len(draft.Room))
+	swings := make([]swing, len(draft.Room))
 	for i := range trial.Accounts {
 		account := &trial.Accounts[i]
 		d := &a.Devices[account.Slot]
@@ -109,12 +111,14 @@ func (f *FreeHome) check(a *applier, t *Transformer, slots []grid.Slot) error {
 					own[m-a.now] += span.CatchUp
 				} else if !yields || account.Newest().Caps.At(m) == protocol.Free {
 					unyielding[m-a.now] += max(span.Load, span.CatchUp)
+					swings[m-a.now].add(max(span.Load, span.CatchUp), d.Rated)
 				}
 			}
 		}
 	}
 	for i := Notice; int(i) < len(own); i++ {
 		other, _, _ := t.Ledger.Headroom.Parts(a.now + i)
+		unyielding[i] += swings[i].margin()
 		if total := own[i] + unyielding[i] + other; own[i] > 0 && total > t.Limit {
 			return schema.Errorf(schema.Conflict, "releasing home %s would bring transformer %s to %.1f kW in %d minutes, against a limit of %.1f kW, "+
 				"even with every reachable neighbour held off: %.1f kW for this home, %.1f kW for homes that are free or silent, and %.1f kW of other load; "+
@@ -122,6 +126,24 @@ func (f *FreeHome) check(a *applier, t *Transformer, slots []grid.Slot) error {
 		}
 	}
 	return nil
+}
+
+// swing is how far some free thermostats may be above their mean. Each is on or off, and may stay on for an hour.
+type swing struct {
+	variance int64
+	most     protocol.Watts
+}
+
+func (s *swing) add(mean, rated protocol.Watts) {
+	if 0 < mean && mean < rated {
+		s.variance, s.most = s.variance+int64(mean)*int64(rated-mean), s.most+rated-mean
+	}
+}
+
+// margin holds nine times in ten. A wider one would refuse releases on a street that is only doing what it does with no event.
+func (s *swing) margin() protocol.Watts {
+	const sigmas = 1.3
+	return min(s.most, protocol.Watts(sigmas*math.Sqrt(float64(s.variance))))
 }
 
 // lift gives a device a plan with no caps, and books nothing. Its catching up is charged all the same.

@@ -140,7 +140,7 @@ func TestRunningMinuteKeepsTheHeadroomThatWasGrantedInIt(t *testing.T) {
 	forecast.Parts[0].Booking.Grants = nil
 	forecast.Parts[0].Booking.Normal[0] = 1000
 	r.at = turn
-	r.must(&shard.FreeHome{Home: "a"})
+	r.must(&shard.FreeHome{Home: "a", Force: true})
 	r.acknowledge("a")
 	forecast.Parts[0].Basis = r.Transformers[0].Basis
 	committed := r.must(forecast).Record.Blocks[0].Headroom.Committed
