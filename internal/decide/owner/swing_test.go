@@ -23,7 +23,7 @@ func TestReleasesLeaveRoomForAFreeThermostatToRun(t *testing.T) {
 		}
 		r.stalled = false
 		r.settle()
-		running := protocol.Watts(pump)
+		running := pump
 		for _, id := range ids {
 			if r.replies[id].Err == nil {
 				running += pump
