@@ -3,6 +3,7 @@ package audit
 import (
 	"math"
 	"slices"
+	"strings"
 	"time"
 
 	"northmere.example/rebound/protocol"
@@ -123,7 +124,9 @@ func (v *Verdict) checkAction(h *History, x *Exchange) {
 	for _, entry := range h.Actions {
 		if action := entry.Action; action != nil && action.RequestID == x.RequestID {
 			count++
-			v.expect(action.Operator == x.Operator && action.Verb == x.Verb, Record, "%s by %s is recorded as %+v", x.Verb, x.Operator, *action)
+			// Releases are forced, so one is refused only for want of a plan.
+			planless := x.Verb == schema.VerbRelease && action.Verb == schema.VerbReleaseRefused && strings.HasSuffix(action.Detail, "is under no plan")
+			v.expect(action.Operator == x.Operator && (action.Verb == x.Verb || planless), Record, "%s by %s is recorded as %+v", x.Verb, x.Operator, *action)
 		}
 	}
 	v.checkOnce(x, Record, "the record of operators' actions", count)
