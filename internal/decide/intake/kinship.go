@@ -23,6 +23,8 @@ type kinship struct {
 	// steps that it missed. stray also counts its own that nothing explains, which say less where bursts are common.
 	deaf  float32 `wire:"5"`
 	stray float32 `wire:"6"`
+	// quiet says that, until it began to stray, a day or more had shown heaters to make most of its steps.
+	quiet bool `wire:"7"`
 }
 
 func (k *kinship) add(s step) {
@@ -48,6 +50,10 @@ func (k *kinship) add(s step) {
 			k.stray = weigh(k.stray, 1, min(burstRun*k.bursts+unseenBursts/k.steps, 1))
 		}
 	}
+	if k.stray == 0 {
+		const mostBursts, mostMisfit = 0.02, 0.45
+		k.quiet = k.steps >= burstSteps/2 && k.bursts < mostBursts && k.misfit < mostMisfit*k.heaters
+	}
 	if k.deaf > mostStepOdds/2 && k.stray > mostStepOdds {
 		return // or a wrong meter would excuse itself
 	}
@@ -62,11 +68,10 @@ func (k *kinship) add(s step) {
 	k.bursts += (burst - k.bursts) / k.steps
 }
 
-// lost reports whether a meter on a quiet street has left its heaters. It takes a day to know that a street is quiet.
+// lost reports whether a meter on a quiet street has left its heaters.
 func (k *kinship) lost() bool {
-	const strayOdds, deafOdds, mostBursts, mostMisfit = 8, 1, 0.02, 0.7
-	quiet := k.steps >= burstSteps/2 && k.bursts < mostBursts && k.misfit < mostMisfit*k.heaters
-	return quiet && k.stray >= strayOdds && k.deaf >= deafOdds
+	const strayOdds, deafOdds = 8, 1.5
+	return k.quiet && k.stray >= strayOdds && k.deaf >= deafOdds
 }
 
 // likelihood is Student's density with 4 degrees of freedom, up to a constant. Its tails allow for a cooker or a car.

@@ -75,8 +75,8 @@ func (m *Meter) explainLevel(now protocol.Minute, r *Reading) Finding {
 
 // explainGain finds a meter that does not follow its devices, whatever its level.
 func (m *Meter) explainGain(r *Reading) Finding {
-	const deafOdds = 6
-	strays := m.kinship.lost() || m.kinship.deaf >= deafOdds && m.unrest >= leastUnrest
+	const deafOdds, lostUnrest = 7, 0.3
+	strays := m.kinship.lost() && m.unrest >= lostUnrest || m.kinship.deaf >= deafOdds && m.unrest >= leastUnrest
 	if strays && (!m.Faulty() || m.Finding.Reason == MeterUnrelated) && !m.counts(r.Load) && r.Load > 0 {
 		return Finding{Reason: MeterUnrelated}
 	}

@@ -486,6 +486,9 @@ func (m *kinship) WriteWire(w *wire.Writer) {
 	if m.stray != 0 {
 		w.Float32(6, float32(m.stray))
 	}
+	if m.quiet {
+		w.Bool(7, bool(m.quiet))
+	}
 }
 
 // ReadWire is for package wire.
@@ -504,6 +507,8 @@ func (m *kinship) ReadWire(r *wire.Reader) {
 			wire.ReadFloat32(r, &m.deaf)
 		case 6:
 			wire.ReadFloat32(r, &m.stray)
+		case 7:
+			wire.ReadBool(r, &m.quiet)
 		default:
 			r.Skip()
 		}
@@ -518,6 +523,7 @@ func (m *kinship) ClearWire() {
 	wire.Zero(&m.bursts)
 	wire.Zero(&m.deaf)
 	wire.Zero(&m.stray)
+	wire.Zero(&m.quiet)
 }
 
 // WriteWire is for package wire.
