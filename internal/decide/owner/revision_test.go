@@ -62,6 +62,9 @@ func TestAnEventCountsOnlyTheHomesThatItHolds(t *testing.T) {
 	}
 	r.run(45)
 	expect("in its recovery", 1, true)
+	if homes := r.view(owner.Query{EventStatus: 2}).EventStatus.Homes; homes.Armed == 0 || homes.Held+homes.AtFloor > 0 {
+		t.Errorf("before its cut, the later event has %+v", homes)
+	}
 	r.run(int(second.Start-r.minute(0)) + 10)
 	expect("in the later cut", 1, false)
 	expect("in its cut", 2, true)

@@ -115,6 +115,9 @@ func (o *Owner) countEvent(e *shard.Event, t int32, live bool, status *schema.Ev
 	}
 	its := func(slot grid.Slot) bool { return now < e.End || o.state.MayHoldUntil(e, slot, now) > now }
 	homes.Silent += count(func(slot grid.Slot) bool { return o.silent(slot) && its(slot) })
+	if now < e.Start {
+		return // whatever holds its homes now is another event
+	}
 	homes.AtFloor += count(func(slot grid.Slot) bool { return o.models.Latest(slot).Mode == protocol.ModeFloor && its(slot) })
 	homes.Held += count(func(slot grid.Slot) bool {
 		if o.planUnknown(slot) {

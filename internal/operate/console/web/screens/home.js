@@ -59,9 +59,9 @@ function story(lines, absent, all, route) {
 }
 
 /** @param {API.DeviceState} device */
-function reading({ indoor_c, setpoint_c, stored_kwh }) {
+function reading({ kind, last_report, indoor_c, setpoint_c, stored_kwh = 0 }) {
   if (indoor_c) return `${number(indoor_c, 1)} °C, set to ${number(setpoint_c ?? 0, 1)}`;
-  return stored_kwh ? `${number(stored_kwh, 1)} kWh stored` : '–';
+  return kind === 'battery' && last_report ? `${number(stored_kwh, 1)} kWh stored` : '–';
 }
 
 /** @param {API.DeviceState} device */

@@ -24,9 +24,7 @@ export async function overview() {
     h('div.tiles', {},
       tile('Fleet load', status.as_of ? mw(status.load_kw) : 'unknown', 'at the transformers'),
       tile('Admitted now', mw(promised.reduce((sum, step) => sum + 1000 * step.value, 0)), 'over all events'),
-      tile('Devices reporting', percent(status.reporting, status.devices), `${number(status.reporting)} of ${number(status.devices)}`,
-        status.reporting < fewReporting * status.devices ? 'warning' : ''),
-      tile('At risk', power(status.at_risk_kw), 'granted above headroom that has fallen', status.at_risk_kw > 0 ? 'critical' : '')),
+      surveyTiles(status)),
     outstanding(status.outstanding),
     panel('Latest events', '', table(events.slice(0, mostEvents), {
       Event: event => link(`/events/${event.id}`, eventName(event)),
@@ -40,6 +38,16 @@ export async function overview() {
       'Called by': event => event.called_by,
     }, status.homes ? 'No event has been called.' : ['No homes are enrolled. Load them with ', h('code', {}, 'rebound fleet import'), '.'])),
     h('div.columns', {}, panel('Worst transformers', link('/transformers', 'More'), transformerTable(worst)), alarmPanel(alarms)),
+  ];
+}
+
+/** A status with no time has none of the owners' figures, and its zeros mean nothing. @param {API.Status} status */
+function surveyTiles({ as_of, reporting, devices, at_risk_kw }) {
+  const risk = 'granted above headroom that has fallen';
+  if (!as_of) return [tile('Devices reporting', 'unknown', `of ${number(devices)}`), tile('At risk', 'unknown', risk)];
+  return [
+    tile('Devices reporting', percent(reporting, devices), `${number(reporting)} of ${number(devices)}`, reporting < fewReporting * devices ? 'warning' : ''),
+    tile('At risk', power(at_risk_kw), risk, at_risk_kw > 0 ? 'critical' : ''),
   ];
 }
 
