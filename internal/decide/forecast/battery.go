@@ -137,7 +137,7 @@ func (s *section) sweepBattery(d *device, now protocol.Instant, elapsed float32,
 			d.resting = max(d.resting, d.stored)
 		}
 	}
-	if float32(d.resting-d.reserve) > d.margin() || elapsed > hours(15*protocol.OneMinute) {
+	if float32(d.resting-d.reserve) > d.margin() || elapsed >= 1 { // after an hour unseen, only its habit tells
 		d.use.spentAt = 0
 	} else if d.use.spentAt == 0 {
 		d.use.spentAt = now.Minute()

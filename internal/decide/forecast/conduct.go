@@ -76,11 +76,16 @@ func (d *device) watchConduct(now protocol.Instant, plan *protocol.Plan) {
 	started := !off && c.idleFor > 0
 	free := !capped && d.Mode != protocol.ModeFallback
 	count(&c.idleFor, off)
-	if c.skipped += d.house.warming * d.house.loss * (celsius(d.setpoint) - z.now.balance) / 60; !off || !free || offset > z.deadband() {
+	// Its own model would soon learn that it needs no heat, so this goes by its past and its neighbours.
+	usual := z.typical[d.plant.kind]
+	if d.upkeep.hours > hoursPerDay && d.upkeep.lift > 0 {
+		usual.loss = d.upkeep.heat / d.upkeep.lift
+	}
+	if c.skipped += usual.warming * usual.loss * (celsius(d.setpoint) - z.now.balance) / 60; !off || !free || offset > z.deadband() {
 		c.skipped = 0
 	}
 	const longestRest = 120 // minutes; a heavy house's walls can keep it warm for an hour
-	skips := c.idleFor > longestRest && c.skipped > idleSwings*z.deadband()*d.house.heft(z.walls.hours())
+	skips := c.idleFor > longestRest && c.skipped > idleSwings*z.deadband()*usual.heft(z.walls.hours())
 	neglects := count(&c.coldFor, free && off && offset < -stripsSag-z.deadband()/2 && d.normal > 0) >= coldMinutes
 	c.stopped = off && (c.stopped || skips || neglects && !d.thermometer.Blind())
 

@@ -14,8 +14,9 @@ const (
 	oldestReport, oldestTimedReport = 15 * protocol.OneMinute, 3 * protocol.Hour
 	// A device whose sequence has gone back is believed after this long: it has been reset.
 	resetAfter = 10 * protocol.OneMinute
-	// A house is back to its old habits this long after a plan last governed it.
-	settleTime = 2 * protocol.Hour
+	// SettleMinutes is how long after a plan last governed it a house is back to its old habits.
+	SettleMinutes protocol.Minute = 120
+	settleTime                    = protocol.Millis(SettleMinutes) * protocol.OneMinute
 )
 
 // Reading is a device's newest report.

@@ -1,49 +1,59 @@
 package forecast
 
-// Homes in an event show the weather too, by how fast they cool. But a common error in their
-// capacities would look just the same. That error shows as soon as the cut begins, while the
-// weather is still known, so the two are estimated together, and only later changes count as weather.
+import "northmere.example/rebound/protocol"
+
+// Homes in an event show the weather too, by how fast they cool. But a common error in their capacities
+// would look just the same. So that error is measured as the cut begins, while the weather is still
+// known, and only later changes count as weather.
 
 const (
-	// swifterError is the share by which a zone's houses may all cool faster than their models, and
-	// swifterDrift how much that changes in a lesson, as different homes are held.
-	swifterError, swifterDrift = 0.15, 0.002
+	// swifterLessons is how many lessons that takes, and swifterError how large the error may be.
+	swifterLessons, swifterError = 8, 0.3
 	// gustDrift is the degrees by which wind or cloud may change what houses feel in a lesson.
-	gustDrift = 0.15
+	gustDrift = 0.2
 	// fewestHeld is the number of homes below which their own errors would pass for weather.
 	fewestHeld = 100
+	// mostSunshine is the degrees that a sunny day leaves in heavy walls by the evening.
+	mostSunshine = 2
 )
 
-// swifter is that share, with its variance and its covariance with the zone's colder. It is zero outside events.
+// swifter is how much faster a zone's houses cool than their models, from the first lessons of an event. Its sums are in degrees outdoors.
 type swifter struct {
-	share      float32 `wire:"1"`
-	variance   float32 `wire:"2"`
-	covariance float32 `wire:"3"`
+	excess  float32         `wire:"1"`
+	cooling float32         `wire:"2"`
+	lessons float32         `wire:"3"`
+	at      protocol.Minute `wire:"4"` // of its last survey
 }
 
-// correctInEvent takes a survey of the homes that plans have disturbed, by a Kalman filter on both.
-func (z *zone) correctInEvent(s survey) {
+func (f *swifter) share() float32 {
+	const noise = 3 // degrees, in the sum
+	return f.excess * f.cooling / (f.cooling*f.cooling + noise*noise/(swifterError*swifterError))
+}
+
+// correctInEvent takes a survey of the homes that plans have disturbed.
+func (z *zone) correctInEvent(s survey, now protocol.Minute) {
 	f := &z.swifter
 	if s.homes < fewestHeld {
-		*f = swifter{}
 		return
 	}
-	if f.variance == 0 {
-		f.variance = swifterError * swifterError
+	if now-f.at > SettleMinutes {
+		*f = swifter{}
 	}
-	f.variance += swifterDrift * swifterDrift
+	if f.at = now; f.lessons < swifterLessons {
+		f.excess, f.cooling, f.lessons = f.excess+s.excess/s.perDegree, f.cooling+s.cooling/s.perDegree, f.lessons+1
+		return
+	}
 	z.colderVariance = min(z.colderVariance+gustDrift*gustDrift, forecastError*forecastError)
 	const repeated, floor = 10, 0.05 // each house's own error comes again in every lesson; squared degrees
-	noise := repeated*s.scatter()/(s.perDegree*s.perDegree) + floor
-	perShare := s.cooling / s.perDegree
-	f.covariance = min(max(f.covariance, -sqrt(f.variance*z.colderVariance)), sqrt(f.variance*z.colderVariance))
-	withColder, withShare := z.colderVariance+perShare*f.covariance, f.covariance+perShare*f.variance
-	doubt := withColder + perShare*withShare
-	total := doubt + max(noise, s.leastNoise(withColder))
-	miss := (s.excess/s.perDegree - perShare*f.share) / total
-	z.colder = min(max(z.colder+withColder*miss, -mostColder), mostColder)
-	f.share += withShare * miss
-	z.colderVariance -= withColder * withColder / total
-	f.variance -= withShare * withShare / total
-	f.covariance -= withColder * withShare / total
+	noise := max(repeated*s.scatter()/(s.perDegree*s.perDegree)+floor, s.leastNoise(z.colderVariance, 3*gustDrift))
+	trust := z.colderVariance / (z.colderVariance + noise)
+	z.colder = min(max(z.colder+trust*(s.excess-f.share()*s.cooling)/s.perDegree, -mostColder), mostColder)
+	z.colderVariance *= 1 - trust
+}
+
+// forgetSunshine lets a little unforecast warmth fade as the walls do, while an event hides the given share of heavy houses from view.
+func (z *zone) forgetSunshine(hidden float32) {
+	if z.colder < 0 && z.colder > -mostSunshine {
+		z.colder *= exp(-hidden * float32(lessonMinutes) / 60 / guessedWallHours)
+	}
 }

@@ -29,6 +29,7 @@ type checkpoint struct {
 	at     protocol.Instant
 	drawn  protocol.WattHours
 	indoor protocol.CentiC
+	alive  bool // the sensor had been seen to move
 }
 
 // lesson is what a house did over a few minutes.
@@ -91,12 +92,29 @@ func (d *device) surveyInto(s *survey, l lesson, a air, typical house) {
 	s.shared += d.wallError(l) / fullRise
 }
 
+// surveys keeps houses with coarse sensors apart, so that a few cannot blur what the rest show.
+type surveys struct{ fine, coarse survey }
+
+func (s *surveys) of(d *device) *survey {
+	if d.seesFinely() {
+		return &s.fine
+	}
+	return &s.coarse
+}
+
+func (s *surveys) best(fewest float32) survey {
+	if s.fine.homes >= fewest || s.coarse.homes < fewest {
+		return s.fine
+	}
+	return s.coarse
+}
+
 // study takes a lesson into the house's evidence.
 func (d *device) study(l lesson, a air) {
 	heat, lift, gap := d.plant.heat(l.watts, a)*l.hours, (l.indoor-a.balance)*l.hours, l.aboveWalls*l.hours
 	miss := d.miss(l, a)
 	// A sensor's rounding counts only at the ends of a run of a dozen lessons or so.
-	const stepShare = 1.0 / 8
+	const stepShare = 1.0 / 6
 	noise := max(lessonNoise, d.wallError(l), stepShare*d.step())
 	if d.transformer.zone.findingWalls() {
 		// The weather's error is not being corrected, comes again in each lesson, and is not the house's.
@@ -130,7 +148,7 @@ func (d *device) takeLesson(a air) {
 		l, ordinary = d.sinceCheckpoint()
 		ordinary = ordinary && d.Mode == protocol.ModePlan && l.hours < 0.25 && l.watts < d.unit.least/2 && d.lesson.at >= d.PowerBackAt.Start()
 	}
-	if ordinary {
+	if ordinary && (d.lesson.alive || d.seesFinely()) {
 		d.study(l, a)
 	}
 }
@@ -140,20 +158,29 @@ func (d *device) takeLesson(a air) {
 func (s *section) learn(now protocol.Instant) {
 	middle := now.Minute() - lessonMinutes/2 - 1
 	for _, z := range s.zones {
-		var seen, held survey
+		var ordinary, disturbed surveys
 		var inEvent wallSurvey
 		a, walled := z.air(middle), slices.ContainsFunc(z.typical[:], func(h house) bool { return h.exchange > 0 })
 		s.eachHeater(z, func(d *device) {
 			if l, ok := d.pendingLesson(); ok && d.normalError < wellKnown && (!walled || !d.inStep(now)) {
-				d.surveyInto(&seen, l, a, z.typical[d.plant.kind])
+				d.surveyInto(ordinary.of(d), l, a, z.typical[d.plant.kind])
 			} else if l, ok := d.sinceCheckpoint(); ok && !d.undisturbed(now) && l.hours < 0.25 {
 				if inEvent.add(d, l, a); !walled && !d.upkeep.used && d.normalError < wellKnown && d.lesson.at >= d.PowerBackAt.Start() {
-					d.surveyInto(&held, l, a, z.typical[d.plant.kind])
+					d.surveyInto(disturbed.of(d), l, a, z.typical[d.plant.kind])
 				}
 			}
 		})
+		seen, held := ordinary.best(fewestHomes), disturbed.best(fewestHeld)
+		if seen.rounding > 0 && held.rounding > 0 {
+			// The planner holds those that read warm, so the rounding cancels only over them all.
+			held.join(seen)
+			seen = survey{}
+		}
 		z.correct(seen, inEvent.homes, middle)
-		z.correctInEvent(held)
+		z.correctInEvent(held, middle)
+		if walled {
+			z.forgetSunshine(inEvent.homes / max(inEvent.homes+seen.homes, 1))
+		}
 		slower := z.walls.correct(inEvent)
 		a = z.air(middle)
 		wallHours := z.walls.hours()
@@ -164,7 +191,7 @@ func (s *section) learn(now protocol.Instant) {
 				d.followWalls(l, wallHours)
 			}
 			if d.At.Sub(d.lesson.at) >= 2*protocol.OneMinute {
-				d.lesson = checkpoint{at: d.At, drawn: d.Drawn, indoor: d.indoor}
+				d.lesson = checkpoint{at: d.At, drawn: d.Drawn, indoor: d.indoor, alive: d.thermometer.Step != 0}
 			}
 		})
 		s.fitHouses(z, now)

@@ -56,6 +56,12 @@ type Partner struct {
 	Normal float32
 }
 
+// drawsItsOwn reports whether a device's own draw is the best baseline for it. That of a heater with a slow cycle
+// is not, though it has no plan: the planner may have passed it over because it was off.
+func (d *device) drawsItsOwn(now protocol.Instant) bool {
+	return d.use.own || d.upkeep.used && d.undisturbed(now)
+}
+
 // partner lumps a battery's share of its home's heaters into the first of them.
 func (d *device) partner() (p Partner) {
 	for heater := range d.heaters {
@@ -117,7 +123,7 @@ func (m *Models) Samples(feeder string, visit func(*Sample)) {
 			sample.Rated, sample.Most = protocol.Watts(d.fullCap(d.unit.stripsOnly)), protocol.Watts(d.most())
 			sample.Running = min(cmp.Or(d.unit.ran, d.plant.rated), d.plant.rated)
 			sample.Normal, sample.Luck = d.baseline(m.swept.Start())
-			if sample.Scale, sample.Own, sample.Defiant = d.scale(), d.use.own, d.conduct.defiedAt != 0; d.energy.Unmeasured() || d.conduct.leftAlone() {
+			if sample.Scale, sample.Own, sample.Defiant = d.scale(), d.drawsItsOwn(m.swept.Start()), d.conduct.defiedAt != 0; d.energy.Unmeasured() || d.conduct.leftAlone() {
 				sample.Scale = 0
 			}
 			sample.Raised = d.called != 0 && d.setpoint > d.called

@@ -29,6 +29,7 @@ type street struct {
 	reading  func(load protocol.Watts) (protocol.Watts, bool)
 	setpoint func(protocol.Minute) float64
 	deadband float64
+	flaw     func(home int, r *protocol.Report)
 	cutting  func(protocol.Minute) bool // in its history
 	random   *rand.Rand
 
@@ -105,6 +106,9 @@ func (s *street) run(minutes int) {
 			}
 			if held {
 				report.Mode = protocol.ModePlan
+			}
+			if s.flaw != nil {
+				s.flaw(i, &report)
 			}
 			if !s.silent {
 				s.Observe(grid.Slot(i), s.now, &report)

@@ -1770,14 +1770,17 @@ func (m *soundState) ClearWire() {
 
 // WriteWire is for package wire.
 func (m *swifter) WriteWire(w *wire.Writer) {
-	if m.share != 0 {
-		w.Float32(1, float32(m.share))
+	if m.excess != 0 {
+		w.Float32(1, float32(m.excess))
 	}
-	if m.variance != 0 {
-		w.Float32(2, float32(m.variance))
+	if m.cooling != 0 {
+		w.Float32(2, float32(m.cooling))
 	}
-	if m.covariance != 0 {
-		w.Float32(3, float32(m.covariance))
+	if m.lessons != 0 {
+		w.Float32(3, float32(m.lessons))
+	}
+	if m.at != 0 {
+		w.Int(4, int64(m.at))
 	}
 }
 
@@ -1786,11 +1789,13 @@ func (m *swifter) ReadWire(r *wire.Reader) {
 	for r.More() {
 		switch r.Field() {
 		case 1:
-			wire.ReadFloat32(r, &m.share)
+			wire.ReadFloat32(r, &m.excess)
 		case 2:
-			wire.ReadFloat32(r, &m.variance)
+			wire.ReadFloat32(r, &m.cooling)
 		case 3:
-			wire.ReadFloat32(r, &m.covariance)
+			wire.ReadFloat32(r, &m.lessons)
+		case 4:
+			wire.ReadInt(r, &m.at)
 		default:
 			r.Skip()
 		}
@@ -1799,9 +1804,10 @@ func (m *swifter) ReadWire(r *wire.Reader) {
 
 // ClearWire is for package wire.
 func (m *swifter) ClearWire() {
-	wire.Zero(&m.share)
-	wire.Zero(&m.variance)
-	wire.Zero(&m.covariance)
+	wire.Zero(&m.excess)
+	wire.Zero(&m.cooling)
+	wire.Zero(&m.lessons)
+	wire.Zero(&m.at)
 }
 
 // WriteWire is for package wire.

@@ -169,6 +169,11 @@ func (s *survey) add(excess, perDegree float32) {
 	s.perDegree += perDegree
 }
 
+func (s *survey) join(other survey) {
+	s.homes, s.excess, s.excessSquared = s.homes+other.homes, s.excess+other.excess, s.excessSquared+other.excessSquared
+	s.perDegree, s.rounding, s.cooling = s.perDegree+other.perDegree, s.rounding+other.rounding, s.cooling+other.cooling
+}
+
 // scatter returns the variance of excess. Most of a coarse sensor's miss is rounding, which the next lessons undo.
 func (s *survey) scatter() float32 {
 	const undone = 0.99
@@ -176,8 +181,7 @@ func (s *survey) scatter() float32 {
 }
 
 // leastNoise returns the variance to suppose of a survey, so that rounding moves an estimate of that variance by no more than mostJitter degrees.
-func (s *survey) leastNoise(variance float32) float32 {
-	const mostJitter = 0.4
+func (s *survey) leastNoise(variance, mostJitter float32) float32 {
 	return variance * (sqrt(s.rounding)/s.perDegree/mostJitter - 1)
 }
 
@@ -223,7 +227,7 @@ func (z *zone) correct(s survey, inEvent float32, now protocol.Minute) {
 		z.lag.add(fair*s.excess/s.perDegree, lagMemory)
 		z.colderVariance += lagShare * max(z.lag.value*z.lag.value-variance/(repeated*lagMemory), 0)
 	}
-	trust := z.colderVariance / (z.colderVariance + max(variance, s.leastNoise(z.colderVariance)))
+	trust := z.colderVariance / (z.colderVariance + max(variance, s.leastNoise(z.colderVariance, forecastDrift/2)))
 	z.colder = min(max(z.colder+trust*s.excess/s.perDegree, -mostColder), mostColder)
 	z.colderVariance *= 1 - trust
 

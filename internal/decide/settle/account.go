@@ -112,6 +112,7 @@ type poster struct {
 	entry       *entry
 	variance    float32
 	scale       float32
+	own         bool // what it draws is its baseline
 }
 
 type target struct {
@@ -159,7 +160,9 @@ func (s *sheet) depthBeside(one *account, e *entry) (depth float32) {
 // post books part of minute m. Each event gets the true baseline and draw. Those that are cutting share the difference
 // by their depths. If none is, those in recovery share it by depth and length. So no watt is counted twice.
 func (p *poster) post(m protocol.Minute, part, baseline, actual float32, c certainty) {
-	baseline, actual = p.scale*baseline, p.scale*actual
+	if baseline, actual = p.scale*baseline, p.scale*actual; p.own {
+		baseline = actual
+	}
 	var cuts, recoveries float32
 	for _, t := range p.targets {
 		if weight, cutting := t.claim(m); cutting {

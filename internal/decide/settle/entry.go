@@ -143,13 +143,14 @@ func (e *entry) advance(sample *forecast.Sample, held forecast.Held, p *poster) 
 	drawn, supplied := sample.Drawn-e.drawn, sample.Supplied-e.supplied
 	measured := e.counted && intake.PossibleEnergy(drawn, sample.Most, during) && intake.PossibleEnergy(supplied, sample.Most, during)
 	g := gap{entry: e, sample: sample, until: sample.At}
+	// Over a long gap, only its plans can say that it was left alone throughout.
+	from, until := e.at.Minute()-forecast.SettleMinutes, sample.At.Minute()+1
+	p.own = sample.Own && (during <= shortGap || !restrains(held(e.slot), from, until) && !restrains(e.earlier, from, until) && e.sent == nil)
+	defer func() { p.own = false }()
 	switch {
 	case measured && during <= shortGap && !p.sheet.cutBegins(e.at, g.until):
 		watts := float32(drawn-supplied) * float32(protocol.Hour) / float32(during)
 		for m, baseline := range g.baselines {
-			if sample.Own {
-				baseline = watts
-			}
 			p.post(m, g.part(m), baseline, watts, confirmed)
 		}
 	case measured:

@@ -17,12 +17,14 @@ var checks = []struct {
 	{"decides nothing until it is told the time", false, (*exam).waitsForTime},
 	{"adopts a plan and acknowledges it at once", false, (*exam).adopts},
 	{"keeps the dispatcher's time", false, (*exam).keepsTime},
+	{"reports its temperatures, or its charge", false, (*exam).reportsState},
 	{"draws nothing under a cap of zero", false, (*exam).holds},
 	{"repeats a note until it is recorded", false, (*exam).repeatsNotes},
 	{"ignores an older plan", false, (*exam).ignoresOlder},
 	{"ignores an invalid plan", false, (*exam).ignoresInvalid},
 	{"declines a late plan and keeps its own", false, (*exam).declinesLate},
 	{"ignores a plan below one it declined", false, (*exam).ignoresBelowDeclined},
+	{"heats at the comfort floor, whatever the cap", false, (*exam).keepsFloor},
 	{"reconnects, still holding", false, (*exam).reconnects},
 	{"keeps its plan through a power cut", true, (*exam).survivesReboot},
 	{"ends a hold on its own timer, and not early", false, (*exam).endsOnTime},
@@ -100,6 +102,39 @@ func (e *exam) keepsTime() error {
 		return fmt.Errorf("its clock read %v at %v", e.last.At.Time(), e.Now().Time())
 	}
 	return nil
+}
+
+// heats tells a heating device from a battery, which has no setpoint.
+func (e *exam) heats() bool { return e.last.Setpoint != 0 || e.last.Indoor != 0 }
+
+func (e *exam) reportsState() error {
+	const coldest, warmest = 100, 4000
+	switch r := &e.last; {
+	case e.heats() && (min(r.Indoor, r.Setpoint) < coldest || max(r.Indoor, r.Setpoint) > warmest):
+		return fmt.Errorf("indoor is %d and setpoint %d; both must be in hundredths of a degree Celsius", r.Indoor, r.Setpoint)
+	case !e.heats() && (r.Stored <= 0 || r.Reserve < 0):
+		return errors.New("it gives neither indoor and setpoint, as a heating device must, nor stored, as a battery must")
+	}
+	return nil
+}
+
+// keepsFloor puts the floor just above the room, if that is under its setpoint. Only the mode is checked, since a compressor may be resting.
+func (e *exam) keepsFloor() error {
+	const margin = 20 // hundredths of a degree
+	p := e.hold(e.Now().Minute() + 30)
+	if p.FloorBelow = e.last.Setpoint - e.last.Indoor - margin; !e.heats() || p.FloorBelow <= 0 {
+		return errNotApplicable("needs a heating device in a room 0.3 °C or more under its setpoint")
+	}
+	if err := e.adopt(p); err != nil {
+		return err
+	}
+	if err := e.await(2*reportGap, "in floor mode", func(r *protocol.Report) bool { return r.Mode == protocol.ModeFloor }); err != nil {
+		return err
+	}
+	if err := e.adopt(e.hold(e.Now().Minute() + 30)); err != nil {
+		return err
+	}
+	return e.await(2*byHand, "in plan mode and drawing nothing, after its least run", e.isHolding)
 }
 
 func (e *exam) holds() error {

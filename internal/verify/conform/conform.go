@@ -66,7 +66,10 @@ func Run(subject Subject, options Options) (passed bool) {
 			result.Detail = "needs a person at the device"
 		default:
 			result.Outcome = Passed
-			if err := check.run(e); err != nil {
+			var skip errNotApplicable
+			if err := check.run(e); errors.As(err, &skip) {
+				result.Outcome, result.Detail = Skipped, err.Error()
+			} else if err != nil {
 				result.Outcome, result.Detail, passed = Failed, err.Error(), false
 			}
 		}
@@ -80,9 +83,15 @@ func Run(subject Subject, options Options) (passed bool) {
 
 const (
 	reportGap = 15 * protocol.Second // the ten-second interval, with slack
+	mostNotes = 16
 	atOnce    = 3 * protocol.Second
 	byHand    = 5 * protocol.OneMinute
 )
+
+// errNotApplicable says why a check cannot be made on this device.
+type errNotApplicable string
+
+func (e errNotApplicable) Error() string { return string(e) }
 
 // exam is the dispatcher's side of one run.
 type exam struct {
@@ -131,6 +140,8 @@ func follows(r, last *protocol.Report) error {
 		return fmt.Errorf("held and declined went from %d and %d to %d and %d; neither may fall", last.Held, last.Declined, r.Held, r.Declined)
 	case r.Drawn < last.Drawn || r.Supplied < last.Supplied:
 		return errors.New("drawn or supplied fell; they are lifetime totals")
+	case r.Uptime < 0 || len(r.Notes) > mostNotes:
+		return fmt.Errorf("it gave an uptime of %d ms and %d notes; the first cannot be negative, nor the second above %d", r.Uptime, len(r.Notes), mostNotes)
 	}
 	for i := 1; i < len(r.Notes); i++ {
 		if r.Notes[i].Number != r.Notes[i-1].Number+1 {

@@ -52,7 +52,7 @@ func (d *thermostat) Next(by protocol.Instant) *protocol.Report {
 		d.power = spec.Draw(d.heater.Step(d.timer, device.Room{Indoor: 1900, Setpoint: 2100}))
 		if d.timer >= d.due {
 			d.due = d.timer + 10*protocol.Second
-			r := &protocol.Report{Power: d.power}
+			r := &protocol.Report{Power: d.power, Indoor: 1900, Setpoint: 2100}
 			d.heater.FillReport(d.timer, r)
 			r.Notes = slices.Clone(r.Notes)
 			if d.report != nil {
@@ -107,12 +107,14 @@ func TestEachPlantedBugFailsItsCheck(t *testing.T) {
 		"decides nothing until it is told the time": {downlink: func(d *thermostat, downlink *protocol.Downlink) {
 			downlink.Time, downlink.TimeEcho = d.Now(), 1<<40|uint64(d.timer)
 		}},
-		"keeps the dispatcher's time":            {report: func(r *protocol.Report) { r.At += 60_000 }},
-		"draws nothing under a cap of zero":      {report: func(r *protocol.Report) { r.Power = 3000 }},
-		"repeats a note until it is recorded":    {downlink: func(_ *thermostat, downlink *protocol.Downlink) { downlink.Recorded = 0 }},
-		"ignores an older plan":                  onPlan(func(d *thermostat, p *protocol.Plan) { p.Version = max(p.Version, d.heater.Held()+1) }),
-		"declines a late plan and keeps its own": onPlan(func(d *thermostat, p *protocol.Plan) { p.AdoptBy = d.Now().Minute() + 5 }),
-		"keeps its plan through a power cut":     {reboot: func(m *device.Memory) { m.Plan = nil }},
+		"keeps the dispatcher's time":                  {report: func(r *protocol.Report) { r.At += 60_000 }},
+		"draws nothing under a cap of zero":            {report: func(r *protocol.Report) { r.Power = 3000 }},
+		"reports its temperatures, or its charge":      {report: func(r *protocol.Report) { r.Indoor, r.Setpoint = 6620, 6980 }},
+		"heats at the comfort floor, whatever the cap": onPlan(func(_ *thermostat, p *protocol.Plan) { p.FloorBelow = 3000 }),
+		"repeats a note until it is recorded":          {downlink: func(_ *thermostat, downlink *protocol.Downlink) { downlink.Recorded = 0 }},
+		"ignores an older plan":                        onPlan(func(d *thermostat, p *protocol.Plan) { p.Version = max(p.Version, d.heater.Held()+1) }),
+		"declines a late plan and keeps its own":       onPlan(func(d *thermostat, p *protocol.Plan) { p.AdoptBy = d.Now().Minute() + 5 }),
+		"keeps its plan through a power cut":           {reboot: func(m *device.Memory) { m.Plan = nil }},
 		"ends a hold on its own timer, and not early": onPlan(func(_ *thermostat, p *protocol.Plan) {
 			if len(p.Caps) == 2 {
 				p.Caps[1].From--
