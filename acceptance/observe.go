@@ -132,7 +132,7 @@ func (r *run) collectTransformer(ctx context.Context, t *audit.Transformer) (err
 	if err != nil {
 		return fmt.Errorf("read the ledger of %s: %w", t.ID, err)
 	}
-	t.Shard, t.FinalLimitKW = ledger.Transformer.Shard, ledger.Transformer.LimitKW
+	t.FinalLimitKW = ledger.Transformer.LimitKW
 	for _, home := range t.Homes[:firstOrdinaryHome] {
 		if home.Final, err = r.admin.Home(ctx, home.ID); err != nil && schema.CodeOf(err) != schema.NotFound {
 			return fmt.Errorf("read %s: %w", home.ID, err)

@@ -52,7 +52,6 @@ type Transformer struct {
 	Other              protocol.Watts // the true load of all but the enrolled devices
 	Homes              []*Home
 
-	Shard        int
 	FinalLimitKW float64
 	Record       []schema.Entry
 }
@@ -246,7 +245,7 @@ func Judge(h *History) *Verdict {
 	v.checkStories(h)
 	planned := h.drawsUnderPlans(records)
 	for _, transformer := range h.Transformers {
-		v.checkLedger(h, transformer, records, planned[transformer.ID])
+		v.checkLedger(transformer, records, planned[transformer.ID])
 		v.checkDevices(h, transformer, records, events)
 	}
 	return v

@@ -27,7 +27,7 @@ func newLedger() *ledger {
 	}
 }
 
-func (v *Verdict) checkLedger(h *History, t *Transformer, records map[string][]schema.Entry, planned map[protocol.Minute]planDraws) {
+func (v *Verdict) checkLedger(t *Transformer, records map[string][]schema.Entry, planned map[protocol.Minute]planDraws) {
 	l := newLedger()
 	rated, highestLimit := map[string]protocol.Watts{}, t.Limit
 	for i, entry := range t.Record {
@@ -36,7 +36,7 @@ func (v *Verdict) checkLedger(h *History, t *Transformer, records map[string][]s
 			v.checkDrawn(t, m, planned[m].sum(func(d planDraw) bool { return d.plan <= l.issued[d.device] }), l.headroom[m])
 		}
 		l.apply(entry)
-		l.dropMoved(h, t, records, entry.At)
+		l.dropMoved(t, records, entry.At)
 		if entry.Kind == schema.EntryHeadroom {
 			peak := peakOf(entry.Headroom)
 			v.expect(peak <= t.Limit, Headroom, "%s: entry %d commits %d W of headroom, over the limit of %d W", t.ID, i, peak, t.Limit)
@@ -74,11 +74,10 @@ func (v *Verdict) checkLedger(h *History, t *Transformer, records map[string][]s
 }
 
 // dropMoved applies the answers that a device has given since its home moved away, which are in another transformer's record.
-// If that is in another shard, they free nothing here.
-func (l *ledger) dropMoved(h *History, t *Transformer, records map[string][]schema.Entry, now time.Time) {
+func (l *ledger) dropMoved(t *Transformer, records map[string][]schema.Entry, now time.Time) {
 	for device := range l.mayHold {
 		record := records[device]
-		if last := record[len(record)-1].Transformer; last == t.ID || h.transformer(last).Shard != t.Shard {
+		if record[len(record)-1].Transformer == t.ID {
 			continue
 		}
 		for _, entry := range record {
