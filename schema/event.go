@@ -134,6 +134,7 @@ var reasonWords = map[string]string{
 	"load":                 "all the load that can be cut is being cut",
 	"comfort":              "homes would grow too cold, or catch up too late",
 	"transformer_headroom": "the transformer lacks the room to repay a deeper cut",
+	"not_heating":          "its devices are cooling, or its homes need no heat",
 	"feeder_ceiling":       "a deeper cut would give the feeder a new peak",
 	"promised":             "the rest is promised to other events, which spend the same heat",
 	"not_yet_plannable":    "with the events around it, the cut lies too far ahead to be planned yet",

@@ -35,8 +35,8 @@ func (o *overrides) watch(d *device, held Held, slot grid.Slot) {
 	}
 }
 
-// guessedOverrides is a cautious 6% an hour, which a few hundred home-hours outweigh.
-var guessedOverrides = overrides{count: 12, hours: 200}
+// guessedOverrides is 4% an hour, which a few hundred home-hours outweigh.
+var guessedOverrides = overrides{count: 8, hours: 200}
 
 // doubt returns one standard deviation of rate.
 func (o *overrides) doubt() float64 { return math.Sqrt(o.count) / o.hours }

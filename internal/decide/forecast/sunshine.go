@@ -8,7 +8,7 @@ import (
 
 const (
 	// No street's quietest hour is under sunlitShare of a busy one, unless its panels supply it.
-	sunlitShare = 0.25
+	sunlitShare = 0.05
 	// halfDaylight is the hours from noon in which panels give anything, on a day that needs heat.
 	halfDaylight = 6
 )

@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"northmere.example/rebound/internal/decide/planner"
+	"northmere.example/rebound/internal/decide/planner/compile"
 	"northmere.example/rebound/internal/state/ledger"
 	"northmere.example/rebound/internal/state/shard"
 	"northmere.example/rebound/protocol"
@@ -98,6 +99,7 @@ func (s *section) issue(book *shard.Book, transformer int32, grants []ledger.Gra
 		if book.Withdrawal {
 			account.Abort()
 		}
+		compile.DropIdleBoost(g.Plan, account.Nameplate.Rated, o.now.Minute())
 		g.Plan.Version = max(o.state.NextVersion(&account), o.contacts[account.Slot].highest+1)
 		g.Plan.AdoptBy = min(g.Plan.AdoptBy, account.AdoptBy(g.Plan, o.now.Minute()))
 		return !s.mayIssue(&account, g.Plan, book.Withdrawal, cutEnd)

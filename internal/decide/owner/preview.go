@@ -83,10 +83,10 @@ func (s *section) preview(order *shard.Order, total *Reply) {
 // addPlans counts those of a transformer's homes that would get a plan.
 func addPlans(offer *commitment.Offer, homes []planner.Home, grants []ledger.Grant) {
 	planned := func(d planner.Device) bool {
-		return d.Nameplate != nil && slices.ContainsFunc(grants, func(g ledger.Grant) bool { return g.Account == d.Account })
+		return slices.ContainsFunc(grants, func(g ledger.Grant) bool { return g.Account == d.Account })
 	}
 	for i := range homes {
-		if planned(homes[i].Heating) || planned(homes[i].Battery) {
+		if slices.ContainsFunc(homes[i].Devices, planned) {
 			offer.PlannedHomes++
 		}
 	}

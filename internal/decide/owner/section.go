@@ -67,34 +67,26 @@ func (s *section) Read(position int, into *planner.Transformer) {
 	barred := o.state.Unsure(t, o.now.Minute())
 	for _, i := range o.transformers[index].homes {
 		stored := &o.state.Homes[i]
-		into.Homes = append(into.Homes, planner.Home{Enrolment: &stored.Home, Burden: o.burden(stored)})
-		home := &into.Homes[len(into.Homes)-1]
+		home := into.AddHome(&stored.Home, o.burden(stored))
 		if stored.Standing != shard.Enrolled {
 			excluded := stored.Home
 			excluded.Medical, home.Enrolment = true, &excluded
 		}
 		for _, slot := range stored.Devices {
-			switch d := &o.state.Devices[slot]; {
-			case d.Transformer != index:
-			case d.Kind == grid.Battery:
-				o.readDevice(slot, barred, &home.Battery)
-			default:
-				o.readDevice(slot, barred, &home.Heating)
+			if o.state.Devices[slot].Transformer == index && o.state.Account(slot) != nil {
+				home.Devices = append(home.Devices, o.readDevice(slot, barred))
 			}
 		}
 	}
 }
 
-func (o *Owner) readDevice(slot grid.Slot, barred bool, into *planner.Device) {
-	if o.state.Account(slot) == nil {
-		return
-	}
+func (o *Owner) readDevice(slot grid.Slot, barred bool) planner.Device {
 	d, latest := &o.state.Devices[slot], o.models.Latest(slot)
 	// An excluded home's way out is the reconciler's, so the planner must take its plan as given.
 	if plan, now := o.state.Account(slot).Newest(), o.now.Minute(); plan != nil && plan.End() > now {
 		barred = barred || o.state.Excluded(slot, plan.Events, max(now, plan.Start()), plan.End())
 	}
-	*into = planner.Device{
+	return planner.Device{
 		Nameplate: &d.Device, Account: int(d.Account), Silent: barred || o.silent(slot), OverriddenUntil: d.OverriddenUntil,
 		Heard: latest.Heard, Mode: latest.Mode, Power: latest.Power, HomeLoad: latest.HomeLoad,
 		Indoor: latest.Indoor, Setpoint: latest.Setpoint, Stored: latest.Stored, Reserve: latest.Reserve,

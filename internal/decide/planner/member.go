@@ -1,7 +1,12 @@
 package planner
 
 import (
-	"northmere.example/rebound/internal/model/grid"
+	"slices"
+
+	"northmere.example/rebound/internal/decide/planner/allocate"
+	"northmere.example/rebound/internal/decide/planner/compile"
+	"northmere.example/rebound/internal/decide/planner/measure"
+	"northmere.example/rebound/internal/decide/planner/resource"
 	"northmere.example/rebound/internal/state/ledger"
 	"northmere.example/rebound/protocol"
 )
@@ -9,79 +14,74 @@ import (
 // maxPending bounds the plans that a device may have outstanding.
 const maxPending = 3
 
-// member is what the planner keeps of any device.
+// member is what ties a unit to its device's account.
 type member struct {
 	account int
-	// index is its place among the site's homes, which staggers its times.
-	index int
-	// rank, from 0 to 2, is how late it is asked when not everyone is needed.
-	rank float32
-	// plan is the one that it is expected to follow, if any, and following is that plan by step.
-	plan      *protocol.Plan
-	following turns
-	// ideal is what the last simulation with new plans gave it.
-	ideal turns
-	// movable means that it can be given a new plan, and stale that its plan does not match the orders.
-	movable, stale bool
-	// excluded means that its home must be left out of the cut, and brought out if it is held.
-	overriding, excluded bool
-	silent               bool
-	// deciding means that its turn in the present step of a simulation is open.
-	deciding bool
-	// allowance is what the ledger sets aside wherever it may have no cap.
-	allowance float32
-	// debt is what the ledger will reckon that it owes, at the present step of a simulation, and firstDebt at the first.
-	debt, firstDebt ledger.Debt
-	// unplanned means that it has acknowledged no plan, so the allowance applies everywhere.
-	unplanned bool
-	enrolment *grid.Home
-	nameplate *grid.Device
+	// plan is the one that it is expected to follow, if any. Stale means that this does not match the orders.
+	plan  *protocol.Plan
+	stale bool
+	// normal is its mean draw with no event.
+	normal protocol.Watts
 }
 
-// turns is a plan in steps: those with a cap, and those of them in which the device may draw.
-type turns struct{ held, on stepSet }
-
-func (r *round) newMember(s *site, index int, d *Device) member {
-	account, now := &s.Ledger.Accounts[d.Account], r.now.Minute()
-	m := member{
-		account:    d.Account,
-		index:      index,
-		plan:       expectedPlan(account, now),
-		overriding: d.overriding(now),
-		silent:     d.Silent,
-		rank:       s.lot(account.Slot),
-		enrolment:  s.Homes[index].Enrolment,
-		nameplate:  d.Nameplate,
+// addUnit adds a device of the home at an index. Burden, from -1 to 1, is how much more the home has borne than its neighbours.
+func (r *round) addUnit(s *site, index int, d *Device, burden float32, describe func(resource.Reading) resource.Store) {
+	account, now, enrolment := &s.view.Ledger.Accounts[d.Account], r.now.Minute(), s.view.Homes[index].Enrolment
+	m := member{account: d.Account, plan: compile.Expected(account, now)}
+	s.Units = append(s.Units, allocate.Unit{Home: index, Overriding: d.overriding(now), Silent: d.Silent})
+	u := &s.Units[len(s.Units)-1]
+	reading := resource.Reading{
+		Fresh: d.Heard != 0 && r.now.Sub(d.Heard) < recent, Overriding: u.Overriding,
+		Power: d.Power, Indoor: d.Indoor, Setpoint: d.Setpoint, Stored: d.Stored, Reserve: d.Reserve,
 	}
-	acknowledged := account.Acknowledged()
-	m.unplanned = acknowledged == nil || acknowledged.End() <= now
-	m.excluded = !s.enrolled(m.enrolment, d, r.origin())
-	m.stale = s.outdates(m.plan, m.enrolment, d, r.origin()) || m.slotInCut(s, r.origin())
-	m.movable = d.reachable(account, now) && (account.Pending() == 0 || m.stale)
 	if m.plan != nil {
-		m.following = r.turnsOf(m.plan.Caps, s.phase)
+		u.Following.Caps, u.FollowingLift = compile.Sample(&r.Frame, m.plan.Caps, s.Phase), measure.Degrees(m.plan.Boost)
+		for u.LiftUntil < len(r.Steps) && r.Steps[u.LiftUntil].From < m.plan.BoostUntil {
+			u.LiftUntil++
+		}
+		reading.Held, reading.InTurn = u.Following.Holds(0) && !u.Overriding, u.Following.Caps[0] > 0
+		reading.Withheld = float32(account.Owes(now)) / 60_000
 	}
-	return m
+	u.Store, u.Ideal.Caps = describe(reading), r.Series()
+	if u.Supply != nil {
+		if u.Ideal.Supply = r.Series(); m.plan != nil {
+			u.Following.Supply = compile.Sample(&r.Frame, m.plan.Discharge, s.Phase)
+		}
+	}
+	var drain float32
+	for k, hours := range r.times.Hours {
+		drain += u.Drain[k] * hours
+	}
+	drain /= measure.Hours(r.End() - r.Steps[0].From)
+	s.Add(&u.Store, drain)
+	if u.Rank = u.Lottery * s.lot(account.Slot); u.Felt {
+		m.normal = protocol.Watts(drain * 1000)
+		u.Allowance = measure.KW(max(m.normal, d.Nameplate.Rated/4)) // the ledger believes no less
+		u.Favour, u.Rank = fullFavour*burden, measure.Clamp(u.Rank+burden/2, 0, 0.999)
+	}
+	u.Rank += u.Reluctance
+
+	acknowledged := account.Acknowledged()
+	u.Unplanned = acknowledged == nil || acknowledged.End() <= now
+	u.Excluded = !s.enrolled(enrolment, d, r.Origin())
+	m.stale = s.outdates(m.plan, enrolment, d, r.Origin())
+	// A resident may turn the heat down so far that the plan's floor is too low.
+	m.stale = m.stale || m.plan != nil && m.plan.FloorBelow > u.FloorBelow
+	s.members = append(s.members, m)
+	last := len(s.members) - 1
+	s.members[last].stale = m.stale || s.slotInCut(last, r.Origin())
+	u.Movable = d.reachable(account, now) && (account.Pending() == 0 || s.members[last].stale)
 }
 
-// planned reports whether it holds a plan, or the last simulation with new plans gave it one.
-func (m *member) planned() bool { return m.plan != nil || m.ideal.held != stepSet{} }
-
-// slotInCut reports whether its plan names a restart slot that an extension or a new event has left inside the cut.
-func (m *member) slotInCut(s *site, origin protocol.Minute) bool {
-	return m.plan != nil && !m.excluded && !m.overriding && s.cutEnd > origin && m.plan.Restart < s.cutEnd
+// planned reports whether a site's unit holds a plan, or the last simulation with new plans gave it one.
+func (s *site) planned(i int) bool {
+	return s.members[i].plan != nil || slices.ContainsFunc(s.Units[i].Ideal.Caps, func(limit float32) bool { return limit != allocate.Free })
 }
 
-// expectedPlan returns the plan that a device will most likely follow, or nil if none is in force.
-func expectedPlan(account *ledger.Account, now protocol.Minute) *protocol.Plan {
-	plan := account.Newest()
-	if plan != nil && plan.AdoptBy+lead <= now {
-		plan = account.Acknowledged()
-	}
-	if plan == nil || plan.End() <= now {
-		return nil
-	}
-	return plan
+// slotInCut reports whether a unit's plan names a restart slot that an extension or a new event has left inside the cut.
+func (s *site) slotInCut(i int, origin protocol.Minute) bool {
+	plan, u := s.members[i].plan, &s.Units[i]
+	return plan != nil && !u.Excluded && !u.Overriding && s.cutEnd > origin && plan.Restart < s.cutEnd && s.near
 }
 
 // overriding reports whether its resident has overridden it, or an operator has on their behalf.
@@ -93,40 +93,4 @@ func (d *Device) overriding(now protocol.Minute) bool {
 func (d *Device) reachable(account *ledger.Account, now protocol.Minute) bool {
 	return !d.Silent && !d.overriding(now) && d.Mode != protocol.ModeFallback &&
 		!account.Reserved && !account.Departed && account.Pending() < maxPending
-}
-
-// capIn returns the cap of the plan that it follows, for a device whose turns have the given size.
-func (m *member) capIn(k int, turn float32) float32 {
-	if m.following.on.has(k) {
-		return turn
-	}
-	return 0
-}
-
-// bookedIn returns what the ledger charges for the plan that it follows.
-func (m *member) bookedIn(k int, turn float32) float32 {
-	if m.unplanned || !m.following.held.has(k) {
-		return most(m.allowance, m.capIn(k, turn))
-	}
-	return m.capIn(k, turn)
-}
-
-// turnsOf samples caps once in each step.
-func (t *timeline) turnsOf(caps protocol.Schedule, phase protocol.Minute) turns {
-	var result turns
-	limit := protocol.Free
-	for k := range t.steps {
-		// Late in the step, to see a restart that was staggered.
-		at := (t.boundary(k, phase) + 2*t.boundary(k+1, phase)) / 3
-		for len(caps) > 0 && caps[0].From <= at {
-			limit, caps = caps[0].Watts, caps[1:]
-		}
-		if limit != protocol.Free {
-			result.held.add(k)
-		}
-		if limit > 0 {
-			result.on.add(k)
-		}
-	}
-	return result
 }

@@ -4,6 +4,9 @@ import (
 	"math"
 	"slices"
 
+	"northmere.example/rebound/internal/decide/planner/allocate"
+	"northmere.example/rebound/internal/decide/planner/constraint"
+	"northmere.example/rebound/internal/decide/planner/measure"
 	"northmere.example/rebound/protocol"
 )
 
@@ -43,7 +46,7 @@ func firstPlans(now protocol.Instant, section Section, orders []Order, ask proto
 	}
 	for i := range r.sites {
 		if s := &r.sites[i]; order.covers(s.position) {
-			if proposal, _ := r.book(s, r.wishes(s, func(*member) bool { return true })); len(proposal.Booking.Grants) > 0 {
+			if proposal, _ := r.book(s, r.wishes(s, true)); len(proposal.Booking.Grants) > 0 {
 				offer.Proposals = append(offer.Proposals, proposal)
 			}
 		}
@@ -53,43 +56,55 @@ func firstPlans(now protocol.Instant, section Section, orders []Order, ask proto
 
 // offer simulates first plans, and returns the section's load and what one order can have. Its shares are parts of ask.
 func (r *round) offer(order *Order, ask protocol.Watts) (Offer, []float32) {
-	load := r.simulateFirst()
-	offer := Offer{Firm: r.promise(order, load), Baseline: r.schedule(r.baseline)}
+	load := r.simulateFirst(order)
+	offer := Offer{Firm: r.promise(order, load), Baseline: r.schedule(r.Feeder.Baseline)}
 	offer.Shares = r.shares(order, ask, offer.Firm)
-	if offer.Load = offer.Baseline; offer.Firm > 0 || order.Shed {
-		offer.Load = r.schedule(load)
+	if offer.Load = r.schedule(load); offer.Firm == 0 && !order.Shed {
+		offer.Load = r.loadAsPlanned()
 	}
 	return offer, load
 }
 
+// loadAsPlanned returns the section's load under the plans that are held already.
+func (r *round) loadAsPlanned() protocol.Schedule {
+	r.simulate(allocate.AsPlanned)
+	return r.schedule(r.Load())
+}
+
 // simulateFirst makes this a whole round of first plans, and returns the section's load under them.
-func (r *round) simulateFirst() []float32 {
-	r.first = true
+func (r *round) simulateFirst(order *Order) []float32 {
+	r.First = true
 	r.addAll()
+	// What plans for earlier cuts say until this one begins stays, so that they lose no turn while the change is under way.
+	kept := slices.IndexFunc(r.Steps, func(s constraint.Step) bool { return s.Until > order.Start })
 	for i := range r.sites {
-		for m := range r.sites[i].members {
+		for j, m := range r.sites[i].members {
+			if m.plan != nil && m.plan.CutEnd <= order.Start && kept > 1 && order.Start > r.Origin()+constraint.FineMargin {
+				r.Sites[i].Units[j].KeptUntil = kept
+			}
 			// A device whose plan is for a cut out of reach, as after an extension, cannot be counted on to take another in time.
-			if m.plan != nil && m.plan.CutEnd > max(r.cutEnd(), r.now.Minute()+reach) {
-				m.movable = false
+			if m.plan != nil && m.plan.CutEnd > max(r.CutEnd(), r.now.Minute()+reach) {
+				r.Sites[i].Units[j].Movable = false
 			}
 		}
 	}
-	r.simulate(afresh)
-	return r.total(func(s *site) []float32 { return s.ideal.load })
+	r.Size(1)
+	r.Simulate(allocate.Afresh, r.Overrides.Feared())
+	return r.Load()
 }
 
 // promise returns what an order can be promised: most of what it gets in its worst step, once the others have theirs.
 func (r *round) promise(order *Order, load []float32) protocol.Watts {
 	firm := float32(math.MaxFloat32)
-	for k := 1; k < len(r.steps); k++ {
-		if step := &r.steps[k]; max(order.Start, order.Earlier.End()) <= step.from && step.from < order.End {
-			reduction := r.baseline[k] - load[k]
+	for k := 1; k < len(r.Steps); k++ {
+		if step := &r.Steps[k]; max(order.Start, order.Earlier.End()) <= step.From && step.From < order.End {
+			reduction := r.Feeder.Baseline[k] - load[k]
 			if !order.Shed {
-				reduction = least(reduction, step.cut.safeLevel)
+				reduction = min(reduction, r.DepthOf(step.Cut).Safe)
 			}
-			firm = least(firm, (reduction-r.noise())/promiseMargin-step.promised)
+			firm = min(firm, (reduction-r.Noise())/allocate.PromiseMargin-step.Promised)
 			if order.Only != nil {
-				firm = least(firm, r.unpromisedWithin(order, k))
+				firm = min(firm, r.unpromisedWithin(order, k))
 			}
 		}
 	}
@@ -97,9 +112,9 @@ func (r *round) promise(order *Order, load []float32) protocol.Watts {
 	case firm == math.MaxFloat32 || firm < 0:
 		return 0
 	case order.Shed:
-		return watts(firm)
+		return measure.Watts(firm)
 	}
-	return min(watts(firm), order.Ask)
+	return min(measure.Watts(firm), order.Ask)
 }
 
 // unpromisedWithin returns what an order's own transformers give in step k, less what they alone have promised
@@ -107,16 +122,24 @@ func (r *round) promise(order *Order, load []float32) protocol.Watts {
 func (r *round) unpromisedWithin(order *Order, k int) (left float32) {
 	for i := range r.sites {
 		if s := &r.sites[i]; order.covers(s.position) {
-			left += (s.baseline[k] - s.ideal.load[k]) / promiseMargin
+			left += (s.Baseline[k] - s.Ideal.Load[k]) / allocate.PromiseMargin
 		}
 	}
 	for i := range r.orders {
-		if o, from := &r.orders[i], r.steps[k].from; o.cut().Has(from) && slices.Equal(o.Only, order.Only) {
-			left -= kW(o.PromisedAt(from))
+		if o, from := &r.orders[i], r.Steps[k].From; o.cut().Has(from) && slices.Equal(o.Only, order.Only) {
+			left -= measure.KW(o.PromisedAt(from))
 		}
 	}
 	return left
 }
+
+var bounds = [...]Bound{
+	allocate.ByLoad: BoundLoad, allocate.ByComfort: BoundComfort, allocate.ByRoom: BoundHeadroom,
+	allocate.ByDevices: BoundDevices, allocate.ByNotHeating: BoundNotHeating,
+}
+
+// local reports whether a limit is a transformer's own trouble.
+func (b Bound) local() bool { return b == BoundHeadroom || b == BoundDevices || b == BoundNotHeating }
 
 // shares divides a promise among the transformers in scope, by what the held devices of each give up.
 func (r *round) shares(order *Order, ask, firm protocol.Watts) []Share {
@@ -129,19 +152,19 @@ func (r *round) shares(order *Order, ask, firm protocol.Watts) []Share {
 		if !order.covers(s.position) {
 			continue
 		}
-		share := Share{Transformer: s.position, Asked: protocol.Watts(len(s.Homes)), Bound: s.bound}
-		if r.feederBound && s.bound != BoundHeadroom && s.bound != BoundDevices {
+		share := Share{Transformer: s.position, Asked: protocol.Watts(s.Homes), Bound: bounds[s.Limited]}
+		if r.FeederBound && !share.Bound.local() {
 			share.Bound = BoundFeeder
 		}
-		shares, given = append(shares, share), append(given, most(0, s.ideal.given))
-		homes, total = homes+len(s.Homes), total+most(0, s.ideal.given)
+		shares, given = append(shares, share), append(given, max(0, s.Ideal.Given))
+		homes, total = homes+s.Homes, total+max(0, s.Ideal.Given)
 	}
 	for i := range shares {
 		share := &shares[i]
 		share.Asked = protocol.Watts(int64(ask) * int64(share.Asked) / int64(max(homes, 1)))
-		share.Firm = protocol.Watts(float32(firm) * given[i] / most(total, 1e-6))
+		share.Firm = protocol.Watts(float32(firm) * given[i] / max(total, 1e-6))
 		// When the section gives all that was asked, only a transformer that was held back has a limit to name.
-		if share.Firm >= share.Asked || firm >= ask && share.Bound != BoundHeadroom && share.Bound != BoundDevices {
+		if share.Firm >= share.Asked || firm >= ask && !share.Bound.local() {
 			share.Bound = Unbound
 		}
 	}
@@ -151,7 +174,7 @@ func (r *round) shares(order *Order, ask, firm protocol.Watts) []Share {
 func (r *round) schedule(series []float32) protocol.Schedule {
 	var schedule protocol.Schedule
 	for k, x := range series {
-		schedule = schedule.Then(r.steps[k].from, watts(most(0, x)))
+		schedule = schedule.Then(r.Steps[k].From, measure.Watts(max(0, x)))
 	}
-	return schedule.Then(r.end(), protocol.Free)
+	return schedule.Then(r.End(), protocol.Free)
 }

@@ -69,7 +69,7 @@ func (s *street) program(order Order) string {
 				fmt.Fprintf(&rows, "%s - %g %s + %g %s = %g\n", name("d", k+1), 1-gain*home.loss, name("d", k), gain*cop, name("p", k), gain*home.loss*(setpoint-outdoors))
 				deepest := home.enrolment.FloorBelow.C()
 				if k+1 >= cutSteps+6*4 {
-					deepest = recoveredDroop
+					deepest = 0.5
 				}
 				fmt.Fprintf(&bounds, "0 <= %s <= 3\n-0.5 <= %s <= %g\n", name("p", k), name("d", k+1), deepest)
 				if k == 0 {

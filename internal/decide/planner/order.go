@@ -4,11 +4,16 @@ import (
 	"cmp"
 	"slices"
 
+	"northmere.example/rebound/internal/decide/planner/allocate"
+	"northmere.example/rebound/internal/decide/planner/constraint"
 	"northmere.example/rebound/internal/model/commitment"
 	"northmere.example/rebound/internal/model/grid"
 	"northmere.example/rebound/internal/state/ledger"
 	"northmere.example/rebound/protocol"
 )
+
+// reach is how far ahead a cut may end, for one plan to hold its recovery too.
+const reach = constraint.PlanLength - commitment.Recovery
 
 // namedFor is how long after its end an event is still named in plans that serve a later one.
 const namedFor protocol.Minute = 4 * 60
@@ -38,6 +43,9 @@ type served struct {
 	due    []protocol.EventID
 	newest protocol.EventID
 	cutEnd protocol.Minute
+	// near means that the last cut is under way or soon to be. Until then restart slots stay where they are: moving
+	// one needs room in every minute that it crosses, which would take the turns of an earlier cut's recovery.
+	near bool
 	// claim is when their plans may apply, from any preheating until the last home is free, or the whole of a cut under way.
 	claim grid.Span
 }
@@ -47,17 +55,19 @@ func servedBy(orders []Order, position int, now protocol.Minute) (s served) {
 	first, ahead := ledger.Never, ledger.Never
 	for i := range orders {
 		if o := &orders[i]; o.Start < o.End && o.covers(position) {
-			named, s.cutEnd = append(named, o), max(s.cutEnd, o.End)
+			if named = append(named, o); o.End > s.cutEnd {
+				s.cutEnd, s.near = o.End, o.Start <= now+constraint.FineMargin
+			}
 			if first = min(first, o.Start); o.End > now {
 				ahead = min(ahead, o.Start)
 			}
 		}
 	}
 	if s.claim = (grid.Span{From: now, Until: now + 1}); len(named) > 0 {
-		s.claim.Until = max(now+1, (&cut{start: first, end: s.cutEnd}).deadline())
+		s.claim.Until = max(now+1, (&constraint.Cut{Start: first, End: s.cutEnd}).Deadline())
 	}
 	if ahead != ledger.Never {
-		s.claim.From = min(ahead, max(now, ahead-fineMargin))
+		s.claim.From = min(ahead, max(now, ahead-commitment.Preheat))
 	}
 	// Plans stop naming an event long past, so that it can be closed.
 	named = slices.DeleteFunc(named, func(o *Order) bool { return o.End <= min(now, s.cutEnd)-namedFor })
@@ -98,19 +108,30 @@ func (s served) lot(slot grid.Slot) float32 {
 }
 
 func (s *site) applyOrders(r *round) {
-	s.served, s.inScope, s.shed = servedBy(r.orders, s.position, r.now.Minute()), stepSet{}, stepSet{}
+	s.served, s.InScope, s.Shed = servedBy(r.orders, s.position, r.now.Minute()), allocate.Steps{}, allocate.Steps{}
 	for i := range r.orders {
 		o := &r.orders[i]
 		if !o.covers(s.position) {
 			continue
 		}
-		for k := range r.steps {
-			if from := r.steps[k].from; o.Start <= from && from < o.End {
-				s.inScope.add(k)
+		for k := range r.Steps {
+			if from := r.Steps[k].From; o.Start <= from && from < o.End {
+				s.InScope.Add(k)
 				if o.Shed {
-					s.shed.add(k)
+					s.Shed.Add(k)
 				}
 			}
 		}
 	}
+}
+
+// inReach returns the orders that can be planned now: those that a plan which began now could see through
+// their recovery. A later one waits, even if it is the only one. Devices that held its plans could take none
+// for a call in between, since moving a restart slot by many hours needs room in all of them.
+func inReach(now protocol.Minute, orders []Order) []Order {
+	far := func(o Order) bool { return o.Start-constraint.FineMargin > now && o.End > now+reach }
+	if !slices.ContainsFunc(orders, far) {
+		return orders
+	}
+	return slices.DeleteFunc(slices.Clone(orders), far)
 }

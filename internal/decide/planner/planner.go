@@ -1,10 +1,7 @@
 // Package planner proposes plans for one section of a feeder. The ledger decides.
 //
-// It simulates the section's homes forward in steps of about 15 minutes. In each
-// step every held device bids for a turn, and the coldest win as long as they fit
-// their transformer and the section's ceiling. During a cut that ceiling is the
-// no-event load less the reduction; afterwards it is the no-event peak. The turns
-// that each device won become its plan.
+// It describes each device as a store (resource), works out the limits on them (constraint) with
+// margins for error (risk), simulates who runs when (allocate), and writes that as plans (compile).
 //
 // Every few minutes it simulates twice, with the plans now held and with fresh
 // ones, and replaces a transformer's plans only if that is materially better.
@@ -15,6 +12,9 @@ import (
 	"slices"
 
 	"northmere.example/rebound/internal/decide/forecast"
+	"northmere.example/rebound/internal/decide/planner/allocate"
+	"northmere.example/rebound/internal/decide/planner/compile"
+	"northmere.example/rebound/internal/decide/planner/constraint"
 	"northmere.example/rebound/internal/model/grid"
 	"northmere.example/rebound/protocol"
 )
@@ -25,10 +25,17 @@ const (
 	// A wave of overrides, of alarmOverrides plus alarmShare of the homes, brings it down to alarmInterval.
 	alarmOverrides, alarmShare = 5, 0.015
 	alarmInterval              = 3 * protocol.OneMinute
+	// arrivalShare is the share of homes whose return brings on a whole round at once.
+	arrivalShare = 0.15
 	// settling is the pause after a new event, in which its first plans are acknowledged.
 	settling = 30 * protocol.Second
 	// listening is the pause of a new owner that finds a cut under way, in which every device reports.
 	listening = 12 * protocol.Second
+	// A cut is sized every sizingInterval, and in every round of the last sizingMargin before it.
+	sizingInterval                 = protocol.Hour
+	sizingMargin   protocol.Minute = 20
+	// In its lastHours, making it shallower would spare homes little and cost all its firm power.
+	lastHours = 0.5
 	// restInterval is the least time between replans of a transformer, unless orders or limits change.
 	restInterval = 19 * protocol.OneMinute
 )
@@ -38,11 +45,17 @@ const (
 type Planner struct {
 	orders               []Order // as last seen
 	lastRound, nextRound protocol.Instant
+	// sized is when the cut was last sized. It then had this end, and this ask in kW.
+	sized  protocol.Instant
+	cutEnd protocol.Minute
+	ask    float32
 	// overrides counts those since the last whole round, and homes the section's homes then.
 	overrides, homes int
+	// arrivals counts the devices that have since been found with no plan for a cut to come.
+	arrivals int
 	// outlook and guide are from the last whole round.
 	outlook *forecast.Outlook
-	guide   guide
+	guide   allocate.Guide
 	notes   []notes // by position
 	view    Transformer
 }
@@ -53,15 +66,13 @@ type notes struct {
 	// replanned is when all its devices last got new plans, and waved when any did.
 	replanned, waved protocol.Instant
 	// left holds the wishes that the ledger had no room for.
-	left  []wish
+	left  []compile.Wish
 	waves int
 	// passedOver lists the devices that the last round could have given a plan, and had no use for.
 	passedOver []grid.Slot
 	// limit and overrides are as they were when it was last simulated.
 	limit     protocol.Watts
 	overrides int
-	// highestLimit is the most that its limit has been during these orders.
-	highestLimit protocol.Watts
 }
 
 // Touch says that something has changed at a transformer: a plan was
@@ -85,7 +96,7 @@ func (p *Planner) Replan(now protocol.Instant, section Section, admitted []Order
 	if missing := section.Len() - len(p.notes); missing > 0 {
 		p.notes = append(p.notes, make([]notes, missing)...)
 	}
-	if now >= p.nextRound || p.alarmed() && now.Sub(p.lastRound) >= alarmInterval {
+	if now >= p.nextRound || p.crowded() && now.Sub(p.lastRound) >= settling || p.alarmed() && now.Sub(p.lastRound) >= alarmInterval {
 		return p.replanSection(now, section)
 	}
 	var proposals []Proposal
@@ -102,12 +113,17 @@ func (p *Planner) alarmed() bool {
 	return p.outlook != nil && p.overrides > alarmOverrides+int(alarmShare*float32(p.homes))
 }
 
+// crowded reports whether so many devices have returned that the cut should be sized again.
+func (p *Planner) crowded() bool {
+	return p.outlook != nil && p.arrivals > alarmOverrides+int(arrivalShare*float32(p.homes))
+}
+
 // noteOrders brings the next whole round forward if the orders have changed.
 func (p *Planner) noteOrders(now protocol.Instant, orders []Order) {
 	for _, o := range orders {
 		var pause protocol.Millis
 		switch i := slices.IndexFunc(p.orders, func(seen Order) bool { return seen.Event == o.Event }); {
-		case i < 0 && o.Start+lead < now.Minute():
+		case i < 0 && o.Start+constraint.Lead < now.Minute():
 			pause = listening
 		case i < 0:
 			pause = settling
@@ -122,40 +138,30 @@ func (p *Planner) noteOrders(now protocol.Instant, orders []Order) {
 	p.orders = append(p.orders[:0], orders...)
 }
 
-// markDerated notes which of a round's sites have had their limit lowered.
-func (p *Planner) markDerated(r *round) {
-	for i := range r.sites {
-		s := &r.sites[i]
-		n := &p.notes[s.position]
-		n.highestLimit = max(n.highestLimit, s.Limit)
-		s.derated = s.Limit < n.highestLimit
-	}
-}
-
 // replanSection runs a whole round.
 func (p *Planner) replanSection(now protocol.Instant, section Section) (proposals []Proposal) {
 	changed := p.outlook == nil
 	urgent := changed || p.alarmed()
+	if p.crowded() {
+		p.sized = 0
+	}
+	p.arrivals = 0
 	p.outlook, p.lastRound, p.nextRound, p.overrides = section.Outlook(), now, now.Add(roundInterval), 0
 	r := newRound(now, section, p.orders, p.outlook)
 	defer r.close()
-	if !changed {
-		r.guide.level = p.guide.level
-	}
 	r.addAll()
-	p.markDerated(r)
-	r.simulate(asPlanned)
-	r.simulate(afresh)
-	p.guide, p.homes = r.guide, r.totals.homes
+	r.simulate(allocate.AsPlanned)
+	p.steer(r, changed)
+	p.homes = r.Feeder.Homes
 	rested := func(s *site) bool { return urgent || now.Sub(p.notes[s.position].replanned) >= restInterval }
 	for i, replace := range r.choose(rested) {
 		s := &r.sites[i]
 		if changed {
 			p.notes[s.position].left = nil
 		}
-		expected := &s.following
+		expected := &s.Following
 		if replace {
-			expected = &s.ideal
+			expected = &s.Ideal
 		}
 		r.reserveCatchUp(s, expected)
 		proposals = p.propose(proposals, r, s, replace)
@@ -163,15 +169,46 @@ func (p *Planner) replanSection(now protocol.Instant, section Section) (proposal
 	return proposals
 }
 
+// steer works out a whole round's ideal. A cut is sized when its orders change and until it begins,
+// and is then held flat, unless the guards come to be at risk.
+func (p *Planner) steer(r *round, changed bool) {
+	next := r.Steps[1].Cut
+	begun := next == nil || next.Start < r.Steps[0].From
+	// Only a change to the cut itself may deepen it once it has begun.
+	flat := begun && next != nil && p.guide.Level > 0 && p.cutEnd == next.End && p.ask == r.Steps[1].Ask
+	if !changed && (begun || next.Start-r.now.Minute() > sizingMargin && r.now.Sub(p.sized) < sizingInterval) {
+		r.Guide.Keep, r.Guide.Level = p.guide.Keep, p.guide.Level
+		if next == nil || next.Last <= 0 || !begun || r.Remaining(next) < lastHours || !r.AtRisk() {
+			r.simulate(allocate.Afresh)
+			p.guide = r.Guide
+			return
+		}
+	}
+	if flat {
+		r.Size(allocate.Alarming)
+	} else {
+		r.Size(1)
+	}
+	if flat && next.Last > 0 {
+		r.simulate(allocate.Sizing)
+		r.Guide.Level = min(p.guide.Level, max(r.DepthOf(next).Level, 1e-3))
+	}
+	r.simulate(allocate.Afresh)
+	if next != nil && next.Last > 0 {
+		r.Guide.Level, p.cutEnd, p.ask = max(r.DepthOf(next).Level, 1e-3), next.End, r.Steps[next.First].Ask
+	}
+	p.guide, p.sized = r.Guide, r.now
+}
+
 // propose books a site's ideal: for all its devices, or only for those whose plans are stale.
 func (p *Planner) propose(proposals []Proposal, r *round, s *site, all bool) []Proposal {
 	n := &p.notes[s.position]
-	n.limit, n.overrides = s.Limit, countOverrides(&s.Transformer, r.now.Minute())
-	wishes := r.wishes(s, func(m *member) bool { return all || m.stale })
+	n.limit, n.overrides = s.view.Limit, countOverrides(&s.view, r.now.Minute())
+	wishes := r.wishes(s, all)
 	n.passedOver = n.passedOver[:0]
-	for m := range s.members {
-		if m.movable && !m.planned() {
-			n.passedOver = append(n.passedOver, s.Ledger.Accounts[m.account].Slot)
+	for i, m := range s.members {
+		if s.Units[i].Movable && !s.planned(i) {
+			n.passedOver = append(n.passedOver, s.view.Ledger.Accounts[m.account].Slot)
 		}
 	}
 	fell := s.headroomFell(r.now.Minute())
@@ -182,8 +219,8 @@ func (p *Planner) propose(proposals []Proposal, r *round, s *site, all bool) []P
 	if all {
 		n.replanned, n.left = r.now, nil
 	}
-	n.left = slices.DeleteFunc(n.left, func(old wish) bool {
-		return slices.ContainsFunc(wishes, func(w wish) bool { return w.slot == old.slot })
+	n.left = slices.DeleteFunc(n.left, func(old compile.Wish) bool {
+		return slices.ContainsFunc(wishes, func(w compile.Wish) bool { return w.Slot == old.Slot })
 	})
 	if n.left = append(n.left, left...); len(left) > 0 {
 		n.waves = 1

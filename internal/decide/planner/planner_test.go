@@ -6,6 +6,7 @@ import (
 	"slices"
 	"testing"
 
+	"northmere.example/rebound/internal/decide/planner/constraint"
 	"northmere.example/rebound/internal/model/grid"
 	"northmere.example/rebound/internal/state/ledger"
 	"northmere.example/rebound/protocol"
@@ -35,7 +36,7 @@ func TestEventDeliversAboutWhatWasAsked(t *testing.T) {
 }
 
 func TestTooLargeAnAskIsScaledDownToWhatIsDelivered(t *testing.T) {
-	for _, transformers := range []int{5, 20, smallFeeder / 20} {
+	for _, transformers := range []int{5, 20, constraint.SmallFeeder / 20} {
 		t.Run(fmt.Sprint(20*transformers, " homes"), func(t *testing.T) { testScaledDown(t, transformers) })
 	}
 }
@@ -262,7 +263,7 @@ func TestDeratingWithdrawsTurns(t *testing.T) {
 	derated := s.transformers[2]
 	derated.limit = 48_000
 	s.planner.Touch(2)
-	s.runUntil(s.now + 1 + lead)
+	s.runUntil(s.now + 1 + constraint.Lead)
 	derated.peak = 0
 	s.runUntil(s.now + 4*60)
 	s.wantSafe()
@@ -354,7 +355,7 @@ func TestHomeThatBecomesMedicalIsBroughtOut(t *testing.T) {
 	home := s.transformers[0].homes[0]
 	home.enrolment.Medical = true
 	s.planner.Touch(0)
-	s.runUntil(s.now + 1 + lead)
+	s.runUntil(s.now + 1 + constraint.Lead)
 	if limit, _ := home.heater.limits(s.now); limit == 0 {
 		t.Error("it is still held")
 	}

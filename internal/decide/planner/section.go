@@ -1,6 +1,8 @@
 package planner
 
 import (
+	"slices"
+
 	"northmere.example/rebound/internal/decide/forecast"
 	"northmere.example/rebound/internal/model/grid"
 	"northmere.example/rebound/internal/state/ledger"
@@ -12,7 +14,7 @@ import (
 type Section interface {
 	// Len returns the number of transformers.
 	Len() int
-	// Read fills in the transformer at a position. It may reuse into.Homes.
+	// Read fills in the transformer at a position. It may reuse the memory of into.Homes.
 	Read(position int, into *Transformer)
 	// Outlook returns a fresh forecast for the section.
 	Outlook() *forecast.Outlook
@@ -28,15 +30,23 @@ type Transformer struct {
 	Homes  []Home
 }
 
+// AddHome appends a home with no devices yet. It reuses the memory of the home that last had that place.
+func (t *Transformer) AddHome(enrolment *grid.Home, burden protocol.Minute) *Home {
+	t.Homes = slices.Grow(t.Homes, 1)[:len(t.Homes)+1]
+	home := &t.Homes[len(t.Homes)-1]
+	*home = Home{Enrolment: enrolment, Burden: burden, Devices: home.Devices[:0]}
+	return home
+}
+
 // Home is one enrolled home.
 type Home struct {
 	Enrolment *grid.Home
 	// Burden is the minutes of cut that the home has borne in recent days. The less burdened give more.
-	Burden           protocol.Minute
-	Heating, Battery Device
+	Burden  protocol.Minute
+	Devices []Device
 }
 
-// Device is what is known of one device. Nameplate is nil if the home has no such device.
+// Device is what is known of one device.
 type Device struct {
 	Nameplate *grid.Device
 	// Account is its position in Ledger.Accounts.
@@ -122,17 +132,18 @@ type Bound uint8
 
 // The limits.
 const (
-	Unbound       Bound = iota
-	BoundLoad           // every device that can be held is; there is no more load to cut
-	BoundComfort        // homes would grow too cold, or could not catch up in time
-	BoundHeadroom       // the transformer lacks the room to repay a deeper cut
-	BoundFeeder         // the feeder's ceiling lacks the room to repay a deeper cut
-	BoundDevices        // its devices are silent, overridden, opted out or medically excluded
-	BoundPromised       // the rest is promised to other events
-	BoundReach          // with the events around it, the cut lies beyond what can be simulated yet
+	Unbound         Bound = iota
+	BoundLoad             // every device that can be held is; there is no more load to cut
+	BoundComfort          // homes would grow too cold, or could not catch up in time
+	BoundHeadroom         // the transformer lacks the room to repay a deeper cut
+	BoundFeeder           // the feeder's ceiling lacks the room to repay a deeper cut
+	BoundDevices          // its devices are silent, overridden, opted out or medically excluded
+	BoundPromised         // the rest is promised to other events
+	BoundReach            // with the events around it, the cut lies beyond what can be simulated yet
+	BoundNotHeating       // its devices are cooling, or its homes need no heat
 )
 
 // String returns the limit's stable name.
 func (b Bound) String() string {
-	return [...]string{"none", "load", "comfort", "transformer_headroom", "feeder_ceiling", "devices_unavailable", "promised", "not_yet_plannable"}[b]
+	return [...]string{"none", "load", "comfort", "transformer_headroom", "feeder_ceiling", "devices_unavailable", "promised", "not_yet_plannable", "not_heating"}[b]
 }

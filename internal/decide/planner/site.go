@@ -4,6 +4,11 @@ import (
 	"slices"
 
 	"northmere.example/rebound/internal/decide/forecast"
+	"northmere.example/rebound/internal/decide/planner/allocate"
+	"northmere.example/rebound/internal/decide/planner/compile"
+	"northmere.example/rebound/internal/decide/planner/constraint"
+	"northmere.example/rebound/internal/decide/planner/measure"
+	"northmere.example/rebound/internal/decide/planner/resource"
 	"northmere.example/rebound/internal/model/grid"
 	"northmere.example/rebound/internal/state/ledger"
 	"northmere.example/rebound/protocol"
@@ -12,219 +17,197 @@ import (
 const (
 	// recent is the age up to which a report is used as it stands.
 	recent = 2 * protocol.OneMinute
-	// unknownCharge is the share of its capacity that a battery is taken to hold if it has never said.
-	unknownCharge = 0.5
-	// A home that has borne fullBurden more than its neighbours is kept fullFavour degrees warmer.
-	fullBurden, fullFavour = 180, 0.3
+	// A home that has borne fullBurden minutes more than its neighbours is kept fullFavour degrees warmer.
+	fullBurden, fullFavour = 180, 0.45
+	// slackTurns is the number of slots that can move in one wave on a full transformer.
+	slackTurns = 2
 )
 
 // site is one transformer during a round of planning.
 type site struct {
-	Transformer
-	position         int
-	outlook          *forecast.Transformer
-	phase            protocol.Minute
-	heaters          []heater
-	batteries        []battery
-	meanTurn         float32 // kW
-	swing, usualPeak float32 // as in exposure, and round.usualPeak
-	// derated means that its limit has been lowered since the cut was sized. See markDerated.
-	derated bool
+	*allocate.Site
+	view     Transformer
+	position int
 	served
-	// inScope and shed are the steps in which an order applies to it, and asks for all it has.
-	inScope, shed stepSet
-
-	headroom ledger.Headroom
-	// ceiling is the ledger's bound on the whole load with catching up, in kW.
-	ceiling float32
-
-	// By step, in kW.
-	other     []float32 // load that is not enrolled
-	available []float32 // what enrolled devices may draw together
-	grantable []float32 // what the ledger will let them be charged, which is a little more
-	// spare is the room above normal draw that can repay debt. It reckons with no overrides: those
-	// homes repay their own debt, and the margin for them is freed as the cut goes by.
-	spare    []float32
-	baseline []float32 // whole load with no event
-
-	// following and ideal are what is expected under the plans now held, and under new ones.
-	following, ideal outcome
-	bound            Bound
-
-	progress
-}
-
-// outcome is what a simulation expects of a site.
-type outcome struct {
-	load []float32 // by step
-	// catchUp is the part of that load, by step, which devices with no cap draw beyond their allowances as they catch up.
-	catchUp []float32
-	// harm weighs cold homes and plans that end too soon, in degree-hours.
-	harm float32
-	// overload is the kWh of turns that no longer fit, counting the near future most.
-	overload float32
-	// given is the kWh that its held devices give up in cuts.
-	given float32
+	// members has an entry for each of Units.
+	members []member
 }
 
 // load reads the transformer at a position into s. It reports false if there is no forecast for it.
 func (r *round) load(s *site, position int) bool {
-	r.section.Read(position, &s.Transformer)
-	s.position, s.phase = position, protocol.Minute(position%phases)
-	if s.outlook = r.forecast.transformer(position, s.ID); s.outlook == nil {
+	r.section.Read(position, &s.view)
+	outlook := find(r.Outlook.Transformers, position, func(t *forecast.Transformer) bool { return t.ID == s.view.ID })
+	if outlook == nil {
 		return false
 	}
+	s.position, s.Homes, s.Offset = position, len(s.view.Homes), float32(position*7%10)/10
 	s.applyOrders(r)
-	s.other, s.available, s.grantable, s.baseline = r.series(), r.series(), r.series(), r.series()
-	s.spare, s.following.load, s.ideal.load = r.series(), r.series(), r.series()
-	s.following.catchUp, s.ideal.catchUp = r.series(), r.series()
-	for k := range r.steps {
-		s.other[k] = r.forecast.mean(&s.outlook.Other, &r.steps[k])
-		s.baseline[k] = s.other[k]
+	s.Open(&r.Frame, outlook, s.view.Limit, position)
+	s.Following = allocate.Outcome{Load: r.Series(), CatchUp: r.Series()}
+	s.Ideal = allocate.Outcome{Load: r.Series(), CatchUp: r.Series()}
+	r.loadUnits(s, outlook)
+	s.Close(&r.Frame, outlook, r.overriding, r.First, r.section.Len())
+	r.keepSlack(s)
+
+	normal, now := s.normal(), r.now.Minute()
+	s.Ceiling = measure.KW(s.view.Ledger.Ceiling(&s.Headroom, normal, now))
+	for i := range s.members {
+		account := s.members[i].account
+		s.Units[i].FirstDebt = s.view.Ledger.Accounts[account].Debt(normal[account], now)
 	}
-	r.loadHomes(s)
-	r.setHeadroom(s)
-	r.openDebts(s)
 	return true
 }
 
-func (r *round) loadHomes(s *site) {
-	// Heaters point to batteries, so the array must not move.
-	s.heaters, s.batteries = s.heaters[:0], slices.Grow(s.batteries[:0], len(s.Homes))
-	s.meanTurn = 0
+// loadUnits describes each device as a store.
+func (r *round) loadUnits(s *site, outlook *forecast.Transformer) {
+	s.Units, s.members = s.Units[:0], s.members[:0]
 	var meanBurden float32
-	for i := range s.Homes {
-		meanBurden += float32(s.Homes[i].Burden) / float32(len(s.Homes))
+	for i := range s.view.Homes {
+		meanBurden += float32(s.view.Homes[i].Burden) / float32(s.Homes)
 	}
-	for i := range s.Homes {
-		home := &s.Homes[i]
-		var homeBattery *battery
-		if model := findBattery(s, &home.Battery); model != nil {
-			s.batteries = append(s.batteries, r.newBattery(s, i, model))
-			homeBattery = &s.batteries[len(s.batteries)-1]
-		}
-		if model := findHeater(s, &home.Heating); model != nil {
-			h := r.newHeater(s, i, model)
-			h.battery = homeBattery
-			burden := clamp((float32(home.Burden)-meanBurden)/fullBurden, -1, 1)
-			if h.favour, h.rank = fullFavour*burden, clamp(h.rank+burden/2, 0, 0.999); h.nameplate.Kind == grid.Furnace {
-				h.rank++ // much cold for little power
+	// Those that can supply come last, since they follow what their homes draw.
+	for _, supplies := range [...]bool{false, true} {
+		first := len(s.Units)
+		for index := range s.view.Homes {
+			home := &s.view.Homes[index]
+			for i := range home.Devices {
+				d := &home.Devices[i]
+				if supplies != (d.Nameplate.Kind == grid.Battery) {
+					continue
+				}
+				describe := r.describer(s, outlook, home, d, len(s.Units)-first)
+				if describe == nil {
+					continue
+				}
+				r.addUnit(s, index, d, measure.Clamp((float32(home.Burden)-meanBurden)/fullBurden, -1, 1), describe)
 			}
-			s.heaters = append(s.heaters, h)
-			s.meanTurn += (h.rated - s.meanTurn) / float32(len(s.heaters))
 		}
 	}
 }
 
-func findHeater(s *site, d *Device) *forecast.Heater {
-	return find(s, d, s.outlook.Heaters, len(s.heaters), func(h *forecast.Heater) grid.Slot { return h.Slot })
-}
-
-func findBattery(s *site, d *Device) *forecast.Battery {
-	return find(s, d, s.outlook.Batteries, len(s.batteries), func(b *forecast.Battery) grid.Slot { return b.Slot })
-}
-
-// find returns a device's model, or nil. Both lists are usually in one order, so it starts at a guess.
-func find[T any](s *site, d *Device, models []T, guess int, slot func(*T) grid.Slot) *T {
-	if d.Nameplate == nil {
-		return nil
-	}
-	for i := range models {
-		if model := &models[(guess+i)%len(models)]; slot(model) == s.Ledger.Accounts[d.Account].Slot {
-			return model
+// describer returns what describes a device as a store, or nil if it has no model. This is the one place that lists the kinds.
+func (r *round) describer(s *site, outlook *forecast.Transformer, home *Home, d *Device, guess int) func(resource.Reading) resource.Store {
+	slot := s.view.Ledger.Accounts[d.Account].Slot
+	if d.Nameplate.Kind == grid.Battery {
+		if model := find(outlook.Batteries, guess, func(b *forecast.Battery) bool { return b.Slot == slot }); model != nil {
+			return func(now resource.Reading) resource.Store {
+				return resource.Battery(d.Nameplate, model, now, &r.times, s.Baseline)
+			}
+		}
+	} else if model := find(outlook.Heaters, guess, func(h *forecast.Heater) bool { return h.Slot == slot }); model != nil {
+		return func(now resource.Reading) resource.Store {
+			return resource.Heater(d.Nameplate, home.Enrolment.FloorBelow, model, now, &r.times, s.Baseline)
 		}
 	}
 	return nil
 }
 
-func (r *round) newHeater(s *site, index int, model *forecast.Heater) heater {
-	d := &s.Homes[index].Heating
-	h := heater{
-		member:   r.newMember(s, index, d),
-		rated:    kW(d.Nameplate.Rated),
-		strips:   kW(d.Nameplate.Strips),
-		minRun:   float32(d.Nameplate.MinRun) / float32(protocol.Hour),
-		minRest:  float32(d.Nameplate.MinRest) / float32(protocol.Hour),
-		capacity: model.Capacity(r.forecast.sameTime(max(r.origin(), s.cutEnd))) / 1000,
-		leak:     model.Leak(),
-		band:     degrees(model.Deadband) / 2,
-		floor:    degrees(s.Homes[index].Enrolment.FloorBelow),
-		normal:   r.series(),
-	}
-	h.deepest = least(noticedDroop, h.floor-least(floorClearance, h.floor/4))
-	if h.strips > 0 {
-		h.deepest = least(h.deepest, stripsDroop)
-	}
-	for k := range r.steps {
-		m := r.forecast.sameTime(r.steps[k].middle())
-		h.normal[k] = kW(model.Normal(m))
-		if model.Steady() {
-			s.baseline[k] += h.normal[k]
-		} else {
-			s.baseline[k] += kW(model.NoEvent(m))
+// find returns the first item that passes a test, or nil. Lists are usually in one order, so it starts at a guess.
+func find[T any](items []T, guess int, test func(*T) bool) *T {
+	for i := range items {
+		if item := &items[(guess+i)%len(items)]; test(item) {
+			return item
 		}
-		h.allowance += h.normal[k] * r.steps[k].hours
 	}
-	h.raised = r.setpointChanges(model)
-	h.allowance /= hours(r.end() - r.steps[0].from)
-
-	indoor, setpoint, power := model.Indoor, model.Setpoint, model.Power
-	if r.fresh(d) {
-		indoor, setpoint, power = d.Indoor, d.Setpoint, d.Power
-	}
-	h.initial = heaterState{droop: degrees(setpoint - indoor), on: power > 0, held: h.following.held.has(0) && !h.overriding}
-	h.setWalls(model.Walls, setpoint)
-	h.initial.satisfied = power == 0 && h.initial.droop < h.band && (!h.initial.held || h.following.on.has(0) && h.initial.droop < 0)
-	if !r.fresh(d) && !h.overriding {
-		h.initial.switches = lostSwitches
-	}
-	return h
+	return nil
 }
 
-// setpointChanges returns the degrees by which a resident's schedule raises the setpoint as each step begins, or nil.
-func (r *round) setpointChanges(model *forecast.Heater) []float32 {
-	if model.Steady() {
-		return nil
+// keepSlack leaves room for slots to move out of a cut. A move is charged in every
+// minute that it crosses, so in a ledger full of turns none could ever be made.
+func (r *round) keepSlack(s *site) {
+	from := s.cutEnd
+	for i := range s.members {
+		if s.Units[i].Movable && s.slotInCut(i, r.Origin()) {
+			from = min(from, s.members[i].plan.Restart)
+		}
 	}
-	raised, last := r.series(), model.SetpointAt(0)
-	for k := range r.steps {
-		setpoint := model.SetpointAt(r.forecast.sameTime(r.steps[k].middle()))
-		raised[k], last = setpoint-last, setpoint
+	var turn float32
+	for i := range s.Units {
+		turn += (s.Units[i].Turn - turn) / float32(i+1)
 	}
-	return raised
+	for k := range r.Steps {
+		if step := &r.Steps[k]; from < s.cutEnd && from < step.Until+constraint.Phases && step.From <= s.cutEnd {
+			s.Grantable[k] -= slackTurns * turn
+		}
+	}
 }
 
-func (r *round) newBattery(s *site, index int, model *forecast.Battery) battery {
-	d := &s.Homes[index].Battery
-	b := battery{
-		member:     r.newMember(s, index, d),
-		rated:      kW(d.Nameplate.Rated),
-		charging:   kW(min(d.Nameplate.Rated, protocol.Watts(d.Nameplate.Capacity/rechargeHours))),
-		reserve:    kWh(max(d.Nameplate.Reserve, model.Reserve, d.Reserve)),
-		efficiency: most(0.5, float32(d.Nameplate.RoundTripPct)/100),
-		exports:    d.Nameplate.MayExport,
-		homeLoad:   r.series(),
-		limits:     r.series(),
-		usual:      r.series(),
+// normal returns the forecast of each account's normal draw.
+func (s *site) normal() []protocol.Watts {
+	accounts := s.view.Ledger.Accounts
+	normal := make([]protocol.Watts, len(accounts))
+	for i := range normal {
+		normal[i] = accounts[i].Normal
 	}
-	for k := range r.steps {
-		m := r.forecast.sameTime(r.steps[k].middle())
-		b.homeLoad[k], b.usual[k] = kW(model.HomeLoad(m)), kW(model.Supply(m))
-		s.baseline[k] -= b.usual[k]
+	for i := range s.members {
+		if u := &s.Units[i]; u.Felt {
+			normal[s.members[i].account] = s.members[i].normal
+		}
 	}
-	b.rank /= 2 // nobody feels a battery
-	if b.resting = kWh(model.Resting); b.resting == 0 {
-		b.resting = unknownCharge * kWh(d.Nameplate.Capacity)
-	}
-	b.initial = batteryState{stored: b.resting, resting: b.resting, held: b.following.held.has(0), on: b.following.on.has(0)}
-	switch {
-	case r.fresh(d):
-		b.initial.stored = kWh(d.Stored)
-	case model.Stored > 0:
-		b.initial.stored = kWh(model.Stored)
-	}
-	b.initial.spare = rechargeMargin * most(0, b.resting-b.initial.stored)
-	return b
+	return normal
 }
 
-func (r *round) fresh(d *Device) bool { return d.Heard != 0 && r.now.Sub(d.Heard) < recent }
+// headroomFell reports whether a site with plans in force has much less room, in the next hour, than was last committed.
+func (s *site) headroomFell(now protocol.Minute) bool {
+	committed := &s.view.Ledger.Headroom
+	if s.view.Ledger.End() <= now {
+		return false
+	}
+	for m := now; m < now+60; m += ledger.Block {
+		if committed.Available(m)-s.Headroom.Available(m) > s.view.Limit/20 {
+			return true
+		}
+	}
+	return s.view.Limit != committed.Limit
+}
+
+// reserveCatchUp adds what an outcome expects of devices that are catching up to a site's committed reserve.
+// A block that two steps share gets the lesser figure, since each step's turns were fitted beside its own.
+func (r *round) reserveCatchUp(s *site, expected *allocate.Outcome) {
+	room, k := &s.Headroom, 0
+	for i := range room.Reserve {
+		from := room.From + protocol.Minute(i)*ledger.Block
+		for k+1 < len(r.Steps) && r.Boundary(k+1, s.Phase) <= from {
+			k++
+		}
+		extra := expected.CatchUp[k]
+		for j := k + 1; j < len(r.Steps) && r.Boundary(j, s.Phase) < from+ledger.Block; j++ {
+			extra = min(extra, expected.CatchUp[j])
+		}
+		room.Reserve[i] += measure.Watts(extra)
+	}
+}
+
+// wishes turns a site's ideal into plans: for all its movable devices, or only for those whose plans are stale.
+func (r *round) wishes(s *site, all bool) []compile.Wish {
+	var wishes []compile.Wish
+	for i := range s.members {
+		if m, u := &s.members[i], &s.Units[i]; u.Movable && (all || m.stale) && s.planned(i) {
+			plan := new(protocol.Plan)
+			if !u.Excluded {
+				plan.Events, plan.CutEnd = s.events, s.cutEnd
+			}
+			compile.Render(plan, m.plan, &r.Timeline, s.Site, u)
+			wish := compile.Wish{Account: m.account, Slot: s.view.Ledger.Accounts[m.account].Slot, Plan: plan, Near: s.near}
+			if u.KeptUntil > 0 {
+				wish.From = r.Boundary(u.KeptUntil, s.Phase)
+			}
+			wishes = append(wishes, wish)
+		}
+	}
+	return wishes
+}
+
+// book fits the wishes for a site into its ledger.
+func (r *round) book(s *site, wishes []compile.Wish) (proposal Proposal, left []compile.Wish) {
+	booking := ledger.Booking{Headroom: s.Headroom, Normal: s.normal()}
+	booking.Headroom.Other, booking.Headroom.Reserve = slices.Clone(s.Headroom.Other), slices.Clone(s.Headroom.Reserve)
+	// Fitting can put a plan's end, and so its slot, past the timeline. Moving that slot back needs headroom all the way.
+	for h := &booking.Headroom; h.Until() <= s.view.Ledger.End() && len(h.Other) <= int(ledger.Reach/ledger.Block); {
+		h.Other, h.Reserve = append(h.Other, h.Other[len(h.Other)-1]), append(h.Reserve, h.Reserve[len(h.Reserve)-1])
+	}
+	if len(wishes) > 0 {
+		booking.Grants, left = compile.Fit(&r.draft, s.view.Ledger, &booking, wishes, r.now.Minute())
+	}
+	return Proposal{Transformer: s.position, Booking: booking}, left
+}

@@ -35,10 +35,8 @@ func NewSnapshot(now protocol.Instant, section Section, admitted []Order, order 
 		for i := range t.Homes {
 			home := &t.Homes[i]
 			home.Enrolment = new(*home.Enrolment)
-			for _, d := range [...]*Device{&home.Heating, &home.Battery} {
-				if d.Nameplate != nil {
-					d.Nameplate = new(*d.Nameplate)
-				}
+			for j := range home.Devices {
+				home.Devices[j].Nameplate = new(*home.Devices[j].Nameplate)
 			}
 		}
 	}
@@ -59,7 +57,11 @@ func (s *Snapshot) Outlook() *forecast.Outlook { return s.outlook }
 
 // Read implements Section.
 func (s *Snapshot) Read(position int, into *Transformer) {
-	homes := append(into.Homes[:0], s.Transformers[position].Homes...)
-	*into = s.Transformers[position]
+	from, homes := &s.Transformers[position], into.Homes[:0]
+	*into = *from
 	into.Homes = homes
+	for i := range from.Homes {
+		home := into.AddHome(from.Homes[i].Enrolment, from.Homes[i].Burden)
+		home.Devices = append(home.Devices, from.Homes[i].Devices...)
+	}
 }

@@ -132,7 +132,10 @@ func (s *street) Read(position int, into *Transformer) {
 				Power: r.Power, HomeLoad: r.HomeLoad, Indoor: r.Indoor, Setpoint: r.Setpoint, Stored: r.Stored,
 			}
 		}
-		into.Homes = append(into.Homes, Home{Enrolment: &home.enrolment, Burden: home.burden, Heating: view(&home.heater), Battery: view(&home.battery)})
+		added := into.AddHome(&home.enrolment, home.burden)
+		if added.Devices = append(added.Devices, view(&home.heater)); home.battery.nameplate != nil {
+			added.Devices = append(added.Devices, view(&home.battery))
+		}
 	}
 }
 

@@ -3,6 +3,9 @@ package planner
 import (
 	"slices"
 
+	"northmere.example/rebound/internal/decide/planner/allocate"
+	"northmere.example/rebound/internal/decide/planner/compile"
+	"northmere.example/rebound/internal/decide/planner/constraint"
 	"northmere.example/rebound/internal/state/ledger"
 	"northmere.example/rebound/protocol"
 )
@@ -21,8 +24,8 @@ func (p *Planner) attend(proposals []Proposal, now protocol.Instant, section Sec
 	overrides := countOverrides(&p.view, now.Minute()) - n.overrides
 	rested := now.Sub(n.waved) >= waveInterval
 	upset := p.view.Limit != n.limit || overrides > 0
-	if upset && rested || p.hasNewcomer(now.Minute(), position) {
-		p.overrides += max(0, overrides)
+	if newcomers := p.newcomers(now.Minute(), position); upset && rested || newcomers > 0 {
+		p.overrides, p.arrivals = p.overrides+max(0, overrides), p.arrivals+newcomers
 		proposals = p.replanSite(proposals, now, section, position, upset)
 	}
 	if n.touched = !rested || len(proposals) > before; n.touched {
@@ -38,23 +41,22 @@ func (p *Planner) attend(proposals []Proposal, now protocol.Instant, section Sec
 func (p *Planner) replanSite(proposals []Proposal, now protocol.Instant, section Section, position int, upset bool) []Proposal {
 	r := newRound(now, section, p.orders, p.outlook)
 	defer r.close()
-	r.local, r.guide = true, p.guide
+	r.Local, r.Guide, r.Rise = true, p.guide, p.guide.Rise
 	if r.add(position); len(r.sites) == 0 {
 		return proposals
 	}
-	p.markDerated(r)
 	s := &r.sites[0]
 	if upset {
-		r.simulate(asPlanned)
-		if s.overloaded() || s.Limit > p.notes[position].limit {
-			r.simulate(afresh)
-			r.reserveCatchUp(s, &s.ideal)
+		r.simulate(allocate.AsPlanned)
+		if s.overloaded() || s.view.Limit > p.notes[position].limit {
+			r.simulate(allocate.Afresh)
+			r.reserveCatchUp(s, &s.Ideal)
 			return p.propose(proposals, r, s, true)
 		}
 	}
 	s.fixAllButStale()
-	r.simulate(afresh)
-	r.reserveCatchUp(s, &s.ideal)
+	r.simulate(allocate.Afresh)
+	r.reserveCatchUp(s, &s.Ideal)
 	return p.propose(proposals, r, s, false)
 }
 
@@ -72,7 +74,7 @@ func (p *Planner) wave(now protocol.Instant, position int) (proposal Proposal, s
 	r := rounds.Get().(*round)
 	defer r.close()
 	var booking ledger.Booking
-	booking.Grants, ready = fit(&r.draft, l, &booking, ready, now.Minute())
+	booking.Grants, ready = compile.Fit(&r.draft, l, &booking, ready, now.Minute())
 	if n.left = append(n.left, ready...); len(booking.Grants) == 0 {
 		return Proposal{}, false
 	}
@@ -82,16 +84,16 @@ func (p *Planner) wave(now protocol.Instant, position int) (proposal Proposal, s
 
 // sortLeft divides the leftover wishes into those whose devices can take a plan now, and those that
 // must wait. It drops any whose device has gone, or whose home has been excluded or released since.
-func (p *Planner) sortLeft(now protocol.Minute, position int) (ready, waiting []wish) {
+func (p *Planner) sortLeft(now protocol.Minute, position int) (ready, waiting []compile.Wish) {
 	left, served := p.notes[position].left, servedBy(p.orders, position, now)
 	for home, d := range p.view.devices {
 		account := &p.view.Ledger.Accounts[d.Account]
-		i := slices.IndexFunc(left, func(w wish) bool { return w.slot == account.Slot })
-		if i < 0 || served.outdates(left[i].plan, home.Enrolment, d, now+lead) || d.overriding(now) && left[i].plan.CutEnd != 0 {
+		i := slices.IndexFunc(left, func(w compile.Wish) bool { return w.Slot == account.Slot })
+		if i < 0 || served.outdates(left[i].Plan, home.Enrolment, d, now+constraint.Lead) || d.overriding(now) && left[i].Plan.CutEnd != 0 {
 			continue
 		}
 		w := left[i]
-		if w.account = d.Account; account.Pending() == 0 && d.reachable(account, now) {
+		if w.Account = d.Account; account.Pending() == 0 && d.reachable(account, now) {
 			ready = append(ready, w)
 		} else {
 			waiting = append(waiting, w)
@@ -100,17 +102,17 @@ func (p *Planner) sortLeft(now protocol.Minute, position int) (ready, waiting []
 	return ready, waiting
 }
 
-// hasNewcomer reports whether the transformer in p.view has a device in reach whose plan is stale, and that no round has passed over.
-func (p *Planner) hasNewcomer(now protocol.Minute, position int) bool {
+// newcomers counts the devices in reach at the transformer in p.view whose plans are stale, and that no round has passed over.
+func (p *Planner) newcomers(now protocol.Minute, position int) (count int) {
 	served := servedBy(p.orders, position, now)
 	for home, d := range p.view.devices {
 		account := &p.view.Ledger.Accounts[d.Account]
-		if d.reachable(account, now) && served.outdates(expectedPlan(account, now), home.Enrolment, d, now+lead) &&
+		if d.reachable(account, now) && served.outdates(compile.Expected(account, now), home.Enrolment, d, now+constraint.Lead) &&
 			!slices.Contains(p.notes[position].passedOver, account.Slot) {
-			return true
+			count++
 		}
 	}
-	return false
+	return count
 }
 
 // countOverrides counts the devices that residents have overridden, or whose reserve they have raised.
@@ -126,8 +128,8 @@ func countOverrides(t *Transformer, now protocol.Minute) (count int) {
 // devices yields every device of the transformer's homes.
 func (t *Transformer) devices(yield func(*Home, *Device) bool) {
 	for i := range t.Homes {
-		for _, d := range [...]*Device{&t.Homes[i].Heating, &t.Homes[i].Battery} {
-			if d.Nameplate != nil && !yield(&t.Homes[i], d) {
+		for j := range t.Homes[i].Devices {
+			if !yield(&t.Homes[i], &t.Homes[i].Devices[j]) {
 				return
 			}
 		}

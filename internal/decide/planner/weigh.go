@@ -4,6 +4,9 @@ import (
 	"slices"
 
 	"northmere.example/rebound/internal/decide/forecast"
+	"northmere.example/rebound/internal/decide/planner/allocate"
+	"northmere.example/rebound/internal/decide/planner/constraint"
+	"northmere.example/rebound/internal/decide/planner/measure"
 	"northmere.example/rebound/internal/model/commitment"
 	"northmere.example/rebound/protocol"
 )
@@ -68,7 +71,7 @@ func (n *neighbourhood) round(order Order) *round {
 }
 
 // reaches reports whether a round sees every cut that matters, until its homes are due to have recovered.
-func (n *neighbourhood) reaches(r *round) bool { return r.end() >= n.lastEnd+60*recoveryHours }
+func (n *neighbourhood) reaches(r *round) bool { return r.End() >= n.lastEnd+constraint.RecoveryTime }
 
 // weigh returns the most that an order can have without lowering any promise, with no plans.
 // A shed saves a transformer, so it takes what it needs, and the other events show the loss.
@@ -93,7 +96,7 @@ func (n *neighbourhood) yield(order Order, whole Offer, kept []float32) Offer {
 	nothing, before := n.try(without, 0)
 	lowers := func(kept []float32) bool {
 		for i := range kept {
-			if kept[i] < least(1, before[i]-jitter) {
+			if kept[i] < min(1, before[i]-jitter) {
 				return true
 			}
 		}
@@ -129,7 +132,7 @@ func (n *neighbourhood) try(order Order, ask protocol.Watts) (Offer, []float32) 
 	defer r.close()
 	offer, load := r.offer(&order, asked)
 	if !n.reaches(r) && !order.Shed {
-		offer.Firm, offer.Load = 0, offer.Baseline
+		offer.Firm, offer.Load = 0, r.loadAsPlanned()
 		for i := range offer.Shares {
 			offer.Shares[i].Firm, offer.Shares[i].Bound = 0, BoundReach
 		}
@@ -148,16 +151,17 @@ func (n *neighbourhood) try(order Order, ask protocol.Watts) (Offer, []float32) 
 func (r *round) sketch(order *Order) (sketch Sketch) {
 	for i := range r.sites {
 		s := &r.sites[i]
-		planned := make([]bool, len(s.Homes))
-		for m := range s.members {
-			for k, step := range r.steps {
-				if !m.ideal.held.has(k) {
+		planned := make([]bool, s.Homes)
+		for j := range s.Units {
+			u := &s.Units[j]
+			for k, step := range r.Steps {
+				if !u.Ideal.Holds(k) {
 					continue
 				}
-				if order.cut().Has(step.from) && !planned[m.index] {
-					planned[m.index], sketch.Homes = true, sketch.Homes+1
+				if order.cut().Has(step.From) && !planned[u.Home] {
+					planned[u.Home], sketch.Homes = true, sketch.Homes+1
 				}
-				sketch.RecoveredBy = max(sketch.RecoveredBy, step.until)
+				sketch.RecoveredBy = max(sketch.RecoveredBy, step.Until)
 			}
 		}
 	}
@@ -167,9 +171,9 @@ func (r *round) sketch(order *Order) (sketch Sketch) {
 // kept returns the share of an order's promise that can be given, and repaid, in its worst step. It is at most 1.
 func (r *round) kept(order *Order, load []float32) float32 {
 	share := float32(1)
-	for k := 1; k < len(r.steps); k++ {
-		if step := &r.steps[k]; order.cut().Has(step.from) && order.PromisedAt(step.from) > 0 {
-			share = min(share, (r.baseline[k]-load[k])/(step.promised+r.noise()), step.cut.cover*promiseMargin)
+	for k := 1; k < len(r.Steps); k++ {
+		if step := &r.Steps[k]; order.cut().Has(step.From) && order.PromisedAt(step.From) > 0 {
+			share = min(share, (r.Feeder.Baseline[k]-load[k])/(step.Promised+r.Noise()), r.DepthOf(step.Cut).Cover*allocate.PromiseMargin)
 		}
 	}
 	return share
@@ -195,16 +199,20 @@ func Expect(now protocol.Instant, section Section, others []Order, order Order, 
 	r := n.round(order)
 	defer r.close()
 	r.addAll()
-	r.simulate(mode(!frozen))
-	load := r.total(func(s *site) []float32 { return s.result.load })
+	if frozen {
+		r.simulate(allocate.AsPlanned)
+	} else {
+		r.simulate(allocate.Afresh)
+	}
+	load := r.Load()
 	var expected commitment.Profile
-	for k := 1; k < len(r.steps); k++ {
-		if step := &r.steps[k]; order.cut().Has(step.from) {
-			reduction := most(0, r.baseline[k]-load[k])
-			own := kW(order.PromisedAt(step.from)) * least(1, reduction/most(step.promised, 1e-3))
-			own += most(0, reduction-step.promised) * kW(order.Ask) / most(step.ask, 1e-3)
-			expected = expected.Plus(commitment.Flat(commitment.Span{From: step.from, Until: step.until}, commitment.Watts(watts(own))))
+	for k := 1; k < len(r.Steps); k++ {
+		if step := &r.Steps[k]; order.cut().Has(step.From) {
+			reduction := max(0, r.Feeder.Baseline[k]-load[k])
+			own := measure.KW(order.PromisedAt(step.From)) * min(1, reduction/max(step.Promised, 1e-3))
+			own += max(0, reduction-step.Promised) * measure.KW(order.Ask) / max(step.Ask, 1e-3)
+			expected = expected.Plus(commitment.Flat(commitment.Span{From: step.From, Until: step.Until}, commitment.Watts(measure.Watts(own))))
 		}
 	}
-	return expected, commitment.Span{From: r.origin(), Until: r.end()}
+	return expected, commitment.Span{From: r.Origin(), Until: r.End()}
 }

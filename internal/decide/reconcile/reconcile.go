@@ -122,6 +122,14 @@ func (r *Reconciler) wave() (grants []ledger.Grant) {
 
 func (r *Reconciler) open() {
 	r.State.Cautious(&r.ledger, r.Transformer, &r.Forecast, r.Now)
+	// A withdrawal drops its device's reserved plan, so what that is charged cannot pay for the withdrawal.
+	for i := range r.ledger.Accounts {
+		if a := &r.ledger.Accounts[i]; a.Reserved && !a.Departed {
+			if _, leaves := r.State.MayExceed(a.Slot, r.Now); leaves {
+				a.Abort()
+			}
+		}
+	}
 	// A neighbour that gives up turns may have to end later.
 	const postponement = 4 * 60
 	r.draft.Open(&r.ledger, r.ledger.Headroom, nil, r.Now, max(r.ledger.End(), r.Now)+postponement+ledger.LongestCatchUp)

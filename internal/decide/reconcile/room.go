@@ -38,7 +38,9 @@ func (r *Reconciler) makeRoom(leavers, waiting []*leaver) {
 
 // takeTurns adds plans with fewer turns to the wave, until no minute would lack anything once they were answered and the wishes granted.
 func (r *Reconciler) takeTurns(wishes []ledger.Grant, silentToo bool, lacks func(*ledger.Draft, protocol.Minute) bool) {
-	r.hope(wishes)
+	if r.hope(wishes); r.starved {
+		r.allowForRunningOn(r.hoped.Spare)
+	}
 	neighbours := r.neighbours(silentToo)
 	for m := r.origin(); m < r.ledger.End(); m++ {
 		for lacks(&r.hoped, m) && r.takeTurn(neighbours, m) {

@@ -147,8 +147,8 @@ func (p *product) followCluster() {
 }
 
 func (p *product) finish(ctx context.Context, run *judge.Run) error {
+	run.NoMajority = slices.Clone(p.cluster.noMajority) // before the healing ends a loss that outlasted the run
 	p.cluster.heal()
-	run.NoMajority = p.cluster.noMajority
 	return p.whileStopped(ctx, func() error {
 		var actions []schema.Entry
 		err := p.backend.Record(ctx, schema.RecordQuery{}, func(entry schema.Entry) error {

@@ -1,8 +1,9 @@
-package planner
+package compile
 
 import (
 	"slices"
 
+	"northmere.example/rebound/internal/decide/planner/constraint"
 	"northmere.example/rebound/internal/state/ledger"
 	"northmere.example/rebound/protocol"
 )
@@ -29,17 +30,17 @@ type fitter struct {
 
 // attempt is a wish on its way into the ledger.
 type attempt struct {
-	wish
+	Wish
 	// next is the plan to grant. It is nil if the device can take none now.
 	next, old *protocol.Plan
 	// whole means that next is all that was wished.
 	whole bool
 }
 
-// fit returns the grants that come closest to the wishes under the booking's forecast, and the wishes not fully met.
-func fit(draft *ledger.Draft, l *ledger.Ledger, b *ledger.Booking, wishes []wish, now protocol.Minute) (grants []ledger.Grant, left []wish) {
+// Fit returns the grants that come closest to the wishes under the booking's forecast, and the wishes not fully met.
+func Fit(draft *ledger.Draft, l *ledger.Ledger, b *ledger.Booking, wishes []Wish, now protocol.Minute) (grants []ledger.Grant, left []Wish) {
 	draft.Open(l, l.ForecastOf(b), b.Normal, now, max(now+protocol.Horizon, min(now+ledger.Reach, l.End()))+ledger.LongestCatchUp)
-	f := fitter{Draft: draft, accounts: l.Accounts, now: now, origin: now + lead, keptFrom: ledger.Never}
+	f := fitter{Draft: draft, accounts: l.Accounts, now: now, origin: now + constraint.Lead, keptFrom: ledger.Never}
 	attempts := make([]attempt, len(wishes))
 	for i, w := range wishes {
 		if attempts[i] = f.begin(w); attempts[i].next != nil {
@@ -55,10 +56,10 @@ func fit(draft *ledger.Draft, l *ledger.Ledger, b *ledger.Booking, wishes []wish
 	for i := range attempts {
 		a := &attempts[i]
 		if a.next != nil && f.finish(a) {
-			grants = append(grants, ledger.Grant{Account: a.account, Plan: a.next})
+			grants = append(grants, ledger.Grant{Account: a.Account, Plan: a.next})
 		}
 		if !a.whole {
-			left = append(left, a.wish)
+			left = append(left, a.Wish)
 		}
 	}
 	slices.SortFunc(grants, func(a, b ledger.Grant) int { return a.Account - b.Account })
@@ -66,13 +67,17 @@ func fit(draft *ledger.Draft, l *ledger.Ledger, b *ledger.Booking, wishes []wish
 }
 
 // begin joins a wish to the plan that its device follows until the origin.
-func (f *fitter) begin(w wish) attempt {
-	account := &f.accounts[w.account]
-	plan, old := *w.plan, expectedPlan(account, f.now)
+func (f *fitter) begin(w Wish) attempt {
+	account := &f.accounts[w.Account]
+	plan, old := *w.Plan, Expected(account, f.now)
 	if old == nil {
-		plan.Caps, plan.Discharge = f.splice(nil, plan.Caps), f.splice(nil, plan.Discharge)
+		plan.Caps, plan.Discharge = f.splice(nil, plan.Caps, f.origin), f.splice(nil, plan.Discharge, f.origin)
 	} else {
-		plan.Caps, plan.Discharge = f.splice(old.Caps, plan.Caps), f.splice(old.Discharge, plan.Discharge)
+		from := max(f.origin, w.From)
+		plan.Caps, plan.Discharge = f.splice(old.Caps, plan.Caps, from), f.splice(old.Discharge, plan.Discharge, from)
+		if from > f.origin && old.BoostUntil > f.now {
+			plan.Boost, plan.BoostUntil = old.Boost, old.BoostUntil
+		}
 		// A cut that was shortened still lasts until this plan can take over.
 		plan.CutEnd = max(plan.CutEnd, min(old.CutEnd, f.origin))
 		if len(plan.Events) == 0 {
@@ -80,9 +85,9 @@ func (f *fitter) begin(w wish) attempt {
 		}
 	}
 	if account.AdoptBy(&plan, f.now) < f.origin {
-		return attempt{wish: w} // plans that it may hold already differ, and only a report can settle which it has
+		return attempt{Wish: w} // plans that it may hold already differ, and only a report can settle which it has
 	}
-	return attempt{wish: w, next: &plan, old: old, whole: true}
+	return attempt{Wish: w, next: &plan, old: old, whole: true}
 }
 
 // chooseSlot names the restart slot nearest to the plan's first turn that the ledger allows, and removes any turn before it.
@@ -94,19 +99,19 @@ func (f *fitter) chooseSlot(a *attempt) {
 	}
 	// A slot that is early does no harm, unless an extension has left it inside the cut.
 	plan.Restart = old.Restart
-	if wanted >= old.Restart && (old.Restart >= plan.CutEnd || plan.CutEnd <= f.origin) || plan.Caps.Peak() == 0 {
+	if wanted >= old.Restart && (old.Restart >= plan.CutEnd || plan.CutEnd <= f.origin || !a.Near) || plan.Caps.Peak() == 0 {
 		return
 	}
 	// A probe with the old caps asks about the move alone, and holds its place.
 	for slot := wanted; slot != plan.Restart; {
 		probe := protocol.Plan{Restart: slot}
 		probe.Caps = ledger.Rewrite(old.Caps, slot, slot+1, func(protocol.Minute, protocol.Watts) protocol.Watts { return plan.RestartLoad() })
-		full, fits := f.Try(a.account, &probe)
+		full, fits := f.Try(a.Account, &probe)
 		switch {
 		case fits:
 			plan.Restart = slot
 		case slot < old.Restart:
-			slot = min(old.Restart, ledger.FirstTurn(plan, max(full+1, slot+fineStep)))
+			slot = min(old.Restart, ledger.FirstTurn(plan, max(full+1, slot+constraint.FineStep)))
 		case slot > plan.CutEnd:
 			slot = plan.CutEnd
 		default:
@@ -142,28 +147,26 @@ func (f *fitter) fitTurns(a *attempt) {
 		plan.Restart = min(a.old.Restart, plan.End())
 	}
 	wished := plan.Caps
-	if !f.Fit(a.account, plan, a.old, f.origin) {
+	if !f.Fit(a.Account, plan, a.old, f.origin) {
 		a.next = nil
 	}
 	a.whole = a.whole && a.next != nil && slices.Equal(wished, plan.Caps)
 }
 
-// splice returns a schedule that is old from now until the origin, and next from then on.
-func (f *fitter) splice(old, next protocol.Schedule) protocol.Schedule {
-	if old.End() <= f.now && (len(next) == 0 || next[0].From >= f.origin) {
+// splice returns a schedule that is old from now until a minute, and next from then on.
+func (f *fitter) splice(old, next protocol.Schedule, from protocol.Minute) protocol.Schedule {
+	if old.End() <= f.now && (len(next) == 0 || next[0].From >= from) {
 		return next
 	}
-	result := make(protocol.Schedule, 0, len(next)+int(lead))
-	for m := f.now; m < f.origin; m++ {
-		result = result.Then(m, old.At(m))
-	}
-	result = result.Then(f.origin, next.At(f.origin))
-	return append(result, next[next.Index(f.origin)+1:]...)
+	result := make(protocol.Schedule, 0, len(next)+int(constraint.Lead)).Then(f.now, old.At(f.now))
+	result = append(result, old[old.Index(f.now)+1:old.Index(from-1)+1]...)
+	result = result.Then(from, next.At(from))
+	return append(result, next[next.Index(from)+1:]...)
 }
 
 // finish completes a plan that fits, and reports whether it is valid and worth sending.
 func (f *fitter) finish(a *attempt) bool {
-	account := &f.accounts[a.account]
+	account := &f.accounts[a.Account]
 	a.next.AdoptBy = account.AdoptBy(a.next, f.now)
 	if a.next.AdoptBy == ledger.Never {
 		if a.old == nil || a.old.Restart == a.next.Restart && a.old.CutEnd == a.next.CutEnd && slices.Equal(a.old.Events, a.next.Events) {
@@ -173,10 +176,10 @@ func (f *fitter) finish(a *attempt) bool {
 	}
 	// The slot follows a first turn that has become later, if there is room to spare.
 	restarted := a.next.CutEnd <= a.next.Restart && a.next.Restart < f.origin || a.next.CutEnd < f.origin && a.old != nil && a.old.Restart < f.origin
-	if slot := ledger.FirstTurn(a.next, a.next.CutEnd); slot > a.next.Restart && !restarted && a.next.End() >= slot {
+	if slot := ledger.FirstTurn(a.next, a.next.CutEnd); slot > a.next.Restart && !restarted && (a.Near || a.next.CutEnd <= a.next.Restart) && a.next.End() >= slot {
 		moved := *a.next
 		moved.Restart = slot
-		if _, fits := f.Try(a.account, &moved); fits {
+		if _, fits := f.Try(a.Account, &moved); fits {
 			a.next = &moved
 		}
 	}

@@ -1,0 +1,224 @@
+// Package allocate decides who runs in each step, without regard to the kind of device.
+//
+// It simulates a section forwards. In each step every held store bids for power, and those with the
+// least slack win, as long as they fit their transformer and the section's ceiling. During a cut that
+// ceiling is the no-event load less the reduction; afterwards it is the no-event peak.
+package allocate
+
+import (
+	"northmere.example/rebound/internal/decide/planner/constraint"
+	"northmere.example/rebound/internal/decide/planner/resource"
+	"northmere.example/rebound/internal/state/ledger"
+)
+
+// Free is the cap of a step that has none.
+const Free float32 = -1
+
+// Schedule is a plan by step, in kW. Supply is nil for a store that has none. Either is Free where the plan names no limit.
+type Schedule struct{ Caps, Supply []float32 }
+
+// Holds reports whether the schedule has a cap in step k. The zero value has none.
+func (s *Schedule) Holds(k int) bool { return s.Caps != nil && s.Caps[k] != Free }
+
+// cap returns the cap in step k, or zero if there is none.
+func (s *Schedule) cap(k int) float32 {
+	if s.Caps == nil {
+		return 0
+	}
+	return max(0, s.Caps[k])
+}
+
+// Unit is one device in a simulation.
+type Unit struct {
+	resource.Store
+	// Home is its place among the site's homes.
+	Home int
+	// Rank, from 0 to 2, is how late it is asked when not everyone is needed. Favour is the levels by which it is kept fuller, for what it has borne before.
+	Rank, Favour float32
+	// Following is the plan that it is expected to follow, if any, with the boost that this gives until step LiftUntil.
+	Following     Schedule
+	FollowingLift float32
+	LiftUntil     int
+	// Ideal is what the last simulation with new plans gave it, and Boosted the step until which that boosts it.
+	Ideal   Schedule
+	Boosted int
+	// Movable means that it can be given a new plan, and Excluded that it must be left out of the cut, and brought out if it is held.
+	Movable, Excluded  bool
+	Overriding, Silent bool
+	// Unplanned means that it has acknowledged no plan, so the ledger sets its Allowance aside everywhere, and not only where it has no cap.
+	Unplanned bool
+	Allowance float32
+	// KeptUntil is the step until which a first plan leaves the plan that it follows as it is.
+	KeptUntil int
+	// FirstDebt is what the ledger reckons that it owes.
+	FirstDebt ledger.Debt
+
+	// gain and gainByDue are the levels that it could make up by itself after the cut: until debts are settled, and until recovery is due.
+	gain, gainByDue float32
+	// setBack is the step after the cut in which its resident lowers its target, or zero. From then on it makes nothing up for hours.
+	setBack int
+	course
+}
+
+// course is a unit's part of the state of a simulation.
+type course struct {
+	debt ledger.Debt
+	// allowed is the most that it should lack as the cut ends, if it is enlisted.
+	// Worth is the figure that decides whether it is.
+	allowed, worth float32
+	enlisted       bool
+	// held means under a cap, and touched that it has been.
+	held, touched bool
+	// The rest is about the present step. Deciding means that its cap is open, and refused that one of its bids found no room.
+	deciding, refused, leaves bool
+	// idle is its draw with no turn, and won the cap that it has won.
+	idle, won float32
+	// limit is the most that it may supply, forgone what it has won the right not to, and ahead its home's kWh in the rest of the cut.
+	limit, forgone, ahead, ownAhead float32
+}
+
+// Site is one transformer in a simulation.
+type Site struct {
+	constraint.Transformer
+	// Units has its devices, those that can supply last. Homes is the number of its homes.
+	Units []Unit
+	Homes int
+	// Offset, from 0 to 1, differs between neighbouring transformers, so that small ones do not all let a home go at once.
+	Offset float32
+	// InScope and Shed are the steps in which an order applies to it, and asks for all it has.
+	InScope, Shed Steps
+
+	// Following and Ideal are what is expected under the plans now held, and under new ones.
+	Following, Ideal Outcome
+	// Limited is what kept its part of the last cut down.
+	Limited Limit
+
+	bearable repayable
+	// meanMass is that of its felt units.
+	meanMass float32
+	progress
+}
+
+// Limit names what kept a site's cut down.
+type Limit uint8
+
+// The limits.
+const (
+	ByLoad       Limit = iota // every device that can be held is
+	ByComfort                 // homes would grow too cold, or could not catch up in time
+	ByRoom                    // the transformer lacks the room to repay more
+	ByDevices                 // most of its devices cannot be counted on
+	ByNotHeating              // most of its devices are not heating
+)
+
+// Outcome is what a simulation expects of a site.
+type Outcome struct {
+	Load []float32 // by step
+	// CatchUp is the part of that load, by step, which devices with no cap draw beyond their allowances as they catch up.
+	CatchUp []float32
+	// Harm weighs cold homes and plans that end too soon, in level-hours.
+	Harm float32
+	// Overload is the kWh of turns that no longer fit, counting the near future most.
+	Overload float32
+	// Given is the kWh that its held devices give up in cuts.
+	Given float32
+}
+
+// Steps is a set of a timeline's steps.
+type Steps [constraint.MaxSteps / 64]uint64
+
+// Add puts step k in the set.
+func (s *Steps) Add(k int) { s[k>>6&1] |= 1 << (k & 63) }
+
+// Has reports whether step k is in the set.
+func (s *Steps) Has(k int) bool { return s[k>>6&1]>>(k&63)&1 == 1 }
+
+// Section is some or all of a section's transformers, in one round of planning.
+type Section struct {
+	constraint.Frame
+	Sites []Site
+	// Guide steers the sites. A whole round works it out, and a Local one borrows it.
+	Guide Guide
+	Local bool
+	// First means that the round makes an event's first plans. They must fit beside the allowance of every device that has none yet.
+	First bool
+
+	// The rest is for a whole round. Ceiling is the most that the section should draw in each step, and Recovery the same with no cut.
+	Feeder            constraint.Feeder
+	Ceiling, Recovery []float32
+	// FeederBound means that the ceiling on recovery limited the cut.
+	FeederBound bool
+	// Depths has an entry for each cut, once it has been simulated with new plans.
+	Depths []Depth
+	// Verdict is what the last simulation expects of the guards.
+	Verdict Verdict
+
+	// rate is the overrides an hour that the simulation reckons with, and prepared the cut that each site's bearable is for.
+	rate     float32
+	mode     Mode
+	prepared *constraint.Cut
+	// pressed is isPressed, for the present step.
+	pressed bool
+	// feared means that units have their feared drains.
+	feared  bool
+	auction auction
+	homes   []home
+}
+
+// Guide is what a whole round decided for the section.
+type Guide struct {
+	// Keep is the objective's one number: the levels of debt that a home may keep beyond what can be repaid in time.
+	Keep float32
+	// Level is the depth, in kW, at which the present cut began, if that is known.
+	Level float32
+	// Rise is as in constraint.Frame.
+	Rise float32
+
+	// bars is the auction's bar over time.
+	bars []bar
+	// reach is the rank below which devices are asked to take part.
+	reach float32
+	// preheat means that homes should be warmed ahead of the cut, and pressed that isPressed held in some step.
+	preheat, pressed bool
+	bearable         repayable
+}
+
+// Reuse returns an empty section that keeps the memory of this one.
+func (x *Section) Reuse() Section {
+	return Section{Frame: x.Frame, Sites: x.Sites[:0], homes: x.homes}
+}
+
+// Total sums a series over the sites.
+func (x *Section) Total(of func(*Site) []float32) []float32 {
+	sum := x.Series()
+	for i := range x.Sites {
+		for k, value := range of(&x.Sites[i]) {
+			sum[k] += value
+		}
+	}
+	return sum
+}
+
+// Load returns the section's load in the last simulation.
+func (x *Section) Load() []float32 {
+	return x.Total(func(s *Site) []float32 { return s.result.Load })
+}
+
+// units yields every unit in the section.
+func (x *Section) units(yield func(*Unit) bool) {
+	for i := range x.Sites {
+		for u := range x.Sites[i].units {
+			if !yield(u) {
+				return
+			}
+		}
+	}
+}
+
+func (s *Site) units(yield func(*Unit) bool) {
+	for i := range s.Units {
+		if !yield(&s.Units[i]) {
+			return
+		}
+	}
+}

@@ -1,0 +1,162 @@
+package allocate
+
+import (
+	"cmp"
+	"slices"
+
+	"northmere.example/rebound/internal/decide/planner/measure"
+	"northmere.example/rebound/internal/decide/planner/risk"
+	"northmere.example/rebound/protocol"
+)
+
+const (
+	// Claims are told apart to one part in claimGrades of the range from lowestClaim to mustRun.
+	lowestClaim, mustRun = -8, 8
+	claimGrades          = 1024
+	// strongest is the highest claim that still yields to the section's ceiling.
+	strongest = mustRun - 0.1
+)
+
+// bid is a unit's claim to some more power in one step.
+type bid struct {
+	claim float32
+	// What it adds, in kW: to the section's expected load, to the unit's cap, to the
+	// transformer's load if it is used in full, and to the ledger's charge.
+	expected, cap, drawn, booked float32
+	unit                         int32
+	// forgoes means that it is to supply less, not to draw more.
+	forgoes bool
+	// mayLeave means that its plan could end instead, and leaves that it will if the bid wins.
+	mayLeave, leaves bool
+}
+
+func (b *bid) grade() int {
+	return int(measure.Clamp((b.claim-lowestClaim)*(claimGrades/(mustRun-lowestClaim)), 0, claimGrades))
+}
+
+// auction shares what the section may draw in one step among the strongest
+// bids of all its transformers. Grading them spares it a sort.
+type auction struct {
+	demand [claimGrades + 1]float32
+	// Bids above the bar win. Those at it win in turn until left is spent.
+	bar  int
+	left float32
+}
+
+func (a *auction) enter(bids []bid) {
+	for i := range bids {
+		a.demand[bids[i].grade()] += bids[i].expected
+	}
+}
+
+// clear sets the bar so that the winners draw room. Bids that must run always win.
+func (a *auction) clear(room float32) {
+	a.left = room - a.demand[claimGrades]
+	for a.bar = claimGrades - 1; a.bar >= 0 && a.demand[a.bar] <= a.left; a.bar-- {
+		a.left -= a.demand[a.bar]
+	}
+	clear(a.demand[:])
+}
+
+func (a *auction) claimAtBar() float32 {
+	return lowestClaim + float32(a.bar)*(mustRun-lowestClaim)/claimGrades
+}
+
+func (a *auction) wins(b *bid) bool {
+	if grade := b.grade(); grade != a.bar {
+		return grade > a.bar
+	}
+	if a.left < b.expected {
+		return false
+	}
+	a.left -= b.expected
+	return true
+}
+
+// bar is an auction's bar from a minute on.
+type bar struct {
+	from  protocol.Minute
+	grade int
+}
+
+// clearAuction decides step k, given the load that no bid affects. A local
+// round cannot see the section's load, and applies the bars of the last whole one.
+func (x *Section) clearAuction(k int, firm float32) {
+	step := &x.Steps[k]
+	if !x.Local {
+		x.auction.clear(x.Ceiling[k] - firm - x.blindness(k)*x.Feeder.Swing())
+		x.Guide.bars = append(x.Guide.bars, bar{step.From, x.auction.bar})
+		return
+	}
+	x.auction.bar, x.auction.left = -1, 0
+	for _, b := range x.Guide.bars {
+		if b.from <= step.Middle() {
+			x.auction.bar = b.grade
+		}
+	}
+}
+
+// blindness returns the standard deviations of free thermostats' load that first plans keep in hand
+// during recovery. Should they turn out to be the last, nothing will correct their timing.
+func (x *Section) blindness(k int) float32 {
+	if x.First && !x.Steps[k].Ahead() {
+		return risk.Likely
+	}
+	return 0
+}
+
+// admitBids keeps the strongest bids that fit the transformer. One that does not fit as a turn may fit as the end of a plan.
+func (s *Site) admitBids() {
+	var drawn, booked float32
+	for i := range s.bids {
+		drawn, booked = drawn+s.bids[i].drawn, booked+s.bids[i].booked
+	}
+	if s.refused = lowestClaim; drawn <= s.room-s.doubt && booked <= min(s.bookable, s.underCeiling) {
+		return
+	}
+	sortBids(s.bids)
+	drawn, booked = 0, 0
+	var leaving float32 // what the ledger charges for the catching up of those that leave
+	kept := s.bids[:0]
+	for _, b := range s.bids {
+		u, room := &s.Units[b.unit], s.room
+		if b.claim < patientClaim {
+			room -= s.doubt
+		}
+		switch {
+		case b.forgoes:
+		case u.refused:
+			continue
+		case drawn+b.drawn <= room && (b.booked == 0 || booked+b.booked <= min(s.bookable, s.underCeiling-leaving)):
+			drawn, booked = drawn+b.drawn, booked+b.booked
+		case b.mayLeave && drawn+u.FreeDraw()-u.idle <= s.leeway && (!u.held || booked+leaving+u.charged(&b) <= s.underCeiling):
+			if u.held {
+				leaving += u.charged(&b)
+			}
+			b.leaves, b.expected, u.refused = true, max(b.expected, min(u.FreeDraw(), u.Lack*u.Mass/s.hours)-u.idle), true
+			drawn += u.FreeDraw() - u.idle
+		default:
+			u.refused, s.refused = true, max(s.refused, b.claim)
+			continue
+		}
+		kept = append(kept, b)
+	}
+	s.bids = kept
+}
+
+// charged returns what the ledger would add for a unit's catching up, if it left in place of its first bid.
+func (u *Unit) charged(b *bid) float32 { return b.booked + max(u.Turn, u.FreeDraw()) - b.cap }
+
+// sortBids puts the strongest first. On the usual twenty, the library's sort takes a fifth of an offer's time.
+func sortBids(bids []bid) {
+	if len(bids) > 64 {
+		slices.SortStableFunc(bids, func(a, b bid) int { return cmp.Compare(b.claim, a.claim) })
+		return
+	}
+	for i, b := range bids {
+		for ; i > 0 && bids[i-1].claim < b.claim; i-- {
+			bids[i] = bids[i-1]
+		}
+		bids[i] = b
+	}
+}

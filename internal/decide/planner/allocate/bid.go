@@ -1,0 +1,178 @@
+package allocate
+
+import (
+	"northmere.example/rebound/internal/decide/planner/constraint"
+	"northmere.example/rebound/internal/decide/planner/measure"
+)
+
+// A claim is in levels: the less slack a store has, the higher it is. Ahead of a cut's end, slack is the time for which
+// it could give all it has and not lack more than is allowed. Afterwards it is what it could still make up before it is due.
+const (
+	// levelsAnHour converts the first to the second. It is about how fast a house cools.
+	levelsAnHour = 0.5
+	// keepRunning favours a turn in progress, for fewer and longer turns, and keepBooked one that is already booked, so that replans change little.
+	keepRunning = 0.2
+	keepBooked  = 0.2
+	// A store that cannot make up a level in outlookHours claims up to urgency more. In deep cold such houses need nearly every turn.
+	outlookHours = 3
+	urgency      = 1.0
+	// steepness is how much faster claims rise once a home would count as cold.
+	steepness = 1.5
+	// laterShare is the share of its turn that a store with time in hand counts on getting later.
+	laterShare = 0.5
+	// patientClaim is the claim below which a turn can wait for a safer moment.
+	patientClaim = 0.55
+	// holdSwing is the levels by which a recovered home drifts either way while it waits to leave.
+	holdSwing = 0.2
+	// leastDraw is the share of a turn that a store must be able to use, to be worth giving it.
+	leastDraw = 0.1
+	// loadMargin is how much more than forecast a home may draw before its battery runs out early.
+	loadMargin = 1.1
+	// supplyGrain is the least change of supply that is worth a step in a plan, in kW.
+	supplyGrain = 0.25
+)
+
+// bidToDraw enters a unit's claims to power in step k: one for its least cap, and one for each grain above that.
+func (x *Section) bidToDraw(s *Site, i, k int) {
+	u, step := &s.Units[i], &x.Steps[k]
+	drain := u.Drain[k]
+	wanted := u.UntilFull(drain, step.Hours)
+	claim, slope, wants := x.claim(s, u, k, wanted)
+	if !wants {
+		return
+	}
+	var prepaid float32
+	if u.Unplanned && x.First {
+		prepaid = u.Allowance
+	}
+	home, booked := &x.homes[u.Home], u.Following.cap(k)
+	mayLeave := x.mayLeave(s, u, k, claim)
+	useful := wanted + max(0, u.Unsure)/step.Hours
+	for from, to := float32(0), u.Least; from < u.Turn-supplyGrain/100 && from < useful; from, to = to, to+u.Grain {
+		floor := max(u.Under(from), u.idle)
+		b := bid{
+			claim: claim, unit: int32(i), mayLeave: mayLeave && from == 0, cap: to - from,
+			expected: max(0, min(u.Under(to), wanted)-floor), drawn: max(0, u.Under(to)-floor), booked: max(to, prepaid) - max(from, prepaid),
+		}
+		if claim < mustRun {
+			if b.claim -= slope * from; from < booked {
+				b.claim += keepBooked
+			}
+			b.claim = min(b.claim, strongest)
+		}
+		// What its home's battery has to spare costs the section nothing.
+		covered := min(b.expected, home.cover)
+		if home.cover -= covered; covered > 0.75*b.expected {
+			b.claim = mustRun
+		}
+		b.expected = (1 - u.Overridden) * (b.expected - covered)
+		s.bids = append(s.bids, b)
+	}
+}
+
+// claim returns how much a held unit needs power in step k, and how much less for each kW that it has already.
+// Wanted is the draw that would fill it within the step.
+func (x *Section) claim(s *Site, u *Unit, k int, wanted float32) (claim, slope float32, wants bool) {
+	step, drain := &x.Steps[k], u.Drain[k]
+	switch {
+	case u.Settles > 0 && !u.On || u.Satisfied:
+		return 0, 0, false
+	case s.InScope.Has(k) && u.Supply != nil && !u.Excluded:
+		return 0, 0, false
+	case u.Settles > 0 && !u.Divisible() || u.Excluded || u.idle > 0 && !u.Divisible() && u.Debt(k) > u.Deepest/2:
+		return mustRun, 0, true
+	case wanted+max(0, u.Unsure)/step.Hours < leastDraw*u.Least || s.Shed.Has(k) && u.Coasted(drain, step.Hours/2) < u.Deepest:
+		return 0, 0, false
+	case u.enlisted && u.Felt && (s.InScope.Has(k) || x.preheats(s, k)):
+		claim, slope = u.claimAhead(step, drain)
+		if wants = u.Divisible() || wanted > (u.Full+drain)/2 || claim > -levelsAnHour*step.Hours; !s.InScope.Has(k) {
+			claim, wants = max(claim, u.Lack+u.Dip(drain, step.Hours)), wants && (u.On || u.Divisible() || u.Lack+u.Lift > -holdSwing)
+		}
+	case s.InScope.Has(k):
+		return mustRun, 0, true // it is still recovering from an earlier cut, and unfit for this one
+	default:
+		claim, slope, wants = x.claimAfter(s, u, k)
+	}
+	if u.On && !u.Divisible() {
+		claim += keepRunning
+	}
+	return min(claim, strongest), slope, wants
+}
+
+// claimAhead goes by how long the unit could give all it has. Light and leaky homes thus heat early.
+func (u *Unit) claimAhead(step *constraint.Step, drain float32) (claim, slope float32) {
+	left := measure.Hours(step.Cut.End - max(step.From, step.Cut.Start))
+	fall := max(u.Coasted(drain, left)-u.Lack, 0.01) / left
+	return levelsAnHour * (u.Lack - u.allowed) / fall, levelsAnHour * left / max(drain, 0.01)
+}
+
+// claimAfter goes by what the unit will lack when it is due, if it gets no power now and its share later.
+func (x *Section) claimAfter(s *Site, u *Unit, k int) (claim, slope float32, wants bool) {
+	step, drain := &x.Steps[k], u.Drain[k]
+	if !u.Felt {
+		var later float32
+		if step.Cut != nil {
+			later = max(0, x.untilDue(u, step)-1)
+		}
+		return u.Lack - laterShare*u.Full*later/u.Mass, 1 / u.Mass, true
+	}
+	ahead := u.Drain[min(k+outlookHours, len(u.Drain)-1)]
+	slow := urgency * (1 - measure.Clamp(outlookHours*(u.Full-ahead)/u.Mass, 0, 1))
+	if k < u.setBack {
+		slow = urgency + steepness*recovered
+	}
+	if u.Divisible() {
+		// It bids by where each cap would leave it in an hour.
+		return s.worth(u, u.Lack) + u.Favour + slow + (u.Steadying(drain, step.Hours)-u.Least/2)/u.Mass, 1 / u.Mass, true
+	}
+	lack := u.Lack + u.Dip(drain, step.Hours)
+	return s.worth(u, lack) + u.Favour + slow, 0, lack+slow >= holdSwing || lack >= -holdSwing && (u.On || s.releases >= 1)
+}
+
+// worth returns the claim of a felt lack. A kWh does most good in a light house, and in one that is about to count as cold.
+func (s *Site) worth(u *Unit, lack float32) float32 {
+	if lack <= 0 {
+		return lack
+	}
+	return lack*measure.Clamp(s.meanMass/u.Mass, 0.5, 2) + steepness*max(0, lack-recovered)
+}
+
+// untilDue returns the hours from a step until a unit should be full.
+func (x *Section) untilDue(u *Unit, step *constraint.Step) float32 {
+	c := step.Cut
+	if step.Ahead() {
+		return measure.Hours(c.Start - step.From)
+	}
+	return min(u.Grace, measure.Hours(c.Settled()+constraint.LeavingTime/2-c.End)) - measure.Hours(step.From-c.End)
+}
+
+// ration returns the most that a unit should supply in step k of a cut.
+//
+// The end of a cut is the hardest part, because overrides have mounted up by then. So its
+// home's load in the rest of the cut has first call, and only what is left may run its home's heater.
+func (u *Unit) ration(k int, hours float32) float32 {
+	load, spendable := u.Supply.HomeLoad[k], u.Spendable(u.allowed, u.ownAhead)
+	u.ahead, u.ownAhead = max(0, u.ahead-load*hours), max(0, u.ownAhead-u.OwnSupply(k)*hours)
+	most := measure.Clamp(u.Stock/hours, 0, u.Supply.Most)
+	if u.Supply.Exports {
+		return most
+	}
+	return min(most, max(load, (spendable-u.ahead*loadMargin)/hours))
+}
+
+// bidToForgo enters a unit's claims to supply less than it could, in step k of a cut. Each goes by how long it could keep up that supply.
+func (x *Section) bidToForgo(s *Site, i, k int, supply float32) {
+	const parts = 4
+	u, step := &s.Units[i], &x.Steps[k]
+	if s.Shed.Has(k) {
+		return
+	}
+	left, spendable := measure.Hours(step.Cut.End-step.From), u.Spendable(u.allowed, u.ownAhead+u.OwnSupply(k)*step.Hours)
+	grain := max(supplyGrain, supply/parts)
+	for power := supply; power > supplyGrain/2; power -= grain {
+		slack := left + (spendable-power*left)/supply
+		s.bids = append(s.bids, bid{
+			claim: min(-levelsAnHour*slack, strongest), expected: (1 - u.Overridden) * min(grain, power), cap: min(grain, power), unit: int32(i), forgoes: true,
+		})
+	}
+}

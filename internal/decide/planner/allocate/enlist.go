@@ -1,0 +1,280 @@
+package allocate
+
+import (
+	"iter"
+
+	"northmere.example/rebound/internal/decide/planner/constraint"
+	"northmere.example/rebound/internal/decide/planner/measure"
+	"northmere.example/rebound/internal/decide/planner/resource"
+	"northmere.example/rebound/protocol"
+)
+
+const (
+	// coldestKept is the levels that a home may still lack when recovery is due, whatever the objective allows the rest.
+	coldestKept = 0.65
+	// leastAllowed is the shallowest cut, in levels, that is worth a plan.
+	leastAllowed = 0.1
+	// firstCall is how many times its share of the room a home can count on, if it has less time than the rest.
+	firstCall = 2
+	// steadyKeep is the levels by which the objective may tighten before fewer units take part.
+	steadyKeep = 0.45
+	// forgivingHours is how long a debt lasts, on average, while it leaks away.
+	forgivingHours = 4
+)
+
+// repayable is the debt that some units have the room to repay after a cut.
+type repayable struct {
+	// depth and depthByDue are levels for each felt unit: until debts are settled, and until recovery is due.
+	depth, depthByDue float32
+	// share is the part of what the others hold.
+	share float32
+	// any means that there is some room at all.
+	any bool
+}
+
+// roomAfter sums some power from a cut's end until recovery is due, and until debts are settled.
+// A debt that has been repaid stays so, even if the night then leaves no room, so each figure is the most that is reached.
+func (x *Section) roomAfter(c *constraint.Cut, power func(k int) float32) (byDue, settled float32) {
+	var sum float32
+	until := x.settled(c)
+	for k := c.Last + 1; k < len(x.Steps) && x.Steps[k].From < until; k++ {
+		step, p := &x.Steps[k], power(k)
+		if step.From < c.Due {
+			byDue = sum + p*step.HoursBefore(c.Due)
+		}
+		sum += p * step.HoursBefore(until)
+		settled = max(settled, sum)
+	}
+	return byDue, settled
+}
+
+// settled returns when a cut's debts are judged: once half the time for leaving has passed, or sooner after a long cut.
+func (x *Section) settled(c *constraint.Cut) protocol.Minute {
+	return min(c.Settled()+constraint.LeavingTime/2, c.End+debtTime)
+}
+
+// share divides some room among units. Felt ones are due first, so the others get what comes too late for them, or what they cannot use.
+func share(units iter.Seq[*Unit], byDue, settled, crumbs float32) repayable {
+	var usable, stored float32
+	for u := range units {
+		if u.Felt {
+			usable += u.Mass * min(u.gain, coldestKept+recovered)
+		} else {
+			stored += u.Mass * u.Deepest
+		}
+	}
+	forOthers := measure.Clamp(crumbs+settled-measure.Clamp(byDue, 0, min(usable, settled)), 0, stored)
+	return repayable{
+		depth: depth(units, settled-max(0, forOthers-crumbs)), depthByDue: depth(units, byDue),
+		share: forOthers / max(stored, 1e-3), any: settled > 0,
+	}
+}
+
+// depth returns the levels that each felt unit can make up from so many kWh, if none makes up more than it could alone.
+func depth(units iter.Seq[*Unit], energy float32) float32 {
+	const deepest, passes = 3, 4
+	var level float32
+	// The sum is concave in the level, so Newton's steps approach it from below.
+	for range passes {
+		var sum, mass float32
+		for u := range units {
+			if u.Felt {
+				if sum += u.Mass * min(level, u.gain); u.gain >= level {
+					mass += u.Mass
+				}
+			}
+		}
+		if mass == 0 {
+			return deepest
+		}
+		level += (energy - sum) / mass
+	}
+	return min(level, deepest)
+}
+
+// prepare works out what each unit, each transformer and the feeder can repay of a cut.
+func (x *Section) prepare(c *constraint.Cut) {
+	if x.prepared == c {
+		return
+	}
+	x.prepared = c
+	for i := range x.Sites {
+		s := &x.Sites[i]
+		var finest float32
+		for u := range s.units {
+			if u.Felt {
+				x.prepareUnit(s, u, c)
+			} else {
+				finest = max(finest, (s.MeanTurn()-u.Least)/2)
+			}
+		}
+		byDue, settled := x.roomAfter(c, func(k int) float32 { return s.Spare[k] })
+		// Small turns also get the room that is too little for a large one.
+		s.bearable = share(s.units, byDue, settled, finest*measure.Hours(x.settled(c)-c.End))
+	}
+	if !x.Local {
+		byDue, settled := x.roomAfter(c, func(k int) float32 { return x.Recovery[k] - x.Feeder.Baseline[k] })
+		x.Guide.bearable = share(x.units, byDue, settled, 0)
+	}
+}
+
+// prepareUnit works out what a felt unit can make up after a cut.
+func (x *Section) prepareUnit(s *Site, u *Unit, c *constraint.Cut) {
+	u.setBack = 0
+	for k := c.Last + 1; u.Raised != nil && u.setBack == 0 && k < len(x.Steps) && x.Steps[k].From < c.Due; k++ {
+		if u.Raised[k] < -recovered {
+			u.setBack = k
+		}
+	}
+	u.gainByDue, u.gain = x.roomAfter(c, func(k int) float32 {
+		own := max(0, u.Full-u.Drain[k]) / u.Mass
+		if u.setBack == 0 {
+			return own
+		} else if k >= u.setBack {
+			return 0
+		}
+		// It must find its room early, when there is least. It has first call on that.
+		room := s.Spare[k] / float32(s.Homes)
+		if !x.Local {
+			room = min(room, (x.Recovery[k]-x.Feeder.Baseline[k])/float32(x.Feeder.Homes))
+		}
+		return measure.Clamp(firstCall*room/u.Mass, 0, own)
+	})
+}
+
+// capacity is what some units could give to the rest of a cut, before overrides.
+type capacity struct {
+	// energy is in kWh. Last is the reduction that they could hold in the last step, and rebound what it would turn into if all overrode.
+	energy, last, rebound float32
+	// drained is the kWh that those which supply would give. One that is overridden takes its part back at once.
+	drained float32
+}
+
+// enlist sets what is allowed of every unit in a cut, and returns their capacity.
+func (x *Section) enlist(c *constraint.Cut) (whole capacity) {
+	x.prepare(c)
+	for i := range x.Sites {
+		s := &x.Sites[i]
+		joins := x.allow(s, c)
+		clear(x.homes[:s.Homes])
+		var available, idle, limited int
+		for u := range s.units {
+			u.enlisted = false
+			switch {
+			case u.Unfit == resource.NotHeating:
+				idle++
+			case u.available(c):
+				available++
+				worth := max(u.allowed, u.worth) >= leastAllowed
+				if u.enlisted = joins && worth && x.calledOn(s, u, c); !worth {
+					limited++
+				}
+			}
+			if !x.addCapacity(&whole, u, c) {
+				limited++
+			}
+		}
+		switch {
+		case 2*idle > len(s.Units):
+			s.Limited = ByNotHeating
+		case 2*available < len(s.Units):
+			s.Limited = ByDevices
+		case !joins || 2*limited > available && s.bearable.depth < min(x.Guide.bearable.depth, 1):
+			s.Limited = ByRoom
+		case 2*limited > available:
+			s.Limited = ByComfort
+		default:
+			s.Limited = ByLoad
+		}
+	}
+	return whole
+}
+
+// allow sets the lack that each of a site's units may end a cut with, and reports whether the site should take part.
+// It should not if holding its homes under its limit would deny them more than that.
+func (x *Section) allow(s *Site, c *constraint.Cut) (joins bool) {
+	own, feeder, keep := &s.bearable, &x.Guide.bearable, x.Guide.Keep
+	var spendable float32
+	var holds bool
+	for u := range s.units {
+		switch u.worth = 0; {
+		case s.Shed.Has(c.First):
+			u.allowed = u.Deepest
+		case u.Felt:
+			// Who takes part does not change as the search tightens a little, or homes would be drawn in and dropped from round to round.
+			u.allowed, u.worth = u.allowance(own, feeder, keep), u.allowance(own, feeder, max(keep, min(0, keep+steadyKeep)))
+			spendable += max(0, u.worth-min(u.Lack, 0)) * u.Mass
+		default:
+			u.allowed = u.Deepest * min(own.share, feeder.share+max(0, keep)) * measure.Clamp(1+keep, 0, 1)
+		}
+		holds = holds || u.held
+	}
+	if !s.InScope.Has(c.First) && !s.InScope.Has(c.Last) {
+		return false
+	}
+	var denied float32
+	for k := c.First; k <= c.Last; k++ {
+		denied = max(0, denied-s.Spare[k]*x.Steps[k].Hours)
+	}
+	return holds || s.Shed.Has(c.First) || own.any && denied <= spendable
+}
+
+// allowance returns the lack that a felt unit may end a cut with, given what its transformer and its feeder can repay.
+func (u *Unit) allowance(own, feeder *repayable, keep float32) float32 {
+	if u.Surge > 0 && u.gain < 1 {
+		keep = min(keep, 0) // its surge would make up the rest, unbooked
+	}
+	repaid, byDue := min(u.gain, own.depth, feeder.depth), min(u.gainByDue, own.depthByDue)
+	return min(u.Deepest, (1+forgivingHours*u.Leak)*min(repaid+keep, byDue+coldestKept)) - max(0, u.Favour)
+}
+
+// available reports whether a unit can be counted on in a cut.
+func (u *Unit) available(c *constraint.Cut) bool {
+	return !u.Overriding && !u.Excluded && u.Unfit == resource.Fit && (u.Movable || u.Following.Holds(c.Last))
+}
+
+// calledOn reports whether a unit is among those needed for a cut. One that is already deeper than any plan would take it is not.
+func (x *Section) calledOn(s *Site, u *Unit, c *constraint.Cut) bool {
+	if u.Following.Holds(c.First) || u.Following.Holds(c.Last) || u.held {
+		return true
+	}
+	return (u.Rank < x.Guide.reach || s.Shed.Has(c.First)) && u.Lack < u.Deepest && !u.NeedsSurge(c.Last)
+}
+
+// addCapacity adds what a unit could give, if it is enlisted, and reports whether its allowance leaves it free to give all.
+// It leaves in its home's draw the kWh that the unit would still take in the cut.
+func (x *Section) addCapacity(sum *capacity, u *Unit, c *constraint.Cut) (whole bool) {
+	home, length := &x.homes[u.Home], x.Remaining(c)
+	var drain float32
+	u.ahead, u.ownAhead = 0, 0
+	for k := c.First; k <= c.Last; k++ {
+		hours := x.Steps[k].Hours
+		if drain += u.Drain[k] * hours; u.Supply != nil {
+			u.ahead, u.ownAhead = u.ahead+u.Supply.HomeLoad[k]*hours, u.ownAhead+u.OwnSupply(k)*hours
+		}
+	}
+	if home.draw += drain; !u.enlisted {
+		return true
+	}
+	if u.Supply != nil {
+		spendable, power := max(0, u.Spendable(u.allowed, u.ownAhead)), u.Supply.Most
+		if !u.Supply.Exports {
+			spendable, power = min(spendable, max(0, u.ahead+home.draw)), min(power, u.Supply.HomeLoad[c.Last])
+		}
+		spendable = min(spendable, u.Supply.Most*length)
+		home.draw -= spendable
+		sum.energy, sum.drained = sum.energy+spendable-u.ownAhead, sum.drained+max(0, spendable-u.ownAhead)
+		sum.last += min(power, spendable/min(length, 1)) - u.OwnSupply(c.Last)
+		return true
+	}
+	coasted := u.Coasted(drain/length, length)
+	given := drain
+	if coasted > u.allowed {
+		given = drain * max(0, u.allowed-u.Lack) / max(coasted-u.Lack, 1e-3)
+	}
+	home.draw -= given
+	sum.energy, sum.last = sum.energy+given, sum.last+u.Drain[c.Last]
+	// A home that overrides while it is still warm draws nothing extra.
+	sum.rebound += max(0, u.Full-u.Drain[c.Last]) * measure.Clamp((u.Lack+min(coasted, u.allowed))/2+u.Band, 0, 1)
+	return coasted <= u.allowed
+}

@@ -1,0 +1,193 @@
+package allocate
+
+import (
+	"northmere.example/rebound/internal/decide/planner/constraint"
+	"northmere.example/rebound/internal/decide/planner/measure"
+)
+
+// A unit leaves its plan when no limit needs it any more, when none can help it, or when its time is up.
+
+const (
+	// caughtUp is the levels of lack below which a home may leave, and refilled the same for a store that nobody feels.
+	caughtUp = 0.2
+	refilled = 0.02
+	// releaseClaim is the unmet claim above which nobody leaves for having caught up. A freed
+	// home heats to the top of its swing, which must not come before a colder one.
+	releaseClaim = 0.3
+	// Homes are overdue shortestHold after a cut, plus twice its length. Both figures above then ease by lateEasing levels an hour.
+	shortestHold = 60
+	lateEasing   = 0.25
+	// starvedShare is the share of what its homes must have by the due time, below which a site's turns are given up on.
+	starvedShare = 0.8
+	// A section is pressed if over pressedShare of its homes are cold on starving sites, within lastChance of the due time.
+	pressedShare = 0.08
+	lastChance   = 60
+)
+
+// releaseUnits ends, with step k, the plans of a few units that have caught up.
+func (x *Section) releaseUnits(s *Site, k int) {
+	step, felt := &x.Steps[k], 0
+	for u := range s.units {
+		if u.Felt {
+			felt++
+		}
+		if u.deciding && u.done(s.InScope.Has(k), k) {
+			u.release()
+		}
+	}
+	// A home that left just before a cut would only be held again.
+	soon := step.Ahead() && (step.Cut.Start-step.From < constraint.LeavingTime || x.preheats(s, k))
+	overdue := lateEasing * x.overdue(s, step)
+	if soon || max(x.auction.claimAtBar(), s.refused)-overdue > releaseClaim {
+		return
+	}
+	// One that has just had a turn is known to fit.
+	ready := func(u *Unit) bool { return u.deciding && u.Lack < caughtUp+overdue && (u.On || u.Lack < -holdSwing) }
+	for s.releases += float32(felt) * step.Hours / measure.Hours(constraint.LeavingTime); s.releases >= 1; s.releases-- {
+		fullest := s.fullest(true, ready)
+		if fullest == nil {
+			s.releases = 1
+			return
+		}
+		fullest.release()
+	}
+}
+
+// done reports whether a unit should leave after step k without waiting for its neighbours.
+func (u *Unit) done(cutting bool, k int) bool {
+	switch {
+	case u.Excluded:
+		return u.Lack < caughtUp
+	case cutting:
+		return false
+	case u.Felt:
+		return u.NeedsSurge(k)
+	}
+	return u.Lack < refilled && u.Unsure <= 0
+}
+
+// fullest returns the fullest of a site's held units, felt or not, that pass a test, or nil.
+func (s *Site) fullest(felt bool, test func(*Unit) bool) (fullest *Unit) {
+	for u := range s.units {
+		if u.held && u.Felt == felt && test(u) && (fullest == nil || u.Lack < fullest.Lack) {
+			fullest = u
+		}
+	}
+	return fullest
+}
+
+// left returns the share of the time for leaving that remains in step k. It is above 1 before that time.
+func (x *Section) left(k int) float32 {
+	return float32(x.Deadline-x.Steps[k].Middle()) / float32(constraint.LeavingTime)
+}
+
+// meetDeadline frees units as step k begins, caught up or not, so that the share still held falls evenly to
+// nothing over the last hours. It goes by the time alone, so that no replan can put it off.
+func (x *Section) meetDeadline(s *Site, k int) {
+	left := x.left(k)
+	if left >= 1 || x.Steps[k].Ahead() {
+		return
+	}
+	for _, felt := range [...]bool{true, false} {
+		var all, held int
+		for u := range s.units {
+			if u.Felt == felt {
+				if all++; u.held && u.Movable {
+					held++
+				}
+			}
+		}
+		for kept := int(float32(all)*max(0, left) + s.Offset); held > kept; held-- {
+			s.fullest(felt, func(u *Unit) bool { return u.Movable }).release()
+		}
+		left *= 2 // batteries charge at full power once they are free, so they wait as long as they can
+	}
+}
+
+// isPressed reports whether recovery is all but due in step k, and too many of the section's homes are still cold.
+// Starving sites then let homes go with less in hand, which costs them more time over their limits.
+func (x *Section) isPressed(k int) bool {
+	step := &x.Steps[k]
+	if x.First || step.Cut == nil || step.Ahead() || step.From < step.Cut.Due-lastChance {
+		return false
+	}
+	if x.Local {
+		return x.Guide.pressed
+	}
+	var cold, drained, others float32
+	for i := range x.Sites {
+		for u := range x.Sites[i].units {
+			switch stuck := u.held && x.Sites[i].Relief[k] > 0; {
+			case !u.Felt:
+				if others++; stuck && u.Debt(k) > u.Deepest/4 {
+					drained++
+				}
+			case stuck && u.Debt(k) > coldestKept:
+				cold++
+			}
+		}
+	}
+	pressed := cold > pressedShare*float32(x.Feeder.Homes) || drained > pressedShare*others && step.From >= step.Cut.Due
+	x.Guide.pressed = x.Guide.pressed || pressed
+	return pressed
+}
+
+// overdue returns the hours for which a site's homes should have been on their way out. A short cut earns only
+// a short hold. But freed homes heat to the top of their swing, so batteries get twice that time to fill first.
+func (x *Section) overdue(s *Site, step *constraint.Step) float32 {
+	c := step.Cut
+	switch {
+	case x.First:
+		return 0 // hastening homes out takes readings; done blind, it leaves them cycling in step
+	case c == nil:
+		return step.Elapsed
+	}
+	hold := shortestHold + 2*(c.End-c.Start)
+	if s.fullest(false, func(u *Unit) bool { return u.Lack > refilled }) != nil {
+		hold *= 2
+	}
+	return max(0, measure.Hours(step.From-c.End-min(hold, debtTime)))
+}
+
+// starves reports whether a site's turns, from step k on, would fall well short of repaying what its held units owe in time.
+func (x *Section) starves(s *Site, k int) bool {
+	if s.Relief[k] == 0 {
+		return false
+	}
+	step := &x.Steps[k]
+	var owed, variance float32
+	for u := range s.units {
+		switch {
+		case !u.held:
+			variance += u.Variance(u.Drain[k])
+		case u.Felt || step.From >= step.Cut.Due:
+			owed += max(0, u.Debt(k)-coldestKept) * u.Mass
+		}
+	}
+	// Turns must leave a margin for the homes that are free, so the last to be held may find none.
+	var room, margin float32
+	if step.From >= step.Cut.Due-lastChance {
+		margin = freeSigmas * measure.Sqrt(variance)
+	}
+	for until := max(step.Cut.Due, step.From+60); k < len(x.Steps) && x.Steps[k].From < until; k++ {
+		room += (s.Spare[k] - margin) * x.Steps[k].HoursBefore(until)
+	}
+	return room < starvedShare*owed
+}
+
+// mayLeave reports whether a unit's plan may leave it free in step k, in place of a turn that finds no room.
+//
+// That is so on a site that starves. It is also so in a first plan: until a device acknowledges, the ledger charges it its
+// normal draw even while it is off, which on a tight transformer leaves too few turns to bring every home back. Some are
+// then let go once the cut is over and their whole run fits, or held only from later in the cut. The next round holds them again.
+func (x *Section) mayLeave(s *Site, u *Unit, k int, claim float32) bool {
+	switch step := &x.Steps[k]; {
+	case s.starved:
+		return u.Felt || step.From >= step.Cut.Due
+	case !x.First || !u.Unplanned || !u.Felt:
+		return false
+	case step.Ahead():
+		return k < step.Cut.Last && !u.held
+	}
+	return claim >= patientClaim
+}

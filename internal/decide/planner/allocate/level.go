@@ -1,0 +1,220 @@
+package allocate
+
+import (
+	"math"
+
+	"northmere.example/rebound/internal/decide/planner/constraint"
+	"northmere.example/rebound/internal/decide/planner/measure"
+	"northmere.example/rebound/internal/decide/planner/risk"
+)
+
+const (
+	// A cut aims overshoot times deeper than was asked, and promises only what leaves PromiseMargin in hand. Both come on top of its noise.
+	overshoot     = 1.06
+	PromiseMargin = 1.02
+	// endStretch lets a cut run deeper than its last step is expected to, by this share for each hour left, in case that was underrated.
+	endStretch = 0.03
+	// Enough homes are asked that they could give this many times the ask. The
+	// margin is wider at the call, so that few have to be drawn in later.
+	firstMargin, laterMargin = 2, 1.4
+	// The reluctant are asked too if the rest cannot give reluctantMargin times the ask, and homes are preheated short of preheatMargin.
+	reluctantMargin = 1.1
+	preheatMargin   = 1.3
+	// passingSilence is the share of devices that is out of touch at any time, and soon back.
+	passingSilence = 0.05
+	// mostNoise bounds the allowance for noise, in kW a home. In a small section it would otherwise outweigh the ask.
+	mostNoise = 0.05
+)
+
+// Depth is how deep a cut can be, in kW.
+type Depth struct {
+	// Level is the flat cut that its allowances give. Safe is the same if overrides are as many as feared, and Cover how many times over its promises could then be kept.
+	Level, Safe, Cover float32
+	// Short means that a deeper allowance would give a deeper cut, and that one is wanted.
+	// Owing means that they give less than was promised, so that the cut must go beyond them.
+	Short, Owing bool
+}
+
+// DepthOf returns the depth of a cut, as last simulated.
+func (x *Section) DepthOf(c *constraint.Cut) *Depth {
+	for i := range x.Cuts {
+		if c == &x.Cuts[i] {
+			return &x.Depths[i]
+		}
+	}
+	panic("allocate: a cut of another timeline")
+}
+
+// preheats reports whether a site's homes are being warmed for a cut in step k.
+func (x *Section) preheats(s *Site, k int) bool {
+	c := x.Steps[k].Cut
+	return x.Guide.preheat && c != nil && 0 < c.Warming && max(c.Warming, s.warmFrom) <= k && k < c.First
+}
+
+// sizeCut decides who takes part in a cut, how much each may lack when it
+// ends, and how deep it can be. It goes by the state of the units in step k.
+func (x *Section) sizeCut(c *constraint.Cut, k int) {
+	if k == c.Warming {
+		for i := range x.Sites {
+			x.Sites[i].warmFrom = x.warmFrom(&x.Sites[i], c)
+		}
+	}
+	if x.Local {
+		x.enlist(c)
+		return
+	}
+	depth := x.recruit(c)
+	if k == c.Warming {
+		x.Guide.preheat = depth.Level < preheatMargin*x.deepestAim(c, math.MaxFloat32) || x.some(func(u *Unit) bool { return u.LiftUntil > k })
+		return
+	}
+	// Firm power is the worst quarter of an hour, so a cut that deepens as it goes only adds debt.
+	if c.Start < x.Steps[0].From && x.Guide.Level > 0 {
+		depth.Level = x.Guide.Level
+	}
+	*x.DepthOf(c) = depth
+	for j := c.First; j <= c.Last; j++ {
+		if aim := x.aim(j, depth.Level); aim > 0 {
+			x.Ceiling[j] = x.Feeder.Baseline[j] - aim
+		}
+	}
+}
+
+// warmFrom returns the step from which a site has the most room to preheat in. Held from sooner, its homes would only be denied heat.
+func (x *Section) warmFrom(s *Site, c *constraint.Cut) int {
+	from := c.First
+	var sum, most float32
+	for k := c.First - 1; k >= c.Warming; k-- {
+		if sum += s.Spare[k] * x.Steps[k].Hours; sum > most {
+			from, most = k, sum
+		}
+	}
+	for u := range s.units {
+		if u.held && u.LiftUntil > 0 {
+			return c.Warming
+		}
+	}
+	return from
+}
+
+// recruit enlists as many units as a cut needs, and returns the depth that they allow.
+func (x *Section) recruit(c *constraint.Cut) Depth {
+	x.Guide.reach = 1
+	depth, ask := x.depth(c, x.enlist(c)), x.deepestAim(c, math.MaxFloat32)
+	margin, reluctant := float32(firstMargin), depth.Level < reluctantMargin*ask
+	if !x.First && x.some(func(u *Unit) bool { return u.Following.Holds(c.Last) }) {
+		margin = laterMargin
+		reluctant = depth.Level < x.deepestAim(c, 0) && c.Start < x.Origin() || x.some(func(u *Unit) bool { return u.Rank >= 1 && u.Following.Holds(c.Last) })
+	}
+	// Those who are held must also make up for the swings of those who are not.
+	switch wanted := margin * (ask + x.Feeder.Swing()); {
+	case wanted < depth.Level:
+		x.Guide.reach = wanted / depth.Level
+	case reluctant:
+		x.Guide.reach = 2
+	default:
+		return depth
+	}
+	return x.depth(c, x.enlist(c))
+}
+
+func (x *Section) some(test func(*Unit) bool) bool {
+	for u := range x.units {
+		if test(u) {
+			return true
+		}
+	}
+	return false
+}
+
+// Noise is how far the section's true reduction may fall short of the planned one by chance, in kW.
+func (x *Section) Noise() float32 {
+	return min(risk.Likely*x.Feeder.Swing(), mostNoise*float32(x.Feeder.Homes))
+}
+
+// aim returns the reduction to plan for in step k, if the cut can be as deep as level. A promise outranks the level.
+func (x *Section) aim(k int, level float32) (aim float32) {
+	step := &x.Steps[k]
+	if step.Ask > 0 {
+		aim = min(step.Ask*overshoot+x.Noise(), level)
+	}
+	if step.Promised > 0 {
+		aim = max(aim, step.Promised*PromiseMargin+x.Noise())
+	}
+	return aim
+}
+
+func (x *Section) deepestAim(c *constraint.Cut, level float32) (deepest float32) {
+	for k := c.First; k <= c.Last; k++ {
+		deepest = max(deepest, x.aim(k, level))
+	}
+	return deepest
+}
+
+// depth returns the deepest flat cut that a capacity allows.
+func (x *Section) depth(c *constraint.Cut, whole capacity) (d Depth) {
+	length, stray := x.Remaining(c), x.stray(c)
+	// limits returns the power that could be held at the end, and the energy that could be given.
+	limits := func(rate, turnout float32) (power, energy float32) {
+		overridden := risk.Overridden(rate, length)
+		power = turnout*(whole.last*(1-overridden)-whole.rebound*overridden-whole.drained*rate) - stray
+		return power, turnout*whole.energy*(1-overridden/2) - whole.drained*overridden/2 - (whole.rebound*overridden/2+stray)*length
+	}
+	_, safe := limits(x.Overrides.Feared(), 1)
+	d.Safe, d.Cover = x.fill(c, safe), safe/max(x.energy(c, 0), 1e-3)
+	power, energy := limits(x.Overrides.Rate, 1+min(x.awaited(), passingSilence))
+	d.Level, d.Owing = x.fill(c, energy), energy < x.energy(c, 0)
+	// If the end asks for less, it does not limit what comes before.
+	if last := x.aim(c.Last, d.Level); (last > power || last >= x.deepestAim(c, d.Level)) && d.Level > power*(1+endStretch*length) {
+		d.Level = max(0, power*(1+endStretch*length))
+	}
+	d.Short = d.Safe < min(power, x.deepestAim(c, math.MaxFloat32))
+	x.FeederBound = d.Short && x.Guide.bearable.depth < 1
+	return d
+}
+
+// awaited returns the share of units that would have a plan if they were not silent.
+func (x *Section) awaited() float32 {
+	var silent, all float32
+	for u := range x.units {
+		if all++; u.Silent && u.Following.Caps == nil {
+			silent++
+		}
+	}
+	return silent / max(all, 1)
+}
+
+// stray returns what homes that have overridden will still draw above normal at the end of a cut.
+func (x *Section) stray(c *constraint.Cut) (extra float32) {
+	for u := range x.units {
+		surplus := max(0, u.Unbounded-u.Drain[c.Last])
+		if u.Overriding && u.On && (u.Lack+u.Band)*u.Mass > surplus*x.Remaining(c) {
+			extra += surplus
+		}
+	}
+	return extra
+}
+
+// energy returns the kWh that the rest of a cut aims for, if it can be as deep as level.
+func (x *Section) energy(c *constraint.Cut, level float32) (sum float32) {
+	for k := c.First; k <= c.Last; k++ {
+		sum += x.aim(k, level) * x.Steps[k].Hours
+	}
+	return sum
+}
+
+// fill returns the highest level that the given energy can sustain for the rest of a cut.
+func (x *Section) fill(c *constraint.Cut, energy float32) float32 {
+	low, high := float32(0), x.deepestAim(c, math.MaxFloat32)
+	if asked := x.energy(c, high); asked <= energy {
+		return high * energy / max(asked, 1e-3)
+	}
+	for range 16 {
+		if level := (low + high) / 2; x.energy(c, level) > energy {
+			high = level
+		} else {
+			low = level
+		}
+	}
+	return measure.Clamp(low, 0, high)
+}

@@ -1,0 +1,71 @@
+package constraint
+
+import (
+	"northmere.example/rebound/internal/decide/planner/measure"
+	"northmere.example/rebound/internal/decide/planner/risk"
+	"northmere.example/rebound/protocol"
+)
+
+const (
+	// burstiness is one standard deviation of a quarter-hour's other load, in multiples of its roughness by the hour.
+	burstiness = 3.0
+	// ceilingPlay is the share by which a feeder's load may pass its ceiling by chance. The guard allows 3%.
+	ceilingPlay = 0.02
+	// peakLuck is the standard deviations by which the true peak is counted on to pass that of the forecast.
+	peakLuck = 0.5
+	// ceilingSigmas is those kept under it.
+	ceilingSigmas = risk.Quantile
+	// SmallFeeder is the number of homes below which the peak with no event is set by thermostats that happen to be on together.
+	// It lies about coincidentTurns heaters above the peak of the mean.
+	SmallFeeder, coincidentTurns = 800, 2
+	// The no-event peak is looked for from peakBefore the first cut until peakAfter
+	// the present one, or until the step in question if that is later.
+	peakBefore, peakAfter protocol.Minute = 60, 8 * 60
+)
+
+// Feeder describes a whole section.
+type Feeder struct {
+	Homes int
+	// Baseline is its load with no event, by step.
+	Baseline []float32
+
+	variance, largestTurn float32
+}
+
+// Add counts a transformer in.
+func (d *Feeder) Add(t *Transformer, homes int) {
+	d.Homes, d.variance, d.largestTurn = d.Homes+homes, d.variance+t.Swing()*t.Swing(), max(d.largestTurn, t.MeanTurn())
+	for k, load := range t.Baseline {
+		d.Baseline[k] += load
+	}
+}
+
+// Swing returns one standard deviation of its load with no event, from thermostats being on or off.
+func (d *Feeder) Swing() float32 { return measure.Sqrt(d.variance) }
+
+// Ceiling returns the most that the section should draw in each step outside a cut, given the percentage of its no-event peak that is allowed in a minute.
+//
+// The margin follows other load, which is what comes in bursts. So it is widest near the peak, and leaves most of the night's room.
+func (d *Feeder) Ceiling(f *Frame, pctAt func(protocol.Minute) int32) []float32 {
+	ceiling, share := f.Series(), burstiness*f.roughness()
+	sigma := func(other float32) float32 { return measure.Sqrt(share*other*share*other + d.variance) }
+	for k, step := range f.Steps {
+		from, until := f.Steps[0].From, step.Until
+		if step.Cut != nil {
+			from, until = f.Cuts[0].Start-peakBefore, max(until, step.Cut.End+peakAfter)
+		}
+		pct := pctAt(step.From)
+		peak := measure.KW(f.Outlook.Peak(from, until))
+		if ceiling[k] = peak * float32(pct) / 100; d.Homes < SmallFeeder {
+			ceiling[k] += coincidentTurns * d.largestTurn
+		} else {
+			margin := ceilingSigmas*sigma(f.Mean(&f.Outlook.Other, k)) - peakLuck*measure.Sqrt(d.variance) - ceilingPlay*peak
+			ceiling[k] -= max(0, margin)
+		}
+		// Staying under the no-event load would be a second cut. It is made only if the operator asked for that.
+		if pct >= 100 {
+			ceiling[k] = max(ceiling[k], d.Baseline[k])
+		}
+	}
+	return ceiling
+}

@@ -1,0 +1,128 @@
+package constraint
+
+import (
+	"slices"
+
+	"northmere.example/rebound/internal/decide/forecast"
+	"northmere.example/rebound/internal/decide/planner/measure"
+	"northmere.example/rebound/internal/decide/planner/risk"
+	"northmere.example/rebound/internal/state/ledger"
+	"northmere.example/rebound/protocol"
+)
+
+// overrideHours is how long an overriding home goes on drawing more than its turns.
+// First plans reckon with less, since they are replaced long before, unless links fail and every turn is needed.
+const overrideHours, firstOverrideHours = 4, 2.5
+
+// Frame is what all the limits of one round rest on: its steps, and the forecast for them.
+type Frame struct {
+	Timeline
+	Outlook   *forecast.Outlook
+	Overrides risk.Overrides
+	// Rise is the section's no-event peak since the first cut began, against its load now. It is zero before that.
+	Rise float32
+
+	floats []float32
+}
+
+// Open starts a round. It reuses the memory of the last, whose series must no longer be in use.
+func (f *Frame) Open(now, length protocol.Minute, asks []Ask, outlook *forecast.Outlook) {
+	*f = Frame{
+		Timeline: NewTimeline(now, length, asks, LightAir(outlook)), Outlook: outlook, floats: f.floats[:0],
+		Overrides: risk.Overrides{Rate: float32(outlook.OverrideRate), Error: float32(outlook.OverrideError)},
+	}
+}
+
+// Series returns a zero for each step. It lasts as long as the round.
+func (f *Frame) Series() []float32 {
+	n, used := len(f.Steps), len(f.floats)
+	if used+n > cap(f.floats) {
+		f.floats, used = make([]float32, 0, 2*cap(f.floats)+64*n), 0
+	}
+	f.floats = f.floats[:used+n]
+	result := f.floats[used : used+n : used+n]
+	clear(result)
+	return result
+}
+
+// SameTime returns m, or the same time a day earlier if the forecast does not reach m.
+func (f *Frame) SameTime(m protocol.Minute) protocol.Minute {
+	for m >= f.Outlook.Start+protocol.Horizon+forecast.BlockMinutes {
+		m -= protocol.Horizon
+	}
+	return m
+}
+
+func (f *Frame) block(m protocol.Minute) int { return f.Outlook.Block(f.SameTime(m)) }
+
+// Mean returns the mean of a forecast over step k, in kW.
+func (f *Frame) Mean(blocks *forecast.Blocks, k int) float32 {
+	s := &f.Steps[k]
+	third := (s.Until - s.From) / 3
+	return measure.KW(blocks[f.block(s.From+third)]+blocks[f.block(s.Until-1-third)]) / 2
+}
+
+// LightAir reports whether many houses have air that cools much faster than their walls. It goes by one on each transformer.
+func LightAir(o *forecast.Outlook) bool {
+	var light int
+	for i := range o.Transformers {
+		if heaters := o.Transformers[i].Heaters; len(heaters) > 0 && heaters[0].Walls.Exchange > 0 {
+			light++
+		}
+	}
+	return 4*light > len(o.Transformers)
+}
+
+// roughness returns how far an hour's other load typically lies from the mean of the hours on either side, as a share of it.
+// History comes by the hour, so this is the only sign of peaks that are shorter than that.
+func (f *Frame) roughness() float32 {
+	const hour = int(60 / forecast.BlockMinutes)
+	var bends []float32
+	for other, i := &f.Outlook.Other, hour; i+hour < len(other); i++ {
+		around := float32(other[i-hour]+other[i+hour]) / 2
+		bend := (float32(other[i]) - around) / max(around, float32(other[i]), 1)
+		bends = append(bends, max(bend, -bend))
+	}
+	slices.Sort(bends)
+	return bends[len(bends)/2]
+}
+
+// SetRise works out Rise. The load now is taken as no less than its mean, since in a small section most thermostats can be off at once.
+func (f *Frame) SetRise() {
+	o, now := f.Outlook, f.Steps[0].From
+	if len(f.Cuts) == 0 || f.Cuts[0].Start >= now {
+		return
+	}
+	load := measure.KW(o.Other[f.block(now)])
+	for i := range o.Transformers {
+		for j := range o.Transformers[i].Heaters {
+			load += measure.KW(o.Transformers[i].Heaters[j].Normal(now))
+		}
+	}
+	const mostRise = 1.5 // in case the present load is a poor measure, as in a power cut
+	f.Rise = min(measure.KW(o.Peak(f.Cuts[0].Start, now))/max(load, measure.KW(o.Load[0]), 1), mostRise)
+}
+
+// Overriding returns, for each block of headroom, the share of homes that will have overridden from now on and still be making up their heat.
+func (f *Frame) Overriding(first bool) []float32 {
+	var shares []float32
+	var share, peak float32
+	lasting, now := float32(overrideHours), f.Steps[0].From
+	if first {
+		lasting = firstOverrideHours
+	}
+	for m := now / ledger.Block * ledger.Block; m <= f.End() && len(shares) <= int(ledger.Reach/ledger.Block); m += ledger.Block {
+		var cutting protocol.Minute
+		for _, c := range f.Cuts {
+			cutting += max(0, min(c.End, m+ledger.Block)-max(c.Start, m, now))
+		}
+		if cutting > 0 {
+			share += (1 - share) * f.Overrides.Rate * measure.Hours(cutting)
+			peak = share
+		} else {
+			share = max(0, share-peak*measure.Hours(ledger.Block)/lasting)
+		}
+		shares = append(shares, share)
+	}
+	return shares
+}

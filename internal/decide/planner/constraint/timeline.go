@@ -1,0 +1,242 @@
+// Package constraint works out the limits that a section's devices must keep to over time:
+// each transformer's room, the feeder's ceiling, and when each cut must have been repaid.
+package constraint
+
+import (
+	"slices"
+
+	"northmere.example/rebound/internal/decide/planner/measure"
+	"northmere.example/rebound/internal/model/commitment"
+	"northmere.example/rebound/protocol"
+)
+
+const (
+	// Lead is the time allowed for a new plan to reach its device. Delays of two minutes are normal.
+	Lead protocol.Minute = 3
+	// A turn is a whole number of steps. Steps are longer where nothing needs fine control.
+	FineStep, coarseStep, idleStep protocol.Minute = 15, 30, 120
+	// FineMargin is how far fine steps reach from the present, and on either side of a cut.
+	FineMargin protocol.Minute = 120
+	// fineRecovery is how far they reach after a cut.
+	fineRecovery protocol.Minute = 7 * 60
+	// Phases is the number of minutes over which transformers spread their changes of turn.
+	Phases = 5
+	// MaxSteps bounds a timeline.
+	MaxSteps = 128
+	// PlanLength is the longest time that one plan covers.
+	PlanLength = protocol.Horizon - idleStep
+
+	// RecoveryTime is how long after a cut its homes should be warm again. The guard allows half an hour more.
+	RecoveryTime protocol.Minute = 330
+	// shortestRecovery is the least that a cut gets, where it overlaps an earlier one.
+	shortestRecovery protocol.Minute = 2 * 60
+	// LeavingTime is the least over which a transformer's homes are let go. It is about a
+	// thermostat's cycle, so that they leave in different phases and make no echo.
+	LeavingTime protocol.Minute = 4 * 60
+	// holdPerMinute is the minutes for which each minute of a cut lets its homes be kept, before they must begin to leave.
+	holdPerMinute = 5
+	// longestHold bounds that. After an evening cut it outlasts the morning peak, into which homes that still owe must not be let go.
+	longestHold protocol.Minute = 14 * 60
+	// leastPreheat is the shortest time for which it is worth warming homes ahead of a cut.
+	leastPreheat protocol.Minute = 15
+)
+
+// Ask is one order's part in a timeline.
+type Ask struct {
+	commitment.Span
+	// Changes is when its promise changes, if that is within its cut.
+	Changes protocol.Minute
+}
+
+// Step is one interval of a timeline.
+type Step struct {
+	From, Until protocol.Minute
+	// Hours is its length, and Elapsed the hours before it.
+	Hours, Elapsed float32
+	// Cut is the cut under way or next to come, or else the last. It is nil if all were cancelled.
+	Cut *Cut
+	// Cutting means that the step lies within Cut.
+	Cutting bool
+	// Ask and Promised are summed over the orders in force, in kW.
+	Ask, Promised float32
+	// sharp means that it begins at the same minute on every transformer.
+	sharp bool
+}
+
+// Cut is an unbroken period in which some order is in force.
+type Cut struct {
+	Start, End protocol.Minute
+	// Due is when homes should have recovered. It counts from the end of the first order in the cut.
+	Due protocol.Minute
+	// First and Last are the steps that remain of it. If it is over, Last is below First.
+	First, Last int
+	// Warming is the first step in which homes may be preheated, or zero if there is none.
+	Warming int
+}
+
+// Settled returns when a cut's debts should be repaid, and the last homes begin to leave.
+func (c *Cut) Settled() protocol.Minute {
+	return c.End + min(longestHold, holdPerMinute*(c.End-c.Start))
+}
+
+// Deadline returns when every device must be free of a cut, caught up or not.
+func (c *Cut) Deadline() protocol.Minute { return c.Settled() + LeavingTime }
+
+// Timeline divides the future into steps. Step 0 runs from now until new plans can take effect.
+// Boundaries fall on multiples of the step, so that successive replans line up.
+type Timeline struct {
+	Steps []Step
+	Cuts  []Cut
+	// Deadline is when the last plan must end.
+	Deadline protocol.Minute
+	// fineAfter is how long after a cut its steps stay fine.
+	fineAfter protocol.Minute
+}
+
+// NewTimeline looks up to the given length beyond the preheating of the first cut.
+// Houses with light air would grow cold in a coarse step, so theirs stay fine throughout recovery.
+func NewTimeline(now, length protocol.Minute, asks []Ask, lightAir bool) Timeline {
+	t := Timeline{Cuts: mergeCuts(asks), fineAfter: fineRecovery}
+	if lightAir {
+		t.fineAfter = commitment.Recovery
+	}
+	origin := now + Lead
+	edges := []protocol.Minute{origin}
+	for _, a := range asks {
+		if !a.Empty() {
+			edges = append(edges, max(origin, a.From), max(origin, a.Until), max(origin, min(a.Changes, a.Until)))
+		}
+	}
+	slices.Sort(edges)
+	edges = slices.Compact(edges)
+
+	t.add(now, origin, true)
+	for from, end := origin, t.horizon(origin, length); from < end && len(t.Steps) < MaxSteps; {
+		sharp := len(edges) > 0 && edges[0] == from
+		if sharp {
+			edges = edges[1:]
+		}
+		// A step must outlast the phases, and a compressor's shortest run.
+		stride := t.stride(now, from)
+		until := (from + 2*Phases + stride - 1) / stride * stride
+		if len(edges) > 0 && edges[0] < until+2*Phases {
+			until = edges[0]
+		}
+		t.add(from, until, sharp)
+		from = until
+	}
+	for i := range t.Cuts {
+		t.Deadline = max(t.Deadline, min(t.Cuts[i].Deadline(), t.End()))
+	}
+	return t
+}
+
+func mergeCuts(asks []Ask) []Cut {
+	var cuts []Cut
+	for _, a := range asks {
+		if !a.Empty() {
+			cuts = append(cuts, Cut{Start: a.From, End: a.Until, Due: a.Until + RecoveryTime, Last: -1})
+		}
+	}
+	slices.SortFunc(cuts, func(a, b Cut) int { return int(a.Start - b.Start) })
+	merged := cuts[:0]
+	for _, c := range cuts {
+		if n := len(merged); n > 0 && c.Start <= merged[n-1].End {
+			last := &merged[n-1]
+			last.End = max(last.End, c.End)
+			last.Due = max(min(last.Due, c.Due), last.End+shortestRecovery)
+		} else {
+			merged = append(merged, c)
+		}
+	}
+	return merged
+}
+
+// horizon returns the minute by which every plan must end.
+func (t *Timeline) horizon(origin, length protocol.Minute) protocol.Minute {
+	begins := origin
+	if len(t.Cuts) > 0 {
+		begins = max(origin, t.Cuts[0].Start-commitment.Preheat)
+	}
+	end := max(t.CutEnd()+longestHold+LeavingTime, origin+idleStep)
+	return min(end, begins+length, origin+2*length)
+}
+
+func (t *Timeline) stride(now, from protocol.Minute) protocol.Minute {
+	for _, c := range t.Cuts {
+		if c.Start-FineMargin <= from && from < c.End+t.fineAfter {
+			return FineStep
+		}
+	}
+	switch {
+	case len(t.Cuts) > 0 && from+idleStep+commitment.Preheat < t.Cuts[0].Start:
+		return idleStep
+	case from < now+FineMargin:
+		return FineStep
+	}
+	return coarseStep
+}
+
+func (t *Timeline) add(from, until protocol.Minute, sharp bool) {
+	s, k := Step{From: from, Until: until, Hours: measure.Hours(until - from), sharp: sharp}, len(t.Steps)
+	for i := range t.Cuts {
+		if s.Cut = &t.Cuts[i]; from < s.Cut.End {
+			break
+		}
+	}
+	if c := s.Cut; c != nil {
+		s.Cutting = c.Start <= from && from < c.End
+		if k > 0 && c.Warming == 0 && c.Start-commitment.Preheat <= from && from <= c.Start-leastPreheat {
+			c.Warming = k
+		}
+	}
+	if k > 0 {
+		s.Elapsed = measure.Hours(from - t.Steps[0].From)
+	}
+	if s.Cutting && k > 0 {
+		if s.Cut.Last < 0 {
+			s.Cut.First = k
+		}
+		s.Cut.Last = k
+	}
+	t.Steps = append(t.Steps, s)
+}
+
+// CutEnd returns the end of the last cut, or zero if there is none.
+func (t *Timeline) CutEnd() protocol.Minute {
+	if len(t.Cuts) == 0 {
+		return 0
+	}
+	return t.Cuts[len(t.Cuts)-1].End
+}
+
+// Remaining returns the hours of a cut that new plans can still affect.
+func (t *Timeline) Remaining(c *Cut) float32 { return measure.Hours(c.End - t.Steps[c.First].From) }
+
+// Origin returns the first minute that a new plan may change.
+func (t *Timeline) Origin() protocol.Minute { return t.Steps[0].Until }
+
+// End returns the minute after the last step.
+func (t *Timeline) End() protocol.Minute { return t.Steps[len(t.Steps)-1].Until }
+
+// Boundary returns the minute at which step k begins on a transformer with the given phase.
+func (t *Timeline) Boundary(k int, phase protocol.Minute) protocol.Minute {
+	switch {
+	case k == len(t.Steps):
+		return t.End()
+	case t.Steps[k].sharp:
+		return t.Steps[k].From
+	}
+	return t.Steps[k].From + phase
+}
+
+// Middle returns a minute in the middle of the step.
+func (s *Step) Middle() protocol.Minute { return (s.From + s.Until) / 2 }
+
+// HoursBefore returns how much of the step lies before a minute.
+func (s *Step) HoursBefore(m protocol.Minute) float32 {
+	return measure.Clamp(measure.Hours(m-s.From), 0, s.Hours)
+}
+
+// Ahead reports whether a cut is under way or still to come.
+func (s *Step) Ahead() bool { return s.Cut != nil && s.From < s.Cut.End }

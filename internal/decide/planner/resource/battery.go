@@ -1,0 +1,66 @@
+package resource
+
+import (
+	"math"
+
+	"northmere.example/rebound/internal/decide/forecast"
+	"northmere.example/rebound/internal/decide/planner/measure"
+	"northmere.example/rebound/internal/model/grid"
+)
+
+const (
+	// batteryLevel is the share of its capacity in one of a battery's levels.
+	batteryLevel = 0.05
+	// refillHours sets a battery's highest charging cap, which is given in so many parts: small turns fit the gaps that heaters leave.
+	refillHours = 4
+	refillParts = 4
+	// batteryGrace is the hours after a cut by which a battery should be full.
+	batteryGrace = 8.5
+	// unknownCharge is the share of its capacity that a battery is taken to hold if it has never said.
+	unknownCharge = 0.5
+)
+
+// Battery describes a home battery, and adds what it draws with no event to baseline.
+func Battery(nameplate *grid.Device, model *forecast.Battery, reading Reading, times *Times, baseline []float32) Store {
+	rated, capacity := measure.KW(nameplate.Rated), measure.KWh(nameplate.Capacity)
+	turn := min(rated, capacity/refillHours)
+	supply := &Supply{
+		Most: rated, Exports: nameplate.MayExport, efficiency: max(0.5, float32(nameplate.RoundTripPct)/100),
+		HomeLoad: times.Series(), own: times.Series(),
+	}
+	s := Store{
+		Turn: turn, Full: turn, Unbounded: rated, Least: turn / refillParts, Grain: turn / refillParts,
+		Mass: max(batteryLevel*capacity, 0.01), Floor: math.MaxInt16, Grace: batteryGrace, Reserve: nameplate.Reserve,
+		Lottery: 0.5, // nobody feels a battery, so it is asked first
+		Drain:   times.Series(), Supply: supply,
+	}
+	s.air = s.Mass
+	for k, m := range times.Middles {
+		supply.HomeLoad[k], supply.own[k] = max(0, measure.KW(model.HomeLoad(m))), measure.KW(model.Supply(m))
+		baseline[k] -= supply.own[k]
+	}
+
+	stored, resting := measure.KWh(model.Stored), measure.KWh(model.Resting)
+	switch {
+	case reading.Fresh:
+		stored = measure.KWh(reading.Stored)
+	case model.Heard == 0:
+		stored, resting = unknownCharge*capacity, unknownCharge*capacity
+	}
+	reserve := measure.KWh(min(nameplate.Capacity, max(nameplate.Reserve, model.Reserve, reading.Reserve)))
+	levels := func(kWh float32) float32 { return max(0, kWh) / supply.efficiency / s.Mass }
+	// A battery whose reserve has been raised for a storm fills to it, and would have with no event too.
+	if storm := levels(reserve - max(resting, stored)); storm > 0 && reserve > measure.KWh(nameplate.Reserve) {
+		s.Excused, resting = times.Series(), reserve
+		for k := range s.Excused {
+			s.Excused[k] = storm
+		}
+	}
+	if model.Disobeys {
+		s.Unfit = Doubted
+	}
+	s.Deepest = levels(resting - reserve)
+	s.Initial = State{Lack: levels(resting - stored), Stock: stored - reserve, On: reading.InTurn}
+	s.Initial.Unsure = unsureShare * s.Initial.Lack * s.Mass
+	return s
+}

@@ -1,0 +1,282 @@
+// Package resource has the one model by which the planner sees every device: a leaky store with a
+// drain, bounds, power levels and a due time. Each kind of device has one file, which describes it as such a store.
+//
+// A store's lack is counted in levels. A house's level is a degree. Other kinds choose theirs
+// so that a level still lacking when it is due matters about as much.
+package resource
+
+import (
+	"northmere.example/rebound/internal/decide/planner/measure"
+	"northmere.example/rebound/protocol"
+)
+
+const (
+	// lostSwitches is the number of changes after which a free thermostat can no longer be foreseen.
+	lostSwitches = 2
+	// settleHours is how fast such a thermostat is taken to reach its setpoint, over all its possible phases.
+	settleHours = 1.5
+	// surgeEfficiency is the heat from a watt of strips, against a watt of compressor.
+	surgeEfficiency = 0.4
+)
+
+// Store is a device and what it keeps full.
+type Store struct {
+	// Turn is the cap of a whole turn, and Full what it draws under that cap. With no cap it draws up to Unbounded.
+	Turn, Full, Unbounded float32
+	// Least is the lowest cap that it can use, and Grain the step from there up to Turn. One that is on or off has Least equal to Turn.
+	Least, Grain float32
+	// Surge is what it adds with no cap while it lacks more than SurgeFrom.
+	Surge, SurgeFrom float32
+	MinRun, MinRest  float32
+
+	// Mass is the kWh in one level, and Leak the share of a lack that is forgiven each hour.
+	Mass, Leak float32
+	walls
+	// Band is half the swing of its own control, and Boost how much fuller a plan may make it ahead of a cut.
+	Band, Boost float32
+	// Deepest is the lack that no plan aims beyond. At Floor it runs whatever its cap.
+	Deepest, Floor float32
+	// Felt means that residents feel its lack, so it is repaid first. Grace is the hours after a cut in which its lack does no harm.
+	Felt  bool
+	Grace float32
+	// Reluctance, from 0 to 2, is how late it is asked when not everyone is needed, and Lottery how much chance adds to that.
+	Reluctance, Lottery float32
+	// FloorBelow and Reserve are the terms that its plans carry, so that it keeps its bounds by itself.
+	FloorBelow protocol.CentiC
+	Reserve    protocol.WattHours
+	// Unfit says why it must take no part, if it must not.
+	Unfit Unfitness
+
+	// Drain is the mean draw that keeps it full, by step.
+	Drain []float32
+	// Feared is the drain that a cut is sized for. It is nil if that is the same.
+	Feared []float32
+	// Raised is how much its resident raises its target as each step begins, and Excused what it would then lack
+	// with no event. Both are nil if there is no such change.
+	Raised, Excused []float32
+	// Supply is nil unless it can give energy back.
+	Supply *Supply
+
+	Initial State
+	State
+}
+
+// Unfitness is a reason to leave a device alone.
+type Unfitness uint8
+
+// The reasons.
+const (
+	Fit        Unfitness = iota
+	NotHeating           // it is cooling, or its home needs no heat
+	NoMargin             // its home is kept so cool that any cut could harm it
+	Doubted              // its reports or its obedience cannot be relied on
+)
+
+// State is what a simulation changes.
+type State struct {
+	Lack     float32
+	wallLack float32
+	// Lift is the boost in force.
+	Lift float32
+	// On means drawing, or free to. Owing means under no cap, in a run that began below its own swing.
+	On, Owing bool
+	// Satisfied means that its own control has stopped calling. It calls again at the
+	// bottom of its swing, or once it has been held, so a turn that only goes on is wasted.
+	Satisfied bool
+	// switches counts a free thermostat's changes.
+	switches int8
+	// Settles is the hours left of a minimum run or rest.
+	Settles float32
+	// Stock is the kWh that it could supply, and Unsure the kWh of turns still to book once it is expected to be full.
+	Stock, Unsure float32
+	// Overridden is the chance that its resident has overridden since the simulation began, and owed the kWh that it is then expected to take back.
+	Overridden, owed float32
+}
+
+// Times is what a kind needs to know of the steps of a simulation.
+type Times struct {
+	// Middles has a minute in each step that the forecast covers, and Hours each step's length.
+	Middles []protocol.Minute
+	Hours   []float32
+	// After is the first step after the last cut.
+	After int
+	// Series returns a zero for each step.
+	Series func() []float32
+}
+
+// Reading is a device's latest report.
+type Reading struct {
+	// Fresh means that it is recent enough to use as it stands.
+	Fresh            bool
+	Power            protocol.Watts
+	Indoor, Setpoint protocol.CentiC
+	Stored, Reserve  protocol.WattHours
+	// Held means that the device is under a cap, and InTurn that the cap is above zero.
+	Held, InTurn, Overriding bool
+	// Withheld is the kWh that its plans have kept from it, by the ledger's reckoning.
+	Withheld float32
+}
+
+// Begin moves its target, as step k begins.
+func (s *Store) Begin(k int) {
+	if s.Raised != nil && s.Raised[k] != 0 {
+		s.Lack, s.wallLack = s.Lack+s.Raised[k], s.wallLack+s.Raised[k]
+		s.Satisfied, s.switches = s.Raised[k] < 0 && s.Band > 0, 0
+	}
+}
+
+// Debt returns what it lacks in step k because of events.
+func (s *Store) Debt(k int) float32 {
+	if s.Excused != nil {
+		return s.Lack - s.Excused[k]
+	}
+	return s.Lack
+}
+
+// NeedsSurge reports whether no turn is enough to keep it full in step k, and only its surge would be.
+func (s *Store) NeedsSurge(k int) bool { return s.Surge > 0 && s.Drain[k] > s.Full }
+
+// Divisible reports whether it can run at part power.
+func (s *Store) Divisible() bool { return s.Least < s.Turn }
+
+// Foreseen reports whether it is known when it will be on, if it is free.
+func (s *Store) Foreseen() bool { return s.switches < lostSwitches }
+
+// Variance returns that of its draw with no event, at a moment chosen at random.
+func (s *Store) Variance(drain float32) float32 {
+	if s.Band == 0 {
+		return 0
+	}
+	return drain * max(0, s.Full-drain)
+}
+
+// Under returns the most that it draws under a cap. A device that goes by its nameplate may draw more than its whole turn.
+func (s *Store) Under(limit float32) float32 {
+	if limit >= s.Turn-rounding || !s.Divisible() && limit >= s.Least*wornTurn {
+		return s.Full
+	}
+	return min(limit, s.Full)
+}
+
+// FreeDraw returns what it would draw while it caught up under no cap.
+func (s *Store) FreeDraw() float32 {
+	if s.Lack > s.SurgeFrom {
+		return s.Unbounded + s.Surge
+	}
+	return s.Unbounded
+}
+
+// AtFloor returns the mean draw that its floor forces in a step with no turn.
+func (s *Store) AtFloor(drain, hours float32) float32 {
+	need, mass := s.felt(drain, hours)
+	return measure.Clamp(need-(s.Floor-s.Lack)*mass/hours, 0, s.Full)
+}
+
+// UntilFull returns the mean draw of a run that stops at the top of its swing, or of its boost, whatever its power.
+func (s *Store) UntilFull(drain, hours float32) float32 {
+	need, mass := s.felt(drain, hours)
+	return max(0, need+(s.Lack+s.Band+s.Lift)*mass/hours)
+}
+
+// afterResting returns the mean draw of a run that starts at the bottom of its swing.
+func (s *Store) afterResting(drain, hours float32) float32 {
+	need, mass := s.felt(drain, hours)
+	return s.Full * measure.Clamp(1-(s.Band-s.Lift-s.Lack)*mass/(max(need, 0)*hours+1e-6), 0, 1)
+}
+
+// RunHeld advances it under a cap, and returns its mean draw.
+func (s *Store) RunHeld(limit, drain, hours float32) float32 {
+	turn, draw := limit > 0 && limit >= s.Least*wornTurn, s.AtFloor(drain, hours)
+	switch {
+	case turn && s.Satisfied:
+		draw = s.afterResting(drain, hours)
+	case turn:
+		draw = max(draw, min(s.UntilFull(drain, hours), s.Under(limit)))
+		s.Unsure -= max(0, limit-draw) * hours
+	}
+	if turn != s.On {
+		if s.On, s.Settles = turn, s.MinRest; turn {
+			s.Settles = s.MinRun
+		}
+	}
+	s.Settles -= hours
+	s.Satisfied = turn && s.Band > 0 && (draw == 0 || !s.Satisfied && draw < s.Full)
+	s.switches = 0
+	s.fill(draw, drain, hours)
+	return draw
+}
+
+// wornTurn is the share of its least cap under which an older plan's turn is still taken to be used: what a device needs is learned, and drifts.
+const wornTurn = 0.9
+
+// rounding is the kW by which a cap may fall short of what was meant, once it is in whole watts.
+const rounding = 0.002
+
+// Release ends a cap. A thermostat that has been held back goes on to the top of its swing.
+func (s *Store) Release() { s.On, s.switches, s.Lift = !s.Satisfied, 0, 0 }
+
+// RunFree advances it under no cap, and returns its mean draw.
+func (s *Store) RunFree(drain, hours float32) float32 {
+	s.Lift, s.Owing = 0, s.On && (s.Owing || s.Lack > s.Band)
+	var draw, surge float32
+	switch {
+	case drain >= s.Unbounded:
+		// It runs flat out either way, so only its surge or the leak can make up a lack.
+		if draw, surge = drain, s.surge(hours); drain > s.Unbounded {
+			surge = measure.Clamp(s.Lack*s.air/hours/surgeEfficiency, 0, s.Unbounded+s.Surge-drain)
+		}
+	case s.Band == 0:
+		draw, surge = min(s.UntilFull(drain, hours), s.Unbounded), s.surge(hours)
+		s.On = draw == s.Unbounded
+	case !s.Foreseen():
+		need, mass := s.felt(drain, hours)
+		draw = measure.Clamp(need+s.Lack*mass/max(hours, settleHours), 0, s.Full)
+	default:
+		if draw = s.afterResting(drain, hours); s.On {
+			draw, surge = min(s.UntilFull(drain, hours), s.Full), s.surge(hours)
+		}
+		if s.On && draw < s.Full || !s.On && draw > 0 {
+			s.On = !s.On
+			s.switches++
+		}
+		s.Satisfied = !s.On
+	}
+	s.fill(draw+surge*surgeEfficiency, drain, hours)
+	return draw + surge
+}
+
+func (s *Store) surge(hours float32) float32 {
+	return measure.Clamp((s.Lack-s.SurgeFrom)*s.air/hours/surgeEfficiency, 0, s.Surge)
+}
+
+func (s *Store) fill(draw, drain, hours float32) {
+	need, mass := s.felt(drain, hours)
+	fall := (need - draw - s.Leak*s.Mass*s.Lack) * hours / mass
+	if s.exchange > 0 {
+		s.wallLack += (s.Lack + lateInStep*fall - s.wallLack) * s.wallRate * hours * s.keptGap(hours)
+	}
+	if s.Lack += fall; s.Supply != nil {
+		s.Stock += draw * hours * s.Supply.efficiency
+	}
+}
+
+// Override advances the chance of an override, at the given rate an hour, and returns the
+// expected draw of that possibility. Any other draw counts for 1 - Overridden.
+func (s *Store) Override(rate float32, k int, hours float32) float32 {
+	drain, fresh := s.Drain[k], (1-s.Overridden)*rate*hours
+	s.Overridden += fresh
+	s.owed += fresh * (s.Lack + s.Band) * s.Mass
+	// Those who override in this step do so half way through, on average.
+	spent := (s.Overridden - fresh/2) * hours
+	repaid := measure.Clamp(s.owed, -spent*drain, spent*max(0, s.Unbounded-drain))
+	s.owed -= repaid
+	return s.Overridden*(drain-s.OwnSupply(k)) + repaid/hours
+}
+
+// Coasted returns its lack after so many hours in which it gets the given kW less than its drain.
+func (s *Store) Coasted(short, hours float32) float32 {
+	if s.exchange > 0 {
+		return s.coastedWithWalls(short, hours)
+	}
+	return s.Lack + (short/s.Mass-s.Leak*s.Lack)*hours*(1-s.Leak*min(hours, 1/(s.Leak+1e-6))/2)
+}

@@ -1,0 +1,46 @@
+package resource
+
+// unsureShare is the extra refilling that is booked, as a share of the energy still to be supplied or put back.
+// A home may use more than forecast, and a battery that is freed before it is full charges at full power.
+const unsureShare = 0.2
+
+// Supply describes a store that can give energy back.
+type Supply struct {
+	// Most is the highest power that it gives. Unless it Exports, it gives no more than its home draws.
+	Most    float32
+	Exports bool
+	// efficiency is that of a round trip. All the loss falls on refilling.
+	efficiency float32
+	// HomeLoad is what its home draws apart from enrolled devices, and own what it supplies with no event, by step.
+	HomeLoad, own []float32
+}
+
+// OwnSupply returns what it would supply in step k with no event.
+func (s *Store) OwnSupply(k int) float32 {
+	if s.Supply == nil {
+		return 0
+	}
+	return s.Supply.own[k]
+}
+
+// Spendable returns the kWh that it can supply before it lacks so many levels, if it would have supplied own kWh anyway.
+// It is negative if it lacks more already.
+func (s *Store) Spendable(lack, own float32) float32 {
+	return min(s.Stock, (lack-s.Lack)*s.Mass*s.Supply.efficiency+own)
+}
+
+// Supplying returns the power that it gives, within a limit, to a home that draws load.
+func (s *Store) Supplying(limit, load, hours float32) float32 {
+	if !s.Supply.Exports {
+		limit = min(limit, load)
+	}
+	return max(0, min(limit, s.Stock/hours))
+}
+
+// Give takes a step's supply out of it.
+func (s *Store) Give(supply float32, k int, hours float32) {
+	extra := (supply - s.Supply.own[k]) * hours
+	s.Stock -= supply * hours
+	s.Lack += extra / s.Supply.efficiency / s.Mass
+	s.Unsure += unsureShare * max(0, extra)
+}

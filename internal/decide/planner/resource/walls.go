@@ -1,0 +1,49 @@
+package resource
+
+// lateInStep is how far through a step the exchange with the walls is reckoned. Past the middle, a long step cannot overshoot.
+const lateInStep = 0.6
+
+// walls describes a store whose sensed part fills and drains much faster than the rest, as a room's
+// air does over heavy walls. Turns planned by its whole mass would be too long: the air would
+// reach the top of its swing early in each, and grow cold between them.
+type walls struct {
+	air float32 // kWh that raise the sensed part alone by one level
+	// exchange and wallRate are as in forecast.Walls, and zero for a store that fills as one.
+	exchange, wallRate float32
+}
+
+// keptGap returns the share of the gap between air and walls that is left once the walls have followed for part of a step.
+func (w *walls) keptGap(hours float32) float32 { return 1 / (1 + lateInStep*w.wallRate*hours) }
+
+// felt returns the draw that would hold the sensed part steady in a step, and the kWh that would raise it by one level.
+func (s *Store) felt(drain, hours float32) (need, mass float32) {
+	if s.exchange == 0 {
+		return drain, s.air
+	}
+	coupling := s.air * s.exchange * s.keptGap(hours)
+	return drain + coupling*(s.wallLack-s.Lack), s.air + lateInStep*coupling*hours
+}
+
+// Steadying returns the draw that would hold its lack steady in a step.
+func (s *Store) Steadying(drain, hours float32) float32 {
+	need, _ := s.felt(drain, hours)
+	return need
+}
+
+// Dip returns how much further than a store without walls it would fall in a step with no turn.
+func (s *Store) Dip(drain, hours float32) float32 {
+	if s.exchange == 0 {
+		return 0
+	}
+	need, mass := s.felt(drain, hours)
+	return max(0, need/mass-drain/s.Mass) * hours
+}
+
+// coastedWithWalls is Coasted for a heavy house. The whole cools steadily, while the air's lead over the walls settles.
+func (s *Store) coastedWithWalls(short, hours float32) float32 {
+	rate, lead := s.exchange+s.wallRate, s.Lack-s.wallLack
+	speed := (short - s.Leak*s.Mass*s.Lack) * (1 - s.Leak*hours/2) / s.air
+	x := rate * hours
+	settled := 1 - 1/(1+x+x*x/2+x*x*x/6) // about 1 - exp(-x), and much quicker
+	return s.Lack + (speed*hours*s.wallRate+(speed/rate-lead)*settled*s.exchange)/rate
+}
