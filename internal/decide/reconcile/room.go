@@ -38,7 +38,7 @@ func (r *Reconciler) makeRoom(leavers, waiting []*leaver) {
 
 // takeTurns adds plans with fewer turns to the wave, until no minute would lack anything once they were answered and the wishes granted.
 func (r *Reconciler) takeTurns(wishes []ledger.Grant, silentToo bool, lacks func(*ledger.Draft, protocol.Minute) bool) {
-	if r.hope(wishes); r.starved {
+	if r.hope(wishes); r.starved || silentToo {
 		r.allowForRunningOn(r.hoped.Spare)
 	}
 	neighbours := r.neighbours(silentToo)

@@ -85,6 +85,9 @@ func (a *applier) lifted(slot grid.Slot) bool {
 	return a.Devices[slot].ReleasedUntil > a.now && newest != nil && newest.End() == 0 && newest.Version.Generation() == a.Generation
 }
 
+// runningOn is how long a thermostat that has been held takes to reach the top of its swing, which the ledger's debt leaves out.
+const runningOn protocol.Minute = 45
+
 // check refuses a release whose catching up would pass the limit, even if every reachable neighbour gave up its turns.
 // Earlier releases are in the ledger by now, so no two count the same room.
 func (f *FreeHome) check(a *applier, t *Transformer, slots []grid.Slot) error {
@@ -105,8 +108,17 @@ func (f *FreeHome) check(a *applier, t *Transformer, slots []grid.Slot) error {
 		d := &a.Devices[account.Slot]
 		releasing := slices.Contains(slots, account.Slot) && !account.Departed && d.OverriddenUntil <= a.now
 		yields := !account.Departed && account.Newest() != nil && !slices.Contains(f.Silent, d.ID)
+		// A thermostat that has been held runs on to the top of its swing, however little the ledger has it owing.
+		var runsUntil protocol.Minute
+		if !account.Departed && !account.Nameplate.Battery && (releasing || d.OverriddenUntil > a.now && a.lifted(account.Slot)) {
+			runsUntil = a.now + Notice + runningOn
+		}
 		for _, span := range draft.AppendCharge(nil, i) {
 			for m := span.From; m < span.Until; m++ {
+				span := span
+				if m < runsUntil {
+					span.CatchUp = max(span.CatchUp, d.Rated)
+				}
 				if releasing {
 					own[m-a.now] += span.CatchUp
 				} else if !yields || account.Newest().Caps.At(m) == protocol.Free {

@@ -37,7 +37,7 @@ func (x *Section) releaseUnits(s *Site, k int) {
 	}
 	// A home that left just before a cut would only be held again.
 	soon := step.Ahead() && (step.Cut.Start-step.From < constraint.LeavingTime || x.preheats(s, k))
-	overdue := lateEasing * x.overdue(s, step)
+	overdue := lateEasing * s.overdue
 	if soon || max(x.auction.claimAtBar(), s.refused)-overdue > releaseClaim {
 		return
 	}
@@ -142,6 +142,9 @@ func (x *Section) overdue(s *Site, step *constraint.Step) float32 {
 	case c == nil:
 		return step.Elapsed
 	}
+	if step.From <= c.End+shortestHold {
+		return 0
+	}
 	hold := shortestHold + 2*(c.End-c.Start)
 	if s.fullest(false, func(u *Unit) bool { return u.Lack > refilled }) != nil {
 		hold *= 2
@@ -177,13 +180,15 @@ func (x *Section) starves(s *Site, k int) bool {
 
 // mayLeave reports whether a unit's plan may leave it free in step k, in place of a turn that finds no room.
 //
-// That is so on a site that starves. It is also so in a first plan: until a device acknowledges, the ledger charges it its
+// That is so on a site that starves, and where homes are overdue: the last would find no turn beside the margin for the free ones. It is also so in a first plan: until a device acknowledges, the ledger charges it its
 // normal draw even while it is off, which on a tight transformer leaves too few turns to bring every home back. Some are
 // then let go once the cut is over and their whole run fits, or held only from later in the cut. The next round holds them again.
 func (x *Section) mayLeave(s *Site, u *Unit, k int, claim float32) bool {
 	switch step := &x.Steps[k]; {
 	case s.starved:
 		return u.Felt || step.From >= step.Cut.Due
+	case s.overdue > 0:
+		return u.Felt
 	case !x.First || !u.Unplanned || !u.Felt:
 		return false
 	case step.Ahead():

@@ -45,6 +45,8 @@ type progress struct {
 	hours float32
 	// starved means that its homes are being let go, since turns cannot repay them.
 	starved bool
+	// overdue is the hours for which they should have been on their way out.
+	overdue float32
 	// room and bookable are what is left for new turns, as they would be drawn and as the ledger counts.
 	room, bookable float32
 	// leeway is what is left for devices that leave, and underCeiling for both under the ledger's ceiling.
@@ -173,9 +175,9 @@ func (x *Section) openStep(s *Site, k int, deciding bool) float32 {
 	var use usage
 	var idle float32
 	s.bids, s.hours, s.result.Load[k] = s.bids[:0], step.Hours, s.Other[k]
-	if s.starved = false; deciding {
+	if s.starved, s.overdue = false, 0; deciding {
 		x.meetDeadline(s, k)
-		s.starved = x.starves(s, k)
+		s.starved, s.overdue = x.starves(s, k), x.overdue(s, step)
 	}
 	clear(x.homes[:s.Homes])
 	for i := range s.Units {
@@ -220,12 +222,15 @@ func (x *Section) setRoom(s *Site, k int, use *usage) {
 	margin := freeSigmas*measure.Sqrt(use.unforeseen) + x.blindness(k)*free/2
 	s.room, s.doubt = available-use.drawn-max(0, margin-play), max(0, free-max(0, play-margin))
 	s.bookable, s.underCeiling = grantable-use.booked, s.Ceiling-s.Other[k]-use.booked-use.catchUp
-	if s.leeway = s.room; s.starved {
+	if s.leeway = s.room; s.overdue > 0 {
+		s.leeway = max(s.room, min(s.Harmless[k], s.Limit)-s.Other[k]-max(use.drawn, use.lasting)-free)
+	}
+	if s.starved {
 		// Those that have been let go can no longer be steered, so their swing is kept in hand.
 		if margin = risk.Quantile*free + risk.Likely*s.Swing(); x.pressed {
 			margin = pressedSigmas * s.Swing()
 		}
-		s.leeway = max(s.room, s.Relief[k]-s.Other[k]-max(use.drawn, use.lasting)-margin)
+		s.leeway = max(s.leeway, s.Relief[k]-s.Other[k]-max(use.drawn, use.lasting)-margin)
 	}
 }
 
