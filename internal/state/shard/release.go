@@ -120,7 +120,13 @@ func (f *FreeHome) check(a *applier, t *Transformer, slots []grid.Slot) error {
 					span.CatchUp = max(span.CatchUp, d.Rated)
 				}
 				if releasing {
-					own[m-a.now] += span.CatchUp
+					// One that owes nothing still goes back to its thermostat, in the minutes that its plan would have held it.
+					load := span.CatchUp
+					if plan := t.Ledger.Accounts[i].Newest(); load == 0 && plan != nil && plan.Caps.At(m) != protocol.Free {
+						load = span.Load
+					}
+					own[m-a.now] += load
+					swings[m-a.now].add(load, d.Rated)
 				} else if !yields || account.Newest().Caps.At(m) == protocol.Free {
 					unyielding[m-a.now] += max(span.Load, span.CatchUp)
 					swings[m-a.now].add(max(span.Load, span.CatchUp), d.Rated)
