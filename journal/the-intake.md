@@ -54,10 +54,10 @@ Swapped meters were most of the twin streets' misses. A gain remembers 80 minute
 |---|---|
 | Odds from all unexplained steps, alone | A swap gives 3 to 9 nats in its first hour, and sound meters reach 10 to 260. No threshold parts them |
 | The same, if the level is restless too | 5 of 270 sound meters in real-homes: a busy spell of appliances gives odds with no heater switching |
-| Only the heaters' steps that the meter missed, with a restless level. **Kept** | Named within three hours about doubles, from 11-57% to 27-71% at a threshold of 6. Within one hour it hardly moves |
+| Only the heaters' steps that the meter missed, with a restless level. **Kept** | Named within three hours about doubles, from 11-57% to 27-71% at a threshold of 6; the counters below and a threshold of 7 give some of that back. Within one hour it hardly moves |
 | Unexplained steps too, weighted by how rare bursts have been | 47 of 300 in deep-cold, where reported power and the meter disagree. None once a step may be explained by the counters instead |
 | That, only on a street that has been quiet for a day. **Kept** | It closes most of the twin streets' misses. Calling a street quiet when its misfit is under 0.7 of its heaters' steps passed every single night, and then named 3 of 151 sound meters over 55 hours. It is now 0.45 |
-| Holding headroom back at low odds, without naming the meter | Fewer rises, but on 120 seeds 10 faults cost kW unnamed, against 4 |
+| Holding headroom back at low odds, without naming the meter | Fewer rises, but on 120 seeds 11 faults cost kW unnamed, against 4 |
 
 I first judged false alarms by one night, which is too short for any check that learns. With these, falls of 15% of the rating counted as leaps, and an allowance of 3.5 spreads for 2.5, the twin streets' misses of
 the three properties went from 17, 7 and 13 to 6, 0 and 4. The allowance alone ended the rises under a frozen meter. Firm kW a home went from 1.117 to 1.116 in slow-meters, where a quarter of the meters freeze.
