@@ -96,7 +96,8 @@ func (e *entry) watch(sample *forecast.Sample, s *sheet, roll Roll, held forecas
 
 // noteSilence remembers what a silent device's first report will replace: its house's state, and all but the last of its plans.
 func (e *entry) noteSilence(sample *forecast.Sample, held forecast.Held, unanswered []*protocol.Plan) {
-	if !e.house.Known && sample.At <= e.at {
+	// If it has never been booked, what was saved of its house may be from long before.
+	if !e.house.Known && e.counted && sample.At <= e.at {
 		e.house = sample.House
 	}
 	if e.earlier == nil && e.sent == nil {
