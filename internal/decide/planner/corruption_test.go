@@ -31,18 +31,6 @@ type corruption struct {
 	named, costly protocol.Minute
 }
 
-// miss reports a broken property. For the faults that docs/data-quality.md says an hour's
-// readings cannot always show, it only logs that, so that a long run can count them.
-func (c *corruption) miss(t *testing.T, format string, args ...any) {
-	t.Helper()
-	var scale float64
-	if _, err := fmt.Sscanf(c.name, "scale %f", &scale); c.name == "transformer" || err == nil && scale > 0.55 && scale < 1.5 {
-		t.Logf("known limit: "+format, args...)
-	} else {
-		t.Errorf(format, args...)
-	}
-}
-
 // noisyStreet has meters that err by 1.5%, and other load that wanders by 8%. Two of one seed are twins.
 func noisyStreet(t *testing.T, seed uint64, limit protocol.Watts) *street {
 	s := buildStreet(t, corruptedStreet, limit, 0)
@@ -183,7 +171,7 @@ func TestCorruptDataRaisesNoHeadroomAndIsNamed(t *testing.T) {
 				late := c.costly != 0 && (c.named == 0 && corrupt.now > c.costly+60 || c.named > c.costly+60)
 				t.Logf("%s, %s: named after %d minutes, costly after %d", id, c.name, max(c.named-c.from, -1), max(c.costly-c.from, -1))
 				if late {
-					c.miss(t, "%s, %s: it cost a tenth of the cut for an hour, and was not named", id, c.name)
+					t.Errorf("%s, %s: it cost a tenth of the cut for an hour, and was not named", id, c.name)
 				}
 			}
 		})
@@ -235,7 +223,7 @@ func compareTwins(t *testing.T, clean, corrupt *street, faults map[string]*corru
 				allowed = 0
 			}
 			if rise := room[i].Available(m) - trueRoom[i].Available(m); booked && rise > allowed+rounding {
-				c.miss(t, "%s, %s, %d minutes on and doubted %v: headroom %d minutes ahead has risen by %d W, and may by %d",
+				t.Errorf("%s, %s, %d minutes on and doubted %v: headroom %d minutes ahead has risen by %d W, and may by %d",
 					tr.id, c.name, corrupt.now-c.from, doubted[id], m-corrupt.now, rise, allowed)
 				break
 			}
