@@ -30,3 +30,17 @@ The shard kept the two present devices, and a side list of replaced ones for han
 was therefore missed by a release, by a move within the shard and by the home's page. Widening the two places would have kept that.
 Now a home has one list, derived from the devices and not stored, and each user of it asks whether a device still has an account.
 Control alone decides what is replaced; the shard retires whatever an update no longer lists.
+
+## Every room must be planned
+
+`scenarios/rooms.yaml` has 2,000 homes, 70% of them with four baseboard thermostats. One run each, at its own seed:
+
+| | Firm kW a home | Recovery | Transformers with added overload | Feeder rebound |
+|---|---|---|---|---|
+| All enrolled, and the previous planner given one heater a home | 0.90 | 61 min | 21 | 135% |
+| Every room planned | 1.51 | 50 min | 0 | 100.2% |
+| The same houses with one thermostat each | 1.52 | 140 min | 0 | 100.3% |
+
+The first row was a stopgap, which I had guessed would be safe because the ledger still charges the other rooms. It was not.
+Its planner differs too, so it does not measure the gain alone. The ask of 1.5 kW caps the other two rows.
+The simulator's rooms exchange no heat, so none of this shows what a held room draws from a free one.
