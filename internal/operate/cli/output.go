@@ -38,8 +38,8 @@ func (p page) row(cells ...any) {
 	texts := make([]string, len(cells))
 	for i, cell := range cells {
 		format := "%v"
-		if _, isFloat := cell.(float64); isFloat {
-			format = "%.1f"
+		if value, isFloat := cell.(float64); isFloat {
+			format, cell = "%.1f", tenths(value)
 		}
 		texts[i] = printable(grouped.Sprintf(format, cell))
 	}
@@ -142,7 +142,15 @@ func power(kw float64) string {
 	if kw >= 1000 || kw <= -1000 {
 		return grouped.Sprintf("%.2f MW", kw/1000)
 	}
-	return grouped.Sprintf("%.1f kW", kw)
+	return grouped.Sprintf("%.1f kW", tenths(kw))
+}
+
+// tenths readies a figure for printing to one decimal, where a trifle below zero would show as -0.0.
+func tenths(value float64) float64 {
+	if value > -0.05 && value <= 0 {
+		return 0
+	}
+	return value
 }
 
 func perHome(kw float64) string { return fmt.Sprintf("%.2f", kw) }

@@ -30,13 +30,14 @@ func (s *session) writeReduction(p page, r schema.Reduction) {
 		return
 	}
 	p.row("Delivered", fmt.Sprintf("%s on average, %s in the worst 15 minutes, %s in the cut's latest minutes", power(r.MeanKW), power(r.FirmKW), power(r.LatestKW)))
-	p.row("Energy", grouped.Sprintf("%.1f kWh cut, %.1f kWh of rebound", r.CutKWh, r.ReboundKWh))
+	p.row("Energy", grouped.Sprintf("%.1f kWh cut, %.1f kWh of rebound", tenths(r.CutKWh), tenths(r.ReboundKWh)))
 	p.row("Data from", s.age(r.AsOf))
 	p.missing(r.MissingShards)
 	p.gap()
-	p.heading("FROM", "BASELINE", "ACTUAL", "REDUCTION", "±", "UNCONFIRMED")
+	p.heading("FROM", "BASELINE", "ACTUAL", "REDUCTION", "±", "UNCONFIRMED", "OTHER EVENTS")
 	for _, point := range r.Points {
-		p.row(s.local(point.At), power(point.BaselineKW), power(point.ActualKW), power(point.ReductionKW), power(point.ErrorKW), power(point.UnconfirmedKW))
+		p.row(s.local(point.At), power(point.BaselineKW), power(point.ActualKW), power(point.ReductionKW), power(point.ErrorKW),
+			power(point.UnconfirmedKW), power(point.OtherEventsKW))
 	}
 	if len(r.Parts) > 0 {
 		p.gap()
@@ -50,9 +51,9 @@ func (s *session) writeReduction(p page, r schema.Reduction) {
 func showSettled(s *session, id protocol.EventID, _ []string) error {
 	total, err := s.SettlementTotal(s.ctx, id)
 	return s.show(total, err, func(p page) {
-		p.row("Settled", grouped.Sprintf("%.1f kWh in %s, of which %d are provisional", total.SettledKWh, schema.Count(total.Homes, "row"), total.Provisional))
-		p.row("In no row", grouped.Sprintf("%.1f kWh, from homes in scope that earn no credit, such as those that held no plan", total.UnsettledKWh))
-		p.row("Reported", grouped.Sprintf("%.1f kWh cut", total.CutKWh))
+		p.row("Settled", grouped.Sprintf("%.1f kWh in %s, of which %d are provisional", tenths(total.SettledKWh), schema.Count(total.Homes, "row"), total.Provisional))
+		p.row("In no row", grouped.Sprintf("%.1f kWh, from homes in scope that earn no credit, such as those that held no plan", tenths(total.UnsettledKWh)))
+		p.row("Reported", grouped.Sprintf("%.1f kWh cut", tenths(total.CutKWh)))
 		p.row("As of", s.local(total.AsOf))
 		p.gap()
 		p.heading("FEEDER", "ROWS", "SETTLED KWH")

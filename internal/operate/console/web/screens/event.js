@@ -39,6 +39,7 @@ export async function event(_, id) {
     outstanding(status.outstanding),
     h('div.tiles', {}, powerTiles(status, reduction)),
     h('div.tiles', {}, homeTiles(status)),
+    sharing(reduction),
     charts(status, reduction),
     h('div.columns', {}, panel('Worst transformers now', link(`/transformers?event=${event.id}`, 'More'), transformerTable(worst)), alarmPanel(alarms)),
     h('div.columns', {}, feederPanel(event, reduction), historyPanel(status)),
@@ -80,6 +81,13 @@ function homeTiles({ event, homes }) {
     tile('Overrode', number(homes.overriding), link(`/record?event=${event.id}&kind=override`, 'find them')),
     tile('Still held', number(homes.held), `${number(homes.at_floor)} at the floor`),
   ];
+}
+
+/** Explains why the gap between baseline and actual is more than is delivered. @param {API.Reduction} reduction */
+function sharing({ points }) {
+  const last = points?.filter(point => point.other_events_kw).at(-1);
+  return h('p.muted.sharing', {}, last && `Other events draw on the same homes, and each kW counts for only one. At ${clock(last.at)} the baseline less the actual load was `
+    + `${mw(last.baseline_kw - last.actual_kw)}: ${mw(last.reduction_kw)} for this event, and ${mw(last.other_events_kw ?? 0)} for the others.`);
 }
 
 /** @param {API.EventStatus} status @param {API.Reduction} reduction */
