@@ -69,14 +69,20 @@ type device struct {
 
 // deviceMemory is the part of a device that is saved for the next owner.
 type deviceMemory struct {
-	heard    protocol.Instant   `wire:"2"`
-	indoor   protocol.CentiC    `wire:"3"`
-	setpoint protocol.CentiC    `wire:"4"`
-	stored   protocol.WattHours `wire:"5"`
-	reserve  protocol.WattHours `wire:"6"`
+	heard       protocol.Instant   `wire:"2"`
+	indoor      protocol.CentiC    `wire:"3"`
+	setpoint    protocol.CentiC    `wire:"4"`
+	stored      protocol.WattHours `wire:"5"`
+	reserve     protocol.WattHours `wire:"6"`
+	uptime      protocol.Millis    `wire:"23"`
+	energy      intake.Energy      `wire:"24"`
+	thermometer intake.Thermometer `wire:"25"`
+	nameplate   plant              `wire:"21"`
+	plant       plant              `wire:"8"` // as it now runs
+	// unseen is the degrees by which its house has probably warmed since its reading last moved.
+	unseen float32 `wire:"29"`
 	// drift is the degrees, or a battery's watt-hours, that it has probably gained since it last said.
 	drift     float32          `wire:"7"`
-	plant     plant            `wire:"8"` // as it now runs
 	disturbed protocol.Instant `wire:"9"` // when it was last known to be under a plan
 	// habit is a heater's setpoint or a battery's power through the week. It is nil if that has never varied.
 	habit       *week              `wire:"10"`
@@ -90,16 +96,10 @@ type deviceMemory struct {
 	resting     protocol.WattHours `wire:"18"` // its charge with no event
 	lately      mean               `wire:"19"` // its power when last left alone
 	household   mean               `wire:"20"` // its home's load, against the section's typical home
-	nameplate   plant              `wire:"21"`
 	unit        unit               `wire:"22"`
-	uptime      protocol.Millis    `wire:"23"`
-	energy      intake.Energy      `wire:"24"`
-	thermometer intake.Thermometer `wire:"25"`
 	standing    intake.Source      `wire:"26"`
 	conduct     conduct            `wire:"27"`
 	use         use                `wire:"28"`
-	// unseen is the degrees by which its house has probably warmed since its reading last moved.
-	unseen float32 `wire:"29"`
 	// called is the setpoint that it had before the event for which it holds a plan, or zero.
 	called protocol.CentiC `wire:"30"`
 	upkeep upkeep          `wire:"31"`
