@@ -281,7 +281,8 @@ func (r *Reconciler) moveSlot(l *leaver, soonest protocol.Minute) bool {
 	}
 	for slot := min(soonest, latest); slot <= latest; slot = min(slot+slotStep, max(latest, slot+1)) {
 		until := min(slot+ledger.Block, heatsFrom(l.old.Caps, l.From))
-		if l.keepsCeiling() && !r.allotted.fits(l.old.Caps, slot, until, l.turn) {
+		lastChance := slot == latest && r.cutGoesOn(l) // ending the cut comes before the feeder's ceiling
+		if l.keepsCeiling() && !lastChance && !r.allotted.fits(l.old.Caps, slot, until, l.turn) {
 			continue
 		}
 		if _, fits := r.try(l.account, r.restartingAt(l, slot)); fits {
