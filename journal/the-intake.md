@@ -60,7 +60,7 @@ Swapped meters were most of the twin streets' misses. A gain remembers 80 minute
 | Holding headroom back at low odds, without naming the meter | Fewer rises, but on 120 seeds 11 faults cost kW unnamed, against 4 |
 
 I first judged false alarms by one night, which is too short for any check that learns. With these, falls of 15% of the rating counted as leaps, and an allowance of 3.5 spreads for 2.5, the twin streets' misses of
-the three properties went from 17, 7 and 13 to 6, 0 and 4. The allowance alone ended the rises under a frozen meter. Firm kW a home went from 1.117 to 1.116 in slow-meters, where a quarter of the meters freeze.
+the three properties went from 17, 7 and 13 to 6, 0 and 4, under the planner of that time. The allowance alone ended the rises under a frozen meter. Firm kW a home went from 1.117 to 1.116 in slow-meters, where a quarter of the meters freeze.
 Counting rises of 15% as leaps too spoiled the forecast of 200 homes that set back together.
 
 ## Wrong guesses
