@@ -18,7 +18,8 @@ Figures are from `experiments/accuracy`, which holds every home for three hours,
 | Unforecast warmth fades while an event hides heavy houses | real-homes, the third hour | 0.09 to 0.11 kW too low | 0.04 to 0.06 |
 | A spent battery stays spent across a failover | real-homes-cold, the last quarter hour | 0.16 kW too low | 0.01 |
 | Heaters with short cycles and no plan are their own baseline | real-homes-cold, mean | 0.069 kW too low | 0.061 |
-| A book opened after its event takes that hour's baseline | two events and no servers, mean | 0.26 kW too high | 0.10 |
+| A book opened after its event takes that hour's baseline | two events and no servers, the first's mean | 0.26 kW too high | 0.10 |
+| It also ignores what was saved of each house | The same | 0.10 | 0.03 |
 
 With the final checks in place, single effects gave these errors: none 0.16, wind of 4.5 °C from the second hour 0.58, bursts 0.25, watts out by −15% to 35% 0.29,
 counters in steps of 100 Wh 0.15, and 5% stuck with 5% ignoring plans 0.20. The wind's figure is from the joint filter below.
@@ -47,6 +48,7 @@ History was not tried, since hourly means hide short cycles, and sunshine moves 
 
 ## Still wrong
 
-Wind that rises in a cut is followed too slowly through coarse sensors. On untidy at 3,000 homes the report ends 0.07 to 0.15 kW a home too low, and three of five seeds fail the guard.
-The rounding of 1,600 such sensors is worth about 3 °C in each survey, and sections of 200 homes learn little. Surveys pooled over a weather zone's shards would help.
+Wind that rises in a cut is only partly found through coarse sensors. On untidy the report is 0.11 to 0.19 kW a home too low in the third hour, at 3,000 homes and at 12,000, and fails its guard.
+I took that for lag, since the rounding of 1,600 such sensors is worth about 3 °C in each survey. A faster filter gained only 0.02, so it is a bias, and I have not found its cause.
+On real-homes-cold the first quarter hour is 0.07 to 0.12 too low. With no servers from before two events until after both, the second is up to 0.13 too low.
 Coarse sensors also leave a house's capacity 14% to 27% too large. An event measures that, but the figure is not yet given back to the houses.
