@@ -37,7 +37,7 @@ func (h *testHome) setpoint(m protocol.Minute) float64 {
 	if m %= 24 * 60; m >= h.awayFrom && m < h.awayUntil {
 		return setpoint - 3
 	}
-	return setpoint
+	return setpoint - h.lowered
 }
 
 // ownPower is what a free battery draws, if it covers its home in the evening and charges at night.

@@ -81,12 +81,17 @@ func (r *round) add(position int) {
 // addAll makes this a whole round.
 func (r *round) addAll() {
 	r.SetRise()
-	r.Guide.Rise, r.Feeder.Baseline = r.Rise, r.Series()
+	r.Guide.Rise, r.Feeder.Baseline, r.Feeder.Doubt = r.Rise, r.Series(), r.Series()
 	for position := range r.section.Len() {
 		r.add(position)
 	}
 	for i := range r.Sites {
 		r.Feeder.Add(&r.Sites[i].Transformer, r.Sites[i].Homes)
+		for j := range r.Sites[i].Units {
+			for k, doubt := range r.Sites[i].Units[j].Doubt {
+				r.Feeder.Doubt[k] += doubt
+			}
+		}
 	}
 	r.Recovery, r.Ceiling = r.Feeder.Ceiling(&r.Frame, r.ceilingPct), r.Series()
 	copy(r.Ceiling, r.Recovery)

@@ -56,6 +56,7 @@ type testHome struct {
 	stored              float64         // kWh
 	awayFrom, awayUntil protocol.Minute // of each day
 	ownUse              protocol.Watts  // what its battery supplies each evening, unasked
+	lowered             float64         // degrees by which its setpoint is always below the usual
 	// silent devices neither report nor take plans.
 	silent bool
 }

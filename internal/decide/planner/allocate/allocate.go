@@ -159,8 +159,6 @@ type Section struct {
 	prepared *constraint.Cut
 	// pressed is isPressed, for the present step.
 	pressed bool
-	// feared means that units have their feared drains.
-	feared  bool
 	auction auction
 	homes   []home
 }

@@ -18,6 +18,8 @@ const (
 	urgency      = 1.0
 	// steepness is how much faster claims rise once a home would count as cold.
 	steepness = 1.5
+	// lastingCold is the debt at which a home no longer yields to the section's ceiling, once recovery is due.
+	lastingCold = 0.8
 	// laterShare is the share of its turn that a store with time in hand counts on getting later.
 	laterShare = 0.5
 	// patientClaim is the claim below which a turn can wait for a safer moment.
@@ -90,6 +92,8 @@ func (x *Section) claim(s *Site, u *Unit, k int, wanted float32) (claim, slope f
 		}
 	case s.InScope.Has(k):
 		return mustRun, 0, true // it is still recovering from an earlier cut, and unfit for this one
+	case u.Felt && !step.Ahead() && step.Cut != nil && step.From >= step.Cut.Due && u.Debt(k) > lastingCold && x.mode != Sizing:
+		return mustRun, 0, true // the ceiling is only an estimate, and this home has waited long enough
 	default:
 		claim, slope, wants = x.claimAfter(s, u, k)
 	}

@@ -15,7 +15,7 @@ const (
 	// leastAllowed is the shallowest cut, in levels, that is worth a plan.
 	leastAllowed = 0.1
 	// firstCall is how many times its share of the room a home can count on, if it has less time than the rest.
-	firstCall = 2
+	firstCall = 1
 	// steadyKeep is the levels by which the objective may tighten before fewer units take part.
 	steadyKeep = 0.45
 	// forgivingHours is how long a debt lasts, on average, while it leaks away.
@@ -127,7 +127,7 @@ func (x *Section) prepareUnit(s *Site, u *Unit, c *constraint.Cut) {
 		}
 	}
 	u.gainByDue, u.gain = x.roomAfter(c, func(k int) float32 {
-		own := max(0, u.Full-u.Drain[k]) / u.Mass
+		own := max(0, u.Surplus(k)) / u.Mass
 		if u.setBack == 0 {
 			return own
 		} else if k >= u.setBack {
@@ -224,8 +224,12 @@ func (u *Unit) allowance(own, feeder *repayable, keep float32) float32 {
 	if u.Surge > 0 && u.gain < 1 {
 		keep = min(keep, 0) // its surge would make up the rest, unbooked
 	}
+	kept := float32(coldestKept)
+	if u.setBack > 0 {
+		kept = recovered - u.Band/2 // it will coast for hours with whatever it still lacks
+	}
 	repaid, byDue := min(u.gain, own.depth, feeder.depth), min(u.gainByDue, own.depthByDue)
-	return min(u.Deepest, (1+forgivingHours*u.Leak)*min(repaid+keep, byDue+coldestKept)) - max(0, u.Favour)
+	return min(u.Deepest, (1+forgivingHours*u.Leak)*min(repaid+keep, byDue+kept)) - max(0, u.Favour)
 }
 
 // available reports whether a unit can be counted on in a cut.
@@ -238,7 +242,7 @@ func (x *Section) calledOn(s *Site, u *Unit, c *constraint.Cut) bool {
 	if u.Following.Holds(c.First) || u.Following.Holds(c.Last) || u.held {
 		return true
 	}
-	return (u.Rank < x.Guide.reach || s.Shed.Has(c.First)) && u.Lack < u.Deepest && !u.NeedsSurge(c.Last)
+	return (u.Rank < x.Guide.reach || s.Shed.Has(c.First)) && u.Lack < u.Deepest && !u.NeedsSurge(c.Last) && (u.Surge == 0 || u.gainByDue > leastAllowed)
 }
 
 // addCapacity adds what a unit could give, if it is enlisted, and reports whether its allowance leaves it free to give all.

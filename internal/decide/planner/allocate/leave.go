@@ -31,7 +31,7 @@ func (x *Section) releaseUnits(s *Site, k int) {
 		if u.Felt {
 			felt++
 		}
-		if u.deciding && u.done(s.InScope.Has(k), k) {
+		if u.deciding && u.done(k, s.InScope.Has(k), step.Ahead()) {
 			u.release()
 		}
 	}
@@ -54,14 +54,15 @@ func (x *Section) releaseUnits(s *Site, k int) {
 }
 
 // done reports whether a unit should leave after step k without waiting for its neighbours.
-func (u *Unit) done(cutting bool, k int) bool {
+func (u *Unit) done(k int, cutting, ahead bool) bool {
 	switch {
 	case u.Excluded:
 		return u.Lack < caughtUp
 	case cutting:
 		return false
 	case u.Felt:
-		return u.NeedsSurge(k)
+		// Holding the reluctant would keep them cold for next to no power.
+		return u.NeedsSurge(k) || u.Reluctance > 0 && !ahead
 	}
 	return u.Lack < refilled && u.Unsure <= 0
 }

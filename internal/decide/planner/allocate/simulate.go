@@ -78,10 +78,8 @@ type usage struct {
 // auction picks the winners for the whole section. Then the bidders advance too.
 func (x *Section) Simulate(mode Mode, rate float32) {
 	x.begin(mode, rate)
-	defer x.fear(false)
 	for k := range x.Steps {
 		step, deciding := &x.Steps[k], mode != AsPlanned && k > 0
-		x.fear(mode == Sizing && k > 0 && !step.Ahead())
 		if mode == Sizing && x.judge(k) {
 			return
 		}
@@ -97,6 +95,9 @@ func (x *Section) Simulate(mode Mode, rate float32) {
 			} else {
 				firm += x.openStep(s, k, deciding)
 			}
+		}
+		if mode == Sizing && !step.Ahead() {
+			firm += x.Feeder.Doubt[k]
 		}
 		if deciding {
 			x.clearAuction(k, firm)
@@ -140,19 +141,6 @@ func (x *Section) begin(mode Mode, rate float32) {
 				unlimit(u.Ideal.Caps)
 				unlimit(u.Ideal.Supply)
 			}
-		}
-	}
-}
-
-// fear puts each unit's feared drain in place of its likeliest, or takes it out again.
-func (x *Section) fear(feared bool) {
-	if feared == x.feared {
-		return
-	}
-	x.feared = feared
-	for u := range x.units {
-		if u.Feared != nil {
-			u.Drain, u.Feared = u.Feared, u.Drain
 		}
 	}
 }

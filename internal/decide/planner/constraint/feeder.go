@@ -1,6 +1,8 @@
 package constraint
 
 import (
+	"slices"
+
 	"northmere.example/rebound/internal/decide/planner/measure"
 	"northmere.example/rebound/internal/decide/planner/risk"
 	"northmere.example/rebound/protocol"
@@ -13,6 +15,9 @@ const (
 	ceilingPlay = 0.02
 	// peakLuck is the standard deviations by which the true peak is counted on to pass that of the forecast.
 	peakLuck = 0.5
+	// Devices that need more than is forecast do so at the peak too. It is raised by doubtInPeak of their doubt, and by no more than the share mostDoubt.
+	doubtInPeak = 0.42
+	mostDoubt   = 0.028
 	// ceilingSigmas is those kept under it.
 	ceilingSigmas = risk.Quantile
 	// SmallFeeder is the number of homes below which the peak with no event is set by thermostats that happen to be on together.
@@ -28,6 +33,8 @@ type Feeder struct {
 	Homes int
 	// Baseline is its load with no event, by step.
 	Baseline []float32
+	// Doubt is how much more its devices may turn out to need, by step.
+	Doubt []float32
 
 	variance, largestTurn float32
 }
@@ -48,6 +55,7 @@ func (d *Feeder) Swing() float32 { return measure.Sqrt(d.variance) }
 // The margin follows other load, which is what comes in bursts. So it is widest near the peak, and leaves most of the night's room.
 func (d *Feeder) Ceiling(f *Frame, pctAt func(protocol.Minute) int32) []float32 {
 	ceiling, share := f.Series(), burstiness*f.roughness()
+	doubt := slices.Max(d.Doubt)
 	sigma := func(other float32) float32 { return measure.Sqrt(share*other*share*other + d.variance) }
 	for k, step := range f.Steps {
 		from, until := f.Steps[0].From, step.Until
@@ -56,6 +64,7 @@ func (d *Feeder) Ceiling(f *Frame, pctAt func(protocol.Minute) int32) []float32 
 		}
 		pct := pctAt(step.From)
 		peak := measure.KW(f.Outlook.Peak(from, until))
+		peak += min(doubtInPeak*doubt, mostDoubt*peak)
 		if ceiling[k] = peak * float32(pct) / 100; d.Homes < SmallFeeder {
 			ceiling[k] += coincidentTurns * d.largestTurn
 		} else {

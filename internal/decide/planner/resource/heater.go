@@ -26,7 +26,8 @@ const (
 	modulatingParts = 4
 	// Such a unit gets less heat from each watt as it speeds up, in colder hours and to make up a debt, and
 	// its reports show little of that beforehand. A cut is sized as if it would need modulatingDoubt more, by doubtHours ahead.
-	modulatingDoubt = 0.14
+	// The same goes for a heat pump on its strips alone, whose house was learned in terms of its compressor.
+	modulatingDoubt = 0.215
 	doubtHours      = 5
 )
 
@@ -56,7 +57,7 @@ func Heater(nameplate *grid.Device, floorBelow protocol.CentiC, model *forecast.
 	sag := model.Sag
 	for k, m := range times.Middles {
 		// Strips join in only once the house has sagged, which can take all night.
-		if s.Drain[k] = measure.KW(model.Normal(m)); s.NeedsSurge(k) && sag < stripsLack {
+		if s.Drain[k] = measure.KW(model.Normal(m)); s.Surge > 0 && s.Drain[k] > s.Full && sag < stripsLack {
 			sag += ((s.Drain[k]-s.Full)*surgeEfficiency/s.Mass + s.Leak*(stripsLack-sag)) * times.Hours[k]
 			s.Drain[k] = s.Full
 		}
@@ -67,11 +68,11 @@ func Heater(nameplate *grid.Device, floorBelow protocol.CentiC, model *forecast.
 		}
 	}
 
-	if s.Divisible() {
+	if s.Divisible() || model.StripsOnly(after) {
 		var hours float32
-		s.Feared = times.Series()
+		s.Doubt = times.Series()
 		for k, drain := range s.Drain {
-			s.Feared[k] = drain * (1 + modulatingDoubt*min(1, hours/doubtHours))
+			s.Doubt[k] = drain * modulatingDoubt * min(1, hours/doubtHours)
 			hours += times.Hours[k]
 		}
 	}

@@ -15,6 +15,10 @@ const (
 	lostSwitches = 2
 	// settleHours is how fast such a thermostat is taken to reach its setpoint, over all its possible phases.
 	settleHours = 1.5
+	// surgeLag is the levels by which a store that runs flat out is out by chance, which its surge does not answer.
+	surgeLag = 0.3
+	// unaided is the share of its full draw that does any good, in a store whose surge a turn keeps off. Strips also make up for a heat pump's defrosts.
+	unaided = 0.88
 	// surgeEfficiency is the heat from a watt of strips, against a watt of compressor.
 	surgeEfficiency = 0.4
 )
@@ -49,8 +53,8 @@ type Store struct {
 
 	// Drain is the mean draw that keeps it full, by step.
 	Drain []float32
-	// Feared is the drain that a cut is sized for. It is nil if that is the same.
-	Feared []float32
+	// Doubt is how much more than that it may turn out to need, by step. It is nil if there is no reason to think so.
+	Doubt []float32
 	// Raised is how much its resident raises its target as each step begins, and Excused what it would then lack
 	// with no event. Both are nil if there is no such change.
 	Raised, Excused []float32
@@ -133,8 +137,21 @@ func (s *Store) Debt(k int) float32 {
 	return s.Lack
 }
 
-// NeedsSurge reports whether no turn is enough to keep it full in step k, and only its surge would be.
-func (s *Store) NeedsSurge(k int) bool { return s.Surge > 0 && s.Drain[k] > s.Full }
+// NeedsSurge reports whether no turn is sure to keep it full in step k, and only its surge would be.
+func (s *Store) NeedsSurge(k int) bool { return s.Surge > 0 && s.Surplus(k) <= 0 }
+
+// Surplus returns what a whole turn leaves it beyond its drain in step k. Its doubt counts against
+// that, unless it has power levels to spare and no surge that would make up a shortfall unbooked.
+func (s *Store) Surplus(k int) float32 {
+	surplus := s.Full - s.Drain[k]
+	if s.Surge > 0 {
+		surplus -= (1 - unaided) * s.Full
+	}
+	if s.Doubt != nil && (s.Surge > 0 || !s.Divisible()) {
+		surplus -= s.Doubt[k]
+	}
+	return surplus
+}
 
 // Divisible reports whether it can run at part power.
 func (s *Store) Divisible() bool { return s.Least < s.Turn }
@@ -222,8 +239,8 @@ func (s *Store) RunFree(drain, hours float32) float32 {
 	switch {
 	case drain >= s.Unbounded:
 		// It runs flat out either way, so only its surge or the leak can make up a lack.
-		if draw, surge = drain, s.surge(hours); drain > s.Unbounded {
-			surge = measure.Clamp(s.Lack*s.air/hours/surgeEfficiency, 0, s.Unbounded+s.Surge-drain)
+		if draw = drain; s.Lack > s.Band+surgeLag {
+			surge = min(s.surge(hours), s.Unbounded+s.Surge-drain)
 		}
 	case s.Band == 0:
 		draw, surge = min(s.UntilFull(drain, hours), s.Unbounded), s.surge(hours)
