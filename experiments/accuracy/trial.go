@@ -224,3 +224,4 @@ func (t *trial) Serves(slot grid.Slot, _ protocol.EventID) bool            { ret
 func (t *trial) Planned(grid.Slot, protocol.EventID) bool                  { return false }
 func (t *trial) Arrived(grid.Slot) protocol.Instant                        { return 0 }
 func (t *trial) Excused(grid.Slot, protocol.EventID, protocol.Minute) bool { return false }
+func (t *trial) Released(grid.Slot, protocol.Minute) bool                  { return false }

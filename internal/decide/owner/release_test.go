@@ -90,3 +90,23 @@ func TestCatchingUpIsTakenFromTheHeadroom(t *testing.T) {
 		t.Errorf("the reserve is %d W with eight homes catching up, and %d W with none", some, none)
 	}
 }
+
+func TestAHomeReleasedInTheCutIsMarkedInSettlement(t *testing.T) {
+	r := newRig(t, 1, 20)
+	order := r.call(1)
+	r.run(30)
+	inCut := r.held()
+	r.release(inCut)
+	r.run(int(order.End-r.minute(0)) + 3)
+	r.release(r.homes...)
+	r.run(3)
+	var marked []string
+	for _, row := range r.view(owner.Query{Settlement: 1}).Settlement {
+		if row.Overrode {
+			marked = append(marked, row.Home)
+		}
+	}
+	if !slices.Equal(marked, []string{inCut.id}) {
+		t.Errorf("%v are marked, and only %s was released in the cut", marked, inCut.id)
+	}
+}

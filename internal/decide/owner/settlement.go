@@ -53,6 +53,10 @@ func (r roll) Excused(slot grid.Slot, event protocol.EventID, m protocol.Minute)
 	return r.state.Excluded(slot, []protocol.EventID{event}, m, m+1)
 }
 
+func (r roll) Released(slot grid.Slot, m protocol.Minute) bool {
+	return r.state.Devices[slot].ReleasedUntil > m
+}
+
 func (r roll) Arrived(slot grid.Slot) protocol.Instant { return r.state.Devices[slot].Arrived }
 
 func (r roll) Unanswered(slot grid.Slot) []*protocol.Plan {

@@ -77,6 +77,8 @@ type Roll interface {
 	Planned(grid.Slot, protocol.EventID) bool
 	// Excused reports whether it has been unenrolled, released or otherwise let out of an event, as of a minute.
 	Excused(grid.Slot, protocol.EventID, protocol.Minute) bool
+	// Released reports whether an operator has freed a device through a minute. The device cannot tell that from a new plan.
+	Released(grid.Slot, protocol.Minute) bool
 	// Arrived returns when it last came from another shard, or zero.
 	Arrived(grid.Slot) protocol.Instant
 }

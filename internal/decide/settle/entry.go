@@ -85,7 +85,8 @@ func (e *entry) watch(sample *forecast.Sample, s *sheet, roll Roll, held forecas
 		r := e.row(a.ID)
 		r.served = r.served || roll.Serves(e.slot, a.ID)
 		overriding := sample.Mode == protocol.ModeOverride && sample.At.Minute() >= a.Start && sample.At.Minute() < a.End
-		r.overrode = r.overrode || overriding || sample.OverrodeAt >= a.Start && sample.OverrodeAt < a.End
+		released := s.through <= a.End && roll.Released(e.slot, s.through-1)
+		r.overrode = r.overrode || overriding || released || sample.OverrodeAt >= a.Start && sample.OverrodeAt < a.End
 		r.defied, r.raised = r.defied || sample.Defiant, r.raised || sample.Raised
 		if from, until := max(e.at.Minute(), a.Start), min(s.through, a.End); !r.gave && roll.Serves(e.slot, a.ID) {
 			freed := sample.Mode == protocol.ModeOverride && sample.OverrodeAt < from

@@ -34,6 +34,7 @@ type homes struct {
 	acknowledged *protocol.Plan
 	sent         []*protocol.Plan
 	excused      []grid.Slot
+	released     []grid.Slot
 	// draw, if not nil, changes what a home would draw in the present minute.
 	draw func(home int, planned protocol.Watts) protocol.Watts
 }
@@ -65,6 +66,9 @@ func (h *homes) held(grid.Slot) *protocol.Plan         { return cmp.Or(h.acknowl
 func (h *homes) Unanswered(grid.Slot) []*protocol.Plan { return h.sent }
 func (h *homes) Excused(slot grid.Slot, _ protocol.EventID, _ protocol.Minute) bool {
 	return slices.Contains(h.excused, slot)
+}
+func (h *homes) Released(slot grid.Slot, _ protocol.Minute) bool {
+	return slices.Contains(h.released, slot)
 }
 func (h *homes) Arrived(grid.Slot) protocol.Instant                  { return 0 }
 func (h *homes) Planned(slot grid.Slot, event protocol.EventID) bool { return h.Serves(slot, event) }
@@ -347,6 +351,7 @@ func TestOnlyWhatWasGivenIsCredited(t *testing.T) {
 		"bad luck is pooled":        {func(h *homes) { h.draw = drawing(1600) }, []float64{0, 0.8, 0.8, 0.8}},
 		"turning up costs no other": {func(h *homes) { h.draw, h.samples[0].Raised = drawing(1600), true }, []float64{0, 1, 1, 1}},
 		"an override is its own":    {func(h *homes) { h.draw, h.samples[0].OverrodeAt = drawing(1600), start+5 }, []float64{-0.6, 1, 1, 1}},
+		"so is a release":           {func(h *homes) { h.draw, h.released = drawing(1600), []grid.Slot{0} }, []float64{-0.6, 1, 1, 1}},
 		"excused before the cut":    {func(h *homes) { h.excused = []grid.Slot{0} }, []float64{0, 1, 1, 1}},
 		"overridden before the cut": {func(h *homes) { h.draw, h.samples[0].Mode = drawing(0), protocol.ModeOverride }, []float64{0, 1, 1, 1}},
 		"ignoring its plan":         {func(h *homes) { h.samples[0].Defiant = true }, []float64{0, 1, 1, 1}},
