@@ -3,7 +3,9 @@ package owner
 import (
 	"math"
 
+	"northmere.example/rebound/internal/decide/forecast"
 	"northmere.example/rebound/internal/model/grid"
+	"northmere.example/rebound/internal/state/ledger"
 	"northmere.example/rebound/internal/state/shard"
 	"northmere.example/rebound/protocol"
 )
@@ -15,7 +17,7 @@ const liftGap = 3 * protocol.OneMinute
 //
 // A plan that comes back is charged and withdrawn like any other. A device that does not answer is left to follow its plan,
 // and fenced off from it as soon as it is unrestrained. If it must not be held, its plan is lifted sooner. No ledger can
-// book that, so such homes go one at a time, each when the transformer's present load has room for it.
+// book that, so such homes go one at a time, each when the transformer has room for it.
 func (o *Owner) pursueLostPlan(slot grid.Slot, c *contact, r *protocol.Report) (ask bool) {
 	if seen := max(r.Held, r.Declined).Generation(); seen > o.state.Generation {
 		o.overtake(slot, seen)
@@ -59,14 +61,47 @@ func (o *Owner) lift(slot grid.Slot, c *contact) {
 	c.issuedAt, o.mail.fence.Slots = o.now, append(o.mail.fence.Slots, slot)
 }
 
-// mayLift reports whether a device's plan must go, and it is its turn.
+// mayLift reports whether a device's plan must go, and it is its turn. An excluded home cannot wait for
+// lost plans to end, so it needs room only in the present load. Any other needs room in the worst case too.
 func (o *Owner) mayLift(slot grid.Slot, power protocol.Watts) bool {
 	d := &o.state.Devices[slot]
-	if _, exceeds := o.state.MayExceed(slot, o.now.Minute()); !exceeds || !o.elapsed(o.transformers[d.Transformer].liftedAt, liftGap) {
+	excess, exceeds := o.state.MayExceed(slot, o.now.Minute())
+	if !exceeds || !o.elapsed(o.transformers[d.Transformer].liftedAt, liftGap) {
 		return false
 	}
-	view := &o.surveyed().transformers[d.Transformer]
-	return view.LoadKW+(d.Rated-power).KW() <= view.LimitKW
+	s := o.surveyed()
+	view := &s.transformers[d.Transformer]
+	return view.LoadKW+(d.Rated-power).KW() <= view.LimitKW && (excess.Excluded || s.bearsLifts[d.Transformer])
+}
+
+// bearsLifts reports whether a transformer in doubt stays within its limit, or its no-event peak, with every device
+// at rated power that has a plan, may have one, or is catching up. The present load does not show that: a lifted home
+// runs flat out for hours, and its neighbours' turns, which were fitted beside its being off, may begin at any time.
+func (o *Owner) bearsLifts(t *shard.Transformer, outlook *forecast.Outlook, expected *forecast.Transformer) bool {
+	now := o.now.Minute()
+	if o.state.LostPlansEnd <= now || !o.state.Unsure(t, now) {
+		return false
+	}
+	var flatOut protocol.Watts
+	disturbed := map[grid.Slot]bool{}
+	for i := range t.Ledger.Accounts {
+		if a := &t.Ledger.Accounts[i]; !a.Departed && (o.state.Devices[a.Slot].UnsureUntil > now || a.End() > now || a.Owes(now) > 0) {
+			flatOut, disturbed[a.Slot] = flatOut+a.Nameplate.Rated, true
+		}
+	}
+	worst, allowed := flatOut, t.Limit
+	for m := now; m < now+ledger.LongestCatchUp; m += forecast.BlockMinutes {
+		noEvent := expected.Other[outlook.Block(m)]
+		load := noEvent + flatOut
+		for i := range expected.Heaters {
+			h := &expected.Heaters[i]
+			if noEvent += h.NoEvent(m); !disturbed[h.Slot] {
+				load += h.NoEvent(m)
+			}
+		}
+		worst, allowed = max(worst, load), max(allowed, noEvent)
+	}
+	return worst <= allowed
 }
 
 // overtake raises the generation past one that devices have seen. Generations are counted by the clock of whoever

@@ -1,10 +1,12 @@
 package owner_test
 
 import (
+	"fmt"
 	"testing"
 
 	"northmere.example/rebound/internal/model/grid"
 	"northmere.example/rebound/internal/state/shard"
+	"northmere.example/rebound/protocol"
 )
 
 // Lost plans count at rated power throughout, so the ledger has no room for a home whose own plan it knows.
@@ -29,4 +31,55 @@ func TestAnExcludedHomeIsLetGoAmongLostPlans(t *testing.T) {
 	if r.run(5); known.heldOff(r.minute(0), r.minute(600)) > 0 || len(r.refused) > 0 {
 		t.Errorf("the medical home holds %v, and the ledger refused %v", known.heater.Plan(), r.refused)
 	}
+}
+
+// cancelAmongLostPlans restores a backup that has no plans, some minutes into a cut of two hours, and cancels the cut.
+func cancelAmongLostPlans(t *testing.T, limit protocol.Watts, into int, deaf bool) *rig {
+	r := newRig(t, 1, 20)
+	r.setLimit(limit)
+	r.run(120)
+	order := r.order(1)
+	order.End = order.Start + 120
+	r.reserve(order)
+	backup, admit := roundTrip(t, r.state), &shard.Verdict{Stage: shard.Admitted, Order: order}
+	r.change(admit)
+	r.run(10 + into)
+	r.each(func(h *home) { h.keepsPlanToItself, h.deaf = true, deaf })
+	r.restoreTo(backup)
+	r.change(admit)
+	r.run(2)
+	r.endCut(order)
+	return r
+}
+
+// The turns in lost plans were fitted beside their neighbours being off, and may begin long after a neighbour is lifted.
+func TestACancelAmongLostPlansAddsNoOverload(t *testing.T) {
+	const otherLoad, night = 30_000, 13 * 60
+	for _, limit := range []protocol.Watts{100_000, 72_000, 66_000} {
+		for _, into := range []int{15, 60, 100} {
+			t.Run(fmt.Sprint(limit, " after ", into), func(t *testing.T) {
+				leftAlone := otherLoad + cancelAmongLostPlans(t, limit, into, true).peakQuarterHour(night)
+				r := cancelAmongLostPlans(t, limit, into, false)
+				peak := otherLoad + r.peakQuarterHour(night)
+				if peak > max(limit, leftAlone) {
+					t.Errorf("it carried %d W, and %d W with the lost plans left alone", peak, leftAlone)
+				}
+				r.each(func(h *home) {
+					if h.heldOff(r.minute(0), r.minute(protocol.Horizon)) > 0 {
+						t.Errorf("%s still holds %v", h.id, h.heater.Plan())
+					}
+				})
+			})
+		}
+	}
+}
+
+func TestACancelLiftsLostPlansWhereTheWorstCaseFits(t *testing.T) {
+	r := cancelAmongLostPlans(t, 100_000, 15, false)
+	r.run(60)
+	r.each(func(h *home) {
+		if h.heldOff(r.minute(0), r.minute(600)) > 0 {
+			t.Errorf("%s still holds %v", h.id, h.heater.Plan())
+		}
+	})
 }

@@ -24,6 +24,8 @@ type survey struct {
 	meters       []forecast.MeterState
 	// unruly is the load that no plan can lower: other load, and devices under an override.
 	unruly []protocol.Watts
+	// bearsLifts marks the transformers in doubt that have room for the worst that lost plans and lifted homes can do.
+	bearsLifts []bool
 }
 
 func (s *survey) stale() { s.changed = true }
@@ -46,6 +48,7 @@ func (o *Owner) surveyed() *survey {
 	}
 	n := len(o.transformers)
 	*s = survey{at: o.now, transformers: make([]schema.Transformer, n), meters: make([]forecast.MeterState, n), unruly: make([]protocol.Watts, n)}
+	s.bearsLifts = make([]bool, n)
 	for _, section := range o.sections {
 		outlook := o.models.Survey(section.stored().Feeder, o.now)
 		for i := range outlook.Transformers {
@@ -53,6 +56,7 @@ func (o *Owner) surveyed() *survey {
 			if t, ok := o.state.FindTransformer(expected.ID); ok {
 				s.transformers[t], s.meters[t] = o.describe(t, outlook, expected), expected.Meter
 				s.unruly[t] = expected.Other[outlook.Block(o.now.Minute())] + o.overridingDraw(t)
+				s.bearsLifts[t] = o.bearsLifts(o.state.Transformers[t], outlook, expected)
 			}
 		}
 	}
