@@ -70,6 +70,27 @@ In 20 seeds a hold stayed after a confirmed change. Printing the ledger at each 
 | A home had moved to another shard, and its old turns were charged for hours | The coordinator carries its acknowledgement back. Dropping the charge unasked is wrong: the move may be the mistake |
 | A silent neighbour held a turn | Nothing. The first promise wins. The check now excuses it, if the alarm names the transformer |
 
+## Lifting plans that a restore lost
+
+A device that does not send its lost plan back had it lifted after a cancel, one on a transformer every three minutes, if the present load had room. In a cut it nearly always has.
+But a lifted home runs flat out for hours, and its neighbours' turns, fitted beside its being off, begin later. Now the transformer must also bear all of them at rated power.
+
+The owner's rig, with a cut of two hours, all twenty plans lost, and no meters or history. Figures are the highest quarter hour, in kW.
+
+| Limit | Minutes into the cut | Lost plans left alone | Lifted by present load | Lifted by worst case. Chosen |
+|---|---|---|---|---|
+| 100 | 15, 60, 100 | 80.9, 83.9, 83.9 | 80.0, 90.0, 88.8 | 80.0, 90.0, 88.8 |
+| 72 | 15, 60, 100 | 72.9, 70.8, 69.7 | 72.0, 80.2, 76.0 | 72.9, 70.8, 69.7 |
+| 66 | 15, 60, 100 | 71.7, 72.6, 73.1 | 68.8, 84.8, 70.7 | 71.7, 72.6, 73.1 |
+
+On three servers with 120 homes on eight transformers, with moves, exclusions and deratings at random, two of three runs overloaded a transformer before (at worst 42 kW on 37, over for 27 minutes), and none of four after. Those runs stop half an hour after the cut's planned end.
+
+The price is that a cancel does nothing for those homes on a tight transformer. Cancelled 15 minutes in at 72 kW, the last hold ended after 94 minutes, and now ends after 720. The old rule also gave a lower peak in three of the six tight cases.
+What remains over the limit is the lost plans' own: nothing revises them, and the peak is the same when no device hears anything. With no restore or cancel, the same streets stay within their limits.
+
+Not built: replacing each lost plan with a booked hold, which the reconciler then withdraws in turns. It should mend both, but each hold needs a restart slot that fits beside plans that nobody knows.
+An excluded home still goes by the present load, since it cannot wait for hours.
+
 ## What is still wrong
 
 In a freeze nothing replans around overrides or a wrong forecast, and a few transformers get added overload.
