@@ -88,6 +88,9 @@ func (r *round) simulateFirst(order *Order) []float32 {
 			}
 		}
 	}
+	if order.Only != nil {
+		r.simulate(allocate.AsPlanned) // for unpromisedWithin
+	}
 	r.Size(1)
 	r.Simulate(allocate.Afresh, r.Overrides.Feared())
 	return r.Load()
@@ -98,11 +101,10 @@ func (r *round) promise(order *Order, load []float32) protocol.Watts {
 	firm := float32(math.MaxFloat32)
 	for k := 1; k < len(r.Steps); k++ {
 		if step := &r.Steps[k]; max(order.Start, order.Earlier.End()) <= step.From && step.From < order.End {
-			reduction := r.Feeder.Baseline[k] - load[k]
-			if !order.Shed {
-				reduction = min(reduction, r.DepthOf(step.Cut).Safe)
+			if !order.Shed { // the rest of the section has no bearing on a shed, and its noise would swamp one
+				reduction := min(r.Feeder.Baseline[k]-load[k], r.DepthOf(step.Cut).Safe)
+				firm = min(firm, (reduction-r.Noise())/allocate.PromiseMargin-step.Promised)
 			}
-			firm = min(firm, (reduction-r.Noise())/allocate.PromiseMargin-step.Promised)
 			if order.Only != nil {
 				firm = min(firm, r.unpromisedWithin(order, k))
 			}
@@ -119,10 +121,14 @@ func (r *round) promise(order *Order, load []float32) protocol.Watts {
 
 // unpromisedWithin returns what an order's own transformers give in step k, less what they alone have promised
 // already. The rest of the section may be giving more than it promised, and that is not this order's to promise.
+// Nor is what they give to wider events, so it is no more than their meters would fall from the plans that they hold.
 func (r *round) unpromisedWithin(order *Order, k int) (left float32) {
+	var fall, variance float32
 	for i := range r.sites {
 		if s := &r.sites[i]; order.covers(s.position) {
 			left += (s.Baseline[k] - s.Ideal.Load[k]) / allocate.PromiseMargin
+			variance += s.Swing() * s.Swing()
+			fall += (s.Following.Load[k] - s.Ideal.Load[k]) / allocate.PromiseMargin
 		}
 	}
 	for i := range r.orders {
@@ -130,7 +136,7 @@ func (r *round) unpromisedWithin(order *Order, k int) (left float32) {
 			left -= measure.KW(o.PromisedAt(from))
 		}
 	}
-	return left
+	return min(left, fall) - measure.Sqrt(variance)
 }
 
 var bounds = [...]Bound{

@@ -177,13 +177,30 @@ func TestEventThatIsNotTouchedAddsNothingToAnOffer(t *testing.T) {
 	}
 }
 
+func TestAShedIsNotPromisedWhatAWiderEventHasTakenAlready(t *testing.T) {
+	promised := func(besideEvent bool) protocol.Watts {
+		s := newStreet(t, 20, roomy, 0)
+		if besideEvent {
+			s.call(s.order(10, 120, 3000))
+		}
+		s.runUntil(evening + 30)
+		shed := s.order(5, 30, 0)
+		shed.Shed, shed.Only = true, []int{3}
+		return s.call(shed).Firm
+	}
+	// The event holds most of its heaters off.
+	if alone, beside := promised(false), promised(true); alone == 0 || beside > alone/3 {
+		t.Errorf("it was promised %d W alone, and %d W beside the event", alone, beside)
+	}
+}
+
 func TestShedsPromiseOnlyWhatTheirOwnTransformerGives(t *testing.T) {
 	s := newStreet(t, 20, roomy, 0)
-	s.call(s.order(10, 120, 3000))
+	s.call(s.order(10, 120, 300))
 	s.runUntil(evening + 30)
 	var total protocol.Watts
 	for range 3 {
-		shed := s.order(1, 30, 0)
+		shed := s.order(5, 30, 0)
 		shed.Shed, shed.Only = true, []int{3}
 		total += s.call(shed).Firm
 		s.runUntil(s.now + 1)
