@@ -15,7 +15,7 @@ const (
 	// The guards allow 5% of homes to be a degree colder than with no event from six hours after a cut, and a mean debt
 	// of 0.25 °C and 5% of battery after debtTime. The simulation must stay under these lower figures, which allow for its errors.
 	mostCold  = 0.024
-	mostDebt  = 0.17
+	mostDebt  = 0.15
 	mostDrain = 0.8
 	debtTime  = commitment.Recovery
 	// modelError is how far out a simulated lack may be by then, in levels, for a heater that runs flat out. One with power to spare mends most errors.
@@ -23,6 +23,8 @@ const (
 	// widestKeep bounds the search, in levels either way, and halvings is how often that range is halved.
 	widestKeep = 1.2
 	halvings   = 5
+	// slight is how many times its bound a figure may be, if a shallower cut would not lower it. That is still within the guards.
+	slight = 1.3
 	// Alarming is how many times its bound a figure may become during a cut, before the cut is made shallower.
 	Alarming = 1.12
 )
@@ -106,7 +108,7 @@ func (x *Section) Size(strain float32) {
 		switch tried := (probe{x.Guide.Keep, x.Verdict.Strain() / strain}); {
 		case slices.ContainsFunc(x.Depths, func(d Depth) bool { return d.Owing }):
 			low = tried // a promise outranks the guards
-		case tried.strain > 1 && tried.strain > high.strain-0.05 && 0 < high.strain && high.strain <= Alarming:
+		case tried.strain > 1 && tried.strain > high.strain-0.05 && 0 < high.strain && high.strain <= slight:
 			x.Guide.Keep = high.keep // the strain is slight, and a shallower cut does not ease it
 			return
 		case tried.strain > 1:

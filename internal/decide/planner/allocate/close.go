@@ -1,0 +1,73 @@
+package allocate
+
+import (
+	"northmere.example/rebound/internal/decide/planner/measure"
+)
+
+// closeStep advances the units that were bidding, and then those that supply, which follow their homes' load.
+func (x *Section) closeStep(s *Site, k int, deciding bool) {
+	for i := range s.bids {
+		switch b, u := &s.bids[i], &s.Units[s.bids[i].unit]; {
+		case !x.auction.wins(b):
+		case b.forgoes:
+			u.forgone += b.cap
+		default:
+			u.won, u.leaves = u.won+b.cap, u.leaves || b.leaves
+		}
+	}
+	clear(x.homes[:s.Homes])
+	for i := range s.Units {
+		u := &s.Units[i]
+		draw := u.idle
+		if u.deciding {
+			draw = x.award(s, u, k)
+		}
+		if x.homes[u.Home].draw += draw; u.Supply != nil {
+			x.closeSupply(s, u, k)
+		}
+	}
+	if deciding {
+		x.releaseUnits(s, k)
+	} else {
+		s.noteOverload(&x.Steps[k], k)
+	}
+}
+
+// award advances a unit under what it has won, and returns its draw.
+func (x *Section) award(s *Site, u *Unit, k int) float32 {
+	if u.leaves {
+		u.deciding = false
+		u.release()
+		u.touched = true
+		return x.leaveFree(s, u, k, new(usage))
+	}
+	if u.won < u.Least-supplyGrain/100 {
+		u.won = 0
+	}
+	u.Ideal.Caps[k] = u.won
+	return x.hold(s, u, k, u.won)
+}
+
+func (x *Section) closeSupply(s *Site, u *Unit, k int) {
+	step, home := &x.Steps[k], &x.homes[u.Home]
+	load := u.Supply.HomeLoad[k] + home.draw
+	if u.deciding && u.enlisted && s.InScope.Has(k) {
+		if u.forgone > 0 {
+			u.limit = max(0, u.Supplying(u.limit, load, step.Hours)-u.forgone)
+		}
+		// The ledger takes a limit to be used in full, so it is no higher than the home could need.
+		if !u.Supply.Exports {
+			u.limit = min(u.limit, load+u.Supply.HomeLoad[k])
+		}
+		u.limit = min(u.Supply.Most, float32(int(u.limit/supplyGrain+0.5))*supplyGrain)
+		u.Ideal.Supply[k] = u.limit
+	}
+	supply := u.Supplying(u.limit, load, step.Hours)
+	home.draw -= supply
+	u.Give(supply, k, step.Hours)
+	s.result.Load[k] -= (1 - u.Overridden) * supply
+	if u.held && step.Cutting {
+		s.result.Given += (1 - u.Overridden) * (supply - u.OwnSupply(k)) * step.Hours
+		u.debt.Hold(0, measure.Watts(u.limit), step.Until-step.From)
+	}
+}

@@ -1,0 +1,195 @@
+package allocate
+
+import (
+	"northmere.example/rebound/internal/decide/planner/measure"
+	"northmere.example/rebound/internal/decide/planner/risk"
+)
+
+// openStep advances the devices that get no new turns, collects the others' bids
+// that fit the transformer, and returns the site's expected load if every bid loses.
+func (x *Section) openStep(s *Site, k int, deciding bool) float32 {
+	step := &x.Steps[k]
+	var use usage
+	var idle float32
+	s.bids, s.hours, s.result.Load[k] = s.bids[:0], step.Hours, s.Other[k]
+	if s.starved, s.overdue = false, 0; deciding {
+		x.meetDeadline(s, k)
+		s.starved, s.overdue = x.starves(s, k), x.overdue(s, step)
+	}
+	clear(x.homes[:s.Homes])
+	for i := range s.Units {
+		u := &s.Units[i]
+		if x.openUnit(s, u, k, deciding && u.Movable && (!x.First || k >= u.KeptUntil), &use); u.deciding {
+			idle += (1 - u.Overridden) * u.idle
+		}
+		if x.homes[u.Home].draw += u.idle; u.Supply != nil {
+			idle -= (1 - u.Overridden) * x.openSupply(s, i, k)
+		}
+	}
+	if use.held {
+		s.heldUntil = step.Elapsed + step.Hours
+	}
+	s.result.CatchUp[k] = measure.Clamp(use.beyond, 0, use.owing)
+	x.setRoom(s, k, &use)
+	if deciding {
+		for i := range s.Units {
+			if s.Units[i].deciding {
+				x.bidToDraw(s, i, k)
+			}
+		}
+		if s.admitBids(); !x.Local {
+			x.auction.enter(s.bids)
+		}
+	}
+	return s.result.Load[k] + idle
+}
+
+// setRoom works out what a site has left in step k for new turns, and for units that leave.
+func (x *Section) setRoom(s *Site, k int, use *usage) {
+	available, grantable := s.Available[k], s.Grantable[k]
+	if x.mode == Sizing {
+		available = s.Calm[k]
+		grantable = max(grantable, available)
+	}
+	// Where the transformer passes its limit anyway, free thermostats may take it a little way past.
+	free, play := freeSigmas*measure.Sqrt(use.free), playShare*max(0, min(s.Harmless[k], s.Baseline[k])-s.Limit)
+	if x.pressed {
+		play = playShare * max(0, s.Harmless[k]-s.Limit)
+	}
+	margin := freeSigmas*measure.Sqrt(use.unforeseen) + x.blindness(k)*free/2
+	s.room, s.doubt = available-use.drawn-max(0, margin-play), max(0, free-max(0, play-margin))
+	s.bookable, s.underCeiling = grantable-use.booked, s.Ceiling-s.Other[k]-use.booked-use.catchUp
+	if s.leeway = s.room; s.overdue > 0 {
+		s.leeway = max(s.room, min(s.Harmless[k], s.Limit)-s.Other[k]-max(use.drawn, use.lasting)-free)
+	}
+	if s.starved {
+		// Those that have been let go can no longer be steered, so their swing is kept in hand.
+		if margin = risk.Quantile*free + risk.Likely*s.Swing(); x.pressed {
+			margin = pressedSigmas * s.Swing()
+		}
+		s.leeway = max(s.leeway, s.Relief[k]-s.Other[k]-max(use.drawn, use.lasting)-margin)
+	}
+}
+
+// openUnit advances a unit unless its cap is in question. It leaves in u.idle what the unit draws if it wins nothing.
+func (x *Section) openUnit(s *Site, u *Unit, k int, movable bool, use *usage) {
+	step := &x.Steps[k]
+	u.Begin(k)
+	warming := u.enlisted && u.Felt && x.preheats(s, k)
+	u.deciding = movable && (u.held || warming || u.enlisted && s.InScope.Has(k))
+	u.refused, u.leaves, u.won, u.forgone, u.Lift = false, false, 0, 0, 0
+	held := u.deciding || !movable && !u.Overriding && u.Following.Holds(k)
+	var rate float32
+	if use.held = use.held || held; held && s.InScope.Has(k) {
+		rate = x.rate
+	}
+	if rate > 0 || u.Overridden > 0 {
+		s.result.Load[k] += u.Override(rate, k, step.Hours)
+	}
+	switch {
+	case u.deciding:
+		// A plan has one boost, which applies from now on.
+		if warming && u.Boost > 0 && step.Cut == x.Steps[1].Cut {
+			u.Lift, u.Boosted = u.Boost, step.Cut.First
+		}
+		u.idle = u.AtFloor(u.Drain[k], step.Hours)
+		if use.drawn, use.lasting = use.drawn+u.idle, use.lasting+u.idle; u.Unplanned && x.First {
+			use.booked += u.Allowance
+		}
+	case held:
+		if k < u.LiftUntil {
+			u.Lift = u.FollowingLift
+		}
+		limit := u.Following.cap(k)
+		u.idle = x.hold(s, u, k, limit)
+		drawn := max(u.idle, u.Under(limit))
+		use.drawn, use.lasting, use.booked = use.drawn+drawn, use.lasting+drawn, use.booked+u.bookedIn(k)
+	default:
+		u.idle = x.leaveFree(s, u, k, use)
+	}
+}
+
+// bookedIn returns what the ledger charges for the plan that a unit follows.
+func (u *Unit) bookedIn(k int) float32 {
+	if u.Unplanned || !u.Following.Holds(k) {
+		return max(u.Allowance, u.Following.cap(k))
+	}
+	return u.Following.cap(k)
+}
+
+// openSupply sets what a unit may supply in step k, and returns what it will if every bid loses.
+func (x *Section) openSupply(s *Site, i, k int) float32 {
+	u, hours := &s.Units[i], x.Steps[k].Hours
+	home := &x.homes[u.Home]
+	named := u.deciding && u.enlisted && s.InScope.Has(k)
+	switch {
+	case named:
+		u.limit = u.ration(k, hours)
+	case !u.deciding && u.held && u.Following.Supply[k] != Free:
+		u.limit = u.Following.Supply[k]
+	default:
+		u.limit = u.OwnSupply(k)
+	}
+	supply := u.Supplying(u.limit, u.Supply.HomeLoad[k]+home.draw, hours)
+	if home.draw -= supply; named {
+		home.cover += max(0, min(u.limit, u.Spendable(u.allowed, u.ownAhead)/hours)-supply)
+		x.bidToForgo(s, i, k, supply)
+	}
+	return supply
+}
+
+// hold advances a unit under a cap, and returns its draw.
+func (x *Section) hold(s *Site, u *Unit, k int, limit float32) float32 {
+	step := &x.Steps[k]
+	draw := u.RunHeld(limit, u.Drain[k], step.Hours)
+	u.held, u.touched = true, true
+	u.debt.Hold(measure.Watts(limit), 0, step.Until-step.From)
+	s.result.Load[k] += (1 - u.Overridden) * draw
+	if step.Cutting {
+		s.result.Given += (1 - u.Overridden) * (u.Drain[k] - draw) * step.Hours
+	}
+	if debt := u.Debt(k); debt > recovered {
+		s.result.Harm += max(0, debt-x.tolerated(u, step)) * step.Hours
+	}
+	return draw
+}
+
+// leaveFree advances a unit under no cap, and returns its draw.
+func (x *Section) leaveFree(s *Site, u *Unit, k int, use *usage) float32 {
+	step, drain := &x.Steps[k], u.Drain[k]
+	if u.held {
+		x.noteEarlyEnd(s, u, k)
+		u.release()
+	}
+	variance := u.Variance(drain)
+	if use.free += variance; !u.Foreseen() {
+		use.unforeseen += variance
+	}
+	if minutes := step.Until - step.From; u.Overriding && u.Following.Holds(k) {
+		u.debt.Hold(measure.Watts(u.Following.cap(k)), 0, minutes) // the ledger goes by its plan
+	} else {
+		use.catchUp += max(0, measure.KW(u.debt.Free(minutes))-u.Allowance)
+	}
+	draw := u.RunFree(drain, step.Hours)
+	if use.beyond += draw - u.Allowance; u.Owing {
+		use.owing, use.lasting = use.owing+max(0, draw-u.Allowance), use.lasting+draw
+	} else {
+		use.lasting += drain
+	}
+	s.result.Load[k] += (1 - u.Overridden) * draw
+	if use.drawn += draw; u.Movable {
+		use.booked += u.Allowance
+	} else {
+		use.booked += u.bookedIn(k)
+	}
+	return draw
+}
+
+// release ends a unit's plan.
+func (u *Unit) release() {
+	if u.held {
+		u.debt.Release()
+	}
+	u.held = false
+	u.Release()
+}
