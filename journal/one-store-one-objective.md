@@ -71,4 +71,4 @@ I expected the ceiling to bind on Burlington. Raising it by 1.5% gave 0.02 kW. T
 - The promise is made at the call and outranks the guards, so wind that comes an hour into the cut fails `recovery`.
 - `derated` passed `over_limit` at about 105% until overdue homes could leave without a turn, and is now near 120%. Without that rule the last homes on a tight street are held all night.
 - Preheating is for two hours, batteries are not filled beforehand, and the promise starts from a guessed 4% of overrides an hour, not the programme's own.
-- It still has 150 named constants, against a goal of a few dozen. Each has a reason beside it, but only those above have a figure.
+- It has 150 named constants, where the old one had 128 by the same count and the goal was a few dozen. Each has a reason beside it, but only those above have a figure.

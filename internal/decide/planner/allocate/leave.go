@@ -20,7 +20,7 @@ const (
 	// starvedShare is the share of what its homes must have by the due time, below which a site's turns are given up on.
 	starvedShare = 0.8
 	// A section is pressed if over pressedShare of its homes are cold on starving sites, within lastChance of the due time.
-	pressedShare = 0.08
+	pressedShare = 0.05
 	lastChance   = 60
 )
 
