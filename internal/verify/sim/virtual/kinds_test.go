@@ -16,8 +16,10 @@ import (
 
 // knownFailures lists the guards that a scenario is known to fail. docs/performance.md gives the reasons.
 var knownFailures = map[string][]string{
-	"half-delivered": {"armed_by_start", "delivered", "reported"},
-	"derated":        {"over_limit"},
+	"half-delivered":  {"armed_by_start", "delivered", "reported"},
+	"derated":         {"over_limit"},
+	"real-homes-cold": {"reported"},
+	"untidy":          {"reported", "recovery"},
 }
 
 // notKinds are the files that only set defaults, or time a short stretch of a large fleet, or a month of a small one.
@@ -86,6 +88,10 @@ func loadKind(t *testing.T, name string) *scenario.Scenario {
 		return parse(t, strings.ReplaceAll(string(text), "../../shared/data", testData(t)))
 	case "northmere":
 		return load(t, name, scenario.Options{Scale: 0.02})
+	case "untidy", "deep-cold":
+		return load(t, name, scenario.Options{Scale: 0.01})
+	case "real-homes", "real-homes-cold":
+		return load(t, name, scenario.Options{Scale: 0.4})
 	case "ckt24":
 		return parse(t, ckt24(t))
 	}
