@@ -20,3 +20,15 @@ What it showed:
 - The simulator is not too kind: releasing everyone together overloaded 82 transformers, where an independent model gave 88.
 - Northmere admitted only 0.87 of the 1.06 it delivered, and its cut was lowest at the *start*. I had expected the last 15 minutes to be the worst, because of overrides.
 - Recovery sat within 12 minutes of its guard while the feeder peaked 2 to 4% under its ceiling. The feeder, not the transformers, is the scarce thing.
+
+## Against the first whole version
+
+`rebound sim run scenarios/northmere.yaml --scale 0.02`, seeds 901 to 903, run alternately on 28 cores that had other work.
+
+| | `aa9c5bb` | `4558ad1` |
+|---|---|---|
+| Firm kW a home | 1.075, 1.068, 1.047 | 1.172, 1.177, 1.170 |
+| Added overload, of 600 | 3, 1, 2 | 1, 0, 0 |
+| Recovery, minutes | 349, 348, 336 | 281, 288, 281 |
+| Guards failed | `debt`, each time | None |
+| Time, s | 16.9, 16.0, 16.8 | 16.9, 16.5, 16.5 |

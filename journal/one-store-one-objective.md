@@ -72,3 +72,19 @@ I expected the ceiling to bind on Burlington. Raising it by 1.5% gave 0.02 kW. T
 - `derated` passed `over_limit` at about 105% until overdue homes could leave without a turn, and is now near 120%. Without that rule the last homes on a tight street are held all night.
 - Preheating is for two hours, batteries are not filled beforehand, and the promise starts from a guessed 4% of overrides an hour, not the programme's own.
 - It has 150 named constants, where the old one had 128 by the same count and the goal was a few dozen. Each has a reason beside it, but only those above have a figure.
+
+## On fresh seeds, at full size
+
+The figures above were mostly taken on small fleets and a few seeds. Larger runs on seeds that nobody had seen were less kind.
+
+| Build | `real-homes`, full size, five seeds: firm kW a home | Guards failed |
+|---|---|---|
+| The first rewrite | 0.08 to 0.30 | `reported` on five, `recovery` on four |
+| With the doubt about modulating units moved to the feeder | 0.32 to 0.42 | `reported` on one |
+| With less debt kept | 0.21 to 0.62 | `reported` on two |
+
+Each row has its own seeds. The spread of the last suggests that the size of a cut hangs on the forecast of one night peak, but that is not traced.
+`rough-night` is worse: on seeds 1 to 24 the last release fails no guard, and this planner fails `recovery` on five.
+
+A shed was promised from the whole section's reduction, less the whole section's noise. Alone, that gave it 0 W. Beside an event, it gave 27 kW that the event had taken already.
+It is now promised the fall at its own meter, less one standard deviation of its thermostats' load.
