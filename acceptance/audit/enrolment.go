@@ -91,9 +91,17 @@ func (h *History) home(id string) *Home {
 	return &Home{}
 }
 
-// checkFreezes requires that no plan but a release is issued between a freeze and the next request to end it.
+// checkFreezes requires that no plan but a withdrawal is issued between a freeze and the next request to end it.
 func (v *Verdict) checkFreezes(h *History) {
 	var frozen time.Time
+	plans := map[string][]*protocol.Plan{}
+	for _, t := range h.Transformers {
+		for _, e := range t.Record {
+			if e.Kind == schema.EntryPlan {
+				plans[e.Device] = append(plans[e.Device], e.Plan)
+			}
+		}
+	}
 	for _, x := range h.Exchanges {
 		if answers := x.Acknowledged(); x.Verb == schema.VerbFreeze && len(answers) > 0 {
 			frozen = answers[0].Heard
@@ -104,10 +112,29 @@ func (v *Verdict) checkFreezes(h *History) {
 		from, until := frozen.Add(h.clockTolerance()), x.Attempts[0].Sent.Add(-h.clockTolerance())
 		for _, t := range h.Transformers {
 			issued := slices.ContainsFunc(t.Record, func(e schema.Entry) bool {
-				return e.Kind == schema.EntryPlan && len(e.Plan.Caps) > 0 && e.At.After(from) && e.At.Before(until)
+				return e.Kind == schema.EntryPlan && len(e.Plan.Caps) > 0 && e.At.After(from) && e.At.Before(until) && !withdraws(e.Plan, plans[e.Device])
 			})
 			v.expect(!issued, Admission, "%s: a plan was issued in the freeze from %s until %s", t.ID, from, until)
 		}
 		frozen = time.Time{}
 	}
+}
+
+// withdraws reports whether a plan cuts and ends no later than the one before it, and caps no minute that that left free.
+func withdraws(plan *protocol.Plan, all []*protocol.Plan) bool {
+	var last *protocol.Plan
+	for _, p := range all {
+		if p.Version < plan.Version && (last == nil || p.Version > last.Version) {
+			last = p
+		}
+	}
+	if last == nil || plan.CutEnd > last.CutEnd {
+		return false
+	}
+	for m := plan.Start(); m < plan.End(); m++ {
+		if plan.Caps.At(m) != protocol.Free && last.Caps.At(m) == protocol.Free {
+			return false
+		}
+	}
+	return true
 }
