@@ -14,10 +14,8 @@ const (
 	staggerMinutes = 10
 	// slotStep is how far apart the restart slots are that a home tries for.
 	slotStep protocol.Minute = 5
-	// runningOn is how long a thermostat that has been held takes to reach the top of its swing, which the ledger's debt leaves out.
-	runningOn protocol.Minute = 45
-	// runningOnUncapped also covers an error in that debt, where no turn bounds what a home draws.
-	runningOnUncapped = 2 * runningOn
+	// runningOnUncapped also covers an error in the ledger's debt, where no turn bounds what a home draws.
+	runningOnUncapped = 2 * shard.RunningOn
 	// worthMoving is the least by which a slot is brought forward once its cut is withdrawn.
 	worthMoving protocol.Minute = 30
 )
@@ -131,7 +129,7 @@ func (r *Reconciler) topping(l *leaver) protocol.Minute {
 	case r.starved:
 		return runningOnUncapped
 	}
-	return runningOn
+	return shard.RunningOn
 }
 
 // served reports whether a leaver has a plan in this wave.

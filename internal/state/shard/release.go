@@ -85,8 +85,8 @@ func (a *applier) lifted(slot grid.Slot) bool {
 	return a.Devices[slot].ReleasedUntil > a.now && newest != nil && newest.End() == 0 && newest.Version.Generation() == a.Generation
 }
 
-// runningOn is how long a thermostat that has been held takes to reach the top of its swing, which the ledger's debt leaves out.
-const runningOn protocol.Minute = 45
+// RunningOn is how long a thermostat that has been held takes to reach the top of its swing, which the ledger's debt leaves out.
+const RunningOn protocol.Minute = 45
 
 // check refuses a release whose catching up would pass the limit, even if every reachable neighbour gave up its turns.
 // Earlier releases are in the ledger by now, so no two count the same room.
@@ -111,7 +111,7 @@ func (f *FreeHome) check(a *applier, t *Transformer, slots []grid.Slot) error {
 		// A thermostat that has been held runs on to the top of its swing, however little the ledger has it owing.
 		var runsUntil protocol.Minute
 		if !account.Departed && !account.Nameplate.Battery && (releasing || d.OverriddenUntil > a.now && a.lifted(account.Slot)) {
-			runsUntil = a.now + Notice + runningOn
+			runsUntil = a.now + Notice + RunningOn
 		}
 		for _, span := range draft.AppendCharge(nil, i) {
 			for m := span.From; m < span.Until; m++ {
