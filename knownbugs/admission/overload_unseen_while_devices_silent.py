@@ -1,0 +1,29 @@
+"""A transformer's devices lose their links, and its meter, which is sound and keeps reporting, then reads about 15% over the limit
+for 40 minutes. Expected: the critical alarm overload (I18). --control: the devices stay in touch."""
+
+from _adm import *
+
+c = Cluster(speed=60)
+f = Fleet(c, feeders=1, per_feeder=3, kva=50)
+c.wait(10)
+if not CONTROL:
+    offline(f.by_t["t0"])
+c.wait(5)
+seen = []
+
+
+def follow():  # other load that keeps the transformer near 57.5 kW, whatever the heat pumps do
+    while True:
+        f.extra["t0"] = min(57.5 - 16 - sum(d.w for d in f.by_t["t0"]) / 1000, f.extra.get("t0", 0) + 3)
+        time.sleep(0.3)
+
+
+threading.Thread(target=follow, daemon=True).start()
+for _ in range(8):
+    c.wait(5)
+    seen.append(sorted(a["code"] for a in c.ok("GET", "/v1/alarms") if a.get("transformer") == "t0"))
+m = int(c.now() // 60)
+mean = sum(f.kw("t0", x) for x in range(m - 16, m - 1)) / 15
+say("alarms on t0, every five minutes:", seen)
+assert mean > 54
+verdict("overload" not in seen[-1], f"the meter has read {mean:.1f} kW on a limit of 50 for the last 15 minutes; alarms: {seen[-1]}")
