@@ -2,6 +2,8 @@
 """A one-server cluster confirms a derating and is stopped by SIGTERM. The write-ahead log files in store/ go missing, as a clean-up
 of *.log would have it. Expected: the server refuses to start and names the damage, or still has the derating. The control deletes nothing."""
 
+import glob
+
 from _ops import *
 
 c = Cluster(servers=1, shards=1, speed=1)

@@ -76,7 +76,7 @@ func (r *Reader) Skip() {
 	}
 }
 
-// Stamp checks that the message begins with CurrentFormat.
+// Stamp checks that the message begins with a format that this release reads.
 func (r *Reader) Stamp() {
 	if !r.continuing || r.depth > 0 {
 		r.Fail(checkFormat(r.buf[r.at:r.end]))

@@ -21,10 +21,13 @@ import (
 )
 
 // CurrentFormat names the layouts and the rules of this release's log entries and snapshots.
-const CurrentFormat = 3
+const CurrentFormat = 4
+
+// oldestFormat is the first whose messages are read as they are. Later formats only add to its layouts.
+const oldestFormat = 3
 
 // Stamp, as the type of a blank field with number 1, makes a message begin with
-// CurrentFormat, and refuse any other. No message of formats 1 and 2 begins with that field's tag.
+// CurrentFormat, and refuse a later one. No message of formats 1 and 2 begins with that field's tag.
 type Stamp struct{}
 
 const stampTag = 1 << 3
@@ -88,8 +91,8 @@ func checkFormat(b []byte) error {
 	switch format := FormatOf(b); {
 	case format > CurrentFormat:
 		return fmt.Errorf("the data has format %d, and this release reads up to %d: %w", format, CurrentFormat, ErrNewer)
-	case format < CurrentFormat:
-		return fmt.Errorf("%w: it does not begin with format %d", ErrCorrupt, CurrentFormat)
+	case format < oldestFormat:
+		return fmt.Errorf("%w: it does not begin with a format from %d to %d", ErrCorrupt, oldestFormat, CurrentFormat)
 	}
 	return nil
 }

@@ -7,6 +7,8 @@ import (
 	"testing"
 	"time"
 
+	"northmere.example/rebound/internal/cluster/migrate/format3/control"
+	"northmere.example/rebound/internal/cluster/migrate/format3/record"
 	"northmere.example/rebound/internal/cluster/migrate/old/codec"
 	oldcontrol "northmere.example/rebound/internal/cluster/migrate/old/control"
 	oldforecast "northmere.example/rebound/internal/cluster/migrate/old/forecast"
@@ -18,8 +20,6 @@ import (
 	"northmere.example/rebound/internal/cluster/replica/store"
 	"northmere.example/rebound/internal/decide/forecast"
 	"northmere.example/rebound/internal/decide/settle"
-	"northmere.example/rebound/internal/state/control"
-	"northmere.example/rebound/internal/state/record"
 	"northmere.example/rebound/protocol"
 )
 

@@ -4,10 +4,10 @@ import (
 	"encoding/binary"
 
 	"northmere.example/rebound/internal/base/wire"
+	"northmere.example/rebound/internal/cluster/migrate/format3/control"
 	"northmere.example/rebound/internal/cluster/migrate/old/codec"
 	old "northmere.example/rebound/internal/cluster/migrate/old/control"
 	"northmere.example/rebound/internal/cluster/replica"
-	"northmere.example/rebound/internal/state/control"
 	"northmere.example/rebound/protocol"
 )
 

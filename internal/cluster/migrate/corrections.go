@@ -4,9 +4,9 @@ import (
 	"slices"
 	"strings"
 
+	"northmere.example/rebound/internal/cluster/migrate/format3/grid"
 	oldcontrol "northmere.example/rebound/internal/cluster/migrate/old/control"
 	old "northmere.example/rebound/internal/cluster/migrate/old/grid"
-	"northmere.example/rebound/internal/model/grid"
 	"northmere.example/rebound/schema"
 )
 

@@ -5,10 +5,10 @@ import (
 	"testing"
 
 	"northmere.example/rebound/internal/base/wire"
+	"northmere.example/rebound/internal/cluster/migrate/format3/control"
+	"northmere.example/rebound/internal/cluster/migrate/format3/grid"
 	old "northmere.example/rebound/internal/cluster/migrate/old/control"
 	oldgrid "northmere.example/rebound/internal/cluster/migrate/old/grid"
-	"northmere.example/rebound/internal/model/grid"
-	"northmere.example/rebound/internal/state/control"
 )
 
 func TestOldCorrectionsOutlastTheNextImport(t *testing.T) {

@@ -1,8 +1,8 @@
 package migrate
 
 import (
-	"northmere.example/rebound/internal/state/ledger"
-	"northmere.example/rebound/internal/state/shard"
+	"northmere.example/rebound/internal/cluster/migrate/format3/ledger"
+	"northmere.example/rebound/internal/cluster/migrate/format3/shard"
 	"northmere.example/rebound/protocol"
 )
 

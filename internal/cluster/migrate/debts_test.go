@@ -3,11 +3,11 @@ package migrate
 import (
 	"testing"
 
+	"northmere.example/rebound/internal/cluster/migrate/format3/ledger"
+	"northmere.example/rebound/internal/cluster/migrate/format3/shard"
 	oldgrid "northmere.example/rebound/internal/cluster/migrate/old/grid"
 	oldledger "northmere.example/rebound/internal/cluster/migrate/old/ledger"
 	old "northmere.example/rebound/internal/cluster/migrate/old/shard"
-	"northmere.example/rebound/internal/state/ledger"
-	"northmere.example/rebound/internal/state/shard"
 	"northmere.example/rebound/protocol"
 )
 

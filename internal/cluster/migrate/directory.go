@@ -19,6 +19,10 @@ import (
 // batch then replaces the logs, the checkpoints and the version. Until that batch the earlier
 // release can still run on the directory, and after it the next load deletes the old rows.
 func (c converter) Directory(version int64, kv store.KV, room func() error) error {
+	if version == thirdFormat {
+		c.log.Info("taking over the data directory of an earlier release, which can no longer read it")
+		return store.New(kv).RaiseVersion()
+	}
 	if version != oldreplica.Version {
 		return store.CheckFormat(version)
 	}

@@ -1,9 +1,9 @@
 package migrate
 
 import (
+	"northmere.example/rebound/internal/cluster/migrate/format3/commitment"
 	oldcontrol "northmere.example/rebound/internal/cluster/migrate/old/control"
 	old "northmere.example/rebound/internal/cluster/migrate/old/shard"
-	"northmere.example/rebound/internal/model/commitment"
 	"northmere.example/rebound/protocol"
 )
 

@@ -4,9 +4,9 @@ import (
 	"slices"
 	"testing"
 
+	"northmere.example/rebound/internal/cluster/migrate/format3/commitment"
+	"northmere.example/rebound/internal/cluster/migrate/format3/shard"
 	old "northmere.example/rebound/internal/cluster/migrate/old/shard"
-	"northmere.example/rebound/internal/model/commitment"
-	"northmere.example/rebound/internal/state/shard"
 	"northmere.example/rebound/protocol"
 )
 

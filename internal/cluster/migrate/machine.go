@@ -17,7 +17,7 @@ const oldMark = 0
 
 func isOld(data []byte) bool { return len(data) > 0 && data[0] == oldMark }
 
-// markEntry marks empty entries too, so that only a leader of this release has an unmarked one.
+// markEntry marks empty entries too, so that only a leader of a later release has an unmarked one.
 func markEntry(old []byte) ([]byte, error) { return append([]byte{oldMark}, old...), nil }
 
 // marked cuts an old snapshot into marked pieces.
@@ -37,7 +37,7 @@ type oldState interface {
 	codec.Coder
 	// apply does what the old host did with an entry, and writes old rows.
 	apply(e replica.Entry, rows replica.Rows)
-	// convert returns the state in today's form.
+	// convert returns the state in format 3.
 	convert() (wire.Message, error)
 }
 
@@ -61,8 +61,7 @@ func piecesOf(old oldState) (store.Pieces, error) {
 // machine stands in for a state machine until its group's log has passed the last old entry.
 // No leader is announced, and no barrier passed, before that.
 type machine struct {
-	replica.StateMachine
-	kind kind
+	thirdMachine
 	// old is nil unless the last thing applied or restored was old.
 	old oldState
 	// failed is why a row could not be converted. The state is then never saved or used.
@@ -76,7 +75,7 @@ func (m *machine) Apply(e replica.Entry, rows replica.Rows) any {
 		if m.old != nil {
 			panic("migrate: a leader's proposal came before its empty entry")
 		}
-		return m.StateMachine.Apply(e, rows)
+		return m.thirdMachine.Apply(e, rows)
 	}
 	if m.old == nil {
 		m.old = m.kind.newState()
@@ -90,14 +89,34 @@ func (m *machine) Apply(e replica.Entry, rows replica.Rows) any {
 // BeginTerm hands the converted state to the real machine.
 func (m *machine) BeginTerm() (costly bool, err error) {
 	if m.old == nil {
-		return false, nil
+		return false, m.show()
 	}
 	pieces, err := piecesOf(m.old)
 	if err = errors.Join(err, m.failed); err != nil {
 		return false, err
 	}
 	m.old = nil
-	return true, m.StateMachine.Restore(pieces)
+	return true, m.thirdMachine.Restore(pieces)
+}
+
+// EndBatch lets a gated server check tokens, which it must before its gate can be forced.
+func (m *machine) EndBatch() error {
+	switch {
+	case !m.kind.readWhileGated:
+		return nil
+	case m.old == nil:
+		return m.show()
+	}
+	// Converting changes a state, and more old entries may follow.
+	copied, err := m.kind.decode(codec.Append(nil, m.old))
+	if err != nil {
+		return err
+	}
+	pieces, err := piecesOf(copied)
+	if err != nil {
+		return err
+	}
+	return m.StateMachine.Restore(pieces)
 }
 
 // Snapshot gives an old state too, since the first leader may need a lagging server's help to commit.
@@ -108,7 +127,7 @@ func (m *machine) Snapshot(put func([]byte) error) error {
 	case m.old != nil:
 		return marked(codec.Append(nil, m.old))(put)
 	}
-	return m.StateMachine.Snapshot(put)
+	return m.thirdMachine.Snapshot(put)
 }
 
 var errNotOld = errors.New("the state is not old")
@@ -127,13 +146,15 @@ func (m *machine) Restore(pieces replica.Pieces) error {
 		return err
 	case snapshot == nil:
 		m.old = nil
-		return m.StateMachine.Restore(pieces)
+		return m.thirdMachine.Restore(pieces)
 	}
-	m.old, err = m.kind.decode(snapshot)
-	return err
+	if m.old, err = m.kind.decode(snapshot); err != nil {
+		return err
+	}
+	return m.EndBatch()
 }
 
-// convertedRows takes old rows, and stores them in today's form.
+// convertedRows takes old rows, and stores them converted.
 type convertedRows struct {
 	replica.Rows
 	machine *machine

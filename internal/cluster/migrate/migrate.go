@@ -1,6 +1,9 @@
-// Package migrate is the only place that reads the data of formats 1 and 2.
+// Package migrate opens the data of earlier releases.
 //
-// A backup is converted as it is read. A data directory cannot be: the tail of a log may be
+// Format 3 has today's layouts, less some fields, so its data stays as it is. Only its log entries need
+// their own rules, which are frozen in format3/ and applied by third.go.
+//
+// Formats 1 and 2 are converted to format 3. A backup is converted as it is read. A data directory cannot be: the tail of a log may be
 // committed without this server knowing, or may not survive the next election, so no server
 // can work out the state alone. It takes two steps:
 //
@@ -8,10 +11,10 @@
 //     and states are only marked as old. Every term, vote and index stays as it was.
 //  2. The group then runs Raft as after any restart (machine.go). Marked entries are applied by
 //     the frozen rules in old/. The first unmarked entry is the empty one with which the first
-//     leader of this release begins. Every replica converts its state there.
+//     leader of a later release begins. Every replica converts its state there.
 //
 // The other files each convert one concept. Fields are carried over by name (carry.go), so a
-// new field that may start as zero needs nothing here. A field that is renamed, moved or
+// new field that may start as zero needs nothing here. A field of an owner's saves that is renamed, moved or
 // removed needs a rule, and TestEveryOldFieldHasAPlace fails until it has one. A rule may
 // depend on nothing but the value that it is given, or replicas would differ.
 package migrate
@@ -21,6 +24,8 @@ import (
 	"io"
 	"log/slog"
 
+	"northmere.example/rebound/internal/cluster/migrate/format3/control"
+	"northmere.example/rebound/internal/cluster/migrate/format3/shard"
 	oldreplica "northmere.example/rebound/internal/cluster/migrate/old/replica"
 	"northmere.example/rebound/internal/cluster/replica"
 	"northmere.example/rebound/internal/cluster/replica/store"
@@ -35,7 +40,7 @@ func Equip(config *replica.Config) {
 	}
 	wrapped := make([]replica.StateMachine, len(config.Machines))
 	for group, inner := range config.Machines {
-		wrapped[group] = &machine{StateMachine: inner, kind: c.kindOf(replica.GroupID(group))}
+		wrapped[group] = &machine{thirdMachine: thirdMachine{StateMachine: inner, kind: c.kindOf(replica.GroupID(group))}}
 	}
 	config.Machines, config.Converter = wrapped, c
 }
@@ -52,13 +57,26 @@ type kind struct {
 	newState func() oldState
 	// row converts the value of a row. Its key stays the same.
 	row func(key, value []byte) ([]byte, error)
+	// newThird is newState for format 3, and blankThird returns a state to decode one into.
+	newThird, blankThird func() thirdState
+	// readWhileGated says that a server answers from the group's state before any leader has begun.
+	readWhileGated bool
 }
 
 func (c converter) kindOf(group replica.GroupID) kind {
 	if group == 0 {
-		return kind{newState: func() oldState { return newOldControl(c.shards) }, row: convertLimitsRow}
+		return kind{
+			newState: func() oldState { return newOldControl(c.shards) }, row: convertLimitsRow,
+			newThird:       func() thirdState { return thirdControl{control.New(c.shards)} },
+			blankThird:     func() thirdState { return thirdControl{new(control.State)} },
+			readWhileGated: true,
+		}
 	}
-	return kind{newState: newOldShard, row: convertRecordRow}
+	return kind{
+		newState: newOldShard, row: convertRecordRow,
+		newThird:   func() thirdState { return thirdShard{shard.New()} },
+		blankThird: func() thirdState { return thirdShard{new(shard.State)} },
+	}
 }
 
 // rows returns a group's old rows, converted.
@@ -76,6 +94,9 @@ func (k kind) rows(old store.RowSource) store.RowSource {
 
 // Image implements replica.Converter. A backup has only committed state, so it is converted whole.
 func (c converter) Image(version int64, group replica.GroupID, backup io.Reader) (*store.Image, error) {
+	if version == thirdFormat {
+		return store.ReadImage(backup)
+	}
 	if version != oldreplica.Version {
 		return nil, store.CheckFormat(version)
 	}

@@ -2,9 +2,9 @@ package migrate
 
 import (
 	"northmere.example/rebound/internal/base/wire"
+	"northmere.example/rebound/internal/cluster/migrate/format3/shard"
 	"northmere.example/rebound/internal/cluster/migrate/old/codec"
 	old "northmere.example/rebound/internal/cluster/migrate/old/shard"
-	"northmere.example/rebound/internal/state/shard"
 )
 
 // A home that has left a shard has a handover there. Its list of devices is no longer stored.

@@ -7,13 +7,13 @@ import (
 	"testing"
 
 	"northmere.example/rebound/internal/base/wire"
+	"northmere.example/rebound/internal/cluster/migrate/format3/control"
+	"northmere.example/rebound/internal/cluster/migrate/format3/grid"
+	"northmere.example/rebound/internal/cluster/migrate/format3/shard"
 	"northmere.example/rebound/internal/cluster/migrate/old/codec"
 	oldcontrol "northmere.example/rebound/internal/cluster/migrate/old/control"
 	oldgrid "northmere.example/rebound/internal/cluster/migrate/old/grid"
 	oldshard "northmere.example/rebound/internal/cluster/migrate/old/shard"
-	"northmere.example/rebound/internal/model/grid"
-	"northmere.example/rebound/internal/state/control"
-	"northmere.example/rebound/internal/state/shard"
 	"northmere.example/rebound/protocol"
 	"northmere.example/rebound/schema"
 )

@@ -1,8 +1,8 @@
 package migrate
 
 import (
+	"northmere.example/rebound/internal/cluster/migrate/format3/record"
 	old "northmere.example/rebound/internal/cluster/migrate/old/record"
-	"northmere.example/rebound/internal/state/record"
 )
 
 // convertRecordRow converts a shard's row, which is a block of history or a final settlement.

@@ -2,10 +2,10 @@ package migrate
 
 import (
 	"northmere.example/rebound/internal/base/wire"
+	"northmere.example/rebound/internal/cluster/migrate/format3/shard"
 	"northmere.example/rebound/internal/cluster/migrate/old/codec"
 	old "northmere.example/rebound/internal/cluster/migrate/old/shard"
 	"northmere.example/rebound/internal/cluster/replica"
-	"northmere.example/rebound/internal/state/shard"
 )
 
 type oldShard struct{ *old.State }

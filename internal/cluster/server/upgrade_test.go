@@ -5,13 +5,16 @@ import (
 	"encoding/json"
 	"encoding/pem"
 	"errors"
+	"fmt"
 	"net/http"
 	"net/http/httptest"
 	"net/http/httputil"
 	"net/url"
 	"os"
+	"os/exec"
 	"path/filepath"
 	"reflect"
+	"regexp"
 	"slices"
 	"strings"
 	"testing"
@@ -35,7 +38,7 @@ func eachRelease(t *testing.T, test func(t *testing.T, program string)) {
 		t.Skipf("set %s to a directory of the released programs", releasesDir)
 	}
 	t.Parallel()
-	for _, commit := range []string{"f10456f", "4558ad1", "1bad0f5"} {
+	for _, commit := range []string{"f10456f", "4558ad1", "1bad0f5", "83ba994"} {
 		t.Run(commit, func(t *testing.T) {
 			t.Parallel()
 			test(t, filepath.Join(dir, commit))
@@ -43,29 +46,55 @@ func eachRelease(t *testing.T, test func(t *testing.T, program string)) {
 	}
 }
 
-// startEarlier is start for the program of an earlier release. This one founds the cluster, and then its traces are removed.
+// startEarlier is start for the program of an earlier release, which founds the cluster itself.
 func startEarlier(t *testing.T, options local.Options) *utility {
-	released := options.Binary
-	options.Dir, options.Binary = filepath.Join(t.TempDir(), "cluster"), ""
-	founded := start(t, options)
-	for _, node := range founded.Nodes() {
-		node.Kill()
-		founded.check(os.RemoveAll(node.StoreDir()))
-		founded.dropChecksums(node)
+	// A cluster that is never started again holds the ports.
+	holder := start(t, local.Options{Servers: options.Servers})
+	options.Dir = filepath.Join(t.TempDir(), "cluster")
+	args := []string{"init", "--dir", options.Dir, "--shards", "3"}
+	for _, server := range holder.Servers() {
+		server.Kill()
+		args = append(args, "--server", server.Name+"="+server.Peer)
 	}
-	founded.Close()
-	options.Binary = released
+	if output, err := exec.Command(options.Binary, args...).CombinedOutput(); err != nil {
+		t.Fatalf("%v: %s", err, output)
+	}
+	for _, server := range holder.Servers() {
+		if options.Clock.Simulated() {
+			holder.setClock(filepath.Join(options.Dir, server.Name), options.Clock)
+		}
+	}
 	return start(t, options)
 }
 
-// dropChecksums leaves a node's files as earlier releases wrote them.
-func (u *utility) dropChecksums(node *local.Process) {
+// editJSON changes the fields of a file without adding any that an earlier release does not know.
+func (u *utility) editJSON(path string, edit func(fields map[string]json.RawMessage)) {
+	var fields map[string]json.RawMessage
+	u.check(json.Unmarshal(must(os.ReadFile(path))(u), &fields))
+	edit(fields)
+	u.check(os.WriteFile(path, must(json.Marshal(fields))(u), 0o600))
+}
+
+func (u *utility) setClock(dir string, to clock.Clock) {
+	u.editJSON(filepath.Join(dir, "config.json"), func(config map[string]json.RawMessage) {
+		var cluster map[string]any
+		u.check(json.Unmarshal(config["cluster"], &cluster))
+		cluster["clock"] = to
+		config["cluster"] = must(json.Marshal(cluster))(u)
+		delete(config, "checksum")
+	})
+}
+
+// releasedFiles returns a function that puts a node's JSON files back as they are now.
+func (u *utility) releasedFiles(node *local.Process) (putBack func()) {
+	files := map[string][]byte{}
 	for _, path := range must(filepath.Glob(filepath.Join(node.Dir, "*.json")))(u) {
-		var fields map[string]json.RawMessage
-		u.check(json.Unmarshal(must(os.ReadFile(path))(u), &fields))
-		delete(fields, "checksum")
-		delete(fields, "member_of")
-		u.check(os.WriteFile(path, must(json.Marshal(fields))(u), 0o600))
+		files[path] = must(os.ReadFile(path))(u)
+	}
+	return func() {
+		for path, content := range files {
+			u.check(os.WriteFile(path, content, 0o600))
+		}
 	}
 }
 
@@ -137,6 +166,7 @@ func TestServersKilledInMidEventWithUnequalLogsAreUpgraded(t *testing.T) {
 		}
 		leader.Kill()
 
+		putBack := u.releasedFiles(behind)
 		u.run(must(os.Executable())(t))
 		for _, server := range u.Servers() {
 			u.admin = u.via(server)
@@ -154,11 +184,31 @@ func TestServersKilledInMidEventWithUnequalLogsAreUpgraded(t *testing.T) {
 		behind.Binary = released
 		u.check(behind.Start())
 		u.awaitExit(behind, 1)
-		u.awaitLogged(behind, `unknown field "checksum"`)
-		u.dropChecksums(behind)
+		putBack() // so that only the store can stop it
 		u.check(behind.Start())
 		u.awaitExit(behind, 1)
-		u.awaitLogged(behind, "it is version 3 and this release reads version 1")
+		u.awaitLogged(behind, "it is version 4 and this release reads version")
+	})
+}
+
+func TestTheGateCanBeForcedWhenAServerIsLostInAnUpgrade(t *testing.T) {
+	eachRelease(t, func(t *testing.T, released string) {
+		u := startEarlier(t, local.Options{Servers: 3, Binary: released})
+		u.admin = u.viaEarlier(u.Servers()...)
+		u.load()
+		for _, server := range u.Servers() {
+			server.Stop()
+		}
+		for _, server := range u.Servers()[:2] {
+			server.Binary = must(os.Executable())(t)
+			u.check(server.Start())
+		}
+		u.admin = u.via(u.Servers()[0])
+		u.eventually("the gate waits only for the third server", func() bool {
+			return slices.Equal(must(u.admin.ForceGate(u.ctx, schema.ForceGate{}))(t).Missing, []string{u.Servers()[2].Name})
+		})
+		must(u.admin.ForceGate(u.ctx, schema.ForceGate{AcceptLoss: true}))(t)
+		must(u.admin.Home(u.ctx, movedHome))(t)
 	})
 }
 
@@ -185,6 +235,9 @@ func TestABackupOfAnEarlierReleaseIsRestored(t *testing.T) {
 			}
 			return true
 		})
+		for i := range before.Operators {
+			before.Operators[i].Version = 0 // a restore gives new ones
+		}
 		u.expectKept(before)
 		u.finishEvent()
 	})
@@ -201,7 +254,9 @@ func TestNodesOfTwoFormatsRefuseEachOther(t *testing.T) {
 		u.check(upgraded.Start())
 		u.awaitLogged(upgraded, "stop every server, then start all on the newer release")
 		if !strings.HasSuffix(released, "f10456f") { // which only shows the server as out of reach
-			u.awaitLogged(u.Servers()[1], "check that the two run releases of the same format")
+			u.eventually("an earlier server says that the formats differ", func() bool {
+				return regexp.MustCompile("run releases of (the same format|different formats)").Match(must(os.ReadFile(u.Servers()[1].LogPath()))(u))
+			})
 		}
 		u.awaitLogged(upgraded, "gateways and servers must run the same release")
 		// The others go on without it, and it catches up when they follow.
@@ -267,9 +322,9 @@ func (u *upgrade) run(program string) {
 func (u *upgrade) settle(event schema.Event) (rows []schema.Settlement) {
 	for _, server := range u.Servers() {
 		server.Kill()
-		config := must(setup.LoadConfig(server.Dir))(u)
-		config.Cluster.Clock.Start = config.Cluster.Clock.Start.Add(15 * protocol.Hour)
-		u.check(os.WriteFile(filepath.Join(server.Dir, "config.json"), must(json.Marshal(config))(u), 0o600))
+		later := must(setup.LoadConfig(server.Dir))(u).Cluster.Clock
+		later.Start = later.Start.Add(15 * protocol.Hour)
+		u.setClock(server.Dir, later)
 	}
 	u.run(u.Servers()[0].Binary)
 	u.eventually("the settlement is final", func() bool {
@@ -309,7 +364,7 @@ func (u *upgrade) kept() kept {
 func (u *upgrade) expectKept(want kept) {
 	got := u.kept()
 	for _, entry := range want.Record {
-		if !slices.ContainsFunc(got.Record, func(e schema.Entry) bool { return says(e, entry) }) {
+		if !slices.ContainsFunc(got.Record, func(e schema.Entry) bool { return lacks(e, entry) == "" }) {
 			u.Fatalf("the record has lost %+v", entry)
 		}
 	}
@@ -319,8 +374,8 @@ func (u *upgrade) expectKept(want kept) {
 		}
 	}
 	want.Record, want.Holdings, want.Moved = nil, nil, schema.Home{ID: want.Moved.ID, Transformer: want.Moved.Transformer}
-	if !says(got, want) {
-		u.Errorf("the cluster answers\n%+v\nand it used to answer\n%+v", got, want)
+	if lost := lacks(got, want); lost != "" {
+		u.Errorf("the cluster's answers have changed: %s", lost)
 	}
 	if u.alarmed("models_lost") {
 		u.Error("the learned models or the settlement's totals could not be read")
@@ -330,30 +385,33 @@ func (u *upgrade) expectKept(want kept) {
 	must(ana.Me(u.ctx))(u)
 }
 
-// says reports whether got has all that want has. It may have more, where this release fills a field that the earlier one lacks.
-func says(got, want any) bool { return hasAll(reflect.ValueOf(got), reflect.ValueOf(want)) }
+// lacks names the first thing that want has and got has not. Got may have more, where this release fills a field that the earlier one lacks.
+func lacks(got, want any) string { return firstLack(reflect.ValueOf(got), reflect.ValueOf(want)) }
 
-func hasAll(got, want reflect.Value) bool {
+func firstLack(got, want reflect.Value) string {
 	switch {
 	case want.IsZero():
-		return true
-	case want.Kind() == reflect.Pointer:
-		return !got.IsNil() && hasAll(got.Elem(), want.Elem())
-	case want.Kind() == reflect.Slice:
-		same := got.Len() == want.Len()
-		for i := 0; same && i < want.Len(); i++ {
-			same = hasAll(got.Index(i), want.Index(i))
-		}
-		return same
-	case want.Kind() == reflect.Struct && want.Type() != reflect.TypeFor[time.Time]():
-		for i := range want.NumField() {
-			if !hasAll(got.Field(i), want.Field(i)) {
-				return false
+		return ""
+	case want.Kind() == reflect.Pointer && !got.IsNil():
+		return firstLack(got.Elem(), want.Elem())
+	case want.Kind() == reflect.Slice && got.Len() == want.Len():
+		for i := range want.Len() {
+			if lack := firstLack(got.Index(i), want.Index(i)); lack != "" {
+				return fmt.Sprintf("[%d]%s", i, lack)
 			}
 		}
-		return true
+		return ""
+	case want.Kind() == reflect.Struct && want.Type() != reflect.TypeFor[time.Time]():
+		for i := range want.NumField() {
+			if lack := firstLack(got.Field(i), want.Field(i)); lack != "" {
+				return "." + want.Type().Field(i).Name + lack
+			}
+		}
+		return ""
+	case reflect.DeepEqual(got.Interface(), want.Interface()):
+		return ""
 	}
-	return reflect.DeepEqual(got.Interface(), want.Interface())
+	return fmt.Sprintf(" is %+v, and was %+v", got, want)
 }
 
 // finishEvent requires devices to come back with their old passwords, take new plans, and be settled.

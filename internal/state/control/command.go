@@ -130,7 +130,9 @@ func fingerprint(change Change) string {
 	case *AcknowledgeAlarms:
 		change = &AcknowledgeAlarms{}
 	}
-	sum := sha256.Sum256(wire.Append(nil, &Command{Change: change}))
+	encoded := wire.Append(nil, &Command{Change: change})
+	encoded[1] = 3 // the stamp that stored fingerprints have, so that a retry is known across an upgrade
+	sum := sha256.Sum256(encoded)
 	return string(sum[:16])
 }
 

@@ -109,7 +109,7 @@ func TestHeadingHasTheKindButNotItsFields(t *testing.T) {
 }
 
 func TestBadDataIsRefused(t *testing.T) {
-	const stamp = "\x08\x03"
+	const stamp = "\x08\x04"
 	deep := new(sample.Tree)
 	for range 100 {
 		deep = &sample.Tree{Branches: []*sample.Tree{deep}}
@@ -121,7 +121,7 @@ func TestBadDataIsRefused(t *testing.T) {
 		"nothing":                  {"", wire.ErrCorrupt},
 		"format 1":                 {"\x02\x00", wire.ErrCorrupt},
 		"format 2":                 {"\x04\x00", wire.ErrCorrupt},
-		"format 4":                 {"\x08\x04", wire.ErrNewer},
+		"format 5":                 {"\x08\x05", wire.ErrNewer},
 		"an unknown kind":          {stamp + "\xa2\x01\x02\x1a\x00", wire.ErrNewer},
 		"field 0":                  {stamp + "\x00\x00", wire.ErrCorrupt},
 		"a cut number":             {stamp + "\x10\x80", wire.ErrCorrupt},

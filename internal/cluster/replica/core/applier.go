@@ -48,6 +48,8 @@ type TermWatcher interface {
 	// BeginTerm applies the empty entry with which a leader begins. That entry precedes all its others,
 	// and every read in its term. If the work was costly, a checkpoint follows. An error stops the server.
 	BeginTerm() (costly bool, err error)
+	// EndBatch follows the last of the entries that were ready to be applied. An error stops the server.
+	EndBatch() error
 }
 
 // Costly may be implemented by a result of Apply. Checkpoints are otherwise due by the size of the log.
@@ -178,6 +180,11 @@ func (a *Applier) apply(task *Task) error {
 		if len(proposals) > 0 && proposals[0].index == e.GetIndex() {
 			proposals[0].done(result, nil)
 			proposals = proposals[1:]
+		}
+	}
+	if watcher, ok := a.machine.(TermWatcher); ok {
+		if err := watcher.EndBatch(); err != nil {
+			return err
 		}
 	}
 	a.configuration = task.configuration

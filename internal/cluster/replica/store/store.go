@@ -29,7 +29,7 @@ import (
 
 // FormatVersion names the layout of these keys and values, and of backups. It is
 // stored as a signed varint, in every release, so that any can say what it has met.
-const FormatVersion = 3
+const FormatVersion = 4
 
 var (
 	// ErrDamaged means that the stored data cannot be what was written.
@@ -175,13 +175,22 @@ func CheckFormat(version int64) error {
 // Create durably gives a disk its identity and this release's format, together with its groups' first contents.
 func (s *Store) Create(identity Identity, changes []Change) error {
 	batch := s.kv.NewBatch()
-	batch.Put([]byte{tagVersion}, binary.AppendVarint(nil, FormatVersion))
+	putVersion(batch)
 	put(batch, []byte{tagIdentity}, &identity)
 	for i := range changes {
 		changes[i].addTo(batch)
 	}
 	return batch.Commit(true)
 }
+
+// RaiseVersion durably gives a disk this release's format, so that earlier releases refuse it.
+func (s *Store) RaiseVersion() error {
+	batch := s.kv.NewBatch()
+	putVersion(batch)
+	return batch.Commit(true)
+}
+
+func putVersion(w Writer) { w.Put([]byte{tagVersion}, binary.AppendVarint(nil, FormatVersion)) }
 
 func put(w Writer, key []byte, v wire.Message) { w.Put(key, wire.Append(nil, v)) }
 

@@ -1,0 +1,91 @@
+package commitment
+
+import (
+	"slices"
+
+	"northmere.example/rebound/protocol"
+)
+
+// Step sets a profile's value from one minute until the next step.
+type Step struct {
+	From  protocol.Minute `wire:"1"`
+	Watts Watts           `wire:"2"`
+}
+
+// Profile is watts by minute. It is zero before its first step. Steps rise in time, each changes the
+// value, and the last is zero, so equal profiles have equal steps. No method changes a profile.
+type Profile []Step
+
+// Flat returns the profile that is w throughout a span, and zero outside it.
+func Flat(span Span, w Watts) Profile {
+	if span.Empty() || w == 0 {
+		return nil
+	}
+	return Profile{{span.From, w}, {span.Until, 0}}
+}
+
+// At returns the value in minute m.
+func (p Profile) At(m protocol.Minute) (w Watts) {
+	for _, step := range p {
+		if step.From > m {
+			break
+		}
+		w = step.Watts
+	}
+	return w
+}
+
+// Peak returns the highest value, and the first minute that has it. Both are zero if no value is above zero.
+func (p Profile) Peak() (peak Watts, at protocol.Minute) {
+	for _, step := range p {
+		if step.Watts > peak {
+			peak, at = step.Watts, step.From
+		}
+	}
+	return peak, at
+}
+
+// Plus returns the sum of two profiles.
+func (p Profile) Plus(q Profile) Profile {
+	return combine(p, q, func(a, b Watts) Watts { return a + b })
+}
+
+// Over returns by how much p passes q in each minute.
+func (p Profile) Over(q Profile) Profile {
+	return combine(p, q, func(a, b Watts) Watts { return max(0, a-b) })
+}
+
+// Within returns p during a span, and zero outside it.
+func (p Profile) Within(span Span) Profile {
+	return combine(p, Flat(span, 1), func(a, inside Watts) Watts { return a * inside })
+}
+
+// Part returns one of n equal parts of p, rounded down.
+func (p Profile) Part(n int) Profile {
+	return combine(p, nil, func(a, _ Watts) Watts { return a / Watts(n) })
+}
+
+// Share returns p in the proportion of part to whole, rounded down.
+func (p Profile) Share(part, whole Watts) Profile {
+	return combine(p, nil, func(a, _ Watts) Watts { return a * part / whole })
+}
+
+func combine(p, q Profile, value func(a, b Watts) Watts) Profile {
+	var result Profile
+	var a, b, last Watts
+	for len(p) > 0 || len(q) > 0 {
+		var from protocol.Minute
+		if len(q) == 0 || len(p) > 0 && p[0].From <= q[0].From {
+			from, a, p = p[0].From, p[0].Watts, p[1:]
+		} else {
+			from = q[0].From
+		}
+		if len(q) > 0 && q[0].From == from {
+			b, q = q[0].Watts, q[1:]
+		}
+		if w := value(a, b); w != last {
+			result, last = append(result, Step{from, w}), w
+		}
+	}
+	return slices.Clip(result)
+}

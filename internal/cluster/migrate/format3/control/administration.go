@@ -1,0 +1,77 @@
+package control
+
+import (
+	"fmt"
+
+	"northmere.example/rebound/schema"
+)
+
+// Bounds on what administrators and other systems can store.
+const (
+	maxDocuments     = 10_000
+	maxDocumentBytes = 64 << 10
+)
+
+// Found gives a new cluster its first admin and its time zone. It does nothing to a cluster that has operators.
+type Found struct {
+	TokenHash []byte `wire:"1"`
+	TimeZone  string `wire:"2"`
+}
+
+// FirstAdmin is the name of the operator that a cluster starts with.
+const FirstAdmin = "admin"
+
+func (f *Found) apply(s *State, _ *Command) (Outcome, error) {
+	if !s.Founded() {
+		s.operators.put(PutOperator{Operator: schema.Operator{Name: FirstAdmin, Role: schema.RoleAdmin}, TokenHash: f.TokenHash})
+		s.settings.TimeZone = f.TimeZone
+	}
+	return Outcome{}, nil
+}
+
+// Founded reports whether the cluster has had its first admin.
+func (s *State) Founded() bool { return len(s.operators.rows) > 0 }
+
+// SetSettings replaces the cluster's options.
+type SetSettings struct {
+	schema.Settings `wire:"1"`
+	// Unconfirmed has it refused if it shortens the retention.
+	Unconfirmed bool `wire:"2"`
+}
+
+func (n *SetSettings) apply(s *State, c *Command) (Outcome, error) {
+	if n.Unconfirmed && schema.ShortensRetention(s.settings.RetentionDays, n.RetentionDays) {
+		return Outcome{}, schema.Errorf(schema.Conflict, "a retention of %d days is shorter than the present one, and after a day erases all that is older; to go ahead, repeat the request with confirm=true", n.RetentionDays)
+	}
+	if s.settings.AlarmWebhook == "" || n.AlarmWebhook == "" {
+		s.resetWebhook()
+	}
+	s.setRetention(n.RetentionDays, c.At)
+	s.settings = SetSettings{Settings: n.Settings}
+	// A webhook's URL often holds a secret, and viewers can read the record.
+	detail := fmt.Sprintf("changed the settings: time zone %s, retention %d days, webhook set: %t", n.TimeZone, n.RetentionDays, n.AlarmWebhook != "")
+	s.note(c, action{verb: schema.VerbAdmin, detail: detail})
+	return Outcome{}, nil
+}
+
+// PutDocument stores a value for another part of the program. An empty value deletes the key.
+type PutDocument struct {
+	Key   string `wire:"1"`
+	Value []byte `wire:"2"`
+}
+
+func (p *PutDocument) apply(s *State, _ *Command) (Outcome, error) {
+	switch {
+	case len(p.Value) == 0:
+		s.documents.remove(p.Key)
+	case len(p.Value) > maxDocumentBytes:
+		return Outcome{}, schema.Errorf(schema.TooLarge, "the document has %d bytes; the limit is %d", len(p.Value), maxDocumentBytes)
+	case s.documents.get(p.Key) == nil && len(s.documents.rows) >= maxDocuments:
+		return Outcome{}, schema.Errorf(schema.TooLarge, "%d documents are stored, which is the limit; delete some first", maxDocuments)
+	default:
+		s.documents.put(*p)
+	}
+	return Outcome{}, nil
+}
+
+func (p *PutDocument) key() string { return p.Key }

@@ -1,0 +1,164 @@
+package control
+
+import (
+	"cmp"
+	"fmt"
+	"math"
+	"slices"
+	"strings"
+
+	"northmere.example/rebound/internal/cluster/migrate/format3/commitment"
+	"northmere.example/rebound/internal/cluster/migrate/format3/grid"
+	"northmere.example/rebound/internal/cluster/migrate/format3/shard"
+	"northmere.example/rebound/protocol"
+	"northmere.example/rebound/schema"
+)
+
+const (
+	// maxNotice is how far ahead an event may start, and maxCut how long it may last with all its extensions.
+	maxNotice = protocol.Horizon
+	maxCut    = protocol.Horizon / 2
+	// maxPending bounds the calls that wait for a decision.
+	maxPending = 64
+)
+
+// Call records a call as a pending event. The coordinator then has it decided.
+// Make it with CallCommand or ShedCommand.
+type Call struct {
+	schema.Call `wire:"1"`
+	// Shed, if not empty, names the one transformer on which to cut all that can be cut, at once.
+	Shed string `wire:"2"`
+}
+
+func (k *Call) apply(s *State, c *Command) (Outcome, error) {
+	call := *k
+	if k.Shed != "" {
+		call.Start = (c.At.Minute() + 1).Start().Time()
+	}
+	call.Start = schema.NextMinute(call.Start).UTC()
+	order, reach, err := s.OrderFor(call, c.At, maxNotice)
+	if err != nil {
+		return Outcome{}, err
+	}
+	if n := len(s.events); n >= maxPending && s.events[n-maxPending].decision == schema.Pending {
+		return Outcome{}, schema.Errorf(schema.Unavailable, "%d calls are already waiting for a decision; try again shortly", maxPending)
+	}
+	s.lastEvent++
+	order.Event = s.lastEvent
+	s.events = append(s.events, &event{
+		order: order, call: call, shards: reach.Shards, homes: reach.Homes, decision: schema.Pending,
+		revisions: []revision{{requestID: c.RequestID, by: c.By, at: c.At, end: order.End}},
+	})
+	row := action{verb: schema.VerbShed, event: order.Event, transformer: k.Shed, detail: fmt.Sprintf("for %d minutes", k.DurationMin)}
+	if k.Shed == "" {
+		ask := fmt.Sprintf("%.3f kW a home", k.AskKWPerHome)
+		if k.AskKW > 0 {
+			ask = megawatts(k.AskKW)
+		}
+		row.verb, row.detail = schema.VerbCall, fmt.Sprintf("%s from %s, for %d minutes from %v",
+			ask, cmp.Or(strings.Join(k.Scope, ", "), "the whole fleet"), k.DurationMin, readable(order.Start))
+	}
+	s.note(c, row)
+	return Outcome{Event: order.Event, Revision: 1}, nil
+}
+
+// OrderFor checks a call that may start up to notice ahead, and returns what it would ask of which shards. The order has no event id.
+func (s *State) OrderFor(call Call, now protocol.Instant, notice protocol.Minute) (shard.Order, Reach, error) {
+	reach, err := s.reachOf(call)
+	if err != nil {
+		return shard.Order{}, Reach{}, err
+	}
+	start := protocol.InstantOf(schema.NextMinute(call.Start))
+	order := shard.Order{
+		Revision: 1, Start: start.Minute(), End: start.Minute() + protocol.Minute(call.DurationMin),
+		Feeders: reach.Feeders, Shed: call.Shed, AskPerHome: protocol.WattsOf(call.AskKWPerHome), CeilingPct: int32(math.Round(call.ReboundCeilingPct)),
+	}
+	round := Round{Call: call.Call, Homes: reach.Homes}
+	if call.AskKW > 0 {
+		order.AskPerHome = protocol.Watts(min(math.Ceil(1000*call.AskKW/float64(max(reach.Homes, 1))), float64(MostAsked)))
+	}
+	switch {
+	case start < now.Minute().Start():
+		err = schema.Errorf(schema.Invalid, "the start has passed, by %s; choose a later one", schema.Count(max(1, int(now.Minute()-order.Start)), "minute"))
+	case start > (now.Minute() + notice).Start():
+		err = schema.Errorf(schema.Invalid, "the start is over %d hours ahead; ask again nearer the time", notice/60)
+	case call.DurationMin < 1 || call.DurationMin > int(maxCut):
+		err = schema.Errorf(schema.Invalid, "an event lasts from 1 to %d minutes", maxCut)
+	case call.AskKWPerHome > MostAsked.KW(): // on the float, since an overflowing conversion differs between processors
+		err = schema.Errorf(schema.Invalid, "the ask must be at most %g kW a home", MostAsked.KW())
+	case call.AskKW > 0 && call.AskKWPerHome > 0 || call.MinKW > 0 && call.MinKWPerHome > 0:
+		err = schema.Errorf(schema.Invalid, "give the ask, and the minimum, either in all or for each home, and not both")
+	case call.Shed == "" && order.AskPerHome < 1:
+		err = schema.Errorf(schema.Invalid, "give an ask: in all, or of at least 0.001 kW a home")
+	case reach.Homes == 0:
+		err = schema.Errorf(schema.Invalid, "no enrolled home is in scope; import a fleet, or widen the scope")
+	case call.MinKWPerHome > MostAsked.KW() || round.Minimum() > round.Asked():
+		err = schema.Errorf(schema.Invalid, "the minimum is above the ask; lower the one or raise the other")
+	}
+	return order, reach, err
+}
+
+func (s *State) reachOf(call Call) (Reach, error) {
+	if call.Shed == "" {
+		return s.Directory.Resolve(call.Scope)
+	}
+	t, to, err := s.Directory.Transformer(call.Shed)
+	if err != nil {
+		return Reach{}, err
+	}
+	homes := int(s.Directory.transformers.get(t.ID).homes)
+	return Reach{Transformers: 1, Homes: homes, Feeders: []string{t.Feeder}, Shards: []grid.Shard{to}}, nil
+}
+
+// pending returns the oldest undecided event, or nil. Events are decided one at a
+// time, because each must be planned on top of the last, and a reservation cannot be built upon.
+func (s *State) pending() *event {
+	var oldest *event
+	for _, e := range slices.Backward(s.events) {
+		if e.decision != schema.Pending {
+			break
+		}
+		oldest = e
+	}
+	return oldest
+}
+
+// Decide settles the oldest pending event from the shards' offers. Only the coordinator makes one.
+type Decide struct {
+	Event protocol.EventID `wire:"1"`
+	// Round counts the raises before the offers. Those of an earlier round are void.
+	Round int              `wire:"2"`
+	Offer commitment.Offer `wire:"3"`
+	// Missing counts the shards that made no offer in time. They promise nothing.
+	Missing int `wire:"4"`
+	// Limits can run to a megabyte, so the state does not keep them. The host may, if the outcome names the event.
+	Limits Limits `wire:"5"`
+}
+
+// Limits says why transformers gave less than they were asked for.
+type Limits []schema.Limit
+
+func (d *Decide) apply(s *State, c *Command) (Outcome, error) {
+	e := s.pending()
+	if e == nil || e.order.Event != d.Event || e.raises != d.Round {
+		return Outcome{}, nil
+	}
+	e.decision, e.reason = d.judge(e.round(), &e.order, s.freeze.Frozen, c.At.Minute())
+	if e.decision != schema.Refused {
+		offer := &e.revision(1).offer
+		if *offer = d.Offer; e.order.Shed == "" {
+			offer.Firm = min(offer.Firm, e.round().Asked())
+		}
+	} else {
+		s.refusedConfirmation(e)
+	}
+	s.orderChanged(e)
+	// The call's row in the record gains its answer.
+	for i := len(s.actions) - 1; i >= 0; i-- {
+		if row := &s.actions[i]; row.event == d.Event {
+			row.detail += fmt.Sprintf("; %s, with %.1f kW promised", strings.ReplaceAll(string(e.decision), "_", " "), e.revision(1).offer.Firm.KW())
+			break
+		}
+	}
+	return Outcome{Event: d.Event, Revision: 1}, nil
+}

@@ -1,0 +1,71 @@
+package control
+
+import (
+	"strings"
+
+	"northmere.example/rebound/protocol"
+	"northmere.example/rebound/schema"
+)
+
+// alarm is what outlasts an owner of a condition that the owner reports: when it began, and who has seen it.
+type alarm struct {
+	id             string           `wire:"1"`
+	since          protocol.Instant `wire:"2"`
+	acknowledgedBy string           `wire:"3"`
+	acknowledgedAt protocol.Instant `wire:"4"`
+	// queued means that it waits for the webhook or has been posted. refusedAt is when the receiver last would not take it.
+	queued    bool             `wire:"5"`
+	refusedAt protocol.Instant `wire:"6"`
+}
+
+// TrackAlarms notes which alarms have begun and ended. One that returns is new again.
+type TrackAlarms struct {
+	Raised []string `wire:"1"`
+	Ended  []string `wire:"2"`
+	// Notices join the webhook's queue.
+	Notices []Notice `wire:"3"`
+}
+
+func (t *TrackAlarms) apply(s *State, c *Command) (Outcome, error) {
+	for _, id := range t.Raised {
+		s.raise(id, c.At)
+	}
+	for _, id := range t.Ended {
+		s.alarms.remove(id)
+	}
+	s.enqueue(t.Notices, c.At)
+	return Outcome{}, nil
+}
+
+func (s *State) raise(id string, at protocol.Instant) *alarm {
+	if s.alarms.get(id) == nil {
+		s.alarms.put(alarm{id: id, since: at})
+	}
+	return s.alarms.get(id)
+}
+
+// AcknowledgeAlarms marks present alarms as seen.
+type AcknowledgeAlarms struct {
+	IDs []string `wire:"1"`
+}
+
+func (k *AcknowledgeAlarms) apply(s *State, c *Command) (Outcome, error) {
+	const mostNamed = 5
+	var seen []string
+	for _, id := range k.IDs {
+		if a := s.raise(id, c.At); a.acknowledgedAt == 0 {
+			a.acknowledgedBy, a.acknowledgedAt = c.By, c.At
+			seen = append(seen, id)
+		}
+	}
+	if len(seen) > 0 {
+		detail := "acknowledged " + strings.Join(seen[:min(len(seen), mostNamed)], ", ")
+		if len(seen) > mostNamed {
+			detail += " and " + schema.Count(len(seen)-mostNamed, "other alarm")
+		}
+		s.note(c, action{verb: schema.VerbAdmin, detail: detail})
+	}
+	return Outcome{}, nil
+}
+
+func (a *alarm) key() string { return a.id }

@@ -1,0 +1,203 @@
+package control
+
+import (
+	"slices"
+
+	"northmere.example/rebound/internal/cluster/migrate/format3/grid"
+	"northmere.example/rebound/internal/cluster/migrate/format3/shard"
+	"northmere.example/rebound/protocol"
+	"northmere.example/rebound/schema"
+)
+
+// The state of this package is the desired state of the shards. A change does not travel: it marks
+// the keys that it touched as owed to their shards, under its version. The coordinator then reads
+// those keys' present values into a shard.Update, and the marks go once the shard has committed it.
+//
+// A shard ignores a value older than the one it has, so nothing depends on the order of delivery.
+// That lets each shard's marks wait in several lanes, which never wait for one another.
+
+// Lane says how soon a change must reach its shard.
+type Lane uint8
+
+// The lanes.
+const (
+	// Orders is for events, the freeze and retention.
+	Orders Lane = iota
+	// Urgent is for an operator's change to one row, and for the restrictions in an import.
+	Urgent
+	// Routine is for weather, and an import's other changes to known rows.
+	Routine
+	// Arrivals is for homes that another shard has let go.
+	Arrivals
+	// Bulk is for new rows.
+	Bulk
+	// Lanes is their number.
+	Lanes
+)
+
+// unless returns the lane, or Urgent for a restriction.
+func (l Lane) unless(restriction bool) Lane {
+	if restriction {
+		return Urgent
+	}
+	return l
+}
+
+// KeyKind says what a key names.
+type KeyKind uint8
+
+// The kinds of key.
+const (
+	SettingsKey KeyKind = iota
+	OrderKey
+	ZoneKey
+	TransformerKey
+	HomeKey
+)
+
+// mark says that a change touched a key.
+type mark struct {
+	version shard.Version    `wire:"1"`
+	id      string           `wire:"2"`
+	event   protocol.EventID `wire:"3"`
+	kind    KeyKind          `wire:"4"`
+}
+
+// lane holds the marks that a shard has yet to answer, oldest first.
+type lane struct {
+	// answered counts those that have gone, and so is the position of the first.
+	answered uint64 `wire:"1"`
+	marks    []mark `wire:"2"`
+	// versions counts the marks of each change.
+	versions map[shard.Version]int `wire:"-"`
+}
+
+func (l *lane) add(m mark) {
+	l.marks = append(l.marks, m)
+	l.count(m.version)
+}
+
+func (l *lane) count(version shard.Version) {
+	if l.versions == nil {
+		l.versions = map[shard.Version]int{}
+	}
+	l.versions[version]++
+}
+
+func (l *lane) afterDecode() {
+	l.versions = nil
+	for _, m := range l.marks {
+		l.count(m.version)
+	}
+}
+
+// take removes and returns the marks before a position.
+func (l *lane) take(until uint64) []mark {
+	n := min(until-min(until, l.answered), uint64(len(l.marks)))
+	taken := l.marks[:n]
+	l.answered, l.marks = l.answered+n, l.marks[n:]
+	for _, m := range taken {
+		if l.versions[m.version]--; l.versions[m.version] == 0 {
+			delete(l.versions, m.version)
+		}
+	}
+	if len(l.marks) == 0 {
+		l.marks = nil // an import's marks are freed
+	}
+	return taken
+}
+
+func (l *lane) owesThrough(version shard.Version) bool {
+	for owed := range l.versions {
+		if owed <= version {
+			return true
+		}
+	}
+	return false
+}
+
+// desired is what control keeps, beyond the values themselves, in order to bring the shards up to date.
+type desired struct {
+	// version is that of the last change. The one being applied has the next.
+	version shard.Version `wire:"1"`
+	// changing says that the command being applied has used the next version.
+	changing bool   `wire:"-"`
+	lanes    []lane `wire:"2"` // Lanes for each shard
+
+	zones    table[zone, *zone]               `wire:"3"`
+	moves    table[custody, *custody]         `wire:"4"`
+	actions  table[homeActions, *homeActions] `wire:"5"`
+	refusals []refusal                        `wire:"6"`
+	yields   []YieldWanted                    `wire:"7"`
+}
+
+// next returns the version of the command being applied.
+func (d *desired) next() shard.Version {
+	d.changing = true
+	return d.version + 1
+}
+
+// seal ends a command, and returns its version, or zero if it changed nothing for any shard.
+func (d *desired) seal() shard.Version {
+	if !d.changing {
+		return 0
+	}
+	d.version, d.changing = d.version+1, false
+	return d.version
+}
+
+func (d *desired) lanesOf(id grid.Shard) []lane {
+	return d.lanes[int(id-1)*int(Lanes):][:Lanes]
+}
+
+func (d *desired) owe(to grid.Shard, in Lane, m mark) {
+	m.version = d.next()
+	d.lanesOf(to)[in].add(m)
+}
+
+// settingsChanged tells every shard of the freeze and the retention.
+func (s *State) settingsChanged() {
+	for _, to := range s.Directory.Shards() {
+		s.desired.owe(to, Orders, mark{kind: SettingsKey})
+	}
+}
+
+// orderChanged tells an event's shards of its verdict.
+func (s *State) orderChanged(e *event) {
+	for _, to := range e.audience() {
+		s.desired.owe(to, Orders, mark{kind: OrderKey, event: e.order.Event})
+	}
+}
+
+// transformerChanged tells a transformer's shard of the row now in force.
+func (s *State) transformerChanged(id string, in Lane) {
+	row, to, _ := s.Directory.Transformer(id)
+	s.desired.owe(to, in, mark{kind: TransformerKey, id: row.ID})
+	s.useZone(row.WeatherZone, to)
+}
+
+// A shard that is owed this many changes, or keys, in a lane for bulk data is sent no more of it.
+const (
+	maxChangesOwed = 1000
+	maxKeysOwed    = 4_000_000
+)
+
+// checkBacklog refuses bulk data while a shard is far behind. Events and operators' edits always get in.
+func (s *State) checkBacklog() error {
+	for _, id := range s.Directory.Shards() {
+		if slices.ContainsFunc(s.desired.lanesOf(id)[Routine:], func(l lane) bool {
+			return len(l.versions) >= maxChangesOwed || len(l.marks) >= maxKeysOwed
+		}) {
+			return schema.Errorf(schema.Unavailable, "shard %d has yet to take earlier imports or weather; try again shortly", id)
+		}
+	}
+	return nil
+}
+
+// Version returns that of the last change for the shards.
+func (s *State) Version() shard.Version { return s.desired.version }
+
+// DeliveredThrough is DeliveredTo for every shard.
+func (s *State) DeliveredThrough(version shard.Version) bool {
+	return !slices.ContainsFunc(s.desired.lanes, func(l lane) bool { return l.owesThrough(version) })
+}

@@ -1,0 +1,181 @@
+package control
+
+import (
+	"maps"
+	"slices"
+
+	"northmere.example/rebound/internal/cluster/migrate/format3/grid"
+	"northmere.example/rebound/protocol"
+	"northmere.example/rebound/schema"
+)
+
+// Directory holds every enrolment row and says which shard it belongs to. The
+// shards follow it: a change is made here first, and then sent to them.
+type Directory struct {
+	shards       int                                    `wire:"1"`
+	transformers table[transformerRow, *transformerRow] `wire:"2"`
+	homes        table[homeRow, *homeRow]               `wire:"3"`
+	devices      table[deviceRow, *deviceRow]           `wire:"4"`
+	// enrolledDevices counts the present devices of enrolled homes.
+	enrolledDevices int   `wire:"5"`
+	alike           alike `wire:"-"`
+}
+
+type transformerRow struct {
+	grid.Transformer `wire:"1"`
+	shard            grid.Shard `wire:"2"`
+	homes            int32      `wire:"3"` // enrolled
+	// The embedded row is the one in force. It differs from the imported one only in its limit.
+	importedLimit protocol.Watts `wire:"4"`
+	// deratedTo is the limit that an operator set, or zero.
+	deratedTo protocol.Watts `wire:"5"`
+	changed   uint64         `wire:"6"` // the index of the last command that named it
+	listed    uint64         `wire:"7"` // and of the last import that listed it
+	// powerFactor is zero if an earlier release imported the row.
+	powerFactor float64 `wire:"8"`
+}
+
+type homeRow struct {
+	// The embedded row is the one in force. It stays as it is while the home is unenrolled.
+	grid.Home `wire:"1"`
+	// devices holds the ids of its present heaters and batteries.
+	devices []string `wire:"2"`
+	// An unenrolled home stays known, since its devices may still hold plans, and imports may still list it.
+	unenrolled bool `wire:"3"`
+	// removed is its imported status, and removedByImport says that it is unenrolled for that reason alone.
+	removed         bool `wire:"7"`
+	removedByImport bool `wire:"8"`
+	// apart is nil if the row in force is simply the imported one.
+	apart   *homeSources `wire:"4"`
+	changed uint64       `wire:"5"` // the index of the last command that named it
+	listed  uint64       `wire:"6"` // and of the last import that listed it
+}
+
+type deviceRow struct {
+	grid.Device `wire:"1"`
+	listed      uint64 `wire:"2"` // the index of the last import that listed it
+}
+
+// has reports whether a device is among the present ones of a home, which may be nil.
+func (h *homeRow) has(device string) bool { return h != nil && slices.Contains(h.devices, device) }
+
+// Shards lists every shard, empty ones included.
+func (d *Directory) Shards() []grid.Shard {
+	all := make([]grid.Shard, d.shards)
+	for i := range all {
+		all[i] = grid.Shard(i + 1)
+	}
+	return all
+}
+
+// Transformer returns a transformer's row and its shard.
+func (d *Directory) Transformer(id string) (grid.Transformer, grid.Shard, error) {
+	t := d.transformers.get(id)
+	if t == nil {
+		return grid.Transformer{}, 0, schema.Errorf(schema.NotFound, "no transformer is named %q", id)
+	}
+	return t.Transformer, t.shard, nil
+}
+
+// Home returns a home's row and its transformer's shard. While it moves, State.Holder may be another.
+func (d *Directory) Home(id string) (grid.Home, grid.Shard, error) {
+	h := d.homes.get(id)
+	if h == nil {
+		return grid.Home{}, 0, schema.Errorf(schema.NotFound, "no home is named %q", id)
+	}
+	return h.Home, d.transformers.get(h.Transformer).shard, nil
+}
+
+// Device returns the row of a device's home, and its shard.
+func (d *Directory) Device(id string) (grid.Home, grid.Shard, error) {
+	device := d.devices.get(id)
+	if device == nil {
+		return grid.Home{}, 0, schema.Errorf(schema.NotFound, "no device is named %q", id)
+	}
+	return d.Home(device.Home)
+}
+
+// enrolment returns a known home's row in force, and its present devices.
+func (d *Directory) enrolment(id string) (row grid.Home, devices []grid.Device, enrolled bool) {
+	h := d.homes.get(id)
+	if !h.unenrolled {
+		for _, device := range h.devices {
+			devices = append(devices, d.devices.get(device).Device)
+		}
+	}
+	return h.Home, devices, !h.unenrolled
+}
+
+// Enrolled reports whether a device is one of an enrolled home's present devices.
+func (d *Directory) Enrolled(id string) bool {
+	device := d.devices.get(id)
+	if device == nil {
+		return false
+	}
+	home := d.homes.get(device.Home)
+	return !home.unenrolled && home.has(id)
+}
+
+// Reach is the part of the fleet that a scope selects.
+type Reach struct {
+	Transformers int
+	Homes        int
+	// Feeders is sorted. It is nil when the scope is the whole fleet.
+	Feeders []string
+	Shards  []grid.Shard // sorted
+}
+
+// Resolve finds what a list of region and feeder names selects. An empty list selects everything.
+func (d *Directory) Resolve(scope schema.Scope) (Reach, error) {
+	matched := make(map[string]bool, len(scope))
+	for _, name := range scope {
+		matched[name] = false
+	}
+	match := func(name string) bool {
+		_, listed := matched[name]
+		if listed = listed && name != ""; listed {
+			matched[name] = true
+		}
+		return listed
+	}
+	var reach Reach
+	feeders, shards := map[string]bool{}, map[grid.Shard]bool{}
+	for i := range d.transformers.rows {
+		t := &d.transformers.rows[i]
+		if len(scope) > 0 {
+			if byFeeder, byRegion := match(t.Feeder), match(t.Region); !byFeeder && !byRegion {
+				continue
+			}
+			feeders[t.Feeder] = true
+		}
+		shards[t.shard] = true
+		reach.Transformers++
+		reach.Homes += int(t.homes)
+	}
+	for _, name := range scope {
+		if !matched[name] {
+			return Reach{}, schema.Errorf(schema.Invalid, "no region or feeder is named %q; 'rebound fleet show' lists them", name)
+		}
+	}
+	reach.Feeders, reach.Shards = slices.Sorted(maps.Keys(feeders)), slices.Sorted(maps.Keys(shards))
+	return reach, nil
+}
+
+// Summary counts what is enrolled, by feeder.
+func (d *Directory) Summary() schema.Fleet {
+	fleet := schema.Fleet{Transformers: len(d.transformers.rows), Devices: d.enrolledDevices, Feeders: []schema.Feeder{}}
+	feeders := map[string]schema.Feeder{}
+	for _, t := range d.transformers.rows {
+		f := feeders[t.Feeder]
+		feeders[t.Feeder] = schema.Feeder{Name: t.Feeder, Region: t.Region, Transformers: f.Transformers + 1, Homes: f.Homes + int(t.homes)}
+		fleet.Homes += int(t.homes)
+	}
+	for _, name := range slices.Sorted(maps.Keys(feeders)) {
+		fleet.Feeders = append(fleet.Feeders, feeders[name])
+	}
+	return fleet
+}
+
+func (t *transformerRow) key() string { return t.ID }
+func (h *homeRow) key() string        { return h.ID }
+func (d *deviceRow) key() string      { return d.ID }

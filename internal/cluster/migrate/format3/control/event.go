@@ -1,0 +1,183 @@
+package control
+
+import (
+	"cmp"
+	"slices"
+
+	"northmere.example/rebound/internal/cluster/migrate/format3/commitment"
+	"northmere.example/rebound/internal/cluster/migrate/format3/grid"
+	"northmere.example/rebound/internal/cluster/migrate/format3/shard"
+	"northmere.example/rebound/protocol"
+	"northmere.example/rebound/schema"
+)
+
+// event is a call, its answer and its changes.
+type event struct {
+	// order is the call as the shards get it, with the asks of the last of its raises. Later revisions differ only in their end.
+	order  shard.Order `wire:"1"`
+	raises int         `wire:"2"`
+	call   Call        `wire:"3"`
+	// shards and homes are what the scope held when the event was called.
+	shards []grid.Shard `wire:"4"`
+	homes  int          `wire:"5"`
+
+	decision schema.Decision `wire:"6"`
+	reason   string          `wire:"7"`
+	// revisions starts with the call itself.
+	revisions []revision `wire:"8"`
+	// hosts are the other shards to which its homes may have moved.
+	hosts     []grid.Shard `wire:"19"`
+	shortfall *Shortfall   `wire:"20"`
+	// successor is the event that a Confirm made of this one, whose predecessor this is.
+	successor   protocol.EventID `wire:"90"`
+	predecessor protocol.EventID `wire:"91"`
+}
+
+// revision is one acknowledged version of an event's order.
+type revision struct {
+	requestID string           `wire:"1"`
+	by        string           `wire:"2"`
+	at        protocol.Instant `wire:"3"`
+	byMin     protocol.Minute  `wire:"4"`
+	cancel    bool             `wire:"5"`
+	end       protocol.Minute  `wire:"6"`
+	// offer sums the shards' answers to it.
+	offer commitment.Offer `wire:"7"`
+	// suspends marks the one with which a restore took back the whole cut.
+	suspends bool `wire:"90"`
+}
+
+func (s *State) event(id protocol.EventID) *event {
+	if i, found := slices.BinarySearchFunc(s.events, id, func(e *event, id protocol.EventID) int { return cmp.Compare(e.order.Event, id) }); found {
+		return s.events[i]
+	}
+	return nil
+}
+
+func (s *State) findEvent(id protocol.EventID) (*event, error) {
+	if e := s.event(id); e != nil {
+		return e, nil
+	}
+	return nil, schema.Errorf(schema.NotFound, "there is no event %d", id)
+}
+
+func (e *event) revision(number int32) *revision { return &e.revisions[number-1] }
+
+func (e *event) latest() *revision { return &e.revisions[len(e.revisions)-1] }
+
+// cancelled is true too of an event that an operator has shortened to nothing.
+func (e *event) cancelled() bool {
+	r := e.latest()
+	return r.cancel || r.end <= e.order.Start && !r.suspends
+}
+
+// lastEnd returns the latest end of the cut that any revision had.
+func (e *event) lastEnd() protocol.Minute {
+	return slices.MaxFunc(e.revisions, func(a, b revision) int { return cmp.Compare(a.end, b.end) }).end
+}
+
+// currentOrder returns the order of the latest revision.
+func (e *event) currentOrder() shard.Order {
+	order := e.order
+	order.Revision, order.End, order.Raises = int32(len(e.revisions)), e.latest().end, int32(e.raises)
+	return order
+}
+
+// verdict returns the event as its shards should have it.
+func (e *event) verdict() shard.Verdict {
+	verdict := shard.Verdict{Order: e.currentOrder(), Stage: shard.Admitted}
+	switch e.decision {
+	case schema.Pending:
+		verdict.Stage = shard.Reserving
+	case schema.Refused:
+		verdict.Stage = shard.Refused
+	}
+	return verdict
+}
+
+// Event describes an event as it stands at the given time, without its limits.
+func (s *State) Event(id protocol.EventID, now protocol.Instant) (schema.Event, error) {
+	e, err := s.findEvent(id)
+	if err != nil {
+		return schema.Event{}, err
+	}
+	return e.view(now), nil
+}
+
+func (e *event) audience() []grid.Shard { return slices.Concat(e.shards, e.hosts) }
+
+// followHome tells a shard of the recent events of another, from which a home is coming.
+func (s *State) followHome(from, to grid.Shard, now protocol.Minute) {
+	for _, e := range s.events {
+		if e.decision == schema.Refused || e.lastEnd()+shard.RollKept < now {
+			continue
+		}
+		if audience := e.audience(); slices.Contains(audience, from) && !slices.Contains(audience, to) {
+			e.hosts = append(e.hosts, to)
+			s.orderChanged(e)
+		}
+	}
+}
+
+func (e *event) view(now protocol.Instant) schema.Event {
+	called := e.revision(1)
+	view := schema.Event{
+		ID: e.order.Event, Call: e.call.Call, Shed: e.call.Shed, CalledBy: called.by, CalledAt: called.at.Time(),
+		Decision: e.decision, Reason: e.reason, Phase: e.phase(now.Minute()),
+		End: e.latest().end.Start().Time(), Cancelled: e.cancelled(), Revision: len(e.revisions),
+		Homes: e.homes, AskedKW: e.round().Asked().KW(), AdmittedKW: called.offer.Firm.KW(),
+	}
+	view.Promises = e.promises(commitment.Span{From: e.order.Start, Until: e.latest().end})
+	if view.Call.AskKW > 0 {
+		view.Call.AskKWPerHome = e.round().each(e.round().Asked())
+	}
+	view.ExpectedKW, view.Shortfall = e.expectation(now.Minute())
+	e.explainSuspension(&view, now.Minute())
+	view.AdmittedKWPerHome = view.AdmittedKW / float64(max(e.homes, 1))
+	for _, r := range e.revisions[1:] {
+		change := schema.Change{RequestID: r.requestID, By: r.by, At: r.at.Time(), ByMin: int(r.byMin), Cancel: r.cancel, End: r.end.Start().Time()}
+		if r.byMin > 0 {
+			change.AdmittedKW = e.extended(&r).KW()
+		}
+		view.Changes = append(view.Changes, change)
+	}
+	return view
+}
+
+// promises returns what is admitted for some minutes of the cut. Minutes with nothing admitted have an entry too.
+func (e *event) promises(span commitment.Span) (promises []schema.Promise) {
+	if e.verdict().Stage != shard.Admitted {
+		return nil
+	}
+	promised, from := e.promised(), span.From
+	add := func(until protocol.Minute) {
+		if until > from {
+			promises = append(promises, schema.Promise{From: from.Start().Time(), Until: until.Start().Time(), AdmittedKW: promised.At(from).KW()})
+			from = until
+		}
+	}
+	for _, step := range promised {
+		add(min(step.From, span.Until))
+	}
+	add(span.Until)
+	return promises
+}
+
+// phase goes by the recovery that the shards foresaw at the last revision. Only their plans say when it really ends.
+func (e *event) phase(now protocol.Minute) schema.Phase {
+	end := e.latest().end
+	recovered := cmp.Or(e.latest().offer.RecoveredBy, e.revision(1).offer.RecoveredBy)
+	switch {
+	case e.decision == schema.Pending:
+		return schema.Reserving
+	case e.decision == schema.Refused || end <= e.order.Start:
+		return schema.Ended
+	case now < e.order.Start:
+		return schema.Scheduled
+	case now < end:
+		return schema.Cutting
+	case now < recovered:
+		return schema.Recovering
+	}
+	return schema.Ended
+}

@@ -1,0 +1,174 @@
+package control
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+	"strconv"
+	"time"
+
+	"northmere.example/rebound/protocol"
+	"northmere.example/rebound/schema"
+)
+
+// A late request must not undo a later one. So each thing that operators change, its subject, has the index of the
+// last command that named it, even one that left it as it was. models/pause.pml checks the rule.
+
+// Overtaken is the code of a refusal because a subject has changed since a command's Stamp. It is not for operators to see:
+// only the server that made the stamp knows whether the request is late, or the stamp was.
+const Overtaken schema.Code = "overtaken"
+
+// subject names one thing that has a version.
+type subject struct {
+	kind string `wire:"1"`
+	id   string `wire:"2"`
+}
+
+// The kinds of subject, in the words of a refusal.
+const (
+	homeSubject        = "home"
+	transformerSubject = "transformer"
+	eventSubject       = "event"
+	freezeSubject      = "the freeze"
+	settingsSubject    = "the settings"
+	operatorSubject    = "operator"
+	credentialSubject  = "the credential of device"
+)
+
+func (k subject) String() string {
+	if k.id == "" {
+		return k.kind
+	}
+	return k.kind + " " + k.id
+}
+
+func subjectOfEvent(id protocol.EventID) subject { return subject{eventSubject, strconv.Itoa(int(id))} }
+
+// subjectOf returns the subject that a change concerns, if any, and whether it changes it. An act that only relies on a subject can undo nothing.
+func subjectOf(change Change) (_ subject, changes bool) {
+	switch change := change.(type) {
+	case *MoveHome:
+		return subject{homeSubject, change.Home}, true
+	case *OptOut:
+		return subject{homeSubject, change.Home}, true
+	case *SetMedical:
+		return subject{homeSubject, change.Home}, true
+	case *Unenrol:
+		return subject{homeSubject, change.Home}, true
+	case *Reenrol:
+		return subject{homeSubject, change.Home}, true
+	case *FreeHome:
+		return subject{homeSubject, change.Home}, false
+	case *Derate:
+		return subject{transformerSubject, change.Transformer}, true
+	case *Call:
+		if change.Shed != "" {
+			return subject{transformerSubject, change.Shed}, false
+		}
+	case *Revise:
+		return subjectOfEvent(change.Event), true
+	case *Confirm:
+		return subjectOfEvent(change.Event), true
+	case *SetFreeze:
+		return subject{kind: freezeSubject}, true
+	case *SetSettings:
+		return subject{kind: settingsSubject}, true
+	case *PutOperator:
+		return subject{operatorSubject, change.Name}, true
+	case *RemoveOperator:
+		return subject{operatorSubject, change.Name}, true
+	case *Revoke:
+		return subject{credentialSubject, change.Device}, true
+	}
+	return subject{}, false
+}
+
+// subjectIndex holds the index of a subject that has no row in the directory. It outlasts a removed operator, whom a late request could bring back.
+type subjectIndex struct {
+	name  string `wire:"1"`
+	index uint64 `wire:"2"`
+}
+
+func (m *subjectIndex) key() string { return m.name }
+
+// indexOf returns where a subject's index is kept, or nil if it has none.
+func (s *State) indexOf(k subject) *uint64 {
+	switch k.kind {
+	case homeSubject:
+		if home := s.Directory.homes.get(k.id); home != nil {
+			return &home.changed
+		}
+	case transformerSubject:
+		if t := s.Directory.transformers.get(k.id); t != nil {
+			return &t.changed
+		}
+	default:
+		if m := s.subjects.get(k.String()); m != nil {
+			return &m.index
+		}
+	}
+	return nil
+}
+
+// changedAt returns the index of the last command that named a subject.
+func (s *State) changedAt(k subject) uint64 {
+	if index := s.indexOf(k); index != nil {
+		return max(*index, firstIndex)
+	}
+	return firstIndex
+}
+
+func (s *State) touch(k subject) {
+	s.imports.overtake(k)
+	if index := s.indexOf(k); index != nil {
+		*index = s.Index()
+	} else {
+		s.subjects.put(subjectIndex{k.String(), s.Index()})
+	}
+}
+
+func (s *State) version(k subject) schema.Version { return schema.Version(s.changedAt(k)) }
+
+// checkTimely refuses a command that expects another version of its subject, or was stamped before the subject last changed.
+func (s *State) checkTimely(c *Command) error {
+	k, changes := subjectOf(c.Change)
+	if k == (subject{}) || (k.kind == homeSubject || k.kind == transformerSubject) && s.indexOf(k) == nil {
+		return nil // the change itself says what is missing
+	}
+	version := s.version(k)
+	if revise, ok := c.Change.(*Revise); ok {
+		e, err := s.findEvent(revise.Event)
+		if err != nil {
+			return err
+		}
+		version = schema.Version(e.currentOrder().Revision)
+	}
+	if c.Expected != 0 && c.Expected != version {
+		return schema.Errorf(schema.Conflict, "the version of %s is %d, not %d%s; nothing was changed, so read it again", k, version, c.Expected, s.lastChange(k))
+	}
+	if changes {
+		return s.checkStamp(c, k)
+	}
+	return nil
+}
+
+func (s *State) checkStamp(c *Command, k subject) error {
+	if c.Stamp != 0 && s.changedAt(k) > c.Stamp {
+		return schema.Errorf(Overtaken, "%s changed while this request was on its way%s; nothing was changed", k, s.lastChange(k))
+	}
+	return nil
+}
+
+// lastChange says in brackets who last changed a subject, and how, if the record has that.
+func (s *State) lastChange(k subject) string {
+	i, found := slices.BinarySearchFunc(s.actions, s.changedAt(k), func(a action, index uint64) int { return cmp.Compare(a.index, index) })
+	if !found {
+		return ""
+	}
+	a := s.actions[i]
+	what := string(a.verb)
+	if a.detail != "" {
+		what += ": " + a.detail
+	}
+	return fmt.Sprintf(" (last changed by %s at %s, %s)", a.by, a.at.Time().Format(time.RFC3339), what)
+}

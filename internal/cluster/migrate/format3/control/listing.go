@@ -1,0 +1,65 @@
+package control
+
+import (
+	"northmere.example/rebound/schema"
+)
+
+// Listing has a bit for each row of the directory that an import's files list, changed or not, since a late import
+// must not undo a row that a later one only repeated. Rows are never removed, so their positions are the same on every replica.
+type Listing struct {
+	Transformers []byte `wire:"1"`
+	Homes        []byte `wire:"2"`
+	Devices      []byte `wire:"3"`
+}
+
+func eachListed[Row any](bits []byte, rows []Row, visit func(*Row)) {
+	for at := range min(8*len(bits), len(rows)) {
+		if bits[at/8]&(1<<(at%8)) != 0 {
+			visit(&rows[at])
+		}
+	}
+}
+
+// markListed gives the present index to the rows that an import listed. The homes and transformers that it changed have it as their version.
+func (s *State) markListed(listed Listing) {
+	d, index := &s.Directory, s.Index()
+	eachListed(listed.Transformers, d.transformers.rows, func(t *transformerRow) { t.listed = index })
+	eachListed(listed.Homes, d.homes.rows, func(h *homeRow) { h.listed = index })
+	eachListed(listed.Devices, d.devices.rows, func(device *deviceRow) { device.listed = index })
+}
+
+// checkImportTimely refuses items that would change a row which has been changed or listed since the import's stamp.
+func (s *State) checkImportTimely(c *Command, items []Item) error {
+	if c.Stamp == 0 || c.Stamp >= s.Index()-1 {
+		return nil // no command has come between
+	}
+	d := &s.Directory
+	for i := range items {
+		item := &items[i]
+		if item.Transformer != nil {
+			if t := d.transformers.get(item.Transformer.ID); t != nil && max(t.changed, t.listed) > c.Stamp {
+				return s.overtaken(c, item.subject())
+			}
+			continue
+		}
+		home := d.homes.get(item.HomeID)
+		if home != nil && item.Home != nil && max(home.changed, home.listed) > c.Stamp {
+			return s.overtaken(c, item.subject())
+		}
+		for _, f := range d.fitAll(home, item.Devices) {
+			for _, device := range []*deviceRow{f.known, f.replaces} {
+				if device != nil && device.listed > c.Stamp {
+					return s.overtaken(c, subject{"device", device.ID})
+				}
+			}
+		}
+	}
+	return nil
+}
+
+func (s *State) overtaken(c *Command, k subject) error {
+	if err := s.checkStamp(c, k); err != nil {
+		return err
+	}
+	return schema.Errorf(Overtaken, "another import listed %s while this one was on its way; nothing was changed", k)
+}

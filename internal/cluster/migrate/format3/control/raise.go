@@ -1,0 +1,62 @@
+package control
+
+import (
+	"math"
+
+	"northmere.example/rebound/internal/cluster/migrate/format3/commitment"
+	"northmere.example/rebound/protocol"
+	"northmere.example/rebound/schema"
+)
+
+// MostAsked is more than any home can give.
+const MostAsked protocol.Watts = 100_000
+
+// Raise asks more of each home where there is room, to make up for those that fall short. An owner does
+// that only within a section, so this is how whole feeders are made up for. Only the coordinator makes one.
+type Raise struct {
+	Event protocol.EventID `wire:"1"`
+	// Round counts the raises before this one. A raise that another has overtaken is void.
+	Round      int            `wire:"2"`
+	AskPerHome protocol.Watts `wire:"3"`
+	// Admitted says that it is for a cut under way, whose promise stays as it is. Otherwise the event is reserved again.
+	Admitted bool `wire:"4"`
+}
+
+func (r *Raise) apply(s *State, _ *Command) (Outcome, error) {
+	switch e := s.event(r.Event); {
+	case e == nil || e.raises != r.Round || e.decision == schema.Refused || r.Admitted == (e.decision == schema.Pending):
+	case r.Admitted:
+		e.raises, e.order.MakeUp = e.raises+1, max(0, r.AskPerHome-e.order.AskPerHome)
+		s.orderChanged(e)
+	default:
+		e.raises, e.order.AskPerHome = e.raises+1, r.AskPerHome
+		s.orderChanged(e)
+	}
+	return Outcome{}, nil
+}
+
+// Round is one round of offers to a call, or to a preview of one.
+type Round struct {
+	Call  schema.Call
+	Homes int // in scope
+	// Raises counts the rounds before this one, and AskPerHome is what the shards are asked for in it.
+	Raises     int
+	AskPerHome protocol.Watts
+}
+
+func (e *event) round() Round { return Round{e.call.Call, e.homes, e.raises, e.order.AskPerHome} }
+
+// Asked returns what the operator asked of the whole scope.
+func (r Round) Asked() commitment.Watts { return r.ofAll(r.Call.AskKW, r.Call.AskKWPerHome) }
+
+// Minimum returns the least that the operator will take.
+func (r Round) Minimum() commitment.Watts { return r.ofAll(r.Call.MinKW, r.Call.MinKWPerHome) }
+
+func (r Round) each(all commitment.Watts) float64 { return all.KW() / float64(max(r.Homes, 1)) }
+
+func (r Round) ofAll(kW, kWPerHome float64) commitment.Watts {
+	if kW > 0 {
+		return commitment.Watts(math.Round(1000 * kW))
+	}
+	return commitment.Watts(protocol.WattsOf(kWPerHome)) * commitment.Watts(r.Homes)
+}

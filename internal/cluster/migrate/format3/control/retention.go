@@ -1,0 +1,75 @@
+package control
+
+import (
+	"slices"
+
+	"northmere.example/rebound/internal/cluster/migrate/format3/record"
+	"northmere.example/rebound/internal/cluster/migrate/format3/shard"
+	"northmere.example/rebound/protocol"
+	"northmere.example/rebound/schema"
+)
+
+// shortening is a cut in the retention that has yet to take effect, so that a slip can be put right.
+type shortening struct {
+	// due is when it does, or zero. Until then the retention is the former one.
+	due    protocol.Instant `wire:"1"`
+	former int              `wire:"2"`
+}
+
+// advance ends the wait once it has surely passed. A wait that was dated by a clock that was ahead starts again.
+func (w *shortening) advance(now, passed protocol.Instant) {
+	if w.due = min(w.due, now.Add(day)); w.due <= passed {
+		*w = shortening{}
+	}
+}
+
+// retentionDays returns the retention in force. Zero is for ever.
+func (s *State) retentionDays() int {
+	if s.shortening.due != 0 {
+		return s.shortening.former
+	}
+	return s.settings.RetentionDays
+}
+
+// setRetention must come before the settings change. A longer retention is in force at once, and a shorter one after a day.
+func (s *State) setRetention(days int, at protocol.Instant) {
+	switch inForce := s.retentionDays(); {
+	case days == s.settings.RetentionDays:
+	case schema.ShortensRetention(inForce, days):
+		s.shortening = shortening{due: max(at, s.swept).Add(day), former: inForce}
+	default:
+		s.shortening = shortening{}
+	}
+}
+
+// expire is the one rule of retention, which the shards follow. It drops the oldest events, each whole, once the
+// retention has passed since their last plan must have ended. The rest of the record goes by whole days,
+// but no day on which an event that is kept has an entry.
+func (s *State) expire(now protocol.Instant) {
+	if s.retentionDays() <= 0 {
+		return
+	}
+	before := now.Add(-day * protocol.Millis(s.retentionDays()))
+	for len(s.events) > 0 && s.events[0].decision != schema.Pending && (s.events[0].lastEnd()+protocol.Horizon).Start() < before {
+		s.subjects.remove(subjectOfEvent(s.events[0].order.Event).String())
+		s.events = s.events[1:]
+	}
+	s.actions = slices.DeleteFunc(s.actions, func(a action) bool { return s.event(a.event) == nil && (a.at < before || a.event != 0) })
+	for _, e := range s.events {
+		before = min(before, e.revision(1).at)
+	}
+	s.history.forget(before)
+	kept := shard.Retain{FirstEvent: s.OldestEvent(), FirstDay: max(s.retained.FirstDay, record.DayOf(max(before, 0)))}
+	if kept != s.retained {
+		s.retained = kept
+		s.settingsChanged()
+	}
+}
+
+// OldestEvent returns the lowest id that retention has not dropped.
+func (s *State) OldestEvent() protocol.EventID {
+	if len(s.events) == 0 {
+		return s.lastEvent + 1
+	}
+	return s.events[0].order.Event
+}

@@ -1,0 +1,92 @@
+package control
+
+import (
+	"fmt"
+	"strings"
+
+	"northmere.example/rebound/internal/cluster/migrate/format3/commitment"
+	"northmere.example/rebound/protocol"
+	"northmere.example/rebound/schema"
+)
+
+// Shortfall says that an admitted event is now expected to give less than it promised.
+type Shortfall struct {
+	// At is the minute that falls shortest, and Expected what it should give.
+	At       protocol.Minute  `wire:"1"`
+	Expected commitment.Watts `wire:"2"`
+	// Causes has codes that schema.ExplainReason knows.
+	Causes []string `wire:"3"`
+	// Since is when the event first fell short. Apply sets it.
+	Since protocol.Instant `wire:"4"`
+}
+
+// Reassess records what an event is now expected to give. What it was admitted with stays. Only the coordinator makes one.
+type Reassess struct {
+	Event protocol.EventID `wire:"1"`
+	// Revision is that of the order which the shards were asked about. A later one makes it void.
+	Revision int32 `wire:"2"`
+	// Shortfall is nil if the promise is expected to be kept.
+	Shortfall *Shortfall `wire:"3"`
+}
+
+func (r *Reassess) apply(s *State, c *Command) (Outcome, error) {
+	e := s.event(r.Event)
+	if e == nil || int(r.Revision) != len(e.revisions) || r.Shortfall == nil && e.shortfall == nil {
+		return Outcome{}, nil
+	}
+	row, before := action{verb: schema.VerbReassess, event: r.Event, detail: "the rest of the cut is expected to give what was admitted"}, e.shortfall
+	if e.shortfall = nil; r.Shortfall != nil {
+		e.shortfall = new(*r.Shortfall)
+		if e.shortfall.Since = c.At; before != nil {
+			e.shortfall.Since = before.Since
+		}
+		row.detail = fmt.Sprintf("at %v, %s", readable(r.Shortfall.At), e.explain(e.shortfall))
+	}
+	s.note(&Command{At: c.At, By: "dispatcher"}, row)
+	return Outcome{}, nil
+}
+
+// promised returns what the operator was promised, by the call and by each extension, for the cut as it now stands.
+func (e *event) promised() (promised commitment.Profile) {
+	end := e.order.Start
+	for i := range e.revisions {
+		r := &e.revisions[i]
+		added := commitment.Flat(commitment.Span{From: end, Until: r.end}, e.extended(r))
+		end = r.end
+		promised = promised.Plus(added).Within(commitment.Span{From: e.order.Start, Until: end})
+	}
+	return promised
+}
+
+// extended returns what is promised for the minutes that a revision adds. It is no more than for the call.
+func (e *event) extended(r *revision) commitment.Watts {
+	return min(r.offer.Firm+r.offer.Moving, e.revision(1).offer.Firm)
+}
+
+// standingShortfall returns the event's shortfall, unless there is none or its minute has been taken off the cut.
+func (e *event) standingShortfall() *Shortfall {
+	if e.shortfall == nil || e.shortfall.At >= e.latest().end {
+		return nil
+	}
+	return e.shortfall
+}
+
+// expectation returns the kW now expected of an event, and its shortfall if it has one.
+func (e *event) expectation(now protocol.Minute) (float64, *schema.Shortfall) {
+	promised, short := e.promised(), e.standingShortfall()
+	if short == nil {
+		return promised.At(max(e.order.Start, min(now, e.latest().end-1))).KW(), nil
+	}
+	return short.Expected.KW(), &schema.Shortfall{
+		Since: short.Since.Time(), At: short.At.Start().Time(), AdmittedKW: promised.At(short.At).KW(), ExpectedKW: short.Expected.KW(),
+		Causes: short.Causes, Reason: "Only " + e.explain(short) + ".",
+	}
+}
+
+func (e *event) explain(short *Shortfall) string {
+	causes := make([]string, len(short.Causes))
+	for i, cause := range short.Causes {
+		causes[i] = schema.ExplainReason(cause)
+	}
+	return fmt.Sprintf("%.1f of the %.1f kW admitted are now expected: %s", short.Expected.KW(), e.promised().At(short.At).KW(), strings.Join(causes, "; "))
+}

@@ -1,0 +1,28 @@
+package ledger
+
+import "northmere.example/rebound/protocol"
+
+// FirstTurn returns the first minute, from the given one on, in which a plan has a cap above zero, or else the end of its caps.
+func FirstTurn(p *protocol.Plan, from protocol.Minute) protocol.Minute {
+	if p.Caps.At(from) > 0 || from >= p.Caps.End() {
+		return from
+	}
+	for _, step := range p.Caps[p.Caps.Index(from)+1:] {
+		if step.Watts > 0 {
+			return step.From
+		}
+	}
+	return p.Caps.End()
+}
+
+// EarliestSlot returns the earliest restart slot that p may name as the device's next plan. That is its first
+// turn after its cut, or else the slot of a plan in force: taking a turn away must not need room to move the slot.
+func (a *Account) EarliestSlot(p *protocol.Plan, now protocol.Minute) protocol.Minute {
+	earliest := min(FirstTurn(p, p.CutEnd), p.End())
+	for _, held := range a.Plans {
+		if held.End() > now {
+			earliest = min(earliest, held.Restart)
+		}
+	}
+	return earliest
+}

@@ -1,0 +1,168 @@
+package shard
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+
+	"northmere.example/rebound/internal/cluster/migrate/format3/ledger"
+	"northmere.example/rebound/internal/cluster/migrate/format3/record"
+	"northmere.example/rebound/protocol"
+)
+
+// Book enters new plans in a section's ledgers. Only an owner makes one. Each
+// transformer's part is accepted or refused by itself.
+type Book struct {
+	Section int32 `wire:"1"`
+	// Basis is the section's when the plans were made. A withdrawal needs none.
+	Basis uint64 `wire:"2"`
+	// Events lists those that the booking is for.
+	Events []protocol.EventID `wire:"3"`
+	// Promise, if not nil, adds to the section's commitments.
+	Promise *Promise `wire:"4"`
+	Parts   []Part   `wire:"5"`
+	// Withdrawal says that the plans only take from those that devices may hold. Such a booking waits for no freeze,
+	// reservation or restore, and takes the place of any reserved plan of the same device.
+	Withdrawal bool `wire:"6"`
+}
+
+func (b *Book) reserves() bool { return b.Promise != nil && b.Promise.Reserve }
+
+// Part is one transformer's booking.
+type Part struct {
+	Transformer int32 `wire:"1"`
+	// Asked and Firm are its part in the offer, if any, which falls by Firm if the booking is refused.
+	Asked   protocol.Watts `wire:"2"`
+	Firm    protocol.Watts `wire:"3"`
+	Booking ledger.Booking `wire:"4"`
+	// Basis is the transformer's when the plans were made.
+	Basis uint64 `wire:"5"`
+}
+
+func (b *Book) apply(a *applier) error {
+	if err := b.check(a); err != nil {
+		return err
+	}
+	if b.Promise != nil {
+		b.Promise.enter(a, b.Section)
+	}
+	a.mention(b.Events, nil)
+	for i := range b.Parts {
+		part := &b.Parts[i]
+		if err := b.enter(a, part); err != nil {
+			a.result.Refused = append(a.result.Refused, Refusal{part.Transformer, err})
+			if b.reserves() {
+				b.Promise.withdraw(a, b.Section, part)
+			}
+		}
+	}
+	return nil
+}
+
+func (b *Book) check(a *applier) error {
+	if b.Section < 0 || int(b.Section) >= len(a.Sections) {
+		return fmt.Errorf("section %d is unknown", b.Section)
+	}
+	if b.Withdrawal && b.Promise != nil {
+		return errors.New("a withdrawal promises nothing")
+	}
+	if !b.Withdrawal && (a.Frozen || b.Basis != a.Sections[b.Section].Basis || a.ReservedFor(b.Section) != 0) {
+		return ErrStale
+	}
+	if b.Promise != nil {
+		if err := b.Promise.check(a, b.Section); err != nil {
+			return err
+		}
+	}
+	previous := int32(-1)
+	for i := range b.Parts {
+		t := b.Parts[i].Transformer
+		if t <= previous || int(t) >= len(a.Transformers) || a.Transformers[t].Section != b.Section {
+			return fmt.Errorf("transformer %d is out of order, or not in section %d", t, b.Section)
+		}
+		previous = t
+	}
+	return nil
+}
+
+func (b *Book) enter(a *applier, part *Part) error {
+	t, booking := a.Transformers[part.Transformer], &part.Booking
+	if err := b.allows(a, t, part); err != nil {
+		return err
+	}
+	cautious, err := a.bookBesideLostPlans(t, booking)
+	if err != nil {
+		return err
+	}
+	before, inForce := t.Ledger.Accounts, t.Ledger.End() > a.now
+	if b.Withdrawal && t.ReservedFor != 0 {
+		t.Ledger.Accounts = slices.Clone(before)
+		for _, g := range booking.Grants {
+			t.Ledger.Accounts[g.Account].Abort()
+		}
+	}
+	committed, err := a.bookkeeper.Book(&t.Ledger, booking, a.now, b.reserves())
+	if err != nil {
+		t.Ledger.Accounts = before
+		return err
+	}
+	if cautious != nil {
+		committed = cautious
+	}
+	if !inForce || t.Limit > t.BookedLimit {
+		t.BookedLimit = t.Limit
+	}
+	block := a.block(part.Transformer)
+	block.Headroom = &record.Headroom{Events: b.Events, Committed: committed, Forecast: t.Ledger.Headroom, Accounts: a.figures(&t.Ledger, booking.Grants)}
+	if b.reserves() {
+		t.ReservedFor = b.Promise.Order.Event
+		return nil
+	}
+	block.Entries = slices.Grow(block.Entries, len(booking.Grants))
+	for _, g := range booking.Grants {
+		a.issue(t.Ledger.Accounts[g.Account].Slot, g.Plan)
+	}
+	return nil
+}
+
+// allows checks what a ledger cannot know.
+func (b *Book) allows(a *applier, t *Transformer, part *Part) error {
+	booking, unsure := &part.Booking, a.Unsure(t, a.now)
+	switch {
+	case part.Basis != t.Basis || t.ReservedFor != 0 && !b.Withdrawal:
+		return ErrStale
+	case booking.Headroom.Limit > t.Limit:
+		return fmt.Errorf("booking assumes a limit of %d W, and the limit is %d W", booking.Headroom.Limit, t.Limit)
+	case unsure && !b.Withdrawal:
+		return errUnsure
+	}
+	for _, g := range booking.Grants {
+		if g.Plan == nil || g.Account < 0 || g.Account >= len(t.Ledger.Accounts) {
+			return fmt.Errorf("grant for account %d is unknown or empty", g.Account)
+		}
+		account := &t.Ledger.Accounts[g.Account]
+		if g.Plan.Version.Generation() != a.Generation {
+			return fmt.Errorf("plan is of generation %d, not %d", g.Plan.Version.Generation(), a.Generation)
+		}
+		if a.Devices[account.Slot].UnsureUntil > a.now {
+			return errUnsure
+		}
+		if err := a.Forbids(account, g.Plan, b.Withdrawal, a.now); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+var errUnsure = errors.New("since the restore, some device has not said which plan it holds")
+
+// bookBesideLostPlans tries a booking on a copy of the ledger that charges the most for whatever a restore lost.
+// It returns the headroom that the booking then rests on, or nil if nothing is in doubt.
+func (a *applier) bookBesideLostPlans(t *Transformer, booking *ledger.Booking) (protocol.Schedule, error) {
+	if !a.Unsure(t, a.now) {
+		return nil, nil
+	}
+	var cautious ledger.Ledger
+	a.Cautious(&cautious, t, new(ledger.Booking), a.now)
+	return a.bookkeeper.Book(&cautious, booking, a.now, false)
+}

@@ -1,0 +1,134 @@
+package shard
+
+import (
+	"slices"
+
+	"northmere.example/rebound/internal/cluster/migrate/format3/commitment"
+	"northmere.example/rebound/internal/cluster/migrate/format3/grid"
+	"northmere.example/rebound/protocol"
+)
+
+// Commitment is what one section has promised to one event. It has a claim on the section's homes
+// for all of commitment.Claim(Cut). Only the operator's shortening or cancelling takes any of it away.
+type Commitment struct {
+	Section int32 `wire:"1"`
+	// Revision is that of the order which it answers, and Cut is as that revision has it.
+	Revision int32           `wire:"2"`
+	Cut      commitment.Span `wire:"3"`
+	// Promised lies within Cut. It is empty where a section only measures homes that have moved in.
+	Promised commitment.Profile `wire:"4"`
+	// Capped means that the section must aim for no more than it promised, since the rest is promised to other events.
+	Capped bool `wire:"5"`
+	// Resources is what the promise rests on. If less is there later, that is why less can be given.
+	Resources Resources `wire:"6"`
+	// Limits is kept only until the decision, so that a new owner can repeat the offer.
+	Limits []Limit `wire:"7"`
+}
+
+// Resources is what some transformers have to give a cut with.
+type Resources struct {
+	// Rated is the most by which the devices that may be held could change their draw, going by their nameplates.
+	Rated commitment.Watts `wire:"1"`
+	// Limit sums the transformers' limits.
+	Limit commitment.Watts `wire:"2"`
+}
+
+// Limit says why a transformer offers less than it was asked for.
+type Limit struct {
+	Transformer int32          `wire:"1"`
+	Asked       protocol.Watts `wire:"2"`
+	Firm        protocol.Watts `wire:"3"`
+	Reason      string         `wire:"4"`
+}
+
+// Idle reports whether the section takes no part in the event, because others had all that it could give.
+func (c *Commitment) Idle() bool { return c.Capped && len(c.Promised) == 0 }
+
+// Commitment returns a section's commitment, or nil if it has made none.
+func (e *Event) Commitment(section int32) *Commitment {
+	for i := range e.Commitments {
+		if e.Commitments[i].Section == section {
+			return &e.Commitments[i]
+		}
+	}
+	return nil
+}
+
+// commitmentOf returns a section's commitment, adding an empty one if need be. It is valid until the next call.
+func (e *Event) commitmentOf(section int32) *Commitment {
+	if e.Commitment(section) == nil {
+		e.Commitments = append(e.Commitments, Commitment{Section: section})
+	}
+	return e.Commitment(section)
+}
+
+// Promised returns what a section has promised to an event as it now stands.
+func (e *Event) Promised(section int32) commitment.Profile {
+	if c := e.Commitment(section); c != nil {
+		return c.Promised.Within(e.Cut())
+	}
+	return nil
+}
+
+// Resources returns what some transformers have now for a cut.
+func (s *State) Resources(cut commitment.Span, transformers ...int32) (sum Resources) {
+	for _, i := range transformers {
+		t := s.Transformers[i]
+		sum.Limit += commitment.Watts(t.Limit)
+		for j := range t.Ledger.Accounts {
+			account := &t.Ledger.Accounts[j]
+			if !account.Departed {
+				sum.Rated += s.ratedFor(cut, account.Slot)
+			}
+		}
+	}
+	return sum
+}
+
+// ratedFor returns one device's part of Resources.Rated.
+func (s *State) ratedFor(cut commitment.Span, slot grid.Slot) commitment.Watts {
+	d := &s.Devices[slot]
+	if home := &s.Homes[d.home]; d.Standing != Enrolled || home.Medical || home.OptOuts.Overlaps(cut.From, cut.Until) {
+		return 0
+	}
+	if isBattery(&d.Device) {
+		return commitment.Watts(2*d.Rated + d.Strips) // from charging to discharging
+	}
+	return commitment.Watts(d.Rated + d.Strips)
+}
+
+// carryCommitments keeps a transformer in its events as it leaves one section for another, as when its feeder is
+// renamed. It takes its part of each promise along, or the new section would promise the same homes again.
+// It must still be listed in the old section.
+func (a *applier) carryCommitments(transformer, from, to int32) {
+	for _, e := range a.Events {
+		if e.Stage == Refused || e.End+protocol.Horizon <= a.now || !a.InScope(&e.Order, transformer) {
+			continue
+		}
+		if at, listed := slices.BinarySearch(e.Carried, transformer); !listed {
+			e.Carried = slices.Insert(e.Carried, at, transformer)
+		}
+		if e.Commitment(from) == nil || !e.measuring(a.now) {
+			continue
+		}
+		sharers := 0
+		for _, t := range a.Sections[from].Transformers {
+			if a.InScope(&e.Order, t) {
+				sharers++
+			}
+		}
+		taker := e.commitmentOf(to)
+		e.Commitment(from).give(taker, sharers, a.Resources(e.Cut(), transformer))
+	}
+}
+
+// give moves one of n equal parts of a promise to another section's commitment.
+func (c *Commitment) give(to *Commitment, n int, with Resources) {
+	part := c.Promised.Part(n)
+	c.Promised, to.Promised = c.Promised.Over(part), to.Promised.Plus(part)
+	c.Resources = Resources{c.Resources.Rated - with.Rated, c.Resources.Limit - with.Limit}
+	to.Resources = Resources{to.Resources.Rated + with.Rated, to.Resources.Limit + with.Limit}
+	if to.Capped = to.Capped || c.Capped; c.Revision > to.Revision {
+		to.Revision, to.Cut = c.Revision, c.Cut
+	}
+}

@@ -1,0 +1,280 @@
+package shard
+
+import (
+	"cmp"
+	"slices"
+
+	"northmere.example/rebound/internal/cluster/migrate/format3/grid"
+	"northmere.example/rebound/internal/cluster/migrate/format3/ledger"
+	"northmere.example/rebound/internal/cluster/migrate/format3/record"
+	"northmere.example/rebound/schema"
+)
+
+// Enrol adds and updates rows, all or nothing. It also serves to derate a
+// transformer, to change a home's exclusions, and to move a home within the shard.
+type Enrol struct {
+	Fleet grid.Fleet `wire:"1"`
+}
+
+func (e *Enrol) apply(a *applier) error {
+	if err := a.checkReferences(&e.Fleet); err != nil {
+		return err
+	}
+	a.Homes = slices.Grow(a.Homes, len(e.Fleet.Homes))
+	a.Devices = slices.Grow(a.Devices, len(e.Fleet.Devices))
+	for _, row := range e.Fleet.Transformers {
+		a.putTransformer(row)
+	}
+	for _, row := range e.Fleet.Homes {
+		a.putHome(row)
+	}
+	for _, row := range e.Fleet.Devices {
+		a.putDevice(row)
+	}
+	return nil
+}
+
+func (a *applier) checkReferences(fleet *grid.Fleet) error {
+	transformers := make(map[string]bool, len(fleet.Transformers))
+	for _, t := range fleet.Transformers {
+		transformers[t.ID] = true
+	}
+	homes := make(map[string]bool, len(fleet.Homes))
+	for _, h := range fleet.Homes {
+		if _, known := a.transformers[h.Transformer]; !known && !transformers[h.Transformer] {
+			return schema.Errorf(schema.Invalid, "home %q is behind transformer %q, which is not in its shard", h.ID, h.Transformer)
+		}
+		homes[h.ID] = true
+	}
+	for _, d := range fleet.Devices {
+		if home := a.FindHome(d.Home); !homes[d.Home] && (home == nil || home.Standing != Enrolled) {
+			return schema.Errorf(schema.Invalid, "device %q is in home %q, which is not enrolled in its shard", d.ID, d.Home)
+		}
+		if slot, known := a.slots[d.ID]; known && (a.Devices[slot].Home != d.Home || isBattery(&a.Devices[slot].Device) != isBattery(&d)) {
+			return schema.Errorf(schema.Invalid, "device %q cannot change its home, nor between heater and battery; give it a new id", d.ID)
+		}
+	}
+	return nil
+}
+
+func isBattery(d *grid.Device) bool { return d.Kind == grid.Battery }
+
+func (a *applier) putTransformer(row grid.Transformer) {
+	i, known := a.transformers[row.ID]
+	if !known {
+		i = int32(len(a.Transformers))
+		a.transformers[row.ID] = i
+		a.Transformers = append(a.Transformers, new(Transformer))
+	}
+	t, section := a.Transformers[i], a.sectionOf(row.Feeder)
+	if known && t.Section != section {
+		a.carryCommitments(i, t.Section, section)
+		old := a.Sections[t.Section]
+		old.Transformers = slices.DeleteFunc(old.Transformers, func(j int32) bool { return j == i })
+		old.Basis++
+	}
+	members := &a.Sections[section].Transformers
+	if at, listed := slices.BinarySearch(*members, i); !listed {
+		*members = slices.Insert(*members, at, i)
+	}
+	if known && t.Limit != row.Limit {
+		t.FormerLimits = append(t.FormerLimits, FormerLimit{a.now, t.Limit})
+	}
+	t.Transformer, t.Section = row, section
+	// A lower limit shows at once as risk. A higher one waits for the next booking.
+	t.Ledger.Headroom.Limit = min(t.Ledger.Headroom.Limit, row.Limit)
+	a.changed(i)
+}
+
+func (a *applier) sectionOf(feeder string) int32 {
+	i := slices.IndexFunc(a.Sections, func(s *Section) bool { return s.Feeder == feeder })
+	if i < 0 {
+		i, a.Sections = len(a.Sections), append(a.Sections, &Section{Feeder: feeder})
+	}
+	return int32(i)
+}
+
+// changed notes that a transformer's enrolment or accounts have changed.
+func (a *applier) changed(transformer int32) {
+	if n := len(a.result.Transformers); n == 0 || a.result.Transformers[n-1] != transformer {
+		a.result.Transformers = append(a.result.Transformers, transformer)
+		a.Transformers[transformer].Basis++
+	}
+}
+
+func (a *applier) putHome(row grid.Home) {
+	transformer := a.transformers[row.Transformer]
+	home := a.FindHome(row.ID)
+	if home == nil {
+		a.homes[row.ID] = int32(len(a.Homes))
+		a.Homes = append(a.Homes, Home{Transformers: []int32{transformer}})
+		home = &a.Homes[len(a.Homes)-1]
+	}
+	home.Home, home.Standing, home.Handover = row, Enrolled, nil
+	a.result.Homes = append(a.result.Homes, a.homes[row.ID])
+	if home.Behind() != transformer {
+		if from, to := a.Transformers[home.Behind()], a.Transformers[transformer]; from.Section != to.Section {
+			a.addShares(a.takeShares(home, to.Feeder), transformer)
+		}
+		home.Transformers = append(slices.DeleteFunc(home.Transformers, func(t int32) bool { return t == transformer }), transformer)
+		for _, slot := range home.Devices {
+			if a.Account(slot) != nil {
+				a.open(slot, transformer, a.depart(slot))
+				a.goOnMeasuring(slot)
+			}
+		}
+	}
+	a.changed(transformer)
+}
+
+func (a *applier) putDevice(row grid.Device) {
+	slot, home := a.slotFor(row.ID), a.FindHome(row.Home)
+	d := &a.Devices[slot]
+	d.Device = row
+	a.seat(slot)
+	switch {
+	case d.Standing == Gone:
+		a.open(slot, home.Behind(), ledger.Account{Issued: d.Issued})
+	case d.Transformer != home.Behind():
+		a.open(slot, home.Behind(), a.depart(slot))
+	default:
+		a.Account(slot).Nameplate = ledger.NameplateOf(&d.Device)
+		a.changed(d.Transformer)
+		a.result.Devices = append(a.result.Devices, slot)
+	}
+	d.Standing = Enrolled
+}
+
+// seat lists a device in its home. The order does not depend on when it came, so that a snapshot gives the same.
+func (s *State) seat(slot grid.Slot) {
+	d := &s.Devices[slot]
+	d.home = s.homes[d.Home]
+	list := &s.Homes[d.home].Devices
+	at, listed := slices.BinarySearchFunc(*list, slot, func(a, b grid.Slot) int {
+		switch battery := isBattery(&s.Devices[a].Device); {
+		case battery == isBattery(&s.Devices[b].Device):
+			return cmp.Compare(a, b)
+		case battery:
+			return 1
+		}
+		return -1
+	})
+	if !listed {
+		*list = slices.Insert(*list, at, slot)
+	}
+}
+
+// slotFor returns a device's slot. A new one is Gone until it has an account.
+func (a *applier) slotFor(id string) grid.Slot {
+	slot, known := a.slots[id]
+	if !known {
+		slot = grid.Slot(len(a.Devices))
+		a.slots[id] = slot
+		a.Devices = append(a.Devices, Device{Device: grid.Device{ID: id}, Standing: Gone})
+		if a.LostPlansEnd > a.now { // the lost cluster may have known it, and given it a plan
+			a.Devices[slot].UnsureUntil = a.LostPlansEnd
+		}
+	}
+	return slot
+}
+
+// open gives a device an account on a transformer. Plans that it brings along
+// are a fact, not a grant: they are charged, and at risk if they do not fit.
+func (a *applier) open(slot grid.Slot, transformer int32, account ledger.Account) {
+	l, d := &a.Transformers[transformer].Ledger, &a.Devices[slot]
+	account.Slot, account.Nameplate = slot, ledger.NameplateOf(&d.Device)
+	i := l.Find(slot) // a device that comes back takes over the account it left
+	if i < 0 {
+		i, l.Accounts = len(l.Accounts), append(l.Accounts, ledger.Account{})
+	}
+	l.Accounts[i] = account
+	d.Transformer, d.Account, d.Issued = transformer, int32(i), 0
+	a.changed(transformer)
+	a.result.Devices = append(a.result.Devices, slot)
+	if newest := account.Newest(); newest != nil && account.End() > a.now {
+		a.block(transformer).Headroom = &record.Headroom{Events: a.EventsOf(slot, newest.Version), Committed: a.bookkeeper.Standing(l, a.now), Forecast: l.Headroom}
+	}
+}
+
+// depart freezes a device's account, and returns a copy to take along. Both
+// transformers then charge it, since the move may itself be the mistake.
+func (a *applier) depart(slot grid.Slot) ledger.Account {
+	account := a.Account(slot)
+	account.Abort()
+	carried := *account
+	account.Departed, account.Normal = true, 0
+	a.changed(a.Devices[slot].Transformer)
+	return carried
+}
+
+// Unenrol takes a home out of the programme. Its devices stay connected, and
+// charged, until every plan they may hold has ended.
+type Unenrol struct {
+	Home string `wire:"1"`
+}
+
+func (u *Unenrol) apply(a *applier) error {
+	home := a.FindHome(u.Home)
+	if home == nil || home.Standing != Enrolled {
+		return nil
+	}
+	home.Standing = Leaving
+	a.changed(home.Behind())
+	for _, slot := range home.Devices {
+		if a.Account(slot) != nil {
+			a.retire(slot)
+		}
+	}
+	return nil
+}
+
+// retire starts a device's way out, and ends it at once if it holds nothing.
+func (a *applier) retire(slot grid.Slot) {
+	a.Devices[slot].Standing = Leaving
+	a.changed(a.Devices[slot].Transformer)
+	if account := a.Account(slot); len(account.Plans) == 0 {
+		a.remove(slot)
+	}
+}
+
+// remove makes a device Gone, and returns its account as it stood.
+func (a *applier) remove(slot grid.Slot) ledger.Account {
+	account, d := a.depart(slot), &a.Devices[slot]
+	d.Standing, d.Issued = Gone, account.Issued
+	a.result.Devices = append(a.result.Devices, slot)
+	a.result.Disconnect = append(a.result.Disconnect, slot)
+	return account
+}
+
+// Revoke ends a device's credential. Its plans stay charged, since it may still follow them.
+type Revoke struct {
+	Device string `wire:"1"`
+	// Serial is the new one, and the change is void unless it is higher than the old. Zero means the next.
+	Serial uint32 `wire:"2"`
+	// Reset says that the device has lost its storage, so it holds no plan and numbers its notes from 1 again.
+	Reset bool `wire:"3"`
+}
+
+func (r *Revoke) apply(a *applier) error {
+	// A device that has left counts too, or its password would work again on its return.
+	slot, known := a.slots[r.Device]
+	if !known {
+		return schema.Errorf(schema.NotFound, "no enrolled device is named %q", r.Device)
+	}
+	d := &a.Devices[slot]
+	if r.Serial != 0 && r.Serial <= d.Serial {
+		return nil
+	}
+	d.Serial, d.RevokedIn = max(r.Serial, d.Serial+1), a.Generation
+	a.result.Revoked = append(a.result.Revoked, slot)
+	if r.Reset {
+		d.NoteMarks, d.OverriddenUntil = NoteMarks{}, 0
+		if account := a.Account(slot); account != nil {
+			account.Held = 0
+		}
+		a.result.Reset = append(a.result.Reset, slot)
+	}
+	a.result.Devices = append(a.result.Devices, slot)
+	a.result.Disconnect = append(a.result.Disconnect, slot)
+	return nil
+}

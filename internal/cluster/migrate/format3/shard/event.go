@@ -1,0 +1,148 @@
+package shard
+
+import (
+	"cmp"
+	"slices"
+
+	"northmere.example/rebound/internal/cluster/migrate/format3/commitment"
+	"northmere.example/rebound/internal/cluster/migrate/format3/record"
+	"northmere.example/rebound/protocol"
+)
+
+// Order is what an event asks of a shard.
+type Order struct {
+	Event protocol.EventID `wire:"1"`
+	// Revision is 1 for the call, and rises with each change.
+	Revision int32 `wire:"2"`
+	// A cancellation moves End to the present. At or before Start, no cut is left at all.
+	Start protocol.Minute `wire:"3"`
+	End   protocol.Minute `wire:"4"`
+	// Feeders is the scope, sorted. Empty means all.
+	Feeders []string `wire:"5"`
+	// Shed, if not empty, narrows the scope to that transformer and asks for all it can give.
+	Shed       string         `wire:"6"`
+	AskPerHome protocol.Watts `wire:"7"`
+	// CeilingPct bounds each feeder's recovery, against its no-event peak. Zero means 100.
+	CeilingPct int32 `wire:"8"`
+	// MakeUp is asked on top, of each home where there is room, while the cut falls short elsewhere. It is not promised.
+	MakeUp protocol.Watts `wire:"9"`
+	// Raises counts the changes to AskPerHome and MakeUp.
+	Raises int32 `wire:"10"`
+}
+
+// Cut returns the minutes of the cut.
+func (o *Order) Cut() commitment.Span { return commitment.Span{From: o.Start, Until: o.End} }
+
+// Lists reports whether an order's scope names a feeder, or is the whole fleet.
+func (o *Order) Lists(feeder string) bool {
+	_, listed := slices.BinarySearch(o.Feeders, feeder)
+	return o.Shed == "" && (listed || len(o.Feeders) == 0)
+}
+
+// InScope reports whether a transformer is in an order's scope. One that was stays so, whatever its feeder is called later.
+func (s *State) InScope(order *Order, transformer int32) bool {
+	t := s.Transformers[transformer]
+	if order.Lists(t.Feeder) || order.Shed == t.ID {
+		return true
+	}
+	_, carried := slices.BinarySearch(s.carried(order), transformer)
+	return carried
+}
+
+// Covers reports whether any of a section is in an order's scope.
+func (s *State) Covers(order *Order, section int32) bool {
+	if order.Shed != "" {
+		t, ok := s.transformers[order.Shed]
+		return ok && s.Transformers[t].Section == section
+	}
+	return order.Lists(s.Sections[section].Feeder) ||
+		slices.ContainsFunc(s.carried(order), func(t int32) bool { return s.Transformers[t].Section == section })
+}
+
+func (s *State) carried(order *Order) []int32 {
+	if e := s.Event(order.Event); e != nil {
+		return e.Carried
+	}
+	return nil
+}
+
+// Stage says how far an event's admission has come.
+type Stage uint8
+
+// The stages.
+const (
+	Reserving Stage = iota
+	Admitted
+	Refused
+)
+
+// Event is one event's part in this shard.
+type Event struct {
+	Order `wire:"1"`
+	Stage Stage `wire:"2"`
+	// Commitments holds what each section has promised.
+	Commitments []Commitment `wire:"3"`
+	// PlansEnd is when the last plan issued for it ends.
+	PlansEnd protocol.Minute `wire:"4"`
+	// Settled lists the sections whose final figures are in the record.
+	Settled []int32 `wire:"5"`
+	// These devices were given a plan for it, acknowledged one, and overrode one.
+	Planned  SlotSet `wire:"6"`
+	Armed    SlotSet `wire:"7"`
+	Overrode SlotSet `wire:"8"`
+	// FirstDay and LastDay bound its entries in the record.
+	FirstDay record.Day `wire:"9"`
+	LastDay  record.Day `wire:"10"`
+	// Carried lists, in rising order, the transformers that have changed feeder while in its scope.
+	Carried []int32 `wire:"11"`
+}
+
+// measuring reports whether a section can still begin to measure the event.
+func (e *Event) measuring(now protocol.Minute) bool {
+	return e.Start < e.End && now < e.End+commitment.Rebound && len(e.Settled) == 0
+}
+
+// Event returns an event, or nil if the shard has not heard of it.
+func (s *State) Event(id protocol.EventID) *Event {
+	if i, ok := s.searchEvents(id); ok {
+		return s.Events[i]
+	}
+	return nil
+}
+
+func (s *State) searchEvents(id protocol.EventID) (int, bool) {
+	return slices.BinarySearchFunc(s.Events, id, func(e *Event, id protocol.EventID) int { return cmp.Compare(e.Event, id) })
+}
+
+// ReservedFor returns the undecided event that holds a reservation on a section, or zero.
+func (s *State) ReservedFor(section int32) protocol.EventID {
+	for _, e := range s.Events {
+		if e.Stage == Reserving && e.Commitment(section) != nil {
+			return e.Event
+		}
+	}
+	return 0
+}
+
+// event returns the event of an order, adding it if it is new.
+func (a *applier) event(order *Order) *Event {
+	i, ok := a.searchEvents(order.Event)
+	if !ok {
+		a.Events = slices.Insert(a.Events, i, &Event{Order: *order})
+		widen(&a.FirstDay, &a.LastDay, a.at)
+		widen(&a.Events[i].FirstDay, &a.Events[i].LastDay, a.at)
+	}
+	return a.Events[i]
+}
+
+// mention notes that the record gains an entry for each of the events, and calls mark, if not nil, for each.
+func (a *applier) mention(events []protocol.EventID, mark func(*Event)) {
+	for _, id := range events {
+		if e := a.Event(id); e != nil {
+			e.LastDay = max(e.LastDay, record.DayOf(a.at))
+			if mark != nil {
+				mark(e)
+			}
+		}
+	}
+}

@@ -1,0 +1,102 @@
+package shard
+
+import (
+	"fmt"
+	"slices"
+
+	"northmere.example/rebound/internal/cluster/migrate/format3/commitment"
+	"northmere.example/rebound/protocol"
+)
+
+// ReasonRefused is the reason for a transformer whose booking was refused on apply.
+const ReasonRefused = "booking_refused"
+
+// Promise is a section's answer to a revision of an order. It goes with the Book that has the first plans for it.
+// It can only add: what the section has promised for other minutes, and to other events, stays as it is.
+type Promise struct {
+	Order Order `wire:"1"`
+	// Firm is promised for the minutes that the section has not answered for yet, if there are any.
+	Firm protocol.Watts `wire:"3"`
+	// Beside lists the other events that it was planned with.
+	Beside []protocol.EventID `wire:"4"`
+	// Capped and Limits are as in Commitment.
+	Capped bool    `wire:"5"`
+	Limits []Limit `wire:"6"`
+	// Reserve says that the event is undecided, so the booking's plans are held back.
+	Reserve bool `wire:"2"`
+}
+
+// Unanswered returns the minutes of an order's cut that a section has yet to answer for.
+func (s *State) Unanswered(order *Order, section int32) commitment.Span {
+	span := order.Cut()
+	if e := s.Event(order.Event); e != nil && e.Commitment(section) != nil {
+		span.From = max(span.From, e.Commitment(section).Cut.Until)
+	}
+	return span
+}
+
+// check refuses a promise that is out of date, or that could promise some kW a second time.
+func (p *Promise) check(a *applier, section int32) error {
+	if !p.answers(a.Event(p.Order.Event), section) || p.Order.Event < a.FirstEvent {
+		return ErrStale
+	}
+	return a.Allows(p, section, a.now)
+}
+
+// Allows returns why a section cannot add a promise to those that it has made, or nil. It trusts no forecast, and so is a wide bound.
+func (s *State) Allows(p *Promise, section int32, now protocol.Minute) error {
+	span := s.Unanswered(&p.Order, section)
+	if p.Firm < 0 {
+		return fmt.Errorf("promise of %d W is negative", p.Firm)
+	} else if p.Firm == 0 || span.Empty() {
+		return nil
+	}
+	total := commitment.Flat(span, commitment.Watts(p.Firm))
+	for _, e := range s.Events {
+		if e.Event == p.Order.Event || e.End <= now || !commitment.Touch(e.Cut(), p.Order.Cut()) {
+			continue
+		}
+		promised := e.Promised(section)
+		if len(promised) > 0 && !slices.Contains(p.Beside, e.Event) {
+			return fmt.Errorf("promise was planned without event %d, which spends the same heat", e.Event)
+		}
+		total = total.Plus(promised.Within(span))
+	}
+	peak, _ := total.Peak()
+	if rated := s.Resources(span, s.Sections[section].Transformers...).Rated; peak > rated {
+		return fmt.Errorf("promises would come to %d W, and the section's devices are rated at %d W", peak, rated)
+	}
+	return nil
+}
+
+// answers reports whether p is a section's first answer to an event as it stands. The event is nil if the shard has not heard of it.
+func (p *Promise) answers(e *Event, section int32) bool {
+	switch {
+	case e == nil:
+		return p.Reserve
+	case e.Commitment(section) != nil && e.Commitment(section).Revision >= p.Order.Revision:
+		return false
+	case p.Reserve:
+		return e.Stage == Reserving && e.AskPerHome == p.Order.AskPerHome
+	}
+	return e.Stage == Admitted && e.Revision == p.Order.Revision
+}
+
+// enter adds a checked promise to the section's commitment.
+func (p *Promise) enter(a *applier, section int32) {
+	span := a.Unanswered(&p.Order, section)
+	c := a.event(&p.Order).commitmentOf(section)
+	c.Revision, c.Cut, c.Limits, c.Capped = p.Order.Revision, p.Order.Cut(), p.Limits, c.Capped || p.Capped
+	c.Promised = c.Promised.Within(c.Cut).Plus(commitment.Flat(span, commitment.Watts(p.Firm)))
+	if !span.Empty() {
+		c.Resources = a.Resources(c.Cut, a.Sections[section].Transformers...)
+	}
+}
+
+// withdraw leaves out of an undecided event a transformer whose booking was refused.
+func (p *Promise) withdraw(a *applier, section int32, part *Part) {
+	c := a.Event(p.Order.Event).Commitment(section)
+	c.Promised = c.Promised.Over(commitment.Flat(c.Cut, commitment.Watts(part.Firm)))
+	c.Limits = slices.DeleteFunc(slices.Clone(c.Limits), func(l Limit) bool { return l.Transformer == part.Transformer })
+	c.Limits = append(c.Limits, Limit{Transformer: part.Transformer, Asked: part.Asked, Reason: ReasonRefused})
+}

@@ -1,0 +1,177 @@
+package shard
+
+import (
+	"math"
+	"slices"
+
+	"northmere.example/rebound/internal/cluster/migrate/format3/grid"
+	"northmere.example/rebound/internal/cluster/migrate/format3/ledger"
+	"northmere.example/rebound/internal/cluster/migrate/format3/record"
+	"northmere.example/rebound/protocol"
+	"northmere.example/rebound/schema"
+)
+
+// NoPlan is the code with which a FreeHome says that it found nothing to lift. The API makes an answer of it, not an error.
+const NoPlan schema.Code = "no_plan"
+
+// FreeHome lifts a home's plans at once, on its resident's behalf. It is an override: it waits for no wave and no
+// freeze, and the home is left out of every plan until its present ones would have ended. Its neighbours then make room.
+type FreeHome struct {
+	Home   string        `wire:"1"`
+	Action record.Action `wire:"2"`
+	// Force lifts the plans even if the neighbours cannot make room.
+	Force bool `wire:"3"`
+	// Silent names the devices on its transformer whose turns cannot be taken back. The shard's owner fills it in.
+	Silent []string `wire:"4"`
+}
+
+func (f *FreeHome) apply(a *applier) error {
+	home := a.FindHome(f.Home)
+	if home == nil || home.Standing == Gone {
+		return schema.Errorf(schema.NotFound, "no enrolled home is named %q", f.Home)
+	}
+	var held []grid.Slot
+	var until protocol.Minute
+	for _, slot := range home.Devices {
+		if end := a.heldUntil(slot); end > a.now {
+			held, until = append(held, slot), max(until, end)
+		}
+	}
+	if len(held) == 0 {
+		return schema.Errorf(NoPlan, "home %s is under no plan", f.Home)
+	}
+	held = slices.DeleteFunc(held, a.lifted)
+	if err := f.check(a, a.Transformers[home.Behind()], held); err != nil && !f.Force {
+		return err
+	}
+	for _, slot := range home.Devices {
+		if account := a.Account(slot); account != nil {
+			account.Abort()
+			d := &a.Devices[slot]
+			d.ReleasedUntil, d.OverriddenUntil = max(d.ReleasedUntil, until), max(d.OverriddenUntil, until)
+		}
+	}
+	a.changed(home.Behind())
+	for _, slot := range held {
+		var events []protocol.EventID
+		if newest := a.Account(slot).Newest(); newest != nil {
+			events = a.EventsOf(slot, newest.Version)
+		}
+		a.override(slot, events, until)
+		a.record(&a.Devices[slot], record.Entry{Kind: record.Overridden, Events: events, Action: &f.Action})
+		a.lift(slot, events[max(0, len(events)-protocol.MaxEvents):], until)
+	}
+	return nil
+}
+
+// heldUntil returns when the last plan ends that a device may have been sent.
+func (a *applier) heldUntil(slot grid.Slot) protocol.Minute {
+	account := a.Account(slot)
+	if account == nil {
+		return 0
+	}
+	sent := *account
+	if sent.Abort(); a.Devices[slot].UnsureUntil > a.now {
+		return max(sent.End(), a.now+protocol.Horizon)
+	}
+	return sent.End()
+}
+
+// lifted reports whether an earlier release is on its way to a device.
+func (a *applier) lifted(slot grid.Slot) bool {
+	newest := a.Account(slot).Newest()
+	return a.Devices[slot].ReleasedUntil > a.now && newest != nil && newest.End() == 0 && newest.Version.Generation() == a.Generation
+}
+
+// RunningOn is how long a thermostat that has been held takes to reach the top of its swing, which the ledger's debt leaves out.
+const RunningOn protocol.Minute = 45
+
+// check refuses a release whose catching up would pass the limit, even if every reachable neighbour gave up its turns.
+// Earlier releases are in the ledger by now, so no two count the same room.
+func (f *FreeHome) check(a *applier, t *Transformer, slots []grid.Slot) error {
+	trial := ledger.Ledger{Accounts: slices.Clone(t.Ledger.Accounts)}
+	for i := range trial.Accounts {
+		account := &trial.Accounts[i]
+		overriding := a.Devices[account.Slot].OverriddenUntil > a.now
+		if account.Abort(); !account.Departed && (overriding || slices.Contains(slots, account.Slot)) {
+			a.addLift(account, new(protocol.Plan))
+		}
+	}
+	var draft ledger.Draft
+	draft.Open(&trial, ledger.Headroom{}, nil, a.now, a.now+Notice+ledger.LongestCatchUp)
+	own, unyielding := make([]protocol.Watts, len(draft.Room)), make([]protocol.Watts, len(draft.Room))
+	swings := make([]swing, len(draft.Room))
+	for i := range trial.Accounts {
+		account := &trial.Accounts[i]
+		d := &a.Devices[account.Slot]
+		releasing := slices.Contains(slots, account.Slot) && !account.Departed && d.OverriddenUntil <= a.now
+		yields := !account.Departed && account.Newest() != nil && !slices.Contains(f.Silent, d.ID)
+		// A thermostat that has been held runs on to the top of its swing, however little the ledger has it owing.
+		var runsUntil protocol.Minute
+		if !account.Departed && !account.Nameplate.Battery && (releasing || d.OverriddenUntil > a.now && a.lifted(account.Slot)) {
+			runsUntil = a.now + Notice + RunningOn
+		}
+		for _, span := range draft.AppendCharge(nil, i) {
+			for m := span.From; m < span.Until; m++ {
+				span := span
+				if m < runsUntil {
+					span.CatchUp = max(span.CatchUp, d.Rated)
+				}
+				if releasing {
+					// One that owes nothing still goes back to its thermostat, in the minutes that its plan would have held it.
+					load := span.CatchUp
+					if plan := t.Ledger.Accounts[i].Newest(); load == 0 && plan != nil && plan.Caps.At(m) != protocol.Free {
+						load = span.Load
+					}
+					own[m-a.now] += load
+					swings[m-a.now].add(load, d.Rated)
+				} else if !yields || account.Newest().Caps.At(m) == protocol.Free {
+					unyielding[m-a.now] += max(span.Load, span.CatchUp)
+					swings[m-a.now].add(max(span.Load, span.CatchUp), d.Rated)
+				}
+			}
+		}
+	}
+	for i := Notice; int(i) < len(own); i++ {
+		other, _, _ := t.Ledger.Headroom.Parts(a.now + i)
+		unyielding[i] += swings[i].margin()
+		if total := own[i] + unyielding[i] + other; own[i] > 0 && total > t.Limit {
+			return schema.Errorf(schema.Conflict, "releasing home %s would bring transformer %s to %.1f kW in %d minutes, against a limit of %.1f kW, "+
+				"even with every reachable neighbour held off: %.1f kW for this home, %.1f kW for homes that are free or silent, and %.1f kW of other load; "+
+				"wait for earlier releases to catch up, or force it", f.Home, t.ID, total.KW(), i, t.Limit.KW(), own[i].KW(), unyielding[i].KW(), other.KW())
+		}
+	}
+	return nil
+}
+
+// swing is how far some free thermostats may be above their mean. Each is on or off, and may stay on for an hour.
+type swing struct {
+	variance int64
+	most     protocol.Watts
+}
+
+func (s *swing) add(mean, rated protocol.Watts) {
+	if 0 < mean && mean < rated {
+		s.variance, s.most = s.variance+int64(mean)*int64(rated-mean), s.most+rated-mean
+	}
+}
+
+// margin holds nine times in ten. A wider one would refuse releases on a street that is only doing what it does with no event.
+func (s *swing) margin() protocol.Watts {
+	const sigmas = 1.3
+	return min(s.most, protocol.Watts(sigmas*math.Sqrt(float64(s.variance))))
+}
+
+// lift gives a device a plan with no caps, and books nothing. Its catching up is charged all the same.
+func (a *applier) lift(slot grid.Slot, events []protocol.EventID, adoptBy protocol.Minute) {
+	account := a.Account(slot)
+	plan := &protocol.Plan{Version: a.NextVersion(account), Events: events, AdoptBy: adoptBy}
+	a.addLift(account, plan)
+	a.issue(slot, plan)
+}
+
+func (a *applier) addLift(account *ledger.Account, plan *protocol.Plan) {
+	if account.Add(plan, a.now, false); a.Devices[account.Slot].UnsureUntil > a.now {
+		account.Owed = max(account.Owed, lostDebt(account))
+	}
+}

@@ -1,0 +1,107 @@
+package shard
+
+import (
+	"slices"
+
+	"northmere.example/rebound/internal/cluster/migrate/format3/grid"
+	"northmere.example/rebound/internal/cluster/migrate/format3/ledger"
+	"northmere.example/rebound/internal/cluster/migrate/format3/record"
+	"northmere.example/rebound/protocol"
+)
+
+// Reports commits the parts of devices' reports that must last. Only an owner makes one.
+type Reports struct {
+	Statements []Statement `wire:"1"`
+}
+
+// Statement is what one device said it holds, and has done.
+type Statement struct {
+	Slot grid.Slot `wire:"1"`
+	// Serial is that of its credential. What it said before a factory reset is void after it.
+	Serial   uint32           `wire:"2"`
+	Held     protocol.Version `wire:"3"`
+	Declined protocol.Version `wire:"4"`
+	Notes    []protocol.Note  `wire:"5"`
+	// Plan, if not nil, is the one that it holds, and that a restore lost.
+	Plan *protocol.Plan `wire:"60"`
+}
+
+func (r *Reports) apply(a *applier) error {
+	a.expect(len(r.Statements))
+	for i := range r.Statements {
+		s := &r.Statements[i]
+		account := a.Account(s.Slot)
+		if account == nil || a.Devices[s.Slot].Serial != s.Serial {
+			continue
+		}
+		a.acknowledge(account, s)
+		a.takeNotes(s.Slot, s.Notes)
+		a.result.Devices = append(a.result.Devices, s.Slot)
+	}
+	return nil
+}
+
+// reassures reports whether a device that holds the given version holds nothing that a restore lost.
+func (s *State) reassures(d *Device, held protocol.Version) bool {
+	return held <= d.Known || held.Generation() == s.Generation && held <= s.Transformers[d.Transformer].Ledger.Accounts[d.Account].Issued
+}
+
+func (a *applier) acknowledge(account *ledger.Account, s *Statement) {
+	d := &a.Devices[s.Slot]
+	if d.UnsureUntil == 0 && a.strayed(s.Slot, s.Held) {
+		a.doubtAgain(account)
+	}
+	if a.Recovers(s.Slot, s.Held, s.Plan, a.now) {
+		a.recoverPlan(account, s)
+		return
+	}
+	if d.UnsureUntil != 0 {
+		if !a.reassures(d, s.Held) {
+			return
+		}
+		if s.Declined > account.Issued { // it declined a plan that the restore lost, and so every known one
+			s = &Statement{Slot: s.Slot, Held: s.Held, Declined: d.Known}
+		}
+		d.UnsureUntil, d.Known = 0, 0
+	}
+	a.beginMinute(&a.Homes[d.home])
+	before := *account
+	if !account.Acknowledge(s.Held, s.Declined, a.now) {
+		return
+	}
+	if events, ours := d.eventsOf(s.Held); ours && s.Held > before.Held {
+		a.mention(events, func(e *Event) { e.Armed.add(s.Slot) })
+		a.record(d, record.Entry{Kind: record.Acknowledged, Events: events, Version: s.Held})
+	}
+	if s.Declined > s.Held && declinedAny(&before, s) {
+		events, _ := d.eventsOf(s.Declined)
+		a.mention(events, nil)
+		a.record(d, record.Entry{Kind: record.Declined, Events: events, Version: s.Declined})
+	}
+	if home := &a.Homes[d.home]; len(home.Transformers) > 1 {
+		a.acknowledgeDeparted(home, s)
+	}
+}
+
+// beginMinute prepares every ledger that charges a home for an answer from it.
+func (a *applier) beginMinute(home *Home) {
+	for _, t := range home.Transformers {
+		a.bookkeeper.Begin(&a.Transformers[t].Ledger, a.now)
+	}
+}
+
+func declinedAny(account *ledger.Account, s *Statement) bool {
+	return slices.ContainsFunc(account.Plans, func(p *protocol.Plan) bool { return s.Held < p.Version && p.Version <= s.Declined })
+}
+
+// acknowledgeDeparted stops charging a home's former transformers once it holds a plan booked on its new one.
+func (a *applier) acknowledgeDeparted(home *Home, s *Statement) {
+	for _, former := range home.Transformers {
+		accounts := a.Transformers[former].Ledger.Accounts
+		for i := range accounts {
+			if left := &accounts[i]; left.Departed && left.Slot == s.Slot && s.Held > left.Issued {
+				left.Plans = nil
+			}
+		}
+	}
+}

@@ -1,0 +1,141 @@
+package shard
+
+import (
+	"math/bits"
+	"slices"
+
+	"northmere.example/rebound/internal/cluster/migrate/format3/grid"
+	"northmere.example/rebound/internal/cluster/migrate/format3/record"
+	"northmere.example/rebound/protocol"
+)
+
+// servedFor is how long after its cut an event is still served by the plans of a later one.
+const servedFor protocol.Minute = 4 * 60
+
+// issue records a plan that may now be sent. No plan leaves a server without passing here.
+func (a *applier) issue(slot grid.Slot, plan *protocol.Plan) {
+	d := &a.Devices[slot]
+	events := a.servedBy(d, plan)
+	d.serve(plan.Version, events)
+	a.mention(events, func(e *Event) {
+		e.Planned.add(slot)
+		e.PlansEnd = max(e.PlansEnd, plan.End())
+	})
+	a.record(d, record.Entry{Kind: record.Issued, Events: events, Plan: plan})
+	a.result.Devices = append(a.result.Devices, slot)
+}
+
+// servedBy returns the events that a new plan serves, in rising order. The plan itself has room to name only a few.
+func (a *applier) servedBy(d *Device, plan *protocol.Plan) []protocol.EventID {
+	if a.live == nil {
+		a.live = []*Event{}
+		for _, e := range a.Events {
+			if e.Stage == Admitted && e.Start < e.End && e.End+protocol.Horizon > a.now {
+				a.live = append(a.live, e)
+			}
+		}
+	}
+	events := plan.Events
+	for _, e := range a.live {
+		if e.Start >= plan.CutEnd || e.End <= min(a.now, plan.CutEnd)-servedFor || slices.Contains(events, e.Event) {
+			continue
+		}
+		if c := e.Commitment(a.Transformers[d.Transformer].Section); c != nil && !c.Idle() && a.InScope(&e.Order, d.Transformer) {
+			events = append(slices.Clip(events), e.Event)
+			slices.Sort(events)
+		}
+	}
+	return events
+}
+
+// EventsOf returns the events that one of a device's recent plans served.
+func (s *State) EventsOf(slot grid.Slot, plan protocol.Version) []protocol.EventID {
+	events, _ := s.Devices[slot].eventsOf(plan)
+	return events
+}
+
+// Participation is a device's part in one event, as it goes with the device to another shard.
+type Participation struct {
+	Order    Order `wire:"1"`
+	Armed    bool  `wire:"2"`
+	Overrode bool  `wire:"3"`
+}
+
+// leaveEvents takes a device that is leaving the shard out of the events that it has had plans for.
+func (a *applier) leaveEvents(slot grid.Slot) (parts []Participation) {
+	for _, e := range a.Events {
+		if e.Planned.remove(slot) {
+			parts = append(parts, Participation{Order: e.Order, Armed: e.Armed.remove(slot), Overrode: e.Overrode.remove(slot)})
+		}
+	}
+	return parts
+}
+
+// joinEvents keeps a device that has arrived in its events, even those whose scope has nothing of this shard.
+func (a *applier) joinEvents(slot grid.Slot, parts []Participation) {
+	a.Devices[slot].Arrived, a.live = a.at, nil
+	for _, part := range parts {
+		if part.Order.Event < a.FirstEvent {
+			continue
+		}
+		if a.Event(part.Order.Event) == nil {
+			a.event(&part.Order).Stage = Admitted
+		}
+		e := a.Event(part.Order.Event)
+		if e.Planned.add(slot); part.Armed {
+			e.Armed.add(slot)
+		}
+		if part.Overrode {
+			e.Overrode.add(slot)
+		}
+	}
+	if account := a.Account(slot); account != nil {
+		for _, plan := range account.Plans {
+			a.mention(a.EventsOf(slot, plan.Version), func(e *Event) { e.PlansEnd = max(e.PlansEnd, plan.End()) })
+		}
+		a.goOnMeasuring(slot)
+	}
+}
+
+// goOnMeasuring has a moved device's new section measure it in its events. One in scope does so already.
+func (a *applier) goOnMeasuring(slot grid.Slot) {
+	section := a.Transformers[a.Devices[slot].Transformer].Section
+	for _, e := range a.Events {
+		if e.Stage == Admitted && e.measuring(a.now) && e.Planned.Has(slot) && e.Commitment(section) == nil && (e.End <= a.now || !a.Covers(&e.Order, section)) {
+			*e.commitmentOf(section) = Commitment{Section: section, Revision: e.Revision, Cut: e.Cut()}
+		}
+	}
+}
+
+// SlotSet is a set of devices. The zero value is empty.
+type SlotSet []uint64
+
+// Has reports whether slot is in the set.
+func (s SlotSet) Has(slot grid.Slot) bool {
+	return int(slot/64) < len(s) && s[slot/64]&(1<<(slot%64)) != 0
+}
+
+// Len returns the number of devices in the set.
+func (s SlotSet) Len() int {
+	n := 0
+	for _, word := range s {
+		n += bits.OnesCount64(word)
+	}
+	return n
+}
+
+func (s *SlotSet) add(slot grid.Slot) {
+	for int(slot/64) >= len(*s) {
+		*s = append(*s, 0)
+	}
+	(*s)[slot/64] |= 1 << (slot % 64)
+}
+
+// remove reports whether slot was in the set.
+func (s SlotSet) remove(slot grid.Slot) bool {
+	had := s.Has(slot)
+	if had {
+		s[slot/64] &^= 1 << (slot % 64)
+	}
+	return had
+}

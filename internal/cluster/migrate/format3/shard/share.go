@@ -1,0 +1,47 @@
+package shard
+
+import (
+	"northmere.example/rebound/internal/cluster/migrate/format3/commitment"
+	"northmere.example/rebound/protocol"
+)
+
+// share is a moving home's part of a promise. Left behind, it could not be kept, and
+// the home's new section would promise the same kW to the next call.
+type share struct {
+	event    protocol.EventID   `wire:"1"`
+	promised commitment.Profile `wire:"2"`
+	rated    commitment.Watts   `wire:"3"`
+}
+
+// takeShares takes a home's part, by nameplate, out of each promise that it can go on serving on another feeder.
+func (a *applier) takeShares(home *Home, feeder string) (shares []share) {
+	for _, e := range a.Events {
+		c := e.Commitment(a.Transformers[home.Behind()].Section)
+		if e.Stage != Admitted || e.End <= a.now || c == nil || !e.Lists(feeder) || !a.InScope(&e.Order, home.Behind()) {
+			continue
+		}
+		var rated commitment.Watts
+		for _, slot := range home.Devices {
+			rated += a.ratedFor(e.Cut(), slot)
+		}
+		if rated == 0 || rated > c.Resources.Rated {
+			continue
+		}
+		part := c.Promised.Share(rated, c.Resources.Rated)
+		c.Promised, c.Resources.Rated = c.Promised.Over(part), c.Resources.Rated-rated
+		shares = append(shares, share{e.Event, part, rated})
+	}
+	return shares
+}
+
+// addShares adds an arriving home's shares to its section's promises. One that the section has no promise
+// for is lost, and its event shows the shortfall.
+func (a *applier) addShares(shares []share, transformer int32) {
+	for _, s := range shares {
+		if e := a.Event(s.event); e != nil && a.InScope(&e.Order, transformer) {
+			if c := e.Commitment(a.Transformers[transformer].Section); c != nil {
+				c.Promised, c.Resources.Rated = c.Promised.Plus(s.promised.Within(c.Cut)), c.Resources.Rated+s.rated
+			}
+		}
+	}
+}

@@ -1,0 +1,257 @@
+// Package shard is the replicated state of one shard: its transformers with
+// their ledgers, their homes and devices, and the events that touch them.
+//
+// The state changes only by Apply, which depends on nothing but the state, the
+// command and its place in the log, so every replica comes to the same bytes.
+// Apply trusts no proposer. It checks the epoch and the headroom again, and a
+// deposed owner or a faulty planner gets a refusal, not a grant.
+//
+// Fields are exported to be read. A State is not safe for concurrent use.
+package shard
+
+import (
+	"slices"
+
+	"northmere.example/rebound/internal/base/wire"
+	"northmere.example/rebound/internal/cluster/migrate/format3/grid"
+	"northmere.example/rebound/internal/cluster/migrate/format3/ledger"
+	"northmere.example/rebound/internal/cluster/migrate/format3/record"
+	"northmere.example/rebound/protocol"
+)
+
+// State is one shard. Transformers, sections, homes and devices are known by
+// their positions here, which never change and are never reused.
+type State struct {
+	_ wire.Stamp `wire:"1"`
+	// Generation is that of new plan versions. A restore from backup raises it.
+	Generation uint32 `wire:"2"`
+	// LostPlansEnd is when any plan that the last restore lost must have ended, or zero.
+	LostPlansEnd protocol.Minute `wire:"90"`
+	// Frozen stops all booking but withdrawals. Plans already issued are still served.
+	Frozen bool `wire:"3"`
+	// Clock is the time of the last command.
+	Clock protocol.Instant `wire:"4"`
+	// SettingsVersion is that of the freeze and the retention.
+	SettingsVersion Version `wire:"5"`
+	// ReportGap is the usual time between a device's reports, as an owner last saw it.
+	ReportGap protocol.Millis `wire:"6"`
+	// FirstDay and LastDay bound the record.
+	FirstDay record.Day `wire:"7"`
+	LastDay  record.Day `wire:"8"`
+	// FirstEvent is the lowest id that retention has not dropped.
+	FirstEvent protocol.EventID `wire:"9"`
+	Filed      Filed            `wire:"45"`
+
+	Sections     []*Section     `wire:"10"`
+	Transformers []*Transformer `wire:"11"`
+	Homes        []Home         `wire:"12"`
+	Devices      []Device       `wire:"13"` // by slot
+	Weather      []Zone         `wire:"14"`
+	Events       []*Event       `wire:"15"` // in rising order of id
+
+	// These follow from the above, and are rebuilt after a snapshot.
+	transformers, homes map[string]int32     `wire:"-"`
+	slots               map[string]grid.Slot `wire:"-"`
+	bookkeeper          ledger.Bookkeeper    `wire:"-"`
+}
+
+// Section is the transformers of one feeder in this shard.
+type Section struct {
+	Feeder       string  `wire:"1"`
+	Transformers []int32 `wire:"2"`
+	// Basis rises whenever its orders or its list of transformers change. A planner's booking from before that is refused.
+	Basis uint64 `wire:"3"`
+	// Models and Totals are what the owner last saved of its forecast and settlement.
+	Models []byte `wire:"4"`
+	Totals []byte `wire:"5"`
+	// SavedAt is when, or zero if that is not known. Shelved is what was saved before the time last leapt, or nil.
+	SavedAt protocol.Instant `wire:"20"`
+	Shelved *Shelved         `wire:"21"`
+}
+
+// Transformer is one transformer and its ledger.
+type Transformer struct {
+	grid.Transformer `wire:"1"`
+	Section          int32         `wire:"2"`
+	Ledger           ledger.Ledger `wire:"3"`
+	// ReservedFor is the undecided event that the ledger's reserved plans serve, or zero.
+	ReservedFor protocol.EventID `wire:"4"`
+	// Basis rises whenever its accounts come or go, or its enrolment changes. Its part of a booking from before that is refused.
+	Basis uint64 `wire:"60"`
+	// BookedLimit is the highest limit under which the plans in force were booked.
+	BookedLimit protocol.Watts `wire:"61"`
+	// Version is that of its row.
+	Version Version `wire:"10"`
+	// FormerLimits has, oldest first, those that are not yet filed.
+	FormerLimits []FormerLimit `wire:"45"`
+}
+
+// Standing says whether a home or a device takes part.
+type Standing uint8
+
+// The standings.
+const (
+	Enrolled Standing = iota
+	Leaving           // unenrolled, but still to be brought out of the plans it may hold
+	Gone              // moved to another shard; or, for a device, unenrolled and holding nothing
+)
+
+// Home is one home.
+type Home struct {
+	grid.Home `wire:"1"`
+	Standing  Standing `wire:"2"`
+	// Transformers lists those it has been behind in this shard, with the present one last.
+	Transformers []int32 `wire:"3"`
+	// Devices lists all that it has had in this shard, heaters first, and is rebuilt after a snapshot. Those that are Gone
+	// have no account. One that was replaced may still hold a plan, so it is moved and released with the rest.
+	Devices []grid.Slot `wire:"-"`
+	// Handover is kept from when the home is let go, for the move whose epoch is Left, until the control group has it.
+	Handover []byte  `wire:"5"`
+	Left     Version `wire:"6"`
+	// Version is that of its row, its devices' rows and its actions.
+	Version Version   `wire:"7"`
+	Actions ActionLog `wire:"8"`
+}
+
+// Behind returns the position of the home's transformer.
+func (h *Home) Behind() int32 { return h.Transformers[len(h.Transformers)-1] }
+
+// Device is one device. Its plans are in its transformer's ledger.
+type Device struct {
+	grid.Device `wire:"1"`
+	Standing    Standing `wire:"2"`
+	// Transformer and Account locate its account, unless it is Gone.
+	Transformer int32 `wire:"3"`
+	Account     int32 `wire:"4"`
+	Papers      `wire:"5"`
+	// Arrived is when it last came from another shard, which measured it until then.
+	Arrived protocol.Instant `wire:"15"`
+	home    int32            `wire:"-"` // the position of its home, rebuilt after a snapshot
+}
+
+// Papers is what goes with a device wherever it is enrolled.
+type Papers struct {
+	// Serial goes into its password. Raising it revokes the old one.
+	Serial uint32 `wire:"1"`
+	// RevokedIn is the generation in which that last happened. It goes into the password too, since a restore takes serials back.
+	RevokedIn uint32 `wire:"90"`
+	NoteMarks `wire:"2"`
+	// OverriddenUntil is when its latest override ends.
+	OverriddenUntil protocol.Minute `wire:"3"`
+	// ReleasedUntil is when the latest one that an operator made ends.
+	ReleasedUntil protocol.Minute `wire:"60"`
+	Recall        Recall          `wire:"61"`
+	// After a restore, the device may hold a plan above version Known that this
+	// ledger never saw. That lasts until it says otherwise, or until UnsureUntil.
+	UnsureUntil protocol.Minute  `wire:"4"`
+	Known       protocol.Version `wire:"5"`
+	// Issued is its highest version while it has no account.
+	Issued protocol.Version `wire:"6"`
+	// Served says which events its recent plans served, oldest first. It places
+	// a note or an acknowledgement that arrives after its plan is forgotten.
+	Served []Service `wire:"7"`
+}
+
+// Service is a run of one device's plans that served the same events.
+type Service struct {
+	From   protocol.Version   `wire:"1"`
+	Events []protocol.EventID `wire:"2"`
+}
+
+const maxServices = 8
+
+// eventsOf returns the events that plan v served, and whether it is a plan of ours.
+func (p *Papers) eventsOf(v protocol.Version) ([]protocol.EventID, bool) {
+	for _, service := range slices.Backward(p.Served) {
+		if service.From <= v {
+			return service.Events, true
+		}
+	}
+	return nil, false
+}
+
+func (p *Papers) serve(plan protocol.Version, events []protocol.EventID) {
+	n := len(p.Served)
+	if n > 0 && slices.Equal(p.Served[n-1].Events, events) {
+		return
+	}
+	p.Served = append(slices.Clip(p.Served[max(0, n+1-maxServices):]), Service{plan, events})
+}
+
+// New returns an empty shard.
+func New() *State {
+	s := new(State)
+	s.afterDecode()
+	return s
+}
+
+func (s *State) afterDecode() {
+	s.transformers = make(map[string]int32, len(s.Transformers))
+	for i, t := range s.Transformers {
+		s.transformers[t.ID] = int32(i)
+	}
+	s.homes = make(map[string]int32, len(s.Homes))
+	for i := range s.Homes {
+		s.homes[s.Homes[i].ID], s.Homes[i].Devices = int32(i), nil
+	}
+	s.slots = make(map[string]grid.Slot, len(s.Devices))
+	for i := range s.Devices {
+		s.slots[s.Devices[i].ID] = grid.Slot(i)
+		s.seat(grid.Slot(i))
+	}
+	for _, t := range s.Transformers {
+		for i := range t.Ledger.Accounts {
+			if account := &t.Ledger.Accounts[i]; int(account.Slot) < len(s.Devices) {
+				account.Nameplate = ledger.NameplateOf(&s.Devices[account.Slot].Device)
+			}
+		}
+	}
+}
+
+// Lookup returns the slot and credential serial of a device that may connect.
+func (s *State) Lookup(device string) (slot grid.Slot, serial uint32, ok bool) {
+	slot, ok = s.slots[device]
+	if !ok || s.Devices[slot].Standing == Gone {
+		return 0, 0, false
+	}
+	return slot, s.Devices[slot].Serial, true
+}
+
+// FindTransformer returns a transformer's position.
+func (s *State) FindTransformer(id string) (int32, bool) {
+	i, ok := s.transformers[id]
+	return i, ok
+}
+
+// FindHome returns a home that is or was in this shard, or nil.
+func (s *State) FindHome(id string) *Home {
+	if i, ok := s.homes[id]; ok {
+		return &s.Homes[i]
+	}
+	return nil
+}
+
+// Account returns a device's account, or nil if the slot is unknown or its device is Gone.
+func (s *State) Account(slot grid.Slot) *ledger.Account {
+	if int(slot) >= len(s.Devices) || s.Devices[slot].Standing == Gone {
+		return nil
+	}
+	d := &s.Devices[slot]
+	return &s.Transformers[d.Transformer].Ledger.Accounts[d.Account]
+}
+
+// Unsure reports whether some device on t may hold a plan that a restore lost.
+// Only withdrawals can be booked there until that is settled.
+func (s *State) Unsure(t *Transformer, now protocol.Minute) bool {
+	for i := range t.Ledger.Accounts {
+		if a := &t.Ledger.Accounts[i]; !a.Departed && s.Devices[a.Slot].UnsureUntil > now {
+			return true
+		}
+	}
+	return false
+}
+
+// NextVersion returns the version for a device's next plan.
+func (s *State) NextVersion(a *ledger.Account) protocol.Version {
+	return max(a.Issued+1, protocol.FirstVersion(s.Generation))
+}

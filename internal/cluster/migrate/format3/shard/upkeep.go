@@ -1,0 +1,123 @@
+package shard
+
+import (
+	"fmt"
+	"slices"
+
+	"northmere.example/rebound/internal/cluster/migrate/format3/ledger"
+	"northmere.example/rebound/internal/cluster/migrate/format3/record"
+	"northmere.example/rebound/protocol"
+)
+
+const (
+	// planGrace is how long an ended plan is kept. It is charged nothing, but an
+	// owner whose clock has jumped ahead cannot then erase a plan still in force.
+	planGrace protocol.Minute = 2 * 60
+	// RollKept is how long an event remembers which devices took part.
+	RollKept = 14 * protocol.Horizon
+)
+
+// Learn saves what an owner has learned about a section, for the next owner. Only an owner makes one.
+type Learn struct {
+	Section int32 `wire:"1"`
+	// Models, if empty, is left as it was.
+	Models []byte `wire:"2"`
+	Totals []byte `wire:"3"`
+	// Finals are settlements that will change no more, and move to the record.
+	Finals []Final `wire:"4"`
+	// At is the time by which the owner measured, and Unproven how much of it may not have passed.
+	At       protocol.Instant `wire:"5"`
+	Unproven protocol.Millis  `wire:"6"`
+}
+
+// Final is one event's last figures in a section.
+type Final struct {
+	Event   protocol.EventID `wire:"1"`
+	Figures []byte           `wire:"2"`
+}
+
+func (l *Learn) apply(a *applier) error {
+	if l.Section < 0 || int(l.Section) >= len(a.Sections) {
+		return fmt.Errorf("section %d is unknown", l.Section)
+	}
+	section := a.Sections[l.Section]
+	section.shelve(l)
+	if len(l.Models) > 0 {
+		section.Models = l.Models
+	}
+	section.Totals, section.SavedAt = l.Totals, l.At
+	for _, final := range l.Finals {
+		if e := a.Event(final.Event); e != nil && !slices.Contains(e.Settled, l.Section) {
+			e.Settled = append(e.Settled, l.Section)
+			row := record.Settlement{Day: e.FirstDay, Event: e.Event, Section: uint32(l.Section), Figures: final.Figures}
+			a.result.Record.Settlements = append(a.result.Record.Settlements, row)
+		}
+	}
+	return nil
+}
+
+// Sweep forgets what has ended: plans, and devices that have
+// left. It frees no charge that time had not freed already.
+type Sweep struct {
+	// ReportGap is kept for the next owner.
+	ReportGap protocol.Millis `wire:"1"`
+	// Unproven is how much of the command's time may not have passed, since it rests on wall clocks alone.
+	Unproven protocol.Millis `wire:"2"`
+}
+
+func (s *Sweep) apply(a *applier) error {
+	a.ReportGap = s.ReportGap
+	// Going by the earlier of two commands' times, one wild clock reading erases nothing.
+	at := min(a.at.Add(-s.Unproven), a.Clock)
+	for i := range a.Transformers {
+		a.sweepLedger(int32(i), at.Minute()-planGrace)
+	}
+	kept := record.DayOf((at.Minute() - RollKept).Start())
+	for _, e := range a.Events {
+		if e.LastDay < kept {
+			e.Planned, e.Armed, e.Overrode = nil, nil, nil
+		}
+	}
+	return nil
+}
+
+func (a *applier) sweepLedger(transformer int32, ended protocol.Minute) {
+	l := &a.Transformers[transformer].Ledger
+	for i := range l.Accounts {
+		account := &l.Accounts[i]
+		d, expires := &a.Devices[account.Slot], account.Expires(ended)
+		account.Expire(ended)
+		if account.Departed {
+			continue
+		}
+		d.UnsureUntil = min(d.UnsureUntil, a.now+ledger.Reach) // the restore may have been dated by a clock that was ahead
+		if d.UnsureUntil != 0 && d.UnsureUntil <= ended {
+			d.UnsureUntil, d.Known = 0, 0
+		}
+		if d.Standing == Leaving && len(account.Plans) == 0 {
+			a.remove(account.Slot)
+		} else if expires {
+			a.result.Devices = append(a.result.Devices, account.Slot)
+		}
+	}
+	if l.End() == 0 && l.Headroom.Until() <= ended {
+		l.Headroom = ledger.Headroom{}
+	}
+	a.closeAccounts(transformer)
+}
+
+// closeAccounts drops the accounts of departed devices that are no longer charged.
+func (a *applier) closeAccounts(transformer int32) {
+	l := &a.Transformers[transformer].Ledger
+	before := len(l.Accounts)
+	l.Accounts = slices.DeleteFunc(l.Accounts, func(account ledger.Account) bool { return account.Departed && len(account.Plans) == 0 })
+	if len(l.Accounts) == before {
+		return
+	}
+	for i := range l.Accounts {
+		if !l.Accounts[i].Departed {
+			a.Devices[l.Accounts[i].Slot].Account = int32(i)
+		}
+	}
+	a.changed(transformer)
+}

@@ -1,0 +1,77 @@
+package shard
+
+import (
+	"northmere.example/rebound/internal/cluster/migrate/format3/ledger"
+)
+
+// Verdict is an event as the control group has it. A shard may get one twice, late, or not at all
+// if a later one follows, so it takes from each only what is news.
+type Verdict struct {
+	Order Order `wire:"1"`
+	Stage Stage `wire:"2"`
+}
+
+func (v *Verdict) apply(a *applier) error {
+	if v.Order.Event < a.FirstEvent {
+		return nil
+	}
+	switch e := a.event(&v.Order); {
+	case e.Stage == Reserving && v.Stage == Admitted:
+		a.admit(e, &v.Order)
+	case e.Stage == Reserving && (v.Stage == Refused || v.Order.AskPerHome > e.AskPerHome):
+		// A refusal is remembered, so that a late reservation is void. A higher ask is reserved afresh.
+		a.endReservation(e, (*ledger.Account).Abort)
+		e.Order, e.Stage, e.Commitments = v.Order, v.Stage, nil
+	case e.Stage != Admitted || v.Stage != Admitted:
+	case v.Order.Revision > e.Revision:
+		// No plan changes yet. The owner books new ones, as the ledgers allow.
+		formerEnd := e.End
+		if e.Order, a.live = v.Order, nil; e.End < formerEnd {
+			a.recall(e, formerEnd)
+		}
+		a.rebase(&e.Order)
+	case v.Order.Revision == e.Revision && v.Order.Raises > e.Raises:
+		e.Order = v.Order
+	}
+	return nil
+}
+
+// admit lets an event's reserved plans be served, unless it has been shortened since they were
+// made. A shard that reserved nothing in time is not counted on, but still plans what it can.
+func (a *applier) admit(e *Event, order *Order) {
+	shortened := order.End < e.End
+	e.Order, e.Stage, a.live = *order, Admitted, nil
+	a.expect(len(a.Devices))
+	a.endReservation(e, func(account *ledger.Account) {
+		if shortened {
+			account.Abort()
+		} else {
+			a.issueReserved(account)
+		}
+	})
+	a.rebase(&e.Order)
+}
+
+// endReservation calls settle for each account in the ledgers that an event had reserved.
+func (a *applier) endReservation(e *Event, settle func(*ledger.Account)) {
+	for i := range e.Commitments {
+		e.Commitments[i].Limits = nil
+	}
+	for _, t := range a.Transformers {
+		if t.ReservedFor == e.Event {
+			t.ReservedFor = 0
+			for i := range t.Ledger.Accounts {
+				settle(&t.Ledger.Accounts[i])
+			}
+		}
+	}
+}
+
+// rebase voids the bookings in flight that were planned without an order.
+func (a *applier) rebase(order *Order) {
+	for i, section := range a.Sections {
+		if a.Covers(order, int32(i)) {
+			section.Basis++
+		}
+	}
+}
