@@ -190,6 +190,9 @@ func (t *transformer) correctHour(now, start protocol.Minute, readings []reading
 	if !recent && (given.count < fewestInBlock || minutes < 30 && start < now-protocol.Horizon || h == nil && start < now-protocol.Horizon) {
 		return intake.Finding{Reason: intake.MeterTooLate}
 	}
+	for _, r := range readings {
+		m.replace(r)
+	}
 	for minute := start; minute < start+60; minute++ {
 		if load, found := corrected[minute]; found && minute > now-drawMinutes {
 			t.correctMinute(minute, load)

@@ -12,7 +12,7 @@ import (
 const (
 	// drawMinutes is how long the devices' draw is kept for a reading to be compared with: an hourly meter's interval and some lag.
 	drawMinutes = 80
-	// A meter that gives the same value this many times running is frozen.
+	// A meter that gives the same value this many times running may be frozen, and teaches nothing.
 	frozenRepeats = 2
 )
 
@@ -61,6 +61,8 @@ type meter struct {
 	end      protocol.Instant `wire:"1"`
 	interval protocol.Millis  `wire:"2"`
 	load     protocol.Watts   `wire:"3"`
+	// cameAt is when it reached this owner.
+	cameAt protocol.Instant `wire:"-"`
 	// unread are the readings that have yet to be checked and learned from.
 	unread []reading `wire:"-"`
 
@@ -91,6 +93,8 @@ type shownLoad struct {
 	minute  protocol.Minute
 	load    protocol.Watts
 	learned bool
+	// parts counts the readings of under a minute that load is the mean of.
+	parts uint8
 }
 
 // ObserveMeter takes one reading, as ObserveMeters does.
@@ -134,6 +138,9 @@ func (m *Models) ObserveMeters(now protocol.Instant, readings []grid.MeterReadin
 
 func (t *transformer) admit(now protocol.Instant, r reading) intake.Finding {
 	was := t.meter.checks.Faulty()
+	if from, until := r.span(); r.end <= 0 || until <= from {
+		return intake.Finding{Reason: intake.MeterTooLate} // its time was never set
+	}
 	f := t.meter.checks.Admit(now, r.end, float32(r.load), t.site)
 	if !was && t.meter.checks.Faulty() {
 		t.distrust(now.Minute())
@@ -150,18 +157,23 @@ func (m *meter) take(now protocol.Instant, r reading) bool {
 	if r.load != m.load || m.end == 0 {
 		m.repeats = 0
 	}
-	m.end, m.interval, m.load = r.end, r.interval, r.load
+	m.end, m.interval, m.load, m.cameAt = r.end, r.interval, r.load, now
 	from, until := r.span()
 	if until <= now.Minute()-drawMinutes || until-from <= BlockMinutes && from <= now.Minute()-drawMinutes {
 		return false
 	}
 	const mostUnread = 6 * drawMinutes // a meter may read every ten seconds
 	m.unread = append(m.unread[max(len(m.unread)-mostUnread, 0):], r)
-	if m.repeats >= frozenRepeats && r.load != 0 || m.checks.Faulty() {
+	if m.checks.Faulty() {
 		return true
 	}
 	for minute := from; minute < until; minute++ {
-		m.minutes[minute%drawMinutes] = shownLoad{minute: minute, load: r.load}
+		if shown := &m.minutes[minute%drawMinutes]; shown.minute == minute && r.interval < protocol.OneMinute {
+			shown.parts = min(shown.parts+1, 60)
+			shown.load += (r.load - shown.load) / protocol.Watts(shown.parts)
+		} else {
+			*shown = shownLoad{minute: minute, load: r.load, parts: 1}
+		}
 		m.day.add(minute, float32(r.load))
 	}
 	return true
@@ -204,8 +216,7 @@ func (t *transformer) readMeter(now protocol.Instant) {
 		}
 	}
 	m.unread = waiting
-	overdue := 2*protocol.Minute(m.interval/protocol.OneMinute) + intake.LateMinutes
-	if age := now.Minute() - m.end.Minute(); m.end != 0 && min(age, m.watched) > overdue {
+	if age := now.Minute() - m.end.Minute(); m.end != 0 && min(age, m.watched) > m.overdue() {
 		m.checks.Miss(now.Minute(), age)
 	}
 	t.watchOverload(now)
@@ -251,48 +262,49 @@ func (t *transformer) evidence(from, until protocol.Minute, load float32, draw i
 	}
 }
 
-// watchOverload goes by the meter, or where that is faulty by what the devices alone report.
-func (t *transformer) watchOverload(now protocol.Instant) {
-	m := &t.meter
-	var load mean
-	if state := m.state(now); state == MeterLive || state == MeterUnconfirmed {
-		_, until := reading{m.end, m.interval, m.load}.span()
-		for minute := until - BlockMinutes; minute < until; minute++ {
-			if shown := m.minutes[minute%drawMinutes]; shown.minute == minute {
-				// A leap is believed only once it has lasted.
-				if load.add(float32(shown.load), unlimited); !shown.learned && shown.load > t.limit && m.use == intake.Heed {
-					return
-				}
-			}
-		}
-	} else if draw, known := m.drawDuring(now.Minute()-BlockMinutes, now.Minute()); known {
-		load = mean{draw.Least, float32(BlockMinutes)}
-	}
-	const fewestMinutes, clearsAt = 10, 0.95
-	switch limit := float32(t.limit); {
-	case load.count < fewestMinutes && m.watched < BlockMinutes: // a new owner goes by what the last one saw
-	case load.count >= fewestMinutes && (load.value > limit || m.overload != 0 && load.value > clearsAt*limit):
-		m.overload = protocol.Watts(load.value)
-	default:
-		m.overload = 0
-	}
+func (m *meter) newest() reading { return reading{m.end, m.interval, m.load} }
+
+// patience is how long the next reading may take to come.
+func (m *meter) patience() protocol.Millis { return 2*m.interval + 3*protocol.OneMinute }
+
+// overdue is the age of its newest reading beyond which the meter is silent.
+func (m *meter) overdue() protocol.Minute {
+	return 2*protocol.Minute(m.interval/protocol.OneMinute) + intake.LateMinutes
 }
 
+// state leaves it to the intake to say what is frozen, and calls a meter stale only if its readings have stopped coming.
 func (m *meter) state(now protocol.Instant) MeterState {
-	patience := 2*m.interval + 3*protocol.OneMinute
-	switch fresh := now.Sub(m.end) <= patience; {
+	switch fresh := now.Sub(max(m.end, m.cameAt)) <= m.patience() && now.Minute()-m.end.Minute() <= m.overdue(); {
 	case m.checks.Faulty() && m.checks.Finding.Reason != intake.MeterFrozen:
 		return MeterFaulty
 	case m.end == 0:
 		return MeterMissing
-	case m.dark && fresh:
+	case m.dark && now.Sub(m.end) <= m.patience():
 		return MeterDark
-	case m.repeats >= frozenRepeats || m.checks.Faulty():
+	case m.checks.Faulty():
 		return MeterFrozen
-	case fresh && m.checks.Odd() && m.use != intake.Learn:
-		return MeterUnconfirmed
-	case now.Sub(m.trustedAt) > patience:
+	case !fresh:
 		return MeterStale
+	case m.checks.Odd() && m.use != intake.Learn:
+		return MeterUnconfirmed
 	}
 	return MeterLive
+}
+
+// teaches reports whether the forecast follows the meter: it is live, and its latest readings were learned from.
+func (m *meter) teaches(now protocol.Instant) bool {
+	return m.state(now) == MeterLive && m.repeats < frozenRepeats && now.Sub(m.trustedAt) <= m.patience()
+}
+
+// replace takes a new figure for a reading that is the newest, or has yet to be learned from.
+func (m *meter) replace(r reading) {
+	if m.end == r.end {
+		m.load = r.load
+	}
+	if m.trustedAt == r.end {
+		m.trusted = r.load
+	}
+	if i := slices.IndexFunc(m.unread, func(waiting reading) bool { return waiting.end == r.end }); i >= 0 {
+		m.unread[i].load = r.load
+	}
 }

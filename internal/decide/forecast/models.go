@@ -48,8 +48,8 @@ func (m *Models) section(feeder string) *section {
 	return nil
 }
 
-// SetTransformer adds a transformer, or changes one and keeps what was learned about it.
-func (m *Models) SetTransformer(row grid.Transformer) {
+// SetTransformer adds a transformer, or changes one and keeps what was learned about it. It reports whether it has changed feeder.
+func (m *Models) SetTransformer(row grid.Transformer) (moved bool) {
 	s := m.section(row.Feeder)
 	if s == nil {
 		s = &section{feeder: row.Feeder, models: m, sectionMemory: sectionMemory{overrides: guessedOverrides}}
@@ -60,12 +60,16 @@ func (m *Models) SetTransformer(row grid.Transformer) {
 		t = &transformer{id: row.ID}
 		m.transformers[row.ID] = t
 	}
+	if moved = t.section != s && t.section != nil; moved {
+		s.inherit(t)
+	}
 	if t.section != s {
 		t.leaveSection()
 		t.section, s.transformers = s, append(s.transformers, t)
 	}
 	t.limit, t.otherHomes, t.zone = row.Limit, row.OtherHomes, s.zone(row.WeatherZone)
 	t.site.Rating, s.prepared, s.sited = float32(max(row.Nameplate, row.Limit)), false, false
+	return moved
 }
 
 // Expect makes room for so many slots in all. Growing by steps would be half the cost of taking over a shard.

@@ -43,6 +43,7 @@ type transformer struct {
 	// overstated is what its heaters now report and do not draw, with no event.
 	overstated float32
 	switches   switchLog
+	savedAt    protocol.Instant // of the save that it was restored from
 
 	// What has been fitted to it.
 	usual    curve // at 0 °C
@@ -185,7 +186,7 @@ func (t *transformer) departure(now protocol.Instant) (d departure) {
 		noise, ordinary = 0, 0 // the curve is borrowed, so the meter knows better
 	}
 	d.lasting = max(t.slow*(shift*shift+1)/(shift*shift+1+noise/2), t.slow-ordinary)
-	live := t.meter.state(now) == MeterLive
+	live := t.meter.teaches(now)
 	if !live {
 		d.lasting = max(d.lasting, 0)
 	}
@@ -238,11 +239,13 @@ func (t *transformer) otherNow(now protocol.Instant) float32 {
 // forecast fills in all of a transformer's outlook but its devices.
 func (t *transformer) forecast(view *Transformer, now protocol.Instant, c *climate) {
 	view.ID, view.Limit, view.Meter = t.id, t.limit, t.meter.state(now)
-	view.Metered, view.MeteredAt = t.meter.trusted, t.meter.trustedAt
+	if view.Metered, view.MeteredAt = t.meter.trusted, t.meter.trustedAt; view.Meter == MeterLive {
+		view.Metered, view.MeteredAt = t.meter.load, min(t.meter.end, now)
+	}
 	// Swings that last an hour are already in the variance from day to day.
 	d, swing := t.departure(now), max(t.swing.value-t.dayToDay, t.swing.value/4)
 	surge := d.surge
-	if view.Meter != MeterLive {
+	if !t.meter.teaches(now) {
 		swing *= 2 // it is not known where in its swing the load is now
 	}
 	doubted := t.meter.checks.Blind() || t.zone.checks.Trust != intake.Trusted

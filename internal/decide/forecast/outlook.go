@@ -63,7 +63,7 @@ type MeterState uint8
 const (
 	MeterMissing MeterState = iota // it has never been read
 	MeterLive
-	MeterStale       // its readings have stopped, or too many devices are silent to use them
+	MeterStale       // its readings have stopped
 	MeterFrozen      // it keeps repeating one value
 	MeterDark        // it reads nothing and the devices are silent: a power cut
 	MeterUnconfirmed // its level is odd, and the devices have yet to bear it out

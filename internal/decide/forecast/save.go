@@ -56,10 +56,8 @@ func (m *Models) Save(feeder string) []byte {
 		return nil
 	}
 	s.outages = 0
-	saved := savedSection{Feeder: feeder, sectionMemory: s.sectionMemory, Transformers: make([]savedTransformer, len(s.transformers))}
-	for _, z := range s.zones {
-		saved.Zones = append(saved.Zones, savedZone{z.weather.Zone, z.zoneMemory})
-	}
+	saved := s.memory()
+	saved.Transformers = make([]savedTransformer, len(s.transformers))
 	for i, t := range s.transformers {
 		devices := make([]savedDevice, len(t.slots))
 		for j, slot := range t.slots {
@@ -68,7 +66,7 @@ func (m *Models) Save(feeder string) []byte {
 		}
 		saved.Transformers[i] = savedTransformer{t.id, t.transformerMemory, devices}
 	}
-	return wire.Append(nil, &Saved{savedSection: saved})
+	return wire.Append(nil, &Saved{savedSection: *saved})
 }
 
 // Restore takes back what Save gave, once the fleet has been set. It skips
@@ -82,15 +80,18 @@ func (m *Models) Restore(encoded []byte) error {
 		return fmt.Errorf("restore learned models: %w", err)
 	}
 	if s := m.section(saved.Feeder); s != nil {
-		s.sectionMemory, s.prepared = saved.sectionMemory, false
-		for _, z := range saved.Zones {
-			s.zone(z.Name).zoneMemory = z.zoneMemory
-		}
+		s.restore(&saved.savedSection)
 	}
 	for i := range saved.Transformers {
 		from := &saved.Transformers[i]
 		if t := m.transformers[from.ID]; t != nil {
-			t.transformerMemory = from.transformerMemory
+			// One that has changed feeder may be in the saves of both, or only in that of the old one.
+			if t.savedAt > saved.sweptAt {
+				continue
+			}
+			if t.transformerMemory, t.savedAt = from.transformerMemory, saved.sweptAt; t.section.sweptAt == 0 && t.section.feeder != saved.Feeder {
+				t.section.restore(duplicate(&saved.savedSection))
+			}
 		}
 		for j := range from.Devices {
 			m.restoreDevice(&from.Devices[j])

@@ -27,14 +27,15 @@ type Energy struct {
 	Supplied Counter        `wire:"2"`
 	Power    protocol.Watts `wire:"-"`
 
-	watts, totals streak         `wire:"-"`
-	reported      protocol.Watts `wire:"-"`
+	watts    streak         `wire:"120"`
+	totals   streak         `wire:"121"`
+	reported protocol.Watts `wire:"-"`
 }
 
 // streak is how often a figure has lately been wrong.
 type streak struct {
-	share float32
-	wild  bool
+	share float32 `wire:"1"`
+	wild  bool    `wire:"2"`
 }
 
 func (s *streak) add(wrong bool) {

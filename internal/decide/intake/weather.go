@@ -15,6 +15,7 @@ const (
 	WeatherRevised
 	WeatherUnlikeHouses
 	WeatherUnknownZone
+	WeatherImpossible
 )
 
 var weatherReasons = map[Reason]wording{
@@ -24,6 +25,7 @@ var weatherReasons = map[Reason]wording{
 	WeatherRevised:      {"sudden_change", "Its forecast has changed to %.0[1]f °C from %.0[2]f °C, and the houses have yet to bear that out."},
 	WeatherUnlikeHouses: {"unlike_houses", "It gives %.0[1]f °C, and the houses heat as at %.0[2]f °C. It may be another zone's."},
 	WeatherUnknownZone:  {"unknown_zone", "No transformer is in this zone. Its weather is kept in case one is enrolled there. Check the spelling, and the capitals."},
+	WeatherImpossible:   {"impossible", "It gives %.0[1]f °C, which no weather does, so none of the zone's points is used. If that is Fahrenheit, send Celsius."},
 }
 
 const (
@@ -39,7 +41,10 @@ const (
 
 var weatherPatience = Patience{SetAsideAfter: 30, Probation: 30}
 
-func degrees(c protocol.CentiC) float32 { return min(max(float32(c)/100, -70), 60) }
+// Coldest and Hottest bound the weather, in °C.
+const Coldest, Hottest = -70, 60
+
+func degrees(c protocol.CentiC) float32 { return min(max(float32(c)/100, Coldest), Hottest) }
 
 func inFahrenheit(given, celsius float32) bool {
 	const apart, within = 12, 5 // near -40 the two scales agree

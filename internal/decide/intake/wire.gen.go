@@ -19,6 +19,7 @@ func WireMessages() []wire.Message {
 		new(gain),
 		new(kinship),
 		new(repeat),
+		new(streak),
 	}
 }
 
@@ -58,6 +59,16 @@ func (m *Energy) WriteWire(w *wire.Writer) {
 		m.Supplied.WriteWire(w)
 		w.Leave(2, at)
 	}
+	{
+		at := w.Enter(120)
+		m.watts.WriteWire(w)
+		w.Leave(120, at)
+	}
+	{
+		at := w.Enter(121)
+		m.totals.WriteWire(w)
+		w.Leave(121, at)
+	}
 }
 
 // ReadWire is for package wire.
@@ -72,6 +83,14 @@ func (m *Energy) ReadWire(r *wire.Reader) {
 			end := r.Enter()
 			m.Supplied.ReadWire(r)
 			r.Leave(end)
+		case 120:
+			end := r.Enter()
+			m.watts.ReadWire(r)
+			r.Leave(end)
+		case 121:
+			end := r.Enter()
+			m.totals.ReadWire(r)
+			r.Leave(end)
 		default:
 			r.Skip()
 		}
@@ -82,6 +101,8 @@ func (m *Energy) ReadWire(r *wire.Reader) {
 func (m *Energy) ClearWire() {
 	m.Drawn.ClearWire()
 	m.Supplied.ClearWire()
+	m.watts.ClearWire()
+	m.totals.ClearWire()
 }
 
 // WriteWire is for package wire.
@@ -566,4 +587,34 @@ func (m *repeat) ClearWire() {
 	wire.Zero(&m.minutes)
 	wire.Zero(&m.least)
 	wire.Zero(&m.most)
+}
+
+// WriteWire is for package wire.
+func (m *streak) WriteWire(w *wire.Writer) {
+	if m.share != 0 {
+		w.Float32(1, float32(m.share))
+	}
+	if m.wild {
+		w.Bool(2, bool(m.wild))
+	}
+}
+
+// ReadWire is for package wire.
+func (m *streak) ReadWire(r *wire.Reader) {
+	for r.More() {
+		switch r.Field() {
+		case 1:
+			wire.ReadFloat32(r, &m.share)
+		case 2:
+			wire.ReadBool(r, &m.wild)
+		default:
+			r.Skip()
+		}
+	}
+}
+
+// ClearWire is for package wire.
+func (m *streak) ClearWire() {
+	wire.Zero(&m.share)
+	wire.Zero(&m.wild)
 }

@@ -106,7 +106,7 @@ func (s *section) causes(e *shard.Event) (causes []string) {
 	for _, t := range s.members {
 		homes += o.transformers[t].enrolled
 		away += o.countHomes(t, func(slot grid.Slot) bool {
-			return o.silent(slot) || o.state.Account(slot).Pending() > 1 || o.state.Devices[slot].OverriddenUntil > o.now.Minute()
+			return o.unavailable(slot) || o.state.Account(slot).Pending() > 1 || o.state.Devices[slot].OverriddenUntil > o.now.Minute()
 		})
 	}
 	blame(schema.CauseUnavailable, away*manyAway > homes)

@@ -71,12 +71,13 @@ func (o *Owner) followFleet(result *shard.Result) {
 	o.followSections()
 	o.listHomes(result)
 	for _, t := range result.Transformers {
-		o.models.SetTransformer(s.Transformers[t].Transformer)
+		moved := o.models.SetTransformer(s.Transformers[t].Transformer)
 		o.touch(t)
 		o.transformers[t].tracedUntil = 0
 		// Both ends of a move are saved soon, so that a new owner finds the home's stays joined up.
 		section := o.sections[s.Transformers[t].Section]
 		section.urgent, section.totalledAt = true, 0
+		section.modelsDue, section.joined = section.modelsDue || moved, section.joined || moved
 	}
 	for _, slot := range result.Devices {
 		if d := &s.Devices[slot]; d.Standing == shard.Gone {

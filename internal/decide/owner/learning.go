@@ -75,7 +75,12 @@ func (o *Owner) held(slot grid.Slot) *protocol.Plan { return o.contacts[slot].ac
 
 // save commits a section's models and totals.
 func (s *section) save(done func(*shard.Result)) {
-	s.savedAt, s.modelsDue = s.owner.now.Minute().Start(), false
+	s.savedAt, s.modelsDue, s.joined = s.owner.now.Minute().Start(), false, false
+	for _, other := range s.owner.sections {
+		if other.joined { // this save may drop the last copy of what that one has taken over
+			other.save(nil)
+		}
+	}
 	s.saveTotals(&shard.Learn{Models: s.owner.models.Save(s.stored().Feeder)}, done)
 }
 

@@ -37,31 +37,38 @@ func (o *Owner) reserved(order *shard.Order) *Reply {
 // roomy reports whether a section gives all that it was asked for, and so might give more.
 func roomy(asked, firm protocol.Watts) bool { return firm >= asked-asked/100 }
 
-// progress says how much of what is promised to an event rests on plans that
-// are booked for its present end, and how much on plans that have yet to move.
+// progress says how much of what is promised to an event rests on plans that are booked for its
+// present end, and how much on plans that have yet to move. What rests on unanswered plans is in neither.
 func (o *Owner) progress(e *shard.Event) *commitment.Offer {
 	offer := new(commitment.Offer)
 	for _, s := range o.covered(&e.Order) {
-		var serving, moved int64
-		for _, t := range s.members {
-			accounts := o.state.Transformers[t].Ledger.Accounts
-			for i := range accounts {
-				plan := accounts[i].Newest()
-				if accounts[i].Departed || plan == nil || plan.End() == 0 || !slices.Contains(o.state.EventsOf(accounts[i].Slot, plan.Version), e.Event) {
-					continue
-				}
-				serving++
-				if min(plan.CutEnd, plan.Restart) >= e.End {
-					moved++
-				}
-			}
-		}
 		if promised := e.Promised(s.index).At(e.End - 1); e.End > o.now.Minute() {
-			booked := promised * commitment.Watts(moved) / commitment.Watts(max(serving, 1))
-			offer.Firm, offer.Moving = offer.Firm+booked, offer.Moving+promised-booked
+			booked, lost := s.divide(e, promised)
+			offer.Firm, offer.Moving = offer.Firm+booked, offer.Moving+promised-booked-lost
 		}
 	}
 	return offer
+}
+
+// divide returns the parts of a promise that rest on plans which are booked for the event's present end, and on unanswered ones.
+func (s *section) divide(e *shard.Event, promised commitment.Watts) (booked, lost commitment.Watts) {
+	o := s.owner
+	var serving, moved, unanswered commitment.Watts
+	for _, t := range s.members {
+		accounts := o.state.Transformers[t].Ledger.Accounts
+		for i := range accounts {
+			plan := accounts[i].Newest()
+			if accounts[i].Departed || plan == nil || plan.End() == 0 || !slices.Contains(o.state.EventsOf(accounts[i].Slot, plan.Version), e.Event) {
+				continue
+			}
+			if serving++; o.unanswering(accounts[i].Slot) && !e.Armed.Has(accounts[i].Slot) {
+				unanswered++
+			} else if min(plan.CutEnd, plan.Restart) >= e.End {
+				moved++
+			}
+		}
+	}
+	return promised * moved / max(serving, 1), promised * unanswered / max(serving, 1)
 }
 
 // countHomes counts a transformer's homes in which some device with an account passes a test.

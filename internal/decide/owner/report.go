@@ -21,6 +21,7 @@ const (
 // contact is the soft side of a device. What every report reads comes first.
 type contact struct {
 	heard protocol.Instant
+	gap   protocol.Millis // between its last two reports, or zero
 	// reserve, which is a battery's, and fault are as last reported.
 	reserve protocol.WattHours
 	fault   protocol.Fault
@@ -70,7 +71,7 @@ func (o *Owner) Report(now protocol.Instant, slot grid.Slot, r *protocol.Report)
 		o.touch(o.state.Devices[slot].Transformer)
 	}
 	if c.heard != 0 && c.offered == nil {
-		o.noteGap(gap)
+		o.noteGap(c, gap)
 	}
 	c.heard = now
 	if o.suspect && r.At != 0 {

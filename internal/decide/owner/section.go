@@ -24,6 +24,8 @@ type section struct {
 	urgent                         bool
 	plannedAt, savedAt, totalledAt protocol.Instant
 	modelsDue, totalsDue           bool
+	// joined says that it has a transformer whose models are saved only with another section's.
+	joined bool
 	// reconcileDue says that some transformer's backlog is due, and yielded that the planner has had its try at it.
 	reconcileDue, yielded bool
 	// room is what the reconciler may add under the feeder's ceiling, as worked out at roomAt.
@@ -87,7 +89,7 @@ func (o *Owner) readDevice(slot grid.Slot, barred bool) planner.Device {
 		barred = barred || o.state.Excluded(slot, plan.Events, max(now, plan.Start()), plan.End())
 	}
 	return planner.Device{
-		Nameplate: &d.Device, Account: int(d.Account), Silent: barred || o.silent(slot), OverriddenUntil: d.OverriddenUntil,
+		Nameplate: &d.Device, Account: int(d.Account), Silent: barred || o.unavailable(slot), Unanswering: o.unanswering(slot), OverriddenUntil: d.OverriddenUntil,
 		Heard: latest.Heard, Mode: latest.Mode, Power: latest.Power, HomeLoad: latest.HomeLoad,
 		Indoor: latest.Indoor, Setpoint: latest.Setpoint, Stored: latest.Stored, Reserve: latest.Reserve,
 	}

@@ -10,10 +10,17 @@ const (
 	longestReportGap = 15 * protocol.OneMinute
 	// missedReports is how many a device must miss to count as silent.
 	missedReports = 3
+	// answerTime is how long a plan may go unanswered before nothing rests on it. Two minutes each way are normal.
+	answerTime = 5 * protocol.OneMinute
 )
 
-// noteGap follows the median time between one device's reports, by stepping a little towards each sample.
-func (o *Owner) noteGap(gap protocol.Millis) {
+// noteGap follows the median time between one device's reports, by stepping a little towards each sample. A sample is the
+// shorter of a device's last two gaps, so that the end of a silence is none, however many devices return at once.
+func (o *Owner) noteGap(c *contact, latest protocol.Millis) {
+	gap := min(c.gap, latest)
+	if c.gap = max(latest, 1); gap == 0 {
+		return
+	}
 	if step := o.reportGap / 32; gap > o.reportGap {
 		o.reportGap = min(o.reportGap+step, longestReportGap)
 	} else {
@@ -38,6 +45,15 @@ func (o *Owner) silent(slot grid.Slot) bool {
 	}
 	return !o.reportsSaved || o.now.Sub(o.started) >= firstHearing
 }
+
+// unanswering reports whether a device has left a plan unanswered for longer than any link delays one, whether or not it reports.
+func (o *Owner) unanswering(slot grid.Slot) bool {
+	c := &o.contacts[slot]
+	return c.offered != nil && o.elapsed(c.issuedAt, answerTime)
+}
+
+// unavailable reports whether no new plan can be counted on to reach a device.
+func (o *Owner) unavailable(slot grid.Slot) bool { return o.silent(slot) || o.unanswering(slot) }
 
 // noteAbsentees marks the devices that a new owner has reason to think out of touch before it could have heard them.
 // One has let a plan lapse unanswered. Or its model was saved during a silence, and a silence is likely to last as long again.

@@ -54,6 +54,8 @@ type Device struct {
 	// Silent means that it is known to have been out of touch for a minute or more. A device
 	// that a new owner has not yet had time to hear from is not silent.
 	Silent bool
+	// Unanswering means that its newest plan has gone unanswered for so long that only the one before can be counted on.
+	Unanswering bool
 	// OverriddenUntil is when the resident's override ends, if there is one.
 	OverriddenUntil protocol.Minute
 

@@ -37,7 +37,7 @@ type weather struct {
 
 type temperature struct {
 	At       feedTime `json:"at"`
-	OutdoorC float64  `json:"outdoor_c" minimum:"-70" maximum:"60"`
+	OutdoorC float64  `json:"outdoor_c" doc:"A zone with any temperature outside -70 to 60 is listed as unused."`
 }
 
 type weatherInput struct {
@@ -83,23 +83,33 @@ func (s *service) feedMeters(ctx context.Context, in *body[[]meterReading]) (sch
 }
 
 func (s *service) feedWeather(ctx context.Context, in *weatherInput) (schema.Accepted, error) {
-	zones := make([]grid.Weather, len(in.Body))
-	for i, zone := range in.Body {
-		zones[i].Zone = zone.Zone
+	var zones []grid.Weather
+	var impossible intake.Refusals
+	for _, zone := range in.Body {
+		// One such point puts the zone's unit in doubt, and so its other points too.
+		if i := slices.IndexFunc(zone.Points, func(p temperature) bool { return p.OutdoorC < intake.Coldest || p.OutdoorC > intake.Hottest }); i >= 0 {
+			impossible.Add(zone.Zone, intake.Finding{Reason: intake.WeatherImpossible, Seen: float32(zone.Points[i].OutdoorC)}, len(zone.Points))
+			continue
+		}
+		taken := grid.Weather{Zone: zone.Zone}
 		for j, point := range zone.Points {
 			at := protocol.InstantOf(time.Time(point.At)).Minute()
-			if j > 0 && at <= zones[i].Points[j-1].At {
+			if j > 0 && at <= taken.Points[j-1].At {
 				return schema.Accepted{}, schema.Errorf(schema.Invalid, "zone %s, point %d: points must be in time order, at least a minute apart", zone.Zone, j)
 			}
-			zones[i].Points = append(zones[i].Points, grid.Temperature{At: at, Outdoor: protocol.CentiC(math.Round(point.OutdoorC * 100))})
+			taken.Points = append(taken.Points, grid.Temperature{At: at, Outdoor: protocol.CentiC(math.Round(point.OutdoorC * 100))})
 		}
+		zones = append(zones, taken)
 	}
-	return s.takeWeather(ctx, zones, schema.Accepted{}, in.Confirm)
+	return s.takeWeather(ctx, zones, schema.Accepted{}, in.Confirm, impossible.List...)
 }
 
-// takeWeather sets the zones that pass the intake, unless the answer is that of a dry run.
-func (s *service) takeWeather(ctx context.Context, zones []grid.Weather, answer schema.Accepted, confirmed bool) (schema.Accepted, error) {
+// takeWeather sets the zones that pass the intake, unless the answer is that of a dry run. The answer also lists the zones that were left out before.
+func (s *service) takeWeather(ctx context.Context, zones []grid.Weather, answer schema.Accepted, confirmed bool, leftOut ...schema.Unused) (schema.Accepted, error) {
 	answer.Readings = 0
+	for _, zone := range leftOut {
+		answer.Readings += zone.Readings
+	}
 	for _, zone := range zones {
 		answer.Readings += len(zone.Points)
 	}
@@ -107,7 +117,7 @@ func (s *service) takeWeather(ctx context.Context, zones []grid.Weather, answer 
 	if err == nil && !answer.DryRun && len(sound) > 0 {
 		err = s.backend.SetWeather(ctx, caller(ctx), sound)
 	}
-	return less(answer, unused), err
+	return less(answer, append(unused, leftOut...)), err
 }
 
 // less takes the readings that were not used out of an answer's count, and lists the first of them.

@@ -101,3 +101,29 @@ func TestAShortImportDoesNotWaitForALongOne(t *testing.T) {
 		t.Fatal(err)
 	}
 }
+
+type weatherSink struct {
+	*backend
+	got []grid.Weather
+}
+
+func (*weatherSink) CheckWeather(_ context.Context, zones []grid.Weather, _ bool) ([]grid.Weather, []schema.Unused, error) {
+	return zones, nil, nil
+}
+
+func (w *weatherSink) SetWeather(_ context.Context, _ string, zones []grid.Weather) error {
+	w.got = zones
+	return nil
+}
+
+func TestAnImpossibleZoneHoldsUpNoOther(t *testing.T) {
+	sink := &weatherSink{backend: &backend{}}
+	r := &rig{backend: sink.backend, t: t, server: httptest.NewTLSServer(api.New(sink, slog.New(slog.DiscardHandler)))}
+	t.Cleanup(r.server.Close)
+	status, answer := r.send("POST /v1/feeds/weather", schema.RoleOperator, `[
+		{"zone": "coast", "points": [{"at": "2027-01-18T22:00:00Z", "outdoor_c": 57}, {"at": "2027-01-18T23:00:00Z", "outdoor_c": 63}]},
+		{"zone": "hills", "points": [{"at": "2027-01-18T22:00:00Z", "outdoor_c": -9}]}]`)
+	if status != http.StatusOK || len(sink.got) != 1 || sink.got[0].Zone != "hills" || !strings.Contains(answer, `"readings":1,`) || !strings.Contains(answer, `"impossible"`) {
+		t.Errorf("%d %s, and %v is set", status, answer, sink.got)
+	}
+}
