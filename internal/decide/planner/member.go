@@ -27,7 +27,7 @@ type member struct {
 // addUnit adds a device of the home at an index. Burden, from -1 to 1, is how much more the home has borne than its neighbours.
 func (r *round) addUnit(s *site, index int, d *Device, burden float32, describe func(resource.Reading) resource.Store) {
 	account, now, enrolment := &s.view.Ledger.Accounts[d.Account], r.now.Minute(), s.view.Homes[index].Enrolment
-	m := member{account: d.Account, plan: d.expected(account, now)}
+	m := member{account: d.Account, plan: r.expected(d, account)}
 	s.Units = append(s.Units, allocate.Unit{Home: index, Overriding: d.overriding(now), Silent: d.Silent})
 	u := &s.Units[len(s.Units)-1]
 	reading := resource.Reading{
@@ -82,17 +82,6 @@ func (s *site) planned(i int) bool {
 func (s *site) slotInCut(i int, origin protocol.Minute) bool {
 	plan, u := s.members[i].plan, &s.Units[i]
 	return plan != nil && !u.Excluded && !u.Overriding && s.cutEnd > origin && plan.Restart < s.cutEnd && s.near
-}
-
-// expected returns the plan that it will most likely follow, or nil if none is in force.
-func (d *Device) expected(account *ledger.Account, now protocol.Minute) *protocol.Plan {
-	if !d.Unanswering {
-		return compile.Expected(account, now)
-	}
-	if plan := account.Acknowledged(); plan != nil && plan.End() > now {
-		return plan
-	}
-	return nil
 }
 
 // overriding reports whether its resident has overridden it, or an operator has on their behalf.

@@ -7,6 +7,7 @@ import (
 
 	"northmere.example/rebound/internal/decide/forecast"
 	"northmere.example/rebound/internal/decide/planner/allocate"
+	"northmere.example/rebound/internal/decide/planner/compile"
 	"northmere.example/rebound/internal/decide/planner/constraint"
 	"northmere.example/rebound/internal/decide/planner/measure"
 	"northmere.example/rebound/internal/decide/planner/resource"
@@ -26,6 +27,8 @@ type round struct {
 	// overriding is as constraint.Frame.Overriding gives it.
 	overriding []float32
 	draft      ledger.Draft
+	// wary means that the round counts on no plan that has long gone unanswered. One that makes plans cannot be: the ledger charges for those.
+	wary bool
 }
 
 // Rounds are pooled because one holds megabytes, and a shard has many sections but plans one at a time.
@@ -109,4 +112,15 @@ func (r *round) ceilingPct(m protocol.Minute) int32 {
 		}
 	}
 	return pct
+}
+
+// expected returns the plan that a device is taken to follow, or nil if none is in force.
+func (r *round) expected(d *Device, account *ledger.Account) *protocol.Plan {
+	if !r.wary || !d.Unanswering {
+		return compile.Expected(account, r.now.Minute())
+	}
+	if plan := account.Acknowledged(); plan != nil && plan.End() > r.now.Minute() {
+		return plan
+	}
+	return nil
 }

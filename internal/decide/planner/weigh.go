@@ -67,7 +67,9 @@ func vantage(now protocol.Instant, admitted []Order, order Order) (at protocol.I
 
 // round returns a round of the neighbourhood with one more order, which comes last.
 func (n *neighbourhood) round(order Order) *round {
-	return newRoundOver(weighingLength, n.at, n.section, append(slices.Clip(n.others), order), n.outlook)
+	r := newRoundOver(weighingLength, n.at, n.section, append(slices.Clip(n.others), order), n.outlook)
+	r.wary = true
+	return r
 }
 
 // reaches reports whether a round sees every cut that matters, until its homes are due to have recovered.

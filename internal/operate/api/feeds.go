@@ -129,3 +129,9 @@ func less(answer schema.Accepted, unused []schema.Unused) schema.Accepted {
 	answer.Readings, answer.Unused = max(answer.Readings-answer.Skipped, 0), unused[:min(len(unused), schema.MaxUnused)]
 	return answer
 }
+
+// leavesOutAZone reports whether an answer tells of impossible weather. That is sent unasked, or the feed would never learn of it.
+func leavesOutAZone(out any) bool {
+	answer, _ := out.(schema.Accepted)
+	return slices.ContainsFunc(answer.Unused, func(u schema.Unused) bool { return u.Reason == intake.WeatherImpossible.String() })
+}

@@ -38,7 +38,7 @@ func acknowledge[In, Out any](s *service, op huma.Operation, handle func(context
 			return nil, s.problemOf(err)
 		}
 		answer := &preferred[Out]{Status: http.StatusNoContent, Outstanding: outstandingHeader(out), Body: out}
-		if ctx.Value(preferenceKey{}).(bool) {
+		if ctx.Value(preferenceKey{}).(bool) || leavesOutAZone(out) {
 			answer.Status, answer.Applied = http.StatusOK, preferRepresentation
 		}
 		return answer, nil
