@@ -24,10 +24,9 @@ import (
 const CommitsPath = "/debug/commits"
 
 const (
-	profilesPath   = "/debug/pprof/"
-	headerTimeout  = 10 * time.Second
-	idleTimeout    = 2 * time.Minute
-	maxHeaderBytes = 16 << 10
+	profilesPath  = "/debug/pprof/"
+	headerTimeout = 10 * time.Second
+	idleTimeout   = 2 * time.Minute
 	// requestGrace is how long a stop waits for requests in hand. Their callers then repeat them elsewhere.
 	requestGrace = 2 * time.Second
 )
@@ -40,9 +39,9 @@ func (n *node) serveHTTP(routes http.Handler) (stop func(), err error) {
 	}
 	web := &http.Server{
 		Handler: routes, TLSConfig: n.credentials.PublicTLS(), ErrorLog: slog.NewLogLogger(n.log.Handler(), slog.LevelDebug),
-		ReadHeaderTimeout: headerTimeout, IdleTimeout: idleTimeout, MaxHeaderBytes: maxHeaderBytes,
+		ReadHeaderTimeout: headerTimeout, IdleTimeout: idleTimeout,
 	}
-	callers.Guard(web, operatorConnections())
+	door := callers.Guard(web, operatorConnections())
 	go func() {
 		if err := web.ServeTLS(listener, "", ""); !errors.Is(err, http.ErrServerClosed) {
 			n.log.Error("stopped serving HTTP", "error", err)
@@ -52,6 +51,7 @@ func (n *node) serveHTTP(routes http.Handler) (stop func(), err error) {
 		ctx, cancel := context.WithTimeout(context.Background(), requestGrace)
 		defer cancel()
 		if web.Shutdown(ctx) != nil {
+			door.Close()
 			web.Close()
 		}
 	}, nil

@@ -84,7 +84,7 @@ func Run(ctx context.Context, dir string, log *slog.Logger) (err error) {
 	routes.Handle("/", api.New(b, n.log))
 	routes.Handle("GET /metrics", requireRole(b, schema.RoleMetrics, n.metrics(devices, serverCollector{b}, alarmCollector{b})))
 	routes.Handle(profilesPath, requireRole(b, schema.RoleAdmin, requireMajority(b, profiles())))
-	routes.Handle("GET "+CommitsPath, requireRole(b, schema.RoleAdmin, commits(b.Server)))
+	routes.Handle("GET "+CommitsPath, requireRole(b, schema.RoleAdmin, requireMajority(b, commits(b.Server))))
 	stopHTTP, err := n.serveHTTP(routes)
 	if err != nil {
 		return err

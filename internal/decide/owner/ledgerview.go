@@ -45,7 +45,8 @@ func (o *Owner) ledgerView(q *LedgerQuery) (*LedgerView, error) {
 			view.Page.Meters = append(view.Page.Meters, record.Stretch{From: m, Until: m + 1, Watts: load})
 		}
 	}
-	o.draft.Open(&t.Ledger, t.Ledger.Headroom, nil, now, view.Until)
+	// A draft has a place for every minute from now on, and From may be years ahead.
+	o.draft.Open(&t.Ledger, t.Ledger.Headroom, nil, now, min(view.Until, now+ledger.Reach))
 	for m, end := max(view.From, now), t.Ledger.End(); m < view.Until; m++ {
 		var w window
 		if w.fill(&o.draft, &t.Ledger.Headroom, m); !w.booked {

@@ -2,6 +2,7 @@ package owner_test
 
 import (
 	"reflect"
+	"runtime"
 	"slices"
 	"testing"
 	"time"
@@ -149,5 +150,16 @@ func TestAHomesCourseIsThatOfThePlanThatItHolds(t *testing.T) {
 	}
 	if c := course(); c != (schema.Course{}) {
 		t.Errorf("after its plan its course is %+v", c)
+	}
+}
+
+func TestALedgerYearsAheadIsEmptyAndCostsNothing(t *testing.T) {
+	r := newRig(t, 1, 8)
+	var before, after runtime.MemStats
+	runtime.ReadMemStats(&before)
+	far := r.ledger(schema.Span{From: r.now.Time().AddDate(10, 0, 0)})
+	runtime.ReadMemStats(&after)
+	if mib := (after.TotalAlloc - before.TotalAlloc) >> 20; len(far.Minutes) > 0 || mib > 32 {
+		t.Errorf("it has %d minutes, and took %d MiB", len(far.Minutes), mib)
 	}
 }

@@ -20,7 +20,10 @@ type alarmsInput struct {
 
 func (s *service) alarms(ctx context.Context, in *alarmsInput) ([]schema.Alarm, error) {
 	alarms, err := s.backend.Alarms(ctx)
-	return slices.DeleteFunc(alarms, func(alarm schema.Alarm) bool { return in.Feeder != "" && alarm.Feeder != in.Feeder }), err
+	// A feeder whose shard does not answer must not look as if it had no alarms.
+	return slices.DeleteFunc(alarms, func(alarm schema.Alarm) bool {
+		return in.Feeder != "" && alarm.Feeder != in.Feeder && alarm.Code != "shards_silent"
+	}), err
 }
 
 func (s *service) summariseAlarms(ctx context.Context) (schema.AlarmSummary, error) {

@@ -9,7 +9,6 @@ import (
 
 	"github.com/danielgtaylor/huma/v2"
 	"github.com/danielgtaylor/huma/v2/adapters/humago"
-	"github.com/klauspost/compress/gzhttp"
 
 	"northmere.example/rebound/internal/operate/callers"
 	"northmere.example/rebound/internal/operate/console"
@@ -31,6 +30,8 @@ type service struct {
 	api     huma.API
 	// memory is for JSON in hand, and uploads for the files of all imports together.
 	memory, uploads *callers.Budget
+	turns           map[work]*callers.Turns
+	compressing     chan struct{}
 	// Imports are carried out one at a time, once they have arrived. Small ones have a turn of
 	// their own, so that a medical list or a forecast does not wait for a fleet's history.
 	largeImport, smallImport chan struct{}
@@ -42,7 +43,8 @@ func New(backend Backend, log *slog.Logger) http.Handler {
 	mux := http.NewServeMux()
 	s := &service{backend: backend, log: log, api: humago.New(mux, config()), largeImport: make(chan struct{}, 1), smallImport: make(chan struct{}, 1)}
 	s.memory, s.uploads = callers.NewBudget(jsonBudget), callers.NewBudget(maxImportBytes)
-	s.api.UseMiddleware(s.authorize, s.readConditions, s.weighBody)
+	s.turns, s.compressing = newTurns(), make(chan struct{}, compressors)
+	s.api.UseMiddleware(s.authorize, s.takeInHand, s.readConditions)
 	s.routeEvents()
 	s.routeFleet()
 	s.routeImports()
@@ -59,13 +61,10 @@ func New(backend Backend, log *slog.Logger) http.Handler {
 	mux.HandleFunc("/v1/", func(w http.ResponseWriter, r *http.Request) {
 		s.writeError(w, schema.Errorf(schema.NotFound, "there is no route %s %.200s; /openapi.json lists them", r.Method, r.URL.Path))
 	})
-	// The answer to a call can name every transformer. Streams are left alone, so that they stay cheap and prompt.
-	compress, _ := gzhttp.NewWrapper(gzhttp.ContentTypes([]string{"application/json"})) // only a bad option fails
-	compressed := compress(mux)
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		w.Header().Set("X-Content-Type-Options", "nosniff")
 		w.Header().Set("Cache-Control", "no-store")
-		compressed.ServeHTTP(w, s.receive(r))
+		mux.ServeHTTP(w, s.receive(r))
 	})
 }
 

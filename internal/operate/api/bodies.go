@@ -8,7 +8,6 @@ import (
 	"net/http"
 
 	"github.com/danielgtaylor/huma/v2"
-	"github.com/danielgtaylor/huma/v2/adapters/humago"
 
 	"northmere.example/rebound/internal/operate/callers"
 	"northmere.example/rebound/schema"
@@ -28,13 +27,13 @@ const (
 
 // bodySchema returns the schema of an operation's JSON body, or nil if it takes none.
 func bodySchema(op *huma.Operation) *huma.Schema {
-	if op.RequestBody == nil || op.RequestBody.Content["application/json"] == nil {
+	if op.RequestBody == nil || op.RequestBody.Content[typeJSON] == nil {
 		return nil
 	}
-	return op.RequestBody.Content["application/json"].Schema
+	return op.RequestBody.Content[typeJSON].Schema
 }
 
-// checkListsByItem has weighBody check the bodies that are lists, which can be long, in huma's place.
+// checkListsByItem has weigh check the bodies that are lists, which can be long, in huma's place.
 func checkListsByItem(document *huma.OpenAPI) {
 	for _, path := range document.Paths {
 		for _, op := range []*huma.Operation{path.Post, path.Put} {
@@ -45,31 +44,23 @@ func checkListsByItem(document *huma.OpenAPI) {
 	}
 }
 
-// weighBody takes from the budget what decoding a body will cost, before huma begins on it.
-func (s *service) weighBody(ctx huma.Context, next func(huma.Context)) {
-	request, w := humago.Unwrap(ctx)
-	share := s.memory.Open(caller(ctx.Context()), smallJSON)
-	defer share.Close()
-	if op := ctx.Operation(); bodySchema(op) != nil {
-		text, err := io.ReadAll(share.Meter(http.MaxBytesReader(w, request.Body, op.MaxBodyBytes), textCost))
-		if _, ok := errors.AsType[*http.MaxBytesError](err); ok {
-			err = schema.Errorf(schema.TooLarge, "the body is too large: this route takes %d MiB at most", op.MaxBodyBytes>>20)
-		} else if err != nil && schema.CodeOf(err) == "" {
-			err = schema.Errorf(schema.Invalid, "the body did not arrive whole: %v", err)
-		}
-		if err == nil {
-			err = s.weigh(op, text, share)
-		}
-		if err != nil {
-			s.writeError(w, err)
-			return
-		}
-		request.Body = io.NopCloser(bytes.NewReader(text))
+// readJSON reads a body and checks its form. It takes from the budget what decoding will cost, before anything begins on that.
+func (h *inHand) readJSON(op *huma.Operation) error {
+	h.waitOnCaller()
+	text, err := io.ReadAll(h.share.Meter(http.MaxBytesReader(h.ResponseWriter, h.request.Body, op.MaxBodyBytes), textCost))
+	h.share.GiveWayWith(nil)
+	switch _, tooLarge := errors.AsType[*http.MaxBytesError](err); {
+	case tooLarge && op.MaxBodyBytes < 1<<20:
+		return schema.Errorf(schema.TooLarge, "the body is too large: this route takes %d KiB at most", op.MaxBodyBytes>>10)
+	case tooLarge:
+		return schema.Errorf(schema.TooLarge, "the body is too large: this route takes %d MiB at most", op.MaxBodyBytes>>20)
+	case schema.CodeOf(err) != "":
+		return err
+	case err != nil:
+		return errCutShort(err)
 	}
-	if request.Method == http.MethodGet || ctx.Operation().Extensions[roleExtension] == schema.RoleViewer {
-		w = &weighedAnswer{ResponseWriter: w, service: s, share: share} // a change that has been made must be answered
-	}
-	next(humago.NewContext(ctx.Operation(), request.WithContext(ctx.Context()), w))
+	h.request.Body = io.NopCloser(bytes.NewReader(text))
+	return h.service.weigh(op, text, h.share)
 }
 
 func (s *service) weigh(op *huma.Operation, text []byte, share *callers.Share) error {
@@ -81,7 +72,10 @@ func (s *service) weigh(op *huma.Operation, text []byte, share *callers.Share) e
 	if whole.depth > maxDepth {
 		return schema.Errorf(schema.Invalid, "the body is nested over %d deep", maxDepth)
 	}
-	if err := share.Take(whole.values*valueCost + checked.values*checkedCost + checked.objects*objectCost); err != nil || !op.SkipValidateBody {
+	if err := share.Take(whole.values*valueCost + checked.values*checkedCost + checked.objects*objectCost); err != nil {
+		return err
+	}
+	if err := checkText(text); err != nil || !op.SkipValidateBody {
 		return err
 	}
 	return s.checkItems(bodySchema(op).Items, text)
@@ -143,35 +137,3 @@ func measure(text []byte) (whole, largestItem shape) {
 	}
 	return whole, largestItem
 }
-
-// weighedAnswer takes a JSON answer from the budget for as long as its caller takes to read it.
-// huma writes one whole, so it can still be refused. A stream holds only its buffer.
-type weighedAnswer struct {
-	http.ResponseWriter
-	service *service
-	share   *callers.Share
-	status  int // held back until the answer's size is known
-}
-
-func (w *weighedAnswer) WriteHeader(status int) {
-	if status == http.StatusOK && w.Header().Get("Content-Type") == "application/json" {
-		w.status = status
-		return
-	}
-	w.ResponseWriter.WriteHeader(status)
-}
-
-func (w *weighedAnswer) Write(p []byte) (int, error) {
-	if w.status != 0 {
-		w.status = 0
-		// The value and its text are both held. The largest answer must still fit by itself.
-		if err := w.share.Take(min(textCost*callers.Bytes(len(p)), jsonBudget/2)); err != nil {
-			w.service.writeError(w.ResponseWriter, err)
-			return len(p), nil
-		}
-	}
-	return w.ResponseWriter.Write(p)
-}
-
-// Unwrap serves http.ResponseController.
-func (w *weighedAnswer) Unwrap() http.ResponseWriter { return w.ResponseWriter }

@@ -33,7 +33,13 @@ func (s *service) routeCluster() {
 		func(ctx context.Context, in *namePath) error {
 			return s.backend.RemoveMember(ctx, caller(ctx), in.Name)
 		})
-	act(s, operation("POST /v1/cluster/moves", schema.RoleAdmin, "move-shards", "Hand shards to another owner"), onBehalf(s.backend.MoveShards))
+	act(s, operation("POST /v1/cluster/moves", schema.RoleAdmin, "move-shards", "Hand shards to another owner"),
+		func(ctx context.Context, in *body[schema.ShardMove]) error {
+			if err := atMostOne("shards and scope", len(in.Body.Shards) > 0, len(in.Body.Scope) > 0); err != nil {
+				return err
+			}
+			return s.backend.MoveShards(ctx, caller(ctx), in.Body)
+		})
 	act(s, operation("POST /v1/cluster/rotate-certificates", schema.RoleAdmin, "rotate-certificates", "Give every server a fresh certificate"),
 		func(ctx context.Context, _ *nothing) error { return s.backend.RotateCertificates(ctx, caller(ctx)) })
 	answer(s, operation("POST /v1/cluster/force-gate", schema.RoleAdmin, "force-gate", "Let a gated majority start without missing servers"),

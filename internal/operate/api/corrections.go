@@ -35,8 +35,9 @@ func (s *service) routeCorrections() {
 	onHome("DELETE /v1/homes/{home}/transformer", "use-imported-transformer", "Drop the correction of a home's transformer", s.backend.UseImportedTransformer)
 	act(s, operation("DELETE /v1/homes/{home}/opt-out", schema.RoleOperator, "end-opt-out", "End one of a home's opt-outs, or all"),
 		func(ctx context.Context, in *endOptOutInput) error {
-			if !in.At.IsZero() && (in.At.Year() < firstOptOutYear || in.At.Year() > lastOptOutYear) {
-				return schema.Errorf(schema.Invalid, "at must lie in the years from %d to %d", firstOptOutYear, lastOptOutYear)
+			// The zero time, if it is spelt out, must not end them all.
+			if err := checkYear("at", in.At); err != nil && inHandOf(ctx).request.URL.Query().Has("at") {
+				return err
 			}
 			return s.backend.EndOptOut(ctx, caller(ctx), in.Home, in.At)
 		})

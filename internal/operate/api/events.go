@@ -51,7 +51,7 @@ func (s *service) routeEvents() {
 			return event, err
 		})
 	answer(s, operation("POST /v1/events/{event}/changes", schema.RoleOperator, "change", "Extend, shorten, cancel or confirm an event"), s.change)
-	list(s, operation("GET /v1/events", schema.RoleViewer, "events", "List events, newest first"), plain(s.backend.Events))
+	list(s, classed(glance, operation("GET /v1/events", schema.RoleViewer, "events", "List events, newest first")), plain(s.backend.Events))
 	answer(s, operation("GET /v1/events/{event}", schema.RoleViewer, "event-status", "Read an event as it runs"),
 		func(ctx context.Context, in *EventPath) (schema.EventStatus, error) {
 			return s.backend.EventStatus(ctx, in.Event)
@@ -63,22 +63,22 @@ func (s *service) routeEvents() {
 		})
 	answer(s, operation("GET /v1/events/{event}/reduction", schema.RoleViewer, "reduction", "Report what an event has delivered"),
 		func(ctx context.Context, in *reductionInput) (schema.Reduction, error) {
+			if err := atMostOne("feeder and transformer", in.Feeder != "", in.Transformer != ""); err != nil {
+				return schema.Reduction{}, err
+			}
 			return s.backend.Reduction(ctx, in.Event, in.ReductionQuery)
 		})
 	export(s, operation("GET /v1/events/{event}/settlement", schema.RoleViewer, "settlement", "Export what each home gave"), settlementSheet,
 		func(ctx context.Context, in *settlementInput, yield func(schema.Settlement) error) error {
 			return s.backend.Settlement(ctx, in.Event, yield)
 		})
-	answer(s, operation("GET /v1/events/{event}/settlement/total", schema.RoleViewer, "settlement-total", "Add up the settlement, by feeder"),
+	answer(s, classed(scan, operation("GET /v1/events/{event}/settlement/total", schema.RoleViewer, "settlement-total", "Add up the settlement, by feeder")),
 		func(ctx context.Context, in *EventPath) (schema.SettlementTotal, error) {
 			return s.backend.SettlementTotal(ctx, in.Event)
 		})
-	answer(s, operation("GET /v1/record/page", schema.RoleViewer, "record-page", "Read the record in the order in which things happened"), s.recordPage)
+	answer(s, classed(scan, operation("GET /v1/record/page", schema.RoleViewer, "record-page", "Read the record in the order in which things happened")), s.recordPage)
 	export(s, operation("GET /v1/record", schema.RoleViewer, "record", "Export the record of an event, a home, a transformer or operators' actions"), recordSheet,
 		func(ctx context.Context, in *recordInput, yield func(schema.Entry) error) error {
-			if in.wantsCSV() {
-				return s.selectInWords(ctx, in.RecordQuery, yield)
-			}
 			return s.selectRecord(ctx, in.RecordQuery, yield)
 		})
 }
@@ -99,9 +99,9 @@ func (s *service) selectRecord(ctx context.Context, in schema.RecordQuery, yield
 	seen := overrides{}
 	return s.backend.Record(ctx, in, func(entry schema.Entry) error {
 		if kind := story.KindOf(entry); in.Kind != "" && (in.Kind != string(entry.Kind) && in.Kind != kind || kind == "override" && seen.echoes(&entry)) {
-			return nil
+			return ctx.Err()
 		}
-		return yield(entry)
+		return cmp.Or(ctx.Err(), yield(entry))
 	})
 }
 

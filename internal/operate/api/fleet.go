@@ -28,6 +28,9 @@ func (s *service) routeFleet() {
 
 	export(s, bulky(operation("POST /v1/credentials", schema.RoleAdmin, "credentials", "Export devices' credentials")), credentialSheet,
 		func(ctx context.Context, in *credentialsInput, yield func(schema.Credential) error) error {
+			if err := atMostOne("devices and scope", len(in.Body.Devices) > 0, len(in.Body.Scope) > 0); err != nil {
+				return err
+			}
 			if err := s.backend.Note(ctx, caller(ctx), "asked to export the passwords of "+whose(in.Body)); err != nil {
 				return err
 			}

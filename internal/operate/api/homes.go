@@ -11,9 +11,6 @@ import (
 	"northmere.example/rebound/schema"
 )
 
-// A much later end would overflow a protocol.Minute, and the home would not be left out at all.
-const firstOptOutYear, lastOptOutYear = 1971, 2200
-
 // HomePath names a home.
 type HomePath struct {
 	Home string `path:"home"`
@@ -37,7 +34,7 @@ func (s *service) routeHomes() {
 			home, _, err := s.home(ctx, in.Home)
 			return home, err
 		})
-	answer(s, operation("GET /v1/homes/{home}/story", schema.RoleViewer, "story", "Read a home's record in plain words"), s.story)
+	answer(s, classed(scan, operation("GET /v1/homes/{home}/story", schema.RoleViewer, "story", "Read a home's record in plain words")), s.story)
 	acknowledge(s, operation("POST /v1/homes/{home}/release", schema.RoleOperator, "release-home", "Free a home from its plans now"), s.release)
 	restrict(s, operation("PUT /v1/homes/{home}/opt-out", schema.RoleOperator, "opt-out", "Keep a home out of events for a time"), s.optOut)
 	restrict(s, operation("PUT /v1/homes/{home}/transformer", schema.RoleOperator, "move-home", "Correct a home's transformer"),
@@ -53,8 +50,8 @@ func (s *service) optOut(ctx context.Context, in *homeInput[schema.OptOut]) erro
 	if from.IsZero() != until.IsZero() || !from.IsZero() && !until.After(from) {
 		return schema.Errorf(schema.Invalid, "give from and a later until, or neither to end all opt-outs")
 	}
-	if !from.IsZero() && (from.Year() < firstOptOutYear || until.Year() > lastOptOutYear) {
-		return schema.Errorf(schema.Invalid, "an opt-out must lie in the years from %d to %d; to leave a home out for good, unenrol it", firstOptOutYear, lastOptOutYear)
+	if !from.IsZero() && (from.Year() < firstYear || until.Year() > lastYear) {
+		return schema.Errorf(schema.Invalid, "an opt-out must lie in the years from %d to %d; to leave a home out for good, unenrol it", firstYear, lastYear)
 	}
 	return s.backend.OptOut(ctx, caller(ctx), in.Home, in.Body)
 }

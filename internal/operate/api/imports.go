@@ -64,6 +64,9 @@ func importing[Result any](s *service, op huma.Operation, tables []string,
 		share := s.uploads.Open(caller(ctx), smallUpload)
 		defer share.Close()
 		now, err := s.localNow(ctx)
+		if err == nil && slices.Contains(tables, schema.TableWeather) {
+			err = inHandOf(ctx).share.Take(zonesCost(in.request.ContentLength))
+		}
 		if err != nil {
 			return none, err
 		}
@@ -95,6 +98,15 @@ func importing[Result any](s *service, op huma.Operation, tables []string,
 		Required: true,
 		Content:  map[string]*huma.MediaType{"multipart/form-data": {Schema: parts}},
 	}
+}
+
+// zonesCost is the memory that the zones in a weather file of some size can take, beyond that size.
+func zonesCost(size int64) callers.Bytes {
+	const zoneCost, shortestRow = 800, 16
+	if size < 0 { // not given
+		return fleetcsv.MaxZones * zoneCost
+	}
+	return callers.Bytes(min(size/shortestRow, fleetcsv.MaxZones) * zoneCost)
 }
 
 // noteImport records an import of history or weather. One of the fleet records itself, with what it changed.

@@ -13,7 +13,7 @@ type namePath struct {
 }
 
 func (s *service) routeOperations() {
-	answer(s, operation("GET /v1/status", schema.RoleViewer, "status", "Read the fleet and the cluster at a glance"), plain(s.backend.Status))
+	answer(s, classed(glance, operation("GET /v1/status", schema.RoleViewer, "status", "Read the fleet and the cluster at a glance")), plain(s.backend.Status))
 	act(s, operation("PUT /v1/freeze", schema.RoleOperator, "freeze", "Stop or resume the issuing of new plans"), onBehalf(s.backend.SetFreeze))
 	list(s, operation("GET /v1/alarms", schema.RoleViewer, "alarms", "List the present alarms"), s.alarms)
 	answer(s, operation("GET /v1/alarms/summary", schema.RoleViewer, "alarm-summary", "Count the present alarms by feeder"), plain(s.summariseAlarms))
@@ -24,7 +24,7 @@ func (s *service) routeOperations() {
 	answer(s, operation("GET /v1/settings", schema.RoleAdmin, "settings", "Read the cluster's options"), plain(s.backend.Settings))
 	act(s, operation("PUT /v1/settings", schema.RoleAdmin, "set-settings", "Replace the cluster's options"), s.setSettings)
 
-	answer(s, operation("GET /v1/me", schema.RoleViewer, "me", "Name the holder of the token"),
+	answer(s, classed(glance, operation("GET /v1/me", schema.RoleViewer, "me", "Name the holder of the token")),
 		func(ctx context.Context, _ *nothing) (schema.Operator, error) { return operatorOf(ctx), nil })
 	list(s, operation("GET /v1/operators", schema.RoleAdmin, "operators", "List operators"), plain(s.backend.Operators))
 	answer(s, operation("POST /v1/operators", schema.RoleAdmin, "put-operator", "Add or replace an operator, with a fresh token"), s.putOperator)
@@ -54,5 +54,8 @@ func (s *service) setSettings(ctx context.Context, in *settingsInput) error {
 }
 
 func (s *service) putOperator(ctx context.Context, in *body[schema.Operator]) (schema.OperatorToken, error) {
+	if err := checkYear("expires", in.Body.Expires); err != nil && !in.Body.Expires.IsZero() {
+		return schema.OperatorToken{}, schema.Errorf(schema.Invalid, "%v; for a token that never expires, leave it out", err)
+	}
 	return s.backend.PutOperator(ctx, caller(ctx), in.Body)
 }

@@ -23,6 +23,9 @@ func (p TransformerPath) subject() schema.OutstandingQuery {
 func (s *service) routeOutstanding() {
 	answer(s, operation("GET /v1/outstanding", schema.RoleViewer, "outstanding", "Count the homes that confirmed changes have yet to reach"),
 		func(ctx context.Context, in *schema.OutstandingQuery) (schema.Outstanding, error) {
+			if err := atMostOne("event, home and transformer", in.Event != 0, in.Home != "", in.Transformer != ""); err != nil {
+				return schema.Outstanding{}, err
+			}
 			return s.backend.Outstanding(ctx, *in)
 		})
 }

@@ -11,11 +11,16 @@ import (
 
 	"github.com/danielgtaylor/huma/v2"
 	"github.com/danielgtaylor/huma/v2/adapters/humago"
+
+	"northmere.example/rebound/internal/operate/callers"
 )
 
 const (
 	streamBuffer = 64 << 10
+	// streamCost is what a long answer holds while its caller reads: a block of the record, or one shard's rows.
+	streamCost callers.Bytes = 4 << 20
 
+	typeJSON      = "application/json"
 	typeCSV       = "text/csv"
 	typeJSONLines = "application/jsonl"
 	typeBinary    = "application/octet-stream"
@@ -34,7 +39,7 @@ func export[In interface{ wantsCSV() bool }, Row any](s *service, op huma.Operat
 ) {
 	row := s.api.OpenAPI().Components.Schemas.Schema(reflect.TypeFor[Row](), true, "")
 	op.Responses = streamed(map[string]*huma.MediaType{typeJSONLines: {Schema: row}, typeCSV: {}})
-	huma.Register(s.api, op, func(ctx context.Context, in *In) (*huma.StreamResponse, error) {
+	huma.Register(s.api, classed(scan, op), func(ctx context.Context, in *In) (*huma.StreamResponse, error) {
 		if !(*in).wantsCSV() {
 			return s.stream(typeJSONLines, func(w io.Writer) error {
 				lines := json.NewEncoder(w)
@@ -66,35 +71,52 @@ func (s *service) stream(contentType string, produce func(io.Writer) error) *hum
 	return &huma.StreamResponse{Body: func(ctx huma.Context) {
 		_, w := humago.Unwrap(ctx)
 		w.Header().Set("Content-Type", contentType)
-		sent := &sender{w: w, check: func() error { return s.backend.CheckCaller(ctx.Context()) }}
+		sent := &sender{inHand: inHandOf(ctx.Context())}
 		buffered := bufio.NewWriterSize(sent, streamBuffer)
 		err := produce(buffered)
-		if err == nil {
+		if sent.whole = true; err == nil {
 			err = buffered.Flush()
 		}
 		switch {
+		case err == nil && sent.finished != nil:
+			sent.finished()
 		case err == nil:
-		case !sent.begun:
+		case sent.finished == nil:
 			s.writeError(w, err)
 		default:
 			s.log.Warn("stream cut short", "operation", ctx.Operation().OperationID, "error", err)
+			callers.HangUp(ctx.Context())
 			panic(http.ErrAbortHandler)
 		}
 	}}
 }
 
-// sender writes an answer, and knows whether it has begun.
+// sender writes a stream. While it waits for its caller, it holds memory and no turn.
 type sender struct {
-	w     http.ResponseWriter
-	begun bool
-	// check ends a long answer once its reader has lost access.
-	check func() error
+	*inHand
+	// whole means that all of the answer has been produced. finished is nil until some has been sent.
+	whole    bool
+	finished func()
 }
 
 func (s *sender) Write(p []byte) (int, error) {
-	if err := s.check(); err != nil {
+	ctx := s.request.Context()
+	if s.finished == nil && !s.whole {
+		if err := s.share.Take(streamCost); err != nil {
+			return 0, err
+		}
+		s.waitOnCaller()
+	}
+	s.turn.Leave()
+	if err := s.service.backend.CheckCaller(ctx); err != nil { // a long answer ends once its reader has lost access
 		return 0, err
 	}
-	s.begun = true
-	return s.w.Write(p)
+	if s.finished == nil {
+		s.finished = callers.Unfinished(ctx)
+	}
+	n, err := s.ResponseWriter.Write(p)
+	if err == nil && !s.whole {
+		err = s.turn.Resume(ctx)
+	}
+	return n, err
 }

@@ -26,15 +26,25 @@ type tickets struct {
 }
 
 type ticket struct {
-	id, token string
-	issued    time.Time
+	id, holder, token string
+	issued            time.Time
 }
 
-func (t *tickets) issue(token string) string {
+// issue makes room, if it must, at the cost of whoever holds most.
+func (t *tickets) issue(holder, token string) string {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	id := rand.Text()
-	t.open = append(slices.Delete(t.open, 0, max(len(t.open)+1-maxTickets, 0)), ticket{id, token, time.Now()})
+	if t.open = append(t.open, ticket{id, holder, token, time.Now()}); len(t.open) > maxTickets {
+		held, greediest := map[string]int{}, ""
+		for _, open := range t.open {
+			if held[open.holder]++; held[open.holder] > held[greediest] {
+				greediest = open.holder
+			}
+		}
+		oldest := slices.IndexFunc(t.open, func(open ticket) bool { return open.holder == greediest })
+		t.open = slices.Delete(t.open, oldest, oldest+1)
+	}
 	return id
 }
 
@@ -55,7 +65,10 @@ func (s *service) routeTickets(mux *http.ServeMux) {
 	var tickets tickets
 	answer(s, operation("POST /v1/tickets", schema.RoleViewer, "console-ticket", "Get a ticket that signs in to this server's console once"),
 		func(ctx context.Context, _ *nothing) (schema.Ticket, error) {
-			return schema.Ticket{Ticket: tickets.issue(identity.TokenOf(ctx))}, nil
+			if err := s.backend.CheckCaller(ctx); err != nil {
+				return schema.Ticket{}, err
+			}
+			return schema.Ticket{Ticket: tickets.issue(caller(ctx), identity.TokenOf(ctx))}, nil
 		})
 	mux.HandleFunc("POST /sign-in", func(w http.ResponseWriter, r *http.Request) {
 		if token := tickets.redeem(r.Header.Get("Ticket")); token != "" {

@@ -69,8 +69,8 @@ func (s *service) ledger(ctx context.Context, in *ledgerInput) (schema.Ledger, e
 	if backwards || until.Sub(from) > maxLedgerSpan {
 		return schema.Ledger{}, schema.Errorf(schema.Invalid, "until must be after from, by at most %.0f hours", maxLedgerSpan.Hours())
 	}
-	if from.Year() < firstOptOutYear || from.Year() > lastOptOutYear {
-		return schema.Ledger{}, schema.Errorf(schema.Invalid, "from must lie in the years from %d to %d", firstOptOutYear, lastOptOutYear)
+	if err := checkYear("from", from); err != nil {
+		return schema.Ledger{}, err
 	}
 	return s.backend.Ledger(ctx, in.Transformer, span)
 }

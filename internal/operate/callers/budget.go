@@ -1,8 +1,12 @@
 package callers
 
 import (
+	"cmp"
 	"io"
+	"maps"
+	"slices"
 	"sync"
+	"time"
 
 	"northmere.example/rebound/schema"
 )
@@ -10,17 +14,27 @@ import (
 // Bytes is an amount of memory, or of input.
 type Bytes int64
 
-// Budget shares out some bytes among requests. Nobody waits for it: a request that does not fit is refused.
+// slowCaller is how long a request may wait on its caller before it has to give way to others.
+const slowCaller = 5 * time.Second
+
+var errNoRoom = schema.Errorf(schema.Unavailable, "this server has too many large requests in hand; try again")
+
+// Budget shares out some bytes among requests. Nobody waits for it: a request that does not fit is refused,
+// unless slow callers who have more can make room.
 type Budget struct {
 	total Bytes
 
 	mu   sync.Mutex
 	used Bytes
 	held map[string]Bytes // by caller
+	// slow has the shares that wait on their callers, and since when.
+	slow map[*Share]time.Time
 }
 
 // NewBudget returns a budget of so many bytes.
-func NewBudget(total Bytes) *Budget { return &Budget{total: total, held: map[string]Bytes{}} }
+func NewBudget(total Bytes) *Budget {
+	return &Budget{total: total, held: map[string]Bytes{}, slow: map[*Share]time.Time{}}
+}
 
 // Share is what one request has of a budget.
 type Share struct {
@@ -28,6 +42,8 @@ type Share struct {
 	caller string
 	// The first free bytes are not counted, so that a small request, such as a cancel, always gets in.
 	free, taken Bytes
+	breakOff    func()
+	closed      bool
 }
 
 // Open starts a request's share. Close it when the request is done.
@@ -47,24 +63,61 @@ func (s *Share) Take(n Bytes) error {
 	switch held := b.held[s.caller]; {
 	case s.taken+n > b.total:
 		return schema.Errorf(schema.TooLarge, "this request would take over %d MiB; split it", b.total>>20)
-	case b.used+n > b.total, held > s.taken && held+n > b.total/2:
-		return schema.Errorf(schema.Unavailable, "this server has too many large requests in hand; try again")
+	case s.closed, held > s.taken && held+n > b.total/2, b.used+n > b.total && !b.makeRoom(b.used+n-b.total, held-s.taken):
+		return errNoRoom
 	}
 	b.used, s.taken = b.used+n, s.taken+n
 	b.held[s.caller] += n
 	return nil
 }
 
-// Close gives the share back.
-func (s *Share) Close() {
+// makeRoom breaks off slow requests of the callers who have most, and more than so much, if that frees what is needed.
+func (b *Budget) makeRoom(needed, over Bytes) bool {
+	var chosen []*Share
+	for _, s := range slices.SortedFunc(maps.Keys(b.slow), func(x, y *Share) int {
+		return cmp.Or(cmp.Compare(b.held[y.caller], b.held[x.caller]), b.slow[x].Compare(b.slow[y]))
+	}) {
+		if needed > 0 && s.taken > 0 && b.held[s.caller] > over && time.Since(b.slow[s]) >= slowCaller {
+			chosen, needed = append(chosen, s), needed-s.taken
+		}
+	}
+	if needed > 0 {
+		return false
+	}
+	for _, s := range chosen {
+		s.breakOff()
+		s.giveBack()
+	}
+	return true
+}
+
+// GiveWayWith says that the request waits on its caller from now on, and how to end it at once. With nil it no longer does.
+func (s *Share) GiveWayWith(breakOff func()) {
 	b := s.budget
 	b.mu.Lock()
 	defer b.mu.Unlock()
+	if s.breakOff = breakOff; breakOff == nil || s.closed {
+		delete(b.slow, s)
+	} else {
+		b.slow[s] = time.Now()
+	}
+}
+
+// Close gives the share back.
+func (s *Share) Close() {
+	s.budget.mu.Lock()
+	defer s.budget.mu.Unlock()
+	s.giveBack()
+}
+
+func (s *Share) giveBack() {
+	b := s.budget
+	delete(b.slow, s)
 	b.used -= s.taken
 	if b.held[s.caller] -= s.taken; b.held[s.caller] == 0 {
 		delete(b.held, s.caller)
 	}
-	s.taken = 0
+	s.taken, s.closed = 0, true
 }
 
 // Meter returns a reader that takes weight bytes of the share for each that it reads from r.

@@ -2,12 +2,15 @@ package callers
 
 import (
 	"bufio"
+	"context"
 	"fmt"
 	"io"
 	"net"
 	"net/http"
 	"net/http/httptest"
+	"strings"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"northmere.example/rebound/schema"
@@ -105,4 +108,76 @@ func TestABudgetLeavesRoomForOthersAndForSmallRequests(t *testing.T) {
 	take("ann", 45, "")
 	take("ann", 25, schema.Unavailable)
 	take("bob", 65, "")
+}
+
+func TestSlowCallersGiveWayInAFullBudget(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		b, broken := NewBudget(100), map[string]int{}
+		for _, viewer := range []string{"vic", "vic", "val", "val"} {
+			share := b.Open(viewer, 0)
+			if err := share.Take(25); err != nil {
+				t.Fatal(err)
+			}
+			share.GiveWayWith(func() { broken[viewer]++ })
+		}
+		feed := b.Open("meters", 0)
+		if feed.Take(60) == nil || len(broken) > 0 {
+			t.Fatal("readers who had only just begun were broken off")
+		}
+		time.Sleep(slowCaller)
+		if err := feed.Take(60); err != nil || broken["vic"]+broken["val"] != 3 || b.used != 85 {
+			t.Errorf("the feed got %v, at the cost of %v, and %d are in use", err, broken, b.used)
+		}
+	})
+}
+
+func TestAFreeTurnGoesToWhoeverHasFewest(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		turns, given := NewTurns(4), make(chan string, 10)
+		ctx, cancel := context.WithCancel(t.Context())
+		defer cancel()
+		var last *Turn
+		for _, caller := range []string{"vic", "vic", "val", "val", "val", "ann"} {
+			go func() {
+				if turn, err := turns.Take(ctx, caller); err == nil {
+					last = turn
+					given <- caller
+				}
+			}()
+			synctest.Wait()
+		}
+		if len(given) != 4 {
+			t.Fatalf("%d are at work", len(given))
+		}
+		for range 4 {
+			<-given
+		}
+		if last.Leave(); <-given != "ann" {
+			t.Error("a caller with a turn came before one with none")
+		}
+	})
+}
+
+func TestTheDoorTakesNothingThatItCannotCount(t *testing.T) {
+	server := httptest.NewUnstartedServer(http.HandlerFunc(func(http.ResponseWriter, *http.Request) {}))
+	Guard(server.Config, 8)
+	if protocols := server.Config.Protocols; protocols == nil || protocols.HTTP2() || protocols.UnencryptedHTTP2() {
+		t.Errorf("it speaks %v", protocols)
+	}
+	server.Start()
+	defer server.Close()
+	for headers, want := range map[string]bool{
+		"Host: x\r\nNote: " + strings.Repeat("n", 15<<10): true,
+		"Host: x\r\nNote: " + strings.Repeat("n", 17<<10): false,
+		"Host: " + strings.Repeat("h", 1000):              false,
+	} {
+		conn, err := net.Dial("tcp", server.Listener.Addr().String())
+		if err != nil {
+			t.Fatal(err)
+		}
+		defer conn.Close()
+		if fmt.Fprint(conn, "GET / HTTP/1.1\r\n", headers, "\r\n\r\n"); answered(conn) != want {
+			t.Errorf("%d bytes of headers %.20q: served is not %t", len(headers), headers, want)
+		}
+	}
 }

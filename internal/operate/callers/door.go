@@ -5,14 +5,19 @@ package callers
 import (
 	"context"
 	"crypto/tls"
+	"encoding/json"
 	"net"
 	"net/http"
 	"sync"
 	"time"
+
+	"northmere.example/rebound/schema"
 )
 
 const (
 	maxRequests = 2048
+	// maxHeaderBytes counts the request's first line too. maxHostBytes fits any name in the DNS, with a port.
+	maxHeaderBytes, maxHostBytes = 16 << 10, 260
 	// A request's body must come within bodyTimeout, unless its route allows longer.
 	bodyTimeout = time.Minute
 	// A caller that reads nothing of an answer for stallTimeout is cut off.
@@ -41,7 +46,7 @@ type visit struct {
 type visitKey struct{}
 
 // Guard makes web keep to at most so many connections. It takes over web's hooks, and wraps its handler.
-func Guard(web *http.Server, maxConnections int) {
+func Guard(web *http.Server, maxConnections int) *Door {
 	d := &Door{maxConnections: maxConnections, visits: map[net.Conn]*visit{}}
 	next := web.Handler
 	web.Handler = http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) { d.serve(w, r, next) })
@@ -55,10 +60,61 @@ func Guard(web *http.Server, maxConnections int) {
 			delete(d.visits, conn)
 		}
 	}
-	web.HTTP2 = &http.HTTP2Config{
-		MaxConcurrentStreams: 32, MaxReadFrameSize: 16 << 10, MaxReceiveBufferPerConnection: 256 << 10, WriteByteTimeout: stallTimeout,
+	// A stream of HTTP/2 outlives its handler, with its headers, so it could not be counted. Here a connection has one request at a time.
+	web.Protocols, web.MaxHeaderBytes = new(http.Protocols), maxHeaderBytes
+	web.Protocols.SetHTTP1(true)
+	return d
+}
+
+// Close hangs up on every request in hand.
+func (d *Door) Close() {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	for _, v := range d.visits {
+		if v.requests > 0 {
+			d.expel(v)
+		}
 	}
 }
+
+// HangUp breaks the connection of a request, in a way that no reader can take for the end of an answer.
+func HangUp(ctx context.Context) {
+	if v, ok := ctx.Value(visitKey{}).(*visit); ok {
+		v.hangUp()
+	}
+}
+
+// Unfinished has a request's connection reset if it is closed, even by the death of this process, before finished is called.
+// Over HTTP/1.0 nothing else tells part of an answer from the whole.
+func Unfinished(ctx context.Context) (finished func()) {
+	v, ok := ctx.Value(visitKey{}).(*visit)
+	if !ok {
+		return func() {}
+	}
+	v.resetOnClose(true)
+	return func() { v.resetOnClose(false) }
+}
+
+// beneath returns the connection under TLS.
+func (v *visit) beneath() net.Conn {
+	if secure, ok := v.conn.(*tls.Conn); ok {
+		return secure.NetConn()
+	}
+	return v.conn
+}
+
+func (v *visit) resetOnClose(reset bool) {
+	linger := -1
+	if reset {
+		linger = 0
+	}
+	if tcp, ok := v.beneath().(*net.TCPConn); ok {
+		_ = tcp.SetLinger(linger) // fails only if it is closed already
+	}
+}
+
+// hangUp goes beneath TLS, since a polite close could wait for a peer that does not read.
+func (v *visit) hangUp() { v.beneath().Close() }
 
 // Identify says whose request ctx belongs to, once its credential has been checked.
 func Identify(ctx context.Context, caller string) {
@@ -105,11 +161,7 @@ func (d *Door) greediest(measure func(*visit) int) (chosen *visit) {
 
 func (d *Door) expel(v *visit) {
 	delete(d.visits, v.conn)
-	if secure, ok := v.conn.(*tls.Conn); ok {
-		secure.NetConn().Close() // a polite close could wait for a peer that does not read
-	} else {
-		v.conn.Close()
-	}
+	v.hangUp()
 }
 
 // begin reports whether there is room for another request on v. It makes room at the cost of a greedier caller.
@@ -137,10 +189,15 @@ func (d *Door) end(v *visit) {
 
 func (d *Door) serve(w http.ResponseWriter, r *http.Request, next http.Handler) {
 	v := r.Context().Value(visitKey{}).(*visit)
-	if !d.begin(v) {
-		w.Header().Set("Content-Type", "application/json")
-		w.WriteHeader(http.StatusServiceUnavailable)
-		_, _ = w.Write([]byte(`{"code":"unavailable","message":"this server has too many of your requests in hand; wait for some to finish"}` + "\n"))
+	switch {
+	case headerBytes(r) > maxHeaderBytes:
+		refuse(w, http.StatusRequestHeaderFieldsTooLarge, schema.Errorf(schema.TooLarge, "a request's address and headers may have %d KiB", maxHeaderBytes>>10))
+		return
+	case len(r.Host) > maxHostBytes:
+		refuse(w, http.StatusBadRequest, schema.Errorf(schema.Invalid, "the header Host is too long to name a host"))
+		return
+	case !d.begin(v):
+		refuse(w, http.StatusServiceUnavailable, schema.Errorf(schema.Unavailable, "this server has too many of your requests in hand; wait for some to finish"))
 		return
 	}
 	defer d.end(v)
@@ -148,6 +205,23 @@ func (d *Door) serve(w http.ResponseWriter, r *http.Request, next http.Handler) 
 		_ = http.NewResponseController(w).SetReadDeadline(time.Now().Add(bodyTimeout)) // a broken connection fails the read too
 	}
 	next.ServeHTTP(patientWriter{w}, r)
+}
+
+// headerBytes counts exactly, where the server's own limit allows a buffer more.
+func headerBytes(r *http.Request) int {
+	n := len(r.RequestURI) + len(r.Host)
+	for name, values := range r.Header {
+		for _, value := range values {
+			n += len(name) + len(value) + len(": \r\n")
+		}
+	}
+	return n
+}
+
+func refuse(w http.ResponseWriter, status int, why *schema.Error) {
+	w.Header().Set("Content-Type", "application/json")
+	w.WriteHeader(status)
+	_ = json.NewEncoder(w).Encode(why) // fails only if the caller has gone
 }
 
 // patientWriter gives the caller stallTimeout to take each part of an answer.

@@ -35,12 +35,19 @@ func newSeries(table string) *series {
 	return &series{table: table, samples: map[string]*packed{}, twice: map[int32]protocol.Minute{}}
 }
 
+// MaxZones bounds the zones of a weather file, since each costs far more memory than a row does.
+const MaxZones = 50_000
+
 var weatherTable = table{
 	columns:  []string{"zone", "time", "temp_c", "date"},
 	required: []string{"time", "temp_c"},
 	add: func(r *Reader, row *row) {
-		zone := row.group("zone", row.optionalName("zone", grid.DefaultZone))
-		r.weather.add(zone, row, sample{power: grid.Missing, temperature: row.reading("temp_c", bounds{-70, 60}, 100)})
+		zone := row.optionalName("zone", grid.DefaultZone)
+		if len(r.spellings) >= MaxZones && r.spellings[[2]string{"zone", grid.FoldName(zone)}] == "" {
+			row.fail("a file may have %d zones; check that this column holds the zone, or split the file", MaxZones)
+			return
+		}
+		r.weather.add(row.group("zone", zone), row, sample{power: grid.Missing, temperature: row.reading("temp_c", bounds{-70, 60}, 100)})
 	},
 }
 

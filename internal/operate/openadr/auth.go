@@ -41,6 +41,9 @@ func (s *server) issueToken(w http.ResponseWriter, r *http.Request) {
 		return
 	}
 	operator, err := s.backend.Authenticate(r.Context(), secret)
+	if err == nil {
+		err = s.backend.CheckCaller(identity.WithToken(r.Context(), secret))
+	}
 	switch {
 	case err != nil && schema.CodeOf(err) != schema.Unauthenticated:
 		s.fail(w, err)

@@ -35,6 +35,12 @@ func (o *oneOperator) Admit(r *http.Request, _ schema.Role) (schema.Operator, er
 	return o.Authenticate(r.Context(), strings.TrimPrefix(r.Header.Get("Authorization"), "Bearer "))
 }
 
+func (*oneOperator) CheckCaller(context.Context) error { return nil }
+
+func (*oneOperator) Hold(w http.ResponseWriter, _ *http.Request, _ string, _ int64, _ ...string) (http.ResponseWriter, func(), error) {
+	return w, func() {}, nil
+}
+
 func (*oneOperator) Explain(err error) (int, string) {
 	return map[schema.Code]int{schema.Unauthenticated: 401, schema.Forbidden: 403, schema.Invalid: 400}[schema.CodeOf(err)], err.Error()
 }

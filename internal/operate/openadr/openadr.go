@@ -12,7 +12,6 @@ import (
 	"context"
 	"crypto/cipher"
 	"encoding/json"
-	"errors"
 	"fmt"
 	"net/http"
 	"slices"
@@ -37,6 +36,7 @@ type Backend interface {
 	Now() time.Time
 	Sealer() cipher.AEAD
 	Authenticate(ctx context.Context, token string) (schema.Operator, error)
+	CheckCaller(ctx context.Context) error
 	Note(ctx context.Context, by, detail string) error
 	Fleet(ctx context.Context) (schema.Fleet, error)
 	Call(ctx context.Context, by string, call schema.Call) (schema.Event, error)
@@ -47,9 +47,11 @@ type Backend interface {
 	PutDocument(ctx context.Context, by, key string, value []byte) error
 }
 
-// Gatekeeper applies the same roles, and hides the same causes, as the operator API.
+// Gatekeeper applies the same roles and limits, and hides the same causes, as the operator API.
 type Gatekeeper interface {
 	Admit(request *http.Request, needed schema.Role) (schema.Operator, error)
+	// Hold checks the form of an admitted request, and counts it against the server's memory until done is called.
+	Hold(w http.ResponseWriter, r *http.Request, by string, maxBody int64, lists ...string) (_ http.ResponseWriter, done func(), _ error)
 	Explain(err error) (status int, message string)
 }
 
@@ -117,7 +119,12 @@ func route[Out any](s *server, method, path string, handle func(context.Context,
 			s.fail(w, err)
 			return
 		}
-		out, err := handle(admitted.Context(), admitted)
+		w, done, err := s.gatekeeper.Hold(w, admitted.Request, admitted.by, maxBodyBytes, "targets", "programID", "eventID", "clientName")
+		defer done()
+		var out Out
+		if err == nil {
+			out, err = handle(admitted.Context(), admitted)
+		}
 		if err != nil {
 			s.fail(w, err)
 			return
@@ -148,11 +155,7 @@ func invalid(format string, args ...any) error { return schema.Errorf(schema.Inv
 
 // decode reads the body. It ignores unknown properties, with which the standard lets clients extend it.
 func (r request) decode(into any) error {
-	err := json.NewDecoder(r.Body).Decode(into)
-	if _, tooLarge := errors.AsType[*http.MaxBytesError](err); tooLarge {
-		return schema.Errorf(schema.TooLarge, "a body may have %d KiB", maxBodyBytes>>10)
-	}
-	if err != nil {
+	if err := json.NewDecoder(r.Body).Decode(into); err != nil {
 		return invalid("the body does not match the standard: %v", err)
 	}
 	return nil
