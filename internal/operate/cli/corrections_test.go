@@ -25,7 +25,7 @@ func correct(ana, admin terminal, importFiles string) {
 
 	ana.run("home opt-out H-01 --end --at 2027-02-03", "has ended")
 	ana.expect(1, "", "home opt-out H-01 --end --at 2027-02-03", "has no opt-out that includes 3 Feb 2027 00:00 EST")
-	ana.run("record", "from 1 Feb 2027 00:00 EST until 8 Feb 2027 00:00 EST")
+	ana.run("record", "from 1 Feb 2027 05:00 UTC until 8 Feb 2027 05:00 UTC")
 	ana.run("home story H-01", "1 Feb 2027 00:00 EST until 8 Feb 2027 00:00 EST", "transformer was T-2001 and is now T-1002")
 	ana.run("home opt-out H-01 --end", "no opt-outs")
 	ana.expect(2, "", "home move H-01", "either a transformer or --imported")
