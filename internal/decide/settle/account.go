@@ -15,6 +15,8 @@ type account struct {
 	transformers []*transformerTotals          `wire:"4"`
 	load         float32                       `wire:"5"` // the normal draw of its devices, when it was last booked
 	byName       map[string]*transformerTotals `wire:"-"`
+	// credited says that it was final before homes' luck was pooled: each device that served has its figure as measured.
+	credited bool `wire:"160"`
 }
 
 // totals sums devices over an interval, in watt-minutes. Seven digits are saved, which is more than any meter has.

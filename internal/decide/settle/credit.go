@@ -49,3 +49,13 @@ func credit(claims []claim) []Part {
 	}
 	return parts
 }
+
+// asMeasured returns the figures of the devices that served, with nothing pooled.
+func asMeasured(claims []claim) (parts []Part) {
+	for _, c := range claims {
+		if c.Served {
+			parts = append(parts, c.Part)
+		}
+	}
+	return parts
+}

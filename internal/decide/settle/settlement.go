@@ -42,7 +42,11 @@ func (b *Book) Settlements(id protocol.EventID, held forecast.Held) (homes []sch
 				claims = append(claims, claim{Part: r.part(e, a.final), row: r})
 			}
 		}
-		parts = append(parts, credit(claims)...)
+		if a.credited {
+			parts = append(parts, asMeasured(claims)...)
+		} else {
+			parts = append(parts, credit(claims)...)
+		}
 	}
 	parts = slices.DeleteFunc(parts, func(p Part) bool {
 		if movers[p.Home] {

@@ -149,6 +149,9 @@ func (m *account) WriteWire(w *wire.Writer) {
 	if m.load != 0 {
 		w.Float32(5, float32(m.load))
 	}
+	if m.credited {
+		w.Bool(160, bool(m.credited))
+	}
 }
 
 // ReadWire is for package wire.
@@ -203,6 +206,8 @@ func (m *account) ReadWire(r *wire.Reader) {
 			r.Leave(end)
 		case 5:
 			wire.ReadFloat32(r, &m.load)
+		case 160:
+			wire.ReadBool(r, &m.credited)
 		default:
 			r.Skip()
 		}
@@ -216,6 +221,7 @@ func (m *account) ClearWire() {
 	wire.Zero(&m.minutes)
 	wire.Zero(&m.transformers)
 	wire.Zero(&m.load)
+	wire.Zero(&m.credited)
 }
 
 // FinishWire is for package wire.

@@ -1,0 +1,38 @@
+package migrate
+
+import (
+	"slices"
+	"testing"
+
+	"northmere.example/rebound/internal/cluster/migrate/old/codec"
+	oldsettle "northmere.example/rebound/internal/cluster/migrate/old/settle"
+	"northmere.example/rebound/internal/decide/settle"
+)
+
+func TestFinalRowsOfEarlyFormatsReadAsTheyDid(t *testing.T) {
+	const kWh = 60_000
+	device := func(home string, baseline, actual float32, served bool) oldsettle.Entry {
+		return oldsettle.Entry{Home: home, Transformer: "t", Rows: []oldsettle.Row{{Event: 1, Baseline: baseline * kWh, Actual: actual * kWh, Served: served}}}
+	}
+	sheet := oldsettle.Sheet{
+		Feeder:   "elm",
+		Accounts: []oldsettle.Account{{ID: 1, Feeder: "elm", Start: 100, End: 160, Final: true}},
+		Entries:  []oldsettle.Entry{device("gave", 2, 0, true), device("gave", 1, 3, false), device("unlucky", 1, 1.5, true)},
+	}
+	converted, err := convertSheet(codec.Append(nil, &sheet))
+	if err != nil {
+		t.Fatal(err)
+	}
+	book, err := settle.Open(converted)
+	if err != nil {
+		t.Fatal(err)
+	}
+	rows, _ := book.Settlements(1, nil)
+	var got []float64
+	for _, row := range rows {
+		got = append(got, row.BaselineKWh, row.ReductionKWh)
+	}
+	if want := []float64{2, 2, 1, -0.5}; !slices.Equal(got, want) {
+		t.Errorf("the baselines and reductions are %v, want %v", got, want)
+	}
+}
