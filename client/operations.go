@@ -4,6 +4,7 @@ import (
 	"context"
 	"io"
 	"net/url"
+	"time"
 
 	"northmere.example/rebound/schema"
 )
@@ -111,7 +112,21 @@ func (c *Client) ForceGate(ctx context.Context, force schema.ForceGate) (schema.
 
 // Backup writes a backup of the whole cluster to w. It holds the cluster's secrets.
 func (c *Client) Backup(ctx context.Context, w io.Writer) error {
-	return c.copyTo(ctx, post(pathOf("cluster", "backup"), nil).within(slowAttempt), w)
+	return c.SaveBackup(ctx, func(write func(io.Writer) error) error { return write(w) })
+}
+
+// SaveBackup is Backup for a caller that has more to do before the backup is safe, such as syncing a file.
+// Save must call write once. The cluster counts the backup as taken only if save succeeds.
+func (c *Client) SaveBackup(ctx context.Context, save func(write func(io.Writer) error) error) error {
+	began := time.Now()
+	download := post(pathOf("cluster", "backup"), nil).within(slowAttempt)
+	download.query = url.Values{"tentative": {"true"}}
+	if err := save(func(w io.Writer) error { return c.copyTo(ctx, download, w) }); err != nil {
+		return err
+	}
+	// The backup is good even if the cluster has just failed. Unreported, it only leaves the alarm backup_old to come early.
+	_ = c.do(ctx, post(pathOf("cluster", "backup", "saved"), schema.BackupSaved{AgeS: time.Since(began).Seconds()}))
+	return nil
 }
 
 // RotateCertificates has every node take a fresh certificate.

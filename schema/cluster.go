@@ -106,6 +106,11 @@ type ForceGate struct {
 	AcceptLoss bool `json:"accept_loss,omitempty" doc:"If a disk that is present is an old copy, what only it and the missing servers held is lost. Without this, nothing changes."`
 }
 
+// BackupSaved reports that a tentative backup is safely stored.
+type BackupSaved struct {
+	AgeS float64 `json:"age_s,omitempty" minimum:"0" maximum:"604800" doc:"How many seconds ago the backup was asked for."`
+}
+
 // Gate is the state of one server's start-up gate.
 type Gate struct {
 	Server  string   `json:"server"`

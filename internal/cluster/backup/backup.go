@@ -4,6 +4,7 @@ package backup
 import (
 	"fmt"
 	"io"
+	"io/fs"
 	"log/slog"
 	"os"
 	"time"
@@ -35,6 +36,8 @@ type Contents struct {
 	Scheduled []schema.Event `json:"scheduled,omitempty"`
 	Cutting   []schema.Event `json:"cutting,omitempty"`
 	Webhook   bool           `json:"webhook,omitempty"`
+	// RetentionDays is the retention in force. Zero is for ever.
+	RetentionDays int `json:"retention_days,omitempty"`
 	// RealTime is when it was taken by a wall clock, or zero.
 	RealTime time.Time `json:"-"`
 }
@@ -71,7 +74,7 @@ func Verify(path string) (Contents, error) {
 
 func (c *Contents) describe(state *control.State, taken protocol.Instant) {
 	c.Taken, c.Devices, c.Operators, c.Gateways = taken.Time(), state.DeviceCount(), state.Operators(), state.Gateways()
-	c.Webhook = state.Settings().AlarmWebhook != ""
+	c.Webhook, c.RetentionDays = state.Settings().AlarmWebhook != "", state.RetentionInForce()
 	if zone, err := localtime.Zone(state.Settings().TimeZone); err == nil {
 		c.Taken = c.Taken.In(zone)
 	}
@@ -86,6 +89,27 @@ func (c *Contents) describe(state *control.State, taken protocol.Instant) {
 			c.Cutting = append(c.Cutting, event)
 		default:
 		}
+	}
+}
+
+// CheckScratch refuses to work inside the store that is to be salvaged, which would be copied into itself.
+func CheckScratch(dir, scratch string) error {
+	store, err := os.Stat(setup.StoreDir(dir))
+	if err != nil {
+		return fmt.Errorf("there is no data in %s: %w", dir, err)
+	}
+	// The kernel follows each "..", so links and mounts are seen through.
+	for path, below := scratch, fs.FileInfo(nil); ; path += "/.." {
+		here, err := os.Stat(path)
+		switch {
+		case err != nil:
+			return err
+		case os.SameFile(here, store):
+			return fmt.Errorf("%s is inside the store that is to be salvaged; write the backup elsewhere, and to another disk if you can", scratch)
+		case os.SameFile(here, below):
+			return nil
+		}
+		below = here
 	}
 }
 

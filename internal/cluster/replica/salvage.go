@@ -8,6 +8,7 @@ import (
 	"path/filepath"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"golang.org/x/sys/unix"
 
 	"northmere.example/rebound/internal/cluster/replica/core"
 	"northmere.example/rebound/internal/cluster/replica/frame"
@@ -63,15 +64,19 @@ func (n *Node) salvageGroup(group GroupID, saved *store.Saved, w io.Writer) erro
 	return image.Stream(w)
 }
 
-// copyStopped holds the database's lock while it copies it.
+// copyStopped keeps the database's server from starting while it copies it. The disk may be one that can only be read.
 func copyStopped(dir, to string) error {
-	lock, err := vfs.Default.Lock(filepath.Join(dir, "LOCK"))
+	lock, err := os.Open(filepath.Join(dir, "LOCK"))
 	if errors.Is(err, os.ErrNotExist) {
 		return fmt.Errorf("there is no data in %s", dir)
 	}
 	if err != nil {
-		return fmt.Errorf("%s is in use; stop its server first: %w", dir, err)
+		return err
 	}
 	defer lock.Close()
+	// The lock belongs to this descriptor, or copying its file would end it.
+	if err := unix.FcntlFlock(lock.Fd(), unix.F_OFD_SETLK, &unix.Flock_t{Type: unix.F_RDLCK}); err != nil {
+		return fmt.Errorf("%s is in use; stop its server first: %w", dir, err)
+	}
 	return os.CopyFS(to, os.DirFS(dir))
 }

@@ -98,7 +98,7 @@ func (u *utility) releasedFiles(node *local.Process) (putBack func()) {
 	}
 }
 
-// viaEarlier is via for servers of an earlier release, which refuse the request id that today's client adds to a query.
+// viaEarlier is via for servers of an earlier release, which refuse what today's client adds to a query.
 func (u *utility) viaEarlier(servers ...*local.Process) *client.Client {
 	config := client.Config{Token: u.Profile.Token}
 	for _, server := range servers {
@@ -108,6 +108,7 @@ func (u *utility) viaEarlier(servers ...*local.Process) *client.Client {
 			Rewrite: func(r *httputil.ProxyRequest) {
 				query := r.In.URL.Query()
 				query.Del("request_id")
+				query.Del("tentative")
 				r.Out.URL.RawQuery = query.Encode()
 				r.SetURL(target)
 			},

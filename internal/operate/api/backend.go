@@ -139,7 +139,9 @@ type Cluster interface {
 	SafeToStop(ctx context.Context, name string) (schema.SafeToStop, error)
 	// ForceGate acts on this server, and works while it is gated. Without acceptLoss it only reports.
 	ForceGate(ctx context.Context, by string, acceptLoss bool) (schema.Gate, error)
-	Backup(ctx context.Context, by string, to io.Writer) error
+	// Backup counts as taken once it is sent, or if it is tentative, at BackupSaved.
+	Backup(ctx context.Context, by string, tentative bool, to io.Writer) error
+	BackupSaved(ctx context.Context, by string, saved schema.BackupSaved) error
 	RotateCertificates(ctx context.Context, by string) error
 
 	// StartClock and InjectFault are Forbidden unless the cluster was founded for simulation.

@@ -11,6 +11,10 @@ import (
 	"northmere.example/rebound/schema"
 )
 
+type backupQuery struct {
+	Tentative bool `query:"tentative" doc:"The backup counts as taken only once it is reported as saved. Otherwise it counts once it has been sent."`
+}
+
 func (s *service) routeCluster() {
 	answer(s, operation("GET /v1/cluster", schema.RoleViewer, "cluster", "List servers and shards"), plain(s.backend.Cluster))
 	answer(s, operation("GET /v1/cluster/members/{name}/safe-to-stop", schema.RoleViewer, "safe-to-stop", "Ask whether a server can be stopped now"),
@@ -49,9 +53,10 @@ func (s *service) routeCluster() {
 
 	backup := operation("POST /v1/cluster/backup", schema.RoleAdmin, "backup", "Download a backup")
 	backup.Responses = streamed(map[string]*huma.MediaType{typeBinary: {}})
-	huma.Register(s.api, backup, func(ctx context.Context, _ *nothing) (*huma.StreamResponse, error) {
-		return s.stream(typeBinary, func(w io.Writer) error { return s.backend.Backup(ctx, caller(ctx), w) }), nil
+	huma.Register(s.api, backup, func(ctx context.Context, in *backupQuery) (*huma.StreamResponse, error) {
+		return s.stream(typeBinary, func(w io.Writer) error { return s.backend.Backup(ctx, caller(ctx), in.Tentative, w) }), nil
 	})
+	act(s, operation("POST /v1/cluster/backup/saved", schema.RoleAdmin, "backup-saved", "Report that a tentative backup is safely stored"), onBehalf(s.backend.BackupSaved))
 
 	act(s, operation("PUT /v1/simulation/clock", schema.RoleAdmin, "start-clock", "Start a simulation's clock"), onBehalf(s.backend.StartClock))
 	act(s, operation("POST /v1/simulation/faults", schema.RoleAdmin, "inject-fault", "Make a simulation's server misbehave"), onBehalf(s.backend.InjectFault))

@@ -26,7 +26,7 @@ func (l *leaver) CheckCaller(context.Context) error {
 	return nil
 }
 
-func (l *leaver) Backup(_ context.Context, _ string, to io.Writer) error {
+func (l *leaver) Backup(_ context.Context, _ string, _ bool, to io.Writer) error {
 	if _, err := to.Write(make([]byte, 1<<20)); err != nil {
 		return err
 	}

@@ -90,13 +90,13 @@ func destination(status replica.Status, id grid.Shard, name string) (replica.Ser
 }
 
 // Backup implements api.Cluster.
-func (b *Backend) Backup(ctx context.Context, by string, to io.Writer) error {
+func (b *Backend) Backup(ctx context.Context, by string, tentative bool, to io.Writer) error {
 	return b.administer(ctx, by, "take a backup", func() error {
 		taken := b.Host.Clock.Now()
 		if err := setup.WriteBackupHeader(to, setup.BackupHeader{Cluster: b.Config.Cluster, Secrets: b.Secrets, Taken: b.Host.MachineTime().UTC()}); err != nil {
 			return err
 		}
-		if err := b.Server.Node.Backup(ctx, to); err != nil {
+		if err := b.Server.Node.Backup(ctx, to); err != nil || tentative {
 			return err
 		}
 		// A backup is never more wanted than when the cluster fails straight after it.
@@ -105,6 +105,12 @@ func (b *Backend) Backup(ctx context.Context, by string, to io.Writer) error {
 		}
 		return nil
 	})
+}
+
+// BackupSaved implements api.Cluster.
+func (b *Backend) BackupSaved(ctx context.Context, by string, saved schema.BackupSaved) error {
+	age := b.Config.Cluster.Clock.Scaled(time.Duration(saved.AgeS * float64(time.Second)))
+	return b.change(ctx, by, &control.BackedUp{Taken: b.Host.Clock.Now().Add(-age)})
 }
 
 // RotateCertificates implements api.Cluster. Each server makes its own key, so none crosses the network.

@@ -52,6 +52,9 @@ The server's directory is left as it is. Beside BACKUP there must be room for a 
 			if !acceptLoss {
 				return exitError{2, fmt.Errorf("one disk may lack changes that were confirmed, revocations and cancellations among them; if no majority of disks is left, add --accept-loss")}
 			}
+			if err := backup.CheckScratch(dir, filepath.Dir(args[0])); err != nil {
+				return err
+			}
 			if err := saveWhole(args[0], func(w io.Writer) error { return backup.Salvage(dir, filepath.Dir(args[0]), w) }); err != nil {
 				return err
 			}
@@ -115,6 +118,9 @@ func writeContents(p page, c backup.Contents) {
 	p.row("Backup", "whole")
 	p.row("Taken", taken)
 	p.row("Holds", schema.Count(c.Devices, "device")+", and "+schema.Count(c.Rows, "row")+" of the record")
+	if c.RetentionDays > 0 {
+		p.row("Retention", schema.Count(c.RetentionDays, "day"))
+	}
 	for _, operator := range c.Operators {
 		p.row("Access", fmt.Sprintf("%s (%s)", operator.Name, operator.Role))
 	}
@@ -139,6 +145,9 @@ func writeChores(p page, c backup.Contents) {
 	}
 	if len(c.Scheduled) > 0 {
 		p.line("  An event that had not begun cuts nobody until you run 'rebound event confirm EVENT'.")
+	}
+	if c.RetentionDays > 0 {
+		p.line("  The retention erases nothing for a day. If it was lengthened since the backup, lengthen it again by then.")
 	}
 	if c.Webhook {
 		p.line("  The alarm webhook is off. Unless this is a drill, set it again with 'rebound settings --alarm-webhook URL'.")

@@ -159,6 +159,6 @@ func newForceGateCommand() *cobra.Command {
 }
 
 func backUp(s *session, args []string) error {
-	err := saveWhole(args[0], func(w io.Writer) error { return s.Backup(s.ctx, w) })
+	err := s.SaveBackup(s.ctx, func(write func(io.Writer) error) error { return saveWhole(args[0], write) })
 	return s.done(err, "The backup is in %s. It holds the cluster's secrets.", args[0])
 }

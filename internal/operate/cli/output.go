@@ -2,7 +2,6 @@ package cli
 
 import (
 	"encoding/json"
-	"errors"
 	"fmt"
 	"io"
 	"io/fs"
@@ -20,6 +19,7 @@ import (
 	"golang.org/x/text/message"
 
 	"northmere.example/rebound/client"
+	"northmere.example/rebound/internal/base/durable"
 )
 
 // grouped prints numbers with thousands marks.
@@ -114,15 +114,11 @@ func (s *session) export(write func(client.Format, io.Writer) error) error {
 
 // saveWhole makes path appear, readable by its owner only, once write has succeeded.
 func saveWhole(path string, write func(io.Writer) error) error {
-	file, err := os.CreateTemp(filepath.Dir(path), filepath.Base(path)+".*.tmp")
-	if err != nil {
-		return err
+	// Renaming would replace a pipe or a device, and whatever reads it would get nothing.
+	if info, err := os.Stat(path); path == "-" || err == nil && !info.Mode().IsRegular() {
+		return fmt.Errorf("%s is not a plain file; name one, and pass it on once it is whole", path)
 	}
-	defer os.Remove(file.Name())
-	if err := errors.Join(write(file), file.Sync(), file.Close()); err != nil {
-		return err
-	}
-	return os.Rename(file.Name(), path)
+	return durable.Write(path, write)
 }
 
 // revealing wraps a command that prints a secret unless it is given --out.

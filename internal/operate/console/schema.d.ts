@@ -6,6 +6,7 @@ declare namespace API {
   interface AlarmGroup { alarms: number; feeder?: string; kinds: AlarmKind[] | null; worst: Alarm[] | null }
   interface AlarmKind { alarms: number; code: string; severity: 'warning' | 'critical'; unacknowledged: number }
   interface AlarmSummary { feeders: number; groups: AlarmGroup[] | null; unacknowledged: number }
+  interface BackupSaved { age_s?: number }
   interface BookingFigures { devices: DeviceFigures[] | null; limit: number; other: number[] | null; other_from: number }
   interface Call { ask_kw?: number; ask_kw_per_home?: number; duration_min: number; min_kw?: number; min_kw_per_home?: number; name?: string; rebound_ceiling_pct?: number; request_id: string; scope?: string[] | null; start: string }
   interface Change { admitted_kw?: number; at: string; by: string; by_min?: number; cancel?: boolean; end: string; request_id: string }

@@ -10,7 +10,7 @@ import (
 // backupDue lets a daily backup be half a day late.
 const backupDue = 36 * protocol.Hour
 
-// BackedUp records that a whole backup has been sent.
+// BackedUp records that a whole backup has been saved.
 //
 //wire:kind 91
 type BackedUp struct {
@@ -25,15 +25,23 @@ func (b *BackedUp) apply(s *State, _ *Command) (Outcome, error) {
 // LastBackup returns when the latest was taken, or zero.
 func (s *State) LastBackup() protocol.Instant { return s.lastBackup }
 
-// Unsaved returns for how long there has been no backup: since the last, or else since the first act on record.
+// Unsaved returns for how long there has been no backup: since the last, or else since the first act.
 func (s *State) Unsaved(now protocol.Instant) protocol.Millis {
 	switch {
 	case s.lastBackup != 0:
 		return max(0, now.Sub(s.lastBackup))
-	case len(s.actions) > 0 && s.DeviceCount() > 0:
-		return max(0, now.Sub(s.actions[0].at))
+	case s.firstUse() != 0 && s.DeviceCount() > 0:
+		return max(0, now.Sub(s.firstUse()))
 	}
 	return 0
+}
+
+// firstUse returns when the first act was, or zero.
+func (s *State) firstUse() protocol.Instant {
+	if s.firstAct == 0 && len(s.actions) > 0 {
+		return s.actions[0].at
+	}
+	return s.firstAct
 }
 
 // BackupAlarms warns of an old backup, or of none.

@@ -21,3 +21,13 @@ func TestAnOldBackupIsAnAlarmUntilTheNext(t *testing.T) {
 		}
 	}
 }
+
+func TestRetentionDoesNotEndTheAlarmOfAClusterWithNoBackup(t *testing.T) {
+	c := loaded(t)
+	c.do(retain(3))
+	for days := 2; days <= 10; days += 2 {
+		if c.keepsEventAfter(2*day, 0); len(c.state.BackupAlarms(c.now)) != 1 {
+			t.Errorf("there is no alarm after %d days", days)
+		}
+	}
+}

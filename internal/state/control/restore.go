@@ -27,6 +27,7 @@ func (s *State) Restore(generation uint32, now protocol.Instant) {
 	// Nothing tells a drill from the real thing, and a drill must wake nobody.
 	s.webhookDropped = s.webhookDropped || s.settings.AlarmWebhook != ""
 	s.settings.AlarmWebhook = ""
+	s.spareRecord(now)
 	s.note(&Command{At: now, By: restorer}, action{verb: schema.VerbAdmin, detail: "restored the cluster from a backup"})
 }
 

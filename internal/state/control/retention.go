@@ -1,6 +1,7 @@
 package control
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 
@@ -24,8 +25,8 @@ func (w *shortening) advance(now, passed protocol.Instant) {
 	}
 }
 
-// retentionDays returns the retention in force. Zero is for ever.
-func (s *State) retentionDays() int {
+// RetentionInForce returns the days for which the record is kept now. Zero is for ever.
+func (s *State) RetentionInForce() int {
 	if s.shortening.due != 0 {
 		return s.shortening.former
 	}
@@ -34,7 +35,7 @@ func (s *State) retentionDays() int {
 
 // setRetention must come before the settings change. A longer retention is in force at once, and a shorter one after a day.
 func (s *State) setRetention(days int, at protocol.Instant) {
-	switch inForce := s.retentionDays(); {
+	switch inForce := s.RetentionInForce(); {
 	case days == s.settings.RetentionDays:
 	case schema.ShortensRetention(inForce, days):
 		s.shortening = shortening{due: max(at, s.swept).Add(day), former: inForce}
@@ -43,13 +44,24 @@ func (s *State) setRetention(days int, at protocol.Instant) {
 	}
 }
 
+// spareRecord follows a restore. The retention may have been lengthened since the backup, so a shortening
+// that was still waiting is dropped, and nothing is erased for a day.
+func (s *State) spareRecord(now protocol.Instant) {
+	if s.shortening.due != 0 {
+		detail := fmt.Sprintf("dropped a cut in the retention to %d days, which had yet to take effect", s.settings.RetentionDays)
+		s.note(&Command{At: now, By: restorer}, action{verb: schema.VerbAdmin, detail: detail})
+		s.settings.RetentionDays, s.shortening = s.shortening.former, shortening{}
+	}
+	s.sparedUntil = max(now, s.swept).Add(day)
+}
+
 // RetentionAlarms warns of a shortening while it can still be taken back.
 func (s *State) RetentionAlarms() []schema.Alarm {
 	if s.shortening.due == 0 {
 		return nil
 	}
 	return []schema.Alarm{{
-		ID: "retention_shortened", Code: "retention_shortened", Severity: schema.Warning,
+		ID: fmt.Sprint("retention_shortened:", s.settings.RetentionDays), Code: "retention_shortened", Severity: schema.Warning,
 		Message: fmt.Sprintf("Retention has been cut to %d days. A day after that change, older events, settlements and actions are erased for good. To keep them, lengthen it again.", s.settings.RetentionDays),
 	}}
 }
@@ -58,20 +70,24 @@ func (s *State) RetentionAlarms() []schema.Alarm {
 // retention has passed since their last plan must have ended. The rest of the record goes by whole days,
 // but no day on which an event that is kept has an entry.
 func (s *State) expire(now protocol.Instant) {
-	if s.retentionDays() <= 0 {
+	// A wait that was dated by a clock that was ahead starts again.
+	if s.sparedUntil = min(s.sparedUntil, s.swept.Add(day)); s.RetentionInForce() <= 0 || now < s.sparedUntil {
 		return
 	}
-	before := now.Add(-day * protocol.Millis(s.retentionDays()))
+	s.firstAct = cmp.Or(s.firstUse(), now)
+	before := now.Add(-day * protocol.Millis(s.RetentionInForce()))
 	for len(s.events) > 0 && s.events[0].decision != schema.Pending && (s.events[0].lastEnd()+protocol.Horizon).Start() < before {
 		s.subjects.remove(subjectOfEvent(s.events[0].order.Event).String())
 		s.events = s.events[1:]
 	}
-	s.actions = slices.DeleteFunc(s.actions, func(a action) bool { return s.event(a.event) == nil && (a.at < before || a.event != 0) })
 	for _, e := range s.events {
 		before = min(before, e.revision(1).at)
 	}
 	s.history.forget(before)
 	kept := shard.Retain{FirstEvent: s.OldestEvent(), FirstDay: max(s.retained.FirstDay, record.DayOf(max(before, 0)))}
+	s.actions = slices.DeleteFunc(s.actions, func(a action) bool {
+		return s.event(a.event) == nil && (record.DayOf(a.at) < kept.FirstDay || a.event != 0)
+	})
 	if kept != s.retained {
 		s.retained = kept
 		s.settingsChanged()

@@ -65,6 +65,10 @@ type State struct {
 	// webhookDropped lasts from a restore that turned the webhook off until the settings next name one.
 	webhookDropped bool             `wire:"90"`
 	lastBackup     protocol.Instant `wire:"91"`
+	// firstAct is when the first action was, once retention may have dropped it.
+	firstAct protocol.Instant `wire:"160"`
+	// sparedUntil is when retention goes on after a restore.
+	sparedUntil protocol.Instant `wire:"161"`
 
 	webhook webhook `wire:"70"`
 

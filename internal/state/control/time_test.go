@@ -1,6 +1,7 @@
 package control_test
 
 import (
+	"slices"
 	"testing"
 
 	"northmere.example/rebound/internal/state/control"
@@ -56,4 +57,57 @@ func TestUnprovenTimeErasesNothing(t *testing.T) {
 	if c.keepsEventAfter(0, 0) {
 		t.Error("the event is kept once the year is proven")
 	}
+}
+
+func TestARestoreErasesNothingThatMayHaveBeenSparedSince(t *testing.T) {
+	t.Run("a shortening that was waiting is dropped", func(t *testing.T) {
+		c := loaded(t)
+		c.do(retain(100))
+		c.call(smallCall("old"))
+		c.keepsEventAfter(10*day, 0)
+		c.do(retain(1))
+		c.now = c.now.Add(32 * protocol.Hour)
+		c.state.Restore(2, c.now)
+		if kept, days := c.keepsEventAfter(5*day, 0), c.state.Settings().RetentionDays; !kept || days != 100 {
+			t.Errorf("the event is kept: %t, and the retention is %d days", kept, days)
+		}
+	})
+	t.Run("one in force rests for a day", func(t *testing.T) {
+		c := loaded(t)
+		c.do(retain(5))
+		c.call(smallCall("old"))
+		c.keepsEventAfter(2*day, 0)
+		c.now = c.now.Add(10 * day)
+		c.state.Restore(2, c.now)
+		if !c.keepsEventAfter(23*protocol.Hour, 0) {
+			t.Fatal("there was no time to lengthen it again")
+		}
+		if c.keepsEventAfter(2*protocol.Hour, 0) {
+			t.Error("it never took effect again")
+		}
+	})
+}
+
+func TestActionsAreKeptAsLongAsAnEventOfTheirDay(t *testing.T) {
+	c := loaded(t)
+	c.do(retain(1))
+	c.call(smallCall("kept"))
+	c.do(&control.SetFreeze{Freeze: schema.Freeze{Frozen: true}})
+	if kept := c.keepsEventAfter(33*protocol.Hour, 0); !kept || len(c.actionsOf(schema.VerbFreeze)) != 1 {
+		t.Errorf("the event is kept: %t, and these freezes are: %v", kept, c.actionsOf(schema.VerbFreeze))
+	}
+}
+
+func TestEachShorteningIsAnAlarmOfItsOwn(t *testing.T) {
+	c := loaded(t)
+	c.do(retain(2555))
+	first := c.state.RetentionAlarms()
+	c.do(retain(2))
+	if second := c.state.RetentionAlarms(); len(first) != 1 || len(second) != 1 || first[0].ID == second[0].ID {
+		t.Errorf("the alarms are %v and then %v", first, second)
+	}
+}
+
+func (c *cluster) actionsOf(verb schema.Verb) []schema.Entry {
+	return slices.DeleteFunc(c.state.Actions(schema.RecordQuery{}, nil), func(e schema.Entry) bool { return e.Action.Verb != verb })
 }

@@ -2158,6 +2158,12 @@ func (m *State) WriteWire(w *wire.Writer) {
 	if m.lastBackup != 0 {
 		w.Int(91, int64(m.lastBackup))
 	}
+	if m.firstAct != 0 {
+		w.Int(160, int64(m.firstAct))
+	}
+	if m.sparedUntil != 0 {
+		w.Int(161, int64(m.sparedUntil))
+	}
 }
 
 // ReadWire is for package wire.
@@ -2260,6 +2266,10 @@ func (m *State) ReadWire(r *wire.Reader) {
 			wire.ReadBool(r, &m.webhookDropped)
 		case 91:
 			wire.ReadInt(r, &m.lastBackup)
+		case 160:
+			wire.ReadInt(r, &m.firstAct)
+		case 161:
+			wire.ReadInt(r, &m.sparedUntil)
 		default:
 			r.Skip()
 		}
@@ -2294,6 +2304,8 @@ func (m *State) ClearWire() {
 	m.shortening.ClearWire()
 	wire.Zero(&m.webhookDropped)
 	wire.Zero(&m.lastBackup)
+	wire.Zero(&m.firstAct)
+	wire.Zero(&m.sparedUntil)
 }
 
 // FinishWire is for package wire.
