@@ -151,10 +151,13 @@ func (h *Host) awaitTrust(ctx context.Context) error {
 
 // hearDevice lets a report bear witness to the time, before the owner answers it.
 func (g *Shard) hearDevice(slot grid.Slot, report *protocol.Report) {
-	if k := g.host.with.Keeper; k != nil && k.HearDevice(uint32(slot)+7*uint32(g.id), report.At) {
+	if k := g.host.with.Keeper; k != nil && k.HearDevice(witnessNumber(g.id, slot), report.At) {
 		g.owner.TrustClock(false)
 	}
 }
+
+// witnessNumber has the shard in its high bits, and in its low ones too, which choose the witness's seat.
+func witnessNumber(id grid.Shard, slot grid.Slot) uint32 { return uint32(slot) + (1<<21+7)*uint32(id) }
 
 // hearMeters lets the last of some readings, which are most likely the latest, bear witness to the time.
 func (g *Shard) hearMeters(readings []grid.MeterReading) {

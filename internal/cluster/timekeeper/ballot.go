@@ -22,6 +22,8 @@ const (
 	probation = 15 * protocol.OneMinute
 	// longProbation is for going back past what the log says has surely come. What is then recorded would look old.
 	longProbation = 24 * protocol.Hour
+	// driftsOneIn bounds a timer's drift, at 500 parts in a million.
+	driftsOneIn = 2000
 	// slack covers the delays in what devices and the log say.
 	slack = 5 * protocol.OneMinute
 	// RoutineGap is the most that an ordinary restart leaves unproven, since the log records the time hourly.
@@ -54,7 +56,9 @@ func (k *Keeper) newBallot(last *verdict, peers []Peer, servers int, log Log) *b
 	b.meters = testimony{early: b.real(earlyBy), late: b.real(meterDelay), fewest: 1}
 	own := new(Reading)
 	k.witnesses.testify(own, b.timer, b.calendar)
-	b.hear(own, b.timer)
+	devices, meters := hearings{}, hearings{}
+	devices.add(own.Devices, b.timer)
+	meters.add(own.Meters, b.timer)
 	b.walls = []estimate{{epoch: k.wall()}}
 	if last.set {
 		b.kept, b.theirs = []timeline{last.timeline}, []estimate{b.walls[0]}
@@ -67,19 +71,12 @@ func (k *Keeper) newBallot(last *verdict, peers []Peer, servers int, log Log) *b
 			b.kept = append(b.kept, timeline{estimate{epoch(p.Kept) - read, margin + time.Duration(p.Margin)}, time.Duration(p.Unproven), p.Echoed})
 			b.theirs = append(b.theirs, wall)
 		}
-		b.hear(p.Reading, read)
+		devices.add(p.Devices, read)
+		meters.add(p.Meters, read)
 	}
+	b.devices.times, b.clockless = devices.times()
+	b.meters.times, _ = meters.times()
 	return b
-}
-
-func (b *ballot) hear(r *Reading, read time.Duration) {
-	for _, at := range r.Devices {
-		b.devices.times = append(b.devices.times, epoch(at)-read)
-	}
-	for _, at := range r.Meters {
-		b.meters.times = append(b.meters.times, epoch(at)-read)
-	}
-	b.clockless += r.Clockless
 }
 
 func (b *ballot) real(d protocol.Millis) time.Duration { return b.calendar.Real(d) }
@@ -148,14 +145,15 @@ func (b *ballot) count() verdict {
 	}
 	// The first devices to return after a start on wall clocks alone are too few to deny it, and must not be misled meanwhile.
 	v.wary = v.unproven > 0 && !v.echoed && !b.devices.bearsOut(v.epoch) && b.busy(v.epoch-v.unproven)
-	// One with no clock may be the very first, so it waits for those that have one.
+	// So those that come first wait for the others, and then the few that there are decide.
+	spoken := len(b.devices.times)+b.clockless > 0
 	if !v.wary {
-		b.firstClockless = 0
-	} else if b.clockless > 0 {
-		b.firstClockless = cmp.Or(b.firstClockless, b.timer)
+		b.firstSpoke = 0
+	} else if spoken {
+		b.firstSpoke = cmp.Or(b.firstSpoke, b.timer)
 	}
-	v.waited = b.firstClockless != 0 && b.devicesHeard(b.timer-b.firstClockless)
-	v.trusted = (!v.wary || len(b.devices.times) == 0 && (b.clockless == 0 || v.waited)) && dissent <= b.keptBy(v.estimate) && witnessed && v.margin <= b.real(protocol.ClockTolerance)
+	v.waited = b.firstSpoke != 0 && b.devicesHeard(b.timer-b.firstSpoke)
+	v.trusted = (!v.wary || !spoken || v.waited && b.devices.allows(v.epoch)) && dissent <= b.keptBy(v.estimate) && witnessed && v.margin <= b.real(protocol.ClockTolerance)
 	return v
 }
 
@@ -249,8 +247,9 @@ func (b *ballot) start() (_ timeline, set bool) {
 	}
 	theirs, agreed := b.devices.consensus()
 	echoed := b.echoesLog()
-	if wall, found := b.wallNearest(); found && b.quorum && !echoed {
-		return timeline{estimate: wall}, true
+	nearest, borneOut := b.wallNearest()
+	if borneOut && b.quorum && !echoed {
+		return timeline{estimate: nearest}, true
 	}
 
 	wall, found := b.bestWall(func(wall estimate) bool { return b.quorum && b.meters.bearsOut(wall.epoch) })
@@ -261,10 +260,15 @@ func (b *ballot) start() (_ timeline, set bool) {
 	if !found {
 		wall = b.walls[0]
 	}
+	// Whatever devices were told was right or ahead, so even an echo denies a clock that is later still.
+	credible := !echoed || wall.epoch > theirs
+	if echoed && credible && borneOut && b.quorum {
+		wall, found = nearest, true
+	}
 	proposed, waited := since(wall), b.stood(wall)
 	proposed.echoed = echoed
 	switch {
-	case agreed && !echoed && !b.devices.bearsOut(wall.epoch) && (!logged || theirs > floor-b.real(slack)):
+	case agreed && credible && !b.devices.bearsOut(wall.epoch) && (!logged || theirs > floor-b.real(slack)):
 		proposed.echoed, b.deniedUntil = true, b.timer+b.real(probation)
 		if !found || waited < b.real(probation) || b.busy(theirs) || b.meters.prefers(theirs, wall.epoch) {
 			return b.guess(since(estimate{epoch: theirs})), false
@@ -317,7 +321,7 @@ func (b *ballot) guess(t timeline) timeline {
 
 // trim corrects the timer's drift, by this server's wall clock or else by that of a server whose own is right.
 func (b *ballot) trim(e estimate) estimate {
-	if b.agree(b.walls[0], e) {
+	if b.agree(b.walls[0], e) && b.mayTrim(e) {
 		return b.walls[0]
 	}
 	for i, t := range b.kept {
@@ -326,6 +330,22 @@ func (b *ballot) trim(e estimate) estimate {
 		}
 	}
 	return e
+}
+
+// mayTrim reports whether the time may move to the wall clock's, and counts that if so. Small steps would otherwise add up to any error.
+func (b *ballot) mayTrim(e estimate) bool {
+	drift := (b.timer - b.trimmedAt) / driftsOneIn
+	b.trimmed, b.trimmedAt = b.trimmed-min(max(b.trimmed, -drift), drift), b.timer
+	if !b.last.set || !b.agree(b.last.estimate, e) {
+		b.trimmed = 0
+		return true
+	}
+	sum := b.trimmed + b.walls[0].epoch - e.epoch
+	if sum.Abs() > b.real(protocol.ClockTolerance)+e.margin {
+		return false
+	}
+	b.trimmed = sum
+	return true
 }
 
 // provenByStanding reports whether a gap has gone unchallenged for provenAfter.

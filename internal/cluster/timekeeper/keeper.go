@@ -46,8 +46,10 @@ type Keeper struct {
 	favoured time.Duration
 	// deniedUntil is until when the devices' word against it stands, though they fall silent.
 	deniedUntil time.Duration
-	// firstClockless is when a device with no clock first spoke to a wary server, or zero.
-	firstClockless time.Duration
+	// firstSpoke is when a device first spoke to a wary server, or zero.
+	firstSpoke time.Duration
+	// trimmed is how far wall clocks have lately moved the time, beyond a timer's drift, as of the timer's reading trimmedAt.
+	trimmed, trimmedAt time.Duration
 	// setAt is the timer's reading when the time last leapt.
 	setAt time.Duration
 }
@@ -59,7 +61,7 @@ type verdict struct {
 	set, trusted bool
 	// wary means that plans may be in force, and no witness has yet spoken for the time.
 	wary bool
-	// waited means that only devices with no clock have spoken, and the others have had their chance.
+	// waited means that too few devices have spoken to settle it, and the others have had their chance.
 	waited bool
 	// wall is this server's wall clock at the vote.
 	wall  epoch
@@ -150,10 +152,9 @@ type Reading struct {
 	Margin   int64 `wire:"9"`
 	Unproven int64 `wire:"4"`
 	Echoed   bool  `wire:"5"`
-	// Devices and Meters are what a few of each have lately said the time is, carried forward. Clockless devices said none.
-	Devices   []int64 `wire:"6"`
-	Meters    []int64 `wire:"7"`
-	Clockless int     `wire:"8"`
+	// Devices and Meters are what a few of each have lately said.
+	Devices []Statement `wire:"10"`
+	Meters  []Statement `wire:"11"`
 }
 
 // Reading returns this server's, for another's Vote.

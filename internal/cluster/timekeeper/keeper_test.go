@@ -1,6 +1,7 @@
 package timekeeper_test
 
 import (
+	"cmp"
 	"testing"
 	"time"
 
@@ -27,6 +28,8 @@ type room struct {
 	// devices is how far ahead the devices' clocks are, or nil if none speaks.
 	devices *time.Duration
 	meters  bool
+	// speaking is how many witnesses speak, if not all.
+	speaking int
 }
 
 // newRoom has a cluster that is running. If busy, plans are in force for the next eight hours.
@@ -65,7 +68,7 @@ func (r *room) setAll(ahead time.Duration) {
 func (r *room) run(d time.Duration) {
 	for range 100 {
 		r.now, r.timer = r.now.Add(d/100), r.timer+d/100
-		for who := range uint32(r.log.Devices) {
+		for who := range uint32(cmp.Or(r.speaking, r.log.Devices)) {
 			if r.devices != nil {
 				r.keepers[0].HearDevice(who, protocol.InstantOf(r.now.Add(*r.devices)))
 			}
@@ -278,4 +281,79 @@ func TestDevicesWithBadClocksCannotStopAProvenTime(t *testing.T) {
 	r.devices = new(-time.Hour)
 	r.run(time.Hour)
 	r.expect(0, true)
+}
+
+func TestAFewDevicesWithTheRightTimeStopNothing(t *testing.T) {
+	for speaking := 1; speaking <= 2; speaking++ {
+		for _, ahead := range []time.Duration{0, day} {
+			r := newRoom(t, 3, true)
+			r.now = r.now.Add(10 * time.Minute)
+			r.setAll(ahead)
+			r.devices, r.speaking = new(time.Duration), speaking
+			r.restart()
+			r.run(65 * time.Second)
+			r.keepers[0].HearDevice(0, protocol.InstantOf(r.now))
+			r.expect(ahead, ahead == 0)
+		}
+	}
+}
+
+func TestADeviceThatTwoServersHeardIsOneWitness(t *testing.T) {
+	r := newRoom(t, 3, true)
+	r.now = r.now.Add(10 * time.Minute)
+	r.restart()
+	r.run(time.Minute)
+	r.devices, r.speaking = new(day), 2
+	r.run(time.Second)
+	r.keepers[1].HearDevice(0, protocol.InstantOf(r.now.Add(day)))
+	r.keepers[1].HearDevice(1, protocol.InstantOf(r.now.Add(day)))
+	r.run(10 * time.Second)
+	for i, k := range r.keepers {
+		if off := k.Now().Time().Sub(r.now); off.Abs() > time.Second {
+			t.Errorf("two devices have put server %d %v ahead", i, off)
+		}
+	}
+}
+
+func TestClocksThatCreepMoveNoTime(t *testing.T) {
+	for _, step := range []time.Duration{1500 * time.Millisecond, -1500 * time.Millisecond, 100 * time.Millisecond} {
+		for servers := 2; servers <= 3; servers++ {
+			r := newRoom(t, servers, true)
+			for range 100 {
+				for i := range servers - 1 {
+					r.ahead[i] += step
+				}
+				r.run(2 * time.Second)
+			}
+			r.expect(0, true)
+		}
+	}
+}
+
+func TestTheTimeFollowsATimersDrift(t *testing.T) {
+	r := newRoom(t, 3, true)
+	for range 1000 {
+		r.now = r.now.Add(20 * time.Millisecond)
+		r.run(time.Minute)
+	}
+	r.expect(0, true)
+}
+
+func TestAnOldOutageDoesNotSilenceDevices(t *testing.T) {
+	for wrong := 2; wrong <= 3; wrong++ {
+		r := newRoom(t, 3, true)
+		r.now = r.now.Add(3 * time.Hour)
+		r.restart()
+		r.run(time.Minute)
+		r.devices = new(time.Duration)
+		r.run(time.Minute)
+		r.record()
+		r.log.Passed = protocol.InstantOf(evening)
+		for i := range wrong {
+			r.ahead[i] = time.Hour
+		}
+		r.restart()
+		r.run(time.Minute)
+		r.expect(0, wrong == 2)
+	}
 }

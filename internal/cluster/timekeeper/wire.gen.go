@@ -10,6 +10,7 @@ import (
 func WireMessages() []wire.Message {
 	return []wire.Message{
 		new(Reading),
+		new(Statement),
 	}
 }
 
@@ -27,25 +28,24 @@ func (m *Reading) WriteWire(w *wire.Writer) {
 	if m.Echoed {
 		w.Bool(5, bool(m.Echoed))
 	}
-	if len(m.Devices) > 0 {
-		at := w.Begin(6)
-		for i := range m.Devices {
-			w.PutInt(int64(m.Devices[i]))
-		}
-		w.End(at)
-	}
-	if len(m.Meters) > 0 {
-		at := w.Begin(7)
-		for i := range m.Meters {
-			w.PutInt(int64(m.Meters[i]))
-		}
-		w.End(at)
-	}
-	if m.Clockless != 0 {
-		w.Int(8, int64(m.Clockless))
-	}
 	if m.Margin != 0 {
 		w.Int(9, int64(m.Margin))
+	}
+	if len(m.Devices) > 0 {
+		for i := range m.Devices {
+			at := w.Begin(10)
+			m.Devices[i].WriteWire(w)
+			w.End(at)
+			w.Break()
+		}
+	}
+	if len(m.Meters) > 0 {
+		for i := range m.Meters {
+			at := w.Begin(11)
+			m.Meters[i].WriteWire(w)
+			w.End(at)
+			w.Break()
+		}
 	}
 }
 
@@ -61,20 +61,18 @@ func (m *Reading) ReadWire(r *wire.Reader) {
 			wire.ReadInt(r, &m.Unproven)
 		case 5:
 			wire.ReadBool(r, &m.Echoed)
-		case 6:
-			rows := wire.Extend(&m.Devices, r.Packed(wire.Varint))
-			for i := range rows {
-				wire.ReadInt(r, &rows[i])
-			}
-		case 7:
-			rows := wire.Extend(&m.Meters, r.Packed(wire.Varint))
-			for i := range rows {
-				wire.ReadInt(r, &rows[i])
-			}
-		case 8:
-			wire.ReadInt(r, &m.Clockless)
 		case 9:
 			wire.ReadInt(r, &m.Margin)
+		case 10:
+			next := wire.Next(r, &m.Devices)
+			end := r.Enter()
+			next.ReadWire(r)
+			r.Leave(end)
+		case 11:
+			next := wire.Next(r, &m.Meters)
+			end := r.Enter()
+			next.ReadWire(r)
+			r.Leave(end)
 		default:
 			r.Skip()
 		}
@@ -87,8 +85,43 @@ func (m *Reading) ClearWire() {
 	wire.Zero(&m.Kept)
 	wire.Zero(&m.Unproven)
 	wire.Zero(&m.Echoed)
+	wire.Zero(&m.Margin)
 	wire.Zero(&m.Devices)
 	wire.Zero(&m.Meters)
-	wire.Zero(&m.Clockless)
-	wire.Zero(&m.Margin)
+}
+
+// WriteWire is for package wire.
+func (m *Statement) WriteWire(w *wire.Writer) {
+	if m.Who != 0 {
+		w.Uint(1, uint64(m.Who))
+	}
+	if m.At != 0 {
+		w.Int(2, int64(m.At))
+	}
+	if m.Age != 0 {
+		w.Int(3, int64(m.Age))
+	}
+}
+
+// ReadWire is for package wire.
+func (m *Statement) ReadWire(r *wire.Reader) {
+	for r.More() {
+		switch r.Field() {
+		case 1:
+			wire.ReadUint(r, &m.Who)
+		case 2:
+			wire.ReadInt(r, &m.At)
+		case 3:
+			wire.ReadInt(r, &m.Age)
+		default:
+			r.Skip()
+		}
+	}
+}
+
+// ClearWire is for package wire.
+func (m *Statement) ClearWire() {
+	wire.Zero(&m.Who)
+	wire.Zero(&m.At)
+	wire.Zero(&m.Age)
 }

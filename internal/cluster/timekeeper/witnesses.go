@@ -32,6 +32,7 @@ const (
 
 // word is what a witness said the time was, or zero, when the timer read heard.
 type word struct {
+	who   uint32
 	at    protocol.Instant
 	heard time.Duration
 	given bool
@@ -44,29 +45,32 @@ type witnesses struct {
 	spoke atomic.Bool
 }
 
-// HearDevice takes the time in a report, which is zero if the device has no clock. who is any number that stays the device's.
+// HearDevice takes the time in a report, which is zero if the device has no clock. who is a number that is the device's alone, on every server.
 // It reports whether that has ended the trust until the next vote.
 func (k *Keeper) HearDevice(who uint32, at protocol.Instant) (doubt bool) {
-	k.witnesses.hear(&k.witnesses.devices[who%seats], at, k.machine.Timer())
+	k.witnesses.hear(&k.witnesses.devices, who, at, k.machine.Timer())
 	v := k.verdict.Load()
-	if doubt = v.wary && (at != 0 || !v.waited); doubt {
+	if doubt = v.wary && (!v.waited || at != 0 && !bornOut(k.Now().Sub(at))); doubt {
 		k.witnesses.spoke.Store(true)
 	}
 	return doubt
 }
 
+// bornOut reports whether a device agrees with a clock that is so far ahead of its report.
+func bornOut(ahead protocol.Millis) bool { return -earlyBy <= ahead && ahead <= deviceDelay }
+
 // HearMeter takes the time at which a meter's reading ended.
 func (k *Keeper) HearMeter(who uint32, at protocol.Instant) {
-	k.witnesses.hear(&k.witnesses.meters[who%seats], at, k.machine.Timer())
+	k.witnesses.hear(&k.witnesses.meters, who, at, k.machine.Timer())
 }
 
-func (w *witnesses) hear(seat *word, at protocol.Instant, timer time.Duration) {
+func (w *witnesses) hear(words *[seats]word, who uint32, at protocol.Instant, timer time.Duration) {
 	if at < 0 || at > farFuture {
 		at = 0
 	}
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	*seat = word{at, timer, true}
+	words[who%seats] = word{who, at, timer, true}
 }
 
 func (w *witnesses) forget() {
@@ -78,21 +82,55 @@ func (w *witnesses) forget() {
 func (w *witnesses) testify(r *Reading, timer time.Duration, calendar clock.Clock) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	recent := func(words []word, memory protocol.Millis) (times []int64, undated int) {
+	recent := func(words []word, memory protocol.Millis) (statements []Statement) {
 		for _, said := range words {
 			age := timer - said.heard
-			switch when, dated := calendar.When(said.at); {
-			case !said.given || age > max(calendar.Real(memory), shortestMemory):
-			case dated:
-				times = append(times, when.Add(age).UnixNano())
-			default:
-				undated++
+			if !said.given || age > max(calendar.Real(memory), shortestMemory) {
+				continue
 			}
+			statement := Statement{Who: said.who, Age: int64(age)}
+			if when, dated := calendar.When(said.at); dated {
+				statement.At = when.Add(age).UnixNano()
+			}
+			statements = append(statements, statement)
 		}
-		return times, undated
+		return statements
 	}
-	r.Devices, r.Clockless = recent(w.devices[:], deviceMemory)
-	r.Meters, _ = recent(w.meters[:], meterMemory)
+	r.Devices, r.Meters = recent(w.devices[:], deviceMemory), recent(w.meters[:], meterMemory)
+}
+
+// Statement is what a witness has lately said.
+type Statement struct {
+	Who uint32 `wire:"1"`
+	// At is its time, carried forward, or zero if it has no clock. Age is how long ago it spoke.
+	At  int64 `wire:"2"`
+	Age int64 `wire:"3"`
+}
+
+// hearings has the last word of each witness, which two servers remember when its shard has moved.
+type hearings map[uint32]Statement
+
+// add takes statements that were carried forward to a reading of the timer.
+func (h hearings) add(statements []Statement, read time.Duration) {
+	for _, said := range statements {
+		if earlier, heard := h[said.Who]; !heard || said.Age < earlier.Age {
+			if said.At != 0 {
+				said.At -= int64(read)
+			}
+			h[said.Who] = said
+		}
+	}
+}
+
+func (h hearings) times() (times []epoch, clockless int) {
+	for _, said := range h {
+		if said.At == 0 {
+			clockless++
+		} else {
+			times = append(times, epoch(said.At))
+		}
+	}
+	return times, clockless
 }
 
 // testimony is what one kind of witness says, through all the servers.
@@ -105,13 +143,20 @@ type testimony struct {
 
 // bearsOut reports whether most of the witnesses agree with a clock.
 func (t testimony) bearsOut(e epoch) bool {
-	agree := 0
+	agree := t.agreeing(e)
+	return agree >= t.fewest && 2*agree > len(t.times)
+}
+
+// allows reports whether no witness speaks, or most of those that do agree with a clock, however few they are.
+func (t testimony) allows(e epoch) bool { return len(t.times) == 0 || 2*t.agreeing(e) > len(t.times) }
+
+func (t testimony) agreeing(e epoch) (agree int) {
 	for _, said := range t.times {
 		if -t.early <= e-said && e-said <= t.late {
 			agree++
 		}
 	}
-	return agree >= t.fewest && 2*agree > len(t.times)
+	return agree
 }
 
 // prefers reports whether the witnesses bear out one clock and not another.

@@ -66,9 +66,9 @@ type State struct {
 	webhookDropped bool             `wire:"90"`
 	lastBackup     protocol.Instant `wire:"91"`
 	// firstAct is when the first action was, once retention may have dropped it.
-	firstAct protocol.Instant `wire:"160"`
+	firstAct protocol.Instant `wire:"200"`
 	// sparedUntil is when retention goes on after a restore.
-	sparedUntil protocol.Instant `wire:"161"`
+	sparedUntil protocol.Instant `wire:"201"`
 
 	webhook webhook `wire:"70"`
 

@@ -2159,10 +2159,10 @@ func (m *State) WriteWire(w *wire.Writer) {
 		w.Int(91, int64(m.lastBackup))
 	}
 	if m.firstAct != 0 {
-		w.Int(160, int64(m.firstAct))
+		w.Int(200, int64(m.firstAct))
 	}
 	if m.sparedUntil != 0 {
-		w.Int(161, int64(m.sparedUntil))
+		w.Int(201, int64(m.sparedUntil))
 	}
 }
 
@@ -2266,9 +2266,9 @@ func (m *State) ReadWire(r *wire.Reader) {
 			wire.ReadBool(r, &m.webhookDropped)
 		case 91:
 			wire.ReadInt(r, &m.lastBackup)
-		case 160:
+		case 200:
 			wire.ReadInt(r, &m.firstAct)
-		case 161:
+		case 201:
 			wire.ReadInt(r, &m.sparedUntil)
 		default:
 			r.Skip()
