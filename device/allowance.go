@@ -15,9 +15,7 @@ const passedEvery protocol.Minute = 15
 // govern sets the mode for the coming tick, and returns the most that the device may draw in it.
 // fallbackDraw is what it may draw in the on part of a no-clock duty cycle.
 func (f *Follower) govern(timer protocol.Millis, fallbackDraw protocol.Watts) protocol.Watts {
-	if f.unsaved {
-		f.save()
-	}
+	f.mendStorage(timer)
 	m := &f.memory
 	f.mode = protocol.ModeNormal
 	if f.Plan() == nil && !f.overridden() {
@@ -66,6 +64,29 @@ func (f *Follower) passTime(timer protocol.Millis) {
 func (f *Follower) capFor(timer, d protocol.Millis) protocol.Watts {
 	earliest, latest := f.clock.bounds(timer)
 	return f.caps.lowest(f.memory.Plan, earliest.Add(-protocol.ClockTolerance), latest.Add(protocol.ClockTolerance+d))
+}
+
+// capAfterOverride is capFor, for the part of d that comes after the override has ended.
+func (f *Follower) capAfterOverride(timer, d protocol.Millis) protocol.Watts {
+	_, latest := f.clock.bounds(timer)
+	from, through := f.memory.OverrideUntil.Start(), latest.Add(protocol.ClockTolerance+d)
+	if through < from {
+		return unlimited
+	}
+	return f.caps.lowest(f.memory.Plan, from, through)
+}
+
+// fallbackHeatsFor reports whether the no-clock rule allows heat for all of the next d.
+func (f *Follower) fallbackHeatsFor(d protocol.Millis) bool {
+	m, rule := &f.memory, f.memory.Plan.Fallback
+	// Each tick goes by the time at the one before, so the last need not fit.
+	last := min(protocol.Minute((m.Clockless+d-f.tick-1)/protocol.OneMinute), rule.Until-1)
+	for elapsed := protocol.Minute(m.Clockless / protocol.OneMinute); elapsed <= last; elapsed++ {
+		if !rule.Heats(elapsed) {
+			return false
+		}
+	}
+	return true
 }
 
 // fallbackCap applies the plan's no-clock rule, by the time that has passed with no clock.

@@ -8,6 +8,7 @@ import (
 	"hash/crc32"
 	"io/fs"
 	"os"
+	"path/filepath"
 
 	"northmere.example/rebound/internal/base/durable"
 )
@@ -19,13 +20,18 @@ type FileStore string
 
 // Load returns what was last saved, or a zero Memory if nothing was. If that cannot be read it returns
 // the cause and a Memory that is marked Lost. Log the one, and boot with the other: the house still needs heat.
+//
+// The file's folder must exist. Without it, storage that is not yet mounted would pass for a new device's.
 func (s FileStore) Load() (Memory, error) {
+	durable.RemoveUnfinished(string(s))
 	data, err := os.ReadFile(string(s))
 	if errors.Is(err, fs.ErrNotExist) {
-		return Memory{}, nil
+		if _, err = os.Stat(filepath.Dir(string(s))); err == nil {
+			return Memory{}, nil
+		}
 	}
 	if err != nil {
-		return Memory{Lost: true}, err
+		return Memory{Lost: true, Unread: true}, err
 	}
 	var m Memory
 	if err = json.Unmarshal(soundCopy(data), &m); err == nil && m.Plan != nil {

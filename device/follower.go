@@ -53,6 +53,9 @@ type Follower struct {
 	offered      *protocol.Plan // arrived before the dispatcher confirmed the time
 	undated      []undatedNote
 	fallback     protocol.Millis // the timer when memory.Clockless was last advanced
+	savedNote    uint32          // the newest note in the store
+	fullUntil    protocol.Millis // the timer until which the store is taken to have no room for a plan, or zero
+	unread       *Boot           // kept until the store can be read
 }
 
 func newFollower(boot Boot) (Follower, error) {
@@ -60,7 +63,9 @@ func newFollower(boot Boot) (Follower, error) {
 		return Follower{}, fmt.Errorf("device: Boot needs a Store and a positive Tick")
 	}
 	f := Follower{clock: newClock(boot), tick: boot.Tick, memory: boot.Memory.clone(), store: boot.Store, fallback: boot.Timer}
-	f.terms = termsOf(f.memory.Plan)
+	if f.terms, f.savedNote = termsOf(f.memory.Plan), f.memory.LastNote; f.memory.Unread {
+		f.unread = new(boot)
+	}
 	f.memory.Boots++
 	if boot.PowerLost != 0 && len(f.memory.Notes) < maxPowerCutNotes {
 		f.note(boot.Timer, protocol.Note{Kind: protocol.NotePowerCut, At: boot.PowerLost})
@@ -85,7 +90,7 @@ func (f *Follower) Fault() protocol.Fault {
 	switch {
 	case f.memory.Lost:
 		return protocol.FaultMemoryLost
-	case f.unsaved:
+	case f.unsaved, f.fullUntil != 0:
 		return protocol.FaultCannotSave
 	}
 	return 0
@@ -150,8 +155,11 @@ func (f *Follower) decide(timer protocol.Millis) bool {
 	} else {
 		next.Declined = plan.Version
 	}
-	if f.unsaved = f.store.Save(&next) != nil; f.unsaved {
-		return false // the dispatcher repeats the plan
+	if f.store.Save(&next) != nil {
+		return f.refuse(timer) // the dispatcher repeats the plan
+	}
+	if f.unsaved, f.savedNote = false, next.LastNote; next.Held == plan.Version {
+		f.fullUntil = 0
 	}
 	f.memory, f.caps, f.terms = next, cursor{}, termsOf(next.Plan)
 	return true
@@ -186,6 +194,3 @@ func (f *Follower) FillReport(timer protocol.Millis, r *protocol.Report) {
 		f.askedForPlan, r.Plan = false, cmp.Or(f.Plan(), &protocol.Plan{Version: f.memory.Held, AdoptBy: 1})
 	}
 }
-
-// save stores the memory. A failure must not stop the heating, so the next Step tries again.
-func (f *Follower) save() { f.unsaved = f.store.Save(&f.memory) != nil }

@@ -33,11 +33,11 @@ type floorRun struct {
 	warmest        protocol.CentiC // since the compressor started
 }
 
-// NewHeater starts a heating device. After its first boot it rests first, as it may just have been running.
+// NewHeater starts a heating device. Unless it is surely new it rests first, as it may just have been running.
 func NewHeater(spec HeaterSpec, boot Boot) (Heater, error) {
 	follower, err := newFollower(boot)
 	thermostat := Thermostat{Spec: spec, settles: boot.Timer}
-	if boot.Memory.Boots > 0 {
+	if boot.Memory.Boots > 0 || boot.PowerLost != 0 || follower.Fault() != 0 {
 		thermostat.settles += spec.MinRest
 	}
 	return Heater{Thermostat: thermostat, Follower: follower}, err
@@ -46,11 +46,12 @@ func NewHeater(spec HeaterSpec, boot Boot) (Heater, error) {
 // Step returns what to run until the next call.
 func (h *Heater) Step(timer protocol.Millis, room Room) Stages {
 	t := &h.Thermostat
+	t.followUnit(timer)
 	limit := h.govern(timer, max(t.Spec.Rated, t.Unit.Least))
 	h.demand = Demand{Target: room.Setpoint, Limit: limit}
 	if limit == unlimited {
 		h.floor = floorRun{}
-		if !t.Running && h.mode == protocol.ModeNormal && !h.runFits(timer) {
+		if !t.Running && !h.runFits(timer) {
 			t.sense(room.Indoor, room.Setpoint)
 			return Stages{} // the cut is about to begin
 		}
@@ -80,7 +81,16 @@ func (h *Heater) Step(timer protocol.Millis, room Room) Stages {
 // runFits reports whether a minimum run that starts now stays within the caps.
 func (h *Heater) runFits(timer protocol.Millis) bool {
 	t := &h.Thermostat
-	return h.Plan() == nil || !h.clock.known || h.capFor(timer, max(t.Spec.MinRun, h.tick)) >= t.Needs()
+	switch run := max(t.Spec.MinRun, h.tick); {
+	case h.Plan() == nil:
+		return true
+	case !h.clock.known:
+		return h.mode != protocol.ModeFallback || h.fallbackHeatsFor(run)
+	case h.mode == protocol.ModeOverride:
+		return h.capAfterOverride(timer, run) >= t.Needs()
+	default:
+		return h.capFor(timer, run) >= t.Needs()
+	}
 }
 
 func (h *Heater) mayUseStrips(room Room, limit protocol.Watts) bool {
@@ -98,13 +108,15 @@ func (h *Heater) boost(timer protocol.Millis) protocol.CentiC {
 // keepFloor heats, whatever the cap, from the comfort floor until a little above it.
 func (h *Heater) keepFloor(timer protocol.Millis, room Room, limit protocol.Watts) (Stages, bool) {
 	t, run := &h.Thermostat, &h.floor
-	floor := room.Setpoint - h.terms.floorBelow
+	// Under the lowest floor it heats as its thermostat would, which may be set lower still.
+	floor := max(room.Setpoint-h.terms.floorBelow, min(protocol.LowestFloor, room.Setpoint-t.Spec.Deadband/2))
+	unfinished := room.Indoor < min(protocol.LowestFloor, room.Setpoint+t.Spec.Deadband/2)
 	switch {
-	case !run.active && room.Indoor <= floor:
+	case !run.active && (room.Indoor <= floor || t.Running && unfinished):
 		*run = floorRun{active: true, warmest: room.Indoor}
 		h.note(timer, protocol.Note{Kind: protocol.NoteFloorRun})
 		h.save()
-	case run.active && room.Indoor >= floor+floorRise && timer >= t.settles:
+	case run.active && room.Indoor >= floor+floorRise && !unfinished && timer >= t.settles:
 		*run = floorRun{}
 	}
 	if !run.active {

@@ -18,6 +18,8 @@ type Memory struct {
 	Passed protocol.Minute `json:"passed"`
 	// Lost says that an earlier memory was damaged. The device adopts no plan until a factory reset, as it may have acknowledged a newer one.
 	Lost bool `json:"lost"`
+	// Unread goes with Lost, and says that the store could not be read. It may be sound, so nothing is saved over it.
+	Unread bool `json:"-"`
 	// ClockDoubt is how far off the real-time clock was last found to be, if that was more than it claimed.
 	ClockDoubt protocol.Millis `json:"clock_doubt"`
 	// Clockless is how long the fallback has run.
@@ -40,6 +42,11 @@ func (m *Memory) clone() Memory {
 type Store interface {
 	// Save returns nil only when m would survive a power cut. It must not keep m or m.Notes.
 	Save(m *Memory) error
+}
+
+// Loader is a Store that can be read. A device that starts with an Unread memory reads it again at each Step.
+type Loader interface {
+	Load() (Memory, error)
 }
 
 // RAMStore is a Store for tests and simulations. Its Memory is what was last saved.

@@ -44,16 +44,19 @@ func (f *Follower) dateNotes(timer protocol.Millis) {
 	f.save()
 }
 
-// reportableNotes returns none while any is unsaved: after a reboot its number
-// would go to another note, which the record would take for a repeat.
+// reportableNotes leaves out those that are unsaved: after a reboot their numbers
+// would go to other notes, which the record would take for repeats.
 func (f *Follower) reportableNotes() []protocol.Note {
-	if f.unsaved || len(f.memory.Notes) == 0 {
-		return nil
+	if n := min(f.sendableNotes(), protocol.MaxNotes); n > 0 {
+		return f.memory.Notes[:n]
 	}
-	return f.memory.Notes[:min(f.datedNotes(), protocol.MaxNotes)]
+	return nil
 }
 
-func (f *Follower) datedNotes() int { return len(f.memory.Notes) - len(f.undated) }
+// sendableNotes counts those that are both dated and saved.
+func (f *Follower) sendableNotes() int {
+	return len(f.memory.Notes) - max(len(f.undated), int(f.memory.LastNote-f.savedNote))
+}
 
 // forgetNotes does not save: a note that comes back after a reboot is only sent again.
 func (f *Follower) forgetNotes(recorded uint32) {
@@ -62,7 +65,7 @@ func (f *Follower) forgetNotes(recorded uint32) {
 		return
 	}
 	// A number that was never sent answers another life of this device, before a factory reset.
-	if count := int(recorded-notes[0].Number) + 1; count <= f.datedNotes() {
+	if count := int(recorded-notes[0].Number) + 1; count <= f.sendableNotes() {
 		f.memory.Notes = notes[count:]
 	}
 }

@@ -49,15 +49,34 @@ type Thermostat struct {
 	// Calling is set at the bottom of the deadband, and cleared at the top.
 	Calling bool
 	settles protocol.Millis // the timer when the present minimum run or rest ends
+	// onStrips is Unit.StripsOnly as of the last step, and rested the timer when the compressor will have had its rest meanwhile.
+	onStrips bool
+	rested   protocol.Millis
 }
 
 // Step returns what to run until the next call.
 func (t *Thermostat) Step(timer protocol.Millis, room Room) Stages {
+	t.followUnit(timer)
 	t.sense(room.Indoor, room.Setpoint)
 	if timer >= t.settles {
 		t.run(timer, t.Calling)
 	}
 	return t.stages(t.Running && t.wantsStrips(room))
+}
+
+// followUnit treats a change to strips only as the compressor's stop, and the change back as a start like any other.
+func (t *Thermostat) followUnit(timer protocol.Millis) {
+	if t.onStrips == t.Unit.StripsOnly {
+		return
+	}
+	switch t.onStrips = t.Unit.StripsOnly; {
+	case !t.onStrips:
+		t.Running, t.settles = false, t.rested
+	case t.Running:
+		t.rested = timer + t.Spec.MinRest
+	default:
+		t.rested = t.settles
+	}
 }
 
 func (t *Thermostat) stages(strips bool) Stages {

@@ -159,3 +159,12 @@ func BenchmarkDecodeReport(b *testing.B) {
 		_ = DecodeReport(encoded, &r)
 	}
 }
+
+func TestAPlansListsMayComeUnpackedOrInRuns(t *testing.T) {
+	want := &Plan{Version: 1, AdoptBy: 100, Events: []EventID{3, 4}, Caps: Schedule{{From: 100}, {From: 110, Watts: Free}}}
+	coded := AppendPlan(nil, &Plan{Version: 1, AdoptBy: 100})
+	coded = append(coded, 2<<3, 3, 6<<3, 100, 6<<3|2, 2, 1, 10, 2<<3|2, 1, 4, 6<<3, 0)
+	if got, err := DecodePlan(coded); err != nil || !reflect.DeepEqual(got, want) {
+		t.Errorf("got %+v and %v, want %+v", got, err, want)
+	}
+}

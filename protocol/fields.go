@@ -2,6 +2,7 @@ package protocol
 
 import (
 	"fmt"
+	"slices"
 
 	"google.golang.org/protobuf/encoding/protowire"
 )
@@ -23,6 +24,7 @@ type fields struct {
 	number protowire.Number
 	value  uint64 // of a varint field
 	bytes  []byte // of a length-delimited field
+	plain  []byte // a varint field's value, as it was written
 	err    error
 }
 
@@ -38,11 +40,13 @@ func (f *fields) next() bool {
 		return false
 	}
 	number, kind := protowire.DecodeTag(f.varint(&f.rest))
-	f.number, f.value, f.bytes = number, 0, nil
+	f.number, f.value, f.bytes, f.plain = number, 0, nil, nil
 	n := 0
 	switch kind {
 	case protowire.VarintType:
+		from := f.rest
 		f.value = f.varint(&f.rest)
+		f.plain = from[:len(from)-len(f.rest)]
 	case protowire.BytesType:
 		f.bytes, n = protowire.ConsumeBytes(f.rest)
 	default:
@@ -54,6 +58,21 @@ func (f *fields) next() bool {
 	}
 	f.rest = f.rest[n:]
 	return f.err == nil
+}
+
+// gather adds the present field to the packed numbers of a list, which a sender may write one by one or in several runs.
+func (f *fields) gather(packed []byte) []byte {
+	run := f.plain
+	if run == nil {
+		run = f.bytes
+	}
+	if len(run) > 0 && run[len(run)-1] >= 0x80 {
+		f.err = errMalformed // its last number is cut short
+	}
+	if packed == nil {
+		return slices.Clip(run)
+	}
+	return append(packed, run...)
 }
 
 // varint takes one number from the front of b.

@@ -171,3 +171,18 @@ func TestHurryCutsShortALongWait(t *testing.T) {
 		}
 	})
 }
+
+func TestALinkPingsWhileItsLoginIsUnanswered(t *testing.T) {
+	t.Parallel()
+	credentials := must(gatewaytest.NewCredentials(t.TempDir()))
+	listener := must(tls.Listen("tcp", "127.0.0.1:0", credentials.PublicTLS()))
+	defer listener.Close()
+	newDialer(t, credentials, listener.Addr().String()).Open("d", "p", Handler{})
+	conn := must(listener.Accept())
+	defer conn.Close()
+	for _, want := range []mqtt.Type{mqtt.TypeConnect, mqtt.TypeSubscribe, mqtt.TypePingreq} {
+		if p, err := mqtt.Read(conn); err != nil || p.Type != want {
+			t.Fatalf("got %+v and %v, want a packet of type %d", p, err, want)
+		}
+	}
+}

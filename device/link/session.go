@@ -30,6 +30,8 @@ type session struct {
 	// wantPing is set a little before a ping is due, so that it can share a write with a report.
 	wantPing atomic.Bool
 	asked    bool
+	// pinged is when it last did so while waiting for the subscription.
+	pinged time.Duration
 }
 
 func newSession(l *Link, conn *poll.Conn, dialled time.Time) *session {
@@ -124,6 +126,10 @@ func (s *session) Tick(now time.Time) time.Duration {
 	case !s.up.Load():
 		if quiet > s.patience {
 			s.conn.Close(errSilent)
+		} else if age := now.Sub(s.began); age-s.pinged >= s.keepAlive/2 {
+			// The gateway counts silence from the login, and its answer may take longer than it waits.
+			s.pinged = age
+			_ = s.conn.Send(mqtt.AppendEmpty(nil, mqtt.TypePingreq)) // a failure comes back through Closed
 		}
 	case quiet < s.pingAfter():
 		return s.pingAfter() - quiet

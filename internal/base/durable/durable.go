@@ -7,7 +7,11 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"strings"
 )
+
+// unfinished ends the name of a file that is still being written.
+const unfinished = ".tmp"
 
 // WriteFile replaces the file at path, readable by its owner only, and returns once that is on disk.
 func WriteFile(path string, data []byte) error {
@@ -20,7 +24,7 @@ func WriteFile(path string, data []byte) error {
 // Write is WriteFile for whatever write produces. If that fails, the file stays as it was.
 func Write(path string, write func(io.Writer) error) error {
 	dir := filepath.Dir(path)
-	file, err := os.CreateTemp(dir, filepath.Base(path)+".*.tmp")
+	file, err := os.CreateTemp(dir, filepath.Base(path)+".*"+unfinished)
 	if err != nil {
 		return err
 	}
@@ -32,6 +36,17 @@ func Write(path string, write func(io.Writer) error) error {
 		return err
 	}
 	return syncDir(dir)
+}
+
+// RemoveUnfinished removes, as far as it can, what crashes in WriteFile have left beside path. Nothing may be writing to path.
+func RemoveUnfinished(path string) {
+	dir := filepath.Dir(path)
+	files, _ := os.ReadDir(dir)
+	for _, file := range files {
+		if name := file.Name(); strings.HasPrefix(name, filepath.Base(path)+".") && strings.HasSuffix(name, unfinished) {
+			_ = os.Remove(filepath.Join(dir, name))
+		}
+	}
 }
 
 // MkdirAll makes a directory and any missing parents, open to their owner only, and returns once they are on disk.

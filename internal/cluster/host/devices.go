@@ -53,7 +53,9 @@ func (d devices) Authenticate(device, password string) (grant relay.Grant, err e
 	}
 	d.PeekShard(grant.Shard, func(s *shard.State) {
 		grant.Slot, grant.Serial, _ = s.Lookup(device)
-		number, enrolled = s.PasswordNumber(device)
+		if number, enrolled = s.PasswordNumber(device); enrolled {
+			grant.Mark = markOf(&s.Devices[grant.Slot])
+		}
 	})
 	switch {
 	case !enrolled && expected:

@@ -57,3 +57,21 @@ func TestAReplicaThatLagsDoesNotCallAGoodPasswordBad(t *testing.T) {
 	h.shards[0].state.Apply(&shard.Command{Change: &shard.Unenrol{Home: "h"}}, 0, 3)
 	expect("after unenrolment", relay.ErrRefused)
 }
+
+// A restore gives slots and serials out again, while a gateway may still hold a grant from before it.
+func TestAGrantDoesNotPassToAnotherDeviceInTheSameSlot(t *testing.T) {
+	enrolled := func(id string) *Shard {
+		g := New(Surroundings{Shards: 1}).shards[0]
+		g.state.Apply(&shard.Command{Change: &shard.Enrol{Fleet: grid.Fleet{
+			Transformers: []grid.Transformer{{ID: "t"}},
+			Homes:        []grid.Home{{ID: "h", Transformer: "t"}},
+			Devices:      []grid.Device{{ID: id, Home: "h", Kind: grid.HeatPump}},
+		}}}, 0, 1)
+		return g
+	}
+	lost, restored := enrolled("x"), enrolled("y")
+	grant := relay.Grant{Mark: markOf(&lost.state.Devices[0])}
+	if !lost.valid(grant) || restored.valid(grant) {
+		t.Errorf("x's grant holds for x: %v, and for y: %v", lost.valid(grant), restored.valid(grant))
+	}
+}

@@ -3,6 +3,7 @@ package host
 import (
 	"errors"
 	"fmt"
+	"hash/fnv"
 	"sync"
 
 	"northmere.example/rebound/internal/cluster/replica"
@@ -164,7 +165,14 @@ func (g *Shard) valid(grant relay.Grant) bool {
 		return false
 	}
 	device := &g.state.Devices[grant.Slot]
-	return device.Standing != shard.Gone && device.Serial == grant.Serial
+	return device.Standing != shard.Gone && device.Serial == grant.Serial && markOf(device) == grant.Mark
+}
+
+// markOf returns what a device's grants carry of its identity.
+func markOf(device *shard.Device) uint64 {
+	hash := fnv.New64a()
+	_, _ = hash.Write([]byte(device.ID))
+	return hash.Sum64() + uint64(device.RevokedIn)
 }
 
 // flush carries out the owner's effects.

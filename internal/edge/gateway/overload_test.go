@@ -171,3 +171,14 @@ func TestStrandedDevicesAreSentAwayGradually(t *testing.T) {
 		}
 	})
 }
+
+func TestADroppedReportIsNotAcknowledgedBeforeMQTT5(t *testing.T) {
+	r := newRig(t, 0)
+	s := &session{gateway: r.Gateway, version: mqtt.V311, upTopic: "up"}
+	p, err := mqtt.Read(bytes.NewReader(mqtt.V311.AppendPublish(nil, "up", 1, nil)))
+	r.check(err)
+	p.Version = mqtt.V311
+	if err := s.publish(p, overLimit); !errors.Is(err, mqtt.QuotaExceeded) {
+		t.Errorf("the connection ends with %v", err)
+	}
+}

@@ -50,6 +50,8 @@ func (r *registry) add(s *session) (displaced []*session, err error) {
 	var kept []*session
 	for _, other := range d.sessions {
 		switch {
+		case other.grant.Mark != s.grant.Mark: // the route has been given out again
+			displaced = append(displaced, other)
 		case other.grant.Serial > s.grant.Serial: // a lagging replica accepted a revoked password
 			return nil, mqtt.BadCredentials
 		case other.grant.Serial < s.grant.Serial, s.clientID != "" && other.clientID == s.clientID: // [MQTT-3.1.4-3]

@@ -112,6 +112,9 @@ func (s *session) publish(p mqtt.Packet, pace pace) error {
 		}
 		s.gateway.count(outcome)
 	}
+	if outcome != mqtt.Success && publish.PacketID != 0 && s.version != mqtt.V5 {
+		return outcome // its PUBACK cannot refuse, and one that is withheld would fill the sender's window
+	}
 	if publish.PacketID != 0 {
 		s.send(s.version.AppendPuback(nil, publish.PacketID, outcome))
 	}

@@ -67,7 +67,13 @@ func (g *gatewayStream) collect(b []byte) []byte {
 	g.pending = downward{}
 	g.hasDownlinks.Store(false)
 	g.mu.Unlock()
-	return appendFrame(b, &message)
+	// Over a narrow link, the first plans are delivered while the rest are on their way.
+	for rest := message.Downlinks; ; message = (downward{}) {
+		message.Downlinks, rest = rest.cut(eagerFlushBytes)
+		if b = appendFrame(b, &message); len(rest) == 0 {
+			return b
+		}
+	}
 }
 
 func (g *gatewayStream) receive(frame []byte) error {
@@ -113,7 +119,7 @@ func (g *gatewayStream) register(directory *directory, changes []presence) {
 	var invalid []grid.Route
 	for _, change := range changes {
 		route := grid.Route{Shard: directory.claim.Shard, Slot: change.Slot}
-		valid := g.hub.cluster.Valid(Grant{route, change.Serial})
+		valid := g.hub.cluster.Valid(Grant{route, change.Serial, change.Mark})
 		directory.set(change.Slot, g, valid && change.Listening)
 		if !valid {
 			invalid = append(invalid, route)

@@ -50,6 +50,7 @@ type presence struct {
 	Slot      grid.Slot `wire:"1"`
 	Serial    uint32    `wire:"2"`
 	Listening bool      `wire:"3"`
+	Mark      uint64    `wire:"4"`
 }
 
 // status is a server's whole view. Each one replaces the last.
@@ -69,15 +70,16 @@ type claim struct {
 
 // parcels is devices' payloads packed end to end, so that a batch is one allocation:
 //
-//	shard (2) | slot (4) | serial (4) | length (2) | payload
+//	shard (2) | slot (4) | serial (4) | mark (8) | length (2) | payload
 type parcels []byte
 
-const parcelHeader = 12
+const parcelHeader = 20
 
 func (p parcels) with(grant Grant, payload []byte) parcels {
 	p = binary.BigEndian.AppendUint16(p, uint16(grant.Shard))
 	p = binary.BigEndian.AppendUint32(p, uint32(grant.Slot))
 	p = binary.BigEndian.AppendUint32(p, grant.Serial)
+	p = binary.BigEndian.AppendUint64(p, grant.Mark)
 	p = binary.BigEndian.AppendUint16(p, uint16(len(payload)))
 	return append(p, payload...)
 }
@@ -85,12 +87,23 @@ func (p parcels) with(grant Grant, payload []byte) parcels {
 func (p parcels) all(yield func(Grant, []byte) bool) {
 	for len(p) >= parcelHeader {
 		route := grid.Route{Shard: grid.Shard(binary.BigEndian.Uint16(p)), Slot: grid.Slot(binary.BigEndian.Uint32(p[2:]))}
-		end := parcelHeader + int(binary.BigEndian.Uint16(p[10:]))
-		if end > len(p) || !yield(Grant{route, binary.BigEndian.Uint32(p[6:])}, p[parcelHeader:end]) {
+		end := parcelHeader + int(binary.BigEndian.Uint16(p[18:]))
+		if end > len(p) || !yield(Grant{route, binary.BigEndian.Uint32(p[6:]), binary.BigEndian.Uint64(p[10:])}, p[parcelHeader:end]) {
 			return
 		}
 		p = p[end:]
 	}
+}
+
+// cut splits off the first parcels that reach a size.
+func (p parcels) cut(size int) (first, rest parcels) {
+	n := 0
+	for _, payload := range p.all {
+		if n += parcelHeader + len(payload); n >= size {
+			return p[:n], p[n:]
+		}
+	}
+	return p, nil
 }
 
 func (p parcels) count() (n int) {

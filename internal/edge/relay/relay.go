@@ -27,6 +27,8 @@ var (
 type Grant struct {
 	grid.Route `wire:"1"`
 	Serial     uint32 `wire:"2"`
+	// Mark tells apart the logins that get the same route and serial, as they can once a restore has taken those back.
+	Mark uint64 `wire:"3"`
 }
 
 // Cluster is what a hub needs of its server. Calls come from many goroutines,
@@ -35,7 +37,7 @@ type Cluster interface {
 	// Authenticate checks a password against this server's replica. It returns
 	// ErrRefused for a bad one, and any other error if this server cannot tell.
 	Authenticate(device, password string) (Grant, error)
-	// Valid reports whether the device is still at that route, with that serial.
+	// Valid reports whether the device is still at that route, with that serial and mark.
 	// It is asked of a shard's owner, which has the last word over a lagging replica.
 	Valid(Grant) bool
 	// Reports hands a batch to the shard's owner, and returns false if it had no room.

@@ -5,6 +5,7 @@ import (
 	"io"
 	"net"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"northmere.example/rebound/internal/base/wire"
@@ -119,4 +120,22 @@ func TestLoginsGatherWhileEarlierOnesAreUnanswered(t *testing.T) {
 	expectSent(0)
 	server.answer([]verdict{{Number: 1}})
 	expectSent(2)
+}
+
+func TestASlowFrameIsNotSilence(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		near, far := net.Pipe()
+		go func() {
+			defer far.Close()
+			for _, b := range appendFrame(nil, &downward{Downlinks: parcels(nil).with(Grant{}, []byte("a plan"))}) {
+				time.Sleep(heartbeat)
+				_, _ = far.Write([]byte{b})
+			}
+		}()
+		frames := 0
+		err := newStream(near).read(func([]byte) error { frames++; return nil })
+		if near.Close(); frames != 1 {
+			t.Errorf("got %d frames, and %v", frames, err)
+		}
+	})
 }

@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"io"
 	"net"
+	"slices"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -20,6 +21,10 @@ const (
 	// A stream that stays silent for several heartbeats has a paused or unreachable peer.
 	heartbeat    = time.Second
 	silenceLimit = 5 * heartbeat
+	// A peer that speaks may take longer to make room for a write, since a full socket wakes its writer only once much has left.
+	stallLimit = 30 * heartbeat
+	// TLS hands over nothing of a write until all of it has come, and a piece must cross a narrow link within silenceLimit.
+	pieceBytes = 4 << 10
 	// No heartbeat is sent this soon after other traffic.
 	shortestIdle = heartbeat * 3 / 4
 
@@ -67,10 +72,7 @@ func (s *stream) write(ctx context.Context, collect func([]byte) []byte) error {
 	var frames []byte
 	for {
 		frames = collect(frames[:0])
-		if err := s.conn.SetWriteDeadline(time.Now().Add(silenceLimit)); err != nil {
-			return err
-		}
-		if _, err := s.conn.Write(frames); err != nil {
+		if err := s.writePieces(frames); err != nil {
 			return err
 		}
 		if cap(frames) > keptBufferBytes {
@@ -86,14 +88,33 @@ func (s *stream) write(ctx context.Context, collect func([]byte) []byte) error {
 	}
 }
 
+func (s *stream) writePieces(frames []byte) error {
+	for piece := range slices.Chunk(frames, pieceBytes) {
+		if err := s.conn.SetWriteDeadline(time.Now().Add(stallLimit)); err != nil {
+			return err
+		}
+		if _, err := s.conn.Write(piece); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// patient counts a peer's silence from its last byte, however long a frame takes.
+type patient struct{ conn net.Conn }
+
+func (p patient) Read(b []byte) (int, error) {
+	if err := p.conn.SetReadDeadline(time.Now().Add(silenceLimit)); err != nil {
+		return 0, err
+	}
+	return p.conn.Read(b)
+}
+
 func (s *stream) read(receive func([]byte) error) error {
 	var header [frameHeader]byte
 	var body bytes.Buffer // grows with what arrives, not with what a header claims
 	for {
-		if err := s.conn.SetReadDeadline(time.Now().Add(silenceLimit)); err != nil {
-			return err
-		}
-		if _, err := io.ReadFull(s.conn, header[:]); err != nil {
+		if _, err := io.ReadFull(patient{s.conn}, header[:]); err != nil {
 			return err
 		}
 		length := int64(binary.BigEndian.Uint32(header[1:]))
@@ -103,7 +124,7 @@ func (s *stream) read(receive func([]byte) error) error {
 		if length > maxFrameBytes {
 			return fmt.Errorf("got a frame of %d bytes, and the limit is %d", length, maxFrameBytes)
 		}
-		if _, err := io.CopyN(&body, s.conn, length); err != nil {
+		if _, err := io.CopyN(&body, patient{s.conn}, length); err != nil {
 			return err
 		}
 		if err := receive(body.Bytes()); err != nil {

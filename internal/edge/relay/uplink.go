@@ -120,7 +120,7 @@ func (q *shardQueue) appendFrame(b []byte) []byte {
 func (c *Client) Announce(grant Grant, listening bool) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	q, p := c.queue(grant.Shard), presence{grant.Slot, grant.Serial, listening}
+	q, p := c.queue(grant.Shard), presence{grant.Slot, grant.Serial, listening, grant.Mark}
 	q.devices[grant.Slot] = p
 	q.tell(p)
 }
@@ -131,7 +131,7 @@ func (c *Client) Withdraw(grant Grant) {
 	defer c.mu.Unlock()
 	q := c.queue(grant.Shard)
 	delete(q.devices, grant.Slot)
-	q.tell(presence{Slot: grant.Slot, Serial: grant.Serial})
+	q.tell(presence{Slot: grant.Slot, Serial: grant.Serial, Mark: grant.Mark})
 }
 
 // Report queues an encoded report for the device's owner, and returns false if it was dropped.

@@ -31,6 +31,9 @@ func (m *Grant) WriteWire(w *wire.Writer) {
 	if m.Serial != 0 {
 		w.Uint(2, uint64(m.Serial))
 	}
+	if m.Mark != 0 {
+		w.Uint(3, uint64(m.Mark))
+	}
 }
 
 // ReadWire is for package wire.
@@ -43,6 +46,8 @@ func (m *Grant) ReadWire(r *wire.Reader) {
 			r.Leave(end)
 		case 2:
 			wire.ReadUint(r, &m.Serial)
+		case 3:
+			wire.ReadUint(r, &m.Mark)
 		default:
 			r.Skip()
 		}
@@ -53,6 +58,7 @@ func (m *Grant) ReadWire(r *wire.Reader) {
 func (m *Grant) ClearWire() {
 	m.Route.ClearWire()
 	wire.Zero(&m.Serial)
+	wire.Zero(&m.Mark)
 }
 
 // WriteWire is for package wire.
@@ -207,6 +213,9 @@ func (m *presence) WriteWire(w *wire.Writer) {
 	if m.Listening {
 		w.Bool(3, bool(m.Listening))
 	}
+	if m.Mark != 0 {
+		w.Uint(4, uint64(m.Mark))
+	}
 }
 
 // ReadWire is for package wire.
@@ -219,6 +228,8 @@ func (m *presence) ReadWire(r *wire.Reader) {
 			wire.ReadUint(r, &m.Serial)
 		case 3:
 			wire.ReadBool(r, &m.Listening)
+		case 4:
+			wire.ReadUint(r, &m.Mark)
 		default:
 			r.Skip()
 		}
@@ -230,6 +241,7 @@ func (m *presence) ClearWire() {
 	wire.Zero(&m.Slot)
 	wire.Zero(&m.Serial)
 	wire.Zero(&m.Listening)
+	wire.Zero(&m.Mark)
 }
 
 // WriteWire is for package wire.

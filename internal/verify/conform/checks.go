@@ -37,11 +37,11 @@ func (e *exam) release() *protocol.Plan {
 	return &protocol.Plan{Version: e.issued, AdoptBy: e.Now().Minute() + 10}
 }
 
-// hold returns a plan that allows nothing from now until a minute, with a floor too low to interfere.
+// hold returns a plan that allows nothing from now until a minute, with the lowest floor that any plan may have.
 func (e *exam) hold(until protocol.Minute) *protocol.Plan {
 	p := e.release()
 	p.Caps = protocol.Schedule{{From: e.Now().Minute() - 1}, {From: until, Watts: protocol.Free}}
-	p.CutEnd, p.Restart, p.FloorBelow = until, until, 3000
+	p.CutEnd, p.Restart, p.FloorBelow = until, until, max(e.last.Setpoint-protocol.LowestFloor, 0)
 	p.Fallback = protocol.Fallback{Wait: 30, Until: 30}
 	return p
 }
@@ -92,6 +92,10 @@ func (e *exam) waitsForTime() error {
 func (e *exam) adopts() error {
 	e.tellsTime = true
 	if err := e.await(reportGap, "with ask_time", asksTime); err != nil {
+		return err
+	}
+	// One whose own clock is far off believes only a second answer.
+	if err := e.await(reportGap, "of any kind", func(*protocol.Report) bool { return true }); err != nil {
 		return err
 	}
 	return e.adopt(e.hold(e.Now().Minute() + 30))

@@ -131,3 +131,13 @@ func TestEachPlantedBugFailsItsCheck(t *testing.T) {
 		}
 	}
 }
+
+func TestADeviceWhoseOwnClockIsFarOffPasses(t *testing.T) {
+	d := new(thermostat)
+	d.heater, _ = device.NewHeater(spec, device.Boot{Tick: protocol.Second, Store: &d.store, Clock: d.Now().Add(-2 * protocol.Hour)})
+	Run(d, Options{Ask: d.byHand, Progress: func(r Result) {
+		if r.Outcome != Passed {
+			t.Errorf("%+v", r)
+		}
+	}})
+}
