@@ -63,3 +63,10 @@ func (c *chain) commit(batch *pebble.Batch) error {
 	c.next++
 	return batch.Commit(pebble.NoSync)
 }
+
+// length returns how many links have been written.
+func (c *chain) length() uint64 {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return c.next
+}

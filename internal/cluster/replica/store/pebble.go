@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"log/slog"
 	"os"
+	"sync/atomic"
 	"syscall"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -16,16 +17,54 @@ import (
 type Pebble struct {
 	db    *pebble.DB
 	chain chain
+	mark  mark
 }
 
-// OpenPebble opens or creates the database in dir. Damage to data at rest shows
-// only when it is read, which may be by a compaction; damaged is told then.
-func OpenPebble(fs vfs.FS, dir string, log *slog.Logger, damaged func(error)) (*Pebble, error) {
-	db, err := pebble.Open(dir, &pebble.Options{
+// OpenPebble opens or creates the database in dir. One with anything missing is refused, and left as it is.
+// Damage to data at rest shows only when it is read, which may be by a compaction. failed is told then,
+// and of any write that fails in the background. The database must not be used after that.
+func OpenPebble(fs vfs.FS, dir string, log *slog.Logger, failed func(error)) (*Pebble, error) {
+	if err := checkWhole(fs, dir, pebbleOptions(fs, log, failed)); err != nil {
+		return nil, err
+	}
+	var opened atomic.Bool
+	options := pebbleOptions(fs, log, failed)
+	// Pebble repeats a flush that fails for ever, and opening waits for one.
+	options.EventListener.BackgroundError = func(err error) {
+		switch err = classify(err); {
+		case errors.Is(err, syscall.EMFILE):
+			log.Error("storage", "detail", err) // files are freed again, and nothing was lost
+		case opened.Load() || errors.Is(err, ErrDamaged):
+			failed(fmt.Errorf("the disk failed: %w", err))
+		default:
+			options.Logger.Fatalf("%v", err)
+		}
+	}
+	db, err := pebble.Open(dir, options)
+	if err != nil {
+		return nil, classifyOpening(err)
+	}
+	p := &Pebble{db: db}
+	if err = p.verify(); err == nil {
+		err = p.mark.open(fs, dir, p.chain.length())
+	}
+	if err == nil {
+		// A new database's first write-ahead log predates the format. Flushing starts another.
+		err = db.Flush()
+	}
+	if err != nil {
+		return nil, errors.Join(err, p.Close())
+	}
+	opened.Store(true)
+	return p, nil
+}
+
+func pebbleOptions(fs vfs.FS, log *slog.Logger, failed func(error)) *pebble.Options {
+	return &pebble.Options{
 		FS:     fs,
 		Logger: pebbleLogger{log},
 		EventListener: &pebble.EventListener{DataCorruption: func(info pebble.DataCorruptionInfo) {
-			damaged(fmt.Errorf("%w: in %s", ErrDamaged, info.Path))
+			failed(fmt.Errorf("%w: in %s", ErrDamaged, info.Path))
 		}},
 		// Older formats take damage in the middle of the write-ahead log for its end.
 		FormatMajorVersion: pebble.FormatTableFormatV6,
@@ -38,19 +77,7 @@ func OpenPebble(fs vfs.FS, dir string, log *slog.Logger, damaged func(error)) (*
 		// flushes between compactions, and one level below them, few are copied before that.
 		L0CompactionThreshold: 24,
 		LBaseMaxBytes:         1 << 30,
-	})
-	if err != nil {
-		return nil, classifyOpening(err)
 	}
-	p := &Pebble{db: db}
-	if err = p.verify(); err == nil {
-		// A new database's first write-ahead log predates the format. Flushing starts another.
-		err = db.Flush()
-	}
-	if err != nil {
-		return nil, errors.Join(err, db.Close())
-	}
-	return p, nil
 }
 
 // verify refuses a history with a hole in it.
@@ -80,7 +107,7 @@ func classify(err error) error {
 }
 
 // Close closes the database. Every View must have been closed.
-func (p *Pebble) Close() error { return p.db.Close() }
+func (p *Pebble) Close() error { return errors.Join(p.db.Close(), p.mark.close()) }
 
 // NewBatch implements KV.
 func (p *Pebble) NewBatch() Batch { return &pebbleBatch{owner: p, batch: p.db.NewBatch()} }
@@ -111,7 +138,11 @@ func (b *pebbleBatch) Commit(sync bool) error {
 		return err
 	}
 	// The sync is a write of its own, so that other batches need not wait for it.
-	return b.owner.db.LogData(nil, pebble.Sync)
+	links := b.owner.chain.length()
+	if err := b.owner.db.LogData(nil, pebble.Sync); err != nil {
+		return err
+	}
+	return b.owner.mark.raise(links)
 }
 
 type pebbleView struct{ snapshot *pebble.Snapshot }
