@@ -115,7 +115,7 @@ type BackupSaved struct {
 type Gate struct {
 	Server  string   `json:"server"`
 	Open    bool     `json:"open"`
-	Missing []string `json:"missing,omitempty" doc:"The servers that it waits to hear from."`
+	Missing []string `json:"missing,omitempty" doc:"The servers that it waits to hear from. If it is open and there is no majority, those that the others wait for."`
 }
 
 // ClockStart starts the clock of a cluster that was founded for simulation.

@@ -155,11 +155,20 @@ func (h *Host) Hung() bool {
 // CountVoters returns how many members vote, and how many of those are ready
 // and in touch with one that could lead them, leaving out one by name.
 func CountVoters(status replica.Status, without string) (voters, ready int) {
+	return countVoters(status, func(m replica.MemberStatus) bool { return m.Ready && m.Name != without })
+}
+
+// CountSoundVoters is CountVoters for those that also keep up, and so can be relied on.
+func CountSoundVoters(status replica.Status, without string) (voters, sound int) {
+	return countVoters(status, func(m replica.MemberStatus) bool { return m.Sound() && m.Name != without })
+}
+
+func countVoters(status replica.Status, works func(replica.MemberStatus) bool) (voters, ready int) {
 	var working []replica.ServerID
 	for _, m := range status.Members {
 		if slices.Contains(status.Groups[ControlGroup].Voters, m.ID) {
 			voters++
-			if m.Ready && m.Name != without {
+			if works(m) {
 				working = append(working, m.ID)
 			}
 		}

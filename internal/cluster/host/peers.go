@@ -14,6 +14,7 @@ import (
 const (
 	describeEvery   = 2 * time.Second
 	describeTimeout = time.Second
+	rollCallTimeout = 3 * time.Second
 )
 
 // Description is what a server tells its peers about itself, beyond what the roster holds.
@@ -95,4 +96,19 @@ func (h *Host) DescribeAll(ctx context.Context) (relays []string, complete bool)
 	defer h.peers.mu.Unlock()
 	h.peers.known = known
 	return relays, len(members) > 0 && len(relays) == len(members)
+}
+
+// RollCall returns the status with only those members ready that answer now. One that has just stopped would still seem to be.
+func (h *Host) RollCall(ctx context.Context) replica.Status {
+	ctx, cancel := h.WithTimeout(ctx, rollCallTimeout)
+	defer cancel()
+	status := h.Node.Status()
+	status.Members = slices.Clone(status.Members)
+	sched.Each(h, len(status.Members), func(i int) {
+		if m := &status.Members[i]; m.Ready {
+			_, err := h.call(ctx, m.ID, &call{})
+			m.Ready = err == nil
+		}
+	})
+	return status
 }

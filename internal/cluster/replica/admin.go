@@ -30,7 +30,7 @@ type verdict struct {
 }
 
 func verdictOf(member core.Member, err error) (wire.Message, error) {
-	if errors.Is(err, ErrNotLeader) || errors.Is(err, ErrUnknownOutcome) || errors.Is(err, ErrNotJoined) || errors.Is(err, ErrClosed) {
+	if errors.Is(err, ErrNotLeader) || errors.Is(err, ErrUnknownOutcome) || errors.Is(err, ErrNotJoined) || errors.Is(err, ErrClosed) || errors.Is(err, ErrBusy) {
 		return &verdict{Retry: true}, nil
 	}
 	return &verdict{Member: member}, err
@@ -42,11 +42,7 @@ func (n *Node) askLeader(ctx context.Context, leader func() ServerID, kind strin
 	defer cancel()
 	for {
 		var answer verdict
-		address, err := n.addressOf(leader())
-		if err == nil {
-			err = n.call(ctx, address, kind, request, &answer)
-		}
-		switch {
+		switch err := n.callLeader(ctx, leader, kind, request, &answer); {
 		case !answer.Retry && !errors.Is(err, ErrUnreachable):
 			return answer.Member, err
 		case ctx.Err() != nil:
@@ -55,6 +51,21 @@ func (n *Node) askLeader(ctx context.Context, leader func() ServerID, kind strin
 			return core.Member{}, n.Err()
 		}
 	}
+}
+
+// callLeader gives up once the leader is replaced or the way to it changes, since no answer need ever come.
+func (n *Node) callLeader(ctx context.Context, leader func() ServerID, kind string, request wire.Message, answer *verdict) error {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	asked, _ := n.member(leader()) // callMember refuses one that is unknown
+	go func() {
+		defer cancel()
+		_ = n.await(ctx, func(*core.Status) bool {
+			now, _ := n.member(leader())
+			return now.ID != asked.ID || now.Via != asked.Via
+		})
+	}()
+	return n.callMember(ctx, asked.ID, kind, request, answer)
 }
 
 func (n *Node) amend(ctx context.Context, amendment core.Amendment) (core.Member, error) {
@@ -159,6 +170,10 @@ func (n *Node) serveTransfer(ctx context.Context, t *transfer) (wire.Message, er
 	}))
 }
 
+type forcing struct {
+	At time.Time `wire:"1"`
+}
+
 //wire:message
 type serverIDs []ServerID
 
@@ -173,10 +188,11 @@ func (n *Node) ForceGate(ctx context.Context) (missing []string, err error) {
 	}
 	members := n.picture.Load().Members
 	var absent serverIDs
+	forced := &forcing{At: time.Now()}
 	for _, m := range members {
 		var without serverIDs
 		if m.Reachable && !m.Ready {
-			if failure := n.call(ctx, m.Address, callForce, &nothing{}, &without); failure != nil {
+			if failure := n.callMember(ctx, m.ID, callForce, forced, &without); failure != nil {
 				err = errors.Join(err, fmt.Errorf("%s is still gated: %w", m.Name, failure))
 			}
 		}
@@ -190,8 +206,8 @@ func (n *Node) ForceGate(ctx context.Context) (missing []string, err error) {
 	return missing, err
 }
 
-func (n *Node) serveForce(ctx context.Context, _ *nothing) (wire.Message, error) {
-	absent, err := request(ctx, n, func(c *core.Core, reply func([]ServerID, error)) { reply(c.ForceGate()) })
+func (n *Node) serveForce(ctx context.Context, f *forcing) (wire.Message, error) {
+	absent, err := request(ctx, n, func(c *core.Core, reply func([]ServerID, error)) { reply(c.ForceGate(f.At)) })
 	if err == nil {
 		n.config.Log.Warn("the start-up gate was forced open", "server", n.config.Name, "without", absent)
 	}

@@ -8,6 +8,7 @@ import (
 	"io"
 
 	"northmere.example/rebound/internal/base/wire"
+	"northmere.example/rebound/internal/cluster/replica/core"
 	"northmere.example/rebound/internal/cluster/replica/peer"
 )
 
@@ -20,6 +21,7 @@ const (
 	callAmend     = "amend"
 	callTransfer  = "transfer"
 	callForce     = "force"
+	callErrand    = "errand"
 )
 
 func (n *Node) handlers() map[string]peer.Handler {
@@ -37,6 +39,7 @@ func (n *Node) handlers() map[string]peer.Handler {
 		callAmend:     handler(n.serveAmend),
 		callTransfer:  handler(n.serveTransfer),
 		callForce:     handler(n.serveForce),
+		callErrand:    handler(n.serveErrand),
 	}
 }
 
@@ -46,20 +49,65 @@ func (n *Node) Call(ctx context.Context, to ServerID, request []byte) ([]byte, e
 	if to != 0 && to == n.ID() {
 		return n.config.Handle(ctx, request)
 	}
-	address, err := n.addressOf(to)
+	m, err := n.member(to)
 	if err != nil {
 		return nil, err
 	}
-	return n.transport.Call(ctx, address, callHost, bytes.NewReader(request))
+	return n.transport.Call(ctx, m.Address, callHost, bytes.NewReader(request))
 }
 
-func (n *Node) addressOf(id ServerID) (string, error) {
+func (n *Node) member(id ServerID) (core.MemberStatus, error) {
 	for _, m := range n.picture.Load().Members {
 		if m.ID == id {
-			return m.Address, nil
+			return m, nil
 		}
 	}
-	return "", fmt.Errorf("%w: server %d is not a known member", ErrUnreachable, id)
+	return core.MemberStatus{}, fmt.Errorf("%w: server %d is not a known member", ErrUnreachable, id)
+}
+
+// errand is a call that a third server makes for one that has no link to the member.
+type errand struct {
+	To      ServerID `wire:"1"`
+	Kind    string   `wire:"2"`
+	Request []byte   `wire:"3"`
+}
+
+// errandResult has the member's reply, unless it gave none.
+type errandResult struct {
+	Reply       []byte `wire:"1"`
+	Unreachable bool   `wire:"2"`
+}
+
+func (n *Node) serveErrand(ctx context.Context, e *errand) (wire.Message, error) {
+	m, err := n.member(e.To)
+	var reply []byte
+	if err == nil {
+		reply, err = n.transport.Call(ctx, m.Address, e.Kind, bytes.NewReader(e.Request))
+	}
+	if errors.Is(err, ErrUnreachable) {
+		return &errandResult{Unreachable: true}, nil
+	}
+	return &errandResult{Reply: reply}, err
+}
+
+// callMember is call for a member, through a third server if the link is down.
+func (n *Node) callMember(ctx context.Context, id ServerID, kind string, request, reply wire.Message) error {
+	m, err := n.member(id)
+	if err != nil {
+		return err
+	}
+	third, err := n.member(m.Via)
+	if err != nil {
+		return n.call(ctx, m.Address, kind, request, reply)
+	}
+	var result errandResult
+	if err := n.call(ctx, third.Address, callErrand, &errand{id, kind, wire.Append(nil, request)}, &result); err != nil {
+		return err
+	}
+	if result.Unreachable {
+		return fmt.Errorf("%w %s, through %s", ErrUnreachable, m.Name, third.Name)
+	}
+	return wire.Decode(result.Reply, reply)
 }
 
 // handler adapts a function of decoded values to the transport.
@@ -89,8 +137,3 @@ func (n *Node) call(ctx context.Context, address, kind string, request, reply wi
 	}
 	return wire.Decode(encoded, reply)
 }
-
-// nothing is an empty request or reply.
-//
-//wire:message
-type nothing struct{}

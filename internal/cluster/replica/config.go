@@ -102,7 +102,8 @@ type Config struct {
 	Log  *slog.Logger
 	FS   vfs.FS
 	Dial peer.Dialer
-	// CheckpointBytes is the least log to apply between two checkpoints of a group. The default is 4 MiB.
+	// CheckpointBytes is the least log to apply between two checkpoints of a group. The default is 4 MiB,
+	// or less if the groups are many, since each holds two such stretches in memory.
 	CheckpointBytes int
 	// Origin is drawn anew for each founding, and is the same on every founder.
 	Origin []byte
@@ -159,7 +160,7 @@ func (c *Config) complete() error {
 		c.Dial = quiet.Dial
 	}
 	if c.CheckpointBytes == 0 {
-		c.CheckpointBytes = 4 << 20
+		c.CheckpointBytes = min(4<<20, max(64<<20/len(c.Machines), 64<<10))
 	}
 	return nil
 }

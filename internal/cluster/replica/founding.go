@@ -187,6 +187,9 @@ func (n *Node) join(ctx context.Context, self *core.Member, others []Founder, an
 		if n.config.RestoreFrom != "" && answer.Cluster != n.cluster.Load() {
 			return store.Identity{}, mismatchError{fmt.Errorf("%s already belongs to a cluster; a backup can be restored only when every founder's directory is empty", others[i].Name)}
 		}
+		if n.config.MemberOf != 0 && answer.Cluster != n.config.MemberOf {
+			return store.Identity{}, mismatchError{fmt.Errorf("%s belongs to another cluster than this server did, such as one restored since; to add this host to it, invite it with 'rebound cluster add' and join into a new directory", others[i].Name)}
+		}
 		var identity store.Identity
 		if err = n.call(ctx, others[i].Address, callJoin, self, &identity); err == nil {
 			return identity, nil

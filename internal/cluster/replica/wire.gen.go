@@ -9,12 +9,104 @@ import (
 // WireMessages returns a blank of each of this package's messages, for tests.
 func WireMessages() []wire.Message {
 	return []wire.Message{
+		new(errand),
+		new(errandResult),
+		new(forcing),
 		new(introduction),
-		new(nothing),
 		new(serverIDs),
 		new(transfer),
 		new(verdict),
 	}
+}
+
+// WriteWire is for package wire.
+func (m *errand) WriteWire(w *wire.Writer) {
+	if m.To != 0 {
+		w.Uint(1, uint64(m.To))
+	}
+	if m.Kind != "" {
+		w.String(2, string(m.Kind))
+	}
+	if len(m.Request) > 0 {
+		w.Bytes(3, m.Request)
+	}
+}
+
+// ReadWire is for package wire.
+func (m *errand) ReadWire(r *wire.Reader) {
+	for r.More() {
+		switch r.Field() {
+		case 1:
+			wire.ReadUint(r, &m.To)
+		case 2:
+			wire.ReadString(r, &m.Kind)
+		case 3:
+			wire.ReadBytes(r, &m.Request)
+		default:
+			r.Skip()
+		}
+	}
+}
+
+// ClearWire is for package wire.
+func (m *errand) ClearWire() {
+	wire.Zero(&m.To)
+	wire.Zero(&m.Kind)
+	wire.Zero(&m.Request)
+}
+
+// WriteWire is for package wire.
+func (m *errandResult) WriteWire(w *wire.Writer) {
+	if len(m.Reply) > 0 {
+		w.Bytes(1, m.Reply)
+	}
+	if m.Unreachable {
+		w.Bool(2, bool(m.Unreachable))
+	}
+}
+
+// ReadWire is for package wire.
+func (m *errandResult) ReadWire(r *wire.Reader) {
+	for r.More() {
+		switch r.Field() {
+		case 1:
+			wire.ReadBytes(r, &m.Reply)
+		case 2:
+			wire.ReadBool(r, &m.Unreachable)
+		default:
+			r.Skip()
+		}
+	}
+}
+
+// ClearWire is for package wire.
+func (m *errandResult) ClearWire() {
+	wire.Zero(&m.Reply)
+	wire.Zero(&m.Unreachable)
+}
+
+// WriteWire is for package wire.
+func (m *forcing) WriteWire(w *wire.Writer) {
+	if !m.At.IsZero() {
+		w.Time(1, m.At)
+	}
+}
+
+// ReadWire is for package wire.
+func (m *forcing) ReadWire(r *wire.Reader) {
+	for r.More() {
+		switch r.Field() {
+		case 1:
+			r.Time(&m.At)
+		default:
+			r.Skip()
+		}
+	}
+}
+
+// ClearWire is for package wire.
+func (m *forcing) ClearWire() {
+	wire.Zero(&m.At)
 }
 
 // WriteWire is for package wire.
@@ -51,24 +143,6 @@ func (m *introduction) ClearWire() {
 	wire.Zero(&m.Established)
 	wire.Zero(&m.Cluster)
 	wire.Zero(&m.Groups)
-}
-
-// WriteWire is for package wire.
-func (m *nothing) WriteWire(w *wire.Writer) {
-}
-
-// ReadWire is for package wire.
-func (m *nothing) ReadWire(r *wire.Reader) {
-	for r.More() {
-		switch r.Field() {
-		default:
-			r.Skip()
-		}
-	}
-}
-
-// ClearWire is for package wire.
-func (m *nothing) ClearWire() {
 }
 
 // WriteWire is for package wire.

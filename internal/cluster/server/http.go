@@ -58,10 +58,12 @@ func (n *node) serveHTTP(routes http.Handler) (stop func(), err error) {
 }
 
 // operatorConnections returns the share of the open-file limit that callers of the API may take.
-func operatorConnections() int {
+func operatorConnections() int { return min(max(openFileLimit()/16, 16), 2048) }
+
+func openFileLimit() int {
 	var limit syscall.Rlimit
 	_ = syscall.Getrlimit(syscall.RLIMIT_NOFILE, &limit) // the gateway reads it too, and says if it cannot
-	return int(min(max(limit.Cur/16, 16), 2048))
+	return int(min(limit.Cur, 1<<22))
 }
 
 // requireRole guards a route outside the operator API with the same tokens.

@@ -7,7 +7,6 @@ import (
 	"net/http"
 	"runtime/debug"
 	"sync"
-	"syscall"
 
 	"northmere.example/rebound/internal/cluster/identity"
 	"northmere.example/rebound/internal/cluster/setup"
@@ -76,29 +75,21 @@ func relaysIn(config setup.Config) (addresses []string) {
 	return addresses
 }
 
-// startGateway starts the node's gateway. On a server it reaches local through memory.
-func (n *node) startGateway(local *relay.Hub, maxConnections int) (*gateway.Gateway, error) {
+// startGateway starts the node's gateway. On a server it reaches local through memory. It leaves so many files to the rest of the node.
+func (n *node) startGateway(local *relay.Hub, kept int) (*gateway.Gateway, error) {
 	upstream := relay.Upstream{Servers: n.relays(), TLS: n.credentials.DialTLS(), Local: local, Revoked: sync.OnceFunc(func() { close(n.revoked) })}
 	if local == nil {
 		upstream.Renewed, upstream.Reread = n.credentials, n.invitedRelays
 	}
 	return gateway.Start(gateway.Config{
-		MaxConnections: maxConnections, OtherFiles: operatorConnections(),
-		Address: n.config.Bind(n.config.MQTT), TLS: n.credentials.PublicTLS(),
+		OtherFiles: operatorConnections() + kept,
+		Address:    n.config.Bind(n.config.MQTT), TLS: n.credentials.PublicTLS(),
 		Upstream: upstream,
 	})
 }
 
-// serverConnections returns how many devices a server may hold. A surge must not take the files that its store needs.
-func serverConnections() (int, error) {
-	const storeFiles, mostFiles = 1200, 1 << 22
-	var limit syscall.Rlimit
-	if err := syscall.Getrlimit(syscall.RLIMIT_NOFILE, &limit); err != nil {
-		return 0, fmt.Errorf("reading the open-file limit: %w", err)
-	}
-	files := int(min(limit.Cur, mostFiles))
-	return max(files/2, files*95/100-storeFiles), nil
-}
+// storeFiles returns how many open files a server keeps from devices. A surge must not take those that its store and its peers need.
+func storeFiles() int { return min(openFileLimit()/4, 1200) }
 
 // RunGateway runs the gateway in dir until ctx ends. A gateway cannot check an
 // operator's token, so over HTTP it serves only its health and its own counters.

@@ -70,11 +70,7 @@ func Run(ctx context.Context, dir string, log *slog.Logger) (err error) {
 	}
 	defer relays.Close()
 	go b.Server.Hub.Serve(tls.NewListener(n.revocations.Guard(relays, n.credentials.ListenTLS(identity.Server, identity.Gateway))))
-	connections, err := serverConnections()
-	if err != nil {
-		return err
-	}
-	devices, err := n.startGateway(b.Server.Hub, connections)
+	devices, err := n.startGateway(b.Server.Hub, storeFiles())
 	if err != nil {
 		return err
 	}

@@ -135,7 +135,10 @@ func (b *Backend) ForceGate(ctx context.Context, by string, acceptLoss bool) (sc
 	status := b.Host.Node.Status()
 	gate := schema.Gate{Server: b.Config.Name, Open: status.Ready, Missing: status.Waiting}
 	// An earlier attempt may have opened this gate and missed others. Once there is a majority, the rest need no force.
-	if !acceptLoss || (gate.Open && b.Host.HasMajority()) {
+	if gate.Open && b.Host.HasMajority() {
+		return schema.Gate{Server: gate.Server, Open: true}, nil
+	}
+	if !acceptLoss {
 		return gate, nil
 	}
 	err := b.checkCaller(ctx)

@@ -39,6 +39,11 @@ func (b *Backend) Health() schema.Health {
 		problem(schema.Down, "this server is catching up")
 	case ready < replica.Majority(voters):
 		problem(schema.Down, "only %d of %d servers are up and within reach, which is no majority", ready, voters)
+		if len(status.Waiting) > 0 {
+			problem(schema.Down, "others are behind their start-up gates, and wait for %s", strings.Join(status.Waiting, ", "))
+		}
+	case outpaced(status):
+		problem(schema.Down, "this server is not keeping up with the others")
 	}
 	for _, m := range status.Members {
 		switch {
@@ -46,8 +51,8 @@ func (b *Backend) Health() schema.Health {
 			problem(schema.Degraded, "%s is out of reach", m.Name)
 		case !m.Reachable:
 			problem(schema.Degraded, "%s is running, but does not hear this server", m.Name)
-		case m.Hung:
-			problem(schema.Degraded, "the disk of %s has stopped answering", m.Name)
+		case trouble(m) != "":
+			problem(schema.Degraded, "%s", trouble(m))
 		case !m.Ready:
 			problem(schema.Degraded, "%s has not caught up", m.Name)
 		default:
@@ -69,6 +74,26 @@ func (b *Backend) Health() schema.Health {
 		}
 	}
 	return health
+}
+
+// trouble says why a member that is running cannot be relied on, if its disk or its pace is the cause.
+func trouble(m replica.MemberStatus) string {
+	switch {
+	case m.Hung:
+		return fmt.Sprintf("the disk of %s has stopped answering", m.Name)
+	case m.Stalling:
+		return m.Name + " keeps standing still, as on a host that swaps or is short of CPU"
+	case m.Ready && m.Behind:
+		return m.Name + " is behind with the log"
+	}
+	return ""
+}
+
+// outpaced reports whether this server is not sound while another is. If none is, callers have none better to turn to.
+// One that waits for its disk goes on until that counts as hung.
+func outpaced(status replica.Status) bool {
+	self := func(m replica.MemberStatus) bool { return m.ID == status.Self && !m.Sound() && !m.SlowDisk }
+	return slices.ContainsFunc(status.Members, self) && slices.ContainsFunc(status.Members, replica.MemberStatus.Sound)
 }
 
 type link struct{ from, to string }
@@ -99,16 +124,16 @@ func (b *Backend) SafeToStop(ctx context.Context, name string) (schema.SafeToSto
 	if err := b.Host.Sync(ctx, host.ControlGroup); err != nil {
 		return schema.SafeToStop{}, err
 	}
-	status := b.Host.Node.Status()
+	status := b.Host.RollCall(ctx)
 	if _, err := member(status, name); err != nil {
 		return schema.SafeToStop{}, err
 	}
-	voters, ready := host.CountVoters(status, name)
+	voters, ready := host.CountSoundVoters(status, name)
 	verdict := schema.SafeToStop{Server: name, Safe: ready >= replica.Majority(voters)}
 	verdict.Reason = fmt.Sprintf("%d of %d servers would be left up and in touch, and a majority is %d", ready, voters, replica.Majority(voters))
 	for _, m := range status.Members {
-		if m.Hung && m.Name != name {
-			verdict.Reason += fmt.Sprintf("; the disk of %s has stopped answering", m.Name)
+		if trouble(m) != "" && m.Name != name {
+			verdict.Reason += "; " + trouble(m)
 		}
 		if verdict.Safe && m.Stage != replica.Voting && m.Name != name {
 			verdict.Safe, verdict.Reason = false, fmt.Sprintf("%s is still %v, so the majority is changing", m.Name, m.Stage)
@@ -195,6 +220,9 @@ func (b *Backend) serverAlarms() (alarms []schema.Alarm) {
 		if !m.Ready {
 			raise("server_down", "Server %s is out of reach, or has not caught up.", m.Name)
 			continue
+		}
+		if m.Stalling {
+			raise("server_down", "Server %s keeps standing still, so it is little help to a majority. Stop no other server.", m.Name)
 		}
 		if fault := b.clockOf(m).fault(m.Name); fault != "" {
 			raise("clock_wrong", "Check the time source: %s.", fault)

@@ -143,19 +143,26 @@ func newForceGateCommand() *cobra.Command {
 			gate, err := s.ForceGate(s.ctx, force)
 			return s.show(gate, err, func(p page) {
 				switch {
+				case gate.Open && len(gate.Missing) > 0 && !force.AcceptLoss:
+					p.line("The gate of %s is open, but other servers are waiting for: %s.", gate.Server, strings.Join(gate.Missing, ", "))
+					writeGateAdvice(p)
 				case gate.Open:
 					p.line("The gate of %s is open.", gate.Server)
 				case force.AcceptLoss:
 					p.line("%s and the servers that it reaches no longer wait. 'rebound status' shows when they are ready.", gate.Server)
 				default:
 					p.line("%s is waiting for: %s.", gate.Server, cmp.Or(strings.Join(gate.Missing, ", "), "a majority to elect a leader"))
-					p.line("If a disk that is present is an old copy, going on loses what only it and the missing servers held.")
-					p.line("Devices follow their plans meanwhile. Bring the servers back if you can. If not, repeat this with --accept-loss.")
+					writeGateAdvice(p)
 				}
 			})
 		})
 	command.Flags().BoolVar(&force.AcceptLoss, "accept-loss", false, "go on without the missing servers")
 	return command
+}
+
+func writeGateAdvice(p page) {
+	p.line("If a disk that is present is an old copy, going on loses what only it and the missing servers held.")
+	p.line("Devices follow their plans meanwhile. Bring the servers back if you can. If not, repeat this with --accept-loss.")
 }
 
 func backUp(s *session, args []string) error {

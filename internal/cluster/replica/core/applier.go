@@ -125,7 +125,7 @@ func (a *Applier) Run(task Task) (Outcome, error) {
 	case task.follow:
 		a.machine.Follow()
 	case task.shipment != nil:
-		task.shipment.Image, err = a.Capture()
+		task.shipment.Image, task.shipment.Err = a.Capture()
 	default:
 		task.then()
 	}

@@ -47,6 +47,7 @@ type Config struct {
 // Core is one server's part in every group.
 type Core struct {
 	self    Sender
+	name    string
 	address string
 	hints   []string
 	log     *slog.Logger
@@ -58,7 +59,11 @@ type Core struct {
 	peers  []*peer // in order of ID
 
 	// patience is the least silence after which any leader is given up.
-	patience patience
+	patience    patience
+	standstills standstills
+	// laggards is Beacon.Laggards, and slowWrites how many of the latest writes were slow.
+	laggards   []ServerID
+	slowWrites int
 	// pausingUntil ends this server's request for a pause.
 	pausingUntil                  ticks
 	unwilling, leaving, dismissed bool
@@ -107,6 +112,7 @@ type Write struct {
 func Start(config Config, disk *store.Store, machines []StateMachine) (*Core, []*Applier, error) {
 	c := &Core{
 		self:          Sender{Cluster: config.Identity.Cluster, ID: config.Identity.Server, Incarnation: config.Incarnation},
+		name:          config.Identity.Name,
 		address:       config.Address,
 		hints:         config.Hints,
 		foundingTerms: config.Identity.FoundingTerms,
@@ -215,6 +221,7 @@ func (c *Core) ProbeDisk() { c.queued.Sync = c.queued.Sync || c.now-c.writeBegan
 // Written reports that the last Write has been stored.
 func (c *Core) Written() {
 	write := c.writing
+	c.timeWrite()
 	c.writing = nil
 	for i := range write.Changes {
 		c.groups[write.Changes[i].Group].stored(&write.Changes[i])

@@ -38,19 +38,36 @@ func (c *Core) linked(id ServerID) bool {
 	return id == c.self.ID || c.hearsDirectly(c.peer(id)) && c.arrives(c.peer(id))
 }
 
+// quiet reports whether a peer has been silent for long enough to try a detour. That does no harm, so it takes no patience.
+func (c *Core) quiet(p *peer) bool { return !p.connected || c.now-p.heard >= minPatience }
+
+func (c *Core) quietPeers() (ids []ServerID) {
+	for _, p := range c.peers {
+		if c.hears(p.id) && c.quiet(p) {
+			ids = append(ids, p.id)
+		}
+	}
+	return ids
+}
+
+// passes reports whether a peer has just said that what a server sends straight to it gets there.
+func (c *Core) passes(from ServerID, to *peer) bool {
+	return !c.quiet(to) && to.beacon.hearsDirectly(from) && !slices.Contains(to.beacon.Quiet, from)
+}
+
 // detour returns the peer through which to send to another, or nil if there is no need or no way.
 func (c *Core) detour(to *peer) *peer {
-	if c.arrives(to) {
+	if c.passes(c.self.ID, to) {
 		return nil
 	}
 	// Until it says whom it hears, try in turn those that hear it.
-	known, first := c.hears(to.id), 0
+	known, first := !c.quiet(to), 0
 	if !known {
 		first = int(c.now / beaconEvery)
 	}
 	for i := range c.peers {
 		third := c.peers[(first+i)%len(c.peers)]
-		if c.arrives(third) && (known && to.beacon.hearsDirectly(third.id) || !known && third.beacon.hearsDirectly(to.id)) {
+		if c.passes(c.self.ID, third) && (known && c.passes(third.id, to) || !known && c.passes(to.id, third)) {
 			return third
 		}
 	}

@@ -89,7 +89,7 @@ func (g *group) tickElection() {
 			g.forgetLeader()
 		}
 	}
-	if g.leader != 0 || c.now < e.due || !g.gate.open || !slices.Contains(g.configuration.Voters, c.self.ID) {
+	if g.leader != 0 || c.now < e.due || !g.gate.open || g.outdone() || !slices.Contains(g.configuration.Voters, c.self.ID) {
 		return
 	}
 	// This is a pre-vote, which disturbs nobody and can be repeated freely.

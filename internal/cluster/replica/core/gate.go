@@ -3,6 +3,7 @@ package core
 import (
 	"errors"
 	"slices"
+	"time"
 
 	"go.etcd.io/raft/v3"
 	pb "go.etcd.io/raft/v3/raftpb"
@@ -89,6 +90,9 @@ func (c *Core) giveWord(to *peer) {
 		if c.replaced(p) {
 			word.Replaced = append(word.Replaced, p.id)
 		}
+		if c.roster.unwanted(p.id) {
+			word.Leaving = append(word.Leaving, p.id)
+		}
 	}
 	c.envelope(to, 0).Word = word
 }
@@ -100,12 +104,11 @@ func (c *Core) hearWord(from *peer, word *Word) {
 }
 
 // Emptied reports that a server with an empty disk is asking to join. That is
-// the word of any member that had its address: it holds nothing any more.
+// the word of any member that had its name: it holds nothing any more.
 func (c *Core) Emptied(joiner Member) {
-	for _, p := range c.peers {
-		itself := c.roster.byID(p.id) != nil && c.roster.byID(p.id).Token == joiner.Token
-		if p.address == joiner.Address && !itself && !c.hears(p.id) && c.maySucceed(p.id, joiner.Name) {
-			p.emptied = true
+	for _, m := range c.roster.Members {
+		if m.Name == joiner.Name && m.Token != joiner.Token && !c.hears(m.ID) {
+			c.peer(m.ID).emptied = true
 		}
 	}
 }
@@ -119,6 +122,11 @@ func (g *group) considerGate() {
 		return
 	}
 	if f, ok := g.floorFromLeader(); ok {
+		// A majority once voted in the term of the last entry here. If one is now in an earlier term, it was forced to go on without that.
+		if g.gate.floor == nil && f.term < g.last.Term {
+			g.core.forked = true
+			return
+		}
 		g.setFloor(f)
 	}
 	if v := g.canvass(); v.quorate && len(v.missing) == 0 {
@@ -174,7 +182,12 @@ func (g *group) canvass() canvass {
 		return spoke
 	})
 	quorate := len(newest.Voters)-len(silent) >= Majority(len(newest.Voters))
-	return canvass{standings: standings, voters: newest.Voters, quorate: quorate, missing: slices.DeleteFunc(silent, c.vanished)}
+	missing := slices.DeleteFunc(silent, c.vanished)
+	// While one server leaves, only a minority of the rest may forget, so one of them has all that it has.
+	if len(missing) == 1 && c.leaves(missing[0]) {
+		missing = nil
+	}
+	return canvass{standings: standings, voters: newest.Voters, quorate: quorate, missing: missing}
 }
 
 // floor returns the highest term heard of, and the highest log of a voter. A
@@ -189,19 +202,41 @@ func (v *canvass) floor() (f floor) {
 	return f
 }
 
-// replaced reports whether a peer's address now belongs to an empty disk, or to a server that joined later.
+// replaced reports whether a peer's name now belongs to an empty disk, or to a server that joined later.
+// An address shows nothing of the kind: one server may have moved there, and the other elsewhere.
 func (c *Core) replaced(old *peer) bool {
-	return old.emptied || slices.ContainsFunc(c.peers, func(p *peer) bool {
-		later := c.roster.byID(p.id)
-		return p.id > old.id && p.word != nil && p.address == old.address && (later == nil || c.maySucceed(old.id, later.Name))
-	})
+	name := old.name
+	if m := c.roster.byID(old.id); m != nil {
+		name = m.Name
+	}
+	if name == "" || c.hears(old.id) {
+		return false
+	}
+	return old.emptied ||
+		slices.ContainsFunc(c.peers, func(p *peer) bool { return p.id > old.id && p.name == name }) ||
+		slices.ContainsFunc(c.roster.Members, func(m Member) bool { return m.ID > old.id && m.Name == name })
 }
 
-// maySucceed reports whether a server that speaks from a member's address shows the member's disk to be gone.
-// One of another name does not: it may have moved there, and the member elsewhere.
-func (c *Core) maySucceed(old ServerID, name string) bool {
-	m := c.roster.byID(old)
-	return m == nil || m.Name == name || m.Stage == Leaving
+// leaves reports whether a server's removal has been accepted, as far as this one or its peers know.
+func (c *Core) leaves(id ServerID) bool {
+	return c.roster.unwanted(id) || slices.ContainsFunc(c.peers, func(p *peer) bool { return p.word != nil && slices.Contains(p.word.Leaving, id) })
+}
+
+// awaited returns the servers that hold this one's gate shut: those that have yet
+// to speak, or else those that have fallen silent, perhaps with the log that it must reach.
+func (c *Core) awaited() (ids []ServerID) {
+	for _, g := range c.groups {
+		if g.gate.open || g.leader != 0 {
+			continue
+		}
+		v := g.canvass()
+		if len(v.missing) == 0 {
+			v.missing = slices.DeleteFunc(slices.Clone(v.voters), func(id ServerID) bool { return c.vanished(id) || c.hears(id) })
+		}
+		ids = append(ids, v.missing...)
+	}
+	slices.Sort(ids)
+	return slices.Compact(ids)
 }
 
 // vanished reports whether a server can have nothing to say, as far as this one or its peers know.
@@ -217,11 +252,16 @@ func (g *group) setFloor(f floor) {
 		old.log = slices.MinFunc([]store.Position{old.log, f.log}, store.Position.Compare)
 	} else {
 		g.gate.floor = &f
-		g.restartElection(false)
-		// Raft adopts the term of any message. This one has no other effect.
-		g.step(&pb.Message{Type: pb.MsgStorageAppendResp.Enum(), From: new(raft.LocalAppendThread), Term: new(f.term)})
+		g.raiseFloor(f.term)
 	}
 	g.tryOpening()
+}
+
+func (g *group) raiseFloor(term uint64) {
+	g.gate.floor.term = term
+	g.restartElection(false)
+	// Raft adopts the term of any message. This one has no other effect.
+	g.step(&pb.Message{Type: pb.MsgStorageAppendResp.Enum(), From: new(raft.LocalAppendThread), Term: new(term)})
 }
 
 func (g *group) tryOpening() {
@@ -259,7 +299,8 @@ func (g *group) forgetProgress(id ServerID) {
 // ForceGate takes a floor from the servers that it hears now, and returns
 // the voters that it went without. If a disk among those present has forgotten
 // an acknowledged change that only the absent ones hold, that change is lost.
-func (c *Core) ForceGate() (missing []ServerID, err error) {
+// Every server of one forcing should be given the same time for it.
+func (c *Core) ForceGate(at time.Time) (missing []ServerID, err error) {
 	for _, p := range c.peers {
 		if !c.hears(p.id) {
 			p.word = nil
@@ -273,9 +314,12 @@ func (c *Core) ForceGate() (missing []ServerID, err error) {
 	}
 	for _, g := range gated {
 		v := g.canvass()
-		f := v.floor()
-		if missing = append(missing, v.missing...); len(v.missing) > 0 && g.gate.floor == nil {
-			f.term = c.leap(f.term)
+		f, old := v.floor(), g.gate.floor
+		// A floor that was taken from a missing server's word is given up like one that it might have given.
+		if missing = append(missing, v.missing...); len(v.missing) > 0 && (old == nil || f.log.Compare(old.log) < 0) {
+			if f.term = c.leap(f.term, at); old != nil {
+				g.raiseFloor(f.term)
+			}
 		}
 		g.setFloor(f)
 	}

@@ -39,6 +39,8 @@ type group struct {
 	shipments int
 	// spared counts the latest checkpoints at which some follower was behind the one before.
 	spared int
+	// sparedBytes is the size of the log that is kept only for such followers.
+	sparedBytes int
 
 	gate       gate
 	election   election
@@ -125,6 +127,10 @@ func (g *group) receive(from *peer, m *pb.Message) {
 		if g.leader != 0 {
 			g.election.petition = m
 		}
+	case pb.MsgApp:
+		if g.core.hung(g.core.self.ID) {
+			return // each answer would wait for the disk, in memory
+		}
 	case pb.MsgReadIndex:
 		if !g.established() {
 			return
@@ -158,7 +164,7 @@ func (g *group) advance() {
 			case kind == pb.MsgStorageApply:
 				g.handOver(m)
 			case m.GetTo() == standIn:
-			case (kind == pb.MsgHeartbeat || kind == pb.MsgApp) && g.deaf():
+			case (kind == pb.MsgHeartbeat || kind == pb.MsgApp) && (g.deaf() || g.outdone()):
 			case kind == pb.MsgSnap:
 				g.ship(m)
 			default:
@@ -188,7 +194,7 @@ func (g *group) observe(ready *raft.Ready) {
 	g.restartElection(g.term != term && g.leader == 0)
 	g.endLeadership()
 	if g.role == raft.StateLeader {
-		g.leadership = &leadership{since: g.core.now}
+		g.leadership = &leadership{since: g.core.now, inherited: g.last.Index}
 	}
 	g.resendReads()
 }

@@ -48,6 +48,11 @@ type leadership struct {
 	handOverUntil ticks
 	// reconfiguring is the index of the last change of configuration proposed.
 	reconfiguring uint64
+	// inherited is the last index of earlier terms. removals are those that the roster's leader has proposed since.
+	inherited uint64
+	removals  []ServerID
+	// commits has the commit index at each of the last few seconds, oldest first.
+	commits [lagSeconds + 1]uint64
 }
 
 func (g *group) established() bool { return g.leadership != nil && g.leadership.established }
@@ -221,7 +226,7 @@ func (c *Core) balance() {
 		if !g.established() || g.leadership.successor != 0 {
 			continue
 		}
-		to := g.leastLoaded(load, c.fit)
+		to := g.leastLoaded(load, c.fitToRelieve)
 		if to == 0 && c.leaving { // it cannot leave while it leads
 			to = g.leastLoaded(load, func(id ServerID) bool { return c.ready(id) && !c.roster.unwanted(id) })
 		}
@@ -237,6 +242,11 @@ func (c *Core) balance() {
 			}
 		}
 	}
+}
+
+// fitToRelieve is fit, but when a whole machine or cluster has been stalling, the first server to recover is not given every group.
+func (c *Core) fitToRelieve(id ServerID) bool {
+	return c.fit(id) && (!c.stalling(c.self.ID) || c.now-c.peer(id).fitSince >= second)
 }
 
 // leastLoaded returns the suitable, caught-up follower that leads fewest groups, or zero.

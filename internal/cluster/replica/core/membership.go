@@ -3,6 +3,7 @@ package core
 import (
 	"fmt"
 	"slices"
+	"time"
 
 	pb "go.etcd.io/raft/v3/raftpb"
 	"google.golang.org/protobuf/proto"
@@ -84,6 +85,9 @@ func (c *Core) Amend(a Amendment, done func(Member, error)) {
 		member, _ := result.(Member)
 		done(member, err)
 	}
+	if a.Succeeds = a.Action == Join; a.Succeeds && ForcedSince(0, g.term) {
+		a.After = ServerID(ForcedAt(g.term).Sub(HistoryBegins) / time.Second)
+	}
 	if g.established() {
 		if err := c.vet(a); err != nil {
 			g.refuse(finish, err)
@@ -103,8 +107,8 @@ func (r *Roster) nameOf(id ServerID) string {
 
 // vet refuses changes that are well formed but would hurt the running cluster.
 func (c *Core) vet(a Amendment) error {
-	if a.Action == Remove && !c.canSpare(c.rosterGroup(), a.Member.ID) {
-		return fmt.Errorf("without %s too few servers would be running to form a majority; restart or remove the ones that are down first", c.roster.nameOf(a.Member.ID))
+	if a.Action == Remove && !c.roster.unwanted(a.Member.ID) {
+		return c.vetRemoval(a.Member.ID)
 	}
 	for _, m := range c.roster.Members {
 		if a.Action == Join && m.Name == a.Member.Name && m.Token != a.Member.Token && m.Stage != Leaving && c.hears(m.ID) {
@@ -114,21 +118,42 @@ func (c *Core) vet(a Amendment) error {
 	return nil
 }
 
-// canSpare reports whether a group would have a working majority without a server.
-func (c *Core) canSpare(g *group, leaver ServerID) bool {
+// vetRemoval counts on no server that is leaving, or whose removal is still on its way through the log.
+func (c *Core) vetRemoval(id ServerID) error {
+	g := c.rosterGroup()
+	l := g.leadership
+	if g.applied == g.last.Index && len(l.held) == 0 {
+		l.removals = nil
+	} else if g.applied < l.inherited {
+		return ErrBusy
+	}
+	leaving := func(other ServerID) bool {
+		return other != id && (c.roster.unwanted(other) || slices.Contains(l.removals, other))
+	}
+	if !c.canSpare(slices.DeleteFunc(slices.Clone(g.configuration.Voters), leaving), id, c.sound) {
+		return fmt.Errorf("without %s too few servers would be running to form a majority; restart or remove the ones that are down first", c.roster.nameOf(id))
+	}
+	if !slices.Contains(l.removals, id) {
+		l.removals = append(l.removals, id)
+	}
+	return nil
+}
+
+// canSpare reports whether some voters would have a working majority without one of them.
+func (c *Core) canSpare(all []ServerID, leaver ServerID, works func(ServerID) bool) bool {
 	if !c.hears(leaver) || c.displaced(leaver) {
 		return true // it is no help now, and without it the majority is no larger
 	}
 	voters, working := 0, 0
-	for _, id := range g.configuration.Voters {
+	for _, id := range all {
 		if id != leaver {
 			voters++
-			if c.ready(id) {
+			if works(id) {
 				working++
 			}
 		}
 	}
-	return voters == len(g.configuration.Voters) || working >= Majority(voters)
+	return voters == len(all) || working >= Majority(voters)
 }
 
 // displaced reports whether a later server speaks from a member's address. The member is then gone, however lately it was heard.
@@ -191,7 +216,7 @@ func (c *Core) configured() (ids []ServerID) {
 // until then the leaver must keep running.
 func (c *Core) outOfEveryGroup(leaver ServerID) bool {
 	return !slices.Contains(c.configured(), leaver) && !slices.ContainsFunc(c.peers, func(p *peer) bool {
-		return c.reachable(p.id) && !c.roster.unwanted(p.id) && slices.Contains(p.beacon.Configured, leaver)
+		return c.reachable(p.id) && !c.hung(p.id) && !c.behind(p.id) && !c.roster.unwanted(p.id) && slices.Contains(p.beacon.Configured, leaver)
 	})
 }
 
@@ -205,7 +230,7 @@ func (g *group) has(id ServerID) bool {
 func (g *group) nextChange() *pb.ConfChange {
 	c := g.core
 	for _, id := range slices.Concat(g.configuration.Learners, g.configuration.Voters) {
-		if c.roster.unwanted(id) && id != c.self.ID && c.canSpare(g, id) {
+		if c.roster.unwanted(id) && id != c.self.ID && c.canSpare(g.configuration.Voters, id, c.ready) {
 			return confChange(pb.ConfChangeRemoveNode, id)
 		}
 	}

@@ -68,6 +68,17 @@ type Beacon struct {
 	Indirect []ServerID `wire:"8"`
 	// Hung means that the sender's disk has stopped answering.
 	Hung bool `wire:"9"`
+	// Name is the sender's. Only a server that replaces another shares one.
+	Name string `wire:"10"`
+	// Stalling means that it keeps standing still, and SlowDisk that its writes take seconds.
+	Stalling bool `wire:"11"`
+	SlowDisk bool `wire:"12"`
+	// Laggards lack entries that a group which the sender leads committed some seconds ago.
+	Laggards []ServerID `wire:"13"`
+	// Quiet is those of Hears that have just fallen silent.
+	Quiet []ServerID `wire:"14"`
+	// Awaited is the servers that its gate waits for.
+	Awaited []ServerID `wire:"15"`
 }
 
 // CommittedChange names a committed change of configuration.
@@ -83,6 +94,8 @@ type Word struct {
 	Groups []Standing `wire:"2"`
 	// Replaced are servers whose disks are known to be gone.
 	Replaced []ServerID `wire:"3"`
+	// Leaving are servers whose removal has been accepted.
+	Leaving []ServerID `wire:"4"`
 }
 
 // Standing is where a server is in one group.

@@ -11,11 +11,6 @@ const (
 	// minPatience is five missed heartbeats, and leaves half a second to elect.
 	minPatience = second / 2
 	maxPatience = 4 * second
-	// stallLimit is how long one write may take before this server stops leading.
-	stallLimit = 3 * second
-	// hangLimit is how long before it no longer counts as up. An idle disk is tried after probeAfter.
-	hangLimit  = 10 * second
-	probeAfter = 5 * second
 )
 
 // patience is how long silence must last to be taken for death. It grows when
@@ -37,8 +32,10 @@ func (p *patience) survive(silence, now ticks) {
 
 // peer is what this run knows of another server.
 type peer struct {
-	id          ServerID
-	address     string
+	id      ServerID
+	address string
+	// name is what it last called itself, or empty.
+	name        string
 	incarnation uint64
 	// heard is when its last envelope came, and heardDirectly the last with no detour. They mean nothing unless connected.
 	heard, heardDirectly ticks
@@ -50,7 +47,7 @@ type peer struct {
 	fitSince  ticks
 	// word is its latest account of itself since this server started.
 	word *Word
-	// emptied means that a server with an empty disk has called from its address.
+	// emptied means that a server with an empty disk has called under its name.
 	emptied bool
 	outbox  [Lanes]*Envelope
 }
@@ -94,6 +91,9 @@ func (c *Core) admit(from Sender, to ServerID, beacon *Beacon) *peer {
 	} else if p.connected {
 		p.patience.survive(c.now-p.heard, c.now)
 	}
+	if c.now-p.heard > 2*minPatience {
+		p.fitSince = c.now
+	}
 	p.heard, p.connected, p.emptied = c.now, true, false
 	if returned { // until it knows that it is heard, it counts this server as out of reach
 		c.sendBeacon(p)
@@ -105,7 +105,7 @@ func (c *Core) hearBeacon(p *peer, beacon *Beacon) {
 	if !p.beacon.Fit {
 		p.fitSince = c.now
 	}
-	p.beacon, p.address = *beacon, beacon.Address
+	p.beacon, p.address, p.name = *beacon, beacon.Address, beacon.Name
 	for _, change := range beacon.Changes {
 		if g := c.group(change.Group); g != nil {
 			g.learnCommitted(p, change.At)
@@ -120,6 +120,7 @@ func (c *Core) beaconDue() bool { return c.now%beaconEvery == 1 }
 
 func (c *Core) tickPeers() {
 	if c.beaconDue() {
+		c.findLaggards()
 		c.sendBeacon(c.peers...)
 	}
 	if c.now%second == 1 {
@@ -150,6 +151,7 @@ func (c *Core) beacon() *Beacon {
 	return &Beacon{
 		Address: c.address, Gated: !c.open(), Fit: c.fit(c.self.ID), Hears: c.heardLately(), Indirect: c.heardIndirectly(),
 		Pause: c.now < c.pausingUntil, Configured: c.configured(), Changes: c.leaderlessChanges(), Hung: c.hung(c.self.ID),
+		Name: c.name, Stalling: c.stalling(c.self.ID), SlowDisk: c.slowDisk(c.self.ID), Laggards: c.laggards, Quiet: c.quietPeers(), Awaited: c.awaited(),
 	}
 }
 
@@ -176,9 +178,14 @@ func (c *Core) Disconnected(from Sender) {
 // may share the machine or the load, so it grows patient with all of them.
 func (c *Core) Starved(d time.Duration) {
 	c.patience.survive(min(ticks(d/TickInterval), maxPatience-1), c.now)
+	c.standstills.note(d, c.now)
 }
 
+// patienceWith makes no allowance for the silences of a peer that says that they are its own fault.
 func (c *Core) patienceWith(p *peer) ticks {
+	if p.beacon.Stalling {
+		return c.patience.get(c.now)
+	}
 	return max(c.patience.get(c.now), p.patience.get(c.now))
 }
 
@@ -218,14 +225,6 @@ func (c *Core) reachesMajority() bool {
 	return reached >= Majority(len(voters))
 }
 
-// hung reports whether a running server's disk has stopped answering.
-func (c *Core) hung(id ServerID) bool {
-	if id == c.self.ID {
-		return c.writing != nil && c.now-c.writeBegan > hangLimit
-	}
-	return c.hears(id) && c.peer(id).beacon.Hung
-}
-
 // ready reports whether a server is reachable, through its gate, and able to store entries.
 func (c *Core) ready(id ServerID) bool {
 	if id == c.self.ID {
@@ -236,12 +235,11 @@ func (c *Core) ready(id ServerID) bool {
 
 // fit reports whether a server is a good choice of leader.
 func (c *Core) fit(id ServerID) bool {
-	if member := c.roster.byID(id); member == nil || member.Stage != Voting || member.Draining || !c.ready(id) {
+	if member := c.roster.byID(id); member == nil || member.Stage != Voting || member.Draining || !c.sound(id) {
 		return false
 	}
 	if id != c.self.ID {
 		return c.peer(id).beacon.Fit
 	}
-	stalled := c.writing != nil && c.now-c.writeBegan > stallLimit
-	return !c.unwilling && !c.leaving && !stalled && c.reachesMajority()
+	return !c.unwilling && !c.leaving && !c.slowDisk(id) && c.reachesMajority()
 }

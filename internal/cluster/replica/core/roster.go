@@ -82,12 +82,17 @@ const (
 type Amendment struct {
 	Action Action `wire:"1"`
 	Member Member `wire:"2"`
+	// Succeeds is set on each Join but those of earlier releases. Those that leave
+	// then take no room, and a server that replaces a draining one drains too.
+	Succeeds bool `wire:"3"`
+	// After is the highest ID that a history which was given up may have used.
+	After ServerID `wire:"4"`
 }
 
 // amend changes the roster, or leaves it alone and says why.
 func (r *Roster) amend(a Amendment) (Member, error) {
 	if a.Action == Join {
-		return r.join(a.Member)
+		return r.join(a)
 	}
 	m := r.byID(a.Member.ID)
 	if m == nil {
@@ -113,8 +118,8 @@ func (r *Roster) amend(a Amendment) (Member, error) {
 	return *m, nil
 }
 
-func (r *Roster) join(joiner Member) (Member, error) {
-	replaced := -1
+func (r *Roster) join(a Amendment) (Member, error) {
+	joiner, replaced, others := a.Member, -1, 0
 	for i, m := range r.Members {
 		switch {
 		case m.Stage == Leaving:
@@ -124,15 +129,18 @@ func (r *Roster) join(joiner Member) (Member, error) {
 			replaced = i
 		case m.Address == joiner.Address:
 			return Member{}, fmt.Errorf("%s already has the address %s; start under that name to replace it, or remove it first", m.Name, m.Address)
+		default:
+			others++
 		}
 	}
-	if len(r.Members) >= MaxMembers {
+	if others >= MaxMembers || !a.Succeeds && len(r.Members) >= MaxMembers {
 		return Member{}, fmt.Errorf("the cluster already has %d servers, which is the limit; remove one first", MaxMembers)
 	}
 	if replaced >= 0 {
 		r.Members[replaced].Stage = Leaving
+		joiner.Draining = a.Succeeds && r.Members[replaced].Draining
 	}
-	r.LastID++
+	r.LastID = max(r.LastID, a.After) + 1
 	joiner.ID, joiner.Stage = r.LastID, Joining
 	r.Members = append(r.Members, joiner)
 	return joiner, nil

@@ -1,6 +1,8 @@
 package core
 
 import (
+	"math"
+
 	"go.etcd.io/raft/v3"
 	pb "go.etcd.io/raft/v3/raftpb"
 	"go.etcd.io/raft/v3/tracker"
@@ -13,13 +15,17 @@ const (
 	maxShipments = 4
 	// maxSpared is at how many checkpoints in a row a leader keeps its log for a follower that is behind.
 	maxSpared = 8
+	// leastSpareBytes is how much log all groups may keep so, unless their states are larger. It is held in memory.
+	leastSpareBytes = 64 << 20
 )
 
 // Shipment is an image on its way to a follower whose place in the log is gone.
 type Shipment struct {
 	Address string
 	Header  SnapshotHeader
-	Image   *store.Image
+	// Image is nil after Err. That fails only the shipment, which is tried again.
+	Image *store.Image
+	Err   error
 }
 
 // raftStorage offers Raft a snapshot of the live state, made only if it is sent.
@@ -46,6 +52,10 @@ func snapshotAt(at store.Position, configuration store.Configuration) *pb.Snapsh
 // ship has the applier capture the image that Raft wants sent.
 func (g *group) ship(m *pb.Message) {
 	c := g.core
+	if to := m.GetTo(); !c.reachable(to) || c.hung(to) {
+		g.node.ReportSnapshot(to, raft.SnapshotFailure)
+		return
+	}
 	c.shipments++
 	g.shipments++
 	g.queue(Task{shipment: &Shipment{
@@ -111,12 +121,38 @@ func (g *group) saveCheckpoint(k *store.Checkpoint) {
 	if g.spared++; !g.followerNeeds(g.checkpoint) {
 		g.spared = 0
 	}
+	if g.sparedBytes = g.bytesThrough(g.checkpoint.Index); g.spared > 0 && g.core.sparesTooMuch() {
+		g.spared = maxSpared + 1
+	}
 	// The receiver of a shipment will need what follows its image.
 	if g.shipments == 0 && (g.spared == 0 || g.spared > maxSpared) {
-		change.Base = new(g.checkpoint)
+		change.Base, g.sparedBytes = new(g.checkpoint), 0
 	}
 	g.checkpoint = k.Position
 	g.core.queued.Changes = append(g.core.queued.Changes, change)
+}
+
+// bytesThrough returns the size of the log up to an entry.
+func (g *group) bytesThrough(index uint64) (bytes int) {
+	first, _ := g.log.FirstIndex()
+	last, _ := g.log.LastIndex()
+	if last = min(last, index); first > last {
+		return 0
+	}
+	entries, err := g.log.Entries(first, last+1, math.MaxUint64)
+	must(err)
+	for _, e := range entries {
+		bytes += len(e.GetData()) + entryOverhead
+	}
+	return bytes
+}
+
+func (c *Core) sparesTooMuch() bool {
+	spared, states := 0, 0
+	for _, g := range c.groups {
+		spared, states = spared+g.sparedBytes, states+g.state.Bytes
+	}
+	return spared > max(leastSpareBytes, 2*states)
 }
 
 // discard deletes a state that no stored checkpoint names. The applier

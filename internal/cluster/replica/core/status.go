@@ -7,7 +7,7 @@ type Status struct {
 	Self ServerID
 	// Ready means that the start-up gate is open in every group.
 	Ready bool
-	// Waiting names the servers whose word would open the gate if there were no leader.
+	// Waiting names the servers whose word would open the gate if there were no leader. If it is open, they are those that other servers wait for.
 	Waiting []string
 	// Established means that the cluster has held an election, so it is too late to found it.
 	Established bool
@@ -35,11 +35,18 @@ type MemberStatus struct {
 	Heard, Reachable bool
 	// Ready means reachable, through its gate, and not Hung, which is a disk that has stopped answering.
 	Ready, Hung bool
-	// Fit means ready, and able and willing to lead.
+	// Stalling means that it keeps standing still, and Behind that it lacks entries which were committed seconds ago.
+	Stalling, Behind bool
+	// SlowDisk means that its writes take seconds.
+	SlowDisk bool
+	// Fit means sound, and able and willing to lead.
 	Fit bool
 	// Via, if the link to it is down, is a server with links to both. It is zero if there is none.
 	Via ServerID
 }
+
+// Sound reports whether the member can be relied on for a majority.
+func (m MemberStatus) Sound() bool { return m.Ready && !m.Stalling && !m.Behind }
 
 // GroupStatus is one server's replica of a group.
 type GroupStatus struct {
@@ -60,12 +67,14 @@ func (s *Status) noteHearing(id ServerID, all, indirect []ServerID) {
 func (c *Core) Status() Status {
 	roster := c.rosterGroup()
 	status := Status{Self: c.self.ID, Ready: c.open(), RosterLeader: roster.leader, Hearing: Hearing{}, Detours: Hearing{}}
-	var awaited []ServerID
+	awaited := c.awaited()
+	for _, p := range c.peers {
+		if status.Ready && c.hears(p.id) {
+			awaited = append(awaited, p.beacon.Awaited...)
+		}
+	}
 	var terms uint64
 	for _, g := range c.groups {
-		if !g.gate.open && g.leader == 0 {
-			awaited = append(awaited, g.canvass().missing...)
-		}
 		terms += g.term
 		if g != roster {
 			status.Groups = append(status.Groups, GroupStatus{
@@ -84,6 +93,7 @@ func (c *Core) Status() Status {
 		}
 		status.Members = append(status.Members, MemberStatus{
 			Member: m, Heard: c.hears(m.ID), Reachable: c.reachable(m.ID), Ready: c.ready(m.ID), Fit: c.fit(m.ID), Via: c.via(m.ID), Hung: c.hung(m.ID),
+			Stalling: c.stalling(m.ID), Behind: c.behind(m.ID), SlowDisk: c.slowDisk(m.ID),
 		})
 		if slices.Contains(awaited, m.ID) {
 			status.Waiting = append(status.Waiting, m.Name)

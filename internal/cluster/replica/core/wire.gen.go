@@ -34,6 +34,12 @@ func (m *Amendment) WriteWire(w *wire.Writer) {
 		m.Member.WriteWire(w)
 		w.Leave(2, at)
 	}
+	if m.Succeeds {
+		w.Bool(3, bool(m.Succeeds))
+	}
+	if m.After != 0 {
+		w.Uint(4, uint64(m.After))
+	}
 }
 
 // ReadWire is for package wire.
@@ -46,6 +52,10 @@ func (m *Amendment) ReadWire(r *wire.Reader) {
 			end := r.Enter()
 			m.Member.ReadWire(r)
 			r.Leave(end)
+		case 3:
+			wire.ReadBool(r, &m.Succeeds)
+		case 4:
+			wire.ReadUint(r, &m.After)
 		default:
 			r.Skip()
 		}
@@ -56,6 +66,8 @@ func (m *Amendment) ReadWire(r *wire.Reader) {
 func (m *Amendment) ClearWire() {
 	wire.Zero(&m.Action)
 	m.Member.ClearWire()
+	wire.Zero(&m.Succeeds)
+	wire.Zero(&m.After)
 }
 
 // WriteWire is for package wire.
@@ -104,6 +116,36 @@ func (m *Beacon) WriteWire(w *wire.Writer) {
 	if m.Hung {
 		w.Bool(9, bool(m.Hung))
 	}
+	if m.Name != "" {
+		w.String(10, string(m.Name))
+	}
+	if m.Stalling {
+		w.Bool(11, bool(m.Stalling))
+	}
+	if m.SlowDisk {
+		w.Bool(12, bool(m.SlowDisk))
+	}
+	if len(m.Laggards) > 0 {
+		at := w.Begin(13)
+		for i := range m.Laggards {
+			w.PutUint(uint64(m.Laggards[i]))
+		}
+		w.End(at)
+	}
+	if len(m.Quiet) > 0 {
+		at := w.Begin(14)
+		for i := range m.Quiet {
+			w.PutUint(uint64(m.Quiet[i]))
+		}
+		w.End(at)
+	}
+	if len(m.Awaited) > 0 {
+		at := w.Begin(15)
+		for i := range m.Awaited {
+			w.PutUint(uint64(m.Awaited[i]))
+		}
+		w.End(at)
+	}
 }
 
 // ReadWire is for package wire.
@@ -140,6 +182,27 @@ func (m *Beacon) ReadWire(r *wire.Reader) {
 			}
 		case 9:
 			wire.ReadBool(r, &m.Hung)
+		case 10:
+			wire.ReadString(r, &m.Name)
+		case 11:
+			wire.ReadBool(r, &m.Stalling)
+		case 12:
+			wire.ReadBool(r, &m.SlowDisk)
+		case 13:
+			rows := wire.Extend(&m.Laggards, r.Packed(wire.Varint))
+			for i := range rows {
+				wire.ReadUint(r, &rows[i])
+			}
+		case 14:
+			rows := wire.Extend(&m.Quiet, r.Packed(wire.Varint))
+			for i := range rows {
+				wire.ReadUint(r, &rows[i])
+			}
+		case 15:
+			rows := wire.Extend(&m.Awaited, r.Packed(wire.Varint))
+			for i := range rows {
+				wire.ReadUint(r, &rows[i])
+			}
 		default:
 			r.Skip()
 		}
@@ -157,6 +220,12 @@ func (m *Beacon) ClearWire() {
 	wire.Zero(&m.Changes)
 	wire.Zero(&m.Indirect)
 	wire.Zero(&m.Hung)
+	wire.Zero(&m.Name)
+	wire.Zero(&m.Stalling)
+	wire.Zero(&m.SlowDisk)
+	wire.Zero(&m.Laggards)
+	wire.Zero(&m.Quiet)
+	wire.Zero(&m.Awaited)
 }
 
 // WriteWire is for package wire.
@@ -577,6 +646,13 @@ func (m *Word) WriteWire(w *wire.Writer) {
 		}
 		w.End(at)
 	}
+	if len(m.Leaving) > 0 {
+		at := w.Begin(4)
+		for i := range m.Leaving {
+			w.PutUint(uint64(m.Leaving[i]))
+		}
+		w.End(at)
+	}
 }
 
 // ReadWire is for package wire.
@@ -595,6 +671,11 @@ func (m *Word) ReadWire(r *wire.Reader) {
 			for i := range rows {
 				wire.ReadUint(r, &rows[i])
 			}
+		case 4:
+			rows := wire.Extend(&m.Leaving, r.Packed(wire.Varint))
+			for i := range rows {
+				wire.ReadUint(r, &rows[i])
+			}
 		default:
 			r.Skip()
 		}
@@ -606,6 +687,7 @@ func (m *Word) ClearWire() {
 	wire.Zero(&m.For)
 	wire.Zero(&m.Groups)
 	wire.Zero(&m.Replaced)
+	wire.Zero(&m.Leaving)
 }
 
 // WriteWire is for package wire.

@@ -4,6 +4,8 @@ import (
 	"bufio"
 	"bytes"
 	"context"
+	"fmt"
+	"math/rand/v2"
 	"net/http"
 	"strconv"
 	"sync"
@@ -41,6 +43,8 @@ type link struct {
 	streams    context.Context
 	endStreams context.CancelFunc
 	congestion congestion
+	// outflows has the stream that each lane is sending, or nil.
+	outflows [core.Lanes]*outflow
 }
 
 func (t *Transport) link(address string) *link {
@@ -109,6 +113,7 @@ func (l *link) endSession() {
 	l.beginSession()
 	// Idle connections to this address are as dead as the busy ones.
 	l.transport.client.CloseIdleConnections()
+	l.transport.calls.CloseIdleConnections()
 }
 
 // Send queues an envelope without blocking. It drops it if the lane is full or down.
@@ -139,11 +144,17 @@ func (l *link) keepStreaming(lane int) {
 func (l *link) stream(lane int, first *core.Envelope) {
 	l.mu.Lock()
 	ctx, cancel := context.WithCancel(l.streams)
+	flow := &outflow{id: rand.Uint64(), end: cancel}
+	l.outflows[lane] = flow
 	l.mu.Unlock()
 	defer cancel()
 	body := &laneBody{ctx: ctx, queue: l.lanes[lane], next: first}
 	body.frames.WriteString(greeting)
-	_, err := l.transport.post(ctx, l.address, "/lane/"+strconv.Itoa(lane), body)
+	counted := &countingReader{body, func(n int) { flow.sent.Add(uint64(n)) }}
+	_, err := l.transport.post(ctx, l.transport.client, l.address, fmt.Sprintf("/lane/%d?stream=%d", lane, flow.id), counted)
+	l.mu.Lock()
+	l.outflows[lane] = nil
+	l.mu.Unlock()
 	l.transport.config.Log.Debug("stream to a peer ended", "address", l.address, "lane", lane, "error", err)
 }
 
@@ -177,7 +188,10 @@ func (b *laneBody) Read(p []byte) (int, error) {
 }
 
 func (t *Transport) serveLane(_ http.ResponseWriter, r *http.Request) {
-	body := bufio.NewReaderSize(r.Body, bufferBytes)
+	id, _ := strconv.ParseUint(r.URL.Query().Get("stream"), 10, 64) // one of another format has none, and is refused below
+	counted, done := t.arrivals.count(id, r.Body)
+	defer done()
+	body := bufio.NewReaderSize(counted, bufferBytes)
 	var sender core.Sender
 	for open := t.greeted(body, r.RemoteAddr); open; {
 		envelope := new(core.Envelope)

@@ -1,8 +1,8 @@
 package peer
 
 import (
+	"bytes"
 	"context"
-	"io"
 	"time"
 
 	"northmere.example/rebound/internal/base/quiet"
@@ -17,15 +17,17 @@ const (
 // Watch keeps a peer probed, even if nothing is being sent to it.
 func (t *Transport) Watch(address string) { t.link(address) }
 
-func answerProbe(context.Context, io.Reader) ([]byte, error) { return nil, nil }
-
-// probe times a round trip, which also shows whether the peer is there.
+// probe times a round trip, which also shows whether the peer is there, and what it has had of each stream.
 func (l *link) probe() {
 	defer func() { sleep(l.ctx, quiet.UntilBeat(time.Now(), probeEvery)) }()
 	ctx, cancel := context.WithTimeout(l.ctx, probeTimeout)
 	defer cancel()
 	began := time.Now()
-	_, _ = l.transport.post(ctx, l.address, callPath+"clock", nil) // even a refusal is an answer
+	flows, question := l.askAfterStreams()
+	// Even a refusal is an answer.
+	if answer, err := l.transport.post(ctx, l.transport.client, l.address, callPath+"clock", bytes.NewReader(question)); err == nil {
+		l.judgeStreams(flows, answer)
+	}
 	l.timeProbe(time.Since(began))
 	l.transport.config.Probed()
 	if ctx.Err() != nil {

@@ -1,6 +1,6 @@
-// Package peer carries traffic between servers over HTTP/1.1 and mutual TLS:
-// one-way streams of envelopes, calls, snapshots and clock probes. Each has
-// connections of its own, so that none waits behind another.
+// Package peer carries traffic between servers over HTTP and mutual TLS:
+// one-way streams of envelopes, calls, snapshots and clock probes. Each kind has
+// connections of its own, so that none waits behind another, and each is given up if it makes no progress.
 package peer
 
 import (
@@ -23,6 +23,15 @@ const (
 	// maxCallBytes bounds a call's request and its reply.
 	maxCallBytes = 256 << 20
 	dialTimeout  = 5 * time.Second
+	// maxCalls is how many one connection carries at once, and callConnections how many of those there are to one peer.
+	maxCalls        = 1 << 14
+	callConnections = 2
+	// callWindow is how much of one call may be on its way, and of all.
+	callWindow, callsWindow = 2 << 20, 4<<20 - 1
+	// pingAfter is the silence after which a connection for calls is tested.
+	pingAfter = 3 * time.Second
+	// uploadStall is how long an upload may stand still.
+	uploadStall = 20 * time.Second
 )
 
 // ErrUnreachable means that a call got no answer. It may still have been carried out.
@@ -60,9 +69,11 @@ type Config struct {
 type Transport struct {
 	config Config
 	server *http.Server
-	client *http.Transport
-	ctx    context.Context
-	cancel context.CancelFunc
+	// client gives each request a connection. calls shares a few, so that a crowd of them takes no more files.
+	client, calls *http.Transport
+	arrivals      arrivals
+	ctx           context.Context
+	cancel        context.CancelFunc
 
 	mu      sync.Mutex
 	links   map[string]*link // by address
@@ -80,15 +91,22 @@ func New(config Config) *Transport {
 			defer cancel()
 			return config.Dial(ctx, network, address)
 		},
-		TLSClientConfig:     withoutALPN(config.ClientTLS),
+		TLSClientConfig:     speaking(config.ClientTLS),
 		TLSHandshakeTimeout: dialTimeout,
-		MaxIdleConnsPerHost: 128,
+		MaxIdleConnsPerHost: 4,
 		IdleConnTimeout:     10 * time.Minute,
 		DisableCompression:  true,
 	}
+	multiplexing := &http.HTTP2Config{
+		MaxConcurrentStreams: maxCalls, MaxReceiveBufferPerStream: callWindow, MaxReceiveBufferPerConnection: callsWindow, PingTimeout: probeTimeout,
+	}
+	t.calls = t.client.Clone()
+	t.calls.TLSClientConfig, t.calls.ForceAttemptHTTP2, t.calls.MaxConnsPerHost = speaking(config.ClientTLS, "h2", "http/1.1"), true, callConnections
+	t.calls.HTTP2 = new(*multiplexing)
+	t.calls.HTTP2.SendPingTimeout = pingAfter
 	mux := http.NewServeMux()
 	mux.HandleFunc("POST /lane/{lane}", t.serveLane)
-	mux.HandleFunc("POST "+callPath+"clock", t.serveCall(answerProbe))
+	mux.HandleFunc("POST "+callPath+"clock", t.serveCall(t.arrivals.answerProbe))
 	for name, handler := range config.Handlers {
 		mux.HandleFunc("POST "+callPath+name, t.serveCall(handler))
 	}
@@ -103,21 +121,31 @@ func New(config Config) *Transport {
 		}),
 		BaseContext:       func(net.Listener) context.Context { return t.ctx },
 		ReadHeaderTimeout: dialTimeout,
+		HTTP2:             multiplexing,
 		ErrorLog:          slog.NewLogLogger(config.Log.Handler(), slog.LevelDebug),
 	}
 	return t
 }
 
-// withoutALPN keeps both sides on HTTP/1.1, whatever else the configuration is used for.
-func withoutALPN(config *tls.Config) *tls.Config {
+// speaking sets the protocols, whatever else the configuration is used for. None means HTTP/1.1.
+func speaking(config *tls.Config, protocols ...string) *tls.Config {
 	config = config.Clone()
-	config.NextProtos = nil
+	config.NextProtos = protocols
+	if forClient := config.GetConfigForClient; forClient != nil {
+		config.GetConfigForClient = func(hello *tls.ClientHelloInfo) (*tls.Config, error) {
+			own, err := forClient(hello)
+			if own != nil {
+				own = speaking(own, protocols...)
+			}
+			return own, err
+		}
+	}
 	return config
 }
 
 // Serve takes connections until Close.
 func (t *Transport) Serve() error {
-	if err := t.server.Serve(tls.NewListener(t.config.Listener, withoutALPN(t.config.ServerTLS))); !errors.Is(err, http.ErrServerClosed) {
+	if err := t.server.Serve(tls.NewListener(t.config.Listener, speaking(t.config.ServerTLS, "h2", "http/1.1"))); !errors.Is(err, http.ErrServerClosed) {
 		return err
 	}
 	return nil
@@ -142,6 +170,7 @@ func (t *Transport) Close() {
 	t.server.Close()
 	t.running.Wait()
 	t.client.CloseIdleConnections()
+	t.calls.CloseIdleConnections()
 }
 
 func (t *Transport) serveCall(handler Handler) http.HandlerFunc {
@@ -158,29 +187,37 @@ func (t *Transport) serveCall(handler Handler) http.HandlerFunc {
 // Call sends a request to the named handler of another server, and returns its
 // reply. It gives up when that server stops answering clock probes.
 func (t *Transport) Call(ctx context.Context, address, handler string, request io.Reader) ([]byte, error) {
+	return t.call(ctx, t.calls, address, handler, request)
+}
+
+func (t *Transport) call(ctx context.Context, client *http.Transport, address, handler string, request io.Reader) ([]byte, error) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	defer context.AfterFunc(t.link(address).session(), cancel)()
-	return t.post(ctx, address, callPath+handler, request)
+	return t.post(ctx, client, address, callPath+handler, request)
 }
 
-// Upload is Call with a request that write produces as it is sent.
+// Upload is Call with a request that write produces as it is sent. It also gives up when that server stops reading it.
 func (t *Transport) Upload(ctx context.Context, address, handler string, write func(io.Writer) error) error {
 	reader, writer := io.Pipe()
 	var writing sync.WaitGroup
 	defer writing.Wait()
 	defer reader.Close()
 	writing.Go(func() { writer.CloseWithError(write(writer)) })
-	_, err := t.Call(ctx, address, handler, reader)
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	stalled := time.AfterFunc(uploadStall, cancel)
+	defer stalled.Stop()
+	_, err := t.call(ctx, t.client, address, handler, &countingReader{reader, func(int) { stalled.Reset(uploadStall) }})
 	return err
 }
 
-func (t *Transport) post(ctx context.Context, address, path string, body io.Reader) ([]byte, error) {
+func (t *Transport) post(ctx context.Context, client *http.Transport, address, path string, body io.Reader) ([]byte, error) {
 	request, err := http.NewRequestWithContext(ctx, http.MethodPost, "https://"+address+path, body)
 	if err != nil {
 		return nil, err
 	}
-	response, err := t.client.RoundTrip(request)
+	response, err := client.RoundTrip(request)
 	if err != nil {
 		return nil, fmt.Errorf("%w at %s: %w", ErrUnreachable, address, err)
 	}

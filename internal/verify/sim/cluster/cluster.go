@@ -81,6 +81,10 @@ type simulation struct {
 	network         network
 	faults          faults
 	monitor         monitor
+	// hints are the addresses that a moved server is looked for at.
+	hints []string
+	// lossy means that the gate is forced over old disks, so that there is more than one history.
+	lossy bool
 }
 
 // Run simulates one seed, and describes its steps to trace unless that is nil.
@@ -184,7 +188,7 @@ func (s *simulation) assemble(w workload, servers int) {
 	var founders []core.Member
 	for range servers {
 		m := s.addMachine()
-		founders = append(founders, core.Member{Name: m.name, Address: m.name})
+		founders = append(founders, core.Member{Name: m.name, Address: m.address})
 	}
 	for i, m := range s.machines {
 		checkpoints := make([]*store.Checkpoint, s.workload.groups())

@@ -25,6 +25,10 @@ var (
 
 func TestSeeds(t *testing.T) { runSeeds(t, cluster.Run, cmp.Or(*seeds, 100)) }
 
+func TestMoves(t *testing.T) { runSeeds(t, cluster.RunMoves, cmp.Or(*seeds, 60)) }
+
+func TestForks(t *testing.T) { runSeeds(t, cluster.RunForks, cmp.Or(*seeds, 60)) }
+
 func TestOrders(t *testing.T) { runSeeds(t, cluster.RunOrders, cmp.Or(*seeds, 40)) }
 
 func runSeeds(t *testing.T, run func(uint64, io.Writer) (cluster.Result, error), count uint64) {

@@ -26,13 +26,13 @@ type faults struct {
 	removing []core.ServerID
 }
 
-func (f *faults) start(s *simulation) {
+func (f *faults) start(s *simulation, more ...func()) {
 	*f = faults{simulation: s, forcing: s.chance(0.25), voters: len(s.machines), removed: map[core.ServerID]bool{}}
 	kinds := []func(){
 		f.kill, f.cutPower, f.blackOut, f.pause, f.slowDown, f.partition, f.cutRoutes, f.network.heal,
 		f.transfer, f.drain, f.holdProposals, f.postpone, f.wipe, f.grow, f.shrink, f.discourage,
 	}
-	if f.forcing {
+	if kinds = append(kinds, more...); f.forcing {
 		kinds = append(kinds, f.lose, f.lose)
 	} else {
 		kinds = append(kinds, f.rollBack, f.rollBack, f.rollBack)
@@ -44,6 +44,11 @@ func (f *faults) start(s *simulation) {
 		}
 	})
 	s.every(second/2, f.operate)
+}
+
+// wallTime is what the clock of an operator who forces the gate says.
+func (s *simulation) wallTime() time.Time {
+	return core.HistoryBegins.Add(24*time.Hour + s.now.Duration())
 }
 
 // stop ends every fault.
@@ -263,9 +268,10 @@ func (f *faults) operate() {
 		f.amend(core.Amendment{Action: core.Remove, Member: core.Member{ID: id}})
 	}
 	if f.forcing && f.chance(0.2) {
+		at := f.wallTime()
 		for _, p := range f.processes() {
 			p.input(func() {
-				if missing, _ := p.core.ForceGate(); len(missing) > 0 {
+				if missing, _ := p.core.ForceGate(at); len(missing) > 0 {
 					f.note("force", p.name, "without", missing)
 				}
 			})

@@ -10,11 +10,11 @@ import (
 	"northmere.example/rebound/internal/cluster/replica/store"
 )
 
-// machine is a computer with a disk. Its name is also its address.
+// machine is a computer with a disk.
 type machine struct {
 	*simulation
-	name string
-	disk *disk
+	name, address string
+	disk          *disk
 	// process is nil while the machine is off, or is on and has yet to join.
 	process *process
 	joining *core.Member
@@ -26,6 +26,9 @@ type machine struct {
 
 func (s *simulation) addMachine() *machine {
 	m := &machine{simulation: s, name: fmt.Sprint("s", len(s.machines)+1), disk: new(disk)}
+	if m.address = m.name; len(s.machines) < len(s.hints)-2 {
+		m.address = s.hints[len(s.machines)]
+	}
 	m.runAtFullSpeed()
 	s.machines = append(s.machines, m)
 	return m
@@ -34,7 +37,7 @@ func (s *simulation) addMachine() *machine {
 func (m *machine) runAtFullSpeed() { m.syncTime, m.applyTime = 8, 2 }
 
 func (s *simulation) machineAt(address string) *machine {
-	if at := slices.IndexFunc(s.machines, func(m *machine) bool { return m.name == address }); at >= 0 {
+	if at := slices.IndexFunc(s.machines, func(m *machine) bool { return m.address == address && !m.retired }); at >= 0 {
 		return s.machines[at]
 	}
 	return nil
@@ -63,7 +66,7 @@ func (m *machine) boot() {
 	identity, err := data.Identity()
 	must(err)
 	if identity == nil {
-		m.joining = &core.Member{Name: m.name, Address: m.name, Token: m.random.Uint64() | 1}
+		m.joining = &core.Member{Name: m.name, Address: m.address, Token: m.random.Uint64() | 1}
 		m.keepJoining(m.joining)
 		return
 	}
@@ -76,7 +79,7 @@ func (m *machine) boot() {
 		machines = append(machines, p.watched[group])
 	}
 	p.core, p.appliers, err = core.Start(core.Config{
-		Identity: *identity, Address: m.name, Incarnation: p.incarnation,
+		Identity: *identity, Address: m.address, Hints: m.hints, Incarnation: p.incarnation,
 		CheckpointBytes: m.checkpointBytes, Log: slog.New(slog.DiscardHandler),
 	}, data, machines)
 	must(err)
@@ -154,6 +157,8 @@ type process struct {
 	writing     *core.Write
 	server      *server // nil unless the workload is the fleet
 
+	// writesWaitUntil is the end of a time for which its disk hangs.
+	writesWaitUntil millis
 	// While it is paused, inputs wait in backlog.
 	pausedUntil millis
 	backlog     []func()
@@ -227,6 +232,14 @@ func (p *process) dispatch() {
 			p.runTasks(task.Group)
 		}
 	}
+	if effects.Forked {
+		p.note("forked", p.name)
+		if !p.lossy {
+			fail("%s took itself to be of another history, though nothing was given up", p.name)
+		}
+		p.halt(false)
+		return
+	}
 	if effects.Dismissed {
 		p.note("dismissed", p.name)
 		if !p.faults.removed[p.id] {
@@ -243,7 +256,7 @@ func (p *process) write(w *core.Write) {
 		delay = p.between(1, p.syncTime)
 	}
 	p.writing = w
-	p.later(delay, func() {
+	p.later(max(delay, p.writesWaitUntil-p.now), func() {
 		p.writing = nil
 		if len(w.Changes) > 0 {
 			must(p.store.Write(w.Changes, w.Sync))
@@ -270,6 +283,8 @@ func (p *process) runTasks(group core.GroupID) {
 
 func (p *process) ship(shipment *core.Shipment) {
 	var stream bytes.Buffer
+	must(shipment.Err)
+	p.counts["shipment"]++
 	must(shipment.Image.Stream(&stream))
 	header, to := shipment.Header, p.machineAt(shipment.Address)
 	ended := false

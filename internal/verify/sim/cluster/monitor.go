@@ -54,6 +54,9 @@ func (m *monitor) watch(p *process, group core.GroupID, machine core.StateMachin
 }
 
 func (w *watched) Apply(e core.Entry, rows core.Rows) any {
+	if w.process.lossy {
+		return w.StateMachine.Apply(e, rows)
+	}
 	this := applied{e.Term, e.Index, crc64.Checksum(e.Data, checksums)}
 	if w.first = w.count == len(w.entries); w.first {
 		if w.entries = append(w.entries, this); pressing(e.Data) {

@@ -73,6 +73,9 @@ func (m *machine) deliver(arrive func(*process)) {
 
 func (n *network) send(from *machine, out core.Outbound) {
 	to := n.machineAt(out.Address)
+	if to == nil {
+		return
+	}
 	deliver := func() { to.deliver(func(p *process) { p.core.Receive(out.Envelope) }) }
 	if n.divert == nil || !n.divert(from, to, out.Envelope, deliver) {
 		n.carry(from, to, out.Lane, deliver)

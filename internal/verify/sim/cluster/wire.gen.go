@@ -9,8 +9,40 @@ import (
 // WireMessages returns a blank of each of this package's messages, for tests.
 func WireMessages() []wire.Message {
 	return []wire.Message{
+		new(numbers),
 		new(tally),
 	}
+}
+
+// WriteWire is for package wire.
+func (m *numbers) WriteWire(w *wire.Writer) {
+	if len(m.list) > 0 {
+		at := w.Begin(1)
+		for i := range m.list {
+			w.PutUint(uint64(m.list[i]))
+		}
+		w.End(at)
+	}
+}
+
+// ReadWire is for package wire.
+func (m *numbers) ReadWire(r *wire.Reader) {
+	for r.More() {
+		switch r.Field() {
+		case 1:
+			rows := wire.Extend(&m.list, r.Packed(wire.Varint))
+			for i := range rows {
+				wire.ReadUint(r, &rows[i])
+			}
+		default:
+			r.Skip()
+		}
+	}
+}
+
+// ClearWire is for package wire.
+func (m *numbers) ClearWire() {
+	wire.Zero(&m.list)
 }
 
 // WriteWire is for package wire.

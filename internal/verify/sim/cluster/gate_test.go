@@ -1,0 +1,81 @@
+package cluster
+
+import (
+	"slices"
+	"testing"
+
+	"northmere.example/rebound/internal/cluster/replica/core"
+)
+
+func (s story) restartAt(m *machine, address string) {
+	m.halt(true)
+	m.address = address
+	m.boot()
+}
+
+func (s story) replaceAt(m *machine, address string) {
+	s.allowRemovalOf(m)
+	m.halt(true)
+	m.disk = new(disk)
+	s.restartAt(m, address)
+}
+
+func TestAServerAtAnothersOldAddressOpensNoGate(t *testing.T) {
+	tell(t, 3, func(s story) {
+		a, b, c := s.machines[0], s.machines[1], s.machines[2]
+		s.hints = []string{"elsewhere", c.address}
+		before, freed := len(a.disk.history), c.address
+		s.restartAt(c, "elsewhere")
+		s.demand("the move", s.recovered)
+		s.replaceAt(b, freed)
+		s.demand("the replacement", s.recovered)
+		b.halt(true)
+		s.wait(2 * second)
+		s.commit(s.leader())
+
+		c.halt(true)
+		restartOnOldDisk(a, before)
+		b.boot()
+		if s.wait(10 * second); a.process.core.Status().Ready || b.process.core.Status().Ready {
+			t.Error("a gate opened without the server that has the change")
+		}
+		c.boot()
+	})
+}
+
+func TestAChangeOfMembersIsFinishedThoughAnotherServerCrashes(t *testing.T) {
+	for name, change := range map[string]func(story, *machine){
+		"a replacement at a new address": func(s story, dead *machine) { s.replaceAt(dead, "elsewhere") },
+		"a removal": func(s story, dead *machine) {
+			id := dead.process.id
+			dead.halt(true)
+			dead.retired = true
+			s.wait(2 * second)
+			s.allowRemovalOf()
+			s.faults.amend(core.Amendment{Action: core.Remove, Member: core.Member{ID: id}})
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			tell(t, 3, func(s story) {
+				a, b := s.machines[0], s.machines[1]
+				change(s, s.machines[2])
+				s.runUntil(func() bool {
+					return slices.ContainsFunc(a.process.core.Status().Members, func(m core.MemberStatus) bool { return m.Stage == core.Leaving })
+				})
+				s.restartAt(b, b.address)
+			})
+		})
+	}
+}
+
+func TestAServerThatNeverStoppedNamesThoseThatTheOthersWaitFor(t *testing.T) {
+	tell(t, 3, func(s story) {
+		a, b, c := s.machines[0], s.machines[1], s.machines[2]
+		c.halt(true)
+		s.restartAt(b, b.address)
+		if s.wait(6 * second); !slices.Equal(a.process.core.Status().Waiting, []string{c.name}) {
+			t.Errorf("it names %q", a.process.core.Status().Waiting)
+		}
+		c.boot()
+	})
+}
