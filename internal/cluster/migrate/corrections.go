@@ -40,11 +40,11 @@ func directoryOf(s *oldcontrol.State) fields {
 			transformers[i] = fieldsOf(t).with("deratedTo", t.Limit)
 		}
 	}
-	moves, sockets := movesOf(s.Actions), socketsOfUnenrolled(d)
+	moves, sockets, byOperator := movesOf(s.Actions), socketsOfUnenrolled(d), operatorsOptOuts(s)
 	homes := make([]any, len(d.Homes.Rows))
 	for i := range homes {
 		h := &d.Homes.Rows[i]
-		sources := sourcesOf(h.Home, moves[h.ID])
+		sources := sourcesOf(h.Home, moves[h.ID], byOperator(&h.Home))
 		if homes[i] = h; sources == nil && !h.Unenrolled {
 			continue
 		}
@@ -56,10 +56,10 @@ func directoryOf(s *oldcontrol.State) fields {
 	return fieldsOf(d).with("Transformers", fields{"Rows": transformers}).with("Homes", fields{"Rows": homes})
 }
 
-// sourcesOf returns nil for a home with no corrections. Who made an opt-out is not known, so it is the operators', which no import ends.
-func sourcesOf(home old.Home, moved move) fields {
+// sourcesOf returns nil for a home with no corrections.
+func sourcesOf(home old.Home, moved move, optedOutByOperator bool) fields {
 	sources := fields{}
-	if home.OptOutFrom < home.OptOutUntil {
+	if optedOutByOperator && home.OptOutFrom < home.OptOutUntil {
 		sources["optOuts"] = grid.Spans{{From: home.OptOutFrom, Until: home.OptOutUntil}}
 		home.OptOutFrom, home.OptOutUntil = 0, 0
 	}
@@ -70,6 +70,24 @@ func sourcesOf(home old.Home, moved move) fields {
 		return nil
 	}
 	return sources.with("imported", home)
+}
+
+// operatorsOptOuts tells from the record whether an operator made a home's opt-out. If retention may
+// have dropped that row, it is taken to be an operator's, which no import ends.
+func operatorsOptOuts(s *oldcontrol.State) func(*old.Home) bool {
+	last := map[string]string{}
+	for _, a := range s.Actions {
+		if a.Verb == schema.VerbOptOut {
+			last[a.Home] = a.Detail
+		}
+	}
+	return func(h *old.Home) bool {
+		detail, recorded := last[h.ID]
+		if !recorded {
+			return s.Settings.RetentionDays > 0
+		}
+		return detail == (&oldcontrol.OptOut{From: h.OptOutFrom, Until: h.OptOutUntil}).Detail()
+	}
 }
 
 // move is where operators last put a home, and where an import had it before they did.

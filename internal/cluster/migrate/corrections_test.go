@@ -9,7 +9,33 @@ import (
 	"northmere.example/rebound/internal/cluster/migrate/format3/grid"
 	old "northmere.example/rebound/internal/cluster/migrate/old/control"
 	oldgrid "northmere.example/rebound/internal/cluster/migrate/old/grid"
+	"northmere.example/rebound/protocol"
 )
+
+func TestAnImportedOptOutStaysAnImportsToCorrect(t *testing.T) {
+	for retention, want := range map[int]protocol.Minute{0: 110, 30: 900} {
+		files := oldgrid.Fleet{
+			Transformers: []oldgrid.Transformer{{ID: "t", Feeder: "f", Limit: 50_000}},
+			Homes:        []oldgrid.Home{{ID: "h", Transformer: "t", OptOutFrom: 100, OptOutUntil: 900}},
+		}
+		before := old.New(1)
+		check(t, errOf(before.Apply(&old.Command{Change: &old.Import{Fleet: files}})))
+		before.Settings.RetentionDays = retention // with which the record cannot tell whose it is
+		clear(before.Outboxes.Queues)
+		converted, err := oldControl{before}.convert()
+		check(t, err)
+		s := new(control.State)
+		check(t, wire.Decode(wire.Append(nil, converted), s))
+
+		files.Homes[0].OptOutUntil = 110
+		fleet, err := convert[grid.Fleet](&files)
+		check(t, err)
+		check(t, errOf(s.Apply(&control.Command{Change: &control.Import{Rows: fleet.Rows()}})))
+		if home, _, _ := s.Directory.Home("h"); !slices.Equal(home.OptOuts, grid.Spans{{From: 100, Until: want}}) {
+			t.Errorf("with a retention of %d days, the home is opted out %v", retention, home.OptOuts)
+		}
+	}
+}
 
 func TestOldCorrectionsOutlastTheNextImport(t *testing.T) {
 	var files oldgrid.Fleet

@@ -7,11 +7,14 @@ import (
 	"encoding/gob"
 	"log/slog"
 	"maps"
+	"math"
 	"os"
 	"slices"
 	"testing"
 
 	"northmere.example/rebound/internal/base/wire"
+	frozen "northmere.example/rebound/internal/cluster/migrate/format3/control"
+	"northmere.example/rebound/internal/cluster/migrate/format3/grid"
 	"northmere.example/rebound/internal/cluster/replica"
 	"northmere.example/rebound/internal/state/control"
 	"northmere.example/rebound/internal/state/shard"
@@ -99,6 +102,14 @@ func TestAReleasedLogReplaysToItsState(t *testing.T) {
 			}
 		}
 	}
+}
+
+func TestAnEntryThatCrashedItsReleaseIsReplayed(t *testing.T) {
+	m, _ := (&releasedLog{Shards: 1}).newMachine()
+	points := []grid.Temperature{{At: math.MaxInt32 - 1}}
+	entry := &frozen.Command{At: noon, Change: &frozen.SetWeather{Zones: []grid.Weather{{Zone: "new", Points: points}}}}
+	m.Apply(replica.Entry{Data: wire.Append(nil, entry)}, rowMap{})
+	check(t, errOf(m.BeginTerm()))
 }
 
 func TestTheFirstNewEntryEndsTheFrozenState(t *testing.T) {

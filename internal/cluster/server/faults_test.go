@@ -276,3 +276,23 @@ func TestAReleaseIsConfirmedOnlyOnceItHasReachedTheHome(t *testing.T) {
 	}
 	releases.Wait()
 }
+
+func TestATokenThatWasJustReplacedIsKnownToGatedServers(t *testing.T) {
+	t.Parallel()
+	u := simulated(t, 3)
+	replaced := u.Profile.Token
+	time.Sleep(3 * time.Second) // until no other entry comes to carry the commit index to the disks
+	u.Profile.Token = must(u.admin.PutOperator(u.ctx, schema.Operator{Name: "admin", Role: schema.RoleAdmin}))(t).Token
+	for _, server := range u.Servers() {
+		server.Kill()
+	}
+	for _, server := range u.Servers()[:2] {
+		u.check(server.Start())
+	}
+	for _, server := range u.Servers()[:2] {
+		must(u.via(server).ForceGate(u.ctx, schema.ForceGate{}))(t)
+		if _, err := u.once(server, replaced).ForceGate(u.ctx, schema.ForceGate{}); err == nil {
+			t.Errorf("%s takes the token that was replaced", server.Name)
+		}
+	}
+}

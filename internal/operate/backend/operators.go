@@ -83,11 +83,14 @@ func (b *Backend) Note(ctx context.Context, by, detail string) error {
 }
 
 // spread waits for every server within reach to apply what has been acknowledged. They
-// judge certificates, and what they answer without a majority, by their own replicas.
+// judge certificates, and what they answer without a majority, by their own replicas, after a restart too.
 func (b *Backend) spread(ctx context.Context) {
 	ctx, cancel := b.Host.WithTimeout(ctx, spreadPatience)
 	defer cancel()
-	if b.Server == nil || b.Host.Sync(ctx, host.ControlGroup) != nil {
+	if b.Server == nil {
+		return
+	}
+	if _, err := b.Host.Submit(ctx, control.Command{Change: new(control.Pad)}); err != nil || b.Host.Sync(ctx, host.ControlGroup) != nil {
 		return
 	}
 	index, _ := peek(b, surely((*control.State).Index))
@@ -131,9 +134,7 @@ func (b *Backend) PutOperator(ctx context.Context, by string, operator schema.Op
 	if err != nil {
 		return schema.OperatorToken{}, err
 	}
-	if known {
-		b.spread(ctx)
-	}
+	b.spread(ctx)
 	return schema.OperatorToken{Operator: operator, Token: identity.DeriveToken(caller, outcome.Nonce)}, nil
 }
 

@@ -33,6 +33,7 @@ func WireMessages() []wire.Message {
 		new(Notice),
 		new(OptOut),
 		new(Outcome),
+		new(Pad),
 		new(Posted),
 		new(PutDocument),
 		new(PutOperator),
@@ -234,6 +235,10 @@ func WriteWireChange(w *wire.Writer, v Change) {
 		at := w.Begin(91)
 		v.WriteWire(w)
 		w.End(at)
+	case *Pad:
+		at := w.Begin(220)
+		v.WriteWire(w)
+		w.End(at)
 	case nil:
 	default:
 		panic("a Change has no kind")
@@ -382,6 +387,10 @@ func ReadWireChange(r *wire.Reader, v *Change) {
 			r.Member(m)
 		case 91:
 			m := new(BackedUp)
+			*v = m
+			r.Member(m)
+		case 220:
+			m := new(Pad)
 			*v = m
 			r.Member(m)
 		default:
@@ -1360,6 +1369,24 @@ func (m *Outcome) ClearWire() {
 	wire.Zero(&m.Version)
 	wire.Zero(&m.Imported)
 	wire.Zero(&m.Nonce)
+}
+
+// WriteWire is for package wire.
+func (m *Pad) WriteWire(w *wire.Writer) {
+}
+
+// ReadWire is for package wire.
+func (m *Pad) ReadWire(r *wire.Reader) {
+	for r.More() {
+		switch r.Field() {
+		default:
+			r.Skip()
+		}
+	}
+}
+
+// ClearWire is for package wire.
+func (m *Pad) ClearWire() {
 }
 
 // WriteWire is for package wire.

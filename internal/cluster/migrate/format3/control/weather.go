@@ -22,7 +22,7 @@ type Series struct {
 func (s Series) With(points []grid.Temperature, now protocol.Minute) Series {
 	s.Weather = s.Weather.With(points, now)
 	s.Given = s.Given.With(grid.Span{From: points[0].At, Until: points[len(points)-1].At + bridged})
-	for s.Given[0].Until <= s.Points[0].At {
+	for len(s.Given) > 0 && s.Given[0].Until <= s.Points[0].At {
 		s.Given = s.Given[1:]
 	}
 	return s
@@ -61,8 +61,12 @@ func (w *SetWeather) apply(s *State, c *Command) (Outcome, error) {
 		if z := zones.get(given.Zone); z != nil {
 			known = z.Series
 		}
-		if len(given.Points) > 0 {
-			zones.put(zone{Series: known.With(given.Points, c.At.Minute())})
+		if len(given.Points) == 0 {
+			continue
+		}
+		// The release crashed where no span is left, so it gave no state that this could differ from.
+		if series := known.With(given.Points, c.At.Minute()); len(series.Given) > 0 {
+			zones.put(zone{Series: series})
 		}
 	}
 	for i := range s.Directory.transformers.rows {

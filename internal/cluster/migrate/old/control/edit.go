@@ -73,12 +73,16 @@ func (o *OptOut) apply(s *State, c *Command) (Outcome, error) {
 	}
 	home.OptOutFrom, home.OptOutUntil = o.From, o.Until
 	s.enrol(c, grid.Fleet{Homes: []grid.Home{home}})
-	detail := "ended the opt-out"
-	if o.From < o.Until {
-		detail = fmt.Sprintf("from %v until %v", readable(o.From), readable(o.Until))
-	}
-	s.note(c, Action{Verb: schema.VerbOptOut, Home: o.Home, Transformer: home.Transformer, Detail: detail})
+	s.note(c, Action{Verb: schema.VerbOptOut, Home: o.Home, Transformer: home.Transformer, Detail: o.Detail()})
 	return Outcome{}, nil
+}
+
+// Detail returns what the record says of the opt-out.
+func (o *OptOut) Detail() string {
+	if o.From < o.Until {
+		return fmt.Sprintf("from %v until %v", readable(o.From), readable(o.Until))
+	}
+	return "ended the opt-out"
 }
 
 // Unenrol takes a home out of the programme.
