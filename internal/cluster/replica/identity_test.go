@@ -117,3 +117,15 @@ func TestACutShortTableIsDamage(t *testing.T) {
 		t.Errorf("it said %v", err)
 	}
 }
+
+func TestAnEmptyDiskJoinsNoOtherCluster(t *testing.T) {
+	c := startCluster(t, 1, 1)
+	c.write(1)
+	c.adjust = func(config *replica.Config) { config.MemberOf = c.servers[0].Status().Cluster + 2 }
+	stranger := c.add()
+	c.start(stranger)
+	c.await("a verdict", func() bool { return stranger.Err() != nil || stranger.ID() != 0 })
+	if err := stranger.Err(); err == nil || !strings.Contains(err.Error(), "another cluster") {
+		t.Errorf("it said %v", err)
+	}
+}

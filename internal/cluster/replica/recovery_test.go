@@ -273,3 +273,20 @@ func restoreFrom(t *testing.T, backup []byte) *cluster {
 	c.start(c.servers...)
 	return c
 }
+
+func TestABrokenLinkHoldsUpNoDrainOrSnapshot(t *testing.T) {
+	c := startCluster(t, 3, 1)
+	leader, far := c.servers[0], c.servers[1]
+	for _, s := range c.servers[1:] {
+		check(t, leader.Drain(c.ctx, s.name, true))
+	}
+	c.stop(far)
+	c.write(200) // far more than the leader keeps
+	leader.network.Block(far.address)
+	far.network.Block(leader.address)
+	c.start(far)
+	c.verify()
+	for _, s := range c.servers {
+		check(t, s.Drain(c.ctx, far.name, false))
+	}
+}

@@ -80,7 +80,10 @@ func capacity(wanted, others int) (connections, handshakes int, err error) {
 	if err := syscall.Getrlimit(syscall.RLIMIT_NOFILE, &limit); err != nil {
 		return 0, 0, fmt.Errorf("reading the open-file limit: %w", err)
 	}
-	files := int(min(limit.Cur, 1<<22))
+	return divideFiles(int(min(limit.Cur, 1<<22)), wanted, others)
+}
+
+func divideFiles(files, wanted, others int) (connections, handshakes int, err error) {
 	handshakes = min(max(files/40, 32), 4096)
 	connections = files - others - handshakes - min(files/4, max(files/50, 400))
 	switch {

@@ -103,7 +103,8 @@ func (c *Core) post(to *peer, lane int, envelope *Envelope) {
 // passOn forwards an envelope for which this server is the detour.
 func (c *Core) passOn(e *Envelope) {
 	at := slices.IndexFunc(c.peers, func(p *peer) bool { return p.id == e.To && p.address != "" })
-	if at < 0 || e.From.Cluster != c.self.Cluster {
+	// This server may have moved to the address that the other had, and would pass it to itself for ever.
+	if at < 0 || e.From.Cluster != c.self.Cluster || c.peers[at].address == c.address {
 		return
 	}
 	lane := 0

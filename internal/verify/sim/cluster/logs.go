@@ -13,6 +13,8 @@ type logs struct {
 	*simulation
 	count    int
 	proposed uint64
+	// padding is how many bytes follow the number in each proposal.
+	padding int
 	// refused and applied must have no proposal in common.
 	refused, applied map[uint64]bool
 	// closing is set once the cluster has recovered. Each group must then take a write and serve a read.
@@ -55,7 +57,7 @@ func (l *logs) start() millis {
 func (l *logs) propose(p *process, group core.GroupID) {
 	l.proposed++
 	number, closing := l.proposed, l.closing
-	p.core.Propose(group, 0, binary.BigEndian.AppendUint64(nil, number), func(result any, err error) {
+	p.core.Propose(group, 0, append(binary.BigEndian.AppendUint64(nil, number), make([]byte, l.padding)...), func(result any, err error) {
 		switch {
 		case err == nil && result != number:
 			fail("proposal %d got the result of %v", number, result)
@@ -93,8 +95,8 @@ func (t *tally) Apply(e core.Entry, rows core.Rows) any {
 	t.logs.applied[number] = true
 	t.logs.check(number)
 	t.count, t.sum = t.count+1, t.sum*31+number
-	rows.Put(binary.BigEndian.AppendUint64([]byte{1}, t.count), e.Data)
-	rows.Put([]byte{2, byte(number % 4)}, e.Data)
+	rows.Put(binary.BigEndian.AppendUint64([]byte{1}, t.count), e.Data[:8])
+	rows.Put([]byte{2, byte(number % 4)}, e.Data[:8])
 	if t.count%16 == 0 {
 		rows.DeleteRange([]byte{1}, binary.BigEndian.AppendUint64([]byte{1}, t.count-12))
 	}

@@ -38,6 +38,8 @@ func (f *faults) replaceElsewhere() {
 	if p, to := f.victim(), f.freeAddress(); p != nil && to != "" && !f.removed[p.id] && f.mayForget(p.machine) {
 		f.halt("replaced elsewhere", p.machine, true)
 		p.disk, p.address, f.removed[p.id] = new(disk), to, true
+		// Two that take each other's addresses are both refused, and the operator is told to remove an old one first.
+		f.after(30*second, func() { f.remove(p.id) })
 	}
 }
 

@@ -191,3 +191,23 @@ func TestALinkThatKeepsBreakingIsGoneRoundAsQuicklyEachTime(t *testing.T) {
 		}
 	})
 }
+
+func TestTheLogKeptForAnAbsentServerHasABudget(t *testing.T) {
+	for megabytes, snapshots := range map[int]int{10: 0, 20: 1} {
+		tell(t, 3, func(s story) {
+			leader := s.leader()
+			absent := s.others(leader)[0]
+			absent.halt(true)
+			for range 6 { // each is a stretch of its own, and they are fewer than a leader may keep
+				s.logs.padding = megabytes << 20
+				s.commit(leader)
+			}
+			s.logs.padding = 0
+			s.wait(second)
+			absent.boot()
+			if s.demand("its return", s.recovered); s.counts["snapshot"] != snapshots {
+				t.Errorf("after six entries of %d MiB it was sent %d snapshots", megabytes, s.counts["snapshot"])
+			}
+		})
+	}
+}
