@@ -1,6 +1,7 @@
 package virtual
 
 import (
+	"bytes"
 	"cmp"
 	"encoding/csv"
 	"fmt"
@@ -13,14 +14,6 @@ import (
 
 	"northmere.example/rebound/internal/verify/sim/scenario"
 )
-
-// knownFailures lists the guards that a scenario is known to fail. docs/performance.md gives the reasons.
-var knownFailures = map[string][]string{
-	"half-delivered":  {"armed_by_start", "delivered", "reported"},
-	"derated":         {"over_limit"},
-	"real-homes-cold": {"reported"},
-	"untidy":          {"reported", "recovery"},
-}
 
 // notKinds are the files that only set defaults, or time a short stretch of a large fleet, or a month of a small one.
 var notKinds = strings.Fields("defaults double-surge month rest separate-machines speed surge")
@@ -48,44 +41,20 @@ func TestGuardsHoldInEveryKindOfScenario(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			_, result := simulate(t, loadKind(t, name), ledger)
-			requirePromises(t, result)
 			for _, e := range result.Events {
 				if e.Firm != nil {
 					t.Logf("%s: admitted %.3f, firm %.3f, added overload on %d of %d", e.Event, e.Admitted, *e.Firm, result.AddedOverloadTransformers, result.Transformers)
 				}
 			}
-			if slices.ContainsFunc(result.GuardsFailed, func(guard string) bool { return !slices.Contains(knownFailures[name], guard) }) {
-				t.Errorf("guards failed, where only %q may:\n%s", knownFailures[name], strings.Join(result.Findings, "\n"))
-			}
+			expectKnownFailures(t, name, result)
 		})
-	}
-}
-
-func TestKnownFailuresAreTheDocumentedOnes(t *testing.T) {
-	doc, err := os.ReadFile(scenarioFolder + "../docs/performance.md")
-	if err != nil {
-		t.Fatal(err)
-	}
-	_, table, _ := strings.Cut(string(doc), "| Known failure | Guards | Why |\n|---|---|---|\n")
-	table, _, _ = strings.Cut(table, "\n\n")
-	documented := map[string][]string{}
-	for row := range strings.Lines(strings.NewReplacer("`", "", ",", "").Replace(table)) {
-		cells := strings.Split(row, "|")
-		documented[strings.TrimSpace(cells[1])] = strings.Fields(cells[2])
-	}
-	if !maps.EqualFunc(documented, knownFailures, slices.Equal) {
-		t.Errorf("docs/performance.md lists %v, and the test allows %v", documented, knownFailures)
 	}
 }
 
 func loadKind(t *testing.T, name string) *scenario.Scenario {
 	switch name {
-	case "burlington":
-		text, err := os.ReadFile(scenarioFolder + "burlington.yaml")
-		if err != nil {
-			t.Fatal(err)
-		}
-		return parse(t, strings.ReplaceAll(string(text), "../../shared/data", testData(t)))
+	case "burlington", "burlington-no-servers", "burlington-notice":
+		return withTestData(t, name)
 	case "northmere":
 		return load(t, name, scenario.Options{Scale: 0.02})
 	case "untidy", "deep-cold":
@@ -96,6 +65,25 @@ func loadKind(t *testing.T, name string) *scenario.Scenario {
 		return parse(t, ckt24(t))
 	}
 	return load(t, name, scenario.Options{})
+}
+
+// withTestData loads burlington.yaml, or a file that extends it, with the data where the tests have it.
+func withTestData(t *testing.T, name string) *scenario.Scenario {
+	folder := t.TempDir()
+	for _, file := range []string{"burlington.yaml", name + ".yaml"} {
+		text, err := os.ReadFile(scenarioFolder + file)
+		if err == nil {
+			err = os.WriteFile(filepath.Join(folder, file), bytes.ReplaceAll(text, []byte("../../shared/data"), []byte(testData(t))), 0o600)
+		}
+		if err != nil {
+			t.Fatal(err)
+		}
+	}
+	s, err := scenario.Load(filepath.Join(folder, name+".yaml"), scenario.Options{})
+	if err != nil {
+		t.Fatal(err)
+	}
+	return s
 }
 
 func testData(t *testing.T) string {
