@@ -17,6 +17,9 @@ var knownFailures = map[string]map[string]float64{}
 // comfort stands among the guards for the promise that is broken where a room is too warm or too cold.
 const comfort = "comfort_breaches"
 
+// neverWarm stands for the minutes of a recovery that outlasts the run. The percentage of homes that are then cold is added to it.
+const neverWarm = 10_000
+
 // badness returns the figure behind a failed guard, such that more is worse.
 func badness(guard string, r *judge.Result) (worst float64) {
 	worstEvent := func(figure func(judge.EventResult) *float64, from, sign float64) float64 {
@@ -41,6 +44,9 @@ func badness(guard string, r *judge.Result) (worst float64) {
 	case "compressor_starts":
 		return *r.CompressorStarts
 	case "recovery":
+		if cold := r.Charts.ColdPct; r.Events[len(r.Events)-1].RecoveryMinutes == nil {
+			return neverWarm + cold[len(cold)-1]
+		}
 		return worstEvent(func(e judge.EventResult) *float64 { return e.RecoveryMinutes }, 0, 1)
 	case "reported":
 		return worstEvent(func(e judge.EventResult) *float64 { return e.ReportError }, 0, 1)
