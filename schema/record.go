@@ -86,6 +86,7 @@ type DeviceFigures struct {
 	Held    protocol.Version   `json:"held,omitempty" doc:"The last plan that it had acknowledged."`
 	Issued  protocol.Version   `json:"issued,omitempty" doc:"The last plan booked for it."`
 	Booked  bool               `json:"booked,omitempty" doc:"Whether this booking made that plan."`
+	Running protocol.Watts     `json:"running,omitempty" doc:"What it had been seen to draw flat out, if that was well above its rating."`
 }
 
 // Action is something that an operator did.

@@ -2,6 +2,7 @@ package owner
 
 import (
 	"math"
+	"slices"
 
 	"northmere.example/rebound/internal/decide/forecast"
 	"northmere.example/rebound/internal/model/grid"
@@ -12,6 +13,9 @@ import (
 
 // liftGap is the time between lifts of lost plans on one transformer. Its meter shows the last before the next.
 const liftGap = 3 * protocol.OneMinute
+
+// A medical home's withdrawal has medicalPatience to be booked and answered. Such homes are then lifted medicalLiftGap apart on a transformer.
+const medicalPatience, medicalLiftGap = 30 * protocol.Second, protocol.OneMinute
 
 // pursueLostPlan deals with a device that holds a plan which a restore lost, and reports whether to ask it for that plan.
 //
@@ -48,11 +52,25 @@ func (o *Owner) pursueLostPlan(slot grid.Slot, c *contact, r *protocol.Report) (
 	return due
 }
 
-// liftIfStranded lets an excluded home go in the same way, if lost plans beside it have kept its withdrawal from being booked.
-func (o *Owner) liftIfStranded(m *mark) {
-	if o.state.LostPlansEnd > o.now.Minute() && !o.suspect && o.state.Devices[m.Slot].UnsureUntil == 0 && o.elapsed(m.since, protocol.OneMinute) &&
-		o.state.Stranded(m.Slot, o.now.Minute()) && o.mayLift(m.Slot, o.models.Latest(m.Slot).Power) {
-		o.lift(m.Slot, &o.contacts[m.Slot])
+// liftStranded lifts the plan of one excluded home on a transformer, if its withdrawal could not be booked or did not arrive in time.
+// A medical home goes whatever room there is, and its neighbours then make some. Any other goes only from beside lost plans.
+func (o *Owner) liftStranded(index int32) {
+	t, now := &o.transformers[index], o.now.Minute()
+	if o.suspect || !o.elapsed(t.liftedAt, medicalLiftGap) || !slices.ContainsFunc(t.marks, func(m mark) bool { return m.Excluded }) {
+		return
+	}
+	marks := o.marksOf(index)
+	for _, silent := range [...]bool{false, true} {
+		for _, m := range marks {
+			if !m.Excluded || o.silent(m.Slot) != silent || !silent && !o.elapsed(m.since, medicalPatience) || o.state.Lifting(m.Slot, now) || !o.state.Stranded(m.Slot, now) {
+				continue
+			}
+			lost := !silent && o.state.Devices[m.Slot].UnsureUntil == 0 && o.elapsed(m.since, protocol.OneMinute)
+			if o.state.Medical(m.Slot) || lost && o.mayLift(m.Slot, o.models.Latest(m.Slot).Power) {
+				o.lift(m.Slot, &o.contacts[m.Slot])
+				return
+			}
+		}
 	}
 }
 
@@ -65,13 +83,13 @@ func (o *Owner) lift(slot grid.Slot, c *contact) {
 // lost plans to end, so it needs room only in the present load. Any other needs room in the worst case too.
 func (o *Owner) mayLift(slot grid.Slot, power protocol.Watts) bool {
 	d := &o.state.Devices[slot]
-	excess, exceeds := o.state.MayExceed(slot, o.now.Minute())
-	if !exceeds || !o.elapsed(o.transformers[d.Transformer].liftedAt, liftGap) {
+	unmet := o.state.Unmet(slot, o.now.Minute())
+	if !unmet.Any() || !o.elapsed(o.transformers[d.Transformer].liftedAt, liftGap) {
 		return false
 	}
 	s := o.surveyed()
 	view := &s.transformers[d.Transformer]
-	return view.LoadKW+(d.Rated-power).KW() <= view.LimitKW && (excess.Excluded || s.bearsLifts[d.Transformer])
+	return view.LoadKW+(d.Rated-power).KW() <= view.LimitKW && (unmet.Excluded || s.bearsLifts[d.Transformer])
 }
 
 // bearsLifts reports whether a transformer in doubt stays within its limit, or its no-event peak, with every device
@@ -86,7 +104,7 @@ func (o *Owner) bearsLifts(t *shard.Transformer, outlook *forecast.Outlook, expe
 	disturbed := map[grid.Slot]bool{}
 	for i := range t.Ledger.Accounts {
 		if a := &t.Ledger.Accounts[i]; !a.Departed && (o.state.Devices[a.Slot].UnsureUntil > now || a.End() > now || a.Owes(now) > 0) {
-			flatOut, disturbed[a.Slot] = flatOut+a.Nameplate.Rated, true
+			flatOut, disturbed[a.Slot] = flatOut+a.Draws(), true
 		}
 	}
 	worst, allowed := flatOut, t.Limit

@@ -23,7 +23,7 @@ func (o *Owner) outstanding(q schema.OutstandingQuery) (count schema.Outstanding
 	}
 	for _, t := range transformers {
 		reachable, silent := o.markedHomes(t, func(m mark) bool {
-			return (q.Event == 0 || m.Event == q.Event) && (q.Home == "" || o.state.Devices[m.Slot].Home == q.Home)
+			return (q.Event == 0 || slices.Contains(m.Events, q.Event)) && (q.Home == "" || o.state.Devices[m.Slot].Home == q.Home)
 		})
 		count.Reachable, count.Silent = count.Reachable+reachable, count.Silent+silent
 	}
@@ -44,7 +44,8 @@ func (o *Owner) markedHomes(index int32, test func(mark) bool) (reachable, silen
 		slices.Sort(homes)
 		return len(slices.Compact(homes))
 	}
-	return distinct(inTouch), distinct(all) - distinct(inTouch)
+	reachable = distinct(inTouch)
+	return reachable, distinct(all) - reachable
 }
 
 // overdueAlarms raises one for each transformer on which a change has not taken effect in time, in homes that are in touch.

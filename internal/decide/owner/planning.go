@@ -7,6 +7,8 @@ import (
 
 	"northmere.example/rebound/internal/decide/planner"
 	"northmere.example/rebound/internal/decide/planner/compile"
+	"northmere.example/rebound/internal/decide/planner/resource"
+	"northmere.example/rebound/internal/model/grid"
 	"northmere.example/rebound/internal/state/ledger"
 	"northmere.example/rebound/internal/state/shard"
 	"northmere.example/rebound/protocol"
@@ -100,12 +102,20 @@ func (s *section) issue(book *shard.Book, transformer int32, grants []ledger.Gra
 			account.Abort()
 		}
 		compile.DropIdleBoost(g.Plan, account.Nameplate.Rated, o.now.Minute())
+		o.keepAboveLowestFloor(account.Slot, g.Plan)
 		g.Plan.Version = max(o.state.NextVersion(&account), o.contacts[account.Slot].highest+1)
 		g.Plan.AdoptBy = min(g.Plan.AdoptBy, account.AdoptBy(g.Plan, o.now.Minute()))
 		return !s.mayIssue(&account, g.Plan, book.Withdrawal, cutEnd)
 	})
 	o.stats.PlansWithheld += uint64(proposed - len(grants))
 	return grants
+}
+
+// keepAboveLowestFloor raises a plan's floor if the resident has since turned the thermostat far down.
+func (o *Owner) keepAboveLowestFloor(slot grid.Slot, plan *protocol.Plan) {
+	if latest := o.models.Latest(slot); latest.Heard != 0 && latest.Setpoint != 0 {
+		plan.FloorBelow = min(plan.FloorBelow, max(0, latest.Setpoint-resource.LowestFloor))
+	}
 }
 
 func (s *section) mayIssue(account *ledger.Account, plan *protocol.Plan, withdrawal bool, cutEnd protocol.Minute) bool {
@@ -137,7 +147,10 @@ func (s *section) booked(book *shard.Book, result *shard.Result) {
 	}
 	if result.Err == nil {
 		for i := range book.Parts {
-			o.transformers[book.Parts[i].Transformer].tracedUntil = 0
+			part := &book.Parts[i]
+			if o.transformers[part.Transformer].tracedUntil = 0; book.Withdrawal && part.Booking.Normal != nil {
+				o.list(part.Transformer, false) // turns may no longer fit under the new forecast
+			}
 		}
 		return
 	}

@@ -16,6 +16,8 @@ const (
 	wavePatience = 15 * protocol.Second
 	// idleReview is how often a transformer is looked at when it waits for nothing but silent devices or more room.
 	idleReview protocol.Minute = 10
+	// After briskWaves since an operator last changed anything on a transformer, its next wave waits a minute, answered or not.
+	briskWaves = 40
 	// plainSigmas is the reserve for error in a forecast that no planner has made.
 	plainSigmas = 3
 )
@@ -29,6 +31,10 @@ type backlog struct {
 	marks  []mark
 	// wavedAt is when it was last sent withdrawals, and liftedAt when a lost plan was last lifted there.
 	wavedAt, liftedAt protocol.Instant
+	waves             int
+	// forecastAt is when it was last given a forecast that no planner made, and forecastBasis its basis then.
+	forecastAt    protocol.Instant
+	forecastBasis uint64
 }
 
 // mark is a device in which some change is not in force.
@@ -67,9 +73,27 @@ func (o *Owner) listAll() {
 }
 
 func (o *Owner) listIfBehind(index int32) {
-	if t := o.state.Transformers[index]; o.transformers[index].listed || o.state.Squeezed(t, o.now.Minute()) || o.anyUnsettled(t) {
+	if t := o.state.Transformers[index]; o.transformers[index].listed || o.state.Squeezed(t, o.now.Minute()) || o.lacksForecast(t) || awaitsEmigrant(t, o.now.Minute()) || o.anyUnsettled(t) {
 		o.list(index, true)
 	}
+}
+
+// lacksForecast reports whether a transformer has plans in force that came with no booking, or that have outlasted theirs.
+func (o *Owner) lacksForecast(t *shard.Transformer) bool {
+	return t.Ledger.End() > o.now.Minute() && t.Ledger.Headroom.Until() < min(t.Ledger.End(), o.now.Minute()+protocol.Horizon/2)
+}
+
+// forecastIsOld reports whether a transformer that is short of room needs a new forecast, which no planner will make.
+func (s *section) forecastIsOld(index int32) bool {
+	o, now := s.owner, s.owner.now.Minute()
+	t, stored := &o.transformers[index], o.state.Transformers[index]
+	return (t.forecastBasis != stored.Basis || o.elapsed(t.forecastAt, protocol.Hour)) && o.state.Squeezed(stored, now) &&
+		(o.state.Frozen && stored.UnbookedUntil > now || len(s.admitted(0)) == 0)
+}
+
+// awaitsEmigrant reports whether a transformer is in doubt on account of a device that has left it. Only a listed one asks after those.
+func awaitsEmigrant(t *shard.Transformer, now protocol.Minute) bool {
+	return slices.ContainsFunc(t.Ledger.Accounts, func(a ledger.Account) bool { return a.UnsureUntil > now })
 }
 
 func (o *Owner) anyUnsettled(t *shard.Transformer) bool {
@@ -78,11 +102,8 @@ func (o *Owner) anyUnsettled(t *shard.Transformer) bool {
 
 // unsettled reports whether the reconciler has anything to do for a device.
 func (o *Owner) unsettled(slot grid.Slot) bool {
-	_, found := o.state.MayExceed(slot, o.now.Minute())
-	if account := o.state.Account(slot); !found && account != nil && account.Newest() != nil {
-		_, found = o.state.Hastened(slot, account.Newest(), o.now.Minute())
-	}
-	return found
+	now, account := o.now.Minute(), o.state.Account(slot)
+	return o.state.Unmet(slot, now).Any() || account != nil && account.Newest() != nil && len(o.state.Hastened(nil, slot, account.Newest(), now)) > 0
 }
 
 // list makes a transformer due. What an operator has ordered does not wait for the answers to an earlier wave.
@@ -92,7 +113,7 @@ func (o *Owner) list(index int32, ordered bool) {
 		o.backlog = append(o.backlog, index)
 	}
 	if t.listed, t.due, t.marked = true, true, false; ordered {
-		t.wavedAt = 0
+		t.wavedAt, t.waves = 0, 0
 	}
 	o.sections[o.state.Transformers[index].Section].reconcileDue = true
 }
@@ -113,10 +134,10 @@ func (o *Owner) reviewBacklog() {
 					t.marks[i].since = o.now
 				} else {
 					due = true
-					o.liftIfStranded(&t.marks[i])
 				}
 			}
 		}
+		o.liftStranded(index)
 		if due {
 			o.list(index, false)
 		}
@@ -153,19 +174,24 @@ func (s *section) withdraw() {
 		}
 		t.due = false
 		street := o.street(index)
-		if !o.review(index) {
+		work, bare := o.review(index), o.lacksForecast(street.Transformer) || s.forecastIsOld(index)
+		if !work && !bare {
 			continue
 		}
-		if l := &street.Transformer.Ledger; l.Headroom.Until() < l.End() || l.Headroom.Until() <= street.Now {
+		if l := &street.Transformer.Ledger; bare || l.Headroom.Until() < l.End() || l.Headroom.Until() <= street.Now {
 			if outlook == nil {
 				outlook = o.models.Survey(s.stored().Feeder, o.now)
 			}
 			street.Forecast = plainForecast(outlook, street.Transformer, street.Now)
+			t.forecastAt, t.forecastBasis = o.now, street.Transformer.Basis
 		}
 		street.Feeder = s.feederRoom
 		part := shard.Part{Transformer: index, Booking: street.Forecast}
-		if part.Booking.Grants = s.issue(book, index, o.reconciler.Withdraw(street), 0); len(part.Booking.Grants) > 0 {
-			book.Parts, t.wavedAt = append(book.Parts, part), o.now
+		if part.Booking.SpendsReserve = true; work {
+			part.Booking.Grants = s.issue(book, index, o.reconciler.Withdraw(street), 0)
+		}
+		if len(part.Booking.Grants) > 0 || bare && part.Booking.Normal != nil {
+			book.Parts, t.wavedAt, t.waves = append(book.Parts, part), o.now, t.waves+1
 			book.Events = appendEvents(book.Events, part.Booking.Grants)
 		}
 	}
@@ -178,7 +204,7 @@ func (s *section) withdraw() {
 // feederRoom returns the room under the feeder's ceiling. It is worked out once a minute, and after the planner has used some.
 func (s *section) feederRoom() *reconcile.Feeder {
 	if now := s.owner.now; s.roomAt.Minute() != now.Minute() || s.roomAt <= s.plannedAt {
-		s.room, s.roomAt = reconcile.NewFeeder(s.owner.state, s.owner.models.Outlook(s.stored().Feeder, now), now.Minute()), now
+		s.room, s.roomAt = reconcile.NewFeeder(s.owner.state, s.index, s.owner.models.Outlook(s.stored().Feeder, now), now.Minute()), now
 	}
 	return s.room
 }
@@ -200,7 +226,8 @@ func (o *Owner) street(index int32) reconcile.Street {
 
 // awaitsAnswers reports whether a transformer's last wave is recent, and some reachable device has yet to answer.
 func (o *Owner) awaitsAnswers(index int32) bool {
-	return !o.elapsed(o.transformers[index].wavedAt, wavePatience) &&
+	t := &o.transformers[index]
+	return t.waves >= briskWaves && !o.elapsed(t.wavedAt, protocol.OneMinute) || !o.elapsed(t.wavedAt, wavePatience) &&
 		slices.ContainsFunc(o.state.Transformers[index].Ledger.Accounts, func(a ledger.Account) bool {
 			return !a.Departed && o.contacts[a.Slot].offered != nil && !o.silent(a.Slot)
 		})
@@ -211,7 +238,7 @@ func (o *Owner) review(index int32) bool {
 	t, stored := &o.transformers[index], o.state.Transformers[index]
 	work := len(o.marksOf(index)) > 0 || o.anyUnsettled(stored)
 	squeezed := o.state.Squeezed(stored, o.now.Minute())
-	t.listed = work || squeezed
+	t.listed = work || squeezed || awaitsEmigrant(stored, o.now.Minute())
 	return work || squeezed && o.state.Frozen
 }
 
@@ -243,25 +270,31 @@ func plainForecast(outlook *forecast.Outlook, t *shard.Transformer, now protocol
 	booking := ledger.Booking{
 		Headroom: ledger.Headroom{Limit: t.Limit, From: outlook.Start, Other: slices.Clone(expected.Other[:])},
 		Normal:   make([]protocol.Watts, len(t.Ledger.Accounts)),
+		Running:  make([]protocol.Watts, len(t.Ledger.Accounts)),
 	}
 	for _, sigma := range expected.Error {
 		booking.Headroom.Reserve = append(booking.Headroom.Reserve, plainSigmas*sigma)
 	}
 	for i := range expected.Heaters {
 		if account := t.Ledger.Find(expected.Heaters[i].Slot); account >= 0 {
-			booking.Normal[account] = expected.Heaters[i].Normal(now)
+			h := &expected.Heaters[i]
+			booking.Normal[account], booking.Running[account] = h.Normal(now), ledger.RunningOf(t.Ledger.Accounts[account].Nameplate, max(h.Cap(now), h.Running(now)))
 		}
 	}
 	return booking
 }
 
-// withSilence returns an update in which each release names the neighbours that cannot make room for it. Only an owner knows them.
+// withSilence returns an update in which each release names the neighbours that cannot make room for it, and has a forecast if its ledger lacks one.
 func (o *Owner) withSilence(change shard.Change) shard.Change {
 	switch change := change.(type) {
 	case *shard.FreeHome:
 		release := *change
 		if home := o.state.FindHome(release.Home); home != nil {
-			for _, a := range o.state.Transformers[home.Behind()].Ledger.Accounts {
+			t, now := o.state.Transformers[home.Behind()], o.now.Minute()
+			if t.Ledger.Headroom.Until() < now+ledger.LongestCatchUp {
+				release.Forecast = plainForecast(o.models.Survey(t.Feeder, o.now), t, now)
+			}
+			for _, a := range t.Ledger.Accounts {
 				if !a.Departed && o.silent(a.Slot) {
 					release.Silent = append(release.Silent, o.state.Devices[a.Slot].ID)
 				}

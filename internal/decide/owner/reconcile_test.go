@@ -18,11 +18,15 @@ import (
 
 // newStreet has twenty homes on one transformer, which have acknowledged their second plans for a cut of two hours, half an hour ahead.
 func newStreet(t *testing.T, limit protocol.Watts) (*rig, shard.Order) {
+	return newStreetWithNotice(t, limit, 35)
+}
+
+func newStreetWithNotice(t *testing.T, limit protocol.Watts, notice protocol.Minute) (*rig, shard.Order) {
 	r := newRig(t, 1, 20)
 	r.setLimit(limit)
 	r.run(120)
 	order := r.order(1)
-	order.Start, order.End = r.minute(35), r.minute(155)
+	order.Start, order.End = r.minute(notice), r.minute(notice+120)
 	r.reserve(order)
 	r.change(&shard.Verdict{Stage: shard.Admitted, Order: order})
 	r.run(5)
@@ -92,24 +96,51 @@ func eachObstacle(t *testing.T, test func(t *testing.T, r *rig, order shard.Orde
 }
 
 func TestCancelBeforeTheStartLeavesNoCutInAnyPlan(t *testing.T) {
-	eachObstacle(t, func(t *testing.T, r *rig, order shard.Order, obstruct func()) {
-		obstruct()
-		r.endCut(order)
-		check := func(until protocol.Minute) {
-			r.each(func(h *home) {
-				if off := h.heldOff(order.Start, until); off > 0 {
-					t.Fatalf("%s is to be held off for %d minutes: %v", h.id, off, h.heater.Plan())
+	for name, obstacle := range obstacles {
+		for _, limit := range []protocol.Watts{100_000, 72_000, 66_000} {
+			t.Run(fmt.Sprint(name, " ", limit), func(t *testing.T) {
+				r, order := newStreetWithNotice(t, limit, 180) // so no home is being preheated yet
+				obstacle(r)
+				r.endCut(order)
+				r.each(func(h *home) {
+					if off := h.heldOff(r.minute(0), order.End+protocol.Horizon); off > 0 {
+						t.Fatalf("%s is to be held off for %d minutes: %v", h.id, off, h.heater.Plan())
+					}
+				})
+				if left := r.outstanding(schema.OutstandingQuery{}); !left.InForce() {
+					t.Errorf("outstanding: %+v", left)
 				}
 			})
 		}
-		check(order.End) // no time has passed
-		r.run(2)         // on a full transformer, a home that was in a turn of preheating needs that minute to end
-		check(order.End + protocol.Horizon)
-		r.run(25)
+	}
+}
+
+func TestCancelInPreheatingFreesHomesAsThereIsRoomAndCountsTheRest(t *testing.T) {
+	eachObstacle(t, func(t *testing.T, r *rig, order shard.Order, obstruct func()) {
+		obstruct()
+		r.endCut(order)
+		room := r.state.Transformers[0].Limit - 66_000 + roomForPumps
+		if held := r.heldHomes(order.Start, order.End+protocol.Horizon); room >= 20*pump && held > 0 {
+			t.Errorf("%d homes are still to be held, with room for all", held)
+		}
+		for range 8 {
+			if held, left := r.heldHomes(r.minute(shard.Notice), order.End+protocol.Horizon), r.outstanding(schema.OutstandingQuery{Event: 1}); held != left.Reachable {
+				t.Fatalf("%d homes are still to be held; outstanding: %+v", held, left)
+			}
+			if peak := r.peakQuarterHour(15); peak > max(room+pump, 14*pump) { // they reach the second with no event
+				t.Fatalf("the homes drew %d W, with room for %d W", peak, room)
+			}
+		}
 		if left := r.outstanding(schema.OutstandingQuery{}); !left.InForce() {
-			t.Errorf("outstanding: %+v", left)
+			t.Errorf("after two hours, outstanding: %+v", left)
 		}
 	})
+}
+
+// heldHomes counts the homes whose stored plans allow them no heat at some time between two minutes.
+func (r *rig) heldHomes(from, until protocol.Minute) (n int) {
+	r.each(func(h *home) { n += int(min(1, h.heldOff(from, until))) })
+	return n
 }
 
 func TestCancelInMidCutBringsHeatBackInWaves(t *testing.T) {
@@ -164,6 +195,7 @@ func TestCancelInAFreezeKeepsUnderTheFeedersPeak(t *testing.T) {
 	noEvent := r.peakQuarterHour(30) // the forecast has its peak a little higher, later on
 	r.run(70)
 	r.change(&shard.Freeze{Frozen: true})
+	order.CeilingPct = 100
 	r.endCut(order)
 	if peak := r.peakQuarterHour(45); peak > noEvent+4*pump || peak < noEvent/2 {
 		t.Errorf("the homes drew %d W, and %d W before the event", peak, noEvent)
@@ -388,7 +420,7 @@ func TestLostPlansThatAreNotSentBackAreLiftedOneAtATime(t *testing.T) {
 	homes := slices.DeleteFunc(slices.Clone(r.homes), func(h *home) bool { return h.heldOff(r.minute(0), r.minute(20)) < 20 })[:4]
 	r.release(homes[0])
 	for _, h := range homes[1:] {
-		r.edit(h, func(row *grid.Home) { row.Medical = true })
+		r.edit(h, func(row *grid.Home) { row.OptOuts = grid.Spans{{From: r.minute(0), Until: r.minute(600)}} })
 	}
 	if got := r.outstanding(schema.OutstandingQuery{}); got.Reachable != 3 {
 		t.Errorf("outstanding: %+v", got)

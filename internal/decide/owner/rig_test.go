@@ -2,6 +2,7 @@ package owner_test
 
 import (
 	"bytes"
+	"cmp"
 	"fmt"
 	"maps"
 	"math/rand/v2"
@@ -59,6 +60,16 @@ type home struct {
 	deaf, mute bool
 	// keepsPlanToItself makes it a device that never sends its plan back.
 	keepsPlanToItself bool
+	// strips, unless zero, is what it draws in place of its compressor.
+	strips protocol.Watts
+	// lag is how long a plan takes to reach it, and onItsWay those that have yet to.
+	lag      protocol.Millis
+	onItsWay []delayed
+}
+
+type delayed struct {
+	until protocol.Instant
+	protocol.Downlink
 }
 
 // store is a record in memory.
@@ -116,7 +127,7 @@ func newSilentRig(t testing.TB, transformers, homesEach int) *rig {
 func (r *rig) boot(h *home) {
 	boot := device.Boot{Timer: r.timer(), Tick: tick, Store: &h.store, Memory: h.store.Memory, Clock: r.now, ClockError: protocol.Second}
 	var err error
-	if h.heater, err = device.NewHeater(device.HeaterSpec{Rated: pump, Deadband: 100}, boot); err != nil {
+	if h.heater, err = device.NewHeater(device.HeaterSpec{Rated: cmp.Or(h.strips, pump), Deadband: 100}, boot); err != nil {
 		r.Fatal(err)
 	}
 }
@@ -129,6 +140,9 @@ func (r *rig) run(minutes int) {
 	for range minutes * int(protocol.OneMinute/tick) {
 		r.now = r.now.Add(tick)
 		for _, h := range r.homes {
+			for ; len(h.onItsWay) > 0 && h.onItsWay[0].until <= r.now; h.onItsWay = h.onItsWay[1:] {
+				h.heater.Receive(r.timer(), &h.onItsWay[0].Downlink)
+			}
 			h.live(r.timer())
 			r.report(h)
 		}
@@ -138,11 +152,12 @@ func (r *rig) run(minutes int) {
 
 func (h *home) live(timer protocol.Millis) {
 	const cop, lossKW, capacityKWh, hours = 2.5, 0.11, 7, float64(tick) / float64(protocol.Hour)
+	var heat float64
 	h.power = 0
 	if h.heater.Step(timer, device.Room{Indoor: protocol.CentiC(100 * h.indoor), Setpoint: 2100}).Main {
-		h.power = pump
+		h.power, heat = cmp.Or(h.strips, pump), cop*pump.KW()
 	}
-	h.indoor += (cop*h.power.KW() - lossKW*(h.indoor-outdoor)) * hours / capacityKWh
+	h.indoor += (heat - lossKW*(h.indoor-outdoor)) * hours / capacityKWh
 	h.drawn += float64(h.power) * hours
 }
 
@@ -181,7 +196,9 @@ func (r *rig) deliver(d owner.Downlink) {
 	if d.Plan != nil {
 		r.sent[id] = append(r.sent[id], d.Plan)
 	}
-	if h := r.homes[d.Slot]; !h.deaf && h.heater.Receive(r.timer(), &d.Downlink) {
+	if h := r.homes[d.Slot]; !h.deaf && h.lag > 0 && d.Plan != nil {
+		h.onItsWay = append(h.onItsWay, delayed{r.now.Add(h.lag), protocol.Downlink{Plan: d.Plan}})
+	} else if !h.deaf && h.heater.Receive(r.timer(), &d.Downlink) {
 		r.report(h)
 	}
 }

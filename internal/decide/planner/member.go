@@ -5,8 +5,10 @@ import (
 
 	"northmere.example/rebound/internal/decide/planner/allocate"
 	"northmere.example/rebound/internal/decide/planner/compile"
+	"northmere.example/rebound/internal/decide/planner/constraint"
 	"northmere.example/rebound/internal/decide/planner/measure"
 	"northmere.example/rebound/internal/decide/planner/resource"
+	"northmere.example/rebound/internal/model/commitment"
 	"northmere.example/rebound/internal/state/ledger"
 	"northmere.example/rebound/protocol"
 )
@@ -61,6 +63,9 @@ func (r *round) addUnit(s *site, index int, d *Device, burden float32, describe 
 	}
 	u.Rank += u.Reluctance
 
+	if m.plan != nil {
+		u.KeptUntil = r.idleUntil()
+	}
 	acknowledged := account.Acknowledged()
 	u.Unplanned = acknowledged == nil || acknowledged.End() <= now
 	u.Excluded = !s.enrolled(enrolment, d, r.Origin())
@@ -71,6 +76,28 @@ func (r *round) addUnit(s *site, index int, d *Device, burden float32, describe 
 	last := len(s.members) - 1
 	s.members[last].stale = m.stale || s.slotInCut(last, r.Origin())
 	u.Movable = d.reachable(account, now) && (account.Pending() == 0 || s.members[last].stale)
+}
+
+// idleUntil returns the step in which homes may first be warmed for a cut, if that is the first and is still far off, and otherwise zero.
+// Until then no order gives any reason to hold them, so what their plans say is left as it is, for the reconciler to withdraw.
+func (r *round) idleUntil() int {
+	if len(r.Cuts) == 0 || r.Cuts[0].Start-commitment.Preheat <= r.Origin() {
+		return 0
+	}
+	return max(0, slices.IndexFunc(r.Steps, func(s constraint.Step) bool { return s.From >= r.Cuts[0].Start-commitment.Preheat }))
+}
+
+// running returns what the ledger should take each account's device to draw flat out.
+func (s *site) running() []protocol.Watts {
+	accounts := s.view.Ledger.Accounts
+	running := make([]protocol.Watts, len(accounts))
+	for i := range running {
+		running[i] = accounts[i].Running
+	}
+	for i, m := range s.members {
+		running[m.account] = ledger.RunningOf(accounts[m.account].Nameplate, measure.Watts(max(s.Units[i].Turn, s.Units[i].Full)))
+	}
+	return running
 }
 
 // planned reports whether a site's unit holds a plan, or the last simulation with new plans gave it one.

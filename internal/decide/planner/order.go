@@ -42,7 +42,9 @@ type served struct {
 	// due lists those of them that have yet to end, and newest is the last that was called, named or not.
 	due    []protocol.EventID
 	newest protocol.EventID
-	cutEnd protocol.Minute
+	// standing lists all that have a cut, named or not.
+	standing []protocol.EventID
+	cutEnd   protocol.Minute
 	// near means that the last cut is under way or soon to be. Until then restart slots stay where they are: moving
 	// one needs room in every minute that it crosses, which would take the turns of an earlier cut's recovery.
 	near bool
@@ -55,6 +57,7 @@ func servedBy(orders []Order, position int, now protocol.Minute) (s served) {
 	first, ahead := ledger.Never, ledger.Never
 	for i := range orders {
 		if o := &orders[i]; o.Start < o.End && o.covers(position) {
+			s.standing = append(s.standing, o.Event)
 			if named = append(named, o); o.End > s.cutEnd {
 				s.cutEnd, s.near = o.End, o.Start <= now+constraint.FineMargin
 			}
@@ -91,6 +94,7 @@ func (s served) outdates(plan *protocol.Plan, home *grid.Home, d *Device, origin
 		return plan != nil && plan.CutEnd > origin
 	}
 	return plan == nil || plan.CutEnd != s.cutEnd ||
+		slices.ContainsFunc(plan.Events, func(id protocol.EventID) bool { return !slices.Contains(s.standing, id) }) ||
 		slices.ContainsFunc(s.due, func(id protocol.EventID) bool { return !slices.Contains(plan.Events, id) })
 }
 

@@ -135,6 +135,11 @@ func (p *Planner) noteOrders(now protocol.Instant, orders []Order) {
 			p.nextRound, p.outlook = due, nil
 		}
 	}
+	for _, seen := range p.orders {
+		if seen.End > now.Minute() && !slices.ContainsFunc(orders, func(o Order) bool { return o.Event == seen.Event }) {
+			p.nextRound, p.outlook = now, nil // it was cancelled before it began
+		}
+	}
 	p.orders = append(p.orders[:0], orders...)
 }
 

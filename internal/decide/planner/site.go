@@ -50,6 +50,7 @@ func (r *round) load(s *site, position int) bool {
 	r.keepSlack(s)
 
 	normal, now := s.normal(), r.now.Minute()
+	s.view.Ledger = s.view.Ledger.Drawing(s.running(), now)
 	s.Ceiling = measure.KW(s.view.Ledger.Ceiling(&s.Headroom, normal, now))
 	for i := range s.members {
 		account := s.members[i].account
@@ -200,7 +201,7 @@ func (r *round) wishes(s *site, all bool) []compile.Wish {
 
 // book fits the wishes for a site into its ledger.
 func (r *round) book(s *site, wishes []compile.Wish) (proposal Proposal, left []compile.Wish) {
-	booking := ledger.Booking{Headroom: s.Headroom, Normal: s.normal()}
+	booking := ledger.Booking{Headroom: s.Headroom, Normal: s.normal(), Running: s.running()}
 	booking.Headroom.Other, booking.Headroom.Reserve = slices.Clone(s.Headroom.Other), slices.Clone(s.Headroom.Reserve)
 	// Fitting can put a plan's end, and so its slot, past the timeline. Moving that slot back needs headroom all the way.
 	for h := &booking.Headroom; h.Until() <= s.view.Ledger.End() && len(h.Other) <= int(ledger.Reach/ledger.Block); {

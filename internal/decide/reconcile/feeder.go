@@ -1,7 +1,15 @@
 package reconcile
 
 import (
+	"cmp"
+	"math"
+	"slices"
+
 	"northmere.example/rebound/internal/decide/forecast"
+	"northmere.example/rebound/internal/decide/planner/constraint"
+	"northmere.example/rebound/internal/model/commitment"
+	"northmere.example/rebound/internal/model/grid"
+	"northmere.example/rebound/internal/state/ledger"
 	"northmere.example/rebound/internal/state/shard"
 	"northmere.example/rebound/protocol"
 )
@@ -9,42 +17,99 @@ import (
 // The no-event peak that a recovery keeps under is that of the hours around it.
 const peakBefore, peakAfter protocol.Minute = 4 * 60, 8 * 60
 
-// Feeder is what a section can still draw in each minute before it passes its peak on a night with no event.
-// It serves for the minute in which it was made, and counts the turns that are given meanwhile.
+// Feeder is what a section can still draw in each minute before it passes its ceiling: its peak on a night with no event,
+// or in a cut that stands, its no-event load less what is promised. It serves for the minute in which it was made,
+// and counts the turns that are given meanwhile.
 type Feeder struct {
 	allotment
-	heaters int
+	heaters map[grid.Slot]*forecast.Heater
 }
 
 // NewFeeder counts the plan that each device is expected to follow, since the ceiling guards no promise.
-func NewFeeder(state *shard.State, outlook *forecast.Outlook, now protocol.Minute) *Feeder {
-	f := &Feeder{allotment: allotment{from: now, left: make([]protocol.Watts, protocol.Horizon)}}
-	peak := outlook.Peak(now-peakBefore, now+peakAfter)
-	for i := range f.left {
-		f.left[i] = peak - outlook.Load[outlook.Block(now+protocol.Minute(i))]
-	}
+func NewFeeder(state *shard.State, section int32, outlook *forecast.Outlook, now protocol.Minute) *Feeder {
+	f := &Feeder{allotment{from: now, left: make([]protocol.Watts, protocol.Horizon)}, map[grid.Slot]*forecast.Heater{}}
+	f.setCeiling(state, section, outlook)
 	for i := range outlook.Transformers {
 		t := &outlook.Transformers[i]
-		f.heaters += len(t.Heaters)
 		for j := range t.Heaters {
-			if a := state.Account(t.Heaters[j].Slot); a != nil {
-				f.count(a.Newest(), t.Heaters[j].NoEvent)
+			h := &t.Heaters[j]
+			f.heaters[h.Slot] = h
+			if plan := expected(state, h.Slot, now); plan != nil {
+				f.count(plan, h.NoEvent)
+				f.countRelease(state.Account(h.Slot), h)
 			}
 		}
 		for j := range t.Batteries {
-			if a := state.Account(t.Batteries[j].Slot); a != nil {
-				f.count(a.Newest(), func(protocol.Minute) protocol.Watts { return 0 })
+			if plan := expected(state, t.Batteries[j].Slot, now); plan != nil {
+				f.count(plan, func(protocol.Minute) protocol.Watts { return 0 })
 			}
 		}
 	}
 	return f
 }
 
+// expected returns a device's newest plan, or nil if it has none, or is about to be let go before that plan has held it at all.
+func expected(state *shard.State, slot grid.Slot, now protocol.Minute) *protocol.Plan {
+	a := state.Account(slot)
+	if a == nil || a.Newest() == nil {
+		return nil
+	}
+	plan := a.Newest()
+	if plan.Start() > now && slices.ContainsFunc(state.Excesses(nil, slot, plan, now), func(e shard.Excess) bool { return e.From <= plan.Start() && e.Until == ledger.Never }) {
+		return nil
+	}
+	return plan
+}
+
+func (f *Feeder) setCeiling(state *shard.State, section int32, outlook *forecast.Outlook) {
+	var promised commitment.Profile
+	var pct int32
+	for _, e := range state.Events {
+		if e.Stage == shard.Admitted && max(e.End, e.PlansEnd) > f.from && state.Covers(&e.Order, section) {
+			promised, pct = promised.Plus(e.Promised(section)), max(pct, cmp.Or(e.CeilingPct, 100))
+		}
+	}
+	// A ceiling under the no-event peak would make a second cut of a cancelled one.
+	mean := meanLoad(outlook)
+	peak := max(outlook.Peak(f.from-peakBefore, f.from+peakAfter), slices.Max(mean[:outlook.Block(f.from+peakAfter)+1])+coincidence(outlook, f.from))
+	peak = protocol.Watts(int64(peak) * int64(max(pct, 100)) / 100)
+	for i := range f.left {
+		m := f.from + protocol.Minute(i)
+		if f.left[i] = peak - max(outlook.Load[outlook.Block(m)], mean[outlook.Block(m)]); promised.At(m) > 0 {
+			f.left[i] = -protocol.Watts(promised.At(m))
+		}
+	}
+}
+
+// meanLoad returns a section's load with no event, with each thermostat at its mean. A lull that they would have had together is no room for turns.
+func meanLoad(outlook *forecast.Outlook) (mean forecast.Blocks) {
+	for i := range outlook.Transformers {
+		t := &outlook.Transformers[i]
+		for block := range mean {
+			mean[block] += t.Other[block]
+			for j := range t.Heaters {
+				mean[block] += t.Heaters[j].NoEvent(outlook.Start + protocol.Minute(block)*forecast.BlockMinutes)
+			}
+		}
+	}
+	return mean
+}
+
+// coincidence returns how far a small section passes the peak of its mean load with no event, from thermostats that happen to be on together.
+func coincidence(outlook *forecast.Outlook, now protocol.Minute) protocol.Watts {
+	const sigmas = 2
+	var heaters, variance float64
+	for i := range outlook.Transformers {
+		for j := range outlook.Transformers[i].Heaters {
+			h := &outlook.Transformers[i].Heaters[j]
+			heaters, variance = heaters+1, variance+float64(h.Normal(now))*float64(max(0, h.Running(now)-h.Normal(now)))
+		}
+	}
+	return protocol.Watts(sigmas * math.Sqrt(variance) * max(0, 1-heaters/constraint.SmallFeeder))
+}
+
 // count puts a plan's caps in place of what its device would draw with no event.
 func (f *Feeder) count(plan *protocol.Plan, noEvent func(protocol.Minute) protocol.Watts) {
-	if plan == nil {
-		return
-	}
 	for i, step := range plan.Caps {
 		for m := max(step.From, f.from); step.Watts != protocol.Free && m < plan.Caps[i+1].From; {
 			until := min(plan.Caps[i+1].From, (m/forecast.BlockMinutes+1)*forecast.BlockMinutes)
@@ -54,11 +119,78 @@ func (f *Feeder) count(plan *protocol.Plan, noEvent func(protocol.Minute) protoc
 	}
 }
 
+// countRelease puts a thermostat's next run and rest in place of its mean draw, from when it is first free.
+func (f *Feeder) countRelease(a *ledger.Account, h *forecast.Heater) {
+	caps := a.Newest().Caps
+	from, until := firstFree(caps, f.from)
+	s := spellOf(a, h, caps, f.from, from)
+	f.take(from, min(s.runsUntil, until), s.draw-h.NoEvent(from))
+	f.take(s.runsUntil, min(s.restsUntil, until), -h.NoEvent(from))
+}
+
+// firstFree returns the first run of minutes with no cap, from the given one on.
+func firstFree(caps protocol.Schedule, m protocol.Minute) (from, until protocol.Minute) {
+	for _, step := range caps[caps.Index(m)+1:] {
+		if caps.At(m) == protocol.Free {
+			return m, step.From
+		}
+		m = step.From
+	}
+	return m, ledger.Never
+}
+
+// spell is what a thermostat does once it is free: it runs to the top of its swing, and rests until the bottom.
+type spell struct {
+	runsUntil, restsUntil protocol.Minute
+	draw                  protocol.Watts
+}
+
+// energies returns the watt-minutes in a thermostat's whole swing, and from where its house is now to the top of that. They err on the high side.
+func energies(h *forecast.Heater, now protocol.Minute) (swing, lack float32) {
+	const centi, leastDeadband = 100, 100
+	degree := 60 * h.Capacity(now) * (1 + h.CapacityError/2) / centi
+	deadband := max(h.Deadband, leastDeadband)
+	return float32(deadband) * degree, float32(h.Setpoint+deadband/2-h.Indoor) * degree
+}
+
+// spellOf returns the spell that begins in minute m, if a heater follows some caps from now until then.
+func spellOf(a *ledger.Account, h *forecast.Heater, caps protocol.Schedule, now, m protocol.Minute) spell {
+	swing, lack := energies(h, now)
+	normal, draw := max(1, float32(h.Normal(now))), h.Running(now)
+	for from := now; from < m; {
+		until := m
+		if i := caps.Index(from) + 1; i < len(caps) {
+			until = min(m, caps[i].From)
+		}
+		limit := caps.At(from)
+		if limit == protocol.Free {
+			limit = draw
+		}
+		lack = max(min(lack, 0), lack+(normal-float32(min(limit, draw)))*float32(until-from))
+		from = until
+	}
+	minutes := func(energy, power float32) protocol.Minute {
+		return protocol.Minute(min(max(0, energy/power), float32(ledger.LongestCatchUp)))
+	}
+	// One that has only just been freed may have yet to start.
+	if resting := m == now && h.Power == 0 && (a.Owes(now) == 0 || lack < swing/4); resting || lack <= 0 {
+		return spell{m, m + minutes(swing-lack, normal), draw}
+	}
+	runsUntil := m + minutes(lack, max(1, float32(draw)-normal))
+	return spell{runsUntil, runsUntil + minutes(swing, normal), draw}
+}
+
+// warm reports whether a device's home is known to be within its thermostat's swing, or above it.
+func (f *Feeder) warm(slot grid.Slot) bool {
+	h := f.heaters[slot]
+	return h != nil && !h.Blind && h.Heard != 0 && h.Indoor >= h.Setpoint-h.Deadband/2
+}
+
 // lend moves a transformer's part of the room into an allotment, or one turn if that is more and there is any.
 func (f *Feeder) lend(to *allotment, heaters int, turn protocol.Watts) {
 	to.from, to.left = f.from, to.left[:0]
 	for i, left := range f.left {
-		part := min(left, max(turn, protocol.Watts(int64(left)*int64(heaters)/int64(max(1, heaters, f.heaters)))))
+		part := min(left, max(turn, protocol.Watts(int64(left)*int64(heaters)/int64(max(1, heaters, len(f.heaters))))))
 		to.left, f.left[i] = append(to.left, part), left-part
 	}
 }

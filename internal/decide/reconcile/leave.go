@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"slices"
 
+	"northmere.example/rebound/internal/decide/planner/constraint"
 	"northmere.example/rebound/internal/state/ledger"
 	"northmere.example/rebound/internal/state/shard"
 	"northmere.example/rebound/protocol"
@@ -14,47 +15,42 @@ const (
 	staggerMinutes = 10
 	// slotStep is how far apart the restart slots are that a home tries for.
 	slotStep protocol.Minute = 5
-	// runningOnUncapped also covers an error in the ledger's debt, where no turn bounds what a home draws.
-	runningOnUncapped = 2 * shard.RunningOn
 	// worthMoving is the least by which a slot is brought forward once its cut is withdrawn.
 	worthMoving protocol.Minute = 30
 )
 
-// leaver is a device whose plan holds more than it may.
+// leaver is a device whose plan holds more than it may, in one part.
 type leaver struct {
 	account int
 	old     *protocol.Plan
-	shard.Excess
-	// owed is what it has to catch up where its excess begins.
+	part
+	// owed is what it has to catch up where the part begins.
 	owed ledger.WattMinutes
 	// turn is the cap under which it catches up.
 	turn protocol.Watts
 	// unanswered means that it has a plan to answer, so it gets no other unless that is the last.
 	unanswered bool
-	// turnless means that it is let go with no turns: its cut has not begun, or its transformer has none to give.
+	// turnless means that it is let go with no turns: it has not been cut, its home is medical, or its transformer has none to give.
 	turnless bool
-	// keepsEnd means that it only gets more turns. Homes that were freed as they caught up would cycle in step, and the old ends are staggered.
+	// keepsEnd means that it only gets more turns, until leavesAt. Homes that were freed as they caught up would cycle in step.
 	keepsEnd bool
-	// hastened means that its cut is withdrawn already, and only its recovery could be sooner.
-	hastened bool
+	// leavesAt is when it is let go, caught up or not.
+	leavesAt protocol.Minute
+	// keepsCeiling means that what it is given must make no new peak on the feeder. An excluded home's heat comes
+	// before that, and a home that has not been held adds nothing.
+	keepsCeiling bool
+	medical      bool
 }
 
-// keepsCeiling reports whether its added turns must make no new peak. An excluded home's heat comes before that.
-func (l *leaver) keepsCeiling() bool { return l.keepsEnd && !l.Excluded }
-
-// leavers lists the devices to withdraw from, neediest first.
-func (r *Reconciler) leavers() (reachable, silent []*leaver) {
-	for i := range r.ledger.Accounts {
-		a := &r.ledger.Accounts[i]
-		if a.Departed {
-			continue
-		}
-		switch l := r.leaver(i); {
-		case l == nil:
-		case !r.Silent(a.Slot):
-			reachable = append(reachable, l)
-		case !l.hastened:
-			silent = append(silent, l)
+// leavers lists the devices that have a part k and no plan in this wave yet, neediest first.
+func (r *Reconciler) leavers(parts [][]part, k int) (reachable, silent []*leaver) {
+	for i, own := range parts {
+		switch {
+		case k >= len(own) || r.draft.Tried(i) != nil:
+		case !r.Silent(r.ledger.Accounts[i].Slot):
+			reachable = append(reachable, r.leaver(i, own[k]))
+		case !own[k].hastened:
+			silent = append(silent, r.leaver(i, own[k]))
 		}
 	}
 	slices.SortStableFunc(reachable, func(a, b *leaver) int { return cmp.Or(r.precedence(a, b), cmp.Compare(b.owed, a.owed)) })
@@ -75,61 +71,73 @@ func (r *Reconciler) precedence(a, b *leaver) int {
 	return rank(a) - rank(b)
 }
 
-func (r *Reconciler) leaver(account int) *leaver {
-	a, old := &r.ledger.Accounts[account], r.changeable(account)
-	if old == nil {
-		return nil
-	}
-	excess, found := r.State.Excess(a.Slot, old, r.Now)
-	hastened := !found
-	if hastened {
-		excess, found = r.State.Hastened(a.Slot, old, r.Now)
-	}
-	if !found && r.starved && r.State.Frozen && r.State.Squeezed(r.Transformer, r.Now) {
-		// Its turns are being taken away, and no planner will end its plan before it is cold.
-		excess, found = shard.Excess{From: max(old.CutEnd, r.origin()), Until: ledger.Never}, true
-	}
-	if !found {
-		return nil
-	}
-	l := &leaver{account: account, old: old, Excess: excess, hastened: hastened, unanswered: len(a.Unanswered()) > 0, turn: a.Nameplate.Rated}
-	if a.Nameplate.Battery {
+func (r *Reconciler) leaver(account int, p part) *leaver {
+	a := &r.ledger.Accounts[account]
+	old, battery := a.Newest(), a.Nameplate.Battery
+	l := &leaver{account: account, old: old, part: p, unanswered: len(a.Unanswered()) > 0, turn: a.Draws(), leavesAt: ledger.Never}
+	if battery {
 		l.turn = cmp.Or(old.RestartLoad(), l.turn)
+	} else if l.medical = r.State.Medical(a.Slot); old.RestartLoad() <= l.turn+l.turn/10 {
+		l.turn = max(l.turn, old.RestartLoad())
+	} else if a.Running == 0 {
+		l.turn = old.RestartLoad() // the plan was made elsewhere, by a planner that knew its draw
 	}
 	// A plan that is declined as late is made again, so one that has not begun tries for the next minute.
-	if l.From = max(l.From, r.Now+1); r.owes(l, old.Caps, l.From) > 0 {
-		l.From = max(l.From, r.origin())
+	l.From = max(l.From, r.Now+1)
+	if origin := r.originFor(a); origin > r.origin() || !shard.Untouched(a, old, l.From, r.Now) {
+		l.From = max(l.From, origin)
 	}
-	l.owed = r.owes(l, old.Caps, l.From)
-	e := r.State.Event(excess.Event)
-	l.turnless = r.starved || l.owed == 0 || excess.From == 0 && e != nil && r.Now < e.Start
-	l.keepsEnd = !l.turnless && excess.From != 0 && excess.Until == ledger.Never
+	untouched := shard.Untouched(a, old, l.From, r.Now)
+	if !untouched {
+		l.owed = r.owes(l, old.Caps, l.From)
+	}
+	l.turnless = !l.Shared && (r.starved || untouched || l.medical)
+	if l.keepsCeiling = !l.Excluded && !l.turnless; !l.keepsCeiling {
+		return l
+	}
+	made, served := r.cutMade(old, l.From)
+	warm := r.borrowFeeder().warm(a.Slot)
+	l.turnless = !l.Shared && !served && warm
+	l.keepsEnd = l.Shared || served && l.Until == ledger.Never
+	if !l.Shared && !l.turnless {
+		l.leavesAt = made.Settled() + constraint.LeavingTime*protocol.Minute(account)/protocol.Minute(len(r.ledger.Accounts))
+	}
 	return l
+}
+
+// cutMade returns the cut that a plan's home has to recover from in minute m, and whether any event that stands asked for it.
+func (r *Reconciler) cutMade(plan *protocol.Plan, m protocol.Minute) (made constraint.Cut, served bool) {
+	made = constraint.Cut{Start: m, End: m}
+	for _, id := range plan.Events {
+		if e := r.State.Event(id); e != nil && e.Start < min(e.End, m) {
+			if !served {
+				made.End = 0
+			}
+			made.Start, made.End, served = min(made.Start, e.Start), max(made.End, e.End), true
+		} else if e != nil && !served {
+			made.Start = min(made.Start, e.Start) // its device may have been out of reach, and cut all the same
+		}
+	}
+	return made, served
 }
 
 // owes returns what a leaver would have to catch up as minute m begins, under the given caps.
 func (r *Reconciler) owes(l *leaver, caps protocol.Schedule, m protocol.Minute) ledger.WattMinutes {
-	a := r.ledger.Accounts[l.account]
-	a.Owed, a.OwedAt = a.Owes(r.Now), r.Now
-	a.Plans = []*protocol.Plan{{Caps: caps, Discharge: fill(l.old.Discharge, l.From, l.Until, protocol.Free)}}
-	return a.Owes(m)
+	return r.ledger.Accounts[l.account].Behind(&protocol.Plan{Caps: caps, Discharge: fill(l.old.Discharge, l.From, l.Until, protocol.Free)}, r.Now, m)
 }
 
 // nearlyCaughtUp reports whether a debt is no more than the ledger charges any device that is let go.
 func (r *Reconciler) nearlyCaughtUp(l *leaver, owed ledger.WattMinutes) bool {
-	spare := r.ledger.Accounts[l.account].Nameplate.Rated - r.draft.Normal(l.account)
+	spare := r.ledger.Accounts[l.account].Draws() - r.draft.Normal(l.account)
 	return owed <= ledger.WattMinutes(max(spare, 0))*ledger.WattMinutes(ledger.ShortestCatchUp)
 }
 
 // topping returns for how long a leaver is taken to run on once it has caught up.
 func (r *Reconciler) topping(l *leaver) protocol.Minute {
-	switch {
-	case r.ledger.Accounts[l.account].Nameplate.Battery:
+	if r.ledger.Accounts[l.account].Nameplate.Battery {
 		return 0
-	case r.starved:
-		return runningOnUncapped
 	}
-	return shard.RunningOn
+	return ledger.ShortestCatchUp
 }
 
 // served reports whether a leaver has a plan in this wave.
@@ -148,7 +156,7 @@ func (r *Reconciler) letGo(leavers []*leaver) (waiting []*leaver) {
 		soonest := r.staggered(leavers, i)
 		switch {
 		case (l.Excluded || l.turnless && (!r.starved || l.old.Start() > r.Now && l.owed == 0)) && r.tryWhole(l, soonest):
-		case l.unanswered:
+		case l.unanswered, l.medical:
 		case !r.cutGoesOn(l) && !r.slotIsLate(l):
 			sharing = append(sharing, l)
 		case r.moveSlot(l, soonest):
@@ -157,7 +165,7 @@ func (r *Reconciler) letGo(leavers []*leaver) (waiting []*leaver) {
 			// It stops supplying its home at once, and can wait for room to charge.
 			r.try(l.account, r.relabel(l, l.old.Caps))
 		case (l.Excluded || r.cutGoesOn(l) && len(waiting) < keptTurns) && r.lacksRoomForGood(l):
-			l.turnless, l.keepsEnd = true, false
+			l.turnless, l.keepsEnd, l.keepsCeiling = true, false, false
 			sharing = append(sharing, l)
 		default:
 			if waiting = append(waiting, l); !r.cutGoesOn(l) {
@@ -190,8 +198,10 @@ func (r *Reconciler) lacksRoomForGood(l *leaver) bool {
 
 // letAllGo gives every leaver all that it wants, or else none of them anything.
 func (r *Reconciler) letAllGo(leavers []*leaver) bool {
+	allotted := slices.Clone(r.allotted.left)
 	for i, l := range leavers {
 		if !r.tryWhole(l, r.staggered(leavers, i)) {
+			copy(r.allotted.left, allotted)
 			for _, l := range leavers[:i] {
 				r.draft.Undo(l.account)
 			}
@@ -213,11 +223,39 @@ func (r *Reconciler) staggered(leavers []*leaver, i int) protocol.Minute {
 // tryWhole adds a leaver's last plan to the wave, and reports whether it has all that it wants.
 func (r *Reconciler) tryWhole(l *leaver, start protocol.Minute) bool {
 	plan := r.whole(l, start)
-	if l.hastened && !gains(l.old, plan, r.Now) {
+	if !r.worthSending(l, plan) {
 		return true
 	}
-	_, fits := r.try(l.account, plan)
-	return fits
+	run := r.spellOf(l, l.old.Caps, start)
+	if !l.turnless {
+		run.draw = l.turn
+	}
+	if l.keepsCeiling && !r.allotted.fits(l.old.Caps, start, run.runsUntil, run.draw) {
+		return false
+	}
+	if _, fits := r.try(l.account, plan); !fits || !l.keepsCeiling {
+		return fits
+	}
+	spare := slices.Clone(r.draft.Spare)
+	r.allowForRunningOn(spare)
+	if during := (&allotment{r.Now, spare}).span(start, run.runsUntil); len(during) > 0 && slices.Min(during) < 0 {
+		r.draft.Undo(l.account)
+		return false
+	}
+	r.allotted.give(l.old.Caps, start, run.runsUntil, run.draw)
+	return true
+}
+
+// spellOf returns what a leaver would draw if it were free from minute m, as far as the feeder's room goes.
+func (r *Reconciler) spellOf(l *leaver, caps protocol.Schedule, m protocol.Minute) spell {
+	if r.feeder == nil || l.turnless && l.owed == 0 {
+		return spell{}
+	}
+	if h := r.feeder.heaters[r.ledger.Accounts[l.account].Slot]; h != nil {
+		return spellOf(&r.ledger.Accounts[l.account], h, caps, r.Now, m)
+	}
+	until := m + min(protocol.Minute(r.owes(l, caps, m)/ledger.WattMinutes(max(l.turn, 1))), ledger.LongestCatchUp)
+	return spell{until, until, l.turn}
 }
 
 // whole returns the plan that a leaver would get with room to spare: one turn until it has caught up, and no cap after that.
@@ -237,20 +275,37 @@ func (r *Reconciler) whole(l *leaver, start protocol.Minute) *protocol.Plan {
 
 // relabel makes a leaver's next plan from its caps. Its cut ends where the excess begins, and its slot is its next turn.
 func (r *Reconciler) relabel(l *leaver, caps protocol.Schedule) *protocol.Plan {
-	plan := r.successor(l.old, caps)
+	plan := r.successor(l.account, l.old, caps)
 	plan.Discharge = fill(plan.Discharge, l.From, l.Until, protocol.Free)
 	if plan.End() <= r.Now {
 		return &protocol.Plan{Events: plan.Events}
 	}
 	if l.Until != ledger.Never {
+		if !l.Shared && plan.BoostUntil <= l.Until {
+			plan.BoostUntil = min(plan.BoostUntil, l.From)
+		}
 		return plan // a later cut stands, and the slot is after it
 	}
+	plan.Fallback = fallbackFor(l, plan, r.Now)
 	plan.CutEnd, plan.BoostUntil = min(plan.CutEnd, l.From), min(plan.BoostUntil, l.From)
 	if plan.Restart > l.From && !l.turnless {
 		plan.Restart = min(plan.Restart, ledger.FirstTurn(plan, l.From))
 	}
 	plan.Restart = min(plan.Restart, plan.End())
 	return plan
+}
+
+// fallbackFor returns what is left of a leaver's fallback, so that a device which loses its clock is held no longer than its new plan holds it.
+func fallbackFor(l *leaver, plan *protocol.Plan, now protocol.Minute) protocol.Fallback {
+	if l.Excluded {
+		return protocol.Fallback{}
+	}
+	f := plan.Fallback
+	if sooner := l.old.End() - plan.End(); sooner > 0 {
+		f.Until = min(f.Until, max(f.Until-sooner, plan.End()-now))
+		f.Wait = min(f.Wait, f.Until)
+	}
+	return f
 }
 
 // heatsFrom returns the first minute, from the given one on, in which caps let a device draw.
@@ -280,7 +335,7 @@ func (r *Reconciler) moveSlot(l *leaver, soonest protocol.Minute) bool {
 	for slot := min(soonest, latest); slot <= latest; slot = min(slot+slotStep, max(latest, slot+1)) {
 		until := min(slot+ledger.Block, heatsFrom(l.old.Caps, l.From))
 		lastChance := slot == latest && r.cutGoesOn(l) // ending the cut comes before the feeder's ceiling
-		if l.keepsCeiling() && !lastChance && !r.allotted.fits(l.old.Caps, slot, until, l.turn) {
+		if l.keepsCeiling && !lastChance && !r.allotted.fits(l.old.Caps, slot, until, l.turn) {
 			continue
 		}
 		if _, fits := r.try(l.account, r.restartingAt(l, slot)); fits {

@@ -1,6 +1,6 @@
 // Package reconcile makes confirmed changes take effect in homes.
 //
-// The replicated state says what each device may be held for (shard.State.Excess). This package compares that with
+// The replicated state says what each device may be held for (shard.State.Excesses). This package compares that with
 // every plan that the device may hold, and works out plans that withdraw the rest:
 //
 //   - A home that has not been held yet is simply let go.
@@ -40,8 +40,10 @@ type Street struct {
 // Mark names a device in which some change is not yet in force.
 type Mark struct {
 	Slot grid.Slot
-	// Event is the one that was cancelled or shortened, if that is the change.
-	Event protocol.EventID
+	// Events lists those for whose cancel or shortening it may still be held.
+	Events []protocol.EventID
+	// Excluded means that it may be held though it must not be.
+	Excluded bool
 }
 
 // Reconciler holds only working memory, so one serves any number of transformers, one at a time.
@@ -51,7 +53,8 @@ type Reconciler struct {
 	ledger       ledger.Ledger // as State.Cautious gives it
 	draft, hoped ledger.Draft
 	spans        []ledger.Span
-	allotted     allotment // of the feeder's room
+	feeder       *Feeder   // nil until it is needed
+	allotted     allotment // of its room
 	// starved means that the transformer has too little room for turns to warm its homes.
 	starved bool
 }
@@ -67,8 +70,8 @@ func (r *Reconciler) Outstanding(marks []Mark, street Street) []Mark {
 		if a.Departed {
 			continue
 		}
-		if excess, found := r.State.MayExceed(a.Slot, r.Now); found || squeezed && r.turnAtRisk(a) {
-			marks = append(marks, Mark{a.Slot, excess.Event})
+		if unmet := r.State.Unmet(a.Slot, r.Now); unmet.Any() || squeezed && r.turnAtRisk(a) {
+			marks = append(marks, Mark{a.Slot, unmet.Events, unmet.Excluded})
 		}
 	}
 	return marks
@@ -78,34 +81,72 @@ func (r *Reconciler) Outstanding(marks []Mark, street Street) []Mark {
 func (r *Reconciler) Withdraw(street Street) []ledger.Grant {
 	r.Street = street
 	r.open()
-	r.starved = r.isStarved()
+	defer r.returnFeeder()
+	if r.starved = r.isStarved(); r.starved {
+		r.borrowFeeder()
+	}
 	if r.starved && r.State.Squeezed(r.Transformer, r.Now) {
 		// Turns above the no-event peak must go before their homes are freed, or the same load would come with no cap.
 		if r.takeTurns(nil, true, lacksSpare); len(r.wave()) > 0 {
 			return r.wave()
 		}
 	}
-	reachable, silent := r.leavers()
-	if slices.ContainsFunc(slices.Concat(reachable, silent), (*leaver).keepsCeiling) {
-		feeder := r.Feeder()
-		heaters, turn := r.heaters()
-		feeder.lend(&r.allotted, heaters, turn)
-		defer feeder.takeBack(&r.allotted)
+	parts := r.parts()
+	var all, waiting []*leaver
+	// A plan may have several parts to withdraw. Each device gives up the first in which it can make any progress.
+	for k := 0; slices.ContainsFunc(parts, func(own []part) bool { return k < len(own) }); k++ {
+		reachable, silent := r.leavers(parts, k)
+		all, waiting = append(all, reachable...), append(waiting, r.letGo(reachable)...)
+		if !slices.ContainsFunc(all, r.served) {
+			// A plan that is never answered takes room for good, so the silent go last.
+			r.letGo(silent)
+		}
 	}
-	waiting := r.letGo(reachable)
-	if !slices.ContainsFunc(reachable, r.served) {
-		// A plan that is never answered takes room for good, so the silent go last.
-		r.letGo(silent)
-	}
-	r.makeRoom(reachable, waiting)
+	r.raiseFloors()
+	r.makeRoom(all, waiting)
 	return r.wave()
+}
+
+// borrowFeeder allots the transformer its part of the feeder's room, unless it has that already.
+func (r *Reconciler) borrowFeeder() *Feeder {
+	if r.feeder == nil {
+		r.feeder = r.Feeder()
+		heaters, turn := r.heaters()
+		r.feeder.lend(&r.allotted, heaters, turn)
+	}
+	return r.feeder
+}
+
+func (r *Reconciler) returnFeeder() {
+	if r.feeder != nil {
+		r.feeder.takeBack(&r.allotted)
+		r.feeder = nil
+	}
+}
+
+// raiseFloors gives a new plan to each home whose resident no longer allows its floor. In a freeze no planner
+// will fit its cut to the new one, so it is brought out if there is room.
+func (r *Reconciler) raiseFloors() {
+	for i := range r.ledger.Accounts {
+		old := r.changeable(i)
+		if old == nil || r.draft.Tried(i) != nil || !r.State.TooDeep(r.ledger.Accounts[i].Slot, old, r.Now) {
+			continue
+		}
+		if r.State.Frozen {
+			l := r.leaver(i, part{Excess: shard.Excess{Until: ledger.Never, Excluded: true}})
+			if _, fits := r.try(i, r.whole(l, l.From)); fits {
+				continue
+			}
+		}
+		r.try(i, r.successor(i, old, old.Caps))
+	}
 }
 
 // heaters returns how many the transformer has, and the largest turn of any.
 func (r *Reconciler) heaters() (n int, turn protocol.Watts) {
 	for i := range r.ledger.Accounts {
 		if a := &r.ledger.Accounts[i]; !a.Departed && !a.Nameplate.Battery {
-			n, turn = n+1, max(turn, a.Nameplate.Rated)
+			n, turn = n+1, max(turn, a.Draws())
 		}
 	}
 	return n, turn
@@ -124,15 +165,14 @@ func (r *Reconciler) open() {
 	r.State.Cautious(&r.ledger, r.Transformer, &r.Forecast, r.Now)
 	// A withdrawal drops its device's reserved plan, so what that is charged cannot pay for the withdrawal.
 	for i := range r.ledger.Accounts {
-		if a := &r.ledger.Accounts[i]; a.Reserved && !a.Departed {
-			if _, leaves := r.State.MayExceed(a.Slot, r.Now); leaves {
-				a.Abort()
-			}
+		if a := &r.ledger.Accounts[i]; r.State.Overtaken(a, r.Now) {
+			a.Abort()
 		}
 	}
 	// A neighbour that gives up turns may have to end later.
 	const postponement = 4 * 60
 	r.draft.Open(&r.ledger, r.ledger.Headroom, nil, r.Now, max(r.ledger.End(), r.Now)+postponement+ledger.LongestCatchUp)
+	r.draft.SpendsReserve = true
 }
 
 // isStarved reports whether, over the next hours, the homes' normal draw passes the limit, or hardly a turn fits.
@@ -157,6 +197,16 @@ func (r *Reconciler) isStarved() bool {
 // origin returns the first minute that a plan in force may be changed in.
 func (r *Reconciler) origin() protocol.Minute { return r.Now + shard.Notice }
 
+// originFor is origin for one device. One that keeps declining plans as late has a slow link, and gets longer notice.
+func (r *Reconciler) originFor(a *ledger.Account) protocol.Minute {
+	const perDecline, mostDeclines = 3, 3
+	newest := a.Newest().Version
+	if a.Issued.Generation() != newest.Generation() || a.Issued <= newest+1 {
+		return r.origin()
+	}
+	return r.origin() + perDecline*protocol.Minute(min(a.Issued-newest-1, mostDeclines))
+}
+
 // changeable returns the plan that an account's device is expected to follow, if a new one can be built on it.
 func (r *Reconciler) changeable(account int) *protocol.Plan {
 	a := &r.ledger.Accounts[account]
@@ -171,8 +221,11 @@ func (r *Reconciler) changeable(account int) *protocol.Plan {
 }
 
 // successor returns a copy of a plan with other caps. It drops the steps that have passed.
-func (r *Reconciler) successor(old *protocol.Plan, caps protocol.Schedule) *protocol.Plan {
+func (r *Reconciler) successor(account int, old *protocol.Plan, caps protocol.Schedule) *protocol.Plan {
 	next := *old
+	if floor := r.State.Floor(r.ledger.Accounts[account].Slot); floor > 0 {
+		next.FloorBelow = min(next.FloorBelow, floor)
+	}
 	next.Version, next.AdoptBy = 0, ledger.Never
 	next.Caps, next.Discharge = since(caps, r.Now), since(old.Discharge, r.Now)
 	return &next

@@ -38,7 +38,7 @@ func (r *Reconciler) makeRoom(leavers, waiting []*leaver) {
 
 // takeTurns adds plans with fewer turns to the wave, until no minute would lack anything once they were answered and the wishes granted.
 func (r *Reconciler) takeTurns(wishes []ledger.Grant, silentToo bool, lacks func(*ledger.Draft, protocol.Minute) bool) {
-	if r.hope(wishes); r.starved || silentToo {
+	if r.hope(wishes); r.starved {
 		r.allowForRunningOn(r.hoped.Spare)
 	}
 	neighbours := r.neighbours(silentToo)
@@ -57,8 +57,12 @@ func (r *Reconciler) isFreed(l *leaver) bool {
 	if plan == nil {
 		return false
 	}
-	_, exceeds := r.State.Excess(r.ledger.Accounts[l.account].Slot, plan, r.Now)
-	return !exceeds
+	return !r.exceeds(l, plan)
+}
+
+// exceeds reports whether a leaver would still have anything to withdraw under a plan.
+func (r *Reconciler) exceeds(l *leaver, plan *protocol.Plan) bool {
+	return len(r.State.Excesses(nil, r.ledger.Accounts[l.account].Slot, plan, r.Now)) > 0
 }
 
 // hope works out the sums as they would be once every reachable device had answered, and some wishes were granted on top.
@@ -93,7 +97,7 @@ func numbered(plan *protocol.Plan, a *ledger.Account) *protocol.Plan {
 func (r *Reconciler) neighbours(silentToo bool) (neighbours []neighbour) {
 	for i := range r.ledger.Accounts {
 		a, old := &r.ledger.Accounts[i], r.changeable(i)
-		if old == nil || r.draft.Tried(i) != nil || r.State.Excluded(a.Slot, old.Events, r.Now, old.End()) {
+		if old == nil || r.draft.Tried(i) != nil || !r.State.Yields(a, r.Now) {
 			continue
 		}
 		if silent := r.Silent(a.Slot); !silent || silentToo && a.Pending() == 0 {
@@ -154,7 +158,7 @@ func (r *Reconciler) lower(n *neighbour) {
 		if slices.Equal(caps, n.old.Caps) {
 			return
 		}
-		plan := r.successor(n.old, caps)
+		plan := r.successor(n.account, n.old, caps)
 		if _, fits := r.try(n.account, plan); fits {
 			return
 		}

@@ -11,6 +11,8 @@ import (
 const (
 	// keptTurns is the room, in turns, that is kept for restart slots that have yet to move.
 	keptTurns = 2
+	// runningOnUncapped covers an error in the ledger's debt, where no turn bounds what a home draws.
+	runningOnUncapped = ledger.RunningOn
 	// maxRetreats bounds the work spent on fitting one plan.
 	maxRetreats = 32
 )
@@ -23,8 +25,30 @@ type claim struct {
 	// charged is what the ledger charges it already, by minute of the draft.
 	charged []ledger.Span
 	owing   ledger.WattMinutes
+	// colder is how much more its home lacks, by its temperature, than the ledger has it owing.
+	colder ledger.WattMinutes
 	// topped counts its minutes of turns since it caught up.
 	topped protocol.Minute
+	// free is what it does in the minutes that it has last been freed for, unless it has been held since.
+	free *spell
+}
+
+// place returns 0 for a claim that stays free if it can, and 1 for any other. Where there is too little room to warm them all, homes are freed in rotation.
+func (r *Reconciler) place(c *claim) int {
+	if c.owing == 0 || c.free != nil && !r.starved {
+		return 0
+	}
+	return 1
+}
+
+// colder returns how much more a leaver's home lacks, by its temperature, than the ledger has it owing. It is zero if that is not known.
+func (r *Reconciler) colder(l *leaver) ledger.WattMinutes {
+	a := &r.ledger.Accounts[l.account]
+	if r.feeder == nil || r.feeder.heaters[a.Slot] == nil || r.feeder.heaters[a.Slot].Blind {
+		return 0
+	}
+	_, lack := energies(r.feeder.heaters[a.Slot], r.Now)
+	return ledger.WattMinutes(lack) - a.Owes(r.Now)
 }
 
 // budget is what is left to share in each minute, under the bounds of ledger.Draft's Room and Spare.
@@ -47,22 +71,23 @@ func (r *Reconciler) share(leavers, waiting []*leaver) {
 			left.spare[m-r.Now] -= l.turn
 		}
 	}
-	if r.starved {
-		r.allowForRunningOn(left.spare)
-	}
+	r.allowForRunningOn(left.spare)
 	claims, end := make([]claim, len(leavers)), r.Now
 	for i, l := range leavers {
 		least := r.least(l)
-		claims[i], end = claim{leaver: l, caps: least, least: least, charged: r.charges(l.account)}, max(end, l.old.Caps.End())
+		claims[i], end = claim{leaver: l, caps: least, least: least, charged: r.charges(l.account), colder: r.colder(l)}, max(end, l.old.Caps.End())
 	}
 	for from := r.Now + 1; from < end; {
 		until := (from + shortestTurn + ledger.Block - 1) / ledger.Block * ledger.Block
 		for i := range claims {
-			claims[i].owing = r.owes(claims[i].leaver, claims[i].caps, max(from, claims[i].From))
+			c := &claims[i]
+			if c.owing = c.owed; from > c.From {
+				c.owing = r.owes(c.leaver, fill(c.caps, from, ledger.Never, protocol.Free), from)
+			}
 		}
 		// A home that is free stays so if it can, and then the coldest come first.
 		slices.SortStableFunc(claims, func(a, b claim) int {
-			return cmp.Or(r.precedence(a.leaver, b.leaver), cmp.Compare(min(a.owing, 1), min(b.owing, 1)), cmp.Compare(b.owing, a.owing))
+			return cmp.Or(r.precedence(a.leaver, b.leaver), cmp.Compare(r.place(&a), r.place(&b)), cmp.Compare(b.owing+b.colder, a.owing+a.colder))
 		})
 		for i := range claims {
 			c := &claims[i]
@@ -75,19 +100,26 @@ func (r *Reconciler) share(leavers, waiting []*leaver) {
 	}
 }
 
-// allowForRunningOn takes from the spare room what homes that are freed with no turns draw after the ledger has them caught up.
+// allowForRunningOn takes from some spare room what freed homes will draw after the ledger has them caught up. The
+// ledger goes by their plans alone, and this by their temperatures too. It takes nothing unless some home's are needed.
 func (r *Reconciler) allowForRunningOn(spare []protocol.Watts) {
-	for account := range r.ledger.Accounts {
+	for account := 0; r.feeder != nil && account < len(r.ledger.Accounts); account++ {
 		a := &r.ledger.Accounts[account]
-		plate, left := &a.Nameplate, runningOnUncapped
-		for left > 0 && a.Owes(r.Now-runningOnUncapped+left) == 0 { // it may have caught up a while ago
-			left -= slotStep
+		h, plan := r.feeder.heaters[a.Slot], cmp.Or(r.draft.Tried(account), a.Newest())
+		if h == nil || plan == nil || a.Departed || plan.Start() > r.Now {
+			continue
 		}
-		for i, span := range r.charges(account) {
-			if span.CatchUp > 0 {
-				left = runningOnUncapped
-			} else if left > 0 && span.Load > 0 && !plate.Battery {
-				spare[i], left = spare[i]-max(0, plate.Rated-span.Load), left-1
+		from, _ := firstFree(plan.Caps, r.Now)
+		until := spellOf(a, h, plan.Caps, r.Now, from).runsUntil
+		r.spans = r.draft.AppendCharge(r.spans[:0], account)
+		for _, span := range r.spans {
+			if span.CatchUp > 0 && r.starved {
+				until = max(until, span.Until+runningOnUncapped)
+			}
+			for m := max(span.From, from); m < min(span.Until, until); m++ {
+				if plan.Caps.At(m) == protocol.Free {
+					spare[m-r.Now] -= max(0, a.Draws()-max(span.Load, span.CatchUp))
+				}
 			}
 		}
 	}
@@ -120,56 +152,96 @@ func (r *Reconciler) charges(account int) []ledger.Span {
 	return charged
 }
 
-// award gives a claim a turn in a range of minutes, or no cap if it has caught up, provided that there is room.
+// award gives a claim a turn in a range of minutes, or no cap if it has caught up or its time is up, provided that there is room.
 func (r *Reconciler) award(c *claim, left budget, from, until protocol.Minute) {
-	normal := r.draft.Normal(c.account)
-	limit, load, draw := c.turn, c.turn, c.turn
-	caughtUp := r.nearlyCaughtUp(c.leaver, c.owing)
+	if from >= until {
+		return
+	}
+	limit, load, draw, wants := r.wish(c, from)
+	free := c.free
+	if limit == protocol.Free && free == nil {
+		free = new(r.spellOf(c.leaver, c.caps, from))
+	}
+	if limit == protocol.Free && from < free.runsUntil {
+		draw = r.ledger.Accounts[c.account].Draws()
+	}
+	fitsFeeder := func() bool {
+		if limit != protocol.Free {
+			return r.allotted.fits(c.caps, from, until, limit)
+		}
+		return c.free != nil || from >= c.leavesAt || r.allotted.fits(c.caps, from, free.runsUntil, free.draw)
+	}
+	if !wants || c.keepsCeiling && !fitsFeeder() || !r.spend(c, left, from, until, limit, load, draw) {
+		if c.caps.At(until-1) != protocol.Free {
+			c.free = nil
+		}
+		return
+	}
+	switch {
+	case limit != protocol.Free:
+		r.allotted.give(c.caps, from, until, limit)
+		free = nil
+	case c.free == nil:
+		r.allotted.give(c.caps, from, free.runsUntil, free.draw)
+	case c.keepsCeiling && from >= free.restsUntil:
+		r.allotted.give(c.caps, from, until, load)
+	}
+	if c.free = free; c.owing == 0 || r.nearlyCaughtUp(c.leaver, c.owing) && !c.turnless {
+		c.topped += until - from
+	}
+	c.caps = ledger.Rewrite(c.caps, from, until, func(_ protocol.Minute, was protocol.Watts) protocol.Watts {
+		if was == protocol.Free || limit == protocol.Free {
+			return protocol.Free
+		}
+		return max(was, limit)
+	})
+}
+
+// wish returns the cap that a claim should have from a minute on, if it should have any other than its own, with what the ledger would then charge as its load and as its draw.
+func (r *Reconciler) wish(c *claim, from protocol.Minute) (limit, load, draw protocol.Watts, wants bool) {
+	normal, caughtUp, due := r.draft.Normal(c.account), r.nearlyCaughtUp(c.leaver, c.owing), from >= c.leavesAt
 	switch {
 	case !c.turnless && c.Until == ledger.Never && from < c.old.Restart:
-		return // its slot stays where it is
-	case c.keepsEnd && (caughtUp || c.caps.At(from) == protocol.Free), c.keepsCeiling() && !r.allotted.fits(c.caps, from, until, c.turn):
-		return
-	case !c.turnless && c.caps.At(from) != protocol.Free && (!caughtUp || c.topped < r.topping(c.leaver)):
-	case c.owing == 0 && (!r.starved || c.owed == 0 || c.topped >= r.topping(c.leaver)):
-		limit, load, draw = protocol.Free, normal, normal
-	case c.turnless || caughtUp:
-		limit, load, draw = protocol.Free, normal, r.ledger.Accounts[c.account].Nameplate.Rated
+		return 0, 0, 0, false // its slot stays where it is
+	case c.keepsEnd && !due && (caughtUp || c.caps.At(from) == protocol.Free):
+		return 0, 0, 0, false
+	case !c.turnless && !due && c.caps.At(from) != protocol.Free && (!caughtUp || c.topped < r.topping(c.leaver)):
+	case c.owing == 0 && (!r.starved || c.owed == 0 || c.topped >= runningOnUncapped):
+		return protocol.Free, normal, normal, true
+	case c.turnless || caughtUp || due:
+		return protocol.Free, normal, r.ledger.Accounts[c.account].Draws(), true
 	}
-	if c.turnless {
+	return c.turn, c.turn, c.turn, true
+}
+
+// spend takes what a wish adds to a claim's charge out of the budget, if all of it is there.
+func (r *Reconciler) spend(c *claim, left budget, from, until protocol.Minute, limit, load, draw protocol.Watts) bool {
+	if c.turnless || from >= c.leavesAt {
 		left.overLimit = 0
-	}
-	var kept protocol.Watts
-	if c.keepsCeiling() {
-		kept = c.turn // nothing will replan these turns when a neighbour overrides
 	}
 	added := func(i protocol.Minute) (toLoad, toDraw protocol.Watts) {
 		was := &c.charged[i]
 		return max(0, load-was.Load), max(0, draw-max(was.Load, was.CatchUp))
 	}
 	for i := from - r.Now; i < until-r.Now; i++ {
-		// Room binds only where somebody has a turn.
-		toLoad, toDraw := added(i)
-		if toLoad > max(0, left.room[i]-kept) && (limit != protocol.Free || r.draft.Granted[i] > 0) || toDraw > max(0, left.spare[i]-left.overLimit) {
-			return
+		room := left.room[i]
+		switch {
+		case limit != protocol.Free && c.keepsEnd:
+			room -= c.turn // nothing will replan these turns when a neighbour overrides
+		case limit == protocol.Free && r.draft.Granted[i] == 0:
+			room = load // it binds only where somebody has a turn
+		case c.turnless:
+			room += r.draft.Spendable(r.Now + i)
+		}
+		if toLoad, toDraw := added(i); toLoad > max(0, room) || toDraw > max(0, left.spare[i]-left.overLimit) {
+			return false
 		}
 	}
 	for i := from - r.Now; i < until-r.Now; i++ {
 		toLoad, toDraw := added(i)
 		left.room[i], left.spare[i] = left.room[i]-toLoad, left.spare[i]-toDraw
 	}
-	if from < until {
-		r.allotted.give(c.caps, from, until, c.turn)
-		if c.owing == 0 || caughtUp && !c.turnless {
-			c.topped += until - from
-		}
-		c.caps = ledger.Rewrite(c.caps, from, until, func(_ protocol.Minute, was protocol.Watts) protocol.Watts {
-			if was == protocol.Free {
-				return was
-			}
-			return limit
-		})
-	}
+	return true
 }
 
 // book adds a claim's plan to the wave. Wherever the ledger finds no room after all, the old caps stand.
@@ -202,8 +274,7 @@ func (r *Reconciler) book(c *claim) {
 
 // worthSending reports whether a plan ends a leaver's excess, or brings it materially nearer.
 func (r *Reconciler) worthSending(l *leaver, plan *protocol.Plan) bool {
-	_, exceeds := r.State.Excess(r.ledger.Accounts[l.account].Slot, plan, r.Now)
-	return !exceeds && !l.hastened || gains(l.old, plan, r.Now) || !slices.Equal(plan.Discharge, since(l.old.Discharge, r.Now)) ||
+	return !l.hastened && !r.exceeds(l, plan) || gains(l.old, plan, r.Now) || !slices.Equal(plan.Discharge, since(l.old.Discharge, r.Now)) ||
 		l.turnless && (plan.RestartLoad() < l.old.RestartLoad() || plan.End() < l.old.End())
 }
 

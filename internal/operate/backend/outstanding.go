@@ -8,13 +8,16 @@ import (
 	"northmere.example/rebound/internal/decide/owner"
 	"northmere.example/rebound/internal/model/grid"
 	"northmere.example/rebound/internal/state/control"
+	"northmere.example/rebound/internal/state/shard"
 	"northmere.example/rebound/schema"
 )
 
 // Outstanding implements api.Grid.
 func (b *Backend) Outstanding(ctx context.Context, query schema.OutstandingQuery) (sum schema.Outstanding, err error) {
+	var moving bool
+	var lastMove shard.Version
 	shards, err := read(ctx, b, func(s *control.State) ([]grid.Shard, error) {
-		switch {
+		switch moving, lastMove = s.Moves(query.Home); {
 		case query.Event != 0:
 			return s.EventShards(query.Event)
 		case query.Home != "":
@@ -39,6 +42,17 @@ func (b *Backend) Outstanding(ctx context.Context, query schema.OutstandingQuery
 		if sum.Add(*r.View.Outstanding); !slices.Contains(behind, r.shard) {
 			sum.Shards--
 		}
+	}
+	if !sum.InForce() {
+		return sum, nil
+	}
+	// Neither shard counts a home that is between them, or that has gone from the later to answer to the earlier.
+	moved, err := read(ctx, b, func(s *control.State) (bool, error) {
+		_, last := s.Moves(query.Home)
+		return last != lastMove, nil
+	})
+	if moving || moved || err != nil {
+		sum.Shards = 1
 	}
 	return sum, nil
 }

@@ -55,6 +55,11 @@ func (s *State) Holder(home string) grid.Shard {
 // Moving reports whether a home is between shards, so that its holder may not have it at this moment.
 func (s *State) Moving(home string) bool { return s.desired.moves.get(home) != nil }
 
+// Moves says whether a home, or with no name any home, is between shards, and when one last set out.
+func (s *State) Moves(home string) (moving bool, last shard.Version) {
+	return s.Moving(home) || home == "" && len(s.desired.moves.rows) > 0, s.desired.lastMove
+}
+
 func (s *State) shardOf(transformer string) grid.Shard {
 	_, id, _ := s.Directory.Transformer(transformer)
 	return id
@@ -67,6 +72,7 @@ func (s *State) homeChanged(id, wasBehind string, in Lane) {
 	d := &s.desired
 	if d.moves.get(id) == nil && wasBehind != "" && s.shardOf(wasBehind) != holder {
 		d.moves.put(custody{home: row.ID, behind: wasBehind, epoch: d.next()})
+		d.lastMove = d.next()
 	}
 	if move := d.moves.get(id); move != nil {
 		if s.shardOf(move.behind) == holder {

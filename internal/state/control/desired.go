@@ -132,6 +132,8 @@ type desired struct {
 	actions  table[homeActions, *homeActions] `wire:"5"`
 	refusals []refusal                        `wire:"6"`
 	yields   []YieldWanted                    `wire:"7"`
+	// lastMove is the version at which a home last set out for another shard.
+	lastMove shard.Version `wire:"140"`
 }
 
 // next returns the version of the command being applied.

@@ -2958,6 +2958,9 @@ func (m *desired) WriteWire(w *wire.Writer) {
 			w.Break()
 		}
 	}
+	if m.lastMove != 0 {
+		w.Uint(140, uint64(m.lastMove))
+	}
 }
 
 // ReadWire is for package wire.
@@ -2997,6 +3000,8 @@ func (m *desired) ReadWire(r *wire.Reader) {
 			end := r.Enter()
 			next.ReadWire(r)
 			r.Leave(end)
+		case 140:
+			wire.ReadUint(r, &m.lastMove)
 		default:
 			r.Skip()
 		}
@@ -3012,6 +3017,7 @@ func (m *desired) ClearWire() {
 	wire.Zero(&m.actions)
 	wire.Zero(&m.refusals)
 	wire.Zero(&m.yields)
+	wire.Zero(&m.lastMove)
 }
 
 // FinishWire is for package wire.

@@ -35,6 +35,10 @@ type Account struct {
 	// Owed is what it had to catch up as minute OwedAt began. Its plans say how that has changed since.
 	Owed   WattMinutes     `wire:"8"`
 	OwedAt protocol.Minute `wire:"9"`
+	// Running is what it has been seen to draw flat out, if that is well above its rated power: its nameplate is wrong, or only its strips heat it.
+	Running protocol.Watts `wire:"140"`
+	// UnsureUntil is that of a device which departed while it might hold a plan that a restore had lost.
+	UnsureUntil protocol.Minute `wire:"141"`
 }
 
 // Acknowledged returns the plan that the device is known to have stored, or nil.
@@ -152,6 +156,14 @@ func (a *Account) Add(p *protocol.Plan, now protocol.Minute, reserved bool) {
 	a.advance(now)
 	a.Plans = append(slices.Clip(a.Plans), p)
 	a.Issued, a.Reserved = p.Version, reserved
+}
+
+// Lift is Add for a plan that frees the device at once. A thermostat that is being held then runs to the top of its swing.
+func (a *Account) Lift(p *protocol.Plan, now protocol.Minute) {
+	held := slices.ContainsFunc(a.Plans, func(old *protocol.Plan) bool { return old.Caps.At(now) != protocol.Free })
+	if a.Add(p, now, false); held {
+		a.Owed = max(a.Owed, a.debtor(a.Normal).swing)
+	}
 }
 
 // Issue lets the reserved plan be served, and returns it, or nil if there is none.

@@ -14,6 +14,8 @@ import (
 const (
 	// ShortestCatchUp is charged after any cap, since even a warm home calls for heat when it is let go.
 	ShortestCatchUp protocol.Minute = 15
+	// RunningOn is how long a thermostat takes to reach the top of its swing. One that has been held does not stop before.
+	RunningOn protocol.Minute = 45
 	// LongestCatchUp bounds a debt, as the comfort floor bounds the real one.
 	LongestCatchUp protocol.Minute = 6 * 60
 	// stripsAfter is the time with no heat after which a home may be cold enough for its backup strips.
@@ -38,6 +40,16 @@ func NameplateOf(d *grid.Device) Nameplate {
 	return Nameplate{Rated: d.Rated, Strips: d.Strips, Usable: max(0, d.Capacity-d.Reserve), Battery: d.Kind == grid.Battery}
 }
 
+// Draws returns what the device draws flat out, without any strips that would join in.
+func (a *Account) Draws() protocol.Watts { return max(a.Nameplate.Rated, a.Running) }
+
+// plate returns its nameplate as corrected by what it has been seen to draw.
+func (a *Account) plate() Nameplate {
+	n := a.Nameplate
+	n.Rated, n.Strips = a.Draws(), max(0, n.Rated+n.Strips-a.Draws())
+	return n
+}
+
 // believed returns the normal draw that the ledger reckons with, given a forecast of it.
 // A heater that drew less than a quarter of its rating would not be worth holding.
 func (a *Account) believed(normal protocol.Watts) protocol.Watts {
@@ -58,20 +70,24 @@ type debtor struct {
 	repays protocol.Watts
 	// As a cap ends it owes from least to most, and above cold its strips may run once it is free.
 	least, most, cold WattMinutes
+	// swing is what a heater owes as its plan begins, since it may then be anywhere in its thermostat's swing.
+	swing WattMinutes
 }
 
 func (a *Account) debtor(normal protocol.Watts) debtor {
 	if a.Departed || a.Nameplate.Rated == 0 {
 		return debtor{normal: a.believed(normal)} // it owes nothing here
 	}
-	d := debtor{Nameplate: a.Nameplate, normal: a.believed(normal), cold: math.MaxInt64}
+	d := debtor{Nameplate: a.plate(), normal: a.believed(normal), cold: math.MaxInt64}
 	d.needs = d.normal * 7 / 8
 	d.repays = max(d.Rated-d.needs, d.Rated/8, 1)
 	d.least, d.most = energy(d.repays, ShortestCatchUp), energy(d.repays, LongestCatchUp)
 	if d.Battery {
 		d.most = max(d.least, min(d.most, withLosses(WattMinutes(d.Usable)*60)))
-	} else if d.Strips > 0 {
-		d.cold = energy(d.normal, stripsAfter)
+		return d
+	}
+	if d.swing = energy(d.repays, RunningOn); d.Strips > 0 {
+		d.cold = d.swing + energy(d.normal, stripsAfter)
 	}
 	return d
 }
@@ -92,6 +108,7 @@ func withLosses(supplied WattMinutes) WattMinutes { return supplied + supplied/8
 // course follows one plan forwards, with what its device would owe under it.
 type course struct {
 	caps, discharge cursor
+	begins          protocol.Minute // when its first cap does
 	owed            WattMinutes
 	// These hold from the last call of enter until the minute that it returned.
 	catchUp protocol.Watts
@@ -99,7 +116,11 @@ type course struct {
 }
 
 func newCourse(p *protocol.Plan, owed WattMinutes) course {
-	return course{caps: cursor{p.Caps, protocol.Free}, discharge: cursor{p.Discharge, protocol.Free}, owed: owed}
+	c := course{caps: cursor{p.Caps, protocol.Free}, discharge: cursor{p.Discharge, protocol.Free}, owed: owed}
+	if len(p.Caps) > 0 {
+		c.begins = p.Caps[0].From
+	}
+	return c
 }
 
 // enter moves to minute m, and returns the next minute in which the device's state changes.
@@ -127,6 +148,8 @@ func (c *course) pass(d *debtor, from, until protocol.Minute) {
 	var least WattMinutes
 	if rest := c.caps.rest; len(rest) > 0 && rest[0] == (protocol.Step{From: until, Watts: protocol.Free}) {
 		least = d.least
+	} else if until == c.begins {
+		least = d.swing
 	}
 	c.owed = min(max(c.owed+c.rate*WattMinutes(until-from), least), d.most)
 }
@@ -148,6 +171,18 @@ func (a *Account) Owes(now protocol.Minute) (owed WattMinutes) {
 		owed = max(owed, a.owedUnder(p, now))
 	}
 	return owed
+}
+
+// Behind returns what the device would owe as minute m begins, if it followed p from now on.
+func (a *Account) Behind(p *protocol.Plan, now, m protocol.Minute) WattMinutes {
+	follower := *a
+	follower.settle(now)
+	return follower.owedUnder(p, m)
+}
+
+// Needs returns what so many minutes with no heat add to the device's debt.
+func (a *Account) Needs(minutes protocol.Minute) WattMinutes {
+	return energy(a.debtor(a.Normal).needs, minutes)
 }
 
 // settle brings the debt up to date. It must precede any change to the plans or the
@@ -173,6 +208,9 @@ func (a *Account) Debt(normal protocol.Watts, now protocol.Minute) Debt {
 
 // Owed returns what is owed so far.
 func (d *Debt) Owed() WattMinutes { return d.owed }
+
+// Begin starts a plan's first cap.
+func (d *Debt) Begin() { d.owed = max(d.owed, d.swing) }
 
 // Hold lets some minutes pass under a cap, and with a limit on discharge.
 func (d *Debt) Hold(limit, discharge protocol.Watts, minutes protocol.Minute) {

@@ -66,7 +66,7 @@ func together(int) protocol.Schedule { return heldOff(cutStart, coldEnd) }
 
 // inFours frees four homes at a time, as the last four have caught up.
 func inFours(i int) protocol.Schedule {
-	return heldOff(cutStart, coldEnd+[]protocol.Minute{0, 120, 300, 600, 960}[i/4])
+	return heldOff(cutStart, coldEnd+[]protocol.Minute{0, 150, 390, 750, 1110}[i/4])
 }
 
 func TestColdHomesAreNotFreedTogether(t *testing.T) {
@@ -120,7 +120,7 @@ func TestReplacedPlansLeaveTheirDebt(t *testing.T) {
 	s.offer(t, inFours)
 	s.now = coldEnd - 10
 	s.offer(t, func(i int) protocol.Schedule { return heldOff(s.now, inFours(i).End()) })
-	if s.now++; s.Accounts[0].Owes(s.now) != 171*1050 {
+	if s.now++; s.Accounts[0].Owes(s.now) != 45*1950+171*1050 {
 		t.Errorf("after 171 minutes off it owes %d watt-minutes", s.Accounts[0].Owes(s.now))
 	}
 	if s.offer(t, func(i int) protocol.Schedule { return heldOff(s.now, coldEnd+protocol.Minute(i/4*20)) }) == 0 {
@@ -130,7 +130,7 @@ func TestReplacedPlansLeaveTheirDebt(t *testing.T) {
 
 func TestTakingTurnsAwayCannotFreeColdHomesTogether(t *testing.T) {
 	s := newColdStreet(50_000)
-	ends := func(i int) protocol.Minute { return coldEnd + protocol.Minute(i/4*15) }
+	ends := func(i int) protocol.Minute { return coldEnd + protocol.Minute(i/4*45) }
 	if bound := s.offer(t, func(i int) protocol.Schedule {
 		return protocol.Schedule{}.Then(cutStart, s.normal).Then(ends(i), protocol.Free)
 	}); bound != 0 {
@@ -148,8 +148,8 @@ func TestReleaseIsChargedUntilTheHomeHasCaughtUp(t *testing.T) {
 	a.Add(&protocol.Plan{Version: 2, AdoptBy: a.End()}, cutStart+60, false)
 	s.now = cutStart + 130 // it has heard only now
 	a.Acknowledge(2, 0, s.now)
-	// 130 minutes at 1,050 W are repaid in 70 at 1,950 W.
-	if spans := s.draft().AppendCharge(nil, 19); spans[0].CatchUp != pump || spans[0].Until != s.now+70 || spans[1].CatchUp != 0 {
+	// 130 minutes at 1,050 W are repaid in 70 at 1,950 W, and it then runs to the top of its swing.
+	if spans := s.draft().AppendCharge(nil, 19); spans[0].CatchUp != pump || spans[0].Until != s.now+70+ledger.RunningOn || spans[1].CatchUp != 0 {
 		t.Errorf("%+v", spans)
 	}
 }

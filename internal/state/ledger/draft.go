@@ -20,6 +20,8 @@ type Draft struct {
 
 	// Spare is what the Total bound leaves, once catching up is counted. It is negative where that is passed.
 	Spare []protocol.Watts
+	// SpendsReserve lets homes go back to their normal draw out of the reserve, in minutes in which no turn is added. Open clears it.
+	SpendsReserve bool
 
 	sums     []charge // by minute, as opened; Try keeps only driven up to date
 	differs  []bool   // whether a minute, as opened, may differ from the one before
@@ -35,7 +37,7 @@ type Draft struct {
 // Open works out the sums of l from now until the given minute, under a
 // forecast. Normal is in the order of l.Accounts; nil means the committed figures.
 func (d *Draft) Open(l *Ledger, h Headroom, normal []protocol.Watts, now, until protocol.Minute) {
-	d.From, d.ledger, d.headroom, d.normal = now, l, h, normal
+	d.From, d.ledger, d.headroom, d.normal, d.SpendsReserve = now, l, h, normal, false
 	d.tried, d.ceilings = zeroed(d.tried, len(l.Accounts)), l.ceilings(&h, normal, now)
 	// Steps are entered as differences and summed once, so the cost is in steps, not in devices times minutes.
 	n := int(max(0, until-now))
@@ -79,6 +81,15 @@ func (d *Draft) Normal(account int) protocol.Watts {
 // Wanted returns the headroom in minute m, which the draft must cover.
 func (d *Draft) Wanted(m protocol.Minute) protocol.Watts {
 	return max(0, d.Room[m-d.From]+d.Granted[m-d.From])
+}
+
+// Spendable returns how much of the reserve homes may have in minute m, for their normal draw.
+func (d *Draft) Spendable(m protocol.Minute) protocol.Watts {
+	if i := m - d.From; !d.SpendsReserve || d.Granted[i] != d.sums[i].granted {
+		return 0
+	}
+	_, reserve, _ := d.headroom.Parts(m)
+	return reserve
 }
 
 // Allowance returns what is set aside in minute m for devices that may have no cap.

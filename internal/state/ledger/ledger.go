@@ -29,6 +29,15 @@ import (
 // Reach is how far ahead of its booking a plan may end.
 const Reach = 2 * protocol.Horizon
 
+// RunningOf returns the Running of a device that is expected to draw so much flat out. Small differences are noise.
+func RunningOf(n Nameplate, expected protocol.Watts) protocol.Watts {
+	const grain = 100
+	if n.Battery || expected <= n.Rated+n.Rated/10 {
+		return 0
+	}
+	return min((expected+grain-1)/grain*grain, maxCap)
+}
+
 // Ledger is one transformer's accounts, and the headroom last committed for it.
 type Ledger struct {
 	Headroom Headroom  `wire:"1"`
@@ -62,6 +71,10 @@ type Booking struct {
 	Normal []protocol.Watts `wire:"2"`
 	// Grants are in rising order of account, with at most one for each.
 	Grants []Grant `wire:"3"`
+	// Running, unless it is empty, is each account's Running from now on.
+	Running []protocol.Watts `wire:"140"`
+	// SpendsReserve is as in Draft. Only a withdrawal may set it.
+	SpendsReserve bool `wire:"141"`
 }
 
 // Grant is a new plan for the account at one position in Ledger.Accounts.
@@ -76,6 +89,23 @@ func (l *Ledger) ForecastOf(b *Booking) Headroom {
 		return l.Headroom
 	}
 	return b.Headroom
+}
+
+// Drawing returns the ledger with each account's Running as given. That is l itself if none changes, and otherwise a copy.
+func (l *Ledger) Drawing(running []protocol.Watts, now protocol.Minute) *Ledger {
+	result := l
+	for i, w := range running {
+		if w == l.Accounts[i].Running {
+			continue
+		}
+		if result == l {
+			result = new(*l)
+			result.Accounts = slices.Clone(l.Accounts)
+		}
+		result.Accounts[i].advance(now)
+		result.Accounts[i].Running = w
+	}
+	return result
 }
 
 // Find returns the position of a device's account, or -1.
@@ -116,8 +146,10 @@ func (k *Bookkeeper) Book(l *Ledger, b *Booking, now protocol.Minute, reserved b
 		return nil, err
 	}
 	// Both sums use the new forecast, so that only the new plans can count as a rise.
-	k.before.Open(l, forecast, b.Normal, now, until)
-	k.trial.Accounts = append(k.trial.Accounts[:0], l.Accounts...)
+	drawing := l.Drawing(b.Running, now)
+	k.before.Open(drawing, forecast, b.Normal, now, until)
+	k.before.SpendsReserve = b.SpendsReserve
+	k.trial.Accounts = append(k.trial.Accounts[:0], drawing.Accounts...)
 	for _, g := range b.Grants {
 		k.trial.Accounts[g.Account].Add(g.Plan, now, reserved)
 	}
@@ -191,6 +223,9 @@ func (l *Ledger) checkShape(b *Booking, forecastEnd, now protocol.Minute) (proto
 	}
 	if len(b.Normal) > 0 && len(b.Normal) != len(l.Accounts) || slices.ContainsFunc(b.Normal, outOfRange) {
 		return 0, fmt.Errorf("booking needs a normal draw from 0 to %d W for each of %d accounts", maxWatts, len(l.Accounts))
+	}
+	if len(b.Running) > 0 && len(b.Running) != len(l.Accounts) || slices.ContainsFunc(b.Running, func(w protocol.Watts) bool { return w < 0 || w > maxCap }) {
+		return 0, fmt.Errorf("booking needs a running draw from 0 to %d W for each of %d accounts, or for none", maxCap, len(l.Accounts))
 	}
 	until, previous := max(l.End(), forecastEnd), -1
 	for _, g := range b.Grants {

@@ -56,9 +56,10 @@ func (l *Ledger) ceilings(h *Headroom, normals []protocol.Watts, now protocol.Mi
 	var start protocol.Watts
 	for i := range l.Accounts {
 		if a := &l.Accounts[i]; !a.Departed {
-			normal, full := l.normal(i, normals), a.Nameplate.Rated+a.Nameplate.Strips
+			plate := a.plate()
+			normal, full := l.normal(i, normals), plate.Rated+plate.Strips
 			c.usualPeak, c.largest, start = c.usualPeak+normal, max(c.largest, full), max(start, full-normal)
-			variance += int64(normal) * int64(max(0, a.Nameplate.Rated-normal))
+			variance += int64(normal) * int64(max(0, plate.Rated-normal))
 		}
 	}
 	// A square root is exactly rounded on every machine, so replicas agree.
@@ -91,7 +92,7 @@ func (d *Draft) breach(m protocol.Minute, c charge) (e OverbookedError, broken b
 	i := m - d.From
 	granted, driven, limit := d.Granted[i]+c.granted, d.sums[i].driven+c.driven, max(d.headroom.Limit, d.ceilings.largest)
 	switch {
-	case (c.granted > 0 || c.load > 0) && granted > 0 && c.load > d.Room[i]:
+	case c.granted > 0 && c.load > d.Room[i], c.load > 0 && granted > 0 && c.load > d.Room[i]+d.Spendable(m):
 		return OverbookedError{m, Turns, granted, max(0, d.Room[i]-c.load+granted)}, true
 	case c.total > 0 && c.total > d.Spare[i]:
 		return OverbookedError{m, Total, d.ceiling(m) - d.Spare[i] + c.total, d.ceiling(m)}, true

@@ -80,6 +80,10 @@ func (d *twinDevice) live(p *protocol.Plan, normal protocol.Watts, owed int, m p
 		most = max(15*repays, min(most, int(d.Usable)*60*9/8))
 	}
 	owed = min(owed, most)
+	least := 0
+	if !d.Battery && len(p.Caps) > 0 && p.Caps[0].From == m+1 {
+		least = 45 * repays
+	}
 	supplied := int(min(max(0, p.Discharge.At(m)), d.Rated)) * 9 / 8
 	switch limit := p.Caps.At(m); {
 	case limit != protocol.Free && p.Caps.At(m+1) == protocol.Free:
@@ -87,11 +91,11 @@ func (d *twinDevice) live(p *protocol.Plan, normal protocol.Watts, owed int, m p
 	case limit != protocol.Free:
 		return min(most, max(0, owed+supplied+needs-int(min(limit, d.Rated)))), 0
 	case supplied > 0 || owed == 0:
-		return min(most, owed+supplied), 0
-	case d.Strips > 0 && owed > 180*int(normal):
-		return max(0, owed-repays-int(d.Strips)/3), d.Rated + d.Strips
+		return min(most, max(least, owed+supplied)), 0
+	case d.Strips > 0 && owed > 45*repays+180*int(normal):
+		return max(least, owed-repays-int(d.Strips)/3), d.Rated + d.Strips
 	}
-	return max(0, owed-repays), d.Rated
+	return max(least, owed-repays), d.Rated
 }
 
 func (d *twinDevice) owedUnder(p *protocol.Plan, now protocol.Minute) int {

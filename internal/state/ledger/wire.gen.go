@@ -50,6 +50,12 @@ func (m *Account) WriteWire(w *wire.Writer) {
 	if m.OwedAt != 0 {
 		w.Int(9, int64(m.OwedAt))
 	}
+	if m.Running != 0 {
+		w.Int(140, int64(m.Running))
+	}
+	if m.UnsureUntil != 0 {
+		w.Int(141, int64(m.UnsureUntil))
+	}
 }
 
 // ReadWire is for package wire.
@@ -75,6 +81,10 @@ func (m *Account) ReadWire(r *wire.Reader) {
 			wire.ReadInt(r, &m.Owed)
 		case 9:
 			wire.ReadInt(r, &m.OwedAt)
+		case 140:
+			wire.ReadInt(r, &m.Running)
+		case 141:
+			wire.ReadInt(r, &m.UnsureUntil)
 		default:
 			r.Skip()
 		}
@@ -92,6 +102,8 @@ func (m *Account) ClearWire() {
 	wire.Zero(&m.Departed)
 	wire.Zero(&m.Owed)
 	wire.Zero(&m.OwedAt)
+	wire.Zero(&m.Running)
+	wire.Zero(&m.UnsureUntil)
 }
 
 // WriteWire is for package wire.
@@ -116,6 +128,16 @@ func (m *Booking) WriteWire(w *wire.Writer) {
 			w.Break()
 		}
 	}
+	if len(m.Running) > 0 {
+		at := w.Begin(140)
+		for i := range m.Running {
+			w.PutInt(int64(m.Running[i]))
+		}
+		w.End(at)
+	}
+	if m.SpendsReserve {
+		w.Bool(141, bool(m.SpendsReserve))
+	}
 }
 
 // ReadWire is for package wire.
@@ -136,6 +158,13 @@ func (m *Booking) ReadWire(r *wire.Reader) {
 			end := r.Enter()
 			next.ReadWire(r)
 			r.Leave(end)
+		case 140:
+			rows := wire.Extend(&m.Running, r.Packed(wire.Varint))
+			for i := range rows {
+				wire.ReadInt(r, &rows[i])
+			}
+		case 141:
+			wire.ReadBool(r, &m.SpendsReserve)
 		default:
 			r.Skip()
 		}
@@ -147,6 +176,8 @@ func (m *Booking) ClearWire() {
 	m.Headroom.ClearWire()
 	wire.Zero(&m.Normal)
 	wire.Zero(&m.Grants)
+	wire.Zero(&m.Running)
+	wire.Zero(&m.SpendsReserve)
 }
 
 // WriteWire is for package wire.

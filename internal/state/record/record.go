@@ -68,6 +68,7 @@ type Account struct {
 	Held    protocol.Version   `wire:"8"`
 	Issued  protocol.Version   `wire:"9"`
 	Booked  bool               `wire:"10"`
+	Running protocol.Watts     `wire:"140"`
 }
 
 // Kind says what an Entry records.

@@ -53,6 +53,9 @@ func (m *Account) WriteWire(w *wire.Writer) {
 	if m.Booked {
 		w.Bool(10, bool(m.Booked))
 	}
+	if m.Running != 0 {
+		w.Int(140, int64(m.Running))
+	}
 }
 
 // ReadWire is for package wire.
@@ -79,6 +82,8 @@ func (m *Account) ReadWire(r *wire.Reader) {
 			wire.ReadUint(r, &m.Issued)
 		case 10:
 			wire.ReadBool(r, &m.Booked)
+		case 140:
+			wire.ReadInt(r, &m.Running)
 		default:
 			r.Skip()
 		}
@@ -97,6 +102,7 @@ func (m *Account) ClearWire() {
 	wire.Zero(&m.Held)
 	wire.Zero(&m.Issued)
 	wire.Zero(&m.Booked)
+	wire.Zero(&m.Running)
 }
 
 // WriteWire is for package wire.

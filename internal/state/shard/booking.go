@@ -102,6 +102,11 @@ func (b *Book) enter(a *applier, part *Part) error {
 		for _, g := range booking.Grants {
 			t.Ledger.Accounts[g.Account].Abort()
 		}
+		for i := range t.Ledger.Accounts {
+			if account := &t.Ledger.Accounts[i]; a.Overtaken(account, a.now) {
+				account.Abort()
+			}
+		}
 	}
 	committed, err := a.bookkeeper.Book(&t.Ledger, booking, a.now, b.reserves())
 	if err != nil {
@@ -111,7 +116,7 @@ func (b *Book) enter(a *applier, part *Part) error {
 	if cautious != nil {
 		committed = cautious
 	}
-	if !inForce || t.Limit > t.BookedLimit {
+	if !inForce && !a.Unsure(t, a.now) || t.Limit > t.BookedLimit {
 		t.BookedLimit = t.Limit
 	}
 	block := a.block(part.Transformer)
@@ -122,7 +127,9 @@ func (b *Book) enter(a *applier, part *Part) error {
 	}
 	block.Entries = slices.Grow(block.Entries, len(booking.Grants))
 	for _, g := range booking.Grants {
-		a.issue(t.Ledger.Accounts[g.Account].Slot, g.Plan)
+		account := &t.Ledger.Accounts[g.Account]
+		a.answerRecalls(account, g.Plan, b.Withdrawal)
+		a.issue(account.Slot, g.Plan)
 	}
 	return nil
 }
@@ -135,6 +142,8 @@ func (b *Book) allows(a *applier, t *Transformer, part *Part) error {
 		return ErrStale
 	case booking.Headroom.Limit > t.Limit:
 		return fmt.Errorf("booking assumes a limit of %d W, and the limit is %d W", booking.Headroom.Limit, t.Limit)
+	case booking.SpendsReserve && !b.Withdrawal:
+		return errors.New("only a withdrawal may spend the reserve")
 	case unsure && !b.Withdrawal:
 		return errUnsure
 	}

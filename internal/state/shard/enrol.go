@@ -81,10 +81,13 @@ func (a *applier) putTransformer(row grid.Transformer) {
 	}
 	if known && t.Limit != row.Limit {
 		t.FormerLimits = append(t.FormerLimits, FormerLimit{a.now, t.Limit})
+		t.BookedLimit = max(t.BookedLimit, t.Limit) // plans may be in force that no booking here made
 	}
 	t.Transformer, t.Section = row, section
-	// A lower limit shows at once as risk. A higher one waits for the next booking.
-	t.Ledger.Headroom.Limit = min(t.Ledger.Headroom.Limit, row.Limit)
+	// A lower limit shows at once as risk, and a higher one is there for the next withdrawal.
+	if len(t.Ledger.Headroom.Other) > 0 {
+		t.Ledger.Headroom.Limit = row.Limit
+	}
 	a.changed(i)
 }
 
@@ -137,6 +140,9 @@ func (a *applier) putDevice(row grid.Device) {
 	switch {
 	case d.Standing == Gone:
 		a.open(slot, home.Behind(), ledger.Account{Issued: d.Issued})
+		d.Standing = Enrolled
+		a.doubtNewcomer(slot)
+		a.joinRelease(home, d)
 	case d.Transformer != home.Behind():
 		a.open(slot, home.Behind(), a.depart(slot))
 	default:
@@ -173,9 +179,6 @@ func (a *applier) slotFor(id string) grid.Slot {
 		slot = grid.Slot(len(a.Devices))
 		a.slots[id] = slot
 		a.Devices = append(a.Devices, Device{Device: grid.Device{ID: id}, Standing: Gone})
-		if a.LostPlansEnd > a.now { // the lost cluster may have known it, and given it a plan
-			a.Devices[slot].UnsureUntil = a.LostPlansEnd
-		}
 	}
 	return slot
 }
@@ -194,6 +197,8 @@ func (a *applier) open(slot grid.Slot, transformer int32, account ledger.Account
 	a.changed(transformer)
 	a.result.Devices = append(a.result.Devices, slot)
 	if newest := account.Newest(); newest != nil && account.End() > a.now {
+		t := a.Transformers[transformer]
+		t.UnbookedUntil = max(t.UnbookedUntil, account.End())
 		a.block(transformer).Headroom = &record.Headroom{Events: a.EventsOf(slot, newest.Version), Committed: a.bookkeeper.Standing(l, a.now), Forecast: l.Headroom}
 	}
 }
@@ -204,7 +209,7 @@ func (a *applier) depart(slot grid.Slot) ledger.Account {
 	account := a.Account(slot)
 	account.Abort()
 	carried := *account
-	account.Departed, account.Normal = true, 0
+	account.Departed, account.Normal, account.UnsureUntil = true, 0, a.Devices[slot].UnsureUntil
 	a.changed(a.Devices[slot].Transformer)
 	return carried
 }
@@ -236,9 +241,14 @@ func (u *Unenrol) apply(a *applier) error {
 func (a *applier) retire(slot grid.Slot) {
 	a.Devices[slot].Standing = Leaving
 	a.changed(a.Devices[slot].Transformer)
-	if account := a.Account(slot); len(account.Plans) == 0 {
+	if a.holdsNothing(slot) {
 		a.remove(slot)
 	}
+}
+
+// holdsNothing reports whether a device is known to have no plan.
+func (s *State) holdsNothing(slot grid.Slot) bool {
+	return len(s.Account(slot).Plans) == 0 && s.Devices[slot].UnsureUntil == 0
 }
 
 // remove makes a device Gone, and returns its account as it stood.

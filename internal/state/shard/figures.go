@@ -22,7 +22,7 @@ func (a *applier) figures(l *ledger.Ledger, grants []ledger.Grant) []record.Acco
 			rows = append(rows, record.Account{
 				Device: a.Devices[account.Slot].ID, Rated: n.Rated, Strips: n.Strips, Battery: n.Battery, Usable: n.Usable,
 				Normal: account.Normal, Owed: protocol.WattHours((account.Owes(a.now) + 59) / 60),
-				Held: account.Held, Issued: account.Issued, Booked: booked,
+				Held: account.Held, Issued: account.Issued, Booked: booked, Running: account.Running,
 			})
 		}
 	}

@@ -2,6 +2,7 @@ package shard
 
 import (
 	"errors"
+	"fmt"
 	"slices"
 
 	"northmere.example/rebound/internal/model/grid"
@@ -14,38 +15,15 @@ import (
 // Notice is the time that a new plan is given to reach its device. What an old plan does within it is past changing.
 const Notice protocol.Minute = 3
 
-// Excess is the part of a plan that nothing justifies any more.
+// Excess is a part of a plan that nothing justifies any more.
 type Excess struct {
 	// Until is ledger.Never unless a later cut stands.
 	From, Until protocol.Minute
 	// Excluded means that the home must not be held at all. Otherwise Event was cancelled or shortened.
 	Excluded bool
 	Event    protocol.EventID
-}
-
-// Recall says that a device's plans, up to a version, were made for minutes that an event has since given up.
-// A plan that also serves a later cut shows that in no other way.
-type Recall struct {
-	Event   protocol.EventID `wire:"1"`
-	Through protocol.Version `wire:"2"`
-	From    protocol.Minute  `wire:"3"`
-	Until   protocol.Minute  `wire:"4"`
-}
-
-// recall marks the plans of an event whose cut used to end later.
-func (a *applier) recall(e *Event, formerEnd protocol.Minute) {
-	for slot := range grid.Slot(len(a.Devices)) {
-		d, account := &a.Devices[slot], a.Account(slot)
-		if account == nil || !e.Planned.Has(slot) && (d.UnsureUntil <= a.now || !a.InScope(&e.Order, d.Transformer)) {
-			continue
-		}
-		recall := Recall{Event: e.Event, Through: account.Issued, From: e.End, Until: formerEnd}
-		if d.Recall.Until > a.now {
-			recall.From, recall.Until = min(recall.From, d.Recall.From), max(recall.Until, d.Recall.Until)
-		}
-		d.Recall = recall
-		a.result.Devices = append(a.result.Devices, slot)
-	}
+	// Shared means that a smaller cut stands in the same minutes.
+	Shared bool
 }
 
 // Excluded reports whether a device must be left out of a plan that serves the given events, and applies between two minutes.
@@ -64,155 +42,186 @@ func (s *State) Excluded(slot grid.Slot, events []protocol.EventID, from, until 
 // cuts reports whether an event has a cut, past or to come.
 func (e *Event) cuts() bool { return e.Stage != Refused && e.Start < e.End }
 
-// Excess returns the part of a plan, from Notice ahead, for which its device may not be held.
-func (s *State) Excess(slot grid.Slot, plan *protocol.Plan, now protocol.Minute) (excess Excess, found bool) {
-	d, soon := &s.Devices[slot], now+Notice
-	switch {
-	case plan.End() <= soon:
-		return Excess{}, false
-	case s.Excluded(slot, plan.Events, max(soon, plan.Start()), plan.End()):
-		return Excess{Until: ledger.Never, Excluded: true}, d.withholds(plan, soon, ledger.Never)
+// Medical reports whether a device is in a home that must have heat, whatever room there is.
+func (s *State) Medical(slot grid.Slot) bool { return s.Homes[s.Devices[slot].home].Medical }
+
+// Floor returns the deepest floor that a device's plans may have, or zero if it is a battery.
+func (s *State) Floor(slot grid.Slot) protocol.CentiC {
+	if d := &s.Devices[slot]; d.Kind != grid.Battery {
+		return s.Homes[d.home].FloorBelow
 	}
-	if excess, until := s.pastItsCuts(d, plan, soon); d.withholds(plan, max(soon, excess.From), until) {
-		return excess, true
+	return 0
+}
+
+// TooDeep reports whether a plan would let its home grow colder than the resident now allows.
+func (s *State) TooDeep(slot grid.Slot, plan *protocol.Plan, now protocol.Minute) bool {
+	floor := s.Floor(slot)
+	return 0 < floor && floor < plan.FloorBelow && withholds(s.Account(slot), plan, now+Notice, ledger.Never)
+}
+
+// Excesses appends the parts of a plan, from Notice ahead, for which its device may not be held. They may overlap.
+// A plan with no version is judged as a withdrawal of the device's newest.
+func (s *State) Excesses(found []Excess, slot grid.Slot, plan *protocol.Plan, now protocol.Minute) []Excess {
+	if plan.End() <= now+Notice {
+		return found
 	}
-	if plan.Version == 0 || plan.Version > d.Recall.Through {
-		return Excess{}, false
+	found = s.appendRestricted(found, slot, plan, now)
+	for _, r := range s.Devices[slot].Recalls {
+		found = s.appendRecalled(found, s.Account(slot), r, plan, plan.Version == 0, now)
 	}
-	return s.recalled(d, plan, soon)
+	return found
+}
+
+// appendRestricted appends what no plan may have at all: holds on an excluded home, and a cut that no event asks for.
+func (s *State) appendRestricted(found []Excess, slot grid.Slot, plan *protocol.Plan, now protocol.Minute) []Excess {
+	account, soon := s.Account(slot), now+Notice
+	if plan.End() <= soon {
+		return found
+	}
+	// Even a turn keeps a medical home from its strips, and from its heat if the device loses its clock.
+	if s.Excluded(slot, plan.Events, max(soon, plan.Start()), plan.End()) && (withholds(account, plan, soon, ledger.Never) || s.Medical(slot) && !account.Nameplate.Battery) {
+		found = append(found, Excess{Until: ledger.Never, Excluded: true})
+	}
+	if excess, until := s.pastItsCuts(account, plan, now); withholds(account, plan, max(soon, excess.From), until) {
+		found = append(found, excess)
+	}
+	return found
 }
 
 // pastItsCuts returns the part of a plan after its last cut that stands, and until when a hold in that part is unjustified.
 // An event that the shard does not know was lost to a restore. Nobody has changed it, so its plans run their course.
-func (s *State) pastItsCuts(d *Device, plan *protocol.Plan, soon protocol.Minute) (excess Excess, until protocol.Minute) {
+func (s *State) pastItsCuts(account *ledger.Account, plan *protocol.Plan, now protocol.Minute) (excess Excess, until protocol.Minute) {
+	d := &s.Devices[account.Slot]
 	excess.Until = ledger.Never
 	for _, id := range plan.Events {
-		e := s.Event(id)
-		if e == nil {
+		if s.Event(id) == nil {
 			return excess, 0
-		}
-		if e.cuts() {
-			excess.From = max(excess.From, e.End)
 		}
 		excess.Event = id
 	}
-	if d.Recall.Until > soon {
-		excess.Event = d.Recall.Event
+	for _, e := range s.cutsOf(d, plan) {
+		excess.From = max(excess.From, e.End)
+	}
+	for _, r := range d.Recalls {
+		if r.From < plan.CutEnd && plan.CutEnd <= r.Until {
+			excess.Event = r.Event
+		}
+		if slices.Contains(plan.Events, r.Event) && r.borne(account, now) {
+			excess.From = max(excess.From, r.From)
+		}
 	}
 	switch {
 	case len(plan.Events) == 0:
 		return excess, 0
 	case excess.From == 0:
 		return excess, ledger.Never
-	case plan.CutEnd <= max(excess.From, soon):
+	case plan.CutEnd <= max(excess.From, now+Notice):
 		return excess, 0
-	}
-	for _, e := range s.Events { // a plan has room to name only so many
-		if e.cuts() && e.End == plan.CutEnd && len(plan.Events) == protocol.MaxEvents && s.InScope(&e.Order, d.Transformer) {
-			return excess, 0
-		}
 	}
 	return excess, plan.CutEnd
 }
 
-// recalled returns the part of a plan that lies in its device's recall, and in no cut that stands.
-func (s *State) recalled(d *Device, plan *protocol.Plan, soon protocol.Minute) (Excess, bool) {
-	if d.Recall.Until <= soon {
-		return Excess{}, false
-	}
-	excess := Excess{From: max(d.Recall.From, soon), Until: ledger.Never, Event: d.Recall.Event}
-	var cuts []*Event
-	for _, id := range plan.Events {
-		if e := s.Event(id); e != nil && e.cuts() {
-			cuts = append(cuts, e)
-		}
-	}
-	slices.SortFunc(cuts, func(a, b *Event) int { return int(a.Start - b.Start) })
-	for _, e := range cuts {
-		if e.Start > excess.From {
-			excess.Until = e.Start
-			break
-		}
-		excess.From = max(excess.From, e.End)
-	}
-	return excess, d.withholds(plan, excess.From, min(excess.Until, d.Recall.Until))
+// Unmet is the changes that may not be in force in a device.
+type Unmet struct {
+	// Excluded means that it may be held though it must not be, and TooDeep that it may be held under too low a floor.
+	Excluded, TooDeep bool
+	// Events lists those for whose cancel or shortening it may still be held.
+	Events []protocol.EventID
 }
 
-// Hastened returns the part of a plan in which its home could recover sooner than it does, now that a cut has ended early.
-// Pacing a recovery is the planner's work, so there is none unless the planner is shut out.
-func (s *State) Hastened(slot grid.Slot, plan *protocol.Plan, now protocol.Minute) (Excess, bool) {
-	d := &s.Devices[slot]
-	if d.Recall.Until <= now || !s.Frozen && !s.Unsure(s.Transformers[d.Transformer], now) {
-		return Excess{}, false
+// Any reports whether there is such a change.
+func (u Unmet) Any() bool { return u.Excluded || u.TooDeep || len(u.Events) > 0 }
+
+func (u *Unmet) add(excess Excess) {
+	if u.Excluded = u.Excluded || excess.Excluded; !excess.Excluded && !slices.Contains(u.Events, excess.Event) {
+		u.Events = append(u.Events, excess.Event)
 	}
-	return s.recalled(d, plan, now+Notice)
 }
 
-// MayExceed reports whether any plan that a device may hold has an excess, counting one that a restore has lost.
-func (s *State) MayExceed(slot grid.Slot, now protocol.Minute) (Excess, bool) {
+// Unmet goes through every plan that a device may hold, counting one that a restore has lost.
+func (s *State) Unmet(slot grid.Slot, now protocol.Minute) (unmet Unmet) {
 	d, account := &s.Devices[slot], s.Account(slot)
 	if account == nil {
-		return Excess{}, false
+		return unmet
 	}
 	for _, plan := range account.Plans {
-		if excess, found := s.Excess(slot, plan, now); found && account.Plan(plan.Version) != nil {
-			return excess, true
+		if account.Plan(plan.Version) == nil {
+			continue // it is reserved
+		}
+		for _, excess := range s.Excesses(nil, slot, plan, now) {
+			unmet.add(excess)
+		}
+		unmet.TooDeep = unmet.TooDeep || s.TooDeep(slot, plan, now)
+	}
+	if d.UnsureUntil <= now {
+		return unmet
+	}
+	unmet.Excluded = unmet.Excluded || s.Excluded(slot, nil, now, now+protocol.Horizon)
+	for _, r := range d.Recalls {
+		if r.Until > now {
+			unmet.add(Excess{Event: r.Event})
 		}
 	}
-	switch {
-	case d.UnsureUntil <= now:
-		return Excess{}, false
-	case s.Excluded(slot, nil, now, now+protocol.Horizon):
-		return Excess{Until: ledger.Never, Excluded: true}, true
-	}
-	return Excess{From: d.Recall.From, Until: ledger.Never, Event: d.Recall.Event}, d.Recall.Until > now
+	return unmet
 }
 
-// Squeezed reports whether an operator has taken room from under a transformer's plans, by a derating or a release.
+// Overtaken reports whether a device has a reserved plan that any withdrawal on its transformer drops, because its own is waiting for room.
+func (s *State) Overtaken(account *ledger.Account, now protocol.Minute) bool {
+	return account.Reserved && !account.Departed && s.Unmet(account.Slot, now).Any()
+}
+
+// Squeezed reports whether room has been taken from under a transformer's plans, by a derating or by load that came with no booking.
 func (s *State) Squeezed(t *Transformer, now protocol.Minute) bool {
 	released := func(a ledger.Account) bool { return !a.Departed && s.Devices[a.Slot].ReleasedUntil > now }
-	return t.Ledger.End() > now && (t.Limit < t.BookedLimit || slices.ContainsFunc(t.Ledger.Accounts, released))
+	return t.Ledger.End() > now && (t.Limit < t.BookedLimit || t.UnbookedUntil > now || slices.ContainsFunc(t.Ledger.Accounts, released))
 }
 
 // Forbids says why a device must not be given a plan, whatever room there is.
-// A withdrawal, and any plan that has an excess, must start no new cut. For an excluded home, or in a freeze, it must end no later too.
+// A withdrawal, and any plan that is restricted, must start no new cut. For an excluded home, or in a freeze, it must end no later too.
+// No other plan may add a hold to a part that does not meet a recall.
 func (s *State) Forbids(account *ledger.Account, plan *protocol.Plan, withdrawal bool, now protocol.Minute) error {
-	d := &s.Devices[account.Slot]
-	excess, exceeds := s.Excess(account.Slot, plan, now)
-	excluded := excess.Excluded || d.Standing != Enrolled || s.Homes[d.home].Medical
-	if !withdrawal && !exceeds && !excluded {
+	d, held := &s.Devices[account.Slot], *account
+	held.Abort()
+	restricted := s.appendRestricted(nil, account.Slot, plan, now)
+	excluded := len(restricted) > 0 && restricted[0].Excluded || d.Standing != Enrolled || s.Medical(account.Slot)
+	if !withdrawal && len(restricted) == 0 && !excluded {
+		for _, r := range d.Recalls {
+			for _, part := range s.appendRecalled(nil, account, r, plan, false, now) {
+				if !keepsWithin(&held, plan, false, part.From, min(part.Until, plan.End())) {
+					return fmt.Errorf("plan would hold a home in minutes that event %d has given up", r.Event)
+				}
+			}
+		}
 		return nil
 	}
-	held := *account
-	held.Abort()
 	var cutEnd protocol.Minute
 	for _, old := range held.Plans {
 		cutEnd = max(cutEnd, old.CutEnd)
 	}
 	until := plan.End()
 	if until > max(held.End(), now) {
-		if !withdrawal || excluded || exceeds || s.Frozen {
+		if !withdrawal || excluded || len(restricted) > 0 || s.Frozen {
 			return errors.New("plan would hold a home for longer than it is held already, which a restriction or a freeze forbids")
 		}
 		until = now // its neighbour's catching up has put it off, and it only makes the same recovery longer
 	}
-	if plan.CutEnd > cutEnd || !d.keepsWithin(plan, held.Plans, excluded, now, until) {
+	if plan.CutEnd > cutEnd || !keepsWithin(&held, plan, excluded, now, until) {
 		return errors.New("plan would start a new cut, which a restriction or a freeze forbids")
 	}
 	return nil
 }
 
-// keepsWithin reports whether a plan withholds heat or spends charge only in minutes in which some older one does.
+// keepsWithin reports whether a plan withholds heat or spends charge only in minutes in which one that the device may hold does.
 // Unless strictly, it may also take away their turns.
-func (d *Device) keepsWithin(plan *protocol.Plan, older []*protocol.Plan, strictly bool, from, until protocol.Minute) bool {
+func keepsWithin(account *ledger.Account, plan *protocol.Plan, strictly bool, from, until protocol.Minute) bool {
 	for m := from; m < until; {
 		capped, spends, next := false, false, nextStep(plan, m)
-		for _, old := range older {
+		for _, old := range account.Plans {
 			limit := old.Caps.At(m)
-			capped = capped || d.restrains(limit) || !strictly && limit != protocol.Free
+			capped = capped || restrains(account, limit) || !strictly && limit != protocol.Free
 			spends, next = spends || old.Discharge.At(m) > 0, min(next, nextStep(old, m))
 		}
-		if d.restrains(plan.Caps.At(m)) && !capped || plan.Discharge.At(m) > 0 && !spends {
+		if restrains(account, plan.Caps.At(m)) && !capped || plan.Discharge.At(m) > 0 && !spends {
 			return false
 		}
 		m = next
@@ -221,9 +230,9 @@ func (d *Device) keepsWithin(plan *protocol.Plan, older []*protocol.Plan, strict
 }
 
 // withholds reports whether a plan keeps heat or charge from a device, or spends its charge, between two minutes.
-func (d *Device) withholds(plan *protocol.Plan, from, until protocol.Minute) bool {
+func withholds(account *ledger.Account, plan *protocol.Plan, from, until protocol.Minute) bool {
 	for m := from; m < until; m = nextStep(plan, m) {
-		if d.restrains(plan.Caps.At(m)) || plan.Discharge.At(m) > 0 {
+		if restrains(account, plan.Caps.At(m)) || plan.Discharge.At(m) > 0 {
 			return true
 		}
 	}
@@ -231,8 +240,8 @@ func (d *Device) withholds(plan *protocol.Plan, from, until protocol.Minute) boo
 }
 
 // restrains reports whether a cap is less than a turn. A battery charges at any rate.
-func (d *Device) restrains(limit protocol.Watts) bool {
-	return limit == 0 || d.Kind != grid.Battery && limit != protocol.Free && limit < d.Rated
+func restrains(account *ledger.Account, limit protocol.Watts) bool {
+	return limit == 0 || !account.Nameplate.Battery && limit != protocol.Free && limit < account.Draws()
 }
 
 // nextStep returns the first minute after m in which either of a plan's schedules changes, or ledger.Never.
@@ -251,9 +260,11 @@ func (a *applier) issueReserved(account *ledger.Account) {
 	if !account.Reserved {
 		return
 	}
-	if _, exceeds := a.Excess(account.Slot, account.Plans[len(account.Plans)-1], a.now); exceeds {
+	if len(a.appendRestricted(nil, account.Slot, account.Plans[len(account.Plans)-1], a.now)) > 0 {
 		account.Abort()
 		return
 	}
-	a.issue(account.Slot, account.Issue())
+	plan := account.Issue()
+	a.answerRecalls(account, plan, false)
+	a.issue(account.Slot, plan)
 }

@@ -47,6 +47,9 @@ type Emigrant struct {
 	Home        string           `wire:"2"`
 	Device      string           `wire:"3"`
 	Held        protocol.Version `wire:"4"`
+	// Unsure means that it left while it might hold a plan that a restore lost. The answer to that has Plans, which are all that it may hold.
+	Unsure bool             `wire:"140"`
+	Plans  []*protocol.Plan `wire:"141"`
 }
 
 // hearFrom stops charging an emigrant's former transformer, if it holds a plan that was booked elsewhere.
@@ -59,7 +62,11 @@ func (a *applier) hearFrom(e Emigrant) {
 	l := &a.Transformers[t].Ledger
 	a.bookkeeper.Begin(l, a.now)
 	for i := range l.Accounts {
-		if left := &l.Accounts[i]; left.Departed && left.Slot == slot && e.Held > left.Issued {
+		switch left := &l.Accounts[i]; {
+		case !left.Departed || left.Slot != slot:
+		case left.UnsureUntil != 0 && e.Unsure:
+			a.inherit(t, left, e.Plans)
+		case left.UnsureUntil == 0 && !e.Unsure && e.Held > left.Issued:
 			left.Plans = nil
 			a.changed(t)
 		}
@@ -108,6 +115,7 @@ func (a *applier) arrive(row grid.Home, handover []byte) error {
 		a.seat(slot)
 		if t.device.Standing != Gone {
 			a.open(slot, home.Behind(), t.account)
+			a.doubtNewcomer(slot)
 		}
 		a.joinEvents(slot, t.events)
 	}
@@ -118,17 +126,23 @@ func (a *applier) arrive(row grid.Home, handover []byte) error {
 func (s *State) Emigrants(left []Emigrant, t *Transformer, now protocol.Minute) []Emigrant {
 	for i := range t.Ledger.Accounts {
 		a := &t.Ledger.Accounts[i]
-		if d := &s.Devices[a.Slot]; a.Departed && a.End() > now && d.Standing == Gone {
-			left = append(left, Emigrant{Transformer: t.ID, Home: s.Homes[d.home].ID, Device: d.ID, Held: a.Issued})
+		if d := &s.Devices[a.Slot]; a.Departed && max(a.End(), a.UnsureUntil) > now && d.Standing == Gone {
+			left = append(left, Emigrant{Transformer: t.ID, Home: s.Homes[d.home].ID, Device: d.ID, Held: a.Issued, Unsure: a.UnsureUntil != 0})
 		}
 	}
 	return left
 }
 
-// Answered returns those of another shard's emigrants that have since acknowledged a later plan here.
+// Answered returns those of another shard's emigrants that have since acknowledged a later plan here, or said which they hold.
 func (s *State) Answered(asked []Emigrant) (answered []Emigrant) {
 	for _, e := range asked {
-		if slot, _, here := s.Lookup(e.Device); here && s.Account(slot).Held > e.Held {
+		slot, _, here := s.Lookup(e.Device)
+		switch {
+		case !here || s.Devices[slot].UnsureUntil != 0:
+		case e.Unsure:
+			e.Plans = s.Account(slot).Plans
+			answered = append(answered, e)
+		case s.Account(slot).Held > e.Held:
 			e.Held = s.Account(slot).Held
 			answered = append(answered, e)
 		}

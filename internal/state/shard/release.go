@@ -25,6 +25,8 @@ type FreeHome struct {
 	Force bool `wire:"3"`
 	// Silent names the devices on its transformer whose turns cannot be taken back. The shard's owner fills it in.
 	Silent []string `wire:"4"`
+	// Forecast, if it has one, stands in for that of a ledger which has none for the hours ahead. The owner fills it in too.
+	Forecast ledger.Booking `wire:"140"`
 }
 
 func (f *FreeHome) apply(a *applier) error {
@@ -66,6 +68,15 @@ func (f *FreeHome) apply(a *applier) error {
 	return nil
 }
 
+// joinRelease leaves a device that is new to a home out of every plan, for as long as the home has been released.
+func (a *applier) joinRelease(home *Home, d *Device) {
+	for _, slot := range home.Devices {
+		if until := a.Devices[slot].ReleasedUntil; until > a.now {
+			d.ReleasedUntil, d.OverriddenUntil = max(d.ReleasedUntil, until), max(d.OverriddenUntil, until)
+		}
+	}
+}
+
 // heldUntil returns when the last plan ends that a device may have been sent.
 func (a *applier) heldUntil(slot grid.Slot) protocol.Minute {
 	account := a.Account(slot)
@@ -85,17 +96,20 @@ func (a *applier) lifted(slot grid.Slot) bool {
 	return a.Devices[slot].ReleasedUntil > a.now && newest != nil && newest.End() == 0 && newest.Version.Generation() == a.Generation
 }
 
-// RunningOn is how long a thermostat that has been held takes to reach the top of its swing, which the ledger's debt leaves out.
-const RunningOn protocol.Minute = 45
-
 // check refuses a release whose catching up would pass the limit, even if every reachable neighbour gave up its turns.
 // Earlier releases are in the ledger by now, so no two count the same room.
 func (f *FreeHome) check(a *applier, t *Transformer, slots []grid.Slot) error {
-	trial := ledger.Ledger{Accounts: slices.Clone(t.Ledger.Accounts)}
+	var trial ledger.Ledger
+	forecast := f.Forecast
+	if len(forecast.Normal) != len(t.Ledger.Accounts) || len(forecast.Running) != len(t.Ledger.Accounts) { // its homes have changed since
+		forecast.Normal, forecast.Running = forecast.Normal[:0], nil
+	}
+	a.Cautious(&trial, t, &forecast, a.now)
 	for i := range trial.Accounts {
 		account := &trial.Accounts[i]
-		overriding := a.Devices[account.Slot].OverriddenUntil > a.now
-		if account.Abort(); !account.Departed && (overriding || slices.Contains(slots, account.Slot)) {
+		switch account.Abort(); {
+		case account.Departed:
+		case slices.Contains(slots, account.Slot), a.Devices[account.Slot].OverriddenUntil > a.now && !a.lifted(account.Slot):
 			a.addLift(account, new(protocol.Plan))
 		}
 	}
@@ -104,38 +118,31 @@ func (f *FreeHome) check(a *applier, t *Transformer, slots []grid.Slot) error {
 	own, unyielding := make([]protocol.Watts, len(draft.Room)), make([]protocol.Watts, len(draft.Room))
 	swings := make([]swing, len(draft.Room))
 	for i := range trial.Accounts {
-		account := &trial.Accounts[i]
+		account, plan := &trial.Accounts[i], t.Ledger.Accounts[i].Newest()
 		d := &a.Devices[account.Slot]
 		releasing := slices.Contains(slots, account.Slot) && !account.Departed && d.OverriddenUntil <= a.now
-		yields := !account.Departed && account.Newest() != nil && !slices.Contains(f.Silent, d.ID)
-		// A thermostat that has been held runs on to the top of its swing, however little the ledger has it owing.
-		var runsUntil protocol.Minute
-		if !account.Departed && !account.Nameplate.Battery && (releasing || d.OverriddenUntil > a.now && a.lifted(account.Slot)) {
-			runsUntil = a.now + Notice + RunningOn
-		}
+		yields := a.Yields(account, a.now) && !slices.Contains(f.Silent, d.ID)
 		for _, span := range draft.AppendCharge(nil, i) {
 			for m := span.From; m < span.Until; m++ {
-				span := span
-				if m < runsUntil {
-					span.CatchUp = max(span.CatchUp, d.Rated)
-				}
-				if releasing {
+				load := max(span.Load, span.CatchUp)
+				switch {
+				case releasing:
 					// One that owes nothing still goes back to its thermostat, in the minutes that its plan would have held it.
-					load := span.CatchUp
-					if plan := t.Ledger.Accounts[i].Newest(); load == 0 && plan != nil && plan.Caps.At(m) != protocol.Free {
+					if load = span.CatchUp; load == 0 && plan != nil && plan.Caps.At(m) != protocol.Free {
 						load = span.Load
 					}
 					own[m-a.now] += load
-					swings[m-a.now].add(load, d.Rated)
-				} else if !yields || account.Newest().Caps.At(m) == protocol.Free {
-					unyielding[m-a.now] += max(span.Load, span.CatchUp)
-					swings[m-a.now].add(max(span.Load, span.CatchUp), d.Rated)
+				case yields && account.Newest().Caps.At(m) != protocol.Free:
+					continue
+				default:
+					unyielding[m-a.now] += load
 				}
+				swings[m-a.now].add(load, account.Draws())
 			}
 		}
 	}
 	for i := Notice; int(i) < len(own); i++ {
-		other, _, _ := t.Ledger.Headroom.Parts(a.now + i)
+		other, _, _ := trial.Headroom.Parts(a.now + i)
 		unyielding[i] += swings[i].margin()
 		if total := own[i] + unyielding[i] + other; own[i] > 0 && total > t.Limit {
 			return schema.Errorf(schema.Conflict, "releasing home %s would bring transformer %s to %.1f kW in %d minutes, against a limit of %.1f kW, "+
@@ -144,6 +151,13 @@ func (f *FreeHome) check(a *applier, t *Transformer, slots []grid.Slot) error {
 		}
 	}
 	return nil
+}
+
+// Yields reports whether a device has a known plan whose turns may be taken for a neighbour.
+func (s *State) Yields(account *ledger.Account, now protocol.Minute) bool {
+	plan := account.Newest()
+	return !account.Departed && plan != nil && s.Devices[account.Slot].UnsureUntil <= now && s.Devices[account.Slot].OverriddenUntil <= now &&
+		!s.Excluded(account.Slot, plan.Events, now, plan.End())
 }
 
 // swing is how far some free thermostats may be above their mean. Each is on or off, and may stay on for an hour.
@@ -173,7 +187,7 @@ func (a *applier) lift(slot grid.Slot, events []protocol.EventID, adoptBy protoc
 }
 
 func (a *applier) addLift(account *ledger.Account, plan *protocol.Plan) {
-	if account.Add(plan, a.now, false); a.Devices[account.Slot].UnsureUntil > a.now {
+	if account.Lift(plan, a.now); a.Devices[account.Slot].UnsureUntil > a.now {
 		account.Owed = max(account.Owed, lostDebt(account))
 	}
 }

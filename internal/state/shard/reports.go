@@ -72,7 +72,7 @@ func (a *applier) acknowledge(account *ledger.Account, s *Statement) {
 		if s.Declined > account.Issued { // it declined a plan that the restore lost, and so every known one
 			s = &Statement{Slot: s.Slot, Held: s.Held, Declined: d.Known}
 		}
-		d.UnsureUntil, d.Known = 0, 0
+		a.reassure(s.Slot)
 	}
 	a.beginMinute(&a.Homes[d.home])
 	before := *account

@@ -54,6 +54,48 @@ func (r *Restore) apply(a *applier) error {
 	return nil
 }
 
+// doubtNewcomer doubts a device that has just been given an account, unless it has had a plan since the last restore.
+// The lost cluster may have known it, and given it one.
+func (a *applier) doubtNewcomer(slot grid.Slot) {
+	d, account := &a.Devices[slot], a.Account(slot)
+	if a.LostPlansEnd > a.now && d.UnsureUntil == 0 && account.Issued.Generation() < a.Generation && d.SureIn < a.Generation {
+		d.UnsureUntil, d.Known = a.LostPlansEnd, account.Issued
+	}
+}
+
+// reassure ends the doubt about a device. Its former transformers are left with the plans that it is now known to have.
+func (a *applier) reassure(slot grid.Slot) {
+	d := &a.Devices[slot]
+	d.UnsureUntil, d.Known, d.SureIn = 0, 0, a.Generation
+	for _, t := range a.Homes[d.home].Transformers {
+		accounts := a.Transformers[t].Ledger.Accounts
+		for i := range accounts {
+			if left := &accounts[i]; left.Departed && left.Slot == slot && left.UnsureUntil != 0 {
+				a.inherit(t, left, a.Account(slot).Plans)
+			}
+		}
+	}
+}
+
+// inherit charges a doubted account that a device has left for those of its plans that are from before the restore.
+func (a *applier) inherit(transformer int32, left *ledger.Account, plans []*protocol.Plan) {
+	left.UnsureUntil = 0
+	for _, plan := range plans {
+		if plan.Version > left.Issued && plan.Version.Generation() < a.Generation {
+			left.Plans, left.Issued = append(slices.Clip(left.Plans), plan), plan.Version
+		}
+	}
+	a.changed(transformer)
+}
+
+// UnsureUntil returns until when an account's device may hold a plan that a restore lost, and that was made for the account's transformer.
+func (s *State) UnsureUntil(a *ledger.Account) protocol.Minute {
+	if a.Departed {
+		return a.UnsureUntil
+	}
+	return s.Devices[a.Slot].UnsureUntil
+}
+
 // strayed reports whether a device that was cleared of doubt holds a lost plan after all, which was still on its way to it.
 func (s *State) strayed(slot grid.Slot, held protocol.Version) bool {
 	account := s.Account(slot)
@@ -89,18 +131,36 @@ type Fence struct {
 func (f *Fence) apply(a *applier) error {
 	for _, slot := range f.Slots {
 		account := a.Account(slot)
-		if account == nil || a.Devices[slot].UnsureUntil == 0 && !a.Stranded(slot, a.now) || account.Reserved {
+		if account == nil || a.Devices[slot].UnsureUntil == 0 && !a.Stranded(slot, a.now) {
 			continue
 		}
-		a.lift(slot, nil, max(a.now+fenceWindow, a.Devices[slot].ReleasedUntil))
+		account.Abort()
+		adoptBy := max(a.now+fenceWindow, a.Devices[slot].ReleasedUntil)
+		if t := a.Transformers[a.Devices[slot].Transformer]; a.Medical(slot) {
+			adoptBy = max(adoptBy, a.heldUntil(slot))
+			t.UnbookedUntil = max(t.UnbookedUntil, adoptBy)
+			a.changed(a.Devices[slot].Transformer)
+		}
+		var events []protocol.EventID
+		if newest := account.Newest(); newest != nil && a.Devices[slot].UnsureUntil == 0 {
+			events = newest.Events
+		}
+		a.lift(slot, events, adoptBy)
 	}
 	return nil
 }
 
-// Stranded reports whether a device must not be held at all, on a transformer where lost plans may take up the whole ledger.
+// Stranded reports whether a device may be held, and cannot wait for room: its home is medical, or it
+// is excluded in some other way on a transformer where lost plans may take up the whole ledger.
 func (s *State) Stranded(slot grid.Slot, now protocol.Minute) bool {
-	excess, found := s.MayExceed(slot, now)
-	return found && excess.Excluded && s.Unsure(s.Transformers[s.Devices[slot].Transformer], now)
+	return s.Unmet(slot, now).Excluded && (s.Medical(slot) || s.Unsure(s.Transformers[s.Devices[slot].Transformer], now))
+}
+
+// Lifting reports whether a plan with no caps is on its way to a device, and can still be adopted.
+func (s *State) Lifting(slot grid.Slot, now protocol.Minute) bool {
+	account := s.Account(slot)
+	newest := account.Newest()
+	return newest != nil && newest.Version > account.Held && newest.End() == 0 && newest.AdoptBy > now+Notice && newest.Version.Generation() == s.Generation
 }
 
 // lostDebt returns what a device is taken to have to catch up, after a cut of which the ledger knows nothing.
@@ -109,11 +169,14 @@ func lostDebt(account *ledger.Account) ledger.WattMinutes {
 	return ledger.WattMinutes(account.Nameplate.Rated) * minutes
 }
 
+// underrated is how many times its nameplate a device may have been given in a turn, because it was seen to draw that.
+const underrated = 3
+
 // Recovers reports whether a plan that a device has sent back is one that a restore lost, and that the ledger can charge.
 func (s *State) Recovers(slot grid.Slot, held protocol.Version, plan *protocol.Plan, now protocol.Minute) bool {
 	d := &s.Devices[slot]
 	return plan != nil && d.UnsureUntil != 0 && plan.Version == held && held > d.Known && held.Generation() < s.Generation &&
-		max(plan.End(), plan.AdoptBy, plan.Restart) <= now+ledger.Reach && plan.RestartLoad() <= d.Rated+d.Strips
+		max(plan.End(), plan.AdoptBy, plan.Restart) <= now+ledger.Reach && plan.RestartLoad() <= underrated*(d.Rated+d.Strips)
 }
 
 // recoverPlan enters a plan that a device has sent back. It is a fact, not a grant: it is charged, and at risk if it does not fit.
@@ -129,7 +192,7 @@ func (a *applier) recoverPlan(account *ledger.Account, s *Statement) {
 	if s.Declined.Generation() < a.Generation {
 		account.Issued = max(account.Issued, s.Declined)
 	}
-	d.UnsureUntil, d.Known = 0, 0
+	a.reassure(s.Slot)
 	if len(later) == 0 {
 		// The numbers of lost events will be given out again, so the plan is credited only to those that the backup knows.
 		events := slices.DeleteFunc(slices.Clone(plan.Events), func(id protocol.EventID) bool { return a.Event(id) == nil })
@@ -142,8 +205,10 @@ func (a *applier) recoverPlan(account *ledger.Account, s *Statement) {
 		a.record(d, record.Entry{Kind: record.Issued, Events: events, Plan: plan})
 		a.record(d, record.Entry{Kind: record.Acknowledged, Events: events, Version: plan.Version})
 	}
-	if d.Recall.Until > a.now {
-		d.Recall.Through = max(d.Recall.Through, plan.Version)
+	d.Recalls = slices.Clone(d.Recalls)
+	for i := range d.Recalls {
+		r := &d.Recalls[i]
+		r.Through, r.Made = max(r.Through, plan.Version), max(r.Made, plan.Version)
 	}
 	a.changed(d.Transformer)
 }
@@ -155,13 +220,14 @@ func (s *State) Cautious(l *ledger.Ledger, t *Transformer, forecast *ledger.Book
 	if forecast.Normal != nil {
 		l.Headroom = forecast.Headroom
 	}
+	copy(l.Accounts, l.Drawing(forecast.Running, now).Accounts)
 	for i := range l.Accounts {
 		a := &l.Accounts[i]
 		if i < len(forecast.Normal) {
 			a.Owed, a.OwedAt, a.Normal = a.Owes(now), now, forecast.Normal[i]
 		}
-		if d := &s.Devices[a.Slot]; !a.Departed && d.UnsureUntil > now {
-			caps := protocol.Schedule{{From: now, Watts: d.Rated}, {From: min(d.UnsureUntil, now+ledger.Reach), Watts: protocol.Free}}
+		if until := s.UnsureUntil(a); until > now {
+			caps := protocol.Schedule{{From: now, Watts: a.Draws()}, {From: min(until, now+ledger.Reach), Watts: protocol.Free}}
 			a.Plans, a.Reserved = []*protocol.Plan{{Version: a.Held, Caps: caps}}, false
 		}
 	}

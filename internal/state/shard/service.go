@@ -88,6 +88,9 @@ func (a *applier) joinEvents(slot grid.Slot, parts []Participation) {
 		if part.Overrode {
 			e.Overrode.add(slot)
 		}
+		if e.End < part.Order.End && e.Revision > part.Order.Revision && a.Account(slot) != nil { // it was changed while the device was on its way
+			a.recallFrom(slot, e, part.Order.End, a.sharePct(e, a.Transformers[a.Devices[slot].Transformer].Section, part.Order.End))
+		}
 	}
 	if account := a.Account(slot); account != nil {
 		for _, plan := range account.Plans {

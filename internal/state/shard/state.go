@@ -80,6 +80,8 @@ type Transformer struct {
 	Basis uint64 `wire:"60"`
 	// BookedLimit is the highest limit under which the plans in force were booked.
 	BookedLimit protocol.Watts `wire:"61"`
+	// UnbookedUntil is when the last plan ends that came here with a home, or was lifted for a medical one.
+	UnbookedUntil protocol.Minute `wire:"140"`
 	// Version is that of its row.
 	Version Version `wire:"10"`
 	// FormerLimits has, oldest first, those that are not yet filed.
@@ -140,11 +142,14 @@ type Papers struct {
 	OverriddenUntil protocol.Minute `wire:"3"`
 	// ReleasedUntil is when the latest one that an operator made ends.
 	ReleasedUntil protocol.Minute `wire:"60"`
-	Recall        Recall          `wire:"61"`
+	// Recalls has one for each event that has given up minutes of its plans. Its array is never changed in place.
+	Recalls []Recall `wire:"61"`
 	// After a restore, the device may hold a plan above version Known that this
 	// ledger never saw. That lasts until it says otherwise, or until UnsureUntil.
 	UnsureUntil protocol.Minute  `wire:"4"`
 	Known       protocol.Version `wire:"5"`
+	// SureIn is the last generation in which it has said what it holds.
+	SureIn uint32 `wire:"140"`
 	// Issued is its highest version while it has no account.
 	Issued protocol.Version `wire:"6"`
 	// Served says which events its recent plans served, oldest first. It places
@@ -256,7 +261,7 @@ func (s *State) Account(slot grid.Slot) *ledger.Account {
 // Only withdrawals can be booked there until that is settled.
 func (s *State) Unsure(t *Transformer, now protocol.Minute) bool {
 	for i := range t.Ledger.Accounts {
-		if a := &t.Ledger.Accounts[i]; !a.Departed && s.Devices[a.Slot].UnsureUntil > now {
+		if s.UnsureUntil(&t.Ledger.Accounts[i]) > now {
 			return true
 		}
 	}

@@ -92,13 +92,16 @@ func (a *applier) sweepLedger(transformer int32, ended protocol.Minute) {
 		d, expires := &a.Devices[account.Slot], account.Expires(ended)
 		account.Expire(ended)
 		if account.Departed {
+			if account.UnsureUntil = min(account.UnsureUntil, a.now+ledger.Reach); account.UnsureUntil <= ended {
+				account.UnsureUntil = 0
+			}
 			continue
 		}
 		d.UnsureUntil = min(d.UnsureUntil, a.now+ledger.Reach) // the restore may have been dated by a clock that was ahead
 		if d.UnsureUntil != 0 && d.UnsureUntil <= ended {
 			d.UnsureUntil, d.Known = 0, 0
 		}
-		if d.Standing == Leaving && len(account.Plans) == 0 {
+		if d.Standing == Leaving && a.holdsNothing(account.Slot) {
 			a.remove(account.Slot)
 		} else if expires {
 			a.result.Devices = append(a.result.Devices, account.Slot)
@@ -114,7 +117,9 @@ func (a *applier) sweepLedger(transformer int32, ended protocol.Minute) {
 func (a *applier) closeAccounts(transformer int32) {
 	l := &a.Transformers[transformer].Ledger
 	before := len(l.Accounts)
-	l.Accounts = slices.DeleteFunc(l.Accounts, func(account ledger.Account) bool { return account.Departed && len(account.Plans) == 0 })
+	l.Accounts = slices.DeleteFunc(l.Accounts, func(account ledger.Account) bool {
+		return account.Departed && len(account.Plans) == 0 && account.UnsureUntil == 0
+	})
 	if len(l.Accounts) == before {
 		return
 	}

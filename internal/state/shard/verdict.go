@@ -1,6 +1,7 @@
 package shard
 
 import (
+	"northmere.example/rebound/internal/model/grid"
 	"northmere.example/rebound/internal/state/ledger"
 )
 
@@ -30,12 +31,23 @@ func (v *Verdict) apply(a *applier) error {
 		formerEnd := e.End
 		if e.Order, a.live = v.Order, nil; e.End < formerEnd {
 			a.recall(e, formerEnd)
+		} else {
+			a.review(e)
 		}
 		a.rebase(&e.Order)
 	case v.Order.Revision == e.Revision && v.Order.Raises > e.Raises:
 		e.Order = v.Order
 	}
 	return nil
+}
+
+// review names the devices of an event that has grown, since it may now overlap their opt-outs.
+func (a *applier) review(e *Event) {
+	for slot := range grid.Slot(len(a.Devices)) {
+		if d := &a.Devices[slot]; e.Planned.Has(slot) && d.Standing != Gone && len(a.Homes[d.home].OptOuts) > 0 {
+			a.result.Devices = append(a.result.Devices, slot)
+		}
+	}
 }
 
 // admit lets an event's reserved plans be served, unless it has been shortened since they were

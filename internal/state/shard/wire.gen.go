@@ -611,6 +611,15 @@ func (m *Emigrant) WriteWire(w *wire.Writer) {
 	if m.Held != 0 {
 		w.Uint(4, uint64(m.Held))
 	}
+	if m.Unsure {
+		w.Bool(140, bool(m.Unsure))
+	}
+	if len(m.Plans) > 0 {
+		for i := range m.Plans {
+			w.Plan(141, m.Plans[i])
+			w.Break()
+		}
+	}
 }
 
 // ReadWire is for package wire.
@@ -625,6 +634,11 @@ func (m *Emigrant) ReadWire(r *wire.Reader) {
 			wire.ReadString(r, &m.Device)
 		case 4:
 			wire.ReadUint(r, &m.Held)
+		case 140:
+			wire.ReadBool(r, &m.Unsure)
+		case 141:
+			next := wire.Next(r, &m.Plans)
+			r.Plan(next)
 		default:
 			r.Skip()
 		}
@@ -637,6 +651,8 @@ func (m *Emigrant) ClearWire() {
 	wire.Zero(&m.Home)
 	wire.Zero(&m.Device)
 	wire.Zero(&m.Held)
+	wire.Zero(&m.Unsure)
+	wire.Zero(&m.Plans)
 }
 
 // WriteWire is for package wire.
@@ -980,6 +996,11 @@ func (m *FreeHome) WriteWire(w *wire.Writer) {
 			w.Break()
 		}
 	}
+	{
+		at := w.Enter(140)
+		m.Forecast.WriteWire(w)
+		w.Leave(140, at)
+	}
 }
 
 // ReadWire is for package wire.
@@ -997,6 +1018,10 @@ func (m *FreeHome) ReadWire(r *wire.Reader) {
 		case 4:
 			next := wire.Next(r, &m.Silent)
 			wire.ReadString(r, next)
+		case 140:
+			end := r.Enter()
+			m.Forecast.ReadWire(r)
+			r.Leave(end)
 		default:
 			r.Skip()
 		}
@@ -1009,6 +1034,7 @@ func (m *FreeHome) ClearWire() {
 	m.Action.ClearWire()
 	wire.Zero(&m.Force)
 	wire.Zero(&m.Silent)
+	m.Forecast.ClearWire()
 }
 
 // WriteWire is for package wire.
@@ -1567,13 +1593,19 @@ func (m *Papers) WriteWire(w *wire.Writer) {
 	if m.ReleasedUntil != 0 {
 		w.Int(60, int64(m.ReleasedUntil))
 	}
-	{
-		at := w.Enter(61)
-		m.Recall.WriteWire(w)
-		w.Leave(61, at)
+	if len(m.Recalls) > 0 {
+		for i := range m.Recalls {
+			at := w.Begin(61)
+			m.Recalls[i].WriteWire(w)
+			w.End(at)
+			w.Break()
+		}
 	}
 	if m.RevokedIn != 0 {
 		w.Uint(90, uint64(m.RevokedIn))
+	}
+	if m.SureIn != 0 {
+		w.Uint(140, uint64(m.SureIn))
 	}
 }
 
@@ -1603,11 +1635,14 @@ func (m *Papers) ReadWire(r *wire.Reader) {
 		case 60:
 			wire.ReadInt(r, &m.ReleasedUntil)
 		case 61:
+			next := wire.Next(r, &m.Recalls)
 			end := r.Enter()
-			m.Recall.ReadWire(r)
+			next.ReadWire(r)
 			r.Leave(end)
 		case 90:
 			wire.ReadUint(r, &m.RevokedIn)
+		case 140:
+			wire.ReadUint(r, &m.SureIn)
 		default:
 			r.Skip()
 		}
@@ -1624,8 +1659,9 @@ func (m *Papers) ClearWire() {
 	wire.Zero(&m.Issued)
 	wire.Zero(&m.Served)
 	wire.Zero(&m.ReleasedUntil)
-	m.Recall.ClearWire()
+	wire.Zero(&m.Recalls)
 	wire.Zero(&m.RevokedIn)
+	wire.Zero(&m.SureIn)
 }
 
 // WriteWire is for package wire.
@@ -1807,6 +1843,18 @@ func (m *Recall) WriteWire(w *wire.Writer) {
 	if m.Until != 0 {
 		w.Int(4, int64(m.Until))
 	}
+	if m.SharePct != 0 {
+		w.Int(140, int64(m.SharePct))
+	}
+	if m.Replanned {
+		w.Bool(141, bool(m.Replanned))
+	}
+	if m.Made != 0 {
+		w.Uint(142, uint64(m.Made))
+	}
+	if m.Borne {
+		w.Bool(143, bool(m.Borne))
+	}
 }
 
 // ReadWire is for package wire.
@@ -1821,6 +1869,14 @@ func (m *Recall) ReadWire(r *wire.Reader) {
 			wire.ReadInt(r, &m.From)
 		case 4:
 			wire.ReadInt(r, &m.Until)
+		case 140:
+			wire.ReadInt(r, &m.SharePct)
+		case 141:
+			wire.ReadBool(r, &m.Replanned)
+		case 142:
+			wire.ReadUint(r, &m.Made)
+		case 143:
+			wire.ReadBool(r, &m.Borne)
 		default:
 			r.Skip()
 		}
@@ -1833,6 +1889,10 @@ func (m *Recall) ClearWire() {
 	wire.Zero(&m.Through)
 	wire.Zero(&m.From)
 	wire.Zero(&m.Until)
+	wire.Zero(&m.SharePct)
+	wire.Zero(&m.Replanned)
+	wire.Zero(&m.Made)
+	wire.Zero(&m.Borne)
 }
 
 // WriteWire is for package wire.
@@ -2573,6 +2633,9 @@ func (m *Transformer) WriteWire(w *wire.Writer) {
 	if m.BookedLimit != 0 {
 		w.Int(61, int64(m.BookedLimit))
 	}
+	if m.UnbookedUntil != 0 {
+		w.Int(140, int64(m.UnbookedUntil))
+	}
 }
 
 // ReadWire is for package wire.
@@ -2602,6 +2665,8 @@ func (m *Transformer) ReadWire(r *wire.Reader) {
 			wire.ReadUint(r, &m.Basis)
 		case 61:
 			wire.ReadInt(r, &m.BookedLimit)
+		case 140:
+			wire.ReadInt(r, &m.UnbookedUntil)
 		default:
 			r.Skip()
 		}
@@ -2618,6 +2683,7 @@ func (m *Transformer) ClearWire() {
 	wire.Zero(&m.FormerLimits)
 	wire.Zero(&m.Basis)
 	wire.Zero(&m.BookedLimit)
+	wire.Zero(&m.UnbookedUntil)
 }
 
 // WriteWire is for package wire.

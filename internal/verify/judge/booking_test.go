@@ -46,7 +46,7 @@ func TestNeighbourWhosePlansAreUnknownIsNotCountedAsFree(t *testing.T) {
 
 func TestJudgeTrustsNeitherPlansEndsNorForecasts(t *testing.T) {
 	together := func(int) protocol.Plan { return heldOff(10, 190) }
-	inFours := func(i int) protocol.Plan { return heldOff(10, 190+[]protocol.Minute{0, 120, 300, 600, 960}[i/4]) }
+	inFours := func(i int) protocol.Plan { return heldOff(10, 190+[]protocol.Minute{0, 150, 390, 750, 1110}[i/4]) }
 	turnsTogether := func(i int) protocol.Plan {
 		p := inFours(i)
 		p.Restart, p.Caps = zero+190, protocol.Schedule{}.Then(zero+10, 0).Then(zero+190, 3000).Then(zero+200, 0).Then(p.End()+20, protocol.Free)

@@ -30,6 +30,8 @@ type DeviceFigures struct {
 	Held   protocol.Version `json:"held,omitempty"`
 	Issued protocol.Version `json:"issued,omitempty"`
 	Booked bool             `json:"booked,omitempty"`
+	// Running is what it draws flat out, if that is more than Rated.
+	Running protocol.Watts `json:"running,omitempty"`
 }
 
 // house is the judge's own reading of how a device falls behind and catches up, in watts and
@@ -38,10 +40,13 @@ type house struct {
 	rated, strips, normal float64
 	// loses is what a minute with no heat costs, and gains what a minute flat out makes up.
 	loses, gains, deepest float64
+	// swing is what it owes as it is first held, wherever its thermostat had got to.
+	swing float64
 }
 
 func houseOf(f *DeviceFigures) house {
-	h := house{rated: float64(f.Rated), strips: float64(f.Strips), normal: float64(f.Normal)}
+	rated := max(f.Rated, f.Running)
+	h := house{rated: float64(rated), strips: float64(max(0, f.Rated+f.Strips-rated)), normal: float64(f.Normal)}
 	if !f.Battery {
 		h.normal = float64(max(f.Normal, f.Rated/4))
 	}
@@ -49,6 +54,8 @@ func houseOf(f *DeviceFigures) house {
 	h.gains = max(h.rated-h.loses, h.rated/8)
 	if h.deepest = 360 * h.gains; f.Battery {
 		h.deepest = min(h.deepest, max(15*h.gains, float64(f.Usable)*60*9/8))
+	} else {
+		h.swing = 45 * h.gains
 	}
 	return h
 }
@@ -58,6 +65,15 @@ type stay struct {
 	*house
 	caps, discharge protocol.Schedule // from the step in force on
 	owed            float64
+	begins          protocol.Minute // when its first cap does
+}
+
+func (h *house) under(plan *protocol.Plan, owed float64) stay {
+	s := stay{house: h, caps: plan.Caps, discharge: plan.Discharge, owed: owed}
+	if len(plan.Caps) > 0 {
+		s.begins = plan.Caps[0].From
+	}
+	return s
 }
 
 func valueAt(rest *protocol.Schedule, m protocol.Minute) protocol.Watts {
@@ -83,10 +99,13 @@ func (s *stay) live(m protocol.Minute) (limit protocol.Watts, catchingUp float64
 			s.owed = max(s.owed, 15*s.gains)
 		}
 	case supplied > 0 || s.owed <= 0:
-	case s.strips > 0 && s.owed > 180*s.normal:
+	case s.strips > 0 && s.owed > s.swing+180*s.normal:
 		s.owed, catchingUp = s.owed-s.gains-s.strips/3, s.rated+s.strips
 	default:
 		s.owed, catchingUp = s.owed-s.gains, s.rated
+	}
+	if m+1 == s.begins {
+		s.owed = max(s.owed, s.swing)
 	}
 	if s.owed < 0 {
 		s.owed = 0
@@ -105,7 +124,7 @@ type debt struct {
 
 func (d *debt) advance(plan *protocol.Plan, until protocol.Minute) {
 	if plan != nil && until > d.at {
-		s := stay{&d.house, plan.Caps, plan.Discharge, d.owed}
+		s := d.under(plan, d.owed)
 		for m := d.at; m < until && (m < plan.End() || s.owed > 0); m++ {
 			s.live(m)
 		}
@@ -125,12 +144,12 @@ type demand struct {
 // worstOf raises each minute of a device's demand, from the given one on, to what it is under a plan.
 // Minutes after the end of the result have only its normal draw. Grace is taken off each spell of catching up.
 func (h *house) worstOf(minutes []demand, plan *protocol.Plan, owed, grace float64, from protocol.Minute) []demand {
-	s, end, known := stay{h, plan.Caps, plan.Discharge, min(owed, h.deepest)}, plan.End(), len(minutes)
+	s, end, known := h.under(plan, min(owed, h.deepest)), plan.End(), len(minutes)
 	for m := from; m <= max(end, from) || s.owed > 0 || int(m-from) < known; m++ {
 		limit, catchingUp := s.live(m)
 		if s.owed < grace*h.gains {
 			catchingUp = 0
-		} else if grace > 0 && s.owed < 180*h.normal+grace*(h.gains+h.strips) {
+		} else if grace > 0 && s.owed < h.swing+180*h.normal+grace*(h.gains+h.strips) {
 			catchingUp = min(catchingUp, h.rated)
 		}
 		turn, load := float64(max(limit, 0)), h.normal

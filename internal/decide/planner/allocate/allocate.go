@@ -48,7 +48,7 @@ type Unit struct {
 	// Unplanned means that it has acknowledged no plan, so the ledger sets its Allowance aside everywhere, and not only where it has no cap.
 	Unplanned bool
 	Allowance float32
-	// KeptUntil is the step until which a first plan leaves the plan that it follows as it is.
+	// KeptUntil is the step until which a new plan leaves the plan that it follows as it is.
 	KeptUntil int
 	// FirstDebt is what the ledger reckons that it owes.
 	FirstDebt ledger.Debt
@@ -69,6 +69,8 @@ type course struct {
 	enlisted       bool
 	// held means under a cap, and touched that it has been.
 	held, touched bool
+	// heldEarly means that it has been before the time for preheating, when a boost would apply too.
+	heldEarly bool
 	// The rest is about the present step. Deciding means that its cap is open, and refused that one of its bids found no room.
 	deciding, refused, leaves bool
 	// idle is its draw with no turn, and won the cap that it has won.

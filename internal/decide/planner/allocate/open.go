@@ -19,7 +19,7 @@ func (x *Section) openStep(s *Site, k int, deciding bool) float32 {
 	clear(x.homes[:s.Homes])
 	for i := range s.Units {
 		u := &s.Units[i]
-		if x.openUnit(s, u, k, deciding && u.Movable && (!x.First || k >= u.KeptUntil), &use); u.deciding {
+		if x.openUnit(s, u, k, deciding && u.Movable && k >= u.KeptUntil, &use); u.deciding {
 			idle += (1 - u.Overridden) * u.idle
 		}
 		if x.homes[u.Home].draw += u.idle; u.Supply != nil {
@@ -79,6 +79,7 @@ func (x *Section) openUnit(s *Site, u *Unit, k int, movable bool, use *usage) {
 	u.deciding = movable && (u.held || warming || u.enlisted && s.InScope.Has(k))
 	u.refused, u.leaves, u.won, u.forgone, u.Lift = false, false, 0, 0, 0
 	held := u.deciding || !movable && !u.Overriding && u.Following.Holds(k)
+	u.heldEarly = u.heldEarly || held && k > 0 && step.Cut != nil && k < step.Cut.Warming
 	var rate float32
 	if use.held = use.held || held; held && s.InScope.Has(k) {
 		rate = x.rate
@@ -89,7 +90,7 @@ func (x *Section) openUnit(s *Site, u *Unit, k int, movable bool, use *usage) {
 	switch {
 	case u.deciding:
 		// A plan has one boost, which applies from now on.
-		if warming && u.Boost > 0 && step.Cut == x.Steps[1].Cut {
+		if warming && u.Boost > 0 && step.Cut == x.Steps[1].Cut && !u.heldEarly {
 			u.Lift, u.Boosted = u.Boost, step.Cut.First
 		}
 		u.idle = u.AtFloor(u.Drain[k], step.Hours)
@@ -142,6 +143,9 @@ func (x *Section) openSupply(s *Site, i, k int) float32 {
 func (x *Section) hold(s *Site, u *Unit, k int, limit float32) float32 {
 	step := &x.Steps[k]
 	draw := u.RunHeld(limit, u.Drain[k], step.Hours)
+	if !u.touched {
+		u.debt.Begin()
+	}
 	u.held, u.touched = true, true
 	u.debt.Hold(measure.Watts(limit), 0, step.Until-step.From)
 	s.result.Load[k] += (1 - u.Overridden) * draw

@@ -75,7 +75,7 @@ func (f *fitter) begin(w Wish) attempt {
 	} else {
 		from := max(f.origin, w.From)
 		plan.Caps, plan.Discharge = f.splice(old.Caps, plan.Caps, from), f.splice(old.Discharge, plan.Discharge, from)
-		if from > f.origin && old.BoostUntil > f.now {
+		if from > f.origin && old.BoostUntil > f.now && (plan.Boost == 0 || old.BoostUntil < plan.BoostUntil) {
 			plan.Boost, plan.BoostUntil = old.Boost, old.BoostUntil
 		}
 		// A cut that was shortened still lasts until this plan can take over.
@@ -169,7 +169,7 @@ func (f *fitter) finish(a *attempt) bool {
 	account := &f.accounts[a.Account]
 	a.next.AdoptBy = account.AdoptBy(a.next, f.now)
 	if a.next.AdoptBy == ledger.Never {
-		if a.old == nil || a.old.Restart == a.next.Restart && a.old.CutEnd == a.next.CutEnd && slices.Equal(a.old.Events, a.next.Events) {
+		if a.old == nil || a.old.Restart == a.next.Restart && a.old.CutEnd == a.next.CutEnd && a.old.FloorBelow <= a.next.FloorBelow && slices.Equal(a.old.Events, a.next.Events) {
 			return false
 		}
 		a.next.AdoptBy = f.origin

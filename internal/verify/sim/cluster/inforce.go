@@ -38,6 +38,8 @@ type device struct {
 	// reachableFrom is the last change of its link, and governed says that a plan has ever applied to it.
 	reachableFrom millis
 	governed      bool
+	// overriddenUntil is when its resident's override ends. No plan holds it until then.
+	overriddenUntil protocol.Minute
 	// Once the office has asked to move it or to revoke its password, it may be elsewhere or out of reach.
 	moved, revoked bool
 	excuse         *excuse
@@ -115,6 +117,10 @@ func (w *inForce) see(entry judge.Entry) {
 		w.note("plan stored", d.id, entry.Version)
 	case judge.Drew:
 		d.governed = true
+	case judge.Noted:
+		if entry.Note.Kind == protocol.NoteOverride {
+			d.overriddenUntil = max(d.overriddenUntil, entry.Note.Until)
+		}
 	}
 }
 
@@ -200,7 +206,7 @@ func (w *inForce) checkCuts(d *device, now protocol.Minute) {
 	// A home that has been cut waits for its turns. One that has not has nothing to wait for, though a later event may hold it early.
 	const longestWait = 30
 	run := 0
-	for m := now + 1; !d.governed && m < min(wantedFrom, plan.End()); m++ {
+	for m := max(now+1, d.overriddenUntil); !d.governed && m < min(wantedFrom, plan.End()); m++ {
 		if run++; !cuts(plan, m) {
 			run = 0
 		} else if (wantedUntil == 0 || run >= longestWait && d.holds.first < cause.confirmed) && !w.excused(d) {

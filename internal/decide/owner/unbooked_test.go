@@ -1,0 +1,96 @@
+package owner_test
+
+import (
+	"testing"
+
+	"northmere.example/rebound/internal/model/grid"
+	"northmere.example/rebound/internal/state/shard"
+	"northmere.example/rebound/protocol"
+	"northmere.example/rebound/schema"
+)
+
+// These tests are about plans that come into a ledger with no booking: back after a restore, or with a home that moves.
+
+// turnsAhead returns the most that some homes' plans allow at once, in the minutes that can still be changed.
+func (r *rig) turnsAhead(homes []*home) (peak protocol.Watts) {
+	for m := r.minute(shard.Notice + 1); m < r.minute(600); m++ {
+		var sum protocol.Watts
+		for _, h := range homes {
+			if plan := h.heater.Plan(); plan != nil {
+				sum += max(0, plan.Caps.At(m))
+			}
+		}
+		peak = max(peak, sum)
+	}
+	return peak
+}
+
+// newRestoredStreet has twenty homes in a cut of an event that the backup lacks.
+func newRestoredStreet(t *testing.T, limit protocol.Watts, plansComeBack bool) *rig {
+	r := newRig(t, 1, 20)
+	r.setLimit(limit)
+	r.each(func(h *home) { h.keepsPlanToItself = !plansComeBack })
+	r.run(120)
+	backup := roundTrip(t, r.state)
+	r.admit(1, 5, 120, 1500)
+	r.run(45)
+	r.restoreTo(backup)
+	r.run(3)
+	return r
+}
+
+func TestPlansThatComeBackAfterARestoreAreAtRiskOnlyIfTheyDoNotFit(t *testing.T) {
+	r := newRestoredStreet(t, 150_000, true)
+	if r.alarmed("at_risk", "t0") {
+		t.Error("the alarm is raised on a roomy transformer")
+	}
+	before := r.turnsAhead(r.homes)
+	r.setLimit(66_000)
+	if r.run(1); before <= roomForPumps || r.turnsAhead(r.homes) > roomForPumps {
+		t.Errorf("turns peaked at %d W before the derating, and at %d W after it", before, r.turnsAhead(r.homes))
+	}
+}
+
+func TestReleasesBesideLostPlansAreCheckedAgainstAForecast(t *testing.T) {
+	r := newRestoredStreet(t, 72_000, false)
+	r.releaseAll()
+	if released := len(r.homes) - r.armed(); released > 14 {
+		t.Errorf("%d homes were released", released)
+	}
+}
+
+func TestDeratingTakesBackTurnsThatCameWithMovedHomes(t *testing.T) {
+	r := newRig(t, 1, 20)
+	r.run(120)
+	r.admit(1, 5, 120, 1500, onElm)
+	r.run(10)
+	row := grid.Transformer{ID: "new", Feeder: "ash", WeatherZone: "z", Nameplate: 49_000, Limit: 150_000}
+	r.change(&shard.Enrol{Fleet: grid.Fleet{Transformers: []grid.Transformer{row}}})
+	r.each(func(h *home) { r.edit(h, func(moved *grid.Home) { moved.Transformer = row.ID }) })
+	r.run(2)
+	before := r.turnsAhead(r.homes)
+	row.Limit = 66_000
+	r.change(&shard.Enrol{Fleet: grid.Fleet{Transformers: []grid.Transformer{row}}})
+	if r.run(1); before <= roomForPumps || r.turnsAhead(r.homes) > roomForPumps {
+		t.Errorf("turns peaked at %d W before the derating, and at %d W after it", before, r.turnsAhead(r.homes))
+	}
+}
+
+func TestSuspendedEventCutsNoHomeInTouchBesideSilentOnes(t *testing.T) {
+	r := newRig(t, 1, 20)
+	r.setLimit(68_000)
+	r.run(120)
+	order := r.admit(1, 14, 120, 1000)
+	r.run(3)
+	for _, h := range r.homes[:3] {
+		h.mute, h.deaf = true, true
+	}
+	r.failOver()
+	r.change(&shard.Restore{Generation: 1, SuspendFrom: r.minute(0)})
+	r.run(5)
+	for _, h := range r.homes[3:] {
+		if off := h.heldOff(order.Start, order.End); off > 0 {
+			t.Fatalf("%s is to be held off for %d minutes; outstanding: %+v", h.id, off, r.outstanding(schema.OutstandingQuery{}))
+		}
+	}
+}

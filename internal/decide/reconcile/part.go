@@ -1,0 +1,57 @@
+package reconcile
+
+import (
+	"cmp"
+	"slices"
+
+	"northmere.example/rebound/internal/state/ledger"
+	"northmere.example/rebound/internal/state/shard"
+)
+
+// part is a run of a plan's minutes in which its device should have more than it does.
+type part struct {
+	shard.Excess
+	// hastened means that its cut is withdrawn already, and only its recovery could be sooner.
+	hastened bool
+}
+
+// parts returns those of each account's newest plan, in the order in which they end.
+func (r *Reconciler) parts() [][]part {
+	parts := make([][]part, len(r.ledger.Accounts))
+	for i := range parts {
+		old, slot := r.changeable(i), r.ledger.Accounts[i].Slot
+		if old == nil {
+			continue
+		}
+		for _, excess := range r.State.Excesses(nil, slot, old, r.Now) {
+			parts[i] = r.merge(parts[i], i, part{Excess: excess})
+		}
+		if len(parts[i]) > 0 && parts[i][0].Excluded {
+			parts[i] = parts[i][:1]
+			continue
+		}
+		for _, excess := range r.State.Hastened(nil, slot, old, r.Now) {
+			parts[i] = r.merge(parts[i], i, part{excess, true})
+		}
+		if len(parts[i]) == 0 && r.starved && r.State.Frozen && r.State.Squeezed(r.Transformer, r.Now) {
+			// Its turns are being taken away, and no planner will end its plan before it is cold.
+			parts[i] = []part{{shard.Excess{From: max(old.CutEnd, r.origin()), Until: ledger.Never}, true}}
+		}
+		slices.SortStableFunc(parts[i], func(a, b part) int { return cmp.Or(cmp.Compare(a.Until, b.Until), cmp.Compare(b.From, a.From)) })
+	}
+	return parts
+}
+
+// merge adds a part to an account's, or widens the one that ends with it. A home that will have recovered by the later of the two can be spared that whole, so they stay apart.
+func (r *Reconciler) merge(parts []part, account int, p part) []part {
+	a := &r.ledger.Accounts[account]
+	untouched := func(p part) bool { return shard.Untouched(a, a.Newest(), max(p.From, r.origin()), r.Now) }
+	i := slices.IndexFunc(parts, func(other part) bool {
+		return other.Until == p.Until && other.Shared == p.Shared && (other.Excluded || untouched(other) == untouched(p))
+	})
+	if i < 0 {
+		return append(parts, p)
+	}
+	parts[i].From = min(parts[i].From, p.From)
+	return parts
+}

@@ -1,0 +1,246 @@
+package shard
+
+import (
+	"cmp"
+	"slices"
+
+	"northmere.example/rebound/internal/model/commitment"
+	"northmere.example/rebound/internal/model/grid"
+	"northmere.example/rebound/internal/state/ledger"
+	"northmere.example/rebound/protocol"
+)
+
+// A cancel or a shortening leaves a recall with each device that had a plan for the event. The recall is met by
+// what a plan holds in the minutes that were given up, whatever events and cut the plan names:
+//
+//   - A home that has borne no cut must not be held at all, from the event's preheating on.
+//   - A cold home must get a new plan, in which it waits for its turns but is cut no further.
+//   - Where a cut still stands in the same minutes, the home goes on giving that cut's share.
+
+// longestWait is how much further behind a cold home may fall while it waits for its turns, in minutes with no heat.
+const longestWait protocol.Minute = 60
+
+// Recall says that an event has given up the minutes between From and Until.
+type Recall struct {
+	Event protocol.EventID `wire:"1"`
+	// Through is the last version that was made for those minutes, or that goes on cutting in them.
+	Through protocol.Version `wire:"2"`
+	From    protocol.Minute  `wire:"3"`
+	Until   protocol.Minute  `wire:"4"`
+	// SharePct is the event's part of all that the section had promised for those minutes.
+	SharePct int32 `wire:"140"`
+	// Replanned means that a planner has given the device a plan since.
+	Replanned bool `wire:"141"`
+	// Made is what Through was at first, and Borne means that the device went on following such a plan well into those minutes.
+	Made  protocol.Version `wire:"142"`
+	Borne bool             `wire:"143"`
+}
+
+// borne reports whether the device has made some of the cut all the same, as one does that is out of reach.
+func (r Recall) borne(account *ledger.Account, now protocol.Minute) bool {
+	return r.Borne || account.Held <= r.Made && account.Held != 0 && now >= r.From+ledger.Block
+}
+
+// lapsed reports whether every plan that was made for the event must have ended.
+func (r Recall) lapsed(now protocol.Minute) bool { return r.Until+protocol.Horizon <= now }
+
+// recall marks the plans of an event whose cut used to end later.
+func (a *applier) recall(e *Event, formerEnd protocol.Minute) {
+	shares := make([]int32, len(a.Sections))
+	for section := range shares {
+		shares[section] = a.sharePct(e, int32(section), formerEnd)
+	}
+	for slot := range grid.Slot(len(a.Devices)) {
+		d := &a.Devices[slot]
+		if a.Account(slot) != nil && (e.Planned.Has(slot) || d.UnsureUntil > a.now && a.InScope(&e.Order, d.Transformer)) {
+			a.recallFrom(slot, e, formerEnd, shares[a.Transformers[d.Transformer].Section])
+		}
+	}
+}
+
+// recallFrom gives one device a recall, or widens the one that it has for the event.
+func (a *applier) recallFrom(slot grid.Slot, e *Event, formerEnd protocol.Minute, sharePct int32) {
+	d := &a.Devices[slot]
+	recall := Recall{Event: e.Event, Through: a.Account(slot).Issued, From: max(e.Start, e.End), Until: formerEnd, SharePct: sharePct}
+	recall.Made = recall.Through
+	d.Recalls = append(slices.DeleteFunc(slices.Clone(d.Recalls), func(old Recall) bool {
+		if old.Event == e.Event {
+			recall.Until, recall.SharePct = max(recall.Until, old.Until), max(recall.SharePct, old.SharePct)
+		}
+		return old.Event == e.Event || old.lapsed(a.now)
+	}), recall)
+	a.result.Devices = append(a.result.Devices, slot)
+}
+
+// sharePct returns an event's part of what a section had promised for the minutes that the event has given up.
+func (s *State) sharePct(e *Event, section int32, formerEnd protocol.Minute) int32 {
+	c, span := e.Commitment(section), commitment.Span{From: max(e.Start, e.End), Until: formerEnd}
+	if c == nil {
+		return 0
+	}
+	var standing commitment.Profile
+	for _, other := range s.Events {
+		if other.Stage == Admitted && other.Cut().Overlaps(span) {
+			standing = standing.Plus(other.Promised(section).Within(span))
+		}
+	}
+	given, _ := c.Promised.Within(span).Peak()
+	kept, _ := standing.Peak()
+	return int32(100 * given / max(1, given+kept))
+}
+
+// answerRecalls notes a plan that has just been booked. A withdrawal that goes on cutting is still one to withdraw.
+func (a *applier) answerRecalls(account *ledger.Account, plan *protocol.Plan, withdrawal bool) {
+	d := &a.Devices[account.Slot]
+	d.Recalls = slices.DeleteFunc(slices.Clone(d.Recalls), func(r Recall) bool { return r.lapsed(a.now) })
+	for i, r := range d.Recalls {
+		if d.Recalls[i].Borne = r.borne(account, a.now); !withdrawal {
+			d.Recalls[i].Replanned = true
+		} else if len(a.appendRecalled(nil, account, r, plan, true, a.now)) > 0 {
+			d.Recalls[i].Through = plan.Version
+		}
+	}
+}
+
+// recalledParts divides a plan's minutes, from the first that a recall concerns, around the cuts that stand.
+func (s *State) recalledParts(d *Device, r Recall, plan *protocol.Plan, soon protocol.Minute) (parts []Excess) {
+	from := r.From
+	if e := s.Event(r.Event); e != nil && !e.cuts() {
+		from -= commitment.Preheat
+	}
+	from = max(from, soon)
+	for _, e := range s.cutsOf(d, plan) {
+		// Homes may be warmed for a cut that stands, but not in minutes that were to be another's cut.
+		until := e.Start - commitment.Preheat
+		if r.From < e.Start && plan.Version <= r.Through {
+			until = max(until, min(r.Until, e.Start))
+		}
+		if from < until {
+			parts = append(parts, Excess{From: from, Until: until, Event: r.Event})
+		}
+		shared := Excess{From: max(from, e.Start, r.From), Until: min(e.End, r.Until), Event: r.Event, Shared: true}
+		if shared.From < shared.Until && e.Event != r.Event && e.Shed == "" && r.shares(d) {
+			parts = append(parts, shared)
+		}
+		if e.End > from {
+			if from = e.End; from >= r.Until {
+				return parts
+			}
+		}
+	}
+	return append(parts, Excess{From: from, Until: ledger.Never, Event: r.Event})
+}
+
+// shares reports whether a device should give less to the cuts that stand beside a recalled one. A battery gives all or nothing.
+func (r Recall) shares(d *Device) bool {
+	const mostPct = 75
+	return r.SharePct > 0 && (d.Kind != grid.Battery || r.SharePct >= mostPct)
+}
+
+// cutsOf returns the cuts that stand of those that a plan serves, earliest first.
+func (s *State) cutsOf(d *Device, plan *protocol.Plan) (cuts []*Event) {
+	for _, id := range plan.Events {
+		if e := s.Event(id); e != nil && e.cuts() {
+			cuts = append(cuts, e)
+		}
+	}
+	if len(plan.Events) == protocol.MaxEvents { // it has room to name only so many
+		for _, e := range s.Events {
+			if e.cuts() && e.End > plan.Start() && e.End <= plan.CutEnd && !slices.Contains(plan.Events, e.Event) && s.InScope(&e.Order, d.Transformer) {
+				cuts = append(cuts, e)
+			}
+		}
+	}
+	slices.SortStableFunc(cuts, func(a, b *Event) int { return cmp.Compare(a.Start, b.Start) })
+	return cuts
+}
+
+// appendRecalled appends the parts of a plan that do not meet a recall. Withdrawal says that the plan is one which is yet to be issued.
+func (s *State) appendRecalled(found []Excess, account *ledger.Account, r Recall, plan *protocol.Plan, withdrawal bool, now protocol.Minute) []Excess {
+	d, madeFor := &s.Devices[account.Slot], plan.Version <= r.Through
+	if withdrawal {
+		replaced := predecessor(account, plan)
+		madeFor = replaced != nil && replaced.Version <= r.Through
+	}
+	if r.lapsed(now) || !madeFor && slices.ContainsFunc(plan.Events, func(id protocol.EventID) bool { return s.Event(id) == nil }) {
+		return found
+	}
+	judged := *plan
+	if judged.Version = r.Through + 1; madeFor {
+		judged.Version = r.Through
+	}
+	for _, part := range s.recalledParts(d, r, &judged, now+Notice) {
+		until := min(part.Until, r.Until)
+		switch {
+		case !part.Shared && s.uncut(account, r, plan, part.From, now):
+			until = part.Until
+		case !madeFor, withdrawal && !r.deepens(account, plan, part, now):
+			continue
+		}
+		if withholds(account, plan, part.From, until) {
+			found = append(found, part)
+		}
+	}
+	return found
+}
+
+// predecessor returns the issued plan that another replaces, or nil.
+func predecessor(account *ledger.Account, plan *protocol.Plan) *protocol.Plan {
+	for _, p := range slices.Backward(account.Plans) {
+		if (plan.Version == 0 || p.Version < plan.Version) && account.Plan(p.Version) != nil {
+			return p
+		}
+	}
+	return nil
+}
+
+// uncut reports whether a device has no cut to recover from as minute m begins.
+func (s *State) uncut(account *ledger.Account, r Recall, plan *protocol.Plan, m, now protocol.Minute) bool {
+	cut := r.borne(account, now) || slices.ContainsFunc(s.Events, func(e *Event) bool {
+		return e.cuts() && e.Start < m && m < e.End+protocol.Horizon && (e.Planned.Has(account.Slot) || slices.Contains(plan.Events, e.Event))
+	})
+	return !cut || m < r.Until && Untouched(account, plan, m, now)
+}
+
+// Untouched reports whether a plan has left its device free, and with nothing to catch up, until minute m.
+func Untouched(account *ledger.Account, plan *protocol.Plan, m, now protocol.Minute) bool {
+	before := max(m-1, now)
+	return plan.Caps.At(before) == protocol.Free && plan.Discharge.At(before) <= 0 && account.Behind(plan, now, before) == 0
+}
+
+// deepens reports whether a plan goes on cutting in a recalled part, beyond a wait for turns and the share of any cut that stands there.
+func (r Recall) deepens(account *ledger.Account, plan *protocol.Plan, part Excess, now protocol.Minute) bool {
+	before, until := account.Behind(plan, now, part.From), min(part.Until, r.Until)
+	for m := part.From; m < until; {
+		m = min(nextStep(plan, m), until)
+		allowed := longestWait
+		if part.Shared {
+			allowed += (m - part.From) * protocol.Minute(100-r.SharePct) / 100
+		}
+		if account.Nameplate.Battery && plan.Discharge.At(m-1) > 0 || !account.Nameplate.Battery && account.Behind(plan, now, m)-before > account.Needs(allowed) {
+			return true
+		}
+	}
+	return false
+}
+
+// Hastened appends the parts of a plan in which its home could recover sooner than it does, now that a cut has ended early.
+// Pacing a recovery is the planner's work, so there are none unless the planner is shut out, or has nothing to do with the home.
+func (s *State) Hastened(found []Excess, slot grid.Slot, plan *protocol.Plan, now protocol.Minute) []Excess {
+	d := &s.Devices[slot]
+	for _, r := range d.Recalls {
+		if r.Until <= now {
+			continue
+		}
+		e := s.Event(r.Event)
+		if planned := r.Replanned || e != nil && e.cuts() && s.InScope(&e.Order, d.Transformer); planned && !s.Frozen && !s.Unsure(s.Transformers[d.Transformer], now) {
+			continue
+		}
+		for _, part := range s.recalledParts(d, r, plan, now+Notice) {
+			if (!part.Shared || !r.Replanned) && withholds(s.Account(slot), plan, part.From, min(part.Until, r.Until)) {
+				found = append(found, part)
+			}
+		}
+	}
+	return found
+}
