@@ -2,9 +2,10 @@
 //
 // When a server fails or has no majority, a Client repeats the request on the
 // next one. Every change carries a request id, which the Client fills in if the
-// caller has not, so it is safe to repeat. A refusal comes back as a
+// caller has not, and each attempt says how long ago the first began. So a change
+// takes effect once, and undoes none that was made meanwhile. A refusal comes back as a
 // *schema.Error. After one with the code schema.Unavailable the change may still
-// take effect, so repeat it with the same request id: see WithRequestID. To make
+// take effect, so repeat it with the same request id: see WithRequestID and FirstSent. To make
 // a change only if a state that was read still holds, see Expecting.
 package client
 
@@ -17,15 +18,14 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
-	"io"
 	"maps"
 	"net/http"
 	"net/url"
 	"slices"
-	"strings"
 	"sync/atomic"
 	"time"
 
+	"northmere.example/rebound/internal/base/clock"
 	"northmere.example/rebound/schema"
 )
 
@@ -37,9 +37,8 @@ const (
 	previewAttempt = time.Minute
 	slowAttempt    = 15 * time.Minute
 
-	firstPause  = 50 * time.Millisecond
-	longPause   = time.Second
-	maxErrorLen = 1 << 20
+	firstPause = 50 * time.Millisecond
+	longPause  = time.Second
 )
 
 // Client is safe for concurrent use.
@@ -49,6 +48,7 @@ type Client struct {
 	current *atomic.Int32 // the server to try first
 	// conditions go with each request that changes something.
 	conditions schema.Conditions
+	firstSent  time.Time
 }
 
 // New returns a Client. It makes no connection yet.
@@ -75,7 +75,9 @@ func New(config Config) (*Client, error) {
 			return nil, errors.New("the certificate authority is not in PEM form")
 		}
 	}
-	return &Client{config: config, http: &http.Client{Transport: transport}, current: new(atomic.Int32)}, nil
+	// No server redirects, and following a proxy that does would turn a change into a read that succeeds.
+	web := &http.Client{Transport: transport, CheckRedirect: func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse }}
+	return &Client{config: config, http: web, current: new(atomic.Int32)}, nil
 }
 
 // Expecting returns a Client, with c's connections, whose change is refused with schema.Conflict
@@ -92,6 +94,14 @@ func (c *Client) WithRequestID(id string) *Client {
 	named := *c
 	named.conditions.RequestID = id
 	return &named
+}
+
+// FirstSent returns a Client, with c's connections, for repeating a change that was first sent at a time on this machine's clock.
+// It is refused with schema.Conflict if what it changes has changed since.
+func (c *Client) FirstSent(at time.Time) *Client {
+	dated := *c
+	dated.firstSent = at
+	return &dated
 }
 
 // requestID returns the id for a change, given the one in its own fields.
@@ -130,35 +140,33 @@ func (c *Client) do(ctx context.Context, r request) error {
 	if r.method != http.MethodGet {
 		conditions := parameters("request_id", c.requestID(""), "expected_version", c.conditions.ExpectedVersion)
 		maps.Copy(conditions, r.query)
-		r.query = conditions
+		r.query, r.firstSent = conditions, cmp.Or(c.firstSent, time.Now())
 	}
-	giveUp := time.Now().Add(c.config.Patience)
+	patience := c.config.Patience
 	for pause := firstPause; ; pause = min(2*pause, longPause) {
-		err := c.tryEach(ctx, r)
+		err := c.tryEach(ctx, r, &patience)
 		if stop, ok := errors.AsType[final](err); ok {
 			return stop.error
 		}
 		if err == nil {
 			return nil
 		}
-		if time.Now().Add(pause).After(giveUp) {
+		if patience -= pause; patience < 0 {
 			return schema.Errorf(schema.Unavailable, "no server could answer:\n%v", err)
 		}
-		select {
-		case <-ctx.Done():
+		if !clock.Sleep(ctx, pause) {
 			return ctx.Err()
-		case <-time.After(pause):
 		}
 	}
 }
 
-// tryEach makes at most one attempt on each server.
-func (c *Client) tryEach(ctx context.Context, r request) error {
+// tryEach makes at most one attempt on each server, while there is patience left. Long work uses no more of that than other work may.
+func (c *Client) tryEach(ctx context.Context, r request, patience *time.Duration) error {
 	var failures []error
-	untrusted := 0
-	first := int(c.current.Load())
-	for i := range c.config.Servers {
-		index := (first + i) % len(c.config.Servers)
+	strangers := 0
+	first, oneRound := int(c.current.Load()), c.config.Patience < c.config.AttemptTimeout
+	for i := 0; i < len(c.config.Servers) && (i == 0 || *patience > 0 || oneRound); i++ {
+		index, began := (first+i)%len(c.config.Servers), time.Now()
 		err := c.attempt(ctx, c.config.Servers[index], r)
 		if _, stop := errors.AsType[final](err); err == nil || stop {
 			c.current.Store(int32(index))
@@ -167,73 +175,18 @@ func (c *Client) tryEach(ctx context.Context, r request) error {
 		if ctx.Err() != nil {
 			return final{ctx.Err()}
 		}
-		if _, ok := errors.AsType[*tls.CertificateVerificationError](err); ok {
-			untrusted++
+		if _, untrusted := errors.AsType[*tls.CertificateVerificationError](err); untrusted || errors.Is(err, errNotAServer) {
+			strangers++
 		}
+		*patience -= min(time.Since(began), c.config.AttemptTimeout)
 		failures = append(failures, fmt.Errorf("  %s: %w", c.config.Servers[index], err))
 	}
-	if untrusted == len(failures) {
-		return final{fmt.Errorf("no server is trusted; is the profile from this cluster?\n%w", errors.Join(failures...))}
-	}
-	return errors.Join(failures...)
-}
-
-func (c *Client) attempt(ctx context.Context, server string, r request) error {
-	ctx, cancel := context.WithCancelCause(ctx)
-	defer cancel(nil)
-	timeout := max(c.config.AttemptTimeout, r.timeout)
-	timer := time.AfterFunc(timeout, func() { cancel(fmt.Errorf("no answer in %v", timeout)) })
-	defer timer.Stop()
-
-	response, err := c.send(ctx, server, r)
-	if err != nil {
+	switch err := errors.Join(failures...); {
+	case strangers < len(c.config.Servers):
 		return err
+	case errors.Is(err, errNotAServer):
+		return final{fmt.Errorf("no server was reached; does the profile go by a proxy that wants you to sign in?\n%w", err)}
+	default:
+		return final{fmt.Errorf("no server is trusted; is the profile from this cluster?\n%w", err)}
 	}
-	defer response.Body.Close()
-	switch {
-	case response.StatusCode >= http.StatusMultipleChoices:
-		return refusal(response)
-	case r.partial != nil:
-		timer.Stop()
-		if err := r.partial(response.Body); err != nil {
-			return final{err}
-		}
-	case r.result != nil:
-		return json.NewDecoder(response.Body).Decode(r.result)
-	}
-	return nil
-}
-
-func (c *Client) send(ctx context.Context, server string, r request) (*http.Response, error) {
-	target := strings.TrimSuffix(server, "/") + r.path
-	if len(r.query) > 0 {
-		target += "?" + r.query.Encode()
-	}
-	outgoing, err := http.NewRequestWithContext(ctx, r.method, target, nil)
-	if err != nil {
-		return nil, final{err}
-	}
-	r.attach(outgoing)
-	outgoing.Header.Set("Authorization", "Bearer "+c.config.Token)
-	outgoing.Header.Set("Prefer", "return=representation")
-	if r.contentType != "" {
-		outgoing.Header.Set("Content-Type", r.contentType)
-	}
-	response, err := c.http.Do(outgoing)
-	if failure, ok := errors.AsType[*url.Error](err); ok {
-		return nil, failure.Err
-	}
-	return response, err
-}
-
-// refusal turns an unsuccessful answer into an error, which is final unless another server may do better.
-func refusal(response *http.Response) error {
-	refused := &schema.Error{}
-	if err := json.NewDecoder(io.LimitReader(response.Body, maxErrorLen)).Decode(refused); err != nil || refused.Code == "" {
-		refused = schema.Errorf(schema.Internal, "the server answered %s", response.Status)
-	}
-	if response.StatusCode >= http.StatusBadGateway {
-		return refused
-	}
-	return final{refused}
 }

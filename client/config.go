@@ -12,7 +12,7 @@ import (
 // Config says how to reach a cluster and who is calling. Saved as JSON it is a
 // profile, which is as secret as its token.
 type Config struct {
-	// Servers are base URLs, such as https://127.0.0.1:7400. Any one of them will do.
+	// Servers are base URLs, such as https://127.0.0.1:7402. Any one of them will do.
 	Servers []string `json:"servers"`
 	Token   string   `json:"token"`
 	// CAPEM is the cluster's certificate authority. Without it the system's are trusted.
@@ -22,6 +22,7 @@ type Config struct {
 	// before the next is tried. Zero means 10 seconds.
 	AttemptTimeout time.Duration `json:"-"`
 	// Patience is how long to go on starting new attempts. Zero means 30 seconds.
+	// With less than AttemptTimeout, each server is tried once.
 	Patience time.Duration `json:"-"`
 }
 

@@ -29,9 +29,21 @@ func (c *Client) RemoveOperator(ctx context.Context, name string) error {
 	return c.do(ctx, remove(pathOf("operators", name)))
 }
 
-// Status returns the fleet and the cluster at a glance.
+// Status returns the fleet and the cluster at a glance. A server gives that even when it is out of touch, or
+// not sure of the time. The others are then asked, and such an answer is returned only if none does better.
 func (c *Client) Status(ctx context.Context) (schema.Status, error) {
-	return fetch[schema.Status](ctx, c, get(pathOf("status"), nil))
+	r := get(pathOf("status"), nil)
+	status, err := fetch[schema.Status](ctx, c, r)
+	sure := func(s *schema.Status) bool { return !s.Freeze.Unknown && !s.TimeUnsure }
+	asked := c.Server()
+	for _, server := range c.config.Servers {
+		var other schema.Status
+		if r.result = &other; err == nil && !sure(&status) && server != asked && c.attempt(ctx, server, r) == nil && sure(&other) {
+			c.Prefer(server)
+			status = other
+		}
+	}
+	return status, err
 }
 
 // Settings returns the cluster's options.

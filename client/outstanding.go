@@ -1,7 +1,6 @@
 package client
 
 import (
-	"cmp"
 	"context"
 
 	"northmere.example/rebound/schema"
@@ -16,6 +15,6 @@ func (c *Client) Outstanding(ctx context.Context, query schema.OutstandingQuery)
 // Release frees a home from its plans now, and says whether it had any. One that its transformer
 // has no room for is a schema.Conflict that gives the figures, unless it is forced.
 func (c *Client) Release(ctx context.Context, home string, release schema.Release) (schema.ReleaseResult, error) {
-	release.RequestID = cmp.Or(release.RequestID, NewRequestID())
+	release.RequestID = c.requestID(release.RequestID)
 	return fetch[schema.ReleaseResult](ctx, c, post(pathOf("homes", home, "release"), release))
 }

@@ -24,6 +24,7 @@ type request struct {
 	upload       [][]byte // sent end to end, as contentType
 	contentType  string
 	timeout      time.Duration // for the answer to begin, if longer than the configured one
+	firstSent    time.Time     // zero unless it changes something
 	// partial takes the body of a successful answer that cannot be taken twice.
 	// If it is nil, the answer is decoded into result, unless that is nil too.
 	partial func(io.Reader) error

@@ -1,6 +1,7 @@
 package schema
 
 import (
+	"math"
 	"time"
 
 	"northmere.example/rebound/protocol"
@@ -23,6 +24,13 @@ type Call struct {
 	MinKW        float64 `json:"min_kw,omitempty" minimum:"0" maximum:"1e9" doc:"The minimum in all, in place of min_kw_per_home."`
 
 	ReboundCeilingPct float64 `json:"rebound_ceiling_pct,omitempty" minimum:"0" maximum:"1000" doc:"Each feeder's limit in recovery, against its no-event peak. Absent means 100."`
+
+	ShownKW *float64 `json:"shown_kw,omitempty" minimum:"0" maximum:"1e9" doc:"The firm kW of the preview that was confirmed. The event is refused if it would differ by over a tenth and 5 kW."`
+}
+
+// AsShown reports whether a figure is close to the one that an operator confirmed, if they confirmed any.
+func AsShown(shownKW *float64, kw float64) bool {
+	return shownKW == nil || math.Abs(kw-*shownKW) <= *shownKW/10+5
 }
 
 // Decision is the answer to a call.
@@ -161,6 +169,8 @@ type ChangeRequest struct {
 	Cancel    bool   `json:"cancel,omitempty"`
 	Confirm   bool   `json:"confirm,omitempty" doc:"Calls what is left of an event that a restore suspended. The answer has the new event, which may be scaled down or refused."`
 	DryRun    bool   `json:"dry_run,omitempty" doc:"Give the consequences and change nothing."`
+
+	ShownKW *float64 `json:"shown_kw,omitempty" minimum:"0" maximum:"1e9" doc:"For an extension, booked_kw and moving_kw together in the dry run that was confirmed. It gets 409 if they would differ by over a tenth and 5 kW."`
 }
 
 // Change is an acknowledged ChangeRequest.

@@ -58,15 +58,17 @@ type Freeze struct {
 	Reason string `json:"reason,omitempty" maxLength:"500"`
 
 	Version Version `json:"version,omitempty" readOnly:"true"`
+	Unknown bool    `json:"unknown,omitempty" readOnly:"true" doc:"This server is out of touch with its cluster, so the rest is only what it last heard. Ask another."`
 }
 
 // Status is the fleet and the cluster at a glance.
 type Status struct {
-	Now      time.Time `json:"now"`
-	TimeZone string    `json:"time_zone"`
-	Speed    float64   `json:"speed,omitempty" doc:"How much faster than real time a simulation's clock runs."`
-	Health   Health    `json:"health"`
-	Freeze   Freeze    `json:"freeze"`
+	Now        time.Time `json:"now"`
+	TimeZone   string    `json:"time_zone"`
+	TimeUnsure bool      `json:"time_unsure,omitempty" doc:"This server is not sure of the time, so work out no start or end from now."`
+	Speed      float64   `json:"speed,omitempty" doc:"How much faster than real time a simulation's clock runs."`
+	Health     Health    `json:"health"`
+	Freeze     Freeze    `json:"freeze"`
 
 	AsOf         time.Time `json:"as_of,omitzero" doc:"The age of the figures below."`
 	Transformers int       `json:"transformers"`

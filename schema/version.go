@@ -4,6 +4,9 @@ package schema
 // credential. It starts at 1 and rises, in steps of any size, with each change. An event's version is its Revision.
 type Version uint64
 
+// AgeHeader gives the milliseconds since a changing request was first sent, so that a retry undoes nothing that has changed since.
+const AgeHeader = "Request-Age-Ms"
+
 // Conditions make a changing request safe to repeat and to delay. They are query parameters.
 type Conditions struct {
 	// RequestID makes a repeat change nothing, and have the first answer.

@@ -41,8 +41,10 @@ type controlGroup struct {
 	// index is the state's, for readers that must not wait for the lock.
 	index atomic.Uint64
 	times indexTimes
-	term  atomic.Uint64 // zero unless this server leads
-	wake  chan struct{}
+	// inherited is the index at which this server last began to lead.
+	inherited atomic.Uint64
+	term      atomic.Uint64 // zero unless this server leads
+	wake      chan struct{}
 }
 
 // applied is the result of a control command.
@@ -50,6 +52,7 @@ type applied struct {
 	outcome control.Outcome
 	err     error
 	costly  bool
+	index   uint64
 }
 
 var _ replica.Costly = applied{}
@@ -93,7 +96,7 @@ func (h *Host) ApplyControl(command *control.Command, rows replica.Rows) any {
 		rows.DeleteRange(limitsKey(0), limitsKey(kept))
 	}
 	g.changed(command)
-	return applied{outcome, err, g.endsLargeImport(command.Change)}
+	return applied{outcome, err, g.endsLargeImport(command.Change), g.state.Index()}
 }
 
 // endsLargeImport reports whether the shards now have all of a staged import. The entries that carry one out are
@@ -146,6 +149,7 @@ func (g *controlGroup) Restore(pieces replica.Pieces) error {
 }
 
 func (g *controlGroup) Lead(term uint64) {
+	g.inherited.Store(max(g.index.Load(), 1))
 	g.term.Store(term)
 	signal(g.wake)
 }
@@ -236,7 +240,7 @@ func (g *controlGroup) propose(ctx context.Context, command control.Command) (co
 	if g.term.Load() == 0 {
 		return control.Outcome{}, replica.ErrNotLeader
 	}
-	command.At = g.host.commandTime()
+	command.At, command.TrustedAt = g.host.commandTime(), g.host.Clock.Trusted()
 	var result applied
 	done := make(chan struct{})
 	g.host.submit(ControlGroup, 0, &command, func(value any, err error) {
@@ -245,8 +249,10 @@ func (g *controlGroup) propose(ctx context.Context, command control.Command) (co
 		}
 		close(done)
 	})
+	proposed := g.host.Elapsed()
 	if err := g.host.await(ctx, done); err != nil {
 		return control.Outcome{}, err
 	}
+	g.times.backdate(result.index, proposed)
 	return result.outcome, result.err
 }

@@ -34,7 +34,10 @@ type call struct {
 	Command *control.Command `wire:"2"`
 	Request *owner.Request   `wire:"3"`
 	Renew   bool             `wire:"5"`
-	Index   bool             `wire:"6"` // asks for the control group's
+	Index   bool             `wire:"6"` // asks for the control group's, as it was Age ago
+	Age     time.Duration    `wire:"180"`
+	// Sent goes with a Request that has readings or history.
+	Sent *sending `wire:"181"`
 	// For, if not zero, asks the server to pass the call on to that one, which the caller has no link to.
 	For  replica.ServerID `wire:"7"`
 	Time bool             `wire:"20"`
@@ -48,26 +51,23 @@ type answer struct {
 	Reply       *owner.Reply        `wire:"3"`
 	Description *Description        `wire:"4"`
 	Indexes     []agedIndex         `wire:"5"`
+	Latest      uint64              `wire:"180"`
 	Time        *timekeeper.Reading `wire:"20"`
 }
 
 // Submit commits a control command, on whichever server leads, and repeats it through a change of leader.
 // With a request id it takes effect once at most. Without one, a repeat that is refused may have met its own first copy.
 func (h *Host) Submit(ctx context.Context, command control.Command) (outcome control.Outcome, err error) {
-	arrived, attempts := h.Receive(ctx).Value(arrivalKey{}).(arrival), 0
-	if command.Expected == 0 {
-		command.Stamp = arrived.stamp
-	}
-	err = h.withLeader(ctx, ControlGroup, func(ctx context.Context, leader replica.ServerID) error {
+	arrived, attempts := h.Receive(ctx, 0).Value(arrivalKey{}).(arrival), 0
+	err = h.withLeader(ctx, ControlGroup, func(ctx context.Context, leader replica.ServerID) (err error) {
 		if err := h.checkFresh(arrived.at); err != nil {
 			return err
 		}
 		attempts++
-		a, err := h.call(ctx, leader, &call{Command: &command})
-		outcome = a.Outcome
+		outcome, err = h.commit(ctx, leader, command, arrived)
 		return err
 	})
-	err = arrived.explain(err)
+	err = explainStamp(err)
 	if code := schema.CodeOf(err); attempts > 1 && command.RequestID == "" && (code == schema.Conflict || code == schema.NotFound) {
 		err = schema.Errorf(code, "the leader changed meanwhile, so this request may have taken effect already; its repeat was refused: %v", err)
 	}
@@ -227,7 +227,7 @@ func (h *Host) Handle(ctx context.Context, request []byte) ([]byte, error) {
 	var a answer
 	var err error
 	switch to := c.For; {
-	case c.Command != nil && h.Awake() != nil:
+	case (c.Command != nil || c.Sent != nil) && h.Awake() != nil:
 		err = errPaused
 	case to != 0:
 		c.For = 0
@@ -248,13 +248,15 @@ func (h *Host) serve(ctx context.Context, c *call) (a answer, err error) {
 	case c.Time:
 		a.Time = h.with.Keeper.Reading()
 	case c.Index:
-		a.Indexes = h.control.leadingIndexes()
+		a.Indexes, a.Latest = h.control.placeOf(c.Age)
 	case c.Command != nil:
 		a.Outcome, err = h.control.propose(ctx, *c.Command)
 	case g == nil:
 		a.Description = h.describe()
 	case !h.Ready():
 		err = errNotReady
+	case c.Sent != nil:
+		a.Reply, err = g.feed(ctx, *c.Request, *c.Sent)
 	case c.Request != nil:
 		a.Reply, err = g.request(ctx, *c.Request)
 	}

@@ -45,6 +45,7 @@ type Shard struct {
 	urgent, telemetry backlog
 	inputs            chan input
 	optional          optional
+	taken             takenReadings
 	// wake asks for a turn at once, and hurry for one on the next quick beat.
 	wake, hurry chan struct{}
 }

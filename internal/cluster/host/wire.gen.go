@@ -14,6 +14,7 @@ func WireMessages() []wire.Message {
 		new(agedIndex),
 		new(answer),
 		new(call),
+		new(sending),
 	}
 }
 
@@ -158,6 +159,9 @@ func (m *answer) WriteWire(w *wire.Writer) {
 		m.Time.WriteWire(w)
 		w.End(at)
 	}
+	if m.Latest != 0 {
+		w.Uint(180, uint64(m.Latest))
+	}
 }
 
 // ReadWire is for package wire.
@@ -192,6 +196,8 @@ func (m *answer) ReadWire(r *wire.Reader) {
 			end := r.Enter()
 			m.Time.ReadWire(r)
 			r.Leave(end)
+		case 180:
+			wire.ReadUint(r, &m.Latest)
 		default:
 			r.Skip()
 		}
@@ -206,6 +212,7 @@ func (m *answer) ClearWire() {
 	wire.Zero(&m.Description)
 	wire.Zero(&m.Indexes)
 	wire.Zero(&m.Time)
+	wire.Zero(&m.Latest)
 }
 
 // WriteWire is for package wire.
@@ -235,6 +242,14 @@ func (m *call) WriteWire(w *wire.Writer) {
 	if m.Time {
 		w.Bool(20, bool(m.Time))
 	}
+	if m.Age != 0 {
+		w.Int(180, int64(m.Age))
+	}
+	if m.Sent != nil {
+		at := w.Begin(181)
+		m.Sent.WriteWire(w)
+		w.End(at)
+	}
 }
 
 // ReadWire is for package wire.
@@ -261,6 +276,13 @@ func (m *call) ReadWire(r *wire.Reader) {
 			wire.ReadUint(r, &m.For)
 		case 20:
 			wire.ReadBool(r, &m.Time)
+		case 180:
+			wire.ReadInt(r, &m.Age)
+		case 181:
+			wire.New(&m.Sent)
+			end := r.Enter()
+			m.Sent.ReadWire(r)
+			r.Leave(end)
 		default:
 			r.Skip()
 		}
@@ -276,4 +298,36 @@ func (m *call) ClearWire() {
 	wire.Zero(&m.Index)
 	wire.Zero(&m.For)
 	wire.Zero(&m.Time)
+	wire.Zero(&m.Age)
+	wire.Zero(&m.Sent)
+}
+
+// WriteWire is for package wire.
+func (m *sending) WriteWire(w *wire.Writer) {
+	if m.RequestID != "" {
+		w.String(1, string(m.RequestID))
+	}
+	if m.Age != 0 {
+		w.Int(2, int64(m.Age))
+	}
+}
+
+// ReadWire is for package wire.
+func (m *sending) ReadWire(r *wire.Reader) {
+	for r.More() {
+		switch r.Field() {
+		case 1:
+			wire.ReadString(r, &m.RequestID)
+		case 2:
+			wire.ReadInt(r, &m.Age)
+		default:
+			r.Skip()
+		}
+	}
+}
+
+// ClearWire is for package wire.
+func (m *sending) ClearWire() {
+	wire.Zero(&m.RequestID)
+	wire.Zero(&m.Age)
 }

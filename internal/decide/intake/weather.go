@@ -24,7 +24,7 @@ var weatherReasons = map[Reason]wording{
 	WeatherFahrenheit:   {"fahrenheit", "It gives %.0[1]f where about %.0[2]f °C is expected, which is the same in Fahrenheit. Send Celsius."},
 	WeatherRevised:      {"sudden_change", "Its forecast has changed to %.0[1]f °C from %.0[2]f °C, and the houses have yet to bear that out."},
 	WeatherUnlikeHouses: {"unlike_houses", "It gives %.0[1]f °C, and the houses heat as at %.0[2]f °C. It may be another zone's."},
-	WeatherUnknownZone:  {"unknown_zone", "No transformer is in this zone. Its weather is kept in case one is enrolled there. Check the spelling, and the capitals."},
+	WeatherUnknownZone:  {"unknown_zone", "No transformer is in this zone. Its weather is kept while there is room, in case one is enrolled there. Check the spelling, and the capitals."},
 	WeatherImpossible:   {"impossible", "It gives %.0[1]f °C, which no weather does, so none of the zone's points is used. If that is Fahrenheit, send Celsius."},
 }
 

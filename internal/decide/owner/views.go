@@ -167,18 +167,8 @@ func (o *Owner) homeView(id string) (*schema.Home, error) {
 	if home == nil || home.Standing == shard.Gone {
 		return nil, schema.Errorf(schema.NotFound, "no home is named %q", id)
 	}
-	view := &schema.Home{
-		ID: id, Transformer: home.Transformer, Feeder: o.state.Transformers[home.Behind()].Feeder,
-		FloorBelowC: home.FloorBelow.C(), Medical: home.Medical,
-		Unenrolled: home.Standing == shard.Leaving, Devices: []schema.DeviceState{},
-		Outstanding: o.outstanding(schema.OutstandingQuery{Home: id}),
-	}
-	for _, optOut := range home.OptOuts {
-		view.OptOuts = append(view.OptOuts, schema.OptOut{From: timeOf(optOut.From), Until: timeOf(optOut.Until)})
-		if !view.OptOutUntil.After(o.now.Time()) {
-			view.OptOutFrom, view.OptOutUntil = timeOf(optOut.From), timeOf(optOut.Until)
-		}
-	}
+	// The control group adds its enrolment.
+	view := &schema.Home{ID: id, Devices: []schema.DeviceState{}, Outstanding: o.outstanding(schema.OutstandingQuery{Home: id})}
 	for _, slot := range home.Devices {
 		if account := o.state.Account(slot); account != nil {
 			view.Devices = append(view.Devices, o.deviceView(account))

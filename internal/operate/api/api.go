@@ -100,6 +100,14 @@ func bulky(op huma.Operation) huma.Operation {
 	return op
 }
 
+const endsTokens = "ends tokens"
+
+// endingTokens lets a token that a route has ended repeat that request, and so have its answer. It can change nothing.
+func endingTokens(op huma.Operation) huma.Operation {
+	op.Metadata = map[string]any{endsTokens: true}
+	return op
+}
+
 type operatorKey struct{}
 
 // authorize runs before any body is read. An operation with no role admits no one.
@@ -107,6 +115,11 @@ func (s *service) authorize(ctx huma.Context, next func(huma.Context)) {
 	request, w := humago.Unwrap(ctx)
 	needed, _ := ctx.Operation().Extensions[roleExtension].(schema.Role)
 	operator, err := s.Admit(request, needed)
+	if schema.CodeOf(err) == schema.Unauthenticated && ctx.Operation().Metadata[endsTokens] == true {
+		if name, ok := s.backend.Repeater(request.Context(), ctx.Query(requestIDParameter)); ok {
+			operator, err = schema.Operator{Name: name, Role: needed}, nil
+		}
+	}
 	if err != nil {
 		s.writeError(w, err)
 		return

@@ -52,8 +52,9 @@ type Fleet interface {
 	FeedMeters(ctx context.Context, readings []grid.MeterReading) ([]schema.Unused, error)
 	Quality(ctx context.Context, query schema.QualityQuery) (schema.Quality, error)
 
-	Credentials(ctx context.Context, request schema.CredentialsRequest, yield func(schema.Credential) error) error
-	// RevokeDevice ends the device's password and connection. Credentials then gives a new password.
+	// ExportCredentials records the export with a detail, and then gives the passwords.
+	ExportCredentials(ctx context.Context, by, detail string, request schema.CredentialsRequest, yield func(schema.Credential) error) error
+	// RevokeDevice ends the device's password and connection. ExportCredentials then gives a new password.
 	RevokeDevice(ctx context.Context, by, device string) error
 	// ResetDevice prepares for a device that has lost its storage, and returns its new credential.
 	ResetDevice(ctx context.Context, by, device string) (schema.Credential, error)
@@ -107,9 +108,11 @@ type Operations interface {
 	// Authenticate returns the holder of a token, or an Unauthenticated error.
 	// It answers from local state, so that a cluster with no majority can still be inspected.
 	Authenticate(ctx context.Context, token string) (schema.Operator, error)
-	// CheckCaller returns an error if the request's token has ended, or if this server would not know. It answers at once.
+	// CheckCaller returns an error if the request's token has ended, or if this server would not know.
 	CheckCaller(ctx context.Context) error
-	// Note records an act that leaves no row of its own. It comes before the act, so that none goes unrecorded.
+	// Repeater names the admin whose token the request has, if that was ended by a request with this id, and may repeat it.
+	Repeater(ctx context.Context, requestID string) (name string, ok bool)
+	// Note records an act that leaves no row of its own. It comes before the act, so that none goes unrecorded. Under AsStep, a repeat adds no row.
 	Note(ctx context.Context, by, detail string) error
 	Operators(ctx context.Context) ([]schema.Operator, error)
 	// PutOperator adds or replaces an operator, with a fresh token. The last admin cannot be demoted or removed.

@@ -2,10 +2,13 @@ package api
 
 import (
 	"context"
+	"crypto/sha256"
+	"encoding/json"
 	"net/http"
 	"slices"
 	"strconv"
 	"strings"
+	"time"
 	"unicode/utf8"
 
 	"github.com/danielgtaylor/huma/v2"
@@ -32,6 +35,25 @@ func versioned(path string) bool {
 // Arrival is what is known of a changing request, besides its route and its body.
 type Arrival struct {
 	schema.Conditions
+	// Age is how long before its arrival it was first sent.
+	Age time.Duration
+	// OwnIDs means that any id, here or in its body, is the sender's own choice, and not one that was derived for them.
+	OwnIDs bool
+	// Step and Digest are set by AsStep.
+	Step   string
+	Digest []byte
+}
+
+// AsStep returns the context for one step of a request, which is remembered under the request's id and its own name.
+// The main step has no name. asked, unless nil, is what a repeat must match, where the change itself depends on the state.
+func AsStep(ctx context.Context, name string, asked any) context.Context {
+	arrival := ArrivalOf(ctx)
+	if arrival.Step, arrival.Digest = name, nil; asked != nil {
+		sum := sha256.New()
+		_ = json.NewEncoder(sum).Encode(asked) // it is plain data
+		arrival.Digest = sum.Sum(nil)[:16]
+	}
+	return WithArrival(ctx, arrival)
 }
 
 type arrivalKey struct{}
@@ -52,9 +74,22 @@ func (s *service) receive(r *http.Request) *http.Request {
 	token := bearerToken(r)
 	ctx := identity.WithToken(r.Context(), token)
 	if r.Method != http.MethodGet && token != "" {
-		ctx = s.backend.Receive(ctx)
+		age, _ := ageOf(r) // hold refuses one that cannot be read
+		ctx = s.backend.Receive(WithArrival(ctx, Arrival{Age: age}))
 	}
 	return r.WithContext(ctx)
+}
+
+func ageOf(r *http.Request) (time.Duration, error) {
+	given := r.Header.Values(schema.AgeHeader)
+	if len(given) == 0 {
+		return 0, nil
+	}
+	millis, err := strconv.ParseUint(strings.Join(given, ","), 10, 40)
+	if err != nil {
+		return 0, schema.Errorf(schema.Invalid, "the header %s must be one whole number: the milliseconds since the request was first sent", schema.AgeHeader)
+	}
+	return time.Duration(millis) * time.Millisecond, nil
 }
 
 // readConditions takes the parameters that changing routes share out of the query, so that no route has to declare them.
@@ -65,7 +100,7 @@ func (s *service) readConditions(ctx huma.Context, next func(huma.Context)) {
 		return
 	}
 	query, arrival := request.URL.Query(), ArrivalOf(ctx.Context())
-	arrival.RequestID = query.Get(requestIDParameter)
+	arrival.RequestID, arrival.OwnIDs = query.Get(requestIDParameter), true
 	if !utf8.ValidString(arrival.RequestID) || utf8.RuneCountInString(arrival.RequestID) > maxRequestID {
 		s.writeError(w, schema.Errorf(schema.Invalid, "%s must be text of up to %d characters", requestIDParameter, maxRequestID))
 		return
@@ -94,6 +129,10 @@ func describeConditions(document *huma.OpenAPI) {
 			op.Parameters = append(op.Parameters, &huma.Param{
 				Name: requestIDParameter, In: "query", Schema: &huma.Schema{Type: huma.TypeString, MaxLength: new(maxRequestID)},
 				Description: "A repeat with the same id changes nothing. One in the body comes first.",
+			})
+			op.Parameters = append(op.Parameters, &huma.Param{
+				Name: schema.AgeHeader, In: "header", Schema: &huma.Schema{Type: huma.TypeInteger, Minimum: new(0.0)},
+				Description: "In a retry, the milliseconds since the first attempt began. It then undoes nothing that has changed since.",
 			})
 			if versioned(path) {
 				op.Parameters = append(op.Parameters, &huma.Param{

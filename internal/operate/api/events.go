@@ -106,6 +106,9 @@ func (s *service) selectRecord(ctx context.Context, in schema.RecordQuery, yield
 }
 
 func (s *service) change(ctx context.Context, in *changeInput) (schema.ChangeResult, error) {
+	if in.Body.ShownKW != nil && in.Body.ByMin <= 0 {
+		return schema.ChangeResult{}, schema.Errorf(schema.Invalid, "shown_kw goes only with an extension")
+	}
 	if in.Body.Confirm {
 		if in.Body.Cancel || in.Body.ByMin != 0 || in.Body.DryRun {
 			return schema.ChangeResult{}, schema.Errorf(schema.Invalid, "give confirm by itself; a preview says what the event could give")

@@ -93,6 +93,9 @@ func (s *service) feedWeather(ctx context.Context, in *weatherInput) (schema.Acc
 		}
 		taken := grid.Weather{Zone: zone.Zone}
 		for j, point := range zone.Points {
+			if err := checkYear("at", time.Time(point.At)); err != nil {
+				return schema.Accepted{}, schema.Errorf(schema.Invalid, "zone %s, point %d: %v", zone.Zone, j, err)
+			}
 			at := protocol.InstantOf(time.Time(point.At)).Minute()
 			if j > 0 && at <= taken.Points[j-1].At {
 				return schema.Accepted{}, schema.Errorf(schema.Invalid, "zone %s, point %d: points must be in time order, at least a minute apart", zone.Zone, j)
@@ -114,8 +117,9 @@ func (s *service) takeWeather(ctx context.Context, zones []grid.Weather, answer 
 		answer.Readings += len(zone.Points)
 	}
 	sound, unused, err := s.backend.CheckWeather(ctx, zones, confirmed)
-	if err == nil && !answer.DryRun && len(sound) > 0 {
-		err = s.backend.SetWeather(ctx, caller(ctx), sound)
+	if err == nil && !answer.DryRun {
+		// Zones that were doubted may be confirmed under the same id. A copy of this request must not take them.
+		err = s.backend.SetWeather(AsStep(ctx, map[bool]string{true: "confirmed"}[confirmed], zones), caller(ctx), sound)
 	}
 	return less(answer, append(unused, leftOut...)), err
 }

@@ -31,10 +31,7 @@ func (s *service) routeFleet() {
 			if err := atMostOne("devices and scope", len(in.Body.Devices) > 0, len(in.Body.Scope) > 0); err != nil {
 				return err
 			}
-			if err := s.backend.Note(ctx, caller(ctx), "asked to export the passwords of "+whose(in.Body)); err != nil {
-				return err
-			}
-			return s.backend.Credentials(ctx, in.Body, yield)
+			return s.backend.ExportCredentials(ctx, caller(ctx), "asked to export the passwords of "+whose(in.Body), in.Body, yield)
 		})
 	act(s, operation("POST /v1/devices/{device}/revoke", schema.RoleAdmin, "revoke-device", "End a device's password and connection"),
 		func(ctx context.Context, in *devicePath) error {

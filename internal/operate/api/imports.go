@@ -117,7 +117,7 @@ func (s *service) noteImport(ctx context.Context, tables []string, dryRun bool) 
 	case slices.Contains(tables, schema.TableMeterHistory):
 		return s.backend.Note(ctx, caller(ctx), "asked to import history")
 	}
-	return s.backend.Note(ctx, caller(ctx), "asked to import weather")
+	return s.backend.Note(AsStep(ctx, "note", nil), caller(ctx), "asked to import weather")
 }
 
 // localNow returns the cluster's time, in its zone.

@@ -2,6 +2,7 @@ package api
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"net/http"
 	"runtime"
@@ -67,7 +68,8 @@ func inHandOf(ctx context.Context) *inHand { return ctx.Value(inHandKey{}).(*inH
 func (s *service) hold(w http.ResponseWriter, r *http.Request, by string, op *huma.Operation) (*inHand, error) {
 	h := &inHand{ResponseWriter: w, service: s, request: r, share: s.memory.Open(by, smallJSON)}
 	h.reads = workOf(op) != change || op.Extensions[roleExtension] == schema.RoleViewer
-	err := checkQuery(r, listsOf(op))
+	_, err := ageOf(r)
+	err = cmp.Or(err, checkQuery(r, listsOf(op)))
 	switch {
 	case err != nil:
 	case bodySchema(op) != nil:

@@ -27,8 +27,8 @@ func (s *service) routeOperations() {
 	answer(s, classed(glance, operation("GET /v1/me", schema.RoleViewer, "me", "Name the holder of the token")),
 		func(ctx context.Context, _ *nothing) (schema.Operator, error) { return operatorOf(ctx), nil })
 	list(s, operation("GET /v1/operators", schema.RoleAdmin, "operators", "List operators"), plain(s.backend.Operators))
-	answer(s, operation("POST /v1/operators", schema.RoleAdmin, "put-operator", "Add or replace an operator, with a fresh token"), s.putOperator)
-	act(s, operation("DELETE /v1/operators/{name}", schema.RoleAdmin, "remove-operator", "End an operator's access"),
+	answer(s, endingTokens(operation("POST /v1/operators", schema.RoleAdmin, "put-operator", "Add or replace an operator, with a fresh token")), s.putOperator)
+	act(s, endingTokens(operation("DELETE /v1/operators/{name}", schema.RoleAdmin, "remove-operator", "End an operator's access")),
 		func(ctx context.Context, in *namePath) error {
 			return s.backend.RemoveOperator(ctx, caller(ctx), in.Name)
 		})

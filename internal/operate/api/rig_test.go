@@ -39,6 +39,8 @@ func (b *backend) Authenticate(_ context.Context, token string) (schema.Operator
 
 func (b *backend) CheckCaller(context.Context) error { return nil }
 
+func (b *backend) Repeater(context.Context, string) (string, bool) { return "", false }
+
 func (b *backend) Note(context.Context, string, string) error { return nil }
 
 func (b *backend) Receive(ctx context.Context) context.Context { return ctx }

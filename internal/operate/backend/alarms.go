@@ -10,6 +10,7 @@ import (
 
 	"northmere.example/rebound/internal/base/clock"
 	"northmere.example/rebound/internal/decide/owner"
+	"northmere.example/rebound/internal/operate/api"
 	"northmere.example/rebound/internal/state/control"
 	"northmere.example/rebound/protocol"
 	"northmere.example/rebound/schema"
@@ -72,7 +73,7 @@ func (b *Backend) AcknowledgeAlarms(ctx context.Context, by string, ids []string
 			present = append(present, alarm.ID)
 		}
 	}
-	return b.change(ctx, by, &control.AcknowledgeAlarms{IDs: present})
+	return b.change(api.AsStep(ctx, "", slices.Compact(ids)), by, &control.AcknowledgeAlarms{IDs: present})
 }
 
 // WatchAlarms runs until ctx ends. While this server leads the control group it

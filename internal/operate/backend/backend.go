@@ -9,6 +9,7 @@ import (
 	"context"
 	"errors"
 	"log/slog"
+	"sync/atomic"
 	"time"
 
 	"northmere.example/rebound/internal/base/sched"
@@ -37,6 +38,8 @@ type Backend struct {
 	Faults *Faults
 	// GatewayCertificates, if set, returns when those end that gateways have failed to renew.
 	GatewayCertificates func() map[string]time.Time
+
+	vouchesUntil atomic.Int64 // on the host's timer: see CheckCaller
 }
 
 // Faults is the disk and the network of a simulation's server.

@@ -18,8 +18,8 @@ import (
 )
 
 // administer records an admin's request, which also shows that there is a majority, and then carries it out.
-func (b *Backend) administer(ctx context.Context, by, what string, do func() error) error {
-	if err := b.change(ctx, by, &control.Note{Detail: "asked to " + what}); err != nil {
+func (b *Backend) administer(ctx context.Context, by, what string, do func() error, subjects ...string) error {
+	if stands, err := b.noteAct(ctx, by, "asked to "+what, subjects); !stands {
 		return err
 	}
 	b.Log.Info("carrying out an admin's request", "by", by, "request", what)
@@ -41,7 +41,7 @@ func (b *Backend) DrainMember(ctx context.Context, by, name string, drain bool) 
 	if !drain {
 		what = "resume server " + name
 	}
-	return b.administer(ctx, by, what, func() error { return b.Server.Node.Drain(ctx, name, drain) })
+	return b.administer(ctx, by, what, func() error { return b.Server.Node.Drain(ctx, name, drain) }, control.DrainSubject(name))
 }
 
 // MoveShards implements api.Cluster.
@@ -63,7 +63,11 @@ func (b *Backend) MoveShards(ctx context.Context, by string, move schema.ShardMo
 		return schema.Errorf(schema.Invalid, "no shard holds any transformer yet; name the shards to move")
 	}
 	status := b.Host.Node.Status()
-	return b.administer(ctx, by, fmt.Sprintf("move shards %v", reach.Shards), func() error {
+	var subjects []string
+	for _, id := range reach.Shards {
+		subjects = append(subjects, control.ShardSubject(id))
+	}
+	return b.administer(ctx, by, fmt.Sprintf("move shards %v to %s", reach.Shards, cmp.Or(move.To, "other servers")), func() error {
 		return cmp.Or(b.each(reach.Shards, func(_ int, id grid.Shard) error {
 			to, err := destination(status, id, move.To)
 			if err != nil {
@@ -71,7 +75,7 @@ func (b *Backend) MoveShards(ctx context.Context, by string, move schema.ShardMo
 			}
 			return b.Server.Node.Transfer(ctx, replica.GroupID(id), to)
 		})...)
-	})
+	}, subjects...)
 }
 
 // destination returns the server named, or else the next fit one after the shard's owner, which keeps the load even.

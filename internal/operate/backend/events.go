@@ -9,6 +9,7 @@ import (
 	"northmere.example/rebound/internal/decide/owner"
 	"northmere.example/rebound/internal/model/commitment"
 	"northmere.example/rebound/internal/model/grid"
+	"northmere.example/rebound/internal/operate/api"
 	"northmere.example/rebound/internal/state/control"
 	"northmere.example/rebound/internal/state/shard"
 	"northmere.example/rebound/protocol"
@@ -37,14 +38,18 @@ func (b *Backend) admit(ctx context.Context, command *control.Command) (event sc
 	ctx, cancel := b.Host.WithTimeout(ctx, decisionPatience)
 	defer cancel()
 	err = b.Host.AwaitControl(ctx, func(s *control.State) bool {
-		event, _ = s.Event(outcome.Event, b.Host.Clock.Now()) // this replica may not have it yet
+		event, _ = s.Called(outcome, b.Host.Clock.Now()) // this replica may not have it yet
 		return event.ID != 0 && event.Decision != schema.Pending
 	})
 	if err != nil {
 		return event, err
 	}
 	b.Log.Info("answered a call", "event", event.ID, "by", command.By, "decision", event.Decision, "admitted_kw", event.AdmittedKW, "took", time.Since(began))
-	b.awaitOrder(ctx, event.ID)
+	if b.awaitOrder(ctx, event.ID); event.Decision != schema.Refused {
+		if err := b.checkOrderTaken(event.ID); err != nil {
+			return event, err
+		}
+	}
 	event.Limits, err = b.EventLimits(ctx, event.ID)
 	return event, err
 }
@@ -59,7 +64,9 @@ func (b *Backend) Change(ctx context.Context, by string, id protocol.EventID, ch
 	if err == nil && !slices.ContainsFunc(result.Event.Changes, func(made schema.Change) bool { return made.RequestID == change.RequestID }) {
 		result = schema.ChangeResult{Event: result.Event, DryRun: change.DryRun, Unchanged: true, Outstanding: result.Outstanding}
 	}
-	b.followRecovery(&result.Event)
+	if change.DryRun { // the answer to a change is the event as that left it
+		b.followRecovery(&result.Event)
+	}
 	return result, err
 }
 
@@ -67,6 +74,9 @@ func (b *Backend) revise(ctx context.Context, by string, id protocol.EventID, ch
 	command := control.ReviseCommand(by, id, change)
 	if change.DryRun {
 		return b.consider(ctx, id, command)
+	}
+	if err := b.checkAsShown(ctx, id, command, change); err != nil {
+		return schema.ChangeResult{}, err
 	}
 	outcome, err := b.dispatch(ctx, *command)
 	if err != nil {
@@ -82,11 +92,41 @@ func (b *Backend) revise(ctx context.Context, by string, id protocol.EventID, ch
 	return result, err
 }
 
+// checkAsShown refuses an extension that would not give what its sender confirmed. It is committed before it is planned, so that is tried first.
+func (b *Backend) checkAsShown(ctx context.Context, id protocol.EventID, command *control.Command, change schema.ChangeRequest) error {
+	if change.ShownKW == nil {
+		return nil
+	}
+	if _, answered, err := b.answered(ctx, *command); answered || err != nil {
+		return err
+	}
+	trial, err := b.consider(ctx, id, command)
+	if kw := trial.BookedKW + trial.MovingKW; err == nil && !schema.AsShown(change.ShownKW, kw) {
+		err = schema.Errorf(schema.Conflict, "the extension would now give %.1f kW, and not the %.1f kW that was shown; nothing was changed, so look at it again", kw, *change.ShownKW)
+	}
+	if err != nil {
+		_, err = b.refuse(ctx, *command, err)
+	}
+	return err
+}
+
+// checkOrderTaken fails while any shard has yet to commit the decision of an event, since its homes have no plans until then.
+func (b *Backend) checkOrderTaken(id protocol.EventID) error {
+	shards, err := peek(b, func(s *control.State) ([]grid.Shard, error) {
+		shards, err := s.EventShards(id)
+		return slices.DeleteFunc(shards, func(shard grid.Shard) bool { return !s.OrderAwaited(id, shard) }), err
+	})
+	if err == nil && len(shards) > 0 {
+		err = schema.Errorf(schema.Unavailable, "event %d is admitted and will take effect, but has yet to reach %s; retry to learn when it has", id, schema.Count(len(shards), "shard"))
+	}
+	return err
+}
+
 func (b *Backend) consider(ctx context.Context, id protocol.EventID, command *control.Command) (schema.ChangeResult, error) {
 	var order shard.Order
 	var result func(commitment.Offer) schema.ChangeResult
 	shards, err := read(ctx, b, func(s *control.State) (_ []grid.Shard, err error) {
-		command.At = b.Host.Clock.Now()
+		command.At, command.Expected = b.Host.Clock.Now(), api.ArrivalOf(ctx).ExpectedVersion
 		if order, result, err = s.Consider(command); err != nil {
 			return nil, err
 		}

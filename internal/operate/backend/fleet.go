@@ -5,8 +5,10 @@ import (
 	"errors"
 	"maps"
 	"slices"
+	"strconv"
 
 	"northmere.example/rebound/internal/model/grid"
+	"northmere.example/rebound/internal/operate/api"
 	"northmere.example/rebound/internal/state/control"
 	"northmere.example/rebound/internal/state/shard"
 	"northmere.example/rebound/schema"
@@ -29,8 +31,26 @@ func (b *Backend) TransformersOf(ctx context.Context, devices []string) ([]strin
 	}))
 }
 
-// Credentials implements api.Fleet.
+// ExportCredentials implements api.Fleet.
+func (b *Backend) ExportCredentials(ctx context.Context, by, detail string, request schema.CredentialsRequest, yield func(schema.Credential) error) error {
+	ctx, note := api.AsStep(ctx, "export", request), control.Command{By: by, Change: &control.Note{Detail: detail}}
+	first, repeated, err := b.answered(ctx, note)
+	if err == nil && !repeated {
+		_, err = b.submit(ctx, note)
+	}
+	if err != nil {
+		return err
+	}
+	return b.credentials(ctx, request, first.Index, yield)
+}
+
+// Credentials is ExportCredentials with no row in the record.
 func (b *Backend) Credentials(ctx context.Context, request schema.CredentialsRequest, yield func(schema.Credential) error) error {
+	return b.credentials(ctx, request, 0, yield)
+}
+
+// credentials fails if any password has changed since an index, unless that is zero.
+func (b *Backend) credentials(ctx context.Context, request schema.CredentialsRequest, since uint64, yield func(schema.Credential) error) error {
 	devices := request.Devices
 	if len(devices) == 0 {
 		reach, err := b.reach(ctx, request.Scope)
@@ -40,6 +60,9 @@ func (b *Backend) Credentials(ctx context.Context, request schema.CredentialsReq
 		b.Host.PeekControl(func(s *control.State) { devices = s.Directory.DevicesIn(reach) })
 	}
 	numbers, err := b.passwordNumbers(ctx, devices)
+	if err == nil && since != 0 {
+		_, err = read(ctx, b, func(s *control.State) (struct{}, error) { return struct{}{}, s.CheckPasswordsSince(since, devices) })
+	}
 	for i := 0; err == nil && i < len(devices); i++ {
 		err = yield(b.credential(devices[i], numbers[i]))
 	}
@@ -91,18 +114,32 @@ func (b *Backend) passwordNumbers(ctx context.Context, devices []string) ([]uint
 	return numbers, nil
 }
 
-// RevokeDevice implements api.Fleet.
+// RevokeDevice implements api.Fleet. It answers only once the old password is of no more use.
 func (b *Backend) RevokeDevice(ctx context.Context, by, device string) error {
-	return b.revoke(ctx, by, device, false)
+	return b.order(ctx, by, "", &control.Revoke{Device: device})
 }
 
 // ResetDevice implements api.Fleet.
 func (b *Backend) ResetDevice(ctx context.Context, by, device string) (schema.Credential, error) {
-	if err := b.revoke(ctx, by, device, true); err != nil {
+	outcome, err := b.dispatch(ctx, control.Command{By: by, Change: &control.Revoke{Device: device, Reset: true}})
+	if err == nil && outcome.Answer == "" {
+		outcome, err = b.keepPassword(ctx, device, outcome)
+	}
+	if err != nil {
 		return schema.Credential{}, err
 	}
-	number, err := b.passwordNumber(ctx, device)
+	number, err := strconv.ParseUint(outcome.Answer, 10, 64)
 	return b.credential(device, number), err
+}
+
+// keepPassword adds the number of its password to the outcome of a reset, so that no repeat hands out a later one.
+func (b *Backend) keepPassword(ctx context.Context, device string, reset control.Outcome) (control.Outcome, error) {
+	number, err := b.passwordNumber(ctx, device)
+	reset.Answer = strconv.FormatUint(number, 10)
+	if id := api.ArrivalOf(ctx).RequestID; err == nil && id != "" {
+		return b.submit(ctx, control.Command{Change: &control.KeepPassword{RequestID: id, Device: device, Number: reset.Answer}})
+	}
+	return reset, err
 }
 
 // passwordNumber returns one device's password number, without waiting for other homes' changes.
@@ -125,9 +162,4 @@ func (b *Backend) passwordNumber(ctx context.Context, device string) (number uin
 		return nil
 	})
 	return number, err
-}
-
-// revoke answers only once the old password is of no more use.
-func (b *Backend) revoke(ctx context.Context, by, device string, reset bool) error {
-	return b.order(ctx, by, "", &control.Revoke{Device: device, Reset: reset})
 }

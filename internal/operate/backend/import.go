@@ -5,6 +5,7 @@ import (
 	"context"
 	"crypto/rand"
 	"crypto/sha256"
+	"encoding/json"
 	"slices"
 
 	"northmere.example/rebound/internal/base/wire"
@@ -67,6 +68,7 @@ type fleetImport struct {
 func (f *fleetImport) attempt(ctx context.Context) (schema.ImportResult, error) {
 	change := &control.Import{Digest: f.digest}
 	command := control.Command{By: f.by, RequestID: f.requestID, Change: change}
+	asked := f.ofRequest(ctx, command)
 	if err := f.awaitImport(ctx); err != nil {
 		return schema.ImportResult{}, err
 	}
@@ -75,7 +77,9 @@ func (f *fleetImport) attempt(ctx context.Context) (schema.ImportResult, error) 
 		if change.Basis = s.ImportBasis(); s.Importing() {
 			return false, control.ErrOutdated
 		}
-		first, repeated, err = s.Answered(&command)
+		if !f.options.DryRun {
+			first, repeated, err = s.Answered(&asked)
+		}
 		return repeated, err
 	})
 	var result schema.ImportResult
@@ -85,6 +89,8 @@ func (f *fleetImport) attempt(ctx context.Context) (schema.ImportResult, error) 
 	case !repeated:
 		review, err := f.review(change.Basis)
 		switch {
+		case err != nil && !f.options.DryRun:
+			return result, f.refuse(ctx, err)
 		case err != nil:
 			return result, err
 		case f.options.DryRun:
@@ -95,14 +101,28 @@ func (f *fleetImport) attempt(ctx context.Context) (schema.ImportResult, error) 
 		}
 		// An import that changes nothing is committed too, so that an earlier one cannot undo what it confirms.
 		result, change.Rows, change.Listed = review.Result, review.Rows, review.Listed
+		answer, _ := json.Marshal(result) // it is plain data
+		command.Answer = string(answer)
 		if first, err = f.commit(ctx, &command, review); err != nil {
 			return schema.ImportResult{}, err
+		}
+	}
+	if first.Answer != "" {
+		result = schema.ImportResult{}
+		if err := json.Unmarshal([]byte(first.Answer), &result); err != nil {
+			return result, err
 		}
 	}
 	if first.Imported != nil {
 		first.Imported.Fill(&result, f.rows)
 	}
 	return result, f.awaitEffect(ctx, command.RequestID, first)
+}
+
+// refuse has a refusal remembered. If a copy of the request has passed meanwhile, the next attempt finds its answer.
+func (f *fleetImport) refuse(ctx context.Context, why error) error {
+	_, err := f.Backend.refuse(ctx, control.Command{By: f.by, RequestID: f.requestID, Change: &control.Import{Digest: f.digest}}, why)
+	return cmp.Or[error](err, control.ErrOutdated)
 }
 
 // review checks the rows. Neither a refusal nor a pass means anything if another import changed the directory meanwhile.
@@ -130,7 +150,9 @@ func (f *fleetImport) commit(ctx context.Context, command *control.Command, revi
 	for i := 0; err == nil && i < change.Parts; i += control.SlicesPerStage {
 		err = f.change(ctx, f.by, &control.Stage{Staging: change.Staging, Part: i, Slices: review.Slices[i:min(i+control.SlicesPerStage, change.Parts)]})
 	}
-	if err == nil {
+	if err != nil {
+		err = f.refuse(ctx, err)
+	} else {
 		// A large import can outlast its leader. With an id, the repeat gets the first copy's answer.
 		command.RequestID = cmp.Or(command.RequestID, change.Staging)
 		outcome, err = f.submit(ctx, *command)

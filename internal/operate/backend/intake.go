@@ -10,6 +10,7 @@ import (
 	"northmere.example/rebound/internal/decide/intake"
 	"northmere.example/rebound/internal/decide/owner"
 	"northmere.example/rebound/internal/model/grid"
+	"northmere.example/rebound/internal/operate/api"
 	"northmere.example/rebound/internal/state/control"
 	"northmere.example/rebound/schema"
 )
@@ -36,7 +37,7 @@ func handIn[Row any](ctx context.Context, b *Backend, sorted map[grid.Shard][]Ro
 	parts := make([][]schema.Unused, len(sorted))
 	err := errors.Join(b.each(slices.Sorted(maps.Keys(sorted)), func(i int, id grid.Shard) error {
 		for rows := range slices.Chunk(sorted[id], most) {
-			reply, err := b.Host.Ask(ctx, id, request(rows))
+			reply, err := b.Host.Feed(ctx, id, api.ArrivalOf(ctx).RequestID, request(rows))
 			if err != nil {
 				return err
 			}

@@ -13,17 +13,17 @@ import (
 // glancePatience bounds the wait for other servers in answers that must come even without them.
 const glancePatience = 2 * time.Second
 
-// Status implements api.Operations. The live figures are left out unless every owner answers.
+// Status implements api.Operations. The live figures are left out unless every owner answers, and every shard then counts as outstanding.
 func (b *Backend) Status(ctx context.Context) (status schema.Status, _ error) {
-	health := b.Health()
+	health, current, counted := b.Health(), false, false
 	if health.State != schema.Down {
 		ctx, cancel := b.Host.WithTimeout(ctx, glancePatience)
 		defer cancel()
 		reach, err := b.reach(ctx, nil)
-		if err == nil {
+		if current = err == nil; current {
 			status, err = b.StatusOf(ctx, reach.Shards)
 		}
-		if err != nil {
+		if counted = err == nil; !counted {
 			health.State, health.Problems = schema.Degraded, append(health.Problems, "load and reporting figures are missing: "+err.Error())
 		}
 	}
@@ -31,8 +31,12 @@ func (b *Backend) Status(ctx context.Context) (status schema.Status, _ error) {
 		fleet := s.Directory.Summary()
 		status.Transformers, status.Homes, status.Devices = fleet.Transformers, fleet.Homes, fleet.Devices
 		status.TimeZone, status.Freeze = s.Settings().TimeZone, s.Freeze()
-		status.Freeze.Version, status.Outstanding.Shards = s.FreezeVersion(), len(s.Behind())
+		status.Freeze.Version, status.Freeze.Unknown, status.Outstanding.Shards = s.FreezeVersion(), !current, len(s.Behind())
+		if !counted {
+			status.Outstanding.Shards = len(s.Directory.Shards())
+		}
 	})
+	status.TimeUnsure = !b.Host.Ready() || !b.Host.Clock.Trusted()
 	status.Now, status.Speed, status.Health = b.Now(), b.Config.Cluster.Clock.Speed, health
 	return status, nil
 }

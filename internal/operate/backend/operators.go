@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"crypto/rand"
+	"errors"
 	"slices"
 	"time"
 
@@ -22,7 +23,9 @@ const (
 	tokenPatience = time.Second
 	// spreadPatience bounds the wait for every server to have a revocation, so that one with a hung disk cannot hold it up.
 	spreadPatience = 6 * time.Second
-	spreadCheck    = 20 * time.Millisecond
+	// vouchingTime is how long after catching up a server goes on with long answers. It is well within spreadPatience.
+	vouchingTime = time.Second
+	spreadCheck  = 20 * time.Millisecond
 )
 
 // Authenticate implements api.Operations. While there is a majority it sees every acknowledged change of a token.
@@ -48,6 +51,12 @@ func (b *Backend) Authenticate(ctx context.Context, token string) (schema.Operat
 	return operator, err
 }
 
+// Repeater implements api.Operations.
+func (b *Backend) Repeater(ctx context.Context, requestID string) (name string, ok bool) {
+	b.Host.PeekControl(func(s *control.State) { name, ok = s.Repeater(requestID, b.authority(ctx), b.Host.Clock.Now()) })
+	return name, ok
+}
+
 // authority returns the hash of the token that ctx acts on. It is nil for the server's own work, and for a recovery.
 func (b *Backend) authority(ctx context.Context) []byte {
 	token := identity.TokenOf(ctx)
@@ -69,10 +78,19 @@ func (b *Backend) checkCaller(ctx context.Context) (err error) {
 	return err
 }
 
-// CheckCaller implements api.Operations.
+// CheckCaller implements api.Operations. A server with a majority around it may still be stuck, so only catching up shows that it would know.
 func (b *Backend) CheckCaller(ctx context.Context) error {
+	now := b.Host.Elapsed()
 	if !b.Host.HasMajority() {
 		return schema.Errorf(schema.Unavailable, "this server cannot reach a majority of the cluster; try another")
+	}
+	if now >= time.Duration(b.vouchesUntil.Load()) {
+		ctx, cancel := b.Host.WithTimeout(ctx, spreadPatience)
+		defer cancel()
+		if err := b.Host.Sync(ctx, host.ControlGroup); err != nil {
+			return err
+		}
+		b.vouchesUntil.Store(int64(now + vouchingTime))
 	}
 	return b.checkCaller(ctx)
 }
@@ -120,17 +138,18 @@ func (b *Backend) PutOperator(ctx context.Context, by string, operator schema.Op
 		change.Until = max(protocol.InstantOf(operator.Expires), 1)
 	}
 	known, err := read(ctx, b, surely(func(s *control.State) bool { return s.IsOperator(operator.Name) }))
-	if err == nil && !known {
-		err = b.checkNewName(operator.Name)
-	}
-	if err != nil {
+	if err != nil && schema.CodeOf(err) != schema.Unauthenticated { // a token that has ended may repeat the request that ended it
 		return schema.OperatorToken{}, err
 	}
+	command := control.Command{By: by, Nonce: rand.Text(), Change: change}
+	if err == nil && !known {
+		command.Refusal, _ = errors.AsType[*schema.Error](b.checkNewName(operator.Name))
+	}
 	// A retry must get the token that is in force, and that is not stored. So it is derived from the caller's own.
-	caller, nonce := cmp.Or(identity.TokenOf(ctx), identity.NewToken()), rand.Text()
-	hash := identity.HashToken(identity.DeriveToken(caller, nonce))
+	caller := cmp.Or(identity.TokenOf(ctx), identity.NewToken())
+	hash := identity.HashToken(identity.DeriveToken(caller, command.Nonce))
 	change.TokenHash = hash[:]
-	outcome, err := b.submit(ctx, control.Command{By: by, Nonce: nonce, Change: change})
+	outcome, err := b.submit(ctx, command)
 	if err != nil {
 		return schema.OperatorToken{}, err
 	}
@@ -144,9 +163,8 @@ func (b *Backend) checkNewName(name string) error {
 		return schema.Errorf(schema.Invalid, "%v", err)
 	}
 	actors, _ := peek(b, surely((*control.State).Actors))
-	likeness := identity.Likeness(name)
 	for _, other := range actors {
-		if other != name && identity.Likeness(other) == likeness {
+		if other != name && identity.Alike(other, name) {
 			return control.LooksLike(name, other)
 		}
 	}

@@ -7,10 +7,10 @@ import (
 	"maps"
 	"slices"
 	"strings"
-	"time"
 
 	"github.com/spf13/cobra"
 
+	"northmere.example/rebound/client"
 	"northmere.example/rebound/protocol"
 	"northmere.example/rebound/schema"
 )
@@ -20,11 +20,10 @@ const statusRefused = 3
 
 func newPreviewCommand() *cobra.Command {
 	var request schema.PreviewRequest
-	var start string
 	var lengths []string
 	command := timed(&cobra.Command{Use: "preview", Short: "Ask how much an event could give, without reserving anything"},
 		func(s *session, _ []string) (err error) {
-			if request.Start, err = s.moment(start); err != nil {
+			if request.Start, err = s.moment("start"); err != nil {
 				return err
 			}
 			for _, length := range lengths {
@@ -39,7 +38,7 @@ func newPreviewCommand() *cobra.Command {
 		})
 	scopeFlag(command, &request.Scope)
 	flags := command.Flags()
-	flags.StringVar(&start, "start", "+10m", "`time`: "+timeForms)
+	flags.String("start", "+10m", "`time`: "+timeForms)
 	flags.StringSliceVar(&lengths, "for", []string{"1h", "2h", "3h"}, "`lengths` to try")
 	flags.Float64Var(&request.AskKWPerHome, "kw-per-home", 0, "the ask (default all that can be had)")
 	flags.Float64Var(&request.ReboundCeilingPct, "rebound-ceiling-pct", 0, ceilingHelp)
@@ -88,20 +87,20 @@ func commonestFirst(counts map[string]int) []string {
 // callFlags is a call as typed.
 type callFlags struct {
 	schema.Call
-	start, length string
-	askMW, minMW  float64
+	length       string
+	askMW, minMW float64
 }
 
 func newCallCommand() *cobra.Command {
 	var typed callFlags
-	command := timed(&cobra.Command{
+	command := changing(&cobra.Command{
 		Use: "call", Short: "Call an event", Long: "Call an event. The exit status is 3 if it is refused.",
 		Example: "  rebound event call --start 17:30 --for 3h --kw-per-home 1",
-	}, func(s *session, _ []string) error { return s.callEvent(typed) })
+	}, withClock(func(s *session, _ []string) error { return s.callEvent(typed) }))
 	scopeFlag(command, &typed.Scope)
 	flags := command.Flags()
 	flags.StringVar(&typed.Name, "name", "", "a name to find it by")
-	flags.StringVar(&typed.start, "start", "+10m", "`time`: "+timeForms)
+	flags.String("start", "+10m", "`time`: "+timeForms)
 	flags.StringVar(&typed.length, "for", "", "`length`, such as 90m or 3h")
 	flags.Float64Var(&typed.AskKWPerHome, "kw-per-home", 0, "the ask, over all enrolled homes in scope")
 	flags.Float64Var(&typed.askMW, "mw", 0, "the ask, in all")
@@ -111,7 +110,7 @@ func newCallCommand() *cobra.Command {
 	command.MarkFlagsOneRequired("kw-per-home", "mw")
 	command.MarkFlagsMutuallyExclusive("kw-per-home", "mw")
 	command.MarkFlagsMutuallyExclusive("min-kw-per-home", "min-mw")
-	return required(confirming(requestIDFlag(command, &typed.RequestID)), "for")
+	return required(confirming(command), "for")
 }
 
 func (s *session) callEvent(typed callFlags) error {
@@ -119,16 +118,15 @@ func (s *session) callEvent(typed callFlags) error {
 	if err != nil {
 		return err
 	}
-	if err := s.confirm(func(w io.Writer) error { return s.writeCallConsequences(w, call) }); err != nil {
+	if err := s.confirmOnEvents(func(w io.Writer) error { return s.writeCallConsequences(w, &call) }); err != nil {
 		return err
 	}
-	event, err := s.Call(s.ctx, call)
-	return s.showDecision(event, howToRepeat(err, call.RequestID, "--start", call.Start.In(s.zone).Format(time.RFC3339)))
+	return s.showDecision(s.change().Call(s.ctx, call))
 }
 
 func (s *session) resolveCall(typed callFlags) (call schema.Call, err error) {
 	call = typed.Call
-	if call.Start, err = s.moment(typed.start); err != nil {
+	if call.Start, err = s.moment("start"); err != nil {
 		return call, err
 	}
 	if call.DurationMin, err = parseMinutes(typed.length); err != nil {
@@ -138,7 +136,8 @@ func (s *session) resolveCall(typed callFlags) (call schema.Call, err error) {
 	return call, nil
 }
 
-func (s *session) writeCallConsequences(w io.Writer, call schema.Call) error {
+// writeCallConsequences also binds the call to them.
+func (s *session) writeCallConsequences(w io.Writer, call *schema.Call) error {
 	preview, err := s.Preview(s.ctx, schema.PreviewRequest{
 		Scope: call.Scope, Start: call.Start, DurationsMin: []int{call.DurationMin}, ReboundCeilingPct: call.ReboundCeilingPct,
 		AskKW: call.AskKW, AskKWPerHome: call.AskKWPerHome, MinKW: call.MinKW, MinKWPerHome: call.MinKWPerHome,
@@ -146,6 +145,7 @@ func (s *session) writeCallConsequences(w io.Writer, call schema.Call) error {
 	if err != nil {
 		return err
 	}
+	call.ShownKW = &preview.Offers[0].FirmKW
 	return writePage(w, func(p page) {
 		p.line("You are asking for %s.", power(call.AskKW+call.AskKWPerHome*float64(preview.Homes)))
 		s.writePreview(p, preview)
@@ -164,7 +164,7 @@ func (s *session) showDecision(event schema.Event, err error) error {
 // newChangeCommand returns extend (sign 1), shorten (-1) or cancel (0).
 func newChangeCommand(use, short string, sign int) *cobra.Command {
 	change := schema.ChangeRequest{Cancel: sign == 0}
-	command := onEvent(&cobra.Command{Use: use, Short: short}, func(s *session, id protocol.EventID, args []string) error {
+	command := changingEvent(&cobra.Command{Use: use, Short: short}, func(s *session, id protocol.EventID, args []string) error {
 		if !change.Cancel {
 			minutes, err := parseMinutes(args[0])
 			if err != nil {
@@ -175,28 +175,31 @@ func newChangeCommand(use, short string, sign int) *cobra.Command {
 		return s.changeEvent(id, change)
 	})
 	command.Flags().BoolVar(&change.DryRun, "dry-run", false, "show the consequences and change nothing")
-	return confirming(requestIDFlag(command, &change.RequestID))
+	return confirming(command)
 }
 
 func (s *session) changeEvent(id protocol.EventID, change schema.ChangeRequest) error {
-	var shown schema.Version // the revision on which the consequences were worked out
+	send := func() *client.Client { return s.Client }
 	if !change.DryRun {
-		err := s.confirm(func(w io.Writer) error {
+		send = s.change
+		err := s.confirmOnEvents(func(w io.Writer) error {
 			trial := change
 			trial.DryRun = true
 			result, err := s.Change(s.ctx, id, trial)
 			if err != nil {
 				return err
 			}
-			shown = schema.Version(result.FormerRevision)
+			if s.shown = schema.Version(result.FormerRevision); change.ByMin > 0 {
+				change.ShownKW = new(result.BookedKW + result.MovingKW)
+			}
 			return writePage(w, func(p page) { s.writeChange(p, trial, result) })
 		})
 		if err != nil {
 			return err
 		}
 	}
-	result, err := s.Expecting(shown).Change(s.ctx, id, change)
-	return s.show(result, howToRepeat(err, change.RequestID), func(p page) { s.writeChange(p, change, result) })
+	result, err := send().Change(s.ctx, id, change)
+	return s.show(result, err, func(p page) { s.writeChange(p, change, result) })
 }
 
 func (s *session) writeChange(p page, change schema.ChangeRequest, result schema.ChangeResult) {

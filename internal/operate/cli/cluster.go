@@ -15,7 +15,7 @@ import (
 
 func newClusterCommand() *cobra.Command {
 	return family("cluster", "Inspect, grow, shrink and back up the cluster",
-		remote(&cobra.Command{Use: "show", Short: "List the servers"}, showCluster),
+		timed(&cobra.Command{Use: "show", Short: "List the servers"}, showCluster),
 		remote(&cobra.Command{Use: "shards", Short: "List the shards and their owners"}, showShards),
 		onMember("safe-to-stop", "Ask whether a server can be stopped now; the exit status is 0 only if so", askSafeToStop),
 		onMember("drain", "Move all ownership off a server, and keep it off", func(s *session, name string) error {

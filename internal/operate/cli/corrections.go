@@ -7,21 +7,10 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"northmere.example/rebound/client"
 	"northmere.example/rebound/schema"
 )
 
-// changing gives a command that makes one change, with no request id in its own fields, the flag that repeats it.
-func changing(command *cobra.Command, run func(s *session, args []string) error) *cobra.Command {
-	var id string
-	return requestIDFlag(remote(command, func(s *session, args []string) error {
-		s.Client = s.WithRequestID(id)
-		return howToRepeat(run(s, args), id)
-	}), &id)
-}
-
 func newOptOutCommand() *cobra.Command {
-	var from, until, at string
 	var end bool
 	command := changing(&cobra.Command{Use: "opt-out HOME", Short: "Keep a home out of events for a time, besides any other opt-outs that it has"},
 		func(s *session, args []string) error {
@@ -29,19 +18,19 @@ func newOptOutCommand() *cobra.Command {
 				return err
 			}
 			if end {
-				return s.endOptOut(args[0], at)
+				return s.endOptOut(args[0])
 			}
-			span, err := s.span(from, until)
+			span, err := s.span()
 			if err != nil {
 				return err
 			}
-			return s.restricted(s.OptOut(s.ctx, args[0], schema.OptOut(span)), schema.OutstandingQuery{Home: args[0]},
+			return s.restricted(s.change().OptOut(s.ctx, args[0], schema.OptOut(span)), schema.OutstandingQuery{Home: args[0]},
 				"Home %s is opted out from %s until %s.", args[0], s.local(span.From), s.local(span.Until))
 		})
-	command.Flags().StringVar(&from, "from", "-1m", "`time`: "+timeForms)
-	command.Flags().StringVar(&until, "until", "", "`time`")
+	command.Flags().String("from", "-1m", "`time`: "+timeForms)
+	command.Flags().String("until", "", "`time`")
 	command.Flags().BoolVar(&end, "end", false, "end all its opt-outs, or with --at one of them")
-	command.Flags().StringVar(&at, "at", "", "with --end, a `time` within the opt-out to end")
+	command.Flags().String("at", "", "with --end, a `time` within the opt-out to end")
 	command.MarkFlagsOneRequired("until", "end")
 	command.MarkFlagsMutuallyExclusive("until", "end")
 	command.MarkFlagsMutuallyExclusive("until", "at")
@@ -49,15 +38,15 @@ func newOptOutCommand() *cobra.Command {
 	return command
 }
 
-func (s *session) endOptOut(home, at string) error {
-	within, err := s.moment(at)
+func (s *session) endOptOut(home string) error {
+	within, err := s.moment("at")
 	switch {
 	case err != nil:
 		return err
 	case within.IsZero():
-		return s.done(s.EndOptOut(s.ctx, home, within), "Home %s has no opt-outs any more.", home)
+		return s.done(s.change().EndOptOut(s.ctx, home, within), "Home %s has no opt-outs any more.", home)
 	}
-	return s.done(s.EndOptOut(s.ctx, home, within), "The opt-out of home %s that included %s has ended.", home, s.local(within))
+	return s.done(s.change().EndOptOut(s.ctx, home, within), "The opt-out of home %s that included %s has ended.", home, s.local(within))
 }
 
 func newMedicalCommand() *cobra.Command {
@@ -65,13 +54,12 @@ func newMedicalCommand() *cobra.Command {
 	command := changing(&cobra.Command{Use: "medical HOME", Short: "Exclude a home on medical grounds, whatever imports say"},
 		func(s *session, args []string) error {
 			if !end {
-				return s.restricted(s.SetMedical(s.ctx, args[0], true), schema.OutstandingQuery{Home: args[0]}, "Home %s is medically excluded.", args[0])
+				return s.restricted(s.change().SetMedical(s.ctx, args[0], true), schema.OutstandingQuery{Home: args[0]}, "Home %s is medically excluded.", args[0])
 			}
-			confirmed, err := s.confirmOnHome(args[0], "Its heating may be cut again, unless its imported row says that it is medical.")
-			if err != nil {
+			if err := s.confirmOnHome(args[0], "Its heating may be cut again, unless its imported row says that it is medical."); err != nil {
 				return err
 			}
-			return s.done(confirmed.SetMedical(s.ctx, args[0], false), "Only its imported row now says whether home %s is medically excluded.", args[0])
+			return s.done(s.change().SetMedical(s.ctx, args[0], false), "Only its imported row now says whether home %s is medically excluded.", args[0])
 		})
 	command.Flags().BoolVar(&end, "end", false, "take back an operator's exclusion")
 	return confirming(command)
@@ -85,30 +73,29 @@ func newMoveCommand() *cobra.Command {
 			case imported == (len(args) == 2):
 				return exitError{2, errors.New("give either a transformer or --imported")}
 			case imported:
-				return s.done(s.UseImportedTransformer(s.ctx, args[0]), "Home %s is behind its imported transformer.", args[0])
+				return s.done(s.change().UseImportedTransformer(s.ctx, args[0]), "Home %s is behind its imported transformer.", args[0])
 			}
-			return s.restricted(s.MoveHome(s.ctx, args[0], schema.Move{Transformer: args[1]}), schema.OutstandingQuery{Home: args[0]}, "Home %s is now behind %s.", args[0], args[1])
+			return s.restricted(s.change().MoveHome(s.ctx, args[0], schema.Move{Transformer: args[1]}), schema.OutstandingQuery{Home: args[0]}, "Home %s is now behind %s.", args[0], args[1])
 		})
 	command.Flags().BoolVar(&imported, "imported", false, "drop the correction, and go by what imports say")
 	return command
 }
 
 func unenrolHome(s *session, args []string) error {
-	confirmed, err := s.confirmOnHome(args[0], "It will be in no further event, whatever is imported, until 'rebound home enrol'. Its record stays.")
-	if err != nil {
+	if err := s.confirmOnHome(args[0], "It will be in no further event, whatever is imported, until 'rebound home enrol'. Its record stays."); err != nil {
 		return err
 	}
-	return s.restricted(confirmed.UnenrolHome(s.ctx, args[0]), schema.OutstandingQuery{Home: args[0]}, "Home %s is unenrolled.", args[0])
+	return s.restricted(s.change().UnenrolHome(s.ctx, args[0]), schema.OutstandingQuery{Home: args[0]}, "Home %s is unenrolled.", args[0])
 }
 
 func enrolHome(s *session, args []string) error {
-	return s.done(s.EnrolHome(s.ctx, args[0]), "Home %s is enrolled.", args[0])
+	return s.done(s.change().EnrolHome(s.ctx, args[0]), "Home %s is enrolled.", args[0])
 }
 
-// confirmOnHome is confirm for a change to a home. The client that it returns makes the change only to the home as it was shown.
-func (s *session) confirmOnHome(id, consequences string) (*client.Client, error) {
-	var home schema.Home
-	err := s.confirm(func(w io.Writer) error {
+// confirmOnHome is confirm for a change to a home. The change is then made only to the home as it was shown.
+func (s *session) confirmOnHome(id, consequences string) error {
+	return s.confirm(func(w io.Writer) error {
+		var home schema.Home
 		_, err := s.readClock()
 		if err == nil {
 			home, err = s.Home(s.ctx, id)
@@ -116,12 +103,12 @@ func (s *session) confirmOnHome(id, consequences string) (*client.Client, error)
 		if err != nil {
 			return fmt.Errorf("reading the home: %w", err)
 		}
+		s.shown = home.Version
 		return writePage(w, func(p page) {
 			s.writeEnrolment(p, home)
 			p.row(consequences)
 		})
 	})
-	return s.Expecting(home.Version), err
 }
 
 func (s *session) writeEnrolment(p page, home schema.Home) {

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"encoding/json"
 	"fmt"
+	"slices"
 	"strconv"
 	"strings"
 	"time"
@@ -34,13 +35,22 @@ func newEventCommand() *cobra.Command {
 
 // onEvent makes a command whose first argument names an event. run is given the others.
 func onEvent(command *cobra.Command, run func(s *session, id protocol.EventID, args []string) error) *cobra.Command {
-	timed(command, func(s *session, args []string) error {
+	return namingEvent(remote, command, run)
+}
+
+// changingEvent is onEvent for a command that is changing.
+func changingEvent(command *cobra.Command, run func(s *session, id protocol.EventID, args []string) error) *cobra.Command {
+	return namingEvent(changing, command, run)
+}
+
+func namingEvent(kind func(*cobra.Command, func(*session, []string) error) *cobra.Command, command *cobra.Command, run func(*session, protocol.EventID, []string) error) *cobra.Command {
+	kind(command, withClock(func(s *session, args []string) error {
 		id, err := s.findEvent(args[0])
 		if err != nil {
 			return err
 		}
 		return run(s, id, args[1:])
-	})
+	}))
 	return completing(command, func(s *session) ([]string, error) {
 		events, err := s.Events(s.ctx)
 		var choices []string
@@ -52,6 +62,7 @@ func onEvent(command *cobra.Command, run func(s *session, id protocol.EventID, a
 }
 
 // findEvent returns the event with a number, or the newest with a name. An empty name gives zero.
+// A refused event never stands for one that was admitted, or a cancel by name would miss the cut.
 func (s *session) findEvent(name string) (protocol.EventID, error) {
 	if number, _ := strconv.ParseUint(name, 10, 32); name == "" || number > 0 {
 		return protocol.EventID(number), nil
@@ -60,10 +71,15 @@ func (s *session) findEvent(name string) (protocol.EventID, error) {
 	if err != nil {
 		return 0, err
 	}
-	for _, event := range events {
-		if name == "latest" || name == event.Call.Name {
-			return event.ID, nil
-		}
+	events = slices.DeleteFunc(events, func(event schema.Event) bool { return name != "latest" && name != event.Call.Name })
+	if i := slices.IndexFunc(events, s.changed); i >= 0 { // a repeat means the same event, even if the name has passed to a newer
+		return events[i].ID, nil
+	}
+	if i := slices.IndexFunc(events, func(event schema.Event) bool { return event.Decision != schema.Refused }); i >= 0 && (name != "latest" || s.requestID != "") {
+		return events[i].ID, nil
+	}
+	if len(events) > 0 {
+		return events[0].ID, nil
 	}
 	return 0, fmt.Errorf("there is no event %q; 'rebound event list' shows them", name)
 }

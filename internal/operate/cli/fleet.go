@@ -8,6 +8,7 @@ import (
 	"os"
 	"slices"
 	"strings"
+	"time"
 
 	"github.com/spf13/cobra"
 
@@ -22,8 +23,8 @@ func newFleetCommand() *cobra.Command {
 		newListCommand("homes", "List every home, as CSV that imports back unchanged", (*session).ExportHomes),
 		newListCommand("devices", "List every device, as CSV that imports back unchanged", (*session).ExportDevices),
 		newImportCommand("import", "Add, update and remove transformers, homes and devices, all or nothing", fleetcsv.FleetTables, importFleet),
-		newImportCommand("import-history", "Import meter and device history", fleetcsv.HistoryTables, importReadings((*session).ImportHistory)),
-		newImportCommand("import-weather", "Import observed and forecast temperatures", []string{schema.TableWeather}, importReadings((*session).ImportWeather)),
+		newImportCommand("import-history", "Import meter and device history", fleetcsv.HistoryTables, importReadings((*client.Client).ImportHistory)),
+		newImportCommand("import-weather", "Import observed and forecast temperatures", []string{schema.TableWeather}, importReadings((*client.Client).ImportWeather)),
 	)
 }
 
@@ -89,7 +90,7 @@ func newImportCommand(use, short string, tables []string, send importFunc) *cobr
 }
 
 func importFleet(s *session, files fleetcsv.Files, options schema.ImportOptions) error {
-	result, err := s.ImportFleet(s.ctx, files, options)
+	result, err := s.change().ImportFleet(s.ctx, files, options)
 	return s.show(result, err, func(p page) {
 		p.heading("TABLE", "ADDED", "CHANGED", "UNCHANGED", "REMOVED", "SKIPPED")
 		for i, diff := range []schema.Diff{result.Transformers, result.Homes, result.Devices} {
@@ -119,9 +120,9 @@ func importFleet(s *session, files fleetcsv.Files, options schema.ImportOptions)
 	})
 }
 
-func importReadings(send func(*session, context.Context, map[string][]byte, schema.ImportOptions) (schema.Accepted, error)) importFunc {
+func importReadings(send func(*client.Client, context.Context, map[string][]byte, schema.ImportOptions) (schema.Accepted, error)) importFunc {
 	return func(s *session, files fleetcsv.Files, options schema.ImportOptions) error {
-		accepted, err := send(s, s.ctx, files, options)
+		accepted, err := send(s.change(), s.ctx, files, options)
 		return s.show(accepted, err, func(p page) {
 			p.line("Readings: %d.", accepted.Readings)
 			writeUnused(p, accepted)
@@ -153,18 +154,28 @@ func newCredentialExportCommand() *cobra.Command {
 	return exporting(command)
 }
 
+// confirmOnDevice asks about a device's credential. The request counts as sent before the question, so a change meanwhile refuses it.
+func (s *session) confirmOnDevice(device, format string) error {
+	asked := time.Now()
+	err := s.confirmThat(format, device)
+	if err == nil {
+		s.firstSent = cmp.Or(s.firstSent, asked)
+	}
+	return err
+}
+
 func revokeDevice(s *session, args []string) error {
-	if err := s.confirmThat("Device %s will be cut off until it is given a new password. It follows any plan that it holds.", args[0]); err != nil {
+	if err := s.confirmOnDevice(args[0], "Device %s will be cut off until it is given a new password. It follows any plan that it holds."); err != nil {
 		return err
 	}
-	return s.done(s.RevokeDevice(s.ctx, args[0]), "The password of %s is revoked. 'rebound credential export' gives its next one.", args[0])
+	return s.done(s.change().RevokeDevice(s.ctx, args[0]), "The password of %s is revoked. 'rebound credential export' gives its next one.", args[0])
 }
 
 func resetDevice(s *session, args []string) error {
-	if err := s.confirmThat("Device %s will be taken to have lost its storage, and its present password will end.", args[0]); err != nil {
+	if err := s.confirmOnDevice(args[0], "Device %s will be taken to have lost its storage, and its present password will end."); err != nil {
 		return err
 	}
-	credential, err := s.ResetDevice(s.ctx, args[0])
+	credential, err := s.change().ResetDevice(s.ctx, args[0])
 	return s.show(credential, err, func(p page) {
 		p.row("Device", credential.Device)
 		p.row("Password", credential.Password)

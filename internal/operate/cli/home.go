@@ -71,10 +71,10 @@ func (s *session) writeStory(p page, story schema.Story, all bool) {
 
 func newReleaseCommand() *cobra.Command {
 	var release schema.Release
-	command := remote(&cobra.Command{Use: "release HOME", Short: "Free a home from its plans now, recorded as an override"},
+	command := changing(&cobra.Command{Use: "release HOME", Short: "Free a home from its plans now, recorded as an override"},
 		func(s *session, args []string) error {
-			result, err := s.Release(s.ctx, args[0], release)
-			return s.show(result, howToRepeat(err, release.RequestID), func(p page) {
+			result, err := s.change().Release(s.ctx, args[0], release)
+			return s.show(result, err, func(p page) {
 				if !result.Released {
 					p.line("Home %s is under no plan, so there is nothing to release.", args[0])
 					return
@@ -85,5 +85,5 @@ func newReleaseCommand() *cobra.Command {
 		})
 	command.Flags().StringVar(&release.Reason, "reason", "", "for the record")
 	command.Flags().BoolVar(&release.Force, "force", false, "release it even if its transformer would pass its limit")
-	return requestIDFlag(command, &release.RequestID)
+	return command
 }

@@ -20,7 +20,7 @@ func newOperatorCommand() *cobra.Command {
 		timed(&cobra.Command{Use: "list", Short: "List operators"}, listOperators),
 		newOperatorAddCommand(), newOperatorRecoverCommand(),
 		changing(&cobra.Command{Use: "remove NAME", Short: "End an operator's access"}, func(s *session, args []string) error {
-			return s.done(s.RemoveOperator(s.ctx, args[0]), "%s has no access any more.", args[0])
+			return s.done(s.change().RemoveOperator(s.ctx, args[0]), "%s has no access any more.", args[0])
 		}),
 	)
 }
@@ -36,14 +36,14 @@ func listOperators(s *session, _ []string) error {
 }
 
 // newOperator is what 'operator add' is given.
-type newOperator struct{ role, expires, profile, tokenFile string }
+type newOperator struct{ role, profile, tokenFile string }
 
 func newOperatorAddCommand() *cobra.Command {
 	var given newOperator
 	command := changing(&cobra.Command{Use: "add NAME", Short: "Add an operator, or give one a new role and token"}, revealing(given.add))
 	flags := command.Flags()
 	flags.StringVar(&given.role, "role", "", "metrics, viewer, operator or admin")
-	flags.StringVar(&given.expires, "expires", "", "the `time` at which the token stops working, such as 2027-04-01 or +12h (default never)")
+	flags.String("expires", "", "the `time` at which the token stops working, such as 2027-04-01 or +12h (default never)")
 	flags.StringVarP(&given.profile, "out", "o", "", "write their profile to this `file` instead of printing the token")
 	flags.StringVar(&given.tokenFile, "token-out", "", "write just the token to this `file`, as Prometheus wants it")
 	command.MarkFlagsMutuallyExclusive("out", "token-out")
@@ -54,17 +54,17 @@ func newOperatorAddCommand() *cobra.Command {
 
 func (n *newOperator) add(s *session, args []string) (err error) {
 	operator := schema.Operator{Name: args[0], Role: schema.Role(n.role)}
-	if _, err := s.readClock(); err != nil {
+	if _, err := s.readClock(); unlessTokenEnded(err) != nil {
 		return err
 	}
-	if operator.Expires, err = s.moment(n.expires); err != nil {
+	if operator.Expires, err = s.moment("expires"); err != nil {
 		return err
 	}
 	cluster, err := s.Cluster(s.ctx) // before the caller's own token may end
-	if err != nil {
+	if unlessTokenEnded(err) != nil {
 		return err
 	}
-	added, err := s.PutOperator(s.ctx, operator)
+	added, err := s.change().PutOperator(s.ctx, operator)
 	if err != nil {
 		return err
 	}
@@ -87,6 +87,14 @@ func (n *newOperator) add(s *session, args []string) (err error) {
 		p.line("%s has the role %s. This token is shown only once:", added.Name, added.Role)
 		p.row(added.Token)
 	}))
+}
+
+// unlessTokenEnded passes over the refusal of a token, which may still repeat the request that replaced it.
+func unlessTokenEnded(err error) error {
+	if schema.CodeOf(err) == schema.Unauthenticated {
+		return nil
+	}
+	return err
 }
 
 // presentServers brings a profile's servers up to date. One that names no member by
@@ -171,7 +179,8 @@ func newSettingsCommand() *cobra.Command {
 		}
 		if settings != before {
 			settings.TimeZone = cmp.Or(settings.TimeZone, "UTC")
-			err = s.Expecting(before.Version).ConfirmSettings(s.ctx, settings)
+			s.shown = before.Version
+			err = s.change().ConfirmSettings(s.ctx, settings)
 			settings.Version = 0 // it has a new one
 		}
 		return s.show(settings, err, func(p page) { writeSettings(p, settings) })

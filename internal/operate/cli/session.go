@@ -14,6 +14,7 @@ import (
 	"time"
 
 	"github.com/spf13/cobra"
+	"github.com/spf13/pflag"
 
 	"northmere.example/rebound/client"
 	"northmere.example/rebound/internal/base/localtime"
@@ -31,9 +32,16 @@ type session struct {
 	out     io.Writer
 	json    bool
 
-	// zone and now are the cluster's. readClock sets them.
-	zone *time.Location
-	now  time.Time
+	// zone and now are the cluster's, unless unsure. readClock sets them.
+	zone   *time.Location
+	now    time.Time
+	unsure bool
+
+	// The rest is for a command that is changing. shown is the version of what its question showed, and resolved has flags with their times.
+	requestID string
+	firstSent time.Time
+	shown     schema.Version
+	resolved  []string
 }
 
 // remote makes command one that calls a cluster.
@@ -52,6 +60,9 @@ func remote(command *cobra.Command, run func(s *session, args []string) error) *
 		return nil
 	}
 	command.RunE = func(command *cobra.Command, args []string) error {
+		if err := checkNoneBlank(command, args); err != nil {
+			return exitError{2, err}
+		}
 		s, err := connect(command)
 		if err != nil {
 			return err
@@ -62,14 +73,39 @@ func remote(command *cobra.Command, run func(s *session, args []string) error) *
 	return command
 }
 
+// mayBeBlank are the flags for which an empty text means just that.
+var mayBeBlank = []string{"alarm-webhook", "name", "reason"}
+
+// checkNoneBlank refuses what a script's empty variable leaves. Taken as absent, it would widen the command to every opt-out, or the whole fleet.
+func checkNoneBlank(command *cobra.Command, args []string) (err error) {
+	blank := func(text string) bool { return strings.TrimSpace(text) == "" }
+	if slices.ContainsFunc(args, blank) {
+		return fmt.Errorf("an argument is empty; usage: %s", command.UseLine())
+	}
+	command.Flags().Visit(func(flag *pflag.Flag) {
+		values := []string{flag.Value.String()}
+		if list, ok := flag.Value.(pflag.SliceValue); ok {
+			values = list.GetSlice()
+		}
+		if (len(values) == 0 || slices.ContainsFunc(values, blank)) && !slices.Contains(mayBeBlank, flag.Name) {
+			err = fmt.Errorf("--%s is empty; give it a value, or leave it out", flag.Name)
+		}
+	})
+	return err
+}
+
 // timed is remote for a command that reads or shows times.
 func timed(command *cobra.Command, run func(s *session, args []string) error) *cobra.Command {
-	return remote(command, func(s *session, args []string) error {
+	return remote(command, withClock(run))
+}
+
+func withClock(run func(s *session, args []string) error) func(*session, []string) error {
+	return func(s *session, args []string) error {
 		if _, err := s.readClock(); err != nil {
 			return err
 		}
 		return run(s, args)
-	})
+	}
 }
 
 // family returns a command that only holds others.
@@ -114,7 +150,7 @@ func (s *session) readClock() (schema.Status, error) {
 	if err != nil {
 		return status, err
 	}
-	s.now = status.Now
+	s.now, s.unsure = status.Now, status.TimeUnsure
 	if status.TimeZone != "" {
 		s.zone, err = localtime.Zone(status.TimeZone)
 	}
@@ -127,9 +163,14 @@ func confirming(command *cobra.Command) *cobra.Command {
 	return command
 }
 
+func (s *session) yes() bool {
+	yes, _ := s.command.Flags().GetBool("yes")
+	return yes
+}
+
 // confirm shows what consequences writes and asks to go on, unless --yes was given.
 func (s *session) confirm(consequences func(w io.Writer) error) error {
-	if yes, _ := s.command.Flags().GetBool("yes"); yes {
+	if s.yes() {
 		return nil
 	}
 	prompt := s.command.ErrOrStderr()
@@ -154,26 +195,20 @@ func (s *session) confirm(consequences func(w io.Writer) error) error {
 
 // confirmThat is confirm for consequences that are one sentence.
 func (s *session) confirmThat(format string, args ...any) error {
-	return s.confirm(func(w io.Writer) error {
-		_, err := fmt.Fprintf(w, format+"\n", args...)
-		return err
-	})
+	return s.confirm(saying(nil, format, args...))
 }
 
-// requestIDFlag gives a command a request id, which is fresh unless the user is repeating a request.
-func requestIDFlag(command *cobra.Command, id *string) *cobra.Command {
-	command.Flags().StringVar(id, "request-id", "", "repeat an earlier request without it taking effect twice")
-	command.PreRun = func(*cobra.Command, []string) { *id = cmp.Or(*id, client.NewRequestID()) }
-	return command
-}
-
-// howToRepeat adds, to an error that leaves a request's outcome unknown, the flags that repeat it safely.
-func howToRepeat(err error, requestID string, moreFlags ...string) error {
-	if schema.CodeOf(err) != schema.Unavailable && !errors.Is(err, context.Canceled) {
+// saying returns consequences that are one sentence. look, unless nil, comes first, and sets what is shown.
+func saying(look func() error, format string, args ...any) func(io.Writer) error {
+	return func(w io.Writer) (err error) {
+		if look != nil {
+			err = look()
+		}
+		if err == nil {
+			_, err = fmt.Fprintf(w, format+"\n", args...)
+		}
 		return err
 	}
-	flags := append([]string{"--request-id", requestID}, moreFlags...)
-	return fmt.Errorf("%w\nThe request may have taken effect. Repeat it with %s", err, strings.Join(flags, " "))
 }
 
 // completing offers, for a command's first argument, the names that list finds in the cluster.

@@ -39,10 +39,15 @@ func showStatus(s *session, _ []string) error {
 		if status.Speed != 0 {
 			now += fmt.Sprintf(" (simulated, at %g times real speed)", status.Speed)
 		}
+		if status.TimeUnsure {
+			now += ", by a clock that is in doubt"
+		}
 		p.row("Time", now)
 		writeHealth(p, status.Health)
 		p.row("Fleet", grouped.Sprintf("%d homes behind %d transformers", status.Homes, status.Transformers))
-		if status.Freeze.Frozen {
+		if status.Freeze.Unknown {
+			p.row("Frozen", "unknown, since no server that answers is in touch with the cluster")
+		} else if status.Freeze.Frozen {
 			p.row("Frozen", cmp.Or(status.Freeze.Reason, "no new cuts are planned"))
 		}
 		p.outstanding(status.Outstanding)
@@ -123,7 +128,7 @@ func newAcknowledgeCommand() *cobra.Command {
 func freezeCommand(frozen bool, use, short, outcome string) *cobra.Command {
 	freeze := schema.Freeze{Frozen: frozen}
 	command := changing(&cobra.Command{Use: use, Short: short}, func(s *session, _ []string) error {
-		return s.done(s.SetFreeze(s.ctx, freeze), "%s", outcome)
+		return s.done(s.change().SetFreeze(s.ctx, freeze), "%s", outcome)
 	})
 	command.Flags().StringVar(&freeze.Reason, "reason", "", "for the record")
 	return command

@@ -6,6 +6,8 @@ import (
 	"strings"
 	"time"
 
+	"northmere.example/rebound/client"
+	"northmere.example/rebound/internal/base/clock"
 	"northmere.example/rebound/internal/base/localtime"
 )
 
@@ -49,7 +51,32 @@ func parseMoment(text string, now time.Time, zone *time.Location) (time.Time, er
 	return time.Time{}, fmt.Errorf("%q is not a time; write %s", text, timeForms)
 }
 
-func (s *session) moment(text string) (time.Time, error) { return parseMoment(text, s.now, s.zone) }
+// moment reads the time in a flag. One with no offset of its own rests on the cluster's clock and zone, so it waits for a server that is sure of them.
+func (s *session) moment(flag string) (time.Time, error) {
+	text, _ := s.command.Flags().GetString(flag)
+	if at, err := time.Parse(time.RFC3339, text); err == nil || text == "" {
+		s.resolve(flag, at)
+		return at, nil
+	}
+	for giveUp := time.Now().Add(client.DefaultPatience); s.unsure; {
+		if time.Now().After(giveUp) || !clock.Sleep(s.ctx, time.Second/2) {
+			return time.Time{}, fmt.Errorf("no server is sure of the time, so --%s %s cannot be worked out; write it in full, such as 2027-01-18T17:30:00-05:00", flag, text)
+		}
+		if _, err := s.readClock(); err != nil {
+			return time.Time{}, err
+		}
+	}
+	at, err := parseMoment(text, s.now, s.zone)
+	s.resolve(flag, at)
+	return at, err
+}
+
+// resolve notes the time that a flag came to, for a repeat.
+func (s *session) resolve(flag string, at time.Time) {
+	if !at.IsZero() {
+		s.resolved = append(s.resolved, "--"+flag, at.In(s.zone).Format(time.RFC3339Nano))
+	}
+}
 
 // parseMinutes reads a length such as 90m or 2h. A bare number is minutes.
 func parseMinutes(text string) (int, error) {

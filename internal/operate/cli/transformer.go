@@ -52,24 +52,23 @@ func (s *session) writeTransformers(p page, transformers ...schema.Transformer) 
 }
 
 func newLedgerCommand() *cobra.Command {
-	var from, until string
 	command := timed(&cobra.Command{Use: "ledger TRANSFORMER", Short: "Show a transformer's bookings by minute, and each device's turns"},
 		func(s *session, args []string) error {
-			span, err := s.span(from, until)
+			span, err := s.span()
 			if err != nil {
 				return err
 			}
 			ledger, err := s.Ledger(s.ctx, args[0], span)
 			return s.show(ledger, err, func(p page) { s.writeLedger(p, ledger) })
 		})
-	command.Flags().StringVar(&from, "from", "", "`time`, such as 'yesterday 16:00' (default an hour ago)")
-	command.Flags().StringVar(&until, "until", "", "`time` (default the end of the last plan)")
+	command.Flags().String("from", "", "`time`, such as 'yesterday 16:00' (default an hour ago)")
+	command.Flags().String("until", "", "`time` (default the end of the last plan)")
 	return command
 }
 
-func (s *session) span(from, until string) (schema.Span, error) {
-	first, fromErr := s.moment(from)
-	last, untilErr := s.moment(until)
+func (s *session) span() (schema.Span, error) {
+	first, fromErr := s.moment("from")
+	last, untilErr := s.moment("until")
 	return schema.Span{From: first, Until: last}, errors.Join(fromErr, untilErr)
 }
 
@@ -160,20 +159,20 @@ func (s *session) turns(device schema.DeviceState) string {
 func newDerateCommand() *cobra.Command {
 	var derate schema.Derate
 	var imported bool
-	command := remote(&cobra.Command{Use: "derate TRANSFORMER", Short: "Set a transformer's limit"}, func(s *session, args []string) error {
+	command := changing(&cobra.Command{Use: "derate TRANSFORMER", Short: "Set a transformer's limit"}, func(s *session, args []string) error {
 		if imported {
-			err := s.WithRequestID(derate.RequestID).UseImportedLimit(s.ctx, args[0])
-			return s.done(howToRepeat(err, derate.RequestID), "%s has its imported limit.", args[0])
+			return s.done(s.change().UseImportedLimit(s.ctx, args[0]), "%s has its imported limit.", args[0])
 		}
-		err := s.Derate(s.ctx, args[0], derate)
+		// The question comes from the first attempt, and the second keeps that one's place, so a change meanwhile refuses it.
+		err := s.change().Derate(s.ctx, args[0], derate)
 		if schema.CodeOf(err) == schema.Unconfirmed {
 			if err := s.confirmThat("%v.", err); err != nil {
 				return err
 			}
 			derate.Confirm = true
-			err = s.Derate(s.ctx, args[0], derate)
+			err = s.change().Derate(s.ctx, args[0], derate)
 		}
-		return s.restricted(howToRepeat(err, derate.RequestID), schema.OutstandingQuery{Transformer: args[0]},
+		return s.restricted(err, schema.OutstandingQuery{Transformer: args[0]},
 			"The limit of %s is changed. Its ledger shows anything that is now at risk.", args[0])
 	})
 	command.Flags().Float64Var(&derate.LimitKW, "limit-kw", 0, "the new limit")
@@ -181,29 +180,37 @@ func newDerateCommand() *cobra.Command {
 	command.Flags().BoolVar(&imported, "imported", false, "go back to the imported limit")
 	command.MarkFlagsOneRequired("limit-kw", "pct", "imported")
 	command.MarkFlagsMutuallyExclusive("limit-kw", "pct", "imported")
-	return confirming(requestIDFlag(command, &derate.RequestID))
+	return confirming(command)
 }
 
 func newShedCommand() *cobra.Command {
 	var shed schema.Shed
 	var length string
-	command := timed(&cobra.Command{Use: "shed TRANSFORMER", Short: "Cut all that can be cut on one transformer, now"},
+	command := changing(&cobra.Command{Use: "shed TRANSFORMER", Short: "Cut all that can be cut on one transformer, now"},
 		func(s *session, args []string) (err error) {
 			if shed.DurationMin, err = parseMinutes(length); err != nil {
 				return err
 			}
 			consequences := fmt.Sprintf("Every home on %s that can be held back will be, for %d minutes from now.", args[0], shed.DurationMin)
-			if status, err := s.readClock(); err == nil && status.Freeze.Frozen {
-				consequences = "New plans are frozen, so this shed will be refused. Run 'rebound unfreeze' first."
-			}
-			if err := s.confirmThat("%s", consequences); err != nil {
+			status, err := s.readClock()
+			if err != nil {
 				return err
 			}
-			event, err := s.Shed(s.ctx, args[0], shed)
-			return s.showDecision(event, howToRepeat(err, shed.RequestID))
+			if status.Freeze.Frozen && !status.Freeze.Unknown {
+				consequences = "New plans are frozen, so this shed will be refused. Run 'rebound unfreeze' first."
+			}
+			look := func() error {
+				ledger, err := s.Ledger(s.ctx, args[0], schema.Span{})
+				s.shown = ledger.Transformer.Version
+				return err
+			}
+			if err := s.confirmOnEvents(saying(look, "%s", consequences)); err != nil {
+				return err
+			}
+			return s.showDecision(s.change().Shed(s.ctx, args[0], shed))
 		})
 	command.Flags().StringVar(&length, "for", "1h", "`length`")
-	return confirming(requestIDFlag(command, &shed.RequestID))
+	return confirming(command)
 }
 
 func exportHeating(s *session, args []string) error {

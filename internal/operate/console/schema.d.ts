@@ -8,9 +8,9 @@ declare namespace API {
   interface AlarmSummary { feeders: number; groups: AlarmGroup[] | null; unacknowledged: number }
   interface BackupSaved { age_s?: number }
   interface BookingFigures { devices: DeviceFigures[] | null; limit: number; other: number[] | null; other_from: number }
-  interface Call { ask_kw?: number; ask_kw_per_home?: number; duration_min: number; min_kw?: number; min_kw_per_home?: number; name?: string; rebound_ceiling_pct?: number; request_id: string; scope?: string[] | null; start: string }
+  interface Call { ask_kw?: number; ask_kw_per_home?: number; duration_min: number; min_kw?: number; min_kw_per_home?: number; name?: string; rebound_ceiling_pct?: number; request_id: string; scope?: string[] | null; shown_kw?: number; start: string }
   interface Change { admitted_kw?: number; at: string; by: string; by_min?: number; cancel?: boolean; end: string; request_id: string }
-  interface ChangeRequest { by_min?: number; cancel?: boolean; confirm?: boolean; dry_run?: boolean; request_id: string }
+  interface ChangeRequest { by_min?: number; cancel?: boolean; confirm?: boolean; dry_run?: boolean; request_id: string; shown_kw?: number }
   interface ChangeResult { booked_kw: number; dry_run?: boolean; event: Event; former_end?: string; former_revision?: number; given_up?: Promise[] | null; homes: number; moving_kw: number; outstanding: Outstanding; recovered_by?: string; unchanged?: boolean }
   interface ClockStart { origin: string }
   interface Cluster { gateway_links?: GatewayLinks[] | null; gateways?: string[] | null; generation: number; health: Health; last_backup?: string; members: Member[] | null; shards: Shard[] | null }
@@ -34,7 +34,7 @@ declare namespace API {
   interface FieldChange { field: string; new: string; old: string }
   interface Fleet { devices: number; feeders: Feeder[] | null; homes: number; transformers: number }
   interface ForceGate { accept_loss?: boolean }
-  interface Freeze { frozen: boolean; reason?: string; version?: number }
+  interface Freeze { frozen: boolean; reason?: string; unknown?: boolean; version?: number }
   interface Gap { from: string; until: string }
   interface Gate { missing?: string[] | null; open: boolean; server: string }
   interface GatewayLinks { missing?: string[] | null; name: string; up: boolean }
@@ -87,7 +87,7 @@ declare namespace API {
   interface Shed { duration_min: number; request_id: string }
   interface Shortfall { admitted_kw: number; at: string; causes: string[] | null; expected_kw: number; reason: string; since: string }
   interface Source { cost_kw: number; feeder?: string; home?: string; id: string; kind: 'meter' | 'history' | 'weather' | 'device'; message: string; reason: string; since: string; state: 'suspect' | 'set_aside'; transformer?: string }
-  interface Status { as_of?: string; at_risk_kw: number; devices: number; freeze: Freeze; health: Health; homes: number; load_kw: number; now: string; outstanding?: Outstanding; reporting: number; speed?: number; time_zone: string; transformers: number }
+  interface Status { as_of?: string; at_risk_kw: number; devices: number; freeze: Freeze; health: Health; homes: number; load_kw: number; now: string; outstanding?: Outstanding; reporting: number; speed?: number; time_unsure?: boolean; time_zone: string; transformers: number }
   interface Step { from: number; watts: number }
   interface Story { absent?: string; home: Home; lines: StoryLine[] | null }
   interface StoryLine { at: string; kind: string; override?: boolean; replaced?: boolean; text: string }

@@ -71,7 +71,7 @@ func (k *Call) apply(s *State, c *Command) (Outcome, error) {
 		row.verb, row.detail = schema.VerbCall, fmt.Sprintf("%s from %s, for %d minutes from %v",
 			ask, cmp.Or(strings.Join(k.Scope, ", "), "the whole fleet"), k.DurationMin, readable(order.Start))
 	}
-	s.note(c, row)
+	s.noteUnsettled(c, row)
 	return Outcome{Event: order.Event, Revision: 1}, nil
 }
 
@@ -161,6 +161,10 @@ func (d *Decide) apply(s *State, c *Command) (Outcome, error) {
 		return Outcome{}, nil
 	}
 	e.decision, e.reason = d.judge(e.round(), &e.order, s.freeze.Frozen, c.At.Minute())
+	if shown, firm := e.call.ShownKW, min(d.Offer.Firm, e.round().Asked()).KW(); e.decision != schema.Refused && !schema.AsShown(shown, firm) {
+		e.decision, e.reason = schema.Refused, fmt.Sprintf("It would now give %s, and not the %s that was shown. Look at the new figures, and call it again.", megawatts(firm), megawatts(*shown))
+	}
+	e.call.ShownKW = nil // it must not bind the confirming of this event after a restore
 	if e.decision != schema.Refused {
 		offer := &e.revision(1).offer
 		if *offer = d.Offer; e.order.Shed == "" {
@@ -170,12 +174,11 @@ func (d *Decide) apply(s *State, c *Command) (Outcome, error) {
 		s.refusedConfirmation(e)
 	}
 	s.orderChanged(e)
-	// The call's row in the record gains its answer.
-	for i := len(s.actions) - 1; i >= 0; i-- {
-		if row := &s.actions[i]; row.event == d.Event {
+	s.settle(func(row *action) bool {
+		if row.event == d.Event {
 			row.detail += fmt.Sprintf("; %s, with %.1f kW promised", strings.ReplaceAll(string(e.decision), "_", " "), e.revision(1).offer.Firm.KW())
-			break
 		}
-	}
+		return row.event == d.Event
+	})
 	return Outcome{Event: d.Event, Revision: 1}, nil
 }

@@ -39,9 +39,48 @@ func (a *action) entry() schema.Entry {
 	return entry
 }
 
-func (s *State) note(c *Command, a action) {
+func (s *State) signed(c *Command, a action) action {
 	a.at, a.by, a.requestID, a.index = c.At, c.By, c.RequestID, s.Index()
-	s.actions = append(s.actions, a)
+	return a
+}
+
+func (s *State) note(c *Command, a action) { s.actions = append(s.actions, s.signed(c, a)) }
+
+// noteUnsettled is note for a row that is not whole until settle has its outcome.
+func (s *State) noteUnsettled(c *Command, a action) {
+	s.unsettled = append(s.unsettled, s.signed(c, a))
+}
+
+// settle records the unsettled rows for which complete returns true, and reports whether there were any.
+func (s *State) settle(complete func(*action) bool) bool {
+	before := len(s.actions)
+	s.unsettled = slices.DeleteFunc(s.unsettled, func(a action) bool {
+		settled := complete(&a)
+		if settled {
+			s.actions = append(s.actions, a)
+		}
+		return settled
+	})
+	return len(s.actions) > before
+}
+
+// noted reports whether the command that is being applied has left a row.
+func (s *State) noted() bool {
+	return slices.ContainsFunc([][]action{s.actions, s.unsettled}, func(rows []action) bool {
+		return len(rows) > 0 && rows[len(rows)-1].index == s.Index()
+	})
+}
+
+// actionAt returns the row of the command that had an index, or nil.
+func (s *State) actionAt(index uint64) *action {
+	for _, rows := range [][]action{s.unsettled, s.actions} {
+		for i := range slices.Backward(rows) {
+			if rows[i].index == index {
+				return &rows[i]
+			}
+		}
+	}
+	return nil
 }
 
 // noteOnHome records an operator's change to a home, among their actions and in the home's own record.
@@ -57,6 +96,8 @@ func (s *State) noteOnHome(c *Command, home string, a action, changes fieldChang
 //wire:kind 22
 type Note struct {
 	Detail string `wire:"1"`
+	// Subjects are what the act changes. It is refused if it is late for any.
+	Subjects []string `wire:"2"`
 }
 
 func (n *Note) apply(s *State, c *Command) (Outcome, error) {

@@ -2,7 +2,7 @@ package control
 
 import (
 	"cmp"
-	"crypto/sha256"
+	"errors"
 
 	"northmere.example/rebound/internal/base/wire"
 	"northmere.example/rebound/internal/state/shard"
@@ -28,6 +28,21 @@ type Command struct {
 	Nonce string `wire:"8"`
 	// Authority, unless empty, is the hash of the token that the request came with. It must still be good when the command is applied.
 	Authority []byte `wire:"9"`
+
+	// Latest, unless zero, is an index after which every command is known to be later than the request. One up to it, and after Stamp, may not be.
+	Latest uint64 `wire:"180"`
+	// TrustedAt means that the leader was sure of At.
+	TrustedAt bool `wire:"181"`
+	// Chosen means that the operator chose RequestID. It is then theirs alone, and a refusal is remembered under it too. See requests.go.
+	Chosen bool `wire:"182"`
+	// Step tells apart the commands of one request.
+	Step string `wire:"183"`
+	// Digest, unless empty, identifies what was asked, where Change is only what a server made of that.
+	Digest []byte `wire:"184"`
+	// Answer comes back in the outcome. It is what the sender's first answer has, and no later state could give.
+	Answer string `wire:"185"`
+	// Refusal, unless nil, is what a server has found against the request. It is remembered, and Change is not made.
+	Refusal *schema.Error `wire:"186"`
 }
 
 // NeedsTrustedClock reports whether a leader must refuse the command while its peers doubt its clock.
@@ -58,16 +73,10 @@ type Outcome struct {
 	// Imported is set by an Import, and Nonce is the command's.
 	Imported *Tally `wire:"10"`
 	Nonce    string `wire:"11"`
-}
-
-// request remembers a command that took effect.
-type request struct {
-	id          string           `wire:"1"`
-	fingerprint string           `wire:"2"`
-	at          protocol.Instant `wire:"3"`
-	outcome     Outcome          `wire:"4"`
-	// slices stand for the version in the outcome of a staged import, once that is carried out.
-	slices []shard.Version `wire:"5"`
+	// Index, At and Answer are the command's, if its id is Chosen.
+	Index  uint64           `wire:"180"`
+	At     protocol.Instant `wire:"181"`
+	Answer string           `wire:"182"`
 }
 
 const (
@@ -80,15 +89,27 @@ const (
 // Index rises with each command that takes effect, and leaps at a restore. A command that is being applied sees its own.
 func (s *State) Index() uint64 { return max(s.index, uint64(s.generation)<<generationBits, firstIndex) }
 
-// Apply applies a committed command. After an error, which is a *schema.Error, it has changed nothing of its own.
+// Apply applies a committed command. After an error, which is a *schema.Error, it has at most remembered that.
 func (s *State) Apply(c *Command) (Outcome, error) {
 	s.history.unwritten = nil
 	if outcome, answered, err := s.Answered(c); answered {
 		return outcome, err
 	}
+	outcome, err := s.carryOutCommand(c)
+	if refusal, ok := errors.AsType[*schema.Error](err); ok && refusal.Code == Overtaken && c.Latest != 0 && c.Latest <= c.Stamp {
+		err = schema.Errorf(schema.Conflict, "%s", refusal.Message) // the stamp leaves no doubt
+	}
+	s.remember(c, outcome, err)
+	return outcome, err
+}
+
+func (s *State) carryOutCommand(c *Command) (Outcome, error) {
 	s.hurryImport(c)
 	if err := cmp.Or(s.checkAuthority(c), s.checkTimely(c)); err != nil {
 		return Outcome{}, err
+	}
+	if c.Refusal != nil {
+		return Outcome{}, c.Refusal
 	}
 	before := s.index
 	s.index = s.Index() + 1
@@ -98,42 +119,10 @@ func (s *State) Apply(c *Command) (Outcome, error) {
 		return outcome, err
 	}
 	s.webhookDropped = s.webhookDropped && s.settings.AlarmWebhook == ""
-	if named, changes := subjectOf(c.Change); changes {
-		s.touch(named)
-	}
-	if outcome.Nonce = c.Nonce; c.RequestID != "" {
-		s.requests.put(request{c.RequestID, fingerprint(c.Change), c.At, outcome, nil})
+	s.touchSubjects(c.Change)
+	s.date(c)
+	if outcome.Nonce = c.Nonce; c.Chosen {
+		outcome.Index, outcome.At, outcome.Answer = s.Index(), c.At, c.Answer
 	}
 	return outcome, nil
 }
-
-// Answered reports whether a command's request id has been used, and gives the answer if so.
-func (s *State) Answered(c *Command) (_ Outcome, answered bool, _ error) {
-	earlier := s.requests.get(c.RequestID)
-	switch {
-	case earlier == nil:
-		return Outcome{}, false, nil
-	// A request that an earlier release took has no fingerprint.
-	case earlier.fingerprint != "" && earlier.fingerprint != fingerprint(c.Change):
-		return Outcome{}, true, schema.Errorf(schema.Conflict, "request id %q was used for a different request; choose a new id", c.RequestID)
-	}
-	return earlier.outcome, true, nil
-}
-
-// fingerprint identifies what an operator asked for. It leaves out what a server works out anew for each attempt.
-func fingerprint(change Change) string {
-	switch asked := change.(type) {
-	case *Import:
-		change = &Import{Digest: asked.Digest}
-	case *PutOperator:
-		change = &PutOperator{Operator: asked.Operator, Until: asked.Until}
-	case *AcknowledgeAlarms:
-		change = &AcknowledgeAlarms{}
-	}
-	encoded := wire.Append(nil, &Command{Change: change})
-	encoded[1] = 3 // the stamp that stored fingerprints have, so that a retry is known across an upgrade
-	sum := sha256.Sum256(encoded)
-	return string(sum[:16])
-}
-
-func (r *request) key() string { return r.id }

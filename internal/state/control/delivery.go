@@ -124,6 +124,7 @@ func (d *Delivered) apply(s *State, c *Command) (Outcome, error) {
 			s.homeDelivered(m.id, d.Version)
 		}
 	}
+	s.noteReleases()
 	return Outcome{}, nil
 }
 

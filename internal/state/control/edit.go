@@ -19,6 +19,9 @@ func (r *Revoke) apply(s *State, c *Command) (Outcome, error) {
 	if err != nil {
 		return Outcome{}, err
 	}
+	if row := s.Directory.homes.get(home.ID); r.Reset && (row.unenrolled || !row.has(r.Device)) {
+		return Outcome{}, schema.Errorf(schema.NotFound, "device %q is not enrolled any more, so it has no password to be given; enrol it first", r.Device)
+	}
 	s.act(c, home.ID, shard.Action{Revoke: &shard.Revoke{Device: r.Device, Reset: r.Reset}})
 	verb := schema.VerbRevoke
 	if r.Reset {

@@ -36,6 +36,9 @@ type imports struct {
 	accepted *acceptedImport `wire:"2"`
 	// basis is the index of the last import that changed anything.
 	basis uint64 `wire:"3"`
+	// last is the index of the last import, and skipping that of the last which skipped a row. Such a row leaves no other trace.
+	last     uint64 `wire:"180"`
+	skipping uint64 `wire:"181"`
 }
 
 // Stage holds some slices of a large import. It changes nothing until an Import names it.
@@ -200,6 +203,9 @@ func (i *Import) apply(s *State, c *Command) (Outcome, error) {
 		s.note(c, action{verb: schema.VerbImport, detail: tally.String()})
 	}
 	s.markListed(i.Listed)
+	if s.imports.last = s.Index(); tally.Skipped != [3]int{} {
+		s.imports.skipping = s.Index()
+	}
 	return Outcome{Imported: &tally}, nil
 }
 
@@ -228,6 +234,11 @@ func (i *Import) accept(s *State, c *Command) (Tally, error) {
 		return Tally{}, ErrOutdated
 	case c.Stamp != 0 && g.overtaken != subject{}:
 		return Tally{}, s.overtaken(c, g.overtaken)
+	}
+	for n := 0; m.last > c.Stamp && n < len(g.slices); n++ { // one that changed nothing may have come since they were staged
+		if err := s.checkImportTimely(c, g.slices[n]); err != nil {
+			return Tally{}, err
+		}
 	}
 	m.unstage(g)
 	m.accepted = &acceptedImport{staging: *g, index: s.Index(), by: c.By, requestID: c.RequestID}

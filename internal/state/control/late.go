@@ -7,6 +7,7 @@ import (
 	"strconv"
 	"time"
 
+	"northmere.example/rebound/internal/model/grid"
 	"northmere.example/rebound/protocol"
 	"northmere.example/rebound/schema"
 )
@@ -14,8 +15,8 @@ import (
 // A late request must not undo a later one. So each thing that operators change, its subject, has the index of the
 // last command that named it, even one that left it as it was. models/pause.pml checks the rule.
 
-// Overtaken is the code of a refusal because a subject has changed since a command's Stamp. It is not for operators to see:
-// only the server that made the stamp knows whether the request is late, or the stamp was.
+// Overtaken is the code of a refusal because a subject has changed since a command's Stamp, where the stamp may be what was late.
+// It is not for operators to see.
 const Overtaken schema.Code = "overtaken"
 
 // subject names one thing that has a version.
@@ -34,6 +35,18 @@ const (
 	operatorSubject    = "operator"
 	credentialSubject  = "the credential of device"
 )
+
+// ShardSubject names where a shard is owned, for a Note.
+func ShardSubject(id grid.Shard) string { return fmt.Sprint("the owner of shard ", id) }
+
+// DrainSubject names whether a server is drained, for a Note.
+func DrainSubject(server string) string { return "the draining of server " + server }
+
+// acts names the releases of a home, or the sheds of a transformer. They raise its version, but make no request late.
+func (k subject) acts() subject { return subject{"acts on " + k.kind, k.id} }
+
+// recorded names the last command on a subject that left a row in the record, while that is not the last of all.
+func (k subject) recorded() subject { return subject{"the last row on " + k.kind, k.id} }
 
 func (k subject) String() string {
 	if k.id == "" {
@@ -118,8 +131,26 @@ func (s *State) changedAt(k subject) uint64 {
 	return firstIndex
 }
 
+// touchSubjects gives the present index to what a change names.
+func (s *State) touchSubjects(change Change) {
+	switch k, changes := subjectOf(change); {
+	case changes:
+		s.touch(k)
+	case k != subject{}:
+		s.touch(k.acts())
+	}
+	if note, ok := change.(*Note); ok {
+		for _, name := range note.Subjects {
+			s.touch(subject{kind: name})
+		}
+	}
+}
+
 func (s *State) touch(k subject) {
 	s.imports.overtake(k)
+	if last := s.changedAt(k); last > firstIndex && !s.noted() && s.actionAt(last) != nil {
+		s.subjects.put(subjectIndex{k.recorded().String(), last})
+	}
 	if index := s.indexOf(k); index != nil {
 		*index = s.Index()
 	} else {
@@ -127,17 +158,32 @@ func (s *State) touch(k subject) {
 	}
 }
 
-func (s *State) version(k subject) schema.Version { return schema.Version(s.changedAt(k)) }
+func (s *State) version(k subject) schema.Version {
+	return schema.Version(max(s.changedAt(k), s.changedAt(k.acts())))
+}
+
+// Superseded reports whether any subject of a Note has been named again since the command that had an index.
+func (s *State) Superseded(index uint64, subjects ...string) bool {
+	return slices.ContainsFunc(subjects, func(name string) bool { return s.changedAt(subject{kind: name}) > index })
+}
 
 // checkTimely refuses a command that expects another version of its subject, or was stamped before the subject last changed.
 func (s *State) checkTimely(c *Command) error {
+	if note, ok := c.Change.(*Note); ok {
+		for _, name := range note.Subjects {
+			if err := s.checkStamp(c, subject{kind: name}); err != nil {
+				return err
+			}
+		}
+	}
 	k, changes := subjectOf(c.Change)
 	if k == (subject{}) || (k.kind == homeSubject || k.kind == transformerSubject) && s.indexOf(k) == nil {
 		return nil // the change itself says what is missing
 	}
 	version := s.version(k)
-	if revise, ok := c.Change.(*Revise); ok {
-		e, err := s.findEvent(revise.Event)
+	if k.kind == eventSubject {
+		id, _ := strconv.Atoi(k.id) // as subjectOfEvent wrote it
+		e, err := s.findEvent(protocol.EventID(id))
 		if err != nil {
 			return err
 		}
@@ -154,18 +200,30 @@ func (s *State) checkTimely(c *Command) error {
 
 func (s *State) checkStamp(c *Command, k subject) error {
 	if c.Stamp != 0 && s.changedAt(k) > c.Stamp {
-		return schema.Errorf(Overtaken, "%s changed while this request was on its way%s; nothing was changed", k, s.lastChange(k))
+		return c.overtakenAt(s.changedAt(k), "%s changed while this request was on its way%s; nothing was changed", k, s.lastChange(k))
 	}
 	return nil
 }
 
+// overtakenAt refuses a command on account of the one that had an index after its stamp.
+func (c *Command) overtakenAt(index uint64, format string, args ...any) error {
+	if c.Latest != 0 && index > c.Latest {
+		return schema.Errorf(schema.Conflict, format, args...)
+	}
+	return schema.Errorf(Overtaken, format, args...)
+}
+
 // lastChange says in brackets who last changed a subject, and how, if the record has that.
 func (s *State) lastChange(k subject) string {
-	i, found := slices.BinarySearchFunc(s.actions, s.changedAt(k), func(a action, index uint64) int { return cmp.Compare(a.index, index) })
-	if !found {
+	var a *action
+	for _, named := range []subject{k, k.acts(), k.recorded()} {
+		if index := s.changedAt(named); index > firstIndex && (a == nil || index > a.index) {
+			a = cmp.Or(s.actionAt(index), a)
+		}
+	}
+	if a == nil {
 		return ""
 	}
-	a := s.actions[i]
 	what := string(a.verb)
 	if a.detail != "" {
 		what += ": " + a.detail
@@ -182,25 +240,4 @@ func (s *State) SettingsVersion() schema.Version { return s.version(subject{kind
 // OperatorVersion returns the version of an operator's role and token.
 func (s *State) OperatorVersion(name string) schema.Version {
 	return s.version(subject{operatorSubject, name})
-}
-
-// DescribeHome adds its versions and corrections to an owner's view of a home.
-func (s *State) DescribeHome(view *schema.Home) {
-	view.Version = s.version(subject{homeSubject, view.ID})
-	for i := range view.Devices {
-		view.Devices[i].CredentialVersion = s.version(subject{credentialSubject, view.Devices[i].ID})
-	}
-	if home := s.Directory.homes.get(view.ID); home != nil && home.apart != nil {
-		view.Corrections.Medical = home.apart.medical
-		if home.apart.transformer != "" {
-			view.Corrections.ImportedTransformer = home.apart.imported.Transformer
-		}
-	}
-}
-
-// DescribeTransformer adds its version and its imported limit to an owner's view of a transformer.
-func (s *State) DescribeTransformer(view *schema.Transformer) {
-	if t := s.Directory.transformers.get(view.ID); t != nil {
-		view.ImportedLimitKW, view.Derated, view.Version = t.importedLimit.KW(), t.deratedTo != 0, s.version(subject{transformerSubject, view.ID})
-	}
 }

@@ -102,7 +102,7 @@ func TestAnExpectedVersionMustMatch(t *testing.T) {
 	c := loaded(t)
 	version := func() schema.Version {
 		view := schema.Home{ID: theHome}
-		c.state.DescribeHome(&view)
+		c.state.DescribeHome(&view, 0)
 		return view.Version
 	}
 	read := version()

@@ -1,6 +1,8 @@
 package control
 
 import (
+	"slices"
+
 	"northmere.example/rebound/internal/model/grid"
 	"northmere.example/rebound/schema"
 )
@@ -74,7 +76,11 @@ func (s *State) checkImportTimely(c *Command, items []Item) error {
 		if home != nil && item.Home != nil && max(home.changed, home.listed) > c.Stamp {
 			return s.overtaken(c, item.subject())
 		}
-		for _, f := range d.fitAll(home, item.Devices) {
+		fittings := d.fitAll(home, item.Devices)
+		if s.imports.skipping > c.Stamp && (home == nil || slices.ContainsFunc(fittings, func(f fitting) bool { return f.known == nil })) {
+			return c.overtakenAt(s.imports.skipping, "while this import was on its way, another listed rows as removed that this one may add; nothing was changed")
+		}
+		for _, f := range fittings {
 			for _, device := range []*deviceRow{f.known, f.replaces} {
 				if device != nil && device.listed > c.Stamp {
 					return s.overtaken(c, subject{"device", device.ID})

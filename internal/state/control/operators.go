@@ -47,6 +47,9 @@ func (p *PutOperator) apply(s *State, c *Command) (Outcome, error) {
 	if p.Until != 0 {
 		detail += ", until " + p.Until.Time().Format(time.RFC3339)
 	}
+	if p.Name == c.By { // with this id, their former token could read the new one: see Repeater
+		c = &Command{At: c.At, By: c.By}
+	}
 	s.note(c, action{verb: schema.VerbAdmin, detail: detail})
 	return Outcome{}, nil
 }

@@ -32,17 +32,24 @@ func (f *FreeHome) apply(s *State, c *Command) (Outcome, error) {
 	if f.Reason != "" {
 		detail += ": " + f.Reason
 	}
-	s.note(c, action{verb: schema.VerbRelease, transformer: home.Transformer, home: f.Home, filed: true, detail: detail, number: s.desired.next()})
+	s.noteUnsettled(c, action{verb: schema.VerbRelease, transformer: home.Transformer, home: f.Home, filed: true, detail: detail, number: s.desired.next()})
 	return Outcome{}, nil
 }
 
 // noteRefusedRelease completes the row of a release that lifted nothing, so that it is not taken for an override. It reports whether there is one.
 func (s *State) noteRefusedRelease(number shard.Version, why string) bool {
-	for i := range slices.Backward(s.actions) {
-		if a := &s.actions[i]; a.number == number {
+	return s.settle(func(a *action) bool {
+		if a.number == number {
 			a.verb, a.detail, a.filed = schema.VerbReleaseRefused, a.detail+"; "+why, false
-			return true
 		}
-	}
-	return false
+		return a.number == number
+	})
+}
+
+// noteReleases records those that their shards have taken.
+func (s *State) noteReleases() {
+	s.settle(func(a *action) bool {
+		pending := s.desired.actions.get(a.home)
+		return a.number != 0 && (pending == nil || !slices.ContainsFunc(pending.list, func(asked askedAction) bool { return asked.Number == a.number }))
+	})
 }

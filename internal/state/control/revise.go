@@ -1,6 +1,7 @@
 package control
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 
@@ -103,7 +104,7 @@ func (r *Revise) revised(s *State, c *Command) (*event, error) {
 // order for the shards to preview, and a function that turns their offers into the answer.
 func (s *State) Consider(c *Command) (shard.Order, func(commitment.Offer) schema.ChangeResult, error) {
 	revised, err := c.Change.(*Revise).revised(s, c)
-	if err != nil {
+	if err = cmp.Or(s.checkTimely(c), err); err != nil {
 		return shard.Order{}, nil, err
 	}
 	e := *revised
@@ -121,6 +122,9 @@ func (s *State) ChangeResult(outcome Outcome, now protocol.Instant) (schema.Chan
 	e, err := s.findEvent(outcome.Event)
 	if err != nil {
 		return schema.ChangeResult{}, err
+	}
+	if outcome.At != 0 {
+		e, now = e.asAnswered(outcome.Revision), outcome.At
 	}
 	return e.changeResult(outcome.Revision, now), nil
 }

@@ -78,6 +78,10 @@ type State struct {
 	index    uint64                             `wire:"30"` // read it with Index
 	subjects table[subjectIndex, *subjectIndex] `wire:"31"`
 	history  homeHistory                        `wire:"32"`
+
+	timeline []datedCommand `wire:"180,columns,delta"`
+	// unsettled are calls and releases whose outcome is not known yet. They join the actions with it, so that no row there ever changes.
+	unsettled []action `wire:"181"`
 }
 
 // New returns the state of an empty cluster with the given number of shards.

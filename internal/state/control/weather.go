@@ -1,6 +1,7 @@
 package control
 
 import (
+	"cmp"
 	"slices"
 	"sort"
 
@@ -42,6 +43,7 @@ func (s Series) pieces() (pieces []grid.Weather) {
 type zone struct {
 	Series `wire:"1"`
 	shards []grid.Shard `wire:"2"`
+	feeds  []zoneFeed   `wire:"180"`
 }
 
 func (z *zone) key() string { return z.Zone }
@@ -54,7 +56,7 @@ type SetWeather struct {
 }
 
 func (w *SetWeather) apply(s *State, c *Command) (Outcome, error) {
-	if err := s.checkBacklog(); err != nil {
+	if err := cmp.Or(s.checkBacklog(), s.checkZones(c, w.Zones)); err != nil {
 		return Outcome{}, err
 	}
 	zones := &s.desired.zones
@@ -64,13 +66,14 @@ func (w *SetWeather) apply(s *State, c *Command) (Outcome, error) {
 			known = z.Series
 		}
 		if len(given.Points) > 0 {
-			zones.put(zone{Series: known.With(given.Points, c.At.Minute())})
+			zones.put(zone{Series: known.With(given.Points, c.At.Minute()), feeds: s.feedsAfter(given)})
 		}
 	}
 	for i := range s.Directory.transformers.rows {
 		t := &s.Directory.transformers.rows[i]
 		s.useZone(t.WeatherZone, t.shard)
 	}
+	s.desired.trimUnusedZones()
 	return Outcome{}, nil
 }
 

@@ -26,6 +26,7 @@ func WireMessages() []wire.Message {
 		new(Import),
 		new(InviteNode),
 		new(Item),
+		new(KeepPassword),
 		new(Limits),
 		new(Listing),
 		new(MoveHome),
@@ -65,6 +66,7 @@ func WireMessages() []wire.Message {
 		new(alarm),
 		new(askedAction),
 		new(custody),
+		new(datedCommand),
 		new(desired),
 		new(deviceRow),
 		new(event),
@@ -89,6 +91,7 @@ func WireMessages() []wire.Message {
 		new(transformerRow),
 		new(webhook),
 		new(zone),
+		new(zoneFeed),
 	}
 }
 
@@ -233,6 +236,10 @@ func WriteWireChange(w *wire.Writer, v Change) {
 		w.End(at)
 	case *BackedUp:
 		at := w.Begin(91)
+		v.WriteWire(w)
+		w.End(at)
+	case *KeepPassword:
+		at := w.Begin(180)
 		v.WriteWire(w)
 		w.End(at)
 	case *Pad:
@@ -387,6 +394,10 @@ func ReadWireChange(r *wire.Reader, v *Change) {
 			r.Member(m)
 		case 91:
 			m := new(BackedUp)
+			*v = m
+			r.Member(m)
+		case 180:
+			m := new(KeepPassword)
 			*v = m
 			r.Member(m)
 		case 220:
@@ -556,6 +567,29 @@ func (m *Command) WriteWire(w *wire.Writer) {
 	if len(m.Authority) > 0 {
 		w.Bytes(9, m.Authority)
 	}
+	if m.Latest != 0 {
+		w.Uint(180, uint64(m.Latest))
+	}
+	if m.TrustedAt {
+		w.Bool(181, bool(m.TrustedAt))
+	}
+	if m.Chosen {
+		w.Bool(182, bool(m.Chosen))
+	}
+	if m.Step != "" {
+		w.String(183, string(m.Step))
+	}
+	if len(m.Digest) > 0 {
+		w.Bytes(184, m.Digest)
+	}
+	if m.Answer != "" {
+		w.String(185, string(m.Answer))
+	}
+	if m.Refusal != nil {
+		at := w.Begin(186)
+		(*public.Error)(m.Refusal).WriteWire(w)
+		w.End(at)
+	}
 }
 
 // ReadWire is for package wire.
@@ -581,6 +615,23 @@ func (m *Command) ReadWire(r *wire.Reader) {
 			wire.ReadString(r, &m.Nonce)
 		case 9:
 			wire.ReadBytes(r, &m.Authority)
+		case 180:
+			wire.ReadUint(r, &m.Latest)
+		case 181:
+			wire.ReadBool(r, &m.TrustedAt)
+		case 182:
+			wire.ReadBool(r, &m.Chosen)
+		case 183:
+			wire.ReadString(r, &m.Step)
+		case 184:
+			wire.ReadBytes(r, &m.Digest)
+		case 185:
+			wire.ReadString(r, &m.Answer)
+		case 186:
+			wire.New(&m.Refusal)
+			end := r.Enter()
+			(*public.Error)(m.Refusal).ReadWire(r)
+			r.Leave(end)
 		default:
 			r.Skip()
 		}
@@ -597,6 +648,13 @@ func (m *Command) ClearWire() {
 	wire.Zero(&m.Stamp)
 	wire.Zero(&m.Nonce)
 	wire.Zero(&m.Authority)
+	wire.Zero(&m.Latest)
+	wire.Zero(&m.TrustedAt)
+	wire.Zero(&m.Chosen)
+	wire.Zero(&m.Step)
+	wire.Zero(&m.Digest)
+	wire.Zero(&m.Answer)
+	wire.Zero(&m.Refusal)
 }
 
 // WriteWire is for package wire.
@@ -1119,6 +1177,42 @@ func (m *Item) ClearWire() {
 }
 
 // WriteWire is for package wire.
+func (m *KeepPassword) WriteWire(w *wire.Writer) {
+	if m.RequestID != "" {
+		w.String(1, string(m.RequestID))
+	}
+	if m.Device != "" {
+		w.String(2, string(m.Device))
+	}
+	if m.Number != "" {
+		w.String(3, string(m.Number))
+	}
+}
+
+// ReadWire is for package wire.
+func (m *KeepPassword) ReadWire(r *wire.Reader) {
+	for r.More() {
+		switch r.Field() {
+		case 1:
+			wire.ReadString(r, &m.RequestID)
+		case 2:
+			wire.ReadString(r, &m.Device)
+		case 3:
+			wire.ReadString(r, &m.Number)
+		default:
+			r.Skip()
+		}
+	}
+}
+
+// ClearWire is for package wire.
+func (m *KeepPassword) ClearWire() {
+	wire.Zero(&m.RequestID)
+	wire.Zero(&m.Device)
+	wire.Zero(&m.Number)
+}
+
+// WriteWire is for package wire.
 func (m *Limits) WriteWire(w *wire.Writer) {
 	if len((*m)) > 0 {
 		for i := range *m {
@@ -1221,6 +1315,12 @@ func (m *Note) WriteWire(w *wire.Writer) {
 	if m.Detail != "" {
 		w.String(1, string(m.Detail))
 	}
+	if len(m.Subjects) > 0 {
+		for i := range m.Subjects {
+			w.String(2, string(m.Subjects[i]))
+			w.Break()
+		}
+	}
 }
 
 // ReadWire is for package wire.
@@ -1229,6 +1329,9 @@ func (m *Note) ReadWire(r *wire.Reader) {
 		switch r.Field() {
 		case 1:
 			wire.ReadString(r, &m.Detail)
+		case 2:
+			next := wire.Next(r, &m.Subjects)
+			wire.ReadString(r, next)
 		default:
 			r.Skip()
 		}
@@ -1238,6 +1341,7 @@ func (m *Note) ReadWire(r *wire.Reader) {
 // ClearWire is for package wire.
 func (m *Note) ClearWire() {
 	wire.Zero(&m.Detail)
+	wire.Zero(&m.Subjects)
 }
 
 // WriteWire is for package wire.
@@ -1337,6 +1441,15 @@ func (m *Outcome) WriteWire(w *wire.Writer) {
 	if m.Nonce != "" {
 		w.String(11, string(m.Nonce))
 	}
+	if m.Index != 0 {
+		w.Uint(180, uint64(m.Index))
+	}
+	if m.At != 0 {
+		w.Int(181, int64(m.At))
+	}
+	if m.Answer != "" {
+		w.String(182, string(m.Answer))
+	}
 }
 
 // ReadWire is for package wire.
@@ -1356,6 +1469,12 @@ func (m *Outcome) ReadWire(r *wire.Reader) {
 			r.Leave(end)
 		case 11:
 			wire.ReadString(r, &m.Nonce)
+		case 180:
+			wire.ReadUint(r, &m.Index)
+		case 181:
+			wire.ReadInt(r, &m.At)
+		case 182:
+			wire.ReadString(r, &m.Answer)
 		default:
 			r.Skip()
 		}
@@ -1369,6 +1488,9 @@ func (m *Outcome) ClearWire() {
 	wire.Zero(&m.Version)
 	wire.Zero(&m.Imported)
 	wire.Zero(&m.Nonce)
+	wire.Zero(&m.Index)
+	wire.Zero(&m.At)
+	wire.Zero(&m.Answer)
 }
 
 // WriteWire is for package wire.
@@ -2185,6 +2307,40 @@ func (m *State) WriteWire(w *wire.Writer) {
 	if m.lastBackup != 0 {
 		w.Int(91, int64(m.lastBackup))
 	}
+	if len(m.timeline) > 0 {
+		at := w.Begin(180)
+		{
+			at := w.Begin(1)
+			for i := range m.timeline {
+				step := m.timeline[i].index
+				if i > 0 {
+					step -= m.timeline[i-1].index
+				}
+				w.PutInt(int64(step))
+			}
+			w.End(at)
+		}
+		{
+			at := w.Begin(2)
+			for i := range m.timeline {
+				step := m.timeline[i].at
+				if i > 0 {
+					step -= m.timeline[i-1].at
+				}
+				w.PutInt(int64(step))
+			}
+			w.End(at)
+		}
+		w.End(at)
+	}
+	if len(m.unsettled) > 0 {
+		for i := range m.unsettled {
+			at := w.Begin(181)
+			m.unsettled[i].WriteWire(w)
+			w.End(at)
+			w.Break()
+		}
+	}
 	if m.firstAct != 0 {
 		w.Int(200, int64(m.firstAct))
 	}
@@ -2293,6 +2449,36 @@ func (m *State) ReadWire(r *wire.Reader) {
 			wire.ReadBool(r, &m.webhookDropped)
 		case 91:
 			wire.ReadInt(r, &m.lastBackup)
+		case 180:
+			end := r.Enter()
+			for r.More() {
+				switch r.Field() {
+				case 1:
+					rows := wire.Column(&m.timeline, r.Packed(wire.Varint))
+					for i := range rows {
+						wire.ReadInt(r, &rows[i].index)
+						if i > 0 {
+							rows[i].index += rows[i-1].index
+						}
+					}
+				case 2:
+					rows := wire.Column(&m.timeline, r.Packed(wire.Varint))
+					for i := range rows {
+						wire.ReadInt(r, &rows[i].at)
+						if i > 0 {
+							rows[i].at += rows[i-1].at
+						}
+					}
+				default:
+					r.Skip()
+				}
+			}
+			r.Leave(end)
+		case 181:
+			next := wire.Next(r, &m.unsettled)
+			end := r.Enter()
+			next.ReadWire(r)
+			r.Leave(end)
 		case 200:
 			wire.ReadInt(r, &m.firstAct)
 		case 201:
@@ -2331,6 +2517,8 @@ func (m *State) ClearWire() {
 	m.shortening.ClearWire()
 	wire.Zero(&m.webhookDropped)
 	wire.Zero(&m.lastBackup)
+	wire.Zero(&m.timeline)
+	wire.Zero(&m.unsettled)
 	wire.Zero(&m.firstAct)
 	wire.Zero(&m.sparedUntil)
 }
@@ -2903,6 +3091,36 @@ func (m *custody) ClearWire() {
 	wire.Zero(&m.epoch)
 	wire.Zero(&m.handover)
 	wire.Zero(&m.changes)
+}
+
+// WriteWire is for package wire.
+func (m *datedCommand) WriteWire(w *wire.Writer) {
+	if m.index != 0 {
+		w.Int(1, int64(m.index))
+	}
+	if m.at != 0 {
+		w.Int(2, int64(m.at))
+	}
+}
+
+// ReadWire is for package wire.
+func (m *datedCommand) ReadWire(r *wire.Reader) {
+	for r.More() {
+		switch r.Field() {
+		case 1:
+			wire.ReadInt(r, &m.index)
+		case 2:
+			wire.ReadInt(r, &m.at)
+		default:
+			r.Skip()
+		}
+	}
+}
+
+// ClearWire is for package wire.
+func (m *datedCommand) ClearWire() {
+	wire.Zero(&m.index)
+	wire.Zero(&m.at)
 }
 
 // WriteWire is for package wire.
@@ -3540,6 +3758,12 @@ func (m *imports) WriteWire(w *wire.Writer) {
 	if m.basis != 0 {
 		w.Uint(3, uint64(m.basis))
 	}
+	if m.last != 0 {
+		w.Uint(180, uint64(m.last))
+	}
+	if m.skipping != 0 {
+		w.Uint(181, uint64(m.skipping))
+	}
 }
 
 // ReadWire is for package wire.
@@ -3561,6 +3785,10 @@ func (m *imports) ReadWire(r *wire.Reader) {
 			m.accepted.FinishWire(r)
 		case 3:
 			wire.ReadUint(r, &m.basis)
+		case 180:
+			wire.ReadUint(r, &m.last)
+		case 181:
+			wire.ReadUint(r, &m.skipping)
 		default:
 			r.Skip()
 		}
@@ -3572,6 +3800,8 @@ func (m *imports) ClearWire() {
 	wire.Zero(&m.staged)
 	wire.Zero(&m.accepted)
 	wire.Zero(&m.basis)
+	wire.Zero(&m.last)
+	wire.Zero(&m.skipping)
 }
 
 // WriteWire is for package wire.
@@ -3766,6 +3996,17 @@ func (m *request) WriteWire(w *wire.Writer) {
 		}
 		w.End(at)
 	}
+	if m.by != "" {
+		w.String(180, string(m.by))
+	}
+	if m.refusal != nil {
+		at := w.Begin(181)
+		(*public.Error)(m.refusal).WriteWire(w)
+		w.End(at)
+	}
+	if len(m.authority) > 0 {
+		w.Bytes(182, m.authority)
+	}
 }
 
 // ReadWire is for package wire.
@@ -3787,6 +4028,15 @@ func (m *request) ReadWire(r *wire.Reader) {
 			for i := range rows {
 				wire.ReadUint(r, &rows[i])
 			}
+		case 180:
+			wire.ReadString(r, &m.by)
+		case 181:
+			wire.New(&m.refusal)
+			end := r.Enter()
+			(*public.Error)(m.refusal).ReadWire(r)
+			r.Leave(end)
+		case 182:
+			wire.ReadBytes(r, &m.authority)
 		default:
 			r.Skip()
 		}
@@ -3800,6 +4050,9 @@ func (m *request) ClearWire() {
 	wire.Zero(&m.at)
 	m.outcome.ClearWire()
 	wire.Zero(&m.slices)
+	wire.Zero(&m.by)
+	wire.Zero(&m.refusal)
+	wire.Zero(&m.authority)
 }
 
 // WriteWire is for package wire.
@@ -4151,6 +4404,14 @@ func (m *zone) WriteWire(w *wire.Writer) {
 		}
 		w.End(at)
 	}
+	if len(m.feeds) > 0 {
+		for i := range m.feeds {
+			at := w.Begin(180)
+			m.feeds[i].WriteWire(w)
+			w.End(at)
+			w.Break()
+		}
+	}
 }
 
 // ReadWire is for package wire.
@@ -4166,6 +4427,11 @@ func (m *zone) ReadWire(r *wire.Reader) {
 			for i := range rows {
 				wire.ReadUint(r, &rows[i])
 			}
+		case 180:
+			next := wire.Next(r, &m.feeds)
+			end := r.Enter()
+			next.ReadWire(r)
+			r.Leave(end)
 		default:
 			r.Skip()
 		}
@@ -4176,4 +4442,39 @@ func (m *zone) ReadWire(r *wire.Reader) {
 func (m *zone) ClearWire() {
 	m.Series.ClearWire()
 	wire.Zero(&m.shards)
+	wire.Zero(&m.feeds)
+}
+
+// WriteWire is for package wire.
+func (m *zoneFeed) WriteWire(w *wire.Writer) {
+	if m.index != 0 {
+		w.Uint(1, uint64(m.index))
+	}
+	{
+		at := w.Enter(2)
+		m.span.WriteWire(w)
+		w.Leave(2, at)
+	}
+}
+
+// ReadWire is for package wire.
+func (m *zoneFeed) ReadWire(r *wire.Reader) {
+	for r.More() {
+		switch r.Field() {
+		case 1:
+			wire.ReadUint(r, &m.index)
+		case 2:
+			end := r.Enter()
+			m.span.ReadWire(r)
+			r.Leave(end)
+		default:
+			r.Skip()
+		}
+	}
+}
+
+// ClearWire is for package wire.
+func (m *zoneFeed) ClearWire() {
+	wire.Zero(&m.index)
+	m.span.ClearWire()
 }

@@ -19,7 +19,7 @@ type Note protocol.Note
 
 // Call stands in for schema.Call.
 //
-//wire:fields RequestID=1 Name=2 Scope=3 Start=4 DurationMin=5 AskKWPerHome=6 MinKWPerHome=7 ReboundCeilingPct=8 AskKW=9 MinKW=10
+//wire:fields RequestID=1 Name=2 Scope=3 Start=4 DurationMin=5 AskKWPerHome=6 MinKWPerHome=7 ReboundCeilingPct=8 AskKW=9 MinKW=10 ShownKW=180
 type Call schema.Call
 
 // Limit stands in for schema.Limit.
@@ -54,7 +54,7 @@ type Settings schema.Settings
 
 // Freeze stands in for schema.Freeze.
 //
-//wire:fields Frozen=1 Reason=2 Version=-
+//wire:fields Frozen=1 Reason=2 Version=- Unknown=-
 type Freeze schema.Freeze
 
 // Unused stands in for schema.Unused.

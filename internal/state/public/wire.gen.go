@@ -58,6 +58,9 @@ func (m *Call) WriteWire(w *wire.Writer) {
 	if m.MinKW != 0 {
 		w.Float64(10, float64(m.MinKW))
 	}
+	if m.ShownKW != nil {
+		w.Float64(180, float64((*m.ShownKW)))
+	}
 }
 
 // ReadWire is for package wire.
@@ -85,6 +88,9 @@ func (m *Call) ReadWire(r *wire.Reader) {
 			wire.ReadFloat64(r, &m.AskKW)
 		case 10:
 			wire.ReadFloat64(r, &m.MinKW)
+		case 180:
+			wire.New(&m.ShownKW)
+			wire.ReadFloat64(r, m.ShownKW)
 		default:
 			r.Skip()
 		}
@@ -103,6 +109,7 @@ func (m *Call) ClearWire() {
 	wire.Zero(&m.ReboundCeilingPct)
 	wire.Zero(&m.AskKW)
 	wire.Zero(&m.MinKW)
+	wire.Zero(&m.ShownKW)
 }
 
 // WriteWire is for package wire.
