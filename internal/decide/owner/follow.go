@@ -22,6 +22,8 @@ type transformer struct {
 	trace       trace
 	// lostUntil ends the minutes that may have been booked and were not traced.
 	lostUntil protocol.Minute
+	// recalledUntil ends the meter readings that the last owner left, if it left any.
+	recalledUntil protocol.Minute
 	backlog
 }
 

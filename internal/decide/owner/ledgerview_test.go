@@ -163,3 +163,47 @@ func TestALedgerYearsAheadIsEmptyAndCostsNothing(t *testing.T) {
 		t.Errorf("it has %d minutes, and took %d MiB", len(far.Minutes), mib)
 	}
 }
+
+func TestAFailoverLosesFewReadingsAndListsThem(t *testing.T) {
+	for _, minutes := range []int{28, 34, 43, 57} {
+		r := newRig(t, 1, 8)
+		r.setLimit(60_000)
+		r.runMetered(minutes)
+		span := schema.Span{From: r.minute(-20).Start().Time(), Until: r.now.Time()}
+		before := r.ledger(span).Minutes
+		r.failOver()
+		r.runMetered(20)
+		after, lost := r.ledger(span), 0
+		for _, m := range before {
+			if slices.ContainsFunc(after.Minutes, func(kept schema.LedgerMinute) bool { return reflect.DeepEqual(kept, m) }) {
+				continue
+			}
+			if lost++; !slices.ContainsFunc(after.NotKept, func(g schema.Gap) bool { return !m.At.Before(g.From) && m.At.Before(g.Until) }) {
+				t.Errorf("after %d minutes, the reading of %v is gone, and not in %v", minutes, m.At, after.NotKept)
+			}
+		}
+		if len(before) != 20 || lost > 7 {
+			t.Errorf("after %d minutes, %d of %d readings are lost", minutes, lost, len(before))
+		}
+	}
+}
+
+func TestANewOwnerGivesAMeterTimeToReachIt(t *testing.T) {
+	stale := func(alarms []schema.Alarm) bool {
+		return slices.ContainsFunc(alarms, func(a schema.Alarm) bool { return a.ID == "meter_stale:t0" })
+	}
+	r := newRig(t, 1, 8)
+	r.setLimit(60_000)
+	unsure := false
+	for range 4 {
+		r.runMetered(13)
+		r.failOver()
+		view := r.view(owner.Query{Alarms: true})
+		if unsure = unsure || stale(view.Unsure); stale(view.Alarms) {
+			t.Fatal("a meter that reads every minute is called stale")
+		}
+	}
+	if r.run(7); !unsure || !stale(r.view(owner.Query{Alarms: true}).Alarms) {
+		t.Errorf("a meter that has stopped is not called stale, or the saved models were never old (%t)", !unsure)
+	}
+}

@@ -134,6 +134,7 @@ func New(state *shard.State, term uint64, now protocol.Instant) *Owner {
 	o.followFleet(&all)
 	o.followDevices(all.Devices)
 	o.restoreLearning()
+	o.recallReadings()
 	o.noteAbsentees()
 	o.reportsSaved = slices.ContainsFunc(all.Devices, func(slot grid.Slot) bool { return o.models.Latest(slot).Heard != 0 })
 	o.followEvents()

@@ -94,6 +94,7 @@ type ReductionQuery struct {
 type View struct {
 	Status       *schema.Status       `json:",omitempty"` // only the counts and loads
 	Alarms       []schema.Alarm       `json:",omitempty"`
+	Unsure       []schema.Alarm       `json:",omitempty"` // goes with Alarms: those that count only if they had begun before
 	EventStatus  *schema.EventStatus  `json:",omitempty"` // without Event
 	Transformers []schema.Transformer `json:",omitempty"`
 	Ledger       *LedgerView          `json:",omitempty"`

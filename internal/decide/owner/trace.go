@@ -42,7 +42,9 @@ type filing struct {
 	tracedAt protocol.Minute
 	// busyUntil is the minute after the last in which anything was traced or lost.
 	busyUntil protocol.Minute
-	inFlight  bool
+	// recentAt is when the recent readings were last looked at.
+	recentAt protocol.Minute
+	inFlight bool
 }
 
 // fill copies minute m of a draft.
@@ -110,7 +112,10 @@ func (o *Owner) filePast() {
 		Bookings: due(from.Bookings, (o.minute-readingLag)/step*step),
 		Meters:   due(from.Meters, (o.minute-meterAge)/60*60),
 	}}
-	if file.Filed == from {
+	if file.Filed == from && o.minute/fileEvery == o.filing.recentAt/fileEvery {
+		return
+	}
+	if o.filing.recentAt, file.Recent = o.minute, o.recentReadings(); file.Filed == from && slices.Equal(file.Recent, o.state.Recent) {
 		return
 	}
 	file.Pages = slices.Concat(o.pages(from.Bookings, file.Filed.Bookings, o.addBookings), o.pages(from.Meters, file.Filed.Meters, o.addMeters))
@@ -137,6 +142,7 @@ func (o *Owner) addBookings(page *record.Page, transformer int32, from, until pr
 	if lost := min(t.lostUntil, until); lost > from {
 		page.Lost = append(page.Lost, record.Stretch{Transformer: transformer, From: from, Until: lost})
 	}
+	o.addLostReadings(page, transformer, from, until)
 	for m := max(from, o.minute-traceMinutes); m < until; m++ {
 		if w := &t.trace[m%traceMinutes]; w.minute == m && w.booked {
 			page.Windows = append(page.Windows, o.metered(transformer, w))

@@ -20,7 +20,7 @@ func (o *Owner) view(q *Query) (*View, error) {
 	case q.Status:
 		view.Status = o.status()
 	case q.Alarms:
-		view.Alarms = o.alarms()
+		view.Alarms, view.Unsure = o.splitUnsure(o.alarms())
 	case q.EventStatus != 0:
 		view.EventStatus = o.eventStatus(q.EventStatus)
 	case q.Transformers != nil:

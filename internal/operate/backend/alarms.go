@@ -47,7 +47,7 @@ func (b *Backend) alarms(ctx context.Context) (alarms []schema.Alarm, news contr
 			Message: fmt.Sprintf("%d shards did not answer, so their alarms are not shown.", missing)})
 	}
 	for _, r := range replies {
-		alarms = append(alarms, r.View.Alarms...)
+		b.Host.PeekControl(func(s *control.State) { alarms = append(append(alarms, r.View.Alarms...), s.Begun(r.View.Unsure)...) })
 	}
 	slices.SortFunc(alarms, func(a, b schema.Alarm) int {
 		return cmp.Or(cmp.Compare(a.Severity, b.Severity), cmp.Compare(a.Feeder, b.Feeder), cmp.Compare(a.ID, b.ID))

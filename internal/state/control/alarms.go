@@ -1,6 +1,7 @@
 package control
 
 import (
+	"slices"
 	"strings"
 
 	"northmere.example/rebound/protocol"
@@ -70,6 +71,11 @@ func (k *AcknowledgeAlarms) apply(s *State, c *Command) (Outcome, error) {
 		s.note(c, action{verb: schema.VerbAdmin, detail: detail})
 	}
 	return Outcome{}, nil
+}
+
+// Begun leaves those of some alarms that are tracked.
+func (s *State) Begun(alarms []schema.Alarm) []schema.Alarm {
+	return slices.DeleteFunc(alarms, func(a schema.Alarm) bool { return s.alarms.get(a.ID) == nil })
 }
 
 // Annotate fills in when each of the present alarms began, and who has

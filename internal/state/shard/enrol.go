@@ -254,7 +254,7 @@ func (s *State) holdsNothing(slot grid.Slot) bool {
 // remove makes a device Gone, and returns its account as it stood.
 func (a *applier) remove(slot grid.Slot) ledger.Account {
 	account, d := a.depart(slot), &a.Devices[slot]
-	d.Standing, d.Issued = Gone, account.Issued
+	d.Standing, d.Issued, d.HeldOnLeaving = Gone, account.Issued, max(d.HeldOnLeaving, account.Held)
 	a.result.Devices = append(a.result.Devices, slot)
 	a.result.Disconnect = append(a.result.Disconnect, slot)
 	return account

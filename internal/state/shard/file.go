@@ -14,6 +14,15 @@ type File struct {
 	// Filed is how far the record reaches with these pages.
 	Filed Filed         `wire:"1"`
 	Pages []record.Page `wire:"2"`
+	// Recent replaces the state's.
+	Recent []MeterMinute `wire:"180,columns,delta"`
+}
+
+// MeterMinute is a meter's reading, kept for the next owner until the saved models have it.
+type MeterMinute struct {
+	Transformer int32           `wire:"1"`
+	Minute      protocol.Minute `wire:"2"`
+	Load        protocol.Watts  `wire:"3"`
 }
 
 // Filed has the minutes before which the record has transformers' bookings, and their limits and meters.
@@ -41,7 +50,7 @@ func (f *File) apply(a *applier) error {
 			t.FormerLimits = slices.DeleteFunc(t.FormerLimits, func(l FormerLimit) bool { return l.Until <= f.Filed.Meters || l.Until > a.now+60 })
 		}
 	}
-	a.Filed = f.Filed
+	a.Filed, a.Recent = f.Filed, f.Recent
 	return nil
 }
 

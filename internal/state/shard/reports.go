@@ -79,7 +79,7 @@ func (a *applier) acknowledge(account *ledger.Account, s *Statement) {
 	if !account.Acknowledge(s.Held, s.Declined, a.now) {
 		return
 	}
-	if events, ours := d.eventsOf(s.Held); ours && s.Held > before.Held {
+	if events, ours := d.eventsOf(s.Held); ours && s.Held > before.Held && s.Held != d.HeldOnLeaving {
 		a.mention(events, func(e *Event) { e.Armed.add(s.Slot) })
 		a.record(d, record.Entry{Kind: record.Acknowledged, Events: events, Version: s.Held})
 	}

@@ -41,6 +41,7 @@ type State struct {
 	// FirstEvent is the lowest id that retention has not dropped.
 	FirstEvent protocol.EventID `wire:"9"`
 	Filed      Filed            `wire:"45"`
+	Recent     []MeterMinute    `wire:"180,columns,delta"`
 
 	Sections     []*Section     `wire:"10"`
 	Transformers []*Transformer `wire:"11"`
@@ -152,6 +153,8 @@ type Papers struct {
 	SureIn uint32 `wire:"140"`
 	// Issued is its highest version while it has no account.
 	Issued protocol.Version `wire:"6"`
+	// HeldOnLeaving is the version that it had acknowledged when it last left. The record has that already.
+	HeldOnLeaving protocol.Version `wire:"180"`
 	// Served says which events its recent plans served, oldest first. It places
 	// a note or an acknowledgement that arrives after its plan is forgotten.
 	Served []Service `wire:"7"`

@@ -33,6 +33,7 @@ func WireMessages() []wire.Message {
 		new(Learn),
 		new(Learned),
 		new(Limit),
+		new(MeterMinute),
 		new(NoteMarks),
 		new(Order),
 		new(Papers),
@@ -860,6 +861,43 @@ func (m *File) WriteWire(w *wire.Writer) {
 			w.Break()
 		}
 	}
+	if len(m.Recent) > 0 {
+		at := w.Begin(180)
+		{
+			at := w.Begin(1)
+			for i := range m.Recent {
+				step := m.Recent[i].Transformer
+				if i > 0 {
+					step -= m.Recent[i-1].Transformer
+				}
+				w.PutInt(int64(step))
+			}
+			w.End(at)
+		}
+		{
+			at := w.Begin(2)
+			for i := range m.Recent {
+				step := m.Recent[i].Minute
+				if i > 0 {
+					step -= m.Recent[i-1].Minute
+				}
+				w.PutInt(int64(step))
+			}
+			w.End(at)
+		}
+		{
+			at := w.Begin(3)
+			for i := range m.Recent {
+				step := m.Recent[i].Load
+				if i > 0 {
+					step -= m.Recent[i-1].Load
+				}
+				w.PutInt(int64(step))
+			}
+			w.End(at)
+		}
+		w.End(at)
+	}
 }
 
 // ReadWire is for package wire.
@@ -875,6 +913,39 @@ func (m *File) ReadWire(r *wire.Reader) {
 			end := r.Enter()
 			next.ReadWire(r)
 			r.Leave(end)
+		case 180:
+			end := r.Enter()
+			for r.More() {
+				switch r.Field() {
+				case 1:
+					rows := wire.Column(&m.Recent, r.Packed(wire.Varint))
+					for i := range rows {
+						wire.ReadInt(r, &rows[i].Transformer)
+						if i > 0 {
+							rows[i].Transformer += rows[i-1].Transformer
+						}
+					}
+				case 2:
+					rows := wire.Column(&m.Recent, r.Packed(wire.Varint))
+					for i := range rows {
+						wire.ReadInt(r, &rows[i].Minute)
+						if i > 0 {
+							rows[i].Minute += rows[i-1].Minute
+						}
+					}
+				case 3:
+					rows := wire.Column(&m.Recent, r.Packed(wire.Varint))
+					for i := range rows {
+						wire.ReadInt(r, &rows[i].Load)
+						if i > 0 {
+							rows[i].Load += rows[i-1].Load
+						}
+					}
+				default:
+					r.Skip()
+				}
+			}
+			r.Leave(end)
 		default:
 			r.Skip()
 		}
@@ -885,6 +956,7 @@ func (m *File) ReadWire(r *wire.Reader) {
 func (m *File) ClearWire() {
 	m.Filed.ClearWire()
 	wire.Zero(&m.Pages)
+	wire.Zero(&m.Recent)
 }
 
 // WriteWire is for package wire.
@@ -1437,6 +1509,42 @@ func (m *Limit) ClearWire() {
 }
 
 // WriteWire is for package wire.
+func (m *MeterMinute) WriteWire(w *wire.Writer) {
+	if m.Transformer != 0 {
+		w.Int(1, int64(m.Transformer))
+	}
+	if m.Minute != 0 {
+		w.Int(2, int64(m.Minute))
+	}
+	if m.Load != 0 {
+		w.Int(3, int64(m.Load))
+	}
+}
+
+// ReadWire is for package wire.
+func (m *MeterMinute) ReadWire(r *wire.Reader) {
+	for r.More() {
+		switch r.Field() {
+		case 1:
+			wire.ReadInt(r, &m.Transformer)
+		case 2:
+			wire.ReadInt(r, &m.Minute)
+		case 3:
+			wire.ReadInt(r, &m.Load)
+		default:
+			r.Skip()
+		}
+	}
+}
+
+// ClearWire is for package wire.
+func (m *MeterMinute) ClearWire() {
+	wire.Zero(&m.Transformer)
+	wire.Zero(&m.Minute)
+	wire.Zero(&m.Load)
+}
+
+// WriteWire is for package wire.
 func (m *NoteMarks) WriteWire(w *wire.Writer) {
 	if m.Recorded != 0 {
 		w.Uint(1, uint64(m.Recorded))
@@ -1607,6 +1715,9 @@ func (m *Papers) WriteWire(w *wire.Writer) {
 	if m.SureIn != 0 {
 		w.Uint(140, uint64(m.SureIn))
 	}
+	if m.HeldOnLeaving != 0 {
+		w.Uint(180, uint64(m.HeldOnLeaving))
+	}
 }
 
 // ReadWire is for package wire.
@@ -1643,6 +1754,8 @@ func (m *Papers) ReadWire(r *wire.Reader) {
 			wire.ReadUint(r, &m.RevokedIn)
 		case 140:
 			wire.ReadUint(r, &m.SureIn)
+		case 180:
+			wire.ReadUint(r, &m.HeldOnLeaving)
 		default:
 			r.Skip()
 		}
@@ -1662,6 +1775,7 @@ func (m *Papers) ClearWire() {
 	wire.Zero(&m.Recalls)
 	wire.Zero(&m.RevokedIn)
 	wire.Zero(&m.SureIn)
+	wire.Zero(&m.HeldOnLeaving)
 }
 
 // WriteWire is for package wire.
@@ -2411,6 +2525,43 @@ func (m *State) WriteWire(w *wire.Writer) {
 	if m.LostPlansEnd != 0 {
 		w.Int(90, int64(m.LostPlansEnd))
 	}
+	if len(m.Recent) > 0 {
+		at := w.Begin(180)
+		{
+			at := w.Begin(1)
+			for i := range m.Recent {
+				step := m.Recent[i].Transformer
+				if i > 0 {
+					step -= m.Recent[i-1].Transformer
+				}
+				w.PutInt(int64(step))
+			}
+			w.End(at)
+		}
+		{
+			at := w.Begin(2)
+			for i := range m.Recent {
+				step := m.Recent[i].Minute
+				if i > 0 {
+					step -= m.Recent[i-1].Minute
+				}
+				w.PutInt(int64(step))
+			}
+			w.End(at)
+		}
+		{
+			at := w.Begin(3)
+			for i := range m.Recent {
+				step := m.Recent[i].Load
+				if i > 0 {
+					step -= m.Recent[i-1].Load
+				}
+				w.PutInt(int64(step))
+			}
+			w.End(at)
+		}
+		w.End(at)
+	}
 }
 
 // ReadWire is for package wire.
@@ -2473,6 +2624,39 @@ func (m *State) ReadWire(r *wire.Reader) {
 			r.Leave(end)
 		case 90:
 			wire.ReadInt(r, &m.LostPlansEnd)
+		case 180:
+			end := r.Enter()
+			for r.More() {
+				switch r.Field() {
+				case 1:
+					rows := wire.Column(&m.Recent, r.Packed(wire.Varint))
+					for i := range rows {
+						wire.ReadInt(r, &rows[i].Transformer)
+						if i > 0 {
+							rows[i].Transformer += rows[i-1].Transformer
+						}
+					}
+				case 2:
+					rows := wire.Column(&m.Recent, r.Packed(wire.Varint))
+					for i := range rows {
+						wire.ReadInt(r, &rows[i].Minute)
+						if i > 0 {
+							rows[i].Minute += rows[i-1].Minute
+						}
+					}
+				case 3:
+					rows := wire.Column(&m.Recent, r.Packed(wire.Varint))
+					for i := range rows {
+						wire.ReadInt(r, &rows[i].Load)
+						if i > 0 {
+							rows[i].Load += rows[i-1].Load
+						}
+					}
+				default:
+					r.Skip()
+				}
+			}
+			r.Leave(end)
 		default:
 			r.Skip()
 		}
@@ -2497,6 +2681,7 @@ func (m *State) ClearWire() {
 	wire.Zero(&m.Events)
 	m.Filed.ClearWire()
 	wire.Zero(&m.LostPlansEnd)
+	wire.Zero(&m.Recent)
 }
 
 // FinishWire is for package wire.

@@ -1,0 +1,64 @@
+package owner
+
+import (
+	"slices"
+
+	"northmere.example/rebound/internal/state/record"
+	"northmere.example/rebound/internal/state/shard"
+	"northmere.example/rebound/protocol"
+	"northmere.example/rebound/schema"
+)
+
+// A new owner starts from models that are up to a quarter hour old, and must not take their meters for the present.
+
+// recentMinutes reaches back to the start of the quarter hour in which the models were last saved.
+const recentMinutes = 30
+
+// recentReadings returns the minutes that have lately been metered.
+func (o *Owner) recentReadings() (recent []shard.MeterMinute) {
+	for i, t := range o.state.Transformers {
+		for m := o.minute - recentMinutes; m < o.minute; m++ {
+			if load, read := o.models.Metered(t.ID, m); read {
+				recent = append(recent, shard.MeterMinute{Transformer: int32(i), Minute: m, Load: load})
+			}
+		}
+	}
+	return recent
+}
+
+// recallReadings takes up the last owner's, and notes from when on it may have had more.
+func (o *Owner) recallReadings() {
+	for _, r := range o.state.Recent {
+		if int(r.Transformer) < len(o.transformers) && r.Minute < o.now.Minute() {
+			o.models.RecallMeter(o.state.Transformers[r.Transformer].ID, r.Minute, r.Load)
+			o.transformers[r.Transformer].recalledUntil = r.Minute + 1
+		}
+	}
+}
+
+// addLostReadings marks the minutes before the takeover whose readings may have gone with the last owner, and have not come again.
+func (o *Owner) addLostReadings(page *record.Page, transformer int32, from, until protocol.Minute) {
+	recalled := o.transformers[transformer].recalledUntil
+	if recalled == 0 {
+		return
+	}
+	lost := record.Stretch{Transformer: transformer, From: max(from, recalled), Until: min(until, o.started.Minute())}
+	for ; lost.From < lost.Until; lost.Until-- {
+		if _, read := o.models.Metered(o.state.Transformers[transformer].ID, lost.Until-1); !read {
+			page.Lost = append(page.Lost, lost)
+			return
+		}
+	}
+}
+
+// splitUnsure sets apart the alarms about meters that have had no time to reach this owner. They last if they had begun, and do not begin.
+func (o *Owner) splitUnsure(alarms []schema.Alarm) (sure, unsure []schema.Alarm) {
+	sure = slices.DeleteFunc(alarms, func(alarm schema.Alarm) bool {
+		early := alarm.Code == "meter_stale" && o.survey.at.Sub(o.started) <= o.models.MeterPatience(alarm.Transformer)
+		if early {
+			unsure = append(unsure, alarm)
+		}
+		return early
+	})
+	return sure, unsure
+}
