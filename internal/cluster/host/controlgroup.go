@@ -43,6 +43,7 @@ type controlGroup struct {
 	times indexTimes
 	// inherited is the index at which this server last began to lead.
 	inherited atomic.Uint64
+	unnamed   atomic.Uint64 // counts the commands that came with no request id
 	term      atomic.Uint64 // zero unless this server leads
 	wake      chan struct{}
 }

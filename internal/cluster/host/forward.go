@@ -3,6 +3,7 @@ package host
 import (
 	"context"
 	"errors"
+	"fmt"
 	"slices"
 	"time"
 
@@ -56,22 +57,20 @@ type answer struct {
 }
 
 // Submit commits a control command, on whichever server leads, and repeats it through a change of leader.
-// With a request id it takes effect once at most. Without one, a repeat that is refused may have met its own first copy.
+// An operator's takes effect once at most.
 func (h *Host) Submit(ctx context.Context, command control.Command) (outcome control.Outcome, err error) {
-	arrived, attempts := h.Receive(ctx, 0).Value(arrivalKey{}).(arrival), 0
+	arrived := h.Receive(ctx, 0).Value(arrivalKey{}).(arrival)
+	if _, staging := command.Change.(*control.Stage); command.By != "" && command.RequestID == "" && !staging {
+		command.Once = fmt.Sprint(h.Node.ID(), h.control.index.Load(), int64(h.Elapsed()), h.control.unnamed.Add(1))
+	}
 	err = h.withLeader(ctx, ControlGroup, func(ctx context.Context, leader replica.ServerID) (err error) {
 		if err := h.checkFresh(arrived.at); err != nil {
 			return err
 		}
-		attempts++
 		outcome, err = h.commit(ctx, leader, command, arrived)
 		return err
 	})
-	err = explainStamp(err)
-	if code := schema.CodeOf(err); attempts > 1 && command.RequestID == "" && (code == schema.Conflict || code == schema.NotFound) {
-		err = schema.Errorf(code, "the leader changed meanwhile, so this request may have taken effect already; its repeat was refused: %v", err)
-	}
-	return outcome, err
+	return outcome, explainStamp(err)
 }
 
 // Ask has a shard's owner answer a request. A refusal is the error, and not part of the reply.

@@ -40,3 +40,14 @@ func TestANameIsVisibleAndNotTheProductsOwn(t *testing.T) {
 		}
 	}
 }
+
+func TestNamesInAnotherCaseOrWithABlankAreAlike(t *testing.T) {
+	for _, pair := range [][2]string{{"Вера", "вера"}, {"Νίκος", "νίκος"}, {"admin", "adm\u0131\u0307n"}, {"admin", "admin\U0001d159"}, {"ana", "ana\U00016fe4"}} {
+		if !identity.Alike(pair[0], pair[1]) {
+			t.Errorf("%+q is told apart from %+q", pair[1], pair[0])
+		}
+	}
+	if identity.Alike("Вера", "Верa2") || identity.CheckName("d\u0131\u0307spatcher") == nil {
+		t.Error("a different name is alike, or one of the product's own is taken")
+	}
+}

@@ -101,7 +101,7 @@ func (s *service) readConditions(ctx huma.Context, next func(huma.Context)) {
 	}
 	query, arrival := request.URL.Query(), ArrivalOf(ctx.Context())
 	arrival.RequestID, arrival.OwnIDs = query.Get(requestIDParameter), true
-	if !utf8.ValidString(arrival.RequestID) || utf8.RuneCountInString(arrival.RequestID) > maxRequestID {
+	if !utf8.ValidString(arrival.RequestID) || strings.ContainsRune(arrival.RequestID, 0) || utf8.RuneCountInString(arrival.RequestID) > maxRequestID {
 		s.writeError(w, schema.Errorf(schema.Invalid, "%s must be text of up to %d characters", requestIDParameter, maxRequestID))
 		return
 	}

@@ -43,6 +43,8 @@ type Command struct {
 	Answer string `wire:"185"`
 	// Refusal, unless nil, is what a server has found against the request. It is remembered, and Change is not made.
 	Refusal *schema.Error `wire:"186"`
+	// Once stands in for a RequestID while a server repeats the command through a change of leader. The record does not show it.
+	Once string `wire:"187"`
 }
 
 // NeedsTrustedClock reports whether a leader must refuse the command while its peers doubt its clock.

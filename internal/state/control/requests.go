@@ -30,9 +30,12 @@ type request struct {
 
 func (r *request) key() string { return r.id }
 
-// requestKey returns where a command that takes effect is remembered.
+// requestKey returns where a command that takes effect is remembered, or is empty if it is not.
 func (c *Command) requestKey() string {
-	if c.Step == "" {
+	switch {
+	case c.RequestID == "" && c.Once != "":
+		return "\x00" + c.Once
+	case c.RequestID == "" || c.Step == "":
 		return c.RequestID
 	}
 	return c.RequestID + "\x00" + c.Step
@@ -51,7 +54,7 @@ func (c *Command) refusalKey() string {
 // remember keeps the answer to a command that has just been applied.
 func (s *State) remember(c *Command, outcome Outcome, err error) {
 	switch refusal, _ := errors.AsType[*schema.Error](err); {
-	case c.RequestID == "":
+	case c.requestKey() == "":
 	case err == nil && !c.Chosen:
 		s.requests.put(request{id: c.requestKey(), fingerprint: fingerprint(c.Change), at: c.At, outcome: outcome})
 	case err == nil:
@@ -73,7 +76,7 @@ func Lasting(err error) bool {
 
 // Answered reports whether a command's request id has been used, and gives the answer if so.
 func (s *State) Answered(c *Command) (_ Outcome, answered bool, _ error) {
-	if c.RequestID == "" {
+	if c.requestKey() == "" {
 		return Outcome{}, false, nil
 	}
 	if c.Chosen {

@@ -590,6 +590,9 @@ func (m *Command) WriteWire(w *wire.Writer) {
 		(*public.Error)(m.Refusal).WriteWire(w)
 		w.End(at)
 	}
+	if m.Once != "" {
+		w.String(187, string(m.Once))
+	}
 }
 
 // ReadWire is for package wire.
@@ -632,6 +635,8 @@ func (m *Command) ReadWire(r *wire.Reader) {
 			end := r.Enter()
 			(*public.Error)(m.Refusal).ReadWire(r)
 			r.Leave(end)
+		case 187:
+			wire.ReadString(r, &m.Once)
 		default:
 			r.Skip()
 		}
@@ -655,6 +660,7 @@ func (m *Command) ClearWire() {
 	wire.Zero(&m.Digest)
 	wire.Zero(&m.Answer)
 	wire.Zero(&m.Refusal)
+	wire.Zero(&m.Once)
 }
 
 // WriteWire is for package wire.

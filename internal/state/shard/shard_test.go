@@ -353,3 +353,23 @@ func TestEnrolmentIsRecognisedInTheLog(t *testing.T) {
 		t.Error("a leader's empty first entry is taken for enrolment")
 	}
 }
+
+func TestADeviceThatReturnsAcknowledgesNothingTwice(t *testing.T) {
+	r := newReplica(t)
+	r.must(&shard.Verdict{Order: shard.Order{Event: 1, Revision: 1, Start: now + 10, End: turn}, Stage: shard.Admitted})
+	r.must(r.booking("a", turn))
+	r.acknowledge("a")
+	device := r.Devices[0].Device
+	r.must(&shard.Unenrol{Home: "a"})
+	for r.Devices[0].Standing != shard.Gone {
+		r.at += 60
+		r.must(&shard.Sweep{})
+	}
+	r.must(&shard.Enrol{Fleet: grid.Fleet{Homes: []grid.Home{{ID: "a", Transformer: "t"}}, Devices: []grid.Device{device}}})
+	again := r.must(&shard.Reports{Statements: []shard.Statement{{Slot: 0, Serial: r.Devices[0].Serial, Held: r.account("a").Issued}}})
+	for _, block := range again.Record.Blocks {
+		if len(block.Entries) > 0 {
+			t.Errorf("the record gains %+v", block.Entries)
+		}
+	}
+}

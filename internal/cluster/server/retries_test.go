@@ -1,0 +1,176 @@
+package server_test
+
+import (
+	"fmt"
+	"net/http"
+	"strings"
+	"testing"
+	"time"
+
+	"northmere.example/rebound/client"
+	"northmere.example/rebound/internal/cluster/local"
+	"northmere.example/rebound/internal/operate/fleetcsv"
+	"northmere.example/rebound/schema"
+)
+
+// cutOff breaks a server's links, and waits until it has noticed.
+func (u *utility) cutOff(server *local.Process) {
+	var others []string
+	for _, p := range u.Servers() {
+		if p != server {
+			others = append(others, p.Name)
+		}
+	}
+	u.check(u.via(server).InjectFault(u.ctx, schema.Fault{Block: &others}))
+	u.eventually("it knows that it is cut off", func() bool { return must(u.via(server).Cluster(u.ctx))(u).Health.State == schema.Down })
+}
+
+func TestARetryKeepsItsPlaceThroughAChangeOfLeaderAndARestart(t *testing.T) {
+	for name, fault := range map[string]func(*utility){
+		"the leader dies": func(u *utility) {
+			leader, _ := u.leaderAndFollower()
+			leader.Kill()
+		},
+		"all restart": func(u *utility) {
+			for _, p := range u.Servers() {
+				p.Kill()
+			}
+			for _, p := range u.Servers() {
+				u.check(p.Start())
+			}
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			u := simulated(t, 3)
+			u.load()
+			u.check(u.admin.SetMedical(u.ctx, lateHome, true))
+			sent := time.Now()
+			time.Sleep(time.Second)
+			u.check(u.admin.SetFreeze(u.ctx, schema.Freeze{Frozen: true}))
+			fault(u)
+			u.check(u.admin.FirstSent(sent).SetMedical(u.ctx, lateHome, false))
+			u.expect(schema.Conflict, u.admin.FirstSent(sent).SetFreeze(u.ctx, schema.Freeze{}))
+		})
+	}
+}
+
+func TestAServerThatIsCutOffSaysWhatItCannotKnow(t *testing.T) {
+	u := simulated(t, 3)
+	u.load()
+	leader, server := u.leaderAndFollower()
+	u.cutOff(server)
+	u.check(u.via(leader).SetFreeze(u.ctx, schema.Freeze{Frozen: true}))
+	if status := must(u.via(server).Status(u.ctx))(t); !status.Freeze.Unknown || status.Outstanding.Shards != 3 {
+		t.Errorf("by itself it gives %+v", status)
+	}
+	if freeze := must(u.via(server, leader).Status(u.ctx))(t).Freeze; freeze.Unknown || !freeze.Frozen {
+		t.Errorf("a client with a choice gets %+v", freeze)
+	}
+	_, err := u.once(server, u.Profile.Token).ConsoleLink(u.ctx)
+	u.expect(schema.Unavailable, err)
+}
+
+func TestAStuckServerGoesOnWithNoExport(t *testing.T) {
+	u := simulated(t, 3)
+	must(u.admin.ImportFleet(u.ctx, fleetcsv.WriteFleet(town(3, 2000)), schema.ImportOptions{}))(t)
+	token := must(u.admin.PutOperator(u.ctx, schema.Operator{Name: "leaver", Role: schema.RoleAdmin}))(t).Token
+	leader, stuck := u.leaderAndFollower()
+	homes := 0
+	err := u.once(stuck, token).Devices(u.ctx, func(schema.DeviceRow) error {
+		if homes++; homes == 1 {
+			u.check(u.via(stuck).InjectFault(u.ctx, schema.Fault{FsyncMs: new(60_000.0)}))
+			u.check(u.via(leader).RemoveOperator(u.ctx, "leaver"))
+		}
+		return nil
+	})
+	if stuck.Kill(); err == nil {
+		t.Errorf("the export ended cleanly, with %d rows", homes)
+	}
+}
+
+func TestAReplacedTokenRepeatsOnlyTheRequestThatReplacedIt(t *testing.T) {
+	u := simulated(t, 1)
+	self := schema.Operator{Name: "admin", Role: schema.RoleAdmin}
+	token := must(u.admin.WithRequestID("mine").PutOperator(u.ctx, self))(t).Token
+	if again := must(u.admin.WithRequestID("mine").PutOperator(u.ctx, self))(t).Token; again != token {
+		t.Error("the repeat gave another token")
+	}
+	_, err := u.admin.WithRequestID("mine").PutOperator(u.ctx, schema.Operator{Name: "eve", Role: schema.RoleAdmin})
+	u.expect(schema.Conflict, err)
+	_, err = u.admin.WithRequestID("another").PutOperator(u.ctx, self)
+	u.expect(schema.Unauthenticated, err)
+	u.expect(schema.Unauthenticated, u.admin.WithRequestID("mine").SetFreeze(u.ctx, schema.Freeze{}))
+
+	u.check(u.once(u.Servers()[0], token).SetFreeze(u.ctx, schema.Freeze{}))
+	_, err = u.admin.WithRequestID("mine").PutOperator(u.ctx, self)
+	u.expect(schema.Unauthenticated, err)
+}
+
+func TestARepeatHandsOutNoLaterPassword(t *testing.T) {
+	u := simulated(t, 1)
+	u.load()
+	const device = lateHome + "-hp"
+	export := func(c *client.Client) error {
+		return c.Credentials(u.ctx, schema.CredentialsRequest{Devices: []string{device}}, func(schema.Credential) error { return nil })
+	}
+	first := must(u.admin.WithRequestID("reset").ResetDevice(u.ctx, device))(t)
+	u.check(export(u.admin.WithRequestID("export")))
+	u.check(u.admin.RevokeDevice(u.ctx, device))
+	if again := must(u.admin.WithRequestID("reset").ResetDevice(u.ctx, device))(t); again != first {
+		t.Error("the repeat of a reset gave another password")
+	}
+	u.expect(schema.Conflict, export(u.admin.WithRequestID("export")))
+}
+
+func TestAnIDFitsOnlyWhatWasAsked(t *testing.T) {
+	u := simulated(t, 1)
+	u.load()
+	u.check(u.admin.WithRequestID("shift").AcknowledgeAlarms(u.ctx, []string{"one"}))
+	u.expect(schema.Conflict, u.admin.WithRequestID("shift").AcknowledgeAlarms(u.ctx, []string{"another"}))
+
+	// The homes' transformer is unknown at first.
+	importing := func(id, table, file string) error {
+		_, err := u.admin.WithRequestID(id).ImportFleet(u.ctx, fleetcsv.Files{table: []byte(file)}, schema.ImportOptions{})
+		return err
+	}
+	const homes = "home_id,transformer_id,medical\nnew,far,no"
+	u.expect(schema.Invalid, importing("homes", schema.TableHomes, homes))
+	u.check(importing("transformers", schema.TableTransformers, "transformer_id,feeder,kva\nfar,f0,50"))
+	u.expect(schema.Invalid, importing("homes", schema.TableHomes, homes))
+}
+
+func TestAConfirmationIsBoundToTheFigureShown(t *testing.T) {
+	u := simulated(t, 1)
+	u.load()
+	u.connect(u.Servers()...)
+	call := smallCall("far off")
+	call.ShownKW = new(100.0)
+	if event := must(u.admin.Call(u.ctx, call))(t); event.Decision != schema.Refused || !strings.Contains(event.Reason, "that was shown") {
+		t.Fatalf("it was %s: %s", event.Decision, event.Reason)
+	}
+	call.RequestID, call.ShownKW = "near", new(6.0)
+	id := u.call(u.admin, call).ID
+	_, err := u.admin.Change(u.ctx, id, schema.ChangeRequest{ByMin: 10, ShownKW: new(100.0)})
+	u.expect(schema.Conflict, err)
+	trial := must(u.admin.Change(u.ctx, id, schema.ChangeRequest{ByMin: 10, DryRun: true}))(t)
+	must(u.admin.Change(u.ctx, id, schema.ChangeRequest{ByMin: 10, ShownKW: new(trial.BookedKW + trial.MovingKW)}))(t)
+	if status, answer := u.raw(u.Profile.Token, fmt.Sprintf("POST /v1/events/%d/changes?expected_version=1", id), `{"request_id":"r","by_min":10,"dry_run":true}`, nil); status != http.StatusConflict {
+		t.Errorf("a dry run on a former revision got %d %s", status, answer)
+	}
+}
+
+func TestAPausedServerDropsTheReadingsThatWaited(t *testing.T) {
+	u := simulated(t, 3)
+	u.load()
+	_, server := u.leaderAndFollower()
+	slow, waited := u.once(server, u.Profile.Token), make(chan error)
+	must(slow.Me(u.ctx))(t) // opens the connection
+	server.Pause()
+	go func() {
+		_, err := slow.FeedMeters(u.ctx, []schema.MeterReading{{Transformer: "f0-t0", End: evening, IntervalS: 60, LoadKW: 12}})
+		waited <- err
+	}()
+	time.Sleep(3 * time.Second)
+	server.Resume()
+	u.expect(schema.Unavailable, <-waited)
+}
