@@ -84,6 +84,7 @@ var everyChange = []struct {
 	{route: "POST /v1/cluster/moves", body: `{"shards":[1],"to":"server1"}`},
 	{route: "PUT /v1/cluster/members/{name}/drain", path: "/v1/cluster/members/server3/drain"},
 	{route: "DELETE /v1/cluster/members/{name}/drain", path: "/v1/cluster/members/server3/drain"},
+	{route: "POST /v1/cluster/backup/saved", body: `{"age_s":1}`, guard: undoesNothing},
 	{route: "PUT /v1/simulation/clock", body: `{"origin":"2027-01-01T00:00:00Z"}`, guard: undoesNothing},
 }
 

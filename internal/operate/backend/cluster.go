@@ -12,6 +12,7 @@ import (
 	"northmere.example/rebound/internal/cluster/replica"
 	"northmere.example/rebound/internal/cluster/setup"
 	"northmere.example/rebound/internal/model/grid"
+	"northmere.example/rebound/internal/operate/api"
 	"northmere.example/rebound/internal/state/control"
 	"northmere.example/rebound/protocol"
 	"northmere.example/rebound/schema"
@@ -114,7 +115,7 @@ func (b *Backend) Backup(ctx context.Context, by string, tentative bool, to io.W
 // BackupSaved implements api.Cluster.
 func (b *Backend) BackupSaved(ctx context.Context, by string, saved schema.BackupSaved) error {
 	age := b.Config.Cluster.Clock.Scaled(time.Duration(saved.AgeS * float64(time.Second)))
-	return b.change(ctx, by, &control.BackedUp{Taken: b.Host.Clock.Now().Add(-age)})
+	return b.change(api.AsStep(ctx, "saved", saved), by, &control.BackedUp{Taken: b.Host.Clock.Now().Add(-age)})
 }
 
 // RotateCertificates implements api.Cluster. Each server makes its own key, so none crosses the network.

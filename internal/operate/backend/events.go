@@ -105,9 +105,9 @@ func (b *Backend) checkAsShown(ctx context.Context, id protocol.EventID, command
 		err = schema.Errorf(schema.Conflict, "the extension would now give %.1f kW, and not the %.1f kW that was shown; nothing was changed, so look at it again", kw, *change.ShownKW)
 	}
 	if err != nil {
-		_, err = b.refuse(ctx, *command, err)
+		return b.refuse(ctx, *command, err)
 	}
-	return err
+	return nil
 }
 
 // checkOrderTaken fails while any shard has yet to commit the decision of an event, since its homes have no plans until then.

@@ -85,7 +85,7 @@ func (f *fleetImport) attempt(ctx context.Context) (schema.ImportResult, error) 
 	var result schema.ImportResult
 	switch {
 	case err != nil:
-		return result, err
+		return result, f.inLocalTime(err)
 	case !repeated:
 		review, err := f.review(change.Basis)
 		switch {
@@ -121,7 +121,7 @@ func (f *fleetImport) attempt(ctx context.Context) (schema.ImportResult, error) 
 
 // refuse has a refusal remembered. If a copy of the request has passed meanwhile, the next attempt finds its answer.
 func (f *fleetImport) refuse(ctx context.Context, why error) error {
-	_, err := f.Backend.refuse(ctx, control.Command{By: f.by, RequestID: f.requestID, Change: &control.Import{Digest: f.digest}}, why)
+	err := f.Backend.refuse(ctx, control.Command{By: f.by, RequestID: f.requestID, Change: &control.Import{Digest: f.digest}}, why)
 	return cmp.Or[error](err, control.ErrOutdated)
 }
 

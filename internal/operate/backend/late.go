@@ -43,17 +43,18 @@ func (b *Backend) answered(ctx context.Context, command control.Command) (outcom
 	if err = b.Host.Sync(ctx, host.ControlGroup); err == nil {
 		b.Host.PeekControl(func(s *control.State) { outcome, answered, err = s.Answered(&command) })
 	}
-	return outcome, answered, err
+	return outcome, answered, b.inLocalTime(err)
 }
 
 // refuse has a refusal that this server has worked out remembered, so that a copy of the request cannot pass later.
-// If a copy has passed already, it returns that one's outcome.
-func (b *Backend) refuse(ctx context.Context, command control.Command, why error) (control.Outcome, error) {
+// If a copy has passed already, it returns nil.
+func (b *Backend) refuse(ctx context.Context, command control.Command, why error) error {
 	if !control.Lasting(why) || !b.ofRequest(ctx, command).Chosen {
-		return control.Outcome{}, why
+		return why
 	}
 	command.Refusal, _ = errors.AsType[*schema.Error](why)
-	return b.submit(ctx, command)
+	_, err := b.submit(ctx, command)
+	return err
 }
 
 // noteAct records an admin's request before it is carried out, and refuses it if it is late for any of its subjects.
@@ -73,13 +74,18 @@ func (b *Backend) noteAct(ctx context.Context, by, detail string, subjects []str
 func (b *Backend) submit(ctx context.Context, command control.Command) (control.Outcome, error) {
 	command = b.ofRequest(ctx, command)
 	outcome, err := b.Host.Submit(ctx, command)
+	return outcome, b.inLocalTime(err)
+}
+
+// inLocalTime words the times in a refusal in the cluster's zone.
+func (b *Backend) inLocalTime(err error) error {
 	if refusal, ok := errors.AsType[*schema.Error](err); ok {
 		reworded := *refusal
 		if reworded.Message = localtime.Reword(refusal.Message, b.zone()); reworded.Message != refusal.Message {
-			err = &reworded
+			return &reworded
 		}
 	}
-	return outcome, err
+	return err
 }
 
 // zone returns the cluster's, or UTC if none has been set.

@@ -2,6 +2,7 @@ package control_test
 
 import (
 	"fmt"
+	"math"
 	"reflect"
 	"strings"
 	"testing"
@@ -12,13 +13,14 @@ import (
 	"northmere.example/rebound/schema"
 )
 
-func (c *cluster) expect(code schema.Code, command *control.Command) error {
+// expect returns the message of a command's refusal.
+func (c *cluster) expect(code schema.Code, command *control.Command) string {
 	c.Helper()
 	_, err := c.apply(command)
 	if schema.CodeOf(err) != code {
 		c.Fatalf("%T got %v, want the code %q", command.Change, err, code)
 	}
-	return err
+	return err.Error()
 }
 
 func (c *cluster) described() schema.Home {
@@ -39,7 +41,7 @@ func TestARefusalBindsCopiesAndNoMendedRequest(t *testing.T) {
 	c.do(&control.SetFreeze{})
 	c.failOver()
 	c.must(chosen("ticket", &control.Revise{Event: id, ByMin: 30}))
-	if again := c.expect(schema.Conflict, chosen("ticket", &control.Revise{Event: id, ByMin: 60})); again.Error() != first.Error() {
+	if again := c.expect(schema.Conflict, chosen("ticket", &control.Revise{Event: id, ByMin: 60})); again != first {
 		t.Errorf("it got %v, and its copy %v", first, again)
 	}
 }
@@ -96,8 +98,8 @@ func TestAReleaseOrAShedRaisesTheVersionAndMakesNothingLate(t *testing.T) {
 		&transformer.Version:       control.ShedCommand("", theTransformer, schema.Shed{DurationMin: 30}).Change,
 	} {
 		c.must(&control.Command{By: "bea", Expected: *version, Change: act})
-		if err := c.expect(schema.Conflict, &control.Command{Expected: *version, Change: act}); !strings.Contains(err.Error(), "by bea") {
-			t.Error(err)
+		if why := c.expect(schema.Conflict, &control.Command{Expected: *version, Change: act}); !strings.Contains(why, "by bea") {
+			t.Error(why)
 		}
 	}
 	c.must(&control.Command{Stamp: stamp, Change: &control.SetMedical{Home: theHome, Medical: true}})
@@ -110,8 +112,8 @@ func TestAConflictNamesTheLastRealChange(t *testing.T) {
 	for _, by := range []string{"bea", "cy", "di"} {
 		c.must(&control.Command{By: by, Change: &control.SetMedical{Home: theHome, Medical: true}})
 	}
-	if err := c.expect(schema.Conflict, &control.Command{Expected: read, Change: &control.Unenrol{Home: theHome}}); !strings.Contains(err.Error(), "by bea") {
-		t.Error(err)
+	if why := c.expect(schema.Conflict, &control.Command{Expected: read, Change: &control.Unenrol{Home: theHome}}); !strings.Contains(why, "by bea") {
+		t.Error(why)
 	}
 }
 
@@ -210,5 +212,12 @@ func TestZonesThatNoTransformerIsInAreBounded(t *testing.T) {
 	}
 	if kept(0) != 0 || kept(1) != 4000 || kept(2) != 6000 || len(c.state.Weather(used).Points) == 0 {
 		t.Errorf("of three batches, %d, %d and %d zones are kept", kept(0), kept(1), kept(2))
+	}
+}
+
+func TestWeatherWithAWildDateIsRefused(t *testing.T) {
+	c := loaded(t)
+	for _, at := range []protocol.Minute{math.MaxInt32 - 60, math.MinInt32} {
+		c.expect(schema.Invalid, &control.Command{Change: &control.SetWeather{Zones: []grid.Weather{weatherAt("new", at)}}})
 	}
 }

@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"northmere.example/rebound/internal/model/grid"
+	"northmere.example/rebound/protocol"
 	"northmere.example/rebound/schema"
 )
 
@@ -12,6 +13,8 @@ const (
 	// Every server keeps all weather, so it has bounds. That of zones which no transformer is in gives way, the least lately sent first.
 	maxZonePoints                   = 1_000_000
 	maxUnusedZones, maxUnusedPoints = 10_000, 4_000_000
+	// lastWeather is in 2201, far short of where sums of minutes overflow.
+	lastWeather = 232 * 365 * protocol.Horizon
 	// feedsKept is how many of a zone's last feeds are told apart.
 	feedsKept = 4
 )
@@ -32,6 +35,9 @@ func (s *State) checkZones(c *Command, zones []grid.Weather) error {
 	for _, given := range zones {
 		if len(given.Points) == 0 {
 			continue
+		}
+		if given.Points[0].At < 0 || given.Points[len(given.Points)-1].At > lastWeather {
+			return schema.Errorf(schema.Invalid, "zone %.60q has a temperature from before 1970, or after 2200; check its dates", given.Zone)
 		}
 		known := cmp.Or(s.desired.zones.get(given.Zone), &zone{})
 		if len(known.Points)+len(given.Points) > maxZonePoints && len(known.Weather.With(given.Points, c.At.Minute()).Points) > maxZonePoints {
