@@ -11,6 +11,7 @@ import (
 
 	"northmere.example/rebound/internal/base/localtime"
 	"northmere.example/rebound/internal/base/sched"
+	"northmere.example/rebound/internal/base/wire"
 	"northmere.example/rebound/internal/cluster/host"
 	"northmere.example/rebound/internal/cluster/migrate"
 	"northmere.example/rebound/internal/cluster/replica"
@@ -40,6 +41,10 @@ type Contents struct {
 	RetentionDays int `json:"retention_days,omitempty"`
 	// RealTime is when it was taken by a wall clock, or zero.
 	RealTime time.Time `json:"-"`
+	// Latest is the latest time in any shard.
+	Latest protocol.Instant `json:"-"`
+	// founderNumber is described on control.State.
+	founderNumber func(name string) uint64
 }
 
 // Verify reads all of a backup as a restore would, and fails unless it is whole.
@@ -51,16 +56,17 @@ func Verify(path string) (Contents, error) {
 	defer data.Close()
 	contents := Contents{RealTime: header.Taken, Undated: header.Taken.IsZero(), Salvaged: header.Salvaged}
 	config := offline(header.Cluster)
+	state := new(control.State)
 	err = replica.ReadBackup(data, len(config.Machines), config.Converter, func(group replica.GroupID, image *replica.Image) error {
+		held := new(shard.State)
+		into := wire.Message(held)
 		if group == host.ControlGroup {
-			state := new(control.State)
-			if err := replica.Join(image.State, state); err != nil {
-				return err
-			}
-			contents.describe(state, host.BackupTime(state, header.Cluster.Clock, header.Taken))
-		} else if err := replica.Join(image.State, new(shard.State)); err != nil {
+			into = state
+		}
+		if err := replica.Join(image.State, into); err != nil {
 			return err
 		}
+		contents.Latest = max(contents.Latest, held.Clock)
 		return image.Rows(func(_, _ []byte) error {
 			contents.Rows++
 			return nil
@@ -69,7 +75,20 @@ func Verify(path string) (Contents, error) {
 	if err != nil {
 		return Contents{}, fmt.Errorf("%s: %w; use another copy of it, or an earlier backup", path, err)
 	}
+	contents.describe(state, host.Restore{Taken: header.Taken, Latest: contents.Latest}.BackupTime(state, header.Cluster.Clock))
+	if contents.founderNumber = state.FounderNumber; contents.Undated && !header.Cluster.Clock.Simulated() {
+		contents.RealTime = contents.Taken
+	}
 	return contents, nil
+}
+
+// Restore makes the directories of a cluster that starts from the backup at path, which must be the one that has these contents.
+func (c *Contents) Restore(dir, path string, founders []setup.Founder) error {
+	for i := range founders {
+		founders[i].Invitation = c.founderNumber(founders[i].Name)
+	}
+	_, err := setup.Restore(dir, path, c.Latest, founders)
+	return err
 }
 
 func (c *Contents) describe(state *control.State, taken protocol.Instant) {

@@ -11,6 +11,7 @@ import (
 	"northmere.example/rebound/internal/base/sched"
 	"northmere.example/rebound/internal/base/wire"
 	"northmere.example/rebound/internal/cluster/replica"
+	"northmere.example/rebound/internal/cluster/replica/core"
 	"northmere.example/rebound/internal/decide/coordinator"
 	"northmere.example/rebound/internal/decide/owner"
 	"northmere.example/rebound/internal/state/control"
@@ -40,7 +41,10 @@ type controlGroup struct {
 
 	// index is the state's, for readers that must not wait for the lock.
 	index atomic.Uint64
-	times indexTimes
+	// overruled and forcedTerm are the state's too.
+	overruled  atomic.Uint32
+	forcedTerm atomic.Uint64
+	times      indexTimes
 	// inherited is the index at which this server last began to lead.
 	inherited atomic.Uint64
 	unnamed   atomic.Uint64 // counts the commands that came with no request id
@@ -129,6 +133,8 @@ func (g *controlGroup) changed(command *control.Command) {
 		observe(g.state, command)
 	}
 	g.index.Store(g.state.Index())
+	g.overruled.Store(g.state.Overruled())
+	g.forcedTerm.Store(g.state.ForcedTerm())
 	g.times.note(g.state.Index(), g.host.Elapsed())
 	close(g.applied)
 	g.applied = make(chan struct{})
@@ -173,13 +179,18 @@ type coordination struct {
 	*coordinator.Coordinator
 }
 
-// coordinate runs a coordinator for one term.
+// coordinate runs a coordinator for one term, and one generation.
 func (g *controlGroup) coordinate(ctx context.Context, term uint64) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	h, k := g.host, new(coordination)
 	h.PeekControl(func(s *control.State) { k.Coordinator = coordinator.New(s) })
-	for ctx.Err() == nil && g.term.Load() == term {
+	for overruled := g.overruled.Load(); ctx.Err() == nil && g.term.Load() == term && g.overruled.Load() == overruled; {
+		if forced := g.forcing(term); forced != nil {
+			h.submit(ControlGroup, term, forced, func(any, error) {})
+			h.pause(ctx, idleStep, g.wake)
+			continue
+		}
 		effects, idle := g.step(k)
 		for _, command := range effects.Proposals {
 			h.submit(ControlGroup, term, command, func(any, error) {})
@@ -238,13 +249,17 @@ func (g *controlGroup) propose(ctx context.Context, command control.Command) (co
 			return control.Outcome{}, err
 		}
 	}
-	if g.term.Load() == 0 {
+	term := g.term.Load()
+	if term == 0 {
 		return control.Outcome{}, replica.ErrNotLeader
+	}
+	if core.ForcedSince(g.forcedTerm.Load(), term) {
+		return control.Outcome{}, errForced
 	}
 	command.At, command.TrustedAt = g.host.commandTime(), g.host.Clock.Trusted()
 	var result applied
 	done := make(chan struct{})
-	g.host.submit(ControlGroup, 0, &command, func(value any, err error) {
+	g.host.submit(ControlGroup, term, &command, func(value any, err error) {
 		if result.err = err; err == nil {
 			result = value.(applied)
 		}

@@ -96,7 +96,7 @@ func (s *Server) describeMachine() Description {
 
 func (s *Server) controlApplied(state *control.State, command *control.Command) {
 	s.Clock.origin.Store(int64(state.ClockOrigin()))
-	if command == nil || is[*control.RevokeNode](command.Change) {
+	if command == nil || is[*control.RevokeNode](command.Change) || is[*control.InviteNode](command.Change) || is[*control.Forced](command.Change) {
 		s.config.Revocations.Set(state.Revocations())
 	}
 }

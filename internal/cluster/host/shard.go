@@ -32,6 +32,8 @@ type Shard struct {
 	mu    sync.Mutex
 	term  uint64       // zero unless this server leads
 	owner *owner.Owner // nil until the term's first turn
+	// settling means that an entry is on its way which must precede any owner.
+	settling bool
 	// open holds the requests that the owner has yet to answer.
 	open   map[uint64]*openRequest
 	lastID uint64

@@ -75,7 +75,13 @@ func (g *Shard) Turn(onBeat bool) (owned, worked bool) {
 	if g.owner != nil && g.jumps != g.host.clockJumps() && !g.owner.Proposing() {
 		g.retire() // what it holds is dated by the time before the leap
 	}
-	if g.owner == nil && g.term != 0 {
+	if g.term != 0 && g.unsettled() {
+		if g.owner != nil {
+			g.host.with.Link.Disown(g.id)
+			g.retire()
+		}
+		g.settle()
+	} else if g.owner == nil && g.term != 0 {
 		g.jumps, g.lastNow = g.host.clockJumps(), g.clock.Now()
 		g.owner = owner.New(g.state, g.term, g.now())
 		if g.host.with.ShardClock == nil { // or the shard has no scheduler to put work aside on

@@ -11,14 +11,21 @@ import (
 // Revocations says which nodes' certificates are no longer accepted. The zero
 // value refuses none. It is safe for concurrent use, and never blocks.
 type Revocations struct {
-	oldestValid atomic.Pointer[map[string]uint64]
+	valid atomic.Pointer[map[string]Invitations]
 }
 
-// Set replaces the list with, for each node's name, its oldest invitation that is still good.
-func (r *Revocations) Set(oldestValid map[string]uint64) { r.oldestValid.Store(&oldestValid) }
+// Invitations is a range of their numbers, with both ends.
+type Invitations = struct{ Oldest, Newest uint64 }
+
+// Set replaces the list with the invitations that are still good, for each name that has lost any.
+func (r *Revocations) Set(valid map[string]Invitations) { r.valid.Store(&valid) }
 
 func (r *Revocations) check(node *Node) error {
-	if oldest := r.oldestValid.Load(); oldest != nil && node != nil && node.Invitation < (*oldest)[node.Name] {
+	all := r.valid.Load()
+	if all == nil || node == nil {
+		return nil
+	}
+	if valid, listed := (*all)[node.Name]; listed && (node.Invitation < valid.Oldest || node.Invitation > valid.Newest) {
 		return fmt.Errorf("node %q has been removed or replaced", node.Name)
 	}
 	return nil
@@ -31,9 +38,13 @@ func (r *Revocations) Guard(listener net.Listener, config *tls.Config) (net.List
 	guarded.GetConfigForClient = func(hello *tls.ClientHelloInfo) (*tls.Config, error) {
 		own := config.Clone()
 		own.VerifyConnection = func(state tls.ConnectionState) error {
+			// Every refusal here would be the same alert, which tells a node to stop for good. So only a revoked one gets it.
+			if err := config.VerifyConnection(state); err != nil {
+				return errors.Join(err, hello.Conn.Close())
+			}
 			node := nodeOf(state.PeerCertificates[0])
 			hello.Conn.(*guardedConn).caller.Store(&node)
-			return errors.Join(config.VerifyConnection(state), r.check(&node))
+			return r.check(&node)
 		}
 		return own, nil
 	}
@@ -69,7 +80,7 @@ func (c *guardedConn) Read(b []byte) (int, error) {
 }
 
 // IsRevoked reports whether err is a guarded listener's refusal of the caller's certificate.
-// One that has expired, or is from another authority, is refused with a different alert.
+// One in the wrong role, or from another authority, is refused with no alert.
 func IsRevoked(err error) bool {
 	const badCertificate tls.AlertError = 42
 	// The type of an alert that was received is not exported, so only its text can be compared.

@@ -76,6 +76,18 @@ func (n *Node) serveAmend(ctx context.Context, amendment *core.Amendment) (wire.
 	return verdictOf(request(ctx, n, func(c *core.Core, reply func(core.Member, error)) { c.Amend(*amendment, reply) }))
 }
 
+// SyncMembers waits until Status has every change of members that was accepted before the call.
+func (n *Node) SyncMembers(ctx context.Context) error {
+	if err := n.Barrier(ctx, GroupID(len(n.config.Machines))); err != nil {
+		return err
+	}
+	_, err := request(ctx, n, func(c *core.Core, reply func(any, error)) {
+		n.publish(c, false)
+		reply(nil, nil)
+	})
+	return err
+}
+
 // named returns the newest member with a name. An older one is on its way out.
 func (n *Node) named(name string) (ServerID, error) {
 	for _, m := range slices.Backward(n.picture.Load().Members) {
@@ -187,11 +199,14 @@ func (n *Node) ForceGate(ctx context.Context) (missing []string, err error) {
 		return nil, err
 	}
 	members := n.picture.Load().Members
+	if len(members) == 0 {
+		return nil, errors.New("this server has yet to read its list of servers; try again")
+	}
 	var absent serverIDs
 	forced := &forcing{At: time.Now()}
 	for _, m := range members {
 		var without serverIDs
-		if m.Reachable && !m.Ready {
+		if m.Heard && !m.Ready {
 			if failure := n.callMember(ctx, m.ID, callForce, forced, &without); failure != nil {
 				err = errors.Join(err, fmt.Errorf("%s is still gated: %w", m.Name, failure))
 			}

@@ -102,6 +102,8 @@ type Config struct {
 	Log  *slog.Logger
 	FS   vfs.FS
 	Dial peer.Dialer
+	// Refused is told why a probe of another server failed.
+	Refused func(error)
 	// CheckpointBytes is the least log to apply between two checkpoints of a group. The default is 4 MiB,
 	// or less if the groups are many, since each holds two such stretches in memory.
 	CheckpointBytes int
@@ -158,6 +160,9 @@ func (c *Config) complete() error {
 	}
 	if c.Dial == nil {
 		c.Dial = quiet.Dial
+	}
+	if c.Refused == nil {
+		c.Refused = func(error) {}
 	}
 	if c.CheckpointBytes == 0 {
 		c.CheckpointBytes = min(4<<20, max(64<<20/len(c.Machines), 64<<10))

@@ -76,7 +76,7 @@ func Open(config Config) (_ *Node, err error) {
 		Dial: config.Dial, Log: config.Log,
 		Receive:      n.receive,
 		Disconnected: func(from core.Sender) { _ = n.post(func(c *core.Core) { c.Disconnected(from) }) },
-		Probed:       n.judgeLinks,
+		Probed:       n.probed,
 		Handlers:     n.handlers(),
 	})
 	n.spawn(n.transport.Serve)

@@ -87,6 +87,12 @@ func (n *Node) Status() Status {
 	return status
 }
 
+func (n *Node) probed(err error) {
+	if n.judgeLinks(); err != nil {
+		n.config.Refused(err)
+	}
+}
+
 // judgeLinks notes whether every majority that this server could lead needs a congested link. It
 // would still send heartbeats, and hear just enough to keep its groups while they starve.
 func (n *Node) judgeLinks() {

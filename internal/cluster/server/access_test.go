@@ -71,10 +71,10 @@ func TestRemovedAndReplacedNodesAreTurnedAway(t *testing.T) {
 	kept.Kill()
 	replaced.Kill()
 	dir := filepath.Join(t.TempDir(), "restored")
-	must(setup.Restore(dir, backup.Name(), []setup.Founder{{Name: removed.Name, Addresses: removed.Addresses}, {Name: replaced.Name, Addresses: replaced.Addresses}}))(t)
+	u.run(0, "restore", backup.Name(), "--dir", dir, "--server", removed.Name+"="+removed.Peer, "--server", replaced.Name+"="+replaced.Peer)
 	restored := start(t, local.Options{Dir: dir})
-	if restored.awaitHealthy(2); !restored.refused(gateway.Dir, removed.Relay) {
-		t.Error("the restore let a removed gateway back in")
+	if restored.awaitHealthy(2); !restored.refused(gateway.Dir, removed.Relay) || !restored.refused(removed.Dir, replaced.Peer) {
+		t.Error("the restore let a removed gateway or server back in")
 	}
 }
 

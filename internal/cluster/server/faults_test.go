@@ -164,7 +164,7 @@ func TestARestoreKeepsTheRecordAndRaisesTheGeneration(t *testing.T) {
 	old.Servers()[0].Kill()
 
 	dir := filepath.Join(t.TempDir(), "restored")
-	must(setup.Restore(dir, backup.Name(), []setup.Founder{{Name: "spare", Addresses: old.Servers()[0].Addresses}}))(t)
+	must(setup.Restore(dir, backup.Name(), 0, []setup.Founder{{Name: "spare", Addresses: old.Servers()[0].Addresses}}))(t)
 	u := start(t, local.Options{Dir: dir})
 	if u.Profile.CAPEM != old.Profile.CAPEM {
 		t.Error("devices would not trust the restored cluster")

@@ -158,7 +158,7 @@ func TestWriteFixture(t *testing.T) {
 	old.Servers()[0].Kill()
 
 	dir := filepath.Join(t.TempDir(), "restored")
-	must(setup.Restore(dir, backup.Name(), []setup.Founder{{Name: fixtureServer, Addresses: old.Servers()[0].Addresses}}))(t)
+	must(setup.Restore(dir, backup.Name(), 0, []setup.Founder{{Name: fixtureServer, Addresses: old.Servers()[0].Addresses}}))(t)
 	u := start(t, local.Options{Dir: dir})
 	u.eventually("every device has said what it holds", func() bool { return !u.alarmed("restore_pending") })
 	second := smallCall("in the log", "f1")

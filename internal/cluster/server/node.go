@@ -23,8 +23,16 @@ type node struct {
 	// certificates is nil on a gateway.
 	certificates *certificates
 	// revocations is a server's list of other nodes. revoked is closed once this node learns that it is on one.
-	revocations identity.Revocations
-	revoked     chan struct{}
+	revocations  identity.Revocations
+	revoked      chan struct{}
+	closeRevoked func()
+}
+
+// noteRefusal takes the error with which a server turned this one away.
+func (n *node) noteRefusal(err error) {
+	if identity.IsRevoked(err) {
+		n.closeRevoked()
+	}
 }
 
 func loadNode(dir string, role identity.NodeRole, log *slog.Logger) (*node, error) {
@@ -44,7 +52,8 @@ func loadNode(dir string, role identity.NodeRole, log *slog.Logger) (*node, erro
 	}
 	log = log.With("node", config.Name)
 	log.Info("starting", "role", role, "version", Version(), "simulation", config.Cluster.Clock.Simulated())
-	return &node{dir: dir, config: config, credentials: credentials, log: log, revoked: make(chan struct{})}, nil
+	revoked := make(chan struct{})
+	return &node{dir: dir, config: config, credentials: credentials, log: log, revoked: revoked, closeRevoked: sync.OnceFunc(func() { close(revoked) })}, nil
 }
 
 // Version names this build.
@@ -77,7 +86,7 @@ func relaysIn(config setup.Config) (addresses []string) {
 
 // startGateway starts the node's gateway. On a server it reaches local through memory. It leaves so many files to the rest of the node.
 func (n *node) startGateway(local *relay.Hub, kept int) (*gateway.Gateway, error) {
-	upstream := relay.Upstream{Servers: n.relays(), TLS: n.credentials.DialTLS(), Local: local, Revoked: sync.OnceFunc(func() { close(n.revoked) })}
+	upstream := relay.Upstream{Servers: n.relays(), TLS: n.credentials.DialTLS(), Local: local, Revoked: n.closeRevoked}
 	if local == nil {
 		upstream.Renewed, upstream.Reread = n.credentials, n.invitedRelays
 	}

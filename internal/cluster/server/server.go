@@ -50,6 +50,9 @@ func Run(ctx context.Context, dir string, log *slog.Logger) (err error) {
 	if b.Secrets, err = setup.LoadSecrets(dir); err != nil {
 		return err
 	}
+	if err := b.Secrets.CheckAgainst(dir); err != nil {
+		return err
+	}
 	if n.certificates, err = newCertificates(n, b.Secrets); err != nil {
 		return err
 	}
@@ -99,6 +102,7 @@ func (n *node) serve(ctx context.Context, b *backend.Backend) error {
 	chores.Go(func() { n.certificates.keepFresh(ctx) })
 	chores.Go(func() { n.finishStarting(ctx, b.Host) })
 	chores.Go(func() { b.RetirePredecessors(ctx) })
+	chores.Go(func() { b.FinishRemovals(ctx) })
 	select {
 	case <-b.Server.Node.Done():
 		if err := b.Server.Node.Err(); !errors.Is(err, replica.ErrRemoved) {
@@ -130,9 +134,10 @@ func (n *node) openHost(secrets setup.Secrets, faults *backend.Faults) (*host.Se
 		Replica: replica.Config{
 			Dir: setup.StoreDir(n.dir), Name: n.config.Name, Address: n.config.Peer, Listener: peers, Log: n.log,
 			ServerTLS: peerTLS, ClientTLS: n.credentials.DialTLS(), Origin: secrets.FirstAdmin, MemberOf: secrets.MemberOf,
+			Refused: n.noteRefusal,
 		},
 		Shards: n.config.Cluster.Shards, Clock: n.config.Cluster.Clock, Devices: identity.Secret(secrets.Devices), Relays: n.relays(),
-		Restore:     host.Restore{At: secrets.RestoredAt, Taken: secrets.BackupTaken, Salvaged: secrets.Salvaged, AdminHash: secrets.FirstAdmin},
+		Restore:     host.Restore{At: secrets.RestoredAt, Taken: secrets.BackupTaken, Latest: secrets.BackupLatest, Salvaged: secrets.Salvaged, AdminHash: secrets.FirstAdmin},
 		Revocations: &n.revocations,
 		Describe: func() host.Description {
 			return host.Description{Relay: n.config.Relay, API: n.config.API, Version: Version(), CertificateExpires: protocol.InstantOf(n.credentials.Expires())}

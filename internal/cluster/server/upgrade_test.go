@@ -222,7 +222,7 @@ func TestABackupOfAnEarlierReleaseIsRestored(t *testing.T) {
 		u.Servers()[0].Kill()
 
 		dir := filepath.Join(t.TempDir(), "restored")
-		must(setup.Restore(dir, backup.Name(), []setup.Founder{{Name: "spare", Addresses: u.Servers()[0].Addresses}}))(t)
+		must(setup.Restore(dir, backup.Name(), 0, []setup.Founder{{Name: "spare", Addresses: u.Servers()[0].Addresses}}))(t)
 		u.utility = start(t, local.Options{Dir: dir})
 		u.eventually("the devices have said what they hold", func() bool {
 			for _, d := range u.devices {

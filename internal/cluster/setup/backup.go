@@ -14,6 +14,7 @@ import (
 
 	"northmere.example/rebound/client"
 	"northmere.example/rebound/internal/base/durable"
+	"northmere.example/rebound/protocol"
 )
 
 const (
@@ -68,8 +69,8 @@ func OpenBackup(path string) (header BackupHeader, data *os.File, err error) {
 }
 
 // Restore is Found for a cluster that starts from a backup, with the same keys. Each server's directory gets a copy of the data.
-// Only the header is checked here.
-func Restore(dir, backup string, founders []Founder) (client.Config, error) {
+// Only the header is checked here. latest is the latest time in any of its shards.
+func Restore(dir, backup string, latest protocol.Instant, founders []Founder) (client.Config, error) {
 	header, file, err := OpenBackup(backup)
 	if err != nil {
 		return client.Config{}, err
@@ -81,6 +82,7 @@ func Restore(dir, backup string, founders []Founder) (client.Config, error) {
 	}
 	secrets := header.Secrets
 	secrets.RestoredAt, secrets.BackupTaken, secrets.Salvaged = time.Now().UTC(), header.Taken, header.Salvaged
+	secrets.BackupLatest = latest
 	return found(dir, header.Cluster, secrets, founders, func(serverDir string) error {
 		if err := durable.MkdirAll(serverDir); err != nil {
 			return err

@@ -1,6 +1,7 @@
 package setup
 
 import (
+	"bytes"
 	"crypto/sha256"
 	"crypto/x509"
 	"encoding/hex"
@@ -96,4 +97,21 @@ func CheckAuthority(dir string) error {
 		}
 	}
 	return fmt.Errorf("%s is damaged; copy it from another node", path)
+}
+
+// CheckAgainst fails unless the secrets are those of the cluster whose authority dir trusts.
+func (s Secrets) CheckAgainst(dir string) error {
+	trusted, err := os.ReadFile(filepath.Join(dir, identity.AuthorityFile))
+	if err != nil {
+		return err
+	}
+	authority, err := identity.ParseAuthority(s.Authority)
+	if err != nil {
+		return err
+	}
+	own, _ := pem.Decode(authority.CertificatePEM())
+	if block, _ := pem.Decode(trusted); block == nil || !bytes.Equal(block.Bytes, own.Bytes) {
+		return fmt.Errorf("%s belongs to another cluster than this server's certificates do; copy it from a server of this one, and leave store/ as it is", filepath.Join(dir, secretsFile))
+	}
+	return nil
 }

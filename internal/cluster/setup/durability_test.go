@@ -54,7 +54,7 @@ func restoreInto(t *testing.T, dir string) {
 	if err := errors.Join(setup.WriteBackupHeader(&header, setup.BackupHeader{Cluster: cluster, Secrets: secrets}), os.WriteFile(backup, header.Bytes(), 0o600)); err != nil {
 		t.Fatal(err)
 	}
-	if _, err := setup.Restore(dir, backup, founders); err != nil {
+	if _, err := setup.Restore(dir, backup, 0, founders); err != nil {
 		t.Fatal(err)
 	}
 }

@@ -31,6 +31,8 @@ type Founder struct {
 	Name string
 	Addresses
 	ListenHost string
+	// Invitation is the number in its certificate. It is zero unless a restore gives it a name that was revoked.
+	Invitation uint64
 }
 
 // Found makes a cluster in dir, which must be empty: a directory for each
@@ -58,7 +60,7 @@ func found(dir string, cluster Cluster, secrets Secrets, founders []Founder, fur
 		profile.Servers = append(profile.Servers, "https://"+f.API)
 	}
 	for _, f := range founders {
-		node, err := secrets.Issue(Config{Name: f.Name, Role: identity.Server, Addresses: f.Addresses, ListenHost: f.ListenHost, Servers: contacts, Cluster: cluster})
+		node, err := secrets.Issue(Config{Name: f.Name, Invitation: f.Invitation, Role: identity.Server, Addresses: f.Addresses, ListenHost: f.ListenHost, Servers: contacts, Cluster: cluster})
 		if err != nil {
 			return client.Config{}, err
 		}

@@ -25,6 +25,7 @@ import (
 	"northmere.example/rebound/internal/base/clock"
 	"northmere.example/rebound/internal/base/durable"
 	"northmere.example/rebound/internal/cluster/identity"
+	"northmere.example/rebound/protocol"
 )
 
 const (
@@ -85,6 +86,8 @@ type Secrets struct {
 	// BackupTaken and Salvaged are from that backup's header.
 	BackupTaken time.Time `json:"backup_taken,omitzero"`
 	Salvaged    bool      `json:"salvaged,omitempty"`
+	// BackupLatest is the latest time in any of its shards.
+	BackupLatest protocol.Instant `json:"backup_latest,omitempty"`
 	// MemberOf names the cluster once this server has been part of it. It is kept here so that it outlasts store/.
 	MemberOf uint64   `json:"member_of,omitempty,string"`
 	Checksum checksum `json:"checksum,omitempty"`

@@ -3,6 +3,7 @@ package backend
 import (
 	"cmp"
 	"context"
+	"crypto/rand"
 	"errors"
 	"fmt"
 	"io"
@@ -154,13 +155,23 @@ func (b *Backend) ForceGate(ctx context.Context, by string, acceptLoss bool) (sc
 		return gate, schema.Errorf(schema.Conflict, "could not force the gate: %v", err)
 	}
 	b.Log.Warn("an admin forced the start-up gate", "by", by, "without", gate.Missing)
-	ctx, cancel := b.Host.WithTimeout(ctx, DeliveryGrace)
-	defer cancel()
-	if gate.Open = b.Host.AwaitReady(ctx) == nil; gate.Open {
-		err = b.change(ctx, by, &control.Note{Detail: fmt.Sprintf("forced the start-up gate, without %v", gate.Missing)})
-	}
-	return gate, err
+	// The record needs a majority, which may come long after the caller has gone.
+	noted, note := make(chan struct{}), control.Command{By: by, RequestID: "forced-" + rand.Text(), Change: &control.Note{Detail: fmt.Sprintf("forced the start-up gate, without %v", gate.Missing)}}
+	go func() {
+		defer close(noted)
+		for b.Server.Node.Err() == nil {
+			if _, err := b.Host.Submit(context.Background(), note); schema.CodeOf(err) != schema.Unavailable {
+				return
+			}
+			time.Sleep(noteRetry)
+		}
+	}()
+	b.Host.Wait(ctx, DeliveryGrace, noted)
+	gate.Open = b.Host.Ready()
+	return gate, nil
 }
+
+const noteRetry = 100 * time.Millisecond
 
 var errNotSimulation = schema.Errorf(schema.Forbidden, "this cluster was not founded for simulation")
 

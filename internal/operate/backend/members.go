@@ -1,19 +1,27 @@
 package backend
 
 import (
+	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 	"time"
 
+	"northmere.example/rebound/internal/base/clock"
+	"northmere.example/rebound/internal/cluster/host"
 	"northmere.example/rebound/internal/cluster/identity"
 	"northmere.example/rebound/internal/cluster/replica"
+	"northmere.example/rebound/internal/cluster/replica/peer"
 	"northmere.example/rebound/internal/cluster/setup"
 	"northmere.example/rebound/internal/state/control"
 	"northmere.example/rebound/schema"
 )
 
-const retireRetry = time.Second
+const (
+	retireRetry     = time.Second
+	removalPatience = 10 * time.Second
+)
 
 // AddMember implements api.Cluster. The node becomes a member when it first starts.
 func (b *Backend) AddMember(ctx context.Context, by string, newcomer schema.NewMember) (schema.Invitation, error) {
@@ -76,38 +84,81 @@ func (b *Backend) configFor(ctx context.Context, newcomer schema.NewMember) (set
 	return config, nil
 }
 
-// RemoveMember implements api.Cluster. The certificate goes last, since a server needs it to leave in good order.
+// RemoveMember implements api.Cluster.
 func (b *Backend) RemoveMember(ctx context.Context, by, name string) error {
-	invitation, err := b.newestInvitation(ctx, name)
+	// A cluster that has gone back in history knows neither the old one's founders nor those invited since, whose certificates it would accept.
+	known, err := read(ctx, b, func(s *control.State) (bool, error) { return s.KnowsNode(name) || s.Generation() > 0, nil })
 	if err != nil {
 		return err
 	}
+	if err := b.Server.Node.SyncMembers(ctx); err != nil {
+		return schema.Errorf(schema.Unavailable, "could not read the list of servers: %v", err)
+	}
 	status := b.Host.Node.Status()
 	_, notServer := member(status, name)
-	// A restored cluster knows neither the old one's founders nor those invited since the backup, whose certificates it would accept.
-	generation, _ := peek(b, surely((*control.State).Generation))
 	switch {
-	case notServer != nil && invitation == 0 && generation == 0:
+	case notServer != nil && !known:
 		return schema.Errorf(schema.NotFound, "no server or gateway is named %q", name)
 	case name == b.Config.Name && len(status.Members) > 1:
 		return schema.Errorf(schema.Unavailable, "a server cannot see its own removal through; ask another")
 	}
 	return b.administer(ctx, by, "remove "+name, func() error {
-		if notServer == nil {
-			// This keeps a founder's name known, so that a repeat can finish a removal that was cut short.
-			if err := b.change(ctx, by, &control.InviteNode{Name: name}); err != nil {
-				return err
-			}
-			if err := b.Server.Node.Remove(ctx, name); err != nil {
-				return err
-			}
+		if err := b.change(ctx, by, &control.RetireNode{Name: name, Leaving: true}); err != nil {
+			return err
 		}
-		if err := b.change(ctx, by, &control.RevokeNode{Name: name}); err != nil {
+		if err := b.finishRemoval(ctx, by, name); err != nil {
 			return err
 		}
 		b.spread(ctx)
 		return nil
 	})
+}
+
+// finishRemoval takes out every server of a name, and then revokes its certificates. If the cluster cannot spare it, it takes the wish back.
+func (b *Backend) finishRemoval(ctx context.Context, by, name string) error {
+	for {
+		err := b.Server.Node.SyncMembers(ctx)
+		if err == nil {
+			err = b.Server.Node.Remove(ctx, name)
+		}
+		switch _, refused := errors.AsType[peer.RemoteError](err); {
+		case errors.Is(err, replica.ErrNoSuchServer):
+			return b.change(ctx, by, &control.RevokeNode{Name: name})
+		case refused && !b.leaves(name):
+			return cmp.Or(b.change(ctx, by, &control.RetireNode{Name: name}), err)
+		case !refused && (err != nil || name == b.Config.Name): // this server hands on its groups, and another goes on
+			return err
+		}
+	}
+}
+
+// leaves reports whether no server of a name is to stay.
+func (b *Backend) leaves(name string) bool {
+	m, err := member(b.Host.Node.Status(), name)
+	return err != nil || m.Stage == replica.Leaving
+}
+
+// FinishRemovals sees through those whose requests were cut short, while this server leads the control group. It returns when ctx ends.
+func (b *Backend) FinishRemovals(ctx context.Context) {
+	var before []string
+	for clock.Sleep(ctx, retireRetry) {
+		var names []string
+		if b.Host.Ready() && b.Host.Node.Leader(host.ControlGroup) == b.Host.Node.ID() {
+			b.Host.PeekControl(func(s *control.State) { names = s.Leaving() })
+		}
+		for _, name := range names {
+			// A wish that is new is left to its request, which may be about to take it back.
+			if !b.leaves(name) && !slices.Contains(before, name) {
+				continue
+			}
+			patient, cancel := context.WithTimeout(ctx, removalPatience)
+			if wished, _ := read(patient, b, func(s *control.State) ([]string, error) { return s.Leaving(), nil }); slices.Contains(wished, name) {
+				_ = b.finishRemoval(patient, "", name) // it is tried again
+			}
+			cancel()
+		}
+		before = names
+	}
 }
 
 // RetirePredecessors revokes the certificates of servers that this one has replaced, once they have left. It returns then, or when ctx ends.

@@ -93,7 +93,7 @@ Events that had not begun wait to be confirmed, and the alarm webhook is turned 
 		if now.Add(clockSlack).Before(contents.RealTime) && !*clockIsRight {
 			return fmt.Errorf("this machine's clock says %s, which is before the backup was taken; correct it, or if the cluster's was wrong, add --clock-is-right", now.Format(backupTimeLayout))
 		}
-		if _, err := setup.Restore(dir, args[0], founders); err != nil {
+		if err := contents.Restore(dir, args[0], founders); err != nil {
 			return err
 		}
 		return writePage(command.OutOrStdout(), func(p page) {

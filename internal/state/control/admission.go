@@ -57,7 +57,7 @@ func (k *Call) apply(s *State, c *Command) (Outcome, error) {
 		return Outcome{}, schema.Errorf(schema.Unavailable, "%d calls are already waiting for a decision; try again shortly", maxPending)
 	}
 	s.lastEvent++
-	order.Event = s.lastEvent
+	order.Event, order.Generation = s.lastEvent, s.generation
 	s.events = append(s.events, &event{
 		order: order, call: call, shards: reach.Shards, homes: reach.Homes, decision: schema.Pending,
 		revisions: []revision{{requestID: c.RequestID, by: c.By, at: c.At, end: order.End}},

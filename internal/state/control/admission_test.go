@@ -265,12 +265,7 @@ func TestACallThatWasUndecidedAtABackupIsRefusedAfterTheRestore(t *testing.T) {
 		c.step()
 	}
 	c.state.Restore(1, c.now)
-	for _, s := range c.shards {
-		s.state.Apply(&shard.Command{At: c.now, Change: &shard.Restore{Generation: 1}}, 0, 0)
-	}
-	c.inFlight = nil
-	c.failOver()
-	c.electAll()
+	c.overrule(false)
 	c.settle()
 	if event := c.event(id); event.Decision != schema.Refused || c.shardOf("f0-t0").state.Event(id).Stage != shard.Refused {
 		t.Fatalf("it was %s, with %g kW promised and %d plans", event.Decision, event.AdmittedKW, c.shardOf("f0-t0").released)

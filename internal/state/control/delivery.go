@@ -36,7 +36,7 @@ func (s *State) Owed(to grid.Shard, in Lane) (from, until uint64) {
 // Update reads the present values of as many of a lane's keys as fit one update.
 func (s *State) Update(to grid.Shard, in Lane) (Batch, *shard.Update) {
 	l := &s.desired.lanesOf(to)[in]
-	b := builder{state: s, to: to, update: &shard.Update{Version: s.Version()}, added: map[mark]bool{}}
+	b := builder{state: s, to: to, update: &shard.Update{Version: s.Version(), Overruled: s.overruled}, added: map[mark]bool{}}
 	n := 0
 	for ; n < len(l.marks) && b.rows < batchRows; n++ {
 		b.add(l.marks[n])
@@ -85,7 +85,7 @@ func (b *builder) addHome(id string) {
 		return
 	}
 	row, devices, enrolled := s.Directory.enrolment(id)
-	home := shard.HomeUpdate{Home: row, Devices: devices, Unenrolled: !enrolled}
+	home := shard.HomeUpdate{Home: row, Devices: devices, Unenrolled: !enrolled, Passwords: s.passwordsOf(devices)}
 	if pending := s.desired.actions.get(id); pending != nil {
 		for _, action := range pending.list {
 			home.Actions = append(home.Actions, action.Action)
@@ -115,6 +115,9 @@ func (d *Delivered) apply(s *State, c *Command) (Outcome, error) {
 	marks := s.desired.lanesOf(d.Shard)[d.Lane].take(d.Until)
 	for _, r := range d.Receipt.Rejections {
 		d.noteRejection(s, c, &r, marks)
+	}
+	for _, p := range d.Receipt.Passwords {
+		s.learnPassword(p)
 	}
 	for _, departure := range d.Receipt.Departures {
 		s.handOver(departure, c.At.Minute())

@@ -53,7 +53,8 @@ type homeRow struct {
 
 type deviceRow struct {
 	grid.Device `wire:"1"`
-	listed      uint64 `wire:"2"` // the index of the last import that listed it
+	listed      uint64   `wire:"2"` // the index of the last import that listed it
+	password    password `wire:"160"`
 }
 
 // has reports whether a device is among the present ones of a home, which may be nil.

@@ -82,7 +82,7 @@ func (s *State) importDevices(c *Command, index uint64, home *homeRow, rows []*g
 		if f.device.Home = home.ID; f.known == nil {
 			d.alike.add(devicesTable, id, len(d.devices.rows))
 		}
-		d.devices.put(deviceRow{Device: f.device, listed: index})
+		d.devices.put(deviceRow{Device: f.device, listed: index, password: s.passwordOf(id)})
 		if len(changes) > 0 {
 			s.fileImport(c, &home.Home, id, changes)
 		}

@@ -1,6 +1,7 @@
 package control
 
 import (
+	"math"
 	"slices"
 
 	"northmere.example/rebound/schema"
@@ -16,6 +17,8 @@ type node struct {
 	// newest is below oldestValid once the node has been removed.
 	newest      uint64 `wire:"3"`
 	oldestValid uint64 `wire:"4"`
+	// leaving lasts from the wish to remove a server until its certificates are revoked.
+	leaving bool `wire:"160"`
 }
 
 // InviteNode gives a name its next invitation. Earlier ones stay good, since this one may never be used.
@@ -38,6 +41,9 @@ func (i *InviteNode) apply(s *State, _ *Command) (Outcome, error) {
 	}
 	s.lastInvitation++
 	n := s.node(i.Name)
+	if n.leaving || !n.invited() {
+		n.oldestValid, n.leaving = s.lastInvitation, false
+	}
 	n.gateway, n.newest = i.Gateway, s.lastInvitation
 	return Outcome{}, nil
 }
@@ -53,10 +59,47 @@ type RevokeNode struct {
 func (r *RevokeNode) apply(s *State, _ *Command) (Outcome, error) {
 	n, below := s.node(r.Name), r.Below
 	if below == 0 {
-		below = s.lastInvitation + 1
+		below, n.leaving = s.lastInvitation+1, false
 	}
 	n.oldestValid = max(n.oldestValid, below)
 	return Outcome{}, nil
+}
+
+// RetireNode records the wish to remove a server, or takes it back. Its certificates go
+// last, since it needs one to leave in good order, so whoever leads must be able to see that through.
+//
+//wire:kind 161
+type RetireNode struct {
+	Name    string `wire:"1"`
+	Leaving bool   `wire:"2"`
+}
+
+func (r *RetireNode) apply(s *State, _ *Command) (Outcome, error) {
+	s.node(r.Name).leaving = r.Leaving
+	return Outcome{}, nil
+}
+
+// Leaving lists the servers whose removal has yet to be finished.
+func (s *State) Leaving() (names []string) {
+	for _, n := range s.nodes.rows {
+		if n.leaving {
+			names = append(names, n.name)
+		}
+	}
+	return names
+}
+
+// KnowsNode reports whether a name has been invited or removed.
+func (s *State) KnowsNode(name string) bool { return s.nodes.get(name) != nil }
+
+// skipInvitations starts those of a new generation. A name that has been removed keeps none from a history that was given up.
+func (s *State) skipInvitations() {
+	s.lastInvitation = uint64(s.generation) << 32
+	for i := range s.nodes.rows {
+		if n := &s.nodes.rows[i]; !n.invited() {
+			n.oldestValid = s.lastInvitation + 1
+		}
+	}
 }
 
 func (s *State) node(name string) *node {
@@ -74,15 +117,22 @@ func (s *State) Invitation(name string) uint64 {
 	return 0
 }
 
-// Revocations returns the oldest invitation that is still good, for each name that has lost any.
-func (s *State) Revocations() map[string]uint64 {
-	oldestValid := map[string]uint64{}
+// Invitations is a range of their numbers, with both ends.
+type Invitations = struct{ Oldest, Newest uint64 }
+
+// Revocations returns the invitations that are still good, for each name that has lost any. One that
+// has been removed also loses those of later generations, which a restore on a clock that was ahead may have given out.
+func (s *State) Revocations() map[string]Invitations {
+	valid := map[string]Invitations{}
 	for _, n := range s.nodes.rows {
-		if n.oldestValid > 0 {
-			oldestValid[n.name] = n.oldestValid
+		switch {
+		case !n.invited():
+			valid[n.name] = Invitations{n.oldestValid, uint64(s.generation+1)<<32 - 1}
+		case n.oldestValid > 0:
+			valid[n.name] = Invitations{n.oldestValid, math.MaxUint64}
 		}
 	}
-	return oldestValid
+	return valid
 }
 
 // Gateways lists those that have been invited and not removed.
@@ -96,10 +146,26 @@ func (s *State) Gateways() (names []string) {
 	return names
 }
 
-// Refound lets the founders of a restored cluster take names that were revoked in the old one.
+// Refound precedes Restore. It lets the founders take names that were revoked in the old
+// cluster, whose revocations stand: each founder's certificate must carry FounderNumber.
 func (s *State) Refound(founders []string) {
 	for _, name := range founders {
-		s.nodes.remove(name)
+		if n := s.nodes.get(name); n != nil {
+			n.oldestValid = s.FounderNumber(name)
+			n.gateway, n.leaving, n.newest = false, false, max(n.newest, n.oldestValid)
+		}
+	}
+}
+
+// FounderNumber returns the invitation that the founder of a restored cluster needs in a name.
+func (s *State) FounderNumber(name string) uint64 {
+	switch n := s.nodes.get(name); {
+	case n == nil:
+		return 0
+	case n.leaving:
+		return s.lastInvitation + 1
+	default:
+		return n.oldestValid
 	}
 }
 

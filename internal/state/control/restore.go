@@ -3,63 +3,37 @@ package control
 import (
 	"fmt"
 
-	"northmere.example/rebound/internal/state/shard"
 	"northmere.example/rebound/protocol"
 	"northmere.example/rebound/schema"
 )
 
-// restorer signs what a restore does.
+// restorer signs what a restore or a forced gate does.
 const restorer = "restore"
 
 // Restore prepares a state read from a backup to run again, in a higher generation.
-// The host must apply shard.Restore to every shard before any of them has an owner.
+// The host must apply an Overrule to every shard before any of them has an owner.
 func (s *State) Restore(generation uint32, now protocol.Instant) {
-	s.generation = generation
-	s.lastEvent += eventsSkipped
-	s.desired.version, s.lastInvitation = shard.Version(generation)<<32, uint64(generation)<<32
-	// The shards free their reserved plans, so no offer made before the backup stands.
-	for e := s.pending(); e != nil; e = s.pending() {
-		noOffers := Decide{Event: e.order.Event, Round: e.raises}
-		_, _ = noOffers.apply(s, &Command{At: now}) // a decision cannot fail
-		e.reason = "The cluster was restored from a backup taken before it was decided."
-	}
-	s.desired.seal()
+	s.goBack(generation, now, "The cluster was restored from a backup taken before it was decided.")
 	// Nothing tells a drill from the real thing, and a drill must wake nobody.
 	s.webhookDropped = s.webhookDropped || s.settings.AlarmWebhook != ""
 	s.settings.AlarmWebhook = ""
 	s.spareRecord(now)
+	s.touch(subject{kind: settingsSubject})
 	s.note(&Command{At: now, By: restorer}, action{verb: schema.VerbAdmin, detail: "restored the cluster from a backup"})
 }
 
 // Suspend follows Restore. It takes back the cut of each event that had not begun when the backup
 // was taken, since that may have been cancelled since. A Confirm calls it again.
+// As with a cancel, minutes that have passed stay part of the cut: homes may have given them, and must recover from them.
 func (s *State) Suspend(taken, now protocol.Instant) {
 	s.lastBackup = max(s.lastBackup, taken)
 	for _, e := range s.events {
-		if start, end := e.order.Start, e.latest().end; e.phase(taken.Minute()) == schema.Scheduled {
-			e.revisions = append(e.revisions, revision{by: restorer, at: now, byMin: start - end, end: start, suspends: true})
+		if soonest, end := max(e.order.Start, now.Minute()), e.latest().end; e.phase(taken.Minute()) == schema.Scheduled && soonest < end {
+			e.revisions = append(e.revisions, revision{by: restorer, at: now, byMin: soonest - end, end: soonest, suspends: true})
 			s.orderChanged(e)
 			s.wantYield(e)
 			s.note(&Command{At: now, By: restorer}, action{verb: schema.VerbShorten, event: e.order.Event, detail: "it had not begun when the backup was taken, so it cuts nobody until it is confirmed"})
 		}
-	}
-	s.desired.seal()
-}
-
-// Resend follows Restore, if the backup's groups are not of one moment. The shards may
-// lack what they are thought to have, or have what this state lacks, so they are given it all again.
-func (s *State) Resend(now protocol.Instant) {
-	s.settingsChanged()
-	for _, e := range s.events {
-		if e.lastEnd()+shard.RollKept >= now.Minute() {
-			s.orderChanged(e)
-		}
-	}
-	for i := range s.Directory.transformers.rows {
-		s.transformerChanged(s.Directory.transformers.rows[i].ID, Routine)
-	}
-	for i := range s.Directory.homes.rows {
-		s.homeChanged(s.Directory.homes.rows[i].ID, "", Routine)
 	}
 	s.desired.seal()
 }

@@ -30,7 +30,7 @@ const (
 	day = 24 * protocol.Hour
 	// requestsKept is how long a retry is recognised. An event's own requests are kept as long as it is.
 	requestsKept = 7 * day
-	// eventsSkipped is how many event ids a restore leaves out, because devices may hold plans that name them.
+	// eventsSkipped is how many event ids are left out on going back in history, because devices may hold plans that name them.
 	eventsSkipped = 1000
 )
 
@@ -40,6 +40,9 @@ type State struct {
 	Directory Directory  `wire:"2"`
 
 	generation uint32 `wire:"3"`
+	// overruled is the generation, unless an earlier release began that. forcedTerm is that of the last Forced.
+	overruled  uint32 `wire:"160"`
+	forcedTerm uint64 `wire:"161"`
 	// clockOrigin is the real time at which a simulation's clock began to run.
 	clockOrigin protocol.Instant `wire:"4"`
 	swept       protocol.Instant `wire:"5"`

@@ -21,6 +21,7 @@ func WireMessages() []wire.Message {
 		new(Delivered),
 		new(Derate),
 		new(Directory),
+		new(Forced),
 		new(Found),
 		new(FreeHome),
 		new(Import),
@@ -42,6 +43,7 @@ func WireMessages() []wire.Message {
 		new(Reassess),
 		new(Reenrol),
 		new(RemoveOperator),
+		new(RetireNode),
 		new(Revise),
 		new(Revoke),
 		new(RevokeNode),
@@ -81,6 +83,7 @@ func WireMessages() []wire.Message {
 		new(lane),
 		new(mark),
 		new(node),
+		new(password),
 		new(refusal),
 		new(request),
 		new(revision),
@@ -236,6 +239,14 @@ func WriteWireChange(w *wire.Writer, v Change) {
 		w.End(at)
 	case *BackedUp:
 		at := w.Begin(91)
+		v.WriteWire(w)
+		w.End(at)
+	case *Forced:
+		at := w.Begin(160)
+		v.WriteWire(w)
+		w.End(at)
+	case *RetireNode:
+		at := w.Begin(161)
 		v.WriteWire(w)
 		w.End(at)
 	case *KeepPassword:
@@ -394,6 +405,14 @@ func ReadWireChange(r *wire.Reader, v *Change) {
 			r.Member(m)
 		case 91:
 			m := new(BackedUp)
+			*v = m
+			r.Member(m)
+		case 160:
+			m := new(Forced)
+			*v = m
+			r.Member(m)
+		case 161:
+			m := new(RetireNode)
 			*v = m
 			r.Member(m)
 		case 180:
@@ -945,6 +964,48 @@ func (m *Directory) FinishWire(r *wire.Reader) {
 	if !r.Failed() {
 		m.afterDecode()
 	}
+}
+
+// WriteWire is for package wire.
+func (m *Forced) WriteWire(w *wire.Writer) {
+	if m.Since != 0 {
+		w.Uint(1, uint64(m.Since))
+	}
+	if m.Term != 0 {
+		w.Uint(2, uint64(m.Term))
+	}
+	if m.Generation != 0 {
+		w.Uint(3, uint64(m.Generation))
+	}
+	if m.LastEvent != 0 {
+		w.Uint(4, uint64(m.LastEvent))
+	}
+}
+
+// ReadWire is for package wire.
+func (m *Forced) ReadWire(r *wire.Reader) {
+	for r.More() {
+		switch r.Field() {
+		case 1:
+			wire.ReadUint(r, &m.Since)
+		case 2:
+			wire.ReadUint(r, &m.Term)
+		case 3:
+			wire.ReadUint(r, &m.Generation)
+		case 4:
+			wire.ReadUint(r, &m.LastEvent)
+		default:
+			r.Skip()
+		}
+	}
+}
+
+// ClearWire is for package wire.
+func (m *Forced) ClearWire() {
+	wire.Zero(&m.Since)
+	wire.Zero(&m.Term)
+	wire.Zero(&m.Generation)
+	wire.Zero(&m.LastEvent)
 }
 
 // WriteWire is for package wire.
@@ -1761,6 +1822,36 @@ func (m *RemoveOperator) ClearWire() {
 }
 
 // WriteWire is for package wire.
+func (m *RetireNode) WriteWire(w *wire.Writer) {
+	if m.Name != "" {
+		w.String(1, string(m.Name))
+	}
+	if m.Leaving {
+		w.Bool(2, bool(m.Leaving))
+	}
+}
+
+// ReadWire is for package wire.
+func (m *RetireNode) ReadWire(r *wire.Reader) {
+	for r.More() {
+		switch r.Field() {
+		case 1:
+			wire.ReadString(r, &m.Name)
+		case 2:
+			wire.ReadBool(r, &m.Leaving)
+		default:
+			r.Skip()
+		}
+	}
+}
+
+// ClearWire is for package wire.
+func (m *RetireNode) ClearWire() {
+	wire.Zero(&m.Name)
+	wire.Zero(&m.Leaving)
+}
+
+// WriteWire is for package wire.
 func (m *Revise) WriteWire(w *wire.Writer) {
 	if m.Event != 0 {
 		w.Uint(1, uint64(m.Event))
@@ -2313,6 +2404,12 @@ func (m *State) WriteWire(w *wire.Writer) {
 	if m.lastBackup != 0 {
 		w.Int(91, int64(m.lastBackup))
 	}
+	if m.overruled != 0 {
+		w.Uint(160, uint64(m.overruled))
+	}
+	if m.forcedTerm != 0 {
+		w.Uint(161, uint64(m.forcedTerm))
+	}
 	if len(m.timeline) > 0 {
 		at := w.Begin(180)
 		{
@@ -2455,6 +2552,10 @@ func (m *State) ReadWire(r *wire.Reader) {
 			wire.ReadBool(r, &m.webhookDropped)
 		case 91:
 			wire.ReadInt(r, &m.lastBackup)
+		case 160:
+			wire.ReadUint(r, &m.overruled)
+		case 161:
+			wire.ReadUint(r, &m.forcedTerm)
 		case 180:
 			end := r.Enter()
 			for r.More() {
@@ -2523,6 +2624,8 @@ func (m *State) ClearWire() {
 	m.shortening.ClearWire()
 	wire.Zero(&m.webhookDropped)
 	wire.Zero(&m.lastBackup)
+	wire.Zero(&m.overruled)
+	wire.Zero(&m.forcedTerm)
 	wire.Zero(&m.timeline)
 	wire.Zero(&m.unsettled)
 	wire.Zero(&m.firstAct)
@@ -3267,6 +3370,11 @@ func (m *deviceRow) WriteWire(w *wire.Writer) {
 	if m.listed != 0 {
 		w.Uint(2, uint64(m.listed))
 	}
+	{
+		at := w.Enter(160)
+		m.password.WriteWire(w)
+		w.Leave(160, at)
+	}
 }
 
 // ReadWire is for package wire.
@@ -3279,6 +3387,10 @@ func (m *deviceRow) ReadWire(r *wire.Reader) {
 			r.Leave(end)
 		case 2:
 			wire.ReadUint(r, &m.listed)
+		case 160:
+			end := r.Enter()
+			m.password.ReadWire(r)
+			r.Leave(end)
 		default:
 			r.Skip()
 		}
@@ -3289,6 +3401,7 @@ func (m *deviceRow) ReadWire(r *wire.Reader) {
 func (m *deviceRow) ClearWire() {
 	m.Device.ClearWire()
 	wire.Zero(&m.listed)
+	m.password.ClearWire()
 }
 
 // WriteWire is for package wire.
@@ -3911,6 +4024,9 @@ func (m *node) WriteWire(w *wire.Writer) {
 	if m.oldestValid != 0 {
 		w.Uint(4, uint64(m.oldestValid))
 	}
+	if m.leaving {
+		w.Bool(160, bool(m.leaving))
+	}
 }
 
 // ReadWire is for package wire.
@@ -3925,6 +4041,8 @@ func (m *node) ReadWire(r *wire.Reader) {
 			wire.ReadUint(r, &m.newest)
 		case 4:
 			wire.ReadUint(r, &m.oldestValid)
+		case 160:
+			wire.ReadBool(r, &m.leaving)
 		default:
 			r.Skip()
 		}
@@ -3937,6 +4055,37 @@ func (m *node) ClearWire() {
 	wire.Zero(&m.gateway)
 	wire.Zero(&m.newest)
 	wire.Zero(&m.oldestValid)
+	wire.Zero(&m.leaving)
+}
+
+// WriteWire is for package wire.
+func (m *password) WriteWire(w *wire.Writer) {
+	if m.number != 0 {
+		w.Uint(1, uint64(m.number))
+	}
+	if m.reset {
+		w.Bool(2, bool(m.reset))
+	}
+}
+
+// ReadWire is for package wire.
+func (m *password) ReadWire(r *wire.Reader) {
+	for r.More() {
+		switch r.Field() {
+		case 1:
+			wire.ReadUint(r, &m.number)
+		case 2:
+			wire.ReadBool(r, &m.reset)
+		default:
+			r.Skip()
+		}
+	}
+}
+
+// ClearWire is for package wire.
+func (m *password) ClearWire() {
+	wire.Zero(&m.number)
+	wire.Zero(&m.reset)
 }
 
 // WriteWire is for package wire.

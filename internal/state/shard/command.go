@@ -49,7 +49,7 @@ func ChangesEnrolment(encoded []byte) bool {
 	switch command.Change.(type) {
 	case *Update:
 		return !command.OrdersOnly
-	case *Enrol, *Unenrol, *Revoke, *Restore:
+	case *Enrol, *Unenrol, *Revoke, *Restore, *Overrule:
 		return true
 	}
 	return false

@@ -28,6 +28,8 @@ type Order struct {
 	MakeUp protocol.Watts `wire:"9"`
 	// Raises counts the changes to AskPerHome and MakeUp.
 	Raises int32 `wire:"10"`
+	// Generation is the one in which it was called. A plan of an earlier one that names its id served another event.
+	Generation uint32 `wire:"160"`
 }
 
 // Cut returns the minutes of the cut.

@@ -27,6 +27,9 @@ type State struct {
 	Generation uint32 `wire:"2"`
 	// LostPlansEnd is when any plan that the last restore lost must have ended, or zero.
 	LostPlansEnd protocol.Minute `wire:"90"`
+	// Overruled is the Generation of the last Overrule, and DoubtUndated lasts from that until a DateDoubt.
+	Overruled    uint32 `wire:"160"`
+	DoubtUndated bool   `wire:"161"`
 	// Frozen stops all booking but withdrawals. Plans already issued are still served.
 	Frozen bool `wire:"3"`
 	// Clock is the time of the last command.

@@ -13,7 +13,7 @@ type Version uint64
 
 // Update carries some keys of the desired state, each with its whole value as of one version.
 // The shard keeps the version of each key and ignores an older value, so updates may be
-// repeated, delayed or reordered. An update is never refused whole: its Receipt lists the parts that were.
+// repeated, delayed or reordered. An update of the shard's own history is never refused whole: its Receipt lists the parts that were.
 //
 //wire:kind 30
 type Update struct {
@@ -29,6 +29,8 @@ type Update struct {
 	Elsewhere []string `wire:"7"`
 	// Answered lists devices that have left, with what they have acknowledged since. It needs no version.
 	Answered []Emigrant `wire:"8"`
+	// Overruled must be the shard's own, unless the update has no Version.
+	Overruled uint32 `wire:"160"`
 }
 
 // Settings is what every shard is told alike.
@@ -52,6 +54,8 @@ type HomeUpdate struct {
 	NextFeeder string `wire:"21"`
 	// Learned is added by the owner of the shard that the home leaves, and goes into the handover.
 	Learned []Learned `wire:"20"`
+	// Passwords are the least that its devices may have.
+	Passwords []Password `wire:"160"`
 }
 
 // Action is something done to a home once, which no later value replaces. Set exactly one field besides Number.
@@ -81,12 +85,17 @@ type Rejection struct {
 type Receipt struct {
 	Departures []Departure `wire:"1"`
 	Rejections []Rejection `wire:"2"`
+	// Passwords are those of the update's homes that are later than it says.
+	Passwords []Password `wire:"160"`
 }
 
 // HasRows reports whether the update may change the shard's transformers, homes or devices.
 func (u *Update) HasRows() bool { return len(u.Transformers)+len(u.Homes) > 0 }
 
 func (u *Update) apply(a *applier) error {
+	if u.Version != 0 && u.Overruled != a.Overruled {
+		return ErrOverruled
+	}
 	if u.Settings != nil && u.Version > a.SettingsVersion {
 		a.SettingsVersion = u.Version
 		_, _ = u.Settings.Freeze.apply(a), u.Settings.Retain.apply(a) // neither can fail
@@ -137,6 +146,7 @@ func (a *applier) updateHome(u *HomeUpdate, version Version) {
 	}
 	home := a.FindHome(id)
 	receipt.Rejections = append(receipt.Rejections, home.Actions.Refused...)
+	receipt.Passwords = a.newPasswords(receipt.Passwords, home.Devices, u.Passwords)
 	if u.Leave != 0 && u.Leave == home.Left {
 		receipt.Departures = append(receipt.Departures, Departure{Home: id, Epoch: home.Left, Handover: home.Handover})
 	}
@@ -147,15 +157,21 @@ func (u *HomeUpdate) enter(a *applier) error {
 	row, home := u.Home, a.FindHome(u.Home.ID)
 	held := home != nil && home.Standing != Gone
 	switch {
-	case u.Leave != 0 && home != nil && !held:
+	// After going back in history, the shard may have dropped a handover that is still wanted. It then makes another.
+	case u.Leave != 0 && home != nil && !held && len(home.Handover) > 0:
 		home.Left = u.Leave
 		return nil
 	case u.Leave != 0 && held:
 		row.Transformer = home.Transformer
 	case len(u.Handover) > 0 && !held:
+		var former []Password // from an earlier stay, which may be the later after going back in history
+		if home != nil {
+			former = a.newPasswords(nil, home.Devices, nil)
+		}
 		if err := a.arrive(row, u.Handover); err != nil {
 			return err
 		}
+		a.adoptPasswords(former)
 	}
 	enrol := Enrol{grid.Fleet{Homes: []grid.Home{row}, Devices: u.Devices}}
 	if err := enrol.apply(a); err != nil {
@@ -167,6 +183,7 @@ func (u *HomeUpdate) enter(a *applier) error {
 	} else {
 		a.retireAllBut(home, u.Devices)
 	}
+	a.adoptPasswords(u.Passwords)
 	a.act(home, u.Actions)
 	if u.Leave != 0 {
 		a.letGo(home, u)

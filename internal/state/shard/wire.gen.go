@@ -15,6 +15,7 @@ func WireMessages() []wire.Message {
 		new(Book),
 		new(Command),
 		new(Commitment),
+		new(DateDoubt),
 		new(Departure),
 		new(Device),
 		new(Emigrant),
@@ -36,9 +37,11 @@ func WireMessages() []wire.Message {
 		new(MeterMinute),
 		new(NoteMarks),
 		new(Order),
+		new(Overrule),
 		new(Papers),
 		new(Part),
 		new(Participation),
+		new(Password),
 		new(Promise),
 		new(Recall),
 		new(Receipt),
@@ -128,6 +131,14 @@ func WriteWireChange(w *wire.Writer, v Change) {
 		at := w.Begin(45)
 		v.WriteWire(w)
 		w.End(at)
+	case *Overrule:
+		at := w.Begin(160)
+		v.WriteWire(w)
+		w.End(at)
+	case *DateDoubt:
+		at := w.Begin(161)
+		v.WriteWire(w)
+		w.End(at)
 	case nil:
 	default:
 		panic("a Change has no kind")
@@ -196,6 +207,14 @@ func ReadWireChange(r *wire.Reader, v *Change) {
 			r.Member(m)
 		case 45:
 			m := new(File)
+			*v = m
+			r.Member(m)
+		case 160:
+			m := new(Overrule)
+			*v = m
+			r.Member(m)
+		case 161:
+			m := new(DateDoubt)
 			*v = m
 			r.Member(m)
 		default:
@@ -498,6 +517,24 @@ func (m *Commitment) ClearWire() {
 	wire.Zero(&m.Capped)
 	m.Resources.ClearWire()
 	wire.Zero(&m.Limits)
+}
+
+// WriteWire is for package wire.
+func (m *DateDoubt) WriteWire(w *wire.Writer) {
+}
+
+// ReadWire is for package wire.
+func (m *DateDoubt) ReadWire(r *wire.Reader) {
+	for r.More() {
+		switch r.Field() {
+		default:
+			r.Skip()
+		}
+	}
+}
+
+// ClearWire is for package wire.
+func (m *DateDoubt) ClearWire() {
 }
 
 // WriteWire is for package wire.
@@ -1323,6 +1360,14 @@ func (m *HomeUpdate) WriteWire(w *wire.Writer) {
 	if m.NextFeeder != "" {
 		w.String(21, string(m.NextFeeder))
 	}
+	if len(m.Passwords) > 0 {
+		for i := range m.Passwords {
+			at := w.Begin(160)
+			m.Passwords[i].WriteWire(w)
+			w.End(at)
+			w.Break()
+		}
+	}
 }
 
 // ReadWire is for package wire.
@@ -1356,6 +1401,11 @@ func (m *HomeUpdate) ReadWire(r *wire.Reader) {
 			r.Leave(end)
 		case 21:
 			wire.ReadString(r, &m.NextFeeder)
+		case 160:
+			next := wire.Next(r, &m.Passwords)
+			end := r.Enter()
+			next.ReadWire(r)
+			r.Leave(end)
 		default:
 			r.Skip()
 		}
@@ -1372,6 +1422,7 @@ func (m *HomeUpdate) ClearWire() {
 	wire.Zero(&m.Leave)
 	wire.Zero(&m.Learned)
 	wire.Zero(&m.NextFeeder)
+	wire.Zero(&m.Passwords)
 }
 
 // WriteWire is for package wire.
@@ -1621,6 +1672,9 @@ func (m *Order) WriteWire(w *wire.Writer) {
 	if m.Raises != 0 {
 		w.Int(10, int64(m.Raises))
 	}
+	if m.Generation != 0 {
+		w.Uint(160, uint64(m.Generation))
+	}
 }
 
 // ReadWire is for package wire.
@@ -1648,6 +1702,8 @@ func (m *Order) ReadWire(r *wire.Reader) {
 			wire.ReadInt(r, &m.MakeUp)
 		case 10:
 			wire.ReadInt(r, &m.Raises)
+		case 160:
+			wire.ReadUint(r, &m.Generation)
 		default:
 			r.Skip()
 		}
@@ -1666,6 +1722,71 @@ func (m *Order) ClearWire() {
 	wire.Zero(&m.CeilingPct)
 	wire.Zero(&m.MakeUp)
 	wire.Zero(&m.Raises)
+	wire.Zero(&m.Generation)
+}
+
+// WriteWire is for package wire.
+func (m *Overrule) WriteWire(w *wire.Writer) {
+	if m.Generation != 0 {
+		w.Uint(1, uint64(m.Generation))
+	}
+	if m.Torn {
+		w.Bool(2, bool(m.Torn))
+	}
+	if len(m.Verdicts) > 0 {
+		for i := range m.Verdicts {
+			at := w.Begin(3)
+			m.Verdicts[i].WriteWire(w)
+			w.End(at)
+			w.Break()
+		}
+	}
+	if len(m.Moved) > 0 {
+		for i := range m.Moved {
+			w.String(4, string(m.Moved[i]))
+			w.Break()
+		}
+	}
+	if len(m.Unknown) > 0 {
+		for i := range m.Unknown {
+			w.String(5, string(m.Unknown[i]))
+			w.Break()
+		}
+	}
+}
+
+// ReadWire is for package wire.
+func (m *Overrule) ReadWire(r *wire.Reader) {
+	for r.More() {
+		switch r.Field() {
+		case 1:
+			wire.ReadUint(r, &m.Generation)
+		case 2:
+			wire.ReadBool(r, &m.Torn)
+		case 3:
+			next := wire.Next(r, &m.Verdicts)
+			end := r.Enter()
+			next.ReadWire(r)
+			r.Leave(end)
+		case 4:
+			next := wire.Next(r, &m.Moved)
+			wire.ReadString(r, next)
+		case 5:
+			next := wire.Next(r, &m.Unknown)
+			wire.ReadString(r, next)
+		default:
+			r.Skip()
+		}
+	}
+}
+
+// ClearWire is for package wire.
+func (m *Overrule) ClearWire() {
+	wire.Zero(&m.Generation)
+	wire.Zero(&m.Torn)
+	wire.Zero(&m.Verdicts)
+	wire.Zero(&m.Moved)
+	wire.Zero(&m.Unknown)
 }
 
 // WriteWire is for package wire.
@@ -1871,6 +1992,42 @@ func (m *Participation) ClearWire() {
 }
 
 // WriteWire is for package wire.
+func (m *Password) WriteWire(w *wire.Writer) {
+	if m.Device != "" {
+		w.String(1, string(m.Device))
+	}
+	if m.Number != 0 {
+		w.Uint(2, uint64(m.Number))
+	}
+	if m.Reset {
+		w.Bool(3, bool(m.Reset))
+	}
+}
+
+// ReadWire is for package wire.
+func (m *Password) ReadWire(r *wire.Reader) {
+	for r.More() {
+		switch r.Field() {
+		case 1:
+			wire.ReadString(r, &m.Device)
+		case 2:
+			wire.ReadUint(r, &m.Number)
+		case 3:
+			wire.ReadBool(r, &m.Reset)
+		default:
+			r.Skip()
+		}
+	}
+}
+
+// ClearWire is for package wire.
+func (m *Password) ClearWire() {
+	wire.Zero(&m.Device)
+	wire.Zero(&m.Number)
+	wire.Zero(&m.Reset)
+}
+
+// WriteWire is for package wire.
 func (m *Promise) WriteWire(w *wire.Writer) {
 	{
 		at := w.Enter(1)
@@ -2027,6 +2184,14 @@ func (m *Receipt) WriteWire(w *wire.Writer) {
 			w.Break()
 		}
 	}
+	if len(m.Passwords) > 0 {
+		for i := range m.Passwords {
+			at := w.Begin(160)
+			m.Passwords[i].WriteWire(w)
+			w.End(at)
+			w.Break()
+		}
+	}
 }
 
 // ReadWire is for package wire.
@@ -2043,6 +2208,11 @@ func (m *Receipt) ReadWire(r *wire.Reader) {
 			end := r.Enter()
 			next.ReadWire(r)
 			r.Leave(end)
+		case 160:
+			next := wire.Next(r, &m.Passwords)
+			end := r.Enter()
+			next.ReadWire(r)
+			r.Leave(end)
 		default:
 			r.Skip()
 		}
@@ -2053,6 +2223,7 @@ func (m *Receipt) ReadWire(r *wire.Reader) {
 func (m *Receipt) ClearWire() {
 	wire.Zero(&m.Departures)
 	wire.Zero(&m.Rejections)
+	wire.Zero(&m.Passwords)
 }
 
 // WriteWire is for package wire.
@@ -2525,6 +2696,12 @@ func (m *State) WriteWire(w *wire.Writer) {
 	if m.LostPlansEnd != 0 {
 		w.Int(90, int64(m.LostPlansEnd))
 	}
+	if m.Overruled != 0 {
+		w.Uint(160, uint64(m.Overruled))
+	}
+	if m.DoubtUndated {
+		w.Bool(161, bool(m.DoubtUndated))
+	}
 	if len(m.Recent) > 0 {
 		at := w.Begin(180)
 		{
@@ -2624,6 +2801,10 @@ func (m *State) ReadWire(r *wire.Reader) {
 			r.Leave(end)
 		case 90:
 			wire.ReadInt(r, &m.LostPlansEnd)
+		case 160:
+			wire.ReadUint(r, &m.Overruled)
+		case 161:
+			wire.ReadBool(r, &m.DoubtUndated)
 		case 180:
 			end := r.Enter()
 			for r.More() {
@@ -2681,6 +2862,8 @@ func (m *State) ClearWire() {
 	wire.Zero(&m.Events)
 	m.Filed.ClearWire()
 	wire.Zero(&m.LostPlansEnd)
+	wire.Zero(&m.Overruled)
+	wire.Zero(&m.DoubtUndated)
 	wire.Zero(&m.Recent)
 }
 
@@ -2951,6 +3134,9 @@ func (m *Update) WriteWire(w *wire.Writer) {
 			w.Break()
 		}
 	}
+	if m.Overruled != 0 {
+		w.Uint(160, uint64(m.Overruled))
+	}
 }
 
 // ReadWire is for package wire.
@@ -2992,6 +3178,8 @@ func (m *Update) ReadWire(r *wire.Reader) {
 			end := r.Enter()
 			next.ReadWire(r)
 			r.Leave(end)
+		case 160:
+			wire.ReadUint(r, &m.Overruled)
 		default:
 			r.Skip()
 		}
@@ -3008,6 +3196,7 @@ func (m *Update) ClearWire() {
 	wire.Zero(&m.Homes)
 	wire.Zero(&m.Elsewhere)
 	wire.Zero(&m.Answered)
+	wire.Zero(&m.Overruled)
 }
 
 // WriteWire is for package wire.

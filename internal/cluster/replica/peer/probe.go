@@ -25,11 +25,12 @@ func (l *link) probe() {
 	began := time.Now()
 	flows, question := l.askAfterStreams()
 	// Even a refusal is an answer.
-	if answer, err := l.transport.post(ctx, l.transport.client, l.address, callPath+"clock", bytes.NewReader(question)); err == nil {
+	answer, err := l.transport.post(ctx, l.transport.client, l.address, callPath+"clock", bytes.NewReader(question))
+	if err == nil {
 		l.judgeStreams(flows, answer)
 	}
 	l.timeProbe(time.Since(began))
-	l.transport.config.Probed()
+	l.transport.config.Probed(err)
 	if ctx.Err() != nil {
 		l.endSession()
 	}

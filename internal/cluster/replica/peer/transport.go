@@ -60,8 +60,8 @@ type Config struct {
 	Receive func(*core.Envelope)
 	// Disconnected is told when a sender's first lane breaks.
 	Disconnected func(core.Sender)
-	// Probed is called after each probe, which is when Congested can change.
-	Probed   func()
+	// Probed is called with the end of each probe, which is when Congested can change.
+	Probed   func(error)
 	Handlers map[string]Handler
 }
 

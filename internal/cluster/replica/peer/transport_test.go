@@ -53,7 +53,7 @@ func newLoop(t *testing.T, handler Handler) *loop {
 	l := &loop{address: listener.Addr().String(), received: make(chan *core.Envelope, laneDepth)}
 	l.Transport = New(Config{
 		Listener: listener, ServerTLS: serverTLS, ClientTLS: credentials.DialTLS(), Log: slog.New(slog.DiscardHandler), Dial: l.dial,
-		Receive: func(e *core.Envelope) { l.received <- e }, Disconnected: func(core.Sender) {}, Probed: func() {},
+		Receive: func(e *core.Envelope) { l.received <- e }, Disconnected: func(core.Sender) {}, Probed: func(error) {},
 		Handlers: map[string]Handler{"test": handler},
 	})
 	go func() { _ = l.Serve() }() // a failure shows in the test

@@ -1,0 +1,86 @@
+package host
+
+import (
+	"context"
+
+	"northmere.example/rebound/internal/base/sched"
+	"northmere.example/rebound/internal/cluster/replica"
+	"northmere.example/rebound/internal/cluster/replica/core"
+	"northmere.example/rebound/internal/model/grid"
+	"northmere.example/rebound/internal/state/control"
+	"northmere.example/rebound/internal/state/shard"
+	"northmere.example/rebound/schema"
+)
+
+// A forced gate shows only as a leap in a group's term. The control group's leader watches for one in any group, and
+// commits a new generation. A shard has no owner from its own leap, or from that generation, until it has been overruled.
+
+var errForced = schema.Errorf(schema.Unavailable, "the start-up gate has just been forced, and the cluster has yet to start its new generation; try again")
+
+// forcing returns the command that a leader of the control group must commit before any other, or nil.
+func (g *controlGroup) forcing(term uint64) *control.Command {
+	h := g.host
+	for _, group := range h.Node.Status().Groups {
+		term = max(term, group.Term)
+	}
+	forced := &control.Forced{Since: g.forcedTerm.Load(), Term: term, Generation: generationAt(core.ForcedAt(term))}
+	if !core.ForcedSince(forced.Since, term) {
+		return nil
+	}
+	for id := range grid.Shard(len(h.shards)) {
+		h.PeekShard(id+1, func(s *shard.State) {
+			if forced.Generation = max(forced.Generation, s.Generation+1); len(s.Events) > 0 {
+				forced.LastEvent = max(forced.LastEvent, s.Events[len(s.Events)-1].Event)
+			}
+		})
+	}
+	return &control.Command{At: h.commandTime(), Change: forced}
+}
+
+// unsettled reports whether the shard must commit something before it may have an owner. The caller holds mu.
+func (g *Shard) unsettled() bool {
+	c := g.host.control
+	return core.ForcedSince(c.forcedTerm.Load(), g.term) || g.state.Overruled != c.overruled.Load() || g.state.DoubtUndated && g.clock.Trusted()
+}
+
+// settle makes one attempt at that, in the background. The caller holds mu.
+func (g *Shard) settle() {
+	if g.settling {
+		return
+	}
+	g.settling = true
+	h, term := g.host, g.term
+	h.Go(func() {
+		ctx, cancel := h.WithTimeout(context.Background(), askTimeout)
+		defer cancel()
+		done := make(chan struct{})
+		if change := g.settlement(ctx, term); change != nil {
+			h.submit(replica.GroupID(g.id), term, &shard.Command{Epoch: term, At: g.clock.Now(), Change: change}, func(any, error) { close(done) })
+			h.Wait(ctx, sched.Forever, done)
+		}
+		h.pause(ctx, retryPause, nil)
+		g.mu.Lock()
+		defer g.mu.Unlock()
+		g.settling = false
+		signal(g.wake)
+	})
+}
+
+// settlement returns the change that the shard needs next, or nil while the control group has yet to start the generation.
+func (g *Shard) settlement(ctx context.Context, term uint64) (change shard.Change) {
+	if g.host.Node.Barrier(ctx, ControlGroup) != nil {
+		return nil
+	}
+	g.host.PeekControl(func(c *control.State) {
+		g.host.PeekShard(g.id, func(s *shard.State) {
+			switch {
+			case core.ForcedSince(c.ForcedTerm(), term):
+			case s.Overruled != c.Overruled():
+				change = c.Overrule(g.id, s, true)
+			case s.DoubtUndated && g.clock.Trusted():
+				change = new(shard.DateDoubt)
+			}
+		})
+	})
+	return change
+}

@@ -1,0 +1,115 @@
+package shard
+
+import (
+	"errors"
+
+	"northmere.example/rebound/internal/state/ledger"
+)
+
+// ErrOverruled refuses an update from before or after the last time that the cluster went back in its history, as this shard knows it.
+var ErrOverruled = errors.New("the shard and the control group have yet to agree, after a forced gate")
+
+// Overrule ends every way of going back in history: a restore, a salvage and a forced gate. The shard starts a
+// new generation and doubts every device. Where it has what the control group has lost, the control group prevails.
+// What the shard has lost comes afterwards, in updates.
+//
+//wire:kind 160
+type Overrule struct {
+	// Generation is the control group's.
+	Generation uint32 `wire:"1"`
+	// Torn means that the log's end may never have been committed, so another owner may have given its versions to other plans.
+	Torn bool `wire:"2"`
+	// Verdicts are the control group's, for each of the shard's events that it has.
+	Verdicts []Verdict `wire:"3"`
+	// Moved are homes that the control group has in other shards, and Unknown those that it does not have.
+	Moved   []string `wire:"4"`
+	Unknown []string `wire:"5"`
+}
+
+func (o *Overrule) apply(a *applier) error {
+	if o.Generation == a.Overruled {
+		return nil
+	}
+	a.Overruled, a.DoubtUndated = o.Generation, true
+	_ = (&Restore{Generation: max(o.Generation, a.Generation+1)}).apply(a) // it cannot fail
+	for i := range a.Devices {
+		if d := &a.Devices[i]; o.Torn && d.Standing != Gone {
+			// Only a plan that the device has acknowledged was surely sent.
+			d.Known = min(d.Known, a.Transformers[d.Transformer].Ledger.Accounts[d.Account].Held)
+		}
+	}
+	a.lowerVersions(Version(o.Generation) << 32)
+	verdicts := o.Verdicts
+	for _, e := range a.Events {
+		if len(verdicts) > 0 && verdicts[0].Order.Event == e.Event {
+			a.overruleEvent(e, &verdicts[0])
+			verdicts = verdicts[1:]
+		} else {
+			a.overruleEvent(e, &Verdict{Order: e.Order, Stage: Refused})
+		}
+	}
+	for _, id := range o.Moved {
+		if home := a.FindHome(id); home != nil && home.Standing != Gone {
+			a.letGo(home, new(HomeUpdate))
+		}
+	}
+	for _, id := range o.Unknown {
+		_ = (&Unenrol{Home: id}).apply(a) // it cannot fail
+	}
+	return nil
+}
+
+// lowerVersions lets the control group's updates count, though a history that was given up had a later generation by a wrong clock.
+func (a *applier) lowerVersions(to Version) {
+	a.SettingsVersion = min(a.SettingsVersion, to)
+	for i := range a.Weather {
+		a.Weather[i].Version = min(a.Weather[i].Version, to)
+	}
+	for _, t := range a.Transformers {
+		t.Version = min(t.Version, to)
+	}
+	for i := range a.Homes {
+		home := &a.Homes[i]
+		home.Version, home.Actions.Last = min(home.Version, to), min(home.Actions.Last, to)
+	}
+}
+
+// overruleEvent takes a verdict whatever revision the shard has, since the control group will give the lost ones out again.
+// An event that was admitted only in the history that is given up is cancelled, for nobody could see or cancel it.
+func (a *applier) overruleEvent(e *Event, v *Verdict) {
+	if e.Stage != Admitted {
+		_ = v.apply(a) // it cannot fail
+		return
+	}
+	order, formerEnd := v.Order, e.End
+	if v.Stage != Admitted {
+		order = e.Order
+		order.End = min(e.End, max(e.Start, a.now))
+	}
+	if e.Order, a.live = order, nil; e.End < formerEnd {
+		a.recall(e, formerEnd)
+	}
+	a.rebase(&e.Order)
+}
+
+// DateDoubt follows an Overrule, at the first time that can be trusted. The machine that made the
+// restore, or the servers just after a forced gate, may have had a clock that was behind.
+//
+//wire:kind 161
+type DateDoubt struct{}
+
+func (*DateDoubt) apply(a *applier) error {
+	if !a.DoubtUndated {
+		return nil
+	}
+	a.DoubtUndated, a.LostPlansEnd = false, a.now+ledger.Reach
+	for i := range a.Devices {
+		if d := &a.Devices[i]; d.UnsureUntil != 0 {
+			d.UnsureUntil = a.LostPlansEnd
+		}
+	}
+	for _, t := range a.Transformers {
+		t.Basis++
+	}
+	return nil
+}

@@ -1,0 +1,8 @@
+# After a forced gate, a revocation made a leaked password valid
+
+- **Status:** fixed
+- **Found by:** the review of 83ba994
+- **How it showed:** The serial counted on from before the lost changes.
+- **Cause:** A forced gate changed only terms, and started no generation.
+- **Fix:** A forced gate ends in the same routine as a restore: see [going back](../going-back-in-history.md). After any forcing, a silent device holds up new cuts on its transformer for up to 48 hours.
+- **Test:** `TestAGateForcedOverAnOldDiskStartsAGeneration` in internal/cluster/server

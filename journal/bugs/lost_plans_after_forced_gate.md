@@ -1,0 +1,8 @@
+# Plans that a forced gate had lost went on holding homes unseen
+
+- **Status:** fixed
+- **Found by:** the review of 83ba994
+- **How it showed:** A medical home was held off, with nothing outstanding and no alarm.
+- **Cause:** A forced gate changed only terms, and started no generation.
+- **Fix:** A forced gate ends in the same routine as a restore: see [going back](../going-back-in-history.md). After any forcing, a silent device holds up new cuts on its transformer for up to 48 hours.
+- **Test:** `TestAGateForcedOverAnOldDiskStartsAGeneration` in internal/cluster/server
