@@ -131,7 +131,7 @@ func (c *cluster) requireAgreement(generation uint32) {
 			enrolled++
 		}
 		for _, d := range s.state.Devices {
-			if d.Standing == shard.Enrolled && !slices.Contains(wanderers, d.Home) && (d.UnsureUntil <= now || s.state.Generation != generation) {
+			if d.Standing == shard.Enrolled && (d.UnsureUntil <= now || s.state.Generation != generation) {
 				c.Errorf("%s is not in doubt, in generation %d", d.ID, s.state.Generation)
 			}
 		}

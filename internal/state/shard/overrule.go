@@ -59,6 +59,15 @@ func (o *Overrule) apply(a *applier) error {
 	return nil
 }
 
+// doubtReturned follows the return of a home with no handover, from a move that was given up. The plans that it took along are not known here.
+func (a *applier) doubtReturned(home *Home) {
+	for _, slot := range home.Devices {
+		if d := &a.Devices[slot]; d.Standing != Gone && a.LostPlansEnd > a.now {
+			d.UnsureUntil, d.Known = a.LostPlansEnd, 0
+		}
+	}
+}
+
 // lowerVersions lets the control group's updates count, though a history that was given up had a later generation by a wrong clock.
 func (a *applier) lowerVersions(to Version) {
 	a.SettingsVersion = min(a.SettingsVersion, to)
@@ -110,6 +119,11 @@ func (*DateDoubt) apply(a *applier) error {
 	}
 	for _, t := range a.Transformers {
 		t.Basis++
+		for i := range t.Ledger.Accounts {
+			if left := &t.Ledger.Accounts[i]; left.UnsureUntil != 0 {
+				left.UnsureUntil = a.LostPlansEnd
+			}
+		}
 	}
 	return nil
 }

@@ -156,6 +156,7 @@ func (a *applier) updateHome(u *HomeUpdate, version Version) {
 func (u *HomeUpdate) enter(a *applier) error {
 	row, home := u.Home, a.FindHome(u.Home.ID)
 	held := home != nil && home.Standing != Gone
+	returned := home != nil && !held && len(u.Handover) == 0
 	switch {
 	// After going back in history, the shard may have dropped a handover that is still wanted. It then makes another.
 	case u.Leave != 0 && home != nil && !held && len(home.Handover) > 0:
@@ -177,7 +178,9 @@ func (u *HomeUpdate) enter(a *applier) error {
 	if err := enrol.apply(a); err != nil {
 		return err
 	}
-	home = a.FindHome(row.ID)
+	if home = a.FindHome(row.ID); returned {
+		a.doubtReturned(home)
+	}
 	if u.Unenrolled {
 		_ = (&Unenrol{Home: row.ID}).apply(a) // it cannot fail
 	} else {
