@@ -103,6 +103,7 @@ type deviceMemory struct {
 	// called is the setpoint that it had before the event for which it holds a plan, or zero.
 	called protocol.CentiC `wire:"30"`
 	upkeep upkeep          `wire:"31"`
+	crest  crest           `wire:"220"`
 }
 
 // Observe stores a report, unless a newer one has been seen.

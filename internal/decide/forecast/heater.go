@@ -17,6 +17,8 @@ type Heater struct {
 	Indoor, Setpoint protocol.CentiC
 	// Deadband is the whole swing of its thermostat, centred on Setpoint.
 	Deadband protocol.CentiC
+	// Crest is the degrees above its setpoint that its own thermostat may heat it to.
+	Crest float32
 	// NormalError and CapacityError are one standard deviation of Normal and of
 	// Capacity, as shares of them. Both are about 0.3 for a home that is new.
 	NormalError, CapacityError float32
@@ -143,7 +145,7 @@ func (d *device) heater(slot grid.Slot, z *zone, climate *climate, now protocol.
 		Slot: slot, Heard: d.heard, Mode: d.Mode, Power: protocol.Watts(scale * float32(d.lastPower())),
 		Blind: d.thermometer.Blind(), Disobeys: d.disobeys(), Cooling: d.conduct.cooling,
 		Indoor: d.cautiousIndoor(), Setpoint: d.setpoint, Wanted: max(d.setpoint, d.called), Deadband: protocol.CentiC(100 * z.deadband()),
-		NormalError: d.normalError, CapacityError: d.capacityError, Sag: d.sag(z.now),
+		NormalError: d.normalError, CapacityError: d.capacityError, Sag: d.sag(z.now), Crest: d.highestCrest(),
 		house: d.deepHouse(), plant: d.plant.times(scale), scale: scale, climate: climate,
 		Walls: d.describeWalls(), prospect: d.prospect(climate, now),
 		caps: caps{least: d.leastCap(), full: d.fullCap(false), strips: d.fullCap(true), stripsOnly: d.unit.stripsOnly, lockoutAt: -unlimited},

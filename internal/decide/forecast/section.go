@@ -217,6 +217,7 @@ func (s *section) sweepHeater(d *device, now protocol.Instant, elapsed float32, 
 	}
 	before := d.shadow
 	d.copyIntoShadow()
+	d.watchCrest(now, before.on && before.slip == 0)
 	if offset := d.shadow.offset; d.ownSwitch(now) && d.seesFinely() && before.known && before.slip == 0 && before.on != d.shadow.on && max(offset, -offset) < 2 {
 		// It turned between the two readings, and so a little beyond the further of them.
 		moved := offset - before.offset

@@ -14,6 +14,7 @@ func WireMessages() []wire.Message {
 		new(blockOfLoad),
 		new(calibration),
 		new(conduct),
+		new(crest),
 		new(deviceMemory),
 		new(evidence),
 		new(house),
@@ -284,6 +285,36 @@ func (m *conduct) ClearWire() {
 }
 
 // WriteWire is for package wire.
+func (m *crest) WriteWire(w *wire.Writer) {
+	if m.degrees != 0 {
+		w.Float32(1, float32(m.degrees))
+	}
+	if m.shown {
+		w.Bool(2, bool(m.shown))
+	}
+}
+
+// ReadWire is for package wire.
+func (m *crest) ReadWire(r *wire.Reader) {
+	for r.More() {
+		switch r.Field() {
+		case 1:
+			wire.ReadFloat32(r, &m.degrees)
+		case 2:
+			wire.ReadBool(r, &m.shown)
+		default:
+			r.Skip()
+		}
+	}
+}
+
+// ClearWire is for package wire.
+func (m *crest) ClearWire() {
+	wire.Zero(&m.degrees)
+	wire.Zero(&m.shown)
+}
+
+// WriteWire is for package wire.
 func (m *deviceMemory) WriteWire(w *wire.Writer) {
 	if m.heard != 0 {
 		w.Int(2, int64(m.heard))
@@ -407,6 +438,11 @@ func (m *deviceMemory) WriteWire(w *wire.Writer) {
 		m.upkeep.WriteWire(w)
 		w.Leave(31, at)
 	}
+	{
+		at := w.Enter(220)
+		m.crest.WriteWire(w)
+		w.Leave(220, at)
+	}
 }
 
 // ReadWire is for package wire.
@@ -507,6 +543,10 @@ func (m *deviceMemory) ReadWire(r *wire.Reader) {
 			end := r.Enter()
 			m.upkeep.ReadWire(r)
 			r.Leave(end)
+		case 220:
+			end := r.Enter()
+			m.crest.ReadWire(r)
+			r.Leave(end)
 		default:
 			r.Skip()
 		}
@@ -545,6 +585,7 @@ func (m *deviceMemory) ClearWire() {
 	wire.Zero(&m.unseen)
 	wire.Zero(&m.called)
 	m.upkeep.ClearWire()
+	m.crest.ClearWire()
 }
 
 // WriteWire is for package wire.

@@ -44,7 +44,7 @@ func Heater(nameplate *grid.Device, floorBelow protocol.CentiC, model *forecast.
 	}
 	s.Unbounded, s.Least, s.Grain = s.Full, s.Turn, s.Turn
 	s.walls = walls{air: s.Mass * (1 - model.Walls.Share), exchange: model.Walls.Exchange, wallRate: model.Walls.WallRate}
-	s.Boost = measure.Clamp(highestPeak-s.Band, 0, preheat)
+	s.Boost = measure.Clamp(highestPeak-max(s.Band, model.Crest), 0, preheat)
 	if least := measure.KW(model.Least(after)); least > 0 && least < s.Turn {
 		s.Least, s.Grain, s.Band = least, (s.Turn-least)/(modulatingParts-1), 0
 	}
