@@ -33,7 +33,7 @@ func (s oldControl) apply(e replica.Entry, rows replica.Rows) {
 func (s oldControl) convert() (wire.Message, error) {
 	s.UpgradeHandovers()
 	// An import that was only staged was never confirmed, and the server that staged it has gone.
-	return convert[control.State](fieldsOf(s.State, "Outboxes", "Staged").with("Directory", directoryOf(s.State)).with("desired", desiredOf(s.State)))
+	return convert[control.State](fieldsOf(s.State, "Outboxes", "Staged").with("Directory", directoryOf(s.State)).with("desired", desiredOf(s.State)).with("Events", eventsOf(s.State)))
 }
 
 // limitsKey is the row that holds an event's limits, the control group's only kind.

@@ -31,12 +31,19 @@ func desiredOf(s *old.State) any {
 	for _, d := range queued {
 		o.add(d)
 	}
+	version := s.Outboxes.Last
+	for _, e := range s.Events {
+		for _, host := range hostsOf(s, e) {
+			version = s.Outboxes.Last + 1
+			o.oweOrder(delivery{old.Delivery{Number: version}, host}, e.Order.Event)
+		}
+	}
 	lanes := make([]fields, len(o.lanes))
 	for i, marks := range o.lanes {
 		lanes[i] = fields{"marks": marks}
 	}
 	return fields{
-		"version": s.Outboxes.Last, "lanes": lanes, "yields": o.yields,
+		"version": version, "lanes": lanes, "yields": o.yields,
 		"zones": fields{"rows": o.zones.rows}, "moves": fields{"rows": o.moves.rows}, "actions": fields{"rows": o.actions.rows},
 	}
 }

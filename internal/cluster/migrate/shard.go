@@ -24,6 +24,7 @@ func (s oldShard) convert() (wire.Message, error) {
 	state, err := convert[shard.State](fieldsOf(s.State, "Format", "Sequence", "RetentionDays"))
 	if err == nil {
 		assumeDebts(state)
+		inferMandates(state)
 	}
 	return state, err
 }

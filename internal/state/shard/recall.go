@@ -50,9 +50,11 @@ func (a *applier) recall(e *Event, formerEnd protocol.Minute) {
 	for section := range shares {
 		shares[section] = a.sharePct(e, int32(section), formerEnd)
 	}
+	// A home may have brought a plan from another shard before this one heard of the event.
+	serves := func(plan *protocol.Plan) bool { return slices.Contains(plan.Events, e.Event) }
 	for slot := range grid.Slot(len(a.Devices)) {
 		d := &a.Devices[slot]
-		if a.Account(slot) != nil && (e.Planned.Has(slot) || d.UnsureUntil > a.now && a.InScope(&e.Order, d.Transformer)) {
+		if account := a.Account(slot); account != nil && (e.Planned.Has(slot) || slices.ContainsFunc(account.Plans, serves) || d.UnsureUntil > a.now && a.InScope(&e.Order, d.Transformer)) {
 			a.recallFrom(slot, e, formerEnd, shares[a.Transformers[d.Transformer].Section])
 		}
 	}
