@@ -56,3 +56,22 @@ func TestDevicesStayUnmeasuredThroughAChangeOfOwner(t *testing.T) {
 		s.run(1)
 	}
 }
+
+func TestHeatersThatLeftSinceTheSaveStayInTheOtherLoad(t *testing.T) {
+	s := settledStreet()
+	saved := s.Save("F")
+	leave := func() float64 {
+		for slot := range grid.Slot(len(s.homes) / 2) {
+			s.RemoveDevice(slot)
+		}
+		return float64(s.view().Other[12])
+	}
+	want := leave()
+	s.Models = New()
+	s.enrol(s.Models)
+	leave()
+	if err := s.Restore(saved); err != nil {
+		t.Fatal(err)
+	}
+	near(t, "the other load after a change of owner", float64(s.view().Other[12]), want, 100)
+}

@@ -47,6 +47,8 @@ type savedDevice struct {
 	Mode         protocol.Mode  `wire:"2"`
 	Power        protocol.Watts `wire:"3"`
 	deviceMemory `wire:"4"`
+	// Normal is nil in the saves of earlier releases.
+	Normal *float32 `wire:"220"`
 }
 
 // Save encodes what has been learned about a feeder's section, or returns nil if there is none.
@@ -62,15 +64,15 @@ func (m *Models) Save(feeder string) []byte {
 		devices := make([]savedDevice, len(t.slots))
 		for j, slot := range t.slots {
 			d := &m.devices[slot]
-			devices[j] = savedDevice{slot, d.Mode, d.Power, d.deviceMemory}
+			devices[j] = savedDevice{slot, d.Mode, d.Power, d.deviceMemory, &d.normal}
 		}
 		saved.Transformers[i] = savedTransformer{t.id, t.transformerMemory, devices}
 	}
 	return wire.Append(nil, &Saved{savedSection: *saved})
 }
 
-// Restore takes back what Save gave, once the fleet has been set. It skips
-// whatever has since left the fleet, and leaves newcomers as they are.
+// Restore takes back what Save gave, once the fleet has been set. What has since
+// left the fleet becomes other load, and newcomers stay as they are.
 func (m *Models) Restore(encoded []byte) error {
 	if len(encoded) == 0 {
 		return nil
@@ -92,12 +94,29 @@ func (m *Models) Restore(encoded []byte) error {
 			if t.transformerMemory, t.savedAt = from.transformerMemory, saved.sweptAt; t.section.sweptAt == 0 && t.section.feeder != saved.Feeder {
 				t.section.restore(duplicate(&saved.savedSection))
 			}
+			m.detachLeavers(t, from.Devices)
 		}
 		for j := range from.Devices {
 			m.restoreDevice(&from.Devices[j])
 		}
 	}
 	return nil
+}
+
+// detachLeavers does what detach did for each saved device that has left its transformer since.
+func (m *Models) detachLeavers(t *transformer, saved []savedDevice) {
+	for i := range saved {
+		d := &saved[i]
+		if int(d.Slot) < len(m.devices) && m.devices[d.Slot].transformer == t {
+			continue
+		}
+		rated := cmp.Or(d.nameplate, d.plant).rated
+		if d.Normal != nil {
+			t.raise(*d.Normal, rated)
+		} else if d.plant.heats() {
+			t.raise(rated/2, rated)
+		}
+	}
 }
 
 // SaveDevice encodes what has been learned about one device, for another shard.
@@ -124,6 +143,9 @@ func (m *Models) restoreDevice(from *savedDevice) {
 	}
 	d := &m.devices[from.Slot]
 	d.deviceMemory, d.Mode, d.Power = from.deviceMemory, from.Mode, from.Power
+	if from.Normal != nil {
+		d.normal = *from.Normal
+	}
 	if d.heard != 0 {
 		d.sweptSetpoint = d.setpoint
 	}

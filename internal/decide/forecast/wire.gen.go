@@ -1264,6 +1264,9 @@ func (m *savedDevice) WriteWire(w *wire.Writer) {
 		m.deviceMemory.WriteWire(w)
 		w.Leave(4, at)
 	}
+	if m.Normal != nil {
+		w.Float32(220, float32((*m.Normal)))
+	}
 }
 
 // ReadWire is for package wire.
@@ -1280,6 +1283,9 @@ func (m *savedDevice) ReadWire(r *wire.Reader) {
 			end := r.Enter()
 			m.deviceMemory.ReadWire(r)
 			r.Leave(end)
+		case 220:
+			wire.New(&m.Normal)
+			wire.ReadFloat32(r, m.Normal)
 		default:
 			r.Skip()
 		}
@@ -1292,6 +1298,7 @@ func (m *savedDevice) ClearWire() {
 	wire.Zero(&m.Mode)
 	wire.Zero(&m.Power)
 	m.deviceMemory.ClearWire()
+	wire.Zero(&m.Normal)
 }
 
 // WriteWire is for package wire.
