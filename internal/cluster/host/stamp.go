@@ -98,7 +98,7 @@ func explainStamp(err error) error {
 	if schema.CodeOf(err) != control.Overtaken {
 		return err
 	}
-	return schema.Errorf(schema.Unavailable, "this server was behind when the request arrived, so it cannot tell which came first: %v; send it again if it is still wanted", err)
+	return schema.Errorf(schema.Unavailable, "this server was behind when the request arrived, so it cannot tell which came first: %v; if it is still wanted, send it as a new request", err)
 }
 
 // agedIndex is an index, and how long ago the commands up to it had been proposed, at least. Ages need no agreement between clocks.

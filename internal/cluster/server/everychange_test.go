@@ -88,14 +88,14 @@ var everyChange = []struct {
 	{route: "PUT /v1/simulation/clock", body: `{"origin":"2027-01-01T00:00:00Z"}`, guard: undoesNothing},
 }
 
-// keepNothing are the routes that are no GET and yet have nothing that a retry could undo or be given again.
+// keepNothing are the routes that are no GET, and yet have no first answer to give again.
 var keepNothing = map[string]string{
 	"POST /v1/previews":                    "only reads",
 	"POST /v1/tickets":                     "gives a fresh ticket",
 	"POST /v1/cluster/backup":              "gives a fresh backup",
-	"POST /v1/cluster/members":             "gives a fresh invitation",
+	"POST /v1/cluster/members":             "gives a fresh invitation: see TestALateInvitationOrRemovalUndoesNoLaterOne",
 	"POST /v1/cluster/rotate-certificates": "gives fresh certificates",
-	"DELETE /v1/cluster/members/{name}":    "a repeat finishes the removal",
+	"DELETE /v1/cluster/members/{name}":    "a repeat finishes the removal: see the same",
 	"POST /v1/cluster/force-gate":          "works with no majority to remember it",
 	"POST /v1/simulation/faults":           "works with no majority to remember it",
 }

@@ -1,6 +1,7 @@
 package server_test
 
 import (
+	"encoding/json"
 	"fmt"
 	"net/http"
 	"strings"
@@ -9,6 +10,7 @@ import (
 
 	"northmere.example/rebound/client"
 	"northmere.example/rebound/internal/cluster/local"
+	"northmere.example/rebound/internal/operate/backend"
 	"northmere.example/rebound/internal/operate/fleetcsv"
 	"northmere.example/rebound/schema"
 )
@@ -173,4 +175,36 @@ func TestAPausedServerDropsTheReadingsThatWaited(t *testing.T) {
 	time.Sleep(3 * time.Second)
 	server.Resume()
 	u.expect(schema.Unavailable, <-waited)
+}
+
+func TestALateInvitationOrRemovalUndoesNoLaterOne(t *testing.T) {
+	u := simulated(t, 1)
+	gateway := schema.NewMember{Name: "edge", Address: "127.0.0.1:1", Gateway: true}
+	moment := func() time.Time {
+		defer time.Sleep(300 * time.Millisecond) // more than a request takes to arrive
+		return time.Now()
+	}
+	sent := moment()
+	must(u.admin.WithRequestID("invite").AddMember(u.ctx, gateway))(t)
+	u.expect(schema.Conflict, u.admin.FirstSent(sent).RemoveMember(u.ctx, gateway.Name))
+	sent = moment()
+	u.check(u.admin.RemoveMember(u.ctx, gateway.Name))
+	for _, late := range []*client.Client{u.admin.FirstSent(sent), u.admin.WithRequestID("invite")} {
+		_, err := late.AddMember(u.ctx, gateway)
+		u.expect(schema.Conflict, err)
+	}
+}
+
+func TestACallIsAnsweredOnlyOnceItsShardsHaveIt(t *testing.T) {
+	u := simulated(t, 1)
+	u.load()
+	u.connect(u.Servers()...)
+	// Each entry then takes longer than an answer waits for the shards.
+	u.check(u.admin.InjectFault(u.ctx, schema.Fault{FsyncMs: new(float64((backend.DeliveryGrace + time.Second/2).Milliseconds()))}))
+	status, answer := u.raw(u.Profile.Token, "POST /v1/events", string(must(json.Marshal(smallCall("slow", "f0")))(t)), nil)
+	if status != http.StatusServiceUnavailable || !strings.Contains(answer, "has yet to reach") {
+		t.Errorf("got %d %s", status, answer)
+	}
+	u.check(u.admin.InjectFault(u.ctx, schema.Fault{FsyncMs: new(0.0)}))
+	u.call(u.admin, smallCall("slow", "f0"))
 }

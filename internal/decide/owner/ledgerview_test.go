@@ -207,3 +207,16 @@ func TestANewOwnerGivesAMeterTimeToReachIt(t *testing.T) {
 		t.Errorf("a meter that has stopped is not called stale, or the saved models were never old (%t)", !unsure)
 	}
 }
+
+func TestPlansThatNoEventHereBookedStayInThePastLedger(t *testing.T) {
+	r := newRestoredStreet(t, 150_000, true)
+	span := schema.Span{From: r.minute(1).Start().Time(), Until: r.minute(121).Start().Time()}
+	var seen []schema.LedgerMinute
+	for r.run(1); len(seen) < 120; r.run(1) {
+		seen = append(seen, r.ledger(schema.Span{From: r.now.Time()}).Minutes[0])
+	}
+	r.run(90)
+	if past := r.ledger(span).Minutes; !reflect.DeepEqual(past, seen) || !slices.ContainsFunc(seen, func(m schema.LedgerMinute) bool { return m.GrantedKW > 0 }) {
+		t.Errorf("%d of its %d minutes are kept, or they differ, or nothing was granted", len(past), len(seen))
+	}
+}

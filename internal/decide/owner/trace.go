@@ -54,18 +54,20 @@ func (w *window) fill(d *ledger.Draft, h *ledger.Headroom, m protocol.Minute) {
 	w.limit, w.allowance, w.granted = h.Limit, d.Allowance(m), d.Granted[m-d.From]
 }
 
-// traceLedgers notes the minute that has just begun, while there is an event.
+// traceLedgers notes the minute that has just begun, while there is an event. Plans that came with a home, or back after a restore, may have none.
 func (o *Owner) traceLedgers() {
 	if o.minute != o.filing.tracedAt+1 {
 		o.noteLostMinutes()
 	}
-	if o.filing.tracedAt = o.minute; len(o.active) == 0 {
-		return
+	if o.filing.tracedAt = o.minute; len(o.active) > 0 {
+		o.filing.busyUntil = o.minute + 1
 	}
-	o.filing.busyUntil = o.minute + 1
 	for i := range o.transformers {
-		t := &o.transformers[i]
-		if l := &o.state.Transformers[i].Ledger; t.tracedUntil <= o.minute && l.Headroom.Until() > o.minute {
+		t, l := &o.transformers[i], &o.state.Transformers[i].Ledger
+		if l.Headroom.Until() <= o.minute || len(o.active) == 0 && l.End() <= o.minute {
+			continue
+		}
+		if o.filing.busyUntil = o.minute + 1; t.tracedUntil <= o.minute {
 			t.tracedUntil = o.minute + traceAhead
 			o.draft.Open(l, l.Headroom, nil, o.minute, t.tracedUntil)
 			for m := o.minute; m < t.tracedUntil; m++ {

@@ -55,7 +55,7 @@ type inHand struct {
 	request *http.Request
 	share   *callers.Share
 	turn    *callers.Turn
-	// reads means that the answer may be refused or broken off. A change that has been made must be answered.
+	// reads means that it changes nothing.
 	reads  bool
 	status int // held back until the answer's size is known
 }
@@ -134,7 +134,7 @@ func (h *inHand) Write(p []byte) (int, error) {
 		return h.ResponseWriter.Write(p)
 	}
 	h.status = 0
-	if h.reads {
+	if h.reads || len(p) > largeResult {
 		// The value and its text are both held. The largest answer must still fit by itself.
 		if err := h.share.Take(min(textCost*callers.Bytes(len(p)), jsonBudget/2)); err != nil {
 			h.turn.Leave()
@@ -148,6 +148,9 @@ func (h *inHand) Write(p []byte) (int, error) {
 	_, err := h.ResponseWriter.Write(text)
 	return len(p), err
 }
+
+// largeResult is the size from which even the answer to a change may be refused. It names every transformer, and a repeat has it again.
+const largeResult = 256 << 10
 
 // compressors is how many answers are compressed at once. Any others go as they are.
 const compressors = 4

@@ -37,6 +37,9 @@ func handIn[Row any](ctx context.Context, b *Backend, sorted map[grid.Shard][]Ro
 	parts := make([][]schema.Unused, len(sorted))
 	err := errors.Join(b.each(slices.Sorted(maps.Keys(sorted)), func(i int, id grid.Shard) error {
 		for rows := range slices.Chunk(sorted[id], most) {
+			if err := b.checkCaller(ctx); err != nil { // a fleet's history takes minutes
+				return err
+			}
 			reply, err := b.Host.Feed(ctx, id, api.ArrivalOf(ctx).RequestID, request(rows))
 			if err != nil {
 				return err

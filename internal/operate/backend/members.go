@@ -36,7 +36,10 @@ func (b *Backend) AddMember(ctx context.Context, by string, newcomer schema.NewM
 	err = b.administer(ctx, by, fmt.Sprintf("invite the %s %s", config.Role, config.Name), func() (err error) {
 		invitation.Token, err = b.invite(ctx, by, config)
 		return err
-	})
+	}, control.MemberSubject(config.Name))
+	if err == nil && invitation.Token == "" {
+		err = schema.Errorf(schema.Conflict, "%s has been removed or invited again since this request was first made; to invite it now, use a new id", config.Name)
+	}
 	return invitation, err
 }
 
@@ -111,7 +114,7 @@ func (b *Backend) RemoveMember(ctx context.Context, by, name string) error {
 		}
 		b.spread(ctx)
 		return nil
-	})
+	}, control.MemberSubject(name))
 }
 
 // finishRemoval takes out every server of a name, and then revokes its certificates. If the cluster cannot spare it, it takes the wish back.

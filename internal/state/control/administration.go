@@ -11,6 +11,7 @@ import (
 const (
 	maxDocuments     = 10_000
 	maxDocumentBytes = 64 << 10
+	maxRetentionDays = 36_500 // far more would overflow, and erase everything
 )
 
 // Found gives a new cluster its first admin and its time zone. It does nothing to a cluster that has operators.
@@ -45,6 +46,9 @@ type SetSettings struct {
 }
 
 func (n *SetSettings) apply(s *State, c *Command) (Outcome, error) {
+	if n.RetentionDays < 0 || n.RetentionDays > maxRetentionDays {
+		return Outcome{}, schema.Errorf(schema.Invalid, "the retention is from 1 to %d days, or 0 for ever", maxRetentionDays)
+	}
 	if n.Unconfirmed && schema.ShortensRetention(s.settings.RetentionDays, n.RetentionDays) {
 		return Outcome{}, schema.Errorf(schema.Conflict, "a retention of %d days is shorter than the present one, and after a day erases all that is older; to go ahead, repeat the request with confirm=true", n.RetentionDays)
 	}

@@ -19,6 +19,9 @@ type alarm struct {
 	refusedAt protocol.Instant `wire:"6"`
 }
 
+// endedAlarmsKept is how many ends are remembered, to tell an acknowledgement that was meant for an alarm's earlier life.
+const endedAlarmsKept = 1024
+
 // TrackAlarms notes which alarms have begun and ended. One that returns is new again.
 //
 //wire:kind 20
@@ -35,7 +38,9 @@ func (t *TrackAlarms) apply(s *State, c *Command) (Outcome, error) {
 	}
 	for _, id := range t.Ended {
 		s.alarms.remove(id)
+		s.endedAlarms = append(s.endedAlarms, subjectIndex{id, s.Index()})
 	}
+	s.endedAlarms = s.endedAlarms[max(0, len(s.endedAlarms)-endedAlarmsKept):]
 	s.enqueue(t.Notices, c.At)
 	return Outcome{}, nil
 }
@@ -56,6 +61,11 @@ type AcknowledgeAlarms struct {
 
 func (k *AcknowledgeAlarms) apply(s *State, c *Command) (Outcome, error) {
 	const mostNamed = 5
+	for i := len(s.endedAlarms) - 1; c.Stamp != 0 && i >= 0 && s.endedAlarms[i].index > c.Stamp; i-- {
+		if ended := s.endedAlarms[i]; slices.Contains(k.IDs, ended.name) {
+			return Outcome{}, c.overtakenAt(ended.index, "the alarm %s ended while this request was on its way; nothing was acknowledged, so look at the alarms again", ended.name)
+		}
+	}
 	var seen []string
 	for _, id := range k.IDs {
 		if a := s.raise(id, c.At); a.acknowledgedAt == 0 {

@@ -42,6 +42,9 @@ func ShardSubject(id grid.Shard) string { return fmt.Sprint("the owner of shard 
 // DrainSubject names whether a server is drained, for a Note.
 func DrainSubject(server string) string { return "the draining of server " + server }
 
+// MemberSubject names whether a node may be in the cluster, for a Note.
+func MemberSubject(node string) string { return "the membership of " + node }
+
 // acts names the releases of a home, or the sheds of a transformer. They raise its version, but make no request late.
 func (k subject) acts() subject { return subject{"acts on " + k.kind, k.id} }
 

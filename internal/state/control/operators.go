@@ -13,6 +13,9 @@ import (
 
 const maxOperators = 10_000
 
+// lastExpiry is the latest that JSON can write in any zone. The fourth release stored later ones.
+var lastExpiry = protocol.InstantOf(time.Date(9999, time.December, 30, 0, 0, 0, 0, time.UTC))
+
 // PutOperator adds an operator, or replaces one's role and token.
 //
 //wire:kind 17
@@ -66,7 +69,7 @@ func (p *PutOperator) expired(at protocol.Instant) bool { return p.Until != 0 &&
 func (p *PutOperator) view() schema.Operator {
 	view := schema.Operator{Name: p.Name, Role: p.Role}
 	if p.Until != 0 {
-		view.Expires = p.Until.Time()
+		view.Expires = min(p.Until, lastExpiry).Time()
 	}
 	return view
 }

@@ -1,11 +1,13 @@
 package control_test
 
 import (
+	"encoding/json"
 	"fmt"
 	"math"
 	"reflect"
 	"strings"
 	"testing"
+	"time"
 
 	"northmere.example/rebound/internal/model/grid"
 	"northmere.example/rebound/internal/state/control"
@@ -219,5 +221,32 @@ func TestWeatherWithAWildDateIsRefused(t *testing.T) {
 	c := loaded(t)
 	for _, at := range []protocol.Minute{math.MaxInt32 - 60, math.MinInt32} {
 		c.expect(schema.Invalid, &control.Command{Change: &control.SetWeather{Zones: []grid.Weather{weatherAt("new", at)}}})
+	}
+}
+
+func TestALateAcknowledgementSilencesNoAlarmThatHasReturned(t *testing.T) {
+	c := loaded(t)
+	stamp := c.state.Index()
+	c.do(&control.TrackAlarms{Raised: []string{"overload:t", "other"}})
+	c.do(&control.TrackAlarms{Ended: []string{"overload:t"}})
+	c.do(&control.TrackAlarms{Raised: []string{"overload:t"}})
+	c.expect(control.Overtaken, &control.Command{Stamp: stamp, Change: &control.AcknowledgeAlarms{IDs: []string{"overload:t"}}})
+	c.must(&control.Command{Stamp: stamp, Change: &control.AcknowledgeAlarms{IDs: []string{"other"}}})
+}
+
+func TestNoStoredValueOverflows(t *testing.T) {
+	c := loaded(t)
+	c.expect(schema.Invalid, &control.Command{Change: &control.SetSettings{Settings: schema.Settings{RetentionDays: 213503982334}}})
+	c.do(&control.PutOperator{Operator: schema.Operator{Name: "derms"}, Until: protocol.InstantOf(time.Date(10000, 1, 1, 5, 0, 0, 0, time.UTC))})
+	if _, err := json.Marshal(c.state.Operators()); err != nil {
+		t.Error(err)
+	}
+}
+
+func TestCommandsWithNoTrustedDateArePlacedByTheirRows(t *testing.T) {
+	c := loaded(t)
+	c.do(&control.SetFreeze{})
+	if before, _, _ := c.state.IndexesAround(c.now+1, c.now+1); before != uint64(c.state.FreezeVersion()) {
+		t.Errorf("the freeze has the index %d, and what is known to be earlier ends at %d", c.state.FreezeVersion(), before)
 	}
 }

@@ -84,7 +84,8 @@ type State struct {
 
 	timeline []datedCommand `wire:"180,columns,delta"`
 	// unsettled are calls and releases whose outcome is not known yet. They join the actions with it, so that no row there ever changes.
-	unsettled []action `wire:"181"`
+	unsettled   []action       `wire:"181"`
+	endedAlarms []subjectIndex `wire:"182"`
 }
 
 // New returns the state of an empty cluster with the given number of shards.

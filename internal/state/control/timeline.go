@@ -37,5 +37,10 @@ func (s *State) IndexesAround(from, until protocol.Instant) (before uint64, at p
 			after = uint64(known.index)
 		}
 	}
+	for i := range slices.Backward(s.actions) { // such as those of an earlier release
+		if a := &s.actions[i]; a.at < from && (after == 0 || a.index < after) && (len(s.timeline) == 0 || a.index < uint64(s.timeline[0].index)) {
+			return a.index, a.at, after
+		}
+	}
 	return 0, from, after
 }

@@ -2444,6 +2444,14 @@ func (m *State) WriteWire(w *wire.Writer) {
 			w.Break()
 		}
 	}
+	if len(m.endedAlarms) > 0 {
+		for i := range m.endedAlarms {
+			at := w.Begin(182)
+			m.endedAlarms[i].WriteWire(w)
+			w.End(at)
+			w.Break()
+		}
+	}
 	if m.firstAct != 0 {
 		w.Int(200, int64(m.firstAct))
 	}
@@ -2586,6 +2594,11 @@ func (m *State) ReadWire(r *wire.Reader) {
 			end := r.Enter()
 			next.ReadWire(r)
 			r.Leave(end)
+		case 182:
+			next := wire.Next(r, &m.endedAlarms)
+			end := r.Enter()
+			next.ReadWire(r)
+			r.Leave(end)
 		case 200:
 			wire.ReadInt(r, &m.firstAct)
 		case 201:
@@ -2628,6 +2641,7 @@ func (m *State) ClearWire() {
 	wire.Zero(&m.forcedTerm)
 	wire.Zero(&m.timeline)
 	wire.Zero(&m.unsettled)
+	wire.Zero(&m.endedAlarms)
 	wire.Zero(&m.firstAct)
 	wire.Zero(&m.sparedUntil)
 }
