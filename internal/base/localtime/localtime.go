@@ -4,6 +4,7 @@ package localtime
 
 import (
 	"fmt"
+	"strings"
 	"time"
 )
 
@@ -40,4 +41,23 @@ func Resolve(wall time.Time, zone *time.Location) (time.Time, error) {
 	}
 	return time.Time{}, fmt.Errorf("happens twice in %s, whose clocks go back then; add its offset, %s or %s",
 		zone, found[0].Format("-07:00"), found[1].Format("-07:00"))
+}
+
+// StartOfDay returns the first moment in zone that has the date which midnight has in UTC. Where clocks change at midnight, a day has two or none.
+func StartOfDay(midnight time.Time, zone *time.Location) time.Time {
+	if found := Moments(midnight, zone); len(found) > 0 {
+		return found[0]
+	}
+	_, change := midnight.Add(-24 * time.Hour).In(zone).ZoneBounds()
+	return change
+}
+
+// Lettered returns the fixed offset that zone means by letters such as CST in the year around a time, or nil. Several zones share most letters.
+func Lettered(letters string, around time.Time, zone *time.Location) *time.Location {
+	for _, months := range []int{0, -3, 3, -6, 6} {
+		if name, offset := around.AddDate(0, months, 0).In(zone).Zone(); strings.EqualFold(name, letters) {
+			return time.FixedZone(name, offset)
+		}
+	}
+	return nil
 }

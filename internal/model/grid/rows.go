@@ -1,6 +1,7 @@
 package grid
 
 import (
+	"cmp"
 	"math"
 
 	"northmere.example/rebound/protocol"
@@ -78,6 +79,11 @@ type TransformerRow struct {
 	PowerFactor float64  `wire:"3"`
 	Status      Status   `wire:"4"`
 	Blank       Cells    `wire:"5"`
+	// Phases lists those of the units that the file has, in order, with spaces between.
+	Phases string `wire:"230"`
+	// PartlyRated says that only some units of a bank have a limit. The others bound it by Unrated, or by the nameplate if that is zero.
+	PartlyRated bool     `wire:"231"`
+	Unrated     VoltAmps `wire:"232"`
 }
 
 // HomeRow is one row of homes. Its opt-outs add to the earlier ones, so it has no cell for them.
@@ -142,6 +148,9 @@ func (r *TransformerRow) Over(old *Transformer, powerFactor float64) (Transforme
 
 	keep(r.Blank.Has(LimitCell) && old.Rated(), &t.Limit, old.Limit)
 	keep(t.Limit == 0, &t.Limit, t.Nameplate)
+	if r.PartlyRated {
+		t.Limit = min(t.Limit, cmp.Or(protocol.Watts(math.Round(float64(r.Unrated)*powerFactor)), t.Nameplate))
+	}
 	return t, powerFactor
 }
 

@@ -703,6 +703,15 @@ func (m *TransformerRow) WriteWire(w *wire.Writer) {
 	if m.Blank != 0 {
 		w.Uint(5, uint64(m.Blank))
 	}
+	if m.Phases != "" {
+		w.String(230, string(m.Phases))
+	}
+	if m.PartlyRated {
+		w.Bool(231, bool(m.PartlyRated))
+	}
+	if m.Unrated != 0 {
+		w.Int(232, int64(m.Unrated))
+	}
 }
 
 // ReadWire is for package wire.
@@ -721,6 +730,12 @@ func (m *TransformerRow) ReadWire(r *wire.Reader) {
 			wire.ReadUint(r, &m.Status)
 		case 5:
 			wire.ReadUint(r, &m.Blank)
+		case 230:
+			wire.ReadString(r, &m.Phases)
+		case 231:
+			wire.ReadBool(r, &m.PartlyRated)
+		case 232:
+			wire.ReadInt(r, &m.Unrated)
 		default:
 			r.Skip()
 		}
@@ -734,6 +749,9 @@ func (m *TransformerRow) ClearWire() {
 	wire.Zero(&m.PowerFactor)
 	wire.Zero(&m.Status)
 	wire.Zero(&m.Blank)
+	wire.Zero(&m.Phases)
+	wire.Zero(&m.PartlyRated)
+	wire.Zero(&m.Unrated)
 }
 
 // WriteWire is for package wire.

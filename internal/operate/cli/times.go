@@ -41,6 +41,9 @@ func parseMoment(text string, now time.Time, zone *time.Location) (time.Time, er
 			return at, nil
 		}
 		if wall, err := time.Parse(layout, spelt); err == nil {
+			if layout == time.DateOnly {
+				return localtime.StartOfDay(wall, zone), nil
+			}
 			at, err := localtime.Resolve(wall, zone)
 			if err != nil {
 				return at, fmt.Errorf("%s %w", text, err)

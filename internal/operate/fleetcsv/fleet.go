@@ -96,7 +96,7 @@ func (r *Reader) addTransformer(row *row) {
 	if !row.clears("region") {
 		t.Region = row.group("region", row.optionalName("region", ""))
 	}
-	if phase := fold(row.text("phase")); phase != "" {
+	if phase := fold(row.text("phase")); phase != "" && !notOnePhase.MatchString(phase) {
 		r.addPhase(row, t, phase)
 		return
 	}
@@ -120,7 +120,7 @@ func (r *Reader) addHome(row *row) {
 
 // readOptOuts pairs the times in two cells, each of which may list several.
 func readOptOuts(row *row) (optOuts grid.Spans) {
-	if row.clears("opt_out_from") && (isBlank(row.text("opt_out_until")) || row.clears("opt_out_until")) {
+	if row.clears("opt_out_from") && (row.text("opt_out_until") == "" || row.clears("opt_out_until")) {
 		return grid.NoOptOuts
 	}
 	from, until := row.minutes("opt_out_from"), row.minutes("opt_out_until")
@@ -140,7 +140,7 @@ func (r *Reader) addDevice(row *row) {
 	if strings.ContainsAny(d.ID, "/+#") {
 		row.fail("device_id is part of an MQTT topic, so it cannot contain / + or #")
 	}
-	if d.Adds = row.clears("replaces"); !d.Adds && !isBlank(row.text("replaces")) {
+	if d.Adds = row.clears("replaces"); !d.Adds && row.text("replaces") != "" {
 		d.Replaces = row.name("replaces")
 	}
 	if d.Kind == 0 && !d.Blank.Has(grid.KindCell) {
@@ -162,23 +162,21 @@ func (r *Reader) addDevice(row *row) {
 	r.rows.Devices = append(r.rows.Devices, d)
 }
 
-// blanks returns the cells that give no value. A name may be spelt like one of the words for that, so only an empty one is blank.
+// blanks returns the cells that give no value.
 func (r *row) blanks() (blank grid.Cells) {
 	for _, source := range r.cellSources {
-		if text := r.textAt(source); text == "" || !source.cell.Has(nameCells) && isBlank(text) || strings.EqualFold(text, "null") {
+		if r.textAt(source) == "" {
 			blank |= source.cell
 		}
 	}
 	return blank
 }
 
-const nameCells = grid.FeederCell | grid.RegionCell | grid.ZoneCell | grid.TransformerCell | grid.HomeCell
-
 func (r *row) clears(column string) bool { return strings.EqualFold(r.text(column), none) }
 
 func (r *row) status() grid.Status {
 	text := r.text("status")
-	if isBlank(text) {
+	if text == "" {
 		return 0
 	}
 	status := statusesByName[fold(text)]

@@ -44,12 +44,12 @@ var deviceHistoryTable = table{
 	},
 }
 
-// Readings counts the rows of history and weather read.
+// Readings counts the rows of history and weather that have a value.
 func (r *Reader) Readings() int {
 	count := 0
 	for _, all := range []*series{r.meters, r.devices, r.weather} {
 		for _, samples := range all.samples {
-			count += samples.count
+			count += samples.valued
 		}
 	}
 	return count
@@ -73,7 +73,7 @@ func (r *Reader) History(transformersOf func(devices []string) ([]string, error)
 	for i, device := range devices {
 		if transformers[i] == "" {
 			unknown++
-			r.note("Device %s is not enrolled, so its %s were skipped.", device, schema.Count(r.devices.samples[device].count, "reading"))
+			r.note("Device %s is not enrolled, so its %s were skipped.", device, schema.Count(r.devices.samples[device].valued, "reading"))
 			delete(r.devices.samples, device)
 			continue
 		}
@@ -125,76 +125,4 @@ func historyOf(transformer string, devices []string, series [][]sample) grid.His
 		})
 	}
 	return history
-}
-
-// frame is a run of equal intervals.
-type frame struct {
-	start, interval protocol.Minute
-	count           int
-}
-
-// frameOf returns the finest frame that every series can fill.
-func frameOf(series [][]sample) frame {
-	var interval, coarsest protocol.Minute = 1, 0
-	var first, last, anchor protocol.Minute
-	for _, samples := range series {
-		if len(samples) == 0 {
-			continue
-		}
-		own := intervalOf(samples)
-		interval = interval * own / gcd(interval, own)
-		if own > coarsest {
-			coarsest, anchor = own, samples[0].at
-		}
-		if first == 0 || samples[0].at < first {
-			first = samples[0].at
-		}
-		last = max(last, samples[len(samples)-1].at)
-	}
-	start := anchor - ((anchor-first)/interval+1)*interval
-	return frame{start, interval, int((last-start-1)/interval) + 1}
-}
-
-// intervalOf returns the longest interval that divides both a series' gaps and
-// the hour. A lone reading has no gaps, and must not coarsen its neighbours.
-func intervalOf(samples []sample) protocol.Minute {
-	if len(samples) == 1 {
-		return 1
-	}
-	interval := hour
-	for _, s := range samples {
-		interval = gcd(interval, s.at-samples[0].at)
-	}
-	return interval
-}
-
-func gcd(a, b protocol.Minute) protocol.Minute {
-	for b != 0 {
-		a, b = b, a%b
-	}
-	return a
-}
-
-func powerOf(s sample) int32       { return s.power }
-func temperatureOf(s sample) int32 { return s.temperature }
-
-// means averages ordered samples over a frame's intervals. It returns nil if none has a value.
-func means[Unit ~int32](f frame, samples []sample, value func(sample) int32) []Unit {
-	var series []Unit
-	var sum, count int64
-	current := -1
-	for _, s := range samples {
-		if value(s) == grid.Missing {
-			continue
-		}
-		if series == nil {
-			series = slices.Repeat([]Unit{grid.Missing}, f.count)
-		}
-		if i := int((s.at - f.start - 1) / f.interval); i != current {
-			current, sum, count = i, 0, 0
-		}
-		sum, count = sum+int64(value(s)), count+1
-		series[current] = Unit(sum / count)
-	}
-	return series
 }

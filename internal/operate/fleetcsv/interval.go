@@ -2,6 +2,7 @@ package fleetcsv
 
 import (
 	"math"
+	"slices"
 
 	"northmere.example/rebound/internal/model/grid"
 	"northmere.example/rebound/protocol"
@@ -27,6 +28,12 @@ func (r *Reader) toMeans(all *series, ids []string) {
 		if interval > hour {
 			interval = finest // it is sparse, so it is taken to be read as the others are
 		}
+		if !all.starts && endsAMinuteShort(samples, interval) {
+			for i := range samples {
+				samples[i].at++
+			}
+			all.samples[id] = pack(samples)
+		}
 		switch last := samples[len(samples)-1]; {
 		case r.now != 0 && last.at > r.now+mostAhead:
 			fault(last, "it is dated %s, which has yet to come; check the year, and the option date_order", stamp(last.at))
@@ -36,13 +43,19 @@ func (r *Reader) toMeans(all *series, ids []string) {
 		case interval > hour:
 			fault(last, "there are too few rows to tell how long an interval is; give more, or give kW by interval_end")
 		default:
-			if at := changeOfInterval(samples, interval); at >= 0 {
+			if at := changeOfInterval(samples, interval, all.energy); at >= 0 {
 				fault(samples[at], "its interval is %d minutes here and %d elsewhere; import the two periods separately", samples[at].at-samples[at-1].at, interval)
 			}
 			all.rescale(samples, interval)
 			all.samples[id] = pack(samples)
 		}
 	}
+}
+
+// endsAMinuteShort reports whether every interval is labelled with its last minute, such as 00:59 or 00:14.
+func endsAMinuteShort(samples []sample, interval protocol.Minute) bool {
+	const beat = 5 // every usual interval and offset is a multiple of it
+	return interval%beat == 0 && !slices.ContainsFunc(samples, func(s sample) bool { return (s.at+1)%beat != 0 })
 }
 
 func (all *series) rescale(samples []sample, interval protocol.Minute) {
@@ -65,14 +78,14 @@ func shortestGap(samples []sample) protocol.Minute {
 	return shortest
 }
 
-// changeOfInterval returns a sample that ends a steady run of longer intervals, or -1.
-func changeOfInterval(samples []sample, interval protocol.Minute) int {
+// changeOfInterval returns a sample that ends a steady run of longer intervals, or -1. If exact, so does one that is out of step.
+func changeOfInterval(samples []sample, interval protocol.Minute, exact bool) int {
 	run, length := 0, interval
 	for i := 1; i < len(samples); i++ {
 		if gap := samples[i].at - samples[i-1].at; gap != length {
 			run, length = 0, gap
 		}
-		if run++; run == steadyGaps && length != interval {
+		if run++; run == steadyGaps && length != interval || exact && length <= hour && length%interval != 0 {
 			return i
 		}
 	}

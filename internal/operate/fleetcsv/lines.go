@@ -3,7 +3,6 @@ package fleetcsv
 import (
 	"bytes"
 	"io"
-	"regexp"
 	"slices"
 	"strings"
 
@@ -55,33 +54,4 @@ func (b *rowBound) Read(p []byte) (int, error) {
 func unitsRow(cells []string) bool {
 	return !strings.ContainsAny(strings.Join(cells, ""), "0123456789") && fold(cells[0]) == "" &&
 		slices.ContainsFunc(cells, func(cell string) bool { return unitWords[fold(cell)] != "" })
-}
-
-// summaryLabel is what reports write in a row that sums others up.
-var summaryLabel = regexp.MustCompile(`(?i)^((grand |sub-? ?|daily |monthly )?(totals?|sum|summary|average)|(row|record) count|end of (report|file)|\(?\d+ (rows?|records?))([ :)].*)?$`)
-
-// summary returns the label of a row that sums up others, or "". It stands for the time of a reading,
-// or else comes first in a row that is not complete.
-func (r *row) summary(width int) string {
-	if when := r.text(r.timeColumn); when != "" && when[0] > '9' && summaryLabel.MatchString(when) {
-		return when
-	}
-	first, filled := "", 0
-	for _, cell := range r.cells {
-		if cell = strings.TrimSpace(cell); cell != "" {
-			if filled++; filled == 1 {
-				first = cell
-			}
-		}
-	}
-	// Only the id's cell can tell it from a home whose first cell is a name such as Total Care.
-	if id := r.text(r.key); filled < width && (id == "" || id == first) && mayBeLabel(first) && summaryLabel.MatchString(first) {
-		return first
-	}
-	return ""
-}
-
-// mayBeLabel spares most ids the pattern: a label has a space, or else no digit.
-func mayBeLabel(text string) bool {
-	return strings.ContainsAny(text, " :") || !strings.ContainsAny(text, "0123456789")
 }

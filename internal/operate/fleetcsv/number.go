@@ -1,13 +1,17 @@
 package fleetcsv
 
 import (
+	"cmp"
 	"errors"
+	"fmt"
 	"math"
 	"regexp"
 	"strconv"
 	"strings"
 
 	"golang.org/x/text/unicode/norm"
+
+	"northmere.example/rebound/schema"
 )
 
 var (
@@ -57,4 +61,47 @@ func parseNumber(text, decimal string, separator rune) (float64, error) {
 		return 0, errNotNumber
 	}
 	return number, nil
+}
+
+// marks is what a file's numbers show of its decimal mark, when no option gives it.
+type marks struct {
+	comma, point bool
+	// doubted is the first number such as 3.500, and small the first in a unit such as watts, in which thousands are usual.
+	doubted, small *schema.RowError
+}
+
+func (r *row) noteMark(column, digits string) {
+	m := &r.marks
+	switch point, comma := strings.LastIndexByte(digits, '.'), strings.LastIndexByte(digits, ','); {
+	case comma > point:
+		m.comma = m.comma || point >= 0 || strings.Count(digits, ",") == 1
+	case point < 0:
+	case len(digits)-point != len(".000") || m.point && m.doubted != nil:
+		m.point = true
+	case !oneGroup.MatchString(digits):
+		m.point = m.point || strings.Count(digits, ".") == 1
+	default:
+		small := r.sources[column].unit.scale <= 0.001 && r.separator != ','
+		if m.doubted != nil && (!small || m.small != nil) {
+			return
+		}
+		fault := &schema.RowError{Line: r.line, ID: r.shownID(), Message: fmt.Sprintf("%s %q %v", column, digits, errAmbiguousNumber)}
+		if m.doubted = cmp.Or(m.doubted, fault); small {
+			m.small = fault
+		}
+	}
+}
+
+// checkMarks faults a number such as 3.500 if the rest of its file suggests that points mark thousands.
+func (r *row) checkMarks() {
+	var fault *schema.RowError
+	switch {
+	case r.marks.comma:
+		fault = r.marks.doubted
+	case !r.marks.point:
+		fault = r.marks.small
+	}
+	if fault != nil {
+		r.reader.fault(r.table, fault.Line, fault.ID, "%s", fault.Message)
+	}
 }

@@ -9,8 +9,9 @@ import (
 // packed holds samples as the differences between them, in about a third of the memory. An import may have tens of millions.
 type packed struct {
 	bytes []byte
-	count int
-	last  sample
+	// valued counts those that are not blank.
+	count, valued int
+	last          sample
 }
 
 func pack(samples []sample) *packed {
@@ -26,6 +27,9 @@ func (p *packed) add(s sample) {
 		p.bytes = binary.AppendVarint(p.bytes, int64(step))
 	}
 	p.last, p.count = s, p.count+1
+	if !s.blank() {
+		p.valued++
+	}
 }
 
 // unpack returns a copy of the samples. A nil packed has none.

@@ -23,7 +23,8 @@ type Reader struct {
 	decimal string
 	times   timeParser
 	// now is the cluster's time, or zero if that is not known.
-	now protocol.Minute
+	now   protocol.Minute
+	known func(column, id string) bool
 
 	read    map[string]bool
 	ignored []string
@@ -45,7 +46,7 @@ type columnKey struct{ table, column string }
 func NewReader(options schema.ImportOptions) (*Reader, error) {
 	r := &Reader{
 		decimal:   options.Decimal,
-		times:     timeParser{order: options.DateOrder, seen: map[string]moment{}},
+		times:     timeParser{order: options.DateOrder, seen: map[string]moment{}, dotted: new(dottedDates)},
 		read:      map[string]bool{},
 		lines:     map[string]map[string]int{},
 		spellings: map[[2]string]string{},
@@ -74,6 +75,9 @@ func NewReader(options schema.ImportOptions) (*Reader, error) {
 func (r *Reader) SetClock(now time.Time) {
 	r.now, r.times.local = protocol.InstantOf(now).Minute(), now.Location()
 }
+
+// SetKnown gives a way to ask whether an id in a column such as home_id is enrolled. Such a row is never taken for a summary.
+func (r *Reader) SetKnown(known func(column, id string) bool) { r.known = known }
 
 // parseAssignments reads options of the form table.column=text.
 func parseAssignments(option string, assignments []string) (map[columnKey]string, error) {

@@ -28,6 +28,9 @@ type row struct {
 	// timeColumn has a reading's time, which starts its interval or else ends it.
 	timeColumn string
 	starts     bool
+	// width is how many cells each row must have, once the first is read.
+	width int
+	marks marks
 
 	cells  []string
 	line   int
@@ -40,17 +43,23 @@ type source struct {
 	fill     string
 	unit     unit
 	cell     grid.Cells
+	// named says that it holds a name, which may be spelt like a word for no value, such as NA.
+	named bool
 }
 
 func (r *row) fail(format string, args ...any) {
 	if !r.failed {
 		r.failed = true
-		id := r.text(r.key)
-		if len(id) > maxNameBytes || strings.ContainsFunc(id, invisible) {
-			id = ""
-		}
-		r.reader.fault(r.table, r.line, id, format, args...)
+		r.reader.fault(r.table, r.line, r.shownID(), format, args...)
 	}
+}
+
+// shownID returns the row's id, if it is fit for a message.
+func (r *row) shownID() string {
+	if id := r.text(r.key); len(id) <= maxNameBytes && !strings.ContainsFunc(id, invisible) {
+		return id
+	}
+	return ""
 }
 
 // has reports whether the file, or an option, gives a column at all.
@@ -66,13 +75,32 @@ func (r *row) text(column string) string {
 	return ""
 }
 
+// textAt returns a cell, or its fill, or "" for any way of writing a blank.
 func (r *row) textAt(source source) string {
 	if source.position >= 0 && source.position < len(r.cells) {
-		if cell := strings.TrimSpace(r.cells[source.position]); cell != "" {
+		if cell := strings.TrimSpace(r.cells[source.position]); !source.blank(cell) {
 			return cell
 		}
 	}
+	if source.blank(source.fill) {
+		return ""
+	}
 	return source.fill
+}
+
+func (s source) blank(text string) bool {
+	return text == "" || strings.EqualFold(text, null) || !s.named && isBlank(text)
+}
+
+const null = "null"
+
+// own is text without the fill.
+func (r *row) own(column string) string {
+	source, known := r.sources[column]
+	if source.fill = ""; !known {
+		return ""
+	}
+	return r.textAt(source)
 }
 
 // roundedID matches a long number that a spreadsheet has turned into 1.23457E+11.
@@ -142,10 +170,14 @@ type bounds struct{ least, most float64 }
 // optionalNumber returns a number, or otherwise if it is blank.
 func (r *row) optionalNumber(column string, within bounds, otherwise float64) float64 {
 	text := r.text(column)
-	if isBlank(text) {
+	if text == "" {
 		return otherwise
 	}
-	number, err := parseNumber(r.withoutUnit(column, text), r.reader.decimal, r.separator)
+	digits := r.withoutUnit(column, text)
+	number, err := parseNumber(digits, r.reader.decimal, r.separator)
+	if err == nil && r.reader.decimal == "" {
+		r.noteMark(column, digits)
+	}
 	number = r.sources[column].unit.convert(number)
 	switch _, measured := quantities[column]; {
 	case err != nil:
@@ -182,24 +214,25 @@ func isBlank(text string) bool {
 		return false // lowering every timestamp was a sixth of reading a history
 	}
 	switch strings.ToLower(text) {
-	case "", "-", "na", "n/a", "#n/a", "nan", "null":
+	case "", "-", "na", "n/a", "#n/a", "nan", null:
 		return true
 	}
 	return false
 }
 
+var flagWords = map[string]bool{
+	"yes": true, "y": true, "true": true, "t": true, "1": true, "x": true,
+	"no": false, "n": false, "false": false, "f": false, "0": false,
+}
+
 // flag reads yes or no. Blank reads as no.
 func (r *row) flag(column string) bool {
-	switch text := r.text(column); strings.ToLower(text) {
-	case "yes", "y", "true", "t", "1", "x":
-		return true
-	case "no", "n", "false", "f", "0":
-	default:
-		if !isBlank(text) {
-			r.fail("%s is %.40q; write yes or no", column, text)
-		}
+	text := r.text(column)
+	yes, known := flagWords[strings.ToLower(text)]
+	if !known && text != "" {
+		r.fail("%s is %.40q; write yes or no", column, text)
 	}
-	return false
+	return yes
 }
 
 // maxTimesInCell bounds the list that minutes reads.
@@ -234,11 +267,13 @@ func (r *row) timeText() string {
 
 func (r *row) moment() (moment, error) {
 	text := r.timeText()
-	if isBlank(text) {
+	if text == "" {
 		return moment{}, errNoTime
 	}
 	when, err := r.reader.times.parse(text)
-	when.midnight = when.midnight && text != r.text(r.timeColumn)
+	if when.dayEnd != 0 && text == r.text(r.timeColumn) {
+		when.dayEnd = 0 // only a date in its own column can be that of the interval's start
+	}
 	return when, err
 }
 

@@ -27,12 +27,14 @@ type series struct {
 	samples map[string]*packed
 	// twice holds, by line, how far off the other moment is at which the clocks showed a row's time.
 	twice map[int32]protocol.Minute
+	// dayEnds gives the next midnight after each that was written as a date and 00:00.
+	dayEnds map[protocol.Minute]protocol.Minute
 	// starts and energy say that its times begin their intervals, and that its power is in watt-hours.
 	starts, energy bool
 }
 
 func newSeries(table string) *series {
-	return &series{table: table, samples: map[string]*packed{}, twice: map[int32]protocol.Minute{}}
+	return &series{table: table, samples: map[string]*packed{}, twice: map[int32]protocol.Minute{}, dayEnds: map[protocol.Minute]protocol.Minute{}}
 }
 
 // MaxZones bounds the zones of a weather file, since each costs far more memory than a row does.
@@ -75,8 +77,8 @@ func (all *series) add(id string, row *row, s sample) {
 		earlier = new(packed)
 		all.samples[id] = earlier
 	}
-	if when.midnight && !all.starts && earlier.last.at >= when.at+23*hour && earlier.last.at < when.at+24*hour {
-		s.at += 24 * hour // a day's last interval ends at 00:00, under that day's date
+	if when.dayEnd != 0 && !all.starts {
+		all.dayEnds[when.at] = when.dayEnd
 	}
 	if when.other != 0 {
 		all.twice[s.line] = when.other
@@ -89,6 +91,9 @@ func (r *Reader) order(all *series) []string {
 	ids := slices.Sorted(maps.Keys(all.samples))
 	for _, id := range ids {
 		samples := all.samples[id].unpack()
+		if len(all.dayEnds) > 0 {
+			all.placeMidnights(samples)
+		}
 		if len(all.twice) > 0 {
 			r.unfold(all, id, samples)
 		}
@@ -107,6 +112,35 @@ func (r *Reader) order(all *series) []string {
 		all.samples[id] = pack(kept)
 	}
 	return ids
+}
+
+// placeMidnights moves a series' rows at 00:00 to the end of their dates, if that is where the rows beside them in the file are.
+func (all *series) placeMidnights(samples []sample) {
+	var midnights []int
+	votes := 0
+	for i, s := range samples {
+		end, found := all.dayEnds[s.at]
+		if !found {
+			continue
+		}
+		midnights = append(midnights, i)
+		for _, beside := range samples[max(i-1, 0):min(i+2, len(samples))] {
+			near := func(m protocol.Minute) bool { return beside.at != m && max(beside.at-m, m-beside.at) <= hour }
+			if near(end) {
+				votes++
+			} else if near(s.at) {
+				votes--
+			}
+		}
+	}
+	// In rows that are in no order, a few such neighbours are chance.
+	if 2*votes <= len(midnights) {
+		return
+	}
+	for _, i := range midnights {
+		samples[i].at = all.dayEnds[samples[i].at]
+		delete(all.twice, samples[i].line)
+	}
 }
 
 // unfold tells apart the two passes of the hour that is repeated when the clocks go back, by the order of the rows.
@@ -153,10 +187,26 @@ func (r *Reader) Weather() ([]grid.Weather, error) {
 		if len(weather.Points) == 0 {
 			r.fault(schema.TableWeather, int(samples[0].line), zone, "this zone has no temperatures")
 		}
+		r.checkEnds(zone, samples)
 		zones = append(zones, weather)
 	}
 	if err := r.err(); err != nil || len(zones) > 0 {
 		return zones, err
 	}
 	return nil, schema.Errorf(schema.Invalid, "weather: no row has a time and a temperature")
+}
+
+// checkEnds faults a first or last row of weather that is far from all the rest. It would replace all the weather between.
+func (r *Reader) checkEnds(zone string, samples []sample) {
+	const month = 27 * 24 * hour
+	n := len(samples)
+	if n < 3 {
+		return
+	}
+	for _, three := range [][3]sample{{samples[0], samples[1], samples[2]}, {samples[n-1], samples[n-2], samples[n-3]}} {
+		apart := func(i int) protocol.Minute { return max(three[i].at-three[i+1].at, three[i+1].at-three[i].at) }
+		if apart(0) > month && apart(1) <= 24*hour {
+			r.fault(schema.TableWeather, int(three[0].line), zone, "it is dated %s, far from every other row; check its month and year", stamp(three[0].at))
+		}
+	}
 }

@@ -49,6 +49,8 @@ type header struct {
 	line      int
 	separator rune
 	cells     []string
+	// above holds the lines before it.
+	above []string
 }
 
 // Read takes in one file. Faults in its rows are kept for Fleet, History or
@@ -71,13 +73,18 @@ func (r *Reader) Read(tableName string, file io.Reader) error {
 	if err != nil {
 		return err
 	}
-	return r.readRows(table, header, row, text)
+	if err := row.checkTitles(header); err != nil {
+		return err
+	}
+	err = r.readRows(table, header, row, text)
+	row.checkMarks()
+	return err
 }
 
 // findHeader consumes lines up to the first that has every required column.
 func (r *Reader) findHeader(tableName string, table table, text *bufio.Reader) (header, error) {
 	var closest header
-	var fewestMissing []string
+	var fewestMissing, above []string
 	for number := 1; number <= maxLinesAboveHeader+1; number++ {
 		line, err := text.ReadSlice('\n')
 		if errors.Is(err, bufio.ErrBufferFull) {
@@ -90,12 +97,13 @@ func (r *Reader) findHeader(tableName string, table table, text *bufio.Reader) (
 			cells, _ := newCSV(bytes.NewReader(line), separator).Read()
 			missing := r.missingColumns(tableName, table, cells)
 			if len(missing) == 0 && len(cells) > 0 {
-				return header{number, separator, cells}, nil
+				return header{number, separator, cells, above}, nil
 			}
 			if fewestMissing == nil || len(missing) < len(fewestMissing) || len(missing) == len(fewestMissing) && len(cells) > len(closest.cells) && number == closest.line {
-				closest, fewestMissing = header{number, separator, cells}, missing
+				closest, fewestMissing = header{number, separator, cells, nil}, missing
 			}
 		}
+		above = append(above, string(line))
 	}
 	if len(fewestMissing) == 0 {
 		return header{}, schema.Errorf(schema.Invalid, "%s: found no header line; save the file as CSV UTF-8", tableName)
@@ -146,7 +154,7 @@ func (r *Reader) positions(key columnKey, cells []string) []int {
 	if found := where(func(cell string) bool { return fold(cell) == fold(key.column) }); found != nil {
 		return found
 	}
-	return where(quantities[key.column].heads)
+	return where(func(cell string) bool { return quantities[key.column].headedBy(cell) != "" })
 }
 
 // fold makes "Rated (kW)" equal to "rated_kw".
@@ -161,6 +169,7 @@ func fold(name string) string {
 
 var (
 	timeColumns = []string{"time", "interval_end", "interval_start"}
+	nameColumns = []string{"transformer_id", "home_id", "device_id", "feeder", "region", "weather_zone", "zone"}
 	startHeader = regexp.MustCompile(`(?i)start|begin`)
 	// A list of medical homes must not pass for one that changes nothing.
 	medicalHeader = regexp.MustCompile(`(?i)medic|life.?support|critical.?care|vulnerab`)
@@ -172,7 +181,7 @@ func (r *Reader) layOut(tableName string, table table, header header) (*row, err
 	used := make([]bool, len(header.cells))
 	for _, column := range table.columns {
 		key := columnKey{tableName, column}
-		source, heading := source{position: -1, fill: r.fills[key], cell: cellsByColumn[column]}, ""
+		source, heading := source{position: -1, fill: r.fills[key], cell: cellsByColumn[column], named: slices.Contains(nameColumns, column)}, ""
 		switch found := r.positions(key, header.cells); len(found) {
 		case 0:
 		case 1:
@@ -244,12 +253,8 @@ func (r *Reader) readRows(table table, header header, row *row, text io.Reader) 
 			continue
 		}
 		rows++
-		// A stray or lost separator would shift values into the wrong columns.
-		if len(cells) < width || filledWidth(cells) > len(header.cells) {
-			row.fail("the header has %d cells and this row has %d", width, len(cells))
-			continue
-		}
-		table.add(r, row)
+		row.checkShape(header)
+		table.add(r, row) // even if it is faulty, so that the rows which name it are not
 	}
 }
 

@@ -3,6 +3,7 @@ package fleetcsv
 import (
 	"cmp"
 	"errors"
+	"fmt"
 	"regexp"
 	"slices"
 	"strconv"
@@ -22,6 +23,8 @@ var (
 	errNoTime        = errors.New("is empty; it needs a time")
 	errNoZone        = errors.New("has no offset; add one, or give the option time_zone, such as America/New_York or -05:00")
 	errAmbiguousDate = errors.New("could be month first or day first; give the option date_order as mdy or dmy")
+	errMixedDates    = errors.New("is among dates of which some are month first, and some could be either; give the option date_order as mdy or dmy")
+	errYear          = fmt.Errorf("is not in the years 1971 to %d", lastYear)
 	errSeconds       = errors.New("is not on a whole minute")
 
 	namedMonth     = regexp.MustCompile(`^(\d{1,2}[- ][A-Za-z]{3,9}[- ]\d{2,4}|[A-Za-z]{3,9}\.? \d{1,2},? \d{4})(.*)`)
@@ -43,17 +46,26 @@ type moment struct {
 	at protocol.Minute
 	// other, unless zero, is how far off another moment is at which the clocks showed the same.
 	other protocol.Minute
-	// midnight says that it was written as 00:00.
-	midnight bool
+	// dayEnd, for a time of 00:00, is the next midnight.
+	dayEnd protocol.Minute
 }
 
 // timeParser reads times as people and spreadsheets write them.
 type timeParser struct {
-	zone  *time.Location // nil if times must carry their own offset
-	local *time.Location // the cluster's, or nil
-	order string
-	seen  map[string]moment
+	zone   *time.Location // nil if times must carry their own offset
+	local  *time.Location // the cluster's, or nil
+	order  string
+	seen   map[string]moment
+	dotted *dottedDates // may be nil
 }
+
+// dottedDates says how dates such as 01.02.2027 have been read. They are day first by custom, unless another cannot be.
+type dottedDates struct{ byCustom, monthFirst bool }
+
+// noEnd is how databases say that a span has none. It is read as the last day that a file may name.
+var noEnd = regexp.MustCompile(`^(9999-12-31|12/31/9999|31[./]12[./]9999)`)
+
+const lastYear = 2200
 
 // ParseTime reads a time that carries its own offset, as a file may write it. One whose date is in order from the year may have seconds.
 func ParseTime(text string) (time.Time, error) {
@@ -89,12 +101,19 @@ func joinDate(date, clock string) string {
 
 // parseOne reads a time that has no neighbours to settle it. A date alone is the start of that day.
 func (p timeParser) parseOne(text string) (protocol.Minute, error) {
-	if !strings.Contains(text, ":") {
+	if noEnd.MatchString(text) {
+		return protocol.InstantOf(time.Date(lastYear, time.December, 31, 0, 0, 0, 0, time.UTC)).Minute(), nil
+	}
+	dateAlone := !strings.Contains(text, ":")
+	if dateAlone {
 		text, p.zone = text+" 00:00", cmp.Or(p.zone, p.local)
 	}
 	wall, zone, err := p.wallClock(text)
-	if err != nil {
+	switch {
+	case err != nil:
 		return 0, err
+	case dateAlone:
+		return protocol.InstantOf(localtime.StartOfDay(wall, zone)).Minute(), nil
 	}
 	at, err := localtime.Resolve(wall, zone)
 	return protocol.InstantOf(at).Minute(), err
@@ -120,7 +139,10 @@ func (p timeParser) parse(text string) (moment, error) {
 		_, err := localtime.Resolve(wall, zone)
 		return moment{}, err
 	}
-	when := moment{at: protocol.InstantOf(found[0]).Minute(), midnight: wall.Hour() == 0 && wall.Minute() == 0 && !strings.Contains(text, "24:00")}
+	when := moment{at: protocol.InstantOf(found[0]).Minute()}
+	if wall.Hour() == 0 && wall.Minute() == 0 && !strings.Contains(text, "24:00") {
+		when.dayEnd = protocol.InstantOf(localtime.StartOfDay(wall.AddDate(0, 0, 1), zone)).Minute()
+	}
 	if len(found) > 1 {
 		when.other = protocol.InstantOf(found[1]).Minute() - when.at
 	}
@@ -149,10 +171,7 @@ func (p timeParser) wallClock(text string) (time.Time, *time.Location, error) {
 	case strings.Trim(parts[7], "0.,") != "":
 		return time.Time{}, nil, errSeconds
 	}
-	ownZone, err := parseZone(parts[9])
-	if hours, known := zoneOffsets[strings.ToUpper(parts[9])]; known {
-		ownZone, err = time.FixedZone(parts[9], int(hours*3600)), nil
-	}
+	ownZone, err := p.zoneOf(parts[9], day)
 	if err != nil {
 		return time.Time{}, nil, errNotTime
 	}
@@ -161,6 +180,22 @@ func (p timeParser) wallClock(text string) (time.Time, *time.Location, error) {
 		return time.Time{}, nil, errNoZone
 	}
 	return day.Add(sinceMidnight), zone, nil
+}
+
+// zoneOf reads the offset or letters after a time, and returns nil for none. Letters mean what they do in the import's zone, or else in the cluster's.
+func (p timeParser) zoneOf(mark string, day time.Time) (*time.Location, error) {
+	for _, zone := range []*time.Location{p.zone, p.local} {
+		if zone == nil || mark < "A" {
+			continue
+		}
+		if own := localtime.Lettered(mark, day, zone); own != nil {
+			return own, nil
+		}
+	}
+	if hours, known := zoneOffsets[strings.ToUpper(mark)]; known {
+		return time.FixedZone(mark, int(hours*3600)), nil
+	}
+	return parseZone(mark)
 }
 
 // numberMonth rewrites a date that names its month as year, month and day.
@@ -190,12 +225,20 @@ func (p timeParser) date(first, second, third, mark string) (time.Time, error) {
 	case p.order == "" && mark != "." && a <= 12 && a != b:
 		return time.Time{}, errAmbiguousDate
 	}
+	if d := p.dotted; d != nil && mark == "." && p.order == "" && len(first) != 4 && a <= 12 && a != b {
+		if d.monthFirst, d.byCustom = d.monthFirst || b > 12, d.byCustom || b <= 12; d.monthFirst && d.byCustom {
+			return time.Time{}, errMixedDates
+		}
+	}
 	if year < 100 {
 		year += 2000
 	}
 	date := time.Date(year, time.Month(month), day, 0, 0, 0, 0, time.UTC)
-	if int(date.Month()) != month || date.Day() != day || year <= 1970 || year > 2200 {
+	if int(date.Month()) != month || date.Day() != day {
 		return time.Time{}, errNotTime
+	}
+	if year <= 1970 || year > lastYear {
+		return time.Time{}, errYear
 	}
 	return date, nil
 }

@@ -1,6 +1,7 @@
 package fleetcsv
 
 import (
+	"cmp"
 	"fmt"
 	"maps"
 	"regexp"
@@ -58,7 +59,8 @@ var quantities = map[string]quantity{
 var unitWords = map[string]string{
 	"kw": "kW", "w": "W", "watts": "W", "mw": "MW", "kwh": "kWh", "wh": "Wh", "mwh": "MWh", "kva": "kVA", "va": "VA", "mva": "MVA",
 	"c": "C", "degc": "C", "celsius": "C", "f": "F", "degf": "F", "fahrenheit": "F",
-	"kvar": "kvar", "kvarh": "kvarh", "kvah": "kVAh", "amps": "A", "kelvin": "K", "btu": "Btu", "tons": "tons",
+	"kvar": "kvar", "kvarh": "kvarh", "kvah": "kVAh", "amps": "A", "amp": "A", "amperes": "A", "volts": "V", "percent": "%", "pct": "%", "pu": "pu",
+	"hp": "hp", "btuh": "Btu", "ton": "tons", "kelvin": "K", "btu": "Btu", "tons": "tons",
 }
 
 var (
@@ -66,24 +68,75 @@ var (
 	headerWord = regexp.MustCompile(`(?i:kva(?:rh?|h)?|[km]wh|kw)|[A-Z]+[a-z]*|[a-z]+`)
 	// meterWords are in headers of energy as often as of power.
 	meterWords = regexp.MustCompile(`(?i)usage|consum|energy|deliver|regist|reading|cumul|total`)
+	// scaledUnit finds a factor, or a unit that is divided by time.
+	scaledUnit = regexp.MustCompile(`(?i)(^|[^a-z]|wh?)[x×*/] ?10+\b|0[.,]0*1\b|tenth|thousand|\b000s?\b|wh? ?/ ?(h|hr|hour|day)\b`)
+	// joinedUnit finds one that is run together with a word, and mayEndInUnit a word whose last letters could be one.
+	joinedUnit   = regexp.MustCompile(`kva(rh?|h)?|[km]wh|(kw|mva|deg[cf]|celsius|fahrenheit|watts|amps)$`)
+	mayEndInUnit = regexp.MustCompile(`(mw|wh|va|f)$|[^aeo](w)$`)
+	notSeconds   = regexp.MustCompile(`(?i)([^a-z](mins?|h|hrs?|ms)|minutes|hours)\W*$`)
+
+	// respellings give units their short forms, and drop "w/" and "w/o".
+	respellings = []struct {
+		from *regexp.Regexp
+		to   string
+	}{
+		{regexp.MustCompile(`(?i)(^|[^a-z])w/(o|out)?([ _]|$)`), "$1 "},
+		{regexp.MustCompile(`(?i)(?:(k)ilo|(m)ega)[ _-]?watts?`), " ${1}${2}w "},
+		{regexp.MustCompile(`(?i)(^|[^a-z])watts?`), "$1 watts "},
+		{regexp.MustCompile(`(?i)(?:([km])w|(?:^|[^a-z])w(?:atts)?)[ _.·*-]*h(?:ours?|rs?)?([^a-z]|$)`), " ${1}wh $2"},
+	}
 )
 
-// heads reports whether a header is one of a quantity's stems with one of its units.
-func (q quantity) heads(header string) bool {
+// headedBy returns the unit of a header that is one of a quantity's stems with one of its units, or "".
+func (q quantity) headedBy(header string) string {
 	for _, stem := range q.stems {
 		if rest, found := strings.CutPrefix(fold(header), stem); found {
 			if _, known := q.units[unitWords[rest]]; known {
-				return true
+				return unitWords[rest]
 			}
 		}
 	}
-	return false
+	return ""
+}
+
+// unitsIn returns the quantity's units that a header names, and whether it seems to name any other.
+func (q quantity) unitsIn(header string) (usable []string, other bool) {
+	if name := q.headedBy(header); name != "" {
+		return []string{name}, false
+	}
+	for _, respelling := range respellings {
+		header = respelling.from.ReplaceAllString(header, respelling.to)
+	}
+	other = strings.ContainsAny(header, "([%")
+	words := headerWord.FindAllStringIndex(header, -1)
+	for i, at := range words {
+		word := strings.ToLower(header[at[0]:at[1]])
+		name := cmp.Or(unitWords[word], unitWords[joinedUnit.FindString(word)])
+		_, known := q.units[name]
+		switch closes := i == len(words)-1 || strings.IndexAny(header[at[1]:], ")]") == 0; {
+		case known && (len(word) > 1 || closes):
+			usable = append(usable, name)
+		case known:
+			other = other || q.units[name] != sameUnit
+		case name != "":
+			other = other || len(word) > 1 // a lone letter may be a phase
+		default:
+			if end := mayEndInUnit.FindStringSubmatch(word); end != nil && word != "of" {
+				_, could := q.units[unitWords[end[1]+end[2]]]
+				other = other || could
+			}
+		}
+	}
+	return slices.Compact(usable), other
 }
 
 // unitOf returns the unit of the column under a header: the option's, or else the header's own, or else the column's.
 func (r *Reader) unitOf(key columnKey, header string) (unit, error) {
 	q, measured := quantities[key.column]
 	if !measured {
+		if strings.HasSuffix(key.column, "_s") && notSeconds.MatchString(header) {
+			return unit{}, fmt.Errorf("the column %.60q is not in seconds, which %s must be; convert it", header, key.column)
+		}
 		return sameUnit, nil
 	}
 	choices := strings.Join(slices.Sorted(maps.Keys(q.units)), ", ")
@@ -93,21 +146,12 @@ func (r *Reader) unitOf(key columnKey, header string) (unit, error) {
 		}
 		return unit{}, fmt.Errorf("the unit of %s cannot be %.20q; give one of %s", key.column, option, choices)
 	}
-	var named, usable []string
-	for _, word := range headerWord.FindAllString(header, -1) {
-		name := unitWords[strings.ToLower(word)]
-		if _, known := q.units[name]; known {
-			usable = append(usable, name)
-		} else if len(word) > 1 && name != "" { // a lone letter may be a phase
-			named = append(named, name)
-		}
-	}
-	usable = slices.Compact(usable)
+	usable, other := q.unitsIn(header)
 	_, metered := q.units["MWh"]
-	switch {
-	case len(usable) == 1:
+	switch scaled := scaledUnit.MatchString(header); {
+	case len(usable) == 1 && !scaled:
 		return q.units[usable[0]], nil
-	case len(usable) > 1 || len(named) > 0 || metered && meterWords.MatchString(header):
+	case len(usable) > 1 || other || scaled || metered && meterWords.MatchString(header):
 		return unit{}, fmt.Errorf("the unit of the column %.60q is in doubt; give the option unit %s.%s=UNIT, with one of %s", header, key.table, key.column, choices)
 	}
 	return sameUnit, nil
@@ -117,10 +161,14 @@ func (r *Reader) unitOf(key columnKey, header string) (unit, error) {
 func (r *Reader) takeUnits(row *row, header header) (err error) {
 	for _, column := range tables[row.table].columns {
 		source := row.sources[column]
-		if source.position < 0 || source.position >= len(row.cells) {
+		if row.own(column) == "" {
 			continue
 		}
-		if source.unit, err = r.unitOf(columnKey{row.table, column}, header.cells[source.position]+" "+row.cells[source.position]); err != nil {
+		key, below := columnKey{row.table, column}, " ("+row.own(column)+")"
+		if _, err = r.unitOf(key, below); err == nil {
+			source.unit, err = r.unitOf(key, header.cells[source.position]+below)
+		}
+		if err != nil {
 			return schema.Errorf(schema.Invalid, "%s, line %d: %v", row.table, row.line, err)
 		}
 		row.sources[column] = source

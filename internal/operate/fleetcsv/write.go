@@ -27,7 +27,7 @@ func Text(text string) string {
 
 func needsGuard(text string) bool {
 	rest := strings.TrimLeft(text, "' ")
-	return rest != "" && strings.ContainsRune(formulaStarts, rune(rest[0]))
+	return rest != "" && strings.ContainsRune(formulaStarts, rune(rest[0])) || strings.EqualFold(rest, null)
 }
 
 func unguard(cell string) string {

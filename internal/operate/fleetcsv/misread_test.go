@@ -1,0 +1,218 @@
+package fleetcsv_test
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"northmere.example/rebound/internal/operate/fleetcsv"
+	"northmere.example/rebound/schema"
+)
+
+// medicalIn returns the medical homes of a list, or its refusal. The home Sum 5 is enrolled.
+func medicalIn(file string, set ...string) string {
+	reader, _ := fleetcsv.NewReader(schema.ImportOptions{Set: set})
+	reader.SetKnown(func(_, id string) bool { return id == "Sum 5" })
+	if err := reader.Read(schema.TableHomes, strings.NewReader(strings.ReplaceAll(file, "|", "\n"))); err != nil {
+		return err.Error()
+	}
+	rows, err := reader.Rows()
+	if err != nil {
+		return err.Error()
+	}
+	var ids []string
+	for _, home := range rows.Homes {
+		if home.Medical {
+			ids = append(ids, home.ID)
+		}
+	}
+	return fmt.Sprint(len(rows.Homes), " rows ", ids)
+}
+
+func TestNoMedicalFlagIsLostInSilence(t *testing.T) {
+	const noted, full = "home_id,medical,note|", "home_id,transformer_id,medical,note|"
+	for _, c := range []struct{ name, file, set, want string }{
+		{"a stray comma", full + "a,t,no,|b,t,,yes,", "", "line 3 (b): the header has 4 cells and this row has 5"},
+		{"one in every row", full + "a,t,,yes,|b,t,,yes,", "", "line 2 (a): the header has 4 cells"},
+		{"a lost comma under padding", "home_id,note,medical,,|a,yes,,", "", "the header has 5 cells and this row has 4"},
+		{"ditto marks", noted + `a,yes,oxygen|b,yes,"|c,yes,lift|d,yes,"|e,yes,`, "", "line 3 (b): a quote joins lines 3 to 5"},
+		{"ditto marks in a row", `home_id,note,medical|a,",yes|b,",yes`, "", "a quote joins lines 2 to 3"},
+		{"a note of two lines", noted + `a,yes,"oxygen,|at night"|b,yes,`, "", "2 rows [a b]"},
+		{"an address of two lines", `home_id,address,medical|a,"1 Elm St|Flat 2, Town",yes`, "", "1 rows [a]"},
+		{"a header sorted among the rows", "a,yes,|" + noted + "z,yes,", "", "line 1 looks like a home"},
+		{"a title", "Medical list,May,|" + noted + "z,yes,", "", "1 rows [z]"},
+		{"a home named like a total", noted + "Total Care 12,yes,|Total,1,", "", "1 rows [Total Care 12]"},
+		{"a new one", full + "Total Care 12,t,1,|Total for t,t,1,|Total: 1,,,", "", "1 rows [Total Care 12]"},
+		{"an enrolled one", "home_id,note|Sum 5,|Sum 6,", "homes.medical=yes", "1 rows [Sum 5]"},
+		{"blanks that are filled", "home_id,medical|a,NULL|b,N/A|c,|d,no", "homes.medical=yes", "4 rows [a b c]"},
+		{"no id", "home_id,medical|NULL,yes", "", "home_id is empty"},
+	} {
+		if got := medicalIn(c.file, strings.Fields(c.set)...); !strings.Contains(got, c.want) {
+			t.Errorf("%s: got %s, want %s", c.name, got, c.want)
+		}
+	}
+}
+
+func TestAHeadersUnitIsReadOrDoubted(t *testing.T) {
+	const kW, kWh, watts, doubt = "[1000 2000]", "[4000 8000]", "[1 2]", "is in doubt"
+	for header, want := range map[string]string{
+		"LOADKWH": kWh, "Energy (kW-h)": kWh, "NETKWHDEL": kWh, "Net kW hr": kWh, "Kilowatt hours": kWh, "Kilowatts": kW, "netkw": kW,
+		"loadw": watts, "Net W": watts, "Load (W) net": watts, "Load w/o solar": kW, "Load w/ solar (kW)": kW, "Power Draw": kW, "Load A": kW,
+		"NETW": doubt, "NETMW": doubt, "W net": doubt, "Load (A)": doubt, "Load %": doubt, "Load [pu]": doubt, "kW x10": doubt, "NETKVA": doubt,
+	} {
+		got := meterSummary("interval_end,"+header, "2027-01-18 00:15,1|2027-01-18 00:30,2", schema.ImportOptions{Map: []string{"meter_history.load_kw=" + header}})
+		if !strings.Contains(got, want) {
+			t.Errorf("%s: got %s, want %s", header, got, want)
+		}
+	}
+	for file, want := range map[string]string{
+		"time,tempf\n2027-01-18 00:00Z,14":                    "default [{30003840 -1000}]",
+		"zone,time,temp_c\nNULL,2027-01-18 00:00Z,-10":        "default [{30003840 -1000}]",
+		"zone,time,temp_c\nNA,2027-01-18 00:00Z,-10":          "NA [",
+		"time,temp_c,Wind\n,K,kW\n2027-01-18 00:00Z,14,3":     doubt,
+		"time,temp_c\n01.02.2027 0:00Z,1\n01.13.2027 0:00Z,1": "give the option date_order",
+
+		"time,temp_c\n2026-01-18 00:00Z,1\n2027-01-18 01:00Z,1\n2027-01-18 02:00Z,1": "line 2 (default): it is dated 2026",
+	} {
+		reader, err := read(fleetcsv.Files{schema.TableWeather: []byte(file)}, schema.ImportOptions{})
+		got := fmt.Sprint(err)
+		if err == nil {
+			zones, err := reader.Weather()
+			if got = fmt.Sprint(err); err == nil {
+				got = fmt.Sprintf("%s %d", zones[0].Zone, zones[0].Points)
+			}
+		}
+		if !strings.Contains(got, want) {
+			t.Errorf("%q: got %s, want %s", file, got, want)
+		}
+	}
+}
+
+func TestAPointThatMayMarkThousandsIsRefused(t *testing.T) {
+	for file, refused := range map[string]bool{
+		"device_id\tRated (W)\tStrips (kW)\nd\t3.500\t7,5":     true,
+		"device_id|rated_kw\nd|3.500\ne|7,5":                   true,
+		"device_id\tRated (W)\nd\t3.500":                       true,
+		"device_id,rated_kw,strips_kw\nd,3.500,\"7,5\"":        true,
+		"device_id\trated_kw\nd\t3.500":                        false,
+		"device_id\tRated (W)\tStrips (kW)\nd\t350.125\t7.500": true,
+		"device_id\tRated (W)\nd\t350.125\ne\t3500.125":        false,
+	} {
+		_, err := readFleet(fleetcsv.Files{schema.TableDevices: []byte(file)}, schema.ImportOptions{})
+		if (err != nil) != refused || refused && !strings.Contains(err.Error(), "line 2 (d): rated_kw") {
+			t.Errorf("%q: got %v", file, err)
+		}
+	}
+}
+
+func TestABankKeepsItsWeakestLimit(t *testing.T) {
+	for rows, want := range map[string]string{
+		"25,10,A|25,none,B|25,none,C":   "30000",
+		"25,none,A|25,40,B|25,40,C":     "73500",
+		"25,40,A|50,none,B|50,none,C":   "120000",
+		"25,none,A|50,none,B|50,none,C": "73500",
+		"50,,A|50,,NULL":                "also on line 2",
+		"50,,A|50,,unknown":             "also on line 2",
+		"25,10,A|25,,B":                 "every phase or none",
+	} {
+		file := "transformer_id,feeder,kva,limit_kw,phase\nB,f," + strings.ReplaceAll(rows, "|", "\nB,f,")
+		fleet, err := readFleet(fleetcsv.Files{schema.TableTransformers: []byte(file)}, schema.ImportOptions{})
+		got := fmt.Sprint(err)
+		if err == nil {
+			got = fmt.Sprint(int(fleet.Transformers[0].Limit))
+		}
+		if !strings.Contains(got, want) {
+			t.Errorf("%s: got %s, want %s", rows, got, want)
+		}
+	}
+}
+
+func TestOptOutsBeginByTheLocalClock(t *testing.T) {
+	for _, c := range []struct{ from, given, cluster, want string }{
+		{"2027-01-19 17:00 CST", "America/Havana", "UTC", "2027-01-19 22:00"},
+		{"2027-07-19 17:00 CST", "America/Havana", "UTC", "2027-07-19 22:00"},
+		{"2027-01-19 17:00 CST", "", "Asia/Shanghai", "2027-01-19 09:00"},
+		{"2027-01-19 17:00 CST", "America/Chicago", "Asia/Shanghai", "2027-01-19 23:00"},
+		{"2027-01-19 17:00 CST", "", "America/New_York", "2027-01-19 23:00"},
+		{"2027-09-05", "", "America/Santiago", "2027-09-05 04:00"},
+		{"2027-11-07", "", "America/Havana", "2027-11-07 04:00"},
+	} {
+		reader, _ := fleetcsv.NewReader(schema.ImportOptions{TimeZone: c.given})
+		zone, _ := time.LoadLocation(c.cluster)
+		reader.SetClock(time.Date(2027, 1, 1, 0, 0, 0, 0, zone))
+		_ = reader.Read(schema.TableHomes, strings.NewReader("home_id,opt_out_from,opt_out_until\nh,"+c.from+",9999-12-31"))
+		if rows, err := reader.Rows(); err != nil || rows.Homes[0].OptOuts[0].From != minute(c.want) {
+			t.Errorf("%+v: got %+v, %v", c, rows, err)
+		}
+	}
+}
+
+func TestADaysLastRowMayEndAtMidnightUnderItsOwnDate(t *testing.T) {
+	zone, _ := time.LoadLocation("America/New_York")
+	for _, first := range []string{"2027-01-18", "2027-03-13", "2027-03-14", "2027-11-06", "2027-11-07"} {
+		for _, step := range []time.Duration{time.Hour, 15 * time.Minute} {
+			start, _ := time.ParseInLocation(time.DateOnly, first, zone)
+			var plain, byStart, byEnd []string
+			for at := start; at.Before(start.AddDate(0, 0, 3)); at = at.Add(step) {
+				end, kW := at.Add(step), len(plain)
+				plain = append(plain, fmt.Sprintf("%s,%d", end.Format(time.RFC3339), kW))
+				byStart = append(byStart, fmt.Sprintf("%s,%s,%d", at.Format(time.DateOnly), end.Format("15:04"), kW))
+				byEnd = append(byEnd, fmt.Sprintf("%s,%d", end.Format("2006-01-02,15:04"), kW))
+			}
+			want := meterSummary("interval_end,load_kw", strings.Join(plain, "|"), schema.ImportOptions{})
+			for _, rows := range [][]string{byStart, byEnd} {
+				for range 2 {
+					if got := meterSummary("date,interval_end,load_kw", strings.Join(rows, "|"), schema.ImportOptions{}); got != want {
+						t.Errorf("from %s to %s: got %.150s", rows[0], rows[len(rows)-1], got)
+					}
+					slices.Reverse(rows)
+				}
+			}
+		}
+	}
+}
+
+func TestOddlySpacedReadingsKeepTheirHours(t *testing.T) {
+	rowsAt := func(minutes ...int) string {
+		var rows []string
+		for _, m := range minutes {
+			rows = append(rows, fmt.Sprintf("2027-01-18 %02d:%02dZ,%d", m/60, m%60, (m+59)/60))
+		}
+		return strings.Join(rows, "|")
+	}
+	const eight = "01-18 00:00 60 [1000 2000 3000 4000 5000 6000 7000 8000"
+	for _, c := range []struct{ name, column, rows, want string }{
+		{"a stray one", "kW", rowsAt(60, 120, 127, 180, 240, 300, 360, 420, 480), eight},
+		{"a stray first one", "kW", rowsAt(7, 60, 120, 180, 240, 300, 360, 420, 480), eight},
+		{"a change of interval", "kW", rowsAt(60, 120, 180, 240, 300, 360, 420, 435, 450, 465, 480, 495, 510, 525, 540), eight + " 9000]"},
+		{"last minutes", "kW", rowsAt(59, 119, 179, 239, 299, 359, 419, 479), eight},
+		{"last minutes of quarters", "kWh", rowsAt(14, 29, 44), "00:00 15 [4000 4000 4000]"},
+		{"a clock that wanders", "kW", rowsAt(15, 29, 45, 60), "00:00 15 [1000 1000 1000 1000]"},
+		{"energy on such a clock", "kWh", rowsAt(15, 29, 45, 60), "16 minutes here and 14 elsewhere"},
+		{"a separator after every row", "kW", "2027-01-18 00:15Z,1,|2027-01-18 00:30Z,2,", "15 [1000 2000]"},
+		{"and after one", "kW", "2027-01-18 00:15Z,1|2027-01-18 00:30Z,2,", "this row has 4"},
+	} {
+		if got := meterSummary("interval_end,"+c.column, c.rows, schema.ImportOptions{}); !strings.Contains(got, c.want) {
+			t.Errorf("%s: got %.200s, want %s", c.name, got, c.want)
+		}
+	}
+}
+
+func TestAReadingIsSharedAmongTheIntervalsThatItOverlaps(t *testing.T) {
+	got, err := readHistory(fleetcsv.Files{
+		"meter_history":  []byte("transformer_id,interval_end,load_kw\nt,2027-01-18 01:00Z,9\nt,2027-01-18 02:00Z,9\n"),
+		"device_history": []byte("device_id,interval_end,power_kw\nd,2027-01-18 01:15Z,4\nd,2027-01-18 02:15Z,8\n"),
+	})
+	if err != nil || fmt.Sprintf("%d", got[0].Devices[0].Power) != "[4000 7000 8000]" {
+		t.Errorf("got %+v, %v", got, err)
+	}
+}
+
+func TestBlankReadingsAreNotCounted(t *testing.T) {
+	reader, err := read(fleetcsv.Files{"meter_history": []byte("transformer_id,interval_end,load_kw\nt,2027-01-18 01:00Z,NULL\nt,2027-01-18 02:00Z,9\n")}, schema.ImportOptions{})
+	if err != nil || reader.Readings() != 1 {
+		t.Errorf("got %d, %v", reader.Readings(), err)
+	}
+}

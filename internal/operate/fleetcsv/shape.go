@@ -1,0 +1,54 @@
+package fleetcsv
+
+import (
+	"slices"
+	"strings"
+
+	"northmere.example/rebound/schema"
+)
+
+// checkShape faults a row whose cells may not be under their own headers.
+func (r *row) checkShape(header header) {
+	if r.width == 0 {
+		r.width = len(header.cells)
+		// Meters' exports may end every row with a separator, or only the header. A fleet's file gets no such
+		// allowance: there it looks just like a stray separator that has pushed a medical flag into the notes.
+		if r.timeColumn != "" && len(r.cells) >= filledWidth(header.cells) {
+			r.width = len(r.cells)
+		}
+	}
+	if joined := r.joinedRows(filledWidth(header.cells)); joined > 0 {
+		r.fail("a quote joins lines %d to %d, which look like rows of their own; remove ditto marks and stray quotes, or put the cell's text on one line", r.line, r.line+joined)
+	}
+	switch {
+	case len(r.cells) == r.width && filledWidth(r.cells) <= len(header.cells):
+	case len(r.cells) == len(header.cells):
+		r.fail("the first row has %d cells and this row has %d; look for a stray or lost %q", r.width, len(r.cells), r.separator)
+	default:
+		r.fail("the header has %d cells and this row has %d; look for a stray or lost %q, also at the end of the line", len(header.cells), len(r.cells), r.separator)
+	}
+}
+
+// joinedRows counts a row's lines after the first, if that and another would each fill a row of some width without their quotes.
+func (r *row) joinedRows(width int) int {
+	if !slices.ContainsFunc(r.cells, func(cell string) bool { return strings.Contains(cell, "\n") }) {
+		return 0
+	}
+	separator := string(r.separator)
+	whole := func(line string) bool { return strings.Count(line, separator) >= width-1 }
+	if lines := strings.Split(strings.Join(r.cells, separator), "\n"); whole(lines[0]) && slices.ContainsFunc(lines[1:], whole) {
+		return len(lines) - 1
+	}
+	return 0
+}
+
+// checkTitles refuses homes above the header, where sorting a sheet leaves them. They would pass for titles.
+func (r *row) checkTitles(header header) error {
+	for i, line := range header.above {
+		r.cells, _ = newCSV(strings.NewReader(line), r.separator).Read()
+		if _, flagged := flagWords[strings.ToLower(r.own("medical"))]; flagged && len(r.cells) == len(header.cells) && r.own(r.key) != "" && !summaryLabel.MatchString(r.own(r.key)) {
+			return schema.Errorf(schema.Invalid, "%s: line %d looks like a home, but is above the header; move line %d to the top", r.table, i+1, header.line)
+		}
+	}
+	return nil
+}
