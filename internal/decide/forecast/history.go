@@ -117,7 +117,34 @@ func newPast(h *grid.History, t *transformer, now protocol.Minute, unused *intak
 		p.outdoor, p.air = append(p.outdoor, outdoor), append(p.air, newAir(outdoor, usualGain))
 	}
 	p.disturbed = make([]bool, len(p.air))
+	if lost := p.outsideWholeHours(end); lost > 0 {
+		unused.Add(t.id, intake.Finding{Reason: intake.MeterTooLate}, lost)
+	}
 	return p
+}
+
+// outsideWholeHours counts the meter's readings up to end that are in no hour which is learned from, and the devices' that are too old.
+func (p *past) outsideWholeHours(end protocol.Minute) (n int) {
+	h, used := p.history, make([]bool, len(p.history.Load))
+	for hour := range hourly(p, h.Load, 1).hours {
+		for m := p.minute(hour); m < p.minute(hour+1); m += min(h.Interval, 60) {
+			used[(m-h.Start)/h.Interval] = true
+		}
+		used[(p.minute(hour+1)-1-h.Start)/h.Interval] = true
+	}
+	for i, load := range h.Load {
+		if load != grid.Missing && !used[i] && h.Start+protocol.Minute(i)*h.Interval < end {
+			n++
+		}
+	}
+	for _, d := range h.Devices {
+		for _, power := range d.Power[:min(int(max(p.start-h.Start, 0)/h.Interval), len(d.Power))] {
+			if power != grid.Missing {
+				n++
+			}
+		}
+	}
+	return n
 }
 
 // hourly averages one of a history's series into hours, and scales it. An hour with any part missing is unknown.

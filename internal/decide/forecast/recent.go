@@ -96,7 +96,8 @@ func (m *Models) Day(id string, now protocol.Instant) (day Day) {
 		return day
 	}
 	present, read := now.Minute()-now.Minute()%BlockMinutes, 0
-	day.Warmest, day.WeatherKnown = t.zone.weather.At(present)
+	day.Warmest, _ = t.zone.weather.At(present)
+	day.WeatherKnown = t.zone.weather.Covers(present-protocol.Horizon, present+protocol.Horizon)
 	for start := present - protocol.Horizon; start <= present+protocol.Horizon; start += BlockMinutes {
 		outdoor := protocol.CentiC(100 * t.zone.forecastAt(start+BlockMinutes/2))
 		day.Warmest = max(day.Warmest, outdoor)

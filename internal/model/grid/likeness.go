@@ -19,7 +19,7 @@ var (
 // Likeness returns one text for an id and for all that a spreadsheet, a script or a typist makes of it:
 // with other case or spaces, without its leading zeros, or written as a number.
 func Likeness(id string) string {
-	id = plainID(id)
+	id = PlainID(id)
 	if len(id) > spreadsheetDigits && allDigits(id) {
 		return id[:spreadsheetDigits] + strings.Repeat("0", len(id)-spreadsheetDigits)
 	}
@@ -28,10 +28,11 @@ func Likeness(id string) string {
 
 // DamagedCopy reports whether an id looks like a damaged copy of another. Long numbers that merely begin alike do not.
 func DamagedCopy(id, of string) bool {
-	return id != of && (plainID(id) == plainID(of) || plainID(id) == Likeness(of) || Likeness(id) == plainID(of))
+	return id != of && (PlainID(id) == PlainID(of) || PlainID(id) == Likeness(of) || Likeness(id) == PlainID(of))
 }
 
-func plainID(id string) string {
+// PlainID is Likeness with every digit kept.
+func PlainID(id string) string {
 	if strings.ContainsFunc(id, func(c rune) bool { return c >= utf8.RuneSelf }) {
 		id = FoldName(id)
 	}

@@ -59,6 +59,12 @@ func (w Weather) At(m protocol.Minute) (protocol.CentiC, bool) {
 	return a.Outdoor + protocol.CentiC(int64(b.Outdoor-a.Outdoor)*int64(m-a.At)/int64(b.At-a.At)), true
 }
 
+// Covers reports whether the points reach from one minute to another, but for the step of a coarse forecast at either end.
+func (w Weather) Covers(from, until protocol.Minute) bool {
+	const step = 3 * 60
+	return len(w.Points) > 0 && w.Points[0].At <= from+step && w.Points[len(w.Points)-1].At >= until-step
+}
+
 // Missing marks an interval of a history that has no reading.
 const Missing = -1 << 31
 

@@ -103,10 +103,12 @@ type DeviceRow struct {
 	Adds     bool   `wire:"5"`
 }
 
-// Rows returns rows that give every value of a fleet.
+// Rows returns rows that give every value of a fleet. A transformer with no region is in its feeder's.
 func (f Fleet) Rows() (rows Rows) {
 	for _, t := range f.Transformers {
-		rows.Transformers = append(rows.Transformers, TransformerRow{Transformer: t, Rating: VoltAmps(t.Nameplate), PowerFactor: 1})
+		row := TransformerRow{Transformer: t, Rating: VoltAmps(t.Nameplate), PowerFactor: 1}
+		keep(t.Region == "", &row.Blank, RegionCell)
+		rows.Transformers = append(rows.Transformers, row)
 	}
 	for _, h := range f.Homes {
 		rows.Homes = append(rows.Homes, HomeRow{Home: h, Status: Active})
@@ -170,7 +172,7 @@ func (r *HomeRow) Over(old *Home) Home {
 }
 
 // Over returns the row with its blank cells taken from the device's earlier row, or from that of the device
-// which it replaces. Only a rating carries over from a device of another kind.
+// which it replaces. Only a rating carries over from another device of another kind.
 func (r *DeviceRow) Over(old *Device) Device {
 	if old == nil {
 		old = &Device{}
@@ -180,9 +182,11 @@ func (r *DeviceRow) Over(old *Device) Device {
 	keep(r.Blank.Has(KindCell), &d.Kind, old.Kind)
 	keep(r.Blank.Has(RatedCell), &d.Rated, old.Rated)
 	if d.Kind != old.Kind {
-		old = &Device{RoundTripPct: DefaultRoundTripPct}
+		if old = new(*old); d.ID != old.ID {
+			*old = Device{RoundTripPct: DefaultRoundTripPct}
+		}
 		if d.Kind == HeatPump {
-			old.MinRun, old.MinRest = DefaultCompressor, DefaultCompressor
+			old.MinRun, old.MinRest = cmp.Or(old.MinRun, DefaultCompressor), cmp.Or(old.MinRest, DefaultCompressor)
 		}
 	}
 	keep(r.Blank.Has(StripsCell), &d.Strips, old.Strips)

@@ -34,14 +34,14 @@ type service struct {
 	compressing     chan struct{}
 	// Imports are carried out one at a time, once they have arrived. Small ones have a turn of
 	// their own, so that a medical list or a forecast does not wait for a fleet's history.
-	largeImport, smallImport chan struct{}
+	largeImport, smallImport, homesImport chan struct{}
 }
 
 // New returns the handler of everything that operators reach: the API under
 // /v1, its OpenAPI document, health checks, OpenADR and the web console.
 func New(backend Backend, log *slog.Logger) http.Handler {
 	mux := http.NewServeMux()
-	s := &service{backend: backend, log: log, api: humago.New(mux, config()), largeImport: make(chan struct{}, 1), smallImport: make(chan struct{}, 1)}
+	s := &service{backend: backend, log: log, api: humago.New(mux, config()), largeImport: make(chan struct{}, 1), smallImport: make(chan struct{}, 1), homesImport: make(chan struct{}, 1)}
 	s.memory, s.uploads = callers.NewBudget(jsonBudget), callers.NewBudget(maxImportBytes)
 	s.turns, s.compressing = newTurns(), make(chan struct{}, compressors)
 	s.api.UseMiddleware(s.authorize, s.takeInHand, s.readConditions)

@@ -40,6 +40,8 @@ type Fleet interface {
 	// Homes and Devices list every row that has been imported.
 	Homes(ctx context.Context, yield func(schema.HomeRow) error) error
 	Devices(ctx context.Context, yield func(schema.DeviceRow) error) error
+	// Knows reports whether an id is enrolled in a column such as home_id, as of the last read.
+	Knows(column, id string) bool
 	// TransformersOf returns each device's transformer, or "" for an unknown device.
 	TransformersOf(ctx context.Context, devices []string) ([]string, error)
 	// ImportHistory says which meter readings it did not use.

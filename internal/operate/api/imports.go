@@ -70,12 +70,14 @@ func importing[Result any](s *service, op huma.Operation, tables []string,
 		if err != nil {
 			return none, err
 		}
-		files, err := in.read(tables, share, now)
+		files, err := in.read(tables, share, now, s.backend.Knows)
 		if err != nil {
 			return none, err
 		}
 		turn := s.largeImport
-		if in.size <= shortImport {
+		if in.size <= int64(smallUpload) && files.HasOnly(schema.TableHomes) {
+			turn = s.homesImport // a medical list must not queue behind an import that is waiting for a large one
+		} else if in.size <= shortImport {
 			turn = s.smallImport
 		}
 		select {
@@ -133,12 +135,13 @@ func (s *service) localNow(ctx context.Context) (time.Time, error) {
 	return s.backend.Now().In(zone), nil
 }
 
-func (u *upload) read(tables []string, share *callers.Share, now time.Time) (*fleetcsv.Reader, error) {
+func (u *upload) read(tables []string, share *callers.Share, now time.Time, known func(column, id string) bool) (*fleetcsv.Reader, error) {
 	files, err := fleetcsv.NewReader(u.ImportOptions)
 	if err != nil {
 		return nil, err
 	}
 	files.SetClock(now)
+	files.SetKnown(known)
 	tooLarge := schema.Errorf(schema.TooLarge, "an import may have %d MiB; split it", maxImportBytes>>20)
 	if u.request.ContentLength > maxImportBytes {
 		return nil, tooLarge
@@ -186,6 +189,12 @@ func readParts(request *http.Request, tables []string, files *fleetcsv.Reader) e
 
 func (s *service) importFleet(ctx context.Context, files *fleetcsv.Reader, options schema.ImportOptions) (schema.ImportResult, error) {
 	rows, err := files.Rows()
+	if refusal, ok := errors.AsType[*schema.Error](err); ok && len(refusal.Rows) > 0 {
+		_, checked := s.backend.ImportFleet(ctx, caller(ctx), rows, schema.ImportOptions{DryRun: true})
+		if more, ok := errors.AsType[*schema.Error](checked); ok {
+			err = files.Refusal(more.Rows)
+		}
+	}
 	if err != nil {
 		return schema.ImportResult{}, err
 	}

@@ -63,18 +63,44 @@ type fleetImport struct {
 	rows          grid.Rows
 	options       schema.ImportOptions
 	digest        []byte
+	// hurried says that it has tried to go ahead of another import.
+	hurried bool
+}
+
+// takeTurn waits for an import that is being carried out. A short list of homes first tries to go ahead of it.
+func (f *fleetImport) takeTurn(ctx context.Context) (ahead bool, err error) {
+	importing, err := read(ctx, f.Backend, surely((*control.State).Importing))
+	switch {
+	case err != nil || !importing:
+		return false, err
+	case f.hurried || f.options.DryRun || !control.IsShortList(f.rows):
+		return false, f.awaitImport(ctx)
+	}
+	f.hurried = true
+	hurry := &control.HurryImport{}
+	for _, home := range f.rows.Homes {
+		hurry.Homes = append(hurry.Homes, home.ID)
+	}
+	if err := f.change(ctx, f.by, hurry); err != nil {
+		return false, err
+	}
+	if ahead, err = read(ctx, f.Backend, surely(func(s *control.State) bool { return s.MayGoAhead(f.rows) })); ahead || err != nil {
+		return ahead, err
+	}
+	return false, f.awaitImport(ctx)
 }
 
 func (f *fleetImport) attempt(ctx context.Context) (schema.ImportResult, error) {
 	change := &control.Import{Digest: f.digest}
 	command := control.Command{By: f.by, RequestID: f.requestID, Change: change}
 	asked := f.ofRequest(ctx, command)
-	if err := f.awaitImport(ctx); err != nil {
+	var err error
+	if change.Ahead, err = f.takeTurn(ctx); err != nil {
 		return schema.ImportResult{}, err
 	}
 	var first control.Outcome
 	repeated, err := peek(f.Backend, func(s *control.State) (repeated bool, err error) {
-		if change.Basis = s.ImportBasis(); s.Importing() {
+		if change.Basis = s.ImportBasis(); s.Importing() && (!change.Ahead || !s.MayGoAhead(f.rows)) {
 			return false, control.ErrOutdated
 		}
 		if !f.options.DryRun {
@@ -89,6 +115,8 @@ func (f *fleetImport) attempt(ctx context.Context) (schema.ImportResult, error) 
 	case !repeated:
 		review, err := f.review(change.Basis)
 		switch {
+		case change.Ahead && (err != nil || review.Result.NeedsConfirming != nil && !f.options.Confirm):
+			return result, control.ErrOutdated // the rest of the other import may bring what it lacks
 		case err != nil && !f.options.DryRun:
 			return result, f.refuse(ctx, err)
 		case err != nil:
@@ -188,6 +216,12 @@ func (b *Backend) awaitImport(ctx context.Context) error {
 		return err
 	}
 	return b.await(ctx, loadPatience, func(s *control.State) bool { return !s.Importing() })
+}
+
+// Knows implements api.Fleet.
+func (b *Backend) Knows(column, id string) (known bool) {
+	b.Host.PeekControl(func(s *control.State) { known = s.Directory.Knows(column, id) })
+	return known
 }
 
 // Homes implements api.Fleet.

@@ -2,6 +2,7 @@ package fleetcsv
 
 import (
 	"math"
+	"slices"
 	"strings"
 
 	"northmere.example/rebound/internal/model/grid"
@@ -62,10 +63,24 @@ var (
 	}
 )
 
-// Rows returns the transformers, homes and devices read, or the faults in their rows.
+// Rows returns the transformers, homes and devices read, and the faults in them. Faulty rows are fit only for a dry run.
 func (r *Reader) Rows() (grid.Rows, error) {
 	r.noteBanks()
+	if r.faulty > 0 {
+		r.rows.Transformers = slices.DeleteFunc(r.rows.Transformers, func(t grid.TransformerRow) bool { return t.Status == grid.Removed })
+		r.rows.Transformers = firstOfEach(r.rows.Transformers, func(t grid.TransformerRow) string { return t.ID })
+		r.rows.Homes = firstOfEach(r.rows.Homes, func(h grid.HomeRow) string { return h.ID })
+		r.rows.Devices = firstOfEach(r.rows.Devices, func(d grid.DeviceRow) string { return d.ID })
+	}
 	return r.rows, r.err()
+}
+
+func firstOfEach[Row any](rows []Row, idOf func(Row) string) []Row {
+	seen := map[string]bool{"": true}
+	return slices.DeleteFunc(rows, func(row Row) (repeat bool) {
+		repeat, seen[idOf(row)] = seen[idOf(row)], true
+		return repeat
+	})
 }
 
 func (r *Reader) addTransformer(row *row) {

@@ -4,6 +4,7 @@
 package fleetcsv
 
 import (
+	"cmp"
 	"fmt"
 	"maps"
 	"slices"
@@ -99,6 +100,9 @@ func parseAssignments(option string, assignments []string) (map[columnKey]string
 	return parsed, nil
 }
 
+// HasOnly reports whether one table is all that was read.
+func (r *Reader) HasOnly(table string) bool { return len(r.read) == 1 && r.read[table] }
+
 // IgnoredColumns lists the headers that matched no column, as table.header.
 func (r *Reader) IgnoredColumns() []string { return r.ignored }
 
@@ -133,6 +137,23 @@ func (r *Reader) fault(table string, line int, id, format string, args ...any) {
 	if len(r.faults) < schema.MaxRowErrors {
 		r.faults = append(r.faults, schema.RowError{Table: table, Line: line, ID: id, Message: fmt.Sprintf(format, args...)})
 	}
+}
+
+// Refusal lists the faulty rows in order, together with those that the dispatcher found. It may know of more than it listed.
+func (r *Reader) Refusal(found []schema.RowError) error {
+	r.Locate(found)
+	place := func(a, b schema.RowError) int {
+		return cmp.Or(slices.Index(FleetTables, a.Table)-slices.Index(FleetTables, b.Table), a.Line-b.Line)
+	}
+	all := slices.Concat(r.faults, found)
+	slices.SortStableFunc(all, place)
+	all = slices.CompactFunc(all, func(a, b schema.RowError) bool { return place(a, b) == 0 })
+	err := schema.Errorf(schema.Invalid, "nothing was imported; faulty rows: %d", max(len(all), r.faulty))
+	if len(found) == schema.MaxRowErrors || len(found) > 0 && r.faulty > len(r.faults) {
+		err.Message += " or more"
+	}
+	err.Rows = all[:min(len(all), schema.MaxRowErrors)]
+	return err
 }
 
 // err reports the faults so far, or that there was nothing to import.

@@ -7,18 +7,27 @@ import (
 	"northmere.example/rebound/internal/model/grid"
 )
 
-// alike finds a row by the grid.Likeness of its id, without a scan. It leaves out an id that is its own likeness, which its table finds.
+// alike finds a row by the grid.PlainID or grid.Likeness of its id, without a scan. It leaves out an id that is its own likeness, which its table finds.
 // Nothing that is applied may depend on it, since Unicode's tables may differ between the servers' releases.
 type alike [len(tableNames)]map[uint64]int32
 
 var alikeSeed = maphash.MakeSeed()
 
 func (a *alike) add(table int, id string, position int) {
-	if likeness := grid.Likeness(id); likeness != id {
-		if a[table] == nil {
-			a[table] = map[uint64]int32{}
-		}
-		a[table][maphash.String(alikeSeed, likeness)] = int32(position)
+	plain, likeness := grid.PlainID(id), grid.Likeness(id)
+	if likeness == id {
+		return
+	}
+	if a[table] == nil {
+		a[table] = map[uint64]int32{}
+	}
+	if plain != id {
+		a[table][maphash.String(alikeSeed, plain)] = int32(position)
+	}
+	// Long ids that begin alike share a likeness. Any of them will do, but none may displace an id whose plain form it is.
+	key := maphash.String(alikeSeed, likeness)
+	if _, taken := a[table][key]; !taken {
+		a[table][key] = int32(position)
 	}
 }
 
@@ -50,12 +59,13 @@ func originalIn[T any, P row[T]](t *table[T, P], positions map[uint64]int32, id 
 	if len(t.rows) == 0 {
 		return ""
 	}
-	likeness := grid.Likeness(id)
-	if at, found := positions[maphash.String(alikeSeed, likeness)]; found && grid.DamagedCopy(id, P(&t.rows[at]).key()) {
-		return P(&t.rows[at]).key()
-	}
-	if t.get(likeness) != nil && grid.DamagedCopy(id, likeness) {
-		return likeness
+	for _, form := range []string{grid.PlainID(id), grid.Likeness(id)} {
+		if at, found := positions[maphash.String(alikeSeed, form)]; found && grid.DamagedCopy(id, P(&t.rows[at]).key()) {
+			return P(&t.rows[at]).key()
+		}
+		if t.get(form) != nil && grid.DamagedCopy(id, form) {
+			return form
+		}
 	}
 	return ""
 }

@@ -143,16 +143,19 @@ func (c *comparison) transformer(item *Item) {
 		c.arriving[t.ID], item.isNewTransformer = true, true
 		count.Added++
 		c.adds(transformersTable, t.ID)
-		c.doubtTransformer(row, &grid.Transformer{}, &t)
+		c.doubtTransformer(row, &transformerRow{}, &t)
 	case old.imported() == t:
 		count.Unchanged++
-		item.Transformer = nil
+		if c.doubtPhases(row, old, &t); old.givenAfter(row) == (given{old.rated(), old.given.phases}) {
+			item.Transformer = nil
+		}
 	default:
 		before := old.imported()
 		count.Changed++
 		item.restricts = t.Limit < old.Limit
 		c.describe(schema.TableTransformers, t.ID, func() string { return transformerChanges(before, t).String() })
-		c.doubtTransformer(row, &before, &t)
+		c.doubtTransformer(row, old, &t)
+		c.doubtPhases(row, old, &t)
 	}
 }
 

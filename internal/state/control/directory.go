@@ -1,6 +1,7 @@
 package control
 
 import (
+	"cmp"
 	"maps"
 	"slices"
 
@@ -33,6 +34,15 @@ type transformerRow struct {
 	listed    uint64         `wire:"7"` // and of the last import that listed it
 	// powerFactor is zero if an earlier release imported the row.
 	powerFactor float64 `wire:"8"`
+	given       given   `wire:"230"`
+}
+
+// given is what imports have said of a transformer that its values do not show.
+type given struct {
+	// limit says that it has a limit_kw, even one that equals its nameplate.
+	limit bool `wire:"1"`
+	// phases are those that its rating was worked out from, as in grid.TransformerRow.
+	phases string `wire:"2"`
 }
 
 type homeRow struct {
@@ -96,6 +106,17 @@ func (d *Directory) Device(id string) (grid.Home, grid.Shard, error) {
 	return d.Home(device.Home)
 }
 
+// Knows reports whether an id has been imported in the column transformer_id, home_id or device_id.
+func (d *Directory) Knows(column, id string) bool {
+	switch column {
+	case "transformer_id":
+		return d.transformers.get(id) != nil
+	case "home_id":
+		return d.homes.get(id) != nil
+	}
+	return column == "device_id" && d.devices.get(id) != nil
+}
+
 // enrolment returns a known home's row in force, and its present devices.
 func (d *Directory) enrolment(id string) (row grid.Home, devices []grid.Device, enrolled bool) {
 	h := d.homes.get(id)
@@ -134,34 +155,17 @@ func (r Reach) Covers(feeder string) bool {
 
 // Resolve finds what a list of region and feeder names selects. An empty list selects everything.
 func (d *Directory) Resolve(scope schema.Scope) (Reach, error) {
-	matched := make(map[string]bool, len(scope))
-	for _, name := range scope {
-		matched[name] = false
-	}
-	match := func(name string) bool {
-		_, listed := matched[name]
-		if listed = listed && name != ""; listed {
-			matched[name] = true
-		}
-		return listed
+	feeders, err := d.feedersIn(scope)
+	if err != nil {
+		return Reach{}, err
 	}
 	var reach Reach
-	feeders, shards := map[string]bool{}, map[grid.Shard]bool{}
+	shards := map[grid.Shard]bool{}
 	for i := range d.transformers.rows {
-		t := &d.transformers.rows[i]
-		if len(scope) > 0 {
-			if byFeeder, byRegion := match(t.Feeder), match(t.Region); !byFeeder && !byRegion {
-				continue
-			}
-			feeders[t.Feeder] = true
-		}
-		shards[t.shard] = true
-		reach.Transformers++
-		reach.Homes += int(t.homes)
-	}
-	for _, name := range scope {
-		if !matched[name] {
-			return Reach{}, schema.Errorf(schema.Invalid, "no region or feeder is named %q; 'rebound fleet show' lists them", name)
+		if t := &d.transformers.rows[i]; len(scope) == 0 || feeders[t.Feeder] {
+			shards[t.shard] = true
+			reach.Transformers++
+			reach.Homes += int(t.homes)
 		}
 	}
 	reach.Feeders, reach.Shards = slices.Sorted(maps.Keys(feeders)), slices.Sorted(maps.Keys(shards))
@@ -187,7 +191,7 @@ func (d *Directory) Summary() schema.Fleet {
 	feeders := map[string]schema.Feeder{}
 	for _, t := range d.transformers.rows {
 		f := feeders[t.Feeder]
-		feeders[t.Feeder] = schema.Feeder{Name: t.Feeder, Region: t.Region, Transformers: f.Transformers + 1, Homes: f.Homes + int(t.homes)}
+		feeders[t.Feeder] = schema.Feeder{Name: t.Feeder, Region: cmp.Or(f.Region, t.Region), Transformers: f.Transformers + 1, Homes: f.Homes + int(t.homes)}
 		fleet.Homes += int(t.homes)
 	}
 	for _, name := range slices.Sorted(maps.Keys(feeders)) {

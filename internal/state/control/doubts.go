@@ -2,6 +2,7 @@ package control
 
 import (
 	"fmt"
+	"strings"
 
 	"northmere.example/rebound/internal/model/grid"
 	"northmere.example/rebound/protocol"
@@ -75,7 +76,8 @@ func implausibleLimit(limit, nameplate protocol.Watts) bool {
 	return limit.KW() > mostOverNameplate*nameplate.KW() || limit.KW() < leastOfNameplate*nameplate.KW()
 }
 
-func (c *comparison) doubtTransformer(row *grid.TransformerRow, before, after *grid.Transformer) {
+func (c *comparison) doubtTransformer(row *grid.TransformerRow, old *transformerRow, after *grid.Transformer) {
+	before := old.imported()
 	doubt := func(kind doubt, format string, args ...any) {
 		c.doubts.add(kind, schema.TableTransformers, after.ID, format, args...)
 	}
@@ -88,8 +90,22 @@ func (c *comparison) doubtTransformer(row *grid.TransformerRow, before, after *g
 		doubt(implausible, "its limit_kw is %g on a nameplate of %g kW", limit, nameplate)
 	case row.Blank.Has(grid.LimitCell) && after.Nameplate < before.Nameplate && after.Limit > after.Nameplate:
 		doubt(implausible, "its nameplate falls to %g kW and it keeps a limit_kw of %g; give the new one, or none", nameplate, limit)
-	case before.Rated() && !after.Rated():
+	case old.rated() && !after.Rated() && after.Limit != before.Limit && (row.Limit == 0 || before.Rated()):
 		doubt(losesRating, "it loses its limit_kw of %g, and has its nameplate of %g kW", before.Limit.KW(), nameplate)
+	case after.Nameplate < before.Nameplate && old.limitAfter(after.Limit) > max(after.Limit, after.Nameplate):
+		doubt(implausible, "its nameplate falls to %g kW and it keeps an operator's limit of %g kW; derate it first", nameplate, old.Limit.KW())
+	}
+}
+
+// doubtPhases doubts a row that may rate a bank by only some of its units.
+func (c *comparison) doubtPhases(row *grid.TransformerRow, old *transformerRow, after *grid.Transformer) {
+	had, has := strings.Fields(old.given.phases), strings.Fields(row.Phases)
+	rates, grows := !row.Blank.Has(grid.KVACell) || row.Limit != 0, !row.Blank.Has(grid.KVACell) && after.Nameplate > old.Nameplate
+	switch {
+	case len(had) > 1 && (len(has) == 0 && grows || len(has) > 0 && len(has) < len(had) && rates):
+		c.doubts.add(losesRating, schema.TableTransformers, row.ID, "it is a bank of phases %s, and would be rated without some of them; give a row for each", old.given.phases)
+	case len(had) == 0 && len(has) > 0 && len(has) < 3 && grows:
+		c.doubts.add(implausible, schema.TableTransformers, row.ID, "its nameplate rises to %g kW by phase %s alone; if it is a bank, give a row for each", after.Nameplate.KW(), row.Phases)
 	}
 }
 
@@ -118,7 +134,7 @@ func (c *comparison) doubtDevice(before, after *grid.Device) {
 
 // doubtReplacement compares a device with its earlier row, or with the one that it replaces. Strips that the ledger forgets still draw.
 func (c *comparison) doubtReplacement(before, after *grid.Device) {
-	if before.Kind == after.Kind && before.Strips > 0 && after.Strips == 0 {
+	if before.Strips > 0 && after.Strips == 0 {
 		c.doubts.add(losesRating, schema.TableDevices, after.ID, "its home loses a strips_kw of %s", cell(before.Strips))
 	}
 }

@@ -36,7 +36,7 @@ func (s *State) importTransformer(index uint64, row *grid.TransformerRow, placed
 	d := &s.Directory
 	old := d.transformers.get(row.ID)
 	imported, powerFactor := old.withImport(row)
-	inForce := imported
+	inForce, given := imported, old.givenAfter(row)
 	inForce.Limit = old.limitAfter(imported.Limit)
 	if old == nil {
 		d.transformers.put(transformerRow{Transformer: inForce, shard: placed})
@@ -46,7 +46,7 @@ func (s *State) importTransformer(index uint64, row *grid.TransformerRow, placed
 		s.setTransformer(inForce, Routine)
 	}
 	t := d.transformers.get(row.ID)
-	t.importedLimit, t.powerFactor, t.changed = imported.Limit, powerFactor, index
+	t.importedLimit, t.powerFactor, t.given, t.changed = imported.Limit, powerFactor, given, index
 }
 
 // setTransformer puts a row in force for a known transformer. A lower limit is urgent in any case.

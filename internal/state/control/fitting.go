@@ -67,6 +67,7 @@ func (s *State) importDevices(c *Command, index uint64, home *homeRow, rows []*g
 		switch {
 		case f.isIn && f.evicts && home.remove(f.replaces.ID):
 			compare(&changes, role, f.replaces.ID, id)
+			d.devices.get(f.replaces.ID).listed = index // so that a late import cannot bring it back
 		case f.isIn && !f.wasIn:
 			compare(&changes, role, "", id)
 		case !f.isIn && home.remove(id): // unless another row has replaced it
@@ -110,6 +111,10 @@ func (c *comparison) devices(item *Item, home *homeRow) (changed []*grid.DeviceR
 	r.findReplaced()
 	for i, row := range r.rows {
 		switch f := &r.fittings[i]; {
+		case f.known == nil && !f.isIn:
+			c.skip(&c.result.Devices, schema.TableDevices, row.ID, "it is removed, and was never enrolled")
+		case f.known != nil && f.known.Home != f.device.Home && (f.isIn || c.directory.homes.get(f.known.Home).has(row.ID)):
+			c.fault(schema.TableDevices, row.ID, "it belongs to home %q; a device that moves house needs a new id", f.known.Home)
 		case !f.wasIn && !f.isIn:
 			if c.result.Devices.Unchanged++; row.Status != grid.Removed {
 				c.overrule(schema.TableDevices, row.ID, "it was removed or replaced, and stays so unless its status is active")
@@ -129,8 +134,6 @@ func (c *comparison) soundDevice(row *grid.DeviceRow, f *fitting, housed bool) b
 		fault("it is new, so it needs home_id, kind and rated_kw")
 	case !housed:
 		fault("home %q is neither enrolled nor in this import", device.Home)
-	case f.known != nil && f.known.Home != device.Home:
-		fault("it belongs to home %q; a device that moves house needs a new id", f.known.Home)
 	case f.known != nil && roleOf(f.known.Kind) != roleOf(device.Kind):
 		fault("a heater cannot become a battery, nor a battery a heater; give it a new id")
 	case device.Kind == grid.Battery && device.Capacity == 0 && row.Blank.Has(grid.CapacityCell):

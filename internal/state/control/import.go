@@ -145,6 +145,8 @@ type Import struct {
 	// Basis and Tally are the review's. Rows are compared and counted again, though that cannot tell what was skipped.
 	Basis uint64 `wire:"6"`
 	Tally Tally  `wire:"7"`
+	// Ahead says that the review allowed for an import that is being carried out.
+	Ahead bool `wire:"230"`
 }
 
 // Tally counts what an import does to transformers, homes and devices, in that order.
@@ -184,7 +186,7 @@ func (t *Tally) String() string {
 var ErrOutdated = schema.Errorf(Outdated, "another import came between")
 
 func (i *Import) apply(s *State, c *Command) (Outcome, error) {
-	if s.Importing() {
+	if s.Importing() && (i.Staging != "" || !i.Ahead || !s.MayGoAhead(i.Rows)) {
 		return Outcome{}, ErrOutdated
 	}
 	if err := s.checkBacklog(); err != nil {

@@ -21,12 +21,17 @@ type Review struct {
 // the review holds only while ImportBasis is as it was before. It points into the rows.
 func ReviewImport(rows grid.Rows, look func(step func(*Directory))) (*Review, error) {
 	c := comparison{look: look, reviewing: true}
+	var shards int
+	var known []transformerRow
+	if len(rows.Transformers) > 0 {
+		shards, known = copyTransformers(look)
+		rows.Transformers = c.withRegions(known, rows.Transformers)
+	}
 	items, err := c.compare(rows)
 	if err != nil {
 		return nil, err
 	}
 	if len(items) > 0 && items[0].Transformer != nil {
-		shards, known := copyTransformers(look)
 		if c.checkSpellings(known, items); c.faulty > 0 {
 			return nil, c.refusal()
 		}

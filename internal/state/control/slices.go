@@ -135,6 +135,37 @@ func (s *State) hurryImport(c *Command) {
 	s.desired.seal()
 }
 
+// HurryImport carries out at once what the accepted import does to some homes, so that a short list of them need not wait for the rest.
+//
+//wire:kind 230
+type HurryImport struct {
+	Homes []string `wire:"1"`
+}
+
+func (h *HurryImport) apply(s *State, c *Command) (Outcome, error) {
+	if a := s.imports.accepted; a != nil {
+		for _, id := range h.Homes {
+			s.take(c, a.staging.items[subject{homeSubject, id}])
+		}
+		a.versions = append(a.versions, s.desired.next())
+	}
+	return Outcome{}, nil
+}
+
+// IsShortList reports whether rows are only of homes, and fit one entry.
+func IsShortList(rows grid.Rows) bool {
+	return len(rows.Homes) == rows.Len() && rows.Len() <= SliceRows
+}
+
+// MayGoAhead reports whether rows may be imported before the accepted import is finished: they name only known homes that it is done with.
+// Nothing that is left of it can then undo them, or be made unsound by them.
+func (s *State) MayGoAhead(rows grid.Rows) bool {
+	a := s.imports.accepted
+	return IsShortList(rows) && !slices.ContainsFunc(rows.Homes, func(h grid.HomeRow) bool {
+		return s.Directory.homes.get(h.ID) == nil || a != nil && a.staging.items[subject{homeSubject, h.ID}] != nil
+	})
+}
+
 // restrictionsFirst keeps the order of the restrictions, and that of the rest.
 func restrictionsFirst(items []Item) {
 	var first []Item

@@ -101,8 +101,32 @@ func (t *transformerRow) withImport(row *grid.TransformerRow) (grid.Transformer,
 	if t == nil {
 		return row.Over(nil, grid.DefaultPowerFactor)
 	}
+	if t.given.limit && row.Blank.Has(grid.LimitCell) {
+		row = new(*row)
+		row.Limit, row.Blank = t.importedLimit, row.Blank&^grid.LimitCell
+	}
 	return row.Over(new(t.imported()), t.powerFactor)
 }
+
+// givenAfter returns what has been given of a transformer once a row is imported.
+func (t *transformerRow) givenAfter(row *grid.TransformerRow) given {
+	if t == nil {
+		t = &transformerRow{}
+	}
+	after := t.given
+	if !row.Blank.Has(grid.LimitCell) {
+		after.limit = row.Limit != 0
+	} else {
+		after.limit = t.rated()
+	}
+	if row.Phases != "" && !row.Blank.Has(grid.KVACell) {
+		after.phases = row.Phases
+	}
+	return after
+}
+
+// rated reports whether imports have given a transformer a limit.
+func (t *transformerRow) rated() bool { return t.given.limit || t.importedLimit != t.Nameplate }
 
 // limitAfter returns the limit in force once a limit is imported. When the imported one changes, the lower of it and an operator's holds.
 func (t *transformerRow) limitAfter(imported protocol.Watts) protocol.Watts {

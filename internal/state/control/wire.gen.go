@@ -24,6 +24,7 @@ func WireMessages() []wire.Message {
 		new(Forced),
 		new(Found),
 		new(FreeHome),
+		new(HurryImport),
 		new(Import),
 		new(InviteNode),
 		new(Item),
@@ -74,6 +75,7 @@ func WireMessages() []wire.Message {
 		new(event),
 		new(fieldChange),
 		new(followingChange),
+		new(given),
 		new(homeActions),
 		new(homeChange),
 		new(homeHistory),
@@ -257,6 +259,10 @@ func WriteWireChange(w *wire.Writer, v Change) {
 		at := w.Begin(220)
 		v.WriteWire(w)
 		w.End(at)
+	case *HurryImport:
+		at := w.Begin(230)
+		v.WriteWire(w)
+		w.End(at)
 	case nil:
 	default:
 		panic("a Change has no kind")
@@ -421,6 +427,10 @@ func ReadWireChange(r *wire.Reader, v *Change) {
 			r.Member(m)
 		case 220:
 			m := new(Pad)
+			*v = m
+			r.Member(m)
+		case 230:
+			m := new(HurryImport)
 			*v = m
 			r.Member(m)
 		default:
@@ -1075,6 +1085,34 @@ func (m *FreeHome) ClearWire() {
 }
 
 // WriteWire is for package wire.
+func (m *HurryImport) WriteWire(w *wire.Writer) {
+	if len(m.Homes) > 0 {
+		for i := range m.Homes {
+			w.String(1, string(m.Homes[i]))
+			w.Break()
+		}
+	}
+}
+
+// ReadWire is for package wire.
+func (m *HurryImport) ReadWire(r *wire.Reader) {
+	for r.More() {
+		switch r.Field() {
+		case 1:
+			next := wire.Next(r, &m.Homes)
+			wire.ReadString(r, next)
+		default:
+			r.Skip()
+		}
+	}
+}
+
+// ClearWire is for package wire.
+func (m *HurryImport) ClearWire() {
+	wire.Zero(&m.Homes)
+}
+
+// WriteWire is for package wire.
 func (m *Import) WriteWire(w *wire.Writer) {
 	{
 		at := w.Enter(1)
@@ -1103,6 +1141,9 @@ func (m *Import) WriteWire(w *wire.Writer) {
 		m.Tally.WriteWire(w)
 		w.Leave(7, at)
 	}
+	if m.Ahead {
+		w.Bool(230, bool(m.Ahead))
+	}
 }
 
 // ReadWire is for package wire.
@@ -1129,6 +1170,8 @@ func (m *Import) ReadWire(r *wire.Reader) {
 			end := r.Enter()
 			m.Tally.ReadWire(r)
 			r.Leave(end)
+		case 230:
+			wire.ReadBool(r, &m.Ahead)
 		default:
 			r.Skip()
 		}
@@ -1144,6 +1187,7 @@ func (m *Import) ClearWire() {
 	m.Listed.ClearWire()
 	wire.Zero(&m.Basis)
 	m.Tally.ClearWire()
+	wire.Zero(&m.Ahead)
 }
 
 // WriteWire is for package wire.
@@ -3610,6 +3654,36 @@ func (m *followingChange) ClearWire() {
 }
 
 // WriteWire is for package wire.
+func (m *given) WriteWire(w *wire.Writer) {
+	if m.limit {
+		w.Bool(1, bool(m.limit))
+	}
+	if m.phases != "" {
+		w.String(2, string(m.phases))
+	}
+}
+
+// ReadWire is for package wire.
+func (m *given) ReadWire(r *wire.Reader) {
+	for r.More() {
+		switch r.Field() {
+		case 1:
+			wire.ReadBool(r, &m.limit)
+		case 2:
+			wire.ReadString(r, &m.phases)
+		default:
+			r.Skip()
+		}
+	}
+}
+
+// ClearWire is for package wire.
+func (m *given) ClearWire() {
+	wire.Zero(&m.limit)
+	wire.Zero(&m.phases)
+}
+
+// WriteWire is for package wire.
 func (m *homeActions) WriteWire(w *wire.Writer) {
 	if m.home != "" {
 		w.String(1, string(m.home))
@@ -4473,6 +4547,11 @@ func (m *transformerRow) WriteWire(w *wire.Writer) {
 	if m.powerFactor != 0 {
 		w.Float64(8, float64(m.powerFactor))
 	}
+	{
+		at := w.Enter(230)
+		m.given.WriteWire(w)
+		w.Leave(230, at)
+	}
 }
 
 // ReadWire is for package wire.
@@ -4497,6 +4576,10 @@ func (m *transformerRow) ReadWire(r *wire.Reader) {
 			wire.ReadUint(r, &m.listed)
 		case 8:
 			wire.ReadFloat64(r, &m.powerFactor)
+		case 230:
+			end := r.Enter()
+			m.given.ReadWire(r)
+			r.Leave(end)
 		default:
 			r.Skip()
 		}
@@ -4513,6 +4596,7 @@ func (m *transformerRow) ClearWire() {
 	wire.Zero(&m.changed)
 	wire.Zero(&m.listed)
 	wire.Zero(&m.powerFactor)
+	m.given.ClearWire()
 }
 
 // WriteWire is for package wire.
