@@ -45,5 +45,5 @@ Peak memory in a first import rose from 1.9 to 2.3 GB on the server that took th
 ## What is left
 
 - The accepting entry makes room in the tables, which is not bounded. With `slices.Grow`, which clears the memory, it took 0.76 s at 2,000,000 homes, and the longest step at 6,000,000 was 2 s. With `make` it took 0.23 s at 2,000,000. Tables in chunks would end it.
-- A second import, even a short medical list, waits while the first is carried out. It no longer waits while that is read and checked, or for a history: three lists sent then took 0.03 to 0.05 s each at 600,000 homes. `rebound home medical` does not.
+- A second import waits while the first is carried out, unless it is [a short list of enrolled homes](bugs/medical_list_waits_for_large_import.md). It does not wait while that is read and checked, or for a history: three lists sent then took 0.03 to 0.05 s each at 600,000 homes. `rebound home medical` does not.
 - A home that is not yet carried out shows its old values, until the import is answered.

@@ -109,6 +109,7 @@ func TestAHomeThatLeavesStillHeats(t *testing.T) {
 
 func TestTheDayHoldsHistoryAndReadings(t *testing.T) {
 	s := settledStreet()
+	s.weatherBetween(dawn-protocol.Horizon, dawn+2*protocol.Horizon)
 	day := s.Day("T", s.now)
 	if len(day.Blocks) != 96 || day.Warmest != -800 || !day.WeatherKnown {
 		t.Errorf("%d blocks, warmest %d", len(day.Blocks), day.Warmest)
@@ -116,5 +117,32 @@ func TestTheDayHoldsHistoryAndReadings(t *testing.T) {
 	last, _ := s.Meter("T", s.now)
 	if load, read := s.Metered("T", s.now.Minute()-1); !read || load != last.Load {
 		t.Errorf("the last minute read %d W, want %d", load, last.Load)
+	}
+}
+
+func (s *street) weatherBetween(first, last protocol.Minute) {
+	s.SetWeather(grid.Weather{Zone: "z", Points: []grid.Temperature{{At: first, Outdoor: -800}, {At: last, Outdoor: -800}}})
+}
+
+func TestWeatherThatMissesPartOfTheDayRatesNothing(t *testing.T) {
+	for _, days := range [][2]protocol.Minute{{-42, -41}, {-2, 0}, {0, 2}} {
+		s := newStreet(1)
+		if s.weatherBetween(dawn+days[0]*protocol.Horizon, dawn+days[1]*protocol.Horizon); s.Day("T", s.now).WeatherKnown {
+			t.Errorf("weather for days %d counts as known", days)
+		}
+	}
+}
+
+func TestHistoryThatIsInNoLearnedHourIsNamed(t *testing.T) {
+	const old, halves = 48, 2 * 28 * 24
+	s := newStreet(1)
+	h := grid.History{Transformer: "T", Start: dawn - dawn%60 - 30*(old+halves), Interval: 30}
+	for i := range protocol.Watts(old + halves) {
+		h.Load = append(h.Load, 2000+i%7*50)
+	}
+	h.Load[len(h.Load)-5] = grid.Missing
+	unused := s.CheckHistory(s.now, []grid.History{h}).List
+	if len(unused) != 1 || unused[0].Reason != "too_late" || unused[0].Readings != old+1 {
+		t.Errorf("got %+v", unused)
 	}
 }

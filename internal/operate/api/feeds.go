@@ -1,11 +1,13 @@
 package api
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"fmt"
 	"math"
 	"slices"
+	"sync"
 	"time"
 
 	"github.com/danielgtaylor/huma/v2"
@@ -46,7 +48,11 @@ type weatherInput struct {
 }
 
 // feedTime is a time in RFC 3339, or in any form with an offset that a file may have.
-type feedTime time.Time
+type feedTime struct {
+	at time.Time
+	// lettered is its text, if that ends in letters such as CST, whose meaning depends on the cluster's zone.
+	lettered string
+}
 
 // Schema implements huma.SchemaProvider.
 func (feedTime) Schema(huma.Registry) *huma.Schema {
@@ -55,25 +61,47 @@ func (feedTime) Schema(huma.Registry) *huma.Schema {
 
 // UnmarshalText implements encoding.TextUnmarshaler.
 func (t *feedTime) UnmarshalText(text []byte) error {
-	at, err := fleetcsv.ParseTime(string(text))
+	at, err := fleetcsv.ParseTime(string(text), nil)
 	if err != nil {
 		return fmt.Errorf("the time %.60q %w", text, err)
 	}
-	*t = feedTime(at)
+	if *t = (feedTime{at: at}); bytes.HasSuffix(bytes.ToUpper(bytes.TrimSpace(text)), []byte("T")) {
+		t.lettered = string(text)
+	}
 	return nil
+}
+
+// feedClock returns what reads the times of one request. It looks the cluster's zone up only if one needs it.
+func (s *service) feedClock(ctx context.Context) func(feedTime) (time.Time, error) {
+	localNow := sync.OnceValues(func() (time.Time, error) { return s.localNow(ctx) })
+	return func(t feedTime) (time.Time, error) {
+		if t.lettered == "" {
+			return t.at, nil
+		}
+		now, err := localNow()
+		if err != nil {
+			return time.Time{}, err
+		}
+		return fleetcsv.ParseTime(t.lettered, now.Location())
+	}
 }
 
 func (s *service) feedMeters(ctx context.Context, in *body[[]meterReading]) (schema.Accepted, error) {
 	readings := make([]grid.MeterReading, 0, len(in.Body))
 	var empty intake.Refusals
+	timeOf := s.feedClock(ctx)
 	for _, reading := range in.Body {
 		if reading.LoadKW == nil {
 			empty.Add(reading.Transformer, intake.Finding{Reason: intake.MeterEmpty}, 1)
 			continue
 		}
+		end, err := timeOf(reading.End)
+		if err != nil {
+			return schema.Accepted{}, err
+		}
 		readings = append(readings, grid.MeterReading{
 			Transformer: reading.Transformer,
-			End:         protocol.InstantOf(time.Time(reading.End)),
+			End:         protocol.InstantOf(end),
 			Interval:    protocol.Millis(math.Round(reading.IntervalS)) * protocol.Second,
 			Load:        protocol.WattsOf(min(max(*reading.LoadKW, -mostKW), mostKW)),
 		})
@@ -85,6 +113,7 @@ func (s *service) feedMeters(ctx context.Context, in *body[[]meterReading]) (sch
 func (s *service) feedWeather(ctx context.Context, in *weatherInput) (schema.Accepted, error) {
 	var zones []grid.Weather
 	var impossible intake.Refusals
+	timeOf := s.feedClock(ctx)
 	for _, zone := range in.Body {
 		// One such point puts the zone's unit in doubt, and so its other points too.
 		if i := slices.IndexFunc(zone.Points, func(p temperature) bool { return p.OutdoorC < intake.Coldest || p.OutdoorC > intake.Hottest }); i >= 0 {
@@ -93,10 +122,11 @@ func (s *service) feedWeather(ctx context.Context, in *weatherInput) (schema.Acc
 		}
 		taken := grid.Weather{Zone: zone.Zone}
 		for j, point := range zone.Points {
-			if err := checkYear("at", time.Time(point.At)); err != nil {
+			when, err := timeOf(point.At)
+			if err := cmp.Or(err, checkYear("at", when)); err != nil {
 				return schema.Accepted{}, schema.Errorf(schema.Invalid, "zone %s, point %d: %v", zone.Zone, j, err)
 			}
-			at := protocol.InstantOf(time.Time(point.At)).Minute()
+			at := protocol.InstantOf(when).Minute()
 			if j > 0 && at <= taken.Points[j-1].At {
 				return schema.Accepted{}, schema.Errorf(schema.Invalid, "zone %s, point %d: points must be in time order, at least a minute apart", zone.Zone, j)
 			}

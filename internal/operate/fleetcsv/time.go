@@ -68,11 +68,12 @@ var noEnd = regexp.MustCompile(`^(9999-12-31|12/31/9999|31[./]12[./]9999)`)
 const lastYear = 2200
 
 // ParseTime reads a time that carries its own offset, as a file may write it. One whose date is in order from the year may have seconds.
-func ParseTime(text string) (time.Time, error) {
+// Letters such as CST mean what they do in the zone local, if that is not nil and uses them.
+func ParseTime(text string, local *time.Location) (time.Time, error) {
 	if at, err := time.Parse(time.RFC3339, strings.Replace(text, " ", "T", 1)); err == nil {
 		return at, nil
 	}
-	wall, zone, err := timeParser{}.wallClock(strings.TrimSpace(text))
+	wall, zone, err := timeParser{local: local}.wallClock(strings.TrimSpace(text))
 	if errors.Is(err, errNoZone) || errors.Is(err, errAmbiguousDate) {
 		err = errors.New("needs its year first and its offset, as in 2027-01-18T17:30:00-05:00")
 	}
