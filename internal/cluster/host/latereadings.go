@@ -28,17 +28,30 @@ type sending struct {
 	Age       time.Duration `wire:"2"`
 }
 
-// source is a transformer's live readings, or its history.
+// source is one kind of readings of a transformer.
 type source struct {
 	transformer string
-	history     bool
+	kind        readingKind
 }
+
+type readingKind int
+
+const (
+	liveReadings readingKind = iota
+	meterHistory
+	deviceHistory
+)
 
 // takenSpan is a run of readings from one request, which was sent at a time on this server's timer.
 type takenSpan struct {
 	from, until protocol.Instant
 	sent        time.Duration
 	requestID   string
+}
+
+// overlaps allows for stamps that are a little off, so that neighbours do not.
+func (s takenSpan) overlaps(other takenSpan) bool {
+	return 2*min(s.until, other.until).Sub(max(s.from, other.from)) > min(s.until.Sub(s.from), other.until.Sub(other.from))
 }
 
 // takenReadings is what this server's owners of one shard have lately been given.
@@ -64,7 +77,7 @@ func (t *takenReadings) sift(request *owner.Request, sent sending, now time.Dura
 		return true
 	}
 	request.Readings = slices.DeleteFunc(slices.Clone(request.Readings), func(r grid.MeterReading) bool {
-		return isLate(source{transformer: r.Transformer}, r.End.Add(-r.Interval), r.End, 1)
+		return isLate(source{r.Transformer, liveReadings}, r.End.Add(-r.Interval), r.End, 1)
 	})
 	request.History = slices.DeleteFunc(slices.Clone(request.History), func(h grid.History) bool {
 		intervals, readings := len(h.Load), 0
@@ -76,7 +89,9 @@ func (t *takenReadings) sift(request *owner.Request, sent sending, now time.Dura
 				readings++
 			}
 		}
-		return isLate(source{h.Transformer, true}, h.Start.Start(), (h.Start + h.Interval*protocol.Minute(intervals)).Start(), readings)
+		from, until := h.Start.Start(), (h.Start + h.Interval*protocol.Minute(intervals)).Start()
+		return readings > 0 && isLate(source{h.Transformer, meterHistory}, from, until, readings) ||
+			len(h.Devices) > 0 && isLate(source{h.Transformer, deviceHistory}, from, until, readings)
 	})
 	return late
 }
@@ -85,7 +100,7 @@ func (t *takenReadings) sift(request *owner.Request, sent sending, now time.Dura
 func (t *takenReadings) take(of source, span takenSpan, now time.Duration) bool {
 	spans := t.spans[of]
 	if slices.ContainsFunc(spans, func(other takenSpan) bool {
-		return other.sent > span.sent && other.from < span.until && span.from < other.until && (span.requestID == "" || other.requestID != span.requestID)
+		return other.sent > span.sent && span.overlaps(other) && (span.requestID == "" || other.requestID != span.requestID)
 	}) {
 		return false
 	}

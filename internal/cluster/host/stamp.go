@@ -174,9 +174,10 @@ func (g *controlGroup) placeOf(ago time.Duration) (indexes []agedIndex, latest u
 		return nil, 0
 	}
 	h, inherited := g.host, g.inherited.Load()
-	if indexes, latest = g.times.before(h.Elapsed(), ago); indexAsOf(indexes, 0) >= inherited || latest > inherited {
-		return indexes, max(latest, 1)
+	if indexes, latest = g.times.before(h.Elapsed(), ago); indexAsOf(indexes, 0) >= inherited {
+		return indexes, latest
 	}
+	inherited = max(inherited, latest) // its own that it can no longer date are in the same case
 	// This server may have had a former leader's last commands only long after they were confirmed, so it goes by their dates.
 	if !h.Clock.Trusted() {
 		return indexes, inherited

@@ -13,3 +13,16 @@ func TestAStampLeavesOutWhatTheLeaderAppliedAfterTheArrival(t *testing.T) {
 		}
 	}
 }
+
+func TestACommandIsDatedByItsProposal(t *testing.T) {
+	var times indexTimes
+	for index := range uint64(keptIndexes + 10) {
+		times.note(index, time.Duration(index)*time.Second)
+	}
+	times.backdate(100, 98500*time.Millisecond)
+	for at, want := range map[time.Duration]uint64{5 * time.Second: 0, 98 * time.Second: 98, 98500 * time.Millisecond: 100, 101 * time.Second: 101} {
+		if got := times.asOf(at); got != want {
+			t.Errorf("at %v the index was %d, want %d", at, got, want)
+		}
+	}
+}

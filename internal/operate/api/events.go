@@ -126,5 +126,12 @@ func (s *service) change(ctx context.Context, in *changeInput) (schema.ChangeRes
 	} else if in.Body.Cancel == (in.Body.ByMin != 0) {
 		return schema.ChangeResult{}, schema.Errorf(schema.Invalid, "give either cancel or a by_min other than 0")
 	}
+	if in.Body.DryRun || in.Body.ShownKW != nil { // apart from previews, so that viewers cannot hold up the question before a cancel
+		turn, err := s.turns[trial].Take(ctx, caller(ctx))
+		if err != nil {
+			return schema.ChangeResult{}, err
+		}
+		defer turn.Leave()
+	}
 	return s.backend.Change(ctx, caller(ctx), in.Event, in.Body)
 }

@@ -24,10 +24,13 @@ const (
 	glance      // a small answer, which a client may need on its way to a change
 	view        // an answer that grows with the fleet
 	scan        // one that goes through the record, or through every home
+	trial       // a change that is only worked out, or is worked out first
 )
 
 func newTurns() map[work]*callers.Turns {
-	return map[work]*callers.Turns{glance: callers.NewTurns(256), view: callers.NewTurns(64), scan: callers.NewTurns(max(4, runtime.GOMAXPROCS(0)))}
+	return map[work]*callers.Turns{
+		glance: callers.NewTurns(256), view: callers.NewTurns(64), scan: callers.NewTurns(max(4, runtime.GOMAXPROCS(0))), trial: callers.NewTurns(8),
+	}
 }
 
 const workKey = "work"

@@ -50,8 +50,10 @@ func (w stalledReader) Write(p []byte) (int, error) {
 func TestEveryReadWaitsForATurnAndACancelForNone(t *testing.T) {
 	const flood = 300
 	_, text := newRig(t).send("GET /openapi.json", "", "")
+	bodies := map[string]string{"POST /v1/events/{event}/changes": `{"request_id":"r","by_min":5,"dry_run":true}`, "POST /v1/credentials": "{}"}
 	for _, route := range append(everyRoute(t, text), route{method: http.MethodGet, path: openadr.Root + "/events"}) {
-		if route.method != http.MethodGet || route.path == "/v1/me" { // which has no work to do
+		body := bodies[route.String()]
+		if route.method != http.MethodGet && body == "" || route.path == "/v1/me" { // which has no work to do
 			continue
 		}
 		synctest.Test(t, func(t *testing.T) {
@@ -62,7 +64,7 @@ func TestEveryReadWaitsForATurnAndACancelForNone(t *testing.T) {
 			for range flood {
 				reads.Go(func() {
 					w := httptest.NewRecorder()
-					if serve(t.Context(), handler, w, route.with(""), schema.RoleAdmin, ""); strings.Contains(w.Body.String(), "too many reads") {
+					if serve(t.Context(), handler, w, route.with(""), schema.RoleAdmin, body); strings.Contains(w.Body.String(), "too many reads") {
 						refused <- struct{}{}
 					}
 				})
@@ -177,8 +179,15 @@ func (b *slowReads) work() error {
 	return schema.Errorf(schema.NotFound, "nothing")
 }
 
-func (b *slowReads) Change(context.Context, string, protocol.EventID, schema.ChangeRequest) (none schema.ChangeResult, _ error) {
+func (b *slowReads) Change(_ context.Context, _ string, _ protocol.EventID, change schema.ChangeRequest) (none schema.ChangeResult, _ error) {
+	if change.DryRun {
+		return none, b.work()
+	}
 	return none, nil
+}
+
+func (b *slowReads) ExportCredentials(context.Context, string, string, schema.CredentialsRequest, func(schema.Credential) error) error {
+	return b.work()
 }
 
 func (b *slowReads) Alarms(context.Context) (none []schema.Alarm, _ error)  { return none, b.work() }
