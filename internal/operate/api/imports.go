@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"io"
-	"math"
 	"net/http"
 	"slices"
 	"strings"
@@ -147,9 +146,9 @@ func (u *upload) read(tables []string, share *callers.Share, now time.Time, know
 		return nil, tooLarge
 	}
 	sent := http.MaxBytesReader(u.answer, u.request.Body, maxImportBytes)
-	counted := &io.LimitedReader{R: share.Meter(sent, 1), N: math.MaxInt64}
-	defer func() { u.size = math.MaxInt64 - counted.N }()
-	u.request.Body = io.NopCloser(counted)
+	weighed := &weighedUpload{from: sent, files: files, share: share}
+	defer func() { u.size = weighed.size }()
+	u.request.Body = io.NopCloser(weighed)
 	connection := http.NewResponseController(u.answer)
 	_ = connection.SetReadDeadline(time.Now().Add(uploadTimeout)) // a broken connection fails the read too
 	defer func() { _ = connection.SetReadDeadline(time.Time{}) }()
