@@ -129,3 +129,12 @@ func TestABatterysOwnProgrammeKeepsThePlansReserve(t *testing.T) {
 		}
 	}
 }
+
+func TestAnOverrideHeatsToItsEndBeforeANewerPlanTakesOver(t *testing.T) {
+	r := newRig(t)
+	r.Override(r.timer, zero+30)
+	r.offer(plan(1, 60))
+	cooling := Room{Indoor: 2060, Setpoint: 2100}
+	r.expectUntil(23, cooling, 0)
+	r.expectUntil(25, cooling, 3000)
+}

@@ -55,6 +55,7 @@ func (h *Heater) Step(timer protocol.Millis, room Room) Stages {
 			t.sense(room.Indoor, room.Setpoint)
 			return Stages{} // the cut is about to begin
 		}
+		t.Calling = t.Calling || h.lastChance(timer)
 		return t.Step(timer, room)
 	}
 	if limit < t.Needs() {
@@ -91,6 +92,14 @@ func (h *Heater) runFits(timer protocol.Millis) bool {
 	default:
 		return h.capFor(timer, run) >= t.Needs()
 	}
+}
+
+// lastChance reports whether a newer plan is about to take over from an override. A run that starts now still
+// fits, and spares the resident a wait for heat while the override lasts.
+func (h *Heater) lastChance(timer protocol.Millis) bool {
+	t := &h.Thermostat
+	return h.mode == protocol.ModeOverride && !t.Running && t.Spec.MinRun > 0 && h.Plan() != nil && h.clock.known &&
+		h.capAfterOverride(timer, t.Spec.MinRun+protocol.OneMinute) < t.Needs()
 }
 
 func (h *Heater) mayUseStrips(room Room, limit protocol.Watts) bool {

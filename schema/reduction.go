@@ -58,7 +58,7 @@ type Settlement struct {
 	Event       protocol.EventID `json:"event"`
 	Home        string           `json:"home"`
 	Transformer string           `json:"transformer"`
-	Feeder      string           `json:"feeder" doc:"The transformer's, at present."`
+	Feeder      string           `json:"feeder" doc:"The transformer's at present, or when the row became final."`
 
 	BaselineKWh  float64 `json:"baseline_kwh"`
 	ActualKWh    float64 `json:"actual_kwh"`

@@ -219,9 +219,11 @@ func (t *trial) log(entry judge.Entry) {
 
 // A trial is its book's settle.Roll. It has one event, and no home moves.
 
+func (t *trial) Facts(grid.Slot) settle.Facts { return settle.Facts{} }
+func (t *trial) Role(slot grid.Slot, _ protocol.EventID) settle.Role {
+	return settle.Role{Armed: t.held(slot) != nil}
+}
 func (t *trial) Unanswered(grid.Slot) []*protocol.Plan                     { return nil }
-func (t *trial) Serves(slot grid.Slot, _ protocol.EventID) bool            { return t.held(slot) != nil }
-func (t *trial) Planned(grid.Slot, protocol.EventID) bool                  { return false }
-func (t *trial) Arrived(grid.Slot) protocol.Instant                        { return 0 }
+func (t *trial) Serves(grid.Slot, *protocol.Plan, protocol.EventID) bool   { return true }
 func (t *trial) Excused(grid.Slot, protocol.EventID, protocol.Minute) bool { return false }
-func (t *trial) Released(grid.Slot, protocol.Minute) bool                  { return false }
+func (t *trial) Feeder(string) string                                      { return "" }

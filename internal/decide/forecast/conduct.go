@@ -57,7 +57,7 @@ func (c *conduct) judge(now protocol.Minute, defies, obeys bool, power, allowed 
 
 // binding returns the cap that a device should have been keeping to in the last minute, or Free.
 func (d *device) binding(plan *protocol.Plan) protocol.Watts {
-	if plan == nil || d.Clockless || d.Mode != protocol.ModePlan && d.Mode != protocol.ModeNormal {
+	if plan == nil || d.Mode != protocol.ModePlan && d.Mode != protocol.ModeNormal {
 		return protocol.Free
 	}
 	return plan.Caps.At(d.At.Minute())
@@ -112,7 +112,7 @@ func (d *device) watchTurn(limit float32, off, cold bool) {
 
 // disobeys reports whether a plan cannot be counted on to change the device's draw.
 func (d *device) disobeys() bool {
-	return d.conduct.defiedAt != 0 || d.conduct.stopped || d.energy.Unmeasured()
+	return d.conduct.defiedAt != 0 || d.conduct.stopped || d.energy.Unmeasured() || d.clock.off != 0
 }
 
 // finding returns the worst that is wrong with a device.
@@ -125,6 +125,7 @@ func (d *device) finding() intake.Finding {
 		}
 	}
 	found(c.defiedAt != 0, intake.DeviceIgnoresPlans, c.defiance/kW, c.allowed/kW)
+	found(d.clock.off != 0, intake.DeviceWrongClock, 60*hours(max(d.clock.off, -d.clock.off)), 0)
 	if !d.plant.heats() {
 		found(d.use.exports, intake.DeviceOtherProgramme, -float32(d.Power)/kW, max(float32(d.homeLoad), 0)/kW)
 		return worst

@@ -2,6 +2,7 @@ package forecast
 
 import (
 	"cmp"
+	"slices"
 
 	"northmere.example/rebound/internal/decide/intake"
 	"northmere.example/rebound/internal/model/grid"
@@ -12,6 +13,8 @@ const (
 	usualSetpoint protocol.CentiC = 2050
 	// A report's own time is believed unless it is in the future or older than this. A device that is not asking for the time has been told it.
 	oldestReport, oldestTimedReport = 15 * protocol.OneMinute, 3 * protocol.Hour
+	// A note that is older than this was dated by a clock that had been reset.
+	oldestNote = 30 * 24 * protocol.Hour
 	// A device whose sequence has gone back is believed after this long: it has been reset.
 	resetAfter = 10 * protocol.OneMinute
 	// SettleMinutes is how long after a plan last governed it a house is back to its old habits.
@@ -30,6 +33,8 @@ type Reading struct {
 	Clockless bool
 	// The latest news of each kind of note that explains a draw which the plan does not.
 	OverrodeAt, FloorRunAt, PowerCutAt, PowerBackAt protocol.Minute
+	// Adrift means that its totals have yet to show what it drew in its last silence.
+	Adrift bool
 	// ClockBackAt is when it was last heard to have no clock.
 	ClockBackAt protocol.Minute
 }
@@ -37,6 +42,7 @@ type Reading struct {
 // device is one enrolled device. The fields that each report writes come first, to share cache lines.
 type device struct {
 	sequence uint64
+	said     protocol.Instant // its own time, in that report
 	Reading
 	homeLoad protocol.Watts
 	capacity protocol.WattHours // from the nameplate, which bounds stored and reserve
@@ -104,6 +110,7 @@ type deviceMemory struct {
 	called protocol.CentiC `wire:"30"`
 	upkeep upkeep          `wire:"31"`
 	crest  crest           `wire:"220"`
+	clock  timekeeping     `wire:"200"`
 }
 
 // Observe stores a report, unless a newer one has been seen.
@@ -112,10 +119,16 @@ func (m *Models) Observe(slot grid.Slot, now protocol.Instant, r *protocol.Repor
 		return
 	}
 	d := &m.devices[slot]
-	if r.Sequence <= d.sequence && now.Sub(d.heard) < resetAfter {
+	if r.Sequence <= d.sequence && !d.startedAgain(r, now) {
 		return
 	}
+	if d.said = r.At; !m.clockInDoubt {
+		d.clock.watch(r, now)
+	}
 	at := madeAt(r, now)
+	if d.clock.off != 0 {
+		at = now
+	}
 	during := max(at.Sub(cmp.Or(d.At, d.heard)), 0)
 	if rating := (intake.Rating{Most: d.most(), Supplies: !d.plant.heats()}); d.At == 0 {
 		d.energy.Start(r, rating)
@@ -127,6 +140,7 @@ func (m *Models) Observe(slot grid.Slot, now protocol.Instant, r *protocol.Repor
 	}
 	d.sequence, d.heard, d.At, d.uptime = r.Sequence, now, max(at, d.At), r.Uptime
 	d.Drawn, d.Supplied, d.Power, d.Mode = d.energy.Drawn.Total, d.energy.Supplied.Total, d.energy.Power, r.Mode
+	d.Adrift = d.energy.Adrift()
 	if d.Clockless = r.At == 0; d.Clockless {
 		d.ClockBackAt = now.Minute()
 	}
@@ -135,9 +149,15 @@ func (m *Models) Observe(slot grid.Slot, now protocol.Instant, r *protocol.Repor
 	} else {
 		d.readCharge(r)
 	}
-	for i := len(r.Notes) - 1; i >= 0; i-- { // so that the oldest of each kind is kept
-		d.takeNote(&r.Notes[i], slot, now)
-	}
+	d.takeNotes(r, slot, now)
+}
+
+// startedAgain reports whether a report with a sequence that has gone back is newer all the same, as after a lost memory.
+func (d *device) startedAgain(r *protocol.Report, now protocol.Instant) bool {
+	silence := now.Sub(d.heard)
+	// One that is asking the time may be from before its clock was put back, and one from just after a boot may have been overtaken.
+	later := d.said != 0 && r.At > d.said && r.AskTime == 0
+	return silence >= resetAfter || later || r.Uptime > 0 && r.Uptime <= silence && d.uptime > resetAfter
 }
 
 // madeAt returns when a report was made. Totals that were held up on the way would be booked in the
@@ -153,20 +173,32 @@ func madeAt(r *protocol.Report, now protocol.Instant) protocol.Instant {
 	return r.At
 }
 
-func (d *device) takeNote(note *protocol.Note, slot grid.Slot, now protocol.Instant) {
-	if note.At <= 0 || note.At > now.Add(oldestReport) {
-		return
+// takeNotes keeps the oldest override and floor run of a report, and its longest power cut. Settlement has the rest from the record.
+func (d *device) takeNotes(r *protocol.Report, slot grid.Slot, now protocol.Instant) {
+	var cutAt, backAt protocol.Minute
+	for _, note := range slices.Backward(r.Notes) {
+		if note.At < now.Add(-oldestNote) || note.At > now.Add(oldestReport) {
+			continue
+		}
+		switch at := note.At.Minute(); note.Kind {
+		case protocol.NoteOverride:
+			d.OverrodeAt = at
+		case protocol.NoteFloorRun:
+			d.FloorRunAt = at
+		case protocol.NotePowerCut:
+			// It came back within the note's last minute. Half of the devices round that up.
+			from, until := note.At.Add(30*protocol.Second).Minute(), note.Until-protocol.Minute(slot%2)
+			if note.Until == 0 {
+				until = d.At.Add(-r.Uptime).Minute()
+			}
+			if until = max(min(until, now.Minute()), from); until-from >= backAt-cutAt {
+				cutAt, backAt = from, until
+			}
+		}
 	}
-	switch at := note.At.Minute(); note.Kind {
-	case protocol.NoteOverride:
-		d.OverrodeAt = at
-	case protocol.NoteFloorRun:
-		d.FloorRunAt = at
-	case protocol.NotePowerCut:
-		// It came back within the note's last minute. Half of the devices round that up.
-		d.PowerCutAt = note.At.Add(30 * protocol.Second).Minute()
-		d.PowerBackAt = max(min(note.Until-protocol.Minute(slot%2), now.Minute()), d.PowerCutAt)
-		d.restartInDoubt = false
+	// A note that is repeated after a reboot must not hide the power cut that caused the reboot.
+	if backAt != 0 && backAt >= d.PowerCutAt-1 {
+		d.PowerCutAt, d.PowerBackAt, d.restartInDoubt = cutAt, backAt, false
 	}
 }
 

@@ -14,6 +14,8 @@ type Models struct {
 	transformers map[string]*transformer
 	weather      map[string]*grid.Weather
 	swept        protocol.Minute // when Tick last did its work
+	// clockInDoubt says that the dispatcher's own time may be wrong.
+	clockInDoubt bool
 }
 
 // Held returns the last plan that a device acknowledged, or nil.

@@ -10,8 +10,8 @@ import (
 // Sample is what measurement needs to know about one device at the last Tick.
 type Sample struct {
 	Reading
-	Slot              grid.Slot
-	Home, Transformer string
+	Slot                      grid.Slot
+	Device, Home, Transformer string
 	// First is true of one device in each home.
 	First   bool
 	Battery bool
@@ -61,6 +61,9 @@ type Partner struct {
 func (d *device) drawsItsOwn(now protocol.Instant) bool {
 	return d.use.own || d.upkeep.used && d.undisturbed(now)
 }
+
+// raised reports whether its setpoint is above what it was when an event was called.
+func (d *device) raised() bool { return d.called != 0 && d.setpoint > d.called }
 
 // partner lumps a battery's share of its home's heaters into the first of them.
 func (d *device) partner() (p Partner) {
@@ -115,25 +118,48 @@ func (m *Models) Samples(feeder string, visit func(*Sample)) {
 	s.prepareSites()
 	var sample Sample
 	for _, t := range s.transformers {
-		sample.Transformer, sample.Dark = t.id, t.meter.state(m.swept.Start()) == MeterDark
+		m.describeSite(t, &sample)
 		for _, slot := range t.slots {
-			d := &m.devices[slot]
-			sample.Reading, sample.Slot, sample.Battery = d.Reading, slot, d.plant.kind == grid.Battery
-			sample.Home, sample.First = d.home, d.first
-			sample.Rated, sample.Most = protocol.Watts(d.fullCap(d.unit.stripsOnly)), protocol.Watts(d.most())
-			sample.Running = min(cmp.Or(d.unit.ran, d.plant.rated), d.plant.rated)
-			sample.Normal, sample.Luck = d.baseline(m.swept.Start())
-			if sample.Scale, sample.Own, sample.Defiant = d.scale(), d.drawsItsOwn(m.swept.Start()), d.conduct.defiedAt != 0; d.energy.Unmeasured() || d.conduct.leftAlone() {
-				sample.Scale = 0
-			}
-			sample.Raised = d.called != 0 && d.setpoint > d.called
-			sample.NormalError = d.normal * d.normalError
-			sample.NoEvent.device, sample.Swing = d, d.swing(t.zone)
-			sample.House = d.houseState(sample.Swing)
-			if sample.HomeLoad, sample.Heater = 0, (Partner{}); sample.Battery {
-				sample.HomeLoad, sample.Heater = protocol.Watts(d.share()*d.household.or(1)*s.perHome), d.partner()
-			}
+			m.describe(slot, &sample)
 			visit(&sample)
 		}
+	}
+}
+
+// Sample visits one device, wherever it is, and reports whether it is enrolled.
+func (m *Models) Sample(slot grid.Slot, visit func(*Sample)) bool {
+	if int(slot) >= len(m.devices) || m.devices[slot].transformer == nil {
+		return false
+	}
+	var sample Sample
+	t := m.devices[slot].transformer
+	t.section.prepareSites()
+	m.describeSite(t, &sample)
+	m.describe(slot, &sample)
+	visit(&sample)
+	return true
+}
+
+func (m *Models) describeSite(t *transformer, sample *Sample) {
+	sample.Transformer, sample.Dark = t.id, t.meter.state(m.swept.Start()) == MeterDark
+}
+
+func (m *Models) describe(slot grid.Slot, sample *Sample) {
+	d := &m.devices[slot]
+	t := d.transformer
+	sample.Reading, sample.Slot, sample.Battery = d.Reading, slot, d.plant.kind == grid.Battery
+	sample.Device, sample.Home, sample.First = d.id, d.home, d.first
+	sample.Rated, sample.Most = protocol.Watts(d.fullCap(d.unit.stripsOnly)), protocol.Watts(d.most())
+	sample.Running = min(cmp.Or(d.unit.ran, d.plant.rated), d.plant.rated)
+	sample.Normal, sample.Luck = d.baseline(m.swept.Start())
+	if sample.Scale, sample.Own, sample.Defiant = d.scale(), d.drawsItsOwn(m.swept.Start()), d.conduct.defiedAt != 0; d.energy.Unmeasured() || d.conduct.leftAlone() {
+		sample.Scale = 0
+	}
+	sample.Raised = d.raised()
+	sample.NormalError = d.normal * d.normalError
+	sample.NoEvent.device, sample.Swing = d, d.swing(t.zone)
+	sample.House = d.houseState(sample.Swing)
+	if sample.HomeLoad, sample.Heater = 0, (Partner{}); sample.Battery {
+		sample.HomeLoad, sample.Heater = protocol.Watts(d.share()*d.household.or(1)*t.section.perHome), d.partner()
 	}
 }

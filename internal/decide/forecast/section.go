@@ -199,7 +199,9 @@ func (s *section) sweepHeater(d *device, now protocol.Instant, elapsed float32, 
 		}
 	}
 	d.followTwin()
-	d.followSetpoint(now, plan)
+	if d.followSetpoint(now, plan); d.raised() {
+		d.disturbed = now // what it draws is no longer what it would have with no event
+	}
 	if d.conduct.leftAlone() {
 		d.normal = 0
 		return d.recentPower()

@@ -13,6 +13,8 @@ const (
 	// twinLag keeps a twin behind its device's reports. What is learned of the house meanwhile
 	// then applies to the upset itself, and a new owner can run it from what was booked.
 	twinLag protocol.Minute = 90
+	// After longestChill a house has forgotten how it began, so no twin need be run for longer.
+	longestChill protocol.Minute = 3 * 24 * 60
 )
 
 // twin is a house as it would be with no event, after an upset: a power cut, a restart or a
@@ -114,6 +116,12 @@ func (t *twin) draw(d *device, until protocol.Minute, a air, normal float32) flo
 
 // catchUp advances the twin through the weather of the minutes that it is behind.
 func (t *twin) catchUp(d *device, until protocol.Minute) {
+	if t.alive() && t.darkUntil > t.at {
+		t.at = max(t.at, min(until, t.darkUntil)-longestChill)
+	}
+	if t.alive() && until-t.at > 2*longestChill {
+		t.at = until - 2*longestChill
+	}
 	for t.at < until && t.alive() {
 		next := min(until, t.at+2*BlockMinutes)
 		t.run(d, next, d.transformer.zone.air((t.at+next)/2))

@@ -37,6 +37,7 @@ func WireMessages() []wire.Message {
 		new(shadow),
 		new(soundState),
 		new(swifter),
+		new(timekeeping),
 		new(transformerMemory),
 		new(twin),
 		new(unit),
@@ -439,6 +440,11 @@ func (m *deviceMemory) WriteWire(w *wire.Writer) {
 		w.Leave(31, at)
 	}
 	{
+		at := w.Enter(200)
+		m.clock.WriteWire(w)
+		w.Leave(200, at)
+	}
+	{
 		at := w.Enter(220)
 		m.crest.WriteWire(w)
 		w.Leave(220, at)
@@ -543,6 +549,10 @@ func (m *deviceMemory) ReadWire(r *wire.Reader) {
 			end := r.Enter()
 			m.upkeep.ReadWire(r)
 			r.Leave(end)
+		case 200:
+			end := r.Enter()
+			m.clock.ReadWire(r)
+			r.Leave(end)
 		case 220:
 			end := r.Enter()
 			m.crest.ReadWire(r)
@@ -585,6 +595,7 @@ func (m *deviceMemory) ClearWire() {
 	wire.Zero(&m.unseen)
 	wire.Zero(&m.called)
 	m.upkeep.ClearWire()
+	m.clock.ClearWire()
 	m.crest.ClearWire()
 }
 
@@ -1856,6 +1867,30 @@ func (m *swifter) ClearWire() {
 	wire.Zero(&m.cooling)
 	wire.Zero(&m.lessons)
 	wire.Zero(&m.at)
+}
+
+// WriteWire is for package wire.
+func (m *timekeeping) WriteWire(w *wire.Writer) {
+	if m.off != 0 {
+		w.Int(1, int64(m.off))
+	}
+}
+
+// ReadWire is for package wire.
+func (m *timekeeping) ReadWire(r *wire.Reader) {
+	for r.More() {
+		switch r.Field() {
+		case 1:
+			wire.ReadInt(r, &m.off)
+		default:
+			r.Skip()
+		}
+	}
+}
+
+// ClearWire is for package wire.
+func (m *timekeeping) ClearWire() {
+	wire.Zero(&m.off)
 }
 
 // WriteWire is for package wire.

@@ -15,6 +15,7 @@ const (
 	DeviceNotHeating
 	DeviceIgnoresPlans
 	DeviceUnmeasured
+	DeviceWrongClock
 )
 
 var deviceReasons = map[Reason]wording{
@@ -30,5 +31,6 @@ var deviceReasons = map[Reason]wording{
 	DeviceNoTemperature:  {"no_temperature", "It gives no temperature that a room could have. That is reckoned from the heat instead."},
 	DeviceNotHeating:     {"not_heating", "It draws nothing in weather that calls for %.1[1]f kW. It may be off at the unit, or burning gas. It is not counted on or credited."},
 	DeviceIgnoresPlans:   {"ignores_plans", "It acknowledges plans, but drew %.1[1]f kW where its plan said %.1[2]f kW. It is not counted on."},
+	DeviceWrongClock:     {"wrong_clock", "Its clock is about %.0[1]f minutes off, and it does not ask the time. Its reports are dated by their arrival. It is not counted on."},
 	DeviceUnmeasured:     {"unmeasured", "Neither its watts nor its energy total can be believed. It is not counted on or credited."},
 }

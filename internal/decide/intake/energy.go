@@ -55,6 +55,8 @@ type Counter struct {
 	// shown is what the device last said, and ahead what it has used since that moved.
 	shown protocol.WattHours `wire:"-"`
 	ahead float32            `wire:"-"`
+	// adrift is how much longer it may take to move, and so to show what was used in a silence.
+	adrift protocol.Millis `wire:"-"`
 }
 
 // Rating is what a device can draw, and whether it may supply as much.
@@ -67,6 +69,8 @@ type Rating struct {
 func (e *Energy) Start(r *protocol.Report, rating Rating) {
 	e.Drawn.restart(r.Drawn)
 	e.Supplied.restart(r.Supplied)
+	e.Drawn.loseTrack(rating.Most)
+	e.Supplied.loseTrack(rating.Most)
 	if e.reported, e.Power = r.Power, 0; rating.allows(r.Power) {
 		e.Power = r.Power
 	}
@@ -119,10 +123,29 @@ func (e *Energy) Read(r *protocol.Report, during protocol.Millis, rating Rating)
 
 func (c *Counter) restart(shown protocol.WattHours) { c.Total, c.shown, c.ahead = shown, shown, 0 }
 
+// loseTrack follows a silence, in which a coarse counter may have left up to a step uncounted. One that never moves is not waited for.
+func (c *Counter) loseTrack(most float32) {
+	const slowestMove, largestStep = 65 * protocol.OneMinute, 1100
+	if c.adrift = 0; c.Step > 0 && c.Step <= max(most*hours(slowestMove), largestStep) {
+		c.adrift = slowestMove
+	}
+}
+
+// Adrift reports whether a total has yet to show what was used in the last silence.
+func (e *Energy) Adrift() bool {
+	return !e.totals.wild && (e.Drawn.adrift > 0 || e.Supplied.adrift > 0)
+}
+
 // read takes what the counter shows, and the energy that the watts have claimed since the last time. It reports whether the rise was possible.
 func (c *Counter) read(shown protocol.WattHours, used float32, during protocol.Millis, most float32, wild bool) bool {
 	rise := shown - c.shown
 	possible := rise >= 0 && PossibleEnergy(max(rise-protocol.WattHours(2*max(c.Step, c.ahead)), 0), protocol.Watts(most), during)
+	adrift := c.adrift > 0
+	if c.adrift = max(c.adrift-during, 0); during > longestStep {
+		c.loseTrack(most)
+	} else if rise != 0 {
+		c.adrift = 0
+	}
 	switch c.shown = shown; {
 	case wild:
 		whole := protocol.WattHours(c.ahead + used)
@@ -136,7 +159,9 @@ func (c *Counter) read(shown protocol.WattHours, used float32, during protocol.M
 			c.Step = max(c.Step, c.ahead)
 		}
 	case during > longestStep:
-		c.ahead = c.Step / 2
+		c.ahead = 0
+	case adrift:
+		c.ahead = 0 // this rise says nothing of its step
 	case c.ahead == 0 && (c.Step == 0 || float32(rise) <= 2*used+1):
 		c.Step, c.ahead = 0, 0 // it keeps up with its watts
 	default:

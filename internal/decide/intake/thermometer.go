@@ -5,6 +5,8 @@ import "northmere.example/rebound/protocol"
 const (
 	// No room is warmer than warmestRoom, and nobody sets a thermostat above warmestSetpoint.
 	warmestRoom, warmestSetpoint protocol.CentiC = 4500, 4000
+	// A setpoint above freezing is read as Fahrenheit. Up to 40 it could be either, and a frost setting is the one that no plan may cut.
+	freezing protocol.CentiC = 3200
 	// A room's air moves by no more than fastestRise degrees an hour, beyond largestLeap at once.
 	fastestRise, largestLeap = 30, 1.5
 	// coarseStep is the step from which a sensor hides much of a thermostat's swing.
@@ -31,10 +33,10 @@ type Thermometer struct {
 // if that is not to be believed, and how far Shown has moved. Shown counts only if it is not Blind.
 func (t *Thermometer) Read(r *protocol.Report, during protocol.Millis) (setpoint, moved protocol.CentiC) {
 	indoor, setpoint := r.Indoor, r.Setpoint
-	if setpoint > warmestSetpoint {
+	if setpoint > freezing {
 		setpoint = fromFahrenheit(setpoint)
 	}
-	if t.fahrenheit = r.Setpoint > warmestSetpoint || indoor >= warmestRoom; t.fahrenheit && indoor > warmestSetpoint {
+	if t.fahrenheit = r.Setpoint > freezing || indoor >= warmestRoom; t.fahrenheit && indoor > freezing {
 		indoor = fromFahrenheit(indoor)
 	}
 	moved = t.readRoom(indoor, during)

@@ -59,7 +59,7 @@ func (o *Owner) measure(e *shard.Event) *Balance {
 	if now < e.Start || o.now.Sub(o.started) < (BalanceMinutes+2)*protocol.OneMinute {
 		return balance
 	}
-	report, _ := o.book.Reduction(e.Event, schema.ReductionQuery{}, o.held)
+	report, _ := o.book.Reduction(e.Event, schema.ReductionQuery{}, o.lastPlan)
 	if len(report.Points) < BalanceMinutes {
 		return balance
 	}

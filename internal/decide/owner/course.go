@@ -2,6 +2,7 @@ package owner
 
 import (
 	"northmere.example/rebound/internal/state/ledger"
+	"northmere.example/rebound/internal/state/shard"
 	"northmere.example/rebound/protocol"
 	"northmere.example/rebound/schema"
 )
@@ -9,12 +10,10 @@ import (
 // course goes by the plan that a device has acknowledged, since a newer one may never reach it.
 func (o *Owner) course(account *ledger.Account) (course schema.Course) {
 	plan, now := account.Acknowledged(), o.now.Minute()
-	from := now
 	// An operator's release counts as an override too, but frees nothing until the device hears of it.
-	if o.models.Latest(account.Slot).Mode == protocol.ModeOverride {
-		from = max(now, o.state.Devices[account.Slot].OverriddenUntil)
-	}
-	if plan == nil || plan.End() <= from || o.planUnknown(account.Slot) {
+	d := &o.state.Devices[account.Slot]
+	from := max(now, d.FreedUntil())
+	if plan == nil || plan.End() <= from || o.planUnknown(account.Slot) || d.Astray.Cause == shard.Forgot {
 		return course
 	}
 	if course.FreeFrom = timeOf(plan.End()); from > now {

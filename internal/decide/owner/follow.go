@@ -43,6 +43,13 @@ func (o *Owner) follow(result *shard.Result) {
 		for _, slot := range result.Devices {
 			o.touch(o.state.Devices[slot].Transformer)
 		}
+	case *shard.Stray:
+		for _, slot := range result.Devices {
+			o.touch(o.state.Devices[slot].Transformer)
+			o.sections[o.state.Transformers[o.state.Devices[slot].Transformer].Section].urgent = true
+		}
+		o.doubtExpectations()
+		o.survey.stale()
 	case *shard.Update:
 		if len(change.Weather) > 0 {
 			o.setWeather()
@@ -69,7 +76,11 @@ func (o *Owner) followFleet(result *shard.Result) {
 	o.contacts = append(o.contacts, make([]contact, len(s.Devices)-len(o.contacts))...)
 	o.transformers = append(o.transformers, make([]transformer, len(s.Transformers)-len(o.transformers))...)
 	o.models.Expect(len(s.Devices))
-	o.book.Leave(slices.DeleteFunc(slices.Clone(result.Devices), func(slot grid.Slot) bool { return s.Devices[slot].Standing != shard.Gone }), o.held)
+	gone := slices.DeleteFunc(slices.Clone(result.Devices), func(slot grid.Slot) bool { return s.Devices[slot].Standing != shard.Gone })
+	for _, feeder := range o.book.Leave(gone, o.lastPlan) {
+		// No later owner could work this out again.
+		o.sections[slices.IndexFunc(s.Sections, func(section *shard.Section) bool { return section.Feeder == feeder })].totalsDue = true
+	}
 	o.followSections()
 	o.listHomes(result)
 	for _, t := range result.Transformers {

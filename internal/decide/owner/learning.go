@@ -25,8 +25,9 @@ func (o *Owner) upkeep() {
 			o.learnMinute()
 		}
 		o.witnesses = 0
+		o.findStrays()
 	} else if o.learnedAt.Minute() == minute && o.learnedAt >= o.started {
-		o.book.Tick(o.now, o.held)
+		o.book.Tick(o.now, o.lastPlan)
 	}
 	// One section at a time, so that saving never holds up the log.
 	if i := slices.IndexFunc(o.sections, func(s *section) bool { return s.modelsDue || s.totalsDue }); i >= 0 {
@@ -54,7 +55,7 @@ func (o *Owner) learnMinute() {
 	o.learnedAt = o.now
 	o.followEvents()
 	o.models.Tick(o.now, o.held)
-	o.book.Tick(o.now, o.held)
+	o.book.Tick(o.now, o.lastPlan)
 	o.archiveEvents()
 	o.traceLedgers()
 	// A new owner saves as soon as it has heard from the devices. Were it to wait
@@ -65,7 +66,7 @@ func (o *Owner) learnMinute() {
 		o.reportsSaved = o.reportsSaved || first
 		for _, s := range o.sections {
 			s.modelsDue = s.modelsDue || first || o.elapsed(s.savedAt, saveEvery) || o.models.Upset(s.stored().Feeder)
-			s.totalsDue = len(o.active) > 0 && o.elapsed(s.totalledAt, totalEvery)
+			s.totalsDue = s.totalsDue || (len(o.active) > 0 || s.totalledAt == 0 && len(o.book.Events()) > 0) && o.elapsed(s.totalledAt, totalEvery)
 		}
 	}
 }

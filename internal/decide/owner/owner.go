@@ -145,7 +145,10 @@ func New(state *shard.State, term uint64, now protocol.Instant) *Owner {
 // TrustClock says whether this server is sure of the time. While it
 // is not, the owner books nothing and tells no device the time, but still
 // serves issued plans, and commits and measures what devices report.
-func (o *Owner) TrustClock(trusted bool) { o.suspect = !trusted }
+func (o *Owner) TrustClock(trusted bool) {
+	o.suspect = !trusted
+	o.models.TrustClock(trusted)
+}
 
 // SetUnproven says how much of the time may not have passed. The owner drops no plan, and makes no settlement final, on that part's account.
 func (o *Owner) SetUnproven(d protocol.Millis) {

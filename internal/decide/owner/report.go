@@ -42,6 +42,10 @@ type contact struct {
 	statement int32 // one more than its position in the mailbag, or zero
 	noteHour  int32
 	notes     int32 // taken in that hour
+	// obeying is when it was last heard not to be overridden, and overriding when it was first heard to be since, or zero.
+	obeying, overriding protocol.Minute
+	// untold says that it has told of things that are not yet committed, or may have more notes than its report had room for.
+	untold bool
 	// absent means that it seems to have been out of touch when this owner took over.
 	absent bool
 }
@@ -72,6 +76,11 @@ func (o *Owner) Report(now protocol.Instant, slot grid.Slot, r *protocol.Report)
 	}
 	if c.heard != 0 && c.offered == nil {
 		o.noteGap(c, gap)
+	}
+	if r.Mode != protocol.ModeOverride {
+		c.obeying, c.overriding = now.Minute(), 0
+	} else if c.overriding == 0 {
+		c.obeying, c.overriding = cmp.Or(c.obeying, o.models.Latest(slot).Heard.Minute()), now.Minute()
 	}
 	c.heard = now
 	if o.suspect && r.At != 0 {
@@ -164,6 +173,9 @@ func (o *Owner) takeNotes(slot grid.Slot, c *contact, r *protocol.Report, unreco
 		if n := len(s.Notes); n == 0 || n < protocol.MaxNotes && note.Number == s.Notes[n-1].Number+1 {
 			s.Notes = append(s.Notes, note)
 		}
+		if s.Obeying = c.obeying; r.Uptime > 0 {
+			s.Booted = o.now.Add(-r.Uptime).Minute()
+		}
 	}
 }
 
@@ -172,7 +184,7 @@ func (o *Owner) statement(slot grid.Slot, c *contact, r *protocol.Report) *shard
 	if c.statement == 0 {
 		s := shard.Statement{Slot: slot, Serial: o.state.Devices[slot].Serial, Held: r.Held, Declined: r.Declined}
 		o.mail.statements = append(o.mail.statements, s)
-		c.statement = int32(len(o.mail.statements))
+		c.statement, c.untold = int32(len(o.mail.statements)), true
 	}
 	return &o.mail.statements[c.statement-1]
 }
@@ -201,6 +213,9 @@ func (o *Owner) postMail() {
 func (o *Owner) confirmNotes(reports *shard.Reports) {
 	for i := range reports.Statements {
 		s := &reports.Statements[i]
+		if int(s.Slot) < len(o.contacts) {
+			o.contacts[s.Slot].untold = o.contacts[s.Slot].statement != 0 || len(s.Notes) == protocol.MaxNotes
+		}
 		if len(s.Notes) > 0 && o.state.Account(s.Slot) != nil && o.state.Devices[s.Slot].Serial == s.Serial {
 			o.contacts[s.Slot].notes += int32(len(s.Notes))
 			o.send(s.Slot, protocol.Downlink{Recorded: o.state.Devices[s.Slot].Recorded})
@@ -213,7 +228,7 @@ func (o *Owner) forgetCredential(slots []grid.Slot, reset bool) {
 	for _, slot := range slots {
 		// It is silent until it signs in again, so nobody counts on it to make room.
 		c := &o.contacts[slot]
-		c.statement, c.heard, c.absent = 0, 0, true
+		c.statement, c.heard, c.behindSince, c.absent = 0, 0, 0, true
 		if reset {
 			o.models.ResetDevice(slot)
 		}

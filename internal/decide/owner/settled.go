@@ -10,7 +10,9 @@ import (
 // Settled is a shard's settlement of one event added up, and its report of the same moment.
 type Settled struct {
 	// Transformers leaves out the homes that have moved, whose rows are joined across shards.
+	// Final rows that have kept their feeder are under Feeders instead.
 	Transformers map[string]schema.SettledSum
+	Feeders      map[string]schema.SettledSum
 	Moved        []settle.Part
 	Reduction    *schema.Reduction
 }
@@ -18,9 +20,13 @@ type Settled struct {
 // SumSettlement adds up an event's rows in a book.
 func SumSettlement(book *settle.Book, id protocol.EventID, held forecast.Held) *Settled {
 	rows, moved := book.Settlements(id, held)
-	settled := &Settled{Transformers: map[string]schema.SettledSum{}, Moved: moved}
+	settled := &Settled{Transformers: map[string]schema.SettledSum{}, Feeders: map[string]schema.SettledSum{}, Moved: moved}
 	for _, row := range rows {
-		settled.Transformers[row.Transformer] = settled.Transformers[row.Transformer].Plus(row.Sum())
+		if row.Feeder != "" {
+			settled.Feeders[row.Feeder] = settled.Feeders[row.Feeder].Plus(row.Sum())
+		} else {
+			settled.Transformers[row.Transformer] = settled.Transformers[row.Transformer].Plus(row.Sum())
+		}
 	}
 	if reduction, ok := book.Reduction(id, schema.ReductionQuery{}, held); ok {
 		reduction.Points, settled.Reduction = nil, &reduction

@@ -1,30 +1,35 @@
 package owner
 
 import (
+	"cmp"
 	"slices"
 
 	"northmere.example/rebound/internal/decide/settle"
+	"northmere.example/rebound/internal/model/commitment"
 	"northmere.example/rebound/internal/model/grid"
 	"northmere.example/rebound/internal/state/record"
 	"northmere.example/rebound/internal/state/shard"
 	"northmere.example/rebound/protocol"
 )
 
-// measureEvents tells the book of every commitment that has yet to be settled.
+// measureEvents tells the book of every section's part in an event that has yet to be settled.
 func (o *Owner) measureEvents() {
 	for _, e := range slices.Concat(o.recent, o.active) {
-		for i := range e.Commitments {
-			if c := &e.Commitments[i]; !slices.Contains(e.Settled, c.Section) {
-				o.book.SetEvent(o.measured(e, c))
+		for _, section := range e.Measured() {
+			if e.Unsettled(section) {
+				o.book.SetEvent(o.measured(e, section))
 			}
 		}
 	}
 }
 
-// measured puts a commitment in the book's terms. Its scope keeps the transformers that have left the section, with what they gave there.
-func (o *Owner) measured(e *shard.Event, c *shard.Commitment) settle.Event {
-	peak, _ := c.Promised.Peak()
-	measured := settle.Event{ID: e.Event, Feeder: o.state.Sections[c.Section].Feeder, Start: e.Start, End: e.End, Admitted: narrow(peak), Shed: e.Shed != ""}
+// measured puts a section's part in the book's terms. Its scope keeps the transformers that have left the section, with what they gave there.
+func (o *Owner) measured(e *shard.Event, section int32) settle.Event {
+	var peak commitment.Watts
+	if c := e.Commitment(section); c != nil {
+		peak, _ = c.Promised.Peak()
+	}
+	measured := settle.Event{ID: e.Event, Feeder: o.state.Sections[section].Feeder, Start: e.Start, End: e.End, Admitted: narrow(peak), Shed: e.Shed != ""}
 	if e.Shed != "" {
 		measured.Only = []string{e.Shed}
 	} else if !e.Lists(measured.Feeder) {
@@ -39,47 +44,72 @@ func (o *Owner) measured(e *shard.Event, c *shard.Commitment) settle.Event {
 // roll is the book's window on the state. It implements settle.Roll.
 type roll struct{ *Owner }
 
-func (r roll) Serves(slot grid.Slot, event protocol.EventID) bool {
-	plan := r.held(slot)
-	return plan != nil && slices.Contains(r.state.EventsOf(slot, plan.Version), event)
+func (r roll) Facts(slot grid.Slot) settle.Facts {
+	d := &r.state.Devices[slot]
+	facts := settle.Facts{Episodes: d.Episodes, Untold: r.contacts[slot].untold, Arrived: d.Arrived, Unbooked: d.Unbooked}
+	if d.Standing == shard.Leaving && r.state.FindHome(d.Home).Standing == shard.Enrolled {
+		facts.Retired = cmp.Or(d.Retired, r.now)
+	}
+	return facts
 }
 
-func (r roll) Planned(slot grid.Slot, event protocol.EventID) bool {
+func (r roll) Role(slot grid.Slot, event protocol.EventID) settle.Role {
 	e := r.state.Event(event)
-	return e != nil && e.Planned.Has(slot)
+	if e == nil {
+		return settle.Role{}
+	}
+	return settle.Role{Planned: e.Planned.Has(slot), Armed: e.Armed.Has(slot), Overrode: e.Overrode.Has(slot)}
+}
+
+func (r roll) Serves(slot grid.Slot, plan *protocol.Plan, event protocol.EventID) bool {
+	return slices.Contains(r.state.EventsOf(slot, plan.Version), event)
 }
 
 func (r roll) Excused(slot grid.Slot, event protocol.EventID, m protocol.Minute) bool {
+	if d := &r.state.Devices[slot]; d.Standing != shard.Enrolled && d.Retired.Minute() > m {
+		return false
+	}
 	return r.state.Excluded(slot, []protocol.EventID{event}, m, m+1)
 }
 
-func (r roll) Released(slot grid.Slot, m protocol.Minute) bool {
-	return r.state.Devices[slot].ReleasedUntil > m
-}
-
-func (r roll) Arrived(slot grid.Slot) protocol.Instant { return r.state.Devices[slot].Arrived }
-
 func (r roll) Unanswered(slot grid.Slot) []*protocol.Plan {
-	if r.contacts[slot].offered == nil {
-		return nil
+	if account := r.state.Account(slot); account != nil {
+		return r.state.NeverAnswered(account)
 	}
-	return r.state.Account(slot).Unanswered()
+	return nil
 }
 
-// archiveEvents moves final figures to the record, and forgets them once they are there.
+func (r roll) Feeder(transformer string) string {
+	if i, known := r.state.FindTransformer(transformer); known {
+		return r.state.Transformers[i].Feeder
+	}
+	return ""
+}
+
+// lastPlan is held for the book, which may ask long after the ledger has let a plan go.
+func (o *Owner) lastPlan(slot grid.Slot) *protocol.Plan {
+	if plan := o.held(slot); plan != nil || len(o.state.Devices[slot].Ended) == 0 || o.state.Account(slot) == nil {
+		return plan
+	}
+	return o.state.LastPlan(o.state.Account(slot))
+}
+
+// archiveEvents moves each section's figures to the record as it is concluded, and forgets an event once all are there.
 func (o *Owner) archiveEvents() {
 	for _, id := range o.book.Events() {
 		e := o.state.Event(id)
-		if e == nil || len(e.Settled) >= len(e.Commitments) {
+		if e == nil || e.AllSettled() {
 			o.book.Forget(id)
 			continue
 		}
-		if !o.book.Final(id) {
-			continue
-		}
-		for _, c := range e.Commitments {
-			if s := o.sections[c.Section]; !slices.Contains(e.Settled, s.index) {
-				s.saveTotals(&shard.Learn{Finals: []shard.Final{{Event: id, Figures: o.book.Archive(id, s.stored().Feeder)}}}, nil)
+		for _, index := range slices.DeleteFunc(e.Measured(), func(index int32) bool { return !e.Unsettled(index) }) {
+			s := o.sections[index]
+			if figures := o.book.Archive(id, s.stored().Feeder); figures != nil {
+				s.saveTotals(&shard.Learn{Finals: []shard.Final{{Event: id, Figures: figures}}}, func(result *shard.Result) {
+					if result.Err == nil {
+						o.book.Committed(id, s.stored().Feeder)
+					}
+				})
 			}
 		}
 	}
@@ -92,7 +122,7 @@ func (o *Owner) archived(id protocol.EventID) bool {
 }
 
 func (o *Owner) reductionView(q *ReductionQuery, view *View) {
-	if reduction, ok := o.book.Reduction(q.Event, q.ReductionQuery, o.held); ok {
+	if reduction, ok := o.book.Reduction(q.Event, q.ReductionQuery, o.lastPlan); ok {
 		view.Reduction = &reduction
 	}
 	view.Archived = o.archived(q.Event)

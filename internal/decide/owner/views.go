@@ -32,10 +32,10 @@ func (o *Owner) view(q *Query) (*View, error) {
 	case q.Reduction != nil:
 		o.reductionView(q.Reduction, &view)
 	case q.Settlement != 0:
-		view.Settlement, view.Moved = o.book.Settlements(q.Settlement, o.held)
+		view.Settlement, view.Moved = o.book.Settlements(q.Settlement, o.lastPlan)
 		view.Archived = o.archived(q.Settlement)
 	case q.Settled != 0:
-		view.Settled, view.Archived = SumSettlement(o.book, q.Settled, o.held), o.archived(q.Settled)
+		view.Settled, view.Archived = SumSettlement(o.book, q.Settled, o.lastPlan), o.archived(q.Settled)
 	case q.Balance != 0:
 		view.Balance = o.balance(q.Balance)
 	case q.Emigrants:
@@ -84,7 +84,9 @@ func (o *Owner) eventStatus(id protocol.EventID) *schema.EventStatus {
 	progress := o.progress(e)
 	status.BookedKW, status.MovingKW = progress.Firm.KW(), progress.Moving.KW()
 	status.RecoveredBy = timeOf(o.lastHold(e))
-	status.Devices = schema.DeviceCounts{Planned: e.Planned.Len(), Armed: e.Armed.Len()}
+	tally := o.state.Tally(e)
+	status.Homes.Planned, status.Homes.Armed, status.Homes.Overriding = int(tally.Planned), int(tally.Armed), int(tally.Overriding)
+	status.Devices = schema.DeviceCounts{Planned: int(tally.DevicesPlanned), Armed: int(tally.DevicesArmed)}
 	live := slices.Contains(o.active, e) && (o.now.Minute() < e.End || status.RecoveredBy.After(status.AsOf) || o.anyPlanUnknown(e))
 	// Its homes may have moved to any transformer.
 	for t := range int32(len(o.transformers)) {
@@ -101,9 +103,6 @@ func (o *Owner) countEvent(e *shard.Event, t int32, live bool, status *schema.Ev
 		return o.countHomes(t, func(slot grid.Slot) bool { return e.Planned.Has(slot) && test(slot) })
 	}
 	homes, now := &status.Homes, o.now.Minute()
-	homes.Planned += count(e.Planned.Has)
-	homes.Armed += count(e.Armed.Has)
-	homes.Overriding += count(e.Overrode.Has)
 	accounts := o.state.Transformers[t].Ledger.Accounts
 	for i := range accounts {
 		if a := &accounts[i]; !a.Departed && e.Armed.Has(a.Slot) && !o.planUnknown(a.Slot) && o.contacts[a.Slot].offered == nil {

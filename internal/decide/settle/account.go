@@ -17,6 +17,16 @@ type account struct {
 	byName       map[string]*transformerTotals `wire:"-"`
 	// credited says that it was final before homes' luck was pooled: each device that served has its figure as measured.
 	credited bool `wire:"160"`
+	// pooled says that it was concluded with share, which is what its homes keep of their figures, and with their feeders.
+	// One that is final without it is credited section by section, as it was then.
+	pooled bool    `wire:"200"`
+	share  float64 `wire:"201"`
+	refed  []refed `wire:"202"`
+	// missed is for how long after its end no owner listened.
+	missed protocol.Minute `wire:"203"`
+	// confirmed is how far all of its devices had reported, when it was last booked.
+	confirmed   protocol.Minute `wire:"-"`
+	uncommitted bool            `wire:"-"`
 }
 
 // totals sums devices over an interval, in watt-minutes. Seven digits are saved, which is more than any meter has.
@@ -122,18 +132,30 @@ type target struct {
 	depth       float32
 	account     *account // nil for an event that takes a share but is not being posted to
 	transformer *transformerTotals
+	// Of the present device: an earlier stay booked it until from, and gave is as in its row.
+	from protocol.Minute
+	gave bool
 }
 
 // begin turns to the next device.
 func (p *poster) begin(e *entry, sample *forecast.Sample) {
 	// With no event a heater would have been on or off, not at its mean.
 	p.entry, p.variance = e, max(sample.Normal*(float32(sample.Rated)-sample.Normal), 0)+sample.NormalError*sample.NormalError
-	if p.scale = sample.Scale; e.transformer == p.transformer && slices.Equal(e.guestIn, p.guestIn) {
-		return
+	if p.scale = sample.Scale; e.transformer != p.transformer || !slices.Equal(e.guestIn, p.guestIn) {
+		p.aim(e)
 	}
+	for i := range p.targets {
+		t := &p.targets[i]
+		r := e.findRow(t.event.ID)
+		t.from, t.gave = e.bookedUntil(t.event.ID), r != nil && r.gave
+	}
+}
+
+// aim lists the events that have an entry in their scope.
+func (p *poster) aim(e *entry) {
 	p.transformer, p.guestIn, p.targets = e.transformer, e.guestIn, p.targets[:0]
 	for _, a := range p.sheet.accounts {
-		if !a.measures(e) {
+		if !a.includes(e) {
 			continue
 		}
 		t := target{event: &a.Event, depth: a.depth(p.sheet.depthBeside(a, e))}
@@ -152,11 +174,23 @@ func (p *poster) begin(e *entry, sample *forecast.Sample) {
 // depthBeside returns the depth of the events, other than sheds, that cut a device at some time when one does.
 func (s *sheet) depthBeside(one *account, e *entry) (depth float32) {
 	for _, a := range s.accounts {
-		if !a.Shed && a.Start < one.End && one.Start < a.End && a.measures(e) {
+		if !a.Shed && a.Start < one.End && one.Start < a.End && a.includes(e) {
 			depth += a.depth(0)
 		}
 	}
 	return depth
+}
+
+// rank orders the events that have a claim on a device's minute. Only those of the highest rank share it.
+// Those that are cutting come before those in recovery, and those that held the device before those that pay it nothing.
+func (t *target) rank(cutting bool) (rank int) {
+	if cutting {
+		rank = 2
+	}
+	if t.gave {
+		rank++
+	}
+	return rank
 }
 
 // post books part of minute m. Each event gets the true baseline and draw. Those that are cutting share the difference
@@ -165,24 +199,22 @@ func (p *poster) post(m protocol.Minute, part, baseline, actual float32, c certa
 	if baseline, actual = p.scale*baseline, p.scale*actual; p.own {
 		baseline = actual
 	}
-	var cuts, recoveries float32
+	var weights [4]float32
+	var highest int
 	for _, t := range p.targets {
-		if weight, cutting := t.claim(m); cutting {
-			cuts += weight
-		} else {
-			recoveries += weight
+		if weight, cutting := t.claim(m); weight > 0 {
+			weights[t.rank(cutting)] += weight
+			highest = max(highest, t.rank(cutting))
 		}
 	}
 	for _, t := range p.targets {
 		weight, cutting := t.claim(m)
-		if t.account == nil || weight == 0 {
+		if t.account == nil || weight == 0 || m < t.from {
 			continue
 		}
 		var share float32
-		if cutting {
-			share = weight / cuts
-		} else if cuts == 0 {
-			share = weight / recoveries
+		if t.rank(cutting) == highest {
+			share = weight / weights[highest]
 		}
 		sum := totals{
 			baseline: float64(baseline * part), actual: float64(actual * part),

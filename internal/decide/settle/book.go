@@ -24,7 +24,9 @@ const (
 	// Recovery is how long after a cut its rebound is measured.
 	Recovery = commitment.Rebound
 	// Patience is how much longer silent devices have to confirm, before their estimates become final.
-	Patience protocol.Minute = 12 * 60
+	// Time in which no owner listened does not count, unless it was no longer than briefAbsence.
+	Patience     protocol.Minute = 12 * 60
+	briefAbsence protocol.Minute = 20
 )
 
 // Event is one event as it applies to one feeder's section.
@@ -65,23 +67,38 @@ type Book struct {
 // Source is where a Book gets readings and baselines. A *forecast.Models is one.
 type Source interface {
 	Samples(feeder string, visit func(*forecast.Sample))
+	Sample(grid.Slot, func(*forecast.Sample)) bool
 	OverrideRate(feeder string) float64
 }
 
 // Roll is what the shard's replicated state says of each device.
 type Roll interface {
+	Facts(grid.Slot) Facts
+	Role(grid.Slot, protocol.EventID) Role
 	// Unanswered returns the plans that it was sent and has not answered, oldest first. The book keeps the slice.
 	Unanswered(grid.Slot) []*protocol.Plan
-	// Serves reports whether the plan that it holds serves an event, and Planned whether any that it was given did.
-	Serves(grid.Slot, protocol.EventID) bool
-	Planned(grid.Slot, protocol.EventID) bool
+	// Serves reports whether one of its plans serves an event.
+	Serves(grid.Slot, *protocol.Plan, protocol.EventID) bool
 	// Excused reports whether it has been unenrolled, released or otherwise let out of an event, as of a minute.
 	Excused(grid.Slot, protocol.EventID, protocol.Minute) bool
-	// Released reports whether an operator has freed a device through a minute. The device cannot tell that from a new plan.
-	Released(grid.Slot, protocol.Minute) bool
-	// Arrived returns when it last came from another shard, or zero.
-	Arrived(grid.Slot) protocol.Instant
+	// Feeder returns a transformer's present feeder.
+	Feeder(transformer string) string
 }
+
+// Facts is what is known of a device beside its readings. The book keeps the slices.
+type Facts struct {
+	Episodes []grid.Episode
+	// Untold means that it has said more, or has more to say, than is in the state so far.
+	Untold bool
+	// Arrived is when it last came from another shard, or zero, and Unbooked what that shard's Hand gave.
+	Arrived  protocol.Instant
+	Unbooked []byte
+	// Retired is when it was taken out of a home that stays enrolled, or zero.
+	Retired protocol.Instant
+}
+
+// Role says whether a device was given a plan for an event, acknowledged one, and overrode one.
+type Role struct{ Planned, Armed, Overrode bool }
 
 // New returns an empty book.
 func New(source Source, roll Roll) *Book { return &Book{source: source, roll: roll} }
@@ -150,52 +167,50 @@ func (b *Book) Tick(now protocol.Instant, held forecast.Held) {
 			booked = append(booked, s)
 		}
 	}
+	// A home that has moved is settled with its old section before that can be final.
 	for _, s := range booked {
-		s.endStays()
+		b.endStays(s, held)
 	}
+	b.concludeDue(booked, held)
 }
 
 func (b *Book) tickSheet(s *sheet, since protocol.Minute, held forecast.Held) {
-	p, opening := poster{sheet: s}, s.opening()
-	confirmed, loads := s.through, make([]float32, len(s.accounts))
-	b.source.Samples(s.feeder, func(sample *forecast.Sample) {
-		e := b.entry(s, sample, since, opening)
-		e.watch(sample, s, b.roll, held)
-		for i, a := range s.accounts {
-			if a.measures(e) {
-				loads[i] += sample.Scale * max(sample.Normal, 0)
-			}
+	p, opening, loads := poster{sheet: s}, s.opening(), make([]float32, len(s.accounts))
+	for _, a := range s.accounts {
+		a.confirmed = s.through
+		if absence := s.through - max(since, a.until()); absence > briefAbsence && !a.final {
+			a.missed += absence
 		}
-		if e.ready(sample) {
+	}
+	b.source.Samples(s.feeder, func(sample *forecast.Sample) {
+		facts := b.roll.Facts(sample.Slot)
+		if facts.Retired != 0 {
+			if e := b.find(s, sample.Slot); e != nil {
+				b.leave(e, sample, max(facts.Retired, e.at), held)
+			}
+			return
+		}
+		e := b.entry(s, sample, &facts, since, opening)
+		e.watch(sample, &facts, b.roll, held)
+		if e.ready(sample, b.now) {
 			p.begin(e, sample)
 			e.advance(sample, held, &p)
 		} else {
-			e.noteSilence(sample, held, b.roll.Unanswered(e.slot))
+			e.noteSilence(sample, held, b.roll.Unanswered(e.slot), b.now)
 		}
-		if e.counted {
-			confirmed = min(confirmed, e.at.Minute())
-		}
-	})
-	passed := b.now.Add(-b.unproven).Minute()
-	for i, a := range s.accounts {
-		if a.load = loads[i]; !a.final && (min(confirmed, passed) >= a.until() || passed >= a.until()+Patience) {
-			b.conclude(s, a, held)
-		}
-	}
-}
-
-// Final reports whether an event is in the book and its figures will not change again.
-func (b *Book) Final(id protocol.EventID) bool {
-	found := false
-	for _, s := range b.sheets {
-		if a := s.account(id); a != nil {
-			found = true
-			if !a.final {
-				return false
+		for i, a := range s.accounts {
+			if !a.measures(e) {
+				continue
+			}
+			loads[i] += sample.Scale * max(sample.Normal, 0)
+			if e.at.Minute() < a.confirmed && (e.counted || b.roll.Role(e.slot, a.ID).Planned) {
+				a.confirmed = e.at.Minute()
 			}
 		}
+	})
+	for i, a := range s.accounts {
+		a.load = loads[i]
 	}
-	return found
 }
 
 // Events returns the events in the book, in rising order.

@@ -1,61 +1,94 @@
 package settle
 
-// claim is a device's figures as measured.
+import (
+	"cmp"
+	"slices"
+)
+
+// A home's baseline is its mean, so its figure is out by wherever its thermostat was in its cycle, and may be negative though it did
+// as it was asked. That luck is pooled: such a home gets nothing, and the others that obeyed give up as much between them, in proportion.
+//
+// Final rows are read through this rule, from the terms that they were concluded with. A change to it needs a new mark in account.
+
+// Terms is how one part's figure counts towards its home's credit.
+type Terms struct {
+	Device string `json:",omitempty"`
+	// Void means that none of the device's parts does: it ignored its plan, or was free from before the cut.
+	Void bool `json:",omitempty"`
+	// Gave says that a plan restrained the device, and Chose that its figure is not just luck, and so is not pooled.
+	Gave, Chose bool `json:",omitempty"`
+	// Share is what a pooled home keeps of its figure, in the part's section.
+	Share float64
+}
+
+// claim is a device's figures in one stay, as measured.
 type claim struct {
 	Part
-	row row
+	row     row
+	account *account
 }
 
-// standing is what a home's devices in one section did together.
-type standing struct {
-	kWh float64
-	// gave says that a plan restrained one of them, and chose that the resident had a hand in the figure.
-	gave, overrode, chose bool
-	credited              bool
+// figure is what a home's devices did together, in all their stays.
+type figure struct {
+	kWh, share            float64
+	gave, chose, overrode bool
 }
 
-// credit turns one section's measured reductions into what each home is credited with.
-//
-// A home's baseline is its mean, so its figure is out by wherever its thermostat was in its cycle, and may be negative though it
-// did as it was asked. That luck is pooled: such a home gets nothing, and the others that obeyed give up as much between them, in proportion.
-func credit(claims []claim) []Part {
-	homes := make(map[string]standing, len(claims))
-	for i := range claims {
-		c := &claims[i]
-		h := homes[c.Home]
-		if !c.row.defied {
-			h.kWh, h.gave = h.kWh+c.ReductionKWh, h.gave || c.row.gave
+// figureOf takes one home's parts, in order of time.
+func figureOf(parts []Part) (f figure) {
+	for _, p := range parts {
+		if p.Terms == nil {
+			continue
 		}
-		h.overrode, h.chose = h.overrode || c.Overrode, h.chose || c.Overrode || c.row.raised
-		homes[c.Home] = h
-	}
-	var gained, lost float64
-	for i := range claims { // in their order, so that the sums are the same each time
-		if h := homes[claims[i].Home]; h.gave && !h.chose && !h.credited {
-			gained, lost, h.credited = gained+max(h.kWh, 0), lost+max(-h.kWh, 0), true
-			homes[claims[i].Home] = h
+		voids := func(other Part) bool {
+			return other.Terms != nil && other.Terms.Void && other.Terms.Device == p.Terms.Device && p.Terms.Device != ""
+		}
+		if f.share = p.Terms.Share; !p.Terms.Void && !slices.ContainsFunc(parts, voids) {
+			f.kWh, f.gave = f.kWh+p.ReductionKWh, f.gave || p.Terms.Gave
+			f.chose, f.overrode = f.chose || p.Terms.Chose, f.overrode || p.Overrode
 		}
 	}
-	parts := make([]Part, len(claims))
-	for i := range claims {
-		c, h := &claims[i], homes[claims[i].Home]
-		switch {
-		case !h.gave || c.row.defied || h.kWh <= 0 && !h.overrode:
-			c.ReductionKWh = 0
-		case !h.chose:
-			c.ReductionKWh *= max(1-lost/gained, 0)
-		}
-		parts[i] = c.Part
-	}
-	return parts
+	return f
 }
 
-// asMeasured returns the figures of the devices that served, with nothing pooled.
-func asMeasured(claims []claim) (parts []Part) {
-	for _, c := range claims {
-		if c.Served {
-			parts = append(parts, c.Part)
+func (f *figure) credit() float64 {
+	switch {
+	case !f.gave || f.kWh <= 0 && !f.overrode:
+		return 0
+	case f.chose:
+		return f.kWh
+	}
+	return f.kWh * f.share
+}
+
+// pool sums the luck of one section's homes.
+type pool struct{ gained, lost float64 }
+
+func (p pool) share() float64 {
+	if p.gained == 0 {
+		return 1
+	}
+	return max(1-p.lost/p.gained, 0)
+}
+
+// poolsOf pools each home in the section of its last stay. It reorders the claims.
+func poolsOf(claims []claim) map[*account]pool {
+	slices.SortStableFunc(claims, func(a, b claim) int { return comparePart(&a.Part, &b.Part) })
+	pools := map[*account]pool{}
+	for parts := []Part(nil); len(claims) > 0; parts = parts[:0] {
+		var last *account
+		for id := claims[0].Home; len(claims) > 0 && claims[0].Home == id; claims = claims[1:] {
+			if claims[0].Terms != nil {
+				parts, last = append(parts, claims[0].Part), claims[0].account
+			}
+		}
+		if home, p := figureOf(parts), pools[last]; home.gave && !home.chose {
+			pools[last] = pool{p.gained + max(home.kWh, 0), p.lost + max(-home.kWh, 0)}
 		}
 	}
-	return parts
+	return pools
+}
+
+func comparePart(a, b *Part) int {
+	return cmp.Or(cmp.Compare(a.Home, b.Home), cmp.Compare(a.Since, b.Since))
 }

@@ -22,11 +22,12 @@ func (b *Book) draft(s *sheet, a *account, held forecast.Held, rows map[*entry]r
 	var spare entry // stands in for each entry, so that the book is unchanged
 	var spareRows []row
 	until, overrideRate := min(b.asOf(s), a.until().Start()), float32(b.source.OverrideRate(s.feeder))
-	b.eachUnbooked(s, until, func(e *entry, sample *forecast.Sample) {
+	b.eachUnbooked(s, a, until, func(e *entry, sample *forecast.Sample) {
 		spare, spareRows = *e, append(spareRows[:0], e.rows...)
-		spare.rows = spareRows
+		facts := b.roll.Facts(e.slot)
+		spare.rows, spare.episodes, spare.untold = spareRows, facts.Episodes, facts.Untold
 		p.begin(&spare, sample)
-		if sample.At <= until && spare.ready(sample) {
+		if sample.At <= until && spare.ready(sample, b.now) {
 			spare.advance(sample, held, &p)
 		}
 		spare.estimate(sample, until, held, &p, overrideRate)
@@ -45,22 +46,12 @@ func (b *Book) asOf(s *sheet) protocol.Instant {
 	return max(b.now, s.through.Start())
 }
 
-// eachUnbooked visits the devices of a sheet that are not booked until a moment.
-func (b *Book) eachUnbooked(s *sheet, until protocol.Instant, visit func(*entry, *forecast.Sample)) {
+// eachUnbooked visits the devices of a sheet that an account has not booked until a moment.
+func (b *Book) eachUnbooked(s *sheet, a *account, until protocol.Instant, visit func(*entry, *forecast.Sample)) {
+	b.eachLingering(s, a, visit)
 	b.source.Samples(s.feeder, func(sample *forecast.Sample) {
 		if e := b.find(s, sample.Slot); e != nil && e.at < until {
 			visit(e, sample)
 		}
 	})
-}
-
-// conclude makes an account final, on estimates for whatever has not been reported.
-func (b *Book) conclude(s *sheet, a *account, held forecast.Held) {
-	p := poster{sheet: s, only: a, into: a}
-	until, overrideRate := a.until().Start(), float32(b.source.OverrideRate(s.feeder))
-	b.eachUnbooked(s, until, func(e *entry, sample *forecast.Sample) {
-		p.begin(e, sample)
-		e.estimate(sample, until, held, &p, overrideRate)
-	})
-	a.final = true
 }

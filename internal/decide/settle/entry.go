@@ -14,6 +14,7 @@ const shortGap = 100 * protocol.Second
 type entry struct {
 	sheet       *sheet    `wire:"-"`
 	slot        grid.Slot `wire:"1"`
+	device      string    `wire:"204"`
 	home        string    `wire:"2"`
 	transformer string    `wire:"3"`
 	first       bool      `wire:"4"` // it stands for its home when homes are counted
@@ -23,6 +24,15 @@ type entry struct {
 	// guestIn lists the events that it had plans for before it moved out of their scope.
 	guestIn []protocol.EventID `wire:"15"`
 	seen    protocol.Minute    `wire:"-"` // when the source last had it
+	// from is where its booking began, and marks lists the events for which earlier stays were booked further.
+	from  protocol.Instant `wire:"200"`
+	marks []mark           `wire:"201"`
+	// passedOn says that the next stay took over from at, and ending that the rest has yet to be settled.
+	passedOn bool `wire:"202"`
+	ending   bool `wire:"-"`
+	// Another shard was told, at handedAt, to measure these events from at.
+	handed   []protocol.EventID `wire:"-"`
+	handedAt protocol.Instant   `wire:"-"`
 
 	// Everything before at is booked. If counted, drawn and supplied were its totals then.
 	at       protocol.Instant   `wire:"5"`
@@ -38,71 +48,27 @@ type entry struct {
 	house                  forecast.House   `wire:"-"` // then
 	earlier, heaterEarlier *protocol.Plan   `wire:"-"` // held then, by it and by a battery's heater
 	sent                   []*protocol.Plan `wire:"-"` // since, and unanswered
+	episodes               []grid.Episode   `wire:"-"`
+	untold                 bool             `wire:"-"`
+	// kept is earlier, saved while the device is silent.
+	kept *protocol.Plan `wire:"203"`
 
 	rows []row `wire:"12"`
 }
 
-// row is one device's part in one event. Energy is in watt-minutes.
-type row struct {
-	event     protocol.EventID `wire:"1"`
-	baseline  float32          `wire:"2"` // during the cut
-	actual    float32          `wire:"3"`
-	rebound   float32          `wire:"4"`
-	served    bool             `wire:"5"` // it held a plan for the event
-	overrode  bool             `wire:"6"`
-	estimated bool             `wire:"7"` // some of the cut was never confirmed
-	elsewhere float32          `wire:"8"` // the part of baseline less actual that belongs to other events
-	// gave says that its plan restrained it during the cut, while it was in the programme.
-	gave bool `wire:"9"`
-	// defied says that it ignored that plan, and raised that its resident turned up the heat.
-	defied bool `wire:"10"`
-	raised bool `wire:"11"`
-}
-
-func (e *entry) row(event protocol.EventID) *row {
-	for i := range e.rows {
-		if e.rows[i].event == event {
-			return &e.rows[i]
-		}
-	}
-	e.rows = append(e.rows, row{event: event})
-	return &e.rows[len(e.rows)-1]
-}
-
-// watch notes power cuts, and which events the device takes part in.
-func (e *entry) watch(sample *forecast.Sample, s *sheet, roll Roll, held forecast.Held) {
-	e.seen = s.through
-	if sample.Dark {
-		if e.darkUntil < s.through-1 {
-			e.darkFrom = s.through - 2 // the reading that shows it is a little late
-		}
-		e.darkUntil = s.through
-	}
-	for _, a := range s.accounts {
-		if a.final || s.through <= a.Start || e.at.Minute() > a.End {
-			continue
-		}
-		r := e.row(a.ID)
-		r.served = r.served || roll.Serves(e.slot, a.ID)
-		overriding := sample.Mode == protocol.ModeOverride && sample.At.Minute() >= a.Start && sample.At.Minute() < a.End
-		released := s.through <= a.End && roll.Released(e.slot, s.through-1)
-		r.overrode = r.overrode || overriding || released || sample.OverrodeAt >= a.Start && sample.OverrodeAt < a.End
-		r.defied, r.raised = r.defied || sample.Defiant, r.raised || sample.Raised
-		if from, until := max(e.at.Minute(), a.Start), min(s.through, a.End); !r.gave && roll.Serves(e.slot, a.ID) {
-			freed := sample.Mode == protocol.ModeOverride && sample.OverrodeAt < from
-			r.gave = !freed && restrains(held(e.slot), from, until) && !roll.Excused(e.slot, a.ID, from)
-		}
-	}
-}
+func (e *entry) afterDecode() { e.earlier = e.kept }
 
 // noteSilence remembers what a silent device's first report will replace: its house's state, and all but the last of its plans.
-func (e *entry) noteSilence(sample *forecast.Sample, held forecast.Held, unanswered []*protocol.Plan) {
+func (e *entry) noteSilence(sample *forecast.Sample, held forecast.Held, unanswered []*protocol.Plan, now protocol.Instant) {
 	// If it has never been booked, what was saved of its house may be from long before.
 	if !e.house.Known && e.counted && sample.At <= e.at {
 		e.house = sample.House
 	}
 	if e.earlier == nil && e.sent == nil {
 		e.earlier = held(e.slot)
+	}
+	if now.Sub(e.at) > forecast.SilentAfter {
+		e.kept = e.earlier
 	}
 	if e.heaterEarlier == nil {
 		e.heaterEarlier = heaterPlan(sample, held)
@@ -121,17 +87,17 @@ func (e *entry) moveTo(sample *forecast.Sample) {
 	e.house = sample.House
 }
 
-// ready reports whether there is new energy to book. A device that returns with no clock is given a few minutes
-// to get the time, and to say whether it lost power. So is one whose totals have fallen: unless it has been
+// ready reports whether there is new energy to book. A device that returns is given a few minutes to get
+// the time, and to have what it did meanwhile committed. So is one whose totals have fallen: unless it has been
 // reset, that is a report that was held up, and counting on from it would book the same energy twice.
-func (e *entry) ready(sample *forecast.Sample) bool {
+func (e *entry) ready(sample *forecast.Sample, now protocol.Instant) bool {
 	const mostWaits = 5
-	if sample.At <= e.at {
+	if sample.At <= e.at || sample.Adrift || e.handing(now) {
 		return false
 	}
-	undated := sample.Clockless && sample.At.Sub(e.at) > shortGap
+	unexplained := sample.At.Sub(e.at) > shortGap && (sample.Clockless || e.untold || e.overriddenUnnoted(sample))
 	fallen := e.counted && (sample.Drawn < e.drawn || sample.Supplied < e.supplied)
-	if (undated || fallen) && e.waits < mostWaits {
+	if (unexplained || fallen) && e.waits < mostWaits {
 		e.waits++
 		return false
 	}
@@ -163,7 +129,7 @@ func (e *entry) advance(sample *forecast.Sample, held forecast.Held, p *poster) 
 		g.estimate(p, 0)
 	}
 	e.moveTo(sample)
-	e.earlier, e.heaterEarlier, e.sent = held(e.slot), heaterPlan(sample, held), nil
+	e.earlier, e.heaterEarlier, e.sent, e.kept = held(e.slot), heaterPlan(sample, held), nil, nil
 }
 
 // estimate posts what the device has probably done since it was booked, and leaves that open.

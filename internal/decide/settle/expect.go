@@ -5,6 +5,7 @@ import (
 	"math"
 	"slices"
 
+	"northmere.example/rebound/internal/model/grid"
 	"northmere.example/rebound/protocol"
 )
 
@@ -25,11 +26,11 @@ func (g *gap) expectations(yield func(expectation) bool) {
 	owed, swing, calling := g.owed()+g.chill, g.sample.Swing, g.house.Heating || !g.house.Known
 	for m, baseline := range g.baselines {
 		e := expectation{minute: m, part: g.part(m), baseline: baseline}
-		freed, plan := g.since(m, g.sample.OverrodeAt, protocol.ModeOverride), g.own.at(m)
+		freed, plan := g.freed(m), g.own.at(m)
 		// A heater that is held calls for heat, so as to use its next turn.
 		held := !freed && plan != nil && plan.Caps.At(m) == 0
 		calling = owed > swing || (calling || held) && owed > -swing
-		e.loose = freed || plan == nil || m >= plan.CutEnd || plan.Caps.At(m) == protocol.Free || g.since(m, g.sample.FloorRunAt, protocol.ModeFloor)
+		e.loose = freed || plan == nil || m >= plan.CutEnd || plan.Caps.At(m) == protocol.Free || g.reachedFloor(m)
 		e.draw, e.supply = g.expected(m, baseline, freed, calling)
 		if plan != nil && !freed {
 			e.asked = float32(plan.Discharge.At(m))
@@ -73,7 +74,7 @@ func (g *gap) fitTaken(drawn, supplied float32) {
 
 // fitChill finds where in its deadband an overridden house began, from how much it drew in catching up.
 func (g *gap) fitChill(drawn float32) {
-	if swing := g.sample.Swing; swing > 0 && g.since(g.until.Minute(), g.sample.OverrodeAt, protocol.ModeOverride) {
+	if swing := g.sample.Swing; swing > 0 && (g.freed(g.until.Minute()) || g.began(grid.Overridden, g.until.Minute())) {
 		if g.house.Known {
 			swing /= 4 // only its model is in doubt
 		}
@@ -121,10 +122,27 @@ func (g *gap) expected(m protocol.Minute, baseline float32, freed, calling bool)
 		return 0, 0
 	case limit >= s.Rated:
 		return s.Running, 0
-	case g.since(m, s.FloorRunAt, protocol.ModeFloor), s.Mode == protocol.ModeFallback && m >= plan.CutEnd:
+	case g.reachedFloor(m), s.Mode == protocol.ModeFallback && m >= plan.CutEnd:
 		return baseline, 0
 	}
 	return 0, 0
+}
+
+// freed reports whether its resident had overridden the device in minute m. The newest report is the only witness until a note is committed.
+func (g *gap) freed(m protocol.Minute) bool {
+	if slices.ContainsFunc(g.episodes, func(p grid.Episode) bool { return p.Kind == grid.Overridden && p.Until > g.at.Minute() }) {
+		return g.during(grid.Overridden, m)
+	}
+	return g.since(m, g.sample.OverrodeAt, protocol.ModeOverride)
+}
+
+func (g *gap) reachedFloor(m protocol.Minute) bool {
+	return g.since(m, g.sample.FloorRunAt, protocol.ModeFloor) || g.began(grid.AtFloor, m)
+}
+
+// began reports whether an episode of some kind began within the gap, by minute m.
+func (g *gap) began(kind grid.EpisodeKind, m protocol.Minute) bool {
+	return slices.ContainsFunc(g.episodes, func(p grid.Episode) bool { return p.Kind == kind && g.at.Minute() <= p.From && p.From <= m })
 }
 
 // since reports whether a note explains minute m: it does if it fell within the gap, or if the device is still in that mode.

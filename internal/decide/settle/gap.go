@@ -2,6 +2,7 @@ package settle
 
 import (
 	"northmere.example/rebound/internal/decide/forecast"
+	"northmere.example/rebound/internal/model/grid"
 	"northmere.example/rebound/protocol"
 )
 
@@ -37,6 +38,9 @@ func (g *gap) meterTellsOfPowerCut() bool {
 }
 
 func (g *gap) powerCut(m protocol.Minute) bool {
+	if g.during(grid.PowerCut, m) {
+		return true
+	}
 	if g.meterTellsOfPowerCut() {
 		return m >= g.darkFrom && m < g.darkUntil
 	}

@@ -44,6 +44,7 @@ func (b *Book) Reduction(id protocol.EventID, query schema.ReductionQuery, held 
 // homes counts the homes of each transformer in an account's scope. One that has moved counts where it was when the cut began.
 func (s *sheet) homes(a *account) map[string]int {
 	counts := make(map[string]int, len(a.transformers))
+	vacant := map[string]bool{}
 	var run struct {
 		transformer string
 		homes       int
@@ -58,8 +59,16 @@ func (s *sheet) homes(a *account) map[string]int {
 			flush()
 			run.transformer, run.homes = e.transformer, 0
 		}
-		if e.first && e.spans(a.Start) {
+		switch {
+		case e.first && e.spans(a.Start):
 			run.homes++
+			if len(vacant) > 0 {
+				vacant[e.home] = false
+			}
+		case e.first && e.left != 0 && e.left <= a.Start.Start() && !e.passedOn:
+			vacant[e.home] = true
+		case len(vacant) > 0 && vacant[e.home] && e.spans(a.Start): // it has replaced the first
+			run.homes, vacant[e.home] = run.homes+1, false
 		}
 	}
 	flush()

@@ -48,8 +48,8 @@ func (b *Book) Archive(id protocol.EventID, feeder string) []byte {
 		if s.account(id).measures(e) {
 			rows := slices.DeleteFunc(slices.Clone(e.rows), func(r row) bool { return r.event != id })
 			part.entries = append(part.entries, &entry{
-				home: e.home, transformer: e.transformer, first: e.first,
-				since: e.since, left: e.left, guestIn: e.guestIn, rows: rows,
+				device: e.device, home: e.home, transformer: e.transformer, first: e.first,
+				since: e.since, left: e.left, passedOn: e.passedOn, guestIn: e.guestIn, rows: rows,
 			})
 		}
 	}

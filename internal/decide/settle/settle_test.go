@@ -34,7 +34,7 @@ type homes struct {
 	acknowledged *protocol.Plan
 	sent         []*protocol.Plan
 	excused      []grid.Slot
-	released     []grid.Slot
+	episodes     map[grid.Slot][]grid.Episode
 	// draw, if not nil, changes what a home would draw in the present minute.
 	draw func(home int, planned protocol.Watts) protocol.Watts
 }
@@ -42,7 +42,7 @@ type homes struct {
 func newHomes() *homes {
 	h := &homes{now: start - 10, drawn: make([]float64, 4)}
 	h.plan = &protocol.Plan{
-		Events: []protocol.EventID{1}, AdoptBy: start, CutEnd: end,
+		Version: 1, Events: []protocol.EventID{1, 2}, AdoptBy: start, CutEnd: end,
 		Caps: protocol.Schedule{}.Then(start, 0).Then(restart, 3000).Then(restart+35, protocol.Free),
 	}
 	for i := range 4 {
@@ -67,13 +67,18 @@ func (h *homes) Unanswered(grid.Slot) []*protocol.Plan { return h.sent }
 func (h *homes) Excused(slot grid.Slot, _ protocol.EventID, _ protocol.Minute) bool {
 	return slices.Contains(h.excused, slot)
 }
-func (h *homes) Released(slot grid.Slot, _ protocol.Minute) bool {
-	return slices.Contains(h.released, slot)
+func (h *homes) Facts(slot grid.Slot) Facts { return Facts{Episodes: h.episodes[slot]} }
+func (h *homes) Feeder(string) string       { return "F" }
+func (h *homes) Role(slot grid.Slot, event protocol.EventID) Role {
+	serves := h.Serves(slot, h.held(slot), event)
+	return Role{Planned: serves, Armed: serves}
 }
-func (h *homes) Arrived(grid.Slot) protocol.Instant                  { return 0 }
-func (h *homes) Planned(slot grid.Slot, event protocol.EventID) bool { return h.Serves(slot, event) }
-func (h *homes) Serves(slot grid.Slot, event protocol.EventID) bool {
-	return slices.Contains(h.held(slot).Events, event)
+func (h *homes) Serves(slot grid.Slot, plan *protocol.Plan, event protocol.EventID) bool {
+	return slices.Contains(plan.Events, event) && (event == 1 || h.samples[slot].Transformer == "T1")
+}
+func (h *homes) Sample(slot grid.Slot, visit func(*forecast.Sample)) bool {
+	visit(new(h.samples[slot]))
+	return true
 }
 
 func (h *homes) settlements() []schema.Settlement {
@@ -102,6 +107,7 @@ func (h *homes) runUntil(until protocol.Minute) {
 		}
 		h.now++
 		h.book.Tick(h.now.Start(), h.held)
+		h.book.Committed(1, "F")
 	}
 }
 
@@ -270,7 +276,7 @@ func TestAFailoverLosesNoEnergy(t *testing.T) {
 func TestFinalFiguresReadBackFromTheArchive(t *testing.T) {
 	h := newHomes()
 	h.runUntil(end + Recovery - 1)
-	if h.book.Final(1) || h.book.Archive(1, "F") != nil {
+	if h.book.Archive(1, "F") != nil {
 		t.Fatal("it is final before recovery is over")
 	}
 	h.runUntil(end + Recovery + 1)
@@ -351,7 +357,9 @@ func TestOnlyWhatWasGivenIsCredited(t *testing.T) {
 		"bad luck is pooled":        {func(h *homes) { h.draw = drawing(1600) }, []float64{0, 0.8, 0.8, 0.8}},
 		"turning up costs no other": {func(h *homes) { h.draw, h.samples[0].Raised = drawing(1600), true }, []float64{0, 1, 1, 1}},
 		"an override is its own":    {func(h *homes) { h.draw, h.samples[0].OverrodeAt = drawing(1600), start+5 }, []float64{-0.6, 1, 1, 1}},
-		"so is a release":           {func(h *homes) { h.draw, h.released = drawing(1600), []grid.Slot{0} }, []float64{-0.6, 1, 1, 1}},
+		"so is a release": {func(h *homes) {
+			h.draw, h.episodes = drawing(1600), map[grid.Slot][]grid.Episode{0: {{Kind: grid.Released, From: start + 5, By: start + 5, Until: end}}}
+		}, []float64{-0.6, 1, 1, 1}},
 		"excused before the cut":    {func(h *homes) { h.excused = []grid.Slot{0} }, []float64{0, 1, 1, 1}},
 		"overridden before the cut": {func(h *homes) { h.draw, h.samples[0].Mode = drawing(0), protocol.ModeOverride }, []float64{0, 1, 1, 1}},
 		"ignoring its plan":         {func(h *homes) { h.samples[0].Defiant = true }, []float64{0, 1, 1, 1}},

@@ -1,7 +1,6 @@
 package settle
 
 import (
-	"cmp"
 	"slices"
 
 	"northmere.example/rebound/internal/decide/forecast"
@@ -16,64 +15,105 @@ type Part struct {
 	Served bool
 	// Since is when it moved there, or zero.
 	Since protocol.Instant
+	// Terms is nil if its reduction is a credit already. Otherwise that is as measured, and Join credits the home as a whole.
+	Terms *Terms `json:",omitempty"`
 }
 
 // Settlements returns the figures of each home that held a plan for an event, in order of home. A home
 // that has moved may have figures in other shards too, so it comes as parts instead, for Join.
+// A row has a feeder only if it is final, and then not always.
 func (b *Book) Settlements(id protocol.EventID, held forecast.Held) (homes []schema.Settlement, moved []Part) {
-	var parts []Part
 	movers := map[string]bool{}
+	for _, s := range b.sheets {
+		for _, e := range s.entries {
+			if e.since != 0 || e.left != 0 {
+				movers[e.home] = true
+			}
+		}
+	}
+	var parts []Part
+	claims := b.claims(id, held)
+	pools := poolsOf(claims)
+	for _, c := range claims {
+		if c.Terms != nil && !c.account.final {
+			c.Terms.Share = pools[c.account].share()
+		}
+		if movers[c.Home] {
+			moved = append(moved, c.Part)
+		} else {
+			parts = append(parts, c.Part)
+		}
+	}
+	return Join(parts), moved
+}
+
+// claims returns an event's parts in every section.
+func (b *Book) claims(id protocol.EventID, held forecast.Held) (all []claim) {
 	for _, s := range b.sheets {
 		a := s.account(id)
 		if a == nil {
 			continue
 		}
-		estimated := b.draft(s, a, held, map[*entry]row{}).rows
-		var claims []claim
-		for _, e := range s.entries {
-			r, found := estimated[e]
-			if i := slices.IndexFunc(e.rows, func(r row) bool { return r.event == id }); !found && i >= 0 {
-				r, found = e.rows[i], true
-			}
-			if e.since != 0 || e.left != 0 {
-				movers[e.home] = true
-			}
-			if found && a.measures(e) {
-				claims = append(claims, claim{Part: r.part(e, a.final), row: r})
-			}
+		claims := b.claimsIn(s, a, held)
+		if !a.final || a.pooled {
+			all = append(all, claims...)
+			continue
 		}
+		credit := creditBySection
 		if a.credited {
-			parts = append(parts, asMeasured(claims)...)
-		} else {
-			parts = append(parts, credit(claims)...)
+			credit = asMeasured
+		}
+		for _, part := range credit(claims) {
+			part.Terms = nil
+			all = append(all, claim{Part: part, account: a})
 		}
 	}
-	parts = slices.DeleteFunc(parts, func(p Part) bool {
-		if movers[p.Home] {
-			moved = append(moved, p)
-		}
-		return movers[p.Home]
-	})
-	return Join(parts), moved
+	return all
 }
 
-func (r *row) part(e *entry, final bool) Part {
-	return Part{Served: r.served, Since: e.since, Settlement: schema.Settlement{
-		Event: r.event, Home: e.home, Transformer: e.transformer,
+func (b *Book) claimsIn(s *sheet, a *account, held forecast.Held) (claims []claim) {
+	estimated := b.draft(s, a, held, map[*entry]row{}).rows
+	for _, e := range s.entries {
+		r, found := estimated[e]
+		if booked := e.findRow(a.ID); !found && booked != nil {
+			r, found = *booked, true
+		}
+		if !found || !a.measures(e) {
+			continue
+		}
+		if !a.final && b.now.Minute() > a.Start {
+			r.judge(&a.Event, b.roll.Facts(e.slot).Episodes, b.roll.Role(e.slot, a.ID))
+		}
+		claims = append(claims, claim{Part: r.part(e, a), row: r, account: a})
+	}
+	return claims
+}
+
+func (r *row) part(e *entry, a *account) Part {
+	terms := &Terms{Device: e.device, Void: r.defied || r.freed, Gave: r.gave, Chose: r.overrode || r.raised, Share: a.share}
+	return Part{Served: r.served, Since: e.since, Terms: terms, Settlement: schema.Settlement{
+		Event: r.event, Home: e.home, Transformer: e.transformer, Feeder: a.feederOf(e.transformer),
 		BaselineKWh: float64(r.baseline) / perKWh, ActualKWh: float64(r.actual) / perKWh,
 		ReductionKWh: float64(r.baseline-r.actual-r.elsewhere) / perKWh, ReboundKWh: float64(r.rebound) / perKWh,
-		Overrode: r.overrode, Unconfirmed: r.estimated, Final: final,
+		Overrode: r.overrode, Unconfirmed: r.estimated, Final: a.final && !a.uncommitted,
 	}}
 }
 
 // Join returns one row for each home in which some device served, in order of home. It is the whole
 // home's, as the event's report counts it, under the transformer that it was last behind. Join reorders the parts.
 func Join(parts []Part) (homes []schema.Settlement) {
-	slices.SortStableFunc(parts, func(a, b Part) int { return cmp.Or(cmp.Compare(a.Home, b.Home), cmp.Compare(a.Since, b.Since)) })
+	slices.SortStableFunc(parts, func(a, b Part) int { return comparePart(&a, &b) })
 	for len(parts) > 0 {
-		home := parts[0]
-		for parts = parts[1:]; len(parts) > 0 && parts[0].Home == home.Home; parts = parts[1:] {
-			home.add(&parts[0])
+		home := Part{Settlement: schema.Settlement{Event: parts[0].Event, Home: parts[0].Home, Final: true}}
+		all := parts
+		for ; len(parts) > 0 && parts[0].Home == home.Home; parts = parts[1:] {
+			if home.add(&parts[0]); parts[0].Terms == nil {
+				home.ReductionKWh += parts[0].ReductionKWh
+			}
+		}
+		measured := figureOf(all[:len(all)-len(parts)])
+		if home.ReductionKWh += measured.credit(); !home.Final {
+			home.Feeder = ""
 		}
 		if home.Served {
 			homes = append(homes, home.Settlement)
@@ -83,10 +123,9 @@ func Join(parts []Part) (homes []schema.Settlement) {
 }
 
 func (p *Part) add(later *Part) {
-	p.Transformer = later.Transformer
+	p.Transformer, p.Feeder = later.Transformer, later.Feeder
 	p.BaselineKWh += later.BaselineKWh
 	p.ActualKWh += later.ActualKWh
-	p.ReductionKWh += later.ReductionKWh
 	p.ReboundKWh += later.ReboundKWh
 	p.Served = p.Served || later.Served
 	p.Overrode = p.Overrode || later.Overrode

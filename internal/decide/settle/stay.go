@@ -16,20 +16,43 @@ import (
 // find a stay's end saved, but not the beginning of the next.
 const resumeWithin = 30 * protocol.OneMinute
 
+// mark says that earlier stays have been booked for an event until some minute.
+type mark struct {
+	event protocol.EventID `wire:"1"`
+	until protocol.Minute  `wire:"2"`
+}
+
+func (e *entry) bookedUntil(event protocol.EventID) (until protocol.Minute) {
+	for _, m := range e.marks {
+		if m.event == event {
+			until = max(until, m.until)
+		}
+	}
+	return until
+}
+
+func (e *entry) mark(event protocol.EventID, until protocol.Minute) {
+	if until > max(e.bookedUntil(event), e.from.Minute()) {
+		e.marks = append(slices.Clip(e.marks), mark{event, until})
+	}
+}
+
 // entry returns the entry of a device's present stay, and opens one if need be. The sheet was last booked at since, and a new device is booked from opening.
-func (b *Book) entry(s *sheet, sample *forecast.Sample, since, opening protocol.Minute) *entry {
-	last := b.latest(sample.Slot)
-	if last != nil && last.left == 0 && last.sheet == s && last.transformer == sample.Transformer {
+func (b *Book) entry(s *sheet, sample *forecast.Sample, facts *Facts, since, opening protocol.Minute) *entry {
+	last, arrived := b.latest(sample.Slot), facts.Arrived
+	here := last != nil && arrived <= max(last.at, last.since) // it has not been in another shard since
+	if here && last.left == 0 && last.sheet == s && last.transformer == sample.Transformer {
 		return last
 	}
-	e, arrived := new(entry), b.roll.Arrived(sample.Slot)
+	e := new(entry)
 	switch {
-	case last != nil && arrived <= last.at && (last.left == 0 || b.now.Sub(last.left) < resumeWithin):
+	case here && (last.left == 0 || last.passedOn || b.now.Sub(last.left) < resumeWithin):
 		if last.left == 0 {
-			last.left = s.through.Start()
+			last.left, last.ending = s.through.Start(), true
 		}
 		*e = *last
-		e.since, e.left, e.rows, e.guestIn = last.left, 0, nil, nil
+		e.since, e.left, e.rows, e.guestIn, e.passedOn, e.ending, last.passedOn = last.left, 0, nil, nil, false, false, true
+	case !here && e.takeOver(s, facts):
 	case arrived > since.Start():
 		e.at, e.since, e.normal = arrived, arrived, sample.Normal
 	default:
@@ -43,15 +66,28 @@ func (b *Book) entry(s *sheet, sample *forecast.Sample, since, opening protocol.
 	if !e.counted && sample.At != 0 && sample.At <= e.at {
 		e.moveTo(sample)
 	}
-	e.slot, e.home, e.transformer, e.first = sample.Slot, sample.Home, sample.Transformer, sample.First
+	e.slot, e.device, e.home, e.transformer, e.first = sample.Slot, sample.Device, sample.Home, sample.Transformer, sample.First
+	if e.from = e.at; here {
+		e.inheritMarks(last)
+	}
 	for _, a := range s.accounts {
-		if !a.covers(e.transformer) && b.roll.Planned(e.slot, a.ID) {
+		if !a.covers(e.transformer) && b.roll.Role(e.slot, a.ID).Planned {
 			e.guestIn = append(e.guestIn, a.ID)
 		}
 	}
 	b.index(s, e)
 	s.entries = append(s.entries, e)
 	return e
+}
+
+// inheritMarks keeps a stay from booking again what the last one has settled on an estimate.
+func (e *entry) inheritMarks(last *entry) {
+	for _, r := range last.rows {
+		if a := last.sheet.account(r.event); a != nil && a.final {
+			e.mark(r.event, a.until())
+		}
+		e.mark(r.event, r.through)
+	}
 }
 
 // opening returns the minute from which to book a device that is new to the sheet.
@@ -65,40 +101,93 @@ func (s *sheet) opening() protocol.Minute {
 	return from
 }
 
-// Leave books some devices up to the present, and ends their stays. Call it while the source still has them.
-func (b *Book) Leave(slots []grid.Slot, held forecast.Held) {
-	leaving := map[*entry]bool{}
-	var sheets []*sheet
+// Leave books some devices up to the present, and ends their stays. Call it while the source still has them. It returns the sections that it changed.
+func (b *Book) Leave(slots []grid.Slot, held forecast.Held) (feeders []string) {
+	if len(slots) == 0 {
+		return nil
+	}
+	leaving := map[grid.Slot]bool{}
 	for _, slot := range slots {
+		leaving[slot] = true
 		if e := b.latest(slot); e != nil && e.left == 0 {
-			if leaving[e] = true; !slices.Contains(sheets, e.sheet) {
-				sheets = append(sheets, e.sheet)
+			b.source.Sample(slot, func(sample *forecast.Sample) { b.leave(e, sample, max(e.at, b.now), held) })
+			feeders = append(feeders, e.sheet.feeder)
+		}
+	}
+	return slices.Compact(append(feeders, b.stopLingering(leaving, held)...))
+}
+
+// leave ends a stay that no other in this book will take up.
+func (b *Book) leave(e *entry, sample *forecast.Sample, at protocol.Instant, held forecast.Held) {
+	facts, p := b.roll.Facts(e.slot), poster{sheet: e.sheet}
+	if e.watch(sample, &facts, b.roll, held); e.ready(sample, b.now) {
+		p.begin(e, sample)
+		e.advance(sample, held, &p)
+	}
+	for _, a := range e.sheet.accounts {
+		if !e.handing(b.now) || !slices.Contains(e.handed, a.ID) {
+			b.estimateForGood(e, a, sample, at, held)
+		}
+	}
+	e.at, e.counted, e.left, e.kept = max(e.at, at), false, at, nil
+}
+
+// estimateForGood books a stay in one account, as far as it has not been, on an estimate that nothing will replace.
+func (b *Book) estimateForGood(e *entry, a *account, sample *forecast.Sample, until protocol.Instant, held forecast.Held) {
+	if until = min(until, a.until().Start()); a.final || !a.measures(e) || until <= max(e.at, a.Start.Start()) {
+		return
+	}
+	p := poster{sheet: e.sheet, only: a, into: a}
+	p.begin(e, sample)
+	e.estimate(sample, until, held, &p, float32(b.source.OverrideRate(e.sheet.feeder)))
+	r := e.row(a.ID)
+	r.through, r.lingers = until.Minute(), false
+}
+
+// endStays ends the stays of the devices that the last booking did not find, or found elsewhere.
+// What their next stays will not book is estimated.
+func (b *Book) endStays(s *sheet, held forecast.Held) {
+	for _, e := range s.entries {
+		if !e.ending && (e.left != 0 || e.seen == s.through) {
+			continue
+		}
+		e.left, e.ending = cmp.Or(e.left, s.through.Start()), false
+		for _, a := range s.accounts {
+			if !a.final && a.measures(e) {
+				b.endStay(e, a, held)
 			}
 		}
 	}
-	for _, s := range sheets {
-		p := poster{sheet: s}
-		b.source.Samples(s.feeder, func(sample *forecast.Sample) {
-			e := b.latest(sample.Slot)
-			if !leaving[e] {
-				return
-			}
-			e.watch(sample, s, b.roll, held)
-			if p.begin(e, sample); e.ready(sample) {
-				e.advance(sample, held, &p)
-			}
-			e.estimate(sample, b.now, held, &p, float32(b.source.OverrideRate(s.feeder)))
-			e.at, e.counted, e.left = max(e.at, b.now), false, b.now
-		})
+	for _, a := range s.accounts {
+		if !a.final && s.through >= a.until() {
+			b.tickLingering(s, a, held)
+		}
 	}
 }
 
-// endStays ends the stays of the devices that the last booking did not find.
-func (s *sheet) endStays() {
-	for _, e := range s.entries {
-		if e.left == 0 && e.seen != s.through {
-			e.left = s.through.Start()
+func (b *Book) endStay(e *entry, a *account, held forecast.Held) {
+	until, next := e.left, b.latest(e.slot)
+	if next == nil {
+		next = e
+	}
+	if taker := next.sheet.account(a.ID); next != e && taker != nil && !taker.final && taker.measures(next) {
+		until = min(until, next.from)
+	}
+	e.episodes = b.roll.Facts(e.slot).Episodes
+	found := b.source.Sample(e.slot, func(sample *forecast.Sample) {
+		if end := a.until(); until < end.Start() || e.at >= end.Start() {
+			b.estimateForGood(e, a, sample, until, held)
+			return
 		}
+		r := e.row(a.ID)
+		r.through, r.lingers = a.until(), true
+	})
+	switch r := e.findRow(a.ID); {
+	case r == nil:
+	case !found: // it left under an owner who did not save that; if for another shard, its part in the event went along
+		r.estimated = r.estimated || b.roll.Role(e.slot, a.ID).Planned && min(until, a.End.Start()).Sub(e.at) > forecast.SilentAfter
+	case next != e:
+		next.mark(a.ID, r.through)
 	}
 }
 
@@ -129,9 +218,14 @@ func (b *Book) index(s *sheet, e *entry) {
 	}
 }
 
-// measures reports whether a stay is part of an event.
-func (a *account) measures(e *entry) bool {
+// includes reports whether a stay is in an event's scope, or has been brought along from it.
+func (a *account) includes(e *entry) bool {
 	return a.covers(e.transformer) || slices.Contains(e.guestIn, a.ID)
+}
+
+// measures reports whether a stay has a part in an event. One that began after it has none, and so cannot change a final row.
+func (a *account) measures(e *entry) bool {
+	return a.includes(e) && max(e.from.Minute(), e.bookedUntil(a.ID)) < max(a.until(), a.Start+1)
 }
 
 // spans reports whether a stay holds the first moment of a minute.

@@ -12,6 +12,8 @@ func WireMessages() []wire.Message {
 		new(Event),
 		new(account),
 		new(entry),
+		new(mark),
+		new(refed),
 		new(row),
 		new(sheet),
 		new(totals),
@@ -152,6 +154,23 @@ func (m *account) WriteWire(w *wire.Writer) {
 	if m.credited {
 		w.Bool(160, bool(m.credited))
 	}
+	if m.pooled {
+		w.Bool(200, bool(m.pooled))
+	}
+	if m.share != 0 {
+		w.Float64(201, float64(m.share))
+	}
+	if len(m.refed) > 0 {
+		for i := range m.refed {
+			at := w.Begin(202)
+			m.refed[i].WriteWire(w)
+			w.End(at)
+			w.Break()
+		}
+	}
+	if m.missed != 0 {
+		w.Int(203, int64(m.missed))
+	}
 }
 
 // ReadWire is for package wire.
@@ -208,6 +227,17 @@ func (m *account) ReadWire(r *wire.Reader) {
 			wire.ReadFloat32(r, &m.load)
 		case 160:
 			wire.ReadBool(r, &m.credited)
+		case 200:
+			wire.ReadBool(r, &m.pooled)
+		case 201:
+			wire.ReadFloat64(r, &m.share)
+		case 202:
+			next := wire.Next(r, &m.refed)
+			end := r.Enter()
+			next.ReadWire(r)
+			r.Leave(end)
+		case 203:
+			wire.ReadInt(r, &m.missed)
 		default:
 			r.Skip()
 		}
@@ -222,6 +252,10 @@ func (m *account) ClearWire() {
 	wire.Zero(&m.transformers)
 	wire.Zero(&m.load)
 	wire.Zero(&m.credited)
+	wire.Zero(&m.pooled)
+	wire.Zero(&m.share)
+	wire.Zero(&m.refed)
+	wire.Zero(&m.missed)
 }
 
 // FinishWire is for package wire.
@@ -287,6 +321,26 @@ func (m *entry) WriteWire(w *wire.Writer) {
 		}
 		w.End(at)
 	}
+	if m.from != 0 {
+		w.Int(200, int64(m.from))
+	}
+	if len(m.marks) > 0 {
+		for i := range m.marks {
+			at := w.Begin(201)
+			m.marks[i].WriteWire(w)
+			w.End(at)
+			w.Break()
+		}
+	}
+	if m.passedOn {
+		w.Bool(202, bool(m.passedOn))
+	}
+	if m.kept != nil {
+		w.Plan(203, m.kept)
+	}
+	if m.device != "" {
+		w.String(204, string(m.device))
+	}
 }
 
 // ReadWire is for package wire.
@@ -329,6 +383,19 @@ func (m *entry) ReadWire(r *wire.Reader) {
 			for i := range rows {
 				wire.ReadUint(r, &rows[i])
 			}
+		case 200:
+			wire.ReadInt(r, &m.from)
+		case 201:
+			next := wire.Next(r, &m.marks)
+			end := r.Enter()
+			next.ReadWire(r)
+			r.Leave(end)
+		case 202:
+			wire.ReadBool(r, &m.passedOn)
+		case 203:
+			r.Plan(&m.kept)
+		case 204:
+			wire.ReadString(r, &m.device)
 		default:
 			r.Skip()
 		}
@@ -352,6 +419,78 @@ func (m *entry) ClearWire() {
 	wire.Zero(&m.since)
 	wire.Zero(&m.left)
 	wire.Zero(&m.guestIn)
+	wire.Zero(&m.from)
+	wire.Zero(&m.marks)
+	wire.Zero(&m.passedOn)
+	wire.Zero(&m.kept)
+	wire.Zero(&m.device)
+}
+
+// FinishWire is for package wire.
+func (m *entry) FinishWire(r *wire.Reader) {
+	if !r.Failed() {
+		m.afterDecode()
+	}
+}
+
+// WriteWire is for package wire.
+func (m *mark) WriteWire(w *wire.Writer) {
+	if m.event != 0 {
+		w.Uint(1, uint64(m.event))
+	}
+	if m.until != 0 {
+		w.Int(2, int64(m.until))
+	}
+}
+
+// ReadWire is for package wire.
+func (m *mark) ReadWire(r *wire.Reader) {
+	for r.More() {
+		switch r.Field() {
+		case 1:
+			wire.ReadUint(r, &m.event)
+		case 2:
+			wire.ReadInt(r, &m.until)
+		default:
+			r.Skip()
+		}
+	}
+}
+
+// ClearWire is for package wire.
+func (m *mark) ClearWire() {
+	wire.Zero(&m.event)
+	wire.Zero(&m.until)
+}
+
+// WriteWire is for package wire.
+func (m *refed) WriteWire(w *wire.Writer) {
+	if m.transformer != "" {
+		w.String(1, string(m.transformer))
+	}
+	if m.feeder != "" {
+		w.String(2, string(m.feeder))
+	}
+}
+
+// ReadWire is for package wire.
+func (m *refed) ReadWire(r *wire.Reader) {
+	for r.More() {
+		switch r.Field() {
+		case 1:
+			wire.ReadString(r, &m.transformer)
+		case 2:
+			wire.ReadString(r, &m.feeder)
+		default:
+			r.Skip()
+		}
+	}
+}
+
+// ClearWire is for package wire.
+func (m *refed) ClearWire() {
+	wire.Zero(&m.transformer)
+	wire.Zero(&m.feeder)
 }
 
 // WriteWire is for package wire.
@@ -389,6 +528,21 @@ func (m *row) WriteWire(w *wire.Writer) {
 	if m.raised {
 		w.Bool(11, bool(m.raised))
 	}
+	if m.freed {
+		w.Bool(200, bool(m.freed))
+	}
+	if m.excused {
+		w.Bool(201, bool(m.excused))
+	}
+	if m.awaited {
+		w.Bool(202, bool(m.awaited))
+	}
+	if m.through != 0 {
+		w.Int(203, int64(m.through))
+	}
+	if m.lingers {
+		w.Bool(204, bool(m.lingers))
+	}
 }
 
 // ReadWire is for package wire.
@@ -417,6 +571,16 @@ func (m *row) ReadWire(r *wire.Reader) {
 			wire.ReadBool(r, &m.defied)
 		case 11:
 			wire.ReadBool(r, &m.raised)
+		case 200:
+			wire.ReadBool(r, &m.freed)
+		case 201:
+			wire.ReadBool(r, &m.excused)
+		case 202:
+			wire.ReadBool(r, &m.awaited)
+		case 203:
+			wire.ReadInt(r, &m.through)
+		case 204:
+			wire.ReadBool(r, &m.lingers)
 		default:
 			r.Skip()
 		}
@@ -436,6 +600,11 @@ func (m *row) ClearWire() {
 	wire.Zero(&m.gave)
 	wire.Zero(&m.defied)
 	wire.Zero(&m.raised)
+	wire.Zero(&m.freed)
+	wire.Zero(&m.excused)
+	wire.Zero(&m.awaited)
+	wire.Zero(&m.through)
+	wire.Zero(&m.lingers)
 }
 
 // WriteWire is for package wire.
@@ -485,6 +654,7 @@ func (m *sheet) ReadWire(r *wire.Reader) {
 			end := r.Enter()
 			(*next).ReadWire(r)
 			r.Leave(end)
+			(*next).FinishWire(r)
 		case 5:
 			wire.ReadInt(r, &m.through)
 		default:

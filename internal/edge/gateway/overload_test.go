@@ -178,7 +178,8 @@ func TestADroppedReportIsNotAcknowledgedBeforeMQTT5(t *testing.T) {
 	p, err := mqtt.Read(bytes.NewReader(mqtt.V311.AppendPublish(nil, "up", 1, nil)))
 	r.check(err)
 	p.Version = mqtt.V311
-	if err := s.publish(p, overLimit); !errors.Is(err, mqtt.QuotaExceeded) {
-		t.Errorf("the connection ends with %v", err)
+	// It has no connection, so a PUBACK would panic.
+	if r.check(s.publish(p, overLimit)); s.closing == nil || !s.closing.Stop() {
+		t.Error("the connection is left open")
 	}
 }

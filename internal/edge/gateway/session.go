@@ -21,6 +21,9 @@ const (
 	strandedSpread = 105 * time.Second
 )
 
+// lingering lets a device read the acknowledgements that it has been sent. Closing in the middle of its burst would reset the connection, and discard them.
+const lingering = 2 * time.Second
+
 // session is one connection of a device that has logged in. It implements poll.Handler.
 type session struct {
 	gateway            *Gateway
@@ -35,6 +38,7 @@ type session struct {
 	patience           time.Duration // for silence
 
 	heard     time.Duration // after began
+	closing   *time.Timer   // set once a report could not be acknowledged
 	listening atomic.Bool
 	// farewell keeps a DISCONNECT from going ahead of the CONNACK [MQTT-3.14.0-1], or out twice.
 	farewell sync.Mutex
@@ -112,10 +116,11 @@ func (s *session) publish(p mqtt.Packet, pace pace) error {
 		}
 		s.gateway.count(outcome)
 	}
-	if outcome != mqtt.Success && publish.PacketID != 0 && s.version != mqtt.V5 {
-		return outcome // its PUBACK cannot refuse, and one that is withheld would fill the sender's window
+	if outcome != mqtt.Success && publish.PacketID != 0 && s.version != mqtt.V5 && s.closing == nil {
+		// Its PUBACK cannot refuse, and those that are withheld would fill the sender's window for good.
+		s.closing = time.AfterFunc(lingering, func() { s.end(outcome) })
 	}
-	if publish.PacketID != 0 {
+	if publish.PacketID != 0 && s.closing == nil {
 		s.send(s.version.AppendPuback(nil, publish.PacketID, outcome))
 	}
 	return nil

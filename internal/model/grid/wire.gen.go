@@ -12,6 +12,7 @@ func WireMessages() []wire.Message {
 		new(Device),
 		new(DeviceHistory),
 		new(DeviceRow),
+		new(Episode),
 		new(Fleet),
 		new(History),
 		new(Home),
@@ -211,6 +212,54 @@ func (m *DeviceRow) ClearWire() {
 	wire.Zero(&m.Blank)
 	wire.Zero(&m.Replaces)
 	wire.Zero(&m.Adds)
+}
+
+// WriteWire is for package wire.
+func (m *Episode) WriteWire(w *wire.Writer) {
+	if m.Kind != 0 {
+		w.Uint(1, uint64(m.Kind))
+	}
+	if m.From != 0 {
+		w.Int(2, int64(m.From))
+	}
+	if m.By != 0 {
+		w.Int(3, int64(m.By))
+	}
+	if m.Until != 0 {
+		w.Int(4, int64(m.Until))
+	}
+	if m.Presumed {
+		w.Bool(5, bool(m.Presumed))
+	}
+}
+
+// ReadWire is for package wire.
+func (m *Episode) ReadWire(r *wire.Reader) {
+	for r.More() {
+		switch r.Field() {
+		case 1:
+			wire.ReadUint(r, &m.Kind)
+		case 2:
+			wire.ReadInt(r, &m.From)
+		case 3:
+			wire.ReadInt(r, &m.By)
+		case 4:
+			wire.ReadInt(r, &m.Until)
+		case 5:
+			wire.ReadBool(r, &m.Presumed)
+		default:
+			r.Skip()
+		}
+	}
+}
+
+// ClearWire is for package wire.
+func (m *Episode) ClearWire() {
+	wire.Zero(&m.Kind)
+	wire.Zero(&m.From)
+	wire.Zero(&m.By)
+	wire.Zero(&m.Until)
+	wire.Zero(&m.Presumed)
 }
 
 // WriteWire is for package wire.

@@ -10,14 +10,14 @@ import (
 const overrideSkew = time.Minute
 
 // overrides tells a home's override from its echoes: the record has it once for each device that it freed.
-type overrides map[string]override
+type overrides map[string][]override
 
 type override struct {
 	device, release string
 	at              time.Time
 }
 
-// echoes reports whether an override is the one last seen in its home, on another device.
+// echoes reports whether an override is one already seen in its home, on another device.
 func (seen overrides) echoes(entry *schema.Entry) bool {
 	if entry.Device == "" {
 		return false
@@ -26,10 +26,11 @@ func (seen overrides) echoes(entry *schema.Entry) bool {
 	if entry.Action != nil {
 		this.release = "by " + entry.Action.RequestID
 	}
-	last, found := seen[entry.Home]
-	if found && last.device != this.device && last.release == this.release && last.at.Sub(this.at).Abs() <= overrideSkew {
-		return true
+	for _, other := range seen[entry.Home] {
+		if other.device != this.device && other.release == this.release && other.at.Sub(this.at).Abs() <= overrideSkew {
+			return true
+		}
 	}
-	seen[entry.Home] = this
+	seen[entry.Home] = append(seen[entry.Home], this)
 	return false
 }

@@ -56,3 +56,14 @@ func TestAnOverrideIsListedOnceForItsHome(t *testing.T) {
 		}
 	}
 }
+
+func TestALateNoteOfAnEarlierOverrideIsNotListedAgain(t *testing.T) {
+	r := newRig(t)
+	for i, after := range []time.Duration{0, time.Hour, 0} {
+		note := &protocol.Note{Kind: protocol.NoteOverride, At: protocol.InstantOf(evening.Start.Add(after))}
+		r.record = append(r.record, schema.Entry{Kind: schema.EntryNote, At: evening.Start, Home: "h1", Device: fmt.Sprint(i / 2), Note: note})
+	}
+	if page, err := r.client(schema.RoleViewer).RecordPage(t.Context(), schema.RecordQuery{Event: 1, Kind: "override"}, ""); err != nil || page.Total != 2 {
+		t.Errorf("it lists %d overrides (error: %v)", page.Total, err)
+	}
+}

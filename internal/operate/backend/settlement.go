@@ -1,6 +1,7 @@
 package backend
 
 import (
+	"cmp"
 	"context"
 	"maps"
 	"slices"
@@ -42,7 +43,7 @@ func (b *Backend) Settlement(ctx context.Context, id protocol.EventID, yield fun
 func (b *Backend) withFeeders(rows []schema.Settlement) []schema.Settlement {
 	b.Host.PeekControl(func(s *control.State) {
 		for i := range rows {
-			rows[i].Feeder = feederOf(s, rows[i].Transformer)
+			rows[i].Feeder = cmp.Or(rows[i].Feeder, feederOf(s, rows[i].Transformer))
 		}
 	})
 	return rows
@@ -77,6 +78,9 @@ func (b *Backend) SettlementTotal(ctx context.Context, id protocol.EventID) (sch
 		}
 		if moved = append(moved, part.Moved...); part.Reduction != nil {
 			total.CutKWh += part.Reduction.CutKWh
+		}
+		for feeder, sum := range part.Feeders {
+			feeders[feeder] = feeders[feeder].Plus(sum)
 		}
 		b.Host.PeekControl(func(s *control.State) {
 			for _, transformer := range slices.Sorted(maps.Keys(part.Transformers)) {

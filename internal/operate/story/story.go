@@ -174,6 +174,9 @@ func (t Teller) describeNote(note protocol.Note, device string) string {
 	case protocol.NoteRestart:
 		return fmt.Sprintf("Recovery began on %s.", device)
 	case protocol.NotePowerCut:
+		if note.Until == 0 {
+			return fmt.Sprintf("A power cut stopped %s.", device)
+		}
 		return fmt.Sprintf("A power cut stopped %s until %s.", device, t.minute(note.Until))
 	}
 	return fmt.Sprintf("A note of kind %d came from %s.", note.Kind, device)

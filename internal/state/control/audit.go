@@ -118,7 +118,7 @@ func (s *State) Actions(query schema.RecordQuery, served []protocol.EventID) []s
 		everything := OnlyActions(query)
 		ofEvent := a.event != 0 && (a.event == query.Event || query.Event == 0 && slices.Contains(served, a.event))
 		ofHome := a.home != "" && a.home == query.Home && !a.filed
-		ofTransformer := a.transformer != "" && a.transformer == query.Transformer
+		ofTransformer := a.transformer != "" && a.transformer == query.Transformer && (!a.filed || a.verb != schema.VerbRelease) // the shard has that
 		if !everything && !ofEvent && !ofHome && !ofTransformer {
 			continue
 		}

@@ -175,8 +175,10 @@ func (u *Unenrol) apply(s *State, c *Command) (Outcome, error) {
 	if err != nil {
 		return Outcome{}, err
 	}
-	if s.Directory.setEnrolled(u.Home, false) {
+	if byImport := s.Directory.homes.get(u.Home).removedByImport; s.Directory.setEnrolled(u.Home, false) {
 		s.noteOnHome(c, u.Home, action{verb: schema.VerbUnenrol}, fieldChanges{{"enrolled", cell(true), cell(false)}})
+	} else if byImport { // no import can bring it back now
+		s.noteOnHome(c, u.Home, action{verb: schema.VerbUnenrol}, fieldChanges{{"unenrolled_by", "import", "operator"}})
 	}
 	s.homeChanged(u.Home, home.Transformer, Urgent)
 	return Outcome{}, nil

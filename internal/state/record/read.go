@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"math"
 	"slices"
+	"strings"
 
 	"northmere.example/rebound/internal/base/wire"
 	"northmere.example/rebound/protocol"
@@ -99,6 +100,9 @@ func (e *Entry) public(entry schema.Entry) schema.Entry {
 	case Overridden:
 		entry.Kind = schema.EntryAction
 		entry.Action = &schema.Action{Operator: e.Action.Operator, Verb: schema.VerbRelease, RequestID: e.Action.RequestID, Detail: e.Action.Reason}
+		if e.Action.Force {
+			entry.Action.Detail = strings.TrimSpace(e.Action.Reason + " (forced)")
+		}
 	}
 	return entry
 }

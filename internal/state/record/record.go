@@ -100,6 +100,8 @@ type Action struct {
 	Operator  string `wire:"1"`
 	RequestID string `wire:"2"`
 	Reason    string `wire:"3"`
+	// Force says that it was to be done whether or not there was room.
+	Force bool `wire:"200"`
 }
 
 // appendKey appends the block's key to key.

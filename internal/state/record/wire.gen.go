@@ -116,6 +116,9 @@ func (m *Action) WriteWire(w *wire.Writer) {
 	if m.Reason != "" {
 		w.String(3, string(m.Reason))
 	}
+	if m.Force {
+		w.Bool(200, bool(m.Force))
+	}
 }
 
 // ReadWire is for package wire.
@@ -128,6 +131,8 @@ func (m *Action) ReadWire(r *wire.Reader) {
 			wire.ReadString(r, &m.RequestID)
 		case 3:
 			wire.ReadString(r, &m.Reason)
+		case 200:
+			wire.ReadBool(r, &m.Force)
 		default:
 			r.Skip()
 		}
@@ -139,6 +144,7 @@ func (m *Action) ClearWire() {
 	wire.Zero(&m.Operator)
 	wire.Zero(&m.RequestID)
 	wire.Zero(&m.Reason)
+	wire.Zero(&m.Force)
 }
 
 // WriteWire is for package wire.

@@ -5,6 +5,7 @@ import (
 
 	"northmere.example/rebound/internal/model/commitment"
 	"northmere.example/rebound/internal/model/grid"
+	"northmere.example/rebound/internal/state/ledger"
 	"northmere.example/rebound/protocol"
 )
 
@@ -102,13 +103,20 @@ func (s *State) ratedFor(cut commitment.Span, slot grid.Slot) commitment.Watts {
 // It must still be listed in the old section.
 func (a *applier) carryCommitments(transformer, from, to int32) {
 	for _, e := range a.Events {
-		if e.Stage == Refused || e.End+protocol.Horizon <= a.now || !a.InScope(&e.Order, transformer) {
+		planned := func(account ledger.Account) bool { return !account.Departed && e.Planned.Has(account.Slot) }
+		if e.Unsettled(from) && !a.InScope(&e.Order, transformer) && slices.ContainsFunc(a.Transformers[transformer].Ledger.Accounts, planned) {
+			e.host(to) // it has homes that moved out of the scope
+		}
+		if e.Stage == Refused || e.End+protocol.Horizon <= a.now && !e.Unsettled(from) || !a.InScope(&e.Order, transformer) {
 			continue
 		}
 		if at, listed := slices.BinarySearch(e.Carried, transformer); !listed {
 			e.Carried = slices.Insert(e.Carried, at, transformer)
 		}
 		if e.Commitment(from) == nil || !e.measuring(a.now) {
+			if e.Unsettled(from) {
+				e.host(to)
+			}
 			continue
 		}
 		sharers := 0

@@ -124,8 +124,9 @@ func (a *applier) putHome(row grid.Home) {
 		home.Transformers = append(slices.DeleteFunc(home.Transformers, func(t int32) bool { return t == transformer }), transformer)
 		for _, slot := range home.Devices {
 			if a.Account(slot) != nil {
+				from := a.Transformers[a.Devices[slot].Transformer].Section
 				a.open(slot, transformer, a.depart(slot))
-				a.goOnMeasuring(slot)
+				a.goOnMeasuring(slot, from)
 			}
 		}
 	}
@@ -239,7 +240,9 @@ func (u *Unenrol) apply(a *applier) error {
 
 // retire starts a device's way out, and ends it at once if it holds nothing.
 func (a *applier) retire(slot grid.Slot) {
-	a.Devices[slot].Standing = Leaving
+	if d := &a.Devices[slot]; d.Standing != Leaving {
+		d.Standing, d.Retired = Leaving, a.at
+	}
 	a.changed(a.Devices[slot].Transformer)
 	if a.holdsNothing(slot) {
 		a.remove(slot)
@@ -284,7 +287,7 @@ func (r *Revoke) apply(a *applier) error {
 	d.Serial, d.RevokedIn = max(r.Serial, d.Serial+1), a.Generation
 	a.result.Revoked = append(a.result.Revoked, slot)
 	if r.Reset {
-		d.NoteMarks, d.OverriddenUntil = NoteMarks{}, 0
+		d.startAfresh(a.now)
 		if account := a.Account(slot); account != nil {
 			account.Held = 0
 		}

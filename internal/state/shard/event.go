@@ -97,6 +97,10 @@ type Event struct {
 	LastDay  record.Day `wire:"10"`
 	// Carried lists, in rising order, the transformers that have changed feeder while in its scope.
 	Carried []int32 `wire:"11"`
+	// Hosts lists the sections that measure it for homes that moved in, whether or not they have made a commitment.
+	Hosts []int32 `wire:"200"`
+	// Tally counts those who took part, and are no longer in the sets.
+	Tally Tally `wire:"201"`
 }
 
 // measuring reports whether a section can still begin to measure the event.

@@ -10,7 +10,7 @@ import (
 // HeldUntil returns until when a plan holds its device on one order's account, or zero if it never does.
 // A plan may serve several events. Those that overlap share their recovery, and a later cut takes the home over when it begins.
 func (s *State) HeldUntil(order *Order, slot grid.Slot, plan *protocol.Plan, serves []protocol.EventID, now protocol.Minute) protocol.Minute {
-	if !slices.Contains(serves, order.Event) || s.Devices[slot].OverriddenUntil > now || plan.Start() > max(order.End, now+Notice) {
+	if !slices.Contains(serves, order.Event) || s.Devices[slot].FreedUntil() > now || s.Devices[slot].Astray.Cause == Forgot || plan.Start() > max(order.End, now+Notice) {
 		return 0
 	}
 	limit := plan.End()

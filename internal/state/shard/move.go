@@ -2,6 +2,7 @@ package shard
 
 import (
 	"fmt"
+	"slices"
 
 	"northmere.example/rebound/internal/base/wire"
 	"northmere.example/rebound/internal/model/grid"
@@ -33,6 +34,8 @@ type Handover struct {
 type Learned struct {
 	Device string `wire:"1"`
 	Model  []byte `wire:"2"`
+	// Unbooked is for its diary.
+	Unbooked []byte `wire:"200"`
 }
 
 type traveller struct {
@@ -111,6 +114,10 @@ func (a *applier) arrive(row grid.Home, handover []byte) error {
 		slot := a.slotFor(t.device.ID)
 		// Its positions were those of the other shard, and one that is Gone gets no account to put them right.
 		t.device.Transformer, t.device.Account = home.Behind(), 0
+		t.device.Unbooked = nil
+		if i := slices.IndexFunc(h.learned, func(l Learned) bool { return l.Device == t.device.ID }); i >= 0 {
+			t.device.Unbooked = h.learned[i].Unbooked
+		}
 		a.Devices[slot] = t.device
 		a.seat(slot)
 		if t.device.Standing != Gone {

@@ -68,3 +68,40 @@ func TestNoteMarksMoveWithTheHome(t *testing.T) {
 	to.expectRecorded("a repeat after the move", 0, note(1, 0, -1))
 	to.expectRecorded("a reset after the move", 1, note(1, 0, 120))
 }
+
+func TestAStragglerUnderNoPlanNeitherRepeatsNorHidesANote(t *testing.T) {
+	r := newReplica(t)
+	r.expectRecorded("the first life", 3, note(1, 0, -90), note(2, 0, -60), note(3, 0, -30))
+	r.expectRecorded("a reset", 1, note(1, 0, -5))
+	r.expectRecorded("a recorded straggler", 0, note(3, 0, -30))
+	r.expectRecorded("an unrecorded straggler", 1, note(4, 0, -20))
+	r.expectRecorded("and its repeat", 0, note(4, 0, -20))
+	r.expectRecorded("the second life goes on", 1, protocol.Note{Number: 2, Kind: protocol.NoteOverride})
+}
+
+func TestANoteDatedAheadHidesNoLaterLife(t *testing.T) {
+	r := newReplica(t)
+	r.expectRecorded("a year ahead", 1, note(1, 0, 365*24*60))
+	r.expectRecorded("its repeat", 0, note(1, 0, 365*24*60))
+	r.expectRecorded("a reset", 1, note(1, 0, -10))
+}
+
+func TestAnAnnouncedResetRecordsNoNoteAgain(t *testing.T) {
+	r := newReplica(t)
+	r.expectRecorded("before", 1, note(1, 0, -10))
+	r.must(&shard.Revoke{Device: "a", Reset: true})
+	slot, serial, _ := r.Lookup("a")
+	result := r.must(&shard.Reports{Statements: []shard.Statement{{Slot: slot, Serial: serial, Notes: r.Unrecorded(slot, []protocol.Note{note(1, 0, -10)})}}})
+	if len(result.Record.Blocks) != 0 || r.Devices[slot].Recorded != 1 {
+		t.Errorf("it recorded %+v, and would confirm note %d", result.Record.Blocks, r.Devices[slot].Recorded)
+	}
+	r.expectRecorded("after", 1, note(2, 0, -1))
+}
+
+func TestAPlanThatWasNeverIssuedHereServesNoEvent(t *testing.T) {
+	r := newReplica(t)
+	r.holdNextPlan()
+	if slot := r.account("a").Slot; len(r.EventsOf(slot, 1)) != 1 || r.EventsOf(slot, 2) != nil {
+		t.Errorf("its plan serves %v, and a later one %v", r.EventsOf(slot, 1), r.EventsOf(slot, 2))
+	}
+}

@@ -44,7 +44,8 @@ func (f *FreeHome) apply(a *applier) error {
 	if len(held) == 0 {
 		return schema.Errorf(NoPlan, "home %s is under no plan", f.Home)
 	}
-	held = slices.DeleteFunc(held, a.lifted)
+	first, action := held[0], f.Action
+	held, action.Force = slices.DeleteFunc(held, a.lifted), f.Force
 	if err := f.check(a, a.Transformers[home.Behind()], held); err != nil && !f.Force {
 		return err
 	}
@@ -52,17 +53,22 @@ func (f *FreeHome) apply(a *applier) error {
 		if account := a.Account(slot); account != nil {
 			account.Abort()
 			d := &a.Devices[slot]
+			d.enter(grid.Episode{Kind: grid.Released, From: a.now, By: a.now, Until: until})
 			d.ReleasedUntil, d.OverriddenUntil = max(d.ReleasedUntil, until), max(d.OverriddenUntil, until)
 		}
 	}
 	a.changed(home.Behind())
+	if len(held) == 0 { // an earlier release is on its way, so this one counts in no event
+		a.record(&a.Devices[first], record.Entry{Kind: record.Overridden, Action: &action})
+	}
 	for _, slot := range held {
 		var events []protocol.EventID
 		if newest := a.Account(slot).Newest(); newest != nil {
 			events = a.EventsOf(slot, newest.Version)
 		}
-		a.override(slot, events, until)
-		a.record(&a.Devices[slot], record.Entry{Kind: record.Overridden, Events: events, Action: &f.Action})
+		counted := a.overriddenIn(events, a.now, a.now)
+		a.override(slot, counted, until)
+		a.record(&a.Devices[slot], record.Entry{Kind: record.Overridden, Events: counted, Action: &action})
 		a.lift(slot, events[max(0, len(events)-protocol.MaxEvents):], until)
 	}
 	return nil

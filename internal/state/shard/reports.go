@@ -26,6 +26,9 @@ type Statement struct {
 	Notes    []protocol.Note  `wire:"5"`
 	// Plan, if not nil, is the one that it holds, and that a restore lost.
 	Plan *protocol.Plan `wire:"60"`
+	// Obeying is when it was last heard not to be overridden, and Booted when it started, or zero. They stand in for times that its notes lack.
+	Obeying protocol.Minute `wire:"200"`
+	Booted  protocol.Minute `wire:"201"`
 }
 
 func (r *Reports) apply(a *applier) error {
@@ -37,7 +40,7 @@ func (r *Reports) apply(a *applier) error {
 			continue
 		}
 		a.acknowledge(account, s)
-		a.takeNotes(s.Slot, s.Notes)
+		a.takeNotes(s)
 		a.result.Devices = append(a.result.Devices, s.Slot)
 	}
 	return nil

@@ -45,6 +45,14 @@ func (a *applier) servedBy(d *Device, plan *protocol.Plan) []protocol.EventID {
 			slices.Sort(events)
 		}
 	}
+	// A device that is taken for a later cut has no part in an event that spared it.
+	from := max(a.now, plan.Start())
+	if slices.ContainsFunc(events, func(id protocol.EventID) bool { e := a.Event(id); return e != nil && e.cuts() && e.End > from }) {
+		events = without(events, func(id protocol.EventID) bool {
+			e := a.Event(id)
+			return e != nil && e.End <= from && !e.Planned.Has(a.slots[d.ID])
+		})
+	}
 	return events
 }
 
@@ -96,19 +104,27 @@ func (a *applier) joinEvents(slot grid.Slot, parts []Participation) {
 		for _, plan := range account.Plans {
 			a.mention(a.EventsOf(slot, plan.Version), func(e *Event) { e.PlansEnd = max(e.PlansEnd, plan.End()) })
 		}
-		a.goOnMeasuring(slot)
+		a.goOnMeasuring(slot, elsewhere)
 	}
 }
 
-// goOnMeasuring has a moved device's new section measure it in its events. One in scope does so already.
-func (a *applier) goOnMeasuring(slot grid.Slot) {
+// goOnMeasuring has a moved device's new section measure it in its events. It takes the section that it came from, or elsewhere.
+func (a *applier) goOnMeasuring(slot grid.Slot, from int32) {
 	section := a.Transformers[a.Devices[slot].Transformer].Section
 	for _, e := range a.Events {
-		if e.Stage == Admitted && e.measuring(a.now) && e.Planned.Has(slot) && e.Commitment(section) == nil && (e.End <= a.now || !a.Covers(&e.Order, section)) {
+		if e.Stage != Admitted || !e.Planned.Has(slot) || !e.measuring(a.now) && !e.Unsettled(from) {
+			continue
+		}
+		// One in scope is left to answer the order for itself.
+		if e.measuring(a.now) && e.Commitment(section) == nil && (e.End <= a.now || !a.Covers(&e.Order, section)) {
 			*e.commitmentOf(section) = Commitment{Section: section, Revision: e.Revision, Cut: e.Cut()}
 		}
+		e.host(section)
 	}
 }
+
+// elsewhere stands for a section of another shard.
+const elsewhere = -1
 
 // SlotSet is a set of devices. The zero value is empty.
 type SlotSet []uint64

@@ -132,6 +132,8 @@ type Device struct {
 	Papers      `wire:"5"`
 	// Arrived is when it last came from another shard, which measured it until then.
 	Arrived protocol.Instant `wire:"15"`
+	// Retired is when it last began to leave the programme, if it is not Enrolled.
+	Retired protocol.Instant `wire:"200"`
 	home    int32            `wire:"-"` // the position of its home, rebuilt after a snapshot
 }
 
@@ -161,12 +163,16 @@ type Papers struct {
 	// Served says which events its recent plans served, oldest first. It places
 	// a note or an acknowledgement that arrives after its plan is forgotten.
 	Served []Service `wire:"7"`
+	Diary  `wire:"200"`
+	Astray Astray `wire:"201"`
 }
 
 // Service is a run of one device's plans that served the same events.
 type Service struct {
 	From   protocol.Version   `wire:"1"`
 	Events []protocol.EventID `wire:"2"`
+	// Through is the last of them, or zero if that is not known. A restore may have lost later ones, which served other events.
+	Through protocol.Version `wire:"200"`
 }
 
 const maxServices = 8
@@ -175,6 +181,9 @@ const maxServices = 8
 func (p *Papers) eventsOf(v protocol.Version) ([]protocol.EventID, bool) {
 	for _, service := range slices.Backward(p.Served) {
 		if service.From <= v {
+			if service.Through != 0 && v > service.Through {
+				break
+			}
 			return service.Events, true
 		}
 	}
@@ -183,10 +192,11 @@ func (p *Papers) eventsOf(v protocol.Version) ([]protocol.EventID, bool) {
 
 func (p *Papers) serve(plan protocol.Version, events []protocol.EventID) {
 	n := len(p.Served)
-	if n > 0 && slices.Equal(p.Served[n-1].Events, events) {
+	if n > 0 && slices.Equal(p.Served[n-1].Events, events) && p.Served[n-1].From.Generation() == plan.Generation() {
+		p.Served = append(slices.Clip(p.Served[:n-1]), Service{p.Served[n-1].From, events, max(plan, p.Served[n-1].Through)})
 		return
 	}
-	p.Served = append(slices.Clip(p.Served[max(0, n+1-maxServices):]), Service{plan, events})
+	p.Served = append(slices.Clip(p.Served[max(0, n+1-maxServices):]), Service{plan, events, plan})
 }
 
 // New returns an empty shard.

@@ -79,9 +79,10 @@ func (s *Sweep) apply(a *applier) error {
 	kept := record.DayOf((at.Minute() - RollKept).Start())
 	for _, e := range a.Events {
 		if e.LastDay < kept {
-			e.Planned, e.Armed, e.Overrode = nil, nil, nil
+			e.Tally, e.Planned, e.Armed, e.Overrode = a.Tally(e), nil, nil, nil
 		}
 	}
+	a.sweepDiaries(at.Minute())
 	return nil
 }
 
@@ -90,6 +91,7 @@ func (a *applier) sweepLedger(transformer int32, ended protocol.Minute) {
 	for i := range l.Accounts {
 		account := &l.Accounts[i]
 		d, expires := &a.Devices[account.Slot], account.Expires(ended)
+		before := account.Plans
 		account.Expire(ended)
 		if account.Departed {
 			if account.UnsureUntil = min(account.UnsureUntil, a.now+ledger.Reach); account.UnsureUntil <= ended {
@@ -97,6 +99,7 @@ func (a *applier) sweepLedger(transformer int32, ended protocol.Minute) {
 			}
 			continue
 		}
+		a.keepEnding(account, before)
 		d.UnsureUntil = min(d.UnsureUntil, a.now+ledger.Reach) // the restore may have been dated by a clock that was ahead
 		if d.UnsureUntil != 0 && d.UnsureUntil <= ended {
 			d.UnsureUntil, d.Known = 0, 0

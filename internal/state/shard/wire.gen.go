@@ -12,12 +12,14 @@ func WireMessages() []wire.Message {
 	return []wire.Message{
 		new(Action),
 		new(ActionLog),
+		new(Astray),
 		new(Book),
 		new(Command),
 		new(Commitment),
 		new(DateDoubt),
 		new(Departure),
 		new(Device),
+		new(Diary),
 		new(Emigrant),
 		new(Enrol),
 		new(Event),
@@ -25,6 +27,7 @@ func WireMessages() []wire.Message {
 		new(File),
 		new(Filed),
 		new(Final),
+		new(Finding),
 		new(FormerLimit),
 		new(FreeHome),
 		new(Freeze),
@@ -36,6 +39,7 @@ func WireMessages() []wire.Message {
 		new(Limit),
 		new(MeterMinute),
 		new(NoteMarks),
+		new(NoteSum),
 		new(Order),
 		new(Overrule),
 		new(Papers),
@@ -57,7 +61,9 @@ func WireMessages() []wire.Message {
 		new(Shelved),
 		new(State),
 		new(Statement),
+		new(Stray),
 		new(Sweep),
+		new(Tally),
 		new(Transformer),
 		new(Unenrol),
 		new(Update),
@@ -139,6 +145,10 @@ func WriteWireChange(w *wire.Writer, v Change) {
 		at := w.Begin(161)
 		v.WriteWire(w)
 		w.End(at)
+	case *Stray:
+		at := w.Begin(200)
+		v.WriteWire(w)
+		w.End(at)
 	case nil:
 	default:
 		panic("a Change has no kind")
@@ -215,6 +225,10 @@ func ReadWireChange(r *wire.Reader, v *Change) {
 			r.Member(m)
 		case 161:
 			m := new(DateDoubt)
+			*v = m
+			r.Member(m)
+		case 200:
+			m := new(Stray)
 			*v = m
 			r.Member(m)
 		default:
@@ -305,6 +319,36 @@ func (m *ActionLog) ReadWire(r *wire.Reader) {
 func (m *ActionLog) ClearWire() {
 	wire.Zero(&m.Last)
 	wire.Zero(&m.Refused)
+}
+
+// WriteWire is for package wire.
+func (m *Astray) WriteWire(w *wire.Writer) {
+	if m.Cause != 0 {
+		w.Uint(1, uint64(m.Cause))
+	}
+	if m.Former != 0 {
+		w.Int(2, int64(m.Former))
+	}
+}
+
+// ReadWire is for package wire.
+func (m *Astray) ReadWire(r *wire.Reader) {
+	for r.More() {
+		switch r.Field() {
+		case 1:
+			wire.ReadUint(r, &m.Cause)
+		case 2:
+			wire.ReadInt(r, &m.Former)
+		default:
+			r.Skip()
+		}
+	}
+}
+
+// ClearWire is for package wire.
+func (m *Astray) ClearWire() {
+	wire.Zero(&m.Cause)
+	wire.Zero(&m.Former)
 }
 
 // WriteWire is for package wire.
@@ -597,6 +641,9 @@ func (m *Device) WriteWire(w *wire.Writer) {
 	if m.Arrived != 0 {
 		w.Int(15, int64(m.Arrived))
 	}
+	if m.Retired != 0 {
+		w.Int(200, int64(m.Retired))
+	}
 }
 
 // ReadWire is for package wire.
@@ -619,6 +666,8 @@ func (m *Device) ReadWire(r *wire.Reader) {
 			r.Leave(end)
 		case 15:
 			wire.ReadInt(r, &m.Arrived)
+		case 200:
+			wire.ReadInt(r, &m.Retired)
 		default:
 			r.Skip()
 		}
@@ -633,6 +682,55 @@ func (m *Device) ClearWire() {
 	wire.Zero(&m.Account)
 	m.Papers.ClearWire()
 	wire.Zero(&m.Arrived)
+	wire.Zero(&m.Retired)
+}
+
+// WriteWire is for package wire.
+func (m *Diary) WriteWire(w *wire.Writer) {
+	if len(m.Episodes) > 0 {
+		for i := range m.Episodes {
+			at := w.Begin(1)
+			m.Episodes[i].WriteWire(w)
+			w.End(at)
+			w.Break()
+		}
+	}
+	if len(m.Ended) > 0 {
+		for i := range m.Ended {
+			w.Plan(2, m.Ended[i])
+			w.Break()
+		}
+	}
+	if len(m.Unbooked) > 0 {
+		w.Bytes(3, m.Unbooked)
+	}
+}
+
+// ReadWire is for package wire.
+func (m *Diary) ReadWire(r *wire.Reader) {
+	for r.More() {
+		switch r.Field() {
+		case 1:
+			next := wire.Next(r, &m.Episodes)
+			end := r.Enter()
+			next.ReadWire(r)
+			r.Leave(end)
+		case 2:
+			next := wire.Next(r, &m.Ended)
+			r.Plan(next)
+		case 3:
+			wire.ReadBytes(r, &m.Unbooked)
+		default:
+			r.Skip()
+		}
+	}
+}
+
+// ClearWire is for package wire.
+func (m *Diary) ClearWire() {
+	wire.Zero(&m.Episodes)
+	wire.Zero(&m.Ended)
+	wire.Zero(&m.Unbooked)
 }
 
 // WriteWire is for package wire.
@@ -783,6 +881,18 @@ func (m *Event) WriteWire(w *wire.Writer) {
 		}
 		w.End(at)
 	}
+	if len(m.Hosts) > 0 {
+		at := w.Begin(200)
+		for i := range m.Hosts {
+			w.PutInt(int64(m.Hosts[i]))
+		}
+		w.End(at)
+	}
+	{
+		at := w.Enter(201)
+		m.Tally.WriteWire(w)
+		w.Leave(201, at)
+	}
 }
 
 // ReadWire is for package wire.
@@ -831,6 +941,15 @@ func (m *Event) ReadWire(r *wire.Reader) {
 			for i := range rows {
 				wire.ReadInt(r, &rows[i])
 			}
+		case 200:
+			rows := wire.Extend(&m.Hosts, r.Packed(wire.Varint))
+			for i := range rows {
+				wire.ReadInt(r, &rows[i])
+			}
+		case 201:
+			end := r.Enter()
+			m.Tally.ReadWire(r)
+			r.Leave(end)
 		default:
 			r.Skip()
 		}
@@ -850,6 +969,8 @@ func (m *Event) ClearWire() {
 	wire.Zero(&m.FirstDay)
 	wire.Zero(&m.LastDay)
 	wire.Zero(&m.Carried)
+	wire.Zero(&m.Hosts)
+	m.Tally.ClearWire()
 }
 
 // WriteWire is for package wire.
@@ -1054,6 +1175,48 @@ func (m *Final) ReadWire(r *wire.Reader) {
 func (m *Final) ClearWire() {
 	wire.Zero(&m.Event)
 	wire.Zero(&m.Figures)
+}
+
+// WriteWire is for package wire.
+func (m *Finding) WriteWire(w *wire.Writer) {
+	if m.Slot != 0 {
+		w.Uint(1, uint64(m.Slot))
+	}
+	if m.Serial != 0 {
+		w.Uint(2, uint64(m.Serial))
+	}
+	if m.Cause != 0 {
+		w.Uint(3, uint64(m.Cause))
+	}
+	if m.Obeying != 0 {
+		w.Int(4, int64(m.Obeying))
+	}
+}
+
+// ReadWire is for package wire.
+func (m *Finding) ReadWire(r *wire.Reader) {
+	for r.More() {
+		switch r.Field() {
+		case 1:
+			wire.ReadUint(r, &m.Slot)
+		case 2:
+			wire.ReadUint(r, &m.Serial)
+		case 3:
+			wire.ReadUint(r, &m.Cause)
+		case 4:
+			wire.ReadInt(r, &m.Obeying)
+		default:
+			r.Skip()
+		}
+	}
+}
+
+// ClearWire is for package wire.
+func (m *Finding) ClearWire() {
+	wire.Zero(&m.Slot)
+	wire.Zero(&m.Serial)
+	wire.Zero(&m.Cause)
+	wire.Zero(&m.Obeying)
 }
 
 // WriteWire is for package wire.
@@ -1495,6 +1658,9 @@ func (m *Learned) WriteWire(w *wire.Writer) {
 	if len(m.Model) > 0 {
 		w.Bytes(2, m.Model)
 	}
+	if len(m.Unbooked) > 0 {
+		w.Bytes(200, m.Unbooked)
+	}
 }
 
 // ReadWire is for package wire.
@@ -1505,6 +1671,8 @@ func (m *Learned) ReadWire(r *wire.Reader) {
 			wire.ReadString(r, &m.Device)
 		case 2:
 			wire.ReadBytes(r, &m.Model)
+		case 200:
+			wire.ReadBytes(r, &m.Unbooked)
 		default:
 			r.Skip()
 		}
@@ -1515,6 +1683,7 @@ func (m *Learned) ReadWire(r *wire.Reader) {
 func (m *Learned) ClearWire() {
 	wire.Zero(&m.Device)
 	wire.Zero(&m.Model)
+	wire.Zero(&m.Unbooked)
 }
 
 // WriteWire is for package wire.
@@ -1609,6 +1778,40 @@ func (m *NoteMarks) WriteWire(w *wire.Writer) {
 	if m.Former != 0 {
 		w.Uint(4, uint64(m.Former))
 	}
+	if m.FormerRecorded != 0 {
+		w.Uint(200, uint64(m.FormerRecorded))
+	}
+	if m.Began != 0 {
+		w.Int(201, int64(m.Began))
+	}
+	if len(m.Recent) > 0 {
+		at := w.Begin(202)
+		{
+			at := w.Begin(1)
+			for i := range m.Recent {
+				w.PutUint(uint64(m.Recent[i].Number))
+			}
+			w.End(at)
+		}
+		{
+			at := w.Begin(2)
+			for i := range m.Recent {
+				w.PutUint(uint64(m.Recent[i].Kind))
+			}
+			w.End(at)
+		}
+		{
+			at := w.Begin(3)
+			for i := range m.Recent {
+				w.PutUint(uint64(m.Recent[i].Sum))
+			}
+			w.End(at)
+		}
+		w.End(at)
+	}
+	if m.Announced {
+		w.Bool(203, bool(m.Announced))
+	}
 }
 
 // ReadWire is for package wire.
@@ -1623,6 +1826,36 @@ func (m *NoteMarks) ReadWire(r *wire.Reader) {
 			wire.ReadUint(r, &m.Highest)
 		case 4:
 			wire.ReadUint(r, &m.Former)
+		case 200:
+			wire.ReadUint(r, &m.FormerRecorded)
+		case 201:
+			wire.ReadInt(r, &m.Began)
+		case 202:
+			end := r.Enter()
+			for r.More() {
+				switch r.Field() {
+				case 1:
+					rows := wire.Column(&m.Recent, r.Packed(wire.Varint))
+					for i := range rows {
+						wire.ReadUint(r, &rows[i].Number)
+					}
+				case 2:
+					rows := wire.Column(&m.Recent, r.Packed(wire.Varint))
+					for i := range rows {
+						wire.ReadUint(r, &rows[i].Kind)
+					}
+				case 3:
+					rows := wire.Column(&m.Recent, r.Packed(wire.Varint))
+					for i := range rows {
+						wire.ReadUint(r, &rows[i].Sum)
+					}
+				default:
+					r.Skip()
+				}
+			}
+			r.Leave(end)
+		case 203:
+			wire.ReadBool(r, &m.Announced)
 		default:
 			r.Skip()
 		}
@@ -1635,6 +1868,46 @@ func (m *NoteMarks) ClearWire() {
 	wire.Zero(&m.Latest)
 	wire.Zero(&m.Highest)
 	wire.Zero(&m.Former)
+	wire.Zero(&m.FormerRecorded)
+	wire.Zero(&m.Began)
+	wire.Zero(&m.Recent)
+	wire.Zero(&m.Announced)
+}
+
+// WriteWire is for package wire.
+func (m *NoteSum) WriteWire(w *wire.Writer) {
+	if m.Number != 0 {
+		w.Uint(1, uint64(m.Number))
+	}
+	if m.Kind != 0 {
+		w.Uint(2, uint64(m.Kind))
+	}
+	if m.Sum != 0 {
+		w.Uint(3, uint64(m.Sum))
+	}
+}
+
+// ReadWire is for package wire.
+func (m *NoteSum) ReadWire(r *wire.Reader) {
+	for r.More() {
+		switch r.Field() {
+		case 1:
+			wire.ReadUint(r, &m.Number)
+		case 2:
+			wire.ReadUint(r, &m.Kind)
+		case 3:
+			wire.ReadUint(r, &m.Sum)
+		default:
+			r.Skip()
+		}
+	}
+}
+
+// ClearWire is for package wire.
+func (m *NoteSum) ClearWire() {
+	wire.Zero(&m.Number)
+	wire.Zero(&m.Kind)
+	wire.Zero(&m.Sum)
 }
 
 // WriteWire is for package wire.
@@ -1839,6 +2112,16 @@ func (m *Papers) WriteWire(w *wire.Writer) {
 	if m.HeldOnLeaving != 0 {
 		w.Uint(180, uint64(m.HeldOnLeaving))
 	}
+	{
+		at := w.Enter(200)
+		m.Diary.WriteWire(w)
+		w.Leave(200, at)
+	}
+	{
+		at := w.Enter(201)
+		m.Astray.WriteWire(w)
+		w.Leave(201, at)
+	}
 }
 
 // ReadWire is for package wire.
@@ -1877,6 +2160,14 @@ func (m *Papers) ReadWire(r *wire.Reader) {
 			wire.ReadUint(r, &m.SureIn)
 		case 180:
 			wire.ReadUint(r, &m.HeldOnLeaving)
+		case 200:
+			end := r.Enter()
+			m.Diary.ReadWire(r)
+			r.Leave(end)
+		case 201:
+			end := r.Enter()
+			m.Astray.ReadWire(r)
+			r.Leave(end)
 		default:
 			r.Skip()
 		}
@@ -1897,6 +2188,8 @@ func (m *Papers) ClearWire() {
 	wire.Zero(&m.RevokedIn)
 	wire.Zero(&m.SureIn)
 	wire.Zero(&m.HeldOnLeaving)
+	m.Diary.ClearWire()
+	m.Astray.ClearWire()
 }
 
 // WriteWire is for package wire.
@@ -2508,6 +2801,9 @@ func (m *Service) WriteWire(w *wire.Writer) {
 		}
 		w.End(at)
 	}
+	if m.Through != 0 {
+		w.Uint(200, uint64(m.Through))
+	}
 }
 
 // ReadWire is for package wire.
@@ -2521,6 +2817,8 @@ func (m *Service) ReadWire(r *wire.Reader) {
 			for i := range rows {
 				wire.ReadUint(r, &rows[i])
 			}
+		case 200:
+			wire.ReadUint(r, &m.Through)
 		default:
 			r.Skip()
 		}
@@ -2531,6 +2829,7 @@ func (m *Service) ReadWire(r *wire.Reader) {
 func (m *Service) ClearWire() {
 	wire.Zero(&m.From)
 	wire.Zero(&m.Events)
+	wire.Zero(&m.Through)
 }
 
 // WriteWire is for package wire.
@@ -2899,6 +3198,12 @@ func (m *Statement) WriteWire(w *wire.Writer) {
 	if m.Plan != nil {
 		w.Plan(60, m.Plan)
 	}
+	if m.Obeying != 0 {
+		w.Int(200, int64(m.Obeying))
+	}
+	if m.Booted != 0 {
+		w.Int(201, int64(m.Booted))
+	}
 }
 
 // ReadWire is for package wire.
@@ -2920,6 +3225,10 @@ func (m *Statement) ReadWire(r *wire.Reader) {
 			r.Leave(end)
 		case 60:
 			r.Plan(&m.Plan)
+		case 200:
+			wire.ReadInt(r, &m.Obeying)
+		case 201:
+			wire.ReadInt(r, &m.Booted)
 		default:
 			r.Skip()
 		}
@@ -2934,6 +3243,40 @@ func (m *Statement) ClearWire() {
 	wire.Zero(&m.Declined)
 	wire.Zero(&m.Notes)
 	wire.Zero(&m.Plan)
+	wire.Zero(&m.Obeying)
+	wire.Zero(&m.Booted)
+}
+
+// WriteWire is for package wire.
+func (m *Stray) WriteWire(w *wire.Writer) {
+	if len(m.Findings) > 0 {
+		for i := range m.Findings {
+			at := w.Begin(1)
+			m.Findings[i].WriteWire(w)
+			w.End(at)
+			w.Break()
+		}
+	}
+}
+
+// ReadWire is for package wire.
+func (m *Stray) ReadWire(r *wire.Reader) {
+	for r.More() {
+		switch r.Field() {
+		case 1:
+			next := wire.Next(r, &m.Findings)
+			end := r.Enter()
+			next.ReadWire(r)
+			r.Leave(end)
+		default:
+			r.Skip()
+		}
+	}
+}
+
+// ClearWire is for package wire.
+func (m *Stray) ClearWire() {
+	wire.Zero(&m.Findings)
 }
 
 // WriteWire is for package wire.
@@ -2964,6 +3307,54 @@ func (m *Sweep) ReadWire(r *wire.Reader) {
 func (m *Sweep) ClearWire() {
 	wire.Zero(&m.ReportGap)
 	wire.Zero(&m.Unproven)
+}
+
+// WriteWire is for package wire.
+func (m *Tally) WriteWire(w *wire.Writer) {
+	if m.Planned != 0 {
+		w.Int(1, int64(m.Planned))
+	}
+	if m.Armed != 0 {
+		w.Int(2, int64(m.Armed))
+	}
+	if m.Overriding != 0 {
+		w.Int(3, int64(m.Overriding))
+	}
+	if m.DevicesPlanned != 0 {
+		w.Int(4, int64(m.DevicesPlanned))
+	}
+	if m.DevicesArmed != 0 {
+		w.Int(5, int64(m.DevicesArmed))
+	}
+}
+
+// ReadWire is for package wire.
+func (m *Tally) ReadWire(r *wire.Reader) {
+	for r.More() {
+		switch r.Field() {
+		case 1:
+			wire.ReadInt(r, &m.Planned)
+		case 2:
+			wire.ReadInt(r, &m.Armed)
+		case 3:
+			wire.ReadInt(r, &m.Overriding)
+		case 4:
+			wire.ReadInt(r, &m.DevicesPlanned)
+		case 5:
+			wire.ReadInt(r, &m.DevicesArmed)
+		default:
+			r.Skip()
+		}
+	}
+}
+
+// ClearWire is for package wire.
+func (m *Tally) ClearWire() {
+	wire.Zero(&m.Planned)
+	wire.Zero(&m.Armed)
+	wire.Zero(&m.Overriding)
+	wire.Zero(&m.DevicesPlanned)
+	wire.Zero(&m.DevicesArmed)
 }
 
 // WriteWire is for package wire.

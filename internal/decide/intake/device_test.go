@@ -1,0 +1,27 @@
+package intake
+
+import (
+	"testing"
+
+	"northmere.example/rebound/protocol"
+)
+
+func TestAFrostSettingInFahrenheitIsNotAHotRoom(t *testing.T) {
+	var sensor Thermometer
+	if setpoint, _ := sensor.Read(&protocol.Report{Indoor: 3990, Setpoint: 4000}, protocol.Second); setpoint != 444 || sensor.Shown != 438 {
+		t.Errorf("it is set to %d, in a room at %d", setpoint, sensor.Shown)
+	}
+}
+
+func TestACoarseTotalIsAdriftFromASilenceUntilItMoves(t *testing.T) {
+	e, rating := Energy{Drawn: Counter{Step: 1500}}, Rating{Most: 3000}
+	for _, c := range []struct {
+		drawn  protocol.WattHours
+		during protocol.Millis
+		adrift bool
+	}{{1500, 30 * protocol.OneMinute, true}, {1500, 10 * protocol.Second, true}, {1600, 10 * protocol.Second, false}} {
+		if e.Read(&protocol.Report{Drawn: c.drawn}, c.during, rating); e.Adrift() != c.adrift || e.Drawn.Total != c.drawn {
+			t.Errorf("after %+v the total is %d, and adrift: %v", c, e.Drawn.Total, e.Adrift())
+		}
+	}
+}

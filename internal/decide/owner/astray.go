@@ -1,0 +1,48 @@
+package owner
+
+import (
+	"northmere.example/rebound/internal/model/grid"
+	"northmere.example/rebound/internal/state/shard"
+	"northmere.example/rebound/protocol"
+)
+
+// strayAfter is how long a device's reports must deny its acknowledgement. One that was overtaken on its way is soon followed by a newer one.
+const strayAfter = 45 * protocol.Second
+
+// unnotedFor is how long a device may say that it is overridden before its note is given up on.
+const unnotedFor protocol.Minute = 4
+
+// findStrays commits which devices have left their plans or come back to them, so that their neighbours make room.
+func (o *Owner) findStrays() {
+	var stray shard.Stray
+	for slot := range grid.Slot(len(o.contacts)) {
+		c := &o.contacts[slot]
+		if c.heard == 0 {
+			continue // what an earlier owner found stands
+		}
+		find := func(cause shard.Cause) {
+			if o.state.Strays(slot, cause, o.now.Minute()) {
+				stray.Findings = append(stray.Findings, shard.Finding{Slot: slot, Serial: o.state.Devices[slot].Serial, Cause: cause, Obeying: c.obeying})
+			}
+		}
+		if find(o.strayed(slot)); c.overriding != 0 && c.heard.Minute()-c.overriding >= unnotedFor && !c.untold && !o.silent(slot) {
+			find(shard.Overrides)
+		}
+	}
+	if len(stray.Findings) > 0 {
+		o.propose(&stray, nil)
+	}
+}
+
+// strayed returns why a device that has been heard follows no plan.
+func (o *Owner) strayed(slot grid.Slot) shard.Cause {
+	c := &o.contacts[slot]
+	behind := c.behindSince != 0 && (c.heard.Sub(c.behindSince) >= strayAfter || o.state.Devices[slot].Astray.Cause == shard.Forgot)
+	switch {
+	case c.fault == protocol.FaultMemoryLost || behind:
+		return shard.Forgot
+	case o.models.Wayward(slot):
+		return shard.Disobeys
+	}
+	return shard.OnCourse
+}

@@ -1,0 +1,70 @@
+package owner_test
+
+import (
+	"slices"
+	"testing"
+
+	"northmere.example/rebound/internal/decide/owner"
+	"northmere.example/rebound/internal/model/grid"
+	"northmere.example/rebound/internal/state/shard"
+	"northmere.example/rebound/schema"
+)
+
+func (c *twoShards) rowOf(h *home) schema.Settlement {
+	c.Helper()
+	_, rows := c.figures()
+	i := slices.IndexFunc(rows, func(row schema.Settlement) bool { return row.Home == h.id })
+	if i < 0 {
+		c.Fatalf("%s has no row", h.id)
+	}
+	return rows[i]
+}
+
+func TestAHomeThatKeptItsPlanUnheardIsPaid(t *testing.T) {
+	c := newTwoShards(t)
+	next := c.rig.order(2)
+	c.runUntil(c.order.End + 600)
+	h := c.all[0]
+	h.mute, next.Start, next.End = true, c.minute(10), c.minute(40)
+	c.decide(next)
+	c.runUntil(next.End + 600)
+	c.failOver()
+	c.run(2)
+	h.mute = false
+	c.run(3)
+	rows := c.view(owner.Query{Settlement: 2}).Settlement
+	if i := slices.IndexFunc(rows, func(row schema.Settlement) bool { return row.Home == h.id }); i < 0 || rows[i].ReductionKWh < 0.3 {
+		t.Errorf("%s is not paid: %+v", h.id, rows)
+	}
+}
+
+// replace takes a home's thermostat off the wall, and returns the new one.
+func (c *twoShards) replace(h *home) *home {
+	successor := &home{id: h.id, device: h.device + "-new", indoor: h.indoor}
+	c.boot(successor)
+	update := c.update(successor, c.state.FindHome(h.id).Transformer)
+	h.mute, h.deaf, c.homes, c.all = true, true, append(c.homes, successor), append(c.all, successor)
+	c.change(update)
+	return successor
+}
+
+func TestAReplacedDeviceIsNotPaidBesideItsSuccessor(t *testing.T) {
+	c := newTwoShards(t)
+	c.runUntil(c.minute(2))
+	successor := c.replace(c.all[0])
+	c.runUntil(c.order.End + 5)
+	if report, _ := c.figures(); c.rowOf(successor).BaselineKWh > 2 || report.Homes != 12 {
+		t.Errorf("the report has %d homes, and the row is %+v", report.Homes, c.rowOf(successor))
+	}
+}
+
+func TestAHomeThatMovesInAFreezeIsPaid(t *testing.T) {
+	c := &twoShards{rig: newRig(t, 1, 6), other: newRig(t, 0, 0), drawn: map[*home]float64{}, version: 100}
+	c.all, c.order = c.homes, c.call(1)
+	c.change(&shard.Freeze{Frozen: true})
+	c.change(&shard.Enrol{Fleet: grid.Fleet{Transformers: []grid.Transformer{{ID: "n", Feeder: "new", WeatherZone: "z", Limit: 49_000}}}})
+	c.change(c.update(c.all[0], "n"))
+	if c.runUntil(c.order.End + 5); c.rowOf(c.all[0]).ReductionKWh <= 0 {
+		t.Errorf("its row is %+v", c.rowOf(c.all[0]))
+	}
+}

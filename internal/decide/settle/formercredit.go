@@ -1,0 +1,52 @@
+package settle
+
+// standing is what a home's devices in one section did together.
+type standing struct {
+	kWh float64
+	// gave says that a plan restrained one of them, and chose that the resident had a hand in the figure.
+	gave, overrode, chose bool
+	credited              bool
+}
+
+// creditBySection is the rule for accounts that were concluded without their share. Their rows are final, so it must not change.
+func creditBySection(claims []claim) []Part {
+	homes := make(map[string]standing, len(claims))
+	for i := range claims {
+		c := &claims[i]
+		h := homes[c.Home]
+		if !c.row.defied {
+			h.kWh, h.gave = h.kWh+c.ReductionKWh, h.gave || c.row.gave
+		}
+		h.overrode, h.chose = h.overrode || c.Overrode, h.chose || c.Overrode || c.row.raised
+		homes[c.Home] = h
+	}
+	var gained, lost float64
+	for i := range claims { // in their order, so that the sums are the same each time
+		if h := homes[claims[i].Home]; h.gave && !h.chose && !h.credited {
+			gained, lost, h.credited = gained+max(h.kWh, 0), lost+max(-h.kWh, 0), true
+			homes[claims[i].Home] = h
+		}
+	}
+	parts := make([]Part, len(claims))
+	for i := range claims {
+		c, h := &claims[i], homes[claims[i].Home]
+		switch {
+		case !h.gave || c.row.defied || h.kWh <= 0 && !h.overrode:
+			c.ReductionKWh = 0
+		case !h.chose:
+			c.ReductionKWh *= max(1-lost/gained, 0)
+		}
+		parts[i] = c.Part
+	}
+	return parts
+}
+
+// asMeasured returns the figures of the devices that served, with nothing pooled.
+func asMeasured(claims []claim) (parts []Part) {
+	for _, c := range claims {
+		if c.Served {
+			parts = append(parts, c.Part)
+		}
+	}
+	return parts
+}

@@ -1,0 +1,67 @@
+package settle
+
+import (
+	"slices"
+
+	"northmere.example/rebound/internal/base/wire"
+	"northmere.example/rebound/internal/model/grid"
+	"northmere.example/rebound/protocol"
+)
+
+// A device that moves to another shard will tell its next totals only there. So its unbooked time goes along, in place of an estimate here.
+
+const (
+	// handingTime is how long a departure may take to be committed.
+	handingTime = 5 * protocol.OneMinute
+	// lastHanding is how long before an event's end the other shard must be told, to be sure that it has not concluded.
+	lastHanding protocol.Minute = 60
+)
+
+// Hand returns what another shard needs to go on measuring a device that is about to leave, or nil if it need only begin afresh.
+func (b *Book) Hand(slot grid.Slot) []byte {
+	e, facts := b.latest(slot), b.roll.Facts(slot)
+	if e == nil || facts.Arrived > max(e.at, e.since) {
+		return facts.Unbooked // it has not been looked at here
+	}
+	if e.handed = nil; e.left != 0 {
+		return nil
+	}
+	open := &entry{at: e.at, counted: e.counted, drawn: e.drawn, supplied: e.supplied, normal: e.normal, kept: e.earlier, marks: e.marks}
+	for _, a := range e.sheet.accounts {
+		if !a.final && a.measures(e) && b.now.Minute()+lastHanding < a.until() && b.roll.Role(slot, a.ID).Planned {
+			r := e.row(a.ID)
+			open.rows = append(open.rows, row{event: a.ID, gave: r.gave, excused: r.excused, awaited: r.awaited})
+			e.handed, e.handedAt = append(e.handed, a.ID), b.now
+		}
+	}
+	if e.handed == nil {
+		return nil
+	}
+	return wire.Append(nil, &sheet{entries: []*entry{open}})
+}
+
+// handing reports whether the entry must stay as Hand described it.
+func (e *entry) handing(now protocol.Instant) bool {
+	return e.handed != nil && now.Sub(e.handedAt) < handingTime
+}
+
+// takeOver fills a new entry from what Hand gave in another shard, and reports whether any of that bears on a sheet.
+func (e *entry) takeOver(s *sheet, facts *Facts) bool {
+	var handed sheet
+	if len(facts.Unbooked) == 0 || wire.Decode(facts.Unbooked, &handed) != nil || len(handed.entries) != 1 {
+		return false
+	}
+	open := handed.entries[0]
+	open.rows = slices.DeleteFunc(open.rows, func(r row) bool { return s.account(r.event) == nil || s.account(r.event).final })
+	if len(open.rows) == 0 {
+		return false
+	}
+	*e = *open
+	e.since = facts.Arrived
+	for _, a := range s.accounts {
+		if e.findRow(a.ID) == nil {
+			e.mark(a.ID, facts.Arrived.Minute())
+		}
+	}
+	return true
+}

@@ -1,0 +1,130 @@
+package settle
+
+import (
+	"slices"
+
+	"northmere.example/rebound/internal/decide/forecast"
+	"northmere.example/rebound/internal/model/grid"
+	"northmere.example/rebound/protocol"
+)
+
+// row is one device's part in one event. Energy is in watt-minutes.
+type row struct {
+	event     protocol.EventID `wire:"1"`
+	baseline  float32          `wire:"2"` // during the cut
+	actual    float32          `wire:"3"`
+	rebound   float32          `wire:"4"`
+	served    bool             `wire:"5"` // it held a plan for the event
+	overrode  bool             `wire:"6"`
+	estimated bool             `wire:"7"` // some of the cut was never confirmed
+	elsewhere float32          `wire:"8"` // the part of baseline less actual that belongs to other events
+	// gave says that its plan restrained it during the cut, while it was in the programme.
+	gave bool `wire:"9"`
+	// defied says that it ignored that plan, and raised that its resident turned up the heat or that it lost the plan.
+	defied bool `wire:"10"`
+	raised bool `wire:"11"`
+	// freed says that it was overridden or released before the cut, and excused that it was otherwise let out by then.
+	freed   bool `wire:"200"`
+	excused bool `wire:"201"`
+	// awaited says that it gave if it took a plan that it had not answered.
+	awaited bool `wire:"202"`
+	// through is how far it has been booked on an estimate that nothing will replace, or zero.
+	through protocol.Minute `wire:"203"`
+	// lingers says that the stay has ended, and the event still waits here for its device.
+	lingers bool `wire:"204"`
+}
+
+func (e *entry) findRow(event protocol.EventID) *row {
+	for i := range e.rows {
+		if e.rows[i].event == event {
+			return &e.rows[i]
+		}
+	}
+	return nil
+}
+
+func (e *entry) row(event protocol.EventID) *row {
+	if r := e.findRow(event); r != nil {
+		return r
+	}
+	e.rows = append(e.rows, row{event: event})
+	return &e.rows[len(e.rows)-1]
+}
+
+// watch notes power cuts, and the device's part in each event.
+func (e *entry) watch(sample *forecast.Sample, facts *Facts, roll Roll, held forecast.Held) {
+	s := e.sheet
+	if e.seen, e.episodes, e.untold = s.through, facts.Episodes, facts.Untold; sample.Dark {
+		if e.darkUntil < s.through-1 {
+			e.darkFrom = s.through - 2 // the reading that shows it is a little late
+		}
+		e.darkUntil = s.through
+	}
+	for _, a := range s.accounts {
+		if a.final || s.through <= a.Start || a.End <= a.Start || !a.measures(e) {
+			continue
+		}
+		r := e.row(a.ID)
+		if e.at.Minute() <= a.End {
+			e.watchCut(r, &a.Event, sample, roll, held(e.slot))
+		}
+		r.judge(&a.Event, e.episodes, roll.Role(e.slot, a.ID))
+	}
+}
+
+// watchCut notes what only passing reports and present plans can show, while some of a cut has yet to be booked.
+func (e *entry) watchCut(r *row, event *Event, sample *forecast.Sample, roll Roll, plan *protocol.Plan) {
+	inCut := func(m protocol.Minute) bool { return m >= event.Start && m < event.End }
+	r.overrode = r.overrode || inCut(sample.OverrodeAt) || inCut(sample.At.Minute()) && e.overriddenUnnoted(sample)
+	if r.defied, r.raised = r.defied || sample.Defiant, r.raised || sample.Raised; r.gave {
+		return
+	}
+	from, until := max(e.at.Minute(), event.Start), min(e.sheet.through, event.End)
+	// A new owner books again from before a release that it already knows of.
+	releasedLater := func(p grid.Episode) bool { return p.Kind == grid.Released && p.From >= from }
+	if !slices.ContainsFunc(e.episodes, releasedLater) && roll.Excused(e.slot, event.ID, from) {
+		r.excused = r.excused || from == event.Start
+		return
+	}
+	holds := func(p *protocol.Plan) bool { return restrains(p, from, until) && roll.Serves(e.slot, p, event.ID) }
+	r.gave = (holds(plan) || holds(e.earlier) && (plan == nil || begins(plan) > from)) &&
+		(sample.Mode != protocol.ModeOverride || sample.OverrodeAt >= from)
+	r.awaited = r.awaited || !r.gave && slices.ContainsFunc(roll.Unanswered(e.slot), holds) && e.sheet.through.Start().Sub(e.at) > shortGap
+}
+
+// judge takes in what the replicated state says, however late that comes to say it.
+func (r *row) judge(event *Event, episodes []grid.Episode, role Role) {
+	var inCut bool
+	for _, p := range episodes {
+		switch {
+		case p.From >= event.End:
+		case p.Kind == grid.PlanForgotten:
+			r.raised = r.raised || p.Until > event.Start
+		case !p.Frees():
+		case p.By >= event.Start:
+			inCut = true
+		case p.Until > event.Start:
+			r.freed = true
+		}
+	}
+	r.served = r.served || role.Armed && event.Start < event.End
+	r.gave = r.gave || r.served && !r.excused && (r.awaited || inCut)
+	r.overrode = inCut || r.freed && role.Overrode || !r.freed && r.overrode
+}
+
+// overriddenUnnoted reports whether a device says that it is overridden, and nothing yet says since when.
+func (e *entry) overriddenUnnoted(sample *forecast.Sample) bool {
+	const lateness = 2 // minutes by which a device may outlast its override
+	explains := func(p grid.Episode) bool { return p.Kind == grid.Overridden && p.Until+lateness > sample.At.Minute() }
+	return sample.Mode == protocol.ModeOverride && !slices.ContainsFunc(e.episodes, explains)
+}
+
+// during reports whether an episode of some kind holds minute m.
+func (e *entry) during(kind grid.EpisodeKind, m protocol.Minute) bool {
+	for _, p := range e.episodes {
+		if p.Kind == kind && p.From <= m && m < p.Until {
+			return true
+		}
+	}
+	return false
+}

@@ -1,0 +1,37 @@
+package control_test
+
+import (
+	"slices"
+	"testing"
+
+	"northmere.example/rebound/internal/model/grid"
+	"northmere.example/rebound/internal/state/control"
+	"northmere.example/rebound/schema"
+)
+
+func TestUnenrollingARemovedHomeIsRecorded(t *testing.T) {
+	c, removal := loaded(t), town(3, 1).Rows()
+	for i := range removal.Homes {
+		if removal.Homes[i].ID == theHome {
+			removal.Homes[i].Status = grid.Removed
+		}
+	}
+	c.do(&control.Import{Rows: removal})
+	c.do(&control.Unenrol{Home: theHome})
+	if !slices.ContainsFunc(c.state.Actions(schema.RecordQuery{}, nil), func(e schema.Entry) bool { return e.Action.Verb == schema.VerbUnenrol }) {
+		t.Error("the act that keeps the home out is in no record")
+	}
+}
+
+func TestATransformersRecordLeavesAReleaseToItsShard(t *testing.T) {
+	c := loaded(t)
+	c.do(&control.Call{Call: smallCall("first")})
+	c.do(&control.FreeHome{Home: theHome, Force: true})
+	c.settle()
+	isRelease := func(e schema.Entry) bool { return e.Action.Verb == schema.VerbRelease }
+	all := c.state.Actions(schema.RecordQuery{}, nil)
+	i := slices.IndexFunc(all, isRelease)
+	if i < 0 || slices.ContainsFunc(c.state.Actions(schema.RecordQuery{Transformer: all[i].Transformer}, nil), isRelease) {
+		t.Errorf("the release is listed beside the shard's entry, or not at all: %+v", all)
+	}
+}

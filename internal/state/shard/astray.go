@@ -1,0 +1,92 @@
+package shard
+
+import (
+	"northmere.example/rebound/internal/model/grid"
+	"northmere.example/rebound/protocol"
+)
+
+// Cause says why a device cannot be taken to follow the plan that it acknowledged.
+type Cause uint8
+
+// The causes.
+const (
+	OnCourse Cause = iota
+	Forgot         // it says that it holds no such plan
+	Disobeys       // it ignores its caps, or keeps them by a wrong clock
+	// Overrides is only a finding, never a mark: the device says that it is overridden, and the record has no note of that, as after a restore.
+	Overrides
+)
+
+// Astray marks a device that follows no plan. Until its plans end it is charged as if it were overridden.
+// That frees nothing: it may go back to them at any time, so their minutes stay booked too.
+type Astray struct {
+	Cause Cause `wire:"1"`
+	// Former is what its OverriddenUntil was before.
+	Former protocol.Minute `wire:"2"`
+}
+
+// Stray says that some devices have left their plans, or come back to them. Only an owner makes one.
+//
+//wire:kind 200
+type Stray struct {
+	Findings []Finding `wire:"1"`
+}
+
+// Finding is one device's part of a Stray.
+type Finding struct {
+	Slot   grid.Slot `wire:"1"`
+	Serial uint32    `wire:"2"`
+	Cause  Cause     `wire:"3"`
+	// Obeying is as in a Statement.
+	Obeying protocol.Minute `wire:"4"`
+}
+
+// overrun is for how long a device may say that it is overridden after that has ended.
+const overrun protocol.Minute = 30
+
+// Strays reports whether committing a finding would change the state.
+func (s *State) Strays(slot grid.Slot, cause Cause, now protocol.Minute) bool {
+	d, account := &s.Devices[slot], s.Account(slot)
+	if account == nil || cause == OnCourse {
+		return account != nil && d.Astray.Cause != OnCourse
+	}
+	if cause == Overrides {
+		return account.Acknowledged() != nil && account.Acknowledged().End() > now && d.FreedUntil()+overrun < now
+	}
+	return account.End() > now && (d.Astray.Cause != cause || d.OverriddenUntil < account.End())
+}
+
+func (s *Stray) apply(a *applier) error {
+	for _, f := range s.Findings {
+		if a.Account(f.Slot) == nil || a.Devices[f.Slot].Serial != f.Serial || !a.Strays(f.Slot, f.Cause, a.now) {
+			continue
+		}
+		if a.result.Devices = append(a.result.Devices, f.Slot); f.Cause == Overrides {
+			a.presumeOverride(f)
+			continue
+		}
+		d, end := &a.Devices[f.Slot], a.Account(f.Slot).End()
+		if d.Astray.Cause == OnCourse {
+			d.Astray.Former = d.OverriddenUntil
+		}
+		if f.Cause == Forgot {
+			d.enter(grid.Episode{Kind: grid.PlanForgotten, From: a.now, By: a.now, Until: end})
+		}
+		if f.Cause == OnCourse {
+			d.OverriddenUntil, d.Astray = max(d.Astray.Former, d.ReleasedUntil, d.FreedUntil()), Astray{}
+		} else {
+			d.OverriddenUntil, d.Astray.Cause = max(d.OverriddenUntil, end), f.Cause
+			t := a.Transformers[d.Transformer]
+			t.UnbookedUntil = max(t.UnbookedUntil, end)
+		}
+	}
+	return nil
+}
+
+// presumeOverride takes a device to be overridden until the end of the plan that it holds. Its note, if that comes, says better.
+func (a *applier) presumeOverride(f Finding) {
+	d, plan := &a.Devices[f.Slot], a.Account(f.Slot).Acknowledged()
+	from := a.earliestOverride(f.Slot, plan.Version, f.Obeying)
+	d.enter(grid.Episode{Kind: grid.Overridden, From: from, By: a.now, Until: plan.End(), Presumed: true})
+	a.override(f.Slot, a.overriddenIn(a.EventsOf(f.Slot, plan.Version), from, a.now), plan.End())
+}
