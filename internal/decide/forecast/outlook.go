@@ -35,6 +35,8 @@ type Outlook struct {
 	Passed [PassedBlocks]protocol.Watts
 	// OverrideRate is the share of homes expected to override in each hour of a cut, and OverrideError its standard deviation.
 	OverrideRate, OverrideError float64
+	// Unsure is the share of the heaters' forecast draw in each block that may not be there to cut.
+	Unsure [BlockCount]float32
 	// Colder is how much colder than its weather forecast the homes show it to be.
 	Colder protocol.CentiC
 }
@@ -112,6 +114,9 @@ func (m *Models) Outlook(feeder string, now protocol.Instant) *Outlook {
 func (m *Models) LaterOutlook(feeder string, now, later protocol.Instant) *Outlook {
 	o := m.outlookOfParts(feeder, now, later)
 	m.sumLoad(o, later.Minute())
+	if s := m.section(feeder); s != nil {
+		s.doubtHeating(o)
+	}
 	return o
 }
 

@@ -86,6 +86,8 @@ type Weather struct {
 	// disputed says that the feed now differs from held, and refuted that the houses are against it.
 	disputed bool `wire:"4"`
 	refuted  bool `wire:"5"`
+	// untested says that the two differ only in hours to come, so that the houses cannot have decided.
+	untested bool `wire:"-"`
 }
 
 // At returns the temperature to use for minute m, or false if there is none.
@@ -116,6 +118,15 @@ func (w *Weather) Doubt(feed *grid.Weather, m protocol.Minute) float32 {
 		return max(degrees(last.Outdoor)-degrees(dayBefore), 0)
 	}
 	return unsure
+}
+
+// Warmer returns how many degrees warmer than At it will be in minute m, if a revision that nothing speaks against is right.
+func (w *Weather) Warmer(feed *grid.Weather, m protocol.Minute) float32 {
+	if !w.disputed || !w.untested {
+		return 0
+	}
+	given, _ := feed.At(m)
+	return max(degrees(given)-w.heldAt(m), 0)
 }
 
 // heldAt repeats the last day beyond its end.
@@ -190,7 +201,7 @@ func (w *Weather) dispute(now protocol.Minute, feed *grid.Weather, houses Houses
 	given, held := at(now)
 	felt, decides := held-houses.Colder, abs(given-held) > suddenDegrees/2.0
 	w.disputed = f.Reason != Sound && (!decides || abs(felt-given) > abs(felt-held))
-	if w.disputed && w.Trust == Trusted {
+	if w.untested = !decides; w.disputed && w.Trust == Trusted {
 		w.refuted = false
 	} else if w.refuted = w.disputed && decides && now-w.Since >= weatherPatience.SetAsideAfter; w.refuted {
 		f = unlike(given, felt)

@@ -108,7 +108,7 @@ func (o *Owner) followSections() {
 		}
 		if section := o.sections[i]; !slices.Equal(section.members, stored.Transformers) {
 			// A planner knows transformers by position.
-			section.members, section.planner = slices.Clone(stored.Transformers), new(planner.Planner)
+			section.members, section.planner = slices.Clone(stored.Transformers), new(planner.Crew)
 			for position, t := range section.members {
 				o.transformers[t].position = position
 			}

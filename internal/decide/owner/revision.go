@@ -28,7 +28,7 @@ func (s *section) previewRevision(order *shard.Order, total *Reply) {
 		}
 		if order.Start < order.End {
 			// A planner plans afresh when the orders that it knows have changed.
-			p := new(planner.Planner)
+			p := new(planner.Crew)
 			p.Replan(now, snapshot, before)
 			proposals = p.Replan(now, snapshot, append(slices.Clip(others), revised))
 		}

@@ -16,7 +16,7 @@ type section struct {
 	owner   *Owner
 	index   int32
 	members []int32 // its transformers
-	planner *planner.Planner
+	planner *planner.Crew
 
 	// booking is true while one is in flight. Plans are made only on applied state.
 	booking bool
@@ -44,7 +44,7 @@ func newSection(o *Owner, index int32) *section {
 	const phases, stride = 16, 7
 	phase := protocol.Millis(index * stride % phases)
 	return &section{
-		owner: o, index: index, planner: new(planner.Planner), pause: replanEvery,
+		owner: o, index: index, planner: new(planner.Crew), pause: replanEvery,
 		plannedAt: o.now.Add(-replanEvery * phase / phases),
 		savedAt:   o.now.Add(-saveEvery * phase / phases),
 	}

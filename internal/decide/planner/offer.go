@@ -1,7 +1,6 @@
 package planner
 
 import (
-	"math"
 	"slices"
 
 	"northmere.example/rebound/internal/decide/planner/allocate"
@@ -14,34 +13,47 @@ import (
 // admitted. It changes nothing, so it also serves as a preview.
 func (p *Planner) Offer(now protocol.Instant, section Section, admitted []Order, order Order) Offer {
 	order.Promised = 0
+	part := partFor(section, admitted, &order, max(order.Start, order.Earlier.End()))
+	offer := offerIn(now, part, part.orders(admitted), order)
+	for i := range offer.Shares {
+		if share := &offer.Shares[i]; !part.has(share.Transformer) && share.Bound != Unbound {
+			share.Bound = BoundPromised
+		}
+	}
+	return offer
+}
+
+func offerIn(now protocol.Instant, section Section, admitted []Order, order Order) Offer {
 	near := inReach(now.Minute(), append(slices.Clip(admitted), order))
 	// Replan makes the plans of an order that is out of reach, when its time comes.
 	deferred := len(near) == 0 || near[len(near)-1].Event != order.Event
+	aimedAt := func(aim protocol.Watts) Offer {
+		near[len(near)-1].aim = aim
+		return firstPlans(now, section, near)
+	}
 	if !deferred && !slices.ContainsFunc(admitted, order.touches) {
-		return firstPlans(now, section, near, order.Ask)
+		return bestAim(&order, aimedAt(order.Ask), aimedAt)
 	}
 	weighed := around(now, section, admitted, order).weigh(order)
 	if deferred || weighed.Firm == 0 && !order.Shed {
 		return weighed
 	}
-	if weighed.Capped {
-		near[len(near)-1].Ask = weighed.Firm
-	}
-	planned := firstPlans(now, section, near, order.Ask)
+	planned := aimedAt(weighed.aim)
 	weighed.Proposals, weighed.Later, weighed.Baseline, weighed.Load = planned.Proposals, Sketch{}, planned.Baseline, planned.Load
 	if planned.Firm < weighed.Firm {
 		weighed.Firm, weighed.Shares = planned.Firm, planned.Shares
-		weighed.blamePromises(admitted, order)
+		around(now, section, admitted, order).blamePromises(&weighed, order)
 	}
 	return weighed
 }
 
 // firstPlans makes the offer to the last of some orders, which are all in reach.
-func firstPlans(now protocol.Instant, section Section, orders []Order, ask protocol.Watts) Offer {
+func firstPlans(now protocol.Instant, section Section, orders []Order) Offer {
 	r, order := newRound(now, section, orders, section.Outlook()), &orders[len(orders)-1]
 	defer r.close()
-	offer, _ := r.offer(order, ask)
+	offer := r.offer(order)
 	if offer.Firm == 0 && !order.Shed {
+		offer.Load = r.loadAsPlanned()
 		return offer
 	}
 	for i := range r.sites {
@@ -54,15 +66,13 @@ func firstPlans(now protocol.Instant, section Section, orders []Order, ask proto
 	return offer
 }
 
-// offer simulates first plans, and returns the section's load and what one order can have. Its shares are parts of ask.
-func (r *round) offer(order *Order, ask protocol.Watts) (Offer, []float32) {
+// offer simulates first plans, and returns what one order can have.
+func (r *round) offer(order *Order) Offer {
 	load := r.simulateFirst(order)
-	offer := Offer{Firm: r.promise(order, load), Baseline: r.schedule(r.Feeder.Baseline)}
-	offer.Shares = r.shares(order, ask, offer.Firm)
-	if offer.Load = r.schedule(load); offer.Firm == 0 && !order.Shed {
-		offer.Load = r.loadAsPlanned()
-	}
-	return offer, load
+	offer := Offer{Baseline: r.schedule(r.Feeder.Baseline), Load: r.schedule(load), aim: order.aimed()}
+	r.promise(&offer, order, load)
+	offer.Shares = r.shares(order, order.Ask, offer.Firm)
+	return offer
 }
 
 // loadAsPlanned returns the section's load under the plans that are held already.
@@ -88,55 +98,90 @@ func (r *round) simulateFirst(order *Order) []float32 {
 			}
 		}
 	}
-	if order.Only != nil {
-		r.simulate(allocate.AsPlanned) // for unpromisedWithin
-	}
 	r.Size(1)
 	r.Simulate(allocate.Afresh, r.Overrides.Feared())
 	return r.Load()
 }
 
-// promise returns what an order can be promised: most of what it gets in its worst step, once the others have theirs.
-func (r *round) promise(order *Order, load []float32) protocol.Watts {
-	firm := float32(math.MaxFloat32)
+// promise sets what an order can be promised: most of what it gets in its worst step, once the others have theirs.
+func (r *round) promise(offer *Offer, order *Order, load []float32) {
+	var firm, could, most []float32
 	for k := 1; k < len(r.Steps); k++ {
-		if step := &r.Steps[k]; max(order.Start, order.Earlier.End()) <= step.From && step.From < order.End {
-			if !order.Shed { // the rest of the section has no bearing on a shed, and its noise would swamp one
-				reduction := min(r.Feeder.Baseline[k]-load[k], r.DepthOf(step.Cut).Safe)
-				firm = min(firm, (reduction-r.Noise())/allocate.PromiseMargin-step.Promised)
-			}
-			if order.Only != nil {
-				firm = min(firm, r.unpromisedWithin(order, k))
-			}
+		step := &r.Steps[k]
+		if step.From < max(order.Start, order.Earlier.End()) || step.From >= order.End {
+			continue
 		}
+		if order.Only != nil {
+			firm = append(firm, r.unpromisedWithin(order, k))
+		}
+		if order.Shed {
+			continue // the rest of the section has no bearing on it, and its noise would swamp it
+		}
+		// Nothing new is promised on what the old plans of silent and excluded devices happen to give.
+		var stranded float32
+		for i := range r.sites {
+			stranded += r.sites[i].givenUp(k, func(u *allocate.Unit) bool { return !u.Movable && (u.Silent || u.Excluded) })
+		}
+		left := func(reduction float32) float32 {
+			return r.Sure(k) * ((reduction-r.Noise())/allocate.PromiseMargin - max(step.Promised, stranded/allocate.PromiseMargin))
+		}
+		safe, all := r.DepthOf(step.Cut).Safe, r.mostToCut(order, k)+stranded
+		firm, could, most = append(firm, left(min(r.Feeder.Baseline[k]-load[k], safe))), append(could, left(min(safe, all))), append(most, left(all))
 	}
-	switch {
-	case firm == math.MaxFloat32 || firm < 0:
-		return 0
-	case order.Shed:
-		return measure.Watts(firm)
+	worst := func(steps []float32) protocol.Watts {
+		if len(steps) == 0 {
+			return 0
+		}
+		return measure.Watts(max(0, slices.Min(steps)))
 	}
-	return min(measure.Watts(firm), order.Ask)
+	if offer.Firm, offer.could, offer.most = worst(firm), worst(could), worst(most); !order.Shed {
+		offer.Firm = min(offer.Firm, order.Ask, order.aimed())
+	}
 }
 
 // unpromisedWithin returns what an order's own transformers give in step k, less what they alone have promised
 // already. The rest of the section may be giving more than it promised, and that is not this order's to promise.
 // Nor is what they give to wider events, so it is no more than their meters would fall from the plans that they hold.
 func (r *round) unpromisedWithin(order *Order, k int) (left float32) {
-	var fall, variance float32
+	var fall, variance, freeVariance float32
 	for i := range r.sites {
 		if s := &r.sites[i]; order.covers(s.position) {
-			left += (s.Baseline[k] - s.Ideal.Load[k]) / allocate.PromiseMargin
+			left += s.Baseline[k] - s.Ideal.Load[k]
+			fall += s.Baseline[k] - s.givenUp(k, func(*allocate.Unit) bool { return true }) - s.Ideal.Load[k]
 			variance += s.Swing() * s.Swing()
-			fall += (s.Following.Load[k] - s.Ideal.Load[k]) / allocate.PromiseMargin
+			for j := range s.Units {
+				if u := &s.Units[j]; !u.Following.Holds(k) {
+					freeVariance += u.Variance(u.Drain[k])
+				}
+			}
 		}
 	}
+	sure := r.Sure(k) / allocate.PromiseMargin
+	return min(sure*left-r.promisedWithin(order, k)-measure.Sqrt(variance), sure*fall-measure.Sqrt(freeVariance))
+}
+
+// promisedWithin returns the kW that are promised for step k of an order's transformers alone, its own promise included.
+func (r *round) promisedWithin(order *Order, k int) (promised float32) {
 	for i := range r.orders {
 		if o, from := &r.orders[i], r.Steps[k].From; o.cut().Has(from) && slices.Equal(o.Only, order.Only) {
-			left -= measure.KW(o.PromisedAt(from))
+			promised += measure.KW(o.PromisedAt(from))
 		}
 	}
-	return min(left, fall) - measure.Sqrt(variance)
+	return promised
+}
+
+// givenUp returns the kW that some of a site's units give up in step k under the plans that they hold. The others count at their mean.
+func (s *site) givenUp(k int, counts func(*allocate.Unit) bool) (given float32) {
+	for i := range s.Units {
+		u := &s.Units[i]
+		if u.Overriding || !u.Following.Holds(k) || !counts(u) {
+			continue
+		}
+		if given += u.Drain[k] - u.Under(u.Following.Caps[k]); u.Supply != nil && u.Following.Supply[k] > 0 {
+			given += u.Supply.Within(u.Following.Supply[k], k) - u.OwnSupply(k)
+		}
+	}
+	return given
 }
 
 var bounds = [...]Bound{

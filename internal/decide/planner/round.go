@@ -2,6 +2,7 @@ package planner
 
 import (
 	"cmp"
+	"math"
 	"slices"
 	"sync"
 
@@ -11,6 +12,7 @@ import (
 	"northmere.example/rebound/internal/decide/planner/constraint"
 	"northmere.example/rebound/internal/decide/planner/measure"
 	"northmere.example/rebound/internal/decide/planner/resource"
+	"northmere.example/rebound/internal/model/commitment"
 	"northmere.example/rebound/internal/state/ledger"
 	"northmere.example/rebound/protocol"
 )
@@ -45,7 +47,9 @@ func newRoundOver(length protocol.Minute, now protocol.Instant, section Section,
 	*r = round{Section: r.Reuse(), now: now, section: section, orders: orders, sites: r.sites[:0], draft: r.draft}
 	asks := make([]constraint.Ask, len(orders))
 	for i := range orders {
-		asks[i] = constraint.Ask{Span: orders[i].cut(), Changes: orders[i].Earlier.End()}
+		if !orders[i].apart {
+			asks[i] = constraint.Ask{Span: orders[i].cut(), Changes: orders[i].Earlier.End()}
+		}
 	}
 	r.Open(now.Minute(), length, asks, forecast)
 	r.times = resource.Times{Middles: make([]protocol.Minute, len(r.Steps)), Hours: r.Series(), Series: r.Series}
@@ -56,8 +60,9 @@ func newRoundOver(length protocol.Minute, now protocol.Instant, section Section,
 			r.times.After = min(k+1, len(r.Steps)-1)
 		}
 		for i := range orders {
-			if o := &orders[i]; o.cut().Has(step.From) {
-				step.Ask, step.Promised = step.Ask+measure.KW(o.Ask), step.Promised+measure.KW(o.PromisedAt(step.From))
+			if o := &orders[i]; step.Cutting && o.cut().Has(step.From) {
+				step.Ask += measure.KW(o.aimed()) / r.Sure(k)
+				step.Promised += measure.KW(o.PromisedAt(step.From)) / r.Sure(k)
 			}
 		}
 	}
@@ -96,22 +101,48 @@ func (r *round) addAll() {
 			}
 		}
 	}
+	r.SpareSmallAsk(r.deepestAsk())
 	r.Recovery, r.Ceiling = r.Feeder.Ceiling(&r.Frame, r.ceilingPct), r.Series()
 	copy(r.Ceiling, r.Recovery)
+}
+
+// deepestAsk returns the most kW that the orders want at once, in cuts past or to come. A shed wants all there is.
+func (r *round) deepestAsk() (deepest float32) {
+	for i := range r.orders {
+		if o := &r.orders[i]; o.Shed && !o.apart {
+			return math.MaxFloat32
+		}
+		deepest = max(deepest, measure.KW(r.orders[i].aimed()))
+	}
+	for k := range r.Steps {
+		deepest = max(deepest, r.Steps[k].Ask, r.Steps[k].Promised)
+	}
+	return deepest
 }
 
 // simulate runs the round with overrides at their likeliest rate.
 func (r *round) simulate(mode allocate.Mode) { r.Simulate(mode, r.Overrides.Rate) }
 
-// ceilingPct returns the ceiling in force in a minute: that of the order which ended last.
+// ceilingPct returns the ceiling in force in a minute: the lowest of the events that are recovering, or else that of the one
+// which ended last. A shed has a say only where no event has ended.
 func (r *round) ceilingPct(m protocol.Minute) int32 {
-	pct, end := int32(100), protocol.Minute(0)
-	for _, o := range r.orders {
-		if own := cmp.Or(o.CeilingPct, 100); o.Start < o.End && o.End <= m && (o.End > end || o.End == end && own > pct) {
-			pct, end = own, o.End
+	var binding *Order
+	// Until its recovery is over, an event counts as having only just ended.
+	ended := func(o *Order) protocol.Minute { return min(m, o.End+commitment.Recovery) }
+	pct := func(o *Order) int32 { return cmp.Or(o.CeilingPct, 100) }
+	for i := range r.orders {
+		switch o := &r.orders[i]; {
+		case o.End <= o.Start || o.End > m || o.apart:
+		case binding == nil || binding.Shed && !o.Shed:
+			binding = o
+		case o.Shed == binding.Shed && (ended(o) > ended(binding) || ended(o) == ended(binding) && pct(o) < pct(binding)):
+			binding = o
 		}
 	}
-	return pct
+	if binding == nil {
+		return 100
+	}
+	return pct(binding)
 }
 
 // expected returns the plan that a device is taken to follow, or nil if none is in force.

@@ -83,6 +83,11 @@ type Order struct {
 	Only []int
 	// Shed asks for all that comfort allows from the transformers in scope, whatever Ask is.
 	Shed bool
+
+	// aim, if not zero, is what a simulation aims at in place of Ask.
+	aim protocol.Watts
+	// apart marks a shed that is planned in other rounds. It makes no cut in this one, but its promise counts.
+	apart bool
 }
 
 // Proposal is a booking for the transformer at one position. Its plans have no
@@ -112,6 +117,11 @@ type Offer struct {
 
 	// yielded means that it was lowered for the sake of other promises.
 	yielded bool
+	// aim is what its simulation aimed at, and could what the homes' heat would have allowed in its worst step.
+	// Most is all that the devices in scope draw or can supply, less what is promised.
+	aim, could, most protocol.Watts
+	// kept is how well each order's promise would be kept beside it, if it was weighed.
+	kept []float32
 }
 
 // Sketch describes plans that have yet to be made: how many homes should get one, and when the last should end.

@@ -26,7 +26,7 @@ type street struct {
 	now          protocol.Minute
 	transformers []*testTransformer
 	models       *forecast.Models
-	planner      Planner
+	planner      Crew
 	orders       []Order
 	held         map[grid.Slot]*protocol.Plan
 	keeper       ledger.Bookkeeper
@@ -57,6 +57,8 @@ type testHome struct {
 	awayFrom, awayUntil protocol.Minute // of each day
 	ownUse              protocol.Watts  // what its battery supplies each evening, unasked
 	lowered             float64         // degrees by which its setpoint is always below the usual
+	// flat means that its other load has no evening peak, under which to recover.
+	flat bool
 	// silent devices neither report nor take plans.
 	silent bool
 }
@@ -267,6 +269,9 @@ func (h *testHome) run(m protocol.Minute) protocol.Watts {
 	h.heater.report.Indoor, h.heater.report.Setpoint = protocol.CentiC(h.indoor*100), protocol.CentiC(setpoint*100)
 
 	load := heating + household(m)
+	if h.flat {
+		load = heating + 800 + protocol.Watts(m%3)
+	}
 	if h.battery.nameplate == nil {
 		return load
 	}

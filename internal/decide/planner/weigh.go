@@ -20,6 +20,8 @@ const (
 	halvings = 5
 	// jitter is the share by which two simulations of one promise may differ for no reason.
 	jitter = 0.005
+	// Other orders are named as the limit if they take more than one part in materialPart of an offer, or of what it lacks.
+	materialPart = 10
 )
 
 // neighbourhood is the orders that compete with one order for heat, and the time from which to simulate them.
@@ -78,47 +80,51 @@ func (n *neighbourhood) reaches(r *round) bool { return r.End() >= n.lastEnd+con
 // weigh returns the most that an order can have without lowering any promise, with no plans.
 // A shed saves a transformer, so it takes what it needs, and the other events show the loss.
 func (n *neighbourhood) weigh(order Order) Offer {
-	offer, kept := n.try(order, order.Ask)
-	if offer.Firm > 0 && !order.Shed && slices.ContainsFunc(kept, func(share float32) bool { return share < 1 }) {
-		offer = n.yield(order, offer, kept)
+	first := n.try(order, order.Ask)
+	first.could = first.most // cuts share their homes' heat, so what it allows depends on the aim too
+	offer := bestAim(&order, first, func(aim protocol.Watts) Offer { return n.try(order, aim) })
+	if offer.Firm > 0 && !order.Shed && slices.ContainsFunc(offer.kept, func(share float32) bool { return share < 1 }) {
+		offer = n.yield(order, offer)
 	}
+	// It was weighed only at its aim.
+	offer.Capped = offer.Capped || len(n.others) > 0 && offer.aim < min(order.Ask, offer.most)
 	// What gets nothing must not be planned for later either, out of what the others were promised.
 	offer.Capped = offer.Capped || offer.Firm == 0 && !order.Shed && len(n.others) > 0
 	for _, o := range n.others {
 		offer.Beside = append(offer.Beside, o.Event)
 	}
-	offer.blamePromises(n.others, order)
+	n.blamePromises(&offer, order)
 	return offer
 }
 
 // yield lowers an offer until every promise is kept as well as it would be without the order.
-func (n *neighbourhood) yield(order Order, whole Offer, kept []float32) Offer {
+func (n *neighbourhood) yield(order Order, whole Offer) Offer {
 	without := order
-	without.End = max(order.Start, order.Earlier.End())
-	nothing, before := n.try(without, 0)
-	lowers := func(kept []float32) bool {
-		for i := range kept {
-			if kept[i] < min(1, before[i]-jitter) {
+	without.Ask, without.End = 0, max(order.Start, order.Earlier.End())
+	nothing := n.try(without, 0)
+	lowers := func(offer Offer) bool {
+		for i := range offer.kept {
+			if offer.kept[i] < min(1, nothing.kept[i]-jitter) {
 				return true
 			}
 		}
 		return false
 	}
-	if !lowers(kept) {
+	if !lowers(whole) {
 		return whole
 	}
 	best := Offer{Baseline: whole.Baseline, Load: nothing.Load, Shares: whole.Shares}
 	for i := range best.Shares {
 		best.Shares[i].Firm = 0
 	}
-	low, high, ask := protocol.Watts(0), whole.Firm, whole.Firm
+	low, high, aim := protocol.Watts(0), whole.Firm, whole.Firm
 	for range 1 + halvings {
-		if offer, kept := n.try(order, ask); lowers(kept) {
-			high = ask
-		} else {
-			low, best = ask, offer
+		if offer := n.try(order, aim); lowers(offer) {
+			high = aim
+		} else if low = aim; offer.Firm >= best.Firm {
+			best = offer
 		}
-		if ask = low + (high-low)/2; ask == low {
+		if aim = low + (high-low)/2; aim == low {
 			break
 		}
 	}
@@ -126,27 +132,27 @@ func (n *neighbourhood) yield(order Order, whole Offer, kept []float32) Offer {
 	return best
 }
 
-// try simulates an order with another ask. It returns the offer, and how well each order's promise is kept.
-func (n *neighbourhood) try(order Order, ask protocol.Watts) (Offer, []float32) {
-	asked := order.Ask
-	order.Ask = ask
+// try simulates an order with an aim.
+func (n *neighbourhood) try(order Order, aim protocol.Watts) Offer {
+	order.aim = aim
 	r := n.round(order)
 	defer r.close()
-	offer, load := r.offer(&order, asked)
+	offer := r.offer(&order)
+	for i := range r.orders {
+		offer.kept = append(offer.kept, r.kept(&r.orders[i]))
+	}
 	if !n.reaches(r) && !order.Shed {
-		offer.Firm, offer.Load = 0, r.loadAsPlanned()
+		offer.Firm, offer.could, offer.most = 0, 0, 0
 		for i := range offer.Shares {
 			offer.Shares[i].Firm, offer.Shares[i].Bound = 0, BoundReach
 		}
 	}
 	if offer.Firm > 0 {
 		offer.Later = r.sketch(&order)
+	} else if !order.Shed {
+		offer.Load = r.loadAsPlanned()
 	}
-	kept := make([]float32, len(r.orders))
-	for i := range r.orders {
-		kept[i] = r.kept(&r.orders[i], load)
-	}
-	return offer, kept
+	return offer
 }
 
 // sketch describes the plans that the last simulation gave for an order.
@@ -170,25 +176,48 @@ func (r *round) sketch(order *Order) (sketch Sketch) {
 	return sketch
 }
 
+// reduction returns what the last simulation gives in step k where an order is measured, and what is promised there.
+// A shed is measured on its own transformer, since the swings of the rest would swamp it.
+func (r *round) reduction(order *Order, k int) (given, promised float32) {
+	for i := range r.Sites {
+		if !order.Shed || order.covers(r.sites[i].position) {
+			given += r.Sites[i].Baseline[k] - r.Sites[i].Load(k)
+		}
+	}
+	if order.Shed {
+		return given, r.promisedWithin(order, k) / r.Sure(k)
+	}
+	return given, r.Steps[k].Promised
+}
+
 // kept returns the share of an order's promise that can be given, and repaid, in its worst step. It is at most 1.
-func (r *round) kept(order *Order, load []float32) float32 {
+func (r *round) kept(order *Order) float32 {
 	share := float32(1)
-	for k := 1; k < len(r.Steps); k++ {
+	for k := 1; k < len(r.Steps) && !order.apart; k++ {
 		if step := &r.Steps[k]; order.cut().Has(step.From) && order.PromisedAt(step.From) > 0 {
-			share = min(share, (r.Feeder.Baseline[k]-load[k])/(step.Promised+r.Noise()), r.DepthOf(step.Cut).Cover*allocate.PromiseMargin)
+			if given, promised := r.reduction(order, k); order.Shed {
+				share = min(share, given/promised)
+			} else {
+				share = min(share, given/(promised+r.Noise()), r.DepthOf(step.Cut).Cover*allocate.PromiseMargin)
+			}
 		}
 	}
 	return share
 }
 
 // blamePromises names the other orders as the limit, where they and not a transformer's own troubles keep an offer down.
-func (o *Offer) blamePromises(others []Order, order Order) {
+func (n *neighbourhood) blamePromises(offer *Offer, order Order) {
 	overlaps := func(other Order) bool { return other.Promised > 0 && other.cut().Overlaps(order.cut()) }
-	if o.Firm >= order.Ask || !o.yielded && !slices.ContainsFunc(others, overlaps) {
+	if offer.Firm >= order.Ask || !offer.yielded && !slices.ContainsFunc(n.others, overlaps) {
 		return
 	}
-	for i := range o.Shares {
-		if share := &o.Shares[i]; share.Firm < share.Asked && share.Bound != BoundDevices && share.Bound != BoundReach {
+	alone := *n
+	alone.others, alone.lastEnd = nil, order.End
+	if could := alone.try(order, order.Ask); !offer.yielded && could.Firm-offer.Firm <= (order.Ask-offer.Firm)/materialPart && could.Firm <= offer.Firm+offer.Firm/materialPart {
+		return
+	}
+	for i := range offer.Shares {
+		if share := &offer.Shares[i]; share.Firm < share.Asked && share.Bound != BoundDevices && share.Bound != BoundReach {
 			share.Bound = BoundPromised
 		}
 	}
@@ -197,8 +226,8 @@ func (o *Offer) blamePromises(others []Order, order Order) {
 // Expect returns what an admitted order is now expected to get in the rest of its cut, and the minutes that it could see.
 // Orders that overlap share a loss by what each was promised. If frozen, no plan can be changed.
 func Expect(now protocol.Instant, section Section, others []Order, order Order, frozen bool) (commitment.Profile, commitment.Span) {
-	n := around(now, section, others, order)
-	r := n.round(order)
+	part := partFor(section, others, &order, max(now.Minute(), order.Start))
+	r := around(now, part, part.orders(others), order).round(order)
 	defer r.close()
 	r.addAll()
 	if frozen {
@@ -206,13 +235,12 @@ func Expect(now protocol.Instant, section Section, others []Order, order Order, 
 	} else {
 		r.simulate(allocate.Afresh)
 	}
-	load := r.Load()
 	var expected commitment.Profile
 	for k := 1; k < len(r.Steps); k++ {
 		if step := &r.Steps[k]; order.cut().Has(step.From) {
-			reduction := max(0, r.Feeder.Baseline[k]-load[k])
-			own := measure.KW(order.PromisedAt(step.From)) * min(1, reduction/max(step.Promised, 1e-3))
-			own += max(0, reduction-step.Promised) * measure.KW(order.Ask) / max(step.Ask, 1e-3)
+			given, promised := r.reduction(&order, k)
+			own := measure.KW(order.PromisedAt(step.From)) * measure.Clamp(given/max(promised, 1e-3), 0, 1)
+			own += max(0, given-promised) * measure.KW(order.Ask) / max(step.Ask, 1e-3)
 			expected = expected.Plus(commitment.Flat(commitment.Span{From: step.From, Until: step.Until}, commitment.Watts(measure.Watts(own))))
 		}
 	}

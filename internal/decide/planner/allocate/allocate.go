@@ -148,6 +148,8 @@ type Section struct {
 	// The rest is for a whole round. Ceiling is the most that the section should draw in each step, and Recovery the same with no cut.
 	Feeder            constraint.Feeder
 	Ceiling, Recovery []float32
+	// smallAsk is the deepest ask in kW if that is lost in the section's own swing, and else zero.
+	smallAsk float32
 	// FeederBound means that the ceiling on recovery limited the cut.
 	FeederBound bool
 	// Depths has an entry for each cut, once it has been simulated with new plans.
@@ -203,6 +205,9 @@ func (x *Section) Total(of func(*Site) []float32) []float32 {
 func (x *Section) Load() []float32 {
 	return x.Total(func(s *Site) []float32 { return s.result.Load })
 }
+
+// Load returns the site's load in step k of the last simulation.
+func (s *Site) Load(k int) float32 { return s.result.Load[k] }
 
 // units yields every unit in the section.
 func (x *Section) units(yield func(*Unit) bool) {

@@ -79,6 +79,8 @@ func (x *Section) claim(s *Site, u *Unit, k int, wanted float32) (claim, slope f
 	switch {
 	case u.Settles > 0 && !u.On || u.Satisfied:
 		return 0, 0, false
+	case !u.On && !u.Excluded && step.Hours < u.MinRun && !s.Shed.Has(k) && s.Shed.Has(k+1):
+		return 0, 0, false // its shortest run would last into the shed
 	case s.InScope.Has(k) && u.Supply != nil && !u.Excluded:
 		return 0, 0, false
 	case u.Settles > 0 && !u.Divisible() || u.Excluded || u.idle > 0 && !u.Divisible() && u.Debt(k) > u.Deepest/2:

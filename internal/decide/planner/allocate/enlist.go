@@ -148,6 +148,8 @@ type capacity struct {
 	energy, last, rebound float32
 	// drained is the kWh that those which supply would give. One that is overridden takes its part back at once.
 	drained float32
+	// rationed means that some felt unit would pass its allowance if it had no turn.
+	rationed bool
 }
 
 // enlist sets what is allowed of every unit in a cut, and returns their capacity.
@@ -274,7 +276,7 @@ func (x *Section) addCapacity(sum *capacity, u *Unit, c *constraint.Cut) (whole 
 	coasted := u.Coasted(drain/length, length)
 	given := drain
 	if coasted > u.allowed {
-		given = drain * max(0, u.allowed-u.Lack) / max(coasted-u.Lack, 1e-3)
+		given, sum.rationed = drain*max(0, u.allowed-u.Lack)/max(coasted-u.Lack, 1e-3), true
 	}
 	home.draw -= given
 	sum.energy, sum.last = sum.energy+given, sum.last+u.Drain[c.Last]

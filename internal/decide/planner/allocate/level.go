@@ -2,6 +2,7 @@ package allocate
 
 import (
 	"math"
+	"slices"
 
 	"northmere.example/rebound/internal/decide/planner/constraint"
 	"northmere.example/rebound/internal/decide/planner/measure"
@@ -76,6 +77,9 @@ func (x *Section) sizeCut(c *constraint.Cut, k int) {
 	for j := c.First; j <= c.Last; j++ {
 		if aim := x.aim(j, depth.Level); aim > 0 {
 			x.Ceiling[j] = x.Feeder.Baseline[j] - aim
+			if x.Recovery[j] < x.Feeder.Baseline[j] { // an earlier order has asked to recover under less
+				x.Ceiling[j] = min(x.Ceiling[j], x.Recovery[j])
+			}
 		}
 	}
 }
@@ -85,7 +89,7 @@ func (x *Section) warmFrom(s *Site, c *constraint.Cut) int {
 	from := c.First
 	var sum, most float32
 	for k := c.First - 1; k >= c.Warming; k-- {
-		if sum += s.Spare[k] * x.Steps[k].Hours; sum > most {
+		if sum += x.spareToWarm(s, k) * x.Steps[k].Hours; sum > most {
 			from, most = k, sum
 		}
 	}
@@ -95,6 +99,21 @@ func (x *Section) warmFrom(s *Site, c *constraint.Cut) int {
 		}
 	}
 	return from
+}
+
+// spareToWarm returns what a site's homes can draw beyond their usual in step k, if all are held. Until a device has
+// acknowledged a plan it is charged its usual draw while it is off too, which may leave too few turns even for that.
+func (x *Section) spareToWarm(s *Site, k int) float32 {
+	var usual, turns, full float32
+	for u := range s.units {
+		if u.Felt && u.Unplanned && x.First {
+			usual, turns, full = usual+u.Allowance, turns+u.Turn, full+u.Full
+		}
+	}
+	if turns <= usual {
+		return s.Spare[k]
+	}
+	return min(s.Spare[k], full*(s.Grantable[k]-usual)/(turns-usual)-usual)
 }
 
 // recruit enlists as many units as a cut needs, and returns the depth that they allow.
@@ -108,6 +127,8 @@ func (x *Section) recruit(c *constraint.Cut) Depth {
 	}
 	// Those who are held must also make up for the swings of those who are not.
 	switch wanted := margin * (ask + x.Feeder.Swing()); {
+	case x.smallAsk > 0 && margin*ask < depth.Level:
+		return x.recruitFew(c, margin*ask, depth.Level)
 	case wanted < depth.Level:
 		x.Guide.reach = wanted / depth.Level
 	case reluctant:
@@ -129,7 +150,11 @@ func (x *Section) some(test func(*Unit) bool) bool {
 
 // Noise is how far the section's true reduction may fall short of the planned one by chance, in kW.
 func (x *Section) Noise() float32 {
-	return min(risk.Likely*x.Feeder.Swing(), mostNoise*float32(x.Feeder.Homes))
+	noise := min(risk.Likely*x.Feeder.Swing(), mostNoise*float32(x.Feeder.Homes))
+	if x.smallAsk > 0 {
+		return min(noise, smallNoise*x.smallAsk)
+	}
+	return noise
 }
 
 // aim returns the reduction to plan for in step k, if the cut can be as deep as level. A promise outranks the level.
@@ -169,7 +194,9 @@ func (x *Section) depth(c *constraint.Cut, whole capacity) (d Depth) {
 		d.Level = max(0, power*(1+endStretch*length))
 	}
 	d.Short = d.Safe < min(power, x.deepestAim(c, math.MaxFloat32))
-	x.FeederBound = d.Short && x.Guide.bearable.depth < 1
+	// Homes that are allowed too little to take part add nothing to power.
+	leftOut := d.Safe < x.deepestAim(c, math.MaxFloat32) && slices.ContainsFunc(x.Sites, func(s Site) bool { return s.Limited == ByComfort })
+	x.FeederBound = (d.Short || leftOut) && x.Guide.bearable.depth < 1
 	return d
 }
 

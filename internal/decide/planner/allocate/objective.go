@@ -105,9 +105,9 @@ func (x *Section) Size(strain float32) {
 	for range halvings {
 		x.Guide.Keep = (low.keep + high.keep) / 2
 		x.Simulate(Sizing, x.Overrides.Rate)
-		switch tried := (probe{x.Guide.Keep, x.Verdict.Strain() / strain}); {
+		switch tried := (probe{keep: x.Guide.Keep, strain: x.Verdict.Strain() / strain}); {
 		case slices.ContainsFunc(x.Depths, func(d Depth) bool { return d.Owing }):
-			low = tried // a promise outranks the guards
+			low, low.owing = tried, true // a promise outranks the guards
 		case tried.strain > 1 && tried.strain > high.strain-0.05 && 0 < high.strain && high.strain <= slight:
 			x.Guide.Keep = high.keep // the strain is slight, and a shallower cut does not ease it
 			return
@@ -119,10 +119,15 @@ func (x *Section) Size(strain float32) {
 			return
 		}
 	}
-	if x.Guide.Keep = low.keep; low.strain < 1 && high.strain > 1 {
+	// A little more may draw in every home at once. An old promise can call for that, but it makes no room for a new one.
+	overdrawn := first && low.owing && high.strain > slight
+	if x.Guide.Keep = low.keep; low.strain < 1 && high.strain > 1 && !overdrawn {
 		x.Guide.Keep += (high.keep - low.keep) * (1 - low.strain) / (high.strain - low.strain)
 	}
 }
 
-// probe is a value of Guide.Keep, and the strain that it was found to cause.
-type probe struct{ keep, strain float32 }
+// probe is a value of Guide.Keep, and the strain that it was found to cause. Owing means that it does not give what is promised.
+type probe struct {
+	keep, strain float32
+	owing        bool
+}

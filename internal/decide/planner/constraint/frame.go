@@ -62,6 +62,12 @@ func (f *Frame) Mean(blocks *forecast.Blocks, k int) float32 {
 	return measure.KW(blocks[f.block(s.From+third)]+blocks[f.block(s.Until-1-third)]) / 2
 }
 
+// Sure returns the share of a simulated reduction in step k that a promise may count on.
+func (f *Frame) Sure(k int) float32 {
+	const least = 0.01
+	return max(1-f.Outlook.Unsure[f.block(f.Steps[k].Middle())], least)
+}
+
 // LightAir reports whether many houses have air that cools much faster than their walls. It goes by one on each transformer.
 func LightAir(o *forecast.Outlook) bool {
 	var light int

@@ -57,7 +57,7 @@ type Step struct {
 	Cut *Cut
 	// Cutting means that the step lies within Cut.
 	Cutting bool
-	// Ask and Promised are summed over the orders in force, in kW.
+	// Ask and Promised are summed over the orders in force, in kW. They are raised by as much as the forecast is unsure.
 	Ask, Promised float32
 	// sharp means that it begins at the same minute on every transformer.
 	sharp bool

@@ -159,6 +159,14 @@ func (s *Store) Divisible() bool { return s.Least < s.Turn }
 // Foreseen reports whether it is known when it will be on, if it is free.
 func (s *Store) Foreseen() bool { return s.switches < lostSwitches }
 
+// Blur starts a thermostat that is anywhere in its swing at the middle of it, and forgets its phase. Left free, it then draws its mean.
+func (s *Store) Blur() {
+	const overshoot = 0.2 // levels
+	if lack := s.Initial.Lack; s.Band > 0 && s.Raised == nil && max(lack, -lack) <= s.Band+overshoot {
+		s.Initial = State{switches: lostSwitches}
+	}
+}
+
 // Variance returns that of its draw with no event, at a moment chosen at random.
 func (s *Store) Variance(drain float32) float32 {
 	if s.Band == 0 {

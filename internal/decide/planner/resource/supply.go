@@ -15,6 +15,14 @@ type Supply struct {
 	HomeLoad, own []float32
 }
 
+// Within returns what it gives under a limit in step k, while it has the charge and its home's heater is off.
+func (s *Supply) Within(limit float32, k int) float32 {
+	if s.Exports {
+		return limit
+	}
+	return min(limit, s.HomeLoad[k])
+}
+
 // OwnSupply returns what it would supply in step k with no event.
 func (s *Store) OwnSupply(k int) float32 {
 	if s.Supply == nil {

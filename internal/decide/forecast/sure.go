@@ -1,0 +1,41 @@
+package forecast
+
+// A forecast errs on the cold side, which is safe for headroom. A promise needs the other side: less heating is less to cut.
+
+// commonSigmas is the standard deviations of the error that new homes share which a promise must survive.
+const commonSigmas = 1.4
+
+// doubtHeating fills in an outlook's Unsure.
+func (s *section) doubtHeating(o *Outlook) {
+	var heating, unknown float32
+	for _, z := range s.zones {
+		s.eachHeater(z, func(d *device) {
+			// Until a house is known it has its neighbours' model, or the default, and so their error too.
+			heating, unknown = heating+d.plant.rated, unknown+d.plant.rated*max(d.normalError-wellKnown, 0)
+		})
+	}
+	known := max(1-commonSigmas*unknown/max(heating, 1), 0)
+	for block := range o.Unsure {
+		o.Unsure[block] = 1 - known*s.shareIfWarmer(o, block)
+	}
+}
+
+// shareIfWarmer returns the share of a block's heating that would be left, if each forecast that the houses cannot judge yet came true.
+func (s *section) shareIfWarmer(o *Outlook, block int) float32 {
+	middle, doubted := middleOf(o.Start, block), false
+	for _, z := range s.zones {
+		doubted = doubted || z.checks.Warmer(z.weather, middle) > 0
+	}
+	if !doubted {
+		return 1
+	}
+	var expected, least float32
+	for _, z := range s.zones {
+		outdoor := z.outdoor(middle) + z.checks.Warmer(z.weather, middle)
+		held, warm := z.air(middle), newAir(outdoor, z.gain(middle, outdoor))
+		s.eachHeater(z, func(d *device) {
+			expected, least = expected+d.plant.normal(d.house, celsius(d.setpoint), held), least+d.plant.normal(d.house, celsius(d.setpoint), warm)
+		})
+	}
+	return min((least+1)/(expected+1), 1)
+}

@@ -1,0 +1,64 @@
+package planner
+
+import (
+	"cmp"
+
+	"northmere.example/rebound/protocol"
+)
+
+// An offer is the worst step of one simulation, which depends on how deep that aimed. Aimed too low, it may draw in too few homes
+// for them to recover in time. Aimed too high, it may spend them before the end. So an offer that falls short tries other aims.
+
+const (
+	// lowerAims is how many aims are tried below the ask.
+	lowerAims = 3
+	// A worst step that is within one part in closeEnough of what the homes' heat allows is not worth another try, nor is such a gain worth a lower aim.
+	closeEnough = 20
+)
+
+// bestAim returns the best of the offer that aimed at the ask, and those that try gives for other aims.
+func bestAim(order *Order, best Offer, try func(aim protocol.Watts) Offer) Offer {
+	if order.Shed {
+		return best
+	}
+	could, first := best.could, best.Firm
+	consider := func(aim protocol.Watts) Offer {
+		offer := try(aim)
+		if could = max(could, offer.could); offer.Firm > best.Firm && (aim > order.Ask || offer.Firm > first+first/closeEnough) {
+			best = offer
+		}
+		return offer
+	}
+	for aim := order.Ask; best.Firm < order.Ask && 0 < aim && aim < best.most; {
+		aim = min(2*aim, best.most)
+		consider(aim)
+	}
+	low, high := best.Firm, min(could, order.Ask)
+	for i := 0; i < lowerAims && high-best.Firm > high/closeEnough; i++ {
+		aim := high - (high-low)/3
+		offer := consider(aim)
+		if low = max(low, offer.Firm); offer.Firm < aim {
+			high = aim
+		}
+	}
+	return best
+}
+
+// aimed returns the reduction that a simulation aims at for the order.
+func (o *Order) aimed() protocol.Watts { return cmp.Or(o.aim, o.Ask) }
+
+// mostToCut returns the kW that an order's devices draw or can supply in step k.
+func (r *round) mostToCut(order *Order, k int) (most float32) {
+	for i := range r.sites {
+		for j := range r.sites[i].Units {
+			switch u := &r.sites[i].Units[j]; {
+			case !order.covers(r.sites[i].position) || !u.Movable || u.Excluded:
+			case u.Supply != nil:
+				most += u.Supply.Within(u.Supply.Most, k)
+			default:
+				most += u.Drain[k]
+			}
+		}
+	}
+	return most
+}

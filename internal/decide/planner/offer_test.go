@@ -1,0 +1,201 @@
+package planner
+
+import (
+	"slices"
+	"testing"
+
+	"northmere.example/rebound/internal/model/grid"
+	"northmere.example/rebound/protocol"
+)
+
+// flatLoad leaves a street no evening peak to recover under.
+func flatLoad(h *testHome) { h.flat, h.loss = true, 0.1 }
+
+func (s *street) offer(order Order) Offer { return s.planner.Offer(s.now.Start(), s, s.orders, order) }
+
+// shed sheds one transformer from the next minute.
+func (s *street) shed(position int, length protocol.Minute) Offer {
+	order := s.order(1, length, 0)
+	order.Shed, order.Only = true, []int{position}
+	return s.call(order)
+}
+
+func TestNoAskGetsMuchLessThanAnotherCould(t *testing.T) {
+	s := newStreet(t, 5, 49_000, 0, flatLoad)
+	check := func(notice, length protocol.Minute) {
+		asks := []protocol.Watts{100, 300, 500, 600, 700, 800, 1000, 1200, 100_000}
+		var got []protocol.Watts
+		for _, ask := range asks {
+			got = append(got, s.offer(s.order(notice, length, ask)).Firm/100)
+		}
+		for i, ask := range asks {
+			if got[i] < min(ask, slices.Max(got))*9/10 {
+				t.Errorf("%d minutes, %d ahead, beside %d: asks of %v get %v", length, notice, len(s.orders), asks, got)
+				break
+			}
+		}
+	}
+	check(150, 120)
+	check(150, 180)
+	check(240, 120)
+	s.call(s.order(180, 60, 500))
+	s.runUntil(s.now + 2)
+	check(60, 120)
+	check(240, 60)
+}
+
+func TestNoticeDoesNotLowerAnOffer(t *testing.T) {
+	s := newStreet(t, 5, 49_000, 0, flatLoad)
+	if short, long := s.offer(s.order(10, 120, 1500)).Firm, s.offer(s.order(150, 120, 1500)).Firm; long < short*97/100 {
+		t.Errorf("%d W are offered in ten minutes, and %d W in 150", short, long)
+	}
+}
+
+func TestATinyAskHoldsOnlyAFewHomes(t *testing.T) {
+	for length, most := range map[protocol.Minute]int{30: 3, 180: 12} {
+		s := newStreet(t, 2, roomy, 0)
+		order := s.order(10, length, 10)
+		offer := s.call(order)
+		s.runUntil(order.End)
+		var planned int
+		for home := range s.eachHome {
+			if home.heater.plan != nil {
+				planned++
+			}
+		}
+		if offer.Firm != order.Ask || planned == 0 || planned > most {
+			t.Errorf("for %d minutes, %d of %d W are promised, and %d of 40 homes have a plan", length, offer.Firm, order.Ask, planned)
+		}
+		s.runUntil(order.End + 9*60)
+		s.wantSafe()
+		s.wantRecovered()
+	}
+}
+
+func TestARefusalNamesTheCeilingThatCausedIt(t *testing.T) {
+	for _, token := range []bool{false, true} {
+		s := newStreet(t, 5, roomy, 0, flatLoad)
+		if token {
+			s.call(s.order(15, 30, 10))
+			s.runUntil(s.now + 1)
+		}
+		order := s.order(15, 60, 500)
+		order.CeilingPct = 80
+		if offer := s.offer(order); offer.Firm == order.Ask || offer.Shares[0].Bound != BoundFeeder {
+			t.Errorf("beside a token event %v: %d W are offered, for the reason %v", token, offer.Firm, offer.Shares[0].Bound)
+		}
+	}
+}
+
+func TestNoOtherOrderLiftsACeiling(t *testing.T) {
+	for name, other := range map[string]func(*street){
+		"a shed that ends with it": func(s *street) { s.shed(0, 39) },
+		"a longer shed":            func(s *street) { s.shed(0, 90) },
+		"a token event":            func(s *street) { s.call(s.order(10, 30, 10)) },
+	} {
+		s := newStreet(t, 20, roomy, 0, flatLoad)
+		order := s.order(10, 30, 600)
+		order.Event, order.CeilingPct = 2, 80
+		alone := s.offer(order).Firm
+		if other(s); s.offer(order).Firm > alone+order.Ask/20 {
+			t.Errorf("under a ceiling of 80%%, %d W are offered alone, and %d W beside %s", alone, s.offer(order).Firm, name)
+		}
+	}
+}
+
+func TestAShedLeavesTheRestOfItsFeederToOtherCalls(t *testing.T) {
+	s := newStreet(t, 25, roomy, 0, flatLoad)
+	s.shed(0, 120)
+	s.runUntil(s.now + 2)
+	order := s.order(10, 30, 800)
+	if firm := s.call(order).Firm; firm < order.Ask*95/100 {
+		t.Errorf("%d of %d W are promised", firm, order.Ask)
+	}
+	s.runUntil(order.End + 9*60)
+	s.wantSafe()
+}
+
+func TestAShedPutsOffNoOtherTransformersRecovery(t *testing.T) {
+	free := func(shed bool) (sum protocol.Minute) {
+		s := newStreet(t, 10, 58_000, 0, flatLoad)
+		s.call(s.order(6, 30, 1000))
+		if s.runUntil(evening + 41); shed {
+			s.shed(0, 120)
+		}
+		s.runUntil(s.now + 30)
+		for _, tr := range s.transformers[1:] {
+			for _, home := range tr.homes {
+				if plan := home.heater.plan; plan != nil {
+					sum += plan.End() - s.now
+				}
+			}
+		}
+		return sum / 180
+	}
+	if without, with := free(false), free(true); with > without+30 {
+		t.Errorf("the other homes are free in %d minutes, and in %d with the shed", without, with)
+	}
+}
+
+func TestAShedIsPromisedAndExpectedWhatItsOwnHomesGive(t *testing.T) {
+	for position := range 6 {
+		s := newStreet(t, 6, roomy, 0, flatLoad)
+		s.runUntil(evening + 7*protocol.Minute(position))
+		promised := s.shed(position, 100).Firm
+		if promised < 12_000 {
+			t.Errorf("20 homes that draw 25 kW are promised %d W", promised)
+		}
+		s.runUntil(s.now + 5)
+		for _, frozen := range []bool{false, true} {
+			expected, _ := Expect(s.now.Start(), s, nil, s.orders[0], frozen)
+			for m := s.now + 3; m < s.orders[0].End; m++ {
+				if protocol.Watts(expected.At(m)) < promised*99/100 {
+					t.Fatalf("frozen %v: %d of %d W are expected in %d minutes", frozen, expected.At(m), promised, m-s.now)
+				}
+			}
+		}
+	}
+}
+
+func TestNothingIsPromisedOnTheOldPlansOfSilentHomes(t *testing.T) {
+	s := newStreet(t, 2, 49_000, 0, flatLoad)
+	s.call(s.order(10, 60, 3000))
+	s.runUntil(evening + 30)
+	for home := range s.eachHome {
+		home.silent = true
+	}
+	extension := s.orders[0]
+	extension.Earlier = protocol.Schedule{}.Then(extension.Start, extension.Promised).Then(extension.End, protocol.Free)
+	extension.End += 10
+	if firm := s.planner.Offer(s.now.Start(), s, nil, extension).Firm; firm > 1000 {
+		t.Errorf("an extension is promised %d W", firm)
+	}
+}
+
+func TestNewHomesAreNotPromisedAllThatTheDefaultModelDraws(t *testing.T) {
+	s := buildStreet(t, 5, roomy, 0, func(h *testHome) { h.loss = 0.095 })
+	s.now = evening - 3
+	s.coastUntil(evening)
+	if firm, draw := s.offer(s.order(10, 30, 3000)).Firm/100, protocol.Watts(s.normal(evening))-household(evening+7); firm == 0 || firm > draw {
+		t.Errorf("homes that draw %d W are promised %d W", draw, firm)
+	}
+}
+
+func TestAPromiseGoesByTheWarmerOfTwoForecasts(t *testing.T) {
+	s := newStreet(t, 5, roomy, 0)
+	s.models.SetWeather(grid.Weather{Zone: "zone", Points: []grid.Temperature{{At: s.now, Outdoor: outdoors * 100}, {At: s.now + 3000, Outdoor: outdoors * 100}}})
+	earlier := s.order(6*60, 30, 800)
+	s.call(earlier)
+	s.runUntil(s.now + 10)
+	s.models.SetWeather(grid.Weather{Zone: "zone", Points: []grid.Temperature{
+		{At: s.now, Outdoor: outdoors * 100}, {At: s.now + 60, Outdoor: outdoors * 100}, {At: s.now + 120, Outdoor: 1200}, {At: s.now + 3000, Outdoor: 1200},
+	}})
+	s.runUntil(s.now + 5)
+	const drawn = 100 * 110 * (setpoint - 12) / cop
+	if firm := s.planner.Offer(s.now.Start(), s, nil, s.order(4*60, 60, 1000)).Firm; firm > drawn {
+		t.Errorf("%d W are offered of homes that will draw %.0f W", firm, drawn)
+	}
+	if expected, _ := Expect(s.now.Start(), s, nil, s.orders[0], false); expected.At(earlier.Start) > drawn {
+		t.Errorf("%d W are expected of homes that will draw %.0f W", expected.At(earlier.Start), drawn)
+	}
+}

@@ -1,0 +1,98 @@
+package planner
+
+import (
+	"slices"
+
+	"northmere.example/rebound/protocol"
+)
+
+// A round has one timeline, and a cut in it holds up the recovery of every transformer. A shed is no cut of its neighbours, so a
+// shed transformer is planned in rounds of its own. Each side takes the other's plans as given, and both keep to the feeder's ceiling.
+
+// Crew plans one section, with a Planner for each transformer that is shed and one for all the rest. The zero value is ready for use.
+type Crew struct {
+	Planner
+	sheds map[int]*Planner // by position
+}
+
+// Touch is Planner.Touch.
+func (c *Crew) Touch(transformer int) {
+	if p := c.sheds[transformer]; p != nil {
+		p.Touch(transformer)
+	} else {
+		c.Planner.Touch(transformer)
+	}
+}
+
+// Replan is Planner.Replan.
+func (c *Crew) Replan(now protocol.Instant, section Section, admitted []Order) (proposals []Proposal) {
+	replan := func(p *Planner, part part) {
+		orders := part.orders(admitted)
+		if !slices.ContainsFunc(orders, func(o Order) bool { return !o.apart }) {
+			orders = nil
+		}
+		for _, proposal := range p.Replan(now, part, orders) {
+			if part.has(proposal.Transformer) {
+				proposals = append(proposals, proposal)
+			}
+		}
+	}
+	shed, planners := shedAfter(0, admitted), c.sheds
+	replan(&c.Planner, part{Section: section, positions: shed, rest: true})
+	c.sheds = make(map[int]*Planner, len(shed))
+	for i, position := range shed {
+		if c.sheds[position] = planners[position]; planners[position] == nil {
+			c.sheds[position] = new(Planner)
+		}
+		replan(c.sheds[position], part{Section: section, positions: shed[i : i+1]})
+	}
+	return proposals
+}
+
+// shedAfter returns, in rising order, the positions of the transformers whose shed lasts beyond a minute.
+func shedAfter(m protocol.Minute, orders []Order) (positions []int) {
+	for _, o := range orders {
+		if o.Shed && o.End > m {
+			positions = append(positions, o.Only...)
+		}
+	}
+	slices.Sort(positions)
+	return slices.Compact(positions)
+}
+
+// part is a Section in which only some transformers can be given plans: those listed, or the rest.
+type part struct {
+	Section
+	positions []int
+	rest      bool
+}
+
+// partFor returns the part of a section that can serve an order's minutes from one on.
+func partFor(section Section, admitted []Order, order *Order, from protocol.Minute) part {
+	if order.Shed && len(order.Only) > 0 {
+		return part{Section: section, positions: order.Only}
+	}
+	return part{Section: section, positions: shedAfter(from, admitted), rest: true}
+}
+
+func (p part) has(position int) bool { return slices.Contains(p.positions, position) != p.rest }
+
+// Read implements Section.
+func (p part) Read(position int, into *Transformer) {
+	if p.Section.Read(position, into); !p.has(position) {
+		for _, d := range into.devices {
+			d.Silent = true
+		}
+	}
+}
+
+// orders returns the orders with the sheds of other transformers set apart.
+func (p part) orders(all []Order) []Order {
+	orders := slices.Clone(all)
+	for i := range orders {
+		if o := &orders[i]; o.Shed && !slices.ContainsFunc(o.Only, p.has) {
+			o.apart, o.Only = true, []int{}
+		}
+	}
+	return orders
+}
