@@ -67,7 +67,7 @@ func (k *Coordinator) askYields() {
 			k.yields[w] = new(question)
 		}
 		if !k.state.OrderAwaited(w.Event, w.Shard) {
-			k.ask(k.yields[w], w.Shard, owner.Request{Revised: &owner.Revised{Event: w.Event, Revision: w.Revision}}, func(reply *owner.Reply) {
+			k.ask(k.yields[w], w.Shard, owner.Request{Revised: &owner.Revised{Event: w.Event, Revision: w.Revision, Added: k.state.Added(w)}}, func(reply *owner.Reply) {
 				k.propose(&control.Yielded{YieldWanted: w, Offer: Sum(reply).Offer})
 			})
 		}

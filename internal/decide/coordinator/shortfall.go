@@ -83,7 +83,7 @@ func wanted(e *control.Task, b *owner.Balance, shown protocol.Watts) protocol.Wa
 	switch shortfall := float64(b.Promised - b.Measured); {
 	case b.RoomyHomes == 0:
 	case shortfall > chanceWatts*math.Sqrt(float64(e.Round.Homes)):
-		return min(spread(shown, makeUpGain*shortfall, b.RoomyHomes), e.Order.AskPerHome)
+		return min(spread(shown, makeUpGain*shortfall, b.RoomyHomes), e.Order.Asked())
 	case float64(b.Measured) > ampleShare*float64(b.Promised):
 		return spread(shown, shortfall/2, b.RoomyHomes)
 	}

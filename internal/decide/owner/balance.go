@@ -68,8 +68,8 @@ func (o *Owner) measure(e *shard.Event) *Balance {
 	}
 	for _, s := range o.covered(&e.Order) {
 		order, homes := s.order(&e.Order)
-		promised, c := order.PromisedAt(now), e.Commitment(s.index)
-		if balance.Promised += commitment.Watts(promised); c != nil && !c.Capped && roomy(order.Ask, promised) {
+		// The least of the minutes that were measured, or a promise that has just begun would seem to be missed.
+		if balance.Promised += commitment.Watts(min(order.PromisedAt(now), order.PromisedAt(max(now-BalanceMinutes, e.Start)))); s.roomy(e, homes) {
 			balance.RoomyHomes += homes
 		}
 	}

@@ -33,9 +33,13 @@ type expectation struct {
 // doubtExpectations brings forward the next look at every event, since something has changed.
 func (o *Owner) doubtExpectations() {
 	for _, s := range o.sections {
-		for i := range s.expected {
-			s.expected[i].due = min(s.expected[i].due, o.now.Add(expectAfter))
-		}
+		s.doubtExpectations()
+	}
+}
+
+func (s *section) doubtExpectations() {
+	for i := range s.expected {
+		s.expected[i].due = min(s.expected[i].due, s.owner.now.Add(expectAfter))
 	}
 }
 
@@ -90,7 +94,7 @@ func (s *section) expect(e *shard.Event) expectation {
 // causes says what has changed in a section since its promise to an event. With nothing else to blame, it is the forecast.
 func (s *section) causes(e *shard.Event) (causes []string) {
 	o := s.owner
-	then, now := e.Commitment(s.index).Resources, o.state.Resources(e.Cut(), s.members...)
+	then, now := e.Commitment(s.index).Resources, o.state.Resources(commitment.Held(e.Cut()), s.members...)
 	blame := func(cause string, applies bool) {
 		if applies {
 			causes = append(causes, cause)

@@ -57,7 +57,7 @@ func (o *Owner) follow(result *shard.Result) {
 		o.followEvents()
 		o.doubtExpectations()
 		o.survey.stale()
-	case *shard.Learn, *shard.File:
+	case *shard.Absence, *shard.Learn, *shard.File:
 	default:
 		o.followEvents()
 		o.survey.stale()

@@ -39,7 +39,7 @@ func (o *Owner) Request(now protocol.Instant, r *Request) {
 			o.reply(r.ID, Reply{}, errors.New("this owner has yet to hear of the revision"))
 			return
 		}
-		o.jobs = append(o.jobs, &job{o.revised(r.Revised.Event), r.ID})
+		o.jobs = append(o.jobs, &job{o.revised(r.Revised), r.ID})
 	case r.Reserve != nil:
 		o.calledAt, o.jobs = now, append(o.jobs, &job{o.reserve(r.Reserve), r.ID})
 	case r.Preview != nil:
@@ -79,7 +79,7 @@ func (o *Owner) advance(jobs *[]*job) (worked bool) {
 
 func (o *Owner) change(id uint64, change shard.Change) {
 	switch change.(type) {
-	case *shard.Book, *shard.Reports, *shard.Learn, *shard.Fence, *shard.Sweep, *shard.File:
+	case *shard.Book, *shard.Reports, *shard.Learn, *shard.Fence, *shard.Sweep, *shard.Absence, *shard.File:
 		o.reply(id, Reply{}, schema.Errorf(schema.Internal, "only a shard's owner can make a change of kind %T", change))
 		return
 	}

@@ -37,6 +37,7 @@ func (o *Owner) upkeep() {
 			s.saveTotals(&shard.Learn{}, nil)
 		}
 	}
+	o.commitAbsences()
 	o.expect()
 	o.filePast()
 	if !o.suspect && o.elapsed(o.sweptAt, sweepEvery) && len(o.state.Transformers) > 0 {

@@ -15,10 +15,12 @@ import (
 func (o *Owner) reserved(order *shard.Order) *Reply {
 	reply, e := &Reply{Offer: new(commitment.Offer)}, o.state.Event(order.Event)
 	for _, s := range o.covered(order) {
-		asked, homes := s.order(order)
+		_, homes := s.order(order)
 		c := cmp.Or(e.Commitment(s.index), new(shard.Commitment))
-		part := commitment.Offer{Firm: c.Promised.At(order.Start)}
-		if !c.Capped && roomy(asked.Ask, narrow(part.Firm)) {
+		var part commitment.Offer
+		part.Firm, part.From = c.Promised.Least(order.Cut())
+		part.Lacking = commitment.Watts(max(0, askOf(0, order.Asked(), homes)-narrow(part.Firm)))
+		if c.Whole && !c.Capped {
 			part.RoomyHomes = homes
 		}
 		for _, t := range s.members {
@@ -112,7 +114,11 @@ func (o *Owner) reserve(order *shard.Order) func() (bool, *Reply) {
 				continue
 			}
 			if s.ready() {
-				s.promise(order, true)
+				if s.outdated() != nil {
+					s.plan() // an extension that came first is served first
+				} else {
+					s.promise(order, true)
+				}
 				return true, nil
 			}
 			waiting = true
@@ -124,20 +130,23 @@ func (o *Owner) reserve(order *shard.Order) func() (bool, *Reply) {
 	}
 }
 
-// revised waits until each section has answered an event's latest revision. It
-// does not wait for one that is barred, since what lifts the bar may be queued behind this request.
-func (o *Owner) revised(id protocol.EventID) func() (bool, *Reply) {
+// revised waits until each section has answered an event's latest revision. Only an extension waits for a call that is being
+// decided, and none waits for a freeze or a doubted clock, which may last.
+func (o *Owner) revised(r *Revised) func() (bool, *Reply) {
 	return func() (bool, *Reply) {
-		e := o.state.Event(id)
+		e := o.state.Event(r.Event)
 		if e == nil || !slices.Contains(o.active, e) {
 			return false, &Reply{Offer: new(commitment.Offer)}
 		}
-		sections := o.covered(&e.Order)
-		if slices.ContainsFunc(sections, func(s *section) bool { return s.owes(e) && !s.barred() }) {
+		sections, extends := o.covered(&e.Order), !r.Added.Empty() && !o.suspect && !o.state.Frozen
+		if slices.ContainsFunc(sections, func(s *section) bool { return s.owes(e) && (extends || !s.barred()) }) {
 			return false, nil
 		}
-		offer := o.progress(e)
+		offer := new(commitment.Offer)
 		for _, s := range sections {
+			promised, from := e.Promised(s.index).Least(commitment.Span{From: r.Added.From, Until: min(r.Added.Until, e.End)})
+			booked, _ := s.divide(e, promised)
+			offer.Add(commitment.Offer{Firm: booked, Moving: promised - booked, From: from})
 			for _, t := range s.members {
 				offer.Add(commitment.Offer{PlannedHomes: o.concerned(e, t), RecoveredBy: o.recoveredBy(&e.Order, t, nil)})
 			}

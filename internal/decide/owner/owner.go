@@ -72,6 +72,9 @@ type Owner struct {
 	// reportsSaved says that the saved models have heard from some device.
 	reportsSaved bool
 
+	// absencesAt is when it last compared who is unavailable with what the state says.
+	absencesAt protocol.Instant
+
 	// calledAt is when it was last asked to reserve.
 	calledAt protocol.Instant
 

@@ -57,6 +57,12 @@ func (s *section) preview(order *shard.Order, total *Reply) {
 	snapshot := planner.NewSnapshot(now, s, admitted, asked)
 	// The section may have other members by the time that the offer is there.
 	was := &section{owner: o, index: s.index, members: slices.Clone(s.members)}
+	var beside []protocol.EventID
+	for _, e := range o.active {
+		if commitment.Touch(e.Cut(), order.Cut()) && o.state.Covers(&e.Order, s.index) {
+			beside = append(beside, e.Event)
+		}
+	}
 	var offer planner.Offer
 	o.previewing = true
 	o.aside(func() {
@@ -71,7 +77,7 @@ func (s *section) preview(order *shard.Order, total *Reply) {
 			total.Offer.RoomyHomes += homes
 		}
 		total.Limits = o.appendLimits(total.Limits, was.limits(&offer))
-		total.Offer.Firm += commitment.Watts(offer.Firm)
+		total.Offer.Add(commitment.Offer{Firm: commitment.Watts(offer.Firm), From: now.Minute() + shard.Notice, Beside: beside})
 		for _, p := range offer.Proposals {
 			addPlans(total.Offer, snapshot.Transformers[p.Transformer].Homes, p.Booking.Grants)
 		}

@@ -43,6 +43,12 @@ func (s *section) order(order *shard.Order) (planned planner.Order, homes int) {
 		}
 	}
 	planned.Ask = askOf(0, order.AskPerHome, homes)
+	if e := o.state.Event(order.Event); e != nil && e.Stage == shard.Admitted {
+		// A raised ask was only a way to find promises. From then on each section aims at its own, or at the operator's ask.
+		promised, _ := e.Promised(s.index).Peak()
+		lacking := max(0, commitment.Watts(askOf(0, order.Asked(), homes))-promised)
+		planned.Ask = min(planned.Ask, narrow(promised+lacking*commitment.Watts(100-order.SparedPct)/100))
+	}
 	if c := s.commitment(order.Event); c != nil {
 		setPromise(&planned, c.Promised.Within(order.Cut()), o.state.Unanswered(order, s.index))
 	}
@@ -92,19 +98,28 @@ func setPromise(order *planner.Order, promised commitment.Profile, unanswered co
 func (s *section) admitted(except protocol.EventID) []planner.Order {
 	var orders []planner.Order
 	for _, e := range s.owner.active {
-		c := e.Commitment(s.index)
-		if e.Event == except || e.End <= e.Start || !s.owner.state.Covers(&e.Order, s.index) || c != nil && c.Idle() {
+		if e.Event == except || e.End <= e.Start || !s.owner.state.Covers(&e.Order, s.index) || s.owner.state.Idle(e, s.index) {
 			continue
 		}
 		order, homes := s.order(&e.Order)
-		if c != nil && c.Capped {
+		if s.owner.state.Capped(e, s.index) {
 			order.Ask = order.Promised
-		} else if roomy(order.Ask, order.PromisedAt(s.owner.now.Minute())) {
+		} else if s.roomy(e, homes) {
 			order.Ask = askOf(order.Ask, e.MakeUp, homes)
 		}
 		orders = append(orders, order)
 	}
 	return orders
+}
+
+// roomy reports whether a section with so many homes may be asked to make up for others.
+func (s *section) roomy(e *shard.Event, homes int) bool {
+	c := e.Commitment(s.index)
+	if c == nil || s.owner.state.Capped(e, s.index) {
+		return false
+	}
+	promised, _ := c.Promised.Peak()
+	return c.Whole || roomy(askOf(0, e.AskPerHome, homes), narrow(promised))
 }
 
 // offer asks the planner what the section can give to an order's unanswered minutes, on top of all that it has promised.
@@ -162,7 +177,8 @@ func (s *section) promise(order *shard.Order, reserve bool) {
 	offer := s.offer(order)
 	promise := &shard.Promise{Order: *order, Firm: offer.Firm, Beside: offer.Beside, Capped: offer.Capped, Reserve: reserve}
 	if reserve {
-		promise.Limits = s.limits(&offer)
+		asked, _ := s.order(order)
+		promise.Limits, promise.Whole = s.limits(&offer), roomy(asked.Ask, offer.Firm)
 	}
 	orders := append(s.admitted(order.Event), planner.Order{Event: order.Event, End: order.End})
 	s.urgent = true

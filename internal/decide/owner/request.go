@@ -38,6 +38,8 @@ type Request struct {
 type Revised struct {
 	Event    protocol.EventID `wire:"1"`
 	Revision int32            `wire:"2"`
+	// Added is the minutes that it added to the cut. The offer is for those, whatever has been added since.
+	Added commitment.Span `wire:"120"`
 }
 
 // Reply answers a Request.

@@ -34,7 +34,7 @@ func (s *section) previewRevision(order *shard.Order, total *Reply) {
 		}
 	}, func() {
 		o.previewing = false
-		total.Offer.Moving += commitment.Watts(offer.Firm)
+		total.Offer.Add(commitment.Offer{Moving: commitment.Watts(offer.Firm), From: now.Minute() + shard.Notice})
 		plans := map[grid.Slot]*protocol.Plan{}
 		for _, p := range proposals {
 			for _, g := range p.Booking.Grants {

@@ -236,6 +236,11 @@ func (m *Revised) WriteWire(w *wire.Writer) {
 	if m.Revision != 0 {
 		w.Int(2, int64(m.Revision))
 	}
+	{
+		at := w.Enter(120)
+		m.Added.WriteWire(w)
+		w.Leave(120, at)
+	}
 }
 
 // ReadWire is for package wire.
@@ -246,6 +251,10 @@ func (m *Revised) ReadWire(r *wire.Reader) {
 			wire.ReadUint(r, &m.Event)
 		case 2:
 			wire.ReadInt(r, &m.Revision)
+		case 120:
+			end := r.Enter()
+			m.Added.ReadWire(r)
+			r.Leave(end)
 		default:
 			r.Skip()
 		}
@@ -256,4 +265,5 @@ func (m *Revised) ReadWire(r *wire.Reader) {
 func (m *Revised) ClearWire() {
 	wire.Zero(&m.Event)
 	wire.Zero(&m.Revision)
+	m.Added.ClearWire()
 }

@@ -2,7 +2,11 @@
 // minutes, and for how long a promise has a claim on its homes' heat.
 package commitment
 
-import "northmere.example/rebound/protocol"
+import (
+	"slices"
+
+	"northmere.example/rebound/protocol"
+)
 
 // Watts is power summed over homes. A fleet's passes the range of protocol.Watts.
 type Watts int64
@@ -44,6 +48,22 @@ func Claim(cut Span) Span {
 	return Span{cut.From - Preheat, cut.Until + Recovery + margin}
 }
 
+const (
+	// LeavingTime is the least over which a transformer's homes are let go. It is about a
+	// thermostat's cycle, so that they leave in different phases and make no echo.
+	LeavingTime protocol.Minute = 4 * 60
+	// holdPerMinute is the minutes for which each minute of a cut lets its homes be kept, before they must begin to leave.
+	holdPerMinute = 5
+	// LongestHold bounds that. After an evening cut it outlasts the morning peak, into which homes that still owe must not be let go.
+	LongestHold protocol.Minute = 14 * 60
+)
+
+// Held returns the time in which a cut's plans may apply, from any preheating until the last home is free.
+// A home that opts out of any of it takes no part.
+func Held(cut Span) Span {
+	return Span{cut.From - Preheat, cut.Until + min(LongestHold, holdPerMinute*(cut.Until-cut.From)) + LeavingTime}
+}
+
 // Touch reports whether two cuts in the same homes spend the same heat, and so must be planned together.
 // Cuts at 02:00 and 06:00 do, although they do not overlap.
 func Touch(a, b Span) bool { return Claim(a).Overlaps(Claim(b)) }
@@ -60,6 +80,12 @@ type Offer struct {
 	RoomyHomes int `wire:"4"`
 	// RecoveredBy is when the last plan ends.
 	RecoveredBy protocol.Minute `wire:"5"`
+	// From is the first minute that is promised, if new plans cannot take effect by the first that was asked for.
+	From protocol.Minute `wire:"120"`
+	// Lacking is by how much those sections fall short that give less than the operator's own ask.
+	Lacking Watts `wire:"121"`
+	// Beside lists, in rising order, the other events that a preview was judged with.
+	Beside []protocol.EventID `wire:"122"`
 }
 
 // Add takes in the offer of other sections.
@@ -69,4 +95,7 @@ func (o *Offer) Add(other Offer) {
 	o.PlannedHomes += other.PlannedHomes
 	o.RoomyHomes += other.RoomyHomes
 	o.RecoveredBy = max(o.RecoveredBy, other.RecoveredBy)
+	o.From = max(o.From, other.From)
+	o.Lacking += other.Lacking
+	o.Beside = slices.Compact(slices.Sorted(slices.Values(slices.Concat(o.Beside, other.Beside))))
 }

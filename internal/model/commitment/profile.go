@@ -57,6 +57,21 @@ func (p Profile) Peak() (peak Watts, at protocol.Minute) {
 	return peak, at
 }
 
+// Least returns the lowest value in a span from the first minute that is above zero, and that minute. Both are zero if there is none.
+func (p Profile) Least(span Span) (least Watts, from protocol.Minute) {
+	within := p.Within(span)
+	if len(within) == 0 {
+		return 0, 0
+	}
+	least = within[0].Watts
+	for _, step := range within {
+		if step.From < span.Until {
+			least = min(least, step.Watts)
+		}
+	}
+	return least, within[0].From
+}
+
 // Plus returns the sum of two profiles.
 func (p Profile) Plus(q Profile) Profile {
 	return combine(p, q, func(a, b Watts) Watts { return a + b })

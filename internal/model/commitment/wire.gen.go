@@ -32,6 +32,19 @@ func (m *Offer) WriteWire(w *wire.Writer) {
 	if m.RecoveredBy != 0 {
 		w.Int(5, int64(m.RecoveredBy))
 	}
+	if m.From != 0 {
+		w.Int(120, int64(m.From))
+	}
+	if m.Lacking != 0 {
+		w.Int(121, int64(m.Lacking))
+	}
+	if len(m.Beside) > 0 {
+		at := w.Begin(122)
+		for i := range m.Beside {
+			w.PutUint(uint64(m.Beside[i]))
+		}
+		w.End(at)
+	}
 }
 
 // ReadWire is for package wire.
@@ -48,6 +61,15 @@ func (m *Offer) ReadWire(r *wire.Reader) {
 			wire.ReadInt(r, &m.RoomyHomes)
 		case 5:
 			wire.ReadInt(r, &m.RecoveredBy)
+		case 120:
+			wire.ReadInt(r, &m.From)
+		case 121:
+			wire.ReadInt(r, &m.Lacking)
+		case 122:
+			rows := wire.Extend(&m.Beside, r.Packed(wire.Varint))
+			for i := range rows {
+				wire.ReadUint(r, &rows[i])
+			}
 		default:
 			r.Skip()
 		}
@@ -61,6 +83,9 @@ func (m *Offer) ClearWire() {
 	wire.Zero(&m.PlannedHomes)
 	wire.Zero(&m.RoomyHomes)
 	wire.Zero(&m.RecoveredBy)
+	wire.Zero(&m.From)
+	wire.Zero(&m.Lacking)
+	wire.Zero(&m.Beside)
 }
 
 // WriteWire is for package wire.

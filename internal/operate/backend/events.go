@@ -164,7 +164,7 @@ func (b *Backend) Events(ctx context.Context) ([]schema.Event, error) {
 func (b *Backend) followRecovery(event *schema.Event) {
 	now := b.Host.Clock.Now()
 	over := event.Phase == schema.Recovering || event.Phase == schema.Ended
-	if !over || len(event.Promises) == 0 || now.Minute() >= protocol.InstantOf(event.End).Minute()+protocol.Horizon {
+	if !over || event.Decision == schema.Refused || now.Minute() >= protocol.InstantOf(event.End).Minute()+protocol.Horizon {
 		return
 	}
 	shards, _ := peek(b, func(s *control.State) ([]grid.Shard, error) { return s.EventShards(event.ID) })

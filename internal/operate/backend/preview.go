@@ -90,7 +90,7 @@ func (b *Backend) describeOffers(round control.Round, order *shard.Order, offers
 	b.Host.PeekControl(func(s *control.State) {
 		now := b.Host.Clock.Now()
 		offer.Decision, offer.Reason = s.Foresee(round, order, &control.Decide{Offer: offers.Offer, Missing: offers.Missing, Limits: limits}, now.Minute())
-		offer.Beside = s.Beside(order, now)
+		offer.Beside = s.Beside(&offers.Offer, now)
 	})
 	for i := range offer.Beside {
 		b.followRecovery(&offer.Beside[i])

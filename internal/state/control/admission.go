@@ -169,6 +169,7 @@ func (d *Decide) apply(s *State, c *Command) (Outcome, error) {
 		offer := &e.revision(1).offer
 		if *offer = d.Offer; e.order.Shed == "" {
 			offer.Firm = min(offer.Firm, e.round().Asked())
+			e.spare(offer)
 		}
 	} else {
 		s.refusedConfirmation(e)

@@ -31,10 +31,21 @@ func (r *Raise) apply(s *State, _ *Command) (Outcome, error) {
 		e.raises, e.order.MakeUp = e.raises+1, max(0, r.AskPerHome-e.order.AskPerHome)
 		s.orderChanged(e)
 	default:
-		e.raises, e.order.AskPerHome = e.raises+1, r.AskPerHome
+		e.raises, e.order.AskPerHome, e.order.OwnAsk = e.raises+1, r.AskPerHome, e.order.Asked()
 		s.orderChanged(e)
 	}
 	return Outcome{}, nil
+}
+
+// mostSparedPct leaves a feeder that was made up for some part in the event, so that its homes are armed when they return.
+const mostSparedPct = 75
+
+// spare says how much of what some sections lacked has been promised by others. Were they still to aim at it, the homes would be cut twice over.
+func (e *event) spare(offer *commitment.Offer) {
+	if e.order.OwnAsk != 0 && offer.Lacking > 0 {
+		wanted := max(0, e.round().Asked()-offer.Firm)
+		e.order.SparedPct = int32(min(max(100-100*wanted/offer.Lacking, 0), mostSparedPct))
+	}
 }
 
 // Round is one round of offers to a call, or to a preview of one.

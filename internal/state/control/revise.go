@@ -70,6 +70,9 @@ func (r *Revise) revised(s *State, c *Command) (*event, error) {
 	now, before := c.At.Minute(), e.latest().end
 	// The cut cannot end in the past, nor before it starts.
 	soonest := min(max(now, e.order.Start), before)
+	if now == e.order.Start {
+		soonest = min(now+1, before) // it has begun, so its homes have something to recover from and to be paid for
+	}
 	end := max(before+r.ByMin, soonest)
 	switch {
 	case e.decision == schema.Pending:

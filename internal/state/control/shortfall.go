@@ -18,6 +18,8 @@ type Shortfall struct {
 	Causes []string `wire:"3"`
 	// Since is when the event first fell short. Apply sets it.
 	Since protocol.Instant `wire:"4"`
+	// Missing is by how much each minute falls short. It shows which is the shortest once the cut has been shortened.
+	Missing commitment.Profile `wire:"120"`
 }
 
 // Reassess records what an event is now expected to give. What it was admitted with stays. Only the coordinator makes one.
@@ -53,7 +55,7 @@ func (e *event) promised() (promised commitment.Profile) {
 	end := e.order.Start
 	for i := range e.revisions {
 		r := &e.revisions[i]
-		added := commitment.Flat(commitment.Span{From: end, Until: r.end}, e.extended(r))
+		added := commitment.Flat(commitment.Span{From: max(end, r.offer.From), Until: r.end}, e.extended(r))
 		end = r.end
 		promised = promised.Plus(added).Within(commitment.Span{From: e.order.Start, Until: end})
 	}
@@ -65,19 +67,29 @@ func (e *event) extended(r *revision) commitment.Watts {
 	return min(r.offer.Firm+r.offer.Moving, e.revision(1).offer.Firm)
 }
 
-// standingShortfall returns the event's shortfall, unless there is none or its minute has been taken off the cut.
+// An event falls short when ShortPct of its promise is missing in some minute, and is whole again under WholePct.
+const ShortPct, WholePct = 3, 1
+
+// standingShortfall returns the event's shortfall in the cut as it now stands, or nil.
 func (e *event) standingShortfall() *Shortfall {
-	if e.shortfall == nil || e.shortfall.At >= e.latest().end {
+	if e.shortfall == nil || e.shortfall.At < e.latest().end {
+		return e.shortfall
+	}
+	short := *e.shortfall
+	missing, at := short.Missing.Within(commitment.Span{From: e.order.Start, Until: e.latest().end}).Peak()
+	promised := e.promised().At(at)
+	if 100*missing <= ShortPct*promised {
 		return nil
 	}
-	return e.shortfall
+	short.At, short.Expected = at, max(0, promised-missing)
+	return &short
 }
 
 // expectation returns the kW now expected of an event, and its shortfall if it has one.
 func (e *event) expectation(now protocol.Minute) (float64, *schema.Shortfall) {
 	promised, short := e.promised(), e.standingShortfall()
 	if short == nil {
-		return promised.At(max(e.order.Start, min(now, e.latest().end-1))).KW(), nil
+		return promised.At(max(e.order.Start, min(max(now, e.revision(1).offer.From), e.latest().end-1))).KW(), nil
 	}
 	return short.Expected.KW(), &schema.Shortfall{
 		Since: short.Since.Time(), At: short.At.Start().Time(), AdmittedKW: promised.At(short.At).KW(), ExpectedKW: short.Expected.KW(),

@@ -11,8 +11,10 @@ import (
 // Task is an event as the coordinator needs to see it.
 type Task struct {
 	// Order is that of the latest revision.
-	Order    shard.Order
-	Shards   []grid.Shard
+	Order  shard.Order
+	Shards []grid.Shard
+	// Audience has those shards, and any to which its homes have taken a part of the promise.
+	Audience []grid.Shard
 	Round    Round
 	CalledAt protocol.Instant
 	// Promised is what the operator was told, and Shortfall what the event now says of that, or nil.
@@ -21,7 +23,7 @@ type Task struct {
 }
 
 func (e *event) task() *Task {
-	return &Task{Order: e.currentOrder(), Shards: e.shards, Round: e.round(), CalledAt: e.revision(1).at, Promised: e.promised(), Shortfall: e.standingShortfall()}
+	return &Task{Order: e.currentOrder(), Shards: e.shards, Audience: e.audience(), Round: e.round(), CalledAt: e.revision(1).at, Promised: e.promised(), Shortfall: e.standingShortfall()}
 }
 
 // Pending returns the event that is to be decided next, or nil.

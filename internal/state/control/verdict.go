@@ -18,12 +18,22 @@ const wholeAskPerMille = 995
 
 // judge answers a call from its last round of offers.
 func (d *Decide) judge(round Round, order *shard.Order, frozen bool, now protocol.Minute) (schema.Decision, string) {
+	decision, reason := d.weigh(round, order, frozen, now)
+	if late := int(d.Offer.From - order.Start); decision != schema.Refused && late > 0 {
+		reason = strings.TrimSpace(fmt.Sprintf("%s Nothing is promised for the first %s, since new plans take %d to reach homes.", reason, schema.Count(late, "minute"), shard.Notice))
+	}
+	return decision, reason
+}
+
+func (d *Decide) weigh(round Round, order *shard.Order, frozen bool, now protocol.Minute) (schema.Decision, string) {
 	firm := d.Offer.Firm
 	switch {
 	case frozen:
 		return schema.Refused, "New plans are frozen."
 	case now >= order.End:
 		return schema.Refused, "The event was over before it could be decided."
+	case firm <= 0 && now+shard.Notice >= order.End:
+		return schema.Refused, fmt.Sprintf("It would be over before new plans could reach homes, which takes %d minutes.", shard.Notice)
 	case firm <= 0 && (order.Shed == "" || d.Offer.PlannedHomes == 0):
 		return schema.Refused, "No reduction can be promised" + d.causes()
 	case firm < round.Minimum() && round.Call.MinKW > 0:
@@ -51,12 +61,10 @@ func (s *State) Foresee(round Round, order *shard.Order, offers *Decide, now pro
 	return offers.judge(round, order, s.freeze.Frozen, now)
 }
 
-// Beside describes the admitted events that spend the same homes' heat as an order would, oldest first.
-func (s *State) Beside(order *shard.Order, now protocol.Instant) (events []schema.Event) {
-	for _, e := range s.events {
-		other := e.currentOrder()
-		shared := len(order.Feeders) == 0 || len(other.Feeders) == 0 || slices.ContainsFunc(other.Feeders, order.Lists)
-		if e.verdict().Stage == shard.Admitted && shared && commitment.Touch(order.Cut(), other.Cut()) {
+// Beside describes the events that the shards' offers were judged with, since they spend the same homes' heat, oldest first.
+func (s *State) Beside(offer *commitment.Offer, now protocol.Instant) (events []schema.Event) {
+	for _, id := range offer.Beside {
+		if e := s.event(id); e != nil {
 			events = append(events, e.view(now))
 		}
 	}

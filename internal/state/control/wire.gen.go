@@ -2174,6 +2174,14 @@ func (m *Shortfall) WriteWire(w *wire.Writer) {
 	if m.Since != 0 {
 		w.Int(4, int64(m.Since))
 	}
+	if len(m.Missing) > 0 {
+		for i := range m.Missing {
+			at := w.Begin(120)
+			m.Missing[i].WriteWire(w)
+			w.End(at)
+			w.Break()
+		}
+	}
 }
 
 // ReadWire is for package wire.
@@ -2189,6 +2197,11 @@ func (m *Shortfall) ReadWire(r *wire.Reader) {
 			wire.ReadString(r, next)
 		case 4:
 			wire.ReadInt(r, &m.Since)
+		case 120:
+			next := wire.Next(r, &m.Missing)
+			end := r.Enter()
+			next.ReadWire(r)
+			r.Leave(end)
 		default:
 			r.Skip()
 		}
@@ -2201,6 +2214,7 @@ func (m *Shortfall) ClearWire() {
 	wire.Zero(&m.Expected)
 	wire.Zero(&m.Causes)
 	wire.Zero(&m.Since)
+	wire.Zero(&m.Missing)
 }
 
 // WriteWire is for package wire.

@@ -26,6 +26,15 @@ func (s *State) wantYield(e *event) {
 // YieldsWanted lists what the shards have yet to tell. It is valid until the next Apply.
 func (s *State) YieldsWanted() []YieldWanted { return s.desired.yields }
 
+// Added returns the minutes that a revision added to its event's cut.
+func (s *State) Added(w YieldWanted) commitment.Span {
+	e := s.event(w.Event)
+	if e == nil || w.Revision < 2 {
+		return commitment.Span{}
+	}
+	return commitment.Span{From: e.revision(w.Revision - 1).end, Until: e.revision(w.Revision).end}
+}
+
 // Yielded gives a shard's answer to a revision. It is safe to repeat. Only the coordinator makes one.
 //
 //wire:kind 30

@@ -24,6 +24,8 @@ type Commitment struct {
 	Resources Resources `wire:"6"`
 	// Limits is kept only until the decision, so that a new owner can repeat the offer.
 	Limits []Limit `wire:"7"`
+	// Whole means that the section promised all that the call asked of it, and so might give more.
+	Whole bool `wire:"120"`
 }
 
 // Resources is what some transformers have to give a cut with.
@@ -42,8 +44,28 @@ type Limit struct {
 	Reason      string         `wire:"4"`
 }
 
-// Idle reports whether the section takes no part in the event, because others had all that it could give.
-func (c *Commitment) Idle() bool { return c.Capped && len(c.Promised) == 0 }
+// Capped reports whether a section must aim for no more than it has promised to an event. That lasts while it has promised anything to another.
+func (s *State) Capped(e *Event, section int32) bool {
+	c := e.Commitment(section)
+	return c != nil && c.Capped && slices.ContainsFunc(s.Events, func(other *Event) bool {
+		return other != e && commitment.Touch(other.Cut(), e.Cut()) && len(other.Promised(section)) > 0
+	})
+}
+
+// Idle reports whether a section takes no part in an event, because others have all that it can give.
+func (s *State) Idle(e *Event, section int32) bool {
+	return s.Capped(e, section) && len(e.Commitment(section).Promised) == 0
+}
+
+// trimCommitments takes away at once what was promised for minutes that the event has given up.
+// Another call may take them before the sections have answered, and an extension must then ask for them afresh.
+func (e *Event) trimCommitments() {
+	for i := range e.Commitments {
+		c := &e.Commitments[i]
+		c.Cut.Until = min(c.Cut.Until, e.End)
+		c.Promised = c.Promised.Within(c.Cut)
+	}
+}
 
 // Commitment returns a section's commitment, or nil if it has made none.
 func (e *Event) Commitment(section int32) *Commitment {
@@ -71,7 +93,7 @@ func (e *Event) Promised(section int32) commitment.Profile {
 	return nil
 }
 
-// Resources returns what some transformers have now for a cut.
+// Resources returns what some transformers have now, of the homes that have opted out of no part of a span.
 func (s *State) Resources(cut commitment.Span, transformers ...int32) (sum Resources) {
 	for _, i := range transformers {
 		t := s.Transformers[i]
@@ -126,7 +148,7 @@ func (a *applier) carryCommitments(transformer, from, to int32) {
 			}
 		}
 		taker := e.commitmentOf(to)
-		e.Commitment(from).give(taker, sharers, a.Resources(e.Cut(), transformer))
+		e.Commitment(from).give(taker, sharers, a.Resources(commitment.Held(e.Cut()), transformer))
 	}
 }
 
@@ -136,7 +158,7 @@ func (c *Commitment) give(to *Commitment, n int, with Resources) {
 	c.Promised, to.Promised = c.Promised.Over(part), to.Promised.Plus(part)
 	c.Resources = Resources{c.Resources.Rated - with.Rated, c.Resources.Limit - with.Limit}
 	to.Resources = Resources{to.Resources.Rated + with.Rated, to.Resources.Limit + with.Limit}
-	if to.Capped = to.Capped || c.Capped; c.Revision > to.Revision {
+	if to.Capped, to.Whole = to.Capped || c.Capped, to.Whole || c.Whole; c.Revision > to.Revision {
 		to.Revision, to.Cut = c.Revision, c.Cut
 	}
 }

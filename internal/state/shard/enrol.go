@@ -119,7 +119,7 @@ func (a *applier) putHome(row grid.Home) {
 	a.result.Homes = append(a.result.Homes, a.homes[row.ID])
 	if home.Behind() != transformer {
 		if from, to := a.Transformers[home.Behind()], a.Transformers[transformer]; from.Section != to.Section {
-			a.addShares(a.takeShares(home, to.Feeder), transformer)
+			a.addShares(a.takeShares(home, func(e *Event) bool { return a.InScope(&e.Order, transformer) }), transformer)
 		}
 		home.Transformers = append(slices.DeleteFunc(home.Transformers, func(t int32) bool { return t == transformer }), transformer)
 		for _, slot := range home.Devices {

@@ -28,12 +28,19 @@ type Order struct {
 	MakeUp protocol.Watts `wire:"9"`
 	// Raises counts the changes to AskPerHome and MakeUp.
 	Raises int32 `wire:"10"`
+	// OwnAsk is the operator's ask of each home, if AskPerHome was raised above it to make up for some sections.
+	OwnAsk protocol.Watts `wire:"120"`
+	// SparedPct is how much of what those sections lacked is not wanted of them any more, since others have promised it.
+	SparedPct int32 `wire:"121"`
 	// Generation is the one in which it was called. A plan of an earlier one that names its id served another event.
 	Generation uint32 `wire:"160"`
 }
 
 // Cut returns the minutes of the cut.
 func (o *Order) Cut() commitment.Span { return commitment.Span{From: o.Start, Until: o.End} }
+
+// Asked returns what the operator asked of each home.
+func (o *Order) Asked() protocol.Watts { return cmp.Or(o.OwnAsk, o.AskPerHome) }
 
 // Lists reports whether an order's scope names a feeder, or is the whole fleet.
 func (o *Order) Lists(feeder string) bool {

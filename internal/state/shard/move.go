@@ -78,7 +78,7 @@ func (a *applier) hearFrom(e Emigrant) {
 
 // letGo takes a home out of the shard, and keeps its handover until the control group has it.
 func (a *applier) letGo(home *Home, u *HomeUpdate) {
-	h := Handover{actions: home.Actions, learned: u.Learned, shares: a.takeShares(home, u.NextFeeder)}
+	h := Handover{actions: home.Actions, learned: u.Learned, shares: a.takeShares(home, func(e *Event) bool { return e.Lists(u.NextFeeder) })}
 	// Those that are Gone travel too, because each logs in at its home's shard, and may be enrolled there again.
 	for _, slot := range home.Devices {
 		h.travellers = append(h.travellers, a.pack(slot))

@@ -15,11 +15,12 @@ const ReasonRefused = "booking_refused"
 // It can only add: what the section has promised for other minutes, and to other events, stays as it is.
 type Promise struct {
 	Order Order `wire:"1"`
-	// Firm is promised for the minutes that the section has not answered for yet, if there are any.
+	// Firm is promised for the minutes that the section has not answered for yet, if there are any, and if new plans can reach them.
 	Firm protocol.Watts `wire:"3"`
 	// Beside lists the other events that it was planned with.
 	Beside []protocol.EventID `wire:"4"`
-	// Capped and Limits are as in Commitment.
+	// Whole, Capped and Limits are as in Commitment.
+	Whole  bool    `wire:"120"`
 	Capped bool    `wire:"5"`
 	Limits []Limit `wire:"6"`
 	// Reserve says that the event is undecided, so the booking's plans are held back.
@@ -35,6 +36,13 @@ func (s *State) Unanswered(order *Order, section int32) commitment.Span {
 	return span
 }
 
+// Promisable returns those of an order's unanswered minutes that a plan made now could change.
+func (s *State) Promisable(order *Order, section int32, now protocol.Minute) commitment.Span {
+	span := s.Unanswered(order, section)
+	span.From = max(span.From, now+Notice)
+	return span
+}
+
 // check refuses a promise that is out of date, or that could promise some kW a second time.
 func (p *Promise) check(a *applier, section int32) error {
 	if !p.answers(a.Event(p.Order.Event), section) || p.Order.Event < a.FirstEvent {
@@ -45,7 +53,7 @@ func (p *Promise) check(a *applier, section int32) error {
 
 // Allows returns why a section cannot add a promise to those that it has made, or nil. It trusts no forecast, and so is a wide bound.
 func (s *State) Allows(p *Promise, section int32, now protocol.Minute) error {
-	span := s.Unanswered(&p.Order, section)
+	span := s.Promisable(&p.Order, section, now)
 	if p.Firm < 0 {
 		return fmt.Errorf("promise of %d W is negative", p.Firm)
 	} else if p.Firm == 0 || span.Empty() {
@@ -84,18 +92,21 @@ func (p *Promise) answers(e *Event, section int32) bool {
 
 // enter adds a checked promise to the section's commitment.
 func (p *Promise) enter(a *applier, section int32) {
-	span := a.Unanswered(&p.Order, section)
+	span := a.Promisable(&p.Order, section, a.now)
 	c := a.event(&p.Order).commitmentOf(section)
 	c.Revision, c.Cut, c.Limits, c.Capped = p.Order.Revision, p.Order.Cut(), p.Limits, c.Capped || p.Capped
 	c.Promised = c.Promised.Within(c.Cut).Plus(commitment.Flat(span, commitment.Watts(p.Firm)))
-	if !span.Empty() {
-		c.Resources = a.Resources(c.Cut, a.Sections[section].Transformers...)
+	if c.Whole = c.Whole || p.Whole; !span.Empty() {
+		// What the earlier minutes rest on is not forgotten, or an extension would hide why they fall short.
+		now := a.Resources(commitment.Held(c.Cut), a.Sections[section].Transformers...)
+		c.Resources = Resources{max(c.Resources.Rated, now.Rated), max(c.Resources.Limit, now.Limit)}
 	}
 }
 
 // withdraw leaves out of an undecided event a transformer whose booking was refused.
 func (p *Promise) withdraw(a *applier, section int32, part *Part) {
 	c := a.Event(p.Order.Event).Commitment(section)
+	c.Whole = false
 	c.Promised = c.Promised.Over(commitment.Flat(c.Cut, commitment.Watts(part.Firm)))
 	c.Limits = slices.DeleteFunc(slices.Clone(c.Limits), func(l Limit) bool { return l.Transformer == part.Transformer })
 	c.Limits = append(c.Limits, Limit{Transformer: part.Transformer, Asked: part.Asked, Reason: ReasonRefused})

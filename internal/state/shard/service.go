@@ -40,7 +40,7 @@ func (a *applier) servedBy(d *Device, plan *protocol.Plan) []protocol.EventID {
 		if e.Start >= plan.CutEnd || e.End <= min(a.now, plan.CutEnd)-servedFor || slices.Contains(events, e.Event) {
 			continue
 		}
-		if c := e.Commitment(a.Transformers[d.Transformer].Section); c != nil && !c.Idle() && a.InScope(&e.Order, d.Transformer) {
+		if section := a.Transformers[d.Transformer].Section; e.Commitment(section) != nil && !a.Idle(e, section) && a.InScope(&e.Order, d.Transformer) {
 			events = append(slices.Clip(events), e.Event)
 			slices.Sort(events)
 		}

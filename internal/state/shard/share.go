@@ -13,22 +13,25 @@ type share struct {
 	rated    commitment.Watts   `wire:"3"`
 }
 
-// takeShares takes a home's part, by nameplate, out of each promise that it can go on serving on another feeder.
-func (a *applier) takeShares(home *Home, feeder string) (shares []share) {
+// takeShares takes a home's part, by nameplate, out of each promise that it is known to go on serving where it is going. Of
+// any other it takes a copy, since another shard's transformers may be in an event's scope under a name that it does not list.
+func (a *applier) takeShares(home *Home, serves func(*Event) bool) (shares []share) {
 	for _, e := range a.Events {
 		c := e.Commitment(a.Transformers[home.Behind()].Section)
-		if e.Stage != Admitted || e.End <= a.now || c == nil || !e.Lists(feeder) || !a.InScope(&e.Order, home.Behind()) {
+		if e.Stage != Admitted || e.End <= a.now || c == nil || !a.InScope(&e.Order, home.Behind()) {
 			continue
 		}
 		var rated commitment.Watts
 		for _, slot := range home.Devices {
-			rated += a.ratedFor(e.Cut(), slot)
+			rated += a.ratedFor(commitment.Held(e.Cut()), slot)
 		}
 		if rated == 0 || rated > c.Resources.Rated {
 			continue
 		}
 		part := c.Promised.Share(rated, c.Resources.Rated)
-		c.Promised, c.Resources.Rated = c.Promised.Over(part), c.Resources.Rated-rated
+		if serves(e) {
+			c.Promised, c.Resources.Rated = c.Promised.Over(part), c.Resources.Rated-rated
+		}
 		shares = append(shares, share{e.Event, part, rated})
 	}
 	return shares

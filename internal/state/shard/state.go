@@ -38,6 +38,8 @@ type State struct {
 	SettingsVersion Version `wire:"5"`
 	// ReportGap is the usual time between a device's reports, as an owner last saw it.
 	ReportGap protocol.Millis `wire:"6"`
+	// Unavailable has the devices that were silent, or answered no plan, when an owner last looked.
+	Unavailable SlotSet `wire:"120"`
 	// FirstDay and LastDay bound the record.
 	FirstDay record.Day `wire:"7"`
 	LastDay  record.Day `wire:"8"`

@@ -31,6 +31,7 @@ func (v *Verdict) apply(a *applier) error {
 		formerEnd := e.End
 		if e.Order, a.live = v.Order, nil; e.End < formerEnd {
 			a.recall(e, formerEnd)
+			e.trimCommitments()
 		} else {
 			a.review(e)
 		}

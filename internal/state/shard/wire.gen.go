@@ -10,6 +10,7 @@ import (
 // WireMessages returns a blank of each of this package's messages, for tests.
 func WireMessages() []wire.Message {
 	return []wire.Message{
+		new(Absence),
 		new(Action),
 		new(ActionLog),
 		new(Astray),
@@ -137,6 +138,10 @@ func WriteWireChange(w *wire.Writer, v Change) {
 		at := w.Begin(45)
 		v.WriteWire(w)
 		w.End(at)
+	case *Absence:
+		at := w.Begin(52)
+		v.WriteWire(w)
+		w.End(at)
 	case *Overrule:
 		at := w.Begin(160)
 		v.WriteWire(w)
@@ -219,6 +224,10 @@ func ReadWireChange(r *wire.Reader, v *Change) {
 			m := new(File)
 			*v = m
 			r.Member(m)
+		case 52:
+			m := new(Absence)
+			*v = m
+			r.Member(m)
 		case 160:
 			m := new(Overrule)
 			*v = m
@@ -235,6 +244,50 @@ func ReadWireChange(r *wire.Reader, v *Change) {
 			r.Member(nil)
 		}
 	}
+}
+
+// WriteWire is for package wire.
+func (m *Absence) WriteWire(w *wire.Writer) {
+	if len(m.Away) > 0 {
+		at := w.Begin(1)
+		for i := range m.Away {
+			w.PutUint(uint64(m.Away[i]))
+		}
+		w.End(at)
+	}
+	if len(m.Back) > 0 {
+		at := w.Begin(2)
+		for i := range m.Back {
+			w.PutUint(uint64(m.Back[i]))
+		}
+		w.End(at)
+	}
+}
+
+// ReadWire is for package wire.
+func (m *Absence) ReadWire(r *wire.Reader) {
+	for r.More() {
+		switch r.Field() {
+		case 1:
+			rows := wire.Extend(&m.Away, r.Packed(wire.Varint))
+			for i := range rows {
+				wire.ReadUint(r, &rows[i])
+			}
+		case 2:
+			rows := wire.Extend(&m.Back, r.Packed(wire.Varint))
+			for i := range rows {
+				wire.ReadUint(r, &rows[i])
+			}
+		default:
+			r.Skip()
+		}
+	}
+}
+
+// ClearWire is for package wire.
+func (m *Absence) ClearWire() {
+	wire.Zero(&m.Away)
+	wire.Zero(&m.Back)
 }
 
 // WriteWire is for package wire.
@@ -516,6 +569,9 @@ func (m *Commitment) WriteWire(w *wire.Writer) {
 			w.Break()
 		}
 	}
+	if m.Whole {
+		w.Bool(120, bool(m.Whole))
+	}
 }
 
 // ReadWire is for package wire.
@@ -546,6 +602,8 @@ func (m *Commitment) ReadWire(r *wire.Reader) {
 			end := r.Enter()
 			next.ReadWire(r)
 			r.Leave(end)
+		case 120:
+			wire.ReadBool(r, &m.Whole)
 		default:
 			r.Skip()
 		}
@@ -561,6 +619,7 @@ func (m *Commitment) ClearWire() {
 	wire.Zero(&m.Capped)
 	m.Resources.ClearWire()
 	wire.Zero(&m.Limits)
+	wire.Zero(&m.Whole)
 }
 
 // WriteWire is for package wire.
@@ -1945,6 +2004,12 @@ func (m *Order) WriteWire(w *wire.Writer) {
 	if m.Raises != 0 {
 		w.Int(10, int64(m.Raises))
 	}
+	if m.OwnAsk != 0 {
+		w.Int(120, int64(m.OwnAsk))
+	}
+	if m.SparedPct != 0 {
+		w.Int(121, int64(m.SparedPct))
+	}
 	if m.Generation != 0 {
 		w.Uint(160, uint64(m.Generation))
 	}
@@ -1975,6 +2040,10 @@ func (m *Order) ReadWire(r *wire.Reader) {
 			wire.ReadInt(r, &m.MakeUp)
 		case 10:
 			wire.ReadInt(r, &m.Raises)
+		case 120:
+			wire.ReadInt(r, &m.OwnAsk)
+		case 121:
+			wire.ReadInt(r, &m.SparedPct)
 		case 160:
 			wire.ReadUint(r, &m.Generation)
 		default:
@@ -1995,6 +2064,8 @@ func (m *Order) ClearWire() {
 	wire.Zero(&m.CeilingPct)
 	wire.Zero(&m.MakeUp)
 	wire.Zero(&m.Raises)
+	wire.Zero(&m.OwnAsk)
+	wire.Zero(&m.SparedPct)
 	wire.Zero(&m.Generation)
 }
 
@@ -2351,6 +2422,9 @@ func (m *Promise) WriteWire(w *wire.Writer) {
 			w.Break()
 		}
 	}
+	if m.Whole {
+		w.Bool(120, bool(m.Whole))
+	}
 }
 
 // ReadWire is for package wire.
@@ -2377,6 +2451,8 @@ func (m *Promise) ReadWire(r *wire.Reader) {
 			end := r.Enter()
 			next.ReadWire(r)
 			r.Leave(end)
+		case 120:
+			wire.ReadBool(r, &m.Whole)
 		default:
 			r.Skip()
 		}
@@ -2391,6 +2467,7 @@ func (m *Promise) ClearWire() {
 	wire.Zero(&m.Beside)
 	wire.Zero(&m.Capped)
 	wire.Zero(&m.Limits)
+	wire.Zero(&m.Whole)
 }
 
 // WriteWire is for package wire.
@@ -2995,6 +3072,13 @@ func (m *State) WriteWire(w *wire.Writer) {
 	if m.LostPlansEnd != 0 {
 		w.Int(90, int64(m.LostPlansEnd))
 	}
+	if len(m.Unavailable) > 0 {
+		at := w.Begin(120)
+		for i := range m.Unavailable {
+			w.PutUint(uint64(m.Unavailable[i]))
+		}
+		w.End(at)
+	}
 	if m.Overruled != 0 {
 		w.Uint(160, uint64(m.Overruled))
 	}
@@ -3100,6 +3184,11 @@ func (m *State) ReadWire(r *wire.Reader) {
 			r.Leave(end)
 		case 90:
 			wire.ReadInt(r, &m.LostPlansEnd)
+		case 120:
+			rows := wire.Extend(&m.Unavailable, r.Packed(wire.Varint))
+			for i := range rows {
+				wire.ReadUint(r, &rows[i])
+			}
 		case 160:
 			wire.ReadUint(r, &m.Overruled)
 		case 161:
@@ -3161,6 +3250,7 @@ func (m *State) ClearWire() {
 	wire.Zero(&m.Events)
 	m.Filed.ClearWire()
 	wire.Zero(&m.LostPlansEnd)
+	wire.Zero(&m.Unavailable)
 	wire.Zero(&m.Overruled)
 	wire.Zero(&m.DoubtUndated)
 	wire.Zero(&m.Recent)

@@ -30,13 +30,8 @@ const (
 	RecoveryTime protocol.Minute = 330
 	// shortestRecovery is the least that a cut gets, where it overlaps an earlier one.
 	shortestRecovery protocol.Minute = 2 * 60
-	// LeavingTime is the least over which a transformer's homes are let go. It is about a
-	// thermostat's cycle, so that they leave in different phases and make no echo.
-	LeavingTime protocol.Minute = 4 * 60
-	// holdPerMinute is the minutes for which each minute of a cut lets its homes be kept, before they must begin to leave.
-	holdPerMinute = 5
-	// longestHold bounds that. After an evening cut it outlasts the morning peak, into which homes that still owe must not be let go.
-	longestHold protocol.Minute = 14 * 60
+	// LeavingTime is the least over which a transformer's homes are let go.
+	LeavingTime = commitment.LeavingTime
 	// leastPreheat is the shortest time for which it is worth warming homes ahead of a cut.
 	leastPreheat protocol.Minute = 15
 )
@@ -75,12 +70,12 @@ type Cut struct {
 }
 
 // Settled returns when a cut's debts should be repaid, and the last homes begin to leave.
-func (c *Cut) Settled() protocol.Minute {
-	return c.End + min(longestHold, holdPerMinute*(c.End-c.Start))
-}
+func (c *Cut) Settled() protocol.Minute { return c.Deadline() - LeavingTime }
 
 // Deadline returns when every device must be free of a cut, caught up or not.
-func (c *Cut) Deadline() protocol.Minute { return c.Settled() + LeavingTime }
+func (c *Cut) Deadline() protocol.Minute {
+	return commitment.Held(commitment.Span{From: c.Start, Until: c.End}).Until
+}
 
 // Timeline divides the future into steps. Step 0 runs from now until new plans can take effect.
 // Boundaries fall on multiples of the step, so that successive replans line up.
@@ -158,7 +153,7 @@ func (t *Timeline) horizon(origin, length protocol.Minute) protocol.Minute {
 	if len(t.Cuts) > 0 {
 		begins = max(origin, t.Cuts[0].Start-commitment.Preheat)
 	}
-	end := max(t.CutEnd()+longestHold+LeavingTime, origin+idleStep)
+	end := max(t.CutEnd()+commitment.LongestHold+LeavingTime, origin+idleStep)
 	return min(end, begins+length, origin+2*length)
 }
 

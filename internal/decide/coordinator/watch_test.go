@@ -1,0 +1,33 @@
+package coordinator
+
+import (
+	"testing"
+
+	"northmere.example/rebound/internal/decide/owner"
+	"northmere.example/rebound/internal/model/commitment"
+	"northmere.example/rebound/internal/state/control"
+	"northmere.example/rebound/internal/state/shard"
+	"northmere.example/rebound/protocol"
+)
+
+func TestACutThatStaysMeasuredFarShortFallsShort(t *testing.T) {
+	const start protocol.Minute = 30_000_000
+	for measured, want := range map[commitment.Watts]protocol.Minute{400_000: 10, 900_000: 30} {
+		k, order := New(control.New(1)), shard.Order{Event: 1, Start: start, End: start + 120}
+		k.watch.shortSince = map[protocol.EventID]protocol.Instant{}
+		task := &control.Task{Order: order, Round: control.Round{Homes: 1000}, Promised: commitment.Flat(order.Cut(), 1_000_000)}
+		var after protocol.Minute
+		for ; after < 30; after++ {
+			k.now = (start + after).Start()
+			if k.reassess(task, &owner.Balance{Promised: 1_000_000, Measured: measured, Expected: task.Promised}); len(k.effects.Proposals) > 0 {
+				if short := k.effects.Proposals[0].Change.(*control.Reassess).Shortfall; short.Expected != measured {
+					t.Errorf("%d W are measured, and %d W expected", measured, short.Expected)
+				}
+				break
+			}
+		}
+		if after != want {
+			t.Errorf("with %d W measured, it said nothing for %d minutes", measured, after)
+		}
+	}
+}
