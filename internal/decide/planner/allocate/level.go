@@ -21,6 +21,8 @@ const (
 	// The reluctant are asked too if the rest cannot give reluctantMargin times the ask, and homes are preheated short of preheatMargin.
 	reluctantMargin = 1.1
 	preheatMargin   = 1.3
+	// leastWarming is the levels by which a site must have room to warm its homes. Less is not worth holding them, nor the hours that a cancel would then take.
+	leastWarming = 0.075
 	// passingSilence is the share of devices that is out of touch at any time, and soon back.
 	passingSilence = 0.05
 	// mostNoise bounds the allowance for noise, in kW a home. In a small section it would otherwise outweigh the ask.
@@ -93,10 +95,17 @@ func (x *Section) warmFrom(s *Site, c *constraint.Cut) int {
 			from, most = k, sum
 		}
 	}
+	var mass float32
 	for u := range s.units {
 		if u.held && u.LiftUntil > 0 {
 			return c.Warming
 		}
+		if u.Felt {
+			mass += u.Mass
+		}
+	}
+	if most < leastWarming*mass {
+		return c.First
 	}
 	return from
 }
