@@ -19,8 +19,7 @@ const (
 	// An event goes on saying what it said while the change is under newsPct of its promise.
 	newsPct = 5
 	// In its last nearEnd minutes the simulation has too few steps to trust, so only a loss of gravePct more is news.
-	nearEnd  protocol.Minute = 15
-	gravePct                 = 25
+	nearEnd, gravePct = 15, 25
 	// A cut that is measured gravePct short for staysShort falls short, whatever the shards expect of the rest.
 	staysShort = 10 * protocol.OneMinute
 )
