@@ -59,6 +59,7 @@ func Open(config Config) (*Server, error) {
 		ControlApplied: s.controlApplied, ShardApplied: s.shardApplied, PreviewWorkers: runtime.GOMAXPROCS(0) / 2,
 	})
 	s.Hub = relay.NewHub(s.Gateways(), config.Describe().Relay)
+	s.Hub.SetReady(false)
 	s.with.Link = s.Hub
 	setup := config.Replica
 	setup.Handle = s.Handle
@@ -73,7 +74,7 @@ func Open(config Config) (*Server, error) {
 	s.Attach(s.Node)
 	var ctx context.Context
 	ctx, s.stop = context.WithCancel(context.Background())
-	for _, work := range []func(context.Context){s.Run, s.watchPeers} {
+	for _, work := range []func(context.Context){s.Run, s.watchPeers, s.tellReadiness} {
 		s.running.Go(func() { work(ctx) })
 	}
 	return s, nil
@@ -86,6 +87,18 @@ func (s *Server) Close() error {
 	err := s.Node.Close()
 	s.running.Wait()
 	return err
+}
+
+// tellReadiness lets gateways know whether this server is any use to them.
+func (s *Server) tellReadiness(ctx context.Context) {
+	if s.AwaitReady(ctx) != nil {
+		return
+	}
+	for ctx.Err() == nil {
+		changed := s.Node.Changed()
+		s.Hub.SetReady(s.HasMajority())
+		s.pause(ctx, s.UntilBeat(describeEvery), changed)
+	}
 }
 
 func (s *Server) describeMachine() Description {

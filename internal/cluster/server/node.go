@@ -116,8 +116,8 @@ func RunGateway(ctx context.Context, dir string, log *slog.Logger) error {
 	routes := http.NewServeMux()
 	routes.HandleFunc("GET /healthz", func(http.ResponseWriter, *http.Request) {})
 	routes.HandleFunc("GET /readyz", func(w http.ResponseWriter, _ *http.Request) {
-		if devices.Stats().Servers == 0 {
-			http.Error(w, "no server is within reach", http.StatusServiceUnavailable)
+		if !devices.Served() {
+			http.Error(w, "no server that is ready is within reach", http.StatusServiceUnavailable)
 		}
 	})
 	routes.Handle("GET /metrics", n.metrics(devices))

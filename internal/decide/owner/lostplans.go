@@ -1,7 +1,6 @@
 package owner
 
 import (
-	"math"
 	"slices"
 
 	"northmere.example/rebound/internal/decide/forecast"
@@ -17,39 +16,55 @@ const liftGap = 3 * protocol.OneMinute
 // A medical home's withdrawal has medicalPatience to be booked and answered. Such homes are then lifted medicalLiftGap apart on a transformer.
 const medicalPatience, medicalLiftGap = 30 * protocol.Second, protocol.OneMinute
 
+// asksBeforeFence, a minute apart, leave time for an answer over the slowest link that is normal.
+const asksBeforeFence = 4
+
 // pursueLostPlan deals with a device that holds a plan which a restore lost, and reports whether to ask it for that plan.
 //
 // A plan that comes back is charged and withdrawn like any other. A device that does not answer is left to follow its plan,
 // and fenced off from it as soon as it is unrestrained. If it must not be held, its plan is lifted sooner. No ledger can
 // book that, so such homes go one at a time, each when the transformer has room for it.
 func (o *Owner) pursueLostPlan(slot grid.Slot, c *contact, r *protocol.Report) (ask bool) {
-	if seen := max(r.Held, r.Declined).Generation(); seen > o.state.Generation {
-		o.overtake(slot, seen)
+	seen := max(r.Held, r.Declined)
+	if seen.Generation() > shard.HighestGeneration {
 		return false
+	}
+	if seen.Generation() > o.state.Generation {
+		o.overtake(slot, seen.Generation())
 	}
 	if o.state.Recovers(slot, r.Held, r.Plan, o.now.Minute()) {
 		s := o.statement(slot, c, r)
 		s.Held, s.Declined, s.Plan = r.Held, r.Declined, r.Plan
 		return false
 	}
-	fencing := c.offered != nil && c.offered.Version.Generation() == o.state.Generation && max(r.Held, r.Declined) < c.offered.Version
+	fencing := c.offered != nil && c.offered.Version.Generation() >= o.state.Generation && seen < c.offered.Version
 	if fencing || o.suspect {
 		return false
 	}
 	due := o.elapsed(c.askedAt, protocol.OneMinute)
 	switch {
-	case r.Mode == protocol.ModeNormal:
+	// Its plan may have a cut that is still to come, which stands if the plan comes back.
+	case r.Mode == protocol.ModeNormal && (c.asks >= asksBeforeFence || o.state.Unmet(slot, o.now.Minute()).Excluded):
 		if o.elapsed(c.issuedAt, protocol.OneMinute) {
 			c.issuedAt, o.mail.fence.Slots = o.now, append(o.mail.fence.Slots, slot)
+			o.fenceAbove(slot, seen)
 		}
 		return false
 	case due && c.askedAt != 0 && o.mayLift(slot, r.Power):
 		o.lift(slot, c)
+		o.fenceAbove(slot, seen)
 	}
 	if due {
-		c.askedAt = o.now
+		c.askedAt, c.asks = o.now, min(c.asks+1, asksBeforeFence)
 	}
 	return due
+}
+
+// fenceAbove lets a fence reach a device that has seen a later generation than the shard's.
+func (o *Owner) fenceAbove(slot grid.Slot, seen protocol.Version) {
+	if seen.Generation() > o.state.Generation {
+		o.mail.fence.Ahead = append(o.mail.fence.Ahead, shard.Seen{Slot: slot, Version: seen})
+	}
 }
 
 // liftStranded lifts the plan of one excluded home on a transformer, if its withdrawal could not be booked or did not arrive in time.
@@ -125,9 +140,10 @@ func (o *Owner) bearsLifts(t *shard.Transformer, outlook *forecast.Outlook, expe
 // overtake raises the generation past one that devices have seen. Generations are counted by the clock of whoever
 // restores, so an earlier restore on a clock that was ahead leaves devices that would refuse every plan of this one.
 // It takes several devices that agree, and only while a restore has left them in doubt, so no one faulty device can do it.
+// Fewer than that are each given versions of their own.
 func (o *Owner) overtake(slot grid.Slot, seen uint32) {
-	const witnesses, highest = 3, math.MaxUint32 - 1<<28
-	if _, counted := o.ahead.seen[slot]; counted || seen > highest || o.suspect {
+	const witnesses = 3
+	if _, counted := o.ahead.seen[slot]; counted || o.suspect {
 		return
 	}
 	if o.ahead.seen == nil {

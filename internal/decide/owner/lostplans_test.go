@@ -2,6 +2,7 @@ package owner_test
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 
 	"northmere.example/rebound/internal/model/grid"
@@ -82,4 +83,84 @@ func TestACancelLiftsLostPlansWhereTheWorstCaseFits(t *testing.T) {
 			t.Errorf("%s still holds %v", h.id, h.heater.Plan())
 		}
 	})
+}
+
+func TestALostCutThatIsStillToComeStands(t *testing.T) {
+	r := newRig(t, 1, 20)
+	r.run(2)
+	backup := roundTrip(t, r.state)
+	order := r.admit(1, 240, 60, 1000)
+	r.run(3)
+	before := r.homes[slices.IndexFunc(r.homes, func(h *home) bool { return h.heldOff(order.Start, order.End) > 0 })]
+	r.restoreTo(backup)
+	if r.run(8); before.heldOff(order.Start, order.End) == 0 || r.alarmed("restore_pending", "t0") {
+		t.Errorf("it holds %v", before.heater.Plan())
+	}
+}
+
+func TestALostPlanIsNoPartOfALaterEventThatHasItsID(t *testing.T) {
+	r := newRig(t, 1, 20)
+	r.run(2)
+	backup := roundTrip(t, r.state)
+	r.admit(1, 14, 60, 1000)
+	r.run(3)
+	r.each(func(h *home) { h.mute, h.deaf = true, true })
+	r.restoreTo(backup)
+	later := r.order(1)
+	later.Start, later.End, later.Generation = r.minute(600), r.minute(640), r.state.Generation
+	r.change(&shard.Freeze{Frozen: true})
+	r.change(&shard.Verdict{Stage: shard.Admitted, Order: later})
+	r.each(func(h *home) { h.mute, h.deaf = false, false })
+	r.run(5)
+	for slot := range grid.Slot(len(r.homes)) {
+		if r.state.Event(1).Armed.Has(slot) || r.state.Devices[slot].UnsureUntil != 0 {
+			t.Fatalf("device %d counts as armed for it, or has not sent its plan back", slot)
+		}
+	}
+}
+
+func TestALostPlanIsNotCreditedToAnEventThatWasCancelled(t *testing.T) {
+	r := newRig(t, 1, 20)
+	r.run(2)
+	order := r.admit(1, 30, 60, 1000)
+	r.run(3)
+	order.End, order.Revision = order.Start, order.Revision+1
+	r.change(&shard.Verdict{Stage: shard.Admitted, Order: order})
+	r.run(5)
+	backup := roundTrip(t, r.state)
+	r.admit(2, 14, 60, 1000)
+	r.run(3)
+	r.restoreTo(backup)
+	for i, h := range r.homes {
+		if events := r.state.EventsOf(grid.Slot(i), h.heater.Held()); len(events) > 0 && slices.Contains(h.heater.Plan().Events, 2) {
+			t.Fatalf("an override of %s would be filed under %v", h.id, events)
+		}
+	}
+}
+
+func TestTwoDevicesOfALaterGenerationCanStillBeFreed(t *testing.T) {
+	for _, sendsBack := range []bool{true, false} {
+		r := newRig(t, 1, 20)
+		r.run(2)
+		backup, ahead := roundTrip(t, r.state), r.homes[:2]
+		r.change(&shard.Restore{Generation: 1000})
+		r.run(2)
+		r.each(func(h *home) { h.deaf, h.keepsPlanToItself = !slices.Contains(ahead, h), !sendsBack })
+		r.call(1)
+		r.run(15)
+		r.restoreTo(backup)
+		r.each(func(h *home) { h.deaf = false })
+		for _, h := range ahead {
+			if h.heldOff(r.minute(0), r.minute(600)) == 0 {
+				t.Fatalf("%s has no plan to be freed from", h.id)
+			}
+			r.edit(h, func(row *grid.Home) { row.Medical = true })
+		}
+		r.run(10)
+		for _, h := range ahead {
+			if h.heldOff(r.minute(0), r.minute(600)) > 0 || r.alarmed("restore_pending", "t0") || r.state.Generation >= 1000 {
+				t.Errorf("%s holds %v, in generation %d of the shard", h.id, h.heater.Plan(), r.state.Generation)
+			}
+		}
+	}
 }

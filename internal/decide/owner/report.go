@@ -37,8 +37,9 @@ type contact struct {
 	highest protocol.Version
 	// behindSince is when its reports began to name less than it has acknowledged, or zero.
 	behindSince protocol.Instant
-	// askedAt is when it was last asked for a plan that a restore lost.
+	// askedAt is when it was last asked for a plan that a restore lost, and asks how often.
 	askedAt   protocol.Instant
+	asks      uint8
 	statement int32 // one more than its position in the mailbag, or zero
 	noteHour  int32
 	notes     int32 // taken in that hour

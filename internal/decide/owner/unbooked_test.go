@@ -86,7 +86,9 @@ func TestSuspendedEventCutsNoHomeInTouchBesideSilentOnes(t *testing.T) {
 		h.mute, h.deaf = true, true
 	}
 	r.failOver()
-	r.change(&shard.Restore{Generation: 1, SuspendFrom: r.minute(0)})
+	suspended := order
+	suspended.End, suspended.Revision = order.Start, order.Revision+1
+	r.change(&shard.Overrule{Generation: 1, Verdicts: []shard.Verdict{{Order: suspended, Stage: shard.Admitted}}})
 	r.run(5)
 	for _, h := range r.homes[3:] {
 		if off := h.heldOff(order.Start, order.End); off > 0 {

@@ -95,6 +95,9 @@ func divideFiles(files, wanted, others int) (connections, handshakes int, err er
 	return connections, handshakes, nil
 }
 
+// Served reports whether any server within reach can serve devices.
+func (g *Gateway) Served() bool { return g.relay.Served() }
+
 // Addr returns the address at which devices connect.
 func (g *Gateway) Addr() string { return g.listener.Addr().String() }
 

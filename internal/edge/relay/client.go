@@ -27,6 +27,8 @@ type Upstream struct {
 	Reread func() []string
 	// TLS is the node's DialTLS.
 	TLS *tls.Config
+	// Dial, if set, takes the place of the network's own.
+	Dial func(ctx context.Context, network, address string) (net.Conn, error)
 	// Local is the hub in this process, if any. It is reached through memory.
 	Local *Hub
 	// Revoked, if set, is called when a server says that this node's certificate is revoked.
@@ -62,14 +64,18 @@ type Client struct {
 	shards    map[grid.Shard]*shardQueue
 	speed     float64
 	lastLogin uint64
+	detourDue map[string]time.Time // by address
 }
 
 // Dial starts a client, which keeps trying to reach every server until it is closed.
 func Dial(upstream Upstream, devices Devices, drops *Drops) *Client {
+	if upstream.Dial == nil {
+		upstream.Dial = quiet.Dial
+	}
 	if upstream.Local != nil {
 		upstream.Servers = append(slices.Clip(upstream.Servers), upstream.Local.address)
 	}
-	c := &Client{upstream: upstream, devices: devices, drops: drops, dialling: map[string]bool{}, shards: map[grid.Shard]*shardQueue{}}
+	c := &Client{upstream: upstream, devices: devices, drops: drops, dialling: map[string]bool{}, detourDue: map[string]time.Time{}, shards: map[grid.Shard]*shardQueue{}}
 	c.ctx, c.cancel = context.WithCancel(context.Background())
 	c.mu.Lock()
 	defer c.mu.Unlock()
@@ -88,6 +94,13 @@ func (c *Client) Servers() int {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	return len(c.servers)
+}
+
+// Served reports whether any server within reach can serve devices.
+func (c *Client) Served() bool {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return slices.ContainsFunc(c.servers, func(s *serverStream) bool { return !s.status.Unready })
 }
 
 // Speed returns how many times faster than real time the cluster's clock runs.
@@ -145,16 +158,23 @@ func (c *Client) stillWanted(address string) bool {
 		return true
 	}
 	delete(c.dialling, address)
+	delete(c.detourDue, address)
 	return false
 }
 
 func (c *Client) runStream(address string) (reached bool, err error) {
-	conn, err := c.connect(address)
+	conn, detoured, err := c.connect(address)
 	if err != nil {
 		return false, err
 	}
-	server := &serverStream{stream: newStream(conn), client: c, waiting: map[uint64]chan verdict{}}
-	err = server.run(c.ctx, server.collect, server.receive)
+	server := &serverStream{stream: newStream(conn), client: c, address: address, detoured: detoured, waiting: map[uint64]chan verdict{}}
+	ctx, end := context.WithCancel(c.ctx)
+	if detoured {
+		slog.Warn("gateway has no link to a server, and goes through another", "address", address)
+		c.running.Go(func() { c.awaitLink(ctx, address, end) })
+	}
+	err = server.run(ctx, server.collect, server.receive)
+	end()
 
 	c.mu.Lock()
 	defer c.mu.Unlock()
@@ -163,26 +183,6 @@ func (c *Client) runStream(address string) (reached bool, err error) {
 	server.abandonLogins()
 	c.chooseOwners()
 	return reached, err
-}
-
-func (c *Client) connect(address string) (net.Conn, error) {
-	if local := c.upstream.Local; local != nil && address == local.address {
-		near, far := net.Pipe()
-		local.Accept(far)
-		return near, nil
-	}
-	ctx, cancel := context.WithTimeout(c.ctx, silenceLimit)
-	defer cancel()
-	tcp, err := quiet.Dial(ctx, "tcp", address)
-	if err != nil {
-		return nil, err
-	}
-	conn := tls.Client(tcp, c.upstream.TLS)
-	if err := conn.HandshakeContext(ctx); err != nil {
-		tcp.Close()
-		return nil, err
-	}
-	return conn, nil
 }
 
 func (c *Client) setStatus(server *serverStream, s *status) {

@@ -14,7 +14,7 @@ func (g *gatewayStream) identify() {
 	}
 }
 
-// Connected names, in order, the nodes whose gateways have been heard within the last few seconds.
+// Connected names, in order, the nodes whose gateways have been heard, with no detour, within the last few seconds.
 func (h *Hub) Connected() (names []string) {
 	h.mu.RLock()
 	defer h.mu.RUnlock()

@@ -20,8 +20,9 @@ const (
 // gatewayStream is a hub's stream to one gateway.
 type gatewayStream struct {
 	*stream
-	hub  *Hub
-	name atomic.Pointer[string] // nil until it has been heard
+	hub      *Hub
+	name     atomic.Pointer[string] // nil until it has been heard over a link of its own
+	detoured bool
 
 	hasDownlinks atomic.Bool
 	mu           sync.Mutex
@@ -82,7 +83,10 @@ func (g *gatewayStream) receive(frame []byte) error {
 		return err
 	}
 	g.renew(message.Certificate)
-	g.identify()
+	g.detoured = g.detoured || message.Detoured
+	if !g.detoured {
+		g.identify()
+	}
 	g.authenticate(message.Logins)
 	directory := g.hub.directory(message.Shard)
 	if directory == nil {

@@ -27,6 +27,7 @@ type Hub struct {
 	mu       sync.RWMutex
 	servers  []string
 	speed    float64
+	unready  bool
 	tenures  uint64
 	owned    map[grid.Shard]*directory
 	gateways map[*gatewayStream]struct{}
@@ -55,7 +56,7 @@ func (h *Hub) Serve(listener net.Listener) {
 			slog.Warn("cannot accept a gateway", "error", err)
 			time.Sleep(redialInterval)
 		default:
-			h.Accept(conn)
+			go h.greet(conn)
 		}
 	}
 }
@@ -118,6 +119,16 @@ func (h *Hub) SetCluster(servers []string, speed float64) {
 	}
 }
 
+// SetReady tells gateways whether the server can serve their devices.
+func (h *Hub) SetReady(ready bool) {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	if h.unready == ready {
+		h.unready = !ready
+		h.broadcastStatus()
+	}
+}
+
 // Own claims a shard, once its owner is ready for reports. Gateways then
 // announce the shard's devices, which arrive as calls to Subscribed.
 func (h *Hub) Own(shard grid.Shard, term uint64) {
@@ -139,7 +150,7 @@ func (h *Hub) Disown(shard grid.Shard) {
 }
 
 func (h *Hub) status() *status {
-	s := &status{Servers: h.servers, Speed: h.speed}
+	s := &status{Servers: h.servers, Speed: h.speed, Unready: h.unready}
 	for _, directory := range h.owned {
 		s.Claims = append(s.Claims, directory.claim)
 	}

@@ -14,6 +14,8 @@ type upward struct {
 	Urgent      parcels    `wire:"4"`
 	Routine     parcels    `wire:"5"`
 	Certificate *term      `wire:"20"`
+	// Detoured means that the stream passes through another server.
+	Detoured bool `wire:"160"`
 }
 
 // downward is one frame from a server. An empty one is a heartbeat.
@@ -58,6 +60,8 @@ type status struct {
 	Servers []string `wire:"1"`
 	Speed   float64  `wire:"2"`
 	Claims  []claim  `wire:"3"`
+	// Unready means that the server is behind its gate, or has no majority.
+	Unready bool `wire:"160"`
 }
 
 // claim says that the sender owns a shard.

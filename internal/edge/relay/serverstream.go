@@ -15,7 +15,9 @@ const (
 // serverStream is a client's stream to one server. The client's lock guards its fields.
 type serverStream struct {
 	*stream
-	client *Client
+	client   *Client
+	address  string
+	detoured bool
 
 	status                status
 	hasUrgent, hasRoutine bool
@@ -94,7 +96,7 @@ func (s *serverStream) abandonLogins() {
 func (s *serverStream) collect(b []byte) []byte {
 	s.client.mu.Lock()
 	defer s.client.mu.Unlock()
-	b = appendFrame(b, &upward{Logins: s.logins, Certificate: s.termDue()})
+	b = appendFrame(b, &upward{Logins: s.logins, Certificate: s.termDue(), Detoured: s.detoured})
 	s.logins, s.hasUrgent, s.hasRoutine = nil, false, false
 	for _, claim := range s.status.Claims {
 		if queue := s.client.shards[claim.Shard]; queue.owner.server == s {

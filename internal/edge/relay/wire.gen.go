@@ -263,6 +263,9 @@ func (m *status) WriteWire(w *wire.Writer) {
 			w.Break()
 		}
 	}
+	if m.Unready {
+		w.Bool(160, bool(m.Unready))
+	}
 }
 
 // ReadWire is for package wire.
@@ -279,6 +282,8 @@ func (m *status) ReadWire(r *wire.Reader) {
 			end := r.Enter()
 			next.ReadWire(r)
 			r.Leave(end)
+		case 160:
+			wire.ReadBool(r, &m.Unready)
 		default:
 			r.Skip()
 		}
@@ -290,6 +295,7 @@ func (m *status) ClearWire() {
 	wire.Zero(&m.Servers)
 	wire.Zero(&m.Speed)
 	wire.Zero(&m.Claims)
+	wire.Zero(&m.Unready)
 }
 
 // WriteWire is for package wire.
@@ -354,6 +360,9 @@ func (m *upward) WriteWire(w *wire.Writer) {
 		m.Certificate.WriteWire(w)
 		w.End(at)
 	}
+	if m.Detoured {
+		w.Bool(160, bool(m.Detoured))
+	}
 }
 
 // ReadWire is for package wire.
@@ -381,6 +390,8 @@ func (m *upward) ReadWire(r *wire.Reader) {
 			end := r.Enter()
 			m.Certificate.ReadWire(r)
 			r.Leave(end)
+		case 160:
+			wire.ReadBool(r, &m.Detoured)
 		default:
 			r.Skip()
 		}
@@ -395,6 +406,7 @@ func (m *upward) ClearWire() {
 	wire.Zero(&m.Urgent)
 	wire.Zero(&m.Routine)
 	wire.Zero(&m.Certificate)
+	wire.Zero(&m.Detoured)
 }
 
 // WriteWire is for package wire.

@@ -34,7 +34,7 @@ func (b *Backend) gatewayAlarms() (alarms []schema.Alarm) {
 		code, message := "gateway_down", fmt.Sprintf("Gateway %s is connected to no server, so no device is heard through it. Start it, or remove it.", g.Name)
 		if g.Up {
 			code = "gateway_link_down"
-			message = fmt.Sprintf("Gateway %s cannot reach %s, so its devices in the shards owned there are not heard.", g.Name, strings.Join(g.Missing, ", "))
+			message = fmt.Sprintf("Gateway %s cannot reach %s, so its devices in the shards owned there are heard only through another server.", g.Name, strings.Join(g.Missing, ", "))
 		}
 		if len(g.Missing) > 0 {
 			alarms = append(alarms, schema.Alarm{ID: code + ":" + g.Name, Code: code, Severity: schema.Warning, Message: message})

@@ -228,3 +228,11 @@ func TestARemovedNameKeepsNoCertificateFromAnyHistory(t *testing.T) {
 		t.Error("a removed gateway is let in, or its successor is not")
 	}
 }
+
+func TestARestoreGivesTheSettingsANewVersion(t *testing.T) {
+	c := loaded(t)
+	before := c.state.SettingsVersion()
+	if c.state.Restore(1, c.now); c.state.SettingsVersion() == before {
+		t.Error("an edit from before the restore would turn the webhook on again")
+	}
+}

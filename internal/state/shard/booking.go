@@ -152,8 +152,8 @@ func (b *Book) allows(a *applier, t *Transformer, part *Part) error {
 			return fmt.Errorf("grant for account %d is unknown or empty", g.Account)
 		}
 		account := &t.Ledger.Accounts[g.Account]
-		if g.Plan.Version.Generation() != a.Generation {
-			return fmt.Errorf("plan is of generation %d, not %d", g.Plan.Version.Generation(), a.Generation)
+		if generation := a.NextVersion(account).Generation(); g.Plan.Version.Generation() != generation {
+			return fmt.Errorf("plan is of generation %d, not %d", g.Plan.Version.Generation(), generation)
 		}
 		if a.Devices[account.Slot].UnsureUntil > a.now {
 			return errUnsure

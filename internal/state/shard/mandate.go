@@ -94,7 +94,7 @@ func (s *State) pastItsCuts(account *ledger.Account, plan *protocol.Plan, now pr
 	d := &s.Devices[account.Slot]
 	excess.Until = ledger.Never
 	for _, id := range plan.Events {
-		if s.Event(id) == nil {
+		if !s.knowsEventOf(plan, id) {
 			return excess, 0
 		}
 		excess.Event = id

@@ -99,7 +99,7 @@ func (a *applier) heldUntil(slot grid.Slot) protocol.Minute {
 // lifted reports whether an earlier release is on its way to a device.
 func (a *applier) lifted(slot grid.Slot) bool {
 	newest := a.Account(slot).Newest()
-	return a.Devices[slot].ReleasedUntil > a.now && newest != nil && newest.End() == 0 && newest.Version.Generation() == a.Generation
+	return a.Devices[slot].ReleasedUntil > a.now && newest != nil && newest.End() == 0 && newest.Version.Generation() >= a.Generation
 }
 
 // check refuses a release whose catching up would pass the limit, even if every reachable neighbour gave up its turns.

@@ -56,7 +56,8 @@ func (s *State) Learns(slot grid.Slot, held, declined protocol.Version) bool {
 
 // reassures reports whether a device that holds the given version holds nothing that a restore lost.
 func (s *State) reassures(d *Device, held protocol.Version) bool {
-	return held <= d.Known || held.Generation() == s.Generation && held <= s.Transformers[d.Transformer].Ledger.Accounts[d.Account].Issued
+	account := &s.Transformers[d.Transformer].Ledger.Accounts[d.Account]
+	return held <= d.Known || held.Generation() == s.Generation && held <= account.Issued || held.Generation() > s.Generation && account.Plan(held) != nil
 }
 
 func (a *applier) acknowledge(account *ledger.Account, s *Statement) {

@@ -1,6 +1,7 @@
 package shard
 
 import (
+	"math"
 	"slices"
 
 	"northmere.example/rebound/internal/model/grid"
@@ -9,16 +10,14 @@ import (
 	"northmere.example/rebound/protocol"
 )
 
-// Restore follows a restore from backup. The plans issued since the backup are
+// Restore starts a generation, as part of an Overrule or to overtake one that devices have seen. Plans may have been
 // lost to the ledger, but not to the devices, so each device is doubted until it
 // has said what it holds, or until any such plan must have ended.
 //
 //wire:kind 9
 type Restore struct {
-	Generation uint32 `wire:"1"`
-	// SuspendFrom, unless zero, takes back the cut of each event that starts then or later. The control
-	// group's verdict will say the same, but an owner must not send their plans in the meantime.
-	SuspendFrom protocol.Minute `wire:"2"`
+	Generation uint32   `wire:"1"`
+	_          struct{} `wire:"2"`
 }
 
 func (r *Restore) apply(a *applier) error {
@@ -39,19 +38,30 @@ func (r *Restore) apply(a *applier) error {
 			}
 		}
 		account.Abort()
+		a.endService(d, account.Issued)
 		d.UnsureUntil = a.now + ledger.Reach
 		a.result.Devices = append(a.result.Devices, grid.Slot(i))
 	}
 	for _, t := range a.Transformers {
 		t.Basis++
 	}
-	for _, e := range a.Events {
-		if formerEnd := e.End; r.SuspendFrom != 0 && e.Stage == Admitted && e.Start >= r.SuspendFrom && e.cuts() {
-			e.End, a.live = e.Start, nil
-			a.recall(e, formerEnd)
-		}
-	}
 	return nil
+}
+
+// endService keeps the lost plans that follow a device's last from being credited to events that were over, or had no cut.
+func (a *applier) endService(d *Device, last protocol.Version) {
+	if events, ours := d.eventsOf(last); ours {
+		d.serve(last+1, slices.DeleteFunc(slices.Clone(events), func(id protocol.EventID) bool {
+			e := a.Event(id)
+			return e == nil || !e.cuts() || e.PlansEnd <= a.Clock.Minute()
+		}))
+	}
+}
+
+// knowsEventOf reports whether the event that has an id now is the one that a plan means by it. Lost events' ids are given out again.
+func (s *State) knowsEventOf(plan *protocol.Plan, id protocol.EventID) bool {
+	e := s.Event(id)
+	return e != nil && (plan.Version == 0 || e.Generation <= plan.Version.Generation())
 }
 
 // doubtNewcomer doubts a device that has just been given an account, unless it has had a plan since the last restore.
@@ -126,9 +136,22 @@ const fenceWindow protocol.Minute = 5
 type Fence struct {
 	// Slots are charged for catching up, even if their plan no longer restrains them: it may have only just ended.
 	Slots []grid.Slot `wire:"1"`
+	// Ahead has those that have seen a later generation than the shard's. They would ignore its versions, so theirs go on from there.
+	Ahead []Seen `wire:"160"`
+}
+
+// Seen is the highest version that a device has named.
+type Seen struct {
+	Slot    grid.Slot        `wire:"1"`
+	Version protocol.Version `wire:"2"`
 }
 
 func (f *Fence) apply(a *applier) error {
+	for _, seen := range f.Ahead {
+		if account := a.Account(seen.Slot); account != nil && a.Devices[seen.Slot].UnsureUntil != 0 && seen.Version.Generation() <= HighestGeneration {
+			account.Issued = max(account.Issued, seen.Version)
+		}
+	}
 	for _, slot := range f.Slots {
 		account := a.Account(slot)
 		if account == nil || a.Devices[slot].UnsureUntil == 0 && !a.Stranded(slot, a.now) {
@@ -160,7 +183,7 @@ func (s *State) Stranded(slot grid.Slot, now protocol.Minute) bool {
 func (s *State) Lifting(slot grid.Slot, now protocol.Minute) bool {
 	account := s.Account(slot)
 	newest := account.Newest()
-	return newest != nil && newest.Version > account.Held && newest.End() == 0 && newest.AdoptBy > now+Notice && newest.Version.Generation() == s.Generation
+	return newest != nil && newest.Version > account.Held && newest.End() == 0 && newest.AdoptBy > now+Notice && newest.Version.Generation() >= s.Generation
 }
 
 // lostDebt returns what a device is taken to have to catch up, after a cut of which the ledger knows nothing.
@@ -169,13 +192,16 @@ func lostDebt(account *ledger.Account) ledger.WattMinutes {
 	return ledger.WattMinutes(account.Nameplate.Rated) * minutes
 }
 
+// HighestGeneration is the last that a device is believed to have seen. It leaves room for later ones.
+const HighestGeneration = math.MaxUint32 - 1<<28
+
 // underrated is how many times its nameplate a device may have been given in a turn, because it was seen to draw that.
 const underrated = 3
 
 // Recovers reports whether a plan that a device has sent back is one that a restore lost, and that the ledger can charge.
 func (s *State) Recovers(slot grid.Slot, held protocol.Version, plan *protocol.Plan, now protocol.Minute) bool {
 	d := &s.Devices[slot]
-	return plan != nil && d.UnsureUntil != 0 && plan.Version == held && held > d.Known && held.Generation() < s.Generation &&
+	return plan != nil && d.UnsureUntil != 0 && plan.Version == held && held > d.Known && held.Generation() != s.Generation && held.Generation() <= HighestGeneration &&
 		max(plan.End(), plan.AdoptBy, plan.Restart) <= now+ledger.Reach && plan.RestartLoad() <= underrated*(d.Rated+d.Strips)
 }
 
@@ -189,13 +215,15 @@ func (a *applier) recoverPlan(account *ledger.Account, s *Statement) {
 	later := slices.DeleteFunc(slices.Clone(account.Plans), func(p *protocol.Plan) bool { return p.Version <= plan.Version })
 	account.Plans, account.Owed, account.OwedAt = append([]*protocol.Plan{plan}, later...), owed, a.now
 	account.Held, account.Issued = plan.Version, max(account.Issued, plan.Version)
-	if s.Declined.Generation() < a.Generation {
+	if s.Declined.Generation() != a.Generation && s.Declined.Generation() <= max(a.Generation, plan.Version.Generation()) {
 		account.Issued = max(account.Issued, s.Declined)
 	}
 	a.reassure(s.Slot)
 	if len(later) == 0 {
-		// The numbers of lost events will be given out again, so the plan is credited only to those that the backup knows.
-		events := slices.DeleteFunc(slices.Clone(plan.Events), func(id protocol.EventID) bool { return a.Event(id) == nil })
+		// A lost plan served no event that has been called since, even if a clock that was ahead gave it the later generation.
+		events := slices.DeleteFunc(slices.Clone(plan.Events), func(id protocol.EventID) bool {
+			return !a.knowsEventOf(plan, id) || a.Overruled != 0 && a.Event(id).Generation == a.Overruled
+		})
 		d.serve(plan.Version, events)
 		a.mention(events, func(e *Event) {
 			e.Planned.add(s.Slot)

@@ -57,6 +57,7 @@ func WireMessages() []wire.Message {
 		new(Retain),
 		new(Revoke),
 		new(Section),
+		new(Seen),
 		new(Service),
 		new(Settings),
 		new(Shelved),
@@ -1041,6 +1042,14 @@ func (m *Fence) WriteWire(w *wire.Writer) {
 		}
 		w.End(at)
 	}
+	if len(m.Ahead) > 0 {
+		for i := range m.Ahead {
+			at := w.Begin(160)
+			m.Ahead[i].WriteWire(w)
+			w.End(at)
+			w.Break()
+		}
+	}
 }
 
 // ReadWire is for package wire.
@@ -1052,6 +1061,11 @@ func (m *Fence) ReadWire(r *wire.Reader) {
 			for i := range rows {
 				wire.ReadUint(r, &rows[i])
 			}
+		case 160:
+			next := wire.Next(r, &m.Ahead)
+			end := r.Enter()
+			next.ReadWire(r)
+			r.Leave(end)
 		default:
 			r.Skip()
 		}
@@ -1061,6 +1075,7 @@ func (m *Fence) ReadWire(r *wire.Reader) {
 // ClearWire is for package wire.
 func (m *Fence) ClearWire() {
 	wire.Zero(&m.Slots)
+	wire.Zero(&m.Ahead)
 }
 
 // WriteWire is for package wire.
@@ -2703,9 +2718,6 @@ func (m *Restore) WriteWire(w *wire.Writer) {
 	if m.Generation != 0 {
 		w.Uint(1, uint64(m.Generation))
 	}
-	if m.SuspendFrom != 0 {
-		w.Int(2, int64(m.SuspendFrom))
-	}
 }
 
 // ReadWire is for package wire.
@@ -2714,8 +2726,6 @@ func (m *Restore) ReadWire(r *wire.Reader) {
 		switch r.Field() {
 		case 1:
 			wire.ReadUint(r, &m.Generation)
-		case 2:
-			wire.ReadInt(r, &m.SuspendFrom)
 		default:
 			r.Skip()
 		}
@@ -2725,7 +2735,6 @@ func (m *Restore) ReadWire(r *wire.Reader) {
 // ClearWire is for package wire.
 func (m *Restore) ClearWire() {
 	wire.Zero(&m.Generation)
-	wire.Zero(&m.SuspendFrom)
 }
 
 // WriteWire is for package wire.
@@ -2864,6 +2873,36 @@ func (m *Section) ClearWire() {
 	wire.Zero(&m.Totals)
 	wire.Zero(&m.SavedAt)
 	wire.Zero(&m.Shelved)
+}
+
+// WriteWire is for package wire.
+func (m *Seen) WriteWire(w *wire.Writer) {
+	if m.Slot != 0 {
+		w.Uint(1, uint64(m.Slot))
+	}
+	if m.Version != 0 {
+		w.Uint(2, uint64(m.Version))
+	}
+}
+
+// ReadWire is for package wire.
+func (m *Seen) ReadWire(r *wire.Reader) {
+	for r.More() {
+		switch r.Field() {
+		case 1:
+			wire.ReadUint(r, &m.Slot)
+		case 2:
+			wire.ReadUint(r, &m.Version)
+		default:
+			r.Skip()
+		}
+	}
+}
+
+// ClearWire is for package wire.
+func (m *Seen) ClearWire() {
+	wire.Zero(&m.Slot)
+	wire.Zero(&m.Version)
 }
 
 // WriteWire is for package wire.

@@ -13,6 +13,7 @@ import (
 	"math/rand/v2"
 	"runtime/debug"
 	"slices"
+	"time"
 
 	"northmere.example/rebound/internal/cluster/replica/core"
 	"northmere.example/rebound/internal/cluster/replica/store"
@@ -83,6 +84,8 @@ type simulation struct {
 	monitor         monitor
 	// hints are the addresses that a moved server is looked for at.
 	hints []string
+	// wallClock, if set, is the time that an operator goes by.
+	wallClock func() time.Time
 	// lossy means that the gate is forced over old disks, so that there is more than one history.
 	lossy bool
 }

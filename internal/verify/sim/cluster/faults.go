@@ -48,6 +48,9 @@ func (f *faults) start(s *simulation, more ...func()) {
 
 // wallTime is what the clock of an operator who forces the gate says.
 func (s *simulation) wallTime() time.Time {
+	if s.wallClock != nil {
+		return s.wallClock()
+	}
 	return core.HistoryBegins.Add(24*time.Hour + s.now.Duration())
 }
 

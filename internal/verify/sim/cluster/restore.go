@@ -5,6 +5,7 @@ import (
 	"encoding/binary"
 	"io"
 	"slices"
+	"time"
 
 	"northmere.example/rebound/internal/base/clock"
 	"northmere.example/rebound/internal/cluster/host"
@@ -19,13 +20,14 @@ import (
 )
 
 // RunRestores is Run for a small fleet whose cluster, amid the other faults, is backed up, lost whole
-// and restored, once or twice. It is judged by what the devices hold and which passwords they are given.
+// and restored, or forced through its gate on old disks, once or twice. It is judged by what the devices hold and which passwords they are given.
 func RunRestores(seed uint64, trace io.Writer) (Result, error) {
 	return run(seed, trace, func(s *simulation) {
 		f := newFleet(s, ordersScenario)
 		f.watch = newInForce(f)
 		d := &disasters{office: &f.office, passwords: map[string]bool{}, writtenOff: map[lostPlan]bool{}}
 		f.homes = f.world.NewPartition(f.world.TransformersIn(nil), world.Host{Network: &f.gateway, Log: d.log, Grain: protocol.Second})
+		s.wallClock = func() time.Time { return f.clock().Time() }
 		s.assemble(d, pick(s, 3, 3, 5))
 		s.storm()
 	})
@@ -39,6 +41,9 @@ type backup struct {
 	issued map[string]protocol.Version
 	// salvaged means that the server may have been behind, by more in one group than in another.
 	salvaged bool
+	// disks, if there are any, are to be gone back to by a forced gate, in place of a restore. entries is what had been applied by then.
+	disks   []savedDisk
+	entries []history
 	// notBegun are the events in it whose cut was still to come.
 	notBegun []schema.Event
 }
@@ -74,6 +79,9 @@ func (d *disasters) backUp(then func(*backup)) {
 			}
 		})
 	}
+	if d.faults.forcing && d.saveDisks(b) {
+		b.notBegun = nil // a forcing suspends nothing
+	}
 	d.note("backup taken", p.name, "salvaged", b.salvaged)
 	then(b)
 }
@@ -95,6 +103,10 @@ func (d *disasters) restore(b *backup) {
 	}
 	clear(d.gateway.sessions)
 	d.gateway.closedUntil = d.now + longestDelay
+	if b.disks != nil {
+		d.forceGate(b)
+		return
+	}
 	digest := d.monitor.digest
 	d.monitor = newMonitor(d.simulation)
 	d.monitor.digest = digest
@@ -121,6 +133,47 @@ func (d *disasters) restore(b *backup) {
 		must(disk.Create(identity, core.Found(founders, checkpoints)))
 		m.disk.first = m.disk.synced
 		d.after(downFor, m.boot)
+	}
+	d.restored(b)
+}
+
+type savedDisk struct {
+	name, address string
+	id            core.ServerID
+	disk          disk
+}
+
+// saveDisks copies every disk, if the cluster is whole.
+func (d *disasters) saveDisks(b *backup) bool {
+	if f := &d.faults; len(f.forgetful) > 0 || f.resizing || !d.recovered() {
+		return false
+	}
+	for _, m := range d.inService() {
+		b.disks = append(b.disks, savedDisk{m.name, m.address, m.process.id, disk{history: slices.Clone(m.disk.history), first: m.disk.first, contents: slices.Clone(m.disk.contents)}})
+	}
+	b.entries = slices.Clone(d.monitor.histories)
+	return true
+}
+
+// forceGate brings back all servers but one on their old disks, and leaves the operator to go on without it.
+func (d *disasters) forceGate(b *backup) {
+	d.note("forced with loss")
+	d.restores++
+	for i, h := range b.entries {
+		d.monitor.histories[i] = history{entries: slices.Clone(h.entries), pressed: h.pressed, leaders: map[uint64]uint64{}}
+	}
+	f, lost := &d.faults, d.random.IntN(len(b.disks))
+	f.voters, f.forgetful, f.resizing, f.removed, f.removing = len(b.disks), nil, false, map[core.ServerID]bool{}, nil
+	for i, saved := range b.disks {
+		m := d.addMachine()
+		if i == lost {
+			f.forgetful = append(f.forgetful, m)
+			f.remove(saved.id)
+		} else {
+			m.name, m.address = saved.name, saved.address
+			*m.disk = disk{history: slices.Clone(saved.disk.history), synced: len(saved.disk.history), first: saved.disk.first, contents: slices.Clone(saved.disk.contents)}
+		}
+		f.restartLater(m)
 	}
 	d.restored(b)
 }
