@@ -3,6 +3,7 @@
 package identity
 
 import (
+	"bytes"
 	"crypto"
 	"crypto/ecdsa"
 	"crypto/elliptic"
@@ -114,6 +115,16 @@ func (a *Authority) PrivatePEM() []byte { return a.pair }
 
 // CertificatePEM returns the public certificate that devices, operators and nodes trust.
 func (a *Authority) CertificatePEM() []byte { return certificatePEM(a.public) }
+
+// Is reports whether a certificate is this authority's. Only the key counts: earlier releases gave out ones with other dates.
+func (a *Authority) Is(certificatePEM []byte) bool {
+	block, _ := pem.Decode(certificatePEM)
+	if block == nil {
+		return false
+	}
+	other, err := x509.ParseCertificate(block.Bytes)
+	return err == nil && bytes.Equal(other.RawSubjectPublicKeyInfo, a.certificate.RawSubjectPublicKeyInfo)
+}
 
 // Issue generates a key and a certificate for a node.
 func (a *Authority) Issue(node Node) (Bundle, error) {

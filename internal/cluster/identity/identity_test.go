@@ -1,7 +1,9 @@
 package identity
 
 import (
+	"crypto/rand"
 	"crypto/tls"
+	"crypto/x509"
 	"errors"
 	"io"
 	"net"
@@ -9,6 +11,7 @@ import (
 	"path/filepath"
 	"reflect"
 	"testing"
+	"time"
 )
 
 func must[T any](value T, err error) T {
@@ -107,5 +110,15 @@ func TestAPasswordFitsOneDeviceSerialAndCluster(t *testing.T) {
 	if secret.CheckDevice("d2", 1, password) || secret.CheckDevice("d1", 2, password) ||
 		secret.CheckDevice("d1", 1, "") || NewSecret().CheckDevice("d1", 1, password) {
 		t.Error("a wrong password was accepted")
+	}
+}
+
+func TestAnAuthorityKnowsItsCertificateWhateverItsDates(t *testing.T) {
+	a := must(NewAuthority("ours"))
+	dated := *a.certificate
+	dated.NotBefore, dated.SerialNumber = time.Now(), nil
+	earlier := certificatePEM(must(x509.CreateCertificate(rand.Reader, &dated, &dated, a.key.Public(), a.key)))
+	if !a.Is(earlier) || !a.Is(a.CertificatePEM()) || a.Is(must(NewAuthority("ours")).CertificatePEM()) {
+		t.Error("it does not know its own, or takes another's for it")
 	}
 }

@@ -81,6 +81,11 @@ func (n *Node) SyncMembers(ctx context.Context) error {
 	if err := n.Barrier(ctx, GroupID(len(n.config.Machines))); err != nil {
 		return err
 	}
+	return n.refresh(ctx)
+}
+
+// refresh renews the picture, which may be a tick old.
+func (n *Node) refresh(ctx context.Context) error {
 	_, err := request(ctx, n, func(c *core.Core, reply func(any, error)) {
 		n.publish(c, false)
 		reply(nil, nil)
@@ -195,18 +200,22 @@ type serverIDs []ServerID
 // synced writes, changes that only it and the missing servers held are lost,
 // and those servers must then come back with empty disks.
 func (n *Node) ForceGate(ctx context.Context) (missing []string, err error) {
-	if err := n.usable(); err != nil {
+	forced := &forcing{At: time.Now()}
+	own, err := n.serveForce(ctx, forced)
+	if err != nil {
 		return nil, err
 	}
-	members := n.picture.Load().Members
+	// This comes second, so that it has every server whose word has just been counted on.
+	if err := n.refresh(ctx); err != nil {
+		return nil, err
+	}
+	members, absent := n.picture.Load().Members, *own.(*serverIDs)
 	if len(members) == 0 {
 		return nil, errors.New("this server has yet to read its list of servers; try again")
 	}
-	var absent serverIDs
-	forced := &forcing{At: time.Now()}
 	for _, m := range members {
 		var without serverIDs
-		if m.Heard && !m.Ready {
+		if m.Heard && !m.Ready && m.ID != n.ID() {
 			if failure := n.callMember(ctx, m.ID, callForce, forced, &without); failure != nil {
 				err = errors.Join(err, fmt.Errorf("%s is still gated: %w", m.Name, failure))
 			}

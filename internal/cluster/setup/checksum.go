@@ -1,7 +1,6 @@
 package setup
 
 import (
-	"bytes"
 	"crypto/sha256"
 	"crypto/x509"
 	"encoding/hex"
@@ -109,8 +108,7 @@ func (s Secrets) CheckAgainst(dir string) error {
 	if err != nil {
 		return err
 	}
-	own, _ := pem.Decode(authority.CertificatePEM())
-	if block, _ := pem.Decode(trusted); block == nil || !bytes.Equal(block.Bytes, own.Bytes) {
+	if !authority.Is(trusted) {
 		return fmt.Errorf("%s belongs to another cluster than this server's certificates do; copy it from a server of this one, and leave store/ as it is", filepath.Join(dir, secretsFile))
 	}
 	return nil

@@ -1,6 +1,7 @@
 package owner
 
 import (
+	"cmp"
 	"slices"
 
 	"northmere.example/rebound/internal/decide/forecast"
@@ -16,8 +17,8 @@ const liftGap = 3 * protocol.OneMinute
 // A medical home's withdrawal has medicalPatience to be booked and answered. Such homes are then lifted medicalLiftGap apart on a transformer.
 const medicalPatience, medicalLiftGap = 30 * protocol.Second, protocol.OneMinute
 
-// asksBeforeFence, a minute apart, leave time for an answer over the slowest link that is normal.
-const asksBeforeFence = 4
+// A device that is unrestrained has answerWait to send its plan back, and more if its reports come late. It is asked every earlyAskGap meanwhile.
+const answerWait, longestAnswerWait, earlyAskGap = 30 * protocol.Second, 6 * protocol.OneMinute, 10 * protocol.Second
 
 // pursueLostPlan deals with a device that holds a plan which a restore lost, and reports whether to ask it for that plan.
 //
@@ -41,21 +42,27 @@ func (o *Owner) pursueLostPlan(slot grid.Slot, c *contact, r *protocol.Report) (
 	if fencing || o.suspect {
 		return false
 	}
-	due := o.elapsed(c.askedAt, protocol.OneMinute)
+	wait := answerWait
+	if r.At != 0 {
+		wait = min(wait+3*max(0, o.now.Sub(r.At)), longestAnswerWait)
+	}
+	due, waited := o.elapsed(c.askedAt, protocol.OneMinute), c.firstAskedAt != 0 && o.elapsed(c.firstAskedAt, wait)
 	switch {
 	// Its plan may have a cut that is still to come, which stands if the plan comes back.
-	case r.Mode == protocol.ModeNormal && (c.asks >= asksBeforeFence || o.state.Unmet(slot, o.now.Minute()).Excluded):
+	case r.Mode == protocol.ModeNormal && (waited || o.state.Unmet(slot, o.now.Minute()).Excluded):
 		if o.elapsed(c.issuedAt, protocol.OneMinute) {
 			c.issuedAt, o.mail.fence.Slots = o.now, append(o.mail.fence.Slots, slot)
 			o.fenceAbove(slot, seen)
 		}
 		return false
+	case r.Mode == protocol.ModeNormal:
+		due = o.elapsed(c.askedAt, earlyAskGap)
 	case due && c.askedAt != 0 && o.mayLift(slot, r.Power):
 		o.lift(slot, c)
 		o.fenceAbove(slot, seen)
 	}
 	if due {
-		c.askedAt, c.asks = o.now, min(c.asks+1, asksBeforeFence)
+		c.askedAt, c.firstAskedAt = o.now, cmp.Or(c.firstAskedAt, o.now)
 	}
 	return due
 }

@@ -37,12 +37,12 @@ type contact struct {
 	highest protocol.Version
 	// behindSince is when its reports began to name less than it has acknowledged, or zero.
 	behindSince protocol.Instant
-	// askedAt is when it was last asked for a plan that a restore lost, and asks how often.
-	askedAt   protocol.Instant
-	asks      uint8
-	statement int32 // one more than its position in the mailbag, or zero
-	noteHour  int32
-	notes     int32 // taken in that hour
+	// askedAt is when it was last asked for a plan that a restore lost, and firstAskedAt when first.
+	askedAt      protocol.Instant
+	firstAskedAt protocol.Instant
+	statement    int32 // one more than its position in the mailbag, or zero
+	noteHour     int32
+	notes        int32 // taken in that hour
 	// obeying is when it was last heard not to be overridden, and overriding when it was first heard to be since, or zero.
 	obeying, overriding protocol.Minute
 	// untold says that it has told of things that are not yet committed, or may have more notes than its report had room for.

@@ -38,7 +38,6 @@ func (r *Restore) apply(a *applier) error {
 			}
 		}
 		account.Abort()
-		a.endService(d, account.Issued)
 		d.UnsureUntil = a.now + ledger.Reach
 		a.result.Devices = append(a.result.Devices, grid.Slot(i))
 	}
@@ -46,16 +45,6 @@ func (r *Restore) apply(a *applier) error {
 		t.Basis++
 	}
 	return nil
-}
-
-// endService keeps the lost plans that follow a device's last from being credited to events that were over, or had no cut.
-func (a *applier) endService(d *Device, last protocol.Version) {
-	if events, ours := d.eventsOf(last); ours {
-		d.serve(last+1, slices.DeleteFunc(slices.Clone(events), func(id protocol.EventID) bool {
-			e := a.Event(id)
-			return e == nil || !e.cuts() || e.PlansEnd <= a.Clock.Minute()
-		}))
-	}
 }
 
 // knowsEventOf reports whether the event that has an id now is the one that a plan means by it. Lost events' ids are given out again.
