@@ -132,9 +132,9 @@ func (p *past) outsideWholeHours(end protocol.Minute) (n int) {
 		}
 		used[(p.minute(hour+1)-1-h.Start)/h.Interval] = true
 	}
-	for i, load := range h.Load {
-		if load != grid.Missing && !used[i] && h.Start+protocol.Minute(i)*h.Interval < end {
-			n++
+	for i := range h.Load {
+		if !used[i] && h.Start+protocol.Minute(i)*h.Interval < end {
+			n += h.ReadingsIn(i)
 		}
 	}
 	for _, d := range h.Devices {

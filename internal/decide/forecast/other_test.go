@@ -1,6 +1,7 @@
 package forecast
 
 import (
+	"slices"
 	"testing"
 
 	"northmere.example/rebound/internal/model/grid"
@@ -144,5 +145,9 @@ func TestHistoryThatIsInNoLearnedHourIsNamed(t *testing.T) {
 	unused := s.CheckHistory(s.now, []grid.History{h}).List
 	if len(unused) != 1 || unused[0].Reason != "too_late" || unused[0].Readings != old+1 {
 		t.Errorf("got %+v", unused)
+	}
+	h.Readings = slices.Repeat([]int32{6}, len(h.Load))
+	if unused := s.CheckHistory(s.now, []grid.History{h}).List; unused[0].Readings != 6*(old+1) {
+		t.Errorf("with six readings to a load, got %+v", unused)
 	}
 }

@@ -14,10 +14,8 @@ func (p *past) readings(from, until protocol.Minute) (n int) {
 	index := func(m protocol.Minute) int {
 		return min(max(int((m-h.Start+h.Interval-1)/h.Interval), 0), len(h.Load))
 	}
-	for _, load := range h.Load[index(from):max(index(from), index(until))] {
-		if load != grid.Missing {
-			n++
-		}
+	for i := index(from); i < index(until); i++ {
+		n += h.ReadingsIn(i)
 	}
 	return n
 }

@@ -102,6 +102,19 @@ type History struct {
 	Interval    protocol.Minute  `wire:"3"`
 	Load        []protocol.Watts `wire:"4"` // the meter's mean
 	Devices     []DeviceHistory  `wire:"5"`
+	// Readings counts the meter's readings that end in each interval. It is empty if each load is one.
+	Readings []int32 `wire:"230"`
+}
+
+// ReadingsIn counts the meter's readings that one of the loads stands for.
+func (h *History) ReadingsIn(i int) int {
+	switch {
+	case h.Load[i] == Missing:
+		return 0
+	case i < len(h.Readings):
+		return int(h.Readings[i])
+	}
+	return 1
 }
 
 // DeviceHistory is one device's means over the intervals of a History.

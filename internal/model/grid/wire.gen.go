@@ -348,6 +348,13 @@ func (m *History) WriteWire(w *wire.Writer) {
 			w.Break()
 		}
 	}
+	if len(m.Readings) > 0 {
+		at := w.Begin(230)
+		for i := range m.Readings {
+			w.PutInt(int64(m.Readings[i]))
+		}
+		w.End(at)
+	}
 }
 
 // ReadWire is for package wire.
@@ -370,6 +377,11 @@ func (m *History) ReadWire(r *wire.Reader) {
 			end := r.Enter()
 			next.ReadWire(r)
 			r.Leave(end)
+		case 230:
+			rows := wire.Extend(&m.Readings, r.Packed(wire.Varint))
+			for i := range rows {
+				wire.ReadInt(r, &rows[i])
+			}
 		default:
 			r.Skip()
 		}
@@ -383,6 +395,7 @@ func (m *History) ClearWire() {
 	wire.Zero(&m.Interval)
 	wire.Zero(&m.Load)
 	wire.Zero(&m.Devices)
+	wire.Zero(&m.Readings)
 }
 
 // WriteWire is for package wire.

@@ -125,3 +125,19 @@ func means[Unit ~int32](f frame, samples []sample, value func(sample) int32) []U
 	}
 	return series
 }
+
+// counts returns how many samples with a value end in each interval, or nil if that is one for each of their means.
+func (f frame) counts(samples []sample, means []protocol.Watts) []int32 {
+	counts := make([]int32, len(means))
+	for _, s := range samples {
+		if s.power != grid.Missing {
+			counts[(s.at-f.start-1)/f.interval]++
+		}
+	}
+	for i, n := range counts {
+		if n != 1 && means[i] != grid.Missing {
+			return counts
+		}
+	}
+	return nil
+}

@@ -117,6 +117,7 @@ func historyOf(transformer string, devices []string, series [][]sample) grid.His
 	frame := frameOf(series)
 	history := grid.History{Transformer: transformer, Start: frame.start, Interval: frame.interval}
 	history.Load = means[protocol.Watts](frame, series[0], powerOf)
+	history.Readings = frame.counts(series[0], history.Load)
 	for i, device := range devices {
 		history.Devices = append(history.Devices, grid.DeviceHistory{
 			Device: device,

@@ -47,6 +47,7 @@ func TestNoMedicalFlagIsLostInSilence(t *testing.T) {
 		{"a new one", full + "Total Care 12,t,1,|Total for t,t,1,|Total: 1,,,", "", "1 rows [Total Care 12]"},
 		{"an enrolled one", "home_id,note|Sum 5,|Sum 6,", "homes.medical=yes", "1 rows [Sum 5]"},
 		{"blanks that are filled", "home_id,medical|a,NULL|b,N/A|c,|d,no", "homes.medical=yes", "4 rows [a b c]"},
+		{"rows of blanks", "home_id,medical|,-|NULL,NULL|NA,", "homes.medical=yes", "1 rows [NA]"},
 		{"no id", "home_id,medical|NULL,yes", "", "home_id is empty"},
 	} {
 		if got := medicalIn(c.file, strings.Fields(c.set)...); !strings.Contains(got, c.want) {
@@ -214,5 +215,15 @@ func TestBlankReadingsAreNotCounted(t *testing.T) {
 	reader, err := read(fleetcsv.Files{"meter_history": []byte("transformer_id,interval_end,load_kw\nt,2027-01-18 01:00Z,NULL\nt,2027-01-18 02:00Z,9\n")}, schema.ImportOptions{})
 	if err != nil || reader.Readings() != 1 {
 		t.Errorf("got %d, %v", reader.Readings(), err)
+	}
+}
+
+func TestAFinerMetersReadingsAreAllCounted(t *testing.T) {
+	got, err := readHistory(fleetcsv.Files{
+		"meter_history":  []byte("transformer_id,interval_end,load_kw\nt,2027-01-18 00:30Z,9\nt,2027-01-18 01:00Z,9\nt,2027-01-18 01:30Z,9\nt,2027-01-18 02:00Z,\n"),
+		"device_history": []byte("device_id,interval_end,power_kw\nd,2027-01-18 01:00Z,4\nd,2027-01-18 02:00Z,8\n"),
+	})
+	if err != nil || got[0].ReadingsIn(0) != 2 || got[0].ReadingsIn(1) != 1 {
+		t.Errorf("got %+v, %v", got, err)
 	}
 }

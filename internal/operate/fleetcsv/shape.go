@@ -52,3 +52,8 @@ func (r *row) checkTitles(header header) error {
 	}
 	return nil
 }
+
+// empty reports whether a row has only dashes, NULL and the like. An id may be spelt like one of those.
+func (r *row) empty() bool {
+	return !slices.ContainsFunc(r.cells, func(cell string) bool { return !isBlank(strings.TrimSpace(cell)) }) && r.own(r.key) == ""
+}

@@ -242,6 +242,9 @@ func (r *Reader) readRows(table table, header header, row *row, text io.Reader) 
 		}
 		line, _ := records.FieldPos(0)
 		row.cells, row.line, row.failed = cells, header.line+line, false
+		if row.empty() {
+			continue
+		}
 		if rows == 0 && unitsRow(cells) {
 			if err := r.takeUnits(row, header); err != nil {
 				return err
