@@ -2,6 +2,7 @@ package planner
 
 import (
 	"cmp"
+	"math"
 
 	"northmere.example/rebound/protocol"
 )
@@ -10,8 +11,8 @@ import (
 // for them to recover in time. Aimed too high, it may spend them before the end. So an offer that falls short tries other aims.
 
 const (
-	// lowerAims is how many aims are tried below the ask.
-	lowerAims = 3
+	// lowerAims is how many aims are tried below the ask, and widestRatio how far below each may reach.
+	lowerAims, widestRatio = 4, 16
 	// A worst step that is within one part in closeEnough of what the homes' heat allows is not worth another try, nor is such a gain worth a lower aim.
 	closeEnough = 20
 )
@@ -35,7 +36,8 @@ func bestAim(order *Order, best Offer, try func(aim protocol.Watts) Offer) Offer
 	}
 	low, high := best.Firm, min(could, order.Ask)
 	for i := 0; i < lowerAims && high-best.Firm > high/closeEnough; i++ {
-		aim := high - (high-low)/3
+		// The best aim may be a small part of the highest, so the range is halved by ratio.
+		aim := protocol.Watts(math.Sqrt(float64(max(low, high/widestRatio)) * float64(high)))
 		offer := consider(aim)
 		if low = max(low, offer.Firm); offer.Firm < aim {
 			high = aim
