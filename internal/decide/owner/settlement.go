@@ -25,11 +25,12 @@ func (o *Owner) measureEvents() {
 
 // measured puts a section's part in the book's terms. Its scope keeps the transformers that have left the section, with what they gave there.
 func (o *Owner) measured(e *shard.Event, section int32) settle.Event {
-	var peak commitment.Watts
+	var promised commitment.Profile
 	if c := e.Commitment(section); c != nil {
-		peak, _ = c.Promised.Peak()
+		promised = c.Promised
 	}
-	measured := settle.Event{ID: e.Event, Feeder: o.state.Sections[section].Feeder, Start: e.Start, End: e.End, Admitted: narrow(peak), Shed: e.Shed != ""}
+	peak, _ := promised.Peak()
+	measured := settle.Event{ID: e.Event, Feeder: o.state.Sections[section].Feeder, Start: e.Start, End: e.End, Admitted: narrow(peak), Promised: promised, Shed: e.Shed != ""}
 	if e.Shed != "" {
 		measured.Only = []string{e.Shed}
 	} else if !e.Lists(measured.Feeder) {

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"math"
 
+	"northmere.example/rebound/internal/decide/planner/resource"
 	"northmere.example/rebound/protocol"
 )
 
@@ -49,16 +50,16 @@ func bestAim(order *Order, best Offer, try func(aim protocol.Watts) Offer) Offer
 // aimed returns the reduction that a simulation aims at for the order.
 func (o *Order) aimed() protocol.Watts { return cmp.Or(o.aim, o.Ask) }
 
-// mostToCut returns the kW that an order's devices draw or can supply in step k.
-func (r *round) mostToCut(order *Order, k int) (most float32) {
+// mostToCut returns the kW that the devices which can be counted on draw or can supply in step k, on average.
+func (r *round) mostToCut(k int) (most float32) {
 	for i := range r.sites {
-		for j := range r.sites[i].Units {
-			switch u := &r.sites[i].Units[j]; {
-			case !order.covers(r.sites[i].position) || !u.Movable || u.Excluded:
-			case u.Supply != nil:
+		s := &r.sites[i]
+		most += s.Baseline[k] - s.Other[k]
+		for j := range s.Units {
+			if u := &s.Units[j]; u.Silent || u.Excluded || u.Overriding || u.OptsOut(r.Steps[k].Cut) || u.Unfit != resource.Fit {
+				most -= u.Drain[k] - u.OwnSupply(k)
+			} else if u.Supply != nil {
 				most += u.Supply.Within(u.Supply.Most, k)
-			default:
-				most += u.Drain[k]
 			}
 		}
 	}

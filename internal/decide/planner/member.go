@@ -1,6 +1,7 @@
 package planner
 
 import (
+	"cmp"
 	"slices"
 
 	"northmere.example/rebound/internal/decide/planner/allocate"
@@ -24,7 +25,12 @@ type member struct {
 	stale bool
 	// normal is its mean draw with no event.
 	normal protocol.Watts
+	// own is what its plans serve, if its home has opted out of some of the transformer's orders and not all.
+	own *served
 }
+
+// servedBy returns what the plans of a site's unit should say of the orders.
+func (s *site) servedBy(i int) *served { return cmp.Or(s.members[i].own, &s.served) }
 
 // addUnit adds a device of the home at an index. Burden, from -1 to 1, is how much more the home has borne than its neighbours.
 func (r *round) addUnit(s *site, index int, d *Device, burden float32, describe func(resource.Reading) resource.Store) {
@@ -68,7 +74,12 @@ func (r *round) addUnit(s *site, index int, d *Device, burden float32, describe 
 	}
 	acknowledged := account.Acknowledged()
 	u.Unplanned = acknowledged == nil || acknowledged.End() <= now
-	u.Excluded = !s.enrolled(enrolment, d, r.Origin())
+	own := s.within(enrolment)
+	if u.Excluded = !own.enrolled(enrolment, d, r.Origin()); own.claim != s.claim {
+		m.own, u.Only = new(own), commitment.Span{From: own.claim.From, Until: own.cutEnd}
+		// Neighbours that must all be free by then leave at different times.
+		u.FreeBy = own.claim.Until - constraint.LeavingTime*protocol.Minute(index)/protocol.Minute(s.Homes)
+	}
 	m.stale = s.outdates(m.plan, enrolment, d, r.Origin())
 	// A resident may turn the heat down so far that the plan's floor is too low.
 	m.stale = m.stale || m.plan != nil && m.plan.FloorBelow > u.FloorBelow
@@ -107,8 +118,8 @@ func (s *site) planned(i int) bool {
 
 // slotInCut reports whether a unit's plan names a restart slot that an extension or a new event has left inside the cut.
 func (s *site) slotInCut(i int, origin protocol.Minute) bool {
-	plan, u := s.members[i].plan, &s.Units[i]
-	return plan != nil && !u.Excluded && !u.Overriding && s.cutEnd > origin && plan.Restart < s.cutEnd && s.near
+	plan, u, own := s.members[i].plan, &s.Units[i], s.servedBy(i)
+	return plan != nil && !u.Excluded && !u.Overriding && own.cutEnd > origin && plan.Restart < own.cutEnd && own.near
 }
 
 // overriding reports whether its resident has overridden it, or an operator has on their behalf.

@@ -125,8 +125,8 @@ func (r *round) promise(offer *Offer, order *Order, load []float32) {
 		left := func(reduction float32) float32 {
 			return r.Sure(k) * ((reduction-r.Noise())/allocate.PromiseMargin - max(step.Promised, stranded/allocate.PromiseMargin))
 		}
-		safe, all := r.DepthOf(step.Cut).Safe, r.mostToCut(order, k)+stranded
-		firm, could, most = append(firm, left(min(r.Feeder.Baseline[k]-load[k], safe))), append(could, left(min(safe, all))), append(most, left(all))
+		safe, all := r.DepthOf(step.Cut).Safe, r.mostToCut(k)+stranded
+		firm, could, most = append(firm, left(min(r.Feeder.Baseline[k]-load[k], safe, all))), append(could, left(min(safe, all))), append(most, left(all))
 	}
 	worst := func(steps []float32) protocol.Watts {
 		if len(steps) == 0 {

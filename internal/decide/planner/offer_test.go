@@ -199,3 +199,30 @@ func TestAPromiseGoesByTheWarmerOfTwoForecasts(t *testing.T) {
 		t.Errorf("%d W are expected of homes that will draw %.0f W", expected.At(earlier.Start), drawn)
 	}
 }
+
+func TestAnOptOutTakesAHomeOnlyOutOfTheEventsThatItTouches(t *testing.T) {
+	s := newStreet(t, 5, roomy, 0)
+	tonight, later := s.order(15, 30, 900), s.order(11*60, 60, 200)
+	away := grid.Span{From: later.Start + 120, Until: later.Start + protocol.Horizon}
+	for _, tr := range s.transformers {
+		for _, home := range tr.homes[:10] {
+			home.enrolment.OptOuts = append(home.enrolment.OptOuts, away)
+		}
+	}
+	first := s.call(tonight).Firm
+	s.runUntil(s.now + 1)
+	later.Event = 2
+	if second := s.call(later).Firm; first != tonight.Ask || second != later.Ask {
+		t.Fatalf("tonight is promised %d of %d W, and tomorrow %d of %d", first, tonight.Ask, second, later.Ask)
+	}
+	s.runUntil(later.End)
+	if low, _ := s.cuts(tonight.Start, tonight.End); low < 850 {
+		t.Errorf("tonight's cut was %.0f W a home", low)
+	}
+	for home := range s.eachHome {
+		if plan := home.heater.plan; len(home.enrolment.OptOuts) > 0 && plan != nil && (plan.End() > later.Start || slices.Contains(plan.Events, 2)) {
+			t.Errorf("%s has opted out of the later event, and has the plan %v", home.enrolment.ID, plan)
+		}
+	}
+	s.wantSafe()
+}

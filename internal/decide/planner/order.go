@@ -50,9 +50,15 @@ type served struct {
 	near bool
 	// claim is when their plans may apply, from any preheating until the last home is free, or the whole of a cut under way.
 	claim grid.Span
+
+	// The rest is what it was made from.
+	orders   []Order
+	position int
+	now      protocol.Minute
 }
 
 func servedBy(orders []Order, position int, now protocol.Minute) (s served) {
+	s.orders, s.position, s.now = orders, position, now
 	var named []*Order
 	first, ahead := ledger.Never, ledger.Never
 	for i := range orders {
@@ -90,7 +96,7 @@ func servedBy(orders []Order, position int, now protocol.Minute) (s served) {
 
 // outdates reports whether the orders have changed since a plan was made. The plan may be nil.
 func (s served) outdates(plan *protocol.Plan, home *grid.Home, d *Device, origin protocol.Minute) bool {
-	if s.cutEnd <= origin || !s.enrolled(home, d, origin) {
+	if s = s.within(home); s.cutEnd <= origin || !s.enrolled(home, d, origin) {
 		return plan != nil && plan.CutEnd > origin
 	}
 	return plan == nil || plan.CutEnd != s.cutEnd ||

@@ -186,10 +186,10 @@ func (r *round) wishes(s *site, all bool) []compile.Wish {
 		if m, u := &s.members[i], &s.Units[i]; u.Movable && (all || m.stale) && s.planned(i) {
 			plan := new(protocol.Plan)
 			if !u.Excluded {
-				plan.Events, plan.CutEnd = s.events, s.cutEnd
+				plan.Events, plan.CutEnd = s.servedBy(i).events, s.servedBy(i).cutEnd
 			}
 			compile.Render(plan, m.plan, &r.Timeline, s.Site, u)
-			wish := compile.Wish{Account: m.account, Slot: s.view.Ledger.Accounts[m.account].Slot, Plan: plan, Near: s.near}
+			wish := compile.Wish{Account: m.account, Slot: s.view.Ledger.Accounts[m.account].Slot, Plan: plan, Near: s.servedBy(i).near}
 			if u.KeptUntil > 0 {
 				wish.From = r.Boundary(u.KeptUntil, s.Phase)
 			}

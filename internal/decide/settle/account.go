@@ -99,9 +99,9 @@ func (t *target) claim(m protocol.Minute) (weight float32, cutting bool) {
 	case m < e.Start || m >= e.until():
 		return 0, false
 	case m < e.End:
-		return t.depth, true
+		return t.depth * e.promisedIn(m), true
 	}
-	return t.depth * float32(t.event.End-t.event.Start), false
+	return t.depth * t.event.length(), false
 }
 
 // certainty says whether a device has reported the energy that is posted.

@@ -44,6 +44,26 @@ type Event struct {
 	Outside bool `wire:"7"`
 	// Shed means that it promises no figure, and takes all that it can.
 	Shed bool `wire:"8"`
+	// Promised, if not empty, is what it was admitted with in each minute. Admitted is the peak of that.
+	Promised commitment.Profile `wire:"120"`
+}
+
+// promisedIn returns the share of its peak that the event was promised in minute m. It is above zero, so that one which is alone gets all.
+func (e *Event) promisedIn(m protocol.Minute) float32 {
+	if len(e.Promised) == 0 || e.Shed {
+		return 1
+	}
+	return float32(max(e.Promised.At(m), 1)) / float32(max(e.Admitted, 1))
+}
+
+// length returns the minutes of its cut, each counted by promisedIn.
+func (e *Event) length() (minutes float32) {
+	from := e.Start
+	for _, step := range e.Promised {
+		until := min(max(step.From, from), e.End)
+		minutes, from = minutes+float32(until-from)*e.promisedIn(from), until
+	}
+	return minutes + float32(e.End-from)*e.promisedIn(from)
 }
 
 func (e *Event) until() protocol.Minute {

@@ -29,16 +29,30 @@ func (b *Book) Reduction(id protocol.EventID, query schema.ReductionQuery, held 
 	var parts []schema.Reduction
 	for _, s := range b.sheets {
 		a := s.account(id)
-		if a == nil || query.Feeder != "" && query.Feeder != s.feeder {
+		if a == nil {
+			continue
+		}
+		feederOf := b.feeders(a)
+		if query.Feeder != "" && query.Feeder != s.feeder && !slices.ContainsFunc(a.transformers, func(t *transformerTotals) bool { return feederOf(t.name) == query.Feeder }) {
 			continue
 		}
 		homes := s.homes(a)
 		if query.Transformer != "" && homes[query.Transformer] == 0 && a.byName[query.Transformer] == nil {
 			continue
 		}
-		parts = append(parts, b.draft(s, a, held, nil).account.report(b.asOf(s), homes, query))
+		parts = append(parts, b.draft(s, a, held, nil).account.report(b.asOf(s), homes, feederOf, query))
 	}
 	return Merge(parts...), len(parts) > 0
+}
+
+// feeders returns what gives the feeder of each of an account's transformers. As in its settlement, that is the present one until it is final.
+func (b *Book) feeders(a *account) func(transformer string) string {
+	return func(transformer string) string {
+		if a.final {
+			return cmp.Or(a.feederOf(transformer), a.Feeder)
+		}
+		return cmp.Or(b.roll.Feeder(transformer), a.Feeder)
+	}
 }
 
 // homes counts the homes of each transformer in an account's scope. One that has moved counts where it was when the cut began.
@@ -75,33 +89,51 @@ func (s *sheet) homes(a *account) map[string]int {
 	return counts
 }
 
-func (a *account) report(asOf protocol.Instant, homes map[string]int, query schema.ReductionQuery) schema.Reduction {
+func (a *account) report(asOf protocol.Instant, homes map[string]int, feederOf func(string) string, query schema.ReductionQuery) schema.Reduction {
 	r := schema.Reduction{
 		Event: a.ID, AsOf: asOf.Time(), Start: a.Start.Start().Time(), End: max(a.End, a.Start).Start().Time(),
 	}
 	elapsed := max(min(asOf, a.until().Start()).Sub(a.Start.Start()), 0)
 	cutMinutes := inMinutes(max(min(elapsed, a.End.Start().Sub(a.Start.Start())), 1))
 	series, step := a.minutes, protocol.Minute(1)
-	whole := schema.ReductionPart{Name: a.Feeder}
+	var whole schema.ReductionPart
+	var chosen []*transformerTotals
 	for _, t := range a.transformers {
-		if query.Transformer == t.name {
-			series, step = t.blocks, forecast.BlockMinutes
-		} else if query.Transformer != "" {
+		if query.Transformer != "" && query.Transformer != t.name || query.Feeder != "" && query.Feeder != feederOf(t.name) {
 			continue
 		}
 		part := schema.ReductionPart{Name: t.name, Homes: homes[t.name], MeanKW: t.cut / cutMinutes / 1000, ReboundKWh: t.rebound / perKWh}
-		whole = addParts(whole, part)
-		r.CutKWh += t.cut / perKWh
-		if query.Feeder != "" {
+		whole, chosen = addParts(whole, part), append(chosen, t)
+		if r.CutKWh += t.cut / perKWh; query.Feeder == "" {
+			part.Name = feederOf(t.name)
+		}
+		if query.Feeder != "" || query.Transformer == "" {
 			r.Parts = append(r.Parts, part)
 		}
 	}
-	if query == (schema.ReductionQuery{}) {
-		r.Parts = []schema.ReductionPart{whole}
+	switch {
+	case query.Transformer != "" && len(chosen) > 0:
+		series, step = chosen[0].blocks, forecast.BlockMinutes
+	case len(chosen) < len(a.transformers):
+		series = spread(chosen, inMinutes(elapsed))
+	case query == (schema.ReductionQuery{}) && len(chosen) == 0:
+		r.Parts = []schema.ReductionPart{{Name: a.Feeder}}
 	}
 	r.Homes, r.MeanKW, r.ReboundKWh = whole.Homes, whole.MeanKW, whole.ReboundKWh
 	r.Points = points(series, a.Start, step, elapsed)
 	return r
+}
+
+// spread returns the totals of some of a section's transformers by minute. They are kept by the quarter hour, so each is shared out evenly.
+func spread(transformers []*transformerTotals, elapsed float64) (minutes []totals) {
+	const block = int(forecast.BlockMinutes)
+	for _, t := range transformers {
+		for m := 0; float64(m) < elapsed && m/block < len(t.blocks); m++ {
+			sum, share := t.blocks[m/block], min(elapsed-float64(m), 1)/min(elapsed-float64(m/block*block), float64(block))
+			grown(&minutes, m).add(totals{sum.baseline * share, sum.actual * share, sum.unconfirmed * share, sum.variance * share, sum.elsewhere * share})
+		}
+	}
+	return minutes
 }
 
 func inMinutes(d protocol.Millis) float64 { return float64(d) / float64(protocol.OneMinute) }
@@ -174,7 +206,7 @@ func Merge(reports ...schema.Reduction) schema.Reduction {
 	}
 	sum.Points = slices.DeleteFunc(sum.Points, func(p schema.ReductionPoint) bool { return !p.At.Before(sum.AsOf) })
 	sum.Parts = mergeParts(sum.Parts)
-	sum.FirmKW = firm(sum.Points, sum.End)
+	sum.FirmKW = firm(&sum)
 	return sum
 }
 
@@ -208,12 +240,15 @@ func mergeParts(parts []schema.ReductionPart) []schema.ReductionPart {
 }
 
 // firm returns the lowest mean reduction over 15 minutes of the cut, or the mean so far if it is younger.
-func firm(points []schema.ReductionPoint, end time.Time) float64 {
+func firm(r *schema.Reduction) float64 {
 	var minutes []float64
-	for _, p := range points {
-		if p.At.Add(time.Duration(p.Minutes) * time.Minute).After(end) {
-			break
+	left := 60 * r.CutKWh // in kW-minutes
+	for _, p := range r.Points {
+		// A transformer's last quarter hour may pass the end. Its part in the cut has what the others leave of the cut's energy.
+		if rest := int(r.End.Sub(p.At) / time.Minute); rest < p.Minutes {
+			p.Minutes, p.ReductionKW = max(rest, 0), left/float64(max(rest, 1))
 		}
+		left -= float64(p.Minutes) * p.ReductionKW
 		for range p.Minutes {
 			minutes = append(minutes, p.ReductionKW)
 		}

@@ -34,6 +34,7 @@ type homes struct {
 	acknowledged *protocol.Plan
 	sent         []*protocol.Plan
 	excused      []grid.Slot
+	feeders      map[string]string // where that is not F
 	episodes     map[grid.Slot][]grid.Episode
 	// draw, if not nil, changes what a home would draw in the present minute.
 	draw func(home int, planned protocol.Watts) protocol.Watts
@@ -67,8 +68,8 @@ func (h *homes) Unanswered(grid.Slot) []*protocol.Plan { return h.sent }
 func (h *homes) Excused(slot grid.Slot, _ protocol.EventID, _ protocol.Minute) bool {
 	return slices.Contains(h.excused, slot)
 }
-func (h *homes) Facts(slot grid.Slot) Facts { return Facts{Episodes: h.episodes[slot]} }
-func (h *homes) Feeder(string) string       { return "F" }
+func (h *homes) Facts(slot grid.Slot) Facts       { return Facts{Episodes: h.episodes[slot]} }
+func (h *homes) Feeder(transformer string) string { return cmp.Or(h.feeders[transformer], "F") }
 func (h *homes) Role(slot grid.Slot, event protocol.EventID) Role {
 	serves := h.Serves(slot, h.held(slot), event)
 	return Role{Planned: serves, Armed: serves}

@@ -50,6 +50,14 @@ func (m *Event) WriteWire(w *wire.Writer) {
 	if m.Shed {
 		w.Bool(8, bool(m.Shed))
 	}
+	if len(m.Promised) > 0 {
+		for i := range m.Promised {
+			at := w.Begin(120)
+			m.Promised[i].WriteWire(w)
+			w.End(at)
+			w.Break()
+		}
+	}
 }
 
 // ReadWire is for package wire.
@@ -73,6 +81,11 @@ func (m *Event) ReadWire(r *wire.Reader) {
 			wire.ReadBool(r, &m.Outside)
 		case 8:
 			wire.ReadBool(r, &m.Shed)
+		case 120:
+			next := wire.Next(r, &m.Promised)
+			end := r.Enter()
+			next.ReadWire(r)
+			r.Leave(end)
 		default:
 			r.Skip()
 		}
@@ -89,6 +102,7 @@ func (m *Event) ClearWire() {
 	wire.Zero(&m.Only)
 	wire.Zero(&m.Outside)
 	wire.Zero(&m.Shed)
+	wire.Zero(&m.Promised)
 }
 
 // WriteWire is for package wire.

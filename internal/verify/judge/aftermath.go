@@ -122,7 +122,7 @@ func (c *conclusion) judgeFeeders() {
 			continue
 		}
 		all = append(all, worstPct)
-		if c.feeders[name].homes < minHomesToJudge {
+		if !c.judges("feeder_rebound", float64(c.feeders[name].homes)) {
 			continue
 		}
 		large = append(large, worstPct)

@@ -27,7 +27,7 @@ func Conclude(run *Run, tallies ...*Tally) *Result {
 	c := &conclusion{run: run, tally: tally, feeders: map[string]*area{}, result: &Result{
 		Scenario: run.Scenario, Seed: run.Seed, Mode: run.Mode, Strategy: run.Strategy,
 		Devices: tally.Devices, Transformers: len(tally.Truths), ReconnectP99: percentile(tally.Reconnects, 99),
-		GuardsFailed: []string{}, NotRun: append([]string{}, run.NotRun...), Overloaded: []string{}, Events: []EventResult{},
+		GuardsFailed: []string{}, TooSmall: []string{}, NotRun: append([]string{}, run.NotRun...), Overloaded: []string{}, Events: []EventResult{},
 	}}
 	for _, truth := range tally.Truths {
 		if c.feeders[truth.Feeder] == nil {
@@ -82,6 +82,14 @@ func (c *conclusion) skip(guard string) {
 	if name := "guard " + guard; !slices.Contains(c.result.NotRun, name) {
 		c.result.NotRun = append(c.result.NotRun, name)
 	}
+}
+
+// judges reports whether so many homes are enough for a guard, and lists the guard if they are not.
+func (c *conclusion) judges(guard string, homes float64) bool {
+	if homes < minHomesToJudge && !slices.Contains(c.result.TooSmall, guard) {
+		c.result.TooSmall = append(c.result.TooSmall, guard)
+	}
+	return homes >= minHomesToJudge
 }
 
 func (c *conclusion) stoppedEarly() bool { return c.run.End < c.run.PlannedEnd }

@@ -107,7 +107,7 @@ func (c *conclusion) judgePromise(e *event, d delivery, result *EventResult) {
 		if promised > roundingKW {
 			pct := 100 * d.truth[i] / promised
 			worstPct = min(worstPct, pct)
-			short = short || pct < minDeliveredPct && d.homes[i] >= minHomesToJudge
+			short = c.judges("delivered", d.homes[i]) && pct < minDeliveredPct || short
 		}
 	}
 	if !math.IsInf(worstPct, 1) {
@@ -123,7 +123,7 @@ func (c *conclusion) judgeReport(e *event, d delivery, result *EventResult) {
 	for i, truth := range d.truth {
 		gap, allowed := math.Abs(d.reported[i]-truth), max(reportTolerance*math.Abs(truth), reportToleranceKW*d.homes[i])
 		worstKWPerHome = max(worstKWPerHome, gap/max(d.homes[i], 1))
-		misreported = misreported || gap > allowed && d.homes[i] >= minHomesToJudge
+		misreported = c.judges("reported", d.homes[i]) && gap > allowed || misreported
 	}
 	result.ReportError = measured(worstKWPerHome)
 	if misreported {

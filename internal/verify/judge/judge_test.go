@@ -298,3 +298,14 @@ func TestOnlyTheReportsAllowedLagIsExcusedWhenARunStopsWithItsCut(t *testing.T) 
 		}
 	}
 }
+
+func TestARunSaysWhichGuardsItWasTooSmallFor(t *testing.T) {
+	run, tally := goodRun()
+	if skipped := Conclude(run, tally).TooSmall; len(skipped) > 0 {
+		t.Errorf("with 1,000 homes: %v", skipped)
+	}
+	tally.Truths[0].Homes = 499
+	if skipped := Conclude(run, tally).TooSmall; len(skipped) != 3 {
+		t.Errorf("with 999 homes: %v", skipped)
+	}
+}

@@ -14,6 +14,8 @@ type Result struct {
 	Violations   Violations `json:"violations"`
 	GuardsFailed []string   `json:"guards_failed"`
 	NotRun       []string   `json:"not_run"`
+	// TooSmall lists the guards that were not applied to some event or feeder, because it has too few homes to judge.
+	TooSmall []string `json:"too_small_to_judge"`
 	// Findings describes the first violations, and every failed guard.
 	Findings []string `json:"findings"`
 

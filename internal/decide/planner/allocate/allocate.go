@@ -8,7 +8,9 @@ package allocate
 import (
 	"northmere.example/rebound/internal/decide/planner/constraint"
 	"northmere.example/rebound/internal/decide/planner/resource"
+	"northmere.example/rebound/internal/model/commitment"
 	"northmere.example/rebound/internal/state/ledger"
+	"northmere.example/rebound/protocol"
 )
 
 // Free is the cap of a step that has none.
@@ -48,6 +50,9 @@ type Unit struct {
 	// Unplanned means that it has acknowledged no plan, so the ledger sets its Allowance aside everywhere, and not only where it has no cap.
 	Unplanned bool
 	Allowance float32
+	// Only, unless it is empty, holds the cuts that its home has not opted out of. Its plan must then end by FreeBy.
+	Only   commitment.Span
+	FreeBy protocol.Minute
 	// KeptUntil is the step until which a new plan leaves the plan that it follows as it is.
 	KeptUntil int
 	// FirstDebt is what the ledger reckons that it owes.

@@ -236,7 +236,12 @@ func (u *Unit) allowance(own, feeder *repayable, keep float32) float32 {
 
 // available reports whether a unit can be counted on in a cut.
 func (u *Unit) available(c *constraint.Cut) bool {
-	return !u.Overriding && !u.Excluded && u.Unfit == resource.Fit && (u.Movable || u.Following.Holds(c.Last))
+	return !u.Overriding && !u.Excluded && !u.OptsOut(c) && u.Unfit == resource.Fit && (u.Movable || u.Following.Holds(c.Last))
+}
+
+// OptsOut reports whether a unit's home has opted out of a cut, though not of every one.
+func (u *Unit) OptsOut(c *constraint.Cut) bool {
+	return u.FreeBy != 0 && (c.End <= u.Only.From || c.End > u.Only.Until)
 }
 
 // calledOn reports whether a unit is among those needed for a cut. One that is already deeper than any plan would take it is not.

@@ -1,6 +1,7 @@
 package allocate
 
 import (
+	"northmere.example/rebound/internal/decide/planner/constraint"
 	"northmere.example/rebound/internal/decide/planner/measure"
 	"northmere.example/rebound/internal/decide/planner/risk"
 )
@@ -75,6 +76,9 @@ func (x *Section) setRoom(s *Site, k int, use *usage) {
 func (x *Section) openUnit(s *Site, u *Unit, k int, movable bool, use *usage) {
 	step := &x.Steps[k]
 	u.Begin(k)
+	if movable && u.held && u.FreeBy != 0 && step.Until+constraint.Phases > u.FreeBy {
+		u.release()
+	}
 	warming := u.enlisted && u.Felt && x.preheats(s, k)
 	u.deciding = movable && (u.held || warming || u.enlisted && s.InScope.Has(k))
 	u.refused, u.leaves, u.won, u.forgone, u.Lift = false, false, 0, 0, 0

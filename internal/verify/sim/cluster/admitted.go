@@ -23,9 +23,6 @@ func (s scope) covers(d *device) bool {
 	return s == nil || d.moved || slices.Contains(s, d.transformer)
 }
 
-// cycling is how far the thermostats of one small feeder may be above their mean in the minutes of a cut.
-const cycling = 0.1
-
 // promises checks that admitted kW never exceeds what can be given. That is what the
 // homes would truly give with all their heating off and their batteries covering their load.
 type promises struct {
@@ -109,7 +106,7 @@ func (p *promises) most(during promise, asOf millis, events ...*event) (most flo
 					// It has a few homes for half an hour, and their thermostats may all be calling then.
 					called += p.ratedKW(d.home)
 				} else {
-					called += home.KW * (1 + cycling)
+					called += home.KW
 				}
 			}
 		}

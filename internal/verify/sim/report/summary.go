@@ -46,6 +46,9 @@ func Summary(w io.Writer, r *judge.Result) {
 		}
 	}
 	fmt.Fprintf(w, "Guards failed: %s\n", list(r.GuardsFailed))
+	if len(r.TooSmall) > 0 {
+		fmt.Fprintf(w, "Guards not judged where there are under 1,000 homes: %s\n", list(r.TooSmall))
+	}
 	if len(r.NotRun) > 0 {
 		fmt.Fprintf(w, "Not run: %s\n", list(r.NotRun))
 	}

@@ -87,7 +87,7 @@ function formOf(query, fleet) {
     field('Name', input('name', { maxlength: 128, placeholder: 'optional' })),
     field(`Start, in ${zone()}`, [input('start', { type: 'datetime-local' }), h('span.muted', {}, `Blank is ${noticeMin} minutes after the call.`)]),
     field('Length, minutes', input('minutes', { type: 'number', min: 1, max: 720, value: readForm(query).minutes, required: true })),
-    field('Ask, MW', input('mw', { type: 'number', min: 0, step: 'any', placeholder: 'all that is available' })),
+    field('Ask, MW', input('mw', { type: 'number', min: 0.001, step: 'any', placeholder: 'all that is available' })),
     field('Refuse below, MW', input('least_mw', { type: 'number', min: 0, step: 'any', placeholder: 'no minimum' })),
     field('Feeder ceiling in recovery, %', input('ceiling', { type: 'number', min: 1, max: 1000, placeholder: '100' })),
     h('fieldset', {}, h('legend.label', {}, 'Scope: none ticked is the whole fleet'), h('div.choices', {}, [...names].map(name =>
