@@ -48,6 +48,10 @@ func TestACallIsWhatItsFormAndDialogSay(t *testing.T) {
 	b.step("a blank ask with a high minimum", func(_ *testing.T, b browser) {
 		refused(b, tonight+"&least_mw=15", "below the minimum of 15 MW")
 	})
+	b.step("an ask of nothing is not a blank one", func(_ *testing.T, b browser) {
+		b.visit(tonight + "&mw=0")
+		b.await("main .decision", "Ask for more than 0 MW")
+	})
 	b.step("too far ahead", func(t *testing.T, b browser) {
 		refused(b, "/plan?scope=east&start=2027-01-20T06:00", "over 24 hours ahead")
 		says(t, town, "event call --scope east --for 1h --mw 0.01 --start 2027-01-20T06:00", "would be refused", "over 24 hours ahead")

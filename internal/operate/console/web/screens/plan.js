@@ -19,6 +19,7 @@ function readForm(query) {
     name: query.get('name') ?? '',
     minutes: Number(query.get('minutes') ?? 120),
     askKW: 1000 * Number(query.get('mw')),
+    asksForNothing: Boolean(query.get('mw')) && !(Number(query.get('mw')) > 0),
     /** What a preview and a call have in common. A blank start moves on with the clock. */
     terms: () => ({
       scope: query.getAll('scope'),
@@ -97,6 +98,7 @@ function formOf(query, fleet) {
 
 /** @param {Form} form */
 async function outlook(form) {
+  if (form.asksForNothing) return [h('p.decision', {}, 'Ask for more than 0 MW, or leave the ask blank for all that is available.')];
   const lengths = [...new Set([...usualLengths, form.minutes])].sort((a, b) => a - b);
   const [available, asked] = await Promise.all([previewOf(form, lengths, 0), form.askKW ? previewOf(form, [form.minutes], form.askKW) : null]);
   const offer = (asked ?? available).chosen;
