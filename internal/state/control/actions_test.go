@@ -25,7 +25,9 @@ func TestUnenrollingARemovedHomeIsRecorded(t *testing.T) {
 
 func TestATransformersRecordLeavesAReleaseToItsShard(t *testing.T) {
 	c := loaded(t)
-	c.do(&control.Call{Call: smallCall("first")})
+	call := smallCall("first")
+	call.AskKWPerHome = 1 // so that every home has a plan to be released from
+	c.do(&control.Call{Call: call})
 	c.do(&control.FreeHome{Home: theHome, Force: true})
 	c.settle()
 	isRelease := func(e schema.Entry) bool { return e.Action.Verb == schema.VerbRelease }
