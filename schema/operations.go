@@ -98,6 +98,7 @@ type Alarm struct {
 	Feeder      string    `json:"feeder,omitempty"`
 	Transformer string    `json:"transformer,omitempty"`
 	Message     string    `json:"message"`
+	KW          float64   `json:"kw,omitempty" doc:"By how much a limit or a promise is missed, where that is known. If it grows by a quarter and 1 kW, an acknowledged alarm is new again."`
 	Since       time.Time `json:"since,omitzero"`
 
 	AcknowledgedBy string    `json:"acknowledged_by,omitempty"`

@@ -143,16 +143,20 @@ func (o *Owner) alarms() []schema.Alarm {
 				ID: code + ":" + t.ID, Code: code, Severity: severity, Feeder: t.Feeder, Transformer: t.ID, Message: fmt.Sprintf(format, args...),
 			})
 		}
+		exceed := func(code string, byKW float64, format string, args ...any) {
+			raise(code, schema.Critical, format, args...)
+			alarms[len(alarms)-1].KW = byKW
+		}
 		if t.AtRiskKW > 0 {
-			raise("at_risk", schema.Critical, "Up to %.1f kW already granted no longer fits, in %d minutes, and has not been withdrawn.", t.AtRiskKW, t.AtRiskMin)
+			exceed("at_risk", t.AtRiskKW, "Up to %.1f kW already granted no longer fits, in %d minutes, and has not been withdrawn.", t.AtRiskKW, t.AtRiskMin)
 		}
 		if load := o.models.Overload(t.ID).KW(); load > 0 {
-			raise("overload", schema.Critical, "It has carried %.1f kW over the last quarter hour, against a limit of %.1f kW.", load, t.LimitKW)
+			exceed("overload", max(load-t.LimitKW, 0), "It has carried %.1f kW over the last quarter hour, against a limit of %.1f kW.", load, t.LimitKW)
 		}
 		if t.OverWithoutEvent {
 			raise("over_without_event", schema.Warning, "It is forecast to pass its limit of %.1f kW in the next 12 hours, even with no event.", t.LimitKW)
 		} else if load := s.unruly[i].KW(); load > t.LimitKW {
-			raise("over_by_overrides", schema.Critical,
+			exceed("over_by_overrides", load-t.LimitKW,
 				"Overridden and released homes bring it to %.1f kW against a limit of %.1f kW, and no plan can lower that. Release no more homes here.", load, t.LimitKW)
 		}
 		switch s.meters[i] {

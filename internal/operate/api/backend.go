@@ -4,11 +4,11 @@ package api
 
 import (
 	"context"
-	"crypto/cipher"
 	"io"
 	"time"
 
 	"northmere.example/rebound/internal/model/grid"
+	"northmere.example/rebound/internal/operate/openadr"
 	"northmere.example/rebound/protocol"
 	"northmere.example/rebound/schema"
 )
@@ -27,7 +27,7 @@ type Backend interface {
 	Corrections
 	Operations
 	Cluster
-	Documents
+	openadr.Store
 }
 
 // Fleet takes enrolment data, feeds and device credentials.
@@ -152,14 +152,4 @@ type Cluster interface {
 	// StartClock and InjectFault are Forbidden unless the cluster was founded for simulation.
 	StartClock(ctx context.Context, by string, start schema.ClockStart) error
 	InjectFault(ctx context.Context, by string, fault schema.Fault) error
-}
-
-// Documents is a small replicated store, in which OpenADR keeps its programs and events.
-type Documents interface {
-	// Sealer seals what a client is given to keep, so that any server of the cluster can open it and nobody else.
-	Sealer() cipher.AEAD
-	// Documents returns those whose keys start with prefix, including every acknowledged change.
-	Documents(ctx context.Context, prefix string) (map[string][]byte, error)
-	// PutDocument stores a value of up to 64 KiB. An empty one deletes the key.
-	PutDocument(ctx context.Context, by, key string, value []byte) error
 }

@@ -19,6 +19,7 @@ import (
 	"northmere.example/rebound/internal/operate/api"
 	"northmere.example/rebound/internal/operate/callers"
 	"northmere.example/rebound/internal/operate/openadr"
+	"northmere.example/rebound/internal/state/control"
 	"northmere.example/rebound/protocol"
 	"northmere.example/rebound/schema"
 )
@@ -238,6 +239,6 @@ func (b *slowReads) Transformers(context.Context, schema.TransformerQuery) (none
 func (b *slowReads) Ledger(context.Context, string, schema.Span) (none schema.Ledger, _ error) {
 	return none, b.work()
 }
-func (b *slowReads) Documents(context.Context, string) (none map[string][]byte, _ error) {
+func (b *slowReads) Shelf(context.Context) (none control.Shelf, _ error) {
 	return none, b.work()
 }

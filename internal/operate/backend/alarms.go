@@ -66,14 +66,14 @@ func (b *Backend) AcknowledgeAlarms(ctx context.Context, by string, ids []string
 	if err != nil {
 		return err
 	}
-	var present []string
+	var present control.AcknowledgeAlarms
 	ids = slices.Sorted(slices.Values(ids))
 	for _, alarm := range alarms {
 		if _, named := slices.BinarySearch(ids, alarm.ID); named {
-			present = append(present, alarm.ID)
+			present.IDs, present.Grades = append(present.IDs, alarm.ID), append(present.Grades, control.GradeOf(alarm))
 		}
 	}
-	return b.change(api.AsStep(ctx, "", slices.Compact(ids)), by, &control.AcknowledgeAlarms{IDs: present})
+	return b.change(api.AsStep(ctx, "", slices.Compact(ids)), by, &present)
 }
 
 // WatchAlarms runs until ctx ends. While this server leads the control group it
@@ -97,8 +97,11 @@ func (b *Backend) trackAlarms(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	b.Host.PeekControl(func(s *control.State) { news.Notices = s.Unposted(alarms, b.Host.Clock.Now()) })
-	if len(news.Raised)+len(news.Ended)+len(news.Notices) == 0 {
+	var offers bool
+	b.Host.PeekControl(func(s *control.State) {
+		news.Notices, offers = s.Unposted(alarms, b.Host.Clock.Now()), s.OffersDue(b.Host.Clock.Now())
+	})
+	if len(news.Raised)+len(news.Ended)+len(news.Worse)+len(news.Notices) == 0 && !offers {
 		return nil
 	}
 	return b.change(ctx, "", &news)

@@ -35,6 +35,14 @@ func (b *Backend) admit(ctx context.Context, command *control.Command) (event sc
 	if err != nil {
 		return event, err
 	}
+	if event, err = b.awaitDecision(ctx, outcome); event.Decision != "" && event.Decision != schema.Pending {
+		b.Log.Info("answered a call", "event", event.ID, "by", command.By, "decision", event.Decision, "admitted_kw", event.AdmittedKW, "took", time.Since(began))
+	}
+	return event, err
+}
+
+// awaitDecision returns the event that a call made, once it is decided and its shards have it.
+func (b *Backend) awaitDecision(ctx context.Context, outcome control.Outcome) (event schema.Event, err error) {
 	ctx, cancel := b.Host.WithTimeout(ctx, decisionPatience)
 	defer cancel()
 	err = b.Host.AwaitControl(ctx, func(s *control.State) bool {
@@ -44,7 +52,6 @@ func (b *Backend) admit(ctx context.Context, command *control.Command) (event sc
 	if err != nil {
 		return event, err
 	}
-	b.Log.Info("answered a call", "event", event.ID, "by", command.By, "decision", event.Decision, "admitted_kw", event.AdmittedKW, "took", time.Since(began))
 	if b.awaitOrder(ctx, event.ID); event.Decision != schema.Refused {
 		if err := b.checkOrderTaken(event.ID); err != nil {
 			return event, err

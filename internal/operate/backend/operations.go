@@ -82,13 +82,3 @@ func (b *Backend) SetFreeze(ctx context.Context, by string, freeze schema.Freeze
 	}
 	return b.awaitDelivery(ctx)
 }
-
-// Documents implements api.Documents.
-func (b *Backend) Documents(ctx context.Context, prefix string) (map[string][]byte, error) {
-	return read(ctx, b, func(s *control.State) (map[string][]byte, error) { return s.Documents(prefix), nil })
-}
-
-// PutDocument implements api.Documents.
-func (b *Backend) PutDocument(ctx context.Context, by, key string, value []byte) error {
-	return b.change(ctx, by, &control.PutDocument{Key: key, Value: value})
-}

@@ -2,5 +2,5 @@ package backend
 
 import "crypto/cipher"
 
-// Sealer implements api.Documents.
+// Sealer implements openadr.Store.
 func (b *Backend) Sealer() cipher.AEAD { return b.deviceSecret().Sealer() }

@@ -30,17 +30,20 @@ func (b *Backend) postSome(ctx context.Context, sender *webhook.Sender) (wait ti
 	var queue []control.Notice
 	look := func(s *control.State) {
 		address = s.Settings().AlarmWebhook
-		queue, failure = s.Notices(webhook.MaxAlarms)
+		queue, failure = s.Notices(control.MaxNotices)
+	}
+	if !b.leadsControl() {
+		return queueCheck
 	}
 	// A leader that has been replaced must not post what its successor already has.
-	if b.Host.PeekControl(look); len(queue) == 0 || !b.leadsControl() || b.Host.Sync(ctx, host.ControlGroup) != nil {
+	if b.Host.PeekControl(look); len(queue) == 0 || b.Host.Sync(ctx, host.ControlGroup) != nil {
 		return queueCheck
 	}
 	if b.Host.PeekControl(look); len(queue) == 0 || address == "" {
 		return queueCheck
 	}
 	posted, wait := sender.Send(ctx, address, queue)
-	if posted == nil || posted.Through == 0 && posted.Failure == failure {
+	if posted == nil || posted.Through == 0 && posted.Early == 0 && posted.Failure == failure {
 		return wait
 	}
 	if err := b.change(ctx, "", posted); err != nil {

@@ -2,7 +2,7 @@
 declare namespace API {
   interface Accepted { dry_run?: boolean; ignored_columns?: string[] | null; notes?: string[] | null; readings: number; skipped?: number; unused?: Unused[] | null }
   interface Action { changes?: FieldChange[] | null; detail?: string; operator: string; request_id?: string; verb: string }
-  interface Alarm { acknowledged_at?: string; acknowledged_by?: string; code: string; feeder?: string; id: string; message: string; severity: 'warning' | 'critical'; since?: string; transformer?: string }
+  interface Alarm { acknowledged_at?: string; acknowledged_by?: string; code: string; feeder?: string; id: string; kw?: number; message: string; severity: 'warning' | 'critical'; since?: string; transformer?: string }
   interface AlarmGroup { alarms: number; feeder?: string; kinds: AlarmKind[] | null; worst: Alarm[] | null }
   interface AlarmKind { alarms: number; code: string; severity: 'warning' | 'critical'; unacknowledged: number }
   interface AlarmSummary { feeders: number; groups: AlarmGroup[] | null; unacknowledged: number }

@@ -16,13 +16,12 @@ import (
 
 // oneOperator is a backend and a gatekeeper that know one token.
 type oneOperator struct {
-	twoFeeders
-	token string
+	Backend
+	token      string
+	reportedOn protocol.EventID
 }
 
 func (*oneOperator) Sealer() cipher.AEAD { return identity.Secret{1}.Sealer() }
-
-func (*oneOperator) Note(context.Context, string, string) error { return nil }
 
 func (o *oneOperator) Authenticate(_ context.Context, token string) (schema.Operator, error) {
 	if token != o.token {
@@ -42,15 +41,19 @@ func (*oneOperator) Hold(w http.ResponseWriter, _ *http.Request, _ string, _ int
 }
 
 func (*oneOperator) Explain(err error) (int, string) {
-	return map[schema.Code]int{schema.Unauthenticated: 401, schema.Forbidden: 403, schema.Invalid: 400}[schema.CodeOf(err)], err.Error()
+	return map[schema.Code]int{
+		schema.Unauthenticated: 401, schema.Forbidden: 403, schema.Invalid: 400,
+		schema.NotFound: 404, schema.Conflict: 409, schema.TooLarge: 413, schema.Unavailable: 503,
+	}[schema.CodeOf(err)], err.Error()
 }
 
-func (*oneOperator) Reduction(context.Context, protocol.EventID, schema.ReductionQuery) (schema.Reduction, error) {
+func (o *oneOperator) Reduction(_ context.Context, id protocol.EventID, _ schema.ReductionQuery) (schema.Reduction, error) {
+	o.reportedOn = id
 	return schema.Reduction{Points: []schema.ReductionPoint{{Minutes: 60, BaselineKW: 5, ActualKW: -3, ReductionKW: 8}}}, nil
 }
 
 func TestATokenHasOnlyTheScopesAskedFor(t *testing.T) {
-	backend := &oneOperator{twoFeeders{documents: map[string][]byte{}}, "rbt_SECRET"}
+	backend := newDispatcher(t)
 	send := func(method, path, token, body string) *httptest.ResponseRecorder {
 		r, w := httptest.NewRequestWithContext(t.Context(), method, Root+path, strings.NewReader(body)), httptest.NewRecorder()
 		r.Header.Set("Authorization", "Bearer "+token)
@@ -84,7 +87,7 @@ func TestATokenHasOnlyTheScopesAskedFor(t *testing.T) {
 }
 
 func TestAReportOfExportIsValidAndKeepsItsEnergy(t *testing.T) {
-	report, err := (&server{backend: new(oneOperator)}).reportOn(t.Context(), schema.Event{})
+	report, err := (&server{backend: new(oneOperator)}).reportOn(t.Context(), link(eventRequest{}, schema.Event{}))
 	if payloads := report.Resources[0].Intervals[0].Payloads; err != nil || payloads[1].Values[0] != 0.0 || payloads[2].Values[0] != -8.0 {
 		t.Errorf("got %v, %v", payloads, err)
 	}

@@ -3,6 +3,7 @@ package openadr
 import (
 	"cmp"
 	"context"
+	"crypto/rand"
 	"crypto/sha256"
 	"encoding/json"
 	"fmt"
@@ -10,79 +11,29 @@ import (
 	"strconv"
 	"strings"
 	"time"
-	"unicode/utf8"
 
+	"northmere.example/rebound/internal/state/control"
 	"northmere.example/rebound/protocol"
 	"northmere.example/rebound/schema"
 )
 
 const (
-	// eventPrefix is followed by the request id of the call that the document led to.
-	eventPrefix = "openadr/events/"
 	// immediateNotice is the time that devices are given to store a plan for an event that starts "now".
 	immediateNotice = 3 * time.Minute
 	// honouredShare of a setpoint must be admitted. The rest allows for rounding in the plans.
 	honouredShare = 0.99
 )
 
-// linked is what a client last sent, and the dispatcher's event that came of it.
-type linked struct {
-	sent   eventRequest
-	actual schema.Event
-}
-
-func (l linked) key() string { return eventPrefix + l.actual.Call.RequestID }
-
-// origin returns what "now" meant in a body that led to this event.
-func (l linked) origin(sent eventRequest) time.Time {
-	epoch := time.Unix(0, 0)
-	asked, _ := signalOf(sent, epoch)
-	if wait := asked.start.Sub(epoch); wait >= 0 && wait < 365*24*time.Hour { // no event that gives its start is then
-		return l.actual.Call.Start.Add(-wait)
-	}
-	return time.Time{}
-}
-
-// view is the event as sent, with its span put right if it started "now" or has been changed elsewhere.
-func (l linked) view() event {
-	view := event{metadata{fmt.Sprint(l.actual.ID), l.actual.CalledAt, l.actual.CalledAt, "EVENT"}, l.sent}
-	if n := len(l.actual.Changes); n > 0 {
-		view.Modified = l.actual.Changes[n-1].At
-	}
-	asked, _ := signalOf(l.sent, time.Unix(0, 0)) // no event starts then
-	if start := l.actual.Call.Start; asked.value > 0 && (!asked.start.Equal(start) || !asked.end.Equal(l.actual.End)) {
-		view.Duration, view.Period = "", periodOf(start, max(l.actual.End.Sub(start), 0))
-		view.Intervals = []interval{{Payloads: []valuesMap{payloadOf(asked.payload, asked.value)}}}
-	}
-	return view
-}
-
-// events returns those that were called through OpenADR and not deleted, oldest first.
-func (s *server) events(ctx context.Context) ([]linked, error) {
-	documents, err := load[eventRequest](ctx, s.backend, eventPrefix)
-	if err != nil {
-		return nil, err
-	}
-	all, err := s.backend.Events(ctx)
-	var events []linked
-	for _, actual := range slices.Backward(all) {
-		if sent, ok := documents[eventPrefix+actual.Call.RequestID]; ok && actual.Decision != schema.Refused {
-			events = append(events, linked{sent, actual})
-		}
-	}
-	return events, err
-}
-
 func (s *server) event(ctx context.Context, id string) (linked, error) {
-	events, err := s.events(ctx)
-	if i := slices.IndexFunc(events, func(e linked) bool { return fmt.Sprint(e.actual.ID) == id }); i >= 0 {
-		return events[i], nil
+	st, err := s.read(ctx)
+	if err != nil {
+		return linked{}, err
 	}
-	return linked{}, cmp.Or[error](err, schema.Errorf(schema.NotFound, "there is no event %.130q", id))
+	return st.event(id)
 }
 
 func (s *server) searchEvents(ctx context.Context, r request) ([]event, error) {
-	events, err := s.events(ctx)
+	st, err := s.read(ctx)
 	if err != nil {
 		return nil, err
 	}
@@ -91,61 +42,98 @@ func (s *server) searchEvents(ctx context.Context, r request) ([]event, error) {
 		return nil, invalid("active must be true or false")
 	}
 	var found []event
-	for _, e := range events {
-		timely := !onlyActive || s.isOpen(e.actual)
-		if timely && r.matches("programID", e.sent.ProgramID) && r.matches("targets", e.sent.Targets...) {
+	for _, e := range st.events {
+		timely := !onlyActive || e.cuts(s.backend.Now())
+		if timely && r.matches("programID", e.sent.ProgramID) && r.matches("targets", e.first().Call.Scope...) {
 			found = append(found, e.view())
 		}
 	}
 	return page(r, found)
 }
 
-// isOpen reports whether some of an event's cut is still to come.
-func (s *server) isOpen(e schema.Event) bool {
-	return e.Unconfirmed || e.ContinuedAs != 0 || e.Decision != schema.Refused && !e.Cancelled && e.End.After(s.backend.Now())
-}
-
 func (s *server) readEvent(ctx context.Context, r request) (event, error) {
 	found, err := s.event(ctx, r.PathValue("id"))
-	return found.view(), err
-}
-
-func (s *server) createEvent(ctx context.Context, r request) (event, error) {
-	var created linked
-	if err := r.decode(&created.sent); err != nil {
-		return event{}, err
-	}
-	call, err := s.callFor(ctx, created.sent)
 	if err != nil {
 		return event{}, err
 	}
-	if call, err = s.identify(ctx, call, created.sent); err != nil {
-		return event{}, err
-	}
-	created.actual = schema.Event{Call: call, End: call.Start.Add(time.Duration(call.DurationMin) * time.Minute)}
-	err = s.unlessClashing(ctx, r.by, created, func() error { return s.call(ctx, r.by, &created) })
-	return created.view(), err
+	return found.view(), nil
 }
 
-// call makes the dispatcher's event, and puts it in l.
-func (s *server) call(ctx context.Context, by string, l *linked) (err error) {
-	// Stored first: a crash in between must leave an unused document, never an event that its caller cannot see.
-	key := l.key()
-	if err := s.store(ctx, by, key, l.sent); err != nil {
-		return err
+func (s *server) createEvent(ctx context.Context, r request) (event, error) {
+	var sent eventRequest
+	if err := r.decode(&sent); err != nil {
+		return event{}, err
 	}
-	if l.actual, err = s.backend.Call(ctx, by, l.actual.Call); err == nil && l.actual.Decision == schema.Refused {
-		err = schema.Errorf(schema.Conflict, "the event was refused, and no home is affected: %s", l.actual.Reason)
+	// The standard has no request id, and overlapping asks add up, so the same body counts as a retry while its event is open.
+	body, _ := json.Marshal(sent) // it was read from JSON
+	digest := sha256.Sum256(body)
+	idPrefix := fmt.Sprintf("openadr-%x-", digest[:12])
+	return transact(ctx, s, func(st stored) (event, error) {
+		for _, l := range st.events {
+			if l.isOpen(s.backend.Now()) && (strings.HasPrefix(l.first().Call.RequestID, idPrefix) || sameDocument(l.sent, sent)) {
+				return s.answerRepeat(ctx, l)
+			}
+		}
+		return s.call(ctx, r.by, st, sent, idPrefix)
+	})
+}
+
+// answerRepeat writes nothing, so it undoes no update.
+func (s *server) answerRepeat(ctx context.Context, l linked) (_ event, err error) {
+	if l.live().Unconfirmed {
+		return event{}, schema.Errorf(schema.Conflict,
+			"this is event %s, which cuts nobody since the cluster was restored from a backup; have the control room confirm it, or delete it and post it again", l.id())
 	}
-	if schema.CodeOf(err) == schema.Invalid || l.actual.Decision == schema.Refused {
-		_ = s.backend.PutDocument(ctx, by, key, nil) // one that stays is never listed
+	if l.live().Event, err = s.backend.AwaitEvent(ctx, l.live().ID); err != nil {
+		return event{}, err
 	}
-	return err
+	return l.answer()
+}
+
+func (l linked) answer() (event, error) {
+	if l.live().Decision == schema.Refused {
+		return event{}, schema.Errorf(schema.Conflict, "the event was refused, and no home is affected: %s", l.live().Reason)
+	}
+	return l.view(), nil
+}
+
+// call makes a new event, whose request id begins with idPrefix.
+func (s *server) call(ctx context.Context, by string, st stored, sent eventRequest, idPrefix string) (event, error) {
+	fleet, err := s.backend.Fleet(ctx)
+	if err != nil {
+		return event{}, err
+	}
+	now := s.backend.Now()
+	call, err := st.callFor(sent, fleet, now)
+	if err != nil {
+		return event{}, err
+	}
+	if err := st.checkPriority(sent.Priority, foreseen(call, fleet), fleet, now); err != nil {
+		return event{}, err
+	}
+	call.RequestID = idPrefix + rand.Text()
+	made, err := s.commit(ctx, st, control.CallCommand(by, call), control.DocumentWrite{
+		Key: control.EventDocuments + call.RequestID, Value: encode(sent),
+		Needs: []string{programPrefix + sent.ProgramID}, Beside: control.EventDocuments, Replaces: st.lastCalled(idPrefix),
+	})
+	if err != nil {
+		return event{}, err
+	}
+	return linked{sent: sent, line: []control.ScopedEvent{{Event: made}}}.answer()
+}
+
+// lastCalled returns the last event that a body led to, even if it has been deleted, or zero.
+func (st stored) lastCalled(idPrefix string) protocol.EventID {
+	for _, e := range slices.Backward(st.shelf.Events) {
+		if strings.HasPrefix(e.Call.RequestID, idPrefix) && e.Decision != schema.Refused {
+			return linked{line: st.lineOf(e)}.live().ID
+		}
+	}
+	return 0
 }
 
 // callFor translates an event. Targets are its scope, and default to its program's.
-func (s *server) callFor(ctx context.Context, sent eventRequest) (schema.Call, error) {
-	now := s.backend.Now()
+func (st stored) callFor(sent eventRequest, fleet schema.Fleet, now time.Time) (schema.Call, error) {
 	soonest := now.Add(immediateNotice).Truncate(time.Minute)
 	asked, err := signalOf(sent, soonest)
 	if !asked.start.Before(now) {
@@ -154,120 +142,119 @@ func (s *server) callFor(ctx context.Context, sent eventRequest) (schema.Call, e
 	if err == nil {
 		asked, err = asked.cut(soonest)
 	}
-	switch {
+	switch err = cmp.Or(err, sent.checkForm()); {
 	case err != nil:
 		return schema.Call{}, err
 	case asked.value == 0:
 		return schema.Call{}, invalid("the event asks for nothing; give it an interval with a duration and a value above 0")
 	case !asked.end.After(asked.start):
 		return schema.Call{}, invalid("the event is over, or will be before devices can hear of it")
-	case utf8.RuneCountInString(sent.Name) > maxNameLength:
-		return schema.Call{}, invalid("eventName may have %d characters", maxNameLength)
 	}
-	program, err := s.program(ctx, sent.ProgramID)
-	if schema.CodeOf(err) == schema.NotFound {
-		err = invalid("programID: %v", err)
-	}
+	program, err := st.program(sent.ProgramID)
 	if err != nil {
-		return schema.Call{}, err
+		return schema.Call{}, invalid("programID: %v", err)
 	}
-	call := schema.Call{Name: sent.Name, Scope: sent.Targets, Start: asked.start, DurationMin: int(asked.end.Sub(asked.start).Minutes())}
-	if len(call.Scope) == 0 {
-		call.Scope = program.Targets
-	}
-	homes, err := s.homesIn(ctx, call.Scope)
-	call.AskKWPerHome = asked.value * kwPerHomePerLevel
-	if asked.payload == payloadRelative {
-		// The standard has no answer that means "less than you asked", so a setpoint is met or refused.
-		call.AskKWPerHome = asked.value / float64(max(homes, 1))
-		call.MinKWPerHome = honouredShare * call.AskKWPerHome
-	}
-	return call, err
-}
-
-// identify gives a call its request id. The standard has none, and overlapping
-// asks add up, so the same body counts as a retry while its event is open.
-func (s *server) identify(ctx context.Context, call schema.Call, sent eventRequest) (schema.Call, error) {
-	body, err := json.Marshal(sent)
-	if err != nil {
+	call := schema.Call{Name: sent.Name, Scope: scopeOf(sent.Targets, program.Targets), Start: asked.start, DurationMin: int(asked.end.Sub(asked.start).Minutes())}
+	if err := checkTargets(fleet, call.Scope); err != nil {
 		return call, err
 	}
-	digest := sha256.Sum256(body)
-	prefix := fmt.Sprintf("openadr-%x-", digest[:12])
-	all, err := s.backend.Events(ctx)
-	// The id names the last such event. A count of them would repeat once retention dropped one.
-	var last protocol.EventID
-	for _, e := range all {
-		if strings.HasPrefix(e.Call.RequestID, prefix) {
-			if s.isOpen(e) {
-				return e.Call, nil
-			}
-			last = max(last, e.ID)
-		}
+	switch {
+	case asked.payload == payloadSimple:
+		call.AskKWPerHome = asked.value * kwPerHomePerLevel
+	case asked.value < leastKW || asked.value > control.MostAsked.KW()*float64(max(fleet.HomesIn(call.Scope), 1)):
+		return call, invalid("a setpoint is at least %g kW in all, and at most %g kW a home", leastKW, control.MostAsked.KW())
+	default:
+		// The standard has no answer that means "less than you asked", so a setpoint is met or refused.
+		call.AskKW, call.MinKW = asked.value, honouredShare*asked.value
 	}
-	call.RequestID = fmt.Sprint(prefix, "after-", last)
-	return call, err
+	return call, nil
+}
+
+// scopeOf returns an event's targets, or else its program's, as a sorted set.
+func scopeOf(own, inherited []string) schema.Scope {
+	if len(own) == 0 {
+		own = inherited
+	}
+	return slices.Compact(slices.Sorted(slices.Values(own)))
 }
 
 func (s *server) updateEvent(ctx context.Context, r request) (event, error) {
-	current, err := s.event(ctx, r.PathValue("id"))
-	if err != nil {
+	var update eventRequest
+	if err := r.decode(&update); err != nil {
 		return event{}, err
 	}
-	var sent eventRequest
-	if err := r.decode(&sent); err != nil {
-		return event{}, err
-	}
-	sent = current.sent.updatedBy(sent)
-	change, err := current.changeTo(sent)
-	if err != nil {
-		return event{}, err
-	}
-	write := func() error { return s.update(ctx, r.by, &current, sent, change) }
-	if change.Cancel || change.ByMin <= 0 && samePriority(sent.Priority, current.sent.Priority) {
-		err = write()
-	} else {
-		proposed := linked{sent, current.actual}
-		proposed.actual.End = current.actual.End.Add(time.Duration(change.ByMin) * time.Minute)
-		err = s.unlessClashing(ctx, r.by, proposed, write)
-	}
-	return current.view(), err
+	return transact(ctx, s, func(st stored) (event, error) {
+		l, err := st.event(r.PathValue("id"))
+		if err != nil {
+			return event{}, err
+		}
+		sent, err := l.completed(update)
+		if err != nil {
+			return event{}, err
+		}
+		program, _ := st.program(l.sent.ProgramID) // an event that has lost its program has nothing to inherit
+		change, err := l.changeTo(sent, program.Targets, s.backend.Now())
+		if err != nil {
+			return event{}, err
+		}
+		if change.Cancel {
+			sent = l.sent // it keeps its level, and its span then ends at the cancel
+		}
+		write := control.DocumentWrite{Value: encode(sent)}
+		if change.ByMin > 0 || !samePriority(sent.Priority, l.sent.Priority) {
+			if err := s.checkUpdatedPriority(ctx, st, l, sent.Priority, change.ByMin); err != nil {
+				return event{}, err
+			}
+			write.Beside = control.EventDocuments
+		}
+		if err := s.change(ctx, r.by, st, l, change, write); err != nil {
+			return event{}, err
+		}
+		// The cluster dates the write, so the answer is read back. It stands even if that fails.
+		if written, err := s.event(ctx, l.id()); err == nil && sameDocument(written.sent, sent) {
+			return written.view(), nil
+		}
+		l.sent, l.modified = sent, s.backend.Now()
+		return l.view(), nil
+	})
 }
 
-// update turns l into sent. A cancelled event keeps its level, and its span then ends at the cancel.
-func (s *server) update(ctx context.Context, by string, l *linked, sent eventRequest, change schema.ChangeRequest) (err error) {
-	if l.actual, err = s.apply(ctx, by, l.actual, change); err != nil || change.Cancel {
+func (s *server) checkUpdatedPriority(ctx context.Context, st stored, l linked, priority *uint, byMin int) error {
+	fleet, err := s.backend.Fleet(ctx)
+	if err != nil || !l.isOpen(s.backend.Now()) {
 		return err
 	}
-	l.sent = sent
-	return s.store(ctx, by, l.key(), sent)
+	proposed := *l.live()
+	proposed.End = proposed.End.Add(time.Duration(byMin) * time.Minute)
+	return st.checkPriority(priority, proposed, fleet, s.backend.Now())
 }
 
-// apply makes a change, unless there is nothing left for it to do.
-func (s *server) apply(ctx context.Context, by string, e schema.Event, change schema.ChangeRequest) (schema.Event, error) {
-	if change.ByMin == 0 && (!change.Cancel || !s.isOpen(e)) {
-		return e, nil
+// change writes an event's document, with a change to its cut unless there is nothing left for that to do. It brings l.live up to date.
+func (s *server) change(ctx context.Context, by string, st stored, l linked, change schema.ChangeRequest, write control.DocumentWrite) (err error) {
+	write.Key, write.Needs = l.key(), []string{l.key()}
+	live := l.live()
+	if change.ByMin != 0 || change.Cancel && l.isOpen(s.backend.Now()) {
+		change.RequestID = "openadr-" + rand.Text()
+		live.Event, err = s.commit(ctx, st, control.ReviseCommand(by, live.ID, change), write)
+		return err
 	}
-	if change.Cancel && e.ContinuedAs != 0 { // the caller knows nothing of the restore
-		all, err := s.backend.Events(ctx)
-		if at := slices.IndexFunc(all, func(next schema.Event) bool { return next.ID == e.ContinuedAs }); at >= 0 {
-			_, err = s.apply(ctx, by, all[at], change)
+	// This may repeat a request that was told that its change had yet to reach the shards.
+	if len(live.Changes) > 0 && live.Phase != schema.Ended || change.Cancel && live.Cancelled {
+		if _, err := s.backend.AwaitEvent(ctx, live.ID); err != nil {
+			return err
 		}
-		return e, err
 	}
-	// Two copies of one update see the same revision, and so make one change.
-	change.RequestID = fmt.Sprintf("openadr-%d-%d-%d", e.ID, e.Revision, change.ByMin)
-	result, err := s.backend.Change(ctx, by, e.ID, change)
-	return result.Event, err
+	_, err = s.commit(ctx, st, &control.Command{By: by, Change: &control.OnlyDocument{}}, write)
+	return err
 }
 
 func (s *server) deleteEvent(ctx context.Context, r request) (event, error) {
-	deleted, err := s.event(ctx, r.PathValue("id"))
-	if err != nil {
-		return event{}, err
-	}
-	if _, err := s.apply(ctx, r.by, deleted.actual, schema.ChangeRequest{Cancel: true}); err != nil {
-		return event{}, err
-	}
-	return deleted.view(), s.backend.PutDocument(ctx, r.by, deleted.key(), nil)
+	return transact(ctx, s, func(st stored) (event, error) {
+		l, err := st.event(r.PathValue("id"))
+		if err != nil {
+			return event{}, err
+		}
+		deleted := l.view()
+		return deleted, s.change(ctx, r.by, st, l, schema.ChangeRequest{Cancel: true}, control.DocumentWrite{})
+	})
 }

@@ -4,20 +4,21 @@
 //
 // The dispatcher's own events stay the truth. This package stores only what a
 // client sent, and joins the two on every read, so that a change made in the
-// control room shows here too.
+// control room shows here too. Each write is one command: see store.go.
 package openadr
 
 import (
 	"cmp"
 	"context"
-	"crypto/cipher"
 	"encoding/json"
-	"fmt"
+	"maps"
 	"net/http"
 	"slices"
 	"strconv"
 	"strings"
 	"time"
+
+	jsonv2 "github.com/go-json-experiment/json"
 
 	"northmere.example/rebound/protocol"
 	"northmere.example/rebound/schema"
@@ -33,18 +34,12 @@ const (
 
 // Backend is the part of the dispatcher that OpenADR uses. api.Backend documents it.
 type Backend interface {
+	Store
 	Now() time.Time
-	Sealer() cipher.AEAD
 	Authenticate(ctx context.Context, token string) (schema.Operator, error)
 	CheckCaller(ctx context.Context) error
-	Note(ctx context.Context, by, detail string) error
 	Fleet(ctx context.Context) (schema.Fleet, error)
-	Call(ctx context.Context, by string, call schema.Call) (schema.Event, error)
-	Change(ctx context.Context, by string, id protocol.EventID, change schema.ChangeRequest) (schema.ChangeResult, error)
-	Events(ctx context.Context) ([]schema.Event, error)
 	Reduction(ctx context.Context, id protocol.EventID, query schema.ReductionQuery) (schema.Reduction, error)
-	Documents(ctx context.Context, prefix string) (map[string][]byte, error)
-	PutDocument(ctx context.Context, by, key string, value []byte) error
 }
 
 // Gatekeeper applies the same roles and limits, and hides the same causes, as the operator API.
@@ -73,19 +68,19 @@ func New(backend Backend, gatekeeper Gatekeeper) http.Handler {
 	s.mux.HandleFunc("GET "+Root+"/auth/server", describeAuth)
 	s.mux.HandleFunc("POST "+Root+"/auth/token", s.issueToken)
 
-	route(s, http.MethodGet, "/programs", s.searchPrograms)
+	route(s, http.MethodGet, "/programs", s.searchPrograms, "skip", "limit", "targets")
 	route(s, http.MethodPost, "/programs", s.createProgram)
 	route(s, http.MethodGet, "/programs/{id}", s.readProgram)
 	route(s, http.MethodPut, "/programs/{id}", s.updateProgram)
 	route(s, http.MethodDelete, "/programs/{id}", s.deleteProgram)
 
-	route(s, http.MethodGet, "/events", s.searchEvents)
+	route(s, http.MethodGet, "/events", s.searchEvents, "skip", "limit", "targets", "programID", "active")
 	route(s, http.MethodPost, "/events", s.createEvent)
 	route(s, http.MethodGet, "/events/{id}", s.readEvent)
 	route(s, http.MethodPut, "/events/{id}", s.updateEvent)
 	route(s, http.MethodDelete, "/events/{id}", s.deleteEvent)
 
-	route(s, http.MethodGet, "/reports", s.searchReports)
+	route(s, http.MethodGet, "/reports", s.searchReports, "skip", "limit", "programID", "eventID", "clientName")
 	route(s, http.MethodGet, "/reports/{id}", s.readReport)
 
 	s.mux.HandleFunc("/", func(w http.ResponseWriter, r *http.Request) {
@@ -98,8 +93,8 @@ func New(backend Backend, gatekeeper Gatekeeper) http.Handler {
 	return http.MaxBytesHandler(s.mux, maxBodyBytes)
 }
 
-// route adds a route that viewers may use if it reads, and operators if it writes.
-func route[Out any](s *server, method, path string, handle func(context.Context, request) (Out, error)) {
+// route adds a route that viewers may use if it reads, and operators if it writes. Its query may have only the given parameters.
+func route[Out any](s *server, method, path string, handle func(context.Context, request) (Out, error), parameters ...string) {
 	role, status, scopes := schema.RoleViewer, http.StatusOK, []string{readAll, readTargets}
 	switch {
 	case method == http.MethodGet && strings.HasPrefix(path, "/reports"):
@@ -122,7 +117,7 @@ func route[Out any](s *server, method, path string, handle func(context.Context,
 		w, done, err := s.gatekeeper.Hold(w, admitted.Request, admitted.by, maxBodyBytes, "targets", "programID", "eventID", "clientName")
 		defer done()
 		var out Out
-		if err == nil {
+		if err = cmp.Or(err, admitted.checkParameters(parameters)); err == nil {
 			out, err = handle(admitted.Context(), admitted)
 		}
 		if err != nil {
@@ -154,9 +149,19 @@ func write(w http.ResponseWriter, status int, value any) {
 func invalid(format string, args ...any) error { return schema.Errorf(schema.Invalid, format, args...) }
 
 // decode reads the body. It ignores unknown properties, with which the standard lets clients extend it.
+// A known one is heeded however it is capitalised, since to drop "Targets" would cut the whole fleet.
 func (r request) decode(into any) error {
-	if err := json.NewDecoder(r.Body).Decode(into); err != nil {
-		return invalid("the body does not match the standard: %v", err)
+	if err := jsonv2.UnmarshalRead(r.Body, into, jsonv2.MatchCaseInsensitiveNames(true)); err != nil {
+		return invalid("the body does not match the standard: %.300v", err)
+	}
+	return nil
+}
+
+func (r request) checkParameters(known []string) error {
+	for _, name := range slices.Sorted(maps.Keys(r.URL.Query())) {
+		if !slices.Contains(known, name) {
+			return invalid("this route has no parameter %.60q; it takes %s", name, cmp.Or(strings.Join(known, ", "), "none"))
+		}
 	}
 	return nil
 }
@@ -177,29 +182,4 @@ func page[T any](r request, all []T) ([]T, error) {
 	}
 	rest := all[min(skip, len(all)):]
 	return append([]T{}, rest[:min(limit, len(rest))]...), nil
-}
-
-// load returns the stored documents under a prefix, by key.
-func load[T any](ctx context.Context, backend Backend, prefix string) (map[string]T, error) {
-	stored, err := backend.Documents(ctx, prefix)
-	if err != nil {
-		return nil, err
-	}
-	documents := make(map[string]T, len(stored))
-	for key, data := range stored {
-		var document T
-		if err := json.Unmarshal(data, &document); err != nil {
-			return nil, fmt.Errorf("document %s: %w", key, err)
-		}
-		documents[key] = document
-	}
-	return documents, nil
-}
-
-func (s *server) store(ctx context.Context, by, key string, document any) error {
-	data, err := json.Marshal(document)
-	if err != nil {
-		return err
-	}
-	return s.backend.PutDocument(ctx, by, key, data)
 }

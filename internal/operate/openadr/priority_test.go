@@ -1,92 +1,47 @@
 package openadr
 
-import (
-	"context"
-	"encoding/json"
-	"maps"
-	"strings"
-	"testing"
-	"time"
-
-	"northmere.example/rebound/schema"
-)
-
-// twoFeeders is a backend with feeders elm and oak, which keeps documents.
-type twoFeeders struct {
-	pastEvents
-	documents map[string][]byte
-	elapsed   time.Duration
-}
-
-func (b *twoFeeders) Now() time.Time { return halfPastFive.Add(b.elapsed) }
-
-func (b *twoFeeders) Documents(_ context.Context, prefix string) (map[string][]byte, error) {
-	found := maps.Clone(b.documents)
-	maps.DeleteFunc(found, func(key string, _ []byte) bool { return !strings.HasPrefix(key, prefix) })
-	return found, nil
-}
-
-func (b *twoFeeders) PutDocument(_ context.Context, _, key string, value []byte) error {
-	if b.documents[key] = value; value == nil {
-		delete(b.documents, key)
-	}
-	return nil
-}
-
-func (*twoFeeders) Fleet(context.Context) (schema.Fleet, error) {
-	return schema.Fleet{Feeders: []schema.Feeder{{Name: "elm", Region: "north", Homes: 1}, {Name: "oak", Region: "north", Homes: 1}}}, nil
-}
-
-// anHour is an event of the given priority.
-func anHour(priority *uint, call schema.Call) linked {
-	return linked{eventRequest{Priority: priority}, schema.Event{Call: call, End: call.Start.Add(time.Hour)}}
-}
-
-func succeed() error { return nil }
+import "testing"
 
 func TestEventsOfDifferentPrioritiesAreNeverAddedUp(t *testing.T) {
-	first := anHour(new(uint(1)), schema.Call{RequestID: "first", Scope: schema.Scope{"elm"}, Start: halfPastFive})
-	sent, _ := json.Marshal(first.sent)
-	backend := &twoFeeders{pastEvents: pastEvents{events: []schema.Event{first.actual}}, documents: map[string][]byte{first.key(): sent}}
-	s, end := &server{backend: backend}, first.actual.End
 	for name, c := range map[string]struct {
-		priority *uint
-		call     schema.Call
-		refused  bool
+		start, more string
+		status      int
 	}{
-		"higher, on its region": {new(uint(0)), schema.Call{Scope: schema.Scope{"north"}, Start: halfPastFive}, true},
-		"none, on the fleet":    {nil, schema.Call{Start: end.Add(-time.Minute)}, true},
-		"the same":              {new(uint(1)), schema.Call{Start: halfPastFive}, false},
-		"on another feeder":     {new(uint(0)), schema.Call{Scope: schema.Scope{"oak"}, Start: halfPastFive}, false},
-		"straight after":        {new(uint(0)), schema.Call{Start: end}, false},
-		"its own update":        {new(uint(0)), first.actual.Call, false},
+		"higher, on its region": {evening, `"priority": 0, "targets": ["north"]`, 409},
+		"none, on the fleet":    {"2027-01-18T18:29:00Z", `"priority": null`, 409},
+		"the same":              {evening, `"priority": 1`, 201},
+		"on another feeder":     {evening, `"priority": 0, "targets": ["oak"]`, 201},
+		"straight after":        {"2027-01-18T18:30:00Z", `"priority": 0`, 201},
 	} {
-		err := s.unlessClashing(t.Context(), "ana", anHour(c.priority, c.call), succeed)
-		if (err != nil) != c.refused || c.refused && schema.CodeOf(err) != schema.Conflict || len(backend.documents) != 1 {
-			t.Errorf("%s: got %v, and left %d documents", name, err, len(backend.documents))
-		}
+		t.Run(name, func(t *testing.T) {
+			d := newDispatcher(t)
+			d.expect(201, "POST /events", d.event(evening, 60, `"priority": 2, "targets": ["elm"]`))
+			d.expect(200, "PUT /events/1", d.event(evening, 60, `"priority": 1`))
+			d.expect(c.status, "POST /events", d.event(c.start, 60, c.more))
+		})
 	}
 }
 
 func TestAWriteUnderWayHoldsOffOneOfAnotherPriority(t *testing.T) {
-	backend := &twoFeeders{documents: map[string][]byte{}}
-	post := func(id string, priority uint, write func() error) error {
-		return (&server{backend: backend}).unlessClashing(t.Context(), "ana", anHour(&priority, schema.Call{RequestID: id, Start: halfPastFive}), write)
-	}
-	_ = post("first", 1, func() error {
-		if err := post("second", 0, succeed); schema.CodeOf(err) != schema.Unavailable {
-			t.Errorf("another priority at the same moment got %v", err)
-		}
-		if err := post("third", 1, succeed); err != nil {
-			t.Errorf("the same priority got %v", err)
-		}
-		return schema.Errorf(schema.Unavailable, "no answer")
-	})
-	if post("second", 0, succeed) == nil {
-		t.Error("a write whose outcome is unknown held nothing off")
-	}
-	backend.elapsed = claimLife
-	if err := post("second", 0, succeed); err != nil || len(backend.documents) > 0 {
-		t.Errorf("after the claim expired: got %v, and left %d documents", err, len(backend.documents))
-	}
+	d := newDispatcher(t)
+	d.meanwhile = func() { d.expect(201, "POST /events", d.event(evening, 60, `"priority": 1`)) }
+	d.expect(409, "POST /events", d.event(evening, 60, `"priority": 0`))
+	d.meanwhile = func() { d.expect(201, "POST /events", d.event("2027-01-18T18:30:00Z", 60, `"priority": 0`)) }
+	d.expect(409, "PUT /events/1", d.event(evening, 90, `"priority": 1`))
+	d.expectCut(1, 60)
+
+	const night = "2027-01-18T22:00:00Z"
+	d.offer = 0
+	d.send("POST /events", d.event(night, 60, `"priority": 1`))
+	d.expect(503, "POST /events", d.event(night, 60, `"priority": 0`))
+	d.expect(201, "POST /events", d.event(night, 30, `"priority": 1`))
+}
+
+func TestAnEventKeepsItsHomesFromOtherPrioritiesThroughARenaming(t *testing.T) {
+	d := newDispatcher(t)
+	d.expect(201, "POST /events", d.event(evening, 60, `"priority": 1, "targets": ["elm"]`))
+	d.load("mill", "oak")
+	d.load("pond", "oak")
+	d.expect(409, "POST /events", d.event(evening, 60, `"priority": 2, "targets": ["pond"]`))
+	d.expect(201, "POST /events", d.event(evening, 60, `"priority": 2, "targets": ["oak"]`))
 }

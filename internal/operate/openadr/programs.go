@@ -5,11 +5,10 @@ import (
 	"context"
 	"crypto/rand"
 	"fmt"
-	"maps"
 	"slices"
 	"strings"
-	"unicode/utf8"
 
+	"northmere.example/rebound/internal/state/control"
 	"northmere.example/rebound/schema"
 )
 
@@ -19,105 +18,105 @@ const (
 	maxNameLength = 128
 )
 
-// programs returns all programs, oldest first.
-func (s *server) programs(ctx context.Context) ([]program, error) {
-	stored, err := load[program](ctx, s.backend, programPrefix)
-	return slices.SortedFunc(maps.Values(stored), func(a, b program) int {
-		return cmp.Or(a.Created.Compare(b.Created), cmp.Compare(a.ID, b.ID))
-	}), err
-}
-
-func (s *server) program(ctx context.Context, id string) (program, error) {
-	programs, err := s.programs(ctx)
-	if i := slices.IndexFunc(programs, func(p program) bool { return p.ID == id }); i >= 0 {
-		return programs[i], nil
+func (st stored) program(id string) (program, error) {
+	if i := slices.IndexFunc(st.programs, func(p program) bool { return p.ID == id }); i >= 0 {
+		return st.programs[i], nil
 	}
-	return program{}, cmp.Or[error](err, schema.Errorf(schema.NotFound, "there is no program %.130q", id))
+	return program{}, schema.Errorf(schema.NotFound, "there is no program %.130q", id)
 }
 
 func (s *server) searchPrograms(ctx context.Context, r request) ([]program, error) {
-	programs, err := s.programs(ctx)
+	st, err := s.read(ctx)
 	if err != nil {
 		return nil, err
 	}
-	return page(r, slices.DeleteFunc(programs, func(p program) bool { return !r.matches("targets", p.Targets...) }))
+	return page(r, slices.DeleteFunc(st.programs, func(p program) bool { return !r.matches("targets", p.Targets...) }))
 }
 
 func (s *server) readProgram(ctx context.Context, r request) (program, error) {
-	return s.program(ctx, r.PathValue("id"))
+	st, err := s.read(ctx)
+	if err != nil {
+		return program{}, err
+	}
+	return st.program(r.PathValue("id"))
 }
 
 func (s *server) createProgram(ctx context.Context, r request) (program, error) {
-	return s.saveProgram(ctx, r, metadata{ID: rand.Text(), Created: s.backend.Now(), ObjectType: "PROGRAM"})
+	sent, err := s.programIn(ctx, r)
+	if err != nil {
+		return program{}, err
+	}
+	return transact(ctx, s, func(st stored) (program, error) {
+		if len(st.programs) >= maxPrograms {
+			return program{}, schema.Errorf(schema.Conflict, "there can be %d programs; delete one", maxPrograms)
+		}
+		return s.saveProgram(ctx, r.by, st, program{metadata: metadata{ID: rand.Text(), Created: s.backend.Now(), ObjectType: "PROGRAM"}}, sent)
+	})
 }
 
 func (s *server) updateProgram(ctx context.Context, r request) (program, error) {
-	old, err := s.readProgram(ctx, r)
+	sent, err := s.programIn(ctx, r)
 	if err != nil {
-		return old, err
+		return program{}, err
 	}
-	return s.saveProgram(ctx, r, old.metadata)
+	return transact(ctx, s, func(st stored) (program, error) {
+		old, err := st.program(r.PathValue("id"))
+		if err != nil {
+			return old, err
+		}
+		return s.saveProgram(ctx, r.by, st, old, sent, programPrefix+old.ID)
+	})
 }
 
-func (s *server) saveProgram(ctx context.Context, r request, identity metadata) (program, error) {
-	saved := program{metadata: identity}
-	saved.Modified = s.backend.Now()
-	if err := r.decode(&saved.programRequest); err != nil {
-		return saved, err
+// programIn reads and checks the body of a request.
+func (s *server) programIn(ctx context.Context, r request) (sent programRequest, err error) {
+	if err := r.decode(&sent); err != nil {
+		return sent, err
 	}
-	if length := utf8.RuneCountInString(saved.Name); length == 0 || length > maxNameLength {
-		return saved, invalid("programName must have 1 to %d characters", maxNameLength)
+	if err := sent.checkForm(); err != nil {
+		return sent, err
 	}
-	if _, err := s.homesIn(ctx, saved.Targets); err != nil {
-		return saved, err
+	fleet, err := s.backend.Fleet(ctx)
+	return sent, cmp.Or(err, checkTargets(fleet, sent.Targets))
+}
+
+func (s *server) saveProgram(ctx context.Context, by string, st stored, old program, sent programRequest, needs ...string) (program, error) {
+	if slices.ContainsFunc(st.programs, func(p program) bool { return p.Name == sent.Name && p.ID != old.ID }) {
+		return old, schema.Errorf(schema.Conflict, "there is a program named %q already", sent.Name)
 	}
-	others, err := s.programs(ctx)
-	others = slices.DeleteFunc(others, func(p program) bool { return p.ID == saved.ID })
-	switch {
-	case err != nil:
-		return saved, err
-	case slices.ContainsFunc(others, func(p program) bool { return p.Name == saved.Name }):
-		return saved, schema.Errorf(schema.Conflict, "there is a program named %q already", saved.Name)
-	case len(others) >= maxPrograms:
-		return saved, schema.Errorf(schema.Conflict, "there can be %d programs; delete one", maxPrograms)
+	saved, command := old, &control.Command{By: by, Change: &control.OnlyDocument{}}
+	if !sameDocument(sent, old.programRequest) {
+		saved.programRequest, saved.Modified = sent, s.backend.Now()
+		targets := cmp.Or(strings.Join(saved.Targets, ", "), "the whole fleet")
+		command.Change = &control.Note{Detail: fmt.Sprintf("asked to set the OpenADR program %q, for %.300s", saved.Name, targets)}
 	}
-	targets := cmp.Or(strings.Join(saved.Targets, ", "), "the whole fleet")
-	if err := s.backend.Note(ctx, r.by, fmt.Sprintf("asked to set the OpenADR program %q, for %.300s", saved.Name, targets)); err != nil {
-		return saved, err
-	}
-	return saved, s.store(ctx, r.by, programPrefix+saved.ID, saved)
+	_, err := s.commit(ctx, st, command, control.DocumentWrite{Key: programPrefix + saved.ID, Value: encode(saved), Needs: needs, Beside: programPrefix})
+	return saved, err
 }
 
 func (s *server) deleteProgram(ctx context.Context, r request) (program, error) {
-	deleted, err := s.readProgram(ctx, r)
-	if err != nil {
-		return deleted, err
-	}
-	events, err := s.events(ctx)
-	if err != nil {
-		return deleted, err
-	}
-	for _, e := range events {
-		if e.sent.ProgramID == deleted.ID {
-			return deleted, schema.Errorf(schema.Conflict, "event %d is in this program; delete its events first", e.actual.ID)
+	return transact(ctx, s, func(st stored) (program, error) {
+		deleted, err := st.program(r.PathValue("id"))
+		if err != nil {
+			return deleted, err
 		}
-	}
-	if err := s.backend.Note(ctx, r.by, fmt.Sprintf("asked to delete the OpenADR program %q", deleted.Name)); err != nil {
+		for _, e := range st.events {
+			if e.sent.ProgramID == deleted.ID {
+				return deleted, schema.Errorf(schema.Conflict, "event %s is in this program; delete its events first", e.id())
+			}
+		}
+		key, note := programPrefix+deleted.ID, &control.Note{Detail: fmt.Sprintf("asked to delete the OpenADR program %q", deleted.Name)}
+		_, err = s.commit(ctx, st, &control.Command{By: r.by, Change: note}, control.DocumentWrite{Key: key, Needs: []string{key}, Beside: control.EventDocuments})
 		return deleted, err
-	}
-	return deleted, s.backend.PutDocument(ctx, r.by, programPrefix+deleted.ID, nil)
+	})
 }
 
-// homesIn counts the homes under targets, each of which must name a region or a feeder.
-func (s *server) homesIn(ctx context.Context, targets []string) (int, error) {
-	fleet, err := s.backend.Fleet(ctx)
-	if err != nil {
-		return 0, err
-	}
+// checkTargets refuses one that names no region or feeder.
+func checkTargets(fleet schema.Fleet, targets []string) error {
 	for _, target := range targets {
 		if target == "" || fleet.HomesIn(schema.Scope{target}) == 0 {
-			return 0, invalid("target %.130q is not a region or feeder with enrolled homes", target)
+			return invalid("target %.130q is not a region or feeder with enrolled homes", target)
 		}
 	}
-	return fleet.HomesIn(targets), nil
+	return nil
 }

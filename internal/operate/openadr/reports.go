@@ -3,7 +3,6 @@ package openadr
 import (
 	"cmp"
 	"context"
-	"fmt"
 	"slices"
 	"time"
 
@@ -21,16 +20,16 @@ var reported = []descriptor{
 }
 
 func (s *server) searchReports(ctx context.Context, r request) ([]report, error) {
-	events, err := s.events(ctx)
+	st, err := s.read(ctx)
 	if err != nil {
 		return nil, err
 	}
-	events, err = page(r, slices.DeleteFunc(events, func(e linked) bool {
-		return !r.matches("programID", e.sent.ProgramID) || !r.matches("eventID", fmt.Sprint(e.actual.ID)) || !r.matches("clientName", reporter)
+	events, err := page(r, slices.DeleteFunc(st.events, func(e linked) bool {
+		return !r.matches("programID", e.sent.ProgramID) || !r.matches("eventID", e.ids()...) || !r.matches("clientName", reporter)
 	}))
 	reports := make([]report, len(events))
 	for i := 0; i < len(events) && err == nil; i++ {
-		reports[i], err = s.reportOn(ctx, events[i].actual)
+		reports[i], err = s.reportOn(ctx, events[i])
 	}
 	return reports, err
 }
@@ -41,17 +40,32 @@ func (s *server) readReport(ctx context.Context, r request) (report, error) {
 	if err != nil {
 		return report{}, err
 	}
-	return s.reportOn(ctx, found.actual)
+	return s.reportOn(ctx, found)
 }
 
-func (s *server) reportOn(ctx context.Context, e schema.Event) (report, error) {
-	reduction, err := s.backend.Reduction(ctx, e.ID, schema.ReductionQuery{})
+// reduction returns what an event has given. One that was confirmed after a restore goes on in its successor.
+func (s *server) reduction(ctx context.Context, l linked) (whole schema.Reduction, _ error) {
+	for _, e := range l.line {
+		part, err := s.backend.Reduction(ctx, e.ID, schema.ReductionQuery{})
+		if err != nil {
+			return whole, err
+		}
+		if part.MissingShards > 0 {
+			// The standard cannot mark a report as partial.
+			return whole, schema.Errorf(schema.Unavailable, "part of the fleet did not answer; ask again")
+		}
+		whole.Points = slices.DeleteFunc(whole.Points, func(p schema.ReductionPoint) bool {
+			return len(part.Points) > 0 && p.At.Add(time.Duration(p.Minutes)*time.Minute).After(part.Points[0].At)
+		})
+		whole.Points, whole.AsOf = append(whole.Points, part.Points...), cmp.Or(part.AsOf, whole.AsOf)
+	}
+	return whole, nil
+}
+
+func (s *server) reportOn(ctx context.Context, l linked) (report, error) {
+	reduction, err := s.reduction(ctx, l)
 	if err != nil {
 		return report{}, err
-	}
-	if reduction.MissingShards > 0 {
-		// The standard cannot mark a report as partial.
-		return report{}, schema.Errorf(schema.Unavailable, "part of the fleet did not answer; ask again")
 	}
 	intervals := make([]interval, len(reduction.Points))
 	for i, point := range reduction.Points {
@@ -62,9 +76,9 @@ func (s *server) reportOn(ctx context.Context, e schema.Event) (report, error) {
 			payloadOf("DELTA_USAGE", -point.ReductionKW*length.Hours()),
 		}}
 	}
-	id := fmt.Sprint(e.ID)
+	id, called := l.id(), l.first().CalledAt
 	return report{
-		metadata: metadata{id, e.CalledAt, cmp.Or(reduction.AsOf, e.CalledAt), "REPORT"},
+		metadata: metadata{id, called, cmp.Or(reduction.AsOf, called), "REPORT"},
 		EventID:  id, ClientID: reporter, ClientName: reporter, Name: "reduction",
 		PayloadDescriptors: reported,
 		Resources:          []resource{{"AGGREGATED_REPORT", intervals}},

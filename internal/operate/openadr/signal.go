@@ -22,6 +22,7 @@ const (
 const (
 	kwPerHomePerLevel = 0.5
 	maxLevel          = 3
+	leastKW           = 0.001
 	maxLength         = 12 * time.Hour
 )
 
@@ -72,12 +73,15 @@ func earlier(a, b time.Time) time.Time {
 	return a
 }
 
-// partsOf lists an event's intervals that have a length. One with several values is as many equal parts.
+// partsOf lists an event's intervals that have a length, in order of time. One with several values is as many equal parts.
 func partsOf(e eventRequest, now time.Time) (parts []signal, err error) {
 	whole := *cmp.Or(e.Period, &period{})
 	var next time.Time
 	for i, interval := range e.Intervals {
 		own := *cmp.Or(interval.Period, &period{})
+		if meansNow(own.Start) && isZero(own.Duration) && whole.Duration != "" {
+			own.Duration = "" // both are a generated client's defaults
+		}
 		// Many clients write an unset time as the year 1, so that means now only if no other start applies.
 		if meansNow(own.Start) && (i > 0 || whole.Start != "") {
 			own.Start = ""
@@ -91,6 +95,13 @@ func partsOf(e eventRequest, now time.Time) (parts []signal, err error) {
 		}
 		if len(parts) > 0 {
 			next = parts[len(parts)-1].end
+		}
+	}
+	// The standard asks for no order.
+	slices.SortStableFunc(parts, func(a, b signal) int { return a.start.Compare(b.start) })
+	for i := 1; i < len(parts); i++ {
+		if parts[i].start.Before(parts[i-1].end) {
+			return nil, invalid("the intervals overlap; an event is one level over one unbroken span")
 		}
 	}
 	return parts, nil

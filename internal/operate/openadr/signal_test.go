@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"northmere.example/rebound/internal/state/control"
 	"northmere.example/rebound/schema"
 )
 
@@ -23,6 +24,10 @@ func body(t *testing.T, start, each string, levels []float64, more string) (e ev
 		t.Fatal(err)
 	}
 	return e
+}
+
+func link(sent eventRequest, actual schema.Event) linked {
+	return linked{sent: sent, line: []control.ScopedEvent{{Event: actual}}}
 }
 
 func TestWhatCanBeHonoured(t *testing.T) {
@@ -77,11 +82,8 @@ func TestWhatCanBeHonoured(t *testing.T) {
 func TestAnUpdateIsMeasuredFromTheEventAsItStands(t *testing.T) {
 	const start = "2027-01-18T17:30:00Z"
 	// The control room has extended it from two hours to two and a half.
-	current := linked{
-		sent:   body(t, start, "PT2H", []float64{2}, ""),
-		actual: schema.Event{Call: schema.Call{Start: halfPastFive}, End: halfPastFive.Add(150 * time.Minute)},
-	}
-	if change, err := current.changeTo(current.view().eventRequest); err != nil || change != (schema.ChangeRequest{}) {
+	current := link(body(t, start, "PT2H", []float64{2}, ""), schema.Event{Call: schema.Call{Start: halfPastFive}, End: halfPastFive.Add(150 * time.Minute)})
+	if change, err := current.changeTo(current.view().eventRequest, nil, halfPastFive); err != nil || change != (schema.ChangeRequest{}) {
 		t.Errorf("writing back what was read gave %+v, %v", change, err)
 	}
 	for name, c := range map[string]struct {
@@ -102,22 +104,22 @@ func TestAnUpdateIsMeasuredFromTheEventAsItStands(t *testing.T) {
 		"other level":     {sent: body(t, start, "PT2H", []float64{3}, ""), code: schema.Conflict},
 		"other targets":   {sent: body(t, start, "PT2H", []float64{2}, `"targets": ["east"]`), code: schema.Conflict},
 	} {
-		if change, err := current.changeTo(current.sent.updatedBy(c.sent)); change != c.want || schema.CodeOf(err) != c.code {
+		if change, err := current.changeTo(current.sent.updatedBy(c.sent), nil, halfPastFive); change != c.want || schema.CodeOf(err) != c.code {
 			t.Errorf("%s: got %+v, %v", name, change, err)
 		}
 	}
 }
 
 func TestAnUpdateKeepsWhatNowMeantAndAStartThatHadPassed(t *testing.T) {
-	actual := schema.Event{Call: schema.Call{Start: halfPastFive}, End: halfPastFive.Add(time.Hour)}
+	actual := schema.Event{CalledAt: halfPastFive.Add(-immediateNotice), Call: schema.Call{Start: halfPastFive}, End: halfPastFive.Add(time.Hour)}
 	for start, levels := range map[string][]float64{"0001-01-01T00:00:00Z": {0, 1, 1}, "2027-01-18T17:00:00Z": {1, 1, 1}} {
-		current := linked{body(t, start, "PT30M", levels, ""), actual}
+		current := link(body(t, start, "PT30M", levels, ""), actual)
 		for byMin, sent := range map[int]eventRequest{0: current.sent, -30: body(t, start, "PT30M", levels[:2], ""), 30: body(t, start, "PT30M", append(levels, 1), "")} {
-			if change, err := current.changeTo(sent); err != nil || change != (schema.ChangeRequest{ByMin: byMin}) {
+			if change, err := current.changeTo(sent, nil, halfPastFive); err != nil || change != (schema.ChangeRequest{ByMin: byMin}) {
 				t.Errorf("from %s: got %+v, %v; want %d minutes", start, change, err, byMin)
 			}
 		}
-		if change, err := current.changeTo(current.view().eventRequest); err != nil || change != (schema.ChangeRequest{}) {
+		if change, err := current.changeTo(current.view().eventRequest, nil, halfPastFive); err != nil || change != (schema.ChangeRequest{}) {
 			t.Errorf("from %s: writing back what was read gave %+v, %v", start, change, err)
 		}
 	}

@@ -3,9 +3,53 @@ package openadr
 import (
 	"cmp"
 	"slices"
+	"time"
 
 	"northmere.example/rebound/schema"
 )
+
+// completed fills in an update. The view may show the event's time in another shape than it was sent in,
+// and a period from one shape with intervals from the other would be a span that nobody asked for.
+func (l linked) completed(update eventRequest) (eventRequest, error) {
+	shown := l.view().eventRequest
+	length := cmp.Or(update.Period, &period{}).Duration
+	switch {
+	case update.repeats(l.sent) || sameDocument(shown, l.sent):
+	case update.repeats(shown):
+		return shown.updatedBy(update), nil
+	case update.Intervals == nil && length != "" && !isZero(length) && !l.sent.isOneInterval():
+		return update, invalid("this duration could be of the event as it is shown, or of each interval as it was sent; send the intervals too")
+	}
+	return l.sent.updatedBy(update), nil
+}
+
+// repeats reports whether all that an update says of the event's time is as in another body.
+func (e eventRequest) repeats(known eventRequest) bool {
+	own, other := *cmp.Or(e.Period, &period{}), *cmp.Or(known.Period, &period{})
+	alike := func(a, b interval) bool {
+		return sameDocument(a.Period, b.Period) && sameDocument(a.Payloads, b.Payloads)
+	}
+	return (own.Start == "" || sameTime(own.Start, other.Start)) && (own.Duration == "" || sameLength(own.Duration, other.Duration)) &&
+		(e.Intervals == nil || slices.EqualFunc(e.Intervals, known.Intervals, alike))
+}
+
+// sameTime and sameLength allow for a client that has read a value, and spells it in its own way.
+func sameTime(a, b string) bool {
+	first, err := time.Parse(time.RFC3339, a)
+	second, _ := time.Parse(time.RFC3339, b)
+	return a == b || err == nil && b != "" && first.Equal(second)
+}
+
+func sameLength(a, b string) bool {
+	first, errA := parseDuration(a)
+	second, errB := parseDuration(b)
+	return errA == nil && errB == nil && first == second
+}
+
+// isOneInterval reports whether the event's period alone gives its length.
+func (e eventRequest) isOneInterval() bool {
+	return len(e.Intervals) == 1 && e.Intervals[0].Period == nil && isZero(cmp.Or(e.Duration, "PT0S"))
+}
 
 // updatedBy fills in what an update leaves absent or null, and without which it would say nothing of the cut.
 func (e eventRequest) updatedBy(update eventRequest) eventRequest {
@@ -27,25 +71,40 @@ func (e eventRequest) updatedBy(update eventRequest) eventRequest {
 	return update
 }
 
-// changeTo returns the change that turns the event into sent, which may be none.
-func (l linked) changeTo(sent eventRequest) (none schema.ChangeRequest, err error) {
-	origin, start := cmp.Or(l.origin(l.sent), l.origin(sent)), l.actual.Call.Start
+// changeTo returns the change that turns the event into sent, which may be none. inherited are its program's targets.
+func (l linked) changeTo(sent eventRequest, inherited []string, now time.Time) (none schema.ChangeRequest, err error) {
+	origin := l.origin(l.sent)
+	if origin.IsZero() {
+		// "Now" can stand for the start of an event that has begun, or is about to, and not for one still ahead.
+		origin = earlier(l.origin(sent), now.Add(immediateNotice))
+	}
 	was, _ := signalOf(l.sent, origin) // checked before it was stored
 	asked, err := signalOf(sent, origin)
-	// An event that had begun when it was posted may be said to start at any time before its cut did.
-	sameStart := asked.start.Equal(was.start) || schema.NextMinute(asked.start).Equal(start) || was.start.Before(start) && asked.start.Before(start)
+	sameTargets := len(sent.Targets)+len(l.sent.Targets) == 0 || slices.Equal(scopeOf(sent.Targets, inherited), scopeOf(l.first().Call.Scope, nil))
 	switch {
 	case sent.ProgramID != l.sent.ProgramID:
 		return none, invalid("programID must stay %s", l.sent.ProgramID)
 	case l.sent.zeroedBy(sent) || err == nil && asked.value == 0:
 		return schema.ChangeRequest{Cancel: true}, nil
+	}
+	switch err = cmp.Or(err, sent.checkForm()); {
 	case err != nil:
 		return none, err
-	case asked.payload != was.payload || asked.value != was.value || !sameStart || !slices.Equal(sent.Targets, l.sent.Targets):
+	case asked.payload != was.payload || asked.value != was.value || !l.sameStart(was.start, asked.start) || !sameTargets:
 		return none, schema.Errorf(schema.Conflict, "only an event's end can change; delete it and create another")
 	case asked.end.Equal(was.end):
 		return none, nil // so a client that repeats itself undoes nothing that the control room has done
 	}
-	asked, err = asked.cut(start)
-	return schema.ChangeRequest{ByMin: int(asked.end.Sub(l.actual.End).Minutes())}, err
+	asked, err = asked.cut(l.live().Call.Start)
+	return schema.ChangeRequest{ByMin: int(asked.end.Sub(l.live().End).Minutes())}, err
+}
+
+func (l linked) sameStart(was, asked time.Time) bool {
+	for _, e := range l.line {
+		if schema.NextMinute(asked).Equal(e.Call.Start) {
+			return true
+		}
+	}
+	// An event that had begun when it was posted may be said to start at any time before its cut did.
+	return asked.Equal(was) || was.Before(l.first().CalledAt) && asked.Before(l.first().Call.Start)
 }

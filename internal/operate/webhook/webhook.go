@@ -1,14 +1,17 @@
 // Package webhook posts a queue of alarms to a receiver whose limits are unknown.
 //
 // A post that fails is tried again at half the size, which finds both a limit on bodies and a receiver too slow
-// for a large one. When the head of the queue keeps failing by itself, a later alarm is tried, to tell whether the receiver is down.
+// for a large one. When the head of the queue fails by itself, a later alarm is tried. No status tells an outage from
+// the refusal of one alarm, so the head is set aside only if it fails again while others are taken.
 package webhook
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
+	"maps"
 	"net/http"
 	"net/url"
 	"slices"
@@ -21,10 +24,12 @@ const (
 	// MaxAlarms in one post come to about 30 KB, which common receivers take on their defaults.
 	MaxAlarms = 100
 	timeout   = 10 * time.Second
-	// suspicion is how often an alarm must fail by itself before it is suspected of being the cause.
+	// suspicion is how often an alarm must fail between others that are taken, to be set aside. Once is enough if the status blames the body.
 	suspicion    = 3
 	firstWait    = time.Second
 	longestShift = 4 // the wait doubles up to 16 seconds
+	// farthestShift lets a probe skip the whole queue.
+	farthestShift = 14
 )
 
 // client posts only to the URL that an admin set, and follows no redirect from it.
@@ -36,48 +41,90 @@ var client = &http.Client{
 // Sender remembers how its last posts went. The zero value is ready.
 type Sender struct {
 	size     int // of the next post; zero means MaxAlarms
-	failures int // in a row, of one alarm by itself
-	// early has the notices that the receiver took out of turn, and that are still in the queue.
-	early []uint64
+	failures int // in a row, of the head by itself
+	// working means that the last post was taken, and probing that the next is of a later notice.
+	working, probing bool
+	// doubted is the last notice that was in a post which failed. strikes counts how often the head has failed again just after a success.
+	doubted uint64
+	strikes int
+	// failed has the later notices that failed by themselves, misses counts those in a row, and early is the last that was taken.
+	failed map[uint64]bool
+	misses int
+	early  uint64
 }
 
-// Send posts some notices from the head of a queue, which must not be empty. It returns
-// what became of them, or nil if it is to try with fewer, and how long to wait before the next call.
+// Send makes one post from a queue, which must not be empty. It returns what became
+// of its notices, or nil if it is to try others, and how long to wait before the next call.
 func (s *Sender) Send(ctx context.Context, address string, queue []control.Notice) (_ *control.Posted, wait time.Duration) {
-	if s.size == 0 {
-		s.size = MaxAlarms
+	maps.DeleteFunc(s.failed, func(number uint64, _ bool) bool { return number <= queue[0].Number })
+	if s.probing && len(queue) > 1 {
+		return s.probe(ctx, address, queue[1:])
 	}
-	head := queue[0].Number
-	s.early = slices.DeleteFunc(s.early, func(number uint64) bool { return number < head })
-	if slices.Contains(s.early, head) {
-		return &control.Posted{Through: head}, 0
-	}
-	queue = slices.DeleteFunc(slices.Clone(queue), func(n control.Notice) bool { return slices.Contains(s.early, n.Number) })
+	s.size = cmp.Or(s.size, MaxAlarms)
 	batch := queue[:min(s.size, len(queue))]
+	last := batch[len(batch)-1]
 	status, err := post(ctx, address, batch)
-	refused := status == http.StatusBadRequest || status == http.StatusRequestEntityTooLarge || status == http.StatusUnprocessableEntity
-	if err != nil && len(batch) > 1 {
-		if s.size = len(batch) / 2; refused {
+	again := s.working && last.Number <= s.doubted
+	s.working, s.probing = err == nil, false
+	if err == nil {
+		s.size, s.failures, s.strikes, s.misses, s.early = min(s.size+s.size/4+1, MaxAlarms), 0, 0, 0, 0
+		return &control.Posted{Through: last.Number}, 0
+	}
+	s.doubted = max(s.doubted, last.Number)
+	blamesBody := status == http.StatusBadRequest || status == http.StatusRequestEntityTooLarge || status == http.StatusUnprocessableEntity
+	if len(batch) > 1 {
+		if s.size = len(batch) / 2; blamesBody {
 			return nil, 0
 		}
 		return &control.Posted{Failure: err.Error()}, firstWait
 	}
-	if err != nil && !refused && s.failures >= suspicion && len(queue) > 1 {
-		// If another alarm goes through and this one still does not, the receiver is not simply down.
-		// An empty list would prove nothing: a receiver may refuse it, or take it while its pager is down.
-		other := queue[1+(s.failures-suspicion)%(len(queue)-1)]
-		if _, down := post(ctx, address, []control.Notice{other}); down == nil {
-			s.early = append(s.early, other.Number)
-			status, err = post(ctx, address, batch)
-			refused = err != nil && status != http.StatusTooManyRequests && status != http.StatusServiceUnavailable
-		}
+	if again {
+		s.strikes++
 	}
-	if err != nil && !refused {
-		s.failures++
-		return &control.Posted{Failure: err.Error()}, firstWait << min(s.failures-1, longestShift)
+	if s.strikes >= suspicion || s.strikes > 0 && blamesBody || last.FirstRefused != 0 {
+		s.strikes, s.failures = 0, 0
+		return &control.Posted{Through: last.Number, Refused: true}, 0
 	}
-	s.size, s.failures = min(s.size+s.size/4+1, MaxAlarms), 0
-	return &control.Posted{Through: batch[len(batch)-1].Number, Refused: refused}, 0
+	if s.probing = len(queue) > 1; s.probing {
+		return nil, 0
+	}
+	return s.fail(err)
+}
+
+// probe posts one of the notices behind the head, to tell whether the receiver is down.
+// An empty list would prove nothing: a receiver may refuse it, or take it while its pager is down.
+func (s *Sender) probe(ctx context.Context, address string, rest []control.Notice) (*control.Posted, time.Duration) {
+	other := s.pick(rest)
+	_, err := post(ctx, address, []control.Notice{other})
+	if s.working, s.probing = err == nil, false; err == nil {
+		s.failures, s.misses, s.early = 0, 0, other.Number
+		return &control.Posted{Early: other.Number}, 0
+	}
+	if s.failed == nil {
+		s.failed = map[uint64]bool{}
+	}
+	s.failed[other.Number] = true
+	s.misses++
+	return s.fail(err)
+}
+
+// pick chooses the notice that is likeliest to be taken. Those that are refused come in runs, such as
+// all of one kind, so it goes on from the last that was taken, or else back, and twice as far after each miss.
+func (s *Sender) pick(rest []control.Notice) control.Notice {
+	untried := slices.DeleteFunc(slices.Clone(rest), func(n control.Notice) bool { return s.failed[n.Number] })
+	if len(untried) == 0 {
+		return rest[s.misses%len(rest)]
+	}
+	skip := 1<<min(s.misses, farthestShift) - 1
+	if next := slices.IndexFunc(untried, func(n control.Notice) bool { return n.Number > s.early }); next >= 0 {
+		return untried[min(next+skip, len(untried)-1)]
+	}
+	return untried[max(len(untried)-1-skip, 0)]
+}
+
+func (s *Sender) fail(err error) (*control.Posted, time.Duration) {
+	s.failures++
+	return &control.Posted{Failure: err.Error()}, firstWait << min(s.failures-1, longestShift)
 }
 
 // post returns the receiver's status, if it answered. Its error leaves out the URL, which may hold a secret.

@@ -7,6 +7,7 @@ import (
 	"slices"
 	"strconv"
 	"testing"
+	"time"
 
 	"northmere.example/rebound/internal/operate/webhook"
 	"northmere.example/rebound/internal/state/control"
@@ -27,6 +28,9 @@ func TestEveryAlarmThatAReceiverTakesArrivesOnceAndInOrder(t *testing.T) {
 		"crashes on two in a row, and on none": {func(_ int, batch []uint64) bool {
 			return len(batch) == 0 || slices.Contains(batch, odd) || slices.Contains(batch, odd+1)
 		}, http.StatusInternalServerError, []uint64{odd, odd + 1}},
+		"refuses all for a time":           {func(post int, _ []uint64) bool { return post > 1 && post < 40 }, http.StatusBadRequest, nil},
+		"is too busy for one alarm":        {func(_ int, batch []uint64) bool { return slices.Contains(batch, odd) }, http.StatusServiceUnavailable, []uint64{odd}},
+		"refuses the last alarm":           {func(_ int, batch []uint64) bool { return slices.Contains(batch, alarms) }, http.StatusBadRequest, []uint64{alarms}},
 		"cannot pass alarms on for a time": {func(post int, batch []uint64) bool { return post > 1 && post < 41 && len(batch) > 0 }, http.StatusInternalServerError, nil},
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -54,7 +58,7 @@ func TestEveryAlarmThatAReceiverTakesArrivesOnceAndInOrder(t *testing.T) {
 			var sender webhook.Sender
 			for try := 0; len(queue) > 0 && try < alarms; try++ {
 				if posted, _ := sender.Send(t.Context(), pager.URL, queue); posted != nil {
-					queue = slices.DeleteFunc(queue, func(n control.Notice) bool { return n.Number <= posted.Through })
+					queue = slices.DeleteFunc(queue, func(n control.Notice) bool { return n.Number <= posted.Through || n.Number == posted.Early })
 					if posted.Refused {
 						setAside = append(setAside, posted.Through)
 					}
@@ -72,5 +76,41 @@ func TestEveryAlarmThatAReceiverTakesArrivesOnceAndInOrder(t *testing.T) {
 				t.Errorf("it took %v, and %v were set aside", taken, setAside)
 			}
 		})
+	}
+}
+
+func TestARunOfRefusedAlarmsHoldsUpNoOtherForLong(t *testing.T) {
+	const alarms, refused = 400, 150
+	taken := map[uint64]int{}
+	pager := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		var body struct{ Alarms []uint64 }
+		if err := json.NewDecoder(r.Body).Decode(&body); err != nil || slices.Min(body.Alarms) <= refused {
+			w.WriteHeader(http.StatusServiceUnavailable)
+			return
+		}
+		for _, n := range body.Alarms {
+			taken[n]++
+		}
+	}))
+	defer pager.Close()
+	var queue []control.Notice
+	for n := uint64(1); n <= alarms; n++ {
+		queue = append(queue, control.Notice{Number: n, JSON: strconv.AppendUint(nil, n, 10)})
+	}
+	var sender webhook.Sender
+	for waited := time.Duration(0); waited < 2*time.Minute; {
+		posted, wait := sender.Send(t.Context(), pager.URL, queue)
+		if waited += wait; posted != nil {
+			queue = slices.DeleteFunc(queue, func(n control.Notice) bool { return n.Number <= posted.Through || n.Number == posted.Early })
+		}
+		if len(queue) == 0 {
+			break
+		}
+	}
+	pager.Close()
+	for n := uint64(refused + 1); n <= alarms; n++ {
+		if taken[n] != 1 {
+			t.Fatalf("alarm %d arrived %d times; %d arrived in all", n, taken[n], len(taken))
+		}
 	}
 }

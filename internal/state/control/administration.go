@@ -2,17 +2,12 @@ package control
 
 import (
 	"fmt"
-	"strings"
 
 	"northmere.example/rebound/schema"
 )
 
-// Bounds on what administrators and other systems can store.
-const (
-	maxDocuments     = 10_000
-	maxDocumentBytes = 64 << 10
-	maxRetentionDays = 36_500 // far more would overflow, and erase everything
-)
+// maxRetentionDays is a bound because far more would overflow, and erase everything.
+const maxRetentionDays = 36_500
 
 // Found gives a new cluster its first admin and its time zone. It does nothing to a cluster that has operators.
 //
@@ -65,38 +60,3 @@ func (n *SetSettings) apply(s *State, c *Command) (Outcome, error) {
 
 // Settings returns the cluster's options.
 func (s *State) Settings() schema.Settings { return s.settings.Settings }
-
-// PutDocument stores a value for another part of the program. An empty value deletes the key.
-//
-//wire:kind 21
-type PutDocument struct {
-	Key   string `wire:"1"`
-	Value []byte `wire:"2"`
-}
-
-func (p *PutDocument) apply(s *State, _ *Command) (Outcome, error) {
-	switch {
-	case len(p.Value) == 0:
-		s.documents.remove(p.Key)
-	case len(p.Value) > maxDocumentBytes:
-		return Outcome{}, schema.Errorf(schema.TooLarge, "the document has %d bytes; the limit is %d", len(p.Value), maxDocumentBytes)
-	case s.documents.get(p.Key) == nil && len(s.documents.rows) >= maxDocuments:
-		return Outcome{}, schema.Errorf(schema.TooLarge, "%d documents are stored, which is the limit; delete some first", maxDocuments)
-	default:
-		s.documents.put(*p)
-	}
-	return Outcome{}, nil
-}
-
-// Documents returns those whose keys start with prefix. The caller must not modify them.
-func (s *State) Documents(prefix string) map[string][]byte {
-	found := map[string][]byte{}
-	for _, d := range s.documents.rows {
-		if strings.HasPrefix(d.Key, prefix) {
-			found[d.Key] = d.Value
-		}
-	}
-	return found
-}
-
-func (p *PutDocument) key() string { return p.Key }

@@ -17,6 +17,30 @@ type alarm struct {
 	// queued means that it waits for the webhook or has been posted. refusedAt is when the receiver last would not take it.
 	queued    bool             `wire:"5"`
 	refusedAt protocol.Instant `wire:"6"`
+	// seen is how bad it was when it was acknowledged.
+	seen Grade `wire:"240"`
+}
+
+// Grade is how bad an alarm is. The zero value means that this is not known.
+type Grade struct {
+	Severity schema.Severity `wire:"1"`
+	KW       float64         `wire:"2"`
+}
+
+// GradeOf returns an alarm's.
+func GradeOf(alarm schema.Alarm) Grade { return Grade{alarm.Severity, alarm.KW} }
+
+// outgrown reports whether an acknowledged alarm has got worse than what was seen, by more than a figure wavers.
+func (a *alarm) outgrown(now Grade) bool {
+	const share, kW = 1.25, 1
+	return a.acknowledgedAt != 0 && a.seen.Severity != "" &&
+		(a.seen.Severity == schema.Warning && now.Severity == schema.Critical || now.KW > float64(share*a.seen.KW)+kW)
+}
+
+// Worsening names an alarm that has outgrown its acknowledgement.
+type Worsening struct {
+	ID    string `wire:"1"`
+	Grade Grade  `wire:"2"`
 }
 
 // endedAlarmsKept is how many ends are remembered, to tell an acknowledgement that was meant for an alarm's earlier life.
@@ -30,6 +54,8 @@ type TrackAlarms struct {
 	Ended  []string `wire:"2"`
 	// Notices join the webhook's queue.
 	Notices []Notice `wire:"3"`
+	// Worse are new again too.
+	Worse []Worsening `wire:"240"`
 }
 
 func (t *TrackAlarms) apply(s *State, c *Command) (Outcome, error) {
@@ -40,8 +66,15 @@ func (t *TrackAlarms) apply(s *State, c *Command) (Outcome, error) {
 		s.alarms.remove(id)
 		s.endedAlarms = append(s.endedAlarms, subjectIndex{id, s.Index()})
 	}
+	for _, worse := range t.Worse {
+		if a := s.alarms.get(worse.ID); a != nil && a.outgrown(worse.Grade) {
+			*a = alarm{id: a.id, since: c.At}
+			s.endedAlarms = append(s.endedAlarms, subjectIndex{a.id, s.Index()})
+		}
+	}
 	s.endedAlarms = s.endedAlarms[max(0, len(s.endedAlarms)-endedAlarmsKept):]
 	s.enqueue(t.Notices, c.At)
+	s.offerAgain(c.At)
 	return Outcome{}, nil
 }
 
@@ -57,19 +90,25 @@ func (s *State) raise(id string, at protocol.Instant) *alarm {
 //wire:kind 19
 type AcknowledgeAlarms struct {
 	IDs []string `wire:"1"`
+	// Grades has one for each id, or none.
+	Grades []Grade `wire:"240"`
 }
 
 func (k *AcknowledgeAlarms) apply(s *State, c *Command) (Outcome, error) {
 	const mostNamed = 5
 	for i := len(s.endedAlarms) - 1; c.Stamp != 0 && i >= 0 && s.endedAlarms[i].index > c.Stamp; i-- {
 		if ended := s.endedAlarms[i]; slices.Contains(k.IDs, ended.name) {
-			return Outcome{}, c.overtakenAt(ended.index, "the alarm %s ended while this request was on its way; nothing was acknowledged, so look at the alarms again", ended.name)
+			return Outcome{}, c.overtakenAt(ended.index, "the alarm %s ended or got worse while this request was on its way; nothing was acknowledged, so look at the alarms again", ended.name)
 		}
 	}
 	var seen []string
-	for _, id := range k.IDs {
-		if a := s.raise(id, c.At); a.acknowledgedAt == 0 {
-			a.acknowledgedBy, a.acknowledgedAt = c.By, c.At
+	for i, id := range k.IDs {
+		var grade Grade
+		if i < len(k.Grades) {
+			grade = k.Grades[i]
+		}
+		if a := s.raise(id, c.At); a.acknowledgedAt == 0 || a.outgrown(grade) {
+			a.acknowledgedBy, a.acknowledgedAt, a.seen = c.By, c.At, grade
 			seen = append(seen, id)
 		}
 	}
@@ -101,7 +140,9 @@ func (s *State) Annotate(alarms []schema.Alarm, now protocol.Instant) (news Trac
 			continue
 		}
 		view.Since = tracked.since.Time()
-		if tracked.acknowledgedAt != 0 {
+		if grade := GradeOf(*view); tracked.outgrown(grade) {
+			news.Worse = append(news.Worse, Worsening{view.ID, grade})
+		} else if tracked.acknowledgedAt != 0 {
 			view.AcknowledgedBy, view.AcknowledgedAt = tracked.acknowledgedBy, tracked.acknowledgedAt.Time()
 		}
 	}

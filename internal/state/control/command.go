@@ -45,6 +45,9 @@ type Command struct {
 	Refusal *schema.Error `wire:"186"`
 	// Once stands in for a RequestID while a server repeats the command through a change of leader. The record does not show it.
 	Once string `wire:"187"`
+
+	// Document, unless nil, is written if Change is made, and Change is made only if it can be written.
+	Document *DocumentWrite `wire:"240"`
 }
 
 // NeedsTrustedClock reports whether a leader must refuse the command while its peers doubt its clock.
@@ -107,7 +110,7 @@ func (s *State) Apply(c *Command) (Outcome, error) {
 
 func (s *State) carryOutCommand(c *Command) (Outcome, error) {
 	s.hurryImport(c)
-	if err := cmp.Or(s.checkAuthority(c), s.checkTimely(c)); err != nil {
+	if err := cmp.Or(s.checkAuthority(c), s.checkDocument(c), s.checkTimely(c)); err != nil {
 		return Outcome{}, err
 	}
 	if c.Refusal != nil {
@@ -122,6 +125,7 @@ func (s *State) carryOutCommand(c *Command) (Outcome, error) {
 	}
 	s.webhookDropped = s.webhookDropped && s.settings.AlarmWebhook == ""
 	s.touchSubjects(c.Change)
+	s.writeDocument(c)
 	s.date(c)
 	if outcome.Nonce = c.Nonce; c.Chosen {
 		outcome.Index, outcome.At, outcome.Answer = s.Index(), c.At, c.Answer

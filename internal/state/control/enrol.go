@@ -52,6 +52,9 @@ func (s *State) importTransformer(index uint64, row *grid.TransformerRow, placed
 // setTransformer puts a row in force for a known transformer. A lower limit is urgent in any case.
 func (s *State) setTransformer(row grid.Transformer, in Lane) {
 	t := s.Directory.transformers.get(row.ID)
+	if row.Feeder != t.Feeder {
+		s.followTransformer(t.Feeder, row.Feeder)
+	}
 	in, t.Transformer = in.unless(row.Limit < t.Limit), row
 	s.transformerChanged(row.ID, in)
 }

@@ -31,6 +31,8 @@ type event struct {
 	// successor is the event that a Confirm made of this one, whose predecessor this is.
 	successor   protocol.EventID `wire:"90"`
 	predecessor protocol.EventID `wire:"91"`
+	// carriedTo are the feeders that its transformers have joined, or been renamed to, since it was called.
+	carriedTo []string `wire:"240"`
 }
 
 // revision is one acknowledged version of an event's order.
@@ -133,6 +135,21 @@ func (s *State) followHome(from, to grid.Shard, now protocol.Minute) {
 		if audience := e.audience(); slices.Contains(audience, from) && !slices.Contains(audience, to) {
 			e.hosts = append(e.hosts, to)
 			s.orderChanged(e)
+		}
+	}
+}
+
+// feeders returns those on which an event has transformers, or nil if it has the whole fleet.
+func (e *event) feeders() []string { return slices.Concat(e.order.Feeders, e.carriedTo) }
+
+// followTransformer notes that a transformer, which stays in its events, is on another feeder.
+func (s *State) followTransformer(from, to string) {
+	for _, e := range s.events {
+		if max(e.lastEnd(), e.suspendedEnd()) < s.Passed().Minute() {
+			continue
+		}
+		if feeders := e.feeders(); slices.Contains(feeders, from) && !slices.Contains(feeders, to) {
+			e.carriedTo = append(e.carriedTo, to)
 		}
 	}
 }

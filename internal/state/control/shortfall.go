@@ -112,6 +112,7 @@ func (s *State) ShortfallAlarms(now protocol.Minute) (alarms []schema.Alarm) {
 			alarms = append(alarms, schema.Alarm{
 				ID: fmt.Sprint("event_short:", e.order.Event), Code: "event_short", Severity: schema.Warning,
 				Message: fmt.Sprintf("Event %d: only %s.", e.order.Event, e.explain(short)),
+				KW:      max(e.promised().At(short.At)-short.Expected, 0).KW(),
 			})
 		}
 	}

@@ -63,7 +63,7 @@ type State struct {
 	actions   []action                         `wire:"13"`
 	operators table[PutOperator, *PutOperator] `wire:"14"`
 	alarms    table[alarm, *alarm]             `wire:"15"`
-	documents table[PutDocument, *PutDocument] `wire:"16"`
+	documents table[document, *document]       `wire:"16"`
 
 	// webhookDropped lasts from a restore that turned the webhook off until the settings next name one.
 	webhookDropped bool             `wire:"90"`

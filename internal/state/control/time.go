@@ -32,6 +32,7 @@ func (w *Sweep) apply(s *State, c *Command) (Outcome, error) {
 	s.imports.sweep(now)
 	s.shortening.advance(c.At, now)
 	s.expire(now)
+	s.dropStrayDocuments()
 	for i := len(s.requests.rows) - 1; i >= 0; i-- {
 		if r := &s.requests.rows[i]; now.Sub(r.at) > requestsKept && s.event(r.outcome.Event) == nil {
 			s.requests.remove(r.id)

@@ -21,9 +21,11 @@ func WireMessages() []wire.Message {
 		new(Delivered),
 		new(Derate),
 		new(Directory),
+		new(DocumentWrite),
 		new(Forced),
 		new(Found),
 		new(FreeHome),
+		new(Grade),
 		new(HurryImport),
 		new(Import),
 		new(InviteNode),
@@ -34,11 +36,11 @@ func WireMessages() []wire.Message {
 		new(MoveHome),
 		new(Note),
 		new(Notice),
+		new(OnlyDocument),
 		new(OptOut),
 		new(Outcome),
 		new(Pad),
 		new(Posted),
-		new(PutDocument),
 		new(PutOperator),
 		new(Raise),
 		new(Reassess),
@@ -62,6 +64,7 @@ func WireMessages() []wire.Message {
 		new(Tally),
 		new(TrackAlarms),
 		new(Unenrol),
+		new(Worsening),
 		new(YieldWanted),
 		new(Yielded),
 		new(acceptedImport),
@@ -72,6 +75,7 @@ func WireMessages() []wire.Message {
 		new(datedCommand),
 		new(desired),
 		new(deviceRow),
+		new(document),
 		new(event),
 		new(fieldChange),
 		new(followingChange),
@@ -183,10 +187,6 @@ func WriteWireChange(w *wire.Writer, v Change) {
 		at := w.Begin(20)
 		v.WriteWire(w)
 		w.End(at)
-	case *PutDocument:
-		at := w.Begin(21)
-		v.WriteWire(w)
-		w.End(at)
 	case *Note:
 		at := w.Begin(22)
 		v.WriteWire(w)
@@ -261,6 +261,10 @@ func WriteWireChange(w *wire.Writer, v Change) {
 		w.End(at)
 	case *HurryImport:
 		at := w.Begin(230)
+		v.WriteWire(w)
+		w.End(at)
+	case *OnlyDocument:
+		at := w.Begin(240)
 		v.WriteWire(w)
 		w.End(at)
 	case nil:
@@ -353,10 +357,6 @@ func ReadWireChange(r *wire.Reader, v *Change) {
 			m := new(TrackAlarms)
 			*v = m
 			r.Member(m)
-		case 21:
-			m := new(PutDocument)
-			*v = m
-			r.Member(m)
 		case 22:
 			m := new(Note)
 			*v = m
@@ -433,6 +433,10 @@ func ReadWireChange(r *wire.Reader, v *Change) {
 			m := new(HurryImport)
 			*v = m
 			r.Member(m)
+		case 240:
+			m := new(OnlyDocument)
+			*v = m
+			r.Member(m)
 		default:
 			r.Member(nil)
 		}
@@ -447,6 +451,14 @@ func (m *AcknowledgeAlarms) WriteWire(w *wire.Writer) {
 			w.Break()
 		}
 	}
+	if len(m.Grades) > 0 {
+		for i := range m.Grades {
+			at := w.Begin(240)
+			m.Grades[i].WriteWire(w)
+			w.End(at)
+			w.Break()
+		}
+	}
 }
 
 // ReadWire is for package wire.
@@ -456,6 +468,11 @@ func (m *AcknowledgeAlarms) ReadWire(r *wire.Reader) {
 		case 1:
 			next := wire.Next(r, &m.IDs)
 			wire.ReadString(r, next)
+		case 240:
+			next := wire.Next(r, &m.Grades)
+			end := r.Enter()
+			next.ReadWire(r)
+			r.Leave(end)
 		default:
 			r.Skip()
 		}
@@ -465,6 +482,7 @@ func (m *AcknowledgeAlarms) ReadWire(r *wire.Reader) {
 // ClearWire is for package wire.
 func (m *AcknowledgeAlarms) ClearWire() {
 	wire.Zero(&m.IDs)
+	wire.Zero(&m.Grades)
 }
 
 // WriteWire is for package wire.
@@ -622,6 +640,11 @@ func (m *Command) WriteWire(w *wire.Writer) {
 	if m.Once != "" {
 		w.String(187, string(m.Once))
 	}
+	if m.Document != nil {
+		at := w.Begin(240)
+		m.Document.WriteWire(w)
+		w.End(at)
+	}
 }
 
 // ReadWire is for package wire.
@@ -666,6 +689,11 @@ func (m *Command) ReadWire(r *wire.Reader) {
 			r.Leave(end)
 		case 187:
 			wire.ReadString(r, &m.Once)
+		case 240:
+			wire.New(&m.Document)
+			end := r.Enter()
+			m.Document.ReadWire(r)
+			r.Leave(end)
 		default:
 			r.Skip()
 		}
@@ -690,6 +718,7 @@ func (m *Command) ClearWire() {
 	wire.Zero(&m.Answer)
 	wire.Zero(&m.Refusal)
 	wire.Zero(&m.Once)
+	wire.Zero(&m.Document)
 }
 
 // WriteWire is for package wire.
@@ -977,6 +1006,64 @@ func (m *Directory) FinishWire(r *wire.Reader) {
 }
 
 // WriteWire is for package wire.
+func (m *DocumentWrite) WriteWire(w *wire.Writer) {
+	if m.Key != "" {
+		w.String(1, string(m.Key))
+	}
+	if len(m.Value) > 0 {
+		w.Bytes(2, m.Value)
+	}
+	if m.Read != 0 {
+		w.Uint(3, uint64(m.Read))
+	}
+	if len(m.Needs) > 0 {
+		for i := range m.Needs {
+			w.String(4, string(m.Needs[i]))
+			w.Break()
+		}
+	}
+	if m.Beside != "" {
+		w.String(5, string(m.Beside))
+	}
+	if m.Replaces != 0 {
+		w.Uint(6, uint64(m.Replaces))
+	}
+}
+
+// ReadWire is for package wire.
+func (m *DocumentWrite) ReadWire(r *wire.Reader) {
+	for r.More() {
+		switch r.Field() {
+		case 1:
+			wire.ReadString(r, &m.Key)
+		case 2:
+			wire.ReadBytes(r, &m.Value)
+		case 3:
+			wire.ReadUint(r, &m.Read)
+		case 4:
+			next := wire.Next(r, &m.Needs)
+			wire.ReadString(r, next)
+		case 5:
+			wire.ReadString(r, &m.Beside)
+		case 6:
+			wire.ReadUint(r, &m.Replaces)
+		default:
+			r.Skip()
+		}
+	}
+}
+
+// ClearWire is for package wire.
+func (m *DocumentWrite) ClearWire() {
+	wire.Zero(&m.Key)
+	wire.Zero(&m.Value)
+	wire.Zero(&m.Read)
+	wire.Zero(&m.Needs)
+	wire.Zero(&m.Beside)
+	wire.Zero(&m.Replaces)
+}
+
+// WriteWire is for package wire.
 func (m *Forced) WriteWire(w *wire.Writer) {
 	if m.Since != 0 {
 		w.Uint(1, uint64(m.Since))
@@ -1082,6 +1169,36 @@ func (m *FreeHome) ClearWire() {
 	wire.Zero(&m.Home)
 	wire.Zero(&m.Reason)
 	wire.Zero(&m.Force)
+}
+
+// WriteWire is for package wire.
+func (m *Grade) WriteWire(w *wire.Writer) {
+	if m.Severity != "" {
+		w.String(1, string(m.Severity))
+	}
+	if m.KW != 0 {
+		w.Float64(2, float64(m.KW))
+	}
+}
+
+// ReadWire is for package wire.
+func (m *Grade) ReadWire(r *wire.Reader) {
+	for r.More() {
+		switch r.Field() {
+		case 1:
+			wire.ReadString(r, &m.Severity)
+		case 2:
+			wire.ReadFloat64(r, &m.KW)
+		default:
+			r.Skip()
+		}
+	}
+}
+
+// ClearWire is for package wire.
+func (m *Grade) ClearWire() {
+	wire.Zero(&m.Severity)
+	wire.Zero(&m.KW)
 }
 
 // WriteWire is for package wire.
@@ -1466,6 +1583,12 @@ func (m *Notice) WriteWire(w *wire.Writer) {
 	if len(m.JSON) > 0 {
 		w.Bytes(3, m.JSON)
 	}
+	if m.FirstRefused != 0 {
+		w.Int(240, int64(m.FirstRefused))
+	}
+	if m.lastRefused != 0 {
+		w.Int(241, int64(m.lastRefused))
+	}
 }
 
 // ReadWire is for package wire.
@@ -1478,6 +1601,10 @@ func (m *Notice) ReadWire(r *wire.Reader) {
 			wire.ReadString(r, &m.Alarm)
 		case 3:
 			wire.ReadBytes(r, &m.JSON)
+		case 240:
+			wire.ReadInt(r, &m.FirstRefused)
+		case 241:
+			wire.ReadInt(r, &m.lastRefused)
 		default:
 			r.Skip()
 		}
@@ -1489,6 +1616,26 @@ func (m *Notice) ClearWire() {
 	wire.Zero(&m.Number)
 	wire.Zero(&m.Alarm)
 	wire.Zero(&m.JSON)
+	wire.Zero(&m.FirstRefused)
+	wire.Zero(&m.lastRefused)
+}
+
+// WriteWire is for package wire.
+func (m *OnlyDocument) WriteWire(w *wire.Writer) {
+}
+
+// ReadWire is for package wire.
+func (m *OnlyDocument) ReadWire(r *wire.Reader) {
+	for r.More() {
+		switch r.Field() {
+		default:
+			r.Skip()
+		}
+	}
+}
+
+// ClearWire is for package wire.
+func (m *OnlyDocument) ClearWire() {
 }
 
 // WriteWire is for package wire.
@@ -1633,6 +1780,9 @@ func (m *Posted) WriteWire(w *wire.Writer) {
 	if m.Failure != "" {
 		w.String(3, string(m.Failure))
 	}
+	if m.Early != 0 {
+		w.Uint(240, uint64(m.Early))
+	}
 }
 
 // ReadWire is for package wire.
@@ -1645,6 +1795,8 @@ func (m *Posted) ReadWire(r *wire.Reader) {
 			wire.ReadBool(r, &m.Refused)
 		case 3:
 			wire.ReadString(r, &m.Failure)
+		case 240:
+			wire.ReadUint(r, &m.Early)
 		default:
 			r.Skip()
 		}
@@ -1656,36 +1808,7 @@ func (m *Posted) ClearWire() {
 	wire.Zero(&m.Through)
 	wire.Zero(&m.Refused)
 	wire.Zero(&m.Failure)
-}
-
-// WriteWire is for package wire.
-func (m *PutDocument) WriteWire(w *wire.Writer) {
-	if m.Key != "" {
-		w.String(1, string(m.Key))
-	}
-	if len(m.Value) > 0 {
-		w.Bytes(2, m.Value)
-	}
-}
-
-// ReadWire is for package wire.
-func (m *PutDocument) ReadWire(r *wire.Reader) {
-	for r.More() {
-		switch r.Field() {
-		case 1:
-			wire.ReadString(r, &m.Key)
-		case 2:
-			wire.ReadBytes(r, &m.Value)
-		default:
-			r.Skip()
-		}
-	}
-}
-
-// ClearWire is for package wire.
-func (m *PutDocument) ClearWire() {
-	wire.Zero(&m.Key)
-	wire.Zero(&m.Value)
+	wire.Zero(&m.Early)
 }
 
 // WriteWire is for package wire.
@@ -2848,6 +2971,14 @@ func (m *TrackAlarms) WriteWire(w *wire.Writer) {
 			w.Break()
 		}
 	}
+	if len(m.Worse) > 0 {
+		for i := range m.Worse {
+			at := w.Begin(240)
+			m.Worse[i].WriteWire(w)
+			w.End(at)
+			w.Break()
+		}
+	}
 }
 
 // ReadWire is for package wire.
@@ -2865,6 +2996,11 @@ func (m *TrackAlarms) ReadWire(r *wire.Reader) {
 			end := r.Enter()
 			next.ReadWire(r)
 			r.Leave(end)
+		case 240:
+			next := wire.Next(r, &m.Worse)
+			end := r.Enter()
+			next.ReadWire(r)
+			r.Leave(end)
 		default:
 			r.Skip()
 		}
@@ -2876,6 +3012,7 @@ func (m *TrackAlarms) ClearWire() {
 	wire.Zero(&m.Raised)
 	wire.Zero(&m.Ended)
 	wire.Zero(&m.Notices)
+	wire.Zero(&m.Worse)
 }
 
 // WriteWire is for package wire.
@@ -2900,6 +3037,40 @@ func (m *Unenrol) ReadWire(r *wire.Reader) {
 // ClearWire is for package wire.
 func (m *Unenrol) ClearWire() {
 	wire.Zero(&m.Home)
+}
+
+// WriteWire is for package wire.
+func (m *Worsening) WriteWire(w *wire.Writer) {
+	if m.ID != "" {
+		w.String(1, string(m.ID))
+	}
+	{
+		at := w.Enter(2)
+		m.Grade.WriteWire(w)
+		w.Leave(2, at)
+	}
+}
+
+// ReadWire is for package wire.
+func (m *Worsening) ReadWire(r *wire.Reader) {
+	for r.More() {
+		switch r.Field() {
+		case 1:
+			wire.ReadString(r, &m.ID)
+		case 2:
+			end := r.Enter()
+			m.Grade.ReadWire(r)
+			r.Leave(end)
+		default:
+			r.Skip()
+		}
+	}
+}
+
+// ClearWire is for package wire.
+func (m *Worsening) ClearWire() {
+	wire.Zero(&m.ID)
+	m.Grade.ClearWire()
 }
 
 // WriteWire is for package wire.
@@ -3150,6 +3321,11 @@ func (m *alarm) WriteWire(w *wire.Writer) {
 	if m.refusedAt != 0 {
 		w.Int(6, int64(m.refusedAt))
 	}
+	{
+		at := w.Enter(240)
+		m.seen.WriteWire(w)
+		w.Leave(240, at)
+	}
 }
 
 // ReadWire is for package wire.
@@ -3168,6 +3344,10 @@ func (m *alarm) ReadWire(r *wire.Reader) {
 			wire.ReadBool(r, &m.queued)
 		case 6:
 			wire.ReadInt(r, &m.refusedAt)
+		case 240:
+			end := r.Enter()
+			m.seen.ReadWire(r)
+			r.Leave(end)
 		default:
 			r.Skip()
 		}
@@ -3182,6 +3362,7 @@ func (m *alarm) ClearWire() {
 	wire.Zero(&m.acknowledgedAt)
 	wire.Zero(&m.queued)
 	wire.Zero(&m.refusedAt)
+	m.seen.ClearWire()
 }
 
 // WriteWire is for package wire.
@@ -3477,6 +3658,48 @@ func (m *deviceRow) ClearWire() {
 }
 
 // WriteWire is for package wire.
+func (m *document) WriteWire(w *wire.Writer) {
+	if m.name != "" {
+		w.String(1, string(m.name))
+	}
+	if len(m.value) > 0 {
+		w.Bytes(2, m.value)
+	}
+	if m.index != 0 {
+		w.Uint(240, uint64(m.index))
+	}
+	if m.modified != 0 {
+		w.Int(241, int64(m.modified))
+	}
+}
+
+// ReadWire is for package wire.
+func (m *document) ReadWire(r *wire.Reader) {
+	for r.More() {
+		switch r.Field() {
+		case 1:
+			wire.ReadString(r, &m.name)
+		case 2:
+			wire.ReadBytes(r, &m.value)
+		case 240:
+			wire.ReadUint(r, &m.index)
+		case 241:
+			wire.ReadInt(r, &m.modified)
+		default:
+			r.Skip()
+		}
+	}
+}
+
+// ClearWire is for package wire.
+func (m *document) ClearWire() {
+	wire.Zero(&m.name)
+	wire.Zero(&m.value)
+	wire.Zero(&m.index)
+	wire.Zero(&m.modified)
+}
+
+// WriteWire is for package wire.
 func (m *event) WriteWire(w *wire.Writer) {
 	{
 		at := w.Enter(1)
@@ -3533,6 +3756,12 @@ func (m *event) WriteWire(w *wire.Writer) {
 	if m.predecessor != 0 {
 		w.Uint(91, uint64(m.predecessor))
 	}
+	if len(m.carriedTo) > 0 {
+		for i := range m.carriedTo {
+			w.String(240, string(m.carriedTo[i]))
+			w.Break()
+		}
+	}
 }
 
 // ReadWire is for package wire.
@@ -3579,6 +3808,9 @@ func (m *event) ReadWire(r *wire.Reader) {
 			wire.ReadUint(r, &m.successor)
 		case 91:
 			wire.ReadUint(r, &m.predecessor)
+		case 240:
+			next := wire.Next(r, &m.carriedTo)
+			wire.ReadString(r, next)
 		default:
 			r.Skip()
 		}
@@ -3599,6 +3831,7 @@ func (m *event) ClearWire() {
 	wire.Zero(&m.shortfall)
 	wire.Zero(&m.successor)
 	wire.Zero(&m.predecessor)
+	wire.Zero(&m.carriedTo)
 }
 
 // WriteWire is for package wire.
@@ -4629,6 +4862,14 @@ func (m *webhook) WriteWire(w *wire.Writer) {
 	if m.failure != "" {
 		w.String(3, string(m.failure))
 	}
+	if len(m.aside) > 0 {
+		for i := range m.aside {
+			at := w.Begin(240)
+			m.aside[i].WriteWire(w)
+			w.End(at)
+			w.Break()
+		}
+	}
 }
 
 // ReadWire is for package wire.
@@ -4644,6 +4885,11 @@ func (m *webhook) ReadWire(r *wire.Reader) {
 			wire.ReadUint(r, &m.last)
 		case 3:
 			wire.ReadString(r, &m.failure)
+		case 240:
+			next := wire.Next(r, &m.aside)
+			end := r.Enter()
+			next.ReadWire(r)
+			r.Leave(end)
 		default:
 			r.Skip()
 		}
@@ -4655,6 +4901,7 @@ func (m *webhook) ClearWire() {
 	wire.Zero(&m.queue)
 	wire.Zero(&m.last)
 	wire.Zero(&m.failure)
+	wire.Zero(&m.aside)
 }
 
 // WriteWire is for package wire.

@@ -1,0 +1,36 @@
+package backend
+
+import (
+	"context"
+
+	"northmere.example/rebound/internal/state/control"
+	"northmere.example/rebound/protocol"
+	"northmere.example/rebound/schema"
+)
+
+// Shelf implements openadr.Store.
+func (b *Backend) Shelf(ctx context.Context) (control.Shelf, error) {
+	return read(ctx, b, surely(func(s *control.State) control.Shelf { return s.Shelf(b.Host.Clock.Now()) }))
+}
+
+// Commit implements openadr.Store.
+func (b *Backend) Commit(ctx context.Context, command *control.Command) (schema.Event, error) {
+	if _, calls := command.Change.(*control.Call); calls {
+		return b.admit(ctx, command)
+	}
+	outcome, err := b.submit(ctx, *command)
+	if err != nil || outcome.Event == 0 {
+		return schema.Event{}, err
+	}
+	if err := b.confirm(ctx, outcome.Version, DeliveryGrace); err != nil {
+		return schema.Event{}, err
+	}
+	b.awaitOrder(ctx, outcome.Event)
+	event, _, err := b.event(ctx, outcome.Event)
+	return event, err
+}
+
+// AwaitEvent implements openadr.Store.
+func (b *Backend) AwaitEvent(ctx context.Context, id protocol.EventID) (schema.Event, error) {
+	return b.awaitDecision(ctx, control.Outcome{Event: id})
+}

@@ -1,0 +1,113 @@
+package openadr
+
+import (
+	"cmp"
+	"encoding/json"
+	"regexp"
+	"slices"
+	"strings"
+	"time"
+	"unicode/utf8"
+
+	jsonv2 "github.com/go-json-experiment/json"
+)
+
+// What one client stores is handed to all, and one object that breaks the standard's schemas would spoil every list for a strict
+// reader. So the parts that the dispatcher has no use for are checked too.
+
+func (p programRequest) checkForm() error {
+	type description struct {
+		URL string `json:"URL"`
+	}
+	if !isName(p.Name) {
+		return invalid("programName must have 1 to %d characters", maxNameLength)
+	}
+	return cmp.Or(
+		p.Period.checkForm(),
+		checkValues("attributes", p.Attributes),
+		checkEach("programDescriptions", "a URL", p.Descriptions, func(d description) bool { return len(d.URL) >= 2 }),
+		checkEach("payloadDescriptors", "a payloadType", p.PayloadDescriptors, func(d anyDescriptor) bool { return isName(d.PayloadType) }),
+	)
+}
+
+func (e eventRequest) checkForm() error {
+	if e.Name != "" && !isName(e.Name) {
+		return invalid("eventName may have %d characters", maxNameLength)
+	}
+	err := cmp.Or(
+		e.Period.checkForm(),
+		checkEach("reportDescriptors", "a payloadType", e.ReportDescriptors, func(d anyDescriptor) bool { return isName(d.PayloadType) }),
+	)
+	for _, interval := range e.Intervals {
+		err = cmp.Or(err, interval.Period.checkForm(), checkValues("payloads", interval.Payloads))
+	}
+	return err
+}
+
+// anyDescriptor has the types of the properties of the standard's payload and report descriptors.
+type anyDescriptor struct {
+	descriptor
+	Currency      string   `json:"currency"`
+	Accuracy      float64  `json:"accuracy"`
+	Confidence    int32    `json:"confidence"`
+	Targets       []string `json:"targets"`
+	Aggregate     bool     `json:"aggregate"`
+	Historical    bool     `json:"historical"`
+	StartInterval int32    `json:"startInterval"`
+	NumIntervals  int32    `json:"numIntervals"`
+	Frequency     int32    `json:"frequency"`
+	Repeat        int32    `json:"repeat"`
+}
+
+func isName(text string) bool { return text != "" && utf8.RuneCountInString(text) <= maxNameLength }
+
+func checkEach[T any](property, required string, list []json.RawMessage, complete func(T) bool) error {
+	for _, raw := range list {
+		var item T
+		if err := jsonv2.Unmarshal(raw, &item); err != nil {
+			return invalid("%s does not match the standard: %.300v", property, err)
+		}
+		if !complete(item) {
+			return invalid("each of %s needs %s", property, required)
+		}
+	}
+	return nil
+}
+
+func checkValues(property string, list []valuesMap) error {
+	odd := func(value any) bool {
+		switch value := value.(type) {
+		case float64, string, bool:
+			return false
+		case map[string]any:
+			_, hasX := value["x"].(float64)
+			_, hasY := value["y"].(float64)
+			return !hasX || !hasY
+		}
+		return true
+	}
+	for _, item := range list {
+		if !isName(item.Type) || item.Values == nil || slices.ContainsFunc(item.Values, odd) {
+			return invalid("each of %s needs a type, and values that are numbers, texts, booleans or points", property)
+		}
+	}
+	return nil
+}
+
+// anyDuration is the standard's, which may be longer than an event.
+var anyDuration = regexp.MustCompile(`^-?P(\d+Y)?(\d+M)?(\d+[DW])?(T(\d+H)?(\d+M)?(\d+(\.\d+)?S)?)?$`)
+
+func (p *period) checkForm() error {
+	if p == nil {
+		return nil
+	}
+	if _, err := time.Parse(time.RFC3339, p.Start); err != nil && !slices.Contains([]string{"", "0001-01-01", "0001-01-01T00:00:00"}, p.Start) {
+		return invalid("start %.40q must be a time such as 2027-01-18T17:30:00-05:00", p.Start)
+	}
+	for _, length := range []string{p.Duration, p.RandomizeStart} {
+		if length != "" && (!anyDuration.MatchString(length) || !strings.ContainsAny(length, "0123456789")) {
+			return invalid("duration %.40q must be a length such as PT3H", length)
+		}
+	}
+	return nil
+}

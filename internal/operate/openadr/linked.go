@@ -1,0 +1,80 @@
+package openadr
+
+import (
+	"fmt"
+	"slices"
+	"time"
+
+	"northmere.example/rebound/internal/state/control"
+	"northmere.example/rebound/schema"
+)
+
+// linked is what a client last sent, and what came of it in the dispatcher.
+type linked struct {
+	sent     eventRequest
+	modified time.Time
+	// line is the event that was called, and then each that was made of it by confirming it after a restore.
+	line []control.ScopedEvent
+}
+
+// first gives the event its identity, and live its cut.
+func (l linked) first() *control.ScopedEvent { return &l.line[0] }
+func (l linked) live() *control.ScopedEvent  { return &l.line[len(l.line)-1] }
+
+func (l linked) key() string { return control.EventDocuments + l.first().Call.RequestID }
+func (l linked) id() string  { return fmt.Sprint(l.first().ID) }
+
+// ids returns every number under which the console shows the event.
+func (l linked) ids() (ids []string) {
+	for _, e := range l.line {
+		ids = append(ids, fmt.Sprint(e.ID))
+	}
+	return ids
+}
+
+// cuts reports whether some of the event's cut is still to come.
+func (l linked) cuts(now time.Time) bool {
+	e := l.live()
+	return !e.Cancelled && e.End.After(now) && e.End.After(e.Call.Start)
+}
+
+// isOpen reports whether the event cuts, or will if the control room confirms it.
+func (l linked) isOpen(now time.Time) bool { return l.cuts(now) || l.live().Unconfirmed }
+
+// origin returns what "now" would have to mean in a body, for it to start when this event did. It is zero if the body gives its start.
+func (l linked) origin(sent eventRequest) time.Time {
+	epoch := time.Unix(0, 0)
+	asked, _ := signalOf(sent, epoch)
+	if wait := asked.start.Sub(epoch); wait >= 0 && wait < 365*24*time.Hour { // no event that gives its start is then
+		return l.first().Call.Start.Add(-wait)
+	}
+	return time.Time{}
+}
+
+// view is the event as sent, with its span put right if it started "now" or has been changed elsewhere.
+func (l linked) view() event {
+	times := []time.Time{l.modified}
+	for _, e := range l.line {
+		times = append(times, e.CalledAt)
+		for _, change := range e.Changes {
+			times = append(times, change.At)
+		}
+	}
+	view := event{metadata{l.id(), l.first().CalledAt, slices.MaxFunc(times, time.Time.Compare), "EVENT"}, l.sent}
+	asked, _ := signalOf(l.sent, time.Unix(0, 0)) // no event starts then
+	if start, end := l.live().Call.Start, l.live().End; asked.value > 0 && (!asked.start.Equal(start) || !asked.end.Equal(end)) {
+		if !isZero(view.Duration) {
+			view.Duration = ""
+		}
+		view.Period = periodOf(start, max(end.Sub(start), 0))
+		view.Intervals = []interval{{Payloads: []valuesMap{payloadOf(asked.payload, asked.value)}}}
+	}
+	return view
+}
+
+func (st stored) event(id string) (linked, error) {
+	if i := slices.IndexFunc(st.events, func(e linked) bool { return slices.Contains(e.ids(), id) }); i >= 0 {
+		return st.events[i], nil
+	}
+	return linked{}, schema.Errorf(schema.NotFound, "there is no event %.130q", id)
+}

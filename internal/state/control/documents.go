@@ -1,0 +1,145 @@
+package control
+
+import (
+	"bytes"
+	"slices"
+	"strings"
+	"time"
+
+	"northmere.example/rebound/protocol"
+	"northmere.example/rebound/schema"
+)
+
+// Documents are what OpenADR's clients have sent. This package does not read them, so their writer checks its own
+// rules, and says which documents it went by. If one has changed since, the command is void, and the writer reads again.
+
+const (
+	maxDocuments     = 10_000
+	maxDocumentBytes = 64 << 10
+	// EventDocuments, followed by the request id of a call, is the key of a document that lasts only as long as that event.
+	EventDocuments = "openadr/events/"
+)
+
+// ReadAgain is the code of a refusal because documents have changed since they were read. It is not for operators to see.
+const ReadAgain schema.Code = "read_again"
+
+type document struct {
+	name  string `wire:"1"`
+	value []byte `wire:"2"`
+	// index is that of the last command that wrote it, and modified the time of the last that altered it.
+	index    uint64           `wire:"240"`
+	modified protocol.Instant `wire:"241"`
+}
+
+func (d *document) key() string { return d.name }
+
+// DocumentWrite stores a value as part of a command. An empty value deletes the key.
+type DocumentWrite struct {
+	Key   string `wire:"1"`
+	Value []byte `wire:"2"`
+	// Read is the Index of the Shelf that the writer went by.
+	Read uint64 `wire:"3"`
+	// Needs are the keys of documents that must still be as they were then.
+	Needs []string `wire:"4"`
+	// Beside, unless empty, is a prefix under which nothing may have been written since.
+	Beside string `wire:"5"`
+	// Replaces, unless zero, is an event that the command calls again. It is late if that has changed since its stamp.
+	Replaces protocol.EventID `wire:"6"`
+}
+
+// OnlyDocument is the change of a command that does nothing but write its Document.
+//
+//wire:kind 240
+type OnlyDocument struct{}
+
+func (*OnlyDocument) apply(*State, *Command) (Outcome, error) { return Outcome{}, nil }
+
+func (s *State) checkDocument(c *Command) error {
+	w := c.Document
+	if w == nil {
+		return nil
+	}
+	altered := func(key string) bool { d := s.documents.get(key); return d == nil || d.index > w.Read }
+	added := func(d document) bool { return d.index > w.Read && strings.HasPrefix(d.name, w.Beside) }
+	_, alone := c.Change.(*OnlyDocument)
+	switch old := s.documents.get(w.Key); {
+	case slices.ContainsFunc(w.Needs, altered) || w.Beside != "" && slices.ContainsFunc(s.documents.rows, added):
+		return schema.Errorf(ReadAgain, "other requests were carried out meanwhile")
+	case len(w.Value) > maxDocumentBytes:
+		return schema.Errorf(schema.TooLarge, "the document has %d bytes; the limit is %d", len(w.Value), maxDocumentBytes)
+	case old == nil && len(s.documents.rows) >= maxDocuments:
+		return schema.Errorf(schema.TooLarge, "%d documents are stored, which is the limit; delete some first", maxDocuments)
+	case old != nil && c.Stamp != 0 && old.index > c.Stamp && (!alone || !bytes.Equal(old.value, w.Value)):
+		return c.overtakenAt(old.index, "it was updated while this request was on its way; nothing was changed")
+	case w.Replaces != 0:
+		return s.checkStamp(c, subjectOfEvent(w.Replaces))
+	}
+	return nil
+}
+
+func (s *State) writeDocument(c *Command) {
+	w := c.Document
+	if w == nil {
+		return
+	}
+	switch old := s.documents.get(w.Key); {
+	case len(w.Value) == 0:
+		s.documents.remove(w.Key)
+	case old != nil && bytes.Equal(old.value, w.Value):
+		old.index = s.Index()
+	default:
+		s.documents.put(document{w.Key, w.Value, s.Index(), c.At})
+	}
+	s.dropStrayDocuments()
+}
+
+// dropStrayDocuments removes those of events that were refused, or that retention has dropped.
+func (s *State) dropStrayDocuments() {
+	kept := map[string]bool{}
+	for _, e := range s.events {
+		if e.decision != schema.Refused {
+			kept[e.call.RequestID] = true
+		}
+	}
+	for i := len(s.documents.rows) - 1; i >= 0; i-- {
+		if id, ofEvent := strings.CutPrefix(s.documents.rows[i].name, EventDocuments); ofEvent && !kept[id] {
+			s.documents.remove(s.documents.rows[i].name)
+		}
+	}
+}
+
+// Shelf is all documents and events at one moment.
+type Shelf struct {
+	Index     uint64
+	Documents map[string]Document
+	// Events are oldest first.
+	Events []ScopedEvent
+}
+
+// Document is a stored value, which must not be modified. Modified is zero if it is not known.
+type Document struct {
+	Value    []byte
+	Modified time.Time
+}
+
+// ScopedEvent is an event, and the feeders that its transformers are on now. None means the whole fleet.
+type ScopedEvent struct {
+	schema.Event
+	Feeders []string
+}
+
+// Shelf returns the documents and events.
+func (s *State) Shelf(now protocol.Instant) Shelf {
+	shelf := Shelf{Index: s.Index(), Documents: make(map[string]Document, len(s.documents.rows))}
+	for _, d := range s.documents.rows {
+		view := Document{Value: d.value}
+		if d.modified != 0 {
+			view.Modified = d.modified.Time()
+		}
+		shelf.Documents[d.name] = view
+	}
+	for _, e := range s.events {
+		shelf.Events = append(shelf.Events, ScopedEvent{e.view(now), e.feeders()})
+	}
+	return shelf
+}
