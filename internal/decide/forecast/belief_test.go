@@ -42,8 +42,11 @@ func TestReportsAreTakenWhenASequenceStartsAgain(t *testing.T) {
 
 func TestOnlyACredibleSpanIsTakenForAPowerCut(t *testing.T) {
 	s := newStreet(1)
-	s.run(90)
+	s.run(50)
+	s.silent = true
+	s.run(40)
 	now := s.now.Minute()
+	s.silent = false
 	cut := func(from, until protocol.Minute) protocol.Note {
 		return protocol.Note{Kind: protocol.NotePowerCut, At: from.Start(), Until: until}
 	}
@@ -56,6 +59,7 @@ func TestOnlyACredibleSpanIsTakenForAPowerCut(t *testing.T) {
 		{"a flicker first", []protocol.Note{cut(now-40, now-39), cut(now-30, now)}, now - 30, now},
 		{"an old one again", []protocol.Note{cut(now-80, now-70)}, now - 30, now},
 		{"no end", []protocol.Note{cut(now-20, 0)}, now - 20, now + 2},
+		{"before its last report", []protocol.Note{cut(now-9000, now+4)}, now + 3, now + 4},
 	} {
 		if s.notes = c.notes; c.notes[0].Until == 0 {
 			s.homes[0].startedAt = (now + 2).Start()

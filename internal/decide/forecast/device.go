@@ -52,11 +52,13 @@ type device struct {
 	id, home    string
 	first       bool // it stands for its home when homes are counted
 
-	sweptAt        protocol.Instant   // At, as of the last sweep
-	sweptEnergy    protocol.WattHours // Drawn less Supplied, at that time
-	sweptPower     protocol.Watts
-	restartInDoubt bool    // it restarted in a silence that may have been the link's
-	shadowed       float32 // watts that it would have drawn in the last sweep, with no event
+	sweptAt     protocol.Instant   // At, as of the last sweep
+	sweptEnergy protocol.WattHours // Drawn less Supplied, at that time
+	sweptPower  protocol.Watts
+	// Its reports have been unbroken since quietUntil, after a silence from quietFrom.
+	quietFrom, quietUntil protocol.Minute
+	restartInDoubt        bool    // it restarted in a silence that may have been the link's
+	shadowed              float32 // watts that it would have drawn in the last sweep, with no event
 
 	// Of a heater:
 	sweptSetpoint              protocol.CentiC // as of the last sweep that heard from it
@@ -135,8 +137,12 @@ func (m *Models) Observe(slot grid.Slot, now protocol.Instant, r *protocol.Repor
 	} else {
 		d.energy.Read(r, during, rating)
 	}
-	if d.restarted(r, during) {
+	restarted := d.restarted(r, during)
+	if restarted {
 		d.noteRestart(at, r.Uptime)
+	}
+	if restarted || during > SilentAfter || d.At == 0 {
+		d.quietFrom, d.quietUntil = cmp.Or(d.At, d.heard).Minute(), at.Minute()
 	}
 	d.sequence, d.heard, d.At, d.uptime = r.Sequence, now, max(at, d.At), r.Uptime
 	d.Drawn, d.Supplied, d.Power, d.Mode = d.energy.Drawn.Total, d.energy.Supplied.Total, d.energy.Power, r.Mode
@@ -191,7 +197,7 @@ func (d *device) takeNotes(r *protocol.Report, slot grid.Slot, now protocol.Inst
 			if note.Until == 0 {
 				until = d.At.Add(-r.Uptime).Minute()
 			}
-			if until = max(min(until, now.Minute()), from); until-from >= backAt-cutAt {
+			if from, until = d.whileQuiet(from, max(min(until, now.Minute()), from)); until >= from && until-from >= backAt-cutAt {
 				cutAt, backAt = from, until
 			}
 		}
@@ -200,6 +206,18 @@ func (d *device) takeNotes(r *protocol.Report, slot grid.Slot, now protocol.Inst
 	if backAt != 0 && backAt >= d.PowerCutAt-1 {
 		d.PowerCutAt, d.PowerBackAt, d.restartInDoubt = cutAt, backAt, false
 	}
+}
+
+// whileQuiet cuts a long power cut down to the time in which the device was not reporting, since its clock may have been wrong.
+func (d *device) whileQuiet(from, until protocol.Minute) (protocol.Minute, protocol.Minute) {
+	const leeway = 5
+	if until > d.quietFrom && from < d.quietFrom-leeway {
+		from = d.quietFrom
+	}
+	if until > d.quietUntil+leeway && until-from > leeway {
+		until = d.quietUntil
+	}
+	return from, until
 }
 
 // undisturbed reports whether the device has been living its ordinary life since the given time.

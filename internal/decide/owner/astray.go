@@ -37,7 +37,9 @@ func (o *Owner) findStrays() {
 // strayed returns why a device that has been heard follows no plan.
 func (o *Owner) strayed(slot grid.Slot) shard.Cause {
 	c := &o.contacts[slot]
-	behind := c.behindSince != 0 && (c.heard.Sub(c.behindSince) >= strayAfter || o.state.Devices[slot].Astray.Cause == shard.Forgot)
+	// The models take no report that has been overtaken.
+	newest := o.models.Latest(slot).Heard.Sub(c.behindSince) >= strayAfter
+	behind := c.behindSince != 0 && (newest || o.forgetful(slot) || o.state.Devices[slot].Astray.Cause == shard.Forgot)
 	switch {
 	case c.fault == protocol.FaultMemoryLost || behind:
 		return shard.Forgot
@@ -45,4 +47,10 @@ func (o *Owner) strayed(slot grid.Slot) shard.Cause {
 		return shard.Disobeys
 	}
 	return shard.OnCourse
+}
+
+// refusesPlans reports whether a device has gone on reporting for longer than any link delays a plan, and has not answered its own.
+func (o *Owner) refusesPlans(slot grid.Slot) bool {
+	c := &o.contacts[slot]
+	return c.heard != 0 && !o.silent(slot) && o.unanswering(slot) && c.heard.Sub(c.backAt) >= answerTime
 }

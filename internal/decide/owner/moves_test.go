@@ -73,19 +73,21 @@ func (c *twoShards) emigrate(h *home) {
 }
 
 // figures gathers the event's report and settlement as the backend does.
-func (c *twoShards) figures() (report schema.Reduction, rows []schema.Settlement) {
+func (c *twoShards) figures() (schema.Reduction, []schema.Settlement) { return c.figuresOf(1) }
+
+func (c *twoShards) figuresOf(id protocol.EventID) (report schema.Reduction, rows []schema.Settlement) {
 	var moved []settle.Part
 	var reports []schema.Reduction
 	for _, r := range []*rig{c.rig, c.other} {
-		view := r.view(owner.Query{Settlement: 1})
-		part := r.view(owner.Query{Reduction: &owner.ReductionQuery{Event: 1}}).Reduction
+		view := r.view(owner.Query{Settlement: id})
+		part := r.view(owner.Query{Reduction: &owner.ReductionQuery{Event: id}}).Reduction
 		if view.Archived {
-			book, err := owner.OpenArchive(r.follower.Select(1, "", ""), r.record.scan)
+			book, err := owner.OpenArchive(r.follower.Select(id, "", ""), r.record.scan)
 			if err != nil {
 				c.Fatal(err)
 			}
-			view.Settlement, view.Moved = book.Settlements(1, nil)
-			archived, _ := book.Reduction(1, schema.ReductionQuery{}, nil)
+			view.Settlement, view.Moved = book.Settlements(id, nil)
+			archived, _ := book.Reduction(id, schema.ReductionQuery{}, nil)
 			part = &archived
 		}
 		if rows, moved = append(rows, view.Settlement...), append(moved, view.Moved...); part != nil {

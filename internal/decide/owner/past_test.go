@@ -119,3 +119,19 @@ func TestAPastEventsCountsStay(t *testing.T) {
 		expect("days after its homes left")
 	}
 }
+
+func TestADeviceThatAnswersNoPlanIsNamed(t *testing.T) {
+	r := newRig(t, 1, 10)
+	r.homes[0].deaf = true
+	r.call(1)
+	r.run(8)
+	var named []string
+	for _, alarm := range r.view(owner.Query{Alarms: true}).Alarms {
+		if alarm.Code == "device_takes_no_plan" {
+			named = append(named, alarm.ID)
+		}
+	}
+	if len(named) != 1 || named[0] != "device_takes_no_plan:d0" {
+		t.Errorf("the alarms are %v", named)
+	}
+}

@@ -84,6 +84,32 @@ func (e *evenings) befall(h *home, mishap int) {
 		})
 	case 9:
 		e.at(e.between(start-5, start-3), func() { e.successor, e.odd[h] = e.replace(h), true })
+	case 10:
+		h.lag = 100 * protocol.Second
+	case 11: // in the later event
+		e.at(end+215, func() {
+			if plan := h.heater.Plan(); plan != nil && slices.Contains(plan.Events, 3) {
+				h.heater.Override(e.timer(), 0)
+			}
+		})
+	}
+}
+
+// callAnother calls a second event for the same minutes, once some homes are out of its reach.
+func (e *evenings) callAnother() {
+	second := e.order
+	second.Event, second.Feeders, second.AskPerHome = 2, nil, 300
+	e.decide(second)
+}
+
+// callLater calls an event for every home, in the first one's recovery. None of it belongs to the first.
+func (e *evenings) callLater() { e.decide(e.rig.order(3)) }
+
+// checkCounts holds the event's page to what the homes did.
+func (e *evenings) checkCounts(planned int) {
+	here, there := e.took(1), e.other.took(1)
+	if here[0]+there[0] != planned || here[2]+there[2] != len(e.overrode)+len(e.freed) {
+		e.Errorf("the shards count %v and %v; %d homes had plans, and %d overrode", here, there, planned, len(e.overrode)+len(e.freed))
 	}
 }
 
@@ -121,8 +147,11 @@ func (e *evenings) tolerance(h *home) float64 {
 	return 100
 }
 
-func (e *evenings) checkRow(h *home) {
+func (e *evenings) checkRow(h *home, others []schema.Settlement) {
 	row, found := e.final[h.id]
+	if i := slices.IndexFunc(others, func(other schema.Settlement) bool { return other.Home == h.id }); i >= 0 {
+		row.ReductionKWh += others[i].ReductionKWh
+	}
 	if e.mishaps[h] == 9 {
 		e.drawn[h] = e.drawn[e.successor]
 	}
@@ -167,17 +196,27 @@ func TestRowsAreWhatHomesDidWhateverBefallsThem(t *testing.T) {
 					e.change(&shard.Enrol{Fleet: grid.Fleet{Transformers: []grid.Transformer{row}}})
 				})
 			}
+			if seed%2 == 1 {
+				e.at(start-3, e.callAnother)
+			}
+			e.at(e.order.End+200, e.callLater)
 			for e.minute(0) < last+settle.Patience+100 {
 				for _, do := range e.due[e.minute(0)] {
 					do()
 				}
 				if e.runUntil(e.minute(1)); e.minute(0) >= last {
-					e.checkFinals()
+					before := len(e.final)
+					if e.checkFinals(); len(e.final) > before {
+						e.failOverBoth()
+						e.checkFinals()
+					}
 				}
 			}
+			_, others := e.figuresOf(2)
 			for _, h := range held {
-				e.checkRow(h)
+				e.checkRow(h, others)
 			}
+			e.checkCounts(len(held))
 		})
 	}
 }

@@ -43,6 +43,8 @@ type contact struct {
 	statement    int32 // one more than its position in the mailbag, or zero
 	noteHour     int32
 	notes        int32 // taken in that hour
+	// backAt is when its last silence ended.
+	backAt protocol.Instant
 	// obeying is when it was last heard not to be overridden, and overriding when it was first heard to be since, or zero.
 	obeying, overriding protocol.Minute
 	// untold says that it has told of things that are not yet committed, or may have more notes than its report had room for.
@@ -78,6 +80,10 @@ func (o *Owner) Report(now protocol.Instant, slot grid.Slot, r *protocol.Report)
 	if c.heard != 0 && c.offered == nil {
 		o.noteGap(c, gap)
 	}
+	if gap >= o.silentAfter() {
+		c.backAt = now
+	}
+	c.untold = c.untold && (len(r.Notes) > 0 || c.statement != 0 || o.mail.inFlight)
 	if r.Mode != protocol.ModeOverride {
 		c.obeying, c.overriding = now.Minute(), 0
 	} else if c.overriding == 0 {

@@ -178,6 +178,12 @@ func (o *Owner) alarms() []schema.Alarm {
 				ID: "device_forgot:" + d.ID, Code: "device_forgot", Severity: schema.Warning, Feeder: t.Feeder, Transformer: t.ID,
 				Message: fmt.Sprintf("Device %s has lost a plan that it acknowledged. Record a factory reset for it, so that it is given a plan again.", d.ID),
 			})
+		} else if o.refusesPlans(slot) {
+			t := o.state.Transformers[d.Transformer]
+			alarms = append(alarms, schema.Alarm{
+				ID: "device_takes_no_plan:" + d.ID, Code: "device_takes_no_plan", Severity: schema.Warning, Feeder: t.Feeder, Transformer: t.ID,
+				Message: fmt.Sprintf("Device %s reports, but answers no plan, so it is not counted on. Check that it subscribes to its down topic, and holds no plan from another cluster.", d.ID),
+			})
 		}
 	}
 	if o.modelsLost != nil && len(s.transformers) > 0 {

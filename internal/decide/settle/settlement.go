@@ -84,7 +84,12 @@ func (b *Book) claimsIn(s *sheet, a *account, held forecast.Held) (claims []clai
 		if !a.final && b.now.Minute() > a.Start {
 			r.judge(&a.Event, b.roll.Facts(e.slot).Episodes, b.roll.Role(e.slot, a.ID))
 		}
-		claims = append(claims, claim{Part: r.part(e, a), row: r, account: a})
+		part := r.part(e, a)
+		// A new owner has yet to take up a stay whose beginning was not saved.
+		if b.roll != nil && e.passedOn && b.latest(e.slot) == e && max(e.at.Minute(), r.through) < a.until() {
+			part.Final = false
+		}
+		claims = append(claims, claim{Part: part, row: r, account: a})
 	}
 	return claims
 }

@@ -83,7 +83,7 @@ func (b *Book) entry(s *sheet, sample *forecast.Sample, facts *Facts, since, ope
 // inheritMarks keeps a stay from booking again what the last one has settled on an estimate.
 func (e *entry) inheritMarks(last *entry) {
 	for _, r := range last.rows {
-		if a := last.sheet.account(r.event); a != nil && a.final {
+		if a := last.sheet.account(r.event); a != nil && a.final && !a.pooled { // its rows do not say how far
 			e.mark(r.event, a.until())
 		}
 		e.mark(r.event, r.through)

@@ -83,7 +83,7 @@ func (a *applier) keepEnding(account *ledger.Account, before []*protocol.Plan) {
 func (a *applier) sweepDiaries(now protocol.Minute) {
 	needed := now
 	for _, e := range a.Events {
-		if e.Stage == Admitted && !e.AllSettled() && e.End+RollKept > now {
+		if e.Stage == Admitted && e.End+RollKept > now && !e.AllSettled() {
 			needed = min(needed, e.Start)
 		}
 	}
