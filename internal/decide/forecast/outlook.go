@@ -35,6 +35,8 @@ type Outlook struct {
 	Passed [PassedBlocks]protocol.Watts
 	// OverrideRate is the share of homes expected to override in each hour of a cut, and OverrideError its standard deviation.
 	OverrideRate, OverrideError float64
+	// Bursts is the share of a home's load that comes in bursts above its mean. A battery that is limited to the mean misses it.
+	Bursts float32
 	// Unsure is the share of the heaters' forecast draw in each block that may not be there to cut.
 	Unsure [BlockCount]float32
 	// Colder is how much colder than its weather forecast the homes show it to be.
@@ -136,6 +138,7 @@ func (m *Models) outlookOfParts(feeder string, now, later protocol.Instant) *Out
 	}
 	s.prepare(now)
 	o.OverrideRate, o.OverrideError = s.overrides.rate(), s.overrides.doubt()
+	o.Bursts = min(s.bursts.value, 1)
 	for age := range o.Passed {
 		o.Passed[age], _ = s.passed.at(o.Start - protocol.Minute(age+1)*BlockMinutes)
 	}

@@ -31,6 +31,8 @@ type sectionMemory struct {
 	weekdays    weekdays    `wire:"5"`
 	perHome     float32     `wire:"6"` // other load now, for each unit of size
 	calibration calibration `wire:"7"`
+	// bursts is by how much the loads that batteries see lie above their own means, on average, as a share of perHome.
+	bursts mean `wire:"120"`
 }
 
 func (s *section) zone(name string) *zone {

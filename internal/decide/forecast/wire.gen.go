@@ -1611,6 +1611,11 @@ func (m *sectionMemory) WriteWire(w *wire.Writer) {
 		m.calibration.WriteWire(w)
 		w.Leave(7, at)
 	}
+	{
+		at := w.Enter(120)
+		m.bursts.WriteWire(w)
+		w.Leave(120, at)
+	}
 }
 
 // ReadWire is for package wire.
@@ -1722,6 +1727,10 @@ func (m *sectionMemory) ReadWire(r *wire.Reader) {
 			end := r.Enter()
 			m.calibration.ReadWire(r)
 			r.Leave(end)
+		case 120:
+			end := r.Enter()
+			m.bursts.ReadWire(r)
+			r.Leave(end)
 		default:
 			r.Skip()
 		}
@@ -1737,6 +1746,7 @@ func (m *sectionMemory) ClearWire() {
 	m.weekdays.ClearWire()
 	wire.Zero(&m.perHome)
 	m.calibration.ClearWire()
+	m.bursts.ClearWire()
 }
 
 // WriteWire is for package wire.

@@ -226,3 +226,17 @@ func TestAnOptOutTakesAHomeOnlyOutOfTheEventsThatItTouches(t *testing.T) {
 	}
 	s.wantSafe()
 }
+
+func TestBatteriesAreNotPromisedTheBurstsThatTheirLimitsCutOff(t *testing.T) {
+	bursty := func(h *testHome) { h.bursty = true }
+	s, twin := newStreet(t, 10, 2*roomy, 1, bursty), newStreet(t, 10, 2*roomy, 1, bursty)
+	order := s.order(10, 60, 1700)
+	promised := float64(s.call(order).Firm) / float64(s.homes())
+	s.runUntil(order.End)
+	twin.coastUntil(order.End)
+	for i, load := range s.quarters(order.Start, order.End) {
+		if cut := twin.quarters(order.Start, order.End)[i] - load; promised < 1000 || cut < 0.9*promised {
+			t.Errorf("%.0f W a home are promised, and quarter %d gives %.0f", promised, i, cut)
+		}
+	}
+}

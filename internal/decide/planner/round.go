@@ -102,6 +102,7 @@ func (r *round) addAll() {
 		}
 	}
 	r.SpareSmallAsk(r.deepestAsk())
+	r.AllowForBursts()
 	r.Recovery, r.Ceiling = r.Feeder.Ceiling(&r.Frame, r.ceilingPct), r.Series()
 	copy(r.Ceiling, r.Recovery)
 }

@@ -59,6 +59,8 @@ type testHome struct {
 	lowered             float64         // degrees by which its setpoint is always below the usual
 	// flat means that its other load has no evening peak, under which to recover.
 	flat bool
+	// bursty means that its other load all comes in one minute of four.
+	bursty bool
 	// silent devices neither report nor take plans.
 	silent bool
 }
@@ -271,6 +273,9 @@ func (h *testHome) run(m protocol.Minute) protocol.Watts {
 	load := heating + household(m)
 	if h.flat {
 		load = heating + 800 + protocol.Watts(m%3)
+	}
+	if h.bursty {
+		load = heating + household(m)*protocol.Watts(max(0, 4-4*((int(m)+int(h.capacity*1000))%4)))
 	}
 	if h.battery.nameplate == nil {
 		return load

@@ -25,6 +25,8 @@ const (
 	leastWarming = 0.075
 	// passingSilence is the share of devices that is out of touch at any time, and soon back.
 	passingSilence = 0.05
+	// usualBursts is the share of a home's load in bursts that the other margins cover.
+	usualBursts = 0.1
 	// mostNoise bounds the allowance for noise, in kW a home. In a small section it would otherwise outweigh the ask.
 	mostNoise = 0.05
 )
@@ -159,11 +161,26 @@ func (x *Section) some(test func(*Unit) bool) bool {
 
 // Noise is how far the section's true reduction may fall short of the planned one by chance, in kW.
 func (x *Section) Noise() float32 {
-	noise := min(risk.Likely*x.Feeder.Swing(), mostNoise*float32(x.Feeder.Homes))
+	noise := min(risk.Likely*x.Feeder.Swing(), mostNoise*float32(x.Feeder.Homes)) + x.missed
 	if x.smallAsk > 0 {
 		return min(noise, smallNoise*x.smallAsk)
 	}
 	return noise
+}
+
+// AllowForBursts works out what batteries will give less than is simulated, once the section has all its sites.
+// They are simulated against their homes' mean load, and a limit near that cuts off each kettle and oven.
+func (x *Section) AllowForBursts() {
+	share := x.Outlook.Bursts - usualBursts
+	for k := range x.Steps {
+		var covered float32
+		for u := range x.units {
+			if x.Steps[k].Cutting && u.Supply != nil && !u.Supply.Exports && !u.Excluded && !u.Overriding {
+				covered += u.Supply.Within(u.Supply.Most, k)
+			}
+		}
+		x.missed = max(x.missed, share*covered)
+	}
 }
 
 // aim returns the reduction to plan for in step k, if the cut can be as deep as level. A promise outranks the level.
