@@ -21,6 +21,9 @@ func RunForks(seed uint64, trace io.Writer) (Result, error) {
 	return Result{Counts: s.counts}, nil
 }
 
+// maxForkSteps is several times what the longest sound run takes. Two histories can keep each other busy without end.
+const maxForkSteps = 300_000
+
 // forks is a workload of numbered proposals and reads. The monitor knows only one history, so it makes its own checks.
 type forks struct {
 	*simulation
@@ -35,8 +38,15 @@ type forks struct {
 
 func (f *forks) run() {
 	s := f.simulation
+	s.steps = maxSteps - maxForkSteps
 	s.lossy, f.confirmed = true, make([][]uint64, f.count)
 	s.assemble(f, pick(s, 3, 3, 5))
+	s.network.divert = func(_, _ *machine, e *core.Envelope, _ func()) bool {
+		for _, m := range e.Messages {
+			s.steps += len(m.Raft.GetEntries()) / 10
+		}
+		return false
+	}
 	s.faults = faults{simulation: s, removed: map[core.ServerID]bool{}}
 	s.every(50, f.work)
 	s.demand("a cluster", s.recovered)

@@ -34,6 +34,7 @@ func TestAServerAtAnothersOldAddressOpensNoGate(t *testing.T) {
 		s.commit(s.leader())
 
 		c.halt(true)
+		s.wait(second) // or its last beacon would tell where it is
 		restartOnOldDisk(a, before)
 		b.boot()
 		if s.wait(10 * second); a.process.core.Status().Ready || b.process.core.Status().Ready {
