@@ -24,4 +24,4 @@ The control group does, even where a shard has more. An event that only a shard 
 
 Nothing can tell a forcing that lost nothing from one that did. So each one doubts every device, and a transformer with a silent device takes no new cut for up to 48 hours. Event ids skip a thousand.
 
-A transformer that only a shard knows stays in that shard, with no homes, until it is imported again. A release that only the control group has kept is not sent again.
+A transformer that only a shard knows stays in that shard, with no homes, until it is imported again. The control group keeps each release for six hours, to repeat it to a shard that has lost it.

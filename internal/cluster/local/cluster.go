@@ -71,6 +71,9 @@ func Start(ctx context.Context, options Options) (*Cluster, error) {
 	return c, nil
 }
 
+// statusRemoved is the exit status of a node that is no longer a member.
+const statusRemoved = 3
+
 func (c *Cluster) start(ctx context.Context) (err error) {
 	c.Profile, err = client.LoadConfig(c.ProfilePath())
 	fresh := errors.Is(err, fs.ErrNotExist)
@@ -89,8 +92,13 @@ func (c *Cluster) start(ctx context.Context) (err error) {
 			return err
 		}
 	}
-	if err := c.WaitReady(ctx); err != nil {
-		return err
+	for _, p := range c.Nodes() {
+		if err := p.WaitReady(ctx); err != nil {
+			if status, _ := p.Ended(); status != statusRemoved {
+				return err
+			}
+			p.Kill() // it was removed in an earlier run, and is not waited for again
+		}
 	}
 	for i := 1; fresh && i <= c.options.Gateways; i++ {
 		if _, err := c.Add(ctx, fmt.Sprintf("gateway%d", i), identity.Gateway); err != nil {

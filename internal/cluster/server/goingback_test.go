@@ -123,3 +123,13 @@ func TestAnotherClustersSecretsAreRefused(t *testing.T) {
 		t.Errorf("it said %s", said)
 	}
 }
+
+func TestALocalClusterStartsAgainAfterARemoval(t *testing.T) {
+	t.Parallel()
+	u := start(t, local.Options{Servers: 3})
+	u.awaitHealthy(3)
+	removed := u.Servers()[2]
+	u.check(u.via(u.Servers()[0]).RemoveMember(u.ctx, removed.Name))
+	u.Close()
+	start(t, local.Options{Dir: filepath.Dir(removed.Dir)}).awaitHealthy(2)
+}

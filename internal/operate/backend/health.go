@@ -81,6 +81,8 @@ func trouble(m replica.MemberStatus) string {
 	switch {
 	case m.Hung:
 		return fmt.Sprintf("the disk of %s has stopped answering", m.Name)
+	case m.SlowDisk:
+		return fmt.Sprintf("the disk of %s takes seconds to answer", m.Name)
 	case m.Stalling:
 		return m.Name + " keeps standing still, as on a host that swaps or is short of CPU"
 	case m.Ready && m.Behind:

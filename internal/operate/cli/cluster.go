@@ -48,8 +48,9 @@ func onMember(verb, short string, run func(s *session, name string) error) *cobr
 
 func showCluster(s *session, _ []string) error {
 	cluster, err := s.Cluster(s.ctx)
-	// A server whose disk has hung is down, and its cluster need not be.
-	if slices.ContainsFunc(cluster.Members, func(m schema.Member) bool { return m.DiskHung && m.Name == cluster.Health.Server }) {
+	// A server whose disk has hung, or that does not keep up, is down, and its cluster need not be.
+	outpaced := cluster.Health.State == schema.Down && 2*cluster.Health.ServersUp > cluster.Health.Servers
+	if outpaced || slices.ContainsFunc(cluster.Members, func(m schema.Member) bool { return m.DiskHung && m.Name == cluster.Health.Server }) {
 		servers := s.config.Servers
 		s.Prefer(servers[(slices.Index(servers, s.Server())+1)%len(servers)])
 		cluster, err = s.Cluster(s.ctx)

@@ -112,7 +112,7 @@ func (s *State) turn(move *custody, in Lane) {
 }
 
 // homeDelivered notes that a home's holder has committed it as of a version.
-func (s *State) homeDelivered(id string, version shard.Version) {
+func (s *State) homeDelivered(id string, version shard.Version, at protocol.Instant) {
 	d := &s.desired
 	if move := d.moves.get(id); move != nil {
 		if !move.arriving() || version < move.epoch {
@@ -126,6 +126,7 @@ func (s *State) homeDelivered(id string, version shard.Version) {
 		d.moves.remove(id)
 	}
 	if pending := d.actions.get(id); pending != nil {
+		d.keepReleases(pending, version, at)
 		if pending.list = slices.DeleteFunc(pending.list, func(a askedAction) bool { return a.Number <= version }); len(pending.list) == 0 {
 			d.actions.remove(id)
 		}

@@ -124,7 +124,7 @@ func (d *Delivered) apply(s *State, c *Command) (Outcome, error) {
 	}
 	for _, m := range marks {
 		if m.kind == HomeKey && s.Holder(m.id) == d.Shard {
-			s.homeDelivered(m.id, d.Version)
+			s.homeDelivered(m.id, d.Version, c.At)
 		}
 	}
 	s.noteReleases()
@@ -173,5 +173,6 @@ func (d *desired) refusal(version shard.Version) *refusal {
 
 func (d *desired) sweep(now protocol.Instant) {
 	d.refusals = slices.DeleteFunc(d.refusals, func(r refusal) bool { return now.Sub(r.at) > requestsKept })
+	d.dropOldReleases(now)
 	d.dropUnusedZones(now.Minute())
 }

@@ -131,6 +131,7 @@ type desired struct {
 	moves    table[custody, *custody]         `wire:"4"`
 	actions  table[homeActions, *homeActions] `wire:"5"`
 	refusals []refusal                        `wire:"6"`
+	releases []doneRelease                    `wire:"160"`
 	yields   []YieldWanted                    `wire:"7"`
 	// lastMove is the version at which a home last set out for another shard.
 	lastMove shard.Version `wire:"140"`

@@ -2,6 +2,7 @@ package control
 
 import (
 	"fmt"
+	"slices"
 
 	"northmere.example/rebound/internal/model/grid"
 	"northmere.example/rebound/internal/state/shard"
@@ -56,6 +57,7 @@ func (s *State) Overrule(id grid.Shard, held *shard.State, torn bool) *shard.Ove
 // Resend gives the shards everything again, since they may lack what they are thought to have.
 func (s *State) Resend(now protocol.Instant) {
 	s.settingsChanged()
+	s.desired.repeatReleases(now)
 	for _, e := range s.events {
 		if e.lastEnd()+shard.RollKept >= now.Minute() {
 			s.orderChanged(e)
@@ -73,6 +75,44 @@ func (s *State) Resend(now protocol.Instant) {
 		s.homeChanged(s.Directory.homes.rows[i].ID, "", Routine)
 	}
 	s.desired.seal()
+}
+
+// releasesKept is how long a release is worth repeating to a shard that has lost it.
+const releasesKept = 6 * protocol.Hour
+
+// doneRelease is one that its shard has carried out.
+type doneRelease struct {
+	askedAction `wire:"1"`
+	at          protocol.Instant `wire:"2"`
+}
+
+// keepReleases takes those that are about to be crossed off a home's actions.
+func (d *desired) keepReleases(pending *homeActions, through shard.Version, at protocol.Instant) {
+	for _, asked := range pending.list {
+		if asked.Release != nil && asked.Number <= through && d.refusal(asked.Number) == nil {
+			d.releases = append(d.releases, doneRelease{asked, at})
+		}
+	}
+}
+
+func (d *desired) dropOldReleases(now protocol.Instant) {
+	d.releases = slices.DeleteFunc(d.releases, func(r doneRelease) bool { return now.Sub(r.at) > releasesKept })
+}
+
+// repeatReleases lists the recent ones again, under their old numbers, so that only a shard which lacks one does it.
+// Each is forced: it fitted, and has been confirmed, and now every neighbour is in doubt.
+func (d *desired) repeatReleases(now protocol.Instant) {
+	d.dropOldReleases(now)
+	for _, done := range slices.Backward(d.releases) {
+		again := *done.Release
+		again.Force, done.Release = true, &again
+		if d.actions.get(again.Home) == nil {
+			d.actions.put(homeActions{home: again.Home})
+		}
+		pending := d.actions.get(again.Home)
+		pending.list = slices.Insert(pending.list, 0, done.askedAction)
+	}
+	d.releases = nil
 }
 
 // Forced says that the start-up gate has been forced, so that any group may have lost changes.

@@ -236,3 +236,24 @@ func TestARestoreGivesTheSettingsANewVersion(t *testing.T) {
 		t.Error("an edit from before the restore would turn the webhook on again")
 	}
 }
+
+func TestAReleaseThatOnlyItsShardHasLostIsRepeated(t *testing.T) {
+	for _, lost := range []bool{true, false} {
+		c := loaded(t)
+		c.call(smallCall("first", "f0"))
+		s := c.shardOf("f0-t0")
+		planned := s.state.Devices[slices.IndexFunc(s.state.Devices, func(d shard.Device) bool { return len(d.Served) > 0 })]
+		slot, _, _ := s.state.Lookup(planned.ID)
+		before := recode(t, s.state)
+		c.do(&control.FreeHome{Home: planned.Home, Force: true})
+		if lost {
+			s.state = before
+		}
+		c.must(&control.Command{Change: &control.Forced{Term: 1 << 40, Generation: 7}})
+		c.overrule(true)
+		c.settle()
+		if again := s.state.Account(slot).Issued.Generation() == 7; s.state.Devices[slot].ReleasedUntil == 0 || again != lost {
+			t.Errorf("lost: %t; it is released until %d, and was lifted again: %t", lost, s.state.Devices[slot].ReleasedUntil, again)
+		}
+	}
+}

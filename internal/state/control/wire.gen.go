@@ -76,6 +76,7 @@ func WireMessages() []wire.Message {
 		new(desired),
 		new(deviceRow),
 		new(document),
+		new(doneRelease),
 		new(event),
 		new(fieldChange),
 		new(followingChange),
@@ -3541,6 +3542,14 @@ func (m *desired) WriteWire(w *wire.Writer) {
 	if m.lastMove != 0 {
 		w.Uint(140, uint64(m.lastMove))
 	}
+	if len(m.releases) > 0 {
+		for i := range m.releases {
+			at := w.Begin(160)
+			m.releases[i].WriteWire(w)
+			w.End(at)
+			w.Break()
+		}
+	}
 }
 
 // ReadWire is for package wire.
@@ -3582,6 +3591,11 @@ func (m *desired) ReadWire(r *wire.Reader) {
 			r.Leave(end)
 		case 140:
 			wire.ReadUint(r, &m.lastMove)
+		case 160:
+			next := wire.Next(r, &m.releases)
+			end := r.Enter()
+			next.ReadWire(r)
+			r.Leave(end)
 		default:
 			r.Skip()
 		}
@@ -3598,6 +3612,7 @@ func (m *desired) ClearWire() {
 	wire.Zero(&m.refusals)
 	wire.Zero(&m.yields)
 	wire.Zero(&m.lastMove)
+	wire.Zero(&m.releases)
 }
 
 // FinishWire is for package wire.
@@ -3697,6 +3712,40 @@ func (m *document) ClearWire() {
 	wire.Zero(&m.value)
 	wire.Zero(&m.index)
 	wire.Zero(&m.modified)
+}
+
+// WriteWire is for package wire.
+func (m *doneRelease) WriteWire(w *wire.Writer) {
+	{
+		at := w.Enter(1)
+		m.askedAction.WriteWire(w)
+		w.Leave(1, at)
+	}
+	if m.at != 0 {
+		w.Int(2, int64(m.at))
+	}
+}
+
+// ReadWire is for package wire.
+func (m *doneRelease) ReadWire(r *wire.Reader) {
+	for r.More() {
+		switch r.Field() {
+		case 1:
+			end := r.Enter()
+			m.askedAction.ReadWire(r)
+			r.Leave(end)
+		case 2:
+			wire.ReadInt(r, &m.at)
+		default:
+			r.Skip()
+		}
+	}
+}
+
+// ClearWire is for package wire.
+func (m *doneRelease) ClearWire() {
+	m.askedAction.ClearWire()
+	wire.Zero(&m.at)
 }
 
 // WriteWire is for package wire.

@@ -150,7 +150,7 @@ func (c *Core) callAround() {
 func (c *Core) beacon() *Beacon {
 	return &Beacon{
 		Address: c.address, Gated: !c.open(), Fit: c.fit(c.self.ID), Hears: c.heardLately(), Indirect: c.heardIndirectly(),
-		Pause: c.now < c.pausingUntil, Configured: c.configured(), Changes: c.leaderlessChanges(), Hung: c.hung(c.self.ID),
+		Pause: c.now < c.pausingUntil, Configured: c.configured(), Changes: c.leaderlessChanges(), Hung: c.writingFor() > hangLimit-hangNotice,
 		Name: c.name, Stalling: c.stalling(c.self.ID), SlowDisk: c.slowDisk(c.self.ID), Laggards: c.laggards, Quiet: c.quietPeers(), Awaited: c.awaited(),
 	}
 }
@@ -241,5 +241,5 @@ func (c *Core) fit(id ServerID) bool {
 	if id != c.self.ID {
 		return c.peer(id).beacon.Fit
 	}
-	return !c.unwilling && !c.leaving && !c.slowDisk(id) && c.reachesMajority()
+	return !c.unwilling && !c.leaving && c.reachesMajority()
 }

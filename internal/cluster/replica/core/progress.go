@@ -20,6 +20,8 @@ const (
 	// hangLimit is how long before it no longer counts as up. An idle disk is tried after probeAfter.
 	hangLimit  = 10 * second
 	probeAfter = 5 * second
+	// hangNotice is how much sooner it tells the others, so that they know by the time that it sends callers to them.
+	hangNotice = second / 2
 
 	// lagSeconds is how long a server may lack a committed entry.
 	lagSeconds = 3
@@ -140,4 +142,6 @@ func (c *Core) behind(id ServerID) bool {
 }
 
 // sound reports whether a server is ready, and keeps up with the others.
-func (c *Core) sound(id ServerID) bool { return c.ready(id) && !c.stalling(id) && !c.behind(id) }
+func (c *Core) sound(id ServerID) bool {
+	return c.ready(id) && !c.stalling(id) && !c.behind(id) && !c.slowDisk(id)
+}

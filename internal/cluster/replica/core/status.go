@@ -46,7 +46,7 @@ type MemberStatus struct {
 }
 
 // Sound reports whether the member can be relied on for a majority.
-func (m MemberStatus) Sound() bool { return m.Ready && !m.Stalling && !m.Behind }
+func (m MemberStatus) Sound() bool { return m.Ready && !m.Stalling && !m.Behind && !m.SlowDisk }
 
 // GroupStatus is one server's replica of a group.
 type GroupStatus struct {
