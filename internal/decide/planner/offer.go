@@ -32,7 +32,12 @@ func offerIn(now protocol.Instant, section Section, admitted []Order, order Orde
 		return firstPlans(now, section, near)
 	}
 	if !deferred && !slices.ContainsFunc(admitted, order.touches) {
-		return bestAim(&order, aimedAt(order.Ask), aimedAt)
+		first := aimedAt(order.Ask)
+		// Overrides alone take up to a quarter from the last step, whatever the aim.
+		if first.Firm > first.could-first.could/4 {
+			first.could = first.Firm
+		}
+		return bestAim(&order, first, aimedAt)
 	}
 	weighed := around(now, section, admitted, order).weigh(order)
 	if deferred || weighed.Firm == 0 && !order.Shed {

@@ -26,7 +26,7 @@ const (
 	// passingSilence is the share of devices that is out of touch at any time, and soon back.
 	passingSilence = 0.05
 	// usualBursts is the share of a home's load in bursts that the other margins cover.
-	usualBursts = 0.1
+	usualBursts = 0.15
 	// mostNoise bounds the allowance for noise, in kW a home. In a small section it would otherwise outweigh the ask.
 	mostNoise = 0.05
 )
