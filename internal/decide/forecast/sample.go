@@ -88,7 +88,9 @@ func (d *device) baseline(now protocol.Instant) (watts, luck float32) {
 	// but also the luck of each home's phase, so it counts for less than half.
 	const shadowWeight = 1.0 / 3
 	mean := d.normal + d.inertia.on*d.plant.rated
-	luck = shadowWeight * (d.shadowed - mean)
+	if !d.shadow.moved {
+		luck = shadowWeight * (d.shadowed - mean)
+	}
 	return mean + luck, luck
 }
 

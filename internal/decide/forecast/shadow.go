@@ -17,11 +17,15 @@ type shadow struct {
 	slip float32 `wire:"3"`
 	// known is false for a heater that has not been seen undisturbed, or does not simply switch on and off.
 	known bool `wire:"4"`
+	// moved means that an event had lately shifted the cycle that it copies, so that its phase is not the one with no event.
+	moved bool `wire:"120"`
 }
 
 const (
 	lostSlip  = 1   // from here on the shadow's phase means nothing
 	idleShare = 0.1 // of its rating; a heater that draws less is off
+	// echoLasts is how long after a plan a thermostat's phase still shows it.
+	echoLasts = 12 * protocol.Hour
 )
 
 // belief returns the weight of the shadow's own draw against the mean draw.
@@ -65,6 +69,7 @@ func (d *device) copyIntoShadow() {
 	share := float32(d.Power) / d.plant.rated
 	known := (share < idleShare || share > 0.8) && !d.modulates() && !d.thermometer.Blind()
 	d.shadow = shadow{offset: celsius(d.indoor-d.setpoint) + d.drift, on: share > 0.5, known: known}
+	d.shadow.moved = d.disturbed != 0 && d.At.Sub(d.disturbed) < echoLasts
 }
 
 // noEventDraw advances a shadow of the heater, and returns its likeliest mean draw meanwhile.

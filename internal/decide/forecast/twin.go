@@ -9,7 +9,7 @@ import (
 const (
 	twinPhases = 5
 	// A twin is believed for twinTrusted after its house is back in the deadband, and not at all after twinLife.
-	twinTrusted, twinLife protocol.Minute = 4 * 60, 8 * 60
+	twinTrusted, twinLife protocol.Minute = 12 * 60, 16 * 60
 	// twinLag keeps a twin behind its device's reports. What is learned of the house meanwhile
 	// then applies to the upset itself, and a new owner can run it from what was booked.
 	twinLag protocol.Minute = 90

@@ -1763,6 +1763,9 @@ func (m *shadow) WriteWire(w *wire.Writer) {
 	if m.known {
 		w.Bool(4, bool(m.known))
 	}
+	if m.moved {
+		w.Bool(120, bool(m.moved))
+	}
 }
 
 // ReadWire is for package wire.
@@ -1777,6 +1780,8 @@ func (m *shadow) ReadWire(r *wire.Reader) {
 			wire.ReadFloat32(r, &m.slip)
 		case 4:
 			wire.ReadBool(r, &m.known)
+		case 120:
+			wire.ReadBool(r, &m.moved)
 		default:
 			r.Skip()
 		}
@@ -1789,6 +1794,7 @@ func (m *shadow) ClearWire() {
 	wire.Zero(&m.on)
 	wire.Zero(&m.slip)
 	wire.Zero(&m.known)
+	wire.Zero(&m.moved)
 }
 
 // WriteWire is for package wire.

@@ -4,7 +4,9 @@ import (
 	"cmp"
 	"math"
 
+	"northmere.example/rebound/internal/decide/planner/measure"
 	"northmere.example/rebound/internal/decide/planner/resource"
+	"northmere.example/rebound/internal/decide/planner/risk"
 	"northmere.example/rebound/protocol"
 )
 
@@ -50,18 +52,25 @@ func bestAim(order *Order, best Offer, try func(aim protocol.Watts) Offer) Offer
 // aimed returns the reduction that a simulation aims at for the order.
 func (o *Order) aimed() protocol.Watts { return cmp.Or(o.aim, o.Ask) }
 
-// mostToCut returns the kW that the devices which can be counted on draw or can supply in step k, on average.
+// mostToCut returns the kW that the devices which can be counted on surely draw or can supply in step k, on average.
 func (r *round) mostToCut(k int) (most float32) {
+	var variance float32
 	for i := range r.sites {
 		s := &r.sites[i]
 		most += s.Baseline[k] - s.Other[k]
 		for j := range s.Units {
-			if u := &s.Units[j]; u.Silent || u.Excluded || u.Overriding || u.OptsOut(r.Steps[k].Cut) || u.Unfit != resource.Fit {
-				most -= u.Drain[k] - u.OwnSupply(k)
-			} else if u.Supply != nil {
-				most += u.Supply.Within(u.Supply.Most, k)
+			u := &s.Units[j]
+			given := u.Drain[k]
+			switch {
+			case u.Silent || u.Excluded || u.Overriding || u.OptsOut(r.Steps[k].Cut) || u.Unfit != resource.Fit:
+				most -= given - u.OwnSupply(k)
+				continue
+			case u.Supply != nil:
+				given = u.Supply.Within(u.Supply.Most, k)
+				most += given
 			}
+			variance += given * u.Error * given * u.Error
 		}
 	}
-	return most
+	return most - risk.Quantile*measure.Sqrt(variance)
 }

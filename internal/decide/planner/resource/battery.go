@@ -16,6 +16,8 @@ const (
 	refillParts = 4
 	// batteryGrace is the hours after a cut by which a battery should be full.
 	batteryGrace = 8.5
+	// homeLoadError is the share by which one home's load may differ from its forecast for the length of a cut.
+	homeLoadError = 0.3
 	// unknownCharge is the share of its capacity that a battery is taken to hold if it has never said.
 	unknownCharge = 0.5
 )
@@ -32,7 +34,7 @@ func Battery(nameplate *grid.Device, model *forecast.Battery, reading Reading, t
 		Turn: turn, Full: turn, Unbounded: rated, Least: turn / refillParts, Grain: turn / refillParts,
 		Mass: max(batteryLevel*capacity, 0.01), Floor: math.MaxInt16, Grace: batteryGrace, Reserve: nameplate.Reserve,
 		Lottery: 0.5, // nobody feels a battery, so it is asked first
-		Drain:   times.Series(), Supply: supply,
+		Drain:   times.Series(), Supply: supply, Error: homeLoadError,
 	}
 	s.air = s.Mass
 	for k, m := range times.Middles {

@@ -53,6 +53,8 @@ type Store struct {
 
 	// Drain is the mean draw that keeps it full, by step.
 	Drain []float32
+	// Error is one standard deviation of its model, as a share of Drain, or of what it can supply.
+	Error float32
 	// Doubt is how much more than that it may turn out to need, by step. It is nil if there is no reason to think so.
 	Doubt []float32
 	// Raised is how much its resident raises its target as each step begins, and Excused what it would then lack

@@ -4,7 +4,6 @@ import (
 	"slices"
 
 	"northmere.example/rebound/internal/model/grid"
-	"northmere.example/rebound/internal/state/shard"
 	"northmere.example/rebound/protocol"
 )
 
@@ -41,9 +40,7 @@ func (p *promises) add(latest promise, asked millis) {
 	if most := p.most(latest, asked, latest.event); latest.kw > most {
 		fail("admitted kW exceeds what can be given: %s has %.1f kW, and the homes that were not excluded when it was called have %.1f", latest.event.name, latest.kw, most)
 	}
-	if p.expectCut(latest); latest.event.shed {
-		latest.from += shard.Notice // it is dated from its call, but no plan under way can change sooner
-	}
+	p.expectCut(latest)
 	p.made = append(p.made, latest)
 	for _, other := range p.made {
 		m, total := max(other.from, latest.from), 0.0

@@ -107,10 +107,18 @@ func Run(seed uint64, trace io.Writer) (Result, error) {
 // RunOrders is Run with an office that tries every operator's action on the small fleet. It also checks that a
 // confirmed change is in force within a bound, and that admitted kW never exceeds what can be given.
 // Most seeds have long outages that spare a majority, and the rest have Run's storm of faults.
-func RunOrders(seed uint64, trace io.Writer) (Result, error) {
+func RunOrders(seed uint64, trace io.Writer) (Result, error) { return runOrders(seed, trace, false) }
+
+// RunRushedOrders is RunOrders with an office that calls for the next minute, and makes extensions at once.
+func RunRushedOrders(seed uint64, trace io.Writer) (Result, error) {
+	return runOrders(seed, trace, true)
+}
+
+func runOrders(seed uint64, trace io.Writer, rushed bool) (Result, error) {
 	return run(seed, trace, func(s *simulation) {
 		f := newFleet(s, ordersScenario)
 		f.watch = newInForce(f)
+		f.watch.rushed = rushed
 		if s.assemble(f, pick(s, 3, 3, 5)); s.chance(0.2) {
 			s.storm()
 			return

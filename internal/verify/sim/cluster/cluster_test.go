@@ -31,6 +31,8 @@ func TestForks(t *testing.T) { runSeeds(t, cluster.RunForks, cmp.Or(*seeds, 60))
 
 func TestOrders(t *testing.T) { runSeeds(t, cluster.RunOrders, cmp.Or(*seeds, 40)) }
 
+func TestRushedOrders(t *testing.T) { runSeeds(t, cluster.RunRushedOrders, cmp.Or(*seeds, 20)) }
+
 func runSeeds(t *testing.T, run func(uint64, io.Writer) (cluster.Result, error), count uint64) {
 	if *replay != 0 {
 		if _, err := run(*replay, os.Stdout); err != nil {

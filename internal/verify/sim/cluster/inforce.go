@@ -25,6 +25,8 @@ type inForce struct {
 	duties  []*duty
 	// restricted means that the office has asked for something that may take kW from any event.
 	restricted bool
+	// rushed means that the office is in a hurry.
+	rushed bool
 	// deratings holds the transformers that it has asked to derate.
 	deratings map[string]bool
 }

@@ -44,6 +44,9 @@ func (o *office) planShift(watch *inForce) {
 		s.callTonight, s.callTomorrow, s.extend, s.shorten, s.cancel, s.cancel, s.shed, s.release, s.optOut, s.optIn,
 		s.flagMedical, s.reimport, s.unenrol, s.derate, s.rerate, s.move, s.rename, s.revoke, s.freeze,
 	}, func(func()) bool { return o.chance(0.5) })
+	if watch.rushed {
+		actions = []func(){s.callNow, s.callNow, s.callNext, s.extendAtOnce, s.extendAtOnce, s.shed, s.rename}
+	}
 	latest := pick[millis](o.simulation, 50, 110)
 	for range pick(o.simulation, 6, 12, 20) {
 		if action := pick(o.simulation, actions...); action != nil {

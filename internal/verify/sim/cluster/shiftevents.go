@@ -14,6 +14,33 @@ func (s *shift) callTonight() {
 	s.callAt(s.clock().Minute()+pick[protocol.Minute](s.simulation, 10, 10, 25, 45), pick(s.simulation, 30, 60, 90), pick(s.simulation, nil, nil, schema.Scope{s.transformer().Feeder}))
 }
 
+func (s *shift) callNow() { s.callAt(s.clock().Minute()+2, pick(s.simulation, 4, 6, 20), nil) }
+
+// callNext takes the minutes that an extension would want.
+func (s *shift) callNext() {
+	if e := s.liveEvent(); e != nil {
+		s.callAt(e.end+5, 20, nil)
+	}
+}
+
+// extendAtOnce has two operators extend an event without waiting for each other.
+func (s *shift) extendAtOnce() {
+	if e := s.liveEvent(); e != nil {
+		s.extendEvent(e)
+		s.extendEvent(e)
+	}
+}
+
+// firstPromised returns the first minute, from one on, for which an event was admitted anything.
+func firstPromised(told *schema.Event, from protocol.Minute) protocol.Minute {
+	for _, p := range told.Promises {
+		if p.AdmittedKW > 0 && minuteOf(p.Until) > from {
+			return max(from, minuteOf(p.From))
+		}
+	}
+	return from
+}
+
 // callTomorrow books the same hour several times over, as far ahead as a call may be.
 func (s *shift) callTomorrow() {
 	start := s.clock().Minute() + protocol.Horizon - 15
@@ -64,26 +91,30 @@ func (s *shift) admit(e *event, ask func(context.Context, *backend.Backend) (sch
 			return
 		}
 		e.id, e.start, e.end = told.ID, minuteOf(told.Call.Start), minuteOf(told.End)
-		s.promises.add(promise{e, e.start, e.end, told.AdmittedKW}, asked)
+		s.promises.add(promise{e, firstPromised(&told, e.start), e.end, told.AdmittedKW}, asked)
 	})
 }
 
 func (s *shift) extend() {
-	const by = 20
 	if e := s.liveEvent(); e != nil {
-		e.end += by
-		asked := s.now
-		s.change(e, schema.ChangeRequest{RequestID: s.newID("extend"), ByMin: by}, func(made schema.Change) {
-			s.promises.add(promise{e, minuteOf(made.End) - by, minuteOf(made.End), made.AdmittedKW}, asked)
-		})
+		s.extendEvent(e)
 	}
+}
+
+func (s *shift) extendEvent(e *event) {
+	const by = 20
+	e.end += by
+	asked := s.now
+	s.change(e, schema.ChangeRequest{RequestID: s.newID("extend"), ByMin: by}, func(made schema.Change, told *schema.Event) {
+		s.promises.add(promise{e, min(firstPromised(told, minuteOf(made.End)-by), minuteOf(made.End)-1), minuteOf(made.End), made.AdmittedKW}, asked)
+	})
 }
 
 func (s *shift) shorten() {
 	if e := s.liveEvent(); e != nil {
 		e.lowered = true
 		request := schema.ChangeRequest{RequestID: s.newID("shorten"), ByMin: -pick(s.simulation, 10, 25)}
-		s.change(e, request, func(schema.Change) {
+		s.change(e, request, func(schema.Change, *schema.Event) {
 			e.shortened[s.watch.confirm(request.RequestID+" of "+e.name, nil)] = protocol.Minute(-request.ByMin)
 		})
 	}
@@ -93,7 +124,7 @@ func (s *shift) cancel() {
 	if e := s.liveEvent(); e != nil {
 		e.lowered = true
 		request := schema.ChangeRequest{RequestID: s.newID("cancel"), Cancel: true}
-		s.change(e, request, func(schema.Change) {
+		s.change(e, request, func(schema.Change, *schema.Event) {
 			if e.cancelled == nil {
 				e.cancelled = s.watch.confirm(request.RequestID+" of "+e.name, nil)
 			}
@@ -112,19 +143,20 @@ func (s *shift) liveEvent() *event {
 	return pick(s.simulation, live...)
 }
 
-func (s *shift) change(e *event, request schema.ChangeRequest, confirmed func(schema.Change)) {
+func (s *shift) change(e *event, request schema.ChangeRequest, confirmed func(schema.Change, *schema.Event)) {
 	var made schema.Change
+	var told schema.Event
 	s.ask(request.RequestID, func(ctx context.Context, b *backend.Backend) error {
 		result, err := b.Change(ctx, operatorName, e.id, request)
 		for _, change := range result.Event.Changes {
 			if err == nil && change.RequestID == request.RequestID {
-				made = change
+				made, told = change, result.Event
 			}
 		}
 		return err
 	}, always, func() {
 		s.acknowledged = append(s.acknowledged, acknowledgement{request.RequestID, e.id})
-		confirmed(made)
+		confirmed(made, &told)
 	})
 }
 
