@@ -71,8 +71,8 @@ func TestAServerThatLagsRefusesNoRequestThatFollowsAnother(t *testing.T) {
 	u.check(u.via(lagging).InjectFault(u.ctx, schema.Fault{FsyncMs: new(300.0)}))
 	servers := []*client.Client{u.once(leader, u.Profile.Token), u.once(lagging, u.Profile.Token)}
 	for i := range 8 {
-		// Neither waits for a shard, so the next request comes before the slow disk has this one.
-		must(servers[i%2].PutOperator(u.ctx, schema.Operator{Name: "bob", Role: schema.RoleViewer}))(t)
+		// This waits for no shard and no slow server, so the next request comes before the slow disk has this one.
+		u.check(servers[i%2].SetSettings(u.ctx, schema.Settings{TimeZone: "UTC"}))
 	}
 }
 
