@@ -37,7 +37,7 @@ func (o *Owner) offer(slot grid.Slot) {
 	var plan *protocol.Plan
 	if account := o.state.Account(slot); account != nil {
 		c.acknowledged = account.Acknowledged()
-		if plan = account.Newest(); plan != nil && plan.Version <= account.Held {
+		if plan = account.Newest(); plan != nil && (plan.Version <= account.Held || o.takenBack(slot, plan)) {
 			plan = nil
 		}
 	}

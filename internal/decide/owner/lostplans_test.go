@@ -8,6 +8,7 @@ import (
 	"northmere.example/rebound/internal/model/grid"
 	"northmere.example/rebound/internal/state/shard"
 	"northmere.example/rebound/protocol"
+	"northmere.example/rebound/schema"
 )
 
 // Lost plans count at rated power throughout, so the ledger has no room for a home whose own plan it knows.
@@ -162,5 +163,51 @@ func TestTwoDevicesOfALaterGenerationCanStillBeFreed(t *testing.T) {
 				t.Errorf("%s holds %v, in generation %d of the shard", h.id, h.heater.Plan(), r.state.Generation)
 			}
 		}
+	}
+}
+
+func TestASuspendedPlanIsNotSentToADeviceThatNeverHadIt(t *testing.T) {
+	r := newRig(t, 1, 20)
+	r.run(2)
+	r.each(func(h *home) { h.deaf = true })
+	order := r.admit(1, 30, 60, 1000)
+	r.run(1)
+	order.End, order.Revision = order.Start, order.Revision+1
+	r.change(&shard.Overrule{Generation: 1, Verdicts: []shard.Verdict{{Order: order, Stage: shard.Admitted}}})
+	r.each(func(h *home) { h.deaf, h.mute = false, true })
+	r.failOver()
+	r.run(3)
+	for _, h := range r.homes {
+		if held := h.heater.Held(); held != 0 && held.Generation() == 0 {
+			t.Fatalf("%s was given %v", h.id, h.heater.Plan())
+		}
+	}
+	r.each(func(h *home) { h.mute = false })
+	if r.run(5); r.outstanding(schema.OutstandingQuery{}) != (schema.Outstanding{}) {
+		t.Errorf("%+v is outstanding", r.outstanding(schema.OutstandingQuery{}))
+	}
+}
+
+func TestADeviceThatSendsBackALaterPlanMayStillOweForAnEarlierOne(t *testing.T) {
+	r := newRig(t, 1, 20)
+	r.run(2)
+	backup := roundTrip(t, r.state)
+	r.change(&shard.Restore{Generation: 1}) // its plans do not follow on from the backup's, so others may have been lost between
+	r.run(2)
+	r.admit(1, 240, 60, 1000)
+	r.run(3)
+	r.restoreTo(backup)
+	r.change(&shard.Restore{Generation: 2})
+	r.run(2)
+	recovered := 0
+	for slot := range grid.Slot(len(r.homes)) {
+		if account := r.state.Account(slot); account.Held != 0 {
+			if recovered++; account.Owes(r.minute(0)) == 0 {
+				t.Fatalf("device %d is charged no catching up", slot)
+			}
+		}
+	}
+	if recovered == 0 {
+		t.Error("no plan came back")
 	}
 }

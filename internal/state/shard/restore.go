@@ -198,7 +198,8 @@ func (s *State) Recovers(slot grid.Slot, held protocol.Version, plan *protocol.P
 func (a *applier) recoverPlan(account *ledger.Account, s *Statement) {
 	d, plan := &a.Devices[s.Slot], s.Plan
 	owed := account.Owes(a.now)
-	if plan.Start() <= a.now && plan.End() > a.now {
+	// It may have been held by this plan, even one that has ended, or by an earlier one that was lost too.
+	if plan.End() > 0 && plan.Start() <= a.now || plan.Version != d.Known+1 {
 		owed = max(owed, lostDebt(account))
 	}
 	later := slices.DeleteFunc(slices.Clone(account.Plans), func(p *protocol.Plan) bool { return p.Version <= plan.Version })

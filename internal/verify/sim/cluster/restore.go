@@ -167,7 +167,7 @@ func (d *disasters) forceGate(b *backup) {
 	for i, saved := range b.disks {
 		m := d.addMachine()
 		if i == lost {
-			f.forgetful = append(f.forgetful, m)
+			f.forgetful = append(f.forgetful, new(machine)) // the lost one, whose place m takes
 			f.remove(saved.id)
 		} else {
 			m.name, m.address = saved.name, saved.address
