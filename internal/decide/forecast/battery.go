@@ -222,6 +222,7 @@ func (d *device) watchHousehold(now protocol.Instant, s *section) {
 	if s.perHome > 0 {
 		d.household.add(min(load/s.perHome, 10), memory)
 		s.bursts.add(max(load/s.perHome-d.household.value, 0), float32(s.batteries*memory))
+		s.covered.add(load/s.perHome, float32(s.batteries*memory))
 	}
 }
 

@@ -138,7 +138,7 @@ func (m *Models) outlookOfParts(feeder string, now, later protocol.Instant) *Out
 	}
 	s.prepare(now)
 	o.OverrideRate, o.OverrideError = s.overrides.rate(), s.overrides.doubt()
-	o.Bursts = min(s.bursts.value, 1)
+	o.Bursts = s.bursts.value / max(s.covered.value, 1e-3)
 	for age := range o.Passed {
 		o.Passed[age], _ = s.passed.at(o.Start - protocol.Minute(age+1)*BlockMinutes)
 	}

@@ -31,8 +31,9 @@ type sectionMemory struct {
 	weekdays    weekdays    `wire:"5"`
 	perHome     float32     `wire:"6"` // other load now, for each unit of size
 	calibration calibration `wire:"7"`
-	// bursts is by how much the loads that batteries see lie above their own means, on average, as a share of perHome.
-	bursts mean `wire:"120"`
+	// covered is the mean load that a battery sees, and bursts the mean of what lies above its own home's. Both are shares of perHome.
+	covered mean `wire:"121"`
+	bursts  mean `wire:"122"`
 }
 
 func (s *section) zone(name string) *zone {

@@ -1612,9 +1612,14 @@ func (m *sectionMemory) WriteWire(w *wire.Writer) {
 		w.Leave(7, at)
 	}
 	{
-		at := w.Enter(120)
+		at := w.Enter(121)
+		m.covered.WriteWire(w)
+		w.Leave(121, at)
+	}
+	{
+		at := w.Enter(122)
 		m.bursts.WriteWire(w)
-		w.Leave(120, at)
+		w.Leave(122, at)
 	}
 }
 
@@ -1727,7 +1732,11 @@ func (m *sectionMemory) ReadWire(r *wire.Reader) {
 			end := r.Enter()
 			m.calibration.ReadWire(r)
 			r.Leave(end)
-		case 120:
+		case 121:
+			end := r.Enter()
+			m.covered.ReadWire(r)
+			r.Leave(end)
+		case 122:
 			end := r.Enter()
 			m.bursts.ReadWire(r)
 			r.Leave(end)
@@ -1746,6 +1755,7 @@ func (m *sectionMemory) ClearWire() {
 	m.weekdays.ClearWire()
 	wire.Zero(&m.perHome)
 	m.calibration.ClearWire()
+	m.covered.ClearWire()
 	m.bursts.ClearWire()
 }
 

@@ -19,7 +19,7 @@ var knownFailures = map[string]map[string]float64{
 	"half-delivered":      {"armed_by_start": 55, "delivered": 45, "reported": 0.33},
 	"late-call":           {"recovery": 750, "added_overload": 4, "feeder_rebound": 106.5},
 	"low-watts":           {"recovery": neverWarm + 7},
-	"morning-and-evening": {"reported": 0.2},
+	"morning-and-evening": {"reported": 0.14},
 	"preheated-rooms":     {"reported": 0.9},
 	"real-homes-cold":     {"reported": 0.12},
 	"two-events":          {"reported": 0.15},
