@@ -182,3 +182,38 @@ func TestReleasedHomeStaysOutWithANewThermostat(t *testing.T) {
 		t.Errorf("it was sent %v", r.sent[next.device][0])
 	}
 }
+
+func TestNewOwnerCountsOnNoSilentNeighbourToYield(t *testing.T) {
+	released := func(failOver bool) int {
+		r, _ := newStreet(t, 66_000)
+		r.run(140)
+		for _, h := range r.homes[:8] {
+			h.mute, h.deaf = true, true
+		}
+		if r.run(5); failOver {
+			r.failOver()
+		}
+		return len(slices.DeleteFunc(slices.Clone(r.homes[8:]), func(h *home) bool {
+			return r.replies[r.send(owner.Request{Change: &shard.FreeHome{Home: h.id}})].Err != nil
+		}))
+	}
+	if before, after := released(false), released(true); after > before+1 || before == 0 {
+		t.Errorf("%d homes were released, and %d under a new owner", before, after)
+	}
+}
+
+func TestOtherLoadThatRisesInAFreezeReachesTheLedger(t *testing.T) {
+	r, _ := newStreet(t, 100_000)
+	r.run(40)
+	r.freeze()
+	const other = 60_000
+	for range 25 {
+		r.run(1)
+		load := other + protocol.Watts(r.random.IntN(2000))
+		r.each(func(h *home) { load += h.power })
+		r.owner.Meter(r.now, grid.MeterReading{Transformer: "t0", End: r.now, Interval: protocol.OneMinute, Load: load})
+	}
+	if committed, _, _ := r.state.Transformers[0].Ledger.Headroom.Parts(r.minute(5)); committed < other*8/10 {
+		t.Errorf("the ledger has %d W of other load", committed)
+	}
+}

@@ -16,6 +16,8 @@ const (
 	wavePatience = 15 * protocol.Second
 	// idleReview is how often a transformer is looked at when it waits for nothing but silent devices or more room.
 	idleReview protocol.Minute = 10
+	// headroomReview is how often forecasts that no planner renews are compared with the meters.
+	headroomReview protocol.Minute = 5
 	// After briskWaves since an operator last changed anything on a transformer, its next wave waits a minute, answered or not.
 	briskWaves = 40
 	// plainSigmas is the reserve for error in a forecast that no planner has made.
@@ -57,6 +59,7 @@ func (o *Owner) followBacklog(result *shard.Result) {
 		}
 	}
 	for _, t := range result.Transformers {
+		o.sections[o.state.Transformers[t].Section].surveyed = nil
 		o.listIfBehind(t)
 	}
 	if o.state.Frozen != o.frozen {
@@ -124,6 +127,17 @@ func (o *Owner) reviewBacklog() {
 	now := o.now.Minute()
 	again := o.reviewedIn != now
 	o.reviewedIn = now
+	for _, s := range o.sections {
+		if again {
+			s.surveyed = nil
+		}
+		if again {
+			s.surveyed = nil
+		}
+		if again && (now+protocol.Minute(s.index))%headroomReview == 0 {
+			s.watchHeadroom()
+		}
+	}
 	for _, index := range o.backlog {
 		t := &o.transformers[index]
 		due := t.due
@@ -166,7 +180,6 @@ func (o *Owner) reconcile() bool {
 func (s *section) withdraw() {
 	o := s.owner
 	book := &shard.Book{Section: s.index, Withdrawal: true}
-	var outlook *forecast.Outlook
 	for _, index := range s.members {
 		t := &o.transformers[index]
 		if !t.due || o.awaitsAnswers(index) {
@@ -174,15 +187,12 @@ func (s *section) withdraw() {
 		}
 		t.due = false
 		street := o.street(index)
-		work, bare := o.review(index), o.lacksForecast(street.Transformer) || s.forecastIsOld(index)
+		work, bare := o.review(index), o.lacksForecast(street.Transformer) || s.forecastIsOld(index) || s.headroomFell(index)
 		if !work && !bare {
 			continue
 		}
 		if l := &street.Transformer.Ledger; bare || l.Headroom.Until() < l.End() || l.Headroom.Until() <= street.Now {
-			if outlook == nil {
-				outlook = o.models.Survey(s.stored().Feeder, o.now)
-			}
-			street.Forecast = plainForecast(outlook, street.Transformer, street.Now)
+			street.Forecast = plainForecast(s.survey(), street.Transformer, street.Now)
 			t.forecastAt, t.forecastBasis = o.now, street.Transformer.Basis
 		}
 		street.Feeder = s.feederRoom
@@ -200,6 +210,41 @@ func (s *section) withdraw() {
 		s.submit(book)
 	}
 }
+
+// survey returns a forecast of the section's transformers. It is made again each minute, and after any change to their homes.
+func (s *section) survey() *forecast.Outlook {
+	if s.surveyed == nil {
+		s.surveyed = s.owner.models.Survey(s.stored().Feeder, s.owner.now)
+	}
+	return s.surveyed
+}
+
+// watchHeadroom lists the transformers whose other load has risen while no planner looks after them.
+func (s *section) watchHeadroom() {
+	for _, index := range s.members {
+		if s.headroomFell(index) {
+			s.owner.list(index, false)
+		}
+	}
+}
+
+// headroomFell reports whether a transformer with plans in force, and no planner, has much more other load in the next hour than was last committed.
+func (s *section) headroomFell(index int32) bool {
+	t, now := s.owner.state.Transformers[index], s.owner.now.Minute()
+	if t.Ledger.End() <= now || s.planned() {
+		return false
+	}
+	expected := expectedOf(s.survey(), t)
+	for m := now; expected != nil && m < now+60; m += ledger.Block {
+		if other, reserve, _ := t.Ledger.Headroom.Parts(m); expected.Other[s.survey().Block(m)]-other > max(reserve/2, t.Limit/20) {
+			return true
+		}
+	}
+	return false
+}
+
+// planned reports whether a planner keeps the section's forecasts up to date.
+func (s *section) planned() bool { return !s.owner.state.Frozen && len(s.admitted(0)) > 0 }
 
 // feederRoom returns the room under the feeder's ceiling. It is worked out once a minute, and after the planner has used some.
 func (s *section) feederRoom() *reconcile.Feeder {
@@ -260,13 +305,22 @@ func (o *Owner) marksOf(index int32) []mark {
 	return marks
 }
 
+// expectedOf returns a transformer's part of an outlook, or nil.
+func expectedOf(outlook *forecast.Outlook, t *shard.Transformer) *forecast.Transformer {
+	for i := range outlook.Transformers {
+		if outlook.Transformers[i].ID == t.ID {
+			return &outlook.Transformers[i]
+		}
+	}
+	return nil
+}
+
 // plainForecast returns a forecast for a transformer whose plans were not booked on it: they came with a home that moved, or back after a restore.
 func plainForecast(outlook *forecast.Outlook, t *shard.Transformer, now protocol.Minute) ledger.Booking {
-	i := slices.IndexFunc(outlook.Transformers, func(expected forecast.Transformer) bool { return expected.ID == t.ID })
-	if i < 0 {
+	expected := expectedOf(outlook, t)
+	if expected == nil {
 		return ledger.Booking{}
 	}
-	expected := &outlook.Transformers[i]
 	booking := ledger.Booking{
 		Headroom: ledger.Headroom{Limit: t.Limit, From: outlook.Start, Other: slices.Clone(expected.Other[:])},
 		Normal:   make([]protocol.Watts, len(t.Ledger.Accounts)),
@@ -284,19 +338,20 @@ func plainForecast(outlook *forecast.Outlook, t *shard.Transformer, now protocol
 	return booking
 }
 
-// withSilence returns an update in which each release names the neighbours that cannot make room for it, and has a forecast if its ledger lacks one.
+// withSilence returns an update in which each release names the neighbours that cannot make room for it, and has the present forecast.
 func (o *Owner) withSilence(change shard.Change) shard.Change {
 	switch change := change.(type) {
 	case *shard.FreeHome:
 		release := *change
 		if home := o.state.FindHome(release.Home); home != nil {
-			t, now := o.state.Transformers[home.Behind()], o.now.Minute()
-			if t.Ledger.Headroom.Until() < now+ledger.LongestCatchUp {
-				release.Forecast = plainForecast(o.models.Survey(t.Feeder, o.now), t, now)
-			}
+			t := o.state.Transformers[home.Behind()]
+			release.Forecast = plainForecast(o.sections[t.Section].survey(), t, o.now.Minute())
 			for _, a := range t.Ledger.Accounts {
-				if !a.Departed && o.silent(a.Slot) {
+				if !a.Departed && o.unavailable(a.Slot) {
 					release.Silent = append(release.Silent, o.state.Devices[a.Slot].ID)
+				}
+				if latest := o.models.Latest(a.Slot); o.state.UnsureUntil(&a) > o.now.Minute() && !a.Departed && !o.silent(a.Slot) && latest.Mode == protocol.ModePlan && latest.Power <= 0 {
+					release.Held = append(release.Held, o.state.Devices[a.Slot].ID)
 				}
 			}
 		}

@@ -31,6 +31,8 @@ type section struct {
 	// room is what the reconciler may add under the feeder's ceiling, as worked out at roomAt.
 	room   *reconcile.Feeder
 	roomAt protocol.Instant
+	// surveyed is the forecast that survey has made in this minute, or nil.
+	surveyed *forecast.Outlook
 	// pause is how long after plannedAt its turn comes.
 	pause protocol.Millis
 	// failedAt is when the log last lost or refused a booking for no reason of ours.

@@ -18,6 +18,8 @@ const (
 	lowerAims, widestRatio = 4, 16
 	// A worst step that is within one part in closeEnough of what the homes' heat allows is not worth another try, nor is such a gain worth a lower aim.
 	closeEnough = 20
+	// A ladder of aims has so many rungs, each rungRatio times the last.
+	rungs, rungRatio = 8, 1.12
 )
 
 // bestAim returns the best of the offer that aimed at the ask, and those that try gives for other aims.
@@ -25,9 +27,10 @@ func bestAim(order *Order, best Offer, try func(aim protocol.Watts) Offer) Offer
 	if order.Shed {
 		return best
 	}
-	could, first := best.could, best.Firm
+	could, first, thinned := best.could, best.Firm, best.thinned
 	consider := func(aim protocol.Watts) Offer {
 		offer := try(aim)
+		thinned = thinned || offer.thinned
 		if could = max(could, offer.could); offer.Firm > best.Firm && (aim > order.Ask || offer.Firm > first+first/closeEnough) {
 			best = offer
 		}
@@ -45,6 +48,11 @@ func bestAim(order *Order, best Offer, try func(aim protocol.Watts) Offer) Offer
 		if low = max(low, offer.Firm); offer.Firm < aim {
 			high = aim
 		}
+	}
+	// Which homes must be left out changes with every aim, and no search converges. So every ask tries the same ladder of them.
+	rung := math.Pow(rungRatio, math.Ceil(math.Log(float64(max(best.Firm, best.most/widestRatio, 1)))/math.Log(rungRatio)))
+	for i := 0; thinned && i < rungs && best.Firm < order.Ask && rung < float64(best.most); i, rung = i+1, rung*rungRatio {
+		consider(protocol.Watts(rung))
 	}
 	return best
 }

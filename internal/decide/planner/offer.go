@@ -56,25 +56,13 @@ func offerIn(now protocol.Instant, section Section, admitted []Order, order Orde
 func firstPlans(now protocol.Instant, section Section, orders []Order) Offer {
 	r, order := newRound(now, section, orders, section.Outlook()), &orders[len(orders)-1]
 	defer r.close()
-	offer := r.offer(order)
-	if offer.Firm == 0 && !order.Shed {
-		offer.Load = r.loadAsPlanned()
-		return offer
-	}
-	for i := range r.sites {
-		if s := &r.sites[i]; order.covers(s.position) {
-			if proposal, _ := r.book(s, r.wishes(s, true)); len(proposal.Booking.Grants) > 0 {
-				offer.Proposals = append(offer.Proposals, proposal)
-			}
-		}
-	}
-	return offer
+	return r.bookFirst(order)
 }
 
 // offer simulates first plans, and returns what one order can have.
 func (r *round) offer(order *Order) Offer {
 	load := r.simulateFirst(order)
-	offer := Offer{Baseline: r.schedule(r.Feeder.Baseline), Load: r.schedule(load), aim: order.aimed()}
+	offer := Offer{Baseline: r.schedule(r.Feeder.Baseline), Load: r.schedule(load), aim: order.aimed(), thinned: r.thinned()}
 	r.promise(&offer, order, load)
 	offer.Shares = r.shares(order, order.Ask, offer.Firm)
 	return offer
@@ -88,6 +76,10 @@ func (r *round) loadAsPlanned() protocol.Schedule {
 
 // simulateFirst makes this a whole round of first plans, and returns the section's load under them.
 func (r *round) simulateFirst(order *Order) []float32 {
+	if r.First { // it is being done again, with fewer homes
+		r.simulateWarm()
+		return r.Load()
+	}
 	r.First = true
 	r.addAll()
 	// What plans for earlier cuts say until this one begins stays, so that they lose no turn while the change is under way.
@@ -104,7 +96,7 @@ func (r *round) simulateFirst(order *Order) []float32 {
 		}
 	}
 	r.Size(1)
-	r.Simulate(allocate.Afresh, r.Overrides.Feared())
+	r.simulateWarm()
 	return r.Load()
 }
 

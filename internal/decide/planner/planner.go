@@ -63,6 +63,8 @@ type Planner struct {
 // notes is what a Planner remembers of one transformer.
 type notes struct {
 	touched bool
+	// crowded means that many devices with no plan have found the ledger too full for their ideals.
+	crowded bool
 	// replanned is when all its devices last got new plans, and waved when any did.
 	replanned, waved protocol.Instant
 	// left holds the wishes that the ledger had no room for.
@@ -210,9 +212,9 @@ func (p *Planner) propose(proposals []Proposal, r *round, s *site, all bool) []P
 	n := &p.notes[s.position]
 	n.limit, n.overrides = s.view.Limit, countOverrides(&s.view, r.now.Minute())
 	wishes := r.wishes(s, all)
-	n.passedOver = n.passedOver[:0]
+	n.passedOver, n.crowded = n.passedOver[:0], false
 	for i, m := range s.members {
-		if s.Units[i].Movable && !s.planned(i) {
+		if u := &s.Units[i]; u.Spared() || u.Movable && (!s.planned(i) || m.stale && r.harms(u)) {
 			n.passedOver = append(n.passedOver, s.view.Ledger.Accounts[m.account].Slot)
 		}
 	}
@@ -221,6 +223,14 @@ func (p *Planner) propose(proposals []Proposal, r *round, s *site, all bool) []P
 		return proposals
 	}
 	proposal, left := r.book(s, wishes)
+	if !r.First && len(left) > 0 && s.crowded(wishes) {
+		// Their plans count on room that is not there yet, so they must wait for first plans of their own.
+		wishes, n.touched, n.crowded = slices.DeleteFunc(wishes, s.isNewcomer), true, true
+		proposal, left = r.book(s, wishes)
+	}
+	if r.First {
+		left = n.passOver(s, &proposal.Booking, left)
+	}
 	if all {
 		n.replanned, n.left = r.now, nil
 	}

@@ -183,13 +183,13 @@ func (r *round) reserveCatchUp(s *site, expected *allocate.Outcome) {
 func (r *round) wishes(s *site, all bool) []compile.Wish {
 	var wishes []compile.Wish
 	for i := range s.members {
-		if m, u := &s.members[i], &s.Units[i]; u.Movable && (all || m.stale) && s.planned(i) {
+		if m, u := &s.members[i], &s.Units[i]; u.Movable && (all || m.stale) && s.planned(i) && !r.harms(u) {
 			plan := new(protocol.Plan)
 			if !u.Excluded {
 				plan.Events, plan.CutEnd = s.servedBy(i).events, s.servedBy(i).cutEnd
 			}
 			compile.Render(plan, m.plan, &r.Timeline, s.Site, u)
-			wish := compile.Wish{Account: m.account, Slot: s.view.Ledger.Accounts[m.account].Slot, Plan: plan, Near: s.servedBy(i).near}
+			wish := compile.Wish{Account: m.account, Slot: s.view.Ledger.Accounts[m.account].Slot, Plan: plan, Near: s.servedBy(i).near, Slack: r.slack(u)}
 			if u.KeptUntil > 0 {
 				wish.From = r.Boundary(u.KeptUntil, s.Phase)
 			}

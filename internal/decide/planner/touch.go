@@ -24,11 +24,17 @@ func (p *Planner) attend(proposals []Proposal, now protocol.Instant, section Sec
 	overrides := countOverrides(&p.view, now.Minute()) - n.overrides
 	rested := now.Sub(n.waved) >= waveInterval
 	upset := p.view.Limit != n.limit || overrides > 0
-	if newcomers := p.newcomers(now.Minute(), position); upset && rested || newcomers > 0 {
-		p.overrides, p.arrivals = p.overrides+max(0, overrides), p.arrivals+newcomers
+	newcomers := p.newcomers(now.Minute(), position)
+	if n.crowded && p.view.unsettled() {
+		newcomers = 0
+	}
+	if upset && rested || newcomers > 0 {
+		if p.overrides += max(0, overrides); !n.crowded {
+			p.arrivals += newcomers
+		}
 		proposals = p.replanSite(proposals, now, section, position, upset)
 	}
-	if n.touched = !rested || len(proposals) > before; n.touched {
+	if n.touched = !rested || len(proposals) > before || n.crowded && newcomers > 0; n.touched {
 		return proposals
 	}
 	if proposal, sent := p.wave(now, position); sent {
@@ -55,7 +61,11 @@ func (p *Planner) replanSite(proposals []Proposal, now protocol.Instant, section
 		}
 	}
 	s.fixAllButStale()
-	r.simulate(allocate.Afresh)
+	if r.First = p.notes[position].crowded; r.First {
+		r.simulateWarm()
+	} else {
+		r.simulate(allocate.Afresh)
+	}
 	r.reserveCatchUp(s, &s.Ideal)
 	return p.propose(proposals, r, s, false)
 }
@@ -123,6 +133,18 @@ func countOverrides(t *Transformer, now protocol.Minute) (count int) {
 		}
 	}
 	return count
+}
+
+// unsettled reports whether so many devices have yet to answer their plans that there is no knowing what room there is.
+func (t *Transformer) unsettled() bool {
+	const oneIn = 4
+	var planned, pending int
+	for i := range t.Ledger.Accounts {
+		if a := &t.Ledger.Accounts[i]; !a.Departed && len(a.Plans) > 0 {
+			planned, pending = planned+1, pending+min(1, a.Pending())
+		}
+	}
+	return pending > 1 && pending*oneIn > planned
 }
 
 // devices yields every device of the transformer's homes.

@@ -1,6 +1,7 @@
 package ledger
 
 import (
+	"iter"
 	"math"
 
 	"northmere.example/rebound/internal/model/grid"
@@ -178,6 +179,21 @@ func (a *Account) Behind(p *protocol.Plan, now, m protocol.Minute) WattMinutes {
 	follower := *a
 	follower.settle(now)
 	return follower.owedUnder(p, m)
+}
+
+// Debts yields what the device would owe at each step of some caps, if it followed them from now on, under a forecast of its normal draw.
+func (a *Account) Debts(caps protocol.Schedule, normal protocol.Watts, now protocol.Minute) iter.Seq2[protocol.Minute, WattMinutes] {
+	return func(yield func(protocol.Minute, WattMinutes) bool) {
+		d, c := a.debtor(normal), newCourse(&protocol.Plan{Caps: caps}, a.Owes(now))
+		d.most = math.MaxInt64 // the floor is what bounds a debt, and this is to tell how near that is
+		for from := now; from < caps.End(); {
+			until := c.enter(&d, from)
+			if c.pass(&d, from, until); !yield(until, c.owed) {
+				return
+			}
+			from = until
+		}
+	}
 }
 
 // Needs returns what so many minutes with no heat add to the device's debt.

@@ -25,7 +25,9 @@ type FreeHome struct {
 	Force bool `wire:"3"`
 	// Silent names the devices on its transformer whose turns cannot be taken back. The shard's owner fills it in.
 	Silent []string `wire:"4"`
-	// Forecast, if it has one, stands in for that of a ledger which has none for the hours ahead. The owner fills it in too.
+	// Held names those that a plan which a restore lost is now holding off. The owner fills it in too.
+	Held []string `wire:"141"`
+	// Forecast, if it has one, is the present one, which the owner fills in too. The ledger may have none, or one from before a freeze.
 	Forecast ledger.Booking `wire:"140"`
 }
 
@@ -138,6 +140,13 @@ func (f *FreeHome) check(a *applier, t *Transformer, slots []grid.Slot) error {
 						load = span.Load
 					}
 					own[m-a.now] += load
+				case a.UnsureUntil(account) > a.now && d.OverriddenUntil <= a.now:
+					// Its plan is unknown. At rated power for each such neighbour, no home could be released until all had answered.
+					if slices.Contains(f.Held, d.ID) {
+						unyielding[m-a.now] += d.Rated / 4
+						continue
+					}
+					unyielding[m-a.now] += load
 				case yields && account.Newest().Caps.At(m) != protocol.Free:
 					continue
 				default:

@@ -1347,6 +1347,12 @@ func (m *FreeHome) WriteWire(w *wire.Writer) {
 		m.Forecast.WriteWire(w)
 		w.Leave(140, at)
 	}
+	if len(m.Held) > 0 {
+		for i := range m.Held {
+			w.String(141, string(m.Held[i]))
+			w.Break()
+		}
+	}
 }
 
 // ReadWire is for package wire.
@@ -1368,6 +1374,9 @@ func (m *FreeHome) ReadWire(r *wire.Reader) {
 			end := r.Enter()
 			m.Forecast.ReadWire(r)
 			r.Leave(end)
+		case 141:
+			next := wire.Next(r, &m.Held)
+			wire.ReadString(r, next)
 		default:
 			r.Skip()
 		}
@@ -1381,6 +1390,7 @@ func (m *FreeHome) ClearWire() {
 	wire.Zero(&m.Force)
 	wire.Zero(&m.Silent)
 	m.Forecast.ClearWire()
+	wire.Zero(&m.Held)
 }
 
 // WriteWire is for package wire.

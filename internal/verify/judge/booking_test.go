@@ -81,3 +81,11 @@ func TestJudgeTrustsNeitherPlansEndsNorForecasts(t *testing.T) {
 		}
 	}
 }
+
+func TestCatchingUpThatEndsAsAHoldBeginsHasItsGrace(t *testing.T) {
+	h := houseOf(&DeviceFigures{Rated: 3000, Normal: 1200})
+	plan := heldOff(10, 190)
+	if minutes := h.worstOf(nil, &plan, 10*h.gains, grace, zero); minutes[9].driven > 0 || minutes[190+130].driven == 0 {
+		t.Errorf("it draws %v in the minute before the hold, and %v as it runs on", minutes[9], minutes[190+130])
+	}
+}

@@ -104,15 +104,19 @@ func (s *stay) live(m protocol.Minute) (limit protocol.Watts, catchingUp float64
 	default:
 		s.owed, catchingUp = s.owed-s.gains, s.rated
 	}
-	if m+1 == s.begins {
-		s.owed = max(s.owed, s.swing)
-	}
 	if s.owed < 0 {
 		s.owed = 0
 	} else if s.owed > s.deepest {
 		s.owed = s.deepest
 	}
 	return limit, catchingUp
+}
+
+// mayBeHeldAfter adds a thermostat's swing to the debt, if minute m is the last before its first cap.
+func (s *stay) mayBeHeldAfter(m protocol.Minute) {
+	if m+1 == s.begins {
+		s.owed = max(s.owed, s.swing)
+	}
 }
 
 // debt is what a device has had to go without, under the plans that it really stored.
@@ -127,6 +131,7 @@ func (d *debt) advance(plan *protocol.Plan, until protocol.Minute) {
 		s := d.under(plan, d.owed)
 		for m := d.at; m < until && (m < plan.End() || s.owed > 0); m++ {
 			s.live(m)
+			s.mayBeHeldAfter(m)
 		}
 		d.owed = s.owed
 	}
@@ -152,6 +157,7 @@ func (h *house) worstOf(minutes []demand, plan *protocol.Plan, owed, grace float
 		} else if grace > 0 && s.owed < h.swing+180*h.normal+grace*(h.gains+h.strips) {
 			catchingUp = min(catchingUp, h.rated)
 		}
+		s.mayBeHeldAfter(m)
 		turn, load := float64(max(limit, 0)), h.normal
 		if limit != protocol.Free {
 			load = turn

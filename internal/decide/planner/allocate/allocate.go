@@ -47,6 +47,8 @@ type Unit struct {
 	// Movable means that it can be given a new plan, and Excluded that it must be left out of the cut, and brought out if it is held.
 	Movable, Excluded  bool
 	Overriding, Silent bool
+	// spared means that it is not Movable only because its site has no room to warm it again.
+	spared bool
 	// Unplanned means that it has acknowledged no plan, so the ledger sets its Allowance aside everywhere, and not only where it has no cap.
 	Unplanned bool
 	Allowance float32

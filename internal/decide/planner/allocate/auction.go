@@ -28,6 +28,8 @@ type bid struct {
 	forgoes bool
 	// mayLeave means that its plan could end instead, and leaves that it will if the bid wins.
 	mayLeave, leaves bool
+	// rescue means that its home is nearing its floor, where it would draw as much unbooked.
+	rescue bool
 }
 
 func (b *bid) grade() int {
@@ -119,7 +121,10 @@ func (s *Site) admitBids() {
 	var leaving float32 // what the ledger charges for the catching up of those that leave
 	kept := s.bids[:0]
 	for _, b := range s.bids {
-		u, room := &s.Units[b.unit], s.room
+		u, room, leeway := &s.Units[b.unit], s.room, s.leeway
+		if b.rescue {
+			room, leeway = s.lifeline, s.lifeline
+		}
 		if b.claim < patientClaim {
 			room -= s.doubt
 		}
@@ -129,7 +134,7 @@ func (s *Site) admitBids() {
 			continue
 		case drawn+b.drawn <= room && (b.booked == 0 || booked+b.booked <= min(s.bookable, s.underCeiling-leaving)):
 			drawn, booked = drawn+b.drawn, booked+b.booked
-		case b.mayLeave && drawn+u.FreeDraw()-u.idle <= s.leeway && (!u.held || booked+leaving+u.charged(&b) <= s.underCeiling):
+		case b.mayLeave && drawn+u.FreeDraw()-u.idle <= leeway && (!u.held || booked+leaving+u.charged(&b) <= s.underCeiling):
 			if u.held {
 				leaving += u.charged(&b)
 			}

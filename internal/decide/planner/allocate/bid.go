@@ -48,12 +48,13 @@ func (x *Section) bidToDraw(s *Site, i, k int) {
 		prepaid = u.Allowance
 	}
 	home, booked := &x.homes[u.Home], u.Following.cap(k)
-	mayLeave := x.mayLeave(s, u, k, claim)
+	rescue := x.needsRescue(u, k)
+	mayLeave := rescue || x.mayLeave(s, u, k, claim)
 	useful := wanted + max(0, u.Unsure)/step.Hours
 	for from, to := float32(0), u.Least; from < u.Turn-supplyGrain/100 && from < useful; from, to = to, to+u.Grain {
 		floor := max(u.Under(from), u.idle)
 		b := bid{
-			claim: claim, unit: int32(i), mayLeave: mayLeave && from == 0, cap: to - from,
+			claim: claim, unit: int32(i), mayLeave: mayLeave && from == 0, rescue: rescue, cap: to - from,
 			expected: max(0, min(u.Under(to), wanted)-floor), drawn: max(0, u.Under(to)-floor), booked: max(to, prepaid) - max(from, prepaid),
 		}
 		if claim < mustRun {
@@ -84,6 +85,8 @@ func (x *Section) claim(s *Site, u *Unit, k int, wanted float32) (claim, slope f
 	case s.InScope.Has(k) && u.Supply != nil && !u.Excluded:
 		return 0, 0, false
 	case u.Settles > 0 && !u.Divisible() || u.Excluded || u.idle > 0 && !u.Divisible() && u.Debt(k) > u.Deepest/2:
+		return mustRun, 0, true
+	case x.needsRescue(u, k):
 		return mustRun, 0, true
 	case wanted+max(0, u.Unsure)/step.Hours < leastDraw*u.Least || s.Shed.Has(k) && u.Coasted(drain, step.Hours/2) < u.Deepest:
 		return 0, 0, false

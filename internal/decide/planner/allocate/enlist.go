@@ -160,11 +160,14 @@ func (x *Section) enlist(c *constraint.Cut) (whole capacity) {
 		joins := x.allow(s, c)
 		clear(x.homes[:s.Homes])
 		var available, idle, limited int
+		var spared bool
 		for u := range s.units {
 			u.enlisted = false
 			switch {
 			case u.Unfit == resource.NotHeating:
 				idle++
+			case u.spared && !u.available(c):
+				available, spared = available+1, true
 			case u.available(c):
 				available++
 				worth := max(u.allowed, u.worth) >= leastAllowed
@@ -181,7 +184,7 @@ func (x *Section) enlist(c *constraint.Cut) (whole capacity) {
 			s.Limited = ByNotHeating
 		case 2*available < len(s.Units):
 			s.Limited = ByDevices
-		case !joins || 2*limited > available && s.bearable.depth < min(x.Guide.bearable.depth, 1):
+		case !joins || spared || 2*limited > available && s.bearable.depth < min(x.Guide.bearable.depth, 1):
 			s.Limited = ByRoom
 		case 2*limited > available:
 			s.Limited = ByComfort

@@ -190,7 +190,7 @@ func (x *Section) mayLeave(s *Site, u *Unit, k int, claim float32) bool {
 		return u.Felt || step.From >= step.Cut.Due
 	case s.overdue > 0:
 		return u.Felt
-	case !x.First || !u.Unplanned || !u.Felt:
+	case !x.First || x.Local || !u.Unplanned || !u.Felt:
 		return false
 	case step.Ahead():
 		return k < step.Cut.Last && !u.held

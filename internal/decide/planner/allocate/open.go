@@ -60,8 +60,10 @@ func (x *Section) setRoom(s *Site, k int, use *usage) {
 	margin := freeSigmas*measure.Sqrt(use.unforeseen) + x.blindness(k)*free/2
 	s.room, s.doubt = available-use.drawn-max(0, margin-play), max(0, free-max(0, play-margin))
 	s.bookable, s.underCeiling = grantable-use.booked, s.Ceiling-s.Other[k]-use.booked-use.catchUp
+	underLimit := min(s.Harmless[k], s.Limit) - s.Other[k] - max(use.drawn, use.lasting)
+	s.lifeline = max(s.room, underLimit-risk.Likely*free)
 	if s.leeway = s.room; s.overdue > 0 {
-		s.leeway = max(s.room, min(s.Harmless[k], s.Limit)-s.Other[k]-max(use.drawn, use.lasting)-free)
+		s.leeway = max(s.room, underLimit-free)
 	}
 	if s.starved {
 		// Those that have been let go can no longer be steered, so their swing is kept in hand.
@@ -69,6 +71,7 @@ func (x *Section) setRoom(s *Site, k int, use *usage) {
 			margin = pressedSigmas * s.Swing()
 		}
 		s.leeway = max(s.leeway, s.Relief[k]-s.Other[k]-max(use.drawn, use.lasting)-margin)
+		s.lifeline = s.Ceiling
 	}
 }
 

@@ -49,6 +49,8 @@ type progress struct {
 	room, bookable float32
 	// leeway is what is left for devices that leave, and underCeiling for both under the ledger's ceiling.
 	leeway, underCeiling float32
+	// lifeline is the leeway of a home that is nearing its floor.
+	lifeline float32
 	// doubt is the room that bids which can wait must leave, and refused the strongest claim that found none.
 	doubt, refused float32
 }

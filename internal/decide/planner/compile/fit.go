@@ -33,12 +33,24 @@ type attempt struct {
 	Wish
 	// next is the plan to grant. It is nil if the device can take none now.
 	next, old *protocol.Plan
+	// wished is the wish's caps, from now on.
+	wished protocol.Schedule
 	// whole means that next is all that was wished.
 	whole bool
 }
 
 // Fit returns the grants that come closest to the wishes under the booking's forecast, and the wishes not fully met.
 func Fit(draft *ledger.Draft, l *ledger.Ledger, b *ledger.Booking, wishes []Wish, now protocol.Minute) (grants []ledger.Grant, left []Wish) {
+	grants, left, kept := fit(draft, l, b, wishes, now, true)
+	if kept && len(grants) == 0 {
+		// No slot can move, so the room that was kept for them goes to turns.
+		grants, left, _ = fit(draft, l, b, wishes, now, false)
+	}
+	return grants, left
+}
+
+// fit is Fit, with or without room kept for slots that are waiting to move. It also reports whether any is waiting.
+func fit(draft *ledger.Draft, l *ledger.Ledger, b *ledger.Booking, wishes []Wish, now protocol.Minute, keepRoom bool) (grants []ledger.Grant, left []Wish, kept bool) {
 	draft.Open(l, l.ForecastOf(b), b.Normal, now, max(now+protocol.Horizon, min(now+ledger.Reach, l.End()))+ledger.LongestCatchUp)
 	f := fitter{Draft: draft, accounts: l.Accounts, now: now, origin: now + constraint.Lead, keptFrom: ledger.Never}
 	attempts := make([]attempt, len(wishes))
@@ -46,6 +58,9 @@ func Fit(draft *ledger.Draft, l *ledger.Ledger, b *ledger.Booking, wishes []Wish
 		if attempts[i] = f.begin(w); attempts[i].next != nil {
 			f.chooseSlot(&attempts[i])
 		}
+	}
+	if kept = f.keptFrom < f.keptUntil; !keepRoom {
+		f.keptUntil = 0
 	}
 	for i := range attempts {
 		if attempts[i].next != nil {
@@ -63,7 +78,7 @@ func Fit(draft *ledger.Draft, l *ledger.Ledger, b *ledger.Booking, wishes []Wish
 		}
 	}
 	slices.SortFunc(grants, func(a, b ledger.Grant) int { return a.Account - b.Account })
-	return grants, left
+	return grants, left, kept
 }
 
 // begin joins a wish to the plan that its device follows until the origin.
@@ -87,7 +102,7 @@ func (f *fitter) begin(w Wish) attempt {
 	if account.AdoptBy(&plan, f.now) < f.origin {
 		return attempt{Wish: w} // plans that it may hold already differ, and only a report can settle which it has
 	}
-	return attempt{Wish: w, next: &plan, old: old, whole: true}
+	return attempt{Wish: w, next: &plan, old: old, wished: plan.Caps, whole: true}
 }
 
 // chooseSlot names the restart slot nearest to the plan's first turn that the ledger allows, and removes any turn before it.
@@ -120,7 +135,9 @@ func (f *fitter) chooseSlot(a *attempt) {
 	}
 	if plan.Restart > wanted {
 		plan.Caps = ledger.Rewrite(plan.Caps, wanted, plan.Restart, func(_ protocol.Minute, limit protocol.Watts) protocol.Watts { return min(limit, 0) })
-		f.keptFrom, f.keptUntil = min(f.keptFrom, wanted), max(f.keptUntil, plan.Restart+1)
+		if !f.accounts[a.Account].Nameplate.Battery { // no home waits for heat so that a battery can charge sooner
+			f.keptFrom, f.keptUntil = min(f.keptFrom, wanted), max(f.keptUntil, plan.Restart+1)
+		}
 	}
 	if plan.Restart < plan.CutEnd {
 		f.keptFrom, f.keptUntil = min(f.keptFrom, plan.Restart), max(f.keptUntil, plan.CutEnd+1)
@@ -147,7 +164,8 @@ func (f *fitter) fitTurns(a *attempt) {
 		plan.Restart = min(a.old.Restart, plan.End())
 	}
 	wished := plan.Caps
-	if !f.Fit(a.Account, plan, a.old, f.origin) {
+	if !f.Fit(a.Account, plan, a.old, f.origin) || !f.keepWarm(a) {
+		f.Undo(a.Account)
 		a.next = nil
 	}
 	a.whole = a.whole && a.next != nil && slices.Equal(wished, plan.Caps)

@@ -33,6 +33,8 @@ type Wish struct {
 	From protocol.Minute
 	// Near means that its last cut is near enough for its restart slot to be moved out of it.
 	Near bool
+	// Slack is how much more its home could go without than it does under the plan, and stay off its floor.
+	Slack ledger.WattMinutes
 }
 
 // Expected returns the plan that a device will most likely follow, or nil if none is in force.

@@ -1,0 +1,47 @@
+package owner_test
+
+import (
+	"testing"
+
+	"northmere.example/rebound/protocol"
+)
+
+// atFloor lets some minutes pass, and counts the homes that ran at their floors.
+func (r *rig) atFloor(minutes int) int {
+	ran := map[*home]bool{}
+	for range minutes {
+		r.run(1)
+		r.each(func(h *home) {
+			if h.heater.Mode() == protocol.ModeFloor {
+				ran[h] = true
+			}
+		})
+	}
+	return len(ran)
+}
+
+func TestFirstPlansAloneTakeNoHomeToItsFloor(t *testing.T) {
+	for limit := protocol.Watts(62_000); limit <= 68_000; limit += 2000 {
+		r := newRig(t, 1, 20)
+		r.setLimit(limit)
+		r.run(8 * 60)
+		order := r.order(1)
+		order.End, order.AskPerHome = order.Start+180, 1500
+		r.decide(order)
+		r.each(func(h *home) { h.mute, h.deaf = true, true })
+		if n := r.atFloor(22 * 60); n > 0 {
+			t.Errorf("under a limit of %d W, %d homes ran at their floors", limit, n)
+		}
+	}
+}
+
+func TestDeratingBelowTheNormalDrawTakesNoHomeToItsFloor(t *testing.T) {
+	r := newRig(t, 1, 20)
+	r.run(8 * 60)
+	r.admit(1, 8, 120, 1500)
+	r.run(110)
+	r.setLimit(44_000)
+	if n := r.atFloor(9 * 60); n > 0 {
+		t.Errorf("%d homes ran at their floors", n)
+	}
+}

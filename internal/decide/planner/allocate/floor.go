@@ -1,0 +1,79 @@
+package allocate
+
+import "northmere.example/rebound/internal/decide/planner/measure"
+
+// A home that falls to its comfort floor runs there whatever its plan says, and the ledger has booked no room for that.
+
+const (
+	// A home counts as chilled once it has used up floorShare of the way from the deepest that a plan aims for to its floor.
+	// From rescueShare of the way on, it comes before the feeder's ceiling, and most of its transformer's margins.
+	rescueShare, floorShare = 0.3, 0.75
+	// First plans may run blind all night. They keep this share more in hand for each hour after the cut, up to mostDrift.
+	drift, mostDrift = 0.02, 0.2
+)
+
+// towardsFloor returns the debt that is so large a share of that way in step k.
+func (x *Section) towardsFloor(u *Unit, share float32, k int) float32 {
+	debt := u.Deepest + share*(u.Floor-u.Deepest)
+	if step := &x.Steps[k]; x.First && step.Cut != nil {
+		debt *= 1 - measure.Clamp(drift*measure.Hours(step.From-step.Cut.End), 0, mostDrift)
+	}
+	return debt
+}
+
+// needsRescue reports whether a held home would come near its floor if it got no heat in step k. In a cut the promise comes first.
+func (x *Section) needsRescue(u *Unit, k int) bool {
+	return u.Felt && u.held && !x.Steps[k].Cutting && u.Debt(k)+u.Coasted(u.Drain[k], x.Steps[k].Hours)-u.Lack > x.towardsFloor(u, rescueShare, k)
+}
+
+// Chill returns the levels by which some caps would take a home nearer to its floor than it may come, or than it is already.
+// It is negative if they keep it clear.
+func (x *Section) Chill(u *Unit, caps []float32) (worst float32) {
+	if !u.Felt || caps == nil {
+		return 0
+	}
+	house := u.Store
+	house.State = house.Initial
+	already := house.Debt(0) + leastAllowed
+	worst = -u.Floor
+	for k := range x.Steps {
+		hours, limit := x.Steps[k].Hours, caps[k]
+		if k == 0 && u.Following.Holds(0) {
+			limit = u.Following.Caps[0]
+		}
+		if house.Begin(k); limit != Free {
+			house.RunHeld(limit, house.Drain[k], hours)
+			if limit == 0 { // in a turn it gets all that a plan can give
+				worst = max(worst, house.Debt(k)-max(x.towardsFloor(u, floorShare, k), already))
+			}
+			continue
+		}
+		if k > 0 && caps[k-1] != Free {
+			house.Release()
+		}
+		house.RunFree(house.Drain[k], hours)
+	}
+	return worst
+}
+
+// Chills reports whether some caps would take a home near its floor, and nearer than the plan that it follows does.
+func (x *Section) Chills(u *Unit, caps []float32) bool {
+	chill := x.Chill(u, caps)
+	return chill > 0 && chill > x.Chill(u, u.Following.Caps)
+}
+
+// Spare leaves a unit out of this round's plans, for lack of room to warm it again.
+func (u *Unit) Spare() { u.Movable, u.spared = false, true }
+
+// LeaveOut spares a unit after a simulation, and takes what it was to give out of the site's ideal.
+func (s *Site) LeaveOut(u *Unit) {
+	for k, limit := range u.Ideal.Caps {
+		if limit == 0 && !u.Following.Holds(k) {
+			s.Ideal.Load[k] += u.Drain[k]
+		}
+	}
+	u.Spare()
+}
+
+// Spared reports whether the unit has been left out so.
+func (u *Unit) Spared() bool { return u.spared }

@@ -1,0 +1,151 @@
+package planner
+
+import (
+	"slices"
+
+	"northmere.example/rebound/internal/decide/planner/allocate"
+	"northmere.example/rebound/internal/decide/planner/compile"
+	"northmere.example/rebound/internal/state/ledger"
+	"northmere.example/rebound/protocol"
+)
+
+// Any plan may be a device's last, so none is sent that would take its home to the floor. Until a device has
+// answered, the ledger allows it its normal draw even while it is off, which on a tight transformer leaves
+// first plans too few turns for all. They then take fewer homes, and promise less.
+
+const (
+	// maxSparings bounds how often a round is simulated again with fewer homes, and maxBookings how often it is booked.
+	maxSparings, maxBookings = 8, 2
+	// fewHomes is the share of a transformer's homes that can be left out of its plans, or join them, without upsetting the others'.
+	fewHomes = 0.15
+)
+
+// simulateWarm simulates first plans, with no more homes than they can keep off their floors.
+func (r *round) simulateWarm() {
+	chilled := make([][]*allocate.Unit, len(r.sites))
+	for try, again := 1, true; again; try++ {
+		r.Simulate(allocate.Afresh, r.Overrides.Feared())
+		again = false
+		for i := range r.sites {
+			s := &r.sites[i]
+			if chilled[i] = r.chilled(s); try == maxSparings || float32(len(chilled[i])) <= max(1, fewHomes*float32(s.Homes)) {
+				continue
+			}
+			// The rest may do with the turns that a third of them leave.
+			for j := 0; j < len(chilled[i]); j += 3 {
+				chilled[i][j].Spare()
+			}
+			again = true
+		}
+	}
+	// At their floors these would have drawn as much as they do with no plan.
+	for i := range r.sites {
+		for _, u := range chilled[i] {
+			r.Sites[i].LeaveOut(u)
+		}
+	}
+}
+
+// thinned reports whether more than a few of the round's homes have been left out.
+func (r *round) thinned() bool {
+	var spared float32
+	for i := range r.Sites {
+		for j := range r.Sites[i].Units {
+			if r.Sites[i].Units[j].Spared() {
+				spared++
+			}
+		}
+	}
+	return spared > fewHomes/2*float32(r.Feeder.Homes)
+}
+
+// chilled lists the homes that a site's ideal would take near their floors.
+func (r *round) chilled(s *site) (units []*allocate.Unit) {
+	for i := range s.Units {
+		if u := &s.Units[i]; u.Movable && r.Chills(u, u.Ideal.Caps) {
+			units = append(units, u)
+		}
+	}
+	return units
+}
+
+// spareUnbooked leaves out the homes whose first plans could not be booked and stay warm, and counts them.
+func (s *site) spareUnbooked(grants []ledger.Grant, left []compile.Wish) (count int) {
+	for i, m := range s.members {
+		wished := slices.ContainsFunc(left, func(w compile.Wish) bool { return w.Account == m.account })
+		if wished && m.plan == nil && s.Units[i].Felt && !slices.ContainsFunc(grants, func(g ledger.Grant) bool { return g.Account == m.account }) {
+			s.Units[i].Spare()
+			count++
+		}
+	}
+	return count
+}
+
+// harms reports whether a unit is better off with the plan that it has, or with none, than with its ideal.
+func (r *round) harms(u *allocate.Unit) bool { return !u.Excluded && r.Chills(u, u.Ideal.Caps) }
+
+// isNewcomer reports whether a wish is for a heater that has no plan.
+func (s *site) isNewcomer(w compile.Wish) bool {
+	i := slices.IndexFunc(s.members, func(m member) bool { return m.account == w.Account })
+	return s.members[i].plan == nil && s.Units[i].Felt
+}
+
+// crowded reports whether more than a few of some wishes are newcomers'.
+func (s *site) crowded(wishes []compile.Wish) bool {
+	count := len(wishes) - len(slices.DeleteFunc(slices.Clone(wishes), s.isNewcomer))
+	return float32(count) > max(1, 2*fewHomes*float32(s.Homes))
+}
+
+// passOver takes out of a booking the newcomers for whom even a first plan has no room, and returns the other wishes that are left.
+func (n *notes) passOver(s *site, booking *ledger.Booking, left []compile.Wish) []compile.Wish {
+	return slices.DeleteFunc(left, func(w compile.Wish) bool {
+		if !s.isNewcomer(w) {
+			return false
+		}
+		n.passedOver = append(n.passedOver, w.Slot)
+		booking.Grants = slices.DeleteFunc(booking.Grants, func(g ledger.Grant) bool { return g.Account == w.Account })
+		return true
+	})
+}
+
+// slack returns how much more a unit's home could go without than it does under its ideal, and stay off its floor.
+func (r *round) slack(u *allocate.Unit) ledger.WattMinutes {
+	const wattMinutesInKWh, trusted = 60_000, 0.75 // the ledger's debt is on the low side in the coldest hours
+	return ledger.WattMinutes(trusted * max(0, -r.Chill(u, u.Ideal.Caps)) * u.Mass * wattMinutesInKWh)
+}
+
+// bookFirst returns the offer to an order, with the first plans that make it good.
+func (r *round) bookFirst(order *Order) Offer {
+	for try := 1; ; try++ {
+		made := r.offer(order)
+		if made.Firm == 0 && !order.Shed {
+			made.Load = r.loadAsPlanned()
+			return made
+		}
+		var planned, dropped int
+		for i := range r.sites {
+			if s := &r.sites[i]; order.covers(s.position) {
+				proposal, left := r.book(s, r.wishes(s, true))
+				if dropped += s.spareUnbooked(proposal.Booking.Grants, left); len(proposal.Booking.Grants) > 0 {
+					made.Proposals, planned = append(made.Proposals, proposal), planned+len(proposal.Booking.Grants)
+				}
+			}
+		}
+		if dropped == 0 {
+			return made
+		}
+		if try == maxBookings {
+			made.scale(planned, planned+dropped)
+			return made
+		}
+	}
+}
+
+// scale lowers an offer to the part of its plans that are kept.
+func (o *Offer) scale(kept, of int) {
+	part := func(w protocol.Watts) protocol.Watts { return protocol.Watts(int64(w) * int64(kept) / int64(of)) }
+	o.Firm = part(o.Firm)
+	for i := range o.Shares {
+		o.Shares[i].Firm = part(o.Shares[i].Firm)
+	}
+}
