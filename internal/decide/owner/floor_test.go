@@ -45,3 +45,20 @@ func TestDeratingBelowTheNormalDrawTakesNoHomeToItsFloor(t *testing.T) {
 		t.Errorf("%d homes ran at their floors", n)
 	}
 }
+
+func TestNoPlanIsIssuedWithAFloorUnderTwelveDegrees(t *testing.T) {
+	r, order := newStreet(t, 100_000)
+	r.run(70)
+	r.freeze()
+	r.each(func(h *home) { h.turnedDown = 800 })
+	r.run(2)
+	clear(r.sent)
+	if r.endCut(order); len(r.sent) == 0 {
+		t.Fatal("no plan was sent")
+	}
+	for device, plans := range r.sent {
+		if plan := plans[len(plans)-1]; plan.FloorBelow > 100 {
+			t.Errorf("%s is set to 13 °C, and was sent %v", device, plan)
+		}
+	}
+}

@@ -184,21 +184,20 @@ func TestReleasedHomeStaysOutWithANewThermostat(t *testing.T) {
 }
 
 func TestNewOwnerCountsOnNoSilentNeighbourToYield(t *testing.T) {
-	released := func(failOver bool) int {
+	released := func(silent bool) int {
 		r, _ := newStreet(t, 66_000)
 		r.run(140)
 		for _, h := range r.homes[:8] {
-			h.mute, h.deaf = true, true
+			h.mute, h.deaf = silent, silent
 		}
-		if r.run(5); failOver {
-			r.failOver()
-		}
+		r.run(5)
+		r.failOver()
 		return len(slices.DeleteFunc(slices.Clone(r.homes[8:]), func(h *home) bool {
 			return r.replies[r.send(owner.Request{Change: &shard.FreeHome{Home: h.id}})].Err != nil
 		}))
 	}
-	if before, after := released(false), released(true); after > before+1 || before == 0 {
-		t.Errorf("%d homes were released, and %d under a new owner", before, after)
+	if inTouch, silent := released(false), released(true); silent >= inTouch || silent == 0 {
+		t.Errorf("%d homes were released beside neighbours in touch, and %d beside silent ones", inTouch, silent)
 	}
 }
 

@@ -60,6 +60,8 @@ type home struct {
 	deaf, mute bool
 	// keepsPlanToItself makes it a device that never sends its plan back.
 	keepsPlanToItself bool
+	// turnedDown is how far its resident has set it below 21 °C.
+	turnedDown protocol.CentiC
 	// strips, unless zero, is what it draws in place of its compressor.
 	strips protocol.Watts
 	// lag is how long a plan takes to reach it, and onItsWay those that have yet to.
@@ -154,7 +156,7 @@ func (h *home) live(timer protocol.Millis) {
 	const cop, lossKW, capacityKWh, hours = 2.5, 0.11, 7, float64(tick) / float64(protocol.Hour)
 	var heat float64
 	h.power = 0
-	if h.heater.Step(timer, device.Room{Indoor: protocol.CentiC(100 * h.indoor), Setpoint: 2100}).Main {
+	if h.heater.Step(timer, device.Room{Indoor: protocol.CentiC(100 * h.indoor), Setpoint: 2100 - h.turnedDown}).Main {
 		h.power, heat = cmp.Or(h.strips, pump), cop*pump.KW()
 	}
 	h.indoor += (heat - lossKW*(h.indoor-outdoor)) * hours / capacityKWh
@@ -162,7 +164,7 @@ func (h *home) live(timer protocol.Millis) {
 }
 
 func (r *rig) report(h *home) {
-	report := protocol.Report{Power: h.power, Drawn: protocol.WattHours(h.drawn), Indoor: protocol.CentiC(100 * h.indoor), Setpoint: 2100}
+	report := protocol.Report{Power: h.power, Drawn: protocol.WattHours(h.drawn), Indoor: protocol.CentiC(100 * h.indoor), Setpoint: 2100 - h.turnedDown}
 	if h.heater.FillReport(r.timer(), &report); h.keepsPlanToItself {
 		report.Plan = nil
 	}

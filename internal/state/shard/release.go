@@ -142,8 +142,8 @@ func (f *FreeHome) check(a *applier, t *Transformer, slots []grid.Slot) error {
 					own[m-a.now] += load
 				case a.UnsureUntil(account) > a.now && d.OverriddenUntil <= a.now:
 					// Its plan is unknown. At rated power for each such neighbour, no home could be released until all had answered.
+					// So they count as they draw now: one's turn begins about as another's ends.
 					if slices.Contains(f.Held, d.ID) {
-						unyielding[m-a.now] += d.Rated / 4
 						continue
 					}
 					unyielding[m-a.now] += load

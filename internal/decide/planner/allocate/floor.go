@@ -7,9 +7,9 @@ import "northmere.example/rebound/internal/decide/planner/measure"
 const (
 	// A home counts as chilled once it has used up floorShare of the way from the deepest that a plan aims for to its floor.
 	// From rescueShare of the way on, it comes before the feeder's ceiling, and most of its transformer's margins.
-	rescueShare, floorShare = 0.3, 0.75
+	rescueShare, floorShare = 0.1, 0.75
 	// First plans may run blind all night. They keep this share more in hand for each hour after the cut, up to mostDrift.
-	drift, mostDrift = 0.02, 0.2
+	drift, mostDrift = 0.025, 0.3
 )
 
 // towardsFloor returns the debt that is so large a share of that way in step k.
