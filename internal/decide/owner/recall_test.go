@@ -294,3 +294,15 @@ func TestNoHomeIsBoostedOverTwoHoursBeforeACut(t *testing.T) {
 		}
 	})
 }
+
+func TestCancelInPreheatingOnATinyFeederWaitsOnlyForTheTransformer(t *testing.T) {
+	r, order := newStreet(t, 150_000)
+	order.CeilingPct = 0
+	if r.heldHomes(r.minute(0), order.Start) == 0 {
+		t.Fatal("no home is held for preheating")
+	}
+	r.endCut(order)
+	if r.run(1); !r.outstanding(schema.OutstandingQuery{}).InForce() {
+		t.Errorf("outstanding: %+v", r.outstanding(schema.OutstandingQuery{}))
+	}
+}

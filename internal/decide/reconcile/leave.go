@@ -15,6 +15,8 @@ const (
 	staggerMinutes = 10
 	// slotStep is how far apart the restart slots are that a home tries for.
 	slotStep protocol.Minute = 5
+	// tinyFeeder is the most heaters that a feeder can have whose peak, with no event too, is a matter of which happen to be on together.
+	tinyFeeder = 100
 	// worthMoving is the least by which a slot is brought forward once its cut is withdrawn.
 	worthMoving protocol.Minute = 30
 )
@@ -39,7 +41,9 @@ type leaver struct {
 	// keepsCeiling means that what it is given must make no new peak on the feeder. An excluded home's heat comes
 	// before that, and a home that has not been held adds nothing.
 	keepsCeiling bool
-	medical      bool
+	// unpaced means that only its transformer bounds it after all, because its cut has not begun and its feeder is tiny.
+	unpaced bool
+	medical bool
 }
 
 // leavers lists the devices that have a part k and no plan in this wave yet, neediest first.
@@ -98,6 +102,7 @@ func (r *Reconciler) leaver(account int, p part) *leaver {
 	made, served := r.cutMade(old, l.From)
 	warm := r.borrowFeeder().warm(a.Slot)
 	l.turnless = !l.Shared && !served && warm
+	l.unpaced = !l.Shared && !served && made.Start > r.Now && len(r.feeder.heaters) <= tinyFeeder
 	l.keepsEnd = l.Shared || served && l.Until == ledger.Never
 	if !l.Shared && !l.turnless {
 		l.leavesAt = made.Settled() + constraint.LeavingTime*protocol.Minute(account)/protocol.Minute(len(r.ledger.Accounts))
@@ -230,7 +235,7 @@ func (r *Reconciler) tryWhole(l *leaver, start protocol.Minute) bool {
 	if !l.turnless {
 		run.draw = l.turn
 	}
-	if l.keepsCeiling && !r.allotted.fits(l.old.Caps, start, run.runsUntil, run.draw) {
+	if l.keepsCeiling && !l.unpaced && !r.allotted.fits(l.old.Caps, start, run.runsUntil, run.draw) {
 		return false
 	}
 	if _, fits := r.try(l.account, plan); !fits || !l.keepsCeiling {
@@ -335,7 +340,7 @@ func (r *Reconciler) moveSlot(l *leaver, soonest protocol.Minute) bool {
 	for slot := min(soonest, latest); slot <= latest; slot = min(slot+slotStep, max(latest, slot+1)) {
 		until := min(slot+ledger.Block, heatsFrom(l.old.Caps, l.From))
 		lastChance := slot == latest && r.cutGoesOn(l) // ending the cut comes before the feeder's ceiling
-		if l.keepsCeiling && !lastChance && !r.allotted.fits(l.old.Caps, slot, until, l.turn) {
+		if l.keepsCeiling && !l.unpaced && !lastChance && !r.allotted.fits(l.old.Caps, slot, until, l.turn) {
 			continue
 		}
 		if _, fits := r.try(l.account, r.restartingAt(l, slot)); fits {

@@ -171,7 +171,7 @@ func (r *Reconciler) award(c *claim, left budget, from, until protocol.Minute) {
 		}
 		return c.free != nil || from >= c.leavesAt || r.allotted.fits(c.caps, from, free.runsUntil, free.draw)
 	}
-	if !wants || c.keepsCeiling && !fitsFeeder() || !r.spend(c, left, from, until, limit, load, draw) {
+	if !wants || c.keepsCeiling && !c.unpaced && !fitsFeeder() || !r.spend(c, left, from, until, limit, load, draw) {
 		if c.caps.At(until-1) != protocol.Free {
 			c.free = nil
 		}

@@ -272,3 +272,19 @@ func BenchmarkImportThatChangesEveryHome(b *testing.B) {
 		apply()
 	}
 }
+
+func TestMovesShowsAHomeBetweenShardsAndThatOneHasSetOut(t *testing.T) {
+	c := loaded(t)
+	_, before := c.state.Moves("")
+	for _, to := range []string{"f1-t0", "f2-t0"} {
+		from := c.state.Holder(theHome)
+		c.submit(&control.MoveHome{Home: theHome, Transformer: to})
+		moving, _ := c.state.Moves(theHome)
+		if c.settle(); moving != (c.state.Holder(theHome) != from) {
+			t.Errorf("on its way to %s, it is shown as moving: %v", to, moving)
+		}
+	}
+	if moving, last := c.state.Moves(""); moving || last == before {
+		t.Errorf("after it has landed, moving is %v and the last move is at version %d", moving, last)
+	}
+}

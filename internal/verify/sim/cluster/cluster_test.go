@@ -3,6 +3,7 @@ package cluster_test
 import (
 	"cmp"
 	"flag"
+	"fmt"
 	"io"
 	"maps"
 	"os"
@@ -32,6 +33,18 @@ func TestForks(t *testing.T) { runSeeds(t, cluster.RunForks, cmp.Or(*seeds, 60))
 func TestOrders(t *testing.T) { runSeeds(t, cluster.RunOrders, cmp.Or(*seeds, 40)) }
 
 func TestRushedOrders(t *testing.T) { runSeeds(t, cluster.RunRushedOrders, cmp.Or(*seeds, 20)) }
+
+// These seeds once left a home held against a confirmed change.
+func TestOrdersThatOnceFailed(t *testing.T) {
+	for _, seed := range []uint64{76, 380, 1713, 2017, 2366, 4657, 4796, 5969, 7201, 7690, 8427, 9142} {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			t.Parallel()
+			if _, err := cluster.RunOrders(seed, nil); err != nil {
+				t.Error(err)
+			}
+		})
+	}
+}
 
 func runSeeds(t *testing.T, run func(uint64, io.Writer) (cluster.Result, error), count uint64) {
 	if *replay != 0 {

@@ -29,6 +29,10 @@ type inForce struct {
 	rushed bool
 	// deratings holds the transformers that it has asked to derate.
 	deratings map[string]bool
+	// limits has the last limit that the office asked for, for those whose derating it has not asked to end.
+	limits map[string]protocol.Watts
+	// figures is what each transformer's last booking rested on.
+	figures map[string]*judge.Figures
 }
 
 // device is what is known of one from outside.
@@ -88,7 +92,7 @@ type event struct {
 }
 
 func newInForce(f *fleet) *inForce {
-	w := &inForce{fleet: f, byID: map[string]*device{}, deratings: map[string]bool{}}
+	w := &inForce{fleet: f, byID: map[string]*device{}, deratings: map[string]bool{}, limits: map[string]protocol.Watts{}, figures: map[string]*judge.Figures{}}
 	rows := f.world.Fleet(f.world.TransformersIn(nil))
 	w.devices = make([]*device, f.homes.Ports())
 	for _, row := range rows.Devices {
@@ -109,6 +113,10 @@ func newInForce(f *fleet) *inForce {
 func (w *inForce) see(entry judge.Entry) {
 	d := w.byID[entry.Device]
 	switch entry.Kind {
+	case judge.Headroom:
+		if entry.Figures != nil {
+			w.figures[entry.Transformer] = entry.Figures
+		}
 	case judge.Sent:
 		if d.plan(entry.Plan.Version) == nil {
 			d.sent = append(d.sent, sentPlan{entry.Plan, w.now, entry.Transformer})

@@ -2,10 +2,13 @@ package cluster
 
 import (
 	"context"
+	"maps"
 	"slices"
 
 	"northmere.example/rebound/internal/operate/backend"
 	"northmere.example/rebound/internal/state/ledger"
+	"northmere.example/rebound/internal/verify/judge"
+	"northmere.example/rebound/protocol"
 )
 
 // excuse is a spell in which a device is held against a confirmed change for lack of room.
@@ -15,10 +18,10 @@ type excuse struct {
 }
 
 // excused reports whether a device may go on being held. A derating can leave no room for a turn, and so can the turns of
-// a neighbour that is out of reach. The limit comes first.
+// a neighbour that is out of reach. The limit comes first, if the nameplates show that it is in the way.
 // But then the operator must be shown an alarm for that transformer, within the bound.
 func (w *inForce) excused(d *device) bool {
-	if !w.deratings[d.transformer] && (!d.moved || len(w.deratings) == 0) && !w.crowded(d) {
+	if !w.deratings[d.transformer] && (!d.moved || len(w.deratings) == 0) && !w.crowded(d) || !w.lacksRoom(d) {
 		return false
 	}
 	if d.excuse == nil || w.now-d.excuse.until > second {
@@ -37,6 +40,29 @@ func (w *inForce) excused(d *device) bool {
 	}
 	spell.until = w.now
 	return spell.alarmed || w.now-max(spell.from, w.calm(), d.reachableFrom) < bound || !w.homes.Connected(d.port) || d.revoked
+}
+
+// lacksRoom reports whether the transformer of a device's last plan could pass its limit with the device running flat out, in its heaviest quarter
+// of an hour. A neighbour in reach and under no plan draws as usual. Any other may be in a turn or catching up, and so counts at rated power.
+func (w *inForce) lacksRoom(d *device) bool {
+	for _, transformer := range slices.Sorted(maps.Keys(w.figures)) {
+		f := w.figures[transformer]
+		if !slices.ContainsFunc(f.Devices, func(row judge.DeviceFigures) bool { return row.Device == d.id }) {
+			continue
+		}
+		load := slices.Max(append([]protocol.Watts{0}, f.Other...))
+		for _, row := range f.Devices {
+			if n := w.byID[row.Device]; n == nil || n == d || n.governed || !w.homes.Connected(n.port) || n.holds != nil && n.holds.End() > w.clock().Minute() {
+				load += max(row.Rated+row.Strips, row.Running)
+			} else {
+				load += row.Normal
+			}
+		}
+		if limit, derated := w.limits[transformer]; load > f.Limit || derated && load > limit {
+			return true
+		}
+	}
+	return d.moved // its new transformer may have booked nothing yet
 }
 
 // crowded reports whether a device has a neighbour that has not been in reach for the bound, and may hold a turn that is yet to end.

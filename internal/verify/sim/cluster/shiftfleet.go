@@ -107,7 +107,7 @@ func (s *shift) derate() { s.derateTransformer(s.transformer()) }
 
 func (s *shift) derateTransformer(t *grid.Transformer) {
 	id, limit := s.newID("derate "+t.ID), t.Limit/2+protocol.Watts(s.random.IntN(int(t.Limit/4)))
-	s.watch.restricted, s.watch.deratings[t.ID] = true, true
+	s.watch.restricted, s.watch.deratings[t.ID], s.watch.limits[t.ID] = true, true, limit
 	about, _ := s.about("limit " + t.ID)
 	about.lapse()
 	s.set("limit "+t.ID, id, func(ctx context.Context, b *backend.Backend) error {
@@ -118,6 +118,7 @@ func (s *shift) derateTransformer(t *grid.Transformer) {
 func (s *shift) rerate() {
 	t := s.transformer()
 	id := s.newID("rerate " + t.ID)
+	delete(s.watch.limits, t.ID)
 	s.setBack("limit "+t.ID, id, func(ctx context.Context, b *backend.Backend) (schema.Version, error) {
 		view, err := b.Ledger(ctx, t.ID, schema.Span{})
 		return view.Transformer.Version, err
