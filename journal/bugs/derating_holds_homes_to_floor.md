@@ -1,6 +1,6 @@
 # A derating held the last homes to their floors
 
-- **Status:** fixed
+- **Status:** open in part. No home reaches the floor, but the script still fails now and then.
 - **Found by:** the review of 83ba994
 - **How it showed:** One had no heat in 323 of 330 minutes.
 - **Cause:** Homes were let go only with a wide margin, however cold the rest were.

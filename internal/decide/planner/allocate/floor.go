@@ -12,18 +12,18 @@ const (
 	drift, mostDrift = 0.025, 0.3
 )
 
-// towardsFloor returns the debt that is so large a share of that way in step k.
-func (x *Section) towardsFloor(u *Unit, share float32, k int) float32 {
+// towardsFloor returns the debt that is so large a share of that way in step k, less the wary part of what is kept for drift.
+func (x *Section) towardsFloor(u *Unit, share, wary float32, k int) float32 {
 	debt := u.Deepest + share*(u.Floor-u.Deepest)
 	if step := &x.Steps[k]; x.First && step.Cut != nil {
-		debt *= 1 - measure.Clamp(drift*measure.Hours(step.From-step.Cut.End), 0, mostDrift)
+		debt *= 1 - wary*measure.Clamp(drift*measure.Hours(step.From-step.Cut.End), 0, mostDrift)
 	}
 	return debt
 }
 
 // needsRescue reports whether a held home would come near its floor if it got no heat in step k. In a cut the promise comes first.
 func (x *Section) needsRescue(u *Unit, k int) bool {
-	return u.Felt && u.held && !x.Steps[k].Cutting && u.Debt(k)+u.Coasted(u.Drain[k], x.Steps[k].Hours)-u.Lack > x.towardsFloor(u, rescueShare, k)
+	return u.Felt && u.held && !x.Steps[k].Cutting && u.Debt(k)+u.Coasted(u.Drain[k], x.Steps[k].Hours)-u.Lack > x.towardsFloor(u, rescueShare, 1, k)
 }
 
 // Chill returns the levels by which some caps would take a home nearer to its floor than it may come, or than it is already.
@@ -44,7 +44,7 @@ func (x *Section) Chill(u *Unit, caps []float32) (worst float32) {
 		if house.Begin(k); limit != Free {
 			house.RunHeld(limit, house.Drain[k], hours)
 			if limit == 0 { // in a turn it gets all that a plan can give
-				worst = max(worst, house.Debt(k)-max(x.towardsFloor(u, floorShare, k), already))
+				worst = max(worst, house.Debt(k)-max(x.towardsFloor(u, floorShare, 0.5, k), already))
 			}
 			continue
 		}
