@@ -34,6 +34,9 @@ type backlog struct {
 	// wavedAt is when it was last sent withdrawals, and liftedAt when a lost plan was last lifted there.
 	wavedAt, liftedAt protocol.Instant
 	waves             int
+	// lostTurns is the most that releases have seen drawn under plans that a restore lost, since lostTurnsAt.
+	lostTurns   protocol.Watts
+	lostTurnsAt protocol.Instant
 	// forecastAt is when it was last given a forecast that no planner made, and forecastBasis its basis then.
 	forecastAt    protocol.Instant
 	forecastBasis uint64
@@ -350,10 +353,16 @@ func (o *Owner) withSilence(change shard.Change) shard.Change {
 				if !a.Departed && o.unavailable(a.Slot) {
 					release.Silent = append(release.Silent, o.state.Devices[a.Slot].ID)
 				}
-				if latest := o.models.Latest(a.Slot); o.state.UnsureUntil(&a) > o.now.Minute() && !a.Departed && !o.silent(a.Slot) && latest.Mode == protocol.ModePlan && latest.Power <= 0 {
-					release.Held = append(release.Held, o.state.Devices[a.Slot].ID)
+				if latest := o.models.Latest(a.Slot); o.state.UnsureUntil(&a) > o.now.Minute() && !a.Departed && !o.silent(a.Slot) && latest.Mode == protocol.ModePlan {
+					release.Lost, release.LostTurns = append(release.Lost, o.state.Devices[a.Slot].ID), release.LostTurns+max(0, latest.Power)
 				}
 			}
+			// The turn of a home that was released in it goes on to another all the same.
+			soft := &o.transformers[home.Behind()]
+			if o.elapsed(soft.lostTurnsAt, protocol.Hour) || release.LostTurns > soft.lostTurns {
+				soft.lostTurns, soft.lostTurnsAt = release.LostTurns, o.now
+			}
+			release.LostTurns = soft.lostTurns
 		}
 		return &release
 	case *shard.Update:

@@ -25,8 +25,10 @@ type FreeHome struct {
 	Force bool `wire:"3"`
 	// Silent names the devices on its transformer whose turns cannot be taken back. The shard's owner fills it in.
 	Silent []string `wire:"4"`
-	// Held names those that a plan which a restore lost is now holding off. The owner fills it in too.
-	Held []string `wire:"141"`
+	// Lost names those that are in touch and under a plan that a restore lost, and LostTurns is the most that such devices
+	// have lately drawn there together. The owner fills them in too.
+	Lost      []string       `wire:"141"`
+	LostTurns protocol.Watts `wire:"142"`
 	// Forecast, if it has one, is the present one, which the owner fills in too. The ledger may have none, or one from before a freeze.
 	Forecast ledger.Booking `wire:"140"`
 }
@@ -124,7 +126,7 @@ func (f *FreeHome) check(a *applier, t *Transformer, slots []grid.Slot) error {
 	var draft ledger.Draft
 	draft.Open(&trial, ledger.Headroom{}, nil, a.now, a.now+Notice+ledger.LongestCatchUp)
 	own, unyielding := make([]protocol.Watts, len(draft.Room)), make([]protocol.Watts, len(draft.Room))
-	swings := make([]swing, len(draft.Room))
+	swings, lost := make([]swing, len(draft.Room)), make([]protocol.Watts, len(draft.Room))
 	for i := range trial.Accounts {
 		account, plan := &trial.Accounts[i], t.Ledger.Accounts[i].Newest()
 		d := &a.Devices[account.Slot]
@@ -142,8 +144,9 @@ func (f *FreeHome) check(a *applier, t *Transformer, slots []grid.Slot) error {
 					own[m-a.now] += load
 				case a.UnsureUntil(account) > a.now && d.OverriddenUntil <= a.now:
 					// Its plan is unknown. At rated power for each such neighbour, no home could be released until all had answered.
-					// So they count as they draw now: one's turn begins about as another's ends.
-					if slices.Contains(f.Held, d.ID) {
+					// So they count as they have drawn together: one's turn begins about as another's ends.
+					if slices.Contains(f.Lost, d.ID) {
+						lost[m-a.now] += load
 						continue
 					}
 					unyielding[m-a.now] += load
@@ -158,7 +161,7 @@ func (f *FreeHome) check(a *applier, t *Transformer, slots []grid.Slot) error {
 	}
 	for i := Notice; int(i) < len(own); i++ {
 		other, _, _ := trial.Headroom.Parts(a.now + i)
-		unyielding[i] += swings[i].margin()
+		unyielding[i] += swings[i].margin() + min(lost[i], f.LostTurns)
 		if total := own[i] + unyielding[i] + other; own[i] > 0 && total > t.Limit {
 			return schema.Errorf(schema.Conflict, "releasing home %s would bring transformer %s to %.1f kW in %d minutes, against a limit of %.1f kW, "+
 				"even with every reachable neighbour held off: %.1f kW for this home, %.1f kW for homes that are free or silent, and %.1f kW of other load; "+

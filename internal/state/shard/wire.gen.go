@@ -1347,11 +1347,14 @@ func (m *FreeHome) WriteWire(w *wire.Writer) {
 		m.Forecast.WriteWire(w)
 		w.Leave(140, at)
 	}
-	if len(m.Held) > 0 {
-		for i := range m.Held {
-			w.String(141, string(m.Held[i]))
+	if len(m.Lost) > 0 {
+		for i := range m.Lost {
+			w.String(141, string(m.Lost[i]))
 			w.Break()
 		}
+	}
+	if m.LostTurns != 0 {
+		w.Int(142, int64(m.LostTurns))
 	}
 }
 
@@ -1375,8 +1378,10 @@ func (m *FreeHome) ReadWire(r *wire.Reader) {
 			m.Forecast.ReadWire(r)
 			r.Leave(end)
 		case 141:
-			next := wire.Next(r, &m.Held)
+			next := wire.Next(r, &m.Lost)
 			wire.ReadString(r, next)
+		case 142:
+			wire.ReadInt(r, &m.LostTurns)
 		default:
 			r.Skip()
 		}
@@ -1390,7 +1395,8 @@ func (m *FreeHome) ClearWire() {
 	wire.Zero(&m.Force)
 	wire.Zero(&m.Silent)
 	m.Forecast.ClearWire()
-	wire.Zero(&m.Held)
+	wire.Zero(&m.Lost)
+	wire.Zero(&m.LostTurns)
 }
 
 // WriteWire is for package wire.

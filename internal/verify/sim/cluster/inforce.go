@@ -55,6 +55,8 @@ type sentPlan struct {
 	*protocol.Plan
 	first       millis
 	transformer string
+	// fixedUntil ends its first minutes, in which it must be as the plan that it replaces.
+	fixedUntil protocol.Minute
 }
 
 // duty is a confirmed change.
@@ -119,7 +121,7 @@ func (w *inForce) see(entry judge.Entry) {
 		}
 	case judge.Sent:
 		if d.plan(entry.Plan.Version) == nil {
-			d.sent = append(d.sent, sentPlan{entry.Plan, w.now, entry.Transformer})
+			d.sent = append(d.sent, sentPlan{entry.Plan, w.now, entry.Transformer, w.fixedUntil(d)})
 			w.note("plan sent", d.id, w.clock().Minute(), *entry.Plan)
 		}
 	case judge.Stored:
@@ -132,6 +134,15 @@ func (w *inForce) see(entry judge.Entry) {
 			d.overriddenUntil = max(d.overriddenUntil, entry.Note.Until)
 		}
 	}
+}
+
+// fixedUntil returns until when a device's next plan cannot end the cut that its last has under way. That plan has answered for those minutes.
+func (w *inForce) fixedUntil(d *device) protocol.Minute {
+	const notice = 3
+	if now := w.clock().Minute(); len(d.sent) > 0 && d.sent[len(d.sent)-1].Start() <= now {
+		return min(now+notice, d.sent[len(d.sent)-1].CutEnd)
+	}
+	return 0
 }
 
 func (d *device) plan(version protocol.Version) *sentPlan {
@@ -208,7 +219,7 @@ func (w *inForce) checkCuts(d *device, now protocol.Minute) {
 		return
 	}
 	plan := d.holds.Plan
-	for m := max(now+1, servedUntil); m < plan.CutEnd; m++ {
+	for m := max(now+1, servedUntil, d.holds.fixedUntil); m < plan.CutEnd; m++ {
 		if cuts(plan, m) && !w.excused(d) {
 			w.blame(d, cause, fmt.Sprintf("is still to be cut in minute %d", m))
 		}

@@ -21,8 +21,12 @@ type excuse struct {
 // a neighbour that is out of reach. The limit comes first, if the nameplates show that it is in the way.
 // But then the operator must be shown an alarm for that transformer, within the bound.
 func (w *inForce) excused(d *device) bool {
-	if !w.deratings[d.transformer] && (!d.moved || len(w.deratings) == 0) && !w.crowded(d) || !w.lacksRoom(d) {
+	if !w.deratings[d.transformer] && (!d.moved || len(w.deratings) == 0) && !w.crowded(d) {
 		return false
+	}
+	if !w.lacksRoom(d) {
+		// Once there is room, the change has as long to arrive as any other.
+		return d.excuse != nil && w.now-d.excuse.until < bound
 	}
 	if d.excuse == nil || w.now-d.excuse.until > second {
 		d.excuse = &excuse{from: w.now}
