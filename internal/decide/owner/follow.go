@@ -79,7 +79,7 @@ func (o *Owner) followFleet(result *shard.Result) {
 	gone := slices.DeleteFunc(slices.Clone(result.Devices), func(slot grid.Slot) bool { return s.Devices[slot].Standing != shard.Gone })
 	for _, feeder := range o.book.Leave(gone, o.lastPlan) {
 		// No later owner could work this out again.
-		o.sections[slices.IndexFunc(s.Sections, func(section *shard.Section) bool { return section.Feeder == feeder })].totalsDue = true
+		o.sectionOf(feeder).totalsDue = true
 	}
 	o.followSections()
 	o.listHomes(result)

@@ -28,6 +28,7 @@ func (o *Owner) upkeep() {
 		o.findStrays()
 	} else if o.learnedAt.Minute() == minute && o.learnedAt >= o.started {
 		o.book.Tick(o.now, o.lastPlan)
+		o.anchorTotals()
 	}
 	// One section at a time, so that saving never holds up the log.
 	if i := slices.IndexFunc(o.sections, func(s *section) bool { return s.modelsDue || s.totalsDue }); i >= 0 {

@@ -95,6 +95,20 @@ func (o *Owner) lastPlan(slot grid.Slot) *protocol.Plan {
 	return o.state.LastPlan(o.state.Account(slot))
 }
 
+// anchorTotals commits the totals from which a new event is measured, as soon as its plans are on their way.
+func (o *Owner) anchorTotals() {
+	if o.arming() {
+		return
+	}
+	if feeder, found := o.book.Anchor(o.lastPlan); found {
+		o.sectionOf(feeder).totalsDue = true
+	}
+}
+
+func (o *Owner) sectionOf(feeder string) *section {
+	return o.sections[slices.IndexFunc(o.state.Sections, func(s *shard.Section) bool { return s.Feeder == feeder })]
+}
+
 // archiveEvents moves each section's figures to the record as it is concluded, and forgets an event once all are there.
 func (o *Owner) archiveEvents() {
 	for _, id := range o.book.Events() {

@@ -68,3 +68,16 @@ func TestAHomeThatMovesInAFreezeIsPaid(t *testing.T) {
 		t.Errorf("its row is %+v", c.rowOf(c.all[0]))
 	}
 }
+
+func TestServersThatAreLostJustAfterACallLoseNoEnergy(t *testing.T) {
+	c := newTwoShards(t)
+	c.now = c.now.Add(tick)
+	c.settle()
+	c.stalled = true // nothing more is committed
+	c.runUntil(c.order.End + 5)
+	c.failOver()
+	c.runUntil(c.minute(8))
+	if row := c.rowOf(c.all[0]); row.Unconfirmed {
+		t.Errorf("its row is %+v", row)
+	}
+}

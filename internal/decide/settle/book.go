@@ -130,6 +130,8 @@ type sheet struct {
 	accounts []*account      `wire:"3"`
 	entries  []*entry        `wire:"4"`
 	through  protocol.Minute `wire:"5"` // when it was last booked
+	// opened says that Anchor has returned it, or that it was read from a save with its devices.
+	opened bool `wire:"-"`
 }
 
 func (b *Book) sheet(feeder string) *sheet {
@@ -192,6 +194,20 @@ func (b *Book) Tick(now protocol.Instant, held forecast.Held) {
 		b.endStays(s, held)
 	}
 	b.concludeDue(booked, held)
+}
+
+// Anchor books one section that has yet to be, without waiting for the next minute, and returns its feeder. Save it then: until its
+// devices' totals are committed, a loss of the servers would leave the whole event an estimate. Call it only in a minute that has had its Tick.
+func (b *Book) Anchor(held forecast.Held) (feeder string, found bool) {
+	for _, s := range b.sheets {
+		if !s.opened {
+			if s.opened = true; len(s.entries) == 0 {
+				b.tickSheet(s, s.through, held)
+			}
+			return s.feeder, true
+		}
+	}
+	return "", false
 }
 
 func (b *Book) tickSheet(s *sheet, since protocol.Minute, held forecast.Held) {

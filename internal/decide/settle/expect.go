@@ -5,6 +5,7 @@ import (
 	"math"
 	"slices"
 
+	"northmere.example/rebound/internal/decide/forecast"
 	"northmere.example/rebound/internal/model/grid"
 	"northmere.example/rebound/protocol"
 )
@@ -24,6 +25,7 @@ type expectation struct {
 // expectations yields each minute of the gap, going by the device's plan and its notes.
 func (g *gap) expectations(yield func(expectation) bool) {
 	owed, swing, calling := g.owed()+g.chill, g.sample.Swing, g.house.Heating || !g.house.Known
+	var freeFor protocol.Minute // since its plan last held or boosted it
 	for m, baseline := range g.baselines {
 		e := expectation{minute: m, part: g.part(m), baseline: baseline}
 		freed, plan := g.freed(m), g.own.at(m)
@@ -32,6 +34,19 @@ func (g *gap) expectations(yield func(expectation) bool) {
 		calling = owed > swing || (calling || held) && owed > -swing
 		e.loose = freed || plan == nil || m >= plan.CutEnd || plan.Caps.At(m) == protocol.Free || g.reachedFloor(m)
 		e.draw, e.supply = g.expected(m, baseline, freed, calling)
+		switch {
+		case freed || g.sample.Battery || g.powerCut(m) || g.lostClock(m):
+			freeFor = 0
+		case plan == nil || plan.Caps.At(m) == protocol.Free:
+			if freeFor++; freeFor >= forecast.SettleMinutes {
+				owed = 0
+			}
+		case plan.Caps.At(m) < g.sample.Rated || m < plan.BoostUntil:
+			freeFor = 0
+		case freeFor >= forecast.SettleMinutes:
+			// Left alone for so long, it has caught up and may be anywhere in its cycle. A cap that lets it run changes nothing.
+			e.draw = min(max(baseline, 0), g.sample.Running)
+		}
 		if plan != nil && !freed {
 			e.asked = float32(plan.Discharge.At(m))
 		}

@@ -75,3 +75,21 @@ func TestADeviceGivesOnlyToTheEventsThatHeldIt(t *testing.T) {
 		t.Errorf("the credits are %v", credits(h.settlements()))
 	}
 }
+
+func TestATurnAfterHoursOfFreedomIsNoCatchingUp(t *testing.T) {
+	h := newHomes()
+	const later = end + 300
+	h.plan.CutEnd, h.plan.Caps = later+30, h.plan.Caps.Then(later, 3000).Then(later+30, protocol.Free)
+	h.draw = func(_ int, planned protocol.Watts) protocol.Watts {
+		if h.now >= later {
+			return 1000
+		}
+		return planned
+	}
+	h.runUntil(start)
+	h.silent = true
+	h.runUntil(later + 60)
+	h.silent = false
+	h.runUntil(later + 62)
+	near(t, "reduction in the turn", h.report(1).Points[later+10-start].ReductionKW, 0)
+}

@@ -75,10 +75,13 @@ func (g *gap) fill(drawn, supplied float32, p *poster) {
 	g.fitTaken(drawn, supplied)
 	g.fitChill(drawn)
 	var tight, loose, supplies tally
+	var recharged, suppliesAgain bool
 	for e := range g.expectations {
 		if g.powerCut(e.minute) {
 			continue
 		}
+		recharged = recharged || supplies.energy > 0 && e.draw > 0
+		suppliesAgain = suppliesAgain || recharged && e.supply > 0
 		if supplies.add(e.supply, e.part); e.loose {
 			loose.add(e.draw, e.part)
 		} else {
@@ -102,7 +105,7 @@ func (g *gap) fill(drawn, supplied float32, p *poster) {
 			e.draw = tight.stretch(e.draw, drawn-looseDrawn)
 		}
 		supply := supplies.stretch(e.supply, supplied)
-		if supplied < supplies.energy {
+		if supplied < supplies.energy && !suppliesAgain {
 			// Either its home needed less throughout, or it ran out early. Both are as likely.
 			untilSpent := min(e.supply, charge/e.part)
 			supply, charge = (supply+untilSpent)/2, charge-untilSpent*e.part

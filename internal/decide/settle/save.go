@@ -31,6 +31,7 @@ func (b *Book) Restore(encoded []byte) error {
 		return fmt.Errorf("restore measurements: %w", err)
 	}
 	b.sheets = append(slices.DeleteFunc(b.sheets, func(s *sheet) bool { return s.feeder == restored.feeder }), restored)
+	restored.opened = len(restored.entries) > 0
 	for _, e := range restored.entries {
 		b.index(restored, e)
 	}
