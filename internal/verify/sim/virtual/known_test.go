@@ -22,7 +22,6 @@ var knownFailures = map[string]map[string]float64{
 	"morning-and-evening": {"reported": 0.14},
 	"preheated-rooms":     {"reported": 0.9},
 	"real-homes-cold":     {"reported": 0.12},
-	"two-events":          {"reported": 0.15},
 	"untidy":              {"reported": 0.2, "recovery": neverWarm + 7},
 }
 
