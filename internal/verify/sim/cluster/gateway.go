@@ -118,7 +118,7 @@ func (l link) applied(number grid.Shard, _ *shard.State, result *shard.Result) {
 	operator.EachEvidence(&result.Record, func(evidence judge.Entry) {
 		if evidence.Kind == judge.Headroom {
 			evidence.At = l.fleet.clock()
-			l.fleet.judge.Add(evidence)
+			l.fleet.log(evidence)
 		}
 	})
 }

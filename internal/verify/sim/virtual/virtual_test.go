@@ -141,6 +141,9 @@ func TestRoughNightKeepsThePromises(t *testing.T) {
 		extension := *result.Events[0].FirmInExtension
 		t.Logf("firm %.3f, in the extension %.3f, added overload on %d, guards failed %v",
 			*result.Events[0].Firm, extension, result.AddedOverloadTransformers, result.GuardsFailed)
+		if len(result.GuardsFailed) > 0 {
+			t.Errorf("guards failed:\n%s", strings.Join(result.Findings, "\n"))
+		}
 		if len(result.NotRun) > 0 || extension < 0.3 {
 			t.Errorf("not run: %q; %.3f kW a home in the extension, want 0.3 or more", result.NotRun, extension)
 		}
