@@ -1,5 +1,7 @@
 # The reconciler
 
+[A later note](recalls-and-floors.md) replaces some of these rules.
+
 ## The problem
 
 A cancel was confirmed, and homes were cut anyway. Letting a home go was only a side effect of planning an event, so whatever stopped the planner stopped that too:

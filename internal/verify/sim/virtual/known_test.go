@@ -17,7 +17,7 @@ var knownFailures = map[string]map[string]float64{
 	"all-strips":          {"reported": 0.13},
 	"derated":             {"over_limit": 135},
 	"half-delivered":      {"armed_by_start": 55, "delivered": 45, "reported": 0.33},
-	"late-call":           {"recovery": 750, "added_overload": 4, "feeder_rebound": 106.5},
+	"late-call":           {"feeder_rebound": 106.5},
 	"low-watts":           {"recovery": neverWarm + 7},
 	"morning-and-evening": {"reported": 0.14},
 	"preheated-rooms":     {"reported": 0.9},
