@@ -17,6 +17,10 @@ import { empty, explain } from './widgets.js';
 /** Consequences older than this are worked out again before they are acted on. */
 const freshMs = 20_000;
 const typingMs = 300;
+const retryMs = 2000;
+
+/** @param {unknown} error */
+const unanswered = error => error instanceof Refusal && error.code === 'unavailable';
 
 /** Closes every dialog but one whose outcome has yet to be shown. */
 export function closeDialogs() {
@@ -47,6 +51,9 @@ export function confirmAction({ title, fields, grave, prepare }) {
   /** The request that is being worked out or is shown, and the fields that it is for. */
   let [latest, typed] = ['', ''];
 
+  /** A field that is partly filled in reads as blank, and tells of no edit. */
+  const unfinished = () => [...form.querySelectorAll('input')].some(input => input.validity.badInput);
+
   function withdraw() {
     [latest, typed] = [crypto.randomUUID(), JSON.stringify(values())];
     go.toggleAttribute('disabled', true);
@@ -68,6 +75,7 @@ export function confirmAction({ title, fields, grave, prepare }) {
     const [requestID, freeze] = [withdraw(), session.status?.freeze.version];
     update(problem, refusal);
     try {
+      if (unfinished()) throw new Error('a field is only partly filled in; a date needs its time too');
       const proposal = await prepare(values(), requestID);
       if (requestID !== latest) return;
       const [{ act }, shownAt] = [proposal, performance.now()];
@@ -75,13 +83,16 @@ export function confirmAction({ title, fields, grave, prepare }) {
       update(outcome, proposal.consequences);
       update(asOf, `As of ${clockToSecond(now())}`);
       update(go, proposal.verb);
-      go.onclick = () => act && (fresh() ? carryOut(act) : reconsider());
+      go.onclick = () => act && (unfinished() ? consider() : fresh() ? carryOut(act) : reconsider());
       go.toggleAttribute('disabled', !act);
       return proposal;
     } catch (error) {
       if (requestID !== latest) return;
       update(outcome);
       update(problem, refusal, refusal !== explain(error) && ` ${explain(error)}`);
+      if (unanswered(error)) setTimeout(() => requestID === latest && dialog.open && consider(refusal), retryMs);
+      // Emptying a partly filled field tells of no edit either.
+      else if (unfinished()) form.addEventListener('keyup', () => requestID === latest && consider(), { once: true });
     }
   }
 
@@ -111,7 +122,7 @@ export function confirmAction({ title, fields, grave, prepare }) {
       dialog.close();
     } catch (error) {
       sending(false);
-      if (error instanceof Refusal && error.code === 'unavailable') {
+      if (unanswered(error)) {
         form.inert = true;
         go.onclick = () => carryOut(act);
         update(problem, explain(error), ' It may have taken effect. Confirming again is safe.');

@@ -53,7 +53,11 @@ function timeFormat(options) {
 export const clock = timeFormat({ hour: '2-digit', minute: '2-digit' });
 export const clockToSecond = timeFormat({ hour: '2-digit', minute: '2-digit', second: '2-digit', timeZoneName: 'short' });
 export const day = timeFormat({ weekday: 'short', day: 'numeric', month: 'short' });
-export const moment = timeFormat({ day: 'numeric', month: 'short', hour: '2-digit', minute: '2-digit', timeZoneName: 'short' });
+const momentThisYear = timeFormat({ day: 'numeric', month: 'short', hour: '2-digit', minute: '2-digit', timeZoneName: 'short' });
+const momentWithYear = timeFormat({ year: 'numeric', day: 'numeric', month: 'short', hour: '2-digit', minute: '2-digit', timeZoneName: 'short' });
+const year = timeFormat({ year: 'numeric' });
+/** Names the year unless it is this one. @param {string | number | undefined} at */
+export const moment = at => (year(at) === year(now()) ? momentThisYear : momentWithYear)(at);
 const offsetName = timeFormat({ timeZoneName: 'longOffset' });
 
 /** @param {string | undefined} at */

@@ -20,6 +20,7 @@ async function prepareChange({ id, revision }, change, verb) {
   const { event, former_revision = revision } = result;
   if (result.unchanged) return { consequences: h('p', {}, `There is nothing to cancel: ${event.cancelled ? 'it has been cancelled' : 'the cut is over'}.`), verb, act: false };
   const [extending, uncut] = [(change.by_min ?? 0) > 0, !event.promises?.length];
+  const addedKW = result.booked_kw + result.moving_kw;
   const meanwhile = event.changes?.slice(revision - 1, former_revision - 1) ?? [];
   return {
     consequences: [
@@ -27,14 +28,14 @@ async function prepareChange({ id, revision }, change, verb) {
       facts({
         'Cut ends': uncut ? 'no cut is left, so the event is cancelled' : `${moment(event.end)}, not ${clock(result.former_end)}`,
         'Given up': !extending && (result.given_up ?? []).map(promise => h('div', {}, promiseText(promise))),
-        'In the added minutes': extending && `${mw(result.booked_kw + result.moving_kw)} admitted, against ${mw(event.admitted_kw)} at the call`,
+        'In the added minutes': extending && `${mw(addedKW)} admitted, against ${mw(event.admitted_kw)} at the call`,
         'Homes replanned': number(result.homes),
         'Last plan ends': Boolean(result.recovered_by) && `about ${moment(result.recovered_by)}`,
       }),
       h('p.muted', {}, 'Homes that have been held restart in turns, not together. One that cannot be reached follows the plan that it holds.')],
     verb: uncut ? 'Cancel the event' : verb,
     act: async () => {
-      const { unchanged } = await api.changeEvent({ id, revision: former_revision }, change);
+      const { unchanged } = await api.changeEvent({ id, revision: former_revision }, { ...change, shown_kw: extending ? addedKW : undefined });
       if (unchanged) throw new Error('the cut ended meanwhile');
     },
   };

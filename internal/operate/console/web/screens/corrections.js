@@ -25,15 +25,16 @@ const standing = home => facts({
 export function enrolment(home) {
   /**
    * A button whose change is made only to the home as its dialog shows it.
-   * @param {string} verb @param {string | ((values: Record<string, string>) => string)} consequences
-   * @param {(conditions: api.Conditions, values: Record<string, string>) => Promise<void>} act @param {() => Content} [fields]
+   * @param {string} verb @param {string | ((values: Record<string, string>, fresh: API.Home) => string)} consequences
+   * @param {(conditions: api.Conditions, values: Record<string, string>, fresh: API.Home) => Promise<void>} act @param {() => Content} [fields]
    */
   const button = (verb, consequences, act, fields) => control('button.small', `${verb}…`, () => confirmAction({
     title: `Home ${home.id}`,
     fields: fields?.(),
     prepare: async (values, requestID) => {
-      const [text, fresh] = [typeof consequences === 'string' ? consequences : consequences(values), await api.home(home.id)];
-      return { consequences: [standing(fresh), h('p', {}, text)], verb, act: () => act({ requestID, version: fresh.version }, values) };
+      const fresh = await api.home(home.id);
+      const text = typeof consequences === 'string' ? consequences : consequences(values, fresh);
+      return { consequences: [standing(fresh), h('p', {}, text)], verb, act: () => act({ requestID, version: fresh.version }, values, fresh) };
     },
   }));
   if (home.unenrolled) {
@@ -58,12 +59,27 @@ export function enrolment(home) {
         : button('Exclude', 'It is brought out of any event and given no more plans, whatever imports say.', conditions => api.setMedical(home.id, true, conditions))),
       'Opted out': [
         optOuts.map(optOut => row(h('span', {}, during(optOut)),
-          button('End this opt-out', `It is no longer opted out ${during(optOut)}.`, conditions => api.endOptOut(home.id, optOut.from ?? '', conditions)))),
+          button('End this opt-out', (_, fresh) => `It is no longer opted out ${ending(fresh, optOut).ended.map(during).join(', nor ')}.`,
+            (conditions, _, fresh) => api.endOptOut(home.id, ending(fresh, optOut).at, conditions)))),
         row(optOuts.length === 0 && h('span', {}, 'no'),
           button('Add an opt-out', values => `No event that overlaps the time ${values.from ? during(typedSpan(values)) : `from now until ${moment(typedSpan(values).until)}`} cuts the home. Its other opt-outs stay.`,
             (conditions, values) => api.optOut(home.id, typedSpan(values), conditions), () => [time('From, or blank for now', 'from'), time('Until', 'until')]),
-          optOuts.length > 1 && button('End all opt-outs', 'It takes part in every event again.', conditions => api.optOut(home.id, {}, conditions)))],
+          optOuts.length > 1 && button('End all opt-outs', (_, fresh) => (fresh.medical ? 'It stays medically excluded, so it takes part in no event.' : 'It takes part in every event again.'),
+            conditions => api.optOut(home.id, {}, conditions)))],
     }));
+}
+
+/**
+ * The server ends every opt-out that covers a moment, so this finds the moment of one that the fewest others share.
+ * @param {API.Home} home @param {API.OptOut} chosen
+ */
+function ending(home, chosen) {
+  const all = optOutsOf(home);
+  if (!all.some(each => each.from === chosen.from && each.until === chosen.until)) throw new Error('that opt-out has been ended or changed meanwhile');
+  const covers = (/** @type {API.OptOut} */ { from = '', until = '' }, /** @type {string} */ at) => Date.parse(from) <= Date.parse(at) && Date.parse(at) < Date.parse(until);
+  return [chosen.from ?? '', ...all.map(each => each.until ?? '').filter(at => covers(chosen, at))]
+    .map(at => ({ at, ended: all.filter(each => covers(each, at)) }))
+    .sort((a, b) => a.ended.length - b.ended.length)[0];
 }
 
 /** The span is worked out once for what was typed, so that confirming again repeats the same request. @type {WeakMap<object, API.OptOut>} */
@@ -73,6 +89,7 @@ const spans = new WeakMap();
 function typedSpan(values) {
   if (!values.until) throw new Error('say when the opt-out ends');
   const [from, until] = [values.from ? parseLocal(values.from) : now(), parseLocal(values.until)].map(at => new Date(at).toISOString());
+  if (Date.parse(until) <= now()) throw new Error('that time is already over');
   const span = spans.get(values) ?? { from, until };
   spans.set(values, span);
   return span;

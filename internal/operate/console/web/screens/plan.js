@@ -79,7 +79,8 @@ function formOf(query, fleet) {
   /** @param {string} name @param {import('../dom.js').Attributes} attributes */
   const input = (name, attributes) => h('input', { name, value: query.get(name) ?? undefined, ...attributes });
   const feeders = fleet.feeders ?? [];
-  const names = new Set([...feeders.flatMap(feeder => feeder.region || []), ...feeders.map(feeder => feeder.name)]);
+  // A scope that the fleet lacks keeps its box, so that it is refused and not taken for the whole fleet.
+  const names = new Set([...feeders.flatMap(feeder => feeder.region || []), ...feeders.map(feeder => feeder.name), ...query.getAll('scope')]);
   const onsubmit = (/** @type {Event} */ event) => {
     event.preventDefault();
     showOutlook();
@@ -165,7 +166,7 @@ function call(form) {
       const { chosen, homes, start, terms, missing_shards } = preview;
       const refused = chosen.decision === 'refused';
       /** @type {API.Call} */
-      const request = { ...terms, request_id: requestID, name: form.name, duration_min: form.minutes, ask_kw: askKW };
+      const request = { ...terms, request_id: requestID, name: form.name, duration_min: form.minutes, ask_kw: askKW, shown_kw: chosen.firm_kw };
       return {
         consequences: [
           facts({
@@ -181,7 +182,11 @@ function call(form) {
           Boolean(missing_shards) && incomplete(missing_shards),
           ...remarks(chosen)],
         verb: refused ? 'Call' : `Call ${mw(chosen.firm_kw)} from ${number(homes)} homes`,
-        act: !refused && (async () => { location.hash = `#/events/${(await api.callEvent(request)).id}`; }),
+        act: !refused && (async () => {
+          const event = await api.callEvent(request);
+          if (event.decision === 'refused') throw new Error(`nothing was called. ${event.reason?.replace(/\.$/, '')}`);
+          location.hash = `#/events/${event.id}`;
+        }),
       };
     },
   });

@@ -1,0 +1,92 @@
+package console_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/chromedp/chromedp"
+
+	"northmere.example/rebound/schema"
+)
+
+// cutOff makes requests whose address matches a pattern fail unsent, until the returned function is called.
+func (b browser) cutOff(pattern string) (mend func()) {
+	b.t.Helper()
+	b.script(`const whole = fetch;
+		window.mend = () => { window.fetch = whole; };
+		window.fetch = (url, options) => new RegExp('` + pattern + `').test(url) ? Promise.reject(new TypeError()) : whole(url, options)`)
+	return func() { b.t.Helper(); b.script("mend()") }
+}
+
+func TestOnlyWhatWasConfirmedIsDone(t *testing.T) {
+	town, b := atTheConsole(t)
+	night := time.Date(2027, 1, 19, 4, 0, 0, 0, time.UTC)
+	const tonight = "/plan?scope=east&mw=15&start=2027-01-18T23:00"
+	rivalCall := func(t *testing.T, b browser) (cancel func()) {
+		t.Helper()
+		rival, err := town.Admin.Call(t.Context(), schema.Call{Scope: schema.Scope{"east"}, Start: night, DurationMin: 120, AskKW: 25})
+		must(t, err)
+		b.click("dialog button", "from 45 homes")
+		b.await("dialog .problem", "shown")
+		b.await("dialog .beside", "It comes on top of")
+		return func() {
+			_, err := town.Admin.Change(t.Context(), rival.ID, schema.ChangeRequest{Cancel: true})
+			must(t, err)
+		}
+	}
+
+	b.step("a call whose figure has moved asks again", func(t *testing.T, b browser) {
+		b.visit(tonight)
+		b.click("button", "Call this event")
+		b.await("dialog button:enabled", "from 45 homes")
+		rivalCall(t, b)()
+	})
+	b.step("so does one that is sent again", func(t *testing.T, b browser) {
+		b.click("button", "Call this event")
+		b.await("dialog button:enabled", "from 45 homes")
+		mend := b.cutOff("/events$")
+		b.click("dialog button", "from 45 homes")
+		b.await("dialog .problem", "Confirming again is safe")
+		mend()
+		rivalCall(t, b)()
+	})
+	b.step("an unknown scope is not the whole fleet", func(_ *testing.T, b browser) {
+		b.visit("/plan?scope=nowhere")
+		b.await("#outlook .problem", "nowhere")
+	})
+	b.step("a dialog outlasts the network", func(_ *testing.T, b browser) {
+		b.visit("/homes/h50")
+		b.await("h1", "Home h50")
+		mend := b.cutOff("/homes/h50$")
+		b.click("main button", "Exclude…")
+		b.await("dialog .problem", "does not answer")
+		mend()
+		b.click("dialog button", "Exclude")
+		b.await("body:not(:has(dialog)) main", "yes, by an operator")
+	})
+	b.step("an opt-out's dates are whole, ahead, and of a plain year", func(_ *testing.T, b browser) {
+		b.click("main button", "Add an opt-out")
+		b.fill("[name=until]", "2026-02-01T00:00")
+		b.await("dialog:has(.confirm:disabled) .problem", "already over")
+		b.fill("[name=until]", "2028-02-01T00:00")
+		b.await("dialog:has(.confirm:enabled)", "Feb 1, 2028")
+		b.do(chromedp.SendKeys(chromedp.CSS("[name=from]"), "0125"))
+		b.click("dialog button", "Add an opt-out")
+		b.await("dialog:has(.confirm:disabled) .problem", "only partly filled in")
+	})
+	b.step("an opt-out that another has joined is not ended unseen", func(t *testing.T, b browser) {
+		optOut := func(fromDay, untilDay int) {
+			must(t, town.Admin.OptOut(t.Context(), "h50", schema.OptOut{From: night.AddDate(0, 0, fromDay), Until: night.AddDate(0, 0, untilDay)}))
+		}
+		optOut(7, 14)
+		b.click("main button", "End this opt-out")
+		b.await("dialog:has(.confirm:enabled)", "no longer opted out from Jan 25, 23:00 EST until Feb 1, 23:00 EST.")
+		optOut(10, 20)
+		b.click("dialog button", "End this opt-out")
+		b.await("dialog:has(.confirm:disabled) .problem", "ended or changed meanwhile")
+		b.click("dialog button", "Go back")
+		optOut(30, 31)
+		b.click("main button", "End all opt-outs")
+		b.await("dialog", "It stays medically excluded")
+	})
+}
