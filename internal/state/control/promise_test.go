@@ -127,14 +127,16 @@ func TestAnOptOutOfTheRecoveryIsNamedAsTheCause(t *testing.T) {
 }
 
 func TestACutThatIsCancelledInItsFirstMinuteHasBegun(t *testing.T) {
-	c := loaded(t)
-	start := c.callAt(5, 60, 0.5).Call.Start
-	c.pass(5)
-	c.now = c.now.Add(25 * protocol.Second)
-	c.revise(1, schema.ChangeRequest{Cancel: true})
-	c.settle()
-	if c.pass(2); !c.event(1).Cancelled || c.event(1).End.Sub(start).Minutes() != 1 || c.event(1).Phase != schema.Recovering {
-		t.Errorf("%+v", c.event(1))
+	for _, change := range []schema.ChangeRequest{{Cancel: true}, {ByMin: -60}} {
+		c := loaded(t)
+		start := c.callAt(5, 60, 0.5).Call.Start
+		c.pass(5)
+		c.now = c.now.Add(25 * protocol.Second)
+		c.revise(1, change)
+		c.settle()
+		if c.pass(2); !c.event(1).Cancelled || c.event(1).End.Sub(start).Minutes() != 1 || c.event(1).Phase != schema.Recovering {
+			t.Errorf("%+v", c.event(1))
+		}
 	}
 }
 

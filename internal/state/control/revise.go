@@ -98,8 +98,10 @@ func (r *Revise) revised(s *State, c *Command) (*event, error) {
 	case len(e.revisions) >= maxRevisions:
 		return nil, schema.Errorf(schema.TooLarge, "event %d has been changed %d times, and can now only be cancelled", r.Event, maxRevisions-1)
 	}
+	// A cut that has only just begun keeps its first minute, but shortening it to nothing still cancels it.
+	cancels := r.Cancel || now == e.order.Start && before+r.ByMin <= now
 	revised := *e
-	revised.revisions = append(slices.Clone(e.revisions), revision{requestID: c.RequestID, by: c.By, at: c.At, byMin: r.ByMin, cancel: r.Cancel, end: end})
+	revised.revisions = append(slices.Clone(e.revisions), revision{requestID: c.RequestID, by: c.By, at: c.At, byMin: r.ByMin, cancel: cancels, end: end})
 	return &revised, nil
 }
 
