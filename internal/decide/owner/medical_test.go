@@ -161,7 +161,7 @@ func TestReleasesCountOnNoExcludedNeighbourToYield(t *testing.T) {
 }
 
 func TestEarlierReleasesOfHomesThatWereNeverHeldTakeNoRoom(t *testing.T) {
-	r, _ := newStreetWithNotice(t, 76_000, 12)
+	r, _ := newStreetWithNotice(t, 72_000, 12)
 	r.release(r.homes[:14]...)
 	r.run(100)
 	h := r.held()
@@ -186,11 +186,11 @@ func TestReleasedHomeStaysOutWithANewThermostat(t *testing.T) {
 func TestNewOwnerCountsOnNoSilentNeighbourToYield(t *testing.T) {
 	released := func(silent bool) int {
 		r, _ := newStreet(t, 66_000)
-		r.run(140)
+		r.run(143)
 		for _, h := range r.homes[:8] {
 			h.mute, h.deaf = silent, silent
 		}
-		r.run(5)
+		r.run(2)
 		r.failOver()
 		return len(slices.DeleteFunc(slices.Clone(r.homes[8:]), func(h *home) bool {
 			return r.replies[r.send(owner.Request{Change: &shard.FreeHome{Home: h.id}})].Err != nil

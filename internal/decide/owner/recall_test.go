@@ -174,22 +174,24 @@ func TestCancelFollowsAHomeOutOfItsEventsScope(t *testing.T) {
 }
 
 func TestReconcilerComesToRest(t *testing.T) {
-	r := newRig(t, 1, 20)
-	r.setLimit(72_000)
-	r.run(120)
-	first := r.admit(1, 4, 120, 1000)
-	r.admit(2, 5*60, 60, 500)
-	r.run(14)
-	r.freeze()
-	r.release(r.homes[0])
-	r.run(1)
-	// Devices that never answer at once keep a loop from holding the clock still.
-	r.each(func(h *home) { h.lag = tick })
-	r.endCut(first)
-	r.run(20)
-	before := r.plansSent()
-	if r.run(20); r.plansSent()-before > len(r.homes) {
-		t.Errorf("%d more plans were sent in twenty minutes", r.plansSent()-before)
+	for limit := protocol.Watts(68_000); limit <= 84_000; limit += 4000 {
+		r := newRig(t, 1, 20)
+		r.setLimit(limit)
+		r.run(120)
+		first := r.admit(1, 4, 120, 1000)
+		r.admit(2, 5*60, 60, 500)
+		r.run(14)
+		r.freeze()
+		r.release(r.homes[:3]...)
+		r.run(1)
+		// Devices that never answer at once keep a loop from holding the clock still.
+		r.each(func(h *home) { h.lag = tick })
+		r.endCut(first)
+		r.run(10)
+		before := r.plansSent()
+		if r.run(20); r.plansSent()-before > len(r.homes) {
+			t.Errorf("under a limit of %d W, %d more plans were sent in twenty minutes", limit, r.plansSent()-before)
+		}
 	}
 }
 
