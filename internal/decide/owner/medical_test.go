@@ -186,7 +186,7 @@ func TestReleasedHomeStaysOutWithANewThermostat(t *testing.T) {
 func TestNewOwnerCountsOnNoSilentNeighbourToYield(t *testing.T) {
 	released := func(silent bool) int {
 		r, _ := newStreet(t, 66_000)
-		r.run(143)
+		r.run(139)
 		for _, h := range r.homes[:8] {
 			h.mute, h.deaf = silent, silent
 		}
