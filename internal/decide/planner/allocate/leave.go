@@ -187,7 +187,8 @@ func (x *Section) starves(s *Site, k int) bool {
 func (x *Section) mayLeave(s *Site, u *Unit, k int, claim float32) bool {
 	switch step := &x.Steps[k]; {
 	case s.starved:
-		return u.Felt || step.From >= step.Cut.Due
+		// A battery that waited until every home was free would find no room beside them for its whole charge.
+		return u.Felt || step.From >= step.Cut.Due-lastChance
 	case s.overdue > 0:
 		return u.Felt
 	case !x.First || x.Local || !u.Unplanned || !u.Felt:
