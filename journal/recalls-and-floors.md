@@ -53,6 +53,7 @@ Twenty homes on a 50 kVA transformer with a flat load, called for three hours, f
 ## What is still wrong
 
 - `late-call` passes its feeder's peak by 4%, and `derated` is over its limits for 115% of its twins' time.
+- Batteries behind a derated transformer may leave from an hour before recovery is due. In `TestNoDeviceIsStrandedBehindADeratedTransformer` they end 1.4% below their twins (7.3% before), and homes recover in 498 minutes (463 before). One seed, and the simplest of three variants that passed, of 17 tried. The figure for `derated` above is from before this.
 - `burlington-no-servers` failed `recovery` on seed 2 in most builds.
 - In a freeze, turns that a derating or a release took are never given back.
 - On `rough-night`, the planner sends some devices a new plan every two minutes, 150 in a night. 83ba994 did the same.
