@@ -98,6 +98,18 @@ type Promise struct {
 	AdmittedKW float64   `json:"admitted_kw"`
 }
 
+// MovedMin returns the minutes by which Changes[i] moved the end. A shortening takes off less than it asked for if less was left.
+func (e Event) MovedMin(i int) int {
+	if e.Changes[i].ByMin >= 0 {
+		return e.Changes[i].ByMin
+	}
+	before := NextMinute(e.Call.Start).Add(time.Duration(e.Call.DurationMin) * time.Minute)
+	if i > 0 {
+		before = e.Changes[i-1].End
+	}
+	return max(e.Changes[i].ByMin, int(e.Changes[i].End.Sub(before).Minutes()))
+}
+
 // AdmittedAt returns the kW admitted for a moment of the cut, and zero outside it.
 func (e Event) AdmittedAt(t time.Time) float64 {
 	for _, p := range e.Promises {
@@ -143,7 +155,7 @@ var reasonWords = map[string]string{
 	"comfort":              "homes would grow too cold, or catch up too late",
 	"transformer_headroom": "the transformer lacks the room to repay a deeper cut",
 	"not_heating":          "its devices are cooling, or its homes need no heat",
-	"feeder_ceiling":       "a deeper cut would give the feeder a new peak",
+	"feeder_ceiling":       "a deeper cut would take the feeder above its ceiling in recovery",
 	"promised":             "the rest is promised to other events, which spend the same heat",
 	"not_yet_plannable":    "with the events around it, the cut lies too far ahead to be planned yet",
 	CauseUnavailable:       "devices are silent, overridden, opted out or excluded",

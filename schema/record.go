@@ -15,8 +15,11 @@ type RecordQuery struct {
 	Transformer string `query:"transformer" doc:"Every entry about this transformer. It cannot be given with a home or an event."`
 
 	// Kind is applied by the API. With nothing else, any kind but action is looked for in the whole record.
-	Kind string `query:"kind" enum:"action,plan,ack,decline,note,headroom,override,floor_run,fallback,held,restart,power_cut" doc:"Only entries of this kind, or notes of this kind."`
+	Kind string `query:"kind" enum:"all,action,plan,ack,decline,note,headroom,override,floor_run,fallback,held,restart,power_cut" doc:"Only entries of this kind, or notes of this kind. By itself, all gives the whole record."`
 }
+
+// AllKinds is the Kind of a RecordQuery that leaves nothing out.
+const AllKinds = "all"
 
 // EntryKind says what an Entry records.
 type EntryKind string

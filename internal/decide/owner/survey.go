@@ -148,7 +148,7 @@ func (o *Owner) alarms() []schema.Alarm {
 			alarms[len(alarms)-1].KW = byKW
 		}
 		if t.AtRiskKW > 0 {
-			exceed("at_risk", t.AtRiskKW, "Up to %.1f kW already granted no longer fits, in %d minutes, and has not been withdrawn.", t.AtRiskKW, t.AtRiskMin)
+			exceed("at_risk", t.AtRiskKW, "Up to %.1f kW already granted no longer fits, for %d minutes in all, and has not been withdrawn.", t.AtRiskKW, t.AtRiskMin)
 		}
 		if load := o.models.Overload(t.ID).KW(); load > 0 {
 			exceed("overload", max(load-t.LimitKW, 0), "It has carried %.1f kW over the last quarter hour, against a limit of %.1f kW.", load, t.LimitKW)

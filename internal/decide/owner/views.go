@@ -87,6 +87,9 @@ func (o *Owner) eventStatus(id protocol.EventID) *schema.EventStatus {
 	tally := o.state.Tally(e)
 	status.Homes.Planned, status.Homes.Armed, status.Homes.Overriding = int(tally.Planned), int(tally.Armed), int(tally.Overriding)
 	status.Devices = schema.DeviceCounts{Planned: int(tally.DevicesPlanned), Armed: int(tally.DevicesArmed)}
+	if e.End <= e.Start { // it was cancelled before its cut, so nothing is armed for one
+		status.Homes.Armed = 0
+	}
 	live := slices.Contains(o.active, e) && (o.now.Minute() < e.End || status.RecoveredBy.After(status.AsOf) || o.anyPlanUnknown(e))
 	// Its homes may have moved to any transformer.
 	for t := range int32(len(o.transformers)) {

@@ -106,6 +106,9 @@ func (s *service) selectRecord(ctx context.Context, in schema.RecordQuery, yield
 	if in.Transformer != "" && (in.Home != "" || in.Event != 0) {
 		return schema.Errorf(schema.Invalid, "give transformer by itself, without home or event")
 	}
+	if in.Kind == schema.AllKinds {
+		return s.backend.Record(ctx, in, func(entry schema.Entry) error { return cmp.Or(ctx.Err(), yield(entry)) })
+	}
 	seen := overrides{}
 	return s.backend.Record(ctx, in, func(entry schema.Entry) error {
 		if kind := story.KindOf(entry); in.Kind != "" && (in.Kind != string(entry.Kind) && in.Kind != kind || kind == "override" && seen.echoes(&entry)) {

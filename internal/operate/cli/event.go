@@ -150,8 +150,8 @@ func (s *session) writeEvent(p page, event schema.Event) {
 		p.row("Expected", fmt.Sprintf("%s at %s, first seen %s", power(short.ExpectedKW), s.local(short.At), s.local(short.Since)))
 		p.row("Short", short.Reason)
 	}
-	for _, change := range event.Changes {
-		what := fmt.Sprintf("%+d min", change.ByMin)
+	for i, change := range event.Changes {
+		what := fmt.Sprintf("%+d min", event.MovedMin(i))
 		if change.Cancel {
 			what = "cancelled"
 		} else if change.ByMin > 0 {

@@ -100,7 +100,7 @@ func (s *session) writeMinutes(p page, minutes []schema.LedgerMinute) {
 	for i, m := range minutes {
 		cells := []any{m.LimitKW, "-", "-", "-", "-", "-", "-", "-"}
 		if m.Booked {
-			cells = []any{m.LimitKW, m.OtherKW, m.ReserveKW, m.AllowanceKW, m.HeadroomKW, m.GrantedKW, m.AtRiskKW, "-"}
+			cells = []any{m.LimitKW, m.OtherKW, m.ReserveKW, m.AllowanceKW, m.HeadroomKW - m.AtRiskKW, m.GrantedKW, m.AtRiskKW, "-"}
 		}
 		if m.MeterKW != nil {
 			cells[len(cells)-1] = *m.MeterKW

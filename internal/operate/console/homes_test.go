@@ -96,7 +96,7 @@ func TestHomesTransformersAndAlarmsInTheBrowser(t *testing.T) {
 			return i >= 0 && ledger.AsOf.Minute() >= 47
 		})
 		b.visit("/homes/" + held.Home)
-		for _, words := range []string{"is held now", "Its next turn is from", "It runs normally from"} {
+		for _, words := range []string{"is held now", "Its next turn is from", "It runs normally from", "for event 1"} {
 			b.await(".now-of-home", words)
 		}
 	})

@@ -71,20 +71,27 @@ func planOf(entry schema.Entry) planKey {
 }
 
 // replacedPlans finds the plans in the middle of a run: each followed one still in force, and gave way to one that was acknowledged.
-// The first is kept, and so are the last and the one under which the hold began.
+// The first is kept, and so are the last, the one that took effect, and the one that first held the device back.
 func replacedPlans(entries []schema.Entry) map[planKey]bool {
 	replaced, engaged := map[planKey]bool{}, map[planKey]bool{}
 	runs := map[string][]*protocol.Plan{}
+	// Of each device's run: the last acknowledgement, and whether a plan has held it back yet.
+	acks, heldBack := map[string]schema.Entry{}, map[string]bool{}
 	for _, entry := range entries {
 		run := runs[entry.Device]
 		switch {
 		case entry.Plan != nil:
 			if len(run) > 0 && run[len(run)-1].End() <= protocol.InstantOf(entry.At).Minute() {
-				run = nil
+				run, heldBack[entry.Device] = nil, false
 			}
 			runs[entry.Device] = append(run, entry.Plan)
 		case entry.Kind == schema.EntryAck:
+			last := acks[entry.Device]
+			acks[entry.Device] = entry
 			for i, plan := range run {
+				if !heldBack[entry.Device] && plan.Version == last.Version && holdsBack(plan, last.At, entry.At) {
+					heldBack[entry.Device], engaged[planOf(last)] = true, true
+				}
 				replaced[planKey{entry.Device, plan.Version}] = i > 0 && plan.Version < entry.Version
 			}
 		case entry.Note != nil && entry.Note.Kind == protocol.NoteHeld:
@@ -93,6 +100,29 @@ func replacedPlans(entries []schema.Entry) map[planKey]bool {
 	}
 	maps.DeleteFunc(replaced, func(plan planKey, _ bool) bool { return engaged[plan] })
 	return replaced
+}
+
+// holdsBack reports whether a plan allows no draw in some minute between two times.
+func holdsBack(plan *protocol.Plan, from, until time.Time) bool {
+	for m := protocol.InstantOf(from).Minute(); m < min(protocol.InstantOf(until).Minute(), plan.End()); m++ {
+		if plan.Caps.At(m) == 0 {
+			return true
+		}
+	}
+	return false
+}
+
+// describeEvents names the events that a device's acknowledged plan serves, while it runs.
+func describeEvents(d schema.DeviceState) []string {
+	i := slices.IndexFunc(d.Plans, func(plan protocol.Plan) bool { return plan.Version == d.Held })
+	if i < 0 || len(d.Plans[i].Events) == 0 || d.Course == (schema.Course{}) {
+		return nil
+	}
+	var names []string
+	for _, id := range d.Plans[i].Events {
+		names = append(names, fmt.Sprintf("event %d", id))
+	}
+	return []string{fmt.Sprintf("It holds plan %s, for %s.", version(d.Held), strings.Join(names, " and "))}
 }
 
 // tookPart reports whether anything of an event reached the home whose entries these are.
@@ -121,7 +151,7 @@ func (t Teller) Summary(d schema.DeviceState, now time.Time) string {
 	if d.PlanUnknown {
 		return name + " has not said which plan it holds since the restore."
 	}
-	sentences := []string{name + t.describeCourse(d)}
+	sentences := append([]string{name + t.describeCourse(d)}, describeEvents(d)...)
 	switch {
 	case d.Silent && d.LastReport.IsZero():
 		sentences = append(sentences, "It has not been heard from.")

@@ -60,14 +60,14 @@ func (t Teller) eventLines(event schema.Event) []schema.StoryLine {
 	if event.Shed != "" {
 		lines[0].Text = fmt.Sprintf("%s shed transformer %s, as event %d, from %s to %s.", event.CalledBy, event.Shed, event.ID, t.clock(event.Call.Start), t.clock(end))
 	}
-	for _, change := range event.Changes {
+	for i, change := range event.Changes {
 		t.told = change.At
 		text := fmt.Sprintf("%s extended %s by %d minutes, to %s.", change.By, name, change.ByMin, t.clock(change.End))
 		switch {
 		case change.Cancel:
 			text = fmt.Sprintf("%s cancelled %s.", change.By, name)
 		case change.ByMin < 0:
-			text = fmt.Sprintf("%s shortened %s by %d minutes, to %s.", change.By, name, -change.ByMin, t.clock(change.End))
+			text = fmt.Sprintf("%s shortened %s by %d minutes, to %s.", change.By, name, -event.MovedMin(i), t.clock(change.End))
 		}
 		lines = append(lines, schema.StoryLine{At: change.At, Kind: schema.EntryAction, Text: text})
 	}

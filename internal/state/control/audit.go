@@ -115,10 +115,11 @@ func OnlyActions(query schema.RecordQuery) bool {
 func (s *State) Actions(query schema.RecordQuery, served []protocol.EventID) []schema.Entry {
 	var entries []schema.Entry
 	for _, a := range s.actions {
-		everything := OnlyActions(query)
+		inShard := a.filed && a.verb == schema.VerbRelease
+		everything := OnlyActions(query) || query == schema.RecordQuery{Kind: schema.AllKinds} && !inShard
 		ofEvent := a.event != 0 && (a.event == query.Event || query.Event == 0 && slices.Contains(served, a.event))
 		ofHome := a.home != "" && a.home == query.Home && !a.filed
-		ofTransformer := a.transformer != "" && a.transformer == query.Transformer && (!a.filed || a.verb != schema.VerbRelease) // the shard has that
+		ofTransformer := a.transformer != "" && a.transformer == query.Transformer && !inShard
 		if !everything && !ofEvent && !ofHome && !ofTransformer {
 			continue
 		}

@@ -27,6 +27,8 @@ export const kw = value => `${number(value, 1)} kW`;
 export const perHome = value => `${number(value, 2)} kW a home`;
 /** For what is usually small, even over a whole fleet. @param {number} value kW */
 export const power = value => (value < 1000 ? kw(value) : mw(value));
+/** Returns what writes any of some kW figures, all in one unit. @param {number[]} values */
+export const inOneUnit = values => (values.every(value => Math.abs(value) >= 10) ? mw : kw);
 /** Rounds down, so that 100% means all. @param {number} part @param {number} whole */
 export const percent = (part, whole) => (whole > 0 ? `${number(Math.floor((100 * part) / whole))}%` : '–');
 /** @param {string} code */

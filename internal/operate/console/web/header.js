@@ -49,7 +49,7 @@ export function header() {
 
 /** Links to this screen on each other server. A token stays with the server that it was given to, so each asks for it again. */
 function otherServers() {
-  const others = session.servers.filter(({ name, url }) => url?.startsWith('https://') && name !== session.status?.health.server);
+  const others = session.servers.filter(({ name, url, up }) => up && url?.startsWith('https://') && name !== session.status?.health.server);
   if (others.length === 0) return 'Every server has this console.';
   return ['Sign in at ', ...others.flatMap(({ name, url }, i) => [i > 0 && ' or ', h('a', { href: `${url}/${location.hash}` }, name)]), '.'];
 }

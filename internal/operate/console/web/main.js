@@ -49,19 +49,22 @@ function drawFrame() {
 async function readStatus() {
   try {
     session.operator ??= await api.me();
-    Object.assign(session, { status: await api.status(), statusAt: performance.now() });
+    const status = await api.status();
+    if (status.health.servers_up !== session.status?.health.servers_up) serversAt = -Infinity;
+    Object.assign(session, { status, statusAt: performance.now() });
     failures.status = '';
     noteServers();
   } catch (error) {
     failures.status = explain(error);
     if (error instanceof api.Refusal && error.code === 'unauthenticated') signIn(failures.status);
+    else noteServers(refreshMs);
   }
   drawFrame();
 }
 
-/** The other servers' addresses must be at hand before this one is lost. */
-function noteServers() {
-  if (performance.now() - serversAt < serversMs) return;
+/** The other servers' addresses must be at hand before this one is lost, and which of them are up. */
+function noteServers(keepMs = serversMs) {
+  if (performance.now() - serversAt < keepMs) return;
   serversAt = performance.now();
   api.cluster().then(({ members }) => { session.servers = members ?? []; }, () => { serversAt = -Infinity; });
 }

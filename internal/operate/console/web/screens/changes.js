@@ -3,7 +3,7 @@
 import * as api from '../api.js';
 import { confirmAction } from '../dialog.js';
 import { h } from '../dom.js';
-import { clock, length, moment, mw, number } from '../format.js';
+import { clock, length, minuteMs, moment, mw, number } from '../format.js';
 import { facts, field, select } from '../widgets.js';
 import { promiseText } from './promises.js';
 import { eventName } from './shared.js';
@@ -12,19 +12,19 @@ const lengthsOfChange = [15, 30, 60, 90, 120];
 
 /**
  * Tries a change on the event as it is now, which may not be as the screen had it, and makes it only to that revision.
- * @param {API.Event} shown @param {API.ChangeRequest} change @param {string} verb
+ * @param {API.Event} shown @param {API.ChangeRequest} change
  * @returns {Promise<import('../dialog.js').Proposal>}
  */
-async function prepareChange({ id, revision }, change, verb) {
+async function prepareChange({ id, revision }, change) {
   const result = await api.changeEvent({ id }, { ...change, dry_run: true });
   const { event, former_revision = revision } = result;
-  if (result.unchanged) return { consequences: h('p', {}, `There is nothing to cancel: ${event.cancelled ? 'it has been cancelled' : 'the cut is over'}.`), verb, act: false };
+  if (result.unchanged) return { consequences: h('p', {}, `There is nothing to cancel: ${event.cancelled ? 'it has been cancelled' : 'the cut is over'}.`), verb: 'Cancel the event', act: false };
   const [extending, uncut] = [(change.by_min ?? 0) > 0, !event.promises?.length];
   const addedKW = result.booked_kw + result.moving_kw;
   const meanwhile = event.changes?.slice(revision - 1, former_revision - 1) ?? [];
   return {
     consequences: [
-      meanwhile.map(made => h('p.problem', {}, `${made.by} has changed this event meanwhile. ${changeName(made)}, at ${clock(made.at)}.`)),
+      meanwhile.map(other => h('p.problem', {}, `${other.by} has changed this event meanwhile. ${changeName(event, other)}, at ${clock(other.at)}.`)),
       facts({
         'Cut ends': uncut ? 'no cut is left, so the event is cancelled' : `${moment(event.end)}, not ${clock(result.former_end)}`,
         'Given up': !extending && (result.given_up ?? []).map(promise => h('div', {}, promiseText(promise))),
@@ -33,7 +33,7 @@ async function prepareChange({ id, revision }, change, verb) {
         'Last plan ends': Boolean(result.recovered_by) && `about ${moment(result.recovered_by)}`,
       }),
       h('p.muted', {}, 'Homes that have been held restart in turns, not together. One that cannot be reached follows the plan that it holds.')],
-    verb: uncut ? 'Cancel the event' : verb,
+    verb: uncut || change.cancel ? 'Cancel the event' : `${extending ? 'Extend' : 'Shorten'} by ${length(Math.abs(Date.parse(event.end) - Date.parse(result.former_end ?? '')) / minuteMs)}`,
     act: async () => {
       const { unchanged } = await api.changeEvent({ id, revision: former_revision }, { ...change, shown_kw: extending ? addedKW : undefined });
       if (unchanged) throw new Error('the cut ended meanwhile');
@@ -41,8 +41,15 @@ async function prepareChange({ id, revision }, change, verb) {
   };
 }
 
-/** @param {API.Change} change */
-export const changeName = ({ cancel, by_min = 0 }) => (cancel ? 'Cancelled' : `${by_min > 0 ? 'Extended' : 'Shortened'} by ${length(Math.abs(by_min))}`);
+/** A shortening takes off less than it asked for if less was left. @param {API.Event} event @param {API.Change} change one of its own */
+export function changeName({ call, changes }, change) {
+  const { cancel, by_min = 0, end } = change;
+  if (cancel) return 'Cancelled';
+  if (by_min > 0) return `Extended by ${length(by_min)}`;
+  const previous = changes?.[changes.indexOf(change) - 1];
+  const before = previous ? Date.parse(previous.end) : Date.parse(call.start) + call.duration_min * minuteMs;
+  return `Shortened by ${length(Math.min(-by_min, Math.ceil((before - Date.parse(end)) / minuteMs)))}`;
+}
 
 /** @param {API.Event} event @param {1 | -1} sign */
 export function move(event, sign) {
@@ -50,7 +57,7 @@ export function move(event, sign) {
   confirmAction({
     title: `${verb} ${eventName(event)}`,
     fields: field('By', select('minutes', lengthsOfChange.map(minutes => [minutes, length(minutes)]), 30)),
-    prepare: ({ minutes }, requestID) => prepareChange(event, { request_id: requestID, by_min: sign * Number(minutes) }, `${verb} by ${length(Number(minutes))}`),
+    prepare: ({ minutes }, requestID) => prepareChange(event, { request_id: requestID, by_min: sign * Number(minutes) }),
   });
 }
 
@@ -59,7 +66,7 @@ export function cancel(event) {
   confirmAction({
     title: `Cancel ${eventName(event)}`,
     grave: true,
-    prepare: (_, requestID) => prepareChange(event, { request_id: requestID, cancel: true }, 'Cancel the event'),
+    prepare: (_, requestID) => prepareChange(event, { request_id: requestID, cancel: true }),
   });
 }
 

@@ -3,7 +3,7 @@
 import * as api from '../api.js';
 import { legend, timeChart } from '../chart.js';
 import { h } from '../dom.js';
-import { age, clock, count, length, minuteMs, moment, mw, number, percent, perHome, power } from '../format.js';
+import { age, clock, count, inOneUnit, length, minuteMs, moment, mw, number, percent, perHome, power } from '../format.js';
 import { now } from '../session.js';
 import { control, empty, heading, link, panel, table, tile } from '../widgets.js';
 import { cancel, changeName, confirmEvent, move } from './changes.js';
@@ -121,21 +121,22 @@ function charts({ event, recovered_by }, reduction) {
 
 /** @param {API.Event} event @param {API.Reduction} reduction */
 function feederPanel(event, reduction) {
+  const write = inOneUnit((reduction.parts ?? []).map(part => part.mean_kw));
   return panel('By feeder', isMeasured(event, reduction) && `measured ${age(reduction.as_of)}`, h('div.scroll.short', {}, table(isMeasured(event, reduction) ? reduction.parts : [], {
     Feeder: part => link(api.path`/transformers?feeder=${part.name}`, part.name),
     '#Homes': part => number(part.homes),
-    '#Delivered, mean': part => mw(part.mean_kw),
+    '#Delivered, mean': part => write(part.mean_kw),
     '#kW a home': part => number(part.mean_kw / Math.max(part.homes, 1), 2),
     '#Rebound': part => `${number(part.rebound_kwh, 1)} kWh`,
   }, 'Nothing is measured yet.')));
 }
 
 /** @param {API.EventStatus} status */
-function historyPanel({ event, moving_kw, recovered_by }) {
+function historyPanel({ event, homes, moving_kw, recovered_by }) {
   const orders = [
     { at: event.called_at, by: event.called_by, what: `Called for ${length(event.call.duration_min)}` },
-    ...(event.changes ?? []).map(change => ({ at: change.at, by: change.by, what: changeName(change) })),
+    ...(event.changes ?? []).map(change => ({ at: change.at, by: change.by, what: changeName(event, change) })),
   ];
-  return panel('Orders', [moving_kw > 0 && `${power(moving_kw)} still moving · `, recovered_by && `last plan ${event.phase === 'ended' ? 'ended' : 'ends'} ${moment(recovered_by)}`],
+  return panel('Orders', [homes.planned > 0 && moving_kw > 0 && `${power(moving_kw)} still moving · `, recovered_by && `last plan ${Date.parse(recovered_by) <= now() ? 'ended' : 'ends'} ${moment(recovered_by)}`],
     table(orders, { When: order => moment(order.at), Who: order => order.by, What: order => order.what }));
 }

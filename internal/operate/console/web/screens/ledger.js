@@ -81,7 +81,7 @@ function bookings(ledger) {
       '#Other load': ifBooked(m => m.other_kw),
       '#Reserve': ifBooked(m => m.reserve_kw),
       '#Without a plan': ifBooked(m => m.allowance_kw),
-      '#Headroom': ifBooked(m => m.headroom_kw),
+      '#Headroom': ifBooked(m => m.headroom_kw - (m.at_risk_kw ?? 0)),
       '#Granted': ifBooked(m => m.granted_kw),
       '#At risk': ifBooked(m => m.at_risk_kw ?? 0),
       '#Meter': m => (m.meter_kw === undefined ? '–' : number(m.meter_kw, 1)),
@@ -187,10 +187,13 @@ function shed(t) {
     fields: field('For', select('minutes', [15, 30, 60, 120].map(minutes => [minutes, length(minutes)]), 60)),
     grave: true,
     prepare: async ({ minutes }, requestID) => {
-      const { frozen } = (await api.status()).freeze;
+      const [{ freeze: { frozen } }, events] = await Promise.all([api.status(), api.events()]);
+      const running = events.filter(each => each.shed === t.id && each.decision !== 'refused' && Date.parse(each.end) > now() && !each.cancelled);
       const act = async () => { location.hash = `#/events/${(await api.shed(t.id, { request_id: requestID, duration_min: Number(minutes) })).id}`; };
       return {
-        consequences: h('p', {}, frozen ? 'New plans are frozen, so a shed would be refused. Unfreeze first.' : `Up to ${t.homes} homes are held back, and then recover in turns.`),
+        consequences: [
+          running.map(each => h('p.problem', {}, `${t.id} is already being shed until ${clock(each.end)}, as event ${each.id}.`)),
+          h('p', {}, frozen ? 'New plans are frozen, so a shed would be refused. Unfreeze first.' : `Up to ${t.homes} homes are held back, and then recover in turns.`)],
         verb: `Shed for ${length(Number(minutes))}`,
         act: !frozen && act,
       };

@@ -4,7 +4,7 @@ import * as api from '../api.js';
 import { columnChart, legend, timeChart } from '../chart.js';
 import { confirmAction } from '../dialog.js';
 import { byID, h, update } from '../dom.js';
-import { clock, clockToSecond, day, kw, length, minuteMs, moment, mw, number, parseLocal, perHome, words } from '../format.js';
+import { age, clock, clockToSecond, day, inOneUnit, kw, length, minuteMs, moment, mw, number, parseLocal, perHome, words } from '../format.js';
 import { now, zone } from '../session.js';
 import { control, empty, explain, facts, field, heading, link, panel, queryOf, table, tile, transformerLink } from '../widgets.js';
 import { eventName, incomplete, scopeName } from './shared.js';
@@ -100,11 +100,15 @@ function formOf(query, fleet) {
 /** @param {Form} form */
 async function outlook(form) {
   if (form.asksForNothing) return [h('p.decision', {}, 'Ask for more than 0 MW, or leave the ask blank for all that is available.')];
+  const wrong = formNow().querySelector('input:invalid');
+  if (wrong instanceof HTMLInputElement) return [h('p.problem', {}, `${wrong.labels?.[0].firstChild?.textContent}: ${wrong.validationMessage}`)];
   const lengths = [...new Set([...usualLengths, form.minutes])].sort((a, b) => a - b);
   const [available, asked] = await Promise.all([previewOf(form, lengths, 0), form.askKW ? previewOf(form, [form.minutes], form.askKW) : null]);
   const offer = (asked ?? available).chosen;
+  const write = inOneUnit(available.offers.map(each => each.firm_kw));
   return [
     incomplete(available.missing_shards),
+    ageMark(available.as_of),
     ...remarks(offer),
     h('div.tiles', {},
       tile(`Firm for ${length(form.minutes)}`, mw(offer.firm_kw), `${perHome(offer.firm_kw_per_home)}, as of ${clockToSecond(available.as_of)}`, offer.decision === 'admitted' ? 'active' : 'warning'),
@@ -113,11 +117,24 @@ async function outlook(form) {
       h('div.tile.centred', { id: 'call' }, control('button.primary.large', 'Call this event…', () => call(form)))),
     h('div.columns.even', {},
       panel('Available against length', 'firm in every 15 minutes', columnChart(available.offers.map(each => ({
-        label: length(each.duration_min), text: mw(each.firm_kw), value: each.firm_kw, choose: () => chooseLength(each.duration_min), chosen: each === available.chosen,
+        label: length(each.duration_min), text: write(each.firm_kw), value: each.firm_kw, choose: () => chooseLength(each.duration_min), chosen: each === available.chosen,
       })))),
       loadPanel(offer, Date.parse(available.start))),
     limitPanel(offer),
   ];
+}
+
+/** A preview is drawn once, so its age keeps itself up to date. @param {string} at */
+function ageMark(at) {
+  const text = () => `This preview was worked out ${age(at)}.`;
+  const mark = h('p.muted', { id: 'preview-age' }, text());
+  const timer = setInterval(() => {
+    const shown = document.getElementById('preview-age');
+    if (shown?.dataset.at === at) update(shown, text());
+    else clearInterval(timer);
+  }, 1000);
+  mark.dataset.at = at;
+  return mark;
 }
 
 /** How a call would be answered, unless in full, and the events that it comes on top of. @param {API.Offer} offer */

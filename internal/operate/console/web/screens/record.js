@@ -8,7 +8,7 @@ import { eventName } from './shared.js';
 
 /** @type {[string, string][]} */
 const kinds = [
-  ['', 'Everything'], ['override', 'Overrides'], ['floor_run', 'Comfort-floor runs'], ['fallback', 'Lost clocks'],
+  ['all', 'Everything'], ['override', 'Overrides'], ['floor_run', 'Comfort-floor runs'], ['fallback', 'Lost clocks'],
   ['action', 'Operators’ actions'], ['plan', 'Plans'], ['ack', 'Acknowledgements']];
 
 /** By the protocol's number. */
@@ -16,7 +16,9 @@ const notes = ['', 'Resident’s override', 'Ran at the comfort floor', 'Lost it
 
 /** @param {URLSearchParams} query */
 export async function record(query) {
-  const [home, event, kind] = ['home', 'event', 'kind'].map(name => query.get(name) ?? '');
+  const [home, event] = ['home', 'event'].map(name => query.get(name) ?? '');
+  // The whole record is costly to read, so it is shown only when it is chosen.
+  const kind = query.get('kind') ?? (event ? 'all' : 'action');
   const [events, found] = await Promise.all([api.events(), (home ? openHome(home, event) : entryPanel(query, event, kind)).catch(error => h('p.problem', {}, explain(error)))]);
   const choices = events.map(each => /** @type {[number, string]} */ ([each.id, `${eventName(each)}, ${moment(each.call.start)}`]));
   const chosen = events.find(each => String(each.id) === event);
@@ -46,11 +48,11 @@ async function entryPanel(query, event, kind) {
   const { entries, before, total, next } = await api.recordPage(event, kind, trail.at(-1) ?? '');
   const page = (/** @type {string[]} */ afters, /** @type {string} */ text) =>
     link(`/record?${new URLSearchParams([['event', event], ['kind', kind], ...afters.map(after => ['after', after])])}`, text);
-  const shown = kinds.find(([value]) => value === (kind || (event ? '' : 'action')))?.[1] ?? words(kind);
+  const shown = kinds.find(([value]) => value === kind)?.[1] ?? words(kind);
   return panel(event ? `Event ${event}: ${shown}` : shown,
     [total > 0 && h('span.rows', {}, `${number(before + 1)} to ${number(before + (entries?.length ?? 0))} of ${number(total)}`),
       trail.length > 0 && page(trail.slice(0, -1), 'Earlier'), next && page([...trail, next], 'Later'),
-      ...exportButtons(api.path`/record?event=${event}&kind=${kind}&`, ['record', event && `event-${event}`, kind].filter(Boolean).join('-'))],
+      ...exportButtons(api.path`/record?event=${event}&kind=${kind}&`, ['record', event && `event-${event}`, kind !== 'all' && kind].filter(Boolean).join('-'))],
     table(entries, {
       When: entry => moment(happenedAt(entry)),
       Event: entry => entry.events?.flatMap((id, i) => [i > 0 && ', ', link(`/events/${id}`, id)]) ?? '–',

@@ -109,7 +109,7 @@ function alarmGroup({ feeder, alarms, kinds, worst }) {
 export function alarmPanel(summary) {
   const groups = summary.groups ?? [];
   return panel('Alarms', [`${number(summary.unacknowledged)} to acknowledge`, link('/alarms', 'All')],
-    h('div.scroll.short', {}, groups.map(alarmGroup),
+    h('div', {}, groups.map(alarmGroup),
       groups.length === 0 && empty('No alarms.'),
       summary.feeders > groups.length && empty(`And ${count(summary.feeders - groups.length, 'more feeder')}.`)));
 }

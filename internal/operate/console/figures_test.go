@@ -1,0 +1,204 @@
+package console_test
+
+import (
+	"fmt"
+	"math"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"northmere.example/rebound/internal/operate/api/apitest"
+	"northmere.example/rebound/schema"
+)
+
+// firmKW reads the figure of the preview that a route leads to.
+func (b browser) firmKW(route string) (kW float64) {
+	b.t.Helper()
+	b.visit("/cluster")
+	b.await("h1", "Cluster")
+	b.visit(route)
+	b.await(".tile", "Firm for")
+	var unit string
+	_, err := fmt.Sscan(b.text(`document.querySelector('.tile .value').textContent`), &kW, &unit)
+	must(b.t, err)
+	if unit == "MW" {
+		kW *= 1000
+	}
+	return kW
+}
+
+func TestAPreviewShowsWhatCanBeHad(t *testing.T) {
+	town, b := atTheConsole(t)
+	const tonight = "/plan?scope=east&start=2027-01-18T23:00"
+
+	b.step("no ask gets more than is available, beside an event too", func(t *testing.T, b browser) {
+		for _, route := range []string{tonight, "/plan?scope=west&start=2027-01-18T18:00"} {
+			available := b.firmKW(route)
+			for _, share := range []float64{0.5, 0.55, 1.5} {
+				ask := math.Ceil(available * share)
+				// The clock runs between the two previews, and figures are shown to the kilowatt.
+				if got := b.firmKW(fmt.Sprintf("%s&mw=%g", route, ask/1000)); !schema.AsShown(new(min(ask, available)), got) {
+					t.Errorf("%s: %g kW are available, and an ask of %g gets %g", route, available, ask, got)
+				}
+			}
+		}
+	})
+	b.step("it ages, and its bars have one unit", func(t *testing.T, b browser) {
+		b.firmKW(tonight + "&minutes=720")
+		b.await("#preview-age", "min ago")
+		if bars := b.text(`[...document.querySelectorAll('svg a')].map(bar => bar.textContent).join()`); strings.Contains(bars, "kW") == strings.Contains(bars, "MW") {
+			t.Errorf("the bars are %s", bars)
+		}
+	})
+	// Expected to fail: a fault that is still open. Once the load goes on until the last plan ends, assert that instead.
+	b.step("its load still stops before the last plan ends", func(t *testing.T, b browser) {
+		preview, err := town.Admin.Preview(t.Context(), schema.PreviewRequest{Scope: schema.Scope{"east"}, Start: time.Date(2027, 1, 19, 4, 0, 0, 0, time.UTC), DurationsMin: []int{120}})
+		must(t, err)
+		offer := preview.Offers[0]
+		if until := offer.Load[len(offer.Load)-1].At.Add(15 * time.Minute); !until.Before(offer.RecoveredBy) {
+			t.Errorf("the load now goes on until %v, and the last plan until %v, so the fault is mended", until, offer.RecoveredBy)
+		}
+		b.firmKW(tonight)
+		b.find(".panel", "Load through recovery", "found.textContent.includes('08:00') && !found.textContent.includes('12:00')")
+	})
+	b.step("a wrong field is named by its label", func(_ *testing.T, b browser) {
+		b.visit(tonight + "&ceiling=5000")
+		b.await("#outlook .problem", "Feeder ceiling in recovery, %: ")
+	})
+	b.step("a ceiling that leaves no room is named", func(_ *testing.T, b browser) {
+		b.visit(tonight + "&ceiling=1&mw=0.03")
+		b.await("main .decision", "ceiling")
+		b.click("button", "Call this event")
+		b.await("dialog .decision", "ceiling")
+	})
+	b.step("a blank ask is admitted whole", func(t *testing.T, b browser) {
+		b.firmKW(tonight)
+		b.click("button", "Call this event")
+		b.await("dialog:not(:has(.decision))", "all that is available")
+		b.click("dialog button", "from 45 homes")
+		b.await("h1", "scheduled")
+		if e := newestEvent(t, town); e.Decision != schema.Admitted || e.Homes != 45 {
+			t.Errorf("it is %s for %d homes: %s", e.Decision, e.Homes, e.Reason)
+		}
+	})
+}
+
+func TestScreensShowTrueFigures(t *testing.T) {
+	town, b := atTheConsole(t)
+	first := newestEvent(t, town)
+	call := func(t *testing.T, b browser, after time.Duration) schema.Event {
+		t.Helper()
+		event, err := town.Admin.Call(t.Context(), schema.Call{Scope: schema.Scope{"east"}, Start: first.Call.Start.Add(after), DurationMin: 60, AskKW: 15})
+		must(t, err)
+		b.visit(fmt.Sprint("/events/", event.ID))
+		b.await("h1", fmt.Sprint("Event ", event.ID))
+		return event
+	}
+
+	b.step("nothing of tomorrow's event is moving", func(t *testing.T, b browser) {
+		call(t, b, 23*time.Hour)
+		if page := b.text("document.body.innerText"); strings.Contains(page, "still moving") {
+			t.Error(page)
+		}
+	})
+	b.step("a cancel before the start leaves no home armed", func(t *testing.T, b browser) {
+		call(t, b, time.Hour)
+		b.find(".tile", "Armed homes", "found.querySelector('.value').textContent !== '0'")
+		b.click("button", "Cancel event")
+		b.click("dialog button", "Cancel the event")
+		b.await("main:has(h1 .warning) .tile", "Armed homes00%")
+		// Expected to fail: a fault that is still open. Once no plan is left, assert that instead.
+		b.await(".panel-title", "last plan ends")
+	})
+	b.step("a shed has its figure, outlasts a freeze, and warns of a second", func(t *testing.T, b browser) {
+		b.visit("/transformers/t4")
+		b.click("button", "Shed now")
+		b.click("dialog button", "Shed for")
+		b.await(".tile", "that can be shed")
+		shed := newestEvent(t, town)
+		if shed.AdmittedKW < 5 {
+			t.Errorf("%.1f kW are admitted", shed.AdmittedKW)
+		}
+		b.visit("/transformers/t4")
+		b.click("button", "Shed now")
+		b.await("dialog .problem", "t4 is already being shed")
+
+		awaitTime(t, town, shed.Call.Start.Add(4*time.Minute))
+		freeze(t, town, true)
+		defer freeze(t, town, false)
+		awaitTime(t, town, shed.Call.Start.Add(12*time.Minute))
+		b.visit(fmt.Sprint("/events/", shed.ID))
+		b.await("h1", "cutting")
+		if short := b.text("document.querySelector('.shortfall')?.textContent ?? ''"); short != "" {
+			t.Error(short)
+		}
+	})
+	b.step("headroom is less than is granted, by what is at risk", func(t *testing.T, b browser) {
+		must(t, town.Admin.Derate(t.Context(), "t1", schema.Derate{LimitKW: 10}))
+		b.visit("/transformers/t1")
+		b.find("details tbody", "", `(rows => rows.length > 0 && rows.every(([headroom, granted, atRisk]) => Math.abs(granted - headroom - atRisk) < 0.2))(
+			[...found.rows].map(row => [...row.cells].slice(5, 8).map(cell => Number(cell.textContent))).filter(row => row[2] > 0))`)
+	})
+	b.step("the alarms panel is not clipped", func(_ *testing.T, b browser) {
+		b.visit("/")
+		b.await("[data-key=oak]", "at risk")
+		b.script("document.querySelectorAll('details').forEach(each => { each.open = true; })")
+		b.find(".panel:has(.alarms)", "", "[...found.querySelectorAll('div')].every(each => getComputedStyle(each).maxHeight === 'none')")
+		b.await("[data-key=oak] td", "minutes in all")
+	})
+	b.step("a shortening says what it took off", func(t *testing.T, b browser) {
+		b.visit("/events/1")
+		b.click("button", "Shorten")
+		b.fill("dialog select", "120")
+		b.await("dialog button:enabled", "Shorten by 1 h ")
+		b.click("dialog button", "Shorten by 1 h ")
+		b.await("body:not(:has(dialog)) td", "Shortened by")
+		status, err := town.Admin.EventStatus(t.Context(), 1)
+		must(t, err)
+		b.await("td", fmt.Sprintf("Shortened by 1 h %.0f min", (first.End.Sub(status.Event.End)-time.Hour).Minutes()))
+	})
+	b.step("a forced release is marked in the story", func(t *testing.T, b browser) {
+		ledger, err := town.Admin.Ledger(t.Context(), "t4", schema.Span{})
+		must(t, err)
+		home := ledger.Devices[slices.IndexFunc(ledger.Devices, func(d schema.DeviceState) bool { return !d.Course.FreeFrom.IsZero() })].Home
+		must(t, town.Admin.ReleaseHome(t.Context(), home, schema.Release{Force: true}))
+		b.visit("/homes/" + home)
+		b.await(".story .override", "forced")
+	})
+	b.step("everything is more than operators' actions, and its CSV has one zone", func(t *testing.T, b browser) {
+		b.visit("/record")
+		b.await("h2", "Operators’ actions")
+		b.script(`const choice = document.querySelector('select[name=kind]');
+			choice.selectedIndex = 0;
+			choice.dispatchEvent(new Event('change', {bubbles: true}))`)
+		b.await("h2", "Everything")
+		b.await("td", "call: ")
+		b.await("td", "Plan issued")
+		b.script(`URL.createObjectURL = blob => (blob.text().then(text => { window.saved = text; }), ''); HTMLAnchorElement.prototype.click = () => {}`)
+		b.click(".panel-title button", "CSV")
+		apitest.Eventually(t, "the file is saved", func() bool { return b.evaluate("Boolean(window.saved)") })
+		if file := b.text("saved"); strings.Contains(file, " EST") || !strings.Contains(file, "(forced)") || strings.Contains(file, ",,admin,0,\"admin released") {
+			t.Errorf("the file has local times, or a release other than once for each device:\n%s", file)
+		}
+	})
+	b.step("only servers that are up have links", func(_ *testing.T, b browser) {
+		town.Servers()[1].Kill()
+		b.await("header", "2 of 3")
+		b.visit("/cluster")
+		b.await("td", "down")
+		town.Servers()[0].Kill()
+		b.find(".banner.critical", "server3", "!found.textContent.includes('server2')")
+	})
+}
+
+func TestAnAlarmThatGetsWorseAsksAgainInTheBrowser(t *testing.T) {
+	town, b := atTheConsole(t)
+	// It carries about 35 kW, so the second limit triples its excess.
+	must(t, town.Admin.Derate(t.Context(), "t3", schema.Derate{LimitKW: 25}))
+	b.visit("/alarms?feeder=quarry")
+	b.find("tr:has(button)", "against a limit of 25.0 kW", "(found.querySelector('button').click(), true)")
+	b.await("tr:not(:has(button))", "against a limit of 25.0 kW.ana")
+	must(t, town.Admin.Derate(t.Context(), "t3", schema.Derate{LimitKW: 1, Confirm: true}))
+	b.await("tr:has(button)", "against a limit of 1.0 kW")
+}
