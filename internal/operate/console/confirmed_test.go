@@ -50,6 +50,20 @@ func TestOnlyWhatWasConfirmedIsDone(t *testing.T) {
 		mend()
 		rivalCall(t, b)()
 	})
+	b.step("a change that is sent again says how old it is", func(_ *testing.T, b browser) {
+		b.visit("/homes/h51")
+		b.await("h1", "Home h51")
+		b.click("main button", "Exclude…")
+		b.script(`const plain = fetch;
+			window.fetch = (url, options) => { window.age ??= options.headers['Request-Age-Ms']; return plain(url, options); }`)
+		mend := b.cutOff("/medical")
+		b.click("dialog button", "Exclude")
+		b.await("dialog .problem", "Confirming again is safe")
+		b.script("window.age = undefined")
+		mend()
+		b.click("dialog button", "Exclude")
+		b.find("body:not(:has(dialog)) main", "yes, by an operator", "Number(window.age) > 0")
+	})
 	b.step("an unknown scope is not the whole fleet", func(_ *testing.T, b browser) {
 		b.visit("/plan?scope=nowhere")
 		b.await("#outlook .problem", "nowhere")

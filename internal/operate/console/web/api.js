@@ -29,13 +29,21 @@ export function path(parts, ...values) {
   return String.raw(parts, ...values.map(encodeURIComponent));
 }
 
+/** When each change that is still unanswered was first sent. Sent again, it must not undo what others did since. @type {Map<string, number>} */
+const firstSent = new Map();
+
 /** @param {string} method @param {string} target @param {unknown} [body] @param {AbortSignal} [signal] */
 async function request(method, target, body, signal) {
   // A header takes only ASCII. With the rest replaced, a mistyped token reaches the server, which says that it is wrong.
   const headers = { Authorization: `Bearer ${token.get()?.replace(/[^ -~]/g, '?')}`, 'Content-Type': 'application/json', Prefer: 'return=representation' };
+  const key = JSON.stringify([method, target, body]);
+  const since = firstSent.get(key);
+  if (since !== undefined) Object.assign(headers, { 'Request-Age-Ms': String(Math.ceil(performance.now() - since)) });
+  else if (method !== 'GET' && key.includes('request_id')) firstSent.set(key, performance.now());
   const response = await fetch(`/v1${target}`, { method, headers, body: JSON.stringify(body), signal }).catch(() => {
     throw new Refusal('unavailable', 'this server does not answer');
   });
+  if (response.status < 500) firstSent.delete(key);
   if (response.ok) return response;
   const problem = await response.json().catch(() => ({ code: 'unavailable', message: response.statusText }));
   throw new Refusal(problem.code, problem.message);
