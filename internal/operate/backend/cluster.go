@@ -157,15 +157,15 @@ func (b *Backend) ForceGate(ctx context.Context, by string, acceptLoss bool) (sc
 	b.Log.Warn("an admin forced the start-up gate", "by", by, "without", gate.Missing)
 	// The record needs a majority, which may come long after the caller has gone.
 	noted, note := make(chan struct{}), control.Command{By: by, RequestID: "forced-" + rand.Text(), Change: &control.Note{Detail: fmt.Sprintf("forced the start-up gate, without %v", gate.Missing)}}
-	go func() {
+	b.Host.Go(func() {
 		defer close(noted)
 		for b.Server.Node.Err() == nil {
 			if _, err := b.Host.Submit(context.Background(), note); schema.CodeOf(err) != schema.Unavailable {
 				return
 			}
-			time.Sleep(noteRetry)
+			b.Host.Wait(context.Background(), noteRetry, nil)
 		}
-	}()
+	})
 	b.Host.Wait(ctx, DeliveryGrace, noted)
 	gate.Open = b.Host.Ready()
 	return gate, nil
