@@ -46,7 +46,7 @@ func (c *Client) attempt(ctx context.Context, server string, r request) error {
 		return fmt.Errorf("answered with a web page: %w", errNotAServer)
 	case r.partial != nil:
 		stop()
-		watched := watchedBody{response.Body, func() func() { return c.watch(ctx, cancel, server, slowAttempt) }}
+		watched := watchedBody{ctx, response.Body, func() func() { return c.watch(ctx, cancel, server, slowAttempt) }}
 		if err := r.partial(watched); err != nil {
 			return final{err}
 		}
@@ -93,13 +93,19 @@ func (c *Client) alive(ctx context.Context, server string, within time.Duration)
 
 // watchedBody watches the server during each read, so that a slow reader is not held against it.
 type watchedBody struct {
+	ctx   context.Context
 	body  io.Reader
 	watch func() (stop func())
 }
 
 func (w watchedBody) Read(p []byte) (int, error) {
 	defer w.watch()()
-	return w.body.Read(p)
+	n, err := w.body.Read(p)
+	if err != nil && w.ctx.Err() != nil {
+		// Hanging up can make a server end its answer in good form, though not all of it was sent.
+		err = context.Cause(w.ctx)
+	}
+	return n, err
 }
 
 func (c *Client) send(ctx context.Context, server string, r request) (*http.Response, error) {
