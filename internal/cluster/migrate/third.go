@@ -83,7 +83,17 @@ func (m *thirdMachine) show() error {
 		return nil
 	}
 	m.unshown = false
-	return m.StateMachine.Restore(m.Snapshot)
+	return m.hand(m.Snapshot)
+}
+
+// hand gives the real machine a state, with what a frozen one lacks.
+func (m *thirdMachine) hand(pieces replica.Pieces) (err error) {
+	if s, ok := m.frozen.(thirdShard); ok {
+		if pieces, err = s.withReleases(pieces); err != nil {
+			return err
+		}
+	}
+	return m.StateMachine.Restore(pieces)
 }
 
 func (m *thirdMachine) Snapshot(put func([]byte) error) error {
@@ -113,5 +123,5 @@ func (m *thirdMachine) Restore(pieces replica.Pieces) error {
 		return fmt.Errorf("reading the state of an earlier release: %w", err)
 	}
 	m.frozen, m.unshown = frozen, false
-	return m.StateMachine.Restore(pieces)
+	return m.hand(pieces)
 }

@@ -81,7 +81,7 @@ func (e *entry) watchCut(r *row, event *Event, sample *forecast.Sample, roll Rol
 	}
 	from, until := max(e.at.Minute(), event.Start), min(e.sheet.through, event.End)
 	// A new owner books again from before a release that it already knows of.
-	releasedLater := func(p grid.Episode) bool { return p.Kind == grid.Released && p.From >= from }
+	releasedLater := func(p grid.Episode) bool { return p.Kind == grid.Released && !p.Presumed && p.From >= from }
 	if !slices.ContainsFunc(e.episodes, releasedLater) && roll.Excused(e.slot, event.ID, from) {
 		r.excused = r.excused || from == event.Start
 		return
@@ -94,13 +94,15 @@ func (e *entry) watchCut(r *row, event *Event, sample *forecast.Sample, roll Rol
 
 // judge takes in what the replicated state says, however late that comes to say it.
 func (r *row) judge(event *Event, episodes []grid.Episode, role Role) {
-	var inCut bool
+	var inCut, undated bool
 	for _, p := range episodes {
 		switch {
 		case p.From >= event.End:
 		case p.Kind == grid.PlanForgotten:
 			r.raised = r.raised || p.Until > event.Start
 		case !p.Frees():
+		case p.By >= event.Start && p.Kind == grid.Released && p.Presumed:
+			undated = true // it may be from before the cut, so it does not show that the device gave
 		case p.By >= event.Start:
 			inCut = true
 		case p.Until > event.Start:
@@ -109,7 +111,7 @@ func (r *row) judge(event *Event, episodes []grid.Episode, role Role) {
 	}
 	r.served = r.served || role.Armed && event.Start < event.End
 	r.gave = r.gave || r.served && !r.excused && (r.awaited || inCut)
-	r.overrode = inCut || r.freed && role.Overrode || !r.freed && r.overrode
+	r.overrode = inCut || undated || r.freed && role.Overrode || !r.freed && r.overrode
 }
 
 // overriddenUnnoted reports whether a device says that it is overridden, and nothing yet says since when.

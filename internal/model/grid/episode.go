@@ -21,7 +21,7 @@ type Episode struct {
 	From  protocol.Minute `wire:"2"`
 	By    protocol.Minute `wire:"3"`
 	Until protocol.Minute `wire:"4"`
-	// Presumed means that only the device's mode told of it.
+	// Presumed means that only the device's mode told of it. Of a release, it means that it came at some time up to By.
 	Presumed bool `wire:"5"`
 }
 
