@@ -90,8 +90,8 @@ func (c *Core) giveWord(to *peer) {
 		if c.replaced(p) {
 			word.Replaced = append(word.Replaced, p.id)
 		}
-		if c.roster.unwanted(p.id) {
-			word.Leaving = append(word.Leaving, p.id)
+		if c.roster.givenUp(p.id) {
+			word.GivenUp = append(word.GivenUp, p.id)
 		}
 	}
 	c.envelope(to, 0).Word = word
@@ -183,8 +183,9 @@ func (g *group) canvass() canvass {
 	})
 	quorate := len(newest.Voters)-len(silent) >= Majority(len(newest.Voters))
 	missing := slices.DeleteFunc(silent, c.vanished)
-	// While one server leaves, only a minority of the rest may forget, so one of them has all that it has.
-	if len(missing) == 1 && c.leaves(missing[0]) {
+	// To remove a server that is down is to do without its disk. One that was running is
+	// waited for: its acknowledgements count until it is out, so it may hold the only copy.
+	if len(missing) == 1 && c.givenUp(missing[0]) {
 		missing = nil
 	}
 	return canvass{standings: standings, voters: newest.Voters, quorate: quorate, missing: missing}
@@ -217,9 +218,9 @@ func (c *Core) replaced(old *peer) bool {
 		slices.ContainsFunc(c.roster.Members, func(m Member) bool { return m.ID > old.id && m.Name == name })
 }
 
-// leaves reports whether a server's removal has been accepted, as far as this one or its peers know.
-func (c *Core) leaves(id ServerID) bool {
-	return c.roster.unwanted(id) || slices.ContainsFunc(c.peers, func(p *peer) bool { return p.word != nil && slices.Contains(p.word.Leaving, id) })
+// givenUp reports whether a server was down when its removal was accepted, as far as this one or its peers know.
+func (c *Core) givenUp(id ServerID) bool {
+	return c.roster.givenUp(id) || slices.ContainsFunc(c.peers, func(p *peer) bool { return p.word != nil && slices.Contains(p.word.GivenUp, id) })
 }
 
 // awaited returns the servers that hold this one's gate shut: those that have yet

@@ -94,8 +94,8 @@ type Word struct {
 	Groups []Standing `wire:"2"`
 	// Replaced are servers whose disks are known to be gone.
 	Replaced []ServerID `wire:"3"`
-	// Leaving are servers whose removal has been accepted.
-	Leaving []ServerID `wire:"4"`
+	// GivenUp are servers that were down when their removal was accepted.
+	GivenUp []ServerID `wire:"4"`
 }
 
 // Standing is where a server is in one group.

@@ -36,6 +36,8 @@ type Member struct {
 	Draining bool `wire:"5"`
 	// Token identifies the request that it joined by, so that a retry adds no second member.
 	Token uint64 `wire:"6"`
+	// GivenUp members are leaving, and were down when their removal was accepted.
+	GivenUp bool `wire:"7"`
 }
 
 // Roster is the servers that every group should have. It is the state of a
@@ -59,6 +61,11 @@ func (r *Roster) Removed(id ServerID) bool { return id <= r.LastID && r.byID(id)
 func (r *Roster) unwanted(id ServerID) bool {
 	m := r.byID(id)
 	return r.Removed(id) || (m != nil && m.Stage == Leaving)
+}
+
+func (r *Roster) givenUp(id ServerID) bool {
+	m := r.byID(id)
+	return m != nil && m.GivenUp
 }
 
 // Action is a kind of Amendment.
@@ -103,7 +110,7 @@ func (r *Roster) amend(a Amendment) (Member, error) {
 		if !slices.ContainsFunc(r.Members, func(other Member) bool { return other.Stage == Voting && other.ID != m.ID }) {
 			return Member{}, fmt.Errorf("%s is the last voting server; add another first", m.Name)
 		}
-		m.Stage = Leaving
+		m.Stage, m.GivenUp = Leaving, a.Member.GivenUp
 	case Drain:
 		m.Draining = a.Member.Draining
 	case move:

@@ -380,6 +380,9 @@ func (m *Member) WriteWire(w *wire.Writer) {
 	if m.Token != 0 {
 		w.Uint(6, uint64(m.Token))
 	}
+	if m.GivenUp {
+		w.Bool(7, bool(m.GivenUp))
+	}
 }
 
 // ReadWire is for package wire.
@@ -398,6 +401,8 @@ func (m *Member) ReadWire(r *wire.Reader) {
 			wire.ReadBool(r, &m.Draining)
 		case 6:
 			wire.ReadUint(r, &m.Token)
+		case 7:
+			wire.ReadBool(r, &m.GivenUp)
 		default:
 			r.Skip()
 		}
@@ -412,6 +417,7 @@ func (m *Member) ClearWire() {
 	wire.Zero(&m.Stage)
 	wire.Zero(&m.Draining)
 	wire.Zero(&m.Token)
+	wire.Zero(&m.GivenUp)
 }
 
 // WriteWire is for package wire.
@@ -646,10 +652,10 @@ func (m *Word) WriteWire(w *wire.Writer) {
 		}
 		w.End(at)
 	}
-	if len(m.Leaving) > 0 {
+	if len(m.GivenUp) > 0 {
 		at := w.Begin(4)
-		for i := range m.Leaving {
-			w.PutUint(uint64(m.Leaving[i]))
+		for i := range m.GivenUp {
+			w.PutUint(uint64(m.GivenUp[i]))
 		}
 		w.End(at)
 	}
@@ -672,7 +678,7 @@ func (m *Word) ReadWire(r *wire.Reader) {
 				wire.ReadUint(r, &rows[i])
 			}
 		case 4:
-			rows := wire.Extend(&m.Leaving, r.Packed(wire.Varint))
+			rows := wire.Extend(&m.GivenUp, r.Packed(wire.Varint))
 			for i := range rows {
 				wire.ReadUint(r, &rows[i])
 			}
@@ -687,7 +693,7 @@ func (m *Word) ClearWire() {
 	wire.Zero(&m.For)
 	wire.Zero(&m.Groups)
 	wire.Zero(&m.Replaced)
-	wire.Zero(&m.Leaving)
+	wire.Zero(&m.GivenUp)
 }
 
 // WriteWire is for package wire.

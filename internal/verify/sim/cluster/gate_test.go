@@ -80,3 +80,42 @@ func TestAServerThatNeverStoppedNamesThoseThatTheOthersWaitFor(t *testing.T) {
 		c.boot()
 	})
 }
+
+func TestAServerThatWorksOnWhileItLeavesIsWaitedFor(t *testing.T) {
+	for name, powerCut := range map[string]bool{"after a power cut": true, "by a server that never stopped": false} {
+		t.Run(name, func(t *testing.T) {
+			tell(t, 3, func(s story) {
+				leaver := s.machines[s.machines[0].process.core.Status().RosterLeader-1]
+				laggard, forgetful := s.others(leaver)[0], s.others(leaver)[1]
+				s.allowRemovalOf(leaver)
+				s.connectOnly([]*machine{leaver, forgetful})
+				// The removal is accepted while the laggard still counts, and takes effect once it is missed.
+				s.wait(300)
+				s.network.latency = 150
+				p := leaver.process
+				p.input(func() {
+					p.core.Amend(core.Amendment{Action: core.Remove, Member: core.Member{ID: p.id}}, func(core.Member, error) {})
+				})
+				s.wait(second)
+				s.network.latency = 1
+				s.wait(5 * second)
+				if !slices.ContainsFunc(forgetful.process.core.Status().Members, func(m core.MemberStatus) bool { return m.Stage == core.Leaving }) {
+					t.Fatal("no removal is waiting")
+				}
+				before := len(forgetful.disk.history)
+				s.commit(forgetful) // the leaver has handed over
+
+				leaver.halt(true)
+				restartOnOldDisk(forgetful, before)
+				if powerCut {
+					s.restartAt(laggard, laggard.address)
+				}
+				s.network.heal()
+				if s.wait(10 * second); forgetful.process.core.Status().Ready {
+					t.Error("a gate opened without the server that has the change")
+				}
+				leaver.boot()
+			})
+		})
+	}
+}
