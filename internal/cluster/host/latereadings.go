@@ -2,6 +2,7 @@ package host
 
 import (
 	"context"
+	"maps"
 	"slices"
 	"sync"
 	"time"
@@ -17,7 +18,7 @@ import (
 // request's age, and is left out if the owner has taken readings of the same time from a request that was sent later.
 
 const (
-	// feedsRemembered outlasts the slowest upload, and spansRemembered bounds what is kept of one meter.
+	// feedsRemembered outlasts the slowest upload, and spansRemembered bounds what is kept of one series.
 	feedsRemembered = 15 * time.Minute
 	spansRemembered = 32
 )
@@ -28,80 +29,101 @@ type sending struct {
 	Age       time.Duration `wire:"2"`
 }
 
-// source is one kind of readings of a transformer.
+// source is one series of a transformer's history.
 type source struct {
 	transformer string
-	kind        readingKind
+	kind        seriesKind
+	device      string
 }
 
-type readingKind int
+type seriesKind int
 
 const (
-	liveReadings readingKind = iota
-	meterHistory
-	deviceHistory
+	meterLoad seriesKind = iota
+	devicePower
+	deviceIndoor
 )
 
-// takenSpan is a run of readings from one request, which was sent at a time on this server's timer.
-type takenSpan struct {
-	from, until protocol.Instant
-	sent        time.Duration
-	requestID   string
+// origin is a request, which was sent at a time on this server's timer.
+type origin struct {
+	sent      time.Duration
+	requestID string
 }
 
+func (o origin) overtakes(other origin) bool {
+	return o.sent > other.sent && (other.requestID == "" || o.requestID != other.requestID)
+}
+
+type period struct{ from, until protocol.Instant }
+
 // overlaps allows for stamps that are a little off, so that neighbours do not.
-func (s takenSpan) overlaps(other takenSpan) bool {
-	return 2*min(s.until, other.until).Sub(max(s.from, other.from)) > min(s.until.Sub(s.from), other.until.Sub(other.from))
+func (p period) overlaps(other period) bool {
+	return 2*min(p.until, other.until).Sub(max(p.from, other.from)) > min(p.until.Sub(p.from), other.until.Sub(other.from))
+}
+
+// takenSpan is a run of a meter's live readings from one request.
+type takenSpan struct {
+	origin
+	period
 }
 
 // takenReadings is what this server's owners of one shard have lately been given.
 type takenReadings struct {
-	mu    sync.Mutex
-	spans map[source][]takenSpan
+	mu     sync.Mutex
+	spans  map[string][]takenSpan // by transformer
+	series map[source][]takenSeries
+	swept  time.Duration
 }
 
 // sift takes the late readings out of a request, and says which they were.
 func (t *takenReadings) sift(request *owner.Request, sent sending, now time.Duration) (late []schema.Unused) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	places := map[string]int{}
-	isLate := func(of source, from, until protocol.Instant, readings int) bool {
-		if t.take(of, takenSpan{from, until, now - sent.Age, sent.RequestID}, now) {
-			return false
+	t.sweep(now)
+	by, places := origin{now - sent.Age, sent.RequestID}, map[string]int{}
+	leaveOut := func(transformer string, readings int) {
+		if _, listed := places[transformer]; !listed {
+			places[transformer] = len(late)
+			late = append(late, schema.Unused{ID: transformer, Reason: "overtaken", Message: "A request that was sent later has given readings for the same time, and those stand."})
 		}
-		if _, listed := places[of.transformer]; !listed {
-			places[of.transformer] = len(late)
-			late = append(late, schema.Unused{ID: of.transformer, Reason: "overtaken", Message: "A request that was sent later has given readings for the same time, and those stand."})
-		}
-		late[places[of.transformer]].Readings += readings
-		return true
+		late[places[transformer]].Readings += readings
 	}
 	request.Readings = slices.DeleteFunc(slices.Clone(request.Readings), func(r grid.MeterReading) bool {
-		return isLate(source{r.Transformer, liveReadings}, r.End.Add(-r.Interval), r.End, 1)
-	})
-	request.History = slices.DeleteFunc(slices.Clone(request.History), func(h grid.History) bool {
-		intervals, readings := len(h.Load), 0
-		for _, d := range h.Devices {
-			intervals = max(intervals, len(d.Power), len(d.Indoor))
+		taken := t.take(r.Transformer, takenSpan{by, period{r.End.Add(-r.Interval), r.End}}, now)
+		if !taken {
+			leaveOut(r.Transformer, 1)
 		}
-		for _, load := range h.Load {
-			if load != grid.Missing {
-				readings++
-			}
-		}
-		from, until := h.Start.Start(), (h.Start + h.Interval*protocol.Minute(intervals)).Start()
-		return readings > 0 && isLate(source{h.Transformer, meterHistory}, from, until, readings) ||
-			len(h.Devices) > 0 && isLate(source{h.Transformer, deviceHistory}, from, until, readings)
+		return !taken
 	})
+	var histories []grid.History
+	for _, given := range request.History {
+		h, lost := t.siftHistory(given, by)
+		if lost > 0 {
+			leaveOut(h.Transformer, lost)
+		}
+		if lost == 0 || !isBlank(h) {
+			histories = append(histories, h)
+		}
+	}
+	request.History = histories
 	return late
 }
 
+// sweep forgets old histories, which take an entry for each device.
+func (t *takenReadings) sweep(now time.Duration) {
+	if now-t.swept < feedsRemembered {
+		return
+	}
+	t.swept = now
+	maps.DeleteFunc(t.series, func(_ source, all []takenSeries) bool {
+		return !slices.ContainsFunc(all, func(s takenSeries) bool { return now-s.sent <= feedsRemembered })
+	})
+}
+
 // take notes a span, unless a later request has given some of it.
-func (t *takenReadings) take(of source, span takenSpan, now time.Duration) bool {
-	spans := t.spans[of]
-	if slices.ContainsFunc(spans, func(other takenSpan) bool {
-		return other.sent > span.sent && span.overlaps(other) && (span.requestID == "" || other.requestID != span.requestID)
-	}) {
+func (t *takenReadings) take(transformer string, span takenSpan, now time.Duration) bool {
+	spans := t.spans[transformer]
+	if slices.ContainsFunc(spans, func(other takenSpan) bool { return other.overtakes(span.origin) && span.overlaps(other.period) }) {
 		return false
 	}
 	if last := len(spans) - 1; last >= 0 && spans[last].sent == span.sent && spans[last].from <= span.until && span.from <= spans[last].until {
@@ -109,11 +131,14 @@ func (t *takenReadings) take(of source, span takenSpan, now time.Duration) bool 
 		return true
 	}
 	if t.spans == nil {
-		t.spans = map[source][]takenSpan{}
+		t.spans = map[string][]takenSpan{}
 	}
-	spans = slices.DeleteFunc(spans, func(other takenSpan) bool { return now-other.sent > feedsRemembered })
-	t.spans[of] = append(slices.Delete(spans, 0, max(0, len(spans)+1-spansRemembered)), span)
+	t.spans[transformer] = withLatest(slices.DeleteFunc(spans, func(other takenSpan) bool { return now-other.sent > feedsRemembered }), span)
 	return true
+}
+
+func withLatest[T any](remembered []T, latest T) []T {
+	return append(slices.Delete(remembered, 0, max(0, len(remembered)+1-spansRemembered)), latest)
 }
 
 // Feed is Ask for readings or history, which must not replace those of a later request.
