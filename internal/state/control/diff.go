@@ -48,6 +48,8 @@ type comparison struct {
 	// added holds the new ids of each table, if reviewing.
 	added     [len(tableNames)][]string
 	reviewing bool
+	// skipped holds the hashes of the rows that are skipped.
+	skipped []uint64
 }
 
 func (c *comparison) compare(rows grid.Rows) ([]Item, error) {
@@ -272,6 +274,7 @@ func (c *comparison) overrule(table, id, standing string) {
 }
 
 func (c *comparison) skip(count *schema.Diff, table, id, why string) {
+	c.skipped = append(c.skipped, hashOfRow(table, id))
 	if count.Skipped++; len(c.result.SkippedRows) < maxRowChanges {
 		c.result.SkippedRows = append(c.result.SkippedRows, schema.RowChange{Table: table, ID: id, Change: why})
 	}

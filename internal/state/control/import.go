@@ -36,9 +36,10 @@ type imports struct {
 	accepted *acceptedImport `wire:"2"`
 	// basis is the index of the last import that changed anything.
 	basis uint64 `wire:"3"`
-	// last is the index of the last import, and skipping that of the last which skipped a row. Such a row leaves no other trace.
+	// last is the index of the last import, and skipping that of the last which skipped rows that are not in skips.
 	last     uint64 `wire:"180"`
 	skipping uint64 `wire:"181"`
+	skips    []skip `wire:"182"`
 }
 
 // Stage holds some slices of a large import. It changes nothing until an Import names it.
@@ -206,7 +207,7 @@ func (i *Import) apply(s *State, c *Command) (Outcome, error) {
 	}
 	s.markListed(i.Listed)
 	if s.imports.last = s.Index(); tally.Skipped != [3]int{} {
-		s.imports.skipping = s.Index()
+		s.imports.noteSkipped(s.Index(), i.Listed.Skipped)
 	}
 	return Outcome{Imported: &tally}, nil
 }

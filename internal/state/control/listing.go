@@ -1,8 +1,6 @@
 package control
 
 import (
-	"slices"
-
 	"northmere.example/rebound/internal/model/grid"
 	"northmere.example/rebound/schema"
 )
@@ -13,6 +11,8 @@ type Listing struct {
 	Transformers []byte `wire:"1"`
 	Homes        []byte `wire:"2"`
 	Devices      []byte `wire:"3"`
+	// Skipped holds sorted hashes of the rows that the import skips. It is empty if they are too many.
+	Skipped []uint64 `wire:"180"`
 }
 
 // ListingOf returns the known rows that an import lists. Like ReviewImport, it has look run each of its short steps.
@@ -77,8 +77,8 @@ func (s *State) checkImportTimely(c *Command, items []Item) error {
 			return s.overtaken(c, item.subject())
 		}
 		fittings := d.fitAll(home, item.Devices)
-		if s.imports.skipping > c.Stamp && (home == nil || slices.ContainsFunc(fittings, func(f fitting) bool { return f.known == nil })) {
-			return c.overtakenAt(s.imports.skipping, "while this import was on its way, another listed rows as removed that this one may add; nothing was changed")
+		if err := s.imports.checkAdditions(c, item, home, fittings); err != nil {
+			return err
 		}
 		for _, f := range fittings {
 			for _, device := range []*deviceRow{f.known, f.replaces} {

@@ -95,6 +95,7 @@ func WireMessages() []wire.Message {
 		new(request),
 		new(revision),
 		new(shortening),
+		new(skip),
 		new(staging),
 		new(subject),
 		new(subjectIndex),
@@ -1484,6 +1485,13 @@ func (m *Listing) WriteWire(w *wire.Writer) {
 	if len(m.Devices) > 0 {
 		w.Bytes(3, m.Devices)
 	}
+	if len(m.Skipped) > 0 {
+		at := w.Begin(180)
+		for i := range m.Skipped {
+			w.PutUint(uint64(m.Skipped[i]))
+		}
+		w.End(at)
+	}
 }
 
 // ReadWire is for package wire.
@@ -1496,6 +1504,11 @@ func (m *Listing) ReadWire(r *wire.Reader) {
 			wire.ReadBytes(r, &m.Homes)
 		case 3:
 			wire.ReadBytes(r, &m.Devices)
+		case 180:
+			rows := wire.Extend(&m.Skipped, r.Packed(wire.Varint))
+			for i := range rows {
+				wire.ReadUint(r, &rows[i])
+			}
 		default:
 			r.Skip()
 		}
@@ -1507,6 +1520,7 @@ func (m *Listing) ClearWire() {
 	wire.Zero(&m.Transformers)
 	wire.Zero(&m.Homes)
 	wire.Zero(&m.Devices)
+	wire.Zero(&m.Skipped)
 }
 
 // WriteWire is for package wire.
@@ -4267,6 +4281,14 @@ func (m *imports) WriteWire(w *wire.Writer) {
 	if m.skipping != 0 {
 		w.Uint(181, uint64(m.skipping))
 	}
+	if len(m.skips) > 0 {
+		for i := range m.skips {
+			at := w.Begin(182)
+			m.skips[i].WriteWire(w)
+			w.End(at)
+			w.Break()
+		}
+	}
 }
 
 // ReadWire is for package wire.
@@ -4292,6 +4314,11 @@ func (m *imports) ReadWire(r *wire.Reader) {
 			wire.ReadUint(r, &m.last)
 		case 181:
 			wire.ReadUint(r, &m.skipping)
+		case 182:
+			next := wire.Next(r, &m.skips)
+			end := r.Enter()
+			next.ReadWire(r)
+			r.Leave(end)
 		default:
 			r.Skip()
 		}
@@ -4305,6 +4332,7 @@ func (m *imports) ClearWire() {
 	wire.Zero(&m.basis)
 	wire.Zero(&m.last)
 	wire.Zero(&m.skipping)
+	wire.Zero(&m.skips)
 }
 
 // WriteWire is for package wire.
@@ -4692,6 +4720,43 @@ func (m *shortening) ReadWire(r *wire.Reader) {
 func (m *shortening) ClearWire() {
 	wire.Zero(&m.due)
 	wire.Zero(&m.former)
+}
+
+// WriteWire is for package wire.
+func (m *skip) WriteWire(w *wire.Writer) {
+	if m.index != 0 {
+		w.Uint(1, uint64(m.index))
+	}
+	if len(m.ids) > 0 {
+		at := w.Begin(2)
+		for i := range m.ids {
+			w.PutUint(uint64(m.ids[i]))
+		}
+		w.End(at)
+	}
+}
+
+// ReadWire is for package wire.
+func (m *skip) ReadWire(r *wire.Reader) {
+	for r.More() {
+		switch r.Field() {
+		case 1:
+			wire.ReadUint(r, &m.index)
+		case 2:
+			rows := wire.Extend(&m.ids, r.Packed(wire.Varint))
+			for i := range rows {
+				wire.ReadUint(r, &rows[i])
+			}
+		default:
+			r.Skip()
+		}
+	}
+}
+
+// ClearWire is for package wire.
+func (m *skip) ClearWire() {
+	wire.Zero(&m.index)
+	wire.Zero(&m.ids)
 }
 
 // WriteWire is for package wire.

@@ -16,7 +16,7 @@ const (
 	// lastWeather is in 2201, far short of where sums of minutes overflow.
 	lastWeather = 232 * 365 * protocol.Horizon
 	// feedsKept is how many of a zone's last feeds are told apart.
-	feedsKept = 4
+	feedsKept = 256
 )
 
 // zoneFeed is a span of a zone's weather, and the index of the command that set it.
@@ -52,12 +52,13 @@ func (s *State) checkZones(c *Command, zones []grid.Weather) error {
 	return nil
 }
 
-// feedsAfter returns a zone's last feeds, with one more. The oldest stands for all before it.
+// feedsAfter returns a zone's last feeds, with one more, and without those that it covers. The oldest stands for all before it.
 func (s *State) feedsAfter(given grid.Weather) (feeds []zoneFeed) {
+	span := spanOf(given.Points)
 	if z := s.desired.zones.get(given.Zone); z != nil {
-		feeds = slices.Clone(z.feeds)
+		feeds = slices.DeleteFunc(slices.Clone(z.feeds), func(f zoneFeed) bool { return span.From <= f.span.From && f.span.Until <= span.Until })
 	}
-	if feeds = append(feeds, zoneFeed{s.Index(), spanOf(given.Points)}); len(feeds) > feedsKept {
+	if feeds = append(feeds, zoneFeed{s.Index(), span}); len(feeds) > feedsKept {
 		feeds[1].span = grid.Span{From: min(feeds[0].span.From, feeds[1].span.From), Until: max(feeds[0].span.Until, feeds[1].span.Until)}
 		feeds = feeds[1:]
 	}
