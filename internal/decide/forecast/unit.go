@@ -1,6 +1,8 @@
 package forecast
 
 import (
+	"math"
+
 	"northmere.example/rebound/internal/model/grid"
 	"northmere.example/rebound/protocol"
 )
@@ -166,6 +168,11 @@ func (d *device) fullCap(stripsOnly bool) float32 {
 		needs = n.strips
 	} else if draws := d.plant.rated * d.scale(); draws > (1+2*sameLevel)*n.rated && !u.stripsOnly {
 		needs = draws // its nameplate is wrong
+	}
+	// A device runs only under a cap that covers all of its draw, however little that is over its nameplate.
+	if !stripsOnly && !u.stripsOnly && u.most > needs {
+		const grain = 50 // watts, so that the cap does not follow every reading
+		needs = grain * float32(math.Ceil(float64(u.most)/grain))
 	}
 	// It goes by its own figures, which may be any of these.
 	for _, next := range [...]float32{n.rated, (1 + sameLevel) * u.most, n.strips, n.most()} {
