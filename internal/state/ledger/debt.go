@@ -88,7 +88,7 @@ func (a *Account) debtor(normal protocol.Watts) debtor {
 		return d
 	}
 	if d.swing = energy(d.repays, RunningOn); d.Strips > 0 {
-		d.cold = d.swing + energy(d.normal, stripsAfter)
+		d.cold = energy(d.normal, stripsAfter)
 	}
 	return d
 }

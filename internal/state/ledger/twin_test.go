@@ -92,7 +92,7 @@ func (d *twinDevice) live(p *protocol.Plan, normal protocol.Watts, owed int, m p
 		return min(most, max(0, owed+supplied+needs-int(min(limit, d.Rated)))), 0
 	case supplied > 0 || owed == 0:
 		return min(most, max(least, owed+supplied)), 0
-	case d.Strips > 0 && owed > 45*repays+180*int(normal):
+	case d.Strips > 0 && owed > 180*int(normal):
 		return max(least, owed-repays-int(d.Strips)/3), d.Rated + d.Strips
 	}
 	return max(least, owed-repays), d.Rated

@@ -99,7 +99,7 @@ func (s *stay) live(m protocol.Minute) (limit protocol.Watts, catchingUp float64
 			s.owed = max(s.owed, 15*s.gains)
 		}
 	case supplied > 0 || s.owed <= 0:
-	case s.strips > 0 && s.owed > s.swing+180*s.normal:
+	case s.strips > 0 && s.owed > 180*s.normal:
 		s.owed, catchingUp = s.owed-s.gains-s.strips/3, s.rated+s.strips
 	default:
 		s.owed, catchingUp = s.owed-s.gains, s.rated
@@ -154,7 +154,7 @@ func (h *house) worstOf(minutes []demand, plan *protocol.Plan, owed, grace float
 		limit, catchingUp := s.live(m)
 		if s.owed < grace*h.gains {
 			catchingUp = 0
-		} else if grace > 0 && s.owed < h.swing+180*h.normal+grace*(h.gains+h.strips) {
+		} else if grace > 0 && s.owed < 180*h.normal+grace*(h.gains+h.strips) {
 			catchingUp = min(catchingUp, h.rated)
 		}
 		s.mayBeHeldAfter(m)
