@@ -1,0 +1,384 @@
+# Bugs
+
+One entry for each bug: who found it, how it showed, its cause, the fix and the test.
+
+## Open
+
+- [A cancel in preheating frees homes more slowly than there is room for](cancel_before_start_holds_homes_longer.md)
+- [An event cancelled before its start still has plans](console_cancelled_event_keeps_plans.md)
+- [In a freeze, a shortening's dialog can give another last plan end than follows](console_frozen_shortening_gives_other_end.md)
+- [A preview counted 560 homes where its event had 530](console_preview_counts_other_homes.md)
+- [A preview's load stops before its last plan ends](console_preview_load_stops_early.md)
+- [First plans on tight transformers held homes to their floors](first_plans_hold_homes_at_floor.md)
+- [In a freeze, cancelling the larger of two events took every battery from the smaller](frozen_cancel_stays_outstanding.md)
+- [A receiver that takes every other post had an alarm set aside](half_down_receiver_sets_alarm_aside.md)
+- [A forced gate that lost nothing kept an admitted event from being armed](harmless_force_drops_promised_event.md)
+- [Some scenarios still recover late, or above a limit](late_recoveries.md)
+- [Leaving server opens gate](leaving_server_opens_gate.md)
+- [The report is 0.8 kW a home too low in rooms with light air and heavy walls](light_rooms_underreported.md)
+- [Removed row refuses other import](removed_row_refuses_other_import.md)
+- [The report is about 0.1 kW a home low for heavy houses after sunset](report_lags_heavy_houses_at_sunset.md)
+- [rough-night fails its guards on some seeds](rough_night_fails_guards.md)
+- [The report of a day's second event is off after a night setback](second_event_report_misses_echo.md)
+- [Second plans stall and chill](second_plans_stall_and_chill.md)
+- [Second vendor drops first history](second_vendor_drops_first_history.md)
+- [In a freeze, a small cancel broke another event's promise](small_cancel_breaks_other_promise.md)
+- [Small correction drops whole history](small_correction_drops_whole_history.md)
+- [A smaller ask got less than a larger one](smaller_ask_gets_less.md)
+- [Upgrade from 83ba994 unmarks release](upgrade_from_83ba994_unmarks_release.md)
+- [Weather for other hours refused](weather_for_other_hours_refused.md)
+- [A wrong meter that looks ordinary can hide a real surge](wrong_meter_hides_a_surge.md)
+
+## Fixed
+
+- [The log kept for an absent server filled the others' memory](absent_server_fills_memory.md)
+- [An acknowledgement was recorded again when its home returned](ack_recorded_twice_after_reenrol.md)
+- [An id used again for another alarm acknowledged nothing](acknowledge_id_reused_is_swallowed.md)
+- [An acknowledged alarm stayed so when it got worse](acknowledged_alarm_gets_worse.md)
+- [Callers with no token could kill a server by asking for gzip](anonymous_gzip_readers_kill.md)
+- [Callers with no token could kill a server over HTTP/2](anonymous_http2_kills.md)
+- [A preview with no ask showed less than an ask could get](available_is_less_than_an_ask_gets.md)
+- [A backup replaced the named pipe that it was to go through](backup_replaces_named_pipe.md)
+- [A bank lost its weakest unit's limit](bank_loses_weakest_limit.md)
+- [A battery's own programme spent the plan's reserve](battery_programme_spends_plan_reserve.md)
+- [Empty variables ended all of a home's opt-outs](blank_opt_out_ends_all.md)
+- [A transformer with no region took its feeder out of the region's count](blank_region_doubles_setpoint.md)
+- [A body on a route that takes none was ignored](body_ignored_makes_real_change.md)
+- [Part of an export passed for the whole over HTTP/1.0](broken_export_looks_whole_over_http10.md)
+- [A broken link made drains and moves fail](broken_link_blocks_drain.md)
+- [A broken link kept a cancel from the devices of one server](broken_link_holds_up_cancel.md)
+- [A cut with 12 hours' notice delivered less than it admitted on most seeds](burlington_notice_delivers_less.md)
+- [A call was answered as admitted before its shard had the decision](call_answered_before_shards.md)
+- [A call gave other kW than its question showed](call_confirm_binds_no_figure.md)
+- [A call for the next minute was promised kW that another event had](call_for_now_promises_kw_twice.md)
+- [A call for the next minute was promised minutes that no plan could change](call_for_now_promises_minutes_it_cannot_cut.md)
+- [A cancel in a cut's first minute made a new peak](cancel_at_start_makes_new_peak.md)
+- [A cancel changed nothing beside a small event for the same hour](cancel_ignored_beside_small_event.md)
+- [A cancel in a cut's first minute gave a report of megawatts](cancel_in_first_minute_reports_megawatts.md)
+- [A cancel in preheating overloaded transformers](cancel_in_preheating_overloads.md)
+- [A cancel missed homes that were between shards](cancel_misses_moving_home.md)
+- [A cancelled cut came back with the planner's next wave](cancel_undone_by_later_wave.md)
+- [Plans for a later event held homes through a cancelled cut](cancelled_cut_returns_for_later_event.md)
+- [A cancelled event showed as ended while it held 196 homes off](cancelled_event_ended_while_holding.md)
+- [A call that its ceiling refused was told that homes would grow too cold](ceiling_refusal_blames_comfort.md)
+- [A call that its ceiling refused was told that the rest was promised](ceiling_refusal_blames_other_events.md)
+- [The client went on past its patience](client_outlasts_its_patience.md)
+- [The command line took the time from a server with a wrong clock](command_takes_time_from_gated_server.md)
+- [A server did not start with an open-file limit of 65,536](common_file_limits_stop_start.md)
+- [A compressor restarted without its rest](compressor_restarts_without_rest.md)
+- [Confirming an event refused its true revision](confirm_refuses_right_version.md)
+- [A 409 did not say who had changed the thing](conflict_names_nobody.md)
+- [`device conform` failed a sound device whose clock was far off](conform_fails_sound_device_with_wrong_clock.md)
+- [An ask of 0 in the console called all that was available](console_ask_of_zero_calls_everything.md)
+- [The console called other MW than its dialog showed](console_calls_other_mw_than_shown.md)
+- [A dialog stayed disabled after the network came back](console_dialog_dead_after_outage.md)
+- ["Everything" in the record showed only operators’ actions](console_everything_is_only_actions.md)
+- [The console linked to stopped servers](console_links_to_stopped_servers.md)
+- [The opt-out dialogs did other than they said](console_opt_out_dialogs_mislead.md)
+- [Several screens of the console showed something false](console_shows_false_figures.md)
+- [A home’s story hid the plan that held it](console_story_hides_the_holding_plan.md)
+- [An unknown scope in the address planned for the whole fleet](console_unknown_scope_is_whole_fleet.md)
+- [A corrected meter reading was counted as used and not shown](corrected_reading_not_shown.md)
+- [Wall clocks that crept took the cluster's time with them](creeping_clocks_move_time.md)
+- [A server that was cut off denied a confirmed freeze](cut_off_server_denies_freeze.md)
+- [A server that was cut off gave a removed admin new credentials](cut_off_server_obeys_removed_admin.md)
+- [One bad bit in the write-ahead log dropped the changes after it](damaged_log_drops_changes_unseen.md)
+- [A dead connection for entries was never opened again](dead_log_connection_unseen.md)
+- [A derating took back no turn from homes that had moved in](derate_after_move_ignored.md)
+- [A derating after a restore took back no turn](derate_after_restore_ignored.md)
+- [A derating held the last homes to their floors](derating_holds_homes_to_floor.md)
+- [A server at another's old address passed its envelopes to itself without end](detour_loops_at_reused_address.md)
+- [A device's row with another home was counted as unchanged](device_row_with_other_home_ignored.md)
+- [A device that gave no time could ignore its plans](device_without_time_may_ignore_plans.md)
+- [Devices that took no plan were promised, and not named](devices_that_take_no_plan_are_promised.md)
+- [Two ditto marks swallowed the rows between them](ditto_marks_swallow_medical_rows.md)
+- [Moving a doubted home freed its old transformer](doubted_home_moved_frees_transformer.md)
+- [A guard that was written wrongly in the query was dropped](dropped_parameter_makes_real_change.md)
+- [An extension that was admitted nothing took half of another event's kW in the report](empty_extension_takes_other_events_kw.md)
+- [Hours that end at :59 were paired with the wrong devices' hours](end_minute_59_shifts_history.md)
+- [An event's counts vanished after two weeks](event_counts_vanish_after_two_weeks.md)
+- [An export waited for ever on a server that stood still](export_hangs_on_stalled_server.md)
+- [An extension during another call was admitted nothing, and then cut in full](extension_during_call_told_nothing.md)
+- [An extension changed a shortfall's cause to `forecast`](extension_erases_shortfall_cause.md)
+- [An extension into an opt-out cut the home all the same](extension_ignores_opt_out.md)
+- [A backup that could not be saved counted as taken](failed_backup_counts_as_taken.md)
+- [Read-only storage kept a stored override from being sent](failed_storage_withholds_saved_notes.md)
+- [A server whose tables could not be written stayed healthy](failed_table_writes_go_unseen.md)
+- [A change of owner forgot the load of homes that had just left](failover_forgets_unenrolled_load.md)
+- [A new owner counted on devices that were set aside as unmeasured](failover_forgets_unmeasured_devices.md)
+- [A new owner counted on silent neighbours to yield to a release](failover_lets_releases_overload.md)
+- [A failover lost meter readings, and did not list them](failover_loses_meter_unlisted.md)
+- [A failover lost an override from the settlement](failover_loses_override_in_settlement.md)
+- [A failover paged an alarm for every meter](failover_pages_false_alarms.md)
+- [A failover unmarked a release](failover_unmarks_release.md)
+- [The fallback cut a compressor's run short](fallback_cuts_minimum_run.md)
+- [Plans that came back after a restore all showed as at risk](false_at_risk_after_restore.md)
+- [A token that expired in 9999 broke the list of operators](far_expiry_breaks_operator_list.md)
+- [A ledger read with a mistyped year killed two of three servers](far_year_ledger_kills_majority.md)
+- [A renamed feeder's report lost the cut before the rename](feeder_report_lost_in_rename.md)
+- [Final rows changed after a failover](final_rows_change_after_failover.md)
+- [A rename changed final rows' feeders](final_rows_change_after_rename.md)
+- [Each break of a link made the next detour slower](flapping_link_holds_up_changes.md)
+- [A plan withheld heat under 12 °C once its resident turned down](floor_under_12_after_turning_down.md)
+- [Withdrawals in a freeze carried a floor under 12 °C](floor_under_12_sent_in_freeze.md)
+- [force-gate named nobody when asked of a server that had never stopped](force_gate_names_nobody.md)
+- [A gateway whose invitation a forced gate had lost could not be removed](forced_gate_gateway_cannot_be_removed.md)
+- [After a forced gate, a shard ignored a confirmed cancel](forced_gate_leaves_shard_ahead.md)
+- [After a forced gate, a revocation made a leaked password valid](forced_gate_reuses_passwords.md)
+- [After a forced gate, plan versions were given out again](forced_gate_reuses_plan_versions.md)
+- [A forced gate could leave two histories in one cluster](forced_gate_without_leap.md)
+- [A forced release was not marked](forced_release_not_marked.md)
+- [A server ran with another cluster's secrets](foreign_secrets_accepted.md)
+- [Other load that rose in a freeze never reached the ledger](freeze_hides_fallen_headroom.md)
+- [A frost setting of 40 °F was read as 40 °C](frost_setting_40f_is_cut.md)
+- [A cut of ten minutes held homes all night after a cancel in a freeze](frozen_cancel_holds_all_night.md)
+- [In a freeze, a cancel changed nothing beside a small event](frozen_cancel_ignored_beside_small_event.md)
+- [A cancel in a freeze made a new peak if a later event stood](frozen_cancel_makes_new_peak.md)
+- [A cancel in a freeze gave homes on strips turns of half their draw](frozen_cancel_takes_heat_from_strips.md)
+- [A cluster of 15 could not replace a disk](full_cluster_cannot_replace_disk.md)
+- [A store with no room for a plan raised no fault](full_storage_raises_no_fault.md)
+- [After a restore, a gateway took one device for another](gateway_mixes_devices_after_restore.md)
+- [A gateway was ready while its only server was gated](gateway_ready_while_all_gated.md)
+- [`Release` ignored `WithRequestID`](go_release_ignores_request_id.md)
+- [A cut that was half withdrawn read as done](half_withdrawn_cut_reads_zero.md)
+- [A header was matched by its unit, and then read in another](header_unit_matched_then_ignored.md)
+- [Blank readings were counted as used](history_counts_unused_readings.md)
+- [A home named Total Care 12 was skipped as a summary](home_named_like_a_total_is_skipped.md)
+- [A home was read with its old opt-outs and its new version](home_read_old_value_new_version.md)
+- [Homes with no history were promised more than they draw](homes_without_history_overbooked.md)
+- [Coarse totals were miscounted after a silence](hourly_totals_miscounted_after_silence.md)
+- [One hung disk held up another server's removal](hung_disk_blocks_removal.md)
+- [A follower with a hung disk made its leader's log grow without end](hung_follower_pins_leaders_log.md)
+- [A leader with a hung disk kept its groups when the others were drained](hung_leader_keeps_groups_if_others_drained.md)
+- [A leader whose disk hung as it was elected kept its shard](hung_new_leader_keeps_shard.md)
+- [A server with a hung disk grew by 21 MiB a minute](hung_server_memory_grows.md)
+- [One operator's request id swallowed another's change](id_shared_between_operators.md)
+- [Repeating an import after a restore revived a revoked password](import_after_restore_revives_password.md)
+- [A refusal listed only one kind of faulty row](import_lists_only_some_faulty_rows.md)
+- [A JSON key given twice passed every limit, and erased the record](key_twice_erases_record.md)
+- [Correcting a device's kind dropped its strips](kind_change_drops_strips.md)
+- [A slow import enrolled a home that a later one had listed as removed](late_import_enrols_removed_home.md)
+- [A slow meter feed undid its correction](late_meter_undoes_correction.md)
+- [A late note listed an override twice](late_note_lists_override_twice.md)
+- [A late note missed the settlement](late_override_note_missed_in_settlement.md)
+- [A late report from before a reset lost a later note](late_report_after_reset_loses_notes.md)
+- [A slow move of shards undid a later one](late_shard_move_undoes_newer.md)
+- [A slow weather feed undid a later one](late_weather_feed_undoes.md)
+- [Cancelling the later of two events left its holds in the plans](later_cancel_keeps_cut.md)
+- [A later event's homes were counted in an earlier one](later_event_counted_in_earlier.md)
+- [A limit that equalled the nameplate was forgotten](limit_equal_to_nameplate_is_forgotten.md)
+- [A link on a very slow path never got a report through](link_never_reports_on_slow_path.md)
+- [A long id without its leading zero was added as a new home](long_damaged_id_not_challenged.md)
+- [A long outage of the servers settled every home on its estimate](long_outage_settles_on_estimates.md)
+- [Names that pass for others were accepted](lookalike_names_accepted.md)
+- [Devices that had lost their plans were still counted as held](lost_memory_overloads_transformer.md)
+- [After a restore, overrides were filed under the wrong event](lost_override_filed_under_old_event.md)
+- [Plans that a forced gate had lost went on holding homes unseen](lost_plans_after_forced_gate.md)
+- [A medical home on its strips got a turn too small to run anything](medical_home_on_strips_gets_no_heat.md)
+- [A medical list waited for a large import to be carried out](medical_list_waits_for_large_import.md)
+- [A medical home's last plan kept the cut's fallback](medical_plan_keeps_fallback.md)
+- [A day's last row at 00:00 was misplaced when the clocks changed](midnight_rows_refused_at_clock_change.md)
+- [A store without its write-ahead log started as healthy](missing_log_starts_silently.md)
+- [A missing marker file made a start delete every table](missing_marker_erases_store.md)
+- [Homes that moved to a renamed feeder were promised twice](move_after_rename_promises_twice.md)
+- [A move in a freeze lost a home's row](move_in_freeze_loses_settlement.md)
+- [A cancel did little for homes that had moved out of scope](moved_home_cancel_does_little.md)
+- [A home that moved before the cut lost its row](moved_home_loses_its_row.md)
+- [A moved home was unpaid beside another event](moved_home_unpaid_beside_other_event.md)
+- [A gateway that reached a peer port exited as removed](moved_server_ends_gateways.md)
+- [A home that was moving at the backup was not doubted](moving_home_not_doubted_after_restore.md)
+- [Heaters that drew a little more than their nameplate got turns that they could not use](nameplate_slightly_low_gives_no_heat.md)
+- [A narrow link to a gateway delivered no plans](narrow_relay_link_delivers_no_plans.md)
+- [Three new homes stopped a feeder from making up for another](new_home_stops_making_up.md)
+- [A new owner promised homes that had been silent for four minutes](new_owner_promises_silent_homes.md)
+- [Gated servers took a replaced token, and refused the new one](new_token_cannot_force_gate.md)
+- [An event expected its full kW of plans that never arrived](no_shortfall_for_plans_never_taken.md)
+- [An event expected its full kW of devices that took no plan](no_shortfall_when_devices_take_no_plans.md)
+- [A phase of NULL made a bank](null_phase_makes_a_bank.md)
+- [NULL named a zone of weather](null_weather_zone_is_a_name.md)
+- [An override made offline before the cut was paid](offline_override_before_cut_paid.md)
+- [An offline override was paid if its home moved to another shard](offline_override_then_move_paid.md)
+- [History older than 28 days was counted as used](old_history_counted_as_used.md)
+- [For a week after an outage, devices could not deny wrong clocks](old_outage_mutes_devices.md)
+- [A server of the old cluster joined the restored one uninvited](old_server_joins_restored_cluster.md)
+- [One phase rerated a whole bank](one_phase_row_rerates_bank.md)
+- [One zone in Fahrenheit had a whole batch of weather refused](one_zone_refuses_all_weather.md)
+- [One client's program made every list unreadable](openadr_bad_bytes_break_others.md)
+- [A create after a restore got 201 and cut nobody](openadr_create_after_restore_cuts_nobody.md)
+- [A deeply nested program made every list unreadable](openadr_deep_body_breaks_others.md)
+- [A `PUT` with an earlier start cancelled the event](openadr_earlier_start_cancels.md)
+- [Writing back the shown period tripled a cut](openadr_echoed_period_triples_cut.md)
+- [An edit kept the old `modificationDateTime`](openadr_edit_keeps_modification_time.md)
+- [An extension whose answer was lost could not be taken back](openadr_extension_cannot_be_taken_back.md)
+- [An event was not found by its program's targets](openadr_inherited_targets_ignored.md)
+- [A slow `PUT` undid later changes](openadr_late_put_undoes.md)
+- [OpenADR lost an event that was confirmed after a restore](openadr_loses_confirmed_event.md)
+- [Two priorities were added up after a feeder was renamed](openadr_priority_missed_after_rename.md)
+- [Requests at once broke the rules of programs](openadr_program_checks_race.md)
+- [A `PUT` that got 413 extended the event](openadr_refused_put_is_made.md)
+- [The body of an open event got 400](openadr_repeat_of_open_event_refused.md)
+- [A copy of a create undid an update](openadr_repeated_create_undoes_update.md)
+- [A setpoint got 201 with 86% admitted](openadr_setpoint_rounded_down.md)
+- [A `PUT` that brought an event forward to now got 200](openadr_start_now_ignored.md)
+- [An extension with its intervals out of order cancelled the event](openadr_unordered_intervals_cancel.md)
+- [A date was refused where the clocks change at midnight](opt_out_date_refused_at_midnight_change.md)
+- [An opt-out of tomorrow's event took homes out of tonight's too](opt_out_tomorrow_refuses_call.md)
+- [Three of 10,000 seeds of `TestOrders` admitted more than the homes could give](orders_test_over_admits.md)
+- [Losing the servers just after a call left the whole event an estimate](outage_after_call_settles_on_estimates.md)
+- [Outstanding showed -1 silent homes](outstanding_miscounts_silent_homes.md)
+- [Outstanding read zero while a home was between shards](outstanding_zero_while_moving.md)
+- [An overlapping event took credit from a home that it never held](overlap_takes_credit_from_silent_home.md)
+- [The overload alarm flapped with a meter in whole kW](overload_flaps_with_whole_kw_meter.md)
+- [No overload alarm came while a transformer's devices were silent](overload_unseen_while_devices_silent.md)
+- [No overload alarm came from a meter that was six minutes late](overload_unseen_with_late_meter.md)
+- [An overridden home was shown as held after a failover](overridden_home_shown_held_after_failover.md)
+- [The end of an override cut a compressor's run short](override_end_cuts_minimum_run.md)
+- [An override spilled into the next event](override_spills_into_next_event.md)
+- [The only admin was locked out by a lost answer](own_token_change_locks_out.md)
+- [Removals sent at once left no running majority](parallel_removals_pass_the_check.md)
+- [Plans that no event had booked there vanished from the past ledger](past_ledger_forgets_moved_homes.md)
+- [A paused server took the readings that had waited on it](paused_server_takes_old_readings.md)
+- [Calls to a stalled peer used up a server's files](peer_connections_use_up_files.md)
+- [A power cut dated 1970 stalled its shard](power_cut_note_1970_stalls_shard.md)
+- [Power cuts filled a device's flash with temporary files](power_cuts_leave_temp_files.md)
+- [Preheating warmed rooms more than 1.5 °C above their setpoint](preheated_rooms_too_warm.md)
+- [Preheating began five hours before a cut](preheating_lasts_five_hours.md)
+- [After a rename a preview did not name the event that cut it down](preview_misses_event_after_rename.md)
+- [The printed flags did not rebuild the request](printed_repeat_is_refused.md)
+- [A yes went through after another operator had changed the thing](prompt_ignores_change_meanwhile.md)
+- [A dropped report was acknowledged](puback_for_dropped_report.md)
+- [A stray comma moved a medical flag into the notes](ragged_row_loses_medical_flag.md)
+- [An ask of 80 kW cut 350](raised_ask_cuts_four_times_over.md)
+- [An ask of 160 kW cut 303 once another event was cancelled](raised_ask_outlasts_cancelled_event.md)
+- [An operator's raised limit outlasted a smaller nameplate](raised_limit_outlasts_smaller_nameplate.md)
+- [A setpoint raised just before the cut lifted the baseline](raising_setpoint_before_cut_lifts_baseline.md)
+- [A passing read error erased a device's memory](read_error_erases_device_memory.md)
+- [The reconciler gave and took the same turn without end](reconciler_sends_plans_without_end.md)
+- [Record pages held up a cancel](record_pages_delay_cancel.md)
+- [Many record pages at once killed a server](record_pages_kill.md)
+- [Rows of the record changed after they had been read](record_rows_rewritten.md)
+- [A device that sent back a lost plan was charged no catching up](recovered_plan_owes_nothing.md)
+- [A proxy's sign-in page was taken for success](redirect_reported_as_done.md)
+- [A home that was enrolled again after a restore was not doubted](reenrolled_home_not_doubted_after_restore.md)
+- [A request was refused as overtaken by one that came before it](refused_as_overtaken_by_nothing.md)
+- [A delayed copy of a refused request made the change](refused_request_repeats_as_change.md)
+- [A call for one region cut another's homes](region_call_cuts_other_region.md)
+- [Two sheds or releases passed under one version](release_and_shed_keep_version.md)
+- [A release counted in an event that never began](release_counts_in_cancelled_event.md)
+- [A release was listed twice in its transformer's record](release_listed_twice_by_transformer.md)
+- [Old releases of homes that were never held blocked a new one](release_refused_for_hours.md)
+- [A released home was cut again through its new thermostat](released_home_cut_again.md)
+- [A released home that had not heard was not counted as held](released_offline_home_not_counted_held.md)
+- [A home that was released and then moved was overpaid](released_then_moved_overpaid.md)
+- [Releases after a restore were checked with no forecast](releases_after_restore_overload.md)
+- [Releases counted on medical neighbours to give up their heat](releases_beside_medical_overload.md)
+- [Releases of homes on strips overloaded their transformer](releases_on_strips_overload.md)
+- [A removal that was cut short left the certificate good](removal_cut_short_keeps_certificate.md)
+- [A founder that was removed while off never exited](removed_founder_never_exits.md)
+- [A gateway from a restore on a fast clock could not be removed](removed_gateway_works_after_second_restore.md)
+- [A rename and then a failover lost every model of a feeder](rename_and_failover_lose_models.md)
+- [A rename booked a final home again](rename_books_final_home_again.md)
+- [A rename made a doubted forecast trusted](rename_drops_weather_doubt.md)
+- [A late rename settled a silent home at nothing](rename_settles_silent_home_at_nothing.md)
+- [A repeated export or weather import was recorded twice](repeat_acts_twice.md)
+- [A repeat did not have the first answer](repeat_gives_another_answer.md)
+- [The repeat of a call said that its start had passed](repeated_call_says_start_passed.md)
+- [The repeat of a confirmed derating got 409](repeated_derate_is_refused.md)
+- [The repeat of a reset handed out a later password](repeated_reset_gives_next_password.md)
+- [A replaced thermostat was paid twice](replaced_device_paid_twice.md)
+- [A crash during a replacement at a new address shut the gate for good](replacement_stalls_on_a_crash.md)
+- [With no server up through two cuts, the second is reported 0.15 kW a home low](report_guesses_across_long_outage.md)
+- [A device whose sequence started again was unheard for ten minutes](reports_dropped_after_memory_loss.md)
+- [Announcing a reset recorded a note twice](reset_records_notes_twice.md)
+- [A reset got 404 and took effect](reset_refused_but_done.md)
+- [A restore carried out a retention that had been taken back](restore_carries_out_retention_typo.md)
+- [A restore took away a lost cut that had yet to begin](restore_drops_later_event.md)
+- [After a restore, overridden homes were shown as held](restore_forgets_running_overrides.md)
+- [A restore in mid-cut, from a backup before it, held homes for hours longer](restore_in_cut_holds_homes_all_night.md)
+- [A restore in mid-cut, from a backup before it, paid nothing for the cut](restore_in_cut_settles_at_nothing.md)
+- [A restore in preheating overloaded transformers](restore_in_preheating_overloads.md)
+- [A restore changed things without changing their versions](restore_keeps_versions.md)
+- [A restore on a clock that was behind left no device in doubt](restore_on_slow_clock_skips_doubt.md)
+- [A lost plan was counted for a later event with the same id](restore_twice_counts_homes_armed.md)
+- [A restore that used a removed name let the removed server back in](restore_unrevokes_removed_server.md)
+- [Retention dropped the actions taken during an event that it kept](retention_drops_actions_of_kept_event.md)
+- [Retention ended the alarm of a cluster that had never been backed up](retention_silences_backup_old.md)
+- [The client's own retry undid a later exclusion and freeze](retry_undoes_later_change.md)
+- [A feeder that was silent at two calls was never armed for the second](returning_feeder_misses_second_event.md)
+- [Homes that had missed a cancel made a new peak on their return](returning_homes_make_new_peak.md)
+- [A server at another's old address opened the gate over an old disk](reused_address_opens_gate.md)
+- [safe-to-stop counted on a server that was over a minute behind](safe_to_stop_counts_lagging_server.md)
+- [After a salvage, a reservation blocked its feeder for good](salvage_blocks_feeder_for_good.md)
+- [A salvage into the store copied the store into itself](salvage_copies_itself.md)
+- [After a salvage, a home was in two shards](salvage_leaves_home_in_two_shards.md)
+- [After a salvage, a shard ignored a confirmed cancel](salvage_makes_cancel_void.md)
+- [After a salvage, the ledger took its own plans for those that devices held](salvage_mistakes_held_plan.md)
+- [A disk that could only be read could not be salvaged](salvage_needs_writable_disk.md)
+- [After a salvage, a moved home had its first password again](salvage_resets_moved_homes_password.md)
+- [After a salvage, a revoked password worked again](salvage_revives_revoked_password.md)
+- [A salvage suspended an event that had run](salvage_unbegins_finished_event.md)
+- [A second cancel took silent homes off the first one's count](second_cancel_hides_first.md)
+- [The second of two cancels in a freeze was ignored](second_cancel_ignored.md)
+- [A server from an earlier forcing stopped the majority of a later one](second_forced_gate_stops_majority.md)
+- [A second power cut was paid as a reduction](second_power_cut_is_paid.md)
+- [A second release was in no record of its home](second_release_not_recorded.md)
+- [A second cut in the retention hid behind the first one's acknowledged alarm](second_retention_cut_raises_nothing.md)
+- [`set` did not fill NULL cells](set_option_skips_null_cells.md)
+- [Sheds were admitted at next to nothing](shed_admitted_at_nothing.md)
+- [A shed of one transformer had calls on its whole feeder refused](shed_blocks_calls_on_its_feeder.md)
+- [Sheds that kept their promise were shown as short](shed_falls_short_falsely.md)
+- [A shed held homes behind other transformers for two more hours](shed_holds_other_transformers.md)
+- [A shed lifted a call's rebound ceiling](shed_lifts_feeder_ceiling.md)
+- [A transformer's report of a 12-minute cut had a firm figure of 0](short_cut_transformer_report_firm_zero.md)
+- [A shortening erased a shortfall that still applied](shortening_erases_shortfall.md)
+- [A shortfall from opt-outs was blamed on the forecast](shortfall_blames_forecast.md)
+- [A silent home was unpaid after a restart](silent_home_unpaid_after_restart.md)
+- [Slow clocks went unnoticed](slow_device_clock_unnoticed.md)
+- [A gate that was slow to open was forced with no row in the record](slow_forced_gate_unrecorded.md)
+- [A slow import brought back a replaced battery](slow_import_undoes_replacement.md)
+- [Medical homes on slow links declined every withdrawal](slow_link_keeps_medical_home_held.md)
+- [Exports that nobody read killed a server](slow_record_readers_kill.md)
+- [An ask of 4 kW held 200 homes](small_ask_holds_many_homes.md)
+- [A small run said that no guard had failed, and not that three were never applied](small_run_hides_unjudged_guards.md)
+- [One server that kept standing still blocked all changes](stalling_server_blocks_changes.md)
+- [A server that was cut off said that nothing was outstanding](status_outstanding_zero.md)
+- [One stray reading voided a week of history](stray_reading_voids_history.md)
+- [A stuck server went on exporting to a removed admin](stuck_server_exports_to_removed.md)
+- [After a reconnect surge, whole feeders stayed unarmed](surge_leaves_homes_unarmed.md)
+- [After a reconnect surge, silent homes were promised](surge_promises_silent_homes.md)
+- [An event that a restore had suspended still cut homes beside silent ones](suspended_event_still_cuts.md)
+- [A restored cluster sent the plan of a suspended event to a device that never had it](suspended_plan_sent_after_restore.md)
+- [3.500 W was read as 3.5 W in a file with tabs](thousands_point_read_as_decimal.md)
+- [A tighter floor was ignored in a freeze](tighter_floor_ignored_in_freeze.md)
+- [Two outputs had the wrong time zone](times_in_wrong_zone.md)
+- [The list of transformers gave an old limit with the new version](transformer_list_old_limit_new_version.md)
+- [Two devices of a later generation ignored every plan](two_devices_deaf_after_second_restore.md)
+- [Of two extensions at once, the first was told what the second was promised](two_extensions_promise_twice.md)
+- [One or two devices with the right time stopped the cluster](two_right_witnesses_stop_cluster.md)
+- [A power cut with no end counted as a reduction](undated_power_cut_counted_as_reduction.md)
+- [A derating that had been undone kept medical homes held](undone_derating_blocks_medical.md)
+- [A home that was unenrolled after a restore kept its lost plan](unenrol_after_restore_leaves_home_cut.md)
+- [An unenrolled home was shown as it no longer was](unenrolled_home_old_value_new_version.md)
+- [Unenrolling a home that an import had removed was not recorded](unenrolling_removed_home_unrecorded.md)
+- [Unenrolling changed a past event's counts](unenrolling_rewrites_past_counts.md)
+- [A home that kept its plan unheard had no row](unheard_home_gets_no_row.md)
+- [Weather for zones with no transformer filled every server](unknown_weather_zones_kill_all.md)
+- [A plan sent back with unpacked caps was read as a release](unpacked_caps_read_as_release.md)
+- [After an upgrade, a cancel missed homes that had moved to another shard](upgrade_cancel_misses_moved_home.md)
+- [Final settlement rows changed when data of format 1 or 2 was upgraded](upgrade_changes_final_settlement.md)
+- [A derating after an upgrade changed no plan](upgrade_derating_not_withdrawn.md)
+- [An upgrade forgot a cancel that had yet to reach the plans](upgrade_forgets_cancel_in_freeze.md)
+- [The gate could not be forced when a server was lost in an upgrade](upgrade_gate_cannot_be_forced.md)
+- [An upgrade turned imported opt-outs into operators' own](upgrade_pins_imported_opt_outs.md)
+- [An upgrade forgot which homes had been released](upgrade_unmarks_release.md)
+- [A viewer could void an operator's console link](viewer_voids_console_links.md)
+- [A promise ignored a forecast that had turned warmer](warmer_forecast_ignored_in_promise.md)
+- [One weather point in the year 6053 stopped every server for good](weather_date_crashes_all_for_good.md)
+- [A weather file with a zone in each row killed a server](weather_import_exhausts_memory.md)
+- [A 503 for one alarm held up all the others](webhook_one_alarm_holds_up_all.md)
+- [A receiver that answered 400 to everything lost alarms](webhook_outage_loses_alarms.md)
+- [Weather from six weeks ago proposed a winter rating](winter_rating_from_stale_weather.md)
+- [Two devices counted as four witnesses when their shard moved](witnesses_counted_twice.md)
+- [A note dated a year ahead hid later ones](wrong_date_on_note_hides_later_notes.md)
+- [A reading with no time was counted as used](zero_time_reading_counted_as_used.md)
+- [CST was Chicago's in Havana and Shanghai](zone_letters_beat_time_zone.md)

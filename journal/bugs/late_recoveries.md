@@ -1,0 +1,8 @@
+# Some scenarios still recover late, or above a limit
+
+- **Status:** open
+- **Found by:** the review of 83ba994
+- **How it showed:** `untidy` and `low-watts` fail `recovery`, `late-call` fails `feeder_rebound`, and `derated` fails `over_limit`.
+- **Cause:** Not found. `low-watts` takes 362 minutes even with true watts, so that grid has no margin for an error in them.
+- **Fix:** None yet. `late-call` no longer fails `recovery` or `added_overload`.
+- **Test:** `TestGuardsHoldInEveryKindOfScenario` in internal/verify/sim/virtual, where each is a known failure
