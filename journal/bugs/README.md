@@ -14,19 +14,13 @@ One entry for each bug: who found it, how it showed, its cause, the fix and the 
 - [A receiver that takes every other post had an alarm set aside](half_down_receiver_sets_alarm_aside.md)
 - [A forced gate that lost nothing kept an admitted event from being armed](harmless_force_drops_promised_event.md)
 - [Some scenarios still recover late, or above a limit](late_recoveries.md)
-- [Leaving server opens gate](leaving_server_opens_gate.md)
 - [The report is 0.8 kW a home too low in rooms with light air and heavy walls](light_rooms_underreported.md)
-- [Removed row refuses other import](removed_row_refuses_other_import.md)
 - [The report is about 0.1 kW a home low for heavy houses after sunset](report_lags_heavy_houses_at_sunset.md)
 - [rough-night fails its guards on some seeds](rough_night_fails_guards.md)
 - [The report of a day's second event is off after a night setback](second_event_report_misses_echo.md)
 - [Second plans stall and chill](second_plans_stall_and_chill.md)
-- [Second vendor drops first history](second_vendor_drops_first_history.md)
 - [In a freeze, a small cancel broke another event's promise](small_cancel_breaks_other_promise.md)
-- [Small correction drops whole history](small_correction_drops_whole_history.md)
 - [A smaller ask got less than a larger one](smaller_ask_gets_less.md)
-- [Upgrade from 83ba994 unmarks release](upgrade_from_83ba994_unmarks_release.md)
-- [Weather for other hours refused](weather_for_other_hours_refused.md)
 - [A wrong meter that looks ordinary can hide a real surge](wrong_meter_hides_a_surge.md)
 
 ## Fixed
@@ -166,6 +160,7 @@ One entry for each bug: who found it, how it showed, its cause, the fix and the 
 - [A slow weather feed undid a later one](late_weather_feed_undoes.md)
 - [Cancelling the later of two events left its holds in the plans](later_cancel_keeps_cut.md)
 - [A later event's homes were counted in an earlier one](later_event_counted_in_earlier.md)
+- [The gate opened without a server that was being removed, and a confirmed change was lost](leaving_server_opens_gate.md)
 - [A limit that equalled the nameplate was forgotten](limit_equal_to_nameplate_is_forgotten.md)
 - [A link on a very slow path never got a report through](link_never_reports_on_slow_path.md)
 - [A long id without its leading zero was added as a new home](long_damaged_id_not_challenged.md)
@@ -276,6 +271,7 @@ One entry for each bug: who found it, how it showed, its cause, the fix and the 
 - [A removal that was cut short left the certificate good](removal_cut_short_keeps_certificate.md)
 - [A founder that was removed while off never exited](removed_founder_never_exits.md)
 - [A gateway from a restore on a fast clock could not be removed](removed_gateway_works_after_second_restore.md)
+- [An unrelated removed row refused an import that was on its way](removed_row_refuses_other_import.md)
 - [A rename and then a failover lost every model of a feeder](rename_and_failover_lose_models.md)
 - [A rename booked a final home again](rename_books_final_home_again.md)
 - [A rename made a doubted forecast trusted](rename_drops_weather_doubt.md)
@@ -323,6 +319,7 @@ One entry for each bug: who found it, how it showed, its cause, the fix and the 
 - [A second power cut was paid as a reduction](second_power_cut_is_paid.md)
 - [A second release was in no record of its home](second_release_not_recorded.md)
 - [A second cut in the retention hid behind the first one's acknowledged alarm](second_retention_cut_raises_nothing.md)
+- [One vendor's device history dropped another's](second_vendor_drops_first_history.md)
 - [`set` did not fill NULL cells](set_option_skips_null_cells.md)
 - [Sheds were admitted at next to nothing](shed_admitted_at_nothing.md)
 - [A shed of one transformer had calls on its whole feeder refused](shed_blocks_calls_on_its_feeder.md)
@@ -339,7 +336,9 @@ One entry for each bug: who found it, how it showed, its cause, the fix and the 
 - [Medical homes on slow links declined every withdrawal](slow_link_keeps_medical_home_held.md)
 - [Exports that nobody read killed a server](slow_record_readers_kill.md)
 - [An ask of 4 kW held 200 homes](small_ask_holds_many_homes.md)
+- [A small correction dropped a whole history that was on its way](small_correction_drops_whole_history.md)
 - [A small run said that no guard had failed, and not that three were never applied](small_run_hides_unjudged_guards.md)
+- [An export that the client had given up on could pass for a whole one](stalled_export_passes_for_whole.md)
 - [One server that kept standing still blocked all changes](stalling_server_blocks_changes.md)
 - [A server that was cut off said that nothing was outstanding](status_outstanding_zero.md)
 - [One stray reading voided a week of history](stray_reading_voids_history.md)
@@ -368,12 +367,14 @@ One entry for each bug: who found it, how it showed, its cause, the fix and the 
 - [Final settlement rows changed when data of format 1 or 2 was upgraded](upgrade_changes_final_settlement.md)
 - [A derating after an upgrade changed no plan](upgrade_derating_not_withdrawn.md)
 - [An upgrade forgot a cancel that had yet to reach the plans](upgrade_forgets_cancel_in_freeze.md)
+- [An upgrade from 83ba994 unmarked homes that had just been released](upgrade_from_83ba994_unmarks_release.md)
 - [The gate could not be forced when a server was lost in an upgrade](upgrade_gate_cannot_be_forced.md)
 - [An upgrade turned imported opt-outs into operators' own](upgrade_pins_imported_opt_outs.md)
 - [An upgrade forgot which homes had been released](upgrade_unmarks_release.md)
 - [A viewer could void an operator's console link](viewer_voids_console_links.md)
 - [A promise ignored a forecast that had turned warmer](warmer_forecast_ignored_in_promise.md)
 - [One weather point in the year 6053 stopped every server for good](weather_date_crashes_all_for_good.md)
+- [Late weather was refused though no later feed had its hours](weather_for_other_hours_refused.md)
 - [A weather file with a zone in each row killed a server](weather_import_exhausts_memory.md)
 - [A 503 for one alarm held up all the others](webhook_one_alarm_holds_up_all.md)
 - [A receiver that answered 400 to everything lost alarms](webhook_outage_loses_alarms.md)
