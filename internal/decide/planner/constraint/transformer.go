@@ -96,7 +96,9 @@ func (t *Transformer) Close(f *Frame, outlook *forecast.Transformer, overriding 
 		if first {
 			reserve = max(0, reserve-t.Surge(share)) // the allowances of homes that are off stand in for overrides
 		}
-		room.Other, room.Reserve = append(room.Other, outlook.Other[f.block(from)]), append(room.Reserve, measure.Watts(reserve))
+		// The ledger counts an export as no load, and so withholds that much itself.
+		exported := measure.Clamp(-l.Other, 0, max(0, min(l.Withheld, reserve)))
+		room.Other, room.Reserve = append(room.Other, outlook.Other[f.block(from)]), append(room.Reserve, measure.Watts(reserve-exported))
 		t.margins = append(t.margins, t.Limit-l.Other-reserve-available)
 	}
 	for k := range f.Steps {
