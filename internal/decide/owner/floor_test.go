@@ -62,3 +62,26 @@ func TestNoPlanIsIssuedWithAFloorUnderTwelveDegrees(t *testing.T) {
 		}
 	}
 }
+
+func TestSecondPlansOnATightTransformerKeepHomesWarm(t *testing.T) {
+	const setpoint, deepest = 21, 1.95
+	for limit := protocol.Watts(66_000); limit <= 72_000; limit += 2000 {
+		r := newRig(t, 1, 20)
+		r.setLimit(limit)
+		r.run(8 * 60)
+		order := r.order(1)
+		order.End, order.AskPerHome = order.Start+120, 1000
+		r.decide(order)
+		r.run(8)
+		armed := r.armed()
+		r.each(func(h *home) { h.mute, h.deaf = true, true })
+		coldest := float64(setpoint)
+		for range 17 * 60 {
+			r.run(1)
+			r.each(func(h *home) { coldest = min(coldest, h.indoor) })
+		}
+		if armed == 0 || coldest < setpoint-deepest {
+			t.Errorf("under a limit of %d W, %d homes have plans, and the coldest fell to %.2f °C", limit, armed, coldest)
+		}
+	}
+}

@@ -189,7 +189,7 @@ func (r *round) wishes(s *site, all bool) []compile.Wish {
 				plan.Events, plan.CutEnd = s.servedBy(i).events, s.servedBy(i).cutEnd
 			}
 			compile.Render(plan, m.plan, &r.Timeline, s.Site, u)
-			wish := compile.Wish{Account: m.account, Slot: s.view.Ledger.Accounts[m.account].Slot, Plan: plan, Near: s.servedBy(i).near, Slack: r.slack(u)}
+			wish := compile.Wish{Account: m.account, Slot: s.view.Ledger.Accounts[m.account].Slot, Plan: plan, Near: s.servedBy(i).near, Slack: r.slack(u), First: r.First}
 			if u.KeptUntil > 0 {
 				wish.From = r.Boundary(u.KeptUntil, s.Phase)
 			}

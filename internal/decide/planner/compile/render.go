@@ -35,6 +35,8 @@ type Wish struct {
 	Near bool
 	// Slack is how much more its home could go without than it does under the plan, and stay off its floor.
 	Slack ledger.WattMinutes
+	// First means that it comes from a round of first plans, which no wave may follow.
+	First bool
 }
 
 // Expected returns the plan that a device will most likely follow, or nil if none is in force.

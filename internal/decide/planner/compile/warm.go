@@ -21,7 +21,8 @@ func (f *fitter) keepWarm(a *attempt) bool {
 	}
 	most := f.deepest(account, a.wished) + a.Slack
 	if a.old == nil {
-		return f.deepest(account, plan.Caps) <= most
+		// Outside a round of first plans, to drop it would stall the waves that are to fill it in.
+		return !a.First || f.deepest(account, plan.Caps) <= most
 	}
 	most = max(most, f.deepest(account, a.old.Caps))
 	for range maxKept {
