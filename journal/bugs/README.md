@@ -15,10 +15,10 @@ One entry for each bug: who found it, how it showed, its cause, the fix and the 
 - [A forced gate that lost nothing kept an admitted event from being armed](harmless_force_drops_promised_event.md)
 - [Some scenarios still recover late, or above a limit](late_recoveries.md)
 - [The report is 0.8 kW a home too low in rooms with light air and heavy walls](light_rooms_underreported.md)
+- [A minute of a past ledger had no bookings](past_ledger_minute_missing_under_load.md)
 - [The report is about 0.1 kW a home low for heavy houses after sunset](report_lags_heavy_houses_at_sunset.md)
 - [rough-night fails its guards on some seeds](rough_night_fails_guards.md)
 - [The report of a day's second event is off after a night setback](second_event_report_misses_echo.md)
-- [Second plans stall and chill](second_plans_stall_and_chill.md)
 - [In a freeze, a small cancel broke another event's promise](small_cancel_breaks_other_promise.md)
 - [A smaller ask got less than a larger one](smaller_ask_gets_less.md)
 - [A wrong meter that looks ordinary can hide a real surge](wrong_meter_hides_a_surge.md)
@@ -316,6 +316,7 @@ One entry for each bug: who found it, how it showed, its cause, the fix and the 
 - [A second cancel took silent homes off the first one's count](second_cancel_hides_first.md)
 - [The second of two cancels in a freeze was ignored](second_cancel_ignored.md)
 - [A server from an earlier forcing stopped the majority of a later one](second_forced_gate_stops_majority.md)
+- [Waves on a tight transformer stalled, and left homes cold](second_plans_stall_and_chill.md)
 - [A second power cut was paid as a reduction](second_power_cut_is_paid.md)
 - [A second release was in no record of its home](second_release_not_recorded.md)
 - [A second cut in the retention hid behind the first one's acknowledged alarm](second_retention_cut_raises_nothing.md)
@@ -338,6 +339,7 @@ One entry for each bug: who found it, how it showed, its cause, the fix and the 
 - [An ask of 4 kW held 200 homes](small_ask_holds_many_homes.md)
 - [A small correction dropped a whole history that was on its way](small_correction_drops_whole_history.md)
 - [A small run said that no guard had failed, and not that three were never applied](small_run_hides_unjudged_guards.md)
+- [A street with snow on its solar panels was overloaded after a cut](snow_on_solar_overloads.md)
 - [An export that the client had given up on could pass for a whole one](stalled_export_passes_for_whole.md)
 - [One server that kept standing still blocked all changes](stalling_server_blocks_changes.md)
 - [A server that was cut off said that nothing was outstanding](status_outstanding_zero.md)
