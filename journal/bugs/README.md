@@ -69,6 +69,7 @@ One entry for each bug: who found it, how it showed, its cause, the fix and the 
 - ["Everything" in the record showed only operators’ actions](console_everything_is_only_actions.md)
 - [The console linked to stopped servers](console_links_to_stopped_servers.md)
 - [The opt-out dialogs did other than they said](console_opt_out_dialogs_mislead.md)
+- [The console and the server rounded one figure two ways](console_rounds_halves_up.md)
 - [Several screens of the console showed something false](console_shows_false_figures.md)
 - [A home’s story hid the plan that held it](console_story_hides_the_holding_plan.md)
 - [An unknown scope in the address planned for the whole fleet](console_unknown_scope_is_whole_fleet.md)

@@ -7,7 +7,9 @@ const dayMs = 24 * 60 * minuteMs;
 
 /** @param {number} value */
 export function number(value, digits = 0) {
-  const rounded = Number(value.toFixed(digits)) + 0; // adding zero turns -0 into 0
+  // An exact half goes to the even digit, as it does in the server's messages and on the command line.
+  const half = Math.abs(value * 2 ** (digits + 1)) % 2 === 1;
+  const rounded = (half ? (2 * Math.round((value * 10 ** digits) / 2)) / 10 ** digits : Number(value.toFixed(digits))) + 0; // adding zero turns -0 into 0
   return rounded.toLocaleString('en', { minimumFractionDigits: digits, maximumFractionDigits: digits });
 }
 
