@@ -350,6 +350,7 @@ One entry for each bug: who found it, how it showed, its cause, the fix and the 
 - [After a reconnect surge, silent homes were promised](surge_promises_silent_homes.md)
 - [An event that a restore had suspended still cut homes beside silent ones](suspended_event_still_cuts.md)
 - [A restored cluster sent the plan of a suspended event to a device that never had it](suspended_plan_sent_after_restore.md)
+- [The test of retries failed whenever its drain moved the control group's leader](test_of_retries_forbade_a_new_leader.md)
 - [3.500 W was read as 3.5 W in a file with tabs](thousands_point_read_as_decimal.md)
 - [A tighter floor was ignored in a freeze](tighter_floor_ignored_in_freeze.md)
 - [Two outputs had the wrong time zone](times_in_wrong_zone.md)
