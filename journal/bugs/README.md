@@ -15,7 +15,6 @@ One entry for each bug: who found it, how it showed, its cause, the fix and the 
 - [A forced gate that lost nothing kept an admitted event from being armed](harmless_force_drops_promised_event.md)
 - [Some scenarios still recover late, or above a limit](late_recoveries.md)
 - [The report is 0.8 kW a home too low in rooms with light air and heavy walls](light_rooms_underreported.md)
-- [A minute of a past ledger had no bookings](past_ledger_minute_missing_under_load.md)
 - [The report is about 0.1 kW a home low for heavy houses after sunset](report_lags_heavy_houses_at_sunset.md)
 - [rough-night fails its guards on some seeds](rough_night_fails_guards.md)
 - [The report of a day's second event is off after a night setback](second_event_report_misses_echo.md)
@@ -233,6 +232,7 @@ One entry for each bug: who found it, how it showed, its cause, the fix and the 
 - [The only admin was locked out by a lost answer](own_token_change_locks_out.md)
 - [Removals sent at once left no running majority](parallel_removals_pass_the_check.md)
 - [Plans that no event had booked there vanished from the past ledger](past_ledger_forgets_moved_homes.md)
+- [The test of a past ledger forbade a minute that is listed as not kept](past_ledger_minute_missing_under_load.md)
 - [A paused server took the readings that had waited on it](paused_server_takes_old_readings.md)
 - [Calls to a stalled peer used up a server's files](peer_connections_use_up_files.md)
 - [A power cut dated 1970 stalled its shard](power_cut_note_1970_stalls_shard.md)

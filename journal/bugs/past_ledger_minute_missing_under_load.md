@@ -1,8 +1,8 @@
-# A minute of a past ledger had no bookings
+# The test of a past ledger forbade a minute that is listed as not kept
 
-- **Status:** open; not reproduced
-- **Found by:** `TestHomesTransformersAndAlarmsInTheBrowser`, at c5a9536
-- **How it showed:** Once, on a machine that was also running every scenario, the first of five past minutes had a limit and a meter reading but no bookings. Twenty more runs, ten at a time, did not show it.
-- **Cause:** Not found. A change of owner in that minute would do it, and the ledger would then list the minute as `not_kept`. The run did not keep that list.
-- **Fix:** None yet. The test is unchanged.
-- **Test:** `TestHomesTransformersAndAlarmsInTheBrowser` in internal/operate/console, now and then
+- **Status:** fixed
+- **Found by:** that test, at c5a9536
+- **How it showed:** Twice, in runs of the whole suite, the first of five past minutes had no bookings.
+- **Cause:** The test was wrong. In 2 of 28 runs side by side, the ledger listed that same minute as `not_kept`, as it may after a change of owner or a stall. A late first booking was the other guess; it was at 16:40 in every run.
+- **Fix:** The test wants figures for every minute after those listed, and at least one such minute. Nobody else has yet checked it by planting errors.
+- **Test:** `TestHomesTransformersAndAlarmsInTheBrowser` in internal/operate/console

@@ -29,6 +29,18 @@ func must(t *testing.T, err error) {
 	}
 }
 
+// keptFrom returns the first minute that must have figures: the one after any that the ledger lists as lost to a change of owner.
+func keptFrom(t *testing.T, town apitest.Town, transformer string, from time.Time) (kept time.Time) {
+	ledger, err := town.Admin.Ledger(t.Context(), transformer, schema.Span{From: from, Until: from.Add(5 * time.Minute)})
+	must(t, err)
+	for _, gap := range ledger.NotKept {
+		if gap.Until.After(kept) {
+			kept = gap.Until
+		}
+	}
+	return kept
+}
+
 // The event is in the west, behind t0 to t2. Behind t3 to t5, which h50 is among, nothing is called.
 func TestHomesTransformersAndAlarmsInTheBrowser(t *testing.T) {
 	town, shared := atTheConsole(t)
@@ -137,8 +149,16 @@ func TestHomesTransformersAndAlarmsInTheBrowser(t *testing.T) {
 		b.fill("[name=until]", "2027-01-18T16:50")
 		b.click("button", "Show")
 		b.await("tbody:has(tr:nth-child(5):last-child)", "Jan 18, 16:45 EST")
-		if figures := b.text(`document.querySelector('tbody').textContent`); strings.Contains(figures, "–") {
-			t.Errorf("some figures are missing: %s", figures)
+		first := time.Date(2027, time.January, 18, 21, 45, 0, 0, time.UTC)
+		kept := keptFrom(t, town, "t1", first)
+		if kept.After(first.Add(4 * time.Minute)) {
+			t.Errorf("none of the minutes is kept, but those from %v", kept)
+		}
+		for i := range 5 {
+			figures := b.text(fmt.Sprintf(`document.querySelector('tbody').rows[%d].textContent`, i))
+			if strings.Contains(figures, "–") && !first.Add(time.Duration(i)*time.Minute).Before(kept) {
+				t.Errorf("some figures are missing, though minutes are kept from %v: %s", kept, figures)
+			}
 		}
 		b.click("a", "Last night")
 		b.await(".limits", "Jan 17, 12:00 EST to Jan 18, 12:00 EST")
