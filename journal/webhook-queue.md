@@ -26,3 +26,6 @@ which keeps the order. It was wrong both ways. A receiver that rejects empty lis
 Now the sender tries a later alarm, and then the first again. Only if the one succeeds and the other fails is it set aside. The price is that one alarm can arrive early.
 
 An alarm that is set aside is offered again every ten minutes while it lasts. Dropping it would lose every alarm to a receiver that answers 400 to all of them until someone mends it.
+
+**A receiver that is half down.** With every other post taken, the first alarm failed and the later one succeeded, round after round, so the first was set aside. Asking for more rounds does not help, since the two stay in step.
+The first alarm is now posted eight times in a row before any other is tried. In the table above, the receiver that answers 500 to one alarm now takes 65 posts.

@@ -1,9 +1,12 @@
 package owner_test
 
 import (
+	"slices"
 	"testing"
 
 	"northmere.example/rebound/device"
+	"northmere.example/rebound/internal/decide/owner"
+	"northmere.example/rebound/internal/state/shard"
 	"northmere.example/rebound/protocol"
 	"northmere.example/rebound/schema"
 )
@@ -29,5 +32,50 @@ func TestOverridesOutlastAFactoryResetThatNobodyAnnounced(t *testing.T) {
 		}
 		h.store = device.RAMStore{}
 		r.boot(h)
+	}
+}
+
+func TestAnAnnouncedResetEndsNoOverrideOrRelease(t *testing.T) {
+	override := func(r *rig, h *home) { h.heater.Override(r.timer(), 0) }
+	release := func(r *rig, h *home) { r.change(&shard.FreeHome{Home: h.id, Force: true}) }
+	for name, c := range map[string]struct {
+		after int
+		free  func(*rig, *home)
+		wiped bool
+	}{
+		"overridden before the cut":         {1, override, true},
+		"overridden in the cut":             {20, override, true},
+		"overridden, and never truly reset": {20, override, false},
+		"released before the cut":           {1, release, true},
+		"released in the cut":               {20, release, true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			r := newRig(t, 1, 20)
+			order := r.order(1)
+			order.AskPerHome = 10_000
+			r.decide(order)
+			r.run(c.after)
+			h := r.homes[slices.IndexFunc(r.homes, func(h *home) bool { return h.heater.Plan() != nil })]
+			c.free(r, h)
+			r.run(1)
+			until := r.state.Devices[r.slot(h)].OverriddenUntil
+			if c.wiped {
+				h.store = device.RAMStore{}
+				r.boot(h)
+			}
+			r.change(&shard.Revoke{Device: h.device, Reset: true})
+			if got := r.state.Devices[r.slot(h)].OverriddenUntil; got != until || until < order.End {
+				t.Errorf("it was free until %d, and now until %d", until, got)
+			}
+			for r.minute(0) < order.End {
+				r.run(1)
+				if plan := h.heater.Plan(); h.heater.Mode() == protocol.ModePlan && plan.Caps.At(r.minute(0)) != protocol.Free {
+					t.Fatalf("%d minutes into the cut it is held by %+v", r.minute(0)-order.Start, plan)
+				}
+			}
+			if status := r.view(owner.Query{EventStatus: 1}).EventStatus; status.Homes.Overriding != 1 || !status.Outstanding.InForce() {
+				t.Errorf("the event has %+v and %+v", status.Homes, status.Outstanding)
+			}
+		})
 	}
 }

@@ -1,8 +1,8 @@
 // Package webhook posts a queue of alarms to a receiver whose limits are unknown.
 //
 // A post that fails is tried again at half the size, which finds both a limit on bodies and a receiver too slow
-// for a large one. When the head of the queue fails by itself, a later alarm is tried. No status tells an outage from
-// the refusal of one alarm, so the head is set aside only if it fails again while others are taken.
+// for a large one. When the head of the queue fails by itself, time after time, a later alarm is tried. No status
+// tells an outage from the refusal of one alarm, so the head is set aside only if it fails again while others are taken.
 package webhook
 
 import (
@@ -14,6 +14,7 @@ import (
 	"maps"
 	"net/http"
 	"net/url"
+	"os"
 	"slices"
 	"time"
 
@@ -24,6 +25,9 @@ const (
 	// MaxAlarms in one post come to about 30 KB, which common receivers take on their defaults.
 	MaxAlarms = 100
 	timeout   = 10 * time.Second
+	// persistence is how often in a row the head is posted before that counts as a failure. Behind a balancer, only some
+	// of a receiver's machines may be down. A post that times out counts for half, so as to hold up the rest no longer.
+	persistence = 8
 	// suspicion is how often an alarm must fail between others that are taken, to be set aside. Once is enough if the status blames the body.
 	suspicion    = 3
 	firstWait    = time.Second
@@ -42,6 +46,7 @@ var client = &http.Client{
 type Sender struct {
 	size     int // of the next post; zero means MaxAlarms
 	failures int // in a row, of the head by itself
+	tries    int // towards persistence
 	// working means that the last post was taken, and probing that the next is of a later notice.
 	working, probing bool
 	// doubted is the last notice that was in a post which failed. strikes counts how often the head has failed again just after a success.
@@ -54,7 +59,7 @@ type Sender struct {
 }
 
 // Send makes one post from a queue, which must not be empty. It returns what became
-// of its notices, or nil if it is to try others, and how long to wait before the next call.
+// of its notices, or nil if it is to try again, and how long to wait before the next call.
 func (s *Sender) Send(ctx context.Context, address string, queue []control.Notice) (_ *control.Posted, wait time.Duration) {
 	maps.DeleteFunc(s.failed, func(number uint64, _ bool) bool { return number <= queue[0].Number })
 	if s.probing && len(queue) > 1 {
@@ -64,8 +69,14 @@ func (s *Sender) Send(ctx context.Context, address string, queue []control.Notic
 	batch := queue[:min(s.size, len(queue))]
 	last := batch[len(batch)-1]
 	status, err := post(ctx, address, batch)
+	if s.tries++; os.IsTimeout(err) {
+		s.tries += persistence/2 - 1
+	}
+	if err != nil && len(batch) == 1 && s.tries < persistence {
+		return nil, 0
+	}
 	again := s.working && last.Number <= s.doubted
-	s.working, s.probing = err == nil, false
+	s.working, s.probing, s.tries = err == nil, false, 0
 	if err == nil {
 		s.size, s.failures, s.strikes, s.misses, s.early = min(s.size+s.size/4+1, MaxAlarms), 0, 0, 0, 0
 		return &control.Posted{Through: last.Number}, 0

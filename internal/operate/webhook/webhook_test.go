@@ -58,7 +58,7 @@ func TestEveryAlarmThatAReceiverTakesArrivesOnceAndInOrder(t *testing.T) {
 			var sender webhook.Sender
 			for try := 0; len(queue) > 0 && try < alarms; try++ {
 				if posted, _ := sender.Send(t.Context(), pager.URL, queue); posted != nil {
-					queue = slices.DeleteFunc(queue, func(n control.Notice) bool { return n.Number <= posted.Through || n.Number == posted.Early })
+					queue = without(queue, posted)
 					if posted.Refused {
 						setAside = append(setAside, posted.Through)
 					}
@@ -93,17 +93,10 @@ func TestARunOfRefusedAlarmsHoldsUpNoOtherForLong(t *testing.T) {
 		}
 	}))
 	defer pager.Close()
-	var queue []control.Notice
-	for n := uint64(1); n <= alarms; n++ {
-		queue = append(queue, control.Notice{Number: n, JSON: strconv.AppendUint(nil, n, 10)})
-	}
-	var sender webhook.Sender
+	queue, sender := notices(alarms), webhook.Sender{}
 	for waited := time.Duration(0); waited < 2*time.Minute; {
 		posted, wait := sender.Send(t.Context(), pager.URL, queue)
-		if waited += wait; posted != nil {
-			queue = slices.DeleteFunc(queue, func(n control.Notice) bool { return n.Number <= posted.Through || n.Number == posted.Early })
-		}
-		if len(queue) == 0 {
+		if waited, queue = waited+wait, without(queue, posted); len(queue) == 0 {
 			break
 		}
 	}
@@ -113,4 +106,48 @@ func TestARunOfRefusedAlarmsHoldsUpNoOtherForLong(t *testing.T) {
 			t.Fatalf("alarm %d arrived %d times; %d arrived in all", n, taken[n], len(taken))
 		}
 	}
+}
+
+// Behind a balancer, some of a receiver's machines may be down while others work.
+func TestAReceiverThatIsPartlyDownGetsEveryAlarmInOrder(t *testing.T) {
+	const alarms = 60
+	for _, status := range []int{http.StatusBadGateway, http.StatusBadRequest} {
+		for machines := 2; machines <= 5; machines++ {
+			for outage := range 24 {
+				var taken []uint64
+				posts := 0
+				pager := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+					var body struct{ Alarms []uint64 }
+					if posts++; json.NewDecoder(r.Body).Decode(&body) != nil || posts <= outage || posts%machines != 0 {
+						w.WriteHeader(status)
+					} else {
+						taken = append(taken, body.Alarms...)
+					}
+				}))
+				queue, sender := notices(alarms), webhook.Sender{}
+				for try := 0; len(queue) > 0 && try < 20*alarms; try++ {
+					posted, _ := sender.Send(t.Context(), pager.URL, queue)
+					queue = without(queue, posted)
+				}
+				pager.Close()
+				// The outage may end just as a later alarm is tried, which then comes first.
+				if len(taken) != alarms || !slices.IsSorted(taken[1:]) {
+					t.Fatalf("with one of %d machines back after %d posts, and the rest answering %d, it took %v", machines, outage, status, taken)
+				}
+			}
+		}
+	}
+}
+
+func notices(count uint64) (queue []control.Notice) {
+	for n := uint64(1); n <= count; n++ {
+		queue = append(queue, control.Notice{Number: n, JSON: strconv.AppendUint(nil, n, 10)})
+	}
+	return queue
+}
+
+func without(queue []control.Notice, posted *control.Posted) []control.Notice {
+	return slices.DeleteFunc(queue, func(n control.Notice) bool {
+		return posted != nil && (n.Number <= posted.Through || n.Number == posted.Early)
+	})
 }

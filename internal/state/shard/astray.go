@@ -73,7 +73,7 @@ func (s *Stray) apply(a *applier) error {
 			d.enter(grid.Episode{Kind: grid.PlanForgotten, From: a.now, By: a.now, Until: end})
 		}
 		if f.Cause == OnCourse {
-			d.OverriddenUntil, d.Astray = max(d.Astray.Former, d.ReleasedUntil, d.FreedUntil()), Astray{}
+			d.comeBack()
 		} else {
 			d.OverriddenUntil, d.Astray.Cause = max(d.OverriddenUntil, end), f.Cause
 			t := a.Transformers[d.Transformer]
@@ -81,6 +81,13 @@ func (s *Stray) apply(a *applier) error {
 		}
 	}
 	return nil
+}
+
+// comeBack ends a device's time astray, and leaves any true override or release.
+func (p *Papers) comeBack() {
+	if p.Astray.Cause != OnCourse {
+		p.OverriddenUntil, p.Astray = max(p.Astray.Former, p.ReleasedUntil, p.FreedUntil()), Astray{}
+	}
 }
 
 // presumeOverride takes a device to be overridden until the end of the plan that it holds. Its note, if that comes, says better.

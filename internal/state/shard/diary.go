@@ -140,13 +140,20 @@ func (p *Papers) FreedUntil() (until protocol.Minute) {
 	return until
 }
 
-// startAfresh follows a factory reset that an operator has announced.
-func (p *Papers) startAfresh(now protocol.Minute) {
-	p.NoteMarks = NoteMarks{Latest: p.Latest, Recent: p.Recent, Announced: true}
-	p.OverriddenUntil, p.Astray, p.Episodes = 0, Astray{}, slices.Clone(p.Episodes)
-	for i := range p.Episodes {
-		if e := &p.Episodes[i]; e.Kind == grid.Overridden {
-			e.Until = min(e.Until, now)
-		}
+// startAfresh follows a factory reset that an operator has announced. The device has forgotten any override,
+// which its resident is owed all the same, so it is sent a plan with no caps in place of the one that it held.
+func (a *applier) startAfresh(slot grid.Slot) {
+	d, account := &a.Devices[slot], a.Account(slot)
+	d.NoteMarks = NoteMarks{Latest: d.Latest, Recent: d.Recent, Announced: true}
+	if d.comeBack(); account == nil {
+		return
+	}
+	if account.Held = 0; d.OverriddenUntil <= a.now {
+		return
+	}
+	account.Abort()
+	if newest := account.Newest(); newest != nil && newest.End() > a.now {
+		a.lift(slot, newest.Events, d.OverriddenUntil)
+		a.changed(d.Transformer)
 	}
 }

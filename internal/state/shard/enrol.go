@@ -287,10 +287,7 @@ func (r *Revoke) apply(a *applier) error {
 	d.Serial, d.RevokedIn = max(r.Serial, d.Serial+1), a.Generation
 	a.result.Revoked = append(a.result.Revoked, slot)
 	if r.Reset {
-		d.startAfresh(a.now)
-		if account := a.Account(slot); account != nil {
-			account.Held = 0
-		}
+		a.startAfresh(slot)
 		a.result.Reset = append(a.result.Reset, slot)
 	}
 	a.result.Devices = append(a.result.Devices, slot)
