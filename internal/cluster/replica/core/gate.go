@@ -183,8 +183,7 @@ func (g *group) canvass() canvass {
 	})
 	quorate := len(newest.Voters)-len(silent) >= Majority(len(newest.Voters))
 	missing := slices.DeleteFunc(silent, c.vanished)
-	// To remove a server that is down is to do without its disk. One that was running is
-	// waited for: its acknowledgements count until it is out, so it may hold the only copy.
+	// Any other leaver is waited for: its acknowledgements count until it is out, so it may hold the only copy.
 	if len(missing) == 1 && c.givenUp(missing[0]) {
 		missing = nil
 	}
@@ -218,7 +217,7 @@ func (c *Core) replaced(old *peer) bool {
 		slices.ContainsFunc(c.roster.Members, func(m Member) bool { return m.ID > old.id && m.Name == name })
 }
 
-// givenUp reports whether a server was down when its removal was accepted, as far as this one or its peers know.
+// givenUp reports whether a server is GivenUp, as far as this one or its peers know.
 func (c *Core) givenUp(id ServerID) bool {
 	return c.roster.givenUp(id) || slices.ContainsFunc(c.peers, func(p *peer) bool { return p.word != nil && slices.Contains(p.word.GivenUp, id) })
 }

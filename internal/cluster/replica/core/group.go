@@ -114,7 +114,7 @@ func (g *group) unsettled() bool {
 
 // receive takes a peer's message, unless the gate or the election holds it back.
 func (g *group) receive(from *peer, m *pb.Message) {
-	if m = g.gate.screen(m); m == nil || !g.sharesHistory(m) {
+	if m = g.gate.screen(m); m == nil || g.disregards(from.id) || !g.sharesHistory(m) {
 		return
 	}
 	switch m.GetType() {

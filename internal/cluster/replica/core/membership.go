@@ -88,7 +88,7 @@ func (c *Core) Amend(a Amendment, done func(Member, error)) {
 	if a.Succeeds = a.Action == Join; a.Succeeds && ForcedSince(0, g.term) {
 		a.After = ServerID(ForcedAt(g.term).Sub(HistoryBegins) / time.Second)
 	}
-	a.Member.GivenUp = a.Action == Remove && g.established() && c.roster.byID(a.Member.ID) != nil && !c.hears(a.Member.ID)
+	a.Member.GivenUp = a.Action == Remove && g.established() && c.roster.byID(a.Member.ID) != nil && c.dispensable(a.Member.ID)
 	if g.established() {
 		if err := c.vet(a); err != nil {
 			g.refuse(finish, err)

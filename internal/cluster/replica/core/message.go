@@ -79,6 +79,8 @@ type Beacon struct {
 	Quiet []ServerID `wire:"14"`
 	// Awaited is the servers that its gate waits for.
 	Awaited []ServerID `wire:"15"`
+	// Covered is the groups that it leads in which no committed entry rests on a server outside Hears. It is empty if it hears all.
+	Covered []GroupID `wire:"360"`
 }
 
 // CommittedChange names a committed change of configuration.
@@ -94,7 +96,7 @@ type Word struct {
 	Groups []Standing `wire:"2"`
 	// Replaced are servers whose disks are known to be gone.
 	Replaced []ServerID `wire:"3"`
-	// GivenUp are servers that were down when their removal was accepted.
+	// GivenUp are leaving servers that no gate waits for.
 	GivenUp []ServerID `wire:"4"`
 }
 

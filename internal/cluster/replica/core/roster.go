@@ -36,7 +36,7 @@ type Member struct {
 	Draining bool `wire:"5"`
 	// Token identifies the request that it joined by, so that a retry adds no second member.
 	Token uint64 `wire:"6"`
-	// GivenUp members are leaving, and were down when their removal was accepted.
+	// GivenUp members are leaving, and were down and dispensable when their removal was accepted.
 	GivenUp bool `wire:"7"`
 }
 

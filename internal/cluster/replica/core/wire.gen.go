@@ -146,6 +146,13 @@ func (m *Beacon) WriteWire(w *wire.Writer) {
 		}
 		w.End(at)
 	}
+	if len(m.Covered) > 0 {
+		at := w.Begin(360)
+		for i := range m.Covered {
+			w.PutUint(uint64(m.Covered[i]))
+		}
+		w.End(at)
+	}
 }
 
 // ReadWire is for package wire.
@@ -203,6 +210,11 @@ func (m *Beacon) ReadWire(r *wire.Reader) {
 			for i := range rows {
 				wire.ReadUint(r, &rows[i])
 			}
+		case 360:
+			rows := wire.Extend(&m.Covered, r.Packed(wire.Varint))
+			for i := range rows {
+				wire.ReadUint(r, &rows[i])
+			}
 		default:
 			r.Skip()
 		}
@@ -226,6 +238,7 @@ func (m *Beacon) ClearWire() {
 	wire.Zero(&m.Laggards)
 	wire.Zero(&m.Quiet)
 	wire.Zero(&m.Awaited)
+	wire.Zero(&m.Covered)
 }
 
 // WriteWire is for package wire.

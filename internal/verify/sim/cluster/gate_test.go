@@ -4,6 +4,8 @@ import (
 	"slices"
 	"testing"
 
+	pb "go.etcd.io/raft/v3/raftpb"
+
 	"northmere.example/rebound/internal/cluster/replica/core"
 )
 
@@ -118,4 +120,66 @@ func TestAServerThatWorksOnWhileItLeavesIsWaitedFor(t *testing.T) {
 			})
 		})
 	}
+}
+
+// cutGroup loses every message of the workload's group to a machine, and lets the roster's pass.
+func (s story) cutGroup(to *machine) {
+	s.network.divert = func(_, receiver *machine, e *core.Envelope, _ func()) bool {
+		if receiver == to {
+			e.Messages = slices.DeleteFunc(slices.Clone(e.Messages), func(m core.Message) bool { return m.Group == 0 && m.Raft.GetType() == pb.MsgApp })
+		}
+		return false
+	}
+}
+
+func (s story) removeWhileDown(m *machine) {
+	id := m.process.id
+	m.halt(true)
+	s.wait(2 * second)
+	s.allowRemovalOf()
+	s.faults.removed[id] = true
+	s.faults.amend(core.Amendment{Action: core.Remove, Member: core.Member{ID: id}})
+	s.wait(second)
+	if !slices.ContainsFunc(s.others(m)[0].process.core.Status().Members, func(m core.MemberStatus) bool { return m.Stage == core.Leaving }) {
+		fail("no removal is waiting")
+	}
+}
+
+func TestAServerThatIsRemovedWhileDownIsWaitedForIfAChangeRestsOnIt(t *testing.T) {
+	tell(t, 3, func(s story) {
+		forgetful := s.leader()
+		leaver, laggard := s.others(forgetful)[0], s.others(forgetful)[1]
+		before := len(forgetful.disk.history)
+		s.cutGroup(laggard)
+		s.commit(forgetful)
+		s.removeWhileDown(leaver)
+
+		restartOnOldDisk(forgetful, before)
+		s.network.divert = nil
+		if s.wait(10 * second); forgetful.process.core.Status().Ready {
+			t.Error("a gate opened without the server that has the change")
+		}
+		leaver.boot()
+	})
+}
+
+func TestNoChangeComesToRestOnAServerThatWasGivenUp(t *testing.T) {
+	tell(t, 3, func(s story) {
+		forgetful := s.leader()
+		leaver, laggard := s.others(forgetful)[0], s.others(forgetful)[1]
+		before := len(forgetful.disk.history)
+		s.cutGroup(laggard)
+		s.removeWhileDown(leaver)
+
+		p := forgetful.process
+		p.input(func() { s.logs.propose(p, 0) })
+		leaver.boot() // before it is out
+		s.wait(2 * second)
+
+		leaver.halt(true)
+		restartOnOldDisk(forgetful, before)
+		s.network.divert = nil
+		s.wait(10 * second)
+		leaver.boot()
+	})
 }
