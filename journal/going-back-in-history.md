@@ -22,6 +22,15 @@ The control group does, even where a shard has more. An event that only a shard 
 
 ## What it costs
 
-Nothing can tell a forcing that lost nothing from one that did. So each one doubts every device, and a transformer with a silent device takes no new cut for up to 48 hours. Event ids skip a thousand.
+Nothing can tell a forcing that lost nothing from one that did. So each one doubts every device. Event ids skip a thousand. What a silent device then costs was a choice:
+
+| Option | Why not, or why |
+|---|---|
+| Bar its transformer for 48 hours, as after a restore | Built first. With 5% of devices silent it barred two transformers in three, and an admitted event armed 0 of 38 homes. |
+| End the doubt when the missing server returns with nothing more | A gate is forced because that server will not return. |
+| Doubt only devices that the present disks know to be in an event | A lost event may have been called and planned wholly in the lost history. |
+| **Charge it the most that any lost plan could give it, which is its rated power in every minute** | Chosen. The ledger already did so for withdrawals. |
+
+In the owner's tests, 20 homes behind a tight 70 kW offer 13.7 kW with one silent device, and 12.8 if it is also in doubt. With three they offer 13.1, and 0.5 in doubt. A restore still bars the transformer, as its runbook has always said.
 
 A transformer that only a shard knows stays in that shard, with no homes, until it is imported again. The control group keeps each release for six hours, to repeat it to a shard that has lost it.

@@ -76,7 +76,8 @@ func (g *Shard) settlement(ctx context.Context, term uint64) (change shard.Chang
 			switch {
 			case core.ForcedSince(c.ForcedTerm(), term):
 			case s.Overruled != c.Overruled():
-				change = c.Overrule(g.id, s, true)
+				overrule := c.Overrule(g.id, s, true)
+				overrule.Forced, change = true, overrule // a restore overrules the shards before they start
 			case s.DoubtUndated && g.clock.Trusted():
 				change = new(shard.DateDoubt)
 			}

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"testing"
 
+	"northmere.example/rebound/internal/decide/owner"
 	"northmere.example/rebound/internal/model/grid"
 	"northmere.example/rebound/internal/state/shard"
 	"northmere.example/rebound/protocol"
@@ -209,5 +210,67 @@ func TestADeviceThatSendsBackALaterPlanMayStillOweForAnEarlierOne(t *testing.T) 
 	}
 	if recovered == 0 {
 		t.Error("no plan came back")
+	}
+}
+
+func TestAfterAForcedGateASilentDeviceKeepsOnlyItselfOut(t *testing.T) {
+	for name, overrules := range map[string][]shard.Overrule{
+		"forced":                {{Generation: 1, Torn: true, Forced: true}},
+		"restored":              {{Generation: 1}},
+		"restored, then forced": {{Generation: 1}, {Generation: 2, Torn: true, Forced: true}},
+		"forced, then restored": {{Generation: 1, Torn: true, Forced: true}, {Generation: 2}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			r := newRig(t, 1, 20)
+			silent := r.homes[19]
+			silent.deaf, silent.mute = true, true
+			for _, overrule := range overrules {
+				r.change(&overrule)
+			}
+			r.run(3)
+			order := r.order(1)
+			offer := r.ask(owner.Request{Reserve: &order}).Offer
+			r.change(&shard.Verdict{Stage: shard.Admitted, Order: order})
+			r.run(20)
+			if name != "forced" {
+				if offer.Firm > 0 || r.armed() > 0 {
+					t.Errorf("%d W were offered, and %d homes armed", offer.Firm, r.armed())
+				}
+				return
+			}
+			if offer.Firm < 15_000 || r.armed() != 19 || len(r.refused) > 0 || len(r.sent[silent.device]) > 0 {
+				t.Errorf("%d W were offered, %d homes armed, and %v refused", offer.Firm, r.armed(), r.refused)
+			}
+		})
+	}
+}
+
+// The silent device may hold a lost plan with a turn in any minute.
+func TestACutBesideADoubtedDeviceLeavesRoomForAllOfIt(t *testing.T) {
+	r := newRig(t, 1, 20)
+	row := r.state.Transformers[0].Transformer
+	row.Limit = 75_000
+	r.change(&shard.Enrol{Fleet: grid.Fleet{Transformers: []grid.Transformer{row}}})
+	for _, h := range r.homes[17:] {
+		h.deaf, h.mute = true, true
+	}
+	r.change(&shard.Overrule{Generation: 1, Torn: true, Forced: true})
+	r.run(3)
+	order := r.call(1)
+	r.run(75)
+	room, most := &r.state.Transformers[0].Ledger.Headroom, protocol.Watts(0)
+	for m := max(order.End, r.minute(0)); m < order.End+240; m++ {
+		var turns protocol.Watts
+		for _, h := range r.homes[:17] {
+			if plan := h.heater.Plan(); plan != nil && plan.Caps.At(m) != protocol.Free {
+				turns += plan.Caps.At(m)
+			}
+		}
+		if most = max(most, turns); turns > 0 && turns+3*pump > room.Available(m) {
+			t.Fatalf("minute %d has %d W of turns, in a headroom of %d W", m, turns, room.Available(m))
+		}
+	}
+	if most == 0 {
+		t.Error("no home has a turn")
 	}
 }

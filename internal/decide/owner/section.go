@@ -7,6 +7,7 @@ import (
 	"northmere.example/rebound/internal/decide/planner"
 	"northmere.example/rebound/internal/decide/reconcile"
 	"northmere.example/rebound/internal/model/grid"
+	"northmere.example/rebound/internal/state/ledger"
 	"northmere.example/rebound/internal/state/shard"
 	"northmere.example/rebound/protocol"
 )
@@ -68,7 +69,11 @@ func (s *section) Read(position int, into *planner.Transformer) {
 	t := o.state.Transformers[index]
 	into.ID, into.Limit, into.Ledger, into.Homes = t.ID, t.Limit, &t.Ledger, into.Homes[:0]
 	// Nothing can be granted where a restore has left doubt, which to a planner is as if nobody answered.
-	barred := o.state.Unsure(t, o.now.Minute())
+	barred := o.state.Barred(t, o.now.Minute())
+	if !barred && o.state.Unsure(t, o.now.Minute()) {
+		into.Ledger = new(ledger.Ledger)
+		o.state.Cautious(into.Ledger, t, new(ledger.Booking), o.now.Minute())
+	}
 	for _, i := range o.transformers[index].homes {
 		stored := &o.state.Homes[i]
 		home := into.AddHome(&stored.Home, o.burden(stored))
@@ -78,7 +83,7 @@ func (s *section) Read(position int, into *planner.Transformer) {
 		}
 		for _, slot := range stored.Devices {
 			if o.state.Devices[slot].Transformer == index && o.state.Account(slot) != nil {
-				home.Devices = append(home.Devices, o.readDevice(slot, barred))
+				home.Devices = append(home.Devices, o.readDevice(slot, barred || o.state.Devices[slot].UnsureUntil > o.now.Minute()))
 			}
 		}
 	}

@@ -165,8 +165,10 @@ func (o *Owner) alarms() []schema.Alarm {
 		case forecast.MeterDark:
 			raise("power_cut", schema.Warning, "Its meter reads nothing and its devices are silent.")
 		}
-		if o.state.Unsure(o.state.Transformers[i], o.now.Minute()) {
+		if o.state.Barred(o.state.Transformers[i], o.now.Minute()) {
 			raise("restore_pending", schema.Warning, "No new cut is planned here until each device has sent back its plan, or has run it to its end. A silent device holds that up for 48 hours.")
+		} else if o.state.Unsure(o.state.Transformers[i], o.now.Minute()) {
+			raise("restore_pending", schema.Warning, "Some device has not said which plan it holds since the gate was forced. It is counted at its rated power and gets no new cut until it does, or for 48 hours.")
 		}
 	}
 	for slot := range grid.Slot(len(o.contacts)) {

@@ -139,7 +139,7 @@ func (b *Book) enter(a *applier, part *Part) error {
 
 // allows checks what a ledger cannot know.
 func (b *Book) allows(a *applier, t *Transformer, part *Part) error {
-	booking, unsure := &part.Booking, a.Unsure(t, a.now)
+	booking := &part.Booking
 	switch {
 	case part.Basis != t.Basis || t.ReservedFor != 0 && !b.Withdrawal:
 		return ErrStale
@@ -147,7 +147,7 @@ func (b *Book) allows(a *applier, t *Transformer, part *Part) error {
 		return fmt.Errorf("booking assumes a limit of %d W, and the limit is %d W", booking.Headroom.Limit, t.Limit)
 	case booking.SpendsReserve && !b.Withdrawal:
 		return errors.New("only a withdrawal may spend the reserve")
-	case unsure && !b.Withdrawal:
+	case !b.Withdrawal && a.Barred(t, a.now):
 		return errUnsure
 	}
 	for _, g := range booking.Grants {

@@ -24,6 +24,8 @@ type Overrule struct {
 	// Moved are homes that the control group has in other shards, and Unknown those that it does not have.
 	Moved   []string `wire:"4"`
 	Unknown []string `wire:"5"`
+	// Forced means that the cause is a forced gate.
+	Forced bool `wire:"360"`
 }
 
 func (o *Overrule) apply(a *applier) error {
@@ -31,6 +33,11 @@ func (o *Overrule) apply(a *applier) error {
 		return nil
 	}
 	a.Overruled, a.DoubtUndated = o.Generation, true
+	if !o.Forced {
+		a.UnbarredFrom = 0
+	} else if a.UnbarredFrom == 0 {
+		a.UnbarredFrom = max(a.LostPlansEnd, 1)
+	}
 	_ = (&Restore{Generation: max(o.Generation, a.Generation+1)}).apply(a) // it cannot fail
 	for i := range a.Devices {
 		if d := &a.Devices[i]; o.Torn && d.Standing != Gone {

@@ -235,7 +235,7 @@ func (s *State) Hastened(found []Excess, slot grid.Slot, plan *protocol.Plan, no
 			continue
 		}
 		e := s.Event(r.Event)
-		if planned := r.Replanned || e != nil && e.cuts() && s.InScope(&e.Order, d.Transformer); planned && !s.Frozen && !s.Unsure(s.Transformers[d.Transformer], now) {
+		if planned := r.Replanned || e != nil && e.cuts() && s.InScope(&e.Order, d.Transformer); planned && !s.Frozen && !s.Barred(s.Transformers[d.Transformer], now) {
 			continue
 		}
 		for _, part := range s.recalledParts(d, r, plan, now+Notice) {

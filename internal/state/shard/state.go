@@ -30,6 +30,8 @@ type State struct {
 	// Overruled is the Generation of the last Overrule, and DoubtUndated lasts from that until a DateDoubt.
 	Overruled    uint32 `wire:"160"`
 	DoubtUndated bool   `wire:"161"`
+	// UnbarredFrom, unless zero, is when all doubt that is left comes from forced gates. See Barred.
+	UnbarredFrom protocol.Minute `wire:"360"`
 	// Frozen stops all booking but withdrawals. Plans already issued are still served.
 	Frozen bool `wire:"3"`
 	// Clock is the time of the last command.
@@ -276,7 +278,7 @@ func (s *State) Account(slot grid.Slot) *ledger.Account {
 }
 
 // Unsure reports whether some device on t may hold a plan that a restore lost.
-// Only withdrawals can be booked there until that is settled.
+// Every booking there must then fit the Cautious ledger.
 func (s *State) Unsure(t *Transformer, now protocol.Minute) bool {
 	for i := range t.Ledger.Accounts {
 		if s.UnsureUntil(&t.Ledger.Accounts[i]) > now {
@@ -284,6 +286,12 @@ func (s *State) Unsure(t *Transformer, now protocol.Minute) bool {
 		}
 	}
 	return false
+}
+
+// Barred reports whether only withdrawals can be booked on t. After a restore that lasts as long as it is Unsure. A forced gate
+// bars nothing: it seldom loses a plan, and events go on through it, so the devices in doubt are only charged the most that they can draw.
+func (s *State) Barred(t *Transformer, now protocol.Minute) bool {
+	return (s.UnbarredFrom == 0 || now < s.UnbarredFrom) && s.Unsure(t, now)
 }
 
 // NextVersion returns the version for a device's next plan.

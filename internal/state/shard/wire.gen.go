@@ -2128,6 +2128,9 @@ func (m *Overrule) WriteWire(w *wire.Writer) {
 			w.Break()
 		}
 	}
+	if m.Forced {
+		w.Bool(360, bool(m.Forced))
+	}
 }
 
 // ReadWire is for package wire.
@@ -2149,6 +2152,8 @@ func (m *Overrule) ReadWire(r *wire.Reader) {
 		case 5:
 			next := wire.Next(r, &m.Unknown)
 			wire.ReadString(r, next)
+		case 360:
+			wire.ReadBool(r, &m.Forced)
 		default:
 			r.Skip()
 		}
@@ -2162,6 +2167,7 @@ func (m *Overrule) ClearWire() {
 	wire.Zero(&m.Verdicts)
 	wire.Zero(&m.Moved)
 	wire.Zero(&m.Unknown)
+	wire.Zero(&m.Forced)
 }
 
 // WriteWire is for package wire.
@@ -3177,6 +3183,9 @@ func (m *State) WriteWire(w *wire.Writer) {
 		}
 		w.End(at)
 	}
+	if m.UnbarredFrom != 0 {
+		w.Int(360, int64(m.UnbarredFrom))
+	}
 }
 
 // ReadWire is for package wire.
@@ -3281,6 +3290,8 @@ func (m *State) ReadWire(r *wire.Reader) {
 				}
 			}
 			r.Leave(end)
+		case 360:
+			wire.ReadInt(r, &m.UnbarredFrom)
 		default:
 			r.Skip()
 		}
@@ -3309,6 +3320,7 @@ func (m *State) ClearWire() {
 	wire.Zero(&m.Overruled)
 	wire.Zero(&m.DoubtUndated)
 	wire.Zero(&m.Recent)
+	wire.Zero(&m.UnbarredFrom)
 }
 
 // FinishWire is for package wire.
