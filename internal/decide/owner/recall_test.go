@@ -4,7 +4,9 @@ import (
 	"slices"
 	"testing"
 
+	"northmere.example/rebound/internal/decide/owner"
 	"northmere.example/rebound/internal/model/grid"
+	"northmere.example/rebound/internal/state/ledger"
 	"northmere.example/rebound/internal/state/shard"
 	"northmere.example/rebound/protocol"
 	"northmere.example/rebound/schema"
@@ -306,5 +308,47 @@ func TestCancelInPreheatingOnATinyFeederWaitsOnlyForTheTransformer(t *testing.T)
 	r.endCut(order)
 	if r.run(1); !r.outstanding(schema.OutstandingQuery{}).InForce() {
 		t.Errorf("outstanding: %+v", r.outstanding(schema.OutstandingQuery{}))
+	}
+}
+
+func TestEventCancelledBeforeItsStartHasNoPartInTheHoldsOfAnother(t *testing.T) {
+	for _, ahead := range []protocol.Minute{74, 300} {
+		r := newRig(t, 1, 20)
+		orders := []shard.Order{r.admit(1, 14, 60, 600), r.admit(2, ahead, 60, 600), r.admit(3, ahead+150, 60, 300)}
+		r.run(2)
+		silent := r.homes[slices.IndexFunc(r.homes, func(h *home) bool { return h.heldOff(orders[1].Start, orders[1].End) > 30 })]
+		silent.mute, silent.deaf = true, true
+		r.run(2)
+		r.freeze()
+		r.endCut(orders[1])
+		if r.run(2); !r.state.Holds(r.state.Event(2), r.minute(0)) {
+			t.Errorf("%d minutes ahead: a home that has missed the cancel is not counted", ahead)
+		}
+		silent.mute, silent.deaf = false, false
+		r.run(3)
+		if status := r.view(owner.Query{EventStatus: 2}).EventStatus; !status.RecoveredBy.IsZero() || r.state.Holds(r.state.Event(2), r.minute(0)) {
+			t.Errorf("%d minutes ahead: its last plan ends at %v; outstanding: %+v", ahead, status.RecoveredBy, status.Outstanding)
+		}
+	}
+}
+
+func TestCancelWithdrawsAPlanThatIsOneLongTurn(t *testing.T) {
+	r := newRig(t, 1, 20)
+	order := r.admit(1, 180, 60, 300)
+	h := r.homes[0]
+	account := r.state.Account(r.slot(h))
+	turn := &protocol.Plan{
+		Version: account.Issued + 1, Events: []protocol.EventID{1}, AdoptBy: r.minute(3), CutEnd: order.End, Restart: order.End, FloorBelow: 250,
+		Caps: protocol.Schedule{}.Then(order.Start, pump).Then(order.End+15, protocol.Free),
+	}
+	part := shard.Part{Basis: r.state.Transformers[0].Basis, Booking: ledger.Booking{Grants: []ledger.Grant{{Plan: turn}}}}
+	book := &shard.Book{Basis: r.state.Sections[0].Basis, Events: turn.Events, Parts: []shard.Part{part}}
+	r.log = append(r.log, &shard.Command{Epoch: r.term, At: r.now, Change: book})
+	if r.settle(); h.heater.Plan().Version != turn.Version {
+		t.Fatalf("the ledger refused %v", r.refused)
+	}
+	r.endCut(order)
+	if r.run(1); r.state.Holds(r.state.Event(1), r.minute(0)) {
+		t.Errorf("it holds %v", h.heater.Plan())
 	}
 }

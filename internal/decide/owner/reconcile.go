@@ -202,6 +202,7 @@ func (s *section) withdraw() {
 		part := shard.Part{Transformer: index, Booking: street.Forecast}
 		if part.Booking.SpendsReserve = true; work {
 			part.Booking.Grants = s.issue(book, index, o.reconciler.Withdraw(street), 0)
+			book.Needed = appendNewest(book.Needed, &street.Transformer.Ledger, part.Booking.Grants, o.reconciler.Needed())
 		}
 		if len(part.Booking.Grants) > 0 || bare && part.Booking.Normal != nil {
 			book.Parts, t.wavedAt, t.waves = append(book.Parts, part), o.now, t.waves+1
@@ -209,7 +210,7 @@ func (s *section) withdraw() {
 		}
 	}
 	o.backlog = slices.DeleteFunc(o.backlog, func(index int32) bool { return !o.transformers[index].listed })
-	if len(book.Parts) > 0 {
+	if len(book.Parts) > 0 || len(book.Needed) > 0 {
 		s.submit(book)
 	}
 }
@@ -255,6 +256,18 @@ func (s *section) feederRoom() *reconcile.Feeder {
 		s.room, s.roomAt = reconcile.NewFeeder(s.owner.state, s.index, s.owner.models.Outlook(s.stored().Feeder, now), now.Minute()), now
 	}
 	return s.room
+}
+
+// appendNewest appends the newest plan that each of some accounts will have, once some grants are booked.
+func appendNewest(newest []shard.Seen, l *ledger.Ledger, grants []ledger.Grant, accounts []int) []shard.Seen {
+	for _, account := range accounts {
+		plan := l.Accounts[account].Newest()
+		if i := slices.IndexFunc(grants, func(g ledger.Grant) bool { return g.Account == account }); i >= 0 {
+			plan = grants[i].Plan
+		}
+		newest = append(newest, shard.Seen{Slot: l.Accounts[account].Slot, Version: plan.Version})
+	}
+	return newest
 }
 
 func appendEvents(events []protocol.EventID, grants []ledger.Grant) []protocol.EventID {

@@ -36,7 +36,8 @@ type rig struct {
 	state, follower *shard.State
 	owner           *owner.Owner
 	record          store
-	homes           []*home // by slot
+	homes           []*home    // by slot
+	batteries       []*battery // by slot, after the homes
 	random          *rand.Rand
 
 	// log holds proposals that are not yet committed. They stay there while stalled is true.
@@ -148,6 +149,9 @@ func (r *rig) run(minutes int) {
 			h.live(r.timer())
 			r.report(h)
 		}
+		for _, b := range r.batteries {
+			b.live(r)
+		}
 		r.settle()
 	}
 }
@@ -198,7 +202,9 @@ func (r *rig) deliver(d owner.Downlink) {
 	if d.Plan != nil {
 		r.sent[id] = append(r.sent[id], d.Plan)
 	}
-	if h := r.homes[d.Slot]; !h.deaf && h.lag > 0 && d.Plan != nil {
+	if i := int(d.Slot) - len(r.homes); i >= 0 {
+		r.batteries[i].receive(r, &d.Downlink)
+	} else if h := r.homes[d.Slot]; !h.deaf && h.lag > 0 && d.Plan != nil {
 		h.onItsWay = append(h.onItsWay, delayed{r.now.Add(h.lag), protocol.Downlink{Plan: d.Plan}})
 	} else if !h.deaf && h.heater.Receive(r.timer(), &d.Downlink) {
 		r.report(h)

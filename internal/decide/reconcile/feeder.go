@@ -23,11 +23,14 @@ const peakBefore, peakAfter protocol.Minute = 4 * 60, 8 * 60
 type Feeder struct {
 	allotment
 	heaters map[grid.Slot]*forecast.Heater
+	// served has the transformers that have had their part in this round of waves, and servedHeaters counts their heaters.
+	served        map[string]bool
+	servedHeaters int
 }
 
 // NewFeeder counts the plan that each device is expected to follow, since the ceiling guards no promise.
 func NewFeeder(state *shard.State, section int32, outlook *forecast.Outlook, now protocol.Minute) *Feeder {
-	f := &Feeder{allotment{from: now, left: make([]protocol.Watts, protocol.Horizon)}, map[grid.Slot]*forecast.Heater{}}
+	f := &Feeder{allotment: allotment{from: now, left: make([]protocol.Watts, protocol.Horizon)}, heaters: map[grid.Slot]*forecast.Heater{}, served: map[string]bool{}}
 	f.setCeiling(state, section, outlook)
 	for i := range outlook.Transformers {
 		t := &outlook.Transformers[i]
@@ -42,6 +45,7 @@ func NewFeeder(state *shard.State, section int32, outlook *forecast.Outlook, now
 		for j := range t.Batteries {
 			if plan := expected(state, t.Batteries[j].Slot, now); plan != nil {
 				f.count(plan, func(protocol.Minute) protocol.Watts { return 0 })
+				f.countSupply(state, plan, &t.Batteries[j])
 			}
 		}
 	}
@@ -74,11 +78,10 @@ func (f *Feeder) setCeiling(state *shard.State, section int32, outlook *forecast
 	peak := max(outlook.Peak(f.from-peakBefore, f.from+peakAfter), slices.Max(mean[:outlook.Block(f.from+peakAfter)+1])+coincidence(outlook, f.from))
 	peak = protocol.Watts(int64(peak) * int64(max(pct, 100)) / 100)
 	for i := range f.left {
-		m := f.from + protocol.Minute(i)
-		if f.left[i] = peak - max(outlook.Load[outlook.Block(m)], mean[outlook.Block(m)]); promised.At(m) > 0 {
-			f.left[i] = -protocol.Watts(promised.At(m))
-		}
+		block := outlook.Block(f.from + protocol.Minute(i))
+		f.left[i] = peak - max(outlook.Load[block], mean[block])
 	}
+	f.keepPromises(promised, outlook, &mean)
 }
 
 // meanLoad returns a section's load with no event, with each thermostat at its mean. A lull that they would have had together is no room for turns.
@@ -187,10 +190,17 @@ func (f *Feeder) warm(slot grid.Slot) bool {
 }
 
 // lend moves a transformer's part of the room into an allotment, or one turn if that is more and there is any.
-func (f *Feeder) lend(to *allotment, heaters int, turn protocol.Watts) {
+// The room is shared with those that have yet to have theirs, so that the last of a round gets as much as the first.
+func (f *Feeder) lend(to *allotment, transformer string, heaters int, turn protocol.Watts) {
+	if f.served[transformer] {
+		clear(f.served)
+		f.servedHeaters = 0
+	}
+	sharing := max(1, heaters, len(f.heaters)-f.servedHeaters)
+	f.served[transformer], f.servedHeaters = true, f.servedHeaters+heaters
 	to.from, to.left = f.from, to.left[:0]
 	for i, left := range f.left {
-		part := min(left, max(turn, protocol.Watts(int64(left)*int64(heaters)/int64(max(1, heaters, len(f.heaters))))))
+		part := min(left, max(turn, protocol.Watts(int64(left)*int64(heaters)/int64(sharing))))
 		to.left, f.left[i] = append(to.left, part), left-part
 	}
 }

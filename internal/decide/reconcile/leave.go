@@ -128,7 +128,7 @@ func (r *Reconciler) cutMade(plan *protocol.Plan, m protocol.Minute) (made const
 
 // owes returns what a leaver would have to catch up as minute m begins, under the given caps.
 func (r *Reconciler) owes(l *leaver, caps protocol.Schedule, m protocol.Minute) ledger.WattMinutes {
-	return r.ledger.Accounts[l.account].Behind(&protocol.Plan{Caps: caps, Discharge: fill(l.old.Discharge, l.From, l.Until, protocol.Free)}, r.Now, m)
+	return r.ledger.Accounts[l.account].Behind(&protocol.Plan{Caps: caps, Discharge: l.Withdrawn(l.old.Discharge)}, r.Now, m)
 }
 
 // nearlyCaughtUp reports whether a debt is no more than the ledger charges any device that is let go.
@@ -162,6 +162,8 @@ func (r *Reconciler) letGo(leavers []*leaver) (waiting []*leaver) {
 		switch {
 		case (l.Excluded || l.turnless && (!r.starved || l.old.Start() > r.Now && l.owed == 0)) && r.tryWhole(l, soonest):
 		case l.unanswered, l.medical:
+		case l.Shared && r.ledger.Accounts[l.account].Nameplate.Battery:
+			r.try(l.account, r.relabel(l, l.old.Caps))
 		case !r.cutGoesOn(l) && !r.slotIsLate(l):
 			sharing = append(sharing, l)
 		case r.moveSlot(l, soonest):
@@ -281,7 +283,7 @@ func (r *Reconciler) whole(l *leaver, start protocol.Minute) *protocol.Plan {
 // relabel makes a leaver's next plan from its caps. Its cut ends where the excess begins, and its slot is its next turn.
 func (r *Reconciler) relabel(l *leaver, caps protocol.Schedule) *protocol.Plan {
 	plan := r.successor(l.account, l.old, caps)
-	plan.Discharge = fill(plan.Discharge, l.From, l.Until, protocol.Free)
+	plan.Discharge = l.Withdrawn(plan.Discharge)
 	if plan.End() <= r.Now {
 		return &protocol.Plan{Events: plan.Events}
 	}

@@ -52,6 +52,6 @@ func (r *Reconciler) merge(parts []part, account int, p part) []part {
 	if i < 0 {
 		return append(parts, p)
 	}
-	parts[i].From = min(parts[i].From, p.From)
+	parts[i].From, parts[i].Supply = min(parts[i].From, p.From), min(parts[i].Supply, p.Supply)
 	return parts
 }

@@ -57,6 +57,7 @@ type Reconciler struct {
 	allotted     allotment // of its room
 	// starved means that the transformer has too little room for turns to warm its homes.
 	starved bool
+	needed  []int
 }
 
 // Outstanding appends a mark for each device that may hold more than the state allows, or a turn that an operator's change has left no room for.
@@ -79,7 +80,7 @@ func (r *Reconciler) Outstanding(marks []Mark, street Street) []Mark {
 
 // Withdraw returns the next wave, in rising order of account. Its plans have no version or adopt-by time yet.
 func (r *Reconciler) Withdraw(street Street) []ledger.Grant {
-	r.Street = street
+	r.Street, r.needed = street, r.needed[:0]
 	r.open()
 	defer r.returnFeeder()
 	if r.starved = r.isStarved(); r.starved {
@@ -107,12 +108,15 @@ func (r *Reconciler) Withdraw(street Street) []ledger.Grant {
 	return r.wave()
 }
 
+// Needed lists the accounts that, after the last wave, are held beside a cut that stands only because its promise needs them.
+func (r *Reconciler) Needed() []int { return r.needed }
+
 // borrowFeeder allots the transformer its part of the feeder's room, unless it has that already.
 func (r *Reconciler) borrowFeeder() *Feeder {
 	if r.feeder == nil {
 		r.feeder = r.Feeder()
 		heaters, turn := r.heaters()
-		r.feeder.lend(&r.allotted, heaters, turn)
+		r.feeder.lend(&r.allotted, r.Transformer.ID, heaters, turn)
 	}
 	return r.feeder
 }

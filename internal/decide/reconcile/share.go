@@ -31,6 +31,8 @@ type claim struct {
 	topped protocol.Minute
 	// free is what it does in the minutes that it has last been freed for, unless it has been held since.
 	free *spell
+	// crowded means that its transformer has kept from it something that the feeder had room for.
+	crowded bool
 }
 
 // place returns 0 for a claim that stays free if it can, and 1 for any other. Where there is too little room to warm them all, homes are freed in rotation.
@@ -96,7 +98,10 @@ func (r *Reconciler) share(leavers, waiting []*leaver) {
 		from = until
 	}
 	for i := range claims {
-		r.book(&claims[i])
+		c := &claims[i]
+		if r.book(c); c.Shared && !c.hastened && !c.crowded {
+			r.needed = append(r.needed, c.account)
+		}
 	}
 }
 
@@ -171,7 +176,9 @@ func (r *Reconciler) award(c *claim, left budget, from, until protocol.Minute) {
 		}
 		return c.free != nil || from >= c.leavesAt || r.allotted.fits(c.caps, from, free.runsUntil, free.draw)
 	}
-	if !wants || c.keepsCeiling && !c.unpaced && !fitsFeeder() || !r.spend(c, left, from, until, limit, load, draw) {
+	wants = wants && (!c.keepsCeiling || c.unpaced || fitsFeeder())
+	if !wants || !r.spend(c, left, from, until, limit, load, draw) {
+		c.crowded = c.crowded || wants
 		if c.caps.At(until-1) != protocol.Free {
 			c.free = nil
 		}
@@ -257,7 +264,7 @@ func (r *Reconciler) book(c *claim) {
 			return
 		}
 		full, fits := r.try(c.account, plan)
-		if fits || full == ledger.Never {
+		if c.crowded = c.crowded || !fits; fits || full == ledger.Never {
 			return
 		}
 		from := max(c.From, full/ledger.Block*ledger.Block)

@@ -108,8 +108,7 @@ func TestScreensShowTrueFigures(t *testing.T) {
 		b.click("button", "Cancel event")
 		b.click("dialog button", "Cancel the event")
 		b.await("main:has(h1 .warning) .tile", "Armed homes00%")
-		// Expected to fail: a fault that is still open. Once no plan is left, assert that instead.
-		b.await(".panel-title", "last plan ends")
+		b.find(".panel-title", "Orders", "!found.textContent.includes('last plan ends')")
 	})
 	b.step("a shed has its figure, outlasts a freeze, and warns of a second", func(t *testing.T, b browser) {
 		b.visit("/transformers/t4")

@@ -26,6 +26,8 @@ type Book struct {
 	// Withdrawal says that the plans only take from those that devices may hold. Such a booking waits for no freeze,
 	// reservation or restore, and takes the place of any reserved plan of the same device.
 	Withdrawal bool `wire:"6"`
+	// Needed names the plans, old or new, that a withdrawal can give no more turns without breaking the promise of a cut that stands.
+	Needed []Seen `wire:"300"`
 }
 
 func (b *Book) reserves() bool { return b.Promise != nil && b.Promise.Reserve }
@@ -57,6 +59,9 @@ func (b *Book) apply(a *applier) error {
 				b.Promise.withdraw(a, b.Section, part)
 			}
 		}
+	}
+	for _, newest := range b.Needed {
+		a.need(newest)
 	}
 	return nil
 }

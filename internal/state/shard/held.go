@@ -13,6 +13,9 @@ func (s *State) HeldUntil(order *Order, slot grid.Slot, plan *protocol.Plan, ser
 	if !slices.Contains(serves, order.Event) || s.Devices[slot].FreedUntil() > now || s.Devices[slot].Astray.Cause == Forgot || plan.Start() > max(order.End, now+Notice) {
 		return 0
 	}
+	if order.End <= order.Start && s.heldOnlyForOthers(order.Event, slot, plan, serves, now) {
+		return 0
+	}
 	limit := plan.End()
 	for _, id := range serves {
 		if later := s.Event(id); id != order.Event && later != nil && later.cuts() && later.Start >= order.End {
@@ -20,6 +23,14 @@ func (s *State) HeldUntil(order *Order, slot grid.Slot, plan *protocol.Plan, ser
 		}
 	}
 	return max(lastBound(plan.Caps, limit), lastBound(plan.Discharge, limit))
+}
+
+// heldOnlyForOthers reports whether the cuts that stand account for all of a plan that also names an event which was cancelled before its start.
+func (s *State) heldOnlyForOthers(cancelled protocol.EventID, slot grid.Slot, plan *protocol.Plan, serves []protocol.EventID, now protocol.Minute) bool {
+	stands := func(id protocol.EventID) bool { return id != cancelled && s.Event(id) != nil && s.Event(id).cuts() }
+	return slices.ContainsFunc(serves, stands) &&
+		!slices.ContainsFunc(s.Devices[slot].Recalls, func(r Recall) bool { return r.Event == cancelled && r.borne(s.Account(slot), now) }) &&
+		!slices.ContainsFunc(s.Excesses(nil, slot, plan, now), func(e Excess) bool { return e.Event == cancelled })
 }
 
 // lastBound returns when a schedule last binds before a limit.

@@ -24,6 +24,22 @@ type Excess struct {
 	Event    protocol.EventID
 	// Shared means that a smaller cut stands in the same minutes.
 	Shared bool
+	// Supply is what a battery may go on giving to that cut.
+	Supply protocol.Watts
+}
+
+// Withdrawn returns a battery's discharge without the excess.
+func (e Excess) Withdrawn(discharge protocol.Schedule) protocol.Schedule {
+	until := min(e.Until, discharge.End())
+	if e.From >= until {
+		return discharge
+	}
+	return ledger.Rewrite(discharge, e.From, until, func(_ protocol.Minute, was protocol.Watts) protocol.Watts {
+		if e.Supply == 0 {
+			return protocol.Free
+		}
+		return min(was, e.Supply)
+	})
 }
 
 // Excluded reports whether a device must be left out of a plan that serves the given events, and applies between two minutes.

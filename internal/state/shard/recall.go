@@ -34,6 +34,8 @@ type Recall struct {
 	// Made is what Through was at first, and Borne means that the device went on following such a plan well into those minutes.
 	Made  protocol.Version `wire:"142"`
 	Borne bool             `wire:"143"`
+	// Needed, unless zero, is the first version whose holds beside a cut that stands are all needed for that cut's promise.
+	Needed protocol.Version `wire:"300"`
 }
 
 // borne reports whether the device has made some of the cut all the same, as one does that is out of reach.
@@ -104,6 +106,21 @@ func (a *applier) answerRecalls(account *ledger.Account, plan *protocol.Plan, wi
 	}
 }
 
+// need notes that a cut which stands needs all that a device's newest plan withholds beside it.
+func (a *applier) need(newest Seen) {
+	if account := a.Account(newest.Slot); account == nil || account.Newest() == nil || account.Newest().Version != newest.Version {
+		return // its booking was refused
+	}
+	d := &a.Devices[newest.Slot]
+	d.Recalls = slices.Clone(d.Recalls)
+	for i := range d.Recalls {
+		if r := &d.Recalls[i]; r.Needed == 0 {
+			r.Needed = newest.Version
+		}
+	}
+	a.result.Devices = append(a.result.Devices, newest.Slot)
+}
+
 // recalledParts divides a plan's minutes, from the first that a recall concerns, around the cuts that stand.
 func (s *State) recalledParts(d *Device, r Recall, plan *protocol.Plan, soon protocol.Minute) (parts []Excess) {
 	from := r.From
@@ -121,7 +138,7 @@ func (s *State) recalledParts(d *Device, r Recall, plan *protocol.Plan, soon pro
 			parts = append(parts, Excess{From: from, Until: until, Event: r.Event})
 		}
 		shared := Excess{From: max(from, e.Start, r.From), Until: min(e.End, r.Until), Event: r.Event, Shared: true}
-		if shared.From < shared.Until && e.Event != r.Event && e.Shed == "" && r.shares(d) {
+		if shared.From < shared.Until && e.Event != r.Event && e.Shed == "" && r.share(d, plan, &shared) {
 			parts = append(parts, shared)
 		}
 		if e.End > from {
@@ -133,10 +150,19 @@ func (s *State) recalledParts(d *Device, r Recall, plan *protocol.Plan, soon pro
 	return append(parts, Excess{From: from, Until: ledger.Never, Event: r.Event})
 }
 
-// shares reports whether a device should give less to the cuts that stand beside a recalled one. A battery gives all or nothing.
-func (r Recall) shares(d *Device) bool {
-	const mostPct = 75
-	return r.SharePct > 0 && (d.Kind != grid.Battery || r.SharePct >= mostPct)
+// share reports whether a plan should give less in a part where a cut stands beside the recalled one.
+// A battery keeps that cut's share of its rated power, which is at least that share of what it supplied.
+func (r Recall) share(d *Device, plan *protocol.Plan, part *Excess) bool {
+	if r.SharePct == 0 || d.Kind != grid.Battery {
+		return r.SharePct > 0
+	}
+	part.Supply = d.Rated * protocol.Watts(100-r.SharePct) / 100
+	for m := part.From; m < part.Until; m = nextStep(plan, m) {
+		if plan.Discharge.At(m) > part.Supply {
+			return true
+		}
+	}
+	return false
 }
 
 // cutsOf returns the cuts that stand of those that a plan serves, earliest first.
@@ -173,17 +199,31 @@ func (s *State) appendRecalled(found []Excess, account *ledger.Account, r Recall
 	}
 	for _, part := range s.recalledParts(d, r, &judged, now+Notice) {
 		until := min(part.Until, r.Until)
+		// Even a turn takes room, and brings a fallback that holds the home if its device loses the time.
+		needless := false
 		switch {
 		case !part.Shared && s.uncut(account, r, plan, part.From, now):
-			until = part.Until
+			until, needless = part.Until, madeFor && capsBetween(plan, part.From, part.Until) && Untouched(account, plan, part.From, now)
+		case part.Shared && r.Needed != 0 && (withdrawal || plan.Version >= r.Needed):
+			continue
 		case !madeFor, withdrawal && !r.deepens(account, plan, part, now):
 			continue
 		}
-		if withholds(account, plan, part.From, until) {
+		if needless || withholds(account, plan, part.From, until) {
 			found = append(found, part)
 		}
 	}
 	return found
+}
+
+// capsBetween reports whether a plan has any cap between two minutes.
+func capsBetween(plan *protocol.Plan, from, until protocol.Minute) bool {
+	for m := from; m < until; m = nextStep(plan, m) {
+		if plan.Caps.At(m) != protocol.Free {
+			return true
+		}
+	}
+	return false
 }
 
 // predecessor returns the issued plan that another replaces, or nil.
@@ -219,7 +259,7 @@ func (r Recall) deepens(account *ledger.Account, plan *protocol.Plan, part Exces
 		if part.Shared {
 			allowed += (m - part.From) * protocol.Minute(100-r.SharePct) / 100
 		}
-		if account.Nameplate.Battery && plan.Discharge.At(m-1) > 0 || !account.Nameplate.Battery && account.Behind(plan, now, m)-before > account.Needs(allowed) {
+		if account.Nameplate.Battery && plan.Discharge.At(m-1) > part.Supply || !account.Nameplate.Battery && account.Behind(plan, now, m)-before > account.Needs(allowed) {
 			return true
 		}
 	}

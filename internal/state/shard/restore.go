@@ -226,7 +226,7 @@ func (a *applier) recoverPlan(account *ledger.Account, s *Statement) {
 	d.Recalls = slices.Clone(d.Recalls)
 	for i := range d.Recalls {
 		r := &d.Recalls[i]
-		r.Through, r.Made = max(r.Through, plan.Version), max(r.Made, plan.Version)
+		r.Through, r.Made, r.Needed = max(r.Through, plan.Version), max(r.Made, plan.Version), 0
 	}
 	a.changed(d.Transformer)
 }

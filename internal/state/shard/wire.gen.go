@@ -436,6 +436,14 @@ func (m *Book) WriteWire(w *wire.Writer) {
 	if m.Withdrawal {
 		w.Bool(6, bool(m.Withdrawal))
 	}
+	if len(m.Needed) > 0 {
+		for i := range m.Needed {
+			at := w.Begin(300)
+			m.Needed[i].WriteWire(w)
+			w.End(at)
+			w.Break()
+		}
+	}
 }
 
 // ReadWire is for package wire.
@@ -463,6 +471,11 @@ func (m *Book) ReadWire(r *wire.Reader) {
 			r.Leave(end)
 		case 6:
 			wire.ReadBool(r, &m.Withdrawal)
+		case 300:
+			next := wire.Next(r, &m.Needed)
+			end := r.Enter()
+			next.ReadWire(r)
+			r.Leave(end)
 		default:
 			r.Skip()
 		}
@@ -477,6 +490,7 @@ func (m *Book) ClearWire() {
 	wire.Zero(&m.Promise)
 	wire.Zero(&m.Parts)
 	wire.Zero(&m.Withdrawal)
+	wire.Zero(&m.Needed)
 }
 
 // WriteWire is for package wire.
@@ -2533,6 +2547,9 @@ func (m *Recall) WriteWire(w *wire.Writer) {
 	if m.Borne {
 		w.Bool(143, bool(m.Borne))
 	}
+	if m.Needed != 0 {
+		w.Uint(300, uint64(m.Needed))
+	}
 }
 
 // ReadWire is for package wire.
@@ -2555,6 +2572,8 @@ func (m *Recall) ReadWire(r *wire.Reader) {
 			wire.ReadUint(r, &m.Made)
 		case 143:
 			wire.ReadBool(r, &m.Borne)
+		case 300:
+			wire.ReadUint(r, &m.Needed)
 		default:
 			r.Skip()
 		}
@@ -2571,6 +2590,7 @@ func (m *Recall) ClearWire() {
 	wire.Zero(&m.Replanned)
 	wire.Zero(&m.Made)
 	wire.Zero(&m.Borne)
+	wire.Zero(&m.Needed)
 }
 
 // WriteWire is for package wire.
