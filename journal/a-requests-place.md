@@ -20,7 +20,8 @@ It answers with two bounds. A change up to `Stamp` came before the request, and 
 A deposed leader would give too low a `Latest`. So that is asked for only after a first refusal, from the server that committed the refusal. A barrier before every change would have done too, at the cost of a round trip for each.
 
 Timers do not outlast a leader. A new one may apply its predecessor's last change seconds after it was confirmed, and a restart replays them all at once. By timers alone, "freeze, kill the leader, unfreeze" would get 503 for ever.
-So the state keeps the cluster's time for operators' last 4,096 commands, and a leader goes by that for earlier terms. This is the one place where the order of two requests rests on servers' clocks agreeing.
+The first cure was to keep the cluster's time for operators' last 4,096 commands, and to go by that for earlier terms, with half a second of doubt. But servers' times may be seconds apart: under a new leader that was 1.5 s ahead, a retry undid a later change.
+So a command now carries its leader's timer, and the votes on the time tell each server how the others' timers stand against its own, to within a round trip. The dates serve only when no such comparison is left, as after all have restarted, and are then read with allowance for how far the servers' clocks differ.
 
 ## Refusals
 

@@ -3,6 +3,6 @@
 - **Status:** fixed
 - **Found by:** that test, at 694f2a2
 - **How it showed:** A retry got 503, "cannot tell which came first", where the test wanted 409. Under heavy load 8 runs of 24 met it.
-- **Cause:** The test was wrong. A leader that began after a request's first attempt cannot place it, and the API may then answer 503. The first guess was that the 503 would pass; it lasts for that request, which must be sent again as a new one.
-- **Fix:** The test takes that one refusal, on three routes at most, and requires a further retry to get it too. Nobody else has yet checked the new test by planting errors.
+- **Cause:** The first guess was that the test was wrong, and it was loosened. It was right: [the new leader misplaced the retry](retry_misplaced_by_new_leader.md).
+- **Fix:** That is fixed, and the test is as strict as it was.
 - **Test:** `TestEveryChangeKeepsItsPlaceAndItsFirstAnswer` in internal/cluster/server

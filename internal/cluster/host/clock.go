@@ -125,6 +125,7 @@ func (h *Host) voteOnTime(ctx context.Context) {
 		if asked := h.Elapsed(); members[i].Reachable && members[i].ID != h.Node.ID() {
 			if a, err := h.call(ctx, members[i].ID, &call{Time: true}); err == nil {
 				peers[i] = timekeeper.Peer{Reading: a.Time, Asked: asked, Answered: h.Elapsed()}
+				h.control.timers.compare(a.Timer, asked, peers[i].Answered)
 			}
 		}
 	})
@@ -134,6 +135,7 @@ func (h *Host) voteOnTime(ctx context.Context) {
 	h.PeekControl(func(s *control.State) {
 		k.Vote(peers, voters, timekeeper.Log{At: s.Swept(), Passed: s.Passed(), Devices: s.DeviceCount(), Events: s.HasEvents(), Busy: s.Busy})
 	})
+	h.control.timers.noteSpread(spreadOf(peers, k.MachineTime().Add(-h.Elapsed())))
 	if k.Jumps() != jumps {
 		h.log.Warn("this server's time has moved", "from", before.Time(), "to", k.Now().Time(), "unproven", k.Unproven().Duration())
 	}

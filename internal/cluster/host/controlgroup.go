@@ -45,6 +45,7 @@ type controlGroup struct {
 	overruled  atomic.Uint32
 	forcedTerm atomic.Uint64
 	times      indexTimes
+	timers     peerTimers
 	// inherited is the index at which this server last began to lead.
 	inherited atomic.Uint64
 	unnamed   atomic.Uint64 // counts the commands that came with no request id
@@ -65,7 +66,7 @@ var _ replica.Costly = applied{}
 func (a applied) Costly() bool { return a.costly }
 
 func newControlGroup(h *Host) *controlGroup {
-	return &controlGroup{host: h, state: control.New(h.with.Shards), applied: make(chan struct{}), wake: make(chan struct{}, 1)}
+	return &controlGroup{host: h, state: control.New(h.with.Shards), applied: make(chan struct{}), wake: make(chan struct{}, 1), timers: peerTimers{run: h.with.Run}}
 }
 
 // limitsKey is the row that holds an event's limits.
@@ -132,7 +133,9 @@ func (g *controlGroup) changed(command *control.Command) {
 	if observe := g.host.with.ControlApplied; observe != nil {
 		observe(g.state, command)
 	}
-	g.index.Store(g.state.Index())
+	if before := g.index.Swap(g.state.Index()); command == nil || g.state.Index() > before {
+		g.timers.note(g.state.Index(), command)
+	}
 	g.overruled.Store(g.state.Overruled())
 	g.forcedTerm.Store(g.state.ForcedTerm())
 	g.times.note(g.state.Index(), g.host.Elapsed())
@@ -256,7 +259,7 @@ func (g *controlGroup) propose(ctx context.Context, command control.Command) (co
 	if core.ForcedSince(g.forcedTerm.Load(), term) {
 		return control.Outcome{}, errForced
 	}
-	command.At, command.TrustedAt = g.host.commandTime(), g.host.Clock.Trusted()
+	command.At, command.TrustedAt, command.Proposed = g.host.commandTime(), g.host.Clock.Trusted(), g.host.readTimer()
 	var result applied
 	done := make(chan struct{})
 	g.host.submit(ControlGroup, term, &command, func(value any, err error) {

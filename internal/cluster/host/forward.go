@@ -54,6 +54,7 @@ type answer struct {
 	Indexes     []agedIndex         `wire:"5"`
 	Latest      uint64              `wire:"180"`
 	Time        *timekeeper.Reading `wire:"20"`
+	Timer       control.Timer       `wire:"360"` // goes with Time
 }
 
 // Submit commits a control command, on whichever server leads, and repeats it through a change of leader.
@@ -245,7 +246,7 @@ func (h *Host) serve(ctx context.Context, c *call) (a answer, err error) {
 	case c.Renew:
 		err = h.with.RenewCertificate()
 	case c.Time:
-		a.Time = h.with.Keeper.Reading()
+		a.Time, a.Timer = h.with.Keeper.Reading(), h.readTimer()
 	case c.Index:
 		a.Indexes, a.Latest = h.control.placeOf(c.Age)
 	case c.Command != nil:

@@ -79,6 +79,8 @@ type Surroundings struct {
 	// SetWilling goes with it, and is described on replica.Node.
 	Keeper     *timekeeper.Keeper
 	SetWilling func(bool)
+	// Run goes with it too. It is drawn at random at each start, and names the scheduler's timer to other servers.
+	Run uint64
 	// Describe returns what this server tells its peers, and RenewCertificate replaces its certificate.
 	Describe         func() Description
 	RenewCertificate func() error

@@ -2,6 +2,7 @@ package host
 
 import (
 	"context"
+	"math/rand/v2"
 	"runtime"
 	"sync"
 
@@ -55,7 +56,7 @@ func Open(config Config) (*Server, error) {
 	s.Host = New(Surroundings{
 		Shards: config.Shards, Scheduler: sched.Machine{}, Clock: s.Clock, Pace: config.Clock, Devices: config.Devices,
 		Log: config.Replica.Log, Found: config.Found, Describe: s.describeMachine, RenewCertificate: config.RenewCertificate,
-		Keeper: s.Clock.Keeper, SetWilling: func(willing bool) { s.Node.SetWilling(willing) },
+		Keeper: s.Clock.Keeper, SetWilling: func(willing bool) { s.Node.SetWilling(willing) }, Run: rand.Uint64(),
 		ControlApplied: s.controlApplied, ShardApplied: s.shardApplied, PreviewWorkers: runtime.GOMAXPROCS(0) / 2,
 	})
 	s.Hub = relay.NewHub(s.Gateways(), config.Describe().Relay)

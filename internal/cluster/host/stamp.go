@@ -178,14 +178,19 @@ func (g *controlGroup) placeOf(ago time.Duration) (indexes []agedIndex, latest u
 		return indexes, latest
 	}
 	inherited = max(inherited, latest) // its own that it can no longer date are in the same case
-	// This server may have had a former leader's last commands only long after they were confirmed, so it goes by their dates.
-	if !h.Clock.Trusted() {
-		return indexes, inherited
+	// This server may have had a former leader's last commands only long after they were confirmed, so it goes by that one's timer.
+	timed, latest, undated := g.timers.around(h.Elapsed(), ago, inherited)
+	// With no comparison of timers, as after all have restarted, their dates are all that is left.
+	if indexes = append(indexes, timed...); undated == 0 || !h.Clock.Trusted() {
+		return indexes, latest
 	}
 	now, pace := h.Clock.Now(), h.with.Pace
+	behind, ahead := g.timers.spread()
 	h.PeekControl(func(s *control.State) {
-		before, at, after := s.IndexesAround(now.Add(-pace.Scaled(ago)), now.Add(pace.Scaled(clockDoubt-ago)))
-		indexes, latest = append(indexes, agedIndex{min(before, inherited), pace.Real(now.Sub(at))}), min(cmp.Or(after, inherited+1)-1, inherited)
+		before, at, after := s.IndexesAround(now.Add(-pace.Scaled(ago+behind)), now.Add(pace.Scaled(clockDoubt+ahead-ago)))
+		if indexes = append(indexes, agedIndex{min(before, undated), pace.Real(now.Sub(at)) - behind}); after != 0 && after <= undated {
+			latest = after - 1
+		}
 	})
 	return indexes, latest
 }

@@ -162,6 +162,11 @@ func (m *answer) WriteWire(w *wire.Writer) {
 	if m.Latest != 0 {
 		w.Uint(180, uint64(m.Latest))
 	}
+	{
+		at := w.Enter(360)
+		m.Timer.WriteWire(w)
+		w.Leave(360, at)
+	}
 }
 
 // ReadWire is for package wire.
@@ -198,6 +203,10 @@ func (m *answer) ReadWire(r *wire.Reader) {
 			r.Leave(end)
 		case 180:
 			wire.ReadUint(r, &m.Latest)
+		case 360:
+			end := r.Enter()
+			m.Timer.ReadWire(r)
+			r.Leave(end)
 		default:
 			r.Skip()
 		}
@@ -213,6 +222,7 @@ func (m *answer) ClearWire() {
 	wire.Zero(&m.Indexes)
 	wire.Zero(&m.Time)
 	wire.Zero(&m.Latest)
+	m.Timer.ClearWire()
 }
 
 // WriteWire is for package wire.

@@ -112,7 +112,6 @@ func TestEveryChangeKeepsItsPlaceAndItsFirstAnswer(t *testing.T) {
 	}
 	live := regexp.MustCompile(`"outstanding":\{.*?\}`) // a retry is how one learns that it has fallen
 	var replays []func()
-	var unplacedRoutes []string
 	for i, c := range everyChange {
 		method, path, _ := strings.Cut(c.route, " ")
 		path = strings.NewReplacer("{event}", "1", "{transformer}", "f0-t0", "{home}", lateHome, "{device}", lateHome+"-hp").Replace(cmp.Or(c.path, path))
@@ -127,25 +126,18 @@ func TestEveryChangeKeepsItsPlaceAndItsFirstAnswer(t *testing.T) {
 			t.Fatalf("%s: %d %s", c.route, status, first)
 		}
 		if c.guard != undoesNothing {
-			aged := func() http.Header {
-				return http.Header{schema.AgeHeader: {fmt.Sprint(time.Since(earlierSent).Milliseconds())}}
-			}
-			status, answer := send(admin, "earlier-"+id, cmp.Or(c.earlier, c.body), aged())
+			aged := http.Header{schema.AgeHeader: {fmt.Sprint(time.Since(earlierSent).Milliseconds())}}
+			status, answer := send(admin, "earlier-"+id, cmp.Or(c.earlier, c.body), aged)
 			if c.guard == leavesOutLate {
 				if !strings.Contains(answer, "overtaken") {
 					t.Errorf("%s: a retry of an earlier request got %d %s", c.route, status, answer)
 				}
 				continue
 			}
-			// A leader that began after the first attempt, as after a drain, cannot place it. It changes nothing, and keeps no answer.
-			unplaced, copied := status == http.StatusServiceUnavailable && strings.Contains(answer, "cannot tell which came first"), http.Header(nil)
-			if unplaced {
-				unplacedRoutes, copied = append(unplacedRoutes, c.route), aged()
-			}
-			if status != http.StatusConflict && !unplaced || !strings.Contains(answer, "on its way") {
+			if status != http.StatusConflict || !strings.Contains(answer, "on its way") {
 				t.Errorf("%s: a retry of an earlier request got %d %s", c.route, status, answer)
 			}
-			if again, same := send(admin, "earlier-"+id, cmp.Or(c.earlier, c.body), copied); again != status || same != answer {
+			if again, same := send(admin, "earlier-"+id, cmp.Or(c.earlier, c.body), nil); again != status || same != answer {
 				t.Errorf("%s: a copy of a refused request got %d %s", c.route, again, same)
 			}
 		}
@@ -158,9 +150,6 @@ func TestEveryChangeKeepsItsPlaceAndItsFirstAnswer(t *testing.T) {
 				t.Errorf("%s got %d %s\nand its repeat %d %s, with %d more rows", c.route, status, first, again, answer, rows()-before)
 			}
 		})
-	}
-	if len(unplacedRoutes) > 3 { // the leader moves for the drain, and when groups are balanced
-		t.Errorf("no retry could be placed on %q", unplacedRoutes)
 	}
 	for _, replay := range replays { // after all that followed them
 		replay()

@@ -3,6 +3,7 @@ package server_test
 import (
 	"encoding/json"
 	"fmt"
+	"math"
 	"net/http"
 	"strings"
 	"testing"
@@ -52,6 +53,34 @@ func TestARetryKeepsItsPlaceThroughAChangeOfLeaderAndARestart(t *testing.T) {
 			fault(u)
 			u.check(u.admin.FirstSent(sent).SetMedical(u.ctx, lateHome, false))
 			u.expect(schema.Conflict, u.admin.FirstSent(sent).SetFreeze(u.ctx, schema.Freeze{}))
+		})
+	}
+}
+
+// Servers' times may differ by as much as their wall clocks do within tolerance.
+func TestARetryKeepsItsPlaceUnderALeaderWithAnotherTime(t *testing.T) {
+	for _, ahead := range []float64{-1.5, 0, 1.5} {
+		t.Run(fmt.Sprint(ahead), func(t *testing.T) {
+			t.Parallel()
+			u := simulated(t, 3)
+			u.load()
+			leader, _ := u.leaderAndFollower()
+			for _, p := range without(u.Servers(), leader) {
+				u.check(u.via(p).InjectFault(u.ctx, schema.Fault{ClockStepS: ahead}))
+				u.eventually("its time has followed", func() bool {
+					theirs, mine := must(u.via(p).Status(u.ctx))(t).Now, must(u.via(leader).Status(u.ctx))(t).Now
+					return math.Abs(theirs.Sub(mine).Seconds()-ahead) < 0.4
+				})
+			}
+			u.check(u.admin.SetMedical(u.ctx, lateHome, true))
+			time.Sleep(300 * time.Millisecond)
+			sent := time.Now()
+			time.Sleep(300 * time.Millisecond) // more than a retry takes to arrive
+			u.check(u.admin.SetFreeze(u.ctx, schema.Freeze{Frozen: true}))
+			leader.Kill()
+			u.member(func(m schema.Member) bool { return m.Control }) // and a connection is open
+			u.expect(schema.Conflict, u.admin.FirstSent(sent).SetFreeze(u.ctx, schema.Freeze{}))
+			u.check(u.admin.FirstSent(sent).SetMedical(u.ctx, lateHome, false))
 		})
 	}
 }

@@ -3,6 +3,7 @@ package control
 import (
 	"cmp"
 	"errors"
+	"time"
 
 	"northmere.example/rebound/internal/base/wire"
 	"northmere.example/rebound/internal/state/shard"
@@ -48,6 +49,15 @@ type Command struct {
 
 	// Document, unless nil, is written if Change is made, and Change is made only if it can be written.
 	Document *DocumentWrite `wire:"240"`
+
+	// Proposed is for a later leader, which must place retries among this one's commands. The state does not use it.
+	Proposed Timer `wire:"360"`
+}
+
+// Timer is a reading of the monotonic timer of one run of a server. Run is zero if there is none.
+type Timer struct {
+	Run     uint64        `wire:"1"`
+	Elapsed time.Duration `wire:"2"`
 }
 
 // NeedsTrustedClock reports whether a leader must refuse the command while its peers doubt its clock.

@@ -62,6 +62,7 @@ func WireMessages() []wire.Message {
 		new(State),
 		new(Sweep),
 		new(Tally),
+		new(Timer),
 		new(TrackAlarms),
 		new(Unenrol),
 		new(Worsening),
@@ -647,6 +648,11 @@ func (m *Command) WriteWire(w *wire.Writer) {
 		m.Document.WriteWire(w)
 		w.End(at)
 	}
+	{
+		at := w.Enter(360)
+		m.Proposed.WriteWire(w)
+		w.Leave(360, at)
+	}
 }
 
 // ReadWire is for package wire.
@@ -696,6 +702,10 @@ func (m *Command) ReadWire(r *wire.Reader) {
 			end := r.Enter()
 			m.Document.ReadWire(r)
 			r.Leave(end)
+		case 360:
+			end := r.Enter()
+			m.Proposed.ReadWire(r)
+			r.Leave(end)
 		default:
 			r.Skip()
 		}
@@ -721,6 +731,7 @@ func (m *Command) ClearWire() {
 	wire.Zero(&m.Refusal)
 	wire.Zero(&m.Once)
 	wire.Zero(&m.Document)
+	m.Proposed.ClearWire()
 }
 
 // WriteWire is for package wire.
@@ -2962,6 +2973,36 @@ func (m *Tally) ClearWire() {
 	wire.Zero(&m.Changed)
 	wire.Zero(&m.Removed)
 	wire.Zero(&m.Skipped)
+}
+
+// WriteWire is for package wire.
+func (m *Timer) WriteWire(w *wire.Writer) {
+	if m.Run != 0 {
+		w.Uint(1, uint64(m.Run))
+	}
+	if m.Elapsed != 0 {
+		w.Int(2, int64(m.Elapsed))
+	}
+}
+
+// ReadWire is for package wire.
+func (m *Timer) ReadWire(r *wire.Reader) {
+	for r.More() {
+		switch r.Field() {
+		case 1:
+			wire.ReadUint(r, &m.Run)
+		case 2:
+			wire.ReadInt(r, &m.Elapsed)
+		default:
+			r.Skip()
+		}
+	}
+}
+
+// ClearWire is for package wire.
+func (m *Timer) ClearWire() {
+	wire.Zero(&m.Run)
+	wire.Zero(&m.Elapsed)
 }
 
 // WriteWire is for package wire.
