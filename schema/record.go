@@ -99,7 +99,7 @@ type Action struct {
 	RequestID string `json:"request_id,omitempty"`
 	Detail    string `json:"detail,omitempty" doc:"What was asked and answered, in words."`
 
-	Changes []FieldChange `json:"changes,omitempty" doc:"In a home's record: what changed in the home."`
+	Changes []FieldChange `json:"changes,omitempty" doc:"What changed in the home, or with no home in the transformer."`
 }
 
 // FieldChange is one value of a home or a device, before and after. An empty value means none.

@@ -20,6 +20,9 @@ type alarmsInput struct {
 
 func (s *service) alarms(ctx context.Context, in *alarmsInput) ([]schema.Alarm, error) {
 	alarms, err := s.backend.Alarms(ctx)
+	if err == nil && in.Feeder != "" {
+		err = s.backend.CheckFeeder(in.Feeder)
+	}
 	// A feeder whose shard does not answer must not look as if it had no alarms.
 	return slices.DeleteFunc(alarms, func(alarm schema.Alarm) bool {
 		return in.Feeder != "" && alarm.Feeder != in.Feeder && alarm.Code != "shards_silent"

@@ -82,6 +82,8 @@ type Events interface {
 
 // Grid reads and acts on single transformers and homes.
 type Grid interface {
+	// CheckFeeder refuses a name that is no feeder's, as of the last read.
+	CheckFeeder(name string) error
 	// Transformers returns the query's Limit worst, by schema.Transformer.Stress.
 	Transformers(ctx context.Context, query schema.TransformerQuery) ([]schema.Transformer, error)
 	Ledger(ctx context.Context, transformer string, span schema.Span) (schema.Ledger, error)

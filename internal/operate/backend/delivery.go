@@ -1,10 +1,10 @@
 package backend
 
 import (
+	"cmp"
 	"context"
 	"time"
 
-	"northmere.example/rebound/internal/cluster/host"
 	"northmere.example/rebound/internal/model/grid"
 	"northmere.example/rebound/internal/state/control"
 	"northmere.example/rebound/internal/state/shard"
@@ -79,29 +79,36 @@ func (b *Backend) await(ctx context.Context, patience time.Duration, done func(*
 	return b.Host.AwaitControl(ctx, done)
 }
 
-// atHolder asks something of the shard that holds a home. One that does not find it may have
-// yet to get it, or have just let it go, so it is asked again once the home has had a moment to land.
+// atHolder asks something of the shard that holds a home. One that does not find it may have yet to get it, or have just
+// let it go. So it is believed only if the home had landed there before it was asked, and none has set out since.
 func (b *Backend) atHolder(ctx context.Context, home string, ask func(holder grid.Shard) error) error {
-	var version shard.Version
-	holder, err := read(ctx, b, func(s *control.State) (grid.Shard, error) {
-		_, _, err := s.Directory.Home(home)
-		version = s.Version()
-		return s.Holder(home), err
-	})
-	if err != nil {
-		return err
+	landing, cancel := b.Host.WithTimeout(ctx, DeliveryGrace)
+	defer cancel()
+	var holder grid.Shard
+	var version, lastMove shard.Version
+	var landed, stayed bool
+	look := func(s *control.State) bool {
+		moving, last := s.Moves(home)
+		holder, stayed, lastMove = s.Holder(home), landed && last == lastMove, last
+		landed = !moving && s.DeliveredTo(holder, version)
+		return landed
 	}
-	if err := ask(holder); schema.CodeOf(err) != schema.NotFound {
-		return err
-	}
-	if err = b.Host.Sync(ctx, host.ControlGroup); err == nil {
-		err = b.await(ctx, DeliveryGrace, func(s *control.State) bool {
-			holder = s.Holder(home)
-			return !s.Moving(home) && s.DeliveredTo(holder, version)
+	for notFound := error(nil); ; {
+		_, err := read(ctx, b, func(s *control.State) (bool, error) {
+			_, _, err := s.Directory.Home(home)
+			version = cmp.Or(version, s.Version())
+			return look(s), err
 		})
+		switch {
+		case err != nil:
+			return err
+		case notFound != nil && stayed:
+			return notFound
+		case notFound != nil && (landing.Err() != nil || b.Host.AwaitControl(landing, look) != nil):
+			return schema.Errorf(schema.Unavailable, "home %q is on its way to its transformer's owner; try again shortly", home)
+		}
+		if notFound = ask(holder); schema.CodeOf(notFound) != schema.NotFound {
+			return notFound
+		}
 	}
-	if err != nil {
-		return schema.Errorf(schema.Unavailable, "home %q is on its way to its transformer's owner; try again shortly", home)
-	}
-	return ask(holder)
 }

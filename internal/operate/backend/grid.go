@@ -19,7 +19,12 @@ func (b *Backend) Transformers(ctx context.Context, query schema.TransformerQuer
 	if query.Feeder != "" {
 		scope = schema.Scope{query.Feeder}
 	}
-	reach, err := b.reach(ctx, scope)
+	reach, err := read(ctx, b, func(s *control.State) (control.Reach, error) {
+		if err := s.Directory.CheckFeeder(query.Feeder); err != nil {
+			return control.Reach{}, err
+		}
+		return s.Directory.Resolve(scope)
+	})
 	if err == nil && query.Event != 0 {
 		_, _, err = b.event(ctx, query.Event)
 	}
@@ -133,4 +138,10 @@ func (b *Backend) OptOut(ctx context.Context, by, home string, optOut schema.Opt
 		change.From, change.Until = protocol.InstantOf(from).Minute(), protocol.InstantOf(optOut.Until).Add(protocol.OneMinute-1).Minute()
 	}
 	return b.order(ctx, by, "", change)
+}
+
+// CheckFeeder implements api.Grid.
+func (b *Backend) CheckFeeder(name string) (err error) {
+	b.Host.PeekControl(func(s *control.State) { err = s.Directory.CheckFeeder(name) })
+	return err
 }

@@ -19,7 +19,9 @@ import (
 // Reduction implements api.Events.
 func (b *Backend) Reduction(ctx context.Context, id protocol.EventID, query schema.ReductionQuery) (schema.Reduction, error) {
 	event, shards, err := b.event(ctx, id)
-	if err == nil {
+	// Final figures keep the name that their feeder had then, so one that is not known now may yet be in the report.
+	unknown := b.CheckFeeder(query.Feeder)
+	if err == nil && unknown == nil {
 		shards, err = peek(b, func(s *control.State) ([]grid.Shard, error) { return narrow(s, shards, query) })
 	}
 	if err != nil {
@@ -37,6 +39,9 @@ func (b *Backend) Reduction(ctx context.Context, id protocol.EventID, query sche
 	reduction, err := ask.Merge(views, func(i int) (*settle.Book, error) { return b.archive(ctx, replies[i].shard, id) })
 	if err != nil {
 		return schema.Reduction{}, err
+	}
+	if reduction.Event == 0 && unknown != nil && missing == 0 {
+		return schema.Reduction{}, unknown
 	}
 	if reduction.Event == 0 {
 		reduction = schema.Reduction{Event: id, AsOf: b.Now(), Start: event.Call.Start, End: event.End, Points: []schema.ReductionPoint{}}
@@ -105,7 +110,31 @@ func (b *Backend) Record(ctx context.Context, query schema.RecordQuery, yield fu
 	if err := yieldAll(b.actions(query, nil), yield); err != nil {
 		return err
 	}
+	if err := b.imported(shards, query, yield); err != nil {
+		return err
+	}
 	return b.shardRecords(shards, query, yield)
+}
+
+// imported yields what imports have changed, if a query is for a transformer or for the whole record.
+func (b *Backend) imported(shards []grid.Shard, query schema.RecordQuery, yield func(schema.Entry) error) error {
+	var homes []string
+	switch {
+	case query.Transformer != "":
+		b.Host.PeekShard(shards[0], func(s *shard.State) {
+			t, known := s.FindTransformer(query.Transformer)
+			for i := range s.Homes {
+				if known && slices.Contains(s.Homes[i].Transformers, t) {
+					homes = append(homes, s.Homes[i].ID)
+				}
+			}
+		})
+	case query != schema.RecordQuery{Kind: schema.AllKinds}:
+		return nil
+	}
+	var read func(record.Scanner, func(schema.Entry) error) error
+	b.Host.PeekControl(func(s *control.State) { read = s.Imported(query.Transformer, homes) })
+	return read(b.Host.Record(grid.Shard(host.ControlGroup)), yield)
 }
 
 // recordHolders returns the shards that may have entries for a query. A home that moves leaves entries behind, and takes its events along.

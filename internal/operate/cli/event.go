@@ -4,8 +4,6 @@ import (
 	"cmp"
 	"encoding/json"
 	"fmt"
-	"slices"
-	"strconv"
 	"strings"
 	"time"
 
@@ -17,7 +15,7 @@ import (
 )
 
 func newEventCommand() *cobra.Command {
-	return family("event", "Call, watch, change and settle events; EVENT is a number, a name, or 'latest'",
+	return family("event", "Call, watch, change and settle events; EVENT is a number, a name, or 'latest'; id:7 is always a number",
 		newCallCommand(),
 		newChangeCommand("extend EVENT LENGTH", "Make an event end later", 1),
 		newChangeCommand("shorten EVENT LENGTH", "Make an event end sooner", -1),
@@ -59,29 +57,6 @@ func namingEvent(kind func(*cobra.Command, func(*session, []string) error) *cobr
 		}
 		return choices, err
 	})
-}
-
-// findEvent returns the event with a number, or the newest with a name. An empty name gives zero.
-// A refused event never stands for one that was admitted, or a cancel by name would miss the cut.
-func (s *session) findEvent(name string) (protocol.EventID, error) {
-	if number, _ := strconv.ParseUint(name, 10, 32); name == "" || number > 0 {
-		return protocol.EventID(number), nil
-	}
-	events, err := s.Events(s.ctx)
-	if err != nil {
-		return 0, err
-	}
-	events = slices.DeleteFunc(events, func(event schema.Event) bool { return name != "latest" && name != event.Call.Name })
-	if i := slices.IndexFunc(events, s.changed); i >= 0 { // a repeat means the same event, even if the name has passed to a newer
-		return events[i].ID, nil
-	}
-	if i := slices.IndexFunc(events, func(event schema.Event) bool { return event.Decision != schema.Refused }); i >= 0 && (name != "latest" || s.requestID != "") {
-		return events[i].ID, nil
-	}
-	if len(events) > 0 {
-		return events[0].ID, nil
-	}
-	return 0, fmt.Errorf("there is no event %q; 'rebound event list' shows them", name)
 }
 
 func eventTitle(event schema.Event) string {
@@ -271,5 +246,5 @@ func (s *session) watchOnce(id protocol.EventID) (ended bool, err error) {
 	_, err = fmt.Fprintf(s.out, watchLayout, s.format(status.AsOf, "15:04:05 MST"), status.Event.Phase,
 		promised, expected(status.Event), delivered,
 		fmt.Sprintf("%d/%d", homes.Armed, homes.Planned), homes.Silent, homes.Overriding, homes.Held, power(status.AtRiskKW))
-	return ended, err
+	return ended, cmp.Or(err, writePage(s.out, func(p page) { p.missing(max(status.MissingShards, reduction.MissingShards)) }))
 }

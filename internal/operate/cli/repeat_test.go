@@ -49,6 +49,10 @@ func TestThePrintedFlagsRebuildTheRequest(t *testing.T) {
 		term := scripted(t, func(w http.ResponseWriter, r *http.Request) {
 			mu.Lock()
 			defer mu.Unlock()
+			if r.Method == http.MethodGet && r.URL.Path == "/v1/events" {
+				fmt.Fprint(w, "[]")
+				return
+			}
 			if r.Method == http.MethodGet {
 				now = now.Add(5 * time.Minute)
 				_ = json.NewEncoder(w).Encode(schema.Status{Now: now})

@@ -227,3 +227,39 @@ func TestAFinerMetersReadingsAreAllCounted(t *testing.T) {
 		t.Errorf("got %+v, %v", got, err)
 	}
 }
+
+func TestAnErrorCodeCostsOnlyItsOwnReading(t *testing.T) {
+	// history returns so many hours of a device that draws 2 kW, but for some values that it has first.
+	history := func(hours int, first ...string) fleetcsv.Files {
+		file := []byte("device_id,interval_end,power_kw,indoor_c\n")
+		for i := range hours {
+			value := "2,20"
+			if i < len(first) {
+				value = first[i]
+			}
+			file = fmt.Appendf(file, "d,%s,%s\n", time.Date(2027, 1, 1, i, 0, 0, 0, time.UTC).Format(time.RFC3339), value)
+		}
+		return fleetcsv.Files{schema.TableDeviceHistory: file}
+	}
+	for name, c := range map[string]struct {
+		files    fleetcsv.Files
+		readings int
+		note     string
+	}{
+		"words":             {history(4, "ERR,-", "#VALUE!,-", "---,-"), 1, `3 values of power_kw could be no reading, such as "ERR" on line 2`},
+		"codes":             {history(6, "-9999,", "999999.99,", "65535,", "-32768,", "4294967295,"), 1, "5 values of power_kw"},
+		"no thermometer":    {history(2, "2,-999", "2,-999"), 2, "2 values of indoor_c"},
+		"a rare wild value": {history(300, "2,20", "73412,", "E05,"), 298, `"73412" on line 3`},
+		"watts":             {history(300, "3012,", "3020,", "2990,", "3005,"), 0, ""},
+		"no reading at all": {history(2, "on,20", "off,20"), 0, ""},
+		"a doubtful mark":   {history(300, `"1,250",20`), 0, ""},
+	} {
+		reader, err := read(c.files, schema.ImportOptions{})
+		if err == nil {
+			_, err = reader.History(func([]string) ([]string, error) { return []string{"t"}, nil })
+		}
+		if (err != nil) != (c.readings == 0) || err == nil && (reader.Readings() != c.readings || !strings.Contains(fmt.Sprint(reader.Notes()), c.note)) {
+			t.Errorf("%s: %d readings, %q and %v", name, reader.Readings(), reader.Notes(), err)
+		}
+	}
+}

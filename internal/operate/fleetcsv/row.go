@@ -1,6 +1,7 @@
 package fleetcsv
 
 import (
+	"fmt"
 	"math"
 	"regexp"
 	"strings"
@@ -29,8 +30,9 @@ type row struct {
 	timeColumn string
 	starts     bool
 	// width is how many cells each row must have, once the first is read.
-	width int
-	marks marks
+	width  int
+	marks  marks
+	misses map[string]*misses // by column
 
 	cells  []string
 	line   int
@@ -173,22 +175,31 @@ func (r *row) optionalNumber(column string, within bounds, otherwise float64) fl
 	if text == "" {
 		return otherwise
 	}
+	number, err := r.parse(column, text, within)
+	if err != nil {
+		r.fail("%v", err)
+	}
+	return number
+}
+
+// parse reads a cell that is not blank.
+func (r *row) parse(column, text string, within bounds) (float64, error) {
 	digits := r.withoutUnit(column, text)
 	number, err := parseNumber(digits, r.reader.decimal, r.separator)
-	if err == nil && r.reader.decimal == "" {
-		r.noteMark(column, digits)
-	}
 	number = r.sources[column].unit.convert(number)
 	switch _, measured := quantities[column]; {
 	case err != nil:
-		r.fail("%s %.40q %v", column, text, err)
+		return number, fmt.Errorf("%s %.40q %w", column, text, err)
 	case number >= within.least && number <= within.most:
 	case measured:
-		r.fail("%s is %.6g; it must be from %g to %g. If the file has another unit, give the option unit %s.%[1]s=UNIT", column, number, within.least, within.most, r.table)
+		return number, fmt.Errorf("%s is %.6g; it must be from %g to %g. If the file has another unit, give the option unit %s.%[1]s=UNIT", column, number, within.least, within.most, r.table)
 	default:
-		r.fail("%s is %.40s; it must be from %g to %g", column, text, within.least, within.most)
+		return number, fmt.Errorf("%s is %.40s; it must be from %g to %g", column, text, within.least, within.most)
 	}
-	return number
+	if r.reader.decimal == "" {
+		r.noteMark(column, digits)
+	}
+	return number, nil
 }
 
 // withoutUnit takes a unit off the end of a cell, if it is the one that the column is read in.

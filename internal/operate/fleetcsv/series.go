@@ -3,7 +3,6 @@ package fleetcsv
 import (
 	"cmp"
 	"maps"
-	"math"
 	"slices"
 
 	"northmere.example/rebound/internal/model/grid"
@@ -51,15 +50,6 @@ var weatherTable = table{
 		}
 		r.weather.add(row.group("zone", zone), row, sample{power: grid.Missing, temperature: row.reading("temp_c", bounds{-70, 60}, 100)})
 	},
-}
-
-// reading returns a measured value in a unit that is factor times as fine, or grid.Missing.
-func (r *row) reading(column string, within bounds, factor float64) int32 {
-	number := r.optionalNumber(column, within, math.NaN())
-	if math.IsNaN(number) {
-		return grid.Missing
-	}
-	return scaled[int32](number, factor)
 }
 
 // add gives a sample its row's time.

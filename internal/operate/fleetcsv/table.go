@@ -76,7 +76,9 @@ func (r *Reader) Read(tableName string, file io.Reader) error {
 	if err := row.checkTitles(header); err != nil {
 		return err
 	}
+	row.misses = map[string]*misses{}
 	err = r.readRows(table, header, row, text)
+	row.checkMisses(table.required)
 	row.checkMarks()
 	return err
 }

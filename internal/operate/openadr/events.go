@@ -136,8 +136,9 @@ func (st stored) lastCalled(idPrefix string) protocol.EventID {
 func (st stored) callFor(sent eventRequest, fleet schema.Fleet, now time.Time) (schema.Call, error) {
 	soonest := now.Add(immediateNotice).Truncate(time.Minute)
 	asked, err := signalOf(sent, soonest)
-	if !asked.start.Before(now) {
-		soonest = now // only an event that has begun is put off
+	// Nothing is promised for minutes that plans cannot reach. A level may be scaled down, so it keeps a start that is still ahead.
+	if !asked.start.Before(now) && asked.payload == payloadSimple {
+		soonest = now
 	}
 	if err == nil {
 		asked, err = asked.cut(soonest)

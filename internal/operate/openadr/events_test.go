@@ -239,3 +239,17 @@ func TestWhatIsNotUnderstoodChangesNothing(t *testing.T) {
 		t.Error("something was changed")
 	}
 }
+
+func TestASetpointIsShownOnlyForMinutesThatItsPlansCanReach(t *testing.T) {
+	for _, notice := range []time.Duration{0, time.Minute, 2 * time.Minute, 3 * time.Minute} {
+		d := newDispatcher(t)
+		d.now = halfPastFive.Add(-notice)
+		body := d.part(`"payloadDescriptors": [{"payloadType": "DISPATCH_SETPOINT_RELATIVE", "units": "KW"}], "intervalPeriod": {"start": "` + evening + `", "duration": "PT30M"},
+			"intervals": [{"id": 0, "payloads": [{"type": "DISPATCH_SETPOINT_RELATIVE", "values": [100]}]}]`)
+		if shown, want := d.expect(201, "POST /events", body).Period.Start, d.now.Add(3*time.Minute).Format(time.RFC3339); shown != want {
+			t.Errorf("with %v of notice it starts at %s, want %s", notice, shown, want)
+		}
+		d.expect(200, "PUT /events/1", strings.Replace(body, "PT30M", "PT40M", 1))
+		d.expectCut(1, 37+int(notice.Minutes()))
+	}
+}

@@ -11,7 +11,7 @@ import (
 // index is that of the import.
 func (s *State) carryOut(c *Command, index uint64, item *Item) {
 	if item.Transformer != nil {
-		s.importTransformer(index, item.Transformer, item.Shard)
+		s.importTransformer(c, index, item.Transformer, item.Shard)
 		return
 	}
 	home := s.Directory.homes.get(item.HomeID)
@@ -32,12 +32,13 @@ func (s *State) carryOut(c *Command, index uint64, item *Item) {
 	}
 }
 
-func (s *State) importTransformer(index uint64, row *grid.TransformerRow, placed grid.Shard) {
+func (s *State) importTransformer(c *Command, index uint64, row *grid.TransformerRow, placed grid.Shard) {
 	d := &s.Directory
 	old := d.transformers.get(row.ID)
 	imported, powerFactor := old.withImport(row)
 	inForce, given := imported, old.givenAfter(row)
 	inForce.Limit = old.limitAfter(imported.Limit)
+	s.fileTransformer(c, old, imported, inForce)
 	if old == nil {
 		d.transformers.put(transformerRow{Transformer: inForce, shard: placed})
 		d.alike.add(transformersTable, row.ID, len(d.transformers.rows)-1)

@@ -170,6 +170,8 @@ func TallyOf(result *schema.ImportResult) (t Tally) {
 func (t *Tally) Fill(result *schema.ImportResult, rows grid.Rows) {
 	listed := [...]int{len(rows.Transformers), len(rows.Homes), len(rows.Devices)}
 	for i, diff := range []*schema.Diff{&result.Transformers, &result.Homes, &result.Devices} {
+		// The review may have added rows that the files imply.
+		listed[i] = max(listed[i], diff.Added+diff.Changed+diff.Unchanged+diff.Removed+diff.Skipped)
 		*diff = schema.Diff{Added: t.Added[i], Changed: t.Changed[i], Removed: t.Removed[i], Skipped: t.Skipped[i]}
 		diff.Unchanged = listed[i] - diff.Added - diff.Changed - diff.Removed - diff.Skipped
 	}

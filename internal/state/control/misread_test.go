@@ -136,3 +136,27 @@ func TestAMedicalListGoesAheadOfALargeImportThatIsAccepted(t *testing.T) {
 		t.Errorf("at the end its shard has %+v", got.Home)
 	}
 }
+
+func TestAFeederKeepsItsRegionWhicheverTransformerNamedIt(t *testing.T) {
+	for rows, want := range map[string]string{
+		"T,new,":                "[F:north new:north]",
+		"T,new,south":           "[F:north new:south]",
+		"T,new,|U,F,":           "[F:north new:north]",
+		"U,new,":                "[F:north new:north]",
+		"T,new,south|U,new,":    "[new:south]",
+		"T,new,north|U,F,south": "[F:south new:north]",
+		"T,F,none":              "[F:]",
+		"T,new,|U,F,none":       "[F: new:north]",
+	} {
+		c := street(t) // of feeder F, only T names the region
+		result := c.sync("transformer_id,feeder,region|" + rows)
+		var regions []string
+		for _, feeder := range c.state.Directory.Summary().Feeders {
+			regions = append(regions, feeder.Name+":"+feeder.Region)
+		}
+		tally := control.TallyOf(&result)
+		if tally.Fill(&result, rowsOf(t, "transformer_id,feeder,region|"+rows)); fmt.Sprint(regions) != want || result.Transformers.Unchanged < 0 {
+			t.Errorf("after %s the feeders are %v, with %+v", rows, regions, result.Transformers)
+		}
+	}
+}

@@ -58,6 +58,42 @@ func (c *comparison) withRegions(known []transformerRow, rows []grid.Transformer
 				cmp.Or(t.Region, "none"), other.ID, t.Feeder, cmp.Or(other.Region, "none"))
 		}
 	}
+	return keepingRegions(known, rows)
+}
+
+// keepingRegions returns rows by which no transformer loses the region that it had from its feeder, because the one that named it
+// has left, or because it leaves for a new feeder itself.
+func keepingRegions(known []transformerRow, rows []grid.TransformerRow) []grid.TransformerRow {
+	had, has, left := map[string]string{}, map[string]bool{}, map[string]bool{}
+	position := make(map[string]int, len(rows))
+	for i := range rows {
+		if rows[i].Status != grid.Removed {
+			position[rows[i].ID] = i
+			has[rows[i].Feeder] = has[rows[i].Feeder] || rows[i].Region != ""
+		}
+	}
+	after := make([]grid.Transformer, len(known))
+	for i := range known {
+		t := &known[i]
+		after[i] = t.Transformer
+		if at, listed := position[t.ID]; listed {
+			after[i], _ = t.withImport(&rows[at])
+		}
+		had[t.Feeder], has[after[i].Feeder] = cmp.Or(had[t.Feeder], t.Region), has[after[i].Feeder] || after[i].Region != ""
+		left[t.Feeder] = left[t.Feeder] || t.Region != "" && after[i].Feeder != t.Feeder
+	}
+	for i := range known {
+		t, feeder := &known[i], after[i].Feeder
+		at, listed := position[t.ID]
+		_, enrolled := had[feeder]
+		if has[feeder] || had[t.Feeder] == "" || listed && !rows[at].Blank.Has(grid.RegionCell) || enrolled && (feeder != t.Feeder || !left[feeder]) {
+			continue
+		}
+		if !listed {
+			at, rows = len(rows), append(rows, grid.TransformerRow{Transformer: grid.Transformer{ID: t.ID}, Blank: ^grid.Cells(0)})
+		}
+		rows[at].Region, rows[at].Blank, has[feeder] = had[t.Feeder], rows[at].Blank&^grid.RegionCell, true
+	}
 	return rows
 }
 
@@ -93,4 +129,15 @@ func (d *Directory) feedersIn(scope schema.Scope) (map[string]bool, error) {
 		}
 	}
 	return feeders, nil
+}
+
+// CheckFeeder refuses a name that is not that of a feeder, unless it is empty.
+func (d *Directory) CheckFeeder(name string) error {
+	switch rows := d.transformers.rows; {
+	case name == "" || slices.ContainsFunc(rows, func(t transformerRow) bool { return t.Feeder == name }):
+		return nil
+	case slices.ContainsFunc(rows, func(t transformerRow) bool { return t.Region == name }):
+		return schema.Errorf(schema.Invalid, "%.130q is a region; give one of its feeders, which 'rebound fleet show' lists", name)
+	}
+	return schema.Errorf(schema.Invalid, "no feeder is named %.130q; 'rebound fleet show' lists them", name)
 }

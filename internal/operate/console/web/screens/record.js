@@ -71,7 +71,10 @@ function happenedAt({ at, note }) {
 
 /** @param {API.Entry} entry */
 function summary({ kind, action, plan, note, headroom }) {
-  if (action) return `${words(action.verb)}${action.detail ? `: ${action.detail}` : ''}`;
+  if (action) {
+    const detail = action.detail || action.changes?.map(change => `${change.field} ${change.old ? `from ${change.old} to` : 'is'} ${change.new || 'none'}`).join('; ');
+    return `${words(action.verb)}${detail ? `: ${detail}` : ''}`;
+  }
   if (note) return notes[note.kind];
   if (plan) return plan.caps?.length ? `Plan issued, with its restart slot at ${clock(plan.restart * minuteMs)}` : 'Plan issued, to run normally';
   if (kind === 'headroom') return `Headroom of up to ${kw(Math.max(0, ...(headroom ?? []).map(step => step.watts)) / 1000)} committed`;

@@ -1,0 +1,89 @@
+package fleetcsv
+
+import (
+	"cmp"
+	"errors"
+	"maps"
+	"regexp"
+	"slices"
+
+	"northmere.example/rebound/internal/model/grid"
+	"northmere.example/rebound/schema"
+)
+
+// Meters write a code where they have no reading, and now and then a wild value. That costs only its own reading.
+// But many wild values mean a wrong unit or column, and what is left of such a file would be a false history.
+
+// errorCode matches text with no digit, a run of nines, and the ends of the ranges of integers.
+var errorCode = regexp.MustCompile(`^\D*$|^-?(9{3,}([.,](9+|0+))?|3276[78]|6553[45]|214748364[78]|429496729[45])$`)
+
+// readingsPerWildValue is how many good readings a column needs for each wild value that is passed over.
+const readingsPerWildValue = 100
+
+// misses counts the cells of one column of readings.
+type misses struct {
+	good, codes, wild int
+	// Only the first faults of each kind are kept. first is the line of the very first, and example its text.
+	wildFaults, codeFaults []schema.RowError
+	first                  int
+	example                string
+}
+
+// reading returns a measured value in a unit that is factor times as fine, or grid.Missing.
+func (r *row) reading(column string, within bounds, factor float64) int32 {
+	text := r.text(column)
+	if text == "" {
+		return grid.Missing
+	}
+	m := r.misses[column]
+	if m == nil {
+		m = new(misses)
+		r.misses[column] = m
+	}
+	number, err := r.parse(column, text, within)
+	switch {
+	case err == nil:
+		m.good++
+		return scaled[int32](number, factor)
+	case errors.Is(err, errAmbiguousNumber):
+		r.fail("%v", err)
+		return grid.Missing
+	}
+	count, faults := &m.wild, &m.wildFaults
+	if errorCode.MatchString(text) {
+		count, faults = &m.codes, &m.codeFaults
+	}
+	if *count++; len(*faults) < schema.MaxRowErrors {
+		*faults = append(*faults, schema.RowError{Line: r.line, ID: r.shownID(), Message: err.Error()})
+	}
+	m.first, m.example = cmp.Or(m.first, r.line), cmp.Or(m.example, text)
+	return grid.Missing
+}
+
+// checkMisses notes the cells that were passed over, or faults them if they put their whole column in doubt.
+func (r *row) checkMisses(required []string) {
+	for _, column := range slices.Sorted(maps.Keys(r.misses)) {
+		m := r.misses[column]
+		switch {
+		// One wild temperature may be all that shows a forecast to be in Fahrenheit.
+		case m.wild*readingsPerWildValue > m.good, m.wild > 0 && r.table == schema.TableWeather:
+			r.reader.faultAll(r.table, m.wildFaults, m.wild)
+		case m.good == 0 && slices.Contains(required, column):
+			r.reader.faultAll(r.table, m.codeFaults, m.codes)
+		case m.wild+m.codes > 0:
+			r.reader.note("In %s, %s of %s could be no reading, such as %.40q on line %d. They count as blank.",
+				r.table, schema.Count(m.wild+m.codes, "value"), column, m.example, m.first)
+		}
+	}
+}
+
+// faultAll takes the first of some number of faults, and keeps a table's in order of line.
+func (r *Reader) faultAll(table string, faults []schema.RowError, count int) {
+	for _, f := range faults {
+		f.Table = table
+		r.faults = append(r.faults, f)
+	}
+	from := slices.IndexFunc(r.faults, func(f schema.RowError) bool { return f.Table == table })
+	slices.SortStableFunc(r.faults[from:], func(a, b schema.RowError) int { return a.Line - b.Line })
+	r.faults, r.faulty = r.faults[:min(len(r.faults), schema.MaxRowErrors)], r.faulty+count
+}
