@@ -42,6 +42,7 @@ func TestALateHistoryLosesOnlyTheValuesThatALaterOneGave(t *testing.T) {
 		taken.sift(&owner.Request{History: []grid.History{c.later}}, sending{RequestID: "later"}, time.Hour)
 		given, want, counted := []grid.History{whole()}, whole(), 0
 		c.lose(&want)
+		want.Overtaken = c.later.Load != nil
 		request := owner.Request{History: given}
 		for _, unused := range taken.sift(&request, sending{RequestID: "earlier", Age: time.Minute}, time.Hour+time.Second) {
 			counted += unused.Readings

@@ -18,9 +18,9 @@ import (
 // request's age, and is left out if the owner has taken readings of the same time from a request that was sent later.
 
 const (
-	// feedsRemembered outlasts the slowest upload, and spansRemembered bounds what is kept of one series.
-	feedsRemembered = 15 * time.Minute
-	spansRemembered = 32
+	// feedsRemembered outlasts the slowest upload, and requestsToldApart bounds what is kept of one series.
+	feedsRemembered   = 15 * time.Minute
+	requestsToldApart = 32
 )
 
 // sending identifies the request that some readings came in.
@@ -29,7 +29,7 @@ type sending struct {
 	Age       time.Duration `wire:"2"`
 }
 
-// source is one series of a transformer's history.
+// source is one series of a transformer's readings, whether they are fed or imported.
 type source struct {
 	transformer string
 	kind        seriesKind
@@ -48,6 +48,7 @@ const (
 type origin struct {
 	sent      time.Duration
 	requestID string
+	imported  bool // it is a history, not a feed
 }
 
 func (o origin) overtakes(other origin) bool {
@@ -61,16 +62,9 @@ func (p period) overlaps(other period) bool {
 	return 2*min(p.until, other.until).Sub(max(p.from, other.from)) > min(p.until.Sub(p.from), other.until.Sub(other.from))
 }
 
-// takenSpan is a run of a meter's live readings from one request.
-type takenSpan struct {
-	origin
-	period
-}
-
 // takenReadings is what this server's owners of one shard have lately been given.
 type takenReadings struct {
 	mu     sync.Mutex
-	spans  map[string][]takenSpan // by transformer
 	series map[source][]takenSeries
 	swept  time.Duration
 }
@@ -80,7 +74,7 @@ func (t *takenReadings) sift(request *owner.Request, sent sending, now time.Dura
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	t.sweep(now)
-	by, places := origin{now - sent.Age, sent.RequestID}, map[string]int{}
+	by, places := origin{now - sent.Age, sent.RequestID, len(request.History) > 0}, map[string]int{}
 	leaveOut := func(transformer string, readings int) {
 		if _, listed := places[transformer]; !listed {
 			places[transformer] = len(late)
@@ -89,7 +83,7 @@ func (t *takenReadings) sift(request *owner.Request, sent sending, now time.Dura
 		late[places[transformer]].Readings += readings
 	}
 	request.Readings = slices.DeleteFunc(slices.Clone(request.Readings), func(r grid.MeterReading) bool {
-		taken := t.take(r.Transformer, takenSpan{by, period{r.End.Add(-r.Interval), r.End}}, now)
+		taken := t.take(source{r.Transformer, meterLoad, ""}, period{r.End.Add(-r.Interval), r.End}, by)
 		if !taken {
 			leaveOut(r.Transformer, 1)
 		}
@@ -109,7 +103,7 @@ func (t *takenReadings) sift(request *owner.Request, sent sending, now time.Dura
 	return late
 }
 
-// sweep forgets old histories, which take an entry for each device.
+// sweep forgets the series that have had no request lately, since each device has some.
 func (t *takenReadings) sweep(now time.Duration) {
 	if now-t.swept < feedsRemembered {
 		return
@@ -118,27 +112,6 @@ func (t *takenReadings) sweep(now time.Duration) {
 	maps.DeleteFunc(t.series, func(_ source, all []takenSeries) bool {
 		return !slices.ContainsFunc(all, func(s takenSeries) bool { return now-s.sent <= feedsRemembered })
 	})
-}
-
-// take notes a span, unless a later request has given some of it.
-func (t *takenReadings) take(transformer string, span takenSpan, now time.Duration) bool {
-	spans := t.spans[transformer]
-	if slices.ContainsFunc(spans, func(other takenSpan) bool { return other.overtakes(span.origin) && span.overlaps(other.period) }) {
-		return false
-	}
-	if last := len(spans) - 1; last >= 0 && spans[last].sent == span.sent && spans[last].from <= span.until && span.from <= spans[last].until {
-		spans[last].from, spans[last].until = min(spans[last].from, span.from), max(spans[last].until, span.until)
-		return true
-	}
-	if t.spans == nil {
-		t.spans = map[string][]takenSpan{}
-	}
-	t.spans[transformer] = withLatest(slices.DeleteFunc(spans, func(other takenSpan) bool { return now-other.sent > feedsRemembered }), span)
-	return true
-}
-
-func withLatest[T any](remembered []T, latest T) []T {
-	return append(slices.Delete(remembered, 0, max(0, len(remembered)+1-spansRemembered)), latest)
 }
 
 // Feed is Ask for readings or history, which must not replace those of a later request.

@@ -108,6 +108,7 @@ type deviceMemory struct {
 	standing    intake.Source      `wire:"26"`
 	conduct     conduct            `wire:"27"`
 	use         use                `wire:"28"`
+	given       tally              `wire:"400"`
 	// called is the setpoint that it had before the event for which it holds a plan, or zero.
 	called protocol.CentiC `wire:"30"`
 	upkeep upkeep          `wire:"31"`

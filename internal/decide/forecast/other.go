@@ -71,6 +71,7 @@ type transformerMemory struct {
 	sound   soundState    `wire:"11"`
 	kept    kept          `wire:"12"`
 	history intake.Source `wire:"13"`
+	tallied bool          `wire:"400"` // its devices' tallies have all that it has imported
 }
 
 // soundState is what had been learned when the meter's level was last ordinary.

@@ -32,26 +32,65 @@ func (p *past) teach(devices []device, now protocol.Minute, unused *intake.Refus
 	t.importedUntil = max(t.importedUntil, p.minute(len(p.air)))
 }
 
-// sumDevices returns the draw of the devices that each hour has, and their rating. An hour with none is taken from
-// what is kept. corrected says that hours which were imported before have other draws or other weather now.
+// givenHour sums an hour of a transformer's devices.
+type givenHour struct {
+	// draw and rated are of those that a history has, and fresh and freshRated of those among them that no earlier one had.
+	draw, rated, fresh, freshRated float32
+	// raised is by how much it corrects the others, and talliedRated is the rating of all that earlier ones had.
+	raised, talliedRated float32
+	given, anyFresh      bool
+}
+
+func (p *past) givenHours(devices []device) []givenHour {
+	hours := make([]givenHour, len(p.air))
+	for i, slot := range p.transformer.slots {
+		d, power := &devices[slot], p.power[i]
+		for hour := range hours {
+			if d.given.has(p.minute(hour)) {
+				hours[hour].talliedRated += d.nameplate.rated
+			}
+		}
+		raised := d.given.corrections(p, power)
+		for hour := range power.hours {
+			g := &hours[hour]
+			g.given, g.draw, g.rated, g.raised = true, g.draw+power.value[hour], g.rated+d.nameplate.rated, g.raised+raised[hour]
+			if !d.given.has(p.minute(hour)) {
+				g.anyFresh, g.fresh, g.freshRated = true, g.fresh+power.value[hour], g.freshRated+d.nameplate.rated
+			}
+		}
+	}
+	return hours
+}
+
+// joined returns an hour's sum of devices, given that some are kept already. Fresh ones are added only if the tallies
+// account for all that is kept: a device that was counted twice would hide other load.
+func (g *givenHour) joined(h *keptHour, enrolled float32) (draw, rated float32) {
+	var fresh, freshRated float32
+	if watts(h.rated) <= g.talliedRated+keptWatts {
+		fresh, freshRated = g.fresh, g.freshRated
+	}
+	if g.rated >= enrolled-keptWatts || g.rated-freshRated >= watts(h.rated)-keptWatts {
+		return g.draw, g.rated
+	}
+	return watts(h.draw) + g.raised + fresh, watts(h.rated) + freshRated
+}
+
+// sumDevices returns the draw of the devices that each hour has, with those that are kept, and their rating.
+// corrected says that hours which were imported before have other draws or other weather now.
 func (p *past) sumDevices(devices []device) (draw series, rated []float32, corrected bool) {
 	t, n := p.transformer, len(p.air)
 	draw, rated = series{make([]float32, n), make([]bool, n)}, make([]float32, n)
-	for i, slot := range t.slots {
-		for hour := range p.power[i].hours {
-			draw.value[hour], draw.known[hour] = draw.value[hour]+p.power[i].value[hour], true
-			rated[hour] += devices[slot].nameplate.rated
-		}
-	}
-	for hour := range n {
-		h := t.kept.find(p.minute(hour))
-		switch {
-		case h == nil:
-		case draw.known[hour]:
-			var given keptHour
-			given.setDevices(draw.value[hour], rated[hour], p.outdoor[hour])
-			corrected = corrected || p.minute(hour) < t.importedUntil && (given.draw != h.draw || given.outdoor != h.outdoor)
-		case h.draw != notKept && h.rated > 0:
+	for hour, g := range p.givenHours(devices) {
+		draw.value[hour], draw.known[hour], rated[hour] = g.draw, g.given, g.rated
+		corrected = corrected || g.raised != 0
+		switch h := t.kept.find(p.minute(hour)); {
+		case h == nil || h.draw == notKept || h.rated == 0:
+		case g.given:
+			draw.value[hour], rated[hour] = g.joined(h, t.rated)
+			var now keptHour
+			now.setDevices(draw.value[hour], rated[hour], p.outdoor[hour])
+			corrected = corrected || !g.anyFresh && (max(now.draw-h.draw, h.draw-now.draw) > 1 || now.outdoor != h.outdoor)
+		default:
 			draw.value[hour], draw.known[hour], rated[hour], p.outdoor[hour] = watts(h.draw), true, watts(h.rated), float32(h.outdoor)/10
 		}
 	}
@@ -61,9 +100,11 @@ func (p *past) sumDevices(devices []device) (draw series, rated []float32, corre
 // checkedLoad returns the meter's hours that pass the intake.
 func (p *past) checkedLoad(draw series, now protocol.Minute, unused *intake.Refusals) series {
 	load, f, whole := p.check(draw, unused)
-	if whole {
+	switch {
+	case p.history.Overtaken: // the verdict is that of the later one
+	case whole:
 		p.transformer.history.Condemn(now, f)
-	} else if slices.Contains(load.known, true) {
+	case slices.Contains(load.known, true):
 		p.transformer.history = intake.Source{}
 	}
 	return load
@@ -98,16 +139,17 @@ func (m *Models) CheckHistory(now protocol.Instant, histories []grid.History) (u
 	return unused
 }
 
-// teachDevices teaches only the hours that are new, since a house's evidence adds up. If old ones
-// have been corrected, and there are enough, each house in the history starts again from it.
+// teachDevices teaches each device only the hours that are new to it, since a house's evidence adds up. If old ones
+// have been corrected, each house of which the history has enough hours starts again from it.
 func (p *past) teachDevices(devices []device, corrected bool) {
 	t, gains := p.transformer, make([]survey, len(p.air))
-	again := corrected && len(p.air) >= 2*hoursPerDay
 	for i, slot := range t.slots {
-		d, power := &devices[slot], p.power[i]
-		if !again {
-			clear(power.known[:min(max(int((t.importedUntil-p.start)/60), 0), len(power.known))])
+		d, power := &devices[slot], series{p.power[i].value, slices.Clone(p.power[i].known)}
+		again := corrected && len(slices.Collect(power.hours)) >= 2*hoursPerDay
+		for hour := range p.power[i].hours {
+			power.known[hour] = again || !d.given.has(p.minute(hour))
 		}
+		d.given.note(p, p.power[i])
 		switch {
 		case !slices.Contains(power.known, true):
 		case d.plant.heats():

@@ -37,6 +37,8 @@ func WireMessages() []wire.Message {
 		new(shadow),
 		new(soundState),
 		new(swifter),
+		new(tally),
+		new(tallyDay),
 		new(timekeeping),
 		new(transformerMemory),
 		new(twin),
@@ -449,6 +451,11 @@ func (m *deviceMemory) WriteWire(w *wire.Writer) {
 		m.crest.WriteWire(w)
 		w.Leave(220, at)
 	}
+	{
+		at := w.Enter(400)
+		m.given.WriteWire(w)
+		w.Leave(400, at)
+	}
 }
 
 // ReadWire is for package wire.
@@ -557,6 +564,10 @@ func (m *deviceMemory) ReadWire(r *wire.Reader) {
 			end := r.Enter()
 			m.crest.ReadWire(r)
 			r.Leave(end)
+		case 400:
+			end := r.Enter()
+			m.given.ReadWire(r)
+			r.Leave(end)
 		default:
 			r.Skip()
 		}
@@ -597,6 +608,7 @@ func (m *deviceMemory) ClearWire() {
 	m.upkeep.ClearWire()
 	m.clock.ClearWire()
 	m.crest.ClearWire()
+	m.given.ClearWire()
 }
 
 // WriteWire is for package wire.
@@ -1896,6 +1908,130 @@ func (m *swifter) ClearWire() {
 }
 
 // WriteWire is for package wire.
+func (m *tally) WriteWire(w *wire.Writer) {
+	if m.first != 0 {
+		w.Int(1, int64(m.first))
+	}
+	if len(m.days) > 0 {
+		at := w.Begin(2)
+		{
+			at := w.Begin(1)
+			for i := range m.days {
+				step := m.days[i].hours
+				if i > 0 {
+					step -= m.days[i-1].hours
+				}
+				w.PutInt(int64(step))
+			}
+			w.End(at)
+		}
+		{
+			at := w.Begin(2)
+			for i := range m.days {
+				step := m.days[i].drawn
+				if i > 0 {
+					step -= m.days[i-1].drawn
+				}
+				w.PutInt(int64(step))
+			}
+			w.End(at)
+		}
+		{
+			at := w.Begin(3)
+			for i := range m.days {
+				w.PutBool(bool(m.days[i].unsure))
+			}
+			w.End(at)
+		}
+		w.End(at)
+	}
+}
+
+// ReadWire is for package wire.
+func (m *tally) ReadWire(r *wire.Reader) {
+	for r.More() {
+		switch r.Field() {
+		case 1:
+			wire.ReadInt(r, &m.first)
+		case 2:
+			end := r.Enter()
+			for r.More() {
+				switch r.Field() {
+				case 1:
+					rows := wire.Column(&m.days, r.Packed(wire.Varint))
+					for i := range rows {
+						wire.ReadInt(r, &rows[i].hours)
+						if i > 0 {
+							rows[i].hours += rows[i-1].hours
+						}
+					}
+				case 2:
+					rows := wire.Column(&m.days, r.Packed(wire.Varint))
+					for i := range rows {
+						wire.ReadInt(r, &rows[i].drawn)
+						if i > 0 {
+							rows[i].drawn += rows[i-1].drawn
+						}
+					}
+				case 3:
+					rows := wire.Column(&m.days, r.Packed(wire.Varint))
+					for i := range rows {
+						wire.ReadBool(r, &rows[i].unsure)
+					}
+				default:
+					r.Skip()
+				}
+			}
+			r.Leave(end)
+		default:
+			r.Skip()
+		}
+	}
+}
+
+// ClearWire is for package wire.
+func (m *tally) ClearWire() {
+	wire.Zero(&m.first)
+	wire.Zero(&m.days)
+}
+
+// WriteWire is for package wire.
+func (m *tallyDay) WriteWire(w *wire.Writer) {
+	if m.hours != 0 {
+		w.Int(1, int64(m.hours))
+	}
+	if m.drawn != 0 {
+		w.Int(2, int64(m.drawn))
+	}
+	if m.unsure {
+		w.Bool(3, bool(m.unsure))
+	}
+}
+
+// ReadWire is for package wire.
+func (m *tallyDay) ReadWire(r *wire.Reader) {
+	for r.More() {
+		switch r.Field() {
+		case 1:
+			wire.ReadInt(r, &m.hours)
+		case 2:
+			wire.ReadInt(r, &m.drawn)
+		case 3:
+			wire.ReadBool(r, &m.unsure)
+		default:
+			r.Skip()
+		}
+	}
+}
+
+// ClearWire is for package wire.
+func (m *tallyDay) ClearWire() {
+	wire.Zero(&m.hours)
+	wire.Zero(&m.drawn)
+	wire.Zero(&m.unsure)
+}
+
+// WriteWire is for package wire.
 func (m *timekeeping) WriteWire(w *wire.Writer) {
 	if m.off != 0 {
 		w.Int(1, int64(m.off))
@@ -2028,6 +2164,9 @@ func (m *transformerMemory) WriteWire(w *wire.Writer) {
 		m.history.WriteWire(w)
 		w.Leave(13, at)
 	}
+	if m.tallied {
+		w.Bool(400, bool(m.tallied))
+	}
 }
 
 // ReadWire is for package wire.
@@ -2125,6 +2264,8 @@ func (m *transformerMemory) ReadWire(r *wire.Reader) {
 			end := r.Enter()
 			m.history.ReadWire(r)
 			r.Leave(end)
+		case 400:
+			wire.ReadBool(r, &m.tallied)
 		default:
 			r.Skip()
 		}
@@ -2146,6 +2287,7 @@ func (m *transformerMemory) ClearWire() {
 	m.sound.ClearWire()
 	m.kept.ClearWire()
 	m.history.ClearWire()
+	wire.Zero(&m.tallied)
 }
 
 // WriteWire is for package wire.

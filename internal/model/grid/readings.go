@@ -104,6 +104,8 @@ type History struct {
 	Devices     []DeviceHistory  `wire:"5"`
 	// Readings counts the meter's readings that end in each interval. It is empty if each load is one.
 	Readings []int32 `wire:"230"`
+	// Overtaken says that a request which was sent later has already given some of this meter's history.
+	Overtaken bool `wire:"400"`
 }
 
 // ReadingsIn counts the meter's readings that one of the loads stands for.

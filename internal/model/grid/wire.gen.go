@@ -355,6 +355,9 @@ func (m *History) WriteWire(w *wire.Writer) {
 		}
 		w.End(at)
 	}
+	if m.Overtaken {
+		w.Bool(400, bool(m.Overtaken))
+	}
 }
 
 // ReadWire is for package wire.
@@ -382,6 +385,8 @@ func (m *History) ReadWire(r *wire.Reader) {
 			for i := range rows {
 				wire.ReadInt(r, &rows[i])
 			}
+		case 400:
+			wire.ReadBool(r, &m.Overtaken)
 		default:
 			r.Skip()
 		}
@@ -396,6 +401,7 @@ func (m *History) ClearWire() {
 	wire.Zero(&m.Load)
 	wire.Zero(&m.Devices)
 	wire.Zero(&m.Readings)
+	wire.Zero(&m.Overtaken)
 }
 
 // WriteWire is for package wire.
