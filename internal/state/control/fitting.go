@@ -110,7 +110,11 @@ func (c *comparison) devices(item *Item, home *homeRow) (changed []*grid.DeviceR
 	}
 	r.findReplaced()
 	for i, row := range r.rows {
-		switch f := &r.fittings[i]; {
+		f := &r.fittings[i]
+		if f.isIn && row.Replaces != "" && f.replaces == nil {
+			c.skipped = append(c.skipped, hashOfRow(schema.TableDevices, row.Replaces))
+		}
+		switch {
 		case f.known == nil && !f.isIn:
 			c.skip(&c.result.Devices, schema.TableDevices, row.ID, "it is removed, and was never enrolled")
 		case f.known != nil && f.known.Home != f.device.Home && (f.isIn || c.directory.homes.get(f.known.Home).has(row.ID)):

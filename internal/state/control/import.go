@@ -208,7 +208,7 @@ func (i *Import) apply(s *State, c *Command) (Outcome, error) {
 		s.note(c, action{verb: schema.VerbImport, detail: tally.String()})
 	}
 	s.markListed(i.Listed)
-	if s.imports.last = s.Index(); tally.Skipped != [3]int{} {
+	if s.imports.last = s.Index(); tally.Skipped != [3]int{} || len(i.Listed.Skipped) > 0 || i.Listed.TooMany {
 		s.imports.noteSkipped(s.Index(), i.Listed.Skipped)
 	}
 	return Outcome{Imported: &tally}, nil

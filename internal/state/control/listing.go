@@ -11,8 +11,9 @@ type Listing struct {
 	Transformers []byte `wire:"1"`
 	Homes        []byte `wire:"2"`
 	Devices      []byte `wire:"3"`
-	// Skipped holds sorted hashes of the rows that the import skips. It is empty if they are too many.
+	// Skipped holds sorted hashes of the unknown rows that the import lists as removed or replaced. It is empty if they are TooMany.
 	Skipped []uint64 `wire:"180"`
+	TooMany bool     `wire:"420"`
 }
 
 // ListingOf returns the known rows that an import lists. Like ReviewImport, it has look run each of its short steps.
@@ -28,6 +29,7 @@ func ListingOf(rows grid.Rows, look func(step func(*Directory))) (l Listing) {
 				}
 				if i < len(rows.Devices) {
 					setBit(&l.Devices, d.devices.index, rows.Devices[i].ID)
+					setBit(&l.Devices, d.devices.index, rows.Devices[i].Replaces)
 				}
 			}
 		})

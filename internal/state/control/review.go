@@ -41,7 +41,7 @@ func ReviewImport(rows grid.Rows, look func(step func(*Directory))) (*Review, er
 	look(func(d *Directory) { c.result.NeedsConfirming = c.unconfirmed(d.enrolledHomes(c.changedHomes)) })
 
 	review := &Review{Result: c.result, Listed: ListingOf(rows, look)}
-	review.Listed.Skipped = c.skippedIDs()
+	review.Listed.Skipped, review.Listed.TooMany = c.skippedIDs()
 	if review.Slices = sliceUp(items); len(review.Slices) > 1 {
 		restrictionsFirst(items)
 		review.Slices = sliceUp(items)

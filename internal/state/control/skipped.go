@@ -7,7 +7,7 @@ import (
 	"northmere.example/rebound/schema"
 )
 
-// A row that is listed as removed but was never enrolled leaves no trace in the directory. So that a late import
+// A row that is listed as removed or replaced but was never enrolled leaves no trace in the directory. So that a late import
 // does not add it, the hashes of such ids are kept for the last few imports.
 
 const (
@@ -30,12 +30,12 @@ func hashOfRow(table, id string) uint64 {
 }
 
 // skippedIDs returns a comparison's hashes for a Listing, or none if they are too many.
-func (c *comparison) skippedIDs() []uint64 {
+func (c *comparison) skippedIDs() (ids []uint64, tooMany bool) {
 	if len(c.skipped) > maxSkippedIDs {
-		return nil
+		return nil, true
 	}
 	slices.Sort(c.skipped)
-	return c.skipped
+	return c.skipped, false
 }
 
 // noteSkipped remembers an import that skipped rows. With no ids, it may have skipped any.
@@ -61,11 +61,11 @@ func (m *imports) checkNotSkipped(c *Command, table, id string) error {
 			break
 		}
 		if _, found := slices.BinarySearch(k.ids, hashOfRow(table, id)); found {
-			return c.overtakenAt(k.index, "while this import was on its way, another listed %q of the %s as removed; nothing was changed", id, table)
+			return c.overtakenAt(k.index, "while this import was on its way, another listed %q of the %s as removed or replaced; nothing was changed", id, table)
 		}
 	}
 	if m.skipping > c.Stamp {
-		return c.overtakenAt(m.skipping, "while this import was on its way, another listed rows as removed that this one may add; nothing was changed")
+		return c.overtakenAt(m.skipping, "while this import was on its way, another listed rows as removed or replaced that this one may add; nothing was changed")
 	}
 	return nil
 }

@@ -33,3 +33,25 @@ func TestASkippedRowRefusesOnlyALateImportThatAddsIt(t *testing.T) {
 	c.expect(control.Overtaken, c.reviewed(stamp, "home_id,transformer_id,medical|gone,U,no"))
 	c.must(c.reviewed(c.state.Index(), "home_id,transformer_id,medical|gone,U,no"))
 }
+
+func TestALateImportEnrolsNoDeviceThatALaterOneReplaced(t *testing.T) {
+	const devices = "device_id,home_id,kind,rated_kw,capacity_kwh,status,replaces|"
+	const old, successor = devices + "first,c,battery,5,13,active,", devices + "second,c,battery,5,13,active,first"
+	for name, before := range map[string][]string{
+		"never enrolled":              nil,
+		"its successor is enrolled":   {successor},
+		"it was enrolled and removed": {old, "device_id,status|first,removed"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			c := street(t)
+			for _, file := range before {
+				c.must(c.reviewed(0, file))
+			}
+			stamp := c.state.Index()
+			c.must(c.reviewed(stamp, successor))
+			c.failOver()
+			c.expect(control.Overtaken, c.reviewed(stamp, old))
+			c.must(c.reviewed(stamp, devices+"other,c,battery,5,13,active,"))
+		})
+	}
+}

@@ -1503,6 +1503,9 @@ func (m *Listing) WriteWire(w *wire.Writer) {
 		}
 		w.End(at)
 	}
+	if m.TooMany {
+		w.Bool(420, bool(m.TooMany))
+	}
 }
 
 // ReadWire is for package wire.
@@ -1520,6 +1523,8 @@ func (m *Listing) ReadWire(r *wire.Reader) {
 			for i := range rows {
 				wire.ReadUint(r, &rows[i])
 			}
+		case 420:
+			wire.ReadBool(r, &m.TooMany)
 		default:
 			r.Skip()
 		}
@@ -1532,6 +1537,7 @@ func (m *Listing) ClearWire() {
 	wire.Zero(&m.Homes)
 	wire.Zero(&m.Devices)
 	wire.Zero(&m.Skipped)
+	wire.Zero(&m.TooMany)
 }
 
 // WriteWire is for package wire.
