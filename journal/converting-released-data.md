@@ -53,6 +53,7 @@ The record was nearly empty. Every row of it is rewritten, so a season's takes l
 The test runs each release's program, settles one event, and kills three servers in the next with three different logs. It found that a gateway of another release was refused with no more than `EOF`, and that today's client
 cannot drive an old server, since it sends request ids that those refuse. So clients are upgraded last.
 
-- A request's fingerprint is a hash of its old encoding, and cannot be converted. Keeping it would answer a retry with a conflict and invite a second call, so any request under an old id counts as the retry.
-- Until control has its first leader, a server does not know which certificates are revoked, like one with an empty disk.
-- The old ledger kept no debt. A device is charged for catching up after the plans that it may still hold, but not after those already replaced, until that event ends.
+- A request's fingerprint is a hash of its old encoding, and cannot be converted. So a request under an old id is [compared with what that one did](bugs/old_id_takes_any_request.md).
+- A gated server is shown the converted state, so it knows tokens and revoked certificates before control has a leader.
+- The old ledger kept no debt, and forgot a plan once it was replaced. A device is taken to have had no turn in the minutes of its cuts that its plans no longer show.
+- An event's `Carried` stays empty, which is what the old data meant: those releases took a transformer out of an event when its feeder changed, and withdrew its plans. On real servers its 20 homes were free and kept their rows, with and without an upgrade.

@@ -40,7 +40,8 @@ func (g *controlGroup) forcing(term uint64) *control.Command {
 // unsettled reports whether the shard must commit something before it may have an owner. The caller holds mu.
 func (g *Shard) unsettled() bool {
 	c := g.host.control
-	return core.ForcedSince(c.forcedTerm.Load(), g.term) || g.state.Overruled != c.overruled.Load() || g.state.DoubtUndated && g.clock.Trusted()
+	return core.ForcedSince(c.forcedTerm.Load(), g.term) || g.state.Overruled != c.overruled.Load() || g.state.DoubtUndated && g.clock.Trusted() ||
+		g.owner == nil && g.state.Forgotten() != nil
 }
 
 // settle makes one attempt at that, in the background. The caller holds mu.
@@ -71,6 +72,7 @@ func (g *Shard) settlement(ctx context.Context, term uint64) (change shard.Chang
 	if g.host.Node.Barrier(ctx, ControlGroup) != nil {
 		return nil
 	}
+	var forgotten *shard.Forgotten
 	g.host.PeekControl(func(c *control.State) {
 		g.host.PeekShard(g.id, func(s *shard.State) {
 			switch {
@@ -80,8 +82,17 @@ func (g *Shard) settlement(ctx context.Context, term uint64) (change shard.Chang
 				overrule.Forced, change = true, overrule // a restore overrules the shards before they start
 			case s.DoubtUndated && g.clock.Trusted():
 				change = new(shard.DateDoubt)
+			default:
+				forgotten = s.Forgotten()
 			}
 		})
 	})
-	return change
+	if forgotten == nil {
+		return change
+	}
+	remind, err := forgotten.Read(g.host.Record(g.id))
+	if err != nil {
+		g.host.log.Error("could not read silent devices' last plans from the record", "shard", g.id, "error", err)
+	}
+	return remind
 }

@@ -47,6 +47,6 @@ func convertLimitsRow(_, value []byte) ([]byte, error) {
 
 func init() {
 	// A fingerprint is a hash of the request's old encoding, which no retry will have.
-	// Without one, any request with that id counts as the retry, and none takes effect twice.
+	// Without one, a retry is known by what the request did.
 	rule(func(r *old.Request) any { return fieldsOf(r, "Fingerprint") })
 }

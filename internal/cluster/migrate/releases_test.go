@@ -3,9 +3,13 @@ package migrate
 import (
 	"slices"
 	"testing"
+	"time"
 
+	"northmere.example/rebound/internal/cluster/replica/core"
 	"northmere.example/rebound/internal/model/grid"
+	"northmere.example/rebound/internal/state/ledger"
 	"northmere.example/rebound/internal/state/shard"
+	"northmere.example/rebound/protocol"
 )
 
 func TestARunningReleaseEntersTheDiaryAtAnUpgrade(t *testing.T) {
@@ -27,6 +31,32 @@ func TestARunningReleaseEntersTheDiaryAtAnUpgrade(t *testing.T) {
 		devices := inner.state.(*shard.State).Devices
 		if !slices.Equal(devices[0].Episodes, want) || len(devices[1].Episodes) > 0 {
 			t.Errorf("from a %s, a running release has the episodes %+v, and an ended one %+v", source, devices[0].Episodes, devices[1].Episodes)
+		}
+	}
+}
+
+func TestAnEarlyReleasesRestoreIsStillAllowedForAfterAnUpgrade(t *testing.T) {
+	logs := releasedLogs(t)
+	log := logs[slices.IndexFunc(logs, func(l releasedLog) bool { return l.Group != 0 })]
+	generationAt := func(m protocol.Minute) uint32 { return uint32(m.Start().Time().Sub(core.HistoryBegins) / time.Second) }
+	for name, c := range map[string]struct{ restoredAgo, unsureFor, want protocol.Minute }{
+		"a device is in doubt":   {restoredAgo: 5000, unsureFor: 100, want: 100},
+		"all have reported":      {restoredAgo: 60, want: ledger.Reach - 60},
+		"it was two days ago":    {restoredAgo: ledger.Reach},
+		"its clock was far away": {restoredAgo: -5000},
+	} {
+		replayed, today := log.newMachine()
+		for _, e := range log.Entries {
+			replayed.Apply(e, rowMap{})
+		}
+		before := replayed.frozen.(thirdShard).State
+		now := before.Clock.Minute()
+		if before.Generation, before.LostPlansEnd = generationAt(now-c.restoredAgo), 0; c.unsureFor != 0 {
+			before.Devices[0].UnsureUntil = now + c.unsureFor
+		}
+		check(t, errOf(replayed.BeginTerm()))
+		if got := max(0, today.state.(*shard.State).LostPlansEnd-now); got != c.want {
+			t.Errorf("%s: lost plans end in %d minutes, want %d", name, got, c.want)
 		}
 	}
 }

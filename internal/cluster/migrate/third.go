@@ -89,7 +89,7 @@ func (m *thirdMachine) show() error {
 // hand gives the real machine a state, with what a frozen one lacks.
 func (m *thirdMachine) hand(pieces replica.Pieces) (err error) {
 	if s, ok := m.frozen.(thirdShard); ok {
-		if pieces, err = s.withReleases(pieces); err != nil {
+		if pieces, err = s.completed(pieces); err != nil {
 			return err
 		}
 	}

@@ -319,15 +319,20 @@ func (u *upgrade) run(program string) {
 	u.check(u.WaitReady(u.ctx))
 }
 
-// settle stops the servers for longer than an event's figures stay open, and returns them once they are final.
-func (u *upgrade) settle(event schema.Event) (rows []schema.Settlement) {
+// stopFor starts the servers again, after so long.
+func (u *upgrade) stopFor(d protocol.Millis) {
 	for _, server := range u.Servers() {
 		server.Kill()
 		later := must(setup.LoadConfig(server.Dir))(u).Cluster.Clock
-		later.Start = later.Start.Add(15 * protocol.Hour)
+		later.Start = later.Start.Add(d)
 		u.setClock(server.Dir, later)
 	}
 	u.run(u.Servers()[0].Binary)
+}
+
+// settle stops the servers for longer than an event's figures stay open, and returns them once they are final.
+func (u *upgrade) settle(event schema.Event) (rows []schema.Settlement) {
+	u.stopFor(15 * protocol.Hour)
 	u.eventually("the settlement is final", func() bool {
 		rows = u.settlement(event.ID)
 		return len(rows) > 0 && !slices.ContainsFunc(rows, func(r schema.Settlement) bool { return !r.Final })
@@ -447,4 +452,40 @@ func (u *upgrade) restorePendingOnlyOn(feeder string) bool {
 func (u *utility) awaitLogged(node *local.Process, text string) {
 	u.Helper()
 	u.eventually(node.Name+" logs "+text, func() bool { return strings.Contains(string(must(os.ReadFile(node.LogPath()))(u)), text) })
+}
+
+// Those releases let a plan go two hours after its end, and only their running owner still knew it.
+func TestAHomeThatIsStillSilentKeepsItsCreditThroughAnUpgrade(t *testing.T) {
+	eachRelease(t, func(t *testing.T, released string) {
+		running := clock.Clock{Origin: time.Now(), Start: protocol.InstantOf(evening), Speed: 60}
+		u := &upgrade{utility: startEarlier(t, local.Options{Servers: 1, Binary: released, Clock: running})}
+		u.admin = u.viaEarlier(u.Servers()...)
+		u.load()
+		u.devices = u.connect(u.Servers()...)
+		reporting, silence := context.WithCancel(t.Context())
+		defer silence()
+		go keepReporting(reporting, u.devices)
+		call := smallCall("unheard")
+		call.Start, call.DurationMin, call.AskKWPerHome = u.now().Truncate(time.Minute).Add(8*time.Minute), 15, 0.5
+		event := u.call(u.admin, call)
+		u.awaitArmed(event.ID)
+		silence()
+		u.eventually("totals have been committed", func() bool { return u.now().After(call.Start.Add(7 * time.Minute)) })
+		u.stopFor(10 * protocol.Hour)
+		u.eventually("the ledger has let the plans go", func() bool {
+			return !slices.ContainsFunc(u.record(schema.RecordQuery{Event: event.ID})[schema.EntryPlan], func(e schema.Entry) bool {
+				return len(must(u.admin.Home(u.ctx, e.Home))(t).Devices[0].Plans) > 0
+			})
+		})
+		u.Servers()[0].Kill()
+		u.run(must(os.Executable())(t))
+		u.admin = u.via(u.Servers()...)
+		var kWh float64
+		for _, row := range u.settlement(event.ID) {
+			kWh += row.ReductionKWh
+		}
+		if promised := event.AdmittedKW * float64(call.DurationMin) / 60; kWh < promised {
+			t.Errorf("the homes hold plans for %.1f kWh, and are credited %.1f", promised, kWh)
+		}
+	})
 }

@@ -92,7 +92,7 @@ func (s *State) Answered(c *Command) (_ Outcome, answered bool, _ error) {
 		return Outcome{}, false, nil
 	case earlier.by != "" && earlier.by != c.By:
 		return Outcome{}, true, schema.Errorf(schema.Conflict, "request id %q was used for a different request, by %s; choose a new id", c.RequestID, earlier.by)
-	case !earlier.matches(c):
+	case !s.matches(earlier, c):
 		return Outcome{}, true, schema.Errorf(schema.Conflict, "request id %q was used for a different request; choose a new id", c.RequestID)
 	case earlier.outcome.Nonce != "" && earlier.by != "" && !bytes.Equal(earlier.authority, c.Authority):
 		return Outcome{}, true, schema.Errorf(schema.Conflict, "request id %q was carried out under your former token, which alone can read its answer; choose a new id", c.RequestID)
@@ -100,12 +100,14 @@ func (s *State) Answered(c *Command) (_ Outcome, answered bool, _ error) {
 	return earlier.outcome, true, nil
 }
 
-func (r *request) matches(c *Command) bool {
-	if r.by != "" {
+func (s *State) matches(r *request, c *Command) bool {
+	switch {
+	case r.by != "":
 		return r.fingerprint == c.fingerprint()
+	case r.fingerprint == "":
+		return s.didTheSame(r, c.Change)
 	}
-	// A request that a release before the fourth took has no fingerprint.
-	return r.fingerprint == "" || r.fingerprint == fingerprint(c.Change)
+	return r.fingerprint == fingerprint(c.Change)
 }
 
 // fingerprint identifies what an operator asked for, whether or not they have confirmed it.

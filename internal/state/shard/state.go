@@ -32,6 +32,8 @@ type State struct {
 	DoubtUndated bool   `wire:"161"`
 	// UnbarredFrom, unless zero, is when all doubt that is left comes from forced gates. See Barred.
 	UnbarredFrom protocol.Minute `wire:"360"`
+	// Reminded means that it has had its Remind.
+	Reminded bool `wire:"361"`
 	// Frozen stops all booking but withdrawals. Plans already issued are still served.
 	Frozen bool `wire:"3"`
 	// Clock is the time of the last command.

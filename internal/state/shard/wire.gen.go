@@ -20,6 +20,7 @@ func WireMessages() []wire.Message {
 		new(DateDoubt),
 		new(Departure),
 		new(Device),
+		new(DevicePlan),
 		new(Diary),
 		new(Emigrant),
 		new(Enrol),
@@ -51,6 +52,7 @@ func WireMessages() []wire.Message {
 		new(Recall),
 		new(Receipt),
 		new(Rejection),
+		new(Remind),
 		new(Reports),
 		new(Resources),
 		new(Restore),
@@ -155,6 +157,10 @@ func WriteWireChange(w *wire.Writer, v Change) {
 		at := w.Begin(200)
 		v.WriteWire(w)
 		w.End(at)
+	case *Remind:
+		at := w.Begin(360)
+		v.WriteWire(w)
+		w.End(at)
 	case nil:
 	default:
 		panic("a Change has no kind")
@@ -239,6 +245,10 @@ func ReadWireChange(r *wire.Reader, v *Change) {
 			r.Member(m)
 		case 200:
 			m := new(Stray)
+			*v = m
+			r.Member(m)
+		case 360:
+			m := new(Remind)
 			*v = m
 			r.Member(m)
 		default:
@@ -757,6 +767,36 @@ func (m *Device) ClearWire() {
 	m.Papers.ClearWire()
 	wire.Zero(&m.Arrived)
 	wire.Zero(&m.Retired)
+}
+
+// WriteWire is for package wire.
+func (m *DevicePlan) WriteWire(w *wire.Writer) {
+	if m.Device != "" {
+		w.String(1, string(m.Device))
+	}
+	if m.Plan != nil {
+		w.Plan(2, m.Plan)
+	}
+}
+
+// ReadWire is for package wire.
+func (m *DevicePlan) ReadWire(r *wire.Reader) {
+	for r.More() {
+		switch r.Field() {
+		case 1:
+			wire.ReadString(r, &m.Device)
+		case 2:
+			r.Plan(&m.Plan)
+		default:
+			r.Skip()
+		}
+	}
+}
+
+// ClearWire is for package wire.
+func (m *DevicePlan) ClearWire() {
+	wire.Zero(&m.Device)
+	wire.Zero(&m.Plan)
 }
 
 // WriteWire is for package wire.
@@ -2694,6 +2734,38 @@ func (m *Rejection) ClearWire() {
 }
 
 // WriteWire is for package wire.
+func (m *Remind) WriteWire(w *wire.Writer) {
+	if len(m.Plans) > 0 {
+		for i := range m.Plans {
+			at := w.Begin(1)
+			m.Plans[i].WriteWire(w)
+			w.End(at)
+			w.Break()
+		}
+	}
+}
+
+// ReadWire is for package wire.
+func (m *Remind) ReadWire(r *wire.Reader) {
+	for r.More() {
+		switch r.Field() {
+		case 1:
+			next := wire.Next(r, &m.Plans)
+			end := r.Enter()
+			next.ReadWire(r)
+			r.Leave(end)
+		default:
+			r.Skip()
+		}
+	}
+}
+
+// ClearWire is for package wire.
+func (m *Remind) ClearWire() {
+	wire.Zero(&m.Plans)
+}
+
+// WriteWire is for package wire.
 func (m *Reports) WriteWire(w *wire.Writer) {
 	if len(m.Statements) > 0 {
 		for i := range m.Statements {
@@ -3206,6 +3278,9 @@ func (m *State) WriteWire(w *wire.Writer) {
 	if m.UnbarredFrom != 0 {
 		w.Int(360, int64(m.UnbarredFrom))
 	}
+	if m.Reminded {
+		w.Bool(361, bool(m.Reminded))
+	}
 }
 
 // ReadWire is for package wire.
@@ -3312,6 +3387,8 @@ func (m *State) ReadWire(r *wire.Reader) {
 			r.Leave(end)
 		case 360:
 			wire.ReadInt(r, &m.UnbarredFrom)
+		case 361:
+			wire.ReadBool(r, &m.Reminded)
 		default:
 			r.Skip()
 		}
@@ -3341,6 +3418,7 @@ func (m *State) ClearWire() {
 	wire.Zero(&m.DoubtUndated)
 	wire.Zero(&m.Recent)
 	wire.Zero(&m.UnbarredFrom)
+	wire.Zero(&m.Reminded)
 }
 
 // FinishWire is for package wire.
