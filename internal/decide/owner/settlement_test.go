@@ -1,6 +1,7 @@
 package owner_test
 
 import (
+	"math"
 	"slices"
 	"testing"
 
@@ -79,5 +80,50 @@ func TestServersThatAreLostJustAfterACallLoseNoEnergy(t *testing.T) {
 	c.runUntil(c.minute(8))
 	if row := c.rowOf(c.all[0]); row.Unconfirmed {
 		t.Errorf("its row is %+v", row)
+	}
+}
+
+// The house's temperature when it fell silent decides for how long it heats after the override, and the models forget that.
+func TestAFailoverChangesNoRowOfAHomeThatOverrodeUnheard(t *testing.T) {
+	rowsWith := func(meanwhile func(*twoShards)) []schema.Settlement {
+		c := newTwoShards(t)
+		c.runUntil(c.order.Start - 3)
+		held := slices.DeleteFunc(slices.Clone(c.all), func(h *home) bool { return h.heater.Plan() == nil })[:4]
+		for _, h := range held {
+			h.mute, h.deaf = true, true
+		}
+		c.runUntil(c.order.Start + 15)
+		for _, h := range held {
+			h.heater.Override(c.timer(), 0)
+		}
+		c.runUntil(c.order.End + 300)
+		meanwhile(c)
+		c.runUntil(c.minute(20))
+		var rows []schema.Settlement
+		for _, h := range held {
+			h.mute, h.deaf = false, false
+		}
+		c.runUntil(c.minute(10))
+		for _, h := range held {
+			rows = append(rows, c.rowOf(h))
+		}
+		return rows
+	}
+	want := rowsWith(func(*twoShards) {})
+	for name, meanwhile := range map[string]func(*twoShards){
+		"a failover": func(c *twoShards) { c.failOver() },
+		"a move to another shard": func(c *twoShards) {
+			for _, h := range c.all {
+				if h.mute {
+					c.emigrate(h)
+				}
+			}
+		},
+	} {
+		for i, got := range rowsWith(meanwhile) {
+			if math.Abs(got.ActualKWh-want[i].ActualKWh) > 0.35 {
+				t.Errorf("after %s, %s drew %.2f kWh in the cut, and otherwise %.2f", name, got.Home, got.ActualKWh, want[i].ActualKWh)
+			}
+		}
 	}
 }

@@ -40,12 +40,12 @@ type entry struct {
 	drawn    protocol.WattHours `wire:"7"`
 	supplied protocol.WattHours `wire:"8"`
 	normal   float32            `wire:"9"` // watts, then
+	house    house              `wire:"380"` // then
 	// Its transformer's meter last showed a power cut in these minutes.
 	darkFrom  protocol.Minute `wire:"10"`
 	darkUntil protocol.Minute `wire:"11"`
 	waits     uint8           `wire:"-"`
 	// These are not saved: a new owner starts from what it finds.
-	house                  forecast.House   `wire:"-"` // then
 	earlier, heaterEarlier *protocol.Plan   `wire:"-"` // held then, by it and by a battery's heater
 	sent                   []*protocol.Plan `wire:"-"` // since, and unanswered
 	episodes               []grid.Episode   `wire:"-"`
@@ -56,14 +56,17 @@ type entry struct {
 	rows []row `wire:"12"`
 }
 
+// house is a forecast.House. The models go on guessing at a silent one, so only the entry knows how its gap began.
+type house struct {
+	Known   bool    `wire:"1"`
+	Heating bool    `wire:"2"`
+	Debt    float32 `wire:"3,whole"`
+}
+
 func (e *entry) afterDecode() { e.earlier = e.kept }
 
-// noteSilence remembers what a silent device's first report will replace: its house's state, and all but the last of its plans.
+// noteSilence remembers what a silent device's first report will replace: all but the last of its plans.
 func (e *entry) noteSilence(sample *forecast.Sample, held forecast.Held, unanswered []*protocol.Plan, now protocol.Instant) {
-	// If it has never been booked, what was saved of its house may be from long before.
-	if !e.house.Known && e.counted && sample.At <= e.at {
-		e.house = sample.House
-	}
 	if e.earlier == nil && e.sent == nil {
 		e.earlier = held(e.slot)
 	}
@@ -84,7 +87,7 @@ func (e *entry) moveTo(sample *forecast.Sample) {
 	e.drawn = sample.Drawn
 	e.supplied = sample.Supplied
 	e.normal = sample.Normal
-	e.house = sample.House
+	e.house = house(sample.House)
 }
 
 // ready reports whether there is new energy to book. A device that returns is given a few minutes to get

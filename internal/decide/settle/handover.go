@@ -26,7 +26,7 @@ func (b *Book) Hand(slot grid.Slot) []byte {
 	if e.handed = nil; e.left != 0 {
 		return nil
 	}
-	open := &entry{at: e.at, counted: e.counted, drawn: e.drawn, supplied: e.supplied, normal: e.normal, kept: e.earlier, marks: e.marks}
+	open := &entry{at: e.at, counted: e.counted, drawn: e.drawn, supplied: e.supplied, normal: e.normal, house: e.house, kept: e.earlier, marks: e.marks}
 	for _, a := range e.sheet.accounts {
 		if !a.final && a.measures(e) && b.now.Minute()+lastHanding < a.until() && b.roll.Role(slot, a.ID).Planned {
 			r := e.row(a.ID)

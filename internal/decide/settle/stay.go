@@ -64,7 +64,9 @@ func (b *Book) entry(s *sheet, sample *forecast.Sample, facts *Facts, since, ope
 		e.normal = sample.Normal - sample.Luck + sample.NoEvent.Steady(e.at.Minute()) - sample.NoEvent.Steady(s.through)
 	}
 	if !e.counted && sample.At != 0 && sample.At <= e.at {
-		e.moveTo(sample)
+		if e.moveTo(sample); b.now.Sub(sample.At) > forecast.SilentAfter {
+			e.house = house{} // the models have it as it probably is now
+		}
 	}
 	e.slot, e.device, e.home, e.transformer, e.first = sample.Slot, sample.Device, sample.Home, sample.Transformer, sample.First
 	if e.from = e.at; here {

@@ -12,6 +12,7 @@ func WireMessages() []wire.Message {
 		new(Event),
 		new(account),
 		new(entry),
+		new(house),
 		new(mark),
 		new(refed),
 		new(row),
@@ -355,6 +356,11 @@ func (m *entry) WriteWire(w *wire.Writer) {
 	if m.device != "" {
 		w.String(204, string(m.device))
 	}
+	{
+		at := w.Enter(380)
+		m.house.WriteWire(w)
+		w.Leave(380, at)
+	}
 }
 
 // ReadWire is for package wire.
@@ -410,6 +416,10 @@ func (m *entry) ReadWire(r *wire.Reader) {
 			r.Plan(&m.kept)
 		case 204:
 			wire.ReadString(r, &m.device)
+		case 380:
+			end := r.Enter()
+			m.house.ReadWire(r)
+			r.Leave(end)
 		default:
 			r.Skip()
 		}
@@ -438,6 +448,7 @@ func (m *entry) ClearWire() {
 	wire.Zero(&m.passedOn)
 	wire.Zero(&m.kept)
 	wire.Zero(&m.device)
+	m.house.ClearWire()
 }
 
 // FinishWire is for package wire.
@@ -445,6 +456,42 @@ func (m *entry) FinishWire(r *wire.Reader) {
 	if !r.Failed() {
 		m.afterDecode()
 	}
+}
+
+// WriteWire is for package wire.
+func (m *house) WriteWire(w *wire.Writer) {
+	if m.Known {
+		w.Bool(1, bool(m.Known))
+	}
+	if m.Heating {
+		w.Bool(2, bool(m.Heating))
+	}
+	if m.Debt != 0 {
+		w.Int(3, int64(m.Debt))
+	}
+}
+
+// ReadWire is for package wire.
+func (m *house) ReadWire(r *wire.Reader) {
+	for r.More() {
+		switch r.Field() {
+		case 1:
+			wire.ReadBool(r, &m.Known)
+		case 2:
+			wire.ReadBool(r, &m.Heating)
+		case 3:
+			wire.ReadWhole(r, &m.Debt)
+		default:
+			r.Skip()
+		}
+	}
+}
+
+// ClearWire is for package wire.
+func (m *house) ClearWire() {
+	wire.Zero(&m.Known)
+	wire.Zero(&m.Heating)
+	wire.Zero(&m.Debt)
 }
 
 // WriteWire is for package wire.
