@@ -1,7 +1,8 @@
-# In a freeze, a shortening's dialog can give another last plan end than follows
-- **Status:** open (reproduced; no fix was tried)
+# In a freeze, a shortening's dialog gave another last plan end than followed
+
+- **Status:** fixed
 - **Found by:** the review of 83ba994
-- **How it showed:** In the test town, freeze four minutes into the cut and shorten by an hour. In 4 of 7 runs the dialog and the event's screen were over 15 minutes apart, once 02:29 against 00:15.
-- **Cause:** Probably that the trial in owner/revision.go asks the planner, which makes no plans in a freeze.
-- **Fix:** None yet.
-- **Test:** none. It shows in only some runs in a browser, so it needs one with a virtual clock in internal/decide/owner.
+- **How it showed:** The dialog and the event's screen were up to three hours apart. For a cancel before the start, the dialog gave the end of the plans that were about to be withdrawn.
+- **Cause:** The trial asked the planner, but such changes are carried out by the reconciler.
+- **Fix:** The owner rehearses the reconciler's first five minutes on a copy of its shard. That copy costs such a dry run one encoding of the shard's state.
+- **Test:** `TestAPreviewOfAChangeInAFreezeSaysWhenItsLastPlanEnds` in internal/decide/owner/revision_test.go, and `TestAShorteningInAFreezeEndsPlansWhenItsDialogSays` in internal/operate/console/figures_test.go

@@ -30,6 +30,7 @@ func (o *Owner) Abandon(id uint64) {
 // a snapshot of each section, and holds one at a time however many previews are open.
 func (o *Owner) preview(order *shard.Order) func() (bool, *Reply) {
 	sections, reply := o.covered(order), &Reply{Offer: new(commitment.Offer)}
+	var withdrawal *rehearsal
 	return func() (bool, *Reply) {
 		switch {
 		case o.previewing:
@@ -41,6 +42,11 @@ func (o *Owner) preview(order *shard.Order) func() (bool, *Reply) {
 		sections = sections[1:]
 		switch e := o.state.Event(order.Event); {
 		case len(s.members) == 0 || !o.state.Covers(order, s.index):
+		case e != nil && e.Stage == shard.Admitted && order.End < e.End && (o.state.Frozen || order.Cut().Empty()):
+			if withdrawal == nil {
+				withdrawal = o.newRehearsal(order)
+			}
+			s.previewWithdrawal(withdrawal, reply)
 		case e != nil && e.Stage == shard.Admitted:
 			s.previewRevision(order, reply)
 		default:
@@ -102,10 +108,11 @@ func addPlans(offer *commitment.Offer, homes []planner.Home, grants []ledger.Gra
 }
 
 // addLoad adds a section's forecast. Every section and shard uses the same quarter hours, so that they add up.
+// They go on for as long as a plan may, since only their sum knows when the last one ends.
 func (r *Reply) addLoad(order *shard.Order, part *planner.Offer) {
-	const quarter, recovery = 15, 8 * 60
+	const quarter = 15
 	first := order.Start/quarter*quarter - quarter
-	for i, m := 0, first; m < order.End+recovery; i, m = i+1, m+quarter {
+	for i, m := 0, first; m < order.End+protocol.Horizon; i, m = i+1, m+quarter {
 		if i == len(r.Load) {
 			r.Load = append(r.Load, schema.LoadPoint{At: m.Start().Time()})
 		}

@@ -41,12 +41,29 @@ func (s *section) previewRevision(order *shard.Order, total *Reply) {
 				plans[snapshot.Transformers[p.Transformer].Ledger.Accounts[g.Account].Slot] = g.Plan
 			}
 		}
-		if e := o.state.Event(order.Event); e != nil {
-			for _, t := range members {
-				total.Offer.Add(commitment.Offer{PlannedHomes: o.concerned(e, t), RecoveredBy: o.recoveredBy(order, t, plans)})
-			}
-		}
+		o.addReplanned(total.Offer, order, members, plans)
 	})
+}
+
+// previewWithdrawal is previewRevision for what no planner carries out: a change in a freeze, or a cancel before the start.
+func (s *section) previewWithdrawal(r *rehearsal, total *Reply) {
+	o, members, outlook := s.owner, slices.Clone(s.members), s.Outlook()
+	var plans map[grid.Slot]*protocol.Plan
+	o.previewing = true
+	o.aside(func() { plans = r.run(s.index, outlook) }, func() {
+		o.previewing = false
+		total.Offer.Add(commitment.Offer{From: r.now.Minute() + shard.Notice})
+		o.addReplanned(total.Offer, &r.order, members, plans)
+	})
+}
+
+// addReplanned adds what a change to an event does to some transformers, if it gives their devices these plans.
+func (o *Owner) addReplanned(offer *commitment.Offer, order *shard.Order, transformers []int32, plans map[grid.Slot]*protocol.Plan) {
+	if e := o.state.Event(order.Event); e != nil {
+		for _, t := range transformers {
+			offer.Add(commitment.Offer{PlannedHomes: o.concerned(e, t), RecoveredBy: o.recoveredBy(order, t, plans)})
+		}
+	}
 }
 
 // concerned counts those of a transformer's homes that a change to an event gives new plans.

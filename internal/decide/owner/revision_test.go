@@ -4,6 +4,7 @@ import (
 	"testing"
 
 	"northmere.example/rebound/internal/decide/owner"
+	"northmere.example/rebound/internal/model/grid"
 	"northmere.example/rebound/internal/state/shard"
 	"northmere.example/rebound/protocol"
 	"northmere.example/rebound/schema"
@@ -85,6 +86,39 @@ func TestAPreviewDuringACutPredictsItsLoad(t *testing.T) {
 		reply := r.ask(owner.Request{Preview: &second})
 		if now := reply.Load[1]; now.BaselineKW-now.PredictedKW < measured/2 || ceiling == 1 && reply.Offer.Firm > 0 {
 			t.Errorf("with %.1f kW being cut and %.1f kW more on offer, it predicts %+v", measured, reply.Offer.Firm.KW(), now)
+		}
+	}
+}
+
+func TestAPreviewOfAChangeInAFreezeSaysWhenItsLastPlanEnds(t *testing.T) {
+	for _, limit := range []protocol.Watts{100_000, 75_000} {
+		for _, into := range []int{-5, 4, 30} {
+			for _, by := range []protocol.Minute{30, 60, 120} {
+				r := newRig(t, 4, 20)
+				for _, stored := range r.state.Transformers {
+					row := stored.Transformer
+					row.Limit = limit
+					r.change(&shard.Enrol{Fleet: grid.Fleet{Transformers: []grid.Transformer{row}}})
+				}
+				order := r.order(1)
+				order.End, order.AskPerHome = order.Start+120, 700
+				r.decide(order)
+				r.run(10 + into)
+				r.change(&shard.Freeze{Frozen: true})
+
+				order.Revision, order.End = 2, max(order.End-by, order.Start, r.minute(0))
+				shown := r.ask(owner.Request{Preview: &order}).Offer.RecoveredBy
+				r.checkReplicas()
+				r.change(&shard.Verdict{Stage: shard.Admitted, Order: order})
+				r.run(10)
+				var got protocol.Minute
+				if at := r.view(owner.Query{EventStatus: 1}).EventStatus.RecoveredBy; !at.IsZero() {
+					got = protocol.InstantOf(at).Minute()
+				}
+				if max(shown-got, got-shown) > 15 {
+					t.Errorf("under %d W, %d minutes in and by %d: it was to end %d minutes after the cut, and ends after %d", limit, into, by, shown-order.End, got-order.End)
+				}
+			}
 		}
 	}
 }

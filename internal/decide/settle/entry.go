@@ -39,7 +39,7 @@ type entry struct {
 	counted  bool               `wire:"6"`
 	drawn    protocol.WattHours `wire:"7"`
 	supplied protocol.WattHours `wire:"8"`
-	normal   float32            `wire:"9"` // watts, then
+	normal   float32            `wire:"9"`   // watts, then
 	house    house              `wire:"380"` // then
 	// Its transformer's meter last showed a power cut in these minutes.
 	darkFrom  protocol.Minute `wire:"10"`

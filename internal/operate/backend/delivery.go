@@ -97,7 +97,7 @@ func (b *Backend) atHolder(ctx context.Context, home string, ask func(holder gri
 		_, err := read(ctx, b, func(s *control.State) (bool, error) {
 			_, _, err := s.Directory.Home(home)
 			version = cmp.Or(version, s.Version())
-			return look(s), err
+			return err == nil && look(s), err
 		})
 		switch {
 		case err != nil:

@@ -101,4 +101,7 @@ func TestAHomeIsUnknownOnlyToAShardThatHadIt(t *testing.T) {
 	if schema.CodeOf(err) != schema.NotFound {
 		t.Errorf("a true refusal became %v", err)
 	}
+	if err := newByHand(t).backend.atHolder(t.Context(), "nobody's", nil); schema.CodeOf(err) != schema.NotFound {
+		t.Errorf("a home that was never enrolled got %v", err)
+	}
 }

@@ -15,6 +15,8 @@ import (
 
 const (
 	previewLimits = 100
+	// leastRecoveryShown is for how long after the cut a preview gives the load, if every plan ends sooner.
+	leastRecoveryShown protocol.Minute = 8 * 60
 	// previewNotice is how far ahead a previewed cut may start: any time tomorrow, even after a day of 25 hours.
 	previewNotice = 2*protocol.Horizon + 60
 	// unboundedKW asks for all that can be had. It is above any ask or minimum that the API takes.
@@ -81,6 +83,8 @@ func (b *Backend) describeOffers(round control.Round, order *shard.Order, offers
 	if offers.RecoveredBy != 0 {
 		offer.RecoveredBy = offers.RecoveredBy.Start().Time()
 	}
+	until := max(offers.RecoveredBy, order.End+leastRecoveryShown).Start().Time()
+	offer.Load = slices.DeleteFunc(offer.Load, func(p schema.LoadPoint) bool { return !p.At.Before(until) })
 	limits := offers.Short(round)
 	slices.SortStableFunc(limits, func(a, b schema.Limit) int { return cmp.Compare(a.OfferedKW/a.AskedKW, b.OfferedKW/b.AskedKW) })
 	offer.Limited, offer.Limits = limits.ByReason(), limits[:min(len(limits), previewLimits)]

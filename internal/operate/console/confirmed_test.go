@@ -26,7 +26,7 @@ func TestOnlyWhatWasConfirmedIsDone(t *testing.T) {
 		t.Helper()
 		rival, err := town.Admin.Call(t.Context(), schema.Call{Scope: schema.Scope{"east"}, Start: night, DurationMin: 120, AskKW: 25})
 		must(t, err)
-		b.click("dialog button", "from 45 homes")
+		b.click("dialog button", "of 45 homes")
 		b.await("dialog .problem", "shown")
 		b.await("dialog .beside", "It comes on top of")
 		return func() {
@@ -38,14 +38,14 @@ func TestOnlyWhatWasConfirmedIsDone(t *testing.T) {
 	b.step("a call whose figure has moved asks again", func(t *testing.T, b browser) {
 		b.visit(tonight)
 		b.click("button", "Call this event")
-		b.await("dialog button:enabled", "from 45 homes")
+		b.await("dialog button:enabled", "of 45 homes")
 		rivalCall(t, b)()
 	})
 	b.step("so does one that is sent again", func(t *testing.T, b browser) {
 		b.click("button", "Call this event")
-		b.await("dialog button:enabled", "from 45 homes")
+		b.await("dialog button:enabled", "of 45 homes")
 		mend := b.cutOff("/events$")
-		b.click("dialog button", "from 45 homes")
+		b.click("dialog button", "of 45 homes")
 		b.await("dialog .problem", "Confirming again is safe")
 		mend()
 		rivalCall(t, b)()
@@ -63,6 +63,25 @@ func TestOnlyWhatWasConfirmedIsDone(t *testing.T) {
 		mend()
 		b.click("dialog button", "Exclude")
 		b.find("body:not(:has(dialog)) main", "yes, by an operator", "Number(window.age) > 0")
+	})
+	b.step("an answer that breaks off is no refusal", func(t *testing.T, b browser) {
+		before := newestEvent(t, town).ID
+		b.visit("/plan?scope=east&mw=0.002&start=2027-01-19T14:00")
+		b.click("button", "Call this event")
+		b.script(`const whole = fetch;
+			window.fetch = async (url, options) => {
+				const answer = await whole(url, options);
+				if (options.method !== 'POST' || !url.endsWith('/events')) return answer;
+				window.fetch = whole;
+				return new Response(new ReadableStream({ start: body => body.error(new TypeError('Failed to fetch')) }));
+			}`)
+		b.click("dialog button", "of 45 homes")
+		b.await("dialog .problem", "Confirming again is safe")
+		b.click("dialog button", "of 45 homes")
+		b.await("body:not(:has(dialog)) h1", "scheduled")
+		if made := newestEvent(t, town).ID - before; made != 1 {
+			t.Errorf("it made %d events", made)
+		}
 	})
 	b.step("an unknown scope is not the whole fleet", func(_ *testing.T, b browser) {
 		b.visit("/plan?scope=nowhere")
@@ -103,4 +122,18 @@ func TestOnlyWhatWasConfirmedIsDone(t *testing.T) {
 		b.click("main button", "End all opt-outs")
 		b.await("dialog", "It stays medically excluded")
 	})
+}
+
+func TestAServerThatIsCutOffLinksToTheOthers(t *testing.T) {
+	town, b := atTheConsole(t)
+	b.await("header", "3 of 3")
+	alone, err := town.Client(town.Servers()[0])
+	must(t, err)
+	defer alone.Close()
+	must(t, alone.InjectFault(t.Context(), schema.Fault{Block: &[]string{"server2", "server3"}}))
+	b.await("header", "1 of 3")
+	b.script(`const plain = fetch;
+		window.asked = 0;
+		window.fetch = (url, options) => plain(url, options).finally(() => { window.asked += url.endsWith('/status'); })`)
+	b.find(".banner.critical", "cannot tell whether the others are up", "window.asked > 1 && Boolean(found.querySelector('a'))")
 }

@@ -51,16 +51,20 @@ func TestAPreviewShowsWhatCanBeHad(t *testing.T) {
 			t.Errorf("the bars are %s", bars)
 		}
 	})
-	// Expected to fail: a fault that is still open. Once the load goes on until the last plan ends, assert that instead.
-	b.step("its load still stops before the last plan ends", func(t *testing.T, b browser) {
-		preview, err := town.Admin.Preview(t.Context(), schema.PreviewRequest{Scope: schema.Scope{"east"}, Start: time.Date(2027, 1, 19, 4, 0, 0, 0, time.UTC), DurationsMin: []int{120}})
-		must(t, err)
-		offer := preview.Offers[0]
-		if until := offer.Load[len(offer.Load)-1].At.Add(15 * time.Minute); !until.Before(offer.RecoveredBy) {
-			t.Errorf("the load now goes on until %v, and the last plan until %v, so the fault is mended", until, offer.RecoveredBy)
+	b.step("its load goes on until the last plan ends", func(t *testing.T, b browser) {
+		for _, minutes := range []int{20, 120} {
+			preview, err := town.Admin.Preview(t.Context(), schema.PreviewRequest{Scope: schema.Scope{"east"}, Start: time.Date(2027, 1, 19, 4, 0, 0, 0, time.UTC), DurationsMin: []int{minutes}})
+			must(t, err)
+			offer := preview.Offers[0]
+			want := slices.MaxFunc([]time.Time{offer.RecoveredBy, preview.Start.Add(8*time.Hour + time.Duration(minutes)*time.Minute)}, time.Time.Compare)
+			if until := offer.Load[len(offer.Load)-1].At.Add(15 * time.Minute); until.Before(want) || until.Sub(want) >= 15*time.Minute {
+				t.Errorf("the load goes on until %v, and the last plan until %v", until, offer.RecoveredBy)
+			}
 		}
 		b.firmKW(tonight)
-		b.find(".panel", "Load through recovery", "found.textContent.includes('08:00') && !found.textContent.includes('12:00')")
+		// The axis is marked every few hours, and the cut ends at 01:00.
+		b.find(".panel", "Load through recovery", `(hour => Math.max(...found.textContent.match(/(0\d|1[0-8]):00/g).map(mark => parseInt(mark))) > hour - 4)(
+			parseInt([...document.querySelectorAll('.tile')].map(tile => tile.textContent).join().match(/last plan ends.*?(\d\d):\d\d/)[1]))`)
 	})
 	b.step("a wrong field is named by its label", func(_ *testing.T, b browser) {
 		b.visit(tonight + "&ceiling=5000")
@@ -72,11 +76,26 @@ func TestAPreviewShowsWhatCanBeHad(t *testing.T) {
 		b.click("button", "Call this event")
 		b.await("dialog .decision", "ceiling")
 	})
+	b.step("its button counts the homes that get a plan", func(t *testing.T, b browser) {
+		for _, home := range []string{"h50", "h51", "h52", "h53", "h54", "h55", "h56", "h57", "h58", "h59"} {
+			must(t, town.Admin.OptOut(t.Context(), home, schema.OptOut{From: time.Date(2027, 1, 18, 0, 0, 0, 0, time.UTC), Until: time.Date(2027, 1, 19, 2, 0, 0, 0, time.UTC)}))
+		}
+		b.firmKW("/plan?scope=east&start=2027-01-18T19:00&minutes=30&mw=0.01")
+		b.click("button", "Call this event")
+		b.await("dialog button:enabled", "of 45 homes")
+		var shown int
+		_, err := fmt.Sscanf(b.text(`document.querySelector('dialog .confirm').textContent`), "Call 0.010 MW from %d of 45 homes", &shown)
+		must(t, err)
+		b.await("dialog", fmt.Sprint("Homes given a plan", shown))
+		if shown > 35 {
+			t.Errorf("with ten homes opted out, it counts %d", shown)
+		}
+	})
 	b.step("a blank ask is admitted whole", func(t *testing.T, b browser) {
 		b.firmKW(tonight)
 		b.click("button", "Call this event")
 		b.await("dialog:not(:has(.decision))", "all that is available")
-		b.click("dialog button", "from 45 homes")
+		b.click("dialog button", "of 45 homes")
 		b.await("h1", "scheduled")
 		if e := newestEvent(t, town); e.Decision != schema.Admitted || e.Homes != 45 {
 			t.Errorf("it is %s for %d homes: %s", e.Decision, e.Homes, e.Reason)
@@ -172,6 +191,8 @@ func TestScreensShowTrueFigures(t *testing.T) {
 			choice.selectedIndex = 0;
 			choice.dispatchEvent(new Event('change', {bubbles: true}))`)
 		b.await("h2", "Everything")
+		b.await("td", "import: enrolled is yes")
+		b.click(".panel-title a", "Later")
 		b.await("td", "call: ")
 		b.await("td", "Plan issued")
 		b.script(`URL.createObjectURL = blob => (blob.text().then(text => { window.saved = text; }), ''); HTMLAnchorElement.prototype.click = () => {}`)
@@ -200,4 +221,30 @@ func TestAnAlarmThatGetsWorseAsksAgainInTheBrowser(t *testing.T) {
 	b.await("tr:not(:has(button))", "against a limit of 25.0 kW.ana")
 	must(t, town.Admin.Derate(t.Context(), "t3", schema.Derate{LimitKW: 1, Confirm: true}))
 	b.await("tr:has(button)", "against a limit of 1.0 kW")
+}
+
+func TestAShorteningInAFreezeEndsPlansWhenItsDialogSays(t *testing.T) {
+	town, b := atTheConsole(t)
+	// The town's overrides have all been made by then.
+	awaitTime(t, town, newestEvent(t, town).Call.Start.Add(4*time.Minute))
+	freeze(t, town, true)
+	b.visit("/events/1")
+	b.await(".banner", "frozen")
+	b.click("button", "Shorten")
+	b.fill("dialog select", "60")
+	b.await("dialog button:enabled", "Shorten by 1 h")
+	read := func(selector string) time.Time {
+		at, err := time.Parse("Jan 2, 15:04", b.text(`document.querySelector('`+selector+`').textContent.match(/ast plan ends ?(?:about )?(.*?) EST/)[1]`))
+		must(t, err)
+		return at
+	}
+	shown := read("dialog")
+	b.click("dialog button", "Shorten by 1 h")
+	b.await("body:not(:has(dialog)) td", "Shortened by 1 h")
+	status, err := town.Admin.Status(t.Context())
+	must(t, err)
+	awaitTime(t, town, status.Now.Add(4*time.Minute))
+	if got := read("main"); got.Sub(shown).Abs() > 15*time.Minute {
+		t.Errorf("the dialog said about %v, and the screen says %v", shown, got)
+	}
 }

@@ -32,27 +32,32 @@ export function path(parts, ...values) {
 /** When each change that is still unanswered was first sent. Sent again, it must not undo what others did since. @type {Map<string, number>} */
 const firstSent = new Map();
 
-/** @param {string} method @param {string} target @param {unknown} [body] @param {AbortSignal} [signal] */
-async function request(method, target, body, signal) {
+/**
+ * An answer counts only once all of it has been read. One that breaks off may be that of a change which was made.
+ * @template T
+ * @param {string} method @param {string} target @param {(response: Response) => Promise<T>} read @param {unknown} [body] @param {AbortSignal} [signal]
+ */
+async function request(method, target, read, body, signal) {
   // A header takes only ASCII. With the rest replaced, a mistyped token reaches the server, which says that it is wrong.
   const headers = { Authorization: `Bearer ${token.get()?.replace(/[^ -~]/g, '?')}`, 'Content-Type': 'application/json', Prefer: 'return=representation' };
   const key = JSON.stringify([method, target, body]);
   const since = firstSent.get(key);
   if (since !== undefined) Object.assign(headers, { 'Request-Age-Ms': String(Math.ceil(performance.now() - since)) });
   else if (method !== 'GET' && key.includes('request_id')) firstSent.set(key, performance.now());
-  const response = await fetch(`/v1${target}`, { method, headers, body: JSON.stringify(body), signal }).catch(() => {
-    throw new Refusal('unavailable', 'this server does not answer');
-  });
+  const unanswered = () => { throw new Refusal('unavailable', 'this server does not answer'); };
+  const response = await fetch(`/v1${target}`, { method, headers, body: JSON.stringify(body), signal }).catch(unanswered);
+  const answer = await (response.ok ? read(response) : response.json()).catch(unanswered);
   if (response.status < 500) firstSent.delete(key);
-  if (response.ok) return response;
-  const problem = await response.json().catch(() => ({ code: 'unavailable', message: response.statusText }));
-  throw new Refusal(problem.code, problem.message);
+  if (!response.ok) throw new Refusal(answer.code, answer.message);
+  return /** @type {T} */ (answer);
 }
 
+/** @param {Response} response */
+const readJSON = async response => (response.status === 204 ? undefined : response.json());
+
 /** @param {string} method @param {string} target @param {unknown} [body] */
-async function call(method, target, body) {
-  const response = await request(method, target, body, AbortSignal.timeout(answerTimeoutMs));
-  return response.status === 204 ? undefined : response.json();
+function call(method, target, body) {
+  return request(method, target, readJSON, body, AbortSignal.timeout(answerTimeoutMs));
 }
 
 /** @typedef {{requestID: string, version: number | undefined}} Conditions  A change's id, and the version of what was shown. */
@@ -130,12 +135,12 @@ export const unenrol = (home, conditions) => change('DELETE', path`/homes/${home
 export const enrol = (home, conditions) => change('POST', path`/homes/${home}/enrol`, conditions);
 
 /** It has no time limit, since a large event's record takes long to sort. @type {(event: string, kind: string, after: string) => Promise<API.RecordPage>} */
-export const recordPage = async (event, kind, after) => (await request('GET', path`/record/page?event=${event}&kind=${kind}&after=${after}`)).json();
+export const recordPage = (event, kind, after) => request('GET', path`/record/page?event=${event}&kind=${kind}&after=${after}`, readJSON);
 
 /** Saves an export, once all of it has arrived. @param {string} target @param {string} name */
 export async function download(target, name) {
   const link = document.createElement('a');
-  link.href = URL.createObjectURL(await (await request('GET', target)).blob());
+  link.href = URL.createObjectURL(await request('GET', target, response => response.blob()));
   link.download = name;
   link.click();
   URL.revokeObjectURL(link.href);

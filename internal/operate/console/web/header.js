@@ -51,7 +51,7 @@ export function header() {
 function otherServers() {
   const others = session.servers.filter(({ name, url, up }) => up && url?.startsWith('https://') && name !== session.status?.health.server);
   if (others.length === 0) return 'Every server has this console.';
-  return ['Sign in at ', ...others.flatMap(({ name, url }, i) => [i > 0 && ' or ', h('a', { href: `${url}/${location.hash}` }, name)]), '.'];
+  return [session.status?.health.state === 'down' ? 'This server cannot tell whether the others are up. Try ' : 'Sign in at ', ...others.flatMap(({ name, url }, i) => [i > 0 && ' or ', h('a', { href: `${url}/${location.hash}` }, name)]), '.'];
 }
 
 /** @param {string} failure why the screen could not be refreshed, if it could not */

@@ -66,7 +66,11 @@ async function readStatus() {
 function noteServers(keepMs = serversMs) {
   if (performance.now() - serversAt < keepMs) return;
   serversAt = performance.now();
-  api.cluster().then(({ members }) => { session.servers = members ?? []; }, () => { serversAt = -Infinity; });
+  api.cluster().then(({ health, members }) => {
+    // A server with no majority may be the one that is cut off, so it takes no other off the list.
+    const wasDown = (/** @type {string} */ name) => session.servers.some(known => known.name === name && !known.up);
+    session.servers = (members ?? []).map(member => (health.state === 'down' && !wasDown(member.name) ? { ...member, up: true } : member));
+  }, () => { serversAt = -Infinity; });
 }
 
 async function watchStatus() {

@@ -198,7 +198,7 @@ function call(form) {
           }),
           Boolean(missing_shards) && incomplete(missing_shards),
           ...remarks(chosen)],
-        verb: refused ? 'Call' : `Call ${mw(chosen.firm_kw)} from ${number(homes)} homes`,
+        verb: refused ? 'Call' : `Call ${mw(chosen.firm_kw)} from ${plannedHomes(chosen) === 'later' ? 'some' : plannedHomes(chosen)} of ${number(homes)} homes`,
         act: !refused && (async () => {
           const event = await api.callEvent(request);
           if (event.decision === 'refused') throw new Error(`nothing was called. ${event.reason?.replace(/\.$/, '')}`);
