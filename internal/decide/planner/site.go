@@ -48,6 +48,7 @@ func (r *round) load(s *site, position int) bool {
 	r.loadUnits(s, outlook)
 	s.Close(&r.Frame, outlook, r.overriding, r.First, r.section.Len())
 	r.keepSlack(s)
+	r.shareExports(s)
 
 	normal, now := s.normal(), r.now.Minute()
 	s.view.Ledger = s.view.Ledger.Drawing(s.running(), now)

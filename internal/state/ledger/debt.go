@@ -34,11 +34,13 @@ type Nameplate struct {
 	// Usable is a battery's capacity above its reserve.
 	Usable  protocol.WattHours
 	Battery bool
+	// Exports means that it may supply more than its home draws.
+	Exports bool
 }
 
 // NameplateOf returns a device's nameplate.
 func NameplateOf(d *grid.Device) Nameplate {
-	return Nameplate{Rated: d.Rated, Strips: d.Strips, Usable: max(0, d.Capacity-d.Reserve), Battery: d.Kind == grid.Battery}
+	return Nameplate{Rated: d.Rated, Strips: d.Strips, Usable: max(0, d.Capacity-d.Reserve), Battery: d.Kind == grid.Battery, Exports: d.MayExport}
 }
 
 // Draws returns what the device draws flat out, without any strips that would join in.
@@ -54,7 +56,7 @@ func (a *Account) plate() Nameplate {
 // believed returns the normal draw that the ledger reckons with, given a forecast of it.
 // A heater that drew less than a quarter of its rating would not be worth holding.
 func (a *Account) believed(normal protocol.Watts) protocol.Watts {
-	if a.Departed || a.Nameplate.Battery {
+	if normal = min(normal, maxCap); a.Departed || a.Nameplate.Battery {
 		return normal
 	}
 	return max(normal, a.Nameplate.Rated/4)
@@ -88,7 +90,8 @@ func (a *Account) debtor(normal protocol.Watts) debtor {
 		return d
 	}
 	if d.swing = energy(d.repays, RunningOn); d.Strips > 0 {
-		d.cold = energy(d.normal, stripsAfter)
+		// The more it normally draws, the lower its debt is bounded. That must not put its strips out of reach.
+		d.cold = max(0, min(energy(d.normal, stripsAfter), d.most-energy(d.repays+d.Strips/3, ShortestCatchUp)))
 	}
 	return d
 }

@@ -118,6 +118,9 @@ func (d *Draft) Try(account int, p *protocol.Plan) (full protocol.Minute, fits b
 	if max(p.End(), d.From)+LongestCatchUp > d.Until() {
 		return d.Until(), false
 	}
+	if over, broken := d.overExports(account, p); broken {
+		return over.Minute, false
+	}
 	previous := d.tried[account]
 	d.Undo(account)
 	d.compare(account, p)

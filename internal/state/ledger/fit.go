@@ -15,9 +15,10 @@ const (
 
 // Fit tries as much of p as fits. Wherever a turn has no room, it is cut back to the cap of the plan that the
 // device follows, which may be nil. Wherever the device would be free and has no room to catch up, it is held
-// off. Nothing changes before minute from. Fit rewrites p's caps, keeps p, and reports whether it fits now.
+// off. Nothing changes before minute from. Fit rewrites p's schedules, keeps p, and reports whether it fits now.
 func (d *Draft) Fit(account int, p, follows *protocol.Plan, from protocol.Minute) bool {
 	a := &d.ledger.Accounts[account]
+	d.trimExport(account, p, from)
 	for range maxTrims {
 		p.Restart = max(p.Restart, a.EarliestSlot(p, d.From))
 		full, fits := d.Try(account, p)

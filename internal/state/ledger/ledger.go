@@ -10,7 +10,7 @@
 //	catch-up  where it may have no cap and still owes heat or charge, its rated power
 //	wanted    limit - other load - reserve - allowance, and at least zero
 //
-// In each minute to which a booking adds, it must keep to the three bounds of
+// In each minute to which a booking adds, it must keep to the bounds of
 // rule.go. Only two things ever free a charge: its minutes pass, or a report
 // rules its plan out. Silence frees nothing.
 //
@@ -149,6 +149,9 @@ func (k *Bookkeeper) Book(l *Ledger, b *Booking, now protocol.Minute, reserved b
 	drawing := l.Drawing(b.Running, now)
 	k.before.Open(drawing, forecast, b.Normal, now, until)
 	k.before.SpendsReserve = b.SpendsReserve
+	if err := k.before.checkExports(b.Grants); err != nil {
+		return nil, err
+	}
 	k.trial.Accounts = append(k.trial.Accounts[:0], drawing.Accounts...)
 	for _, g := range b.Grants {
 		k.trial.Accounts[g.Account].Add(g.Plan, now, reserved)

@@ -7,7 +7,7 @@ import (
 	"northmere.example/rebound/protocol"
 )
 
-// Bound names one of the three limits that a booking must keep to, in each minute in which it adds anything.
+// Bound names one of the limits that a booking must keep to, in each minute in which it adds anything.
 type Bound uint8
 
 // The bounds.
@@ -19,6 +19,8 @@ const (
 	Total
 	// Driven: turns and catching up stay within the limit by themselves. No forecast has a say in that.
 	Driven
+	// Export: what batteries may send to the grid stays within the limit too.
+	Export
 )
 
 // OverbookedError says where a booking did not fit.
@@ -34,6 +36,7 @@ func (e *OverbookedError) Error() string {
 		Turns:  "booking would grant %d W at %s, where the headroom is %d W",
 		Total:  "booking would let devices draw %d W at %s, where there is room for %d W",
 		Driven: "booking would have %d W in turns and catching up at %s, where the limit is %d W",
+		Export: "booking would let a battery export %d W at %s, where there is room for %d W",
 	}[e.Bound]
 	return fmt.Sprintf(format, e.Load, e.Minute.Start().Time().Format("2006-01-02 15:04 UTC"), e.Room)
 }
@@ -57,7 +60,8 @@ func (l *Ledger) ceilings(h *Headroom, normals []protocol.Watts, now protocol.Mi
 	for i := range l.Accounts {
 		if a := &l.Accounts[i]; !a.Departed {
 			plate := a.plate()
-			normal, full := l.normal(i, normals), plate.Rated+plate.Strips
+			full := plate.Rated + plate.Strips
+			normal := min(l.normal(i, normals), full) // a forecast of more is charged, but earns no room
 			c.usualPeak, c.largest, start = c.usualPeak+normal, max(c.largest, full), max(start, full-normal)
 			variance += int64(normal) * int64(max(0, plate.Rated-normal))
 		}

@@ -92,7 +92,7 @@ func (d *twinDevice) live(p *protocol.Plan, normal protocol.Watts, owed int, m p
 		return min(most, max(0, owed+supplied+needs-int(min(limit, d.Rated)))), 0
 	case supplied > 0 || owed == 0:
 		return min(most, max(least, owed+supplied)), 0
-	case d.Strips > 0 && owed > 180*int(normal):
+	case d.Strips > 0 && owed > min(180*int(normal), most-15*(repays+int(d.Strips)/3)):
 		return max(least, owed-repays-int(d.Strips)/3), d.Rated + d.Strips
 	}
 	return max(least, owed-repays), d.Rated
@@ -183,6 +183,7 @@ func (w *twin) sums(b *ledger.Booking, withGrants bool, now protocol.Minute) (s 
 			s.total[m] += max(granted+allowance, catchUp[m])
 			s.driven[m] += max(granted, catchUp[m])
 		}
+		normal = min(normal, d.Rated+d.Strips)
 		usual, variance = usual+float64(normal), variance+float64(normal)*float64(max(0, d.Rated-normal))
 		start, s.limit = max(start, float64(d.Rated+d.Strips-normal)), max(s.limit, d.Rated+d.Strips)
 	}

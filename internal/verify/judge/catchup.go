@@ -42,6 +42,8 @@ type house struct {
 	loses, gains, deepest float64
 	// swing is what it owes as it is first held, wherever its thermostat had got to.
 	swing float64
+	// cold is the debt above which its strips may run.
+	cold float64
 }
 
 func houseOf(f *DeviceFigures) house {
@@ -57,6 +59,7 @@ func houseOf(f *DeviceFigures) house {
 	} else {
 		h.swing = 45 * h.gains
 	}
+	h.cold = min(180*h.normal, h.deepest-15*(h.gains+h.strips/3))
 	return h
 }
 
@@ -99,7 +102,7 @@ func (s *stay) live(m protocol.Minute) (limit protocol.Watts, catchingUp float64
 			s.owed = max(s.owed, 15*s.gains)
 		}
 	case supplied > 0 || s.owed <= 0:
-	case s.strips > 0 && s.owed > 180*s.normal:
+	case s.strips > 0 && s.owed > s.cold:
 		s.owed, catchingUp = s.owed-s.gains-s.strips/3, s.rated+s.strips
 	default:
 		s.owed, catchingUp = s.owed-s.gains, s.rated
@@ -154,7 +157,7 @@ func (h *house) worstOf(minutes []demand, plan *protocol.Plan, owed, grace float
 		limit, catchingUp := s.live(m)
 		if s.owed < grace*h.gains {
 			catchingUp = 0
-		} else if grace > 0 && s.owed < 180*h.normal+grace*(h.gains+h.strips) {
+		} else if grace > 0 && s.owed < h.cold+grace*(h.gains+h.strips) {
 			catchingUp = min(catchingUp, h.rated)
 		}
 		s.mayBeHeldAfter(m)
@@ -192,7 +195,7 @@ func usualAndLargest(parties []party) (usual, largest float64) {
 	var variance, start float64
 	for i := range parties {
 		h := &parties[i].house
-		usual, variance = usual+h.normal, variance+h.normal*max(0, h.rated-h.normal)
+		usual, variance = usual+min(h.normal, h.rated+h.strips), variance+h.normal*max(0, h.rated-h.normal)
 		start, largest = max(start, h.rated+h.strips-h.normal), max(largest, h.rated+h.strips)
 	}
 	return usual + max(start, 2*math.Sqrt(variance)), largest
