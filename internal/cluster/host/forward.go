@@ -42,6 +42,8 @@ type call struct {
 	// For, if not zero, asks the server to pass the call on to that one, which the caller has no link to.
 	For  replica.ServerID `wire:"7"`
 	Time bool             `wire:"20"`
+	// Token is the hash of one to judge.
+	Token []byte `wire:"420"`
 }
 
 // answer is the reply to a call.
@@ -55,6 +57,7 @@ type answer struct {
 	Latest      uint64              `wire:"180"`
 	Time        *timekeeper.Reading `wire:"20"`
 	Timer       control.Timer       `wire:"360"` // goes with Time
+	Token       *tokenVerdict       `wire:"420"`
 }
 
 // Submit commits a control command, on whichever server leads, and repeats it through a change of leader.
@@ -247,6 +250,8 @@ func (h *Host) serve(ctx context.Context, c *call) (a answer, err error) {
 		err = h.with.RenewCertificate()
 	case c.Time:
 		a.Time, a.Timer = h.with.Keeper.Reading(), h.readTimer()
+	case len(c.Token) > 0:
+		a.Token, err = h.judgeToken(ctx, c.Token)
 	case c.Index:
 		a.Indexes, a.Latest = h.control.placeOf(c.Age)
 	case c.Command != nil:

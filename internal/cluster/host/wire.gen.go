@@ -15,6 +15,7 @@ func WireMessages() []wire.Message {
 		new(answer),
 		new(call),
 		new(sending),
+		new(tokenVerdict),
 	}
 }
 
@@ -167,6 +168,11 @@ func (m *answer) WriteWire(w *wire.Writer) {
 		m.Timer.WriteWire(w)
 		w.Leave(360, at)
 	}
+	if m.Token != nil {
+		at := w.Begin(420)
+		m.Token.WriteWire(w)
+		w.End(at)
+	}
 }
 
 // ReadWire is for package wire.
@@ -207,6 +213,11 @@ func (m *answer) ReadWire(r *wire.Reader) {
 			end := r.Enter()
 			m.Timer.ReadWire(r)
 			r.Leave(end)
+		case 420:
+			wire.New(&m.Token)
+			end := r.Enter()
+			m.Token.ReadWire(r)
+			r.Leave(end)
 		default:
 			r.Skip()
 		}
@@ -223,6 +234,7 @@ func (m *answer) ClearWire() {
 	wire.Zero(&m.Time)
 	wire.Zero(&m.Latest)
 	m.Timer.ClearWire()
+	wire.Zero(&m.Token)
 }
 
 // WriteWire is for package wire.
@@ -260,6 +272,9 @@ func (m *call) WriteWire(w *wire.Writer) {
 		m.Sent.WriteWire(w)
 		w.End(at)
 	}
+	if len(m.Token) > 0 {
+		w.Bytes(420, m.Token)
+	}
 }
 
 // ReadWire is for package wire.
@@ -293,6 +308,8 @@ func (m *call) ReadWire(r *wire.Reader) {
 			end := r.Enter()
 			m.Sent.ReadWire(r)
 			r.Leave(end)
+		case 420:
+			wire.ReadBytes(r, &m.Token)
 		default:
 			r.Skip()
 		}
@@ -310,6 +327,7 @@ func (m *call) ClearWire() {
 	wire.Zero(&m.Time)
 	wire.Zero(&m.Age)
 	wire.Zero(&m.Sent)
+	wire.Zero(&m.Token)
 }
 
 // WriteWire is for package wire.
@@ -340,4 +358,38 @@ func (m *sending) ReadWire(r *wire.Reader) {
 func (m *sending) ClearWire() {
 	wire.Zero(&m.RequestID)
 	wire.Zero(&m.Age)
+}
+
+// WriteWire is for package wire.
+func (m *tokenVerdict) WriteWire(w *wire.Writer) {
+	if m.Index != 0 {
+		w.Uint(1, uint64(m.Index))
+	}
+	{
+		at := w.Enter(2)
+		(*public2.Error)(&m.Refusal).WriteWire(w)
+		w.Leave(2, at)
+	}
+}
+
+// ReadWire is for package wire.
+func (m *tokenVerdict) ReadWire(r *wire.Reader) {
+	for r.More() {
+		switch r.Field() {
+		case 1:
+			wire.ReadUint(r, &m.Index)
+		case 2:
+			end := r.Enter()
+			(*public2.Error)(&m.Refusal).ReadWire(r)
+			r.Leave(end)
+		default:
+			r.Skip()
+		}
+	}
+}
+
+// ClearWire is for package wire.
+func (m *tokenVerdict) ClearWire() {
+	wire.Zero(&m.Index)
+	(*public2.Error)(&m.Refusal).ClearWire()
 }

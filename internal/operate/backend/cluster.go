@@ -147,9 +147,11 @@ func (b *Backend) ForceGate(ctx context.Context, by string, acceptLoss bool) (sc
 	if !acceptLoss {
 		return gate, nil
 	}
-	err := b.checkCaller(ctx)
-	if err != nil {
-		return gate, err
+	var err error
+	if hash := b.authority(ctx); hash != nil {
+		if err = b.Host.CanvassToken(ctx, hash); err != nil {
+			return gate, err
+		}
 	}
 	if gate.Missing, err = b.Server.Node.ForceGate(ctx); err != nil {
 		return gate, schema.Errorf(schema.Conflict, "could not force the gate: %v", err)

@@ -49,6 +49,14 @@ func (g *group) restartElection(underWay bool) {
 	e.due, e.petition = g.core.now+turn*g.placeInLine(), nil
 	if underWay {
 		e.due += minPatience << min(e.rounds, maxBackOff)
+		// The others have left a former leader out of their line, and one of them has its place. After
+		// a split vote their lines may differ in any way, so chance must keep them from standing together again.
+		if e.incumbent == g.core.self.ID {
+			e.due += turn * ticks(len(g.configuration.Voters))
+		}
+		if e.rounds > 0 {
+			e.due += ticks(g.core.random.IntN(2 * turn))
+		}
 		e.rounds++
 	} else if g.leader != 0 {
 		e.rounds = 0

@@ -1,6 +1,7 @@
 package cluster
 
 import (
+	"io"
 	"slices"
 	"testing"
 
@@ -17,7 +18,11 @@ type story struct {
 }
 
 func tell(t *testing.T, servers int, script func(story)) {
-	s := newSimulation(1, t.Output())
+	tellWith(t, 1, t.Output(), servers, script)
+}
+
+func tellWith(t *testing.T, seed uint64, trace io.Writer, servers int, script func(story)) {
+	s := newSimulation(seed, trace)
 	if err := s.guard(func() {
 		l := newLogs(s)
 		l.count = 1
@@ -264,4 +269,27 @@ func TestADeafServerHoldsUpNoRemoval(t *testing.T) {
 		s.faults.amend(core.Amendment{Action: core.Remove, Member: core.Member{ID: leaver.process.id}})
 		s.demand("the end of the removal", func() bool { return len(leader.process.core.Status().Members) == 4 })
 	})
+}
+
+func TestTwoSurvivorsElectOneAfterAHandOverThatFailed(t *testing.T) {
+	for seed := range uint64(300) {
+		tellWith(t, seed, nil, 3, func(s story) {
+			leader := s.leader()
+			heir, dead := s.others(leader)[seed%2], s.others(leader)[1-seed%2]
+			dead.halt(false)
+			s.wait(second + s.between(0, 5*second))
+			s.network.divert = func(_, _ *machine, e *core.Envelope, _ func()) bool {
+				return slices.ContainsFunc(e.Messages, func(m core.Message) bool { return m.Raft.GetType() == pb.MsgVoteResp })
+			}
+			p := leader.process
+			p.input(func() { must(p.core.Transfer(0, heir.process.id)) })
+			s.wait(100)
+			s.network.divert = nil
+			began := s.now
+			if s.leader(); s.now-began > 2*second {
+				t.Errorf("seed %d: no leader for %d ms", seed, s.now-began)
+			}
+			dead.boot()
+		})
+	}
 }
