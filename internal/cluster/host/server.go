@@ -97,9 +97,20 @@ func (s *Server) tellReadiness(ctx context.Context) {
 	}
 	for ctx.Err() == nil {
 		changed := s.Node.Changed()
-		s.Hub.SetReady(s.HasMajority())
+		inTouch := s.HasMajority()
+		if s.Hub.SetReady(inTouch); inTouch {
+			s.config.Revocations.SetRefresh(s.refreshControl)
+		} else {
+			s.config.Revocations.SetRefresh(nil)
+		}
 		s.pause(ctx, s.UntilBeat(describeEvery), changed)
 	}
+}
+
+func (s *Server) refreshControl() error {
+	ctx, cancel := s.WithTimeout(context.Background(), Patience)
+	defer cancel()
+	return s.Node.Barrier(ctx, ControlGroup)
 }
 
 func (s *Server) describeMachine() Description {

@@ -9,9 +9,10 @@ import (
 )
 
 // Revocations says which nodes' certificates are no longer accepted. The zero
-// value refuses none. It is safe for concurrent use, and never blocks.
+// value refuses none. It is safe for concurrent use.
 type Revocations struct {
-	valid atomic.Pointer[map[string]Invitations]
+	valid   atomic.Pointer[map[string]Invitations]
+	refresh atomic.Pointer[func() error]
 }
 
 // Invitations is a range of their numbers, with both ends.
@@ -20,15 +21,24 @@ type Invitations = struct{ Oldest, Newest uint64 }
 // Set replaces the list with the invitations that are still good, for each name that has lost any.
 func (r *Revocations) Set(valid map[string]Invitations) { r.valid.Store(&valid) }
 
-func (r *Revocations) check(node *Node) error {
+// SetRefresh gives a function that returns once the list is up to date, or nil while this server is out of touch.
+// To an old list, every invitation since a forced gate is too new. So that is refused only with a refresh, and for good only after one.
+func (r *Revocations) SetRefresh(refresh func() error) { r.refresh.Store(&refresh) }
+
+// check returns, with a refusal that an old list may have caused, the refresh that would tell.
+func (r *Revocations) check(node *Node) (refresh func() error, _ error) {
 	all := r.valid.Load()
 	if all == nil || node == nil {
-		return nil
+		return nil, nil
 	}
-	if valid, listed := (*all)[node.Name]; listed && (node.Invitation < valid.Oldest || node.Invitation > valid.Newest) {
-		return fmt.Errorf("node %q has been removed or replaced", node.Name)
+	valid, listed := (*all)[node.Name]
+	if given := r.refresh.Load(); given != nil && node.Invitation > valid.Newest {
+		refresh = *given
 	}
-	return nil
+	if listed && (node.Invitation < valid.Oldest || refresh != nil) {
+		return refresh, fmt.Errorf("node %q has been removed or replaced", node.Name)
+	}
+	return nil, nil
 }
 
 // Guard takes a listener and its ListenTLS, and returns a pair to use in their place. They refuse a
@@ -44,7 +54,14 @@ func (r *Revocations) Guard(listener net.Listener, config *tls.Config) (net.List
 			}
 			node := nodeOf(state.PeerCertificates[0])
 			hello.Conn.(*guardedConn).caller.Store(&node)
-			return r.check(&node)
+			refresh, revoked := r.check(&node)
+			if refresh != nil {
+				if err := refresh(); err != nil {
+					return errors.Join(err, hello.Conn.Close())
+				}
+				_, revoked = r.check(&node)
+			}
+			return revoked
 		}
 		return own, nil
 	}
@@ -73,7 +90,7 @@ type guardedConn struct {
 // Read checks afterwards, since it may have been waiting since before the revocation.
 func (c *guardedConn) Read(b []byte) (int, error) {
 	n, err := c.Conn.Read(b)
-	if revoked := c.revocations.check(c.caller.Load()); revoked != nil {
+	if _, revoked := c.revocations.check(c.caller.Load()); revoked != nil {
 		return 0, revoked
 	}
 	return n, err

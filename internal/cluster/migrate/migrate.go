@@ -43,6 +43,15 @@ func Equip(config *replica.Config) {
 		wrapped[group] = &machine{thirdMachine: thirdMachine{StateMachine: inner, kind: c.kindOf(replica.GroupID(group))}}
 	}
 	config.Machines, config.Converter = wrapped, c
+	// A backup of any version can hold a state of format 3: a salvage does, and so does one taken before a shard's first new entry.
+	if rebase := config.Rebase; rebase != nil {
+		config.Rebase = func(group replica.GroupID, pieces replica.Pieces, put func([]byte) error) error {
+			if group != 0 {
+				pieces = completed(pieces)
+			}
+			return rebase(group, pieces, put)
+		}
+	}
 }
 
 // converter implements replica.Converter.

@@ -2,10 +2,9 @@ package migrate
 
 import (
 	"fmt"
-	"slices"
 	"time"
 
-	frozenshard "northmere.example/rebound/internal/cluster/migrate/format3/shard"
+	"northmere.example/rebound/internal/base/wire"
 	"northmere.example/rebound/internal/cluster/replica"
 	"northmere.example/rebound/internal/cluster/replica/core"
 	"northmere.example/rebound/internal/cluster/replica/store"
@@ -15,29 +14,46 @@ import (
 	"northmere.example/rebound/protocol"
 )
 
-// completed adds to a state's pieces what earlier releases did not keep: when the plans that a restore lost must
-// have ended, and an episode for each running release, which is how settlement learns of one.
+// completed returns a shard's state with what earlier releases did not keep, if it is of format 3.
 // The result depends on the state alone, so replicas agree however they came by it.
-func (s thirdShard) completed(pieces replica.Pieces) (replica.Pieces, error) {
-	now, lostPlansEnd := s.Clock.Minute(), s.lostPlansEnd()
-	if lostPlansEnd == s.LostPlansEnd && !slices.ContainsFunc(s.Devices, func(d frozenshard.Device) bool { return d.ReleasedUntil > now }) {
-		return pieces, nil
-	}
-	state := new(shard.State)
-	if err := store.Join(pieces, state); err != nil {
-		return nil, fmt.Errorf("reading the state of an earlier release: %w", err)
-	}
-	state.LostPlansEnd = lostPlansEnd
-	for i := range state.Devices {
-		if d := &state.Devices[i]; d.ReleasedUntil > now {
-			d.Episodes = []grid.Episode{{Kind: grid.Released, From: now, By: now, Until: d.ReleasedUntil, Presumed: true}}
+func completed(pieces replica.Pieces) replica.Pieces {
+	return func(put func([]byte) error) error {
+		state, first, third := new(shard.State), true, false
+		if err := store.Join(func(add func([]byte) error) error {
+			return pieces(func(piece []byte) error {
+				third, first = third || first && wire.FormatOf(piece) == thirdFormat, false
+				return add(piece)
+			})
+		}, state); err != nil {
+			return fmt.Errorf("reading a shard's state: %w", err)
 		}
+		if third {
+			state.LostPlansEnd = lostPlansEnd(state)
+			for i := range state.Devices {
+				state.Devices[i].Episodes = runningEpisodes(&state.Devices[i], state.Clock.Minute())
+			}
+		}
+		return store.Split(state, put)
 	}
-	return func(put func([]byte) error) error { return store.Split(state, put) }, nil
+}
+
+// runningEpisodes tells settlement of a device's release or override. Format 3 kept when each ends, and the time of the device's last note.
+func runningEpisodes(d *shard.Device, now protocol.Minute) (episodes []grid.Episode) {
+	if d.ReleasedUntil > now {
+		episodes = append(episodes, grid.Episode{Kind: grid.Released, From: now, By: now, Until: d.ReleasedUntil, Presumed: true})
+	}
+	if d.OverriddenUntil <= max(now, d.ReleasedUntil) {
+		return episodes
+	}
+	override := grid.Episode{Kind: grid.Overridden, From: now, By: now, Until: d.OverriddenUntil, Presumed: true}
+	if noted := d.Latest.Minute(); noted > d.OverriddenUntil-ledger.Reach && noted <= now {
+		override.From, override.By, override.Presumed = noted, noted, false
+	}
+	return append(episodes, override)
 }
 
 // lostPlansEnd is zero in a state that began before format 3. Its doubted devices tell it, or else its generation, which counts the time of the restore.
-func (s thirdShard) lostPlansEnd() protocol.Minute {
+func lostPlansEnd(s *shard.State) protocol.Minute {
 	if s.LostPlansEnd != 0 || s.Generation == 0 {
 		return s.LostPlansEnd
 	}

@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"northmere.example/rebound/internal/cluster/replica"
 	"northmere.example/rebound/internal/cluster/replica/core"
 	"northmere.example/rebound/internal/model/grid"
 	"northmere.example/rebound/internal/state/ledger"
@@ -12,7 +13,7 @@ import (
 	"northmere.example/rebound/protocol"
 )
 
-func TestARunningReleaseEntersTheDiaryAtAnUpgrade(t *testing.T) {
+func TestARunningReleaseOrOverrideEntersTheDiaryAtAnUpgrade(t *testing.T) {
 	logs := releasedLogs(t)
 	log := logs[slices.IndexFunc(logs, func(l releasedLog) bool { return l.Group != 0 })]
 	replayed, fromLog := log.newMachine()
@@ -21,16 +22,31 @@ func TestARunningReleaseEntersTheDiaryAtAnUpgrade(t *testing.T) {
 	}
 	before := replayed.frozen.(thirdShard).State
 	now := before.Clock.Minute()
+	before.Devices[1].OverriddenUntil = now
 	before.Devices[0].ReleasedUntil, before.Devices[1].ReleasedUntil = now+30, now
+	before.Devices[2].OverriddenUntil, before.Devices[2].Latest = now+40, (now - 3).Start()
+	before.Devices[3].OverriddenUntil, before.Devices[3].Latest = now+40, 0
 	check(t, errOf(replayed.BeginTerm()))
 	restored, fromSnapshot := log.newMachine()
 	check(t, restored.Restore(replayed.Snapshot))
 
-	want := []grid.Episode{{Kind: grid.Released, From: now, By: now, Until: now + 30, Presumed: true}}
-	for source, inner := range map[string]*todays{"log": fromLog, "snapshot": fromSnapshot} {
-		devices := inner.state.(*shard.State).Devices
-		if !slices.Equal(devices[0].Episodes, want) || len(devices[1].Episodes) > 0 {
-			t.Errorf("from a %s, a running release has the episodes %+v, and an ended one %+v", source, devices[0].Episodes, devices[1].Episodes)
+	fromBackup := new(shard.State)
+	config := replica.Config{Machines: make([]replica.StateMachine, 2), Rebase: func(_ replica.GroupID, pieces replica.Pieces, _ func([]byte) error) error {
+		return replica.Join(pieces, fromBackup)
+	}}
+	Equip(&config)
+	check(t, config.Rebase(1, replayed.Snapshot, nil))
+
+	for source, state := range map[string]*shard.State{"log": fromLog.state.(*shard.State), "snapshot": fromSnapshot.state.(*shard.State), "backup": fromBackup} {
+		for slot, want := range [][]grid.Episode{
+			{{Kind: grid.Released, From: now, By: now, Until: now + 30, Presumed: true}},
+			nil,
+			{{Kind: grid.Overridden, From: now - 3, By: now - 3, Until: now + 40}},
+			{{Kind: grid.Overridden, From: now, By: now, Until: now + 40, Presumed: true}},
+		} {
+			if got := state.Devices[slot].Episodes; !slices.Equal(got, want) {
+				t.Errorf("from a %s, device %d has the episodes %+v, want %+v", source, slot, got, want)
+			}
 		}
 	}
 }

@@ -87,11 +87,9 @@ func (m *thirdMachine) show() error {
 }
 
 // hand gives the real machine a state, with what a frozen one lacks.
-func (m *thirdMachine) hand(pieces replica.Pieces) (err error) {
-	if s, ok := m.frozen.(thirdShard); ok {
-		if pieces, err = s.completed(pieces); err != nil {
-			return err
-		}
+func (m *thirdMachine) hand(pieces replica.Pieces) error {
+	if _, ok := m.frozen.(thirdShard); ok {
+		pieces = completed(pieces)
 	}
 	return m.StateMachine.Restore(pieces)
 }

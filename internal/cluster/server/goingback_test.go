@@ -11,6 +11,7 @@ import (
 	"northmere.example/rebound/internal/cluster/backup"
 	"northmere.example/rebound/internal/cluster/identity"
 	"northmere.example/rebound/internal/cluster/local"
+	"northmere.example/rebound/internal/cluster/setup"
 	"northmere.example/rebound/schema"
 )
 
@@ -77,6 +78,20 @@ func TestASalvageIsDatedByItsShardsToo(t *testing.T) {
 	}
 }
 
+func TestASalvageOfAServerThatWasDownShowsThatTheBackupIsNewer(t *testing.T) {
+	t.Parallel()
+	u := simulated(t, 3)
+	u.load()
+	down, path := u.Servers()[2], filepath.Join(t.TempDir(), "salvaged")
+	down.Kill()
+	u.check(u.admin.SetMedical(u.ctx, lateHome, true))
+	daily := must(backup.Verify(u.saveBackup()))(t)
+	said := u.run(0, "backup", "salvage", path, "--dir", down.Dir, "--accept-loss")
+	if salvaged := must(backup.Verify(path))(t); !salvaged.Taken.Before(daily.Taken) || strings.Contains(said, "or later") || !strings.Contains(said, "restore the latest") {
+		t.Errorf("the backup is of %v, and the salvage says:\n%s", daily.Taken, said)
+	}
+}
+
 func TestARemovalThatIsCutShortStillRevokes(t *testing.T) {
 	t.Parallel()
 	u := start(t, local.Options{Servers: 3})
@@ -132,4 +147,35 @@ func TestALocalClusterStartsAgainAfterARemoval(t *testing.T) {
 	u.check(u.via(u.Servers()[0]).RemoveMember(u.ctx, removed.Name))
 	u.Close()
 	start(t, local.Options{Dir: filepath.Dir(removed.Dir)}).awaitHealthy(2)
+}
+
+func TestAServerFromBeforeAForcingEndsNoNodeThatWasInvitedSince(t *testing.T) {
+	t.Parallel()
+	u := start(t, local.Options{Servers: 3, Gateways: 1})
+	present, missing, first := u.Servers()[:2], u.Servers()[2], u.Nodes()[3]
+	u.check(u.admin.RemoveMember(u.ctx, first.Name))
+	u.awaitExit(first, statusRemoved)
+	u.eventually("all know of the removal", func() bool { return u.refused(first.Dir, missing.Relay) })
+	missing.Stop()
+	present[1].Kill()
+	u.check(present[1].Start())
+	u.eventually("the gate is forced", func() bool {
+		gate, err := u.via(present[1]).ForceGate(u.ctx, schema.ForceGate{AcceptLoss: true})
+		return err == nil && gate.Open
+	})
+	invitation := must(u.via(present...).AddMember(u.ctx, schema.NewMember{Name: first.Name, Address: "127.0.0.1", Gateway: true}))(t)
+	second := filepath.Join(t.TempDir(), "second")
+	u.check(must(setup.ParseInvitation(invitation.Token))(t).Join(second))
+	for _, p := range present {
+		p.Kill()
+	}
+
+	u.check(missing.Start())
+	u.eventually("it has read its log", func() bool {
+		_, err := u.once(missing, u.Profile.Token).Cluster(u.ctx)
+		return err == nil && u.refused(first.Dir, missing.Relay)
+	})
+	if u.refused(second, missing.Relay) {
+		t.Error("a member is told that it has been removed")
+	}
 }

@@ -66,6 +66,7 @@ The server's directory is left as it is. Beside BACKUP there must be room for a 
 				writeContents(p, contents)
 				p.gap()
 				p.line("The backup is in %s, for 'rebound restore'. It holds the cluster's secrets.", args[0])
+				p.line("If this server was down or cut off, a backup or another disk may be newer. Compare their times, with 'rebound backup verify', and restore the latest.")
 			})
 		},
 	}
@@ -109,11 +110,10 @@ Events that had not begun wait to be confirmed, and the alarm webhook is turned 
 
 func writeContents(p page, c backup.Contents) {
 	taken := c.Taken.Format(backupTimeLayout)
-	if c.Undated {
-		taken += " or later"
-	}
 	if c.Salvaged {
-		taken += ", from one server's disk"
+		taken += ", from one server's disk, which has nothing later"
+	} else if c.Undated {
+		taken += " or later"
 	}
 	p.row("Backup", "whole")
 	p.row("Taken", taken)
