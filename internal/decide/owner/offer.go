@@ -95,6 +95,7 @@ func (o *Owner) appendLimits(public []schema.Limit, limits []shard.Limit) []sche
 // reserve books each section in an order's scope. The offer is read back from
 // the state, so it is the same whichever owner booked it, and however often it is asked for.
 func (o *Owner) reserve(order *shard.Order) func() (bool, *Reply) {
+	askedAt := o.now
 	return func() (bool, *Reply) {
 		e, waiting := o.state.Event(order.Event), false
 		switch {
@@ -113,7 +114,7 @@ func (o *Owner) reserve(order *shard.Order) func() (bool, *Reply) {
 			if e != nil && e.Commitment(s.index) != nil {
 				continue
 			}
-			if s.ready() {
+			if s.ready() && (order.Shed != "" || !s.changing(askedAt)) {
 				if s.outdated() != nil {
 					s.plan() // an extension that came first is served first
 				} else {

@@ -31,12 +31,15 @@ func (o *Owner) Abandon(id uint64) {
 func (o *Owner) preview(order *shard.Order) func() (bool, *Reply) {
 	sections, reply := o.covered(order), &Reply{Offer: new(commitment.Offer)}
 	var withdrawal *rehearsal
+	askedAt, isCall := o.now, o.state.Event(order.Event) == nil && order.Shed == ""
 	return func() (bool, *Reply) {
 		switch {
 		case o.previewing:
 			return false, nil
 		case len(sections) == 0:
 			return false, reply
+		case isCall && sections[0].changing(askedAt):
+			return false, nil
 		}
 		s := sections[0]
 		sections = sections[1:]

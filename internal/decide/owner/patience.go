@@ -1,0 +1,23 @@
+package owner
+
+import (
+	"slices"
+
+	"northmere.example/rebound/protocol"
+)
+
+// offerPatience is the longest that an offer waits for the change before it to take effect. Until then the change's old
+// plans take room, or its reserved ones cannot be built upon, and an offer would be far below that of a moment later.
+const offerPatience = 2 * protocol.Second
+
+// changing reports whether an offer that was asked for at some time should still wait for the section.
+func (s *section) changing(askedAt protocol.Instant) bool {
+	o := s.owner
+	if o.elapsed(askedAt, offerPatience) {
+		return false
+	}
+	return o.state.ReservedFor(s.index) != 0 || slices.ContainsFunc(s.members, func(index int32) bool {
+		t := &o.transformers[index]
+		return t.listed && t.waves > 0 && !o.elapsed(t.wavedAt, offerPatience) && (s.booking || t.due || o.awaitsAnswers(index))
+	})
+}
