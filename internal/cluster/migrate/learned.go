@@ -17,6 +17,8 @@ func init() {
 	rule(func(d *oldforecast.Device) any { return fieldsOf(d, "Boots") })
 	// Every home that held a plan was credited.
 	rule(func(r *oldsettle.Row) any { return fieldsOf(r).with("gave", r.Served) })
+	// Nothing said which homes had moved.
+	rule(func(e *oldsettle.Entry) any { return fieldsOf(e).with("roams", true) })
 	// What was final has been paid as it stood.
 	rule(func(a *oldsettle.Account) any { return fieldsOf(a).with("credited", a.Final) })
 	rule(func(s *old.Section) any {

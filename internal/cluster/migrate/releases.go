@@ -29,6 +29,7 @@ func completed(pieces replica.Pieces) replica.Pieces {
 		}
 		if third {
 			state.LostPlansEnd = lostPlansEnd(state)
+			tallyEmigrants(state)
 			for i := range state.Devices {
 				state.Devices[i].Episodes = runningEpisodes(&state.Devices[i], state.Clock.Minute())
 			}

@@ -21,6 +21,7 @@ func (s oldShard) apply(e replica.Entry, rows replica.Rows) {
 
 func (s oldShard) convert() (wire.Message, error) {
 	s.Upgrade()
+	dropEmigrants(s.State)
 	state, err := convert[shard.State](fieldsOf(s.State, "Format", "Sequence", "RetentionDays"))
 	if err == nil {
 		assumeDebts(state)

@@ -25,8 +25,9 @@ type Part struct {
 func (b *Book) Settlements(id protocol.EventID, held forecast.Held) (homes []schema.Settlement, moved []Part) {
 	movers := map[string]bool{}
 	for _, s := range b.sheets {
+		unpaid := s.account(id) != nil && !s.account(id).credited
 		for _, e := range s.entries {
-			if e.since != 0 || e.left != 0 {
+			if e.since != 0 || e.left != 0 || e.roams && unpaid {
 				movers[e.home] = true
 			}
 		}

@@ -361,6 +361,9 @@ func (m *entry) WriteWire(w *wire.Writer) {
 		m.house.WriteWire(w)
 		w.Leave(380, at)
 	}
+	if m.roams {
+		w.Bool(440, bool(m.roams))
+	}
 }
 
 // ReadWire is for package wire.
@@ -420,6 +423,8 @@ func (m *entry) ReadWire(r *wire.Reader) {
 			end := r.Enter()
 			m.house.ReadWire(r)
 			r.Leave(end)
+		case 440:
+			wire.ReadBool(r, &m.roams)
 		default:
 			r.Skip()
 		}
@@ -449,6 +454,7 @@ func (m *entry) ClearWire() {
 	wire.Zero(&m.kept)
 	wire.Zero(&m.device)
 	m.house.ClearWire()
+	wire.Zero(&m.roams)
 }
 
 // FinishWire is for package wire.

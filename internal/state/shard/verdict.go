@@ -1,6 +1,8 @@
 package shard
 
 import (
+	"slices"
+
 	"northmere.example/rebound/internal/model/grid"
 	"northmere.example/rebound/internal/state/ledger"
 )
@@ -56,7 +58,9 @@ func (a *applier) review(e *Event) {
 func (a *applier) admit(e *Event, order *Order) {
 	shortened := order.End < e.End
 	e.Order, e.Stage, a.live = *order, Admitted, nil
-	a.expect(len(a.Devices))
+	if a.expect(len(a.Devices)); len(e.Commitments) == 0 {
+		a.enlistHolders(e)
+	}
 	a.endReservation(e, func(account *ledger.Account) {
 		if shortened {
 			account.Abort()
@@ -65,6 +69,23 @@ func (a *applier) admit(e *Event, order *Order) {
 		}
 	})
 	a.rebase(&e.Order)
+}
+
+// enlistHolders counts in an event the devices that brought its plans from another shard before this one heard of it.
+func (a *applier) enlistHolders(e *Event) {
+	for slot := range grid.Slot(len(a.Devices)) {
+		account := a.Account(slot)
+		for i := 0; account != nil && i < len(account.Plans); i++ {
+			plan := account.Plan(account.Plans[i].Version)
+			if plan == nil || !slices.Contains(plan.Events, e.Event) || !a.knowsEventOf(plan, e.Event) {
+				continue
+			}
+			if e.Planned.add(slot); plan.Version <= account.Held {
+				e.Armed.add(slot)
+			}
+			e.PlansEnd = max(e.PlansEnd, plan.End())
+		}
+	}
 }
 
 // endReservation calls settle for each account in the ledgers that an event had reserved.
