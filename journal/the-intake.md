@@ -48,7 +48,7 @@ gets round that. So safety does not rest on naming: a low level is ignored until
 
 ## Another transformer's meter
 
-Swapped meters were most of the twin streets' misses. A gain remembers 80 minutes, so a sound past outvotes the first hour of a swap. `kinship.go` keeps log odds that never fall below zero (a CUSUM), which forgets that past.
+Swapped meters were most of the twin streets' misses. A gain remembers 80 minutes, so a sound past outvotes the first hour of a swap. Log odds that never fall below zero (a CUSUM) forget that past. These were the first tries, which [a finer check](a-meters-fingerprint.md) has replaced.
 
 | Tried, on replayed nights | What happened |
 |---|---|

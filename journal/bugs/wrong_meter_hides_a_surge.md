@@ -1,8 +1,8 @@
-# A wrong meter that looks ordinary can hide a real surge
+# A wrong meter that looked ordinary could hide a real surge
 
-- **Status:** open; tried
+- **Status:** fixed. What is left is in [slightly_low_meter_raises_headroom](slightly_low_meter_raises_headroom.md)
 - **Found by:** the review of 83ba994
-- **How it showed:** On 5 seeds of 300, headroom rises by 1.1 to 3.7 kW, which is more than the reserve, before the meter is doubted.
-- **Cause:** The review guessed that a lull was allowed to lower the forecast too far. It is not that: with the lull bounded at 1.0 and then 0.5 spreads instead of 1.5, all five still fail, four of them by the same watts. The true load is above the usual, and the wrong meter reads the usual.
-- **Fix:** None yet. Until the meter is told from its devices' switching, only a larger reserve on every transformer would cover it.
-- **Test:** `TestCorruptDataRaisesNoHeadroomAndIsNamed` in internal/decide/planner, whose `hiddenSurges` are expected to fail
+- **How it showed:** On 5 seeds of 300, headroom rose by 1.1 to 3.7 kW, which was more than the reserve, before the meter was doubted.
+- **Cause:** Nothing was held back until a meter was named, and naming needs odds that take half an hour or more to build. Each case was on a transformer that would pass its limit anyway, whose reserve shrinks to 0.9 kW. Bounding the lull more tightly changed nothing, since the true load was above the usual.
+- **Fix:** A meter is compared with its heaters every minute, and not every four. A few missed switches, or a step down that no device explains, set a floor under the reserve without naming the meter. [Knowing a meter by its heaters](../a-meters-fingerprint.md) has the options and the costs.
+- **Test:** `TestCorruptDataRaisesNoHeadroomAndIsNamed` in internal/decide/planner, which always runs its `hiddenSurges`

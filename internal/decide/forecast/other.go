@@ -218,12 +218,26 @@ func (t *transformer) knowsHour(m protocol.Minute) bool {
 	return t.ownPast && t.other[hourOf(m)].weight >= 2
 }
 
-// meterAllowance is the load that a doubted meter may be hiding, beyond what the reserve covers.
-func (t *transformer) meterAllowance(m protocol.Minute) float32 {
-	if !t.meter.checks.Blind() {
+// meterAllowance is the headroom that a doubted meter costs, given the error of the forecast. One that reads low may be hiding
+// load. One that reads high makes its transformer seem to pass its limit anyway, and such a one keeps less in reserve.
+func (t *transformer) meterAllowance(spread float32) float32 {
+	if !t.meterDoubted() {
 		return 0
 	}
-	return min(doubtSpreads*t.spread(m), mostAllowance*t.site.Rating)
+	return min(doubtSpreads*spread, mostAllowance*t.site.Rating)
+}
+
+func (t *transformer) meterDoubted() bool {
+	return t.meter.checks.Blind() || t.meter.checks.Trust != intake.Trusted
+}
+
+// unproven is the load that a meter may be hiding, while the signs that it is going wrong are too weak to name it.
+func (t *transformer) unproven(d departure) float32 {
+	if feared, strength := t.meter.checks.Feared(t.spread(t.anchor.minute)); strength > 0 && !t.meter.checks.Faulty() {
+		// A sound meter shows such signs a tenth of the time, so only strong ones may cost much.
+		return min(max(feared-d.total(), 0), strength*mostAllowance*t.site.Rating)
+	}
+	return 0
 }
 
 // weatherAllowance is the load, its heaters' too, that would come in minute m of a doubted forecast being too warm.
@@ -249,18 +263,20 @@ func (t *transformer) forecast(view *Transformer, now protocol.Instant, c *clima
 	if !t.meter.teaches(now) {
 		swing *= 2 // it is not known where in its swing the load is now
 	}
-	doubted := t.meter.checks.Blind() || t.zone.checks.Trust != intake.Trusted
+	unproven := t.unproven(d)
+	doubted := t.meterDoubted() || t.zone.checks.Trust != intake.Trusted
 	for block := range view.Other {
 		middle := middleOf(c.start, block)
 		usual := t.usualLoad(middle, c.outdoor[block])
-		view.Other[block] = protocol.Watts(usual + d.total())
-		if doubted {
-			view.Allowance[block] = protocol.Watts(t.meterAllowance(middle) + t.weatherAllowance(middle))
-		}
+		view.Other[block], view.Hidden[block] = protocol.Watts(usual+d.total()), protocol.Watts(unproven)
 		// A surge may not end as expected, and a lull may end at once.
 		doubt := (surge - d.surge - min(d.passing, 0)) / 2
 		variance := t.variance[hourOf(middle)] + swing + commonError*commonError*usual*usual + doubt*doubt
 		view.Error[block] = protocol.Watts(math.Sqrt(float64(variance)))
+		if doubted {
+			view.Allowance[block] = protocol.Watts(t.meterAllowance(sqrt(variance-doubt*doubt)) + t.weatherAllowance(middle))
+		}
+		unproven *= 1 - float32(BlockMinutes)/surgeMinutes
 		d.lasting *= 1 - float32(BlockMinutes)/lastingMinutes
 		d.surge *= 1 - float32(BlockMinutes)/surgeMinutes
 		d.passing *= 1 - float32(BlockMinutes)/passingMinutes

@@ -87,6 +87,8 @@ type Transformer struct {
 	Other Blocks
 	// Error is one standard deviation of Other.
 	Error Blocks
+	// Hidden is load that a meter may be hiding, on signs too weak to doubt it. The reserve must be at least that.
+	Hidden Blocks
 	// Allowance is headroom to hold back while its meter or its weather is doubted. It is no part of the expected load.
 	Allowance Blocks
 	// Metered is the meter's last usable reading, for the interval that ended at MeteredAt.

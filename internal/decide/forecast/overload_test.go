@@ -60,15 +60,22 @@ func TestOverloadOutlastsAMeterThatStops(t *testing.T) {
 
 func TestReadingsWithinAMinuteAreAveraged(t *testing.T) {
 	s := settledStreet()
-	s.reading = func(protocol.Watts) (protocol.Watts, bool) {
+	var quarter [BlockMinutes]protocol.Watts
+	s.reading = func(mean protocol.Watts) (protocol.Watts, bool) {
+		quarter[s.now.Minute()%BlockMinutes] = mean
 		for i := range protocol.Millis(6) {
-			load := protocol.Watts(70_000 + 6000*i)
+			load := mean + protocol.Watts(6000*i-15_000)
 			s.ObserveMeter(s.now, grid.MeterReading{Transformer: "T", End: s.now.Add((i - 5) * 10 * protocol.Second), Interval: 10 * protocol.Second, Load: load})
 		}
 		return 0, false
 	}
+	s.other += 66_000
 	s.run(40)
-	near(t, "the overload", float64(s.Overload("T")), 85_000, 1000)
+	var want float64
+	for _, load := range quarter {
+		want += float64(load) / float64(BlockMinutes)
+	}
+	near(t, "the overload", float64(s.Overload("T")), want, 1000)
 }
 
 func TestTheNewestReadingCanBeCorrected(t *testing.T) {

@@ -50,10 +50,11 @@ func (m *Models) Doubts(feeder string, now protocol.Instant, visit func(schema.S
 
 // meterCost is the headroom given up for doubt of the meter.
 func (t *transformer) meterCost(now protocol.Instant) float32 {
+	allowance := t.meterAllowance(t.spread(now.Minute()))
 	if !t.meter.checks.Blind() {
-		return max(t.departure(now).total(), 0)
+		return allowance + max(t.departure(now).total(), 0)
 	}
-	return t.meterAllowance(now.Minute()) + t.heeded
+	return allowance + t.heeded
 }
 
 // historyCost is the wider reserve of a transformer whose usual load is a guess.

@@ -1,10 +1,6 @@
 package intake
 
-import (
-	"math"
-
-	"northmere.example/rebound/protocol"
-)
+import "math"
 
 const (
 	// stepMinutes is the shortest span over which a meter is compared with its heaters. Reports lag by up to two minutes.
@@ -41,46 +37,10 @@ func (g *gain) estimate() (value, doubt float32) {
 	return value, sqrt(scatter/g.xx + bias*bias)
 }
 
-// misfit returns the mean square of what the heaters leave unexplained in a step, if the meter is right.
-func (g *gain) misfit() float32 { return (g.yy - 2*g.xy + g.xx) / max(g.steps, 1) }
-
 // favours returns the log of how much likelier the gain is to be wrong, as given, than 1.
 func (g *gain) favours(wrong float32) float32 {
 	value, doubt := g.estimate()
 	return ((value-1)*(value-1) - (value-wrong)*(value-wrong)) / (2 * doubt * doubt)
-}
-
-// step is a change, or a level, in kW: of the heaters by their switching and by their counters, and of the meter.
-type step struct{ heaters, counted, meter float32 }
-
-// bounded scales a step down so that it alone cannot decide a gain: at the start of a cut the reports and the meter can fall in different spans.
-func (s step) bounded(rating float32) (heaters, meter float32) {
-	share := min(kW(rating)/largestStep/max(abs(s.heaters), 0.001), 1)
-	return share * s.heaters, share * s.meter
-}
-
-// stepper averages readings into spans of at least stepMinutes, and gives the change from each to the next.
-type stepper struct {
-	until     protocol.Minute
-	minutes   float32
-	sum, last step
-	chained   bool
-}
-
-func (s *stepper) add(r *Reading) (_ step, stepped bool) {
-	if r.Until-protocol.Minute(r.Minutes) > s.until+1 {
-		*s = stepper{}
-	}
-	s.until, s.minutes = r.Until, s.minutes+r.Minutes
-	s.sum.heaters += r.Minutes * kW(r.Devices.Heaters)
-	s.sum.counted += r.Minutes * kW(r.Devices.Likely-r.Devices.Batteries)
-	s.sum.meter += r.Minutes * kW(r.Load-r.Devices.Batteries) // batteries follow their homes, so they are no independent witness
-	if s.minutes < stepMinutes {
-		return step{}, false
-	}
-	now, last, chained := step{s.sum.heaters / s.minutes, s.sum.counted / s.minutes, s.sum.meter / s.minutes}, s.last, s.chained
-	*s = stepper{until: r.Until, last: now, chained: true}
-	return step{now.heaters - last.heaters, now.counted - last.counted, now.meter - last.meter}, chained
 }
 
 func kW(watts float32) float32 { return watts / 1000 }

@@ -54,18 +54,17 @@ type Meter struct {
 	oddSince protocol.Minute `wire:"4"`
 	sudden   bool            `wire:"5"`
 	// scale is the reading that it leapt to, over what was expected.
-	scale    float32 `wire:"15"`
-	cleared  bool    `wire:"6"` // the gain has borne the odd level out
-	recent   gain    `wire:"7"`
-	whileOdd gain    `wire:"8"`
-	// calm is the gain over the last day or so, from the times when the level was steady.
-	calm    gain    `wire:"14"`
-	kinship kinship `wire:"17"`
+	scale       float32     `wire:"15"`
+	cleared     bool        `wire:"6"` // the gain has borne the odd level out
+	recent      gain        `wire:"7"`
+	whileOdd    gain        `wire:"8"`
+	fingerprint fingerprint `wire:"340"`
+	fall        fall        `wire:"341"`
+	// proven is what excess was when the meter last showed its heaters' switching.
+	proven float32 `wire:"342"`
 
 	// unrest is the mean of the square of excess, in spreads, over the last half hour.
 	unrest float32 `wire:"13"`
-	// astray is for how many minutes it has seemed not to follow its devices.
-	astray float32 `wire:"16"`
 
 	darkAt protocol.Minute `wire:"9"`
 	// last is the reading before, and rises how many in a row were above theirs.
@@ -74,7 +73,8 @@ type Meter struct {
 	// repeat follows a run of equal readings.
 	repeat repeat `wire:"12"`
 
-	stepper stepper `wire:"-"`
+	// stepper makes the gains' spans, and minutely the fingerprint's.
+	stepper, minutely stepper `wire:"-"`
 }
 
 type repeat struct {
@@ -152,7 +152,8 @@ func (m *Meter) Check(now protocol.Minute, r *Reading) Use {
 	m.followRepeats(r)
 	m.follow(r.Load)
 	if r.Load == 0 && r.Devices.Heard < 0.5 {
-		m.darkAt, m.repeat, m.stepper, m.oddSince, m.excess = now, repeat{}, stepper{}, 0, 0
+		m.lose()
+		m.darkAt, m.repeat, m.fall, m.oddSince, m.excess = now, repeat{}, fall{}, 0, 0
 		return Ignore // a power cut
 	}
 	if m.frozen(r) {
@@ -163,19 +164,10 @@ func (m *Meter) Check(now protocol.Minute, r *Reading) Use {
 	}
 	spike := m.followLevel(now, r)
 	if r.Devices.Heard < 0.5 && r.Devices.Most > 0 {
-		m.stepper = stepper{}
-	} else if change, stepped := m.stepper.add(r); stepped {
-		if m.Faulty() && m.Finding.Reason != MeterUnrelated {
-			m.kinship.deaf, m.kinship.stray = 0, 0 // its steps are explained already
-		} else {
-			m.kinship.add(change)
-		}
-		heaters, meter := change.bounded(r.Rating)
-		m.recent.add(heaters, meter, 1-1.0/gainSteps)
-		m.whileOdd.add(heaters, meter, 1-1.0/(2*gainSteps))
-		if m.Trust == Trusted && m.unrest < leastUnrest/2 {
-			m.calm.add(heaters, meter, 1-1.0/(20*gainSteps))
-		}
+		m.lose()
+	} else {
+		m.followGain(r)
+		m.followFingerprint(r)
 	}
 	m.judge(now, r, spike)
 

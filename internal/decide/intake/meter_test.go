@@ -77,3 +77,25 @@ func TestAFaultyMeterCannotLowerThePastBySendingItAgain(t *testing.T) {
 		t.Errorf("the same reading again is %v, and the right one %v", again, corrected)
 	}
 }
+
+// A street whose load climbs steadily past its limit is the one whose meter must be believed.
+func TestASteadyRampLeavesAMeterSound(t *testing.T) {
+	const rampAt, rampFor = 36 * 60, 120
+	for _, perMinute := range []float32{100, 200, 400, 800} {
+		for seed := range uint64(20) {
+			random := rand.New(rand.NewPCG(seed, 2))
+			var m Meter
+			var own heaters
+			for now := protocol.Minute(1); now < rampAt+2*rampFor && !m.Faulty(); now++ {
+				draw, ramp := own.draw(random), perMinute*float32(min(max(now-rampAt, 0), rampFor))
+				m.Check(now, &Reading{
+					Until: now, Minutes: 1, Load: draw + 20_000 + ramp + 300*float32(random.NormFloat64()), Usual: 20_000, Spread: 2000, OwnPast: true, Rating: 60_000,
+					Devices: Draw{Least: draw, Likely: draw, Most: draw, Heaters: draw, Heard: 1},
+				})
+			}
+			if m.Faulty() {
+				t.Errorf("%v W a minute, seed %d: %v", perMinute, seed, m.Finding)
+			}
+		}
+	}
+}

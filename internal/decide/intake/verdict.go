@@ -5,21 +5,14 @@ import "northmere.example/rebound/protocol"
 func (m *Meter) judge(now protocol.Minute, r *Reading, spike Finding) {
 	f := m.explainLevel(now, r)
 	if f.Reason == Sound {
-		f = m.explainGain(r)
+		f = m.explainFingerprint(r)
 	}
-	// A burst of appliances can hide the heaters for a step or two.
-	if m.astray += r.Minutes; f.Reason != MeterUnrelated {
-		m.astray = 0
-	} else if m.astray < 3*stepMinutes && !m.Faulty() && !m.kinship.lost() {
-		f = Finding{}
-	}
-	value, doubt := m.recent.estimate()
 	switch unproven := m.Odd() && !m.cleared; {
 	case f.Reason != Sound:
 		m.Judge(now, f, meterPatience)
 	case spike.Reason != Sound:
 		m.Suspect(now, spike)
-	case m.Faulty() && (unproven || m.Finding.Reason == MeterUnrelated && value < 0.5 && doubt < 0.5):
+	case m.Faulty() && unproven:
 		m.foundAt = now // it has yet to behave
 	case m.Finding.Reason == MeterSpike && now-m.foundAt < 2*spikeMinutes: // another may follow
 	case unproven && m.unusual(now, r):
@@ -73,24 +66,10 @@ func (m *Meter) explainLevel(now protocol.Minute, r *Reading) Finding {
 	return Finding{}
 }
 
-// explainGain finds a meter that does not follow its devices, whatever its level.
-func (m *Meter) explainGain(r *Reading) Finding {
-	const deafOdds, lostUnrest = 7, 0.3
-	strays := m.kinship.lost() && m.unrest >= lostUnrest || m.kinship.deaf >= deafOdds && m.unrest >= leastUnrest
-	if strays && (!m.Faulty() || m.Finding.Reason == MeterUnrelated) && !m.counts(r.Load) && r.Load > 0 {
-		return Finding{Reason: MeterUnrelated}
-	}
-	// This is asked at every step, so it takes long odds and a restless level. Where the meter's
-	// past is known, it takes instead that the devices explain its steps far worse than they used to.
-	odds := float32(12)
-	if m.calm.steps >= gainSteps {
-		if odds = 3; m.recent.misfit() < 2.5*m.calm.misfit() {
-			return Finding{}
-		}
-	}
-	value, _ := m.recent.estimate()
-	switch {
-	case m.recent.steps < gainSteps/2 || m.unrest < leastUnrest || m.recent.favours(0) < odds || value > 0.4 || m.Faulty() && m.Finding.Reason != MeterUnrelated && !m.Odd():
+// explainFingerprint finds a meter that does not follow its devices, whatever its level.
+func (m *Meter) explainFingerprint(r *Reading) Finding {
+	switch value, _ := m.recent.estimate(); {
+	case !m.fingerprint.lost:
 		return Finding{}
 	case m.counts(r.Load):
 		return Finding{Reason: MeterRunningTotal, Seen: kW(r.Load)}

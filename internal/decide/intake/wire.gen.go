@@ -16,8 +16,9 @@ func WireMessages() []wire.Message {
 		new(Source),
 		new(Thermometer),
 		new(Weather),
+		new(fall),
+		new(fingerprint),
 		new(gain),
-		new(kinship),
 		new(repeat),
 		new(streak),
 	}
@@ -190,21 +191,21 @@ func (m *Meter) WriteWire(w *wire.Writer) {
 	if m.unrest != 0 {
 		w.Float32(13, float32(m.unrest))
 	}
-	{
-		at := w.Enter(14)
-		m.calm.WriteWire(w)
-		w.Leave(14, at)
-	}
 	if m.scale != 0 {
 		w.Float32(15, float32(m.scale))
 	}
-	if m.astray != 0 {
-		w.Float32(16, float32(m.astray))
+	{
+		at := w.Enter(340)
+		m.fingerprint.WriteWire(w)
+		w.Leave(340, at)
 	}
 	{
-		at := w.Enter(17)
-		m.kinship.WriteWire(w)
-		w.Leave(17, at)
+		at := w.Enter(341)
+		m.fall.WriteWire(w)
+		w.Leave(341, at)
+	}
+	if m.proven != 0 {
+		w.Float32(342, float32(m.proven))
 	}
 }
 
@@ -246,18 +247,18 @@ func (m *Meter) ReadWire(r *wire.Reader) {
 			r.Leave(end)
 		case 13:
 			wire.ReadFloat32(r, &m.unrest)
-		case 14:
-			end := r.Enter()
-			m.calm.ReadWire(r)
-			r.Leave(end)
 		case 15:
 			wire.ReadFloat32(r, &m.scale)
-		case 16:
-			wire.ReadFloat32(r, &m.astray)
-		case 17:
+		case 340:
 			end := r.Enter()
-			m.kinship.ReadWire(r)
+			m.fingerprint.ReadWire(r)
 			r.Leave(end)
+		case 341:
+			end := r.Enter()
+			m.fall.ReadWire(r)
+			r.Leave(end)
+		case 342:
+			wire.ReadFloat32(r, &m.proven)
 		default:
 			r.Skip()
 		}
@@ -279,10 +280,10 @@ func (m *Meter) ClearWire() {
 	wire.Zero(&m.rises)
 	m.repeat.ClearWire()
 	wire.Zero(&m.unrest)
-	m.calm.ClearWire()
 	wire.Zero(&m.scale)
-	wire.Zero(&m.astray)
-	m.kinship.ClearWire()
+	m.fingerprint.ClearWire()
+	m.fall.ClearWire()
+	wire.Zero(&m.proven)
 }
 
 // WriteWire is for package wire.
@@ -446,6 +447,138 @@ func (m *Weather) ClearWire() {
 }
 
 // WriteWire is for package wire.
+func (m *fall) WriteWire(w *wire.Writer) {
+	if m.watts != 0 {
+		w.Float32(1, float32(m.watts))
+	}
+	if m.from != 0 {
+		w.Float32(2, float32(m.from))
+	}
+	if m.steps != 0 {
+		w.Float32(3, float32(m.steps))
+	}
+	if m.minutes != 0 {
+		w.Float32(4, float32(m.minutes))
+	}
+	if m.load != 0 {
+		w.Float32(5, float32(m.load))
+	}
+	if m.level != 0 {
+		w.Float32(6, float32(m.level))
+	}
+	if m.rise != 0 {
+		w.Float32(7, float32(m.rise))
+	}
+}
+
+// ReadWire is for package wire.
+func (m *fall) ReadWire(r *wire.Reader) {
+	for r.More() {
+		switch r.Field() {
+		case 1:
+			wire.ReadFloat32(r, &m.watts)
+		case 2:
+			wire.ReadFloat32(r, &m.from)
+		case 3:
+			wire.ReadFloat32(r, &m.steps)
+		case 4:
+			wire.ReadFloat32(r, &m.minutes)
+		case 5:
+			wire.ReadFloat32(r, &m.load)
+		case 6:
+			wire.ReadFloat32(r, &m.level)
+		case 7:
+			wire.ReadFloat32(r, &m.rise)
+		default:
+			r.Skip()
+		}
+	}
+}
+
+// ClearWire is for package wire.
+func (m *fall) ClearWire() {
+	wire.Zero(&m.watts)
+	wire.Zero(&m.from)
+	wire.Zero(&m.steps)
+	wire.Zero(&m.minutes)
+	wire.Zero(&m.load)
+	wire.Zero(&m.level)
+	wire.Zero(&m.rise)
+}
+
+// WriteWire is for package wire.
+func (m *fingerprint) WriteWire(w *wire.Writer) {
+	if m.odds != 0 {
+		w.Float32(1, float32(m.odds))
+	}
+	if m.late != 0 {
+		w.Float32(2, float32(m.late))
+	}
+	if m.usual != 0 {
+		w.Float32(3, float32(m.usual))
+	}
+	if m.steps != 0 {
+		w.Float32(4, float32(m.steps))
+	}
+	if m.lost {
+		w.Bool(5, bool(m.lost))
+	}
+	if m.moves != 0 {
+		w.Float32(6, float32(m.moves))
+	}
+	if m.upsets != 0 {
+		w.Float32(7, float32(m.upsets))
+	}
+	if m.haste != 0 {
+		w.Float32(8, float32(m.haste))
+	}
+	if m.worry != 0 {
+		w.Float32(9, float32(m.worry))
+	}
+}
+
+// ReadWire is for package wire.
+func (m *fingerprint) ReadWire(r *wire.Reader) {
+	for r.More() {
+		switch r.Field() {
+		case 1:
+			wire.ReadFloat32(r, &m.odds)
+		case 2:
+			wire.ReadFloat32(r, &m.late)
+		case 3:
+			wire.ReadFloat32(r, &m.usual)
+		case 4:
+			wire.ReadFloat32(r, &m.steps)
+		case 5:
+			wire.ReadBool(r, &m.lost)
+		case 6:
+			wire.ReadFloat32(r, &m.moves)
+		case 7:
+			wire.ReadFloat32(r, &m.upsets)
+		case 8:
+			wire.ReadFloat32(r, &m.haste)
+		case 9:
+			wire.ReadFloat32(r, &m.worry)
+		default:
+			r.Skip()
+		}
+	}
+}
+
+// ClearWire is for package wire.
+func (m *fingerprint) ClearWire() {
+	wire.Zero(&m.odds)
+	wire.Zero(&m.late)
+	wire.Zero(&m.usual)
+	wire.Zero(&m.steps)
+	wire.Zero(&m.lost)
+	wire.Zero(&m.moves)
+	wire.Zero(&m.upsets)
+	wire.Zero(&m.haste)
+	wire.Zero(&m.worry)
+}
+
+// WriteWire is for package wire.
 func (m *gain) WriteWire(w *wire.Writer) {
 	if m.steps != 0 {
 		w.Float32(1, float32(m.steps))
@@ -485,66 +618,6 @@ func (m *gain) ClearWire() {
 	wire.Zero(&m.xx)
 	wire.Zero(&m.xy)
 	wire.Zero(&m.yy)
-}
-
-// WriteWire is for package wire.
-func (m *kinship) WriteWire(w *wire.Writer) {
-	if m.steps != 0 {
-		w.Float32(1, float32(m.steps))
-	}
-	if m.heaters != 0 {
-		w.Float32(2, float32(m.heaters))
-	}
-	if m.misfit != 0 {
-		w.Float32(3, float32(m.misfit))
-	}
-	if m.bursts != 0 {
-		w.Float32(4, float32(m.bursts))
-	}
-	if m.deaf != 0 {
-		w.Float32(5, float32(m.deaf))
-	}
-	if m.stray != 0 {
-		w.Float32(6, float32(m.stray))
-	}
-	if m.quiet {
-		w.Bool(7, bool(m.quiet))
-	}
-}
-
-// ReadWire is for package wire.
-func (m *kinship) ReadWire(r *wire.Reader) {
-	for r.More() {
-		switch r.Field() {
-		case 1:
-			wire.ReadFloat32(r, &m.steps)
-		case 2:
-			wire.ReadFloat32(r, &m.heaters)
-		case 3:
-			wire.ReadFloat32(r, &m.misfit)
-		case 4:
-			wire.ReadFloat32(r, &m.bursts)
-		case 5:
-			wire.ReadFloat32(r, &m.deaf)
-		case 6:
-			wire.ReadFloat32(r, &m.stray)
-		case 7:
-			wire.ReadBool(r, &m.quiet)
-		default:
-			r.Skip()
-		}
-	}
-}
-
-// ClearWire is for package wire.
-func (m *kinship) ClearWire() {
-	wire.Zero(&m.steps)
-	wire.Zero(&m.heaters)
-	wire.Zero(&m.misfit)
-	wire.Zero(&m.bursts)
-	wire.Zero(&m.deaf)
-	wire.Zero(&m.stray)
-	wire.Zero(&m.quiet)
 }
 
 // WriteWire is for package wire.

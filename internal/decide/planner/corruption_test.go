@@ -144,11 +144,14 @@ func (s *street) doubted() map[string]bool {
 	return doubted
 }
 
-// hiddenSurges are the seeds of 300 that are known to fail. In each, a meter that is wrong but looks ordinary hides a real
-// surge before it is doubted, and headroom rises by up to worstHiddenSurge.
-var hiddenSurges = []uint64{55, 91, 241, 265, 277}
+// hiddenSurges are seeds that are always run. In each, a meter that is wrong but looks ordinary comes with a real surge.
+var hiddenSurges = []uint64{55, 75, 91, 241, 265, 277}
 
-const worstHiddenSurge protocol.Watts = 3700
+// slightlyLow are the seeds of 600 that are known to fail. In each, a meter reads a little low, on a transformer that
+// would pass its limit anyway and so keeps little in reserve. Headroom rises by up to worstSlightlyLow.
+var slightlyLow = []uint64{400, 456, 471, 528}
+
+const worstSlightlyLow protocol.Watts = 5500
 
 // rise is headroom that corrupt data has added.
 type rise struct {
@@ -158,9 +161,9 @@ type rise struct {
 
 // Each seed runs twin streets, and corrupts either the forecast or half of the meters of one.
 func TestCorruptDataRaisesNoHeadroomAndIsNamed(t *testing.T) {
-	for seed := range max(uint64(*corruptionSeeds), slices.Max(hiddenSurges)+1) {
-		known := slices.Contains(hiddenSurges, seed)
-		if seed >= uint64(*corruptionSeeds) && !known {
+	for seed := range max(uint64(*corruptionSeeds), slices.Max(slightlyLow)+1) {
+		known := slices.Contains(slightlyLow, seed)
+		if seed >= uint64(*corruptionSeeds) && !known && !slices.Contains(hiddenSurges, seed) {
 			continue
 		}
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
@@ -186,10 +189,10 @@ func TestCorruptDataRaisesNoHeadroomAndIsNamed(t *testing.T) {
 				rises = append(rises, compareTwins(clean, corrupt, faults)...)
 			}
 			if known && len(rises) == 0 {
-				t.Error("it now passes: take it out of hiddenSurges, and of the README's known issues if it is the last")
+				t.Error("it now passes: take it out of slightlyLow, and of the README's known issues if it is the last")
 			}
 			for _, r := range rises {
-				if !known || r.watts > worstHiddenSurge {
+				if !known || r.watts > worstSlightlyLow {
 					t.Error(r.text)
 				}
 			}

@@ -81,6 +81,7 @@ func (t *Transformer) Close(f *Frame, outlook *forecast.Transformer, overriding 
 		return risk.Load{
 			Limit: t.Limit, UsualPeak: peaks[k], Normal: t.Baseline[k] - t.Other[k],
 			Other: measure.KW(outlook.Other[block]), Error: measure.KW(outlook.Error[block]), Withheld: measure.KW(outlook.Allowance[block]),
+			Hidden: measure.KW(outlook.Hidden[block]),
 		}
 	}
 	room.From = f.Steps[0].From / ledger.Block * ledger.Block

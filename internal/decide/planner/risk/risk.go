@@ -85,6 +85,8 @@ type Load struct {
 	Other, Error, Normal float32
 	// Withheld is room to hold back while its meter or its weather is doubted.
 	Withheld float32
+	// Hidden is load that its meter may be hiding. It must fit under the limit, however far the reserve has shrunk.
+	Hidden float32
 }
 
 // Surges returns the room that should not be counted on, because other load comes in surges, as of cars. They take room and never give it.
@@ -101,6 +103,6 @@ func (e *Exposure) Room(l Load, overriding float32) (available, reserve float32)
 	doubt := measure.Sqrt(l.Error*l.Error + variance)
 	underPeak := min(max(l.Limit, l.UsualPeak)-Rare*doubt, l.Limit-Likely*doubt) - l.Other
 	asUsual := min(l.Normal+Quantile*e.Swing()-Rare*measure.Sqrt(variance), l.Limit-l.Other)
-	available = max(underPeak, asUsual) - expected - leastMargin*l.Limit
+	available = min(max(underPeak, asUsual), l.Limit-l.Other-l.Hidden) - expected - leastMargin*l.Limit
 	return available - l.Withheld, min(expected+Rare*l.Error, l.Limit-l.Other-available) + l.Withheld
 }
