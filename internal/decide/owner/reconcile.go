@@ -16,12 +16,8 @@ const (
 	wavePatience = 15 * protocol.Second
 	// idleReview is how often a transformer is looked at when it waits for nothing but silent devices or more room.
 	idleReview protocol.Minute = 10
-	// headroomReview is how often forecasts that no planner renews are compared with the meters.
-	headroomReview protocol.Minute = 5
 	// After briskWaves since an operator last changed anything on a transformer, its next wave waits a minute, answered or not.
 	briskWaves = 40
-	// plainSigmas is the reserve for error in a forecast that no planner has made.
-	plainSigmas = 3
 )
 
 // backlog is what a transformer has yet to bring into force. Only transformers that have some are ever looked at.
@@ -60,6 +56,9 @@ func (o *Owner) followBacklog(result *shard.Result) {
 		if t := o.state.Devices[slot].Transformer; o.transformers[t].listed || o.unsettled(slot) {
 			o.list(t, ordered)
 		}
+		if d := &o.state.Devices[slot]; o.state.Frozen && d.OverriddenUntil > o.now.Minute() {
+			o.list(d.Transformer, false)
+		}
 	}
 	for _, t := range result.Transformers {
 		o.sections[o.state.Transformers[t].Section].surveyed = nil
@@ -87,14 +86,6 @@ func (o *Owner) listIfBehind(index int32) {
 // lacksForecast reports whether a transformer has plans in force that came with no booking, or that have outlasted theirs.
 func (o *Owner) lacksForecast(t *shard.Transformer) bool {
 	return t.Ledger.End() > o.now.Minute() && t.Ledger.Headroom.Until() < min(t.Ledger.End(), o.now.Minute()+protocol.Horizon/2)
-}
-
-// forecastIsOld reports whether a transformer that is short of room needs a new forecast, which no planner will make.
-func (s *section) forecastIsOld(index int32) bool {
-	o, now := s.owner, s.owner.now.Minute()
-	t, stored := &o.transformers[index], o.state.Transformers[index]
-	return (t.forecastBasis != stored.Basis || o.elapsed(t.forecastAt, protocol.Hour)) && o.state.Squeezed(stored, now) &&
-		(o.state.Frozen && stored.UnbookedUntil > now || len(s.admitted(0)) == 0)
 }
 
 // awaitsEmigrant reports whether a transformer is in doubt on account of a device that has left it. Only a listed one asks after those.
@@ -131,9 +122,6 @@ func (o *Owner) reviewBacklog() {
 	again := o.reviewedIn != now
 	o.reviewedIn = now
 	for _, s := range o.sections {
-		if again {
-			s.surveyed = nil
-		}
 		if again {
 			s.surveyed = nil
 		}
@@ -195,7 +183,7 @@ func (s *section) withdraw() {
 			continue
 		}
 		if l := &street.Transformer.Ledger; bare || l.Headroom.Until() < l.End() || l.Headroom.Until() <= street.Now {
-			street.Forecast = plainForecast(s.survey(), street.Transformer, street.Now)
+			street.Forecast = o.plainForecast(street.Transformer)
 			t.forecastAt, t.forecastBasis = o.now, street.Transformer.Basis
 		}
 		street.Feeder = s.feederRoom
@@ -221,30 +209,6 @@ func (s *section) survey() *forecast.Outlook {
 		s.surveyed = s.owner.models.Survey(s.stored().Feeder, s.owner.now)
 	}
 	return s.surveyed
-}
-
-// watchHeadroom lists the transformers whose other load has risen while no planner looks after them.
-func (s *section) watchHeadroom() {
-	for _, index := range s.members {
-		if s.headroomFell(index) {
-			s.owner.list(index, false)
-		}
-	}
-}
-
-// headroomFell reports whether a transformer with plans in force, and no planner, has much more other load in the next hour than was last committed.
-func (s *section) headroomFell(index int32) bool {
-	t, now := s.owner.state.Transformers[index], s.owner.now.Minute()
-	if t.Ledger.End() <= now || s.planned() {
-		return false
-	}
-	expected := expectedOf(s.survey(), t)
-	for m := now; expected != nil && m < now+60; m += ledger.Block {
-		if other, reserve, _ := t.Ledger.Headroom.Parts(m); expected.Other[s.survey().Block(m)]-other > max(reserve/2, t.Limit/20) {
-			return true
-		}
-	}
-	return false
 }
 
 // planned reports whether a planner keeps the section's forecasts up to date.
@@ -331,29 +295,6 @@ func expectedOf(outlook *forecast.Outlook, t *shard.Transformer) *forecast.Trans
 	return nil
 }
 
-// plainForecast returns a forecast for a transformer whose plans were not booked on it: they came with a home that moved, or back after a restore.
-func plainForecast(outlook *forecast.Outlook, t *shard.Transformer, now protocol.Minute) ledger.Booking {
-	expected := expectedOf(outlook, t)
-	if expected == nil {
-		return ledger.Booking{}
-	}
-	booking := ledger.Booking{
-		Headroom: ledger.Headroom{Limit: t.Limit, From: outlook.Start, Other: slices.Clone(expected.Other[:])},
-		Normal:   make([]protocol.Watts, len(t.Ledger.Accounts)),
-		Running:  make([]protocol.Watts, len(t.Ledger.Accounts)),
-	}
-	for _, sigma := range expected.Error {
-		booking.Headroom.Reserve = append(booking.Headroom.Reserve, plainSigmas*sigma)
-	}
-	for i := range expected.Heaters {
-		if account := t.Ledger.Find(expected.Heaters[i].Slot); account >= 0 {
-			h := &expected.Heaters[i]
-			booking.Normal[account], booking.Running[account] = h.Normal(now), ledger.RunningOf(t.Ledger.Accounts[account].Nameplate, max(h.Cap(now), h.Running(now)))
-		}
-	}
-	return booking
-}
-
 // withSilence returns an update in which each release names the neighbours that cannot make room for it, and has the present forecast.
 func (o *Owner) withSilence(change shard.Change) shard.Change {
 	switch change := change.(type) {
@@ -361,7 +302,7 @@ func (o *Owner) withSilence(change shard.Change) shard.Change {
 		release := *change
 		if home := o.state.FindHome(release.Home); home != nil {
 			t := o.state.Transformers[home.Behind()]
-			release.Forecast = plainForecast(o.sections[t.Section].survey(), t, o.now.Minute())
+			release.Forecast = o.plainForecast(t)
 			for _, a := range t.Ledger.Accounts {
 				if !a.Departed && o.unavailable(a.Slot) {
 					release.Silent = append(release.Silent, o.state.Devices[a.Slot].ID)

@@ -37,9 +37,9 @@ func NewFeeder(state *shard.State, section int32, outlook *forecast.Outlook, now
 		for j := range t.Heaters {
 			h := &t.Heaters[j]
 			f.heaters[h.Slot] = h
-			if plan := expected(state, h.Slot, now); plan != nil {
+			if plan := expected(state, h.Slot, now); plan != nil && !h.Disobeys {
 				f.count(plan, h.NoEvent)
-				f.countRelease(state.Account(h.Slot), h)
+				f.countRelease(state.Account(h.Slot), plan.Caps, h)
 			}
 		}
 		for j := range t.Batteries {
@@ -52,11 +52,15 @@ func NewFeeder(state *shard.State, section int32, outlook *forecast.Outlook, now
 	return f
 }
 
-// expected returns a device's newest plan, or nil if it has none, or is about to be let go before that plan has held it at all.
+// expected returns a device's newest plan, which is empty if it is overridden.
+// It is nil if it has none, or is about to be let go before that plan has held it at all.
 func expected(state *shard.State, slot grid.Slot, now protocol.Minute) *protocol.Plan {
 	a := state.Account(slot)
 	if a == nil || a.Newest() == nil {
 		return nil
+	}
+	if state.Devices[slot].OverriddenUntil > now {
+		return new(protocol.Plan)
 	}
 	plan := a.Newest()
 	if plan.Start() > now && slices.ContainsFunc(state.Excesses(nil, slot, plan, now), func(e shard.Excess) bool { return e.From <= plan.Start() && e.Until == ledger.Never }) {
@@ -123,8 +127,7 @@ func (f *Feeder) count(plan *protocol.Plan, noEvent func(protocol.Minute) protoc
 }
 
 // countRelease puts a thermostat's next run and rest in place of its mean draw, from when it is first free.
-func (f *Feeder) countRelease(a *ledger.Account, h *forecast.Heater) {
-	caps := a.Newest().Caps
+func (f *Feeder) countRelease(a *ledger.Account, caps protocol.Schedule, h *forecast.Heater) {
 	from, until := firstFree(caps, f.from)
 	s := spellOf(a, h, caps, f.from, from)
 	f.take(from, min(s.runsUntil, until), s.draw-h.NoEvent(from))
@@ -181,6 +184,31 @@ func spellOf(a *ledger.Account, h *forecast.Heater, caps protocol.Schedule, now,
 	}
 	runsUntil := m + minutes(lack, max(1, float32(draw)-normal))
 	return spell{runsUntil, runsUntil + minutes(swing, normal), draw}
+}
+
+// deepest returns how far below its setpoint a home falls after a given minute, if it follows some caps from now on.
+func deepest(h *forecast.Heater, caps protocol.Schedule, now, after protocol.Minute) protocol.CentiC {
+	below, top := float64(h.Setpoint-h.Indoor), -float64(h.Deadband)/2
+	worst, leak := top, max(float64(h.Leak())/60, 1e-6)
+	for m := now; m < caps.End(); {
+		until, limit := caps[caps.Index(m)+1].From, caps.At(m)
+		if limit == protocol.Free {
+			below = min(below, -top)
+		} else {
+			// It tends to where the heat that it gets makes up for what it loses.
+			settles := float64(h.Normal(m)-min(limit, h.Running(m))) * 100 / (60 * float64(h.Capacity(m))) / leak
+			below = max(min(below, top), settles+(below-settles)*math.Exp(-leak*float64(until-m)))
+		}
+		if m = until; m > after {
+			worst = max(worst, below)
+		}
+	}
+	return protocol.CentiC(worst)
+}
+
+// RunsUntil returns when a heater that follows no plan will have reached the top of its swing.
+func RunsUntil(a *ledger.Account, h *forecast.Heater, now protocol.Minute) protocol.Minute {
+	return spellOf(a, h, nil, now, now).runsUntil
 }
 
 // warm reports whether a device's home is known to be within its thermostat's swing, or above it.

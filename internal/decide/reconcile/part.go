@@ -13,6 +13,8 @@ type part struct {
 	shard.Excess
 	// hastened means that its cut is withdrawn already, and only its recovery could be sooner.
 	hastened bool
+	// amends means that no cut was withdrawn. It may have lost turns, and no planner will give it others, or end its plan before it is cold.
+	amends bool
 }
 
 // parts returns those of each account's newest plan, in the order in which they end.
@@ -31,11 +33,10 @@ func (r *Reconciler) parts() [][]part {
 			continue
 		}
 		for _, excess := range r.State.Hastened(nil, slot, old, r.Now) {
-			parts[i] = r.merge(parts[i], i, part{excess, true})
+			parts[i] = r.merge(parts[i], i, part{Excess: excess, hastened: true})
 		}
-		if len(parts[i]) == 0 && r.starved && r.State.Frozen && r.State.Squeezed(r.Transformer, r.Now) {
-			// Its turns are being taken away, and no planner will end its plan before it is cold.
-			parts[i] = []part{{shard.Excess{From: max(old.CutEnd, r.origin()), Until: ledger.Never}, true}}
+		if len(parts[i]) == 0 && r.unattended && r.State.Yields(&r.ledger.Accounts[i], r.Now) {
+			parts[i] = []part{{Excess: shard.Excess{From: max(old.CutEnd, r.origin()), Until: ledger.Never}, hastened: true, amends: true}}
 		}
 		slices.SortStableFunc(parts[i], func(a, b part) int { return cmp.Or(cmp.Compare(a.Until, b.Until), cmp.Compare(b.From, a.From)) })
 	}

@@ -57,7 +57,9 @@ type Reconciler struct {
 	allotted     allotment // of its room
 	// starved means that the transformer has too little room for turns to warm its homes.
 	starved bool
-	needed  []int
+	// unattended means that it has lost room, and no planner will fit its plans to what is left.
+	unattended bool
+	needed     []int
 }
 
 // Outstanding appends a mark for each device that may hold more than the state allows, or a turn that an operator's change has left no room for.
@@ -83,7 +85,8 @@ func (r *Reconciler) Withdraw(street Street) []ledger.Grant {
 	r.Street, r.needed = street, r.needed[:0]
 	r.open()
 	defer r.returnFeeder()
-	if r.starved = r.isStarved(); r.starved {
+	r.unattended = r.State.Frozen && r.State.Squeezed(r.Transformer, r.Now)
+	if r.starved = r.isStarved(); r.starved || r.unattended {
 		r.borrowFeeder()
 	}
 	if r.starved && r.State.Squeezed(r.Transformer, r.Now) {
@@ -182,7 +185,10 @@ func (r *Reconciler) open() {
 // isStarved reports whether, over the next hours, the homes' normal draw passes the limit, or hardly a turn fits.
 // The ledger then lets them go a few at a time, up to the load that the transformer would carry with no event.
 func (r *Reconciler) isStarved() bool {
-	const blocks = 8
+	blocks := protocol.Watts(8)
+	if r.unattended {
+		blocks = 12 // its homes can be given turns once the evening's peak is over
+	}
 	var normal, room, available protocol.Watts
 	for i := range r.ledger.Accounts {
 		if a := &r.ledger.Accounts[i]; !a.Departed && !a.Nameplate.Battery {
@@ -230,7 +236,7 @@ func (r *Reconciler) successor(account int, old *protocol.Plan, caps protocol.Sc
 	if floor := r.State.Floor(r.ledger.Accounts[account].Slot); floor > 0 {
 		next.FloorBelow = min(next.FloorBelow, floor)
 	}
-	next.Version, next.AdoptBy = 0, ledger.Never
+	next.Version, next.AdoptBy, next.Events = 0, ledger.Never, r.State.EventsToKeep(old)
 	next.Caps, next.Discharge = since(caps, r.Now), since(old.Discharge, r.Now)
 	return &next
 }

@@ -15,8 +15,11 @@ type neighbour struct {
 	account int
 	old     *protocol.Plan
 	caps    protocol.Schedule
-	owed    ledger.WattMinutes
-	silent  bool
+	// owed is what it would lack in the minute whose turns are being taken, and colder its part of that which the ledger does not know of.
+	owed, colder ledger.WattMinutes
+	silent       bool
+	// chilled means that it would fall to its floor without the turn in that minute. It keeps that unless the limit itself is in the way.
+	chilled bool
 }
 
 // makeRoom takes back the turns that an operator's change has left no room for, and those that keep
@@ -38,16 +41,24 @@ func (r *Reconciler) makeRoom(leavers, waiting []*leaver) {
 
 // takeTurns adds plans with fewer turns to the wave, until no minute would lack anything once they were answered and the wishes granted.
 func (r *Reconciler) takeTurns(wishes []ledger.Grant, silentToo bool, lacks func(*ledger.Draft, protocol.Minute) bool) {
-	if r.hope(wishes); r.starved {
-		r.allowForRunningOn(r.hoped.Spare)
-	}
-	neighbours := r.neighbours(silentToo)
-	for m := r.origin(); m < r.ledger.End(); m++ {
-		for lacks(&r.hoped, m) && r.takeTurn(neighbours, m) {
+	for neighbours := r.neighbours(silentToo); len(neighbours) > 0; {
+		if r.hope(wishes); r.starved {
+			r.allowForRunningOn(r.hoped.Spare)
 		}
-	}
-	for i := range neighbours {
-		r.lower(&neighbours[i])
+		for m := r.origin(); m < r.ledger.End(); m++ {
+			for lacks(&r.hoped, m) && r.takeTurn(neighbours, m) {
+			}
+		}
+		// Where one cannot give up its turns after all, those that have not been asked yet give up theirs.
+		refused := false
+		neighbours = slices.DeleteFunc(neighbours, func(n neighbour) bool {
+			asked := !slices.Equal(n.caps, n.old.Caps)
+			refused = asked && !r.lower(&n) || refused
+			return asked
+		})
+		if !refused {
+			return
+		}
 	}
 }
 
@@ -95,13 +106,14 @@ func numbered(plan *protocol.Plan, a *ledger.Account) *protocol.Plan {
 
 // neighbours lists the devices whose turns could be taken. A silent one is asked only once, and only for room that is lacking already.
 func (r *Reconciler) neighbours(silentToo bool) (neighbours []neighbour) {
+	r.borrowFeeder() // it has their temperatures
 	for i := range r.ledger.Accounts {
 		a, old := &r.ledger.Accounts[i], r.changeable(i)
 		if old == nil || r.draft.Tried(i) != nil || !r.State.Yields(a, r.Now) {
 			continue
 		}
 		if silent := r.Silent(a.Slot); !silent || silentToo && a.Pending() == 0 {
-			neighbours = append(neighbours, neighbour{account: i, old: old, caps: old.Caps, owed: a.Owes(r.Now), silent: silent})
+			neighbours = append(neighbours, neighbour{account: i, old: old, caps: old.Caps, colder: r.colder(i), silent: silent})
 		}
 	}
 	return neighbours
@@ -111,22 +123,22 @@ func (r *Reconciler) neighbours(silentToo bool) (neighbours []neighbour) {
 func (r *Reconciler) takeTurn(neighbours []neighbour, m protocol.Minute) bool {
 	var best *neighbour
 	for i := range neighbours {
-		if n := &neighbours[i]; n.caps.At(m) > 0 && (best == nil || r.sparesBefore(n, best)) {
-			best = n
+		if n := &neighbours[i]; n.caps.At(m) > 0 {
+			if n.chilled = r.chills(n, m); n.chilled && !lacksSpare(&r.hoped, m) {
+				continue
+			}
+			n.owed = n.colder + r.ledger.Accounts[n.account].Behind(&protocol.Plan{Caps: n.caps, Discharge: n.old.Discharge}, r.Now, m)
+			if best == nil || r.sparesBefore(n, best) {
+				best = n
+			}
 		}
 	}
 	if best == nil {
 		return false
 	}
-	step := best.caps.Index(m)
-	turn, until := best.caps[step].Watts, best.caps[step+1].From
-	if until >= m+ledger.Block+shortestTurn {
-		until = m + ledger.Block
-	}
-	if from := best.caps[step].From; from >= r.origin() && m-from < shortestTurn {
-		m = from
-	}
-	best.caps, best.owed = fill(best.caps, m, until, 0), best.owed+ledger.WattMinutes(turn)*ledger.WattMinutes(until-m)
+	turn := best.caps.At(m)
+	m, until := r.turnAround(best, m)
+	best.caps = fill(best.caps, m, until, 0)
 	for ; m < until; m++ {
 		r.hoped.Room[m-r.Now] += turn
 		r.hoped.Spare[m-r.Now] += turn
@@ -134,10 +146,36 @@ func (r *Reconciler) takeTurn(neighbours []neighbour, m protocol.Minute) bool {
 	return true
 }
 
-// sparesBefore puts the reachable before the silent, then batteries before heaters, then the warmer before the colder.
+// turnAround returns the minutes that go with minute m, if that is taken from a neighbour's turn.
+func (r *Reconciler) turnAround(n *neighbour, m protocol.Minute) (from, until protocol.Minute) {
+	step := n.caps.Index(m)
+	if from, until = n.caps[step].From, n.caps[step+1].From; from < r.origin() || m-from >= shortestTurn {
+		from = m
+	}
+	if until >= m+ledger.Block+shortestTurn {
+		until = m + ledger.Block
+	}
+	return from, until
+}
+
+// chills reports whether a neighbour would fall to its floor without its turn in minute m. It would then run all the same, at a time that nobody has booked.
+// Where no turn could warm it, its turns go regardless, and it is let go instead.
+func (r *Reconciler) chills(n *neighbour, m protocol.Minute) bool {
+	h := r.feeder.heaters[r.ledger.Accounts[n.account].Slot]
+	if h == nil || r.starved || n.old.FloorBelow == 0 {
+		return false
+	}
+	const margin = 20
+	from, until := r.turnAround(n, m)
+	return deepest(h, fill(n.caps, from, until, 0), r.Now, from) > n.old.FloorBelow-margin
+}
+
+// sparesBefore puts those near their floors last, and otherwise the reachable before the silent, then batteries before heaters, then the warmer before the colder.
 func (r *Reconciler) sparesBefore(a, b *neighbour) bool {
 	isBattery := func(n *neighbour) bool { return r.ledger.Accounts[n.account].Nameplate.Battery }
 	switch {
+	case a.chilled != b.chilled:
+		return b.chilled
 	case a.silent != b.silent:
 		return b.silent
 	case isBattery(a) != isBattery(b):
@@ -147,8 +185,8 @@ func (r *Reconciler) sparesBefore(a, b *neighbour) bool {
 }
 
 // lower adds a neighbour's plan to the wave. With fewer turns it ends colder, and its catching up may then lack room.
-// So it ends later, if it may. Otherwise it gives up only its nearer turns for now.
-func (r *Reconciler) lower(n *neighbour) {
+// So it ends later, if it may. Otherwise it gives up only its nearer turns for now. It reports whether it gave up any.
+func (r *Reconciler) lower(n *neighbour) bool {
 	oldCap := func(m protocol.Minute, _ protocol.Watts) protocol.Watts { return n.old.Caps.At(m) }
 	for _, ahead := range []protocol.Minute{ledger.Reach, 4 * 60, 60, ledger.Block} {
 		caps := n.caps
@@ -156,19 +194,20 @@ func (r *Reconciler) lower(n *neighbour) {
 			caps = ledger.Rewrite(caps, from, caps.End(), oldCap)
 		}
 		if slices.Equal(caps, n.old.Caps) {
-			return
+			break
 		}
 		plan := r.successor(n.account, n.old, caps)
 		if _, fits := r.try(n.account, plan); fits {
-			return
+			return true
 		}
 		if !r.State.Frozen && r.draft.Fit(n.account, plan, n.old, r.origin()) {
 			if r.admits(n.account, plan) {
-				return
+				return true
 			}
 			r.draft.Undo(n.account)
 		}
 	}
+	return false
 }
 
 // turnAtRisk reports whether a device may hold a turn that has no room, and that is far enough ahead to be taken back.

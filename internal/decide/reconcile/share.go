@@ -43,9 +43,9 @@ func (r *Reconciler) place(c *claim) int {
 	return 1
 }
 
-// colder returns how much more a leaver's home lacks, by its temperature, than the ledger has it owing. It is zero if that is not known.
-func (r *Reconciler) colder(l *leaver) ledger.WattMinutes {
-	a := &r.ledger.Accounts[l.account]
+// colder returns how much more an account's home lacks, by its temperature, than the ledger has it owing. It is zero if that is not known.
+func (r *Reconciler) colder(account int) ledger.WattMinutes {
+	a := &r.ledger.Accounts[account]
 	if r.feeder == nil || r.feeder.heaters[a.Slot] == nil || r.feeder.heaters[a.Slot].Blind {
 		return 0
 	}
@@ -77,7 +77,7 @@ func (r *Reconciler) share(leavers, waiting []*leaver) {
 	claims, end := make([]claim, len(leavers)), r.Now
 	for i, l := range leavers {
 		least := r.least(l)
-		claims[i], end = claim{leaver: l, caps: least, least: least, charged: r.charges(l.account), colder: r.colder(l)}, max(end, l.old.Caps.End())
+		claims[i], end = claim{leaver: l, caps: least, least: least, charged: r.charges(l.account), colder: r.colder(l.account)}, max(end, l.old.Caps.End())
 	}
 	for from := r.Now + 1; from < end; {
 		until := (from + shortestTurn + ledger.Block - 1) / ledger.Block * ledger.Block
@@ -210,6 +210,8 @@ func (r *Reconciler) wish(c *claim, from protocol.Minute) (limit, load, draw pro
 	switch {
 	case !c.turnless && c.Until == ledger.Never && from < c.old.Restart:
 		return 0, 0, 0, false // its slot stays where it is
+	case c.amends && !c.turnless && r.nearlyCaughtUp(c.leaver, r.owes(c.leaver, c.caps, c.caps.End()-1)+c.colder):
+		return 0, 0, 0, false
 	case c.keepsEnd && !due && (caughtUp || c.caps.At(from) == protocol.Free):
 		return 0, 0, 0, false
 	case !c.turnless && !due && c.caps.At(from) != protocol.Free && (!caughtUp || c.topped < r.topping(c.leaver)):

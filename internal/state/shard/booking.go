@@ -121,8 +121,8 @@ func (b *Book) enter(a *applier, part *Part) error {
 	if cautious != nil {
 		committed = cautious
 	}
-	if b.Withdrawal && len(booking.Grants) == 0 && a.Frozen {
-		t.UnbookedUntil = max(t.UnbookedUntil, t.Ledger.End()) // only other load that has risen is booked so
+	if b.Withdrawal && len(booking.Normal) > 0 && a.Frozen {
+		t.UnbookedUntil = max(t.UnbookedUntil, t.Ledger.End()) // its turns were fitted to another forecast
 	}
 	if !inForce && !a.Unsure(t, a.now) || t.Limit > t.BookedLimit {
 		t.BookedLimit = t.Limit

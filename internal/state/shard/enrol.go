@@ -82,6 +82,9 @@ func (a *applier) putTransformer(row grid.Transformer) {
 	if known && t.Limit != row.Limit {
 		t.FormerLimits = append(t.FormerLimits, FormerLimit{a.now, t.Limit})
 		t.BookedLimit = max(t.BookedLimit, t.Limit) // plans may be in force that no booking here made
+		if a.Frozen && t.Limit < t.BookedLimit {
+			t.UnbookedUntil = max(t.UnbookedUntil, t.Ledger.End()) // it has lost turns, and no planner will give them back
+		}
 	}
 	t.Transformer, t.Section = row, section
 	// A lower limit shows at once as risk, and a higher one is there for the next withdrawal.

@@ -53,6 +53,14 @@ func (s *State) knowsEventOf(plan *protocol.Plan, id protocol.EventID) bool {
 	return e != nil && (plan.Version == 0 || e.Generation <= plan.Version.Generation())
 }
 
+// EventsToKeep returns the events that a withdrawal of a plan may name. That is none if one of their ids now means another event.
+func (s *State) EventsToKeep(plan *protocol.Plan) []protocol.EventID {
+	if slices.ContainsFunc(plan.Events, func(id protocol.EventID) bool { return s.Event(id) != nil && !s.knowsEventOf(plan, id) }) {
+		return nil
+	}
+	return plan.Events
+}
+
 // doubtNewcomer doubts a device that has just been given an account, unless it has had a plan since the last restore.
 // The lost cluster may have known it, and given it one.
 func (a *applier) doubtNewcomer(slot grid.Slot) {

@@ -90,7 +90,7 @@ type Transformer struct {
 	Basis uint64 `wire:"60"`
 	// BookedLimit is the highest limit under which the plans in force were booked.
 	BookedLimit protocol.Watts `wire:"61"`
-	// UnbookedUntil is when the last plan ends that load with no booking may have left without room: a home that moved in, a medical lift, or other load that rose in a freeze.
+	// UnbookedUntil is when the last plan ends that load with no booking may have left without room: a home that moved in, a medical lift, or a change of limit or forecast in a freeze.
 	UnbookedUntil protocol.Minute `wire:"140"`
 	// Version is that of its row.
 	Version Version `wire:"10"`

@@ -1,0 +1,127 @@
+package owner_test
+
+import (
+	"fmt"
+	"testing"
+
+	"northmere.example/rebound/internal/decide/owner"
+	"northmere.example/rebound/internal/model/grid"
+	"northmere.example/rebound/internal/state/shard"
+	"northmere.example/rebound/protocol"
+)
+
+// These tests are about transformers that lose room in a freeze, when no planner looks after them.
+
+// usualOther is the other load of a metered street. With no event, its homes take that to 57 kW.
+const usualOther protocol.Watts = 20_000
+
+// night is what a metered street went through.
+type night struct {
+	// peak is its highest load over a quarter of an hour.
+	peak    protocol.Watts
+	atFloor map[*home]bool
+}
+
+// metered lets some minutes pass on the first transformer, with a meter that shows the given other load beside the homes'.
+func (r *rig) metered(minutes int, other protocol.Watts) night {
+	n := night{atFloor: map[*home]bool{}}
+	var last [15]protocol.Watts
+	var sum protocol.Watts
+	for i := range minutes {
+		r.run(1)
+		load := other + protocol.Watts(r.random.IntN(1000)) - 500
+		r.each(func(h *home) {
+			if load += h.power; h.heater.Mode() == protocol.ModeFloor {
+				n.atFloor[h] = true
+			}
+		})
+		r.owner.Meter(r.now, grid.MeterReading{Transformer: "t0", End: r.now, Interval: protocol.OneMinute, Load: load})
+		sum, last[i%15] = sum+load-last[i%15], load
+		n.peak = max(n.peak, sum/15)
+	}
+	return n
+}
+
+// newMeteredStreet has twenty homes that have just been called on for a deep cut, a quarter of an hour ahead.
+func newMeteredStreet(t *testing.T, limit protocol.Watts, length protocol.Minute) *rig {
+	r := newRig(t, 1, 20)
+	r.setLimit(limit)
+	r.metered(8*60, usualOther)
+	r.admit(1, 15, length, 1500)
+	return r
+}
+
+func TestDeratingInAFreezeTakesNoHomeToItsFloor(t *testing.T) {
+	for _, limit := range []protocol.Watts{54_000, 58_000, 64_000} {
+		for _, ended := range []bool{false, true} {
+			t.Run(fmt.Sprint(limit, " ", ended), func(t *testing.T) {
+				t.Parallel()
+				r := newMeteredStreet(t, 90_000, 120)
+				r.metered(70, usualOther)
+				r.freeze()
+				r.setLimit(limit)
+				if r.metered(20, usualOther); ended {
+					r.setLimit(90_000)
+				}
+				if n := r.metered(6*60, usualOther); len(n.atFloor) > 0 || !ended && n.peak > max(limit, 57_000)+pump {
+					t.Errorf("%d homes ran at their floors, and the load reached %d W", len(n.atFloor), n.peak)
+				}
+				r.each(func(h *home) {
+					if ended && h.indoor < 20 {
+						t.Errorf("five hours after the cut, %s is at %.1f °C", h.id, h.indoor)
+					}
+				})
+			})
+		}
+	}
+}
+
+func TestReleasesFitBesideRisenLoadInAFreeze(t *testing.T) {
+	const risen = 35_000
+	r := newMeteredStreet(t, 70_000, 120)
+	r.metered(70, usualOther)
+	r.freeze()
+	r.metered(30, risen)
+	for _, h := range r.homes[:3] {
+		if err := r.replies[r.send(owner.Request{Change: &shard.FreeHome{Home: h.id}})].Err; err != nil {
+			t.Error(err.Message)
+		}
+	}
+	if n := r.metered(6*60, risen); len(n.atFloor) > 0 || n.peak > 57_000-usualOther+risen {
+		t.Errorf("%d homes ran at their floors, and the load reached %d W", len(n.atFloor), n.peak)
+	}
+}
+
+func TestNeighboursMakeRoomForOverridesInAFreeze(t *testing.T) {
+	const limit = 62_000
+	r := newMeteredStreet(t, limit, 120)
+	r.metered(140, usualOther)
+	r.freeze()
+	for _, h := range r.homes[:8] {
+		h.heater.Override(r.timer(), 0)
+	}
+	if n := r.metered(4*60, usualOther); len(n.atFloor) > 0 || n.peak > limit {
+		t.Errorf("%d homes ran at their floors, and the load reached %d W", len(n.atFloor), n.peak)
+	}
+}
+
+func TestReleaseBeforeTheStartTakesNoNeighbourToItsFloor(t *testing.T) {
+	for _, limit := range []protocol.Watts{60_000, 66_000} {
+		for _, name := range []string{"healthy", "frozen"} {
+			t.Run(fmt.Sprint(name, " ", limit), func(t *testing.T) {
+				t.Parallel()
+				r := newMeteredStreet(t, limit, 180)
+				r.metered(3, usualOther)
+				obstacles[name](r)
+				for _, h := range r.homes[:3] {
+					r.send(owner.Request{Change: &shard.FreeHome{Home: h.id}})
+				}
+				r.metered(3, usualOther)
+				r.each(func(h *home) { h.mute, h.deaf = true, true })
+				if n := r.metered(18*60, usualOther); len(n.atFloor) > 0 {
+					t.Errorf("%d homes ran at their floors", len(n.atFloor))
+				}
+			})
+		}
+	}
+}
