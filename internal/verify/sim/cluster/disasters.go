@@ -28,6 +28,8 @@ type disasters struct {
 	// the cuts end that each device may have held then, which take time to withdraw.
 	suspended []schema.Event
 	cutUntil  map[*device]protocol.Minute
+	// crowdedAt is when each was last shown to lack room.
+	crowdedAt map[*device]millis
 	// calmFrom is since when the cluster has been whole and free of faults.
 	calmFrom  millis
 	passwords map[string]bool
@@ -87,7 +89,7 @@ func (d *disasters) loseLater(b *backup) {
 
 func (d *disasters) restored(b *backup) {
 	d.suspended, d.calmFrom = b.notBegun, d.now
-	d.cutUntil = map[*device]protocol.Minute{}
+	d.cutUntil, d.crowdedAt = map[*device]protocol.Minute{}, map[*device]millis{}
 	for _, device := range d.watch.devices {
 		for _, plan := range device.sent {
 			if device.holds == nil || plan.Version >= device.holds.Version {
@@ -184,13 +186,29 @@ func (d *disasters) revoke() {
 	})
 }
 
-// settled reports whether a device and its neighbours have had time to hear from the cluster.
-// One whose plan is unknown is charged its rated power, which can leave no room to free the others.
-func (d *disasters) settled(one *device) bool {
-	return !slices.ContainsFunc(d.watch.devices, func(other *device) bool {
-		inTouch := !other.revoked && d.homes.Connected(other.port) && d.now-max(d.calmFrom, other.reachableFrom) >= bound
-		return other.transformer == one.transformer && !inTouch
-	})
+// inTouch reports whether a device has had time to hear from the cluster.
+func (d *disasters) inTouch(one *device) bool {
+	return !one.revoked && d.homes.Connected(one.port) && d.now-max(d.calmFrom, one.reachableFrom) >= bound
+}
+
+// stance takes a device that is out of touch to have a plan that the restore has lost.
+func (d *disasters) stance(one *device) judge.Stance {
+	if !d.inTouch(one) {
+		return judge.Unknown
+	}
+	return d.watch.stance(one)
+}
+
+// waits reports whether a device may still have a cut from before the restore: it is out of touch, or there has
+// been no room to free it, within the bound, beside a neighbour that is.
+func (d *disasters) waits(one *device) bool {
+	doubted := func(other *device) bool { return other.transformer == one.transformer && !d.inTouch(other) }
+	if d.inTouch(one) && slices.ContainsFunc(d.watch.devices, doubted) && d.watch.lacksRoom(one, d.stance) {
+		d.counts["no room"]++
+		d.crowdedAt[one] = d.now
+	}
+	at, crowded := d.crowdedAt[one]
+	return !d.inTouch(one) || crowded && d.now-at < bound
 }
 
 func (d *disasters) check() {
@@ -200,7 +218,7 @@ func (d *disasters) check() {
 	now := d.clock().Minute()
 	for _, device := range d.watch.devices {
 		plan := device.holds
-		if plan == nil || len(plan.Events) == 0 || !d.settled(device) && plan.CutEnd <= d.cutUntil[device] {
+		if plan == nil || len(plan.Events) == 0 || plan.CutEnd <= d.cutUntil[device] && d.waits(device) {
 			continue
 		}
 		wanted := func(id protocol.EventID) bool {

@@ -80,7 +80,7 @@ func (h *harm) told(to grid.Route, at protocol.Instant) {
 		return
 	}
 	h.note("wrong time told", to, off.Duration())
-	if h.misled[to]++; h.misled[to] > 1 && !h.strayed {
+	if h.misled[to]++; h.misled[to] > 1 && len(h.sent) > 0 {
 		fail("device %v was twice told a time that is %v off, while plans were in force", to, off.Duration())
 	}
 }
@@ -188,17 +188,14 @@ func (c watchedClock) Trusted() bool {
 	return trusted
 }
 
-// excuse lets the judge allow for the two errors that no witness can show: one that began
-// before the first plan, and a small one after a black-out. It allows that much, and no more.
+// excuse lets the judge allow for an error that is too small for any witness to show, and that began
+// before the first plan or after a black-out. It allows that much, and no more.
 func (h *harm) excuse(off protocol.Millis) {
-	if off <= protocol.ClockTolerance || !h.strayed && (!h.restarted || off > unseenError) {
+	if off <= protocol.ClockTolerance || off > unseenError || !h.strayed && !h.restarted {
 		return
 	}
 	if h.excused == 0 {
 		h.note("unseen error", off.Duration())
-	}
-	if h.excused <= unseenError && off > unseenError {
-		h.note("large unseen error", off.Duration())
 	}
 	h.excused = max(h.excused, off)
 	h.judge.AllowSkew(off + protocol.ClockTolerance)

@@ -8,7 +8,6 @@ import (
 	"northmere.example/rebound/internal/operate/backend"
 	"northmere.example/rebound/internal/state/ledger"
 	"northmere.example/rebound/internal/verify/judge"
-	"northmere.example/rebound/protocol"
 )
 
 // excuse is a spell in which a device is held against a confirmed change for lack of room.
@@ -18,13 +17,13 @@ type excuse struct {
 }
 
 // excused reports whether a device may go on being held. A derating can leave no room for a turn, and so can the turns of
-// a neighbour that is out of reach. The limit comes first, if the nameplates show that it is in the way.
+// a neighbour that is out of reach. The limit comes first, if the judge's own count shows that it is in the way.
 // But then the operator must be shown an alarm for that transformer, within the bound.
 func (w *inForce) excused(d *device) bool {
 	if !w.deratings[d.transformer] && (!d.moved || len(w.deratings) == 0) && !w.crowded(d) {
 		return false
 	}
-	if !w.lacksRoom(d) {
+	if !w.lacksRoom(d, w.stance) {
 		// Once there is room, the change has as long to arrive as any other.
 		return d.excuse != nil && w.now-d.excuse.until < bound
 	}
@@ -46,35 +45,44 @@ func (w *inForce) excused(d *device) bool {
 	return spell.alarmed || w.now-max(spell.from, w.calm(), d.reachableFrom) < bound || !w.homes.Connected(d.port) || d.revoked
 }
 
-// lacksRoom reports whether the transformer of a device's last plan could pass its limit with the device running flat out, in its heaviest quarter
-// of an hour. A neighbour in reach and under no plan draws as usual. Any other may be in a turn or catching up, and so counts at rated power.
-func (w *inForce) lacksRoom(d *device) bool {
+// lacksRoom reports whether letting a device go would take its transformer past its limit at some time before its plan ends,
+// even if every neighbour that can be asked to gave up its turns.
+func (w *inForce) lacksRoom(d *device, stance func(*device) judge.Stance) bool {
+	var home string
 	for _, transformer := range slices.Sorted(maps.Keys(w.figures)) {
 		f := w.figures[transformer]
-		if !slices.ContainsFunc(f.Devices, func(row judge.DeviceFigures) bool { return row.Device == d.id }) {
-			continue
-		}
-		load := slices.Max(append([]protocol.Watts{0}, f.Other...))
-		for _, row := range f.Devices {
-			if n := w.byID[row.Device]; n == nil || n == d || n.governed || !w.homes.Connected(n.port) || n.holds != nil && n.holds.End() > w.clock().Minute() {
-				load += max(row.Rated+row.Strips, row.Running)
-			} else {
-				load += row.Normal
-			}
-		}
-		if limit, derated := w.limits[transformer]; load > f.Limit || derated && load > limit {
-			return true
+		if slices.ContainsFunc(f.Devices, func(row judge.DeviceFigures) bool { return row.Device == d.id }) && (home == "" || f.Minute > w.figures[home].Minute) {
+			home = transformer
 		}
 	}
-	return d.moved // its new transformer may have booked nothing yet
+	if home == "" {
+		return false
+	}
+	now, limit := w.clock().Minute(), w.figures[home].Limit
+	if derated, ok := w.limits[home]; ok {
+		limit = min(limit, derated)
+	}
+	return w.judge.LoadIfFreed(home, w.figures[home], d.id, func(id string) judge.Stance { return stance(w.byID[id]) }, now, d.holds.End()) > limit
 }
 
-// crowded reports whether a device has a neighbour that has not been in reach for the bound, and may hold a turn that is yet to end.
+// stance has a device yield unless it is away, overridden or excluded.
+func (w *inForce) stance(d *device) judge.Stance {
+	if w.away(d) || d.overriddenUntil > w.clock().Minute() || slices.ContainsFunc(w.duties, func(u *duty) bool { return u.excludes == d.home && !u.lapsed }) {
+		return judge.Keeps
+	}
+	return judge.Yields
+}
+
+// away reports whether a device has not been in reach for the bound.
+func (w *inForce) away(d *device) bool {
+	return !w.homes.Connected(d.port) || d.revoked || w.now-d.reachableFrom < bound
+}
+
+// crowded reports whether a device has a neighbour that is away, and may hold a turn that is yet to end.
 func (w *inForce) crowded(d *device) bool {
 	now := w.clock().Minute()
 	return slices.ContainsFunc(w.devices, func(n *device) bool {
-		away := !w.homes.Connected(n.port) || n.revoked || w.now-n.reachableFrom < bound
-		return n != d && n.transformer == d.transformer && away && slices.ContainsFunc(n.sent, func(p sentPlan) bool {
+		return n != d && n.transformer == d.transformer && w.away(n) && slices.ContainsFunc(n.sent, func(p sentPlan) bool {
 			return (n.holds == nil || p.Version >= n.holds.Version) && ledger.FirstTurn(p.Plan, now) < p.End()
 		})
 	})
