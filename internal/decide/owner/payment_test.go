@@ -24,6 +24,7 @@ type evenings struct {
 	// overrode and freed have the homes whose residents overrode in the cut and before it, and odd those that may earn less for other reasons.
 	overrode, freed, odd map[*home]bool
 	final                map[string]schema.Settlement
+	inRecovery int // overrides, which count on the event's page and in no row
 	successor            *home
 	mishaps              map[*home]int
 }
@@ -86,10 +87,10 @@ func (e *evenings) befall(h *home, mishap int) {
 		e.at(e.between(start-5, start-3), func() { e.successor, e.odd[h] = e.replace(h), true })
 	case 10:
 		h.lag = 100 * protocol.Second
-	case 11: // in the later event
+	case 11: // in the later event, or if that has left it out, in this one's recovery
 		e.at(end+215, func() {
-			if plan := h.heater.Plan(); plan != nil && slices.Contains(plan.Events, 3) {
-				h.heater.Override(e.timer(), 0)
+			if plan := h.heater.Plan(); h.heater.Override(e.timer(), 0) && !slices.Contains(plan.Events, 3) {
+				e.inRecovery++
 			}
 		})
 	}
@@ -108,8 +109,8 @@ func (e *evenings) callLater() { e.decide(e.rig.order(3)) }
 // checkCounts holds the event's page to what the homes did.
 func (e *evenings) checkCounts(planned int) {
 	here, there := e.took(1), e.other.took(1)
-	if here[0]+there[0] != planned || here[2]+there[2] != len(e.overrode)+len(e.freed) {
-		e.Errorf("the shards count %v and %v; %d homes had plans, and %d overrode", here, there, planned, len(e.overrode)+len(e.freed))
+	if overrode := len(e.overrode) + len(e.freed) + e.inRecovery; here[0]+there[0] != planned || here[2]+there[2] != overrode {
+		e.Errorf("the shards count %v and %v; %d homes had plans, and %d overrode", here, there, planned, overrode)
 	}
 }
 
@@ -140,9 +141,9 @@ func (e *evenings) checkFinals() {
 func (e *evenings) tolerance(h *home) float64 {
 	switch e.mishaps[h] {
 	case 1, 3:
-		return 2000
+		return 1400
 	case 2: // its whole cycle is unknown, and nothing is paid by it
-		return 3500
+		return 2000
 	}
 	return 100
 }

@@ -132,7 +132,9 @@ func (g *gap) expected(m protocol.Minute, baseline float32, freed, calling bool)
 	case g.lostClock(m):
 		return 0, 0
 	case s.Battery:
-		return float32(min(max(limit, 0), s.Rated)), min(float32(max(discharge, 0)), float32(s.HomeLoad)*s.NoEvent.LoadShare(m)+g.heaterDraw(m))
+		// A home that exports needs no supply.
+		needed := max(float32(s.HomeLoad)*s.NoEvent.LoadShare(m)+g.heaterDraw(m), 0)
+		return float32(min(max(limit, 0), s.Rated)), min(float32(max(discharge, 0)), needed)
 	case limit >= s.Rated && g.house.Known && !calling && m >= plan.BoostUntil:
 		return 0, 0
 	case limit >= s.Rated:

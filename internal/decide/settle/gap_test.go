@@ -7,6 +7,7 @@ import (
 	"northmere.example/rebound/internal/decide/forecast"
 	"northmere.example/rebound/internal/model/grid"
 	"northmere.example/rebound/protocol"
+	"northmere.example/rebound/schema"
 )
 
 // replanned returns the story's plan with other caps, as issued in minute m.
@@ -178,4 +179,17 @@ func TestTotalsThatWereHeldUpAreNotCountedTwice(t *testing.T) {
 	h.silent = false
 	h.runUntil(end + 120)
 	wantWhole(t, h.report(1))
+}
+
+func TestASilentBatteryInAHomeThatExportsIsNotTakenToCharge(t *testing.T) {
+	h := newHomes()
+	h.samples = h.samples[:1]
+	b := &h.samples[0]
+	b.Battery, b.Normal, b.Swing, b.HomeLoad, b.At = true, 0, 0, -4000, start.Start()
+	plan := &protocol.Plan{AdoptBy: start, CutEnd: end, Caps: protocol.Schedule{}.Then(start, 0).Then(end, protocol.Free), Discharge: protocol.Schedule{}.Then(start, 5000).Then(end, protocol.Free)}
+	held := func(grid.Slot) *protocol.Plan { return plan }
+	h.book.Tick(start.Start(), held)
+	h.book.Tick(end.Start(), held)
+	r, _ := h.book.Reduction(1, schema.ReductionQuery{}, held)
+	near(t, "its draw", r.Points[30].ActualKW, 0)
 }
