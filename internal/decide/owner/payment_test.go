@@ -24,7 +24,7 @@ type evenings struct {
 	// overrode and freed have the homes whose residents overrode in the cut and before it, and odd those that may earn less for other reasons.
 	overrode, freed, odd map[*home]bool
 	final                map[string]schema.Settlement
-	inRecovery int // overrides, which count on the event's page and in no row
+	inRecovery           int // overrides, which count on the event's page and in no row
 	successor            *home
 	mishaps              map[*home]int
 }

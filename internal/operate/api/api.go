@@ -42,7 +42,7 @@ type service struct {
 func New(backend Backend, log *slog.Logger) http.Handler {
 	mux := http.NewServeMux()
 	s := &service{backend: backend, log: log, api: humago.New(mux, config()), largeImport: make(chan struct{}, 1), smallImport: make(chan struct{}, 1), homesImport: make(chan struct{}, 1)}
-	s.memory, s.uploads = callers.NewBudget(jsonBudget), callers.NewBudget(maxImportBytes)
+	s.memory, s.uploads = callers.NewBudget(jsonBudget), callers.NewBudget(uploadBudget())
 	s.turns, s.compressing = newTurns(), make(chan struct{}, compressors)
 	s.api.UseMiddleware(s.authorize, s.takeInHand, s.readConditions)
 	s.routeEvents()

@@ -2,8 +2,10 @@ package api_test
 
 import (
 	"context"
+	"fmt"
 	"log/slog"
 	"net/http/httptest"
+	"runtime/debug"
 	"strings"
 	"testing"
 	"time"
@@ -46,5 +48,21 @@ func TestAFeedsLettersAreThoseOfTheClustersZone(t *testing.T) {
 	_, answer := r.send("POST /v1/feeds/meters", schema.RoleOperator, `[{"transformer": "t", "end": "2027-01-18 17:00 CST", "interval_s": 60, "load_kw": 41}]`)
 	if len(sink.got) != 1 || sink.got[0].End != protocol.InstantOf(time.Date(2027, 1, 18, 9, 0, 0, 0, time.UTC)) {
 		t.Errorf("read as %v: %s", sink.got, answer)
+	}
+}
+
+func TestAnImportMayTakeOnlyPartOfItsServersMemory(t *testing.T) {
+	former := debug.SetMemoryLimit(16 << 20)
+	r := newRig(t)
+	debug.SetMemoryLimit(former)
+	r.importFleet = func(grid.Rows, bool) (schema.ImportResult, error) { return schema.ImportResult{}, nil }
+	for homes, want := range map[int]schema.Code{5000: "", 50_000: schema.TooLarge} {
+		file := []byte("home_id,transformer_id,medical\n")
+		for i := range homes {
+			file = fmt.Appendf(file, "h%d,t,no\n", i)
+		}
+		if _, err := r.client(schema.RoleAdmin).ImportFleet(t.Context(), map[string][]byte{schema.TableHomes: file}, schema.ImportOptions{}); schema.CodeOf(err) != want {
+			t.Errorf("%d homes got %v", homes, err)
+		}
 	}
 }

@@ -2,12 +2,14 @@ package api
 
 import (
 	"io"
+	"runtime/debug"
 
+	"github.com/KimMachineGun/automemlimit/memlimit"
 	"northmere.example/rebound/internal/operate/callers"
 	"northmere.example/rebound/internal/operate/fleetcsv"
 )
 
-// weighedUpload takes from a share what files cost as they are read: their size, or the cost of their ids if that is more.
+// weighedUpload takes from a share what files cost as they are read.
 type weighedUpload struct {
 	from        io.Reader
 	files       *fleetcsv.Reader
@@ -18,10 +20,19 @@ type weighedUpload struct {
 func (w *weighedUpload) Read(p []byte) (int, error) {
 	n, err := w.from.Read(p)
 	w.size += int64(n)
-	cost := max(w.size, w.files.NamesCost())
+	cost := max(w.taken, w.files.Cost(w.size))
 	if refusal := w.share.Take(callers.Bytes(cost - w.taken)); refusal != nil {
 		return 0, refusal
 	}
 	w.taken = cost
 	return n, err
+}
+
+// uploadBudget bounds the memory of all imports in hand. Their garbage takes as much again, and the fleet needs the other half.
+func uploadBudget() callers.Bytes {
+	most := min(debug.SetMemoryLimit(-1), 4*maxImportBytes)
+	if limit, err := memlimit.ApplyFallback(memlimit.FromCgroup, memlimit.FromSystem)(); err == nil {
+		most = int64(min(limit, uint64(most)))
+	}
+	return callers.Bytes(most / 4)
 }

@@ -30,6 +30,8 @@ type series struct {
 	dayEnds map[protocol.Minute]protocol.Minute
 	// starts and energy say that its times begin their intervals, and that its power is in watt-hours.
 	starts, energy bool
+	// rows counts all its samples, and longest those of the id that has most.
+	rows, longest int
 }
 
 func newSeries(table string) *series {
@@ -74,6 +76,7 @@ func (all *series) add(id string, row *row, s sample) {
 		all.twice[s.line] = when.other
 	}
 	earlier.add(s)
+	all.rows, all.longest = all.rows+1, max(all.longest, earlier.count)
 }
 
 // order sorts each series by time and drops repeats, and returns the ids in order.
