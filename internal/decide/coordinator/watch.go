@@ -9,7 +9,6 @@ import (
 	"northmere.example/rebound/internal/model/commitment"
 	"northmere.example/rebound/internal/state/control"
 	"northmere.example/rebound/protocol"
-	"northmere.example/rebound/schema"
 )
 
 const (
@@ -98,7 +97,7 @@ func (k *Coordinator) reassess(e *control.Task, balance *owner.Balance) {
 	default:
 		change.Shortfall = &control.Shortfall{At: at, Expected: promised - missing, Causes: balance.Causes, Missing: lacks}
 		if len(balance.Causes) == 0 {
-			change.Shortfall.Causes = []string{schema.CauseForecast}
+			change.Shortfall.Causes = owner.Blame(balance.Changes)
 		}
 		if said != nil && slices.Equal(said.Causes, change.Shortfall.Causes) && 100*max(told-missing, missing-told) < newsPct*promised {
 			return

@@ -1,6 +1,7 @@
 package coordinator
 
 import (
+	"slices"
 	"testing"
 
 	"northmere.example/rebound/internal/decide/owner"
@@ -8,6 +9,7 @@ import (
 	"northmere.example/rebound/internal/state/control"
 	"northmere.example/rebound/internal/state/shard"
 	"northmere.example/rebound/protocol"
+	"northmere.example/rebound/schema"
 )
 
 func TestACutThatStaysMeasuredFarShortFallsShort(t *testing.T) {
@@ -29,5 +31,18 @@ func TestACutThatStaysMeasuredFarShortFallsShort(t *testing.T) {
 		if after != want {
 			t.Errorf("with %d W measured, it said nothing for %d minutes", measured, after)
 		}
+	}
+}
+
+func TestAMeasuredShortfallIsPutDownToWhatHasChanged(t *testing.T) {
+	const start protocol.Minute = 30_000_000
+	k, order := New(control.New(1)), shard.Order{Event: 1, Start: start, End: start + 120}
+	k.now, k.watch.shortSince = (start + 30).Start(), map[protocol.EventID]protocol.Instant{1: start.Start()}
+	task := &control.Task{Order: order, Round: control.Round{Homes: 1000}, Promised: commitment.Flat(order.Cut(), 1_000_000)}
+	var balance owner.Balance
+	balance.Add(&owner.Balance{Promised: 1_000_000, Measured: 400_000, Expected: task.Promised, Changes: []string{schema.CauseDerated}})
+	k.reassess(task, &balance)
+	if short := k.effects.Proposals[0].Change.(*control.Reassess).Shortfall; !slices.Equal(short.Causes, []string{schema.CauseDerated}) {
+		t.Errorf("the causes are %v", short.Causes)
 	}
 }

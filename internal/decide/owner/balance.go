@@ -21,15 +21,17 @@ type Balance struct {
 	// Expected is what the rest of the cut is now expected to give, unless Unsure.
 	Expected commitment.Profile
 	Unsure   bool
-	// Causes says why some sections expect less than they promised. It is sorted.
-	Causes []string
+	// Causes says why some sections expect less than they promised. Changes says what has changed in any since its
+	// promise, which explains a cut that is only measured to be short. Both are sorted.
+	Causes, Changes []string
 }
 
 // Add takes in the balance of other shards.
 func (b *Balance) Add(other *Balance) {
 	b.Promised, b.Measured, b.RoomyHomes = b.Promised+other.Promised, b.Measured+other.Measured, b.RoomyHomes+other.RoomyHomes
 	b.Expected, b.Unsure = b.Expected.Plus(other.Expected), b.Unsure || other.Unsure
-	b.Causes = slices.Compact(slices.Sorted(slices.Values(slices.Concat(b.Causes, other.Causes))))
+	union := func(a, b []string) []string { return slices.Compact(slices.Sorted(slices.Values(slices.Concat(a, b)))) }
+	b.Causes, b.Changes = union(b.Causes, other.Causes), union(b.Changes, other.Changes)
 }
 
 func (o *Owner) balance(id protocol.EventID) *Balance {
@@ -44,7 +46,7 @@ func (o *Owner) balance(id protocol.EventID) *Balance {
 		} else if c := e.Commitment(s.index); c != nil {
 			part := Balance{Unsure: true}
 			if i := slices.IndexFunc(s.expected, func(x expectation) bool { return x.event == id && x.revision == c.Revision }); i >= 0 {
-				part = Balance{Expected: s.expected[i].gives, Causes: s.expected[i].causes}
+				part = Balance{Expected: s.expected[i].gives, Causes: s.expected[i].causes, Changes: s.expected[i].changes}
 			}
 			balance.Add(&part)
 		}

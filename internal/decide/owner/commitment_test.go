@@ -114,6 +114,9 @@ func TestBalanceSaysWhatARestrictionHasTakenAway(t *testing.T) {
 		if expected, causes := expect(); expected > promised*3/4 || !slices.Equal(causes, []string{cause}) {
 			t.Errorf("%s: %d of %d W are expected, because of %v", cause, expected, promised, causes)
 		}
+		if changes := r.view(owner.Query{Balance: 1}).Balance.Changes; slices.Contains(changes, cause) == (cause == schema.CauseForecast) {
+			t.Errorf("%s: what has changed is %v", cause, changes)
+		}
 	}
 }
 

@@ -26,8 +26,8 @@ type expectation struct {
 	// revision is that of the commitment that it was worked out for, or zero until it has been.
 	revision int32
 	gives    commitment.Profile
-	// causes says why that is less than was promised, if it is.
-	causes []string
+	// changes says what has changed since the promise, and causes why gives is less than that, if it is.
+	changes, causes []string
 }
 
 // doubtExpectations brings forward the next look at every event, since something has changed.
@@ -85,14 +85,22 @@ func (s *section) expect(e *shard.Event) expectation {
 		promised := e.Promised(s.index)
 		x.gives = promised.Over(promised.Within(seen)).Plus(gives)
 	}
-	if len(e.Promised(s.index).Over(x.gives)) > 0 {
-		x.causes = s.causes(e)
+	if x.changes = s.changes(e); len(e.Promised(s.index).Over(x.gives)) > 0 {
+		x.causes = Blame(x.changes)
 	}
 	return x
 }
 
-// causes says what has changed in a section since its promise to an event. With nothing else to blame, it is the forecast.
-func (s *section) causes(e *shard.Event) (causes []string) {
+// Blame returns the causes of a shortfall. With no change to blame, it is the forecast.
+func Blame(changes []string) []string {
+	if len(changes) == 0 {
+		return []string{schema.CauseForecast}
+	}
+	return changes
+}
+
+// changes says what has changed in a section since its promise to an event.
+func (s *section) changes(e *shard.Event) (causes []string) {
 	o := s.owner
 	then, now := e.Commitment(s.index).Resources, o.state.Resources(commitment.Held(e.Cut()), s.members...)
 	blame := func(cause string, applies bool) {
@@ -114,6 +122,5 @@ func (s *section) causes(e *shard.Event) (causes []string) {
 		})
 	}
 	blame(schema.CauseUnavailable, away*manyAway > homes)
-	blame(schema.CauseForecast, len(causes) == 0)
 	return causes
 }
