@@ -52,11 +52,14 @@ func (g *Shard) aside(of *owner.Owner) owner.Aside {
 	return func(work, then func()) {
 		h.Go(func() {
 			_ = h.await(ctx, h.workers) // ctx never ends
-			work()
+			if fail := g.try(work); fail != nil {
+				then = fail
+			}
 			h.Worked(ctx, sched.Bulk)
 			h.workers.free()
 			g.mu.Lock()
 			defer g.mu.Unlock()
+			defer g.survive()
 			if g.owner == of {
 				then()
 				signal(g.wake)

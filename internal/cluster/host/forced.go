@@ -3,7 +3,6 @@ package host
 import (
 	"context"
 
-	"northmere.example/rebound/internal/base/sched"
 	"northmere.example/rebound/internal/cluster/replica"
 	"northmere.example/rebound/internal/cluster/replica/core"
 	"northmere.example/rebound/internal/model/grid"
@@ -40,9 +39,12 @@ func (g *controlGroup) forcing(term uint64) *control.Command {
 // unsettled reports whether the shard must commit something before it may have an owner. The caller holds mu.
 func (g *Shard) unsettled() bool {
 	c := g.host.control
-	return core.ForcedSince(c.forcedTerm.Load(), g.term) || g.state.Overruled != c.overruled.Load() || g.state.DoubtUndated && g.clock.Trusted() ||
-		g.owner == nil && g.state.Forgotten() != nil
+	return g.failed || core.ForcedSince(c.forcedTerm.Load(), g.term) || g.state.Overruled != c.overruled.Load() ||
+		g.owner == nil && (g.mayDateDoubt() || g.state.Forgotten() != nil)
 }
+
+// mayDateDoubt reports whether a DateDoubt is due. An owner stays on meanwhile, with what devices have told it, but grants nothing.
+func (g *Shard) mayDateDoubt() bool { return g.state.DoubtUndated && g.clock.Trusted() }
 
 // settle makes one attempt at that, in the background. The caller holds mu.
 func (g *Shard) settle() {
@@ -50,21 +52,37 @@ func (g *Shard) settle() {
 		return
 	}
 	g.settling = true
-	h, term := g.host, g.term
+	h, term, failed := g.host, g.term, g.failed
 	h.Go(func() {
 		ctx, cancel := h.WithTimeout(context.Background(), askTimeout)
 		defer cancel()
-		done := make(chan struct{})
-		if change := g.settlement(ctx, term); change != nil {
-			h.submit(replica.GroupID(g.id), term, &shard.Command{Epoch: term, At: g.clock.Now(), Change: change}, func(any, error) { close(done) })
-			h.Wait(ctx, sched.Forever, done)
+		mended := false
+		if failed {
+			// The next owner numbers its commands afresh, so it waits for an entry that follows the last one's, and does nothing.
+			h.pause(ctx, failureRest, nil)
+			nothing := &shard.Command{Epoch: term, Change: new(shard.Reports)}
+			h.PeekShard(g.id, func(s *shard.State) { nothing.At = s.Clock })
+			mended = g.commit(ctx, nothing)
+		} else if change := g.settlement(ctx, term); change != nil {
+			g.commit(ctx, &shard.Command{Epoch: term, At: g.clock.Now(), Change: change})
 		}
 		h.pause(ctx, retryPause, nil)
 		g.mu.Lock()
 		defer g.mu.Unlock()
-		g.settling = false
+		g.settling, g.failed = false, g.failed && !mended
 		signal(g.wake)
 	})
+}
+
+// commit proposes a command that is no owner's, and reports whether it was applied.
+func (g *Shard) commit(ctx context.Context, command *shard.Command) bool {
+	var failure error
+	done := make(chan struct{})
+	g.host.submit(replica.GroupID(g.id), command.Epoch, command, func(_ any, err error) {
+		failure = err
+		close(done)
+	})
+	return g.host.await(ctx, done) == nil && failure == nil
 }
 
 // settlement returns the change that the shard needs next, or nil while the control group has yet to start the generation.

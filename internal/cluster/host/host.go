@@ -93,6 +93,8 @@ type Surroundings struct {
 	Propose func(group replica.GroupID, term uint64, command any, done func(result any, err error))
 	// ShardClock is for shards that each run in a time of their own. Their caller gives them their turns, and calls Prompt.
 	ShardClock func(grid.Shard) Clock
+	// SurvivePanics drops an owner that panics, and not the process. Simulators leave it off, so that they fail.
+	SurvivePanics bool
 	// PreviewWorkers is how many processors previews may take. The default is one.
 	PreviewWorkers int
 }

@@ -8,6 +8,7 @@ import (
 
 	"northmere.example/rebound/internal/base/sched"
 	"northmere.example/rebound/internal/cluster/replica"
+	"northmere.example/rebound/internal/model/grid"
 	"northmere.example/rebound/protocol"
 )
 
@@ -31,6 +32,8 @@ type Description struct {
 	// Gateways are those connected to it, and Index is how far its control state has got.
 	Gateways []string `wire:"31"`
 	Index    uint64   `wire:"32"`
+	// Failed are the shards whose owners have lately panicked on it.
+	Failed []grid.Shard `wire:"360"`
 }
 
 // peers holds the latest description of each member.
@@ -43,7 +46,7 @@ func (h *Host) describe() *Description {
 	d := h.with.Describe()
 	d.ClockDoubted, d.ClockAhead = h.Ready() && !h.Clock.Trusted(), h.WallError()
 	d.DiskFree = h.Node.Status().DiskFree
-	d.Index = h.control.index.Load()
+	d.Index, d.Failed = h.control.index.Load(), h.failedShards()
 	return &d
 }
 

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"hash/fnv"
 	"sync"
+	"sync/atomic"
 
 	"northmere.example/rebound/internal/cluster/replica"
 	"northmere.example/rebound/internal/decide/owner"
@@ -34,6 +35,11 @@ type Shard struct {
 	owner *owner.Owner // nil until the term's first turn
 	// settling means that an entry is on its way which must precede any owner.
 	settling bool
+	// failed lasts from an owner's panic until all that it proposed is applied. failedAt is the timer's reading at the last one.
+	failed   bool
+	failedAt atomic.Int64
+	// turn holds the inputs of the present turn that have yet to be passed on.
+	turn []input
 	// open holds the requests that the owner has yet to answer.
 	open   map[uint64]*openRequest
 	lastID uint64
@@ -87,14 +93,19 @@ func (g *Shard) ApplyCommand(command *shard.Command, term, index uint64) *shard.
 		observe(g.id, g.state, result)
 	}
 	if g.owner != nil {
-		for _, slot := range result.Disconnect {
-			g.host.with.Link.Kick(grid.Route{Shard: g.id, Slot: slot})
-		}
-		g.owner.Applied(g.now(), result)
-		g.flush()
-		signal(g.wake)
+		g.applied(result)
 	}
 	return result
+}
+
+func (g *Shard) applied(result *shard.Result) {
+	defer g.survive()
+	for _, slot := range result.Disconnect {
+		g.host.with.Link.Kick(grid.Route{Shard: g.id, Slot: slot})
+	}
+	g.owner.Applied(g.now(), result)
+	g.flush()
+	signal(g.wake)
 }
 
 // Snapshot implements replica.StateMachine.
@@ -204,6 +215,7 @@ func (g *Shard) flush() {
 func (g *Shard) dropped(command *shard.Command) {
 	g.mu.Lock()
 	defer g.mu.Unlock()
+	defer g.survive()
 	if g.owner != nil {
 		g.owner.Dropped(g.now(), command)
 	}

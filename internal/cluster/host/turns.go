@@ -72,6 +72,7 @@ func (g *Shard) hear(queue *backlog, work input, bytes int) bool {
 func (g *Shard) Turn(onBeat bool) (owned, worked bool) {
 	g.mu.Lock()
 	defer g.mu.Unlock()
+	defer g.survive()
 	if g.owner != nil && g.jumps != g.host.clockJumps() && !g.owner.Proposing() {
 		g.retire() // what it holds is dated by the time before the leap
 	}
@@ -90,15 +91,18 @@ func (g *Shard) Turn(onBeat bool) (owned, worked bool) {
 		g.host.with.Link.Own(g.id, g.term)
 	}
 	if g.owner != nil {
-		trusted, unproven := g.clock.Trusted(), g.host.Unproven()
+		if g.mayDateDoubt() {
+			g.settle()
+		}
+		trusted, unproven := g.clock.Trusted() && !g.state.DoubtUndated, g.host.Unproven()
 		if g.jumps != g.host.clockJumps() {
 			return true, false
 		}
 		g.owner.TrustClock(trusted)
 		g.owner.SetUnproven(unproven)
 	}
-	for _, work := range g.waiting(onBeat) {
-		work(g.owner, g.now())
+	for g.turn = g.waiting(onBeat); len(g.turn) > 0; {
+		g.nextInput()(g.owner, g.now())
 	}
 	if g.owner == nil {
 		g.serveOptional(false)
@@ -127,6 +131,12 @@ func (g *Shard) waiting(onBeat bool) (inputs []input) {
 		inputs = append(inputs, g.telemetry.take()...)
 	}
 	return inputs
+}
+
+func (g *Shard) nextInput() input {
+	next := g.turn[0]
+	g.turn[0], g.turn = nil, g.turn[1:]
+	return next
 }
 
 // Report gives the owner a report at once, if there is one. It takes no lock,

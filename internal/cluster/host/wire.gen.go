@@ -51,6 +51,13 @@ func (m *Description) WriteWire(w *wire.Writer) {
 	if m.Index != 0 {
 		w.Uint(32, uint64(m.Index))
 	}
+	if len(m.Failed) > 0 {
+		at := w.Begin(360)
+		for i := range m.Failed {
+			w.PutUint(uint64(m.Failed[i]))
+		}
+		w.End(at)
+	}
 }
 
 // ReadWire is for package wire.
@@ -76,6 +83,11 @@ func (m *Description) ReadWire(r *wire.Reader) {
 			wire.ReadString(r, next)
 		case 32:
 			wire.ReadUint(r, &m.Index)
+		case 360:
+			rows := wire.Extend(&m.Failed, r.Packed(wire.Varint))
+			for i := range rows {
+				wire.ReadUint(r, &rows[i])
+			}
 		default:
 			r.Skip()
 		}
@@ -93,6 +105,7 @@ func (m *Description) ClearWire() {
 	wire.Zero(&m.API)
 	wire.Zero(&m.Gateways)
 	wire.Zero(&m.Index)
+	wire.Zero(&m.Failed)
 }
 
 // WriteWire is for package wire.

@@ -226,6 +226,10 @@ func (b *Backend) serverAlarms() (alarms []schema.Alarm) {
 		if m.Stalling {
 			raise("server_down", "Server %s keeps standing still, so it is little help to a majority. Stop no other server.", m.Name)
 		}
+		if len(said.Failed) > 0 {
+			raise("owner_failed", "On server %s the owners of shards %v have met a fault in the program, and were started afresh. See its log.", m.Name, said.Failed)
+			alarms[len(alarms)-1].Severity = schema.Critical
+		}
 		if fault := b.clockOf(m).fault(m.Name); fault != "" {
 			raise("clock_wrong", "Check the time source: %s.", fault)
 		}

@@ -124,8 +124,8 @@ func (*DateDoubt) apply(a *applier) error {
 			d.UnsureUntil = a.LostPlansEnd
 		}
 	}
-	for _, t := range a.Transformers {
-		t.Basis++
+	for at, t := range a.Transformers {
+		a.changed(int32(at))
 		for i := range t.Ledger.Accounts {
 			if left := &t.Ledger.Accounts[i]; left.UnsureUntil != 0 {
 				left.UnsureUntil = a.LostPlansEnd
