@@ -125,6 +125,8 @@ func (d *device) learnedPlant() plant {
 	if d.modulates() && p.kind == grid.HeatPump {
 		p.bend = partLoadGain
 	}
+	// A nameplate is in true watts, and a plant in those that the device reports.
+	plate := p.rated / max(1, d.scale())
 	switch {
 	case u.stripsOnly:
 		return plant{kind: grid.Resistance, rated: p.strips}
@@ -132,9 +134,11 @@ func (d *device) learnedPlant() plant {
 	case d.modulates() && u.flatOut:
 		p.rated = u.most
 	case d.modulates():
-		p.rated = max(u.most, topShare*p.rated)
+		p.rated = max(u.most, topShare*plate)
 	case u.switches || u.flatOut || u.running.value > p.rated:
 		p.rated = u.running.value
+	default:
+		p.rated = max(u.running.value, plate)
 	}
 	return p
 }

@@ -22,3 +22,19 @@ func TestATurnCoversADrawThatIsALittleAboveTheNameplate(t *testing.T) {
 		}
 	}
 }
+
+func TestAScaleForUnderstatedWattsIsNotAppliedToTheNameplate(t *testing.T) {
+	s := newStreet(1)
+	s.SetDevice(0, "T", grid.Device{ID: "D0", Home: "H0", Kind: grid.HeatPump, Rated: 3000})
+	s.reading = func(protocol.Watts) (protocol.Watts, bool) { return 0, false }
+	s.devices[0].transformer.section.calibration.errors[byNameplate] = 1
+	var drawn float64
+	s.flaw = func(_ int, r *protocol.Report) {
+		drawn += 2250.0 / 60
+		r.Power, r.Drawn = 2250, protocol.WattHours(drawn)
+	}
+	s.run(20)
+	h, now := s.view().Heaters[0], s.now.Minute()
+	near(t, "running draw", float64(h.Running(now)), 3000, 100)
+	near(t, "cap", float64(h.Cap(now)), 3000, 100)
+}
