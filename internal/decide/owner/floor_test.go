@@ -21,7 +21,7 @@ func (r *rig) atFloor(minutes int) int {
 }
 
 func TestFirstPlansAloneTakeNoHomeToItsFloor(t *testing.T) {
-	for limit := protocol.Watts(62_000); limit <= 68_000; limit += 2000 {
+	for limit := protocol.Watts(62_000); limit <= 68_000; limit += 1000 {
 		r := newRig(t, 1, 20)
 		r.setLimit(limit)
 		r.run(8 * 60)

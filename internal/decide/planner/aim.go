@@ -18,8 +18,8 @@ const (
 	lowerAims, widestRatio = 4, 16
 	// A worst step that is within one part in closeEnough of what the homes' heat allows is not worth another try, nor is such a gain worth a lower aim.
 	closeEnough = 20
-	// A ladder of aims has so many rungs, each rungRatio times the last.
-	rungs, rungRatio = 8, 1.12
+	// rungRatio is how many times the one below each aim on the ladder is.
+	rungRatio = 1.15
 )
 
 // bestAim returns the best of the offer that aimed at the ask, and those that try gives for other aims.
@@ -36,12 +36,12 @@ func bestAim(order *Order, best Offer, try func(aim protocol.Watts) Offer) Offer
 		}
 		return offer
 	}
-	for aim := order.Ask; best.Firm < order.Ask && 0 < aim && aim < best.most; {
+	for aim := order.Ask; !thinned && best.Firm < order.Ask && 0 < aim && aim < best.most; {
 		aim = min(2*aim, best.most)
 		consider(aim)
 	}
 	low, high := best.Firm, min(could, order.Ask)
-	for i := 0; i < lowerAims && high-best.Firm > high/closeEnough; i++ {
+	for i := 0; !thinned && i < lowerAims && high-best.Firm > high/closeEnough; i++ {
 		// The best aim may be a small part of the highest, so the range is halved by ratio.
 		aim := protocol.Watts(math.Sqrt(float64(max(low, high/widestRatio)) * float64(high)))
 		offer := consider(aim)
@@ -49,10 +49,34 @@ func bestAim(order *Order, best Offer, try func(aim protocol.Watts) Offer) Offer
 			high = aim
 		}
 	}
-	// Which homes must be left out changes with every aim, and no search converges. So every ask tries the same ladder of them.
-	rung := math.Pow(rungRatio, math.Ceil(math.Log(float64(max(best.Firm, best.most/widestRatio, 1)))/math.Log(rungRatio)))
-	for i := 0; thinned && i < rungs && best.Firm < order.Ask && rung < float64(best.most); i, rung = i+1, rung*rungRatio {
-		consider(protocol.Watts(rung))
+	if thinned && best.Firm < order.Ask {
+		if onLadder := bestRung(order.Ask, best.most, try); onLadder.Firm > 0 {
+			return onLadder
+		}
+	}
+	return best
+}
+
+// bestRung returns the offer of the lowest aim on a fixed ladder that meets an ask, or else the best of any.
+//
+// Where homes must be left out, which they are changes with every aim, and no search converges. The ladder does not depend
+// on the ask, and no aim off it counts, so no ask is luckier than another.
+func bestRung(ask, most protocol.Watts, try func(aim protocol.Watts) Offer) (best Offer) {
+	above := func(w protocol.Watts) float64 { return math.Ceil(math.Log(float64(max(w, 1))) / math.Log(rungRatio)) }
+	aim := func(rung float64) protocol.Watts { return protocol.Watts(math.Ceil(math.Pow(rungRatio, rung))) }
+	consider := func(rung float64) {
+		if offer := try(aim(rung)); offer.Firm > best.Firm {
+			best = offer
+		}
+	}
+	lowest, highest := above(most/widestRatio), above(most)
+	from := min(max(above(ask), lowest), highest)
+	for rung := from; rung <= highest && best.Firm < ask; rung++ {
+		consider(rung)
+	}
+	// No offer is more than its aim.
+	for rung := from - 1; rung >= lowest && best.Firm < aim(rung); rung-- {
+		consider(rung)
 	}
 	return best
 }

@@ -16,7 +16,9 @@ import (
 const (
 	// maxSparings bounds how often a round is simulated again with fewer homes, and maxBookings how often it is booked.
 	maxSparings, maxBookings = 8, 2
-	// fewHomes is the share of a transformer's homes that can be left out of its plans, or join them, without upsetting the others'.
+	// One home in oddOneIn can be left out of a transformer's plans without simulating the others again.
+	oddOneIn = 20
+	// fewHomes is the share of a transformer's homes that can join its plans without upsetting the others'.
 	fewHomes = 0.15
 )
 
@@ -28,7 +30,7 @@ func (r *round) simulateWarm() {
 		again = false
 		for i := range r.sites {
 			s := &r.sites[i]
-			if chilled[i] = r.chilled(s); try == maxSparings || float32(len(chilled[i])) <= max(1, fewHomes*float32(s.Homes)) {
+			if chilled[i] = r.chilled(s); try == maxSparings || len(chilled[i]) <= s.Homes/oddOneIn {
 				continue
 			}
 			// The rest may do with the turns that a third of them leave.
@@ -92,20 +94,12 @@ func (s *site) isNewcomer(w compile.Wish) bool {
 
 // crowded reports whether more than a few of some wishes are newcomers'.
 func (s *site) crowded(wishes []compile.Wish) bool {
-	count := len(wishes) - len(slices.DeleteFunc(slices.Clone(wishes), s.isNewcomer))
-	return float32(count) > max(1, 2*fewHomes*float32(s.Homes))
+	return float32(len(s.newcomers(wishes))) > max(1, 2*fewHomes*float32(s.Homes))
 }
 
-// passOver takes out of a booking the newcomers for whom even a first plan has no room, and returns the other wishes that are left.
-func (n *notes) passOver(s *site, booking *ledger.Booking, left []compile.Wish) []compile.Wish {
-	return slices.DeleteFunc(left, func(w compile.Wish) bool {
-		if !s.isNewcomer(w) {
-			return false
-		}
-		n.passedOver = append(n.passedOver, w.Slot)
-		booking.Grants = slices.DeleteFunc(booking.Grants, func(g ledger.Grant) bool { return g.Account == w.Account })
-		return true
-	})
+// newcomers returns those of some wishes that are newcomers'.
+func (s *site) newcomers(wishes []compile.Wish) []compile.Wish {
+	return slices.DeleteFunc(slices.Clone(wishes), func(w compile.Wish) bool { return !s.isNewcomer(w) })
 }
 
 // slack returns how much more a unit's home could go without than it does under its ideal, and stay off its floor.

@@ -16,6 +16,7 @@ import (
 	"northmere.example/rebound/internal/decide/planner/compile"
 	"northmere.example/rebound/internal/decide/planner/constraint"
 	"northmere.example/rebound/internal/model/grid"
+	"northmere.example/rebound/internal/state/ledger"
 	"northmere.example/rebound/protocol"
 )
 
@@ -228,8 +229,19 @@ func (p *Planner) propose(proposals []Proposal, r *round, s *site, all bool) []P
 		wishes, n.touched, n.crowded = slices.DeleteFunc(wishes, s.isNewcomer), true, true
 		proposal, left = r.book(s, wishes)
 	}
-	if r.First {
-		left = n.passOver(s, &proposal.Booking, left)
+	if late := s.newcomers(wishes); all && !r.First && len(late) > 1 && len(late) < len(wishes) && len(left) > 0 {
+		// Their plans are made for their neighbours' new ones, so they follow once those are answered.
+		proposal, left = r.book(s, slices.DeleteFunc(slices.Clone(wishes), s.isNewcomer))
+		for _, w := range late {
+			w.Follows = true
+			left = append(left, w)
+		}
+	}
+	// A newcomer that has no safe plan yet waits for a wave, since another round would do no better.
+	for _, w := range s.newcomers(left) {
+		if !slices.ContainsFunc(proposal.Booking.Grants, func(g ledger.Grant) bool { return g.Account == w.Account }) {
+			n.passedOver = append(n.passedOver, w.Slot)
+		}
 	}
 	if all {
 		n.replanned, n.left = r.now, nil

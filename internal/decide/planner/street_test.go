@@ -44,6 +44,8 @@ type testTransformer struct {
 	homes  []*testHome
 	// peak is its highest load in any minute in which most of its homes were under a cap.
 	peak protocol.Watts
+	// load is its true load in each minute since the evening.
+	load []protocol.Watts
 }
 
 type testHome struct {
@@ -63,6 +65,8 @@ type testHome struct {
 	bursty bool
 	// silent devices neither report nor take plans.
 	silent bool
+	// onePlan means that its devices take no plan after their first.
+	onePlan bool
 }
 
 type testDevice struct {
@@ -209,6 +213,9 @@ func (s *street) minute() {
 			readings = s.meter(readings[0])
 		}
 		s.models.ObserveMeters((s.now + 1).Start(), readings)
+		if s.now >= evening {
+			tr.load = append(tr.load, load)
+		}
 		if total += load; 4*held >= 3*len(tr.homes) {
 			tr.peak = max(tr.peak, load)
 		}
@@ -223,7 +230,7 @@ func (s *street) minute() {
 // deliver has a home's devices take or decline their newest plans.
 func (s *street) deliver(position int, home *testHome) {
 	for _, d := range []*testDevice{&home.heater, &home.battery} {
-		if d.nameplate == nil || home.silent {
+		if d.nameplate == nil || home.silent || home.onePlan && d.plan != nil {
 			continue
 		}
 		account := &s.transformers[position].ledger.Accounts[d.account]

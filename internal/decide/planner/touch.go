@@ -103,7 +103,7 @@ func (p *Planner) sortLeft(now protocol.Minute, position int) (ready, waiting []
 			continue
 		}
 		w := left[i]
-		if w.Account = d.Account; account.Pending() == 0 && d.reachable(account, now) {
+		if w.Account = d.Account; account.Pending() == 0 && d.reachable(account, now) && (!w.Follows || !p.view.unsettled()) {
 			ready = append(ready, w)
 		} else {
 			waiting = append(waiting, w)

@@ -76,6 +76,8 @@ type course struct {
 	enlisted       bool
 	// held means under a cap, and touched that it has been.
 	held, touched bool
+	// rhythm is when it runs, while it is free.
+	rhythm rhythm
 	// heldEarly means that it has been before the time for preheating, when a boost would apply too.
 	heldEarly bool
 	// The rest is about the present step. Deciding means that its cap is open, and refused that one of its bids found no room.

@@ -108,7 +108,7 @@ func (x *Section) blindness(k int) float32 {
 }
 
 // admitBids keeps the strongest bids that fit the transformer. One that does not fit as a turn may fit as the end of a plan.
-func (s *Site) admitBids() {
+func (s *Site) admitBids(k int, elapsed float32) {
 	var drawn, booked float32
 	for i := range s.bids {
 		drawn, booked = drawn+s.bids[i].drawn, booked+s.bids[i].booked
@@ -134,9 +134,10 @@ func (s *Site) admitBids() {
 			continue
 		case drawn+b.drawn <= room && (b.booked == 0 || booked+b.booked <= min(s.bookable, s.underCeiling-leaving)):
 			drawn, booked = drawn+b.drawn, booked+b.booked
-		case b.mayLeave && drawn+u.FreeDraw()-u.idle <= leeway && (!u.held || booked+leaving+u.charged(&b) <= s.underCeiling):
+		case b.mayLeave && drawn+u.FreeDraw()-u.idle <= leeway && (!u.held || booked+leaving+u.charged(&b) <= s.underCeiling) &&
+			(!u.held || b.rescue || !s.fallsInStep(u, k, elapsed)):
 			if u.held {
-				leaving += u.charged(&b)
+				leaving, u.rhythm = leaving+u.charged(&b), u.rhythmFrom(k, elapsed)
 			}
 			b.leaves, b.expected, u.refused = true, max(b.expected, min(u.FreeDraw(), u.Lack*u.Mass/s.hours)-u.idle), true
 			drawn += u.FreeDraw() - u.idle

@@ -123,7 +123,12 @@ func (x *Section) claimAfter(s *Site, u *Unit, k int) (claim, slope float32, wan
 		if step.Cut != nil {
 			later = max(0, x.untilDue(u, step)-1)
 		}
-		return u.Lack - laterShare*u.Full*later/u.Mass, 1 / u.Mass, true
+		claim = u.Lack - laterShare*u.Full*later/u.Mass
+		// It yields to cold homes until they are due. A cut is sized without that, which leaves room for error.
+		if x.mode != Sizing && step.Cut != nil && !step.Ahead() && step.From < step.Cut.Due && !s.starved {
+			claim = min(claim, recovered)
+		}
+		return claim, 1 / u.Mass, true
 	}
 	ahead := u.Drain[min(k+outlookHours, len(u.Drain)-1)]
 	slow := urgency * (1 - measure.Clamp(outlookHours*(u.Full-ahead)/u.Mass, 0, 1))

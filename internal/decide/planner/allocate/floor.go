@@ -7,7 +7,7 @@ import "northmere.example/rebound/internal/decide/planner/measure"
 const (
 	// A home counts as chilled once it has used up floorShare of the way from the deepest that a plan aims for to its floor.
 	// From rescueShare of the way on, it comes before the feeder's ceiling, and most of its transformer's margins.
-	rescueShare, floorShare = 0.1, 0.75
+	rescueShare, floorShare = 0.1, 0.6
 	// First plans may run blind all night. They keep this share more in hand for each hour after the cut, up to mostDrift.
 	drift, mostDrift = 0.025, 0.3
 )
@@ -38,8 +38,8 @@ func (x *Section) Chill(u *Unit, caps []float32) (worst float32) {
 	worst = -u.Floor
 	for k := range x.Steps {
 		hours, limit := x.Steps[k].Hours, caps[k]
-		if k == 0 && u.Following.Holds(0) {
-			limit = u.Following.Caps[0]
+		if k < max(1, u.KeptUntil) && u.Following.Holds(k) {
+			limit = u.Following.Caps[k]
 		}
 		if house.Begin(k); limit != Free {
 			house.RunHeld(limit, house.Drain[k], hours)

@@ -42,13 +42,17 @@ func (x *Section) releaseUnits(s *Site, k int) {
 		return
 	}
 	// One that has just had a turn is known to fit.
-	ready := func(u *Unit) bool { return u.deciding && u.Lack < caughtUp+overdue && (u.On || u.Lack < -holdSwing) }
+	end := step.Elapsed + step.Hours
+	ready := func(u *Unit) bool {
+		return u.deciding && u.Lack < caughtUp+overdue && (u.On || u.Lack < -holdSwing) && !s.fallsInStep(u, k, end)
+	}
 	for s.releases += float32(felt) * step.Hours / measure.Hours(constraint.LeavingTime); s.releases >= 1; s.releases-- {
 		fullest := s.fullest(true, ready)
 		if fullest == nil {
 			s.releases = 1
 			return
 		}
+		fullest.rhythm = fullest.rhythmFrom(k, end)
 		fullest.release()
 	}
 }
@@ -99,7 +103,13 @@ func (x *Section) meetDeadline(s *Site, k int) {
 			}
 		}
 		for kept := int(float32(all)*max(0, left) + s.Offset); held > kept; held-- {
-			s.fullest(felt, func(u *Unit) bool { return u.Movable }).release()
+			elapsed := x.Steps[k].Elapsed
+			next := s.fullest(felt, func(u *Unit) bool { return u.Movable && !s.fallsInStep(u, k, elapsed) })
+			if next == nil {
+				next = s.fullest(felt, func(u *Unit) bool { return u.Movable })
+			}
+			next.rhythm = next.rhythmFrom(k, elapsed)
+			next.release()
 		}
 		left *= 2 // batteries charge at full power once they are free, so they wait as long as they can
 	}
@@ -137,10 +147,7 @@ func (x *Section) isPressed(k int) bool {
 // a short hold. But freed homes heat to the top of their swing, so batteries get twice that time to fill first.
 func (x *Section) overdue(s *Site, step *constraint.Step) float32 {
 	c := step.Cut
-	switch {
-	case x.First:
-		return 0 // hastening homes out takes readings; done blind, it leaves them cycling in step
-	case c == nil:
+	if c == nil {
 		return step.Elapsed
 	}
 	if step.From <= c.End+shortestHold {

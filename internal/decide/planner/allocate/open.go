@@ -38,7 +38,7 @@ func (x *Section) openStep(s *Site, k int, deciding bool) float32 {
 				x.bidToDraw(s, i, k)
 			}
 		}
-		if s.admitBids(); !x.Local {
+		if s.admitBids(k, step.Elapsed); !x.Local {
 			x.auction.enter(s.bids)
 		}
 	}
@@ -58,12 +58,18 @@ func (x *Section) setRoom(s *Site, k int, use *usage) {
 		play = playShare * max(0, s.Harmless[k]-s.Limit)
 	}
 	margin := freeSigmas*measure.Sqrt(use.unforeseen) + x.blindness(k)*free/2
-	s.room, s.doubt = available-use.drawn-max(0, margin-play), max(0, free-max(0, play-margin))
+	// Free thermostats swing as much with no event. If their margins took all that it has to spare, the last held homes would never recover.
+	most := s.Limit
+	if !x.Steps[k].Ahead() {
+		most = marginShare * max(0, available+s.Other[k]-s.Baseline[k])
+	}
+	kept := max(0, margin-play)
+	s.room, s.doubt = available-use.drawn-min(kept, most), min(max(0, free-max(0, play-margin))+max(0, kept-most), most)
 	s.bookable, s.underCeiling = grantable-use.booked, s.Ceiling-s.Other[k]-use.booked-use.catchUp
-	underLimit := min(s.Harmless[k], s.Limit) - s.Other[k] - max(use.drawn, use.lasting)
-	s.lifeline = max(s.room, underLimit-risk.Likely*free)
+	underLimit := min(s.Harmless[k], s.Limit) - s.Withheld[k] - s.Other[k] - max(use.drawn, use.lasting)
+	s.lifeline = max(s.room, underLimit-risk.Likely*min(free, most))
 	if s.leeway = s.room; s.overdue > 0 {
-		s.leeway = max(s.room, underLimit-free)
+		s.leeway = max(s.room, underLimit-min(free, most))
 	}
 	if s.starved {
 		// Those that have been let go can no longer be steered, so their swing is kept in hand.
@@ -153,7 +159,7 @@ func (x *Section) hold(s *Site, u *Unit, k int, limit float32) float32 {
 	if !u.touched {
 		u.debt.Begin()
 	}
-	u.held, u.touched = true, true
+	u.held, u.touched, u.rhythm = true, true, rhythm{}
 	u.debt.Hold(measure.Watts(limit), 0, step.Until-step.From)
 	s.result.Load[k] += (1 - u.Overridden) * draw
 	if step.Cutting {
@@ -171,6 +177,9 @@ func (x *Section) leaveFree(s *Site, u *Unit, k int, use *usage) float32 {
 	if u.held {
 		x.noteEarlyEnd(s, u, k)
 		u.release()
+	}
+	if u.rhythm.pace == 0 && u.Foreseen() {
+		u.rhythm = u.rhythmFrom(k, step.Elapsed)
 	}
 	variance := u.Variance(drain)
 	if use.free += variance; !u.Foreseen() {

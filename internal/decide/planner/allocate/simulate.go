@@ -12,6 +12,8 @@ const (
 	// freeSigmas is the margin kept for free thermostats whose phase is unknown, in standard deviations.
 	// Turns that can wait leave as much again for all the free ones, whose timing may be misjudged.
 	freeSigmas = 1.0
+	// marginShare is the most of what a transformer has to spare in recovery that either margin may take.
+	marginShare = 0.2
 	// pressedSigmas is the swings kept in hand as homes are let go, when the section is pressed.
 	pressedSigmas = 0.3
 	// playShare is the part of a load over the limit, which a transformer would carry anyway, that may stand in for that margin.

@@ -37,6 +37,8 @@ type attempt struct {
 	wished protocol.Schedule
 	// whole means that next is all that was wished.
 	whole bool
+	// bare means that the device has no plan, or one that ends before its home has had a turn.
+	bare bool
 }
 
 // Fit returns the grants that come closest to the wishes under the booking's forecast, and the wishes not fully met.
@@ -62,9 +64,12 @@ func fit(draft *ledger.Draft, l *ledger.Ledger, b *ledger.Booking, wishes []Wish
 	if kept = f.keptFrom < f.keptUntil; !keepRoom {
 		f.keptUntil = 0
 	}
-	for i := range attempts {
-		if attempts[i].next != nil {
-			f.fitTurns(&attempts[i])
+	// Those with no old turns to fall back on go first.
+	for _, bare := range [...]bool{true, false} {
+		for i := range attempts {
+			if a := &attempts[i]; a.next != nil && a.bare == bare {
+				f.fitTurns(a)
+			}
 		}
 	}
 	grants = make([]ledger.Grant, 0, len(wishes))
@@ -85,6 +90,9 @@ func fit(draft *ledger.Draft, l *ledger.Ledger, b *ledger.Booking, wishes []Wish
 func (f *fitter) begin(w Wish) attempt {
 	account := &f.accounts[w.Account]
 	plan, old := *w.Plan, Expected(account, f.now)
+	if old != nil && f.now < old.Start() && old.Start() < f.origin && plan.Caps.At(f.origin) == protocol.Free {
+		return attempt{Wish: w} // it would be held for a minute or two to no purpose, and a withdrawal can still spare it that
+	}
 	if old == nil {
 		plan.Caps, plan.Discharge = f.splice(nil, plan.Caps, f.origin), f.splice(nil, plan.Discharge, f.origin)
 	} else {
@@ -102,7 +110,7 @@ func (f *fitter) begin(w Wish) attempt {
 	if account.AdoptBy(&plan, f.now) < f.origin {
 		return attempt{Wish: w} // plans that it may hold already differ, and only a report can settle which it has
 	}
-	return attempt{Wish: w, next: &plan, old: old, wished: plan.Caps, whole: true}
+	return attempt{Wish: w, next: &plan, old: old, wished: plan.Caps, whole: true, bare: old == nil || ledger.FirstTurn(old, old.CutEnd) >= old.End()}
 }
 
 // chooseSlot names the restart slot nearest to the plan's first turn that the ledger allows, and removes any turn before it.

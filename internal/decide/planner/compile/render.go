@@ -37,6 +37,8 @@ type Wish struct {
 	Slack ledger.WattMinutes
 	// First means that it comes from a round of first plans, which no wave may follow.
 	First bool
+	// Follows means that it must wait until most of its neighbours have answered their plans.
+	Follows bool
 }
 
 // Expected returns the plan that a device will most likely follow, or nil if none is in force.

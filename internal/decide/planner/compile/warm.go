@@ -3,28 +3,64 @@ package compile
 import (
 	"slices"
 
+	"northmere.example/rebound/internal/decide/planner/constraint"
 	"northmere.example/rebound/internal/state/ledger"
 	"northmere.example/rebound/protocol"
 )
 
 // A plan that lacks room for some of its new turns still gives up its old ones, for the next wave's sake.
 // But there may be no next wave, so it keeps as many of the old as hold its home off the floor.
+// One that has too few to keep ends before its home is that cold.
 
 // maxKept bounds the work spent on that.
 const maxKept = 24
 
-// keepWarm gives a trimmed plan back old turns until it owes no more than its wish may. It reports whether the plan is then safe to send.
+// keepWarm mends a trimmed plan until it owes no more than its wish may. It reports whether the plan is then safe to send.
 func (f *fitter) keepWarm(a *attempt) bool {
-	account, plan := a.Account, a.next
-	if f.accounts[account].Nameplate.Battery || slices.Equal(a.wished, plan.Caps) {
+	if f.accounts[a.Account].Nameplate.Battery || slices.Equal(a.wished, a.next.Caps) {
 		return true
 	}
-	most := f.deepest(account, a.wished) + a.Slack
-	if a.old == nil {
-		// Outside a round of first plans, to drop it would stall the waves that are to fill it in.
-		return !a.First || f.deepest(account, plan.Caps) <= most
+	most := f.deepest(a.Account, a.wished) + a.Slack
+	if a.old != nil {
+		if most = max(most, f.deepest(a.Account, a.old.Caps)); f.keepOldTurns(a, most) {
+			return true
+		}
 	}
-	most = max(most, f.deepest(account, a.old.Caps))
+	return f.endSooner(a, most)
+}
+
+// endSooner ends a plan as late as leaves it owing no more than so much, and as the ledger has room for its catching up.
+// It reports whether there is such an end, later than that of the old plan. The device's answer then frees room for a longer one.
+func (f *fitter) endSooner(a *attempt, most ledger.WattMinutes) bool {
+	cold, owes := f.firstOwing(a.Account, a.next.Caps, most)
+	if !owes {
+		return true
+	}
+	earliest := max(f.origin, a.next.Start()) + constraint.FineStep
+	if a.old != nil {
+		earliest = max(earliest, a.old.End()+constraint.FineStep)
+	}
+	if a.First {
+		earliest = max(earliest, a.next.CutEnd) // the promise rests on it
+	}
+	for end := cold; end >= earliest; end -= constraint.FineStep {
+		short := *a.next
+		short.Caps = slices.Clone(short.Caps[:short.Caps.Index(end-1)+1]).Then(end, protocol.Free)
+		short.Restart = min(short.Restart, short.End())
+		if f.deepest(a.Account, short.Caps) > most {
+			continue
+		}
+		if _, fits := f.Try(a.Account, &short); fits {
+			*a.next = short
+			return true
+		}
+	}
+	return false
+}
+
+// keepOldTurns gives a plan back turns of the old one until it owes no more than so much, and reports whether that was enough.
+func (f *fitter) keepOldTurns(a *attempt, most ledger.WattMinutes) bool {
+	account, plan := a.Account, a.next
 	for range maxKept {
 		cold, owes := f.firstOwing(account, plan.Caps, most)
 		if !owes {

@@ -165,7 +165,8 @@ func (s *Store) Foreseen() bool { return s.switches < lostSwitches }
 func (s *Store) Blur() {
 	const overshoot = 0.2 // levels
 	if lack := s.Initial.Lack; s.Band > 0 && s.Raised == nil && max(lack, -lack) <= s.Band+overshoot {
-		s.Initial = State{switches: lostSwitches}
+		// A home that was cooler than that is as much nearer to its bounds.
+		s.Initial, s.Deepest, s.Floor = State{switches: lostSwitches}, s.Deepest-max(0, lack), s.Floor-max(0, lack)
 	}
 }
 
@@ -175,6 +176,16 @@ func (s *Store) Variance(drain float32) float32 {
 		return 0
 	}
 	return drain * max(0, s.Full-drain)
+}
+
+// Cycle returns the hours for which a free thermostat rests and runs. They are zero if it has no such rhythm, or one too quick or too slow to matter.
+func (s *Store) Cycle(drain float32) (rest, run float32) {
+	const leastShare = 0.1
+	if s.Band == 0 || s.exchange > 0 || min(drain, s.Full-drain) < leastShare*s.Full {
+		return 0, 0
+	}
+	swing := 2 * s.Band * s.Mass
+	return swing / drain, swing / (s.Full - drain)
 }
 
 // Under returns the most that it draws under a cap. A device that goes by its nameplate may draw more than its whole turn.

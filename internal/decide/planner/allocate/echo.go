@@ -1,0 +1,45 @@
+package allocate
+
+// A freed thermostat runs to the top of its swing, rests, and runs again. Neighbours that reach the top together come back
+// together, hours later, when no plan holds them. So a home waits to leave until its next run falls where few others do.
+
+// rhythm is when a free thermostat runs. The zero value is a device with none, or one whose timing is unknown.
+type rhythm struct {
+	// middle is that of one run, in hours from the start of the timeline. Pace is its cycles an hour, and swell how far its draw swings either way.
+	middle, pace, swell float32
+}
+
+// rhythmFrom returns the rhythm that a unit would have if it were free from so many hours on, in step k.
+func (u *Unit) rhythmFrom(k int, elapsed float32) rhythm {
+	rest, run := u.Cycle(u.Drain[k])
+	if run == 0 {
+		return rhythm{}
+	}
+	// Its swing is from -Band to Band.
+	wait := rest * (u.Band - u.Lack) / (2 * u.Band)
+	if u.On || u.held && !u.Satisfied {
+		wait = rest + run*(u.Lack+u.Band)/(2*u.Band)
+	}
+	return rhythm{middle: elapsed + wait + run/2, pace: 1 / (rest + run), swell: 2 * u.Full * min(rest, run) / (rest + run)}
+}
+
+// at returns about how far above its mean the device draws at a time.
+func (r rhythm) at(elapsed float32) float32 {
+	cycles := max(elapsed-r.middle, r.middle-elapsed) * r.pace
+	part := cycles - float32(int(cycles))
+	return r.swell * (1 - 4*min(part, 1-part))
+}
+
+// fallsInStep reports whether a unit that left so many hours in, in step k, would come back together with too many
+// of its neighbours: so many that they draw a turn more than their mean.
+func (s *Site) fallsInStep(u *Unit, k int, elapsed float32) bool {
+	own := u.rhythmFrom(k, elapsed)
+	if own.pace == 0 {
+		return false
+	}
+	var crowd float32
+	for other := range s.units {
+		crowd += other.rhythm.at(own.middle)
+	}
+	return crowd > u.Full
+}
