@@ -103,9 +103,16 @@ func (s *site) newcomers(wishes []compile.Wish) []compile.Wish {
 }
 
 // slack returns how much more a unit's home could go without than it does under its ideal, and stay off its floor.
-func (r *round) slack(u *allocate.Unit) ledger.WattMinutes {
+func (r *round) slack(u *allocate.Unit) compile.Course {
+	if !u.Felt {
+		return nil
+	}
 	const wattMinutesInKWh, trusted = 60_000, 0.75 // the ledger's debt is on the low side in the coldest hours
-	return ledger.WattMinutes(trusted * max(0, -r.Chill(u, u.Ideal.Caps)) * u.Mass * wattMinutesInKWh)
+	slack := make(compile.Course, len(r.Steps))
+	for k, levels := range r.Clearances(u, u.Ideal.Caps) {
+		slack[k] = compile.Point{At: r.Steps[k].Until, Energy: ledger.WattMinutes(trusted * max(0, levels) * u.Mass * wattMinutesInKWh)}
+	}
+	return slack
 }
 
 // bookFirst returns the offer to an order, with the first plans that make it good.

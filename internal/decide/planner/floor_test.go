@@ -35,7 +35,7 @@ func callOnce(t *testing.T, limit protocol.Watts, length protocol.Minute) (s *st
 }
 
 func TestALatecomersOnlyPlanTakesNoHomeToItsFloor(t *testing.T) {
-	for length, least := range map[protocol.Minute]protocol.Watts{60: 800, 180: 340} {
+	for length, least := range map[protocol.Minute]protocol.Watts{60: 800, 180: 300} {
 		s, firm := callOnce(t, 49_000, length)
 		var chilled int
 		for home := range s.eachHome {

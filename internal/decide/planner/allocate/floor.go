@@ -1,6 +1,10 @@
 package allocate
 
-import "northmere.example/rebound/internal/decide/planner/measure"
+import (
+	"iter"
+
+	"northmere.example/rebound/internal/decide/planner/measure"
+)
 
 // A home that falls to its comfort floor runs there whatever its plan says, and the ledger has booked no room for that.
 
@@ -32,28 +36,44 @@ func (x *Section) Chill(u *Unit, caps []float32) (worst float32) {
 	if !u.Felt || caps == nil {
 		return 0
 	}
-	house := u.Store
-	house.State = house.Initial
-	already := house.Debt(0) + leastAllowed
 	worst = -u.Floor
-	for k := range x.Steps {
-		hours, limit := x.Steps[k].Hours, caps[k]
-		if k < max(1, u.KeptUntil) && u.Following.Holds(k) {
-			limit = u.Following.Caps[k]
+	for k, clearance := range x.Clearances(u, caps) {
+		if u.capIn(caps, k) == 0 { // in a turn it gets all that a plan can give
+			worst = max(worst, -clearance)
 		}
-		if house.Begin(k); limit != Free {
-			house.RunHeld(limit, house.Drain[k], hours)
-			if limit == 0 { // in a turn it gets all that a plan can give
-				worst = max(worst, house.Debt(k)-max(x.towardsFloor(u, floorShare, 0.5, k), already))
-			}
-			continue
-		}
-		if k > 0 && caps[k-1] != Free {
-			house.Release()
-		}
-		house.RunFree(house.Drain[k], hours)
 	}
 	return worst
+}
+
+// Clearances yields, for each step, the levels by which a home could be colder as it ends than some caps leave it.
+func (x *Section) Clearances(u *Unit, caps []float32) iter.Seq2[int, float32] {
+	return func(yield func(int, float32) bool) {
+		house := u.Store
+		house.State = house.Initial
+		already := house.Debt(0) + leastAllowed
+		for k := range x.Steps {
+			house.Begin(k)
+			if hours, limit := x.Steps[k].Hours, u.capIn(caps, k); limit != Free {
+				house.RunHeld(limit, house.Drain[k], hours)
+			} else {
+				if k > 0 && u.capIn(caps, k-1) != Free {
+					house.Release()
+				}
+				house.RunFree(house.Drain[k], hours)
+			}
+			if !yield(k, max(x.towardsFloor(u, floorShare, 0.5, k), already)-house.Debt(k)) {
+				return
+			}
+		}
+	}
+}
+
+// capIn returns a unit's cap in step k, if some caps replace its plan as soon as they may.
+func (u *Unit) capIn(caps []float32, k int) float32 {
+	if k < max(1, u.KeptUntil) && u.Following.Holds(k) {
+		return u.Following.Caps[k]
+	}
+	return caps[k]
 }
 
 // Chills reports whether some caps would take a home near its floor, and nearer than the plan that it follows does.

@@ -34,7 +34,7 @@ type Wish struct {
 	// Near means that its last cut is near enough for its restart slot to be moved out of it.
 	Near bool
 	// Slack is how much more its home could go without than it does under the plan, and stay off its floor.
-	Slack ledger.WattMinutes
+	Slack Course
 	// First means that it comes from a round of first plans, which no wave may follow.
 	First bool
 	// Follows means that it must wait until most of its neighbours have answered their plans.

@@ -15,23 +15,47 @@ import (
 // maxKept bounds the work spent on that.
 const maxKept = 24
 
+// Course is an amount of energy over time. It is straight between its points, and zero after the last.
+type Course []Point
+
+// Point is a Course's value as a minute begins.
+type Point struct {
+	At     protocol.Minute
+	Energy ledger.WattMinutes
+}
+
+func (c Course) at(m protocol.Minute) ledger.WattMinutes {
+	i, found := slices.BinarySearchFunc(c, m, func(p Point, m protocol.Minute) int { return int(p.At - m) })
+	switch {
+	case i == len(c):
+		return 0
+	case found || i == 0:
+		return c[i].Energy
+	}
+	from, to := c[i-1], c[i]
+	return from.Energy + (to.Energy-from.Energy)*ledger.WattMinutes(m-from.At)/ledger.WattMinutes(to.At-from.At)
+}
+
+// allowance returns the most that a device may owe as a minute begins.
+type allowance func(protocol.Minute) ledger.WattMinutes
+
 // keepWarm mends a trimmed plan until it owes no more than its wish may. It reports whether the plan is then safe to send.
 func (f *fitter) keepWarm(a *attempt) bool {
 	if f.accounts[a.Account].Nameplate.Battery || slices.Equal(a.wished, a.next.Caps) {
 		return true
 	}
-	most := f.deepest(a.Account, a.wished) + a.Slack
+	var old Course
 	if a.old != nil {
-		if most = max(most, f.deepest(a.Account, a.old.Caps)); f.keepOldTurns(a, most) {
-			return true
-		}
+		old = f.debts(a.Account, a.old.Caps)
 	}
-	return f.endSooner(a, most)
+	wished := f.debts(a.Account, a.wished)
+	most := func(m protocol.Minute) ledger.WattMinutes { return max(wished.at(m)+a.Slack.at(m), old.at(m)) }
+	return a.old != nil && f.keepOldTurns(a, most) || f.endSooner(a, most)
 }
 
 // endSooner ends a plan as late as leaves it owing no more than so much, and as the ledger has room for its catching up.
 // It reports whether there is such an end, later than that of the old plan. The device's answer then frees room for a longer one.
-func (f *fitter) endSooner(a *attempt, most ledger.WattMinutes) bool {
+func (f *fitter) endSooner(a *attempt, most allowance) bool {
 	cold, owes := f.firstOwing(a.Account, a.next.Caps, most)
 	if !owes {
 		return true
@@ -47,7 +71,7 @@ func (f *fitter) endSooner(a *attempt, most ledger.WattMinutes) bool {
 		short := *a.next
 		short.Caps = slices.Clone(short.Caps[:short.Caps.Index(end-1)+1]).Then(end, protocol.Free)
 		short.Restart = min(short.Restart, short.End())
-		if f.deepest(a.Account, short.Caps) > most {
+		if _, owes := f.firstOwing(a.Account, short.Caps, most); owes {
 			continue
 		}
 		if _, fits := f.Try(a.Account, &short); fits {
@@ -59,7 +83,7 @@ func (f *fitter) endSooner(a *attempt, most ledger.WattMinutes) bool {
 }
 
 // keepOldTurns gives a plan back turns of the old one until it owes no more than so much, and reports whether that was enough.
-func (f *fitter) keepOldTurns(a *attempt, most ledger.WattMinutes) bool {
+func (f *fitter) keepOldTurns(a *attempt, most allowance) bool {
 	account, plan := a.Account, a.next
 	for range maxKept {
 		cold, owes := f.firstOwing(account, plan.Caps, most)
@@ -97,18 +121,19 @@ func (f *fitter) withOldTurn(plan, old *protocol.Plan, before protocol.Minute) p
 	return plan.Caps
 }
 
-// deepest returns the most that a device would owe under some caps.
-func (f *fitter) deepest(account int, caps protocol.Schedule) (most ledger.WattMinutes) {
-	for _, owed := range f.accounts[account].Debts(caps, f.Normal(account), f.now) {
-		most = max(most, owed)
+// debts returns what a device would owe under some caps.
+func (f *fitter) debts(account int, caps protocol.Schedule) Course {
+	debts := Course{{f.now, f.accounts[account].Owes(f.now)}}
+	for m, owed := range f.accounts[account].Debts(caps, f.Normal(account), f.now) {
+		debts = append(debts, Point{m, owed})
 	}
-	return most
+	return debts
 }
 
-// firstOwing returns the end of the first hold after which a device would owe more than so much, if there is one.
-func (f *fitter) firstOwing(account int, caps protocol.Schedule, most ledger.WattMinutes) (protocol.Minute, bool) {
+// firstOwing returns the end of the first hold after which a device would owe more than it may, if there is one.
+func (f *fitter) firstOwing(account int, caps protocol.Schedule, most allowance) (protocol.Minute, bool) {
 	for m, owed := range f.accounts[account].Debts(caps, f.Normal(account), f.now) {
-		if owed > most {
+		if caps.At(m-1) == 0 && owed > most(m) {
 			return m, true
 		}
 	}
