@@ -93,9 +93,37 @@ What remains over the limit is the lost plans' own: nothing revises them, and th
 Not built: replacing each lost plan with a booked hold, which the reconciler then withdraws in turns. It should mend both, but each hold needs a restart slot that fits beside plans that nobody knows.
 An excluded home still goes by the present load, since it cannot wait for hours.
 
+## A cancel beside a cut that stands
+
+Turns were given down to the bare promise. They now leave it 6%, the expected overrides, 50 W a heater and any lull in the thermostats' load, and count overridden homes as free.
+On 1,200 simulated homes, frozen, the worst quarter of an hour over four mixes of asks and two seeds was 96% of the standing promise with the margins alone, and is 109% with overridden homes counted.
+
+I first tried to bring every home within an even share of the standing cut. But the warmest homes rightly bear more, so up to 58 of 200 stayed outstanding. A wave now records the homes that only the promise holds.
+
+## Losing room in a freeze
+
+`derated`'s 60 transformers, with a patched build that freezes the shards 30 minutes into the cut. Each cell is transformers with added overload; energy over the limit as a share of the twins'; and recovery in minutes. Two seeds where two are given.
+
+| | Before | Now |
+|---|---|---|
+| Nothing else happens | 0, 0; 17%, 0%; 307, 357 | 1, 0; 64%, 0%; 308, 348 |
+| A quarter of the homes override | 1, 1; 13%, 50%; 293, 327 | 0, 0; 11%, 2%; 323, 334 |
+| 40 are derated to 85% | 11, 7; 563%, 492%; 574, never | 4, 0; 147%, 78%; 593, 579 |
+| 12 are derated to 75% | 4, 4; 270%, 315%; 278, 320 | 3, 3; 261%, 305%; 303, 331 |
+| `electric-cars` | 13; 157%; never | 3; 92%; 392 |
+
+| Option | Result |
+|---|---|
+| Let the planner run in a freeze, for recovery only | Not built. An operator freezes because its plans or data are not trusted |
+| Give lost turns back in the cut too | The firm cut fell from 1.09 to 0.75 kW a home, under the 0.77 admitted. Dropped |
+| A reserve of three standard deviations, as elsewhere | A quiet night went from 17% to 157%, and failed `recovery`. No plan can end later, so each turn taken for a margin came back as catching up with no cap |
+| 1.4 | The wave of overrides failed `recovery` |
+| 0.7. Chosen | The table above. The cost is more time just over the limit on a quiet night |
+| Judge a street too tight for turns by its next 2, 3, 4 or 6 hours | With 2, `electric-cars` has 6 added overloads, and with 4 it has 1, but homes behind the 75% derating then take 440 to 540 minutes. 3 is chosen |
+
 ## What is still wrong
 
-In a freeze nothing replans around overrides or a wrong forecast, and a few transformers get added overload.
+A deep derating in a freeze still adds overload on a few transformers. Houses that are all alike come back in step some hours after a wave of overrides, or after being let go.
 
 Derated to 45 kW in a freeze, the street is below its normal draw and no turn fits. Taking the turns away left homes off for hours, so they are now freed a few at a time, up to the no-event peak of about 40 kW.
 Turning their turns into free minutes before trimming them drew 60 kW. Trimming first drew 55 kW, because freed homes run on after the ledger has them caught up. Allowing 90 minutes for that, also for homes that caught up a while ago, gives 40 kW.

@@ -116,7 +116,7 @@ func TestCancelBeforeTheStartLeavesNoCutInAnyPlan(t *testing.T) {
 }
 
 func TestCancelInPreheatingFreesHomesAsThereIsRoomAndCountsTheRest(t *testing.T) {
-	eachObstacle(t, func(t *testing.T, r *rig, order shard.Order, obstruct func()) {
+	test := func(t *testing.T, r *rig, order shard.Order, obstruct func()) {
 		obstruct()
 		r.endCut(order)
 		room := r.state.Transformers[0].Limit - 66_000 + roomForPumps
@@ -134,7 +134,25 @@ func TestCancelInPreheatingFreesHomesAsThereIsRoomAndCountsTheRest(t *testing.T)
 		if left := r.outstanding(schema.OutstandingQuery{}); !left.InForce() {
 			t.Errorf("after two hours, outstanding: %+v", left)
 		}
-	})
+	}
+	eachObstacle(t, test)
+	for name, obstacle := range obstacles {
+		t.Run(name+" on the tightest street that preheats", func(t *testing.T) {
+			r, order := newTightestPreheatingStreet(t)
+			test(t, r, order, func() { obstacle(r) })
+		})
+	}
+}
+
+// newTightestPreheatingStreet is newStreet with too little room for all its homes at once, and most of them held for preheating.
+func newTightestPreheatingStreet(t *testing.T) (*rig, shard.Order) {
+	for limit := protocol.Watts(66_000); limit-66_000+roomForPumps < 20*pump; limit += 2000 {
+		if r, order := newStreet(t, limit); r.heldHomes(r.minute(0), order.Start) > 10 {
+			return r, order
+		}
+	}
+	t.Fatal("no tight street preheats")
+	return nil, shard.Order{}
 }
 
 // heldHomes counts the homes whose stored plans allow them no heat at some time between two minutes.

@@ -125,3 +125,21 @@ func TestReleaseBeforeTheStartTakesNoNeighbourToItsFloor(t *testing.T) {
 		}
 	}
 }
+
+func TestFreezeAfterARestoreEndsNoPlanOfALostEventEarly(t *testing.T) {
+	r := newRig(t, 1, 20)
+	r.run(120)
+	backup := roundTrip(t, r.state)
+	r.admit(1, 10, 120, 1500)
+	r.run(3)
+	ends := map[*home]protocol.Minute{}
+	r.each(func(h *home) { ends[h] = h.heater.Plan().End() })
+	r.restoreTo(backup)
+	r.freeze()
+	r.run(5)
+	r.each(func(h *home) {
+		if plan := h.heater.Plan(); plan.End() != ends[h] {
+			t.Fatalf("%s was to be let go %d minutes later, and holds %v", h.id, ends[h]-plan.End(), plan)
+		}
+	})
+}

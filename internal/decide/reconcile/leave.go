@@ -100,6 +100,10 @@ func (r *Reconciler) leaver(account int, p part) *leaver {
 		return l
 	}
 	made, served := r.cutMade(old, l.From)
+	if l.amends && !served {
+		l.keepsEnd = true // a restore has lost its event, so its plan runs its course
+		return l
+	}
 	warm := r.borrowFeeder().warm(a.Slot)
 	l.turnless = !l.Shared && !served && warm
 	l.unpaced = !l.Shared && !served && made.Start > r.Now && len(r.feeder.heaters) <= tinyFeeder
