@@ -79,3 +79,23 @@ func TestAnAnnouncedResetEndsNoOverrideOrRelease(t *testing.T) {
 		})
 	}
 }
+
+func TestAnOverrideOutlastsTheThermostatThatItWasMadeOn(t *testing.T) {
+	c := &twoShards{rig: newRig(t, 1, 20), other: newRig(t, 0, 0), drawn: map[*home]float64{}, version: 100}
+	c.order = c.rig.order(1)
+	c.order.AskPerHome = 10_000
+	c.decide(c.order)
+	c.run(15)
+	h := c.held()
+	h.heater.Override(c.timer(), 0)
+	c.run(1)
+	successor := c.replace(h)
+	for c.minute(0) < c.order.End {
+		if c.run(1); successor.heater.Mode() == protocol.ModePlan {
+			t.Fatalf("%d minutes into the cut, the new one is held by %+v", c.minute(0)-c.order.Start, successor.heater.Plan())
+		}
+	}
+	if overriding := c.view(owner.Query{EventStatus: 1}).EventStatus.Homes.Overriding; overriding != 1 {
+		t.Errorf("%d homes overrode", overriding)
+	}
+}

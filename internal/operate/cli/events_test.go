@@ -66,3 +66,14 @@ func TestWatchSaysWhenShardsAreLeftOut(t *testing.T) {
 		}).run("event watch 1", "Incomplete: 2 shards did not answer")
 	}
 }
+
+func TestACancelByNumberNeedsNoListOfEvents(t *testing.T) {
+	scripted(t, func(w http.ResponseWriter, r *http.Request) {
+		if r.URL.Path == "/v1/events" {
+			w.WriteHeader(http.StatusTeapot) // so that the client gives up at once
+			fmt.Fprint(w, `{"code":"unavailable","message":"too many reads"}`)
+			return
+		}
+		fmt.Fprint(w, `{"event":{"id":7,"cancelled":true}}`)
+	}).run("event cancel 7 --yes", "Event 7 is cancelled")
+}

@@ -1,17 +1,23 @@
 package cli
 
 import (
+	"context"
 	"fmt"
 	"slices"
 	"strconv"
 	"strings"
+	"time"
 
 	"northmere.example/rebound/protocol"
 	"northmere.example/rebound/schema"
 )
 
-// byNumber, before a number, says that it is not a name.
-const byNumber = "id:"
+const (
+	// byNumber, before a number, says that it is not a name.
+	byNumber = "id:"
+	// listPatience is how long a number waits to be compared with the names. A flood of reads must not hold up a cancel.
+	listPatience = 3 * time.Second
+)
 
 // findEvent returns the event with a number, or the newest with a name. An empty name gives zero.
 func (s *session) findEvent(name string) (protocol.EventID, error) {
@@ -24,8 +30,13 @@ func (s *session) findEvent(name string) (protocol.EventID, error) {
 	if name == "" || marked && number > 0 {
 		return number, nil
 	}
-	events, err := s.Events(s.ctx)
-	if err != nil {
+	ctx, cancel := context.WithCancel(s.ctx)
+	defer cancel()
+	if number > 0 {
+		defer time.AfterFunc(listPatience, cancel).Stop()
+	}
+	events, err := s.Events(ctx)
+	if err != nil && (number == 0 || s.ctx.Err() != nil) {
 		return 0, err
 	}
 	named, repeated := s.newestNamed(events, name)

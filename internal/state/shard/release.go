@@ -78,11 +78,15 @@ func (f *FreeHome) apply(a *applier) error {
 	return nil
 }
 
-// joinRelease leaves a device that is new to a home out of every plan, for as long as the home has been released.
+// joinRelease leaves a device that is new to a home out of every plan, for as long as the home has been released,
+// or its resident has overridden a device that this one may replace.
 func (a *applier) joinRelease(home *Home, d *Device) {
 	for _, slot := range home.Devices {
 		if until := a.Devices[slot].ReleasedUntil; until > a.now {
 			d.ReleasedUntil, d.OverriddenUntil = max(d.ReleasedUntil, until), max(d.OverriddenUntil, until)
+		}
+		if other := &a.Devices[slot]; other.FreedUntil() > a.now && isBattery(&other.Device) == isBattery(&d.Device) {
+			d.OverriddenUntil = max(d.OverriddenUntil, other.FreedUntil())
 		}
 	}
 }
