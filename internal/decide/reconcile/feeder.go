@@ -38,13 +38,13 @@ func NewFeeder(state *shard.State, section int32, outlook *forecast.Outlook, now
 			h := &t.Heaters[j]
 			f.heaters[h.Slot] = h
 			if plan := expected(state, h.Slot, now); plan != nil && !h.Disobeys {
-				f.count(plan, h.NoEvent)
+				f.count(asUsed(state.Account(h.Slot), plan.Caps, h, now), h.NoEvent)
 				f.countRelease(state.Account(h.Slot), plan.Caps, h)
 			}
 		}
 		for j := range t.Batteries {
 			if plan := expected(state, t.Batteries[j].Slot, now); plan != nil {
-				f.count(plan, func(protocol.Minute) protocol.Watts { return 0 })
+				f.count(plan.Caps, func(protocol.Minute) protocol.Watts { return 0 })
 				f.countSupply(state, plan, &t.Batteries[j])
 			}
 		}
@@ -115,11 +115,22 @@ func coincidence(outlook *forecast.Outlook, now protocol.Minute) protocol.Watts 
 	return protocol.Watts(sigmas * math.Sqrt(variance) * max(0, 1-heaters/constraint.SmallFeeder))
 }
 
-// count puts a plan's caps in place of what its device would draw with no event.
-func (f *Feeder) count(plan *protocol.Plan, noEvent func(protocol.Minute) protocol.Watts) {
-	for i, step := range plan.Caps {
-		for m := max(step.From, f.from); step.Watts != protocol.Free && m < plan.Caps[i+1].From; {
-			until := min(plan.Caps[i+1].From, (m/forecast.BlockMinutes+1)*forecast.BlockMinutes)
+// asUsed returns a heater's caps with none in the part of each turn by which its house is warm. It then draws as it would with no plan.
+func asUsed(a *ledger.Account, caps protocol.Schedule, h *forecast.Heater, now protocol.Minute) protocol.Schedule {
+	used := caps
+	for i, step := range caps {
+		if step.Watts >= h.Cap(now) && !h.Blind && h.Heard != 0 && caps[i+1].From > now {
+			used = fill(used, spellOf(a, h, caps, now, max(step.From, now)).runsUntil, caps[i+1].From, protocol.Free)
+		}
+	}
+	return used
+}
+
+// count puts some caps in place of what their device would draw with no event.
+func (f *Feeder) count(caps protocol.Schedule, noEvent func(protocol.Minute) protocol.Watts) {
+	for i, step := range caps {
+		for m := max(step.From, f.from); step.Watts != protocol.Free && m < caps[i+1].From; {
+			until := min(caps[i+1].From, (m/forecast.BlockMinutes+1)*forecast.BlockMinutes)
 			f.take(m, until, step.Watts-noEvent(m))
 			m = until
 		}

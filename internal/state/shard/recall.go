@@ -267,15 +267,14 @@ func (r Recall) deepens(account *ledger.Account, plan *protocol.Plan, part Exces
 }
 
 // Hastened appends the parts of a plan in which its home could recover sooner than it does, now that a cut has ended early.
-// Pacing a recovery is the planner's work, so there are none unless the planner is shut out, or has nothing to do with the home.
+// Pacing a recovery is the planner's work, so there are none once it has given the home a plan, unless it is shut out.
 func (s *State) Hastened(found []Excess, slot grid.Slot, plan *protocol.Plan, now protocol.Minute) []Excess {
 	d := &s.Devices[slot]
 	for _, r := range d.Recalls {
 		if r.Until <= now {
 			continue
 		}
-		e := s.Event(r.Event)
-		if planned := r.Replanned || e != nil && e.cuts() && s.InScope(&e.Order, d.Transformer); planned && !s.Frozen && !s.Barred(s.Transformers[d.Transformer], now) {
+		if r.Replanned && !s.Frozen && !s.Barred(s.Transformers[d.Transformer], now) {
 			continue
 		}
 		for _, part := range s.recalledParts(d, r, plan, now+Notice) {
