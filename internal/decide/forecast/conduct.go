@@ -12,7 +12,7 @@ const (
 	// obedientMinutes held while cold win trust back. So does retryAfter, since one that is not counted on gets few plans.
 	obedientMinutes, retryAfter protocol.Minute = 30, 7 * 24 * 60
 	// unusedMinutes of a turn, beyond its compressor's rest, show that its cap is too low.
-	unusedMinutes = 3
+	unusedMinutes, usualRest = 3, 5
 	// A heater has stopped if it leaves a cold house for coldMinutes, or skips the heat of idleSwings whole deadbands.
 	coldMinutes, idleSwings = 20, 3
 	// coolingWeather is the outdoor temperature below which nothing is taken to be cooling.
@@ -71,7 +71,7 @@ func (d *device) watchConduct(now protocol.Instant, plan *protocol.Plan) {
 	// Its own figure for its watts may be half too high.
 	const overstated = 1.5
 	c.judge(now.Minute(), capped && !off && power > overstated*float32(limit), limit == 0 && off && cold, power, float32(limit))
-	d.watchTurn(float32(limit), off, cold && !d.thermometer.Blind())
+	d.watchTurn(now, float32(limit), off, cold && !d.thermometer.Blind())
 
 	started := !off && c.idleFor > 0
 	free := !capped && d.Mode != protocol.ModeFallback
@@ -100,13 +100,20 @@ func (d *device) watchConduct(now protocol.Instant, plan *protocol.Plan) {
 }
 
 // watchTurn takes a turn that a cold house leaves unused as evidence that its cap is too low.
-func (d *device) watchTurn(limit float32, off, cold bool) {
-	u := &d.unit
-	if count(&d.conduct.unusedFor, limit > 0 && off && cold) > protocol.Minute(d.rest)+unusedMinutes {
-		u.refused, d.conduct.unusedFor = max(u.refused, limit), 0
+func (d *device) watchTurn(now protocol.Instant, limit float32, off, cold bool) {
+	u, c, rest := &d.unit, &d.conduct, protocol.Minute(d.rest)
+	// A long rest may have passed before the turn began, and must not outlast every turn.
+	unused := count(&c.unusedFor, limit > 0 && off && cold && !c.stopped)
+	if unused > min(rest, usualRest)+unusedMinutes && c.idleFor >= rest+unusedMinutes {
+		u.refused, c.unusedFor = max(u.refused, limit), 0
 	}
-	if limit > 0 && limit <= u.refused && !off && d.conduct.idleFor == 0 {
+	switch running := !off && c.idleFor == 0; {
+	case u.refused >= d.highestGuess():
+		u.refused, c.stopped = 0, true
+	case running && limit > 0 && limit <= u.refused:
 		u.refused = 0
+	case running && u.refused >= d.highestStage() && d.undisturbed(now):
+		u.refused = 0 // it shows what it draws, so no guess is needed
 	}
 }
 

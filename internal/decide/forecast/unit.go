@@ -175,16 +175,38 @@ func (d *device) fullCap(stripsOnly bool) float32 {
 	}
 	// A device runs only under a cap that covers all of its draw, however little that is over its nameplate.
 	if !stripsOnly && !u.stripsOnly && u.most > needs {
-		const grain = 50 // watts, so that the cap does not follow every reading
-		needs = grain * float32(math.Ceil(float64(u.most)/grain))
+		needs = roundCap(u.most)
 	}
 	// It goes by its own figures, which may be any of these.
 	for _, next := range [...]float32{n.rated, (1 + sameLevel) * u.most, n.strips, n.most()} {
-		if needs <= u.refused {
+		if whole(needs) <= u.refused {
 			needs = max(needs, next)
 		}
 	}
-	return needs
+	if whole(needs) > u.refused {
+		return needs
+	}
+	// Only a guess is left. Each costs a cold house a turn, so the steps grow.
+	return min(roundCap(u.refused+max(u.refused/4, u.refused-d.highestStage())), d.highestGuess())
+}
+
+// whole returns a cap as a plan has it.
+func whole(watts float32) float32 { return float32(protocol.Watts(watts)) }
+
+// roundCap rounds a cap up, so that it does not follow every reading.
+func roundCap(watts float32) float32 {
+	const grain = 50
+	return grain * float32(math.Ceil(float64(watts)/grain))
+}
+
+// highestStage returns the highest cap that its nameplate or its readings give a reason for.
+func (d *device) highestStage() float32 {
+	return whole(max(d.nameplate.most(), (1+sameLevel)*d.unit.most))
+}
+
+// highestGuess returns the highest cap that is tried. A heater that leaves even that unused has stopped.
+func (d *device) highestGuess() float32 {
+	return roundCap(max(wrongestNameplate*d.nameplate.rated, 1.5*d.highestStage()))
 }
 
 // leastCap returns the least cap under which a modulating unit is sure to heat, and else zero.

@@ -2,6 +2,7 @@ package forecast
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 
 	"northmere.example/rebound/internal/model/grid"
@@ -37,4 +38,43 @@ func TestAScaleForUnderstatedWattsIsNotAppliedToTheNameplate(t *testing.T) {
 	h, now := s.view().Heaters[0], s.now.Minute()
 	near(t, "running draw", float64(h.Running(now)), 3000, 100)
 	near(t, "cap", float64(h.Cap(now)), 3000, 100)
+}
+
+func TestEveryTurnThatIsRefusedLeadsToALargerOneUntilTheHeaterIsTakenToBeOff(t *testing.T) {
+	for _, nameplate := range []grid.Device{{Rated: 2800}, {Rated: 3000, Strips: 7500}, {Rated: 3000, MinRest: 20 * protocol.OneMinute}} {
+		s := newStreet(1)
+		nameplate.ID, nameplate.Home, nameplate.Kind = "D0", "H0", grid.HeatPump
+		s.SetDevice(0, "T", nameplate)
+		s.flaw = func(_ int, r *protocol.Report) {
+			r.Power, r.Drawn, r.Indoor, r.Mode = 0, 0, 1850-protocol.CentiC(r.Sequence), protocol.ModePlan
+		}
+		var refused []protocol.Watts
+		for h := s.view().Heaters[0]; !h.Disobeys; h = s.view().Heaters[0] {
+			now := s.now.Minute()
+			if slices.Contains(refused, h.Cap(now)) || len(refused) > 6 {
+				t.Fatalf("%+v has refused %v, and is offered %d W", nameplate, refused, h.Cap(now))
+			}
+			refused = append(refused, h.Cap(now))
+			s.plan = &protocol.Plan{Caps: protocol.Schedule{}.Then(now, 0).Then(now+20, h.Cap(now)).Then(now+35, 0)}
+			s.run(36)
+		}
+		if turn := s.view().Heaters[0].Cap(s.now.Minute()); slices.Max(refused) < 4*nameplate.Rated || turn != nameplate.Rated {
+			t.Errorf("%+v was given up after %v, and is taken to need %d W", nameplate, refused, turn)
+		}
+	}
+}
+
+func TestAGuessAtWhatAHeaterNeedsIsDroppedOnceItRunsFreely(t *testing.T) {
+	s := newStreet(1)
+	s.flaw = func(_ int, r *protocol.Report) {
+		r.Power, r.Drawn, r.Indoor, r.Mode = 0, 0, 1850-protocol.CentiC(r.Sequence), protocol.ModePlan
+	}
+	s.plan = &protocol.Plan{Caps: protocol.Schedule{}.Then(s.now.Minute(), 2*heaterWatts)}
+	s.run(10)
+	if turn := s.view().Heaters[0].Cap(s.now.Minute()); turn <= 2*heaterWatts {
+		t.Fatalf("its next turn is of %d W", turn)
+	}
+	s.flaw, s.plan = func(int, *protocol.Report) {}, nil
+	s.run(6 * 60)
+	near(t, "its turn, once it is switched on again", float64(s.view().Heaters[0].Cap(s.now.Minute())), heaterWatts, 0)
 }

@@ -37,7 +37,7 @@ func (s *section) forecastIsOld(index int32) bool {
 // watchHeadroom lists the transformers whose room has shrunk while no planner looks after them.
 func (s *section) watchHeadroom() {
 	for _, index := range s.members {
-		if s.headroomFell(index) {
+		if s.outgrown(index) || s.headroomFell(index) {
 			s.owner.list(index, false)
 		}
 	}
@@ -84,7 +84,7 @@ func (o *Owner) plainForecast(t *shard.Transformer) ledger.Booking {
 	for i := range expected.Heaters {
 		if account := t.Ledger.Find(expected.Heaters[i].Slot); account >= 0 {
 			h := &expected.Heaters[i]
-			booking.Normal[account], booking.Running[account] = h.Normal(now), ledger.RunningOf(t.Ledger.Accounts[account].Nameplate, max(h.Cap(now), h.Running(now)))
+			booking.Normal[account], booking.Running[account] = h.Normal(now), ledger.RunningOf(t.Ledger.Accounts[account].Nameplate, h.Cap(now), h.Running(now))
 		}
 	}
 	return booking

@@ -148,7 +148,7 @@ func (s *section) booked(book *shard.Book, result *shard.Result) {
 	if result.Err == nil {
 		for i := range book.Parts {
 			part := &book.Parts[i]
-			if o.transformers[part.Transformer].tracedUntil = 0; book.Withdrawal && part.Booking.Normal != nil {
+			if o.transformers[part.Transformer].tracedUntil = 0; book.Withdrawal && part.Booking.Running != nil {
 				o.list(part.Transformer, false) // turns may no longer fit under the new forecast
 			}
 		}

@@ -179,7 +179,13 @@ func (s *section) withdraw() {
 		t.due = false
 		street := o.street(index)
 		work, bare := o.review(index), o.lacksForecast(street.Transformer) || s.forecastIsOld(index) || s.headroomFell(index)
-		if !work && !bare {
+		if work || s.unwatched(index) {
+			street.Forecast.Running, street.Cramped = s.needs(index)
+		}
+		if len(street.Cramped) > 0 {
+			work, t.listed = true, true
+		}
+		if !work && !bare && street.Forecast.Running == nil {
 			continue
 		}
 		if l := &street.Transformer.Ledger; bare || l.Headroom.Until() < l.End() || l.Headroom.Until() <= street.Now {
@@ -192,7 +198,7 @@ func (s *section) withdraw() {
 			part.Booking.Grants = s.issue(book, index, o.reconciler.Withdraw(street), 0)
 			book.Needed = appendNewest(book.Needed, &street.Transformer.Ledger, part.Booking.Grants, o.reconciler.Needed())
 		}
-		if len(part.Booking.Grants) > 0 || bare && part.Booking.Normal != nil {
+		if len(part.Booking.Grants) > 0 || bare && part.Booking.Normal != nil || part.Booking.Normal == nil && part.Booking.Running != nil {
 			book.Parts, t.wavedAt, t.waves = append(book.Parts, part), o.now, t.waves+1
 			book.Events = appendEvents(book.Events, part.Booking.Grants)
 		}

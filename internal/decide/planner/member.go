@@ -83,6 +83,8 @@ func (r *round) addUnit(s *site, index int, d *Device, burden float32, describe 
 	m.stale = s.outdates(m.plan, enrolment, d, r.Origin())
 	// A resident may turn the heat down so far that the plan's floor is too low.
 	m.stale = m.stale || m.plan != nil && m.plan.FloorBelow > u.FloorBelow
+	// It may have shown since that it needs more than its turns give.
+	m.stale = m.stale || m.plan != nil && u.Felt && !u.Divisible() && ledger.HasShortTurn(m.plan.Caps, r.Origin(), measure.Watts(u.Turn))
 	s.members = append(s.members, m)
 	last := len(s.members) - 1
 	s.members[last].stale = m.stale || s.slotInCut(last, r.Origin())
@@ -106,7 +108,7 @@ func (s *site) running() []protocol.Watts {
 		running[i] = accounts[i].Running
 	}
 	for i, m := range s.members {
-		running[m.account] = ledger.RunningOf(accounts[m.account].Nameplate, measure.Watts(max(s.Units[i].Turn, s.Units[i].Full)))
+		running[m.account] = ledger.RunningOf(accounts[m.account].Nameplate, measure.Watts(s.Units[i].Turn), measure.Watts(s.Units[i].Full))
 	}
 	return running
 }

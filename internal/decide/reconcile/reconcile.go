@@ -35,6 +35,8 @@ type Street struct {
 	Forecast ledger.Booking
 	// Feeder returns the room on its feeder. Only Withdraw asks, and only to end a cut early.
 	Feeder func() *Feeder
+	// Cramped lists the accounts whose turns are too small for their heaters, if no planner will replace those.
+	Cramped []int
 }
 
 // Mark names a device in which some change is not yet in force.
@@ -107,7 +109,7 @@ func (r *Reconciler) Withdraw(street Street) []ledger.Grant {
 		}
 	}
 	r.raiseFloors()
-	r.makeRoom(all, waiting)
+	r.makeRoom(all, waiting, r.widenTurns())
 	return r.wave()
 }
 

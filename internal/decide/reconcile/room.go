@@ -10,6 +10,9 @@ import (
 // shortestTurn is the least that is worth giving or leaving of a turn.
 const shortestTurn protocol.Minute = 10
 
+// horizons are how far ahead a change to a plan's turns is tried, until one fits.
+var horizons = [...]protocol.Minute{ledger.Reach, 4 * 60, 60, ledger.Block}
+
 // neighbour is a device that could give up turns.
 type neighbour struct {
 	account int
@@ -23,9 +26,8 @@ type neighbour struct {
 }
 
 // makeRoom takes back the turns that an operator's change has left no room for, and those that keep
-// an excluded home held or a restart slot from moving.
-func (r *Reconciler) makeRoom(leavers, waiting []*leaver) {
-	var wishes []ledger.Grant
+// an excluded home held, a restart slot from moving, or any other wish from fitting.
+func (r *Reconciler) makeRoom(leavers, waiting []*leaver, wishes []ledger.Grant) {
 	for _, l := range leavers {
 		if l.Excluded && !r.isFreed(l) {
 			wishes = append(wishes, ledger.Grant{Account: l.account, Plan: r.whole(l, l.From)})
@@ -188,7 +190,7 @@ func (r *Reconciler) sparesBefore(a, b *neighbour) bool {
 // So it ends later, if it may. Otherwise it gives up only its nearer turns for now. It reports whether it gave up any.
 func (r *Reconciler) lower(n *neighbour) bool {
 	oldCap := func(m protocol.Minute, _ protocol.Watts) protocol.Watts { return n.old.Caps.At(m) }
-	for _, ahead := range []protocol.Minute{ledger.Reach, 4 * 60, 60, ledger.Block} {
+	for _, ahead := range horizons {
 		caps := n.caps
 		if from := r.origin() + ahead; from < caps.End() {
 			caps = ledger.Rewrite(caps, from, caps.End(), oldCap)

@@ -35,7 +35,7 @@ type Account struct {
 	// Owed is what it had to catch up as minute OwedAt began. Its plans say how that has changed since.
 	Owed   WattMinutes     `wire:"8"`
 	OwedAt protocol.Minute `wire:"9"`
-	// Running is what it has been seen to draw flat out, if that is well above its rated power: its nameplate is wrong, or only its strips heat it.
+	// Running is what it needs in a turn and draws flat out, if that is above its rated power: its nameplate is wrong, or only its strips heat it.
 	Running protocol.Watts `wire:"140"`
 	// UnsureUntil is that of a device which departed while it might hold a plan that a restore had lost.
 	UnsureUntil protocol.Minute `wire:"141"`

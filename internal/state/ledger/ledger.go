@@ -29,15 +29,6 @@ import (
 // Reach is how far ahead of its booking a plan may end.
 const Reach = 2 * protocol.Horizon
 
-// RunningOf returns the Running of a device that is expected to draw so much flat out. Small differences are noise.
-func RunningOf(n Nameplate, expected protocol.Watts) protocol.Watts {
-	const grain = 100
-	if n.Battery || expected <= n.Rated+n.Rated/10 {
-		return 0
-	}
-	return min((expected+grain-1)/grain*grain, maxCap)
-}
-
 // Ledger is one transformer's accounts, and the headroom last committed for it.
 type Ledger struct {
 	Headroom Headroom  `wire:"1"`

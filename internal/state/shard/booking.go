@@ -121,7 +121,7 @@ func (b *Book) enter(a *applier, part *Part) error {
 	if cautious != nil {
 		committed = cautious
 	}
-	if b.Withdrawal && len(booking.Normal) > 0 && a.Frozen {
+	if b.Withdrawal && len(booking.Normal)+len(booking.Running) > 0 && a.Frozen {
 		t.UnbookedUntil = max(t.UnbookedUntil, t.Ledger.End()) // its turns were fitted to another forecast
 	}
 	if !inForce && !a.Unsure(t, a.now) || t.Limit > t.BookedLimit {
