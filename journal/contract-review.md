@@ -50,4 +50,4 @@ The new test makes random edits on shards of unequal size. It hit the panic on i
 - A client's Maximum Packet Size is applied to downlinks only, not to the few dozen bytes of a CONNACK. A client id displaces only the same device at the same gateway.
 - The OpenADR User Guide was not at hand. The OpenAPI document says only that the year 1 "may" mean now, so letting it inherit is the cautious reading, not a checked one.
 - Of the MQTT text, only the wildcard clause was looked up. The rest was read against the reader's knowledge of the standard.
-- The planner, settlement and most of the forecast were not read. A panic there is on the leader alone, but would follow the shard to its next owner, as the first fault did.
+- The planner, settlement and most of the forecast were not read. A panic there would follow the shard to its next owner, as the first fault did, but [no longer stops a server](bugs/owner_panic_stops_every_server.md).

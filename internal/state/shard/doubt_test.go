@@ -1,10 +1,12 @@
 package shard_test
 
 import (
+	"slices"
 	"testing"
 
 	"northmere.example/rebound/internal/base/wire"
 	"northmere.example/rebound/internal/model/grid"
+	"northmere.example/rebound/internal/state/record"
 	"northmere.example/rebound/internal/state/shard"
 	"northmere.example/rebound/protocol"
 )
@@ -118,5 +120,28 @@ func TestDeratingSqueezesPlansThatNoBookingHereMade(t *testing.T) {
 	derating := &shard.Enrol{Fleet: grid.Fleet{Transformers: []grid.Transformer{{ID: "t", Feeder: "elm", Limit: limit / 2}}}}
 	if state.Apply(&shard.Command{Epoch: term, At: now.Start(), Change: derating}, term, 9); !state.Squeezed(state.Transformers[0], now) {
 		t.Error("it is not squeezed")
+	}
+}
+
+func TestAPlanThatComesBackAfterAForcingIsAcknowledgedOnce(t *testing.T) {
+	for name, moved := range map[string]bool{"in place": false, "after a move and a later plan": true} {
+		r := newReplica(t)
+		first := r.booking("a", turn)
+		r.must(first)
+		if moved {
+			r.must(&shard.Enrol{Fleet: grid.Fleet{Homes: []grid.Home{{ID: "a", Transformer: "u"}}}})
+			r.must(r.booking("a", turn))
+		}
+		r.must(&shard.Overrule{Generation: 1, Torn: true, Forced: true})
+		plan := first.Parts[0].Booking.Grants[0].Plan
+		var kinds []record.Kind
+		for _, block := range r.must(&shard.Reports{Statements: []shard.Statement{{Slot: r.account("a").Slot, Held: plan.Version, Plan: plan}}}).Record.Blocks {
+			for _, e := range block.Entries {
+				kinds = append(kinds, e.Kind)
+			}
+		}
+		if a := r.account("a"); !slices.Equal(kinds, []record.Kind{record.Acknowledged}) || a.Held != plan.Version || r.UnsureUntil(a) != 0 {
+			t.Errorf("%s: the record gains %v, and the account is %+v", name, kinds, a)
+		}
 	}
 }

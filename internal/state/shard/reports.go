@@ -66,8 +66,11 @@ func (a *applier) acknowledge(account *ledger.Account, s *Statement) {
 		a.doubtAgain(account)
 	}
 	if a.Recovers(s.Slot, s.Held, s.Plan, a.now) {
-		a.recoverPlan(account, s)
-		return
+		if !isIssued(account, s.Plan) {
+			a.recoverPlan(account, s)
+			return
+		}
+		d.Known = s.Held
 	}
 	if d.UnsureUntil != 0 {
 		if !a.reassures(d, s.Held) {

@@ -1,6 +1,7 @@
 package shard
 
 import (
+	"bytes"
 	"math"
 	"slices"
 
@@ -200,6 +201,12 @@ func (s *State) Recovers(slot grid.Slot, held protocol.Version, plan *protocol.P
 	d := &s.Devices[slot]
 	return plan != nil && d.UnsureUntil != 0 && plan.Version == held && held > d.Known && held.Generation() != s.Generation && held.Generation() <= HighestGeneration &&
 		max(plan.End(), plan.AdoptBy, plan.Restart) <= now+ledger.Reach && plan.RestartLoad() <= underrated*(d.Rated+d.Strips)
+}
+
+// isIssued reports whether a plan that has come back is the very one that the ledger has under its version, so that only its acknowledgement was lost.
+func isIssued(account *ledger.Account, plan *protocol.Plan) bool {
+	known := account.Plan(plan.Version)
+	return known != nil && bytes.Equal(protocol.AppendPlan(nil, known), protocol.AppendPlan(nil, plan))
 }
 
 // recoverPlan enters a plan that a device has sent back. It is a fact, not a grant: it is charged, and at risk if it does not fit.

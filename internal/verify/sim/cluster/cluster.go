@@ -86,6 +86,8 @@ type simulation struct {
 	hints []string
 	// wallClock, if set, is the time that an operator goes by.
 	wallClock func() time.Time
+	// alwaysForcing makes this one of the runs in which the operator forces the gate.
+	alwaysForcing bool
 	// lossy means that the gate is forced over old disks, so that there is more than one history.
 	lossy bool
 }

@@ -27,7 +27,7 @@ type faults struct {
 }
 
 func (f *faults) start(s *simulation, more ...func()) {
-	*f = faults{simulation: s, forcing: s.chance(0.25), voters: len(s.machines), removed: map[core.ServerID]bool{}}
+	*f = faults{simulation: s, forcing: s.chance(0.25) || s.alwaysForcing, voters: len(s.machines), removed: map[core.ServerID]bool{}}
 	kinds := []func(){
 		f.kill, f.cutPower, f.blackOut, f.pause, f.slowDown, f.partition, f.cutRoutes, f.network.heal,
 		f.transfer, f.drain, f.holdProposals, f.postpone, f.wipe, f.grow, f.shrink, f.discourage,

@@ -22,7 +22,17 @@ import (
 // RunRestores is Run for a small fleet whose cluster, amid the other faults, is backed up, lost whole
 // and restored, or forced through its gate on old disks, once or twice. It is judged by what the devices hold and which passwords they are given.
 func RunRestores(seed uint64, trace io.Writer) (Result, error) {
+	return runDisasters(seed, trace, false)
+}
+
+// RunForcedGates is RunRestores with an operator who always forces the gate, which few of those seeds have.
+func RunForcedGates(seed uint64, trace io.Writer) (Result, error) {
+	return runDisasters(seed, trace, true)
+}
+
+func runDisasters(seed uint64, trace io.Writer, forcing bool) (Result, error) {
 	return run(seed, trace, func(s *simulation) {
+		s.alwaysForcing = forcing
 		f := newFleet(s, ordersScenario)
 		f.watch = newInForce(f)
 		d := &disasters{office: &f.office, passwords: map[string]bool{}, writtenOff: map[lostPlan]bool{}}
@@ -81,6 +91,9 @@ func (d *disasters) backUp(then func(*backup)) {
 	}
 	if d.faults.forcing && d.saveDisks(b) {
 		b.notBegun = nil // a forcing suspends nothing
+	}
+	if b.disks == nil && slices.ContainsFunc(p.watched, behind) {
+		d.note("salvage behind")
 	}
 	d.note("backup taken", p.name, "salvaged", b.salvaged)
 	then(b)

@@ -8,3 +8,5 @@ import (
 )
 
 func TestRestores(t *testing.T) { runSeeds(t, cluster.RunRestores, cmp.Or(*seeds, 20)) }
+
+func TestForcedGates(t *testing.T) { runSeeds(t, cluster.RunForcedGates, cmp.Or(*seeds, 30)) }
