@@ -138,3 +138,14 @@ func TestAnOverrideHeatsToItsEndBeforeANewerPlanTakesOver(t *testing.T) {
 	r.expectUntil(23, cooling, 0)
 	r.expectUntil(25, cooling, 3000)
 }
+
+func TestABoostedRunEndsAtTheCeilingWithinItsMinimumRun(t *testing.T) {
+	r, p := newRig(t), plan(1, 60)
+	p.Caps = append(protocol.Schedule{{From: zero, Watts: 3000}}, p.Caps...)
+	p.Boost, p.BoostUntil = 90, zero+10
+	r.offer(p)
+	r.expectUntil(1, Room{Indoor: 2135, Setpoint: 2100}, heatPump.Rated)
+	r.expectUntil(2, Room{Indoor: 2249, Setpoint: 2100}, heatPump.Rated)
+	r.expectUntil(3, Room{Indoor: 2250, Setpoint: 2100}, 0)
+	r.expectUntil(6, Room{Indoor: 2135, Setpoint: 2100}, 0) // it still rests
+}

@@ -7,6 +7,8 @@ const (
 	floorRise protocol.CentiC = 30
 	// Strips join a floor run once the house has cooled this much with the compressor on.
 	floorSlip protocol.CentiC = 10
+	// Under a boost, a minimum run does not take a house further than this above its resident's setpoint.
+	boostCeiling protocol.CentiC = 150
 )
 
 // Heater is a thermostat that follows plans.
@@ -69,6 +71,9 @@ func (h *Heater) Step(timer protocol.Millis, room Room) Stages {
 	switch {
 	case limit < t.Needs():
 		// The cap outranks the minimum run, which only a plan that arrives in mid-run can cut short.
+		t.run(timer, false)
+	case !t.Calling && h.demand.Target > room.Setpoint && room.Indoor >= room.Setpoint+boostCeiling:
+		// So does the ceiling: in a light or sunny house, a run that starts near the top of the band would pass it.
 		t.run(timer, false)
 	case timer >= t.settles:
 		t.run(timer, t.Calling && (t.Running || h.runFits(timer)))

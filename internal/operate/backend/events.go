@@ -227,6 +227,13 @@ func (b *Backend) EventStatus(ctx context.Context, id protocol.EventID) (schema.
 			}
 		})
 	}
+	// Feeders promise a little more between them than is admitted, and go on promising what a shortfall has taken away.
+	firm := event.AdmittedAt(event.End.Add(-time.Minute))
+	if short := event.Shortfall; short != nil && short.At.After(status.AsOf) {
+		firm = min(firm, short.ExpectedKW)
+	}
+	status.BookedKW = min(status.BookedKW, firm)
+	status.MovingKW = min(status.MovingKW, firm-status.BookedKW)
 	b.followRecovery(&status.Event)
 	return status, nil
 }

@@ -113,6 +113,11 @@ func TestHomesTransformersAndAlarmsInTheBrowser(t *testing.T) {
 		}
 	})
 
+	step("an overridden home is not drawn as held", func(_ *testing.T, b browser) {
+		b.visit("/transformers/t1")
+		b.await("svg g[transform]:has(.end):not(:has(rect))", "override")
+	})
+
 	step("every alarm can be read, and only what is read is acknowledged", func(t *testing.T, b browser) {
 		count := func(test func(schema.Alarm) bool) int {
 			alarms, _ := town.Admin.Alarms(t.Context())

@@ -263,3 +263,11 @@ func TestAnErrorCodeCostsOnlyItsOwnReading(t *testing.T) {
 		}
 	}
 }
+
+func TestAUnitForAColumnThatTakesNoneIsRefused(t *testing.T) {
+	for option, refused := range map[string]bool{"devices.min_run_s=min": true, "devices.round_trip_pct=pu": true, "devices.kind=kW": true, "devices.rated_kw=W": false} {
+		if _, err := fleetcsv.NewReader(schema.ImportOptions{Unit: []string{option}}); (err != nil) != refused {
+			t.Errorf("%s: got %v", option, err)
+		}
+	}
+}

@@ -66,6 +66,11 @@ func NewReader(options schema.ImportOptions) (*Reader, error) {
 	if r.units, err = parseAssignments("unit", options.Unit); err != nil {
 		return nil, err
 	}
+	for key := range r.units {
+		if _, measured := quantities[key.column]; !measured {
+			return nil, schema.Errorf(schema.Invalid, "unit: %s.%s cannot be given in another unit; convert it in the file", key.table, key.column)
+		}
+	}
 	if r.times.zone, err = parseZone(options.TimeZone); err != nil {
 		return nil, err
 	}

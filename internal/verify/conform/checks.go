@@ -102,6 +102,9 @@ func (e *exam) adopts() error {
 }
 
 func (e *exam) keepsTime() error {
+	if e.last.At == 0 {
+		return errNotApplicable("it leaves out at")
+	}
 	if off := e.last.At.Sub(e.Now()); max(off, -off) > atOnce {
 		return fmt.Errorf("its clock read %v at %v", e.last.At.Time(), e.Now().Time())
 	}

@@ -141,3 +141,9 @@ func TestADeviceWhoseOwnClockIsFarOffPasses(t *testing.T) {
 		}
 	}})
 }
+
+func TestADeviceThatLeavesOutAllThatIsOptionalPasses(t *testing.T) {
+	if passed, first := examine(fault{report: func(r *protocol.Report) { r.At, r.Uptime, r.Plan = 0, 0, nil }}); !passed {
+		t.Errorf("%+v", first)
+	}
+}

@@ -116,24 +116,26 @@ function seriesOf(minutes, limits, until) {
 function laneOf(device, _index, all) {
   const battery = device.kind === 'battery';
   const alike = all.filter(other => other.home === device.home && (other.kind === 'battery') === battery);
+  // An overridden device follows no plan until its override ends.
+  const after = device.mode === overridden ? Date.parse(device.course?.overridden_until ?? '') || Infinity : now();
   const bars = (device.plans ?? []).flatMap(plan => {
     const held = plan.version === device.held;
     return [
-      ...barsOf(plan.caps, watts => (watts > 0 ? (held ? 'granted' : 'pending') : held && 'other')),
-      ...barsOf(plan.discharge, watts => held && watts > 0 && 'supply')];
+      ...barsOf(plan.caps, after, watts => (watts > 0 ? (held ? 'granted' : 'pending') : held && 'other')),
+      ...barsOf(plan.discharge, after, watts => held && watts > 0 && 'supply')];
   });
   const note = device.mode === overridden ? 'override' : device.silent ? 'silent' : battery ? 'battery' : '';
   return { label: alike.length > 1 ? device.id : device.home, href: api.path`#/homes/${device.home}`, note, bars };
 }
 
-/** @param {API.Step[] | null | undefined} schedule @param {(watts: number) => string | false} lookOf */
-function barsOf(schedule, lookOf) {
+/** @param {API.Step[] | null | undefined} schedule @param {number} after @param {(watts: number) => string | false} lookOf */
+function barsOf(schedule, after, lookOf) {
   return (schedule ?? []).flatMap(({ from, watts }, i, all) => {
     const look = watts >= 0 && lookOf(watts);
     // A plan need not say what earlier ones did before it.
-    if (!look || all[i + 1].from * minuteMs <= now()) return [];
+    if (!look || all[i + 1].from * minuteMs <= after) return [];
     const span = { from: from * minuteMs, until: all[i + 1].from * minuteMs };
-    return { ...span, from: Math.max(span.from, now()), look, title: `${clock(span.from)} to ${clock(span.until)}: up to ${kw(watts / 1000)}` };
+    return { ...span, from: Math.max(span.from, after), look, title: `${clock(span.from)} to ${clock(span.until)}: up to ${kw(watts / 1000)}` };
   });
 }
 
