@@ -113,7 +113,7 @@ func (d *device) pastUse(m protocol.Minute, share float32) float32 {
 
 // sweepBattery learns what a battery does when it is left alone, and returns what it would have drawn since the last sweep if it were.
 func (s *section) sweepBattery(d *device, now protocol.Instant, elapsed float32, plan *protocol.Plan) (noEvent float32) {
-	if !d.undisturbed(now) && d.Power > 0 && d.stored < d.resting {
+	if d.typicalWatts = s.perHome; !d.undisturbed(now) && d.Power > 0 && d.stored < d.resting {
 		d.disturbed = now // it is still making up for a plan
 	}
 	heard := !d.silent(now) && !d.energy.Unmeasured()
@@ -220,7 +220,12 @@ func (d *device) watchHousehold(now protocol.Instant, s *section) {
 		s.households.add(hourOf(now.Minute()), 0, load, 1.0/60, float32(s.batteries*profileDays))
 	}
 	if s.perHome > 0 {
-		d.household.add(min(load/s.perHome, 10), memory)
+		// A home starts as typical, or a kettle in its first reading would be promised for the whole of a cut.
+		const typicalFor = 15 // minutes of readings
+		if d.household.count == 0 {
+			d.household = mean{value: 1, count: typicalFor}
+		}
+		d.household.add(min(load/s.perHome, mostHouseholds), memory)
 		s.bursts.add(max(load/s.perHome-d.household.value, 0), float32(s.batteries*memory))
 		s.covered.add(load/s.perHome, float32(s.batteries*memory))
 	}

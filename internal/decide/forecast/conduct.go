@@ -27,11 +27,14 @@ type conduct struct {
 	allowed  float32         `wire:"3"`
 	stopped  bool            `wire:"4"` // it no longer heats with electricity
 	cooling  bool            `wire:"5"`
+	// startsAt is about the degrees from its setpoint at which it starts when left alone, or zero.
+	startsAt float32 `wire:"420"`
 
 	// Each counts the minutes running for which something has been so.
 	defiantFor, obedientFor, unusedFor, idleFor, coldFor protocol.Minute `wire:"-"`
 	// skipped is the degrees that the house would have lost since it last drew.
 	skipped float32 `wire:"-"`
+	warmth  warmth  `wire:"-"`
 }
 
 // leftAlone reports whether its draw is not that of heating.
@@ -81,13 +84,17 @@ func (d *device) watchConduct(now protocol.Instant, plan *protocol.Plan) {
 	if d.upkeep.hours > hoursPerDay && d.upkeep.lift > 0 {
 		usual.loss = d.upkeep.heat / d.upkeep.lift
 	}
-	if c.skipped += usual.warming * usual.loss * (celsius(d.setpoint) - z.now.balance) / 60; !off || !free || offset > z.deadband() {
+	if c.skipped += usual.warming * usual.loss * (celsius(d.setpoint) - z.now.balance) / 60; !off || !free || offset > z.deadband() || d.livesOnWalls() {
 		c.skipped = 0
 	}
 	const longestRest = 120 // minutes; a heavy house's walls can keep it warm for an hour
 	skips := c.idleFor > longestRest && c.skipped > idleSwings*z.deadband()*usual.heft(z.walls.hours())
-	neglects := count(&c.coldFor, free && off && offset < -stripsSag-z.deadband()/2 && d.normal > 0) >= coldMinutes
-	c.stopped = off && (c.stopped || skips || neglects && !d.thermometer.Blind())
+	if started && d.undisturbed(now) && d.seesFinely() && offset < 0 {
+		c.startsAt = min(offset, (c.startsAt+offset)/2)
+	}
+	neglects := count(&c.coldFor, free && off && offset < d.neglectedAt() && d.normal > 0) >= coldMinutes
+	otherwise := d.heatedOtherwise(usual.loss, limit == 0)
+	c.stopped = off && (c.stopped || skips || otherwise || neglects && !d.thermometer.Blind())
 
 	switch outdoor := z.forecastAt(now.Minute()); {
 	case d.nameplate.kind != grid.HeatPump && d.nameplate.kind != grid.Furnace || outdoor < coolingWeather:

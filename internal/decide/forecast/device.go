@@ -104,11 +104,13 @@ type deviceMemory struct {
 	resting     protocol.WattHours `wire:"18"` // its charge with no event
 	lately      mean               `wire:"19"` // its power when last left alone
 	household   mean               `wire:"20"` // its home's load, against the section's typical home
-	unit        unit               `wire:"22"`
-	standing    intake.Source      `wire:"26"`
-	conduct     conduct            `wire:"27"`
-	use         use                `wire:"28"`
-	given       tally              `wire:"400"`
+	// typicalWatts is the load of the typical home that household was last measured against, or zero.
+	typicalWatts float32       `wire:"420"`
+	unit         unit          `wire:"22"`
+	standing     intake.Source `wire:"26"`
+	conduct      conduct       `wire:"27"`
+	use          use           `wire:"28"`
+	given        tally         `wire:"400"`
 	// called is the setpoint that it had before the event for which it holds a plan, or zero.
 	called protocol.CentiC `wire:"30"`
 	upkeep upkeep          `wire:"31"`

@@ -5,6 +5,9 @@ import (
 	"northmere.example/rebound/protocol"
 )
 
+// mostHouseholds is how many typical homes' load one home can be believed to have.
+const mostHouseholds = 10
+
 // household is the devices of a home that has a battery.
 type household struct {
 	heaters, batteries []grid.Slot
@@ -38,6 +41,22 @@ func (s *section) groupHomes(t *transformer, homes map[string]*household) {
 		}
 	}
 	t.homes = int32(len(homes))
+}
+
+// rebaseHouseholds keeps the watts that batteries have seen in their homes, when homes come or go and the typical one changes.
+func (s *section) rebaseHouseholds(now protocol.Instant) {
+	var other float32
+	for _, t := range s.transformers {
+		other += t.otherNow(now)
+	}
+	s.perHome, s.regrouped = other/max(s.size(), 1), false
+	for _, t := range s.transformers {
+		for _, slot := range t.slots {
+			if d := &s.models.devices[slot]; d.typicalWatts > 0 && s.perHome > 0 {
+				d.household.value, d.typicalWatts = min(d.household.value*d.typicalWatts/s.perHome, mostHouseholds), s.perHome
+			}
+		}
+	}
 }
 
 // heaters yields the heaters of a battery's home.

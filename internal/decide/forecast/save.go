@@ -97,6 +97,7 @@ func (m *Models) Restore(encoded []byte) error {
 			m.detachLeavers(t, from.Devices)
 		}
 		for j := range from.Devices {
+			from.Devices[j].typicalWatts = 0 // the same homes, at another time of day
 			m.restoreDevice(&from.Devices[j])
 		}
 	}
@@ -133,6 +134,10 @@ func (m *Models) RestoreDevice(slot grid.Slot, encoded []byte) error {
 	}
 	saved.Slot = slot
 	m.restoreDevice(&saved)
+	if int(slot) < len(m.devices) && m.devices[slot].transformer != nil {
+		s := m.devices[slot].transformer.section
+		s.prepared, s.regrouped = false, true
+	}
 	return nil
 }
 

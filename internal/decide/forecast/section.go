@@ -19,6 +19,8 @@ type section struct {
 	prepared bool
 	// sited is false if the transformers' homes and devices must be counted again.
 	sited bool
+	// regrouped means that they have been counted again since the last fit.
+	regrouped bool
 }
 
 // sectionMemory is the part of a section that is saved for the next owner.
@@ -96,7 +98,9 @@ func (s *section) prepare(now protocol.Instant) {
 			s.fitHouses(z, now)
 		}
 	}
-	s.fitOtherLoad(n)
+	if s.fitOtherLoad(n); s.regrouped {
+		s.rebaseHouseholds(now)
+	}
 }
 
 // prepareSites counts each transformer's homes and devices again after a change to the fleet.
@@ -105,7 +109,7 @@ func (s *section) prepareSites() {
 		return
 	}
 	homes := map[string]*household{}
-	s.sited, s.batteries = true, 0
+	s.sited, s.regrouped, s.batteries = true, true, 0
 	for _, t := range s.transformers {
 		s.groupHomes(t, homes)
 		t.site.Homes, t.site.OtherHomes, t.site.Devices, t.rated = t.homes, t.otherHomes, 0, 0

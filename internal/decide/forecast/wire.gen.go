@@ -256,6 +256,9 @@ func (m *conduct) WriteWire(w *wire.Writer) {
 	if m.cooling {
 		w.Bool(5, bool(m.cooling))
 	}
+	if m.startsAt != 0 {
+		w.Float32(420, float32(m.startsAt))
+	}
 }
 
 // ReadWire is for package wire.
@@ -272,6 +275,8 @@ func (m *conduct) ReadWire(r *wire.Reader) {
 			wire.ReadBool(r, &m.stopped)
 		case 5:
 			wire.ReadBool(r, &m.cooling)
+		case 420:
+			wire.ReadFloat32(r, &m.startsAt)
 		default:
 			r.Skip()
 		}
@@ -285,6 +290,7 @@ func (m *conduct) ClearWire() {
 	wire.Zero(&m.allowed)
 	wire.Zero(&m.stopped)
 	wire.Zero(&m.cooling)
+	wire.Zero(&m.startsAt)
 }
 
 // WriteWire is for package wire.
@@ -456,6 +462,9 @@ func (m *deviceMemory) WriteWire(w *wire.Writer) {
 		m.given.WriteWire(w)
 		w.Leave(400, at)
 	}
+	if m.typicalWatts != 0 {
+		w.Float32(420, float32(m.typicalWatts))
+	}
 }
 
 // ReadWire is for package wire.
@@ -568,6 +577,8 @@ func (m *deviceMemory) ReadWire(r *wire.Reader) {
 			end := r.Enter()
 			m.given.ReadWire(r)
 			r.Leave(end)
+		case 420:
+			wire.ReadFloat32(r, &m.typicalWatts)
 		default:
 			r.Skip()
 		}
@@ -609,6 +620,7 @@ func (m *deviceMemory) ClearWire() {
 	m.clock.ClearWire()
 	m.crest.ClearWire()
 	m.given.ClearWire()
+	wire.Zero(&m.typicalWatts)
 }
 
 // WriteWire is for package wire.

@@ -65,6 +65,8 @@ type home struct {
 	turnedDown protocol.CentiC
 	// strips, unless zero, is what it draws in place of its compressor.
 	strips protocol.Watts
+	// offAtUnit makes it give no heat when its thermostat calls, and burnsGas heat with no draw.
+	offAtUnit, burnsGas bool
 	// lag is how long a plan takes to reach it, and onItsWay those that have yet to.
 	lag      protocol.Millis
 	onItsWay []delayed
@@ -160,8 +162,10 @@ func (h *home) live(timer protocol.Millis) {
 	const cop, lossKW, capacityKWh, hours = 2.5, 0.11, 7, float64(tick) / float64(protocol.Hour)
 	var heat float64
 	h.power = 0
-	if h.heater.Step(timer, device.Room{Indoor: protocol.CentiC(100 * h.indoor), Setpoint: 2100 - h.turnedDown}).Main {
-		h.power, heat = cmp.Or(h.strips, pump), cop*pump.KW()
+	if h.heater.Step(timer, device.Room{Indoor: protocol.CentiC(100 * h.indoor), Setpoint: 2100 - h.turnedDown}).Main && !h.offAtUnit {
+		if heat = cop * pump.KW(); !h.burnsGas {
+			h.power = cmp.Or(h.strips, pump)
+		}
 	}
 	h.indoor += (heat - lossKW*(h.indoor-outdoor)) * hours / capacityKWh
 	h.drawn += float64(h.power) * hours

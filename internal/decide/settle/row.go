@@ -20,7 +20,7 @@ type row struct {
 	elsewhere float32          `wire:"8"` // the part of baseline less actual that belongs to other events
 	// gave says that its plan restrained it during the cut, while it was in the programme.
 	gave bool `wire:"9"`
-	// defied says that it ignored that plan, and raised that its resident turned up the heat or that it lost the plan.
+	// defied says that it ignored that plan or had stopped heating, and raised that its resident turned up the heat or that it lost the plan.
 	defied bool `wire:"10"`
 	raised bool `wire:"11"`
 	// freed says that it was overridden or released before the cut, and excused that it was otherwise let out by then.
@@ -68,6 +68,8 @@ func (e *entry) watch(sample *forecast.Sample, facts *Facts, roll Roll, held for
 		if e.at.Minute() <= a.End {
 			e.watchCut(r, &a.Event, sample, roll, held(e.slot))
 		}
+		// It may take until its turns to show that a heater drew nothing in the cut for its own reasons.
+		r.defied = r.defied || sample.StoppedAt != 0 && sample.StoppedAt <= a.Start && s.through <= a.until()
 		r.judge(&a.Event, e.episodes, roll.Role(e.slot, a.ID))
 	}
 }

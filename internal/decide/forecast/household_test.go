@@ -1,0 +1,64 @@
+package forecast
+
+import (
+	"testing"
+
+	"northmere.example/rebound/internal/model/grid"
+	"northmere.example/rebound/protocol"
+)
+
+func TestAKettleInABatterysFirstReportIsNotForeseenForTheWholeCut(t *testing.T) {
+	s, run := batteryHome(4)
+	s.setpoint = func(protocol.Minute) float64 { return 10 } // so that no heater runs
+	s.run(30)
+	if foreseen := run(1, func() protocol.Watts { return 900 + 3000 }); foreseen > 1300 {
+		t.Errorf("homes draw 900 W, and %.0f W are foreseen", foreseen)
+	}
+	near(t, "a load that lasts", run(300, func() protocol.Watts { return 2000 }), 2000, 200)
+}
+
+func batteryHome(homes int) (s *street, run func(minutes int, homeLoad func() protocol.Watts) (foreseen float64)) {
+	s = newStreet(homes)
+	s.SetDevice(grid.Slot(homes), "T", grid.Device{ID: "B", Home: "H0", Kind: grid.Battery, Rated: 5000, Capacity: 10_000})
+	report := protocol.Report{Stored: 8000}
+	return s, func(minutes int, homeLoad func() protocol.Watts) float64 {
+		for range minutes {
+			report.Sequence, report.HomeLoad = report.Sequence+1, homeLoad()
+			s.Observe(grid.Slot(homes), s.now.Add(protocol.OneMinute), &report)
+			s.run(1)
+		}
+		return float64(s.view().Batteries[0].HomeLoad(s.now.Minute() + 20))
+	}
+}
+
+func TestABatterysHomeLoadSurvivesMoves(t *testing.T) {
+	battery := grid.Device{ID: "B", Home: "H0", Kind: grid.Battery, Rated: 5000, Capacity: 10_000}
+	s := newStreet(10)
+	s.SetDevice(10, "T", battery)
+	s.learn(s.history())
+	for minute := range 120 {
+		s.flaw = func(home int, r *protocol.Report) {
+			if home == 0 {
+				s.Observe(10, s.now, &protocol.Report{Sequence: uint64(minute + 1), Stored: 9000, HomeLoad: r.Power + 600})
+			}
+		}
+		s.run(1)
+	}
+	load := func(s *street) float64 { return float64(s.view().Batteries[0].HomeLoad(s.now.Minute())) }
+	before := load(s)
+
+	busy := newStreet(10)
+	busy.other *= 3
+	busy.learn(busy.history())
+	busy.run(120)
+	busy.SetDevice(10, "T", battery)
+	if err := busy.RestoreDevice(10, s.SaveDevice(10)); err != nil {
+		t.Fatal(err)
+	}
+	near(t, "its load on a busier feeder", load(busy), before, 0.05*before)
+
+	for slot := grid.Slot(5); slot < 10; slot++ {
+		s.RemoveDevice(slot)
+	}
+	near(t, "its load once half of its neighbours have left", load(s), before, 0.05*before)
+}

@@ -1,0 +1,54 @@
+package forecast
+
+import "northmere.example/rebound/protocol"
+
+// warmth follows a house whose heater draws nothing, to tell whether something else heats it.
+type warmth struct {
+	// Since it last turned round, it has warmed by so many degrees in the minutes in which it was free to run. called says that it should then have.
+	warmed, warmedFor float32
+	called            bool
+	last              float32 // its temperature
+}
+
+// stoppedAt returns when a heater that has stopped last drew, as far as this owner saw, or zero for one that has not stopped.
+func (c *conduct) stoppedAt(now protocol.Minute) protocol.Minute {
+	if !c.stopped {
+		return 0
+	}
+	return now - c.idleFor
+}
+
+// livesOnWalls reports whether a house has lately been warmer. After a setback, its walls can hold it at the new setpoint for hours.
+func (d *device) livesOnWalls() bool {
+	return !d.thermometer.Blind() && d.wallTemperature()-celsius(d.setpoint) > d.transformer.zone.deadband()/2 && d.twin != nil
+}
+
+// neglectedAt returns the degrees from its setpoint by which a heater that works has surely started.
+func (d *device) neglectedAt() float32 {
+	const margin = 0.4
+	half := d.transformer.zone.deadband() / 2
+	if d.conduct.startsAt == 0 || d.nameplate.strips > 0 { // in a lockout it may wait for its strips
+		return -stripsSag - half
+	}
+	return max(min(d.conduct.startsAt, -half)-margin, -stripsSag-half)
+}
+
+// heatedOtherwise reports whether a house that called for heat has warmed about as its heater would warm it, and that drew nothing.
+// Sunshine and appliances can hold a house in cold weather, but seldom turn it round at that pace.
+func (d *device) heatedOtherwise(loss float32, held bool) bool {
+	const calls, leastRise, leastPace, leastLift, shortestRun = 0.4, 0.5, 0.7, 15, 10 // of a deadband; of the heater's pace; degrees; minutes
+	c, z, indoor := &d.conduct.warmth, d.transformer.zone, celsius(d.indoor)
+	calling := indoor <= celsius(d.setpoint)-calls*z.deadband()
+	turning := calling && indoor < c.last
+	if !held {
+		c.warmed, c.warmedFor = c.warmed+indoor-c.last, c.warmedFor+1
+	}
+	// A house goes on warming for a while after its heater has stopped, and one that was not heard may have run.
+	if c.last = indoor; turning || c.warmed <= 0 || d.conduct.idleFor < coldMinutes || d.At.Sub(d.sweptAt) > SilentAfter || d.thermometer.Blind() {
+		c.warmed, c.warmedFor, c.called = 0, 0, calling
+		return false
+	}
+	lift, rise := indoor-z.now.balance, c.warmed-d.step()
+	pace := d.house.warming * max(d.plant.output(z.now)-loss*lift, d.plant.output(z.now)/4)
+	return c.called && lift >= leastLift && c.warmedFor >= shortestRun && rise >= leastRise*z.deadband() && rise >= leastPace*pace*c.warmedFor/60
+}
