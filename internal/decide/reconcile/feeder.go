@@ -72,15 +72,19 @@ func expected(state *shard.State, slot grid.Slot, now protocol.Minute) *protocol
 func (f *Feeder) setCeiling(state *shard.State, section int32, outlook *forecast.Outlook) {
 	var promised commitment.Profile
 	var pct int32
+	recovering := int32(math.MaxInt32) // the lowest ceiling of the cuts that have ended
 	for _, e := range state.Events {
 		if e.Stage == shard.Admitted && max(e.End, e.PlansEnd) > f.from && state.Covers(&e.Order, section) {
 			promised, pct = promised.Plus(e.Promised(section)), max(pct, cmp.Or(e.CeilingPct, 100))
+			if e.Shed == "" && e.Start < e.End && e.End <= f.from {
+				recovering = min(recovering, cmp.Or(e.CeilingPct, 100))
+			}
 		}
 	}
 	// A ceiling under the no-event peak would make a second cut of a cancelled one.
 	mean := meanLoad(outlook)
 	peak := max(outlook.Peak(f.from-peakBefore, f.from+peakAfter), slices.Max(mean[:outlook.Block(f.from+peakAfter)+1])+coincidence(outlook, f.from))
-	peak = protocol.Watts(int64(peak) * int64(max(pct, 100)) / 100)
+	peak = protocol.Watts(int64(peak) * int64(max(min(pct, recovering), 100)) / 100)
 	for i := range f.left {
 		block := outlook.Block(f.from + protocol.Minute(i))
 		f.left[i] = peak - max(outlook.Load[block], mean[block])
