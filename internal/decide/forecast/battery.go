@@ -220,10 +220,10 @@ func (d *device) watchHousehold(now protocol.Instant, s *section) {
 		s.households.add(hourOf(now.Minute()), 0, load, 1.0/60, float32(s.batteries*profileDays))
 	}
 	if s.perHome > 0 {
-		// A home starts as typical, or a kettle in its first reading would be promised for the whole of a cut.
+		// A home starts as no more than typical, or a kettle in its first reading would be promised for the whole of a cut.
 		const typicalFor = 15 // minutes of readings
 		if d.household.count == 0 {
-			d.household = mean{value: 1, count: typicalFor}
+			d.household = mean{value: min(load/s.perHome, 1), count: typicalFor}
 		}
 		d.household.add(min(load/s.perHome, mostHouseholds), memory)
 		s.bursts.add(max(load/s.perHome-d.household.value, 0), float32(s.batteries*memory))
