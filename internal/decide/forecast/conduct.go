@@ -74,7 +74,7 @@ func (d *device) watchConduct(now protocol.Instant, plan *protocol.Plan) {
 	// Its own figure for its watts may be half too high.
 	const overstated = 1.5
 	c.judge(now.Minute(), capped && !off && power > overstated*float32(limit), limit == 0 && off && cold, power, float32(limit))
-	d.watchTurn(now, float32(limit), off, cold && !d.thermometer.Blind())
+	d.watchTurn(now, plan, float32(limit), off, cold && !d.thermometer.Blind())
 
 	started := !off && c.idleFor > 0
 	free := !capped && d.Mode != protocol.ModeFallback
@@ -107,11 +107,11 @@ func (d *device) watchConduct(now protocol.Instant, plan *protocol.Plan) {
 }
 
 // watchTurn takes a turn that a cold house leaves unused as evidence that its cap is too low.
-func (d *device) watchTurn(now protocol.Instant, limit float32, off, cold bool) {
+func (d *device) watchTurn(now protocol.Instant, plan *protocol.Plan, limit float32, off, cold bool) {
 	u, c, rest := &d.unit, &d.conduct, protocol.Minute(d.rest)
 	// A long rest may have passed before the turn began, and must not outlast every turn.
 	unused := count(&c.unusedFor, limit > 0 && off && cold && !c.stopped)
-	if unused > min(rest, usualRest)+unusedMinutes && c.idleFor >= rest+unusedMinutes {
+	if unused > min(rest, usualRest)+unusedMinutes && c.idleFor >= rest+unusedMinutes && d.runFitted(plan, min(unused, c.idleFor-rest)) {
 		u.refused, c.unusedFor = max(u.refused, limit), 0
 	}
 	switch running := !off && c.idleFor == 0; {
@@ -122,6 +122,17 @@ func (d *device) watchTurn(now protocol.Instant, limit float32, off, cold bool) 
 	case running && u.refused >= d.highestStage() && d.undisturbed(now):
 		u.refused = 0 // it shows what it draws, so no guess is needed
 	}
+}
+
+// runFitted reports whether its shortest run would have fitted its present turn some minutes ago. If not, the turn was too short, whatever its cap.
+func (d *device) runFitted(plan *protocol.Plan, ago protocol.Minute) bool {
+	now := d.At.Minute()
+	for m := now; m <= now-ago+protocol.Minute(d.run)+1; m++ {
+		if plan.Caps.At(m) == 0 {
+			return false
+		}
+	}
+	return true
 }
 
 // disobeys reports whether a plan cannot be counted on to change the device's draw.

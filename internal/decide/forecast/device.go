@@ -63,7 +63,7 @@ type device struct {
 	// Of a heater:
 	sweptSetpoint              protocol.CentiC // as of the last sweep that heard from it
 	lesson                     checkpoint      // where its next lesson begins
-	rest                       float32         // minutes for which its compressor rests between runs
+	rest, run                  float32         // its compressor's shortest, in minutes
 	house                      house
 	normalError, capacityError float32
 	normal                     float32         // watts, now

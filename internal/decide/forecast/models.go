@@ -98,7 +98,7 @@ func (m *Models) SetDevice(slot grid.Slot, transformerID string, row grid.Device
 		*d = device{deviceMemory: deviceMemory{plant: plant, nameplate: plant, indoor: usualSetpoint, setpoint: usualSetpoint}}
 	}
 	d.id, d.home, d.transformer = row.ID, row.Home, t
-	d.rest, d.capacity, d.mayExport = 60*hours(row.MinRest), row.Capacity, row.MayExport
+	d.rest, d.run, d.capacity, d.mayExport = 60*hours(row.MinRest), 60*hours(row.MinRun), row.Capacity, row.MayExport
 	t.section.prepared, t.section.sited = false, false
 }
 

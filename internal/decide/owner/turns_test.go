@@ -114,3 +114,40 @@ func TestAHomeThatOptsOutGetsATurnThatItCanUseOrIsOutstanding(t *testing.T) {
 		})
 	}
 }
+
+func TestTurnsAreLongEnoughForACompressorsShortestRun(t *testing.T) {
+	for _, minutes := range []protocol.Millis{15, 30, 60} {
+		for _, cancelled := range []bool{false, true} {
+			r := newSilentRig(t, 1, 20)
+			fleet := grid.Fleet{Transformers: []grid.Transformer{r.state.Transformers[0].Transformer}}
+			fleet.Transformers[0].Limit = 80_000
+			r.each(func(h *home) {
+				spec := &h.heater.Thermostat.Spec
+				spec.MinRun, spec.MinRest = minutes*protocol.OneMinute, 5*protocol.OneMinute
+				fleet.Devices = append(fleet.Devices, grid.Device{ID: h.device, Home: h.id, Kind: grid.HeatPump, Rated: pump, MinRun: spec.MinRun, MinRest: spec.MinRest})
+			})
+			r.change(&shard.Enrol{Fleet: fleet})
+			r.run(180)
+			order := r.admit(1, 10, 180, 1200, func(o *shard.Order) { o.CeilingPct = 120 })
+			r.run(2)
+			r.freeze()
+			var offered, unused int
+			var highest protocol.Watts
+			for i := range 10 * 60 {
+				if r.run(1); cancelled && i == 120 {
+					r.endCut(order)
+				}
+				r.each(func(h *home) {
+					if plan := h.heater.Plan(); plan != nil && plan.Caps.At(r.minute(0)) > 0 && h.indoor < 20.3 {
+						if offered, highest = offered+1, max(highest, plan.Caps.Peak()); h.power == 0 {
+							unused++
+						}
+					}
+				})
+			}
+			if offered == 0 || unused > offered/10 || highest != pump {
+				t.Errorf("runs of %d minutes, cancelled %v: cold homes left %d of %d minutes of turns unused, which were of up to %d W", minutes, cancelled, unused, offered, highest)
+			}
+		}
+	}
+}

@@ -344,7 +344,7 @@ func (r *Reconciler) moveSlot(l *leaver, soonest protocol.Minute) bool {
 		latest -= worthMoving
 	}
 	for slot := min(soonest, latest); slot <= latest; slot = min(slot+slotStep, max(latest, slot+1)) {
-		until := min(slot+ledger.Block, heatsFrom(l.old.Caps, l.From))
+		until := r.firstTurnEnd(l, slot)
 		lastChance := slot == latest && r.cutGoesOn(l) // ending the cut comes before the feeder's ceiling
 		if l.keepsCeiling && !l.unpaced && !lastChance && !r.allotted.fits(l.old.Caps, slot, until, l.turn) {
 			continue
@@ -357,9 +357,14 @@ func (r *Reconciler) moveSlot(l *leaver, soonest protocol.Minute) bool {
 	return false
 }
 
+// firstTurnEnd returns when the turn ends that a leaver gets with a new slot.
+func (r *Reconciler) firstTurnEnd(l *leaver, slot protocol.Minute) protocol.Minute {
+	return min(slot+max(ledger.Block, r.ledger.Accounts[l.account].Nameplate.Run), heatsFrom(l.old.Caps, l.From))
+}
+
 // restartingAt returns a leaver's plan with one more turn, which is its first.
 func (r *Reconciler) restartingAt(l *leaver, slot protocol.Minute) *protocol.Plan {
-	return r.relabel(l, fill(l.old.Caps, slot, min(slot+ledger.Block, heatsFrom(l.old.Caps, l.From)), l.turn))
+	return r.relabel(l, fill(l.old.Caps, slot, r.firstTurnEnd(l, slot), l.turn))
 }
 
 // gains reports whether a plan is worth sending in place of an old one.

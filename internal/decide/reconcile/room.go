@@ -7,9 +7,6 @@ import (
 	"northmere.example/rebound/protocol"
 )
 
-// shortestTurn is the least that is worth giving or leaving of a turn.
-const shortestTurn protocol.Minute = 10
-
 // horizons are how far ahead a change to a plan's turns is tried, until one fits.
 var horizons = [...]protocol.Minute{ledger.Reach, 4 * 60, 60, ledger.Block}
 
@@ -150,7 +147,7 @@ func (r *Reconciler) takeTurn(neighbours []neighbour, m protocol.Minute) bool {
 
 // turnAround returns the minutes that go with minute m, if that is taken from a neighbour's turn.
 func (r *Reconciler) turnAround(n *neighbour, m protocol.Minute) (from, until protocol.Minute) {
-	step := n.caps.Index(m)
+	step, shortestTurn := n.caps.Index(m), r.ledger.Accounts[n.account].Nameplate.ShortestTurn()
 	if from, until = n.caps[step].From, n.caps[step+1].From; from < r.origin() || m-from >= shortestTurn {
 		from = m
 	}

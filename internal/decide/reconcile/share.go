@@ -27,6 +27,8 @@ type claim struct {
 	owing   ledger.WattMinutes
 	// colder is how much more its home lacks, by its temperature, than the ledger has it owing.
 	colder ledger.WattMinutes
+	// awarded is when its last award ends.
+	awarded protocol.Minute
 	// topped counts its minutes of turns since it caught up.
 	topped protocol.Minute
 	// free is what it does in the minutes that it has last been freed for, unless it has been held since.
@@ -80,7 +82,7 @@ func (r *Reconciler) share(leavers, waiting []*leaver) {
 		claims[i], end = claim{leaver: l, caps: least, least: least, charged: r.charges(l.account), colder: r.colder(l.account)}, max(end, l.old.Caps.End())
 	}
 	for from := r.Now + 1; from < end; {
-		until := (from + shortestTurn + ledger.Block - 1) / ledger.Block * ledger.Block
+		until := (from + ledger.ShortestTurn + ledger.Block - 1) / ledger.Block * ledger.Block
 		for i := range claims {
 			c := &claims[i]
 			if c.owing = c.owed; from > c.From {
@@ -159,10 +161,13 @@ func (r *Reconciler) charges(account int) []ledger.Span {
 
 // award gives a claim a turn in a range of minutes, or no cap if it has caught up or its time is up, provided that there is room.
 func (r *Reconciler) award(c *claim, left budget, from, until protocol.Minute) {
-	if from >= until {
+	if from = max(from, c.awarded); from >= until {
 		return
 	}
 	limit, load, draw, wants := r.wish(c, from)
+	if limit > 0 && c.caps.At(from-1) == 0 { // a turn that is shorter than its compressor's run would go unused
+		until = max(until, min(from+r.ledger.Accounts[c.account].Nameplate.Run, c.Until, c.old.Caps.End()))
+	}
 	free := c.free
 	if limit == protocol.Free && free == nil {
 		free = new(r.spellOf(c.leaver, c.caps, from))
@@ -193,7 +198,7 @@ func (r *Reconciler) award(c *claim, left budget, from, until protocol.Minute) {
 	case c.keepsCeiling && from >= free.restsUntil:
 		r.allotted.give(c.caps, from, until, load)
 	}
-	if c.free = free; c.owing == 0 || r.nearlyCaughtUp(c.leaver, c.owing) && !c.turnless {
+	if c.free, c.awarded = free, until; c.owing == 0 || r.nearlyCaughtUp(c.leaver, c.owing) && !c.turnless {
 		c.topped += until - from
 	}
 	c.caps = ledger.Rewrite(c.caps, from, until, func(_ protocol.Minute, was protocol.Watts) protocol.Watts {

@@ -36,11 +36,13 @@ type Nameplate struct {
 	Battery bool
 	// Exports means that it may supply more than its home draws.
 	Exports bool
+	// Run is the shortest turn in which its compressor starts.
+	Run protocol.Minute
 }
 
 // NameplateOf returns a device's nameplate.
 func NameplateOf(d *grid.Device) Nameplate {
-	return Nameplate{Rated: d.Rated, Strips: d.Strips, Usable: max(0, d.Capacity-d.Reserve), Battery: d.Kind == grid.Battery, Exports: d.MayExport}
+	return Nameplate{Rated: d.Rated, Strips: d.Strips, Usable: max(0, d.Capacity-d.Reserve), Battery: d.Kind == grid.Battery, Exports: d.MayExport, Run: protocol.Minute(d.MinRun/protocol.OneMinute) + 1}
 }
 
 // Draws returns what the device draws flat out, without any strips that would join in.

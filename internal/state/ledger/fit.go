@@ -6,12 +6,8 @@ import (
 	"northmere.example/rebound/protocol"
 )
 
-const (
-	// maxTrims bounds the work spent on fitting one plan.
-	maxTrims = 200
-	// shortestTurn is the least that is worth leaving of a turn.
-	shortestTurn protocol.Minute = 10
-)
+// maxTrims bounds the work spent on fitting one plan.
+const maxTrims = 200
 
 // Fit tries as much of p as fits. Wherever a turn has no room, it is cut back to the cap of the plan that the
 // device follows, which may be nil. Wherever the device would be free and has no room to catch up, it is held
@@ -25,7 +21,7 @@ func (d *Draft) Fit(account int, p, follows *protocol.Plan, from protocol.Minute
 		if fits {
 			return true
 		}
-		trimmed := trim(p.Caps, follows, full, from)
+		trimmed := trim(p.Caps, follows, full, from, a.Nameplate.ShortestTurn())
 		if slices.Equal(trimmed, p.Caps) || len(trimmed) > protocol.MaxSteps || trimmed.End() > d.From+protocol.Horizon {
 			break
 		}
@@ -36,7 +32,7 @@ func (d *Draft) Fit(account int, p, follows *protocol.Plan, from protocol.Minute
 }
 
 // trim returns caps less what they add in the quarter of an hour around a minute that is full.
-func trim(caps protocol.Schedule, follows *protocol.Plan, full, earliest protocol.Minute) protocol.Schedule {
+func trim(caps protocol.Schedule, follows *protocol.Plan, full, earliest, shortestTurn protocol.Minute) protocol.Schedule {
 	from, until := full, (full/Block+1)*Block
 	if i := caps.Index(full); i >= 0 {
 		if full-caps[i].From < shortestTurn {

@@ -2,6 +2,12 @@ package ledger
 
 import "northmere.example/rebound/protocol"
 
+// ShortestTurn is the least that is worth giving or leaving of any device's turn.
+const ShortestTurn protocol.Minute = 10
+
+// ShortestTurn returns the least that is worth giving or leaving of the device's turn.
+func (n Nameplate) ShortestTurn() protocol.Minute { return max(ShortestTurn, n.Run) }
+
 // RunningOf returns the Running of a device that needs a cap of turn, and is expected to draw flatOut under it.
 // A heater runs under no cap that is a watt short, so the turn counts exactly. In the estimate of its draw, small differences are noise.
 func RunningOf(n Nameplate, turn, flatOut protocol.Watts) protocol.Watts {

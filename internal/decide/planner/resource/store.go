@@ -234,7 +234,7 @@ func (s *Store) RunHeld(limit, drain, hours float32) float32 {
 	}
 	if turn != s.On {
 		if s.On, s.Settles = turn, s.MinRest; turn {
-			s.Settles = s.MinRun
+			s.Settles = s.MinRun + 1.0/60 // a device starts late and stops early, so a turn of just that long goes unused
 		}
 	}
 	s.Settles -= hours
