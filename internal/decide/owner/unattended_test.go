@@ -143,3 +143,22 @@ func TestFreezeAfterARestoreEndsNoPlanOfALostEventEarly(t *testing.T) {
 		}
 	})
 }
+
+func TestPassingSurgeInAFreezeTakesNoHomeToItsFloor(t *testing.T) {
+	for _, limit := range []protocol.Watts{66_000, 72_000} {
+		for _, surge := range []protocol.Watts{14_000, 22_000, 35_000} {
+			for _, minutes := range []int{30, 90, 240} {
+				t.Run(fmt.Sprint(limit, surge, minutes), func(t *testing.T) {
+					t.Parallel()
+					r := newMeteredStreet(t, limit, 120)
+					r.metered(75, usualOther)
+					r.freeze()
+					during := r.metered(minutes, usualOther+surge)
+					if after := r.metered(12*60, usualOther); len(during.atFloor)+len(after.atFloor) > 0 {
+						t.Errorf("%d homes ran at their floors in the surge, and %d after it", len(during.atFloor), len(after.atFloor))
+					}
+				})
+			}
+		}
+	}
+}
