@@ -8,6 +8,7 @@ import (
 	"northmere.example/rebound/internal/model/grid"
 	"northmere.example/rebound/internal/state/shard"
 	"northmere.example/rebound/protocol"
+	"northmere.example/rebound/schema"
 )
 
 // These tests are about transformers that lose room in a freeze, when no planner looks after them.
@@ -160,5 +161,43 @@ func TestPassingSurgeInAFreezeTakesNoHomeToItsFloor(t *testing.T) {
 				})
 			}
 		}
+	}
+}
+
+func TestOverriddenHomesTurnsAreNotOutstandingAfterADerating(t *testing.T) {
+	r := newMeteredStreet(t, 80_000, 120)
+	r.metered(140, usualOther)
+	r.freeze()
+	r.each(func(h *home) { h.heater.Override(r.timer(), 0) })
+	r.setLimit(55_000)
+	if r.metered(10, usualOther); r.alarmed("not_in_force", "t0") {
+		t.Errorf("no home follows its plan; outstanding: %+v", r.outstanding(schema.OutstandingQuery{}))
+	}
+}
+
+// A slot that waits for room must not have neighbours give up turns that the next wave gives back.
+func TestWavesComeToRestWhileARestartSlotWaits(t *testing.T) {
+	for limit := protocol.Watts(69_000); limit <= 77_000; limit += 1000 {
+		t.Run(fmt.Sprint(limit), func(t *testing.T) {
+			t.Parallel()
+			r := newRig(t, 1, 20)
+			r.setLimit(limit)
+			r.metered(8*60, usualOther)
+			r.admit(1, 15, 120, 1152)
+			later := r.admit(2, 215, 120, 624)
+			r.metered(54, usualOther)
+			r.freeze()
+			r.metered(42, usualOther)
+			r.release(r.homes[3], r.homes[9], r.homes[18])
+			r.metered(4, usualOther)
+			clear(r.sent)
+			r.endCut(later)
+			r.metered(40, usualOther)
+			for device, plans := range r.sent {
+				if len(plans) > 20 {
+					t.Errorf("%s was sent %d plans", device, len(plans))
+				}
+			}
+		})
 	}
 }

@@ -337,12 +337,23 @@ func (r *Reconciler) slotIsLate(l *leaver) bool {
 	return !l.turnless && l.Until == ledger.Never && min(l.old.Restart, heatsFrom(l.old.Caps, l.From)) >= l.From+staggerMinutes+worthMoving
 }
 
-// moveSlot ends a leaver's cut, with the first turn that there is room for.
-func (r *Reconciler) moveSlot(l *leaver, soonest protocol.Minute) bool {
+// latestSlot returns the last that a leaver's slot may move to.
+func (r *Reconciler) latestSlot(l *leaver) protocol.Minute {
 	latest := min(heatsFrom(l.old.Caps, l.From), l.old.Restart)
 	if !r.cutGoesOn(l) {
 		latest -= worthMoving
 	}
+	return latest
+}
+
+// wishedSlot returns the slot that neighbours make room for.
+func (r *Reconciler) wishedSlot(l *leaver) protocol.Minute {
+	return min(l.From+staggerMinutes, r.latestSlot(l))
+}
+
+// moveSlot ends a leaver's cut, with the first turn that there is room for.
+func (r *Reconciler) moveSlot(l *leaver, soonest protocol.Minute) bool {
+	latest := r.latestSlot(l)
 	for slot := min(soonest, latest); slot <= latest; slot = min(slot+slotStep, max(latest, slot+1)) {
 		until := r.firstTurnEnd(l, slot)
 		lastChance := slot == latest && r.cutGoesOn(l) // ending the cut comes before the feeder's ceiling

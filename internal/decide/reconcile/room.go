@@ -29,7 +29,7 @@ func (r *Reconciler) makeRoom(leavers, waiting []*leaver, wishes []ledger.Grant)
 		if l.Excluded && !r.isFreed(l) {
 			wishes = append(wishes, ledger.Grant{Account: l.account, Plan: r.whole(l, l.From)})
 		} else if slices.Contains(waiting, l) && !r.served(l) {
-			wishes = append(wishes, ledger.Grant{Account: l.account, Plan: r.restartingAt(l, l.From+staggerMinutes)})
+			wishes = append(wishes, ledger.Grant{Account: l.account, Plan: r.restartingAt(l, r.wishedSlot(l))})
 		}
 	}
 	squeezed := r.State.Squeezed(r.Transformer, r.Now)
@@ -211,6 +211,9 @@ func (r *Reconciler) lower(n *neighbour) bool {
 
 // turnAtRisk reports whether a device may hold a turn that has no room, and that is far enough ahead to be taken back.
 func (r *Reconciler) turnAtRisk(a *ledger.Account) bool {
+	if d := &r.State.Devices[a.Slot]; d.FreedUntil() >= a.End() && d.ReleasedUntil <= r.Now {
+		return false // its resident has ended its plans, so no withdrawal would change what it draws
+	}
 	for _, plan := range a.Plans {
 		for i, step := range plan.Caps {
 			for m := max(step.From, r.origin()); step.Watts > 0 && m < plan.Caps[i+1].From; m++ {
