@@ -9,6 +9,7 @@ A line of work on top of 83ba994 was mostly features, and was never released. It
 | Batteries that may export were not booked against the transformer's limit | [1](bugs/batteries_export_past_the_limit.md) |
 | The ledger charged no strips in deep cold, and believed a normal draw above a nameplate | [1](bugs/deep_cold_hides_strips.md) |
 | A removed admin could `force-gate` through a server that missed the removal | [1](bugs/removed_admin_forces_gate.md) |
+| A call was booked on an unproven time before any device had spoken | [1](bugs/call_booked_on_unproven_time.md) |
 | Two servers of three split their votes after a failed hand-over | [1](bugs/two_survivors_split_votes.md) |
 | A heater that was off at the unit or on gas was paid, and a heavy house after a setback was taken for one | [1](bugs/stopped_heater_is_paid.md) |
 | A battery was promised on one high reading, and on another feeder's load after a move | [1](bugs/battery_promised_on_one_reading.md) |
@@ -48,4 +49,3 @@ A line of work on top of 83ba994 was mostly features, and was never released. It
 - On a roomy street, a cut of 12 hours at 100 W a home is offered nothing, and one of 10 hours 45 W. One of 8 hours gets all.
 - A heavy house that suddenly loses so much heat that its 4 kW heater never stops is still given a normal draw of 2 kW three hours later.
 - That work also found homes paid 25% too much with a stuck sensor, and 35% with a nameplate that is too high. Neither was tried here.
-- Nor was a call that is booked on an unproven time before any device has spoken.

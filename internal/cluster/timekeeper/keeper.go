@@ -132,6 +132,9 @@ func (k *Keeper) Trusted() bool {
 	return v.trusted && !k.jumpedSince(v) && (!v.wary || !k.witnesses.spoke.Load())
 }
 
+// Wary reports whether plans may be in force, and no device has borne out a time that is unproven.
+func (k *Keeper) Wary() bool { return k.verdict.Load().wary }
+
 func (k *Keeper) jumpedSince(v *verdict) bool {
 	return (k.wall() - v.wall).Abs() > k.machine.Calendar().Real(protocol.ClockTolerance)
 }

@@ -109,6 +109,8 @@ func (o *Owner) reserve(order *shard.Order) func() (bool, *Reply) {
 			return false, &Reply{Err: schema.Errorf(schema.Conflict, "new plans are frozen; unfreeze them and call again")}
 		case o.suspect:
 			return false, &Reply{Err: schema.Errorf(schema.Unavailable, "the owner's clock disagrees with its peers'")}
+		case o.awaitsWitness():
+			return false, &Reply{Err: schema.Errorf(schema.Unavailable, "plans may be in force, and no device has spoken for the time since the servers restarted")}
 		}
 		for _, s := range o.covered(order) {
 			if e != nil && e.Commitment(s.index) != nil {

@@ -38,6 +38,8 @@ type Owner struct {
 	suspect bool             // the host doubts its clock
 	// unproven is how much of now may not have passed.
 	unproven protocol.Millis
+	// wary means that no device, in any shard, has borne that part out.
+	wary bool
 	// witnesses is how many more of this minute's reports bear a doubted clock out than contradict it.
 	witnesses int
 
@@ -151,6 +153,15 @@ func New(state *shard.State, term uint64, now protocol.Instant) *Owner {
 func (o *Owner) TrustClock(trusted bool) {
 	o.suspect = !trusted
 	o.models.TrustClock(trusted)
+}
+
+// SetWary says whether the unproven time still waits for devices to bear it out.
+func (o *Owner) SetWary(wary bool) { o.wary = wary }
+
+// awaitsWitness reports whether minutes of its plans that it takes to be over may not be, and no device has spoken.
+func (o *Owner) awaitsWitness() bool {
+	passed := o.now.Add(-o.unproven).Minute()
+	return o.wary && o.stats.Reports == 0 && slices.ContainsFunc(o.state.Transformers, func(t *shard.Transformer) bool { return t.Ledger.End() > passed })
 }
 
 // SetUnproven says how much of the time may not have passed. The owner drops no plan, and makes no settlement final, on that part's account.

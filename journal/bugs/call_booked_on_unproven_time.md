@@ -1,0 +1,7 @@
+# A call was booked beside plans in force, on a time that nothing had borne out
+- **Status:** fixed
+- **Found by:** a test of work that was not released
+- **How it showed:** A new owner with 8 minutes unproven, and no report yet, booked 20 homes.
+- **Cause:** Only replanning and withdrawals waited for a device. On clocks that are ahead, minutes that the ledger takes to be over are not.
+- **Fix:** A shard whose plans may be in force takes no call until one of its devices has spoken, or others have borne the time out. The cost is a 503, which clients retry, in the seconds after all servers restart.
+- **Test:** `TestNoCallIsBookedBesidePlansOnAnUnprovenTimeUntilADeviceSpeaks` in internal/decide/owner
