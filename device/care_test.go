@@ -43,6 +43,24 @@ func TestAMemoryThatCannotBeReadIsKeptAndReadAgain(t *testing.T) {
 	}
 }
 
+func TestTheSequenceRisesWhenANewDevicesFolderAppearsLate(t *testing.T) {
+	dir := filepath.Join(t.TempDir(), "late")
+	store := FileStore(filepath.Join(dir, "memory.json"))
+	memory, _ := store.Load()
+	h, _ := NewHeater(heatPump, Boot{Tick: tick, Store: store, Memory: memory})
+	var before, after protocol.Report
+	for range 100 {
+		h.FillReport(0, &before)
+	}
+	if err := os.Mkdir(dir, 0o700); err != nil {
+		t.Fatal(err)
+	}
+	h.Step(tick, chilly)
+	if h.FillReport(tick, &after); after.Fault != 0 || after.Sequence <= before.Sequence {
+		t.Errorf("sequence %#x follows %#x, with fault %d", after.Sequence, before.Sequence, after.Fault)
+	}
+}
+
 func TestLoadRemovesWhatPowerCutsLeft(t *testing.T) {
 	path := filepath.Join(t.TempDir(), "memory.json")
 	if err := os.WriteFile(path+".123.tmp", nil, 0o600); err != nil {

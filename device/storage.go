@@ -33,7 +33,7 @@ func (f *Follower) mendStorage(timer protocol.Millis) {
 	}
 }
 
-// readAgain starts afresh from the stored memory once that can be read, keeping the time and any override.
+// readAgain starts afresh from the stored memory once that can be read, keeping the time, the count of reports and any override.
 func (f *Follower) readAgain(timer protocol.Millis) {
 	loader, ok := f.store.(Loader)
 	if !ok {
@@ -44,7 +44,7 @@ func (f *Follower) readAgain(timer protocol.Millis) {
 		return
 	}
 	*f, _ = newFollower(boot) // it was accepted before
-	if f.fallback = timer; before.clock.confirmed {
+	if f.fallback, f.reports = timer, before.reports; before.clock.confirmed {
 		f.clock = before.clock
 		f.dateNotes(timer)
 	}
