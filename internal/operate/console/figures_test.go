@@ -28,22 +28,32 @@ func (b browser) firmKW(route string) (kW float64) {
 	return kW
 }
 
+// This is in the east, since the west's overrides take nearly all that is available there within a minute.
+func TestAnAskGetsWhatAPreviewShowsAsAvailable(t *testing.T) {
+	town, b := atTheConsole(t)
+	compare := func(route string) {
+		for _, share := range []float64{0.5, 0.55, 1.5} {
+			available := b.firmKW(route)
+			if available < 10 {
+				t.Fatalf("%s: only %g kW are available", route, available)
+			}
+			ask := math.Ceil(available * share)
+			// The clock runs between the two previews, and figures are shown to the kilowatt.
+			if got := b.firmKW(fmt.Sprintf("%s&mw=%g", route, ask/1000)); !schema.AsShown(new(min(ask, available)), got) {
+				t.Errorf("%s: %g kW are available, and an ask of %g gets %g", route, available, ask, got)
+			}
+		}
+	}
+	compare("/plan?scope=east&start=2027-01-18T23:00")
+	_, err := town.Admin.Call(t.Context(), schema.Call{Scope: schema.Scope{"east"}, Start: time.Date(2027, 1, 19, 2, 45, 0, 0, time.UTC), DurationMin: 120, AskKW: 15})
+	must(t, err)
+	compare("/plan?scope=east&start=2027-01-18T23:00")
+}
+
 func TestAPreviewShowsWhatCanBeHad(t *testing.T) {
 	town, b := atTheConsole(t)
 	const tonight = "/plan?scope=east&start=2027-01-18T23:00"
 
-	b.step("no ask gets more than is available, beside an event too", func(t *testing.T, b browser) {
-		for _, route := range []string{tonight, "/plan?scope=west&start=2027-01-18T18:00"} {
-			available := b.firmKW(route)
-			for _, share := range []float64{0.5, 0.55, 1.5} {
-				ask := math.Ceil(available * share)
-				// The clock runs between the two previews, and figures are shown to the kilowatt.
-				if got := b.firmKW(fmt.Sprintf("%s&mw=%g", route, ask/1000)); !schema.AsShown(new(min(ask, available)), got) {
-					t.Errorf("%s: %g kW are available, and an ask of %g gets %g", route, available, ask, got)
-				}
-			}
-		}
-	})
 	b.step("it ages, and its bars have one unit", func(t *testing.T, b browser) {
 		b.firmKW(tonight + "&minutes=720")
 		b.await("#preview-age", "min ago")

@@ -29,16 +29,15 @@ func must(t *testing.T, err error) {
 	}
 }
 
-// keptFrom returns the first minute that must have figures: the one after any that the ledger lists as lost to a change of owner.
-func keptFrom(t *testing.T, town apitest.Town, transformer string, from time.Time) (kept time.Time) {
-	ledger, err := town.Admin.Ledger(t.Context(), transformer, schema.Span{From: from, Until: from.Add(5 * time.Minute)})
+// notKept reports, for each of some minutes, whether the ledger lists it as lost to a change of owner.
+func notKept(t *testing.T, town apitest.Town, transformer string, from time.Time, minutes int) (lost []bool) {
+	until := from.Add(time.Duration(minutes) * time.Minute)
+	ledger, err := town.Admin.Ledger(t.Context(), transformer, schema.Span{From: from, Until: until})
 	must(t, err)
-	for _, gap := range ledger.NotKept {
-		if gap.Until.After(kept) {
-			kept = gap.Until
-		}
+	for at := from; at.Before(until); at = at.Add(time.Minute) {
+		lost = append(lost, slices.ContainsFunc(ledger.NotKept, func(gap schema.Gap) bool { return !at.Before(gap.From) && at.Before(gap.Until) }))
 	}
-	return kept
+	return lost
 }
 
 // The event is in the west, behind t0 to t2. Behind t3 to t5, which h50 is among, nothing is called.
@@ -154,15 +153,13 @@ func TestHomesTransformersAndAlarmsInTheBrowser(t *testing.T) {
 		b.fill("[name=until]", "2027-01-18T16:50")
 		b.click("button", "Show")
 		b.await("tbody:has(tr:nth-child(5):last-child)", "Jan 18, 16:45 EST")
-		first := time.Date(2027, time.January, 18, 21, 45, 0, 0, time.UTC)
-		kept := keptFrom(t, town, "t1", first)
-		if kept.After(first.Add(4 * time.Minute)) {
-			t.Errorf("none of the minutes is kept, but those from %v", kept)
+		lost := notKept(t, town, "t1", time.Date(2027, time.January, 18, 21, 45, 0, 0, time.UTC), 5)
+		if !slices.Contains(lost, false) {
+			t.Error("none of the minutes is kept")
 		}
-		for i := range 5 {
-			figures := b.text(fmt.Sprintf(`document.querySelector('tbody').rows[%d].textContent`, i))
-			if strings.Contains(figures, "–") && !first.Add(time.Duration(i)*time.Minute).Before(kept) {
-				t.Errorf("some figures are missing, though minutes are kept from %v: %s", kept, figures)
+		for i, listed := range lost {
+			if figures := b.text(fmt.Sprintf(`document.querySelector('tbody').rows[%d].textContent`, i)); strings.Contains(figures, "–") != listed {
+				t.Errorf("the minute is listed as not kept: %t; its figures are %s", listed, figures)
 			}
 		}
 		b.click("a", "Last night")

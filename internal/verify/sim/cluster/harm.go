@@ -80,8 +80,8 @@ func (h *harm) told(to grid.Route, at protocol.Instant) {
 		return
 	}
 	h.note("wrong time told", to, off.Duration())
-	if h.misled[to]++; h.misled[to] > 1 && len(h.sent) > 0 {
-		fail("device %v was twice told a time that is %v off, while plans were in force", to, off.Duration())
+	if h.misled[to]++; h.misled[to] > 1 && (len(h.sent) > 0 || !h.strayed) {
+		fail("device %v was twice told a time that is %v off, while plans were in force or no server was sure of it", to, off.Duration())
 	}
 }
 
