@@ -4,4 +4,4 @@
 - **How it showed:** No row of four was marked.
 - **Cause:** Releases were looked for only during the cut.
 - **Fix:** They are in the device's diary.
-- **Test:** `TestARowGoesByTheRecordHoweverLateThatComes` in internal/decide/settle/facts_test.go
+- **Test:** `TestARowGoesByTheRecordHoweverLateThatComes` in internal/decide/settle/facts_test.go; `TestRowsAreWhatHomesDidWhateverBefallsThem` in internal/decide/owner

@@ -4,4 +4,4 @@
 - **How it showed:** All 20 rows of a feeder did.
 - **Cause:** Final was a flag in memory until the whole shard was.
 - **Fix:** Each section is committed as it concludes, with its pool's share, and is shown as final only then.
-- **Test:** `TestRowsAreWhatHomesDidWhateverBefallsThem` in internal/decide/owner/payment_test.go
+- **Test:** `TestNoRowIsFinalUntilItIsCommitted` in internal/decide/settle

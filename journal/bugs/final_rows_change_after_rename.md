@@ -4,4 +4,4 @@
 - **How it showed:** 30 of 40 rows moved, and the totals by feeder with them.
 - **Cause:** The feeder was looked up at each read.
 - **Fix:** It is stored at conclusion. Rows that an earlier release made final have none stored, and still follow their transformer.
-- **Test:** `TestRowsAreWhatHomesDidWhateverBefallsThem` in internal/decide/owner/payment_test.go
+- **Test:** `TestFinalRowsKeepTheFeederThatTheyWereSettledUnder` in internal/decide/settle

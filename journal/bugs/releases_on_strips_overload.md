@@ -5,4 +5,4 @@
 - **How it showed:** 130 kW on a limit of 100.
 - **Cause:** Catching up was charged at the nameplate.
 - **Fix:** It is charged at the running draw that the forecast has learned.
-- **Test:** `TestReleasesAreCheckedAgainstWhatHomesReallyDraw` in internal/decide/owner
+- **Test:** `TestReleasesAreCheckedAgainstWhatHomesReallyDraw` in internal/decide/owner; `TestAReleaseIsChargedWhatItsHomeIsKnownToDraw` in internal/state/shard

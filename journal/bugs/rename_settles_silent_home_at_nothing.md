@@ -4,4 +4,4 @@
 - **How it showed:** Its row was final at once, and zero.
 - **Cause:** Nothing was carried after 12 hours, and the stay that ended was never estimated.
 - **Fix:** The new section hosts the event until it is settled. If it has concluded the event already, the row lingers in the old section until the device reports.
-- **Test:** `TestRowsAreWhatHomesDidWhateverBefallsThem` in internal/decide/owner/payment_test.go
+- **Test:** `TestAFeederThatTakesOverATransformerSettlesItsEventsHoweverLate` in internal/state/shard

@@ -5,4 +5,4 @@
 - **How it showed:** The third of four cuts stayed whole.
 - **Cause:** Both cancels were merged into one span, of which only the first gap was looked at.
 - **Fix:** Each device has a recall for each event, met only by what its plans hold (see ../recalls-and-floors.md).
-- **Test:** `TestEachOfSeveralCancelledCutsLeavesThePlans` in internal/decide/owner
+- **Test:** `TestEachOfSeveralCancelledCutsLeavesThePlans` in internal/decide/owner; `TestALaterCancelLeavesAnEarlierOneUnmet` in internal/state/shard

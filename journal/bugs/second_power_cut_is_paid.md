@@ -4,4 +4,4 @@
 - **How it showed:** After a flicker, a power cut over the whole event earned its full baseline.
 - **Cause:** Only the oldest note of each kind was kept, in memory.
 - **Fix:** Every power cut is kept in the device's diary, and the model follows the longest.
-- **Test:** `TestEveryPowerCutOfAGapHasNoBaseline` in internal/decide/settle/facts_test.go
+- **Test:** `TestEveryPowerCutOfAGapHasNoBaseline` in internal/decide/settle/facts_test.go; `TestADiaryKeepsEveryPowerCut` in internal/state/shard

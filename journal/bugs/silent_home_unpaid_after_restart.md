@@ -4,4 +4,4 @@
 - **How it showed:** Five homes went from 2.13 kWh to nothing.
 - **Cause:** The ledger had dropped their plans, and the book had not saved them.
 - **Fix:** Ended plans stay in the device's diary until its events are settled, which makes snapshots larger for a day.
-- **Test:** `TestRowsAreWhatHomesDidWhateverBefallsThem` in internal/decide/owner/payment_test.go
+- **Test:** `TestAHomeThatKeptItsPlanUnheardIsPaid` in internal/decide/owner

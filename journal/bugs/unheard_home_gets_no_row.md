@@ -4,4 +4,4 @@
 - **How it showed:** It was acknowledged ten hours later.
 - **Cause:** A row went by the plan held at the time.
 - **Fix:** It goes by the event's armed set, and unanswered plans are kept in the diary.
-- **Test:** `TestAHomeThatKeptItsPlanUnheardIsPaid` in internal/decide/owner/settlement_test.go
+- **Test:** `TestAHomeThatKeptItsPlanUnheardIsPaid` in internal/decide/owner/settlement_test.go; `TestAPlanThatEndedUnansweredIsKeptForSettlement` in internal/state/shard

@@ -36,13 +36,18 @@ func TestFirstPlansAloneTakeNoHomeToItsFloor(t *testing.T) {
 }
 
 func TestDeratingBelowTheNormalDrawTakesNoHomeToItsFloor(t *testing.T) {
-	r := newRig(t, 1, 20)
-	r.run(8 * 60)
-	r.admit(1, 8, 120, 1500)
-	r.run(110)
-	r.setLimit(44_000)
-	if n := r.atFloor(9 * 60); n > 0 {
-		t.Errorf("%d homes ran at their floors", n)
+	for _, c := range []struct {
+		after int
+		limit protocol.Watts
+	}{{70, 38_000}, {110, 44_000}, {110, 50_000}, {150, 44_000}} {
+		r := newRig(t, 1, 20)
+		r.run(8 * 60)
+		r.admit(1, 8, 120, 1500)
+		r.run(c.after)
+		r.setLimit(c.limit)
+		if n := r.atFloor(9 * 60); n > 0 {
+			t.Errorf("derated to %d W after %d minutes, %d homes ran at their floors", c.limit, c.after, n)
+		}
 	}
 }
 

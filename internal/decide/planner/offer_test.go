@@ -173,11 +173,13 @@ func TestNothingIsPromisedOnTheOldPlansOfSilentHomes(t *testing.T) {
 }
 
 func TestNewHomesAreNotPromisedAllThatTheDefaultModelDraws(t *testing.T) {
-	s := buildStreet(t, 5, roomy, 0, func(h *testHome) { h.loss = 0.095 })
-	s.now = evening - 3
-	s.coastUntil(evening)
-	if firm, draw := s.offer(s.order(10, 30, 3000)).Firm/100, protocol.Watts(s.normal(evening))-household(evening+7); firm == 0 || firm > draw {
-		t.Errorf("homes that draw %d W are promised %d W", draw, firm)
+	for _, loss := range []float64{0.07, 0.095} {
+		s := buildStreet(t, 5, roomy, 0, func(h *testHome) { h.loss = loss })
+		s.now = evening - 3
+		s.coastUntil(evening)
+		if firm, draw := s.offer(s.order(10, 30, 3000)).Firm/100, protocol.Watts(s.normal(evening))-household(evening+7); firm == 0 || firm > draw {
+			t.Errorf("homes that draw %d W are promised %d W", draw, firm)
+		}
 	}
 }
 

@@ -253,3 +253,14 @@ func TestASetpointIsShownOnlyForMinutesThatItsPlansCanReach(t *testing.T) {
 		d.expectCut(1, 37+int(notice.Minutes()))
 	}
 }
+
+func TestBadBytesThatAnEarlierReleaseStoredSpoilNoList(t *testing.T) {
+	d := newDispatcher(t)
+	stored := "{\"id\": \"old\", \"programName\": \"old\", \"programDescriptions\": [{\"URL\": \"cr\xe9dit\"}]}"
+	if _, err := d.apply(&control.Command{Change: new(control.OnlyDocument), Document: &control.DocumentWrite{Key: programPrefix + "old", Value: []byte(stored)}}); err != nil {
+		t.Fatal(err)
+	}
+	if list := d.send("GET /programs", "").Body.String(); !strings.Contains(list, "cr\uFFFDdit") {
+		t.Errorf("the list is %q", list)
+	}
+}

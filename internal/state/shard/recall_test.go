@@ -1,0 +1,65 @@
+package shard_test
+
+import (
+	"slices"
+	"testing"
+
+	"northmere.example/rebound/internal/state/shard"
+	"northmere.example/rebound/protocol"
+)
+
+// cutFor admits events of half an hour each, and has device a acknowledge a plan that holds it in all their cuts.
+func (r *replica) cutFor(starts ...protocol.Minute) (orders []shard.Order) {
+	for i, start := range starts {
+		orders = append(orders, shard.Order{Event: protocol.EventID(i + 1), Revision: 1, Start: start, End: start + 30})
+		r.must(&shard.Verdict{Stage: shard.Admitted, Order: orders[i]})
+	}
+	r.must(r.holding(orders, orders))
+	r.acknowledge("a")
+	return orders
+}
+
+// holding returns a booking whose plan names some events, and holds device a in the cuts of some.
+func (r *replica) holding(named, cuts []shard.Order) *shard.Book {
+	end := named[len(named)-1].End
+	book := r.booking("a", end)
+	plan := book.Parts[0].Booking.Grants[0].Plan
+	plan.Events, plan.Caps, plan.CutEnd = nil, nil, end
+	for _, order := range named {
+		plan.Events = append(plan.Events, order.Event)
+	}
+	for _, cut := range cuts {
+		plan.Caps = plan.Caps.Then(cut.Start, 0).Then(cut.End, pump).Then(cut.End+10, protocol.Free)
+	}
+	plan.AdoptBy = min(r.account("a").AdoptBy(plan, r.at), r.at+1)
+	return book
+}
+
+func (r *replica) cancel(order shard.Order) {
+	order.Revision, order.End = order.Revision+1, order.Start
+	r.must(&shard.Verdict{Stage: shard.Admitted, Order: order})
+}
+
+func TestReplicasRefuseAPlanThatBringsACancelledCutBack(t *testing.T) {
+	r := newReplica(t)
+	orders := r.cutFor(now+10, now+200)
+	r.cancel(orders[0])
+	withdrawal := r.holding(orders[1:], orders[1:])
+	withdrawal.Withdrawal = true
+	r.must(withdrawal)
+	r.acknowledge("a")
+	if len(r.try(r.holding(orders[1:], orders)).Refused) != 1 {
+		t.Error("a plan for the later event may hold the home in the cancelled cut")
+	}
+	r.must(r.holding(orders[1:], orders[1:]))
+}
+
+func TestALaterCancelLeavesAnEarlierOneUnmet(t *testing.T) {
+	r := newReplica(t)
+	orders := r.cutFor(now+10, now+80, now+150, now+220)
+	r.cancel(orders[0])
+	r.cancel(orders[2])
+	if got := r.Unmet(r.account("a").Slot, r.at).Events; !slices.Equal(slices.Sorted(slices.Values(got)), []protocol.EventID{1, 3}) {
+		t.Errorf("the cancels of %v are unmet", got)
+	}
+}
