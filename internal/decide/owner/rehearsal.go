@@ -15,6 +15,8 @@ const (
 	// A rehearsal looks this far ahead, and has this many waves in each minute.
 	rehearsedMinutes protocol.Minute = 5
 	rehearsedWaves                   = briskWaves
+	// rehearsedTransformers bounds its time. Those of a section whose plans end last stand for the rest.
+	rehearsedTransformers = 16
 )
 
 // rehearsal carries out a shortening or a cancel on a copy of the shard, as the reconciler would with no planner.
@@ -38,7 +40,7 @@ func (o *Owner) newRehearsal(order *shard.Order) *rehearsal {
 	return r
 }
 
-// run withdraws what it can in one section, and returns the newest plan of each of its devices.
+// run withdraws what it can in one section, and returns the plans that its devices in touch are left with.
 func (r *rehearsal) run(section int32, outlook *forecast.Outlook) map[grid.Slot]*protocol.Plan {
 	if r.state == nil {
 		r.state = new(shard.State)
@@ -51,17 +53,25 @@ func (r *rehearsal) run(section int32, outlook *forecast.Outlook) map[grid.Slot]
 		return nil
 	}
 	members := r.state.Sections[section].Transformers
+	chosen := slices.SortedStableFunc(slices.Values(members), func(a, b int32) int {
+		return int(r.state.Transformers[b].Ledger.End() - r.state.Transformers[a].Ledger.End())
+	})[:min(len(members), rehearsedTransformers)]
+	slices.Sort(chosen)
 	for m := range rehearsedMinutes {
 		at := r.now.Add(protocol.Millis(m) * protocol.OneMinute)
 		room := reconcile.NewFeeder(r.state, section, outlook, at.Minute())
-		for wave := 0; wave < rehearsedWaves && r.wave(at, section, room); wave++ {
+		for wave := 0; wave < rehearsedWaves && r.wave(at, section, chosen, room); wave++ {
 		}
 	}
 	plans := map[grid.Slot]*protocol.Plan{}
 	for _, t := range members {
 		for _, account := range r.state.Transformers[t].Ledger.Accounts {
-			if !account.Departed {
+			switch {
+			case account.Departed || r.silent[account.Slot]:
+			case slices.Contains(chosen, t) && account.Newest() != nil:
 				plans[account.Slot] = account.Newest()
+			default:
+				plans[account.Slot] = new(protocol.Plan)
 			}
 		}
 	}
@@ -69,9 +79,9 @@ func (r *rehearsal) run(section int32, outlook *forecast.Outlook) map[grid.Slot]
 }
 
 // wave books one, has it answered, and reports whether it had any plan.
-func (r *rehearsal) wave(at protocol.Instant, section int32, room *reconcile.Feeder) bool {
+func (r *rehearsal) wave(at protocol.Instant, section int32, transformers []int32, room *reconcile.Feeder) bool {
 	book, answers := &shard.Book{Section: section, Withdrawal: true}, new(shard.Reports)
-	for _, index := range r.state.Sections[section].Transformers {
+	for _, index := range transformers {
 		t := r.state.Transformers[index]
 		street := reconcile.Street{
 			State: r.state, Transformer: t, Now: at.Minute(),
@@ -93,7 +103,6 @@ func (r *rehearsal) wave(at protocol.Instant, section int32, room *reconcile.Fee
 			book.Parts = append(book.Parts, part)
 		}
 	}
-	slices.SortFunc(book.Parts, func(a, b shard.Part) int { return int(a.Transformer - b.Transformer) })
 	r.apply(at, book)
 	r.apply(at, answers)
 	return len(answers.Statements) > 0

@@ -105,6 +105,12 @@ func TestAPreviewOfAChangeInAFreezeSaysWhenItsLastPlanEnds(t *testing.T) {
 				r.decide(order)
 				r.run(10 + into)
 				r.change(&shard.Freeze{Frozen: true})
+				if by == 120 && into == 30 { // these keep the plans that they have
+					for _, h := range r.homes[:20] {
+						h.mute, h.deaf = true, true
+					}
+					r.run(3)
+				}
 
 				order.Revision, order.End = 2, max(order.End-by, order.Start, r.minute(0))
 				shown := r.ask(owner.Request{Preview: &order}).Offer.RecoveredBy
