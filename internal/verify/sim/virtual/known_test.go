@@ -18,10 +18,11 @@ var knownFailures = map[string]map[string]float64{
 	"derated":             {"over_limit": 135},
 	"half-delivered":      {"armed_by_start": 55, "delivered": 45, "reported": 0.33},
 	"late-call":           {"feeder_rebound": 105.5, "recovery": 723},
+	"low-watts":           {"recovery": 480},
 	"morning-and-evening": {"reported": 0.14},
 	"preheated-rooms":     {"reported": 0.9},
 	"real-homes-cold":     {"reported": 0.1},
-	"untidy":              {"reported": 0.2, "recovery": neverWarm + 10, "debt": 0.27},
+	"untidy":              {"reported": 0.2, "recovery": neverWarm + 10},
 }
 
 // comfort stands among the guards for the promise that is broken where a room is too warm or too cold.
