@@ -274,3 +274,31 @@ func TestACutBesideADoubtedDeviceLeavesRoomForAllOfIt(t *testing.T) {
 		t.Error("no home has a turn")
 	}
 }
+
+// Expected to fail: a fault that is still open. Once no such plan is sent, assert that instead.
+func TestASuspendedPlanIsStillSentToADeviceThatHoldsAnEarlierOne(t *testing.T) {
+	r := newRig(t, 1, 20)
+	r.run(2)
+	first := r.admit(1, 60, 60, 1000)
+	r.run(1)
+	r.each(func(h *home) { h.deaf = true })
+	second := r.admit(2, 120, 60, 1000)
+	r.run(1)
+	var suspended []shard.Verdict
+	for _, order := range []shard.Order{first, second} {
+		order.End, order.Revision = order.Start, order.Revision+1
+		suspended = append(suspended, shard.Verdict{Order: order, Stage: shard.Admitted})
+	}
+	r.change(&shard.Overrule{Generation: 1, Verdicts: suspended})
+	clear(r.sent)
+	r.failOver()
+	r.run(1)
+	lengthens := func(p *protocol.Plan) bool { return p.Version.Generation() == 0 && p.CutEnd > first.End }
+	if !slices.ContainsFunc(r.homes, func(h *home) bool { return slices.ContainsFunc(r.sent[h.device], lengthens) }) {
+		t.Error("no plan of the second event was sent after the restore, so the fault has gone")
+	}
+	r.each(func(h *home) { h.deaf = false })
+	if r.run(10); r.outstanding(schema.OutstandingQuery{}) != (schema.Outstanding{}) {
+		t.Errorf("%+v is outstanding", r.outstanding(schema.OutstandingQuery{}))
+	}
+}
