@@ -17,6 +17,7 @@ transformer out of scope need not carry an event when it is renamed, and that a 
 With a bug planted for each cause, of its 10 seeds: final before it is committed fails 10, no diary 10, no handover 7, an override filed under every event 7, and shares for events that never held the home 5.
 
 What remains an estimate: when an overridden house drew its energy in a silence of many hours. With minutes of history, the hour of the cut is out by 0.13 kWh on average over 500 seeds, and by 1.3 at worst.
-It was over 2 at worst until [the house's state was saved](bugs/failover_changes_pay_of_offline_override.md). Not fitting that state to the energy at all gave a mean of 0.19 and a worst of 0.9 over 200 seeds, so the fit stays.
+It was over 2 at worst until [the house's state was saved](bugs/failover_changes_pay_of_offline_override.md). Not fitting that state to the energy at all gave a mean of 0.19 and a worst of 0.9 over 200 seeds, and halving its range gave 0.19 and 1.4 over 500, so the fit stays.
+A second sweep of 500, after changes to the planner, had one seed at 1.43, just past the 1.4 that the test now allows.
 
 The test once spared a home its late override if the later event had left it out, because the counts then failed. That hid no fault: all 19 such seeds of 200 were overrides in the first event's recovery, which its page is meant to count. The test now makes them, and expects them.
