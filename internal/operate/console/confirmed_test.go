@@ -83,6 +83,20 @@ func TestOnlyWhatWasConfirmedIsDone(t *testing.T) {
 			t.Errorf("it made %d events", made)
 		}
 	})
+	b.step("an extension is bound to the figure that it showed", func(_ *testing.T, b browser) {
+		b.script(`const plain = fetch;
+			window.fetch = async (url, options) => {
+				const answer = await plain(url, options);
+				if (!url.includes('/changes')) return answer;
+				const sent = JSON.parse(options.body), result = await answer.clone().json();
+				if (sent.dry_run) window.tried = result.booked_kw + result.moving_kw;
+				else window.bound = sent.shown_kw === window.tried;
+				return answer;
+			}`)
+		b.click("button", "Extend")
+		b.click("dialog button", "Extend by 30 min")
+		b.find("body:not(:has(dialog)) main", "Extended by 30 min", "window.bound === true")
+	})
 	b.step("an unknown scope is not the whole fleet", func(_ *testing.T, b browser) {
 		b.visit("/plan?scope=nowhere")
 		b.await("#outlook .problem", "nowhere")
@@ -121,6 +135,22 @@ func TestOnlyWhatWasConfirmedIsDone(t *testing.T) {
 		optOut(30, 31)
 		b.click("main button", "End all opt-outs")
 		b.await("dialog", "It stays medically excluded")
+	})
+	b.step("an imported opt-out and an operator's that overlap are shown and ended as one", func(t *testing.T, b browser) {
+		const homes = "home_id,opt_out_from,opt_out_until\nh52,2027-02-01T12:00Z,2027-02-10T12:00Z\n"
+		_, err := town.Admin.ImportFleet(t.Context(), map[string][]byte{schema.TableHomes: []byte(homes)}, schema.ImportOptions{})
+		must(t, err)
+		must(t, town.Admin.OptOut(t.Context(), "h52", schema.OptOut{From: night.AddDate(0, 0, 17), Until: night.AddDate(0, 0, 30)}))
+		b.visit("/homes/h52")
+		b.await("h1", "Home h52")
+		b.click("main button", "End this opt-out")
+		b.await("dialog:has(.confirm:enabled)", "no longer opted out from Feb 1, 07:00 EST until Feb 17, 23:00 EST.")
+		b.click("dialog button", "End this opt-out")
+		b.await("body:not(:has(dialog))", "Home h52")
+		home, err := town.Admin.Home(t.Context(), "h52")
+		if must(t, err); len(home.OptOuts) > 0 {
+			t.Errorf("it still has %v", home.OptOuts)
+		}
 	})
 }
 

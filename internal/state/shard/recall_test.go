@@ -63,3 +63,25 @@ func TestALaterCancelLeavesAnEarlierOneUnmet(t *testing.T) {
 		t.Errorf("the cancels of %v are unmet", got)
 	}
 }
+
+func TestAWithdrawalThatGoesOnCuttingMeetsNoCancel(t *testing.T) {
+	r := newReplica(t)
+	order := shard.Order{Event: 1, Revision: 1, Start: now + 10, End: now + 250}
+	r.must(&shard.Verdict{Stage: shard.Admitted, Order: order})
+	r.must(r.holding([]shard.Order{order}, []shard.Order{order}))
+	r.acknowledge("a")
+	r.at = now + 40
+	order.Revision, order.End = 2, r.at
+	r.must(&shard.Verdict{Stage: shard.Admitted, Order: order})
+	for _, c := range []struct {
+		waits protocol.Minute
+		unmet bool
+	}{{150, true}, {20, false}} {
+		withdrawal := r.holding([]shard.Order{order}, []shard.Order{{Start: order.Start, End: r.at + c.waits}})
+		withdrawal.Withdrawal, withdrawal.Parts[0].Booking.Grants[0].Plan.Restart = true, r.at+c.waits
+		r.must(withdrawal)
+		if r.acknowledge("a"); r.Unmet(r.account("a").Slot, r.at).Any() != c.unmet {
+			t.Errorf("with a turn in %d minutes, unmet: %+v", c.waits, r.Unmet(r.account("a").Slot, r.at))
+		}
+	}
+}
