@@ -1,6 +1,7 @@
 package owner_test
 
 import (
+	"slices"
 	"testing"
 
 	"northmere.example/rebound/internal/model/grid"
@@ -76,23 +77,38 @@ func TestDeratingTakesBackTurnsThatCameWithMovedHomes(t *testing.T) {
 	}
 }
 
-func TestSuspendedEventCutsNoHomeInTouchBesideSilentOnes(t *testing.T) {
+// newSuspendedStreet is a tight street of twenty homes, five minutes after a restore has suspended their event. The first few are silent.
+func newSuspendedStreet(t *testing.T, silent int, ahead protocol.Minute) (*rig, shard.Order) {
 	r := newRig(t, 1, 20)
 	r.setLimit(68_000)
 	r.run(120)
-	order := r.admit(1, 14, 120, 1000)
+	order := r.admit(1, ahead, 120, 1000)
 	r.run(3)
-	for _, h := range r.homes[:3] {
-		h.mute, h.deaf = true, true
-	}
+	cutOff(r.homes[:silent], true)
 	r.failOver()
 	suspended := order
 	suspended.End, suspended.Revision = order.Start, order.Revision+1
 	r.change(&shard.Overrule{Generation: 1, Verdicts: []shard.Verdict{{Order: suspended, Stage: shard.Admitted}}})
 	r.run(5)
+	return r, order
+}
+
+func TestSuspendedEventCutsNoHomeInTouchBesideSilentOnes(t *testing.T) {
+	r, order := newSuspendedStreet(t, 3, 14)
 	for _, h := range r.homes[3:] {
 		if off := h.heldOff(order.Start, order.End); off > 0 {
 			t.Fatalf("%s is to be held off for %d minutes; outstanding: %+v", h.id, off, r.outstanding(schema.OutstandingQuery{}))
 		}
+	}
+}
+
+// Expected to fail: a fault that is still open. Once no home in touch is held, assert that instead.
+func TestSuspendedEventStillCutsHomesBesideManySilentOnes(t *testing.T) {
+	r, order := newSuspendedStreet(t, 10, 200)
+	r.run(int(order.Start - r.minute(0)))
+	if !slices.ContainsFunc(r.homes[10:], func(h *home) bool { return h.heldOff(order.Start, order.End) > 60 }) {
+		t.Error("no home in touch is held for an hour, so the fault is mended: take it out of the README's known issues")
+	} else if !r.alarmed("not_in_force", "t0") {
+		t.Error("homes are held, and no alarm says so")
 	}
 }

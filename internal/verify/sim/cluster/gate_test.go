@@ -183,3 +183,33 @@ func TestNoChangeComesToRestOnAServerThatWasGivenUp(t *testing.T) {
 		leaver.boot()
 	})
 }
+
+// The floor rests on the word of a server that is lost before its log has come, so to go on without it is to begin a new history.
+func TestAForcingThatGivesUpAFloorLeaps(t *testing.T) {
+	tell(t, 3, func(s story) {
+		lost := s.leader()
+		forgetful, laggard := s.others(lost)[0], s.others(lost)[1]
+		before, term := len(forgetful.disk.history), forgetful.process.core.Status().Groups[0].Term
+		s.network.divert = func(_, _ *machine, e *core.Envelope, _ func()) bool {
+			e.Messages = slices.DeleteFunc(slices.Clone(e.Messages), func(m core.Message) bool { return m.Group == 0 && m.Raft.GetType() == pb.MsgApp })
+			return false
+		}
+		p := lost.process
+		p.input(func() { s.logs.propose(p, 0) })
+		s.wait(100)
+		restartOnOldDisk(forgetful, before)
+		s.restartAt(laggard, laggard.address)
+		s.wait(3 * second)
+		lost.halt(true)
+		s.network.divert = nil
+		s.wait(10 * second)
+
+		for _, p := range s.processes() {
+			p.input(func() { _, _ = p.core.ForceGate(s.wallTime()) })
+		}
+		if now := s.leader().process.core.Status().Groups[0].Term; !core.ForcedSince(term, now) {
+			t.Errorf("the term has gone from %d to %d", term, now)
+		}
+		lost.boot()
+	})
+}
