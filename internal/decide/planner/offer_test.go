@@ -242,3 +242,15 @@ func TestBatteriesAreNotPromisedTheBurstsThatTheirLimitsCutOff(t *testing.T) {
 		}
 	}
 }
+
+// An overriding home draws extra only until it has caught up, however long the cut goes on.
+func TestAVeryLongCutIsOfferedWhatItDelivers(t *testing.T) {
+	s := newStreet(t, 10, roomy, 0)
+	order := s.order(10, 12*60, 200)
+	promised := float64(s.call(order).Firm) / float64(s.homes())
+	s.runUntil(order.End + 9*60)
+	if low, _ := s.cuts(order.Start, order.End); promised < 80 || low < 0.9*promised {
+		t.Errorf("%.0f W a home are promised, and %.0f W delivered", promised, low)
+	}
+	s.wantSafe()
+}

@@ -78,6 +78,8 @@ type course struct {
 	held, touched bool
 	// rhythm is when it runs, while it is free.
 	rhythm rhythm
+	// echoes means that this is counted in the section's echo.
+	echoes bool
 	// heldEarly means that it has been before the time for preheating, when a boost would apply too.
 	heldEarly bool
 	// The rest is about the present step. Deciding means that its cap is open, and refused that one of its bids found no room.
@@ -174,6 +176,8 @@ type Section struct {
 	prepared *constraint.Cut
 	// pressed is isPressed, for the present step.
 	pressed bool
+	// echo is what the rhythms of free thermostats add to their mean load, by step.
+	echo    []float32
 	auction auction
 	homes   []home
 }

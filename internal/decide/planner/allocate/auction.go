@@ -108,7 +108,8 @@ func (x *Section) blindness(k int) float32 {
 }
 
 // admitBids keeps the strongest bids that fit the transformer. One that does not fit as a turn may fit as the end of a plan.
-func (s *Site) admitBids(k int, elapsed float32) {
+func (x *Section) admitBids(s *Site, k int) {
+	elapsed := x.Steps[k].Elapsed
 	var drawn, booked float32
 	for i := range s.bids {
 		drawn, booked = drawn+s.bids[i].drawn, booked+s.bids[i].booked
@@ -135,7 +136,7 @@ func (s *Site) admitBids(k int, elapsed float32) {
 		case drawn+b.drawn <= room && (b.booked == 0 || booked+b.booked <= min(s.bookable, s.underCeiling-leaving)):
 			drawn, booked = drawn+b.drawn, booked+b.booked
 		case b.mayLeave && drawn+u.FreeDraw()-u.idle <= leeway && (!u.held || booked+leaving+u.charged(&b) <= s.underCeiling) &&
-			(!u.held || b.rescue || !s.fallsInStep(u, k, elapsed)):
+			(!u.held || b.rescue || !x.fallsInStep(s, u, k, elapsed)):
 			if u.held {
 				leaving, u.rhythm = leaving+u.charged(&b), u.rhythmFrom(k, elapsed)
 			}

@@ -22,6 +22,8 @@ const (
 	lastingCold = 0.8
 	// laterShare is the share of its turn that a store with time in hand counts on getting later.
 	laterShare = 0.5
+	// yielding is how long after homes are due a store that nobody feels still comes after the cold ones.
+	yielding = 60
 	// patientClaim is the claim below which a turn can wait for a safer moment.
 	patientClaim = 0.55
 	// holdSwing is the levels by which a recovered home drifts either way while it waits to leave.
@@ -124,8 +126,8 @@ func (x *Section) claimAfter(s *Site, u *Unit, k int) (claim, slope float32, wan
 			later = max(0, x.untilDue(u, step)-1)
 		}
 		claim = u.Lack - laterShare*u.Full*later/u.Mass
-		// It yields to cold homes until they are due. A cut is sized without that, which leaves room for error.
-		if x.mode != Sizing && step.Cut != nil && !step.Ahead() && step.From < step.Cut.Due && !s.starved {
+		// It yields to cold homes at first. A cut is sized without that, which leaves room for error.
+		if x.mode != Sizing && step.Cut != nil && !step.Ahead() && step.From < step.Cut.Due+yielding {
 			claim = min(claim, recovered)
 		}
 		return claim, 1 / u.Mass, true

@@ -3,6 +3,9 @@ package allocate
 // A freed thermostat runs to the top of its swing, rests, and runs again. Neighbours that reach the top together come back
 // together, hours later, when no plan holds them. So a home waits to leave until its next run falls where few others do.
 
+// heardHours is how long the rhythms of a whole section's homes stay near enough together to matter.
+const heardHours = 8
+
 // rhythm is when a free thermostat runs. The zero value is a device with none, or one whose timing is unknown.
 type rhythm struct {
 	// middle is that of one run, in hours from the start of the timeline. Pace is its cycles an hour, and swell how far its draw swings either way.
@@ -30,9 +33,17 @@ func (r rhythm) at(elapsed float32) float32 {
 	return r.swell * (1 - 4*min(part, 1-part))
 }
 
-// fallsInStep reports whether a unit that left so many hours in, in step k, would come back together with too many
-// of its neighbours: so many that they draw a turn more than their mean.
-func (s *Site) fallsInStep(u *Unit, k int, elapsed float32) bool {
+// noteRhythm sets the rhythm of a unit that is free from so many hours on, in step k. After the last cut it adds that to the section's echo.
+func (x *Section) noteRhythm(u *Unit, k int, elapsed float32) {
+	u.rhythm, u.echoes = u.rhythmFrom(k, elapsed), !x.Steps[k].Ahead()
+	for j := k; u.echoes && !x.Local && u.rhythm.pace > 0 && j < len(x.Steps) && x.Steps[j].Elapsed < elapsed+heardHours; j++ {
+		x.echo[j] += u.rhythm.at(x.Steps[j].Elapsed + x.Steps[j].Hours/2)
+	}
+}
+
+// fallsInStep reports whether a unit that left so many hours in, in step k, would come back together with too many others:
+// so many that its neighbours draw a turn more than their mean, or that the section passes its ceiling.
+func (x *Section) fallsInStep(s *Site, u *Unit, k int, elapsed float32) bool {
 	own := u.rhythmFrom(k, elapsed)
 	if own.pace == 0 {
 		return false
@@ -41,5 +52,11 @@ func (s *Site) fallsInStep(u *Unit, k int, elapsed float32) bool {
 	for other := range s.units {
 		crowd += other.rhythm.at(own.middle)
 	}
-	return crowd > u.Full
+	if crowd > u.Full || x.Local || s.starved {
+		return crowd > u.Full
+	}
+	for k+1 < len(x.Steps) && x.Steps[k+1].Elapsed <= own.middle {
+		k++
+	}
+	return x.echo[k] > max(0, x.Recovery[k]-x.Feeder.Baseline[k])
 }

@@ -19,6 +19,10 @@ const (
 	lateEasing   = 0.25
 	// starvedShare is the share of what its homes must have by the due time, below which a site's turns are given up on.
 	starvedShare = 0.8
+	// veryCold is the levels of debt from which a home cannot afford an error in that.
+	veryCold = 1.2
+	// lostTurns is the share of their usual draw that a full ledger's homes miss, as turns pass between them and silent ones keep theirs.
+	lostTurns = 0.08
 	// A section is pressed if over pressedShare of its homes are cold on starving sites, within lastChance of the due time.
 	pressedShare = 0.05
 	lastChance   = 60
@@ -44,7 +48,7 @@ func (x *Section) releaseUnits(s *Site, k int) {
 	// One that has just had a turn is known to fit.
 	end := step.Elapsed + step.Hours
 	ready := func(u *Unit) bool {
-		return u.deciding && u.Lack < caughtUp+overdue && (u.On || u.Lack < -holdSwing) && !s.fallsInStep(u, k, end)
+		return u.deciding && u.Lack < caughtUp+overdue && (u.On || u.Lack < -holdSwing) && !x.fallsInStep(s, u, k, end)
 	}
 	for s.releases += float32(felt) * step.Hours / measure.Hours(constraint.LeavingTime); s.releases >= 1; s.releases-- {
 		fullest := s.fullest(true, ready)
@@ -52,7 +56,7 @@ func (x *Section) releaseUnits(s *Site, k int) {
 			s.releases = 1
 			return
 		}
-		fullest.rhythm = fullest.rhythmFrom(k, end)
+		x.noteRhythm(fullest, k, end)
 		fullest.release()
 	}
 }
@@ -104,11 +108,11 @@ func (x *Section) meetDeadline(s *Site, k int) {
 		}
 		for kept := int(float32(all)*max(0, left) + s.Offset); held > kept; held-- {
 			elapsed := x.Steps[k].Elapsed
-			next := s.fullest(felt, func(u *Unit) bool { return u.Movable && !s.fallsInStep(u, k, elapsed) })
+			next := s.fullest(felt, func(u *Unit) bool { return u.Movable && !x.fallsInStep(s, u, k, elapsed) })
 			if next == nil {
 				next = s.fullest(felt, func(u *Unit) bool { return u.Movable })
 			}
-			next.rhythm = next.rhythmFrom(k, elapsed)
+			x.noteRhythm(next, k, elapsed)
 			next.release()
 		}
 		left *= 2 // batteries charge at full power once they are free, so they wait as long as they can
@@ -167,12 +171,17 @@ func (x *Section) starves(s *Site, k int) bool {
 	}
 	step := &x.Steps[k]
 	var owed, variance float32
+	// Where a home is very cold or time is short, turns must be sure to repay them. A cut is sized without counting on that, which leaves room for error.
+	kept, lost := float32(coldestKept), float32(0)
+	if x.mode != Sizing && (step.From >= step.Cut.Due-lastChance || s.fullest(true, func(u *Unit) bool { return u.Debt(k) > veryCold }) != nil) {
+		kept, lost = caughtUp, lostTurns
+	}
 	for u := range s.units {
 		switch {
 		case !u.held:
 			variance += u.Variance(u.Drain[k])
 		case u.Felt || step.From >= step.Cut.Due:
-			owed += max(0, u.Debt(k)-coldestKept) * u.Mass
+			owed += max(0, u.Debt(k)-kept) * u.Mass
 		}
 	}
 	// Turns must leave a margin for the homes that are free, so the last to be held may find none.
@@ -181,7 +190,7 @@ func (x *Section) starves(s *Site, k int) bool {
 		margin = freeSigmas * measure.Sqrt(variance)
 	}
 	for until := max(step.Cut.Due, step.From+60); k < len(x.Steps) && x.Steps[k].From < until; k++ {
-		room += (s.Spare[k] - margin) * x.Steps[k].HoursBefore(until)
+		room += (s.Spare[k] - margin - lost*(s.Baseline[k]-s.Other[k])) * x.Steps[k].HoursBefore(until)
 	}
 	return room < starvedShare*owed
 }

@@ -205,11 +205,15 @@ func (x *Section) deepestAim(c *constraint.Cut, level float32) (deepest float32)
 // depth returns the deepest flat cut that a capacity allows.
 func (x *Section) depth(c *constraint.Cut, whole capacity) (d Depth) {
 	length, stray := x.Remaining(c), x.stray(c)
+	// In a long cut, homes that override early have made up their heat before it ends.
+	lasting := min(length, constraint.OverrideHours)
 	// limits returns the power that could be held at the end, and the energy that could be given.
 	limits := func(rate, turnout float32) (power, energy float32) {
 		overridden := risk.Overridden(rate, length)
-		power = turnout*(whole.last*(1-overridden)-whole.rebound*overridden-whole.drained*rate) - stray
-		return power, turnout*whole.energy*(1-overridden/2) - whole.drained*overridden/2 - (whole.rebound*overridden/2+stray)*length
+		rebounding := overridden - risk.Overridden(rate, length-lasting)
+		power = turnout*(whole.last*(1-overridden)-whole.rebound*rebounding-whole.drained*rate) - stray
+		repaid := whole.rebound * overridden * lasting * (1 - lasting/length/2)
+		return power, turnout*whole.energy*(1-overridden/2) - whole.drained*overridden/2 - repaid - stray*length
 	}
 	_, safe := limits(x.Overrides.Feared(), 1)
 	d.Safe, d.Cover = x.fill(c, safe), safe/max(x.energy(c, 0), 1e-3)

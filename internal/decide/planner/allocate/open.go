@@ -38,7 +38,7 @@ func (x *Section) openStep(s *Site, k int, deciding bool) float32 {
 				x.bidToDraw(s, i, k)
 			}
 		}
-		if s.admitBids(k, step.Elapsed); !x.Local {
+		if x.admitBids(s, k); !x.Local {
 			x.auction.enter(s.bids)
 		}
 	}
@@ -73,10 +73,13 @@ func (x *Section) setRoom(s *Site, k int, use *usage) {
 	}
 	if s.starved {
 		// Those that have been let go can no longer be steered, so their swing is kept in hand.
-		if margin = risk.Quantile*free + risk.Likely*s.Swing(); x.pressed {
+		// Batteries come last, and where a transformer sits at its limit all of that would never be free for them.
+		step := &x.Steps[k]
+		last := step.From >= step.Cut.Due && s.fullest(true, func(u *Unit) bool { return u.Movable }) == nil
+		if margin = risk.Quantile*free + risk.Likely*s.Swing(); x.pressed || last {
 			margin = pressedSigmas * s.Swing()
 		}
-		s.leeway = max(s.leeway, s.Relief[k]-s.Other[k]-max(use.drawn, use.lasting)-margin)
+		s.leeway = max(s.leeway, s.Relief[k]-s.Surges[k]-s.Other[k]-max(use.drawn, use.lasting)-margin)
 		s.lifeline = s.Ceiling
 	}
 }
@@ -159,7 +162,7 @@ func (x *Section) hold(s *Site, u *Unit, k int, limit float32) float32 {
 	if !u.touched {
 		u.debt.Begin()
 	}
-	u.held, u.touched, u.rhythm = true, true, rhythm{}
+	u.held, u.touched, u.rhythm, u.echoes = true, true, rhythm{}, false
 	u.debt.Hold(measure.Watts(limit), 0, step.Until-step.From)
 	s.result.Load[k] += (1 - u.Overridden) * draw
 	if step.Cutting {
@@ -178,8 +181,8 @@ func (x *Section) leaveFree(s *Site, u *Unit, k int, use *usage) float32 {
 		x.noteEarlyEnd(s, u, k)
 		u.release()
 	}
-	if u.rhythm.pace == 0 && u.Foreseen() {
-		u.rhythm = u.rhythmFrom(k, step.Elapsed)
+	if !u.echoes && u.Foreseen() && x.mode != AsPlanned {
+		x.noteRhythm(u, k, step.Elapsed)
 	}
 	variance := u.Variance(drain)
 	if use.free += variance; !u.Foreseen() {

@@ -114,6 +114,10 @@ func (x *Section) Simulate(mode Mode, rate float32) {
 
 func (x *Section) begin(mode Mode, rate float32) {
 	x.mode, x.rate, x.Verdict = mode, rate, Verdict{}
+	if x.echo == nil {
+		x.echo = x.Series()
+	}
+	clear(x.echo)
 	if mode != AsPlanned && !x.Local {
 		copy(x.Ceiling, x.Recovery)
 		x.Guide.bars, x.Guide.pressed, x.Depths = nil, false, make([]Depth, len(x.Cuts))

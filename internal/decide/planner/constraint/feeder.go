@@ -26,6 +26,8 @@ const (
 	// The no-event peak is looked for from peakBefore the first cut until peakAfter
 	// the present one, or until the step in question if that is later.
 	peakBefore, peakAfter protocol.Minute = 60, 8 * 60
+	// A recovery that lasts longer than that looks peakAhead further. Held under a rising load, it could only end in the next peak, on top of it.
+	peakAhead protocol.Minute = 6 * 60
 )
 
 // Feeder describes a whole section.
@@ -63,6 +65,9 @@ func (d *Feeder) Ceiling(f *Frame, pctAt func(protocol.Minute) int32) []float32 
 			from, until = f.Cuts[0].Start-peakBefore, max(until, step.Cut.End+peakAfter)
 		}
 		pct := pctAt(step.From)
+		if step.Cut != nil && step.From >= step.Cut.End+peakAfter && pct >= 100 {
+			until += peakAhead
+		}
 		peak := measure.KW(f.Outlook.Peak(from, until))
 		peak += min(doubtInPeak*doubt, mostDoubt*peak)
 		if ceiling[k] = peak * float32(pct) / 100; d.Homes < SmallFeeder {

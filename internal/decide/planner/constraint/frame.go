@@ -10,9 +10,12 @@ import (
 	"northmere.example/rebound/protocol"
 )
 
-// overrideHours is how long an overriding home goes on drawing more than its turns.
-// First plans reckon with less, since they are replaced long before, unless links fail and every turn is needed.
-const overrideHours, firstOverrideHours = 4, 2.5
+const (
+	// OverrideHours is how long an overriding home goes on drawing more than its turns.
+	OverrideHours = 4
+	// First plans reckon with less, since they are replaced long before, unless links fail and every turn is needed.
+	firstOverrideHours = 2.5
+)
 
 // Frame is what all the limits of one round rest on: its steps, and the forecast for them.
 type Frame struct {
@@ -113,7 +116,7 @@ func (f *Frame) SetRise() {
 func (f *Frame) Overriding(first bool) []float32 {
 	var shares []float32
 	var share, peak float32
-	lasting, now := float32(overrideHours), f.Steps[0].From
+	lasting, now := float32(OverrideHours), f.Steps[0].From
 	if first {
 		lasting = firstOverrideHours
 	}

@@ -33,6 +33,8 @@ type Transformer struct {
 	// Harmless is the load up to which free devices add no overload, since the transformer would have carried it anyway.
 	// Relief is the load up to which they may be let go where turns cannot repay them, or zero.
 	Harmless, Relief []float32
+	// Surges is the room that is not counted on, because other load comes in surges.
+	Surges []float32
 	// Withheld is the room held back for sunshine, or while its meter or its weather is doubted.
 	Withheld []float32
 
@@ -43,7 +45,7 @@ type Transformer struct {
 func (t *Transformer) Open(f *Frame, outlook *forecast.Transformer, limit protocol.Watts, position int) {
 	t.Exposure, t.Limit, t.Phase, t.Headroom.Limit = risk.Exposure{}, measure.KW(limit), protocol.Minute(position%Phases), limit
 	t.Other, t.Baseline, t.Available, t.Grantable = f.Series(), f.Series(), f.Series(), f.Series()
-	t.Calm, t.Spare, t.Harmless, t.Relief, t.Withheld = f.Series(), f.Series(), f.Series(), f.Series(), f.Series()
+	t.Calm, t.Spare, t.Harmless, t.Relief, t.Surges, t.Withheld = f.Series(), f.Series(), f.Series(), f.Series(), f.Series(), f.Series()
 	for k := range f.Steps {
 		t.Other[k] = f.Mean(&outlook.Other, k)
 		t.Baseline[k] = t.Other[k]
@@ -107,6 +109,7 @@ func (t *Transformer) Close(f *Frame, outlook *forecast.Transformer, overriding 
 	for k := range f.Steps {
 		l := load(k, f.block(f.Steps[k].Middle()))
 		l.Other, t.Withheld[k] = t.Other[k], l.Withheld
+		t.Surges[k] = l.Surges()
 		t.setRoom(f, k, l)
 		t.setRelief(&f.Steps[k], k, l)
 	}

@@ -17,8 +17,6 @@ var knownFailures = map[string]map[string]float64{
 	"all-strips":          {"reported": 0.13},
 	"derated":             {"over_limit": 135},
 	"half-delivered":      {"armed_by_start": 55, "delivered": 45, "reported": 0.33},
-	"late-call":           {"feeder_rebound": 105.5, "recovery": 723},
-	"low-watts":           {"recovery": 480},
 	"morning-and-evening": {"reported": 0.14},
 	"preheated-rooms":     {"reported": 0.9},
 	"real-homes-cold":     {"reported": 0.1},
