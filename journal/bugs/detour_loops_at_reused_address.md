@@ -5,4 +5,4 @@
 - **How it showed:** The simulated cluster was busy for ever.
 - **Cause:** As a detour it sent them to the address that it knew, which was now its own.
 - **Fix:** It drops them.
-- **Test:** `TestMoves` in internal/verify/sim/cluster, seed 100841 when it was found
+- **Test:** `TestAServerAtAnothersOldAddressPassesNothingToItself` in internal/verify/sim/cluster

@@ -43,6 +43,7 @@ func TestAnOperatorsEveningInTheBrowser(t *testing.T) {
 	b.await("#call", "Update the preview")
 	b.click("button", "Update the preview")
 	b.click("button", "Call this event")
+	b.await("dialog button:enabled", "of 45 homes")
 	b.click("dialog button", "Call 0.020 MW from ")
 	b.await("h1", "Event 2 · "+markup)
 

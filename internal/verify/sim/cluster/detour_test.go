@@ -3,6 +3,8 @@ package cluster
 import (
 	"slices"
 	"testing"
+
+	"northmere.example/rebound/internal/cluster/replica/core"
 )
 
 func TestAReplicaBehindABrokenLinkStaysCurrent(t *testing.T) {
@@ -43,5 +45,30 @@ func TestALeaderThatHearsNobodyHoldsUpNoElection(t *testing.T) {
 		if !slices.ContainsFunc(s.others(deaf), func(m *machine) bool { return m.process.watched[0].leading }) {
 			t.Error("the others have no leader after 3.5 s")
 		}
+	})
+}
+
+func TestAServerAtAnothersOldAddressPassesNothingToItself(t *testing.T) {
+	tell(t, 3, func(s story) {
+		a, b, c := s.machines[0], s.machines[1], s.machines[2]
+		gone, own, freed := c.process.id, b.address, c.address
+		c.halt(true)
+		s.restartAt(b, freed)
+		s.wait(2 * second)
+		var sender core.Sender
+		s.network.divert = func(from, to *machine, e *core.Envelope, _ func()) bool {
+			if from == a {
+				sender = e.From
+			} else if from == to && e.From.ID == sender.ID {
+				t.Errorf("%s has passed an envelope to itself", from.name)
+				return true
+			}
+			return false
+		}
+		s.runUntil(func() bool { return sender.ID != 0 })
+		b.deliver(func(p *process) { p.core.Receive(&core.Envelope{From: sender, To: gone, Via: p.id}) })
+		s.wait(second)
+		s.restartAt(b, own)
+		c.boot()
 	})
 }

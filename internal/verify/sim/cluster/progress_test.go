@@ -139,7 +139,8 @@ func TestAHungFollowerIsSentNoSnapshot(t *testing.T) {
 		hung.syncTime = forever
 		s.commit(leader)
 		s.wait(11 * second)
-		for range 40 * s.checkpointBytes / 256 {
+		// The leader goes on sending until its window is full. Only then does its log move past what it would send next.
+		for range 2000 + 40*s.checkpointBytes/256 {
 			leader.process.input(func() { s.logs.propose(leader.process, 0) })
 			s.wait(2)
 		}
