@@ -1,11 +1,13 @@
 package server_test
 
 import (
+	"bytes"
 	"context"
 	"encoding/json"
 	"encoding/pem"
 	"errors"
 	"fmt"
+	"io"
 	"net/http"
 	"net/http/httptest"
 	"net/http/httputil"
@@ -111,6 +113,11 @@ func (u *utility) viaEarlier(servers ...*local.Process) *client.Client {
 				query.Del("tentative")
 				r.Out.URL.RawQuery = query.Encode()
 				r.SetURL(target)
+				// The proxy's server closes the body once the answer begins. A transport that was still reading it would then drop the connection.
+				if r.Out.Body != nil {
+					body, _ := io.ReadAll(r.Out.Body) // one that is cut short fails on its length
+					r.Out.Body = io.NopCloser(bytes.NewReader(body))
+				}
 			},
 			ErrorHandler: func(http.ResponseWriter, *http.Request, error) { panic(http.ErrAbortHandler) },
 		})
