@@ -1,8 +1,13 @@
 # Some scenarios still recover late, or above a limit
 
-- **Status:** open
+- **Status:** open in part. `late-call` passes on three seeds of three, and `low-watts` on two; its seed 2 takes 417 minutes. `untidy` still fails `recovery`, and `derated` `over_limit`, as does half a street that is derated, which also takes 410 to 440 minutes.
+  On other seeds, `burlington-no-servers` fails `over_limit` on 1, `preheated-rooms` `feeder_rebound` on 1 (103.1%), and `electric-cars` `recovery` on 3 (366 minutes).
 - **Found by:** the review of 83ba994
-- **How it showed:** `untidy` and `low-watts` fail `recovery`, `late-call` fails `feeder_rebound` and `recovery`, and `derated` fails `over_limit`.
-- **Cause:** Not found. `low-watts` takes 362 minutes even with true watts, so that grid has no margin for an error in them.
-- **Fix:** None yet. `late-call` no longer fails `added_overload`. It passed `recovery` too, until the stalled waves were mended, and now takes 706 minutes, against 723 at 83ba994. `untidy` is worse than at 83ba994: about 8% of homes are cold after ten hours, against 5.8%, and it now fails `debt` too.
-- **Test:** `TestGuardsHoldInEveryKindOfScenario` in internal/verify/sim/virtual, where each is a known failure
+- **How it showed:** `untidy` and `low-watts` failed `recovery`, `late-call` `feeder_rebound` and `recovery`, and `derated` `over_limit`.
+- **Cause:**
+  - `late-call`: from midday the ceiling was the rising load itself, so the last homes could not recover until the evening peak, which the echo of the others also met.
+  - `low-watts`: the scale for understated watts was applied to the nameplate too, so a 3 kW unit took turns of 4 kW. Batteries outbid cold homes, and transformers whose turns could not repay them were given up on too late.
+  - `untidy`: the wind is learned hours after the peak that it raised, and that peak is not revised. The feeder recovers at 92 to 97% of its true peak, and leaves the rest unused.
+  - `derated`: the debt was sized for a limit that is gone. Freeing homes later and faster took the time over the limit from 119% of the twins' only to 110%, and recovery from 339 minutes to 395.
+- **Fix:** See ../last-homes-on-a-tight-transformer.md. `untidy` ends with 6.6% of homes cold, where it had about 8%.
+- **Test:** `TestGuardsHoldInEveryKindOfScenario` in internal/verify/sim/virtual, and `TestAScaleForUnderstatedWattsIsNotAppliedToTheNameplate` in internal/decide/forecast

@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""Runs scenarios/rough-night.yaml, copied below, on seed 2. Expected: no guard fails. Of seeds 1 to 24, only that one fails `recovery`.
+"""Runs scenarios/rough-night.yaml, copied below, on seed 21. Expected: no guard fails. Of seeds 1 to 24, 9, 13 and 21 fail `recovery`.
 --control leaves out the second event, E2, and its cancel."""
 
 from _homes import *
@@ -36,7 +36,7 @@ text = "".join(l for l in SCENARIO.splitlines(True) if not (CONTROL and "event: 
 with tempfile.TemporaryDirectory() as tmp:
     open(tmp + "/s.yaml", "w").write(text)
     r = subprocess.run(
-        [sys.argv[1], "sim", "run", tmp + "/s.yaml", "--seed", "2", "--out", tmp + "/out"],
+        [sys.argv[1], "sim", "run", tmp + "/s.yaml", "--seed", "21", "--out", tmp + "/out"],
         capture_output=True,
         text=True,
         env=dict(os.environ, GOMAXPROCS="2"),

@@ -20,7 +20,7 @@ var knownFailures = map[string]map[string]float64{
 	"morning-and-evening": {"reported": 0.14},
 	"preheated-rooms":     {"reported": 0.9},
 	"real-homes-cold":     {"reported": 0.1},
-	"untidy":              {"reported": 0.2, "recovery": neverWarm + 10},
+	"untidy":              {"reported": 0.2, "recovery": neverWarm + 9},
 }
 
 // comfort stands among the guards for the promise that is broken where a room is too warm or too cold.
