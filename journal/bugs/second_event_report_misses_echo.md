@@ -1,7 +1,8 @@
-# The report of a day's second event is off after a night setback
-- **Status:** open (the error is a third smaller, and still fails the guard)
+# The report of a day's second event was off after a night setback
+
+- **Status:** fixed
 - **Found by:** the review of 83ba994
 - **How it showed:** `morning-and-evening` was 0.198 kW a home off, where 0.095 is allowed.
-- **Cause:** Without the setback the error is 0.079, and without the first event 0.066. The setback leaves thermostats switching together for over twelve hours, and its twin was dropped after eight. The first event then shifts their cycles, and the baseline copied the shifted ones.
-- **Fix:** A twin lasts sixteen hours, and a shifted cycle adds no luck to a baseline for twelve. That leaves 0.133. Damping the twin less gave only 0.129. Keeping the shifted cycle out of the feeder's forecast too raised `late-call`'s rebound by two points, and was undone.
-- **Test:** `TestAnEarlierEventsEchoIsNoPartOfTheNextBaseline` in internal/decide/forecast/echo_test.go; `TestGuardsHoldInEveryKindOfScenario` with `-kinds`, in internal/verify/sim/virtual, where it is a known failure
+- **Cause:** The setback leaves thermostats switching together for over twelve hours, and its twin was dropped after eight. The first event shifted their cycles, and the baseline copied the shifted ones. And a cut's first 40 minutes were taken to show a common error in capacities, which then bent the weather by up to 1 °C.
+- **Fix:** A twin lasts sixteen hours, and a shifted cycle adds no luck to a baseline for twelve. That left 0.133. A cut no longer measures capacities, which leaves 0.03 to 0.06 on three seeds.
+- **Test:** `TestAnEarlierEventsEchoIsNoPartOfTheNextBaseline` in internal/decide/forecast/echo_test.go; `TestGuardsHoldInEveryKindOfScenario/morning-and-evening` in internal/verify/sim/virtual

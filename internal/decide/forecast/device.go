@@ -115,7 +115,10 @@ type deviceMemory struct {
 	called protocol.CentiC `wire:"30"`
 	upkeep upkeep          `wire:"31"`
 	crest  crest           `wire:"220"`
-	clock  timekeeping     `wire:"200"`
+	loop   loop            `wire:"340"`
+	// lessons counts those that it has studied, up to the first few.
+	lessons uint8       `wire:"341"`
+	clock   timekeeping `wire:"200"`
 }
 
 // Observe stores a report, unless a newer one has been seen.

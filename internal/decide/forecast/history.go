@@ -91,7 +91,7 @@ func (p *past) readDevices(devices []device, c crowd) {
 		if d.plant.heats() {
 			p.indoor[i] = hourly(p, p.history.Devices[row].Indoor, 0.01)
 			p.indoor[i].dropOutside(1, 45)
-			c.add(p, d, p.power[i])
+			c.add(p, d, p.power[i], p.indoor[i])
 		}
 	}
 }

@@ -2,58 +2,74 @@ package forecast
 
 import "northmere.example/rebound/protocol"
 
-// Homes in an event show the weather too, by how fast they cool. But a common error in their capacities
-// would look just the same. So that error is measured as the cut begins, while the weather is still
-// known, and only later changes count as weather.
+// Homes in an event show the weather too, by how fast they cool.
 
 const (
-	// swifterLessons is how many lessons that takes, and swifterError how large the error may be.
-	swifterLessons, swifterError = 8, 0.3
+	// firstHeldLessons of a cut are left out. The planner begins with the homes that seem warmest, so their errors do not cancel.
+	firstHeldLessons = 8
 	// gustDrift is the degrees by which wind or cloud may change what houses feel in a lesson.
 	gustDrift = 0.2
 	// fewestHeld is the number of homes below which their own errors would pass for weather.
 	fewestHeld = 100
-	// mostSunshine is the degrees that a sunny day leaves in heavy walls by the evening.
-	mostSunshine = 2
+	// mostSunshine is the degrees that a sunny day leaves in heavy walls by the evening, and sunshineHours how long they last.
+	mostSunshine, sunshineHours = 2, 1.25
+	// A front is a change of at least leastFront degrees. Heavy houses are followed for frontMinutes after they have shown one.
+	leastFront, frontMinutes = 2, 45
 )
 
-// swifter is how much faster a zone's houses cool than their models, from the first lessons of an event. Its sums are in degrees outdoors.
-type swifter struct {
-	excess  float32         `wire:"1"`
-	cooling float32         `wire:"2"`
-	lessons float32         `wire:"3"`
-	at      protocol.Minute `wire:"4"` // of its last survey
+// heldLessons counts the surveys of the present event.
+type heldLessons struct {
+	count float32         `wire:"3"`
+	at    protocol.Minute `wire:"4"` // of the last
 }
 
-func (f *swifter) share() float32 {
-	const noise = 3 // degrees, in the sum
-	return f.excess * f.cooling / (f.cooling*f.cooling + noise*noise/(swifterError*swifterError))
-}
-
-// correctInEvent takes a survey of the homes that plans have disturbed.
+// correctInEvent takes a survey of the homes that plans have disturbed, where houses have no walls.
 func (z *zone) correctInEvent(s survey, now protocol.Minute) {
-	f := &z.swifter
 	if s.homes < fewestHeld {
 		return
 	}
-	if now-f.at > SettleMinutes {
-		*f = swifter{}
+	if now-z.held.at > SettleMinutes {
+		z.held.count = 0
 	}
-	if f.at = now; f.lessons < swifterLessons {
-		f.excess, f.cooling, f.lessons = f.excess+s.excess/s.perDegree, f.cooling+s.cooling/s.perDegree, f.lessons+1
+	if z.held.at = now; z.held.count < firstHeldLessons {
+		z.held.count++
 		return
 	}
 	z.colderVariance = min(z.colderVariance+gustDrift*gustDrift, forecastError*forecastError)
 	const repeated, floor = 10, 0.05 // each house's own error comes again in every lesson; squared degrees
 	noise := max(repeated*s.scatter()/(s.perDegree*s.perDegree)+floor, s.leastNoise(z.colderVariance, 3*gustDrift))
 	trust := z.colderVariance / (z.colderVariance + noise)
-	z.colder = min(max(z.colder+trust*(s.excess-f.share()*s.cooling)/s.perDegree, -mostColder), mostColder)
+	z.blow(trust * s.excess / s.perDraught)
 	z.colderVariance *= 1 - trust
 }
 
-// forgetSunshine lets a little unforecast warmth fade as the walls do, while an event hides the given share of heavy houses from view.
+// correctOverWalls takes a survey of heavy houses, whether or not plans have disturbed them. The heat that their
+// walls give or take is known only roughly, so it follows a miss only once that is plainly more than they explain.
+func (z *zone) correctOverWalls(s survey, now protocol.Minute) {
+	// The shares of the stored heat by which it may be out, at worst and usually, and of a miss that one lesson takes.
+	const worstError, usualError, share = 0.5, 0.3, 0.5
+	if s.homes < fewestHeld {
+		return
+	}
+	miss, stored := s.excess/s.perDraught, max(s.stored, -s.stored)/s.perDraught
+	noise := (s.scatter() + s.rounding) / (s.perDraught * s.perDraught)
+	if max(miss, -miss) > leastFront+worstError*stored+2*sqrt(noise) {
+		z.frontAt = now
+	}
+	if now-z.frontAt <= frontMinutes {
+		explained := min(max(miss, -usualError*stored), usualError*stored)
+		z.blow(share * (miss - explained) / (1 + noise))
+	}
+}
+
+// blow adds to the draught.
+func (z *zone) blow(degrees float32) {
+	z.draught, z.gust = min(max(z.draught+degrees, -mostColder), mostColder), z.gust+degrees
+}
+
+// forgetSunshine lets a little unforecast warmth fade, while an event hides the given share of heavy houses from view.
 func (z *zone) forgetSunshine(hidden float32) {
 	if z.colder < 0 && z.colder > -mostSunshine {
-		z.colder *= exp(-hidden * float32(lessonMinutes) / 60 / guessedWallHours)
+		z.colder *= exp(-hidden * float32(lessonMinutes) / 60 / sunshineHours)
 	}
 }

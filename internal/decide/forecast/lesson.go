@@ -85,7 +85,8 @@ func (d *device) surveyInto(s *survey, l lesson, a air, typical house) {
 	if d.upkeep.used {
 		s.anchored++
 	}
-	s.cooling += (miss - l.rise) / fullRise
+	s.perDraught += l.hours * d.house.warming * d.house.loss / fullRise
+	s.stored += (l.rise + l.hours*d.house.exchange*l.aboveWalls) / fullRise
 	if !d.seesFinely() {
 		s.rounding += excess * excess
 	}
@@ -121,7 +122,7 @@ func (d *device) study(l lesson, a air) {
 		const repeated = 3
 		noise = max(noise, repeated*forecastError*l.hours*d.house.warming*d.house.loss)
 	}
-	if !d.seesFinely() && !d.house.heavy() {
+	if !d.showsWalls(a) {
 		gap = 0 // its steps would pass for walls
 	}
 	if d.modulates() {
@@ -153,6 +154,11 @@ func (d *device) takeLesson(a air) {
 	}
 }
 
+// coolsAsKnown reports whether the house's model is good enough for it to show the weather while a plan holds it.
+func (d *device) coolsAsKnown(walled bool) bool {
+	return (walled && !d.modulates() || !d.upkeep.used) && d.normalError < wellKnown && d.lesson.at >= d.PowerBackAt.Start()
+}
+
 // learn gives each house its lesson. The weather is corrected first, from the
 // models as they stood, or else each house would take the error for its own.
 func (s *section) learn(now protocol.Instant) {
@@ -160,25 +166,37 @@ func (s *section) learn(now protocol.Instant) {
 	for _, z := range s.zones {
 		var ordinary, disturbed surveys
 		var inEvent wallSurvey
+		var paces [grid.Battery]paceSurvey
 		a, walled := z.air(middle), slices.ContainsFunc(z.typical[:], func(h house) bool { return h.exchange > 0 })
 		s.eachHeater(z, func(d *device) {
 			if l, ok := d.pendingLesson(); ok && d.normalError < wellKnown && (!walled || !d.inStep(now)) {
 				d.surveyInto(ordinary.of(d), l, a, z.typical[d.plant.kind])
+				if d.paced() {
+					paces[d.plant.kind].add(d, l, a)
+				}
 			} else if l, ok := d.sinceCheckpoint(); ok && !d.undisturbed(now) && l.hours < 0.25 {
-				if inEvent.add(d, l, a); !walled && !d.upkeep.used && d.normalError < wellKnown && d.lesson.at >= d.PowerBackAt.Start() {
+				if inEvent.add(d, l, a); d.coolsAsKnown(walled) {
 					d.surveyInto(disturbed.of(d), l, a, z.typical[d.plant.kind])
 				}
 			}
 		})
 		seen, held := ordinary.best(fewestHomes), disturbed.best(fewestHeld)
-		if seen.rounding > 0 && held.rounding > 0 {
+		if seen.rounding > 0 && held.rounding > 0 && !walled {
 			// The planner holds those that read warm, so the rounding cancels only over them all.
 			held.join(seen)
 			seen = survey{}
 		}
 		z.correct(seen, inEvent.homes, middle)
-		z.correctInEvent(held, middle)
-		if walled {
+		for kind := range paces {
+			z.paces[kind].correct(paces[kind])
+		}
+		if !walled {
+			z.correctInEvent(held, middle)
+		} else {
+			if z.surveys > earlySurveys {
+				held.join(seen)
+			}
+			z.correctOverWalls(held, middle)
 			z.forgetSunshine(inEvent.homes / max(inEvent.homes+seen.homes, 1))
 		}
 		slower := z.walls.correct(inEvent)
@@ -205,6 +223,7 @@ func (s *section) learn(now protocol.Instant) {
 type kindSum struct {
 	loss, warming, rated mean // of those that have shown each
 	heard, heat, lift    float32
+	coarse               float32 // sensors
 	vote                 vote
 }
 
@@ -229,6 +248,12 @@ func (s *section) fitHouses(z *zone, now protocol.Instant) {
 				perWatt.add(d.house.warming/d.plant.rated, unlimited)
 			}
 		}
+		if !d.seesFinely() {
+			sum.coarse++
+		}
+		if d.paced() {
+			d.house.warming *= 1 + z.paces[d.plant.kind].faster
+		}
 		if !d.silent(now) && d.undisturbed(now) && !d.conduct.leftAlone() {
 			sum.heard++
 			sum.heat += d.plant.heat(min(max(float32(d.Power), 0), d.plant.most()), a)
@@ -242,7 +267,9 @@ func (s *section) fitHouses(z *zone, now protocol.Instant) {
 			// They all modulate, and are taken to be built like their neighbours.
 			guess.warming, sum.vote = perWatt.value*sum.rated.value, votes
 		}
+		was := z.typical[kind]
 		z.typical[kind] = sum.typical(guess)
+		z.paces[kind].rebase(z.typical[kind].warming / was.warming)
 		if houses += sum.loss.count; z.typical[kind].exchange > 0 {
 			heavy += sum.loss.count
 		}
@@ -260,5 +287,9 @@ func (sum *kindSum) typical(guess house) house {
 	blend := func(seen mean, guess float32) float32 {
 		return (seen.value*seen.count + guessWeight*guess) / (seen.count + guessWeight)
 	}
-	return house{warming: blend(sum.warming, guess.warming), loss: blend(sum.loss, guess.loss), exchange: sum.vote.exchange()}
+	h := house{warming: blend(sum.warming, guess.warming), loss: blend(sum.loss, guess.loss), exchange: sum.vote.exchange()}
+	if 2*sum.coarse > sum.rated.count && h.exchange < leastCoarseExchange {
+		h.exchange = 0
+	}
+	return h
 }

@@ -79,7 +79,7 @@ func (m *Models) Expect(slots int) { m.devices = slices.Grow(m.devices, max(0, s
 
 // SetDevice enrols a device on a transformer that was set earlier. For a device
 // already enrolled it changes the nameplate or the transformer, and keeps the
-// model unless the heater itself has changed.
+// model unless it has become another kind of device.
 func (m *Models) SetDevice(slot grid.Slot, transformerID string, row grid.Device) {
 	t := m.transformers[transformerID]
 	if t == nil {
@@ -94,11 +94,12 @@ func (m *Models) SetDevice(slot grid.Slot, transformerID string, row grid.Device
 		m.detach(slot)
 		t.slots = append(t.slots, slot)
 	}
-	if d.nameplate != plant {
+	if d.nameplate.kind != plant.kind {
 		*d = device{deviceMemory: deviceMemory{plant: plant, nameplate: plant, indoor: usualSetpoint, setpoint: usualSetpoint}}
 	}
 	d.id, d.home, d.transformer = row.ID, row.Home, t
 	d.rest, d.run, d.capacity, d.mayExport = 60*hours(row.MinRest), 60*hours(row.MinRun), row.Capacity, row.MayExport
+	d.setNameplate(plant)
 	t.section.prepared, t.section.sited = false, false
 }
 

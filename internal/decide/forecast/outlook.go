@@ -148,7 +148,7 @@ func (m *Models) outlookOfParts(feeder string, now, later protocol.Instant) *Out
 	climates := make([]climate, len(s.zones))
 	for i, z := range s.zones {
 		climates[i] = z.climate(o.Start)
-		o.Colder += protocol.CentiC(100 * z.colder / float32(len(s.zones)))
+		o.Colder += protocol.CentiC(100 * (z.colder + z.draught) / float32(len(s.zones)))
 	}
 	for i, t := range s.transformers {
 		view := &o.Transformers[i]

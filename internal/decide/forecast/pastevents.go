@@ -19,16 +19,32 @@ const beforeCut, afterCut protocol.Minute = 60, 6 * 60
 // crowd sums a zone's heaters in each hour of their histories, by its first minute.
 type crowd map[protocol.Minute]crowdHour
 
-type crowdHour struct{ heaters, heat, lift float32 }
+type crowdHour struct {
+	heaters, heat, lift float32
+	// rise is their rooms' mean from the hour before to this one, and laterRise from that to the next.
+	rise, laterRise mean
+}
+
+// stayedWarm reports whether the rooms are known not to have cooled. So it was the sun that stopped the heaters.
+func (h *crowdHour) stayedWarm() bool {
+	const leastFall = 0.05 // degrees; an hour's cut of a sixth of the heat takes that from a usual house
+	const chance = 0.8     // degrees, two standard deviations of one room's own swing
+	return 2*h.rise.count > h.heaters && min(h.rise.value, h.laterRise.value) > -leastFall-chance/sqrt(h.rise.count)
+}
 
 // add takes one heater's hours. Mild ones say nothing of a cut.
-func (c crowd) add(p *past, d *device, power series) {
+func (c crowd) add(p *past, d *device, power, indoor series) {
 	const leastLift = 8 // degrees
 	for hour := range power.hours {
 		a := p.air[hour]
 		if lift := celsius(usualSetpoint) - a.balance; lift > leastLift {
 			sum := c[p.minute(hour)]
-			c[p.minute(hour)] = crowdHour{sum.heaters + 1, sum.heat + d.plant.heat(power.value[hour], a), sum.lift + lift}
+			sum.heaters, sum.heat, sum.lift = sum.heaters+1, sum.heat+d.plant.heat(power.value[hour], a), sum.lift+lift
+			if hour > 0 && hour+1 < len(indoor.known) && indoor.knownAround(hour) {
+				sum.rise.add(indoor.value[hour]-indoor.value[hour-1], unlimited)
+				sum.laterRise.add(indoor.value[hour+1]-indoor.value[hour-1], unlimited)
+			}
+			c[p.minute(hour)] = sum
 		}
 	}
 }
@@ -49,7 +65,7 @@ func (c crowd) cuts(feeder string) (cuts []Span) {
 	for m, sum := range c {
 		// Days differ by a little, and a few heaters by as much as chance has them on or off.
 		const dayToDay, sigmas = 0.15, 3
-		if margin := dayToDay + sigmas/float32(math.Sqrt(float64(sum.heaters))); sum.heat/sum.lift < (1-margin)*usual[hourOf(m)] {
+		if margin := dayToDay + sigmas/float32(math.Sqrt(float64(sum.heaters))); sum.heat/sum.lift < (1-margin)*usual[hourOf(m)] && !sum.stayedWarm() {
 			cuts = append(cuts, Span{feeder, m - beforeCut, m + 60 + afterCut})
 		}
 	}

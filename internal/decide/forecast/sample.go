@@ -89,8 +89,8 @@ func (d *device) baseline(now protocol.Instant) (watts, luck float32) {
 	// The mean misses the swings that a street's cycles make together. The shadow has them,
 	// but also the luck of each home's phase, so it counts for less than half.
 	const shadowWeight = 1.0 / 3
-	mean := d.normal + d.inertia.on*d.plant.rated
-	if !d.shadow.moved {
+	mean := d.meanDraw()
+	if !d.shadow.moved && !d.house.heavy() && !d.modulates() { // theirs have no shadow
 		luck = shadowWeight * (d.shadowed - mean)
 	}
 	return mean + luck, luck

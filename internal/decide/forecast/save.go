@@ -143,11 +143,13 @@ func (m *Models) RestoreDevice(slot grid.Slot, encoded []byte) error {
 
 func (m *Models) restoreDevice(from *savedDevice) {
 	from.nameplate = cmp.Or(from.nameplate, from.plant)
-	if int(from.Slot) >= len(m.devices) || m.devices[from.Slot].nameplate != from.nameplate {
+	if int(from.Slot) >= len(m.devices) || m.devices[from.Slot].nameplate.kind != from.nameplate.kind {
 		return
 	}
 	d := &m.devices[from.Slot]
+	nameplate := d.nameplate
 	d.deviceMemory, d.Mode, d.Power = from.deviceMemory, from.Mode, from.Power
+	d.setNameplate(nameplate)
 	if from.Normal != nil {
 		d.normal = *from.Normal
 	}

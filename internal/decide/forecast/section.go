@@ -131,6 +131,7 @@ func (s *section) sweep(now protocol.Instant, held Held) {
 	for _, z := range s.zones {
 		z.checkWeather(now.Minute())
 		z.now, z.minuteAgo, z.outdoorNow = z.air(now.Minute()), z.air(now.Minute()-1), z.outdoor(now.Minute())
+		z.minuteAgo.balance, z.gust = z.minuteAgo.balance+z.gust, 0
 	}
 	s.judgeRestarts()
 	var other, heating float32
@@ -141,6 +142,11 @@ func (s *section) sweep(now protocol.Instant, held Held) {
 		t.readMeter(now)
 		s.calibration.compare(t)
 		other += t.otherNow(now)
+	}
+	for _, z := range s.zones {
+		for i := range z.surpluses {
+			z.surpluses[i].endSweep(elapsed)
+		}
 	}
 	s.calibration.solve()
 	s.perHome = other / max(s.size(), 1)
@@ -217,11 +223,17 @@ func (s *section) sweepHeater(d *device, now protocol.Instant, elapsed float32, 
 	duty := d.normal / d.plant.rated
 	rise := (duty - d.plant.normal(d.house, d.noEventSetpoint(), z.minuteAgo)/d.plant.rated) * 60 * elapsed
 	d.inertia.run(elapsed, duty, rise, d.house.warming*d.plant.output(z.now)/z.deadband())
+	d.followLoop(now, elapsed, rise)
+	d.addToSurplus(now, rise)
 	s.scheduled = s.scheduled || d.habit != nil
 	if d.followOutage(now.Minute() - 1) {
 		s.outages++
 	}
 	if d.At == d.sweptAt || !d.undisturbed(now) || d.energy.Unmeasured() {
+		// After a front the surplus can make the day's peak. Otherwise it is small, and a peak had better err low.
+		if d.surplus() != nil && now.Minute()-z.frontAt < SettleMinutes {
+			return d.meanDraw()
+		}
 		return d.noEventDraw(&d.shadow, elapsed, z.now, z.deadband())
 	}
 	before := d.shadow

@@ -32,6 +32,8 @@ type street struct {
 	flaw     func(home int, r *protocol.Report)
 	cutting  func(protocol.Minute) bool // in its history
 	random   *rand.Rand
+	// free is the watts of heat that each home gets in a minute from the sun, or loses to a wind.
+	free func(protocol.Minute) float64
 
 	load  float64         // in the last minute
 	notes []protocol.Note // for the next reports
@@ -86,6 +88,9 @@ func (s *street) step(h *testHome, m protocol.Minute, held bool) float64 {
 	h.drawn += watts / 60
 	toWall := h.wallWattsPerC * (h.indoor - h.wall)
 	h.wall += toWall / 60 / max(h.wallWattHoursPerC, 1)
+	if s.free != nil {
+		h.indoor += s.free(m) / 60 / h.wattHoursPerC
+	}
 	h.indoor += (watts - toWall - h.wattsPerC*(h.indoor-s.outdoor-2)) / 60 / h.wattHoursPerC
 	return watts
 }

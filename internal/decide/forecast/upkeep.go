@@ -1,5 +1,8 @@
 package forecast
 
+// lightAir is the exchange from which a house's air follows its walls within a cycle.
+const lightAir = 0.5
+
 // upkeep is the heat that a house has lately used, and the degree-hours that it stood above its balance temperature.
 //
 // Lessons of five minutes teach a loss quickly, but only where the house warms as one and its heater is on or off.
@@ -23,7 +26,6 @@ func (u *upkeep) fade(keep float32) {
 // chooseUpkeep turns to the totals for good, once the house is seen to need that.
 func (d *device) chooseUpkeep() {
 	u := &d.upkeep
-	const lightAir = 0.5 // an exchange
 	if u.used || !d.modulates() && d.house.exchange < lightAir {
 		return
 	}

@@ -8,11 +8,7 @@ import (
 )
 
 func heavyStreet() *street {
-	s := newStreet(300)
-	for i := range s.homes {
-		h := &s.homes[i]
-		h.wattHoursPerC, h.wallWattsPerC, h.wallWattHoursPerC, h.wall = h.wattHoursPerC/3, 1500, 6000, 20
-	}
+	s := lightAirStreet(300)
 	s.learn(s.history())
 	s.run(50)
 	return s

@@ -17,13 +17,16 @@ func WireMessages() []wire.Message {
 		new(crest),
 		new(deviceMemory),
 		new(evidence),
+		new(heldLessons),
 		new(house),
 		new(inertia),
 		new(kept),
 		new(keptHour),
+		new(loop),
 		new(mean),
 		new(meter),
 		new(overrides),
+		new(pace),
 		new(phase),
 		new(plant),
 		new(profileHour),
@@ -36,7 +39,7 @@ func WireMessages() []wire.Message {
 		new(sectionMemory),
 		new(shadow),
 		new(soundState),
-		new(swifter),
+		new(surplus),
 		new(tally),
 		new(tallyDay),
 		new(timekeeping),
@@ -458,6 +461,14 @@ func (m *deviceMemory) WriteWire(w *wire.Writer) {
 		w.Leave(220, at)
 	}
 	{
+		at := w.Enter(340)
+		m.loop.WriteWire(w)
+		w.Leave(340, at)
+	}
+	if m.lessons != 0 {
+		w.Uint(341, uint64(m.lessons))
+	}
+	{
 		at := w.Enter(400)
 		m.given.WriteWire(w)
 		w.Leave(400, at)
@@ -573,6 +584,12 @@ func (m *deviceMemory) ReadWire(r *wire.Reader) {
 			end := r.Enter()
 			m.crest.ReadWire(r)
 			r.Leave(end)
+		case 340:
+			end := r.Enter()
+			m.loop.ReadWire(r)
+			r.Leave(end)
+		case 341:
+			wire.ReadUint(r, &m.lessons)
 		case 400:
 			end := r.Enter()
 			m.given.ReadWire(r)
@@ -619,6 +636,8 @@ func (m *deviceMemory) ClearWire() {
 	m.upkeep.ClearWire()
 	m.clock.ClearWire()
 	m.crest.ClearWire()
+	m.loop.ClearWire()
+	wire.Zero(&m.lessons)
 	m.given.ClearWire()
 	wire.Zero(&m.typicalWatts)
 }
@@ -693,6 +712,36 @@ func (m *evidence) ClearWire() {
 	wire.Zero(&m.heatRise)
 	wire.Zero(&m.liftRise)
 	wire.Zero(&m.gapRise)
+}
+
+// WriteWire is for package wire.
+func (m *heldLessons) WriteWire(w *wire.Writer) {
+	if m.count != 0 {
+		w.Float32(3, float32(m.count))
+	}
+	if m.at != 0 {
+		w.Int(4, int64(m.at))
+	}
+}
+
+// ReadWire is for package wire.
+func (m *heldLessons) ReadWire(r *wire.Reader) {
+	for r.More() {
+		switch r.Field() {
+		case 3:
+			wire.ReadFloat32(r, &m.count)
+		case 4:
+			wire.ReadInt(r, &m.at)
+		default:
+			r.Skip()
+		}
+	}
+}
+
+// ClearWire is for package wire.
+func (m *heldLessons) ClearWire() {
+	wire.Zero(&m.count)
+	wire.Zero(&m.at)
 }
 
 // WriteWire is for package wire.
@@ -918,6 +967,36 @@ func (m *keptHour) ClearWire() {
 }
 
 // WriteWire is for package wire.
+func (m *loop) WriteWire(w *wire.Writer) {
+	if m.above != 0 {
+		w.Float32(1, float32(m.above))
+	}
+	if m.warmth != 0 {
+		w.Float32(2, float32(m.warmth))
+	}
+}
+
+// ReadWire is for package wire.
+func (m *loop) ReadWire(r *wire.Reader) {
+	for r.More() {
+		switch r.Field() {
+		case 1:
+			wire.ReadFloat32(r, &m.above)
+		case 2:
+			wire.ReadFloat32(r, &m.warmth)
+		default:
+			r.Skip()
+		}
+	}
+}
+
+// ClearWire is for package wire.
+func (m *loop) ClearWire() {
+	wire.Zero(&m.above)
+	wire.Zero(&m.warmth)
+}
+
+// WriteWire is for package wire.
 func (m *mean) WriteWire(w *wire.Writer) {
 	if m.value != 0 {
 		w.Float32(1, float32(m.value))
@@ -1121,6 +1200,36 @@ func (m *overrides) ReadWire(r *wire.Reader) {
 func (m *overrides) ClearWire() {
 	wire.Zero(&m.count)
 	wire.Zero(&m.hours)
+}
+
+// WriteWire is for package wire.
+func (m *pace) WriteWire(w *wire.Writer) {
+	if m.faster != 0 {
+		w.Float32(1, float32(m.faster))
+	}
+	if m.weight != 0 {
+		w.Float32(2, float32(m.weight))
+	}
+}
+
+// ReadWire is for package wire.
+func (m *pace) ReadWire(r *wire.Reader) {
+	for r.More() {
+		switch r.Field() {
+		case 1:
+			wire.ReadFloat32(r, &m.faster)
+		case 2:
+			wire.ReadFloat32(r, &m.weight)
+		default:
+			r.Skip()
+		}
+	}
+}
+
+// ClearWire is for package wire.
+func (m *pace) ClearWire() {
+	wire.Zero(&m.faster)
+	wire.Zero(&m.weight)
 }
 
 // WriteWire is for package wire.
@@ -1878,33 +1987,18 @@ func (m *soundState) ClearWire() {
 }
 
 // WriteWire is for package wire.
-func (m *swifter) WriteWire(w *wire.Writer) {
-	if m.excess != 0 {
-		w.Float32(1, float32(m.excess))
-	}
-	if m.cooling != 0 {
-		w.Float32(2, float32(m.cooling))
-	}
-	if m.lessons != 0 {
-		w.Float32(3, float32(m.lessons))
-	}
-	if m.at != 0 {
-		w.Int(4, int64(m.at))
+func (m *surplus) WriteWire(w *wire.Writer) {
+	if m.share != 0 {
+		w.Float32(1, float32(m.share))
 	}
 }
 
 // ReadWire is for package wire.
-func (m *swifter) ReadWire(r *wire.Reader) {
+func (m *surplus) ReadWire(r *wire.Reader) {
 	for r.More() {
 		switch r.Field() {
 		case 1:
-			wire.ReadFloat32(r, &m.excess)
-		case 2:
-			wire.ReadFloat32(r, &m.cooling)
-		case 3:
-			wire.ReadFloat32(r, &m.lessons)
-		case 4:
-			wire.ReadInt(r, &m.at)
+			wire.ReadFloat32(r, &m.share)
 		default:
 			r.Skip()
 		}
@@ -1912,11 +2006,8 @@ func (m *swifter) ReadWire(r *wire.Reader) {
 }
 
 // ClearWire is for package wire.
-func (m *swifter) ClearWire() {
-	wire.Zero(&m.excess)
-	wire.Zero(&m.cooling)
-	wire.Zero(&m.lessons)
-	wire.Zero(&m.at)
+func (m *surplus) ClearWire() {
+	wire.Zero(&m.share)
 }
 
 // WriteWire is for package wire.
@@ -2840,7 +2931,7 @@ func (m *zoneMemory) WriteWire(w *wire.Writer) {
 	}
 	{
 		at := w.Enter(10)
-		m.swifter.WriteWire(w)
+		m.held.WriteWire(w)
 		w.Leave(10, at)
 	}
 	{
@@ -2848,11 +2939,33 @@ func (m *zoneMemory) WriteWire(w *wire.Writer) {
 		m.lag.WriteWire(w)
 		w.Leave(11, at)
 	}
+	if !wire.IsZero(&m.surpluses) {
+		for i := range m.surpluses {
+			at := w.Begin(340)
+			m.surpluses[i].WriteWire(w)
+			w.End(at)
+		}
+	}
+	if !wire.IsZero(&m.paces) {
+		for i := range m.paces {
+			at := w.Begin(341)
+			m.paces[i].WriteWire(w)
+			w.End(at)
+		}
+	}
+	if m.draught != 0 {
+		w.Float32(342, float32(m.draught))
+	}
+	if m.frontAt != 0 {
+		w.Int(343, int64(m.frontAt))
+	}
 }
 
 // ReadWire is for package wire.
 func (m *zoneMemory) ReadWire(r *wire.Reader) {
 	var used7 int
+	var used340 int
+	var used341 int
 	for r.More() {
 		switch r.Field() {
 		case 1:
@@ -2938,12 +3051,28 @@ func (m *zoneMemory) ReadWire(r *wire.Reader) {
 			r.Leave(end)
 		case 10:
 			end := r.Enter()
-			m.swifter.ReadWire(r)
+			m.held.ReadWire(r)
 			r.Leave(end)
 		case 11:
 			end := r.Enter()
 			m.lag.ReadWire(r)
 			r.Leave(end)
+		case 340:
+			if next := wire.Fill(r, m.surpluses[:], &used340, 1); next != nil {
+				end := r.Enter()
+				next[0].ReadWire(r)
+				r.Leave(end)
+			}
+		case 341:
+			if next := wire.Fill(r, m.paces[:], &used341, 1); next != nil {
+				end := r.Enter()
+				next[0].ReadWire(r)
+				r.Leave(end)
+			}
+		case 342:
+			wire.ReadFloat32(r, &m.draught)
+		case 343:
+			wire.ReadInt(r, &m.frontAt)
 		default:
 			r.Skip()
 		}
@@ -2961,6 +3090,10 @@ func (m *zoneMemory) ClearWire() {
 	wire.Zero(&m.typical)
 	m.walls.ClearWire()
 	m.checks.ClearWire()
-	m.swifter.ClearWire()
+	m.held.ClearWire()
 	m.lag.ClearWire()
+	wire.Zero(&m.surpluses)
+	wire.Zero(&m.paces)
+	wire.Zero(&m.draught)
+	wire.Zero(&m.frontAt)
 }

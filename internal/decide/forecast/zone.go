@@ -33,6 +33,9 @@ type zone struct {
 	// heavy means that most houses have walls.
 	heavy bool
 
+	// gust is what the draught has risen by since the last sweep. Thermostats trail it as they do any other change.
+	gust float32
+
 	// As of the last sweep:
 	now, minuteAgo air
 	outdoorNow     float32
@@ -50,11 +53,17 @@ type zoneMemory struct {
 	// switches is how far from their setpoints thermostats switch.
 	switches mean `wire:"6"`
 	// typical is the mean house of each kind of heater.
-	typical [grid.Battery]house `wire:"7"`
-	walls   wallFit             `wire:"8"`
-	checks  intake.Weather      `wire:"9"`
-	swifter swifter             `wire:"10"`
-	lag     mean                `wire:"11"` // the last few surveys' misses
+	typical   [grid.Battery]house   `wire:"7"`
+	walls     wallFit               `wire:"8"`
+	checks    intake.Weather        `wire:"9"`
+	held      heldLessons           `wire:"10"`
+	surpluses [grid.Battery]surplus `wire:"340"`
+	paces     [grid.Battery]pace    `wire:"341"`
+	// frontAt is when heavy houses last showed a plain change in the weather.
+	frontAt protocol.Minute `wire:"343"`
+	// draught is the degrees by which held homes have shown that they lose heat faster. Wind does that, and leaves heat pumps as they were.
+	draught float32 `wire:"342"`
+	lag     mean    `wire:"11"` // the last few surveys' misses
 }
 
 func newZone(weather *grid.Weather, index int) *zone {
@@ -84,7 +93,7 @@ func (z *zone) outdoor(m protocol.Minute) float32 { return z.forecastAt(m) - z.c
 
 func (z *zone) air(m protocol.Minute) air {
 	outdoor := z.outdoor(m)
-	return newAir(outdoor, z.gain(m, outdoor))
+	return newAir(outdoor, z.gain(m, outdoor)-z.draught)
 }
 
 func (z *zone) gain(m protocol.Minute, outdoor float32) float32 {
@@ -158,8 +167,8 @@ type survey struct {
 	anchored float32
 	// rounding is the part of excessSquared that comes from coarse sensors.
 	rounding float32
-	// cooling is how fast their models have them cool.
-	cooling float32
+	// perDraught is perDegree if heat pumps lose no efficiency, and stored the heat that their air and walls took.
+	perDraught, stored float32
 }
 
 func (s *survey) add(excess, perDegree float32) {
@@ -171,7 +180,8 @@ func (s *survey) add(excess, perDegree float32) {
 
 func (s *survey) join(other survey) {
 	s.homes, s.excess, s.excessSquared = s.homes+other.homes, s.excess+other.excess, s.excessSquared+other.excessSquared
-	s.perDegree, s.rounding, s.cooling = s.perDegree+other.perDegree, s.rounding+other.rounding, s.cooling+other.cooling
+	s.perDegree, s.rounding = s.perDegree+other.perDegree, s.rounding+other.rounding
+	s.perDraught, s.stored = s.perDraught+other.perDraught, s.stored+other.stored
 }
 
 // scatter returns the variance of excess. Most of a coarse sensor's miss is rounding, which the next lessons undo.
@@ -200,6 +210,9 @@ func (z *zone) correct(s survey, inEvent float32, now protocol.Minute) {
 	missing := inEvent / max(inEvent+s.homes, 1)
 	fair := (1 - missing) * (1 - missing) * (1 - missing)
 	z.colderVariance = min(z.colderVariance+fair*forecastDrift*forecastDrift*perLesson, forecastError*forecastError)
+	// Homes that are left alone show the two as one, so a draught passes into the temperature.
+	passed := z.draught * fair * perLesson
+	z.draught, z.colder = z.draught-passed, z.colder+passed
 	if s.homes < fewestHomes {
 		return
 	}
@@ -215,6 +228,9 @@ func (z *zone) correct(s survey, inEvent float32, now protocol.Minute) {
 	variance := (repeated*s.scatter()+s.shared*s.shared)/(s.perDegree*s.perDegree) + 0.001
 	const unfairness = 3 // degrees, if they were the last few
 	unfair := unfairness * missing
+	if z.heavy {
+		unfair *= 4 // their walls make them slow to show the weather, and correctOverWalls finds what is plain
+	}
 	variance += unfair * unfair
 	// A miss this large is no drift: the feed is wrong, and houses must not learn it as their own.
 	const grossMiss = 3 * forecastError

@@ -142,7 +142,7 @@ func (g *gap) expected(m protocol.Minute, baseline float32, freed, calling bool)
 	case g.reachedFloor(m), s.Mode == protocol.ModeFallback && m >= plan.CutEnd:
 		return baseline, 0
 	}
-	return 0, 0
+	return float32(limit), 0 // a part cap is given only to a unit that can use it
 }
 
 // freed reports whether its resident had overridden the device in minute m. The newest report is the only witness until a note is committed.

@@ -193,3 +193,16 @@ func TestASilentBatteryInAHomeThatExportsIsNotTakenToCharge(t *testing.T) {
 	r, _ := h.book.Reduction(1, schema.ReductionQuery{}, held)
 	near(t, "its draw", r.Points[30].ActualKW, 0)
 }
+
+// A modulating unit that is given part power draws it, in the cut as well as after it.
+func TestAGapBooksAPartCapInTheMinutesThatHadIt(t *testing.T) {
+	h := newHomes()
+	h.plan = h.replanned(start-1, protocol.Schedule{}.Then(start, 600).Then(restart, 3000).Then(restart+35, protocol.Free))
+	h.runUntil(end - 20)
+	h.silent = true
+	h.runUntil(restart + 10)
+	h.silent = false
+	h.runUntil(restart + 20)
+	r := h.report(1)
+	near(t, "reduction in the gap", r.Points[end-10-start].ReductionKW, r.Points[10].ReductionKW)
+}

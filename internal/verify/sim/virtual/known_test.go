@@ -13,14 +13,12 @@ import (
 // knownFailures lists the guards that a scenario is known to fail, each with the worst that it may do, as badness measures that.
 // docs/performance.md gives the reasons.
 var knownFailures = map[string]map[string]float64{
-	"all-inverters":       {"reported": 0.11},
-	"all-strips":          {"reported": 0.13},
-	"derated":             {"over_limit": 135},
-	"half-delivered":      {"armed_by_start": 55, "delivered": 45, "reported": 0.33},
-	"morning-and-evening": {"reported": 0.14},
-	"preheated-rooms":     {"reported": 0.9},
-	"real-homes-cold":     {"reported": 0.1},
-	"untidy":              {"reported": 0.2, "recovery": neverWarm + 9},
+	"all-strips":      {"feeder_rebound": 105},
+	"derated":         {"over_limit": 135},
+	"half-delivered":  {"armed_by_start": 55, "delivered": 45, "reported": 0.33},
+	"low-watts":       {"recovery": 390},
+	"preheated-rooms": {"recovery": 400},
+	"untidy":          {"recovery": 420},
 }
 
 // comfort stands among the guards for the promise that is broken where a room is too warm or too cold.

@@ -3,6 +3,8 @@ package virtual
 import (
 	"fmt"
 	"testing"
+
+	"northmere.example/rebound/internal/verify/sim/scenario"
 )
 
 func TestTheReportIsTrueOfHouses(t *testing.T) {
@@ -30,5 +32,14 @@ timeline:
 				t.Errorf("the report was off by %.3f kW a home, want at most 0.07", got)
 			}
 		})
+	}
+}
+
+// See journal/bugs/cold_heavy_houses_underreported.md.
+func TestTheReportIsKnownToBeLowForHeavyHousesInDeepCold(t *testing.T) {
+	t.Parallel()
+	_, result := simulate(t, load(t, "real-homes-cold", scenario.Options{Scale: 0.4, Seed: new(int64(1)), Until: "d1 20:12"}), ledger)
+	if got := *result.Events[0].ReportError; got <= 0.07 || got > 0.12 {
+		t.Errorf("the report was off by %.3f kW a home, and is known to be by 0.07 to 0.12. If it is mended, require that here", got)
 	}
 }

@@ -1,0 +1,41 @@
+package forecast
+
+import (
+	"fmt"
+	"testing"
+
+	"northmere.example/rebound/internal/model/grid"
+	"northmere.example/rebound/protocol"
+)
+
+func (s *street) rate(rated protocol.Watts) {
+	for i := range s.homes {
+		s.SetDevice(grid.Slot(i), "T", grid.Device{ID: fmt.Sprint("D", i), Home: fmt.Sprint("H", i), Kind: grid.Resistance, Rated: rated})
+	}
+}
+
+func TestANewRatingKeepsWhatIsKnownOfTheHouse(t *testing.T) {
+	for _, rated := range []protocol.Watts{3000, 4100, 6000} {
+		for _, newOwner := range []bool{false, true} {
+			s := newStreet(40)
+			s.learn(s.history())
+			s.run(120)
+			if saved := s.Save("F"); newOwner {
+				s.Models = New()
+				s.enrol(s.Models)
+				s.rate(rated)
+				if err := s.Restore(saved); err != nil {
+					t.Fatal(err)
+				}
+			} else {
+				s.rate(rated)
+			}
+			for _, minutes := range []int{1, 120} {
+				s.run(minutes)
+				if normal, capacity := s.errors(); normal > 0.03 || capacity > 0.1 {
+					t.Errorf("rated at %d W, new owner %v, after %d minutes: draws are out by %.2f, and capacities by %.2f", rated, newOwner, minutes, normal, capacity)
+				}
+			}
+		}
+	}
+}
