@@ -51,6 +51,7 @@ func (m *Models) LearnHistory(now protocol.Instant, histories []grid.History, ev
 			continue
 		}
 		t.section.prepareSites()
+		t.startTallies(m.devices, now)
 		p := newPast(h, t, now.Minute(), &unused)
 		if len(p.air) == 0 {
 			continue
@@ -77,7 +78,6 @@ func (m *Models) LearnHistory(now protocol.Instant, histories []grid.History, ev
 
 // readDevices averages each device's history into hours, and adds the heaters to their crowd.
 func (p *past) readDevices(devices []device, c crowd) {
-	p.transformer.startTallies(devices)
 	slots := p.transformer.slots
 	p.power, p.indoor = make([]series, len(slots)), make([]series, len(slots))
 	for i, slot := range slots {

@@ -26,6 +26,8 @@ type keptHour struct {
 	draw    int16 `wire:"2"` // the devices'
 	rated   int16 `wire:"3"` // of the devices that draw includes
 	outdoor int16 `wire:"4"` // in tenths of a degree
+	// imported says that draw was added up from histories, not measured live.
+	imported bool `wire:"400"`
 }
 
 var emptyHour = keptHour{load: notKept, draw: notKept}
@@ -41,8 +43,10 @@ func (h *keptHour) other() (float32, bool) {
 }
 
 func (h *keptHour) setDevices(draw, rated, outdoor float32) {
-	h.draw, h.rated, h.outdoor = keep(draw), keep(rated), int16(math.Round(float64(10*outdoor)))
+	h.draw, h.rated, h.outdoor = keep(draw), keep(rated), keptDegrees(outdoor)
 }
+
+func keptDegrees(celsius float32) int16 { return int16(math.Round(float64(10 * celsius))) }
 
 // find returns the hour that begins at start, or nil if it is not kept.
 func (k *kept) find(start protocol.Minute) *keptHour {
@@ -73,6 +77,7 @@ func (t *transformer) keepDraw(now protocol.Minute) {
 	if start < t.kept.until {
 		return
 	}
+	t.forgetImported()
 	if draw, known := t.meter.drawDuring(start, start+60); known && draw.Most-draw.Least <= float32(t.limit)/3 {
 		t.kept.reach(start).setDevices(draw.Likely, t.rated, t.zone.outdoor(start+30))
 	}

@@ -67,11 +67,12 @@ type transformerMemory struct {
 	swing         mean            `wire:"8"` // of the square of quick
 	departed      float32         `wire:"9"` // the draw of heaters that have left the programme
 	// heeded is the watts above its level that a meter shows while it is not learned from.
-	heeded  float32       `wire:"10"`
-	sound   soundState    `wire:"11"`
-	kept    kept          `wire:"12"`
-	history intake.Source `wire:"13"`
-	tallied bool          `wire:"400"` // its devices' tallies have all that it has imported
+	heeded   float32         `wire:"10"`
+	sound    soundState      `wire:"11"`
+	kept     kept            `wire:"12"`
+	history  intake.Source   `wire:"13"`
+	tallied  bool            `wire:"400"` // its devices' tallies have all that it has imported
+	imported []importedDraws `wire:"401"`
 }
 
 // soundState is what had been learned when the meter's level was last ordinary.

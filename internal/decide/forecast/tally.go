@@ -1,50 +1,33 @@
 package forecast
 
 import (
-	"math"
 	"slices"
 
 	"northmere.example/rebound/protocol"
 )
 
-// tally is what histories have given of one device, by days of UTC. A transformer keeps only the sum of its devices, so it
-// takes the tallies to tell a file of further devices from a file that repeats or corrects some.
+// tally marks the hours from which histories have taught one device, so that none is learned twice.
 type tally struct {
-	first int32      `wire:"1"` // days since 1970
-	days  []tallyDay `wire:"2,columns,delta"`
+	first int32   `wire:"1"`       // days since 1970
+	days  []int32 `wire:"3,delta"` // a bit for each hour
 }
 
-type tallyDay struct {
-	hours int32 `wire:"1"` // a bit for each that was given
-	drawn int32 `wire:"2"` // watt-hours in those
-	// unsure says that some of the hours have been given again without the rest, so that drawn may be out of date.
-	unsure bool `wire:"3"`
-}
+const talliedDays = 2*profileDays + 1
 
-const (
-	talliedDays = 2*profileDays + 1
-	// roundingWattHours is what a day's total may be out by, if it came in parts.
-	roundingWattHours = hoursPerDay / 2
-)
+func dayOf(start protocol.Minute) int32 { return int32(start / (60 * hoursPerDay)) }
 
-func dayOf(start protocol.Minute) (day, hourBit int32) {
-	return int32(start / (60 * hoursPerDay)), 1 << hourOf(start)
-}
-
-func (t *tally) find(day int32) tallyDay {
+func (t *tally) hours(day int32) int32 {
 	if i := int(day - t.first); i >= 0 && i < len(t.days) {
 		return t.days[i]
 	}
-	return tallyDay{}
+	return 0
 }
 
-func (t *tally) has(start protocol.Minute) bool {
-	day, bit := dayOf(start)
-	return t.find(day).hours&bit != 0
-}
+func (t *tally) has(start protocol.Minute) bool { return t.hours(dayOf(start))&(1<<hourOf(start)) != 0 }
 
-// set forgets the days that are too long before the last to be learned from.
-func (t *tally) set(day int32, to tallyDay) {
+// add forgets the days that are too long before the last to be learned from.
+func (t *tally) add(start protocol.Minute) {
+	day := dayOf(start)
 	if len(t.days) == 0 {
 		t.first = day
 	}
@@ -53,86 +36,106 @@ func (t *tally) set(day int32, to tallyDay) {
 	if day < first {
 		return
 	}
-	days := make([]tallyDay, last-first+1)
-	for i := range days {
-		days[i] = t.find(first + int32(i))
+	if first != t.first || int(last-first) >= len(t.days) {
+		days := make([]int32, last-first+1)
+		for i := range days {
+			days[i] = t.hours(first + int32(i))
+		}
+		t.first, t.days = first, days
 	}
-	days[day-first] = to
-	t.first, t.days = first, days
+	t.days[day-first] |= 1 << hourOf(start)
 }
 
-// givenDay is the hours of one day that a history has of a device.
-type givenDay struct {
-	day   int32
-	hours []int
-	was   tallyDay
-	// bits marks them. again is the watt-hours of those that were given before, and fresh of the rest.
-	bits         int32
-	again, fresh float32
+// importedDraws is what histories say that one device drew, in the hours that its transformer keeps.
+// A kept hour has only the sum, which is added up again when a file has some of the devices.
+type importedDraws struct {
+	device string          `wire:"1"`
+	from   protocol.Minute `wire:"2"`
+	steps  []int16         `wire:"3,delta"` // of importedWatts, or notKept
 }
 
-func (t *tally) compare(p *past, power series) (days []givenDay) {
+const importedWatts = 25
+
+func importedSteps(watts float32) int16 { return keep(watts * keptWatts / importedWatts) }
+
+func (d *importedDraws) at(start protocol.Minute) (watts float32, known bool) {
+	if d == nil || start < d.from || int((start-d.from)/60) >= len(d.steps) {
+		return 0, false
+	}
+	steps := d.steps[(start-d.from)/60]
+	return importedWatts * float32(steps), steps != notKept
+}
+
+func (d *importedDraws) set(start protocol.Minute, watts float32) {
+	if len(d.steps) == 0 {
+		d.from = start
+	}
+	if start < d.from {
+		d.from, d.steps = start, append(slices.Repeat([]int16{notKept}, int((d.from-start)/60)), d.steps...)
+	}
+	for int((start-d.from)/60) >= len(d.steps) {
+		d.steps = append(d.steps, notKept)
+	}
+	d.steps[(start-d.from)/60] = importedSteps(watts)
+}
+
+func (t *transformer) importedOf(device string) *importedDraws {
+	if i := slices.IndexFunc(t.imported, func(d importedDraws) bool { return d.device == device }); i >= 0 {
+		return &t.imported[i]
+	}
+	return nil
+}
+
+// keepImported keeps a device's draws for those of their hours that are kept.
+func (t *transformer) keepImported(device string, start protocol.Minute, power series) {
+	d := t.importedOf(device)
 	for hour := range power.hours {
-		day, bit := dayOf(p.minute(hour))
-		if len(days) == 0 || days[len(days)-1].day != day {
-			days = append(days, givenDay{day: day, was: t.find(day)})
+		if at := start + protocol.Minute(60*hour); t.kept.find(at) != nil {
+			if d == nil {
+				t.imported = append(t.imported, importedDraws{device: device})
+				d = &t.imported[len(t.imported)-1]
+			}
+			d.set(at, power.value[hour])
 		}
-		g := &days[len(days)-1]
-		g.hours, g.bits = append(g.hours, hour), g.bits|bit
-		if g.was.hours&bit != 0 {
-			g.again += power.value[hour]
-		} else {
-			g.fresh += power.value[hour]
-		}
-	}
-	return days
-}
-
-func (g *givenDay) repeatsAll() bool { return g.was.hours&^g.bits == 0 }
-
-// corrections returns by how many watts a history raises each hour that was given before. It is known only of a day
-// that is given again whole, and only as a total, which is shared out as the new figures are.
-func (t *tally) corrections(p *past, power series) []float32 {
-	raised := make([]float32, len(power.value))
-	for _, g := range t.compare(p, power) {
-		change := g.again - float32(g.was.drawn)
-		if g.was.unsure || !g.repeatsAll() || math.Abs(float64(change)) <= roundingWattHours {
-			continue
-		}
-		hours := slices.DeleteFunc(g.hours, func(hour int) bool { return !t.has(p.minute(hour)) })
-		weight := func(hour int) float32 { return 1 + max(power.value[hour], -power.value[hour]) }
-		var total float32
-		for _, hour := range hours {
-			total += weight(hour)
-		}
-		for _, hour := range hours {
-			raised[hour] = change * weight(hour) / total
-		}
-	}
-	return raised
-}
-
-func (t *tally) note(p *past, power series) {
-	for _, g := range t.compare(p, power) {
-		drawn := float32(g.was.drawn)
-		if g.repeatsAll() {
-			drawn = g.again
-		}
-		t.set(g.day, tallyDay{
-			hours: g.was.hours | g.bits, drawn: int32(math.Round(float64(drawn + g.fresh))),
-			unsure: !g.repeatsAll() && (g.was.unsure || g.was.hours&g.bits != 0),
-		})
 	}
 }
 
-// startTallies takes every device to be in whatever a release without tallies imported.
-func (t *transformer) startTallies(devices []device) {
-	for start := t.importedUntil - 2*keptHours*60; !t.tallied && t.importedUntil > 0 && start < t.importedUntil; start += 60 {
-		day, bit := dayOf(start)
+// forgetImported drops the draws of hours that are no longer kept.
+func (t *transformer) forgetImported() {
+	for i := range t.imported {
+		d := &t.imported[i]
+		old := min(max(int((t.kept.until-d.from)/60)-keptHours, 0), len(d.steps))
+		d.from, d.steps = d.from+protocol.Minute(60*old), d.steps[old:]
+	}
+	t.imported = slices.DeleteFunc(t.imported, func(d importedDraws) bool { return len(d.steps) == 0 })
+}
+
+// startTallies takes every device to be in whatever a release without tallies imported. Each hour's sum is shared
+// among the heaters by what they were learned to need, so that it has the same errors as the files had.
+func (t *transformer) startTallies(devices []device, now protocol.Instant) {
+	untallied := !t.tallied && t.importedUntil > 0
+	if t.tallied = true; !untallied {
+		return
+	}
+	t.section.prepare(now)
+	var needs float32
+	need := func(d *device) float32 {
+		if !d.plant.heats() {
+			return 0
+		}
+		return max(d.plant.normal(d.house, d.noEventSetpoint(), t.zone.now), 1)
+	}
+	for _, slot := range t.slots {
+		needs += need(&devices[slot])
+	}
+	for start := t.importedUntil - 2*keptHours*60; start < t.importedUntil; start += 60 {
+		h := t.kept.find(start)
 		for _, slot := range t.slots {
-			given := &devices[slot].given
-			given.set(day, tallyDay{hours: given.find(day).hours | bit, unsure: true})
+			d := &devices[slot]
+			if d.given.add(start); h != nil && h.draw != notKept && h.rated > 0 && needs > 0 {
+				h.imported = true
+				t.keepImported(d.id, start, series{[]float32{watts(h.draw) * need(d) / needs}, []bool{true}})
+			}
 		}
 	}
-	t.tallied = true
 }

@@ -23,83 +23,73 @@ func (p *past) readings(from, until protocol.Minute) (n int) {
 // teach gives each device its history, the zone the free heat that they show, and the transformer what is left of its load.
 func (p *past) teach(devices []device, now protocol.Minute, unused *intake.Refusals) {
 	t := p.transformer
-	draw, rated, corrected := p.sumDevices(devices)
-	load := p.checkedLoad(draw, now, unused)
-	p.teachDevices(devices, corrected)
+	sum := p.sumDevices(devices)
+	load := p.checkedLoad(sum, now, unused)
+	p.teachDevices(devices, sum.corrected)
 	t.meter.remember(p, load)
 	load.dropPowerCuts()
-	p.teachOther(load, draw, rated)
+	p.teachOther(load, sum)
+	for i, slot := range t.slots {
+		t.keepImported(devices[slot].id, p.start, p.power[i])
+	}
+	t.forgetImported()
 	t.importedUntil = max(t.importedUntil, p.minute(len(p.air)))
 }
 
-// givenHour sums an hour of a transformer's devices.
-type givenHour struct {
-	// draw and rated are of those that a history has, and fresh and freshRated of those among them that no earlier one had.
-	draw, rated, fresh, freshRated float32
-	// raised is by how much it corrects the others, and talliedRated is the rating of all that earlier ones had.
-	raised, talliedRated float32
-	given, anyFresh      bool
+// deviceSum is the draw of a transformer's devices in each hour of a history.
+type deviceSum struct {
+	draw  series
+	rated []float32 // of the devices that draw includes
+	// imported marks the hours that are added up from histories, and not taken from what is kept.
+	imported []bool
+	// corrected says that hours which were imported before have other draws or other weather now.
+	corrected bool
 }
 
-func (p *past) givenHours(devices []device) []givenHour {
-	hours := make([]givenHour, len(p.air))
-	for i, slot := range p.transformer.slots {
-		d, power := &devices[slot], p.power[i]
-		for hour := range hours {
-			if d.given.has(p.minute(hour)) {
-				hours[hour].talliedRated += d.nameplate.rated
-			}
-		}
-		raised := d.given.corrections(p, power)
-		for hour := range power.hours {
-			g := &hours[hour]
-			g.given, g.draw, g.rated, g.raised = true, g.draw+power.value[hour], g.rated+d.nameplate.rated, g.raised+raised[hour]
-			if !d.given.has(p.minute(hour)) {
-				g.anyFresh, g.fresh, g.freshRated = true, g.fresh+power.value[hour], g.freshRated+d.nameplate.rated
-			}
-		}
-	}
-	return hours
-}
-
-// joined returns an hour's sum of devices, given that some are kept already. Fresh ones are added only if the tallies
-// account for all that is kept: a device that was counted twice would hide other load.
-func (g *givenHour) joined(h *keptHour, enrolled float32) (draw, rated float32) {
-	var fresh, freshRated float32
-	if watts(h.rated) <= g.talliedRated+keptWatts {
-		fresh, freshRated = g.fresh, g.freshRated
-	}
-	if g.rated >= enrolled-keptWatts || g.rated-freshRated >= watts(h.rated)-keptWatts {
-		return g.draw, g.rated
-	}
-	return watts(h.draw) + g.raised + fresh, watts(h.rated) + freshRated
-}
-
-// sumDevices returns the draw of the devices that each hour has, with those that are kept, and their rating.
-// corrected says that hours which were imported before have other draws or other weather now.
-func (p *past) sumDevices(devices []device) (draw series, rated []float32, corrected bool) {
+// sumDevices adds to the devices that each hour has those that earlier histories had.
+// An hour that was measured live gives way only to a history of every device.
+func (p *past) sumDevices(devices []device) deviceSum {
 	t, n := p.transformer, len(p.air)
-	draw, rated = series{make([]float32, n), make([]bool, n)}, make([]float32, n)
-	for hour, g := range p.givenHours(devices) {
-		draw.value[hour], draw.known[hour], rated[hour] = g.draw, g.given, g.rated
-		corrected = corrected || g.raised != 0
-		switch h := t.kept.find(p.minute(hour)); {
-		case h == nil || h.draw == notKept || h.rated == 0:
-		case g.given:
-			draw.value[hour], rated[hour] = g.joined(h, t.rated)
-			var now keptHour
-			now.setDevices(draw.value[hour], rated[hour], p.outdoor[hour])
-			corrected = corrected || !g.anyFresh && (max(now.draw-h.draw, h.draw-now.draw) > 1 || now.outdoor != h.outdoor)
-		default:
-			draw.value[hour], draw.known[hour], rated[hour], p.outdoor[hour] = watts(h.draw), true, watts(h.rated), float32(h.outdoor)/10
+	sum := deviceSum{draw: series{make([]float32, n), make([]bool, n)}, rated: make([]float32, n), imported: make([]bool, n)}
+	draw, counted := sum.draw, make([]int, n)
+	for i, slot := range t.slots {
+		d, power := &devices[slot], p.power[i]
+		earlier := t.importedOf(d.id)
+		for hour := range n {
+			watts, known := earlier.at(p.minute(hour))
+			if hour < len(power.known) && power.known[hour] {
+				h := t.kept.find(p.minute(hour))
+				sum.corrected = sum.corrected || known && (importedSteps(watts) != importedSteps(power.value[hour]) || h != nil && h.draw != notKept && h.outdoor != keptDegrees(p.outdoor[hour]))
+				watts, known, draw.known[hour] = power.value[hour], true, true
+			}
+			if known {
+				draw.value[hour], sum.rated[hour], counted[hour] = draw.value[hour]+watts, sum.rated[hour]+d.nameplate.rated, counted[hour]+1
+			}
 		}
 	}
-	return draw, rated, corrected
+	for hour := range n {
+		h := t.kept.find(p.minute(hour))
+		if h != nil && h.draw != notKept && h.rated > 0 && (!draw.known[hour] || !h.imported && counted[hour] < len(t.slots)) {
+			draw.value[hour], draw.known[hour], sum.rated[hour], p.outdoor[hour] = watts(h.draw), true, watts(h.rated), float32(h.outdoor)/10
+		} else {
+			draw.known[hour], sum.imported[hour] = counted[hour] > 0, true
+		}
+	}
+	return sum
+}
+
+// lacking returns the share of the enrolled rating that the known hours lack, on average.
+func (s *deviceSum) lacking(enrolled float32) float32 {
+	var share mean
+	for hour := range s.draw.hours {
+		share.add(max(1-s.rated[hour]/max(enrolled, 1), 0), unlimited)
+	}
+	return share.value
 }
 
 // checkedLoad returns the meter's hours that pass the intake.
-func (p *past) checkedLoad(draw series, now protocol.Minute, unused *intake.Refusals) series {
-	load, f, whole := p.check(draw, unused)
+func (p *past) checkedLoad(sum deviceSum, now protocol.Minute, unused *intake.Refusals) series {
+	load, f, whole := p.check(sum, unused)
 	switch {
 	case p.history.Overtaken: // the verdict is that of the later one
 	case whole:
@@ -111,10 +101,10 @@ func (p *past) checkedLoad(draw series, now protocol.Minute, unused *intake.Refu
 }
 
 // check is intake.CheckHistory, and also notes the readings that will not be used.
-func (p *past) check(draw series, unused *intake.Refusals) (load series, f intake.Finding, whole bool) {
+func (p *past) check(sum deviceSum, unused *intake.Refusals) (load series, f intake.Finding, whole bool) {
 	t, load := p.transformer, hourly(p, p.history.Load, 1)
 	given := slices.Collect(load.hours)
-	f, whole = intake.CheckHistory(intake.Hours{Value: load.value, Known: load.known}, intake.Hours{Value: draw.value, Known: draw.known}, t.site)
+	f, whole = intake.CheckHistory(intake.Hours{Value: load.value, Known: load.known}, intake.Hours{Value: sum.draw.value, Known: sum.draw.known, Lacking: sum.lacking(t.rated)}, t.site)
 	for _, hour := range given {
 		if !load.known[hour] {
 			unused.Add(t.id, f, p.readings(p.minute(hour), p.minute(hour+1)))
@@ -130,10 +120,10 @@ func (m *Models) CheckHistory(now protocol.Instant, histories []grid.History) (u
 	for i := range histories {
 		if t := m.transformers[histories[i].Transformer]; t != nil && histories[i].Interval > 0 {
 			t.section.prepareSites()
+			t.startTallies(m.devices, now)
 			p := newPast(&histories[i], t, now.Minute(), &unused)
 			p.readDevices(m.devices, crowd{})
-			draw, _, _ := p.sumDevices(m.devices)
-			p.check(draw, &unused)
+			p.check(p.sumDevices(m.devices), &unused)
 		}
 	}
 	return unused
@@ -148,8 +138,8 @@ func (p *past) teachDevices(devices []device, corrected bool) {
 		again := corrected && len(slices.Collect(power.hours)) >= 2*hoursPerDay
 		for hour := range p.power[i].hours {
 			power.known[hour] = again || !d.given.has(p.minute(hour))
+			d.given.add(p.minute(hour))
 		}
-		d.given.note(p, p.power[i])
 		switch {
 		case !slices.Contains(power.known, true):
 		case d.plant.heats():
@@ -171,7 +161,8 @@ func (p *past) teachDevices(devices []device, corrected bool) {
 
 // teachOther keeps each hour, and adds the new ones to the profile. Where one replaces or precedes
 // what was learned, that hour of the day is learned again.
-func (p *past) teachOther(load, draw series, rated []float32) {
+func (p *past) teachOther(load series, sum deviceSum) {
+	draw, rated := sum.draw, sum.rated
 	t, known := p.transformer, max(p.transformer.kept.until, p.transformer.importedUntil)
 	var again [hoursPerDay]bool
 	var added []int
@@ -188,6 +179,7 @@ func (p *past) teachOther(load, draw series, rated []float32) {
 		} else if h.setDevices(draw.value[hour], rated[hour], p.outdoor[hour]); load.known[hour] {
 			h.load = keep(load.value[hour])
 		}
+		h.imported = h.imported || sum.imported[hour] && h.draw != notKept
 		if _, usable := h.other(); start < known {
 			again[hourOf(start)] = again[hourOf(start)] || *h != before && (usable || before.load != notKept)
 		} else if usable {

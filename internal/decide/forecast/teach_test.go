@@ -1,6 +1,7 @@
 package forecast
 
 import (
+	"fmt"
 	"slices"
 	"testing"
 
@@ -44,6 +45,16 @@ func TestAHistoryTeachesTheSameInWhateverPartsItComes(t *testing.T) {
 		"vendors that overlap":    func(h *grid.History) parts { return parts{meter(h), extract(h, 0, 12, same), extract(h, 8, 20, same)} },
 		"one vendor corrected": func(h *grid.History) parts {
 			return parts{meter(h), extract(h, 0, 10, quarter), extract(h, 10, 20, same), extract(h, 0, 10, same)}
+		},
+		"hours repeated, then corrected": func(h *grid.History) parts {
+			wrong := extract(h, 0, 10, quarter)
+			repeat := extract(wrong, 0, 10, only(func(hour int) bool { return hour%hoursPerDay < 2 }, 100))
+			return parts{meter(h), wrong, extract(h, 10, 20, same), repeat, extract(h, 0, 10, same)}
+		},
+		"the meter with a small vendor": func(h *grid.History) parts {
+			first := extract(h, 0, 4, same)
+			first.Load = h.Load
+			return parts{first, extract(h, 4, 20, same)}
 		},
 		"the first hour last": func(h *grid.History) parts {
 			return parts{meter(h), extract(h, 0, 20, only(func(hour int) bool { return hour > 0 }, 100)), extract(h, 0, 20, only(func(hour int) bool { return hour == 0 }, 100))}
@@ -89,4 +100,74 @@ func TestAnOvertakenHistoryLeavesTheVerdictToTheLaterOne(t *testing.T) {
 			t.Errorf("the history is doubted as %q, want %q", got, c.reason)
 		}
 	}
+}
+
+// Heaters move together as the weather changes, so the meter moves more than some of them do.
+func TestAMetersScaleIsJudgedByTheShareOfDevicesThatIsGiven(t *testing.T) {
+	s := newStreet(20)
+	h := s.history()
+	for i := range h.Devices {
+		h.Devices[i].Power = h.Devices[0].Power
+	}
+	for hour, draw := range h.Devices[0].Power {
+		h.Load[hour] = protocol.Watts(s.other) + 20*draw
+	}
+	h.Devices = h.Devices[:5]
+	if unused := s.LearnHistory(s.now, []grid.History{*h}, nil).List; len(unused) > 0 {
+		t.Errorf("%+v", unused)
+	}
+}
+
+func TestPartsOfAHistoryAddUpAcrossAChangeOfRatings(t *testing.T) {
+	same := func(_ int, draw protocol.Watts) protocol.Watts { return draw }
+	for rated, split := range map[protocol.Watts][2]int{heaterWatts * 3 / 2: {20, 6}, heaterWatts * 9 / 10: {10, 10}} {
+		s := newStreet(20)
+		h := s.history()
+		first := extract(h, 0, split[0], same)
+		first.Load = h.Load
+		s.learn(first)
+		for i := range s.homes {
+			s.SetDevice(grid.Slot(i), "T", grid.Device{ID: fmt.Sprint("D", i), Home: fmt.Sprint("H", i), Kind: grid.Resistance, Rated: rated})
+		}
+		s.learn(extract(h, split[1], 20, same))
+		near(t, fmt.Sprint("other load, with ratings of ", rated), float64(s.view().Other[40]), s.other, 400)
+	}
+}
+
+func TestAVendorsFilesLeaveHoursThatWereLearnedLive(t *testing.T) {
+	s := settledStreet()
+	s.run(5 * 60)
+	kept := &s.transformers["T"].kept
+	start := kept.until - 3*60
+	before := slices.Clone(kept.hours)
+	for _, draw := range []protocol.Watts{0, 2000} {
+		h := &grid.History{Transformer: "T", Start: start, Interval: 60}
+		for i := range 10 {
+			h.Devices = append(h.Devices, grid.DeviceHistory{Device: fmt.Sprint("D", i), Power: []protocol.Watts{draw, draw, draw}})
+		}
+		s.learn(h)
+		if got, want := kept.find(start).draw, before[keptHours-3].draw; got != want {
+			t.Errorf("after a file of %d W each, the devices drew %d, not %d", draw, got, want)
+		}
+	}
+}
+
+func TestAVendorCorrectsWhatAnEarlierReleaseImported(t *testing.T) {
+	s := newStreet(20)
+	h := s.history()
+	wrong := extract(h, 0, 10, func(_ int, draw protocol.Watts) protocol.Watts { return draw * 3 / 2 })
+	wrong.Load, wrong.Devices = h.Load, append(wrong.Devices, h.Devices[10:]...)
+	s.learn(wrong)
+	tr := s.transformers["T"]
+	tr.transformerMemory = transformerMemory{meter: tr.meter, other: tr.other, importedUntil: tr.importedUntil, kept: tr.kept}
+	for i := range tr.kept.hours {
+		tr.kept.hours[i].imported = false
+	}
+	for i := range s.devices {
+		s.devices[i].given = tally{}
+	}
+	s.learn(extract(h, 0, 10, func(_ int, draw protocol.Watts) protocol.Watts { return draw }))
+	normal, _ := s.errors()
+	near(t, "the error in normal draws", normal, 0, 0.05)
+	near(t, "other load", float64(s.view().Other[40]), s.other, 2500) // its sums can only be shared out by estimate
 }

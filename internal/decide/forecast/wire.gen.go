@@ -19,6 +19,7 @@ func WireMessages() []wire.Message {
 		new(evidence),
 		new(heldLessons),
 		new(house),
+		new(importedDraws),
 		new(inertia),
 		new(kept),
 		new(keptHour),
@@ -41,7 +42,6 @@ func WireMessages() []wire.Message {
 		new(soundState),
 		new(surplus),
 		new(tally),
-		new(tallyDay),
 		new(timekeeping),
 		new(transformerMemory),
 		new(twin),
@@ -781,6 +781,56 @@ func (m *house) ClearWire() {
 }
 
 // WriteWire is for package wire.
+func (m *importedDraws) WriteWire(w *wire.Writer) {
+	if m.device != "" {
+		w.String(1, string(m.device))
+	}
+	if m.from != 0 {
+		w.Int(2, int64(m.from))
+	}
+	if len(m.steps) > 0 {
+		at := w.Begin(3)
+		for i := range m.steps {
+			step := m.steps[i]
+			if i > 0 {
+				step -= m.steps[i-1]
+			}
+			w.PutInt(int64(step))
+		}
+		w.End(at)
+	}
+}
+
+// ReadWire is for package wire.
+func (m *importedDraws) ReadWire(r *wire.Reader) {
+	for r.More() {
+		switch r.Field() {
+		case 1:
+			wire.ReadString(r, &m.device)
+		case 2:
+			wire.ReadInt(r, &m.from)
+		case 3:
+			rows := wire.Extend(&m.steps, r.Packed(wire.Varint))
+			for i := range rows {
+				wire.ReadInt(r, &rows[i])
+				if i > 0 {
+					rows[i] += rows[i-1]
+				}
+			}
+		default:
+			r.Skip()
+		}
+	}
+}
+
+// ClearWire is for package wire.
+func (m *importedDraws) ClearWire() {
+	wire.Zero(&m.device)
+	wire.Zero(&m.from)
+	wire.Zero(&m.steps)
+}
+
+// WriteWire is for package wire.
 func (m *inertia) WriteWire(w *wire.Writer) {
 	if m.on != 0 {
 		w.Float32(1, float32(m.on))
@@ -861,6 +911,13 @@ func (m *kept) WriteWire(w *wire.Writer) {
 			}
 			w.End(at)
 		}
+		{
+			at := w.Begin(400)
+			for i := range m.hours {
+				w.PutBool(bool(m.hours[i].imported))
+			}
+			w.End(at)
+		}
 		w.End(at)
 	}
 }
@@ -907,6 +964,11 @@ func (m *kept) ReadWire(r *wire.Reader) {
 							rows[i].outdoor += rows[i-1].outdoor
 						}
 					}
+				case 400:
+					rows := wire.Column(&m.hours, r.Packed(wire.Varint))
+					for i := range rows {
+						wire.ReadBool(r, &rows[i].imported)
+					}
 				default:
 					r.Skip()
 				}
@@ -938,6 +1000,9 @@ func (m *keptHour) WriteWire(w *wire.Writer) {
 	if m.outdoor != 0 {
 		w.Int(4, int64(m.outdoor))
 	}
+	if m.imported {
+		w.Bool(400, bool(m.imported))
+	}
 }
 
 // ReadWire is for package wire.
@@ -952,6 +1017,8 @@ func (m *keptHour) ReadWire(r *wire.Reader) {
 			wire.ReadInt(r, &m.rated)
 		case 4:
 			wire.ReadInt(r, &m.outdoor)
+		case 400:
+			wire.ReadBool(r, &m.imported)
 		default:
 			r.Skip()
 		}
@@ -964,6 +1031,7 @@ func (m *keptHour) ClearWire() {
 	wire.Zero(&m.draw)
 	wire.Zero(&m.rated)
 	wire.Zero(&m.outdoor)
+	wire.Zero(&m.imported)
 }
 
 // WriteWire is for package wire.
@@ -2016,35 +2084,13 @@ func (m *tally) WriteWire(w *wire.Writer) {
 		w.Int(1, int64(m.first))
 	}
 	if len(m.days) > 0 {
-		at := w.Begin(2)
-		{
-			at := w.Begin(1)
-			for i := range m.days {
-				step := m.days[i].hours
-				if i > 0 {
-					step -= m.days[i-1].hours
-				}
-				w.PutInt(int64(step))
+		at := w.Begin(3)
+		for i := range m.days {
+			step := m.days[i]
+			if i > 0 {
+				step -= m.days[i-1]
 			}
-			w.End(at)
-		}
-		{
-			at := w.Begin(2)
-			for i := range m.days {
-				step := m.days[i].drawn
-				if i > 0 {
-					step -= m.days[i-1].drawn
-				}
-				w.PutInt(int64(step))
-			}
-			w.End(at)
-		}
-		{
-			at := w.Begin(3)
-			for i := range m.days {
-				w.PutBool(bool(m.days[i].unsure))
-			}
-			w.End(at)
+			w.PutInt(int64(step))
 		}
 		w.End(at)
 	}
@@ -2056,36 +2102,14 @@ func (m *tally) ReadWire(r *wire.Reader) {
 		switch r.Field() {
 		case 1:
 			wire.ReadInt(r, &m.first)
-		case 2:
-			end := r.Enter()
-			for r.More() {
-				switch r.Field() {
-				case 1:
-					rows := wire.Column(&m.days, r.Packed(wire.Varint))
-					for i := range rows {
-						wire.ReadInt(r, &rows[i].hours)
-						if i > 0 {
-							rows[i].hours += rows[i-1].hours
-						}
-					}
-				case 2:
-					rows := wire.Column(&m.days, r.Packed(wire.Varint))
-					for i := range rows {
-						wire.ReadInt(r, &rows[i].drawn)
-						if i > 0 {
-							rows[i].drawn += rows[i-1].drawn
-						}
-					}
-				case 3:
-					rows := wire.Column(&m.days, r.Packed(wire.Varint))
-					for i := range rows {
-						wire.ReadBool(r, &rows[i].unsure)
-					}
-				default:
-					r.Skip()
+		case 3:
+			rows := wire.Extend(&m.days, r.Packed(wire.Varint))
+			for i := range rows {
+				wire.ReadInt(r, &rows[i])
+				if i > 0 {
+					rows[i] += rows[i-1]
 				}
 			}
-			r.Leave(end)
 		default:
 			r.Skip()
 		}
@@ -2096,42 +2120,6 @@ func (m *tally) ReadWire(r *wire.Reader) {
 func (m *tally) ClearWire() {
 	wire.Zero(&m.first)
 	wire.Zero(&m.days)
-}
-
-// WriteWire is for package wire.
-func (m *tallyDay) WriteWire(w *wire.Writer) {
-	if m.hours != 0 {
-		w.Int(1, int64(m.hours))
-	}
-	if m.drawn != 0 {
-		w.Int(2, int64(m.drawn))
-	}
-	if m.unsure {
-		w.Bool(3, bool(m.unsure))
-	}
-}
-
-// ReadWire is for package wire.
-func (m *tallyDay) ReadWire(r *wire.Reader) {
-	for r.More() {
-		switch r.Field() {
-		case 1:
-			wire.ReadInt(r, &m.hours)
-		case 2:
-			wire.ReadInt(r, &m.drawn)
-		case 3:
-			wire.ReadBool(r, &m.unsure)
-		default:
-			r.Skip()
-		}
-	}
-}
-
-// ClearWire is for package wire.
-func (m *tallyDay) ClearWire() {
-	wire.Zero(&m.hours)
-	wire.Zero(&m.drawn)
-	wire.Zero(&m.unsure)
 }
 
 // WriteWire is for package wire.
@@ -2270,6 +2258,14 @@ func (m *transformerMemory) WriteWire(w *wire.Writer) {
 	if m.tallied {
 		w.Bool(400, bool(m.tallied))
 	}
+	if len(m.imported) > 0 {
+		for i := range m.imported {
+			at := w.Begin(401)
+			m.imported[i].WriteWire(w)
+			w.End(at)
+			w.Break()
+		}
+	}
 }
 
 // ReadWire is for package wire.
@@ -2369,6 +2365,11 @@ func (m *transformerMemory) ReadWire(r *wire.Reader) {
 			r.Leave(end)
 		case 400:
 			wire.ReadBool(r, &m.tallied)
+		case 401:
+			next := wire.Next(r, &m.imported)
+			end := r.Enter()
+			next.ReadWire(r)
+			r.Leave(end)
 		default:
 			r.Skip()
 		}
@@ -2391,6 +2392,7 @@ func (m *transformerMemory) ClearWire() {
 	m.kept.ClearWire()
 	m.history.ClearWire()
 	wire.Zero(&m.tallied)
+	wire.Zero(&m.imported)
 }
 
 // WriteWire is for package wire.

@@ -12,6 +12,8 @@ const (
 type Hours struct {
 	Value []float32
 	Known []bool
+	// Lacking is the share of a transformer's devices that a sum of them leaves out.
+	Lacking float32
 }
 
 func (h Hours) has(hour int) bool { return hour >= 0 && hour < len(h.Known) && h.Known[hour] }
@@ -150,7 +152,8 @@ func checkGain(load, devices Hours) Finding {
 	g := fit(0)
 	value, doubt := g.estimate()
 	// Appliances heat their homes and so does the sun, which bends a gain taken over hours. Only a gross error shows.
-	const least, most, sure = 0.35, 2, 6
+	const least, sure = 0.35, 6
+	most := 2 / max(1-devices.Lacking, 0.01) // those that are left out may move with the rest
 	switch {
 	case g.steps < fewestPairs || abs(value-1) < sure*doubt || value > least && value < most:
 		return Finding{}

@@ -15,7 +15,7 @@ const (
 	// A rehearsal looks this far ahead, and has this many waves in each minute.
 	rehearsedMinutes protocol.Minute = 5
 	rehearsedWaves                   = briskWaves
-	// rehearsedTransformers bounds its time. Those of a section whose plans end last stand for the rest.
+	// rehearsedTransformers bounds its time. Those of a section that the event holds longest stand for the rest.
 	rehearsedTransformers = 16
 )
 
@@ -53,9 +53,12 @@ func (r *rehearsal) run(section int32, outlook *forecast.Outlook) map[grid.Slot]
 		return nil
 	}
 	members := r.state.Sections[section].Transformers
-	chosen := slices.SortedStableFunc(slices.Values(members), func(a, b int32) int {
-		return int(r.state.Transformers[b].Ledger.End() - r.state.Transformers[a].Ledger.End())
-	})[:min(len(members), rehearsedTransformers)]
+	held := map[int32]protocol.Minute{}
+	for _, t := range members {
+		held[t] = r.heldUntil(t)
+	}
+	chosen := slices.SortedStableFunc(slices.Values(members), func(a, b int32) int { return int(held[b] - held[a]) })
+	chosen = chosen[:min(len(members), rehearsedTransformers)]
 	slices.Sort(chosen)
 	for m := range rehearsedMinutes {
 		at := r.now.Add(protocol.Millis(m) * protocol.OneMinute)
@@ -76,6 +79,11 @@ func (r *rehearsal) run(section int32, outlook *forecast.Outlook) map[grid.Slot]
 		}
 	}
 	return plans
+}
+
+// heldUntil returns when the event lets go of a transformer's last home, under the plans that it has.
+func (r *rehearsal) heldUntil(transformer int32) protocol.Minute {
+	return (&Owner{state: r.state, now: r.now}).recoveredBy(&r.order, transformer, nil)
 }
 
 // wave books one, has it answered, and reports whether it had any plan.

@@ -128,3 +128,25 @@ func TestAPreviewOfAChangeInAFreezeSaysWhenItsLastPlanEnds(t *testing.T) {
 		}
 	}
 }
+
+func TestAPreviewInAFreezeFindsTheTransformersThatItsEventHolds(t *testing.T) {
+	r := newRig(t, 40, 10)
+	evening := r.order(1)
+	evening.Start, evening.End, evening.AskPerHome = r.minute(400), r.minute(460), 700
+	r.decide(evening)
+	r.run(3)
+	for i, stored := range r.state.Transformers[38:] {
+		shed := r.order(protocol.EventID(2 + i))
+		shed.Shed, shed.Start, shed.End = stored.ID, r.minute(3), r.minute(63)
+		r.decide(shed)
+		r.run(3)
+	}
+	r.change(&shard.Freeze{Frozen: true})
+	for id := protocol.EventID(2); id <= 3; id++ {
+		order := r.state.Event(id).Order
+		order.Revision, order.End = order.Revision+1, order.End-20
+		if shown := r.ask(owner.Request{Preview: &order}).Offer.RecoveredBy; shown < order.End {
+			t.Errorf("event %d is to let go of its last home in minute %d, and its cut ends in %d", id, shown, order.End)
+		}
+	}
+}

@@ -3,9 +3,11 @@ package fleetcsv
 import (
 	"cmp"
 	"errors"
+	"fmt"
 	"maps"
 	"regexp"
 	"slices"
+	"strings"
 
 	"northmere.example/rebound/internal/model/grid"
 	"northmere.example/rebound/schema"
@@ -16,6 +18,9 @@ import (
 
 // errorCode matches text with no digit, a run of nines, and the ends of the ranges of integers.
 var errorCode = regexp.MustCompile(`^\D*$|^-?(9{3,}([.,](9+|0+))?|3276[78]|6553[45]|214748364[78]|429496729[45])$`)
+
+// plainCode matches those that are taken for codes even where they could be readings, as in a column of watts.
+var plainCode = regexp.MustCompile(`^(-9{4,}|9{5,}|-?(3276[78]|6553[45]))$`)
 
 // readingsPerWildValue is how many good readings a column needs for each wild value that is passed over.
 const readingsPerWildValue = 100
@@ -41,6 +46,9 @@ func (r *row) reading(column string, within bounds, factor float64) int32 {
 		r.misses[column] = m
 	}
 	number, err := r.parse(column, text, within)
+	if err == nil && len(text) >= len("65535") && plainCode.MatchString(text) {
+		err = fmt.Errorf("%s %s is an error code", column, text)
+	}
 	switch {
 	case err == nil:
 		m.good++
@@ -56,7 +64,7 @@ func (r *row) reading(column string, within bounds, factor float64) int32 {
 	if *count++; len(*faults) < schema.MaxRowErrors {
 		*faults = append(*faults, schema.RowError{Line: r.line, ID: r.shownID(), Message: err.Error()})
 	}
-	m.first, m.example = cmp.Or(m.first, r.line), cmp.Or(m.example, text)
+	m.first, m.example = cmp.Or(m.first, r.line), cmp.Or(m.example, strings.Clone(text))
 	return grid.Missing
 }
 

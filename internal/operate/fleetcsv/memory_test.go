@@ -2,6 +2,8 @@ package fleetcsv_test
 
 import (
 	"fmt"
+	"io"
+	"runtime"
 	"strings"
 	"testing"
 
@@ -31,4 +33,27 @@ func TestEveryReadingAndAFleetsTextAreCounted(t *testing.T) {
 			t.Errorf("%d rows of %s cost %d bytes", rows, table, cost)
 		}
 	}
+}
+
+func TestAnIDKeepsNoMoreOfItsRowInMemory(t *testing.T) {
+	const rows, width = 500, 60_000
+	heap := func() int64 {
+		var stats runtime.MemStats
+		runtime.GC()
+		runtime.ReadMemStats(&stats)
+		return int64(stats.HeapAlloc)
+	}
+	wide, parts := strings.Repeat("x", width)+"\n", []io.Reader{strings.NewReader("device_id,interval_end,power_kw,remark\n")}
+	for i := range rows {
+		parts = append(parts, strings.NewReader(fmt.Sprintf("d%d,2027-01-18T15:00:00Z,1,", i)), strings.NewReader(wide))
+	}
+	files, _ := fleetcsv.NewReader(schema.ImportOptions{})
+	before := heap()
+	if err := files.Read(schema.TableDeviceHistory, io.MultiReader(parts...)); err != nil {
+		t.Fatal(err)
+	}
+	if kept := heap() - before; kept > rows*width/4 {
+		t.Errorf("%d bytes are kept", kept)
+	}
+	runtime.KeepAlive(files)
 }

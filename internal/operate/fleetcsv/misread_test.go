@@ -271,3 +271,17 @@ func TestAUnitForAColumnThatTakesNoneIsRefused(t *testing.T) {
 		}
 	}
 }
+
+func TestAnErrorCodeIsNoReadingEvenWhereItCouldBeOne(t *testing.T) {
+	file := []byte("transformer_id,interval_end,Load (W)\n")
+	for i, value := range []string{"16000", "-9999", "65535", "-32768", "99999", "9999", "-999"} {
+		file = fmt.Appendf(file, "t,%s,%s\n", time.Date(2027, 1, 1, i, 0, 0, 0, time.UTC).Format(time.RFC3339), value)
+	}
+	reader, err := read(fleetcsv.Files{schema.TableMeterHistory: file}, schema.ImportOptions{})
+	if err == nil {
+		_, err = reader.History(func([]string) ([]string, error) { return nil, nil })
+	}
+	if err != nil || reader.Readings() != 3 || !strings.Contains(fmt.Sprint(reader.Notes()), "4 values of load_kw") {
+		t.Errorf("%d readings, %q and %v", reader.Readings(), reader.Notes(), err)
+	}
+}

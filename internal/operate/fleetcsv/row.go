@@ -123,7 +123,7 @@ func (r *row) optionalName(column, otherwise string) string {
 	case strings.Contains(name, "+") && roundedID.MatchString(name):
 		r.fail("%s %s has been rounded by a spreadsheet; format the column as text and export it again", column, name)
 	}
-	return name
+	return strings.Clone(name) // or it would keep its whole row in memory
 }
 
 func invisible(c rune) bool { return c != ' ' && !unicode.IsGraphic(c) }

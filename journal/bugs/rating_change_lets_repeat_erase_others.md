@@ -1,0 +1,8 @@
+# After ratings were raised, a repeat of some devices erased the others
+
+- **Status:** fixed
+- **Found by:** an outside check of 6bd6f85
+- **How it showed:** The forecast went from 197 to 234 kW.
+- **Cause:** Which devices an hour had was worked out by comparing ratings then and now.
+- **Fix:** Each device's imported hours are kept, and the sum is added up again from those. See [the options](../histories-in-parts.md).
+- **Test:** `TestPartsOfAHistoryAddUpAcrossAChangeOfRatings` in internal/decide/forecast
