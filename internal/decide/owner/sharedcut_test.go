@@ -20,19 +20,23 @@ type battery struct {
 	store                   device.RAMStore
 	power                   protocol.Watts
 	stored, drawn, supplied float64
+	// away loses all that it sends and is sent.
+	away bool
 }
 
-func (r *rig) addBatteries(homes []*home) {
+func (r *rig) addBatteries(homes []*home) { r.addBatteriesOf(homes, device.BatterySpec{Rated: 3000}) }
+
+func (r *rig) addBatteriesOf(homes []*home, spec device.BatterySpec) {
 	var fleet grid.Fleet
 	for _, h := range homes {
 		b := &battery{slot: grid.Slot(len(r.homes) + len(r.batteries)), home: h, stored: 9000}
 		var err error
 		boot := device.Boot{Timer: r.timer(), Tick: tick, Store: &b.store, Memory: b.store.Memory, Clock: r.now, ClockError: protocol.Second}
-		if b.Battery, err = device.NewBattery(device.BatterySpec{Rated: 3000}, boot); err != nil {
+		if b.Battery, err = device.NewBattery(spec, boot); err != nil {
 			r.Fatal(err)
 		}
 		r.batteries = append(r.batteries, b)
-		fleet.Devices = append(fleet.Devices, grid.Device{ID: "battery-" + h.id, Home: h.id, Kind: grid.Battery, Rated: 3000, Capacity: 10_000, Reserve: 2000, RoundTripPct: 100})
+		fleet.Devices = append(fleet.Devices, grid.Device{ID: "battery-" + h.id, Home: h.id, Kind: grid.Battery, Rated: spec.Rated, Capacity: 10_000, Reserve: 2000, RoundTripPct: 100, MayExport: spec.MayExport})
 	}
 	r.change(&shard.Enrol{Fleet: fleet})
 }
@@ -51,12 +55,13 @@ func (b *battery) report(r *rig) {
 		Power: b.power, Drawn: protocol.WattHours(b.drawn), Supplied: protocol.WattHours(b.supplied),
 		Stored: protocol.WattHours(b.stored), Reserve: 2000, HomeLoad: b.homeLoad(),
 	}
-	b.FillReport(r.timer(), &report)
-	r.owner.Report(r.now, b.slot, &report)
+	if b.FillReport(r.timer(), &report); !b.away {
+		r.owner.Report(r.now, b.slot, &report)
+	}
 }
 
 func (b *battery) receive(r *rig, d *protocol.Downlink) {
-	if b.Receive(r.timer(), d) {
+	if !b.away && b.Receive(r.timer(), d) {
 		b.report(r)
 	}
 }

@@ -6,6 +6,7 @@
 //   - A home that has not been held yet is simply let go.
 //   - One that is cold gets an earlier restart slot, and turns until it has caught up.
 //   - Where a derating, a release or an excluded home needs room, the neighbours give up turns.
+//   - Batteries export no more than the limit that is left.
 //
 // A device is charged for its old plan until it acknowledges the new one, so a full ledger cannot take all of that at
 // once. Each call returns one wave, which fits now and is safe if it turns out to be the last. Its acknowledgements
@@ -64,18 +65,20 @@ type Reconciler struct {
 	needed     []int
 }
 
-// Outstanding appends a mark for each device that may hold more than the state allows, or a turn that an operator's change has left no room for.
+// Outstanding appends a mark for each device that may hold more than the state allows, or a turn or export that an operator's change has left no room for.
 func (r *Reconciler) Outstanding(marks []Mark, street Street) []Mark {
 	squeezed := street.State.Squeezed(street.Transformer, street.Now)
+	var exporting []int
 	if r.Street = street; squeezed {
 		r.open()
+		exporting = r.overExporting()
 	}
 	for i := range r.Transformer.Ledger.Accounts {
 		a := &r.Transformer.Ledger.Accounts[i]
 		if a.Departed {
 			continue
 		}
-		if unmet := r.State.Unmet(a.Slot, r.Now); unmet.Any() || squeezed && r.turnAtRisk(a) {
+		if unmet := r.State.Unmet(a.Slot, r.Now); unmet.Any() || squeezed && r.turnAtRisk(a) || slices.Contains(exporting, i) {
 			marks = append(marks, Mark{a.Slot, unmet.Events, unmet.Excluded})
 		}
 	}
@@ -94,6 +97,7 @@ func (r *Reconciler) Withdraw(street Street) []ledger.Grant {
 	if r.starved && r.State.Squeezed(r.Transformer, r.Now) {
 		// Turns above the no-event peak must go before their homes are freed, or the same load would come with no cap.
 		if r.takeTurns(nil, true, lacksSpare); len(r.wave()) > 0 {
+			r.lowerExports()
 			return r.wave()
 		}
 	}
@@ -110,6 +114,7 @@ func (r *Reconciler) Withdraw(street Street) []ledger.Grant {
 	}
 	r.raiseFloors()
 	r.makeRoom(all, waiting, r.widenTurns())
+	r.lowerExports()
 	return r.wave()
 }
 

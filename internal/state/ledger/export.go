@@ -16,6 +16,9 @@ func (a *Account) exportUnder(more *protocol.Plan, m protocol.Minute) (most prot
 	return min(most, a.Nameplate.Rated)
 }
 
+// Export returns the most that an account may send to the grid in minute m, whichever plan it holds.
+func (a *Account) Export(m protocol.Minute) protocol.Watts { return a.exportUnder(nil, m) }
+
 // ExportRoom returns what batteries may send to the grid together in minute m. Homes' load earns no room, since it can stop, but their panels take some.
 func (h *Headroom) ExportRoom(m protocol.Minute) protocol.Watts {
 	if len(h.Other) == 0 {
