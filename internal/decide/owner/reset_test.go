@@ -99,3 +99,23 @@ func TestAnOverrideOutlastsTheThermostatThatItWasMadeOn(t *testing.T) {
 		t.Errorf("%d homes overrode", overriding)
 	}
 }
+
+func TestACancelHoldsNoOverriddenHomeThatWasResetUnannounced(t *testing.T) {
+	r := newRig(t, 1, 20)
+	r.setLimit(70_000)
+	r.run(120)
+	order := r.admit(1, 10, 120, 1500)
+	r.run(20)
+	h := r.held()
+	h.heater.Override(r.timer(), 0)
+	r.run(3)
+	until := r.state.Devices[r.slot(h)].OverriddenUntil
+	h.store = device.RAMStore{}
+	r.boot(h)
+	r.run(20)
+	for r.endCut(order); r.minute(0) < until; r.run(1) {
+		if h.heater.Mode() == protocol.ModePlan {
+			t.Fatalf("with %d minutes of its override to go, it follows %+v", until-r.minute(0), h.heater.Plan())
+		}
+	}
+}

@@ -70,7 +70,9 @@ func (s *Stray) apply(a *applier) error {
 			d.Astray.Former = d.OverriddenUntil
 		}
 		if f.Cause == Forgot {
+			freedUntil := d.FreedUntil()
 			d.enter(grid.Episode{Kind: grid.PlanForgotten, From: a.now, By: a.now, Until: end})
+			a.keepFree(f.Slot, freedUntil)
 		}
 		if f.Cause == OnCourse {
 			d.comeBack()

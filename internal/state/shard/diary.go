@@ -140,20 +140,27 @@ func (p *Papers) FreedUntil() (until protocol.Minute) {
 	return until
 }
 
-// startAfresh follows a factory reset that an operator has announced. The device has forgotten any override,
-// which its resident is owed all the same, so it is sent a plan with no caps in place of the one that it held.
+// startAfresh follows a factory reset that an operator has announced.
 func (a *applier) startAfresh(slot grid.Slot) {
 	d, account := &a.Devices[slot], a.Account(slot)
 	d.NoteMarks = NoteMarks{Latest: d.Latest, Recent: d.Recent, Announced: true}
 	if d.comeBack(); account == nil {
 		return
 	}
-	if account.Held = 0; d.OverriddenUntil <= a.now {
+	account.Held = 0
+	a.keepFree(slot, d.OverriddenUntil)
+}
+
+// keepFree is for a device that has forgotten any override, which its resident is owed all the same.
+// It is sent a plan with no caps in place of the one that it held.
+func (a *applier) keepFree(slot grid.Slot, until protocol.Minute) {
+	if until <= a.now {
 		return
 	}
+	account := a.Account(slot)
 	account.Abort()
 	if newest := account.Newest(); newest != nil && newest.End() > a.now {
-		a.lift(slot, newest.Events, d.OverriddenUntil)
-		a.changed(d.Transformer)
+		a.lift(slot, newest.Events, until)
+		a.changed(a.Devices[slot].Transformer)
 	}
 }
