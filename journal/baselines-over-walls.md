@@ -33,3 +33,8 @@ Figures are the worst 15 minutes' error over what the guard allows, so under 1 p
 
 Homes that a cut leaves alone cannot anchor it. The planner leaves those that cannot keep up or cannot be heard, and they moved the weather the wrong way in deep cold. [Holding some out at random](baseline-model-or-held-out.md) needs about 10,000 homes.
 The energy that homes make up was not tried. It is known only hours later, says nothing of any one quarter hour, and is measured against the same baseline.
+
+## On other seeds
+
+Of 14 runs on seeds 11 to 13, three fail: [one in deep cold](bugs/cold_heavy_houses_underreported.md), and [two others](bugs/report_off_on_some_seeds.md).
+A storm reserve of 90% in half of the homes of a feeder full of batteries passed `delivered` on four seeds of four.

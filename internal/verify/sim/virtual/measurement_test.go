@@ -35,11 +35,19 @@ timeline:
 	}
 }
 
-// See journal/bugs/cold_heavy_houses_underreported.md.
-func TestTheReportIsKnownToBeLowForHeavyHousesInDeepCold(t *testing.T) {
-	t.Parallel()
-	_, result := simulate(t, load(t, "real-homes-cold", scenario.Options{Scale: 0.4, Seed: new(int64(1)), Until: "d1 20:12"}), ledger)
-	if got := *result.Events[0].ReportError; got <= 0.07 || got > 0.12 {
-		t.Errorf("the report was off by %.3f kW a home, and is known to be by 0.07 to 0.12. If it is mended, require that here", got)
+// See cold_heavy_houses_underreported.md and report_off_on_some_seeds.md in journal/bugs.
+func TestTheReportIsKnownToBeOffOnSomeSeeds(t *testing.T) {
+	for name, options := range map[string]scenario.Options{
+		"real-homes-cold": {Scale: 0.4, Seed: new(int64(1)), Until: "d1 20:12"},
+		"all-strips":      {Seed: new(int64(11)), Until: "d1 20:12"},
+		"two-events":      {Seed: new(int64(11)), Until: "d2 04:00"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			_, result := simulate(t, load(t, name, options), ledger)
+			if got := badness("reported", result); got <= 0.07 || got > 0.16 {
+				t.Errorf("the report was off by %.3f kW a home, and is known to be by 0.07 to 0.16. If it is mended, require that here", got)
+			}
+		})
 	}
 }
