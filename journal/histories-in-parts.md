@@ -15,4 +15,4 @@ The wrong guess was that differences could be applied to a sum whose members wer
 The cost is about 300 bytes a device in each save, for a week of history: 15.6 KB for 20 homes, against 9.7. It ends when those hours are two weeks old. It was not measured on a large fleet.
 
 An hour that was measured live is better than part of a file, so it gives way only to a history of every device.
-What 83ba994 imported has no figures for single devices. Its sums are shared out by what each heater was learned to need.
+What 83ba994 imported has no figures for single devices. Its sums are shared out by the heat that each heater has used, in the shape of the next file that has it.

@@ -4,5 +4,5 @@
 - **Found by:** an outside check of 6bd6f85
 - **How it showed:** Firm kW stayed at 27.9 where 17.8 was true.
 - **Cause:** What an earlier release had imported had no figures for single devices, so no correction could be seen.
-- **Fix:** Such sums are shared among the heaters by what each was learned to need. The houses are then right. Other load is an estimate: it was 16.1 kW for a true 18, where it had been 8.8. One file of all devices makes it exact.
+- **Fix:** Such sums are shared among the heaters by the heat that each has used, and a device's share takes the shape of its new file. Flat shares were tried first, and left firm kW at 40 for a true 21.
 - **Test:** `TestAVendorCorrectsWhatAnEarlierReleaseImported` in internal/decide/forecast

@@ -52,6 +52,8 @@ type importedDraws struct {
 	device string          `wire:"1"`
 	from   protocol.Minute `wire:"2"`
 	steps  []int16         `wire:"3,delta"` // of importedWatts, or notKept
+	// estimated says that they are its share of sums that an earlier release kept.
+	estimated bool `wire:"4"`
 }
 
 const importedWatts = 25
@@ -108,34 +110,4 @@ func (t *transformer) forgetImported() {
 		d.from, d.steps = d.from+protocol.Minute(60*old), d.steps[old:]
 	}
 	t.imported = slices.DeleteFunc(t.imported, func(d importedDraws) bool { return len(d.steps) == 0 })
-}
-
-// startTallies takes every device to be in whatever a release without tallies imported. Each hour's sum is shared
-// among the heaters by what they were learned to need, so that it has the same errors as the files had.
-func (t *transformer) startTallies(devices []device, now protocol.Instant) {
-	untallied := !t.tallied && t.importedUntil > 0
-	if t.tallied = true; !untallied {
-		return
-	}
-	t.section.prepare(now)
-	var needs float32
-	need := func(d *device) float32 {
-		if !d.plant.heats() {
-			return 0
-		}
-		return max(d.plant.normal(d.house, d.noEventSetpoint(), t.zone.now), 1)
-	}
-	for _, slot := range t.slots {
-		needs += need(&devices[slot])
-	}
-	for start := t.importedUntil - 2*keptHours*60; start < t.importedUntil; start += 60 {
-		h := t.kept.find(start)
-		for _, slot := range t.slots {
-			d := &devices[slot]
-			if d.given.add(start); h != nil && h.draw != notKept && h.rated > 0 && needs > 0 {
-				h.imported = true
-				t.keepImported(d.id, start, series{[]float32{watts(h.draw) * need(d) / needs}, []bool{true}})
-			}
-		}
-	}
 }

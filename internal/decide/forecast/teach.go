@@ -23,6 +23,7 @@ func (p *past) readings(from, until protocol.Minute) (n int) {
 // teach gives each device its history, the zone the free heat that they show, and the transformer what is left of its load.
 func (p *past) teach(devices []device, now protocol.Minute, unused *intake.Refusals) {
 	t := p.transformer
+	p.sharpenEstimates(devices)
 	sum := p.sumDevices(devices)
 	load := p.checkedLoad(sum, now, unused)
 	p.teachDevices(devices, sum.corrected)

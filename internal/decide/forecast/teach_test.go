@@ -169,5 +169,5 @@ func TestAVendorCorrectsWhatAnEarlierReleaseImported(t *testing.T) {
 	s.learn(extract(h, 0, 10, func(_ int, draw protocol.Watts) protocol.Watts { return draw }))
 	normal, _ := s.errors()
 	near(t, "the error in normal draws", normal, 0, 0.05)
-	near(t, "other load", float64(s.view().Other[40]), s.other, 2500) // its sums can only be shared out by estimate
+	near(t, "other load", float64(s.view().Other[40]), s.other, 500)
 }

@@ -799,6 +799,9 @@ func (m *importedDraws) WriteWire(w *wire.Writer) {
 		}
 		w.End(at)
 	}
+	if m.estimated {
+		w.Bool(4, bool(m.estimated))
+	}
 }
 
 // ReadWire is for package wire.
@@ -817,6 +820,8 @@ func (m *importedDraws) ReadWire(r *wire.Reader) {
 					rows[i] += rows[i-1]
 				}
 			}
+		case 4:
+			wire.ReadBool(r, &m.estimated)
 		default:
 			r.Skip()
 		}
@@ -828,6 +833,7 @@ func (m *importedDraws) ClearWire() {
 	wire.Zero(&m.device)
 	wire.Zero(&m.from)
 	wire.Zero(&m.steps)
+	wire.Zero(&m.estimated)
 }
 
 // WriteWire is for package wire.
