@@ -3,6 +3,7 @@ package owner_test
 import (
 	"testing"
 
+	"northmere.example/rebound/device"
 	"northmere.example/rebound/protocol"
 )
 
@@ -78,5 +79,27 @@ func TestColdHomesStillWaitBehindWarmOnesAfterACancelInAFreeze(t *testing.T) {
 	}
 	if t.Logf("a cold home waited %d minutes while a warm one had a turn", longest); longest <= patience {
 		t.Error("that is no more than half an hour,", mended)
+	}
+}
+
+func TestBatteriesStillRefillPastALimitDeratedInAFreeze(t *testing.T) {
+	const limit = 64_000
+	peaks := map[string]protocol.Watts{}
+	for _, name := range []string{"healthy", "frozen"} {
+		r := newRig(t, 1, 20)
+		r.addBatteriesOf(r.homes, device.BatterySpec{Rated: 5000, MayExport: true})
+		r.setLimit(150_000)
+		r.metered(8*60, usualOther)
+		r.admit(1, 10, 60, 8000)
+		r.metered(30, usualOther)
+		obstacles[name](r)
+		r.setLimit(limit)
+		peaks[name] = r.metered(6*60, usualOther).peak
+	}
+	if t.Logf("the load reached %v W", peaks); peaks["frozen"] <= limit {
+		t.Error("that is within the limit,", mended)
+	}
+	if peaks["healthy"] > limit {
+		t.Error("it passes the limit with no freeze too")
 	}
 }

@@ -36,6 +36,9 @@ func (r *rig) metered(minutes int, other protocol.Watts) night {
 				n.atFloor[h] = true
 			}
 		})
+		for _, b := range r.batteries {
+			load += b.power
+		}
 		r.owner.Meter(r.now, grid.MeterReading{Transformer: "t0", End: r.now, Interval: protocol.OneMinute, Load: load})
 		sum, last[i%15] = sum+load-last[i%15], load
 		n.peak = max(n.peak, sum/15)
