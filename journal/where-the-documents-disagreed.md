@@ -1,7 +1,7 @@
 # Where the documents disagreed
 
 The review of 83ba994 found 21 places where the documents promised less than the brief, or contradicted each other. Each was read again against the code.
-The numbers are the review's. Those on replication, time and backups (6, 7, 8, 14 and 16) are not here.
+The numbers are the review's. Those on replication, time and backups (6, 7, 8, 14 and 16) are in [limits that stay](limits-that-stay.md).
 
 | | The disagreement | Outcome |
 |---|---|---|
@@ -9,7 +9,7 @@ The numbers are the review's. Those on replication, time and backups (6, 7, 8, 1
 | 2 | 0.5 to 1.5 kW a home, against 0.2 to 0.6 with real equipment | Stands. More would leave homes that cannot be warmed again, and the brief has such an event scaled down |
 | 3 | Grants never exceed headroom, against headroom that stays at what was granted | Headroom is now shown less what is at risk. A plan that a silent device holds cannot be taken back when room falls, so the excess is shown and nothing is added. After a restore, an excluded home is still freed among turns that nobody knows |
 | 4 | No new peak, against 3 points on feeders of 1,000 homes or more | Stands, as the guard's allowance for chance. `textbook` cut to 100, 300 and 800 homes and asked for 1.5 kW reached at most 103.2%, 101.8% and 99.5% of its twin's peak, over six seeds each |
-| 5 | Never overbooked, against 18 failing seeds of 10,000 | Those seeds were mended, and run in CI. A sweep of 1,000 passed; none of 10,000 was run |
+| 5 | Never overbooked, against 18 failing seeds of 10,000 | Those seeds were mended, and run in CI. A sweep of 10,000 passed, with a stricter check |
 | 9 | 1,000 machines, against 1,000 processes on one | Stands. No more machines were to be had, and the page says which release each timing is of |
 | 10 | A change reaches every reachable device, against lost plans and a doubted clock | A change that is refused was never confirmed, and guarantees.md now says when that happens. A lost plan with no room to lift it is the exception that it already names |
 | 11 | Releases always win, against their 409 | The words were wrong, and now say forced releases |

@@ -5,22 +5,22 @@ One entry for each bug: who found it, how it showed, its cause, the fix and the 
 ## Open
 
 - [A cancel in preheating frees homes more slowly than there is room for](cancel_before_start_holds_homes_longer.md)
-- [An event cancelled before its start still has plans](console_cancelled_event_keeps_plans.md)
-- [In a freeze, a shortening's dialog can give another last plan end than follows](console_frozen_shortening_gives_other_end.md)
-- [A preview counted 560 homes where its event had 530](console_preview_counts_other_homes.md)
-- [A preview's load stops before its last plan ends](console_preview_load_stops_early.md)
+- [In deep cold the report for heavy houses is still too low on some seeds](cold_heavy_houses_underreported.md)
+- [After a cancel in a freeze, cold homes wait while warm neighbours hold turns](cold_homes_wait_behind_warm_ones.md)
 - [First plans on tight transformers held homes to their floors](first_plans_hold_homes_at_floor.md)
-- [In a freeze, cancelling the larger of two events took every battery from the smaller](frozen_cancel_stays_outstanding.md)
-- [A receiver that takes every other post had an alarm set aside](half_down_receiver_sets_alarm_aside.md)
-- [A forced gate that lost nothing kept an admitted event from being armed](harmless_force_drops_promised_event.md)
+- [Habits are an hour out for some days after the clocks change](habits_lag_clock_change.md)
+- [After a derating below their normal draw, homes come back in step](homes_return_in_step_after_deep_derating.md)
+- [Hours after many overrides in a freeze, homes overload their transformer](late_overload_after_overrides_in_a_freeze.md)
 - [Some scenarios still recover late, or above a limit](late_recoveries.md)
-- [The report is 0.8 kW a home too low in rooms with light air and heavy walls](light_rooms_underreported.md)
-- [The report is about 0.1 kW a home low for heavy houses after sunset](report_lags_heavy_houses_at_sunset.md)
+- [Homes whose devices understate their draw recover a little late](low_watts_recovers_a_little_late.md)
+- [Heat pumps beside rooms with heavy walls recover a little late](preheated_rooms_recover_late.md)
+- [On some seeds the report is still 0.12 kW a home too high](report_off_on_some_seeds.md)
 - [rough-night fails its guards on some seeds](rough_night_fails_guards.md)
-- [The report of a day's second event is off after a night setback](second_event_report_misses_echo.md)
-- [In a freeze, a small cancel broke another event's promise](small_cancel_breaks_other_promise.md)
-- [A smaller ask got less than a larger one](smaller_ask_gets_less.md)
-- [A wrong meter that looks ordinary can hide a real surge](wrong_meter_hides_a_surge.md)
+- [A meter that reads a few percent low can raise headroom by more than the reserve](slightly_low_meter_raises_headroom.md)
+- [A feeder of single-speed heat pumps passes its no-event peak soon after a cut](strips_rebound_soon_after_cut.md)
+- [A suspended event still cuts homes in touch beside many silent ones](suspended_event_cuts_beside_many_silent.md)
+- [After a restore, a device can be sent a later plan of a suspended event before its withdrawal](suspended_later_plan_sent_after_restore.md)
+- [A wind that rises in a deep cut is only partly found in heavy houses](wind_in_a_cut_hidden_by_walls.md)
 
 ## Fixed
 
@@ -33,19 +33,26 @@ One entry for each bug: who found it, how it showed, its cause, the fix and the 
 - [A preview with no ask showed less than an ask could get](available_is_less_than_an_ask_gets.md)
 - [A backup replaced the named pipe that it was to go through](backup_replaces_named_pipe.md)
 - [A bank lost its weakest unit's limit](bank_loses_weakest_limit.md)
+- [Batteries that may export could overload their transformer backwards](batteries_export_past_the_limit.md)
 - [A battery's own programme spent the plan's reserve](battery_programme_spends_plan_reserve.md)
+- [A battery was promised on a false figure for its home's load](battery_promised_on_one_reading.md)
 - [Empty variables ended all of a home's opt-outs](blank_opt_out_ends_all.md)
 - [A transformer with no region took its feeder out of the region's count](blank_region_doubles_setpoint.md)
 - [A body on a route that takes none was ignored](body_ignored_makes_real_change.md)
+- [An event showed more kW booked than were admitted](booked_more_than_admitted.md)
+- [Under a boost, a minimum run could heat a house over 1.5 °C above its setpoint](boosted_run_passes_ceiling.md)
+- [Bright days in a history were taken for events](bright_days_taken_for_events.md)
 - [Part of an export passed for the whole over HTTP/1.0](broken_export_looks_whole_over_http10.md)
 - [A broken link made drains and moves fail](broken_link_blocks_drain.md)
 - [A broken link kept a cancel from the devices of one server](broken_link_holds_up_cancel.md)
 - [A cut with 12 hours' notice delivered less than it admitted on most seeds](burlington_notice_delivers_less.md)
 - [A call was answered as admitted before its shard had the decision](call_answered_before_shards.md)
+- [A call was booked beside plans in force, on a time that nothing had borne out](call_booked_on_unproven_time.md)
 - [A call gave other kW than its question showed](call_confirm_binds_no_figure.md)
 - [A call for the next minute was promised kW that another event had](call_for_now_promises_kw_twice.md)
 - [A call for the next minute was promised minutes that no plan could change](call_for_now_promises_minutes_it_cannot_cut.md)
 - [A cancel in a cut's first minute made a new peak](cancel_at_start_makes_new_peak.md)
+- [A cancel began to hold an overridden home whose thermostat was reset unannounced](cancel_holds_overridden_home_that_forgot.md)
 - [A cancel changed nothing beside a small event for the same hour](cancel_ignored_beside_small_event.md)
 - [A cancel in a cut's first minute gave a report of megawatts](cancel_in_first_minute_reports_megawatts.md)
 - [A cancel in preheating overloaded transformers](cancel_in_preheating_overloads.md)
@@ -55,29 +62,41 @@ One entry for each bug: who found it, how it showed, its cause, the fix and the 
 - [A cancelled event showed as ended while it held 196 homes off](cancelled_event_ended_while_holding.md)
 - [A call that its ceiling refused was told that homes would grow too cold](ceiling_refusal_blames_comfort.md)
 - [A call that its ceiling refused was told that the rest was promised](ceiling_refusal_blames_other_events.md)
+- [The command line could act on another event than the one named](cli_takes_another_event.md)
 - [The client went on past its patience](client_outlasts_its_patience.md)
+- [Coarse sensors made houses seem slow, and hid half of a wind](coarse_sensors_hide_wind.md)
 - [The command line took the time from a server with a wrong clock](command_takes_time_from_gated_server.md)
 - [A server did not start with an open-file limit of 65,536](common_file_limits_stop_start.md)
 - [A compressor restarted without its rest](compressor_restarts_without_rest.md)
 - [Confirming an event refused its true revision](confirm_refuses_right_version.md)
 - [A 409 did not say who had changed the thing](conflict_names_nobody.md)
+- [`device conform` failed a device that leaves out `at`](conform_fails_device_without_at.md)
 - [`device conform` failed a sound device whose clock was far off](conform_fails_sound_device_with_wrong_clock.md)
 - [An ask of 0 in the console called all that was available](console_ask_of_zero_calls_everything.md)
 - [The console called other MW than its dialog showed](console_calls_other_mw_than_shown.md)
+- [The console called a second event if the answer broke off after its headers](console_calls_twice_after_broken_answer.md)
+- [An event cancelled before its start still had plans](console_cancelled_event_keeps_plans.md)
 - [A dialog stayed disabled after the network came back](console_dialog_dead_after_outage.md)
+- [The console drew an overridden home as held](console_draws_overridden_home_held.md)
 - ["Everything" in the record showed only operators’ actions](console_everything_is_only_actions.md)
+- [In a freeze, a shortening's dialog gave another last plan end than followed](console_frozen_shortening_gives_other_end.md)
 - [The console linked to stopped servers](console_links_to_stopped_servers.md)
 - [The opt-out dialogs did other than they said](console_opt_out_dialogs_mislead.md)
+- [A preview counted 560 homes where its event had 530](console_preview_counts_other_homes.md)
+- [A preview's load stopped before its last plan ended](console_preview_load_stops_early.md)
 - [The console and the server rounded one figure two ways](console_rounds_halves_up.md)
 - [Several screens of the console showed something false](console_shows_false_figures.md)
 - [A home’s story hid the plan that held it](console_story_hides_the_holding_plan.md)
 - [An unknown scope in the address planned for the whole fleet](console_unknown_scope_is_whole_fleet.md)
 - [A corrected meter reading was counted as used and not shown](corrected_reading_not_shown.md)
+- [A correction of hours that were learned live counted its devices twice](correction_counts_live_hours_twice.md)
 - [Wall clocks that crept took the cluster's time with them](creeping_clocks_move_time.md)
+- [A console whose server was cut off linked to no other](cut_off_console_links_to_nobody.md)
 - [A server that was cut off denied a confirmed freeze](cut_off_server_denies_freeze.md)
 - [A server that was cut off gave a removed admin new credentials](cut_off_server_obeys_removed_admin.md)
 - [One bad bit in the write-ahead log dropped the changes after it](damaged_log_drops_changes_unseen.md)
 - [A dead connection for entries was never opened again](dead_log_connection_unseen.md)
+- [The ledger charged no backup strips in deep cold, and believed any normal draw](deep_cold_hides_strips.md)
 - [A derating took back no turn from homes that had moved in](derate_after_move_ignored.md)
 - [A derating after a restore took back no turn](derate_after_restore_ignored.md)
 - [A derating held the last homes to their floors](derating_holds_homes_to_floor.md)
@@ -90,14 +109,18 @@ One entry for each bug: who found it, how it showed, its cause, the fix and the 
 - [A guard that was written wrongly in the query was dropped](dropped_parameter_makes_real_change.md)
 - [An extension that was admitted nothing took half of another event's kW in the report](empty_extension_takes_other_events_kw.md)
 - [Hours that end at :59 were paired with the wrong devices' hours](end_minute_59_shifts_history.md)
+- [In a column of watts, -9999 was learned as a reading](error_code_in_watts_is_a_reading.md)
+- [One error code had a whole history refused](error_code_refuses_history.md)
 - [An event's counts vanished after two weeks](event_counts_vanish_after_two_weeks.md)
 - [An export waited for ever on a server that stood still](export_hangs_on_stalled_server.md)
+- [A battery in a home that exports was reported as drawing hundreds of kW](exporting_homes_battery_taken_to_charge.md)
 - [An extension during another call was admitted nothing, and then cut in full](extension_during_call_told_nothing.md)
 - [An extension changed a shortfall's cause to `forecast`](extension_erases_shortfall_cause.md)
 - [An extension into an opt-out cut the home all the same](extension_ignores_opt_out.md)
 - [A backup that could not be saved counted as taken](failed_backup_counts_as_taken.md)
 - [Read-only storage kept a stored override from being sent](failed_storage_withholds_saved_notes.md)
 - [A server whose tables could not be written stayed healthy](failed_table_writes_go_unseen.md)
+- [A failover or a move changed the pay of a home that overrode while offline](failover_changes_pay_of_offline_override.md)
 - [A change of owner forgot the load of homes that had just left](failover_forgets_unenrolled_load.md)
 - [A new owner counted on devices that were set aside as unmeasured](failover_forgets_unmeasured_devices.md)
 - [A new owner counted on silent neighbours to yield to a release](failover_lets_releases_overload.md)
@@ -109,32 +132,45 @@ One entry for each bug: who found it, how it showed, its cause, the fix and the 
 - [Plans that came back after a restore all showed as at risk](false_at_risk_after_restore.md)
 - [A token that expired in 9999 broke the list of operators](far_expiry_breaks_operator_list.md)
 - [A ledger read with a mistyped year killed two of three servers](far_year_ledger_kills_majority.md)
+- [A feeder lost its region with the transformer that named it](feeder_loses_region.md)
 - [A renamed feeder's report lost the cut before the rename](feeder_report_lost_in_rename.md)
 - [Final rows changed after a failover](final_rows_change_after_failover.md)
 - [A rename changed final rows' feeders](final_rows_change_after_rename.md)
+- [A sound meter's history was set aside when it came with half of its devices](first_vendors_file_condemns_sound_meter.md)
 - [Each break of a link made the next detour slower](flapping_link_holds_up_changes.md)
 - [A plan withheld heat under 12 °C once its resident turned down](floor_under_12_after_turning_down.md)
 - [Withdrawals in a freeze carried a floor under 12 °C](floor_under_12_sent_in_freeze.md)
 - [force-gate named nobody when asked of a server that had never stopped](force_gate_names_nobody.md)
 - [A gateway whose invitation a forced gate had lost could not be removed](forced_gate_gateway_cannot_be_removed.md)
 - [After a forced gate, a shard ignored a confirmed cancel](forced_gate_leaves_shard_ahead.md)
+- [After a forced gate, a moved home's acknowledgement was missing from the record](forced_gate_loses_acknowledgement.md)
 - [After a forced gate, a revocation made a leaked password valid](forced_gate_reuses_passwords.md)
 - [After a forced gate, plan versions were given out again](forced_gate_reuses_plan_versions.md)
 - [A forced gate could leave two histories in one cluster](forced_gate_without_leap.md)
 - [A forced release was not marked](forced_release_not_marked.md)
 - [A server ran with another cluster's secrets](foreign_secrets_accepted.md)
 - [Other load that rose in a freeze never reached the ledger](freeze_hides_fallen_headroom.md)
+- [In a freeze, nothing made room for overrides](freeze_ignores_overrides.md)
+- [In a freeze, homes that lost turns got none back, and fell to their floors](freeze_takes_turns_for_good.md)
 - [A frost setting of 40 °F was read as 40 °C](frost_setting_40f_is_cut.md)
 - [A cut of ten minutes held homes all night after a cancel in a freeze](frozen_cancel_holds_all_night.md)
 - [In a freeze, a cancel changed nothing beside a small event](frozen_cancel_ignored_beside_small_event.md)
 - [A cancel in a freeze made a new peak if a later event stood](frozen_cancel_makes_new_peak.md)
+- [In a freeze, cancelling the larger of two events took every battery from the smaller](frozen_cancel_stays_outstanding.md)
 - [A cancel in a freeze gave homes on strips turns of half their draw](frozen_cancel_takes_heat_from_strips.md)
+- [Recovery from cancels in a freeze went by the highest ceiling](frozen_cancel_takes_highest_ceiling.md)
+- [In a freeze, a derating never reached batteries that export](frozen_derating_leaves_exports.md)
+- [In a freeze, a dry run left out transformers that its event held](frozen_dry_run_misses_transformer.md)
+- [In a freeze, a passing rise in other load took the night's turns for good](frozen_surge_takes_turns_for_good.md)
 - [A cluster of 15 could not replace a disk](full_cluster_cannot_replace_disk.md)
 - [A store with no room for a plan raised no fault](full_storage_raises_no_fault.md)
+- [A silent inverter under a part cap was booked as off](gap_takes_part_cap_for_hold.md)
 - [After a restore, a gateway took one device for another](gateway_mixes_devices_after_restore.md)
 - [A gateway was ready while its only server was gated](gateway_ready_while_all_gated.md)
 - [`Release` ignored `WithRequestID`](go_release_ignores_request_id.md)
+- [A receiver that takes every other post had an alarm set aside](half_down_receiver_sets_alarm_aside.md)
 - [A cut that was half withdrawn read as done](half_withdrawn_cut_reads_zero.md)
+- [A forced gate that lost nothing kept an admitted event from being armed](harmless_force_drops_promised_event.md)
 - [A header was matched by its unit, and then read in another](header_unit_matched_then_ignored.md)
 - [Blank readings were counted as used](history_counts_unused_readings.md)
 - [A home named Total Care 12 was skipped as a summary](home_named_like_a_total_is_skipped.md)
@@ -148,10 +184,17 @@ One entry for each bug: who found it, how it showed, its cause, the fix and the 
 - [A server with a hung disk grew by 21 MiB a minute](hung_server_memory_grows.md)
 - [One operator's request id swallowed another's change](id_shared_between_operators.md)
 - [Repeating an import after a restore revived a revoked password](import_after_restore_revives_password.md)
+- [Imports could take 1 GiB on a host that has no more](import_budget_ignores_host.md)
 - [A refusal listed only one kind of faulty row](import_lists_only_some_faulty_rows.md)
+- [The judge called a sound booking overbooked](judge_blames_the_minute_before_a_hold.md)
 - [A JSON key given twice passed every limit, and erased the record](key_twice_erases_record.md)
 - [Correcting a device's kind dropped its strips](kind_change_drops_strips.md)
+- [A late batch undid corrections once a meter had had 32 requests](late_batch_undoes_many_corrections.md)
+- [The remainder of a late, faulty history set aside its correction](late_history_sets_corrected_aside.md)
+- [A late history undid a later meter feed](late_history_undoes_feed.md)
+- [What was left of a late history replaced all that a later one had taught](late_history_wipes_house_models.md)
 - [A slow import enrolled a home that a later one had listed as removed](late_import_enrols_removed_home.md)
+- [A late import enrolled a device that a later one had replaced](late_import_enrols_replaced_device.md)
 - [A slow meter feed undid its correction](late_meter_undoes_correction.md)
 - [A late note listed an override twice](late_note_lists_override_twice.md)
 - [A late note missed the settlement](late_override_note_missed_in_settlement.md)
@@ -161,8 +204,10 @@ One entry for each bug: who found it, how it showed, its cause, the fix and the 
 - [Cancelling the later of two events left its holds in the plans](later_cancel_keeps_cut.md)
 - [A later event's homes were counted in an earlier one](later_event_counted_in_earlier.md)
 - [The gate opened without a server that was being removed, and a confirmed change was lost](leaving_server_opens_gate.md)
+- [The report was 0.9 kW a home too low in rooms with light air and heavy walls](light_rooms_underreported.md)
 - [A limit that equalled the nameplate was forgotten](limit_equal_to_nameplate_is_forgotten.md)
 - [A link on a very slow path never got a report through](link_never_reports_on_slow_path.md)
+- [A cut of nine to twelve hours was offered little or nothing](long_cut_gets_nothing.md)
 - [A long id without its leading zero was added as a new home](long_damaged_id_not_challenged.md)
 - [A long outage of the servers settled every home on its estimate](long_outage_settles_on_estimates.md)
 - [Names that pass for others were accepted](lookalike_names_accepted.md)
@@ -181,11 +226,13 @@ One entry for each bug: who found it, how it showed, its cause, the fix and the 
 - [A home that moved before the cut lost its row](moved_home_loses_its_row.md)
 - [A moved home was unpaid beside another event](moved_home_unpaid_beside_other_event.md)
 - [A gateway that reached a peer port exited as removed](moved_server_ends_gateways.md)
+- [A home that moved twice was answered as unknown](moving_home_answered_unknown.md)
 - [A home that was moving at the backup was not doubted](moving_home_not_doubted_after_restore.md)
 - [Heaters that drew a little more than their nameplate got turns that they could not use](nameplate_slightly_low_gives_no_heat.md)
 - [A narrow link to a gateway delivered no plans](narrow_relay_link_delivers_no_plans.md)
 - [Three new homes stopped a feeder from making up for another](new_home_stops_making_up.md)
 - [A new owner promised homes that had been silent for four minutes](new_owner_promises_silent_homes.md)
+- [Any change of a device's rating forgot its house](new_rating_forgets_house.md)
 - [Gated servers took a replaced token, and refused the new one](new_token_cannot_force_gate.md)
 - [An event expected its full kW of plans that never arrived](no_shortfall_for_plans_never_taken.md)
 - [An event expected its full kW of devices that took no plan](no_shortfall_when_devices_take_no_plans.md)
@@ -193,9 +240,12 @@ One entry for each bug: who found it, how it showed, its cause, the fix and the 
 - [NULL named a zone of weather](null_weather_zone_is_a_name.md)
 - [An override made offline before the cut was paid](offline_override_before_cut_paid.md)
 - [An offline override was paid if its home moved to another shard](offline_override_then_move_paid.md)
+- [Restoring an earlier release's backup unmarked released homes](old_backup_unmarks_release.md)
 - [History older than 28 days was counted as used](old_history_counted_as_used.md)
+- [After an upgrade, any request under an old id counted as the retry](old_id_takes_any_request.md)
 - [For a week after an outage, devices could not deny wrong clocks](old_outage_mutes_devices.md)
 - [A server of the old cluster joined the restored one uninvited](old_server_joins_restored_cluster.md)
+- [A history of some of a transformer's devices erased the draw of the others](one_devices_history_erases_the_others.md)
 - [One phase rerated a whole bank](one_phase_row_rerates_bank.md)
 - [One zone in Fahrenheit had a whole batch of weather refused](one_zone_refuses_all_weather.md)
 - [One client's program made every list unreadable](openadr_bad_bytes_break_others.md)
@@ -214,6 +264,7 @@ One entry for each bug: who found it, how it showed, its cause, the fix and the 
 - [The body of an open event got 400](openadr_repeat_of_open_event_refused.md)
 - [A copy of a create undid an update](openadr_repeated_create_undoes_update.md)
 - [A setpoint got 201 with 86% admitted](openadr_setpoint_rounded_down.md)
+- [A setpoint at short notice was accepted for minutes that had no promise](openadr_setpoint_too_soon.md)
 - [A `PUT` that brought an event forward to now got 200](openadr_start_now_ignored.md)
 - [An extension with its intervals out of order cancelled the event](openadr_unordered_intervals_cancel.md)
 - [A date was refused where the clocks change at midnight](opt_out_date_refused_at_midnight_change.md)
@@ -223,13 +274,16 @@ One entry for each bug: who found it, how it showed, its cause, the fix and the 
 - [Outstanding showed -1 silent homes](outstanding_miscounts_silent_homes.md)
 - [Outstanding read zero while a home was between shards](outstanding_zero_while_moving.md)
 - [An overlapping event took credit from a home that it never held](overlap_takes_credit_from_silent_home.md)
+- [Once some hours had been sent twice, a vendor's correction was ignored](overlap_voids_vendors_correction.md)
 - [The overload alarm flapped with a meter in whole kW](overload_flaps_with_whole_kw_meter.md)
 - [No overload alarm came while a transformer's devices were silent](overload_unseen_while_devices_silent.md)
 - [No overload alarm came from a meter that was six minutes late](overload_unseen_with_late_meter.md)
 - [An overridden home was shown as held after a failover](overridden_home_shown_held_after_failover.md)
+- [After a derating, overridden homes raised `not_in_force`](overridden_turns_stay_outstanding.md)
 - [The end of an override cut a compressor's run short](override_end_cuts_minimum_run.md)
 - [An override spilled into the next event](override_spills_into_next_event.md)
 - [The only admin was locked out by a lost answer](own_token_change_locks_out.md)
+- [A panic in an owner would have stopped each server in turn](owner_panic_stops_every_server.md)
 - [Removals sent at once left no running majority](parallel_removals_pass_the_check.md)
 - [Plans that no event had booked there vanished from the past ledger](past_ledger_forgets_moved_homes.md)
 - [The test of a past ledger forbade a minute that is listed as not kept](past_ledger_minute_missing_under_load.md)
@@ -239,6 +293,7 @@ One entry for each bug: who found it, how it showed, its cause, the fix and the 
 - [Power cuts filled a device's flash with temporary files](power_cuts_leave_temp_files.md)
 - [Preheating warmed rooms more than 1.5 °C above their setpoint](preheated_rooms_too_warm.md)
 - [Preheating began five hours before a cut](preheating_lasts_five_hours.md)
+- [Just after another call or a cancel, a preview showed far less than the call then got](preview_differs_from_call.md)
 - [After a rename a preview did not name the event that cut it down](preview_misses_event_after_rename.md)
 - [The printed flags did not rebuild the request](printed_repeat_is_refused.md)
 - [A yes went through after another operator had changed the thing](prompt_ignores_change_meanwhile.md)
@@ -248,8 +303,12 @@ One entry for each bug: who found it, how it showed, its cause, the fix and the 
 - [An ask of 160 kW cut 303 once another event was cancelled](raised_ask_outlasts_cancelled_event.md)
 - [An operator's raised limit outlasted a smaller nameplate](raised_limit_outlasts_smaller_nameplate.md)
 - [A setpoint raised just before the cut lifted the baseline](raising_setpoint_before_cut_lifts_baseline.md)
+- [A steady climb in load had a sound meter set aside, which hid the overload](ramp_marks_meter_unrelated.md)
+- [After ratings were raised, a repeat of some devices erased the others](rating_change_lets_repeat_erase_others.md)
+- [After a rating was lowered, a second vendor's history was not added](rating_change_voids_second_vendor.md)
 - [A passing read error erased a device's memory](read_error_erases_device_memory.md)
 - [The reconciler gave and took the same turn without end](reconciler_sends_plans_without_end.md)
+- [A transformer's record had nothing that imports changed](record_lacks_imports.md)
 - [Record pages held up a cancel](record_pages_delay_cancel.md)
 - [Many record pages at once killed a server](record_pages_kill.md)
 - [Rows of the record changed after they had been read](record_rows_rewritten.md)
@@ -258,11 +317,13 @@ One entry for each bug: who found it, how it showed, its cause, the fix and the 
 - [A home that was enrolled again after a restore was not doubted](reenrolled_home_not_doubted_after_restore.md)
 - [A request was refused as overtaken by one that came before it](refused_as_overtaken_by_nothing.md)
 - [A delayed copy of a refused request made the change](refused_request_repeats_as_change.md)
+- [A region given as a feeder had an empty answer](region_as_feeder_gives_nothing.md)
 - [A call for one region cut another's homes](region_call_cuts_other_region.md)
 - [Two sheds or releases passed under one version](release_and_shed_keep_version.md)
 - [A release counted in an event that never began](release_counts_in_cancelled_event.md)
 - [A release was listed twice in its transformer's record](release_listed_twice_by_transformer.md)
 - [Old releases of homes that were never held blocked a new one](release_refused_for_hours.md)
+- [A release before the start took neighbours to their floors](release_takes_neighbours_to_floor.md)
 - [A released home was cut again through its new thermostat](released_home_cut_again.md)
 - [A released home that had not heard was not counted as held](released_offline_home_not_counted_held.md)
 - [A home that was released and then moved was overpaid](released_then_moved_overpaid.md)
@@ -270,9 +331,11 @@ One entry for each bug: who found it, how it showed, its cause, the fix and the 
 - [Releases counted on medical neighbours to give up their heat](releases_beside_medical_overload.md)
 - [Releases of homes on strips overloaded their transformer](releases_on_strips_overload.md)
 - [A removal that was cut short left the certificate good](removal_cut_short_keeps_certificate.md)
+- [A removed admin could force the gate through a server that missed the removal](removed_admin_forces_gate.md)
 - [A founder that was removed while off never exited](removed_founder_never_exits.md)
 - [A gateway from a restore on a fast clock could not be removed](removed_gateway_works_after_second_restore.md)
 - [An unrelated removed row refused an import that was on its way](removed_row_refuses_other_import.md)
+- [A gate opened without a removed server that had the only copy of a change](removed_server_held_only_copy.md)
 - [A rename and then a failover lost every model of a feeder](rename_and_failover_lose_models.md)
 - [A rename booked a final home again](rename_books_final_home_again.md)
 - [A rename made a doubted forecast trusted](rename_drops_weather_doubt.md)
@@ -285,7 +348,9 @@ One entry for each bug: who found it, how it showed, its cause, the fix and the 
 - [A replaced thermostat was paid twice](replaced_device_paid_twice.md)
 - [A crash during a replacement at a new address shut the gate for good](replacement_stalls_on_a_crash.md)
 - [With no server up through two cuts, the second is reported 0.15 kW a home low](report_guesses_across_long_outage.md)
+- [The report was about 0.1 kW a home low for heavy houses after sunset](report_lags_heavy_houses_at_sunset.md)
 - [A device whose sequence started again was unheard for ten minutes](reports_dropped_after_memory_loss.md)
+- [Resetting a device's credential ended its resident's override](reset_ends_override.md)
 - [Announcing a reset recorded a note twice](reset_records_notes_twice.md)
 - [A reset got 404 and took effect](reset_refused_but_done.md)
 - [A restore carried out a retention that had been taken back](restore_carries_out_retention_typo.md)
@@ -298,12 +363,17 @@ One entry for each bug: who found it, how it showed, its cause, the fix and the 
 - [A restore on a clock that was behind left no device in doubt](restore_on_slow_clock_skips_doubt.md)
 - [A lost plan was counted for a later event with the same id](restore_twice_counts_homes_armed.md)
 - [A restore that used a removed name let the removed server back in](restore_unrevokes_removed_server.md)
+- [A restored shard threw away what devices had told it, when its clock came to be trusted](restored_owner_dropped_what_it_heard.md)
 - [Retention dropped the actions taken during an event that it kept](retention_drops_actions_of_kept_event.md)
 - [Retention ended the alarm of a cluster that had never been backed up](retention_silences_backup_old.md)
+- [Under a new leader a retry undid a later change, or was refused for good](retry_misplaced_by_new_leader.md)
 - [The client's own retry undid a later exclusion and freeze](retry_undoes_later_change.md)
 - [A feeder that was silent at two calls was never armed for the second](returning_feeder_misses_second_event.md)
 - [Homes that had missed a cancel made a new peak on their return](returning_homes_make_new_peak.md)
+- [A server from before a forced gate made a member exit as removed](returning_server_ends_reinvited_node.md)
 - [A server at another's old address opened the gate over an old disk](reused_address_opens_gate.md)
+- [The runbook for a restore did not say whose the restored files must be](runbook_restore_omits_chown.md)
+- [The runbook preferred a salvage that was older than the backup](runbook_salvage_older_than_backup.md)
 - [safe-to-stop counted on a server that was over a minute behind](safe_to_stop_counts_lagging_server.md)
 - [After a salvage, a reservation blocked its feeder for good](salvage_blocks_feeder_for_good.md)
 - [A salvage into the store copied the store into itself](salvage_copies_itself.md)
@@ -316,12 +386,14 @@ One entry for each bug: who found it, how it showed, its cause, the fix and the 
 - [A salvage suspended an event that had run](salvage_unbegins_finished_event.md)
 - [A second cancel took silent homes off the first one's count](second_cancel_hides_first.md)
 - [The second of two cancels in a freeze was ignored](second_cancel_ignored.md)
+- [The report of a day's second event was off after a night setback](second_event_report_misses_echo.md)
 - [A server from an earlier forcing stopped the majority of a later one](second_forced_gate_stops_majority.md)
 - [Waves on a tight transformer stalled, and left homes cold](second_plans_stall_and_chill.md)
 - [A second power cut was paid as a reduction](second_power_cut_is_paid.md)
 - [A second release was in no record of its home](second_release_not_recorded.md)
 - [A second cut in the retention hid behind the first one's acknowledged alarm](second_retention_cut_raises_nothing.md)
 - [One vendor's device history dropped another's](second_vendor_drops_first_history.md)
+- [A new device's sequence fell when its storage appeared late](sequence_falls_when_storage_appears.md)
 - [`set` did not fill NULL cells](set_option_skips_null_cells.md)
 - [Sheds were admitted at next to nothing](shed_admitted_at_nothing.md)
 - [A shed of one transformer had calls on its whole feeder refused](shed_blocks_calls_on_its_feeder.md)
@@ -331,6 +403,8 @@ One entry for each bug: who found it, how it showed, its cause, the fix and the 
 - [A transformer's report of a 12-minute cut had a firm figure of 0](short_cut_transformer_report_firm_zero.md)
 - [A shortening erased a shortfall that still applied](shortening_erases_shortfall.md)
 - [A shortfall from opt-outs was blamed on the forecast](shortfall_blames_forecast.md)
+- [A derating's shortfall was put down to the forecast](shortfall_of_derating_blames_forecast.md)
+- [A home that was briefly silent at a cancel sat out most of the cancelled cut](silent_home_keeps_cancelled_cut.md)
 - [A silent home was unpaid after a restart](silent_home_unpaid_after_restart.md)
 - [Slow clocks went unnoticed](slow_device_clock_unnoticed.md)
 - [A gate that was slow to open was forced with no row in the record](slow_forced_gate_unrecorded.md)
@@ -338,26 +412,34 @@ One entry for each bug: who found it, how it showed, its cause, the fix and the 
 - [Medical homes on slow links declined every withdrawal](slow_link_keeps_medical_home_held.md)
 - [Exports that nobody read killed a server](slow_record_readers_kill.md)
 - [An ask of 4 kW held 200 homes](small_ask_holds_many_homes.md)
+- [In a freeze, a small cancel broke another event's promise](small_cancel_breaks_other_promise.md)
 - [A small correction dropped a whole history that was on its way](small_correction_drops_whole_history.md)
 - [A small run said that no guard had failed, and not that three were never applied](small_run_hides_unjudged_guards.md)
+- [A smaller ask got less than a larger one](smaller_ask_gets_less.md)
 - [A street with snow on its solar panels was overloaded after a cut](snow_on_solar_overloads.md)
 - [An export that the client had given up on could pass for a whole one](stalled_export_passes_for_whole.md)
 - [One server that kept standing still blocked all changes](stalling_server_blocks_changes.md)
 - [A server that was cut off said that nothing was outstanding](status_outstanding_zero.md)
+- [A heater that was off at the unit, or had changed to gas, was paid for a cut](stopped_heater_is_paid.md)
 - [One stray reading voided a week of history](stray_reading_voids_history.md)
 - [A stuck server went on exporting to a removed admin](stuck_server_exports_to_removed.md)
 - [After a reconnect surge, whole feeders stayed unarmed](surge_leaves_homes_unarmed.md)
 - [After a reconnect surge, silent homes were promised](surge_promises_silent_homes.md)
 - [An event that a restore had suspended still cut homes beside silent ones](suspended_event_still_cuts.md)
 - [A restored cluster sent the plan of a suspended event to a device that never had it](suspended_plan_sent_after_restore.md)
+- [Heaters that were off at the unit got turns of up to 12 kW, and their neighbours went cold](switched_off_heaters_take_neighbours_turns.md)
+- [The test of what an ask gets raced a wave of overrides](test_of_asks_raced_overrides.md)
 - [The test of retries failed whenever its drain moved the control group's leader](test_of_retries_forbade_a_new_leader.md)
 - [3.500 W was read as 3.5 W in a file with tabs](thousands_point_read_as_decimal.md)
 - [A tighter floor was ignored in a freeze](tighter_floor_ignored_in_freeze.md)
 - [Two outputs had the wrong time zone](times_in_wrong_zone.md)
 - [The list of transformers gave an old limit with the new version](transformer_list_old_limit_new_version.md)
+- [A compressor with a long minimum run got turns too short to start in](turns_shorter_than_a_run.md)
+- [Four corrected hours, days apart, threw away what a week had taught](two_corrected_hours_wipe_house_models.md)
 - [Two devices of a later generation ignored every plan](two_devices_deaf_after_second_restore.md)
 - [Of two extensions at once, the first was told what the second was promised](two_extensions_promise_twice.md)
 - [One or two devices with the right time stopped the cluster](two_right_witnesses_stop_cluster.md)
+- [Two servers of three could go 15 s with no leader after a hand-over failed](two_survivors_split_votes.md)
 - [A power cut with no end counted as a reduction](undated_power_cut_counted_as_reduction.md)
 - [A derating that had been undone kept medical homes held](undone_derating_blocks_medical.md)
 - [A home that was unenrolled after a restore kept its lost plan](unenrol_after_restore_leaves_home_cut.md)
@@ -365,25 +447,37 @@ One entry for each bug: who found it, how it showed, its cause, the fix and the 
 - [Unenrolling a home that an import had removed was not recorded](unenrolling_removed_home_unrecorded.md)
 - [Unenrolling changed a past event's counts](unenrolling_rewrites_past_counts.md)
 - [A home that kept its plan unheard had no row](unheard_home_gets_no_row.md)
+- [`--unit` was ignored for a column that takes none](unit_option_ignored.md)
 - [Weather for zones with no transformer filled every server](unknown_weather_zones_kill_all.md)
 - [A plan sent back with unpacked caps was read as a release](unpacked_caps_read_as_release.md)
+- [A heater that had not been seen running got turns that it could not use, until it reached its floor](unseen_heater_gets_turns_it_cannot_use.md)
 - [After an upgrade, a cancel missed homes that had moved to another shard](upgrade_cancel_misses_moved_home.md)
 - [Final settlement rows changed when data of format 1 or 2 was upgraded](upgrade_changes_final_settlement.md)
+- [After an upgrade from before 83ba994, an event counted a moved home twice](upgrade_counts_moved_home_twice.md)
 - [A derating after an upgrade changed no plan](upgrade_derating_not_withdrawn.md)
+- [An upgrade took the credit from homes that were still silent](upgrade_drops_silent_homes_credit.md)
 - [An upgrade forgot a cancel that had yet to reach the plans](upgrade_forgets_cancel_in_freeze.md)
+- [An upgrade forgot that a restore may have lost plans](upgrade_forgets_recent_restore.md)
 - [An upgrade from 83ba994 unmarked homes that had just been released](upgrade_from_83ba994_unmarks_release.md)
 - [The gate could not be forced when a server was lost in an upgrade](upgrade_gate_cannot_be_forced.md)
 - [An upgrade turned imported opt-outs into operators' own](upgrade_pins_imported_opt_outs.md)
+- [The upgrade test's own proxy cut an answer short](upgrade_test_proxy_cuts_answer.md)
+- [An upgrade unmarked residents' overrides if the cut ended meanwhile](upgrade_unmarks_override.md)
 - [An upgrade forgot which homes had been released](upgrade_unmarks_release.md)
+- [After an upgrade, a vendor's correction changed nothing](upgrade_voids_vendors_correction.md)
 - [A viewer could void an operator's console link](viewer_voids_console_links.md)
 - [A promise ignored a forecast that had turned warmer](warmer_forecast_ignored_in_promise.md)
+- [Two neighbours were each sent 60 plans while a restart slot waited](waves_trade_a_turn_back_and_forth.md)
 - [One weather point in the year 6053 stopped every server for good](weather_date_crashes_all_for_good.md)
 - [Late weather was refused though no later feed had its hours](weather_for_other_hours_refused.md)
 - [A weather file with a zone in each row killed a server](weather_import_exhausts_memory.md)
 - [A 503 for one alarm held up all the others](webhook_one_alarm_holds_up_all.md)
 - [A receiver that answered 400 to everything lost alarms](webhook_outage_loses_alarms.md)
+- [A history with a wide, unused column passed the budget for imports](wide_history_passes_import_budget.md)
 - [Weather from six weeks ago proposed a winter rating](winter_rating_from_stale_weather.md)
+- [A home that opted out got a turn too small for its heater, and counted as done](withdrawal_gives_turns_too_small.md)
 - [Two devices counted as four witnesses when their shard moved](witnesses_counted_twice.md)
 - [A note dated a year ahead hid later ones](wrong_date_on_note_hides_later_notes.md)
+- [A wrong meter that looked ordinary could hide a real surge](wrong_meter_hides_a_surge.md)
 - [A reading with no time was counted as used](zero_time_reading_counted_as_used.md)
 - [CST was Chicago's in Havana and Shanghai](zone_letters_beat_time_zone.md)
