@@ -153,7 +153,8 @@ func (b *ballot) count() verdict {
 		b.firstSpoke = cmp.Or(b.firstSpoke, b.timer)
 	}
 	v.waited = b.firstSpoke != 0 && b.devicesHeard(b.timer-b.firstSpoke)
-	v.trusted = (!v.wary || !spoken || v.waited && b.devices.allows(v.epoch)) && dissent <= b.keptBy(v.estimate) && witnessed && v.margin <= b.real(protocol.ClockTolerance)
+	v.allowed = v.waited && (spoken && b.devices.allows(v.epoch) || !spoken && b.last.allowed)
+	v.trusted = (!v.wary || !spoken || v.allowed) && dissent <= b.keptBy(v.estimate) && witnessed && v.margin <= b.real(protocol.ClockTolerance)
 	return v
 }
 

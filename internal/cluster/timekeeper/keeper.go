@@ -63,6 +63,8 @@ type verdict struct {
 	wary bool
 	// waited means that too few devices have spoken to settle it, and the others have had their chance.
 	waited bool
+	// allowed means that, after that wait, the last devices to speak had nothing against the time.
+	allowed bool
 	// wall is this server's wall clock at the vote.
 	wall  epoch
 	jumps uint64
@@ -132,8 +134,11 @@ func (k *Keeper) Trusted() bool {
 	return v.trusted && !k.jumpedSince(v) && (!v.wary || !k.witnesses.spoke.Load())
 }
 
-// Wary reports whether plans may be in force, and no device has borne out a time that is unproven.
-func (k *Keeper) Wary() bool { return k.verdict.Load().wary }
+// Wary reports whether plans may be in force, and devices have neither borne out nor allowed a time that is unproven.
+func (k *Keeper) Wary() bool {
+	v := k.verdict.Load()
+	return v.wary && !v.allowed
+}
 
 func (k *Keeper) jumpedSince(v *verdict) bool {
 	return (k.wall() - v.wall).Abs() > k.machine.Calendar().Real(protocol.ClockTolerance)

@@ -357,3 +357,32 @@ func TestAnOldOutageDoesNotSilenceDevices(t *testing.T) {
 		r.expect(0, wrong == 2)
 	}
 }
+
+func TestWarinessEndsOnceTheDevicesThatThereAreAllowTheTime(t *testing.T) {
+	expectWary := func(r *room, want bool, when string) {
+		t.Helper()
+		for i, k := range r.keepers {
+			if k.Wary() != want {
+				t.Errorf("%s, server %d is wary: %v", when, i, !want)
+			}
+		}
+	}
+	for _, denies := range []bool{false, true} {
+		r := newRoom(t, 3, true)
+		r.setAll(time.Hour)
+		r.restart()
+		r.run(10 * time.Minute)
+		expectWary(r, true, "before any device speaks")
+		var at protocol.Instant
+		if denies {
+			at = protocol.InstantOf(r.now)
+		}
+		r.keepers[0].HearDevice(1, at)
+		r.run(20 * time.Second)
+		expectWary(r, true, "while others may speak")
+		r.run(20 * time.Second)
+		expectWary(r, denies, "once they have had their chance")
+		r.run(10 * time.Minute)
+		expectWary(r, denies, "when it has fallen silent")
+	}
+}
