@@ -46,7 +46,6 @@ func (s *service) routeEvents() {
 		})
 	answer(s, operation("POST /v1/events", schema.RoleOperator, "call", "Call an event"),
 		func(ctx context.Context, in *body[schema.Call]) (schema.Event, error) {
-			in.Body.Scope = distinct(in.Body.Scope) // it is kept for as long as the event
 			event, err := s.backend.Call(ctx, caller(ctx), in.Body)
 			event.Limits = explained(event.Limits)
 			return event, err
@@ -82,15 +81,6 @@ func (s *service) routeEvents() {
 		func(ctx context.Context, in *recordInput, yield func(schema.Entry) error) error {
 			return s.selectRecord(ctx, in.RecordQuery, yield)
 		})
-}
-
-// distinct leaves the first of each name.
-func distinct(scope schema.Scope) schema.Scope {
-	seen := map[string]bool{}
-	return slices.DeleteFunc(scope, func(name string) (again bool) {
-		again, seen[name] = seen[name], true
-		return again
-	})
 }
 
 // explained adds the words for each reason. They are not worth storing with every transformer.

@@ -45,6 +45,7 @@ func ShedCommand(by, transformer string, shed schema.Shed) *Command {
 
 func (k *Call) apply(s *State, c *Command) (Outcome, error) {
 	call := *k
+	call.Scope = distinct(k.Scope) // it is kept for as long as the event
 	if k.Shed != "" {
 		call.Start = (c.At.Minute() + 1).Start().Time()
 	}
@@ -69,10 +70,21 @@ func (k *Call) apply(s *State, c *Command) (Outcome, error) {
 			ask = megawatts(k.AskKW)
 		}
 		row.verb, row.detail = schema.VerbCall, fmt.Sprintf("%s from %s, for %d minutes from %v",
-			ask, cmp.Or(strings.Join(k.Scope, ", "), "the whole fleet"), k.DurationMin, readable(order.Start))
+			ask, cmp.Or(strings.Join(call.Scope, ", "), "the whole fleet"), k.DurationMin, readable(order.Start))
 	}
 	s.noteUnsettled(c, row)
 	return Outcome{Event: order.Event, Revision: 1}, nil
+}
+
+// distinct returns the first of each name. It leaves the scope as it was sent, since a retry is known by that.
+func distinct(scope schema.Scope) (names schema.Scope) {
+	seen := map[string]bool{}
+	for _, name := range scope {
+		if !seen[name] {
+			names, seen[name] = append(names, name), true
+		}
+	}
+	return names
 }
 
 // OrderFor checks a call that may start up to notice ahead, and returns what it would ask of which shards. The order has no event id.

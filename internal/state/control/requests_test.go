@@ -250,3 +250,15 @@ func TestCommandsWithNoTrustedDateArePlacedByTheirRows(t *testing.T) {
 		t.Errorf("the freeze has the index %d, and what is known to be earlier ends at %d", c.state.FreezeVersion(), before)
 	}
 }
+
+func TestAnEventKeepsEachNameOfItsScopeOnce(t *testing.T) {
+	c := loaded(t)
+	call := smallCall("first", "f1", "f0", "f1", "f0")
+	first := c.call(call)
+	if !reflect.DeepEqual(first.Call.Scope, schema.Scope{"f1", "f0"}) {
+		t.Errorf("its scope is %q", first.Call.Scope)
+	}
+	if again := c.call(smallCall("first", "f1", "f0", "f1", "f0")); again.ID != first.ID {
+		t.Errorf("the call made event %d, and its retry %d", first.ID, again.ID)
+	}
+}
