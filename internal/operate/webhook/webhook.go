@@ -14,7 +14,6 @@ import (
 	"maps"
 	"net/http"
 	"net/url"
-	"os"
 	"slices"
 	"time"
 
@@ -26,8 +25,9 @@ const (
 	MaxAlarms = 100
 	timeout   = 10 * time.Second
 	// persistence is how often in a row the head is posted before that counts as a failure. Behind a balancer, only some
-	// of a receiver's machines may be down. A post that times out counts for half, so as to hold up the rest no longer.
+	// of a receiver's machines may be down. patience ends those tries sooner if they are slow, since the rest wait.
 	persistence = 8
+	patience    = 15 * time.Second
 	// suspicion is how often an alarm must fail between others that are taken, to be set aside. Once is enough if the status blames the body.
 	suspicion    = 3
 	firstWait    = time.Second
@@ -44,9 +44,10 @@ var client = &http.Client{
 
 // Sender remembers how its last posts went. The zero value is ready.
 type Sender struct {
-	size     int // of the next post; zero means MaxAlarms
-	failures int // in a row, of the head by itself
-	tries    int // towards persistence
+	size     int           // of the next post; zero means MaxAlarms
+	failures int           // in a row, of the head by itself
+	tries    int           // towards persistence
+	spent    time.Duration // on those tries
 	// working means that the last post was taken, and probing that the next is of a later notice.
 	working, probing bool
 	// doubted is the last notice that was in a post which failed. strikes counts how often the head has failed again just after a success.
@@ -68,15 +69,14 @@ func (s *Sender) Send(ctx context.Context, address string, queue []control.Notic
 	s.size = cmp.Or(s.size, MaxAlarms)
 	batch := queue[:min(s.size, len(queue))]
 	last := batch[len(batch)-1]
+	began := time.Now()
 	status, err := post(ctx, address, batch)
-	if s.tries++; os.IsTimeout(err) {
-		s.tries += persistence/2 - 1
-	}
-	if err != nil && len(batch) == 1 && s.tries < persistence {
+	s.tries, s.spent = s.tries+1, s.spent+time.Since(began)
+	if err != nil && len(batch) == 1 && s.tries < persistence && s.spent < patience {
 		return nil, 0
 	}
 	again := s.working && last.Number <= s.doubted
-	s.working, s.probing, s.tries = err == nil, false, 0
+	s.working, s.probing, s.tries, s.spent = err == nil, false, 0, 0
 	if err == nil {
 		s.size, s.failures, s.strikes, s.misses, s.early = min(s.size+s.size/4+1, MaxAlarms), 0, 0, 0, 0
 		return &control.Posted{Through: last.Number}, 0
