@@ -173,46 +173,52 @@ func (e *evenings) checkRow(h *home, others []schema.Settlement) {
 	}
 }
 
+// settleEvenings runs a seed's mishaps until every row is final, and returns the homes that had plans.
+func settleEvenings(t *testing.T, seed uint64) (*evenings, []*home) {
+	e := &evenings{
+		twoShards: newTwoShards(t), chance: rand.New(rand.NewPCG(seed, 7)), due: map[protocol.Minute][]func(){},
+		overrode: map[*home]bool{}, freed: map[*home]bool{}, odd: map[*home]bool{}, mishaps: map[*home]int{}, final: map[string]schema.Settlement{},
+	}
+	e.runUntil(e.minute(2))
+	held := slices.DeleteFunc(slices.Clone(e.all), func(h *home) bool { return h.heater.Plan() == nil })
+	for i, mishap := range e.chance.Perm(len(held)) {
+		e.befall(held[i], mishap)
+	}
+	start, last := e.order.Start, e.order.End+settle.Recovery
+	for _, span := range [][2]protocol.Minute{{start, start + 70}, {start + 70, last}, {last, last + 100}, {last + 100, last + 800}} {
+		e.at(e.between(span[0], span[1]), e.failOverBoth)
+	}
+	for i, when := range []protocol.Minute{e.between(start, last), e.between(last, last+100), last + 200} {
+		e.at(when, func() {
+			row := e.state.Transformers[e.chance.IntN(3)].Transformer
+			row.Feeder = []string{"oak", fmt.Sprint("new", i)}[e.chance.IntN(2)]
+			e.change(&shard.Enrol{Fleet: grid.Fleet{Transformers: []grid.Transformer{row}}})
+		})
+	}
+	if seed%2 == 1 {
+		e.at(start-3, e.callAnother)
+	}
+	e.at(e.order.End+200, e.callLater)
+	for e.minute(0) < last+settle.Patience+100 {
+		for _, do := range e.due[e.minute(0)] {
+			do()
+		}
+		if e.runUntil(e.minute(1)); e.minute(0) >= last {
+			before := len(e.final)
+			if e.checkFinals(); len(e.final) > before {
+				e.failOverBoth()
+				e.checkFinals()
+			}
+		}
+	}
+	return e, held
+}
+
 func TestRowsAreWhatHomesDidWhateverBefallsThem(t *testing.T) {
 	for seed := range uint64(*paymentSeeds) {
 		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
 			t.Parallel()
-			e := &evenings{
-				twoShards: newTwoShards(t), chance: rand.New(rand.NewPCG(seed, 7)), due: map[protocol.Minute][]func(){},
-				overrode: map[*home]bool{}, freed: map[*home]bool{}, odd: map[*home]bool{}, mishaps: map[*home]int{}, final: map[string]schema.Settlement{},
-			}
-			e.runUntil(e.minute(2))
-			held := slices.DeleteFunc(slices.Clone(e.all), func(h *home) bool { return h.heater.Plan() == nil })
-			for i, mishap := range e.chance.Perm(len(held)) {
-				e.befall(held[i], mishap)
-			}
-			start, last := e.order.Start, e.order.End+settle.Recovery
-			for _, span := range [][2]protocol.Minute{{start, start + 70}, {start + 70, last}, {last, last + 100}, {last + 100, last + 800}} {
-				e.at(e.between(span[0], span[1]), e.failOverBoth)
-			}
-			for i, when := range []protocol.Minute{e.between(start, last), e.between(last, last+100), last + 200} {
-				e.at(when, func() {
-					row := e.state.Transformers[e.chance.IntN(3)].Transformer
-					row.Feeder = []string{"oak", fmt.Sprint("new", i)}[e.chance.IntN(2)]
-					e.change(&shard.Enrol{Fleet: grid.Fleet{Transformers: []grid.Transformer{row}}})
-				})
-			}
-			if seed%2 == 1 {
-				e.at(start-3, e.callAnother)
-			}
-			e.at(e.order.End+200, e.callLater)
-			for e.minute(0) < last+settle.Patience+100 {
-				for _, do := range e.due[e.minute(0)] {
-					do()
-				}
-				if e.runUntil(e.minute(1)); e.minute(0) >= last {
-					before := len(e.final)
-					if e.checkFinals(); len(e.final) > before {
-						e.failOverBoth()
-						e.checkFinals()
-					}
-				}
-			}
+			e, held := settleEvenings(t, seed)
 			_, others := e.figuresOf(2)
 			for _, h := range held {
 				e.checkRow(h, others)
