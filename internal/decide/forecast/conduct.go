@@ -29,6 +29,7 @@ type conduct struct {
 	cooling  bool            `wire:"5"`
 	// startsAt is about the degrees from its setpoint at which it starts when left alone, or zero.
 	startsAt float32 `wire:"420"`
+	lull     lull    `wire:"490"`
 
 	// Each counts the minutes running for which something has been so.
 	defiantFor, obedientFor, unusedFor, idleFor, coldFor protocol.Minute `wire:"-"`
@@ -79,6 +80,7 @@ func (d *device) watchConduct(now protocol.Instant, plan *protocol.Plan) {
 	started := !off && c.idleFor > 0
 	free := !capped && d.Mode != protocol.ModeFallback
 	count(&c.idleFor, off)
+	d.watchLull(now.Minute(), off, limit == 0)
 	// Its own model would soon learn that it needs no heat, so this goes by its past and its neighbours.
 	usual := z.typical[d.plant.kind]
 	if d.upkeep.hours > hoursPerDay && d.upkeep.lift > 0 {

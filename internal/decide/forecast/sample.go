@@ -37,7 +37,7 @@ type Sample struct {
 	Own bool
 	// Defiant means that it ignores plans, and Raised that its setpoint has been raised since an event was called.
 	Defiant, Raised bool
-	// StoppedAt is when it last drew, if it has since been found not to heat, and else zero.
+	// StoppedAt is when it was first seen idle though allowed to run, if it has since been found not to heat, and else zero.
 	StoppedAt protocol.Minute
 	// Dark means that its transformer's meter shows a power cut.
 	Dark bool
@@ -159,7 +159,7 @@ func (m *Models) describe(slot grid.Slot, sample *Sample) {
 	if sample.Scale, sample.Own, sample.Defiant = d.scale(), d.drawsItsOwn(m.swept.Start()), d.conduct.defiedAt != 0; d.energy.Unmeasured() || d.conduct.leftAlone() {
 		sample.Scale = 0
 	}
-	sample.Raised, sample.StoppedAt = d.raised(), d.conduct.stoppedAt(m.swept)
+	sample.Raised, sample.StoppedAt = d.raised(), d.conduct.stoppedAt()
 	sample.NormalError = d.normal * d.normalError
 	sample.NoEvent.device, sample.Swing = d, d.swing(t.zone)
 	sample.House = d.houseState(sample.Swing)

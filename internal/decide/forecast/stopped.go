@@ -1,6 +1,10 @@
 package forecast
 
-import "northmere.example/rebound/protocol"
+import (
+	"cmp"
+
+	"northmere.example/rebound/protocol"
+)
 
 // warmth follows a house whose heater draws nothing, to tell whether something else heats it.
 type warmth struct {
@@ -10,12 +14,34 @@ type warmth struct {
 	last              float32 // its temperature
 }
 
-// stoppedAt returns when a heater that has stopped last drew, as far as this owner saw, or zero for one that has not stopped.
-func (c *conduct) stoppedAt(now protocol.Minute) protocol.Minute {
+// lull is the time for which a heater has not run. It is saved, since it decides a credit hours later.
+type lull struct {
+	// from is when it was first seen idle though allowed to run, or zero. That it was off while held shows nothing.
+	from protocol.Minute `wire:"1"`
+	// seenAt and drawn are its last report's time and total.
+	seenAt protocol.Instant   `wire:"2"`
+	drawn  protocol.WattHours `wire:"3"`
+}
+
+// watchLull takes a new report. After a silence or a change of owner, its total shows whether it ran unseen.
+func (d *device) watchLull(now protocol.Minute, off, held bool) {
+	l := &d.conduct.lull
+	gap := d.At.Sub(l.seenAt)
+	unseen := gap > SilentAfter || gap > 0 && l.seenAt != d.sweptAt
+	if !off || unseen && !d.off(float32(d.Drawn-l.drawn)/hours(gap)) {
+		*l = lull{}
+	}
+	if off && (l.from != 0 || !held) {
+		*l = lull{from: cmp.Or(l.from, now), seenAt: d.At, drawn: d.Drawn}
+	}
+}
+
+// stoppedAt returns when the lull of a heater that has stopped began, or zero for one that has not stopped.
+func (c *conduct) stoppedAt() protocol.Minute {
 	if !c.stopped {
 		return 0
 	}
-	return now - c.idleFor
+	return c.lull.from
 }
 
 // livesOnWalls reports whether a house has lately been warmer. After a setback, its walls can hold it at the new setpoint for hours.

@@ -24,6 +24,7 @@ func WireMessages() []wire.Message {
 		new(kept),
 		new(keptHour),
 		new(loop),
+		new(lull),
 		new(mean),
 		new(meter),
 		new(overrides),
@@ -262,6 +263,11 @@ func (m *conduct) WriteWire(w *wire.Writer) {
 	if m.startsAt != 0 {
 		w.Float32(420, float32(m.startsAt))
 	}
+	{
+		at := w.Enter(490)
+		m.lull.WriteWire(w)
+		w.Leave(490, at)
+	}
 }
 
 // ReadWire is for package wire.
@@ -280,6 +286,10 @@ func (m *conduct) ReadWire(r *wire.Reader) {
 			wire.ReadBool(r, &m.cooling)
 		case 420:
 			wire.ReadFloat32(r, &m.startsAt)
+		case 490:
+			end := r.Enter()
+			m.lull.ReadWire(r)
+			r.Leave(end)
 		default:
 			r.Skip()
 		}
@@ -294,6 +304,7 @@ func (m *conduct) ClearWire() {
 	wire.Zero(&m.stopped)
 	wire.Zero(&m.cooling)
 	wire.Zero(&m.startsAt)
+	m.lull.ClearWire()
 }
 
 // WriteWire is for package wire.
@@ -1068,6 +1079,42 @@ func (m *loop) ReadWire(r *wire.Reader) {
 func (m *loop) ClearWire() {
 	wire.Zero(&m.above)
 	wire.Zero(&m.warmth)
+}
+
+// WriteWire is for package wire.
+func (m *lull) WriteWire(w *wire.Writer) {
+	if m.from != 0 {
+		w.Int(1, int64(m.from))
+	}
+	if m.seenAt != 0 {
+		w.Int(2, int64(m.seenAt))
+	}
+	if m.drawn != 0 {
+		w.Int(3, int64(m.drawn))
+	}
+}
+
+// ReadWire is for package wire.
+func (m *lull) ReadWire(r *wire.Reader) {
+	for r.More() {
+		switch r.Field() {
+		case 1:
+			wire.ReadInt(r, &m.from)
+		case 2:
+			wire.ReadInt(r, &m.seenAt)
+		case 3:
+			wire.ReadInt(r, &m.drawn)
+		default:
+			r.Skip()
+		}
+	}
+}
+
+// ClearWire is for package wire.
+func (m *lull) ClearWire() {
+	wire.Zero(&m.from)
+	wire.Zero(&m.seenAt)
+	wire.Zero(&m.drawn)
 }
 
 // WriteWire is for package wire.
