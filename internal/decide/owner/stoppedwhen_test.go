@@ -42,7 +42,10 @@ func TestAStoppedHeaterIsNotPaidForMinutesThatWentUnseen(t *testing.T) {
 			t.Parallel()
 			r := newRig(t, 1, 20)
 			r.run(6 * 60)
-			stopped := r.homes[:6]
+			stopped := slices.DeleteFunc(slices.Clone(r.homes), func(h *home) bool { return h.power == 0 })
+			if len(stopped) < 2 {
+				t.Fatalf("%d heaters are running", len(stopped))
+			}
 			for _, h := range stopped {
 				h.offAtUnit = true
 			}
