@@ -204,3 +204,32 @@ func TestWavesComeToRestWhileARestartSlotWaits(t *testing.T) {
 		})
 	}
 }
+
+func TestTurnsLostInAFreezeAreGivenBackBeforeALaterCut(t *testing.T) {
+	for _, limit := range []protocol.Watts{66_000, 70_000, 76_000} {
+		t.Run(fmt.Sprint(limit), func(t *testing.T) {
+			t.Parallel()
+			r := newMeteredStreet(t, limit, 120)
+			later := r.admit(2, 525, 90, 1000)
+			r.metered(35, usualOther)
+			r.freeze()
+			r.metered(20, usualOther)
+			r.setLimit(52_000)
+			r.metered(30, usualOther)
+			r.setLimit(limit)
+			held := r.minutesHeld(later.Start, later.End)
+			n := r.metered(410, usualOther)
+			if len(n.atFloor) > 0 || n.peak > limit {
+				t.Errorf("%d homes ran at their floors, and the load reached %d W", len(n.atFloor), n.peak)
+			}
+			r.each(func(h *home) {
+				if h.indoor < 20 {
+					t.Errorf("six hours after the first cut, %s is at %.1f °C", h.id, h.indoor)
+				}
+			})
+			if now := r.minutesHeld(later.Start, later.End); now < held {
+				t.Errorf("the later cut held homes for %d minutes, and now for %d", held, now)
+			}
+		})
+	}
+}

@@ -100,8 +100,8 @@ func (r *Reconciler) leaver(account int, p part) *leaver {
 		return l
 	}
 	made, served := r.cutMade(old, l.From)
-	if l.amends && !served {
-		l.keepsEnd = true // a restore has lost its event, so its plan runs its course
+	if l.amends && (!served || l.Until != ledger.Never) {
+		l.keepsEnd = true // a restore has lost its event, or a later cut stands, so its plan runs its course
 		return l
 	}
 	warm := r.borrowFeeder().warm(a.Slot)
@@ -292,7 +292,7 @@ func (r *Reconciler) relabel(l *leaver, caps protocol.Schedule) *protocol.Plan {
 		return &protocol.Plan{Events: plan.Events}
 	}
 	if l.Until != ledger.Never {
-		if !l.Shared && plan.BoostUntil <= l.Until {
+		if !l.Shared && !l.amends && plan.BoostUntil <= l.Until {
 			plan.BoostUntil = min(plan.BoostUntil, l.From)
 		}
 		return plan // a later cut stands, and the slot is after it

@@ -6,6 +6,7 @@ import (
 
 	"northmere.example/rebound/internal/state/ledger"
 	"northmere.example/rebound/internal/state/shard"
+	"northmere.example/rebound/protocol"
 )
 
 // part is a run of a plan's minutes in which its device should have more than it does.
@@ -36,11 +37,38 @@ func (r *Reconciler) parts() [][]part {
 			parts[i] = r.merge(parts[i], i, part{Excess: excess, hastened: true})
 		}
 		if len(parts[i]) == 0 && r.unattended && r.State.Yields(&r.ledger.Accounts[i], r.Now) {
-			parts[i] = []part{{Excess: shard.Excess{From: max(old.CutEnd, r.origin()), Until: ledger.Never}, hastened: true, amends: true}}
+			parts[i] = append(r.gaps(i, old), amends(max(old.CutEnd, r.origin()), ledger.Never))
 		}
 		slices.SortStableFunc(parts[i], func(a, b part) int { return cmp.Or(cmp.Compare(a.Until, b.Until), cmp.Compare(b.From, a.From)) })
 	}
 	return parts
+}
+
+func amends(from, until protocol.Minute) part {
+	return part{Excess: shard.Excess{From: from, Until: until}, hastened: true, amends: true}
+}
+
+// gaps returns the parts between a plan's cuts, in which its heater can be given back the turns that it has lost.
+func (r *Reconciler) gaps(account int, plan *protocol.Plan) (gaps []part) {
+	a := &r.ledger.Accounts[account]
+	if a.Nameplate.Battery || r.starved {
+		return nil
+	}
+	var cuts []*shard.Event
+	for _, id := range plan.Events {
+		if e := r.State.Event(id); e != nil && e.Start < e.End {
+			cuts = append(cuts, e)
+		}
+	}
+	slices.SortFunc(cuts, func(a, b *shard.Event) int { return cmp.Compare(a.Start, b.Start) })
+	from := r.originFor(a)
+	for i, e := range cuts {
+		if i > 0 && from < e.Start && !shard.Untouched(a, plan, from, r.Now) {
+			gaps = append(gaps, amends(from, e.Start))
+		}
+		from = max(from, e.End)
+	}
+	return gaps
 }
 
 // merge adds a part to an account's, or widens the one that ends with it. A home that will have recovered by the later of the two can be spared that whole, so they stay apart.

@@ -215,7 +215,7 @@ func (r *Reconciler) wish(c *claim, from protocol.Minute) (limit, load, draw pro
 	switch {
 	case !c.turnless && c.Until == ledger.Never && from < c.old.Restart:
 		return 0, 0, 0, false // its slot stays where it is
-	case c.amends && !c.turnless && r.nearlyCaughtUp(c.leaver, r.owes(c.leaver, c.caps, c.caps.End()-1)+c.colder):
+	case c.amends && !c.turnless && r.nearlyCaughtUp(c.leaver, r.owes(c.leaver, c.caps, min(c.Until, c.caps.End())-1)+c.colder):
 		return 0, 0, 0, false
 	case c.keepsEnd && !due && (caughtUp || c.caps.At(from) == protocol.Free):
 		return 0, 0, 0, false
