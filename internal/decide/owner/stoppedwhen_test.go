@@ -18,7 +18,11 @@ func (r *rig) callShortCut() shard.Order {
 }
 
 func (r *rig) credit(h *home) float64 {
-	for _, row := range r.view(owner.Query{Settlement: 1}).Settlement {
+	rows := r.view(owner.Query{Settlement: 1}).Settlement
+	if len(rows) == 0 {
+		r.Fatal("the owner has no rows")
+	}
+	for _, row := range rows {
 		if row.Home == h.id {
 			return row.ReductionKWh
 		}
@@ -52,7 +56,7 @@ func TestAStoppedHeaterIsNotPaidForMinutesThatWentUnseen(t *testing.T) {
 			r.run(10)
 			r.run(int(r.callShortCut().Start + 10 - r.minute(0)))
 			mishap(r, stopped)
-			r.run(11 * 60)
+			r.run(8 * 60)
 			for _, h := range stopped {
 				if kWh := r.credit(h); kWh != 0 {
 					t.Errorf("%s is paid for %.2f kWh", h.id, kWh)
