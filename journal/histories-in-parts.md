@@ -11,6 +11,7 @@ A transformer's other load is its meter less the sum of its devices. Release 83b
 | **Keep every device's imported hours** | Chosen. The sum is added up afresh, so the order and the parts cannot matter |
 
 The wrong guess was that differences could be applied to a sum whose members were only inferred.
+A second was that the transformer's figures could show whether a house needs learning again. They miss moves, weather and temperatures, so each device has a checksum of what taught it on each day.
 
 The cost is about 300 bytes a device in each save, for a week of history: 15.6 KB for 20 homes, against 9.7. It ends when those hours are two weeks old. It was not measured on a large fleet.
 

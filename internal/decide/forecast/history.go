@@ -78,6 +78,7 @@ func (m *Models) LearnHistory(now protocol.Instant, histories []grid.History, ev
 
 // readDevices averages each device's history into hours, and adds the heaters to their crowd.
 func (p *past) readDevices(devices []device, c crowd) {
+	p.transformer.passOnImported(devices)
 	slots := p.transformer.slots
 	p.power, p.indoor = make([]series, len(slots)), make([]series, len(slots))
 	for i, slot := range slots {

@@ -1,32 +1,44 @@
 package forecast
 
 import (
+	"encoding/binary"
+	"hash/crc32"
+	"math"
+	"math/bits"
 	"slices"
 
+	"northmere.example/rebound/internal/model/grid"
 	"northmere.example/rebound/protocol"
 )
 
-// tally marks the hours from which histories have taught one device, so that none is learned twice.
+// tally is what histories have taught one device, by days of UTC, so that no hour is learned twice and a correction is noticed.
 type tally struct {
-	first int32   `wire:"1"`       // days since 1970
-	days  []int32 `wire:"3,delta"` // a bit for each hour
+	first int32       `wire:"1"` // days since 1970
+	days  []taughtDay `wire:"4,columns"`
+}
+
+type taughtDay struct {
+	hours int32  `wire:"1"` // a bit for each
+	check uint32 `wire:"2"` // the sum of their checksums
 }
 
 const talliedDays = 2*profileDays + 1
 
 func dayOf(start protocol.Minute) int32 { return int32(start / (60 * hoursPerDay)) }
 
-func (t *tally) hours(day int32) int32 {
+func (t *tally) on(day int32) taughtDay {
 	if i := int(day - t.first); i >= 0 && i < len(t.days) {
 		return t.days[i]
 	}
-	return 0
+	return taughtDay{}
 }
 
-func (t *tally) has(start protocol.Minute) bool { return t.hours(dayOf(start))&(1<<hourOf(start)) != 0 }
+func (t *tally) has(start protocol.Minute) bool {
+	return t.on(dayOf(start)).hours&(1<<hourOf(start)) != 0
+}
 
 // add forgets the days that are too long before the last to be learned from.
-func (t *tally) add(start protocol.Minute) {
+func (t *tally) add(start protocol.Minute, check uint32) {
 	day := dayOf(start)
 	if len(t.days) == 0 {
 		t.first = day
@@ -37,13 +49,42 @@ func (t *tally) add(start protocol.Minute) {
 		return
 	}
 	if first != t.first || int(last-first) >= len(t.days) {
-		days := make([]int32, last-first+1)
+		days := make([]taughtDay, last-first+1)
 		for i := range days {
-			days[i] = t.hours(first + int32(i))
+			days[i] = t.on(first + int32(i))
 		}
 		t.first, t.days = first, days
 	}
-	t.days[day-first] |= 1 << hourOf(start)
+	to := &t.days[day-first]
+	to.hours, to.check = to.hours|1<<hourOf(start), to.check+check
+}
+
+// correctedBy reports whether a history, of which again has the hours that were taught before, differs from what taught them.
+// Only days that it has whole can be compared. If it has none whole but a day's worth of hours, it is taken to differ.
+func (t *tally) correctedBy(again *tally) bool {
+	compared, hours := false, 0
+	for i, now := range again.days {
+		was := t.on(again.first + int32(i))
+		if hours += bits.OnesCount32(uint32(now.hours)); now.hours != 0 && now.hours == was.hours {
+			if compared = true; now.check != was.check {
+				return true
+			}
+		}
+	}
+	return !compared && hours >= hoursPerDay
+}
+
+// checksum stands for all that one hour of a history teaches the i'th of the transformer's devices.
+func (p *past) checksum(i, hour int, d *device) uint32 {
+	var indoor float32
+	if seen := p.indoor[i]; hour < len(seen.known) && seen.known[hour] {
+		indoor = seen.value[hour]
+	}
+	packed := make([]byte, 0, 20)
+	for _, figure := range []float32{float32(hourOf(p.minute(hour))), p.power[i].value[hour], indoor, p.air[hour].balance, d.nameplate.rated} {
+		packed = binary.LittleEndian.AppendUint32(packed, math.Float32bits(figure))
+	}
+	return crc32.Checksum(packed, crc32.IEEETable)
 }
 
 // importedDraws is what histories say that one device drew, in the hours that its transformer keeps.
@@ -53,7 +94,9 @@ type importedDraws struct {
 	from   protocol.Minute `wire:"2"`
 	steps  []int16         `wire:"3,delta"` // of importedWatts, or notKept
 	// estimated says that they are its share of sums that an earlier release kept.
-	estimated bool `wire:"4"`
+	estimated bool   `wire:"4"`
+	home      string `wire:"5"`
+	heats     bool   `wire:"6"`
 }
 
 const importedWatts = 25
@@ -88,13 +131,28 @@ func (t *transformer) importedOf(device string) *importedDraws {
 	return nil
 }
 
+// passOnImported gives the draws of a device that has been replaced to its successor, which does the same work.
+func (t *transformer) passOnImported(devices []device) {
+	for _, slot := range t.slots {
+		d := &devices[slot]
+		if t.importedOf(d.id) != nil {
+			continue
+		}
+		if i := slices.IndexFunc(t.imported, func(old importedDraws) bool {
+			return old.home == d.home && old.heats == d.plant.heats() && !slices.ContainsFunc(t.slots, func(s grid.Slot) bool { return devices[s].id == old.device })
+		}); i >= 0 {
+			t.imported[i].device = d.id
+		}
+	}
+}
+
 // keepImported keeps a device's draws for those of their hours that are kept.
-func (t *transformer) keepImported(device string, start protocol.Minute, power series) {
-	d := t.importedOf(device)
+func (t *transformer) keepImported(of *device, start protocol.Minute, power series) {
+	d := t.importedOf(of.id)
 	for hour := range power.hours {
 		if at := start + protocol.Minute(60*hour); t.kept.find(at) != nil {
 			if d == nil {
-				t.imported = append(t.imported, importedDraws{device: device})
+				t.imported = append(t.imported, importedDraws{device: of.id, home: of.home, heats: of.plant.heats()})
 				d = &t.imported[len(t.imported)-1]
 			}
 			d.set(at, power.value[hour])

@@ -26,12 +26,12 @@ func (p *past) teach(devices []device, now protocol.Minute, unused *intake.Refus
 	p.sharpenEstimates(devices)
 	sum := p.sumDevices(devices)
 	load := p.checkedLoad(sum, now, unused)
-	p.teachDevices(devices, sum.corrected)
+	p.teachDevices(devices)
 	t.meter.remember(p, load)
 	load.dropPowerCuts()
 	p.teachOther(load, sum)
 	for i, slot := range t.slots {
-		t.keepImported(devices[slot].id, p.start, p.power[i])
+		t.keepImported(&devices[slot], p.start, p.power[i])
 	}
 	t.forgetImported()
 	t.importedUntil = max(t.importedUntil, p.minute(len(p.air)))
@@ -43,8 +43,6 @@ type deviceSum struct {
 	rated []float32 // of the devices that draw includes
 	// imported marks the hours that are added up from histories, and not taken from what is kept.
 	imported []bool
-	// corrected says that hours which were imported before have other draws or other weather now.
-	corrected bool
 }
 
 // sumDevices adds to the devices that each hour has those that earlier histories had.
@@ -59,8 +57,6 @@ func (p *past) sumDevices(devices []device) deviceSum {
 		for hour := range n {
 			watts, known := earlier.at(p.minute(hour))
 			if hour < len(power.known) && power.known[hour] {
-				h := t.kept.find(p.minute(hour))
-				sum.corrected = sum.corrected || known && (importedSteps(watts) != importedSteps(power.value[hour]) || h != nil && h.draw != notKept && h.outdoor != keptDegrees(p.outdoor[hour]))
 				watts, known, draw.known[hour] = power.value[hour], true, true
 			}
 			if known {
@@ -130,16 +126,27 @@ func (m *Models) CheckHistory(now protocol.Instant, histories []grid.History) (u
 	return unused
 }
 
-// teachDevices teaches each device only the hours that are new to it, since a house's evidence adds up. If old ones
-// have been corrected, each house of which the history has enough hours starts again from it.
-func (p *past) teachDevices(devices []device, corrected bool) {
+// teachDevices teaches each device only the hours that are new to it, since a house's evidence adds up.
+// If the history corrects what taught a house, and has enough hours of it, the house starts again from it.
+func (p *past) teachDevices(devices []device) {
 	t, gains := p.transformer, make([]survey, len(p.air))
 	for i, slot := range t.slots {
 		d, power := &devices[slot], series{p.power[i].value, slices.Clone(p.power[i].known)}
-		again := corrected && len(slices.Collect(power.hours)) >= 2*hoursPerDay
-		for hour := range p.power[i].hours {
-			power.known[hour] = again || !d.given.has(p.minute(hour))
-			d.given.add(p.minute(hour))
+		hours := slices.Collect(power.hours)
+		var repeated tally
+		for _, hour := range hours {
+			if d.given.has(p.minute(hour)) {
+				repeated.add(p.minute(hour), p.checksum(i, hour, d))
+			}
+		}
+		again := len(hours) >= 2*hoursPerDay && d.given.correctedBy(&repeated)
+		if again {
+			d.given = tally{}
+		}
+		for _, hour := range hours {
+			if power.known[hour] = !d.given.has(p.minute(hour)); power.known[hour] {
+				d.given.add(p.minute(hour), p.checksum(i, hour, d))
+			}
 		}
 		switch {
 		case !slices.Contains(power.known, true):

@@ -171,3 +171,94 @@ func TestAVendorCorrectsWhatAnEarlierReleaseImported(t *testing.T) {
 	near(t, "the error in normal draws", normal, 0, 0.05)
 	near(t, "other load", float64(s.view().Other[40]), s.other, 500)
 }
+
+func TestAHouseIsLearnedAfreshFromAnyHistoryThatDiffersFromWhatTaughtIt(t *testing.T) {
+	scaled := func(h *grid.History, percent protocol.Watts, wanted func(hour int) bool) *grid.History {
+		return extract(h, 0, 20, func(hour int, draw protocol.Watts) protocol.Watts {
+			if !wanted(hour) {
+				return grid.Missing
+			}
+			return draw * percent / 100
+		})
+	}
+	all := func(int) bool { return true }
+	enrol := func(s *street, transformer string, rated protocol.Watts) {
+		for i := range s.homes {
+			s.SetDevice(grid.Slot(i), transformer, grid.Device{ID: fmt.Sprint("D", i), Home: fmt.Sprint("H", i), Kind: grid.Resistance, Rated: rated})
+		}
+	}
+	for name, mislead := range map[string]func(*street, *grid.History){
+		"homes that have moved": func(s *street, h *grid.History) {
+			s.SetTransformer(grid.Transformer{ID: "U", Feeder: "F", WeatherZone: "z", Limit: 80_000})
+			enrol(s, "U", heaterWatts)
+			wrong := scaled(h, 70, all)
+			wrong.Transformer = "U"
+			s.learn(wrong)
+			enrol(s, "T", heaterWatts)
+		},
+		"corrections by the day": func(s *street, h *grid.History) {
+			s.learn(scaled(h, 70, all))
+			for day := range 7 {
+				s.learn(scaled(h, 100, func(hour int) bool { return hour/hoursPerDay == day }))
+			}
+		},
+		"wrong weather": func(s *street, h *grid.History) {
+			s.SetWeather(grid.Weather{Zone: "z", Points: []grid.Temperature{{At: dawn, Outdoor: -1600}}})
+			s.learn(h)
+			s.enrol(s.Models)
+			s.learn(extract(h, 0, 10, func(_ int, draw protocol.Watts) protocol.Watts { return draw }))
+		},
+		"wrong temperatures": func(s *street, h *grid.History) {
+			s.run(2) // so that the setpoints are known
+			wrong := scaled(h, 100, all)
+			for i := range wrong.Devices {
+				wrong.Devices[i].Indoor = slices.Repeat([]protocol.CentiC{2600}, len(h.Load))
+			}
+			s.learn(wrong)
+		},
+		"a wrong rating": func(s *street, h *grid.History) {
+			enrol(s, "T", heaterWatts/4)
+			s.learn(h)
+			enrol(s, "T", heaterWatts)
+		},
+		"an earlier release's meters": func(s *street, h *grid.History) {
+			s.learn(&grid.History{Transformer: "T", Start: h.Start, Interval: h.Interval, Load: h.Load})
+			s.transformers["T"].tallied = false
+		},
+	} {
+		s := newStreet(20)
+		h := s.history()
+		mislead(s, h)
+		s.learn(h)
+		normal, _ := s.errors()
+		near(t, name+": the error in normal draws", normal, 0, 0.03)
+	}
+}
+
+func TestAReplacedDeviceStaysInItsTransformersSum(t *testing.T) {
+	s := newStreet(20)
+	h := s.history()
+	s.learn(h)
+	for i := range 10 {
+		s.RemoveDevice(grid.Slot(i))
+		s.SetDevice(grid.Slot(20+i), "T", grid.Device{ID: fmt.Sprint("new", i), Home: fmt.Sprint("H", i), Kind: grid.Resistance, Rated: heaterWatts})
+	}
+	s.learn(extract(h, 10, 20, func(_ int, draw protocol.Watts) protocol.Watts { return draw }))
+	near(t, "other load", float64(s.view().Other[40]), s.other, 400)
+}
+
+func TestARepeatOfBatteriesThatAnEarlierReleaseImportedChangesNothing(t *testing.T) {
+	s := newStreet(20)
+	h := s.history()
+	s.SetDevice(20, "T", grid.Device{ID: "B", Home: "H0", Kind: grid.Battery, Rated: 5000, Capacity: 13_000})
+	battery := grid.DeviceHistory{Device: "B", Power: slices.Repeat([]protocol.Watts{4000}, len(h.Load))}
+	for hour := range h.Load {
+		h.Load[hour] += 4000
+	}
+	h.Devices = append(h.Devices, battery)
+	s.learn(h)
+	tr := s.transformers["T"]
+	tr.tallied, tr.imported = false, nil
+	s.learn(&grid.History{Transformer: "T", Start: h.Start, Interval: h.Interval, Devices: []grid.DeviceHistory{battery}})
+	near(t, "other load", float64(s.view().Other[40]), s.other, 400)
+}

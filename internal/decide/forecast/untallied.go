@@ -30,9 +30,9 @@ func (t *transformer) startTallies(devices []device, now protocol.Instant) {
 		h := t.kept.find(start)
 		for _, slot := range t.slots {
 			d := &devices[slot]
-			if d.given.add(start); h != nil && h.draw != notKept && h.rated > 0 && needs > 0 {
+			if d.given.add(start, 0); h != nil && h.draw != notKept && h.rated > 0 && needs > 0 {
 				h.imported = true
-				t.keepImported(d.id, start, series{[]float32{watts(h.draw) * need(d) / needs}, []bool{true}})
+				t.keepImported(d, start, series{[]float32{watts(h.draw) * need(d) / needs}, []bool{true}})
 				t.importedOf(d.id).estimated = true
 			}
 		}
@@ -54,6 +54,9 @@ func (p *past) sharpenEstimates(devices []device) {
 		for _, hour := range hours {
 			draw, _ := d.at(p.minute(hour))
 			was, now = was+draw, now+power.value[hour]
+		}
+		if !devices[slot].plant.heats() { // it was given no share, so its file is taken for a repeat
+			was, now = 1, 1
 		}
 		if len(hours) == 0 && devices[slot].plant.heats() {
 			rest = d

@@ -43,6 +43,7 @@ func WireMessages() []wire.Message {
 		new(soundState),
 		new(surplus),
 		new(tally),
+		new(taughtDay),
 		new(timekeeping),
 		new(transformerMemory),
 		new(twin),
@@ -813,6 +814,12 @@ func (m *importedDraws) WriteWire(w *wire.Writer) {
 	if m.estimated {
 		w.Bool(4, bool(m.estimated))
 	}
+	if m.home != "" {
+		w.String(5, string(m.home))
+	}
+	if m.heats {
+		w.Bool(6, bool(m.heats))
+	}
 }
 
 // ReadWire is for package wire.
@@ -833,6 +840,10 @@ func (m *importedDraws) ReadWire(r *wire.Reader) {
 			}
 		case 4:
 			wire.ReadBool(r, &m.estimated)
+		case 5:
+			wire.ReadString(r, &m.home)
+		case 6:
+			wire.ReadBool(r, &m.heats)
 		default:
 			r.Skip()
 		}
@@ -845,6 +856,8 @@ func (m *importedDraws) ClearWire() {
 	wire.Zero(&m.from)
 	wire.Zero(&m.steps)
 	wire.Zero(&m.estimated)
+	wire.Zero(&m.home)
+	wire.Zero(&m.heats)
 }
 
 // WriteWire is for package wire.
@@ -2137,13 +2150,20 @@ func (m *tally) WriteWire(w *wire.Writer) {
 		w.Int(1, int64(m.first))
 	}
 	if len(m.days) > 0 {
-		at := w.Begin(3)
-		for i := range m.days {
-			step := m.days[i]
-			if i > 0 {
-				step -= m.days[i-1]
+		at := w.Begin(4)
+		{
+			at := w.Begin(1)
+			for i := range m.days {
+				w.PutInt(int64(m.days[i].hours))
 			}
-			w.PutInt(int64(step))
+			w.End(at)
+		}
+		{
+			at := w.Begin(2)
+			for i := range m.days {
+				w.PutUint(uint64(m.days[i].check))
+			}
+			w.End(at)
 		}
 		w.End(at)
 	}
@@ -2155,14 +2175,25 @@ func (m *tally) ReadWire(r *wire.Reader) {
 		switch r.Field() {
 		case 1:
 			wire.ReadInt(r, &m.first)
-		case 3:
-			rows := wire.Extend(&m.days, r.Packed(wire.Varint))
-			for i := range rows {
-				wire.ReadInt(r, &rows[i])
-				if i > 0 {
-					rows[i] += rows[i-1]
+		case 4:
+			end := r.Enter()
+			for r.More() {
+				switch r.Field() {
+				case 1:
+					rows := wire.Column(&m.days, r.Packed(wire.Varint))
+					for i := range rows {
+						wire.ReadInt(r, &rows[i].hours)
+					}
+				case 2:
+					rows := wire.Column(&m.days, r.Packed(wire.Varint))
+					for i := range rows {
+						wire.ReadUint(r, &rows[i].check)
+					}
+				default:
+					r.Skip()
 				}
 			}
+			r.Leave(end)
 		default:
 			r.Skip()
 		}
@@ -2173,6 +2204,36 @@ func (m *tally) ReadWire(r *wire.Reader) {
 func (m *tally) ClearWire() {
 	wire.Zero(&m.first)
 	wire.Zero(&m.days)
+}
+
+// WriteWire is for package wire.
+func (m *taughtDay) WriteWire(w *wire.Writer) {
+	if m.hours != 0 {
+		w.Int(1, int64(m.hours))
+	}
+	if m.check != 0 {
+		w.Uint(2, uint64(m.check))
+	}
+}
+
+// ReadWire is for package wire.
+func (m *taughtDay) ReadWire(r *wire.Reader) {
+	for r.More() {
+		switch r.Field() {
+		case 1:
+			wire.ReadInt(r, &m.hours)
+		case 2:
+			wire.ReadUint(r, &m.check)
+		default:
+			r.Skip()
+		}
+	}
+}
+
+// ClearWire is for package wire.
+func (m *taughtDay) ClearWire() {
+	wire.Zero(&m.hours)
+	wire.Zero(&m.check)
 }
 
 // WriteWire is for package wire.

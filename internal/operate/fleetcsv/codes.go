@@ -20,7 +20,7 @@ import (
 var errorCode = regexp.MustCompile(`^\D*$|^-?(9{3,}([.,](9+|0+))?|3276[78]|6553[45]|214748364[78]|429496729[45])$`)
 
 // plainCode matches those that are taken for codes even where they could be readings, as in a column of watts.
-var plainCode = regexp.MustCompile(`^(-9{4,}|9{5,}|-?(3276[78]|6553[45]))$`)
+var plainCode = regexp.MustCompile(`^(-9{4,}|9{5,}|-?(3276[78]|6553[45]))([.,]0+)?$`)
 
 // readingsPerWildValue is how many good readings a column needs for each wild value that is passed over.
 const readingsPerWildValue = 100
@@ -58,7 +58,7 @@ func (r *row) reading(column string, within bounds, factor float64) int32 {
 		return grid.Missing
 	}
 	count, faults := &m.wild, &m.wildFaults
-	if errorCode.MatchString(text) {
+	if errorCode.MatchString(text) || plainCode.MatchString(text) {
 		count, faults = &m.codes, &m.codeFaults
 	}
 	if *count++; len(*faults) < schema.MaxRowErrors {

@@ -274,7 +274,7 @@ func TestAUnitForAColumnThatTakesNoneIsRefused(t *testing.T) {
 
 func TestAnErrorCodeIsNoReadingEvenWhereItCouldBeOne(t *testing.T) {
 	file := []byte("transformer_id,interval_end,Load (W)\n")
-	for i, value := range []string{"16000", "-9999", "65535", "-32768", "99999", "9999", "-999"} {
+	for i, value := range []string{"16000", "-9999.0", "65535.00", "-32768", "99999", "9999", "-999"} {
 		file = fmt.Appendf(file, "t,%s,%s\n", time.Date(2027, 1, 1, i, 0, 0, 0, time.UTC).Format(time.RFC3339), value)
 	}
 	reader, err := read(fleetcsv.Files{schema.TableMeterHistory: file}, schema.ImportOptions{})
