@@ -4,15 +4,21 @@ One entry for each bug: who found it, how it showed, its cause, the fix and the 
 
 ## Open
 
+- [A preview with no ask showed less than an ask could get](available_is_less_than_an_ask_gets.md)
+- [After a derating in a freeze, batteries refill past the limit](batteries_refill_past_frozen_derating.md)
 - [A cancel in preheating frees homes more slowly than there is room for](cancel_before_start_holds_homes_longer.md)
 - [In deep cold the report for heavy houses is still too low on some seeds](cold_heavy_houses_underreported.md)
 - [After a cancel in a freeze, cold homes wait while warm neighbours hold turns](cold_homes_wait_behind_warm_ones.md)
+- [A history that was cut short by a wrong rating is not wholly mended by importing it again](corrected_rating_keeps_wrong_house.md)
+- [A derating held the last homes to their floors](derating_holds_homes_to_floor.md)
 - [First plans on tight transformers held homes to their floors](first_plans_hold_homes_at_floor.md)
+- [A transformer with a doubted heater can reach its limit in recovery](garbage_devices.md)
 - [Habits are an hour out for some days after the clocks change](habits_lag_clock_change.md)
 - [After a derating below their normal draw, homes come back in step](homes_return_in_step_after_deep_derating.md)
 - [Hours after many overrides in a freeze, homes overload their transformer](late_overload_after_overrides_in_a_freeze.md)
 - [Some scenarios still recover late, or above a limit](late_recoveries.md)
 - [Homes whose devices understate their draw recover a little late](low_watts_recovers_a_little_late.md)
+- [The row of a home that overrode while offline can miss what it drew by 1.4 kWh](offline_overriders_draw_misplaced.md)
 - [Heat pumps beside rooms with heavy walls recover a little late](preheated_rooms_recover_late.md)
 - [On some seeds the report is still 0.12 kW a home too high](report_off_on_some_seeds.md)
 - [rough-night fails its guards on some seeds](rough_night_fails_guards.md)
@@ -21,6 +27,7 @@ One entry for each bug: who found it, how it showed, its cause, the fix and the 
 - [A suspended event still cuts homes in touch beside many silent ones](suspended_event_cuts_beside_many_silent.md)
 - [After a restore, a device can be sent a later plan of a suspended event before its withdrawal](suspended_later_plan_sent_after_restore.md)
 - [A wind that rises in a deep cut is only partly found in heavy houses](wind_in_a_cut_hidden_by_walls.md)
+- [A meter's history at 2.5 times the true load is accepted with half of its devices](wrong_scale_passes_with_first_vendor.md)
 
 ## Fixed
 
@@ -30,7 +37,6 @@ One entry for each bug: who found it, how it showed, its cause, the fix and the 
 - [An acknowledged alarm stayed so when it got worse](acknowledged_alarm_gets_worse.md)
 - [Callers with no token could kill a server by asking for gzip](anonymous_gzip_readers_kill.md)
 - [Callers with no token could kill a server over HTTP/2](anonymous_http2_kills.md)
-- [A preview with no ask showed less than an ask could get](available_is_less_than_an_ask_gets.md)
 - [A backup replaced the named pipe that it was to go through](backup_replaces_named_pipe.md)
 - [A bank lost its weakest unit's limit](bank_loses_weakest_limit.md)
 - [Batteries that may export could overload their transformer backwards](batteries_export_past_the_limit.md)
@@ -89,17 +95,19 @@ One entry for each bug: who found it, how it showed, its cause, the fix and the 
 - [A home’s story hid the plan that held it](console_story_hides_the_holding_plan.md)
 - [An unknown scope in the address planned for the whole fleet](console_unknown_scope_is_whole_fleet.md)
 - [A corrected meter reading was counted as used and not shown](corrected_reading_not_shown.md)
+- [A correction of indoor temperatures alone changed nothing](corrected_temperatures_are_ignored.md)
 - [A correction of hours that were learned live counted its devices twice](correction_counts_live_hours_twice.md)
 - [Wall clocks that crept took the cluster's time with them](creeping_clocks_move_time.md)
 - [A console whose server was cut off linked to no other](cut_off_console_links_to_nobody.md)
 - [A server that was cut off denied a confirmed freeze](cut_off_server_denies_freeze.md)
 - [A server that was cut off gave a removed admin new credentials](cut_off_server_obeys_removed_admin.md)
+- [After a correction by daily files, the houses could no longer be corrected](daily_corrections_never_reach_houses.md)
 - [One bad bit in the write-ahead log dropped the changes after it](damaged_log_drops_changes_unseen.md)
+- [After a full restart, one offline feeder delayed every call and had it scaled down](dark_feeder_holds_up_calls_after_restart.md)
 - [A dead connection for entries was never opened again](dead_log_connection_unseen.md)
 - [The ledger charged no backup strips in deep cold, and believed any normal draw](deep_cold_hides_strips.md)
 - [A derating took back no turn from homes that had moved in](derate_after_move_ignored.md)
 - [A derating after a restore took back no turn](derate_after_restore_ignored.md)
-- [A derating held the last homes to their floors](derating_holds_homes_to_floor.md)
 - [A server at another's old address passed its envelopes to itself without end](detour_loops_at_reused_address.md)
 - [A device's row with another home was counted as unchanged](device_row_with_other_home_ignored.md)
 - [A device that gave no time could ignore its plans](device_without_time_may_ignore_plans.md)
@@ -111,6 +119,7 @@ One entry for each bug: who found it, how it showed, its cause, the fix and the 
 - [Hours that end at :59 were paired with the wrong devices' hours](end_minute_59_shifts_history.md)
 - [In a column of watts, -9999 was learned as a reading](error_code_in_watts_is_a_reading.md)
 - [One error code had a whole history refused](error_code_refuses_history.md)
+- [In a column of watts, -9999.0 was learned as a reading](error_code_with_decimals_is_a_reading.md)
 - [An event's counts vanished after two weeks](event_counts_vanish_after_two_weeks.md)
 - [An export waited for ever on a server that stood still](export_hangs_on_stalled_server.md)
 - [A battery in a home that exports was reported as drawing hundreds of kW](exporting_homes_battery_taken_to_charge.md)
@@ -127,6 +136,7 @@ One entry for each bug: who found it, how it showed, its cause, the fix and the 
 - [A failover lost meter readings, and did not list them](failover_loses_meter_unlisted.md)
 - [A failover lost an override from the settlement](failover_loses_override_in_settlement.md)
 - [A failover paged an alarm for every meter](failover_pages_false_alarms.md)
+- [After a failover or a silence, a heater that had stopped was paid after all](failover_pays_stopped_heater.md)
 - [A failover unmarked a release](failover_unmarks_release.md)
 - [The fallback cut a compressor's run short](fallback_cuts_minimum_run.md)
 - [Plans that came back after a restore all showed as at risk](false_at_risk_after_restore.md)
@@ -162,6 +172,7 @@ One entry for each bug: who found it, how it showed, its cause, the fix and the 
 - [In a freeze, a derating never reached batteries that export](frozen_derating_leaves_exports.md)
 - [In a freeze, a dry run left out transformers that its event held](frozen_dry_run_misses_transformer.md)
 - [In a freeze, a passing rise in other load took the night's turns for good](frozen_surge_takes_turns_for_good.md)
+- [In a freeze, turns that a derating took were not given back before a later cut](frozen_turns_not_returned_between_cuts.md)
 - [A cluster of 15 could not replace a disk](full_cluster_cannot_replace_disk.md)
 - [A store with no room for a plan raised no fault](full_storage_raises_no_fault.md)
 - [A silent inverter under a part cap was booked as off](gap_takes_part_cap_for_hold.md)
@@ -172,6 +183,7 @@ One entry for each bug: who found it, how it showed, its cause, the fix and the 
 - [A cut that was half withdrawn read as done](half_withdrawn_cut_reads_zero.md)
 - [A forced gate that lost nothing kept an admitted event from being armed](harmless_force_drops_promised_event.md)
 - [A header was matched by its unit, and then read in another](header_unit_matched_then_ignored.md)
+- [A heater that ran until its plan stopped it lost its credit if it was then switched off](heater_stopped_after_cut_unpaid.md)
 - [Blank readings were counted as used](history_counts_unused_readings.md)
 - [A home named Total Care 12 was skipped as a summary](home_named_like_a_total_is_skipped.md)
 - [A home was read with its old opt-outs and its new version](home_read_old_value_new_version.md)
@@ -222,6 +234,7 @@ One entry for each bug: who found it, how it showed, its cause, the fix and the 
 - [A missing marker file made a start delete every table](missing_marker_erases_store.md)
 - [Homes that moved to a renamed feeder were promised twice](move_after_rename_promises_twice.md)
 - [A move in a freeze lost a home's row](move_in_freeze_loses_settlement.md)
+- [A corrected history did not reach homes that had moved](move_voids_correction.md)
 - [A cancel did little for homes that had moved out of scope](moved_home_cancel_does_little.md)
 - [A home that moved before the cut lost its row](moved_home_loses_its_row.md)
 - [A moved home was unpaid beside another event](moved_home_unpaid_beside_other_event.md)
@@ -346,6 +359,7 @@ One entry for each bug: who found it, how it showed, its cause, the fix and the 
 - [The repeat of a confirmed derating got 409](repeated_derate_is_refused.md)
 - [The repeat of a reset handed out a later password](repeated_reset_gives_next_password.md)
 - [A replaced thermostat was paid twice](replaced_device_paid_twice.md)
+- [After devices were replaced, a repeat of their neighbours' history dropped them from the sum](replacement_lets_repeat_erase_others.md)
 - [A crash during a replacement at a new address shut the gate for good](replacement_stalls_on_a_crash.md)
 - [With no server up through two cuts, the second is reported 0.15 kW a home low](report_guesses_across_long_outage.md)
 - [The report was about 0.1 kW a home low for heavy houses after sunset](report_lags_heavy_houses_at_sunset.md)
@@ -411,6 +425,7 @@ One entry for each bug: who found it, how it showed, its cause, the fix and the 
 - [A slow import brought back a replaced battery](slow_import_undoes_replacement.md)
 - [Medical homes on slow links declined every withdrawal](slow_link_keeps_medical_home_held.md)
 - [Exports that nobody read killed a server](slow_record_readers_kill.md)
+- [An alarm that the receiver was slow to refuse held up the others for minutes](slow_refusal_holds_up_alarms.md)
 - [An ask of 4 kW held 200 homes](small_ask_holds_many_homes.md)
 - [In a freeze, a small cancel broke another event's promise](small_cancel_breaks_other_promise.md)
 - [A small correction dropped a whole history that was on its way](small_correction_drops_whole_history.md)
@@ -454,13 +469,16 @@ One entry for each bug: who found it, how it showed, its cause, the fix and the 
 - [After an upgrade, a cancel missed homes that had moved to another shard](upgrade_cancel_misses_moved_home.md)
 - [Final settlement rows changed when data of format 1 or 2 was upgraded](upgrade_changes_final_settlement.md)
 - [After an upgrade from before 83ba994, an event counted a moved home twice](upgrade_counts_moved_home_twice.md)
+- [After an upgrade, a repeat of batteries' history counted them twice](upgrade_counts_repeated_batteries_twice.md)
 - [A derating after an upgrade changed no plan](upgrade_derating_not_withdrawn.md)
 - [An upgrade took the credit from homes that were still silent](upgrade_drops_silent_homes_credit.md)
 - [An upgrade forgot a cancel that had yet to reach the plans](upgrade_forgets_cancel_in_freeze.md)
 - [An upgrade forgot that a restore may have lost plans](upgrade_forgets_recent_restore.md)
 - [An upgrade from 83ba994 unmarked homes that had just been released](upgrade_from_83ba994_unmarks_release.md)
 - [The gate could not be forced when a server was lost in an upgrade](upgrade_gate_cannot_be_forced.md)
+- [After an upgrade, the devices' first history taught the houses nothing](upgrade_ignores_first_device_history.md)
 - [An upgrade turned imported opt-outs into operators' own](upgrade_pins_imported_opt_outs.md)
+- [A call whose scope repeats a name got 409 when it was retried across an upgrade](upgrade_refuses_retry_with_repeated_scope.md)
 - [The upgrade test's own proxy cut an answer short](upgrade_test_proxy_cuts_answer.md)
 - [An upgrade unmarked residents' overrides if the cut ended meanwhile](upgrade_unmarks_override.md)
 - [An upgrade forgot which homes had been released](upgrade_unmarks_release.md)
@@ -468,6 +486,7 @@ One entry for each bug: who found it, how it showed, its cause, the fix and the 
 - [A viewer could void an operator's console link](viewer_voids_console_links.md)
 - [A promise ignored a forecast that had turned warmer](warmer_forecast_ignored_in_promise.md)
 - [Two neighbours were each sent 60 plans while a restart slot waited](waves_trade_a_turn_back_and_forth.md)
+- [After the weather was corrected, only the first vendor's houses were learned afresh](weather_correction_skips_second_vendor.md)
 - [One weather point in the year 6053 stopped every server for good](weather_date_crashes_all_for_good.md)
 - [Late weather was refused though no later feed had its hours](weather_for_other_hours_refused.md)
 - [A weather file with a zone in each row killed a server](weather_import_exhausts_memory.md)
