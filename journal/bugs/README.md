@@ -15,6 +15,7 @@ One entry for each bug: who found it, how it showed, its cause, the fix and the 
 - [A transformer with a doubted heater can reach its limit in recovery](garbage_devices.md)
 - [Habits are an hour out for some days after the clocks change](habits_lag_clock_change.md)
 - [After a derating below their normal draw, homes come back in step](homes_return_in_step_after_deep_derating.md)
+- [A transformer with thousands of homes makes no offer in time](huge_transformer_gets_no_offer.md)
 - [Hours after many overrides in a freeze, homes overload their transformer](late_overload_after_overrides_in_a_freeze.md)
 - [Some scenarios still recover late, or above a limit](late_recoveries.md)
 - [Homes whose devices understate their draw recover a little late](low_watts_recovers_a_little_late.md)
