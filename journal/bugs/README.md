@@ -27,6 +27,7 @@ One entry for each bug: who found it, how it showed, its cause, the fix and the 
 - [A feeder of single-speed heat pumps passes its no-event peak soon after a cut](strips_rebound_soon_after_cut.md)
 - [A suspended event still cuts homes in touch beside many silent ones](suspended_event_cuts_beside_many_silent.md)
 - [After a restore, a device can be sent a later plan of a suspended event before its withdrawal](suspended_later_plan_sent_after_restore.md)
+- [Heaters that are off at the unit take turns, and their neighbours go cold](switched_off_heaters_take_neighbours_turns.md)
 - [A wind that rises in a deep cut is only partly found in heavy houses](wind_in_a_cut_hidden_by_walls.md)
 - [A meter's history at 2.5 times the true load is accepted with half of its devices](wrong_scale_passes_with_first_vendor.md)
 
@@ -443,7 +444,6 @@ One entry for each bug: who found it, how it showed, its cause, the fix and the 
 - [After a reconnect surge, silent homes were promised](surge_promises_silent_homes.md)
 - [An event that a restore had suspended still cut homes beside silent ones](suspended_event_still_cuts.md)
 - [A restored cluster sent the plan of a suspended event to a device that never had it](suspended_plan_sent_after_restore.md)
-- [Heaters that were off at the unit got turns of up to 12 kW, and their neighbours went cold](switched_off_heaters_take_neighbours_turns.md)
 - [The test of what an ask gets raced a wave of overrides](test_of_asks_raced_overrides.md)
 - [The test of retries failed whenever its drain moved the control group's leader](test_of_retries_forbade_a_new_leader.md)
 - [3.500 W was read as 3.5 W in a file with tabs](thousands_point_read_as_decimal.md)

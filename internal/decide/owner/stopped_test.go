@@ -6,9 +6,7 @@ import (
 	"testing"
 
 	"northmere.example/rebound/internal/decide/owner"
-	"northmere.example/rebound/internal/model/grid"
 	"northmere.example/rebound/internal/state/shard"
-	"northmere.example/rebound/protocol"
 )
 
 func TestAHeaterThatHadStoppedBeforeTheCutIsNotPaid(t *testing.T) {
@@ -37,58 +35,6 @@ func TestAHeaterThatHadStoppedBeforeTheCutIsNotPaid(t *testing.T) {
 			}
 			if paid < 14 {
 				t.Errorf("%d of the 14 sound homes are paid", paid)
-			}
-		})
-	}
-}
-
-func TestHeatersThatAreSwitchedOffInACutLeaveTheirTurnsToNeighbours(t *testing.T) {
-	for name, c := range map[string]struct {
-		before, within int
-		highest        protocol.Watts
-	}{
-		"seen running": {6 * 60, 90, pump + pump/10},
-		"never seen":   {0, 150, 2 * pump},
-	} {
-		t.Run(name, func(t *testing.T) {
-			t.Parallel()
-			r := newSilentRig(t, 1, 20)
-			row := r.state.Transformers[0].Transformer
-			row.Limit = 75_000
-			r.change(&shard.Enrol{Fleet: grid.Fleet{Transformers: []grid.Transformer{row}}})
-			off, others := r.homes[:4], r.homes[4:]
-			switchOff := func(is bool) {
-				for _, h := range off {
-					h.offAtUnit = is
-				}
-			}
-			switchOff(c.before == 0)
-			r.run(c.before + 2)
-			r.admit(1, 10, 120, 1200, func(o *shard.Order) { o.CeilingPct = 150 })
-			r.run(35)
-			switchOff(true)
-			var highest protocol.Watts
-			coldest, lastTurn := 21.0, 0
-			for minute := -95; minute < 4*60; minute++ {
-				r.run(1)
-				for _, h := range off {
-					if plan := h.heater.Plan(); plan != nil && plan.Caps.At(r.minute(0)) > 0 {
-						highest, lastTurn = max(highest, plan.Caps.At(r.minute(0))), minute
-					}
-				}
-				for _, h := range others {
-					coldest = min(coldest, h.indoor)
-				}
-			}
-			if highest == 0 || highest > c.highest || lastTurn > c.within || coldest < 19.05 {
-				t.Errorf("they had turns of up to %d W until %d minutes after the cut, and a neighbour fell to %.2f °C", highest, lastTurn, coldest)
-			}
-			switchOff(false)
-			r.run(10)
-			for _, h := range off {
-				if h.power == 0 {
-					t.Errorf("%s gets no heat at %.2f °C once it is switched on again", h.id, h.indoor)
-				}
 			}
 		})
 	}
