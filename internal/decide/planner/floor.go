@@ -73,14 +73,19 @@ func (r *round) chilled(s *site) (units []*allocate.Unit) {
 
 // spareUnbooked leaves out the homes whose first plans could not be booked and stay warm, and counts them.
 func (s *site) spareUnbooked(grants []ledger.Grant, left []compile.Wish) (count int) {
-	for i, m := range s.members {
-		wished := slices.ContainsFunc(left, func(w compile.Wish) bool { return w.Account == m.account })
-		if wished && m.plan == nil && s.Units[i].Felt && !slices.ContainsFunc(grants, func(g ledger.Grant) bool { return g.Account == m.account }) {
-			s.Units[i].Spare()
-			count++
-		}
+	for _, w := range s.unbooked(grants, left) {
+		s.Units[s.unitOf[w.Account]].Spare()
+		count++
 	}
 	return count
+}
+
+// unbooked returns those of some wishes that are newcomers', and got none of some grants, which are in order of account.
+func (s *site) unbooked(grants []ledger.Grant, wishes []compile.Wish) []compile.Wish {
+	return slices.DeleteFunc(s.newcomers(wishes), func(w compile.Wish) bool {
+		_, granted := slices.BinarySearchFunc(grants, w.Account, func(g ledger.Grant, account int) int { return g.Account - account })
+		return granted
+	})
 }
 
 // harms reports whether a unit is better off with the plan that it has, or with none, than with its ideal.
@@ -88,7 +93,7 @@ func (r *round) harms(u *allocate.Unit) bool { return !u.Excluded && r.Chills(u,
 
 // isNewcomer reports whether a wish is for a heater that has no plan.
 func (s *site) isNewcomer(w compile.Wish) bool {
-	i := slices.IndexFunc(s.members, func(m member) bool { return m.account == w.Account })
+	i := s.unitOf[w.Account]
 	return s.members[i].plan == nil && s.Units[i].Felt
 }
 

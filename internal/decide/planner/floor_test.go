@@ -74,3 +74,17 @@ func TestOnATightStreetNoAskGetsLessThanASmallerOrALargerCould(t *testing.T) {
 		}
 	}
 }
+
+func TestATransformerWithHundredsOfHomesCutsAndRecovers(t *testing.T) {
+	const homes = 300
+	s := buildStreetOf(t, 1, homes, homes*3500, 10)
+	s.runUntil(evening)
+	order := s.order(10, 120, 1000)
+	firm := s.call(order).Firm / homes
+	s.runUntil(evening + 18*60)
+	if low, _ := s.cuts(order.Start, order.End); firm < 500 || low < float64(firm) {
+		t.Errorf("%d W a home are promised, and %.0f W given", firm, low)
+	}
+	s.wantSafe()
+	s.wantRecovered()
+}

@@ -16,7 +16,6 @@ import (
 	"northmere.example/rebound/internal/decide/planner/compile"
 	"northmere.example/rebound/internal/decide/planner/constraint"
 	"northmere.example/rebound/internal/model/grid"
-	"northmere.example/rebound/internal/state/ledger"
 	"northmere.example/rebound/protocol"
 )
 
@@ -71,11 +70,29 @@ type notes struct {
 	// left holds the wishes that the ledger had no room for.
 	left  []compile.Wish
 	waves int
-	// passedOver lists the devices that the last round could have given a plan, and had no use for.
+	// passedOver lists the devices that the last round could have given a plan, and had no use for, in rising order.
 	passedOver []grid.Slot
 	// limit and overrides are as they were when it was last simulated.
 	limit     protocol.Watts
 	overrides int
+}
+
+func (n *notes) passOver(slot grid.Slot) {
+	i, _ := slices.BinarySearch(n.passedOver, slot)
+	n.passedOver = slices.Insert(n.passedOver, i, slot)
+}
+
+func (n *notes) hasPassedOver(slot grid.Slot) bool {
+	_, found := slices.BinarySearch(n.passedOver, slot)
+	return found
+}
+
+func bySlot(wishes []compile.Wish) map[grid.Slot]*compile.Wish {
+	found := make(map[grid.Slot]*compile.Wish, len(wishes))
+	for i := range wishes {
+		found[wishes[i].Slot] = &wishes[i]
+	}
+	return found
 }
 
 // Touch says that something has changed at a transformer: a plan was
@@ -216,7 +233,7 @@ func (p *Planner) propose(proposals []Proposal, r *round, s *site, all bool) []P
 	n.passedOver, n.crowded = n.passedOver[:0], false
 	for i, m := range s.members {
 		if u := &s.Units[i]; u.Spared() || u.Movable && (!s.planned(i) || m.stale && r.harms(u)) {
-			n.passedOver = append(n.passedOver, s.view.Ledger.Accounts[m.account].Slot)
+			n.passOver(s.view.Ledger.Accounts[m.account].Slot)
 		}
 	}
 	fell := s.headroomFell(r.now.Minute())
@@ -238,17 +255,16 @@ func (p *Planner) propose(proposals []Proposal, r *round, s *site, all bool) []P
 		}
 	}
 	// A newcomer that has no safe plan yet waits for a wave, since another round would do no better.
-	for _, w := range s.newcomers(left) {
-		if !slices.ContainsFunc(proposal.Booking.Grants, func(g ledger.Grant) bool { return g.Account == w.Account }) {
-			n.passedOver = append(n.passedOver, w.Slot)
-		}
+	for _, w := range s.unbooked(proposal.Booking.Grants, left) {
+		n.passOver(w.Slot)
 	}
 	if all {
 		n.replanned, n.left = r.now, nil
 	}
-	n.left = slices.DeleteFunc(n.left, func(old compile.Wish) bool {
-		return slices.ContainsFunc(wishes, func(w compile.Wish) bool { return w.Slot == old.Slot })
-	})
+	if len(n.left) > 0 {
+		replaced := bySlot(wishes)
+		n.left = slices.DeleteFunc(n.left, func(old compile.Wish) bool { return replaced[old.Slot] != nil })
+	}
 	if n.left = append(n.left, left...); len(left) > 0 {
 		n.waves = 1
 	}

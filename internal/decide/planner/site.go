@@ -31,6 +31,8 @@ type site struct {
 	served
 	// members has an entry for each of Units.
 	members []member
+	// unitOf has, for each account with a unit, its place among them.
+	unitOf []int
 }
 
 // load reads the transformer at a position into s. It reports false if there is no forecast for it.
@@ -53,8 +55,10 @@ func (r *round) load(s *site, position int) bool {
 	normal, now := s.normal(), r.now.Minute()
 	s.view.Ledger = s.view.Ledger.Drawing(s.running(), now)
 	s.Ceiling = measure.KW(s.view.Ledger.Ceiling(&s.Headroom, normal, now))
+	s.unitOf = slices.Grow(s.unitOf[:0], len(normal))[:len(normal)]
 	for i := range s.members {
 		account := s.members[i].account
+		s.unitOf[account] = i
 		s.Units[i].FirstDebt = s.view.Ledger.Accounts[account].Debt(normal[account], now)
 	}
 	return true

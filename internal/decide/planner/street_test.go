@@ -86,6 +86,10 @@ func newStreet(t testing.TB, transformers int, limit protocol.Watts, batteryEver
 }
 
 func buildStreet(t testing.TB, transformers int, limit protocol.Watts, batteryEvery int, habits ...func(*testHome)) *street {
+	return buildStreetOf(t, transformers, 20, limit, batteryEvery, habits...)
+}
+
+func buildStreetOf(t testing.TB, transformers, homes int, limit protocol.Watts, batteryEvery int, habits ...func(*testHome)) *street {
 	s := &street{t: t, now: evening - 2*24*60, models: forecast.New(), held: map[grid.Slot]*protocol.Plan{}}
 	s.models.SetWeather(grid.Weather{Zone: "zone", Points: []grid.Temperature{{At: s.now, Outdoor: outdoors * 100}}})
 	random := rand.New(rand.NewPCG(1, 2))
@@ -101,7 +105,7 @@ func buildStreet(t testing.TB, transformers int, limit protocol.Watts, batteryEv
 			slot++
 			return testDevice{nameplate: &row, account: len(tr.ledger.Accounts) - 1}
 		}
-		for j := range 20 {
+		for j := range homes {
 			home := &testHome{
 				enrolment: grid.Home{ID: fmt.Sprint("h", i, "-", j), Transformer: tr.id, FloorBelow: 250},
 				loss:      0.08 + 0.06*random.Float64(), capacity: 4 + 6*random.Float64(),
@@ -120,7 +124,7 @@ func buildStreet(t testing.TB, transformers int, limit protocol.Watts, batteryEv
 	return s
 }
 
-func (s *street) homes() int { return 20 * len(s.transformers) }
+func (s *street) homes() int { return len(s.transformers[0].homes) * len(s.transformers) }
 
 func (s *street) Len() int { return len(s.transformers) }
 

@@ -1,8 +1,6 @@
 package planner
 
 import (
-	"slices"
-
 	"northmere.example/rebound/internal/decide/planner/allocate"
 	"northmere.example/rebound/internal/decide/planner/compile"
 	"northmere.example/rebound/internal/decide/planner/constraint"
@@ -95,14 +93,14 @@ func (p *Planner) wave(now protocol.Instant, position int) (proposal Proposal, s
 // sortLeft divides the leftover wishes into those whose devices can take a plan now, and those that
 // must wait. It drops any whose device has gone, or whose home has been excluded or released since.
 func (p *Planner) sortLeft(now protocol.Minute, position int) (ready, waiting []compile.Wish) {
-	left, served := p.notes[position].left, servedBy(p.orders, position, now)
+	left, served := bySlot(p.notes[position].left), servedBy(p.orders, position, now)
 	for home, d := range p.view.devices {
 		account := &p.view.Ledger.Accounts[d.Account]
-		i := slices.IndexFunc(left, func(w compile.Wish) bool { return w.Slot == account.Slot })
-		if i < 0 || served.outdates(left[i].Plan, home.Enrolment, d, now+constraint.Lead) || d.overriding(now) && left[i].Plan.CutEnd != 0 {
+		wish := left[account.Slot]
+		if wish == nil || served.outdates(wish.Plan, home.Enrolment, d, now+constraint.Lead) || d.overriding(now) && wish.Plan.CutEnd != 0 {
 			continue
 		}
-		w := left[i]
+		w := *wish
 		if w.Account = d.Account; account.Pending() == 0 && d.reachable(account, now) && (!w.Follows || !p.view.unsettled()) {
 			ready = append(ready, w)
 		} else {
@@ -118,7 +116,7 @@ func (p *Planner) newcomers(now protocol.Minute, position int) (count int) {
 	for home, d := range p.view.devices {
 		account := &p.view.Ledger.Accounts[d.Account]
 		if d.reachable(account, now) && served.outdates(compile.Expected(account, now), home.Enrolment, d, now+constraint.Lead) &&
-			!slices.Contains(p.notes[position].passedOver, account.Slot) {
+			!p.notes[position].hasPassedOver(account.Slot) {
 			count++
 		}
 	}

@@ -43,14 +43,14 @@ func (x *Section) noteRhythm(u *Unit, k int, elapsed float32) {
 
 // fallsInStep reports whether a unit that left so many hours in, in step k, would come back together with too many others:
 // so many that its neighbours draw a turn more than their mean, or that the section passes its ceiling.
-func (x *Section) fallsInStep(s *Site, u *Unit, k int, elapsed float32) bool {
+func (x *Section) fallsInStep(s *Site, neighbours circle, u *Unit, k int, elapsed float32) bool {
 	own := u.rhythmFrom(k, elapsed)
 	if own.pace == 0 {
 		return false
 	}
 	var crowd float32
-	for other := range s.units {
-		crowd += other.rhythm.at(own.middle)
+	for i := range neighbours {
+		crowd += neighbours[i].rhythm.at(own.middle)
 	}
 	if crowd > u.Full || x.Local || s.starved {
 		return crowd > u.Full

@@ -26,6 +26,8 @@ const (
 	// A section is pressed if over pressedShare of its homes are cold on starving sites, within lastChance of the due time.
 	pressedShare = 0.05
 	lastChance   = 60
+	// nextOffset is how far apart the offsets of a site's circles are.
+	nextOffset = 0.618
 )
 
 // releaseUnits ends, with step k, the plans of a few units that have caught up.
@@ -47,18 +49,21 @@ func (x *Section) releaseUnits(s *Site, k int) {
 	}
 	// One that has just had a turn is known to fit.
 	end := step.Elapsed + step.Hours
-	ready := func(u *Unit) bool {
-		return u.deciding && u.Lack < caughtUp+overdue && (u.On || u.Lack < -holdSwing) && !x.fallsInStep(s, u, k, end)
-	}
-	for s.releases += float32(felt) * step.Hours / measure.Hours(constraint.LeavingTime); s.releases >= 1; s.releases-- {
-		fullest := s.fullest(true, ready)
-		if fullest == nil {
-			s.releases = 1
-			return
+	s.releases += float32(felt) * step.Hours / measure.Hours(constraint.LeavingTime)
+	for before := s.releases + 1; 1 <= s.releases && s.releases < before; {
+		before = s.releases
+		for c := range s.circles() {
+			fullest := c.fullest(true, func(u *Unit) bool {
+				return s.releases >= 1 && u.deciding && u.Lack < caughtUp+overdue && (u.On || u.Lack < -holdSwing) && !x.fallsInStep(s, c, u, k, end)
+			})
+			if fullest != nil {
+				x.noteRhythm(fullest, k, end)
+				fullest.release()
+				s.releases--
+			}
 		}
-		x.noteRhythm(fullest, k, end)
-		fullest.release()
 	}
+	s.releases = min(s.releases, 1)
 }
 
 // done reports whether a unit should leave after step k without waiting for its neighbours.
@@ -75,16 +80,6 @@ func (u *Unit) done(k int, cutting, ahead bool) bool {
 	return u.Lack < refilled && u.Unsure <= 0
 }
 
-// fullest returns the fullest of a site's held units, felt or not, that pass a test, or nil.
-func (s *Site) fullest(felt bool, test func(*Unit) bool) (fullest *Unit) {
-	for u := range s.units {
-		if u.held && u.Felt == felt && test(u) && (fullest == nil || u.Lack < fullest.Lack) {
-			fullest = u
-		}
-	}
-	return fullest
-}
-
 // left returns the share of the time for leaving that remains in step k. It is above 1 before that time.
 func (x *Section) left(k int) float32 {
 	return float32(x.Deadline-x.Steps[k].Middle()) / float32(constraint.LeavingTime)
@@ -97,25 +92,34 @@ func (x *Section) meetDeadline(s *Site, k int) {
 	if left >= 1 || x.Steps[k].Ahead() {
 		return
 	}
-	for _, felt := range [...]bool{true, false} {
-		var all, held int
-		for u := range s.units {
-			if u.Felt == felt {
-				if all++; u.held && u.Movable {
-					held++
-				}
+	offset := s.Offset
+	for c := range s.circles() {
+		x.keepOnly(s, c, k, true, left, offset)
+		x.keepOnly(s, c, k, false, 2*left, offset) // batteries charge at full power once they are free, so they wait as long as they can
+		if offset += nextOffset; offset >= 1 {
+			offset--
+		}
+	}
+}
+
+// keepOnly frees a circle's units, felt or not, as step k begins, until no more than a share of them is held. The offset rounds that.
+func (x *Section) keepOnly(s *Site, c circle, k int, felt bool, share, offset float32) {
+	var all, held int
+	for i := range c {
+		if u := &c[i]; u.Felt == felt {
+			if all++; u.held && u.Movable {
+				held++
 			}
 		}
-		for kept := int(float32(all)*max(0, left) + s.Offset); held > kept; held-- {
-			elapsed := x.Steps[k].Elapsed
-			next := s.fullest(felt, func(u *Unit) bool { return u.Movable && !x.fallsInStep(s, u, k, elapsed) })
-			if next == nil {
-				next = s.fullest(felt, func(u *Unit) bool { return u.Movable })
-			}
-			x.noteRhythm(next, k, elapsed)
-			next.release()
+	}
+	elapsed := x.Steps[k].Elapsed
+	for kept := int(float32(all)*max(0, share) + offset); held > kept; held-- {
+		next := c.fullest(felt, func(u *Unit) bool { return u.Movable && !x.fallsInStep(s, c, u, k, elapsed) })
+		if next == nil {
+			next = c.fullest(felt, func(u *Unit) bool { return u.Movable })
 		}
-		left *= 2 // batteries charge at full power once they are free, so they wait as long as they can
+		x.noteRhythm(next, k, elapsed)
+		next.release()
 	}
 }
 
@@ -158,7 +162,7 @@ func (x *Section) overdue(s *Site, step *constraint.Step) float32 {
 		return 0
 	}
 	hold := shortestHold + 2*(c.End-c.Start)
-	if s.fullest(false, func(u *Unit) bool { return u.Lack > refilled }) != nil {
+	if s.holds(false, func(u *Unit) bool { return u.Lack > refilled }) {
 		hold *= 2
 	}
 	return max(0, measure.Hours(step.From-c.End-min(hold, debtTime)))
@@ -173,7 +177,7 @@ func (x *Section) starves(s *Site, k int) bool {
 	var owed, variance float32
 	// Where a home is very cold or time is short, turns must be sure to repay them. A cut is sized without counting on that, which leaves room for error.
 	kept, lost := float32(coldestKept), float32(0)
-	if x.mode != Sizing && (step.From >= step.Cut.Due-lastChance || s.fullest(true, func(u *Unit) bool { return u.Debt(k) > veryCold }) != nil) {
+	if x.mode != Sizing && (step.From >= step.Cut.Due-lastChance || s.holds(true, func(u *Unit) bool { return u.Debt(k) > veryCold })) {
 		kept, lost = caughtUp, lostTurns
 	}
 	for u := range s.units {

@@ -75,7 +75,7 @@ func (x *Section) setRoom(s *Site, k int, use *usage) {
 		// Those that have been let go can no longer be steered, so their swing is kept in hand.
 		// Batteries come last, and where a transformer sits at its limit all of that would never be free for them.
 		step := &x.Steps[k]
-		last := step.From >= step.Cut.Due && s.fullest(true, func(u *Unit) bool { return u.Movable }) == nil
+		last := step.From >= step.Cut.Due && !s.holds(true, func(u *Unit) bool { return u.Movable })
 		if margin = risk.Quantile*free + risk.Likely*s.Swing(); x.pressed || last {
 			margin = pressedSigmas * s.Swing()
 		}
