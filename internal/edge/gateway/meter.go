@@ -12,6 +12,8 @@ import (
 const (
 	packetInterval = time.Second
 	packetBurst    = 64
+	// pingsPerPacket leaves room for reports beside the shortest keep-alive, which is two pings a second.
+	pingsPerPacket = 4
 )
 
 // meter watches one device's traffic, over all its connections.

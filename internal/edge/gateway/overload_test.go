@@ -183,3 +183,15 @@ func TestADroppedReportIsNotAcknowledgedBeforeMQTT5(t *testing.T) {
 		t.Error("the connection is left open")
 	}
 }
+
+// A client with a keep-alive of one second pings twice a second.
+func TestPingsDoNotUseUpADevicesReports(t *testing.T) {
+	r := newRig(t, 0)
+	device := r.logIn(r.Gateway, 1)
+	for range 2 * packetBurst {
+		device.write(mqtt.AppendEmpty(nil, mqtt.TypePingreq))
+		device.read(mqtt.TypePingresp)
+	}
+	device.write(publishOf(1, 1, protocol.Report{}))
+	device.expectReason(mqtt.Reason(device.read(mqtt.TypePuback).Body[2]), nil, mqtt.Success)
+}

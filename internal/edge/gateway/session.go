@@ -87,7 +87,11 @@ func (s *session) Receive(data []byte, now time.Time) (int, error) {
 
 func (s *session) handle(p mqtt.Packet, now time.Time) error {
 	s.heard, p.Version = now.Sub(s.began), s.version
-	pace := s.device.meter.admit(now.Sub(s.gateway.started), s.gateway.relay.Speed())
+	speed := s.gateway.relay.Speed()
+	if p.Type == mqtt.TypePingreq {
+		speed *= pingsPerPacket
+	}
+	pace := s.device.meter.admit(now.Sub(s.gateway.started), speed)
 	switch {
 	case pace == flooding:
 		return mqtt.MessageRateTooHigh
