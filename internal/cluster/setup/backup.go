@@ -48,38 +48,47 @@ func WriteBackupHeader(w io.Writer, header BackupHeader) error {
 	return json.NewEncoder(w).Encode(header)
 }
 
-// OpenBackup checks a backup's header, and returns it with the file, which is at the start of the data.
-func OpenBackup(path string) (header BackupHeader, data *os.File, err error) {
-	if data, err = os.Open(path); err != nil {
+// BackupData reads what follows a backup's header.
+type BackupData struct {
+	io.Reader
+	file  *os.File
+	start int64
+}
+
+// Close closes the backup.
+func (d *BackupData) Close() error { return d.file.Close() }
+
+// OpenBackup checks a backup's header, and returns it with the data. It may be a pipe.
+func OpenBackup(path string) (header BackupHeader, data *BackupData, err error) {
+	file, err := os.Open(path)
+	if err != nil {
 		return header, nil, err
 	}
-	line, err := bufio.NewReaderSize(data, maxHeaderBytes).ReadSlice('\n')
+	rest := bufio.NewReaderSize(file, maxHeaderBytes)
+	line, err := rest.ReadSlice('\n')
 	switch {
 	case !bytes.Contains(line, []byte(backupMagic)) && !bytes.Contains(line, []byte(`"secrets"`)):
 		err = fmt.Errorf("%s is not a backup from 'rebound cluster backup'", path)
 	case err != nil || decodeJSON(line, &header) != nil || header.Magic != backupMagic || !header.Checksum.admits(header.sum()) || !header.Secrets.sound():
 		err = fmt.Errorf("%s: the backup is damaged in its header, which holds the cluster's keys; use another copy of it, or an earlier backup", path)
-	default:
-		_, err = data.Seek(int64(len(line)), io.SeekStart)
 	}
 	if err != nil {
-		return header, nil, errors.Join(err, data.Close())
+		return header, nil, errors.Join(err, file.Close())
 	}
-	return header, data, nil
+	return header, &BackupData{rest, file, int64(len(line))}, nil
 }
 
 // Restore is Found for a cluster that starts from a backup, with the same keys. Each server's directory gets a copy of the data.
 // Only the header is checked here. latest is the latest time in any of its shards.
 func Restore(dir, backup string, latest protocol.Instant, founders []Founder) (client.Config, error) {
-	header, file, err := OpenBackup(backup)
+	if info, err := os.Stat(backup); err == nil && !info.Mode().IsRegular() {
+		return client.Config{}, fmt.Errorf("%s is not a plain file, and a restore reads it several times; save it first", backup)
+	}
+	header, source, err := OpenBackup(backup)
 	if err != nil {
 		return client.Config{}, err
 	}
-	defer file.Close()
-	start, err := file.Seek(0, io.SeekCurrent)
-	if err != nil {
-		return client.Config{}, err
-	}
+	defer source.Close()
 	secrets := header.Secrets
 	secrets.RestoredAt, secrets.BackupTaken, secrets.Salvaged = time.Now().UTC(), header.Taken, header.Salvaged
 	secrets.BackupLatest = latest
@@ -87,14 +96,14 @@ func Restore(dir, backup string, latest protocol.Instant, founders []Founder) (c
 		if err := durable.MkdirAll(serverDir); err != nil {
 			return err
 		}
-		if _, err := file.Seek(start, io.SeekStart); err != nil {
+		if _, err := source.file.Seek(source.start, io.SeekStart); err != nil {
 			return err
 		}
 		data, err := os.OpenFile(filepath.Join(serverDir, restoreFile), os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o600)
 		if err != nil {
 			return err
 		}
-		_, err = io.Copy(data, file)
+		_, err = io.Copy(data, source.file)
 		return errors.Join(err, data.Sync(), data.Close())
 	})
 }

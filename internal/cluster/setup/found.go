@@ -3,9 +3,11 @@ package setup
 import (
 	"errors"
 	"fmt"
+	"io/fs"
 	"os"
 	"path/filepath"
 	"regexp"
+	"slices"
 
 	"northmere.example/rebound/client"
 	"northmere.example/rebound/internal/base/durable"
@@ -80,7 +82,8 @@ func found(dir string, cluster Cluster, secrets Secrets, founders []Founder, fur
 }
 
 func checkFounding(dir string, cluster Cluster, founders []Founder) error {
-	if entries, _ := os.ReadDir(dir); len(entries) > 0 {
+	// A fresh volume has lost+found.
+	if entries, _ := os.ReadDir(dir); slices.ContainsFunc(entries, func(e fs.DirEntry) bool { return e.Name() != "lost+found" }) {
 		return fmt.Errorf("%s is not empty, and a new cluster would replace its keys; name another directory", dir)
 	}
 	if cluster.Shards < 1 || cluster.Shards > maxShards {

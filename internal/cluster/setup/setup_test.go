@@ -1,10 +1,14 @@
 package setup_test
 
 import (
+	"bytes"
+	"errors"
+	"io"
 	"os"
 	"path/filepath"
 	"reflect"
 	"strings"
+	"syscall"
 	"testing"
 
 	"northmere.example/rebound/internal/cluster/identity"
@@ -81,5 +85,43 @@ func TestNothingReplacesAClustersKeys(t *testing.T) {
 	}
 	if parsed, err := setup.ParseInvitation(invitation + "\n"); err != nil || !reflect.DeepEqual(parsed, gateway) {
 		t.Errorf("the invitation read back as %+v, %v", parsed.Config, err)
+	}
+}
+
+func TestAFreshVolumeCountsAsEmpty(t *testing.T) {
+	dir := t.TempDir()
+	if err := os.Mkdir(filepath.Join(dir, "lost+found"), 0o700); err != nil {
+		t.Fatal(err)
+	}
+	if _, err := setup.Found(dir, cluster, []setup.Founder{founder(t, "a", "127.0.0.1")}); err != nil {
+		t.Error(err)
+	}
+}
+
+func TestABackupCanBeReadFromAPipeButNotRestoredFromOne(t *testing.T) {
+	root, founders := t.TempDir(), []setup.Founder{founder(t, "a", "127.0.0.1")}
+	if _, err := setup.Found(root, cluster, founders); err != nil {
+		t.Fatal(err)
+	}
+	secrets, err := setup.LoadSecrets(filepath.Join(root, "a"))
+	pipe := filepath.Join(root, "pipe")
+	if err := errors.Join(err, syscall.Mkfifo(pipe, 0o600)); err != nil {
+		t.Fatal(err)
+	}
+	var backup bytes.Buffer
+	if err := setup.WriteBackupHeader(&backup, setup.BackupHeader{Cluster: cluster, Secrets: secrets}); err != nil {
+		t.Fatal(err)
+	}
+	go func() { _ = os.WriteFile(pipe, append(backup.Bytes(), "data"...), 0o600) }()
+	_, data, err := setup.OpenBackup(pipe)
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer data.Close()
+	if rest, err := io.ReadAll(data); string(rest) != "data" || err != nil {
+		t.Errorf("after the header came %q, %v", rest, err)
+	}
+	if _, err := setup.Restore(t.TempDir(), pipe, 0, founders); err == nil || !strings.Contains(err.Error(), "not a plain file") {
+		t.Errorf("a restore from it gave %v", err)
 	}
 }
