@@ -160,3 +160,15 @@ func TestAFeederKeepsItsRegionWhicheverTransformerNamedIt(t *testing.T) {
 		}
 	}
 }
+
+func TestTransformersDoNotChangeRegionByJoiningOneNewFeeder(t *testing.T) {
+	c := street(t) // of feeder F, only T names the region
+	c.sync("transformer_id,feeder,kva,region|S,G,50,south|S2,G,50,")
+	const columns = "transformer_id,feeder,region|"
+	for _, rows := range []string{"U,new,|S2,new,", "T,new,|S2,new,"} {
+		if got := c.objection(columns + rows); !strings.Contains(got, "a feeder is in one region") {
+			t.Errorf("%s: got %q", rows, got)
+		}
+	}
+	c.sync(columns + "U,new,|S2,new,south")
+}

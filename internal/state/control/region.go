@@ -22,8 +22,14 @@ func (c *comparison) withRegions(known []transformerRow, rows []grid.Transformer
 	}
 	// settled has, by feeder, a transformer that stays as it is, with a region if any has one.
 	settled, before := map[string]grid.Transformer{}, map[string]*transformerRow{}
+	// had is each feeder's region so far, and named says that the rows give it one.
+	had, named := map[string]string{}, map[string]bool{}
+	for _, row := range listed {
+		named[row.Feeder] = named[row.Feeder] || !row.Blank.Has(grid.RegionCell)
+	}
 	for i := range known {
 		t := &known[i]
+		had[t.Feeder] = cmp.Or(had[t.Feeder], t.Region)
 		if row := listed[t.ID]; row != nil {
 			if after, _ := t.withImport(row); after.Feeder != t.Feeder || after.Region != t.Region {
 				before[t.ID] = t
@@ -42,6 +48,9 @@ func (c *comparison) withRegions(known []transformerRow, rows []grid.Transformer
 			continue
 		}
 		t, _ := before[row.ID].withImport(row)
+		if was := before[row.ID]; was != nil && !named[t.Feeder] && row.Blank.Has(grid.RegionCell) {
+			t.Region = cmp.Or(t.Region, had[was.Feeder])
+		}
 		other, enrolled := settled[t.Feeder]
 		switch blank := row.Blank.Has(grid.RegionCell); {
 		case blank && enrolled:
@@ -58,13 +67,13 @@ func (c *comparison) withRegions(known []transformerRow, rows []grid.Transformer
 				cmp.Or(t.Region, "none"), other.ID, t.Feeder, cmp.Or(other.Region, "none"))
 		}
 	}
-	return keepingRegions(known, rows)
+	return keepingRegions(known, rows, had)
 }
 
 // keepingRegions returns rows by which no transformer loses the region that it had from its feeder, because the one that named it
 // has left, or because it leaves for a new feeder itself.
-func keepingRegions(known []transformerRow, rows []grid.TransformerRow) []grid.TransformerRow {
-	had, has, left := map[string]string{}, map[string]bool{}, map[string]bool{}
+func keepingRegions(known []transformerRow, rows []grid.TransformerRow, had map[string]string) []grid.TransformerRow {
+	has, left := map[string]bool{}, map[string]bool{}
 	position := make(map[string]int, len(rows))
 	for i := range rows {
 		if rows[i].Status != grid.Removed {
@@ -79,7 +88,7 @@ func keepingRegions(known []transformerRow, rows []grid.TransformerRow) []grid.T
 		if at, listed := position[t.ID]; listed {
 			after[i], _ = t.withImport(&rows[at])
 		}
-		had[t.Feeder], has[after[i].Feeder] = cmp.Or(had[t.Feeder], t.Region), has[after[i].Feeder] || after[i].Region != ""
+		has[after[i].Feeder] = has[after[i].Feeder] || after[i].Region != ""
 		left[t.Feeder] = left[t.Feeder] || t.Region != "" && after[i].Feeder != t.Feeder
 	}
 	for i := range known {
