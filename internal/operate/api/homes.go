@@ -97,8 +97,14 @@ func (s *service) story(ctx context.Context, in *storyInput) (schema.Story, erro
 		events = slices.DeleteFunc(events, func(event schema.Event) bool { return event.ID != in.Event })
 	}
 	told := schema.Story{Home: home, Lines: teller.Tell(entries, events)}
-	if in.Event != 0 && len(events) > 0 {
-		told.Absent = story.Absence(entries, events[0])
+	if in.Event == 0 || len(events) == 0 {
+		return told, err
 	}
+	fleet, err := s.backend.Fleet(ctx)
+	feeder := schema.Feeder{Name: home.Feeder}
+	if i := slices.IndexFunc(fleet.Feeders, func(f schema.Feeder) bool { return f.Name == home.Feeder }); i >= 0 {
+		feeder = fleet.Feeders[i]
+	}
+	told.Absent = story.Absence(entries, events[0], home, feeder)
 	return told, err
 }

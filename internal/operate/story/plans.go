@@ -131,16 +131,38 @@ func tookPart(entries []schema.Entry, event protocol.EventID) bool {
 }
 
 // Absence says why a home has no story in an event, or is empty if it has one.
-func Absence(entries []schema.Entry, event schema.Event) string {
+func Absence(entries []schema.Entry, event schema.Event, home schema.Home, feeder schema.Feeder) string {
 	switch {
 	case tookPart(entries, event.ID):
 		return ""
 	case event.Decision == schema.Refused:
 		return "It was not in this event, which was refused."
 	case event.Phase == schema.Recovering || event.Phase == schema.Ended:
-		return "It was not in this event: it was given no plan for it."
+		return "It was not in this event: it was given no plan for it." + obstacle(event, home, feeder)
 	}
-	return "It is not in this event: it has been given no plan for it so far."
+	return "It is not in this event: it has been given no plan for it so far." + obstacle(event, home, feeder)
+}
+
+// obstacle names what keeps a home out of an event, if anything does. It speaks in the present, since the home may have changed.
+func obstacle(event schema.Event, home schema.Home, feeder schema.Feeder) string {
+	inCut := func(o schema.OptOut) bool {
+		return o.From.Before(event.End) && (o.Until.IsZero() || o.Until.After(event.Call.Start))
+	}
+	switch {
+	case event.Shed != "" && event.Shed != home.Transformer:
+		return fmt.Sprintf(" The event sheds only transformer %s, and the home is on %s.", event.Shed, home.Transformer)
+	case !event.Call.Scope.Has(feeder):
+		return fmt.Sprintf(" It is on feeder %s, which is outside the scope.", home.Feeder)
+	case home.Unenrolled:
+		return " It is unenrolled."
+	case home.Medical:
+		return " It is excluded as a medical home."
+	case slices.ContainsFunc(home.OptOuts, inCut):
+		return " It is opted out for the time of the cut."
+	case len(home.Devices) == 0:
+		return " It has no device."
+	}
+	return ""
 }
 
 // Summary says whether a device is held at a moment and when that ends, by the plan that it has acknowledged, and what has yet to reach it.
