@@ -37,32 +37,32 @@ func main() {
 	gateways := flag.String("gateways", "127.0.0.1:8883", "gateway addresses, separated by commas")
 	state := flag.String("state", "device-state", "directory that stands for flash memory; deleting it is a factory reset")
 	flag.Parse()
-	if err := run(*id, os.Getenv("REBOUND_DEVICE_PASSWORD"), *authority, strings.Split(*gateways, ","), *state); err != nil {
+	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt)
+	err := run(ctx, *id, os.Getenv("REBOUND_DEVICE_PASSWORD"), *authority, strings.Split(*gateways, ","), *state)
+	if stop(); err != nil {
 		log.Fatal(err)
 	}
 }
 
-func run(id, password, authority string, gateways []string, state string) error {
+func run(ctx context.Context, id, password, authority string, gateways []string, state string) error {
 	if id == "" || password == "" {
 		return errors.New("give -id, and the password in REBOUND_DEVICE_PASSWORD")
 	}
-	dialer, err := newDialer(authority, gateways)
-	if err != nil {
-		return err
-	}
-	defer dialer.Close()
 	t, err := boot(state)
 	if err != nil {
 		return err
 	}
-	t.link = dialer.Open(id, password, link.Handler{Up: t.up, Receive: t.receive, Down: func(cause error) { log.Print(cause) }})
+	if dialer, err := newDialer(authority, gateways); err != nil {
+		log.Printf("heating with no link, until a restart: %v", err)
+	} else {
+		defer dialer.Close()
+		t.link = dialer.Open(id, password, link.Handler{Up: t.up, Receive: t.receive, Down: func(cause error) { log.Print(cause) }})
+	}
 	go func() {
 		for lines := bufio.NewScanner(os.Stdin); lines.Scan(); {
 			t.overrides <- struct{}{}
 		}
 	}()
-	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt)
-	defer stop()
 	t.loop(ctx)
 	return nil
 }
@@ -150,7 +150,7 @@ func (t *thermostat) loop(ctx context.Context) {
 			report = t.heater.Override(t.timer(), 0)
 		}
 		t.house.drive(spec.Draw(t.heater.Step(t.timer(), t.house.room())))
-		if report {
+		if report && t.link != nil {
 			t.report()
 		}
 	}
