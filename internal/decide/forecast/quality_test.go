@@ -228,7 +228,14 @@ func TestMissingAndStaleWeatherIsNamed(t *testing.T) {
 	for _, c := range []struct {
 		points []grid.Temperature
 		reason string
-	}{{nil, "missing"}, {[]grid.Temperature{{At: dawn + 60}}, "stale"}, {[]grid.Temperature{{At: dawn + 600}}, ""}} {
+	}{
+		{nil, "missing"},
+		{[]grid.Temperature{{At: dawn + 60}}, "stale"},
+		{[]grid.Temperature{{At: dawn + 600}}, ""},
+		{[]grid.Temperature{{At: dawn + 60}, {At: dawn + 365*24*60}}, "stale"}, // a mistyped year
+		{[]grid.Temperature{{At: dawn + 600}, {At: dawn + 365*24*60}}, ""},
+		{[]grid.Temperature{{At: dawn - 60}, {At: dawn + 365*24*60}}, "stale"},
+	} {
 		s.SetWeather(grid.Weather{Zone: "z", Points: c.points})
 		if source := s.doubt(schema.SourceWeather); source.Reason != c.reason {
 			t.Errorf("want %q: %+v", c.reason, source)

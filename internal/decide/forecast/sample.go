@@ -37,6 +37,8 @@ type Sample struct {
 	Own bool
 	// Defiant means that it ignores plans, and Raised that its setpoint has been raised since an event was called.
 	Defiant, Raised bool
+	// DefiedAt is when it last ignored one, if it is Defiant.
+	DefiedAt protocol.Minute
 	// StoppedAt is when it was first seen idle though allowed to run, if it has since been found not to heat, and else zero.
 	StoppedAt protocol.Minute
 	// Dark means that its transformer's meter shows a power cut.
@@ -156,7 +158,8 @@ func (m *Models) describe(slot grid.Slot, sample *Sample) {
 	sample.Rated, sample.Most = protocol.Watts(d.fullCap(d.unit.stripsOnly)), protocol.Watts(d.most())
 	sample.Running = min(cmp.Or(d.unit.ran, d.plant.rated), d.plant.rated)
 	sample.Normal, sample.Luck = d.baseline(m.swept.Start())
-	if sample.Scale, sample.Own, sample.Defiant = d.scale(), d.drawsItsOwn(m.swept.Start()), d.conduct.defiedAt != 0; d.energy.Unmeasured() || d.conduct.leftAlone() {
+	sample.Defiant, sample.DefiedAt = d.conduct.defiedAt != 0, d.conduct.defiedAt
+	if sample.Scale, sample.Own = d.scale(), d.drawsItsOwn(m.swept.Start()); d.energy.Unmeasured() || d.conduct.leftAlone() {
 		sample.Scale = 0
 	}
 	sample.Raised, sample.StoppedAt = d.raised(), d.conduct.stoppedAt()

@@ -2,6 +2,7 @@ package intake
 
 import (
 	"slices"
+	"sort"
 
 	"northmere.example/rebound/internal/model/grid"
 	"northmere.example/rebound/protocol"
@@ -37,6 +38,8 @@ const (
 	suddenDegrees, unlikeDegrees = 3, 9
 	// shortestReach is the least that a forecast must cover: a cut, and the start of its recovery.
 	shortestReach protocol.Minute = 3 * 60
+	// A point that is longestGap after the last is a mistyped date, and forecasts nothing.
+	longestGap protocol.Minute = 14 * 24 * 60
 )
 
 var weatherPatience = Patience{SetAsideAfter: 30, Probation: 30}
@@ -161,7 +164,7 @@ func (w *Weather) Check(now protocol.Minute, feed *grid.Weather, houses Houses) 
 	}
 	w.hold(now, feed)
 
-	felt, reach := given-houses.Colder-rise, feed.Points[len(feed.Points)-1].At-now
+	felt, reach := given-houses.Colder-rise, reachOf(feed, now)
 	switch {
 	case w.disputed && w.refuted:
 		w.Judge(now, f, weatherPatience)
@@ -184,6 +187,18 @@ func unlike(given, felt float32) Finding {
 		return Finding{WeatherFahrenheit, given, felt}
 	}
 	return Finding{WeatherUnlikeHouses, given, felt}
+}
+
+// reachOf returns how far ahead a feed forecasts.
+func reachOf(feed *grid.Weather, now protocol.Minute) protocol.Minute {
+	last := now
+	for _, p := range feed.Points[sort.Search(len(feed.Points), func(i int) bool { return feed.Points[i].At > now }):] {
+		if p.At-last > longestGap || last-now >= shortestReach {
+			break
+		}
+		last = p.At
+	}
+	return last - now
 }
 
 // dispute compares the feed with the forecast that is held.

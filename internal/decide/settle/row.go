@@ -32,6 +32,8 @@ type row struct {
 	through protocol.Minute `wire:"203"`
 	// lingers says that the stay has ended, and the event still waits here for its device.
 	lingers bool `wire:"204"`
+	// distrusted says that it has ignored some plan, and had not won trust back when it was last seen in the cut.
+	distrusted bool `wire:"540"`
 }
 
 func (e *entry) findRow(event protocol.EventID) *row {
@@ -78,7 +80,8 @@ func (e *entry) watch(sample *forecast.Sample, facts *Facts, roll Roll, held for
 func (e *entry) watchCut(r *row, event *Event, sample *forecast.Sample, roll Roll, plan *protocol.Plan) {
 	inCut := func(m protocol.Minute) bool { return m >= event.Start && m < event.End }
 	r.overrode = r.overrode || inCut(sample.OverrodeAt) || inCut(sample.At.Minute()) && e.overriddenUnnoted(sample)
-	if r.defied, r.raised = r.defied || sample.Defiant, r.raised || sample.Raised; r.gave {
+	r.defied, r.distrusted = r.defied || sample.DefiedAt >= event.Start, sample.Defiant
+	if r.raised = r.raised || sample.Raised; r.gave {
 		return
 	}
 	from, until := max(e.at.Minute(), event.Start), min(e.sheet.through, event.End)

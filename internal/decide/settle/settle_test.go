@@ -374,3 +374,15 @@ func TestOnlyWhatWasGivenIsCredited(t *testing.T) {
 		}
 	}
 }
+
+func TestADeviceThatWinsTrustBackInACutIsPaidUnlessItIgnoredThatCut(t *testing.T) {
+	for defiedAt, want := range map[protocol.Minute]float64{start - 3*24*60: 1, start + 1: 0} {
+		h := newHomes()
+		h.samples[0].Defiant, h.samples[0].DefiedAt = true, defiedAt
+		h.runUntil(start + 35)
+		h.samples[0].Defiant, h.samples[0].DefiedAt = false, 0
+		if h.runUntil(end + 1); credits(h.settlements())[0] != want {
+			t.Errorf("having last ignored a plan %d minutes into the cut, it gets %v", defiedAt-start, credits(h.settlements()))
+		}
+	}
+}

@@ -610,6 +610,9 @@ func (m *row) WriteWire(w *wire.Writer) {
 	if m.lingers {
 		w.Bool(204, bool(m.lingers))
 	}
+	if m.distrusted {
+		w.Bool(540, bool(m.distrusted))
+	}
 }
 
 // ReadWire is for package wire.
@@ -648,6 +651,8 @@ func (m *row) ReadWire(r *wire.Reader) {
 			wire.ReadInt(r, &m.through)
 		case 204:
 			wire.ReadBool(r, &m.lingers)
+		case 540:
+			wire.ReadBool(r, &m.distrusted)
 		default:
 			r.Skip()
 		}
@@ -672,6 +677,7 @@ func (m *row) ClearWire() {
 	wire.Zero(&m.awaited)
 	wire.Zero(&m.through)
 	wire.Zero(&m.lingers)
+	wire.Zero(&m.distrusted)
 }
 
 // WriteWire is for package wire.
