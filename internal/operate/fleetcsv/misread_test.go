@@ -41,7 +41,7 @@ func TestNoMedicalFlagIsLostInSilence(t *testing.T) {
 		{"ditto marks in a row", `home_id,note,medical|a,",yes|b,",yes`, "", "a quote joins lines 2 to 3"},
 		{"a note of two lines", noted + `a,yes,"oxygen,|at night"|b,yes,`, "", "2 rows [a b]"},
 		{"an address of two lines", `home_id,address,medical|a,"1 Elm St|Flat 2, Town",yes`, "", "1 rows [a]"},
-		{"a header sorted among the rows", "a,yes,|" + noted + "z,yes,", "", "line 1 looks like a home"},
+		{"a header sorted among the rows", "a,yes,|" + noted + "z,yes,", "", "line 1 looks like a row"},
 		{"a title", "Medical list,May,|" + noted + "z,yes,", "", "1 rows [z]"},
 		{"a home named like a total", noted + "Total Care 12,yes,|Total,1,", "", "1 rows [Total Care 12]"},
 		{"a new one", full + "Total Care 12,t,1,|Total for t,t,1,|Total: 1,,,", "", "1 rows [Total Care 12]"},
@@ -283,5 +283,36 @@ func TestAnErrorCodeIsNoReadingEvenWhereItCouldBeOne(t *testing.T) {
 	}
 	if err != nil || reader.Readings() != 3 || !strings.Contains(fmt.Sprint(reader.Notes()), "4 values of load_kw") {
 		t.Errorf("%d readings, %q and %v", reader.Readings(), reader.Notes(), err)
+	}
+}
+
+func TestNoRowAboveTheHeaderPassesForATitle(t *testing.T) {
+	for _, c := range []struct {
+		table, file string
+		row         bool
+	}{
+		{schema.TableHomes, "10481,2027-01-25,2027-02-01|home_id,opt_out_from,opt_out_until", true},
+		{schema.TableHomes, "enrolled,removed|home_id,status", true},
+		{schema.TableHomes, "new,enrolled|home_id,transformer_id", true},
+		{schema.TableHomes, "enrolled,|home_id,medical", true},
+		{schema.TableTransformers, "t0,30|transformer_id,limit_kw", true},
+		{schema.TableDevices, "A-7,h,heat_pump,3|device_id,home_id,kind,rated_kw", true},
+		{schema.TableWeather, "2027-01-25T00:00Z,-3|time,temp_c", true},
+		{schema.TableMeterHistory, "a,2027-01-25T00:00Z,3|transformer_id,interval_end,load_kw", true},
+		{schema.TableMeterHistory, "enrolled,,|transformer_id,interval_end,load_kw", false},
+		{schema.TableMeterHistory, "Exported,2027-01-25T00:00Z,|transformer_id,interval_end,load_kw", false},
+		{schema.TableWeather, "2027-01-25T00:00Z,|time,temp_c", false},
+		{schema.TableHomes, "Report 12,May|home_id,transformer_id", false},
+		{schema.TableHomes, "2027-01-25,export|home_id,transformer_id", false},
+		{schema.TableHomes, "RPT001,|home_id,transformer_id", false},
+		{schema.TableHomes, "Total,12|home_id,transformer_id", false},
+		{schema.TableHomes, "Feeder,F1|home_id,transformer_id", false},
+	} {
+		reader, _ := fleetcsv.NewReader(schema.ImportOptions{})
+		reader.SetKnown(func(_, id string) bool { return id == "enrolled" })
+		err := reader.Read(c.table, strings.NewReader(strings.ReplaceAll(c.file, "|", "\n")))
+		if strings.Contains(fmt.Sprint(err), "above the header") != c.row {
+			t.Errorf("%s: got %v", c.file, err)
+		}
 	}
 }

@@ -1,6 +1,7 @@
 package fleetcsv
 
 import (
+	"regexp"
 	"slices"
 	"strings"
 
@@ -42,15 +43,37 @@ func (r *row) joinedRows(width int) int {
 	return 0
 }
 
-// checkTitles refuses homes above the header, where sorting a sheet leaves them. They would pass for titles.
-func (r *row) checkTitles(header header) error {
+// checkTitles refuses rows above the header, where sorting a sheet leaves them. They would pass for titles.
+func (r *row) checkTitles(table table, header header) error {
 	for i, line := range header.above {
 		r.cells, _ = newCSV(strings.NewReader(line), r.separator).Read()
-		if _, flagged := flagWords[strings.ToLower(r.own("medical"))]; flagged && len(r.cells) == len(header.cells) && r.own(r.key) != "" && !summaryLabel.MatchString(r.own(r.key)) {
-			return schema.Errorf(schema.Invalid, "%s: line %d looks like a home, but is above the header; move line %d to the top", r.table, i+1, header.line)
+		if len(r.cells) == len(header.cells) && r.isData(table) {
+			return schema.Errorf(schema.Invalid, "%s: line %d looks like a row, but is above the header; move line %d to the top", r.table, i+1, header.line)
 		}
 	}
 	return nil
+}
+
+var (
+	// codeLike fits ids such as 10481 and R-7, and dateLike the dates among those.
+	codeLike = regexp.MustCompile(`^[^\s:]*\d[^\s:]*$`)
+	dateLike = regexp.MustCompile(`^\d{1,4}[-/.]\d{1,2}[-/.]\d{1,4}$`)
+)
+
+// isData tells a row that is as wide as the header from a title that is padded to that width.
+func (r *row) isData(table table) bool {
+	hasDigit := func(column string) bool { return strings.ContainsAny(r.own(column), "0123456789") }
+	if r.timeColumn != "" {
+		return hasDigit(r.timeColumn) && hasDigit(table.required[len(table.required)-1])
+	}
+	enrolled := func(column string) bool { return r.reader.known != nil && r.reader.known(column, r.own(column)) }
+	id := r.own(r.key)
+	if id == "" || enrolled(r.key) || summaryLabel.MatchString(id) {
+		return enrolled(r.key)
+	}
+	_, flagged := flagWords[strings.ToLower(r.own("medical"))]
+	filled := slices.ContainsFunc(table.columns[1:], func(column string) bool { return r.own(column) != "" })
+	return flagged || enrolled(parentColumns[r.table]) || filled && codeLike.MatchString(id) && !dateLike.MatchString(id)
 }
 
 // empty reports whether a row has only dashes, NULL and the like. An id may be spelt like one of those.

@@ -73,7 +73,7 @@ func (r *Reader) Read(tableName string, file io.Reader) error {
 	if err != nil {
 		return err
 	}
-	if err := row.checkTitles(header); err != nil {
+	if err := row.checkTitles(table, header); err != nil {
 		return err
 	}
 	row.misses = map[string]*misses{}
