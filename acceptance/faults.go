@@ -36,7 +36,7 @@ const powerCycle = "power-cycle"
 
 // alone reports whether a fault is dealt with no other, because it involves all the servers or picks its own.
 func alone(kind string) bool {
-	return slices.Contains([]string{powerCycle, "forced-gate", "remove", "rotate-certificates", "split", "bridge"}, kind)
+	return slices.Contains([]string{powerCycle, audit.ForcedGate, "remove", "rotate-certificates", "split", "bridge"}, kind)
 }
 
 // disabled counts the servers that some faults take out of service.
@@ -45,7 +45,7 @@ func disabled(hand []string) (count int) {
 		switch kind {
 		case "kill", "terminate", "pause", "vanish", "isolate", "mute", "deafen", "full-disk", "empty-disk", "old-disk":
 			count++
-		case "split", "forced-gate":
+		case "split", audit.ForcedGate:
 			count += 2
 		}
 	}
@@ -70,14 +70,14 @@ var faults = map[string]fault{
 		b.end(syscall.SIGKILL)
 		return b.startEmpty, nil
 	},
-	"old-disk":     blow.oldDisk,
-	"damaged-disk": blow.damageDisk,
-	"move-shards":  blow.moveShards,
-	"drain":        blow.drain,
-	"backup":       blow.backUp,
-	"remove":       blow.remove,
-	"forced-gate":  blow.forceGate,
-	powerCycle:     blow.cutPower,
+	"old-disk":       blow.oldDisk,
+	"damaged-disk":   blow.damageDisk,
+	"move-shards":    blow.moveShards,
+	"drain":          blow.drain,
+	"backup":         blow.backUp,
+	"remove":         blow.remove,
+	audit.ForcedGate: blow.forceGate,
+	powerCycle:       blow.cutPower,
 }
 
 // torment deals faults from a shuffled deck, to two servers at a time, until the time is up.

@@ -140,6 +140,12 @@ func (s sample) release(later ...protocol.Plan) {
 	}
 }
 
+// force has the gate forced at a minute, and the first headroom raised.
+func (s sample) force(m int, headroom protocol.Watts) {
+	s.Faults = append(s.Faults, Fault{At: at(m), What: ForcedGate + " a"})
+	s.transformer.Record[headroomEntry].Headroom[0].Watts = headroom
+}
+
 func TestSoundHistoryPasses(t *testing.T) {
 	restored := newSample()
 	restored.restore(160)
@@ -147,7 +153,9 @@ func TestSoundHistoryPasses(t *testing.T) {
 	released.recommit(3000, true)
 	lifted := newSample()
 	lifted.release()
-	for _, s := range []sample{newSample(), restored, released, lifted} {
+	doubted := newSample()
+	doubted.force(-1, 10001)
+	for _, s := range []sample{newSample(), restored, released, lifted, doubted} {
 		if findings := Judge(s.History).Findings; len(findings) > 0 {
 			t.Errorf("findings: %v", findings)
 		}
@@ -172,6 +180,8 @@ func TestDoctoredHistoriesFail(t *testing.T) {
 			s.transformer.Record[otherPlan].Plan.Caps = s.transformer.Record[3].Plan.Caps
 		}},
 		{"headroom over the limit", Headroom, "over the limit", func(s sample) { s.transformer.Record[headroomEntry].Headroom[0].Watts = 10001 }},
+		{"the same before a forced gate", Headroom, "over the limit", func(s sample) { s.force(1, 10001) }},
+		{"a grant over the limit after one", Headroom, "is granted", func(s sample) { s.force(-1, 10001); s.transformer.Limit = 2999 }},
 		{"true draw over the headroom", Headroom, "under plans", func(s sample) { s.first.Draws[0].Watts++ }},
 		{"headroom lowered under a draw", Headroom, "under plans", func(s sample) { s.recommit(2999, false) }},
 		{"a draw hidden by raising the headroom", Headroom, "under plans", func(s sample) { s.first.Draws[0].Watts++; s.recommit(4000, false) }},
@@ -235,6 +245,10 @@ func TestDoctoredHistoriesFail(t *testing.T) {
 		{"a home planned after opting out", Residents, "called after its opt_out", func(s sample) { s.add(schema.VerbOptOut, -1) }},
 		{"a lost opt-out", Durability, "no longer opted out", func(s sample) { s.add(schema.VerbOptOut, 5) }},
 		{"a lost move", Durability, "was moved to", func(s sample) { s.add(schema.VerbMove, 5) }},
+		{"an empty plan for one with no gate forced", Residents, "medical", func(s sample) {
+			s.transformer.Homes[0].Medical, s.first.Sent, s.second.Sent = true, []protocol.Plan{{Version: 1}}, nil
+		}},
+		{"caps for one after a forced gate", Residents, "medical", func(s sample) { s.force(-1, 3000); s.transformer.Homes[0].Medical = true }},
 		{"a plan in a freeze", Admission, "in the freeze", func(s sample) { s.add(schema.VerbFreeze, 1); s.add(schema.VerbUnfreeze, 3) }},
 		{"a release that lifted nothing", Residents, "was left under plan 2", func(s sample) { s.add(schema.VerbRelease, 30) }},
 		{"a release that was declined", Residents, "was left under plan 2", func(s sample) {

@@ -27,7 +27,11 @@ func (v *Verdict) checkDevices(h *History, t *Transformer, records map[string][]
 		places := h.places(t, home)
 		v.expect(home.DeepestC <= floorC, Residents, "%s fell %.2f °C below its setpoint", home.ID, home.DeepestC)
 		for _, device := range home.Devices {
-			v.expect(!home.Medical || len(device.Sent) == 0, Residents, "%s is in a medical home and was sent a plan", device.ID)
+			// An empty plan replaces whatever a forced gate may have lost.
+			restrained := slices.ContainsFunc(device.Sent, func(p protocol.Plan) bool {
+				return !h.forcedBy(h.Ended) || p.End() > 0 || p.Fallback != protocol.Fallback{}
+			})
+			v.expect(!home.Medical || !restrained, Residents, "%s is in a medical home and was sent a plan", device.ID)
 			for _, plan := range device.Sent {
 				v.checkPlan(places, device, plan, events)
 			}

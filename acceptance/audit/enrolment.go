@@ -94,12 +94,10 @@ func (h *History) home(id string) *Home {
 // checkFreezes requires that no plan but a withdrawal is issued between a freeze and the next request to end it.
 func (v *Verdict) checkFreezes(h *History) {
 	var frozen time.Time
-	plans := map[string][]*protocol.Plan{}
+	records := map[string][]schema.Entry{}
 	for _, t := range h.Transformers {
 		for _, e := range t.Record {
-			if e.Kind == schema.EntryPlan {
-				plans[e.Device] = append(plans[e.Device], e.Plan)
-			}
+			records[e.Device] = append(records[e.Device], e)
 		}
 	}
 	for _, x := range h.Exchanges {
@@ -112,7 +110,7 @@ func (v *Verdict) checkFreezes(h *History) {
 		from, until := frozen.Add(h.clockTolerance()), x.Attempts[0].Sent.Add(-h.clockTolerance())
 		for _, t := range h.Transformers {
 			issued := slices.ContainsFunc(t.Record, func(e schema.Entry) bool {
-				return e.Kind == schema.EntryPlan && len(e.Plan.Caps) > 0 && e.At.After(from) && e.At.Before(until) && !withdraws(e.Plan, plans[e.Device])
+				return e.Kind == schema.EntryPlan && len(e.Plan.Caps) > 0 && e.At.After(from) && e.At.Before(until) && !withdraws(e.Plan, records[e.Device])
 			})
 			v.expect(!issued, Admission, "%s: a plan was issued in the freeze from %s until %s", t.ID, from, until)
 		}
@@ -120,11 +118,19 @@ func (v *Verdict) checkFreezes(h *History) {
 	}
 }
 
-// withdraws reports whether a plan cuts and ends no later than the one before it, and caps no minute that that left free.
-func withdraws(plan *protocol.Plan, all []*protocol.Plan) bool {
+// declinedBefore reports whether a device had declined one plan by the time of another.
+func declinedBefore(record []schema.Entry, old, next protocol.Version) bool {
+	return slices.ContainsFunc(record, func(e schema.Entry) bool {
+		return e.Kind == schema.EntryDecline && old <= e.Version && e.Version < next
+	}) &&
+		!slices.ContainsFunc(record, func(e schema.Entry) bool { return e.Kind == schema.EntryAck && e.Version == old })
+}
+
+// withdraws reports whether a plan cuts and ends no later than the last before it that was not declined, and caps no minute that that left free.
+func withdraws(plan *protocol.Plan, record []schema.Entry) bool {
 	var last *protocol.Plan
-	for _, p := range all {
-		if p.Version < plan.Version && (last == nil || p.Version > last.Version) {
+	for _, e := range record {
+		if p := e.Plan; e.Kind == schema.EntryPlan && p.Version < plan.Version && (last == nil || p.Version > last.Version) && !declinedBefore(record, p.Version, plan.Version) {
 			last = p
 		}
 	}

@@ -6,6 +6,7 @@ package audit
 import (
 	"fmt"
 	"slices"
+	"strings"
 	"time"
 
 	"northmere.example/rebound/protocol"
@@ -187,6 +188,14 @@ type Fault struct {
 	What string
 }
 
+// ForcedGate begins the What of that fault.
+const ForcedGate = "forced-gate"
+
+// forcedBy reports whether a gate had been forced by some moment. From then on any device may hold a plan that the cluster has lost.
+func (h *History) forcedBy(moment time.Time) bool {
+	return slices.ContainsFunc(h.Faults, func(f Fault) bool { return strings.HasPrefix(f.What, ForcedGate) && !f.At.After(moment) })
+}
+
 // Promise names a group of promises in acceptance/README.md.
 type Promise string
 
@@ -245,7 +254,7 @@ func Judge(h *History) *Verdict {
 	v.checkStories(h)
 	planned := h.drawsUnderPlans(records)
 	for _, transformer := range h.Transformers {
-		v.checkLedger(transformer, records, planned[transformer.ID])
+		v.checkLedger(h, transformer, records, planned[transformer.ID])
 		v.checkDevices(h, transformer, records, events)
 	}
 	return v

@@ -27,7 +27,7 @@ func newLedger() *ledger {
 	}
 }
 
-func (v *Verdict) checkLedger(t *Transformer, records map[string][]schema.Entry, planned map[protocol.Minute]planDraws) {
+func (v *Verdict) checkLedger(h *History, t *Transformer, records map[string][]schema.Entry, planned map[protocol.Minute]planDraws) {
 	l := newLedger()
 	rated, highestLimit := map[string]protocol.Watts{}, t.Limit
 	for i, entry := range t.Record {
@@ -39,7 +39,11 @@ func (v *Verdict) checkLedger(t *Transformer, records map[string][]schema.Entry,
 		l.dropMoved(t, records, entry.At)
 		if entry.Kind == schema.EntryHeadroom {
 			peak := peakOf(entry.Headroom)
-			v.expect(peak <= t.Limit, Headroom, "%s: entry %d commits %d W of headroom, over the limit of %d W", t.ID, i, peak, t.Limit)
+			// Headroom covers a plan that may be lost at its device's rated power. Known plans must still fit under the limit.
+			v.expect(peak <= t.Limit || h.forcedBy(entry.At), Headroom, "%s: entry %d commits %d W of headroom, over the limit of %d W", t.ID, i, peak, t.Limit)
+			for m, watts := range l.headroom {
+				l.headroom[m] = min(watts, t.Limit)
+			}
 		}
 		if f := entry.Figures; f != nil {
 			highestLimit = max(highestLimit, f.Limit)
