@@ -179,3 +179,26 @@ func TestAServerFromBeforeAForcingEndsNoNodeThatWasInvitedSince(t *testing.T) {
 		t.Error("a member is told that it has been removed")
 	}
 }
+
+func TestARefusedRemovalSaysWhyAndStaysRefused(t *testing.T) {
+	t.Parallel()
+	u := start(t, local.Options{Servers: 3})
+	u.awaitHealthy(3)
+	asked, kept, down := u.Servers()[0], u.Servers()[1], u.Servers()[2]
+	down.Kill()
+	u.eventually("it is missed", func() bool {
+		status, err := u.via(asked).Status(u.ctx)
+		return err == nil && slices.Contains(status.Health.Problems, down.Name+" is out of reach")
+	})
+	removal := u.via(asked).WithRequestID("removal")
+	first := removal.RemoveMember(u.ctx, kept.Name)
+	if u.expect(schema.Conflict, first); !strings.Contains(first.Error(), "majority") {
+		t.Errorf("it was refused with: %v", first)
+	}
+	u.check(down.Start())
+	u.awaitHealthy(3)
+	if again := removal.RemoveMember(u.ctx, kept.Name); again == nil || again.Error() != first.Error() {
+		t.Errorf("its repeat got %v", again)
+	}
+	u.awaitHealthy(3)
+}

@@ -24,8 +24,16 @@ func (b *Backend) administer(ctx context.Context, by, what string, do func() err
 	if stands, err := b.noteAct(ctx, by, "asked to "+what, subjects); !stands {
 		return err
 	}
+	refusing, refusal := api.AsStep(ctx, "refuse to "+what, nil), control.Command{By: by, Change: &control.Note{Detail: what}}
+	if _, _, err := b.answered(refusing, refusal); err != nil {
+		return err
+	}
 	b.Log.Info("carrying out an admin's request", "by", by, "request", what)
-	err := do()
+	return b.refuse(refusing, refusal, answerOfAdministration(ctx, what, do()))
+}
+
+// answerOfAdministration gives a code to an error of the replicas.
+func answerOfAdministration(ctx context.Context, what string, err error) error {
 	switch {
 	case err == nil || schema.CodeOf(err) != "" || ctx.Err() != nil:
 		return err

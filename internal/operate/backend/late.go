@@ -23,7 +23,7 @@ func (b *Backend) ofRequest(ctx context.Context, command control.Command) contro
 	arrival := api.ArrivalOf(ctx)
 	command.Authority = b.authority(ctx)
 	switch command.Change.(type) {
-	case *control.Stage, *control.HurryImport, *control.InviteNode, *control.RevokeNode, *control.KeepPassword:
+	case *control.Stage, *control.HurryImport, *control.InviteNode, *control.RetireNode, *control.RevokeNode, *control.KeepPassword:
 		return command // these are steps, and one request may take several
 	case *control.Note:
 		if arrival.Step == "" {
