@@ -145,3 +145,36 @@ func TestAPlanThatComesBackAfterAForcingIsAcknowledgedOnce(t *testing.T) {
 		}
 	}
 }
+
+func TestAKnownPlanThatComesBackAsEndedIsNotRecordedAgain(t *testing.T) {
+	r := newReplica(t)
+	booking := r.booking("a", turn)
+	r.must(booking)
+	r.must(&shard.Overrule{Generation: 1, Torn: true, Forced: true})
+	ended := &protocol.Plan{Version: booking.Parts[0].Booking.Grants[0].Plan.Version, AdoptBy: 1}
+	var kinds []record.Kind
+	for _, block := range r.must(&shard.Reports{Statements: []shard.Statement{{Slot: r.account("a").Slot, Held: ended.Version, Plan: ended}}}).Record.Blocks {
+		for _, e := range block.Entries {
+			kinds = append(kinds, e.Kind)
+		}
+	}
+	if a := r.account("a"); !slices.Equal(kinds, []record.Kind{record.Acknowledged}) || a.Held != ended.Version || r.UnsureUntil(a) != 0 {
+		t.Errorf("the record gains %v, and the account is %+v", kinds, a)
+	}
+}
+
+func TestRunningMinuteKeepsItsHeadroomBesideADoubtedDevice(t *testing.T) {
+	r := newReplica(t)
+	r.holdNextPlan()
+	r.must(&shard.Overrule{Generation: 1, Torn: true, Forced: true})
+	r.acknowledge("a")
+	r.at = turn
+	r.must(&shard.FreeHome{Home: "a", Force: true})
+	r.acknowledge("a")
+	forecast := r.booking("b", turn)
+	forecast.Parts[0].Booking.Grants = nil
+	committed := r.must(forecast).Record.Blocks[0].Headroom.Committed
+	if committed.At(turn) != 2*pump || committed.At(turn+1) >= 2*pump {
+		t.Errorf("it commits %v, want %d W in the running minute", committed, 2*pump)
+	}
+}

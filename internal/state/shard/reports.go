@@ -102,8 +102,15 @@ func (a *applier) acknowledge(account *ledger.Account, s *Statement) {
 
 // beginMinute prepares every ledger that charges a home for an answer from it.
 func (a *applier) beginMinute(home *Home) {
-	for _, t := range home.Transformers {
-		a.bookkeeper.Begin(&a.Transformers[t].Ledger, a.now)
+	for _, index := range home.Transformers {
+		t := a.Transformers[index]
+		charged := &t.Ledger
+		if t.Ledger.Begun.From != a.now && a.Unsure(t, a.now) {
+			charged = new(ledger.Ledger)
+			a.Cautious(charged, t, new(ledger.Booking), a.now)
+		}
+		a.bookkeeper.Begin(charged, a.now)
+		t.Ledger.Begun = charged.Begun
 	}
 }
 

@@ -213,6 +213,11 @@ func isIssued(account *ledger.Account, plan *protocol.Plan) bool {
 func (a *applier) recoverPlan(account *ledger.Account, s *Statement) {
 	d, plan := &a.Devices[s.Slot], s.Plan
 	owed := account.Owes(a.now)
+	// A device keeps only the version of a plan that has ended, and the record has the plan itself if it was issued here.
+	sent := *account
+	sent.Abort()
+	served, ours := d.eventsOf(plan.Version)
+	recorded := plan.End() == 0 && sent.Plan(plan.Version) != nil
 	// It may have been held by this plan, even one that has ended, or by an earlier one that was lost too.
 	if plan.End() > 0 && plan.Start() <= a.now || plan.Version != d.Known+1 {
 		owed = max(owed, lostDebt(account))
@@ -224,7 +229,10 @@ func (a *applier) recoverPlan(account *ledger.Account, s *Statement) {
 		account.Issued = max(account.Issued, s.Declined)
 	}
 	a.reassure(s.Slot)
-	if len(later) == 0 {
+	if recorded && ours {
+		a.mention(served, func(e *Event) { e.Armed.add(s.Slot) })
+		a.record(d, record.Entry{Kind: record.Acknowledged, Events: served, Version: plan.Version})
+	} else if !recorded && len(later) == 0 {
 		// A lost plan served no event that has been called since, even if a clock that was ahead gave it the later generation.
 		events := slices.DeleteFunc(slices.Clone(plan.Events), func(id protocol.EventID) bool {
 			return !a.knowsEventOf(plan, id) || a.Overruled != 0 && a.Event(id).Generation == a.Overruled
@@ -249,7 +257,7 @@ func (a *applier) recoverPlan(account *ledger.Account, s *Statement) {
 // Cautious fills in a copy of a transformer's ledger, under a booking's forecast if that has one.
 // A device that may hold a lost plan is charged its rated power throughout.
 func (s *State) Cautious(l *ledger.Ledger, t *Transformer, forecast *ledger.Booking, now protocol.Minute) {
-	l.Headroom, l.Accounts = t.Ledger.Headroom, append(l.Accounts[:0], t.Ledger.Accounts...)
+	l.Headroom, l.Begun, l.Accounts = t.Ledger.Headroom, t.Ledger.Begun, append(l.Accounts[:0], t.Ledger.Accounts...)
 	if forecast.Normal != nil {
 		l.Headroom = forecast.Headroom
 	}
