@@ -75,7 +75,7 @@ func (d *device) watchConduct(now protocol.Instant, plan *protocol.Plan) {
 	// Its own figure for its watts may be half too high.
 	const overstated = 1.5
 	c.judge(now.Minute(), capped && !off && power > overstated*float32(limit), limit == 0 && off && cold, power, float32(limit))
-	d.watchTurn(now, plan, float32(limit), off, cold && !d.thermometer.Blind())
+	d.watchTurn(now, plan, float32(limit), off, cold && d.seenCold())
 
 	started := !off && c.idleFor > 0
 	free := !capped && d.Mode != protocol.ModeFallback
@@ -106,6 +106,11 @@ func (d *device) watchConduct(now protocol.Instant, plan *protocol.Plan) {
 	case started && d.undisturbed(now) && !d.thermometer.Blind():
 		c.cooling = offset > 0
 	}
+}
+
+// seenCold reports whether its sensor bears out that its house is cold. A reading that has never moved may be stuck, and what the model adds to it is a guess.
+func (d *device) seenCold() bool {
+	return !d.thermometer.Blind() && (d.thermometer.Step != 0 || celsius(d.indoor-d.setpoint) < -d.transformer.zone.deadband())
 }
 
 // watchTurn takes a turn that a cold house leaves unused as evidence that its cap is too low.

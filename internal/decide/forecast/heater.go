@@ -32,6 +32,8 @@ type Heater struct {
 	Blind bool
 	// Disobeys means that a plan would not change its draw: it ignores plans, or it has stopped heating.
 	Disobeys bool
+	// Stopped means that it draws nothing however cold its house is, as when it is off at the unit.
+	Stopped bool
 	// Cooling means that what it draws cools the house.
 	Cooling bool
 
@@ -143,7 +145,7 @@ func (d *device) heater(slot grid.Slot, z *zone, climate *climate, now protocol.
 	scale := d.scale()
 	h := Heater{
 		Slot: slot, Heard: d.heard, Mode: d.Mode, Power: protocol.Watts(scale * float32(d.lastPower())),
-		Blind: d.thermometer.Blind(), Disobeys: d.disobeys(), Cooling: d.conduct.cooling,
+		Blind: d.thermometer.Blind(), Disobeys: d.disobeys(), Cooling: d.conduct.cooling, Stopped: d.conduct.stopped && !d.energy.Unmeasured(),
 		Indoor: d.cautiousIndoor(), Setpoint: d.setpoint, Wanted: max(d.setpoint, d.called), Deadband: protocol.CentiC(100 * z.deadband()),
 		NormalError: d.normalError, CapacityError: d.capacityError, Sag: d.sag(z.now), Crest: d.highestCrest(),
 		house: d.deepHouse(), plant: d.plant.times(scale), scale: scale, climate: climate,

@@ -21,6 +21,8 @@ const (
 	partLoadGain = 0.25
 	// holdingMinutes is longer than a unit that is on or off can run without leaving its setpoint.
 	holdingMinutes = 60
+	// fewestMinutes of steady running show what a unit draws.
+	fewestMinutes = 3
 	// rerateAt is the share by which the running draw must move before the model follows it.
 	rerateAt = 0.03
 	// wrongestNameplate is how many times its nameplate a heater can be believed to draw.
@@ -120,7 +122,6 @@ func (d *device) relay() bool {
 
 // learnedPlant returns the equipment as it now runs.
 func (d *device) learnedPlant() plant {
-	const fewestMinutes = 3
 	u, p := &d.unit, d.nameplate
 	if d.modulates() && p.kind == grid.HeatPump {
 		p.bend = partLoadGain
@@ -205,8 +206,12 @@ func (d *device) highestStage() float32 {
 }
 
 // highestGuess returns the highest cap that is tried. A heater that leaves even that unused has stopped.
+// Guesses take room from neighbours, so there are none for a heater that has shown what it draws.
 func (d *device) highestGuess() float32 {
-	return roundCap(max(wrongestNameplate*d.nameplate.rated, 1.5*d.highestStage()))
+	if d.unit.running.count >= fewestMinutes {
+		return d.highestStage()
+	}
+	return roundCap(max(2*d.nameplate.rated, 1.5*d.highestStage()))
 }
 
 // leastCap returns the least cap under which a modulating unit is sure to heat, and else zero.

@@ -58,7 +58,7 @@ func TestEveryTurnThatIsRefusedLeadsToALargerOneUntilTheHeaterIsTakenToBeOff(t *
 			s.plan = &protocol.Plan{Caps: protocol.Schedule{}.Then(now, 0).Then(now+20, h.Cap(now)).Then(now+35, 0)}
 			s.run(36)
 		}
-		if turn := s.view().Heaters[0].Cap(s.now.Minute()); slices.Max(refused) < 4*nameplate.Rated || turn != nameplate.Rated {
+		if turn := s.view().Heaters[0].Cap(s.now.Minute()); slices.Max(refused) != max(2*nameplate.Rated, (nameplate.Rated+nameplate.Strips)*3/2) || turn != nameplate.Rated {
 			t.Errorf("%+v was given up after %v, and is taken to need %d W", nameplate, refused, turn)
 		}
 	}
@@ -69,12 +69,26 @@ func TestAGuessAtWhatAHeaterNeedsIsDroppedOnceItRunsFreely(t *testing.T) {
 	s.flaw = func(_ int, r *protocol.Report) {
 		r.Power, r.Drawn, r.Indoor, r.Mode = 0, 0, 1850-protocol.CentiC(r.Sequence), protocol.ModePlan
 	}
-	s.plan = &protocol.Plan{Caps: protocol.Schedule{}.Then(s.now.Minute(), 2*heaterWatts)}
+	s.plan = &protocol.Plan{Caps: protocol.Schedule{}.Then(s.now.Minute(), heaterWatts*3/2)}
 	s.run(10)
-	if turn := s.view().Heaters[0].Cap(s.now.Minute()); turn <= 2*heaterWatts {
+	if turn := s.view().Heaters[0].Cap(s.now.Minute()); turn <= heaterWatts*3/2 {
 		t.Fatalf("its next turn is of %d W", turn)
 	}
 	s.flaw, s.plan = func(int, *protocol.Report) {}, nil
 	s.run(6 * 60)
 	near(t, "its turn, once it is switched on again", float64(s.view().Heaters[0].Cap(s.now.Minute())), heaterWatts, 0)
+}
+
+func TestAnUnusedTurnShowsNothingWhereOnlyTheModelSaysThatTheHouseIsCold(t *testing.T) {
+	s := newStreet(1)
+	s.flaw = func(_ int, r *protocol.Report) {
+		r.Power, r.Drawn, r.Indoor, r.Mode = 0, 0, r.Setpoint-70, protocol.ModePlan // its sensor is stuck
+	}
+	s.plan = &protocol.Plan{Caps: protocol.Schedule{}.Then(s.now.Minute(), heaterWatts)}
+	for minute := 0; minute < 6*60 && !s.view().Heaters[0].Blind; minute++ {
+		s.run(1)
+		if h := s.view().Heaters[0]; h.Cap(s.now.Minute()) != heaterWatts || h.Stopped {
+			t.Fatalf("after %d minutes it needs %d W, and stopped is %v", minute, h.Cap(s.now.Minute()), h.Stopped)
+		}
+	}
 }

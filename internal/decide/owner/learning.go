@@ -67,10 +67,19 @@ func (o *Owner) learnMinute() {
 		first := !o.reportsSaved && o.stats.Reports > 0
 		o.reportsSaved = o.reportsSaved || first
 		for _, s := range o.sections {
-			s.modelsDue = s.modelsDue || first || o.elapsed(s.savedAt, saveEvery) || o.models.Upset(s.stored().Feeder)
+			s.modelsDue = s.modelsDue || first || o.elapsed(s.savedAt, saveEvery) || o.models.Upset(s.stored().Feeder) || s.cutBeganUnsaved()
 			s.totalsDue = s.totalsDue || (len(o.active) > 0 || s.totalledAt == 0 && len(o.book.Events()) > 0) && o.elapsed(s.totalledAt, totalEvery)
 		}
 	}
+}
+
+// cutBeganUnsaved reports whether a cut has begun since the section's models were saved. Once heaters are held,
+// a new owner could not tell which had stopped just before, and are to be paid nothing.
+func (s *section) cutBeganUnsaved() bool {
+	o := s.owner
+	return slices.ContainsFunc(o.active, func(e *shard.Event) bool {
+		return s.savedAt.Minute() < e.Start && e.Start <= o.now.Minute() && e.Start < e.End && o.state.Covers(&e.Order, s.index)
+	})
 }
 
 // held returns the last plan that a device acknowledged, or nil.

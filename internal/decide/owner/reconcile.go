@@ -181,8 +181,9 @@ func (s *section) withdraw() {
 		work, bare := o.review(index), o.lacksForecast(street.Transformer) || s.forecastIsOld(index) || s.headroomFell(index)
 		if work || s.unwatched(index) {
 			street.Forecast.Running, street.Cramped = s.needs(index)
+			street.Stopped = s.stopped(index)
 		}
-		if len(street.Cramped) > 0 {
+		if len(street.Cramped)+len(street.Stopped) > 0 {
 			work, t.listed = true, true
 		}
 		if !work && !bare && street.Forecast.Running == nil {

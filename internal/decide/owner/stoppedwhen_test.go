@@ -1,6 +1,7 @@
 package owner_test
 
 import (
+	"fmt"
 	"slices"
 	"testing"
 
@@ -88,6 +89,33 @@ func TestAHeaterThatRanUntilItWasHeldKeepsItsCredit(t *testing.T) {
 			for _, h := range gave {
 				if r.credit(h) == 0 {
 					t.Errorf("%s earns nothing", h.id)
+				}
+			}
+		})
+	}
+}
+
+func TestAFailoverDoesNotLoseAStopThatCameJustBeforeTheCut(t *testing.T) {
+	for sinceSave := 0; sinceSave < 15; sinceSave += 3 {
+		t.Run(fmt.Sprint(sinceSave), func(t *testing.T) {
+			t.Parallel()
+			r := newRig(t, 1, 20)
+			r.run(6*60 + sinceSave)
+			order := r.callShortCut()
+			r.run(int(order.Start - 6 - r.minute(0)))
+			stopped := slices.DeleteFunc(slices.Clone(r.homes), func(h *home) bool { return h.power == 0 })
+			if len(stopped) < 2 {
+				t.Fatalf("%d heaters are running", len(stopped))
+			}
+			for _, h := range stopped {
+				h.offAtUnit = true
+			}
+			r.run(9)
+			r.failOver()
+			r.run(8 * 60)
+			for _, h := range stopped {
+				if kWh := r.credit(h); kWh != 0 {
+					t.Errorf("%s is paid for %.2f kWh", h.id, kWh)
 				}
 			}
 		})

@@ -25,13 +25,29 @@ func (s *section) unwatched(index int32) bool {
 	})
 }
 
-// outgrown reports whether such a transformer has a heater that needs more than its account or its plan allows for.
+// outgrown reports whether such a transformer has a heater that needs more than its account or its plan allows for, or that has stopped.
 func (s *section) outgrown(index int32) bool {
 	if !s.unwatched(index) {
 		return false
 	}
 	running, cramped := s.needs(index)
-	return running != nil || cramped != nil
+	return running != nil || cramped != nil || s.stopped(index) != nil
+}
+
+// stopped returns the accounts of a transformer's heaters that use no turn and are still held, if no planner will let them go.
+func (s *section) stopped(index int32) (accounts []int) {
+	t, now := s.owner.state.Transformers[index], s.owner.now.Minute()
+	if s.plans(index) || t.Ledger.End() <= now {
+		return nil
+	}
+	expected := expectedOf(s.survey(), t)
+	for i := 0; expected != nil && i < len(expected.Heaters); i++ {
+		h := &expected.Heaters[i]
+		if account := t.Ledger.Find(h.Slot); h.Stopped && account >= 0 && t.Ledger.Accounts[account].End() > now {
+			accounts = append(accounts, account)
+		}
+	}
+	return accounts
 }
 
 // needs returns the Running of each of a transformer's accounts, if any must change, and the accounts whose turns the reconciler must widen.

@@ -1,6 +1,7 @@
 package owner_test
 
 import (
+	"fmt"
 	"slices"
 	"strings"
 	"testing"
@@ -148,6 +149,34 @@ func TestTurnsAreLongEnoughForACompressorsShortestRun(t *testing.T) {
 			if offered == 0 || unused > offered/10 || highest != pump {
 				t.Errorf("runs of %d minutes, cancelled %v: cold homes left %d of %d minutes of turns unused, which were of up to %d W", minutes, cancelled, unused, offered, highest)
 			}
+		}
+	}
+}
+
+func TestAHeaterThatComesToNeedMoreThanAnyTurnIsLetGoBeforeItsFloor(t *testing.T) {
+	for _, draws := range []protocol.Watts{3600, 7000} {
+		for _, frozen := range []bool{false, true} {
+			t.Run(fmt.Sprint(draws, " W, frozen ", frozen), func(t *testing.T) {
+				t.Parallel()
+				r := newUnderratedStreet(t, pump, 100_000)
+				r.run(6 * 60)
+				r.admit(1, 10, 180, 1200, func(o *shard.Order) { o.CeilingPct = 150 })
+				if r.run(2); frozen {
+					r.freeze()
+				}
+				r.run(20)
+				for _, h := range r.homes[:4] {
+					h.strips, h.heater.Thermostat.Spec.Rated = draws, draws
+				}
+				coldest := 21.0
+				for range 10 * 60 {
+					r.run(1)
+					r.each(func(h *home) { coldest = min(coldest, h.indoor) })
+				}
+				if coldest < 18.9 {
+					t.Errorf("a home fell to %.2f °C", coldest)
+				}
+			})
 		}
 	}
 }

@@ -85,6 +85,9 @@ func (r *round) addUnit(s *site, index int, d *Device, burden float32, describe 
 	m.stale = m.stale || m.plan != nil && m.plan.FloorBelow > u.FloorBelow
 	// It may have shown since that it needs more than its turns give.
 	m.stale = m.stale || m.plan != nil && u.Felt && !u.Divisible() && ledger.HasShortTurn(m.plan.Caps, r.Origin(), measure.Watts(u.Turn))
+	// Or that it uses none, while neighbours wait for them.
+	const soon = 30 // minutes
+	m.stale = m.stale || m.plan != nil && u.Stopped && u.KeptUntil == 0 && m.plan.End() > r.Origin()+soon
 	s.members = append(s.members, m)
 	last := len(s.members) - 1
 	s.members[last].stale = m.stale || s.slotInCut(last, r.Origin())

@@ -38,6 +38,8 @@ type Street struct {
 	Feeder func() *Feeder
 	// Cramped lists the accounts whose turns are too small for their heaters, if no planner will replace those.
 	Cramped []int
+	// Stopped lists those whose heaters use no turn, if no planner will let them go.
+	Stopped []int
 }
 
 // Mark names a device in which some change is not yet in force.
@@ -112,6 +114,7 @@ func (r *Reconciler) Withdraw(street Street) []ledger.Grant {
 			r.letGo(silent)
 		}
 	}
+	r.letStoppedGo()
 	r.raiseFloors()
 	r.makeRoom(all, waiting, r.widenTurns())
 	r.lowerExports()

@@ -69,6 +69,8 @@ func (x *Section) releaseUnits(s *Site, k int) {
 // done reports whether a unit should leave after step k without waiting for its neighbours.
 func (u *Unit) done(k int, cutting, ahead bool) bool {
 	switch {
+	case u.Stopped:
+		return true
 	case u.Excluded:
 		return u.Lack < caughtUp
 	case cutting:

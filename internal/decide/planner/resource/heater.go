@@ -40,7 +40,7 @@ func Heater(nameplate *grid.Device, floorBelow protocol.CentiC, model *forecast.
 		Surge: measure.KW(nameplate.Strips), SurgeFrom: stripsLack - model.Sag,
 		MinRun: float32(nameplate.MinRun) / float32(protocol.Hour), MinRest: float32(nameplate.MinRest) / float32(protocol.Hour),
 		Mass: model.Capacity(after) / 1000, Leak: model.Leak(), Band: measure.Degrees(model.Deadband) / 2,
-		Felt: true, Lottery: 1, Error: model.NormalError, Drain: times.Series(),
+		Felt: true, Stopped: model.Stopped, Lottery: 1, Error: model.NormalError, Drain: times.Series(),
 	}
 	s.Unbounded, s.Least, s.Grain = s.Full, s.Turn, s.Turn
 	s.walls = walls{air: s.Mass * (1 - model.Walls.Share), exchange: model.Walls.Exchange, wallRate: model.Walls.WallRate}
@@ -84,6 +84,9 @@ func Heater(nameplate *grid.Device, floorBelow protocol.CentiC, model *forecast.
 	}
 	if !reading.Fresh || model.Blind {
 		reading.Indoor, reading.Setpoint, reading.Power = model.Indoor, model.Setpoint, model.Power
+	}
+	if s.Stopped {
+		reading.Indoor = max(reading.Indoor, reading.Setpoint) // no room is kept for heat that it will not take
 	}
 	s.start(model, reading)
 	s.bound(floorBelow, s.followSchedule(model, reading, times), model.Sag)

@@ -48,6 +48,8 @@ type Store struct {
 	// FloorBelow and Reserve are the terms that its plans carry, so that it keeps its bounds by itself.
 	FloorBelow protocol.CentiC
 	Reserve    protocol.WattHours
+	// Stopped means that it would use no turn. It is let go, so that it has power as soon as it can use any.
+	Stopped bool
 	// Unfit says why it must take no part, if it must not.
 	Unfit Unfitness
 
