@@ -264,3 +264,32 @@ func TestBadBytesThatAnEarlierReleaseStoredSpoilNoList(t *testing.T) {
 		t.Errorf("the list is %q", list)
 	}
 }
+
+func TestEveryDescriptorThatIsServedFitsTheStandard(t *testing.T) {
+	d := newDispatcher(t)
+	long := strings.Repeat("u", maxNameLength+1)
+	for _, bad := range []string{`{}`, `{"payloadType": "SIMPLE", "objectType": "EVENT"}`, `{"payloadType": "SIMPLE", "units": "` + long + `"}`} {
+		d.expect(400, "POST /events", d.event(evening, 60, `"payloadDescriptors": [`+bad+`]`))
+		d.expect(400, "POST /programs", `{"programName": "odd", "payloadDescriptors": [`+bad+`]}`)
+	}
+	d.expect(400, "POST /programs", `{"programName": "odd", "payloadDescriptors": [{"payloadType": "USAGE", "confidence": 101}]}`)
+	const untyped = `"payloadDescriptors": [ {"payloadType": "SIMPLE"}]`
+	d.expect(201, "POST /events", d.event(evening, 60, untyped))
+	d.expect(201, "POST /programs", `{"programName": "untyped", `+untyped+`}`)
+	for _, route := range []string{"GET /events", "GET /programs"} {
+		if got := d.send(route, "").Body.String(); !strings.Contains(got, `"objectType":"EVENT_PAYLOAD_DESCRIPTOR"`) {
+			t.Errorf("%s gives %s", route, got)
+		}
+	}
+}
+
+func TestWritingBackAnEndThatWasMovedToAMinuteUndoesNoShortening(t *testing.T) {
+	d := newDispatcher(t)
+	const start = "2027-01-18T17:29:20Z"
+	d.expect(201, "POST /events", d.event(start, 120))
+	d.do(&control.Revise{Event: 1, ByMin: -60})
+	for _, start := range []string{"2027-01-18T17:30:00Z", start} {
+		d.expect(200, "PUT /events/1", d.event(start, 120, `"eventName": "renamed"`))
+		d.expectCut(1, 60)
+	}
+}

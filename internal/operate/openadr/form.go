@@ -5,6 +5,7 @@ import (
 	"encoding/json"
 	"regexp"
 	"slices"
+	"strconv"
 	"strings"
 	"time"
 	"unicode/utf8"
@@ -26,7 +27,9 @@ func (p programRequest) checkForm() error {
 		p.Period.checkForm(),
 		checkValues("attributes", p.Attributes),
 		checkEach("programDescriptions", "a URL", p.Descriptions, func(d description) bool { return len(d.URL) >= 2 }),
-		checkEach("payloadDescriptors", "a payloadType", p.PayloadDescriptors, func(d anyDescriptor) bool { return isName(d.PayloadType) }),
+		checkEach("payloadDescriptors", descriptorNeeds, p.PayloadDescriptors, func(d anyDescriptor) bool {
+			return d.sound(eventDescriptor, reportDescriptor) && 0 <= d.Confidence && d.Confidence <= 100
+		}),
 	)
 }
 
@@ -36,12 +39,37 @@ func (e eventRequest) checkForm() error {
 	}
 	err := cmp.Or(
 		e.Period.checkForm(),
-		checkEach("reportDescriptors", "a payloadType", e.ReportDescriptors, func(d anyDescriptor) bool { return isName(d.PayloadType) }),
+		checkEach("reportDescriptors", descriptorNeeds, e.ReportDescriptors, func(d anyDescriptor) bool { return d.sound(d.ObjectType) }),
 	)
+	if slices.ContainsFunc(e.PayloadDescriptors, func(d descriptor) bool { return !d.sound(eventDescriptor) }) {
+		return invalid("each of payloadDescriptors needs %s", descriptorNeeds)
+	}
 	for _, interval := range e.Intervals {
 		err = cmp.Or(err, interval.Period.checkForm(), checkValues("payloads", interval.Payloads))
 	}
 	return err
+}
+
+// The objectType of each kind of payload descriptor.
+const eventDescriptor, reportDescriptor = "EVENT_PAYLOAD_DESCRIPTOR", "REPORT_PAYLOAD_DESCRIPTOR"
+
+const descriptorNeeds = "a payloadType, the standard's objectType if it has one, and values within the standard's limits"
+
+// sound allows for a client that leaves the objectType out. It is then served as an event's.
+func (d descriptor) sound(objectTypes ...string) bool {
+	return isName(d.PayloadType) && isName(cmp.Or(d.Units, "none")) && isName(cmp.Or(d.ReadingType, "none")) &&
+		(d.ObjectType == "" || slices.Contains(objectTypes, d.ObjectType))
+}
+
+// typeDescriptors gives an objectType to those that lack one. Their form must have been checked.
+func (p programRequest) typeDescriptors() {
+	for i, raw := range p.PayloadDescriptors {
+		var properties map[string]json.RawMessage
+		if json.Unmarshal(raw, &properties) == nil && len(properties["objectType"]) < len(eventDescriptor) {
+			properties["objectType"] = json.RawMessage(strconv.Quote(eventDescriptor))
+			p.PayloadDescriptors[i], _ = json.Marshal(properties) // it was just read
+		}
+	}
 }
 
 // anyDescriptor has the types of the properties of the standard's payload and report descriptors.

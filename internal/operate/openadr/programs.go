@@ -76,6 +76,7 @@ func (s *server) programIn(ctx context.Context, r request) (sent programRequest,
 	if err := sent.checkForm(); err != nil {
 		return sent, err
 	}
+	sent.typeDescriptors()
 	fleet, err := s.backend.Fleet(ctx)
 	return sent, cmp.Or(err, checkTargets(fleet, sent.Targets))
 }

@@ -14,9 +14,9 @@ const reporter = "rebound"
 
 // reported describes the payloads of each interval of a report.
 var reported = []descriptor{
-	{"REPORT_PAYLOAD_DESCRIPTOR", "BASELINE", "ESTIMATED", "KW"},
-	{"REPORT_PAYLOAD_DESCRIPTOR", "DEMAND", "MEAN", "KW"},
-	{"REPORT_PAYLOAD_DESCRIPTOR", "DELTA_USAGE", "ESTIMATED", "KWH"},
+	{reportDescriptor, "BASELINE", "ESTIMATED", "KW"},
+	{reportDescriptor, "DEMAND", "MEAN", "KW"},
+	{reportDescriptor, "DELTA_USAGE", "ESTIMATED", "KWH"},
 }
 
 func (s *server) searchReports(ctx context.Context, r request) ([]report, error) {

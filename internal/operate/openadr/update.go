@@ -92,7 +92,7 @@ func (l linked) changeTo(sent eventRequest, inherited []string, now time.Time) (
 		return none, err
 	case asked.payload != was.payload || asked.value != was.value || !l.sameStart(was.start, asked.start) || !sameTargets:
 		return none, schema.Errorf(schema.Conflict, "only an event's end can change; delete it and create another")
-	case asked.end.Equal(was.end):
+	case schema.NextMinute(asked.end).Equal(schema.NextMinute(was.end)):
 		return none, nil // so a client that repeats itself undoes nothing that the control room has done
 	}
 	asked, err = asked.cut(l.live().Call.Start)
