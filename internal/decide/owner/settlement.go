@@ -48,7 +48,7 @@ type roll struct{ *Owner }
 func (r roll) Facts(slot grid.Slot) settle.Facts {
 	d := &r.state.Devices[slot]
 	facts := settle.Facts{Episodes: d.Episodes, Untold: r.contacts[slot].untold, Arrived: d.Arrived, Unbooked: d.Unbooked}
-	if d.Standing == shard.Leaving && r.state.FindHome(d.Home).Standing == shard.Enrolled {
+	if d.Standing == shard.Leaving {
 		facts.Retired = cmp.Or(d.Retired, r.now)
 	}
 	return facts

@@ -127,3 +127,16 @@ func TestAFailoverChangesNoRowOfAHomeThatOverrodeUnheard(t *testing.T) {
 		}
 	}
 }
+
+func TestAnUnenrolledHomeCountsUntilThen(t *testing.T) {
+	c := newTwoShards(t)
+	c.runUntil(c.order.Start + 15)
+	h := c.all[0]
+	c.change(&shard.Unenrol{Home: h.id})
+	c.run(2)
+	then := c.rowOf(h)
+	c.runUntil(c.order.End + 5)
+	if row := c.rowOf(h); then.BaselineKWh == 0 || row.BaselineKWh != then.BaselineKWh || row.ActualKWh != then.ActualKWh {
+		t.Errorf("its row went from %+v to %+v", then, row)
+	}
+}

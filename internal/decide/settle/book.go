@@ -113,7 +113,7 @@ type Facts struct {
 	// Arrived is when it last came from another shard, or zero, and Unbooked what that shard's Hand gave.
 	Arrived  protocol.Instant
 	Unbooked []byte
-	// Retired is when it was taken out of a home that stays enrolled, or zero.
+	// Retired is when it or its home was taken out of the programme, or zero.
 	Retired protocol.Instant
 }
 
