@@ -6,15 +6,28 @@ import (
 	"fmt"
 	"strings"
 	"time"
+	"unicode"
 )
 
 // Zone loads an IANA zone. It refuses "Local", which would differ from host to host.
 func Zone(name string) (*time.Location, error) {
 	zone, err := time.LoadLocation(name)
 	if err != nil || name == "" || zone == time.Local {
-		return nil, fmt.Errorf("%q is not a time zone; give a name such as America/New_York", name)
+		return nil, notAZone(name)
 	}
 	return zone, nil
+}
+
+// NewZone is Zone for a name that is to be stored. A host's zone files include some that no browser knows, such as localtime and right/UTC.
+func NewZone(name string) (*time.Location, error) {
+	if name == "" || !unicode.IsUpper(rune(name[0])) || name == "Factory" {
+		return nil, notAZone(name)
+	}
+	return Zone(name)
+}
+
+func notAZone(name string) error {
+	return fmt.Errorf("%q is not a time zone; give a name such as America/New_York", name)
 }
 
 // Moments returns, in order, those at which clocks in zone show the date and time that wall has in UTC: none, one or two.

@@ -40,6 +40,9 @@ type Founder struct {
 // Found makes a cluster in dir, which must be empty: a directory for each
 // server, named after it, and the first administrator's profile, which it also returns.
 func Found(dir string, cluster Cluster, founders []Founder) (client.Config, error) {
+	if _, err := localtime.NewZone(cluster.TimeZone); err != nil {
+		return client.Config{}, err
+	}
 	authority, err := identity.NewAuthority("rebound")
 	if err != nil {
 		return client.Config{}, err

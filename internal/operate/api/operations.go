@@ -41,7 +41,7 @@ type settingsInput struct {
 
 func (s *service) setSettings(ctx context.Context, in *settingsInput) error {
 	settings := in.Body
-	if _, err := localtime.Zone(settings.TimeZone); err != nil {
+	if _, err := localtime.NewZone(settings.TimeZone); err != nil {
 		return schema.Errorf(schema.Invalid, "time_zone: %v", err)
 	}
 	if settings.AlarmWebhook != "" {

@@ -205,6 +205,17 @@ func TestTheFrameInTheBrowser(t *testing.T) {
 		b.await("header", long)
 	})
 
+	step("a zone that the browser does not know stops no updates", func(t *testing.T, b browser) {
+		b.evaluate(`{ const whole = window.fetch; window.mend = () => { window.fetch = whole; };
+			window.fetch = async (url, options) => {
+				const answer = await whole(url, options);
+				return /status/.test(url) ? Response.json({ ...await answer.json(), time_zone: 'localtime' }) : answer;
+			}; true }`)
+		b.await(".banner", "localtime")
+		b.evaluate(`window.mend(), true`)
+		b.await("body:not(:has(.banner)) header", "healthy")
+	})
+
 	step("everything fits", func(t *testing.T, b browser) {
 		status, err := town.Admin.Status(t.Context())
 		must(t, err)

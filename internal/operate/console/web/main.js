@@ -50,6 +50,7 @@ async function readStatus() {
   try {
     session.operator ??= await api.me();
     const status = await api.status();
+    new Intl.DateTimeFormat('en-US', { timeZone: status.time_zone || 'UTC' }); // it throws here, not in every screen
     if (status.health.servers_up !== session.status?.health.servers_up) serversAt = -Infinity;
     Object.assign(session, { status, statusAt: performance.now() });
     failures.status = '';
