@@ -19,7 +19,7 @@ type Copy struct {
 func (v *Verdict) checkCopy(h *History, held Copy) {
 	for _, event := range h.Events {
 		same := slices.ContainsFunc(held.Events, func(other schema.Event) bool {
-			other.Phase = event.Phase // which follows the clock
+			other.Phase, other.ExpectedKW = event.Phase, event.ExpectedKW // which follow the clock, the promises and the shortfall
 			return reflect.DeepEqual(event, other)
 		})
 		v.expect(same, Durability, "%s lacks event %d, or has it wrong", held.Holder, event.ID)
