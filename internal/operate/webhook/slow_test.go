@@ -51,3 +51,105 @@ func TestAnAlarmThatIsRefusedSlowlyHoldsUpNoOtherForLong(t *testing.T) {
 		})
 	}
 }
+
+// slowPager takes so long to refuse any post with certain alarms, and notes when it took the others.
+type slowPager struct {
+	delay   time.Duration
+	refuses func(alarm uint64) bool
+	taken   []uint64
+	last    time.Time
+}
+
+func (p *slowPager) RoundTrip(r *http.Request) (*http.Response, error) {
+	var body struct{ Alarms []uint64 }
+	if err := json.NewDecoder(r.Body).Decode(&body); err != nil || !slices.ContainsFunc(body.Alarms, p.refuses) {
+		p.taken, p.last = append(p.taken, body.Alarms...), time.Now()
+		return &http.Response{StatusCode: http.StatusOK, Body: http.NoBody}, err
+	}
+	time.Sleep(min(p.delay, timeout))
+	return &http.Response{StatusCode: http.StatusBadGateway, Body: http.NoBody}, nil
+}
+
+// serve posts for so long. The notices in later join the queue half way.
+func (p *slowPager) serve(t *testing.T, queue, later []control.Notice, during time.Duration) (joined time.Time) {
+	client.Transport = p
+	defer func() { client.Transport = nil }()
+	var sender Sender
+	began := time.Now()
+	for joined = began.Add(during / 2); time.Since(began) < during; {
+		if !time.Now().Before(joined) {
+			queue, later = append(queue, later...), nil
+		}
+		wait := time.Second
+		if len(queue) > 0 {
+			var posted *control.Posted
+			if posted, wait = sender.Send(t.Context(), "http://pager.example", queue); posted != nil {
+				queue = slices.DeleteFunc(queue, func(n control.Notice) bool { return n.Number <= posted.Through || n.Number == posted.Early })
+			}
+		}
+		time.Sleep(wait)
+	}
+	return joined
+}
+
+func numbered(first, last uint64) (queue []control.Notice) {
+	for n := first; n <= last; n++ {
+		queue = append(queue, control.Notice{Number: n, JSON: strconv.AppendUint(nil, n, 10)})
+	}
+	return queue
+}
+
+func TestAlarmsPassThoseThatAreRefusedSlowly(t *testing.T) {
+	for name, c := range map[string]struct {
+		refuses        func(uint64) bool
+		queued, others int
+		offeredAgain   bool
+		within         time.Duration
+	}{
+		"one":                {func(n uint64) bool { return n == 1 }, 6, 5, false, 50 * time.Second},
+		"one among hundreds": {func(n uint64) bool { return n == 40 }, 300, 299, false, 80 * time.Second},
+		"ten in a row":       {func(n uint64) bool { return n <= 10 }, 15, 5, false, 60 * time.Second},
+		"ten scattered":      {func(n uint64) bool { return n%3 != 0 }, 15, 5, false, 150 * time.Second},
+		"ten offered again":  {func(n uint64) bool { return n <= 10 }, 15, 5, true, 25 * time.Second},
+	} {
+		for _, delay := range []time.Duration{300, 1000, 3000, 7000, 8000, 60_000} {
+			synctest.Test(t, func(t *testing.T) {
+				p, queue, began := slowPager{delay: delay * time.Millisecond, refuses: c.refuses}, numbered(1, uint64(c.queued)), time.Now()
+				for i := range queue {
+					if c.offeredAgain && c.refuses(queue[i].Number) {
+						queue[i].FirstRefused = 1
+					}
+				}
+				p.serve(t, queue, nil, 10*time.Minute)
+				if t.Log(name, p.delay, p.last.Sub(began)); len(p.taken) != c.others || p.last.Sub(began) > c.within {
+					t.Errorf("%s, refused in %v: %d others arrived, the last after %v", name, p.delay, len(p.taken), p.last.Sub(began))
+				}
+			})
+		}
+	}
+}
+
+func TestNewAlarmsPassThoseThatHaveLongBeenRefusedSlowly(t *testing.T) {
+	for seconds := range time.Duration(60) {
+		synctest.Test(t, func(t *testing.T) {
+			p := slowPager{delay: 8 * time.Second, refuses: func(n uint64) bool { return n <= 10 }}
+			joined := p.serve(t, numbered(1, 15), numbered(16, 20), 10*time.Minute+2*seconds*time.Second)
+			if len(p.taken) != 10 || p.last.Sub(joined) > 20*time.Second {
+				t.Errorf("%v arrived, the last %v after it was queued", p.taken, p.last.Sub(joined))
+			}
+		})
+	}
+}
+
+func TestAlarmsKeepTheirOrderThroughAnOutageOfTimeouts(t *testing.T) {
+	for outage := range time.Duration(300) {
+		synctest.Test(t, func(t *testing.T) {
+			mended := time.Now().Add(outage * time.Second)
+			p := slowPager{delay: timeout, refuses: func(uint64) bool { return time.Now().Before(mended) }}
+			p.serve(t, numbered(1, 30), nil, 10*time.Minute)
+			if len(p.taken) != 30 || !slices.IsSorted(p.taken[1:]) || p.last.Sub(mended) > 27*time.Second {
+				t.Errorf("after %d s, %v arrived in %v", outage, p.taken, p.last.Sub(mended))
+			}
+		})
+	}
+}
