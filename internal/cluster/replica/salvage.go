@@ -25,8 +25,7 @@ func Salvage(config Config, scratch string, w io.Writer) (err error) {
 	}
 	config.Dir, config.FS = scratch, vfs.Default
 	n := &Node{config: config}
-	// Damage that matters is met again, as an error, by the reads below.
-	if n.database, err = store.OpenPebble(config.FS, scratch, config.Log, func(error) {}); err != nil {
+	if n.database, err = store.OpenCopy(scratch, config.Log); err != nil {
 		return err
 	}
 	defer func() { err = errors.Join(err, n.database.Close()) }()
