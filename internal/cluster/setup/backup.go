@@ -13,7 +13,6 @@ import (
 	"time"
 
 	"northmere.example/rebound/client"
-	"northmere.example/rebound/internal/base/durable"
 	"northmere.example/rebound/protocol"
 )
 
@@ -93,9 +92,6 @@ func Restore(dir, backup string, latest protocol.Instant, founders []Founder) (c
 	secrets.RestoredAt, secrets.BackupTaken, secrets.Salvaged = time.Now().UTC(), header.Taken, header.Salvaged
 	secrets.BackupLatest = latest
 	return found(dir, header.Cluster, secrets, founders, func(serverDir string) error {
-		if err := durable.MkdirAll(serverDir); err != nil {
-			return err
-		}
 		if _, err := source.file.Seek(source.start, io.SeekStart); err != nil {
 			return err
 		}

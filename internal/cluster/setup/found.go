@@ -52,10 +52,27 @@ func Found(dir string, cluster Cluster, founders []Founder) (client.Config, erro
 }
 
 // found calls furnish with each server's directory. The profile goes last, so a cluster that has one is complete.
-func found(dir string, cluster Cluster, secrets Secrets, founders []Founder, furnish func(serverDir string) error) (client.Config, error) {
+func found(dir string, cluster Cluster, secrets Secrets, founders []Founder, furnish func(serverDir string) error) (_ client.Config, err error) {
 	if err := checkFounding(dir, cluster, founders); err != nil {
 		return client.Config{}, err
 	}
+	var made []string
+	defer func() { // half a cluster would block the next attempt
+		for i := 0; err != nil && i < len(made); i++ {
+			err = errors.Join(err, os.RemoveAll(made[i]))
+		}
+	}()
+	if err := durable.MkdirAll(dir); err != nil {
+		return client.Config{}, err
+	}
+	for _, f := range founders {
+		// This fails if another founding has come first, whose files are then left alone.
+		if err := os.Mkdir(filepath.Join(dir, f.Name), 0o700); err != nil {
+			return client.Config{}, err
+		}
+		made = append(made, filepath.Join(dir, f.Name))
+	}
+	made = append(made, filepath.Join(dir, identity.AuthorityFile))
 	profile := client.Config{Token: identity.NewToken()}
 	firstAdmin := identity.HashToken(profile.Token)
 	secrets.FirstAdmin = firstAdmin[:]
