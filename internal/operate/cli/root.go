@@ -26,6 +26,7 @@ func Run(ctx context.Context, args []string, stdin io.Reader, stdout, stderr io.
 	stdout, stderr = &terminal{to: stdout}, &terminal{to: stderr}
 	root := newRoot()
 	root.SetArgs(args)
+	root.PersistentPreRunE = func(command *cobra.Command, _ []string) error { return refuseSecondValues(command, args) }
 	root.SetIn(stdin)
 	root.SetOut(stdout)
 	root.SetErr(stderr)
