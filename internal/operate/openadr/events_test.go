@@ -293,3 +293,14 @@ func TestWritingBackAnEndThatWasMovedToAMinuteUndoesNoShortening(t *testing.T) {
 		d.expectCut(1, 60)
 	}
 }
+
+func TestADurationAloneNeverMovesTheEndTheOtherWayThanItSeemsTo(t *testing.T) {
+	for minutes, want := range map[int][2]int{60: {200, 27}, 87: {200, 87}, 100: {400, 87}, 120: {200, 87}, 150: {200, 117}} {
+		d := newDispatcher(t)
+		d.now = halfPastFive.Add(30 * time.Minute)
+		d.expect(201, "POST /events", d.event(evening, 120))
+		d.expectCut(1, 87)
+		d.expect(want[0], "PUT /events/1", d.part(fmt.Sprintf(`"intervalPeriod": {"duration": "PT%dM"}`, minutes)))
+		d.expectCut(1, want[1])
+	}
+}

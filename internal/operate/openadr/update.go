@@ -14,6 +14,8 @@ func (l linked) completed(update eventRequest) (eventRequest, error) {
 	shown := l.view().eventRequest
 	length := cmp.Or(update.Period, &period{}).Duration
 	switch {
+	case (length != "" || update.Duration != "") && len(update.Intervals) <= 1 && l.shortensOrExtends(l.sent.updatedBy(update), shown.updatedBy(update)):
+		return update, invalid("this duration shortens the event from the start that was sent, and extends it from the start that is shown; send the start too")
 	case update.repeats(l.sent) || sameDocument(shown, l.sent):
 	case update.repeats(shown):
 		return shown.updatedBy(update), nil
@@ -21,6 +23,15 @@ func (l linked) completed(update eventRequest) (eventRequest, error) {
 		return update, invalid("this duration could be of the event as it is shown, or of each interval as it was sent; send the intervals too")
 	}
 	return l.sent.updatedBy(update), nil
+}
+
+// shortensOrExtends reports whether two readings of an update move the end in opposite directions. They can if the cut began later than was sent.
+func (l linked) shortensOrExtends(asSent, asShown eventRequest) bool {
+	was, _ := signalOf(l.sent, l.origin(l.sent))
+	early, _ := signalOf(asSent, l.origin(l.sent))
+	late, _ := signalOf(asShown, l.origin(l.sent))
+	end := schema.NextMinute(early.end)
+	return early.value > 0 && early.start.Before(late.start) && !end.Equal(schema.NextMinute(was.end)) && end.Before(l.live().End) && late.end.After(l.live().End)
 }
 
 // repeats reports whether all that an update says of the event's time is as in another body.
