@@ -64,6 +64,9 @@ func (h *Host) Unproven() protocol.Millis {
 	return h.with.Keeper.Unproven()
 }
 
+// wary reports whether plans may be in force, and no device has borne the time out.
+func (h *Host) wary() bool { return h.with.Keeper != nil && h.with.Keeper.Wary() }
+
 // WallError returns how far this server's wall clock is ahead of the cluster's time, or zero if it is within tolerance.
 func (h *Host) WallError() protocol.Millis {
 	if k := h.with.Keeper; k != nil {

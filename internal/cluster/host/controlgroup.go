@@ -41,7 +41,8 @@ type controlGroup struct {
 
 	// index is the state's, for readers that must not wait for the lock.
 	index atomic.Uint64
-	// overruled and forcedTerm are the state's too.
+	// overruled, undated and forcedTerm are the state's too.
+	undated    atomic.Bool
 	overruled  atomic.Uint32
 	forcedTerm atomic.Uint64
 	times      indexTimes
@@ -137,6 +138,7 @@ func (g *controlGroup) changed(command *control.Command) {
 		g.timers.note(g.state.Index(), command)
 	}
 	g.overruled.Store(g.state.Overruled())
+	g.undated.Store(g.state.SuspensionsUndated())
 	g.forcedTerm.Store(g.state.ForcedTerm())
 	g.times.note(g.state.Index(), g.host.Elapsed())
 	close(g.applied)
@@ -227,6 +229,7 @@ func (g *controlGroup) step(k *coordination) (effects coordinator.Effects, idle 
 		return coordinator.Effects{Proposals: []*control.Command{{At: g.host.Clock.Now(), Change: found}}}, true
 	}
 	k.TrustClock(g.host.Clock.Trusted(), g.host.Unproven())
+	k.SetWary(g.host.wary())
 	return k.Step(g.host.commandTime(), g.host.timer()), k.Idle()
 }
 

@@ -44,7 +44,9 @@ func (g *Shard) unsettled() bool {
 }
 
 // mayDateDoubt reports whether a DateDoubt is due. An owner stays on meanwhile, with what devices have told it, but grants nothing.
-func (g *Shard) mayDateDoubt() bool { return g.state.DoubtUndated && g.clock.Trusted() }
+func (g *Shard) mayDateDoubt() bool {
+	return g.state.DoubtUndated && g.clock.Trusted() && !g.host.control.undated.Load()
+}
 
 // settle makes one attempt at that, in the background. The caller holds mu.
 func (g *Shard) settle() {
@@ -98,8 +100,8 @@ func (g *Shard) settlement(ctx context.Context, term uint64) (change shard.Chang
 			case s.Overruled != c.Overruled():
 				overrule := c.Overrule(g.id, s, true)
 				overrule.Forced, change = true, overrule // a restore overrules the shards before they start
-			case s.DoubtUndated && g.clock.Trusted():
-				change = new(shard.DateDoubt)
+			case s.DoubtUndated && g.clock.Trusted() && !c.SuspensionsUndated():
+				change = c.DateDoubt(g.id)
 			default:
 				forgotten = s.Forgotten()
 			}

@@ -26,6 +26,7 @@ func secondsBetween(from, to time.Time) uint32 {
 // Restore says how a backup becomes a new cluster. Every founder must be given the same.
 type Restore struct {
 	// At is the real time of the restore, and Taken that of the backup, or zero if it does not say.
+	// The servers may start long after At, and its clock may be wrong, so no cut or wait is counted from it for good.
 	At, Taken time.Time
 	// Latest is the latest time in any shard of the backup, by the cluster's clock.
 	Latest protocol.Instant
@@ -82,7 +83,7 @@ func (r Restore) Rebase(base clock.Clock) func(replica.GroupID, replica.Pieces, 
 		restored.Refound(r.Founders)
 		restored.Restore(r.generationAfter(restored.Generation()), now)
 		if restored.Suspend(taken, now); r.Salvaged {
-			restored.Resend(now)
+			restored.Resend(taken)
 		}
 		admin := &control.PutOperator{Operator: schema.Operator{Name: control.FirstAdmin, Role: schema.RoleAdmin}, TokenHash: r.AdminHash}
 		_, err := restored.Apply(&control.Command{At: now, By: "restore", Change: admin})

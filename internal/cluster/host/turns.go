@@ -100,7 +100,7 @@ func (g *Shard) Turn(onBeat bool) (owned, worked bool) {
 		}
 		g.owner.TrustClock(trusted)
 		g.owner.SetUnproven(unproven)
-		g.owner.SetWary(g.host.with.Keeper != nil && g.host.with.Keeper.Wary())
+		g.owner.SetWary(g.host.wary())
 	}
 	for g.turn = g.waiting(onBeat); len(g.turn) > 0; {
 		g.nextInput()(g.owner, g.now())

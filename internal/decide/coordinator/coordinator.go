@@ -31,8 +31,9 @@ type Coordinator struct {
 	// now and timer are those of the call in progress.
 	now   protocol.Instant
 	timer protocol.Millis
-	// suspect and unproven are as TrustClock last said.
+	// These are as TrustClock and SetWary last said.
 	suspect  bool
+	wary     bool
 	unproven protocol.Millis
 
 	lines     [][control.Lanes]line // by shard, less one
@@ -41,8 +42,8 @@ type Coordinator struct {
 	watch     watch
 	importer  importer
 	emigrants []emigrants // that have yet to be traced
-	// sweepAt is the timer reading from which a sweep may be proposed again.
-	sweepAt protocol.Millis
+	// sweepAt and dateAt are the timer readings from which a Sweep and a DateSuspensions may be proposed again.
+	sweepAt, dateAt protocol.Millis
 
 	// open holds the requests that may yet be answered, which have the ids from firstID to lastID.
 	open            map[uint64]openRequest
@@ -83,6 +84,7 @@ func (k *Coordinator) Idle() bool {
 func (k *Coordinator) Step(now protocol.Instant, timer protocol.Millis) Effects {
 	k.now, k.timer = now, timer
 	k.forget()
+	k.dateSuspensions()
 	k.deliver()
 	k.continueImport()
 	k.askYields()
@@ -98,6 +100,17 @@ func (k *Coordinator) Step(now protocol.Instant, timer protocol.Millis) Effects 
 // TrustClock says whether this server is sure of the time, and how much of that time may not have passed.
 func (k *Coordinator) TrustClock(trusted bool, unproven protocol.Millis) {
 	k.suspect, k.unproven = !trusted, unproven
+}
+
+// SetWary says whether plans may be in force, and no device has borne the time out.
+func (k *Coordinator) SetWary(wary bool) { k.wary = wary }
+
+// dateSuspensions waits for the devices' word, since a time that is ahead would leave a suspended cut standing.
+func (k *Coordinator) dateSuspensions() {
+	if k.state.SuspensionsUndated() && !k.suspect && !k.wary && k.timer >= k.dateAt {
+		k.dateAt = k.timer + lostAfter
+		k.propose(new(control.DateSuspensions))
+	}
 }
 
 // sweep records the time, and has the state forget what is surely old.

@@ -20,8 +20,9 @@ const (
 
 // upkeep learns from the last minute, saves what has been learned, and has the shard forget what has ended.
 func (o *Owner) upkeep() {
-	if minute := o.now.Minute(); minute != o.minute {
-		if o.minute = minute; o.clockServesToMeasure() {
+	// A minute that has waited for cuts to be dated is booked at once, while devices still hold the plans that they followed.
+	if minute, undated := o.now.Minute(), o.state.CutsUndated(); minute != o.minute || o.awaitsDates && !undated {
+		if o.minute, o.awaitsDates = minute, undated; o.clockServesToMeasure() && !undated {
 			o.learnMinute()
 		}
 		o.witnesses = 0

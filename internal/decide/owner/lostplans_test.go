@@ -302,3 +302,32 @@ func TestASuspendedPlanIsStillSentToADeviceThatHoldsAnEarlierOne(t *testing.T) {
 		t.Errorf("%+v is outstanding", r.outstanding(schema.OutstandingQuery{}))
 	}
 }
+
+func TestACutThatPassedBeforeARestoredClusterRanIsSettled(t *testing.T) {
+	r := newRig(t, 1, 20)
+	r.run(60)
+	order := r.admit(1, 10, 120, 1000)
+	r.run(3)
+	cutOff(r.homes, true)
+	backup := roundTrip(r, r.follower)
+	r.run(47)
+	suspended := shard.Verdict{Order: order, Stage: shard.Admitted}
+	suspended.Order.End, suspended.Order.Revision = order.Start, order.Revision+1
+	backup.Apply(&shard.Command{At: backup.Clock, Change: &shard.Overrule{Generation: 1, Verdicts: []shard.Verdict{suspended}, Undated: []protocol.EventID{1}}}, 0, 0)
+	r.state, r.follower = backup, backup
+	r.failOver()
+	r.owner.TrustClock(false)
+	cutOff(r.homes, false)
+	r.run(3)
+	suspended.Order.End = r.minute(0)
+	r.owner.TrustClock(true)
+	r.change(&shard.DateDoubt{Suspended: []shard.Verdict{suspended}})
+	r.run(5)
+	var paid float64
+	for _, row := range r.view(owner.Query{Settlement: 1}).Settlement {
+		paid += row.ReductionKWh
+	}
+	if paid < 10 {
+		t.Errorf("twenty homes gave 1 kW each for 40 minutes, and are paid for %.1f kWh", paid)
+	}
+}

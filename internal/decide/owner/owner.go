@@ -82,6 +82,8 @@ type Owner struct {
 
 	secondAt, learnedAt, sweptAt protocol.Instant
 	minute                       protocol.Minute
+	// awaitsDates means that the minute was not measured, since cuts were undated.
+	awaitsDates bool
 	// modelsLost is why saved models could not be read, if they could not.
 	modelsLost error
 
@@ -197,7 +199,7 @@ func (o *Owner) Meter(now protocol.Instant, reading grid.MeterReading) {
 func (o *Owner) Tick(now protocol.Instant) (more bool) {
 	o.now = now
 	o.postMail()
-	if o.elapsed(o.secondAt, protocol.Second) {
+	if o.elapsed(o.secondAt, protocol.Second) || o.awaitsDates && !o.state.CutsUndated() {
 		o.secondAt = now
 		o.resend()
 		o.reviewBacklog()

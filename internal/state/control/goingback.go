@@ -42,6 +42,9 @@ func (s *State) Overrule(id grid.Shard, held *shard.State, torn bool) *shard.Ove
 			o.Verdicts = append(o.Verdicts, e.verdict())
 		}
 	}
+	for _, undated := range s.undated {
+		o.Undated = append(o.Undated, undated.event)
+	}
 	for i := range held.Homes {
 		switch home, holder := &held.Homes[i], s.Holder(held.Homes[i].ID); {
 		case home.Standing == shard.Gone || holder == id:

@@ -189,21 +189,6 @@ func TestDoubtRunsFromTheFirstTimeThatIsTrusted(t *testing.T) {
 	}
 }
 
-func TestASuspendedEventKeepsTheMinutesThatHavePassed(t *testing.T) {
-	for passed, want := range map[protocol.Minute]protocol.Minute{-5: 0, 40: 40, 90: 60} {
-		c := loaded(t)
-		event, taken := c.call(smallCall("first", "f0")), c.now
-		start := protocol.InstantOf(event.Call.Start).Minute()
-		c.now = (start + passed).Start()
-		c.state.Restore(1, c.now)
-		c.state.Suspend(taken, c.now)
-		c.overrule(false)
-		if end := c.shardOf("f0-t0").state.Event(event.ID).End; end != start+want || c.event(event.ID).Unconfirmed != (passed < 60) {
-			t.Errorf("restored %d minutes into the cut, it keeps %d: %+v", passed, end-start, c.event(event.ID))
-		}
-	}
-}
-
 func TestARemovedNameKeepsNoCertificateFromAnyHistory(t *testing.T) {
 	c := newCluster(t, 1)
 	good := func(name string, number uint64) bool {

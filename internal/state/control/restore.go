@@ -2,7 +2,10 @@ package control
 
 import (
 	"fmt"
+	"slices"
 
+	"northmere.example/rebound/internal/model/grid"
+	"northmere.example/rebound/internal/state/shard"
 	"northmere.example/rebound/protocol"
 	"northmere.example/rebound/schema"
 )
@@ -24,18 +27,64 @@ func (s *State) Restore(generation uint32, now protocol.Instant) {
 
 // Suspend follows Restore. It takes back the cut of each event that had not begun when the backup
 // was taken, since that may have been cancelled since. A Confirm calls it again.
-// As with a cancel, minutes that have passed stay part of the cut: homes may have given them, and must recover from them.
+// It takes the whole cut, since no time is known yet. DateSuspensions gives back the minutes that have passed.
 func (s *State) Suspend(taken, now protocol.Instant) {
 	s.lastBackup = max(s.lastBackup, taken)
 	for _, e := range s.events {
-		if soonest, end := max(e.order.Start, now.Minute()), e.latest().end; e.phase(taken.Minute()) == schema.Scheduled && soonest < end {
-			e.revisions = append(e.revisions, revision{by: restorer, at: now, byMin: soonest - end, end: soonest, suspends: true})
+		if start := e.order.Start; e.phase(taken.Minute()) == schema.Scheduled {
+			e.revisions = append(e.revisions, revision{by: restorer, at: now, byMin: start - e.latest().end, end: start, suspends: true})
+			s.undated = append(s.undated, suspension{e.order.Event, int32(len(e.revisions))})
 			s.orderChanged(e)
-			s.wantYield(e)
 			s.note(&Command{At: now, By: restorer}, action{verb: schema.VerbShorten, event: e.order.Event, detail: "it had not begun when the backup was taken, so it cuts nobody until it is confirmed"})
 		}
 	}
 	s.desired.seal()
+}
+
+// suspension names the revision with which a restore suspended an event.
+type suspension struct {
+	event    protocol.EventID `wire:"1"`
+	revision int32            `wire:"2"`
+}
+
+// SuspensionsUndated reports whether a DateSuspensions is due. No shard withdraws a plan until then.
+func (s *State) SuspensionsUndated() bool { return len(s.undated) > 0 }
+
+// DateSuspensions ends each suspended cut when the restored cluster first runs on a time that it is sure of. Homes have followed their
+// plans until then. As with a cancel, those minutes stay part of the cut, to be paid for and recovered from. Only the coordinator makes one.
+//
+//wire:kind 550
+type DateSuspensions struct{}
+
+func (*DateSuspensions) apply(s *State, c *Command) (Outcome, error) {
+	for _, undated := range s.undated {
+		e := s.event(undated.event)
+		r := e.revision(undated.revision)
+		planned := r.end - r.byMin
+		end := e.soonestEnd(c.At.Minute(), planned)
+		if next := s.event(e.successor); next != nil {
+			end = min(end, next.order.Start)
+		}
+		r.at, r.byMin = c.At, end-planned
+		// A cancel may have followed, which no home has heard of either.
+		for number := undated.revision; int(number) <= len(e.revisions); number++ {
+			e.revision(number).end = end
+		}
+		s.wantYield(e)
+	}
+	s.undated = nil
+	return Outcome{}, nil
+}
+
+// DateDoubt returns what follows a shard's Overrule, once no suspension is undated.
+func (s *State) DateDoubt(id grid.Shard) *shard.DateDoubt {
+	d := new(shard.DateDoubt)
+	for _, e := range s.events {
+		if slices.ContainsFunc(e.revisions, func(r revision) bool { return r.suspends }) && slices.Contains(e.audience(), id) {
+			d.Suspended = append(d.Suspended, e.verdict())
+		}
+	}
+	return d
 }
 
 // LastKnown returns the latest time in the state. It stands in for that of a backup which has none.

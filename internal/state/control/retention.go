@@ -3,6 +3,7 @@ package control
 import (
 	"cmp"
 	"fmt"
+	"math"
 	"slices"
 
 	"northmere.example/rebound/internal/state/record"
@@ -52,7 +53,7 @@ func (s *State) spareRecord(now protocol.Instant) {
 		s.note(&Command{At: now, By: restorer}, action{verb: schema.VerbAdmin, detail: detail})
 		s.settings.RetentionDays, s.shortening = s.shortening.former, shortening{}
 	}
-	s.sparedUntil = max(now, s.swept).Add(day)
+	s.sparedUntil = math.MaxInt64 // the day counts from when the cluster runs, which may be much later
 }
 
 // RetentionAlarms warns of a shortening while it can still be taken back.
@@ -70,8 +71,8 @@ func (s *State) RetentionAlarms() []schema.Alarm {
 // retention has passed since their last plan must have ended. The rest of the record goes by whole days,
 // but no day on which an event that is kept has an entry.
 func (s *State) expire(now protocol.Instant) {
-	// A wait that was dated by a clock that was ahead starts again.
-	if s.sparedUntil = min(s.sparedUntil, s.swept.Add(day)); s.RetentionInForce() <= 0 || now < s.sparedUntil {
+	// A wait that is undated, or was dated by a clock that was ahead, starts now.
+	if s.sparedUntil = min(s.sparedUntil, s.swept.Add(day)); s.RetentionInForce() <= 0 || now < s.sparedUntil || s.SuspensionsUndated() {
 		return
 	}
 	s.firstAct = cmp.Or(s.firstUse(), now)

@@ -68,11 +68,7 @@ func (r *Revise) revised(s *State, c *Command) (*event, error) {
 		return nil, err
 	}
 	now, before := c.At.Minute(), e.latest().end
-	// The cut cannot end in the past, nor before it starts.
-	soonest := min(max(now, e.order.Start), before)
-	if now == e.order.Start {
-		soonest = min(now+1, before) // it has begun, so its homes have something to recover from and to be paid for
-	}
+	soonest := e.soonestEnd(now, before)
 	end := max(before+r.ByMin, soonest)
 	switch {
 	case e.decision == schema.Pending:
@@ -103,6 +99,14 @@ func (r *Revise) revised(s *State, c *Command) (*event, error) {
 	revised := *e
 	revised.revisions = append(slices.Clone(e.revisions), revision{requestID: c.RequestID, by: c.By, at: c.At, byMin: r.ByMin, cancel: cancels, end: end})
 	return &revised, nil
+}
+
+// soonestEnd returns when a cut that was to last until a minute can end. That is not in the past, nor before it starts.
+func (e *event) soonestEnd(now, until protocol.Minute) protocol.Minute {
+	if now == e.order.Start {
+		now++ // it has begun, so its homes have something to recover from and to be paid for
+	}
+	return min(max(now, e.order.Start), until)
 }
 
 // Consider tries a command from ReviseCommand without making the change. It returns the

@@ -68,9 +68,11 @@ type State struct {
 	// webhookDropped lasts from a restore that turned the webhook off until the settings next name one.
 	webhookDropped bool             `wire:"90"`
 	lastBackup     protocol.Instant `wire:"91"`
+	// undated are the suspensions that wait for a DateSuspensions.
+	undated []suspension `wire:"550"`
 	// firstAct is when the first action was, once retention may have dropped it.
 	firstAct protocol.Instant `wire:"200"`
-	// sparedUntil is when retention goes on after a restore.
+	// sparedUntil is when retention goes on after a restore. The first Sweep dates it.
 	sparedUntil protocol.Instant `wire:"201"`
 
 	webhook webhook `wire:"70"`

@@ -72,14 +72,14 @@ func TestARestoreErasesNothingThatMayHaveBeenSparedSince(t *testing.T) {
 			t.Errorf("the event is kept: %t, and the retention is %d days", kept, days)
 		}
 	})
-	t.Run("one in force rests for a day", func(t *testing.T) {
+	t.Run("one in force rests for the first day that the cluster runs", func(t *testing.T) {
 		c := loaded(t)
 		c.do(retain(5))
 		c.call(smallCall("old"))
 		c.keepsEventAfter(2*day, 0)
 		c.now = c.now.Add(10 * day)
 		c.state.Restore(2, c.now)
-		if !c.keepsEventAfter(23*protocol.Hour, 0) {
+		if !c.keepsEventAfter(3*day, 0) || !c.keepsEventAfter(23*protocol.Hour, 0) {
 			t.Fatal("there was no time to lengthen it again")
 		}
 		if c.keepsEventAfter(2*protocol.Hour, 0) {

@@ -17,6 +17,7 @@ func WireMessages() []wire.Message {
 		new(Command),
 		new(Confirm),
 		new(ContinueImport),
+		new(DateSuspensions),
 		new(Decide),
 		new(Delivered),
 		new(Derate),
@@ -100,6 +101,7 @@ func WireMessages() []wire.Message {
 		new(staging),
 		new(subject),
 		new(subjectIndex),
+		new(suspension),
 		new(transformerRow),
 		new(webhook),
 		new(zone),
@@ -270,6 +272,10 @@ func WriteWireChange(w *wire.Writer, v Change) {
 		at := w.Begin(240)
 		v.WriteWire(w)
 		w.End(at)
+	case *DateSuspensions:
+		at := w.Begin(550)
+		v.WriteWire(w)
+		w.End(at)
 	case nil:
 	default:
 		panic("a Change has no kind")
@@ -438,6 +444,10 @@ func ReadWireChange(r *wire.Reader, v *Change) {
 			r.Member(m)
 		case 240:
 			m := new(OnlyDocument)
+			*v = m
+			r.Member(m)
+		case 550:
+			m := new(DateSuspensions)
 			*v = m
 			r.Member(m)
 		default:
@@ -786,6 +796,24 @@ func (m *ContinueImport) ReadWire(r *wire.Reader) {
 func (m *ContinueImport) ClearWire() {
 	wire.Zero(&m.Import)
 	wire.Zero(&m.Slice)
+}
+
+// WriteWire is for package wire.
+func (m *DateSuspensions) WriteWire(w *wire.Writer) {
+}
+
+// ReadWire is for package wire.
+func (m *DateSuspensions) ReadWire(r *wire.Reader) {
+	for r.More() {
+		switch r.Field() {
+		default:
+			r.Skip()
+		}
+	}
+}
+
+// ClearWire is for package wire.
+func (m *DateSuspensions) ClearWire() {
 }
 
 // WriteWire is for package wire.
@@ -2671,6 +2699,14 @@ func (m *State) WriteWire(w *wire.Writer) {
 	if m.sparedUntil != 0 {
 		w.Int(201, int64(m.sparedUntil))
 	}
+	if len(m.undated) > 0 {
+		for i := range m.undated {
+			at := w.Begin(550)
+			m.undated[i].WriteWire(w)
+			w.End(at)
+			w.Break()
+		}
+	}
 }
 
 // ReadWire is for package wire.
@@ -2816,6 +2852,11 @@ func (m *State) ReadWire(r *wire.Reader) {
 			wire.ReadInt(r, &m.firstAct)
 		case 201:
 			wire.ReadInt(r, &m.sparedUntil)
+		case 550:
+			next := wire.Next(r, &m.undated)
+			end := r.Enter()
+			next.ReadWire(r)
+			r.Leave(end)
 		default:
 			r.Skip()
 		}
@@ -2857,6 +2898,7 @@ func (m *State) ClearWire() {
 	wire.Zero(&m.endedAlarms)
 	wire.Zero(&m.firstAct)
 	wire.Zero(&m.sparedUntil)
+	wire.Zero(&m.undated)
 }
 
 // FinishWire is for package wire.
@@ -4925,6 +4967,36 @@ func (m *subjectIndex) ReadWire(r *wire.Reader) {
 func (m *subjectIndex) ClearWire() {
 	wire.Zero(&m.name)
 	wire.Zero(&m.index)
+}
+
+// WriteWire is for package wire.
+func (m *suspension) WriteWire(w *wire.Writer) {
+	if m.event != 0 {
+		w.Uint(1, uint64(m.event))
+	}
+	if m.revision != 0 {
+		w.Int(2, int64(m.revision))
+	}
+}
+
+// ReadWire is for package wire.
+func (m *suspension) ReadWire(r *wire.Reader) {
+	for r.More() {
+		switch r.Field() {
+		case 1:
+			wire.ReadUint(r, &m.event)
+		case 2:
+			wire.ReadInt(r, &m.revision)
+		default:
+			r.Skip()
+		}
+	}
+}
+
+// ClearWire is for package wire.
+func (m *suspension) ClearWire() {
+	wire.Zero(&m.event)
+	wire.Zero(&m.revision)
 }
 
 // WriteWire is for package wire.

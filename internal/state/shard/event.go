@@ -108,6 +108,8 @@ type Event struct {
 	Hosts []int32 `wire:"200"`
 	// Tally counts those who took part, and are no longer in the sets.
 	Tally Tally `wire:"201"`
+	// UndatedEnd, unless zero, is the End that an Overrule has taken back. It lasts until a DateDoubt says how much of the cut had passed.
+	UndatedEnd protocol.Minute `wire:"550"`
 }
 
 // measuring reports whether a section can still begin to measure the event.

@@ -2,8 +2,11 @@ package shard
 
 import (
 	"errors"
+	"slices"
 
+	"northmere.example/rebound/internal/model/grid"
 	"northmere.example/rebound/internal/state/ledger"
+	"northmere.example/rebound/protocol"
 )
 
 // ErrOverruled refuses an update from before or after the last time that the cluster went back in its history, as this shard knows it.
@@ -26,6 +29,8 @@ type Overrule struct {
 	Unknown []string `wire:"5"`
 	// Forced means that the cause is a forced gate.
 	Forced bool `wire:"360"`
+	// Undated are the events whose verdicts take back the whole cut, since it is not yet known how much of it has passed.
+	Undated []protocol.EventID `wire:"550"`
 }
 
 func (o *Overrule) apply(a *applier) error {
@@ -48,6 +53,9 @@ func (o *Overrule) apply(a *applier) error {
 	a.lowerVersions(Version(o.Generation) << 32)
 	verdicts := o.Verdicts
 	for _, e := range a.Events {
+		if slices.Contains(o.Undated, e.Event) {
+			e.UndatedEnd = max(e.UndatedEnd, e.End)
+		}
 		if len(verdicts) > 0 && verdicts[0].Order.Event == e.Event {
 			a.overruleEvent(e, &verdicts[0])
 			verdicts = verdicts[1:]
@@ -99,8 +107,9 @@ func (a *applier) overruleEvent(e *Event, v *Verdict) {
 	}
 	order, formerEnd := v.Order, e.End
 	if v.Stage != Admitted {
-		order = e.Order
-		order.End = min(e.End, max(e.Start, a.now))
+		// The shard's last time has passed, whatever the command's is worth.
+		order, e.UndatedEnd = e.Order, max(e.UndatedEnd, e.End)
+		order.End = min(e.End, max(e.Start, min(a.now, a.Clock.Minute())))
 	}
 	if e.Order, a.live = order, nil; e.End < formerEnd {
 		a.recall(e, formerEnd)
@@ -108,16 +117,20 @@ func (a *applier) overruleEvent(e *Event, v *Verdict) {
 	a.rebase(&e.Order)
 }
 
-// DateDoubt follows an Overrule, at the first time that can be trusted. The machine that made the
-// restore, or the servers just after a forced gate, may have had a clock that was behind.
+// DateDoubt follows an Overrule, at the first time that can be trusted. A restore may have been made long
+// before the servers started, and its machine, or the servers just after a forced gate, may have had a wrong clock.
 //
 //wire:kind 161
-type DateDoubt struct{}
+type DateDoubt struct {
+	// Suspended are the control group's verdicts on the events that a restore has suspended, with the minutes that had passed.
+	Suspended []Verdict `wire:"550"`
+}
 
-func (*DateDoubt) apply(a *applier) error {
+func (d *DateDoubt) apply(a *applier) error {
 	if !a.DoubtUndated {
 		return nil
 	}
+	a.dateCuts(d.Suspended)
 	a.DoubtUndated, a.LostPlansEnd = false, a.now+ledger.Reach
 	for i := range a.Devices {
 		if d := &a.Devices[i]; d.UnsureUntil != 0 {
@@ -133,4 +146,45 @@ func (*DateDoubt) apply(a *applier) error {
 		}
 	}
 	return nil
+}
+
+// CutsUndated reports whether some cut may have lasted longer than the shard has it, so that nothing can be measured yet.
+func (s *State) CutsUndated() bool {
+	return s.DoubtUndated && slices.ContainsFunc(s.Events, func(e *Event) bool { return e.UndatedEnd != 0 })
+}
+
+// dateCuts gives each cut that an Overrule took back the minutes that have passed, in which homes followed their plans.
+func (a *applier) dateCuts(suspended []Verdict) {
+	for i := range suspended {
+		v := &suspended[i]
+		_ = v.apply(a) // it cannot fail
+		if e := a.Event(v.Order.Event); e != nil {
+			if e.Revision == v.Order.Revision {
+				e.End = v.Order.End
+			}
+			a.dateRecalls(e)
+		}
+	}
+	for _, e := range a.Events {
+		if e.UndatedEnd != 0 { // the control group has lost it
+			e.End = min(e.UndatedEnd, max(e.Start, a.now))
+			a.dateRecalls(e)
+		}
+	}
+}
+
+// dateRecalls leaves an event's recalls only the minutes after its end.
+func (a *applier) dateRecalls(e *Event) {
+	e.UndatedEnd, a.live = 0, nil
+	a.rebase(&e.Order)
+	for slot := range grid.Slot(len(a.Devices)) {
+		d := &a.Devices[slot]
+		if i := slices.IndexFunc(d.Recalls, func(r Recall) bool { return r.Event == e.Event && r.From < e.End }); i >= 0 {
+			d.Recalls = slices.Clone(d.Recalls)
+			if d.Recalls[i].From = e.End; e.End >= d.Recalls[i].Until {
+				d.Recalls = slices.Delete(d.Recalls, i, i+1)
+			}
+			a.result.Devices = append(a.result.Devices, slot)
+		}
+	}
 }

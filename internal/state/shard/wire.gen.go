@@ -649,12 +649,25 @@ func (m *Commitment) ClearWire() {
 
 // WriteWire is for package wire.
 func (m *DateDoubt) WriteWire(w *wire.Writer) {
+	if len(m.Suspended) > 0 {
+		for i := range m.Suspended {
+			at := w.Begin(550)
+			m.Suspended[i].WriteWire(w)
+			w.End(at)
+			w.Break()
+		}
+	}
 }
 
 // ReadWire is for package wire.
 func (m *DateDoubt) ReadWire(r *wire.Reader) {
 	for r.More() {
 		switch r.Field() {
+		case 550:
+			next := wire.Next(r, &m.Suspended)
+			end := r.Enter()
+			next.ReadWire(r)
+			r.Leave(end)
 		default:
 			r.Skip()
 		}
@@ -663,6 +676,7 @@ func (m *DateDoubt) ReadWire(r *wire.Reader) {
 
 // ClearWire is for package wire.
 func (m *DateDoubt) ClearWire() {
+	wire.Zero(&m.Suspended)
 }
 
 // WriteWire is for package wire.
@@ -1007,6 +1021,9 @@ func (m *Event) WriteWire(w *wire.Writer) {
 		m.Tally.WriteWire(w)
 		w.Leave(201, at)
 	}
+	if m.UndatedEnd != 0 {
+		w.Int(550, int64(m.UndatedEnd))
+	}
 }
 
 // ReadWire is for package wire.
@@ -1064,6 +1081,8 @@ func (m *Event) ReadWire(r *wire.Reader) {
 			end := r.Enter()
 			m.Tally.ReadWire(r)
 			r.Leave(end)
+		case 550:
+			wire.ReadInt(r, &m.UndatedEnd)
 		default:
 			r.Skip()
 		}
@@ -1085,6 +1104,7 @@ func (m *Event) ClearWire() {
 	wire.Zero(&m.Carried)
 	wire.Zero(&m.Hosts)
 	m.Tally.ClearWire()
+	wire.Zero(&m.UndatedEnd)
 }
 
 // WriteWire is for package wire.
@@ -2185,6 +2205,13 @@ func (m *Overrule) WriteWire(w *wire.Writer) {
 	if m.Forced {
 		w.Bool(360, bool(m.Forced))
 	}
+	if len(m.Undated) > 0 {
+		at := w.Begin(550)
+		for i := range m.Undated {
+			w.PutUint(uint64(m.Undated[i]))
+		}
+		w.End(at)
+	}
 }
 
 // ReadWire is for package wire.
@@ -2208,6 +2235,11 @@ func (m *Overrule) ReadWire(r *wire.Reader) {
 			wire.ReadString(r, next)
 		case 360:
 			wire.ReadBool(r, &m.Forced)
+		case 550:
+			rows := wire.Extend(&m.Undated, r.Packed(wire.Varint))
+			for i := range rows {
+				wire.ReadUint(r, &rows[i])
+			}
 		default:
 			r.Skip()
 		}
@@ -2222,6 +2254,7 @@ func (m *Overrule) ClearWire() {
 	wire.Zero(&m.Moved)
 	wire.Zero(&m.Unknown)
 	wire.Zero(&m.Forced)
+	wire.Zero(&m.Undated)
 }
 
 // WriteWire is for package wire.

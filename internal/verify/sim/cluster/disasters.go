@@ -1,10 +1,12 @@
 package cluster
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"slices"
 
+	"northmere.example/rebound/internal/cluster/replica/core"
 	"northmere.example/rebound/internal/operate/backend"
 	"northmere.example/rebound/internal/verify/judge"
 	"northmere.example/rebound/protocol"
@@ -17,6 +19,7 @@ const longestDelay = 12 * protocol.OneMinute / speedUp
 // disasters is the fleet with an office that calls and cancels events, revokes passwords, and loses its cluster. It requires that
 //
 //   - no device is cut for an event that had not begun at the backup, unless it is cut for another too;
+//   - such an event keeps the minutes that passed before any server ran;
 //   - no password is given out twice;
 //   - what is shown of a device is what it holds;
 //
@@ -24,6 +27,9 @@ const longestDelay = 12 * protocol.OneMinute / speedUp
 type disasters struct {
 	*office
 	restores, requests int
+	// late is for RunLateRestores. startedAt is when the first server of the last restore started.
+	late      bool
+	startedAt protocol.Instant
 	// suspended are the events that the last restore must have taken back. cutUntil is when
 	// the cuts end that each device may have held then, which take time to withdraw.
 	suspended []schema.Event
@@ -51,6 +57,11 @@ func (d *disasters) start() millis {
 	d.at(1, 25, d.callAhead)
 	d.at(6, 30, func() { d.backUp(d.loseLater) })
 	return d.now + d.between(15*second, 45*second)
+}
+
+func (d *disasters) stateMachines(p *process) []core.StateMachine {
+	d.startedAt = cmp.Or(d.startedAt, d.clock())
+	return d.fleet.stateMachines(p)
 }
 
 func (d *disasters) finished() bool { return d.fleet.finished() }
@@ -241,6 +252,7 @@ func (d *disasters) check() {
 // conclude leaves out the record, of which a restore loses a part.
 func (d *disasters) conclude() {
 	d.audit()
+	d.auditSuspended()
 	for _, device := range d.watch.devices {
 		var home schema.Home
 		d.insist("the home", func(ctx context.Context, b *backend.Backend) (err error) {
@@ -253,6 +265,22 @@ func (d *disasters) conclude() {
 			d.note("plan unknown", device.id)
 		case held != nil && held.End() > d.clock().Minute() && !slices.ContainsFunc(shown.Plans, func(p protocol.Plan) bool { return p.Version == held.Version }):
 			fail("%s holds plan %d, which is not among those shown for it", device.id, held.Version)
+		}
+	}
+}
+
+func (d *disasters) auditSuspended() {
+	for _, was := range d.suspended {
+		var status schema.EventStatus
+		d.insist("the event", func(ctx context.Context, b *backend.Backend) (err error) {
+			status, err = b.EventStatus(ctx, was.ID)
+			return err
+		})
+		is := status.Event
+		if passed := min(protocol.InstantOf(was.End), d.startedAt).Minute(); protocol.InstantOf(is.End).Minute() < passed {
+			fail("homes followed event %d until minute %d, and its cut ends at %v", was.ID, passed, is.End)
+		} else if is.End.After(is.Call.Start) {
+			d.note("suspended in its cut")
 		}
 	}
 }

@@ -22,20 +22,25 @@ import (
 // RunRestores is Run for a small fleet whose cluster, amid the other faults, is backed up, lost whole
 // and restored, or forced through its gate on old disks, once or twice. It is judged by what the devices hold and which passwords they are given.
 func RunRestores(seed uint64, trace io.Writer) (Result, error) {
-	return runDisasters(seed, trace, false)
+	return runDisasters(seed, trace, false, false)
 }
 
 // RunForcedGates is RunRestores with an operator who always forces the gate, which few of those seeds have.
 func RunForcedGates(seed uint64, trace io.Writer) (Result, error) {
-	return runDisasters(seed, trace, true)
+	return runDisasters(seed, trace, true, false)
 }
 
-func runDisasters(seed uint64, trace io.Writer, forcing bool) (Result, error) {
+// RunLateRestores is RunRestores with servers that start up to two hours after the restore, whose machine may have had a wrong clock.
+func RunLateRestores(seed uint64, trace io.Writer) (Result, error) {
+	return runDisasters(seed, trace, false, true)
+}
+
+func runDisasters(seed uint64, trace io.Writer, forcing, late bool) (Result, error) {
 	return run(seed, trace, func(s *simulation) {
 		s.alwaysForcing = forcing
 		f := newFleet(s, ordersScenario)
 		f.watch = newInForce(f)
-		d := &disasters{office: &f.office, passwords: map[string]bool{}, writtenOff: map[lostPlan]bool{}}
+		d := &disasters{office: &f.office, late: late, passwords: map[string]bool{}, writtenOff: map[lostPlan]bool{}}
 		f.homes = f.world.NewPartition(f.world.TransformersIn(nil), world.Host{Network: &f.gateway, Log: d.log, Grain: protocol.Second})
 		s.wallClock = func() time.Time { return f.clock().Time() }
 		s.assemble(d, pick(s, 3, 3, 5))
@@ -136,6 +141,13 @@ func (d *disasters) restore(b *backup) {
 		how.Taken = how.Taken.Add(-d.between(0, protocol.Hour).Duration()) // its time is only known to be no earlier than this
 	}
 	downFor := d.between(0, pick(d.simulation, second, 10*second))
+	if d.late {
+		how.At = how.At.Add(pick(d.simulation, 0, 0, 5*time.Hour))
+	}
+	if d.late && !f.stopped { // or the delay would count as a failure to recover
+		downFor = d.between(0, 2*protocol.Hour/speedUp)
+	}
+	d.startedAt = 0
 	for i, m := range d.inService() {
 		disk, rebase := store.New(m.disk), how.Rebase(clock.Clock{})
 		var checkpoints []*store.Checkpoint

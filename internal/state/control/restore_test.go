@@ -1,0 +1,91 @@
+package control_test
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+
+	"northmere.example/rebound/internal/model/grid"
+	"northmere.example/rebound/internal/state/control"
+	"northmere.example/rebound/internal/state/shard"
+	"northmere.example/rebound/protocol"
+)
+
+// restoreAt restores the state as it is now, on a machine whose clock says at.
+func (c *cluster) restoreAt(at protocol.Instant) {
+	taken := c.now
+	c.now = at
+	c.state.Restore(1, at)
+	c.state.Suspend(taken, at)
+	c.overrule(false)
+}
+
+// startAt runs a restored cluster for the first time.
+func (c *cluster) startAt(at protocol.Instant) {
+	c.now = at
+	c.must(&control.Command{Change: new(control.DateSuspensions)})
+	for i, s := range c.shards {
+		s.state.Apply(recode(c.T, &shard.Command{At: at, Change: c.state.DateDoubt(grid.Shard(i + 1))}), 0, 0)
+	}
+}
+
+func TestASuspendedEventKeepsTheMinutesThatHavePassed(t *testing.T) {
+	for passed, want := range map[protocol.Minute]protocol.Minute{-5: 0, 0: 1, 40: 40, 90: 60} {
+		for _, restored := range []protocol.Minute{-5, passed, 300} {
+			t.Run(fmt.Sprintf("restored at %d and started at %d", restored, passed), func(t *testing.T) {
+				c := loaded(t)
+				event := c.call(smallCall("first", "f0"))
+				start := protocol.InstantOf(event.Call.Start).Minute()
+				c.restoreAt((start + restored).Start())
+				held := c.shardOf("f0-t0").state
+				if e := held.Event(event.ID); e.End != start || !held.CutsUndated() {
+					t.Errorf("before any time is known, the shard has a cut of %d minutes, or may measure it", e.End-start)
+				}
+				c.startAt((start + passed).Start())
+				view := c.event(event.ID)
+				if end := held.Event(event.ID).End; end != start+want || !view.End.Equal(end.Start().Time()) || view.Unconfirmed != (passed < 60) || held.CutsUndated() {
+					t.Errorf("the shard keeps %d minutes: %+v", end-start, view)
+				}
+				recalled := func(d shard.Device) bool { return len(d.Recalls) > 0 }
+				misdated := func(d shard.Device) bool { return recalled(d) && d.Recalls[0].From != start+want }
+				if slices.ContainsFunc(held.Devices, misdated) || slices.ContainsFunc(held.Devices, recalled) != (passed < 60) {
+					t.Error("the minutes that are recalled are not those that were left")
+				}
+			})
+		}
+	}
+}
+
+func TestASuspensionIsDatedOnlyByATimeThatDevicesBearOut(t *testing.T) {
+	c := loaded(t)
+	event := c.call(smallCall("first", "f0"))
+	start := protocol.InstantOf(event.Call.Start).Minute()
+	c.restoreAt(c.now)
+	c.now = (start + 20).Start()
+	c.coordinator.SetWary(true)
+	if c.do(&control.Revise{Event: event.ID, Cancel: true}); !c.state.SuspensionsUndated() {
+		t.Fatal("it was dated while no device had spoken")
+	}
+	c.coordinator.SetWary(false)
+	c.step()
+	c.settle()
+	if view := c.event(event.ID); !view.Cancelled || view.End.Sub(event.Call.Start).Minutes() != 20 {
+		t.Errorf("a cancel that came first has lost the minutes that had passed: %+v", view)
+	}
+}
+
+func TestAnEventThatOnlyAShardHasEndsWhenTheClusterStarts(t *testing.T) {
+	for _, restored := range []protocol.Minute{-5, 300} {
+		c := loaded(t)
+		earlier := recode(t, c.state)
+		event := c.call(smallCall("first", "f0"))
+		start := protocol.InstantOf(event.Call.Start).Minute()
+		c.state = earlier
+		c.restoreAt((start + restored).Start())
+		e := c.shardOf("f0-t0").state.Event(event.ID)
+		before := e.End
+		if c.startAt((start + 40).Start()); before != start || e.End != start+40 {
+			t.Errorf("restored at minute %d, the cut has %d minutes and then %d", restored, before-start, e.End-start)
+		}
+	}
+}
