@@ -18,7 +18,7 @@ func (o *Owner) withModels(u *shard.Update) *shard.Update {
 		leaving := &u.Homes[i]
 		for _, d := range leaving.Devices {
 			if slot, _, here := o.state.Lookup(d.ID); here && leaving.Leave != 0 {
-				leaving.Learned = append(leaving.Learned, shard.Learned{Device: d.ID, Model: o.models.SaveDevice(slot), Unbooked: o.book.Hand(slot)})
+				leaving.Learned = append(leaving.Learned, shard.Learned{Device: d.ID, Model: o.models.SaveDevice(slot), Unbooked: o.book.Hand(slot, o.now)})
 			}
 		}
 	}

@@ -13,8 +13,8 @@ import (
 // Terms is how one part's figure counts towards its home's credit.
 type Terms struct {
 	Device string `json:",omitempty"`
-	// Void means that none of the device's parts does: it ignored its plan, or was free from before the cut.
-	Void bool `json:",omitempty"`
+	// Void means that none of the device's parts does: it ignored its plan. Freed means that none of the home's does: it was free from before the cut.
+	Void, Freed bool `json:",omitempty"`
 	// Gave says that a plan restrained the device, and Chose that its figure is not just luck, and so is not pooled.
 	Gave, Chose bool `json:",omitempty"`
 	// Share is what a pooled home keeps of its figure, in the part's section.
@@ -41,7 +41,7 @@ func figureOf(parts []Part) (f figure) {
 			continue
 		}
 		voids := func(other Part) bool {
-			return other.Terms != nil && other.Terms.Void && other.Terms.Device == p.Terms.Device && p.Terms.Device != ""
+			return other.Terms != nil && (other.Terms.Freed || other.Terms.Void && other.Terms.Device == p.Terms.Device && p.Terms.Device != "")
 		}
 		if f.share = p.Terms.Share; !p.Terms.Void && !slices.ContainsFunc(parts, voids) {
 			f.kWh, f.gave = f.kWh+p.ReductionKWh, f.gave || p.Terms.Gave

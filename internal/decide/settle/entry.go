@@ -43,6 +43,8 @@ type entry struct {
 	supplied protocol.WattHours `wire:"8"`
 	normal   float32            `wire:"9"`   // watts, then
 	house    house              `wire:"380"` // then
+	// unheard means that it had never reported when its booking began, and has yet to be counted.
+	unheard bool `wire:"550"`
 	// Its transformer's meter last showed a power cut in these minutes.
 	darkFrom  protocol.Minute `wire:"10"`
 	darkUntil protocol.Minute `wire:"11"`
@@ -85,7 +87,7 @@ func (e *entry) noteSilence(sample *forecast.Sample, held forecast.Held, unanswe
 
 func (e *entry) moveTo(sample *forecast.Sample) {
 	e.at = sample.At
-	e.counted = true
+	e.counted, e.unheard = true, false
 	e.drawn = sample.Drawn
 	e.supplied = sample.Supplied
 	e.normal = sample.Normal
@@ -118,7 +120,8 @@ func (e *entry) advance(sample *forecast.Sample, held forecast.Held, p *poster) 
 	g := gap{entry: e, sample: sample, until: sample.At}
 	// Over a long gap, only its plans can say that it was left alone throughout.
 	from, until := e.at.Minute()-forecast.SettleMinutes, sample.At.Minute()+1
-	p.own = sample.Own && (during <= shortGap || !restrains(held(e.slot), from, until) && !restrains(e.earlier, from, until) && e.sent == nil)
+	alone := !restrains(held(e.slot), from, until) && !restrains(e.earlier, from, until) && e.sent == nil
+	p.own = sample.Own && (during <= shortGap || alone)
 	defer func() { p.own = false }()
 	switch {
 	case measured && during <= shortGap && !p.sheet.cutBegins(e.at, g.until):
@@ -129,6 +132,7 @@ func (e *entry) advance(sample *forecast.Sample, held forecast.Held, p *poster) 
 	case measured:
 		g.findPlans(held)
 		g.fill(60*float32(drawn), 60*float32(supplied), p)
+	case e.unheard && alone: // it has only now joined, so there is nothing to estimate
 	default:
 		g.findPlans(held)
 		g.estimate(p, 0)

@@ -93,3 +93,13 @@ func TestATurnAfterHoursOfFreedomIsNoCatchingUp(t *testing.T) {
 	h.runUntil(later + 62)
 	near(t, "reduction in the turn", h.report(1).Points[later+10-start].ReductionKW, 0)
 }
+
+func TestAHomeThatWasOverriddenBeforeTheCutEarnsNothingByItsOtherDevice(t *testing.T) {
+	h := newHomes()
+	h.samples[1].Home, h.samples[1].First = h.samples[0].Home, false
+	h.episodes = map[grid.Slot][]grid.Episode{0: {{Kind: grid.Overridden, From: start - 5, By: start - 5, Until: restart}}}
+	h.runUntil(end + 1)
+	rows := h.settlements()
+	near(t, "its credit", rows[0].ReductionKWh, 0)
+	near(t, "a neighbour's", rows[1].ReductionKWh, 1)
+}

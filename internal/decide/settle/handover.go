@@ -18,7 +18,8 @@ const (
 )
 
 // Hand returns what another shard needs to go on measuring a device that is about to leave, or nil if it need only begin afresh.
-func (b *Book) Hand(slot grid.Slot) []byte {
+// The book may not have had its first Tick, so it is given the time.
+func (b *Book) Hand(slot grid.Slot, now protocol.Instant) []byte {
 	e, facts := b.latest(slot), b.roll.Facts(slot)
 	if e == nil || facts.Arrived > max(e.at, e.since) {
 		return facts.Unbooked // it has not been looked at here
@@ -28,10 +29,10 @@ func (b *Book) Hand(slot grid.Slot) []byte {
 	}
 	open := &entry{at: e.at, counted: e.counted, drawn: e.drawn, supplied: e.supplied, normal: e.normal, house: e.house, kept: e.earlier, marks: e.marks}
 	for _, a := range e.sheet.accounts {
-		if !a.final && a.measures(e) && b.now.Minute()+lastHanding < a.until() && b.roll.Role(slot, a.ID).Planned {
+		if !a.final && a.measures(e) && now.Minute()+lastHanding < a.until() && b.roll.Role(slot, a.ID).Planned {
 			r := e.row(a.ID)
 			open.rows = append(open.rows, row{event: a.ID, gave: r.gave, excused: r.excused, awaited: r.awaited})
-			e.handed, e.handedAt = append(e.handed, a.ID), b.now
+			e.handed, e.handedAt = append(e.handed, a.ID), max(b.now, now)
 		}
 	}
 	if e.handed == nil {

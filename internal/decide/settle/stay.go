@@ -57,7 +57,7 @@ func (b *Book) entry(s *sheet, sample *forecast.Sample, facts *Facts, since, ope
 		e.at, e.since, e.normal = arrived, arrived, sample.Normal
 	default:
 		// Nothing is known of its totals yet, so the time up to its next report will be estimated.
-		e.at, e.since = max(opening.Start(), arrived), arrived
+		e.at, e.since, e.unheard = max(opening.Start(), arrived), arrived, sample.At == 0 && arrived == 0
 		if last != nil {
 			e.at, e.since = max(e.at, last.left), s.through.Start()
 		}

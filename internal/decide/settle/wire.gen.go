@@ -364,6 +364,9 @@ func (m *entry) WriteWire(w *wire.Writer) {
 	if m.roams {
 		w.Bool(440, bool(m.roams))
 	}
+	if m.unheard {
+		w.Bool(550, bool(m.unheard))
+	}
 }
 
 // ReadWire is for package wire.
@@ -425,6 +428,8 @@ func (m *entry) ReadWire(r *wire.Reader) {
 			r.Leave(end)
 		case 440:
 			wire.ReadBool(r, &m.roams)
+		case 550:
+			wire.ReadBool(r, &m.unheard)
 		default:
 			r.Skip()
 		}
@@ -455,6 +460,7 @@ func (m *entry) ClearWire() {
 	wire.Zero(&m.device)
 	m.house.ClearWire()
 	wire.Zero(&m.roams)
+	wire.Zero(&m.unheard)
 }
 
 // FinishWire is for package wire.
