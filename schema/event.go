@@ -150,6 +150,9 @@ type Limit struct {
 	Detail      string  `json:"detail,omitempty" doc:"The same in words."`
 }
 
+// ReasonRestorePending is the Reason of a transformer on which a restore has left some device's plan unknown.
+const ReasonRestorePending = "restore_pending"
+
 var reasonWords = map[string]string{
 	"load":                 "all the load that can be cut is being cut",
 	"comfort":              "homes would grow too cold, or catch up too late",
@@ -158,6 +161,7 @@ var reasonWords = map[string]string{
 	"feeder_ceiling":       "a deeper cut would take the feeder above its ceiling in recovery",
 	"promised":             "the rest is promised to other events, which spend the same heat",
 	"not_yet_plannable":    "with the events around it, the cut lies too far ahead to be planned yet",
+	ReasonRestorePending:   "some device has yet to say which plan it holds since the restore",
 	CauseUnavailable:       "devices are silent, overridden, opted out or excluded",
 	CauseWithdrawn:         "homes have since been excluded, opted out, unenrolled or moved",
 	CauseDerated:           "transformers' limits have since been lowered",

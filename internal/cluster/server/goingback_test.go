@@ -54,6 +54,9 @@ func TestAGateForcedOverAnOldDiskStartsAGeneration(t *testing.T) {
 	if shown := must(u.admin.Home(u.ctx, "f0-t0-h0"))(t).Devices[0]; !shown.PlanUnknown || must(u.admin.Cluster(u.ctx))(t).Generation == 0 {
 		t.Errorf("there is no new generation, or a device that has not spoken is shown as %+v", shown)
 	}
+	if !must(u.admin.Release(u.ctx, "f1-t0-h0", schema.Release{Force: true}))(t).Released {
+		t.Error("a home that may hold a lost plan was not released")
+	}
 	if must(u.admin.ResetDevice(u.ctx, leaked.Device))(t) == leaked {
 		t.Error("a password was given out twice")
 	}

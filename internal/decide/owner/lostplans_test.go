@@ -331,3 +331,28 @@ func TestACutThatPassedBeforeARestoredClusterRanIsSettled(t *testing.T) {
 		t.Errorf("twenty homes gave 1 kW each for 40 minutes, and are paid for %.1f kWh", paid)
 	}
 }
+
+func TestACallBesideLostPlansSaysThatItWaitsForThem(t *testing.T) {
+	r := newRig(t, 1, 20)
+	r.run(60)
+	order := r.admit(1, 10, 120, 1000)
+	r.run(3)
+	cutOff(r.homes, true)
+	r.change(&shard.Overrule{Generation: 1})
+	order.Event, order.Generation = 1001, 1
+	offer := r.ask(owner.Request{Reserve: &order}).Offer
+	if limits := r.state.Event(1001).Commitments[0].Limits; offer.Firm != 0 || len(limits) != 1 || limits[0].Reason != "restore_pending" {
+		t.Errorf("%d W are offered, because of %+v", offer.Firm, limits)
+	}
+}
+
+func TestASilentDeviceInDoubtCanBeReleasedThoughNoPlanOfItsIsKnown(t *testing.T) {
+	r := newRig(t, 1, 2)
+	cutOff(r.homes, true)
+	r.change(&shard.Overrule{Generation: 1, Torn: true, Forced: true})
+	r.change(new(shard.DateDoubt))
+	r.run(30)
+	if reply := r.change(&shard.FreeHome{Home: r.homes[0].id, Force: true}); reply.Err != nil || r.state.Account(0).Issued.Generation() != 1 {
+		t.Errorf("it has no plan that lifts a lost one: %v", reply.Err)
+	}
+}

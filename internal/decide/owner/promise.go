@@ -9,6 +9,7 @@ import (
 	"northmere.example/rebound/internal/model/commitment"
 	"northmere.example/rebound/internal/state/shard"
 	"northmere.example/rebound/protocol"
+	"northmere.example/rebound/schema"
 )
 
 // mostWatts keeps the sum of a few orders within the planner's 32 bits.
@@ -193,9 +194,14 @@ func (s *section) promise(order *shard.Order, reserve bool) {
 func (s *section) limits(offer *planner.Offer) []shard.Limit {
 	var limits []shard.Limit
 	for _, share := range offer.Shares {
-		if share.Bound != planner.Unbound {
-			limits = append(limits, shard.Limit{Transformer: s.members[share.Transformer], Asked: share.Asked, Firm: share.Firm, Reason: share.Bound.String()})
+		if share.Bound == planner.Unbound {
+			continue
 		}
+		limit := shard.Limit{Transformer: s.members[share.Transformer], Asked: share.Asked, Firm: share.Firm, Reason: share.Bound.String()}
+		if state := s.owner.state; state.Barred(state.Transformers[limit.Transformer], s.owner.now.Minute()) {
+			limit.Reason = schema.ReasonRestorePending // the planner sees only devices that it cannot move
+		}
+		limits = append(limits, limit)
 	}
 	return limits
 }

@@ -37,3 +37,13 @@ func TestATransformersRecordLeavesAReleaseToItsShard(t *testing.T) {
 		t.Errorf("the release is listed beside the shard's entry, or not at all: %+v", all)
 	}
 }
+
+func TestAMoveIsInTheRecordsOfBothTransformers(t *testing.T) {
+	c := loaded(t)
+	c.do(&control.MoveHome{Home: "f0-t0-h0", Transformer: "f1-t0"})
+	for transformer, want := range map[string]int{"f0-t0": 1, "f1-t0": 1, "f2-t0": 0} {
+		if rows := c.state.Actions(schema.RecordQuery{Transformer: transformer}, nil); len(rows) != want {
+			t.Errorf("%s has %+v", transformer, rows)
+		}
+	}
+}

@@ -183,9 +183,8 @@ func (d *Decide) apply(s *State, c *Command) (Outcome, error) {
 			offer.Firm = min(offer.Firm, e.round().Asked())
 			e.spare(offer)
 		}
-	} else {
-		s.refusedConfirmation(e)
 	}
+	s.settleConfirmation(e)
 	s.orderChanged(e)
 	s.settle(func(row *action) bool {
 		if row.event == d.Event {

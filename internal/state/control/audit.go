@@ -26,6 +26,8 @@ type action struct {
 	filed bool `wire:"10"`
 	// number is that of a release, by which its shard may yet refuse it.
 	number shard.Version `wire:"11"`
+	// left is the transformer from which a home was moved.
+	left string `wire:"550"`
 }
 
 func (a *action) entry() schema.Entry {
@@ -119,7 +121,7 @@ func (s *State) Actions(query schema.RecordQuery, served []protocol.EventID) []s
 		everything := OnlyActions(query) || query == schema.RecordQuery{Kind: schema.AllKinds} && !inShard
 		ofEvent := a.event != 0 && (a.event == query.Event || query.Event == 0 && slices.Contains(served, a.event))
 		ofHome := a.home != "" && a.home == query.Home && !a.filed
-		ofTransformer := a.transformer != "" && a.transformer == query.Transformer && !inShard
+		ofTransformer := query.Transformer != "" && (a.transformer == query.Transformer || a.left == query.Transformer) && !inShard
 		if !everything && !ofEvent && !ofHome && !ofTransformer {
 			continue
 		}

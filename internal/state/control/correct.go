@@ -70,7 +70,11 @@ func (s *State) correct(c *Command, id string, verb schema.Verb, edit func(*home
 	// Even if nothing differs, the answer must wait until the home's shard has the row.
 	s.setHome(after)
 	if detail != "" {
-		s.noteOnHome(c, id, action{verb: verb, detail: detail}, sourceChanges(before, after))
+		row := action{verb: verb, detail: detail}
+		if verb == schema.VerbMove {
+			row.left = before.inForce().Transformer
+		}
+		s.noteOnHome(c, id, row, sourceChanges(before, after))
 	}
 	return Outcome{}, nil
 }

@@ -145,7 +145,7 @@ func (k *Confirm) apply(s *State, c *Command) (Outcome, error) {
 	outcome, err := call.apply(s, c)
 	if err == nil {
 		e.successor, s.event(outcome.Event).predecessor = outcome.Event, k.Event
-		s.note(c, action{verb: schema.VerbCall, event: k.Event, detail: fmt.Sprintf("confirmed after a restore, as event %d", outcome.Event)})
+		s.noteUnsettled(c, action{verb: schema.VerbCall, event: k.Event})
 	}
 	return outcome, err
 }
@@ -154,11 +154,22 @@ func (e *event) errContinued() error {
 	return schema.Errorf(schema.Conflict, "event %d has been confirmed, and goes on as event %d", e.order.Event, e.successor)
 }
 
-// refusedConfirmation lets the event that a refused one was to continue be confirmed again.
-func (s *State) refusedConfirmation(refused *event) {
-	if e := s.event(refused.predecessor); e != nil {
-		e.successor = 0
+// settleConfirmation records how the confirming of an event has ended. After a refusal, it can be confirmed again.
+func (s *State) settleConfirmation(decided *event) {
+	e := s.event(decided.predecessor)
+	if e == nil {
+		return
 	}
+	detail := fmt.Sprintf("confirmed after a restore, as event %d", decided.order.Event)
+	if decided.decision == schema.Refused {
+		e.successor, detail = 0, fmt.Sprintf("tried to confirm it after a restore, as event %d, which was refused", decided.order.Event)
+	}
+	s.settle(func(row *action) bool {
+		if row.event == e.order.Event {
+			row.detail = detail
+		}
+		return row.event == e.order.Event
+	})
 }
 
 // RestoreAlarms lists what a restore has left for operators to do.

@@ -3,12 +3,14 @@ package control_test
 import (
 	"fmt"
 	"slices"
+	"strings"
 	"testing"
 
 	"northmere.example/rebound/internal/model/grid"
 	"northmere.example/rebound/internal/state/control"
 	"northmere.example/rebound/internal/state/shard"
 	"northmere.example/rebound/protocol"
+	"northmere.example/rebound/schema"
 )
 
 // restoreAt restores the state as it is now, on a machine whose clock says at.
@@ -87,5 +89,17 @@ func TestAnEventThatOnlyAShardHasEndsWhenTheClusterStarts(t *testing.T) {
 		if c.startAt((start + 40).Start()); before != start || e.End != start+40 {
 			t.Errorf("restored at minute %d, the cut has %d minutes and then %d", restored, before-start, e.End-start)
 		}
+	}
+}
+
+func TestARefusedConfirmationIsNotRecordedAsOne(t *testing.T) {
+	c := loaded(t)
+	id := c.call(smallCall("first", "f0")).ID
+	c.restoreAt(c.now)
+	c.startAt(c.now)
+	c.do(&control.Confirm{Event: id}) // no device has said what it holds
+	rows := c.state.Actions(schema.RecordQuery{Event: id}, nil)
+	if last := rows[len(rows)-1].Action.Detail; !c.event(id).Unconfirmed || !strings.Contains(last, "refused") || strings.HasPrefix(last, "confirmed") {
+		t.Errorf("the record says %q", last)
 	}
 }

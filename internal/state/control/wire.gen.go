@@ -3356,6 +3356,9 @@ func (m *action) WriteWire(w *wire.Writer) {
 	if m.number != 0 {
 		w.Uint(11, uint64(m.number))
 	}
+	if m.left != "" {
+		w.String(550, string(m.left))
+	}
 }
 
 // ReadWire is for package wire.
@@ -3384,6 +3387,8 @@ func (m *action) ReadWire(r *wire.Reader) {
 			wire.ReadBool(r, &m.filed)
 		case 11:
 			wire.ReadUint(r, &m.number)
+		case 550:
+			wire.ReadString(r, &m.left)
 		default:
 			r.Skip()
 		}
@@ -3403,6 +3408,7 @@ func (m *action) ClearWire() {
 	wire.Zero(&m.index)
 	wire.Zero(&m.filed)
 	wire.Zero(&m.number)
+	wire.Zero(&m.left)
 }
 
 // WriteWire is for package wire.
