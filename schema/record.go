@@ -118,7 +118,7 @@ const (
 	VerbExtend   Verb = "extend"
 	VerbShorten  Verb = "shorten"
 	VerbCancel   Verb = "cancel"
-	VerbReassess Verb = "reassess" // by the dispatcher itself: an event is expected to fall short, or no longer
+	VerbReassess Verb = "reassess" // by the dispatcher itself: an event is expected to fall short, or no longer, or is promised more
 	VerbShed     Verb = "shed"
 	VerbDerate   Verb = "derate"
 	VerbRelease  Verb = "release" // an override made on the resident's behalf

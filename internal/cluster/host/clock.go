@@ -12,6 +12,7 @@ import (
 	"northmere.example/rebound/internal/cluster/timekeeper"
 	"northmere.example/rebound/internal/model/grid"
 	"northmere.example/rebound/internal/state/control"
+	"northmere.example/rebound/internal/state/shard"
 	"northmere.example/rebound/protocol"
 	"northmere.example/rebound/schema"
 )
@@ -27,6 +28,8 @@ const (
 )
 
 var errClockDoubted = schema.Errorf(schema.Unavailable, "the leader is not sure of the time; see 'rebound cluster show', and correct the clocks that it names")
+
+var errUnwitnessed = schema.Errorf(schema.Unavailable, "plans may be in force, and no device has spoken for the time since the servers restarted; try again once devices report")
 
 // MachineClock is the cluster's time on a real machine.
 type MachineClock struct {
@@ -66,6 +69,14 @@ func (h *Host) Unproven() protocol.Millis {
 
 // wary reports whether plans may be in force, and no device has borne the time out.
 func (h *Host) wary() bool { return h.with.Keeper != nil && h.with.Keeper.Wary() }
+
+// Unwitnessed is Unproven while the server is wary, and otherwise zero.
+func (h *Host) Unwitnessed() protocol.Millis {
+	if !h.wary() {
+		return 0
+	}
+	return h.Unproven()
+}
 
 // WallError returns how far this server's wall clock is ahead of the cluster's time, or zero if it is within tolerance.
 func (h *Host) WallError() protocol.Millis {
@@ -136,7 +147,7 @@ func (h *Host) voteOnTime(ctx context.Context) {
 	voters, _ := CountVoters(h.Node.Status(), "")
 	jumps, before := k.Jumps(), k.Now()
 	h.PeekControl(func(s *control.State) {
-		k.Vote(peers, voters, timekeeper.Log{At: s.Swept(), Passed: s.Passed(), Devices: s.DeviceCount(), Events: s.HasEvents(), Busy: s.Busy})
+		k.Vote(peers, voters, timekeeper.Log{At: s.Swept(), Passed: s.Passed(), Devices: s.DeviceCount(), Events: s.HasEvents(), Busy: s.Busy, BusyUntil: s.BusyUntil()})
 	})
 	h.control.timers.noteSpread(spreadOf(peers, k.MachineTime().Add(-h.Elapsed())))
 	if k.Jumps() != jumps {
@@ -144,14 +155,34 @@ func (h *Host) voteOnTime(ctx context.Context) {
 	}
 }
 
-// awaitTrust gives a clock that is being checked a moment to be found right.
-func (h *Host) awaitTrust(ctx context.Context) error {
-	for giveUp := h.Elapsed() + clockTimeout; !h.Clock.Trusted(); {
-		if h.Elapsed() > giveUp || !h.pause(ctx, retryPause, nil) {
-			return errClockDoubted
+// awaitTrust gives a clock that is being checked a moment to be found good enough for a command.
+func (h *Host) awaitTrust(ctx context.Context, command *control.Command) error {
+	for giveUp := h.Elapsed() + clockTimeout; ; {
+		if err := h.checkClock(command); err == nil || h.Elapsed() > giveUp || !h.pause(ctx, retryPause, nil) {
+			return err
 		}
 	}
-	return nil
+}
+
+// checkClock keeps out of the log a call that some shard could not book yet, since it would be refused for good.
+func (h *Host) checkClock(command *control.Command) (err error) {
+	if !h.Clock.Trusted() {
+		return errClockDoubted
+	}
+	unwitnessed := h.Unwitnessed()
+	if unwitnessed == 0 {
+		return nil
+	}
+	var called []grid.Shard
+	h.PeekControl(func(s *control.State) { called = s.ShardsCalled(command) })
+	for _, id := range called {
+		h.PeekShard(id, func(s *shard.State) {
+			if s.HasPlansAfter(h.Clock.Now().Add(-unwitnessed).Minute()) {
+				err = errUnwitnessed
+			}
+		})
+	}
+	return err
 }
 
 // hearDevice lets a report bear witness to the time, before the owner answers it.

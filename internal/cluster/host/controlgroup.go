@@ -251,7 +251,7 @@ func (g *controlGroup) ask(ctx context.Context, k *coordination, request coordin
 // propose stamps a command with the leader's time, and commits it.
 func (g *controlGroup) propose(ctx context.Context, command control.Command) (control.Outcome, error) {
 	if command.NeedsTrustedClock() {
-		if err := g.host.awaitTrust(ctx); err != nil {
+		if err := g.host.awaitTrust(ctx, &command); err != nil {
 			return control.Outcome{}, err
 		}
 	}
@@ -263,6 +263,9 @@ func (g *controlGroup) propose(ctx context.Context, command control.Command) (co
 		return control.Outcome{}, errForced
 	}
 	command.At, command.TrustedAt, command.Proposed = g.host.commandTime(), g.host.Clock.Trusted(), g.host.readTimer()
+	if command.Unproven, command.Unwitnessed = g.host.Unproven(), g.host.Unwitnessed(); command.NeedsTrustedClock() && !command.TrustedAt {
+		return control.Outcome{}, errClockDoubted
+	}
 	var result applied
 	done := make(chan struct{})
 	g.host.submit(ControlGroup, term, &command, func(value any, err error) {

@@ -143,19 +143,35 @@ func (b *ballot) count() verdict {
 	if b.last.set && !b.agree(b.last.estimate, v.estimate) {
 		dissent-- // its own former time
 	}
-	// The first devices to return after a start on wall clocks alone are too few to deny it, and must not be misled meanwhile.
-	v.wary = v.unproven > 0 && !v.echoed && !b.devices.bearsOut(v.epoch) && b.busy(v.epoch-v.unproven)
-	// So those that come first wait for the others, and then the few that there are decide.
-	spoken := len(b.devices.times)+b.clockless > 0
-	if !v.wary {
-		b.firstSpoke = 0
-	} else if spoken {
-		b.firstSpoke = cmp.Or(b.firstSpoke, b.timer)
-	}
-	v.waited = b.firstSpoke != 0 && b.devicesHeard(b.timer-b.firstSpoke)
-	v.allowed = v.waited && (spoken && b.devices.allows(v.epoch) || !spoken && b.last.allowed)
+	spoken := b.hearOut(&v)
 	v.trusted = (!v.wary || !spoken || v.allowed) && dissent <= b.keptBy(v.estimate) && witnessed && v.margin <= b.real(protocol.ClockTolerance)
 	return v
+}
+
+// hearOut notes what devices have made of an unproven time, and reports whether any has lately spoken.
+// The first to return after a start on wall clocks alone are too few to deny it, and must not be misled meanwhile.
+// So they wait for the others, and then the few that there are decide. Their last word stands while all are silent.
+func (b *ballot) hearOut(v *verdict) (spoken bool) {
+	spoken, borneOut := len(b.devices.times)+b.clockless > 0, b.devices.bearsOut(v.epoch)
+	v.wary = v.unproven > 0 && !v.echoed && !borneOut && b.read(v.epoch-v.unproven) < b.log.BusyUntil
+	same := b.last.set && b.agree(b.last.estimate, v.estimate)
+	if v.denied = b.last.denied; spoken {
+		v.denied = !b.devices.allows(v.epoch)
+	}
+	switch {
+	case !spoken && (v.denied || !same):
+		b.firstSpoke = 0 // those that return get a hearing of their own
+		return false
+	case !v.wary:
+		b.firstSpoke = 0
+	case spoken:
+		b.firstSpoke = cmp.Or(b.firstSpoke, b.timer)
+	}
+	v.waited = borneOut || same && b.last.waited || b.firstSpoke != 0 && b.devicesHeard(b.timer-b.firstSpoke)
+	v.allowed = v.waited && !v.denied
+	// One or two that have no clock may be told the time, but say nothing for the plans of all the others, nor by repeating it.
+	v.vouched = v.allowed && (b.last.vouched || !b.last.allowed && len(b.devices.times) > 0 || len(b.devices.times)+b.clockless >= b.devices.fewest)
+	return spoken
 }
 
 // running returns the time that most running servers keep, unless the devices deny it.

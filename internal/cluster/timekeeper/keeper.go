@@ -61,10 +61,12 @@ type verdict struct {
 	set, trusted bool
 	// wary means that plans may be in force, and no witness has yet spoken for the time.
 	wary bool
-	// waited means that too few devices have spoken to settle it, and the others have had their chance.
+	// waited means that devices have borne the time out, or too few have spoken for that and the others have had their chance.
 	waited bool
-	// allowed means that, after that wait, the last devices to speak had nothing against the time.
-	allowed bool
+	// denied means that the last devices to speak were against the time, and allowed that, after the wait, they were not.
+	denied, allowed bool
+	// vouched means that those who allowed it were enough to book plans on.
+	vouched bool
 	// wall is this server's wall clock at the vote.
 	wall  epoch
 	jumps uint64
@@ -134,10 +136,10 @@ func (k *Keeper) Trusted() bool {
 	return v.trusted && !k.jumpedSince(v) && (!v.wary || !k.witnesses.spoke.Load())
 }
 
-// Wary reports whether plans may be in force, and devices have neither borne out nor allowed a time that is unproven.
+// Wary reports whether plans may be in force, and devices have neither borne out nor vouched for a time that is unproven.
 func (k *Keeper) Wary() bool {
 	v := k.verdict.Load()
-	return v.wary && !v.allowed
+	return v.wary && !v.vouched
 }
 
 func (k *Keeper) jumpedSince(v *verdict) bool {
@@ -193,6 +195,8 @@ type Log struct {
 	Events  bool
 	// Busy reports whether devices may be under a plan at a moment.
 	Busy func(protocol.Instant) bool
+	// BusyUntil is when the last such moment is over.
+	BusyUntil protocol.Instant
 }
 
 // Vote settles the time afresh, from the other servers that have just answered. servers counts all, this one included.

@@ -38,6 +38,9 @@ func newRoom(t *testing.T, servers int, busy bool) *room {
 	r.log = timekeeper.Log{Devices: 20, Events: true, Busy: func(at protocol.Instant) bool {
 		return busy && at.Time().Sub(evening).Abs() < 8*time.Hour
 	}}
+	if busy {
+		r.log.BusyUntil = protocol.InstantOf(evening.Add(8 * time.Hour))
+	}
 	r.restart()
 	r.run(time.Minute)
 	r.record()
@@ -378,11 +381,67 @@ func TestWarinessEndsOnceTheDevicesThatThereAreAllowTheTime(t *testing.T) {
 			at = protocol.InstantOf(r.now)
 		}
 		r.keepers[0].HearDevice(1, at)
+		r.keepers[0].HearDevice(2, 0)
+		r.keepers[0].HearDevice(3, 0)
 		r.run(20 * time.Second)
 		expectWary(r, true, "while others may speak")
 		r.run(20 * time.Second)
 		expectWary(r, denies, "once they have had their chance")
 		r.run(10 * time.Minute)
 		expectWary(r, denies, "when it has fallen silent")
+	}
+}
+
+func TestATimeThatDevicesHaveBorneOutStaysSoWhenTheyFallSilent(t *testing.T) {
+	r := newRoom(t, 3, true)
+	r.now = r.now.Add(10 * time.Minute)
+	r.restart()
+	r.run(time.Minute)
+	r.devices = new(time.Duration)
+	r.run(time.Minute)
+	r.devices = nil
+	if r.run(10 * time.Minute); r.keepers[0].Wary() {
+		t.Error("it is wary again")
+	}
+}
+
+func TestDevicesThatReturnAfterADenialGetAHearingOfTheirOwn(t *testing.T) {
+	r := newRoom(t, 1, true)
+	r.setAll(time.Hour)
+	r.restart()
+	r.run(time.Minute)
+	r.devices, r.speaking = new(time.Duration), 1
+	r.run(5 * time.Minute)
+	r.devices = nil
+	r.run(5 * time.Minute)
+	r.keepers[0].HearDevice(1, 0)
+	r.run(10 * time.Second)
+	r.expect(time.Hour, false)
+}
+
+func TestAnOldUnprovenGapHidesNoEventFromARestart(t *testing.T) {
+	r := newRoom(t, 3, true)
+	r.log.Passed = r.log.Passed.Add(-24 * protocol.Hour)
+	r.setAll(time.Hour)
+	r.restart()
+	if r.run(time.Minute); !r.keepers[0].Wary() {
+		t.Error("it is not wary")
+	}
+}
+
+func TestALoneDeviceEndsWarinessOnlyIfItHasAClockOfItsOwn(t *testing.T) {
+	for _, hasClock := range []bool{false, true} {
+		r := newRoom(t, 1, true)
+		r.restart()
+		r.run(time.Minute)
+		if r.speaking = 1; !hasClock {
+			r.keepers[0].HearDevice(0, 0)
+			r.run(40 * time.Second)
+		}
+		r.devices = new(time.Duration)
+		r.run(5 * time.Minute)
+		if r.expect(0, true); r.keepers[0].Wary() == hasClock {
+			t.Errorf("it had a clock: %v; the server is wary: %[1]v", hasClock)
+		}
 	}
 }

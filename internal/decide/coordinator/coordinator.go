@@ -42,8 +42,8 @@ type Coordinator struct {
 	watch     watch
 	importer  importer
 	emigrants []emigrants // that have yet to be traced
-	// sweepAt and dateAt are the timer readings from which a Sweep and a DateSuspensions may be proposed again.
-	sweepAt, dateAt protocol.Millis
+	// These are the timer readings from which a Sweep, a DateSuspensions and a Redate may be proposed again.
+	sweepAt, dateAt, redateAt protocol.Millis
 
 	// open holds the requests that may yet be answered, which have the ids from firstID to lastID.
 	open            map[uint64]openRequest
@@ -85,6 +85,7 @@ func (k *Coordinator) Step(now protocol.Instant, timer protocol.Millis) Effects 
 	k.now, k.timer = now, timer
 	k.forget()
 	k.dateSuspensions()
+	k.redate()
 	k.deliver()
 	k.continueImport()
 	k.askYields()
@@ -100,6 +101,17 @@ func (k *Coordinator) Step(now protocol.Instant, timer protocol.Millis) Effects 
 // TrustClock says whether this server is sure of the time, and how much of that time may not have passed.
 func (k *Coordinator) TrustClock(trusted bool, unproven protocol.Millis) {
 	k.suspect, k.unproven = !trusted, unproven
+}
+
+// redate corrects the changes that were dated by clocks which have proved to be ahead.
+func (k *Coordinator) redate() {
+	if k.suspect || k.wary || k.timer < k.redateAt {
+		return
+	}
+	for _, id := range k.state.Misdated(k.now) {
+		k.redateAt = k.timer + lostAfter
+		k.propose(&control.Redate{Event: id})
+	}
 }
 
 // SetWary says whether plans may be in force, and no device has borne the time out.

@@ -43,7 +43,8 @@ func (k *Coordinator) askBalances() {
 	for _, e := range k.state.Committed(now.Minute()) {
 		k.watch.changes[e.Order.Event], k.watch.shortSince[e.Order.Event] = last.changes[e.Order.Event], last.shortSince[e.Order.Event]
 		// Until the shards have a change, they speak of another cut than the control group does.
-		sum, waiting := &owner.Balance{Unsure: !k.state.EventDelivered(e.Order.Event)}, len(e.Audience)
+		delivered := k.state.EventDelivered(e.Order.Event)
+		sum, waiting := &owner.Balance{Unsure: !delivered}, len(e.Audience)
 		for _, to := range e.Audience {
 			k.send(to, owner.Request{Query: &owner.Query{Balance: e.Order.Event}}, func(reply *owner.Reply) {
 				if reply.View != nil && reply.View.Balance != nil {
@@ -53,10 +54,21 @@ func (k *Coordinator) askBalances() {
 				}
 				if waiting--; waiting == 0 && k.watch.askedAt == now {
 					k.makeUp(e, sum)
-					k.reassess(e, sum)
+					if k.reassess(e, sum); delivered {
+						k.join(e, sum)
+					}
 				}
 			})
 		}
+	}
+}
+
+// join has an event list what sections have promised since it was answered. Its nearest minutes
+// are left out, since sections that answered in time may have begun their promises a minute apart.
+func (k *Coordinator) join(e *control.Task, balance *owner.Balance) {
+	committed := balance.Committed.Within(commitment.Span{From: k.now.Minute() + soonest, Until: e.Order.End})
+	if len(e.Untold(committed)) > 0 {
+		k.propose(&control.Join{Event: e.Order.Event, Revision: e.Order.Revision, Committed: committed})
 	}
 }
 

@@ -18,6 +18,8 @@ type Balance struct {
 	Promised, Measured commitment.Watts
 	// RoomyHomes is as in an offer. Only those are asked to make up for others.
 	RoomyHomes int
+	// Committed is all that sections have promised, whether or not the control group has been told.
+	Committed commitment.Profile
 	// Expected is what the rest of the cut is now expected to give, unless Unsure.
 	Expected commitment.Profile
 	Unsure   bool
@@ -30,6 +32,7 @@ type Balance struct {
 func (b *Balance) Add(other *Balance) {
 	b.Promised, b.Measured, b.RoomyHomes = b.Promised+other.Promised, b.Measured+other.Measured, b.RoomyHomes+other.RoomyHomes
 	b.Expected, b.Unsure = b.Expected.Plus(other.Expected), b.Unsure || other.Unsure
+	b.Committed = b.Committed.Plus(other.Committed)
 	union := func(a, b []string) []string { return slices.Compact(slices.Sorted(slices.Values(slices.Concat(a, b)))) }
 	b.Causes, b.Changes = union(b.Causes, other.Causes), union(b.Changes, other.Changes)
 }
@@ -41,6 +44,7 @@ func (o *Owner) balance(id protocol.EventID) *Balance {
 	}
 	balance := o.measure(e)
 	for _, s := range o.sections {
+		balance.Committed = balance.Committed.Plus(e.Promised(s.index))
 		if s.owes(e) && !s.barred() {
 			balance.Unsure = true
 		} else if c := e.Commitment(s.index); c != nil {

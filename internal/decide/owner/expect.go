@@ -54,7 +54,7 @@ func (s *section) expectation(id protocol.EventID) *expectation {
 
 // expect works out one expectation that is due, unless a call is waiting.
 func (o *Owner) expect() {
-	if len(o.jobs) > 0 || o.suspect {
+	if len(o.jobs) > 0 || o.timeInDoubt() {
 		return
 	}
 	now := o.now.Minute()

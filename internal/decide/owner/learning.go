@@ -42,7 +42,7 @@ func (o *Owner) upkeep() {
 	o.commitAbsences()
 	o.expect()
 	o.filePast()
-	if !o.suspect && o.elapsed(o.sweptAt, sweepEvery) && len(o.state.Transformers) > 0 {
+	if !o.timeInDoubt() && o.elapsed(o.sweptAt, sweepEvery) && len(o.state.Transformers) > 0 {
 		o.sweptAt = o.now
 		o.propose(&shard.Sweep{ReportGap: o.reportGap, Unproven: o.unproven}, nil)
 	}

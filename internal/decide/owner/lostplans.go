@@ -78,7 +78,10 @@ func (o *Owner) fenceAbove(slot grid.Slot, seen protocol.Version) {
 // A medical home goes whatever room there is, and its neighbours then make some. Any other goes only from beside lost plans.
 func (o *Owner) liftStranded(index int32) {
 	t, now := &o.transformers[index], o.now.Minute()
-	if o.suspect || !o.elapsed(t.liftedAt, medicalLiftGap) || !slices.ContainsFunc(t.marks, func(m mark) bool { return m.Excluded }) {
+	if o.timeInDoubt() {
+		o.marksOf(index) // no withdrawal does it meanwhile
+	}
+	if !o.elapsed(t.liftedAt, medicalLiftGap) || !slices.ContainsFunc(t.marks, func(m mark) bool { return m.Excluded }) {
 		return
 	}
 	marks := o.marksOf(index)
@@ -88,7 +91,8 @@ func (o *Owner) liftStranded(index int32) {
 				continue
 			}
 			lost := !silent && o.state.Devices[m.Slot].UnsureUntil == 0 && o.elapsed(m.since, protocol.OneMinute)
-			if o.state.Medical(m.Slot) || lost && o.mayLift(m.Slot, o.models.Latest(m.Slot).Power) {
+			// A lift names no minutes, so a medical home waits for a doubted clock only as long as that usually takes.
+			if o.state.Medical(m.Slot) && (lost || !o.suspect) || lost && !o.timeInDoubt() && o.mayLift(m.Slot, o.models.Latest(m.Slot).Power) {
 				o.lift(m.Slot, &o.contacts[m.Slot])
 				return
 			}

@@ -109,7 +109,7 @@ func (o *Owner) reserve(order *shard.Order) func() (bool, *Reply) {
 			return false, &Reply{Err: schema.Errorf(schema.Conflict, "new plans are frozen; unfreeze them and call again")}
 		case o.suspect:
 			return false, &Reply{Err: schema.Errorf(schema.Unavailable, "the owner's clock disagrees with its peers'")}
-		case o.awaitsWitness():
+		case o.unwitnessed:
 			return false, &Reply{Err: schema.Errorf(schema.Unavailable, "plans may be in force, and no device has spoken for the time since the servers restarted")}
 		}
 		for _, s := range o.covered(order) {
@@ -134,14 +134,14 @@ func (o *Owner) reserve(order *shard.Order) func() (bool, *Reply) {
 }
 
 // revised waits until each section has answered an event's latest revision. Only an extension waits for a call that is being
-// decided, and none waits for a freeze or a doubted clock, which may last.
+// decided, and none waits for a freeze or a doubted clock, which may last. What is promised after those reaches the event through its Balance.
 func (o *Owner) revised(r *Revised) func() (bool, *Reply) {
 	return func() (bool, *Reply) {
 		e := o.state.Event(r.Event)
 		if e == nil || !slices.Contains(o.active, e) {
 			return false, &Reply{Offer: new(commitment.Offer)}
 		}
-		sections, extends := o.covered(&e.Order), !r.Added.Empty() && !o.suspect && !o.state.Frozen
+		sections, extends := o.covered(&e.Order), !r.Added.Empty() && !o.timeInDoubt() && !o.state.Frozen
 		if slices.ContainsFunc(sections, func(s *section) bool { return s.owes(e) && (extends || !s.barred()) }) {
 			return false, nil
 		}

@@ -14,6 +14,12 @@ const InForceWithin = 5 * protocol.OneMinute
 // outstanding counts the homes in which some change is not yet in force.
 func (o *Owner) outstanding(q schema.OutstandingQuery) (count schema.Outstanding) {
 	transformers := o.backlog
+	if o.unwitnessed {
+		transformers = nil
+		for t := range o.transformers {
+			transformers = append(transformers, int32(t))
+		}
+	}
 	if home := o.state.FindHome(q.Home); home != nil {
 		transformers = []int32{home.Behind()}
 	} else if t, known := o.state.FindTransformer(q.Transformer); known {
@@ -33,7 +39,7 @@ func (o *Owner) outstanding(q schema.OutstandingQuery) (count schema.Outstanding
 // markedHomes counts a transformer's homes that have a mark which passes a test. One is silent if all such devices in it are.
 func (o *Owner) markedHomes(index int32, test func(mark) bool) (reachable, silent int) {
 	var inTouch, all []string
-	for _, m := range o.marksOf(index) {
+	for _, m := range o.possibleMarks(index) {
 		if home := o.state.Devices[m.Slot].Home; test(m) {
 			if all = append(all, home); !o.silent(m.Slot) {
 				inTouch = append(inTouch, home)
@@ -46,6 +52,19 @@ func (o *Owner) markedHomes(index int32, test func(mark) bool) (reachable, silen
 	}
 	reachable = distinct(inTouch)
 	return reachable, distinct(all) - reachable
+}
+
+// possibleMarks is marksOf, but counts the plans that only an unwitnessed time has ended too.
+func (o *Owner) possibleMarks(index int32) (marks []mark) {
+	if !o.unwitnessed {
+		return o.marksOf(index)
+	}
+	street := o.street(index)
+	street.Now = o.commandTime().Minute()
+	for _, found := range o.reconciler.Outstanding(nil, street) {
+		marks = append(marks, mark{found, o.now})
+	}
+	return marks
 }
 
 // overdueAlarms raises one for each transformer on which a change has not taken effect in time, in homes that are in touch.

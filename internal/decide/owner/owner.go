@@ -38,8 +38,10 @@ type Owner struct {
 	suspect bool             // the host doubts its clock
 	// unproven is how much of now may not have passed.
 	unproven protocol.Millis
-	// wary means that no device, in any shard, has borne that part out.
-	wary bool
+	// unwitnessed means that no device, in any shard, has spoken for that part, and that plans may be in force here.
+	unwitnessed bool
+	// unlogged is how far the time was beyond the log's when this owner took over.
+	unlogged protocol.Millis
 	// witnesses is how many more of this minute's reports bear a doubted clock out than contradict it.
 	witnesses int
 
@@ -122,6 +124,7 @@ var errDropped = errors.New("the log did not take the command")
 // New takes over a shard in the given term.
 func New(state *shard.State, term uint64, now protocol.Instant) *Owner {
 	o := &Owner{state: state, epoch: term, started: now, now: now, sweptAt: now.Add(firstHearing - sweepEvery), models: forecast.New()}
+	o.unlogged = max(0, now.Sub(state.Clock))
 	o.book, o.reportGap = settle.New(o.models, roll{o}), max(state.ReportGap, usualReportGap)
 	o.aside = func(work, then func()) {
 		work()
@@ -147,29 +150,6 @@ func New(state *shard.State, term uint64, now protocol.Instant) *Owner {
 	o.followEvents()
 	o.listAll()
 	return o
-}
-
-// TrustClock says whether this server is sure of the time. While it
-// is not, the owner books nothing and tells no device the time, but still
-// serves issued plans, and commits and measures what devices report.
-func (o *Owner) TrustClock(trusted bool) {
-	o.suspect = !trusted
-	o.models.TrustClock(trusted)
-}
-
-// SetWary says whether the unproven time still waits for devices to bear it out.
-func (o *Owner) SetWary(wary bool) { o.wary = wary }
-
-// awaitsWitness reports whether minutes of its plans that it takes to be over may not be, and no device has spoken.
-func (o *Owner) awaitsWitness() bool {
-	passed := o.now.Add(-o.unproven).Minute()
-	return o.wary && o.stats.Reports == 0 && slices.ContainsFunc(o.state.Transformers, func(t *shard.Transformer) bool { return t.Ledger.End() > passed })
-}
-
-// SetUnproven says how much of the time may not have passed. The owner drops no plan, and makes no settlement final, on that part's account.
-func (o *Owner) SetUnproven(d protocol.Millis) {
-	o.unproven = d
-	o.book.SetUnproven(d)
 }
 
 // Proposing reports whether any command is in flight. If none is, a new Owner can take this one's place within the term.
@@ -205,9 +185,7 @@ func (o *Owner) Tick(now protocol.Instant) (more bool) {
 		o.reviewBacklog()
 		o.upkeep()
 	}
-	// Until a device speaks, nothing says that an unproven time is right, and no new plan could be delivered anyway.
-	alone := o.unproven > 0 && o.stats.Reports == 0
-	return !alone && o.reconcile() || o.advance(&o.jobs) || !alone && o.replan() || o.advance(&o.previews)
+	return o.reconcile() || o.advance(&o.jobs) || o.replan() || o.advance(&o.previews)
 }
 
 // elapsed reports whether d has passed since t. If the clock has been set back by that much, so it has.
@@ -217,13 +195,8 @@ func (o *Owner) elapsed(t protocol.Instant, d protocol.Millis) bool {
 
 // propose puts a change to the log. Done, if not nil, is called once with the result, whether or not it took effect.
 func (o *Owner) propose(change shard.Change, done func(*shard.Result)) *shard.Command {
-	at := o.now
-	if o.suspect && o.state.Clock != 0 {
-		// A doubtful clock must not make any minute pass. Nor must the last command's, if that was dated by a wrong one.
-		at = min(o.state.Clock, o.now, o.now.Add(protocol.Hour-o.unproven))
-	}
 	o.proposed++
-	command := &shard.Command{Epoch: o.epoch, Number: o.proposed, At: at, Change: change}
+	command := &shard.Command{Epoch: o.epoch, Number: o.proposed, At: o.commandTime(), Change: change}
 	o.effects.Proposals = append(o.effects.Proposals, command)
 	o.proposals = append(o.proposals, proposal{o.proposed, done})
 	return command

@@ -26,7 +26,7 @@ const (
 
 // barred reports whether a section cannot be planned until something outside this owner changes.
 func (s *section) barred() bool {
-	return s.owner.suspect || s.owner.state.Frozen || s.owner.state.ReservedFor(s.index) != 0
+	return s.owner.timeInDoubt() || s.owner.state.Frozen || s.owner.state.ReservedFor(s.index) != 0
 }
 
 // ready reports whether a section can be planned now.

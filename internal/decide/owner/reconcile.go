@@ -152,7 +152,7 @@ func (o *Owner) reviewBacklog() {
 // reconcile books the next wave of withdrawals in one section, and reports whether any was due.
 func (o *Owner) reconcile() bool {
 	for _, s := range o.sections {
-		if !s.reconcileDue || s.booking || o.suspect || !o.elapsed(s.failedAt, protocol.Second) {
+		if !s.reconcileDue || s.booking || o.timeInDoubt() || !o.elapsed(s.failedAt, protocol.Second) {
 			continue
 		}
 		// A planner knows the houses and the feeder, and so brings homes back better. It gets one try, if it can run at all.
@@ -309,7 +309,9 @@ func (o *Owner) withSilence(change shard.Change) shard.Change {
 		release := *change
 		if home := o.state.FindHome(release.Home); home != nil {
 			t := o.state.Transformers[home.Behind()]
-			release.Forecast = o.plainForecast(t)
+			if !o.unwitnessed || t.Ledger.Headroom.Until() <= o.commandTime().Minute() { // or it might be for other hours than the release
+				release.Forecast = o.plainForecast(t)
+			}
 			for _, a := range t.Ledger.Accounts {
 				if !a.Departed && o.unavailable(a.Slot) {
 					release.Silent = append(release.Silent, o.state.Devices[a.Slot].ID)

@@ -102,7 +102,7 @@ func (o *Owner) unfiled() shard.Filed {
 
 // filePast proposes the next pages that are due.
 func (o *Owner) filePast() {
-	if o.suspect || o.filing.inFlight || o.filing.tracedAt != o.minute || len(o.transformers) == 0 {
+	if o.timeInDoubt() || o.filing.inFlight || o.filing.tracedAt != o.minute || len(o.transformers) == 0 {
 		return
 	}
 	from, step := o.unfiled(), protocol.Minute(60)

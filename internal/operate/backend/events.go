@@ -134,6 +134,7 @@ func (b *Backend) consider(ctx context.Context, id protocol.EventID, command *co
 	var result func(commitment.Offer) schema.ChangeResult
 	shards, err := read(ctx, b, func(s *control.State) (_ []grid.Shard, err error) {
 		command.At, command.Expected = b.Host.Clock.Now(), api.ArrivalOf(ctx).ExpectedVersion
+		command.Unwitnessed = b.Host.Unwitnessed()
 		if order, result, err = s.Consider(command); err != nil {
 			return nil, err
 		}

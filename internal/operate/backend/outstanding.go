@@ -9,6 +9,7 @@ import (
 	"northmere.example/rebound/internal/model/grid"
 	"northmere.example/rebound/internal/state/control"
 	"northmere.example/rebound/internal/state/shard"
+	"northmere.example/rebound/protocol"
 	"northmere.example/rebound/schema"
 )
 
@@ -47,14 +48,20 @@ func (b *Backend) Outstanding(ctx context.Context, query schema.OutstandingQuery
 		return sum, nil
 	}
 	// Neither shard counts a home that is between them, or that has gone from the later to answer to the earlier.
-	moved, err := read(ctx, b, func(s *control.State) (bool, error) {
+	unknown, err := read(ctx, b, func(s *control.State) (bool, error) {
 		_, last := s.Moves(query.Home)
-		return last != lastMove, nil
+		return last != lastMove || query.Home == "" && query.Transformer == "" && b.mayBeMisdated(s, query.Event), nil
 	})
-	if moving || moved || err != nil {
+	if moving || unknown || err != nil {
 		sum.Shards = 1
 	}
 	return sum, nil
+}
+
+// mayBeMisdated reports whether a change to an event, or to any if id is zero, may yet be dated earlier. No shard knows what it then rules out.
+func (b *Backend) mayBeMisdated(s *control.State, id protocol.EventID) bool {
+	earliest := b.Host.Clock.Now().Add(-b.Host.Unwitnessed())
+	return slices.ContainsFunc(s.Misdated(earliest), func(found protocol.EventID) bool { return id == 0 || id == found })
 }
 
 // behind returns those of some shards that have yet to take an order or a restriction.

@@ -52,6 +52,11 @@ type Command struct {
 
 	// Proposed is for a later leader, which must place retries among this one's commands. The state does not use it.
 	Proposed Timer `wire:"360"`
+
+	// Unproven is how much of At may not have passed. Unwitnessed is the same if plans may
+	// be in force and devices have yet to speak for it, and otherwise zero. See unwitnessed.go.
+	Unproven    protocol.Millis `wire:"560"`
+	Unwitnessed protocol.Millis `wire:"561"`
 }
 
 // Timer is a reading of the monotonic timer of one run of a server. Run is zero if there is none.

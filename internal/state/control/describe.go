@@ -3,6 +3,7 @@ package control
 import (
 	"northmere.example/rebound/protocol"
 	"northmere.example/rebound/schema"
+	"slices"
 )
 
 // An owner may be behind this state, or ahead of it. So all that an edit can change is put into an owner's view here, in the same read as its version.
@@ -50,6 +51,8 @@ func (e *event) asAnswered(revision int32) *event {
 	if int(revision) < len(e.revisions) || revision == 1 {
 		then.revisions, then.shortfall, then.successor = e.revisions[:revision], nil, 0
 	}
+	then.revisions = slices.Clone(then.revisions)
+	then.latest().joined = nil
 	return &then
 }
 

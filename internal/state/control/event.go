@@ -47,6 +47,10 @@ type revision struct {
 	offer commitment.Offer `wire:"7"`
 	// suspends marks the one with which a restore took back the whole cut.
 	suspends bool `wire:"90"`
+	// unproven is its command's.
+	unproven protocol.Millis `wire:"560"`
+	// joined is what sections promised, for any minutes, after it was answered and before the next.
+	joined commitment.Profile `wire:"561"`
 }
 
 func (s *State) event(id protocol.EventID) *event {

@@ -68,8 +68,9 @@ func (r *Revise) revised(s *State, c *Command) (*event, error) {
 		return nil, err
 	}
 	now, before := c.At.Minute(), e.latest().end
-	soonest := e.soonestEnd(now, before)
-	end := max(before+r.ByMin, soonest)
+	over := c.At.Add(-c.Unwitnessed).Minute() >= before
+	made := revision{requestID: c.RequestID, by: c.By, at: c.At, unproven: c.Unproven, byMin: r.ByMin, cancel: r.Cancel}
+	made.end, made.cancel = e.effect(&made, before, now)
 	switch {
 	case e.decision == schema.Pending:
 		return nil, schema.Errorf(schema.Unavailable, "event %d is still being decided; try again shortly", r.Event)
@@ -79,25 +80,24 @@ func (r *Revise) revised(s *State, c *Command) (*event, error) {
 		return nil, e.errContinued()
 	case !r.Cancel && e.unconfirmed(now):
 		return nil, schema.Errorf(schema.Conflict, "event %d has been suspended by a restore; confirm it first, or cancel it", r.Event)
-	case r.Cancel && (e.cancelled() || now >= before && !e.latest().suspends):
+	case r.Cancel && (e.cancelled() || over && !e.latest().suspends):
 		return e, nil
 	case r.Cancel:
-		end = soonest
 	case e.cancelled():
 		return nil, schema.Errorf(schema.Conflict, "event %d has been cancelled; call a new event instead", r.Event)
-	case now >= before || before <= e.order.Start:
+	case over || before <= e.order.Start:
 		return nil, schema.Errorf(schema.Conflict, "the cut of event %d is over; call a new event instead", r.Event)
+	case r.ByMin > 0 && now >= before:
+		return nil, schema.Errorf(schema.Unavailable, "the cut of event %d is over by the servers' clocks, which no device has borne out since they restarted; try again once devices report", r.Event)
 	case r.ByMin > 0 && s.freeze.Frozen:
 		return nil, schema.Errorf(schema.Conflict, "new plans are frozen, so no event can be extended; unfreeze them first")
-	case end > e.order.Start+maxCut:
+	case made.end > e.order.Start+maxCut:
 		return nil, schema.Errorf(schema.Invalid, "an event lasts at most %d minutes, so this one can be extended by %d", maxCut, e.order.Start+maxCut-before)
 	case len(e.revisions) >= maxRevisions:
 		return nil, schema.Errorf(schema.TooLarge, "event %d has been changed %d times, and can now only be cancelled", r.Event, maxRevisions-1)
 	}
-	// A cut that has only just begun keeps its first minute, but shortening it to nothing still cancels it.
-	cancels := r.Cancel || now == e.order.Start && before+r.ByMin <= now
 	revised := *e
-	revised.revisions = append(slices.Clone(e.revisions), revision{requestID: c.RequestID, by: c.By, at: c.At, byMin: r.ByMin, cancel: cancels, end: end})
+	revised.revisions = append(slices.Clone(e.revisions), made)
 	return &revised, nil
 }
 
@@ -107,6 +107,16 @@ func (e *event) soonestEnd(now, until protocol.Minute) protocol.Minute {
 		now++ // it has begun, so its homes have something to recover from and to be paid for
 	}
 	return min(max(now, e.order.Start), until)
+}
+
+// effect returns the end that a revision, made in a given minute, gives a cut that had another, and whether it cancels the event.
+func (e *event) effect(r *revision, before, now protocol.Minute) (end protocol.Minute, cancels bool) {
+	soonest := e.soonestEnd(now, before)
+	if r.cancel {
+		return soonest, true
+	}
+	// A cut that has only just begun keeps its first minute, but shortening it to nothing still cancels it.
+	return max(before+r.byMin, soonest), now == e.order.Start && before+r.byMin <= now
 }
 
 // Consider tries a command from ReviseCommand without making the change. It returns the

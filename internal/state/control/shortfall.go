@@ -9,6 +9,9 @@ import (
 	"northmere.example/rebound/schema"
 )
 
+// dispatcher signs what the coordinator does to an event.
+const dispatcher = "dispatcher"
+
 // Shortfall says that an admitted event is now expected to give less than it promised.
 type Shortfall struct {
 	// At is the minute that falls shortest, and Expected what it should give.
@@ -46,7 +49,7 @@ func (r *Reassess) apply(s *State, c *Command) (Outcome, error) {
 		}
 		row.detail = fmt.Sprintf("at %v, %s", readable(r.Shortfall.At), e.explain(e.shortfall))
 	}
-	s.note(&Command{At: c.At, By: "dispatcher"}, row)
+	s.note(&Command{At: c.At, By: dispatcher}, row)
 	return Outcome{}, nil
 }
 
@@ -57,7 +60,7 @@ func (e *event) promised() (promised commitment.Profile) {
 		r := &e.revisions[i]
 		added := commitment.Flat(commitment.Span{From: max(end, r.offer.From), Until: r.end}, e.extended(r))
 		end = r.end
-		promised = promised.Plus(added).Within(commitment.Span{From: e.order.Start, Until: end})
+		promised = promised.Plus(added).Plus(r.joined).Within(commitment.Span{From: e.order.Start, Until: end})
 	}
 	return promised
 }

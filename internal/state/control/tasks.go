@@ -20,10 +20,15 @@ type Task struct {
 	// Promised is what the operator was told, and Shortfall what the event now says of that, or nil.
 	Promised  commitment.Profile
 	Shortfall *Shortfall
+	// Most is what Promised can rise to, as sections join late.
+	Most commitment.Profile
 }
 
 func (e *event) task() *Task {
-	return &Task{Order: e.currentOrder(), Shards: e.shards, Audience: e.audience(), Round: e.round(), CalledAt: e.revision(1).at, Promised: e.promised(), Shortfall: e.standingShortfall()}
+	return &Task{
+		Order: e.currentOrder(), Shards: e.shards, Audience: e.audience(), Round: e.round(), CalledAt: e.revision(1).at,
+		Promised: e.promised(), Shortfall: e.standingShortfall(), Most: e.most(),
+	}
 }
 
 // Pending returns the event that is to be decided next, or nil.

@@ -51,9 +51,21 @@ func (s *State) Passed() protocol.Instant { return s.swept.Add(-s.unproven) }
 // Busy reports whether devices may be under a plan at a moment.
 func (s *State) Busy(at protocol.Instant) bool {
 	return slices.ContainsFunc(s.events, func(e *event) bool {
-		return e.decision != schema.Refused && e.revision(1).at.Add(-sweptWithin) <= at && at < e.lastEnd().Start().Add(recoveryLimit)
+		return e.decision != schema.Refused && e.revision(1).at.Add(-sweptWithin) <= at && at < e.busyUntil()
 	})
 }
+
+// BusyUntil returns when the last moment at which it is Busy is over, or zero if there is none.
+func (s *State) BusyUntil() (until protocol.Instant) {
+	for _, e := range s.events {
+		if e.decision != schema.Refused {
+			until = max(until, e.busyUntil())
+		}
+	}
+	return until
+}
+
+func (e *event) busyUntil() protocol.Instant { return e.lastEnd().Start().Add(recoveryLimit) }
 
 // HasEvents reports whether any event is on record.
 func (s *State) HasEvents() bool { return len(s.events) > 0 }

@@ -31,6 +31,7 @@ func WireMessages() []wire.Message {
 		new(Import),
 		new(InviteNode),
 		new(Item),
+		new(Join),
 		new(KeepPassword),
 		new(Limits),
 		new(Listing),
@@ -45,6 +46,7 @@ func WireMessages() []wire.Message {
 		new(PutOperator),
 		new(Raise),
 		new(Reassess),
+		new(Redate),
 		new(Reenrol),
 		new(RemoveOperator),
 		new(RetireNode),
@@ -276,6 +278,14 @@ func WriteWireChange(w *wire.Writer, v Change) {
 		at := w.Begin(550)
 		v.WriteWire(w)
 		w.End(at)
+	case *Redate:
+		at := w.Begin(560)
+		v.WriteWire(w)
+		w.End(at)
+	case *Join:
+		at := w.Begin(561)
+		v.WriteWire(w)
+		w.End(at)
 	case nil:
 	default:
 		panic("a Change has no kind")
@@ -448,6 +458,14 @@ func ReadWireChange(r *wire.Reader, v *Change) {
 			r.Member(m)
 		case 550:
 			m := new(DateSuspensions)
+			*v = m
+			r.Member(m)
+		case 560:
+			m := new(Redate)
+			*v = m
+			r.Member(m)
+		case 561:
+			m := new(Join)
 			*v = m
 			r.Member(m)
 		default:
@@ -663,6 +681,12 @@ func (m *Command) WriteWire(w *wire.Writer) {
 		m.Proposed.WriteWire(w)
 		w.Leave(360, at)
 	}
+	if m.Unproven != 0 {
+		w.Int(560, int64(m.Unproven))
+	}
+	if m.Unwitnessed != 0 {
+		w.Int(561, int64(m.Unwitnessed))
+	}
 }
 
 // ReadWire is for package wire.
@@ -716,6 +740,10 @@ func (m *Command) ReadWire(r *wire.Reader) {
 			end := r.Enter()
 			m.Proposed.ReadWire(r)
 			r.Leave(end)
+		case 560:
+			wire.ReadInt(r, &m.Unproven)
+		case 561:
+			wire.ReadInt(r, &m.Unwitnessed)
 		default:
 			r.Skip()
 		}
@@ -742,6 +770,8 @@ func (m *Command) ClearWire() {
 	wire.Zero(&m.Once)
 	wire.Zero(&m.Document)
 	m.Proposed.ClearWire()
+	wire.Zero(&m.Unproven)
+	wire.Zero(&m.Unwitnessed)
 }
 
 // WriteWire is for package wire.
@@ -1446,6 +1476,50 @@ func (m *Item) ClearWire() {
 }
 
 // WriteWire is for package wire.
+func (m *Join) WriteWire(w *wire.Writer) {
+	if m.Event != 0 {
+		w.Uint(1, uint64(m.Event))
+	}
+	if m.Revision != 0 {
+		w.Int(2, int64(m.Revision))
+	}
+	if len(m.Committed) > 0 {
+		for i := range m.Committed {
+			at := w.Begin(3)
+			m.Committed[i].WriteWire(w)
+			w.End(at)
+			w.Break()
+		}
+	}
+}
+
+// ReadWire is for package wire.
+func (m *Join) ReadWire(r *wire.Reader) {
+	for r.More() {
+		switch r.Field() {
+		case 1:
+			wire.ReadUint(r, &m.Event)
+		case 2:
+			wire.ReadInt(r, &m.Revision)
+		case 3:
+			next := wire.Next(r, &m.Committed)
+			end := r.Enter()
+			next.ReadWire(r)
+			r.Leave(end)
+		default:
+			r.Skip()
+		}
+	}
+}
+
+// ClearWire is for package wire.
+func (m *Join) ClearWire() {
+	wire.Zero(&m.Event)
+	wire.Zero(&m.Revision)
+	wire.Zero(&m.Committed)
+}
+
+// WriteWire is for package wire.
 func (m *KeepPassword) WriteWire(w *wire.Writer) {
 	if m.RequestID != "" {
 		w.String(1, string(m.RequestID))
@@ -1998,6 +2072,30 @@ func (m *Reassess) ClearWire() {
 	wire.Zero(&m.Event)
 	wire.Zero(&m.Revision)
 	wire.Zero(&m.Shortfall)
+}
+
+// WriteWire is for package wire.
+func (m *Redate) WriteWire(w *wire.Writer) {
+	if m.Event != 0 {
+		w.Uint(1, uint64(m.Event))
+	}
+}
+
+// ReadWire is for package wire.
+func (m *Redate) ReadWire(r *wire.Reader) {
+	for r.More() {
+		switch r.Field() {
+		case 1:
+			wire.ReadUint(r, &m.Event)
+		default:
+			r.Skip()
+		}
+	}
+}
+
+// ClearWire is for package wire.
+func (m *Redate) ClearWire() {
+	wire.Zero(&m.Event)
 }
 
 // WriteWire is for package wire.
@@ -4745,6 +4843,17 @@ func (m *revision) WriteWire(w *wire.Writer) {
 	if m.suspends {
 		w.Bool(90, bool(m.suspends))
 	}
+	if m.unproven != 0 {
+		w.Int(560, int64(m.unproven))
+	}
+	if len(m.joined) > 0 {
+		for i := range m.joined {
+			at := w.Begin(561)
+			m.joined[i].WriteWire(w)
+			w.End(at)
+			w.Break()
+		}
+	}
 }
 
 // ReadWire is for package wire.
@@ -4769,6 +4878,13 @@ func (m *revision) ReadWire(r *wire.Reader) {
 			r.Leave(end)
 		case 90:
 			wire.ReadBool(r, &m.suspends)
+		case 560:
+			wire.ReadInt(r, &m.unproven)
+		case 561:
+			next := wire.Next(r, &m.joined)
+			end := r.Enter()
+			next.ReadWire(r)
+			r.Leave(end)
 		default:
 			r.Skip()
 		}
@@ -4785,6 +4901,8 @@ func (m *revision) ClearWire() {
 	wire.Zero(&m.end)
 	m.offer.ClearWire()
 	wire.Zero(&m.suspends)
+	wire.Zero(&m.unproven)
+	wire.Zero(&m.joined)
 }
 
 // WriteWire is for package wire.

@@ -104,6 +104,16 @@ func (a *applier) heldUntil(slot grid.Slot) protocol.Minute {
 	return sent.End()
 }
 
+// HasPlansAfter reports whether some device may have been sent a plan that ends after a minute.
+func (s *State) HasPlansAfter(m protocol.Minute) bool {
+	return slices.ContainsFunc(s.Transformers, func(t *Transformer) bool {
+		return slices.ContainsFunc(t.Ledger.Accounts, func(sent ledger.Account) bool {
+			sent.Abort()
+			return sent.End() > m
+		})
+	})
+}
+
 // lifted reports whether an earlier release is on its way to a device.
 func (a *applier) lifted(slot grid.Slot) bool {
 	newest := a.Account(slot).Newest()

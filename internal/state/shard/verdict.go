@@ -54,7 +54,7 @@ func (a *applier) review(e *Event) {
 }
 
 // admit lets an event's reserved plans be served, unless it has been shortened since they were
-// made. A shard that reserved nothing in time is not counted on, but still plans what it can.
+// made. A shard that reserved nothing in time is left out of the answer, but still plans what it can.
 func (a *applier) admit(e *Event, order *Order) {
 	shortened := order.End < e.End
 	e.Order, e.Stage, a.live = *order, Admitted, nil

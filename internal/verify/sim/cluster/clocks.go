@@ -32,7 +32,9 @@ type clocks struct {
 	// deafUntil is when the servers hear from devices and meters again, and unmetered means that there is no meter feed.
 	deafUntil millis
 	unmetered bool
-	harm      harm
+	// heard, unless nil, is the one device that gets through all the same.
+	heard *world.Port
+	harm  harm
 	// asked means that the office has made its call after the correction.
 	asked bool
 }
@@ -41,11 +43,7 @@ type clocks struct {
 // while the servers run, or while they are off. harm.go says what must hold.
 func RunClocks(seed uint64, trace io.Writer) (Result, error) {
 	return run(seed, trace, func(s *simulation) {
-		c := &clocks{fleet: newFleet(s, fleetScenario), ahead: map[*machine]millis{}, unmetered: s.chance(0.4)}
-		c.harm = newHarm(c)
-		c.homes = c.world.NewPartition(c.world.TransformersIn(nil), world.Host{Network: field{&c.gateway, c}, Log: c.harm.see, Grain: protocol.Second})
-		s.assemble(c, pick(s, 1, 3, 3, 3, 5))
-		s.faults = faults{simulation: s}
+		c := newClocks(s)
 		end := c.start()
 		s.runUntil(func() bool { return s.now >= end })
 		s.note("clocks corrected")
@@ -54,6 +52,15 @@ func RunClocks(seed uint64, trace io.Writer) (Result, error) {
 			c.restartAll()
 		}
 	})
+}
+
+func newClocks(s *simulation) *clocks {
+	c := &clocks{fleet: newFleet(s, fleetScenario), ahead: map[*machine]millis{}, unmetered: s.chance(0.4)}
+	c.harm = newHarm(c)
+	c.homes = c.world.NewPartition(c.world.TransformersIn(nil), world.Host{Network: field{&c.gateway, c}, Log: c.harm.see, Grain: protocol.Second})
+	s.assemble(c, pick(s, 1, 3, 3, 3, 5))
+	s.faults = faults{simulation: s}
+	return c
 }
 
 func (c *clocks) stateMachines(p *process) []core.StateMachine {
@@ -178,7 +185,7 @@ type field struct {
 }
 
 func (f field) Uplink(at protocol.Instant, from world.Port, report *protocol.Report) bool {
-	return f.now >= f.clocks.deafUntil && f.gateway.Uplink(at, from, report)
+	return (f.now >= f.clocks.deafUntil || f.clocks.heard != nil && *f.clocks.heard == from) && f.gateway.Uplink(at, from, report)
 }
 
 func (f field) Meters(at protocol.Instant, readings []grid.MeterReading) {

@@ -24,6 +24,7 @@ const unseenError = 4 * protocol.OneMinute
 //   - A plan that a device is following stays in the ledger.
 //   - No settlement is final before the recovery has ended, and no event or request is forgotten.
 //   - While plans are in force, no device that has the right time is told a wrong one twice running, which would move its clock.
+//   - No withdrawal is booked on a time that is far ahead, unless the cluster went by that time before it had plans.
 //   - Once the clocks are corrected, every server comes to the right time, its models are current, and a call is taken.
 type harm struct {
 	*clocks
@@ -100,6 +101,9 @@ func (h *harm) watch(s *server, with *host.Surroundings) {
 	with.Link = watchedLink{link{s}, h}
 	with.ShardApplied = func(number grid.Shard, state *shard.State, result *shard.Result) {
 		applied(number, state, result)
+		if book, ok := result.Command.Change.(*shard.Book); ok && book.Withdrawal && !h.strayed && result.Command.At > h.truth().Add(unseenError) {
+			fail("a withdrawal was booked as of %v, and it is %v", result.Command.At.Time(), h.truth().Time())
+		}
 		for _, row := range result.Record.Settlements {
 			if e := state.Event(row.Event); e.Start < e.End && h.truth().Add(unseenError) < (e.End+commitment.Rebound).Start() {
 				fail("the settlement of event %d became final at %v, and its cut ends at %v", e.Event, h.truth().Time(), e.End.Start().Time())

@@ -1,0 +1,65 @@
+package control_test
+
+import (
+	"testing"
+
+	"northmere.example/rebound/internal/state/control"
+	"northmere.example/rebound/protocol"
+	"northmere.example/rebound/schema"
+)
+
+// reviseUnwitnessed changes event 1 on clocks that are ahead, and for which no device has spoken.
+func (c *cluster) reviseUnwitnessed(ahead protocol.Millis, change schema.ChangeRequest) error {
+	command := control.ReviseCommand("ann", 1, change)
+	command.At, command.Unwitnessed = c.now.Add(ahead), ahead+30*protocol.OneMinute
+	command.Unproven = command.Unwitnessed
+	_, err := c.state.Apply(recode(c.T, command))
+	return err
+}
+
+func TestAChangeOnAnUnwitnessedTimeEndsTheCutAsOneOnTheRightTimeDoes(t *testing.T) {
+	for name, changes := range map[string][]schema.ChangeRequest{
+		"cancel": {{Cancel: true}}, "shorten": {{ByMin: -30}}, "shorten to nothing": {{ByMin: -90}}, "shorten and cancel": {{ByMin: -10}, {Cancel: true}},
+	} {
+		for _, after := range []protocol.Millis{0, 30 * protocol.OneMinute} {
+			for _, ahead := range []protocol.Millis{0, 45 * protocol.OneMinute, 12 * protocol.Hour} {
+				c, right := loaded(t), loaded(t)
+				for _, each := range []*cluster{c, right} {
+					each.call(smallCall("first"))
+					each.now = each.now.Add(after)
+				}
+				for _, change := range changes {
+					right.must(control.ReviseCommand("ann", 1, change))
+					if err := c.reviseUnwitnessed(ahead, change); err != nil {
+						t.Fatalf("%s, %v ahead: %v", name, ahead.Duration(), err)
+					}
+				}
+				c.settle()
+				got, want, held := c.event(1), right.event(1), c.shardOf("f0-t0").state.Event(1).End
+				if got.End != want.End || got.Cancelled != want.Cancelled || held.Start().Time() != want.End || ahead == 0 && got.Revision != want.Revision {
+					t.Errorf("%s after %v, %v ahead: got %+v, and the end should be %v", name, after.Duration(), ahead.Duration(), got, want.End)
+				}
+			}
+		}
+	}
+}
+
+func TestOnlyAWitnessedTimeDatesAChangeAgain(t *testing.T) {
+	c := loaded(t)
+	c.call(smallCall("first"))
+	c.coordinator.SetWary(true)
+	if err := c.reviseUnwitnessed(45*protocol.OneMinute, schema.ChangeRequest{Cancel: true}); err != nil {
+		t.Fatal(err)
+	}
+	if c.settle(); c.event(1).Revision != 2 {
+		t.Errorf("got %+v", c.event(1))
+	}
+}
+
+func TestAnExtensionOfACutThatMayBeOverCanBeTriedAgain(t *testing.T) {
+	c := loaded(t)
+	c.call(smallCall("first"))
+	if err := c.reviseUnwitnessed(12*protocol.Hour, schema.ChangeRequest{ByMin: 10}); schema.CodeOf(err) != schema.Unavailable {
+		t.Errorf("got %v", err)
+	}
+}
