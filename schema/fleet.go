@@ -13,16 +13,11 @@ type Fleet struct {
 	Feeders      []Feeder `json:"feeders"`
 }
 
-// Has reports whether a feeder is in the scope.
-func (s Scope) Has(feeder Feeder) bool {
-	return len(s) == 0 || slices.Contains(s, feeder.Name) || slices.Contains(s, feeder.Region)
-}
-
 // HomesIn counts the enrolled homes in a scope.
 func (f Fleet) HomesIn(scope Scope) int {
 	homes := 0
 	for _, feeder := range f.Feeders {
-		if scope.Has(feeder) {
+		if len(scope) == 0 || slices.Contains(scope, feeder.Name) || slices.Contains(scope, feeder.Region) {
 			homes += feeder.Homes
 		}
 	}

@@ -142,8 +142,10 @@ func (s sample) release(later ...protocol.Plan) {
 
 // force has the gate forced at a minute, and the first headroom raised.
 func (s sample) force(m int, headroom protocol.Watts) {
+	s.Copies, s.Excerpts = nil, nil
 	s.Faults = append(s.Faults, Fault{At: at(m), What: ForcedGate + " a"})
 	s.transformer.Record[headroomEntry].Headroom[0].Watts = headroom
+	s.transformer.Record[headroomEntry].Figures = &schema.BookingFigures{Devices: []schema.DeviceFigures{{Device: "second", Rated: 3000}}}
 }
 
 func TestSoundHistoryPasses(t *testing.T) {
@@ -181,6 +183,7 @@ func TestDoctoredHistoriesFail(t *testing.T) {
 		}},
 		{"headroom over the limit", Headroom, "over the limit", func(s sample) { s.transformer.Record[headroomEntry].Headroom[0].Watts = 10001 }},
 		{"the same before a forced gate", Headroom, "over the limit", func(s sample) { s.force(1, 10001) }},
+		{"more after one than doubted devices draw", Headroom, "over the limit", func(s sample) { s.force(-1, 16001) }},
 		{"a grant over the limit after one", Headroom, "is granted", func(s sample) { s.force(-1, 10001); s.transformer.Limit = 2999 }},
 		{"true draw over the headroom", Headroom, "under plans", func(s sample) { s.first.Draws[0].Watts++ }},
 		{"headroom lowered under a draw", Headroom, "under plans", func(s sample) { s.recommit(2999, false) }},
@@ -246,6 +249,10 @@ func TestDoctoredHistoriesFail(t *testing.T) {
 		{"a lost opt-out", Durability, "no longer opted out", func(s sample) { s.add(schema.VerbOptOut, 5) }},
 		{"a lost move", Durability, "was moved to", func(s sample) { s.add(schema.VerbMove, 5) }},
 		{"an empty plan for one with no gate forced", Residents, "medical", func(s sample) {
+			s.transformer.Homes[0].Medical, s.first.Sent, s.second.Sent = true, []protocol.Plan{{Version: 1}}, nil
+		}},
+		{"an empty plan for one before a forced gate", Residents, "medical", func(s sample) {
+			s.force(50, 3000)
 			s.transformer.Homes[0].Medical, s.first.Sent, s.second.Sent = true, []protocol.Plan{{Version: 1}}, nil
 		}},
 		{"caps for one after a forced gate", Residents, "medical", func(s sample) { s.force(-1, 3000); s.transformer.Homes[0].Medical = true }},

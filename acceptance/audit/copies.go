@@ -19,7 +19,10 @@ type Copy struct {
 func (v *Verdict) checkCopy(h *History, held Copy) {
 	for _, event := range h.Events {
 		same := slices.ContainsFunc(held.Events, func(other schema.Event) bool {
-			other.Phase, other.ExpectedKW = event.Phase, event.ExpectedKW // which follow the clock, the promises and the shortfall
+			other.Phase = event.Phase // which follows the clock, as does the part of the cut that is expected
+			if slices.ContainsFunc(event.Promises, func(p schema.Promise) bool { return p.AdmittedKW == other.ExpectedKW }) {
+				other.ExpectedKW = event.ExpectedKW
+			}
 			return reflect.DeepEqual(event, other)
 		})
 		v.expect(same, Durability, "%s lacks event %d, or has it wrong", held.Holder, event.ID)

@@ -29,7 +29,7 @@ func (v *Verdict) checkDevices(h *History, t *Transformer, records map[string][]
 		for _, device := range home.Devices {
 			// An empty plan replaces whatever a forced gate may have lost.
 			restrained := slices.ContainsFunc(device.Sent, func(p protocol.Plan) bool {
-				return !h.forcedBy(h.Ended) || p.End() > 0 || p.Fallback != protocol.Fallback{}
+				return h.lastForced(h.Ended).IsZero() || p.Version.Generation() == 0 || p.End() > 0 || p.Fallback != protocol.Fallback{}
 			})
 			v.expect(!home.Medical || !restrained, Residents, "%s is in a medical home and was sent a plan", device.ID)
 			for _, plan := range device.Sent {

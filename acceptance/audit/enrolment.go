@@ -110,7 +110,7 @@ func (v *Verdict) checkFreezes(h *History) {
 		from, until := frozen.Add(h.clockTolerance()), x.Attempts[0].Sent.Add(-h.clockTolerance())
 		for _, t := range h.Transformers {
 			issued := slices.ContainsFunc(t.Record, func(e schema.Entry) bool {
-				return e.Kind == schema.EntryPlan && len(e.Plan.Caps) > 0 && e.At.After(from) && e.At.Before(until) && !withdraws(e.Plan, records[e.Device])
+				return e.Kind == schema.EntryPlan && len(e.Plan.Caps) > 0 && e.At.After(from) && e.At.Before(until) && !withdraws(e, records[e.Device])
 			})
 			v.expect(!issued, Admission, "%s: a plan was issued in the freeze from %s until %s", t.ID, from, until)
 		}
@@ -119,18 +119,19 @@ func (v *Verdict) checkFreezes(h *History) {
 }
 
 // declinedBefore reports whether a device had declined one plan by the time of another.
-func declinedBefore(record []schema.Entry, old, next protocol.Version) bool {
+func declinedBefore(record []schema.Entry, old protocol.Version, next schema.Entry) bool {
 	return slices.ContainsFunc(record, func(e schema.Entry) bool {
-		return e.Kind == schema.EntryDecline && old <= e.Version && e.Version < next
+		return e.Kind == schema.EntryDecline && old <= e.Version && e.Version < next.Plan.Version && !e.At.After(next.At)
 	}) &&
 		!slices.ContainsFunc(record, func(e schema.Entry) bool { return e.Kind == schema.EntryAck && e.Version == old })
 }
 
 // withdraws reports whether a plan cuts and ends no later than the last before it that was not declined, and caps no minute that that left free.
-func withdraws(plan *protocol.Plan, record []schema.Entry) bool {
+func withdraws(issued schema.Entry, record []schema.Entry) bool {
+	plan := issued.Plan
 	var last *protocol.Plan
 	for _, e := range record {
-		if p := e.Plan; e.Kind == schema.EntryPlan && p.Version < plan.Version && (last == nil || p.Version > last.Version) && !declinedBefore(record, p.Version, plan.Version) {
+		if p := e.Plan; e.Kind == schema.EntryPlan && p.Version < plan.Version && (last == nil || p.Version > last.Version) && !declinedBefore(record, p.Version, issued) {
 			last = p
 		}
 	}

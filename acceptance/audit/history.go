@@ -191,9 +191,14 @@ type Fault struct {
 // ForcedGate begins the What of that fault.
 const ForcedGate = "forced-gate"
 
-// forcedBy reports whether a gate had been forced by some moment. From then on any device may hold a plan that the cluster has lost.
-func (h *History) forcedBy(moment time.Time) bool {
-	return slices.ContainsFunc(h.Faults, func(f Fault) bool { return strings.HasPrefix(f.What, ForcedGate) && !f.At.After(moment) })
+// lastForced returns when a gate had last been forced by some moment, or zero. From then on any device may hold a plan that the cluster has lost.
+func (h *History) lastForced(moment time.Time) (last time.Time) {
+	for _, f := range h.Faults {
+		if strings.HasPrefix(f.What, ForcedGate) && !f.At.After(moment) {
+			last = f.At
+		}
+	}
+	return last
 }
 
 // Promise names a group of promises in acceptance/README.md.

@@ -40,7 +40,7 @@ func (v *Verdict) checkLedger(h *History, t *Transformer, records map[string][]s
 		if entry.Kind == schema.EntryHeadroom {
 			peak := peakOf(entry.Headroom)
 			// Headroom covers a plan that may be lost at its device's rated power. Known plans must still fit under the limit.
-			v.expect(peak <= t.Limit || h.forcedBy(entry.At), Headroom, "%s: entry %d commits %d W of headroom, over the limit of %d W", t.ID, i, peak, t.Limit)
+			v.expect(peak <= t.Limit || peak <= t.Limit+h.doubtedPower(t, i), Headroom, "%s: entry %d commits %d W of headroom, over the limit of %d W", t.ID, i, peak, t.Limit)
 			for m, watts := range l.headroom {
 				l.headroom[m] = min(watts, t.Limit)
 			}
@@ -75,6 +75,45 @@ func (v *Verdict) checkLedger(h *History, t *Transformer, records map[string][]s
 		v.checkDrawn(t, m, planned[m].total(), l.headroom[m])
 	}
 	v.checkTrueLoad(t, planned)
+}
+
+// doubtedPower bounds what may be charged, at an entry, for devices that have given no answer since a gate was forced.
+// The record gives the ratings only of those that have had plans, so each counts as the largest.
+func (h *History) doubtedPower(t *Transformer, entry int) (watts protocol.Watts) {
+	forced := h.lastForced(t.Record[entry].At)
+	if forced.IsZero() {
+		return 0
+	}
+	var largest protocol.Watts
+	doubted := map[string]bool{}
+	for _, home := range t.Homes {
+		for _, d := range home.Devices {
+			doubted[d.ID] = true
+		}
+	}
+	for _, e := range t.Record {
+		for i := 0; e.Figures != nil && i < len(e.Figures.Devices); i++ {
+			d := e.Figures.Devices[i]
+			doubted[d.Device], largest = true, max(largest, d.Rated+d.Strips)
+		}
+	}
+	before := generationBy(t, forced)
+	for _, e := range t.Record[:entry] {
+		// The fault is noted as it begins, so only a plan of a later generation shows that it has passed.
+		if e.Kind == schema.EntryAck && e.Version.Generation() > before {
+			delete(doubted, e.Device)
+		}
+	}
+	return largest * protocol.Watts(len(doubted))
+}
+
+func generationBy(t *Transformer, moment time.Time) (latest uint32) {
+	for _, e := range t.Record {
+		if e.Kind == schema.EntryPlan && !e.At.After(moment) {
+			latest = max(latest, e.Plan.Version.Generation())
+		}
+	}
+	return latest
 }
 
 // dropMoved applies the answers that a device has given since its home moved away, which are in another transformer's record.
