@@ -8,6 +8,7 @@ import (
 	"northmere.example/rebound/internal/decide/owner"
 	"northmere.example/rebound/internal/model/grid"
 	"northmere.example/rebound/internal/state/shard"
+	"northmere.example/rebound/protocol"
 	"northmere.example/rebound/schema"
 )
 
@@ -138,5 +139,27 @@ func TestAnUnenrolledHomeCountsUntilThen(t *testing.T) {
 	c.runUntil(c.order.End + 5)
 	if row := c.rowOf(h); then.BaselineKWh == 0 || row.BaselineKWh != then.BaselineKWh || row.ActualKWh != then.ActualKWh {
 		t.Errorf("its row went from %+v to %+v", then, row)
+	}
+}
+
+func TestAHomeThatOverrodeOfflineIsSettledOnItsTrueDrawUntilItWasUnenrolled(t *testing.T) {
+	drawn := func(returnsAt protocol.Minute) float64 {
+		c := newTwoShards(t)
+		h := c.all[0]
+		c.runUntil(c.order.Start + 5)
+		h.mute, h.deaf = true, true
+		h.heater.Override(c.timer(), 0)
+		for m := protocol.Minute(6); m <= 45; m++ {
+			if c.runUntil(c.order.Start + m); m == 30 {
+				c.change(&shard.Unenrol{Home: h.id})
+			}
+			if m == returnsAt {
+				h.mute, h.deaf = false, false
+			}
+		}
+		return c.rowOf(h).ActualKWh
+	}
+	if before, after := drawn(25), drawn(35); before < 0.3 || math.Abs(after-before) > 0.3*before {
+		t.Errorf("it drew %.2f kWh if it returned before it left, and %.2f if after", before, after)
 	}
 }

@@ -221,12 +221,18 @@ func (b *Book) tickSheet(s *sheet, since protocol.Minute, held forecast.Held) {
 	b.source.Samples(s.feeder, func(sample *forecast.Sample) {
 		facts := b.roll.Facts(sample.Slot)
 		if facts.Retired != 0 {
-			if e := b.find(s, sample.Slot); e != nil {
-				b.leave(e, sample, max(facts.Retired, e.at), held)
+			e := b.find(s, sample.Slot)
+			if e == nil {
+				return
 			}
-			return
+			// One that was silent by then stays connected for some hours, and may yet say what it drew.
+			if facts.Retired.Sub(e.at) <= forecast.SilentAfter {
+				b.leave(e, sample, max(facts.Retired, e.at), held)
+				return
+			}
 		}
 		e := b.entry(s, sample, &facts, since, opening)
+		e.retired = facts.Retired
 		e.watch(sample, &facts, b.roll, held)
 		if e.ready(sample, b.now) {
 			p.begin(e, sample)

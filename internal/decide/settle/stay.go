@@ -122,6 +122,7 @@ func (b *Book) Leave(slots []grid.Slot, held forecast.Held) (feeders []string) {
 // leave ends a stay that no other in this book will take up.
 func (b *Book) leave(e *entry, sample *forecast.Sample, at protocol.Instant, held forecast.Held) {
 	facts, p := b.roll.Facts(e.slot), poster{sheet: e.sheet}
+	e.retired = facts.Retired
 	if e.watch(sample, &facts, b.roll, held); e.ready(sample, b.now) {
 		p.begin(e, sample)
 		e.advance(sample, held, &p)
