@@ -275,6 +275,9 @@ func TestEveryDescriptorThatIsServedFitsTheStandard(t *testing.T) {
 	d.expect(400, "POST /programs", `{"programName": "odd", "payloadDescriptors": [{"payloadType": "USAGE", "confidence": 101}]}`)
 	const untyped = `"payloadDescriptors": [ {"payloadType": "SIMPLE"}]`
 	d.expect(201, "POST /events", d.event(evening, 60, untyped))
+	if again := d.send("POST /events", d.send("GET /events/1", "").Body.String()); !strings.Contains(again.Body.String(), `"id":"1"`) {
+		t.Errorf("posting the event as it is shown gives %s", again.Body)
+	}
 	d.expect(201, "POST /programs", `{"programName": "untyped", `+untyped+`}`)
 	for _, route := range []string{"GET /events", "GET /programs"} {
 		if got := d.send(route, "").Body.String(); !strings.Contains(got, `"objectType":"EVENT_PAYLOAD_DESCRIPTOR"`) {

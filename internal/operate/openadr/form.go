@@ -28,7 +28,7 @@ func (p programRequest) checkForm() error {
 		checkValues("attributes", p.Attributes),
 		checkEach("programDescriptions", "a URL", p.Descriptions, func(d description) bool { return len(d.URL) >= 2 }),
 		checkEach("payloadDescriptors", descriptorNeeds, p.PayloadDescriptors, func(d anyDescriptor) bool {
-			return d.sound(eventDescriptor, reportDescriptor) && 0 <= d.Confidence && d.Confidence <= 100
+			return descriptor(d.plainDescriptor).sound(eventDescriptor, reportDescriptor) && 0 <= d.Confidence && d.Confidence <= 100
 		}),
 	)
 }
@@ -39,7 +39,7 @@ func (e eventRequest) checkForm() error {
 	}
 	err := cmp.Or(
 		e.Period.checkForm(),
-		checkEach("reportDescriptors", descriptorNeeds, e.ReportDescriptors, func(d anyDescriptor) bool { return d.sound(d.ObjectType) }),
+		checkEach("reportDescriptors", descriptorNeeds, e.ReportDescriptors, func(d anyDescriptor) bool { return descriptor(d.plainDescriptor).sound(d.ObjectType) }),
 	)
 	if slices.ContainsFunc(e.PayloadDescriptors, func(d descriptor) bool { return !d.sound(eventDescriptor) }) {
 		return invalid("each of payloadDescriptors needs %s", descriptorNeeds)
@@ -61,6 +61,15 @@ func (d descriptor) sound(objectTypes ...string) bool {
 		(d.ObjectType == "" || slices.Contains(objectTypes, d.ObjectType))
 }
 
+// plainDescriptor has no methods, so that it can be embedded.
+type plainDescriptor descriptor
+
+// MarshalJSON fills the objectType in, so that a descriptor is the same document as sent, stored and shown.
+func (d descriptor) MarshalJSON() ([]byte, error) {
+	d.ObjectType = cmp.Or(d.ObjectType, eventDescriptor)
+	return encode(plainDescriptor(d)), nil
+}
+
 // typeDescriptors gives an objectType to those that lack one. Their form must have been checked.
 func (p programRequest) typeDescriptors() {
 	for i, raw := range p.PayloadDescriptors {
@@ -74,7 +83,7 @@ func (p programRequest) typeDescriptors() {
 
 // anyDescriptor has the types of the properties of the standard's payload and report descriptors.
 type anyDescriptor struct {
-	descriptor
+	plainDescriptor
 	Currency      string   `json:"currency"`
 	Accuracy      float64  `json:"accuracy"`
 	Confidence    int32    `json:"confidence"`

@@ -61,12 +61,8 @@ func (l linked) view() event {
 		}
 	}
 	view := event{metadata{l.id(), l.first().CalledAt, slices.MaxFunc(times, time.Time.Compare), "EVENT"}, l.sent}
-	view.PayloadDescriptors = nil
-	for _, d := range l.sent.PayloadDescriptors {
-		if d.ObjectType = eventDescriptor; d.sound(eventDescriptor) {
-			view.PayloadDescriptors = append(view.PayloadDescriptors, d)
-		}
-	}
+	// Release 83ba994 stored any.
+	view.PayloadDescriptors = slices.DeleteFunc(slices.Clone(view.PayloadDescriptors), func(d descriptor) bool { return !d.sound(eventDescriptor) })
 	asked, _ := signalOf(l.sent, time.Unix(0, 0)) // no event starts then
 	if start, end := l.live().Call.Start, l.live().End; asked.value > 0 && (!asked.start.Equal(start) || !asked.end.Equal(end)) {
 		if !isZero(view.Duration) {
