@@ -46,8 +46,11 @@ func (r *row) joinedRows(width int) int {
 // checkTitles refuses rows above the header, where sorting a sheet leaves them. They would pass for titles.
 func (r *row) checkTitles(table table, header header) error {
 	for i, line := range header.above {
-		r.cells, _ = newCSV(strings.NewReader(line), r.separator).Read()
-		if len(r.cells) == len(header.cells) && r.isData(table) {
+		// A quoted cell may go on in the next lines.
+		if r.cells, _ = newCSV(strings.NewReader(strings.Join(header.above[i:], "")), r.separator).Read(); strings.TrimSpace(line) == "" {
+			continue
+		}
+		if r.isData(table, len(header.cells)) {
 			return schema.Errorf(schema.Invalid, "%s: line %d looks like a row, but is above the header; move line %d to the top", r.table, i+1, header.line)
 		}
 	}
@@ -57,21 +60,26 @@ func (r *row) checkTitles(table table, header header) error {
 var (
 	// codeLike fits ids such as 10481 and R-7, and dateLike the dates among those.
 	codeLike = regexp.MustCompile(`^[^\s:]*\d[^\s:]*$`)
-	dateLike = regexp.MustCompile(`^\d{1,4}[-/.]\d{1,2}[-/.]\d{1,4}$`)
+	dateLike = regexp.MustCompile(`^\d{1,4}[-/.](\d{1,2}|\pL{3,9})[-/.]\d{1,4}$`)
+	// numberLike fits a reading, with or without its unit.
+	numberLike = regexp.MustCompile(`^[-+]?[\d.,]*\d ?[°\pL]*$`)
 )
 
-// isData tells a row that is as wide as the header from a title that is padded to that width.
-func (r *row) isData(table table) bool {
-	hasDigit := func(column string) bool { return strings.ContainsAny(r.own(column), "0123456789") }
+// isData tells a row from a title, which may be padded to the header's width.
+func (r *row) isData(table table, width int) bool {
 	if r.timeColumn != "" {
-		return hasDigit(r.timeColumn) && hasDigit(table.required[len(table.required)-1])
+		reading := r.own(table.required[len(table.required)-1])
+		return len(r.cells) == width && strings.ContainsAny(r.own(r.timeColumn), "0123456789") && numberLike.MatchString(reading) && !dateLike.MatchString(reading)
 	}
 	enrolled := func(column string) bool { return r.reader.known != nil && r.reader.known(column, r.own(column)) }
 	id := r.own(r.key)
-	if id == "" || enrolled(r.key) || summaryLabel.MatchString(id) {
-		return enrolled(r.key)
-	}
 	_, flagged := flagWords[strings.ToLower(r.own("medical"))]
+	switch {
+	case id != "" && len(r.cells) > 1 && enrolled(r.key):
+		return true
+	case id == "" || len(r.cells) != width || summaryLabel.MatchString(id) || !flagged && r.own("medical") != "":
+		return false
+	}
 	filled := slices.ContainsFunc(table.columns[1:], func(column string) bool { return r.own(column) != "" })
 	return flagged || enrolled(parentColumns[r.table]) || filled && codeLike.MatchString(id) && !dateLike.MatchString(id)
 }
