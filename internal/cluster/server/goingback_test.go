@@ -198,6 +198,7 @@ func TestARefusedRemovalSaysWhyAndStaysRefused(t *testing.T) {
 	if u.expect(schema.Conflict, first); !strings.Contains(first.Error(), "majority") {
 		t.Errorf("it was refused with: %v", first)
 	}
+	u.expect(schema.Conflict, u.via(asked).RemoveMember(u.ctx, kept.Name))
 	u.check(down.Start())
 	u.awaitHealthy(3)
 	if again := removal.RemoveMember(u.ctx, kept.Name); again == nil || again.Error() != first.Error() {

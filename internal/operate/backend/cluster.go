@@ -21,11 +21,12 @@ import (
 
 // administer records an admin's request, which also shows that there is a majority, and then carries it out.
 func (b *Backend) administer(ctx context.Context, by, what string, do func() error, subjects ...string) error {
-	if stands, err := b.noteAct(ctx, by, "asked to "+what, subjects); !stands {
-		return err
-	}
 	refusing, refusal := api.AsStep(ctx, "refuse to "+what, nil), control.Command{By: by, Change: &control.Note{Detail: what}}
-	if _, _, err := b.answered(refusing, refusal); err != nil {
+	stands, err := b.noteAct(ctx, by, "asked to "+what, subjects)
+	if err == nil {
+		_, _, err = b.answered(refusing, refusal)
+	}
+	if err != nil || !stands {
 		return err
 	}
 	b.Log.Info("carrying out an admin's request", "by", by, "request", what)
