@@ -4,6 +4,7 @@ package localtime
 
 import (
 	"fmt"
+	"path"
 	"strings"
 	"time"
 	"unicode"
@@ -20,7 +21,7 @@ func Zone(name string) (*time.Location, error) {
 
 // NewZone is Zone for a name that is to be stored. A host's zone files include some that no browser knows, such as localtime and right/UTC.
 func NewZone(name string) (*time.Location, error) {
-	if name == "" || !unicode.IsUpper(rune(name[0])) || name == "Factory" {
+	if name == "" || !unicode.IsUpper(rune(name[0])) || name == "Factory" || name != path.Clean(name) {
 		return nil, notAZone(name)
 	}
 	return Zone(name)

@@ -7,6 +7,7 @@ import (
 
 	"northmere.example/rebound/internal/base/localtime"
 	"northmere.example/rebound/internal/operate/story"
+	"northmere.example/rebound/internal/state/control"
 	"northmere.example/rebound/protocol"
 	"northmere.example/rebound/schema"
 )
@@ -100,11 +101,9 @@ func (s *service) story(ctx context.Context, in *storyInput) (schema.Story, erro
 	if in.Event == 0 || len(events) == 0 {
 		return told, err
 	}
-	fleet, err := s.backend.Fleet(ctx)
-	feeder := schema.Feeder{Name: home.Feeder}
-	if i := slices.IndexFunc(fleet.Feeders, func(f schema.Feeder) bool { return f.Name == home.Feeder }); i >= 0 {
-		feeder = fleet.Feeders[i]
+	shelf, err := s.backend.Shelf(ctx)
+	if i := slices.IndexFunc(shelf.Events, func(e control.ScopedEvent) bool { return e.ID == in.Event }); i >= 0 {
+		told.Absent = story.Absence(entries, events[0], home, shelf.Events[i].Feeders)
 	}
-	told.Absent = story.Absence(entries, events[0], home, feeder)
 	return told, err
 }

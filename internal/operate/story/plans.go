@@ -131,38 +131,41 @@ func tookPart(entries []schema.Entry, event protocol.EventID) bool {
 }
 
 // Absence says why a home has no story in an event, or is empty if it has one.
-func Absence(entries []schema.Entry, event schema.Event, home schema.Home, feeder schema.Feeder) string {
+// scope lists the feeders that the event's transformers are on, and is empty for the whole fleet.
+func Absence(entries []schema.Entry, event schema.Event, home schema.Home, scope []string) string {
 	switch {
 	case tookPart(entries, event.ID):
 		return ""
 	case event.Decision == schema.Refused:
 		return "It was not in this event, which was refused."
 	case event.Phase == schema.Recovering || event.Phase == schema.Ended:
-		return "It was not in this event: it was given no plan for it." + obstacle(event, home, feeder)
+		return "It was not in this event: it was given no plan for it." + obstacle(event, home, scope)
 	}
-	return "It is not in this event: it has been given no plan for it so far." + obstacle(event, home, feeder)
+	return "It is not in this event: it has been given no plan for it so far." + obstacle(event, home, scope)
 }
 
 // obstacle names what keeps a home out of an event, if anything does. It speaks in the present, since the home may have changed.
-func obstacle(event schema.Event, home schema.Home, feeder schema.Feeder) string {
+func obstacle(event schema.Event, home schema.Home, scope []string) string {
 	inCut := func(o schema.OptOut) bool {
 		return o.From.Before(event.End) && (o.Until.IsZero() || o.Until.After(event.Call.Start))
 	}
-	switch {
-	case event.Shed != "" && event.Shed != home.Transformer:
-		return fmt.Sprintf(" The event sheds only transformer %s, and the home is on %s.", event.Shed, home.Transformer)
-	case !event.Call.Scope.Has(feeder):
-		return fmt.Sprintf(" It is on feeder %s, which is outside the scope.", home.Feeder)
-	case home.Unenrolled:
-		return " It is unenrolled."
-	case home.Medical:
-		return " It is excluded as a medical home."
-	case slices.ContainsFunc(home.OptOuts, inCut):
-		return " It is opted out for the time of the cut."
-	case len(home.Devices) == 0:
-		return " It has no device."
+	var found string
+	for _, o := range []struct {
+		applies bool
+		words   string
+	}{
+		{event.Shed != "" && event.Shed != home.Transformer, fmt.Sprintf("The event sheds only transformer %s, and the home is on %s.", event.Shed, home.Transformer)},
+		{event.Shed == "" && len(scope) > 0 && !slices.Contains(scope, home.Feeder), fmt.Sprintf("It is now on feeder %s, which was outside the scope.", home.Feeder)},
+		{home.Unenrolled, "It is unenrolled."},
+		{home.Medical, "It is excluded as a medical home."},
+		{slices.ContainsFunc(home.OptOuts, inCut), "It is opted out for the time of the cut."},
+		{len(home.Devices) == 0, "It has no device."},
+	} {
+		if o.applies {
+			found += " " + o.words
+		}
 	}
-	return ""
+	return found
 }
 
 // Summary says whether a device is held at a moment and when that ends, by the plan that it has acknowledged, and what has yet to reach it.

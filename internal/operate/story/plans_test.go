@@ -30,21 +30,20 @@ func TestThePlanThatFirstHeldAHomeIsNotHidden(t *testing.T) {
 func TestAnAbsenceSaysWhatKeepsTheHomeOut(t *testing.T) {
 	start := time.Date(2027, 1, 18, 17, 0, 0, 0, time.UTC)
 	event := schema.Event{ID: 1, Call: schema.Call{Start: start}, End: start.Add(time.Hour), Decision: schema.Admitted, Phase: schema.Ended}
-	feeder := schema.Feeder{Name: "F", Region: "north"}
 	for want, arrange := range map[string]func(*schema.Home, *schema.Event){
 		"given no plan for it.": func(h *schema.Home, e *schema.Event) {
-			h.OptOuts, e.Call.Scope = []schema.OptOut{{Until: start}, {From: e.End}}, schema.Scope{"north"}
+			h.OptOuts, e.Call.Scope = []schema.OptOut{{Until: start}, {From: e.End}}, schema.Scope{"its former name"}
 		},
 		"medical":           func(h *schema.Home, _ *schema.Event) { h.Medical = true },
 		"opted out":         func(h *schema.Home, _ *schema.Event) { h.OptOuts = []schema.OptOut{{From: start.Add(time.Minute)}} },
 		"unenrolled":        func(h *schema.Home, _ *schema.Event) { h.Unenrolled = true },
 		"no device":         func(h *schema.Home, _ *schema.Event) { h.Devices = nil },
-		"outside the scope": func(_ *schema.Home, e *schema.Event) { e.Call.Scope = schema.Scope{"G"} },
+		"outside the scope": func(h *schema.Home, _ *schema.Event) { h.Feeder = "G" },
 		"transformer U":     func(_ *schema.Home, e *schema.Event) { e.Shed = "U" },
 	} {
 		home, event := schema.Home{Transformer: "T", Feeder: "F", Devices: make([]schema.DeviceState, 1)}, event
 		arrange(&home, &event)
-		if got := Absence(nil, event, home, feeder); !strings.Contains(got, want) || strings.HasSuffix(want, ".") != strings.HasSuffix(got, "plan for it.") {
+		if got := Absence(nil, event, home, []string{"E", "F"}); !strings.Contains(got, want) || strings.HasSuffix(want, ".") != strings.HasSuffix(got, "plan for it.") {
 			t.Errorf("want %q: %s", want, got)
 		}
 	}
