@@ -55,14 +55,8 @@ func TestAnEventListsWhatAFeederThatIsEnrolledLaterPromises(t *testing.T) {
 	called := c.call(call)
 	c.do(&control.Import{Rows: town(4, 1).Rows()})
 	c.pass(3)
-	var promised commitment.Watts
-	for _, s := range c.shards {
-		for _, made := range s.state.Event(1).Commitments {
-			promised += made.Promised.At(s.state.Event(1).End - 1)
-		}
-	}
-	if e := c.event(1); admittedAtEnd(e) != promised.KW() || promised.KW() <= called.AdmittedKW {
-		t.Errorf("%g kW were admitted, sections have promised %g, and it lists %+v", called.AdmittedKW, promised.KW(), e.Promises)
+	if e := c.event(1); admittedAtEnd(e) != c.committed() || c.committed() <= called.AdmittedKW {
+		t.Errorf("%g kW were admitted, sections have promised %g, and it lists %+v", called.AdmittedKW, c.committed(), e.Promises)
 	}
 }
 
@@ -77,4 +71,25 @@ func TestAnOrdinaryEventKeepsThePromisesThatItWasAnsweredWith(t *testing.T) {
 	if c.pass(5); !slices.Equal(c.event(1).Promises, answered) {
 		t.Errorf("it was answered with %+v, and lists %+v", answered, c.event(1).Promises)
 	}
+}
+
+// This shows a fault that is open, and fails once it is fixed. See journal/bugs/new_feeder_adds_to_whole_ask.md.
+func TestANewFeederStillPromisesBeyondAnAskThatIsWhole(t *testing.T) {
+	c := loaded(t)
+	c.call(smallCall("first"))
+	c.do(&control.Import{Rows: town(4, 1).Rows()})
+	if c.pass(3); c.committed() <= admittedAtEnd(c.event(1)) {
+		t.Errorf("sections have promised %g kW, and it lists %+v, so the fault is fixed", c.committed(), c.event(1).Promises)
+	}
+}
+
+// committed returns the kW that sections have promised for the last minute of event 1.
+func (c *cluster) committed() float64 {
+	var promised commitment.Watts
+	for _, s := range c.shards {
+		for _, made := range s.state.Event(1).Commitments {
+			promised += made.Promised.At(s.state.Event(1).End - 1)
+		}
+	}
+	return promised.KW()
 }
