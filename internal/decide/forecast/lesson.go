@@ -233,6 +233,7 @@ func (s *section) fitHouses(z *zone, now protocol.Instant) {
 	var perWatt mean // the warming that a watt of electric heating gives
 	var votes vote
 	a := z.air(now.Minute())
+	s.followNewRatings(z)
 	s.eachHeater(z, func(d *device) {
 		var v vote
 		evidence, sum := d.allEvidence(), &sums[d.plant.kind]

@@ -1,5 +1,7 @@
 package forecast
 
+import "northmere.example/rebound/internal/model/grid"
+
 // setNameplate takes other ratings for the same kind of device. The house and its residents are as they were, so all that is
 // known of them stays. So does what the heater has shown of itself, if the new rating is a correction that agrees with it.
 func (d *device) setNameplate(n plant) {
@@ -15,6 +17,28 @@ func (d *device) setNameplate(n plant) {
 	if n.strips != was.strips || max(n.rated-seen, seen-n.rated) > max(was.rated-seen, seen-was.rated) {
 		d.unit = unit{}
 	}
+	before := d.plant.rated
 	d.rerate()
+	const veryDifferent = 2
+	d.unit.corrected = d.unit.corrected || max(before/d.plant.rated, d.plant.rated/before) > veryDifferent
 	d.plant.strips = d.learnedPlant().strips
+}
+
+// followNewRatings starts a zone's typical house again if most of those that it comes from have been given very different ratings.
+// It is in terms of the old ones, and each house would explain the gap in its loss by a mass that it does not have.
+func (s *section) followNewRatings(z *zone) {
+	var taught, corrected [grid.Battery]int
+	s.eachHeater(z, func(d *device) {
+		if !d.evidence.empty() || d.upkeep.used {
+			if taught[d.plant.kind]++; d.unit.corrected {
+				corrected[d.plant.kind]++
+			}
+		}
+		d.unit.corrected = false
+	})
+	for kind := range taught {
+		if guess := typicalHouse(grid.Kind(kind)); 2*corrected[kind] > taught[kind] {
+			z.typical[kind].loss, z.typical[kind].warming = guess.loss, guess.warming
+		}
+	}
 }

@@ -39,3 +39,25 @@ func TestANewRatingKeepsWhatIsKnownOfTheHouse(t *testing.T) {
 		}
 	}
 }
+
+func TestACorrectedRatingLeavesNoFalseMassBehind(t *testing.T) {
+	capacity := func(wrong protocol.Watts) (sum float64) {
+		s := newStreet(40)
+		history := s.history()
+		for i := range history.Devices {
+			history.Devices[i].Indoor = nil // so it shows nothing of their mass
+		}
+		for _, rated := range []protocol.Watts{wrong, heaterWatts} {
+			s.rate(rated)
+			s.learn(history)
+			s.view()
+		}
+		for _, h := range s.view().Heaters {
+			sum += float64(h.Capacity(s.now.Minute()))
+		}
+		return sum
+	}
+	for _, times := range []protocol.Watts{3, 10} {
+		near(t, fmt.Sprint("capacity after a rating ", times, " times too high, as a share of that with none"), capacity(times*heaterWatts)/capacity(heaterWatts), 1, 0.1)
+	}
+}

@@ -52,6 +52,8 @@ type unit struct {
 	last       float32 `wire:"-"` // at the last sweep
 	ran        float32 `wire:"-"` // at the last one in which it ran
 	holdingFor uint8   `wire:"-"`
+	// corrected says that a very different rating has been given since its house was last fitted.
+	corrected bool `wire:"-"`
 }
 
 // off reports whether a draw is no more than controls, a crankcase heater or a fan take.
