@@ -50,8 +50,31 @@ func bestAim(order *Order, best Offer, try func(aim protocol.Watts) Offer) Offer
 		}
 	}
 	if thinned && best.Firm < order.Ask {
-		if onLadder := bestRung(order.Ask, best.most, try); onLadder.Firm > 0 {
+		if onLadder := bestRung(order.Ask, best.most/widestRatio, best.most, try); onLadder.Firm > 0 {
 			return onLadder
+		}
+	}
+	return best
+}
+
+// bestOfLittle returns the offer to an order that others leave only a small part of what there is to cut, and else the one that it is given.
+// A few turns then decide the worst step, so neighbouring aims give very different offers.
+func bestOfLittle(order *Order, found Offer, try func(aim protocol.Watts) Offer) Offer {
+	const smallPart, leastPart = 3, 64
+	// In a larger section they differ by less for each home, and so many tries would make a call too slow.
+	const smallSection protocol.Watts = 600_000
+	if order.Shed || found.Firm >= order.Ask || found.Firm >= found.most/smallPart || found.most > smallSection {
+		return found
+	}
+	best := bestRung(order.Ask, found.most/leastPart, found.most/2, try)
+	if best.Firm == 0 {
+		return found
+	}
+	// The best aims lie a little above what the ladder gives, often between its rungs. These do not depend on the ask either.
+	const finerAims, finerPart = 10, 25
+	for i, from := protocol.Watts(1), best.Firm; i <= finerAims && best.Firm < order.Ask; i++ {
+		if offer := try(from + i*from/finerPart); offer.Firm > best.Firm {
+			best = offer
 		}
 	}
 	return best
@@ -61,7 +84,7 @@ func bestAim(order *Order, best Offer, try func(aim protocol.Watts) Offer) Offer
 //
 // Where homes must be left out, which they are changes with every aim, and no search converges. The ladder does not depend
 // on the ask, and no aim off it counts, so no ask is luckier than another.
-func bestRung(ask, most protocol.Watts, try func(aim protocol.Watts) Offer) (best Offer) {
+func bestRung(ask, least, most protocol.Watts, try func(aim protocol.Watts) Offer) (best Offer) {
 	above := func(w protocol.Watts) float64 { return math.Ceil(math.Log(float64(max(w, 1))) / math.Log(rungRatio)) }
 	aim := func(rung float64) protocol.Watts { return protocol.Watts(math.Ceil(math.Pow(rungRatio, rung))) }
 	consider := func(rung float64) {
@@ -69,7 +92,7 @@ func bestRung(ask, most protocol.Watts, try func(aim protocol.Watts) Offer) (bes
 			best = offer
 		}
 	}
-	lowest, highest := above(most/widestRatio), above(most)
+	lowest, highest := above(least), above(most)
 	from := min(max(above(ask), lowest), highest)
 	for rung := from; rung <= highest && best.Firm < ask; rung++ {
 		consider(rung)

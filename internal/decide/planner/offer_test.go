@@ -1,6 +1,7 @@
 package planner
 
 import (
+	"fmt"
 	"slices"
 	"testing"
 
@@ -253,4 +254,27 @@ func TestAVeryLongCutIsOfferedWhatItDelivers(t *testing.T) {
 		t.Errorf("%.0f W a home are promised, and %.0f W delivered", promised, low)
 	}
 	s.wantSafe()
+}
+
+func TestWhereAnotherEventLeavesLittleNoAskGetsMoreThanIsAvailable(t *testing.T) {
+	for _, c := range []struct {
+		limit, standing protocol.Watts
+		before, length  protocol.Minute
+	}{{49_000, 1000, 60, 180}, {49_000, 800, 60, 120}, {49_000, 800, 120, 120}, {73_000, 800, 120, 180}} {
+		t.Run(fmt.Sprint(c), func(t *testing.T) {
+			t.Parallel()
+			s := newStreet(t, 5, c.limit, 0, flatLoad)
+			s.call(s.order(180, c.before, c.standing))
+			s.runUntil(s.now + 2)
+			offer := func(ask protocol.Watts) protocol.Watts {
+				return s.offer(s.order(178+c.before, c.length, ask)).Firm / 100
+			}
+			available := offer(100_000)
+			for ask := protocol.Watts(50); ask <= 800; ask += 50 {
+				if got := offer(ask); got == 0 || got > available*11/10 || got < min(ask, available)*9/10 {
+					t.Errorf("%d W a home are available, and an ask of %d gets %d", available, ask, got)
+				}
+			}
+		})
+	}
 }

@@ -82,7 +82,11 @@ func (n *neighbourhood) reaches(r *round) bool { return r.End() >= n.lastEnd+con
 func (n *neighbourhood) weigh(order Order) Offer {
 	first := n.try(order, order.Ask)
 	first.could = first.most // cuts share their homes' heat, so what it allows depends on the aim too
-	offer := bestAim(&order, first, func(aim protocol.Watts) Offer { return n.try(order, aim) })
+	try := func(aim protocol.Watts) Offer { return n.try(order, aim) }
+	offer := bestAim(&order, first, try)
+	if len(n.others) > 0 {
+		offer = bestOfLittle(&order, offer, try)
+	}
 	if offer.Firm > 0 && !order.Shed && slices.ContainsFunc(offer.kept, func(share float32) bool { return share < 1 }) {
 		offer = n.yield(order, offer)
 	}
