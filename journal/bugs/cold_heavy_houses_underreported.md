@@ -2,7 +2,7 @@
 
 - **Status:** open (the error is about a third smaller)
 - **Found by:** the review of 83ba994
-- **How it showed:** At a scale of 0.4, `real-homes-cold` is off by 1.36, 1.02 and 1.38 times what is allowed on seeds 1, 3 and 11, and passes on seed 2 and its own.
+- **How it showed:** At a scale of 0.4, `real-homes-cold` is off by 1.36, 1.02 and 1.38 times what is allowed on seeds 1, 3 and 11, and passes on seed 2 and its own. Since first plans there changed, seed 1 passes and seed 2 is off by 0.09 kW a home.
 - **Cause:** Inverters that are left alone make the weather seem about 1 °C warmer after sunset, since their walls are poorly known. The held homes, on strips, are then given too low a baseline.
 - **Fix:** None. A lasting error for each kind of heater was nil before the cut, and did harm elsewhere. Counting less on heaters that run flat out changed nothing. Trusting the homes that are left alone less gained about 0.01 kW, and is kept.
 - **Test:** `TestTheReportIsKnownToBeOffOnSomeSeeds` in internal/verify/sim/virtual, which fails once it is mended

@@ -11,7 +11,7 @@ import (
 
 // Any plan may be a device's last, so none is sent that would take its home to the floor. Until a device has
 // answered, the ledger allows it its normal draw even while it is off, which on a tight transformer leaves
-// first plans too few turns for all. They then take fewer homes, and promise less.
+// first plans too few turns for all. They then take fewer homes, or take them later, and promise less.
 
 const (
 	// maxSparings bounds how often a round is simulated again with fewer homes, and maxBookings how often it is booked.
@@ -25,19 +25,30 @@ const (
 // simulateWarm simulates first plans, with no more homes than they can keep off their floors.
 func (r *round) simulateWarm() {
 	chilled := make([][]*allocate.Unit, len(r.sites))
-	for try, again := 1, true; again; try++ {
+	for try, postponing := 1, false; ; try++ {
 		r.Simulate(allocate.Afresh, r.Overrides.Feared())
-		again = false
+		all, again := 0, false
 		for i := range r.sites {
-			s := &r.sites[i]
-			if chilled[i] = r.chilled(s); try == maxSparings || len(chilled[i]) <= s.Homes/oddOneIn {
-				continue
-			}
+			chilled[i] = r.chilled(&r.sites[i])
+			all, again = all+len(chilled[i]), again || len(chilled[i]) > r.sites[i].Homes/oddOneIn
+		}
+		if !again || try == maxSparings {
+			break
+		}
+		postponing = postponing || r.MustPostpone(all)
+		for i := range r.sites {
 			// The rest may do with the turns that a third of them leave.
 			for j := 0; j < len(chilled[i]); j += 3 {
-				chilled[i][j].Spare()
+				if postponing && r.Postpone(&r.Sites[i], chilled[i][j]) {
+					continue
+				}
+				if len(chilled[i]) > r.sites[i].Homes/oddOneIn {
+					chilled[i][j].Spare()
+				}
 			}
-			again = true
+		}
+		if postponing {
+			r.CentreFree()
 		}
 	}
 	// At their floors these would have drawn as much as they do with no plan.
@@ -48,12 +59,12 @@ func (r *round) simulateWarm() {
 	}
 }
 
-// thinned reports whether more than a few of the round's homes have been left out.
+// thinned reports whether more than a few of the round's homes have been left out, or postponed.
 func (r *round) thinned() bool {
 	var spared float32
 	for i := range r.Sites {
 		for j := range r.Sites[i].Units {
-			if r.Sites[i].Units[j].Spared() {
+			if u := &r.Sites[i].Units[j]; u.Spared() || u.Postponed() {
 				spared++
 			}
 		}

@@ -49,6 +49,8 @@ type Unit struct {
 	Overriding, Silent bool
 	// spared means that it is not Movable only because its site has no room to warm it again.
 	spared bool
+	// heldFrom is the step before which it is left free, because its site has too few turns to keep it warm through the whole cut.
+	heldFrom int
 	// Unplanned means that it has acknowledged no plan, so the ledger sets its Allowance aside everywhere, and not only where it has no cap.
 	Unplanned bool
 	Allowance float32

@@ -169,7 +169,7 @@ func (x *Section) enlist(c *constraint.Cut) (whole capacity) {
 			case u.spared && !u.available(c):
 				available, spared = available+1, true
 			case u.available(c):
-				available++
+				available, spared = available+1, spared || u.heldFrom > 0
 				worth := max(u.allowed, u.worth) >= leastAllowed
 				if u.enlisted = joins && worth && x.calledOn(s, u, c); !worth {
 					limited++
@@ -285,6 +285,10 @@ func (x *Section) addCapacity(sum *capacity, u *Unit, c *constraint.Cut) (whole 
 	given := drain
 	if coasted > u.allowed {
 		given, sum.rationed = drain*max(0, u.allowed-u.Lack)/max(coasted-u.Lack, 1e-3), true
+	}
+	for k := c.First; k < u.heldFrom; k++ {
+		drain -= u.Drain[k] * x.Steps[k].Hours
+		given = min(given, drain)
 	}
 	home.draw -= given
 	sum.energy, sum.last = sum.energy+given, sum.last+u.Drain[c.Last]

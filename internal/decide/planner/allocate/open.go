@@ -92,7 +92,7 @@ func (x *Section) openUnit(s *Site, u *Unit, k int, movable bool, use *usage) {
 		u.release()
 	}
 	warming := u.enlisted && u.Felt && x.preheats(s, k)
-	u.deciding = movable && (u.held || warming || u.enlisted && s.InScope.Has(k))
+	u.deciding = movable && k >= u.heldFrom && (u.held || warming || u.enlisted && s.InScope.Has(k))
 	u.refused, u.leaves, u.won, u.forgone, u.Lift = false, false, 0, 0, 0
 	held := u.deciding || !movable && !u.Overriding && u.Following.Holds(k)
 	u.heldEarly = u.heldEarly || held && k > 0 && step.Cut != nil && k < step.Cut.Warming

@@ -165,8 +165,15 @@ func (s *Store) Foreseen() bool { return s.switches < lostSwitches }
 
 // Blur starts a thermostat that is anywhere in its swing at the middle of it, and forgets its phase. Left free, it then draws its mean.
 func (s *Store) Blur() {
+	if s.Band > 0 {
+		s.Centre()
+	}
+}
+
+// Centre is Blur for a unit that modulates too.
+func (s *Store) Centre() {
 	const overshoot = 0.2 // levels
-	if lack := s.Initial.Lack; s.Band > 0 && s.Raised == nil && max(lack, -lack) <= s.Band+overshoot {
+	if lack := s.Initial.Lack; s.Raised == nil && max(lack, -lack) <= s.Band+overshoot {
 		// A home that was cooler than that is as much nearer to its bounds.
 		s.Initial, s.Deepest, s.Floor = State{switches: lostSwitches}, s.Deepest-max(0, lack), s.Floor-max(0, lack)
 	}

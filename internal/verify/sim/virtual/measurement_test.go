@@ -38,7 +38,7 @@ timeline:
 // See cold_heavy_houses_underreported.md and report_off_on_some_seeds.md in journal/bugs.
 func TestTheReportIsKnownToBeOffOnSomeSeeds(t *testing.T) {
 	for name, options := range map[string]scenario.Options{
-		"real-homes-cold": {Scale: 0.4, Seed: new(int64(1)), Until: "d1 20:12"},
+		"real-homes-cold": {Scale: 0.4, Seed: new(int64(2)), Until: "d1 20:12"},
 		"all-strips":      {Seed: new(int64(11)), Until: "d1 20:12"},
 		"two-events":      {Seed: new(int64(11)), Until: "d2 04:00"},
 	} {

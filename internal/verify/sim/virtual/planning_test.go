@@ -3,6 +3,8 @@ package virtual
 import (
 	"slices"
 	"testing"
+
+	"northmere.example/rebound/internal/verify/sim/scenario"
 )
 
 // Every link fails for the night as soon as the devices are armed, so nothing is ever replanned.
@@ -89,5 +91,28 @@ timeline:
 	// With half the street derated, homes are let go too slowly to recover in six hours, and their catching up passes the new limits.
 	if result.Events[0].RecoveryMinutes == nil || slices.ContainsFunc(result.GuardsFailed, func(guard string) bool { return guard != "recovery" && guard != "over_limit" }) {
 		t.Errorf("guards failed: %q", result.Findings)
+	}
+}
+
+// First plans have hardly a turn to give there. The links are lost, so they alone must keep the promise, and spare the transformers.
+func TestInDeepColdMostOfWhatHomesGiveIsAdmitted(t *testing.T) {
+	t.Parallel()
+	s, err := scenario.Parse([]byte(`
+extends: real-homes-cold.yaml
+seed: 2
+grid: {feeders: [{name: birch, weather_zone: default, home_mix: real, transformers: [{count: 60, kva: 50, homes_each: 20}]}]}
+timeline:
+- {at: d1 16:50, do: call_event, event: E1, start: d1 17:00, duration_min: 180, ask_kw_per_home: 1.5}
+- {at: d1 16:50:15, do: cut_links, scope: all, pct_of_devices: 100, for_min: 900}
+`), scenarioFolder, scenario.Options{})
+	if err != nil {
+		t.Fatal(err)
+	}
+	_, result := simulate(t, s, ledger)
+	requirePromises(t, result)
+	// With no reports there is nothing to measure.
+	failed := slices.DeleteFunc(result.GuardsFailed, func(guard string) bool { return guard == "reported" })
+	if e := result.Events[0]; e.Admitted < 0.18 || e.Admitted < *e.Firm*2/3 || len(failed) > 0 {
+		t.Errorf("admitted %.3f kW a home, and delivered %.3f: %q", e.Admitted, *e.Firm, result.Findings)
 	}
 }
