@@ -24,9 +24,9 @@ type Sample struct {
 	// Luck is the part of Normal that comes of where its thermostat would be in its cycle just now.
 	Luck    float32
 	NoEvent Course
-	// Swing is the watt-minutes that take a house from its setpoint to the top of its deadband.
-	Swing float32
-	House House
+	// Swing is the watt-minutes that take a house from its setpoint to the top of its deadband, and SwingError one standard deviation, as a share of that.
+	Swing, SwingError float32
+	House             House
 	// HomeLoad is what a battery would have to supply to cover its home, less the heater.
 	HomeLoad protocol.Watts
 	// Heater is the one in a battery's home. Its Rated is zero if there is none.
@@ -165,7 +165,7 @@ func (m *Models) describe(slot grid.Slot, sample *Sample) {
 	sample.Raised, sample.StoppedAt = d.raised(), d.conduct.stoppedAt()
 	sample.NormalError = d.normal * d.normalError
 	sample.NoEvent.device, sample.Swing = d, d.swing(t.zone)
-	sample.House = d.houseState(sample.Swing)
+	sample.House, sample.SwingError = d.houseState(sample.Swing), d.capacityError
 	if sample.HomeLoad, sample.Heater = 0, (Partner{}); sample.Battery {
 		sample.HomeLoad, sample.Heater = protocol.Watts(d.share()*d.household.or(1)*t.section.perHome), d.partner()
 	}

@@ -1,7 +1,6 @@
 package owner_test
 
 import (
-	"math"
 	"testing"
 
 	"northmere.example/rebound/device"
@@ -103,16 +102,4 @@ func TestBatteriesStillRefillPastALimitDeratedInAFreeze(t *testing.T) {
 	if peaks["healthy"] > limit {
 		t.Error("it passes the limit with no freeze too")
 	}
-}
-
-func TestAnOfflineOverridersRowStillMissesWhatItDrew(t *testing.T) {
-	t.Parallel()
-	e, held := settleEvenings(t, 208)
-	for _, h := range held {
-		if row := e.final[h.id]; e.mishaps[h] == 3 && row.Final && math.Abs(1000*row.ActualKWh-e.drawn[h]) > e.tolerance(h) {
-			t.Logf("%s drew %.0f Wh, and its row says %.0f", h.id, e.drawn[h], 1000*row.ActualKWh)
-			return
-		}
-	}
-	t.Error("its row is within the allowance, " + mended)
 }

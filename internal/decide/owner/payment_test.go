@@ -139,11 +139,8 @@ func (e *evenings) checkFinals() {
 
 // tolerance is in watt-hours. When a house that was overridden unseen drew its energy is known only from a model, here with minutes of history.
 func (e *evenings) tolerance(h *home) float64 {
-	switch e.mishaps[h] {
-	case 1, 3:
-		return 1400
-	case 2: // its whole cycle is unknown, and nothing is paid by it
-		return 2000
+	if mishap := e.mishaps[h]; mishap >= 1 && mishap <= 3 {
+		return 1000
 	}
 	return 100
 }
@@ -215,7 +212,12 @@ func settleEvenings(t *testing.T, seed uint64) (*evenings, []*home) {
 }
 
 func TestRowsAreWhatHomesDidWhateverBefallsThem(t *testing.T) {
-	for seed := range uint64(*paymentSeeds) {
+	// In these an offline overrider ran for most of the cut and little after it, or the other way round.
+	hardest := []uint64{208, 348, 375}
+	for seed := range max(uint64(*paymentSeeds), slices.Max(hardest)+1) {
+		if seed >= uint64(*paymentSeeds) && !slices.Contains(hardest, seed) {
+			continue
+		}
 		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
 			t.Parallel()
 			e, held := settleEvenings(t, seed)

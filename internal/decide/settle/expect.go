@@ -25,6 +25,10 @@ type expectation struct {
 // expectations yields each minute of the gap, going by the device's plan and its notes.
 func (g *gap) expectations(yield func(expectation) bool) {
 	owed, swing, calling := g.owed()+g.chill, g.sample.Swing, g.house.Heating || !g.house.Known
+	loss := float32(1)
+	if b := g.build; b != nil {
+		owed, swing, loss = b.capacity*owed, b.capacity*swing, b.loss
+	}
 	var freeFor protocol.Minute // since its plan last held or boosted it
 	for m, baseline := range g.baselines {
 		e := expectation{minute: m, part: g.part(m), baseline: baseline}
@@ -37,6 +41,10 @@ func (g *gap) expectations(yield func(expectation) bool) {
 		switch {
 		case freed || g.sample.Battery || g.powerCut(m) || g.lostClock(m):
 			freeFor = 0
+		case g.build != nil:
+			if plan == nil || plan.Caps.At(m) == protocol.Free {
+				e.draw, _ = g.expected(m, baseline, true, calling)
+			}
 		case plan == nil || plan.Caps.At(m) == protocol.Free:
 			if freeFor++; freeFor >= forecast.SettleMinutes {
 				owed = 0
@@ -50,7 +58,10 @@ func (g *gap) expectations(yield func(expectation) bool) {
 		if plan != nil && !freed {
 			e.asked = float32(plan.Discharge.At(m))
 		}
-		if owed += (baseline - e.draw + e.supply) * e.part; !yield(e) {
+		if g.cycles != nil {
+			e.draw = g.cycles[m-g.first()]
+		}
+		if owed += (loss*baseline - e.draw + e.supply) * e.part; !yield(e) {
 			return
 		}
 	}
@@ -89,12 +100,11 @@ func (g *gap) fitTaken(drawn, supplied float32) {
 
 // fitChill finds where in its deadband an overridden house began, from how much it drew in catching up.
 func (g *gap) fitChill(drawn float32) {
-	if swing := g.sample.Swing; swing > 0 && (g.freed(g.until.Minute()) || g.began(grid.Overridden, g.until.Minute())) {
-		if g.house.Known {
-			swing /= 4 // only its model is in doubt
-		}
-		fit(g, &g.chill, []float32{0, -swing / 2, swing / 2, -swing, swing, 1.5 * swing}, drawn, 0)
+	swing := g.sample.Swing
+	if g.house.Known {
+		swing /= 4 // only its model is in doubt
 	}
+	fit(g, &g.chill, []float32{0, -swing / 2, swing / 2, -swing, swing, 1.5 * swing}, drawn, 0)
 }
 
 // owed returns the house's debt when the gap began, in watt-minutes, or failing that what its plan had withheld.

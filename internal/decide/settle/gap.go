@@ -15,6 +15,9 @@ type gap struct {
 	until       protocol.Instant
 	// chill is the watt-minutes by which the house was below its setpoint, before its plan withheld any.
 	chill float32
+	// build is the house that its thermostat is being run in, if any, and cycles the draw in each minute that such runs have found.
+	build  *build
+	cycles []float32
 }
 
 func (g *gap) findPlans(held forecast.Held) {
@@ -73,7 +76,7 @@ func (g *gap) baselines(yield func(protocol.Minute, float32) bool) {
 // fill books measured energy, in watt-minutes, in the shape that was expected.
 func (g *gap) fill(drawn, supplied float32, p *poster) {
 	g.fitTaken(drawn, supplied)
-	g.fitChill(drawn)
+	g.fitOverride(drawn)
 	var tight, loose, supplies tally
 	var recharged, suppliesAgain bool
 	for e := range g.expectations {

@@ -128,6 +128,9 @@ func TestAnOverrideInAGapStartsFromTheHousesOwnTemperature(t *testing.T) {
 		return 0
 	}
 	h.runUntil(end - 1)
+	for i := range h.samples {
+		h.samples[i].House.Debt += 50*1000 - 11*3000
+	}
 	h.silent = false
 	h.runUntil(end)
 	r := h.report(1)
