@@ -73,6 +73,9 @@ func (m *Models) LearnHistory(now protocol.Instant, histories []grid.History, ev
 		p.teach(m.devices, now.Minute(), &unused)
 		s.prepared = false
 	}
+	for _, p := range pasts {
+		p.transformer.section.sumGains(p.transformer.zone, now.Minute())
+	}
 	return unused
 }
 

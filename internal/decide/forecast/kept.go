@@ -28,6 +28,8 @@ type keptHour struct {
 	outdoor int16 `wire:"4"` // in tenths of a degree
 	// imported says that draw was added up from histories, not measured live.
 	imported bool `wire:"400"`
+	// shelved says that load is at odds with the devices' histories, and teaches nothing.
+	shelved bool `wire:"530"`
 }
 
 var emptyHour = keptHour{load: notKept, draw: notKept}
@@ -39,8 +41,10 @@ func keep(watts float32) int16 {
 func watts(kept int16) float32 { return keptWatts * float32(kept) }
 
 func (h *keptHour) other() (float32, bool) {
-	return watts(h.load) - watts(h.draw), h.load != notKept && h.draw != notKept
+	return watts(h.load) - watts(h.draw), h.load != notKept && h.draw != notKept && !h.shelved
 }
+
+func (h *keptHour) setLoad(load int16) { h.load, h.shelved = load, false }
 
 func (h *keptHour) setDevices(draw, rated, outdoor float32) {
 	h.draw, h.rated, h.outdoor = keep(draw), keep(rated), keptDegrees(outdoor)
@@ -93,7 +97,7 @@ func (t *transformer) keepOther(start protocol.Minute, other, outdoor float32) {
 		load, _ := t.meter.during(start, start+60, nil)
 		h.setDevices(max(load-other, 0), t.rated, outdoor)
 	}
-	h.load = keep(other + watts(h.draw))
+	h.setLoad(keep(other + watts(h.draw)))
 }
 
 // relearn learns one hour of the day again, from what is kept.
@@ -127,10 +131,24 @@ func (t *transformer) distrust(now protocol.Minute) {
 	t.quick, t.slow, t.swing, t.hour = t.sound.quick, t.sound.slow, t.sound.swing, readHour{}
 	for start := max(t.sound.minute, now-6*60) / 60 * 60; start < now; start += 60 {
 		if h := t.kept.find(start); h != nil && h.load != notKept && start >= t.importedUntil {
-			h.load = notKept
+			h.setLoad(notKept)
 			t.relearn(hourOf(start))
 		}
 	}
+}
+
+// forgetMeter takes back all that a meter has taught, so that the load is guessed as if it had none. A history that it differs from stays.
+func (t *transformer) forgetMeter() {
+	for i := range t.kept.hours {
+		if start := t.kept.until - protocol.Minute(60*(len(t.kept.hours)-i)); start >= t.importedUntil || !t.meter.checks.Odd() {
+			t.kept.hours[i].setLoad(notKept)
+		}
+	}
+	for hour := range hoursPerDay {
+		t.relearn(hour)
+	}
+	t.quick, t.slow, t.heeded, t.meter.trustedAt, t.meter.trusted = 0, 0, 0, 0, 0
+	t.anchor, t.sound, t.hour = anchor{}, soundState{}, readHour{}
 }
 
 // during returns the meter's mean over some minutes, and how many of them are known. Corrected minutes come first.
@@ -209,7 +227,7 @@ func (t *transformer) correctHour(now, start protocol.Minute, readings []reading
 		}
 	}
 	if h != nil && minutes >= 30 && load != 0 && start != t.hour.start {
-		h.load = keep(load)
+		h.setLoad(keep(load))
 		t.relearn(hourOf(start))
 	}
 	return intake.Finding{}

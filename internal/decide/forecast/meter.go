@@ -230,10 +230,13 @@ func (t *transformer) read(now protocol.Instant, r reading, draw intake.Draw) {
 	if evidence.Covered() && m.load == 0 {
 		m.repeats = 0
 	}
-	was := m.checks.Faulty()
+	was, wasLow := m.checks.Faulty(), m.checks.AlwaysLow()
 	m.use, m.dark = m.checks.Check(now.Minute(), &evidence), r.load == 0 && draw.Heard < 0.5
 	if !was && m.checks.Faulty() {
 		t.distrust(now.Minute())
+	}
+	if !wasLow && m.checks.AlwaysLow() {
+		t.forgetMeter()
 	}
 
 	other, sure := evidence.Load-draw.Likely, draw.Most-draw.Least <= float32(t.limit)/3
@@ -259,6 +262,7 @@ func (t *transformer) evidence(from, until protocol.Minute, load float32, draw i
 	return intake.Reading{
 		Until: until, Minutes: float32(until - from), Load: load, Devices: draw, Rating: t.site.Rating,
 		Usual: t.usualLoad(middle, t.zone.outdoor(middle)), Spread: t.spread(middle), OwnPast: t.knowsHour(middle), Enrolled: t.enrolledSince,
+		Heaters: t.heaters, Gains: t.section.gains,
 	}
 }
 

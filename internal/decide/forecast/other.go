@@ -34,6 +34,7 @@ type transformer struct {
 	id                string
 	limit             protocol.Watts
 	homes, otherHomes int32
+	heaters           int32
 	section           *section
 	zone              *zone
 	slots             []grid.Slot
@@ -73,6 +74,8 @@ type transformerMemory struct {
 	history  intake.Source   `wire:"13"`
 	tallied  bool            `wire:"400"` // its devices' tallies have all that it has imported
 	imported []importedDraws `wire:"401"`
+	// gains is the free heat that its histories have shown its zone, or nil.
+	gains *gainsPart `wire:"530"`
 }
 
 // soundState is what had been learned when the meter's level was last ordinary.

@@ -1,6 +1,8 @@
 package forecast
 
 import (
+	"northmere.example/rebound/internal/decide/intake"
+	"northmere.example/rebound/internal/model/grid"
 	"northmere.example/rebound/protocol"
 )
 
@@ -14,7 +16,8 @@ type section struct {
 
 	outages   int // that heaters have had since it was saved
 	batteries int
-	scheduled bool // some heater has had a schedule
+	gains     intake.Gains // of its sound meters
+	scheduled bool         // some heater has had a schedule
 	// prepared is false if the fits must be made again before they are used.
 	prepared bool
 	// sited is false if the transformers' homes and devices must be counted again.
@@ -82,9 +85,14 @@ func (s *section) prepare(now protocol.Instant) {
 	}
 	s.prepared = true
 	s.prepareSites()
+	var gains []float32
 	for _, t := range s.transformers {
 		t.surveyKept()
+		if gain, known := t.meter.checks.LastingGain(); known {
+			gains = append(gains, gain)
+		}
 	}
+	s.gains = intake.SoundGains(gains)
 	for _, z := range s.zones {
 		z.checkWeather(now.Minute())
 	}
@@ -112,10 +120,13 @@ func (s *section) prepareSites() {
 	s.sited, s.regrouped, s.batteries = true, true, 0
 	for _, t := range s.transformers {
 		s.groupHomes(t, homes)
-		t.site.Homes, t.site.OtherHomes, t.site.Devices, t.rated = t.homes, t.otherHomes, 0, 0
+		t.site.Homes, t.site.OtherHomes, t.site.Devices, t.rated, t.heaters = t.homes, t.otherHomes, 0, 0, 0
 		for _, slot := range t.slots {
 			plant := s.models.devices[slot].nameplate
 			t.site.Devices, t.rated = t.site.Devices+plant.most(), t.rated+plant.rated
+			if plant.heats() && plant.kind != grid.Furnace {
+				t.heaters++
+			}
 		}
 	}
 }

@@ -26,6 +26,11 @@ func (p *past) teach(devices []device, now protocol.Minute, unused *intake.Refus
 	p.sharpenEstimates(devices)
 	sum := p.sumDevices(devices)
 	load := p.checkedLoad(sum, now, unused)
+	metered := slices.Contains(load.known, true)
+	if metered && !p.history.Overtaken {
+		t.kept.dropShelved()
+	}
+	judgeAgain := !metered && (t.kept.shelved() || p.addsDevices(sum))
 	p.teachDevices(devices)
 	t.meter.remember(p, load)
 	load.dropPowerCuts()
@@ -33,7 +38,9 @@ func (p *past) teach(devices []device, now protocol.Minute, unused *intake.Refus
 	for i, slot := range t.slots {
 		t.keepImported(&devices[slot], p.start, p.power[i])
 	}
-	t.forgetImported()
+	if t.forgetImported(); judgeAgain {
+		t.judgeKept(now)
+	}
 	t.importedUntil = max(t.importedUntil, p.minute(len(p.air)))
 }
 
@@ -153,6 +160,7 @@ func (p *past) teachDevices(devices []device) {
 		case d.plant.heats():
 			if again {
 				d.evidence, d.upkeep = evidence{}, upkeep{}
+				t.takeBackGains()
 			}
 			d.learnHistory(p, power, p.indoor[i], gains)
 			d.learnSchedule(p, power, p.indoor[i])
@@ -162,7 +170,7 @@ func (p *past) teachDevices(devices []device) {
 	}
 	for hour, seen := range gains {
 		if seen.perDegree > 0 && !p.disturbed[hour] {
-			t.zone.gains.add(hourOf(p.minute(hour)), p.outdoor[hour], -seen.excess/seen.perDegree, seen.homes, unlimited)
+			t.addGains(hourOf(p.minute(hour)), p.outdoor[hour], -seen.excess/seen.perDegree, seen.homes)
 		}
 	}
 }
@@ -185,7 +193,7 @@ func (p *past) teachOther(load series, sum deviceSum) {
 		if rated[hour] < t.rated-keptWatts && p.disturbed[hour] {
 			*h = emptyHour
 		} else if h.setDevices(draw.value[hour], rated[hour], p.outdoor[hour]); load.known[hour] {
-			h.load = keep(load.value[hour])
+			h.setLoad(keep(load.value[hour]))
 		}
 		h.imported = h.imported || sum.imported[hour] && h.draw != notKept
 		if _, usable := h.other(); start < known {

@@ -17,6 +17,7 @@ func WireMessages() []wire.Message {
 		new(crest),
 		new(deviceMemory),
 		new(evidence),
+		new(gainsPart),
 		new(heldLessons),
 		new(house),
 		new(importedDraws),
@@ -727,6 +728,135 @@ func (m *evidence) ClearWire() {
 }
 
 // WriteWire is for package wire.
+func (m *gainsPart) WriteWire(w *wire.Writer) {
+	if !wire.IsZero(&m.hours) {
+		at := w.Begin(1)
+		{
+			at := w.Begin(1)
+			for i := range m.hours {
+				w.PutFloat32(float32(m.hours[i].weight))
+			}
+			w.End(at)
+		}
+		{
+			at := w.Begin(2)
+			for i := range m.hours {
+				w.PutFloat32(float32(m.hours[i].outdoor))
+			}
+			w.End(at)
+		}
+		{
+			at := w.Begin(3)
+			for i := range m.hours {
+				w.PutFloat32(float32(m.hours[i].value))
+			}
+			w.End(at)
+		}
+		{
+			at := w.Begin(4)
+			{
+				at := w.Begin(1)
+				for i := range m.hours {
+					w.PutFloat32(float32(m.hours[i].scatter.outdoorOutdoor))
+				}
+				w.End(at)
+			}
+			{
+				at := w.Begin(2)
+				for i := range m.hours {
+					w.PutFloat32(float32(m.hours[i].scatter.outdoorValue))
+				}
+				w.End(at)
+			}
+			{
+				at := w.Begin(3)
+				for i := range m.hours {
+					w.PutFloat32(float32(m.hours[i].scatter.valueValue))
+				}
+				w.End(at)
+			}
+			{
+				at := w.Begin(4)
+				for i := range m.hours {
+					w.PutFloat32(float32(m.hours[i].scatter.freedom))
+				}
+				w.End(at)
+			}
+			w.End(at)
+		}
+		w.End(at)
+	}
+}
+
+// ReadWire is for package wire.
+func (m *gainsPart) ReadWire(r *wire.Reader) {
+	for r.More() {
+		switch r.Field() {
+		case 1:
+			end := r.Enter()
+			for r.More() {
+				switch r.Field() {
+				case 1:
+					rows := wire.Fill(r, m.hours[:], new(int), r.Packed(wire.Fixed32))
+					for i := range rows {
+						wire.ReadFloat32(r, &rows[i].weight)
+					}
+				case 2:
+					rows := wire.Fill(r, m.hours[:], new(int), r.Packed(wire.Fixed32))
+					for i := range rows {
+						wire.ReadFloat32(r, &rows[i].outdoor)
+					}
+				case 3:
+					rows := wire.Fill(r, m.hours[:], new(int), r.Packed(wire.Fixed32))
+					for i := range rows {
+						wire.ReadFloat32(r, &rows[i].value)
+					}
+				case 4:
+					end := r.Enter()
+					for r.More() {
+						switch r.Field() {
+						case 1:
+							rows := wire.Fill(r, m.hours[:], new(int), r.Packed(wire.Fixed32))
+							for i := range rows {
+								wire.ReadFloat32(r, &rows[i].scatter.outdoorOutdoor)
+							}
+						case 2:
+							rows := wire.Fill(r, m.hours[:], new(int), r.Packed(wire.Fixed32))
+							for i := range rows {
+								wire.ReadFloat32(r, &rows[i].scatter.outdoorValue)
+							}
+						case 3:
+							rows := wire.Fill(r, m.hours[:], new(int), r.Packed(wire.Fixed32))
+							for i := range rows {
+								wire.ReadFloat32(r, &rows[i].scatter.valueValue)
+							}
+						case 4:
+							rows := wire.Fill(r, m.hours[:], new(int), r.Packed(wire.Fixed32))
+							for i := range rows {
+								wire.ReadFloat32(r, &rows[i].scatter.freedom)
+							}
+						default:
+							r.Skip()
+						}
+					}
+					r.Leave(end)
+				default:
+					r.Skip()
+				}
+			}
+			r.Leave(end)
+		default:
+			r.Skip()
+		}
+	}
+}
+
+// ClearWire is for package wire.
+func (m *gainsPart) ClearWire() {
+	wire.Zero(&m.hours)
+}
+
+// WriteWire is for package wire.
 func (m *heldLessons) WriteWire(w *wire.Writer) {
 	if m.count != 0 {
 		w.Float32(3, float32(m.count))
@@ -948,6 +1078,13 @@ func (m *kept) WriteWire(w *wire.Writer) {
 			}
 			w.End(at)
 		}
+		{
+			at := w.Begin(530)
+			for i := range m.hours {
+				w.PutBool(bool(m.hours[i].shelved))
+			}
+			w.End(at)
+		}
 		w.End(at)
 	}
 }
@@ -999,6 +1136,11 @@ func (m *kept) ReadWire(r *wire.Reader) {
 					for i := range rows {
 						wire.ReadBool(r, &rows[i].imported)
 					}
+				case 530:
+					rows := wire.Column(&m.hours, r.Packed(wire.Varint))
+					for i := range rows {
+						wire.ReadBool(r, &rows[i].shelved)
+					}
 				default:
 					r.Skip()
 				}
@@ -1033,6 +1175,9 @@ func (m *keptHour) WriteWire(w *wire.Writer) {
 	if m.imported {
 		w.Bool(400, bool(m.imported))
 	}
+	if m.shelved {
+		w.Bool(530, bool(m.shelved))
+	}
 }
 
 // ReadWire is for package wire.
@@ -1049,6 +1194,8 @@ func (m *keptHour) ReadWire(r *wire.Reader) {
 			wire.ReadInt(r, &m.outdoor)
 		case 400:
 			wire.ReadBool(r, &m.imported)
+		case 530:
+			wire.ReadBool(r, &m.shelved)
 		default:
 			r.Skip()
 		}
@@ -1062,6 +1209,7 @@ func (m *keptHour) ClearWire() {
 	wire.Zero(&m.rated)
 	wire.Zero(&m.outdoor)
 	wire.Zero(&m.imported)
+	wire.Zero(&m.shelved)
 }
 
 // WriteWire is for package wire.
@@ -2380,6 +2528,11 @@ func (m *transformerMemory) WriteWire(w *wire.Writer) {
 			w.Break()
 		}
 	}
+	if m.gains != nil {
+		at := w.Begin(530)
+		m.gains.WriteWire(w)
+		w.End(at)
+	}
 }
 
 // ReadWire is for package wire.
@@ -2484,6 +2637,11 @@ func (m *transformerMemory) ReadWire(r *wire.Reader) {
 			end := r.Enter()
 			next.ReadWire(r)
 			r.Leave(end)
+		case 530:
+			wire.New(&m.gains)
+			end := r.Enter()
+			m.gains.ReadWire(r)
+			r.Leave(end)
 		default:
 			r.Skip()
 		}
@@ -2507,6 +2665,7 @@ func (m *transformerMemory) ClearWire() {
 	m.history.ClearWire()
 	wire.Zero(&m.tallied)
 	wire.Zero(&m.imported)
+	wire.Zero(&m.gains)
 }
 
 // WriteWire is for package wire.
@@ -3075,6 +3234,11 @@ func (m *zoneMemory) WriteWire(w *wire.Writer) {
 	if m.frontAt != 0 {
 		w.Int(343, int64(m.frontAt))
 	}
+	if m.restOfGains != nil {
+		at := w.Begin(530)
+		m.restOfGains.WriteWire(w)
+		w.End(at)
+	}
 }
 
 // ReadWire is for package wire.
@@ -3189,6 +3353,11 @@ func (m *zoneMemory) ReadWire(r *wire.Reader) {
 			wire.ReadFloat32(r, &m.draught)
 		case 343:
 			wire.ReadInt(r, &m.frontAt)
+		case 530:
+			wire.New(&m.restOfGains)
+			end := r.Enter()
+			m.restOfGains.ReadWire(r)
+			r.Leave(end)
 		default:
 			r.Skip()
 		}
@@ -3212,4 +3381,5 @@ func (m *zoneMemory) ClearWire() {
 	wire.Zero(&m.paces)
 	wire.Zero(&m.draught)
 	wire.Zero(&m.frontAt)
+	wire.Zero(&m.restOfGains)
 }

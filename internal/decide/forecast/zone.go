@@ -33,6 +33,9 @@ type zone struct {
 	// heavy means that most houses have walls.
 	heavy bool
 
+	// gainsTakenBack means that its gains must be summed again from their parts.
+	gainsTakenBack bool
+
 	// gust is what the draught has risen by since the last sweep. Thermostats trail it as they do any other change.
 	gust float32
 
@@ -50,6 +53,8 @@ type zoneMemory struct {
 	usualColder    mean    `wire:"4"` // over the last day or so
 	// gains holds the degrees of free heat above usualGain.
 	gains profile `wire:"5,columns"`
+	// restOfGains is the part of them that no transformer keeps. It is nil while that is all.
+	restOfGains *gainsPart `wire:"530"`
 	// switches is how far from their setpoints thermostats switch.
 	switches mean `wire:"6"`
 	// typical is the mean house of each kind of heater.
@@ -256,4 +261,7 @@ func (z *zone) correct(s survey, inEvent float32, now protocol.Minute) {
 	outdoor := z.outdoor(now)
 	gain := z.gain(now, outdoor) - usualGain - (z.colder - z.usualColder.value)
 	z.gains.add(hourOf(now), outdoor, gain, s.homes*perLesson, s.homes*profileDays)
+	if z.restOfGains != nil {
+		z.restOfGains.hours.add(hourOf(now), outdoor, gain, s.homes*perLesson, s.homes*profileDays)
+	}
 }

@@ -25,16 +25,21 @@ func (g *gain) add(heaters, meter, keep float32) {
 	*g = gain{keep*g.steps + 1, keep*g.xx + heaters*heaters, keep*g.xy + heaters*meter, keep*g.yy + meter*meter}
 }
 
-// estimate returns the gain and its standard error, which is huge without evidence.
-func (g *gain) estimate() (value, doubt float32) {
+// fit returns the gain and its standard error, which is huge without evidence.
+func (g *gain) fit() (value, doubt float32) {
 	if g.steps < fewestSteps || g.xx < 1 {
 		return 1, math.MaxInt16
 	}
+	value = g.xy / g.xx
+	return value, sqrt(max(g.yy-value*g.xy, 0) / (g.steps - 2) / g.xx)
+}
+
+// estimate is fit, as a measure of the meter alone.
+func (g *gain) estimate() (value, doubt float32) {
 	// Devices misjudge their own watts, and some are mapped to the wrong transformer. No number of steps averages that away.
 	const bias = 0.06
-	value = g.xy / g.xx
-	scatter := max(g.yy-value*g.xy, 0) / (g.steps - 2)
-	return value, sqrt(scatter/g.xx + bias*bias)
+	value, doubt = g.fit()
+	return value, sqrt(doubt*doubt + bias*bias)
 }
 
 // favours returns the log of how much likelier the gain is to be wrong, as given, than 1.

@@ -60,6 +60,7 @@ type Meter struct {
 	whileOdd    gain        `wire:"8"`
 	fingerprint fingerprint `wire:"340"`
 	fall        fall        `wire:"341"`
+	multiplier  multiplier  `wire:"530"`
 	// proven is what excess was when the meter last showed its heaters' switching.
 	proven float32 `wire:"342"`
 

@@ -49,6 +49,9 @@ type Reading struct {
 	// Enrolled is how much of Usual may be devices that have been enrolled since, or had no history.
 	Enrolled float32
 	Rating   float32
+	// Heaters counts the transformer's, and Gains is what sound meters have on its feeder. With none, no multiplier is judged.
+	Heaters int32
+	Gains   Gains
 }
 
 // Covered reports whether the load is nil while batteries supply more than the heaters draw. Those that may not export hold it there.

@@ -7,6 +7,9 @@ func (m *Meter) judge(now protocol.Minute, r *Reading, spike Finding) {
 	if f.Reason == Sound {
 		f = m.explainFingerprint(r)
 	}
+	if f.Reason == Sound {
+		f = m.explainMultiplier()
+	}
 	switch unproven := m.Odd() && !m.cleared; {
 	case f.Reason != Sound:
 		m.Judge(now, f, meterPatience)

@@ -19,6 +19,7 @@ func WireMessages() []wire.Message {
 		new(fall),
 		new(fingerprint),
 		new(gain),
+		new(multiplier),
 		new(repeat),
 		new(streak),
 	}
@@ -207,6 +208,11 @@ func (m *Meter) WriteWire(w *wire.Writer) {
 	if m.proven != 0 {
 		w.Float32(342, float32(m.proven))
 	}
+	{
+		at := w.Enter(530)
+		m.multiplier.WriteWire(w)
+		w.Leave(530, at)
+	}
 }
 
 // ReadWire is for package wire.
@@ -259,6 +265,10 @@ func (m *Meter) ReadWire(r *wire.Reader) {
 			r.Leave(end)
 		case 342:
 			wire.ReadFloat32(r, &m.proven)
+		case 530:
+			end := r.Enter()
+			m.multiplier.ReadWire(r)
+			r.Leave(end)
 		default:
 			r.Skip()
 		}
@@ -284,6 +294,7 @@ func (m *Meter) ClearWire() {
 	m.fingerprint.ClearWire()
 	m.fall.ClearWire()
 	wire.Zero(&m.proven)
+	m.multiplier.ClearWire()
 }
 
 // WriteWire is for package wire.
@@ -618,6 +629,50 @@ func (m *gain) ClearWire() {
 	wire.Zero(&m.xx)
 	wire.Zero(&m.xy)
 	wire.Zero(&m.yy)
+}
+
+// WriteWire is for package wire.
+func (m *multiplier) WriteWire(w *wire.Writer) {
+	{
+		at := w.Enter(1)
+		m.lasting.WriteWire(w)
+		w.Leave(1, at)
+	}
+	{
+		at := w.Enter(2)
+		m.since.WriteWire(w)
+		w.Leave(2, at)
+	}
+	if m.wrong {
+		w.Bool(3, bool(m.wrong))
+	}
+}
+
+// ReadWire is for package wire.
+func (m *multiplier) ReadWire(r *wire.Reader) {
+	for r.More() {
+		switch r.Field() {
+		case 1:
+			end := r.Enter()
+			m.lasting.ReadWire(r)
+			r.Leave(end)
+		case 2:
+			end := r.Enter()
+			m.since.ReadWire(r)
+			r.Leave(end)
+		case 3:
+			wire.ReadBool(r, &m.wrong)
+		default:
+			r.Skip()
+		}
+	}
+}
+
+// ClearWire is for package wire.
+func (m *multiplier) ClearWire() {
+	m.lasting.ClearWire()
+	m.since.ClearWire()
+	wire.Zero(&m.wrong)
 }
 
 // WriteWire is for package wire.

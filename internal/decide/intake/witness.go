@@ -9,6 +9,7 @@ func (m *Meter) followGain(r *Reading) {
 	heaters, meter := s.bounded(s.before, r.Rating)
 	m.recent.add(heaters, meter, 1-1.0/gainSteps)
 	m.whileOdd.add(heaters, meter, 1-1.0/(2*gainSteps))
+	m.followMultiplier(heaters, meter, r)
 }
 
 // followFingerprint asks whether the meter still shows its own heaters' switching.
