@@ -12,6 +12,7 @@ A line of work on top of 83ba994 was mostly features, and was never released. It
 | A call was booked on an unproven time before any device had spoken | [1](bugs/call_booked_on_unproven_time.md) |
 | Two servers of three split their votes after a failed hand-over | [1](bugs/two_survivors_split_votes.md) |
 | A heater that was off at the unit or on gas was paid, and a heavy house after a setback was taken for one | [1](bugs/stopped_heater_is_paid.md) |
+| A stuck sensor or a nameplate that is too high changed a home's pay | [1](bugs/flawed_device_gets_wrong_baseline.md) |
 | A battery was promised on one high reading, and on another feeder's load after a move | [1](bugs/battery_promised_on_one_reading.md) |
 | Recovery in a freeze took the highest `rebound_ceiling_pct` of its events | [1](bugs/frozen_cancel_takes_highest_ceiling.md) |
 | A boosted minimum run passed 1.5 °C above the setpoint | [1](bugs/boosted_run_passes_ceiling.md) |
@@ -48,4 +49,3 @@ A line of work on top of 83ba994 was mostly features, and was never released. It
 
 - On a roomy street, a cut of 12 hours at 100 W a home is offered nothing, and one of 10 hours 45 W. One of 8 hours gets all.
 - A heavy house that suddenly loses so much heat that its 4 kW heater never stops is still given a normal draw of 2 kW three hours later.
-- That work also found homes paid 25% too much with a stuck sensor, and 35% with a nameplate that is too high. Neither was tried here.

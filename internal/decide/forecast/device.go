@@ -63,6 +63,8 @@ type device struct {
 	// Of a heater:
 	sweptSetpoint              protocol.CentiC // as of the last sweep that heard from it
 	lesson                     checkpoint      // where its next lesson begins
+	stalled                    bool            // its reading should have moved, and has not
+	blind                      upkeep          // its last hours, while it has no temperatures
 	rest, run                  float32         // its compressor's shortest, in minutes
 	house                      house
 	normalError, capacityError float32

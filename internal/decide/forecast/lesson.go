@@ -139,6 +139,7 @@ func (d *device) study(l lesson, a air) {
 // while it is in charge, more heat seems to go with a colder house. It is studied only while a plan holds it off.
 func (d *device) takeLesson(a air) {
 	d.chooseUpkeep()
+	d.takeBlindLesson(a)
 	l, ordinary := d.pendingLesson()
 	if ordinary {
 		d.upkeep.fade(float32(lessonKeep))

@@ -12,6 +12,8 @@ import (
 const (
 	// stuckAfter is the degrees beyond its step by which a house must have moved unseen.
 	stuckAfter = 0.5
+	// stalledAfter is the same for it to teach nothing meanwhile.
+	stalledAfter = 0.03
 	// unseenFades is the share of that which is put down to the model in each hour that a thermostat is in charge.
 	unseenFades = 0.25
 	// usualFloor is how far below its setpoint a house may be kept, if its plan is not at hand.
@@ -36,6 +38,7 @@ func (d *device) readRoom(r *protocol.Report, during protocol.Millis) {
 	if d.indoor = sensor.Shown; blind {
 		d.lesson = checkpoint{}
 	}
+	d.stalled = d.stalled && moved == 0
 	switch half := celsius(sensor.Step) / 2; {
 	case moved != 0 && sensor.Coarse() && during <= SilentAfter:
 		d.drift, d.unseen = min(max(-celsius(moved), -half), half), 0 // it has just crossed into this step
@@ -57,6 +60,11 @@ func (d *device) reckon(now protocol.Instant, watts, hours float32, plan *protoc
 	rise := hours * d.deepHouse().warming * (d.plant.heat(watts, z.now) - d.house.loss*(d.temperature()-z.now.balance))
 	if d.unseen += rise; d.undisturbed(now) {
 		d.unseen -= d.unseen * unseenFades * hours
+	}
+	// Until it is known to be stuck, it would teach that all of the heat is lost. Only walls or a unit that modulates can hold a fine sensor still.
+	d.stalled = d.stalled || d.seesFinely() && !d.house.heavy() && max(d.unseen, -d.unseen) > 2*celsius(sensor.Step)+stalledAfter
+	if d.stalled && !sensor.Blind() && !d.modulates() {
+		d.lesson = checkpoint{}
 	}
 	if !sensor.Blind() && max(d.unseen, -d.unseen) > celsius(sensor.Step)+stuckAfter {
 		sensor.Stuck()

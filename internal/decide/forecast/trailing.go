@@ -24,7 +24,7 @@ type loop struct {
 // It copies the house while that is left alone.
 func (d *device) followLoop(now protocol.Instant, hours, rise float32) {
 	l, z := &d.loop, d.transformer.zone
-	if !d.modulates() || d.twin != nil {
+	if !d.modulates() || d.cyclesAtOneLevel() || d.twin != nil {
 		*l = loop{}
 		return
 	}
@@ -40,6 +40,13 @@ func (d *device) followLoop(now protocol.Instant, hours, rise float32) {
 	pull := loopGain * hours * (speed + speed*hours/loopHours)
 	l.above = min(max((l.above-rise-loopGain*hours*l.warmth/loopHours)/(1+pull), -duty), max(1-duty, l.above/(1+pull), 0))
 	l.warmth += speed * l.above * hours
+}
+
+// cyclesAtOneLevel reports whether a unit that passes for an inverter has only gone on and off, as one does whose nameplate is far too high.
+// Its last few minutes then say nothing of its next hours.
+func (d *device) cyclesAtOneLevel() bool {
+	u := &d.unit
+	return u.switches && !u.holds && u.least >= modulatingRange*u.most
 }
 
 // A surplus is what a zone's heaters of one kind, which cycle in houses with walls, draw beyond their normal draws. The air's mean
