@@ -2,13 +2,16 @@ package settle
 
 import (
 	"math"
+	"slices"
+
+	"northmere.example/rebound/internal/decide/forecast"
 
 	"northmere.example/rebound/internal/model/grid"
 )
 
-// A total says how much an overridden heater drew in a gap, but not when. That depends on how much heat its house holds, and how
-// fast it loses it. With the temperatures at both ends, the total gives the loss for any capacity. So the thermostat is run through
-// the gap in houses of several capacities, and each counts by how likely it is, and by how nearly it draws the total.
+// A total says how much a heater drew in a gap, but not when. Where no plan says so either, that depends on how much heat its house
+// holds, and how fast it loses it. With the temperatures at both ends, the total gives the loss for any capacity.
+// So the thermostat is run through the gap in houses of several capacities, and each counts by how likely it is, and by how nearly it draws the total.
 
 // build is a house's capacity and its loss, as multiples of its model's.
 type build struct{ capacity, loss float32 }
@@ -22,14 +25,25 @@ const (
 	swingError, driftError = 0.25, 0.05
 )
 
-// fitOverride finds when a heater ran that was overridden in the gap.
-func (g *gap) fitOverride(drawn float32) {
-	if last := g.until.Minute(); g.sample.Swing <= 0 || !g.freed(last) && !g.began(grid.Overridden, last) {
+// fitRuns finds when a heater ran, if its plans do not say.
+func (g *gap) fitRuns(drawn float32, s *sheet) {
+	last := g.until.Minute()
+	overridden := g.freed(last) || g.began(grid.Overridden, last)
+	if g.sample.Swing <= 0 || !overridden && !g.driftsIntoCut(s) {
 		return
 	}
-	if !g.house.Known || !g.sample.House.Known || !g.fitCycles(drawn) {
+	if fitted := g.house.Known && g.sample.House.Known && g.fitCycles(drawn); !fitted && overridden {
 		g.fitChill(drawn)
 	}
+}
+
+// driftsIntoCut reports whether a cut begins after the heater has long been left alone and unheard. Its mean draw would not
+// do then, since the planner gives the first turns to the heaters that it expects to be on.
+func (g *gap) driftsIntoCut(s *sheet) bool {
+	return slices.ContainsFunc(s.accounts, func(a *account) bool {
+		from := a.Start - forecast.SettleMinutes
+		return from > g.at.Minute() && a.Start < min(a.End, g.until.Minute()) && !keepsOff(g.own.at(a.Start), from, a.Start+1)
+	})
 }
 
 // fitCycles leaves the mean of the likely houses' draws in g.cycles. It reports false if none is likely, as when the heat was turned up.

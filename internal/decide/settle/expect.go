@@ -189,6 +189,9 @@ func (g *gap) heaterDraw(m protocol.Minute) float32 {
 	switch {
 	case plan == nil || plan.Caps.At(m) == protocol.Free:
 		return heater.Normal
+	case m-forecast.SettleMinutes > g.at.Minute() && !keepsOff(plan, m-forecast.SettleMinutes, m+1):
+		// It owes nothing, and may be anywhere in its cycle. But it was given the turn because it was expected to be on.
+		return (heater.Normal + float32(heater.Rated)) / 2
 	case plan.Caps.At(m) > 0:
 		return float32(heater.Rated)
 	}

@@ -76,7 +76,7 @@ func (g *gap) baselines(yield func(protocol.Minute, float32) bool) {
 // fill books measured energy, in watt-minutes, in the shape that was expected.
 func (g *gap) fill(drawn, supplied float32, p *poster) {
 	g.fitTaken(drawn, supplied)
-	g.fitOverride(drawn)
+	g.fitRuns(drawn, p.sheet)
 	var tight, loose, supplies tally
 	var recharged, suppliesAgain bool
 	for e := range g.expectations {

@@ -47,8 +47,15 @@ func heaterPlan(sample *forecast.Sample, held forecast.Held) *protocol.Plan {
 
 // restrains reports whether a plan has a cap in any minute from one until another.
 func restrains(plan *protocol.Plan, from, until protocol.Minute) bool {
-	capped := func(step protocol.Step) bool {
-		return step.From >= from && step.From < until && step.Watts != protocol.Free
-	}
-	return plan != nil && from < until && (plan.Caps.At(from) != protocol.Free || slices.ContainsFunc(plan.Caps, capped))
+	return hasCap(plan, from, until, func(limit protocol.Watts) bool { return limit != protocol.Free })
+}
+
+// keepsOff reports whether a plan holds its device off in any minute from one until another.
+func keepsOff(plan *protocol.Plan, from, until protocol.Minute) bool {
+	return hasCap(plan, from, until, func(limit protocol.Watts) bool { return limit == 0 })
+}
+
+func hasCap(plan *protocol.Plan, from, until protocol.Minute, is func(protocol.Watts) bool) bool {
+	within := func(step protocol.Step) bool { return step.From >= from && step.From < until && is(step.Watts) }
+	return plan != nil && from < until && (is(plan.Caps.At(from)) || slices.ContainsFunc(plan.Caps, within))
 }

@@ -35,12 +35,20 @@ timeline:
 	}
 }
 
+// The planner gives a cut's first turns to the heaters that it expects to be on, so their mean draw will not do.
+func TestTheReportOfASecondCutThatNoServerSawIsTrue(t *testing.T) {
+	t.Parallel()
+	_, result := simulate(t, load(t, "two-events", scenario.Options{Seed: new(int64(11)), Until: "d2 04:00"}), ledger)
+	if got := badness("reported", result); got > 0.07 {
+		t.Errorf("the report was off by %.3f kW a home, want at most 0.07", got)
+	}
+}
+
 // See cold_heavy_houses_underreported.md and report_off_on_some_seeds.md in journal/bugs.
 func TestTheReportIsKnownToBeOffOnSomeSeeds(t *testing.T) {
 	for name, options := range map[string]scenario.Options{
 		"real-homes-cold": {Scale: 0.4, Seed: new(int64(2)), Until: "d1 20:12"},
 		"all-strips":      {Seed: new(int64(11)), Until: "d1 20:12"},
-		"two-events":      {Seed: new(int64(11)), Until: "d2 04:00"},
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
