@@ -43,10 +43,12 @@ func (d *device) paced() bool { return !d.seesFinely() && !d.house.heavy() }
 // leastCoarseExchange is the least that coarse sensors can tell from their own steps.
 const leastCoarseExchange = 0.3
 
+// firstLessons are enough to show a house's walls.
+const firstLessons = 6
+
 // showsWalls counts a lesson, and reports whether it can show the house's walls. Through a coarse sensor only light air
 // can, and not at first: a reading that has just moved stands still for a while, as if walls were holding the air back.
 func (d *device) showsWalls(a air) bool {
-	const firstLessons = 6
 	d.lessons = min(d.lessons+1, firstLessons)
 	fullRise := d.house.warming * d.plant.output(a) * float32(lessonMinutes) / 60
 	return d.seesFinely() || d.house.heavy() || d.lessons == firstLessons && fullRise > d.step()/3

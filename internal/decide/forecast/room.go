@@ -62,7 +62,8 @@ func (d *device) reckon(now protocol.Instant, watts, hours float32, plan *protoc
 		d.unseen -= d.unseen * unseenFades * hours
 	}
 	// Until it is known to be stuck, it would teach that all of the heat is lost. Only walls or a unit that modulates can hold a fine sensor still.
-	d.stalled = d.stalled || d.seesFinely() && !d.house.heavy() && max(d.unseen, -d.unseen) > 2*celsius(sensor.Step)+stalledAfter
+	light := !z.heavy && d.house.exchange == 0 && d.lessons == firstLessons
+	d.stalled = d.stalled || d.At != d.sweptAt && d.seesFinely() && light && max(d.unseen, -d.unseen) > 2*celsius(sensor.Step)+stalledAfter
 	if d.stalled && !sensor.Blind() && !d.modulates() {
 		d.lesson = checkpoint{}
 	}
