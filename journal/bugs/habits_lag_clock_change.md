@@ -1,8 +1,8 @@
-# Habits are an hour out for some days after the clocks change
+# Habits were an hour out for some days after the clocks changed
 
-- **Status:** open (no fix was built)
+- **Status:** fixed
 - **Found by:** the review of 83ba994
-- **How it showed:** The second morning's warm-up is still foreseen at the old hour. Baselines are right, since they follow the setpoints that are reported.
-- **Cause:** Habits are kept in UTC, and the servers know no time zone.
-- **Fix:** None. A time zone for each weather zone would mend it exactly, but is a new setting. The shift could be inferred from setpoints that change an hour early or late, but a first weekend looks the same, and a fleet with no schedules shows nothing.
-- **Test:** `TestHabitsAreKnownToLagAChangeOfTheClocks` in internal/decide/forecast/habits_test.go, which fails once it is mended
+- **How it showed:** The second morning's warm-up was still foreseen at the old hour. So was the evening's other load, by 20 kW on one test's transformer. Batteries that begin to cover their homes at a set hour had that promised: 1.94 kW a home were admitted for 0.77.
+- **Cause:** Habits were kept in UTC, and owners knew no time zone.
+- **Fix:** Owners take the cluster's time zone, which operators already set. Habits and other load are kept by its clocks, counted from its winter time, so what was learned in winter keeps its meaning. Free heat stays in UTC, since the sun gives much of it. Inferring the change from setpoints was not built: it could only follow the first morning, and a first weekend looks the same. A cluster that is left in UTC is as before, and the dip from solar panels now lags instead.
+- **Test:** `TestHabitsFollowTheClocksFromTheMorningThatTheyChange` in internal/decide/forecast, and `TestHabitsAreForeseenOnTheDayThatTheClocksChange` in internal/verify/sim/virtual

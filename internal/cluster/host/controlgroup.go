@@ -8,6 +8,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"northmere.example/rebound/internal/base/localtime"
 	"northmere.example/rebound/internal/base/sched"
 	"northmere.example/rebound/internal/base/wire"
 	"northmere.example/rebound/internal/cluster/replica"
@@ -41,10 +42,11 @@ type controlGroup struct {
 
 	// index is the state's, for readers that must not wait for the lock.
 	index atomic.Uint64
-	// overruled, undated and forcedTerm are the state's too.
+	// overruled, undated, forcedTerm and timeZone are the state's too.
 	undated    atomic.Bool
 	overruled  atomic.Uint32
 	forcedTerm atomic.Uint64
+	timeZone   atomic.Pointer[time.Location]
 	times      indexTimes
 	timers     peerTimers
 	// inherited is the index at which this server last began to lead.
@@ -140,6 +142,11 @@ func (g *controlGroup) changed(command *control.Command) {
 	g.overruled.Store(g.state.Overruled())
 	g.undated.Store(g.state.SuspensionsUndated())
 	g.forcedTerm.Store(g.state.ForcedTerm())
+	if name := g.state.Settings().TimeZone; name != g.timeZone.Load().String() {
+		if zone, err := localtime.Zone(name); err == nil {
+			g.timeZone.Store(zone)
+		}
+	}
 	g.times.note(g.state.Index(), g.host.Elapsed())
 	close(g.applied)
 	g.applied = make(chan struct{})

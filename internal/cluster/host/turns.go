@@ -99,6 +99,7 @@ func (g *Shard) Turn(onBeat bool) (owned, worked bool) {
 			return true, false
 		}
 		g.owner.TrustClock(trusted)
+		g.owner.SetTimeZone(g.host.control.timeZone.Load())
 		g.owner.SetUnproven(unproven)
 		g.owner.SetWary(g.host.wary())
 	}

@@ -49,7 +49,7 @@ func (d *device) wish(m protocol.Minute, homeLoad float32) float32 {
 	if d.habit == nil {
 		return 0
 	}
-	level, known := d.habit.at(m)
+	level, known := d.habit.at(d.wall(m))
 	power, little := level*powerStep*d.plant.rated, leastUse*d.plant.rated
 	if !known {
 		power = min(d.lately.value, 0)
@@ -64,9 +64,9 @@ func (d *device) wish(m protocol.Minute, homeLoad float32) float32 {
 func (d *device) stoppedByClock(m protocol.Minute) bool {
 	const longest = 8 * 60
 	for at := m; at > m-longest; at -= slotMinutes {
-		if d.habit.lowest(at) < 0 {
-			level, _ := d.habit.at(at)
-			return at != m && level < d.habit.lowest(at)/2
+		if d.habit.lowest(d.wall(at)) < 0 {
+			level, _ := d.habit.at(d.wall(at))
+			return at != m && level < d.habit.lowest(d.wall(at))/2
 		}
 	}
 	return true
@@ -184,7 +184,7 @@ func (d *device) learnWish(now protocol.Minute) {
 		d.habit, d.lately = new(week), mean{value: power, count: 1}
 	}
 	if d.habit != nil && now%slotMinutes == 0 {
-		d.habit.set(now-1, d.lately.value/(powerStep*d.plant.rated))
+		d.habit.set(d.wall(now-1), d.lately.value/(powerStep*d.plant.rated))
 	}
 	if load := min(d.share()*d.houseLoad(), d.plant.rated); load > little && float32(d.stored-d.reserve) > d.margin() {
 		miss := float32(d.Power) + load
@@ -217,7 +217,7 @@ func (d *device) watchHousehold(now protocol.Instant, s *section) {
 	const mostLoad, memory = 50_000, 6 * 60 // watts, minutes
 	load = min(max(load, 0), mostLoad)
 	if d.undisturbed(now) { // a guess that rose during an event would take back room that its plans count on
-		s.households.add(hourOf(now.Minute()), 0, load, 1.0/60, float32(s.batteries*profileDays))
+		s.households.add(d.wall(now.Minute()).hour(), 0, load, 1.0/60, float32(s.batteries*profileDays))
 	}
 	if s.perHome > 0 {
 		// A home starts as no more than typical, or a kettle in its first reading would be promised for the whole of a cut.
@@ -237,7 +237,7 @@ func (d *device) learnUse(p *past, power series) {
 	var used bool
 	for hour := range power.hours {
 		if !p.disturbed[hour] {
-			habit.setHour(p.minute(hour), power.value[hour]/(powerStep*d.plant.rated))
+			habit.setHour(d.wall(p.minute(hour)), power.value[hour]/(powerStep*d.plant.rated))
 			used = used || power.value[hour] < -leastUse*d.plant.rated
 		}
 	}

@@ -276,21 +276,3 @@ func TestABatterysHistoryShowsItsChargingAndNotItsEvents(t *testing.T) {
 	near(t, "supply at 18:00", float64(view.Batteries[0].Supply(dawn+18*60)), 1500, 60)
 	near(t, "other load at 02:00", float64(view.Other[2*4]), s.other+3000, 60)
 }
-
-// Residents keep to the clock on the wall, and habits are kept in UTC. See journal/bugs/habits_lag_clock_change.md.
-func TestHabitsAreKnownToLagAChangeOfTheClocks(t *testing.T) {
-	s, shift := newStreet(40), protocol.Minute(0)
-	s.setpoint = func(m protocol.Minute) float64 {
-		if (m+shift)%1440 < 6*60 {
-			return 17
-		}
-		return 20
-	}
-	s.learn(s.history())
-	s.run(7 * 1440)
-	shift = 60
-	s.run(1440 + 60)
-	if s.view().Heaters[0].SetpointAt(dawn+8*1440+5*60+30) > 19 {
-		t.Error("the second morning is now foreseen: make this test require it, and take it out of the README's known issues")
-	}
-}

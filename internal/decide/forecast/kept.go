@@ -105,7 +105,7 @@ func (t *transformer) relearn(hour int) {
 	t.other[hour], t.section.prepared = profileHour{}, false
 	for i := range t.kept.hours {
 		h := &t.kept.hours[i]
-		if other, known := h.other(); known && hourOf(t.kept.until-protocol.Minute(60*(len(t.kept.hours)-i))) == hour {
+		if other, known := h.other(); known && t.hourOf(t.kept.until-protocol.Minute(60*(len(t.kept.hours)-i))) == hour {
 			t.other.add(hour, float32(h.outdoor)/10, other, 1, profileDays)
 		}
 	}
@@ -132,7 +132,7 @@ func (t *transformer) distrust(now protocol.Minute) {
 	for start := max(t.sound.minute, now-6*60) / 60 * 60; start < now; start += 60 {
 		if h := t.kept.find(start); h != nil && h.load != notKept && start >= t.importedUntil {
 			h.setLoad(notKept)
-			t.relearn(hourOf(start))
+			t.relearn(t.hourOf(start))
 		}
 	}
 }
@@ -228,7 +228,7 @@ func (t *transformer) correctHour(now, start protocol.Minute, readings []reading
 	}
 	if h != nil && minutes >= 30 && load != 0 && start != t.hour.start {
 		h.setLoad(keep(load))
-		t.relearn(hourOf(start))
+		t.relearn(t.hourOf(start))
 	}
 	return intake.Finding{}
 }

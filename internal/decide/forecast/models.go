@@ -2,6 +2,7 @@ package forecast
 
 import (
 	"slices"
+	"time"
 
 	"northmere.example/rebound/internal/model/grid"
 	"northmere.example/rebound/protocol"
@@ -16,6 +17,8 @@ type Models struct {
 	swept        protocol.Minute // when Tick last did its work
 	// clockInDoubt says that the dispatcher's own time may be wrong.
 	clockInDoubt bool
+	timeZone     *time.Location
+	clockChanges []clockChange
 }
 
 // Held returns the last plan that a device acknowledged, or nil.

@@ -128,7 +128,8 @@ func (t *transformer) raise(watts, rated float32) {
 }
 
 func (t *transformer) usualLoad(m protocol.Minute, outdoor float32) float32 {
-	return (t.usual.at(m) + t.slope*outdoor) * t.section.weekdays.scale(m)
+	wall := t.wall(m)
+	return (t.usual.at(protocol.Minute(wall)) + t.slope*outdoor) * t.section.weekdays.scale(wall)
 }
 
 // learnLoad takes the other load over a reading's interval.
@@ -140,7 +141,7 @@ func (t *transformer) learnLoad(now protocol.Instant, r reading, other float32) 
 	first := m.trustedAt == 0
 	m.trustedAt, m.trusted = min(r.end, now), r.load
 	t.anchor.minute, t.anchor.outdoor, t.anchor.usual = middle, t.zone.outdoorNow, usual
-	if first && t.other[hourOf(middle)].weight == 0 {
+	if first && t.other[t.hourOf(middle)].weight == 0 {
 		t.quick, t.slow, t.section.prepared = other-usual, other-usual, false // what was usual was only a guess
 		return
 	}
@@ -163,7 +164,7 @@ func (t *transformer) addToHour(m protocol.Minute, other, minutes float32) {
 	if start := m - m%60; start != h.start {
 		if h.minutes >= 30 {
 			outdoor, load := t.zone.outdoor(h.start+30), h.load/h.minutes
-			t.other.add(hourOf(h.start), outdoor, load, 1, profileDays)
+			t.other.add(t.hourOf(h.start), outdoor, load, 1, profileDays)
 			t.keepOther(h.start, load, outdoor)
 			t.section.weekdays.add(t, h.start, outdoor, t.slope, load)
 			t.section.prepared = false
@@ -185,9 +186,9 @@ func (d departure) total() float32 { return d.lasting + d.surge + d.passing }
 // departure splits what the meter has lately shown. The noisier a street usually is,
 // the less of it is expected to last. Without a live meter, only what adds load is kept.
 func (t *transformer) departure(now protocol.Instant) (d departure) {
-	noise, shift := t.variance[hourOf(t.anchor.minute)], dayError*t.anchor.usual
+	noise, shift := t.variance[t.hourOf(t.anchor.minute)], dayError*t.anchor.usual
 	ordinary := 2 * float32(math.Sqrt(float64(noise)))
-	if t.other[hourOf(t.anchor.minute)].weight == 0 {
+	if t.other[t.hourOf(t.anchor.minute)].weight == 0 {
 		noise, ordinary = 0, 0 // the curve is borrowed, so the meter knows better
 	}
 	d.lasting = max(t.slow*(shift*shift+1)/(shift*shift+1+noise/2), t.slow-ordinary)
@@ -214,12 +215,12 @@ func (t *transformer) spread(m protocol.Minute) float32 {
 	if t.meter.checks.Odd() {
 		swing = t.sound.swing.value // or an odd level would excuse itself
 	}
-	return float32(math.Sqrt(float64(t.variance[hourOf(m)] + max(swing-t.dayToDay, swing/4))))
+	return float32(math.Sqrt(float64(t.variance[t.hourOf(m)] + max(swing-t.dayToDay, swing/4))))
 }
 
 // knowsHour reports whether the usual load in minute m is the meter's own, from enough days to judge it by.
 func (t *transformer) knowsHour(m protocol.Minute) bool {
-	return t.ownPast && t.other[hourOf(m)].weight >= 2
+	return t.ownPast && t.other[t.hourOf(m)].weight >= 2
 }
 
 // meterAllowance is the headroom that a doubted meter costs, given the error of the forecast. One that reads low may be hiding
@@ -275,7 +276,7 @@ func (t *transformer) forecast(view *Transformer, now protocol.Instant, c *clima
 		view.Other[block], view.Hidden[block] = protocol.Watts(usual+d.total()), protocol.Watts(unproven)
 		// A surge may not end as expected, and a lull may end at once.
 		doubt := (surge - d.surge - min(d.passing, 0)) / 2
-		variance := t.variance[hourOf(middle)] + swing + commonError*commonError*usual*usual + doubt*doubt
+		variance := t.variance[t.hourOf(middle)] + swing + commonError*commonError*usual*usual + doubt*doubt
 		view.Error[block] = protocol.Watts(math.Sqrt(float64(variance)))
 		if doubted {
 			view.Allowance[block] = protocol.Watts(t.meterAllowance(sqrt(variance-doubt*doubt)) + t.weatherAllowance(middle))

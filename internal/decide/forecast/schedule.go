@@ -22,7 +22,7 @@ func setpointLevel(setpoint float32) float32 {
 
 // scheduled returns the setpoint that the heater usually has in minute m, or otherwise if that is not known.
 func (d *device) scheduled(m protocol.Minute, otherwise float32) float32 {
-	if level, known := d.habit.at(m); known {
+	if level, known := d.habit.at(d.wall(m)); known {
 		return celsius(usualSetpoint) + level*setpointStep
 	}
 	return otherwise
@@ -79,7 +79,7 @@ func (d *device) followSetpoint(now protocol.Instant, plan *protocol.Plan) {
 	}
 	// What a resident sets in answer to an event is no habit.
 	if m := now.Minute(); d.habit != nil && m%slotMinutes <= slotMinutes/2 && d.Mode != protocol.ModeOverride && ordinary {
-		d.habit.set(m, setpointLevel(setpoint))
+		d.habit.set(d.wall(m), setpointLevel(setpoint))
 	}
 }
 
@@ -184,9 +184,9 @@ func (d *device) learnSchedule(p *past, power, indoor series) {
 	d.habit = new(week)
 	for hour := range aims.hours {
 		if aims.value[hour] < (low+high)/2 {
-			d.habit.setHour(p.minute(hour), setpointLevel(low))
+			d.habit.setHour(d.wall(p.minute(hour)), setpointLevel(low))
 		} else {
-			d.habit.setHour(p.minute(hour), setpointLevel(high))
+			d.habit.setHour(d.wall(p.minute(hour)), setpointLevel(high))
 		}
 	}
 }

@@ -15,6 +15,7 @@ type section struct {
 	zones        []*zone
 
 	outages   int // that heaters have had since it was saved
+	forward   int // the hours by which the clocks were, at the last fit
 	batteries int
 	gains     intake.Gains // of its sound meters
 	scheduled bool         // some heater has had a schedule
@@ -98,8 +99,9 @@ func (s *section) prepare(now protocol.Instant) {
 	}
 	n := s.fitNeighbourhood()
 	s.weekdays.fit()
+	s.forward = int(protocol.Minute(s.models.wall(now.Minute()))-now.Minute()) / 60
 	for _, z := range s.zones {
-		z.fitGains(n.day())
+		z.fitGains(turned(n.day(), s.forward))
 		z.outdoorNow = z.outdoor(now.Minute())
 		// Houses and their mean depend on each other, and settle in a few rounds.
 		for range 3 {

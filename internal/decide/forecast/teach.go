@@ -197,9 +197,9 @@ func (p *past) teachOther(load series, sum deviceSum) {
 		}
 		h.imported = h.imported || sum.imported[hour] && h.draw != notKept
 		if _, usable := h.other(); start < known {
-			again[hourOf(start)] = again[hourOf(start)] || *h != before && (usable || before.load != notKept)
+			again[t.hourOf(start)] = again[t.hourOf(start)] || *h != before && (usable || before.load != notKept)
 		} else if usable {
-			t.other.add(hourOf(start), p.outdoor[hour], load.value[hour]-draw.value[hour], 1, profileDays)
+			t.other.add(t.hourOf(start), p.outdoor[hour], load.value[hour]-draw.value[hour], 1, profileDays)
 			added = append(added, hour)
 		}
 	}

@@ -88,7 +88,7 @@ func (s *section) guessHousehold(z *zone) (watts [hoursPerDay]float32) {
 	)
 	var seenPeak, seenHomes float32
 	most := slices.Max(z.gainCurve[:])
-	for hour, gain := range z.gainCurve {
+	for hour, gain := range turned((*[hoursPerDay]float32)(&z.gainCurve), -s.forward) {
 		watts[hour] = -perDegree.value * (most - gain) / warmingShare
 		if seen := s.households[hour]; seen.weight > float32(s.batteries)/3 {
 			seenPeak, seenHomes = max(seenPeak, margin*seen.value-watts[hour]), max(seenHomes, seen.weight)

@@ -21,22 +21,22 @@ const (
 // seen in. What it foresees is what most like days had, so a day or two that differ count for nothing.
 type week [slotsPerWeek]uint8 // the level plus 128, or zero if unseen
 
-func slotOf(m protocol.Minute) int {
-	return int((m-weekBegins)/slotMinutes%slotsPerWeek+slotsPerWeek) % slotsPerWeek
+func slotOf(m wallTime) int {
+	return int((protocol.Minute(m)-weekBegins)/slotMinutes%slotsPerWeek+slotsPerWeek) % slotsPerWeek
 }
 
-func (w *week) set(m protocol.Minute, level float32) {
+func (w *week) set(m wallTime, level float32) {
 	w[slotOf(m)] = uint8(128 + min(max(math.Round(float64(level)), -127), 127))
 }
 
 // setHour sets both halves of the hour that begins in minute m.
-func (w *week) setHour(m protocol.Minute, level float32) {
+func (w *week) setHour(m wallTime, level float32) {
 	w.set(m, level)
-	w.set(m+slotMinutes, level)
+	w.set(m+wallTime(slotMinutes), level)
 }
 
 // at returns the level to expect in minute m, or false if that time of day has not been seen.
-func (w *week) at(m protocol.Minute) (float32, bool) {
+func (w *week) at(m wallTime) (float32, bool) {
 	slot := slotOf(m)
 	own, level := w[slot], w.median(slot, weekendDays, daysPerWeek)
 	if slot < weekendDays*slotsPerDay || level == 0 {
@@ -51,7 +51,7 @@ func (w *week) at(m protocol.Minute) (float32, bool) {
 }
 
 // lowest returns the least level that any day had at the time of day of minute m, or zero if none is known.
-func (w *week) lowest(m protocol.Minute) (level float32) {
+func (w *week) lowest(m wallTime) (level float32) {
 	for slot := slotOf(m) % slotsPerDay; slot < len(w); slot += slotsPerDay {
 		if w[slot] != 0 {
 			level = min(level, float32(w[slot])-128)
@@ -61,7 +61,7 @@ func (w *week) lowest(m protocol.Minute) (level float32) {
 }
 
 // weekdayRange returns how far apart the weekdays' levels were at the time of day of minute m.
-func (w *week) weekdayRange(m protocol.Minute) float32 {
+func (w *week) weekdayRange(m wallTime) float32 {
 	least, most := uint8(math.MaxUint8), uint8(0)
 	for slot := weekendDays*slotsPerDay + slotOf(m)%slotsPerDay; slot < len(w); slot += slotsPerDay {
 		if w[slot] != 0 {

@@ -20,7 +20,8 @@ type weekHour struct {
 // add takes one transformer's mean load in the hour that begins at start.
 func (w *weekdays) add(t *transformer, start protocol.Minute, outdoor, slope, load float32) {
 	const fewestDays = 3
-	daily, h := &t.other[hourOf(start)], &w.hours[slotOf(start)/2]
+	start = protocol.Minute(t.wall(start))
+	daily, h := &t.other[hourOf(start)], &w.hours[slotOf(wallTime(start))/2]
 	if daily.weight < fewestDays || start < h.start {
 		return
 	}
@@ -36,11 +37,11 @@ func (w *weekdays) fit() {
 	var percents week
 	for _, h := range w.hours {
 		if h.usual > 0 {
-			percents.setHour(h.start, 100*h.excess/h.usual)
+			percents.setHour(wallTime(h.start), 100*h.excess/h.usual)
 		}
 	}
 	for i := range w.shift {
-		m := weekBegins + protocol.Minute(60*i)
+		m := wallTime(weekBegins) + wallTime(60*i)
 		percent, known := percents.at(m)
 		if w.shift[i] = 0; known && max(percent, -percent) > 100*commonError+percents.weekdayRange(m) {
 			w.shift[i] = percent / 100
@@ -49,4 +50,4 @@ func (w *weekdays) fit() {
 }
 
 // scale returns what the daily curve must be multiplied by in minute m.
-func (w *weekdays) scale(m protocol.Minute) float32 { return 1 + w.shift[slotOf(m)/2] }
+func (w *weekdays) scale(m wallTime) float32 { return 1 + w.shift[slotOf(m)/2] }

@@ -1,6 +1,10 @@
 package owner
 
-import "northmere.example/rebound/protocol"
+import (
+	"time"
+
+	"northmere.example/rebound/protocol"
+)
 
 // One rule covers every time that may be wrong. While timeInDoubt, an owner books nothing, since a plan names absolute
 // minutes and leaves out those that are taken to be over. All else is dated and judged by commandTime, which errs early.
@@ -37,3 +41,6 @@ func (o *Owner) commandTime() protocol.Instant {
 	}
 	return min(at, o.now, o.now.Add(protocol.Hour-o.unproven))
 }
+
+// SetTimeZone says when the homes' clocks change.
+func (o *Owner) SetTimeZone(zone *time.Location) { o.models.SetTimeZone(zone) }

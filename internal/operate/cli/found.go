@@ -42,7 +42,7 @@ func newInitCommand() *cobra.Command {
 	})
 	flags := command.Flags()
 	flags.IntVar(&cluster.Shards, "shards", setup.DefaultShards, "the number of shards, which can never change")
-	flags.StringVar(&cluster.TimeZone, "time-zone", "UTC", "the IANA `zone` in which operators see times")
+	flags.StringVar(&cluster.TimeZone, "time-zone", "UTC", "the IANA `zone` in which operators see times, and by whose clocks homes keep their habits")
 	flags.Float64Var(&cluster.Clock.Speed, "speed", 0, "how many `times` as fast a simulation's clock runs")
 	flags.TimeVar(&start, "simulate-from", time.Time{}, []string{time.RFC3339}, "found it for simulation only, with a clock that stands at this RFC 3339 `time` until started")
 	return command
