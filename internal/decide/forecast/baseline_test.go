@@ -1,6 +1,7 @@
 package forecast
 
 import (
+	"fmt"
 	"math"
 	"testing"
 
@@ -121,15 +122,23 @@ func TestTheBaselineOfHeavyHousesFollowsThemThroughSunset(t *testing.T) {
 	}
 }
 
-// See journal/bugs/wind_in_a_cut_hidden_by_walls.md.
-func TestHeavyHousesAreKnownToHideAWindInADeepCut(t *testing.T) {
-	t.Parallel()
-	s := lightAirStreet(1000)
-	s.learn(s.history())
-	s.run(180)
-	rises := s.now.Minute() + 60
-	s.free = func(m protocol.Minute) float64 { return -315 * float64(min(max(m-rises, 0), 1)) } // 4.5 degrees
-	if ratio := s.baselineErrors(5)[4]; ratio > 0.96 || ratio < 0.82 {
-		t.Errorf("the baseline is %.3f of the truth, and is known to be 0.82 to 0.96. If it is mended, require that here", ratio)
+func TestHeavyHousesShowAWindThatRisesInADeepCut(t *testing.T) {
+	for _, c := range []struct {
+		after protocol.Minute
+		watts float64 // 315 are worth 4.5 degrees
+	}{{60, -315}, {62, -315}, {64, -315}, {33, -315}, {61, 315}, {60, 0}} {
+		t.Run(fmt.Sprint(c), func(t *testing.T) {
+			t.Parallel()
+			s := lightAirStreet(1000)
+			s.learn(s.history())
+			s.run(180)
+			rises := s.now.Minute() + c.after
+			s.free = func(m protocol.Minute) float64 { return c.watts * float64(min(max(m-rises, 0), 1)) }
+			// A sudden change sets these thermostats swinging together from one half hour to the next.
+			ratios := s.baselineErrors(6)
+			for i := 3; i < 5; i++ {
+				near(t, "an hour's baseline over the truth", (ratios[i]+ratios[i+1])/2, 1, 0.04) // 0.07 kW a home
+			}
+		})
 	}
 }

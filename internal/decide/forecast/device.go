@@ -65,7 +65,8 @@ type device struct {
 	lesson                     checkpoint      // where its next lesson begins
 	stalled                    bool            // its reading should have moved, and has not
 	blind                      upkeep          // its last hours, while it has no temperatures
-	rest, run                  float32         // its compressor's shortest, in minutes
+	steady                     steadyRun
+	rest, run                  float32 // its compressor's shortest, in minutes
 	house                      house
 	normalError, capacityError float32
 	normal                     float32         // watts, now

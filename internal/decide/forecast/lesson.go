@@ -167,6 +167,7 @@ func (s *section) learn(now protocol.Instant) {
 	for _, z := range s.zones {
 		var ordinary, disturbed surveys
 		var inEvent wallSurvey
+		var steady gustSurvey
 		var paces [grid.Battery]paceSurvey
 		a, walled := z.air(middle), slices.ContainsFunc(z.typical[:], func(h house) bool { return h.exchange > 0 })
 		s.eachHeater(z, func(d *device) {
@@ -176,6 +177,9 @@ func (s *section) learn(now protocol.Instant) {
 					paces[d.plant.kind].add(d, l, a)
 				}
 			} else if l, ok := d.sinceCheckpoint(); ok && !d.undisturbed(now) && l.hours < 0.25 {
+				if walled && d.seesFinely() && d.twin == nil {
+					steady.add(d, l, a)
+				}
 				if inEvent.add(d, l, a); d.coolsAsKnown(walled) {
 					d.surveyInto(disturbed.of(d), l, a, z.typical[d.plant.kind])
 				}
@@ -186,6 +190,9 @@ func (s *section) learn(now protocol.Instant) {
 			// The planner holds those that read warm, so the rounding cancels only over them all.
 			held.join(seen)
 			seen = survey{}
+		}
+		if z.seeGust(steady, now.Minute()) {
+			seen, held, inEvent = survey{}, survey{}, wallSurvey{homes: inEvent.homes} // their misses are explained
 		}
 		z.correct(seen, inEvent.homes, middle)
 		for kind := range paces {
@@ -204,7 +211,7 @@ func (s *section) learn(now protocol.Instant) {
 		a = z.air(middle)
 		wallHours := z.walls.hours()
 		s.eachHeater(z, func(d *device) {
-			d.walls.temperature += slower * d.walls.ifSlower
+			d.warmWalls(slower * d.walls.ifSlower)
 			d.takeLesson(a)
 			if l, ok := d.sinceCheckpoint(); ok {
 				d.followWalls(l, wallHours)

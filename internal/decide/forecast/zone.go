@@ -38,6 +38,10 @@ type zone struct {
 
 	// gust is what the draught has risen by since the last sweep. Thermostats trail it as they do any other change.
 	gust float32
+	// gustAt is when held houses last showed a sudden change.
+	gustAt protocol.Minute
+	// feltBefore is what colder and draught came to at the last two lessons, newest first.
+	feltBefore [2]float32
 
 	// As of the last sweep:
 	now, minuteAgo air
