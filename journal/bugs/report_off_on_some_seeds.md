@@ -1,8 +1,8 @@
-# On some seeds the report is still 0.12 kW a home too high
+# On some seeds the report is still 0.1 kW a home too high
 
-- **Status:** open (not traced)
+- **Status:** open in part
 - **Found by:** seeds that no choice was made on, after baselines were made to follow walls
-- **How it showed:** Seed 11 of `all-strips` is off by 1.65 times what is allowed in one quarter hour, and seed 11 of `two-events` by 1.71 in its second event. Seed 12 of each passes.
-- **Cause:** Not confirmed. The relays of `all-strips` overstate their watts by about a twentieth, which the meters are not yet sure enough of to correct. No server sees the second of `two-events`, so nothing tells which heaters would have been on.
-- **Fix:** None.
-- **Test:** `TestTheReportIsKnownToBeOffOnSomeSeeds` in internal/verify/sim/virtual, which fails once a case is mended
+- **How it showed:** Seed 11 of `all-strips` was off by 1.65 times what is allowed in one quarter hour, and seed 11 of `two-events` by 1.71 in its second event.
+- **Cause:** In `two-events`, which no server sees, heaters that had long been free were booked at their mean draw. But the planner gives the first turns to those that it expects to be on. In `all-strips`, relays overstate their watts by about 5%, which lifts the report by about 30 W a home. After six hours the meters put that at 2%, give or take 2, so nothing is corrected.
+- **Fix:** A heater that was unheard for two hours before a cut has its thermostat run through the gap, which takes about five times the work of filling it. On ten seeds that no choice was made on, the worst quarter hour of the second event fell from 0.064 to 0.051 on average, and of the first from 0.067 to 0.048. Two of the ten still fail, at 0.08, where three did, at up to 0.11. Nothing was changed for `all-strips`, where two seeds of six fail.
+- **Test:** `TestTheReportOfASecondCutThatNoServerSawIsTrue` in internal/verify/sim/virtual, and for `all-strips` `TestTheReportIsKnownToBeOffOnSomeSeeds`, which fails once it is mended
