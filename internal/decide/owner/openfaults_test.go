@@ -25,24 +25,6 @@ func TestHomesStillOverloadLateAfterOverridesInAFreeze(t *testing.T) {
 	}
 }
 
-func TestHomesStillComeBackInStepAfterADeepDerating(t *testing.T) {
-	quiet := newRig(t, 1, 20)
-	quiet.metered(8*60, usualOther)
-	usual := quiet.metered(15*60, usualOther).peak
-	var worst protocol.Watts
-	for _, after := range []int{30, 70, 110} {
-		r := newMeteredStreet(t, 90_000, 120)
-		r.metered(after, usualOther)
-		r.setLimit(45_000)
-		peak := r.metered(15*60-after, usualOther).peak
-		t.Logf("derated after %d minutes, the load reached %d W, and with no event %d W", after, peak, usual)
-		worst = max(worst, peak)
-	}
-	if worst <= usual+pump {
-		t.Error("none passes the peak with no event by more than one heater,", mended)
-	}
-}
-
 func TestColdHomesStillWaitBehindWarmOnesAfterACancelInAFreeze(t *testing.T) {
 	const calling, patience = 20.5, 30
 	r := newRig(t, 1, 20)

@@ -65,6 +65,8 @@ type home struct {
 	turnedDown protocol.CentiC
 	// strips, unless zero, is what it draws in place of its compressor.
 	strips protocol.Watts
+	// minRun is its compressor's shortest run.
+	minRun protocol.Millis
 	// offAtUnit makes it give no heat when its thermostat calls, and burnsGas heat with no draw.
 	offAtUnit, burnsGas bool
 	// lag is how long a plan takes to reach it, and onItsWay those that have yet to.
@@ -132,7 +134,7 @@ func newSilentRig(t testing.TB, transformers, homesEach int) *rig {
 func (r *rig) boot(h *home) {
 	boot := device.Boot{Timer: r.timer(), Tick: tick, Store: &h.store, Memory: h.store.Memory, Clock: r.now, ClockError: protocol.Second}
 	var err error
-	if h.heater, err = device.NewHeater(device.HeaterSpec{Rated: cmp.Or(h.strips, pump), Deadband: 100}, boot); err != nil {
+	if h.heater, err = device.NewHeater(device.HeaterSpec{Rated: cmp.Or(h.strips, pump), Deadband: 100, MinRun: h.minRun}, boot); err != nil {
 		r.Fatal(err)
 	}
 }

@@ -2,6 +2,7 @@ package owner_test
 
 import (
 	"fmt"
+	"math"
 	"testing"
 
 	"northmere.example/rebound/internal/decide/owner"
@@ -21,17 +22,19 @@ type night struct {
 	// peak is its highest load over a quarter of an hour.
 	peak    protocol.Watts
 	atFloor map[*home]bool
+	coldest float64
 }
 
 // metered lets some minutes pass on the first transformer, with a meter that shows the given other load beside the homes'.
 func (r *rig) metered(minutes int, other protocol.Watts) night {
-	n := night{atFloor: map[*home]bool{}}
+	n := night{atFloor: map[*home]bool{}, coldest: math.Inf(1)}
 	var last [15]protocol.Watts
 	var sum protocol.Watts
 	for i := range minutes {
 		r.run(1)
 		load := other + protocol.Watts(r.random.IntN(1000)) - 500
 		r.each(func(h *home) {
+			n.coldest = min(n.coldest, h.indoor)
 			if load += h.power; h.heater.Mode() == protocol.ModeFloor {
 				n.atFloor[h] = true
 			}

@@ -17,6 +17,9 @@ func (x *Section) openStep(s *Site, k int, deciding bool) float32 {
 		x.meetDeadline(s, k)
 		s.starved, s.overdue = x.starves(s, k), x.overdue(s, step)
 	}
+	if s.budget = 0; x.rotates(s, k) {
+		s.budget = x.holdAgain(s, k)
+	}
 	clear(x.homes[:s.Homes])
 	for i := range s.Units {
 		u := &s.Units[i]
@@ -80,7 +83,9 @@ func (x *Section) setRoom(s *Site, k int, use *usage) {
 			margin = pressedSigmas * s.Swing()
 		}
 		s.leeway = max(s.leeway, s.Relief[k]-s.Surges[k]-s.Other[k]-max(use.drawn, use.lasting)-margin)
-		s.lifeline = s.Ceiling
+		if s.lifeline = s.Ceiling; s.budget > 0 {
+			s.leeway = max(s.leeway, s.budget-use.drawn)
+		}
 	}
 }
 

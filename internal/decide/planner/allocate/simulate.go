@@ -45,6 +45,8 @@ type progress struct {
 	hours float32
 	// starved means that its homes are being let go, since turns cannot repay them.
 	starved bool
+	// budget is what its devices may draw together where homes can be held again, and otherwise zero.
+	budget float32
 	// overdue is the hours for which they should have been on their way out.
 	overdue float32
 	// room and bookable are what is left for new turns, as they would be drawn and as the ledger counts.
