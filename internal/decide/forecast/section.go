@@ -139,6 +139,8 @@ func (s *section) sweep(now protocol.Instant, held Held) {
 	elapsed := hours(min(max(now.Sub(s.sweptAt), protocol.Second), protocol.Hour))
 	if s.sweptAt == 0 {
 		elapsed = hours(protocol.OneMinute)
+	} else {
+		s.fillUnwatched(s.sweptAt.Minute(), now.Minute()-1, now)
 	}
 	s.sweptAt = now
 	for _, z := range s.zones {
