@@ -236,3 +236,16 @@ func TestTurnsLostInAFreezeAreGivenBackBeforeALaterCut(t *testing.T) {
 		})
 	}
 }
+
+func TestOverridersAtRestLeaveTheirRoomToNeighboursInAFreeze(t *testing.T) {
+	r := newMeteredStreet(t, 62_000, 120)
+	r.metered(140, usualOther)
+	r.freeze()
+	for _, h := range r.homes[:8] {
+		h.heater.Override(r.timer(), 0)
+	}
+	early, late := r.metered(6*60, usualOther), r.metered(2*60, usualOther)
+	if peak := max(early.peak, late.peak); peak > 62_000 || late.coldest < 19.1 {
+		t.Errorf("the load reached %d W, and from six hours on a home was at %.2f °C", peak, late.coldest)
+	}
+}

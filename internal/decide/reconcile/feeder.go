@@ -223,6 +223,10 @@ func deepest(h *forecast.Heater, caps protocol.Schedule, now, after protocol.Min
 
 // RunsUntil returns when a heater that follows no plan will have reached the top of its swing.
 func RunsUntil(a *ledger.Account, h *forecast.Heater, now protocol.Minute) protocol.Minute {
+	// The ledger goes by the plan that it no longer follows, and so has it owing when it is warm and at rest.
+	if swing, lack := energies(h, now); h.Power == 0 && !h.Blind && lack < swing {
+		return now
+	}
 	return spellOf(a, h, nil, now, now).runsUntil
 }
 
