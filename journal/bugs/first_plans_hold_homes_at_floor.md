@@ -1,9 +1,9 @@
 # First plans on tight transformers held homes to their floors
 
-- **Status:** open in part. In twelve runs of the script no home reached its floor. But in five, 2 or 3 transformers passed the highest no-event peak, where it allows 1. Thermostats put in random phases, with no event, would fail it about once in eleven runs.
+- **Status:** open in part. In 23 runs of the script no home reached its floor. But in four, 2 or 3 transformers passed the highest no-event peak, where it allows 1. Thermostats put in random phases, with no event, would fail it about once in eleven runs.
 - **Found by:** the review of 83ba994
 - **How it showed:** With links lost after arming, 65 of 200 homes ran at the floor unbooked, and 8 of 10 transformers got added overload.
 - **Cause:** Until a device answers, the ledger allows it its normal draw even while it is off, so first plans had too few turns for all. A home that joined later was sent a plan with its turns trimmed away, made for neighbours' plans that never arrived. Homes that were let go together came back together.
 - **Fix:** Homes that first plans would chill are left out. A trimmed plan ends before its home is too cold, latecomers wait for their neighbours' answers, and homes leave out of step (../last-homes-on-a-tight-transformer.md). The script's call gets 64 to 72 kW, against 99 at 83ba994.
-  The peaks that remain come hours into a blind recovery, while a few homes still take turns beside many free ones.
+  The peaks that remain come hours into a blind recovery, while a few homes still take turns beside many free ones. Later plans can hold a freed home again (../holding-homes-again.md); that has not been tried in first plans.
 - **Test:** `TestFirstPlansAloneTakeNoHomeToItsFloor` in internal/decide/owner; `TestALatecomersOnlyPlanTakesNoHomeToItsFloor` and `TestHomesThatAreLetGoDoNotComeBackInStep` in internal/decide/planner/floor_test.go

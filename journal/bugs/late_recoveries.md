@@ -1,13 +1,13 @@
 # Some scenarios still recover late, or above a limit
 
-- **Status:** open in part. `late-call` passes on three seeds of three, and `low-watts` on two; its seed 2 takes 417 minutes. `untidy` still fails `recovery`, and `derated` `over_limit`, as does half a street that is derated, which also takes 410 to 440 minutes.
-  On fresh seeds, `untidy` takes up to 482 minutes, and `burlington-no-servers` 543 on seed 9411. On other seeds, `burlington-no-servers` fails `over_limit` on 1, `preheated-rooms` `feeder_rebound` on 1 (103.1%), and `electric-cars` `recovery` on 3 (366 minutes).
+- **Status:** open in part. `late-call` passes on three seeds of three, and so does `low-watts`. `untidy` still fails `recovery`, and `derated` `over_limit`, as does half a street that is derated, which also takes 410 to 440 minutes.
+  On fresh seeds, `untidy` takes up to 482 minutes, and `burlington-no-servers` 533 on seed 9411. On other seeds, `burlington-no-servers` fails `over_limit` on 1, `preheated-rooms` `feeder_rebound` on 1 (103.1%), and `electric-cars` `recovery` on 3 (366 minutes).
 - **Found by:** the review of 83ba994
 - **How it showed:** `untidy` and `low-watts` failed `recovery`, `late-call` `feeder_rebound` and `recovery`, and `derated` `over_limit`.
 - **Cause:**
   - `late-call`: from midday the ceiling was the rising load itself, so the last homes could not recover until the evening peak, which the echo of the others also met.
   - `low-watts`: the scale for understated watts was applied to the nameplate too, so a 3 kW unit took turns of 4 kW. Batteries outbid cold homes, and transformers whose turns could not repay them were given up on too late.
-  - `untidy`: the wind is learned hours after the peak that it raised, and that peak is not revised. The feeder recovers at 92 to 97% of its true peak, and leaves the rest unused.
+  - `untidy`: the wind is learned hours after the peak that it raised, and that peak is not revised. The feeder recovers at 92 to 97% of its true peak, and leaves the rest unused. Holding homes again, and restarting them without delay, each left it at 360 to 379 minutes.
   - `derated`: the debt was sized for a limit that is gone. Freeing homes later and faster took the time over the limit from 119% of the twins' only to 110%, and recovery from 339 minutes to 395.
 - **Fix:** See ../last-homes-on-a-tight-transformer.md. `untidy` ends with 6.6% of homes cold, where it had about 8%.
 - **Test:** `TestGuardsHoldInEveryKindOfScenario` in internal/verify/sim/virtual, and `TestAScaleForUnderstatedWattsIsNotAppliedToTheNameplate` in internal/decide/forecast

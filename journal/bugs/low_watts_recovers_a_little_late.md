@@ -1,8 +1,8 @@
-# Homes whose devices understate their draw recover a little late
+# Homes whose devices understate their draw recovered a little late
 
-- **Status:** open
+- **Status:** fixed
 - **Found by:** `TestGuardsHoldInEveryKindOfScenario`, after baselines were made to follow walls
-- **How it showed:** `low-watts` takes 375 minutes where 360 are allowed, and 387 on seed 1. Its own seed passed just before that change.
-- **Cause:** The cut gives 0.80 kW a home and promises 0.61, so homes owe more than the promise needs. Why it is cut so deep was not found.
-- **Fix:** None. Four ways of correcting the weather in the event, one of them not at all, gave 359 to 375 minutes.
-- **Test:** `TestGuardsHoldInEveryKindOfScenario/low-watts` in internal/verify/sim/virtual, as a known failure
+- **How it showed:** `low-watts` took 375 minutes where 360 are allowed, and 387 and 417 on seeds 1 and 2.
+- **Cause:** The watts were learned rightly. Its transformers pass their limits with no event, so homes were let go, with a wide margin for those that could no longer be steered. A tenth of the feeder's ceiling went unused until the last hour.
+- **Fix:** Homes can be held again, so that margin is narrower ([the journal](../holding-homes-again.md)). The three seeds take 334 to 352 minutes.
+- **Test:** `TestGuardsHoldInEveryKindOfScenario/low-watts` in internal/verify/sim/virtual

@@ -176,8 +176,8 @@ type Section struct {
 	rate     float32
 	mode     Mode
 	prepared *constraint.Cut
-	// pressed is isPressed, for the present step.
-	pressed bool
+	// chilly and pressed are as judgePressure has them, for the present step.
+	chilly, pressed bool
 	// echo is what the rhythms of free thermostats add to their mean load, by step.
 	echo    []float32
 	auction auction
@@ -197,9 +197,11 @@ type Guide struct {
 	bars []bar
 	// reach is the rank below which devices are asked to take part.
 	reach float32
-	// preheat means that homes should be warmed ahead of the cut, and pressed that isPressed held in some step.
+	// preheat means that homes should be warmed ahead of the cut, and pressed that the section was so in some step.
 	preheat, pressed bool
 	bearable         repayable
+	// chillyUntil is the end of the last step in which it was chilly.
+	chillyUntil protocol.Minute
 }
 
 // Reuse returns an empty section that keeps the memory of this one.

@@ -88,7 +88,7 @@ func (x *Section) claim(s *Site, u *Unit, k int, wanted float32) (claim, slope f
 		return 0, 0, false
 	case u.Settles > 0 && !u.Divisible() || u.Excluded || u.idle > 0 && !u.Divisible() && u.Debt(k) > u.Deepest/2:
 		return mustRun, 0, true
-	case x.needsRescue(u, k):
+	case x.outranksCeiling(u, k):
 		return mustRun, 0, true
 	case wanted+max(0, u.Unsure)/step.Hours < leastDraw*u.Least || s.Shed.Has(k) && u.Coasted(drain, step.Hours/2) < u.Deepest:
 		return 0, 0, false

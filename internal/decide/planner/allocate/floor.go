@@ -10,8 +10,11 @@ import (
 
 const (
 	// A home counts as chilled once it has used up floorShare of the way from the deepest that a plan aims for to its floor.
-	// From rescueShare of the way on, it comes before the feeder's ceiling, and most of its transformer's margins.
+	// From rescueShare of the way on, it comes before most of its transformer's margins.
 	rescueShare, floorShare = 0.1, 0.6
+	// It comes before the feeder's ceiling only within lastResort levels of its floor, or from lastResortShare of the way on.
+	// Plans aim to keep some homes far above their floors, for the sake of their strips.
+	lastResort, lastResortShare = 0.5, 0.5
 	// First plans may run blind all night. They keep this share more in hand for each hour after the cut, up to mostDrift.
 	drift, mostDrift = 0.025, 0.3
 )
@@ -26,8 +29,16 @@ func (x *Section) towardsFloor(u *Unit, share, wary float32, k int) float32 {
 }
 
 // needsRescue reports whether a held home would come near its floor if it got no heat in step k. In a cut the promise comes first.
-func (x *Section) needsRescue(u *Unit, k int) bool {
-	return u.Felt && u.held && !x.Steps[k].Cutting && u.Debt(k)+u.Coasted(u.Drain[k], x.Steps[k].Hours)-u.Lack > x.towardsFloor(u, rescueShare, 1, k)
+func (x *Section) needsRescue(u *Unit, k int) bool { return x.wouldPass(u, rescueShare, k) }
+
+// outranksCeiling reports whether it would come so near that it must run, whatever the section draws.
+func (x *Section) outranksCeiling(u *Unit, k int) bool {
+	return x.wouldPass(u, measure.Clamp(1-lastResort/max(u.Floor-u.Deepest, lastResort), rescueShare, lastResortShare), k)
+}
+
+// wouldPass reports whether a held home would use up more than a share of the way to its floor, with no heat in step k, outside a cut.
+func (x *Section) wouldPass(u *Unit, share float32, k int) bool {
+	return u.Felt && u.held && !x.Steps[k].Cutting && u.Debt(k)+u.Coasted(u.Drain[k], x.Steps[k].Hours)-u.Lack > x.towardsFloor(u, share, 1, k)
 }
 
 // Chill returns the levels by which some caps would take a home nearer to its floor than it may come, or than it is already.

@@ -26,6 +26,8 @@ const (
 	// A section is pressed if over pressedShare of its homes are cold on starving sites, within lastChance of the due time.
 	pressedShare = 0.05
 	lastChance   = 60
+	// It is chilly then, and whenever over chillyShare are.
+	chillyShare = 2 * pressedShare
 	// nextOffset is how far apart the offsets of a site's circles are.
 	nextOffset = 0.618
 )
@@ -71,7 +73,7 @@ func (u *Unit) done(k int, cutting, ahead bool) bool {
 	switch {
 	case u.Stopped:
 		return true
-	case u.Excluded:
+	case u.Excluded || u.Blind: // nothing would tell how a blind one fares, nor what it will make of its turns
 		return u.Lack < caughtUp
 	case cutting:
 		return false
@@ -125,15 +127,17 @@ func (x *Section) keepOnly(s *Site, c circle, k int, felt bool, share, offset fl
 	}
 }
 
-// isPressed reports whether recovery is all but due in step k, and too many of the section's homes are still cold.
-// Starving sites then let homes go with less in hand, which costs them more time over their limits.
-func (x *Section) isPressed(k int) bool {
+// judgePressure works out, for step k, whether the section is chilly: many of its homes are cold on sites that can be given up on.
+// And whether it is pressed: recovery is all but due, and too many still are. Starving sites then let homes go with less in hand.
+// Either costs them more time over their limits.
+func (x *Section) judgePressure(k int) (chilly, pressed bool) {
 	step := &x.Steps[k]
-	if x.First || step.Cut == nil || step.Ahead() || step.From < step.Cut.Due-lastChance {
-		return false
+	if x.First || step.Cut == nil || step.Ahead() {
+		return false, false
 	}
+	late := step.From >= step.Cut.Due-lastChance
 	if x.Local {
-		return x.Guide.pressed
+		return step.From < x.Guide.chillyUntil, late && x.Guide.pressed
 	}
 	var cold, drained, others float32
 	for i := range x.Sites {
@@ -148,9 +152,12 @@ func (x *Section) isPressed(k int) bool {
 			}
 		}
 	}
-	pressed := cold > pressedShare*float32(x.Feeder.Homes) || drained > pressedShare*others && step.From >= step.Cut.Due
+	pressed = late && (cold > pressedShare*float32(x.Feeder.Homes) || drained > pressedShare*others && step.From >= step.Cut.Due)
+	if chilly = pressed || cold > chillyShare*float32(x.Feeder.Homes); chilly {
+		x.Guide.chillyUntil = step.Until
+	}
 	x.Guide.pressed = x.Guide.pressed || pressed
-	return pressed
+	return chilly, pressed
 }
 
 // overdue returns the hours for which a site's homes should have been on their way out. A short cut earns only

@@ -8,7 +8,7 @@ import (
 	"northmere.example/rebound/internal/decide/planner/risk"
 )
 
-// Where turns cannot even give homes their normal draw, heat comes only with no cap. If that were for good, the first to
+// Where turns cannot repay homes, they get their heat with no cap. If that were for good, the first to
 // go would heat to the top of their swing while the last fell to their floors, and would come back while those were still
 // catching up. So homes are let go for a while, and held again when their room is needed.
 
@@ -17,11 +17,15 @@ const (
 	warmEnough, muchColder = 0.3, 1.0
 	// rotatingSigmas is the swings kept in hand under a site's relief, which is only an estimate of its peak with no event.
 	rotatingSigmas = 0.5
+	// slightSurge is the share of a turn below which surges of other load do not matter.
+	slightSurge = 0.125
 )
 
 // rotates reports whether a site's homes may be held again in step k. Cuts are sized without that, which leaves room for error.
 func (x *Section) rotates(s *Site, k int) bool {
-	return s.starved && s.Spare[k] < 0 && x.mode != Sizing && !x.First && x.left(k) >= 1
+	// A site whose turns give its homes their normal draw is better off under its limit, if the section can wait or its other load surges.
+	worth := s.Spare[k] < 0 || x.chilly && s.Surges[k] < slightSurge*s.MeanTurn()
+	return s.starved && worth && x.mode != Sizing && !x.First && x.left(k) >= 1
 }
 
 // canBeHeldAgain reports whether a unit that is free in step k could be held again, and it is known when that would help.

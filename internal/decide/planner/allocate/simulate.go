@@ -90,7 +90,9 @@ func (x *Section) Simulate(mode Mode, rate float32) {
 		if c := step.Cut; deciding && c != nil && c.Last > 0 && (k == c.First || k == c.Warming) {
 			x.sizeCut(c, k)
 		}
-		x.pressed = deciding && x.isPressed(k)
+		if x.chilly, x.pressed = false, false; deciding {
+			x.chilly, x.pressed = x.judgePressure(k)
+		}
 		var firm float32
 		for i := range x.Sites {
 			if s := &x.Sites[i]; s.isQuiet(step) {
@@ -122,7 +124,7 @@ func (x *Section) begin(mode Mode, rate float32) {
 	clear(x.echo)
 	if mode != AsPlanned && !x.Local {
 		copy(x.Ceiling, x.Recovery)
-		x.Guide.bars, x.Guide.pressed, x.Depths = nil, false, make([]Depth, len(x.Cuts))
+		x.Guide.bars, x.Guide.pressed, x.Guide.chillyUntil, x.Depths = nil, false, 0, make([]Depth, len(x.Cuts))
 	}
 	for i := range x.Sites {
 		s := &x.Sites[i]

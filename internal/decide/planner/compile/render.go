@@ -127,7 +127,10 @@ func renderCaps(cutEnd protocol.Minute, restarted bool, t *constraint.Timeline, 
 		switch {
 		case resumes && from >= cutEnd && !restarted:
 			caps, restarted = caps.Then(from, 0), true
-			from += max(0, min(stagger, t.Boundary(k+1, phase)-from-shortest))
+			// Light air takes short turns, and its restarts go on for hours. Each takes over a neighbour's turn, and put off would leave half of that unused.
+			if from < cutEnd+constraint.FineStep || !u.LightAir {
+				from += max(0, min(stagger, t.Boundary(k+1, phase)-from-shortest))
+			}
 		case limit == protocol.Free && from > cutEnd && slices.ContainsFunc(u.Ideal.Caps[k:], func(later float32) bool { return later != allocate.Free }):
 			// It is let go for a while, in place of a neighbour that runs until then.
 		case limit == protocol.Free && len(caps) > 0 && from != cutEnd:

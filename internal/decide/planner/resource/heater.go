@@ -40,10 +40,11 @@ func Heater(nameplate *grid.Device, floorBelow protocol.CentiC, model *forecast.
 		Surge: measure.KW(nameplate.Strips), SurgeFrom: stripsLack - model.Sag,
 		MinRun: float32(nameplate.MinRun) / float32(protocol.Hour), MinRest: float32(nameplate.MinRest) / float32(protocol.Hour),
 		Mass: model.Capacity(after) / 1000, Leak: model.Leak(), Band: measure.Degrees(model.Deadband) / 2,
-		Felt: true, Stopped: model.Stopped, Lottery: 1, Error: model.NormalError, Drain: times.Series(),
+		Felt: true, Stopped: model.Stopped, Lottery: 1, Blind: model.Blind, Error: model.NormalError, Drain: times.Series(),
 	}
 	s.Unbounded, s.Least, s.Grain = s.Full, s.Turn, s.Turn
 	s.walls = walls{air: s.Mass * (1 - model.Walls.Share), exchange: model.Walls.Exchange, wallRate: model.Walls.WallRate}
+	s.LightAir = s.exchange > 0
 	s.Boost = measure.Clamp(highestPeak-max(s.Band, model.Crest), 0, preheat)
 	if least := measure.KW(model.Least(after)); least > 0 && least < s.Turn {
 		s.Least, s.Grain, s.Band = least, (s.Turn-least)/(modulatingParts-1), 0

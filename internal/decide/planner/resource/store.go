@@ -36,6 +36,8 @@ type Store struct {
 	// Mass is the kWh in one level, and Leak the share of a lack that is forgiven each hour.
 	Mass, Leak float32
 	walls
+	// LightAir means that the part which is sensed fills and drains much faster than the rest.
+	LightAir bool
 	// Band is half the swing of its own control, and Boost how much fuller a plan may make it ahead of a cut.
 	Band, Boost float32
 	// Deepest is the lack that no plan aims beyond. At Floor it runs whatever its cap.
@@ -50,6 +52,8 @@ type Store struct {
 	Reserve    protocol.WattHours
 	// Stopped means that it would use no turn. It is let go, so that it has power as soon as it can use any.
 	Stopped bool
+	// Blind means that its lack can only be reckoned.
+	Blind bool
 	// Unfit says why it must take no part, if it must not.
 	Unfit Unfitness
 

@@ -14,10 +14,8 @@ import (
 // knownFailures lists the guards that a scenario is known to fail, each with the worst that it may do, as badness measures that.
 // docs/performance.md gives the reasons.
 var knownFailures = map[string]map[string]float64{
-	"all-strips":     {"feeder_rebound": 105},
 	"derated":        {"over_limit": 135},
 	"half-delivered": {"armed_by_start": 55, "delivered": 45, "reported": 0.33},
-	"low-watts":      {"recovery": 390},
 	"untidy":         {"recovery": 420},
 }
 
@@ -108,7 +106,7 @@ func TestKnownFailuresAreTheDocumentedOnes(t *testing.T) {
 	}
 }
 
-// The whole scenario lies on the guard's edge, and passes on its own seed. A smaller feeder has less room to spare.
+// The whole scenario passes. A smaller feeder has less room to spare.
 func TestPreheatedRoomsAreKnownToRecoverLate(t *testing.T) {
 	t.Parallel()
 	_, result := simulate(t, load(t, "preheated-rooms", scenario.Options{Scale: 0.3}), ledger)

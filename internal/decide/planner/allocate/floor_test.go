@@ -1,0 +1,37 @@
+package allocate
+
+import (
+	"testing"
+
+	"northmere.example/rebound/internal/decide/planner/constraint"
+	"northmere.example/rebound/internal/decide/planner/resource"
+)
+
+func TestOnlyAHomeNearItsFloorComesBeforeTheCeiling(t *testing.T) {
+	var x Section
+	x.Steps = []constraint.Step{{Hours: 0.25}}
+	for name, c := range map[string]struct {
+		deepest, floor, lack float32
+		mustRun              bool
+	}{
+		"past where strips would start": {1.5, 2.5, 1.8, false},
+		"with strips, near its floor":   {1.5, 2.5, 2.1, true},
+		"with none, near its floor":     {1.95, 2.5, 2.1, true},
+		"with a floor that is far down": {1.95, 4, 3.1, true},
+	} {
+		u := Unit{Store: resource.Store{Felt: true, Full: 3, Mass: 2, Deepest: c.deepest, Floor: c.floor, Drain: []float32{0}}}
+		u.held, u.Lack = true, c.lack
+		if claim, _, _ := x.claim(&Site{meanMass: 2}, &u, 0, 3); (claim == mustRun) != c.mustRun || !x.needsRescue(&u, 0) {
+			t.Errorf("a home %s claims %g", name, claim)
+		}
+	}
+}
+
+func TestAHomeWhoseSensorHasFailedLeavesOnceItHasCaughtUp(t *testing.T) {
+	u := Unit{Store: resource.Store{Felt: true, Blind: true}}
+	for lack, leaves := range map[float32]bool{0: true, 1: false} {
+		if u.Lack = lack; u.done(0, true, true) != leaves {
+			t.Errorf("in a cut, with a lack of %g, it leaves: %v", lack, !leaves)
+		}
+	}
+}
