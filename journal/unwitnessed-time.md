@@ -9,7 +9,7 @@ After all servers restart with the links down, clocks that are an hour ahead loo
 | Book nothing, judge by the earliest possible time, and date a cancel again if the clocks were ahead (chosen) | [The rules](../docs/time.md#until-devices-speak) |
 
 Waiting costs little, since no plan could be delivered anyway. It is also what makes the second date true: homes follow the cut until the time is found, so that is when it ends.
-A release is not dated again. Its plan names no minutes, and an early date errs towards charging the ledger.
+A release is judged and charged at the earliest possible time, and settled from the clocks' time, which is corrected in the same way.
 
 The first version let any device with no clock end the wait, as before. The simulation failed one seed in 30 on that, so it now takes three, and the second date no longer depends on the wait.
-Three such devices can still let withdrawals be booked on a wrong clock. Closing that needs plans that keep the minutes which only the clocks have ended.
+Three such devices can still let withdrawals be booked on a wrong clock. So plans keep the minutes which only the clocks have ended. Holding plans back from silent devices would not do: those that were told the wrong time are freed together too, once it is put back.

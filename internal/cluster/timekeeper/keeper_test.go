@@ -445,3 +445,19 @@ func TestALoneDeviceEndsWarinessOnlyIfItHasAClockOfItsOwn(t *testing.T) {
 		}
 	}
 }
+
+// A fleet with no clocks must go on. Plans keep the unproven minutes, so those must stay unproven.
+func TestDevicesWithNoClockProveNoTimeThoughTheyRepeatIt(t *testing.T) {
+	r := newRoom(t, 1, true)
+	r.setAll(time.Hour)
+	r.restart()
+	r.run(time.Minute)
+	for who := range uint32(3) {
+		r.keepers[0].HearDevice(who, 0)
+	}
+	r.run(40 * time.Second)
+	r.devices = new(time.Hour)
+	if r.run(10 * time.Minute); r.keepers[0].Wary() || r.keepers[0].Unproven() < protocol.Hour {
+		t.Errorf("%v is unproven; the server is wary: %v", r.keepers[0].Unproven().Duration(), r.keepers[0].Wary())
+	}
+}

@@ -11,19 +11,6 @@ import (
 
 // These tests show faults that are open, and fail once those are fixed. Each has a file in journal/bugs.
 
-func TestThreeDevicesWithNoClockStillVouchForAWrongTime(t *testing.T) {
-	r := newRoom(t, 1, true)
-	r.setAll(time.Hour)
-	r.restart()
-	r.run(time.Minute)
-	for who := range uint32(3) {
-		r.keepers[0].HearDevice(who, 0)
-	}
-	if r.run(40 * time.Second); r.keepers[0].Wary() {
-		t.Error("it stays wary, so the fault is fixed")
-	}
-}
-
 func TestASimulationsFirstHourStillProvesAnyRestart(t *testing.T) {
 	calendar := clock.Clock{Origin: evening, Start: protocol.InstantOf(evening), Speed: 60}
 	k := timekeeper.New(timekeeper.Machine{

@@ -3,11 +3,12 @@ package owner
 import (
 	"time"
 
+	"northmere.example/rebound/internal/state/shard"
 	"northmere.example/rebound/protocol"
 )
 
 // One rule covers every time that may be wrong. While timeInDoubt, an owner books nothing, since a plan names absolute
-// minutes and leaves out those that are taken to be over. All else is dated and judged by commandTime, which errs early.
+// minutes and leaves out those that are taken to be over. All else is judged by commandTime, which errs early.
 
 // TrustClock says whether this server is sure of the time. While it
 // is not, the owner books nothing and tells no device the time, but still
@@ -44,3 +45,11 @@ func (o *Owner) commandTime() protocol.Instant {
 
 // SetTimeZone says when the homes' clocks change.
 func (o *Owner) SetTimeZone(zone *time.Location) { o.models.SetTimeZone(zone) }
+
+// redateReleases corrects the dates that clocks which were ahead gave to releases, once the time is known.
+func (o *Owner) redateReleases() {
+	checked := o.releasesDated
+	if o.releasesDated = !o.timeInDoubt(); o.releasesDated && !checked && o.state.ReleasesMisdated(o.now.Minute()) {
+		o.propose(&shard.RedateReleases{}, func(result *shard.Result) { o.releasesDated = o.releasesDated && result.Err == nil })
+	}
+}

@@ -117,3 +117,89 @@ func TestAFirstCallOnAnUnwitnessedTimeIsBookedInEverySection(t *testing.T) {
 		t.Errorf("got %v", reply.Err)
 	}
 }
+
+// Devices with no clock have vouched for the time, and the others, whose clocks are right, only listen.
+func TestPlansOnAnUnprovenTimeKeepTheMinutesThatOnlyTheClocksHaveEnded(t *testing.T) {
+	for name, ahead := range map[string]protocol.Millis{"in the cut": 30 * protocol.OneMinute, "in recovery": 75 * protocol.OneMinute, "after the plans": 12 * protocol.Hour} {
+		t.Run(name, func(t *testing.T) {
+			r := newRig(t, 1, 20)
+			order := r.call(1)
+			r.run(20)
+			truth, before := r.now, map[*home]protocol.Plan{}
+			r.each(func(h *home) {
+				if h.deaf = true; h.heater.Plan() != nil {
+					before[h] = *h.heater.Plan()
+				}
+			})
+			r.restartAhead(ahead)
+			r.owner.SetWary(false)
+			for _, h := range r.homes {
+				r.owner.Report(r.now, r.slot(h), &protocol.Report{Held: r.state.Account(r.slot(h)).Held, Indoor: 2000, Setpoint: 2100})
+			}
+			if r.minute(0) < order.End {
+				r.endCut(order)
+			} else {
+				r.call(2)
+			}
+			replaced := 0
+			for h, old := range before {
+				plan := r.state.Account(r.slot(h)).Newest()
+				if plan.Version != old.Version {
+					replaced++
+				}
+				if m, differ := plan.Caps.FirstDifference(old.Caps, truth.Minute()); differ && m < r.minute(0) || plan.FloorBelow == 0 {
+					t.Errorf("%s held %v, and is sent %v", h.id, &old, plan)
+				}
+			}
+			if replaced == 0 {
+				t.Error("no plan was replaced")
+			}
+		})
+	}
+}
+
+func TestACancelOnARightTimeThatIsUnprovenIsCarriedOutAsOnAProvenOne(t *testing.T) {
+	var drawn [2]float64
+	for i, unproven := range []protocol.Millis{0, 3 * protocol.Hour} {
+		r := newRig(t, 1, 20)
+		r.owner.SetUnproven(unproven)
+		order := r.call(1)
+		r.run(50)
+		medical := r.held()
+		r.flagMedical(medical)
+		r.endCut(order)
+		r.run(2)
+		r.requireUncapped(medical)
+		r.run(60)
+		if got := r.outstanding(schema.OutstandingQuery{}); got.Silent+got.Reachable != 0 {
+			t.Errorf("got %+v", got)
+		}
+		r.each(func(h *home) { drawn[i] += h.drawn })
+	}
+	if drawn[0] != drawn[1] {
+		t.Errorf("the homes drew %g, and on a proven time %g", drawn[1], drawn[0])
+	}
+}
+
+func TestAReleaseOnAnUnwitnessedTimeIsSettledFromWhenItWasMade(t *testing.T) {
+	for _, ahead := range []protocol.Millis{0, 12 * protocol.Hour} {
+		r := newRig(t, 1, 20)
+		r.call(1)
+		r.run(20)
+		h := r.held()
+		r.now = r.now.Add(15 * protocol.OneMinute) // the outage
+		made := r.minute(0)
+		correct := r.restartAhead(ahead)
+		r.owner.SetUnproven(ahead + protocol.Hour)
+		r.change(&shard.FreeHome{Home: h.id, Force: true})
+		correct()
+		r.settle()
+		if entries := r.entries(1, h.id, schema.EntryAction); len(entries) != 1 || ahead == 0 && !entries[0].At.Equal(r.now.Time()) {
+			t.Errorf("at %v it is recorded as %+v", r.now.Time(), entries)
+		}
+		episodes := r.state.Devices[r.slot(h)].Episodes
+		if len(episodes) != 1 || episodes[0].From != made || episodes[0].By != made || episodes[0].Until <= made {
+			t.Errorf("%v ahead: it was released in minute %d, and has %+v", ahead.Duration(), made, episodes)
+		}
+	}
+}

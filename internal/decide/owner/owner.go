@@ -42,6 +42,8 @@ type Owner struct {
 	unwitnessed bool
 	// unlogged is how far the time was beyond the log's when this owner took over.
 	unlogged protocol.Millis
+	// releasesDated means that releases' dates have been checked since the time was last in doubt.
+	releasesDated bool
 	// witnesses is how many more of this minute's reports bear a doubted clock out than contradict it.
 	witnesses int
 

@@ -102,6 +102,7 @@ func (s *section) issue(book *shard.Book, transformer int32, grants []ledger.Gra
 			account.Abort()
 		}
 		compile.DropIdleBoost(g.Plan, account.Nameplate.Rated, o.now.Minute())
+		o.keepUnprovenMinutes(account, g.Plan)
 		o.keepAboveLowestFloor(account.Slot, g.Plan)
 		g.Plan.Version = max(o.state.NextVersion(&account), o.contacts[account.Slot].highest+1)
 		g.Plan.AdoptBy = min(g.Plan.AdoptBy, account.AdoptBy(g.Plan, o.now.Minute()))

@@ -43,11 +43,11 @@ func (s *section) order(order *shard.Order) (planned planner.Order, homes int) {
 			}
 		}
 	}
-	planned.Ask = askOf(0, order.AskPerHome, homes)
+	planned.Ask = s.askedOf(order, order.AskPerHome, homes)
 	if e := o.state.Event(order.Event); e != nil && e.Stage == shard.Admitted {
 		// A raised ask was only a way to find promises. From then on each section aims at its own, or at the operator's ask.
 		promised, _ := e.Promised(s.index).Peak()
-		lacking := max(0, commitment.Watts(askOf(0, order.Asked(), homes))-promised)
+		lacking := max(0, commitment.Watts(s.askedOf(order, order.Asked(), homes))-promised)
 		planned.Ask = min(planned.Ask, narrow(promised+lacking*commitment.Watts(100-order.SparedPct)/100))
 	}
 	if c := s.commitment(order.Event); c != nil {

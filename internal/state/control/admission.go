@@ -182,6 +182,7 @@ func (d *Decide) apply(s *State, c *Command) (Outcome, error) {
 		if *offer = d.Offer; e.order.Shed == "" {
 			offer.Firm = min(offer.Firm, e.round().Asked())
 			e.spare(offer)
+			e.total(offer.Firm)
 		}
 	}
 	s.settleConfirmation(e)

@@ -51,6 +51,8 @@ type revision struct {
 	unproven protocol.Millis `wire:"560"`
 	// joined is what sections promised, for any minutes, after it was answered and before the next.
 	joined commitment.Profile `wire:"561"`
+	// late marks a cancel that proved to have come after the cut was over.
+	late bool `wire:"570"`
 }
 
 func (s *State) event(id protocol.EventID) *event {
@@ -74,7 +76,7 @@ func (e *event) latest() *revision { return &e.revisions[len(e.revisions)-1] }
 // cancelled is true too of an event that an operator has shortened to nothing.
 func (e *event) cancelled() bool {
 	r := e.latest()
-	return r.cancel || r.end <= e.order.Start && !r.suspends
+	return r.cancel && !r.late || r.end <= e.order.Start && !r.suspends
 }
 
 // lastEnd returns the latest end of the cut that any revision had.

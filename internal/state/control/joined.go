@@ -34,6 +34,14 @@ func (j *Join) apply(s *State, c *Command) (Outcome, error) {
 	return Outcome{}, nil
 }
 
+// total tells the shards how much of the ask is left for homes that are enrolled later.
+func (e *event) total(promised commitment.Watts) {
+	asked := e.round().Asked()
+	if e.order.Totalled, e.order.Lacking = true, asked-promised; 100*e.order.Lacking <= WholePct*asked {
+		e.order.Lacking = 0
+	}
+}
+
 // Untold returns what sections have promised beyond what the event lists, as far as it can be admitted. It is empty if that is no news.
 func (t *Task) Untold(committed commitment.Profile) commitment.Profile {
 	untold := committed.Over(committed.Over(t.Most)).Over(t.Promised)

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"northmere.example/rebound/internal/model/commitment"
+	"northmere.example/rebound/internal/model/grid"
 	"northmere.example/rebound/internal/state/control"
 	"northmere.example/rebound/schema"
 )
@@ -73,14 +74,57 @@ func TestAnOrdinaryEventKeepsThePromisesThatItWasAnsweredWith(t *testing.T) {
 	}
 }
 
-// This shows a fault that is open, and fails once it is fixed. See journal/bugs/new_feeder_adds_to_whole_ask.md.
-func TestANewFeederStillPromisesBeyondAnAskThatIsWhole(t *testing.T) {
-	c := loaded(t)
-	c.call(smallCall("first"))
-	c.do(&control.Import{Rows: town(4, 1).Rows()})
-	if c.pass(3); c.committed() <= admittedAtEnd(c.event(1)) {
-		t.Errorf("sections have promised %g kW, and it lists %+v, so the fault is fixed", c.committed(), c.event(1).Promises)
+func TestHomesThatAreEnrolledLaterAddNothingToAnAskThatIsWhole(t *testing.T) {
+	for name, larger := range map[string]grid.Fleet{"a feeder": town(4, 1), "transformers": town(3, 4)} {
+		t.Run(name, func(t *testing.T) {
+			c, before := loaded(t), loaded(t)
+			call := smallCall("first")
+			call.AskKWPerHome, call.AskKW = 0, 9
+			before.do(&control.Import{Rows: larger.Rows()})
+			before.call(call)
+			c.call(call)
+			c.do(&control.Import{Rows: larger.Rows()})
+			c.pass(19) // first plans are generous, and are trimmed before the cut starts
+			if before.pass(19); c.committed() != call.AskKW || c.withheld() > before.withheld()*5/4 {
+				t.Errorf("sections promise %g kW and withhold %d minutes of heat, or %d if the homes come before the call", c.committed(), c.withheld(), before.withheld())
+			}
+			c.do(&control.Revise{Event: 1, ByMin: 20})
+			if c.pass(1); c.committed() != call.AskKW {
+				t.Errorf("sections promise %g kW for an extension", c.committed())
+			}
+		})
 	}
+}
+
+func TestANewFeederPromisesNoMoreThanTheAskLacks(t *testing.T) {
+	c := loaded(t)
+	call := smallCall("first")
+	call.AskKWPerHome = 10
+	most := c.call(call).AdmittedKW
+	c = loaded(t)
+	call.AskKWPerHome, call.AskKW = 0, 1.15*most
+	called := c.call(call)
+	c.do(&control.Import{Rows: town(4, 1).Rows()})
+	if c.pass(3); c.committed() <= called.AdmittedKW || c.committed() > called.AskedKW+0.01 {
+		t.Errorf("%g of %g kW were admitted, and sections have promised %g", called.AdmittedKW, called.AskedKW, c.committed())
+	}
+}
+
+// withheld counts the minutes of event 1's cut in which devices' plans give them no heat.
+func (c *cluster) withheld() (minutes int) {
+	for _, s := range c.shards {
+		e := s.state.Event(1)
+		for _, t := range s.state.Transformers {
+			for _, a := range t.Ledger.Accounts {
+				for m := e.Start; m < e.End && a.Newest() != nil; m++ {
+					if a.Newest().Caps.At(m) == 0 {
+						minutes++
+					}
+				}
+			}
+		}
+	}
+	return minutes
 }
 
 // committed returns the kW that sections have promised for the last minute of event 1.

@@ -23,6 +23,11 @@ type Redate struct {
 
 func (r *Redate) apply(s *State, c *Command) (Outcome, error) {
 	e := s.event(r.Event)
+	if e != nil && e.cancelledLate(c.At) {
+		e.latest().late = true
+		detail := fmt.Sprintf("the cut was over before the cancel by %s, so there was nothing to cancel", e.latest().by)
+		s.note(&Command{At: c.At, By: dispatcher}, action{verb: schema.VerbReassess, event: r.Event, detail: detail})
+	}
 	if e == nil || !e.misdated(c.At) {
 		return Outcome{}, nil
 	}
@@ -60,10 +65,16 @@ func (e *event) misdated(now protocol.Instant) bool {
 	return end < e.latest().end
 }
 
-// Misdated lists the events whose cuts would end sooner if they were dated again at the given time.
+// cancelledLate reports whether a cancel was taken only because the cut might not be over, and the cut has run its whole length.
+func (e *event) cancelledLate(now protocol.Instant) bool {
+	r, n := e.latest(), len(e.revisions)
+	return r.cancel && !r.late && r.unproven > 0 && r.end > e.order.Start && r.end == e.revisions[n-2].end && min(r.at, now).Minute() >= r.end
+}
+
+// Misdated lists the events whose cuts would end sooner, or would not be cancelled, if they were dated again at the given time.
 func (s *State) Misdated(now protocol.Instant) (ids []protocol.EventID) {
 	for _, e := range s.events {
-		if e.misdated(now) {
+		if e.misdated(now) || e.cancelledLate(now) {
 			ids = append(ids, e.order.Event)
 		}
 	}

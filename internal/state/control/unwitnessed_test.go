@@ -63,3 +63,20 @@ func TestAnExtensionOfACutThatMayBeOverCanBeTriedAgain(t *testing.T) {
 		t.Errorf("got %v", err)
 	}
 }
+
+func TestACutThatEndedDuringAnOutageIsNotLeftCancelled(t *testing.T) {
+	c := loaded(t)
+	called := c.call(smallCall("first"))
+	c.now = protocol.InstantOf(called.End).Add(10 * protocol.OneMinute)
+	if err := c.reviseUnwitnessed(0, schema.ChangeRequest{Cancel: true}); err != nil {
+		t.Fatal(err)
+	}
+	if c.settle(); c.event(1).Cancelled || c.event(1).End != called.End {
+		t.Errorf("got %+v", c.event(1))
+	}
+	// Those that spoke for the time had no clock, and it proves to have been ahead after all.
+	c.now = c.now.Add(-30 * protocol.OneMinute)
+	if c.must(&control.Command{Change: &control.Redate{Event: 1}}); !c.event(1).Cancelled || c.event(1).End != c.now.Minute().Start().Time() {
+		t.Errorf("got %+v", c.event(1))
+	}
+}

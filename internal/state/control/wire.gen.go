@@ -4854,6 +4854,9 @@ func (m *revision) WriteWire(w *wire.Writer) {
 			w.Break()
 		}
 	}
+	if m.late {
+		w.Bool(570, bool(m.late))
+	}
 }
 
 // ReadWire is for package wire.
@@ -4885,6 +4888,8 @@ func (m *revision) ReadWire(r *wire.Reader) {
 			end := r.Enter()
 			next.ReadWire(r)
 			r.Leave(end)
+		case 570:
+			wire.ReadBool(r, &m.late)
 		default:
 			r.Skip()
 		}
@@ -4903,6 +4908,7 @@ func (m *revision) ClearWire() {
 	wire.Zero(&m.suspends)
 	wire.Zero(&m.unproven)
 	wire.Zero(&m.joined)
+	wire.Zero(&m.late)
 }
 
 // WriteWire is for package wire.

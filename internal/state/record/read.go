@@ -88,6 +88,9 @@ func (s *Selection) matches(events []protocol.EventID) bool {
 
 func (e *Entry) public(entry schema.Entry) schema.Entry {
 	entry.Home, entry.Device, entry.Events = e.Home, e.Device, e.Events
+	if e.At != 0 {
+		entry.At = e.At.Time()
+	}
 	switch e.Kind {
 	case Issued:
 		entry.Kind, entry.Plan, entry.Version = schema.EntryPlan, e.Plan, e.Plan.Version

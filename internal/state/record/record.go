@@ -93,6 +93,8 @@ type Entry struct {
 	Version protocol.Version   `wire:"6"`
 	Note    protocol.Note      `wire:"7"`
 	Action  *Action            `wire:"8"`
+	// At, unless zero, dates it in place of its block's time, which was only the earliest possible.
+	At protocol.Instant `wire:"570"`
 }
 
 // Action says who did something, and why.

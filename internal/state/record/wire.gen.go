@@ -236,6 +236,9 @@ func (m *Entry) WriteWire(w *wire.Writer) {
 		m.Action.WriteWire(w)
 		w.End(at)
 	}
+	if m.At != 0 {
+		w.Int(570, int64(m.At))
+	}
 }
 
 // ReadWire is for package wire.
@@ -266,6 +269,8 @@ func (m *Entry) ReadWire(r *wire.Reader) {
 			end := r.Enter()
 			m.Action.ReadWire(r)
 			r.Leave(end)
+		case 570:
+			wire.ReadInt(r, &m.At)
 		default:
 			r.Skip()
 		}
@@ -282,6 +287,7 @@ func (m *Entry) ClearWire() {
 	wire.Zero(&m.Version)
 	(*public.Note)(&m.Note).ClearWire()
 	wire.Zero(&m.Action)
+	wire.Zero(&m.At)
 }
 
 // WriteWire is for package wire.

@@ -34,6 +34,9 @@ type Order struct {
 	SparedPct int32 `wire:"121"`
 	// Generation is the one in which it was called. A plan of an earlier one that names its id served another event.
 	Generation uint32 `wire:"160"`
+	// Totalled means that the shards' offers have been added up, and Lacking is how much of the operator's ask they left.
+	Totalled bool             `wire:"570"`
+	Lacking  commitment.Watts `wire:"571"`
 }
 
 // Cut returns the minutes of the cut.
@@ -110,6 +113,8 @@ type Event struct {
 	Tally Tally `wire:"201"`
 	// UndatedEnd, unless zero, is the End that an Overrule has taken back. It lasts until a DateDoubt says how much of the cut had passed.
 	UndatedEnd protocol.Minute `wire:"550"`
+	// HomesAtCall is how many of State.Homes there were when the shard heard of it.
+	HomesAtCall int `wire:"570"`
 }
 
 // measuring reports whether a section can still begin to measure the event.
@@ -143,7 +148,7 @@ func (s *State) ReservedFor(section int32) protocol.EventID {
 func (a *applier) event(order *Order) *Event {
 	i, ok := a.searchEvents(order.Event)
 	if !ok {
-		a.Events = slices.Insert(a.Events, i, &Event{Order: *order})
+		a.Events = slices.Insert(a.Events, i, &Event{Order: *order, HomesAtCall: len(a.Homes)})
 		widen(&a.FirstDay, &a.LastDay, a.at)
 		widen(&a.Events[i].FirstDay, &a.Events[i].LastDay, a.at)
 	}

@@ -51,6 +51,7 @@ func WireMessages() []wire.Message {
 		new(Promise),
 		new(Recall),
 		new(Receipt),
+		new(RedateReleases),
 		new(Rejection),
 		new(Remind),
 		new(Reports),
@@ -161,6 +162,10 @@ func WriteWireChange(w *wire.Writer, v Change) {
 		at := w.Begin(360)
 		v.WriteWire(w)
 		w.End(at)
+	case *RedateReleases:
+		at := w.Begin(570)
+		v.WriteWire(w)
+		w.End(at)
 	case nil:
 	default:
 		panic("a Change has no kind")
@@ -249,6 +254,10 @@ func ReadWireChange(r *wire.Reader, v *Change) {
 			r.Member(m)
 		case 360:
 			m := new(Remind)
+			*v = m
+			r.Member(m)
+		case 570:
+			m := new(RedateReleases)
 			*v = m
 			r.Member(m)
 		default:
@@ -1024,6 +1033,9 @@ func (m *Event) WriteWire(w *wire.Writer) {
 	if m.UndatedEnd != 0 {
 		w.Int(550, int64(m.UndatedEnd))
 	}
+	if m.HomesAtCall != 0 {
+		w.Int(570, int64(m.HomesAtCall))
+	}
 }
 
 // ReadWire is for package wire.
@@ -1083,6 +1095,8 @@ func (m *Event) ReadWire(r *wire.Reader) {
 			r.Leave(end)
 		case 550:
 			wire.ReadInt(r, &m.UndatedEnd)
+		case 570:
+			wire.ReadInt(r, &m.HomesAtCall)
 		default:
 			r.Skip()
 		}
@@ -1105,6 +1119,7 @@ func (m *Event) ClearWire() {
 	wire.Zero(&m.Hosts)
 	m.Tally.ClearWire()
 	wire.Zero(&m.UndatedEnd)
+	wire.Zero(&m.HomesAtCall)
 }
 
 // WriteWire is for package wire.
@@ -1430,6 +1445,9 @@ func (m *FreeHome) WriteWire(w *wire.Writer) {
 	if m.LostTurns != 0 {
 		w.Int(142, int64(m.LostTurns))
 	}
+	if m.ByClocks != 0 {
+		w.Int(570, int64(m.ByClocks))
+	}
 }
 
 // ReadWire is for package wire.
@@ -1456,6 +1474,8 @@ func (m *FreeHome) ReadWire(r *wire.Reader) {
 			wire.ReadString(r, next)
 		case 142:
 			wire.ReadInt(r, &m.LostTurns)
+		case 570:
+			wire.ReadInt(r, &m.ByClocks)
 		default:
 			r.Skip()
 		}
@@ -1471,6 +1491,7 @@ func (m *FreeHome) ClearWire() {
 	m.Forecast.ClearWire()
 	wire.Zero(&m.Lost)
 	wire.Zero(&m.LostTurns)
+	wire.Zero(&m.ByClocks)
 }
 
 // WriteWire is for package wire.
@@ -2118,6 +2139,12 @@ func (m *Order) WriteWire(w *wire.Writer) {
 	if m.Generation != 0 {
 		w.Uint(160, uint64(m.Generation))
 	}
+	if m.Totalled {
+		w.Bool(570, bool(m.Totalled))
+	}
+	if m.Lacking != 0 {
+		w.Int(571, int64(m.Lacking))
+	}
 }
 
 // ReadWire is for package wire.
@@ -2151,6 +2178,10 @@ func (m *Order) ReadWire(r *wire.Reader) {
 			wire.ReadInt(r, &m.SparedPct)
 		case 160:
 			wire.ReadUint(r, &m.Generation)
+		case 570:
+			wire.ReadBool(r, &m.Totalled)
+		case 571:
+			wire.ReadInt(r, &m.Lacking)
 		default:
 			r.Skip()
 		}
@@ -2172,6 +2203,8 @@ func (m *Order) ClearWire() {
 	wire.Zero(&m.OwnAsk)
 	wire.Zero(&m.SparedPct)
 	wire.Zero(&m.Generation)
+	wire.Zero(&m.Totalled)
+	wire.Zero(&m.Lacking)
 }
 
 // WriteWire is for package wire.
@@ -2724,6 +2757,24 @@ func (m *Receipt) ClearWire() {
 	wire.Zero(&m.Departures)
 	wire.Zero(&m.Rejections)
 	wire.Zero(&m.Passwords)
+}
+
+// WriteWire is for package wire.
+func (m *RedateReleases) WriteWire(w *wire.Writer) {
+}
+
+// ReadWire is for package wire.
+func (m *RedateReleases) ReadWire(r *wire.Reader) {
+	for r.More() {
+		switch r.Field() {
+		default:
+			r.Skip()
+		}
+	}
+}
+
+// ClearWire is for package wire.
+func (m *RedateReleases) ClearWire() {
 }
 
 // WriteWire is for package wire.
