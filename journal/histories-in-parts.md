@@ -17,3 +17,23 @@ The cost is about 300 bytes a device in each save, for a week of history: 15.6 K
 
 An hour that was measured live is better than part of a file, so it gives way only to a history of every device.
 What 83ba994 imported has no figures for single devices. Its sums are shared out by the heat that each heater has used, in the shape of the next file that has it.
+
+## Houses and habits
+
+The same rule then had to reach the devices: after any run of imports, each should know what the latest figure for each hour would teach.
+
+| Option | Result |
+|---|---|
+| Learn afresh from any file of 48 hours that differs | Built first. Habits were never corrected, and two mild days could replace a cold week |
+| Keep the history's evidence apart from the reports', and swap it | Lessons that were taken under a wrong history are wrong too, since the zone blames the weather. Not built |
+| **Keep each hour's indoor temperature too, and join each file to what is kept** | Chosen. Habits and free heat are learned again whenever a figure changes, and a house when that matters |
+
+A seeded test sends wrong files, and then the right figures in random pieces. It failed 115 of 120 seeds before. Four guesses were wrong:
+
+- That pieces add up. Six hours of a setback show a house that needs no heat, so a piece now brings its share of what all the hours show.
+- That true figures cannot mislead. With the wrong sign, only the hours in which a heater was off are kept.
+- That the latest figure for an hour is always wanted. Wrong times leave a few hours at one end that no correction covers. They are dropped if a file has the same figures under other times.
+- That the kept hours would show past cuts again. One transformer has too few heaters, so it remembers those that its feeder showed.
+
+A save of 20 homes with a week of history grows from 15.9 KB to 20.3, and learning that week takes 2.5 ms instead of 1.7.
+Figures stay with the transformer, so a home that moves is corrected only from the files that follow.

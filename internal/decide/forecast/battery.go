@@ -50,7 +50,7 @@ func (d *device) wish(m protocol.Minute, homeLoad float32) float32 {
 		return 0
 	}
 	level, known := d.habit.at(d.wall(m))
-	power, little := level*powerStep*d.plant.rated, leastUse*d.plant.rated
+	power, little := min(max(level*powerStep*d.habitScale(), -d.plant.rated), d.plant.rated), leastUse*d.plant.rated
 	if !known {
 		power = min(d.lately.value, 0)
 	}
@@ -184,7 +184,7 @@ func (d *device) learnWish(now protocol.Minute) {
 		d.habit, d.lately = new(week), mean{value: power, count: 1}
 	}
 	if d.habit != nil && now%slotMinutes == 0 {
-		d.habit.set(d.wall(now-1), d.lately.value/(powerStep*d.plant.rated))
+		d.seeHabit(d.wall(now-1), d.useLevel(d.lately.value))
 	}
 	if load := min(d.share()*d.houseLoad(), d.plant.rated); load > little && float32(d.stored-d.reserve) > d.margin() {
 		miss := float32(d.Power) + load
@@ -233,15 +233,21 @@ func (d *device) watchHousehold(now protocol.Instant, s *section) {
 
 // learnUse takes a battery's habit from its history, if it supplied its home in ordinary hours.
 func (d *device) learnUse(p *past, power series) {
-	var habit week
+	had := d.habit != nil
+	if !had {
+		d.habit = new(week)
+	}
+	for hour := range power.hours {
+		d.unteachHabit(d.wall(p.minute(hour)))
+	}
 	var used bool
 	for hour := range power.hours {
 		if !p.disturbed[hour] {
-			habit.setHour(d.wall(p.minute(hour)), power.value[hour]/(powerStep*d.plant.rated))
+			d.teachHabit(d.wall(p.minute(hour)), d.useLevel(power.value[hour]))
 			used = used || power.value[hour] < -leastUse*d.plant.rated
 		}
 	}
-	if used && d.habit == nil {
-		d.habit = new(habit)
+	if least, _ := d.habit.extremes(); !used && (least*powerStep*d.habitScale() >= -leastUse*d.plant.rated && !d.use.follows || !had) {
+		d.dropHabit()
 	}
 }

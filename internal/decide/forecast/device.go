@@ -96,7 +96,10 @@ type deviceMemory struct {
 	drift     float32          `wire:"7"`
 	disturbed protocol.Instant `wire:"9"` // when it was last known to be under a plan
 	// habit is a heater's setpoint or a battery's power through the week. It is nil if that has never varied.
-	habit       *week              `wire:"10"`
+	habit *week `wire:"10"`
+	// taughtSlots marks the half hours of it that came from histories, and habitRated is the rating that a battery's is in terms of, or zero.
+	taughtSlots *slotSet           `wire:"541"`
+	habitRated  float32            `wire:"542"`
 	walls       walls              `wire:"11"`
 	inertia     inertia            `wire:"12"`
 	watchedAt   protocol.Instant   `wire:"13"` // when overrides were last counted

@@ -34,6 +34,9 @@ type past struct {
 	power, indoor []series
 	// disturbed marks the hours of events and power cuts, and of recovery from them.
 	disturbed []bool
+	// latest adds what is kept of its devices' earlier histories, and revised marks the hours in which it differs from them.
+	latest  *past
+	revised []bool
 }
 
 func (p *past) minute(hour int) protocol.Minute { return p.start + protocol.Minute(60*hour) }
@@ -59,17 +62,24 @@ func (m *Models) LearnHistory(now protocol.Instant, histories []grid.History, ev
 		if crowds[t.zone] == nil {
 			crowds[t.zone] = crowd{}
 		}
-		p.readDevices(m.devices, crowds[t.zone])
+		p.readDevices(m.devices)
+		p.joinEarlier(m.devices)
+		for i, slot := range t.slots {
+			if d := &m.devices[slot]; d.plant.heats() {
+				crowds[t.zone].add(p.latest, d, p.latest.power[i], p.latest.indoor[i])
+			}
+		}
 		pasts = append(pasts, p)
 	}
-	cuts := map[*zone][]Span{}
+	cuts := map[*zone][]pastCut{}
 	for _, p := range pasts {
 		z, s := p.transformer.zone, p.transformer.section
 		if _, found := cuts[z]; !found {
-			cuts[z] = crowds[z].cuts(s.feeder)
+			cuts[z] = crowds[z].cuts()
 		}
-		p.markDisturbed(events)
-		p.markDisturbed(cuts[z])
+		spans := append(p.recallCuts(crowds[z], cuts[z]), events...)
+		p.markDisturbed(spans)
+		p.latest.markDisturbed(spans)
 		p.teach(m.devices, now.Minute(), &unused)
 		s.prepared = false
 	}
@@ -79,8 +89,8 @@ func (m *Models) LearnHistory(now protocol.Instant, histories []grid.History, ev
 	return unused
 }
 
-// readDevices averages each device's history into hours, and adds the heaters to their crowd.
-func (p *past) readDevices(devices []device, c crowd) {
+// readDevices averages each device's history into hours.
+func (p *past) readDevices(devices []device) {
 	p.transformer.passOnImported(devices)
 	slots := p.transformer.slots
 	p.power, p.indoor = make([]series, len(slots)), make([]series, len(slots))
@@ -95,7 +105,6 @@ func (p *past) readDevices(devices []device, c crowd) {
 		if d.plant.heats() {
 			p.indoor[i] = hourly(p, p.history.Devices[row].Indoor, 0.01)
 			p.indoor[i].dropOutside(1, 45)
-			c.add(p, d, p.power[i], p.indoor[i])
 		}
 	}
 }
@@ -186,10 +195,18 @@ func (s series) dropPowerCuts() {
 
 func (s series) knownAround(i int) bool { return s.known[i-1] && s.known[i] && s.known[i+1] }
 
-// learnHistory gives a house two pieces of evidence: its loss, from the heat it
-// used over all the hours, and its warming, from how its temperature followed
-// the heater. It adds what each hour needed beyond that to gains.
-func (d *device) learnHistory(p *past, power, indoor series, gains []survey) {
+// historyFit is the house that some hours of a history show. It is zero if they were too mild to show one.
+type historyFit struct {
+	house
+	past                                  *past
+	plant                                 plant
+	power, indoor                         series
+	heat, lift                            []float32
+	heatSum, liftSum, hours, warmingError float32
+}
+
+// fitHistory finds a house's loss, from the heat it used over all the hours, and its warming, from how its temperature followed the heater.
+func (d *device) fitHistory(p *past, power, indoor series) historyFit {
 	heat, lift := make([]float32, len(p.air)), make([]float32, len(p.air))
 	var heatSum, liftSum, hoursSeen float32
 	for i, a := range p.air {
@@ -205,36 +222,43 @@ func (d *device) learnHistory(p *past, power, indoor series, gains []survey) {
 	}
 	const leastLift = 3 // degrees; milder days say nothing of heating
 	if liftSum <= leastLift*hoursSeen {
+		return historyFit{}
+	}
+	f := historyFit{past: p, plant: d.plant, power: power, indoor: indoor, heat: heat, lift: lift, heatSum: heatSum, liftSum: liftSum, hours: hoursSeen}
+	f.loss = heatSum / liftSum
+	f.warming, f.warmingError = fitWarming(f.loss, heat, lift, power, indoor)
+	return f
+}
+
+// learnHistory gives a house those two pieces of evidence. drift is the degrees that it may have gained or lost over the hours.
+func (d *device) learnHistory(f historyFit, drift float32) {
+	if f.hours == 0 {
 		return
 	}
-	fitted := house{loss: heatSum / liftSum}
-	warming, warmingError := fitWarming(fitted.loss, heat, lift, power, indoor)
-	fitted.warming = warming
-	scale := warming
-	if warming > 0 {
-		d.evidence.add(1, 0, 0, warming, warmingError*warming)
+	scale := f.warming
+	if f.warming > 0 {
+		d.evidence.add(1, 0, 0, f.warming, f.warmingError*f.warming)
 	} else {
 		scale = typicalHouse(d.plant.kind).warming
 	}
-	// The house ended within about a degree of where it began.
-	if d.upkeep.add(hoursSeen, heatSum, liftSum); !d.upkeep.used {
-		d.evidence.add(heatSum, liftSum, 0, 0, 0.5+weekError*scale*heatSum)
+	if d.upkeep.add(f.hours, f.heatSum, f.liftSum); !d.upkeep.used {
+		d.evidence.add(f.heatSum, f.liftSum, 0, 0, drift+weekError*scale*f.heatSum)
 	}
-	if d.heard == 0 {
-		d.guessSetpoint(indoor)
-	}
+}
 
-	for i := 1; i < len(heat)-1; i++ {
-		if !power.knownAround(i) {
+// addGains adds what each hour needed beyond the fitted house.
+func (f historyFit) addGains(gains []survey) {
+	for i := 1; i < len(f.heat)-1; i++ {
+		if !f.power.knownAround(i) {
 			continue
 		}
-		excess := heat[i] - fitted.loss*lift[i]
-		if warming > 0 && indoor.knownAround(i) {
-			surplus, rise := aroundHour(i, fitted.loss, heat, lift, indoor)
-			excess = surplus - rise/warming
+		excess := f.heat[i] - f.loss*f.lift[i]
+		if f.warming > 0 && f.indoor.knownAround(i) {
+			surplus, rise := aroundHour(i, f.loss, f.heat, f.lift, f.indoor)
+			excess = surplus - rise/f.warming
 		}
-		output := d.plant.output(p.air[i])
-		gains[i].add(excess/output, fitted.loss/output)
+		output := f.plant.output(f.past.air[i])
+		gains[i].add(excess/output, f.loss/output)
 	}
 }
 

@@ -1,6 +1,9 @@
 package forecast
 
-import "northmere.example/rebound/internal/model/grid"
+import (
+	"northmere.example/rebound/internal/decide/intake"
+	"northmere.example/rebound/internal/model/grid"
+)
 
 // setNameplate takes other ratings for the same kind of device. The house and its residents are as they were, so all that is
 // known of them stays. So does what the heater has shown of itself, if the new rating is a correction that agrees with it.
@@ -9,7 +12,14 @@ func (d *device) setNameplate(n plant) {
 	if n == was {
 		return
 	}
-	if d.nameplate = n; !n.heats() {
+	// A device is believed up to twice its rating.
+	if d.nameplate = n; n.most() > 2*was.most() {
+		d.acquit()
+	}
+	if !n.heats() {
+		if d.habit != nil {
+			d.habitRated = d.habitScale()
+		}
 		d.plant = n
 		return
 	}
@@ -40,5 +50,14 @@ func (s *section) followNewRatings(z *zone) {
 		if guess := typicalHouse(grid.Kind(kind)); 2*corrected[kind] > taught[kind] {
 			z.typical[kind].loss, z.typical[kind].warming = guess.loss, guess.warming
 		}
+	}
+}
+
+// acquit takes back what was made of a device while its true draw was not believed.
+func (d *device) acquit() {
+	if d.energy.Acquit(intake.Rating{Most: d.most(), Supplies: !d.plant.heats()}) {
+		d.Drawn, d.Supplied, d.Power = d.energy.Drawn.Total, d.energy.Supplied.Total, d.energy.Power
+		d.lesson, d.sweptEnergy = checkpoint{}, d.Drawn-d.Supplied
+		d.conduct = conduct{cooling: d.conduct.cooling, startsAt: d.conduct.startsAt}
 	}
 }

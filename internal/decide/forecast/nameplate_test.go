@@ -61,3 +61,28 @@ func TestACorrectedRatingLeavesNoFalseMassBehind(t *testing.T) {
 		near(t, fmt.Sprint("capacity after a rating ", times, " times too high, as a share of that with none"), capacity(times*heaterWatts)/capacity(heaterWatts), 1, 0.1)
 	}
 }
+
+func TestDoubtsThatCameOfAWrongRatingEndWithIt(t *testing.T) {
+	for _, wrong := range []protocol.Watts{heaterWatts / 10, heaterWatts / 3, heaterWatts * 10} {
+		for _, minutes := range []int{0, 3, 20, 240} {
+			s := newStreet(40)
+			s.learn(s.history())
+			s.run(120)
+			s.rate(wrong)
+			s.run(minutes)
+			s.rate(heaterWatts)
+			for _, later := range []int{0, 1, 30} {
+				s.run(later)
+				doubted := 0
+				for _, heater := range s.view().Heaters {
+					if heater.Disobeys {
+						doubted++
+					}
+				}
+				if normal, capacity := s.errors(); doubted > 0 || normal > 0.05 || capacity > 0.1 {
+					t.Errorf("%d minutes after %d at %d W: %d are not counted on, draws are out by %.2f, and capacities by %.2f", later, minutes, wrong, doubted, normal, capacity)
+				}
+			}
+		}
+	}
+}

@@ -74,6 +74,7 @@ type transformerMemory struct {
 	history  intake.Source   `wire:"13"`
 	tallied  bool            `wire:"400"` // its devices' tallies have all that it has imported
 	imported []importedDraws `wire:"401"`
+	cuts     []pastCut       `wire:"541"`
 	// gains is the free heat that its histories have shown its zone, or nil.
 	gains *gainsPart `wire:"530"`
 }

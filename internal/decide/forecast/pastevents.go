@@ -51,7 +51,7 @@ func (c crowd) add(p *past, d *device, power, indoor series) {
 
 // cuts returns the hours in which the heaters together gave much less than the weather called for, and
 // much less than at that hour on other days. Residents do the first every night, but not both.
-func (c crowd) cuts(feeder string) (cuts []Span) {
+func (c crowd) cuts() (cuts []pastCut) {
 	var all []float32
 	var byHour [hoursPerDay][]float32
 	for m, sum := range c {
@@ -66,9 +66,10 @@ func (c crowd) cuts(feeder string) (cuts []Span) {
 		// Days differ by a little, and a few heaters by as much as chance has them on or off.
 		const dayToDay, sigmas = 0.15, 3
 		if margin := dayToDay + sigmas/float32(math.Sqrt(float64(sum.heaters))); sum.heat/sum.lift < (1-margin)*usual[hourOf(m)] && !sum.stayedWarm() {
-			cuts = append(cuts, Span{feeder, m - beforeCut, m + 60 + afterCut})
+			cuts = append(cuts, pastCut{m, int32(sum.heaters)})
 		}
 	}
+	slices.SortFunc(cuts, func(a, b pastCut) int { return int(a.start - b.start) })
 	return cuts
 }
 

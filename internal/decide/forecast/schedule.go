@@ -79,7 +79,7 @@ func (d *device) followSetpoint(now protocol.Instant, plan *protocol.Plan) {
 	}
 	// What a resident sets in answer to an event is no habit.
 	if m := now.Minute(); d.habit != nil && m%slotMinutes <= slotMinutes/2 && d.Mode != protocol.ModeOverride && ordinary {
-		d.habit.set(d.wall(m), setpointLevel(setpoint))
+		d.seeHabit(d.wall(m), setpointLevel(setpoint))
 	}
 }
 
@@ -177,16 +177,31 @@ func (d *device) foreseeSetpoints(setpoints *[BlockCount]float32, start, now pro
 // It finds two levels, to about an hour. Reports of the setpoint replace them as the days go by.
 func (d *device) learnSchedule(p *past, power, indoor series) {
 	aims := d.aims(p, power, indoor)
-	low, high, found := twoLevels(aims)
-	if !found || d.habit != nil || !keepsHours(aims, (low+high)/2) {
+	if aims.count() < 4*hoursPerDay {
 		return
 	}
-	d.habit = new(week)
+	taught := d.taughtSlots != nil
+	for hour := range wallTime(daysPerWeek * hoursPerDay) {
+		d.unteachHabit(60 * hour)
+	}
+	d.foreseen = nil
+	low, high, found := twoLevels(aims)
+	if !found || !keepsHours(aims, (low+high)/2) {
+		if taught {
+			if least, most := d.habit.extremes(); (most-least)*setpointStep < leastChange {
+				d.dropHabit()
+			}
+		}
+		return
+	}
+	if d.habit == nil {
+		d.habit = new(week)
+	}
 	for hour := range aims.hours {
 		if aims.value[hour] < (low+high)/2 {
-			d.habit.setHour(d.wall(p.minute(hour)), setpointLevel(low))
+			d.teachHabit(d.wall(p.minute(hour)), setpointLevel(low))
 		} else {
-			d.habit.setHour(d.wall(p.minute(hour)), setpointLevel(high))
+			d.teachHabit(d.wall(p.minute(hour)), setpointLevel(high))
 		}
 	}
 }
@@ -233,9 +248,6 @@ func twoLevels(s series) (low, high float32, found bool) {
 	var sorted []float32
 	for hour := range s.hours {
 		sorted = append(sorted, s.value[hour])
-	}
-	if len(sorted) < 4*hoursPerDay {
-		return 0, 0, false
 	}
 	slices.Sort(sorted)
 	split := (sorted[len(sorted)/8] + sorted[len(sorted)*7/8]) / 2

@@ -15,11 +15,18 @@ import (
 type tally struct {
 	first int32       `wire:"1"` // days since 1970
 	days  []taughtDay `wire:"4,columns"`
+	// rated is the nameplate that they were learned under.
+	rated float32 `wire:"541"`
+	// since is about when the house began to learn from reports, or zero if that is long ago.
+	since protocol.Minute `wire:"542"`
 }
 
 type taughtDay struct {
 	hours int32  `wire:"1"` // a bit for each
 	check uint32 `wire:"2"` // the sum of their checksums
+	// draw and lift are the sums that the house was learned from, in importedWatts and tenths of a degree. lift is zero if they are unknown.
+	draw int32 `wire:"541"`
+	lift int32 `wire:"542"`
 }
 
 const talliedDays = 2*profileDays + 1
@@ -38,7 +45,7 @@ func (t *tally) has(start protocol.Minute) bool {
 }
 
 // add forgets the days that are too long before the last to be learned from.
-func (t *tally) add(start protocol.Minute, check uint32) {
+func (t *tally) add(start protocol.Minute, hour taughtDay) {
 	day := dayOf(start)
 	if len(t.days) == 0 {
 		t.first = day
@@ -56,35 +63,62 @@ func (t *tally) add(start protocol.Minute, check uint32) {
 		t.first, t.days = first, days
 	}
 	to := &t.days[day-first]
-	to.hours, to.check = to.hours|1<<hourOf(start), to.check+check
+	*to = taughtDay{to.hours | 1<<hourOf(start), to.check + hour.check, to.draw + hour.draw, to.lift + hour.lift}
 }
 
-// correctedBy reports whether a history, of which again has the hours that were taught before, differs from what taught them.
-// Only days that it has whole can be compared. If it has none whole but a day's worth of hours, it is taken to differ.
-func (t *tally) correctedBy(again *tally) bool {
-	compared, hours := false, 0
+func (t *tally) count() (hours int) {
+	for _, day := range t.days {
+		hours += bits.OnesCount32(uint32(day.hours))
+	}
+	return hours
+}
+
+// review takes the latest figures for hours that were taught before. It reports whether any has changed since the last review, and
+// whether they differ from what taught the house by enough to matter.
+// Only days that are there whole can be compared. If none is, a day's worth of hours is taken to differ.
+func (t *tally) review(again *tally, known float32) (changed, misled bool) {
+	var latest, taught usage
 	for i, now := range again.days {
-		was := t.on(again.first + int32(i))
-		if hours += bits.OnesCount32(uint32(now.hours)); now.hours != 0 && now.hours == was.hours {
-			if compared = true; now.check != was.check {
-				return true
-			}
+		day := again.first + int32(i)
+		if was := t.on(day); now.hours != 0 && now.hours == was.hours {
+			changed, misled = changed || now.check != was.check, misled || was.lift == 0
+			latest.add(now)
+			taught.add(was)
+			t.days[day-t.first].check = now.check
 		}
 	}
-	return !compared && hours >= hoursPerDay
+	if latest.lift == 0 {
+		return again.count() >= hoursPerDay, again.count() >= hoursPerDay
+	}
+	return changed, misled || latest.differs(taught, known)
 }
 
-// checksum stands for all that one hour of a history teaches the i'th of the transformer's devices.
-func (p *past) checksum(i, hour int, d *device) uint32 {
-	var indoor float32
-	if seen := p.indoor[i]; hour < len(seen.known) && seen.known[hour] {
-		indoor = seen.value[hour]
+// usage sums the draw and the lift of some hours, whose ratio stands for a house's loss.
+type usage struct{ draw, lift float32 }
+
+func (u *usage) add(day taughtDay) {
+	u.draw, u.lift = u.draw+float32(day.draw), u.lift+float32(day.lift)
+}
+
+// differs reports whether one in place of the other would matter to a house that is known from so many degree-hours.
+func (u *usage) differs(other usage, known float32) bool {
+	const matters = 0.02 // of its loss
+	a, b, share := u.draw*other.lift, other.draw*u.lift, min(max(u.lift, other.lift)/10/known, 1)
+	return share*max(a-b, b-a) > matters*max(a, b)
+}
+
+// taught stands for all that one hour of a history teaches the i'th of the transformer's devices. Its figures are rounded as they are kept.
+func (p *past) taught(i, hour int, d *device) taughtDay {
+	indoor, known := p.indoor[i].at(hour)
+	draw, room, balance := importedSteps(p.power[i].value[hour]), roomSteps(indoor, known), keptDegrees(p.air[hour].balance)
+	packed := binary.LittleEndian.AppendUint32(make([]byte, 0, 12), math.Float32bits(d.nameplate.most()))
+	for _, figure := range [...]int16{int16(hourOf(p.minute(hour))), draw, room, balance} {
+		packed = binary.LittleEndian.AppendUint16(packed, uint16(figure))
 	}
-	packed := make([]byte, 0, 20)
-	for _, figure := range []float32{float32(hourOf(p.minute(hour))), p.power[i].value[hour], indoor, p.air[hour].balance, d.nameplate.rated} {
-		packed = binary.LittleEndian.AppendUint32(packed, math.Float32bits(figure))
+	if indoor = roomStep * float32(room); !known {
+		indoor = celsius(usualSetpoint)
 	}
-	return crc32.Checksum(packed, crc32.IEEETable)
+	return taughtDay{check: crc32.Checksum(packed, crc32.IEEETable), draw: int32(draw), lift: int32(max(keptDegrees(indoor)-balance, 1))}
 }
 
 // importedDraws is what histories say that one device drew, in the hours that its transformer keeps.
@@ -97,6 +131,8 @@ type importedDraws struct {
 	estimated bool   `wire:"4"`
 	home      string `wire:"5"`
 	heats     bool   `wire:"6"`
+	// rooms has the temperatures that came with the first so many steps, in roomSteps.
+	rooms []int16 `wire:"541,delta"`
 }
 
 const importedWatts = 25
@@ -111,11 +147,19 @@ func (d *importedDraws) at(start protocol.Minute) (watts float32, known bool) {
 	return importedWatts * float32(steps), steps != notKept
 }
 
+func (d *importedDraws) room(start protocol.Minute) int16 {
+	if d == nil || start < d.from || int((start-d.from)/60) >= len(d.rooms) {
+		return notGiven
+	}
+	return d.rooms[(start-d.from)/60]
+}
+
 func (d *importedDraws) set(start protocol.Minute, watts float32) {
 	if len(d.steps) == 0 {
 		d.from = start
 	}
 	if start < d.from {
+		d.rooms = append(make([]int16, (d.from-start)/60), d.rooms...)
 		d.from, d.steps = start, append(slices.Repeat([]int16{notKept}, int((d.from-start)/60)), d.steps...)
 	}
 	for int((start-d.from)/60) >= len(d.steps) {
@@ -147,7 +191,7 @@ func (t *transformer) passOnImported(devices []device) {
 }
 
 // keepImported keeps a device's draws for those of their hours that are kept.
-func (t *transformer) keepImported(of *device, start protocol.Minute, power series) {
+func (t *transformer) keepImported(of *device, start protocol.Minute, power, indoor series) {
 	d := t.importedOf(of.id)
 	for hour := range power.hours {
 		if at := start + protocol.Minute(60*hour); t.kept.find(at) != nil {
@@ -156,6 +200,8 @@ func (t *transformer) keepImported(of *device, start protocol.Minute, power seri
 				d = &t.imported[len(t.imported)-1]
 			}
 			d.set(at, power.value[hour])
+			d.rooms = append(d.rooms, make([]int16, len(d.steps)-len(d.rooms))...)
+			d.rooms[(at-d.from)/60] = roomSteps(indoor.at(hour))
 		}
 	}
 }
@@ -165,7 +211,7 @@ func (t *transformer) forgetImported() {
 	for i := range t.imported {
 		d := &t.imported[i]
 		old := min(max(int((t.kept.until-d.from)/60)-keptHours, 0), len(d.steps))
-		d.from, d.steps = d.from+protocol.Minute(60*old), d.steps[old:]
+		d.from, d.steps, d.rooms = d.from+protocol.Minute(60*old), d.steps[old:], d.rooms[min(old, len(d.rooms)):]
 	}
 	t.imported = slices.DeleteFunc(t.imported, func(d importedDraws) bool { return len(d.steps) == 0 })
 }

@@ -31,12 +31,12 @@ func (p *past) teach(devices []device, now protocol.Minute, unused *intake.Refus
 		t.kept.dropShelved()
 	}
 	judgeAgain := !metered && (t.kept.shelved() || p.addsDevices(sum))
-	p.teachDevices(devices)
+	p.teachDevices(devices, now)
 	t.meter.remember(p, load)
 	load.dropPowerCuts()
 	p.teachOther(load, sum)
 	for i, slot := range t.slots {
-		t.keepImported(&devices[slot], p.start, p.power[i])
+		t.keepImported(&devices[slot], p.start, p.power[i], p.indoor[i])
 	}
 	if t.forgetImported(); judgeAgain {
 		t.judgeKept(now)
@@ -126,53 +126,11 @@ func (m *Models) CheckHistory(now protocol.Instant, histories []grid.History) (u
 			t.section.prepareSites()
 			t.startTallies(m.devices, now)
 			p := newPast(&histories[i], t, now.Minute(), &unused)
-			p.readDevices(m.devices, crowd{})
+			p.readDevices(m.devices)
 			p.check(p.sumDevices(m.devices), &unused)
 		}
 	}
 	return unused
-}
-
-// teachDevices teaches each device only the hours that are new to it, since a house's evidence adds up.
-// If the history corrects what taught a house, and has enough hours of it, the house starts again from it.
-func (p *past) teachDevices(devices []device) {
-	t, gains := p.transformer, make([]survey, len(p.air))
-	for i, slot := range t.slots {
-		d, power := &devices[slot], series{p.power[i].value, slices.Clone(p.power[i].known)}
-		hours := slices.Collect(power.hours)
-		var repeated tally
-		for _, hour := range hours {
-			if d.given.has(p.minute(hour)) {
-				repeated.add(p.minute(hour), p.checksum(i, hour, d))
-			}
-		}
-		again := len(hours) >= 2*hoursPerDay && d.given.correctedBy(&repeated)
-		if again {
-			d.given = tally{}
-		}
-		for _, hour := range hours {
-			if power.known[hour] = !d.given.has(p.minute(hour)); power.known[hour] {
-				d.given.add(p.minute(hour), p.checksum(i, hour, d))
-			}
-		}
-		switch {
-		case !slices.Contains(power.known, true):
-		case d.plant.heats():
-			if again {
-				d.evidence, d.upkeep = evidence{}, upkeep{}
-				t.takeBackGains()
-			}
-			d.learnHistory(p, power, p.indoor[i], gains)
-			d.learnSchedule(p, power, p.indoor[i])
-		default:
-			d.learnUse(p, power)
-		}
-	}
-	for hour, seen := range gains {
-		if seen.perDegree > 0 && !p.disturbed[hour] {
-			t.addGains(hourOf(p.minute(hour)), p.outdoor[hour], -seen.excess/seen.perDegree, seen.homes)
-		}
-	}
 }
 
 // teachOther keeps each hour, and adds the new ones to the profile. Where one replaces or precedes

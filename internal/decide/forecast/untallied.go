@@ -30,12 +30,19 @@ func (t *transformer) startTallies(devices []device, now protocol.Instant) {
 		h := t.kept.find(start)
 		for _, slot := range t.slots {
 			d := &devices[slot]
-			if d.given.add(start, 0); h != nil && h.draw != notKept && h.rated > 0 && needs > 0 {
+			if d.habit != nil && start >= now.Minute()-slotsPerWeek*slotMinutes { // no report has replaced it yet
+				d.markTaught(slotOf(d.wall(start)))
+				d.markTaught(slotOf(d.wall(start + slotMinutes)))
+			}
+			if d.given.add(start, taughtDay{}); h != nil && h.draw != notKept && h.rated > 0 && needs > 0 {
 				h.imported = true
-				t.keepImported(d, start, series{[]float32{watts(h.draw) * need(d) / needs}, []bool{true}})
+				t.keepImported(d, start, series{[]float32{watts(h.draw) * need(d) / needs}, []bool{true}}, series{})
 				t.importedOf(d.id).estimated = true
 			}
 		}
+	}
+	for i := range t.imported {
+		t.imported[i].rooms = nil // no device learns from an estimate
 	}
 }
 

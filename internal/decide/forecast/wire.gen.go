@@ -30,6 +30,7 @@ func WireMessages() []wire.Message {
 		new(meter),
 		new(overrides),
 		new(pace),
+		new(pastCut),
 		new(phase),
 		new(plant),
 		new(profileHour),
@@ -489,6 +490,12 @@ func (m *deviceMemory) WriteWire(w *wire.Writer) {
 	if m.typicalWatts != 0 {
 		w.Float32(420, float32(m.typicalWatts))
 	}
+	if m.taughtSlots != nil {
+		w.Bytes(541, (*m.taughtSlots)[:])
+	}
+	if m.habitRated != 0 {
+		w.Float32(542, float32(m.habitRated))
+	}
 }
 
 // ReadWire is for package wire.
@@ -609,6 +616,11 @@ func (m *deviceMemory) ReadWire(r *wire.Reader) {
 			r.Leave(end)
 		case 420:
 			wire.ReadFloat32(r, &m.typicalWatts)
+		case 541:
+			wire.New(&m.taughtSlots)
+			r.ByteArray((*m.taughtSlots)[:])
+		case 542:
+			wire.ReadFloat32(r, &m.habitRated)
 		default:
 			r.Skip()
 		}
@@ -653,6 +665,8 @@ func (m *deviceMemory) ClearWire() {
 	wire.Zero(&m.lessons)
 	m.given.ClearWire()
 	wire.Zero(&m.typicalWatts)
+	wire.Zero(&m.taughtSlots)
+	wire.Zero(&m.habitRated)
 }
 
 // WriteWire is for package wire.
@@ -950,6 +964,17 @@ func (m *importedDraws) WriteWire(w *wire.Writer) {
 	if m.heats {
 		w.Bool(6, bool(m.heats))
 	}
+	if len(m.rooms) > 0 {
+		at := w.Begin(541)
+		for i := range m.rooms {
+			step := m.rooms[i]
+			if i > 0 {
+				step -= m.rooms[i-1]
+			}
+			w.PutInt(int64(step))
+		}
+		w.End(at)
+	}
 }
 
 // ReadWire is for package wire.
@@ -974,6 +999,14 @@ func (m *importedDraws) ReadWire(r *wire.Reader) {
 			wire.ReadString(r, &m.home)
 		case 6:
 			wire.ReadBool(r, &m.heats)
+		case 541:
+			rows := wire.Extend(&m.rooms, r.Packed(wire.Varint))
+			for i := range rows {
+				wire.ReadInt(r, &rows[i])
+				if i > 0 {
+					rows[i] += rows[i-1]
+				}
+			}
 		default:
 			r.Skip()
 		}
@@ -988,6 +1021,7 @@ func (m *importedDraws) ClearWire() {
 	wire.Zero(&m.estimated)
 	wire.Zero(&m.home)
 	wire.Zero(&m.heats)
+	wire.Zero(&m.rooms)
 }
 
 // WriteWire is for package wire.
@@ -1512,6 +1546,36 @@ func (m *pace) ReadWire(r *wire.Reader) {
 func (m *pace) ClearWire() {
 	wire.Zero(&m.faster)
 	wire.Zero(&m.weight)
+}
+
+// WriteWire is for package wire.
+func (m *pastCut) WriteWire(w *wire.Writer) {
+	if m.start != 0 {
+		w.Int(1, int64(m.start))
+	}
+	if m.heaters != 0 {
+		w.Int(2, int64(m.heaters))
+	}
+}
+
+// ReadWire is for package wire.
+func (m *pastCut) ReadWire(r *wire.Reader) {
+	for r.More() {
+		switch r.Field() {
+		case 1:
+			wire.ReadInt(r, &m.start)
+		case 2:
+			wire.ReadInt(r, &m.heaters)
+		default:
+			r.Skip()
+		}
+	}
+}
+
+// ClearWire is for package wire.
+func (m *pastCut) ClearWire() {
+	wire.Zero(&m.start)
+	wire.Zero(&m.heaters)
 }
 
 // WriteWire is for package wire.
@@ -2313,7 +2377,27 @@ func (m *tally) WriteWire(w *wire.Writer) {
 			}
 			w.End(at)
 		}
+		{
+			at := w.Begin(541)
+			for i := range m.days {
+				w.PutInt(int64(m.days[i].draw))
+			}
+			w.End(at)
+		}
+		{
+			at := w.Begin(542)
+			for i := range m.days {
+				w.PutInt(int64(m.days[i].lift))
+			}
+			w.End(at)
+		}
 		w.End(at)
+	}
+	if m.rated != 0 {
+		w.Float32(541, float32(m.rated))
+	}
+	if m.since != 0 {
+		w.Int(542, int64(m.since))
 	}
 }
 
@@ -2337,11 +2421,25 @@ func (m *tally) ReadWire(r *wire.Reader) {
 					for i := range rows {
 						wire.ReadUint(r, &rows[i].check)
 					}
+				case 541:
+					rows := wire.Column(&m.days, r.Packed(wire.Varint))
+					for i := range rows {
+						wire.ReadInt(r, &rows[i].draw)
+					}
+				case 542:
+					rows := wire.Column(&m.days, r.Packed(wire.Varint))
+					for i := range rows {
+						wire.ReadInt(r, &rows[i].lift)
+					}
 				default:
 					r.Skip()
 				}
 			}
 			r.Leave(end)
+		case 541:
+			wire.ReadFloat32(r, &m.rated)
+		case 542:
+			wire.ReadInt(r, &m.since)
 		default:
 			r.Skip()
 		}
@@ -2352,6 +2450,8 @@ func (m *tally) ReadWire(r *wire.Reader) {
 func (m *tally) ClearWire() {
 	wire.Zero(&m.first)
 	wire.Zero(&m.days)
+	wire.Zero(&m.rated)
+	wire.Zero(&m.since)
 }
 
 // WriteWire is for package wire.
@@ -2361,6 +2461,12 @@ func (m *taughtDay) WriteWire(w *wire.Writer) {
 	}
 	if m.check != 0 {
 		w.Uint(2, uint64(m.check))
+	}
+	if m.draw != 0 {
+		w.Int(541, int64(m.draw))
+	}
+	if m.lift != 0 {
+		w.Int(542, int64(m.lift))
 	}
 }
 
@@ -2372,6 +2478,10 @@ func (m *taughtDay) ReadWire(r *wire.Reader) {
 			wire.ReadInt(r, &m.hours)
 		case 2:
 			wire.ReadUint(r, &m.check)
+		case 541:
+			wire.ReadInt(r, &m.draw)
+		case 542:
+			wire.ReadInt(r, &m.lift)
 		default:
 			r.Skip()
 		}
@@ -2382,6 +2492,8 @@ func (m *taughtDay) ReadWire(r *wire.Reader) {
 func (m *taughtDay) ClearWire() {
 	wire.Zero(&m.hours)
 	wire.Zero(&m.check)
+	wire.Zero(&m.draw)
+	wire.Zero(&m.lift)
 }
 
 // WriteWire is for package wire.
@@ -2533,6 +2645,14 @@ func (m *transformerMemory) WriteWire(w *wire.Writer) {
 		m.gains.WriteWire(w)
 		w.End(at)
 	}
+	if len(m.cuts) > 0 {
+		for i := range m.cuts {
+			at := w.Begin(541)
+			m.cuts[i].WriteWire(w)
+			w.End(at)
+			w.Break()
+		}
+	}
 }
 
 // ReadWire is for package wire.
@@ -2642,6 +2762,11 @@ func (m *transformerMemory) ReadWire(r *wire.Reader) {
 			end := r.Enter()
 			m.gains.ReadWire(r)
 			r.Leave(end)
+		case 541:
+			next := wire.Next(r, &m.cuts)
+			end := r.Enter()
+			next.ReadWire(r)
+			r.Leave(end)
 		default:
 			r.Skip()
 		}
@@ -2666,6 +2791,7 @@ func (m *transformerMemory) ClearWire() {
 	wire.Zero(&m.tallied)
 	wire.Zero(&m.imported)
 	wire.Zero(&m.gains)
+	wire.Zero(&m.cuts)
 }
 
 // WriteWire is for package wire.

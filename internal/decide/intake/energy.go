@@ -76,6 +76,17 @@ func (e *Energy) Start(r *protocol.Report, rating Rating) {
 	}
 }
 
+// Acquit drops the doubts that came of judging it by too low a rating. It reports whether there were any.
+func (e *Energy) Acquit(rating Rating) bool {
+	if e.watts == (streak{}) && e.totals == (streak{}) {
+		return false
+	}
+	r := protocol.Report{Drawn: e.Drawn.shown, Supplied: e.Supplied.shown, Power: e.reported}
+	*e = Energy{}
+	e.Start(&r, rating)
+	return true
+}
+
 // wrongestNameplate is how many times its nameplate a device can be believed to draw.
 const wrongestNameplate = 4
 
