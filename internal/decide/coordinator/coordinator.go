@@ -25,6 +25,9 @@ const (
 
 const sweepEvery = protocol.Hour
 
+// busySweepEvery takes its place while an event is in force, so that servers which restart on clocks that are behind can tell.
+const busySweepEvery = 2 * protocol.OneMinute
+
 // Coordinator is the leader's side of the control group. It is not safe for concurrent use.
 type Coordinator struct {
 	state *control.State
@@ -128,7 +131,8 @@ func (k *Coordinator) dateSuspensions() {
 // sweep records the time, and has the state forget what is surely old.
 func (k *Coordinator) sweep() {
 	since, proven := k.now.Sub(k.state.Swept()), k.now.Add(-k.unproven).Sub(k.state.Passed())
-	if !k.suspect && max(since, -since, proven) >= sweepEvery && k.timer >= k.sweepAt {
+	stale := max(since, -since, proven)
+	if !k.suspect && (stale >= sweepEvery || stale >= busySweepEvery && k.state.Busy(k.now)) && k.timer >= k.sweepAt {
 		k.sweepAt = k.timer + lostAfter
 		k.propose(&control.Sweep{Unproven: k.unproven})
 	}

@@ -46,10 +46,10 @@ func (o *Owner) commandTime() protocol.Instant {
 // SetTimeZone says when the homes' clocks change.
 func (o *Owner) SetTimeZone(zone *time.Location) { o.models.SetTimeZone(zone) }
 
-// redateReleases corrects the dates that clocks which were ahead gave to releases, once the time is known.
-func (o *Owner) redateReleases() {
-	checked := o.releasesDated
-	if o.releasesDated = !o.timeInDoubt(); o.releasesDated && !checked && o.state.ReleasesMisdated(o.now.Minute()) {
-		o.propose(&shard.RedateReleases{}, func(result *shard.Result) { o.releasesDated = o.releasesDated && result.Err == nil })
+// redate corrects the dates that clocks which were ahead gave to releases and unenrolments, once the time is known.
+func (o *Owner) redate() {
+	checked := o.datesChecked
+	if o.datesChecked = !o.timeInDoubt(); o.datesChecked && !checked && o.state.Misdated(o.now.Minute()) {
+		o.propose(&shard.Redate{}, func(result *shard.Result) { o.datesChecked = o.datesChecked && result.Err == nil })
 	}
 }

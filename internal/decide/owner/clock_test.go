@@ -203,3 +203,21 @@ func TestAReleaseOnAnUnwitnessedTimeIsSettledFromWhenItWasMade(t *testing.T) {
 		}
 	}
 }
+
+func TestAHomeThatIsUnenrolledOnAnUnwitnessedTimeIsSettledUntilThen(t *testing.T) {
+	for _, ahead := range []protocol.Millis{0, 12 * protocol.Hour} {
+		r := newRig(t, 1, 20)
+		r.call(1)
+		r.run(20)
+		h := r.held()
+		slot := r.slot(h)
+		r.now = r.now.Add(15 * protocol.OneMinute) // the outage
+		correct := r.restartAhead(ahead)
+		r.owner.SetUnproven(ahead + protocol.Hour)
+		r.change(&shard.Unenrol{Home: h.id})
+		correct()
+		if r.settle(); r.state.Devices[slot].Retired != r.now {
+			t.Errorf("%v ahead: it left at %v, and is settled until %v", ahead.Duration(), r.now.Time(), r.state.Devices[slot].Retired.Time())
+		}
+	}
+}

@@ -39,7 +39,7 @@ func (o *Owner) upkeep() {
 			s.saveTotals(&shard.Learn{}, nil)
 		}
 	}
-	o.redateReleases()
+	o.redate()
 	o.commitAbsences()
 	o.expect()
 	o.filePast()

@@ -42,8 +42,8 @@ type Owner struct {
 	unwitnessed bool
 	// unlogged is how far the time was beyond the log's when this owner took over.
 	unlogged protocol.Millis
-	// releasesDated means that releases' dates have been checked since the time was last in doubt.
-	releasesDated bool
+	// datesChecked means that the dates of releases and unenrolments have been checked since the time was last in doubt.
+	datesChecked bool
 	// witnesses is how many more of this minute's reports bear a doubted clock out than contradict it.
 	witnesses int
 
@@ -199,6 +199,9 @@ func (o *Owner) elapsed(t protocol.Instant, d protocol.Millis) bool {
 func (o *Owner) propose(change shard.Change, done func(*shard.Result)) *shard.Command {
 	o.proposed++
 	command := &shard.Command{Epoch: o.epoch, Number: o.proposed, At: o.commandTime(), Change: change}
+	if command.At != o.now {
+		command.ByClocks = o.now
+	}
 	o.effects.Proposals = append(o.effects.Proposals, command)
 	o.proposals = append(o.proposals, proposal{o.proposed, done})
 	return command

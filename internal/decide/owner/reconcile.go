@@ -307,9 +307,6 @@ func (o *Owner) withSilence(change shard.Change) shard.Change {
 	switch change := change.(type) {
 	case *shard.FreeHome:
 		release := *change
-		if o.timeInDoubt() {
-			release.ByClocks = o.now
-		}
 		if home := o.state.FindHome(release.Home); home != nil {
 			t := o.state.Transformers[home.Behind()]
 			if !o.unwitnessed || t.Ledger.Headroom.Until() <= o.commandTime().Minute() { // or it might be for other hours than the release

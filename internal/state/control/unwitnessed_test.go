@@ -80,3 +80,27 @@ func TestACutThatEndedDuringAnOutageIsNotLeftCancelled(t *testing.T) {
 		t.Errorf("got %+v", c.event(1))
 	}
 }
+
+// Servers doubt clocks that are earlier than this, and so date no cancel by them.
+func TestTheLogKeepsUpWithTheTimeWhileAnEventIsInForce(t *testing.T) {
+	c := loaded(t)
+	c.call(smallCall("first"))
+	for range 50 {
+		if c.pass(1); c.now.Sub(c.state.Passed()) > 3*protocol.OneMinute {
+			t.Fatalf("at %v the log says %v", c.now.Time(), c.state.Passed().Time())
+		}
+	}
+}
+
+// This shows a fault that is open, and fails once it is fixed. See journal/bugs/cancel_on_slow_clock_erases_cut.md.
+func TestACancelOnClocksThatAreBehindByLessThanTheOutageStillEndsTheCutEarly(t *testing.T) {
+	c := loaded(t)
+	c.call(smallCall("first"))
+	c.now = c.now.Add(60 * protocol.OneMinute)
+	if err := c.reviseUnwitnessed(-20*protocol.OneMinute, schema.ChangeRequest{Cancel: true}); err != nil {
+		t.Fatal(err)
+	}
+	if c.settle(); !c.event(1).End.Before(c.now.Minute().Start().Time()) {
+		t.Errorf("the cut ends at %v, so the fault is fixed", c.event(1).End)
+	}
+}

@@ -24,6 +24,8 @@ type Command struct {
 	Number uint64 `wire:"3"`
 	// At is the owner's time. No other clock ever reaches the state.
 	At protocol.Instant `wire:"5"`
+	// ByClocks, unless zero, is the time that an owner in doubt has. At is then the earliest possible. See redate.go.
+	ByClocks protocol.Instant `wire:"570"`
 	// OrdersOnly marks an Update that has no rows, so that a reader of the log need not decode it to know.
 	OrdersOnly bool   `wire:"4"`
 	Change     Change `wire:"6"`

@@ -244,7 +244,7 @@ func (u *Unenrol) apply(a *applier) error {
 // retire starts a device's way out, and ends it at once if it holds nothing.
 func (a *applier) retire(slot grid.Slot) {
 	if d := &a.Devices[slot]; d.Standing != Leaving {
-		d.Standing, d.Retired = Leaving, a.at
+		d.Standing, d.Retired = Leaving, a.dated()
 	}
 	a.changed(a.Devices[slot].Transformer)
 	if a.holdsNothing(slot) {

@@ -31,8 +31,6 @@ type FreeHome struct {
 	LostTurns protocol.Watts `wire:"142"`
 	// Forecast, if it has one, is the present one, which the owner fills in too. The ledger may have none, or one from before a freeze.
 	Forecast ledger.Booking `wire:"140"`
-	// ByClocks is the time that an owner in doubt has. The release is judged by its command's, which errs early, and dated by this.
-	ByClocks protocol.Instant `wire:"570"`
 }
 
 func (f *FreeHome) apply(a *applier) error {
@@ -55,7 +53,7 @@ func (f *FreeHome) apply(a *applier) error {
 	if err := f.check(a, a.Transformers[home.Behind()], held); err != nil && !f.Force {
 		return err
 	}
-	made := min(max(a.now, f.ByClocks.Minute()), until)
+	made := min(a.dated().Minute(), until)
 	for _, slot := range home.Devices {
 		if account := a.Account(slot); account != nil {
 			account.Abort()
@@ -66,7 +64,7 @@ func (f *FreeHome) apply(a *applier) error {
 	}
 	a.changed(home.Behind())
 	if len(held) == 0 { // an earlier release is on its way, so this one counts in no event
-		a.record(&a.Devices[first], record.Entry{Kind: record.Overridden, Action: &action, At: f.ByClocks})
+		a.record(&a.Devices[first], record.Entry{Kind: record.Overridden, Action: &action, At: a.result.Command.ByClocks})
 	}
 	for _, slot := range held {
 		var events []protocol.EventID
@@ -75,44 +73,10 @@ func (f *FreeHome) apply(a *applier) error {
 		}
 		counted := a.overriddenIn(events, a.now, made)
 		a.override(slot, counted, until)
-		a.record(&a.Devices[slot], record.Entry{Kind: record.Overridden, Events: counted, Action: &action, At: f.ByClocks})
+		a.record(&a.Devices[slot], record.Entry{Kind: record.Overridden, Events: counted, Action: &action, At: a.result.Command.ByClocks})
 		a.lift(slot, events[max(0, len(events)-protocol.MaxEvents):], until)
 	}
 	return nil
-}
-
-// RedateReleases brings back to the present the releases that were dated by clocks which were ahead. Only an owner that is sure of the time makes one.
-//
-//wire:kind 570
-type RedateReleases struct{}
-
-func (*RedateReleases) apply(a *applier) error {
-	for slot := range a.Devices {
-		d := &a.Devices[slot]
-		for i, e := range d.Episodes {
-			if releasedAfter(e, a.now) {
-				d.Episodes = slices.Clone(d.Episodes)
-				d.Episodes[i].From, d.Episodes[i].By = a.now, a.now
-				a.result.Devices = append(a.result.Devices, grid.Slot(slot))
-			}
-		}
-	}
-	return nil
-}
-
-// ReleasesMisdated reports whether any release is dated after the present.
-func (s *State) ReleasesMisdated(now protocol.Minute) bool {
-	for i := range s.Devices {
-		if slices.ContainsFunc(s.Devices[i].Episodes, func(e grid.Episode) bool { return releasedAfter(e, now) }) {
-			return true
-		}
-	}
-	return false
-}
-
-// releasedAfter allows a minute, since servers' right clocks differ a little too.
-func releasedAfter(e grid.Episode, now protocol.Minute) bool {
-	return e.Kind == grid.Released && !e.Presumed && e.From > now+1
 }
 
 // joinRelease leaves a device that is new to a home out of every plan, for as long as the home has been released,

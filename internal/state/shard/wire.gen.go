@@ -51,7 +51,7 @@ func WireMessages() []wire.Message {
 		new(Promise),
 		new(Recall),
 		new(Receipt),
-		new(RedateReleases),
+		new(Redate),
 		new(Rejection),
 		new(Remind),
 		new(Reports),
@@ -162,7 +162,7 @@ func WriteWireChange(w *wire.Writer, v Change) {
 		at := w.Begin(360)
 		v.WriteWire(w)
 		w.End(at)
-	case *RedateReleases:
+	case *Redate:
 		at := w.Begin(570)
 		v.WriteWire(w)
 		w.End(at)
@@ -257,7 +257,7 @@ func ReadWireChange(r *wire.Reader, v *Change) {
 			*v = m
 			r.Member(m)
 		case 570:
-			m := new(RedateReleases)
+			m := new(Redate)
 			*v = m
 			r.Member(m)
 		default:
@@ -532,6 +532,9 @@ func (m *Command) WriteWire(w *wire.Writer) {
 		WriteWireChange(w, m.Change)
 		w.End(at)
 	}
+	if m.ByClocks != 0 {
+		w.Int(570, int64(m.ByClocks))
+	}
 }
 
 // ReadWire is for package wire.
@@ -551,6 +554,8 @@ func (m *Command) ReadWire(r *wire.Reader) {
 			end := r.Enter()
 			ReadWireChange(r, &m.Change)
 			r.Leave(end)
+		case 570:
+			wire.ReadInt(r, &m.ByClocks)
 		default:
 			r.Skip()
 		}
@@ -564,6 +569,7 @@ func (m *Command) ClearWire() {
 	wire.Zero(&m.OrdersOnly)
 	wire.Zero(&m.At)
 	wire.Zero(&m.Change)
+	wire.Zero(&m.ByClocks)
 }
 
 // WriteWire is for package wire.
@@ -1445,9 +1451,6 @@ func (m *FreeHome) WriteWire(w *wire.Writer) {
 	if m.LostTurns != 0 {
 		w.Int(142, int64(m.LostTurns))
 	}
-	if m.ByClocks != 0 {
-		w.Int(570, int64(m.ByClocks))
-	}
 }
 
 // ReadWire is for package wire.
@@ -1474,8 +1477,6 @@ func (m *FreeHome) ReadWire(r *wire.Reader) {
 			wire.ReadString(r, next)
 		case 142:
 			wire.ReadInt(r, &m.LostTurns)
-		case 570:
-			wire.ReadInt(r, &m.ByClocks)
 		default:
 			r.Skip()
 		}
@@ -1491,7 +1492,6 @@ func (m *FreeHome) ClearWire() {
 	m.Forecast.ClearWire()
 	wire.Zero(&m.Lost)
 	wire.Zero(&m.LostTurns)
-	wire.Zero(&m.ByClocks)
 }
 
 // WriteWire is for package wire.
@@ -2760,11 +2760,11 @@ func (m *Receipt) ClearWire() {
 }
 
 // WriteWire is for package wire.
-func (m *RedateReleases) WriteWire(w *wire.Writer) {
+func (m *Redate) WriteWire(w *wire.Writer) {
 }
 
 // ReadWire is for package wire.
-func (m *RedateReleases) ReadWire(r *wire.Reader) {
+func (m *Redate) ReadWire(r *wire.Reader) {
 	for r.More() {
 		switch r.Field() {
 		default:
@@ -2774,7 +2774,7 @@ func (m *RedateReleases) ReadWire(r *wire.Reader) {
 }
 
 // ClearWire is for package wire.
-func (m *RedateReleases) ClearWire() {
+func (m *Redate) ClearWire() {
 }
 
 // WriteWire is for package wire.
