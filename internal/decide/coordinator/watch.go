@@ -66,7 +66,7 @@ func (k *Coordinator) askBalances() {
 // join has an event list what sections have promised since it was answered. Its nearest minutes
 // are left out, since sections that answered in time may have begun their promises a minute apart.
 func (k *Coordinator) join(e *control.Task, balance *owner.Balance) {
-	committed := balance.Committed.Within(commitment.Span{From: k.now.Minute() + soonest, Until: e.Order.End})
+	committed := balance.Committed.Over(balance.Copied).Within(commitment.Span{From: k.now.Minute() + soonest, Until: e.Order.End})
 	if len(e.Untold(committed)) > 0 {
 		k.propose(&control.Join{Event: e.Order.Event, Revision: e.Order.Revision, Committed: committed})
 	}

@@ -19,7 +19,8 @@ type Balance struct {
 	// RoomyHomes is as in an offer. Only those are asked to make up for others.
 	RoomyHomes int
 	// Committed is all that sections have promised, whether or not the control group has been told.
-	Committed commitment.Profile
+	// Copied is the part of that which moves have made two sections promise. Only its sum over all shards can be taken off.
+	Committed, Copied commitment.Profile
 	// Expected is what the rest of the cut is now expected to give, unless Unsure.
 	Expected commitment.Profile
 	Unsure   bool
@@ -32,7 +33,7 @@ type Balance struct {
 func (b *Balance) Add(other *Balance) {
 	b.Promised, b.Measured, b.RoomyHomes = b.Promised+other.Promised, b.Measured+other.Measured, b.RoomyHomes+other.RoomyHomes
 	b.Expected, b.Unsure = b.Expected.Plus(other.Expected), b.Unsure || other.Unsure
-	b.Committed = b.Committed.Plus(other.Committed)
+	b.Committed, b.Copied = b.Committed.Plus(other.Committed), b.Copied.Plus(other.Copied)
 	union := func(a, b []string) []string { return slices.Compact(slices.Sorted(slices.Values(slices.Concat(a, b)))) }
 	b.Causes, b.Changes = union(b.Causes, other.Causes), union(b.Changes, other.Changes)
 }
@@ -43,6 +44,7 @@ func (o *Owner) balance(id protocol.EventID) *Balance {
 		return &Balance{Unsure: true}
 	}
 	balance := o.measure(e)
+	balance.Copied = e.Copied
 	for _, s := range o.sections {
 		balance.Committed = balance.Committed.Plus(e.Promised(s.index))
 		if s.owes(e) && !s.barred() {
@@ -72,6 +74,7 @@ func (o *Owner) measure(e *shard.Event) *Balance {
 	for _, point := range report.Points[len(report.Points)-BalanceMinutes:] {
 		balance.Measured += commitment.Watts(1000 * point.ReductionKW / BalanceMinutes)
 	}
+	balance.Promised = -e.Copied.At(now)
 	for _, s := range o.covered(&e.Order) {
 		order, homes := s.order(&e.Order)
 		// The least of the minutes that were measured, or a promise that has just begun would seem to be missed.

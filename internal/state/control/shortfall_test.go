@@ -19,6 +19,9 @@ func (c *cluster) pass(minutes int) {
 		c.now, c.timer = c.now.Add(protocol.OneMinute), c.timer+protocol.OneMinute
 		for _, s := range c.shards {
 			for slot := range grid.Slot(len(s.state.Devices)) {
+				if s.state.Account(slot) == nil {
+					continue // it has moved to another shard
+				}
 				report := protocol.Report{
 					Sequence: uint64(c.timer), At: c.now, Held: s.state.Account(slot).Issued, Indoor: 2050, Setpoint: 2050,
 					Power: 1200, Drawn: protocol.WattHours(1200 * c.now.Sub(evening) / protocol.Hour),

@@ -60,6 +60,7 @@ func (s *State) Idle(e *Event, section int32) bool {
 // trimCommitments takes away at once what was promised for minutes that the event has given up.
 // Another call may take them before the sections have answered, and an extension must then ask for them afresh.
 func (e *Event) trimCommitments() {
+	e.Copied = e.Copied.Within(e.Cut())
 	for i := range e.Commitments {
 		c := &e.Commitments[i]
 		c.Cut.Until = min(c.Cut.Until, e.End)

@@ -115,6 +115,8 @@ type Event struct {
 	UndatedEnd protocol.Minute `wire:"550"`
 	// HomesAtCall is how many of State.Homes there were when the shard heard of it.
 	HomesAtCall int `wire:"570"`
+	// Copied is what homes have brought here of promises that their old sections have kept. The sum of all shards' promises has it twice.
+	Copied commitment.Profile `wire:"581"`
 }
 
 // measuring reports whether a section can still begin to measure the event.

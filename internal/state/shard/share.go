@@ -11,6 +11,8 @@ type share struct {
 	event    protocol.EventID   `wire:"1"`
 	promised commitment.Profile `wire:"2"`
 	rated    commitment.Watts   `wire:"3"`
+	// copied means that the old section has kept it too.
+	copied bool `wire:"580"`
 }
 
 // takeShares takes a home's part, by nameplate, out of each promise that it is known to go on serving where it is going. Of
@@ -28,11 +30,11 @@ func (a *applier) takeShares(home *Home, serves func(*Event) bool) (shares []sha
 		if rated == 0 || rated > c.Resources.Rated {
 			continue
 		}
-		part := c.Promised.Share(rated, c.Resources.Rated)
-		if serves(e) {
+		part, copied := c.Promised.Share(rated, c.Resources.Rated), !serves(e)
+		if !copied {
 			c.Promised, c.Resources.Rated = c.Promised.Over(part), c.Resources.Rated-rated
 		}
-		shares = append(shares, share{e.Event, part, rated})
+		shares = append(shares, share{e.Event, part, rated, copied})
 	}
 	return shares
 }
@@ -42,6 +44,9 @@ func (a *applier) takeShares(home *Home, serves func(*Event) bool) (shares []sha
 func (a *applier) addShares(shares []share, transformer int32) {
 	for _, s := range shares {
 		if e := a.Event(s.event); e != nil && a.InScope(&e.Order, transformer) {
+			if s.copied { // a section that has yet to answer will promise the home too
+				e.Copied = e.Copied.Plus(s.promised.Within(e.Cut()))
+			}
 			if c := e.Commitment(a.Transformers[transformer].Section); c != nil {
 				c.Promised, c.Resources.Rated = c.Promised.Plus(s.promised.Within(c.Cut)), c.Resources.Rated+s.rated
 			}

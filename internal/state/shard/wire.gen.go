@@ -1042,6 +1042,14 @@ func (m *Event) WriteWire(w *wire.Writer) {
 	if m.HomesAtCall != 0 {
 		w.Int(570, int64(m.HomesAtCall))
 	}
+	if len(m.Copied) > 0 {
+		for i := range m.Copied {
+			at := w.Begin(581)
+			m.Copied[i].WriteWire(w)
+			w.End(at)
+			w.Break()
+		}
+	}
 }
 
 // ReadWire is for package wire.
@@ -1103,6 +1111,11 @@ func (m *Event) ReadWire(r *wire.Reader) {
 			wire.ReadInt(r, &m.UndatedEnd)
 		case 570:
 			wire.ReadInt(r, &m.HomesAtCall)
+		case 581:
+			next := wire.Next(r, &m.Copied)
+			end := r.Enter()
+			next.ReadWire(r)
+			r.Leave(end)
 		default:
 			r.Skip()
 		}
@@ -1126,6 +1139,7 @@ func (m *Event) ClearWire() {
 	m.Tally.ClearWire()
 	wire.Zero(&m.UndatedEnd)
 	wire.Zero(&m.HomesAtCall)
+	wire.Zero(&m.Copied)
 }
 
 // WriteWire is for package wire.
@@ -4013,6 +4027,9 @@ func (m *share) WriteWire(w *wire.Writer) {
 	if m.rated != 0 {
 		w.Int(3, int64(m.rated))
 	}
+	if m.copied {
+		w.Bool(580, bool(m.copied))
+	}
 }
 
 // ReadWire is for package wire.
@@ -4028,6 +4045,8 @@ func (m *share) ReadWire(r *wire.Reader) {
 			r.Leave(end)
 		case 3:
 			wire.ReadInt(r, &m.rated)
+		case 580:
+			wire.ReadBool(r, &m.copied)
 		default:
 			r.Skip()
 		}
@@ -4039,6 +4058,7 @@ func (m *share) ClearWire() {
 	wire.Zero(&m.event)
 	wire.Zero(&m.promised)
 	wire.Zero(&m.rated)
+	wire.Zero(&m.copied)
 }
 
 // WriteWire is for package wire.
