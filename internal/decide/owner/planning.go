@@ -53,6 +53,8 @@ func (s *section) plan() {
 	s.pause = replanEvery
 	if e := s.outdated(); e != nil {
 		s.catchUp(e)
+	} else if s.answerAgain() {
+		s.pause = 0 // its plans come next
 	} else if orders := s.admitted(0); len(orders) > 0 {
 		s.book(orders, s.planner.Replan(s.owner.now, s, orders), nil, nil)
 	}

@@ -126,10 +126,16 @@ func (s *section) roomy(e *shard.Event, homes int) bool {
 // offer asks the planner what the section can give to an order's unanswered minutes, on top of all that it has promised.
 func (s *section) offer(order *shard.Order) planner.Offer {
 	planned, _ := s.order(order)
+	return s.offerFor(planned, shard.Promise{Order: *order})
+}
+
+// offerFor returns the planner's offer, if it may be promised.
+func (s *section) offerFor(planned planner.Order, promise shard.Promise) planner.Offer {
 	o := s.owner
-	offer := s.planner.Offer(o.now, s, s.admitted(order.Event), planned)
+	offer := s.planner.Offer(o.now, s, s.admitted(planned.Event), planned)
+	promise.Firm, promise.Beside = offer.Firm, offer.Beside
 	// Replicas would refuse such an offer as often as it was made, and the section would get no further.
-	if o.state.Allows(&shard.Promise{Order: *order, Firm: offer.Firm, Beside: offer.Beside}, s.index, o.now.Minute()) != nil {
+	if o.state.Allows(&promise, s.index, o.now.Minute()) != nil {
 		o.stats.BookingsRefused++
 		return planner.Offer{Capped: true}
 	}
@@ -162,7 +168,7 @@ func (s *section) catchUp(e *shard.Event) {
 	promise, orders := &shard.Promise{Order: e.Order}, s.admitted(0)
 	if !o.state.Unanswered(&e.Order, s.index).Empty() {
 		offer := s.offer(&e.Order)
-		promise.Firm, promise.Beside, promise.Capped = offer.Firm, offer.Beside, offer.Capped
+		promise.Firm, promise.Beside, promise.Capped, promise.Away = offer.Firm, offer.Beside, offer.Capped, s.manyAway()
 		if i := slices.IndexFunc(orders, func(order planner.Order) bool { return order.Event == e.Event }); i >= 0 {
 			if orders[i].Promised = offer.Firm; offer.Capped {
 				orders[i].Ask = offer.Firm
@@ -180,6 +186,8 @@ func (s *section) promise(order *shard.Order, reserve bool) {
 	if reserve {
 		asked, _ := s.order(order)
 		promise.Limits, promise.Whole = s.limits(&offer), roomy(asked.Ask, offer.Firm)
+	} else {
+		promise.Away = s.manyAway()
 	}
 	orders := append(s.admitted(order.Event), planner.Order{Event: order.Event, End: order.End})
 	s.urgent = true

@@ -26,6 +26,10 @@ type Commitment struct {
 	Limits []Limit `wire:"7"`
 	// Whole means that the section promised all that the call asked of it, and so might give more.
 	Whole bool `wire:"120"`
+	// Away, unless zero, is how many homes were out of touch when the minutes from OpenFrom on were
+	// answered for. The section answers for those again as the homes return.
+	Away     int             `wire:"582"`
+	OpenFrom protocol.Minute `wire:"583"`
 }
 
 // Resources is what some transformers have to give a cut with.
@@ -159,6 +163,9 @@ func (c *Commitment) give(to *Commitment, n int, with Resources) {
 	c.Promised, to.Promised = c.Promised.Over(part), to.Promised.Plus(part)
 	c.Resources = Resources{c.Resources.Rated - with.Rated, c.Resources.Limit - with.Limit}
 	to.Resources = Resources{to.Resources.Rated + with.Rated, to.Resources.Limit + with.Limit}
+	if c.Away > to.Away {
+		to.Away, to.OpenFrom = c.Away, c.OpenFrom
+	}
 	if to.Capped, to.Whole = to.Capped || c.Capped, to.Whole || c.Whole; c.Revision > to.Revision {
 		to.Revision, to.Cut = c.Revision, c.Cut
 	}

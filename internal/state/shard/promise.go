@@ -12,7 +12,7 @@ import (
 const ReasonRefused = "booking_refused"
 
 // Promise is a section's answer to a revision of an order. It goes with the Book that has the first plans for it.
-// It can only add: what the section has promised for other minutes, and to other events, stays as it is.
+// It can only add: what the section has promised for other minutes, and to other events, stays as it is, and no minute gets less.
 type Promise struct {
 	Order Order `wire:"1"`
 	// Firm is promised for the minutes that the section has not answered for yet, if there are any, and if new plans can reach them.
@@ -25,6 +25,18 @@ type Promise struct {
 	Limits []Limit `wire:"6"`
 	// Reserve says that the event is undecided, so the booking's plans are held back.
 	Reserve bool `wire:"2"`
+	// Away is as in Commitment.
+	Away int `wire:"584"`
+	// Again says that it raises the promise for the commitment's open minutes to Firm, where that is more.
+	Again bool `wire:"585"`
+}
+
+// Span returns the minutes that p is for.
+func (p *Promise) Span(s *State, section int32, now protocol.Minute) commitment.Span {
+	if p.Again {
+		return commitment.Span{From: max(s.Event(p.Order.Event).Commitment(section).OpenFrom, p.Order.Start, now+Notice), Until: p.Order.End}
+	}
+	return s.Promisable(&p.Order, section, now)
 }
 
 // Unanswered returns the minutes of an order's cut that a section has yet to answer for.
@@ -53,7 +65,7 @@ func (p *Promise) check(a *applier, section int32) error {
 
 // Allows returns why a section cannot add a promise to those that it has made, or nil. It trusts no forecast, and so is a wide bound.
 func (s *State) Allows(p *Promise, section int32, now protocol.Minute) error {
-	span := s.Promisable(&p.Order, section, now)
+	span := p.Span(s, section, now)
 	if p.Firm < 0 {
 		return fmt.Errorf("promise of %d W is negative", p.Firm)
 	} else if p.Firm == 0 || span.Empty() {
@@ -77,11 +89,14 @@ func (s *State) Allows(p *Promise, section int32, now protocol.Minute) error {
 	return nil
 }
 
-// answers reports whether p is a section's first answer to an event as it stands. The event is nil if the shard has not heard of it.
+// answers reports whether p is a section's first answer to an event as it stands, or a better one for its open minutes. The event is nil if the shard has not heard of it.
 func (p *Promise) answers(e *Event, section int32) bool {
 	switch {
 	case e == nil:
-		return p.Reserve
+		return p.Reserve && !p.Again
+	case p.Again:
+		c := e.Commitment(section)
+		return !p.Reserve && e.Stage == Admitted && e.Revision == p.Order.Revision && c != nil && c.Revision == e.Revision && p.Away < c.Away
 	case e.Commitment(section) != nil && e.Commitment(section).Revision >= p.Order.Revision:
 		return false
 	case p.Reserve:
@@ -92,10 +107,19 @@ func (p *Promise) answers(e *Event, section int32) bool {
 
 // enter adds a checked promise to the section's commitment.
 func (p *Promise) enter(a *applier, section int32) {
-	span := a.Promisable(&p.Order, section, a.now)
+	span := p.Span(a.State, section, a.now)
 	c := a.event(&p.Order).commitmentOf(section)
 	c.Revision, c.Cut, c.Limits, c.Capped = p.Order.Revision, p.Order.Cut(), p.Limits, c.Capped || p.Capped
-	c.Promised = c.Promised.Within(c.Cut).Plus(commitment.Flat(span, commitment.Watts(p.Firm)))
+	c.Promised = c.Promised.Within(c.Cut).Plus(commitment.Flat(span, commitment.Watts(p.Firm)).Over(c.Promised))
+	switch {
+	case p.Again:
+		c.Away = p.Away
+	case p.Away == 0 || span.Empty():
+	case c.Away == 0:
+		c.Away, c.OpenFrom = p.Away, span.From
+	default:
+		c.Away, c.OpenFrom = max(c.Away, p.Away), min(c.OpenFrom, span.From)
+	}
 	if c.Whole = c.Whole || p.Whole; !span.Empty() {
 		// What the earlier minutes rest on is not forgotten, or an extension would hide why they fall short.
 		now := a.Resources(commitment.Held(c.Cut), a.Sections[section].Transformers...)

@@ -612,6 +612,12 @@ func (m *Commitment) WriteWire(w *wire.Writer) {
 	if m.Whole {
 		w.Bool(120, bool(m.Whole))
 	}
+	if m.Away != 0 {
+		w.Int(582, int64(m.Away))
+	}
+	if m.OpenFrom != 0 {
+		w.Int(583, int64(m.OpenFrom))
+	}
 }
 
 // ReadWire is for package wire.
@@ -644,6 +650,10 @@ func (m *Commitment) ReadWire(r *wire.Reader) {
 			r.Leave(end)
 		case 120:
 			wire.ReadBool(r, &m.Whole)
+		case 582:
+			wire.ReadInt(r, &m.Away)
+		case 583:
+			wire.ReadInt(r, &m.OpenFrom)
 		default:
 			r.Skip()
 		}
@@ -660,6 +670,8 @@ func (m *Commitment) ClearWire() {
 	m.Resources.ClearWire()
 	wire.Zero(&m.Limits)
 	wire.Zero(&m.Whole)
+	wire.Zero(&m.Away)
+	wire.Zero(&m.OpenFrom)
 }
 
 // WriteWire is for package wire.
@@ -2596,6 +2608,12 @@ func (m *Promise) WriteWire(w *wire.Writer) {
 	if m.Whole {
 		w.Bool(120, bool(m.Whole))
 	}
+	if m.Away != 0 {
+		w.Int(584, int64(m.Away))
+	}
+	if m.Again {
+		w.Bool(585, bool(m.Again))
+	}
 }
 
 // ReadWire is for package wire.
@@ -2624,6 +2642,10 @@ func (m *Promise) ReadWire(r *wire.Reader) {
 			r.Leave(end)
 		case 120:
 			wire.ReadBool(r, &m.Whole)
+		case 584:
+			wire.ReadInt(r, &m.Away)
+		case 585:
+			wire.ReadBool(r, &m.Again)
 		default:
 			r.Skip()
 		}
@@ -2639,6 +2661,8 @@ func (m *Promise) ClearWire() {
 	wire.Zero(&m.Capped)
 	wire.Zero(&m.Limits)
 	wire.Zero(&m.Whole)
+	wire.Zero(&m.Away)
+	wire.Zero(&m.Again)
 }
 
 // WriteWire is for package wire.
