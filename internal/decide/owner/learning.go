@@ -32,7 +32,7 @@ func (o *Owner) upkeep() {
 		o.anchorTotals()
 	}
 	// One section at a time, so that saving never holds up the log.
-	if i := slices.IndexFunc(o.sections, func(s *section) bool { return s.modelsDue || s.totalsDue }); i >= 0 {
+	if i := slices.IndexFunc(o.sections, func(s *section) bool { return s.modelsDue || s.totalsDue || o.book.Unsaved(s.stored().Feeder) }); i >= 0 {
 		if s := o.sections[i]; s.modelsDue {
 			s.save(nil)
 		} else {

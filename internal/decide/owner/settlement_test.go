@@ -163,3 +163,35 @@ func TestAHomeThatOverrodeOfflineIsSettledOnItsTrueDrawUntilItWasUnenrolled(t *t
 		t.Errorf("it drew %.2f kWh if it returned before it left, and %.2f if after", before, after)
 	}
 }
+
+func TestAChangeOfOwnerJustAfterAnOutageLeavesTheCutPaid(t *testing.T) {
+	paid := func(failsOver bool) (kWh float64) {
+		r := newRig(t, 1, 8)
+		order := r.call(1)
+		r.run(int(order.Start - r.minute(0) - 2))
+		for r.minute(0) < order.Start+20 { // no server runs
+			r.now = r.now.Add(tick)
+			r.each(func(h *home) { h.live(r.timer()) })
+		}
+		r.failOver()
+		r.now = r.now.Add(tick)
+		r.each(r.report)
+		r.settle()
+		order.Revision, order.End = order.Revision+1, r.minute(0)
+		r.change(&shard.Verdict{Order: order, Stage: shard.Admitted})
+		for range 4 {
+			r.now = r.now.Add(tick)
+			r.each(r.report)
+			r.settle()
+		}
+		if failsOver {
+			r.failOver()
+		}
+		r.run(10)
+		r.each(func(h *home) { kWh += r.credit(h) })
+		return kWh
+	}
+	if want, got := paid(false), paid(true); want < 1 || math.Abs(got-want) > want/10 {
+		t.Errorf("homes are paid %.2f kWh, and %.2f with no second change of owner", got, want)
+	}
+}

@@ -132,6 +132,8 @@ type sheet struct {
 	through  protocol.Minute `wire:"5"` // when it was last booked
 	// opened says that Anchor has returned it, or that it was read from a save with its devices.
 	opened bool `wire:"-"`
+	// unsaved says that some device has been found to give since the last Save. Only the plan that it holds now shows that.
+	unsaved bool `wire:"-"`
 }
 
 func (b *Book) sheet(feeder string) *sheet {
@@ -194,6 +196,12 @@ func (b *Book) Tick(now protocol.Instant, held forecast.Held) {
 		b.endStays(s, held)
 	}
 	b.concludeDue(booked, held)
+}
+
+// Unsaved reports whether a section should be saved at once, since a new owner could not work out all that it knows.
+func (b *Book) Unsaved(feeder string) bool {
+	s := b.sheet(feeder)
+	return s != nil && s.unsaved
 }
 
 // Anchor books one section that has yet to be, without waiting for the next minute, and returns its feeder. Save it then: until its

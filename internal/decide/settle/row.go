@@ -94,6 +94,7 @@ func (e *entry) watchCut(r *row, event *Event, sample *forecast.Sample, roll Rol
 	holds := func(p *protocol.Plan) bool { return restrains(p, from, until) && roll.Serves(e.slot, p, event.ID) }
 	r.gave = (holds(plan) || holds(e.earlier) && (plan == nil || begins(plan) > from)) &&
 		(sample.Mode != protocol.ModeOverride || sample.OverrodeAt >= from)
+	e.sheet.unsaved = e.sheet.unsaved || r.gave
 	r.awaited = r.awaited || !r.gave && slices.ContainsFunc(roll.Unanswered(e.slot), holds) && e.sheet.through.Start().Sub(e.at) > shortGap
 }
 

@@ -18,6 +18,7 @@ func (b *Book) Save(feeder string) []byte {
 	if s == nil {
 		return nil
 	}
+	s.unsaved = false
 	return wire.Append(nil, s)
 }
 

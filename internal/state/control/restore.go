@@ -61,16 +61,22 @@ func (*DateSuspensions) apply(s *State, c *Command) (Outcome, error) {
 		e := s.event(undated.event)
 		r := e.revision(undated.revision)
 		planned := r.end - r.byMin
-		end := e.soonestEnd(c.At.Minute(), planned)
+		at := c.At
+		if last := e.latest(); last.cancel { // cancelled minutes are not settled, even if no home has heard of it
+			at = min(at, last.at)
+		}
+		end := e.soonestEnd(at.Minute(), planned)
 		if next := s.event(e.successor); next != nil {
 			end = min(end, next.order.Start)
 		}
-		r.at, r.byMin = c.At, end-planned
-		// A cancel may have followed, which no home has heard of either.
+		r.at, r.byMin = at, end-planned
 		for number := undated.revision; int(number) <= len(e.revisions); number++ {
 			e.revision(number).end = end
 		}
-		s.wantYield(e)
+		if s.wantYield(e); end > e.order.Start {
+			detail := fmt.Sprintf("homes followed their plans for the first %s, which stay part of the cut", schema.Count(int(end-e.order.Start), "minute"))
+			s.note(&Command{At: c.At, By: restorer}, action{verb: schema.VerbAdmin, event: e.order.Event, detail: detail})
+		}
 	}
 	s.undated = nil
 	return Outcome{}, nil

@@ -103,3 +103,20 @@ func TestARefusedConfirmationIsNotRecordedAsOne(t *testing.T) {
 		t.Errorf("the record says %q", last)
 	}
 }
+
+func TestACancelEndsASuspendedCutThoughItIsDatedLater(t *testing.T) {
+	for cancelled, want := range map[protocol.Minute]protocol.Minute{-3: 0, 10: 10} {
+		c := loaded(t)
+		event := c.call(smallCall("first", "f0"))
+		start := protocol.InstantOf(event.Call.Start).Minute()
+		c.restoreAt((start - 5).Start())
+		c.now = (start + cancelled).Start()
+		if _, err := c.state.Apply(&control.Command{At: c.now, By: "ana", Change: &control.Revise{Event: event.ID, Cancel: true}}); err != nil {
+			t.Fatal(err)
+		}
+		c.startAt((start + 30).Start())
+		if view := c.event(event.ID); !view.Cancelled || !view.End.Equal((start + want).Start().Time()) || c.shardOf("f0-t0").state.Event(event.ID).End != start+want {
+			t.Errorf("cancelled at %d: %+v", cancelled, view)
+		}
+	}
+}
