@@ -4,5 +4,5 @@
 - **Found by:** an outside check of 772eb2a
 - **How it showed:** With the server lost just before a morning cut ended, a 49 kW transformer peaked at 61 to 64 kW in five runs of five at 9056ba8, and in two of two at 433dc31. Its parent gave 37 and 39 kW, and 83ba994 gave 37 to 42 kW in five runs. The homes still held their first plans, which freed many of them together.
 - **Cause:** Sunshine was held back twice. The reserve held all of it, and the ledger also counts an export as no load, so too little room was left for turns to repay the cut. That is older than 433dc31, but since then a home that finds no turn is let go before it nears its floor.
-- **Fix:** The reserve leaves out the export that the ledger withholds itself. Four runs peaked at 38 to 41 kW. The room for letting homes go (`underLimit` in allocate/open.go) still ignores what is withheld. Taking it out of the rescue's room alone left peaks of 55 to 61 kW. Beside this fix, it changed little: 38 to 41 kW in ten runs of two variants.
-- **Test:** `TestSunshineThatIsHeldBackIsCountedOnce` in internal/decide/planner/sunshine_test.go
+- **Fix:** The reserve leaves out the export that the ledger withholds itself. Four runs peaked at 38 to 41 kW. The room for letting homes go (`underLimit` in allocate/open.go) leaves out what is withheld too. Taking it out of the rescue's room alone left peaks of 55 to 61 kW. Beside this fix, it changed little: 38 to 41 kW in ten runs of two variants.
+- **Test:** `TestSunshineThatIsHeldBackIsCountedOnce` in internal/decide/planner/sunshine_test.go, and `TestHomesAreLetGoOnlyIntoWhatTheLimitLeavesOnceRoomIsWithheld` in its package allocate

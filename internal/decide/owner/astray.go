@@ -28,6 +28,9 @@ func (o *Owner) findStrays() {
 		if find(o.strayed(slot)); c.overriding != 0 && c.heard.Minute()-c.overriding >= unnotedFor && !c.untold && !o.silent(slot) {
 			find(shard.Overrides)
 		}
+		if o.relapsed(slot) {
+			find(shard.Relapses)
+		}
 	}
 	if len(stray.Findings) > 0 {
 		o.propose(&stray, nil)
@@ -47,6 +50,16 @@ func (o *Owner) strayed(slot grid.Slot) shard.Cause {
 		return shard.Disobeys
 	}
 	return shard.OnCourse
+}
+
+// relapsed reports whether a device has been held since its resident overrode. One that was reset, and took a new plan at once, never denies an acknowledgement.
+func (o *Owner) relapsed(slot grid.Slot) bool {
+	d := &o.state.Devices[slot]
+	if d.OverriddenUntil <= o.now.Minute() {
+		return false
+	}
+	latest := o.models.Latest(slot)
+	return latest.Mode != protocol.ModeNormal && latest.Mode != protocol.ModeOverride && d.NotedOverride(latest.At.Minute()) > o.now.Minute()
 }
 
 // refusesPlans reports whether a device has gone on reporting for longer than any link delays a plan, and has not answered its own.

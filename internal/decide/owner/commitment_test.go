@@ -128,3 +128,15 @@ func TestPreviewOfALaterDayCountsItsHomes(t *testing.T) {
 		t.Errorf("%+v", offer)
 	}
 }
+
+func TestALaterEventIsBookedWhileRestartSlotsBelongToAnEarlierOne(t *testing.T) {
+	r := newRig(t, 1, 20)
+	r.run(120)
+	r.admit(1, 10, 60, 1000)
+	r.run(3)
+	r.admit(2, 400, 60, 1000)
+	r.run(3)
+	if status := r.view(owner.Query{EventStatus: 2}).EventStatus; status.Homes.Armed < 15 || status.BookedKW < 15 || status.MovingKW > 0 {
+		t.Errorf("%d homes are armed, with %g kW booked and %g moving", status.Homes.Armed, status.BookedKW, status.MovingKW)
+	}
+}

@@ -37,7 +37,7 @@ func (o *Owner) offer(slot grid.Slot) {
 	var plan *protocol.Plan
 	if account := o.state.Account(slot); account != nil {
 		c.acknowledged = account.Acknowledged()
-		if plan = account.Newest(); plan != nil && (plan.Version <= account.Held || o.takenBack(slot, plan)) {
+		if plan = account.Newest(); plan != nil && (plan.Version <= account.Held || o.state.TakenBack(account, o.now.Minute())) {
 			plan = nil
 		}
 	}
@@ -48,6 +48,14 @@ func (o *Owner) offer(slot grid.Slot) {
 	if plan != nil {
 		c.issuedAt = o.now
 		o.push(slot)
+	}
+}
+
+// offerLapsed offers a plan that was held back once it is too late to adopt, since only the device's refusal can free its minutes.
+func (o *Owner) offerLapsed(slot grid.Slot) {
+	account := o.state.Account(slot)
+	if account != nil && o.contacts[slot].offered == nil && len(account.Unanswered()) > 0 && !o.state.TakenBack(account, o.now.Minute()) {
+		o.offer(slot)
 	}
 }
 

@@ -171,11 +171,3 @@ type generationsAhead struct {
 	seen    map[grid.Slot]struct{}
 	devices map[uint32]int
 }
-
-// takenBack reports whether a device's first plan, from before a restore, has a cut that no longer stands. It is not sent now.
-// A device that holds an earlier one is sent it all the same, since its withdrawal waits for the answer.
-func (o *Owner) takenBack(slot grid.Slot, plan *protocol.Plan) bool {
-	now := o.now.Minute()
-	return plan.Version.Generation() < o.state.Generation && plan.AdoptBy > now && o.state.Account(slot).Acknowledged() == nil &&
-		len(o.state.Excesses(nil, slot, plan, now)) > 0
-}

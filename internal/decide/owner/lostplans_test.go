@@ -275,31 +275,45 @@ func TestACutBesideADoubtedDeviceLeavesRoomForAllOfIt(t *testing.T) {
 	}
 }
 
-// Expected to fail: a fault that is still open. Once no such plan is sent, assert that instead.
-func TestASuspendedPlanIsStillSentToADeviceThatHoldsAnEarlierOne(t *testing.T) {
-	r := newRig(t, 1, 20)
-	r.run(2)
-	first := r.admit(1, 60, 60, 1000)
-	r.run(1)
-	r.each(func(h *home) { h.deaf = true })
-	second := r.admit(2, 120, 60, 1000)
-	r.run(1)
-	var suspended []shard.Verdict
-	for _, order := range []shard.Order{first, second} {
-		order.End, order.Revision = order.Start, order.Revision+1
-		suspended = append(suspended, shard.Verdict{Order: order, Stage: shard.Admitted})
-	}
-	r.change(&shard.Overrule{Generation: 1, Verdicts: suspended})
-	clear(r.sent)
-	r.failOver()
-	r.run(1)
-	lengthens := func(p *protocol.Plan) bool { return p.Version.Generation() == 0 && p.CutEnd > first.End }
-	if !slices.ContainsFunc(r.homes, func(h *home) bool { return slices.ContainsFunc(r.sent[h.device], lengthens) }) {
-		t.Error("no plan of the second event was sent after the restore, so the fault has gone")
-	}
-	r.each(func(h *home) { h.deaf = false })
-	if r.run(10); r.outstanding(schema.OutstandingQuery{}) != (schema.Outstanding{}) {
-		t.Errorf("%+v is outstanding", r.outstanding(schema.OutstandingQuery{}))
+func TestASuspendedPlanIsNotSentToADeviceThatHoldsAnEarlierOne(t *testing.T) {
+	for _, limit := range []protocol.Watts{100_000, 72_000, 68_000} {
+		for _, away := range []int{1, 100} {
+			t.Run(fmt.Sprint(limit, " ", away), func(t *testing.T) {
+				t.Parallel()
+				r := newRig(t, 1, 20)
+				r.setLimit(limit)
+				r.run(120)
+				first := r.admit(1, 260, 60, 500)
+				r.run(1)
+				r.each(func(h *home) { h.deaf = true })
+				second := r.admit(2, 320, 60, 500)
+				r.run(1)
+				var suspended []shard.Verdict
+				for _, order := range []shard.Order{first, second} {
+					order.End, order.Revision = order.Start, order.Revision+1
+					suspended = append(suspended, shard.Verdict{Order: order, Stage: shard.Admitted})
+				}
+				cutOff(r.homes, true)
+				r.change(&shard.Overrule{Generation: 1, Verdicts: suspended})
+				clear(r.sent)
+				r.failOver()
+				adoptable := func(p *protocol.Plan) bool {
+					return p.Version.Generation() == 0 && p.CutEnd > first.End && p.AdoptBy > r.minute(0)
+				}
+				for minute := range away + 10 {
+					cutOff(r.homes, minute < away)
+					r.run(1)
+					for device, plans := range r.sent {
+						if slices.ContainsFunc(plans, adoptable) {
+							t.Fatalf("%s was sent a plan for the second event", device)
+						}
+					}
+				}
+				if left := r.outstanding(schema.OutstandingQuery{}); left != (schema.Outstanding{}) || len(r.refused) > 0 {
+					t.Errorf("%+v is outstanding, and the ledger refused %v", left, r.refused)
+				}
+			})
+		}
 	}
 }
 

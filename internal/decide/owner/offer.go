@@ -65,7 +65,7 @@ func (s *section) divide(e *shard.Event, promised commitment.Watts) (booked, los
 			}
 			if serving++; o.unanswering(accounts[i].Slot) && !e.Armed.Has(accounts[i].Slot) {
 				unanswered++
-			} else if min(plan.CutEnd, plan.Restart) >= e.End {
+			} else if plan.CutEnd >= e.End && (plan.Restart >= e.End || plan.Restart < e.Start) { // a slot before its start is an earlier cut's
 				moved++
 			}
 		}

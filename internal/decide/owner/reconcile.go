@@ -135,6 +135,7 @@ func (o *Owner) reviewBacklog() {
 		if again {
 			t.marked, due = false, due || (now+protocol.Minute(index))%idleReview == 0
 			for i := range t.marks {
+				o.offerLapsed(t.marks[i].Slot)
 				if o.silent(t.marks[i].Slot) {
 					t.marks[i].since = o.now
 				} else {

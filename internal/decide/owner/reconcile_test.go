@@ -450,3 +450,22 @@ func TestLostPlansThatAreNotSentBackAreLiftedOneAtATime(t *testing.T) {
 		}
 	}
 }
+
+func TestTheWarmestHomesWaitAfterACancelInPreheating(t *testing.T) {
+	const calling = 20.48 // the bottom of the swing, less a few minutes' notice
+	for limit := protocol.Watts(80_000); limit <= 86_000; limit += 2000 {
+		r, order := newStreet(t, limit)
+		r.endCut(order)
+		if r.heldHomes(r.minute(shard.Notice), order.End) == 0 {
+			t.Fatalf("no home has to wait under %d W", limit)
+		}
+		for range 120 {
+			r.run(1)
+			r.each(func(h *home) {
+				if h.indoor < calling && h.heldOff(r.minute(0), r.minute(1)) > 0 {
+					t.Fatalf("under %d W, %s is held at %.2f °C", limit, h.id, h.indoor)
+				}
+			})
+		}
+	}
+}

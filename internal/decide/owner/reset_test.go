@@ -101,21 +101,32 @@ func TestAnOverrideOutlastsTheThermostatThatItWasMadeOn(t *testing.T) {
 }
 
 func TestACancelHoldsNoOverriddenHomeThatWasResetUnannounced(t *testing.T) {
-	r := newRig(t, 1, 20)
-	r.setLimit(70_000)
-	r.run(120)
-	order := r.admit(1, 10, 120, 1500)
-	r.run(20)
-	h := r.held()
-	h.heater.Override(r.timer(), 0)
-	r.run(3)
-	until := r.state.Devices[r.slot(h)].OverriddenUntil
-	h.store = device.RAMStore{}
-	r.boot(h)
-	r.run(20)
-	for r.endCut(order); r.minute(0) < until; r.run(1) {
-		if h.heater.Mode() == protocol.ModePlan {
-			t.Fatalf("with %d minutes of its override to go, it follows %+v", until-r.minute(0), h.heater.Plan())
+	for name, c := range map[string]struct {
+		obstacle      string
+		before, after int // the minutes between the reset and the cancel, and then until it must be free
+	}{
+		"found out first":               {"healthy", 20, 0},
+		"overtaken by the cancel":       {"healthy", 0, 2},
+		"overtaken by a cancel, frozen": {"frozen", 0, 2},
+	} {
+		r := newRig(t, 1, 20)
+		r.setLimit(70_000)
+		r.run(120)
+		order := r.admit(1, 10, 120, 1500)
+		r.run(20)
+		h := r.held()
+		h.heater.Override(r.timer(), 0)
+		r.run(23 - c.before)
+		until := r.state.Devices[r.slot(h)].OverriddenUntil
+		obstacles[c.obstacle](r)
+		h.store = device.RAMStore{}
+		r.boot(h)
+		r.run(c.before)
+		r.endCut(order)
+		for r.run(c.after); r.minute(0) < until; r.run(1) {
+			if h.heater.Mode() == protocol.ModePlan {
+				t.Fatalf("%s: with %d minutes of its override to go, it follows %+v", name, until-r.minute(0), h.heater.Plan())
+			}
 		}
 	}
 }

@@ -87,6 +87,9 @@ func (o *Owner) commitAbsences() {
 	changed := make([]int, len(o.sections))
 	for slot := range grid.Slot(len(o.contacts)) {
 		listed := o.state.Unavailable.Has(slot)
+		if listed && o.refusesPlans(slot) && o.state.LeftUnanswered(slot, o.now.Minute()) {
+			change.Deaf = append(change.Deaf, slot)
+		}
 		// One that has never been heard is known to be silent without that.
 		switch away := o.unavailable(slot) && (listed || o.models.Latest(slot).Heard != 0) && o.state.Account(slot) != nil; {
 		case away == listed:
@@ -98,7 +101,7 @@ func (o *Owner) commitAbsences() {
 		}
 		changed[o.state.Transformers[o.state.Devices[slot].Transformer].Section]++
 	}
-	if len(change.Away)+len(change.Back) == 0 {
+	if len(change.Away)+len(change.Back)+len(change.Deaf) == 0 {
 		return
 	}
 	o.propose(&change, nil)

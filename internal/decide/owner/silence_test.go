@@ -1,6 +1,7 @@
 package owner_test
 
 import (
+	"slices"
 	"testing"
 
 	"northmere.example/rebound/internal/decide/owner"
@@ -104,4 +105,32 @@ func (r *rig) rename(feeder string) {
 		enrol.Fleet.Transformers = append(enrol.Fleet.Transformers, row)
 	}
 	r.change(&enrol)
+}
+
+func TestADeviceThatTakesNoPlanIsNotPromisedAgainUntilItAnswersOne(t *testing.T) {
+	r := newRig(t, 1, 20)
+	r.run(120)
+	offered := func() commitment.Watts {
+		order := r.order(0)
+		order.AskPerHome = 10_000
+		return r.ask(owner.Request{Preview: &order}).Offer.Firm
+	}
+	whole, deaf := offered(), r.homes[:10]
+	for _, h := range deaf {
+		h.deaf = true
+	}
+	r.admit(1, 10, 60, 10_000)
+	for range 2 {
+		r.run(24 * 60)
+		r.failOver()
+		if r.run(10); offered() > whole*2/3 || !slices.ContainsFunc(r.view(owner.Query{Alarms: true}).Alarms, func(a schema.Alarm) bool { return a.Code == "device_takes_no_plan" }) {
+			t.Fatalf("%d W of %d are offered, with half of the devices deaf, or no alarm names them", offered(), whole)
+		}
+	}
+	for _, h := range deaf {
+		h.deaf = false
+	}
+	if r.run(5); offered() < whole*4/5 {
+		t.Errorf("%d W of %d are offered once they answer", offered(), whole)
+	}
 }

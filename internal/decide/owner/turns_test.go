@@ -120,14 +120,8 @@ func TestTurnsAreLongEnoughForACompressorsShortestRun(t *testing.T) {
 	for _, minutes := range []protocol.Millis{15, 30, 60} {
 		for _, cancelled := range []bool{false, true} {
 			r := newSilentRig(t, 1, 20)
-			fleet := grid.Fleet{Transformers: []grid.Transformer{r.state.Transformers[0].Transformer}}
-			fleet.Transformers[0].Limit = 80_000
-			r.each(func(h *home) {
-				spec := &h.heater.Thermostat.Spec
-				spec.MinRun, spec.MinRest = minutes*protocol.OneMinute, 5*protocol.OneMinute
-				fleet.Devices = append(fleet.Devices, grid.Device{ID: h.device, Home: h.id, Kind: grid.HeatPump, Rated: pump, MinRun: spec.MinRun, MinRest: spec.MinRest})
-			})
-			r.change(&shard.Enrol{Fleet: fleet})
+			r.setLimit(80_000)
+			r.setMinRun(minutes * protocol.OneMinute)
 			r.run(180)
 			order := r.admit(1, 10, 180, 1200, func(o *shard.Order) { o.CeilingPct = 120 })
 			r.run(2)
@@ -179,4 +173,15 @@ func TestAHeaterThatComesToNeedMoreThanAnyTurnIsLetGoBeforeItsFloor(t *testing.T
 			})
 		}
 	}
+}
+
+// setMinRun gives every heater a compressor that must run for so long once it has started.
+func (r *rig) setMinRun(run protocol.Millis) {
+	var fleet grid.Fleet
+	for _, h := range r.homes {
+		spec := &h.heater.Thermostat.Spec
+		spec.MinRun, spec.MinRest = run, 5*protocol.OneMinute
+		fleet.Devices = append(fleet.Devices, grid.Device{ID: h.device, Home: h.id, Kind: grid.HeatPump, Rated: pump, MinRun: spec.MinRun, MinRest: spec.MinRest})
+	}
+	r.change(&shard.Enrol{Fleet: fleet})
 }

@@ -249,3 +249,83 @@ func TestOverridersAtRestLeaveTheirRoomToNeighboursInAFreeze(t *testing.T) {
 		t.Errorf("the load reached %d W, and from six hours on a home was at %.2f °C", peak, late.coldest)
 	}
 }
+
+func TestWarmHomesGiveUpTurnsToColdOnesAfterACancelInAFreeze(t *testing.T) {
+	for limit := protocol.Watts(74_000); limit <= 98_000; limit += 4000 {
+		for _, silent := range []int{1, 3, 5} {
+			t.Run(fmt.Sprint(limit, " ", silent), func(t *testing.T) {
+				t.Parallel()
+				coldHomesReturnInAFreeze(t, limit, silent)
+			})
+		}
+	}
+}
+
+func coldHomesReturnInAFreeze(t *testing.T, limit protocol.Watts, silent int) {
+	const calling, patience = 20.5, 30
+	r := newRig(t, 1, 20)
+	r.setLimit(limit)
+	r.run(120)
+	order := r.admit(1, 10, 180, 1500)
+	r.run(39)
+	away, others := r.homes[:silent], r.homes[silent:]
+	cutOff(away, true)
+	r.run(1)
+	r.freeze()
+	r.endCut(order)
+	r.run(1)
+	for _, h := range others {
+		h.indoor = 21.6 // they have been given long turns, and then the sun warms them
+	}
+	r.run(19)
+	cutOff(away, false)
+	clear(r.sent)
+	waited, longest := map[*home]int{}, 0
+	for range 4 * 60 {
+		r.run(1)
+		now, spare := r.minute(0), false
+		for _, h := range others {
+			spare = spare || h.indoor > calling && h.heater.Mode() == protocol.ModePlan && h.heldOff(now, now+1) == 0
+		}
+		for _, h := range away {
+			if waited[h]++; !spare || h.indoor >= calling || h.heldOff(now, now+1) == 0 {
+				waited[h] = 0
+			}
+			longest = max(longest, waited[h])
+		}
+	}
+	if longest > patience {
+		t.Errorf("a cold home waited %d minutes while a warm one had a turn", longest)
+	}
+	for device, plans := range r.sent {
+		if len(plans) > 20 {
+			t.Errorf("%s was sent %d plans", device, len(plans))
+		}
+	}
+}
+
+// floorsAfterDerating counts the homes with long runs that reach their floors, once a street is derated in a freeze some minutes after a long cut is called.
+func floorsAfterDerating(t *testing.T, limit protocol.Watts, after int) int {
+	r := newRig(t, 1, 20)
+	r.setMinRun(30 * protocol.OneMinute)
+	r.setLimit(90_000)
+	r.metered(8*60, usualOther)
+	r.admit(1, 15, 180, 1500)
+	r.metered(after, usualOther)
+	r.freeze()
+	r.setLimit(limit)
+	return len(r.metered(14*60, usualOther).atFloor)
+}
+
+func TestDeratingToJustAboveTheNormalDrawInAFreezeTakesNoHomeToItsFloor(t *testing.T) {
+	for _, limit := range []protocol.Watts{48_000, 49_000, 54_000} {
+		for _, after := range []int{10, 70, 140} {
+			t.Run(fmt.Sprint(limit, " ", after), func(t *testing.T) {
+				t.Parallel()
+				if n := floorsAfterDerating(t, limit, after); n > 0 {
+					t.Errorf("%d homes ran at their floors", n)
+				}
+			})
+		}
+	}
+}

@@ -94,10 +94,12 @@ func newSuspendedStreet(t *testing.T, silent int, ahead protocol.Minute) (*rig, 
 }
 
 func TestSuspendedEventCutsNoHomeInTouchBesideSilentOnes(t *testing.T) {
-	r, order := newSuspendedStreet(t, 3, 14)
-	for _, h := range r.homes[3:] {
-		if off := h.heldOff(order.Start, order.End); off > 0 {
-			t.Fatalf("%s is to be held off for %d minutes; outstanding: %+v", h.id, off, r.outstanding(schema.OutstandingQuery{}))
+	for silent := 3; silent <= 6; silent++ {
+		r, _ := newSuspendedStreet(t, silent, 14)
+		for _, h := range r.homes[silent:] {
+			if off := h.heldOff(r.minute(0), r.minute(protocol.Horizon)); off > 0 {
+				t.Fatalf("beside %d silent homes, %s is to be held off for %d minutes; outstanding: %+v", silent, h.id, off, r.outstanding(schema.OutstandingQuery{}))
+			}
 		}
 	}
 }

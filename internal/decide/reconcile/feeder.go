@@ -233,7 +233,13 @@ func RunsUntil(a *ledger.Account, h *forecast.Heater, now protocol.Minute) proto
 // warm reports whether a device's home is known to be within its thermostat's swing, or above it.
 func (f *Feeder) warm(slot grid.Slot) bool {
 	h := f.heaters[slot]
-	return h != nil && !h.Blind && h.Heard != 0 && h.Indoor >= h.Setpoint-h.Deadband/2
+	return f.knows(slot) && h.Indoor >= h.Setpoint-h.Deadband/2
+}
+
+// knows reports whether a device is a heater whose home's temperature is known.
+func (f *Feeder) knows(slot grid.Slot) bool {
+	h := f.heaters[slot]
+	return h != nil && !h.Blind && h.Heard != 0
 }
 
 // lend moves a transformer's part of the room into an allotment, or one turn if that is more and there is any.
@@ -268,6 +274,11 @@ type allotment struct {
 func (a *allotment) span(from, until protocol.Minute) []protocol.Watts {
 	within := func(m protocol.Minute) int { return min(max(0, int(m-a.from)), len(a.left)) }
 	return a.left[within(from):within(max(from, until))]
+}
+
+// lacks reports whether any minute of a range is overdrawn.
+func (a *allotment) lacks(from, until protocol.Minute) bool {
+	return slices.ContainsFunc(a.span(from, until), func(left protocol.Watts) bool { return left < 0 })
 }
 
 func (a *allotment) take(from, until protocol.Minute, w protocol.Watts) {

@@ -28,6 +28,8 @@ type leaver struct {
 	part
 	// owed is what it has to catch up where the part begins.
 	owed ledger.WattMinutes
+	// cooler is how much more it lacks by its temperature, if it has made no cut. Its debt is then mostly a guess at its place in its swing.
+	cooler ledger.WattMinutes
 	// turn is the cap under which it catches up.
 	turn protocol.Watts
 	// unanswered means that it has a plan to answer, so it gets no other unless that is the last.
@@ -46,6 +48,14 @@ type leaver struct {
 	medical bool
 }
 
+// margin returns the room that must be left beside a turn that it is given. If it keeps its end, nothing will replan that when a neighbour overrides.
+func (l *leaver) margin() protocol.Watts {
+	if l.keepsEnd {
+		return l.turn
+	}
+	return 0
+}
+
 // leavers lists the devices that have a part k and no plan in this wave yet, neediest first.
 func (r *Reconciler) leavers(parts [][]part, k int) (reachable, silent []*leaver) {
 	for i, own := range parts {
@@ -57,7 +67,9 @@ func (r *Reconciler) leavers(parts [][]part, k int) (reachable, silent []*leaver
 			silent = append(silent, r.leaver(i, own[k]))
 		}
 	}
-	slices.SortStableFunc(reachable, func(a, b *leaver) int { return cmp.Or(r.precedence(a, b), cmp.Compare(b.owed, a.owed)) })
+	slices.SortStableFunc(reachable, func(a, b *leaver) int {
+		return cmp.Or(r.precedence(a, b), cmp.Compare(b.owed+b.cooler, a.owed+a.cooler))
+	})
 	return reachable, silent
 }
 
@@ -105,7 +117,11 @@ func (r *Reconciler) leaver(account int, p part) *leaver {
 		return l
 	}
 	warm := r.borrowFeeder().warm(a.Slot)
-	l.turnless = !l.Shared && !served && warm
+	if !served {
+		l.cooler = r.colder(account)
+	}
+	// One that is well into the cut gets turns even if it is warm, since a turn finds room sooner than a whole run, or its strips.
+	l.turnless = !l.Shared && !served && warm && r.Now < made.Start+ledger.Block
 	l.unpaced = !l.Shared && !served && made.Start > r.Now && len(r.feeder.heaters) <= tinyFeeder
 	l.keepsEnd = l.Shared || served && l.Until == ledger.Never
 	if !l.Shared && !l.turnless {
@@ -157,6 +173,9 @@ func (r *Reconciler) served(l *leaver) bool { return r.draft.Tried(l.account) !=
 // It returns the neediest of those that wait for room.
 func (r *Reconciler) letGo(leavers []*leaver) (waiting []*leaver) {
 	if !r.starved && !slices.ContainsFunc(leavers, func(l *leaver) bool { return l.keepsEnd }) && r.letAllGo(leavers) {
+		return nil
+	}
+	if r.State.Unsure(r.Transformer, r.Now) && r.freeFromTheFront(leavers) {
 		return nil
 	}
 	var sharing []*leaver
@@ -249,7 +268,7 @@ func (r *Reconciler) tryWhole(l *leaver, start protocol.Minute) bool {
 	}
 	spare := slices.Clone(r.draft.Spare)
 	r.allowForRunningOn(spare)
-	if during := (&allotment{r.Now, spare}).span(start, run.runsUntil); len(during) > 0 && slices.Min(during) < 0 {
+	if (&allotment{r.Now, spare}).lacks(start, run.runsUntil) {
 		r.draft.Undo(l.account)
 		return false
 	}
@@ -334,14 +353,22 @@ func (r *Reconciler) cutGoesOn(l *leaver) bool {
 
 // slotIsLate reports whether a leaver's restart slot is still worth moving.
 func (r *Reconciler) slotIsLate(l *leaver) bool {
-	return !l.turnless && l.Until == ledger.Never && min(l.old.Restart, heatsFrom(l.old.Caps, l.From)) >= l.From+staggerMinutes+worthMoving
+	return !l.turnless && l.Until == ledger.Never && min(l.old.Restart, heatsFrom(l.old.Caps, l.From)) >= l.From+staggerMinutes+r.leastMove(l)
+}
+
+// leastMove returns worthMoving, or less for a cold home which no planner looks after.
+func (r *Reconciler) leastMove(l *leaver) protocol.Minute {
+	if r.trades() && r.feeder != nil && r.callsForHeat(l.account, l.old.Caps, l.From) {
+		return ledger.Block
+	}
+	return worthMoving
 }
 
 // latestSlot returns the last that a leaver's slot may move to.
 func (r *Reconciler) latestSlot(l *leaver) protocol.Minute {
 	latest := min(heatsFrom(l.old.Caps, l.From), l.old.Restart)
 	if !r.cutGoesOn(l) {
-		latest -= worthMoving
+		latest -= r.leastMove(l)
 	}
 	return latest
 }

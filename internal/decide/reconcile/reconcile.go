@@ -6,6 +6,7 @@
 //   - A home that has not been held yet is simply let go.
 //   - One that is cold gets an earlier restart slot, and turns until it has caught up.
 //   - Where a derating, a release or an excluded home needs room, the neighbours give up turns.
+//   - In a freeze, warm homes give up turns to cold ones.
 //   - Batteries export no more than the limit that is left.
 //
 // A device is charged for its old plan until it acknowledges the new one, so a full ledger cannot take all of that at
@@ -17,6 +18,7 @@
 package reconcile
 
 import (
+	"cmp"
 	"slices"
 
 	"northmere.example/rebound/internal/model/grid"
@@ -65,9 +67,10 @@ type Reconciler struct {
 	// unattended means that it has lost room, and no planner will fit its plans to what is left.
 	unattended bool
 	needed     []int
+	missed     []missedTurn
 }
 
-// Outstanding appends a mark for each device that may hold more than the state allows, or a turn or export that an operator's change has left no room for.
+// Outstanding appends a mark for each device that may hold more than the state allows, or a turn, refill or export that an operator's change has left no room for.
 func (r *Reconciler) Outstanding(marks []Mark, street Street) []Mark {
 	squeezed := street.State.Squeezed(street.Transformer, street.Now)
 	var exporting []int
@@ -80,7 +83,7 @@ func (r *Reconciler) Outstanding(marks []Mark, street Street) []Mark {
 		if a.Departed {
 			continue
 		}
-		if unmet := r.State.Unmet(a.Slot, r.Now); unmet.Any() || squeezed && r.turnAtRisk(a) || slices.Contains(exporting, i) {
+		if unmet := r.State.Unmet(a.Slot, r.Now); unmet.Any() || squeezed && (r.turnAtRisk(a) || r.refillAtRisk(i)) || slices.Contains(exporting, i) {
 			marks = append(marks, Mark{a.Slot, unmet.Events, unmet.Excluded})
 		}
 	}
@@ -89,7 +92,7 @@ func (r *Reconciler) Outstanding(marks []Mark, street Street) []Mark {
 
 // Withdraw returns the next wave, in rising order of account. Its plans have no version or adopt-by time yet.
 func (r *Reconciler) Withdraw(street Street) []ledger.Grant {
-	r.Street, r.needed = street, r.needed[:0]
+	r.Street, r.needed, r.missed = street, r.needed[:0], r.missed[:0]
 	r.open()
 	defer r.returnFeeder()
 	r.unattended = r.State.Frozen && r.State.Squeezed(r.Transformer, r.Now)
@@ -115,9 +118,11 @@ func (r *Reconciler) Withdraw(street Street) []ledger.Grant {
 		}
 	}
 	r.letStoppedGo()
+	r.repeatHeldPlans()
 	r.raiseFloors()
 	r.makeRoom(all, waiting, r.widenTurns())
 	r.lowerExports()
+	r.tradeTurns()
 	return r.wave()
 }
 
@@ -138,6 +143,17 @@ func (r *Reconciler) returnFeeder() {
 	if r.feeder != nil {
 		r.feeder.takeBack(&r.allotted)
 		r.feeder = nil
+	}
+}
+
+// repeatHeldPlans gives a device the plan that it holds again, if its newest is not being sent and nothing better fits.
+// That needs no room, and its answer rules the other out, so that the next wave can build on what it has.
+func (r *Reconciler) repeatHeldPlans() {
+	for i := range r.ledger.Accounts {
+		if a := &r.ledger.Accounts[i]; r.changeable(i) != nil && r.draft.Tried(i) == nil && r.State.TakenBack(a, r.Now) {
+			held := cmp.Or(a.Acknowledged(), new(protocol.Plan))
+			r.try(i, r.successor(i, held, held.Caps))
+		}
 	}
 }
 
@@ -211,7 +227,8 @@ func (r *Reconciler) isStarved() bool {
 		room, available = room+(h.Limit-other)/blocks, available+(h.Limit-other-reserve)/blocks
 	}
 	_, turn := r.heaters()
-	return room < normal || available < turn
+	// Where no plan can end later, turns that only match the normal draw would keep cold homes at their floors for hours.
+	return room < normal || available < turn || r.unattended && room < normal+turn
 }
 
 // origin returns the first minute that a plan in force may be changed in.

@@ -44,6 +44,9 @@ func (r *Reconciler) takeTurns(wishes []ledger.Grant, silentToo bool, lacks func
 		if r.hope(wishes); r.starved {
 			r.allowForRunningOn(r.hoped.Spare)
 		}
+		if r.unattended {
+			r.putOffRefills(neighbours)
+		}
 		for m := r.origin(); m < r.ledger.End(); m++ {
 			for lacks(&r.hoped, m) && r.takeTurn(neighbours, m) {
 			}
@@ -160,13 +163,15 @@ func (r *Reconciler) turnAround(n *neighbour, m protocol.Minute) (from, until pr
 // chills reports whether a neighbour would fall to its floor without its turn in minute m. It would then run all the same, at a time that nobody has booked.
 // Where no turn could warm it, its turns go regardless, and it is let go instead.
 func (r *Reconciler) chills(n *neighbour, m protocol.Minute) bool {
-	h := r.feeder.heaters[r.ledger.Accounts[n.account].Slot]
-	if h == nil || r.starved || n.old.FloorBelow == 0 {
-		return false
-	}
-	const margin = 20
 	from, until := r.turnAround(n, m)
-	return deepest(h, fill(n.caps, from, until, 0), r.Now, from) > n.old.FloorBelow-margin
+	return !r.starved && r.fallsToFloor(n, fill(n.caps, from, until, 0), from)
+}
+
+// fallsToFloor reports whether a neighbour would come near its floor after minute m, under some caps.
+func (r *Reconciler) fallsToFloor(n *neighbour, caps protocol.Schedule, m protocol.Minute) bool {
+	const margin = 20
+	h := r.feeder.heaters[r.ledger.Accounts[n.account].Slot]
+	return h != nil && n.old.FloorBelow != 0 && deepest(h, caps, r.Now, m) > n.old.FloorBelow-margin
 }
 
 // sparesBefore puts those near their floors last, and otherwise the reachable before the silent, then batteries before heaters, then the warmer before the colder.
@@ -186,6 +191,7 @@ func (r *Reconciler) sparesBefore(a, b *neighbour) bool {
 // lower adds a neighbour's plan to the wave. With fewer turns it ends colder, and its catching up may then lack room.
 // So it ends later, if it may. Otherwise it gives up only its nearer turns for now. It reports whether it gave up any.
 func (r *Reconciler) lower(n *neighbour) bool {
+	a := &r.ledger.Accounts[n.account]
 	oldCap := func(m protocol.Minute, _ protocol.Watts) protocol.Watts { return n.old.Caps.At(m) }
 	for _, ahead := range horizons {
 		caps := n.caps
@@ -199,8 +205,8 @@ func (r *Reconciler) lower(n *neighbour) bool {
 		if _, fits := r.try(n.account, plan); fits {
 			return true
 		}
-		if !r.State.Frozen && r.draft.Fit(n.account, plan, n.old, r.origin()) {
-			if r.admits(n.account, plan) {
+		if r.State.MayEndLater(a) && r.draft.Fit(n.account, plan, n.old, r.origin()) {
+			if r.admits(n.account, plan) && (!r.State.Frozen || r.mayPutOff(n, plan)) {
 				return true
 			}
 			r.draft.Undo(n.account)

@@ -184,6 +184,9 @@ func (r *Reconciler) award(c *claim, left budget, from, until protocol.Minute) {
 	wants = wants && (!c.keepsCeiling || c.unpaced || fitsFeeder())
 	if !wants || !r.spend(c, left, from, until, limit, load, draw) {
 		c.crowded = c.crowded || wants
+		if wants && limit > 0 && c.caps.At(from) == 0 && r.trades() && from < r.Now+tradeAhead {
+			r.missed = append(r.missed, missedTurn{c.leaver, from, until})
+		}
 		if c.caps.At(until-1) != protocol.Free {
 			c.free = nil
 		}
@@ -241,7 +244,7 @@ func (r *Reconciler) spend(c *claim, left budget, from, until protocol.Minute, l
 		room := left.room[i]
 		switch {
 		case limit != protocol.Free && c.keepsEnd:
-			room -= c.turn // nothing will replan these turns when a neighbour overrides
+			room -= c.margin()
 		case limit == protocol.Free && r.draft.Granted[i] == 0:
 			room = load // it binds only where somebody has a turn
 		case c.turnless:

@@ -1,6 +1,9 @@
 package shard
 
-import "northmere.example/rebound/internal/model/grid"
+import (
+	"northmere.example/rebound/internal/model/grid"
+	"northmere.example/rebound/protocol"
+)
 
 // Absence says which devices have gone out of reach, and which have come back, so that the next
 // owner promises nothing on the first before it could have heard them. Only an owner makes one.
@@ -9,6 +12,8 @@ import "northmere.example/rebound/internal/model/grid"
 type Absence struct {
 	Away []grid.Slot `wire:"1"`
 	Back []grid.Slot `wire:"2"`
+	// Deaf has those that report, and whose plans have ended unanswered. Each gets one with no caps, so that it is unavailable until it answers that.
+	Deaf []grid.Slot `wire:"510"`
 }
 
 func (c *Absence) apply(a *applier) error {
@@ -20,5 +25,19 @@ func (c *Absence) apply(a *applier) error {
 	for _, slot := range c.Back {
 		a.Unavailable.remove(slot)
 	}
+	for _, slot := range c.Deaf {
+		if a.LeftUnanswered(slot, a.now) {
+			a.lift(slot, nil, a.now+protocol.Horizon/2)
+		}
+	}
 	return nil
+}
+
+// LeftUnanswered reports whether an enrolled device has yet to answer a plan that is of no more use, and would soon be forgotten.
+func (s *State) LeftUnanswered(slot grid.Slot, now protocol.Minute) bool {
+	account := s.Account(slot)
+	if account == nil || account.Reserved || s.Devices[slot].Standing != Enrolled || s.Devices[slot].UnsureUntil != 0 {
+		return false
+	}
+	return len(account.Unanswered()) > 0 && max(account.End(), account.Newest().AdoptBy) <= now
 }

@@ -15,6 +15,8 @@ const (
 	Disobeys       // it ignores its caps, or keeps them by a wrong clock
 	// Overrides is only a finding, never a mark: the device says that it is overridden, and the record has no note of that, as after a restore.
 	Overrides
+	// Relapses is only a finding too: the device follows a plan in its resident's override, so it must have forgotten that.
+	Relapses
 )
 
 // Astray marks a device that follows no plan. Until its plans end it is charged as if it were overridden.
@@ -53,6 +55,9 @@ func (s *State) Strays(slot grid.Slot, cause Cause, now protocol.Minute) bool {
 	if cause == Overrides {
 		return account.Acknowledged() != nil && account.Acknowledged().End() > now && d.FreedUntil()+overrun < now
 	}
+	if cause == Relapses {
+		return account.Newest() != nil && account.Newest().End() > now && d.NotedOverride(now) > now+Notice
+	}
 	return account.End() > now && (d.Astray.Cause != cause || d.OverriddenUntil < account.End())
 }
 
@@ -63,6 +68,10 @@ func (s *Stray) apply(a *applier) error {
 		}
 		if a.result.Devices = append(a.result.Devices, f.Slot); f.Cause == Overrides {
 			a.presumeOverride(f)
+			continue
+		}
+		if f.Cause == Relapses {
+			a.keepFree(f.Slot, a.Devices[f.Slot].NotedOverride(a.now))
 			continue
 		}
 		d, end := &a.Devices[f.Slot], a.Account(f.Slot).End()
@@ -83,6 +92,16 @@ func (s *Stray) apply(a *applier) error {
 		}
 	}
 	return nil
+}
+
+// NotedOverride returns when the latest override ends of those that a device has told of, and that began before minute m.
+func (p *Papers) NotedOverride(m protocol.Minute) (until protocol.Minute) {
+	for _, e := range p.Episodes {
+		if e.Kind == grid.Overridden && !e.Presumed && e.By < m {
+			until = max(until, e.Until)
+		}
+	}
+	return until
 }
 
 // comeBack ends a device's time astray, and leaves any true override or release.

@@ -1,6 +1,7 @@
 package shard
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"slices"
@@ -181,6 +182,24 @@ func (s *State) Unmet(slot grid.Slot, now protocol.Minute) (unmet Unmet) {
 	return unmet
 }
 
+// TakenBack reports whether a device's newest plan is an unanswered one from before a restore, with a cut that no longer stands.
+// It is not sent while it can be adopted, unless it also ends a hold that the device's present plan has for another reason.
+func (s *State) TakenBack(account *ledger.Account, now protocol.Minute) bool {
+	plan := account.Newest()
+	if plan == nil || plan.Version <= account.Held || plan.Version.Generation() >= s.Generation || plan.AdoptBy <= now {
+		return false
+	}
+	excesses := s.Excesses(nil, account.Slot, plan, now)
+	if held := account.Acknowledged(); held != nil {
+		for _, old := range s.Excesses(nil, account.Slot, held, now) {
+			if !slices.ContainsFunc(excesses, func(e Excess) bool { return e.Excluded == old.Excluded && e.Event == old.Event }) {
+				return false
+			}
+		}
+	}
+	return len(excesses) > 0
+}
+
 // Overtaken reports whether a device has a reserved plan that any withdrawal on its transformer drops, because its own is waiting for room.
 func (s *State) Overtaken(account *ledger.Account, now protocol.Minute) bool {
 	return account.Reserved && !account.Departed && s.Unmet(account.Slot, now).Any()
@@ -192,8 +211,13 @@ func (s *State) Squeezed(t *Transformer, now protocol.Minute) bool {
 	return t.Ledger.End() > now && (t.Limit < t.BookedLimit || t.UnbookedUntil > now || slices.ContainsFunc(t.Ledger.Accounts, released))
 }
 
+// MayEndLater reports whether a withdrawal may put off the end of a device's plan. In a freeze only a battery's may, since that keeps heat from nobody.
+func (s *State) MayEndLater(account *ledger.Account) bool {
+	return !s.Frozen || account.Nameplate.Battery
+}
+
 // Forbids says why a device must not be given a plan, whatever room there is.
-// A withdrawal, and any plan that is restricted, must start no new cut. For an excluded home, or in a freeze, it must end no later too.
+// A withdrawal, and any plan that is restricted, must start no new cut. For an excluded home, or a heater in a freeze, it must end no later too.
 // No other plan may add a hold to a part that does not meet a recall.
 func (s *State) Forbids(account *ledger.Account, plan *protocol.Plan, withdrawal bool, now protocol.Minute) error {
 	d, held := &s.Devices[account.Slot], *account
@@ -214,17 +238,29 @@ func (s *State) Forbids(account *ledger.Account, plan *protocol.Plan, withdrawal
 	for _, old := range held.Plans {
 		cutEnd = max(cutEnd, old.CutEnd)
 	}
-	until := plan.End()
-	if until > max(held.End(), now) {
-		if !withdrawal || excluded || len(restricted) > 0 || s.Frozen {
-			return errors.New("plan would hold a home for longer than it is held already, which a restriction or a freeze forbids")
-		}
+	until, mayPutOff := plan.End(), withdrawal && !excluded && len(restricted) == 0 && s.MayEndLater(account)
+	later := until > max(held.End(), now)
+	switch {
+	case later && !mayPutOff:
+		return errors.New("plan would hold a home for longer than it is held already, which a restriction or a freeze forbids")
+	case mayPutOff && s.Frozen:
+		until = min(until, begins(&held)) // from then on, a cap only puts off a battery's refill
+	case later:
 		until = now // its neighbour's catching up has put it off, and it only makes the same recovery longer
 	}
-	if plan.CutEnd > cutEnd || !keepsWithin(&held, plan, excluded, now, until) {
+	if plan.CutEnd > cutEnd || !keepsWithin(&held, plan, excluded, now, until) || !keepsWithin(&held, &protocol.Plan{Discharge: plan.Discharge}, excluded, now, plan.End()) {
 		return errors.New("plan would start a new cut, which a restriction or a freeze forbids")
 	}
 	return nil
+}
+
+// begins returns the first minute in which any plan that a device may hold applies, or ledger.Never.
+func begins(account *ledger.Account) protocol.Minute {
+	first := ledger.Never
+	for _, plan := range account.Plans {
+		first = min(first, cmp.Or(plan.Start(), ledger.Never))
+	}
+	return first
 }
 
 // keepsWithin reports whether a plan withholds heat or spends charge only in minutes in which one that the device may hold does.

@@ -62,6 +62,34 @@ func TestFreezeAllowsOnlyPlansThatStartNoCutAndEndNoLater(t *testing.T) {
 	}
 }
 
+func TestFreezeLetsABatteryRefillLaterAndSupplyNoMore(t *testing.T) {
+	later := protocol.Schedule{{From: now + 10}, {From: turn + 200, Watts: protocol.Free}}
+	for name, c := range map[string]struct {
+		caps, discharge protocol.Schedule
+		allowed         bool
+	}{
+		"later end":       {later, nil, true},
+		"an earlier hold": {protocol.Schedule{{From: now + 5}, later[1]}, nil, false},
+		"a discharge":     {later, protocol.Schedule{{From: now + 20, Watts: pump}, {From: now + 30, Watts: protocol.Free}}, false},
+	} {
+		r := newReplica(t)
+		r.must(&shard.Enrol{Fleet: grid.Fleet{
+			Homes:   []grid.Home{{ID: "c", Transformer: "u"}},
+			Devices: []grid.Device{{ID: "battery", Home: "c", Kind: grid.Battery, Rated: pump, Capacity: 10_000}},
+		}})
+		r.must(r.booking("battery", turn))
+		r.acknowledge("battery")
+		r.must(&shard.Freeze{Frozen: true})
+		book := r.booking("battery", turn)
+		plan := book.Parts[0].Booking.Grants[0].Plan
+		book.Withdrawal, plan.Caps, plan.Discharge, plan.AdoptBy = true, c.caps, c.discharge, now+1
+		result := r.try(book)
+		if booked := slices.Contains(r.account("battery").Plans, plan); booked != c.allowed {
+			t.Errorf("%s: booked: %v; %v %v", name, booked, result.Err, result.Refused)
+		}
+	}
+}
+
 func TestReservedPlanThatARestrictionOvertookIsNeverSent(t *testing.T) {
 	r := newReplica(t)
 	book, order := r.booking("a", turn), shard.Order{Event: 1, Revision: 1, Start: now + 10, End: turn}

@@ -282,6 +282,13 @@ func (m *Absence) WriteWire(w *wire.Writer) {
 		}
 		w.End(at)
 	}
+	if len(m.Deaf) > 0 {
+		at := w.Begin(510)
+		for i := range m.Deaf {
+			w.PutUint(uint64(m.Deaf[i]))
+		}
+		w.End(at)
+	}
 }
 
 // ReadWire is for package wire.
@@ -298,6 +305,11 @@ func (m *Absence) ReadWire(r *wire.Reader) {
 			for i := range rows {
 				wire.ReadUint(r, &rows[i])
 			}
+		case 510:
+			rows := wire.Extend(&m.Deaf, r.Packed(wire.Varint))
+			for i := range rows {
+				wire.ReadUint(r, &rows[i])
+			}
 		default:
 			r.Skip()
 		}
@@ -308,6 +320,7 @@ func (m *Absence) ReadWire(r *wire.Reader) {
 func (m *Absence) ClearWire() {
 	wire.Zero(&m.Away)
 	wire.Zero(&m.Back)
+	wire.Zero(&m.Deaf)
 }
 
 // WriteWire is for package wire.

@@ -2,7 +2,6 @@ package cluster_test
 
 import (
 	"cmp"
-	"strings"
 	"testing"
 
 	"northmere.example/rebound/internal/verify/sim/cluster"
@@ -14,12 +13,11 @@ func TestLateRestores(t *testing.T) { runSeeds(t, cluster.RunLateRestores, cmp.O
 
 func TestForcedGates(t *testing.T) { runSeeds(t, cluster.RunForcedGates, cmp.Or(*seeds, 30)) }
 
-// Expected to fail: a fault that is still open. Once it is mended, assert that the seed passes.
-func TestSuspendedEventStillCutsAHomeBesideOneSilentOne(t *testing.T) {
-	switch _, err := cluster.RunRestores(197, nil); {
-	case err == nil:
-		t.Error("the seed passes: if the fault is mended, take it out of the README's known issues, and if not, find a seed that shows it")
-	case !strings.Contains(err.Error(), "that nobody has confirmed since the restore"):
-		t.Errorf("the seed fails in another way: %v", err)
+// These seeds once left a home in a suspended cut. In the last two it was still warm, with room for a turn and none to be freed.
+func TestSuspendedCutsEndInWarmHomes(t *testing.T) {
+	for _, seed := range []uint64{197, 8100681, 9400017} {
+		if _, err := cluster.RunRestores(seed, nil); err != nil {
+			t.Errorf("seed %d: %v", seed, err)
+		}
 	}
 }
