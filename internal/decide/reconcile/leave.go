@@ -120,14 +120,22 @@ func (r *Reconciler) leaver(account int, p part) *leaver {
 	if !served {
 		l.cooler = r.colder(account)
 	}
-	// One that is well into the cut gets turns even if it is warm, since a turn finds room sooner than a whole run, or its strips.
-	l.turnless = !l.Shared && !served && warm && r.Now < made.Start+ledger.Block
+	// Even a warm home gets turns once it is well into the cut, or charged for its strips. A turn finds room sooner than a whole run.
+	l.turnless = !l.Shared && !served && warm && r.Now < made.Start+ledger.Block && !r.chargedForStrips(l)
 	l.unpaced = !l.Shared && !served && made.Start > r.Now && len(r.feeder.heaters) <= tinyFeeder
 	l.keepsEnd = l.Shared || served && l.Until == ledger.Never
 	if !l.Shared && !l.turnless {
 		l.leavesAt = made.Settled() + constraint.LeavingTime*protocol.Minute(account)/protocol.Minute(len(r.ledger.Accounts))
 	}
 	return l
+}
+
+// chargedForStrips reports whether a leaver would need more room with no cap than in a turn.
+func (r *Reconciler) chargedForStrips(l *leaver) bool {
+	a := &r.ledger.Accounts[l.account]
+	debt := a.Debt(r.draft.Normal(l.account), r.Now)
+	debt.Hold(max(0, l.old.Caps.At(r.Now)), 0, l.From-r.Now)
+	return debt.Free(1) > a.Draws()
 }
 
 // cutMade returns the cut that a plan's home has to recover from in minute m, and whether any event that stands asked for it.

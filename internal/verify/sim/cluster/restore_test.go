@@ -13,7 +13,7 @@ func TestLateRestores(t *testing.T) { runSeeds(t, cluster.RunLateRestores, cmp.O
 
 func TestForcedGates(t *testing.T) { runSeeds(t, cluster.RunForcedGates, cmp.Or(*seeds, 30)) }
 
-// These seeds once left a home in a suspended cut. In the last two it was still warm, with room for a turn and none to be freed.
+// These seeds once left a home that was still warm in a suspended cut, with room for a turn and none to be freed.
 func TestSuspendedCutsEndInWarmHomes(t *testing.T) {
 	for _, seed := range []uint64{197, 8100681, 9400017} {
 		if _, err := cluster.RunRestores(seed, nil); err != nil {
