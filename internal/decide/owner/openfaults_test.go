@@ -1,10 +1,6 @@
 package owner_test
 
-import (
-	"testing"
-
-	"northmere.example/rebound/protocol"
-)
+import "testing"
 
 // These tests are expected to fail: each shows a fault that is still open. Once one is mended, assert the opposite.
 
