@@ -5,45 +5,42 @@ One entry for each bug: who found it, how it showed, its cause, the fix and the 
 ## Open
 
 - [A preview with no ask showed less than an ask could get](available_is_less_than_an_ask_gets.md)
-- [After a derating in a freeze, batteries refill past the limit](batteries_refill_past_frozen_derating.md)
 - [A cancel in preheating frees homes more slowly than there is room for](cancel_before_start_holds_homes_longer.md)
+- [A cancel on clocks that are behind erases minutes that homes have given](cancel_on_slow_clock_erases_cut.md)
 - [In deep cold the report for heavy houses is still too low on some seeds](cold_heavy_houses_underreported.md)
-- [After a cancel in a freeze, cold homes wait while warm neighbours hold turns](cold_homes_wait_behind_warm_ones.md)
-- [A history that was cut short by a wrong rating is not wholly mended by importing it again](corrected_rating_keeps_wrong_house.md)
-- [A derating held the last homes to their floors](derating_holds_homes_to_floor.md)
+- [After a derating, turns hours ahead stayed past the limit](derating_leaves_turns_past_limit.md)
 - [First plans on tight transformers held homes to their floors](first_plans_hold_homes_at_floor.md)
+- [In a freeze, a derating to just above the normal draw took homes to their floors](frozen_derating_to_normal_draw_chills.md)
 - [A transformer with a doubted heater can reach its limit in recovery](garbage_devices.md)
-- [Habits are an hour out for some days after the clocks change](habits_lag_clock_change.md)
-- [After a derating below their normal draw, homes come back in step](homes_return_in_step_after_deep_derating.md)
-- [A transformer with thousands of homes makes no offer in time](huge_transformer_gets_no_offer.md)
 - [Hours after many overrides in a freeze, homes overload their transformer](late_overload_after_overrides_in_a_freeze.md)
 - [Some scenarios still recover late, or above a limit](late_recoveries.md)
-- [Homes whose devices understate their draw recover a little late](low_watts_recovers_a_little_late.md)
-- [The row of a home that overrode while offline can miss what it drew by 1.4 kWh](offline_overriders_draw_misplaced.md)
-- [Heat pumps beside rooms with heavy walls recover a little late](preheated_rooms_recover_late.md)
-- [On some seeds the report is still 0.12 kW a home too high](report_off_on_some_seeds.md)
-- [rough-night fails its guards on some seeds](rough_night_fails_guards.md)
+- [Heat pumps beside rooms with heavy walls recover late](preheated_rooms_recover_late.md)
+- [On some seeds the report is still 0.1 kW a home too high](report_off_on_some_seeds.md)
+- [After a restore, one simulated transformer was overbooked by 765 W for five minutes](restore_seed_overbooks.md)
+- [In its first hour a simulated cluster takes any restart's time as proven](simulation_first_hour_proves_restart.md)
 - [A meter that reads a few percent low can raise headroom by more than the reserve](slightly_low_meter_raises_headroom.md)
-- [A feeder of single-speed heat pumps passes its no-event peak soon after a cut](strips_rebound_soon_after_cut.md)
+- [An ask of 4 kW held 200 homes](small_ask_holds_many_homes.md)
 - [A suspended event still cuts homes in touch beside many silent ones](suspended_event_cuts_beside_many_silent.md)
-- [After a restore, a device can be sent a later plan of a suspended event before its withdrawal](suspended_later_plan_sent_after_restore.md)
-- [Heaters that are off at the unit take turns, and their neighbours go cold](switched_off_heaters_take_neighbours_turns.md)
-- [A wind that rises in a deep cut is only partly found in heavy houses](wind_in_a_cut_hidden_by_walls.md)
-- [A meter's history at 2.5 times the true load is accepted with half of its devices](wrong_scale_passes_with_first_vendor.md)
+- [A wind that rose in a deep cut was only partly found in heavy houses](wind_in_a_cut_hidden_by_walls.md)
 
 ## Fixed
 
+- [A home's story did not say why it was not in an event](absence_gives_no_reason.md)
 - [The log kept for an absent server filled the others' memory](absent_server_fills_memory.md)
 - [An acknowledgement was recorded again when its home returned](ack_recorded_twice_after_reenrol.md)
 - [An id used again for another alarm acknowledged nothing](acknowledge_id_reused_is_swallowed.md)
 - [An acknowledged alarm stayed so when it got worse](acknowledged_alarm_gets_worse.md)
+- [A device that was added in a cut left its home's row unconfirmed for good](added_device_leaves_row_unconfirmed.md)
+- [A meter that had the wrong multiplier from the start was never named](always_wrong_meter_never_named.md)
 - [Callers with no token could kill a server by asking for gzip](anonymous_gzip_readers_kill.md)
 - [Callers with no token could kill a server over HTTP/2](anonymous_http2_kills.md)
 - [A backup replaced the named pipe that it was to go through](backup_replaces_named_pipe.md)
 - [A bank lost its weakest unit's limit](bank_loses_weakest_limit.md)
 - [Batteries that may export could overload their transformer backwards](batteries_export_past_the_limit.md)
+- [After a derating in a freeze, batteries refill past the limit](batteries_refill_past_frozen_derating.md)
 - [A battery's own programme spent the plan's reserve](battery_programme_spends_plan_reserve.md)
 - [A battery was promised on a false figure for its home's load](battery_promised_on_one_reading.md)
+- [A battery's new rating scaled what it was forecast to charge and supply](battery_rating_scales_its_habit.md)
 - [Empty variables ended all of a home's opt-outs](blank_opt_out_ends_all.md)
 - [A transformer with no region took its feeder out of the region's count](blank_region_doubles_setpoint.md)
 - [A body on a route that takes none was ignored](body_ignored_makes_real_change.md)
@@ -59,20 +56,25 @@ One entry for each bug: who found it, how it showed, its cause, the fix and the 
 - [A call gave other kW than its question showed](call_confirm_binds_no_figure.md)
 - [A call for the next minute was promised kW that another event had](call_for_now_promises_kw_twice.md)
 - [A call for the next minute was promised minutes that no plan could change](call_for_now_promises_minutes_it_cannot_cut.md)
+- [With no device speaking after a restart, a call beside plans waited 20 s and was refused for good](call_on_unwitnessed_time_refused_for_good.md)
 - [A cancel in a cut's first minute made a new peak](cancel_at_start_makes_new_peak.md)
 - [A cancel began to hold an overridden home whose thermostat was reset unannounced](cancel_holds_overridden_home_that_forgot.md)
 - [A cancel changed nothing beside a small event for the same hour](cancel_ignored_beside_small_event.md)
 - [A cancel in a cut's first minute gave a report of megawatts](cancel_in_first_minute_reports_megawatts.md)
 - [A cancel in preheating overloaded transformers](cancel_in_preheating_overloads.md)
 - [A cancel missed homes that were between shards](cancel_misses_moving_home.md)
+- [A cancel on an unproven time was confirmed, and the homes were cut all the same](cancel_on_unproven_time_cuts_homes.md)
 - [A cancelled cut came back with the planner's next wave](cancel_undone_by_later_wave.md)
 - [Plans for a later event held homes through a cancelled cut](cancelled_cut_returns_for_later_event.md)
 - [A cancelled event showed as ended while it held 196 homes off](cancelled_event_ended_while_holding.md)
+- [A suspended event that was cancelled before its start later got a cut and rows](cancelled_suspension_gets_a_cut.md)
 - [A call that its ceiling refused was told that homes would grow too cold](ceiling_refusal_blames_comfort.md)
 - [A call that its ceiling refused was told that the rest was promised](ceiling_refusal_blames_other_events.md)
 - [The command line could act on another event than the one named](cli_takes_another_event.md)
 - [The client went on past its patience](client_outlasts_its_patience.md)
+- [Three devices with no clock let plans be booked on clocks that are ahead](clockless_devices_vouch_for_wrong_time.md)
 - [Coarse sensors made houses seem slow, and hid half of a wind](coarse_sensors_hide_wind.md)
+- [After a cancel in a freeze, cold homes wait while warm neighbours hold turns](cold_homes_wait_behind_warm_ones.md)
 - [The command line took the time from a server with a wrong clock](command_takes_time_from_gated_server.md)
 - [A server did not start with an open-file limit of 65,536](common_file_limits_stop_start.md)
 - [A compressor restarted without its rest](compressor_restarts_without_rest.md)
@@ -96,10 +98,15 @@ One entry for each bug: who found it, how it showed, its cause, the fix and the 
 - [Several screens of the console showed something false](console_shows_false_figures.md)
 - [A home’s story hid the plan that held it](console_story_hides_the_holding_plan.md)
 - [An unknown scope in the address planned for the whole fleet](console_unknown_scope_is_whole_fleet.md)
+- [A corrected history never changed a battery's habit](corrected_history_keeps_battery_habit.md)
+- [A history that was cut short by a wrong rating was not mended by importing it again](corrected_rating_keeps_wrong_house.md)
+- [After ratings that were far too high were corrected, twice the true kW were promised](corrected_rating_leaves_false_mass.md)
 - [A corrected meter reading was counted as used and not shown](corrected_reading_not_shown.md)
 - [A correction of indoor temperatures alone changed nothing](corrected_temperatures_are_ignored.md)
+- [A corrected history never moved or removed a home's setback](corrected_times_keep_old_setback.md)
 - [A correction of hours that were learned live counted its devices twice](correction_counts_live_hours_twice.md)
 - [Wall clocks that crept took the cluster's time with them](creeping_clocks_move_time.md)
+- [A cut that ended during an outage could be marked cancelled](cut_ended_in_outage_marked_cancelled.md)
 - [A console whose server was cut off linked to no other](cut_off_console_links_to_nobody.md)
 - [A server that was cut off denied a confirmed freeze](cut_off_server_denies_freeze.md)
 - [A server that was cut off gave a removed admin new credentials](cut_off_server_obeys_removed_admin.md)
@@ -107,30 +114,40 @@ One entry for each bug: who found it, how it showed, its cause, the fix and the 
 - [One bad bit in the write-ahead log dropped the changes after it](damaged_log_drops_changes_unseen.md)
 - [After a full restart, one offline feeder delayed every call and had it scaled down](dark_feeder_holds_up_calls_after_restart.md)
 - [A dead connection for entries was never opened again](dead_log_connection_unseen.md)
+- [A device that took no plans was promised again once they had ended](deaf_device_promised_again.md)
+- [In deep cold a call was admitted at a small part of what its homes gave](deep_cold_admits_little.md)
 - [The ledger charged no backup strips in deep cold, and believed any normal draw](deep_cold_hides_strips.md)
 - [A derating took back no turn from homes that had moved in](derate_after_move_ignored.md)
 - [A derating after a restore took back no turn](derate_after_restore_ignored.md)
+- [A derating held the last homes to their floors](derating_holds_homes_to_floor.md)
 - [A server at another's old address passed its envelopes to itself without end](detour_loops_at_reused_address.md)
 - [A device's row with another home was counted as unchanged](device_row_with_other_home_ignored.md)
 - [A device that gave no time could ignore its plans](device_without_time_may_ignore_plans.md)
 - [Devices that took no plan were promised, and not named](devices_that_take_no_plan_are_promised.md)
 - [Two ditto marks swallowed the rows between them](ditto_marks_swallow_medical_rows.md)
+- [Beside a doubted device, a running minute's headroom was lowered below what had been drawn](doubt_lowers_running_minutes_headroom.md)
 - [Moving a doubted home freed its old transformer](doubted_home_moved_frees_transformer.md)
 - [A guard that was written wrongly in the query was dropped](dropped_parameter_makes_real_change.md)
 - [An extension that was admitted nothing took half of another event's kW in the report](empty_extension_takes_other_events_kw.md)
 - [Hours that end at :59 were paired with the wrong devices' hours](end_minute_59_shifts_history.md)
+- [After a forced gate, the record had a second, empty plan under one version](ended_plan_recorded_twice.md)
 - [In a column of watts, -9999 was learned as a reading](error_code_in_watts_is_a_reading.md)
 - [One error code had a whole history refused](error_code_refuses_history.md)
 - [In a column of watts, -9999.0 was learned as a reading](error_code_with_decimals_is_a_reading.md)
 - [An event's counts vanished after two weeks](event_counts_vanish_after_two_weeks.md)
+- [The example device stopped heating if its certificate file could not be read](example_device_stops_without_authority.md)
 - [An export waited for ever on a server that stood still](export_hangs_on_stalled_server.md)
 - [A battery in a home that exports was reported as drawing hundreds of kW](exporting_homes_battery_taken_to_charge.md)
+- [An extension made while devices were out of touch listed 0 kW for good, and was cut in full](extension_after_restart_promised_nothing.md)
+- [An extension that a freeze overtook was admitted 0 kW, and was then cut in full](extension_beside_freeze_told_nothing.md)
 - [An extension during another call was admitted nothing, and then cut in full](extension_during_call_told_nothing.md)
 - [An extension changed a shortfall's cause to `forecast`](extension_erases_shortfall_cause.md)
 - [An extension into an opt-out cut the home all the same](extension_ignores_opt_out.md)
 - [A backup that could not be saved counted as taken](failed_backup_counts_as_taken.md)
+- [A restore that filled its disk could not be tried again](failed_restore_blocks_retry.md)
 - [Read-only storage kept a stored override from being sent](failed_storage_withholds_saved_notes.md)
 - [A server whose tables could not be written stayed healthy](failed_table_writes_go_unseen.md)
+- [A change of owner just after an outage left homes unpaid for the whole cut](failover_after_outage_unpays_cut.md)
 - [A failover or a move changed the pay of a home that overrode while offline](failover_changes_pay_of_offline_override.md)
 - [A change of owner forgot the load of homes that had just left](failover_forgets_unenrolled_load.md)
 - [A new owner counted on devices that were set aside as unmeasured](failover_forgets_unmeasured_devices.md)
@@ -143,13 +160,16 @@ One entry for each bug: who found it, how it showed, its cause, the fix and the 
 - [The fallback cut a compressor's run short](fallback_cuts_minimum_run.md)
 - [Plans that came back after a restore all showed as at risk](false_at_risk_after_restore.md)
 - [A token that expired in 9999 broke the list of operators](far_expiry_breaks_operator_list.md)
+- [One weather point with a mistyped year kept a forecast from ever being stale](far_weather_point_hides_stale.md)
 - [A ledger read with a mistyped year killed two of three servers](far_year_ledger_kills_majority.md)
 - [A feeder lost its region with the transformer that named it](feeder_loses_region.md)
 - [A renamed feeder's report lost the cut before the rename](feeder_report_lost_in_rename.md)
 - [Final rows changed after a failover](final_rows_change_after_failover.md)
 - [A rename changed final rows' feeders](final_rows_change_after_rename.md)
 - [A sound meter's history was set aside when it came with half of its devices](first_vendors_file_condemns_sound_meter.md)
+- [`fleet import --homes a.csv --homes b.csv` dropped the first file without a word](flag_given_twice_drops_first.md)
 - [Each break of a link made the next detour slower](flapping_link_holds_up_changes.md)
+- [A stuck sensor or a nameplate far too high gave a home the wrong baseline](flawed_device_gets_wrong_baseline.md)
 - [A plan withheld heat under 12 °C once its resident turned down](floor_under_12_after_turning_down.md)
 - [Withdrawals in a freeze carried a floor under 12 °C](floor_under_12_sent_in_freeze.md)
 - [force-gate named nobody when asked of a server that had never stopped](force_gate_names_nobody.md)
@@ -181,16 +201,21 @@ One entry for each bug: who found it, how it showed, its cause, the fix and the 
 - [After a restore, a gateway took one device for another](gateway_mixes_devices_after_restore.md)
 - [A gateway was ready while its only server was gated](gateway_ready_while_all_gated.md)
 - [`Release` ignored `WithRequestID`](go_release_ignores_request_id.md)
+- [Habits were an hour out for some days after the clocks changed](habits_lag_clock_change.md)
 - [A receiver that takes every other post had an alarm set aside](half_down_receiver_sets_alarm_aside.md)
 - [A cut that was half withdrawn read as done](half_withdrawn_cut_reads_zero.md)
 - [A forced gate that lost nothing kept an admitted event from being armed](harmless_force_drops_promised_event.md)
 - [A header was matched by its unit, and then read in another](header_unit_matched_then_ignored.md)
 - [A heater that ran until its plan stopped it lost its credit if it was then switched off](heater_stopped_after_cut_unpaid.md)
 - [Blank readings were counted as used](history_counts_unused_readings.md)
+- [A large history killed servers that had 1 GiB of memory](history_import_outgrows_hard_limit.md)
 - [A home named Total Care 12 was skipped as a summary](home_named_like_a_total_is_skipped.md)
 - [A home was read with its old opt-outs and its new version](home_read_old_value_new_version.md)
+- [After a derating below their normal draw, homes came back in step](homes_return_in_step_after_deep_derating.md)
 - [Homes with no history were promised more than they draw](homes_without_history_overbooked.md)
+- [A time zone that no browser knows froze open consoles](host_zone_name_freezes_console.md)
 - [Coarse totals were miscounted after a silence](hourly_totals_miscounted_after_silence.md)
+- [A transformer with thousands of homes made no offer in time](huge_transformer_gets_no_offer.md)
 - [One hung disk held up another server's removal](hung_disk_blocks_removal.md)
 - [A follower with a hung disk made its leader's log grow without end](hung_follower_pins_leaders_log.md)
 - [A leader with a hung disk kept its groups when the others were drained](hung_leader_keeps_groups_if_others_drained.md)
@@ -217,6 +242,7 @@ One entry for each bug: who found it, how it showed, its cause, the fix and the 
 - [A slow weather feed undid a later one](late_weather_feed_undoes.md)
 - [Cancelling the later of two events left its holds in the plans](later_cancel_keeps_cut.md)
 - [A later event's homes were counted in an earlier one](later_event_counted_in_earlier.md)
+- [A later event showed 0 kW booked, with all its homes armed](later_event_shows_nothing_booked.md)
 - [The gate opened without a server that was being removed, and a confirmed change was lost](leaving_server_opens_gate.md)
 - [The report was 0.9 kW a home too low in rooms with light air and heavy walls](light_rooms_underreported.md)
 - [A limit that equalled the nameplate was forgotten](limit_equal_to_nameplate_is_forgotten.md)
@@ -228,23 +254,31 @@ One entry for each bug: who found it, how it showed, its cause, the fix and the 
 - [Devices that had lost their plans were still counted as held](lost_memory_overloads_transformer.md)
 - [After a restore, overrides were filed under the wrong event](lost_override_filed_under_old_event.md)
 - [Plans that a forced gate had lost went on holding homes unseen](lost_plans_after_forced_gate.md)
+- [Homes whose devices understate their draw recovered a little late](low_watts_recovers_a_little_late.md)
 - [A medical home on its strips got a turn too small to run anything](medical_home_on_strips_gets_no_heat.md)
+- [A medical home stayed held for as long as the servers were unsure of the time](medical_home_waits_for_doubted_clock.md)
 - [A medical list waited for a large import to be carried out](medical_list_waits_for_large_import.md)
 - [A medical home's last plan kept the cut's fallback](medical_plan_keeps_fallback.md)
 - [A day's last row at 00:00 was misplaced when the clocks changed](midnight_rows_refused_at_clock_change.md)
+- [A small revision of the weather let two mild days replace all that was known of a house](mild_days_replace_a_cold_week.md)
 - [A store without its write-ahead log started as healthy](missing_log_starts_silently.md)
 - [A missing marker file made a start delete every table](missing_marker_erases_store.md)
 - [Homes that moved to a renamed feeder were promised twice](move_after_rename_promises_twice.md)
+- [A home that changed shards just after a restart was measured twice, and stayed unconfirmed](move_after_restart_paid_twice.md)
 - [A move in a freeze lost a home's row](move_in_freeze_loses_settlement.md)
+- [An operator's move of a home was missing from the old transformer's record](move_missing_from_old_transformer.md)
 - [A corrected history did not reach homes that had moved](move_voids_correction.md)
 - [A cancel did little for homes that had moved out of scope](moved_home_cancel_does_little.md)
 - [A home that moved before the cut lost its row](moved_home_loses_its_row.md)
+- [Homes that moved to a renamed feeder were listed as a new promise](moved_home_promised_twice_after_rename.md)
 - [A moved home was unpaid beside another event](moved_home_unpaid_beside_other_event.md)
 - [A gateway that reached a peer port exited as removed](moved_server_ends_gateways.md)
 - [A home that moved twice was answered as unknown](moving_home_answered_unknown.md)
 - [A home that was moving at the backup was not doubted](moving_home_not_doubted_after_restore.md)
 - [Heaters that drew a little more than their nameplate got turns that they could not use](nameplate_slightly_low_gives_no_heat.md)
 - [A narrow link to a gateway delivered no plans](narrow_relay_link_delivers_no_plans.md)
+- [Homes that were enrolled during an event were cut on top of an ask that was already whole](new_feeder_adds_to_whole_ask.md)
+- [Transformers of two regions that moved to one new feeder took the first one's region](new_feeder_merges_regions.md)
 - [Three new homes stopped a feeder from making up for another](new_home_stops_making_up.md)
 - [A new owner promised homes that had been silent for four minutes](new_owner_promises_silent_homes.md)
 - [Any change of a device's rating forgot its house](new_rating_forgets_house.md)
@@ -255,15 +289,19 @@ One entry for each bug: who found it, how it showed, its cause, the fix and the 
 - [NULL named a zone of weather](null_weather_zone_is_a_name.md)
 - [An override made offline before the cut was paid](offline_override_before_cut_paid.md)
 - [An offline override was paid if its home moved to another shard](offline_override_then_move_paid.md)
+- [The row of a home that overrode while offline could miss what it drew by 1.4 kWh](offline_overriders_draw_misplaced.md)
 - [Restoring an earlier release's backup unmarked released homes](old_backup_unmarks_release.md)
+- [A device that had ignored an earlier plan earned nothing for a cut that it kept](old_defiance_voids_later_pay.md)
 - [History older than 28 days was counted as used](old_history_counted_as_used.md)
 - [After an upgrade, any request under an old id counted as the retry](old_id_takes_any_request.md)
 - [For a week after an outage, devices could not deny wrong clocks](old_outage_mutes_devices.md)
 - [A server of the old cluster joined the restored one uninvited](old_server_joins_restored_cluster.md)
+- [After one device had denied the time and dropped out, withdrawals freed every home at once](one_brief_witness_frees_all_homes.md)
 - [A history of some of a transformer's devices erased the draw of the others](one_devices_history_erases_the_others.md)
 - [One phase rerated a whole bank](one_phase_row_rerates_bank.md)
 - [One zone in Fahrenheit had a whole batch of weather refused](one_zone_refuses_all_weather.md)
 - [One client's program made every list unreadable](openadr_bad_bytes_break_others.md)
+- [One client's payload descriptor broke the schema of every list of events](openadr_bad_descriptor_served_to_all.md)
 - [A create after a restore got 201 and cut nobody](openadr_create_after_restore_cuts_nobody.md)
 - [A deeply nested program made every list unreadable](openadr_deep_body_breaks_others.md)
 - [A `PUT` with an earlier start cancelled the event](openadr_earlier_start_cancels.md)
@@ -272,6 +310,7 @@ One entry for each bug: who found it, how it showed, its cause, the fix and the 
 - [An extension whose answer was lost could not be taken back](openadr_extension_cannot_be_taken_back.md)
 - [An event was not found by its program's targets](openadr_inherited_targets_ignored.md)
 - [A slow `PUT` undid later changes](openadr_late_put_undoes.md)
+- [An OpenADR update with a longer duration than the one shown shortened the event](openadr_longer_duration_shortens.md)
 - [OpenADR lost an event that was confirmed after a restore](openadr_loses_confirmed_event.md)
 - [Two priorities were added up after a feeder was renamed](openadr_priority_missed_after_rename.md)
 - [Requests at once broke the rules of programs](openadr_program_checks_race.md)
@@ -281,9 +320,12 @@ One entry for each bug: who found it, how it showed, its cause, the fix and the 
 - [A setpoint got 201 with 86% admitted](openadr_setpoint_rounded_down.md)
 - [A setpoint at short notice was accepted for minutes that had no promise](openadr_setpoint_too_soon.md)
 - [A `PUT` that brought an event forward to now got 200](openadr_start_now_ignored.md)
+- [Writing an OpenADR event back undid the control room's shortening, if its start had seconds](openadr_start_with_seconds_undoes_shortening.md)
 - [An extension with its intervals out of order cancelled the event](openadr_unordered_intervals_cancel.md)
+- [An OpenADR event whose descriptor had no objectType refused a shortening, and could be called twice](openadr_untyped_descriptor_refuses_shortening.md)
 - [A date was refused where the clocks change at midnight](opt_out_date_refused_at_midnight_change.md)
 - [An opt-out of tomorrow's event took homes out of tonight's too](opt_out_tomorrow_refuses_call.md)
+- [Rows above a sorted sheet's header were dropped in silence](opt_outs_above_header_dropped.md)
 - [Three of 10,000 seeds of `TestOrders` admitted more than the homes could give](orders_test_over_admits.md)
 - [Losing the servers just after a call left the whole event an estimate](outage_after_call_settles_on_estimates.md)
 - [Outstanding showed -1 silent homes](outstanding_miscounts_silent_homes.md)
@@ -293,6 +335,7 @@ One entry for each bug: who found it, how it showed, its cause, the fix and the 
 - [The overload alarm flapped with a meter in whole kW](overload_flaps_with_whole_kw_meter.md)
 - [No overload alarm came while a transformer's devices were silent](overload_unseen_while_devices_silent.md)
 - [No overload alarm came from a meter that was six minutes late](overload_unseen_with_late_meter.md)
+- [A home that was overridden before the cut was paid for its battery](overridden_home_paid_for_battery.md)
 - [An overridden home was shown as held after a failover](overridden_home_shown_held_after_failover.md)
 - [After a derating, overridden homes raised `not_in_force`](overridden_turns_stay_outstanding.md)
 - [The end of an override cut a compressor's run short](override_end_cuts_minimum_run.md)
@@ -304,6 +347,7 @@ One entry for each bug: who found it, how it showed, its cause, the fix and the 
 - [The test of a past ledger forbade a minute that is listed as not kept](past_ledger_minute_missing_under_load.md)
 - [A paused server took the readings that had waited on it](paused_server_takes_old_readings.md)
 - [Calls to a stalled peer used up a server's files](peer_connections_use_up_files.md)
+- [A device with a keep-alive of one or two seconds lost its reports](pings_use_up_reports.md)
 - [A power cut dated 1970 stalled its shard](power_cut_note_1970_stalls_shard.md)
 - [Power cuts filled a device's flash with temporary files](power_cuts_leave_temp_files.md)
 - [Preheating warmed rooms more than 1.5 °C above their setpoint](preheated_rooms_too_warm.md)
@@ -331,9 +375,13 @@ One entry for each bug: who found it, how it showed, its cause, the fix and the 
 - [A proxy's sign-in page was taken for success](redirect_reported_as_done.md)
 - [A home that was enrolled again after a restore was not doubted](reenrolled_home_not_doubted_after_restore.md)
 - [A request was refused as overtaken by one that came before it](refused_as_overtaken_by_nothing.md)
+- [A refused `event confirm` gave the wrong reason, and was recorded as confirmed](refused_confirm_misleads.md)
+- [A removal that was refused was carried out all the same](refused_removal_is_carried_out.md)
+- [The repeat of a refused removal was answered as done](refused_removal_repeated_says_done.md)
 - [A delayed copy of a refused request made the change](refused_request_repeats_as_change.md)
 - [A region given as a feeder had an empty answer](region_as_feeder_gives_nothing.md)
 - [A call for one region cut another's homes](region_call_cuts_other_region.md)
+- [A home that was released or unenrolled just after a restart lost its credit](release_after_restart_loses_pay.md)
 - [Two sheds or releases passed under one version](release_and_shed_keep_version.md)
 - [A release counted in an event that never began](release_counts_in_cancelled_event.md)
 - [A release was listed twice in its transformer's record](release_listed_twice_by_transformer.md)
@@ -370,13 +418,16 @@ One entry for each bug: who found it, how it showed, its cause, the fix and the 
 - [Announcing a reset recorded a note twice](reset_records_notes_twice.md)
 - [A reset got 404 and took effect](reset_refused_but_done.md)
 - [A restore carried out a retention that had been taken back](restore_carries_out_retention_typo.md)
+- [Minutes that homes cut between `rebound restore` and the servers' start were unpaid](restore_dated_by_command_loses_cut.md)
 - [A restore took away a lost cut that had yet to begin](restore_drops_later_event.md)
 - [After a restore, overridden homes were shown as held](restore_forgets_running_overrides.md)
 - [A restore in mid-cut, from a backup before it, held homes for hours longer](restore_in_cut_holds_homes_all_night.md)
 - [A restore in mid-cut, from a backup before it, paid nothing for the cut](restore_in_cut_settles_at_nothing.md)
 - [A restore in preheating overloaded transformers](restore_in_preheating_overloads.md)
 - [A restore changed things without changing their versions](restore_keeps_versions.md)
+- [A restore on a clock that was ahead revived a cancelled event](restore_on_fast_clock_skips_suspension.md)
 - [A restore on a clock that was behind left no device in doubt](restore_on_slow_clock_skips_doubt.md)
+- [A restore refused a fresh volume](restore_refuses_fresh_volume.md)
 - [A lost plan was counted for a later event with the same id](restore_twice_counts_homes_armed.md)
 - [A restore that used a removed name let the removed server back in](restore_unrevokes_removed_server.md)
 - [A restored shard threw away what devices had told it, when its clock came to be trusted](restored_owner_dropped_what_it_heard.md)
@@ -388,6 +439,7 @@ One entry for each bug: who found it, how it showed, its cause, the fix and the 
 - [Homes that had missed a cancel made a new peak on their return](returning_homes_make_new_peak.md)
 - [A server from before a forced gate made a member exit as removed](returning_server_ends_reinvited_node.md)
 - [A server at another's old address opened the gate over an old disk](reused_address_opens_gate.md)
+- [rough-night failed its guards on some seeds](rough_night_fails_guards.md)
 - [The runbook for a restore did not say whose the restored files must be](runbook_restore_omits_chown.md)
 - [The runbook preferred a salvage that was older than the backup](runbook_salvage_older_than_backup.md)
 - [safe-to-stop counted on a server that was over a minute behind](safe_to_stop_counts_lagging_server.md)
@@ -399,6 +451,7 @@ One entry for each bug: who found it, how it showed, its cause, the fix and the 
 - [A disk that could only be read could not be salvaged](salvage_needs_writable_disk.md)
 - [After a salvage, a moved home had its first password again](salvage_resets_moved_homes_password.md)
 - [After a salvage, a revoked password worked again](salvage_revives_revoked_password.md)
+- [A last disk could not be salvaged if its log was damaged before its last block](salvage_stops_at_damaged_log.md)
 - [A salvage suspended an event that had run](salvage_unbegins_finished_event.md)
 - [A second cancel took silent homes off the first one's count](second_cancel_hides_first.md)
 - [The second of two cancels in a freeze was ignored](second_cancel_ignored.md)
@@ -428,7 +481,7 @@ One entry for each bug: who found it, how it showed, its cause, the fix and the 
 - [Medical homes on slow links declined every withdrawal](slow_link_keeps_medical_home_held.md)
 - [Exports that nobody read killed a server](slow_record_readers_kill.md)
 - [An alarm that the receiver was slow to refuse held up the others for minutes](slow_refusal_holds_up_alarms.md)
-- [An ask of 4 kW held 200 homes](small_ask_holds_many_homes.md)
+- [Alarms that the receiver was slow to refuse still delayed the others by minutes](slow_refusals_delay_other_alarms.md)
 - [In a freeze, a small cancel broke another event's promise](small_cancel_breaks_other_promise.md)
 - [A small correction dropped a whole history that was on its way](small_correction_drops_whole_history.md)
 - [A small run said that no guard had failed, and not that three were never applied](small_run_hides_unjudged_guards.md)
@@ -438,17 +491,23 @@ One entry for each bug: who found it, how it showed, its cause, the fix and the 
 - [One server that kept standing still blocked all changes](stalling_server_blocks_changes.md)
 - [A server that was cut off said that nothing was outstanding](status_outstanding_zero.md)
 - [A heater that was off at the unit, or had changed to gas, was paid for a cut](stopped_heater_is_paid.md)
+- [On a tight transformer, a heater that never ran was paid](stopped_heater_paid_on_tight_transformer.md)
+- [After a feeder's rename, a story put a home outside an event that it was in](story_puts_renamed_feeder_out_of_scope.md)
 - [One stray reading voided a week of history](stray_reading_voids_history.md)
+- [A feeder of single-speed heat pumps passed its no-event peak soon after a cut](strips_rebound_soon_after_cut.md)
 - [A stuck server went on exporting to a removed admin](stuck_server_exports_to_removed.md)
 - [After a reconnect surge, whole feeders stayed unarmed](surge_leaves_homes_unarmed.md)
 - [After a reconnect surge, silent homes were promised](surge_promises_silent_homes.md)
 - [An event that a restore had suspended still cut homes beside silent ones](suspended_event_still_cuts.md)
+- [After a restore, a device can be sent a later plan of a suspended event before its withdrawal](suspended_later_plan_sent_after_restore.md)
 - [A restored cluster sent the plan of a suspended event to a device that never had it](suspended_plan_sent_after_restore.md)
+- [Heaters that were off at the unit took turns, and their neighbours went cold](switched_off_heaters_take_neighbours_turns.md)
 - [The test of what an ask gets raced a wave of overrides](test_of_asks_raced_overrides.md)
 - [The test of retries failed whenever its drain moved the control group's leader](test_of_retries_forbade_a_new_leader.md)
 - [3.500 W was read as 3.5 W in a file with tabs](thousands_point_read_as_decimal.md)
 - [A tighter floor was ignored in a freeze](tighter_floor_ignored_in_freeze.md)
 - [Two outputs had the wrong time zone](times_in_wrong_zone.md)
+- [A file whose title had dates in it was refused](titles_with_dates_refused.md)
 - [The list of transformers gave an old limit with the new version](transformer_list_old_limit_new_version.md)
 - [A compressor with a long minimum run got turns too short to start in](turns_shorter_than_a_run.md)
 - [Four corrected hours, days apart, threw away what a week had taught](two_corrected_hours_wipe_house_models.md)
@@ -460,12 +519,15 @@ One entry for each bug: who found it, how it showed, its cause, the fix and the 
 - [A derating that had been undone kept medical homes held](undone_derating_blocks_medical.md)
 - [A home that was unenrolled after a restore kept its lost plan](unenrol_after_restore_leaves_home_cut.md)
 - [An unenrolled home was shown as it no longer was](unenrolled_home_old_value_new_version.md)
+- [A home that was unenrolled in a cut lost its pay to what it drew afterwards](unenrolled_home_settled_after_leaving.md)
+- [A home that overrode offline and was then unenrolled was paid as if it had obeyed](unenrolled_offline_overrider_paid.md)
 - [Unenrolling a home that an import had removed was not recorded](unenrolling_removed_home_unrecorded.md)
 - [Unenrolling changed a past event's counts](unenrolling_rewrites_past_counts.md)
 - [A home that kept its plan unheard had no row](unheard_home_gets_no_row.md)
 - [`--unit` was ignored for a column that takes none](unit_option_ignored.md)
 - [Weather for zones with no transformer filled every server](unknown_weather_zones_kill_all.md)
 - [A plan sent back with unpacked caps was read as a release](unpacked_caps_read_as_release.md)
+- [On an unproven time, a cancel was "unchanged" and a release found no plan, in mid-cut](unproven_time_drops_cancel_and_release.md)
 - [A heater that had not been seen running got turns that it could not use, until it reached its floor](unseen_heater_gets_turns_it_cannot_use.md)
 - [After an upgrade, a cancel missed homes that had moved to another shard](upgrade_cancel_misses_moved_home.md)
 - [Final settlement rows changed when data of format 1 or 2 was upgraded](upgrade_changes_final_settlement.md)
@@ -484,6 +546,7 @@ One entry for each bug: who found it, how it showed, its cause, the fix and the 
 - [An upgrade unmarked residents' overrides if the cut ended meanwhile](upgrade_unmarks_override.md)
 - [An upgrade forgot which homes had been released](upgrade_unmarks_release.md)
 - [After an upgrade, a vendor's correction changed nothing](upgrade_voids_vendors_correction.md)
+- [A backup could not be verified from a pipe](verify_cannot_read_pipe.md)
 - [A viewer could void an operator's console link](viewer_voids_console_links.md)
 - [A promise ignored a forecast that had turned warmer](warmer_forecast_ignored_in_promise.md)
 - [Two neighbours were each sent 60 plans while a restart slot waited](waves_trade_a_turn_back_and_forth.md)
@@ -496,8 +559,11 @@ One entry for each bug: who found it, how it showed, its cause, the fix and the 
 - [A history with a wide, unused column passed the budget for imports](wide_history_passes_import_budget.md)
 - [Weather from six weeks ago proposed a winter rating](winter_rating_from_stale_weather.md)
 - [A home that opted out got a turn too small for its heater, and counted as done](withdrawal_gives_turns_too_small.md)
+- [A thermostat that took a withdrawal straight after a reset was held in its override](withdrawal_overtakes_news_of_reset.md)
 - [Two devices counted as four witnesses when their shard moved](witnesses_counted_twice.md)
 - [A note dated a year ahead hid later ones](wrong_date_on_note_hides_later_notes.md)
 - [A wrong meter that looked ordinary could hide a real surge](wrong_meter_hides_a_surge.md)
+- [Heaters stayed set aside after a rating that was far too low had been corrected](wrong_rating_leaves_doubts.md)
+- [A meter's history at 2.5 times the true load was accepted with half of its devices](wrong_scale_passes_with_first_vendor.md)
 - [A reading with no time was counted as used](zero_time_reading_counted_as_used.md)
 - [CST was Chicago's in Havana and Shanghai](zone_letters_beat_time_zone.md)

@@ -1,6 +1,6 @@
 # A wind that rose in a deep cut was only partly found in heavy houses
 
-- **Status:** fixed for a wind that gets up within ten minutes
+- **Status:** open in part. A wind that gets up within ten minutes is mostly found. What is left has no test yet
 - **Found by:** `real-homes` with a wind worth 4.5 °C from its second hour
 - **How it showed:** The report's worst quarter hour was 0.23 to 0.28 kW a home too low, and 0.45 in `all-strips`.
 - **Cause:** The heat that walls give in a cut is known only to a half, which is more than the wind takes.

@@ -81,6 +81,7 @@ func Run(ctx context.Context, dir string, log *slog.Logger) (err error) {
 
 	routes := http.NewServeMux()
 	routes.Handle("/", api.New(b, n.log))
+	limitHeap() // after the API has taken its budgets from the limits that were given
 	routes.Handle("GET /metrics", requireRole(b, schema.RoleMetrics, n.metrics(devices, serverCollector{b}, alarmCollector{b})))
 	routes.Handle(profilesPath, requireRole(b, schema.RoleAdmin, requireMajority(b, profiles())))
 	routes.Handle("GET "+CommitsPath, requireRole(b, schema.RoleAdmin, requireMajority(b, commits(b.Server))))

@@ -15,8 +15,7 @@ func TestSomeSeedsStillLeaveAChangeUndone(t *testing.T) {
 		seed  uint64
 		fault string
 	}{
-		{cluster.RunRestores, 9800296, "that nobody has confirmed since the restore"},
-		{cluster.RunOrders, 9800039, "and its neighbours have turns of"},
+		{cluster.RunRestores, 9801265, "that nobody has confirmed since the restore"},
 	} {
 		switch _, err := c.run(c.seed, nil); {
 		case err == nil:
