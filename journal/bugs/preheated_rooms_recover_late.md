@@ -1,6 +1,6 @@
 # Heat pumps beside rooms with heavy walls recover late
 
-- **Status:** open in part. The file's own seed and seeds 1 and 2 now take 302 or 303 minutes. At three tenths of its size it takes 599.
+- **Status:** open in part. The fix below took the file's own seed and seeds 1 and 2 to 302 or 303 minutes. Together with later changes to the forecast, which were not told apart, its own seed leaves 5.2% of homes cold after ten hours, where 5% are allowed. It took 375 minutes at 46ec69a.
 - **Found by:** `TestGuardsHoldInEveryKindOfScenario`, once walls were seen through coarse sensors
 - **How it showed:** `preheated-rooms` took 375 minutes where 360 are allowed. On seeds 1 and 2, 4 to 5% of its homes were cold from then on, and more as the morning's load rose, so they never counted as recovered.
 - **Cause:** Each device's first turn began up to seven minutes late. Rooms take short turns and restart over hours, so for two hours after the cut the load stayed under that with no event. Homes whose sensors had stuck were held all night on a reckoned temperature.

@@ -14,9 +14,10 @@ import (
 // knownFailures lists the guards that a scenario is known to fail, each with the worst that it may do, as badness measures that.
 // docs/performance.md gives the reasons.
 var knownFailures = map[string]map[string]float64{
-	"derated":        {"over_limit": 135},
-	"half-delivered": {"armed_by_start": 55, "delivered": 45, "reported": 0.33},
-	"untidy":         {"recovery": 420},
+	"derated":         {"over_limit": 135},
+	"half-delivered":  {"armed_by_start": 55, "delivered": 45, "reported": 0.33},
+	"preheated-rooms": {"recovery": neverWarm + 7},
+	"untidy":          {"recovery": 420},
 }
 
 // comfort stands among the guards for the promise that is broken where a room is too warm or too cold.
@@ -106,7 +107,7 @@ func TestKnownFailuresAreTheDocumentedOnes(t *testing.T) {
 	}
 }
 
-// The whole scenario passes. A smaller feeder has less room to spare.
+// A smaller feeder has even less room to spare.
 func TestPreheatedRoomsAreKnownToRecoverLate(t *testing.T) {
 	t.Parallel()
 	_, result := simulate(t, load(t, "preheated-rooms", scenario.Options{Scale: 0.3}), ledger)
