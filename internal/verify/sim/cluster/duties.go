@@ -66,19 +66,24 @@ func (w *inForce) derated(what, transformer string, limit protocol.Watts) *duty 
 			if !counts(d) || step.From <= w.clock().Minute() {
 				continue
 			}
-			var turns protocol.Watts
-			for _, other := range w.devices {
-				if counts(other) {
-					turns += max(0, other.holds.Caps.At(step.From))
-				}
-			}
-			if turns > limit {
+			if turns, avoidable := w.turnsIn(step.From, counts); turns > limit && avoidable {
 				return fmt.Sprintf("and its neighbours have turns of %d W in minute %d", turns, step.From)
 			}
 		}
 		return ""
 	}
 	return u
+}
+
+// turnsIn adds up some devices' turns in minute m, and reports whether a new plan could take any of them away.
+// None can stop a device that is overridden then, but its turn leaves that much less for the others.
+func (w *inForce) turnsIn(m protocol.Minute, counts func(*device) bool) (turns protocol.Watts, avoidable bool) {
+	for _, d := range w.devices {
+		if counts(d) && d.holds.Caps.At(m) > 0 {
+			turns, avoidable = turns+d.holds.Caps.At(m), avoidable || d.overriddenUntil <= m
+		}
+	}
+	return turns, avoidable
 }
 
 // inHome has the duty's change looked for in a home's view, once the run is over.
