@@ -39,6 +39,8 @@ type Account struct {
 	Running protocol.Watts `wire:"140"`
 	// UnsureUntil is that of a device which departed while it might hold a plan that a restore had lost.
 	UnsureUntil protocol.Minute `wire:"141"`
+	// Sure is nil unless a restore has put the device's plans in doubt.
+	Sure *Sure `wire:"610"`
 }
 
 // Acknowledged returns the plan that the device is known to have stored, or nil.

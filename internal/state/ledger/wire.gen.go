@@ -15,6 +15,7 @@ func WireMessages() []wire.Message {
 		new(Grant),
 		new(Headroom),
 		new(Ledger),
+		new(Sure),
 	}
 }
 
@@ -56,6 +57,11 @@ func (m *Account) WriteWire(w *wire.Writer) {
 	if m.UnsureUntil != 0 {
 		w.Int(141, int64(m.UnsureUntil))
 	}
+	if m.Sure != nil {
+		at := w.Begin(610)
+		m.Sure.WriteWire(w)
+		w.End(at)
+	}
 }
 
 // ReadWire is for package wire.
@@ -85,6 +91,11 @@ func (m *Account) ReadWire(r *wire.Reader) {
 			wire.ReadInt(r, &m.Running)
 		case 141:
 			wire.ReadInt(r, &m.UnsureUntil)
+		case 610:
+			wire.New(&m.Sure)
+			end := r.Enter()
+			m.Sure.ReadWire(r)
+			r.Leave(end)
 		default:
 			r.Skip()
 		}
@@ -104,6 +115,7 @@ func (m *Account) ClearWire() {
 	wire.Zero(&m.OwedAt)
 	wire.Zero(&m.Running)
 	wire.Zero(&m.UnsureUntil)
+	wire.Zero(&m.Sure)
 }
 
 // WriteWire is for package wire.
@@ -322,4 +334,44 @@ func (m *Ledger) ClearWire() {
 	wire.Zero(&m.Accounts)
 	(*public.Step)(&m.Begun).ClearWire()
 	wire.Zero(&m.PassedPeak)
+}
+
+// WriteWire is for package wire.
+func (m *Sure) WriteWire(w *wire.Writer) {
+	if len(m.Plans) > 0 {
+		for i := range m.Plans {
+			w.Plan(1, m.Plans[i])
+			w.Break()
+		}
+	}
+	if m.Owed != 0 {
+		w.Int(2, int64(m.Owed))
+	}
+	if m.OwedAt != 0 {
+		w.Int(3, int64(m.OwedAt))
+	}
+}
+
+// ReadWire is for package wire.
+func (m *Sure) ReadWire(r *wire.Reader) {
+	for r.More() {
+		switch r.Field() {
+		case 1:
+			next := wire.Next(r, &m.Plans)
+			r.Plan(next)
+		case 2:
+			wire.ReadInt(r, &m.Owed)
+		case 3:
+			wire.ReadInt(r, &m.OwedAt)
+		default:
+			r.Skip()
+		}
+	}
+}
+
+// ClearWire is for package wire.
+func (m *Sure) ClearWire() {
+	wire.Zero(&m.Plans)
+	wire.Zero(&m.Owed)
+	wire.Zero(&m.OwedAt)
 }

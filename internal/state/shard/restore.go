@@ -37,6 +37,7 @@ func (r *Restore) apply(a *applier) error {
 			if account.Reserved {
 				d.Known--
 			}
+			account.Doubt()
 		}
 		account.Abort()
 		d.UnsureUntil = a.now + ledger.Reach
@@ -75,6 +76,7 @@ func (a *applier) doubtNewcomer(slot grid.Slot) {
 func (a *applier) reassure(slot grid.Slot) {
 	d := &a.Devices[slot]
 	d.UnsureUntil, d.Known, d.SureIn = 0, 0, a.Generation
+	a.Account(slot).Sure = nil
 	for _, t := range a.Homes[d.home].Transformers {
 		accounts := a.Transformers[t].Ledger.Accounts
 		for i := range accounts {
@@ -121,6 +123,7 @@ func (a *applier) doubtAgain(account *ledger.Account) {
 	}
 	d := &a.Devices[account.Slot]
 	d.UnsureUntil, d.Known = a.LostPlansEnd, account.Held
+	account.Doubt()
 	a.changed(d.Transformer)
 }
 
@@ -212,14 +215,18 @@ func isIssued(account *ledger.Account, plan *protocol.Plan) bool {
 // recoverPlan enters a plan that a device has sent back. It is a fact, not a grant: it is charged, and at risk if it does not fit.
 func (a *applier) recoverPlan(account *ledger.Account, s *Statement) {
 	d, plan := &a.Devices[s.Slot], s.Plan
-	owed := account.Owes(a.now)
+	// It may have been held by this plan, even one that has ended, or by an earlier one that was lost too.
+	var unknown ledger.WattMinutes
+	if plan.Version != d.Known+1 {
+		unknown = lostDebt(account)
+	}
+	owed := max(account.Owes(a.now), account.OwesUnderLost(plan, unknown, a.now), unknown)
 	// A device keeps only the version of a plan that has ended, and the record has the plan itself if it was issued here.
 	sent := *account
 	sent.Abort()
 	served, ours := d.eventsOf(plan.Version)
 	recorded := plan.End() == 0 && sent.Plan(plan.Version) != nil
-	// It may have been held by this plan, even one that has ended, or by an earlier one that was lost too.
-	if plan.End() > 0 && plan.Start() <= a.now || plan.Version != d.Known+1 {
+	if plan.End() > 0 && plan.Start() <= a.now {
 		owed = max(owed, lostDebt(account))
 	}
 	later := slices.DeleteFunc(slices.Clone(account.Plans), func(p *protocol.Plan) bool { return p.Version <= plan.Version })
