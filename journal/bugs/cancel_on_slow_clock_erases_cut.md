@@ -1,7 +1,7 @@
-# A cancel on clocks that are behind erases minutes that homes have given
-- **Status:** open (mended unless the clocks are behind by less than the outage and about 7 minutes)
+# A cancel on clocks that were behind erased minutes that homes had given
+- **Status:** fixed, unless all servers restart again before any device has spoken, which nothing tells from a longer outage
 - **Found by:** an outside check of e7fa94a
 - **How it showed:** All servers restarted in a cut, 40 minutes behind, with links down. A cancel ended the event at its start, and homes that gave 24 kWh were credited about 10.
-- **Cause:** The clocks were compared only with the log's hourly time. A change is dated again only if that moves the end earlier.
-- **Fix:** While an event is in force the log records the time every 2 minutes, so such clocks are doubted, and the cancel gets 503 until the time is found. Clocks that are no earlier than the log look right. For those the end would have to move later once the time leaps, in shards that have already given up the minutes.
-- **Test:** `TestTheLogKeepsUpWithTheTimeWhileAnEventIsInForce` in internal/state/control, and `TestACancelOnClocksThatAreBehindByLessThanTheOutageStillEndsTheCutEarly` there, expected to fail
+- **Cause:** The clocks were compared only with the log's hourly time. A change was dated again only if that moved the end earlier.
+- **Fix:** While an event is in force the log records the time every 2 minutes, so clocks that are earlier than that are doubted. The others look right, so a cancel or a shortening on an unwitnessed time keeps its leader's timer, which shows when it was made once the time leaps. The dispatcher then moves the end. Booked energy cannot be divided again, so the event's feeders book none until the change is dated. On three real servers 20 minutes behind, homes that gave 26.5 kWh are paid 28.0, against 12.8 before and 28.4 on right clocks. The cost: after such a change, no row of the event is final until the servers are sure of the time.
+- **Test:** `TestTheLogKeepsUpWithTheTimeWhileAnEventIsInForce` and `TestAChangeOnClocksThatAreBehindEndsTheCutAsOneOnTheRightTimeDoes` in internal/state/control, and `TestACancelOnClocksThatWereBehindPaysWhatOneOnTheRightTimeDoes` in internal/decide/owner

@@ -196,7 +196,7 @@ func (g *controlGroup) coordinate(ctx context.Context, term uint64) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	h, k := g.host, new(coordination)
-	h.PeekControl(func(s *control.State) { k.Coordinator = coordinator.New(s) })
+	h.PeekControl(func(s *control.State) { k.Coordinator = coordinator.New(s, h.ageOf) })
 	for overruled := g.overruled.Load(); ctx.Err() == nil && g.term.Load() == term && g.overruled.Load() == overruled; {
 		if forced := g.forcing(term); forced != nil {
 			h.submit(ControlGroup, term, forced, func(any, error) {})

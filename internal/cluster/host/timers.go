@@ -10,6 +10,7 @@ import (
 
 	"northmere.example/rebound/internal/cluster/timekeeper"
 	"northmere.example/rebound/internal/state/control"
+	"northmere.example/rebound/protocol"
 )
 
 // A request's place must outlast the leader that took the commands around it. Servers' times can be seconds apart, so a
@@ -46,6 +47,15 @@ type peerTimers struct {
 
 func (h *Host) readTimer() control.Timer {
 	return control.Timer{Run: h.control.timers.run, Elapsed: h.Elapsed()}
+}
+
+// ageOf implements control.Ages.
+func (h *Host) ageOf(reading control.Timer) (protocol.Millis, bool) {
+	t := &h.control.timers
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	earliest, _, known := t.convert(reading)
+	return h.with.Pace.Scaled(h.Elapsed() - earliest), known && reading.Run != 0
 }
 
 // compare takes another server's timer, as it was read between two readings of this one's.

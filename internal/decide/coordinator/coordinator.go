@@ -6,6 +6,8 @@
 package coordinator
 
 import (
+	"slices"
+
 	"northmere.example/rebound/internal/decide/owner"
 	"northmere.example/rebound/internal/model/grid"
 	"northmere.example/rebound/internal/state/control"
@@ -38,6 +40,7 @@ type Coordinator struct {
 	suspect  bool
 	wary     bool
 	unproven protocol.Millis
+	ages     control.Ages
 
 	lines     [][control.Lanes]line // by shard, less one
 	yields    map[control.YieldWanted]*question
@@ -45,8 +48,8 @@ type Coordinator struct {
 	watch     watch
 	importer  importer
 	emigrants []emigrants // that have yet to be traced
-	// These are the timer readings from which a Sweep, a DateSuspensions and a Redate may be proposed again.
-	sweepAt, dateAt, redateAt protocol.Millis
+	// These are the timer readings from which a Sweep, a DateSuspensions, a Lag and a Redate may be proposed again.
+	sweepAt, dateAt, lagAt, redateAt protocol.Millis
 
 	// open holds the requests that may yet be answered, which have the ids from firstID to lastID.
 	open            map[uint64]openRequest
@@ -73,8 +76,8 @@ type Request struct {
 }
 
 // New returns the coordinator of a leader whose state holds every entry of earlier terms.
-func New(state *control.State) *Coordinator {
-	return &Coordinator{state: state, lines: make([][control.Lanes]line, len(state.Directory.Shards())), open: map[uint64]openRequest{}}
+func New(state *control.State, ages control.Ages) *Coordinator {
+	return &Coordinator{state: state, ages: ages, lines: make([][control.Lanes]line, len(state.Directory.Shards())), open: map[uint64]openRequest{}}
 }
 
 // Idle reports whether every event is decided and the shards are up to date. Step then has only to watch any cut, for which twice a minute is enough.
@@ -106,12 +109,19 @@ func (k *Coordinator) TrustClock(trusted bool, unproven protocol.Millis) {
 	k.suspect, k.unproven = !trusted, unproven
 }
 
-// redate corrects the changes that were dated by clocks which have proved to be ahead.
+// redate corrects the changes that were dated by clocks which have proved to be wrong.
 func (k *Coordinator) redate() {
-	if k.suspect || k.wary || k.timer < k.redateAt {
+	lags := k.state.Lags(k.now, k.ages)
+	if len(lags) > 0 && k.timer >= k.lagAt {
+		k.lagAt = k.timer + lostAfter
+		for _, lag := range lags {
+			k.propose(lag)
+		}
+	}
+	if k.suspect || k.wary || len(lags) > 0 || k.timer < k.redateAt {
 		return
 	}
-	for _, id := range k.state.Misdated(k.now) {
+	for _, id := range slices.Compact(slices.Sorted(slices.Values(append(k.state.Misdated(k.now), k.state.Undated()...)))) {
 		k.redateAt = k.timer + lostAfter
 		k.propose(&control.Redate{Event: id})
 	}

@@ -15,7 +15,7 @@ import (
 func TestACutThatStaysMeasuredFarShortFallsShort(t *testing.T) {
 	const start protocol.Minute = 30_000_000
 	for measured, want := range map[commitment.Watts]protocol.Minute{400_000: 10, 900_000: 30} {
-		k, order := New(control.New(1)), shard.Order{Event: 1, Start: start, End: start + 120}
+		k, order := New(control.New(1), nil), shard.Order{Event: 1, Start: start, End: start + 120}
 		k.watch.shortSince = map[protocol.EventID]protocol.Instant{}
 		task := &control.Task{Order: order, Round: control.Round{Homes: 1000}, Promised: commitment.Flat(order.Cut(), 1_000_000)}
 		var after protocol.Minute
@@ -36,7 +36,7 @@ func TestACutThatStaysMeasuredFarShortFallsShort(t *testing.T) {
 
 func TestAMeasuredShortfallIsPutDownToWhatHasChanged(t *testing.T) {
 	const start protocol.Minute = 30_000_000
-	k, order := New(control.New(1)), shard.Order{Event: 1, Start: start, End: start + 120}
+	k, order := New(control.New(1), nil), shard.Order{Event: 1, Start: start, End: start + 120}
 	k.now, k.watch.shortSince = (start + 30).Start(), map[protocol.EventID]protocol.Instant{1: start.Start()}
 	task := &control.Task{Order: order, Round: control.Round{Homes: 1000}, Promised: commitment.Flat(order.Cut(), 1_000_000)}
 	var balance owner.Balance

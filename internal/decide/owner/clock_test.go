@@ -1,6 +1,7 @@
 package owner_test
 
 import (
+	"math"
 	"testing"
 
 	"northmere.example/rebound/internal/decide/owner"
@@ -219,5 +220,55 @@ func TestAHomeThatIsUnenrolledOnAnUnwitnessedTimeIsSettledUntilThen(t *testing.T
 		if r.settle(); r.state.Devices[slot].Retired != r.now {
 			t.Errorf("%v ahead: it left at %v, and is settled until %v", ahead.Duration(), r.now.Time(), r.state.Devices[slot].Retired.Time())
 		}
+	}
+}
+
+func TestACancelOnClocksThatWereBehindPaysWhatOneOnTheRightTimeDoes(t *testing.T) {
+	paid := func(behind protocol.Minute) (kWh float64) {
+		r := newRig(t, 1, 20)
+		r.run(60)
+		order := r.admit(1, 10, 120, 1000)
+		r.run(3)
+		cutOff(r.homes, true)
+		r.run(47)
+		made := r.minute(0)
+		order.Revision, order.End, order.Undated = 2, max(order.Start, made-behind), true
+		r.owner.TrustClock(false)
+		r.change(&shard.Verdict{Stage: shard.Admitted, Order: order})
+		r.run(5)
+		cutOff(r.homes, false)
+		r.run(20)
+		r.failOver()
+		if order.End, order.Undated = made, false; behind > 0 {
+			order.Revision++
+		}
+		r.change(&shard.Verdict{Stage: shard.Admitted, Order: order})
+		r.run(5)
+		for _, row := range r.view(owner.Query{Settlement: 1}).Settlement {
+			kWh += row.ReductionKWh
+		}
+		return kWh
+	}
+	want := paid(0)
+	for _, behind := range []protocol.Minute{20, 45} {
+		if got := paid(behind); want < 10 || math.Abs(got-want) > 0.02*want {
+			t.Errorf("%d minutes behind, homes are paid for %.1f kWh, and on the right time for %.1f", behind, got, want)
+		}
+	}
+}
+
+// This shows a fault that is open, and fails once it is fixed. See journal/bugs/unenrolment_on_slow_clock_loses_pay.md.
+func TestAHomeThatIsUnenrolledOnClocksThatAreBehindIsStillSettledTooEarly(t *testing.T) {
+	r := newRig(t, 1, 20)
+	r.call(1)
+	r.run(20)
+	h := r.held()
+	slot := r.slot(h)
+	r.now = r.now.Add(15 * protocol.OneMinute) // the outage
+	correct := r.restartAhead(-9 * protocol.OneMinute)
+	r.change(&shard.Unenrol{Home: h.id})
+	correct()
+	if r.settle(); r.state.Devices[slot].Retired >= r.now {
+		t.Error("it is settled until it left,", mended)
 	}
 }

@@ -14,7 +14,13 @@ import (
 
 // measureEvents tells the book of every section's part in an event that has yet to be settled.
 func (o *Owner) measureEvents() {
-	for _, e := range slices.Concat(o.recent, o.active) {
+	events := slices.Concat(o.recent, o.active)
+	for _, id := range o.book.Events() { // an old one may only now be dated
+		if e := o.state.Event(id); e != nil && !slices.Contains(events, e) {
+			events = append(events, e)
+		}
+	}
+	for _, e := range events {
 		for _, section := range e.Measured() {
 			if e.Unsettled(section) {
 				o.book.SetEvent(o.measured(e, section))
@@ -31,7 +37,7 @@ func (o *Owner) measured(e *shard.Event, section int32) settle.Event {
 	}
 	peak, _ := promised.Peak()
 	measured := settle.Event{ID: e.Event, Feeder: o.state.Sections[section].Feeder, Start: e.Start, End: e.End, Admitted: narrow(peak), Promised: promised, Shed: e.Shed != ""}
-	if e.Shed != "" {
+	if measured.Undated = e.Undated; e.Shed != "" {
 		measured.Only = []string{e.Shed}
 	} else if !e.Lists(measured.Feeder) {
 		for _, t := range e.Carried {

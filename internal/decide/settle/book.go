@@ -46,6 +46,8 @@ type Event struct {
 	Shed bool `wire:"8"`
 	// Promised, if not empty, is what it was admitted with in each minute. Admitted is the peak of that.
 	Promised commitment.Profile `wire:"120"`
+	// Undated means that End may yet move later. Booked energy cannot be divided again, so its section's devices wait as if they were silent.
+	Undated bool `wire:"-"`
 }
 
 // promisedIn returns the share of its peak that the event was promised in minute m. It is above zero, so that one which is alone gets all.
@@ -226,6 +228,7 @@ func (b *Book) tickSheet(s *sheet, since protocol.Minute, held forecast.Held) {
 			a.missed += absence
 		}
 	}
+	undated := slices.ContainsFunc(s.accounts, func(a *account) bool { return a.Undated })
 	b.source.Samples(s.feeder, func(sample *forecast.Sample) {
 		facts := b.roll.Facts(sample.Slot)
 		if facts.Retired != 0 {
@@ -242,7 +245,7 @@ func (b *Book) tickSheet(s *sheet, since protocol.Minute, held forecast.Held) {
 		e := b.entry(s, sample, &facts, since, opening)
 		e.retired = facts.Retired
 		e.watch(sample, &facts, b.roll, held)
-		if e.ready(sample, b.now) {
+		if !undated && e.ready(sample, b.now) {
 			p.begin(e, sample)
 			e.advance(sample, held, &p)
 		} else {

@@ -21,7 +21,7 @@ func (b *Book) concludeDue(sheets []*sheet, held forecast.Held) {
 	passed, concluded := b.now.Add(-b.unproven).Minute(), map[protocol.EventID][]*account{}
 	for _, s := range sheets {
 		for _, a := range s.accounts {
-			if !a.final && (min(a.confirmed, passed) >= a.until() || passed >= a.until()+Patience+b.missed(a.ID)) {
+			if !a.final && !a.Undated && (min(a.confirmed, passed) >= a.until() || passed >= a.until()+Patience+b.missed(a.ID)) {
 				b.conclude(s, a, held)
 				concluded[a.ID] = append(concluded[a.ID], a)
 			}

@@ -22,6 +22,8 @@ type cluster struct {
 	*testing.T
 	now   protocol.Instant
 	timer protocol.Millis
+	// restarts counts those of all servers.
+	restarts uint64
 
 	state       *control.State
 	coordinator *coordinator.Coordinator
@@ -45,12 +47,16 @@ type testShard struct {
 
 func newCluster(t *testing.T, shards int) *cluster {
 	c := &cluster{T: t, now: evening, state: control.New(shards)}
-	c.coordinator = coordinator.New(c.state)
+	c.coordinator = coordinator.New(c.state, c.ageOf)
 	for range shards {
 		c.shards = append(c.shards, &testShard{state: shard.New()})
 		c.elect(c.shards[len(c.shards)-1])
 	}
 	return c
+}
+
+func (c *cluster) ageOf(reading control.Timer) (protocol.Millis, bool) {
+	return c.timer - protocol.Millis(reading.Elapsed.Milliseconds()), reading.Run == c.restarts
 }
 
 // loaded returns a cluster with a feeder in each of three shards, on a cold day.
@@ -243,7 +249,7 @@ func (c *cluster) elect(s *testShard) {
 // failOver gives the control group a new leader, which has only the last one's snapshot.
 func (c *cluster) failOver() {
 	c.state = recode(c.T, c.state)
-	c.coordinator = coordinator.New(c.state)
+	c.coordinator = coordinator.New(c.state, c.ageOf)
 }
 
 // crashes are the ways in which a step can be the last before a failure.

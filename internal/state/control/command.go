@@ -50,7 +50,7 @@ type Command struct {
 	// Document, unless nil, is written if Change is made, and Change is made only if it can be written.
 	Document *DocumentWrite `wire:"240"`
 
-	// Proposed is for a later leader, which must place retries among this one's commands. The state does not use it.
+	// Proposed is for a later leader, which must place retries among this one's commands, and find a Lag.
 	Proposed Timer `wire:"360"`
 
 	// Unproven is how much of At may not have passed. Unwitnessed is the same if plans may

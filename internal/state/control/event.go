@@ -53,6 +53,8 @@ type revision struct {
 	joined commitment.Profile `wire:"561"`
 	// late marks a cancel that proved to have come after the cut was over.
 	late bool `wire:"570"`
+	// dating is nil unless it ended the cut sooner on an unwitnessed time, and waits for a Redate.
+	dating *dating `wire:"630"`
 }
 
 func (s *State) event(id protocol.EventID) *event {
@@ -88,6 +90,7 @@ func (e *event) lastEnd() protocol.Minute {
 func (e *event) currentOrder() shard.Order {
 	order := e.order
 	order.Revision, order.End, order.Raises = int32(len(e.revisions)), e.latest().end, int32(e.raises)
+	order.Undated = e.undated()
 	return order
 }
 

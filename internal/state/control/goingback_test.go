@@ -101,7 +101,7 @@ func TestGroupsThatGoBackToDifferentMomentsComeToAgree(t *testing.T) {
 					t.Fatal(err)
 				}
 			}
-			c.coordinator, c.quiet = coordinator.New(c.state), true
+			c.coordinator, c.quiet = coordinator.New(c.state, c.ageOf), true
 			c.must(&control.Command{Change: &control.Forced{Term: 1 << 40, Generation: generation}})
 			c.overrule(true)
 			c.settle()

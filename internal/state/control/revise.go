@@ -96,6 +96,9 @@ func (r *Revise) revised(s *State, c *Command) (*event, error) {
 	case len(e.revisions) >= maxRevisions:
 		return nil, schema.Errorf(schema.TooLarge, "event %d has been changed %d times, and can now only be cancelled", r.Event, maxRevisions-1)
 	}
+	if c.Unwitnessed > 0 && made.end < before {
+		made.dating = &dating{proposed: c.Proposed}
+	}
 	revised := *e
 	revised.revisions = append(slices.Clone(e.revisions), made)
 	return &revised, nil

@@ -11,9 +11,10 @@ import (
 
 // After all servers restart, and until a device speaks, the time is known only to lie between what has surely passed and
 // what the clocks say. A change to an event is taken unless the cut is surely over, and is dated by the clocks, which are
-// usually right. No shard books anything meanwhile, so if they prove to have been ahead, it is not too late to date it again.
+// usually right. No shard books anything meanwhile, so if they prove to have been wrong, it is not too late to date it again.
 
-// Redate makes an event's last changes again at the present time, if they were dated later by a clock that was ahead.
+// Redate makes an event's last changes again at the present time, if they were dated later by a clock that was ahead,
+// or when they were really made, if they have a Lag.
 // Only a coordinator whose time devices have borne out makes one.
 //
 //wire:kind 560
@@ -23,12 +24,15 @@ type Redate struct {
 
 func (r *Redate) apply(s *State, c *Command) (Outcome, error) {
 	e := s.event(r.Event)
-	if e != nil && e.cancelledLate(c.At) {
+	if e == nil {
+		return Outcome{}, nil
+	}
+	if s.dateRevisions(e, c.At); e.cancelledLate(c.At) {
 		e.latest().late = true
 		detail := fmt.Sprintf("the cut was over before the cancel by %s, so there was nothing to cancel", e.latest().by)
 		s.note(&Command{At: c.At, By: dispatcher}, action{verb: schema.VerbReassess, event: r.Event, detail: detail})
 	}
-	if e == nil || !e.misdated(c.At) {
+	if !e.misdated(c.At) {
 		return Outcome{}, nil
 	}
 	last := *e.latest()

@@ -1,6 +1,7 @@
 package control_test
 
 import (
+	"slices"
 	"testing"
 
 	"northmere.example/rebound/internal/state/control"
@@ -12,7 +13,7 @@ import (
 func (c *cluster) reviseUnwitnessed(ahead protocol.Millis, change schema.ChangeRequest) error {
 	command := control.ReviseCommand("ann", 1, change)
 	command.At, command.Unwitnessed = c.now.Add(ahead), ahead+30*protocol.OneMinute
-	command.Unproven = command.Unwitnessed
+	command.Unproven, command.Proposed = command.Unwitnessed, control.Timer{Run: c.restarts, Elapsed: c.timer.Duration()}
 	_, err := c.state.Apply(recode(c.T, command))
 	return err
 }
@@ -92,15 +93,69 @@ func TestTheLogKeepsUpWithTheTimeWhileAnEventIsInForce(t *testing.T) {
 	}
 }
 
-// This shows a fault that is open, and fails once it is fixed. See journal/bugs/cancel_on_slow_clock_erases_cut.md.
-func TestACancelOnClocksThatAreBehindByLessThanTheOutageStillEndsTheCutEarly(t *testing.T) {
-	c := loaded(t)
-	c.call(smallCall("first"))
-	c.now = c.now.Add(60 * protocol.OneMinute)
-	if err := c.reviseUnwitnessed(-20*protocol.OneMinute, schema.ChangeRequest{Cancel: true}); err != nil {
-		t.Fatal(err)
+func TestAChangeOnClocksThatAreBehindEndsTheCutAsOneOnTheRightTimeDoes(t *testing.T) {
+	const behind, unheard = 20 * protocol.OneMinute, 7 * protocol.OneMinute
+	for name, changes := range map[string][]schema.ChangeRequest{
+		"cancel": {{Cancel: true}}, "shorten": {{ByMin: -30}}, "shorten to nothing": {{ByMin: -90}}, "shorten and cancel": {{ByMin: -10}, {Cancel: true}},
+	} {
+		for _, after := range []protocol.Millis{10 * protocol.OneMinute, 30 * protocol.OneMinute, 60 * protocol.OneMinute, 85 * protocol.OneMinute} {
+			for _, restarts := range []bool{false, true} {
+				c, right := loaded(t), loaded(t)
+				for _, each := range []*cluster{c, right} {
+					each.call(smallCall("first"))
+					each.now = each.now.Add(after)
+				}
+				c.coordinator.SetWary(true)
+				for _, change := range changes {
+					_, _ = right.apply(control.ReviseCommand("ann", 1, change)) // a cut that is over cannot be shortened
+					if err := c.reviseUnwitnessed(-behind, change); err != nil && schema.CodeOf(err) != schema.Conflict {
+						t.Fatal(err)
+					}
+				}
+				c.now = c.now.Add(-behind)
+				c.settle()
+				// Devices return, and the servers go by their time without being sure of it.
+				c.now, c.timer = c.now.Add(behind+unheard), c.timer+unheard
+				c.coordinator.TrustClock(false, 0)
+				c.step()
+				if c.settle(); restarts {
+					c.restarts++
+				}
+				c.failOver()
+				c.step()
+				c.settle()
+				right.settle()
+				got, want, held := c.event(1), right.event(1), c.shardOf("f0-t0").state.Event(1)
+				if got.End != want.End || got.Cancelled != want.Cancelled || !slices.Equal(got.Promises, want.Promises) || held.End.Start().Time() != want.End || held.Undated {
+					t.Errorf("%s after %v: got %+v, and want %+v", name, after.Duration(), got, want)
+				}
+			}
+		}
 	}
-	if c.settle(); !c.event(1).End.Before(c.now.Minute().Start().Time()) {
-		t.Errorf("the cut ends at %v, so the fault is fixed", c.event(1).End)
+}
+
+func TestAChangeOnRightClocksKeepsItsDateHoweverLateDevicesReturn(t *testing.T) {
+	for _, restarts := range []bool{false, true} {
+		c := loaded(t)
+		c.call(smallCall("first"))
+		c.now = c.now.Add(30 * protocol.OneMinute)
+		c.coordinator.SetWary(true)
+		if err := c.reviseUnwitnessed(0, schema.ChangeRequest{Cancel: true}); err != nil {
+			t.Fatal(err)
+		}
+		c.settle()
+		want := c.event(1)
+		if !c.shardOf("f0-t0").state.Event(1).Undated {
+			t.Error("the shard does not wait for the date")
+		}
+		if c.now, c.timer = c.now.Add(20*protocol.OneMinute), c.timer+20*protocol.OneMinute; restarts {
+			c.restarts, c.timer = c.restarts+1, 0
+		}
+		c.failOver()
+		c.step()
+		c.settle()
+		if got := c.event(1); got.End != want.End || got.Revision != want.Revision || c.shardOf("f0-t0").state.Event(1).Undated {
+			t.Errorf("got %+v, and want %+v", got, want)
+		}
 	}
 }

@@ -33,6 +33,7 @@ func WireMessages() []wire.Message {
 		new(Item),
 		new(Join),
 		new(KeepPassword),
+		new(Lag),
 		new(Limits),
 		new(Listing),
 		new(MoveHome),
@@ -77,6 +78,7 @@ func WireMessages() []wire.Message {
 		new(askedAction),
 		new(custody),
 		new(datedCommand),
+		new(dating),
 		new(desired),
 		new(deviceRow),
 		new(document),
@@ -286,6 +288,10 @@ func WriteWireChange(w *wire.Writer, v Change) {
 		at := w.Begin(561)
 		v.WriteWire(w)
 		w.End(at)
+	case *Lag:
+		at := w.Begin(630)
+		v.WriteWire(w)
+		w.End(at)
 	case nil:
 	default:
 		panic("a Change has no kind")
@@ -466,6 +472,10 @@ func ReadWireChange(r *wire.Reader, v *Change) {
 			r.Member(m)
 		case 561:
 			m := new(Join)
+			*v = m
+			r.Member(m)
+		case 630:
+			m := new(Lag)
 			*v = m
 			r.Member(m)
 		default:
@@ -1553,6 +1563,42 @@ func (m *KeepPassword) ClearWire() {
 	wire.Zero(&m.RequestID)
 	wire.Zero(&m.Device)
 	wire.Zero(&m.Number)
+}
+
+// WriteWire is for package wire.
+func (m *Lag) WriteWire(w *wire.Writer) {
+	if m.Event != 0 {
+		w.Uint(1, uint64(m.Event))
+	}
+	if m.Revision != 0 {
+		w.Int(2, int64(m.Revision))
+	}
+	if m.By != 0 {
+		w.Int(3, int64(m.By))
+	}
+}
+
+// ReadWire is for package wire.
+func (m *Lag) ReadWire(r *wire.Reader) {
+	for r.More() {
+		switch r.Field() {
+		case 1:
+			wire.ReadUint(r, &m.Event)
+		case 2:
+			wire.ReadInt(r, &m.Revision)
+		case 3:
+			wire.ReadInt(r, &m.By)
+		default:
+			r.Skip()
+		}
+	}
+}
+
+// ClearWire is for package wire.
+func (m *Lag) ClearWire() {
+	wire.Zero(&m.Event)
+	wire.Zero(&m.Revision)
+	wire.Zero(&m.By)
 }
 
 // WriteWire is for package wire.
@@ -3694,6 +3740,40 @@ func (m *datedCommand) ClearWire() {
 }
 
 // WriteWire is for package wire.
+func (m *dating) WriteWire(w *wire.Writer) {
+	{
+		at := w.Enter(1)
+		m.proposed.WriteWire(w)
+		w.Leave(1, at)
+	}
+	if m.lag != 0 {
+		w.Int(2, int64(m.lag))
+	}
+}
+
+// ReadWire is for package wire.
+func (m *dating) ReadWire(r *wire.Reader) {
+	for r.More() {
+		switch r.Field() {
+		case 1:
+			end := r.Enter()
+			m.proposed.ReadWire(r)
+			r.Leave(end)
+		case 2:
+			wire.ReadInt(r, &m.lag)
+		default:
+			r.Skip()
+		}
+	}
+}
+
+// ClearWire is for package wire.
+func (m *dating) ClearWire() {
+	m.proposed.ClearWire()
+	wire.Zero(&m.lag)
+}
+
+// WriteWire is for package wire.
 func (m *desired) WriteWire(w *wire.Writer) {
 	if m.version != 0 {
 		w.Uint(1, uint64(m.version))
@@ -4857,6 +4937,11 @@ func (m *revision) WriteWire(w *wire.Writer) {
 	if m.late {
 		w.Bool(570, bool(m.late))
 	}
+	if m.dating != nil {
+		at := w.Begin(630)
+		m.dating.WriteWire(w)
+		w.End(at)
+	}
 }
 
 // ReadWire is for package wire.
@@ -4890,6 +4975,11 @@ func (m *revision) ReadWire(r *wire.Reader) {
 			r.Leave(end)
 		case 570:
 			wire.ReadBool(r, &m.late)
+		case 630:
+			wire.New(&m.dating)
+			end := r.Enter()
+			m.dating.ReadWire(r)
+			r.Leave(end)
 		default:
 			r.Skip()
 		}
@@ -4909,6 +4999,7 @@ func (m *revision) ClearWire() {
 	wire.Zero(&m.unproven)
 	wire.Zero(&m.joined)
 	wire.Zero(&m.late)
+	wire.Zero(&m.dating)
 }
 
 // WriteWire is for package wire.

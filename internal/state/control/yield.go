@@ -29,7 +29,7 @@ func (s *State) YieldsWanted() []YieldWanted { return s.desired.yields }
 // Added returns the minutes that a revision added to its event's cut.
 func (s *State) Added(w YieldWanted) commitment.Span {
 	e := s.event(w.Event)
-	if e == nil || w.Revision < 2 {
+	if e == nil || w.Revision < 2 || e.revision(w.Revision).byMin <= 0 {
 		return commitment.Span{}
 	}
 	return commitment.Span{From: e.revision(w.Revision - 1).end, Until: e.revision(w.Revision).end}

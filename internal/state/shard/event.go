@@ -37,6 +37,8 @@ type Order struct {
 	// Totalled means that the shards' offers have been added up, and Lacking is how much of the operator's ask they left.
 	Totalled bool             `wire:"570"`
 	Lacking  commitment.Watts `wire:"571"`
+	// Undated means that End is by clocks for which no device has spoken, and may yet move later into minutes that have passed.
+	Undated bool `wire:"630"`
 }
 
 // Cut returns the minutes of the cut.

@@ -109,7 +109,7 @@ func (a *applier) overruleEvent(e *Event, v *Verdict) {
 	if v.Stage != Admitted {
 		// The shard's last time has passed, whatever the command's is worth.
 		order, e.UndatedEnd = e.Order, max(e.UndatedEnd, e.End)
-		order.End = min(e.End, max(e.Start, min(a.now, a.Clock.Minute())))
+		order.End, order.Undated = min(e.End, max(e.Start, min(a.now, a.Clock.Minute()))), false
 	}
 	if e.Order, a.live = order, nil; e.End < formerEnd {
 		a.recall(e, formerEnd)
@@ -173,10 +173,15 @@ func (a *applier) dateCuts(suspended []Verdict) {
 	}
 }
 
-// dateRecalls leaves an event's recalls only the minutes after its end.
+// dateRecalls follows the dating of a cut that an Overrule took back.
 func (a *applier) dateRecalls(e *Event) {
 	e.UndatedEnd, a.live = 0, nil
 	a.rebase(&e.Order)
+	a.moveRecalls(e)
+}
+
+// moveRecalls leaves an event's recalls only the minutes after its end.
+func (a *applier) moveRecalls(e *Event) {
 	for slot := range grid.Slot(len(a.Devices)) {
 		d := &a.Devices[slot]
 		if i := slices.IndexFunc(d.Recalls, func(r Recall) bool { return r.Event == e.Event && r.From < e.End }); i >= 0 {

@@ -30,15 +30,17 @@ func (v *Verdict) apply(a *applier) error {
 	case e.Stage != Admitted || v.Stage != Admitted:
 	case v.Order.Revision > e.Revision:
 		// No plan changes yet. The owner books new ones, as the ledgers allow.
-		formerEnd := e.End
+		formerEnd, dated := e.End, e.Undated && !v.Order.Undated
 		if e.Order, a.live = v.Order, nil; e.End < formerEnd {
 			a.recall(e, formerEnd)
 			e.trimCommitments()
+		} else if dated && e.End <= a.now+1 {
+			a.moveRecalls(e)
 		} else {
 			a.review(e)
 		}
 		a.rebase(&e.Order)
-	case v.Order.Revision == e.Revision && v.Order.Raises > e.Raises:
+	case v.Order.Revision == e.Revision && (v.Order.Raises > e.Raises || e.Undated && !v.Order.Undated):
 		e.Order = v.Order
 	}
 	return nil

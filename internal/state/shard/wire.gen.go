@@ -2184,6 +2184,9 @@ func (m *Order) WriteWire(w *wire.Writer) {
 	if m.Lacking != 0 {
 		w.Int(571, int64(m.Lacking))
 	}
+	if m.Undated {
+		w.Bool(630, bool(m.Undated))
+	}
 }
 
 // ReadWire is for package wire.
@@ -2221,6 +2224,8 @@ func (m *Order) ReadWire(r *wire.Reader) {
 			wire.ReadBool(r, &m.Totalled)
 		case 571:
 			wire.ReadInt(r, &m.Lacking)
+		case 630:
+			wire.ReadBool(r, &m.Undated)
 		default:
 			r.Skip()
 		}
@@ -2244,6 +2249,7 @@ func (m *Order) ClearWire() {
 	wire.Zero(&m.Generation)
 	wire.Zero(&m.Totalled)
 	wire.Zero(&m.Lacking)
+	wire.Zero(&m.Undated)
 }
 
 // WriteWire is for package wire.

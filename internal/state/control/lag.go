@@ -1,0 +1,103 @@
+package control
+
+import (
+	"fmt"
+	"slices"
+
+	"northmere.example/rebound/internal/model/commitment"
+	"northmere.example/rebound/protocol"
+	"northmere.example/rebound/schema"
+)
+
+// Clocks that restart behind, but no earlier than the log, look right. A cancel that they date takes back minutes which
+// homes have given. So it keeps its leader's timer, which shows when it was really made once the time is found.
+// Until then its order is Undated, and the shards book no energy under it.
+
+// dating is what a revision has while it is undated.
+type dating struct {
+	proposed Timer `wire:"1"`
+	// lag is how much later than its date it was made, as far as is known.
+	lag protocol.Millis `wire:"2"`
+}
+
+func (r revision) undated() bool { return r.dating != nil }
+
+func (e *event) undated() bool { return slices.ContainsFunc(e.revisions, revision.undated) }
+
+// Undated lists the events whose cuts were ended on an unwitnessed time, and that wait for a Redate.
+func (s *State) Undated() (ids []protocol.EventID) {
+	for _, e := range s.events {
+		if e.undated() {
+			ids = append(ids, e.order.Event)
+		}
+	}
+	return ids
+}
+
+// Lag says how much later than its date an undated revision was made. It is committed as soon as the time leaps,
+// since the servers may be restarted to correct their clocks, and their timers are then lost. Only the coordinator makes one.
+//
+//wire:kind 630
+type Lag struct {
+	Event    protocol.EventID `wire:"1"`
+	Revision int32            `wire:"2"`
+	By       protocol.Millis  `wire:"3"`
+}
+
+func (l *Lag) apply(s *State, _ *Command) (Outcome, error) {
+	if e := s.event(l.Event); e != nil && int(l.Revision) <= len(e.revisions) {
+		if r := e.revision(l.Revision); r.undated() {
+			r.dating = &dating{r.dating.proposed, l.By}
+		}
+	}
+	return Outcome{}, nil
+}
+
+// Ages says how long ago a server's timer had a reading, if that is known.
+type Ages func(Timer) (age protocol.Millis, known bool)
+
+// Lags returns what timers show of the undated revisions, where that is news.
+func (s *State) Lags(now protocol.Instant, ages Ages) (lags []*Lag) {
+	for _, e := range s.events {
+		for i := range e.revisions {
+			r := &e.revisions[i]
+			if !r.undated() {
+				continue
+			}
+			age, known := ages(r.dating.proposed)
+			// Servers' right clocks differ a little too.
+			if lag := max(0, now.Add(-age).Sub(r.at)); known && max(lag-r.dating.lag, r.dating.lag-lag) > protocol.OneMinute {
+				lags = append(lags, &Lag{Event: e.order.Event, Revision: int32(i + 1), By: lag})
+			}
+		}
+	}
+	return lags
+}
+
+// dateRevisions ends the wait of an event's undated revisions, and gives its cut the minutes that had passed when they were made.
+func (s *State) dateRevisions(e *event, now protocol.Instant) {
+	first := slices.IndexFunc(e.revisions, revision.undated)
+	if first < 0 {
+		return
+	}
+	before := *e
+	before.revisions = e.revisions[:first]
+	last, made, suspended := *e.latest(), revision{by: dispatcher, at: now, end: before.latest().end}, false
+	for i := first; i < len(e.revisions); i++ {
+		r, former := &e.revisions[i], made.end
+		at := r.at
+		if r.undated() {
+			at, r.dating = at.Add(r.dating.lag), nil
+		}
+		made.end, made.cancel = e.effect(r, former, min(at, now).Minute())
+		made.late, suspended = made.cancel && made.end == former && former > e.order.Start, suspended || r.suspends
+	}
+	if s.orderChanged(e); made.end <= last.end || suspended {
+		return
+	}
+	made.joined = before.promised().Within(commitment.Span{From: last.end, Until: made.end})
+	e.revisions = append(e.revisions, made)
+	s.wantYield(e)
+	detail := fmt.Sprintf("the change by %s was dated by clocks that were behind, so the cut ends at %v instead of %v", last.by, readable(made.end), readable(last.end))
+	s.note(&Command{At: now, By: dispatcher}, action{verb: schema.VerbReassess, event: e.order.Event, detail: detail})
+}

@@ -1,0 +1,7 @@
+# A home that is unenrolled or released on clocks that are behind can lose minutes that it gave
+- **Status:** open
+- **Found by:** a review of 542fd40
+- **How it showed:** All servers restart in a cut, behind by less than the outage and 7 minutes. A home that is unenrolled before any device speaks is settled only until their time. One that is released gets nothing if their time is before the cut.
+- **Cause:** A shard dates these by the clocks, and corrects only dates that lie in the future.
+- **Fix:** None yet. They would have to keep their owner's timer and hold up the home's booking, as [a cancel does](cancel_on_slow_clock_erases_cut.md).
+- **Test:** `TestAHomeThatIsUnenrolledOnClocksThatAreBehindIsStillSettledTooEarly` in internal/decide/owner, expected to fail
