@@ -107,7 +107,9 @@ func TestAQuickReplacementDoesNotVoteBesideTheDeadServer(t *testing.T) {
 }
 
 func TestRestoreThatOnceFailed(t *testing.T) {
-	if _, err := cluster.RunRestores(601960, nil); err != nil {
-		t.Error(err)
+	for _, seed := range []uint64{601960, 20000893} {
+		if _, err := cluster.RunRestores(seed, nil); err != nil {
+			t.Error(err)
+		}
 	}
 }

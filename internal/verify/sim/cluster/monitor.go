@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"hash/crc64"
+	"slices"
 
 	"northmere.example/rebound/internal/cluster/replica/core"
 	"northmere.example/rebound/internal/cluster/replica/store"
@@ -25,6 +26,8 @@ type history struct {
 	leaders map[uint64]uint64 // the incarnation that led each term
 	// pressed counts the entries up to the last that is pressing.
 	pressed int
+	// givenUp has the entries of histories that a forced gate has left. The old disks may hold some that they had yet to commit.
+	givenUp []applied
 }
 
 type applied struct{ term, index, checksum uint64 }
@@ -44,7 +47,7 @@ type watched struct {
 	process *process
 	group   core.GroupID
 	count   int // of entries applied
-	// first means that no replica had applied the latest entry before this one.
+	// first means that no replica had applied the latest entry before this one, in any history.
 	first   bool
 	leading bool
 }
@@ -62,6 +65,7 @@ func (w *watched) Apply(e core.Entry, rows core.Rows) any {
 		if w.entries = append(w.entries, this); pressing(e.Data) {
 			w.pressed = len(w.entries)
 		}
+		w.first = !slices.Contains(w.givenUp, this)
 		m := &w.process.monitor
 		m.digest = m.digest*1099511628211 + this.checksum + uint64(m.now)
 		m.counts["entry"]++

@@ -185,7 +185,8 @@ func (d *disasters) forceGate(b *backup) {
 	d.note("forced with loss")
 	d.restores++
 	for i, h := range b.entries {
-		d.monitor.histories[i] = history{entries: slices.Clone(h.entries), pressed: h.pressed, leaders: map[uint64]uint64{}}
+		left := d.monitor.histories[i]
+		d.monitor.histories[i] = history{entries: slices.Clone(h.entries), pressed: h.pressed, leaders: map[uint64]uint64{}, givenUp: slices.Concat(left.givenUp, left.entries)}
 	}
 	f, lost := &d.faults, d.random.IntN(len(b.disks))
 	f.voters, f.forgetful, f.resizing, f.removed, f.removing = len(b.disks), nil, false, map[core.ServerID]bool{}, nil
