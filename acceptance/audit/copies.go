@@ -19,10 +19,10 @@ type Copy struct {
 func (v *Verdict) checkCopy(h *History, held Copy) {
 	for _, event := range h.Events {
 		same := slices.ContainsFunc(held.Events, func(other schema.Event) bool {
-			other.Phase = event.Phase // which follows the clock, as does the part of the cut that is expected
-			if slices.ContainsFunc(event.Promises, func(p schema.Promise) bool { return p.AdmittedKW == other.ExpectedKW }) {
+			if h.expectsLaterPart(other) {
 				other.ExpectedKW = event.ExpectedKW
 			}
+			other.Phase = event.Phase // which follows the clock too
 			return reflect.DeepEqual(event, other)
 		})
 		v.expect(same, Durability, "%s lacks event %d, or has it wrong", held.Holder, event.ID)
@@ -32,6 +32,14 @@ func (v *Verdict) checkCopy(h *History, held Copy) {
 		v.expect(begins(shardEntries(t.Record), shardEntries(held.Records[t.ID])), Durability,
 			"%s has another record of %s than the final account", held.Holder, t.ID)
 	}
+}
+
+// expectsLaterPart reports whether a copy of an event expects what was admitted for a minute that the clock may have reached since the run ended.
+func (h *History) expectsLaterPart(e schema.Event) bool {
+	over := e.Phase == schema.Recovering || e.Phase == schema.Ended
+	return e.Shortfall == nil && slices.ContainsFunc(e.Promises, func(p schema.Promise) bool {
+		return p.AdmittedKW == e.ExpectedKW && p.Until.After(h.Ended.Add(-h.clockTolerance())) && (!over || p.Until.Equal(e.End))
+	})
 }
 
 func begins(earlier, later []schema.Entry) bool {

@@ -27,11 +27,8 @@ func (v *Verdict) checkDevices(h *History, t *Transformer, records map[string][]
 		places := h.places(t, home)
 		v.expect(home.DeepestC <= floorC, Residents, "%s fell %.2f °C below its setpoint", home.ID, home.DeepestC)
 		for _, device := range home.Devices {
-			// An empty plan replaces whatever a forced gate may have lost.
-			restrained := slices.ContainsFunc(device.Sent, func(p protocol.Plan) bool {
-				return h.lastForced(h.Ended).IsZero() || p.Version.Generation() == 0 || p.End() > 0 || p.Fallback != protocol.Fallback{}
-			})
-			v.expect(!home.Medical || !restrained, Residents, "%s is in a medical home and was sent a plan", device.ID)
+			restrained := home.Medical && slices.ContainsFunc(device.Sent, func(p protocol.Plan) bool { return !h.onlyFences(p, records[device.ID]) })
+			v.expect(!restrained, Residents, "%s is in a medical home and was sent a plan", device.ID)
 			for _, plan := range device.Sent {
 				v.checkPlan(places, device, plan, events)
 			}
@@ -45,6 +42,14 @@ func (v *Verdict) checkDevices(h *History, t *Transformer, records map[string][]
 			v.checkRecordedNotes(h, device, records[device.ID])
 		}
 	}
+}
+
+// onlyFences reports whether a plan is an empty one that replaces whatever a forced gate may have lost.
+func (h *History) onlyFences(plan protocol.Plan, record []schema.Entry) bool {
+	empty := reflect.DeepEqual(plan, protocol.Plan{Version: plan.Version, AdoptBy: plan.AdoptBy})
+	return empty && plan.Version.Generation() > 0 && slices.ContainsFunc(record, func(e schema.Entry) bool {
+		return e.Kind == schema.EntryPlan && e.Plan.Version == plan.Version && !h.lastForced(e.At.Add(h.clockTolerance())).IsZero()
+	})
 }
 
 func (v *Verdict) checkVersion(d *Device, plan protocol.Plan) {

@@ -110,7 +110,7 @@ func (v *Verdict) checkFreezes(h *History) {
 		from, until := frozen.Add(h.clockTolerance()), x.Attempts[0].Sent.Add(-h.clockTolerance())
 		for _, t := range h.Transformers {
 			issued := slices.ContainsFunc(t.Record, func(e schema.Entry) bool {
-				return e.Kind == schema.EntryPlan && len(e.Plan.Caps) > 0 && e.At.After(from) && e.At.Before(until) && !withdraws(e, records[e.Device])
+				return e.Kind == schema.EntryPlan && e.Plan.End() > 0 && e.At.After(from) && e.At.Before(until) && !withdraws(e, records[e.Device])
 			})
 			v.expect(!issued, Admission, "%s: a plan was issued in the freeze from %s until %s", t.ID, from, until)
 		}
@@ -126,7 +126,7 @@ func declinedBefore(record []schema.Entry, old protocol.Version, next schema.Ent
 		!slices.ContainsFunc(record, func(e schema.Entry) bool { return e.Kind == schema.EntryAck && e.Version == old })
 }
 
-// withdraws reports whether a plan cuts and ends no later than the last before it that was not declined, and caps no minute that that left free.
+// withdraws reports whether a plan cuts and ends no later than the last before it that was not declined, and caps or discharges in no minute that that left free.
 func withdraws(issued schema.Entry, record []schema.Entry) bool {
 	plan := issued.Plan
 	var last *protocol.Plan
@@ -139,7 +139,7 @@ func withdraws(issued schema.Entry, record []schema.Entry) bool {
 		return false
 	}
 	for m := plan.Start(); m < plan.End(); m++ {
-		if plan.Caps.At(m) != protocol.Free && last.Caps.At(m) == protocol.Free {
+		if plan.Caps.At(m) != protocol.Free && last.Caps.At(m) == protocol.Free || plan.Discharge.At(m) > 0 && last.Discharge.At(m) <= 0 {
 			return false
 		}
 	}

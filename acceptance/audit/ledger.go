@@ -77,11 +77,14 @@ func (v *Verdict) checkLedger(h *History, t *Transformer, records map[string][]s
 	v.checkTrueLoad(t, planned)
 }
 
+// doubtOutlastsCalm is ample time for every device to say what it holds, once all are connected over perfect links.
+const doubtOutlastsCalm = 5 * time.Minute
+
 // doubtedPower bounds what may be charged, at an entry, for devices that have given no answer since a gate was forced.
 // The record gives the ratings only of those that have had plans, so each counts as the largest.
 func (h *History) doubtedPower(t *Transformer, entry int) (watts protocol.Watts) {
 	forced := h.lastForced(t.Record[entry].At)
-	if forced.IsZero() {
+	if forced.IsZero() || t.Record[entry].At.After(h.Calm.Add(doubtOutlastsCalm)) {
 		return 0
 	}
 	var largest protocol.Watts

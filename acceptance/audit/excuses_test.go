@@ -1,0 +1,155 @@
+package audit
+
+import (
+	"slices"
+	"strings"
+	"testing"
+
+	"northmere.example/rebound/protocol"
+	"northmere.example/rebound/schema"
+)
+
+// Some checks excuse what the manual allows. Each test here walks the edge of one excuse.
+
+// edge is a doctored history, and whether the manual allows it.
+type edge struct {
+	name    string
+	allowed bool
+	doctor  func(s sample)
+}
+
+// walk requires a finding with those words for just the histories that are not allowed.
+func walk(t *testing.T, says string, edges []edge) {
+	for _, e := range edges {
+		t.Run(e.name, func(t *testing.T) {
+			s := newSample()
+			e.doctor(s)
+			findings := Judge(s.History).Findings
+			if slices.ContainsFunc(findings, func(f Finding) bool { return strings.Contains(f.Detail, says) }) == e.allowed {
+				t.Errorf("allowed is %v, and the findings are %v", e.allowed, findings)
+			}
+		})
+	}
+}
+
+// issue records a plan for the first device, and sends it.
+func (s sample) issue(m int, plan protocol.Plan) {
+	s.first.Sent = append(s.first.Sent, plan)
+	s.transformer.Record = append(s.transformer.Record, schema.Entry{Kind: schema.EntryPlan, At: at(m), Device: "first", Plan: &plan})
+}
+
+func (s sample) answer(m int, kind schema.EntryKind, device string, version protocol.Version) {
+	s.transformer.Record = append(s.transformer.Record, schema.Entry{Kind: kind, At: at(m), Device: device, Version: version})
+}
+
+const nextGeneration = 1 << 32
+
+func TestHeadroomPassesTheLimitOnlyByDevicesInDoubt(t *testing.T) {
+	// The gate is forced in minute 25, and some devices answer a later plan in minute 26.
+	commit := func(m int, watts protocol.Watts, answered ...string) func(sample) {
+		return func(s sample) {
+			s.force(25, 3000)
+			for _, device := range answered {
+				s.answer(26, schema.EntryAck, device, nextGeneration+1)
+			}
+			headroom := protocol.Schedule{{From: minute(m), Watts: watts}, {From: minute(200), Watts: protocol.Free}}
+			s.transformer.Record = append(s.transformer.Record, schema.Entry{Kind: schema.EntryHeadroom, At: at(m), Headroom: headroom})
+		}
+	}
+	walk(t, "of headroom, over the limit", []edge{
+		{"two in doubt", true, commit(30, 16000)},
+		{"a watt more", false, commit(30, 16001)},
+		{"one in doubt", true, commit(30, 13000, "first")},
+		{"a watt more than one", false, commit(30, 13001, "first")},
+		{"none in doubt", false, commit(30, 10001, "first", "second")},
+		{"just after the links were mended", true, commit(61, 16000)},
+		{"long after every device could report", false, commit(70, 10001)},
+	})
+}
+
+func TestAMedicalHomeGetsOnlyAnEmptyPlanAfterAForcedGate(t *testing.T) {
+	sent := func(m int, change func(*protocol.Plan)) func(sample) {
+		return func(s sample) {
+			s.force(25, 3000)
+			s.transformer.Homes[0].Medical, s.first.Sent, s.second.Sent = true, nil, nil
+			plan := protocol.Plan{Version: nextGeneration + 1, AdoptBy: minute(60)}
+			change(&plan)
+			s.issue(m, plan)
+		}
+	}
+	walk(t, "medical", []edge{
+		{"an empty plan", true, sent(30, func(*protocol.Plan) {})},
+		{"before the gate", false, sent(21, func(*protocol.Plan) {})},
+		{"of the first generation", false, sent(30, func(p *protocol.Plan) { p.Version = 3 })},
+		{"with caps", false, sent(30, func(p *protocol.Plan) { p.Caps = turn(0, 70).Caps })},
+		{"with a discharge", false, sent(30, func(p *protocol.Plan) { p.Discharge = turn(0, 70).Caps })},
+		{"for an event", false, sent(30, func(p *protocol.Plan) { p.Events = []protocol.EventID{1} })},
+		{"with a boost", false, sent(30, func(p *protocol.Plan) { p.Boost, p.BoostUntil = 100, minute(70) })},
+		{"with a reserve", false, sent(30, func(p *protocol.Plan) { p.Reserve = 5000 })},
+	})
+}
+
+func TestAPlanInAFreezeKeepsWithinOneThatTheDeviceMayHold(t *testing.T) {
+	// The first device holds a turn at minute 130. It is issued another plan, which it may answer, and in the freeze a third.
+	frozen := func(second, third protocol.Plan, answers func(sample)) func(sample) {
+		return func(s sample) {
+			s.issue(21, second)
+			answers(s)
+			s.add(schema.VerbFreeze, 25)
+			s.issue(30, third)
+			s.add(schema.VerbUnfreeze, 35)
+		}
+	}
+	answered := func(m int, kind schema.EntryKind, device string) func(sample) {
+		return func(s sample) { s.answer(m, kind, device, 3) }
+	}
+	silent, declined := func(sample) {}, answered(22, schema.EntryDecline, "first")
+	longerCut, discharging, onlyDischarging := turn(4, 130), turn(4, 130), protocol.Plan{Version: 4, CutEnd: minute(70)}
+	longerCut.CutEnd++
+	discharging.Discharge = protocol.Schedule{{From: minute(40), Watts: 3000}, {From: minute(70), Watts: protocol.Free}}
+	onlyDischarging.Discharge = discharging.Discharge
+	dischargedBefore := discharging
+	dischargedBefore.Version = 3
+	walk(t, "in the freeze", []edge{
+		{"within the last", true, frozen(turn(3, 100), turn(4, 90), silent)},
+		{"within the one that a decline kept", true, frozen(turn(3, 100), turn(4, 130), declined)},
+		{"a minute past that one", false, frozen(turn(3, 100), turn(4, 131), declined)},
+		{"with a longer cut than that one", false, frozen(turn(3, 100), longerCut, declined)},
+		{"a declined extension again", false, frozen(turn(3, 160), turn(4, 160), declined)},
+		{"past one that is unanswered", false, frozen(turn(3, 100), turn(4, 130), silent)},
+		{"past one that was acknowledged", false, frozen(turn(3, 100), turn(4, 130), answered(22, schema.EntryAck, "first"))},
+		{"past one that is declined only later", false, frozen(turn(3, 100), turn(4, 130), answered(31, schema.EntryDecline, "first"))},
+		{"past one that a neighbour declined", false, frozen(turn(3, 100), turn(4, 130), answered(22, schema.EntryDecline, "second"))},
+		{"the same discharge", true, frozen(dischargedBefore, discharging, silent)},
+		{"a new discharge", false, frozen(turn(3, 130), discharging, silent)},
+		{"a new discharge with no caps", false, frozen(turn(3, 130), onlyDischarging, silent)},
+	})
+}
+
+func TestACopysExpectedKWMovesOnlyWithTheClock(t *testing.T) {
+	// The event promises 5, 4 and 3 kW, in parts that end in minutes 30, 50 and 70.
+	read := func(ended int, final, copied float64, phase schema.Phase, short *schema.Shortfall) func(sample) {
+		return func(s sample) {
+			s.Ended, s.event.Phase, s.event.ExpectedKW, s.event.Shortfall = at(ended), schema.Cutting, final, short
+			if ended >= 70 {
+				s.event.Phase = schema.Recovering
+			}
+			for i, kW := range []float64{5, 4, 3} {
+				s.event.Promises = append(s.event.Promises, schema.Promise{From: at(10 + 20*i), Until: at(30 + 20*i), AdmittedKW: kW})
+			}
+			other := *s.event
+			other.Phase, other.ExpectedKW = phase, copied
+			s.Copies[0].Events[0] = other
+		}
+	}
+	walk(t, "lacks event 1", []edge{
+		{"the same part", true, read(40, 4, 4, schema.Cutting, nil)},
+		{"a later part", true, read(40, 4, 3, schema.Cutting, nil)},
+		{"the last part, after the cut", true, read(20, 5, 3, schema.Recovering, nil)},
+		{"no part", false, read(40, 4, 3.5, schema.Cutting, nil)},
+		{"an earlier part", false, read(40, 4, 5, schema.Cutting, nil)},
+		{"a middle part, after the cut", false, read(20, 5, 4, schema.Recovering, nil)},
+		{"another part of a cut that was over", false, read(140, 3, 4, schema.Recovering, nil)},
+		{"a promise in place of a shortfall", false, read(40, 1, 3, schema.Cutting, &schema.Shortfall{ExpectedKW: 1})},
+	})
+}
