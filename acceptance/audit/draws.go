@@ -12,6 +12,8 @@ type planDraw struct {
 	device string
 	plan   protocol.Version
 	watts  protocol.Watts
+	// behind is the transformer that truly feeds it, which is not the one that booked it if its home was enrolled wrongly.
+	behind string
 }
 
 // planDraws are those of one transformer in one minute.
@@ -39,7 +41,7 @@ func (v *Verdict) checkDrawn(t *Transformer, m protocol.Minute, drawn, headroom 
 
 func (v *Verdict) checkTrueLoad(t *Transformer, planned map[protocol.Minute]planDraws) {
 	for m, draws := range planned {
-		watts := draws.total()
+		watts := draws.sum(func(d planDraw) bool { return d.behind == t.ID })
 		v.expect(watts+t.Other <= t.Limit, Headroom, "%s: at %s planned restarts of %d W and other load of %d W passed the limit of %d W",
 			t.ID, clockFace(m), watts, t.Other, t.Limit)
 	}
@@ -57,7 +59,7 @@ func (h *History) drawsUnderPlans(records map[string][]schema.Entry) map[string]
 				for _, draw := range device.Draws {
 					on, m := cmp.Or(bookedOn(records[device.ID], draw.Following), home.MappedTo, t.ID), minuteOf(draw.At)
 					if draw.Mode == protocol.ModePlan && valueAt(device.plan(draw.Following).Caps, m) != protocol.Free {
-						draws[on][m] = append(draws[on][m], planDraw{device.ID, draw.Following, draw.Watts})
+						draws[on][m] = append(draws[on][m], planDraw{device.ID, draw.Following, draw.Watts, t.ID})
 					}
 				}
 			}

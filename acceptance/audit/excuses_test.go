@@ -67,6 +67,43 @@ func TestHeadroomPassesTheLimitOnlyByDevicesInDoubt(t *testing.T) {
 	})
 }
 
+func TestOnlyTheRunningMinuteKeepsTheHeadroomOfDevicesThatWereInDoubt(t *testing.T) {
+	// Both devices are charged in minute 30, and answer. Then some watts are committed between two minutes.
+	kept := func(from, until int, watts protocol.Watts) func(sample) {
+		return func(s sample) {
+			s.force(25, 3000)
+			commit := func(headroom protocol.Schedule) {
+				s.transformer.Record = append(s.transformer.Record, schema.Entry{Kind: schema.EntryHeadroom, At: at(30), Headroom: headroom.Then(minute(200), protocol.Free)})
+			}
+			commit(protocol.Schedule{{From: minute(30), Watts: 15000}})
+			s.answer(30, schema.EntryAck, "first", nextGeneration+1)
+			s.answer(30, schema.EntryAck, "second", nextGeneration+1)
+			commit(protocol.Schedule{{From: minute(from), Watts: watts}, {From: minute(until), Watts: 3000}})
+		}
+	}
+	walk(t, "of headroom, over the limit", []edge{
+		{"the running minute", true, kept(30, 31, 15000)},
+		{"a watt more", false, kept(30, 31, 15001)},
+		{"the next minute too", false, kept(30, 32, 15000)},
+		{"only the next minute", false, kept(31, 32, 15000)},
+	})
+}
+
+func TestTrueLoadIsThatOfTheHomesTrulyBehindATransformer(t *testing.T) {
+	// The home is enrolled on t, and draws a watt more than t has room for.
+	behind := func(truly string) func(sample) {
+		return func(s sample) {
+			if s.transformer.Other = 7001; truly != "t" {
+				s.transformer.Homes[0].MappedTo = "t"
+				s.Transformers = append(s.Transformers, &Transformer{ID: truly, Limit: 10000, Homes: s.transformer.Homes})
+				s.transformer.Homes = nil
+			}
+		}
+	}
+	walk(t, "passed the limit", []edge{{"behind it", false, behind("t")}, {"behind another", true, behind("u")}})
+	walk(t, "under plans", []edge{{"its booking binds it all the same", false, func(s sample) { behind("u")(s); s.first.Draws[0].Watts++ }}})
+}
+
 func TestAMedicalHomeGetsOnlyAnEmptyPlanAfterAForcedGate(t *testing.T) {
 	sent := func(m int, change func(*protocol.Plan)) func(sample) {
 		return func(s sample) {

@@ -30,6 +30,7 @@ func newLedger() *ledger {
 func (v *Verdict) checkLedger(h *History, t *Transformer, records map[string][]schema.Entry, planned map[protocol.Minute]planDraws) {
 	l := newLedger()
 	rated, highestLimit := map[string]protocol.Watts{}, t.Limit
+	var committed protocol.Schedule
 	for i, entry := range t.Record {
 		if len(entry.Headroom) > 0 { // a later rise must not cover what was drawn before it
 			m := entry.Headroom[0].From
@@ -38,7 +39,8 @@ func (v *Verdict) checkLedger(h *History, t *Transformer, records map[string][]s
 		l.apply(entry)
 		l.dropMoved(t, records, entry.At)
 		if entry.Kind == schema.EntryHeadroom {
-			peak := peakOf(entry.Headroom)
+			peak := newPeak(entry, committed)
+			committed = entry.Headroom
 			// Headroom covers a plan that may be lost at its device's rated power. Known plans must still fit under the limit.
 			v.expect(peak <= t.Limit || peak <= t.Limit+h.doubtedPower(t, i), Headroom, "%s: entry %d commits %d W of headroom, over the limit of %d W", t.ID, i, peak, t.Limit)
 			for m, watts := range l.headroom {
@@ -75,6 +77,15 @@ func (v *Verdict) checkLedger(h *History, t *Transformer, records map[string][]s
 		v.checkDrawn(t, m, planned[m].total(), l.headroom[m])
 	}
 	v.checkTrueLoad(t, planned)
+}
+
+// newPeak returns the most headroom that an entry commits. The running minute keeps what it had, which was judged when it was committed.
+func newPeak(entry schema.Entry, former protocol.Schedule) protocol.Watts {
+	steps, now := entry.Headroom, minuteOf(entry.At)
+	if len(steps) > 1 && steps[0].From == now && steps[1].From == now+1 && steps[0].Watts <= valueAt(former, now) {
+		steps = steps[1:]
+	}
+	return peakOf(steps)
 }
 
 // doubtOutlastsCalm is ample time for every device to say what it holds, once all are connected over perfect links.
