@@ -94,10 +94,13 @@ func (h *History) home(id string) *Home {
 // checkFreezes requires that no plan but a withdrawal is issued between a freeze and the next request to end it.
 func (v *Verdict) checkFreezes(h *History) {
 	var frozen time.Time
-	records := map[string][]schema.Entry{}
+	records, batteries := map[string][]schema.Entry{}, map[string]bool{}
 	for _, t := range h.Transformers {
 		for _, e := range t.Record {
 			records[e.Device] = append(records[e.Device], e)
+			for i := 0; e.Figures != nil && i < len(e.Figures.Devices); i++ {
+				batteries[e.Figures.Devices[i].Device] = e.Figures.Devices[i].Battery
+			}
 		}
 	}
 	for _, x := range h.Exchanges {
@@ -110,7 +113,7 @@ func (v *Verdict) checkFreezes(h *History) {
 		from, until := frozen.Add(h.clockTolerance()), x.Attempts[0].Sent.Add(-h.clockTolerance())
 		for _, t := range h.Transformers {
 			issued := slices.ContainsFunc(t.Record, func(e schema.Entry) bool {
-				return e.Kind == schema.EntryPlan && e.Plan.End() > 0 && e.At.After(from) && e.At.Before(until) && !withdraws(e, records[e.Device])
+				return e.Kind == schema.EntryPlan && e.Plan.End() > 0 && e.At.After(from) && e.At.Before(until) && !withdraws(e, records[e.Device], batteries[e.Device])
 			})
 			v.expect(!issued, Admission, "%s: a plan was issued in the freeze from %s until %s", t.ID, from, until)
 		}
@@ -127,7 +130,8 @@ func declinedBefore(record []schema.Entry, old protocol.Version, next schema.Ent
 }
 
 // withdraws reports whether a plan cuts and ends no later than the last before it that was not declined, and caps or discharges in no minute that that left free.
-func withdraws(issued schema.Entry, record []schema.Entry) bool {
+// A battery's refill may be put off too, until a day after its cut.
+func withdraws(issued schema.Entry, record []schema.Entry, battery bool) bool {
 	plan := issued.Plan
 	var last *protocol.Plan
 	for _, e := range record {
@@ -139,7 +143,8 @@ func withdraws(issued schema.Entry, record []schema.Entry) bool {
 		return false
 	}
 	for m := plan.Start(); m < plan.End(); m++ {
-		if plan.Caps.At(m) != protocol.Free && last.Caps.At(m) == protocol.Free || plan.Discharge.At(m) > 0 && last.Discharge.At(m) <= 0 {
+		putOff := battery && last.End() > 0 && m >= last.Start() && m < plan.CutEnd+protocol.Horizon
+		if plan.Caps.At(m) != protocol.Free && last.Caps.At(m) == protocol.Free && !putOff || plan.Discharge.At(m) > 0 && last.Discharge.At(m) <= 0 {
 			return false
 		}
 	}

@@ -147,7 +147,20 @@ func TestAPlanInAFreezeKeepsWithinOneThatTheDeviceMayHold(t *testing.T) {
 	onlyDischarging.Discharge = discharging.Discharge
 	dischargedBefore := discharging
 	dischargedBefore.Version = 3
+	battery := func(third protocol.Plan) func(sample) {
+		return func(s sample) {
+			s.transformer.Record[headroomEntry].Figures = &schema.BookingFigures{Devices: []schema.DeviceFigures{{Device: "first", Battery: true}}}
+			frozen(turn(3, 130), third, silent)(s)
+		}
+	}
+	sooner := turn(4, 130)
+	sooner.Caps[0].From--
 	walk(t, "in the freeze", []edge{
+		{"a battery's refill put off", true, battery(turn(4, 40+24*60))},
+		{"by over a day after its cut", false, battery(turn(4, 41+24*60))},
+		{"a battery held sooner", false, battery(sooner)},
+		{"a battery's longer cut", false, battery(longerCut)},
+		{"a battery's new discharge", false, battery(discharging)},
 		{"within the last", true, frozen(turn(3, 100), turn(4, 90), silent)},
 		{"within the one that a decline kept", true, frozen(turn(3, 100), turn(4, 130), declined)},
 		{"a minute past that one", false, frozen(turn(3, 100), turn(4, 131), declined)},
