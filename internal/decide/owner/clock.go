@@ -46,7 +46,7 @@ func (o *Owner) commandTime() protocol.Instant {
 // SetTimeZone says when the homes' clocks change.
 func (o *Owner) SetTimeZone(zone *time.Location) { o.models.SetTimeZone(zone) }
 
-// redate corrects the dates that clocks which were ahead gave to releases and unenrolments, once the time is known.
+// redate corrects the dates that clocks which were ahead gave to releases, unenrolments and lost events, once the time is known.
 func (o *Owner) redate() {
 	checked := o.datesChecked
 	if o.datesChecked = !o.timeInDoubt(); o.datesChecked && !checked && o.state.Misdated(o.now.Minute()) {

@@ -272,3 +272,29 @@ func TestAHomeThatIsUnenrolledOnClocksThatAreBehindIsStillSettledTooEarly(t *tes
 		t.Error("it is settled until it left,", mended)
 	}
 }
+
+func TestAnEventThatAForcedGateLostCutsNobodyThoughTheClocksWereAhead(t *testing.T) {
+	for _, ahead := range []protocol.Millis{0, protocol.Hour, 12 * protocol.Hour} {
+		r := newRig(t, 1, 20)
+		r.run(60)
+		order := r.admit(1, 30, 120, 1000)
+		r.run(3)
+		cutOff(r.homes, true)
+		correct := r.restartAhead(ahead)
+		r.owner.SetWary(false) // with no event on record, nothing waits for witnesses
+		r.change(&shard.Overrule{Generation: 1, Torn: true, Forced: true})
+		r.change(new(shard.DateDoubt))
+		correct()
+		cutOff(r.homes, false)
+		r.run(50)
+		held := 0
+		r.each(func(h *home) {
+			if plan := h.heater.Plan(); plan != nil && plan.Caps.At(r.minute(0)) == 0 {
+				held++
+			}
+		})
+		if end := r.state.Event(1).End; end != order.Start || held > 0 {
+			t.Errorf("%v ahead: %d minutes of the cut stand, and %d homes are held", ahead.Duration(), end-order.Start, held)
+		}
+	}
+}

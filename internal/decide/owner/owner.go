@@ -42,7 +42,7 @@ type Owner struct {
 	unwitnessed bool
 	// unlogged is how far the time was beyond the log's when this owner took over.
 	unlogged protocol.Millis
-	// datesChecked means that the dates of releases and unenrolments have been checked since the time was last in doubt.
+	// datesChecked means that the dates that redate corrects have been checked since the time was last in doubt.
 	datesChecked bool
 	// witnesses is how many more of this minute's reports bear a doubted clock out than contradict it.
 	witnesses int

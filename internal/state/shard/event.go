@@ -39,6 +39,8 @@ type Order struct {
 	Lacking  commitment.Watts `wire:"571"`
 	// Undated means that End is by clocks for which no device has spoken, and may yet move later into minutes that have passed.
 	Undated bool `wire:"630"`
+	// Lost means that the control group has lost it, so that no minute of its cut may lie ahead. Only an Overrule sets it.
+	Lost bool `wire:"631"`
 }
 
 // Cut returns the minutes of the cut.

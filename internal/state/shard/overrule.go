@@ -109,7 +109,7 @@ func (a *applier) overruleEvent(e *Event, v *Verdict) {
 	if v.Stage != Admitted {
 		// The shard's last time has passed, whatever the command's is worth.
 		order, e.UndatedEnd = e.Order, max(e.UndatedEnd, e.End)
-		order.End, order.Undated = min(e.End, max(e.Start, min(a.now, a.Clock.Minute()))), false
+		order.End, order.Undated, order.Lost = min(e.End, max(e.Start, min(a.now, a.Clock.Minute()))), false, true
 	}
 	if e.Order, a.live = order, nil; e.End < formerEnd {
 		a.recall(e, formerEnd)

@@ -13,13 +13,20 @@ import (
 // dated returns the command's time, for settlement.
 func (a *applier) dated() protocol.Instant { return max(a.at, a.result.Command.ByClocks) }
 
-// Redate brings back to the present the releases and unenrolments that were dated by clocks which were ahead.
+// Redate brings back to the present the releases, unenrolments and ends of lost events that were dated by clocks which were ahead.
 // Only an owner that is sure of the time makes one.
 //
 //wire:kind 570
 type Redate struct{}
 
 func (*Redate) apply(a *applier) error {
+	for _, e := range a.Events {
+		if formerEnd := e.End; e.misdated(a.now) {
+			e.End, a.live = max(e.Start, a.now), nil
+			a.recall(e, formerEnd)
+			a.rebase(&e.Order)
+		}
+	}
 	for slot := range a.Devices {
 		d := &a.Devices[slot]
 		if !d.misdated(a.now) {
@@ -43,8 +50,10 @@ func (s *State) Misdated(now protocol.Minute) bool {
 			return true
 		}
 	}
-	return false
+	return slices.ContainsFunc(s.Events, func(e *Event) bool { return e.misdated(now) })
 }
+
+func (e *Event) misdated(now protocol.Minute) bool { return e.Lost && e.End > max(e.Start, now+1) }
 
 // misdated allows a minute, since servers' right clocks differ a little too.
 func (d *Device) misdated(now protocol.Minute) bool {

@@ -2187,6 +2187,9 @@ func (m *Order) WriteWire(w *wire.Writer) {
 	if m.Undated {
 		w.Bool(630, bool(m.Undated))
 	}
+	if m.Lost {
+		w.Bool(631, bool(m.Lost))
+	}
 }
 
 // ReadWire is for package wire.
@@ -2226,6 +2229,8 @@ func (m *Order) ReadWire(r *wire.Reader) {
 			wire.ReadInt(r, &m.Lacking)
 		case 630:
 			wire.ReadBool(r, &m.Undated)
+		case 631:
+			wire.ReadBool(r, &m.Lost)
 		default:
 			r.Skip()
 		}
@@ -2250,6 +2255,7 @@ func (m *Order) ClearWire() {
 	wire.Zero(&m.Totalled)
 	wire.Zero(&m.Lacking)
 	wire.Zero(&m.Undated)
+	wire.Zero(&m.Lost)
 }
 
 // WriteWire is for package wire.
