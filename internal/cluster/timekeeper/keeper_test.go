@@ -67,6 +67,15 @@ func (r *room) setAll(ahead time.Duration) {
 	}
 }
 
+// outage stops all servers for a while. Devices with right clocks return a minute after them.
+func (r *room) outage(d time.Duration) {
+	r.now = r.now.Add(d)
+	r.restart()
+	r.run(time.Minute)
+	r.devices = new(time.Duration)
+	r.run(time.Minute)
+}
+
 // run takes a hundred votes.
 func (r *room) run(d time.Duration) {
 	for range 100 {
@@ -345,11 +354,7 @@ func TestTheTimeFollowsATimersDrift(t *testing.T) {
 func TestAnOldOutageDoesNotSilenceDevices(t *testing.T) {
 	for wrong := 2; wrong <= 3; wrong++ {
 		r := newRoom(t, 3, true)
-		r.now = r.now.Add(3 * time.Hour)
-		r.restart()
-		r.run(time.Minute)
-		r.devices = new(time.Duration)
-		r.run(time.Minute)
+		r.outage(3 * time.Hour)
 		r.record()
 		r.log.Passed = protocol.InstantOf(evening)
 		for i := range wrong {
@@ -394,11 +399,7 @@ func TestWarinessEndsOnceTheDevicesThatThereAreAllowTheTime(t *testing.T) {
 
 func TestATimeThatDevicesHaveBorneOutStaysSoWhenTheyFallSilent(t *testing.T) {
 	r := newRoom(t, 3, true)
-	r.now = r.now.Add(10 * time.Minute)
-	r.restart()
-	r.run(time.Minute)
-	r.devices = new(time.Duration)
-	r.run(time.Minute)
+	r.outage(10 * time.Minute)
 	r.devices = nil
 	if r.run(10 * time.Minute); r.keepers[0].Wary() {
 		t.Error("it is wary again")
