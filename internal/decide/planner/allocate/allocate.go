@@ -66,6 +66,8 @@ type Unit struct {
 	gain, gainByDue float32
 	// setBack is the step after the cut in which its resident lowers its target, or zero. From then on it makes nothing up for hours.
 	setBack int
+	// otherRooms is the mass of the other felt units in its home.
+	otherRooms float32
 	course
 }
 
@@ -109,7 +111,7 @@ type Site struct {
 	Limited Limit
 
 	bearable repayable
-	// meanMass is that of its felt units.
+	// meanMass is that of its heated homes.
 	meanMass float32
 	progress
 }

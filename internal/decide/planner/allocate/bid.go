@@ -150,7 +150,7 @@ func (s *Site) worth(u *Unit, lack float32) float32 {
 	if lack <= 0 {
 		return lack
 	}
-	return lack*measure.Clamp(s.meanMass/u.Mass, 0.5, 2) + steepness*max(0, lack-recovered)
+	return lack*measure.Clamp(s.meanMass/u.homeMass(), 0.5, 2) + steepness*max(0, lack-recovered)
 }
 
 // untilDue returns the hours from a step until a unit should be full.

@@ -148,7 +148,7 @@ func (x *Section) judgePressure(k int) (chilly, pressed bool) {
 					drained++
 				}
 			case stuck && u.Debt(k) > coldestKept:
-				cold++
+				cold += u.partOfHome()
 			}
 		}
 	}

@@ -81,8 +81,9 @@ func (x *Section) judge(k int) bool {
 		}
 		duty := min(1, u.Drain[k]/u.Full)
 		swing += modelError * duty * duty
-		cold += measure.Clamp((owed-1+swing)/(2*swing), 0, 1) * (1 - u.Overridden)
-		debt, felt = debt+owed*(1-u.Overridden), felt+1
+		part := u.partOfHome()
+		cold += part * measure.Clamp((owed-1+swing)/(2*swing), 0, 1) * (1 - u.Overridden)
+		debt, felt = debt+part*owed*(1-u.Overridden), felt+part
 	}
 	felt = max(felt, float32(x.Feeder.Homes), 1)
 	v.Cold = max(v.Cold, cold/felt)

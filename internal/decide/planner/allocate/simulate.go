@@ -59,8 +59,8 @@ type progress struct {
 	doubt, refused float32
 }
 
-// home is what one home's devices draw together in a step, and what its batteries could cover on top of that.
-type home struct{ draw, cover float32 }
+// home is what one home's devices draw together in a step, and what its batteries could cover on top of that. Mass is that of its felt units.
+type home struct{ draw, cover, mass float32 }
 
 // usage is what a site's devices take of its room in one step, before any new turn.
 type usage struct {
@@ -137,13 +137,8 @@ func (x *Section) begin(mode Mode, rate float32) {
 		if s.Homes > len(x.homes) {
 			x.homes = slices.Grow(x.homes, s.Homes)[:s.Homes]
 		}
-		var felt float32
-		s.meanMass = 0
+		x.weighHomes(s)
 		for u := range s.units {
-			if u.Felt {
-				felt++
-				s.meanMass += (u.Mass - s.meanMass) / felt
-			}
 			held := u.Following.Holds(0) && !u.Overriding
 			u.State, u.course = u.Initial, course{debt: u.FirstDebt, held: held, touched: held}
 			if mode != AsPlanned {

@@ -8,16 +8,14 @@ import (
 	"testing"
 
 	"northmere.example/rebound/internal/verify/judge"
-	"northmere.example/rebound/internal/verify/sim/scenario"
 )
 
 // knownFailures lists the guards that a scenario is known to fail, each with the worst that it may do, as badness measures that.
 // docs/performance.md gives the reasons.
 var knownFailures = map[string]map[string]float64{
-	"derated":         {"over_limit": 135},
-	"half-delivered":  {"armed_by_start": 55, "delivered": 45, "reported": 0.33},
-	"preheated-rooms": {"recovery": neverWarm + 7},
-	"untidy":          {"recovery": 420},
+	"derated":        {"over_limit": 135},
+	"half-delivered": {"armed_by_start": 55, "delivered": 45, "reported": 0.33},
+	"untidy":         {"recovery": 420},
 }
 
 // comfort stands among the guards for the promise that is broken where a room is too warm or too cold.
@@ -104,19 +102,5 @@ func TestKnownFailuresAreTheDocumentedOnes(t *testing.T) {
 	}
 	if !maps.EqualFunc(documented, knownFailures, same) {
 		t.Errorf("docs/performance.md lists %v, and the test allows %v", documented, knownFailures)
-	}
-}
-
-// A smaller feeder has even less room to spare.
-func TestPreheatedRoomsAreKnownToRecoverLate(t *testing.T) {
-	t.Parallel()
-	_, result := simulate(t, load(t, "preheated-rooms", scenario.Options{Scale: 0.3}), ledger)
-	requirePromises(t, result)
-	if !slices.Contains(result.GuardsFailed, "recovery") {
-		t.Error("it now recovers in time: make this a plain test, and mend the README")
-	} else if cold := badness("recovery", result); cold > neverWarm+10 {
-		t.Errorf("%.1f%% of the homes are cold at the end", cold-neverWarm)
-	} else {
-		t.Logf("recovery fails at %g, as is known", cold)
 	}
 }

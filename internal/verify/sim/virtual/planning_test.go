@@ -116,3 +116,13 @@ timeline:
 		t.Errorf("admitted %.3f kW a home, and delivered %.3f: %q", e.Admitted, *e.Firm, result.Findings)
 	}
 }
+
+// A small feeder has little room to spare, so the rooms must not take the turns of colder homes.
+func TestHeatPumpsBesidePreheatedRoomsRecoverInTime(t *testing.T) {
+	t.Parallel()
+	_, result := simulate(t, load(t, "preheated-rooms", scenario.Options{Scale: 0.3}), ledger)
+	requirePromises(t, result)
+	if len(result.GuardsFailed) > 0 {
+		t.Errorf("it fails %v: %v", result.GuardsFailed, result.Findings)
+	}
+}
