@@ -278,3 +278,36 @@ func TestWhereAnotherEventLeavesLittleNoAskGetsMoreThanIsAvailable(t *testing.T)
 		})
 	}
 }
+
+// A new owner, or one that has stalled, has heard only from a few devices when it makes its first round.
+func TestHomesThatReturnFromSilenceAreHeldOnlyIfNeeded(t *testing.T) {
+	for _, ask := range []protocol.Watts{10, 100} {
+		planned := func(silence bool) (count int) {
+			s := newStreet(t, 10, roomy, 0)
+			order := s.order(15, 30, ask)
+			s.call(order)
+			s.runUntil(s.now + 2)
+			for home := range s.eachHome {
+				home.silent = silence && home.heater.plan == nil
+			}
+			s.runUntil(s.now + 11)
+			for home := range s.eachHome {
+				home.silent = false
+			}
+			s.minute()
+			for position := range s.transformers {
+				s.planner.Touch(position)
+			}
+			s.runUntil(order.End)
+			for home := range s.eachHome {
+				if home.heater.plan != nil {
+					count++
+				}
+			}
+			return count
+		}
+		if usual, after := planned(false), planned(true); after > usual+usual/4 {
+			t.Errorf("%d W a home takes %d homes, but %d if the others were silent for a while", ask, usual, after)
+		}
+	}
+}

@@ -23,8 +23,8 @@ const (
 	preheatMargin   = 1.3
 	// leastWarming is the levels by which a site must have room to warm its homes. Less is not worth holding them, nor the hours that a cancel would then take.
 	leastWarming = 0.075
-	// passingSilence is the share of devices that is out of touch at any time, and soon back.
-	passingSilence = 0.05
+	// passingSilence is the share of devices that is out of touch at any time, and soon back. Beyond wideSilence, the rest are no guide to what the section can give.
+	passingSilence, wideSilence = 0.05, 0.25
 	// usualBursts is the share of a home's load in bursts that the other margins cover.
 	usualBursts = 0.15
 	// mostNoise bounds the allowance for noise, in kW a home. In a small section it would otherwise outweigh the ask.
@@ -137,17 +137,23 @@ func (x *Section) recruit(c *constraint.Cut) Depth {
 		reluctant = depth.Level < x.deepestAim(c, 0) && c.Start < x.Origin() || x.some(func(u *Unit) bool { return u.Rank >= 1 && u.Following.Holds(c.Last) })
 	}
 	// Those who are held must also make up for the swings of those who are not.
-	switch wanted := margin * (ask + x.Feeder.Swing()); {
-	case x.smallAsk > 0 && margin*ask < depth.Level:
-		return x.recruitFew(c, margin*ask, depth.Level)
-	case wanted < depth.Level:
-		x.Guide.reach = wanted / depth.Level
+	wanted, whole := margin*(ask+x.Feeder.Swing()), depth.Level
+	switch {
+	case x.smallAsk > 0 && margin*ask < whole:
+		wanted = margin * ask
+		depth = x.recruitFew(c, wanted, whole)
+	case wanted < whole:
+		x.Guide.reach = wanted / whole
+		depth = x.depth(c, x.enlist(c))
 	case reluctant:
 		x.Guide.reach = 2
-	default:
-		return depth
+		return x.depth(c, x.enlist(c))
 	}
-	return x.depth(c, x.enlist(c))
+	// Local rounds enlist the silent as they return. If the ask is met without them, they get the reach that would do with all of them back.
+	if awaited := x.awaited(); awaited > wideSilence && whole > reluctantMargin*ask {
+		x.Guide.reach = min(x.Guide.reach, (1-awaited)*wanted/whole)
+	}
+	return depth
 }
 
 func (x *Section) some(test func(*Unit) bool) bool {
