@@ -167,3 +167,26 @@ func TestABoostedRunEndsAtTheCeilingWithinItsMinimumRun(t *testing.T) {
 	r.expectUntil(3, Room{Indoor: 2250, Setpoint: 2100}, 0)
 	r.expectUntil(6, Room{Indoor: 2135, Setpoint: 2100}, 0) // it still rests
 }
+
+// The dispatcher made the newer plan before it had heard of the override.
+func TestAnOverrideJustBeforeItsPlansEndGivesHeatThoughANewerPlanCrossesIt(t *testing.T) {
+	for name, c := range map[string]struct{ turnEnds, overridden, heats protocol.Minute }{
+		"at rest":           {60, 97, 98},
+		"just after a turn": {93, 94, 99},
+	} {
+		t.Run(name, func(t *testing.T) {
+			r, first := newRig(t), plan(1, 50)
+			first.Caps = protocol.Schedule{}.Then(zero+10, 0).Then(zero+50, 3000).Then(zero+c.turnEnds, 0).Then(zero+100, protocol.Free)
+			r.offer(first)
+			r.runUntil(c.overridden, chilly)
+			r.Override(r.timer, 0)
+			r.offer(&protocol.Plan{Version: 2, AdoptBy: zero + 100, CutEnd: zero + 120, Restart: zero + 120, Caps: protocol.Schedule{}.Then(zero+90, 0).Then(zero+120, protocol.Free)})
+			if r.runUntil(c.heats, chilly) == 0 {
+				t.Error("the resident gets no heat")
+			}
+			if report := r.report(); report.Held != 1 || report.Declined != 2 {
+				t.Errorf("it holds plan %d, and has declined plan %d", report.Held, report.Declined)
+			}
+		})
+	}
+}

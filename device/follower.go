@@ -42,6 +42,7 @@ type Boot struct {
 type Follower struct {
 	clock        clock
 	tick         protocol.Millis
+	runNeeds     protocol.Millis // the longest that its compressor takes to rest and then run, or zero
 	caps         cursor
 	terms        terms // of memory.Plan, if that is not nil
 	mode         protocol.Mode
@@ -149,7 +150,7 @@ func (f *Follower) rememberDoubt(timer protocol.Millis) {
 func (f *Follower) decide(timer protocol.Millis) bool {
 	plan, next := f.offered, f.memory
 	f.offered = nil
-	if _, latest := f.clock.bounds(timer); latest.Minute() < plan.AdoptBy {
+	if _, latest := f.clock.bounds(timer); latest.Minute() < plan.AdoptBy && !f.spoilsOverride(timer, plan) {
 		next.Held, next.Plan = plan.Version, plan
 		next.Engaged = next.Engaged && f.Plan() != nil
 	} else {
@@ -163,6 +164,14 @@ func (f *Follower) decide(timer protocol.Millis) bool {
 	}
 	f.memory, f.caps, f.terms = next, cursor{}, termsOf(next.Plan)
 	return true
+}
+
+// spoilsOverride reports whether a plan comes so near the end of an override that it could leave no time for a run, and the
+// resident with no heat. It is declined only where that leaves the device free.
+func (f *Follower) spoilsOverride(timer protocol.Millis, plan *protocol.Plan) bool {
+	_, latest := f.clock.bounds(timer)
+	from, through := f.memory.OverrideUntil.Start(), latest.Add(f.runNeeds)
+	return f.runNeeds > 0 && latest < from && from <= through && f.terms.end <= f.memory.OverrideUntil && new(cursor).lowest(plan, from, through) != unlimited
 }
 
 // Override frees the device at once, until the given minute or the end of its

@@ -42,6 +42,9 @@ func NewHeater(spec HeaterSpec, boot Boot) (Heater, error) {
 	if boot.Memory.Boots > 0 || boot.PowerLost != 0 || follower.Fault() != 0 {
 		thermostat.settles += spec.MinRest
 	}
+	if spec.MinRun > 0 {
+		follower.runNeeds = spec.MinRest + spec.MinRun + protocol.OneMinute
+	}
 	return Heater{Thermostat: thermostat, Follower: follower}, err
 }
 

@@ -44,7 +44,7 @@ func (f *Follower) readAgain(timer protocol.Millis) {
 		return
 	}
 	*f, _ = newFollower(boot) // it was accepted before
-	if f.fallback, f.reports = timer, before.reports; before.clock.confirmed {
+	if f.fallback, f.reports, f.runNeeds = timer, before.reports, before.runNeeds; before.clock.confirmed {
 		f.clock = before.clock
 		f.dateNotes(timer)
 	}
