@@ -135,7 +135,7 @@ func (p *passing) next(queue []control.Notice) (next control.Notice, found bool)
 		case t.open || t.refused:
 		case !suspect && (p.proven || t.failures == 0):
 			untried = append(untried, n)
-		case !(suspect && retrying) && time.Now().After(t.due) && (!found || t.began.Before(oldest)):
+		case (!suspect || !retrying) && time.Now().After(t.due) && (!found || t.began.Before(oldest)):
 			next, found, oldest = n, true, t.began
 		}
 	}
