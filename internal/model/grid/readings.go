@@ -73,6 +73,8 @@ type Histories struct {
 	Transformers []string
 	// Of may be called from several goroutines.
 	Of func(transformer string) History
+	// Cost returns how many values Of has to make.
+	Cost func(transformer string) int
 }
 
 // HistoriesOf wraps histories that are made already.
@@ -83,6 +85,7 @@ func HistoriesOf(made []History) Histories {
 		all.Transformers, byID[h.Transformer] = append(all.Transformers, h.Transformer), h
 	}
 	all.Of = func(transformer string) History { return byID[transformer] }
+	all.Cost = func(string) int { return 0 }
 	return all
 }
 

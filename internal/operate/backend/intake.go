@@ -3,9 +3,6 @@ package backend
 import (
 	"cmp"
 	"context"
-	"errors"
-	"maps"
-	"slices"
 
 	"northmere.example/rebound/internal/decide/intake"
 	"northmere.example/rebound/internal/decide/owner"
@@ -15,11 +12,7 @@ import (
 	"northmere.example/rebound/schema"
 )
 
-const (
-	// valuesPerRequest keeps a request for each shard in memory at once, and its owner's pause short.
-	valuesPerRequest   = 1 << 20
-	usualSourcesListed = 100
-)
+const usualSourcesListed = 100
 
 // byShard sorts rows by the shard of their transformer. Those of unknown transformers go under zero.
 func byShard[Row any](s *control.State, rows []Row, transformer func(*Row) string) map[grid.Shard][]Row {
@@ -31,24 +24,15 @@ func byShard[Row any](s *control.State, rows []Row, transformer func(*Row) strin
 	return sorted
 }
 
-// handIn gives each shard's owner its rows, so many at a time, and adds what they did not use to unused.
-func handIn[Row any](ctx context.Context, b *Backend, sorted map[grid.Shard][]Row, most int, unused []schema.Unused, request func([]Row) owner.Request) ([]schema.Unused, error) {
-	delete(sorted, 0)
-	parts := make([][]schema.Unused, len(sorted))
-	err := errors.Join(b.each(slices.Sorted(maps.Keys(sorted)), func(i int, id grid.Shard) error {
-		for rows := range slices.Chunk(sorted[id], most) {
-			if err := b.checkCaller(ctx); err != nil { // a fleet's history takes minutes
-				return err
-			}
-			reply, err := b.Host.Feed(ctx, id, api.ArrivalOf(ctx).RequestID, request(rows))
-			if err != nil {
-				return err
-			}
-			parts[i] = append(parts[i], reply.Unused...)
+// handIn gives each shard's owner its requests, and adds what they did not use to unused.
+func (b *Backend) handIn(ctx context.Context, feeds feeds, unused []schema.Unused) ([]schema.Unused, error) {
+	more, err := feeds.send(b.Host, func(id grid.Shard, request owner.Request) (*owner.Reply, error) {
+		if err := b.checkCaller(ctx); err != nil { // a fleet's history takes minutes
+			return nil, err
 		}
-		return nil
-	})...)
-	return append(unused, slices.Concat(parts...)...), err
+		return b.Host.Feed(ctx, id, api.ArrivalOf(ctx).RequestID, request)
+	})
+	return append(unused, more...), err
 }
 
 // ImportHistory implements api.Fleet.
@@ -79,21 +63,7 @@ func (b *Backend) ImportHistory(ctx context.Context, _ string, history grid.Hist
 		}
 		unused.Add(id, intake.Finding{Reason: intake.MeterUnknown}, readings)
 	}
-	return handIn(ctx, b, sorted, partSize(history), unused.List, func(part []string) owner.Request {
-		return owner.Request{History: history.Make(part), DryRun: dryRun}
-	})
-}
-
-// partSize returns how many histories go in one request, going by the first.
-func partSize(history grid.Histories) int {
-	values := 1
-	for _, h := range history.Make(history.Transformers[:min(1, len(history.Transformers))]) {
-		values += len(h.Load)
-		for _, d := range h.Devices {
-			values += len(d.Power) + len(d.Indoor)
-		}
-	}
-	return min(max(1, valuesPerRequest/values), 256)
+	return b.handIn(ctx, historyFeeds(history, sorted, dryRun), unused.List)
 }
 
 // FeedMeters implements api.Fleet.
@@ -108,7 +78,7 @@ func (b *Backend) FeedMeters(ctx context.Context, readings []grid.MeterReading) 
 	for _, r := range sorted[0] {
 		unused.Add(r.Transformer, intake.Finding{Reason: intake.MeterUnknown}, 1)
 	}
-	return handIn(ctx, b, sorted, max(len(readings), 1), unused.List, func(part []grid.MeterReading) owner.Request { return owner.Request{Readings: part} })
+	return b.handIn(ctx, meterFeeds(sorted), unused.List)
 }
 
 // CheckWeather implements api.Fleet.

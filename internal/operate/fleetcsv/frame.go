@@ -96,10 +96,14 @@ func gcd(a, b protocol.Minute) protocol.Minute {
 func powerOf(s sample) int32       { return s.power }
 func temperatureOf(s sample) int32 { return s.temperature }
 
+func anyValued(samples []sample, value func(sample) int32) bool {
+	return slices.ContainsFunc(samples, func(s sample) bool { return value(s) != grid.Missing })
+}
+
 // means averages ordered samples over a frame's intervals. It returns nil if none has a value.
 // A sample covers the time since the one before, unless that is so long that some were lost.
 func means[Unit ~int32](f frame, samples []sample, value func(sample) int32) []Unit {
-	if !slices.ContainsFunc(samples, func(s sample) bool { return value(s) != grid.Missing }) {
+	if !anyValued(samples, value) {
 		return nil
 	}
 	series := slices.Repeat([]Unit{grid.Missing}, f.count)

@@ -96,20 +96,37 @@ func (r *Reader) histories(devicesOn map[string][]string) (grid.Histories, error
 		}
 		return series
 	}
-	transformers, values := slices.Sorted(maps.Keys(devicesOn)), 0
+	transformers, values, costs := slices.Sorted(maps.Keys(devicesOn)), 0, map[string]int{}
 	for _, transformer := range transformers {
 		series := seriesOf(transformer)
 		frame := frameOf(series)
 		if days := int(frame.interval) * frame.count / (24 * 60); days > maxHistoryDays {
 			return grid.Histories{}, schema.Errorf(schema.Invalid, "the history of transformer %s spans %d days; give the latest %d at most", transformer, days, maxHistoryDays)
 		}
+		costs[transformer] = frame.count * figuresIn(series)
 		if values += 2 * frame.count * len(series); values > maxHistoryValues {
 			return grid.Histories{}, schema.Errorf(schema.TooLarge, "the history is too large for one import; split it by transformer")
 		}
 	}
-	return grid.Histories{Transformers: transformers, Of: func(transformer string) grid.History {
-		return historyOf(transformer, devicesOn[transformer], seriesOf(transformer))
-	}}, nil
+	return grid.Histories{
+		Transformers: transformers,
+		Of: func(transformer string) grid.History {
+			return historyOf(transformer, devicesOn[transformer], seriesOf(transformer))
+		},
+		Cost: func(transformer string) int { return costs[transformer] },
+	}, nil
+}
+
+// figuresIn counts the powers and temperatures that some series have for one interval, at most.
+func figuresIn(series [][]sample) (n int) {
+	for _, samples := range series {
+		for _, value := range [...]func(sample) int32{powerOf, temperatureOf} {
+			if anyValued(samples, value) {
+				n++
+			}
+		}
+	}
+	return n
 }
 
 // historyOf takes the meter's samples, and then each device's.
