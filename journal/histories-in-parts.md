@@ -36,4 +36,4 @@ A seeded test sends wrong files, and then the right figures in random pieces. It
 - That the kept hours would show past cuts again. One transformer has too few heaters, so it remembers those that its feeder showed.
 
 A save of 20 homes with a week of history grows from 15.9 KB to 20.3, and learning that week takes 2.5 ms instead of 1.7.
-Figures stay with the transformer, so a home that moves is corrected only from the files that follow.
+Figures stay with the transformer, and a home that moves [carries a copy](bugs/partial_correction_misses_moved_home.md).

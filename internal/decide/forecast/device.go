@@ -117,6 +117,8 @@ type deviceMemory struct {
 	conduct      conduct       `wire:"27"`
 	use          use           `wire:"28"`
 	given        tally         `wire:"400"`
+	// carried is nil unless it has moved since a history had it.
+	carried *importedDraws `wire:"620"`
 	// called is the setpoint that it had before the event for which it holds a plan, or zero.
 	called protocol.CentiC `wire:"30"`
 	upkeep upkeep          `wire:"31"`

@@ -2,7 +2,9 @@ package forecast
 
 import (
 	"math"
+	"slices"
 
+	"northmere.example/rebound/internal/model/grid"
 	"northmere.example/rebound/protocol"
 )
 
@@ -35,6 +37,42 @@ func (t *transformer) takeBackGains() {
 		t.zone.keepRest()
 		t.gains, t.zone.gainsTakenBack = nil, true
 	}
+}
+
+// claimGains is for a transformer whose gains are about to be learned again, from the devices that it now has.
+// Those that came from another on the feeder have their share taken back there.
+func (t *transformer) claimGains(devices []device, now protocol.Minute) {
+	for i := range t.imported {
+		t.imported[i].takenBack = !slices.ContainsFunc(t.slots, func(s grid.Slot) bool { return devices[s].id == t.imported[i].device })
+	}
+	for _, slot := range t.slots {
+		if d := &devices[slot]; d.carried != nil {
+			for _, old := range t.section.transformers {
+				if old != t && old.takeBackShare(d.id) && old.zone != t.zone {
+					t.section.sumGains(old.zone, now)
+				}
+			}
+		}
+	}
+}
+
+// takeBackShare reports whether a heater had a share of the gains. All are taken to have had the same.
+func (t *transformer) takeBackShare(device string) bool {
+	left, whole := t.importedOf(device), t.gains
+	if left == nil || !left.heats || left.takenBack || whole == nil {
+		return false
+	}
+	left.takenBack = true
+	var others float32
+	for _, d := range t.imported {
+		if d.heats && !d.takenBack {
+			others++
+		}
+	}
+	t.takeBackGains()
+	t.gains = new(gainsPart)
+	t.gains.hours.join(&whole.hours, others/(others+1))
+	return true
 }
 
 // sumGains makes a zone's gains again, if a part has been taken back.

@@ -14,10 +14,12 @@ import (
 func (p *past) joinEarlier(devices []device) {
 	t, from, until := p.transformer, p.start, p.minute(len(p.air))
 	p.latest, p.revised = p, make([]bool, len(p.air))
-	for _, d := range t.imported {
+	t.forgetCarried(max(t.kept.until, until))
+	imported := t.allImported(devices)
+	for _, d := range imported {
 		from, until = min(from, d.from), max(until, d.from+protocol.Minute(60*len(d.steps)))
 	}
-	if len(t.imported) == 0 || until-from > 3*keptHours*60 { // a file of another season has nothing to do with them
+	if len(imported) == 0 || until-from > 3*keptHours*60 { // a file of another season has nothing to do with them
 		return
 	}
 	l, n, offset := &past{transformer: t, start: from}, int(until-from)/60, int(p.start-from)/60
@@ -30,7 +32,7 @@ func (p *past) joinEarlier(devices []device) {
 	}
 	for i, slot := range t.slots {
 		d, power, indoor := &devices[slot], newSeries(n), newSeries(n)
-		earlier := t.importedOf(d.id)
+		earlier := t.latestOf(d)
 		p.dropMisdated(d, earlier, p.power[i])
 		for hour := range n {
 			// What is kept under its name may be of a device that it has replaced.
@@ -154,7 +156,8 @@ func (p *past) teachDevices(devices []device, now protocol.Minute) {
 		differs, again := p.teachHouse(i, d, now)
 		news, corrected = news || differs, corrected || again
 	}
-	if outdated := l == p && len(t.imported) > 0 && p.start < t.imported[0].from; !news || outdated {
+	imported := t.allImported(devices)
+	if outdated := l == p && len(imported) > 0 && p.start < imported[0].from; !news || outdated {
 		return
 	}
 	gains := make([]survey, len(l.air))
@@ -176,6 +179,7 @@ func (p *past) teachDevices(devices []device, now protocol.Minute) {
 		return
 	}
 	t.takeBackGains()
+	t.claimGains(devices, now)
 	for hour, seen := range gains {
 		if seen.perDegree > 0 && !l.disturbed[hour] {
 			t.addGains(hourOf(l.minute(hour)), l.outdoor[hour], -seen.excess/seen.perDegree, seen.homes)

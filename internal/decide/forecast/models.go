@@ -119,6 +119,7 @@ func (m *Models) RemoveDevice(slot grid.Slot) {
 // draw. Either the heater is still there unenrolled, or it never was and was wrongly subtracted.
 func (m *Models) detach(slot grid.Slot) {
 	if t := m.devices[slot].transformer; t != nil {
+		m.devices[slot].carried = t.toCarry(&m.devices[slot])
 		t.raise(m.devices[slot].normal, m.devices[slot].nameplate.rated)
 		t.slots = slices.DeleteFunc(t.slots, func(s grid.Slot) bool { return s == slot })
 		t.section.prepared, t.section.sited = false, false

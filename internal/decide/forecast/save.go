@@ -111,6 +111,9 @@ func (m *Models) detachLeavers(t *transformer, saved []savedDevice) {
 		if int(d.Slot) < len(m.devices) && m.devices[d.Slot].transformer == t {
 			continue
 		}
+		if int(d.Slot) < len(m.devices) && d.carried == nil {
+			d.carried = t.toCarry(&device{id: m.devices[d.Slot].id})
+		}
 		rated := cmp.Or(d.nameplate, d.plant).rated
 		if d.Normal != nil {
 			t.raise(*d.Normal, rated)
@@ -123,7 +126,11 @@ func (m *Models) detachLeavers(t *transformer, saved []savedDevice) {
 // SaveDevice encodes what has been learned about one device, for another shard.
 func (m *Models) SaveDevice(slot grid.Slot) []byte {
 	d := &m.devices[slot]
-	return wire.Append(nil, &savedDevice{Mode: d.Mode, Power: d.Power, deviceMemory: d.deviceMemory})
+	saved := savedDevice{Mode: d.Mode, Power: d.Power, deviceMemory: d.deviceMemory}
+	if d.transformer != nil {
+		saved.carried = d.transformer.toCarry(d)
+	}
+	return wire.Append(nil, &saved)
 }
 
 // RestoreDevice takes what SaveDevice gave, once the device has been set.

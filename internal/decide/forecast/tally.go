@@ -133,6 +133,8 @@ type importedDraws struct {
 	heats     bool   `wire:"6"`
 	// rooms has the temperatures that came with the first so many steps, in roomSteps.
 	rooms []int16 `wire:"541,delta"`
+	// takenBack says that the device has left, and that the transformer's gains no longer have its share.
+	takenBack bool `wire:"621"`
 }
 
 const importedWatts = 25
@@ -168,6 +170,19 @@ func (d *importedDraws) set(start protocol.Minute, watts float32) {
 	d.steps[(start-d.from)/60] = importedSteps(watts)
 }
 
+func (d *importedDraws) give(start protocol.Minute, watts float32, room int16) {
+	d.set(start, watts)
+	d.rooms = append(d.rooms, make([]int16, len(d.steps)-len(d.rooms))...)
+	d.rooms[(start-d.from)/60] = room
+}
+
+// forget drops all but the keptHours before a minute, and any later. It reports whether some are left.
+func (d *importedDraws) forget(until protocol.Minute) bool {
+	old := min(max(int((until-d.from)/60)-keptHours, 0), len(d.steps))
+	d.from, d.steps, d.rooms = d.from+protocol.Minute(60*old), d.steps[old:], d.rooms[min(old, len(d.rooms)):]
+	return len(d.steps) > 0
+}
+
 func (t *transformer) importedOf(device string) *importedDraws {
 	if i := slices.IndexFunc(t.imported, func(d importedDraws) bool { return d.device == device }); i >= 0 {
 		return &t.imported[i]
@@ -199,9 +214,10 @@ func (t *transformer) keepImported(of *device, start protocol.Minute, power, ind
 				t.imported = append(t.imported, importedDraws{device: of.id, home: of.home, heats: of.plant.heats()})
 				d = &t.imported[len(t.imported)-1]
 			}
-			d.set(at, power.value[hour])
-			d.rooms = append(d.rooms, make([]int16, len(d.steps)-len(d.rooms))...)
-			d.rooms[(at-d.from)/60] = roomSteps(indoor.at(hour))
+			room := roomSteps(indoor.at(hour))
+			if d.give(at, power.value[hour], room); of.carried != nil {
+				of.carried.give(at, power.value[hour], room)
+			}
 		}
 	}
 }
@@ -209,9 +225,8 @@ func (t *transformer) keepImported(of *device, start protocol.Minute, power, ind
 // forgetImported drops the draws of hours that are no longer kept.
 func (t *transformer) forgetImported() {
 	for i := range t.imported {
-		d := &t.imported[i]
-		old := min(max(int((t.kept.until-d.from)/60)-keptHours, 0), len(d.steps))
-		d.from, d.steps, d.rooms = d.from+protocol.Minute(60*old), d.steps[old:], d.rooms[min(old, len(d.rooms)):]
+		t.imported[i].forget(t.kept.until)
 	}
+	t.forgetCarried(t.kept.until)
 	t.imported = slices.DeleteFunc(t.imported, func(d importedDraws) bool { return len(d.steps) == 0 })
 }

@@ -496,6 +496,11 @@ func (m *deviceMemory) WriteWire(w *wire.Writer) {
 	if m.habitRated != 0 {
 		w.Float32(542, float32(m.habitRated))
 	}
+	if m.carried != nil {
+		at := w.Begin(620)
+		m.carried.WriteWire(w)
+		w.End(at)
+	}
 }
 
 // ReadWire is for package wire.
@@ -621,6 +626,11 @@ func (m *deviceMemory) ReadWire(r *wire.Reader) {
 			r.ByteArray((*m.taughtSlots)[:])
 		case 542:
 			wire.ReadFloat32(r, &m.habitRated)
+		case 620:
+			wire.New(&m.carried)
+			end := r.Enter()
+			m.carried.ReadWire(r)
+			r.Leave(end)
 		default:
 			r.Skip()
 		}
@@ -667,6 +677,7 @@ func (m *deviceMemory) ClearWire() {
 	wire.Zero(&m.typicalWatts)
 	wire.Zero(&m.taughtSlots)
 	wire.Zero(&m.habitRated)
+	wire.Zero(&m.carried)
 }
 
 // WriteWire is for package wire.
@@ -975,6 +986,9 @@ func (m *importedDraws) WriteWire(w *wire.Writer) {
 		}
 		w.End(at)
 	}
+	if m.takenBack {
+		w.Bool(621, bool(m.takenBack))
+	}
 }
 
 // ReadWire is for package wire.
@@ -1007,6 +1021,8 @@ func (m *importedDraws) ReadWire(r *wire.Reader) {
 					rows[i] += rows[i-1]
 				}
 			}
+		case 621:
+			wire.ReadBool(r, &m.takenBack)
 		default:
 			r.Skip()
 		}
@@ -1022,6 +1038,7 @@ func (m *importedDraws) ClearWire() {
 	wire.Zero(&m.home)
 	wire.Zero(&m.heats)
 	wire.Zero(&m.rooms)
+	wire.Zero(&m.takenBack)
 }
 
 // WriteWire is for package wire.
