@@ -10,7 +10,7 @@ func (d *device) battery(slot grid.Slot, o *Outlook, view *Transformer, sectionS
 	b := Battery{Slot: slot, Heard: d.heard, Mode: d.Mode, Power: d.lastPower(), section: o}
 	b.Stored, b.Reserve, b.Resting = d.stored+protocol.WattHours(d.drift), d.reserve, max(d.resting, d.stored)
 	b.Wanted, b.Disobeys = max(b.Resting, b.Reserve), d.disobeys() || d.use.exports
-	b.household = d.share() * d.household.or(1) / sectionSize
+	b.household, b.Guessed = d.share()*d.household.or(1)/sectionSize, d.household.count == 0
 	if d.habit == nil {
 		return b
 	}
@@ -39,6 +39,8 @@ type Battery struct {
 	Wanted protocol.WattHours
 	// Disobeys means that a plan would not change its power.
 	Disobeys bool
+	// Guessed means that its home's load has yet to be read, and is taken to be its feeder's mean.
+	Guessed bool
 
 	household float32 // as a share of the section's other load
 	section   *Outlook

@@ -62,3 +62,13 @@ func TestABatterysHomeLoadSurvivesMoves(t *testing.T) {
 	}
 	near(t, "its load once half of its neighbours have left", load(s), before, 0.05*before)
 }
+
+func TestABatterysHomeLoadIsAGuessUntilItIsRead(t *testing.T) {
+	s, run := batteryHome(4)
+	if s.run(30); !s.view().Batteries[0].Guessed {
+		t.Error("a load that was never read is taken as known")
+	}
+	if run(2, func() protocol.Watts { return 900 }); s.view().Batteries[0].Guessed {
+		t.Error("a load that was read is taken as a guess")
+	}
+}

@@ -18,6 +18,8 @@ const (
 	batteryGrace = 8.5
 	// homeLoadError is the share by which one home's load may differ from its forecast for the length of a cut.
 	homeLoadError = 0.3
+	// guessError is the like for a load that has never been read: homes differ that much from each other.
+	guessError = 0.7
 	// unknownCharge is the share of its capacity that a battery is taken to hold if it has never said.
 	unknownCharge = 0.5
 )
@@ -36,7 +38,9 @@ func Battery(nameplate *grid.Device, model *forecast.Battery, reading Reading, t
 		Lottery: 0.5, // nobody feels a battery, so it is asked first
 		Drain:   times.Series(), Supply: supply, Error: homeLoadError,
 	}
-	s.air = s.Mass
+	if s.air = s.Mass; model.Guessed && !supply.Exports {
+		s.Error = guessError
+	}
 	for k, m := range times.Middles {
 		supply.HomeLoad[k], supply.own[k] = max(0, measure.KW(model.HomeLoad(m))), measure.KW(model.Supply(m))
 		baseline[k] -= supply.own[k]
