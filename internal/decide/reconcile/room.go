@@ -1,6 +1,7 @@
 package reconcile
 
 import (
+	"iter"
 	"slices"
 
 	"northmere.example/rebound/internal/state/ledger"
@@ -189,18 +190,10 @@ func (r *Reconciler) sparesBefore(a, b *neighbour) bool {
 }
 
 // lower adds a neighbour's plan to the wave. With fewer turns it ends colder, and its catching up may then lack room.
-// So it ends later, if it may. Otherwise it gives up only its nearer turns for now. It reports whether it gave up any.
+// So it ends later, if it may. Otherwise it gives up only some for now. It reports whether it gave up any.
 func (r *Reconciler) lower(n *neighbour) bool {
 	a := &r.ledger.Accounts[n.account]
-	oldCap := func(m protocol.Minute, _ protocol.Watts) protocol.Watts { return n.old.Caps.At(m) }
-	for _, ahead := range horizons {
-		caps := n.caps
-		if from := r.origin() + ahead; from < caps.End() {
-			caps = ledger.Rewrite(caps, from, caps.End(), oldCap)
-		}
-		if slices.Equal(caps, n.old.Caps) {
-			break
-		}
+	for caps := range r.retreats(n) {
 		plan := r.successor(n.account, n.old, caps)
 		if _, fits := r.try(n.account, plan); fits {
 			return true
@@ -213,6 +206,33 @@ func (r *Reconciler) lower(n *neighbour) bool {
 		}
 	}
 	return false
+}
+
+// retreats yields the caps that a neighbour tries for, best first. Turns that pass the limit by themselves go however far ahead they
+// are, if they can. Otherwise the nearer turns, given up minute by minute, could use all the room for its catching up.
+func (r *Reconciler) retreats(n *neighbour) iter.Seq[protocol.Schedule] {
+	return func(yield func(protocol.Schedule) bool) {
+		tried := []protocol.Schedule{n.old.Caps}
+		for _, pastLimitToo := range [...]bool{true, false} {
+			for _, ahead := range append(horizons[:], 0) {
+				caps := n.caps
+				if from := r.origin() + ahead; from < caps.End() {
+					caps = ledger.Rewrite(caps, from, caps.End(), func(m protocol.Minute, asked protocol.Watts) protocol.Watts {
+						if pastLimitToo && n.old.Caps.At(m) > 0 && r.draft.Granted[m-r.Now] > r.ledger.Headroom.Limit {
+							return asked
+						}
+						return n.old.Caps.At(m)
+					})
+				}
+				if slices.ContainsFunc(tried, func(other protocol.Schedule) bool { return slices.Equal(caps, other) }) {
+					continue
+				}
+				if tried = append(tried, caps); !yield(caps) {
+					return
+				}
+			}
+		}
+	}
 }
 
 // turnAtRisk reports whether a device may hold a turn that has no room, and that is far enough ahead to be taken back.
