@@ -231,18 +231,15 @@ func (b *Book) tickSheet(s *sheet, since protocol.Minute, held forecast.Held) {
 	undated := slices.ContainsFunc(s.accounts, func(a *account) bool { return a.Undated })
 	b.source.Samples(s.feeder, func(sample *forecast.Sample) {
 		facts := b.roll.Facts(sample.Slot)
-		if facts.Retired != 0 {
-			e := b.find(s, sample.Slot)
-			if e == nil {
-				return
-			}
-			// One that was silent by then stays connected for some hours, and may yet say what it drew.
-			if facts.Retired.Sub(e.at) <= forecast.SilentAfter {
-				b.leave(e, sample, max(facts.Retired, e.at), held)
-				return
-			}
+		if facts.Retired != 0 && !b.hasOpenStay(s, sample.Slot, &facts) {
+			return
 		}
 		e := b.entry(s, sample, &facts, since, opening)
+		// One that was silent by then stays connected for some hours, and may yet say what it drew.
+		if facts.Retired != 0 && facts.Retired.Sub(e.at) <= forecast.SilentAfter {
+			b.leave(e, sample, max(facts.Retired, e.at), held)
+			return
+		}
 		e.retired = facts.Retired
 		e.watch(sample, &facts, b.roll, held)
 		if !undated && e.ready(sample, b.now) {

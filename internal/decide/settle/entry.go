@@ -21,6 +21,8 @@ type entry struct {
 	// The stay began at since, if the device moved here, and ended at left, if it has.
 	since protocol.Instant `wire:"13"`
 	left  protocol.Instant `wire:"14"`
+	// closed means that the device then left the programme or the shard, so the time after that belongs to no stay here.
+	closed bool `wire:"680"`
 	// retired is as in its Facts. Nothing later is booked.
 	retired protocol.Instant `wire:"-"`
 	// roams means that it is from a release which noted no moves, so its home may have figures in other shards.

@@ -21,7 +21,7 @@ const (
 // The book may not have had its first Tick, so it is given the time.
 func (b *Book) Hand(slot grid.Slot, now protocol.Instant) []byte {
 	e, facts := b.latest(slot), b.roll.Facts(slot)
-	if e == nil || facts.Arrived > max(e.at, e.since) {
+	if !e.isLatest(&facts) {
 		return facts.Unbooked // it has not been looked at here
 	}
 	if e.handed = nil; e.left != 0 {

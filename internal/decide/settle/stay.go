@@ -40,13 +40,13 @@ func (e *entry) mark(event protocol.EventID, until protocol.Minute) {
 // entry returns the entry of a device's present stay, and opens one if need be. The sheet was last booked at since, and a new device is booked from opening.
 func (b *Book) entry(s *sheet, sample *forecast.Sample, facts *Facts, since, opening protocol.Minute) *entry {
 	last, arrived := b.latest(sample.Slot), facts.Arrived
-	here := last != nil && arrived <= max(last.at, last.since) // it has not been in another shard since
+	here := last.isLatest(facts)
 	if here && last.left == 0 && last.sheet == s && last.transformer == sample.Transformer {
 		return last
 	}
 	e := new(entry)
 	switch {
-	case here && (last.left == 0 || last.passedOn || b.now.Sub(last.left) < resumeWithin):
+	case here && (last.left == 0 || last.passedOn || !last.closed && b.now.Sub(last.left) < resumeWithin):
 		if last.left == 0 {
 			last.left, last.ending = s.through.Start(), true
 		}
@@ -80,6 +80,19 @@ func (b *Book) entry(s *sheet, sample *forecast.Sample, facts *Facts, since, ope
 	b.index(s, e)
 	s.entries = append(s.entries, e)
 	return e
+}
+
+// isLatest reports whether there is such a stay, and its device has not been in another shard since.
+func (e *entry) isLatest(facts *Facts) bool {
+	return e != nil && facts.Arrived <= max(e.at, e.since)
+}
+
+// hasOpenStay reports whether a device has time left to book in a sheet, from a stay in any section or shard.
+func (b *Book) hasOpenStay(s *sheet, slot grid.Slot, facts *Facts) bool {
+	if last := b.latest(slot); last.isLatest(facts) {
+		return last.left == 0 || last.passedOn
+	}
+	return new(entry).takeOver(s, facts)
 }
 
 // inheritMarks keeps a stay from booking again what the last one has settled on an estimate.
@@ -132,7 +145,7 @@ func (b *Book) leave(e *entry, sample *forecast.Sample, at protocol.Instant, hel
 			b.estimateForGood(e, a, sample, at, held)
 		}
 	}
-	e.at, e.counted, e.left, e.kept = max(e.at, at), false, at, nil
+	e.at, e.counted, e.left, e.closed, e.kept = max(e.at, at), false, at, true, nil
 }
 
 // estimateForGood books a stay in one account, as far as it has not been, on an estimate that nothing will replace.

@@ -367,6 +367,9 @@ func (m *entry) WriteWire(w *wire.Writer) {
 	if m.unheard {
 		w.Bool(550, bool(m.unheard))
 	}
+	if m.closed {
+		w.Bool(680, bool(m.closed))
+	}
 }
 
 // ReadWire is for package wire.
@@ -430,6 +433,8 @@ func (m *entry) ReadWire(r *wire.Reader) {
 			wire.ReadBool(r, &m.roams)
 		case 550:
 			wire.ReadBool(r, &m.unheard)
+		case 680:
+			wire.ReadBool(r, &m.closed)
 		default:
 			r.Skip()
 		}
@@ -461,6 +466,7 @@ func (m *entry) ClearWire() {
 	m.house.ClearWire()
 	wire.Zero(&m.roams)
 	wire.Zero(&m.unheard)
+	wire.Zero(&m.closed)
 }
 
 // FinishWire is for package wire.

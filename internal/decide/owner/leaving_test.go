@@ -1,0 +1,71 @@
+package owner_test
+
+import (
+	"math"
+	"testing"
+
+	"northmere.example/rebound/internal/model/grid"
+	"northmere.example/rebound/internal/state/shard"
+)
+
+func TestASilentHomeThatMovesAsItLeavesIsSettledOnItsTrueDraw(t *testing.T) {
+	unenrol := func(r *rig, h *home) { r.change(&shard.Unenrol{Home: h.id}) }
+	for name, leave := range map[string]func(*twoShards, *home){
+		"to another shard": func(c *twoShards, h *home) {
+			c.emigrate(h)
+			unenrol(c.other, h)
+		},
+		"to another feeder": func(c *twoShards, h *home) {
+			c.change(c.update(h, "t1"))
+			unenrol(c.rig, h)
+		},
+		"with its transformer": func(c *twoShards, h *home) {
+			unenrol(c.rig, h)
+			c.runUntil(c.minute(2))
+			row := c.state.Transformers[0].Transformer
+			row.Feeder = "oak"
+			c.change(&shard.Enrol{Fleet: grid.Fleet{Transformers: []grid.Transformer{row}}})
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			c := newTwoShards(t)
+			h := c.all[0]
+			c.runUntil(c.order.Start + 5)
+			h.mute, h.deaf = true, true
+			h.heater.Override(c.timer(), 0)
+			c.runUntil(c.order.Start + 30)
+			drawn := c.drawn[h] / 1000
+			leave(c, h)
+			c.runUntil(c.order.Start + 35)
+			h.mute, h.deaf = false, false
+			c.runUntil(c.order.End + 5)
+			if row := c.rowOf(h); drawn < 0.3 || math.Abs(row.ActualKWh-drawn) > 0.3*drawn || row.Unconfirmed {
+				t.Errorf("it drew %.2f kWh before it left, and has the row %+v", drawn, row)
+			}
+		})
+	}
+}
+
+func TestAHomeThatIsEnrolledAgainIsNotSettledForItsTimeOut(t *testing.T) {
+	for name, failsOver := range map[string]bool{"one owner": false, "two owners": true} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			c := newTwoShards(t)
+			h := c.all[0]
+			c.runUntil(c.order.End - 20)
+			c.change(&shard.Unenrol{Home: h.id})
+			c.runUntil(c.order.End + 2)
+			then := c.rowOf(h)
+			if failsOver {
+				c.failOver()
+			}
+			c.change(c.update(h, "t0"))
+			c.runUntil(c.order.End + 10)
+			row := c.rowOf(h)
+			if then.ReductionKWh <= 0 || row.BaselineKWh != then.BaselineKWh || row.ActualKWh != then.ActualKWh || row.ReductionKWh != then.ReductionKWh || row.Unconfirmed {
+				t.Errorf("its row went from %+v to %+v", then, row)
+			}
+		})
+	}
+}
