@@ -4,6 +4,7 @@ import (
 	"math"
 	"testing"
 
+	"northmere.example/rebound/internal/decide/settle"
 	"northmere.example/rebound/internal/model/grid"
 	"northmere.example/rebound/internal/state/shard"
 )
@@ -39,8 +40,8 @@ func TestASilentHomeThatMovesAsItLeavesIsSettledOnItsTrueDraw(t *testing.T) {
 			leave(c, h)
 			c.runUntil(c.order.Start + 35)
 			h.mute, h.deaf = false, false
-			c.runUntil(c.order.End + 5)
-			if row := c.rowOf(h); drawn < 0.3 || math.Abs(row.ActualKWh-drawn) > 0.3*drawn || row.Unconfirmed {
+			c.runUntil(c.order.End + settle.Recovery + 5)
+			if row := c.rowOf(h); drawn < 0.3 || math.Abs(row.ActualKWh-drawn) > 0.3*drawn || row.Unconfirmed || !row.Final {
 				t.Errorf("it drew %.2f kWh before it left, and has the row %+v", drawn, row)
 			}
 		})

@@ -60,7 +60,7 @@ func (*DateSuspensions) apply(s *State, c *Command) (Outcome, error) {
 	for _, undated := range s.undated {
 		e := s.event(undated.event)
 		r := e.revision(undated.revision)
-		planned := r.end - r.byMin
+		planned := r.wholeEnd()
 		at := c.At
 		if last := e.latest(); last.cancel { // cancelled minutes are not settled, even if no home has heard of it
 			at = min(at, last.at)
@@ -101,10 +101,18 @@ func (s *State) LastKnown() protocol.Instant {
 	return max(s.swept, s.actions[len(s.actions)-1].at)
 }
 
+// wholeEnd returns a revision's end, with the minutes that it has only suspended.
+func (r *revision) wholeEnd() protocol.Minute {
+	if r.suspends {
+		return r.end - r.byMin
+	}
+	return r.end
+}
+
 // suspendedEnd returns when the cut of a suspended event was to end, or zero for any other.
 func (e *event) suspendedEnd() protocol.Minute {
 	if r := e.latest(); r.suspends {
-		return r.end - r.byMin
+		return r.wholeEnd()
 	}
 	return 0
 }

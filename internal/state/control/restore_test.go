@@ -76,6 +76,28 @@ func TestASuspensionIsDatedOnlyByATimeThatDevicesBearOut(t *testing.T) {
 	}
 }
 
+func TestACancelOfASuspendedEventStandsWhenDevicesReturn(t *testing.T) {
+	for passed, stands := range map[protocol.Minute]bool{20: true, 70: false} {
+		c := loaded(t)
+		event := c.call(smallCall("first", "f0"))
+		restored := c.now
+		c.restoreAt(restored)
+		c.now = (protocol.InstantOf(event.Call.Start).Minute() + passed).Start()
+		c.coordinator.SetWary(true)
+		if err := c.reviseUnwitnessed(c.now.Sub(restored), schema.ChangeRequest{Cancel: true}); err != nil {
+			t.Fatal(err)
+		}
+		c.coordinator.SetWary(false)
+		for range 3 {
+			c.step()
+			c.settle()
+		}
+		if view := c.event(event.ID); view.Cancelled != stands {
+			t.Errorf("cancelled %d minutes after the start of an hour's cut: %+v", passed, view)
+		}
+	}
+}
+
 func TestAnEventThatOnlyAShardHasEndsWhenTheClusterStarts(t *testing.T) {
 	for _, restored := range []protocol.Minute{-5, 300} {
 		c := loaded(t)

@@ -72,7 +72,7 @@ func (e *event) misdated(now protocol.Instant) bool {
 // cancelledLate reports whether a cancel was taken only because the cut might not be over, and the cut has run its whole length.
 func (e *event) cancelledLate(now protocol.Instant) bool {
 	r, n := e.latest(), len(e.revisions)
-	return r.cancel && !r.late && r.unproven > 0 && r.end > e.order.Start && r.end == e.revisions[n-2].end && min(r.at, now).Minute() >= r.end
+	return r.cancel && !r.late && r.unproven > 0 && r.end > e.order.Start && r.end == e.revisions[n-2].wholeEnd() && min(r.at, now).Minute() >= r.end
 }
 
 // Misdated lists the events whose cuts would end sooner, or would not be cancelled, if they were dated again at the given time.
