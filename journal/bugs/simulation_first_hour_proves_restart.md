@@ -1,7 +1,7 @@
-# In its first hour a simulated cluster takes any restart's time as proven
-- **Status:** open (reproduced, and left)
+# In its first hour a simulated cluster took any restart's time as proven
+- **Status:** fixed
 - **Found by:** an outside check of 46ec69a
-- **How it showed:** Nothing is unproven after all servers restart, whatever their clocks say. A cluster on the real clock is not affected.
-- **Cause:** The log's first time is that at which the simulated clock stands, which maps to no moment on the machines.
-- **Fix:** None yet. The clock's origin could serve as that moment. Every short rehearsal with a full restart would then wait for devices, as a real cluster does.
-- **Test:** `TestASimulationsFirstHourStillProvesAnyRestart` in internal/cluster/timekeeper, expected to fail
+- **How it showed:** Nothing was unproven after all servers restarted, whatever their clocks said. A cluster on the real clock was not affected.
+- **Cause:** The log's first time is that at which the simulated clock stands, which mapped to no moment on the machines.
+- **Fix:** Once the clock runs, that moment is its origin. The cost: a rehearsal that restarts all servers with an event in its first 2 minutes now waits up to 30 seconds for devices, as later ones and real clusters do.
+- **Test:** `TestASimulationsRestartIsUnprovenFromWhenItsClockRuns` in internal/cluster/timekeeper

@@ -322,10 +322,11 @@ func (b *ballot) wallNearest() (estimate, bool) {
 	return b.bestWall(func(wall estimate) bool { return b.devices.bearsOut(wall.epoch) })
 }
 
-// logged returns a clock that would read a time from the log now. A simulation's has none until it runs.
+// logged returns a clock that would read a time from the log now. A simulation's has none until it runs, and then its start is its origin.
 func (b *ballot) logged(at protocol.Instant) (epoch, bool) {
 	when, dated := b.calendar.When(at)
-	return epoch(when.UnixNano()) - b.timer, dated
+	started := b.calendar.Simulated() && at == b.calendar.Start && b.read(b.walls[0].epoch) > at
+	return epoch(when.UnixNano()) - b.timer, dated || started
 }
 
 // guess keeps the last guess while a new one is near it, so that the time runs evenly.

@@ -462,3 +462,16 @@ func TestDevicesWithNoClockProveNoTimeThoughTheyRepeatIt(t *testing.T) {
 		t.Errorf("%v is unproven; the server is wary: %v", r.keepers[0].Unproven().Duration(), r.keepers[0].Wary())
 	}
 }
+
+func TestASimulationsRestartIsUnprovenFromWhenItsClockRuns(t *testing.T) {
+	for origin, want := range map[time.Time]protocol.Millis{evening.Add(-time.Minute): protocol.Hour, evening.Add(time.Minute): 0, {}: 0} {
+		calendar := clock.Clock{Origin: origin, Start: protocol.InstantOf(evening), Speed: 60}
+		k := timekeeper.New(timekeeper.Machine{
+			Wall: func() time.Time { return evening }, Timer: func() time.Duration { return 0 }, Calendar: func() clock.Clock { return calendar },
+		})
+		k.Vote(nil, 1, timekeeper.Log{At: calendar.Start, Passed: calendar.Start, Events: true, Busy: func(protocol.Instant) bool { return false }})
+		if got := k.Unproven(); got != want || !k.Trusted() {
+			t.Errorf("with its origin at %v, %v is unproven, and trusted is %v", origin, got.Duration(), k.Trusted())
+		}
+	}
+}

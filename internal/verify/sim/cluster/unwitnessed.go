@@ -22,7 +22,7 @@ func RunUnwitnessed(seed uint64, trace io.Writer) (Result, error) {
 		c.office.load()
 		c.origin = c.now
 		c.every(second/2, c.harm.check)
-		c.pass(32 * second) // a simulation's log has no time until its first hour has passed
+		c.pass(32 * second) // until the log has recorded the running time
 		var event protocol.EventID
 		c.office.call("first", 120, func(id protocol.EventID) { event = id })
 		c.demand("the call", c.office.finished)
