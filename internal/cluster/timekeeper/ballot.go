@@ -76,7 +76,21 @@ func (k *Keeper) newBallot(last *verdict, peers []Peer, servers int, log Log) *b
 	}
 	b.devices.times, b.clockless = devices.times()
 	b.meters.times, _ = meters.times()
+	// After a power cut few devices may have a clock, and the others wait to be told the time. A wrong one would never be outvoted.
+	if clocks := len(b.devices.times); clocks < b.clockless {
+		b.devices.times = slices.DeleteFunc(b.devices.times, b.ruledOut)
+		b.clockless += clocks - len(b.devices.times)
+	}
 	return b
+}
+
+// ruledOut reports whether a device's time is earlier than has surely passed, or the meters are against it and for a server's.
+func (b *ballot) ruledOut(said epoch) bool {
+	if floor, logged := b.logged(b.log.Passed); logged && said < floor-b.real(slack) {
+		return true
+	}
+	_, metered := b.bestWall(func(wall estimate) bool { return b.meters.bearsOut(wall.epoch) })
+	return metered && !b.meters.bearsOut(said) && !b.meters.bearsOut(said+b.real(deviceDelay))
 }
 
 func (b *ballot) real(d protocol.Millis) time.Duration { return b.calendar.Real(d) }
