@@ -107,7 +107,9 @@ func (r *Reconciler) leaver(account int, p part) *leaver {
 	if !untouched {
 		l.owed = r.owes(l, old.Caps, l.From)
 	}
-	l.turnless = !l.Shared && (r.starved || untouched || l.medical)
+	// A battery that has supplied nothing has no use for turns, and the ledger keeps room for it after its slot.
+	full := battery && l.owed == 0 && l.hastened && !l.amends && l.Until == ledger.Never
+	l.turnless = !l.Shared && (r.starved || untouched || l.medical || full)
 	if l.keepsCeiling = !l.Excluded && !l.turnless; !l.keepsCeiling {
 		return l
 	}
@@ -200,8 +202,7 @@ func (r *Reconciler) letGo(leavers []*leaver) (waiting []*leaver) {
 		case r.moveSlot(l, soonest):
 			moved = true
 		case r.ledger.Accounts[l.account].Nameplate.Battery && r.cutGoesOn(l):
-			// It stops supplying its home at once, and can wait for room to charge.
-			r.try(l.account, r.relabel(l, l.old.Caps))
+			r.stopSupply(l)
 		case (l.Excluded || r.cutGoesOn(l) && len(waiting) < keptTurns) && r.lacksRoomForGood(l):
 			l.turnless, l.keepsEnd, l.keepsCeiling = true, false, false
 			sharing = append(sharing, l)
@@ -217,6 +218,15 @@ func (r *Reconciler) letGo(leavers []*leaver) (waiting []*leaver) {
 	waiting = waiting[:min(len(waiting), keptTurns)]
 	r.share(sharing, waiting)
 	return waiting
+}
+
+// stopSupply has a battery stop supplying its home at once. It can wait for room to charge.
+// A turn before its restart slot would bring that forward, which needs room, so it gives those up if it must and may.
+func (r *Reconciler) stopSupply(l *leaver) {
+	if _, fits := r.try(l.account, r.relabel(l, l.old.Caps)); !fits && !l.Excluded {
+		noTurn := func(_ protocol.Minute, was protocol.Watts) protocol.Watts { return min(was, 0) }
+		r.try(l.account, r.relabel(l, ledger.Rewrite(l.old.Caps, l.From, l.old.Restart, noTurn)))
+	}
 }
 
 // lacksRoomForGood reports whether a leaver's first turn would not fit even once every reachable neighbour had given up its own.
