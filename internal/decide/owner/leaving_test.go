@@ -70,3 +70,33 @@ func TestAHomeThatIsEnrolledAgainIsNotSettledForItsTimeOut(t *testing.T) {
 		})
 	}
 }
+
+func TestASilentHomeCountsOnlyUntilItIsUnenrolled(t *testing.T) {
+	type story struct{ silentFirst, enrolledAgain, failsOver bool }
+	baseline := func(s story, returns bool) float64 {
+		c := newTwoShards(t)
+		h := c.all[0]
+		c.runUntil(c.order.Start + 5)
+		h.mute, h.deaf = s.silentFirst, s.silentFirst
+		c.runUntil(c.order.Start + 20)
+		c.change(&shard.Unenrol{Home: h.id})
+		c.runUntil(c.order.Start + 25)
+		h.mute, h.deaf = true, true
+		if c.runUntil(c.order.End + 2); s.enrolledAgain {
+			c.change(c.update(h, "t0"))
+		}
+		if s.failsOver {
+			c.failOver()
+		}
+		c.runUntil(c.order.End + 10)
+		h.mute, h.deaf = !returns, !returns
+		c.runUntil(c.order.End + settle.Recovery + settle.Patience + 5)
+		return c.rowOf(h).BaselineKWh
+	}
+	want := baseline(story{}, true)
+	for _, s := range []story{{true, false, false}, {true, false, true}, {false, true, false}, {true, true, false}, {true, true, true}} {
+		if got := baseline(s, s.enrolledAgain); want <= 0 || math.Abs(got/want-1) > 0.2 {
+			t.Errorf("%+v: its baseline is %.2f kWh, and %.2f if it was in touch as it left", s, got, want)
+		}
+	}
+}

@@ -134,7 +134,7 @@ type sheet struct {
 	through  protocol.Minute `wire:"5"` // when it was last booked
 	// opened says that Anchor has returned it, or that it was read from a save with its devices.
 	opened bool `wire:"-"`
-	// unsaved says that some device has been found to give since the last Save. Only the plan that it holds now shows that.
+	// unsaved says that some device has been found to give, or to have retired, since the last Save. The state will not always show that.
 	unsaved bool `wire:"-"`
 }
 
@@ -236,11 +236,10 @@ func (b *Book) tickSheet(s *sheet, since protocol.Minute, held forecast.Held) {
 		}
 		e := b.entry(s, sample, &facts, since, opening)
 		// One that was silent by then stays connected for some hours, and may yet say what it drew.
-		if facts.Retired != 0 && facts.Retired.Sub(e.at) <= forecast.SilentAfter {
-			b.leave(e, sample, max(facts.Retired, e.at), held)
+		if e.retire(facts.Retired); e.retired != 0 && e.retired.Sub(e.at) <= forecast.SilentAfter {
+			b.leave(e, sample, max(e.retired, e.at), held)
 			return
 		}
-		e.retired = facts.Retired
 		e.watch(sample, &facts, b.roll, held)
 		if !undated && e.ready(sample, b.now) {
 			p.begin(e, sample)

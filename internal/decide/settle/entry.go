@@ -23,8 +23,8 @@ type entry struct {
 	left  protocol.Instant `wire:"14"`
 	// closed means that the device then left the programme or the shard, so the time after that belongs to no stay here.
 	closed bool `wire:"680"`
-	// retired is as in its Facts. Nothing later is booked.
-	retired protocol.Instant `wire:"-"`
+	// retired is when its device first left the programme, or zero. Nothing later is booked.
+	retired protocol.Instant `wire:"681"`
 	// roams means that it is from a release which noted no moves, so its home may have figures in other shards.
 	roams bool `wire:"440"`
 	// guestIn lists the events that it had plans for before it moved out of their scope.

@@ -63,8 +63,12 @@ func (b *Book) entry(s *sheet, sample *forecast.Sample, facts *Facts, since, ope
 		}
 		e.normal = sample.Normal - sample.Luck + sample.NoEvent.Steady(e.at.Minute()) - sample.NoEvent.Steady(s.through)
 	}
-	if !e.counted && sample.At != 0 && sample.At <= e.at {
-		if e.moveTo(sample); b.now.Sub(sample.At) > forecast.SilentAfter {
+	switch silent := b.now.Sub(sample.At) > forecast.SilentAfter; {
+	case e.counted || sample.At == 0 || sample.At > e.at:
+	case silent && here && last.closed: // its last report is from its time out of the programme
+		e.unheard = true
+	default:
+		if e.moveTo(sample); silent {
 			e.house = house{} // the models have it as it probably is now
 		}
 	}
@@ -132,10 +136,17 @@ func (b *Book) Leave(slots []grid.Slot, held forecast.Held) (feeders []string) {
 	return slices.Compact(append(feeders, b.stopLingering(leaving, held)...))
 }
 
+// retire notes when a device left the programme, if it has. The stay keeps that, since the state forgets it once the device is dropped or enrolled again.
+func (e *entry) retire(at protocol.Instant) {
+	if at != 0 && (e.retired == 0 || at < e.retired) {
+		e.retired, e.sheet.unsaved = at, true
+	}
+}
+
 // leave ends a stay that no other in this book will take up.
 func (b *Book) leave(e *entry, sample *forecast.Sample, at protocol.Instant, held forecast.Held) {
 	facts, p := b.roll.Facts(e.slot), poster{sheet: e.sheet}
-	e.retired = facts.Retired
+	e.retire(facts.Retired)
 	if e.watch(sample, &facts, b.roll, held); e.ready(sample, b.now) {
 		p.begin(e, sample)
 		e.advance(sample, held, &p)

@@ -370,6 +370,9 @@ func (m *entry) WriteWire(w *wire.Writer) {
 	if m.closed {
 		w.Bool(680, bool(m.closed))
 	}
+	if m.retired != 0 {
+		w.Int(681, int64(m.retired))
+	}
 }
 
 // ReadWire is for package wire.
@@ -435,6 +438,8 @@ func (m *entry) ReadWire(r *wire.Reader) {
 			wire.ReadBool(r, &m.unheard)
 		case 680:
 			wire.ReadBool(r, &m.closed)
+		case 681:
+			wire.ReadInt(r, &m.retired)
 		default:
 			r.Skip()
 		}
@@ -467,6 +472,7 @@ func (m *entry) ClearWire() {
 	wire.Zero(&m.roams)
 	wire.Zero(&m.unheard)
 	wire.Zero(&m.closed)
+	wire.Zero(&m.retired)
 }
 
 // FinishWire is for package wire.
