@@ -203,7 +203,7 @@ func (r *Reconciler) letGo(leavers []*leaver) (waiting []*leaver) {
 			moved = true
 		case r.ledger.Accounts[l.account].Nameplate.Battery && r.cutGoesOn(l):
 			r.stopSupply(l)
-		case (l.Excluded || r.cutGoesOn(l) && len(waiting) < keptTurns) && r.lacksRoomForGood(l):
+		case (l.Excluded || (r.cutGoesOn(l) || r.keepsUncutHeld(l, leavers)) && len(waiting) < keptTurns) && r.lacksRoomForGood(l):
 			l.turnless, l.keepsEnd, l.keepsCeiling = true, false, false
 			sharing = append(sharing, l)
 		default:
@@ -218,6 +218,22 @@ func (r *Reconciler) letGo(leavers []*leaver) (waiting []*leaver) {
 	waiting = waiting[:min(len(waiting), keptTurns)]
 	r.share(sharing, waiting)
 	return waiting
+}
+
+// keepsUncutHeld reports whether a leaver has a turn where a home that has made no cut was left a hold by an earlier wave.
+// That home cannot be freed beside a turn on a full transformer.
+func (r *Reconciler) keepsUncutHeld(l *leaver, leavers []*leaver) bool {
+	return !l.keepsEnd && slices.ContainsFunc(leavers, func(uncut *leaver) bool {
+		if uncut.hastened || !uncut.turnless || uncut.owed > 0 || uncut.old.CutEnd > r.Now {
+			return false
+		}
+		for m := uncut.From; m < uncut.old.Caps.End(); m++ {
+			if uncut.old.Caps.At(m) == 0 && l.old.Caps.At(m) > 0 {
+				return true
+			}
+		}
+		return false
+	})
 }
 
 // stopSupply has a battery stop supplying its home at once. It can wait for room to charge.
