@@ -59,6 +59,8 @@ type testHome struct {
 	awayFrom, awayUntil protocol.Minute // of each day
 	ownUse              protocol.Watts  // what its battery supplies each evening, unasked
 	lowered             float64         // degrees by which its setpoint is always below the usual
+	// longerRun is how much more than five minutes its compressor must run.
+	longerRun protocol.Millis
 	// flat means that its other load has no evening peak, under which to recover.
 	flat bool
 	// bursty means that its other load all comes in one minute of four.
@@ -114,7 +116,7 @@ func buildStreetOf(t testing.TB, transformers, homes int, limit protocol.Watts, 
 			for _, habit := range habits {
 				habit(home)
 			}
-			home.heater = enrol(home, grid.Device{Kind: grid.HeatPump, Rated: 3000, MinRun: 5 * protocol.OneMinute, MinRest: 5 * protocol.OneMinute})
+			home.heater = enrol(home, grid.Device{Kind: grid.HeatPump, Rated: 3000, MinRun: 5*protocol.OneMinute + home.longerRun, MinRest: 5 * protocol.OneMinute})
 			if batteryEvery > 0 && j%batteryEvery == 0 {
 				home.battery = enrol(home, grid.Device{Kind: grid.Battery, Rated: 5000, Capacity: 10_000, Reserve: 2000, RoundTripPct: 100})
 			}

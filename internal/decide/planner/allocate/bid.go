@@ -90,6 +90,8 @@ func (x *Section) claim(s *Site, u *Unit, k int, wanted float32) (claim, slope f
 		return mustRun, 0, true
 	case x.outranksCeiling(u, k):
 		return mustRun, 0, true
+	case !u.On && !u.Divisible() && u.Outlasts(step.Hours) && x.orderBegins(s, k+1):
+		return 0, 0, false // its shortest run would last into the cut, and count for a whole step of it
 	case wanted+max(0, u.Unsure)/step.Hours < leastDraw*u.Least || s.Shed.Has(k) && u.Coasted(drain, step.Hours/2) < u.Deepest:
 		return 0, 0, false
 	case u.enlisted && u.Felt && (s.InScope.Has(k) || x.preheats(s, k)):
@@ -108,6 +110,11 @@ func (x *Section) claim(s *Site, u *Unit, k int, wanted float32) (claim, slope f
 		claim += keepRunning
 	}
 	return min(claim, strongest), slope, wants
+}
+
+// orderBegins reports whether an order begins with step k, and the site has a part in that step.
+func (x *Section) orderBegins(s *Site, k int) bool {
+	return k < len(x.Steps) && x.Steps[k].Begins && s.InScope.Has(k)
 }
 
 // claimAhead goes by how long the unit could give all it has. Light and leaky homes thus heat early.

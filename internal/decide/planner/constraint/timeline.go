@@ -50,8 +50,8 @@ type Step struct {
 	Hours, Elapsed float32
 	// Cut is the cut under way or next to come, or else the last. It is nil if all were cancelled.
 	Cut *Cut
-	// Cutting means that the step lies within Cut.
-	Cutting bool
+	// Cutting means that the step lies within Cut, and Begins that an order begins with it.
+	Cutting, Begins bool
 	// Ask and Promised are summed over the orders in force, in kW. They are raised by as much as the forecast is unsure.
 	Ask, Promised float32
 	// sharp means that it begins at the same minute on every transformer.
@@ -118,6 +118,7 @@ func NewTimeline(now, length protocol.Minute, asks []Ask, lightAir bool) Timelin
 			until = edges[0]
 		}
 		t.add(from, until, sharp)
+		t.Steps[len(t.Steps)-1].Begins = slices.ContainsFunc(asks, func(a Ask) bool { return !a.Empty() && a.From == from })
 		from = until
 	}
 	for i := range t.Cuts {

@@ -247,7 +247,7 @@ func (s *Store) RunHeld(limit, drain, hours float32) float32 {
 	}
 	if turn != s.On {
 		if s.On, s.Settles = turn, s.MinRest; turn {
-			s.Settles = s.MinRun + 1.0/60 // a device starts late and stops early, so a turn of just that long goes unused
+			s.Settles = s.shortestTurn()
 		}
 	}
 	s.Settles -= hours
@@ -256,6 +256,12 @@ func (s *Store) RunHeld(limit, drain, hours float32) float32 {
 	s.fill(draw, drain, hours)
 	return draw
 }
+
+// shortestTurn returns the hours of the shortest turn that it can use. A device starts late and stops early, so one of just MinRun goes unused.
+func (s *Store) shortestTurn() float32 { return s.MinRun + 1.0/60 }
+
+// Outlasts reports whether a turn that began now would have to go on after so many hours.
+func (s *Store) Outlasts(hours float32) bool { return s.shortestTurn() > hours }
 
 // wornTurn is the share of its least cap under which an older plan's turn is still taken to be used: what a device needs is learned, and drifts.
 const wornTurn = 0.9
