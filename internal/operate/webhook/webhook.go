@@ -3,7 +3,7 @@
 // A post that fails is tried again at half the size, which finds both a limit on bodies and a receiver too slow
 // for a large one. When the head of the queue fails by itself, time after time, a later alarm is tried. No status
 // tells an outage from the refusal of one alarm, so the head is set aside only if it fails again while others are taken.
-// All that is for failures that come at once. After a slow one, posts go side by side (see passing).
+// Slow failures would make that a long wait. So once one has been told from an outage, the alarms that have not failed go first.
 package webhook
 
 import (
@@ -26,10 +26,14 @@ const (
 	MaxAlarms = 100
 	timeout   = 10 * time.Second
 	// persistence is how often in a row the head is posted before that counts as a failure. Behind a balancer, only some
-	// of a receiver's machines may be down.
+	// of a receiver's machines may be down. patience ends those tries sooner if they are slow, since the rest wait.
 	persistence = 8
-	// slowFailure is how long a post, or a round of those tries, may hold up the rest before they stop waiting for failures.
-	slowFailure = time.Second
+	patience    = 15 * time.Second
+	// slowFailure is the time from which failed tries are worth sparing, and longestBypass that after which the head has a turn again.
+	slowFailure   = time.Second
+	longestBypass = time.Minute
+	// slowProbes is how many later notices are tried between slow failures of the head.
+	slowProbes = 4
 	// suspicion is how often an alarm must fail between others that are taken, to be set aside. Once is enough if the status blames the body.
 	suspicion    = 3
 	firstWait    = time.Second
@@ -40,10 +44,9 @@ const (
 
 // client posts only to the URL that an admin set, and follows no redirect from it.
 var client = &http.Client{
+	Timeout:       timeout,
 	CheckRedirect: func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse },
 }
-
-var errNoAnswer = fmt.Errorf("it did not answer in %v", timeout)
 
 // Sender remembers how its last posts went. The zero value is ready.
 type Sender struct {
@@ -56,82 +59,67 @@ type Sender struct {
 	// doubted is the last notice that was in a post which failed. strikes counts how often the head has failed again just after a success.
 	doubted uint64
 	strikes int
-	// failed has the later notices that failed by themselves, misses counts those in a row, and early is the last that was taken.
+	// failed has the notices that failed by themselves, misses counts the later ones in a row, and early is the last that was taken.
 	failed map[uint64]bool
 	misses int
 	early  uint64
-	// picky means that a notice was set aside since the queue was last empty, and lost is the time that failures have taken since.
-	picky bool
-	lost  time.Duration
-	// passing is nil unless a failure was slow.
-	passing *passing
+	// slow means that the head was slow to fail, and picky that one has done so just after another notice was taken.
+	slow, picky bool
+	headTried   time.Time
 }
 
-// Send posts from a queue, which must not be empty. It returns what became
-// of some notices, or nil if it is to try again, and how long to wait before the next call.
+// Send makes one post from a queue, which must not be empty. It returns what became
+// of its notices, or nil if it is to try again, and how long to wait before the next call.
 func (s *Sender) Send(ctx context.Context, address string, queue []control.Notice) (_ *control.Posted, wait time.Duration) {
-	if s.passing != nil {
-		if s.passing.resume(address, queue) {
-			return s.passing.send(ctx, queue), 0
-		}
-		*s = Sender{size: s.size}
-	}
-	maps.DeleteFunc(s.failed, func(number uint64, _ bool) bool { return number <= queue[0].Number })
-	if s.probing {
-		if rest := firstOfEach(queue)[1:]; len(rest) > 0 {
-			return s.probe(ctx, address, rest)
-		}
+	maps.DeleteFunc(s.failed, func(number uint64, _ bool) bool { return number < queue[0].Number })
+	passing := firstOfEach(queue)
+	if len(passing) > 1 && (s.probing || s.bypasses(passing)) {
+		return s.probe(ctx, address, passing)
 	}
 	s.size = cmp.Or(s.size, MaxAlarms)
 	batch := queue[:min(s.size, len(queue))]
 	last := batch[len(batch)-1]
 	began := time.Now()
-	status, err := postInTime(ctx, address, batch)
+	status, err := post(ctx, address, batch)
 	took := time.Since(began)
-	s.tries, s.spent = s.tries+1, s.spent+took
-	if err != nil && (s.picky || batch[0].FirstRefused != 0) {
-		s.lost += took
+	s.tries, s.spent, s.headTried = s.tries+1, s.spent+took, time.Now()
+	if err != nil {
+		s.slow = s.spent >= slowFailure
 	}
-	if err != nil && len(batch) == 1 && s.tries < persistence && took < slowFailure {
+	if err != nil && len(batch) > 1 && took >= slowFailure {
+		s.size, s.working, s.doubted = 1, false, max(s.doubted, last.Number) // halving would take as long again at each step
+		return &control.Posted{Failure: err.Error()}, firstWait
+	}
+	once := s.slow && (s.picky || last.FirstRefused != 0)
+	if err != nil && len(batch) == 1 && !once && s.tries < persistence && s.spent < patience {
 		return nil, 0
-	}
-	if err != nil && max(s.spent, s.lost) >= slowFailure {
-		s.size, s.doubted = 1, max(s.doubted, last.Number)
-		return s.startPassing(address, err)
 	}
 	again := s.working && last.Number <= s.doubted
 	s.working, s.probing, s.tries, s.spent = err == nil, false, 0, 0
 	if err == nil {
+		s.picky = s.picky && !s.suspect(batch[0]) && len(batch) < len(queue)
 		s.size, s.failures, s.strikes, s.misses, s.early = min(s.size+s.size/4+1, MaxAlarms), 0, 0, 0, 0
-		if len(batch) == len(queue) {
-			s.picky, s.lost = false, 0
-		}
 		return &control.Posted{Through: last.Number}, 0
 	}
 	s.doubted = max(s.doubted, last.Number)
 	blamesBody := status == http.StatusBadRequest || status == http.StatusRequestEntityTooLarge || status == http.StatusUnprocessableEntity
 	if len(batch) > 1 {
-		if s.size = len(batch) / 2; blamesBody || s.picky {
+		if s.size = len(batch) / 2; blamesBody {
 			return nil, 0
 		}
 		return &control.Posted{Failure: err.Error()}, firstWait
 	}
-	if again {
-		s.strikes++
+	if s.markFailed(last); again {
+		s.strikes, s.picky = s.strikes+1, s.picky || s.slow
 	}
-	if s.strikes >= suspicion || s.strikes > 0 && blamesBody || last.FirstRefused != 0 {
-		s.strikes, s.failures, s.picky = 0, 0, len(queue) > 1
+	if again && s.strikes >= suspicion || s.strikes > 0 && blamesBody || last.FirstRefused != 0 {
+		s.strikes, s.failures = 0, 0
 		return &control.Posted{Through: last.Number, Refused: true}, 0
 	}
-	if s.probing = len(firstOfEach(queue)) > 1; s.probing {
+	if s.probing = len(passing) > 1; s.probing {
 		return nil, 0
 	}
-	return s.fail(err)
-}
-
-func (s *Sender) startPassing(address string, err error) (*control.Posted, time.Duration) {
-	s.passing = newPassing(address, s.doubted)
-	return &control.Posted{Failure: err.Error()}, 0
+	return s.fail(err, took)
 }
 
 // firstOfEach returns the notices that may go out of turn. None passes an earlier one of its own alarm.
@@ -145,38 +133,55 @@ func firstOfEach(queue []control.Notice) (first []control.Notice) {
 	return first
 }
 
-// probe posts one of the notices behind the head, to tell whether the receiver is down.
-// An empty list would prove nothing: a receiver may refuse it, or take it while its pager is down.
-func (s *Sender) probe(ctx context.Context, address string, rest []control.Notice) (*control.Posted, time.Duration) {
-	other, began := s.pick(rest), time.Now()
-	_, err := postInTime(ctx, address, []control.Notice{other})
-	if s.working, s.probing = err == nil, false; err == nil {
-		s.failures, s.misses, s.early = 0, 0, other.Number
-		return &control.Posted{Early: other.Number}, 0
-	}
-	if time.Since(began) >= slowFailure {
-		return s.startPassing(address, err)
-	}
+func (s *Sender) suspect(n control.Notice) bool { return s.failed[n.Number] || n.FirstRefused != 0 }
+
+func (s *Sender) markFailed(n control.Notice) {
 	if s.failed == nil {
 		s.failed = map[uint64]bool{}
 	}
-	s.failed[other.Number] = true
-	s.misses++
-	switch skipsPast := 1<<min(s.misses, farthestShift) > len(rest); {
-	case skipsPast:
-		return s.fail(err)
-	case s.picky:
-		return &control.Posted{Failure: err.Error()}, 0
+	s.failed[n.Number] = true
+}
+
+func (s *Sender) anyUntried(notices []control.Notice) bool {
+	return slices.ContainsFunc(notices, func(n control.Notice) bool { return !s.suspect(n) })
+}
+
+// bypasses reports whether the head, which the receiver is slow to refuse, should wait for those behind it.
+func (s *Sender) bypasses(queue []control.Notice) bool {
+	refused := s.picky && s.suspect(queue[0]) || queue[0].FirstRefused != 0
+	return s.slow && refused && time.Since(s.headTried) < longestBypass && s.anyUntried(queue[1:])
+}
+
+// probe posts one of the notices behind the head, to tell whether the receiver is down.
+// An empty list would prove nothing: a receiver may refuse it, or take it while its pager is down.
+func (s *Sender) probe(ctx context.Context, address string, queue []control.Notice) (*control.Posted, time.Duration) {
+	other, began := s.pick(queue[1:]), time.Now()
+	_, err := post(ctx, address, []control.Notice{other})
+	if s.working, s.probing = err == nil, false; err == nil {
+		s.failures, s.misses, s.early = 0, 0, other.Number
+		if s.picky { // the head is spared the tries between
+			s.strikes++
+		}
+		return &control.Posted{Early: other.Number}, 0
 	}
-	return &control.Posted{Failure: err.Error()}, firstWait
+	s.markFailed(other)
+	if s.misses++; s.bypasses(queue) {
+		return &control.Posted{Failure: err.Error()}, firstWait - min(time.Since(began), firstWait)
+	}
+	s.probing = s.slow && s.misses%slowProbes != 0 && s.anyUntried(queue[1:])
+	return s.fail(err, time.Since(began))
 }
 
 // pick chooses the notice that is likeliest to be taken. Those that are refused come in runs, such as
 // all of one kind, so it goes on from the last that was taken, or else back, and twice as far after each miss.
+// If misses are slow, it first tries the far end.
 func (s *Sender) pick(rest []control.Notice) control.Notice {
-	untried := slices.DeleteFunc(slices.Clone(rest), func(n control.Notice) bool { return s.failed[n.Number] })
+	untried := slices.DeleteFunc(slices.Clone(rest), s.suspect)
 	if len(untried) == 0 {
 		return rest[s.misses%len(rest)]
+	}
+	if s.slow && s.misses == 1 {
+		return untried[len(untried)-1]
 	}
 	skip := 1<<min(s.misses, farthestShift) - 1
 	if next := slices.IndexFunc(untried, func(n control.Notice) bool { return n.Number > s.early }); next >= 0 {
@@ -185,17 +190,10 @@ func (s *Sender) pick(rest []control.Notice) control.Notice {
 	return untried[max(len(untried)-1-skip, 0)]
 }
 
-func (s *Sender) fail(err error) (*control.Posted, time.Duration) {
+// fail counts the time that the post took as part of the wait.
+func (s *Sender) fail(err error, took time.Duration) (*control.Posted, time.Duration) {
 	s.failures++
-	return &control.Posted{Failure: err.Error()}, backoff(s.failures)
-}
-
-func backoff(failures int) time.Duration { return firstWait << min(failures-1, longestShift) }
-
-func postInTime(ctx context.Context, address string, notices []control.Notice) (status int, _ error) {
-	ctx, cancel := context.WithTimeoutCause(ctx, timeout, errNoAnswer)
-	defer cancel()
-	return post(ctx, address, notices)
+	return &control.Posted{Failure: err.Error()}, max(firstWait<<min(s.failures-1, longestShift)-took, 0)
 }
 
 // post returns the receiver's status, if it answered. Its error leaves out the URL, which may hold a secret.

@@ -7,7 +7,6 @@ import (
 	"slices"
 	"strconv"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"northmere.example/rebound/internal/operate/webhook"
@@ -34,10 +33,10 @@ func TestEveryAlarmThatAReceiverTakesArrivesOnceAndInOrder(t *testing.T) {
 		"refuses the last alarm":           {func(_ int, batch []uint64) bool { return slices.Contains(batch, alarms) }, http.StatusBadRequest, []uint64{alarms}},
 		"cannot pass alarms on for a time": {func(post int, batch []uint64) bool { return post > 1 && post < 41 && len(batch) > 0 }, http.StatusInternalServerError, nil},
 	} {
-		run(t, name, func(t *testing.T) {
+		t.Run(name, func(t *testing.T) {
 			var taken, setAside, want []uint64
 			posts := 0
-			pager := serve(t, func(w http.ResponseWriter, r *http.Request) {
+			pager := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 				var body struct{ Alarms []uint64 }
 				if err := json.NewDecoder(r.Body).Decode(&body); err != nil {
 					t.Error(err)
@@ -47,7 +46,8 @@ func TestEveryAlarmThatAReceiverTakesArrivesOnceAndInOrder(t *testing.T) {
 				} else {
 					taken = append(taken, body.Alarms...)
 				}
-			})
+			}))
+			defer pager.Close()
 			var queue []control.Notice
 			for n := uint64(1); n <= alarms; n++ {
 				queue = append(queue, control.Notice{Number: n, Alarm: strconv.FormatUint(n, 10), JSON: strconv.AppendUint(nil, n, 10)})
@@ -57,13 +57,14 @@ func TestEveryAlarmThatAReceiverTakesArrivesOnceAndInOrder(t *testing.T) {
 			}
 			var sender webhook.Sender
 			for try := 0; len(queue) > 0 && try < alarms; try++ {
-				if posted, _ := sender.Send(t.Context(), pager, queue); posted != nil {
+				if posted, _ := sender.Send(t.Context(), pager.URL, queue); posted != nil {
 					queue = without(queue, posted)
 					if posted.Refused {
 						setAside = append(setAside, posted.Through)
 					}
 				}
 			}
+			pager.Close()
 			early := 0
 			for i := 1; i < len(taken); i++ {
 				if taken[i] < taken[i-1] {
@@ -78,12 +79,10 @@ func TestEveryAlarmThatAReceiverTakesArrivesOnceAndInOrder(t *testing.T) {
 	}
 }
 
-func TestARunOfRefusedAlarmsHoldsUpNoOtherForLong(t *testing.T) { synctest.Test(t, refuseARun) }
-
-func refuseARun(t *testing.T) {
+func TestARunOfRefusedAlarmsHoldsUpNoOtherForLong(t *testing.T) {
 	const alarms, refused = 400, 150
 	taken := map[uint64]int{}
-	pager := serve(t, func(w http.ResponseWriter, r *http.Request) {
+	pager := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		var body struct{ Alarms []uint64 }
 		if err := json.NewDecoder(r.Body).Decode(&body); err != nil || slices.Min(body.Alarms) <= refused {
 			w.WriteHeader(http.StatusServiceUnavailable)
@@ -92,14 +91,16 @@ func refuseARun(t *testing.T) {
 		for _, n := range body.Alarms {
 			taken[n]++
 		}
-	})
+	}))
+	defer pager.Close()
 	queue, sender := notices(alarms), webhook.Sender{}
 	for waited := time.Duration(0); waited < 2*time.Minute; {
-		posted, wait := sender.Send(t.Context(), pager, queue)
+		posted, wait := sender.Send(t.Context(), pager.URL, queue)
 		if waited, queue = waited+wait, without(queue, posted); len(queue) == 0 {
 			break
 		}
 	}
+	pager.Close()
 	for n := uint64(refused + 1); n <= alarms; n++ {
 		if taken[n] != 1 {
 			t.Fatalf("alarm %d arrived %d times; %d arrived in all", n, taken[n], len(taken))
@@ -108,28 +109,27 @@ func refuseARun(t *testing.T) {
 }
 
 // Behind a balancer, some of a receiver's machines may be down while others work.
-func TestAReceiverThatIsPartlyDownGetsEveryAlarmInOrder(t *testing.T) { synctest.Test(t, bePartlyDown) }
-
-func bePartlyDown(t *testing.T) {
+func TestAReceiverThatIsPartlyDownGetsEveryAlarmInOrder(t *testing.T) {
 	const alarms = 60
 	for _, status := range []int{http.StatusBadGateway, http.StatusBadRequest} {
 		for machines := 2; machines <= 5; machines++ {
 			for outage := range 24 {
 				var taken []uint64
 				posts := 0
-				pager := serve(t, func(w http.ResponseWriter, r *http.Request) {
+				pager := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 					var body struct{ Alarms []uint64 }
 					if posts++; json.NewDecoder(r.Body).Decode(&body) != nil || posts <= outage || posts%machines != 0 {
 						w.WriteHeader(status)
 					} else {
 						taken = append(taken, body.Alarms...)
 					}
-				})
+				}))
 				queue, sender := notices(alarms), webhook.Sender{}
 				for try := 0; len(queue) > 0 && try < 20*alarms; try++ {
-					posted, _ := sender.Send(t.Context(), pager, queue)
+					posted, _ := sender.Send(t.Context(), pager.URL, queue)
 					queue = without(queue, posted)
 				}
+				pager.Close()
 				// The outage may end just as a later alarm is tried, which then comes first.
 				if len(taken) != alarms || !slices.IsSorted(taken[1:]) {
 					t.Fatalf("with one of %d machines back after %d posts, and the rest answering %d, it took %v", machines, outage, status, taken)
@@ -150,25 +150,4 @@ func without(queue []control.Notice, posted *control.Posted) []control.Notice {
 	return slices.DeleteFunc(queue, func(n control.Notice) bool {
 		return posted != nil && (n.Number <= posted.Through || n.Number == posted.Early)
 	})
-}
-
-// run is t.Run in simulated time. On a busy machine, a failure that should come at once could pass for a slow one.
-func run(t *testing.T, name string, test func(*testing.T)) {
-	t.Run(name, func(t *testing.T) { synctest.Test(t, test) })
-}
-
-type inMemory http.HandlerFunc
-
-func (handle inMemory) RoundTrip(r *http.Request) (*http.Response, error) {
-	w := httptest.NewRecorder()
-	handle(w, r)
-	return w.Result(), nil
-}
-
-// serve has a handler answer every post, and returns its address.
-func serve(t *testing.T, handle inMemory) string {
-	usual := http.DefaultTransport
-	t.Cleanup(func() { http.DefaultTransport = usual })
-	http.DefaultTransport = handle
-	return "http://pager.example"
 }
