@@ -50,7 +50,8 @@ type device struct {
 
 	transformer *transformer // nil if the slot is not in use
 	id, home    string
-	first       bool // it stands for its home when homes are counted
+	retired     protocol.Minute // when it began to leave the programme, once it has
+	first       bool            // it stands for its home when homes are counted
 
 	sweptAt     protocol.Instant   // At, as of the last sweep
 	sweptEnergy protocol.WattHours // Drawn less Supplied, at that time
@@ -90,6 +91,8 @@ type deviceMemory struct {
 	thermometer intake.Thermometer `wire:"25"`
 	nameplate   plant              `wire:"21"`
 	plant       plant              `wire:"8"` // as it now runs
+	// joined is when it came to its transformer, or zero if it cannot be the successor of a device that leaves.
+	joined protocol.Minute `wire:"670"`
 	// unseen is the degrees by which its house has probably warmed since its reading last moved.
 	unseen float32 `wire:"29"`
 	// drift is the degrees, or a battery's watt-hours, that it has probably gained since it last said.

@@ -30,6 +30,8 @@ type keptHour struct {
 	imported bool `wire:"400"`
 	// shelved says that load is at odds with the devices' histories, and teaches nothing.
 	shelved bool `wire:"530"`
+	// leavers is how many of the transformer's last leavers have been taken out of draw since it was worked out.
+	leavers int16 `wire:"670"`
 }
 
 var emptyHour = keptHour{load: notKept, draw: notKept}
@@ -47,6 +49,9 @@ func (h *keptHour) other() (float32, bool) {
 func (h *keptHour) setLoad(load int16) { h.load, h.shelved = load, false }
 
 func (h *keptHour) setDevices(draw, rated, outdoor float32) {
+	if h.draw != keep(draw) || h.rated != keep(rated) {
+		h.leavers = 0
+	}
 	h.draw, h.rated, h.outdoor = keep(draw), keep(rated), keptDegrees(outdoor)
 }
 
@@ -82,6 +87,7 @@ func (t *transformer) keepDraw(now protocol.Minute) {
 		return
 	}
 	t.forgetImported()
+	t.forgetLeaversModels(now)
 	if draw, known := t.meter.drawDuring(start, start+60); known && draw.Most-draw.Least <= float32(t.limit)/3 {
 		t.kept.reach(start).setDevices(draw.Likely, t.rated, t.zone.outdoor(start+30))
 	}
@@ -98,6 +104,7 @@ func (t *transformer) keepOther(start protocol.Minute, other, outdoor float32) {
 		h.setDevices(max(load-other, 0), t.rated, outdoor)
 	}
 	h.setLoad(keep(other + watts(h.draw)))
+	h.leavers = 0 // other was measured, and has not been raised
 }
 
 // relearn learns one hour of the day again, from what is kept.

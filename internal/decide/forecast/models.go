@@ -88,12 +88,11 @@ func (m *Models) SetDevice(slot grid.Slot, transformerID string, row grid.Device
 	if t == nil {
 		return
 	}
-	for int(slot) >= len(m.devices) {
-		m.devices = append(m.devices, device{})
-	}
+	m.reach(slot)
 	d := &m.devices[slot]
 	plant := plant{kind: row.Kind, rated: max(float32(row.Rated), 1), strips: float32(row.Strips)}
-	if d.transformer != t {
+	arrives := d.transformer != t
+	if d.retired = 0; arrives {
 		m.detach(slot)
 		t.slots = append(t.slots, slot)
 	}
@@ -104,6 +103,17 @@ func (m *Models) SetDevice(slot grid.Slot, transformerID string, row grid.Device
 	d.rest, d.run, d.capacity, d.mayExport = 60*hours(row.MinRest), 60*hours(row.MinRun), row.Capacity, row.MayExport
 	d.setNameplate(plant)
 	t.section.prepared, t.section.sited = false, false
+	if arrives {
+		d.joined = m.swept
+		t.welcome(slot)
+		t.findSuccessors()
+	}
+}
+
+func (m *Models) reach(slot grid.Slot) {
+	for int(slot) >= len(m.devices) {
+		m.devices = append(m.devices, device{})
+	}
 }
 
 // RemoveDevice forgets a device. A heater stays in its house, so its normal draw becomes other load.
@@ -112,7 +122,7 @@ func (m *Models) RemoveDevice(slot grid.Slot) {
 		return
 	}
 	m.detach(slot)
-	m.devices[slot] = device{}
+	m.devices[slot] = device{home: m.devices[slot].home, retired: m.devices[slot].retired}
 }
 
 // detach takes a device off its transformer, whose other load rises by the device's normal
@@ -120,8 +130,10 @@ func (m *Models) RemoveDevice(slot grid.Slot) {
 func (m *Models) detach(slot grid.Slot) {
 	if t := m.devices[slot].transformer; t != nil {
 		m.devices[slot].carried = t.toCarry(&m.devices[slot])
-		t.raise(m.devices[slot].normal, m.devices[slot].nameplate.rated)
+		d := &m.devices[slot]
+		t.raise(savedDevice{slot, d.Mode, d.Power, d.deviceMemory, nil}, d.normal, d.nameplate.rated)
 		t.slots = slices.DeleteFunc(t.slots, func(s grid.Slot) bool { return s == slot })
+		t.findSuccessors()
 		t.section.prepared, t.section.sited = false, false
 	}
 }

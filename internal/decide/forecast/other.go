@@ -77,6 +77,8 @@ type transformerMemory struct {
 	cuts     []pastCut       `wire:"541"`
 	// gains is the free heat that its histories have shown its zone, or nil.
 	gains *gainsPart `wire:"530"`
+	// leavers is in the order in which they left.
+	leavers []leaver `wire:"670"`
 }
 
 // soundState is what had been learned when the meter's level was last ordinary.
@@ -112,21 +114,6 @@ func (t *transformer) size() float32 { return float32(t.homes + unenrolledSize*t
 
 // level is the load at the last few readings.
 func (t *transformer) level() float32 { return t.anchor.usual + t.quick }
-
-// raise adds the lasting load of a device that has left.
-func (t *transformer) raise(watts, rated float32) {
-	t.departed, t.anchor.usual = t.departed+watts, t.anchor.usual+watts
-	for hour := range t.other {
-		if t.other[hour].weight > 0 {
-			t.other[hour].value += watts
-		}
-	}
-	for i := range t.kept.hours {
-		if h := &t.kept.hours[i]; h.draw != notKept {
-			h.draw, h.rated = h.draw-keep(watts), h.rated-keep(rated)
-		}
-	}
-}
 
 func (t *transformer) usualLoad(m protocol.Minute, outdoor float32) float32 {
 	wall := t.wall(m)

@@ -86,7 +86,8 @@ func (m *Models) Restore(encoded []byte) error {
 	}
 	for i := range saved.Transformers {
 		from := &saved.Transformers[i]
-		if t := m.transformers[from.ID]; t != nil {
+		t := m.transformers[from.ID]
+		if t != nil {
 			// One that has changed feeder may be in the saves of both, or only in that of the old one.
 			if t.savedAt > saved.sweptAt {
 				continue
@@ -99,6 +100,9 @@ func (m *Models) Restore(encoded []byte) error {
 		for j := range from.Devices {
 			from.Devices[j].typicalWatts = 0 // the same homes, at another time of day
 			m.restoreDevice(&from.Devices[j])
+		}
+		if t != nil {
+			t.welcomeUnsaved(from.Devices)
 		}
 	}
 	return nil
@@ -116,9 +120,9 @@ func (m *Models) detachLeavers(t *transformer, saved []savedDevice) {
 		}
 		rated := cmp.Or(d.nameplate, d.plant).rated
 		if d.Normal != nil {
-			t.raise(*d.Normal, rated)
+			t.raise(*d, *d.Normal, rated)
 		} else if d.plant.heats() {
-			t.raise(rated/2, rated)
+			t.raise(*d, rated/2, rated)
 		}
 	}
 }

@@ -24,6 +24,7 @@ func WireMessages() []wire.Message {
 		new(inertia),
 		new(kept),
 		new(keptHour),
+		new(leaver),
 		new(loop),
 		new(lull),
 		new(mean),
@@ -501,6 +502,9 @@ func (m *deviceMemory) WriteWire(w *wire.Writer) {
 		m.carried.WriteWire(w)
 		w.End(at)
 	}
+	if m.joined != 0 {
+		w.Int(670, int64(m.joined))
+	}
 }
 
 // ReadWire is for package wire.
@@ -631,6 +635,8 @@ func (m *deviceMemory) ReadWire(r *wire.Reader) {
 			end := r.Enter()
 			m.carried.ReadWire(r)
 			r.Leave(end)
+		case 670:
+			wire.ReadInt(r, &m.joined)
 		default:
 			r.Skip()
 		}
@@ -678,6 +684,7 @@ func (m *deviceMemory) ClearWire() {
 	wire.Zero(&m.taughtSlots)
 	wire.Zero(&m.habitRated)
 	wire.Zero(&m.carried)
+	wire.Zero(&m.joined)
 }
 
 // WriteWire is for package wire.
@@ -1136,6 +1143,17 @@ func (m *kept) WriteWire(w *wire.Writer) {
 			}
 			w.End(at)
 		}
+		{
+			at := w.Begin(670)
+			for i := range m.hours {
+				step := m.hours[i].leavers
+				if i > 0 {
+					step -= m.hours[i-1].leavers
+				}
+				w.PutInt(int64(step))
+			}
+			w.End(at)
+		}
 		w.End(at)
 	}
 }
@@ -1192,6 +1210,14 @@ func (m *kept) ReadWire(r *wire.Reader) {
 					for i := range rows {
 						wire.ReadBool(r, &rows[i].shelved)
 					}
+				case 670:
+					rows := wire.Column(&m.hours, r.Packed(wire.Varint))
+					for i := range rows {
+						wire.ReadInt(r, &rows[i].leavers)
+						if i > 0 {
+							rows[i].leavers += rows[i-1].leavers
+						}
+					}
 				default:
 					r.Skip()
 				}
@@ -1229,6 +1255,9 @@ func (m *keptHour) WriteWire(w *wire.Writer) {
 	if m.shelved {
 		w.Bool(530, bool(m.shelved))
 	}
+	if m.leavers != 0 {
+		w.Int(670, int64(m.leavers))
+	}
 }
 
 // ReadWire is for package wire.
@@ -1247,6 +1276,8 @@ func (m *keptHour) ReadWire(r *wire.Reader) {
 			wire.ReadBool(r, &m.imported)
 		case 530:
 			wire.ReadBool(r, &m.shelved)
+		case 670:
+			wire.ReadInt(r, &m.leavers)
 		default:
 			r.Skip()
 		}
@@ -1261,6 +1292,96 @@ func (m *keptHour) ClearWire() {
 	wire.Zero(&m.outdoor)
 	wire.Zero(&m.imported)
 	wire.Zero(&m.shelved)
+	wire.Zero(&m.leavers)
+}
+
+// WriteWire is for package wire.
+func (m *leaver) WriteWire(w *wire.Writer) {
+	if m.slot != 0 {
+		w.Uint(1, uint64(m.slot))
+	}
+	if m.home != "" {
+		w.String(2, string(m.home))
+	}
+	if m.heats {
+		w.Bool(3, bool(m.heats))
+	}
+	if m.joined != 0 {
+		w.Int(4, int64(m.joined))
+	}
+	if m.retired != 0 {
+		w.Int(5, int64(m.retired))
+	}
+	if m.watts != 0 {
+		w.Float32(6, float32(m.watts))
+	}
+	if m.rated != 0 {
+		w.Float32(7, float32(m.rated))
+	}
+	if m.keptUntil != 0 {
+		w.Int(8, int64(m.keptUntil))
+	}
+	if m.quick != 0 {
+		w.Float32(9, float32(m.quick))
+	}
+	if m.slow != 0 {
+		w.Float32(10, float32(m.slow))
+	}
+	if m.model != nil {
+		at := w.Begin(11)
+		m.model.WriteWire(w)
+		w.End(at)
+	}
+}
+
+// ReadWire is for package wire.
+func (m *leaver) ReadWire(r *wire.Reader) {
+	for r.More() {
+		switch r.Field() {
+		case 1:
+			wire.ReadUint(r, &m.slot)
+		case 2:
+			wire.ReadString(r, &m.home)
+		case 3:
+			wire.ReadBool(r, &m.heats)
+		case 4:
+			wire.ReadInt(r, &m.joined)
+		case 5:
+			wire.ReadInt(r, &m.retired)
+		case 6:
+			wire.ReadFloat32(r, &m.watts)
+		case 7:
+			wire.ReadFloat32(r, &m.rated)
+		case 8:
+			wire.ReadInt(r, &m.keptUntil)
+		case 9:
+			wire.ReadFloat32(r, &m.quick)
+		case 10:
+			wire.ReadFloat32(r, &m.slow)
+		case 11:
+			wire.New(&m.model)
+			end := r.Enter()
+			m.model.ReadWire(r)
+			r.Leave(end)
+		default:
+			r.Skip()
+		}
+	}
+}
+
+// ClearWire is for package wire.
+func (m *leaver) ClearWire() {
+	wire.Zero(&m.slot)
+	wire.Zero(&m.home)
+	wire.Zero(&m.heats)
+	wire.Zero(&m.joined)
+	wire.Zero(&m.retired)
+	wire.Zero(&m.watts)
+	wire.Zero(&m.rated)
+	wire.Zero(&m.keptUntil)
+	wire.Zero(&m.quick)
+	wire.Zero(&m.slow)
+	wire.Zero(&m.model)
 }
 
 // WriteWire is for package wire.
@@ -2670,6 +2791,14 @@ func (m *transformerMemory) WriteWire(w *wire.Writer) {
 			w.Break()
 		}
 	}
+	if len(m.leavers) > 0 {
+		for i := range m.leavers {
+			at := w.Begin(670)
+			m.leavers[i].WriteWire(w)
+			w.End(at)
+			w.Break()
+		}
+	}
 }
 
 // ReadWire is for package wire.
@@ -2784,6 +2913,11 @@ func (m *transformerMemory) ReadWire(r *wire.Reader) {
 			end := r.Enter()
 			next.ReadWire(r)
 			r.Leave(end)
+		case 670:
+			next := wire.Next(r, &m.leavers)
+			end := r.Enter()
+			next.ReadWire(r)
+			r.Leave(end)
 		default:
 			r.Skip()
 		}
@@ -2809,6 +2943,7 @@ func (m *transformerMemory) ClearWire() {
 	wire.Zero(&m.imported)
 	wire.Zero(&m.gains)
 	wire.Zero(&m.cuts)
+	wire.Zero(&m.leavers)
 }
 
 // WriteWire is for package wire.

@@ -94,6 +94,7 @@ func (o *Owner) followFleet(result *shard.Result) {
 	}
 	for _, slot := range result.Devices {
 		if d := &s.Devices[slot]; d.Standing == shard.Gone {
+			o.models.NoteRetired(slot, d.Home, d.Retired.Minute())
 			o.models.RemoveDevice(slot)
 		} else {
 			o.models.SetDevice(slot, s.Transformers[d.Transformer].ID, d.Device)
