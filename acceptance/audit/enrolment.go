@@ -130,8 +130,9 @@ func declinedBefore(record []schema.Entry, old protocol.Version, next schema.Ent
 }
 
 // withdraws reports whether a plan cuts and ends no later than the last before it that was not declined, and caps or discharges in no minute that that left free.
-// A battery's refill may be put off too, until a day after its cut.
+// A battery's refill may be put off too, until a day after its cut, but not once that plan has ended.
 func withdraws(issued schema.Entry, record []schema.Entry, battery bool) bool {
+	const bookingMinutes = 5 // from when a plan is made until it is in the record
 	plan := issued.Plan
 	var last *protocol.Plan
 	for _, e := range record {
@@ -143,7 +144,7 @@ func withdraws(issued schema.Entry, record []schema.Entry, battery bool) bool {
 		return false
 	}
 	for m := plan.Start(); m < plan.End(); m++ {
-		putOff := battery && last.End() > 0 && m >= last.Start() && m < plan.CutEnd+protocol.Horizon
+		putOff := battery && minuteOf(issued.At) < last.End()+bookingMinutes && m >= last.Start() && m < plan.CutEnd+protocol.Horizon
 		if plan.Caps.At(m) != protocol.Free && last.Caps.At(m) == protocol.Free && !putOff || plan.Discharge.At(m) > 0 && last.Discharge.At(m) <= 0 {
 			return false
 		}

@@ -86,6 +86,9 @@ func TestOnlyTheRunningMinuteKeepsTheHeadroomOfDevicesThatWereInDoubt(t *testing
 		{"a watt more", false, kept(30, 31, 15001)},
 		{"the next minute too", false, kept(30, 32, 15000)},
 		{"only the next minute", false, kept(31, 32, 15000)},
+		{"a running minute that had none", false, func(s sample) {
+			s.transformer.Record = append(s.transformer.Record, schema.Entry{Kind: schema.EntryHeadroom, At: at(2000), Headroom: protocol.Schedule{{From: minute(2000), Watts: 10001}, {From: minute(2001), Watts: protocol.Free}}})
+		}},
 	})
 }
 
@@ -153,11 +156,22 @@ func TestAPlanInAFreezeKeepsWithinOneThatTheDeviceMayHold(t *testing.T) {
 			frozen(turn(3, 130), third, silent)(s)
 		}
 	}
+	// The freeze lasts, and the refill is put off in minute m. The plan before ended in minute 160.
+	putOffIn := func(m int) func(sample) {
+		return func(s sample) {
+			s.transformer.Record[headroomEntry].Figures = &schema.BookingFigures{Devices: []schema.DeviceFigures{{Device: "first", Battery: true}}}
+			s.add(schema.VerbFreeze, 25)
+			s.issue(m, turn(3, 300))
+			s.add(schema.VerbUnfreeze, 200)
+		}
+	}
 	sooner := turn(4, 130)
 	sooner.Caps[0].From--
 	walk(t, "in the freeze", []edge{
 		{"a battery's refill put off", true, battery(turn(4, 40+24*60))},
 		{"by over a day after its cut", false, battery(turn(4, 41+24*60))},
+		{"as the plan before ends", true, putOffIn(164)},
+		{"a battery held anew, once its plan has ended", false, putOffIn(165)},
 		{"a battery held sooner", false, battery(sooner)},
 		{"a battery's longer cut", false, battery(longerCut)},
 		{"a battery's new discharge", false, battery(discharging)},
