@@ -62,7 +62,7 @@ func (m *Models) LearnHistory(now protocol.Instant, histories []grid.History, ev
 		if crowds[t.zone] == nil {
 			crowds[t.zone] = crowd{}
 		}
-		p.readDevices(m.devices)
+		p.readDevices(m.devices, &unused)
 		p.joinEarlier(m.devices)
 		for i, slot := range t.slots {
 			if d := &m.devices[slot]; d.plant.heats() {
@@ -71,7 +71,7 @@ func (m *Models) LearnHistory(now protocol.Instant, histories []grid.History, ev
 		}
 		pasts = append(pasts, p)
 	}
-	cuts := map[*zone][]pastCut{}
+	cuts, summed := map[*zone][]pastCut{}, map[*section]bool{}
 	for _, p := range pasts {
 		z, s := p.transformer.zone, p.transformer.section
 		if _, found := cuts[z]; !found {
@@ -84,13 +84,17 @@ func (m *Models) LearnHistory(now protocol.Instant, histories []grid.History, ev
 		s.prepared = false
 	}
 	for _, p := range pasts {
-		p.transformer.section.sumGains(p.transformer.zone, now.Minute())
+		s := p.transformer.section
+		if s.sumGains(p.transformer.zone, now.Minute()); !summed[s] {
+			s.relearnWeekdays()
+			summed[s] = true
+		}
 	}
 	return unused
 }
 
 // readDevices averages each device's history into hours.
-func (p *past) readDevices(devices []device) {
+func (p *past) readDevices(devices []device, unused *intake.Refusals) {
 	p.transformer.passOnImported(devices)
 	slots := p.transformer.slots
 	p.power, p.indoor = make([]series, len(slots)), make([]series, len(slots))
@@ -101,7 +105,14 @@ func (p *past) readDevices(devices []device) {
 			continue
 		}
 		p.power[i] = hourly(p, p.history.Devices[row].Power, 1)
+		given := slices.Collect(p.power[i].hours)
 		p.power[i].dropOutside(2*d.plant.least(), 2*d.plant.most())
+		for _, hour := range given {
+			if !p.power[i].known[hour] {
+				f := intake.Finding{Reason: intake.DeviceOverRating, Seen: p.power[i].value[hour] / 1000, Expected: d.plant.most() / 1000}
+				unused.Add(p.transformer.id, f, p.intervalAt(p.minute(hour+1))-p.intervalAt(p.minute(hour)))
+			}
+		}
 		if d.plant.heats() {
 			p.indoor[i] = hourly(p, p.history.Devices[row].Indoor, 0.01)
 			p.indoor[i].dropOutside(1, 45)

@@ -32,6 +32,10 @@ type keptHour struct {
 	shelved bool `wire:"530"`
 	// leavers is how many of the transformer's last leavers have been taken out of draw since it was worked out.
 	leavers int16 `wire:"670"`
+	// filed says that load is from a history.
+	filed bool `wire:"660"`
+	// refused is a later load, from a file that was at odds with the devices, or zero.
+	refused int16 `wire:"661"`
 }
 
 var emptyHour = keptHour{load: notKept, draw: notKept}
@@ -46,7 +50,14 @@ func (h *keptHour) other() (float32, bool) {
 	return watts(h.load) - watts(h.draw), h.load != notKept && h.draw != notKept && !h.shelved
 }
 
-func (h *keptHour) setLoad(load int16) { h.load, h.shelved = load, false }
+func (h *keptHour) setLoad(load int16) {
+	h.load, h.shelved, h.filed, h.refused = load, false, false, 0
+}
+
+func (h *keptHour) file(load int16) {
+	h.setLoad(load)
+	h.filed = true
+}
 
 func (h *keptHour) setDevices(draw, rated, outdoor float32) {
 	if h.draw != keep(draw) || h.rated != keep(rated) {
@@ -56,6 +67,9 @@ func (h *keptHour) setDevices(draw, rated, outdoor float32) {
 }
 
 func keptDegrees(celsius float32) int16 { return int16(math.Round(float64(10 * celsius))) }
+
+// start returns when the i'th hour begins.
+func (k *kept) start(i int) protocol.Minute { return k.until - protocol.Minute(60*(len(k.hours)-i)) }
 
 // find returns the hour that begins at start, or nil if it is not kept.
 func (k *kept) find(start protocol.Minute) *keptHour {
@@ -112,7 +126,7 @@ func (t *transformer) relearn(hour int) {
 	t.other[hour], t.section.prepared = profileHour{}, false
 	for i := range t.kept.hours {
 		h := &t.kept.hours[i]
-		if other, known := h.other(); known && t.hourOf(t.kept.until-protocol.Minute(60*(len(t.kept.hours)-i))) == hour {
+		if other, known := h.other(); known && t.hourOf(t.kept.start(i)) == hour {
 			t.other.add(hour, float32(h.outdoor)/10, other, 1, profileDays)
 		}
 	}
@@ -147,7 +161,7 @@ func (t *transformer) distrust(now protocol.Minute) {
 // forgetMeter takes back all that a meter has taught, so that the load is guessed as if it had none. A history that it differs from stays.
 func (t *transformer) forgetMeter() {
 	for i := range t.kept.hours {
-		if start := t.kept.until - protocol.Minute(60*(len(t.kept.hours)-i)); start >= t.importedUntil || !t.meter.checks.Odd() {
+		if start := t.kept.start(i); start >= t.importedUntil || !t.meter.checks.Odd() {
 			t.kept.hours[i].setLoad(notKept)
 		}
 	}

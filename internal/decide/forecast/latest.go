@@ -33,7 +33,9 @@ func (p *past) joinEarlier(devices []device) {
 	for i, slot := range t.slots {
 		d, power, indoor := &devices[slot], newSeries(n), newSeries(n)
 		earlier := t.latestOf(d)
-		p.dropMisdated(d, earlier, p.power[i])
+		shift := misdating(p.power[i].count(), func(shift int) (int, bool) { return p.compare(earlier, p.power[i], shift) })
+		p.keepRooms(i, d, earlier, shift)
+		p.dropMisdated(d, earlier, p.power[i], shift)
 		for hour := range n {
 			// What is kept under its name may be of a device that it has replaced.
 			if room := earlier.room(l.minute(hour)); room != notGiven && d.given.has(l.minute(hour)) {
@@ -55,24 +57,38 @@ func (p *past) joinEarlier(devices []device) {
 // widestZone is the most hours by which a time zone differs from UTC.
 const widestZone = 14
 
-// dropMisdated looks whether a file has the figures that are kept, under other times. The hours that then stick out at one end were never real.
-func (p *past) dropMisdated(d *device, earlier *importedDraws, power series) {
-	if _, differs := p.compare(earlier, power, 0); !differs {
-		return
+// misdating looks whether a file of so many hours has the figures that are kept, under other times. It returns how much later those are.
+func misdating(hours int, compare func(shift int) (same int, differs bool)) int {
+	if _, differs := compare(0); !differs {
+		return 0
 	}
 	for apart := 1; apart <= 2*widestZone; apart++ {
 		shift := (apart + 1) / 2 * (1 - apart%2*2) // the nearest first
-		if same, differs := p.compare(earlier, power, shift); differs || same < max(hoursPerDay, power.count()/2) {
-			continue
+		if same, differs := compare(shift); !differs && same >= max(hoursPerDay, hours/2) {
+			return shift
 		}
-		for hour := range power.hours {
-			m := p.minute(hour + shift)
-			if _, replaced := power.at(hour + shift); !replaced && earlier.room(m) != notGiven {
-				earlier.rooms[(m-earlier.from)/60] = notGiven
-				d.unteachHabit(d.wall(m))
-			}
+	}
+	return 0
+}
+
+// keepRooms gives the hours for which a file has only power the temperatures that are kept, so many hours later.
+func (p *past) keepRooms(i int, d *device, earlier *importedDraws, shift int) {
+	for hour := range p.power[i].hours {
+		m := p.minute(hour + shift)
+		if room := earlier.room(m); room > noRoom && d.plant.heats() && d.given.has(m) && !p.indoor[i].known[hour] {
+			p.indoor[i].value[hour], p.indoor[i].known[hour] = roomStep*float32(room), true
 		}
-		return
+	}
+}
+
+// dropMisdated drops the hours that stick out at one end of a file which was kept so many hours later. They were never real.
+func (p *past) dropMisdated(d *device, earlier *importedDraws, power series, shift int) {
+	for hour := range power.hours {
+		m := p.minute(hour + shift)
+		if _, replaced := power.at(hour + shift); !replaced && earlier.room(m) != notGiven {
+			earlier.rooms[(m-earlier.from)/60] = notGiven
+			d.unteachHabit(d.wall(m))
+		}
 	}
 }
 

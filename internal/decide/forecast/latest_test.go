@@ -164,6 +164,9 @@ func TestAnyRunOfImportsTeachesWhatTheLatestFiguresWould(t *testing.T) {
 		for _, i := range random.Perm(len(pieces)) {
 			s.learn(pieces[i])
 		}
+		if seed%5 == 0 {
+			s.learn(withoutRooms(pieces[0]))
+		}
 		once.learn(right)
 		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) { s.knowsAs(t, fmt.Sprint(len(pieces), " pieces"), once, tolerance) })
 	}

@@ -68,7 +68,7 @@ func (t *transformer) lower(i int) {
 			h.draw, h.rated, h.leavers, share = h.draw+keep(l.watts), h.rated+keep(l.rated), h.leavers-1, 1
 		}
 		if _, known := h.other(); known {
-			raised[t.hourOf(t.kept.until-protocol.Minute(60*(len(t.kept.hours)-k)))].add(share, unlimited)
+			raised[t.hourOf(t.kept.start(k))].add(share, unlimited)
 		}
 	}
 	// An hour of the day with nothing kept has learned nothing since, unless that is too long ago to tell.

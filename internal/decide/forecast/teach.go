@@ -8,13 +8,15 @@ import (
 	"northmere.example/rebound/protocol"
 )
 
+// intervalAt returns the first of the history's intervals that begins at a minute or later.
+func (p *past) intervalAt(m protocol.Minute) int {
+	return max(int((m-p.history.Start+p.history.Interval-1)/p.history.Interval), 0)
+}
+
 // readings counts the meter's readings that begin from one minute until another.
 func (p *past) readings(from, until protocol.Minute) (n int) {
 	h := p.history
-	index := func(m protocol.Minute) int {
-		return min(max(int((m-h.Start+h.Interval-1)/h.Interval), 0), len(h.Load))
-	}
-	for i := index(from); i < index(until); i++ {
+	for i := p.intervalAt(from); i < min(p.intervalAt(until), len(h.Load)); i++ {
 		n += h.ReadingsIn(i)
 	}
 	return n
@@ -25,12 +27,9 @@ func (p *past) teach(devices []device, now protocol.Minute, unused *intake.Refus
 	t := p.transformer
 	p.sharpenEstimates(devices)
 	sum := p.sumDevices(devices)
-	load := p.checkedLoad(sum, now, unused)
-	metered := slices.Contains(load.known, true)
-	if metered && !p.history.Overtaken {
-		t.kept.dropShelved()
-	}
-	judgeAgain := !metered && (t.kept.shelved() || p.addsDevices(sum))
+	load, f, refused := p.check(sum, unused)
+	passed, redrawn := slices.Collect(load.hours), p.redraws(sum)
+	p.dropMisdatedLoads(load)
 	p.teachDevices(devices, now)
 	t.meter.remember(p, load)
 	load.dropPowerCuts()
@@ -38,8 +37,19 @@ func (p *past) teach(devices []device, now protocol.Minute, unused *intake.Refus
 	for i, slot := range t.slots {
 		t.keepImported(&devices[slot], p.start, p.power[i], p.indoor[i])
 	}
-	if t.forgetImported(); judgeAgain {
-		t.judgeKept(now)
+	t.forgetImported()
+	last := !p.history.Overtaken // or else the verdict on a file is that on the later one
+	if refused && last && blamesEither(f) {
+		p.keepRefused()
+	}
+	together := t.judgeKept(now, last && len(passed) > 0, redrawn)
+	if refused && last {
+		t.history.Condemn(now, f)
+	}
+	for _, hour := range passed {
+		if h := t.kept.find(p.minute(hour)); h != nil && h.shelved {
+			unused.Add(t.id, together, p.readings(p.minute(hour), p.minute(hour+1)))
+		}
 	}
 	t.importedUntil = max(t.importedUntil, p.minute(len(p.air)))
 }
@@ -91,19 +101,6 @@ func (s *deviceSum) lacking(enrolled float32) float32 {
 	return share.value
 }
 
-// checkedLoad returns the meter's hours that pass the intake.
-func (p *past) checkedLoad(sum deviceSum, now protocol.Minute, unused *intake.Refusals) series {
-	load, f, whole := p.check(sum, unused)
-	switch {
-	case p.history.Overtaken: // the verdict is that of the later one
-	case whole:
-		p.transformer.history.Condemn(now, f)
-	case slices.Contains(load.known, true):
-		p.transformer.history = intake.Source{}
-	}
-	return load
-}
-
 // check is intake.CheckHistory, and also notes the readings that will not be used.
 func (p *past) check(sum deviceSum, unused *intake.Refusals) (load series, f intake.Finding, whole bool) {
 	t, load := p.transformer, hourly(p, p.history.Load, 1)
@@ -126,7 +123,7 @@ func (m *Models) CheckHistory(now protocol.Instant, histories []grid.History) (u
 			t.section.prepareSites()
 			t.startTallies(m.devices, now)
 			p := newPast(&histories[i], t, now.Minute(), &unused)
-			p.readDevices(m.devices)
+			p.readDevices(m.devices, &unused)
 			p.check(p.sumDevices(m.devices), &unused)
 		}
 	}
@@ -139,7 +136,6 @@ func (p *past) teachOther(load series, sum deviceSum) {
 	draw, rated := sum.draw, sum.rated
 	t, known := p.transformer, max(p.transformer.kept.until, p.transformer.importedUntil)
 	var again [hoursPerDay]bool
-	var added []int
 	for hour := range p.air {
 		start := p.minute(hour)
 		h := t.kept.reach(start)
@@ -151,14 +147,13 @@ func (p *past) teachOther(load series, sum deviceSum) {
 		if rated[hour] < t.rated-keptWatts && p.disturbed[hour] {
 			*h = emptyHour
 		} else if h.setDevices(draw.value[hour], rated[hour], p.outdoor[hour]); load.known[hour] {
-			h.setLoad(keep(load.value[hour]))
+			h.file(keep(load.value[hour]))
 		}
 		h.imported = h.imported || sum.imported[hour] && h.draw != notKept
 		if _, usable := h.other(); start < known {
 			again[t.hourOf(start)] = again[t.hourOf(start)] || *h != before && (usable || before.load != notKept)
 		} else if usable {
 			t.other.add(t.hourOf(start), p.outdoor[hour], load.value[hour]-draw.value[hour], 1, profileDays)
-			added = append(added, hour)
 		}
 	}
 	for hour, changed := range again {
@@ -166,23 +161,22 @@ func (p *past) teachOther(load series, sum deviceSum) {
 			t.relearn(hour)
 		}
 	}
-	slope := t.other.pooled().slope(0, slopeStrength)
-	for _, hour := range added {
-		t.section.weekdays.add(t, p.minute(hour), p.outdoor[hour], slope, load.value[hour]-draw.value[hour])
-	}
 }
 
 // remember keeps a history's last day, where the meter has no readings of its own or they are corrected.
 func (m *meter) remember(p *past, load series) {
 	for hour := range load.hours {
-		if hour < len(p.air)-hoursPerDay {
-			continue
+		if hour >= len(p.air)-hoursPerDay {
+			m.rememberHour(p.minute(hour), load.value[hour])
 		}
-		// The meter's own quarter hours say more than an hour's mean, if they agree with it.
-		if own, minutes := m.during(p.minute(hour), p.minute(hour+1), nil); minutes < 60 || keep(own) != keep(load.value[hour]) {
-			for block := p.minute(hour); block < p.minute(hour+1); block += BlockMinutes {
-				m.day.set(block, mean{load.value[hour], float32(BlockMinutes)})
-			}
+	}
+}
+
+func (m *meter) rememberHour(start protocol.Minute, load float32) {
+	// The meter's own quarter hours say more than an hour's mean, if they agree with it.
+	if own, minutes := m.during(start, start+60, nil); minutes < 60 || keep(own) != keep(load) {
+		for block := start; block < start+60; block += BlockMinutes {
+			m.day.set(block, mean{load, float32(BlockMinutes)})
 		}
 	}
 }

@@ -32,6 +32,19 @@ func (w *weekdays) add(t *transformer, start protocol.Minute, outdoor, slope, lo
 	h.excess, h.usual = h.excess+load-usual, h.usual+usual
 }
 
+// relearnWeekdays sums the kept hours again, since no transformer's part can be taken out of a sum.
+func (s *section) relearnWeekdays() {
+	s.weekdays, s.prepared = weekdays{}, false
+	for _, t := range s.transformers {
+		slope := t.other.pooled().slope(0, slopeStrength)
+		for i := range t.kept.hours {
+			if other, known := t.kept.hours[i].other(); known {
+				s.weekdays.add(t, t.kept.start(i), float32(t.kept.hours[i].outdoor)/10, slope, other)
+			}
+		}
+	}
+}
+
 // fit keeps the differences that like days agree on, and that are larger than those among weekdays.
 func (w *weekdays) fit() {
 	var percents week

@@ -1144,6 +1144,24 @@ func (m *kept) WriteWire(w *wire.Writer) {
 			w.End(at)
 		}
 		{
+			at := w.Begin(660)
+			for i := range m.hours {
+				w.PutBool(bool(m.hours[i].filed))
+			}
+			w.End(at)
+		}
+		{
+			at := w.Begin(661)
+			for i := range m.hours {
+				step := m.hours[i].refused
+				if i > 0 {
+					step -= m.hours[i-1].refused
+				}
+				w.PutInt(int64(step))
+			}
+			w.End(at)
+		}
+		{
 			at := w.Begin(670)
 			for i := range m.hours {
 				step := m.hours[i].leavers
@@ -1210,6 +1228,19 @@ func (m *kept) ReadWire(r *wire.Reader) {
 					for i := range rows {
 						wire.ReadBool(r, &rows[i].shelved)
 					}
+				case 660:
+					rows := wire.Column(&m.hours, r.Packed(wire.Varint))
+					for i := range rows {
+						wire.ReadBool(r, &rows[i].filed)
+					}
+				case 661:
+					rows := wire.Column(&m.hours, r.Packed(wire.Varint))
+					for i := range rows {
+						wire.ReadInt(r, &rows[i].refused)
+						if i > 0 {
+							rows[i].refused += rows[i-1].refused
+						}
+					}
 				case 670:
 					rows := wire.Column(&m.hours, r.Packed(wire.Varint))
 					for i := range rows {
@@ -1255,6 +1286,12 @@ func (m *keptHour) WriteWire(w *wire.Writer) {
 	if m.shelved {
 		w.Bool(530, bool(m.shelved))
 	}
+	if m.filed {
+		w.Bool(660, bool(m.filed))
+	}
+	if m.refused != 0 {
+		w.Int(661, int64(m.refused))
+	}
 	if m.leavers != 0 {
 		w.Int(670, int64(m.leavers))
 	}
@@ -1276,6 +1313,10 @@ func (m *keptHour) ReadWire(r *wire.Reader) {
 			wire.ReadBool(r, &m.imported)
 		case 530:
 			wire.ReadBool(r, &m.shelved)
+		case 660:
+			wire.ReadBool(r, &m.filed)
+		case 661:
+			wire.ReadInt(r, &m.refused)
 		case 670:
 			wire.ReadInt(r, &m.leavers)
 		default:
@@ -1292,6 +1333,8 @@ func (m *keptHour) ClearWire() {
 	wire.Zero(&m.outdoor)
 	wire.Zero(&m.imported)
 	wire.Zero(&m.shelved)
+	wire.Zero(&m.filed)
+	wire.Zero(&m.refused)
 	wire.Zero(&m.leavers)
 }
 

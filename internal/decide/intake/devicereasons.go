@@ -16,6 +16,7 @@ const (
 	DeviceIgnoresPlans
 	DeviceUnmeasured
 	DeviceWrongClock
+	DeviceOverRating // only of readings in a history
 )
 
 var deviceReasons = map[Reason]wording{
@@ -33,4 +34,5 @@ var deviceReasons = map[Reason]wording{
 	DeviceIgnoresPlans:   {"ignores_plans", "It acknowledges plans, but drew %.1[1]f kW where its plan said %.1[2]f kW. It is not counted on."},
 	DeviceWrongClock:     {"wrong_clock", "Its clock is about %.0[1]f minutes off, and it does not ask the time. Its reports are dated by their arrival. It is not counted on."},
 	DeviceUnmeasured:     {"unmeasured", "Neither its watts nor its energy total can be believed. It is not counted on or credited."},
+	DeviceOverRating:     {"over_rating", "The history of a device that is enrolled at %.1[2]f kW has it draw %.1[1]f kW, which it cannot. Correct the rating or the file, and import the devices' history again."},
 }
