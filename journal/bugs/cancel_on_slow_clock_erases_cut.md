@@ -1,5 +1,5 @@
 # A cancel on clocks that were behind erased minutes that homes had given
-- **Status:** fixed, unless all servers restart again before any device has spoken, which nothing tells from a longer outage
+- **Status:** fixed, unless all servers are down at once again before any device has spoken, which nothing tells from a longer outage
 - **Found by:** an outside check of e7fa94a
 - **How it showed:** All servers restarted in a cut, 40 minutes behind, with links down. A cancel ended the event at its start, and homes that gave 24 kWh were credited about 10.
 - **Cause:** The clocks were compared only with the log's hourly time. A change was dated again only if that moved the end earlier.

@@ -140,6 +140,7 @@ func (h *Host) voteOnTime(ctx context.Context) {
 			if a, err := h.call(ctx, members[i].ID, &call{Time: true}); err == nil {
 				peers[i] = timekeeper.Peer{Reading: a.Time, Asked: asked, Answered: h.Elapsed()}
 				h.control.timers.compare(a.Timer, asked, peers[i].Answered)
+				h.control.timers.hear(a.Undated, peers[i].Answered)
 			}
 		}
 	})

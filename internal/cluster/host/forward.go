@@ -57,6 +57,7 @@ type answer struct {
 	Latest      uint64              `wire:"180"`
 	Time        *timekeeper.Reading `wire:"20"`
 	Timer       control.Timer       `wire:"360"` // goes with Time
+	Undated     []agedTimer         `wire:"630"` // goes with Time
 	Token       *tokenVerdict       `wire:"420"`
 }
 
@@ -250,6 +251,7 @@ func (h *Host) serve(ctx context.Context, c *call) (a answer, err error) {
 		err = h.with.RenewCertificate()
 	case c.Time:
 		a.Time, a.Timer = h.with.Keeper.Reading(), h.readTimer()
+		a.Undated = h.control.timers.tell(a.Timer.Elapsed)
 	case len(c.Token) > 0:
 		a.Token, err = h.judgeToken(ctx, c.Token)
 	case c.Index:

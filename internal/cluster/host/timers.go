@@ -10,7 +10,6 @@ import (
 
 	"northmere.example/rebound/internal/cluster/timekeeper"
 	"northmere.example/rebound/internal/state/control"
-	"northmere.example/rebound/protocol"
 )
 
 // A request's place must outlast the leader that took the commands around it. Servers' times can be seconds apart, so a
@@ -43,19 +42,13 @@ type peerTimers struct {
 	proposals []proposal          // oldest first, with none left out
 	// behind and ahead are how far the other servers' times surely are from this one's, at the most.
 	behind, ahead time.Duration
+	// undated is when the state's undated changes were proposed, and hearsay when that was by this timer, as others have told.
+	undated []control.Timer
+	hearsay map[control.Timer]time.Duration
 }
 
 func (h *Host) readTimer() control.Timer {
 	return control.Timer{Run: h.control.timers.run, Elapsed: h.Elapsed()}
-}
-
-// ageOf implements control.Ages.
-func (h *Host) ageOf(reading control.Timer) (protocol.Millis, bool) {
-	t := &h.control.timers
-	t.mu.Lock()
-	defer t.mu.Unlock()
-	earliest, _, known := t.convert(reading)
-	return h.with.Pace.Scaled(h.Elapsed() - earliest), known && reading.Run != 0
 }
 
 // compare takes another server's timer, as it was read between two readings of this one's.

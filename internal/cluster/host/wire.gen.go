@@ -12,6 +12,7 @@ func WireMessages() []wire.Message {
 	return []wire.Message{
 		new(Description),
 		new(agedIndex),
+		new(agedTimer),
 		new(answer),
 		new(call),
 		new(sending),
@@ -139,6 +140,40 @@ func (m *agedIndex) ClearWire() {
 }
 
 // WriteWire is for package wire.
+func (m *agedTimer) WriteWire(w *wire.Writer) {
+	{
+		at := w.Enter(1)
+		m.Reading.WriteWire(w)
+		w.Leave(1, at)
+	}
+	if m.Age != 0 {
+		w.Int(2, int64(m.Age))
+	}
+}
+
+// ReadWire is for package wire.
+func (m *agedTimer) ReadWire(r *wire.Reader) {
+	for r.More() {
+		switch r.Field() {
+		case 1:
+			end := r.Enter()
+			m.Reading.ReadWire(r)
+			r.Leave(end)
+		case 2:
+			wire.ReadInt(r, &m.Age)
+		default:
+			r.Skip()
+		}
+	}
+}
+
+// ClearWire is for package wire.
+func (m *agedTimer) ClearWire() {
+	m.Reading.ClearWire()
+	wire.Zero(&m.Age)
+}
+
+// WriteWire is for package wire.
 func (m *answer) WriteWire(w *wire.Writer) {
 	{
 		at := w.Enter(1)
@@ -186,6 +221,14 @@ func (m *answer) WriteWire(w *wire.Writer) {
 		m.Token.WriteWire(w)
 		w.End(at)
 	}
+	if len(m.Undated) > 0 {
+		for i := range m.Undated {
+			at := w.Begin(630)
+			m.Undated[i].WriteWire(w)
+			w.End(at)
+			w.Break()
+		}
+	}
 }
 
 // ReadWire is for package wire.
@@ -231,6 +274,11 @@ func (m *answer) ReadWire(r *wire.Reader) {
 			end := r.Enter()
 			m.Token.ReadWire(r)
 			r.Leave(end)
+		case 630:
+			next := wire.Next(r, &m.Undated)
+			end := r.Enter()
+			next.ReadWire(r)
+			r.Leave(end)
 		default:
 			r.Skip()
 		}
@@ -248,6 +296,7 @@ func (m *answer) ClearWire() {
 	wire.Zero(&m.Latest)
 	m.Timer.ClearWire()
 	wire.Zero(&m.Token)
+	wire.Zero(&m.Undated)
 }
 
 // WriteWire is for package wire.

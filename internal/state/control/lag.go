@@ -34,6 +34,18 @@ func (s *State) Undated() (ids []protocol.EventID) {
 	return ids
 }
 
+// UndatedTimers returns the readings at which the undated revisions were proposed.
+func (s *State) UndatedTimers() (readings []Timer) {
+	for _, e := range s.events {
+		for i := range e.revisions {
+			if r := &e.revisions[i]; r.undated() {
+				readings = append(readings, r.dating.proposed)
+			}
+		}
+	}
+	return readings
+}
+
 // Lag says how much later than its date an undated revision was made. It is committed as soon as the time leaps,
 // since the servers may be restarted to correct their clocks, and their timers are then lost. Only the coordinator makes one.
 //

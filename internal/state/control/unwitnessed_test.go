@@ -148,6 +148,9 @@ func TestAChangeOnRightClocksKeepsItsDateHoweverLateDevicesReturn(t *testing.T) 
 		if !c.shardOf("f0-t0").state.Event(1).Undated {
 			t.Error("the shard does not wait for the date")
 		}
+		if got := c.state.UndatedTimers(); len(got) != 1 || got[0].Run != c.restarts {
+			t.Errorf("the timers for the servers to keep track of are %v", got)
+		}
 		if c.now, c.timer = c.now.Add(20*protocol.OneMinute), c.timer+20*protocol.OneMinute; restarts {
 			c.restarts, c.timer = c.restarts+1, 0
 		}
