@@ -143,7 +143,7 @@ func (g *controlGroup) changed(command *control.Command) {
 	g.overruled.Store(g.state.Overruled())
 	g.undated.Store(g.state.SuspensionsUndated())
 	g.forcedTerm.Store(g.state.ForcedTerm())
-	if name := g.state.Settings().TimeZone; name != g.timeZone.Load().String() {
+	if name, held := g.state.Settings().TimeZone, g.timeZone.Load(); held == nil || name != held.String() {
 		if zone, err := localtime.Zone(name); err == nil {
 			g.timeZone.Store(zone)
 		}

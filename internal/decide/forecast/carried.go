@@ -45,3 +45,11 @@ func (t *transformer) allImported(devices []device) []importedDraws {
 	}
 	return all
 }
+
+// carriedUntil returns the end of the hours that a device carries, or zero.
+func (d *deviceMemory) carriedUntil() protocol.Minute {
+	if d.carried == nil {
+		return 0
+	}
+	return d.carried.from + protocol.Minute(60*len(d.carried.steps))
+}

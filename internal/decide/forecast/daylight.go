@@ -17,20 +17,18 @@ func (w wallTime) hour() int { return hourOf(protocol.Minute(w)) }
 // clockChange says by how much the clocks are forward, from some minute on.
 type clockChange struct{ from, forward protocol.Minute }
 
-// SetTimeZone says when the homes' clocks change. What has been learned is taken to have been learned by the same rules.
-func (m *Models) SetTimeZone(zone *time.Location) {
-	if zone == m.timeZone {
-		return
-	}
+// clocks lists a zone's changes, in order. Nil is UTC.
+type clocks []clockChange
+
+func clocksOf(zone *time.Location) (changes clocks) {
 	const firstYear, lastYear = 2020, 2100
 	offset := func(at time.Time) protocol.Minute {
 		_, seconds := at.In(zone).Zone()
 		return protocol.Minute(seconds / 60)
 	}
-	m.timeZone, m.clockChanges = zone, nil
 	for at := time.Date(firstYear, 1, 1, 0, 0, 0, 0, time.UTC); !at.IsZero() && at.Year() < lastYear; {
 		winter := min(offset(at), offset(at.AddDate(0, 4, 0)), offset(at.AddDate(0, 8, 0)))
-		m.clockChanges = append(m.clockChanges, clockChange{protocol.Minute(at.Unix() / 60), offset(at) - winter})
+		changes = append(changes, clockChange{protocol.Minute(at.Unix() / 60), offset(at) - winter})
 		// Where rules stand in for a list, a year's last span can end before it begins.
 		if _, end := at.In(zone).ZoneBounds(); end.IsZero() || end.After(at) {
 			at = end
@@ -38,21 +36,23 @@ func (m *Models) SetTimeZone(zone *time.Location) {
 			at = at.AddDate(0, 0, 1)
 		}
 	}
-	for _, s := range m.sections {
-		s.prepared = false
-	}
+	return changes
 }
 
-func (m *Models) wall(minute protocol.Minute) wallTime {
-	i, found := slices.BinarySearchFunc(m.clockChanges, minute, func(c clockChange, minute protocol.Minute) int { return cmp.Compare(c.from, minute) })
+func (c clocks) forward(minute protocol.Minute) protocol.Minute {
+	i, found := slices.BinarySearchFunc(c, minute, func(c clockChange, minute protocol.Minute) int { return cmp.Compare(c.from, minute) })
 	if !found {
 		i--
 	}
 	if i < 0 {
-		return wallTime(minute)
+		return 0
 	}
-	return wallTime(minute + m.clockChanges[i].forward)
+	return c[i].forward
 }
+
+func (c clocks) wall(m protocol.Minute) wallTime { return wallTime(m + c.forward(m)) }
+
+func (m *Models) wall(minute protocol.Minute) wallTime { return m.clocks.wall(minute) }
 
 func (t *transformer) wall(m protocol.Minute) wallTime { return t.section.models.wall(m) }
 
@@ -63,8 +63,8 @@ func (t *transformer) hourOf(m protocol.Minute) int { return t.wall(m).hour() }
 
 // turned returns a day whose every hour has what another has so many hours later. Free heat is kept by
 // the hours of UTC, since the sun gives much of it, and so has to be turned to be compared with a load.
-func turned(day *[hoursPerDay]float32, hours int) *[hoursPerDay]float32 {
-	var other [hoursPerDay]float32
+func turned[T any](day *[hoursPerDay]T, hours int) *[hoursPerDay]T {
+	var other [hoursPerDay]T
 	for hour := range other {
 		other[hour] = day[(hour+hours+hoursPerDay)%hoursPerDay]
 	}

@@ -15,14 +15,14 @@ type slotSet [slotsPerWeek / 8]byte
 func (s *slotSet) has(slot int) bool { return s != nil && s[slot/8]&(1<<(slot%8)) != 0 }
 
 // markTaught notes that a half hour of the habit is a history's.
-func (d *device) markTaught(slot int) {
+func (d *deviceMemory) markTaught(slot int) {
 	if d.taughtSlots == nil {
 		d.taughtSlots = new(slotSet)
 	}
 	d.taughtSlots[slot/8] |= 1 << (slot % 8)
 }
 
-func (d *device) unmarkTaught(slot int) {
+func (d *deviceMemory) unmarkTaught(slot int) {
 	if d.taughtSlots.has(slot) {
 		if d.taughtSlots[slot/8] &^= 1 << (slot % 8); *d.taughtSlots == (slotSet{}) {
 			d.taughtSlots = nil

@@ -18,7 +18,7 @@ type Models struct {
 	// clockInDoubt says that the dispatcher's own time may be wrong.
 	clockInDoubt bool
 	timeZone     *time.Location
-	clockChanges []clockChange
+	clocks       clocks
 }
 
 // Held returns the last plan that a device acknowledged, or nil.

@@ -29,6 +29,8 @@ type savedSection struct {
 	sectionMemory `wire:"2"`
 	Zones         []savedZone        `wire:"3"`
 	Transformers  []savedTransformer `wire:"4"`
+	// TimeZone names the clocks by which its hours are kept, or is empty for UTC.
+	TimeZone string `wire:"625"`
 }
 
 type savedZone struct {
@@ -49,6 +51,8 @@ type savedDevice struct {
 	deviceMemory `wire:"4"`
 	// Normal is nil in the saves of earlier releases.
 	Normal *float32 `wire:"220"`
+	// TimeZone is as in a section, for a device that is saved alone.
+	TimeZone string `wire:"626"`
 }
 
 // Save encodes what has been learned about a feeder's section, or returns nil if there is none.
@@ -59,12 +63,13 @@ func (m *Models) Save(feeder string) []byte {
 	}
 	s.outages = 0
 	saved := s.memory()
+	saved.TimeZone = m.zoneName()
 	saved.Transformers = make([]savedTransformer, len(s.transformers))
 	for i, t := range s.transformers {
 		devices := make([]savedDevice, len(t.slots))
 		for j, slot := range t.slots {
 			d := &m.devices[slot]
-			devices[j] = savedDevice{slot, d.Mode, d.Power, d.deviceMemory, &d.normal}
+			devices[j] = savedDevice{Slot: slot, Mode: d.Mode, Power: d.Power, deviceMemory: d.deviceMemory, Normal: &d.normal}
 		}
 		saved.Transformers[i] = savedTransformer{t.id, t.transformerMemory, devices}
 	}
@@ -81,6 +86,8 @@ func (m *Models) Restore(encoded []byte) error {
 	if err := wire.Decode(encoded, &saved); err != nil {
 		return fmt.Errorf("restore learned models: %w", err)
 	}
+	r := m.rezoningFrom(saved.TimeZone)
+	r.section(&saved.sectionMemory)
 	if s := m.section(saved.Feeder); s != nil {
 		s.restore(&saved.savedSection)
 	}
@@ -95,10 +102,12 @@ func (m *Models) Restore(encoded []byte) error {
 			if t.transformerMemory, t.savedAt = from.transformerMemory, saved.sweptAt; t.section.sweptAt == 0 && t.section.feeder != saved.Feeder {
 				t.section.restore(duplicate(&saved.savedSection))
 			}
+			r.transformer(t)
 			m.detachLeavers(t, from.Devices)
 		}
 		for j := range from.Devices {
 			from.Devices[j].typicalWatts = 0 // the same homes, at another time of day
+			r.device(&from.Devices[j].deviceMemory, cmp.Or(from.importedUntil, saved.sweptAt.Minute()))
 			m.restoreDevice(&from.Devices[j])
 		}
 		if t != nil {
@@ -130,7 +139,7 @@ func (m *Models) detachLeavers(t *transformer, saved []savedDevice) {
 // SaveDevice encodes what has been learned about one device, for another shard.
 func (m *Models) SaveDevice(slot grid.Slot) []byte {
 	d := &m.devices[slot]
-	saved := savedDevice{Mode: d.Mode, Power: d.Power, deviceMemory: d.deviceMemory}
+	saved := savedDevice{Mode: d.Mode, Power: d.Power, deviceMemory: d.deviceMemory, TimeZone: m.zoneName()}
 	if d.transformer != nil {
 		saved.carried = d.transformer.toCarry(d)
 	}
@@ -144,6 +153,7 @@ func (m *Models) RestoreDevice(slot grid.Slot, encoded []byte) error {
 		return fmt.Errorf("restore a moved device's model: %w", err)
 	}
 	saved.Slot = slot
+	m.rezoningFrom(saved.TimeZone).device(&saved.deviceMemory, m.swept)
 	m.restoreDevice(&saved)
 	if int(slot) < len(m.devices) && m.devices[slot].transformer != nil {
 		s := m.devices[slot].transformer.section

@@ -1938,6 +1938,9 @@ func (m *savedDevice) WriteWire(w *wire.Writer) {
 	if m.Normal != nil {
 		w.Float32(220, float32((*m.Normal)))
 	}
+	if m.TimeZone != "" {
+		w.String(626, string(m.TimeZone))
+	}
 }
 
 // ReadWire is for package wire.
@@ -1957,6 +1960,8 @@ func (m *savedDevice) ReadWire(r *wire.Reader) {
 		case 220:
 			wire.New(&m.Normal)
 			wire.ReadFloat32(r, m.Normal)
+		case 626:
+			wire.ReadString(r, &m.TimeZone)
 		default:
 			r.Skip()
 		}
@@ -1970,6 +1975,7 @@ func (m *savedDevice) ClearWire() {
 	wire.Zero(&m.Power)
 	m.deviceMemory.ClearWire()
 	wire.Zero(&m.Normal)
+	wire.Zero(&m.TimeZone)
 }
 
 // WriteWire is for package wire.
@@ -1998,6 +2004,9 @@ func (m *savedSection) WriteWire(w *wire.Writer) {
 			w.Break()
 		}
 	}
+	if m.TimeZone != "" {
+		w.String(625, string(m.TimeZone))
+	}
 }
 
 // ReadWire is for package wire.
@@ -2020,6 +2029,8 @@ func (m *savedSection) ReadWire(r *wire.Reader) {
 			end := r.Enter()
 			next.ReadWire(r)
 			r.Leave(end)
+		case 625:
+			wire.ReadString(r, &m.TimeZone)
 		default:
 			r.Skip()
 		}
@@ -2032,6 +2043,7 @@ func (m *savedSection) ClearWire() {
 	m.sectionMemory.ClearWire()
 	wire.Zero(&m.Zones)
 	wire.Zero(&m.Transformers)
+	wire.Zero(&m.TimeZone)
 }
 
 // WriteWire is for package wire.
