@@ -15,9 +15,12 @@ type wallTime protocol.Minute
 func (w wallTime) hour() int { return hourOf(protocol.Minute(w)) }
 
 // clockChange says by how much the clocks are forward, from some minute on.
-type clockChange struct{ from, forward protocol.Minute }
+type clockChange struct {
+	from    protocol.Minute `wire:"1"`
+	forward protocol.Minute `wire:"2"`
+}
 
-// clocks lists a zone's changes, in order. Nil is UTC.
+// clocks lists a zone's changes, in order. One that has no daylight saving has none.
 type clocks []clockChange
 
 func clocksOf(zone *time.Location) (changes clocks) {
@@ -28,7 +31,9 @@ func clocksOf(zone *time.Location) (changes clocks) {
 	}
 	for at := time.Date(firstYear, 1, 1, 0, 0, 0, 0, time.UTC); !at.IsZero() && at.Year() < lastYear; {
 		winter := min(offset(at), offset(at.AddDate(0, 4, 0)), offset(at.AddDate(0, 8, 0)))
-		changes = append(changes, clockChange{protocol.Minute(at.Unix() / 60), offset(at) - winter})
+		if c := (clockChange{protocol.Minute(at.Unix() / 60), offset(at) - winter}); c.forward != changes.forward(c.from) {
+			changes = append(changes, c)
+		}
 		// Where rules stand in for a list, a year's last span can end before it begins.
 		if _, end := at.In(zone).ZoneBounds(); end.IsZero() || end.After(at) {
 			at = end

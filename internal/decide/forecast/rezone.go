@@ -2,14 +2,14 @@ package forecast
 
 import (
 	"cmp"
+	"slices"
 	"time"
 
-	"northmere.example/rebound/internal/base/localtime"
 	"northmere.example/rebound/protocol"
 )
 
-// Hours that were learned by one zone's clocks mean other times by another's. So every save names its zone, and whatever
-// comes under another, by a new setting or from a save, is filed again where that one puts the time at which it was seen.
+// Hours that were learned by one zone's clocks mean other times by another's. So every save has its clocks, and whatever
+// comes under others, by a new setting or from a save, is filed again where they put the time at which it was seen.
 
 // rezoning moves what was learned from one zone's clocks to another's. A nil one moves nothing.
 type rezoning struct {
@@ -21,20 +21,26 @@ type rezoning struct {
 type slotMove struct{ from, to int }
 
 func newRezoning(from, to clocks) *rezoning {
+	if slices.Equal(from, to) {
+		return nil
+	}
 	return &rezoning{from, to, map[protocol.Minute]*[slotsPerWeek]slotMove{}}
 }
 
 // SetTimeZone says when the homes' clocks change. Nil, for a zone that is not yet known, changes nothing.
 func (m *Models) SetTimeZone(zone *time.Location) {
-	if zone == nil || zone == m.timeZone {
+	if zone != nil && zone != m.timeZone {
+		m.timeZone = zone
+		m.setClocks(clocksOf(zone))
+	}
+}
+
+func (m *Models) setClocks(to clocks) {
+	r := newRezoning(m.clocks, to)
+	if r == nil {
 		return
 	}
-	before := m.zoneName()
-	if m.timeZone = zone; m.zoneName() == before {
-		return
-	}
-	r := newRezoning(m.clocks, clocksOf(zone))
-	m.clocks = r.to
+	m.clocks = to
 	for _, s := range m.sections {
 		r.section(&s.sectionMemory)
 		s.prepared = false
@@ -48,28 +54,12 @@ func (m *Models) SetTimeZone(zone *time.Location) {
 	}
 }
 
-// zoneName is what saves call the zone. It is empty for UTC, in which releases up to 83ba994 kept everything.
-func (m *Models) zoneName() string {
-	if m.timeZone == nil || m.timeZone.String() == "UTC" {
-		return ""
+// rezoningFrom returns the rezoning for a save. Models that have not been told their zone take the save's clocks, which are most likely its.
+func (m *Models) rezoningFrom(saved clocks) *rezoning {
+	if m.timeZone == nil && len(saved) > 0 {
+		m.setClocks(saved)
 	}
-	return m.timeZone.String()
-}
-
-// rezoningFrom returns the rezoning for a save. Models that have not been told their zone take the save's, which is most likely it.
-func (m *Models) rezoningFrom(name string) *rezoning {
-	if name == m.zoneName() {
-		return nil
-	}
-	zone, err := localtime.Zone(cmp.Or(name, "UTC"))
-	if err != nil {
-		return nil // hours that may be one out are better than none
-	}
-	if m.timeZone == nil {
-		m.SetTimeZone(zone)
-		return nil
-	}
-	return newRezoning(clocksOf(zone), m.clocks)
+	return newRezoning(saved, m.clocks)
 }
 
 // hours returns how much later a profile now has the hour that holds m.

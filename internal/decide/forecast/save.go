@@ -29,8 +29,8 @@ type savedSection struct {
 	sectionMemory `wire:"2"`
 	Zones         []savedZone        `wire:"3"`
 	Transformers  []savedTransformer `wire:"4"`
-	// TimeZone names the clocks by which its hours are kept, or is empty for UTC.
-	TimeZone string `wire:"625"`
+	// Clocks are those by which its hours are kept. Releases up to 83ba994 went by UTC, and saved none.
+	Clocks []clockChange `wire:"625,columns,delta"`
 }
 
 type savedZone struct {
@@ -51,8 +51,8 @@ type savedDevice struct {
 	deviceMemory `wire:"4"`
 	// Normal is nil in the saves of earlier releases.
 	Normal *float32 `wire:"220"`
-	// TimeZone is as in a section, for a device that is saved alone.
-	TimeZone string `wire:"626"`
+	// Clocks are those of its habit, if it is saved alone.
+	Clocks []clockChange `wire:"626,columns,delta"`
 }
 
 // Save encodes what has been learned about a feeder's section, or returns nil if there is none.
@@ -63,7 +63,7 @@ func (m *Models) Save(feeder string) []byte {
 	}
 	s.outages = 0
 	saved := s.memory()
-	saved.TimeZone = m.zoneName()
+	saved.Clocks = m.clocks
 	saved.Transformers = make([]savedTransformer, len(s.transformers))
 	for i, t := range s.transformers {
 		devices := make([]savedDevice, len(t.slots))
@@ -86,7 +86,7 @@ func (m *Models) Restore(encoded []byte) error {
 	if err := wire.Decode(encoded, &saved); err != nil {
 		return fmt.Errorf("restore learned models: %w", err)
 	}
-	r := m.rezoningFrom(saved.TimeZone)
+	r := m.rezoningFrom(saved.Clocks)
 	r.section(&saved.sectionMemory)
 	if s := m.section(saved.Feeder); s != nil {
 		s.restore(&saved.savedSection)
@@ -139,7 +139,10 @@ func (m *Models) detachLeavers(t *transformer, saved []savedDevice) {
 // SaveDevice encodes what has been learned about one device, for another shard.
 func (m *Models) SaveDevice(slot grid.Slot) []byte {
 	d := &m.devices[slot]
-	saved := savedDevice{Mode: d.Mode, Power: d.Power, deviceMemory: d.deviceMemory, TimeZone: m.zoneName()}
+	saved := savedDevice{Mode: d.Mode, Power: d.Power, deviceMemory: d.deviceMemory}
+	if d.habit != nil {
+		saved.Clocks = m.clocks
+	}
 	if d.transformer != nil {
 		saved.carried = d.transformer.toCarry(d)
 	}
@@ -153,7 +156,7 @@ func (m *Models) RestoreDevice(slot grid.Slot, encoded []byte) error {
 		return fmt.Errorf("restore a moved device's model: %w", err)
 	}
 	saved.Slot = slot
-	m.rezoningFrom(saved.TimeZone).device(&saved.deviceMemory, m.swept)
+	m.rezoningFrom(saved.Clocks).device(&saved.deviceMemory, m.swept)
 	m.restoreDevice(&saved)
 	if int(slot) < len(m.devices) && m.devices[slot].transformer != nil {
 		s := m.devices[slot].transformer.section

@@ -13,6 +13,7 @@ func WireMessages() []wire.Message {
 		new(anchor),
 		new(blockOfLoad),
 		new(calibration),
+		new(clockChange),
 		new(conduct),
 		new(crest),
 		new(deviceMemory),
@@ -245,6 +246,36 @@ func (m *calibration) ClearWire() {
 	wire.Zero(&m.pairs)
 	wire.Zero(&m.errors)
 	wire.Zero(&m.usual)
+}
+
+// WriteWire is for package wire.
+func (m *clockChange) WriteWire(w *wire.Writer) {
+	if m.from != 0 {
+		w.Int(1, int64(m.from))
+	}
+	if m.forward != 0 {
+		w.Int(2, int64(m.forward))
+	}
+}
+
+// ReadWire is for package wire.
+func (m *clockChange) ReadWire(r *wire.Reader) {
+	for r.More() {
+		switch r.Field() {
+		case 1:
+			wire.ReadInt(r, &m.from)
+		case 2:
+			wire.ReadInt(r, &m.forward)
+		default:
+			r.Skip()
+		}
+	}
+}
+
+// ClearWire is for package wire.
+func (m *clockChange) ClearWire() {
+	wire.Zero(&m.from)
+	wire.Zero(&m.forward)
 }
 
 // WriteWire is for package wire.
@@ -1938,8 +1969,31 @@ func (m *savedDevice) WriteWire(w *wire.Writer) {
 	if m.Normal != nil {
 		w.Float32(220, float32((*m.Normal)))
 	}
-	if m.TimeZone != "" {
-		w.String(626, string(m.TimeZone))
+	if len(m.Clocks) > 0 {
+		at := w.Begin(626)
+		{
+			at := w.Begin(1)
+			for i := range m.Clocks {
+				step := m.Clocks[i].from
+				if i > 0 {
+					step -= m.Clocks[i-1].from
+				}
+				w.PutInt(int64(step))
+			}
+			w.End(at)
+		}
+		{
+			at := w.Begin(2)
+			for i := range m.Clocks {
+				step := m.Clocks[i].forward
+				if i > 0 {
+					step -= m.Clocks[i-1].forward
+				}
+				w.PutInt(int64(step))
+			}
+			w.End(at)
+		}
+		w.End(at)
 	}
 }
 
@@ -1961,7 +2015,30 @@ func (m *savedDevice) ReadWire(r *wire.Reader) {
 			wire.New(&m.Normal)
 			wire.ReadFloat32(r, m.Normal)
 		case 626:
-			wire.ReadString(r, &m.TimeZone)
+			end := r.Enter()
+			for r.More() {
+				switch r.Field() {
+				case 1:
+					rows := wire.Column(&m.Clocks, r.Packed(wire.Varint))
+					for i := range rows {
+						wire.ReadInt(r, &rows[i].from)
+						if i > 0 {
+							rows[i].from += rows[i-1].from
+						}
+					}
+				case 2:
+					rows := wire.Column(&m.Clocks, r.Packed(wire.Varint))
+					for i := range rows {
+						wire.ReadInt(r, &rows[i].forward)
+						if i > 0 {
+							rows[i].forward += rows[i-1].forward
+						}
+					}
+				default:
+					r.Skip()
+				}
+			}
+			r.Leave(end)
 		default:
 			r.Skip()
 		}
@@ -1975,7 +2052,7 @@ func (m *savedDevice) ClearWire() {
 	wire.Zero(&m.Power)
 	m.deviceMemory.ClearWire()
 	wire.Zero(&m.Normal)
-	wire.Zero(&m.TimeZone)
+	wire.Zero(&m.Clocks)
 }
 
 // WriteWire is for package wire.
@@ -2004,8 +2081,31 @@ func (m *savedSection) WriteWire(w *wire.Writer) {
 			w.Break()
 		}
 	}
-	if m.TimeZone != "" {
-		w.String(625, string(m.TimeZone))
+	if len(m.Clocks) > 0 {
+		at := w.Begin(625)
+		{
+			at := w.Begin(1)
+			for i := range m.Clocks {
+				step := m.Clocks[i].from
+				if i > 0 {
+					step -= m.Clocks[i-1].from
+				}
+				w.PutInt(int64(step))
+			}
+			w.End(at)
+		}
+		{
+			at := w.Begin(2)
+			for i := range m.Clocks {
+				step := m.Clocks[i].forward
+				if i > 0 {
+					step -= m.Clocks[i-1].forward
+				}
+				w.PutInt(int64(step))
+			}
+			w.End(at)
+		}
+		w.End(at)
 	}
 }
 
@@ -2030,7 +2130,30 @@ func (m *savedSection) ReadWire(r *wire.Reader) {
 			next.ReadWire(r)
 			r.Leave(end)
 		case 625:
-			wire.ReadString(r, &m.TimeZone)
+			end := r.Enter()
+			for r.More() {
+				switch r.Field() {
+				case 1:
+					rows := wire.Column(&m.Clocks, r.Packed(wire.Varint))
+					for i := range rows {
+						wire.ReadInt(r, &rows[i].from)
+						if i > 0 {
+							rows[i].from += rows[i-1].from
+						}
+					}
+				case 2:
+					rows := wire.Column(&m.Clocks, r.Packed(wire.Varint))
+					for i := range rows {
+						wire.ReadInt(r, &rows[i].forward)
+						if i > 0 {
+							rows[i].forward += rows[i-1].forward
+						}
+					}
+				default:
+					r.Skip()
+				}
+			}
+			r.Leave(end)
 		default:
 			r.Skip()
 		}
@@ -2043,7 +2166,7 @@ func (m *savedSection) ClearWire() {
 	m.sectionMemory.ClearWire()
 	wire.Zero(&m.Zones)
 	wire.Zero(&m.Transformers)
-	wire.Zero(&m.TimeZone)
+	wire.Zero(&m.Clocks)
 }
 
 // WriteWire is for package wire.
