@@ -131,7 +131,7 @@ func (m *Models) detach(slot grid.Slot) {
 	if t := m.devices[slot].transformer; t != nil {
 		m.devices[slot].carried = t.toCarry(&m.devices[slot])
 		d := &m.devices[slot]
-		t.raise(savedDevice{slot, d.Mode, d.Power, d.deviceMemory, nil}, d.normal, d.nameplate.rated)
+		t.raise(savedDevice{Slot: slot, Mode: d.Mode, Power: d.Power, deviceMemory: d.deviceMemory}, d.normal, d.nameplate.rated)
 		t.slots = slices.DeleteFunc(t.slots, func(s grid.Slot) bool { return s == slot })
 		t.findSuccessors()
 		t.section.prepared, t.section.sited = false, false

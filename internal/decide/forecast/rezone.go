@@ -91,6 +91,11 @@ func (r *rezoning) transformer(t *transformer) {
 	if r == nil {
 		return
 	}
+	for _, l := range t.leavers {
+		if l.model != nil {
+			r.device(&l.model.deviceMemory, cmp.Or(t.importedUntil, l.retired))
+		}
+	}
 	latest := r.hours(max(t.importedUntil-1, t.meter.trustedAt.Minute()))
 	t.other, t.section.prepared = *turned((*[hoursPerDay]profileHour)(&t.other), -latest), false
 	var again [hoursPerDay]bool

@@ -110,6 +110,18 @@ func TestAMovedDeviceKeepsTheTimeOfItsHabit(t *testing.T) {
 	}
 }
 
+func TestADeviceThatWasAwayKeepsTheTimeOfItsHabit(t *testing.T) {
+	zone := zoneNamed(t, "America/New_York")
+	s := newClockStreet(time.Date(2027, 10, 19, 23, 0, 0, 0, zone), time.UTC)
+	s.NoteRetired(0, "H0", s.now.Minute())
+	s.RemoveDevice(0)
+	s.SetTimeZone(zone)
+	s.enrol(s.Models)
+	if s.devices[0].habit == nil || *s.devices[0].habit != *s.devices[1].habit {
+		t.Error("its habit is not that of its neighbour, who keeps the same hours")
+	}
+}
+
 func TestATakeoverUnderTheSameZoneChangesNothing(t *testing.T) {
 	zone := zoneNamed(t, "America/New_York")
 	s := newClockStreet(time.Date(2027, 3, 15, 23, 0, 0, 0, zone), zone)

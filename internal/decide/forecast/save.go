@@ -93,6 +93,9 @@ func (m *Models) Restore(encoded []byte) error {
 	}
 	for i := range saved.Transformers {
 		from := &saved.Transformers[i]
+		for j := range from.Devices {
+			r.device(&from.Devices[j].deviceMemory, cmp.Or(from.importedUntil, saved.sweptAt.Minute()))
+		}
 		t := m.transformers[from.ID]
 		if t != nil {
 			// One that has changed feeder may be in the saves of both, or only in that of the old one.
@@ -107,7 +110,6 @@ func (m *Models) Restore(encoded []byte) error {
 		}
 		for j := range from.Devices {
 			from.Devices[j].typicalWatts = 0 // the same homes, at another time of day
-			r.device(&from.Devices[j].deviceMemory, cmp.Or(from.importedUntil, saved.sweptAt.Minute()))
 			m.restoreDevice(&from.Devices[j])
 		}
 		if t != nil {
