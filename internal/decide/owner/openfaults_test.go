@@ -25,3 +25,23 @@ func TestHomesStillReachTheirFloorsWithOneTurnToSpareInAFreeze(t *testing.T) {
 		t.Error("no home ran at its floor,", mended)
 	}
 }
+
+func TestCancelInPreheatingStillHoldsHomesOnRoomyTransformers(t *testing.T) {
+	r := newRoomyFeeder(t)
+	order := r.cancelInPreheating()
+	r.run(int(order.Start + 30 - r.minute(0)))
+	held := r.heldHomes(r.minute(0), r.minute(1))
+	if t.Logf("%d homes are held halfway through the cancelled cut", held); held == 0 {
+		t.Error("no home is held,", mended)
+	}
+}
+
+func TestHomesStillRunInStepHoursAfterACancelInPreheating(t *testing.T) {
+	usual, r := noEventPeak(t), newRoomyFeeder(t)
+	r.cancelInPreheating()
+	r.run(120)
+	peak := r.peakQuarterHour(195)
+	if t.Logf("the homes drew %d W, and at most %d W with no event", peak, usual); peak <= usual*103/100 {
+		t.Error("that is no new peak,", mended)
+	}
+}

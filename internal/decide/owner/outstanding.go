@@ -75,7 +75,7 @@ func (o *Owner) overdueAlarms() (alarms []schema.Alarm) {
 			alarms = append(alarms, schema.Alarm{
 				ID: "not_in_force:" + t.ID, Code: "not_in_force", Severity: schema.Critical, Feeder: t.Feeder, Transformer: t.ID,
 				Message: fmt.Sprintf("A confirmed change has not taken effect after %d minutes, in %d homes that are in touch. "+
-					"Either their devices take no new plans, or the transformer has no room to let them go.", InForceWithin/protocol.OneMinute, overdue),
+					"Either their devices take no new plans, or the transformer or the feeder's ceiling has no room to let them go.", InForceWithin/protocol.OneMinute, overdue),
 			})
 		}
 	}
