@@ -6,4 +6,7 @@
   In part that was because an overridden home counted as catching up all night: the ledger reckons its debt by the plan that it no longer follows.
 - **Fix:** One that is warm and at rest no longer counts so. The coldest neighbour is half a degree warmer as the plans begin to end.
   Room is still unused while the 8 rest, since they count at their mean, beside a reserve and one spare turn. Next: let a plan end later in a freeze where its catching up has no room.
+  Two ways to use that room were tried on 24 streets, with limits of 60 to 72 kW and 4 to 12 overrides. As it is, 12 pass their limits by 1 kW or more. Neither was kept:
+  - An overridden home counts as drawing nothing for four fifths of its expected rest. Ten streets passed their limits, but one went from 65 to 71 kW on a limit of 66, and the first one from 73 to 76.
+  - The turns that such a home is charged for and will not use also count as room (no floor of zero in `surge`). The coldest home rose from 18.7 to 19.5 °C and the highest peak fell from 79 to 76 kW, but 13 streets passed their limits, one of them going from 60 to 67 kW on 66. So warmer homes are not enough: they also have to be out of step.
 - **Test:** `TestOverridersAtRestLeaveTheirRoomToNeighboursInAFreeze` in internal/decide/owner, and there `TestHomesStillOverloadLateAfterOverridesInAFreeze`, which is expected to fail
