@@ -78,19 +78,23 @@ func (k *Keeper) newBallot(last *verdict, peers []Peer, servers int, log Log) *b
 	b.meters.times, _ = meters.times()
 	// After a power cut few devices may have a clock, and the others wait to be told the time. A wrong one would never be outvoted.
 	if clocks := len(b.devices.times); clocks < b.clockless {
-		b.devices.times = slices.DeleteFunc(b.devices.times, b.ruledOut)
+		earliest := b.earliest()
+		b.devices.times = slices.DeleteFunc(b.devices.times, func(said epoch) bool { return said < earliest })
 		b.clockless += clocks - len(b.devices.times)
 	}
 	return b
 }
 
-// ruledOut reports whether a device's time is earlier than has surely passed, or the meters are against it and for a server's.
-func (b *ballot) ruledOut(said epoch) bool {
-	if floor, logged := b.logged(b.log.Passed); logged && said < floor-b.real(slack) {
-		return true
+// earliest returns the earliest that a right device can say the time is. Readings may be very late, so nothing shows that a device is ahead.
+func (b *ballot) earliest() (earliest epoch) {
+	if floor, logged := b.logged(b.log.Passed); logged {
+		earliest = floor - b.real(slack)
 	}
-	_, metered := b.bestWall(func(wall estimate) bool { return b.meters.bearsOut(wall.epoch) })
-	return metered && !b.meters.bearsOut(said) && !b.meters.bearsOut(said+b.real(deviceDelay))
+	_, united := b.devices.consensus()
+	if metered, agreed := b.meters.consensus(); agreed && !united {
+		earliest = max(earliest, metered-b.real(slack))
+	}
+	return earliest
 }
 
 func (b *ballot) real(d protocol.Millis) time.Duration { return b.calendar.Real(d) }

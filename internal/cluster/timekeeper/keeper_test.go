@@ -28,6 +28,8 @@ type room struct {
 	// devices is how far ahead the devices' clocks are, or nil if none speaks.
 	devices *time.Duration
 	meters  bool
+	// metersLate is how much later than usual their readings come.
+	metersLate time.Duration
 	// speaking is how many witnesses speak, if not all.
 	speaking int
 }
@@ -85,7 +87,7 @@ func (r *room) run(d time.Duration) {
 				r.keepers[0].HearDevice(who, protocol.InstantOf(r.now.Add(*r.devices)))
 			}
 			if r.meters {
-				r.keepers[0].HearMeter(who, protocol.InstantOf(r.now.Add(-time.Minute)))
+				r.keepers[0].HearMeter(who, protocol.InstantOf(r.now.Add(-time.Minute-r.metersLate)))
 			}
 		}
 		for _, k := range r.keepers {
