@@ -7,6 +7,7 @@ import (
 	"northmere.example/rebound/internal/decide/settle"
 	"northmere.example/rebound/internal/model/grid"
 	"northmere.example/rebound/internal/state/shard"
+	"northmere.example/rebound/protocol"
 )
 
 func TestASilentHomeThatMovesAsItLeavesIsSettledOnItsTrueDraw(t *testing.T) {
@@ -97,6 +98,32 @@ func TestASilentHomeCountsOnlyUntilItIsUnenrolled(t *testing.T) {
 	for _, s := range []story{{true, false, false}, {true, false, true}, {false, true, false}, {true, true, false}, {true, true, true}} {
 		if got := baseline(s, s.enrolledAgain); want <= 0 || math.Abs(got/want-1) > 0.2 {
 			t.Errorf("%+v: its baseline is %.2f kWh, and %.2f if it was in touch as it left", s, got, want)
+		}
+	}
+}
+
+func TestASilentHomeThatIsUnenrolledByMistakeLosesOnlyItsTimeOut(t *testing.T) {
+	paid := func(outFrom, outFor protocol.Minute) float64 {
+		c := newTwoShards(t)
+		h := c.all[0]
+		c.runUntil(c.order.Start - 8)
+		h.mute, h.deaf = true, true
+		if c.runUntil(c.order.Start + outFrom); outFor > 0 {
+			c.change(&shard.Unenrol{Home: h.id})
+			c.runUntil(c.minute(outFor))
+			c.change(c.update(h, "t0"))
+			c.runUntil(c.minute(2))
+			c.failOver()
+		}
+		c.runUntil(c.order.End + 10)
+		h.mute, h.deaf = false, false
+		c.runUntil(c.order.End + settle.Recovery + 5)
+		return c.rowOf(h).ReductionKWh
+	}
+	want := paid(0, 0)
+	for _, outFrom := range []protocol.Minute{-4, 10} {
+		if got := paid(outFrom, 2); want <= 0 || got < 0.85*want || got > 1.05*want {
+			t.Errorf("out from minute %d for two minutes, it is paid for %.2f kWh of %.2f", outFrom, got, want)
 		}
 	}
 }

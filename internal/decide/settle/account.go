@@ -196,7 +196,7 @@ func (t *target) rank(cutting bool) (rank int) {
 // post books part of minute m. Each event gets the true baseline and draw. Those that are cutting share the difference
 // by their depths. If none is, those in recovery share it by depth and length. So no watt is counted twice.
 func (p *poster) post(m protocol.Minute, part, baseline, actual float32, c certainty) {
-	if retired := p.entry.retired; retired != 0 && m > retired.Minute() {
+	if p.entry.isOut(m) {
 		return
 	}
 	if baseline, actual = p.scale*baseline, p.scale*actual; p.own {

@@ -235,6 +235,9 @@ func (b *Book) tickSheet(s *sheet, since protocol.Minute, held forecast.Held) {
 			return
 		}
 		e := b.entry(s, sample, &facts, since, opening)
+		if facts.Retired == 0 {
+			e.rejoin(s.through)
+		}
 		// One that was silent by then stays connected for some hours, and may yet say what it drew.
 		if e.retire(facts.Retired); e.retired != 0 && e.retired.Sub(e.at) <= forecast.SilentAfter {
 			b.leave(e, sample, max(e.retired, e.at), held)

@@ -3,6 +3,7 @@ package settle
 import (
 	"northmere.example/rebound/internal/decide/forecast"
 	"northmere.example/rebound/internal/decide/intake"
+	"northmere.example/rebound/internal/model/commitment"
 	"northmere.example/rebound/internal/model/grid"
 	"northmere.example/rebound/protocol"
 )
@@ -23,8 +24,9 @@ type entry struct {
 	left  protocol.Instant `wire:"14"`
 	// closed means that the device then left the programme or the shard, so the time after that belongs to no stay here.
 	closed bool `wire:"680"`
-	// retired is when its device first left the programme, or zero. Nothing later is booked.
-	retired protocol.Instant `wire:"681"`
+	// retired is when its device left the programme, or zero. Nothing later is booked, nor the minutes for which it has been out before.
+	retired protocol.Instant  `wire:"681"`
+	out     []commitment.Span `wire:"682"`
 	// roams means that it is from a release which noted no moves, so its home may have figures in other shards.
 	roams bool `wire:"440"`
 	// guestIn lists the events that it had plans for before it moved out of their scope.

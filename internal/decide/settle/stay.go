@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"northmere.example/rebound/internal/decide/forecast"
+	"northmere.example/rebound/internal/model/commitment"
 	"northmere.example/rebound/internal/model/grid"
 	"northmere.example/rebound/protocol"
 )
@@ -136,11 +137,24 @@ func (b *Book) Leave(slots []grid.Slot, held forecast.Held) (feeders []string) {
 	return slices.Compact(append(feeders, b.stopLingering(leaving, held)...))
 }
 
-// retire notes when a device left the programme, if it has. The stay keeps that, since the state forgets it once the device is dropped or enrolled again.
+// retire notes when a device left the programme, if it has. The stay keeps that, since the state forgets it once the device is dropped.
 func (e *entry) retire(at protocol.Instant) {
 	if at != 0 && (e.retired == 0 || at < e.retired) {
 		e.retired, e.sheet.unsaved = at, true
 	}
+}
+
+// rejoin notes that a device is enrolled, which is news if it was out of touch for all its time out of the programme.
+func (e *entry) rejoin(now protocol.Minute) {
+	if e.retired != 0 {
+		e.out = append(slices.Clip(e.out), commitment.Span{From: e.retired.Minute() + 1, Until: now})
+		e.retired, e.sheet.unsaved = 0, true
+	}
+}
+
+// isOut reports whether a stay's device was out of the programme in a minute.
+func (e *entry) isOut(m protocol.Minute) bool {
+	return e.retired != 0 && m > e.retired.Minute() || slices.ContainsFunc(e.out, func(out commitment.Span) bool { return out.Has(m) })
 }
 
 // leave ends a stay that no other in this book will take up.

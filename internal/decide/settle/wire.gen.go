@@ -373,6 +373,14 @@ func (m *entry) WriteWire(w *wire.Writer) {
 	if m.retired != 0 {
 		w.Int(681, int64(m.retired))
 	}
+	if len(m.out) > 0 {
+		for i := range m.out {
+			at := w.Begin(682)
+			m.out[i].WriteWire(w)
+			w.End(at)
+			w.Break()
+		}
+	}
 }
 
 // ReadWire is for package wire.
@@ -440,6 +448,11 @@ func (m *entry) ReadWire(r *wire.Reader) {
 			wire.ReadBool(r, &m.closed)
 		case 681:
 			wire.ReadInt(r, &m.retired)
+		case 682:
+			next := wire.Next(r, &m.out)
+			end := r.Enter()
+			next.ReadWire(r)
+			r.Leave(end)
 		default:
 			r.Skip()
 		}
@@ -473,6 +486,7 @@ func (m *entry) ClearWire() {
 	wire.Zero(&m.unheard)
 	wire.Zero(&m.closed)
 	wire.Zero(&m.retired)
+	wire.Zero(&m.out)
 }
 
 // FinishWire is for package wire.
