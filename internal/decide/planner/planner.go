@@ -53,6 +53,8 @@ type Planner struct {
 	overrides, homes int
 	// arrivals counts the devices that have since been found with no plan for a cut to come.
 	arrivals int
+	// deferred means that a local round has since left it to a whole one to move turns into promised minutes.
+	deferred bool
 	// outlook and guide are from the last whole round.
 	outlook *forecast.Outlook
 	guide   allocate.Guide
@@ -166,11 +168,11 @@ func (p *Planner) noteOrders(now protocol.Instant, orders []Order) {
 // replanSection runs a whole round.
 func (p *Planner) replanSection(now protocol.Instant, section Section) (proposals []Proposal) {
 	changed := p.outlook == nil
-	urgent := changed || p.alarmed()
+	urgent := changed || p.alarmed() || p.deferred
 	if p.crowded() {
 		p.sized = 0
 	}
-	p.arrivals = 0
+	p.arrivals, p.deferred = 0, false
 	p.outlook, p.lastRound, p.nextRound, p.overrides = section.Outlook(), now, now.Add(roundInterval), 0
 	r := newRound(now, section, p.orders, p.outlook)
 	defer r.close()

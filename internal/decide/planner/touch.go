@@ -54,8 +54,7 @@ func (p *Planner) replanSite(proposals []Proposal, now protocol.Instant, section
 		r.simulate(allocate.AsPlanned)
 		if s.overloaded() || s.view.Limit > p.notes[position].limit {
 			r.simulate(allocate.Afresh)
-			r.reserveCatchUp(s, &s.Ideal)
-			return p.propose(proposals, r, s, true)
+			return p.proposeLocal(proposals, r, true)
 		}
 	}
 	s.fixAllButStale()
@@ -64,8 +63,18 @@ func (p *Planner) replanSite(proposals []Proposal, now protocol.Instant, section
 	} else {
 		r.simulate(allocate.Afresh)
 	}
+	return p.proposeLocal(proposals, r, false)
+}
+
+// proposeLocal books a local round's ideal. If that keeps heat from homes only for the sake of a promise, a whole
+// round follows as soon as the plans have been answered, since other transformers may be able to give in their place.
+func (p *Planner) proposeLocal(proposals []Proposal, r *round, all bool) []Proposal {
+	if r.Deferred {
+		p.deferred, p.nextRound = true, min(p.nextRound, r.now.Add(alarmInterval))
+	}
+	s := &r.sites[0]
 	r.reserveCatchUp(s, &s.Ideal)
-	return p.propose(proposals, r, s, false)
+	return p.propose(proposals, r, s, all)
 }
 
 // wave tries again the wishes that were left over at the transformer in p.view, under its committed forecast.

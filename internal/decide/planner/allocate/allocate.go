@@ -157,6 +157,8 @@ type Section struct {
 	// Guide steers the sites. A whole round works it out, and a Local one borrows it.
 	Guide Guide
 	Local bool
+	// Deferred means that the last simulation, a local one, would have taken back something that is pledged.
+	Deferred bool
 	// First means that the round makes an event's first plans. They must fit beside the allowance of every device that has none yet.
 	First bool
 

@@ -90,12 +90,18 @@ func (x *Section) clearAuction(k int, firm float32) {
 		x.Guide.bars = append(x.Guide.bars, bar{step.From, x.auction.bar})
 		return
 	}
-	x.auction.bar, x.auction.left = -1, 0
+	x.auction.bar, x.auction.left = x.lastBar(k), 0
+}
+
+// lastBar returns the bar that the last whole round set for step k.
+func (x *Section) lastBar(k int) int {
+	grade := -1
 	for _, b := range x.Guide.bars {
-		if b.from <= step.Middle() {
-			x.auction.bar = b.grade
+		if b.from <= x.Steps[k].Middle() {
+			grade = b.grade
 		}
 	}
+	return grade
 }
 
 // blindness returns the standard deviations of free thermostats' load that first plans keep in hand

@@ -51,7 +51,9 @@ func (x *Section) bidToDraw(s *Site, i, k int) {
 	}
 	home, booked := &x.homes[u.Home], u.Following.cap(k)
 	rescue := x.needsRescue(u, k)
-	mayLeave := rescue || x.mayLeave(s, u, k, claim)
+	// A compressor that has just started cannot be stopped.
+	pledged := x.pledged(s, u, k) && (u.Settles <= 0 || u.Divisible())
+	mayLeave := rescue || !pledged && x.mayLeave(s, u, k, claim)
 	useful := wanted + max(0, u.Unsure)/step.Hours
 	for from, to := float32(0), u.Least; from < u.Turn-supplyGrain/100 && from < useful; from, to = to, to+u.Grain {
 		floor := max(u.Under(from), u.idle)
@@ -64,6 +66,10 @@ func (x *Section) bidToDraw(s *Site, i, k int) {
 				b.claim += keepBooked
 			}
 			b.claim = min(b.claim, strongest)
+		}
+		if pledged && from > booked-supplyGrain/100 {
+			x.Deferred = x.Deferred || b.grade() > x.lastBar(k)
+			return
 		}
 		// What its home's battery has to spare costs the section nothing.
 		covered := min(b.expected, home.cover)

@@ -29,16 +29,23 @@ func (x *Section) towardsFloor(u *Unit, share, wary float32, k int) float32 {
 }
 
 // needsRescue reports whether a held home would come near its floor if it got no heat in step k. In a cut the promise comes first.
-func (x *Section) needsRescue(u *Unit, k int) bool { return x.wouldPass(u, rescueShare, k) }
+func (x *Section) needsRescue(u *Unit, k int) bool {
+	return !x.Steps[k].Cutting && x.wouldPass(u, rescueShare, k)
+}
 
 // outranksCeiling reports whether it would come so near that it must run, whatever the section draws.
 func (x *Section) outranksCeiling(u *Unit, k int) bool {
+	return !x.Steps[k].Cutting && x.nearsFloor(u, k)
+}
+
+// nearsFloor reports whether it would come that near, in a cut or not.
+func (x *Section) nearsFloor(u *Unit, k int) bool {
 	return x.wouldPass(u, measure.Clamp(1-lastResort/max(u.Floor-u.Deepest, lastResort), rescueShare, lastResortShare), k)
 }
 
-// wouldPass reports whether a held home would use up more than a share of the way to its floor, with no heat in step k, outside a cut.
+// wouldPass reports whether a held home would use up more than a share of the way to its floor, with no heat in step k.
 func (x *Section) wouldPass(u *Unit, share float32, k int) bool {
-	return u.Felt && u.held && !x.Steps[k].Cutting && u.Debt(k)+u.Coasted(u.Drain[k], x.Steps[k].Hours)-u.Lack > x.towardsFloor(u, share, 1, k)
+	return u.Felt && u.held && u.Debt(k)+u.Coasted(u.Drain[k], x.Steps[k].Hours)-u.Lack > x.towardsFloor(u, share, 1, k)
 }
 
 // Chill returns the levels by which some caps would take a home nearer to its floor than it may come, or than it is already.

@@ -66,9 +66,13 @@ func (x *Section) sizeCut(c *constraint.Cut, k int) {
 	}
 	if x.Local {
 		x.enlist(c)
+		x.keepEnlisted(c)
 		return
 	}
 	depth := x.recruit(c)
+	if depth.Owing && x.mode == Afresh && !x.First {
+		x.keepEnlisted(c)
+	}
 	if k == c.Warming {
 		x.Guide.preheat = depth.Level < preheatMargin*x.deepestAim(c, math.MaxFloat32) || x.some(func(u *Unit) bool { return u.LiftUntil > k })
 		return

@@ -144,9 +144,12 @@ func (x *Section) openSupply(s *Site, i, k int) float32 {
 	u, hours := &s.Units[i], x.Steps[k].Hours
 	home := &x.homes[u.Home]
 	named := u.deciding && u.enlisted && s.InScope.Has(k)
+	pledged := named && x.pledged(s, u, k) && u.Following.Supply[k] != Free
 	switch {
 	case named:
-		u.limit = u.ration(k, hours)
+		if u.limit = u.ration(k, hours); pledged {
+			x.keepSupply(u, k)
+		}
 	case !u.deciding && u.held && u.Following.Supply[k] != Free:
 		u.limit = u.Following.Supply[k]
 	default:
@@ -155,7 +158,9 @@ func (x *Section) openSupply(s *Site, i, k int) float32 {
 	supply := u.Supplying(u.limit, u.Supply.HomeLoad[k]+home.draw, hours)
 	if home.draw -= supply; named {
 		home.cover += max(0, min(u.limit, u.Spendable(u.allowed, u.ownAhead)/hours)-supply)
-		x.bidToForgo(s, i, k, supply)
+		if !pledged {
+			x.bidToForgo(s, i, k, supply)
+		}
 	}
 	return supply
 }

@@ -117,7 +117,7 @@ func (x *Section) Simulate(mode Mode, rate float32) {
 }
 
 func (x *Section) begin(mode Mode, rate float32) {
-	x.mode, x.rate, x.Verdict = mode, rate, Verdict{}
+	x.mode, x.rate, x.Verdict, x.Deferred = mode, rate, Verdict{}, false
 	if x.echo == nil {
 		x.echo = x.Series()
 	}
