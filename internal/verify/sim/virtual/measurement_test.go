@@ -47,7 +47,7 @@ func TestTheReportOfASecondCutThatNoServerSawIsTrue(t *testing.T) {
 // See cold_heavy_houses_underreported.md and report_off_on_some_seeds.md in journal/bugs.
 func TestTheReportIsKnownToBeOffOnSomeSeeds(t *testing.T) {
 	for name, options := range map[string]scenario.Options{
-		"real-homes-cold": {Scale: 0.4, Seed: new(int64(2)), Until: "d1 20:12"},
+		"real-homes-cold": {Scale: 0.4, Seed: new(int64(9)), Until: "d1 20:12"},
 		"all-strips":      {Seed: new(int64(11)), Until: "d1 20:12"},
 	} {
 		t.Run(name, func(t *testing.T) {
