@@ -6,21 +6,22 @@ One entry for each bug: who found it, how it showed, its cause, the fix and the 
 
 - [A preview with no ask showed less than an ask could get](available_is_less_than_an_ask_gets.md)
 - [A cancel in preheating frees homes more slowly than there is room for](cancel_before_start_holds_homes_longer.md)
-- [A cancel on clocks that are behind erases minutes that homes have given](cancel_on_slow_clock_erases_cut.md)
 - [In deep cold the report for heavy houses is still too low on some seeds](cold_heavy_houses_underreported.md)
-- [After a derating, turns hours ahead stayed past the limit](derating_leaves_turns_past_limit.md)
+- [Each alarm that the receiver is slow to refuse delays all those behind it](each_slow_refusal_delays_other_alarms.md)
+- [A cancel in preheating holds homes on roomy transformers for an hour](early_cancel_holds_homes_on_roomy_transformers.md)
 - [First plans on tight transformers held homes to their floors](first_plans_hold_homes_at_floor.md)
+- [After a derating in a freeze, turns that passed the limit stayed while nearer ones went](frozen_derating_keeps_far_turns.md)
 - [In a freeze, a derating to just above the normal draw took homes to their floors](frozen_derating_to_normal_draw_chills.md)
 - [A transformer with a doubted heater can reach its limit in recovery](garbage_devices.md)
+- [A heater with no turn and a slot in the past keeps a cancelled cut](held_past_its_slot_after_cancel.md)
+- [Hours after a cancel in preheating, homes run in step](homes_in_step_after_cancel_in_preheating.md)
 - [Hours after many overrides in a freeze, homes overload their transformer](late_overload_after_overrides_in_a_freeze.md)
 - [Some scenarios still recover late, or above a limit](late_recoveries.md)
-- [Heat pumps beside rooms with heavy walls recover late](preheated_rooms_recover_late.md)
+- [After a power cut, one slow device clock kept a cluster with right clocks unsure of the time](one_slow_clock_stops_cluster_after_power_cut.md)
 - [On some seeds the report is still 0.1 kW a home too high](report_off_on_some_seeds.md)
-- [After a restore, one simulated transformer was overbooked by 765 W for five minutes](restore_seed_overbooks.md)
-- [In its first hour a simulated cluster takes any restart's time as proven](simulation_first_hour_proves_restart.md)
 - [A meter that reads a few percent low can raise headroom by more than the reserve](slightly_low_meter_raises_headroom.md)
-- [An ask of 4 kW held 200 homes](small_ask_holds_many_homes.md)
 - [A suspended event still cuts homes in touch beside many silent ones](suspended_event_cuts_beside_many_silent.md)
+- [A home that is unenrolled or released on clocks that are behind can lose minutes that it gave](unenrolment_on_slow_clock_loses_pay.md)
 - [A wind that rose in a deep cut was only partly found in heavy houses](wind_in_a_cut_hidden_by_walls.md)
 
 ## Fixed
@@ -31,14 +32,17 @@ One entry for each bug: who found it, how it showed, its cause, the fix and the 
 - [An id used again for another alarm acknowledged nothing](acknowledge_id_reused_is_swallowed.md)
 - [An acknowledged alarm stayed so when it got worse](acknowledged_alarm_gets_worse.md)
 - [A device that was added in a cut left its home's row unconfirmed for good](added_device_leaves_row_unconfirmed.md)
+- [An alarm that had come again could be posted before its earlier self](alarm_passes_its_earlier_self.md)
 - [A meter that had the wrong multiplier from the start was never named](always_wrong_meter_never_named.md)
 - [Callers with no token could kill a server by asking for gzip](anonymous_gzip_readers_kill.md)
 - [Callers with no token could kill a server over HTTP/2](anonymous_http2_kills.md)
+- [The acceptance audit found overloads that were none, and excused too much](audit_misjudges_headroom.md)
 - [A backup replaced the named pipe that it was to go through](backup_replaces_named_pipe.md)
 - [A bank lost its weakest unit's limit](bank_loses_weakest_limit.md)
 - [Batteries that may export could overload their transformer backwards](batteries_export_past_the_limit.md)
 - [After a derating in a freeze, batteries refill past the limit](batteries_refill_past_frozen_derating.md)
 - [A battery's own programme spent the plan's reserve](battery_programme_spends_plan_reserve.md)
+- [A battery was promised its feeder's mean load before its own home's had been read](battery_promised_on_no_reading.md)
 - [A battery was promised on a false figure for its home's load](battery_promised_on_one_reading.md)
 - [A battery's new rating scaled what it was forecast to charge and supply](battery_rating_scales_its_habit.md)
 - [Empty variables ended all of a home's opt-outs](blank_opt_out_ends_all.md)
@@ -57,12 +61,14 @@ One entry for each bug: who found it, how it showed, its cause, the fix and the 
 - [A call for the next minute was promised kW that another event had](call_for_now_promises_kw_twice.md)
 - [A call for the next minute was promised minutes that no plan could change](call_for_now_promises_minutes_it_cannot_cut.md)
 - [With no device speaking after a restart, a call beside plans waited 20 s and was refused for good](call_on_unwitnessed_time_refused_for_good.md)
+- [A cancel of a suspended event was taken back when devices returned](cancel_after_restore_is_taken_back.md)
 - [A cancel in a cut's first minute made a new peak](cancel_at_start_makes_new_peak.md)
 - [A cancel began to hold an overridden home whose thermostat was reset unannounced](cancel_holds_overridden_home_that_forgot.md)
 - [A cancel changed nothing beside a small event for the same hour](cancel_ignored_beside_small_event.md)
 - [A cancel in a cut's first minute gave a report of megawatts](cancel_in_first_minute_reports_megawatts.md)
 - [A cancel in preheating overloaded transformers](cancel_in_preheating_overloads.md)
 - [A cancel missed homes that were between shards](cancel_misses_moving_home.md)
+- [A cancel on clocks that were behind erased minutes that homes had given](cancel_on_slow_clock_erases_cut.md)
 - [A cancel on an unproven time was confirmed, and the homes were cut all the same](cancel_on_unproven_time_cuts_homes.md)
 - [A cancelled cut came back with the planner's next wave](cancel_undone_by_later_wave.md)
 - [Plans for a later event held homes through a cancelled cut](cancelled_cut_returns_for_later_event.md)
@@ -70,10 +76,12 @@ One entry for each bug: who found it, how it showed, its cause, the fix and the 
 - [A suspended event that was cancelled before its start later got a cut and rows](cancelled_suspension_gets_a_cut.md)
 - [A call that its ceiling refused was told that homes would grow too cold](ceiling_refusal_blames_comfort.md)
 - [A call that its ceiling refused was told that the rest was promised](ceiling_refusal_blames_other_events.md)
+- [A battery that was still charging kept a cancelled cut](charging_battery_keeps_cancelled_cut.md)
 - [The command line could act on another event than the one named](cli_takes_another_event.md)
 - [The client went on past its patience](client_outlasts_its_patience.md)
 - [Three devices with no clock let plans be booked on clocks that are ahead](clockless_devices_vouch_for_wrong_time.md)
 - [Coarse sensors made houses seem slow, and hid half of a wind](coarse_sensors_hide_wind.md)
+- [After a cancel and a derating, one home's late turn kept it cold and a neighbour held](cold_homes_turn_keeps_uncut_home_held.md)
 - [After a cancel in a freeze, cold homes wait while warm neighbours hold turns](cold_homes_wait_behind_warm_ones.md)
 - [The command line took the time from a server with a wrong clock](command_takes_time_from_gated_server.md)
 - [A server did not start with an open-file limit of 65,536](common_file_limits_stop_start.md)
@@ -99,6 +107,7 @@ One entry for each bug: who found it, how it showed, its cause, the fix and the 
 - [A home’s story hid the plan that held it](console_story_hides_the_holding_plan.md)
 - [An unknown scope in the address planned for the whole fleet](console_unknown_scope_is_whole_fleet.md)
 - [A corrected history never changed a battery's habit](corrected_history_keeps_battery_habit.md)
+- [A corrected history left the weekly pattern that the wrong one showed](corrected_history_keeps_weekly_pattern.md)
 - [A history that was cut short by a wrong rating was not mended by importing it again](corrected_rating_keeps_wrong_house.md)
 - [After ratings that were far too high were corrected, twice the true kW were promised](corrected_rating_leaves_false_mass.md)
 - [A corrected meter reading was counted as used and not shown](corrected_reading_not_shown.md)
@@ -111,6 +120,7 @@ One entry for each bug: who found it, how it showed, its cause, the fix and the 
 - [A server that was cut off denied a confirmed freeze](cut_off_server_denies_freeze.md)
 - [A server that was cut off gave a removed admin new credentials](cut_off_server_obeys_removed_admin.md)
 - [After a correction by daily files, the houses could no longer be corrected](daily_corrections_never_reach_houses.md)
+- [A meter's history that came in daily files was never judged](daily_meter_files_never_judged.md)
 - [One bad bit in the write-ahead log dropped the changes after it](damaged_log_drops_changes_unseen.md)
 - [After a full restart, one offline feeder delayed every call and had it scaled down](dark_feeder_holds_up_calls_after_restart.md)
 - [A dead connection for entries was never opened again](dead_log_connection_unseen.md)
@@ -120,6 +130,7 @@ One entry for each bug: who found it, how it showed, its cause, the fix and the 
 - [A derating took back no turn from homes that had moved in](derate_after_move_ignored.md)
 - [A derating after a restore took back no turn](derate_after_restore_ignored.md)
 - [A derating held the last homes to their floors](derating_holds_homes_to_floor.md)
+- [After a derating, turns hours ahead stayed past the limit](derating_leaves_turns_past_limit.md)
 - [A server at another's old address passed its envelopes to itself without end](detour_loops_at_reused_address.md)
 - [A device's row with another home was counted as unchanged](device_row_with_other_home_ignored.md)
 - [A device that gave no time could ignore its plans](device_without_time_may_ignore_plans.md)
@@ -195,6 +206,7 @@ One entry for each bug: who found it, how it showed, its cause, the fix and the 
 - [In a freeze, a dry run left out transformers that its event held](frozen_dry_run_misses_transformer.md)
 - [In a freeze, a passing rise in other load took the night's turns for good](frozen_surge_takes_turns_for_good.md)
 - [In a freeze, turns that a derating took were not given back before a later cut](frozen_turns_not_returned_between_cuts.md)
+- [After a cancel, batteries with nothing to refill kept a neighbour's hold in place](full_batteries_keep_uncut_home_held.md)
 - [A cluster of 15 could not replace a disk](full_cluster_cannot_replace_disk.md)
 - [A store with no room for a plan raised no fault](full_storage_raises_no_fault.md)
 - [A silent inverter under a part cap was booked as off](gap_takes_part_cap_for_hold.md)
@@ -209,6 +221,8 @@ One entry for each bug: who found it, how it showed, its cause, the fix and the 
 - [A heater that ran until its plan stopped it lost its credit if it was then switched off](heater_stopped_after_cut_unpaid.md)
 - [Blank readings were counted as used](history_counts_unused_readings.md)
 - [A large history killed servers that had 1 GiB of memory](history_import_outgrows_hard_limit.md)
+- [A device's hours at over twice its rating were dropped, and counted as used](history_over_rating_counted_as_used.md)
+- [A devices' history without temperatures erased those that an earlier one gave](history_without_rooms_erases_them.md)
 - [A home named Total Care 12 was skipped as a summary](home_named_like_a_total_is_skipped.md)
 - [A home was read with its old opt-outs and its new version](home_read_old_value_new_version.md)
 - [After a derating below their normal draw, homes came back in step](homes_return_in_step_after_deep_derating.md)
@@ -235,7 +249,9 @@ One entry for each bug: who found it, how it showed, its cause, the fix and the 
 - [A slow import enrolled a home that a later one had listed as removed](late_import_enrols_removed_home.md)
 - [A late import enrolled a device that a later one had replaced](late_import_enrols_replaced_device.md)
 - [A slow meter feed undid its correction](late_meter_undoes_correction.md)
+- [One late meter reading outvoted eight devices with right clocks](late_meters_silence_right_clocks.md)
 - [A late note listed an override twice](late_note_lists_override_twice.md)
+- [An override just before its plan's end gave no heat, if an extension crossed it](late_override_gets_no_heat.md)
 - [A late note missed the settlement](late_override_note_missed_in_settlement.md)
 - [A late report from before a reset lost a later note](late_report_after_reset_loses_notes.md)
 - [A slow move of shards undid a later one](late_shard_move_undoes_newer.md)
@@ -251,6 +267,7 @@ One entry for each bug: who found it, how it showed, its cause, the fix and the 
 - [A long id without its leading zero was added as a new home](long_damaged_id_not_challenged.md)
 - [A long outage of the servers settled every home on its estimate](long_outage_settles_on_estimates.md)
 - [Names that pass for others were accepted](lookalike_names_accepted.md)
+- [An event that a forced gate lost still cut homes, if the clocks were ahead](lost_event_on_fast_clock_still_cuts.md)
 - [Devices that had lost their plans were still counted as held](lost_memory_overloads_transformer.md)
 - [After a restore, overrides were filed under the wrong event](lost_override_filed_under_old_event.md)
 - [Plans that a forced gate had lost went on holding homes unseen](lost_plans_after_forced_gate.md)
@@ -259,8 +276,10 @@ One entry for each bug: who found it, how it showed, its cause, the fix and the 
 - [A medical home stayed held for as long as the servers were unsure of the time](medical_home_waits_for_doubted_clock.md)
 - [A medical list waited for a large import to be carried out](medical_list_waits_for_large_import.md)
 - [A medical home's last plan kept the cut's fallback](medical_plan_keeps_fallback.md)
+- [Correcting the meter's history before the devices' left the wrong loads in use](meter_corrected_first_keeps_wrong_history.md)
 - [A day's last row at 00:00 was misplaced when the clocks changed](midnight_rows_refused_at_clock_change.md)
 - [A small revision of the weather let two mild days replace all that was known of a house](mild_days_replace_a_cold_week.md)
+- [A mild derating turned heaters on in mid-cut](mild_derating_turns_heat_on_in_cut.md)
 - [A store without its write-ahead log started as healthy](missing_log_starts_silently.md)
 - [A missing marker file made a start delete every table](missing_marker_erases_store.md)
 - [Homes that moved to a renamed feeder were promised twice](move_after_rename_promises_twice.md)
@@ -299,6 +318,7 @@ One entry for each bug: who found it, how it showed, its cause, the fix and the 
 - [After one device had denied the time and dropped out, withdrawals freed every home at once](one_brief_witness_frees_all_homes.md)
 - [A history of some of a transformer's devices erased the draw of the others](one_devices_history_erases_the_others.md)
 - [One phase rerated a whole bank](one_phase_row_rerates_bank.md)
+- [After one slow failure, the webhook posted a whole batch singly](one_slow_failure_makes_webhook_crawl.md)
 - [One zone in Fahrenheit had a whole batch of weather refused](one_zone_refuses_all_weather.md)
 - [One client's program made every list unreadable](openadr_bad_bytes_break_others.md)
 - [One client's payload descriptor broke the schema of every list of events](openadr_bad_descriptor_served_to_all.md)
@@ -343,6 +363,7 @@ One entry for each bug: who found it, how it showed, its cause, the fix and the 
 - [The only admin was locked out by a lost answer](own_token_change_locks_out.md)
 - [A panic in an owner would have stopped each server in turn](owner_panic_stops_every_server.md)
 - [Removals sent at once left no running majority](parallel_removals_pass_the_check.md)
+- [A correction of some hours was mishandled for a home that had moved](partial_correction_misses_moved_home.md)
 - [Plans that no event had booked there vanished from the past ledger](past_ledger_forgets_moved_homes.md)
 - [The test of a past ledger forbade a minute that is listed as not kept](past_ledger_minute_missing_under_load.md)
 - [A paused server took the readings that had waited on it](paused_server_takes_old_readings.md)
@@ -350,6 +371,7 @@ One entry for each bug: who found it, how it showed, its cause, the fix and the 
 - [A device with a keep-alive of one or two seconds lost its reports](pings_use_up_reports.md)
 - [A power cut dated 1970 stalled its shard](power_cut_note_1970_stalls_shard.md)
 - [Power cuts filled a device's flash with temporary files](power_cuts_leave_temp_files.md)
+- [Heat pumps beside rooms with heavy walls recovered late](preheated_rooms_recover_late.md)
 - [Preheating warmed rooms more than 1.5 °C above their setpoint](preheated_rooms_too_warm.md)
 - [Preheating began five hours before a cut](preheating_lasts_five_hours.md)
 - [Just after another call or a cancel, a preview showed far less than the call then got](preview_differs_from_call.md)
@@ -373,6 +395,7 @@ One entry for each bug: who found it, how it showed, its cause, the fix and the 
 - [Rows of the record changed after they had been read](record_rows_rewritten.md)
 - [A device that sent back a lost plan was charged no catching up](recovered_plan_owes_nothing.md)
 - [A proxy's sign-in page was taken for success](redirect_reported_as_done.md)
+- [A home that was unenrolled in a cut and soon enrolled again lost its pay](reenrolled_home_loses_its_pay.md)
 - [A home that was enrolled again after a restore was not doubted](reenrolled_home_not_doubted_after_restore.md)
 - [A request was refused as overtaken by one that came before it](refused_as_overtaken_by_nothing.md)
 - [A refused `event confirm` gave the wrong reason, and was recorded as confirmed](refused_confirm_misleads.md)
@@ -397,6 +420,7 @@ One entry for each bug: who found it, how it showed, its cause, the fix and the 
 - [A removed admin could force the gate through a server that missed the removal](removed_admin_forces_gate.md)
 - [A founder that was removed while off never exited](removed_founder_never_exits.md)
 - [A gateway from a restore on a fast clock could not be removed](removed_gateway_works_after_second_restore.md)
+- [A removed home that overrode offline was paid as if it had obeyed, if its transformer changed feeder](removed_overrider_paid_after_feeder_change.md)
 - [An unrelated removed row refused an import that was on its way](removed_row_refuses_other_import.md)
 - [A gate opened without a removed server that had the only copy of a change](removed_server_held_only_copy.md)
 - [A rename and then a failover lost every model of a feeder](rename_and_failover_lose_models.md)
@@ -417,6 +441,8 @@ One entry for each bug: who found it, how it showed, its cause, the fix and the 
 - [Resetting a device's credential ended its resident's override](reset_ends_override.md)
 - [Announcing a reset recorded a note twice](reset_records_notes_twice.md)
 - [A reset got 404 and took effect](reset_refused_but_done.md)
+- [A compressor started just before a cut was counted for a whole step of it](restart_raises_false_shortfall.md)
+- [A cancel on slow clocks kept its wrong date if the leader had restarted](restarted_leader_forgets_cancels_lag.md)
 - [A restore carried out a retention that had been taken back](restore_carries_out_retention_typo.md)
 - [Minutes that homes cut between `rebound restore` and the servers' start were unpaid](restore_dated_by_command_loses_cut.md)
 - [A restore took away a lost cut that had yet to begin](restore_drops_later_event.md)
@@ -428,6 +454,7 @@ One entry for each bug: who found it, how it showed, its cause, the fix and the 
 - [A restore on a clock that was ahead revived a cancelled event](restore_on_fast_clock_skips_suspension.md)
 - [A restore on a clock that was behind left no device in doubt](restore_on_slow_clock_skips_doubt.md)
 - [A restore refused a fresh volume](restore_refuses_fresh_volume.md)
+- [After a restore, one simulated transformer was overbooked by 765 W for five minutes](restore_seed_overbooks.md)
 - [A lost plan was counted for a later event with the same id](restore_twice_counts_homes_armed.md)
 - [A restore that used a removed name let the removed server back in](restore_unrevokes_removed_server.md)
 - [A restored shard threw away what devices had told it, when its clock came to be trusted](restored_owner_dropped_what_it_heard.md)
@@ -436,6 +463,8 @@ One entry for each bug: who found it, how it showed, its cause, the fix and the 
 - [Under a new leader a retry undid a later change, or was refused for good](retry_misplaced_by_new_leader.md)
 - [The client's own retry undid a later exclusion and freeze](retry_undoes_later_change.md)
 - [A feeder that was silent at two calls was never armed for the second](returning_feeder_misses_second_event.md)
+- [A home that returned, or a replaced thermostat, was counted twice in its transformer's load](returning_home_counted_twice_in_load.md)
+- [Homes that returned with stale plans were told to heat in promised minutes](returning_homes_drop_promised_cut.md)
 - [Homes that had missed a cancel made a new peak on their return](returning_homes_make_new_peak.md)
 - [A server from before a forced gate made a member exit as removed](returning_server_ends_reinvited_node.md)
 - [A server at another's old address opened the gate over an old disk](reused_address_opens_gate.md)
@@ -474,7 +503,13 @@ One entry for each bug: who found it, how it showed, its cause, the fix and the 
 - [A shortfall from opt-outs was blamed on the forecast](shortfall_blames_forecast.md)
 - [A derating's shortfall was put down to the forecast](shortfall_of_derating_blames_forecast.md)
 - [A home that was briefly silent at a cancel sat out most of the cancelled cut](silent_home_keeps_cancelled_cut.md)
+- [A silent home that changed shards and was unenrolled in one minute was paid nothing](silent_home_moved_and_removed_unpaid.md)
+- [A silent home that was unenrolled and enrolled again was paid nothing until it next reported](silent_home_unenrolled_by_mistake_loses_pay.md)
 - [A silent home was unpaid after a restart](silent_home_unpaid_after_restart.md)
+- [A home that was enrolled again while out of touch was settled for its time out](silent_reenrolled_home_settled_for_time_out.md)
+- [A silent home that was unenrolled in a cut, and never reported again, was paid for all of it](silent_unenrolled_home_paid_for_whole_cut.md)
+- [In its first hour a simulated cluster took any restart's time as proven](simulation_first_hour_proves_restart.md)
+- [After a forced gate, the simulation judged new plans against an old booking](simulation_judges_old_booking_again.md)
 - [Slow clocks went unnoticed](slow_device_clock_unnoticed.md)
 - [A gate that was slow to open was forced with no row in the record](slow_forced_gate_unrecorded.md)
 - [A slow import brought back a replaced battery](slow_import_undoes_replacement.md)
@@ -482,8 +517,10 @@ One entry for each bug: who found it, how it showed, its cause, the fix and the 
 - [Exports that nobody read killed a server](slow_record_readers_kill.md)
 - [An alarm that the receiver was slow to refuse held up the others for minutes](slow_refusal_holds_up_alarms.md)
 - [Alarms that the receiver was slow to refuse still delayed the others by minutes](slow_refusals_delay_other_alarms.md)
+- [An ask of 4 kW held 200 homes](small_ask_holds_many_homes.md)
 - [In a freeze, a small cancel broke another event's promise](small_cancel_breaks_other_promise.md)
 - [A small correction dropped a whole history that was on its way](small_correction_drops_whole_history.md)
+- [Three hours of a meter's history erased two shelved weeks](small_meter_file_erases_shelved_history.md)
 - [A small run said that no guard had failed, and not that three were never applied](small_run_hides_unjudged_guards.md)
 - [A smaller ask got less than a larger one](smaller_ask_gets_less.md)
 - [A street with snow on its solar panels was overloaded after a cut](snow_on_solar_overloads.md)
@@ -506,6 +543,7 @@ One entry for each bug: who found it, how it showed, its cause, the fix and the 
 - [The test of retries failed whenever its drain moved the control group's leader](test_of_retries_forbade_a_new_leader.md)
 - [3.500 W was read as 3.5 W in a file with tabs](thousands_point_read_as_decimal.md)
 - [A tighter floor was ignored in a freeze](tighter_floor_ignored_in_freeze.md)
+- [Setting the time zone, or upgrading, in summer time moved every learned load an hour early](time_zone_in_summer_time_shifts_forecast.md)
 - [Two outputs had the wrong time zone](times_in_wrong_zone.md)
 - [A file whose title had dates in it was refused](titles_with_dates_refused.md)
 - [The list of transformers gave an old limit with the new version](transformer_list_old_limit_new_version.md)
