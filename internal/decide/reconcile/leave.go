@@ -237,11 +237,18 @@ func (r *Reconciler) keepsUncutHeld(l *leaver, leavers []*leaver) bool {
 }
 
 // stopSupply has a battery stop supplying its home at once. It can wait for room to charge.
-// A turn before its restart slot would bring that forward, which needs room, so it gives those up if it must and may.
+// A turn before its restart slot would bring that forward, which needs room, so it gives those up if it must.
+// An excluded home may get no new hold, so its plan keeps the turns, and the cut's end and slot that they need.
 func (r *Reconciler) stopSupply(l *leaver) {
-	if _, fits := r.try(l.account, r.relabel(l, l.old.Caps)); !fits && !l.Excluded {
+	plan := r.relabel(l, l.old.Caps)
+	switch _, fits := r.try(l.account, plan); {
+	case fits:
+	case !l.Excluded:
 		noTurn := func(_ protocol.Minute, was protocol.Watts) protocol.Watts { return min(was, 0) }
 		r.try(l.account, r.relabel(l, ledger.Rewrite(l.old.Caps, l.From, l.old.Restart, noTurn)))
+	case l.old.Discharge.End() > l.From:
+		plan.CutEnd, plan.Restart = l.old.CutEnd, l.old.Restart
+		r.try(l.account, plan)
 	}
 }
 
