@@ -29,6 +29,15 @@ func (t *transformer) judgeKept(now protocol.Minute, metered, redrawn bool) (f i
 
 // judge checks some hours' loads against their draws. It finds nothing unless the fault is in all of them.
 func (t *transformer) judge(hours []keptHour, loadOf func(*keptHour) (load int16, known bool)) intake.Finding {
+	load, draw := t.forChecks(hours, loadOf)
+	if f, whole := intake.CheckHistory(load, draw, t.site); whole {
+		return f
+	}
+	return intake.Finding{}
+}
+
+// forChecks returns some hours' loads and their draws.
+func (t *transformer) forChecks(hours []keptHour, loadOf func(*keptHour) (load int16, known bool)) (loads, draws intake.Hours) {
 	load, draw := newSeries(len(hours)), newSeries(len(hours))
 	var lacking mean
 	for i := range hours {
@@ -40,10 +49,7 @@ func (t *transformer) judge(hours []keptHour, loadOf func(*keptHour) (load int16
 			}
 		}
 	}
-	if f, whole := intake.CheckHistory(intake.Hours{Value: load.value, Known: load.known}, intake.Hours{Value: draw.value, Known: draw.known, Lacking: lacking.value}, t.site); whole {
-		return f
-	}
-	return intake.Finding{}
+	return intake.Hours{Value: load.value, Known: load.known}, intake.Hours{Value: draw.value, Known: draw.known, Lacking: lacking.value}
 }
 
 // judged returns an hour's load, if it or the draw is from a history.
@@ -67,8 +73,13 @@ func (t *transformer) judgeRefused(redrawn bool) intake.Finding {
 	if f.Reason != intake.Sound || !redrawn {
 		return f
 	}
+	// Spikes and frozen hours show only beside their neighbours, which may be in use already.
+	load, draw := t.forChecks(t.kept.hours, (*keptHour).latest)
+	intake.DropSpikes(load, draw, t.site)
 	for i := range t.kept.hours {
-		if h := &t.kept.hours[i]; h.refused != 0 {
+		if h := &t.kept.hours[i]; !load.Known[i] {
+			h.refused = 0
+		} else if h.refused != 0 {
 			h.file(h.refused)
 			h.shelved = true // until it is judged with the rest
 			if len(t.kept.hours)-i <= hoursPerDay {
@@ -138,13 +149,18 @@ func blamesEither(f intake.Finding) bool {
 	return slices.Contains([]intake.Reason{intake.MeterBelowDevices, intake.MeterWrongScale, intake.MeterShifted, intake.MeterUnrelated}, f.Reason)
 }
 
-// keepRefused keeps the loads of a file that failed by itself.
+// keepRefused keeps the loads of a file that failed by itself, but for those that no devices could make possible.
 func (p *past) keepRefused() {
 	load := hourly(p, p.history.Load, 1)
 	load.dropPowerCuts()
 	for hour := range load.hours {
-		if h := p.transformer.kept.find(p.minute(hour)); h != nil && (h.load != keep(load.value[hour]) || h.refused != 0) {
-			h.refused = keep(load.value[hour])
+		h, value := p.transformer.kept.find(p.minute(hour)), load.value[hour]
+		switch {
+		case h == nil:
+		case max(value, -value) > p.transformer.site.Ceiling():
+			h.refused = 0
+		case h.load != keep(value) || h.refused != 0:
+			h.refused = keep(value)
 		}
 	}
 }

@@ -123,6 +123,37 @@ func TestAMetersHistoryComesBackWhenItsDevicesAreCorrected(t *testing.T) {
 	}
 }
 
+func TestAMetersHistoryComesBackWithoutItsFlawedHours(t *testing.T) {
+	const at = weekHours - 21
+	for name, spoil := range map[string]func(load []protocol.Watts, rating protocol.Watts){
+		"a high error code": func(load []protocol.Watts, _ protocol.Watts) { load[at] = 9_999_000 },
+		"a low error code":  func(load []protocol.Watts, _ protocol.Watts) { load[at] = -999_000 },
+		"a spike":           func(load []protocol.Watts, rating protocol.Watts) { load[at] += rating * 5 / 4 },
+		"frozen hours":      func(load []protocol.Watts, _ protocol.Watts) { copy(load[at:], slices.Repeat(load[at:at+1], 20)) },
+	} {
+		// If the file was imported before, only its flawed hours are new.
+		for _, before := range []bool{false, true} {
+			t.Run(fmt.Sprint(name, ", imported before: ", before), func(t *testing.T) {
+				s, once := newStreet(20), newStreet(20)
+				h := peakedWeek(s)
+				spoil(h.Load, protocol.Watts(s.transformers["T"].limit))
+				if before {
+					s.learn(h)
+				}
+				s.learn(part(h, 0, 20, 0, weekHours, 5, 100))
+				s.learn(loadsOf(h, 0, weekHours, 0, 100))
+				if s.doubt(schema.SourceHistory).State == "" {
+					t.Error("it is trusted while its devices are wrong")
+				}
+				s.handOver(t)
+				s.learn(part(h, 0, 20, 0, weekHours, 0, 100))
+				once.learn(h)
+				s.foreseesAs(t, once)
+			})
+		}
+	}
+}
+
 func TestARefusedFileLeavesTheLoadsThatAreInUse(t *testing.T) {
 	s := newStreet(20)
 	h := peakedWeek(s)

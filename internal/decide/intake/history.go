@@ -46,7 +46,7 @@ func CheckHistory(load, devices Hours, site Site) (f Finding, whole bool) {
 		f = checkLevel(load, devices, site)
 	}
 	if f.Reason == Sound {
-		f = dropSpikes(load, devices, site)
+		f = DropSpikes(load, devices, site)
 		wrong := checkGain(load, devices)
 		if wrong.Reason == Sound {
 			return f, false
@@ -95,8 +95,8 @@ func checkLevel(load, devices Hours, site Site) Finding {
 	return Finding{MeterBelowDevices, kW(metered / below), kW(drawn / below)}
 }
 
-// dropSpikes drops impossible hours, those that stand alone far from both neighbours, and those that are frozen.
-func dropSpikes(load, devices Hours, site Site) (f Finding) {
+// DropSpikes drops impossible hours, those that stand alone far from both neighbours, and those that are frozen.
+func DropSpikes(load, devices Hours, site Site) (f Finding) {
 	other := func(hour int) float32 {
 		if devices.has(hour) {
 			return load.Value[hour] - devices.Value[hour]
