@@ -12,7 +12,7 @@ import (
 // Those that fail together are shelved. A file that fails by itself waits beside them, so that it displaces nothing sound.
 
 // judgeKept gives the verdict on all that is kept. metered says that the file just imported had loads that passed by themselves,
-// and redrawn that it changed the devices' draw in an hour that was refused.
+// and redrawn that it changed the devices' draw where refused loads were at odds with it.
 func (t *transformer) judgeKept(now protocol.Minute, metered, redrawn bool) (f intake.Finding) {
 	wasAside := slices.ContainsFunc(t.kept.hours, func(h keptHour) bool { return h.shelved || h.refused != 0 })
 	refusal := t.judgeRefused(redrawn)
@@ -173,6 +173,19 @@ func (p *past) redraws(sum deviceSum) bool {
 		}
 	}
 	return false
+}
+
+// stillAtOdds reports whether the refused loads that a file leaves would fail against the draws as they stand.
+// If they would not, they are too few to be judged, and to pass against other draws proves nothing.
+func (p *past) stillAtOdds(replaced []int) bool {
+	left := p.transformer.kept
+	left.hours = slices.Clone(left.hours)
+	for _, hour := range replaced {
+		if h := left.find(p.minute(hour)); h != nil {
+			h.refused = 0
+		}
+	}
+	return p.transformer.judge(left.hours, (*keptHour).waiting).Reason != intake.Sound
 }
 
 // dropMisdatedLoads is dropMisdated for the meter.

@@ -136,7 +136,7 @@ func TestAMetersHistoryComesBackWithoutItsFlawedHours(t *testing.T) {
 			t.Run(fmt.Sprint(name, ", imported before: ", before), func(t *testing.T) {
 				s, once := newStreet(20), newStreet(20)
 				h := peakedWeek(s)
-				spoil(h.Load, protocol.Watts(s.transformers["T"].limit))
+				spoil(h.Load, s.transformers["T"].limit)
 				if before {
 					s.learn(h)
 				}
@@ -164,6 +164,31 @@ func TestARefusedFileLeavesTheLoadsThatAreInUse(t *testing.T) {
 		t.Errorf("got %+v", s.doubt(schema.SourceHistory))
 	}
 	near(t, "the peak", float64(s.view().Other[76]), float64(before[76]), 600)
+}
+
+func TestWhatIsLeftOfARefusedFileStaysOutWhenItsDevicesAreRevised(t *testing.T) {
+	type files = []*grid.History
+	h := peakedWeek(newStreet(20))
+	devices, revised := part(h, 0, 20, 0, weekHours, 0, 100), part(h, 0, 20, 0, weekHours, 0, 103)
+	later := loadsOf(h, 36, weekHours, 0, 100)
+	both := *revised
+	both.Load = slices.Concat(slices.Repeat([]protocol.Watts{grid.Missing}, 36), later.Load)
+	for name, run := range map[string]struct{ before, after files }{
+		"over sound loads": {files{h}, files{later, revised}},
+		"over none":        {files{devices}, files{later, revised}},
+		"in one import":    {files{h}, files{&both}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			s, spared := newStreet(20), newStreet(20)
+			for _, file := range slices.Concat(run.before, files{loadsOf(h, 0, weekHours, 0, 250)}, run.after) {
+				s.learn(file)
+			}
+			for _, file := range slices.Concat(run.before, run.after) {
+				spared.learn(file)
+			}
+			s.foreseesAs(t, spared)
+		})
+	}
 }
 
 func TestRightDaysBringBackNoWrongOnes(t *testing.T) {

@@ -30,6 +30,7 @@ func (p *past) teach(devices []device, now protocol.Minute, unused *intake.Refus
 	load, f, refused := p.check(sum, unused)
 	passed, redrawn := slices.Collect(load.hours), p.redraws(sum)
 	p.dropMisdatedLoads(load)
+	redrawn = redrawn && p.stillAtOdds(passed)
 	p.teachDevices(devices, now)
 	t.meter.remember(p, load)
 	load.dropPowerCuts()
