@@ -127,3 +127,29 @@ func TestASilentHomeThatIsUnenrolledByMistakeLosesOnlyItsTimeOut(t *testing.T) {
 		}
 	}
 }
+
+func TestAnEnrolmentJustBeforeAnOutageKeepsItsDate(t *testing.T) {
+	paid := func(leaves bool) float64 {
+		c := newTwoShards(t)
+		h := c.all[0]
+		c.runUntil(c.order.Start - 8)
+		h.mute, h.deaf = true, true
+		if c.runUntil(c.order.Start + 5); leaves {
+			c.change(&shard.Unenrol{Home: h.id})
+			c.runUntil(c.minute(2))
+			c.change(c.update(h, "t0"))
+		}
+		for c.minute(0) < c.order.End-5 { // no server runs
+			c.now = c.now.Add(tick)
+			c.each(func(h *home) { h.live(c.timer()) })
+		}
+		c.failOver()
+		c.run(15)
+		h.mute, h.deaf = false, false
+		c.run(15)
+		return c.rowOf(h).ReductionKWh
+	}
+	if want, got := paid(false), paid(true); want <= 0 || got < 0.85*want {
+		t.Errorf("it is paid for %.2f kWh of %.2f", got, want)
+	}
+}

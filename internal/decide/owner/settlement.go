@@ -53,7 +53,7 @@ type roll struct{ *Owner }
 
 func (r roll) Facts(slot grid.Slot) settle.Facts {
 	d := &r.state.Devices[slot]
-	facts := settle.Facts{Episodes: d.Episodes, Untold: r.contacts[slot].untold, Arrived: d.Arrived, Unbooked: d.Unbooked}
+	facts := settle.Facts{Episodes: d.Episodes, Untold: r.contacts[slot].untold, Arrived: d.Arrived, Unbooked: d.Unbooked, Rejoined: d.Rejoined}
 	if d.Standing == shard.Leaving {
 		facts.Retired = cmp.Or(d.Retired, r.now)
 	}

@@ -115,8 +115,8 @@ type Facts struct {
 	// Arrived is when it last came from another shard, or zero, and Unbooked what that shard's Hand gave.
 	Arrived  protocol.Instant
 	Unbooked []byte
-	// Retired is when it or its home was taken out of the programme, or zero.
-	Retired protocol.Instant
+	// Retired is when it or its home was taken out of the programme, or zero, and Rejoined when that was last undone.
+	Retired, Rejoined protocol.Instant
 }
 
 // Role says whether a device was given a plan for an event, acknowledged one, and overrode one.
@@ -236,7 +236,7 @@ func (b *Book) tickSheet(s *sheet, since protocol.Minute, held forecast.Held) {
 		}
 		e := b.entry(s, sample, &facts, since, opening)
 		if facts.Retired == 0 {
-			e.rejoin(s.through)
+			e.rejoin(min(facts.Rejoined.Minute(), s.through))
 		}
 		// One that was silent by then stays connected for some hours, and may yet say what it drew.
 		if e.retire(facts.Retired); e.retired != 0 && e.retired.Sub(e.at) <= forecast.SilentAfter {

@@ -144,10 +144,10 @@ func (e *entry) retire(at protocol.Instant) {
 	}
 }
 
-// rejoin notes that a device is enrolled, which is news if it was out of touch for all its time out of the programme.
-func (e *entry) rejoin(now protocol.Minute) {
+// rejoin notes since when a device is enrolled, which is news if it was out of touch for all its time out of the programme.
+func (e *entry) rejoin(since protocol.Minute) {
 	if e.retired != 0 {
-		e.out = append(slices.Clip(e.out), commitment.Span{From: e.retired.Minute() + 1, Until: now})
+		e.out = append(slices.Clip(e.out), commitment.Span{From: e.retired.Minute() + 1, Until: since})
 		e.retired, e.sheet.unsaved = 0, true
 	}
 }

@@ -140,7 +140,9 @@ func (a *applier) putDevice(row grid.Device) {
 	slot, home := a.slotFor(row.ID), a.FindHome(row.Home)
 	d := &a.Devices[slot]
 	d.Device = row
-	a.seat(slot)
+	if a.seat(slot); d.Standing == Leaving {
+		d.Rejoined = a.dated()
+	}
 	switch {
 	case d.Standing == Gone:
 		a.open(slot, home.Behind(), ledger.Account{Issued: d.Issued})

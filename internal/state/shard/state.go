@@ -140,7 +140,9 @@ type Device struct {
 	Arrived protocol.Instant `wire:"15"`
 	// Retired is when it last began to leave the programme, if it is not Enrolled.
 	Retired protocol.Instant `wire:"200"`
-	home    int32            `wire:"-"` // the position of its home, rebuilt after a snapshot
+	// Rejoined is when it was last enrolled again before it had left.
+	Rejoined protocol.Instant `wire:"683"`
+	home     int32            `wire:"-"` // the position of its home, rebuilt after a snapshot
 }
 
 // Papers is what goes with a device wherever it is enrolled.

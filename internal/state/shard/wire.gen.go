@@ -782,6 +782,9 @@ func (m *Device) WriteWire(w *wire.Writer) {
 	if m.Retired != 0 {
 		w.Int(200, int64(m.Retired))
 	}
+	if m.Rejoined != 0 {
+		w.Int(683, int64(m.Rejoined))
+	}
 }
 
 // ReadWire is for package wire.
@@ -806,6 +809,8 @@ func (m *Device) ReadWire(r *wire.Reader) {
 			wire.ReadInt(r, &m.Arrived)
 		case 200:
 			wire.ReadInt(r, &m.Retired)
+		case 683:
+			wire.ReadInt(r, &m.Rejoined)
 		default:
 			r.Skip()
 		}
@@ -821,6 +826,7 @@ func (m *Device) ClearWire() {
 	m.Papers.ClearWire()
 	wire.Zero(&m.Arrived)
 	wire.Zero(&m.Retired)
+	wire.Zero(&m.Rejoined)
 }
 
 // WriteWire is for package wire.
