@@ -77,24 +77,13 @@ func (k *Keeper) newBallot(last *verdict, peers []Peer, servers int, log Log) *b
 	b.devices.times, b.clockless = devices.times()
 	b.meters.times, _ = meters.times()
 	// After a power cut few devices may have a clock, and the others wait to be told the time. A wrong one would never be outvoted.
-	if clocks := len(b.devices.times); clocks < b.clockless {
-		earliest := b.earliest()
-		b.devices.times = slices.DeleteFunc(b.devices.times, func(said epoch) bool { return said < earliest })
+	// Only the log can show that it is wrong: meters may be late, or share the servers' error.
+	clocks := len(b.devices.times)
+	if floor, logged := b.logged(log.Passed); logged && clocks < b.clockless {
+		b.devices.times = slices.DeleteFunc(b.devices.times, func(said epoch) bool { return said < floor-b.real(slack) })
 		b.clockless += clocks - len(b.devices.times)
 	}
 	return b
-}
-
-// earliest returns the earliest that a right device can say the time is. Readings may be very late, so nothing shows that a device is ahead.
-func (b *ballot) earliest() (earliest epoch) {
-	if floor, logged := b.logged(b.log.Passed); logged {
-		earliest = floor - b.real(slack)
-	}
-	_, united := b.devices.consensus()
-	if metered, agreed := b.meters.consensus(); agreed && !united {
-		earliest = max(earliest, metered-b.real(slack))
-	}
-	return earliest
 }
 
 func (b *ballot) real(d protocol.Millis) time.Duration { return b.calendar.Real(d) }

@@ -24,31 +24,21 @@ func afterAPowerCut(r *room, outage time.Duration, clocks uint32, off time.Durat
 }
 
 func TestAFewClocksThatCannotBeRightStopNothing(t *testing.T) {
-	for name, c := range map[string]struct {
-		meters bool
-		clocks uint32
-		outage time.Duration
-	}{
-		"one earlier than the meters": {true, 1, time.Hour},
-		"two earlier than the meters": {true, 2, time.Hour},
-		"one earlier than the log":    {false, 1, 3 * time.Minute},
-		"four earlier than the log":   {false, 4, 3 * time.Minute},
-	} {
-		t.Run(name, func(t *testing.T) {
-			r := newRoom(t, 3, true)
-			r.meters = c.meters
-			afterAPowerCut(r, c.outage, c.clocks, -10*time.Minute)
-			r.expect(0, true)
-		})
+	for _, clocks := range []uint32{1, 2, 4} {
+		r := newRoom(t, 3, true)
+		afterAPowerCut(r, 3*time.Minute, clocks, -10*time.Minute)
+		r.expect(0, true)
 	}
 }
 
 // This one is expected to fail: it shows a fault that is still open.
-func TestALoneFastClockStillKeepsTheClusterUnsure(t *testing.T) {
-	r := newRoom(t, 3, true)
-	r.meters = true
-	if afterAPowerCut(r, time.Hour, 1, time.Hour); r.keepers[0].Trusted() {
-		t.Error("it is sure of the time, so the fault is mended: take it out of the README's known issues")
+func TestALoneWrongClockThatIsLaterThanTheLogStillKeepsTheClusterUnsure(t *testing.T) {
+	for _, off := range []time.Duration{time.Hour, -10 * time.Minute} {
+		r := newRoom(t, 3, true)
+		r.meters = true
+		if afterAPowerCut(r, time.Hour, 1, off); r.keepers[0].Trusted() {
+			t.Error("it is sure of the time, so the fault is mended: take it out of the README's known issues")
+		}
 	}
 }
 
@@ -83,5 +73,15 @@ func TestALateMeterSilencesNoRightClock(t *testing.T) {
 				}
 			}
 		}
+	}
+}
+
+func TestAFastMeterSilencesNoRightClock(t *testing.T) {
+	const ahead = 10 * time.Minute
+	r := newRoom(t, 3, true)
+	r.setAll(ahead)
+	r.meters, r.metersLate = true, -ahead
+	if afterAPowerCut(r, 30*time.Minute, 2, 0); r.keepers[0].Trusted() {
+		t.Error("the wrong time is trusted")
 	}
 }
