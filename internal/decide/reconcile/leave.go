@@ -56,6 +56,15 @@ func (l *leaver) margin() protocol.Watts {
 	return 0
 }
 
+// slot returns its restart slot. A plan may have kept that of an earlier cut, which has passed. While
+// its own cut goes on, or it has no turn, the slot to move is the one that it would have named otherwise.
+func (l *leaver) slot() protocol.Minute {
+	if p := l.old; p.Restart <= l.From && p.Restart < p.CutEnd && (l.From < p.CutEnd || p.RestartLoad() == 0) {
+		return ledger.FirstTurn(p, p.CutEnd)
+	}
+	return l.old.Restart
+}
+
 // leavers lists the devices that have a part k and no plan in this wave yet, neediest first.
 func (r *Reconciler) leavers(parts [][]part, k int) (reachable, silent []*leaver) {
 	for i, own := range parts {
@@ -245,7 +254,7 @@ func (r *Reconciler) stopSupply(l *leaver) {
 	case fits:
 	case !l.Excluded:
 		noTurn := func(_ protocol.Minute, was protocol.Watts) protocol.Watts { return min(was, 0) }
-		r.try(l.account, r.relabel(l, ledger.Rewrite(l.old.Caps, l.From, l.old.Restart, noTurn)))
+		r.try(l.account, r.relabel(l, ledger.Rewrite(l.old.Caps, l.From, l.slot(), noTurn)))
 	case l.old.Discharge.End() > l.From:
 		plan.CutEnd, plan.Restart = l.old.CutEnd, l.old.Restart
 		r.try(l.account, plan)
@@ -257,7 +266,7 @@ func (r *Reconciler) stopSupply(l *leaver) {
 func (r *Reconciler) lacksRoomForGood(l *leaver) bool {
 	r.hope([]ledger.Grant{{Account: l.account, Plan: r.restartingAt(l, l.From)}})
 	yielding := r.neighbours(false)
-	for m := l.From; m <= max(l.From, l.old.Restart); m++ {
+	for m := l.From; m <= max(l.From, l.slot()); m++ {
 		for lacksRoom(&r.hoped, m) {
 			if !r.takeTurn(yielding, m) {
 				return true
@@ -389,12 +398,12 @@ func heatsFrom(caps protocol.Schedule, m protocol.Minute) protocol.Minute {
 
 // cutGoesOn reports whether a leaver's plan still names a cut that only a move of its restart slot can end.
 func (r *Reconciler) cutGoesOn(l *leaver) bool {
-	return !l.turnless && !l.hastened && l.Until == ledger.Never && min(l.old.CutEnd, l.old.Restart) > l.From
+	return !l.turnless && !l.hastened && l.Until == ledger.Never && min(l.old.CutEnd, l.slot()) > l.From
 }
 
 // slotIsLate reports whether a leaver's restart slot is still worth moving.
 func (r *Reconciler) slotIsLate(l *leaver) bool {
-	return !l.turnless && l.Until == ledger.Never && min(l.old.Restart, heatsFrom(l.old.Caps, l.From)) >= l.From+staggerMinutes+r.leastMove(l)
+	return !l.turnless && l.Until == ledger.Never && min(l.slot(), heatsFrom(l.old.Caps, l.From)) >= l.From+staggerMinutes+r.leastMove(l)
 }
 
 // leastMove returns worthMoving, or less for a cold home which no planner looks after.
@@ -407,7 +416,7 @@ func (r *Reconciler) leastMove(l *leaver) protocol.Minute {
 
 // latestSlot returns the last that a leaver's slot may move to.
 func (r *Reconciler) latestSlot(l *leaver) protocol.Minute {
-	latest := min(heatsFrom(l.old.Caps, l.From), l.old.Restart)
+	latest := min(heatsFrom(l.old.Caps, l.From), l.slot())
 	if !r.cutGoesOn(l) {
 		latest -= r.leastMove(l)
 	}

@@ -70,7 +70,7 @@ func (r *Reconciler) share(leavers, waiting []*leaver) {
 	}
 	left := budget{slices.Clone(r.draft.Room), slices.Clone(r.draft.Spare), r.ledger.Ceiling(&r.ledger.Headroom, nil, r.Now) - r.ledger.Headroom.Limit}
 	for _, l := range waiting {
-		for m := l.From; m <= max(l.old.Restart, r.wishedSlot(l)+ledger.Block); m++ {
+		for m := l.From; m <= max(l.slot(), r.wishedSlot(l)+ledger.Block); m++ {
 			left.room[m-r.Now] -= l.turn
 			left.spare[m-r.Now] -= l.turn
 		}
