@@ -13,12 +13,12 @@ One entry for each bug: who found it, how it showed, its cause, the fix and the 
 - [After a derating in a freeze, turns that passed the limit stayed while nearer ones went](frozen_derating_keeps_far_turns.md)
 - [In a freeze, a derating to just above the normal draw took homes to their floors](frozen_derating_to_normal_draw_chills.md)
 - [A transformer with a doubted heater can reach its limit in recovery](garbage_devices.md)
-- [A heater with no turn and a slot in the past keeps a cancelled cut](held_past_its_slot_after_cancel.md)
 - [Hours after a cancel in preheating, homes run in step](homes_in_step_after_cancel_in_preheating.md)
 - [Hours after many overrides in a freeze, homes overload their transformer](late_overload_after_overrides_in_a_freeze.md)
 - [Some scenarios still recover late, or above a limit](late_recoveries.md)
-- [After a power cut, one slow device clock kept a cluster with right clocks unsure of the time](one_slow_clock_stops_cluster_after_power_cut.md)
+- [After a power cut, one wrong device clock keeps a cluster with right clocks unsure of the time](one_slow_clock_stops_cluster_after_power_cut.md)
 - [On some seeds the report is still 0.1 kW a home too high](report_off_on_some_seeds.md)
+- [Where no device has a clock, a right meter feed does not stop servers that are all slow](right_meters_do_not_deny_slow_servers.md)
 - [A meter that reads a few percent low can raise headroom by more than the reserve](slightly_low_meter_raises_headroom.md)
 - [A suspended event still cuts homes in touch beside many silent ones](suspended_event_cuts_beside_many_silent.md)
 - [A home that is unenrolled or released on clocks that are behind can lose minutes that it gave](unenrolment_on_slow_clock_loses_pay.md)
@@ -142,6 +142,7 @@ One entry for each bug: who found it, how it showed, its cause, the fix and the 
 - [An extension that was admitted nothing took half of another event's kW in the report](empty_extension_takes_other_events_kw.md)
 - [Hours that end at :59 were paired with the wrong devices' hours](end_minute_59_shifts_history.md)
 - [After a forced gate, the record had a second, empty plan under one version](ended_plan_recorded_twice.md)
+- [A silent home that was enrolled again just before an outage was unpaid for the outage](enrolment_before_crash_dated_at_restart.md)
 - [In a column of watts, -9999 was learned as a reading](error_code_in_watts_is_a_reading.md)
 - [One error code had a whole history refused](error_code_refuses_history.md)
 - [In a column of watts, -9999.0 was learned as a reading](error_code_with_decimals_is_a_reading.md)
@@ -173,6 +174,7 @@ One entry for each bug: who found it, how it showed, its cause, the fix and the 
 - [A token that expired in 9999 broke the list of operators](far_expiry_breaks_operator_list.md)
 - [One weather point with a mistyped year kept a forecast from ever being stale](far_weather_point_hides_stale.md)
 - [A ledger read with a mistyped year killed two of three servers](far_year_ledger_kills_majority.md)
+- [A meter feed on a fast clock outvoted two devices with right clocks](fast_meter_silences_right_clocks.md)
 - [A feeder lost its region with the transformer that named it](feeder_loses_region.md)
 - [A renamed feeder's report lost the cut before the rename](feeder_report_lost_in_rename.md)
 - [Final rows changed after a failover](final_rows_change_after_failover.md)
@@ -219,6 +221,7 @@ One entry for each bug: who found it, how it showed, its cause, the fix and the 
 - [A forced gate that lost nothing kept an admitted event from being armed](harmless_force_drops_promised_event.md)
 - [A header was matched by its unit, and then read in another](header_unit_matched_then_ignored.md)
 - [A heater that ran until its plan stopped it lost its credit if it was then switched off](heater_stopped_after_cut_unpaid.md)
+- [A heater with no turn and a slot in the past keeps a cancelled cut](held_past_its_slot_after_cancel.md)
 - [Blank readings were counted as used](history_counts_unused_readings.md)
 - [A large history killed servers that had 1 GiB of memory](history_import_outgrows_hard_limit.md)
 - [A device's hours at over twice its rating were dropped, and counted as used](history_over_rating_counted_as_used.md)
@@ -399,6 +402,7 @@ One entry for each bug: who found it, how it showed, its cause, the fix and the 
 - [A home that was enrolled again after a restore was not doubted](reenrolled_home_not_doubted_after_restore.md)
 - [A request was refused as overtaken by one that came before it](refused_as_overtaken_by_nothing.md)
 - [A refused `event confirm` gave the wrong reason, and was recorded as confirmed](refused_confirm_misleads.md)
+- [What was left of a refused meter's file displaced sound loads when the devices were revised](refused_meter_file_gets_in_later.md)
 - [A removal that was refused was carried out all the same](refused_removal_is_carried_out.md)
 - [The repeat of a refused removal was answered as done](refused_removal_repeated_says_done.md)
 - [A delayed copy of a refused request made the change](refused_request_repeats_as_change.md)
@@ -466,6 +470,7 @@ One entry for each bug: who found it, how it showed, its cause, the fix and the 
 - [A home that returned, or a replaced thermostat, was counted twice in its transformer's load](returning_home_counted_twice_in_load.md)
 - [Homes that returned with stale plans were told to heat in promised minutes](returning_homes_drop_promised_cut.md)
 - [Homes that had missed a cancel made a new peak on their return](returning_homes_make_new_peak.md)
+- [A refused meter's history came back with its error codes, spikes and frozen hours](returning_meter_history_keeps_error_codes.md)
 - [A server from before a forced gate made a member exit as removed](returning_server_ends_reinvited_node.md)
 - [A server at another's old address opened the gate over an old disk](reused_address_opens_gate.md)
 - [rough-night failed its guards on some seeds](rough_night_fails_guards.md)

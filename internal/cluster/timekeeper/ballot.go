@@ -76,13 +76,6 @@ func (k *Keeper) newBallot(last *verdict, peers []Peer, servers int, log Log) *b
 	}
 	b.devices.times, b.clockless = devices.times()
 	b.meters.times, _ = meters.times()
-	// After a power cut few devices may have a clock, and the others wait to be told the time. A wrong one would never be outvoted.
-	// Only the log can show that it is wrong: meters may be late, or share the servers' error.
-	clocks := len(b.devices.times)
-	if floor, logged := b.logged(log.Passed); logged && clocks < b.clockless {
-		b.devices.times = slices.DeleteFunc(b.devices.times, func(said epoch) bool { return said < floor-b.real(slack) })
-		b.clockless += clocks - len(b.devices.times)
-	}
 	return b
 }
 

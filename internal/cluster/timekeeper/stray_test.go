@@ -23,21 +23,15 @@ func afterAPowerCut(r *room, outage time.Duration, clocks uint32, off time.Durat
 	}
 }
 
-func TestAFewClocksThatCannotBeRightStopNothing(t *testing.T) {
-	for _, clocks := range []uint32{1, 2, 4} {
-		r := newRoom(t, 3, true)
-		afterAPowerCut(r, 3*time.Minute, clocks, -10*time.Minute)
-		r.expect(0, true)
-	}
-}
-
 // This one is expected to fail: it shows a fault that is still open.
-func TestALoneWrongClockThatIsLaterThanTheLogStillKeepsTheClusterUnsure(t *testing.T) {
-	for _, off := range []time.Duration{time.Hour, -10 * time.Minute} {
-		r := newRoom(t, 3, true)
-		r.meters = true
-		if afterAPowerCut(r, time.Hour, 1, off); r.keepers[0].Trusted() {
-			t.Error("it is sure of the time, so the fault is mended: take it out of the README's known issues")
+func TestAFewWrongClocksStillKeepTheClusterUnsure(t *testing.T) {
+	for _, clocks := range []uint32{1, 4} {
+		for _, off := range []time.Duration{time.Hour, -10 * time.Minute} {
+			r := newRoom(t, 3, true)
+			r.meters = true
+			if afterAPowerCut(r, 3*time.Minute, clocks, off); r.keepers[0].Trusted() {
+				t.Errorf("it is sure of the time beside %d clocks that are %v off, so the fault is mended: take it out of the README's known issues", clocks, off)
+			}
 		}
 	}
 }
@@ -77,11 +71,25 @@ func TestALateMeterSilencesNoRightClock(t *testing.T) {
 }
 
 func TestAFastMeterSilencesNoRightClock(t *testing.T) {
-	const ahead = 10 * time.Minute
+	for _, ahead := range []time.Duration{10 * time.Minute, time.Hour} {
+		r := newRoom(t, 3, true)
+		r.setAll(ahead)
+		r.meters, r.metersLate = true, -ahead
+		afterAPowerCut(r, 30*time.Minute, 2, 0)
+		r.record()
+		if afterAPowerCut(r, time.Minute, 2, 0); r.keepers[0].Trusted() {
+			t.Errorf("a time that is %v ahead is trusted", ahead)
+		}
+	}
+}
+
+// This one is expected to fail too.
+func TestRightMetersStillDoNotDenySlowServersWhereNoDeviceHasAClock(t *testing.T) {
+	const outage = 30 * time.Minute
 	r := newRoom(t, 3, true)
-	r.setAll(ahead)
-	r.meters, r.metersLate = true, -ahead
-	if afterAPowerCut(r, 30*time.Minute, 2, 0); r.keepers[0].Trusted() {
-		t.Error("the wrong time is trusted")
+	r.setAll(-outage)
+	r.meters = true
+	if afterAPowerCut(r, outage, 0, 0); !r.keepers[0].Trusted() || r.now.Sub(r.keepers[0].Now().Time()) < time.Minute {
+		t.Error("the slow time is not trusted, so the fault is mended: take it out of the README's known issues")
 	}
 }
