@@ -215,6 +215,8 @@ func (r *Reconciler) letGo(leavers []*leaver) (waiting []*leaver) {
 		case (l.Excluded || (r.cutGoesOn(l) || r.keepsUncutHeld(l, leavers)) && len(waiting) < keptTurns) && r.lacksRoomForGood(l):
 			l.turnless, l.keepsEnd, l.keepsCeiling = true, false, false
 			sharing = append(sharing, l)
+		case r.endCutInPlace(l):
+			moved = true
 		default:
 			if waiting = append(waiting, l); !r.cutGoesOn(l) {
 				sharing = append(sharing, l)
@@ -443,6 +445,15 @@ func (r *Reconciler) moveSlot(l *leaver, soonest protocol.Minute) bool {
 		}
 	}
 	return false
+}
+
+// endCutInPlace ends the cut of a leaver whose slot is before its first turn, where moveSlot finds no room for another. It then waits for that as its neighbours do.
+func (r *Reconciler) endCutInPlace(l *leaver) bool {
+	if !r.cutGoesOn(l) || l.slot() >= heatsFrom(l.old.Caps, l.From) {
+		return false
+	}
+	_, fits := r.try(l.account, r.relabel(l, l.old.Caps))
+	return fits
 }
 
 // firstTurnEnd returns when the turn ends that a leaver gets with a new slot.
