@@ -106,3 +106,48 @@ func TestAPromiseKeepsNoHeatFromAReturningHomeThatNeedsIt(t *testing.T) {
 	s.coastUntil(order.End + night)
 	s.wantSafe()
 }
+
+// With no event these transformers carry about 44 kW all night, so the new limits leave no room to warm homes again.
+func TestADeratingCallsOffACutThatCannotBeRepaid(t *testing.T) {
+	cases := []struct {
+		length, minute protocol.Minute
+		limit          protocol.Watts
+		// deepest is the degrees that a home may fall. With no event it falls by half a degree.
+		deepest float64
+	}{
+		{120, -5, 44_000, 0.6}, {120, -5, 45_000, 0.6}, {180, -5, 44_000, 0.6}, {180, -5, 45_000, 0.6},
+		{60, 20, 42_000, 1.65}, {60, 20, 44_000, 1.5}, {120, 40, 45_000, 1.95},
+	}
+	for _, c := range cases {
+		t.Run(fmt.Sprint(c.length, "/", c.minute, "/", c.limit), func(t *testing.T) {
+			if fall := fallAfterDerating(t, c.length, c.minute, c.limit); fall > c.deepest {
+				t.Errorf("a home fell by %.2f °C", fall)
+			}
+		})
+	}
+}
+
+// This is expected to fail: it shows a fault that is still open. Once that is mended, assert the opposite.
+func TestADeratingThatLeavesLittleRoomStillChillsHomes(t *testing.T) {
+	fall := fallAfterDerating(t, 120, -5, 46_000)
+	if t.Logf("a home fell by %.2f °C", fall); fall <= 1.95 {
+		t.Error("that is within the guard, so the fault is mended: take it out of the README's known issues")
+	}
+}
+
+// fallAfterDerating derates a street with no evening peak in some minute of a cut. It returns how far any home falls below its setpoint.
+func fallAfterDerating(t *testing.T, length, minute protocol.Minute, limit protocol.Watts) (fall float64) {
+	s := newStreet(t, 4, 58_800, 0, func(h *testHome) { h.flat = true })
+	s.call(s.order(10, length, 1500))
+	order := s.orders[0]
+	s.runUntil(order.Start + minute)
+	for _, tr := range s.transformers {
+		tr.limit = limit
+	}
+	s.touchAll()
+	s.runUntil(order.End + 6*60)
+	for home := range s.eachHome {
+		fall = max(fall, setpoint-home.coldest)
+	}
+	return fall
+}

@@ -111,6 +111,8 @@ type Site struct {
 	Limited Limit
 
 	bearable repayable
+	// repays means that it has the room to warm its homes again, if they follow their plans to the end of the cut.
+	repays bool
 	// meanMass is that of its heated homes.
 	meanMass float32
 	progress

@@ -111,6 +111,7 @@ func (x *Section) prepare(c *constraint.Cut) {
 		byDue, settled := x.roomAfter(c, func(k int) float32 { return s.Spare[k] })
 		// Small turns also get the room that is too little for a large one.
 		s.bearable = share(s.units, byDue, settled, finest*measure.Hours(x.settled(c)-c.End))
+		s.repays = x.repays(s, c)
 	}
 	if !x.Local {
 		byDue, settled := x.roomAfter(c, func(k int) float32 { return x.Recovery[k] - x.Feeder.Baseline[k] })
@@ -234,8 +235,11 @@ func (u *Unit) allowance(own, feeder *repayable, keep float32) float32 {
 		kept = recovered - u.Band/2 // it will coast for hours with whatever it still lacks
 	}
 	repaid, byDue := min(u.gain, own.depth, feeder.depth), min(u.gainByDue, own.depthByDue)
-	return min(u.Deepest, (1+forgivingHours*u.Leak)*min(repaid+keep, byDue+kept)) - max(0, u.Favour)
+	return min(u.Deepest, u.beforeLeaking(min(repaid+keep, byDue+kept))) - max(0, u.Favour)
 }
+
+// beforeLeaking returns the lack at the end of a cut of which so many levels do not leak away by themselves.
+func (u *Unit) beforeLeaking(levels float32) float32 { return (1 + forgivingHours*u.Leak) * levels }
 
 // available reports whether a unit can be counted on in a cut.
 func (u *Unit) available(c *constraint.Cut) bool {

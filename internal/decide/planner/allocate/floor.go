@@ -69,6 +69,19 @@ func (x *Section) Clearances(u *Unit, caps []float32) iter.Seq2[int, float32] {
 		house := u.Store
 		house.State = house.Initial
 		already := house.Debt(0) + leastAllowed
+		for k, debt := range x.debts(u, caps) {
+			if !yield(k, max(x.towardsFloor(u, floorShare, 0.5, k), already)-debt) {
+				return
+			}
+		}
+	}
+}
+
+// debts yields, for each step, the levels that a home owes as it ends, if it follows some caps from the round's beginning.
+func (x *Section) debts(u *Unit, caps []float32) iter.Seq2[int, float32] {
+	return func(yield func(int, float32) bool) {
+		house := u.Store
+		house.State = house.Initial
 		for k := range x.Steps {
 			house.Begin(k)
 			if hours, limit := x.Steps[k].Hours, u.capIn(caps, k); limit != Free {
@@ -79,7 +92,7 @@ func (x *Section) Clearances(u *Unit, caps []float32) iter.Seq2[int, float32] {
 				}
 				house.RunFree(house.Drain[k], hours)
 			}
-			if !yield(k, max(x.towardsFloor(u, floorShare, 0.5, k), already)-house.Debt(k)) {
+			if !yield(k, house.Debt(k)) {
 				return
 			}
 		}

@@ -8,26 +8,44 @@ import (
 // A local round cannot see the section's load, and its bars were set for other bids than those it judges. So it cannot tell
 // whether a promise has anything to spare. What a plan gives to a promise is pledged, and only a whole round may take it back.
 
+// pledgedKeep is the levels that a promise may leave a site's homes lacking, on average, once its room is used up.
+const pledgedKeep = 0.3
+
 // pledged reports whether a new plan for a unit must give at least as much in step k as the one that it follows.
 func (x *Section) pledged(s *Site, u *Unit, k int) bool {
 	return x.Local && u.enlisted && x.servesPromise(s, u, k)
 }
 
 // servesPromise reports whether the plan that a unit follows holds it for a promise in step k.
-// A home that is excluded, doubted or nearing its floor comes before the promise.
+// A home that is excluded, doubted, nearing its floor or not to be warmed again comes before the promise.
 func (x *Section) servesPromise(s *Site, u *Unit, k int) bool {
 	step := &x.Steps[k]
-	return step.Promised > 0 && s.InScope.Has(k) && u.Following.Holds(k) && u.available(step.Cut) && !x.nearsFloor(u, k)
+	return step.Promised > 0 && s.repays && s.InScope.Has(k) && u.Following.Holds(k) && u.available(step.Cut) && !x.nearsFloor(u, k)
+}
+
+// repays reports whether a site's room after a cut makes up what its homes' plans will have taken from them, but for pledgedKeep.
+func (x *Section) repays(s *Site, c *constraint.Cut) bool {
+	var owed, borne float32
+	for u := range s.units {
+		if !u.Felt || u.Following.Caps == nil {
+			continue
+		}
+		for k, debt := range x.debts(u, u.Following.Caps) {
+			if k == c.Last {
+				owed += u.Mass * debt
+				break
+			}
+		}
+		borne += u.Mass * u.beforeLeaking(min(s.bearable.depth+pledgedKeep, s.bearable.depthByDue+coldestKept))
+	}
+	return s.bearable.any && owed <= borne
 }
 
 // keepEnlisted keeps in a cut the units that serve its promise, however little is now allowed of them. Left out, they would run
-// whatever the section draws. The exception is a site that is over its limit with no event, and has no room at all to repay them.
+// whatever the section draws.
 func (x *Section) keepEnlisted(c *constraint.Cut) {
 	for i := range x.Sites {
 		s := &x.Sites[i]
-		if !s.bearable.any && s.Baseline[c.First] > s.Limit {
-			continue
-		}
 		for u := range s.units {
 			for k := c.First; k <= c.Last && !u.enlisted; k++ {
 				if x.servesPromise(s, u, k) {
