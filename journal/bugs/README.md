@@ -7,6 +7,7 @@ One entry for each bug: who found it, how it showed, its cause, the fix and the 
 - [A preview with no ask showed less than an ask could get](available_is_less_than_an_ask_gets.md)
 - [A cancel in preheating frees homes more slowly than there is room for](cancel_before_start_holds_homes_longer.md)
 - [In deep cold the report for heavy houses is still too low on some seeds](cold_heavy_houses_underreported.md)
+- [A derating that leaves little room still takes some homes too far down](derating_with_little_room_chills_homes.md)
 - [Each alarm that the receiver is slow to refuse delays all those behind it](each_slow_refusal_delays_other_alarms.md)
 - [A cancel in preheating holds homes on roomy transformers for an hour](early_cancel_holds_homes_on_roomy_transformers.md)
 - [First plans on tight transformers held homes to their floors](first_plans_hold_homes_at_floor.md)
@@ -129,6 +130,7 @@ One entry for each bug: who found it, how it showed, its cause, the fix and the 
 - [The ledger charged no backup strips in deep cold, and believed any normal draw](deep_cold_hides_strips.md)
 - [A derating took back no turn from homes that had moved in](derate_after_move_ignored.md)
 - [A derating after a restore took back no turn](derate_after_restore_ignored.md)
+- [After a derating, a promise kept a cut that could not be repaid](derating_before_start_keeps_cut_it_cannot_repay.md)
 - [A derating held the last homes to their floors](derating_holds_homes_to_floor.md)
 - [After a derating, turns hours ahead stayed past the limit](derating_leaves_turns_past_limit.md)
 - [A server at another's old address passed its envelopes to itself without end](detour_loops_at_reused_address.md)
@@ -139,6 +141,7 @@ One entry for each bug: who found it, how it showed, its cause, the fix and the 
 - [Beside a doubted device, a running minute's headroom was lowered below what had been drawn](doubt_lowers_running_minutes_headroom.md)
 - [Moving a doubted home freed its old transformer](doubted_home_moved_frees_transformer.md)
 - [A guard that was written wrongly in the query was dropped](dropped_parameter_makes_real_change.md)
+- [A heater whose slot is before its first turn keeps a cancelled cut](early_slot_keeps_cancelled_cut.md)
 - [An extension that was admitted nothing took half of another event's kW in the report](empty_extension_takes_other_events_kw.md)
 - [Hours that end at :59 were paired with the wrong devices' hours](end_minute_59_shifts_history.md)
 - [After a forced gate, the record had a second, empty plan under one version](ended_plan_recorded_twice.md)
