@@ -5,4 +5,4 @@
 - **How it showed:** The second request got 204.
 - **Cause:** The fingerprint left out the alarms, since the command has only those still present.
 - **Fix:** A command can carry a digest of what was asked. Acknowledgements, weather and exports of passwords do.
-- **Test:** `TestAnIDFitsOnlyWhatWasAsked` in internal/cluster/server/retries_test.go
+- **Test:** `TestAnIDFitsOnlyWhatWasAsked` in internal/server/retries_test.go

@@ -5,4 +5,4 @@
 - **How it showed:** Its status had `frozen: false`.
 - **Cause:** The status fell back on the server's own replica, and did not say so.
 - **Fix:** The freeze is marked `unknown`, and the client asks the other servers. The last value heard stays beside the mark, since a program that knows of no mark would read an absent one as not frozen.
-- **Test:** `TestAServerThatIsCutOffSaysWhatItCannotKnow` in internal/cluster/server/retries_test.go
+- **Test:** `TestAServerThatIsCutOffSaysWhatItCannotKnow` in internal/server/retries_test.go

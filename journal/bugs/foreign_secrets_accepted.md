@@ -5,4 +5,4 @@
 - **How it showed:** It exported wrong passwords, and made backups that locked devices out.
 - **Cause:** Nothing compared `secrets.json` with `ca.pem`.
 - **Fix:** A start does, and names the file.
-- **Test:** `TestAnotherClustersSecretsAreRefused` in internal/cluster/server
+- **Test:** `TestAnotherClustersSecretsAreRefused` in internal/server

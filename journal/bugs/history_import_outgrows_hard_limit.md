@@ -9,4 +9,4 @@
 - **Fix:** Parts are cut by what each history holds, and only two full ones are in hand at once. The peak of data was then 836 MiB with no limit on the heap and 883 with one, and the script held in two more runs, at 577 and 581 MiB resident (672 before).
   A server also keeps its heap to three fifths of its cgroup's limit or its limit on data, unless `GOMEMLIMIT` is set.
 - **Cost:** A large import reaches two shards at a time, not all, so a slow shard delays others. The script's import took 54 and 57 s, against 56. One transformer's history is still made whole, however large.
-- **Test:** `TestAHistoryIsHandedInWithBoundedMemory` in internal/operate/backend (63 MiB before, with a bound of 12), and `TestTheHeapIsKeptWellUnderAHardLimit` in internal/cluster/server
+- **Test:** `TestAHistoryIsHandedInWithBoundedMemory` in internal/operate/backend (63 MiB before, with a bound of 12), and `TestTheHeapIsKeptWellUnderAHardLimit` in internal/server

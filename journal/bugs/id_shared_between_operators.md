@@ -5,4 +5,4 @@
 - **How it showed:** A second operator's freeze under the same id got 204, and nothing was frozen.
 - **Cause:** An id was not tied to its sender.
 - **Fix:** It is, and another operator gets 409.
-- **Test:** `TestEveryChangeKeepsItsPlaceAndItsFirstAnswer` in internal/cluster/server/everychange_test.go
+- **Test:** `TestEveryChangeKeepsItsPlaceAndItsFirstAnswer` in internal/server/everychange_test.go

@@ -5,4 +5,4 @@
 - **How it showed:** A mild forecast ended after the cold snap was confirmed, and the forecast load fell from 124 to 56 kW.
 - **Cause:** Weather had nothing to check a stamp against.
 - **Fix:** Each zone keeps the spans of its last feeds. A late feed is refused only if it overlaps one, so observations and forecasts can come side by side.
-- **Test:** `TestLateWeatherReplacesNoLaterHours` in internal/state/control/requests_test.go, and `TestEveryChangeKeepsItsPlaceAndItsFirstAnswer` in internal/cluster/server/everychange_test.go
+- **Test:** `TestLateWeatherReplacesNoLaterHours` in internal/state/control/requests_test.go, and `TestEveryChangeKeepsItsPlaceAndItsFirstAnswer` in internal/server/everychange_test.go

@@ -5,4 +5,4 @@
 - **How it showed:** A medical home was held off, with nothing outstanding and no alarm.
 - **Cause:** A forced gate changed only terms, and started no generation.
 - **Fix:** A forced gate ends in the same routine as a restore: see [going back](../going-back-in-history.md). After any forcing, a silent device holds up new cuts on its transformer for up to 48 hours.
-- **Test:** `TestAGateForcedOverAnOldDiskStartsAGeneration` in internal/cluster/server
+- **Test:** `TestAGateForcedOverAnOldDiskStartsAGeneration` in internal/server

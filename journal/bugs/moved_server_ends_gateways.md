@@ -5,4 +5,4 @@
 - **How it showed:** A server had moved one port up.
 - **Cause:** A wrong role was refused with the same TLS alert as a revocation.
 - **Fix:** Only a revoked certificate gets that alert. Any other is hung up on.
-- **Test:** `TestAGatewayAtTheWrongPortIsNotToldThatItIsRemoved` in internal/cluster/server
+- **Test:** `TestAGatewayAtTheWrongPortIsNotToldThatItIsRemoved` in internal/server

@@ -5,4 +5,4 @@
 - **How it showed:** It woke, and undid four corrections.
 - **Cause:** Only commands were checked for a pause.
 - **Fix:** Readings and history are checked in the same way.
-- **Test:** `TestAPausedServerDropsTheReadingsThatWaited` in internal/cluster/server/retries_test.go
+- **Test:** `TestAPausedServerDropsTheReadingsThatWaited` in internal/server/retries_test.go

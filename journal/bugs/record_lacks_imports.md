@@ -5,4 +5,4 @@
 - **How it showed:** An imported limit was in no record, and a home that an import moved was in neither transformer's, nor in `?kind=all`.
 - **Cause:** Imports filed only changes to homes, and those were read only by home.
 - **Fix:** Changes to transformers are filed too, and both are read by transformer and for the whole record.
-- **Test:** `TestTheRecordHasWhatImportsChanged` in internal/cluster/server/reads_test.go
+- **Test:** `TestTheRecordHasWhatImportsChanged` in internal/server/reads_test.go

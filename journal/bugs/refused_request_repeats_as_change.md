@@ -5,4 +5,4 @@
 - **How it showed:** An extension got 409 in a freeze. Its copy, with the same id, came after the freeze and doubled the cut.
 - **Cause:** An id was remembered only on success.
 - **Fix:** A lasting refusal is remembered under the id, the sender and what was asked, so it binds exact copies. Refusals that a server works out, such as an import's, are committed for that purpose. Trying the same request again now needs a new id.
-- **Test:** `TestARefusalBindsCopiesAndNoMendedRequest` in internal/state/control/requests_test.go, and `TestEveryChangeKeepsItsPlaceAndItsFirstAnswer` in internal/cluster/server/everychange_test.go
+- **Test:** `TestARefusalBindsCopiesAndNoMendedRequest` in internal/state/control/requests_test.go, and `TestEveryChangeKeepsItsPlaceAndItsFirstAnswer` in internal/server/everychange_test.go

@@ -5,4 +5,4 @@
 - **How it showed:** A call or an extension gave the event as it was now, and an import had lost its lists.
 - **Cause:** Answers were built again from the present state.
 - **Fix:** An event is shown as of the request's revision and time. An import's result is kept with its id.
-- **Test:** `TestEveryChangeKeepsItsPlaceAndItsFirstAnswer` in internal/cluster/server/everychange_test.go
+- **Test:** `TestEveryChangeKeepsItsPlaceAndItsFirstAnswer` in internal/server/everychange_test.go

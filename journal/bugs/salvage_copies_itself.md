@@ -5,4 +5,4 @@
 - **How it showed:** It wrote 240 times the store's size to the last good disk, and made no backup.
 - **Cause:** The scratch directory is beside the backup, and the copy walked into it.
 - **Fix:** A destination inside the store is refused before anything is written, through links too.
-- **Test:** `TestSalvageWritesNothingToTheStore` in internal/cluster/server
+- **Test:** `TestSalvageWritesNothingToTheStore` in internal/server

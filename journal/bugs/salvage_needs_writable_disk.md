@@ -5,4 +5,4 @@
 - **How it showed:** The command said that the server was running.
 - **Cause:** It opened the lock file for writing. Copying that file also released the lock.
 - **Fix:** It takes a read lock that belongs to its own descriptor.
-- **Test:** `TestSalvageWritesNothingToTheStore` in internal/cluster/server
+- **Test:** `TestSalvageWritesNothingToTheStore` in internal/server

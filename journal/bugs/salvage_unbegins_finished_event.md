@@ -5,4 +5,4 @@
 - **How it showed:** It showed as never begun.
 - **Cause:** The salvage was dated by the control group's last action.
 - **Fix:** It is dated by the latest time in any group.
-- **Test:** `TestASalvageIsDatedByItsShardsToo` in internal/cluster/server
+- **Test:** `TestASalvageIsDatedByItsShardsToo` in internal/server

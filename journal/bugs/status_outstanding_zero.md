@@ -5,4 +5,4 @@
 - **How it showed:** One silent home was.
 - **Cause:** With the shards' figures missing, the count was left at zero.
 - **Fix:** Every shard then counts as outstanding.
-- **Test:** `TestAServerThatIsCutOffSaysWhatItCannotKnow` in internal/cluster/server/retries_test.go
+- **Test:** `TestAServerThatIsCutOffSaysWhatItCannotKnow` in internal/server/retries_test.go

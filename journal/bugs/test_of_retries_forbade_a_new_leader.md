@@ -5,4 +5,4 @@
 - **How it showed:** A retry got 503, "cannot tell which came first", where the test wanted 409. Under heavy load 8 runs of 24 met it.
 - **Cause:** The first guess was that the test was wrong, and it was loosened. It was right: [the new leader misplaced the retry](retry_misplaced_by_new_leader.md).
 - **Fix:** That is fixed, and the test is as strict as it was.
-- **Test:** `TestEveryChangeKeepsItsPlaceAndItsFirstAnswer` in internal/cluster/server
+- **Test:** `TestEveryChangeKeepsItsPlaceAndItsFirstAnswer` in internal/server

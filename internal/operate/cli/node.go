@@ -9,7 +9,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"northmere.example/rebound/internal/cluster/server"
+	"northmere.example/rebound/internal/server"
 )
 
 // statusRemoved tells a supervisor that starting the server again is of no use.

@@ -9,7 +9,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"northmere.example/rebound/internal/cluster/server"
+	"northmere.example/rebound/internal/server"
 )
 
 // exitError is an error that ends the program with a status of its own. Any other gives 1.

@@ -11,8 +11,8 @@ import (
 	"northmere.example/rebound/internal/base/clock"
 	"northmere.example/rebound/internal/cluster/host"
 	"northmere.example/rebound/internal/cluster/identity"
-	"northmere.example/rebound/internal/cluster/server"
 	"northmere.example/rebound/internal/model/grid"
+	"northmere.example/rebound/internal/server"
 	"northmere.example/rebound/protocol"
 )
 

@@ -10,7 +10,7 @@ import (
 
 	"northmere.example/rebound/internal/cluster/identity"
 	"northmere.example/rebound/internal/cluster/local"
-	"northmere.example/rebound/internal/cluster/server"
+	"northmere.example/rebound/internal/server"
 	"northmere.example/rebound/schema"
 )
 
@@ -93,7 +93,7 @@ func TestMetricsAndProfilesNeedARole(t *testing.T) {
 	get(server.CommitsPath+"?since=1", u.Profile.Token, http.StatusOK)
 	must(u.admin.AddMember(u.ctx, schema.NewMember{Name: "g1", Address: "127.0.0.1", Gateway: true}))(t)
 	metrics := strings.ReplaceAll(get("/metrics", viewer, http.StatusOK), `{gateway="g1"}`, "")
-	for _, name := range regexp.MustCompile(`rebound_\w+`).FindAllString(string(must(os.ReadFile("../../../deploy/alerts.yml"))(t)), -1) {
+	for _, name := range regexp.MustCompile(`rebound_\w+`).FindAllString(string(must(os.ReadFile("../../deploy/alerts.yml"))(t)), -1) {
 		// Drops have no series until there is one.
 		if !strings.Contains(metrics, "\n"+name+" ") && name != "rebound_dropped_total" {
 			t.Errorf("an alert rule uses %s, which is not served", name)
