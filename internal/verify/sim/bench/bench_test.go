@@ -5,8 +5,6 @@ import (
 	"strings"
 	"testing"
 
-	"github.com/prometheus/common/expfmt"
-
 	"northmere.example/rebound/internal/base/clock"
 	"northmere.example/rebound/internal/cluster/identity"
 	"northmere.example/rebound/internal/verify/judge"
@@ -55,7 +53,7 @@ func TestFiguresAreFiledByWhatTheTimelineDid(t *testing.T) {
 }
 
 func TestCensusSumsNodesByRole(t *testing.T) {
-	metrics, err := new(expfmt.TextParser).TextToMetricFamilies(strings.NewReader(`# TYPE process_cpu_seconds_total counter
+	metrics, err := parseMetrics(strings.NewReader(`# TYPE process_cpu_seconds_total counter
 process_cpu_seconds_total 1.5
 # TYPE rebound_gateway_connections gauge
 rebound_gateway_connections 100

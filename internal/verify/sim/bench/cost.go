@@ -3,11 +3,13 @@ package bench
 import (
 	"context"
 	"fmt"
+	"io"
 	"net/http"
 	"sync"
 
 	dto "github.com/prometheus/client_model/go"
 	"github.com/prometheus/common/expfmt"
+	"github.com/prometheus/common/model"
 	"golang.org/x/sync/errgroup"
 
 	"northmere.example/rebound/internal/cluster/identity"
@@ -110,7 +112,12 @@ func (b *bench) scrape(ctx context.Context, web *http.Client, node *local.Proces
 	if response.StatusCode != http.StatusOK {
 		return nil, fmt.Errorf("%s answered %s for its metrics", node.Name, response.Status)
 	}
-	return new(expfmt.TextParser).TextToMetricFamilies(response.Body)
+	return parseMetrics(response.Body)
+}
+
+func parseMetrics(r io.Reader) (map[string]*dto.MetricFamily, error) {
+	parser := expfmt.NewTextParser(model.UTF8Validation)
+	return parser.TextToMetricFamilies(r)
 }
 
 func (c *census) add(role identity.NodeRole, metrics map[string]*dto.MetricFamily) {
