@@ -49,18 +49,18 @@ func (o *Owner) follow(result *shard.Result) {
 			o.sections[o.state.Transformers[o.state.Devices[slot].Transformer].Section].urgent = true
 		}
 		o.doubtExpectations()
-		o.survey.stale()
+		o.views.Changed()
 	case *shard.Update:
 		if len(change.Weather) > 0 {
 			o.setWeather()
 		}
 		o.followEvents()
 		o.doubtExpectations()
-		o.survey.stale()
+		o.views.Changed()
 	case *shard.Absence, *shard.Learn, *shard.File:
 	default:
 		o.followEvents()
-		o.survey.stale()
+		o.views.Changed()
 	}
 }
 

@@ -135,7 +135,7 @@ func (o *Owner) pastEvents() (spans []forecast.Span) {
 // learnHistory answers once the models of every section that learned something are committed.
 func (o *Owner) learnHistory(id uint64, history []grid.History) {
 	unused := o.models.LearnHistory(o.now, history, o.pastEvents()).List
-	o.survey = survey{} // whoever corrects a history looks at the result next
+	o.views.Forget() // whoever corrects a history looks at the result next
 	var sections []*section
 	for i := range history {
 		if t, ok := o.state.FindTransformer(history[i].Transformer); ok {

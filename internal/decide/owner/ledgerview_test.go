@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"northmere.example/rebound/internal/decide/owner"
+	"northmere.example/rebound/internal/decide/views"
 	"northmere.example/rebound/internal/model/grid"
 	"northmere.example/rebound/internal/state/record"
 	"northmere.example/rebound/internal/state/shard"
@@ -18,7 +19,7 @@ import (
 // ledger reads t0's, with the follower's record.
 func (r *rig) ledger(span schema.Span) schema.Ledger {
 	r.Helper()
-	ledger, err := r.view(owner.Query{Ledger: &owner.LedgerQuery{Transformer: "t0", Span: span}}).Ledger.Join(r.record.scan)
+	ledger, err := r.view(owner.Query{Ledger: &views.LedgerQuery{Transformer: "t0", Span: span}}).Ledger.Join(r.record.scan)
 	if err != nil {
 		r.Fatal(err)
 	}

@@ -113,17 +113,21 @@ func (o *Owner) mayLift(slot grid.Slot, power protocol.Watts) bool {
 	if !unmet.Any() || !o.elapsed(o.transformers[d.Transformer].liftedAt, liftGap) {
 		return false
 	}
-	s := o.surveyed()
-	view := &s.transformers[d.Transformer]
-	return view.LoadKW+(d.Rated-power).KW() <= view.LimitKW && (unmet.Excluded || s.bearsLifts[d.Transformer])
+	view := o.views.Transformer(d.Transformer)
+	return view.LoadKW+(d.Rated-power).KW() <= view.LimitKW && (unmet.Excluded || o.bearsLifts(o.state.Transformers[d.Transformer]))
 }
 
 // bearsLifts reports whether a transformer in doubt stays within its limit, or its no-event peak, with every device
 // at rated power that has a plan, may have one, or is catching up. The present load does not show that: a lifted home
 // runs flat out for hours, and its neighbours' turns, which were fitted beside its being off, may begin at any time.
-func (o *Owner) bearsLifts(t *shard.Transformer, outlook *forecast.Outlook, expected *forecast.Transformer) bool {
+func (o *Owner) bearsLifts(t *shard.Transformer) bool {
 	now := o.now.Minute()
 	if o.state.LostPlansEnd <= now || !o.state.Unsure(t, now) {
+		return false
+	}
+	outlook := o.sections[t.Section].survey()
+	expected := expectedOf(outlook, t)
+	if expected == nil {
 		return false
 	}
 	var flatOut protocol.Watts

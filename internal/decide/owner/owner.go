@@ -23,6 +23,7 @@ import (
 	"northmere.example/rebound/internal/decide/forecast"
 	"northmere.example/rebound/internal/decide/reconcile"
 	"northmere.example/rebound/internal/decide/settle"
+	"northmere.example/rebound/internal/decide/views"
 	"northmere.example/rebound/internal/model/grid"
 	"northmere.example/rebound/internal/state/ledger"
 	"northmere.example/rebound/internal/state/shard"
@@ -69,7 +70,7 @@ type Owner struct {
 	aside          Aside
 	proposals      []proposal // in flight, in order
 	proposed       uint64
-	survey         survey
+	views          *views.Reader
 	draft          ledger.Draft
 	filing         filing
 
@@ -128,6 +129,7 @@ func New(state *shard.State, term uint64, now protocol.Instant) *Owner {
 	o := &Owner{state: state, epoch: term, started: now, now: now, sweptAt: now.Add(firstHearing - sweepEvery), models: forecast.New()}
 	o.unlogged = max(0, now.Sub(state.Clock))
 	o.book, o.reportGap = settle.New(o.models, roll{o}), max(state.ReportGap, usualReportGap)
+	o.views = views.New(state, o.models, viewed{o})
 	o.aside = func(work, then func()) {
 		work()
 		then()

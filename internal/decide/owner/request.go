@@ -2,6 +2,7 @@ package owner
 
 import (
 	"northmere.example/rebound/internal/decide/settle"
+	"northmere.example/rebound/internal/decide/views"
 	"northmere.example/rebound/internal/model/commitment"
 	"northmere.example/rebound/internal/model/grid"
 	"northmere.example/rebound/internal/state/shard"
@@ -63,12 +64,12 @@ type Query struct {
 	Alarms       bool
 	EventStatus  protocol.EventID
 	Transformers *schema.TransformerQuery
-	Ledger       *LedgerQuery
+	Ledger       *views.LedgerQuery
 	Home         string
 	Reduction    *ReductionQuery
 	Settlement   protocol.EventID
 	Outstanding  *schema.OutstandingQuery `json:",omitempty"`
-	Quality      *QualityQuery            `json:",omitempty"`
+	Quality      *views.QualityQuery      `json:",omitempty"`
 	// Heating names a transformer, or is empty for all.
 	Heating *string
 	// Settled names an event, whose settlement is added up.
@@ -78,12 +79,6 @@ type Query struct {
 	// Emigrants asks for the devices whose old plans hold up a change, and Answered what is known of another shard's. Both give Emigrants.
 	Emigrants bool             `json:",omitempty"`
 	Answered  []shard.Emigrant `json:",omitempty"`
-}
-
-// LedgerQuery selects minutes of one transformer's ledger.
-type LedgerQuery struct {
-	Transformer string
-	Span        schema.Span
 }
 
 // ReductionQuery selects a reduction report.
@@ -99,7 +94,7 @@ type View struct {
 	Unsure       []schema.Alarm       `json:",omitempty"` // goes with Alarms: those that count only if they had begun before
 	EventStatus  *schema.EventStatus  `json:",omitempty"` // without Event
 	Transformers []schema.Transformer `json:",omitempty"`
-	Ledger       *LedgerView          `json:",omitempty"`
+	Ledger       *views.Ledger        `json:",omitempty"`
 	Home         *schema.Home         `json:",omitempty"`
 	Reduction    *schema.Reduction    `json:",omitempty"`
 	Settlement   []schema.Settlement  `json:",omitempty"`
@@ -109,7 +104,7 @@ type View struct {
 	Balance      *Balance             `json:",omitempty"`
 	Emigrants    []shard.Emigrant     `json:",omitempty"`
 	Outstanding  *schema.Outstanding  `json:",omitempty"`
-	Quality      *Quality             `json:",omitempty"`
+	Quality      *views.Quality       `json:",omitempty"`
 	// Archived, in place of a Reduction or Settlement, says that the event's
 	// figures are final and have moved to the record. OpenArchive reads them.
 	Archived bool `json:",omitempty"`

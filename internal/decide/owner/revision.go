@@ -86,25 +86,3 @@ func (o *Owner) recoveredBy(order *shard.Order, transformer int32, replaced map[
 	}
 	return last
 }
-
-// lastHold returns when an event lets go of its last home. It is zero if that is past, and later plans have left no trace of it.
-func (o *Owner) lastHold(e *shard.Event) (last protocol.Minute) {
-	now := o.now.Minute()
-	for slot := range grid.Slot(len(o.state.Devices)) {
-		last = max(last, o.state.MayHoldUntil(e, slot, now))
-	}
-	if last == 0 && e.PlansEnd <= now {
-		return e.PlansEnd
-	}
-	return last
-}
-
-// anyPlanUnknown reports whether a restore has left it open what some device in an event holds.
-func (o *Owner) anyPlanUnknown(e *shard.Event) bool {
-	for slot := range grid.Slot(len(o.state.Devices)) {
-		if e.Planned.Has(slot) && o.planUnknown(slot) {
-			return true
-		}
-	}
-	return false
-}

@@ -1,12 +1,9 @@
 package owner
 
 import (
-	"slices"
-
 	"northmere.example/rebound/internal/state/record"
 	"northmere.example/rebound/internal/state/shard"
 	"northmere.example/rebound/protocol"
-	"northmere.example/rebound/schema"
 )
 
 // A new owner starts from models that are up to a quarter hour old, and must not take their meters for the present.
@@ -49,16 +46,4 @@ func (o *Owner) addLostReadings(page *record.Page, transformer int32, from, unti
 			return
 		}
 	}
-}
-
-// splitUnsure sets apart the alarms about meters that have had no time to reach this owner. They last if they had begun, and do not begin.
-func (o *Owner) splitUnsure(alarms []schema.Alarm) (sure, unsure []schema.Alarm) {
-	sure = slices.DeleteFunc(alarms, func(alarm schema.Alarm) bool {
-		early := alarm.Code == "meter_stale" && o.survey.at.Sub(o.started) <= o.models.MeterPatience(alarm.Transformer)
-		if early {
-			unsure = append(unsure, alarm)
-		}
-		return early
-	})
-	return sure, unsure
 }

@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"northmere.example/rebound/internal/decide/owner"
+	"northmere.example/rebound/internal/decide/views"
 	"northmere.example/rebound/internal/model/grid"
 	"northmere.example/rebound/internal/operate/story"
 	"northmere.example/rebound/internal/state/shard"
@@ -97,8 +98,8 @@ func (w wildness) history(r *rig, chance float64) grid.History {
 // readEverything fails if any view or entry cannot be written out, or if the report is beyond what the homes can draw.
 func (r *rig) readEverything(event protocol.EventID) {
 	queries := []owner.Query{
-		{Status: true}, {Alarms: true}, {EventStatus: event}, {Transformers: &schema.TransformerQuery{}}, {Ledger: &owner.LedgerQuery{Transformer: "t0"}},
-		{Settlement: event}, {Settled: event}, {Balance: event}, {Outstanding: &schema.OutstandingQuery{}}, {Quality: &owner.QualityQuery{Limit: 100}}, {Heating: new("")},
+		{Status: true}, {Alarms: true}, {EventStatus: event}, {Transformers: &schema.TransformerQuery{}}, {Ledger: &views.LedgerQuery{Transformer: "t0"}},
+		{Settlement: event}, {Settled: event}, {Balance: event}, {Outstanding: &schema.OutstandingQuery{}}, {Quality: &views.QualityQuery{Limit: 100}}, {Heating: new("")},
 	}
 	for _, query := range queries {
 		r.view(query)

@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"northmere.example/rebound/internal/decide/owner"
+	"northmere.example/rebound/internal/decide/views"
 	"northmere.example/rebound/internal/model/grid"
 	"northmere.example/rebound/internal/state/control"
 	"northmere.example/rebound/internal/state/shard"
@@ -58,7 +59,7 @@ func (b *Backend) Ledger(ctx context.Context, transformer string, span schema.Sp
 	if err != nil {
 		return schema.Ledger{}, err
 	}
-	view, err := b.query(ctx, id, owner.Query{Ledger: &owner.LedgerQuery{Transformer: transformer, Span: span}})
+	view, err := b.query(ctx, id, owner.Query{Ledger: &views.LedgerQuery{Transformer: transformer, Span: span}})
 	if err != nil {
 		return schema.Ledger{}, err
 	}

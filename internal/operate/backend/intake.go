@@ -6,6 +6,7 @@ import (
 
 	"northmere.example/rebound/internal/decide/intake"
 	"northmere.example/rebound/internal/decide/owner"
+	"northmere.example/rebound/internal/decide/views"
 	"northmere.example/rebound/internal/model/grid"
 	"northmere.example/rebound/internal/operate/api"
 	"northmere.example/rebound/internal/state/control"
@@ -112,7 +113,7 @@ func (b *Backend) Quality(ctx context.Context, query schema.QualityQuery) (schem
 	if err != nil {
 		return schema.Quality{}, err
 	}
-	ask := &owner.QualityQuery{Feeders: reach.Feeders, Kind: query.Kind, Limit: cmp.Or(query.Limit, usualSourcesListed)}
+	ask := &views.QualityQuery{Feeders: reach.Feeders, Kind: query.Kind, Limit: cmp.Or(query.Limit, usualSourcesListed)}
 	replies, missing, err := b.gather(ctx, reach.Shards, owner.Request{Query: &owner.Query{Quality: ask}})
 	if err != nil {
 		return schema.Quality{}, err

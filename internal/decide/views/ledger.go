@@ -1,4 +1,4 @@
-package owner
+package views
 
 import (
 	"cmp"
@@ -11,8 +11,17 @@ import (
 	"northmere.example/rebound/schema"
 )
 
-// LedgerView is an owner's part of a ledger: all but the minutes that only the record still has.
-type LedgerView struct {
+// shownBehind is how much of a ledger's past is shown unless more is asked for.
+const shownBehind = 60
+
+// LedgerQuery selects minutes of one transformer's ledger.
+type LedgerQuery struct {
+	Transformer string
+	Span        schema.Span
+}
+
+// Ledger is an owner's part of a ledger: all but the minutes that only the record still has.
+type Ledger struct {
 	// Ledger has no minutes, limits or gaps.
 	Ledger      schema.Ledger
 	Number      int32
@@ -20,14 +29,15 @@ type LedgerView struct {
 	Page        record.Page
 }
 
-func (o *Owner) ledgerView(q *LedgerQuery) (*LedgerView, error) {
-	index, ok := o.state.FindTransformer(q.Transformer)
+// Ledger has some minutes of a transformer's ledger.
+func (r *Reader) Ledger(q *LedgerQuery) (*Ledger, error) {
+	index, ok := r.state.FindTransformer(q.Transformer)
 	if !ok {
 		return nil, schema.Errorf(schema.NotFound, "no transformer is named %q", q.Transformer)
 	}
-	t, now := o.state.Transformers[index], o.now.Minute()
-	view := &LedgerView{Number: index, From: now - traceBehind, Until: max(t.Ledger.End(), now+1)}
-	view.Ledger = schema.Ledger{Transformer: o.surveyed().transformers[index], AsOf: o.now.Time(), Devices: []schema.DeviceState{}}
+	t, now := r.state.Transformers[index], r.owner.Now().Minute()
+	view := &Ledger{Number: index, From: now - shownBehind, Until: max(t.Ledger.End(), now+1)}
+	view.Ledger = schema.Ledger{Transformer: r.surveyed().transformers[index], AsOf: r.owner.Now().Time(), Devices: []schema.DeviceState{}}
 	view.Ledger.Transformer.LimitKW = t.Limit.KW() // the survey may be older than a derating
 	if !q.Span.From.IsZero() {
 		view.From = protocol.InstantOf(q.Span.From).Minute()
@@ -37,35 +47,17 @@ func (o *Owner) ledgerView(q *LedgerQuery) (*LedgerView, error) {
 	}
 	view.Until = max(view.From, min(view.Until, now+ledger.Reach))
 
-	unfiled := o.unfiled()
-	o.addBookings(&view.Page, index, max(view.From, unfiled.Bookings), min(view.Until, now))
-	o.addMeters(&view.Page, index, max(view.From, unfiled.Meters), view.Until)
-	for m := max(view.From, now-traceBehind); m < min(view.Until, now); m++ {
-		if load, read := o.models.Metered(t.ID, m); read {
-			view.Page.Meters = append(view.Page.Meters, record.Stretch{From: m, Until: m + 1, Watts: load})
-		}
-	}
-	// A draft has a place for every minute from now on, and From may be years ahead.
-	o.draft.Open(&t.Ledger, t.Ledger.Headroom, nil, now, min(view.Until, now+ledger.Reach))
-	for m, end := max(view.From, now), t.Ledger.End(); m < view.Until; m++ {
-		var w window
-		if w.fill(&o.draft, &t.Ledger.Headroom, m); !w.booked {
-			w = window{minute: m, granted: w.granted}
-		}
-		if w.booked || m < end {
-			view.Page.Windows = append(view.Page.Windows, o.metered(index, &w))
-		}
-	}
+	view.Page = r.owner.Unfiled(index, view.From, view.Until)
 	for i := range t.Ledger.Accounts {
 		if account := &t.Ledger.Accounts[i]; !account.Departed || account.End() > now {
-			view.Ledger.Devices = append(view.Ledger.Devices, o.deviceView(account))
+			view.Ledger.Devices = append(view.Ledger.Devices, r.deviceView(account))
 		}
 	}
 	return view, nil
 }
 
 // Join completes the ledger from its shard's record, on any goroutine and any replica that has caught up with the owner.
-func (v *LedgerView) Join(scan record.Scanner) (schema.Ledger, error) {
+func (v *Ledger) Join(scan record.Scanner) (schema.Ledger, error) {
 	filed, err := record.ReadPages(scan, v.Number, v.From, v.Until)
 	if err != nil {
 		return schema.Ledger{}, err

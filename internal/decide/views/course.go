@@ -1,4 +1,4 @@
-package owner
+package views
 
 import (
 	"northmere.example/rebound/internal/state/ledger"
@@ -8,12 +8,12 @@ import (
 )
 
 // course goes by the plan that a device has acknowledged, since a newer one may never reach it.
-func (o *Owner) course(account *ledger.Account) (course schema.Course) {
-	plan, now := account.Acknowledged(), o.now.Minute()
+func (r *Reader) course(account *ledger.Account) (course schema.Course) {
+	plan, now := account.Acknowledged(), r.owner.Now().Minute()
 	// An operator's release counts as an override too, but frees nothing until the device hears of it.
-	d := &o.state.Devices[account.Slot]
+	d := &r.state.Devices[account.Slot]
 	from := max(now, d.FreedUntil())
-	if plan == nil || plan.End() <= from || o.planUnknown(account.Slot) || d.Astray.Cause == shard.Forgot {
+	if plan == nil || plan.End() <= from || r.planUnknown(account.Slot) || d.Astray.Cause == shard.Forgot {
 		return course
 	}
 	if course.FreeFrom = timeOf(plan.End()); from > now {

@@ -1,4 +1,4 @@
-package owner
+package views
 
 import (
 	"fmt"
@@ -22,14 +22,15 @@ type Quality struct {
 	Zones []schema.Source
 }
 
-func (o *Owner) quality(q *QualityQuery) *Quality {
+// Quality lists the sources that are doubted.
+func (r *Reader) Quality(q *QualityQuery) *Quality {
 	var view Quality
-	for _, s := range o.sections {
-		feeder := s.stored().Feeder
+	for _, s := range r.state.Sections {
+		feeder := s.Feeder
 		if _, selected := slices.BinarySearch(q.Feeders, feeder); !selected && len(q.Feeders) > 0 {
 			continue
 		}
-		o.models.Doubts(feeder, o.now, func(source schema.Source) {
+		r.models.Doubts(feeder, r.owner.Now(), func(source schema.Source) {
 			if source.Kind == schema.SourceWeather {
 				view.Zones = append(view.Zones, source)
 			} else {
@@ -43,10 +44,10 @@ func (o *Owner) quality(q *QualityQuery) *Quality {
 
 // qualityAlarms has an alarm for each doubted meter, history and weather zone, and one for each feeder's devices.
 // Its id is the same on every shard that has it.
-func (o *Owner) qualityAlarms() (alarms []schema.Alarm) {
-	for _, s := range o.sections {
-		feeder, devices := s.stored().Feeder, false
-		o.models.Doubts(feeder, o.now, func(source schema.Source) {
+func (r *Reader) qualityAlarms() (alarms []schema.Alarm) {
+	for _, s := range r.state.Sections {
+		feeder, devices := s.Feeder, false
+		r.models.Doubts(feeder, r.owner.Now(), func(source schema.Source) {
 			alarm := schema.Alarm{
 				ID: fmt.Sprintf("%s_doubted:%s", source.Kind, source.ID), Code: string(source.Kind) + "_doubted", Severity: schema.Warning,
 				Feeder: feeder, Transformer: source.Transformer, Message: source.Message,

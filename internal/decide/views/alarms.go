@@ -1,0 +1,100 @@
+package views
+
+import (
+	"fmt"
+	"slices"
+
+	"northmere.example/rebound/internal/decide/forecast"
+	"northmere.example/rebound/internal/model/grid"
+	"northmere.example/rebound/protocol"
+	"northmere.example/rebound/schema"
+)
+
+// Alarms returns the conditions that hold now, and apart from them those that count only if they had begun before.
+func (r *Reader) Alarms() (sure, unsure []schema.Alarm) { return r.splitUnsure(r.alarms()) }
+
+// alarms lists the conditions that hold now. Their ids are the same on any owner.
+func (r *Reader) alarms() []schema.Alarm {
+	alarms := append(r.owner.OverdueAlarms(), r.qualityAlarms()...)
+	s := r.surveyed()
+	for i, t := range s.transformers {
+		raise := func(code string, severity schema.Severity, format string, args ...any) {
+			alarms = append(alarms, schema.Alarm{
+				ID: code + ":" + t.ID, Code: code, Severity: severity, Feeder: t.Feeder, Transformer: t.ID, Message: fmt.Sprintf(format, args...),
+			})
+		}
+		exceed := func(code string, byKW float64, format string, args ...any) {
+			raise(code, schema.Critical, format, args...)
+			alarms[len(alarms)-1].KW = byKW
+		}
+		if t.AtRiskKW > 0 {
+			exceed("at_risk", t.AtRiskKW, "Up to %.1f kW already granted no longer fits, for %d minutes in all, and has not been withdrawn.", t.AtRiskKW, t.AtRiskMin)
+		}
+		if load := r.models.Overload(t.ID).KW(); load > 0 {
+			exceed("overload", max(load-t.LimitKW, 0), "It has carried %.1f kW over the last quarter hour, against a limit of %.1f kW.", load, t.LimitKW)
+		}
+		if t.OverWithoutEvent {
+			raise("over_without_event", schema.Warning, "It is forecast to pass its limit of %.1f kW in the next 12 hours, even with no event.", t.LimitKW)
+		} else if load := s.unruly[i].KW(); load > t.LimitKW {
+			exceed("over_by_overrides", load-t.LimitKW,
+				"Overridden and released homes bring it to %.1f kW against a limit of %.1f kW, and no plan can lower that. Release no more homes here.", load, t.LimitKW)
+		}
+		switch s.meters[i] {
+		case forecast.MeterStale, forecast.MeterFrozen:
+			raise("meter_stale", schema.Warning, "Its meter is %s, so its headroom rests on the forecast alone.", s.meters[i])
+		case forecast.MeterDark:
+			raise("power_cut", schema.Warning, "Its meter reads nothing and its devices are silent.")
+		}
+		if r.state.Barred(r.state.Transformers[i], r.owner.Now().Minute()) {
+			raise("restore_pending", schema.Warning, "No new cut is planned here until each device has sent back its plan, or has run it to its end. A silent device holds that up for 48 hours.")
+		} else if r.state.Unsure(r.state.Transformers[i], r.owner.Now().Minute()) {
+			raise("restore_pending", schema.Warning, "Some device has not said which plan it holds since the gate was forced. It is counted at its rated power and gets no new cut until it does, or for 48 hours.")
+		}
+	}
+	for slot := range grid.Slot(len(r.state.Devices)) {
+		if d, fault := &r.state.Devices[slot], r.owner.Fault(slot); fault != 0 && r.state.Account(slot) != nil {
+			alarms = append(alarms, storageAlarm(d.ID, &r.state.Transformers[d.Transformer].Transformer, fault))
+		} else if r.owner.Forgetful(slot) {
+			t := r.state.Transformers[d.Transformer]
+			alarms = append(alarms, schema.Alarm{
+				ID: "device_forgot:" + d.ID, Code: "device_forgot", Severity: schema.Warning, Feeder: t.Feeder, Transformer: t.ID,
+				Message: fmt.Sprintf("Device %s has lost a plan that it acknowledged. Record a factory reset for it, so that it is given a plan again.", d.ID),
+			})
+		} else if r.owner.RefusesPlans(slot) {
+			t := r.state.Transformers[d.Transformer]
+			alarms = append(alarms, schema.Alarm{
+				ID: "device_takes_no_plan:" + d.ID, Code: "device_takes_no_plan", Severity: schema.Warning, Feeder: t.Feeder, Transformer: t.ID,
+				Message: fmt.Sprintf("Device %s reports, but answers no plan, so it is not counted on. Check that it subscribes to its down topic, and holds no plan from another cluster.", d.ID),
+			})
+		}
+	}
+	if r.owner.ModelsLost() != nil && len(s.transformers) > 0 {
+		alarms = append(alarms, schema.Alarm{
+			ID: "models_lost:" + s.transformers[0].ID, Code: "models_lost", Severity: schema.Warning, Feeder: s.transformers[0].Feeder,
+			Message: fmt.Sprintf("Saved models could not be read (%v). Import the history again.", r.owner.ModelsLost()),
+		})
+	}
+	return alarms
+}
+
+func storageAlarm(device string, t *grid.Transformer, fault protocol.Fault) schema.Alarm {
+	message := "Device %s cannot save anything, so it takes no new plan. It follows the one that it has. Have it serviced."
+	if fault == protocol.FaultMemoryLost {
+		message = "Device %s has lost its memory, so it heats normally and takes no plan. Have it reset, and record that with 'rebound credential reset'."
+	}
+	return schema.Alarm{
+		ID: "device_storage:" + device, Code: "device_storage", Severity: schema.Warning, Feeder: t.Feeder, Transformer: t.ID, Message: fmt.Sprintf(message, device),
+	}
+}
+
+// splitUnsure sets apart the alarms about meters that have had no time to reach this owner. They last if they had begun, and do not begin.
+func (r *Reader) splitUnsure(alarms []schema.Alarm) (sure, unsure []schema.Alarm) {
+	sure = slices.DeleteFunc(alarms, func(alarm schema.Alarm) bool {
+		early := alarm.Code == "meter_stale" && r.survey.at.Sub(r.owner.Started()) <= r.models.MeterPatience(alarm.Transformer)
+		if early {
+			unsure = append(unsure, alarm)
+		}
+		return early
+	})
+	return sure, unsure
+}

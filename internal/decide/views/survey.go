@@ -1,0 +1,138 @@
+package views
+
+import (
+	"northmere.example/rebound/internal/decide/forecast"
+	"northmere.example/rebound/internal/state/ledger"
+	"northmere.example/rebound/protocol"
+	"northmere.example/rebound/schema"
+)
+
+const (
+	surveyLife = 30 * protocol.Second
+	// surveyGrace is how much older it may be while a call is armed.
+	surveyGrace = 5 * protocol.Second
+	// surveyAhead is how far a transformer is checked for passing its limit with no event.
+	surveyAhead protocol.Minute = 12 * 60
+)
+
+// survey is the state of every transformer. It is made only when somebody asks, and shared by those who ask soon after.
+type survey struct {
+	at           protocol.Instant
+	changed      bool
+	transformers []schema.Transformer
+	meters       []forecast.MeterState
+	// unruly is the load that no plan can lower: other load, and devices under an override.
+	unruly []protocol.Watts
+}
+
+// Changed says that the state has changed, so that the survey is soon made again.
+func (r *Reader) Changed() { r.survey.changed = true }
+
+// Forget drops the survey, so that the next view has a new one.
+func (r *Reader) Forget() { r.survey = survey{} }
+
+// Transformer returns one transformer's part of the survey.
+func (r *Reader) Transformer(index int32) *schema.Transformer {
+	return &r.surveyed().transformers[index]
+}
+
+// surveyServes returns how old the survey may be. Making one costs a fifth of planning a call, and would hold it up.
+func (r *Reader) surveyServes() protocol.Millis {
+	switch {
+	case r.owner.Arming():
+		return surveyLife + surveyGrace
+	case r.survey.changed:
+		return protocol.Second
+	}
+	return surveyLife
+}
+
+func (r *Reader) surveyed() *survey {
+	s := &r.survey
+	if age := r.owner.Now().Sub(s.at); len(s.transformers) == len(r.state.Transformers) && max(age, -age) < r.surveyServes() {
+		return s
+	}
+	n := len(r.state.Transformers)
+	*s = survey{at: r.owner.Now(), transformers: make([]schema.Transformer, n), meters: make([]forecast.MeterState, n), unruly: make([]protocol.Watts, n)}
+	for _, section := range r.state.Sections {
+		outlook := r.models.Survey(section.Feeder, r.owner.Now())
+		for i := range outlook.Transformers {
+			expected := &outlook.Transformers[i]
+			if t, ok := r.state.FindTransformer(expected.ID); ok {
+				s.transformers[t], s.meters[t] = r.describe(t, outlook, expected), expected.Meter
+				s.unruly[t] = expected.Other[outlook.Block(r.owner.Now().Minute())] + r.overridingDraw(t)
+			}
+		}
+	}
+	return s
+}
+
+func (r *Reader) describe(index int32, outlook *forecast.Outlook, expected *forecast.Transformer) schema.Transformer {
+	t, now := r.state.Transformers[index], r.owner.Now().Minute()
+	view := schema.Transformer{
+		ID: t.ID, Feeder: t.Feeder, Region: t.Region, WeatherZone: t.WeatherZone, Homes: r.owner.Enrolled(index),
+		NameplateKW: t.Nameplate.KW(), LimitKW: t.Limit.KW(),
+		LoadKW: expected.Metered.KW(), MeterStale: expected.Meter != forecast.MeterLive,
+	}
+	if expected.MeteredAt != 0 {
+		view.MeterAt = expected.MeteredAt.Time()
+	}
+	if view.MeterStale {
+		view.LoadKW = estimatedLoad(outlook, expected, now).KW()
+	}
+	var noEventPeak protocol.Watts
+	for m := now; m < now+surveyAhead; m += 30 {
+		load := expected.Other[outlook.Block(m)]
+		for i := range expected.Heaters {
+			load += expected.Heaters[i].NoEvent(m)
+		}
+		noEventPeak = max(noEventPeak, load)
+	}
+	view.PeakKW, view.OverWithoutEvent = noEventPeak.KW(), noEventPeak > t.Limit
+	if end := t.Ledger.End(); end > now {
+		r.describeLedger(&t.Ledger, end, &view)
+	}
+	return view
+}
+
+// overridingDraw returns what the devices of a transformer's overriding and released homes last drew.
+func (r *Reader) overridingDraw(transformer int32) (draw protocol.Watts) {
+	accounts := r.state.Transformers[transformer].Ledger.Accounts
+	for i := range accounts {
+		if a := &accounts[i]; !a.Departed && r.state.Devices[a.Slot].OverriddenUntil > r.owner.Now().Minute() {
+			draw += r.models.Latest(a.Slot).Power
+		}
+	}
+	return draw
+}
+
+// estimatedLoad stands in for a meter: the forecast of other load, and what the devices last reported.
+func estimatedLoad(outlook *forecast.Outlook, t *forecast.Transformer, now protocol.Minute) protocol.Watts {
+	load := t.Other[outlook.Block(now)]
+	for i := range t.Heaters {
+		if h := &t.Heaters[i]; h.Heard == 0 {
+			load += h.Normal(now)
+		} else {
+			load += h.Power
+		}
+	}
+	for i := range t.Batteries {
+		load += t.Batteries[i].Power
+	}
+	return load
+}
+
+func (r *Reader) describeLedger(l *ledger.Ledger, end protocol.Minute, view *schema.Transformer) {
+	d := &r.draft
+	d.Open(l, l.Headroom, nil, r.owner.Now().Minute(), min(end, r.owner.Now().Minute()+ledger.Reach))
+	var peak, atRisk protocol.Watts
+	for m := d.From; m < d.Until(); m++ {
+		other, _, _ := l.Headroom.Parts(m)
+		peak = max(peak, other+d.Allowance(m)+d.Granted[m-d.From])
+		if excess := d.AtRisk(m); excess > 0 {
+			atRisk = max(atRisk, excess)
+			view.AtRiskMin++
+		}
+	}
+	view.PeakKW, view.AtRiskKW = peak.KW(), atRisk.KW()
+}
