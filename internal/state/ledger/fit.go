@@ -46,7 +46,7 @@ func trim(caps protocol.Schedule, follows *protocol.Plan, full, earliest, shorte
 		return caps
 	}
 	if caps.At(full) == protocol.Free {
-		return Rewrite(caps, from, until, func(protocol.Minute, protocol.Watts) protocol.Watts { return 0 })
+		return Map(caps, from, until, func(protocol.Watts) protocol.Watts { return 0 })
 	}
 	return WithoutAdditions(caps, follows, from, until)
 }
@@ -68,7 +68,23 @@ func WithoutAdditions(caps protocol.Schedule, follows *protocol.Plan, from, unti
 	})
 }
 
-// Rewrite returns a copy of a schedule, with each minute in a range passed through change.
+// Map returns a copy of a schedule, with each value in a range of minutes passed through change.
+// It goes step by step, so the range may be open at either end.
+func Map(s protocol.Schedule, from, until protocol.Minute, change func(protocol.Watts) protocol.Watts) protocol.Schedule {
+	if from >= until {
+		return s
+	}
+	result := slices.Clone(s[:s.Index(from-1)+1]).Then(from, change(s.At(from)))
+	for _, step := range s[s.Index(from)+1 : s.Index(until-1)+1] {
+		result = result.Then(step.From, change(step.Watts))
+	}
+	if until == Never {
+		return result
+	}
+	return append(result.Then(until, s.At(until)), s[s.Index(until)+1:]...)
+}
+
+// Rewrite is Map for a change that depends on the minute. It visits each one, so the range must lie within a plan's reach.
 func Rewrite(s protocol.Schedule, from, until protocol.Minute, change func(protocol.Minute, protocol.Watts) protocol.Watts) protocol.Schedule {
 	result := append(make(protocol.Schedule, 0, len(s)+2), s[:s.Index(from-1)+1]...)
 	for m := from; m < until; m++ {

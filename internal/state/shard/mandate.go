@@ -31,11 +31,7 @@ type Excess struct {
 
 // Withdrawn returns a battery's discharge without the excess.
 func (e Excess) Withdrawn(discharge protocol.Schedule) protocol.Schedule {
-	until := min(e.Until, discharge.End())
-	if e.From >= until {
-		return discharge
-	}
-	return ledger.Rewrite(discharge, e.From, until, func(_ protocol.Minute, was protocol.Watts) protocol.Watts {
+	return ledger.Map(discharge, e.From, e.Until, func(was protocol.Watts) protocol.Watts {
 		if e.Supply == 0 {
 			return protocol.Free
 		}
