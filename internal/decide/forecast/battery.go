@@ -50,12 +50,12 @@ func (d *device) wish(m protocol.Minute, homeLoad float32) float32 {
 		return 0
 	}
 	level, known := d.habit.at(d.wall(m))
-	power, little := min(max(level*powerStep*d.habitScale(), -d.plant.rated), d.plant.rated), leastUse*d.plant.rated
+	power, little := min(max(level*powerStep*d.habitScale(), -d.plant.Rated), d.plant.Rated), leastUse*d.plant.Rated
 	if !known {
 		power = min(d.lately.value, 0)
 	}
 	if d.use.follows && power < -little || d.use.following && power <= little && (!known || !d.stoppedByClock(m)) {
-		return min(max(-homeLoad, -cmp.Or(d.use.limit, d.plant.rated)), d.plant.rated)
+		return min(max(-homeLoad, -cmp.Or(d.use.limit, d.plant.Rated)), d.plant.Rated)
 	}
 	return power
 }
@@ -130,7 +130,7 @@ func (s *section) sweepBattery(d *device, now protocol.Instant, elapsed float32,
 		if d.use.own {
 			wish = d.recentPower()
 		} else if d.use.fills && d.resting < d.reserve {
-			wish = min(d.plant.rated, float32(d.reserve-d.resting)/elapsed)
+			wish = min(d.plant.Rated, float32(d.reserve-d.resting)/elapsed)
 		}
 		noEvent = d.runUse(&charge, wish, elapsed)
 		if d.resting = protocol.WattHours(charge + 0.5); d.habit == nil && !d.use.exports {
@@ -148,7 +148,7 @@ func (s *section) sweepBattery(d *device, now protocol.Instant, elapsed float32,
 // watchSupply compares a battery's power with its plan and its home's load.
 func (d *device) watchSupply(now protocol.Minute, plan *protocol.Plan) {
 	const slack = 0.1 // of its rating
-	power, load, little := float32(d.Power), max(d.houseLoad(), 0), slack*d.plant.rated
+	power, load, little := float32(d.Power), max(d.houseLoad(), 0), slack*d.plant.Rated
 	limit, asked := d.binding(plan), float32(protocol.Free)
 	if limit != protocol.Free {
 		asked = float32(plan.Discharge.At(d.At.Minute()))
@@ -179,14 +179,14 @@ func (d *device) watchSupply(now protocol.Minute, plan *protocol.Plan) {
 // learnWish takes a minute in which a battery was left alone.
 func (d *device) learnWish(now protocol.Minute) {
 	const matchMinutes, tolerance = 3, 0.1
-	u, power, little := &d.use, d.recentPower(), leastUse*d.plant.rated
+	u, power, little := &d.use, d.recentPower(), leastUse*d.plant.Rated
 	if d.lately.add(power, float32(slotMinutes/2)); d.habit == nil && power < -little {
 		d.habit, d.lately = new(week), mean{value: power, count: 1}
 	}
 	if d.habit != nil && now%slotMinutes == 0 {
 		d.seeHabit(d.wall(now-1), d.useLevel(d.lately.value))
 	}
-	if load := min(d.share()*d.houseLoad(), d.plant.rated); load > little && float32(d.stored-d.reserve) > d.margin() {
+	if load := min(d.share()*d.houseLoad(), d.plant.Rated); load > little && float32(d.stored-d.reserve) > d.margin() {
 		miss := float32(d.Power) + load
 		u.following = count(&u.matchedFor, max(miss, -miss) <= tolerance*load+little/2) >= matchMinutes || u.following && d.Power < 0
 		u.follows = u.follows || u.following
@@ -244,10 +244,10 @@ func (d *device) learnUse(p *past, power series) {
 	for hour := range power.hours {
 		if !p.disturbed[hour] {
 			d.teachHabit(d.wall(p.minute(hour)), d.useLevel(power.value[hour]))
-			used = used || power.value[hour] < -leastUse*d.plant.rated
+			used = used || power.value[hour] < -leastUse*d.plant.Rated
 		}
 	}
-	if least, _ := d.habit.extremes(); !used && (least*powerStep*d.habitScale() >= -leastUse*d.plant.rated && !d.use.follows || !had) {
+	if least, _ := d.habit.extremes(); !used && (least*powerStep*d.habitScale() >= -leastUse*d.plant.Rated && !d.use.follows || !had) {
 		d.dropHabit()
 	}
 }

@@ -1,6 +1,7 @@
 package forecast
 
 import (
+	"northmere.example/rebound/internal/decide/forecast/thermal"
 	"northmere.example/rebound/internal/model/grid"
 	"northmere.example/rebound/protocol"
 )
@@ -62,13 +63,13 @@ func (l *switchLog) note(d *device, now protocol.Instant) {
 	if change == 0 || now.Sub(d.At) > prompt || now.Sub(d.sweptAt) > protocol.OneMinute+prompt || d.energy.Estimated() {
 		return
 	}
-	level, rated := float32(max(d.lastPower(), d.sweptPower)), d.nameplate.rated
+	level, rated := float32(max(d.lastPower(), d.sweptPower)), d.nameplate.Rated
 	switch whole := d.off(float32(min(d.lastPower(), d.sweptPower))); {
 	case !whole:
 		l.total[withinRuns] += change
-	case d.nameplate.kind == grid.HeatPump && level == rated:
+	case d.nameplate.Kind == grid.HeatPump && level == rated:
 		l.total[byRelay] += change
-	case !d.modulates() && level < rated+max(d.nameplate.strips, rated)/2:
+	case !d.modulates() && level < rated+max(d.nameplate.Strips, rated)/2:
 		l.total[byNameplate] += change * (rated/level - 1)
 		fallthrough
 	default:
@@ -178,15 +179,15 @@ func (d *device) scale() float32 {
 	c, u := &d.transformer.section.calibration, &d.unit
 	var off float32
 	switch {
-	case !d.plant.heats():
+	case !d.plant.Heats():
 	case u.running.count == 0 && !u.stripsOnly:
-		off = c.usual[d.nameplate.kind]
-	case d.nameplate.kind == grid.HeatPump && d.relay() && !u.stripsOnly:
+		off = c.usual[d.nameplate.Kind]
+	case d.nameplate.Kind == grid.HeatPump && d.relay() && !u.stripsOnly:
 		off = c.errors[byRelay]
 	case u.stripsOnly || d.modulates():
 		off = c.errors[byOthers]
 	default:
-		off = c.errors[byOthers] + c.errors[byNameplate]*min(max(d.nameplate.rated/u.running.value-1, -0.5), 0.5)
+		off = c.errors[byOthers] + c.errors[byNameplate]*min(max(d.nameplate.Rated/u.running.value-1, -0.5), 0.5)
 	}
 	return 1 + min(max(off, -0.5), 0.5)
 }
@@ -197,7 +198,7 @@ func (s *section) calibrate() {
 	for _, z := range s.zones {
 		s.eachHeater(z, func(d *device) {
 			if d.unit.running.count > 0 {
-				seen[d.nameplate.kind].add(d.scale()-1, unlimited)
+				seen[d.nameplate.Kind].add(d.scale()-1, unlimited)
 			}
 		})
 	}
@@ -209,7 +210,7 @@ func (s *section) calibrate() {
 // addOverstated puts back into other load what the heaters usually report and do not draw.
 // Other load is learned without it, so that a change of scale leaves its past right.
 func (t *transformer) addOverstated(view *Transformer, c *climate) {
-	need := func(a air) float32 { return max(celsius(usualSetpoint)-a.balance, 0) * a.perCOP }
+	need := func(a thermal.Air) float32 { return max(celsius(usualSetpoint)-a.Balance, 0) * a.PerCOP }
 	if now := need(t.zone.now); t.overstated != 0 && now > 0 {
 		for block := range view.Other {
 			view.Other[block] += protocol.Watts(t.overstated * min(need(c.air[block])/now, 2))

@@ -13,7 +13,7 @@ func (s *suburb) moveTo(transformer string) {
 	s.SetTransformer(grid.Transformer{ID: transformer, Feeder: "F", WeatherZone: "z", Limit: 80_000})
 	for slot := range s.devices {
 		d := &s.devices[slot]
-		s.SetDevice(grid.Slot(slot), transformer, grid.Device{ID: d.id, Home: d.home, Kind: d.nameplate.kind, Rated: protocol.Watts(d.nameplate.rated), Capacity: d.capacity})
+		s.SetDevice(grid.Slot(slot), transformer, grid.Device{ID: d.id, Home: d.home, Kind: d.nameplate.Kind, Rated: protocol.Watts(d.nameplate.Rated), Capacity: d.capacity})
 	}
 }
 

@@ -38,5 +38,5 @@ func (m *Models) TrustClock(trusted bool) { m.clockInDoubt = !trusted }
 
 // Wayward reports whether a device draws when its plan says not to: it ignores its caps, or keeps them by a wrong clock.
 func (m *Models) Wayward(slot grid.Slot) bool {
-	return int(slot) < len(m.devices) && (m.devices[slot].conduct.defiedAt != 0 && m.devices[slot].plant.heats() || m.devices[slot].clock.off != 0)
+	return int(slot) < len(m.devices) && (m.devices[slot].conduct.defiedAt != 0 && m.devices[slot].plant.Heats() || m.devices[slot].clock.off != 0)
 }

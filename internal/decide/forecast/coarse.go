@@ -1,5 +1,7 @@
 package forecast
 
+import "northmere.example/rebound/internal/decide/forecast/thermal"
+
 // A coarse sensor takes days to show how fast its house warms, and hourly history makes that a tenth or two too slow.
 // But the rounding of a thousand sensors cancels within the hour, so they are corrected together.
 
@@ -13,7 +15,7 @@ type pace struct {
 // paceSurvey regresses how much more the houses warmed than their models on how much those have them warm.
 type paceSurvey struct{ homes, together, alone, noise float32 }
 
-func (s *paceSurvey) add(d *device, l lesson, a air) {
+func (s *paceSurvey) add(d *device, l lesson, a thermal.Air) {
 	miss := d.miss(l, a)
 	rise := l.rise - miss
 	s.homes, s.together, s.alone, s.noise = s.homes+1, s.together+rise*miss, s.alone+rise*rise, s.noise+rise*rise*max(rise, -rise)*d.step()
@@ -38,7 +40,7 @@ func (p *pace) rebase(ratio float32) {
 }
 
 // paced reports whether the zone's pace applies to the house. Light air crosses a sensor's steps often enough to show its own.
-func (d *device) paced() bool { return !d.seesFinely() && !d.house.heavy() }
+func (d *device) paced() bool { return !d.seesFinely() && !d.house.Heavy() }
 
 // leastCoarseExchange is the least that coarse sensors can tell from their own steps.
 const leastCoarseExchange = 0.3
@@ -48,8 +50,8 @@ const firstLessons = 6
 
 // showsWalls counts a lesson, and reports whether it can show the house's walls. Through a coarse sensor only light air
 // can, and not at first: a reading that has just moved stands still for a while, as if walls were holding the air back.
-func (d *device) showsWalls(a air) bool {
+func (d *device) showsWalls(a thermal.Air) bool {
 	d.lessons = min(d.lessons+1, firstLessons)
-	fullRise := d.house.warming * d.plant.output(a) * float32(lessonMinutes) / 60
-	return d.seesFinely() || d.house.heavy() || d.lessons == firstLessons && fullRise > d.step()/3
+	fullRise := d.house.Warming * d.plant.Output(a) * float32(lessonMinutes) / 60
+	return d.seesFinely() || d.house.Heavy() || d.lessons == firstLessons && fullRise > d.step()/3
 }

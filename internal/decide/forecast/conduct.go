@@ -82,24 +82,24 @@ func (d *device) watchConduct(now protocol.Instant, plan *protocol.Plan) {
 	count(&c.idleFor, off)
 	d.watchLull(now.Minute(), off, limit == 0)
 	// Its own model would soon learn that it needs no heat, so this goes by its past and its neighbours.
-	usual := z.typical[d.plant.kind]
+	usual := z.typical[d.plant.Kind]
 	if d.upkeep.hours > hoursPerDay && d.upkeep.lift > 0 {
-		usual.loss = d.upkeep.heat / d.upkeep.lift
+		usual.Loss = d.upkeep.heat / d.upkeep.lift
 	}
-	if c.skipped += usual.warming * usual.loss * (celsius(d.setpoint) - z.now.balance) / 60; !off || !free || offset > z.deadband() || d.livesOnWalls() {
+	if c.skipped += usual.Warming * usual.Loss * (celsius(d.setpoint) - z.now.Balance) / 60; !off || !free || offset > z.deadband() || d.livesOnWalls() {
 		c.skipped = 0
 	}
 	const longestRest = 120 // minutes; a heavy house's walls can keep it warm for an hour
-	skips := c.idleFor > longestRest && c.skipped > idleSwings*z.deadband()*usual.heft(z.walls.hours())
+	skips := c.idleFor > longestRest && c.skipped > idleSwings*z.deadband()*usual.Heft(z.walls.hours())
 	if started && d.undisturbed(now) && d.seesFinely() && offset < 0 {
 		c.startsAt = min(offset, (c.startsAt+offset)/2)
 	}
 	neglects := count(&c.coldFor, free && off && offset < d.neglectedAt() && d.normal > 0) >= coldMinutes
-	otherwise := d.heatedOtherwise(usual.loss, limit == 0)
+	otherwise := d.heatedOtherwise(usual.Loss, limit == 0)
 	c.stopped = off && (c.stopped || skips || otherwise || neglects && !d.thermometer.Blind())
 
 	switch outdoor := z.forecastAt(now.Minute()); {
-	case d.nameplate.kind != grid.HeatPump && d.nameplate.kind != grid.Furnace || outdoor < coolingWeather:
+	case d.nameplate.Kind != grid.HeatPump && d.nameplate.Kind != grid.Furnace || outdoor < coolingWeather:
 		c.cooling = false
 	case outdoor > celsius(d.setpoint):
 		c.cooling = true
@@ -158,16 +158,16 @@ func (d *device) finding() intake.Finding {
 	}
 	found(c.defiedAt != 0, intake.DeviceIgnoresPlans, c.defiance/kW, c.allowed/kW)
 	found(d.clock.off != 0, intake.DeviceWrongClock, 60*hours(max(d.clock.off, -d.clock.off)), 0)
-	if !d.plant.heats() {
+	if !d.plant.Heats() {
 		found(d.use.exports, intake.DeviceOtherProgramme, -float32(d.Power)/kW, max(float32(d.homeLoad), 0)/kW)
 		return worst
 	}
 	sensor, scale := d.thermometer.Finding(), d.scale()
-	draws, rated := d.plant.rated*scale, d.nameplate.rated
+	draws, rated := d.plant.Rated*scale, d.nameplate.Rated
 	const notable, wrong = 0.1, 1.3
 	found(true, sensor.Reason, sensor.Seen, 0)
-	found(c.stopped, intake.DeviceNotHeating, d.plant.normal(d.house, celsius(d.setpoint), d.transformer.zone.now)/kW, 0)
-	found(d.unit.running.count > 0 && max(scale-1, 1-scale) > notable, intake.DeviceEstimatesPower, d.plant.rated/kW, draws/kW)
+	found(c.stopped, intake.DeviceNotHeating, d.plant.Normal(d.house, celsius(d.setpoint), d.transformer.zone.now)/kW, 0)
+	found(d.unit.running.count > 0 && max(scale-1, 1-scale) > notable, intake.DeviceEstimatesPower, d.plant.Rated/kW, draws/kW)
 	found(!d.unit.stripsOnly && (draws > wrong*rated || draws < leastShare*rated/wrong), intake.DeviceWrongNameplate, draws/kW, rated/kW)
 	return worst
 }
@@ -189,8 +189,8 @@ func (d *device) cost() float32 {
 	switch {
 	case d.standing.Trust != intake.SetAside:
 		return 0
-	case d.plant.heats():
-		return d.scale() * d.plant.normal(d.house, celsius(d.setpoint), d.transformer.zone.now)
+	case d.plant.Heats():
+		return d.scale() * d.plant.Normal(d.house, celsius(d.setpoint), d.transformer.zone.now)
 	}
 	return d.household.or(1) * d.transformer.section.perHome
 }

@@ -1,6 +1,9 @@
 package forecast
 
-import "northmere.example/rebound/protocol"
+import (
+	"northmere.example/rebound/internal/decide/forecast/thermal"
+	"northmere.example/rebound/protocol"
+)
 
 // Course follows what a device would have drawn with no event, minute by minute. Copies run independently.
 type Course struct {
@@ -8,10 +11,10 @@ type Course struct {
 	own    twin // a copy of its twin, made when it is first run
 	// air is that of the block that it was last asked about.
 	block protocol.Minute
-	air   air
+	air   thermal.Air
 }
 
-func (c *Course) airIn(m protocol.Minute) air {
+func (c *Course) airIn(m protocol.Minute) thermal.Air {
 	t := c.device.transformer
 	if m > t.section.sweptAt.Minute()-BlockMinutes {
 		return t.zone.now
@@ -25,15 +28,15 @@ func (c *Course) airIn(m protocol.Minute) air {
 // Steady returns the draw that would hold a house at its setpoint in the weather of minute m. A battery's is zero.
 func (c *Course) Steady(m protocol.Minute) float32 {
 	d := c.device
-	if d == nil || !d.plant.heats() {
+	if d == nil || !d.plant.Heats() {
 		return 0
 	}
-	return d.plant.normal(d.house, d.noEventSetpoint(), c.airIn(m))
+	return d.plant.Normal(d.house, d.noEventSetpoint(), c.airIn(m))
 }
 
 // PowerCut takes it through a loss of power that the device has yet to tell of.
 func (c *Course) PowerCut(from, until protocol.Minute) {
-	if d := c.device; d != nil && d.plant.heats() && from >= d.poweredSince {
+	if d := c.device; d != nil && d.plant.Heats() && from >= d.poweredSince {
 		c.own = d.twinAt(from, celsius(d.setpoint))
 		c.own.powerCut(until)
 	}
@@ -44,7 +47,7 @@ func (c *Course) Draw(m protocol.Minute, normal float32) float32 {
 	d := c.device
 	switch {
 	case d == nil:
-	case !d.plant.heats() && d.habit != nil:
+	case !d.plant.Heats() && d.habit != nil:
 		if m < d.transformer.section.sweptAt.Add(-SilentAfter).Minute() {
 			return d.pastUse(m, c.LoadShare(m))
 		}

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"slices"
 
+	"northmere.example/rebound/internal/decide/forecast/thermal"
 	"northmere.example/rebound/internal/decide/intake"
 	"northmere.example/rebound/internal/model/grid"
 	"northmere.example/rebound/protocol"
@@ -68,7 +69,7 @@ type device struct {
 	blind                      upkeep          // its last hours, while it has no temperatures
 	steady                     steadyRun
 	rest, run                  float32 // its compressor's shortest, in minutes
-	house                      house
+	house                      thermal.House
 	normalError, capacityError float32
 	normal                     float32         // watts, now
 	foreseen                   *prospect       // by its schedule; nil once its house or its twin has changed
@@ -89,8 +90,8 @@ type deviceMemory struct {
 	uptime      protocol.Millis    `wire:"23"`
 	energy      intake.Energy      `wire:"24"`
 	thermometer intake.Thermometer `wire:"25"`
-	nameplate   plant              `wire:"21"`
-	plant       plant              `wire:"8"` // as it now runs
+	nameplate   thermal.Plant      `wire:"21"`
+	plant       thermal.Plant      `wire:"8"` // as it now runs
 	// joined is when it came to its transformer, or zero if it cannot be the successor of a device that leaves.
 	joined protocol.Minute `wire:"670"`
 	// unseen is the degrees by which its house has probably warmed since its reading last moved.
@@ -107,7 +108,7 @@ type deviceMemory struct {
 	inertia     inertia            `wire:"12"`
 	watchedAt   protocol.Instant   `wire:"13"` // when overrides were last counted
 	watchedMode protocol.Mode      `wire:"14"`
-	evidence    evidence           `wire:"15"`
+	evidence    thermal.Evidence   `wire:"15"`
 	shadow      shadow             `wire:"16"`
 	twin        *twin              `wire:"17"` // nil unless it has lately been upset
 	resting     protocol.WattHours `wire:"18"` // its charge with no event
@@ -149,7 +150,7 @@ func (m *Models) Observe(slot grid.Slot, now protocol.Instant, r *protocol.Repor
 		at = now
 	}
 	during := max(at.Sub(cmp.Or(d.At, d.heard)), 0)
-	if rating := (intake.Rating{Most: d.most(), Supplies: !d.plant.heats()}); d.At == 0 {
+	if rating := (intake.Rating{Most: d.most(), Supplies: !d.plant.Heats()}); d.At == 0 {
 		d.energy.Start(r, rating)
 	} else {
 		d.energy.Read(r, during, rating)
@@ -167,7 +168,7 @@ func (m *Models) Observe(slot grid.Slot, now protocol.Instant, r *protocol.Repor
 	if d.Clockless = r.At == 0; d.Clockless {
 		d.ClockBackAt = now.Minute()
 	}
-	if d.plant.heats() {
+	if d.plant.Heats() {
 		d.readRoom(r, during)
 	} else {
 		d.readCharge(r)
@@ -256,10 +257,10 @@ func (d *device) lastPower() protocol.Watts { return protocol.Watts(d.plausible(
 
 // plausible keeps a draw near what the nameplate allows.
 func (d *device) plausible(power float32) float32 {
-	return min(max(power, 1.5*d.plant.least()), 1.5*d.most())
+	return min(max(power, 1.5*d.plant.Least()), 1.5*d.most())
 }
 
 // most returns the highest draw that it is known to have.
-func (d *device) most() float32 { return max(d.plant.most(), d.nameplate.most()) }
+func (d *device) most() float32 { return max(d.plant.Most(), d.nameplate.Most()) }
 
 func hours(d protocol.Millis) float32 { return float32(d) * (1 / float32(protocol.Hour)) }

@@ -1,6 +1,9 @@
 package forecast
 
-import "northmere.example/rebound/protocol"
+import (
+	"northmere.example/rebound/internal/decide/forecast/thermal"
+	"northmere.example/rebound/protocol"
+)
 
 // Any slow change in how held houses with walls cool may be their walls'. But a wind gets up within minutes, and in every house at
 // once. Only houses whose draw has stayed the same are asked, since a heater that starts, stops or locks out also surprises its model.
@@ -17,7 +20,7 @@ type steadyRun struct {
 func (d *device) warmWalls(degrees float32) {
 	d.walls.temperature += degrees
 	for i := range d.steady.missed {
-		d.steady.missed[i] += degrees * d.house.exchange / (d.house.warming * d.house.loss)
+		d.steady.missed[i] += degrees * d.house.Exchange / (d.house.Warming * d.house.Loss)
 	}
 }
 
@@ -29,12 +32,12 @@ type gustSurvey struct {
 	further mean
 }
 
-func (s *gustSurvey) add(d *device, l lesson, a air) {
+func (s *gustSurvey) add(d *device, l lesson, a thermal.Air) {
 	const same, mostJump, plain = 0.1, 12, 1 // of its rating; degrees; degrees
 	run, z := &d.steady, d.transformer.zone
 	// The zone's own corrections are left out, so that they do not pass for a change.
-	missed := -d.miss(l, a)/(l.hours*d.house.warming*d.house.loss) + z.draught + z.colder
-	if max(l.watts-run.watts, run.watts-l.watts) > same*d.plant.rated || run.until != d.lesson.at {
+	missed := -d.miss(l, a)/(l.hours*d.house.Warming*d.house.Loss) + z.draught + z.colder
+	if max(l.watts-run.watts, run.watts-l.watts) > same*d.plant.Rated || run.until != d.lesson.at {
 		*run = steadyRun{watts: l.watts}
 	}
 	if run.lessons == uint8(len(run.missed)) {

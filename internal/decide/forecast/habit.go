@@ -68,11 +68,11 @@ func (w *week) extremes() (least, most float32) {
 }
 
 // habitScale returns the watts that a battery's habit is in shares of. A new rating leaves them, so that a wrong one can be undone.
-func (d *device) habitScale() float32 { return cmp.Or(d.habitRated, d.plant.rated) }
+func (d *device) habitScale() float32 { return cmp.Or(d.habitRated, d.plant.Rated) }
 
 // useLevel returns a battery's power as a level of its habit. If that would not fit, or be too coarse, it first rescales the habit.
 func (d *device) useLevel(watts float32) float32 {
-	rated, scale := d.plant.rated, d.habitScale()
+	rated, scale := d.plant.Rated, d.habitScale()
 	watts = min(max(watts, -rated), rated)
 	if size := max(watts, -watts); size > scale || scale > rated {
 		least, most := d.habit.extremes()

@@ -1,6 +1,7 @@
 package forecast
 
 import (
+	"northmere.example/rebound/internal/decide/forecast/thermal"
 	"northmere.example/rebound/internal/model/grid"
 	"northmere.example/rebound/protocol"
 )
@@ -37,8 +38,8 @@ type Heater struct {
 	// Cooling means that what it draws cools the house.
 	Cooling bool
 
-	house    house
-	plant    plant
+	house    thermal.House
+	plant    thermal.Plant
 	scale    float32 // true watts for each that it reports
 	caps     caps
 	climate  *climate
@@ -52,7 +53,7 @@ func (h *Heater) Normal(m protocol.Minute) protocol.Watts {
 }
 
 func (h *Heater) normal(m protocol.Minute) float32 {
-	return h.plant.normal(h.house, h.SetpointAt(m), h.climate.at(m))
+	return h.plant.Normal(h.house, h.SetpointAt(m), h.climate.at(m))
 }
 
 // Steady reports whether NoEvent is always Normal, and the setpoint is expected to hold.
@@ -89,11 +90,11 @@ func (h *Heater) NormalEnergy(from, until protocol.Minute) protocol.WattHours {
 // Capacity returns the watt-hours above Normal that warm the house by one degree
 // in minute m. Drawing P, it warms by (P - Normal) / Capacity degrees an hour.
 func (h *Heater) Capacity(m protocol.Minute) float32 {
-	return h.plant.rated / (h.house.warming * h.plant.output(h.climate.at(m)))
+	return h.plant.Rated / (h.house.Warming * h.plant.Output(h.climate.at(m)))
 }
 
 // Leak returns the share of a debt that is forgiven each hour, because a cooler house loses less heat.
-func (h *Heater) Leak() float32 { return h.house.warming * h.house.loss }
+func (h *Heater) Leak() float32 { return h.house.Warming * h.house.Loss }
 
 // Debt returns the energy above Normal that would bring the house back to its
 // setpoint now. It is negative for a house that is warmer.
@@ -115,7 +116,7 @@ func (h *Heater) StripsOnly(m protocol.Minute) bool {
 }
 
 // Running returns its mean draw flat out in minute m, defrosts included.
-func (h *Heater) Running(protocol.Minute) protocol.Watts { return protocol.Watts(h.plant.rated) }
+func (h *Heater) Running(protocol.Minute) protocol.Watts { return protocol.Watts(h.plant.Rated) }
 
 // Cap returns the least cap under which it is sure to run flat out in minute m.
 func (h *Heater) Cap(m protocol.Minute) protocol.Watts {
@@ -138,7 +139,7 @@ func (h *Heater) PartGain(m protocol.Minute) float32 {
 	if h.Least(m) == 0 {
 		return 1
 	}
-	return h.plant.partGain(max(h.normal(m), h.caps.least) / h.plant.rated)
+	return h.plant.PartGain(max(h.normal(m), h.caps.least) / h.plant.Rated)
 }
 
 func (d *device) heater(slot grid.Slot, z *zone, climate *climate, now protocol.Minute) Heater {
@@ -148,12 +149,12 @@ func (d *device) heater(slot grid.Slot, z *zone, climate *climate, now protocol.
 		Blind: d.thermometer.Blind(), Disobeys: d.disobeys(), Cooling: d.conduct.cooling, Stopped: d.conduct.stopped && !d.energy.Unmeasured(),
 		Indoor: d.cautiousIndoor(), Setpoint: d.setpoint, Wanted: max(d.setpoint, d.called), Deadband: protocol.CentiC(100 * z.deadband()),
 		NormalError: d.normalError, CapacityError: d.capacityError, Sag: d.sag(z.now), Crest: d.highestCrest(),
-		house: d.deepHouse(), plant: d.plant.times(scale), scale: scale, climate: climate,
+		house: d.deepHouse(), plant: d.plant.Times(scale), scale: scale, climate: climate,
 		Walls: d.describeWalls(), prospect: d.prospect(climate, now),
 		caps: caps{least: d.leastCap(), full: d.fullCap(false), strips: d.fullCap(true), stripsOnly: d.unit.stripsOnly, lockoutAt: -unlimited},
 	}
 	if d.conduct.leftAlone() {
-		h.house.loss, h.prospect, h.Sag = 0, nil, 0
+		h.house.Loss, h.prospect, h.Sag = 0, nil, 0
 	}
 	if d.unit.locksOut {
 		h.caps.lockoutAt = d.unit.lockoutAt + lockoutMargin
@@ -162,10 +163,10 @@ func (d *device) heater(slot grid.Slot, z *zone, climate *climate, now protocol.
 }
 
 // sag returns how far below its setpoint a house settles, if its heater cannot keep up.
-func (d *device) sag(a air) float32 {
-	sag := celsius(d.setpoint) - a.balance - d.plant.output(a)/d.house.loss
-	if d.plant.strips > 0 {
-		sag = min(sag, stripsSag)
+func (d *device) sag(a thermal.Air) float32 {
+	sag := celsius(d.setpoint) - a.Balance - d.plant.Output(a)/d.house.Loss
+	if d.plant.Strips > 0 {
+		sag = min(sag, thermal.StripsSag)
 	}
 	// It takes a day or more to get there, so it is no colder than it was when last left alone.
 	return max(min(sag, -d.shadow.offset), 0)

@@ -3,6 +3,7 @@ package forecast
 import (
 	"slices"
 
+	"northmere.example/rebound/internal/decide/forecast/thermal"
 	"northmere.example/rebound/internal/decide/intake"
 	"northmere.example/rebound/internal/model/grid"
 	"northmere.example/rebound/protocol"
@@ -29,7 +30,7 @@ type past struct {
 	transformer *transformer
 	start       protocol.Minute
 	outdoor     []float32
-	air         []air
+	air         []thermal.Air
 	// power and indoor have a series for each of the transformer's slots. It is empty if the history lacks the device.
 	power, indoor []series
 	// disturbed marks the hours of events and power cuts, and of recovery from them.
@@ -65,7 +66,7 @@ func (m *Models) LearnHistory(now protocol.Instant, histories []grid.History, ev
 		p.readDevices(m.devices, &unused)
 		p.joinEarlier(m.devices)
 		for i, slot := range t.slots {
-			if d := &m.devices[slot]; d.plant.heats() {
+			if d := &m.devices[slot]; d.plant.Heats() {
 				crowds[t.zone].add(p.latest, d, p.latest.power[i], p.latest.indoor[i])
 			}
 		}
@@ -106,14 +107,14 @@ func (p *past) readDevices(devices []device, unused *intake.Refusals) {
 		}
 		p.power[i] = hourly(p, p.history.Devices[row].Power, 1)
 		given := slices.Collect(p.power[i].hours)
-		p.power[i].dropOutside(2*d.plant.least(), 2*d.plant.most())
+		p.power[i].dropOutside(2*d.plant.Least(), 2*d.plant.Most())
 		for _, hour := range given {
 			if !p.power[i].known[hour] {
-				f := intake.Finding{Reason: intake.DeviceOverRating, Seen: p.power[i].value[hour] / 1000, Expected: d.plant.most() / 1000}
+				f := intake.Finding{Reason: intake.DeviceOverRating, Seen: p.power[i].value[hour] / 1000, Expected: d.plant.Most() / 1000}
 				unused.Add(p.transformer.id, f, p.intervalAt(p.minute(hour+1))-p.intervalAt(p.minute(hour)))
 			}
 		}
-		if d.plant.heats() {
+		if d.plant.Heats() {
 			p.indoor[i] = hourly(p, p.history.Devices[row].Indoor, 0.01)
 			p.indoor[i].dropOutside(1, 45)
 		}
@@ -139,7 +140,7 @@ func newPast(h *grid.History, t *transformer, now protocol.Minute, unused *intak
 	p.start = (max(h.Start, end-2*profileDays*hoursPerDay*60) + 59) / 60 * 60
 	for m := p.start; m+60 <= end; m += 60 {
 		outdoor := t.zone.forecastAt(m + 30)
-		p.outdoor, p.air = append(p.outdoor, outdoor), append(p.air, newAir(outdoor, usualGain))
+		p.outdoor, p.air = append(p.outdoor, outdoor), append(p.air, thermal.NewAir(outdoor, usualGain))
 	}
 	p.disturbed = make([]bool, len(p.air))
 	if lost := p.outsideWholeHours(end); lost > 0 {
@@ -208,9 +209,9 @@ func (s series) knownAround(i int) bool { return s.known[i-1] && s.known[i] && s
 
 // historyFit is the house that some hours of a history show. It is zero if they were too mild to show one.
 type historyFit struct {
-	house
+	thermal.House
 	past                                  *past
-	plant                                 plant
+	plant                                 thermal.Plant
 	power, indoor                         series
 	heat, lift                            []float32
 	heatSum, liftSum, hours, warmingError float32
@@ -228,7 +229,7 @@ func (d *device) fitHistory(p *past, power, indoor series) historyFit {
 		if indoor.known[i] {
 			inside = indoor.value[i]
 		}
-		heat[i], lift[i] = d.plant.heat(power.value[i], a), max(inside-a.balance, 0)
+		heat[i], lift[i] = d.plant.Heat(power.value[i], a), max(inside-a.Balance, 0)
 		heatSum, liftSum, hoursSeen = heatSum+heat[i], liftSum+lift[i], hoursSeen+1
 	}
 	const leastLift = 3 // degrees; milder days say nothing of heating
@@ -236,8 +237,8 @@ func (d *device) fitHistory(p *past, power, indoor series) historyFit {
 		return historyFit{}
 	}
 	f := historyFit{past: p, plant: d.plant, power: power, indoor: indoor, heat: heat, lift: lift, heatSum: heatSum, liftSum: liftSum, hours: hoursSeen}
-	f.loss = heatSum / liftSum
-	f.warming, f.warmingError = fitWarming(f.loss, heat, lift, power, indoor)
+	f.Loss = heatSum / liftSum
+	f.Warming, f.warmingError = fitWarming(f.Loss, heat, lift, power, indoor)
 	return f
 }
 
@@ -246,14 +247,14 @@ func (d *device) learnHistory(f historyFit, drift float32) {
 	if f.hours == 0 {
 		return
 	}
-	scale := f.warming
-	if f.warming > 0 {
-		d.evidence.add(1, 0, 0, f.warming, f.warmingError*f.warming)
+	scale := f.Warming
+	if f.Warming > 0 {
+		d.evidence.Add(1, 0, 0, f.Warming, f.warmingError*f.Warming)
 	} else {
-		scale = typicalHouse(d.plant.kind).warming
+		scale = thermal.TypicalHouse(d.plant.Kind).Warming
 	}
 	if d.upkeep.add(f.hours, f.heatSum, f.liftSum); !d.upkeep.used {
-		d.evidence.add(f.heatSum, f.liftSum, 0, 0, drift+weekError*scale*f.heatSum)
+		d.evidence.Add(f.heatSum, f.liftSum, 0, 0, drift+weekError*scale*f.heatSum)
 	}
 }
 
@@ -263,13 +264,13 @@ func (f historyFit) addGains(gains []survey) {
 		if !f.power.knownAround(i) {
 			continue
 		}
-		excess := f.heat[i] - f.loss*f.lift[i]
-		if f.warming > 0 && f.indoor.knownAround(i) {
-			surplus, rise := aroundHour(i, f.loss, f.heat, f.lift, f.indoor)
-			excess = surplus - rise/f.warming
+		excess := f.heat[i] - f.Loss*f.lift[i]
+		if f.Warming > 0 && f.indoor.knownAround(i) {
+			surplus, rise := aroundHour(i, f.Loss, f.heat, f.lift, f.indoor)
+			excess = surplus - rise/f.Warming
 		}
-		output := f.plant.output(f.past.air[i])
-		gains[i].add(excess/output, f.loss/output)
+		output := f.plant.Output(f.past.air[i])
+		gains[i].add(excess/output, f.Loss/output)
 	}
 }
 

@@ -19,24 +19,24 @@ func (s *section) groupHomes(t *transformer, homes map[string]*household) {
 	clear(homes)
 	devices := s.models.devices
 	for _, slot := range t.slots {
-		if d := &devices[slot]; d.plant.heats() {
+		if d := &devices[slot]; d.plant.Heats() {
 			_, seen := homes[d.home]
 			homes[d.home], d.first = nil, !seen
 		}
 	}
 	for _, slot := range t.slots {
-		if d := &devices[slot]; !d.plant.heats() {
+		if d := &devices[slot]; !d.plant.Heats() {
 			h, seen := homes[d.home]
 			if h == nil {
 				h = new(household)
 			}
-			h.batteries, h.inverters = append(h.batteries, slot), h.inverters+d.plant.rated
+			h.batteries, h.inverters = append(h.batteries, slot), h.inverters+d.plant.Rated
 			homes[d.home], d.housemates, d.first = h, h, !seen
 			s.batteries++
 		}
 	}
 	for _, slot := range t.slots {
-		if h := homes[devices[slot].home]; h != nil && devices[slot].plant.heats() {
+		if h := homes[devices[slot].home]; h != nil && devices[slot].plant.Heats() {
 			h.heaters = append(h.heaters, slot)
 		}
 	}
@@ -84,7 +84,7 @@ func (d *device) heatersHeard(now protocol.Instant) bool {
 }
 
 // share returns the part of its home's load that falls to a battery.
-func (d *device) share() float32 { return d.plant.rated / d.housemates.inverters }
+func (d *device) share() float32 { return d.plant.Rated / d.housemates.inverters }
 
 // houseLoad returns what a battery's home draws. The load that it reports has the home's other batteries in it.
 func (d *device) houseLoad() float32 {

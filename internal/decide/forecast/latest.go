@@ -4,6 +4,7 @@ import (
 	"math"
 	"slices"
 
+	"northmere.example/rebound/internal/decide/forecast/thermal"
 	"northmere.example/rebound/protocol"
 )
 
@@ -28,7 +29,7 @@ func (p *past) joinEarlier(devices []device) {
 		if h := t.kept.find(m); !p.spans(m) && !t.zone.weather.Covers(m, m+60) && h != nil && h.draw != notKept {
 			outdoor = float32(h.outdoor) / 10
 		}
-		l.outdoor, l.air = append(l.outdoor, outdoor), append(l.air, newAir(outdoor, usualGain))
+		l.outdoor, l.air = append(l.outdoor, outdoor), append(l.air, thermal.NewAir(outdoor, usualGain))
 	}
 	for i, slot := range t.slots {
 		d, power, indoor := &devices[slot], newSeries(n), newSeries(n)
@@ -75,7 +76,7 @@ func misdating(hours int, compare func(shift int) (same int, differs bool)) int 
 func (p *past) keepRooms(i int, d *device, earlier *importedDraws, shift int) {
 	for hour := range p.power[i].hours {
 		m := p.minute(hour + shift)
-		if room := earlier.room(m); room > noRoom && d.plant.heats() && d.given.has(m) && !p.indoor[i].known[hour] {
+		if room := earlier.room(m); room > noRoom && d.plant.Heats() && d.given.has(m) && !p.indoor[i].known[hour] {
 			p.indoor[i].value[hour], p.indoor[i].known[hour] = roomStep*float32(room), true
 		}
 	}
@@ -180,7 +181,7 @@ func (p *past) teachDevices(devices []device, now protocol.Minute) {
 	for i, slot := range t.slots {
 		switch d := &devices[slot]; {
 		case l.power[i].count() == 0:
-		case d.plant.heats():
+		case d.plant.Heats():
 			fit := d.fitHistory(l, l.power[i], l.indoor[i])
 			if fit.addGains(gains); d.heard == 0 && fit.hours > 0 {
 				d.guessSetpoint(l.indoor[i])
@@ -226,12 +227,12 @@ func (p *past) teachHouse(i int, d *device, now protocol.Minute) (differs, corre
 	changed, misled := given.review(&repeated, d.upkeep.lift)
 	// Scattered hours may have been no fair sample, as when all those in which the heater ran were thrown out.
 	misled = misled || gaps > fewGaps && all.differs(before, d.upkeep.lift)
-	rerated := given.rated != 0 && max(given.rated-d.nameplate.most(), d.nameplate.most()-given.rated) > rerateAt*given.rated
+	rerated := given.rated != 0 && max(given.rated-d.nameplate.Most(), d.nameplate.Most()-given.rated) > rerateAt*given.rated
 	corrected = misled && l.power[i].count() >= fewestHours || rerated && p.power[i].count() >= fewestHours
 	if !changed && !corrected && fresh.count() == 0 {
 		return false, false
 	}
-	if given.count() == 0 && (d.upkeep.hours > 0 || d.evidence.empty()) {
+	if given.count() == 0 && (d.upkeep.hours > 0 || d.evidence.Empty()) {
 		given.since = now - protocol.Minute(60*d.upkeep.hours)
 	}
 	reported := d.heard != 0 && now-given.since >= fewLessons
@@ -241,7 +242,7 @@ func (p *past) teachHouse(i int, d *device, now protocol.Minute) (differs, corre
 	}
 	if corrected || !reported && allKept && (d.heard == 0 || changed || !appended || fresh.count() > repeated.count()/16) {
 		*given, fresh = tally{since: given.since}, l.power[i]
-		if d.evidence, d.upkeep = (evidence{}), (upkeep{}); d.heard == 0 {
+		if d.evidence, d.upkeep = (thermal.Evidence{}), (upkeep{}); d.heard == 0 {
 			d.setpoint = usualSetpoint
 		}
 	}
@@ -249,9 +250,9 @@ func (p *past) teachHouse(i int, d *device, now protocol.Minute) (differs, corre
 		given.add(l.minute(hour), l.taught(i, hour, d))
 	}
 	if given.rated == 0 {
-		given.rated = d.nameplate.most()
+		given.rated = d.nameplate.Most()
 	}
-	if d.plant.heats() && fresh.count() > 0 {
+	if d.plant.Heats() && fresh.count() > 0 {
 		d.addHours(d.fitHistory(l, fresh, l.indoor[i]), d.fitHistory(l, l.power[i], l.indoor[i]), reported)
 	}
 	return true, corrected
@@ -261,7 +262,7 @@ func (p *past) teachHouse(i int, d *device, now protocol.Minute) (differs, corre
 // so they bring their share of what all the hours show. If even those are few, they count for little beside its reports.
 func (d *device) addHours(fresh, whole historyFit, reported bool) {
 	if fresh.hours > 0 && whole.hours > fresh.hours {
-		fresh.heatSum, fresh.warming, fresh.warmingError = whole.loss*fresh.liftSum, whole.warming, whole.warmingError*sqrt(whole.hours/fresh.hours)
+		fresh.heatSum, fresh.Warming, fresh.warmingError = whole.Loss*fresh.liftSum, whole.Warming, whole.warmingError*sqrt(whole.hours/fresh.hours)
 	}
 	drift := float32(0.5) // it ended within about a degree of where it began
 	if reported && whole.hours > 0 {

@@ -39,7 +39,7 @@ func (m *Models) NoteRetired(slot grid.Slot, home string, since protocol.Minute)
 
 // raise adds the lasting load of a device that has left, which was as from has it.
 func (t *transformer) raise(from savedDevice, watts, rated float32) {
-	l := leaver{slot: from.Slot, heats: from.plant.heats(), joined: from.joined, watts: watts, rated: rated, keptUntil: t.kept.until, quick: t.quick, slow: t.slow}
+	l := leaver{slot: from.Slot, heats: from.plant.Heats(), joined: from.joined, watts: watts, rated: rated, keptUntil: t.kept.until, quick: t.quick, slow: t.slow}
 	if devices := t.section.models.devices; int(l.slot) < len(devices) && devices[l.slot].retired != 0 {
 		from.Normal = &watts
 		l.home, l.retired, l.model = devices[l.slot].home, devices[l.slot].retired, &from
@@ -113,7 +113,7 @@ func (t *transformer) findSuccessors() {
 		}
 		if j := slices.IndexFunc(t.slots, func(slot grid.Slot) bool {
 			d := &devices[slot]
-			return d.joined > l.joined && max(d.joined-l.retired, l.retired-d.joined) <= sameImport && d.home == l.home && d.plant.heats() == l.heats
+			return d.joined > l.joined && max(d.joined-l.retired, l.retired-d.joined) <= sameImport && d.home == l.home && d.plant.Heats() == l.heats
 		}); j >= 0 {
 			devices[t.slots[j]].joined = 0 // it replaces only one
 			t.lower(i)

@@ -3,6 +3,7 @@ package forecast
 import (
 	"slices"
 
+	"northmere.example/rebound/internal/decide/forecast/thermal"
 	"northmere.example/rebound/internal/decide/intake"
 	"northmere.example/rebound/internal/model/grid"
 	"northmere.example/rebound/protocol"
@@ -61,32 +62,32 @@ func (d *device) unteachable() bool {
 
 // surprise is the most that a lesson can ordinarily miss by. Light air moves further than surprising in one.
 func (d *device) surprise() float32 {
-	return max(surprising, d.house.warming*d.plant.output(d.transformer.zone.now)*float32(lessonMinutes)/60) + d.step()
+	return max(surprising, d.house.Warming*d.plant.Output(d.transformer.zone.now)*float32(lessonMinutes)/60) + d.step()
 }
 
 // miss returns how much more the house warmed than its model says.
-func (d *device) miss(l lesson, a air) float32 {
-	spare := d.plant.heat(l.watts, a) - d.house.loss*(l.indoor-a.balance)
-	return l.rise - l.hours*(d.house.warming*spare-d.house.exchange*l.aboveWalls)
+func (d *device) miss(l lesson, a thermal.Air) float32 {
+	spare := d.plant.Heat(l.watts, a) - d.house.Loss*(l.indoor-a.Balance)
+	return l.rise - l.hours*(d.house.Warming*spare-d.house.Exchange*l.aboveWalls)
 }
 
 // surveyInto adds how far the house fell short of its model. Heat that warmed it
 // is accounted for, so it matters little whether it happened to be on. The sum is
 // kept linear in each house's model: dividing by a noisy estimate would bias it.
-func (d *device) surveyInto(s *survey, l lesson, a air, typical house) {
-	fullRise := l.hours * typical.warming * d.plant.output(a)
-	perDegree := d.house.loss
-	if d.plant.kind == grid.HeatPump {
-		perDegree += copSlope * d.house.loss * (l.indoor - a.balance)
+func (d *device) surveyInto(s *survey, l lesson, a thermal.Air, typical thermal.House) {
+	fullRise := l.hours * typical.Warming * d.plant.Output(a)
+	perDegree := d.house.Loss
+	if d.plant.Kind == grid.HeatPump {
+		perDegree += thermal.COPSlope * d.house.Loss * (l.indoor - a.Balance)
 	}
 	miss := d.miss(l, a)
 	excess := -min(max(miss, -d.surprise()), d.surprise()) / fullRise
-	s.add(excess, l.hours*d.house.warming*perDegree/fullRise)
+	s.add(excess, l.hours*d.house.Warming*perDegree/fullRise)
 	if d.upkeep.used {
 		s.anchored++
 	}
-	s.perDraught += l.hours * d.house.warming * d.house.loss / fullRise
-	s.stored += (l.rise + l.hours*d.house.exchange*l.aboveWalls) / fullRise
+	s.perDraught += l.hours * d.house.Warming * d.house.Loss / fullRise
+	s.stored += (l.rise + l.hours*d.house.Exchange*l.aboveWalls) / fullRise
 	if !d.seesFinely() {
 		s.rounding += excess * excess
 	}
@@ -111,8 +112,8 @@ func (s *surveys) best(fewest float32) survey {
 }
 
 // study takes a lesson into the house's evidence.
-func (d *device) study(l lesson, a air) {
-	heat, lift, gap := d.plant.heat(l.watts, a)*l.hours, (l.indoor-a.balance)*l.hours, l.aboveWalls*l.hours
+func (d *device) study(l lesson, a thermal.Air) {
+	heat, lift, gap := d.plant.Heat(l.watts, a)*l.hours, (l.indoor-a.Balance)*l.hours, l.aboveWalls*l.hours
 	miss := d.miss(l, a)
 	// A sensor's rounding counts only at the ends of a run of a dozen lessons or so.
 	const stepShare = 1.0 / 6
@@ -120,7 +121,7 @@ func (d *device) study(l lesson, a air) {
 	if d.transformer.zone.findingWalls() {
 		// The weather's error is not being corrected, comes again in each lesson, and is not the house's.
 		const repeated = 3
-		noise = max(noise, repeated*forecastError*l.hours*d.house.warming*d.house.loss)
+		noise = max(noise, repeated*forecastError*l.hours*d.house.Warming*d.house.Loss)
 	}
 	if !d.showsWalls(a) {
 		gap = 0 // its steps would pass for walls
@@ -129,22 +130,22 @@ func (d *device) study(l lesson, a air) {
 		noise = max(noise, modulatingNoise)
 	}
 	if d.upkeep.used {
-		heat, lift = heat-d.house.loss*lift, 0
+		heat, lift = heat-d.house.Loss*lift, 0
 	}
-	d.evidence.fade(lessonKeep)
-	d.evidence.add(heat, lift, gap, l.rise, noise*max(1, miss*miss/(d.surprise()*d.surprise())))
+	d.evidence.Fade(lessonKeep)
+	d.evidence.Add(heat, lift, gap, l.rise, noise*max(1, miss*miss/(d.surprise()*d.surprise())))
 }
 
 // takeLesson learns what the house has done since its checkpoint. A modulating unit answers every chance draught, so
 // while it is in charge, more heat seems to go with a colder house. It is studied only while a plan holds it off.
-func (d *device) takeLesson(a air) {
+func (d *device) takeLesson(a thermal.Air) {
 	d.chooseUpkeep()
 	d.takeBlindLesson(a)
 	l, ordinary := d.pendingLesson()
 	if ordinary {
 		d.upkeep.fade(float32(lessonKeep))
 		d.upkeep.rise += l.rise
-		d.upkeep.add(l.hours, l.hours*d.plant.heat(l.watts, a), l.hours*(l.indoor-a.balance))
+		d.upkeep.add(l.hours, l.hours*d.plant.Heat(l.watts, a), l.hours*(l.indoor-a.Balance))
 	}
 	if d.modulates() {
 		l, ordinary = d.sinceCheckpoint()
@@ -169,19 +170,19 @@ func (s *section) learn(now protocol.Instant) {
 		var inEvent wallSurvey
 		var steady gustSurvey
 		var paces [grid.Battery]paceSurvey
-		a, walled := z.air(middle), slices.ContainsFunc(z.typical[:], func(h house) bool { return h.exchange > 0 })
+		a, walled := z.air(middle), slices.ContainsFunc(z.typical[:], func(h thermal.House) bool { return h.Exchange > 0 })
 		s.eachHeater(z, func(d *device) {
 			if l, ok := d.pendingLesson(); ok && d.normalError < wellKnown && (!walled || !d.inStep(now)) {
-				d.surveyInto(ordinary.of(d), l, a, z.typical[d.plant.kind])
+				d.surveyInto(ordinary.of(d), l, a, z.typical[d.plant.Kind])
 				if d.paced() {
-					paces[d.plant.kind].add(d, l, a)
+					paces[d.plant.Kind].add(d, l, a)
 				}
 			} else if l, ok := d.sinceCheckpoint(); ok && !d.undisturbed(now) && l.hours < 0.25 {
 				if walled && d.seesFinely() && d.twin == nil {
 					steady.add(d, l, a)
 				}
 				if inEvent.add(d, l, a); d.coolsAsKnown(walled) {
-					d.surveyInto(disturbed.of(d), l, a, z.typical[d.plant.kind])
+					d.surveyInto(disturbed.of(d), l, a, z.typical[d.plant.Kind])
 				}
 			}
 		})
@@ -232,73 +233,73 @@ type kindSum struct {
 	loss, warming, rated mean // of those that have shown each
 	heard, heat, lift    float32
 	coarse               float32 // sensors
-	vote                 vote
+	vote                 thermal.Vote
 }
 
 // fitHouses solves each house, and then takes their mean as the zone's typical house.
 func (s *section) fitHouses(z *zone, now protocol.Instant) {
 	var sums [grid.Battery]kindSum
 	var perWatt mean // the warming that a watt of electric heating gives
-	var votes vote
+	var votes thermal.Vote
 	a := z.air(now.Minute())
 	s.followNewRatings(z)
 	s.eachHeater(z, func(d *device) {
-		var v vote
-		evidence, sum := d.allEvidence(), &sums[d.plant.kind]
-		d.house, d.normalError, d.capacityError, v = evidence.solve(z.typical[d.plant.kind])
+		var v thermal.Vote
+		evidence, sum := d.allEvidence(), &sums[d.plant.Kind]
+		d.house, d.normalError, d.capacityError, v = evidence.Solve(z.typical[d.plant.Kind])
 		d.foreseen = nil
-		sum.vote.add(v)
-		votes.add(v)
-		if sum.rated.add(d.plant.rated, unlimited); !evidence.empty() {
-			sum.loss.add(d.house.loss, unlimited)
+		sum.vote.Add(v)
+		votes.Add(v)
+		if sum.rated.add(d.plant.Rated, unlimited); !evidence.Empty() {
+			sum.loss.add(d.house.Loss, unlimited)
 		}
-		if !d.evidence.empty() {
-			if sum.warming.add(d.house.warming, unlimited); d.plant.kind != grid.Furnace {
-				perWatt.add(d.house.warming/d.plant.rated, unlimited)
+		if !d.evidence.Empty() {
+			if sum.warming.add(d.house.Warming, unlimited); d.plant.Kind != grid.Furnace {
+				perWatt.add(d.house.Warming/d.plant.Rated, unlimited)
 			}
 		}
 		if !d.seesFinely() {
 			sum.coarse++
 		}
 		if d.paced() {
-			d.house.warming *= 1 + z.paces[d.plant.kind].faster
+			d.house.Warming *= 1 + z.paces[d.plant.Kind].faster
 		}
 		if !d.silent(now) && d.undisturbed(now) && !d.conduct.leftAlone() {
 			sum.heard++
-			sum.heat += d.plant.heat(min(max(float32(d.Power), 0), d.plant.most()), a)
-			sum.lift += celsius(d.indoor) - a.balance
+			sum.heat += d.plant.Heat(min(max(float32(d.Power), 0), d.plant.Most()), a)
+			sum.lift += celsius(d.indoor) - a.Balance
 		}
 	})
 	var houses, heavy float32
 	for kind := range sums {
-		sum, guess := &sums[kind], typicalHouse(grid.Kind(kind))
+		sum, guess := &sums[kind], thermal.TypicalHouse(grid.Kind(kind))
 		if sum.warming.count < fewestHomes && sum.loss.count > sum.warming.count && perWatt.count >= fewestHomes && grid.Kind(kind) != grid.Furnace {
 			// They all modulate, and are taken to be built like their neighbours.
-			guess.warming, sum.vote = perWatt.value*sum.rated.value, votes
+			guess.Warming, sum.vote = perWatt.value*sum.rated.value, votes
 		}
 		was := z.typical[kind]
 		z.typical[kind] = sum.typical(guess)
-		z.paces[kind].rebase(z.typical[kind].warming / was.warming)
-		if houses += sum.loss.count; z.typical[kind].exchange > 0 {
+		z.paces[kind].rebase(z.typical[kind].Warming / was.Warming)
+		if houses += sum.loss.count; z.typical[kind].Exchange > 0 {
 			heavy += sum.loss.count
 		}
 	}
 	z.heavy = 2*heavy > houses
 }
 
-func (sum *kindSum) typical(guess house) house {
+func (sum *kindSum) typical(guess thermal.House) thermal.House {
 	const guessWeight = 2 // houses
 	if sum.loss.count == 0 && sum.lift > 5*sum.heard {
 		// Before any lesson, the share of heaters running gives their mean duty.
 		const usualLift = 30
-		guess.loss = (sum.heat + guessWeight*guess.loss*usualLift) / (sum.lift + guessWeight*usualLift)
+		guess.Loss = (sum.heat + guessWeight*guess.Loss*usualLift) / (sum.lift + guessWeight*usualLift)
 	}
 	blend := func(seen mean, guess float32) float32 {
 		return (seen.value*seen.count + guessWeight*guess) / (seen.count + guessWeight)
 	}
-	h := house{warming: blend(sum.warming, guess.warming), loss: blend(sum.loss, guess.loss), exchange: sum.vote.exchange()}
-	if 2*sum.coarse > sum.rated.count && h.exchange < leastCoarseExchange {
-		h.exchange = 0
+	h := thermal.House{Warming: blend(sum.warming, guess.Warming), Loss: blend(sum.loss, guess.Loss), Exchange: sum.vote.Exchange()}
+	if 2*sum.coarse > sum.rated.count && h.Exchange < leastCoarseExchange {
+		h.Exchange = 0
 	}
 	return h
 }

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"northmere.example/rebound/internal/decide/forecast/thermal"
 	"northmere.example/rebound/internal/model/grid"
 	"northmere.example/rebound/protocol"
 )
@@ -90,13 +91,13 @@ func (m *Models) SetDevice(slot grid.Slot, transformerID string, row grid.Device
 	}
 	m.reach(slot)
 	d := &m.devices[slot]
-	plant := plant{kind: row.Kind, rated: max(float32(row.Rated), 1), strips: float32(row.Strips)}
+	plant := thermal.Plant{Kind: row.Kind, Rated: max(float32(row.Rated), 1), Strips: float32(row.Strips)}
 	arrives := d.transformer != t
 	if d.retired = 0; arrives {
 		m.detach(slot)
 		t.slots = append(t.slots, slot)
 	}
-	if d.nameplate.kind != plant.kind {
+	if d.nameplate.Kind != plant.Kind {
 		*d = device{deviceMemory: deviceMemory{plant: plant, nameplate: plant, indoor: usualSetpoint, setpoint: usualSetpoint}}
 	}
 	d.id, d.home, d.transformer = row.ID, row.Home, t
@@ -131,7 +132,7 @@ func (m *Models) detach(slot grid.Slot) {
 	if t := m.devices[slot].transformer; t != nil {
 		m.devices[slot].carried = t.toCarry(&m.devices[slot])
 		d := &m.devices[slot]
-		t.raise(savedDevice{Slot: slot, Mode: d.Mode, Power: d.Power, deviceMemory: d.deviceMemory}, d.normal, d.nameplate.rated)
+		t.raise(savedDevice{Slot: slot, Mode: d.Mode, Power: d.Power, deviceMemory: d.deviceMemory}, d.normal, d.nameplate.Rated)
 		t.slots = slices.DeleteFunc(t.slots, func(s grid.Slot) bool { return s == slot })
 		t.findSuccessors()
 		t.section.prepared, t.section.sited = false, false

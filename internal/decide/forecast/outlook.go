@@ -1,6 +1,7 @@
 package forecast
 
 import (
+	"northmere.example/rebound/internal/decide/forecast/thermal"
 	"northmere.example/rebound/internal/model/grid"
 	"northmere.example/rebound/protocol"
 )
@@ -103,11 +104,11 @@ func celsius(t protocol.CentiC) float32 { return float32(t) / 100 }
 // climate is one zone's air in each block of an Outlook.
 type climate struct {
 	start   protocol.Minute
-	air     [BlockCount]air
+	air     [BlockCount]thermal.Air
 	outdoor [BlockCount]float32
 }
 
-func (c *climate) at(m protocol.Minute) air { return c.air[blockIndex(c.start, m)] }
+func (c *climate) at(m protocol.Minute) thermal.Air { return c.air[blockIndex(c.start, m)] }
 
 // Outlook forecasts a feeder's section. An unknown feeder has no transformers.
 func (m *Models) Outlook(feeder string, now protocol.Instant) *Outlook {
@@ -164,7 +165,7 @@ func (m *Models) outlookOfParts(feeder string, now, later protocol.Instant) *Out
 		view, climate, first := &o.Transformers[i], &climates[t.zone.index], len(heaters)
 		for _, slot := range t.slots {
 			d := &m.devices[slot]
-			if d.plant.kind == grid.Battery {
+			if d.plant.Kind == grid.Battery {
 				view.Batteries = append(view.Batteries, d.battery(slot, o, view, size))
 				continue
 			}

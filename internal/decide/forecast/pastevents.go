@@ -37,9 +37,9 @@ func (c crowd) add(p *past, d *device, power, indoor series) {
 	const leastLift = 8 // degrees
 	for hour := range power.hours {
 		a := p.air[hour]
-		if lift := celsius(usualSetpoint) - a.balance; lift > leastLift {
+		if lift := celsius(usualSetpoint) - a.Balance; lift > leastLift {
 			sum := c[p.minute(hour)]
-			sum.heaters, sum.heat, sum.lift = sum.heaters+1, sum.heat+d.plant.heat(power.value[hour], a), sum.lift+lift
+			sum.heaters, sum.heat, sum.lift = sum.heaters+1, sum.heat+d.plant.Heat(power.value[hour], a), sum.lift+lift
 			if hour > 0 && hour+1 < len(indoor.known) && indoor.knownAround(hour) {
 				sum.rise.add(indoor.value[hour]-indoor.value[hour-1], unlimited)
 				sum.laterRise.add(indoor.value[hour+1]-indoor.value[hour-1], unlimited)

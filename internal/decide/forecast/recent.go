@@ -22,7 +22,7 @@ func (m *Models) Latest(slot grid.Slot) Latest {
 	}
 	d := &m.devices[slot]
 	latest := Latest{Heard: d.heard, Reading: d.Reading, Stored: d.stored, Reserve: d.reserve, HomeLoad: d.homeLoad}
-	if d.plant.heats() {
+	if d.plant.Heats() {
 		if latest.Indoor, latest.Setpoint = d.indoor, d.setpoint; d.thermometer.Blind() {
 			latest.Indoor = d.cautiousIndoor()
 		}

@@ -57,12 +57,12 @@ func (d *device) reckon(now protocol.Instant, watts, hours float32, plan *protoc
 	if d.conduct.leftAlone() {
 		return
 	}
-	rise := hours * d.deepHouse().warming * (d.plant.heat(watts, z.now) - d.house.loss*(d.temperature()-z.now.balance))
+	rise := hours * d.deepHouse().Warming * (d.plant.Heat(watts, z.now) - d.house.Loss*(d.temperature()-z.now.Balance))
 	if d.unseen += rise; d.undisturbed(now) {
 		d.unseen -= d.unseen * unseenFades * hours
 	}
 	// Until it is known to be stuck, it would teach that all of the heat is lost. Only walls or a unit that modulates can hold a fine sensor still.
-	light := !z.heavy && d.house.exchange == 0 && d.lessons == firstLessons
+	light := !z.heavy && d.house.Exchange == 0 && d.lessons == firstLessons
 	d.stalled = d.stalled || d.At != d.sweptAt && d.seesFinely() && light && max(d.unseen, -d.unseen) > 2*celsius(sensor.Step)+stalledAfter
 	if d.stalled && !sensor.Blind() && !d.modulates() {
 		d.lesson = checkpoint{}

@@ -73,7 +73,7 @@ func (d *device) raised() bool { return d.called != 0 && d.setpoint > d.called }
 func (d *device) partner() (p Partner) {
 	for heater := range d.heaters {
 		p.Slot = d.housemates.heaters[0]
-		p.Rated += protocol.Watts(d.share() * heater.scale() * heater.plant.rated)
+		p.Rated += protocol.Watts(d.share() * heater.scale() * heater.plant.Rated)
 		p.Normal += d.share() * heater.scale() * heater.normal
 	}
 	return p
@@ -81,10 +81,10 @@ func (d *device) partner() (p Partner) {
 
 // baseline returns the draw that a device's reduction is measured from, and the part of it that is luck.
 func (d *device) baseline(now protocol.Instant) (watts, luck float32) {
-	if !d.plant.heats() {
+	if !d.plant.Heats() {
 		return d.shadowed, 0
 	}
-	if d.normal >= d.plant.rated && d.undisturbed(now) {
+	if d.normal >= d.plant.Rated && d.undisturbed(now) {
 		// It has no cycle to average over, and takes hours to sag as far as its strips.
 		return d.shadowed, 0
 	}
@@ -92,26 +92,26 @@ func (d *device) baseline(now protocol.Instant) (watts, luck float32) {
 	// but also the luck of each home's phase, so it counts for less than half.
 	const shadowWeight = 1.0 / 3
 	mean := d.meanDraw()
-	if !d.shadow.moved && !d.house.heavy() && !d.modulates() { // theirs have no shadow
+	if !d.shadow.moved && !d.house.Heavy() && !d.modulates() { // theirs have no shadow
 		luck = shadowWeight * (d.shadowed - mean)
 	}
 	return mean + luck, luck
 }
 
 func (d *device) swing(z *zone) float32 {
-	if !d.plant.heats() {
+	if !d.plant.Heats() {
 		return 0
 	}
-	return 60 * z.deadband() / 2 * d.plant.rated / (d.house.warming * d.plant.output(z.now))
+	return 60 * z.deadband() / 2 * d.plant.Rated / (d.house.Warming * d.plant.Output(z.now))
 }
 
 // houseState leaves out a heavy house, whose air tells little of its debt.
 func (d *device) houseState(swing float32) House {
-	if d.heard == 0 || !d.plant.heats() || d.house.heavy() {
+	if d.heard == 0 || !d.plant.Heats() || d.house.Heavy() {
 		return House{}
 	}
 	swings := (celsius(d.setpoint) - d.temperature()) / (d.transformer.zone.deadband() / 2)
-	return House{Known: true, Heating: float32(d.Power) > idleShare*d.plant.rated, Debt: swings * swing}
+	return House{Known: true, Heating: float32(d.Power) > idleShare*d.plant.Rated, Debt: swings * swing}
 }
 
 // Samples visits each device of a feeder's section, transformer by transformer.
@@ -153,10 +153,10 @@ func (m *Models) describeSite(t *transformer, sample *Sample) {
 func (m *Models) describe(slot grid.Slot, sample *Sample) {
 	d := &m.devices[slot]
 	t := d.transformer
-	sample.Reading, sample.Slot, sample.Battery = d.Reading, slot, d.plant.kind == grid.Battery
+	sample.Reading, sample.Slot, sample.Battery = d.Reading, slot, d.plant.Kind == grid.Battery
 	sample.Device, sample.Home, sample.First = d.id, d.home, d.first
 	sample.Rated, sample.Most = protocol.Watts(d.fullCap(d.unit.stripsOnly)), protocol.Watts(d.most())
-	sample.Running = min(cmp.Or(d.unit.ran, d.plant.rated), d.plant.rated)
+	sample.Running = min(cmp.Or(d.unit.ran, d.plant.Rated), d.plant.Rated)
 	sample.Normal, sample.Luck = d.baseline(m.swept.Start())
 	sample.Defiant, sample.DefiedAt = d.conduct.defiedAt != 0, d.conduct.defiedAt
 	if sample.Scale, sample.Own = d.scale(), d.drawsItsOwn(m.swept.Start()); d.energy.Unmeasured() || d.conduct.leftAlone() {

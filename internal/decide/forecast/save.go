@@ -129,10 +129,10 @@ func (m *Models) detachLeavers(t *transformer, saved []savedDevice) {
 		if int(d.Slot) < len(m.devices) && d.carried == nil {
 			d.carried = t.toCarry(&device{id: m.devices[d.Slot].id})
 		}
-		rated := cmp.Or(d.nameplate, d.plant).rated
+		rated := cmp.Or(d.nameplate, d.plant).Rated
 		if d.Normal != nil {
 			t.raise(*d, *d.Normal, rated)
-		} else if d.plant.heats() {
+		} else if d.plant.Heats() {
 			t.raise(*d, rated/2, rated)
 		}
 	}
@@ -169,7 +169,7 @@ func (m *Models) RestoreDevice(slot grid.Slot, encoded []byte) error {
 
 func (m *Models) restoreDevice(from *savedDevice) {
 	from.nameplate = cmp.Or(from.nameplate, from.plant)
-	if int(from.Slot) >= len(m.devices) || m.devices[from.Slot].nameplate.kind != from.nameplate.kind {
+	if int(from.Slot) >= len(m.devices) || m.devices[from.Slot].nameplate.Kind != from.nameplate.Kind {
 		return
 	}
 	d := &m.devices[from.Slot]

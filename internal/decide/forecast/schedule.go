@@ -127,7 +127,7 @@ func (d *device) prospect(c *climate, now protocol.Minute) *prospect {
 			t.retarget(next)
 			setpoint = next
 		}
-		draw := t.draw(d, c.start+protocol.Minute(until)*BlockMinutes, a, d.plant.normal(d.house, setpoint, a))
+		draw := t.draw(d, c.start+protocol.Minute(until)*BlockMinutes, a, d.plant.Normal(d.house, setpoint, a))
 		for ; block < until; block++ {
 			p.draw[block] = draw
 		}
@@ -234,7 +234,7 @@ func (d *device) aims(p *past, power, indoor series) series {
 		if hour+1 == len(aims.value) || !aims.known[hour+1] {
 			continue
 		}
-		if share := power.value[hour] / d.plant.rated; share < off {
+		if share := power.value[hour] / d.plant.Rated; share < off {
 			aims.value[hour] = min(aims.value[hour], aims.value[hour+1])
 		} else if share > flatOut {
 			aims.value[hour] = max(aims.value[hour], aims.value[hour+1])

@@ -58,7 +58,7 @@ func (s *section) eachHeater(z *zone, visit func(*device)) {
 			continue
 		}
 		for _, slot := range t.slots {
-			if d := &s.models.devices[slot]; d.plant.heats() {
+			if d := &s.models.devices[slot]; d.plant.Heats() {
 				visit(d)
 			}
 		}
@@ -125,8 +125,8 @@ func (s *section) prepareSites() {
 		t.site.Homes, t.site.OtherHomes, t.site.Devices, t.rated, t.heaters = t.homes, t.otherHomes, 0, 0, 0
 		for _, slot := range t.slots {
 			plant := s.models.devices[slot].nameplate
-			t.site.Devices, t.rated = t.site.Devices+plant.most(), t.rated+plant.rated
-			if plant.heats() && plant.kind != grid.Furnace {
+			t.site.Devices, t.rated = t.site.Devices+plant.Most(), t.rated+plant.Rated
+			if plant.Heats() && plant.Kind != grid.Furnace {
 				t.heaters++
 			}
 		}
@@ -146,7 +146,7 @@ func (s *section) sweep(now protocol.Instant, held Held) {
 	for _, z := range s.zones {
 		z.checkWeather(now.Minute())
 		z.now, z.minuteAgo, z.outdoorNow = z.air(now.Minute()), z.air(now.Minute()-1), z.outdoor(now.Minute())
-		z.minuteAgo.balance, z.gust = z.minuteAgo.balance+z.gust, 0
+		z.minuteAgo.Balance, z.gust = z.minuteAgo.Balance+z.gust, 0
 	}
 	s.judgeRestarts()
 	var other, heating float32
@@ -177,7 +177,7 @@ func (s *section) sweepDevices(t *transformer, now protocol.Instant, elapsed flo
 		if d.Mode != protocol.ModeNormal || d.silent(now) && plan != nil && plan.Caps.At(now.Minute()) != protocol.Free {
 			d.disturbed = now
 		}
-		if d.plant.heats() {
+		if d.plant.Heats() {
 			d.shadowed = s.sweepHeater(d, now, elapsed, plan)
 		} else {
 			d.shadowed = s.sweepBattery(d, now, elapsed, plan)
@@ -189,7 +189,7 @@ func (s *section) sweepDevices(t *transformer, now protocol.Instant, elapsed flo
 		if noEvent += d.shadowed; d.silent(now) || d.energy.Unmeasured() {
 			power := d.likelyPower(now, plan, d.shadowed)
 			if metered := scale*power + overstated; d.silent(now) {
-				draw.add(d, d.plant.least(), metered, d.most())
+				draw.add(d, d.plant.Least(), metered, d.most())
 			} else { // it will stay unknown, so its error is learned as the street's
 				draw.add(d, metered, metered, metered)
 			}
@@ -197,7 +197,7 @@ func (s *section) sweepDevices(t *transformer, now protocol.Instant, elapsed flo
 		} else {
 			power := d.recentPower()
 			metered := scale*power + overstated
-			if draw.add(d, metered, metered, metered); d.plant.heats() {
+			if draw.add(d, metered, metered, metered); d.plant.Heats() {
 				s.overrides.watch(d, held, slot)
 				d.reckon(now, power, elapsed, plan)
 			} else {
@@ -207,7 +207,7 @@ func (s *section) sweepDevices(t *transformer, now protocol.Instant, elapsed flo
 		if d.At != d.sweptAt {
 			d.judgeDevice(now.Minute())
 		}
-		if d.plant.heats() {
+		if d.plant.Heats() {
 			t.switches.note(d, now)
 		}
 		t.meter.noteSwitch(d, now)
@@ -234,10 +234,10 @@ func (s *section) sweepHeater(d *device, now protocol.Instant, elapsed float32, 
 		d.normal = 0
 		return d.recentPower()
 	}
-	d.normal = d.plant.normal(d.house, d.noEventSetpoint(), z.now)
-	duty := d.normal / d.plant.rated
-	rise := (duty - d.plant.normal(d.house, d.noEventSetpoint(), z.minuteAgo)/d.plant.rated) * 60 * elapsed
-	d.inertia.run(elapsed, duty, rise, d.house.warming*d.plant.output(z.now)/z.deadband())
+	d.normal = d.plant.Normal(d.house, d.noEventSetpoint(), z.now)
+	duty := d.normal / d.plant.Rated
+	rise := (duty - d.plant.Normal(d.house, d.noEventSetpoint(), z.minuteAgo)/d.plant.Rated) * 60 * elapsed
+	d.inertia.run(elapsed, duty, rise, d.house.Warming*d.plant.Output(z.now)/z.deadband())
 	d.followLoop(now, elapsed, rise)
 	d.addToSurplus(now, rise)
 	s.scheduled = s.scheduled || d.habit != nil

@@ -3,6 +3,7 @@ package forecast
 import (
 	"math"
 
+	"northmere.example/rebound/internal/decide/forecast/thermal"
 	"northmere.example/rebound/protocol"
 )
 
@@ -66,29 +67,29 @@ func (s *shadow) run(hours, duty, fullSpeed, deadband, modelError float32) float
 
 // copyIntoShadow sets the shadow to the heater's present state.
 func (d *device) copyIntoShadow() {
-	share := float32(d.Power) / d.plant.rated
+	share := float32(d.Power) / d.plant.Rated
 	known := (share < idleShare || share > 0.8) && !d.modulates() && !d.thermometer.Blind()
 	d.shadow = shadow{offset: celsius(d.indoor-d.setpoint) + d.drift, on: share > 0.5, known: known}
 	d.shadow.moved = d.disturbed != 0 && d.At.Sub(d.disturbed) < echoLasts
 }
 
 // noEventDraw advances a shadow of the heater, and returns its likeliest mean draw meanwhile.
-func (d *device) noEventDraw(s *shadow, hours float32, a air, deadband float32) float32 {
+func (d *device) noEventDraw(s *shadow, hours float32, a thermal.Air, deadband float32) float32 {
 	setpoint := d.noEventSetpoint()
-	normal, belief := d.plant.normal(d.house, setpoint, a), s.belief()
-	if belief == 0 || normal > d.plant.rated {
+	normal, belief := d.plant.Normal(d.house, setpoint, a), s.belief()
+	if belief == 0 || normal > d.plant.Rated {
 		return normal
 	}
-	if d.house.heavy() {
+	if d.house.Heavy() {
 		s.slip = lostSlip // a shadow has no walls, and would swing out of time with the house
 		return normal
 	}
-	duty, fullSpeed := d.plant.duty(d.house, setpoint+s.offset, a), d.house.warming*d.plant.output(a)
+	duty, fullSpeed := d.plant.Duty(d.house, setpoint+s.offset, a), d.house.Warming*d.plant.Output(a)
 	on := s.run(hours, duty, fullSpeed, deadband, d.capacityError+d.normalError)
 	if s.slip >= lostSlip {
 		return normal
 	}
-	return normal + belief*(on*d.plant.rated-normal)
+	return normal + belief*(on*d.plant.Rated-normal)
 }
 
 // addNoEventLoad adds the heater's draw with no event to each block.
@@ -105,7 +106,7 @@ func (d *device) addNoEventLoad(load *[BlockCount]float32, h *Heater, deadband f
 		load[block] += h.scale * d.noEventDraw(&s, float32(minutes)/60, c.air[block], deadband)
 	}
 	for setpoint := celsius(d.setpoint); block < BlockCount; block++ {
-		load[block] += h.plant.normal(d.house, setpoint, c.air[block])
+		load[block] += h.plant.Normal(d.house, setpoint, c.air[block])
 	}
 }
 

@@ -9,16 +9,16 @@ func (d *device) silent(now protocol.Instant) bool { return now.Sub(d.heard) > S
 
 // likelyPower guesses what a silent device drew in the last minute, given what its shadow did.
 func (d *device) likelyPower(now protocol.Instant, plan *protocol.Plan, shadowed float32) float32 {
-	last := min(max(float32(d.Power), d.plant.least()), d.plant.most())
+	last := min(max(float32(d.Power), d.plant.Least()), d.plant.Most())
 	if plan != nil && d.Mode != protocol.ModeOverride && d.Mode != protocol.ModeFloor {
 		limit, discharge := plan.Caps.At(now.Minute()-1), plan.Discharge.At(now.Minute()-1)
 		switch {
 		case discharge > 0:
 			return min(last, 0)
-		case limit != protocol.Free && !d.plant.heats():
-			return min(float32(limit), d.plant.rated)
-		case float32(limit) >= d.plant.rated:
-			return d.plant.rated
+		case limit != protocol.Free && !d.plant.Heats():
+			return min(float32(limit), d.plant.Rated)
+		case float32(limit) >= d.plant.Rated:
+			return d.plant.Rated
 		case limit != protocol.Free:
 			return 0
 		}
@@ -34,12 +34,12 @@ func (d *device) coast(watts, hours float32, plan *protocol.Plan) {
 	if d.heard == 0 {
 		return
 	}
-	if !d.plant.heats() {
+	if !d.plant.Heats() {
 		d.drift = min(max(d.drift+watts*hours, float32(min(d.reserve-d.stored, 0))), float32(max(d.resting-d.stored, 0)))
 		return
 	}
 	z, indoor := d.transformer.zone, celsius(d.indoor)
-	d.drift += hours * d.deepHouse().warming * (d.plant.heat(watts, z.now) - d.house.loss*(indoor+d.drift-z.now.balance))
+	d.drift += hours * d.deepHouse().Warming * (d.plant.Heat(watts, z.now) - d.house.Loss*(indoor+d.drift-z.now.Balance))
 	// Its thermostat keeps it between the floor and the top of its swing.
 	below := z.deadband() / 2
 	if plan != nil {

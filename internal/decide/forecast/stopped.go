@@ -3,6 +3,7 @@ package forecast
 import (
 	"cmp"
 
+	"northmere.example/rebound/internal/decide/forecast/thermal"
 	"northmere.example/rebound/protocol"
 )
 
@@ -53,10 +54,10 @@ func (d *device) livesOnWalls() bool {
 func (d *device) neglectedAt() float32 {
 	const margin = 0.4
 	half := d.transformer.zone.deadband() / 2
-	if d.conduct.startsAt == 0 || d.nameplate.strips > 0 { // in a lockout it may wait for its strips
-		return -stripsSag - half
+	if d.conduct.startsAt == 0 || d.nameplate.Strips > 0 { // in a lockout it may wait for its strips
+		return -thermal.StripsSag - half
 	}
-	return max(min(d.conduct.startsAt, -half)-margin, -stripsSag-half)
+	return max(min(d.conduct.startsAt, -half)-margin, -thermal.StripsSag-half)
 }
 
 // heatedOtherwise reports whether a house that called for heat has warmed about as its heater would warm it, and that drew nothing.
@@ -74,7 +75,7 @@ func (d *device) heatedOtherwise(loss float32, held bool) bool {
 		c.warmed, c.warmedFor, c.called = 0, 0, calling
 		return false
 	}
-	lift, rise := indoor-z.now.balance, c.warmed-d.step()
-	pace := d.house.warming * max(d.plant.output(z.now)-loss*lift, d.plant.output(z.now)/4)
+	lift, rise := indoor-z.now.Balance, c.warmed-d.step()
+	pace := d.house.Warming * max(d.plant.Output(z.now)-loss*lift, d.plant.Output(z.now)/4)
 	return c.called && lift >= leastLift && c.warmedFor >= shortestRun && rise >= leastRise*z.deadband() && rise >= leastPace*pace*c.warmedFor/60
 }

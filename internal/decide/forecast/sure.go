@@ -1,5 +1,7 @@
 package forecast
 
+import "northmere.example/rebound/internal/decide/forecast/thermal"
+
 // A forecast errs on the cold side, which is safe for headroom. A promise needs the other side: less heating is less to cut.
 
 // commonSigmas is the standard deviations of the error that new homes share which a promise must survive.
@@ -11,7 +13,7 @@ func (s *section) doubtHeating(o *Outlook) {
 	for _, z := range s.zones {
 		s.eachHeater(z, func(d *device) {
 			// Until a house is known it has its neighbours' model, or the default, and so their error too.
-			heating, unknown = heating+d.plant.rated, unknown+d.plant.rated*max(d.normalError-wellKnown, 0)
+			heating, unknown = heating+d.plant.Rated, unknown+d.plant.Rated*max(d.normalError-wellKnown, 0)
 		})
 	}
 	known := max(1-commonSigmas*unknown/max(heating, 1), 0)
@@ -32,9 +34,9 @@ func (s *section) shareIfWarmer(o *Outlook, block int) float32 {
 	var expected, least float32
 	for _, z := range s.zones {
 		outdoor := z.outdoor(middle) + z.checks.Warmer(z.weather, middle)
-		held, warm := z.air(middle), newAir(outdoor, z.gain(middle, outdoor))
+		held, warm := z.air(middle), thermal.NewAir(outdoor, z.gain(middle, outdoor))
 		s.eachHeater(z, func(d *device) {
-			expected, least = expected+d.plant.normal(d.house, celsius(d.setpoint), held), least+d.plant.normal(d.house, celsius(d.setpoint), warm)
+			expected, least = expected+d.plant.Normal(d.house, celsius(d.setpoint), held), least+d.plant.Normal(d.house, celsius(d.setpoint), warm)
 		})
 	}
 	return min((least+1)/(expected+1), 1)

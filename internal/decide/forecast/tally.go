@@ -110,8 +110,8 @@ func (u *usage) differs(other usage, known float32) bool {
 // taught stands for all that one hour of a history teaches the i'th of the transformer's devices. Its figures are rounded as they are kept.
 func (p *past) taught(i, hour int, d *device) taughtDay {
 	indoor, known := p.indoor[i].at(hour)
-	draw, room, balance := importedSteps(p.power[i].value[hour]), roomSteps(indoor, known), keptDegrees(p.air[hour].balance)
-	packed := binary.LittleEndian.AppendUint32(make([]byte, 0, 12), math.Float32bits(d.nameplate.most()))
+	draw, room, balance := importedSteps(p.power[i].value[hour]), roomSteps(indoor, known), keptDegrees(p.air[hour].Balance)
+	packed := binary.LittleEndian.AppendUint32(make([]byte, 0, 12), math.Float32bits(d.nameplate.Most()))
 	for _, figure := range [...]int16{int16(hourOf(p.minute(hour))), draw, room, balance} {
 		packed = binary.LittleEndian.AppendUint16(packed, uint16(figure))
 	}
@@ -198,7 +198,7 @@ func (t *transformer) passOnImported(devices []device) {
 			continue
 		}
 		if i := slices.IndexFunc(t.imported, func(old importedDraws) bool {
-			return old.home == d.home && old.heats == d.plant.heats() && !slices.ContainsFunc(t.slots, func(s grid.Slot) bool { return devices[s].id == old.device })
+			return old.home == d.home && old.heats == d.plant.Heats() && !slices.ContainsFunc(t.slots, func(s grid.Slot) bool { return devices[s].id == old.device })
 		}); i >= 0 {
 			t.imported[i].device = d.id
 		}
@@ -211,7 +211,7 @@ func (t *transformer) keepImported(of *device, start protocol.Minute, power, ind
 	for hour := range power.hours {
 		if at := start + protocol.Minute(60*hour); t.kept.find(at) != nil {
 			if d == nil {
-				t.imported = append(t.imported, importedDraws{device: of.id, home: of.home, heats: of.plant.heats()})
+				t.imported = append(t.imported, importedDraws{device: of.id, home: of.home, heats: of.plant.Heats()})
 				d = &t.imported[len(t.imported)-1]
 			}
 			room := roomSteps(indoor.at(hour))

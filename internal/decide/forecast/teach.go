@@ -78,7 +78,7 @@ func (p *past) sumDevices(devices []device) deviceSum {
 				watts, known, draw.known[hour] = power.value[hour], true, true
 			}
 			if known {
-				draw.value[hour], sum.rated[hour], counted[hour] = draw.value[hour]+watts, sum.rated[hour]+d.nameplate.rated, counted[hour]+1
+				draw.value[hour], sum.rated[hour], counted[hour] = draw.value[hour]+watts, sum.rated[hour]+d.nameplate.Rated, counted[hour]+1
 			}
 		}
 	}

@@ -28,14 +28,14 @@ func (d *device) followLoop(now protocol.Instant, hours, rise float32) {
 		*l = loop{}
 		return
 	}
-	duty := d.normal / d.plant.rated
+	duty := d.normal / d.plant.Rated
 	if d.undisturbed(now) && !d.silent(now) && d.seesFinely() && !d.energy.Unmeasured() {
-		l.above += (d.recentPower()/d.plant.rated - duty - l.above) * hours / (hours + seenHours)
+		l.above += (d.recentPower()/d.plant.Rated - duty - l.above) * hours / (hours + seenHours)
 		inWalls := d.describeWalls().Share
 		l.warmth = (1-inWalls)*d.temperature() + inWalls*d.wallTemperature() - celsius(d.setpoint)
 		return
 	}
-	speed := d.deepHouse().warming * d.plant.output(z.now)
+	speed := d.deepHouse().Warming * d.plant.Output(z.now)
 	// The step is implicit, so that a long one is stable too.
 	pull := loopGain * hours * (speed + speed*hours/loopHours)
 	l.above = min(max((l.above-rise-loopGain*hours*l.warmth/loopHours)/(1+pull), -duty), max(1-duty, l.above/(1+pull), 0))
@@ -61,10 +61,10 @@ type surplus struct {
 
 // surplus returns the one that the heater shares, or nil unless it cycles over walls and has not been upset.
 func (d *device) surplus() *surplus {
-	if !d.house.heavy() || d.modulates() || d.twin != nil || d.normal <= 0 || d.normal >= d.plant.rated {
+	if !d.house.Heavy() || d.modulates() || d.twin != nil || d.normal <= 0 || d.normal >= d.plant.Rated {
 		return nil
 	}
-	return &d.transformer.zone.surpluses[d.plant.kind]
+	return &d.transformer.zone.surpluses[d.plant.Kind]
 }
 
 // addToSurplus takes a sweep in which the normal draw rose by a share of the rating.
@@ -73,7 +73,7 @@ func (d *device) addToSurplus(now protocol.Instant, rise float32) {
 	if s == nil || d.silent(now) || d.energy.Unmeasured() {
 		return
 	}
-	s.all, s.rise = s.all+d.normal, s.rise+rise*d.plant.rated*min(d.house.exchange/lightAir, 1)
+	s.all, s.rise = s.all+d.normal, s.rise+rise*d.plant.Rated*min(d.house.Exchange/lightAir, 1)
 	if d.undisturbed(now) {
 		s.seen, s.above = s.seen+d.normal, s.above+d.recentPower()-d.normal
 	}
@@ -95,7 +95,7 @@ func (d *device) meanDraw() float32 {
 		return max(1+s.share, 0) * d.normal
 	}
 	if d.modulates() {
-		return d.normal + d.loop.above*d.plant.rated
+		return d.normal + d.loop.above*d.plant.Rated
 	}
-	return d.normal + d.inertia.on*d.plant.rated
+	return d.normal + d.inertia.on*d.plant.Rated
 }

@@ -3,6 +3,7 @@ package forecast
 import (
 	"math"
 
+	"northmere.example/rebound/internal/decide/forecast/thermal"
 	"northmere.example/rebound/protocol"
 )
 
@@ -48,9 +49,9 @@ func (d *device) twinAt(m protocol.Minute, setpoint float32) twin {
 	return d.newTwin(m, setpoint, z.air(m))
 }
 
-func (d *device) newTwin(m protocol.Minute, setpoint float32, a air) twin {
+func (d *device) newTwin(m protocol.Minute, setpoint float32, a thermal.Air) twin {
 	t := twin{at: m, settledAt: m, setpoint: setpoint}
-	band, duty := d.transformer.zone.deadband(), min(max(d.plant.duty(d.house, setpoint, a), 0.01), 1)
+	band, duty := d.transformer.zone.deadband(), min(max(d.plant.Duty(d.house, setpoint, a), 0.01), 1)
 	// A cycle runs from 0 to 1, and the heater is on for the first part. One phase is the shadow's.
 	height := min(max(d.shadow.offset/band+0.5, 0), 1)
 	first := height * duty
@@ -90,26 +91,26 @@ func (t *twin) belief() float32 {
 }
 
 // inPhase returns how much of the twin's echo is left, once errors in the house's model have had its cycles to add up in.
-func (t *twin) inPhase(d *device, a air, normal float32) float32 {
-	if d.house.heavy() {
+func (t *twin) inPhase(d *device, a thermal.Air, normal float32) float32 {
+	if d.house.Heavy() {
 		return 1 // its cycles are short, and differ enough from its neighbours' to fade by themselves
 	}
 	modelError := d.capacityError + d.normalError
-	duty := min(normal/d.plant.rated, 1)
-	cyclesAnHour := duty * (1 - duty) * d.house.warming * d.plant.output(a) / d.transformer.zone.deadband()
+	duty := min(normal/d.plant.Rated, 1)
+	cyclesAnHour := duty * (1 - duty) * d.house.Warming * d.plant.Output(a) / d.transformer.zone.deadband()
 	slip := 2 * math.Pi * modelError * cyclesAnHour * float32(max(t.at-t.settledAt, 0)) / 60
 	return 1 / (1 + slip*slip/2)
 }
 
 // draw runs the twin until a minute, and returns the heater's likeliest mean draw meanwhile.
-func (t *twin) draw(d *device, until protocol.Minute, a air, normal float32) float32 {
+func (t *twin) draw(d *device, until protocol.Minute, a thermal.Air, normal float32) float32 {
 	minutes := until - t.at
 	if minutes <= 0 || !t.alive() {
 		return normal
 	}
 	watts := t.run(d, until, a) * 60 / float32(minutes)
-	if d.plant.bend > 0 { // it is run as if on or off, and truly runs at part power
-		watts /= d.plant.partGain(watts / d.plant.rated)
+	if d.plant.Bend > 0 { // it is run as if on or off, and truly runs at part power
+		watts /= d.plant.PartGain(watts / d.plant.Rated)
 	}
 	return normal + t.belief()*t.inPhase(d, a, normal)*(watts-normal)
 }
@@ -129,18 +130,18 @@ func (t *twin) catchUp(d *device, until protocol.Minute) {
 }
 
 // run advances the twin, and returns the mean watt-hours that its phases drew.
-func (t *twin) run(d *device, until protocol.Minute, a air) (energy float32) {
+func (t *twin) run(d *device, until protocol.Minute, a thermal.Air) (energy float32) {
 	// Within a step, the walls are taken to stand still.
 	z, longest, wallRate := d.transformer.zone, protocol.Minute(60), float32(0)
-	if d.house.exchange > 0 {
-		longest, wallRate = min(max(protocol.Minute(20/d.house.exchange), 1), longest), 1/z.walls.likelyHours()
+	if d.house.Exchange > 0 {
+		longest, wallRate = min(max(protocol.Minute(20/d.house.Exchange), 1), longest), 1/z.walls.likelyHours()
 	}
 	restUntil := t.darkUntil + max(protocol.Minute(d.rest+0.5), 0)
 	for t.at < until && t.alive() {
 		r, next := room{device: d, air: a, setpoint: t.setpoint, band: z.deadband(), wallRate: wallRate}, min(until, t.at+longest)
 		if t.at < t.darkUntil {
 			r.resting, next = true, min(next, t.darkUntil)
-			r.air.balance = z.outdoor(t.at) // the appliances are off too
+			r.air.Balance = z.outdoor(t.at) // the appliances are off too
 		} else if t.at < restUntil {
 			r.resting, next = true, min(next, restUntil)
 		}
@@ -158,7 +159,7 @@ func (t *twin) run(d *device, until protocol.Minute, a air) (energy float32) {
 // room is what the phases of a twin share.
 type room struct {
 	*device
-	air            air
+	air            thermal.Air
 	setpoint, band float32
 	wallRate       float32 // the share of their gap to the air that the walls close in an hour
 	resting        bool
@@ -168,7 +169,7 @@ type room struct {
 func (r *room) step(p *phase, hours float32) (energy float32, returning bool) {
 	bottom, top := r.setpoint-r.band/2, r.setpoint+r.band/2
 	// The air slows as it moves, by this much for each degree. Each span is run at the speed of its middle.
-	drag := r.house.exchange + r.house.warming*r.house.loss
+	drag := r.house.Exchange + r.house.Warming*r.house.Loss
 	const mostSwitches = 16 // bounds the work for a model that is absurd
 	var speed float32
 	for switches := 0; hours > 0 && switches < mostSwitches; switches++ {
@@ -190,29 +191,29 @@ func (r *room) step(p *phase, hours float32) (energy float32, returning bool) {
 
 // stage returns what the heater draws, and the temperature at which that will change.
 func (r *room) stage(p *phase, bottom, top float32) (watts, target float32) {
-	plant, stripsAt := r.plant, r.setpoint-stripsSag
+	plant, stripsAt := r.plant, r.setpoint-thermal.StripsSag
 	switch {
 	case !p.on:
 		return 0, bottom
-	case plant.strips == 0:
-		return plant.rated, top
+	case plant.Strips == 0:
+		return plant.Rated, top
 	case p.indoor < stripsAt:
-		return plant.most(), stripsAt
+		return plant.Most(), stripsAt
 	}
-	short := -r.speed(p, plant.rated) / r.house.warming * plant.rated
+	short := -r.speed(p, plant.Rated) / r.house.Warming * plant.Rated
 	switch {
 	case short <= 0:
-		return plant.rated, top
+		return plant.Rated, top
 	case p.indoor > stripsAt:
-		return plant.rated, stripsAt
+		return plant.Rated, stripsAt
 	}
-	return plant.rated + min(short, plant.strips), top // strips hold it there
+	return plant.Rated + min(short, plant.Strips), top // strips hold it there
 }
 
 // speed returns the degrees an hour by which a phase warms.
 func (r *room) speed(p *phase, watts float32) float32 {
 	h := r.house
-	return h.warming*(r.plant.heat(watts, r.air)-h.loss*(p.indoor-r.air.balance)) - h.exchange*(p.indoor-p.walls)
+	return h.Warming*(r.plant.Heat(watts, r.air)-h.Loss*(p.indoor-r.air.Balance)) - h.Exchange*(p.indoor-p.walls)
 }
 
 // followTwin keeps the heater's twin a little behind its reports, until it has no more to tell.

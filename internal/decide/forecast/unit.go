@@ -3,6 +3,7 @@ package forecast
 import (
 	"math"
 
+	"northmere.example/rebound/internal/decide/forecast/thermal"
 	"northmere.example/rebound/internal/model/grid"
 	"northmere.example/rebound/protocol"
 )
@@ -59,7 +60,7 @@ type unit struct {
 // off reports whether a draw is no more than controls, a crankcase heater or a fan take.
 func (d *device) off(watts float32) bool {
 	const mostIdle = 400
-	return watts <= min(idleShare*d.nameplate.rated, mostIdle)
+	return watts <= min(idleShare*d.nameplate.Rated, mostIdle)
 }
 
 // watchUnit learns from the minute's draw which stages the heater has, and what they take.
@@ -72,18 +73,18 @@ func (d *device) watchUnit(now protocol.Instant) {
 	if d.off(power) != d.off(last) && d.sweptAt != 0 && d.undisturbed(now) {
 		u.switches = true
 	}
-	if d.off(power) || power > wrongestNameplate*n.most() || max(power-last, last-power) > sameLevel*power {
+	if d.off(power) || power > wrongestNameplate*n.Most() || max(power-last, last-power) > sameLevel*power {
 		u.holdingFor = 0
 		return
 	}
-	main := u.running.or(n.rated)
-	switch stripsShow := n.strips > (1+4*sameLevel)*max(main, n.rated); {
-	case stripsShow && power > (main+n.strips)/2 && power < n.strips+n.rated/6:
+	main := u.running.or(n.Rated)
+	switch stripsShow := n.Strips > (1+4*sameLevel)*max(main, n.Rated); {
+	case stripsShow && power > (main+n.Strips)/2 && power < n.Strips+n.Rated/6:
 		if !u.stripsOnly && u.running.count > 0 {
 			u.locksOut, u.lockoutAt = true, d.transformer.zone.outdoorNow
 		}
 		u.stripsOnly = true
-	case n.strips > 0 && power > max(main, n.rated)+n.strips/2:
+	case n.Strips > 0 && power > max(main, n.Rated)+n.Strips/2:
 		u.stripsOnly = false
 	default:
 		d.watchMainStage(power, now)
@@ -104,7 +105,7 @@ func (d *device) watchMainStage(power float32, now protocol.Instant) {
 	u.least, u.most = min(power, u.least+forgets*(power-u.least)), max(power, u.most+forgets*(power-u.most))
 	u.flatOut = u.flatOut || offset < -flatOutSag && d.Mode != protocol.ModePlan && d.Mode != protocol.ModeFallback
 	const near = 0.15 // degrees
-	if u.holdingFor++; max(offset, -offset) > near || power > topShare*d.nameplate.rated || !d.undisturbed(now) {
+	if u.holdingFor++; max(offset, -offset) > near || power > topShare*d.nameplate.Rated || !d.undisturbed(now) {
 		u.holdingFor = 0
 	}
 	u.holds = u.holds || u.holdingFor >= holdingMinutes
@@ -113,35 +114,35 @@ func (d *device) watchMainStage(power float32, now protocol.Instant) {
 // modulates reports whether the main stage runs at part power, under a cap too.
 func (d *device) modulates() bool {
 	u := &d.unit
-	inverter := d.nameplate.kind == grid.HeatPump && (u.holds || u.least < leastShare*d.nameplate.rated && !u.flatOut)
+	inverter := d.nameplate.Kind == grid.HeatPump && (u.holds || u.least < leastShare*d.nameplate.Rated && !u.flatOut)
 	return u.running.count > 0 && !u.stripsOnly && (inverter || u.least < modulatingRange*u.most)
 }
 
 // relay reports whether the watts that it reports are only its nameplate.
 func (d *device) relay() bool {
-	return d.unit.running.count == 0 || d.unit.least == d.nameplate.rated && d.unit.most == d.nameplate.rated
+	return d.unit.running.count == 0 || d.unit.least == d.nameplate.Rated && d.unit.most == d.nameplate.Rated
 }
 
 // learnedPlant returns the equipment as it now runs.
-func (d *device) learnedPlant() plant {
+func (d *device) learnedPlant() thermal.Plant {
 	u, p := &d.unit, d.nameplate
-	if d.modulates() && p.kind == grid.HeatPump {
-		p.bend = partLoadGain
+	if d.modulates() && p.Kind == grid.HeatPump {
+		p.Bend = partLoadGain
 	}
 	// A nameplate is in true watts, and a plant in those that the device reports.
-	plate := p.rated / max(1, d.scale())
+	plate := p.Rated / max(1, d.scale())
 	switch {
 	case u.stripsOnly:
-		return plant{kind: grid.Resistance, rated: p.strips}
+		return thermal.Plant{Kind: grid.Resistance, Rated: p.Strips}
 	case u.running.count < fewestMinutes:
 	case d.modulates() && u.flatOut:
-		p.rated = u.most
+		p.Rated = u.most
 	case d.modulates():
-		p.rated = max(u.most, topShare*plate)
-	case u.switches || u.flatOut || u.running.value > p.rated:
-		p.rated = u.running.value
+		p.Rated = max(u.most, topShare*plate)
+	case u.switches || u.flatOut || u.running.value > p.Rated:
+		p.Rated = u.running.value
 	default:
-		p.rated = max(u.running.value, plate)
+		p.Rated = max(u.running.value, plate)
 	}
 	return p
 }
@@ -149,31 +150,31 @@ func (d *device) learnedPlant() plant {
 // rerate puts the house's model in terms of the equipment as it now runs.
 func (d *device) rerate() {
 	p, was := d.learnedPlant(), d.plant
-	if p.kind == was.kind && p.bend == was.bend && max(p.rated-was.rated, was.rated-p.rated) < rerateAt*was.rated {
+	if p.Kind == was.Kind && p.Bend == was.Bend && max(p.Rated-was.Rated, was.Rated-p.Rated) < rerateAt*was.Rated {
 		return
 	}
-	ratio := was.rated / p.rated
-	if u := &d.upkeep; u.hours > 0 && was.kind == grid.HeatPump {
-		usual := u.heat / u.hours * d.transformer.zone.now.perCOP // share of full power
-		ratio *= p.partGain(usual*ratio) / was.partGain(usual)
+	ratio := was.Rated / p.Rated
+	if u := &d.upkeep; u.hours > 0 && was.Kind == grid.HeatPump {
+		usual := u.heat / u.hours * d.transformer.zone.now.PerCOP // share of full power
+		ratio *= p.PartGain(usual*ratio) / was.PartGain(usual)
 	}
 	d.plant, d.foreseen = p, nil
-	d.evidence.rescale(float64(ratio))
+	d.evidence.Rescale(float64(ratio))
 	d.upkeep.heat *= ratio
-	d.house.warming, d.house.loss = d.house.warming/ratio, d.house.loss*ratio
-	if p.kind != was.kind {
+	d.house.Warming, d.house.Loss = d.house.Warming/ratio, d.house.Loss*ratio
+	if p.Kind != was.Kind {
 		// The compressor's efficiency was only a typical one, and a history does not say which stage its hours were.
-		d.evidence, d.lesson, d.upkeep = evidence{}, checkpoint{}, upkeep{used: d.upkeep.used}
+		d.evidence, d.lesson, d.upkeep = thermal.Evidence{}, checkpoint{}, upkeep{used: d.upkeep.used}
 	}
 }
 
 // fullCap returns the least cap under which the heater is sure to run flat out.
 func (d *device) fullCap(stripsOnly bool) float32 {
 	n, u := d.nameplate, &d.unit
-	needs := n.rated
+	needs := n.Rated
 	if stripsOnly {
-		needs = n.strips
-	} else if draws := d.plant.rated * d.scale(); draws > (1+2*sameLevel)*n.rated && !u.stripsOnly {
+		needs = n.Strips
+	} else if draws := d.plant.Rated * d.scale(); draws > (1+2*sameLevel)*n.Rated && !u.stripsOnly {
 		needs = draws // its nameplate is wrong
 	}
 	// A device runs only under a cap that covers all of its draw, however little that is over its nameplate.
@@ -181,7 +182,7 @@ func (d *device) fullCap(stripsOnly bool) float32 {
 		needs = roundCap(u.most)
 	}
 	// It goes by its own figures, which may be any of these.
-	for _, next := range [...]float32{n.rated, (1 + sameLevel) * u.most, n.strips, n.most()} {
+	for _, next := range [...]float32{n.Rated, (1 + sameLevel) * u.most, n.Strips, n.Most()} {
 		if whole(needs) <= u.refused {
 			needs = max(needs, next)
 		}
@@ -204,7 +205,7 @@ func roundCap(watts float32) float32 {
 
 // highestStage returns the highest cap that its nameplate or its readings give a reason for.
 func (d *device) highestStage() float32 {
-	return whole(max(d.nameplate.most(), (1+sameLevel)*d.unit.most))
+	return whole(max(d.nameplate.Most(), (1+sameLevel)*d.unit.most))
 }
 
 // highestGuess returns the highest cap that is tried. A heater that leaves even that unused has stopped.
@@ -213,7 +214,7 @@ func (d *device) highestGuess() float32 {
 	if d.unit.running.count >= fewestMinutes {
 		return d.highestStage()
 	}
-	return roundCap(max(2*d.nameplate.rated, 1.5*d.highestStage()))
+	return roundCap(max(2*d.nameplate.Rated, 1.5*d.highestStage()))
 }
 
 // leastCap returns the least cap under which a modulating unit is sure to heat, and else zero.

@@ -18,10 +18,10 @@ func (t *transformer) startTallies(devices []device, now protocol.Instant) {
 	t.section.prepare(now)
 	var needs float32
 	need := func(d *device) float32 {
-		if !d.plant.heats() || d.upkeep.hours < hoursPerDay {
+		if !d.plant.Heats() || d.upkeep.hours < hoursPerDay {
 			return 0
 		}
-		return d.upkeep.heat / d.upkeep.hours * d.plant.rated / d.plant.heat(d.plant.rated, t.zone.now)
+		return d.upkeep.heat / d.upkeep.hours * d.plant.Rated / d.plant.Heat(d.plant.Rated, t.zone.now)
 	}
 	for _, slot := range t.slots {
 		needs += need(&devices[slot])
@@ -62,10 +62,10 @@ func (p *past) sharpenEstimates(devices []device) {
 			draw, _ := d.at(p.minute(hour))
 			was, now = was+draw, now+power.value[hour]
 		}
-		if !devices[slot].plant.heats() { // it was given no share, so its file is taken for a repeat
+		if !devices[slot].plant.Heats() { // it was given no share, so its file is taken for a repeat
 			was, now = 1, 1
 		}
-		if len(hours) == 0 && devices[slot].plant.heats() {
+		if len(hours) == 0 && devices[slot].plant.Heats() {
 			rest = d
 		}
 		for _, hour := range hours {

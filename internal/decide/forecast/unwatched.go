@@ -25,14 +25,14 @@ func (s *section) likelyLoad(m protocol.Minute, now protocol.Instant) (load floa
 		air := t.zone.air(m)
 		for _, slot := range t.slots {
 			switch d := &s.models.devices[slot]; {
-			case !d.plant.heats():
-				load += max(-d.plant.rated, min(0, d.wish(m, d.usualHomeLoad(perHome))))
+			case !d.plant.Heats():
+				load += max(-d.plant.Rated, min(0, d.wish(m, d.usualHomeLoad(perHome))))
 			case !d.conduct.leftAlone():
 				setpoint := d.noEventSetpoint()
 				if d.habit != nil {
 					setpoint = d.scheduled(m, setpoint)
 				}
-				load += d.plant.normal(d.house, setpoint, air)
+				load += d.plant.Normal(d.house, setpoint, air)
 			}
 		}
 	}

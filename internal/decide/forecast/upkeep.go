@@ -1,5 +1,7 @@
 package forecast
 
+import "northmere.example/rebound/internal/decide/forecast/thermal"
+
 // lightAir is the exchange from which a house's air follows its walls within a cycle.
 const lightAir = 0.5
 
@@ -26,30 +28,30 @@ func (u *upkeep) fade(keep float32) {
 // chooseUpkeep turns to the totals for good, once the house is seen to need that.
 func (d *device) chooseUpkeep() {
 	u := &d.upkeep
-	if u.used || !d.modulates() && d.house.exchange < lightAir {
+	if u.used || !d.modulates() && d.house.Exchange < lightAir {
 		return
 	}
 	if u.hours < hoursPerDay && d.normalError < wellKnown {
 		// What it knows came before its totals were kept, or faster than they can show it.
 		const lift = 30 * hoursPerDay
-		u.add(hoursPerDay, d.house.loss*lift, lift)
+		u.add(hoursPerDay, d.house.Loss*lift, lift)
 	}
 	if u.used = true; d.modulates() {
-		d.evidence = evidence{}
+		d.evidence = thermal.Evidence{}
 	} else {
-		d.evidence.dropLift(float64(d.house.loss))
+		d.evidence.DropLift(float64(d.house.Loss))
 	}
 }
 
 // allEvidence adds a house's upkeep to its evidence, if that is used.
-func (d *device) allEvidence() evidence {
+func (d *device) allEvidence() thermal.Evidence {
 	e, u := d.evidence, d.upkeep
-	if u.used && u.lift > 0 && d.house.warming > 0 {
+	if u.used && u.lift > 0 && d.house.Warming > 0 {
 		// Sun and walls move one hour's heat by about hourError, and a week's by weekError.
 		const hourError = 0.15
-		stored := u.rise / d.deepHouse().warming
+		stored := u.rise / d.deepHouse().Warming
 		heat := max(u.heat-stored, 0)
-		e.add(heat, u.lift, 0, 0, d.house.warming*(max(heat, d.house.loss*u.lift)*max(hourError/sqrt(u.hours), weekError)+max(stored, -stored)/2))
+		e.Add(heat, u.lift, 0, 0, d.house.Warming*(max(heat, d.house.Loss*u.lift)*max(hourError/sqrt(u.hours), weekError)+max(stored, -stored)/2))
 	}
 	return e
 }

@@ -76,8 +76,8 @@ func (s *section) fitOtherLoad(n *neighbourhood) {
 func (s *section) guessHousehold(z *zone) (watts [hoursPerDay]float32) {
 	var perDegree mean
 	s.eachHeater(z, func(d *device) {
-		if d.plant.kind != grid.Furnace {
-			perDegree.add(d.house.loss*d.plant.rated, unlimited)
+		if d.plant.Kind != grid.Furnace {
+			perDegree.add(d.house.Loss*d.plant.Rated, unlimited)
 		}
 	})
 	const (

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"math"
 
+	"northmere.example/rebound/internal/decide/forecast/thermal"
 	"northmere.example/rebound/protocol"
 )
 
@@ -18,8 +19,6 @@ const (
 	guessedWallHours = 2
 	// wallDoubt is the variance of its logarithm, and wallDrift what each lesson adds.
 	wallDoubt, wallDrift = 0.5, 0.01
-	// usualCutHours is the length of cut for which a house's capacity is given.
-	usualCutHours = 2.5
 )
 
 // walls is the heavy part of a house, whose temperature no sensor reports.
@@ -42,7 +41,7 @@ func (d *device) followWalls(l lesson, wallHours float32) {
 // The same error comes again for an hour or two, so it is several times that of one lesson.
 func (d *device) wallError(l lesson) float32 {
 	const repeated = 4
-	return repeated * l.hours * d.house.exchange * max(d.walls.ifSlower, -d.walls.ifSlower)
+	return repeated * l.hours * d.house.Exchange * max(d.walls.ifSlower, -d.walls.ifSlower)
 }
 
 // wallFit is what a zone knows of how long its walls last.
@@ -62,8 +61,8 @@ func (f wallFit) likelyHours() float32 {
 // wallSurvey regresses, over the homes in an event, how much more each warmed than its model on what slower walls would add.
 type wallSurvey struct{ homes, effectEffect, effectMiss, missMiss float32 }
 
-func (s *wallSurvey) add(d *device, l lesson, a air) {
-	effect, miss := l.hours*d.house.exchange*d.walls.ifSlower, min(max(d.miss(l, a), -d.surprise()), d.surprise())
+func (s *wallSurvey) add(d *device, l lesson, a thermal.Air) {
+	effect, miss := l.hours*d.house.Exchange*d.walls.ifSlower, min(max(d.miss(l, a), -d.surprise()), d.surprise())
 	s.homes++
 	s.effectEffect += effect * effect
 	s.effectMiss += effect * miss
@@ -85,20 +84,12 @@ func (f *wallFit) correct(s wallSurvey) float32 {
 	return f.slower - before
 }
 
-// heft returns how many times more heat a steady cut takes out, for each degree that it cools the air, than the air alone would give.
-func (h house) heft(wallHours float32) float32 {
-	// The whole house cools steadily, and the air falls below it until the walls keep up.
-	walls, rate := h.exchange*wallHours, h.exchange+1/wallHours
-	ahead := walls * (1 - exp(-rate*usualCutHours)) / (rate * usualCutHours)
-	return (1 + walls) / (1 + ahead)
-}
-
 // deepHouse is the house without walls that a long cut would cool as far.
-func (d *device) deepHouse() house {
-	if d.house.exchange == 0 {
+func (d *device) deepHouse() thermal.House {
+	if d.house.Exchange == 0 {
 		return d.house
 	}
-	return house{warming: d.house.warming / d.house.heft(d.transformer.zone.walls.hours()), loss: d.house.loss}
+	return thermal.House{Warming: d.house.Warming / d.house.Heft(d.transformer.zone.walls.hours()), Loss: d.house.Loss}
 }
 
 // Walls describes the heavy part of a house. The zero value is a house that warms and cools as one.
@@ -111,11 +102,11 @@ type Walls struct {
 }
 
 func (d *device) describeWalls() Walls {
-	if d.house.exchange == 0 {
+	if d.house.Exchange == 0 {
 		return Walls{}
 	}
 	hours := d.transformer.zone.walls.hours()
-	return Walls{Share: 1 - 1/d.house.heft(hours), Exchange: d.house.exchange, WallRate: 1 / hours, Temperature: protocol.CentiC(100 * d.wallTemperature())}
+	return Walls{Share: 1 - 1/d.house.Heft(hours), Exchange: d.house.Exchange, WallRate: 1 / hours, Temperature: protocol.CentiC(100 * d.wallTemperature())}
 }
 
 func exp(x float32) float32 { return float32(math.Exp(float64(x))) }

@@ -4,6 +4,7 @@ import (
 	"math"
 	"testing"
 
+	"northmere.example/rebound/internal/decide/forecast/thermal"
 	"northmere.example/rebound/protocol"
 )
 
@@ -18,10 +19,10 @@ func TestCyclesShowTheWallsBeforeAnyCut(t *testing.T) {
 	s := heavyStreet()
 	var predicted, cooled float64
 	for i, heater := range s.view().Heaters {
-		predicted += usualCutHours * s.normal(&s.homes[i]) / float64(heater.Capacity(s.now.Minute()))
+		predicted += thermal.UsualCutHours * s.normal(&s.homes[i]) / float64(heater.Capacity(s.now.Minute()))
 		h := s.homes[i]
 		h.indoor, h.wall = 20, 20
-		for range int(60 * usualCutHours) {
+		for range int(60 * thermal.UsualCutHours) {
 			s.step(&h, s.now.Minute(), true)
 		}
 		cooled += 20 - h.indoor
@@ -42,8 +43,8 @@ func TestACutShowsHowLongTheWallsLast(t *testing.T) {
 func TestATwinOfAHeavyHouseKeepsTimeInLongStrides(t *testing.T) {
 	s := newStreet(1)
 	s.run(1)
-	d, a := &s.devices[0], air{balance: -6, cop: 1, perCOP: 1}
-	d.house = house{warming: 4, loss: 0.0175, exchange: 1}
+	d, a := &s.devices[0], thermal.Air{Balance: -6, COP: 1, PerCOP: 1}
+	d.house = thermal.House{Warming: 4, Loss: 0.0175, Exchange: 1}
 	afterAnHour := func(stride protocol.Minute) float64 {
 		twin := twin{at: dawn, settledAt: dawn, setpoint: 20, phases: [twinPhases]phase{{indoor: 19, walls: 20}}}
 		for twin.at < dawn+60 {
@@ -65,11 +66,11 @@ func TestLightHousesAreGivenNoWalls(t *testing.T) {
 
 func TestAHeaterThatNeverStopsKeepsItsHeatLoss(t *testing.T) {
 	const loss, lift = 0.03, 40
-	var e evidence
-	e.add(7*24*loss*lift, 7*24*lift, 0, 0, 2)
+	var e thermal.Evidence
+	e.Add(7*24*loss*lift, 7*24*lift, 0, 0, 2)
 	for range 100 { // the house holds steady on a tenth less heat than its week says
-		e.add(0.9*loss*lift/12, lift/12.0, 0, 0, lessonNoise)
+		e.Add(0.9*loss*lift/12, lift/12.0, 0, 0, lessonNoise)
 	}
-	h, _, _, _ := e.solve(house{warming: 2, loss: loss})
-	near(t, "loss over true", float64(h.loss)/loss, 0.95, 0.06)
+	h, _, _, _ := e.Solve(thermal.House{Warming: 2, Loss: loss})
+	near(t, "loss over true", float64(h.Loss)/loss, 0.95, 0.06)
 }

@@ -17,10 +17,8 @@ func WireMessages() []wire.Message {
 		new(conduct),
 		new(crest),
 		new(deviceMemory),
-		new(evidence),
 		new(gainsPart),
 		new(heldLessons),
-		new(house),
 		new(importedDraws),
 		new(inertia),
 		new(kept),
@@ -34,7 +32,6 @@ func WireMessages() []wire.Message {
 		new(pace),
 		new(pastCut),
 		new(phase),
-		new(plant),
 		new(profileHour),
 		new(readHour),
 		new(savedDevice),
@@ -719,78 +716,6 @@ func (m *deviceMemory) ClearWire() {
 }
 
 // WriteWire is for package wire.
-func (m *evidence) WriteWire(w *wire.Writer) {
-	if m.heatHeat != 0 {
-		w.Float64(1, float64(m.heatHeat))
-	}
-	if m.heatLift != 0 {
-		w.Float64(2, float64(m.heatLift))
-	}
-	if m.liftLift != 0 {
-		w.Float64(3, float64(m.liftLift))
-	}
-	if m.heatGap != 0 {
-		w.Float64(4, float64(m.heatGap))
-	}
-	if m.liftGap != 0 {
-		w.Float64(5, float64(m.liftGap))
-	}
-	if m.gapGap != 0 {
-		w.Float64(6, float64(m.gapGap))
-	}
-	if m.heatRise != 0 {
-		w.Float64(7, float64(m.heatRise))
-	}
-	if m.liftRise != 0 {
-		w.Float64(8, float64(m.liftRise))
-	}
-	if m.gapRise != 0 {
-		w.Float64(9, float64(m.gapRise))
-	}
-}
-
-// ReadWire is for package wire.
-func (m *evidence) ReadWire(r *wire.Reader) {
-	for r.More() {
-		switch r.Field() {
-		case 1:
-			wire.ReadFloat64(r, &m.heatHeat)
-		case 2:
-			wire.ReadFloat64(r, &m.heatLift)
-		case 3:
-			wire.ReadFloat64(r, &m.liftLift)
-		case 4:
-			wire.ReadFloat64(r, &m.heatGap)
-		case 5:
-			wire.ReadFloat64(r, &m.liftGap)
-		case 6:
-			wire.ReadFloat64(r, &m.gapGap)
-		case 7:
-			wire.ReadFloat64(r, &m.heatRise)
-		case 8:
-			wire.ReadFloat64(r, &m.liftRise)
-		case 9:
-			wire.ReadFloat64(r, &m.gapRise)
-		default:
-			r.Skip()
-		}
-	}
-}
-
-// ClearWire is for package wire.
-func (m *evidence) ClearWire() {
-	wire.Zero(&m.heatHeat)
-	wire.Zero(&m.heatLift)
-	wire.Zero(&m.liftLift)
-	wire.Zero(&m.heatGap)
-	wire.Zero(&m.liftGap)
-	wire.Zero(&m.gapGap)
-	wire.Zero(&m.heatRise)
-	wire.Zero(&m.liftRise)
-	wire.Zero(&m.gapRise)
-}
-
-// WriteWire is for package wire.
 func (m *gainsPart) WriteWire(w *wire.Writer) {
 	if !wire.IsZero(&m.hours) {
 		at := w.Begin(1)
@@ -947,42 +872,6 @@ func (m *heldLessons) ReadWire(r *wire.Reader) {
 func (m *heldLessons) ClearWire() {
 	wire.Zero(&m.count)
 	wire.Zero(&m.at)
-}
-
-// WriteWire is for package wire.
-func (m *house) WriteWire(w *wire.Writer) {
-	if m.warming != 0 {
-		w.Float32(1, float32(m.warming))
-	}
-	if m.loss != 0 {
-		w.Float32(2, float32(m.loss))
-	}
-	if m.exchange != 0 {
-		w.Float32(3, float32(m.exchange))
-	}
-}
-
-// ReadWire is for package wire.
-func (m *house) ReadWire(r *wire.Reader) {
-	for r.More() {
-		switch r.Field() {
-		case 1:
-			wire.ReadFloat32(r, &m.warming)
-		case 2:
-			wire.ReadFloat32(r, &m.loss)
-		case 3:
-			wire.ReadFloat32(r, &m.exchange)
-		default:
-			r.Skip()
-		}
-	}
-}
-
-// ClearWire is for package wire.
-func (m *house) ClearWire() {
-	wire.Zero(&m.warming)
-	wire.Zero(&m.loss)
-	wire.Zero(&m.exchange)
 }
 
 // WriteWire is for package wire.
@@ -1824,48 +1713,6 @@ func (m *phase) ClearWire() {
 	wire.Zero(&m.indoor)
 	wire.Zero(&m.walls)
 	wire.Zero(&m.on)
-}
-
-// WriteWire is for package wire.
-func (m *plant) WriteWire(w *wire.Writer) {
-	if m.kind != 0 {
-		w.Uint(1, uint64(m.kind))
-	}
-	if m.rated != 0 {
-		w.Float32(2, float32(m.rated))
-	}
-	if m.strips != 0 {
-		w.Float32(3, float32(m.strips))
-	}
-	if m.bend != 0 {
-		w.Float32(4, float32(m.bend))
-	}
-}
-
-// ReadWire is for package wire.
-func (m *plant) ReadWire(r *wire.Reader) {
-	for r.More() {
-		switch r.Field() {
-		case 1:
-			wire.ReadUint(r, &m.kind)
-		case 2:
-			wire.ReadFloat32(r, &m.rated)
-		case 3:
-			wire.ReadFloat32(r, &m.strips)
-		case 4:
-			wire.ReadFloat32(r, &m.bend)
-		default:
-			r.Skip()
-		}
-	}
-}
-
-// ClearWire is for package wire.
-func (m *plant) ClearWire() {
-	wire.Zero(&m.kind)
-	wire.Zero(&m.rated)
-	wire.Zero(&m.strips)
-	wire.Zero(&m.bend)
 }
 
 // WriteWire is for package wire.

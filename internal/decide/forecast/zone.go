@@ -1,6 +1,7 @@
 package forecast
 
 import (
+	"northmere.example/rebound/internal/decide/forecast/thermal"
 	"northmere.example/rebound/internal/decide/intake"
 	"northmere.example/rebound/internal/model/grid"
 	"northmere.example/rebound/protocol"
@@ -44,7 +45,7 @@ type zone struct {
 	feltBefore [2]float32
 
 	// As of the last sweep:
-	now, minuteAgo air
+	now, minuteAgo thermal.Air
 	outdoorNow     float32
 }
 
@@ -62,12 +63,12 @@ type zoneMemory struct {
 	// switches is how far from their setpoints thermostats switch.
 	switches mean `wire:"6"`
 	// typical is the mean house of each kind of heater.
-	typical   [grid.Battery]house   `wire:"7"`
-	walls     wallFit               `wire:"8"`
-	checks    intake.Weather        `wire:"9"`
-	held      heldLessons           `wire:"10"`
-	surpluses [grid.Battery]surplus `wire:"340"`
-	paces     [grid.Battery]pace    `wire:"341"`
+	typical   [grid.Battery]thermal.House `wire:"7"`
+	walls     wallFit                     `wire:"8"`
+	checks    intake.Weather              `wire:"9"`
+	held      heldLessons                 `wire:"10"`
+	surpluses [grid.Battery]surplus       `wire:"340"`
+	paces     [grid.Battery]pace          `wire:"341"`
 	// frontAt is when heavy houses last showed a plain change in the weather.
 	frontAt protocol.Minute `wire:"343"`
 	// draught is the degrees by which held homes have shown that they lose heat faster. Wind does that, and leaves heat pumps as they were.
@@ -79,7 +80,7 @@ func newZone(weather *grid.Weather, index int) *zone {
 	z := &zone{weather: weather, index: index}
 	z.zoneMemory = zoneMemory{colderVariance: forecastError * forecastError, walls: wallFit{variance: wallDoubt}}
 	for kind := range z.typical {
-		z.typical[kind] = typicalHouse(grid.Kind(kind))
+		z.typical[kind] = thermal.TypicalHouse(grid.Kind(kind))
 	}
 	return z
 }
@@ -100,9 +101,9 @@ func (z *zone) forecastAt(m protocol.Minute) float32 {
 
 func (z *zone) outdoor(m protocol.Minute) float32 { return z.forecastAt(m) - z.colder }
 
-func (z *zone) air(m protocol.Minute) air {
+func (z *zone) air(m protocol.Minute) thermal.Air {
 	outdoor := z.outdoor(m)
-	return newAir(outdoor, z.gain(m, outdoor)-z.draught)
+	return thermal.NewAir(outdoor, z.gain(m, outdoor)-z.draught)
 }
 
 func (z *zone) gain(m protocol.Minute, outdoor float32) float32 {

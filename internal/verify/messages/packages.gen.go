@@ -10,6 +10,7 @@ import (
 	"northmere.example/rebound/internal/cluster/replica/store"
 	"northmere.example/rebound/internal/cluster/timekeeper"
 	"northmere.example/rebound/internal/decide/forecast"
+	"northmere.example/rebound/internal/decide/forecast/thermal"
 	"northmere.example/rebound/internal/decide/intake"
 	"northmere.example/rebound/internal/decide/owner"
 	"northmere.example/rebound/internal/decide/settle"
@@ -27,23 +28,24 @@ import (
 
 // ByFolder has a blank of every message, under its package's folder.
 var ByFolder = map[string][]wire.Message{
-	"internal/cluster/host":           host.WireMessages(),
-	"internal/cluster/replica":        replica.WireMessages(),
-	"internal/cluster/replica/core":   core.WireMessages(),
-	"internal/cluster/replica/store":  store.WireMessages(),
-	"internal/cluster/timekeeper":     timekeeper.WireMessages(),
-	"internal/decide/forecast":        forecast.WireMessages(),
-	"internal/decide/intake":          intake.WireMessages(),
-	"internal/decide/owner":           owner.WireMessages(),
-	"internal/decide/settle":          settle.WireMessages(),
-	"internal/edge/relay":             relay.WireMessages(),
-	"internal/model/commitment":       commitment.WireMessages(),
-	"internal/model/grid":             grid.WireMessages(),
-	"internal/state/control":          control.WireMessages(),
-	"internal/state/ledger":           ledger.WireMessages(),
-	"internal/state/public":           public.WireMessages(),
-	"internal/state/record":           record.WireMessages(),
-	"internal/state/shard":            shard.WireMessages(),
-	"internal/verify/messages/sample": sample.WireMessages(),
-	"internal/verify/sim/cluster":     cluster.WireMessages(),
+	"internal/cluster/host":            host.WireMessages(),
+	"internal/cluster/replica":         replica.WireMessages(),
+	"internal/cluster/replica/core":    core.WireMessages(),
+	"internal/cluster/replica/store":   store.WireMessages(),
+	"internal/cluster/timekeeper":      timekeeper.WireMessages(),
+	"internal/decide/forecast":         forecast.WireMessages(),
+	"internal/decide/forecast/thermal": thermal.WireMessages(),
+	"internal/decide/intake":           intake.WireMessages(),
+	"internal/decide/owner":            owner.WireMessages(),
+	"internal/decide/settle":           settle.WireMessages(),
+	"internal/edge/relay":              relay.WireMessages(),
+	"internal/model/commitment":        commitment.WireMessages(),
+	"internal/model/grid":              grid.WireMessages(),
+	"internal/state/control":           control.WireMessages(),
+	"internal/state/ledger":            ledger.WireMessages(),
+	"internal/state/public":            public.WireMessages(),
+	"internal/state/record":            record.WireMessages(),
+	"internal/state/shard":             shard.WireMessages(),
+	"internal/verify/messages/sample":  sample.WireMessages(),
+	"internal/verify/sim/cluster":      cluster.WireMessages(),
 }

@@ -1,0 +1,78 @@
+package thermal
+
+import (
+	"math"
+
+	"northmere.example/rebound/internal/model/grid"
+)
+
+// Plant is a device's equipment: its nameplate, or what it has been seen to be.
+type Plant struct {
+	Kind   grid.Kind `wire:"1"`
+	Rated  float32   `wire:"2"`
+	Strips float32   `wire:"3"`
+	// Bend is how much more heat each watt would give near no load than flat out.
+	Bend float32 `wire:"4"`
+}
+
+// Heats reports whether it is a heater.
+func (p Plant) Heats() bool { return p.Kind < grid.Battery }
+
+// Most returns its highest draw.
+func (p Plant) Most() float32 { return p.Rated + p.Strips }
+
+// Times returns the plant with its watts multiplied.
+func (p Plant) Times(scale float32) Plant {
+	return Plant{p.Kind, scale * p.Rated, scale * p.Strips, p.Bend}
+}
+
+// Least returns its lowest draw, which is negative if it can supply.
+func (p Plant) Least() float32 {
+	if p.Kind == grid.Battery {
+		return -p.Rated
+	}
+	return 0
+}
+
+// Output returns the heat that an hour at rated power gives.
+func (p Plant) Output(a Air) float32 {
+	if p.Kind == grid.HeatPump {
+		return a.COP
+	}
+	return 1
+}
+
+// Heat returns the heat per hour at a mean draw. What exceeds the rating went to strips.
+func (p Plant) Heat(watts float32, a Air) float32 {
+	if p.Strips > 0 && watts > p.Rated {
+		return p.Output(a) + (watts-p.Rated)/p.Rated
+	}
+	return watts / p.Rated * p.PartGain(watts/p.Rated) * p.Output(a)
+}
+
+// PartGain returns the heat that each watt gives at a share of full power, over what each gives flat out.
+func (p Plant) PartGain(share float32) float32 { return 1 + p.Bend*max(1-share, 0) }
+
+// Duty returns the share of the time that the main stage must run to hold a temperature. It may exceed 1.
+func (p Plant) Duty(h House, indoor float32, a Air) float32 {
+	need := h.Loss * (indoor - a.Balance)
+	if p.Kind == grid.HeatPump {
+		need *= a.PerCOP
+	}
+	return need
+}
+
+// Normal returns the mean draw that holds a setpoint.
+func (p Plant) Normal(h House, setpoint float32, a Air) float32 {
+	duty := p.Duty(h, setpoint, a)
+	switch {
+	case duty <= 0:
+		return 0
+	case duty <= 1 && p.Bend > 0:
+		return 2 * duty / (1 + p.Bend + float32(math.Sqrt(float64((1+p.Bend)*(1+p.Bend)-4*p.Bend*duty)))) * p.Rated
+	case duty <= 1:
+		return duty * p.Rated
+	}
+	short := (h.Loss*(setpoint-StripsSag-a.Balance) - p.Output(a)) * p.Rated
+	return p.Rated + min(max(short, 0), p.Strips)
+}
