@@ -118,7 +118,6 @@ func TestOnlyWhatWasConfirmedIsDone(t *testing.T) {
 		b.fill("[name=until]", "2028-02-01T00:00")
 		b.await("dialog:has(.confirm:enabled)", "Feb 1, 2028")
 		b.do(chromedp.SendKeys(chromedp.CSS("[name=from]"), "0125"))
-		b.click("dialog button", "Add an opt-out")
 		b.await("dialog:has(.confirm:disabled) .problem", "only partly filled in")
 	})
 	b.step("an opt-out that another has joined is not ended unseen", func(t *testing.T, b browser) {

@@ -4,7 +4,7 @@ import { Refusal } from './api.js';
 import { h, update } from './dom.js';
 import { clockToSecond } from './format.js';
 import { now, refresh, session } from './session.js';
-import { empty, explain } from './widgets.js';
+import { empty, explain, fieldsOf, unfinished } from './widgets.js';
 
 /** @typedef {import('./dom.js').Content} Content */
 /**
@@ -47,15 +47,13 @@ export function confirmAction({ title, fields, grave, prepare }) {
   // A browser lets Escape close any dialog, so one that is sending opens again.
   const onclose = () => (dialog.ariaBusy === 'true' ? dialog.showModal() : dialog.remove());
   const dialog = /** @type {HTMLDialogElement} */ (h('dialog', { onclose }, h('h2', {}, title), form, outcome, asOf, problem, h('div.actions', {}, back, go)));
-  const values = () => Object.fromEntries([...new FormData(form)].map(([name, value]) => [name, String(value)]));
+  const values = () => Object.fromEntries(fieldsOf(form));
+  const asTyped = () => unfinished(form) || JSON.stringify(values());
   /** The request that is being worked out or is shown, and the fields that it is for. */
   let [latest, typed] = ['', ''];
 
-  /** A field that is partly filled in reads as blank, and tells of no edit. */
-  const unfinished = () => [...form.querySelectorAll('input')].some(input => input.validity.badInput);
-
   function withdraw() {
-    [latest, typed] = [crypto.randomUUID(), JSON.stringify(values())];
+    [latest, typed] = [crypto.randomUUID(), asTyped()];
     go.toggleAttribute('disabled', true);
     update(go, 'Confirm');
     update(outcome, empty('Working out the consequences…'));
@@ -65,7 +63,7 @@ export function confirmAction({ title, fields, grave, prepare }) {
   }
 
   function edited() {
-    if (JSON.stringify(values()) === typed) return;
+    if (asTyped() === typed) return;
     const mine = withdraw();
     setTimeout(() => mine === latest && consider(), typingMs);
   }
@@ -75,7 +73,6 @@ export function confirmAction({ title, fields, grave, prepare }) {
     const [requestID, freeze] = [withdraw(), session.status?.freeze.version];
     update(problem, refusal);
     try {
-      if (unfinished()) throw new Error('a field is only partly filled in; a date needs its time too');
       const proposal = await prepare(values(), requestID);
       if (requestID !== latest) return;
       const [{ act }, shownAt] = [proposal, performance.now()];
@@ -83,7 +80,7 @@ export function confirmAction({ title, fields, grave, prepare }) {
       update(outcome, proposal.consequences);
       update(asOf, `As of ${clockToSecond(now())}`);
       update(go, proposal.verb);
-      go.onclick = () => act && (unfinished() ? consider() : fresh() ? carryOut(act) : reconsider());
+      go.onclick = () => act && (asTyped() !== typed ? consider() : fresh() ? carryOut(act) : reconsider());
       go.toggleAttribute('disabled', !act);
       return proposal;
     } catch (error) {
@@ -91,8 +88,6 @@ export function confirmAction({ title, fields, grave, prepare }) {
       update(outcome);
       update(problem, refusal, refusal !== explain(error) && ` ${explain(error)}`);
       if (unanswered(error)) setTimeout(() => requestID === latest && dialog.open && consider(refusal), retryMs);
-      // Emptying a partly filled field tells of no edit either.
-      else if (unfinished()) form.addEventListener('keyup', () => requestID === latest && consider(), { once: true });
     }
   }
 

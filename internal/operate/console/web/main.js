@@ -15,7 +15,7 @@ import { quality } from './screens/quality.js';
 import { record } from './screens/record.js';
 import { transformers } from './screens/transformers.js';
 import { session } from './session.js';
-import { empty, explain, field } from './widgets.js';
+import { empty, explain, field, reportPartialEdit } from './widgets.js';
 
 /** @typedef {(query: URLSearchParams, id: string) => Promise<import('./dom.js').Content>} Screen */
 
@@ -145,6 +145,7 @@ function ignoreRepeat(click) {
 }
 
 addEventListener('click', ignoreRepeat, { capture: true });
+for (const type of ['input', 'keyup', 'focusout']) addEventListener(type, reportPartialEdit, { capture: true });
 addEventListener('hashchange', navigate);
 addEventListener('refresh', () => readStatus().then(drawScreen));
 setInterval(drawFrame, 1000);

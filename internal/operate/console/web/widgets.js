@@ -40,8 +40,33 @@ export function select(name, choices, chosen) {
   return h('select', { name }, choices.map(([value, text]) => h('option', { value, selected: String(value) === String(chosen) }, text)));
 }
 
+/** @type {Record<string, string>} */
+const wholeValues = { 'datetime-local': 'a whole date and time, with AM or PM if it asks', date: 'a whole date', time: 'a whole time, with AM or PM if it asks', number: 'a number' };
+
+/** Says which field is only partly typed, if one is. A browser gives such a field's value as blank. @param {HTMLFormElement} form */
+export function unfinished(form) {
+  const input = [...form.querySelectorAll('input')].find(each => each.validity.badInput);
+  return input ? `“${input.labels?.[0].firstChild?.textContent}” is only partly filled in. Give ${wholeValues[input.type]}, or empty it.` : '';
+}
+
+/** The one way to read a form, so that a partly typed field is never taken for a blank one. @param {HTMLFormElement} form */
+export function fieldsOf(form) {
+  if (unfinished(form)) throw new Error(unfinished(form));
+  return [...new FormData(form)].map(([name, value]) => [name, String(value)]);
+}
+
 /** The fields of a form that are filled in. @param {HTMLFormElement} form */
-export const queryOf = form => new URLSearchParams([...new FormData(form)].map(([key, value]) => [key, String(value).trim()]).filter(([, value]) => value));
+export const queryOf = form => new URLSearchParams(fieldsOf(form).map(([name, value]) => [name, value.trim()]).filter(([, value]) => value));
+
+/** Whether each field was partly typed when it was last looked at. @type {WeakMap<EventTarget, boolean>} */
+const wasPartial = new WeakMap();
+
+/** A browser tells of no edit while a date goes from blank to partly typed, or back. This does. @param {Event} event */
+export function reportPartialEdit({ target, type }) {
+  if (!(target instanceof HTMLInputElement) || target.validity.badInput === (wasPartial.get(target) ?? false)) return;
+  wasPartial.set(target, target.validity.badInput);
+  if (type !== 'input') target.dispatchEvent(new Event('input', { bubbles: true }));
+}
 
 /** A form that leads to a route with its fields as the query. @param {string} name @param {string} route @param {Content[]} content */
 export function search(name, route, ...content) {

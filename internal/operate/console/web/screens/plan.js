@@ -6,7 +6,7 @@ import { confirmAction } from '../dialog.js';
 import { byID, h, update } from '../dom.js';
 import { age, clock, clockToSecond, day, inOneUnit, kw, length, minuteMs, moment, mw, number, parseLocal, perHome, words } from '../format.js';
 import { now, zone } from '../session.js';
-import { control, empty, explain, facts, field, heading, link, panel, queryOf, table, tile, transformerLink } from '../widgets.js';
+import { control, empty, explain, facts, field, heading, link, panel, queryOf, table, tile, transformerLink, unfinished } from '../widgets.js';
 import { eventName, incomplete, scopeName } from './shared.js';
 
 const noticeMin = 10;
@@ -57,13 +57,15 @@ export async function plan(query) {
 
 /** Takes the outlook away, and keeps the form in the address, where a reload finds it. @param {string} text */
 function withdrawOutlook(text) {
-  history.replaceState(null, '', `#/plan?${queryOf(formNow())}`);
-  update(byID('outlook'), h('div.panel', { id: 'call' }, empty(text)));
+  const partial = unfinished(formNow());
+  if (!partial) history.replaceState(null, '', `#/plan?${queryOf(formNow())}`);
+  update(byID('outlook'), h('div.panel', { id: 'call' }, partial ? h('p.problem', {}, partial) : empty(text)));
   return ++previews;
 }
 
 async function showOutlook() {
   const [mine, place] = [withdrawOutlook('Working out the preview…'), byID('outlook')];
+  if (unfinished(formNow())) return;
   const content = await outlook(readForm(queryOf(formNow()))).catch(error => h('p.problem', {}, explain(error)));
   if (mine === previews) update(place, content);
 }
@@ -174,6 +176,7 @@ function limitPanel(offer) {
 
 /** A blank ask is for all that is available when the dialog is worked out. @param {Form} form */
 function call(form) {
+  if (unfinished(formNow())) return showOutlook();
   confirmAction({
     title: 'Call this event',
     prepare: async (_, requestID) => {
