@@ -80,7 +80,7 @@ func (s *section) expect(e *shard.Event) expectation {
 	x := expectation{event: e.Event, due: o.now.Add(expectEvery), revision: e.Commitment(s.index).Revision}
 	if i := slices.IndexFunc(orders, func(order planner.Order) bool { return order.Event == e.Event }); i >= 0 && len(s.members) > 0 {
 		order := orders[i]
-		gives, seen := planner.Expect(o.now, s, slices.Delete(orders, i, i+1), order, o.state.Frozen)
+		gives, seen, _ := planner.Expect(planner.Problem{Now: o.now, Section: s, Asks: slices.Delete(orders, i, i+1)}, order, o.state.Frozen)
 		// Where the planner cannot see, nothing speaks against the promise.
 		promised := e.Promised(s.index)
 		x.gives = promised.Over(promised.Within(seen)).Plus(gives)

@@ -31,6 +31,14 @@ func (o *Order) PromisedAt(m protocol.Minute) protocol.Watts {
 	return o.Promised
 }
 
+// wantedAt returns the reduction to aim at in a minute of the cut.
+func (o *Order) wantedAt(m protocol.Minute) protocol.Watts {
+	if shaped := o.Shape.At(m); shaped != protocol.Free {
+		return min(shaped, o.aimed())
+	}
+	return o.aimed()
+}
+
 func (o *Order) cut() commitment.Span { return commitment.Span{From: o.Start, Until: o.End} }
 
 func (o *Order) touches(other Order) bool { return commitment.Touch(o.cut(), other.cut()) }

@@ -106,11 +106,10 @@ func (p *Planner) Touch(transformer int) {
 	}
 }
 
-// Replan returns the bookings that would improve on the plans now held. Call it
-// every 10 seconds or so while there are orders, and at once when they change.
-// It returns quickly if there is nothing to do.
-func (p *Planner) Replan(now protocol.Instant, section Section, admitted []Order) []Proposal {
-	p.noteOrders(now, inReach(now.Minute(), admitted))
+// replan returns the bookings that would improve on the plans now held. It returns quickly if there is nothing to do.
+func (p *Planner) replan(problem Problem) []Proposal {
+	now, section := problem.Now, problem.Section
+	p.noteOrders(now, inReach(now.Minute(), problem.Asks))
 	if len(p.orders) == 0 {
 		*p = Planner{}
 		return nil
@@ -119,12 +118,12 @@ func (p *Planner) Replan(now protocol.Instant, section Section, admitted []Order
 		p.notes = append(p.notes, make([]notes, missing)...)
 	}
 	if now >= p.nextRound || p.crowded() && now.Sub(p.lastRound) >= settling || p.alarmed() && now.Sub(p.lastRound) >= alarmInterval {
-		return p.replanSection(now, section)
+		return p.replanSection(problem)
 	}
 	var proposals []Proposal
 	for position := range section.Len() {
 		if p.notes[position].touched && p.outlook != nil {
-			proposals = p.attend(proposals, now, section, position)
+			proposals = p.attend(proposals, problem, position)
 		}
 	}
 	return proposals
@@ -166,7 +165,8 @@ func (p *Planner) noteOrders(now protocol.Instant, orders []Order) {
 }
 
 // replanSection runs a whole round.
-func (p *Planner) replanSection(now protocol.Instant, section Section) (proposals []Proposal) {
+func (p *Planner) replanSection(problem Problem) (proposals []Proposal) {
+	now, section := problem.Now, problem.Section
 	changed := p.outlook == nil
 	urgent := changed || p.alarmed() || p.deferred
 	if p.crowded() {
@@ -174,7 +174,7 @@ func (p *Planner) replanSection(now protocol.Instant, section Section) (proposal
 	}
 	p.arrivals, p.deferred = 0, false
 	p.outlook, p.lastRound, p.nextRound, p.overrides = section.Outlook(), now, now.Add(roundInterval), 0
-	r := newRound(now, section, p.orders, p.outlook)
+	r := newRound(problem.with(p.orders), p.outlook)
 	defer r.close()
 	r.addAll()
 	r.simulate(allocate.AsPlanned)

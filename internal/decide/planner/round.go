@@ -23,6 +23,7 @@ type round struct {
 	now     protocol.Instant
 	section Section
 	orders  []Order
+	problem Problem
 	// sites has an entry for each of Sites.
 	sites []site
 	times resource.Times
@@ -37,18 +38,21 @@ type round struct {
 var rounds = sync.Pool{New: func() any { return new(round) }}
 
 // newRound returns a round that can make plans, and so looks no further than a plan may last.
-func newRound(now protocol.Instant, section Section, orders []Order, forecast *forecast.Outlook) *round {
-	return newRoundOver(constraint.PlanLength, now, section, orders, forecast)
+func newRound(p Problem, forecast *forecast.Outlook) *round {
+	return newRoundOver(constraint.PlanLength, p, forecast)
 }
 
 // newRoundOver returns a round that looks up to the given time beyond the preheating of its first cut.
-func newRoundOver(length protocol.Minute, now protocol.Instant, section Section, orders []Order, forecast *forecast.Outlook) *round {
-	r := rounds.Get().(*round)
-	*r = round{Section: r.Reuse(), now: now, section: section, orders: orders, sites: r.sites[:0], draft: r.draft}
+func newRoundOver(length protocol.Minute, p Problem, forecast *forecast.Outlook) *round {
+	r, now, orders := rounds.Get().(*round), p.Now, p.Asks
+	*r = round{Section: r.Reuse(), now: now, section: p.Section, problem: p, orders: orders, sites: r.sites[:0], draft: r.draft}
 	asks := make([]constraint.Ask, len(orders))
 	for i := range orders {
 		if !orders[i].apart {
-			asks[i] = constraint.Ask{Span: orders[i].cut(), Changes: orders[i].Earlier.End()}
+			asks[i] = constraint.Ask{Span: orders[i].cut(), Changes: []protocol.Minute{orders[i].Earlier.End()}}
+			for _, step := range orders[i].Shape {
+				asks[i].Changes = append(asks[i].Changes, step.From)
+			}
 		}
 	}
 	r.Open(now.Minute(), length, asks, forecast)
@@ -61,7 +65,7 @@ func newRoundOver(length protocol.Minute, now protocol.Instant, section Section,
 		}
 		for i := range orders {
 			if o := &orders[i]; step.Cutting && o.cut().Has(step.From) {
-				step.Ask += measure.KW(o.aimed()) / r.Sure(k)
+				step.Ask += measure.KW(o.wantedAt(step.From)) / r.Sure(k)
 				step.Promised += measure.KW(o.PromisedAt(step.From)) / r.Sure(k)
 			}
 		}
@@ -69,7 +73,13 @@ func newRoundOver(length protocol.Minute, now protocol.Instant, section Section,
 	return r
 }
 
-func (r *round) close() { rounds.Put(r) }
+func (r *round) close() {
+	if r.problem.work != nil {
+		r.problem.work.Add(Work{Simulations: r.Simulations, Steps: r.UnitSteps})
+	}
+	r.problem = Problem{}
+	rounds.Put(r)
+}
 
 // add brings the transformer at a position into the round, if there is a forecast for it.
 func (r *round) add(position int) {
@@ -104,6 +114,11 @@ func (r *round) addAll() {
 	r.SpareSmallAsk(r.deepestAsk())
 	r.AllowForBursts()
 	r.Recovery, r.Ceiling = r.Feeder.Ceiling(&r.Frame, r.ceilingPct), r.Series()
+	for k := range r.Steps {
+		if limit := r.problem.limitOn(-1, r.Steps[k].Middle()); limit != protocol.Free {
+			r.Recovery[k] = min(r.Recovery[k], measure.KW(limit))
+		}
+	}
 	copy(r.Ceiling, r.Recovery)
 }
 

@@ -24,14 +24,19 @@ func (c *Crew) Touch(transformer int) {
 	}
 }
 
-// Replan is Planner.Replan.
-func (c *Crew) Replan(now protocol.Instant, section Section, admitted []Order) (proposals []Proposal) {
+// Replan is Solve, with no limits.
+func (c *Crew) Replan(now protocol.Instant, section Section, admitted []Order) []Proposal {
+	return Solve(Problem{Now: now, Section: section, Asks: admitted}, c).Proposals
+}
+
+func (c *Crew) replan(problem Problem) (proposals []Proposal) {
+	section, admitted := problem.Section, problem.Asks
 	replan := func(p *Planner, part part) {
-		orders := part.orders(admitted)
-		if !slices.ContainsFunc(orders, func(o Order) bool { return !o.apart }) {
-			orders = nil
+		own := part.of(problem)
+		if !slices.ContainsFunc(own.Asks, func(o Order) bool { return !o.apart }) {
+			own.Asks = nil
 		}
-		for _, proposal := range p.Replan(now, part, orders) {
+		for _, proposal := range p.replan(own) {
 			if part.has(proposal.Transformer) {
 				proposals = append(proposals, proposal)
 			}
@@ -86,13 +91,14 @@ func (p part) Read(position int, into *Transformer) {
 	}
 }
 
-// orders returns the orders with the sheds of other transformers set apart.
-func (p part) orders(all []Order) []Order {
-	orders := slices.Clone(all)
+// of returns the part's own problem, in which the sheds of other transformers are set apart.
+func (p part) of(whole Problem) Problem {
+	orders := slices.Clone(whole.Asks)
 	for i := range orders {
 		if o := &orders[i]; o.Shed && !slices.ContainsFunc(o.Only, p.has) {
 			o.apart, o.Only = true, []int{}
 		}
 	}
-	return orders
+	whole.Section = p
+	return whole.with(orders)
 }

@@ -48,7 +48,7 @@ func (r *round) load(s *site, position int) bool {
 	s.Following = allocate.Outcome{Load: r.Series(), CatchUp: r.Series()}
 	s.Ideal = allocate.Outcome{Load: r.Series(), CatchUp: r.Series()}
 	r.loadUnits(s, outlook)
-	s.Close(&r.Frame, outlook, r.overriding, r.First, r.section.Len())
+	s.Close(&r.Frame, outlook, r.overriding, r.First, r.section.Len(), func(m protocol.Minute) protocol.Watts { return r.problem.limitOn(position, m) })
 	r.keepSlack(s)
 	r.shareExports(s)
 

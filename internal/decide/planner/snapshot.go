@@ -43,6 +43,13 @@ func NewSnapshot(now protocol.Instant, section Section, admitted []Order, order 
 	return s
 }
 
+// Snapshot returns the problem with a copy of its section, from which it can be solved, and an order proposed or expected, while the section changes.
+// The order may be the zero one, for Solve alone.
+func (p Problem) Snapshot(order Ask) Problem {
+	p.Section = NewSnapshot(p.Now, p.Section, p.Asks, order)
+	return p
+}
+
 // Offer is Planner.Offer, as of the snapshot.
 func (s *Snapshot) Offer() Offer { return new(Planner).Offer(s.now, s, s.admitted, s.order) }
 

@@ -16,8 +16,9 @@ const (
 
 // attend deals with one transformer that was touched between whole rounds.
 // Newcomers go first, since the waves of a replan can take minutes.
-func (p *Planner) attend(proposals []Proposal, now protocol.Instant, section Section, position int) []Proposal {
-	section.Read(position, &p.view)
+func (p *Planner) attend(proposals []Proposal, problem Problem, position int) []Proposal {
+	now := problem.Now
+	problem.Section.Read(position, &p.view)
 	n, before := &p.notes[position], len(proposals)
 	overrides := countOverrides(&p.view, now.Minute()) - n.overrides
 	rested := now.Sub(n.waved) >= waveInterval
@@ -30,7 +31,7 @@ func (p *Planner) attend(proposals []Proposal, now protocol.Instant, section Sec
 		if p.overrides += max(0, overrides); !n.crowded {
 			p.arrivals += newcomers
 		}
-		proposals = p.replanSite(proposals, now, section, position, upset)
+		proposals = p.replanSite(proposals, problem, position, upset)
 	}
 	if n.touched = !rested || len(proposals) > before || n.crowded && newcomers > 0; n.touched {
 		return proposals
@@ -42,8 +43,8 @@ func (p *Planner) attend(proposals []Proposal, now protocol.Instant, section Sec
 }
 
 // replanSite runs a local round. It replaces only stale plans, unless an upset calls for more.
-func (p *Planner) replanSite(proposals []Proposal, now protocol.Instant, section Section, position int, upset bool) []Proposal {
-	r := newRound(now, section, p.orders, p.outlook)
+func (p *Planner) replanSite(proposals []Proposal, problem Problem, position int, upset bool) []Proposal {
+	r := newRound(problem.with(p.orders), p.outlook)
 	defer r.close()
 	r.Local, r.Guide, r.Rise = true, p.guide, p.guide.Rise
 	if r.add(position); len(r.sites) == 0 {

@@ -26,7 +26,7 @@ const (
 
 // neighbourhood is the orders that compete with one order for heat, and the time from which to simulate them.
 type neighbourhood struct {
-	section Section
+	problem Problem
 	at      protocol.Instant
 	outlook *forecast.Outlook
 	others  []Order
@@ -35,8 +35,9 @@ type neighbourhood struct {
 }
 
 // around returns an order's neighbourhood. One that the forecast does not cover is simulated as on its own day, for that day's weather.
-func around(now protocol.Instant, section Section, admitted []Order, order Order) *neighbourhood {
-	n := &neighbourhood{section: section}
+func around(p Problem, order Order) *neighbourhood {
+	now, section, admitted := p.Now, p.Section, p.Asks
+	n := &neighbourhood{problem: p}
 	if n.at, n.lastEnd = vantage(now, admitted, order); n.at > now {
 		n.outlook = section.LaterOutlook(n.at)
 	} else {
@@ -69,7 +70,9 @@ func vantage(now protocol.Instant, admitted []Order, order Order) (at protocol.I
 
 // round returns a round of the neighbourhood with one more order, which comes last.
 func (n *neighbourhood) round(order Order) *round {
-	r := newRoundOver(weighingLength, n.at, n.section, append(slices.Clip(n.others), order), n.outlook)
+	p := n.problem.with(append(slices.Clip(n.others), order))
+	p.Now = n.at
+	r := newRoundOver(weighingLength, p, n.outlook)
 	r.wary = true
 	return r
 }
@@ -228,10 +231,10 @@ func (n *neighbourhood) blamePromises(offer *Offer, order Order) {
 }
 
 // Expect returns what an admitted order is now expected to get in the rest of its cut, and the minutes that it could see.
-// Orders that overlap share a loss by what each was promised. If frozen, no plan can be changed.
-func Expect(now protocol.Instant, section Section, others []Order, order Order, frozen bool) (commitment.Profile, commitment.Span) {
-	part := partFor(section, others, &order, max(now.Minute(), order.Start))
-	r := around(now, part, part.orders(others), order).round(order)
+// The problem has the other orders. Those that overlap share a loss by what each was promised. If frozen, no plan can be changed.
+func Expect(p Problem, order Ask, frozen bool) (commitment.Profile, commitment.Span, Work) {
+	part := partFor(p.Section, p.Asks, &order, max(p.Now.Minute(), order.Start))
+	r := around(part.of(p), order).round(order)
 	defer r.close()
 	r.addAll()
 	if frozen {
@@ -248,5 +251,5 @@ func Expect(now protocol.Instant, section Section, others []Order, order Order, 
 			expected = expected.Plus(commitment.Flat(commitment.Span{From: step.From, Until: step.Until}, commitment.Watts(measure.Watts(own))))
 		}
 	}
-	return expected, commitment.Span{From: r.Origin(), Until: r.End()}
+	return expected, commitment.Span{From: r.Origin(), Until: r.End()}, Work{Simulations: r.Simulations, Steps: r.UnitSteps}
 }

@@ -82,6 +82,7 @@ type usage struct {
 // auction picks the winners for the whole section. Then the bidders advance too.
 func (x *Section) Simulate(mode Mode, rate float32) {
 	x.begin(mode, rate)
+	x.Simulations++
 	for k := range x.Steps {
 		step, deciding := &x.Steps[k], mode != AsPlanned && k > 0
 		if mode == Sizing && x.judge(k) {
@@ -99,6 +100,7 @@ func (x *Section) Simulate(mode Mode, rate float32) {
 				s.result.Load[k] = s.Baseline[k]
 				firm += s.Baseline[k]
 			} else {
+				x.UnitSteps += len(s.Units)
 				firm += x.openStep(s, k, deciding)
 			}
 		}

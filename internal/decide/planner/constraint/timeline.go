@@ -39,8 +39,8 @@ const (
 // Ask is one order's part in a timeline.
 type Ask struct {
 	commitment.Span
-	// Changes is when its promise changes, if that is within its cut.
-	Changes protocol.Minute
+	// Changes lists the minutes in which what it wants or is promised changes.
+	Changes []protocol.Minute
 }
 
 // Step is one interval of a timeline.
@@ -99,7 +99,10 @@ func NewTimeline(now, length protocol.Minute, asks []Ask, lightAir bool) Timelin
 	edges := []protocol.Minute{origin}
 	for _, a := range asks {
 		if !a.Empty() {
-			edges = append(edges, max(origin, a.From), max(origin, a.Until), max(origin, min(a.Changes, a.Until)))
+			edges = append(edges, max(origin, a.From), max(origin, a.Until))
+			for _, m := range a.Changes {
+				edges = append(edges, max(origin, min(m, a.Until)))
+			}
 		}
 	}
 	slices.Sort(edges)

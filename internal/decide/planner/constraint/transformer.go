@@ -75,16 +75,21 @@ func (t *Transformer) usualPeaks(f *Frame, neighbours int) []float32 {
 }
 
 // Close works out the room, once every device has been added. Overriding is as Frame.Overriding gives it.
+// Lower gives a limit for each minute beside its own, or Free.
 //
 // The reserve covers error in the forecast of other load, and the overrides that are
 // expected; those that have happened are simulated. Below that, plans keep a margin for
 // a run of bad luck in overrides, which is also the slack in which replans move.
-func (t *Transformer) Close(f *Frame, outlook *forecast.Transformer, overriding []float32, first bool, neighbours int) {
+func (t *Transformer) Close(f *Frame, outlook *forecast.Transformer, overriding []float32, first bool, neighbours int, lower func(protocol.Minute) protocol.Watts) {
 	room, peaks := &t.Headroom, t.usualPeaks(f, neighbours)
 	load := func(k, block int) risk.Load {
+		var barred float32
+		if limit := lower(f.Steps[k].Middle()); limit != protocol.Free {
+			barred = max(0, t.Limit-measure.KW(limit))
+		}
 		return risk.Load{
 			Limit: t.Limit, UsualPeak: peaks[k], Normal: t.Baseline[k] - t.Other[k],
-			Other: measure.KW(outlook.Other[block]), Error: measure.KW(outlook.Error[block]), Withheld: measure.KW(outlook.Allowance[block]),
+			Other: measure.KW(outlook.Other[block]), Error: measure.KW(outlook.Error[block]), Withheld: measure.KW(outlook.Allowance[block]) + barred,
 			Hidden: measure.KW(outlook.Hidden[block]),
 		}
 	}

@@ -1,0 +1,86 @@
+package planner
+
+import (
+	"slices"
+
+	"northmere.example/rebound/internal/model/commitment"
+	"northmere.example/rebound/protocol"
+)
+
+// Problem is all that one section's plans follow from. Nothing here changes it, or keeps anything between calls,
+// so the problems of different sections can be worked on side by side.
+type Problem struct {
+	Now protocol.Instant
+	// Section has the devices. It must not change meanwhile: see Snapshot.
+	Section Section
+	// Limits bound the load, beside each transformer's own limit and each order's ceiling.
+	Limits []Limit
+	// Asks are the orders that have been admitted.
+	Asks []Ask
+
+	work *Work
+}
+
+// Ask is what one event wants of a section.
+type Ask = Order
+
+// Limit bounds a load by the minute. One on transformers ranks with their own limits, and one on the section with its ceiling.
+type Limit struct {
+	// Only lists, in rising order, the positions of the transformers that it bounds, each by itself. Nil means the section's whole load.
+	Only []int
+	// Watts is Free where it sets no bound.
+	Watts protocol.Schedule
+}
+
+// Work is how much simulation an answer took. Its time goes with Steps.
+type Work struct {
+	// Simulations counts passes through the timeline, and Steps the steps of all devices in them.
+	Simulations, Steps int
+}
+
+// Add counts more work in.
+func (w *Work) Add(more Work) {
+	w.Simulations, w.Steps = w.Simulations+more.Simulations, w.Steps+more.Steps
+}
+
+// Solution is the bookings that would improve on the plans now held.
+type Solution struct {
+	Proposals []Proposal
+	Work      Work
+}
+
+// Solve plans a section. Call it every 10 seconds or so while there are orders, and at once when they change.
+// The crew is what is remembered of that section's earlier rounds, and nothing else may use it meanwhile.
+func Solve(p Problem, crew *Crew) (solution Solution) {
+	p.work = &solution.Work
+	solution.Proposals = crew.replan(p)
+	return solution
+}
+
+// Capacity returns the most that a section could promise to a new order, on top of the problem's own. It ignores how much the order asks for.
+func Capacity(p Problem, ask Ask) (commitment.Profile, Work) {
+	ask.Ask, ask.Shape = everything, nil
+	offer := Propose(p, ask)
+	return commitment.Flat(commitment.Span{From: max(ask.Start, ask.Earlier.End()), Until: ask.End}, commitment.Watts(offer.Firm)), offer.Work
+}
+
+// everything is an ask that no section can meet, and of which a few still add up within 32 bits.
+const everything protocol.Watts = 1 << 28
+
+// limitOn returns the lowest of the limits in a minute on the transformer at a position, or on the section if that is negative. It may be Free.
+func (p *Problem) limitOn(position int, m protocol.Minute) protocol.Watts {
+	lowest := protocol.Free
+	for _, l := range p.Limits {
+		_, applies := slices.BinarySearch(l.Only, position)
+		if w := l.Watts.At(m); (applies || l.Only == nil && position < 0) && w != protocol.Free && (lowest == protocol.Free || w < lowest) {
+			lowest = w
+		}
+	}
+	return lowest
+}
+
+// with returns the problem with other orders.
+func (p Problem) with(orders []Order) Problem {
+	p.Asks = orders
+	return p
+}

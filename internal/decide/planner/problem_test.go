@@ -1,0 +1,40 @@
+package planner
+
+import (
+	"testing"
+
+	"northmere.example/rebound/protocol"
+)
+
+func (s *street) problem() Problem { return Problem{Now: s.now.Start(), Section: s, Asks: s.orders} }
+
+func TestAShapedAskIsCutToItsShape(t *testing.T) {
+	s := newStreet(t, 10, roomy, 0)
+	order := s.order(10, 120, 900)
+	middle := order.Start + 60
+	order.Shape = protocol.Schedule{}.Then(order.Start, order.Ask/3).Then(middle, protocol.Free)
+	if offer := s.call(order); offer.Firm != order.Ask || offer.Work.Simulations == 0 || offer.Work.Steps == 0 {
+		t.Fatalf("%d of %d W are promised, after %+v", offer.Firm, order.Ask, offer.Work)
+	}
+	s.coastUntil(order.End)
+	low, high := s.cuts(order.Start, middle)
+	if later, _ := s.cuts(middle, order.End); low < 270 || high > 550 || later < 850 {
+		t.Errorf("the first hour gives %.0f to %.0f W a home, and the second %.0f", low, high, later)
+	}
+}
+
+func TestLimitsBoundRecovery(t *testing.T) {
+	s := newStreet(t, 5, roomy, 0)
+	order := s.order(10, 180, 0)
+	whole, _ := Capacity(s.problem(), order)
+	for _, limit := range []Limit{
+		{Watts: protocol.Schedule{}.Then(order.End, 195_000)},
+		{Watts: protocol.Schedule{}.Then(order.End, 42_000), Only: []int{0, 1, 2, 3, 4}},
+	} {
+		p := s.problem()
+		p.Limits = []Limit{limit}
+		if less, _ := Capacity(p, order); less.At(order.Start) > whole.At(order.Start)*9/10 {
+			t.Errorf("%v can be promised under %v, and %v with no limit", less, limit, whole)
+		}
+	}
+}
