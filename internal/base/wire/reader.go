@@ -76,13 +76,6 @@ func (r *Reader) Skip() {
 	}
 }
 
-// Stamp checks that the message begins with a format that this release reads.
-func (r *Reader) Stamp() {
-	if !r.continuing || r.depth > 0 {
-		r.Fail(checkFormat(r.buf[r.at:r.end]))
-	}
-}
-
 func (r *Reader) varint() (x uint64) {
 	for i, b := range r.buf[r.at:r.end] {
 		if i == 9 && b > 1 {

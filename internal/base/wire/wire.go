@@ -13,24 +13,7 @@ package wire
 
 //go:generate go run ./wiregen
 
-import (
-	"errors"
-	"fmt"
-
-	"google.golang.org/protobuf/encoding/protowire"
-)
-
-// CurrentFormat names the layouts and the rules of this release's log entries and snapshots.
-const CurrentFormat = 4
-
-// oldestFormat is the first whose messages are read as they are. Later formats only add to its layouts.
-const oldestFormat = 3
-
-// Stamp, as the type of a blank field with number 1, makes a message begin with
-// CurrentFormat, and refuse a later one. No message of formats 1 and 2 begins with that field's tag.
-type Stamp struct{}
-
-const stampTag = 1 << 3
+import "errors"
 
 var (
 	// ErrCorrupt means that bytes are not the message that was to be read from them.
@@ -76,23 +59,4 @@ func DecodeHeading(b []byte, m Message) error {
 	m.ClearWire()
 	m.ReadWire(&r)
 	return r.err
-}
-
-// FormatOf returns the format that an encoded message is stamped with, or zero if it begins with no stamp.
-func FormatOf(b []byte) uint64 {
-	if len(b) == 0 || b[0] != stampTag {
-		return 0
-	}
-	format, _ := protowire.ConsumeVarint(b[1:])
-	return format
-}
-
-func checkFormat(b []byte) error {
-	switch format := FormatOf(b); {
-	case format > CurrentFormat:
-		return fmt.Errorf("the data has format %d, and this release reads up to %d: %w", format, CurrentFormat, ErrNewer)
-	case format < oldestFormat:
-		return fmt.Errorf("%w: it does not begin with a format from %d to %d", ErrCorrupt, oldestFormat, CurrentFormat)
-	}
-	return nil
 }

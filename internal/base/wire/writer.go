@@ -20,6 +20,8 @@ type Writer struct {
 	buf      []byte
 	open     int // how many Begins have had no End
 	splitter *splitter
+	level    Level
+	lacks    *LevelError
 }
 
 func (w *Writer) tag(n Number, kind protowire.Type) { w.PutUint(protowire.EncodeTag(n, kind)) }
@@ -108,9 +110,6 @@ func (w *Writer) Binary(n Number, v encoding.BinaryAppender) {
 	}
 	w.End(start)
 }
-
-// Stamp writes CurrentFormat.
-func (w *Writer) Stamp() { w.Uint(1, CurrentFormat) }
 
 // Begin opens a message or a packed list that stays in one chunk. Its result is for End.
 func (w *Writer) Begin(n Number) int {

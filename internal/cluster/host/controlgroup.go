@@ -69,7 +69,9 @@ var _ replica.Costly = applied{}
 func (a applied) Costly() bool { return a.costly }
 
 func newControlGroup(h *Host) *controlGroup {
-	return &controlGroup{host: h, state: control.New(h.with.Shards), applied: make(chan struct{}), wake: make(chan struct{}, 1), timers: peerTimers{run: h.with.Run}}
+	state := control.New(h.with.Shards)
+	state.Level = firstLevel
+	return &controlGroup{host: h, state: state, applied: make(chan struct{}), wake: make(chan struct{}, 1), timers: peerTimers{run: h.with.Run}}
 }
 
 // limitsKey is the row that holds an event's limits.
@@ -95,7 +97,7 @@ func (h *Host) ApplyControl(command *control.Command, rows replica.Rows) any {
 	outcome, err := g.state.Apply(command)
 	g.state.WriteRows(rows)
 	if decide, ok := command.Change.(*control.Decide); ok && outcome.Event != 0 {
-		rows.Put(limitsKey(outcome.Event), wire.Append(nil, &decide.Limits))
+		rows.Put(limitsKey(outcome.Event), wire.AppendAt(g.state.Level, nil, &decide.Limits))
 	}
 	switch command.Change.(type) {
 	case *control.Call, *control.Revise, *control.Confirm:
@@ -140,6 +142,7 @@ func (g *controlGroup) changed(command *control.Command) {
 		g.timers.note(g.state.Index(), command)
 	}
 	g.timers.noteUndated(g.state.UndatedTimers())
+	g.host.noteLevel(ControlGroup, g.state.Level)
 	g.overruled.Store(g.state.Overruled())
 	g.undated.Store(g.state.SuspensionsUndated())
 	g.forcedTerm.Store(g.state.ForcedTerm())
@@ -234,7 +237,7 @@ func (g *controlGroup) step(k *coordination) (effects coordinator.Effects, idle 
 	g.mu.RLock()
 	defer g.mu.RUnlock()
 	if found := g.host.with.Found; found != nil && !g.state.Founded() {
-		return coordinator.Effects{Proposals: []*control.Command{{At: g.host.Clock.Now(), Change: found}}}, true
+		return coordinator.Effects{Proposals: []*control.Command{{Level: wire.CurrentFormat, At: g.host.Clock.Now(), Change: found}}}, true
 	}
 	k.TrustClock(g.host.Clock.Trusted(), g.host.Unproven())
 	k.SetWary(g.host.wary())

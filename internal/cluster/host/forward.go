@@ -68,6 +68,9 @@ func (h *Host) Submit(ctx context.Context, command control.Command) (outcome con
 	if _, staging := command.Change.(*control.Stage); command.By != "" && command.RequestID == "" && !staging {
 		command.Once = fmt.Sprint(h.Node.ID(), h.control.index.Load(), int64(h.Elapsed()), h.control.unnamed.Add(1))
 	}
+	if err := h.checkLevel(ctx, &command); err != nil {
+		return outcome, err
+	}
 	err = h.withLeader(ctx, ControlGroup, func(ctx context.Context, leader replica.ServerID) (err error) {
 		if err := h.checkFresh(arrived.at); err != nil {
 			return err

@@ -14,6 +14,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"sync/atomic"
 	"time"
 
 	"northmere.example/rebound/internal/base/clock"
@@ -108,7 +109,8 @@ type Host struct {
 	with    Surroundings
 	log     *slog.Logger
 	control *controlGroup
-	shards  []*Shard // by shard, less one
+	shards  []*Shard        // by shard, less one
+	levels  []atomic.Uint32 // by group
 	peers   peers
 	pauses  pauses
 	// previews are the places for those that operators ask of this server, and workers work out its owners' parts.
@@ -121,6 +123,7 @@ type Host struct {
 // New returns a host with empty state machines. Give Machines and Handle to a replica, and that to Attach.
 func New(with Surroundings) *Host {
 	h := &Host{Scheduler: with.Scheduler, Clock: with.Clock, with: with, log: with.Log, opened: make(chan struct{}), synced: make(chan struct{})}
+	h.levels = make([]atomic.Uint32, 1+with.Shards)
 	h.control, h.previews, h.workers = newControlGroup(h), newSlots(previewsAtOnce), newSlots(max(1, with.PreviewWorkers))
 	for id := range grid.Shard(with.Shards) {
 		h.shards = append(h.shards, newShard(h, id+1))
@@ -183,11 +186,17 @@ func (h *Host) Ready() bool { return closed(h.synced) }
 
 // submit proposes a *control.Command or a *shard.Command, as Replica.Submit does.
 func (h *Host) submit(group replica.GroupID, term uint64, command wire.Message, done func(result any, err error)) {
-	if h.with.Propose != nil {
+	if h.setLevel(group, command); h.with.Propose != nil {
 		h.with.Propose(group, term, command, done)
 		return
 	}
-	h.Node.Submit(group, term, wire.Append(nil, command), done)
+	data, err := encodeEntry(command)
+	if err != nil {
+		h.log.Error("did not propose a command", "group", group, "error", err)
+		h.Go(func() { done(nil, err) }) // the caller may hold a lock that done takes
+		return
+	}
+	h.Node.Submit(group, term, data, done)
 }
 
 // pause waits for d or for early, and reports whether ctx is still live.

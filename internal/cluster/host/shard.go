@@ -63,8 +63,10 @@ func newShard(h *Host, id grid.Shard) *Shard {
 	if h.with.ShardClock != nil {
 		clock = h.with.ShardClock(id)
 	}
+	state := shard.New()
+	state.Level = firstLevel
 	return &Shard{
-		host: h, id: id, clock: clock, state: shard.New(), open: map[uint64]*openRequest{},
+		host: h, id: id, clock: clock, state: state, open: map[uint64]*openRequest{},
 		urgent: backlog{limit: urgentBytes}, telemetry: backlog{limit: telemetryBytes},
 		inputs: make(chan input, inputDepth), optional: optional{queue: make(chan input, inputDepth)},
 		wake: make(chan struct{}, 1), hurry: make(chan struct{}, 1),
@@ -89,6 +91,7 @@ func (g *Shard) ApplyCommand(command *shard.Command, term, index uint64) *shard.
 	g.stateMu.Lock()
 	result := g.state.Apply(command, term, index)
 	g.stateMu.Unlock()
+	g.host.noteLevel(replica.GroupID(g.id), g.state.Level)
 	if observe := g.host.with.ShardApplied; observe != nil {
 		observe(g.id, g.state, result)
 	}
@@ -122,6 +125,7 @@ func (g *Shard) Restore(pieces replica.Pieces) error {
 	g.stateMu.Lock()
 	defer g.stateMu.Unlock()
 	g.state = state
+	g.host.noteLevel(replica.GroupID(g.id), state.Level)
 	return nil
 }
 

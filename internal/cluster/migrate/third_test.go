@@ -124,7 +124,7 @@ func TestTheFirstNewEntryEndsTheFrozenState(t *testing.T) {
 	m.Apply(replica.Entry{Data: wire.Append(nil, &control.Command{Change: new(control.Sweep)})}, rowMap{})
 	var snapshot []byte
 	check(t, m.Snapshot(func(piece []byte) error { snapshot = append(snapshot, piece...); return nil }))
-	if format := wire.FormatOf(snapshot); format != wire.CurrentFormat {
+	if format := wire.FormatOf(snapshot); format != uint64(wire.Format4) {
 		t.Errorf("the snapshot has format %d", format)
 	}
 }

@@ -28,8 +28,8 @@ const (
 	// No heartbeat is sent this soon after other traffic.
 	shortestIdle = heartbeat * 3 / 4
 
-	// A frame is version (1) | length (4) | message.
-	frameVersion  = wire.CurrentFormat
+	// A frame is version (1) | length (4) | message. The version is that of this framing, and stays as messages gain fields.
+	frameVersion  = 4
 	frameHeader   = 5
 	maxFrameBytes = 64 << 20
 	// A burst's buffer is not kept for the quiet hours that follow.

@@ -13,7 +13,8 @@ import (
 
 // Command is one entry in the control group's log.
 type Command struct {
-	_ wire.Stamp `wire:"1"`
+	// Level is set by the host. It raises the cluster's, if that is lower, even if the command is refused: earlier releases cannot read past it.
+	Level wire.Level `wire:"1"`
 	// At is the leader's time. No other clock ever reaches the state.
 	At protocol.Instant `wire:"2"`
 	// By names the operator, from the credential.
@@ -111,7 +112,7 @@ func (s *State) Index() uint64 { return max(s.index, uint64(s.generation)<<gener
 
 // Apply applies a committed command. After an error, which is a *schema.Error, it has at most remembered that.
 func (s *State) Apply(c *Command) (Outcome, error) {
-	s.history.unwritten = nil
+	s.history.unwritten, s.Level = nil, max(s.Level, c.Level)
 	if outcome, answered, err := s.Answered(c); answered {
 		return outcome, err
 	}

@@ -36,7 +36,7 @@ func (s *State) Owed(to grid.Shard, in Lane) (from, until uint64) {
 // Update reads the present values of as many of a lane's keys as fit one update.
 func (s *State) Update(to grid.Shard, in Lane) (Batch, *shard.Update) {
 	l := &s.desired.lanesOf(to)[in]
-	b := builder{state: s, to: to, update: &shard.Update{Version: s.Version(), Overruled: s.overruled}, added: map[mark]bool{}}
+	b := builder{state: s, to: to, update: &shard.Update{Version: s.Version(), Overruled: s.overruled, Level: s.Level}, added: map[mark]bool{}}
 	n := 0
 	for ; n < len(l.marks) && b.rows < batchRows; n++ {
 		b.add(l.marks[n])

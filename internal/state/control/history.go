@@ -56,7 +56,7 @@ func (s *State) file(c *Command, home string, change homeChange) {
 	change.action.at, change.action.by, change.action.requestID = c.At, c.By, c.RequestID
 	key := binary.BigEndian.AppendUint64(append(homeChangePrefix(day, home), 0), s.Index())
 	key = binary.BigEndian.AppendUint32(key, uint32(len(h.unwritten)))
-	h.unwritten = append(h.unwritten, storedRow{key, wire.Append(nil, &change)})
+	h.unwritten = append(h.unwritten, storedRow{key, wire.AppendAt(s.Level, nil, &change)})
 }
 
 // fileTransformer records what an import does to a transformer, which is nil if it is new.

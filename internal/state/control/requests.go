@@ -43,7 +43,7 @@ func (c *Command) requestKey() string {
 
 // refusalKey returns where its refusal is. That binds exact copies alone, so a request may be mended and sent again under its id.
 func (c *Command) refusalKey() string {
-	sum := sha256.Sum256(wire.Append(nil, &Command{By: c.By, Expected: c.Expected, Digest: []byte(c.fingerprint())}))
+	sum := sha256.Sum256(wire.Append(nil, &Command{Level: wire.Format4, By: c.By, Expected: c.Expected, Digest: []byte(c.fingerprint())}))
 	key := c.requestKey() + "\x00" + string(sum[:16])
 	if settings, ok := c.Change.(*SetSettings); ok && settings.Unconfirmed {
 		key += " unconfirmed"
@@ -139,7 +139,11 @@ func fingerprint(change Change) string {
 		plain := *asked
 		plain.ShownKW, change = nil, &plain
 	}
-	encoded := wire.Append(nil, &Command{Change: change})
+	// What a later level only adds to a request is left out too, so that a retry is known as the level rises.
+	encoded, err := wire.Encode(&Command{Level: wire.Format4, Change: change})
+	for level := wire.Format5; err != nil; level++ {
+		encoded, err = wire.Encode(&Command{Level: level, Change: change})
+	}
 	encoded[1] = 3 // the stamp that stored fingerprints have, so that a retry is known across an upgrade
 	sum := sha256.Sum256(encoded)
 	return string(sum[:16])

@@ -36,7 +36,8 @@ const (
 
 // State is the control group's replicated state.
 type State struct {
-	_         wire.Stamp `wire:"1"`
+	// Level is the highest of any command so far. A rule that came with a later format must not run.
+	Level     wire.Level `wire:"1"`
 	Directory Directory  `wire:"2"`
 
 	generation uint32 `wire:"3"`
@@ -92,7 +93,7 @@ type State struct {
 
 // New returns the state of an empty cluster with the given number of shards.
 func New(shards int) *State {
-	s := &State{Directory: Directory{shards: shards}, desired: desired{lanes: make([]lane, shards*int(Lanes))}}
+	s := &State{Level: wire.CurrentFormat, Directory: Directory{shards: shards}, desired: desired{lanes: make([]lane, shards*int(Lanes))}}
 	s.settings.TimeZone = "UTC"
 	return s
 }

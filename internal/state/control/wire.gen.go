@@ -46,6 +46,7 @@ func WireMessages() []wire.Message {
 		new(Posted),
 		new(PutOperator),
 		new(Raise),
+		new(RaiseLevel),
 		new(Reassess),
 		new(Redate),
 		new(Reenrol),
@@ -292,6 +293,12 @@ func WriteWireChange(w *wire.Writer, v Change) {
 		at := w.Begin(630)
 		v.WriteWire(w)
 		w.End(at)
+	case *RaiseLevel:
+		w.Needs(5, "RaiseLevel", func() {
+			at := w.Begin(900)
+			v.WriteWire(w)
+			w.End(at)
+		})
 	case nil:
 	default:
 		panic("a Change has no kind")
@@ -478,6 +485,10 @@ func ReadWireChange(r *wire.Reader, v *Change) {
 			m := new(Lag)
 			*v = m
 			r.Member(m)
+		case 900:
+			m := new(RaiseLevel)
+			*v = m
+			r.Member(m)
 		default:
 			r.Member(nil)
 		}
@@ -628,7 +639,7 @@ func (m *Call) ClearWire() {
 
 // WriteWire is for package wire.
 func (m *Command) WriteWire(w *wire.Writer) {
-	w.Stamp()
+	defer w.LeaveLevel(w.EnterLevel(m.Level))
 	if m.At != 0 {
 		w.Int(2, int64(m.At))
 	}
@@ -701,7 +712,7 @@ func (m *Command) WriteWire(w *wire.Writer) {
 
 // ReadWire is for package wire.
 func (m *Command) ReadWire(r *wire.Reader) {
-	r.Stamp()
+	r.Level(&m.Level)
 	for r.More() {
 		switch r.Field() {
 		case 2:
@@ -762,6 +773,7 @@ func (m *Command) ReadWire(r *wire.Reader) {
 
 // ClearWire is for package wire.
 func (m *Command) ClearWire() {
+	m.Level = 0
 	wire.Zero(&m.At)
 	wire.Zero(&m.By)
 	wire.Zero(&m.RequestID)
@@ -2080,6 +2092,24 @@ func (m *Raise) ClearWire() {
 }
 
 // WriteWire is for package wire.
+func (m *RaiseLevel) WriteWire(w *wire.Writer) {
+}
+
+// ReadWire is for package wire.
+func (m *RaiseLevel) ReadWire(r *wire.Reader) {
+	for r.More() {
+		switch r.Field() {
+		default:
+			r.Skip()
+		}
+	}
+}
+
+// ClearWire is for package wire.
+func (m *RaiseLevel) ClearWire() {
+}
+
+// WriteWire is for package wire.
 func (m *Reassess) WriteWire(w *wire.Writer) {
 	if m.Event != 0 {
 		w.Uint(1, uint64(m.Event))
@@ -2652,7 +2682,7 @@ func (m *StartClock) ClearWire() {
 
 // WriteWire is for package wire.
 func (m *State) WriteWire(w *wire.Writer) {
-	w.Stamp()
+	defer w.LeaveLevel(w.EnterLevel(m.Level))
 	{
 		at := w.Enter(2)
 		m.Directory.WriteWire(w)
@@ -2855,7 +2885,7 @@ func (m *State) WriteWire(w *wire.Writer) {
 
 // ReadWire is for package wire.
 func (m *State) ReadWire(r *wire.Reader) {
-	r.Stamp()
+	r.Level(&m.Level)
 	for r.More() {
 		switch r.Field() {
 		case 2:
@@ -3009,6 +3039,7 @@ func (m *State) ReadWire(r *wire.Reader) {
 
 // ClearWire is for package wire.
 func (m *State) ClearWire() {
+	m.Level = 0
 	m.Directory.ClearWire()
 	wire.Zero(&m.generation)
 	wire.Zero(&m.clockOrigin)

@@ -135,6 +135,8 @@ func (s *Settlement) appendKey(key []byte) []byte {
 
 // Writes is what one log entry does to the record.
 type Writes struct {
+	// Level is the shard's. Replicas of every release must write the same rows.
+	Level       wire.Level
 	Blocks      []Block
 	Settlements []Settlement
 	Pages       []Page
@@ -153,7 +155,7 @@ type Writer interface {
 func (w *Writes) WriteTo(batch Writer) {
 	var key, value []byte
 	for i := range w.Blocks {
-		key, value = w.Blocks[i].appendKey(key[:0]), wire.Append(value[:0], &w.Blocks[i])
+		key, value = w.Blocks[i].appendKey(key[:0]), wire.AppendAt(w.Level, value[:0], &w.Blocks[i])
 		batch.Put(key, value)
 	}
 	for i := range w.Settlements {
@@ -161,7 +163,7 @@ func (w *Writes) WriteTo(batch Writer) {
 		batch.Put(key, w.Settlements[i].Figures)
 	}
 	for i := range w.Pages {
-		key, value = w.Pages[i].appendKey(key[:0]), wire.Append(value[:0], &w.Pages[i])
+		key, value = w.Pages[i].appendKey(key[:0]), wire.AppendAt(w.Level, value[:0], &w.Pages[i])
 		batch.Put(key, value)
 	}
 	if w.KeepFrom != 0 {

@@ -18,7 +18,8 @@ var (
 
 // Command is one entry in a shard's log.
 type Command struct {
-	_ wire.Stamp `wire:"1"`
+	// Level is set by the host. It raises the shard's, if that is lower.
+	Level wire.Level `wire:"1"`
 	// Epoch is the term in which its owner took over. Number counts that owner's commands.
 	Epoch  uint64 `wire:"2"`
 	Number uint64 `wire:"3"`
@@ -93,7 +94,8 @@ type Refusal struct {
 
 // Apply applies the command in the log entry with the given term and index.
 func (s *State) Apply(command *Command, term, index uint64) *Result {
-	a := applier{State: s, result: &Result{Command: command}, at: command.At, now: command.At.Minute(), index: index}
+	s.Level = max(s.Level, command.Level)
+	a := applier{State: s, result: &Result{Command: command, Record: record.Writes{Level: s.Level}}, at: command.At, now: command.At.Minute(), index: index}
 	switch {
 	case command.Epoch != term:
 		a.result.Err = ErrFenced

@@ -23,7 +23,7 @@ type Departure struct {
 // Handover is all that a shard knows of a home's devices: above all their
 // version counters, their overrides, and every plan they may hold.
 type Handover struct {
-	_          wire.Stamp  `wire:"1"`
+	Level      wire.Level  `wire:"1"`
 	travellers []traveller `wire:"2"`
 	actions    ActionLog   `wire:"3"`
 	learned    []Learned   `wire:"20"`
@@ -78,7 +78,7 @@ func (a *applier) hearFrom(e Emigrant) {
 
 // letGo takes a home out of the shard, and keeps its handover until the control group has it.
 func (a *applier) letGo(home *Home, u *HomeUpdate) {
-	h := Handover{actions: home.Actions, learned: u.Learned, shares: a.takeShares(home, func(e *Event) bool { return e.Lists(u.NextFeeder) })}
+	h := Handover{Level: a.Level, actions: home.Actions, learned: u.Learned, shares: a.takeShares(home, func(e *Event) bool { return e.Lists(u.NextFeeder) })}
 	// Those that are Gone travel too, because each logs in at its home's shard, and may be enrolled there again.
 	for _, slot := range home.Devices {
 		h.travellers = append(h.travellers, a.pack(slot))

@@ -325,7 +325,7 @@ func TestEveryChangeSurvivesEncoding(t *testing.T) {
 		&shard.Learn{Section: 1, Models: []byte{2}, Totals: []byte{3}, Finals: []shard.Final{{Event: 4, Figures: []byte{5}}}},
 		&shard.Reports{Statements: []shard.Statement{{Slot: 1, Serial: 2, Held: 3, Declined: 4, Notes: []protocol.Note{{Number: 5, Kind: 6, At: 7, Plan: 8, Until: 9}}}}},
 	} {
-		command, decoded := shard.Command{Epoch: 1, Number: 2, At: 4, Change: change}, shard.Command{}
+		command, decoded := shard.Command{Level: wire.CurrentFormat, Epoch: 1, Number: 2, At: 4, Change: change}, shard.Command{}
 		if err := wire.Decode(wire.Append(nil, &command), &decoded); err != nil || !reflect.DeepEqual(command, decoded) {
 			t.Errorf("%T came back as %+v (error: %v)", change, decoded.Change, err)
 		}

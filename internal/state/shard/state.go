@@ -22,7 +22,8 @@ import (
 // State is one shard. Transformers, sections, homes and devices are known by
 // their positions here, which never change and are never reused.
 type State struct {
-	_ wire.Stamp `wire:"1"`
+	// Level is the highest of any command so far. A rule that came with a later format must not run.
+	Level wire.Level `wire:"1"`
 	// Generation is that of new plan versions. A restore from backup raises it.
 	Generation uint32 `wire:"2"`
 	// LostPlansEnd is when any plan that the last restore lost must have ended, or zero.
@@ -209,7 +210,7 @@ func (p *Papers) serve(plan protocol.Version, events []protocol.EventID) {
 
 // New returns an empty shard.
 func New() *State {
-	s := new(State)
+	s := &State{Level: wire.CurrentFormat}
 	s.afterDecode()
 	return s
 }

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"slices"
 
+	"northmere.example/rebound/internal/base/wire"
 	"northmere.example/rebound/internal/model/grid"
 	"northmere.example/rebound/schema"
 )
@@ -31,6 +32,8 @@ type Update struct {
 	Answered []Emigrant `wire:"8"`
 	// Overruled must be the shard's own, unless the update has no Version.
 	Overruled uint32 `wire:"160"`
+	// Level is the control group's. The command that carries the update has at least that.
+	Level wire.Level `wire:"900,since5"`
 }
 
 // Settings is what every shard is told alike.

@@ -527,7 +527,7 @@ func (m *Book) ClearWire() {
 
 // WriteWire is for package wire.
 func (m *Command) WriteWire(w *wire.Writer) {
-	w.Stamp()
+	defer w.LeaveLevel(w.EnterLevel(m.Level))
 	if m.Epoch != 0 {
 		w.Uint(2, uint64(m.Epoch))
 	}
@@ -552,7 +552,7 @@ func (m *Command) WriteWire(w *wire.Writer) {
 
 // ReadWire is for package wire.
 func (m *Command) ReadWire(r *wire.Reader) {
-	r.Stamp()
+	r.Level(&m.Level)
 	for r.More() {
 		switch r.Field() {
 		case 2:
@@ -577,6 +577,7 @@ func (m *Command) ReadWire(r *wire.Reader) {
 
 // ClearWire is for package wire.
 func (m *Command) ClearWire() {
+	m.Level = 0
 	wire.Zero(&m.Epoch)
 	wire.Zero(&m.Number)
 	wire.Zero(&m.OrdersOnly)
@@ -1565,7 +1566,7 @@ func (m *Freeze) ClearWire() {
 
 // WriteWire is for package wire.
 func (m *Handover) WriteWire(w *wire.Writer) {
-	w.Stamp()
+	defer w.LeaveLevel(w.EnterLevel(m.Level))
 	if len(m.travellers) > 0 {
 		for i := range m.travellers {
 			at := w.Begin(2)
@@ -1599,7 +1600,7 @@ func (m *Handover) WriteWire(w *wire.Writer) {
 
 // ReadWire is for package wire.
 func (m *Handover) ReadWire(r *wire.Reader) {
-	r.Stamp()
+	r.Level(&m.Level)
 	for r.More() {
 		switch r.Field() {
 		case 2:
@@ -1629,6 +1630,7 @@ func (m *Handover) ReadWire(r *wire.Reader) {
 
 // ClearWire is for package wire.
 func (m *Handover) ClearWire() {
+	m.Level = 0
 	wire.Zero(&m.travellers)
 	m.actions.ClearWire()
 	wire.Zero(&m.learned)
@@ -3297,7 +3299,7 @@ func (m *Shelved) ClearWire() {
 
 // WriteWire is for package wire.
 func (m *State) WriteWire(w *wire.Writer) {
-	w.Stamp()
+	defer w.LeaveLevel(w.EnterLevel(m.Level))
 	if m.Generation != 0 {
 		w.Uint(2, uint64(m.Generation))
 	}
@@ -3438,7 +3440,7 @@ func (m *State) WriteWire(w *wire.Writer) {
 
 // ReadWire is for package wire.
 func (m *State) ReadWire(r *wire.Reader) {
-	r.Stamp()
+	r.Level(&m.Level)
 	for r.More() {
 		switch r.Field() {
 		case 2:
@@ -3550,6 +3552,7 @@ func (m *State) ReadWire(r *wire.Reader) {
 
 // ClearWire is for package wire.
 func (m *State) ClearWire() {
+	m.Level = 0
 	wire.Zero(&m.Generation)
 	wire.Zero(&m.Frozen)
 	wire.Zero(&m.Clock)
@@ -3936,6 +3939,11 @@ func (m *Update) WriteWire(w *wire.Writer) {
 	if m.Overruled != 0 {
 		w.Uint(160, uint64(m.Overruled))
 	}
+	if w.Has(5) {
+		if m.Level != 0 {
+			w.Uint(900, uint64(m.Level))
+		}
+	}
 }
 
 // ReadWire is for package wire.
@@ -3979,6 +3987,8 @@ func (m *Update) ReadWire(r *wire.Reader) {
 			r.Leave(end)
 		case 160:
 			wire.ReadUint(r, &m.Overruled)
+		case 900:
+			wire.ReadUint(r, &m.Level)
 		default:
 			r.Skip()
 		}
@@ -3996,6 +4006,7 @@ func (m *Update) ClearWire() {
 	wire.Zero(&m.Elsewhere)
 	wire.Zero(&m.Answered)
 	wire.Zero(&m.Overruled)
+	wire.Zero(&m.Level)
 }
 
 // WriteWire is for package wire.

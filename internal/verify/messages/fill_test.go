@@ -47,6 +47,9 @@ func (f *filler) fill(v reflect.Value, depth int) {
 	case *core.Message: // Raft's own type has fields that are never sent
 		_ = value.UnmarshalBinary([]byte{1 << 3, byte(n)})
 		return
+	case *wire.Level:
+		*value = wire.CurrentFormat
+		return
 	case *time.Time:
 		*value = time.Unix(int64(n), int64(n)).UTC()
 		return

@@ -34,7 +34,7 @@ func sameFields(a, b reflect.Value) bool {
 	case reflect.Map:
 		return a.Len() == b.Len()
 	}
-	return a.Equal(b)
+	return a.Equal(b) || a.Type() == reflect.TypeFor[wire.Level]() && b.IsZero() && a.Uint() == uint64(wire.CurrentFormat)
 }
 
 // readsAs joins chunks but does not finish them, since filled-in values need not make sense to afterDecode.
@@ -73,10 +73,38 @@ func TestUnknownFieldsAreSkipped(t *testing.T) {
 	eachFilled(t, func(t *testing.T, _ string, m wire.Message) { readsAs(t, m, append(wire.Append(nil, m), unknown...)) })
 }
 
+func TestAMessageHasNothingOfALaterLevel(t *testing.T) {
+	cells := []sample.Cell{{Old: 1, New: 2}}
+	for level, want := range map[wire.Level]sample.Everything{
+		wire.Format4: {Cells: []sample.Cell{{Old: 1}}},
+		wire.Format5: {Cells: cells, Extra: cells, Asked: cells},
+	} {
+		want.Level = level
+		m := &sample.Everything{Level: level, Cells: cells, Extra: cells, Asked: cells}
+		readsAs(t, &want, wire.Append(nil, m))
+		readsAs(t, &want, chunksOf(m, 1)...)
+	}
+}
+
+func TestAnEntryIsRefusedIfItsLevelLacksWhatItNeeds(t *testing.T) {
+	cells := []sample.Cell{{New: 2}}
+	for lacks, m := range map[string]sample.Everything{"": {Extra: cells, Cells: cells}, "Everything.Asked": {Asked: cells}, "Ring": {Shape: new(sample.Ring)}} {
+		m.Level = wire.Format4
+		_, err := wire.Encode(&m)
+		if early, _ := errors.AsType[*wire.LevelError](err); (err != nil) != (lacks != "") || err != nil && early.What != lacks {
+			t.Errorf("got %v, want it to lack %q", err, lacks)
+		}
+		m.Level = wire.Format5
+		if _, err := wire.Encode(&m); err != nil {
+			t.Error(err)
+		}
+	}
+}
+
 func TestDecodeReplacesOnlyNumberedFields(t *testing.T) {
 	got := sample.Everything{Name: "old", Series: []protocol.Watts{1}, Scratch: 7, Index: sample.Index{Words: []string{"old"}}}
 	err := wire.Decode(wire.Append(nil, &sample.Everything{Series: []protocol.Watts{2}}), &got)
-	if want := (sample.Everything{Series: []protocol.Watts{2}, Scratch: 7, Index: sample.Index{Rebuilds: 1}}); err != nil || !reflect.DeepEqual(got, want) {
+	if want := (sample.Everything{Level: wire.CurrentFormat, Series: []protocol.Watts{2}, Scratch: 7, Index: sample.Index{Rebuilds: 1}}); err != nil || !reflect.DeepEqual(got, want) {
 		t.Errorf("got %+v, %v", got, err)
 	}
 }
@@ -121,7 +149,7 @@ func TestBadDataIsRefused(t *testing.T) {
 		"nothing":                  {"", wire.ErrCorrupt},
 		"format 1":                 {"\x02\x00", wire.ErrCorrupt},
 		"format 2":                 {"\x04\x00", wire.ErrCorrupt},
-		"format 5":                 {"\x08\x05", wire.ErrNewer},
+		"format 6":                 {"\x08\x06", wire.ErrNewer},
 		"an unknown kind":          {stamp + "\xa2\x01\x02\x1a\x00", wire.ErrNewer},
 		"field 0":                  {stamp + "\x00\x00", wire.ErrCorrupt},
 		"a cut number":             {stamp + "\x10\x80", wire.ErrCorrupt},

@@ -13,8 +13,10 @@ type message struct {
 	name     *types.TypeName
 	fields   []field // in order of number
 	stamped  bool
+	level    string // the name of the field that holds it, if one does
 	standsIn bool
 	kind     int // its number in a union, or zero
+	arrival      // of that kind
 }
 
 // field is a numbered field. One with no name is the whole of a type that is not a struct.
@@ -24,6 +26,7 @@ type field struct {
 	typ     types.Type
 	number  int
 	options options
+	arrival
 }
 
 // options are the words after a field's number.
@@ -60,7 +63,11 @@ func (g *generator) declare(s *source, t *types.TypeName, d directives) {
 	}
 	m := &message{name: t, standsIn: d["fields"] != nil}
 	if kind, ok := d["kind"]; ok {
+		m.arrival, kind = takeArrival(kind)
 		m.kind = g.number(t, strings.Join(kind, " "))
+		if m.format != 0 && !m.needed {
+			g.fail(t, "is a kind, which cannot be left out, so it takes needs%d", m.format)
+		}
 	}
 	if isStruct {
 		g.numberFields(m, body, d["fields"])
@@ -111,7 +118,8 @@ func (g *generator) numberFields(m *message, body *types.Struct, listed []string
 			continue
 		}
 		words := strings.Split(tag, ",")
-		f := field{at: v, name: v.Name(), typ: v.Type(), number: g.number(v, words[0]), options: words[1:]}
+		f := field{at: v, name: v.Name(), typ: v.Type(), number: g.number(v, words[0])}
+		f.arrival, f.options = takeArrival(words[1:])
 		if slices.ContainsFunc(f.options, func(o string) bool { return !knownOptions.has(o) }) {
 			g.fail(v, "has an option that is none of %v", knownOptions)
 		}
@@ -122,6 +130,8 @@ func (g *generator) numberFields(m *message, body *types.Struct, listed []string
 		switch {
 		case f.typ.String() == wirePath+".Stamp" && f.number == 1:
 			m.stamped = true
+		case f.typ.String() == wirePath+".Level" && f.number == 1:
+			m.level = f.name
 		case f.name != "_": // a blank field keeps a retired number from being used again
 			m.fields = append(m.fields, f)
 		}

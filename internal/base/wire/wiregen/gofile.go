@@ -117,7 +117,8 @@ func (p *printer) unionFunctions(u *union) {
 	name := u.name.Name()
 	p.line("\n// WriteWire%s writes a %[1]s as the field that has the number of its kind.\nfunc WriteWire%[1]s(w *wire.Writer, v %[1]s) {\nswitch v := v.(type) {", name)
 	for _, m := range u.kinds {
-		p.line("case *%s:\nat := w.Begin(%d)\nv.WriteWire(w)\nw.End(at)", m.name.Name(), m.kind)
+		p.line("case *%s:", m.name.Name())
+		p.gated(m.arrival, m.name.Name(), func() { p.line("at := w.Begin(%d)\nv.WriteWire(w)\nw.End(at)", m.kind) })
 	}
 	p.line("case nil:\ndefault:\npanic(\"a %s has no kind\")\n}\n}", name)
 	p.line("\n// ReadWire%s reads what WriteWire%[1]s wrote.\nfunc ReadWire%[1]s(r *wire.Reader, v *%[1]s) {\nfor r.More() {\nswitch r.Field() {", name)
@@ -129,6 +130,9 @@ func (p *printer) unionFunctions(u *union) {
 
 func (p *printer) clearMethod(m *message) {
 	p.method(m, "ClearWire", "")
+	if m.level != "" {
+		p.line("m.%s = 0", m.level)
+	}
 	for _, f := range m.fields {
 		if s := p.shapeOf(f); s.form == nested {
 			p.line("%s.ClearWire()", p.receiver(f.selector(), s))

@@ -7,6 +7,9 @@ func (p *printer) readMethod(m *message) {
 	if m.stamped {
 		p.line("r.Stamp()")
 	}
+	if m.level != "" {
+		p.line("r.Level(&m.%s)", m.level)
+	}
 	for _, f := range m.fields {
 		if s := p.shapeOf(f); s.form == list && s.fixed {
 			p.line("var used%d int", f.number)

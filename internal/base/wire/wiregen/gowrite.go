@@ -10,8 +10,11 @@ func (p *printer) writeMethod(m *message) {
 	if m.stamped {
 		p.line("w.Stamp()")
 	}
+	if m.level != "" {
+		p.line("defer w.LeaveLevel(w.EnterLevel(m.%s))", m.level)
+	}
 	for _, f := range m.fields {
-		p.writeField(f.selector(), f.number, p.shapeOf(f))
+		p.gated(f.arrival, m.name.Name()+"."+f.name, func() { p.writeField(f.selector(), f.number, p.shapeOf(f)) })
 	}
 	p.line("}")
 }
@@ -111,7 +114,7 @@ func (p *printer) writeColumn(rows, part string, n int, s *shape) {
 	} else {
 		for _, f := range s.message.fields {
 			p.line("{")
-			p.writeColumn(rows, part+"."+f.name, f.number, p.column(s, f))
+			p.gated(f.arrival, f.name, func() { p.writeColumn(rows, part+"."+f.name, f.number, p.column(s, f)) })
 			p.line("}")
 		}
 	}

@@ -19,6 +19,7 @@ func TestGeneratedFilesAreCurrent(t *testing.T) {
 
 func treeWith(declarations string) fstest.MapFS {
 	return fstest.MapFS{
+		releasedFile:           {Data: []byte("4\np.Old 1:sint64 2:message:q.Inner\nq.Inner 1:bool\np.U 1:message:p.A\n")},
 		"internal/p/p.go":      {Data: []byte("package p\n" + strings.ReplaceAll(declarations, "'", "`"))},
 		"internal/p/" + goFile: {Data: []byte("<<<<<<< not Go")},
 	}
@@ -40,6 +41,14 @@ func TestMistakesAreNamed(t *testing.T) {
 		union + "//wire:kind 1\ntype B struct{}":                 "B has kind 1, as A does; 2 is free",
 		"//wire:kind 1\ntype A struct{}":                         "not the methods of any",
 		"//wire:fields X=1\ntype A B\ntype B struct{ X, Y int }": "needs Y=N",
+
+		`type Old struct{ X int 'wire:"3"' }`:                                          "X is not in format 4, so put since5 or needs5",
+		`type Old struct{ X int 'wire:"3,since4"' }`:                                   "X is not in format 4",
+		`type Old struct{ X uint 'wire:"1"' }`:                                         "was released as sint64",
+		`type Old struct{ X int 'wire:"1,since5"' }`:                                   "was released as sint64",
+		`type Old struct{ X Moved 'wire:"2"' }; type Moved struct{ Y int 'wire:"2"' }`: "Y is not in format 4",
+		union + "//wire:kind 2\ntype B struct{}":                                       "B is not in format 4",
+		union + "//wire:kind 2 since5\ntype B struct{}":                                "so it takes needs5",
 	} {
 		if changes, err := outdated(treeWith(declarations)); err == nil || !strings.Contains(err.Error(), want) || len(changes) > 0 {
 			t.Errorf("%s\ngave %d files and %v, want an error with %q", declarations, len(changes), err, want)

@@ -23,7 +23,7 @@ func (g *generator) writeProto(s *source) []byte {
 	}
 	for _, m := range s.messages {
 		p.line("\nmessage %s {", m.name.Name())
-		if m.stamped {
+		if m.stamped || m.level != "" {
 			p.line("  optional uint64 format = 1; // comes first; refuse one that you do not know")
 		}
 		for _, f := range m.fields {

@@ -12,7 +12,7 @@ import (
 
 // Everything has a field of every form.
 type Everything struct {
-	_       wire.Stamp        `wire:"1"`
+	Level   wire.Level        `wire:"1"`
 	Watts   protocol.Watts    `wire:"2"`
 	Version protocol.Version  `wire:"3"`
 	Flag    bool              `wire:"4"`
@@ -35,7 +35,16 @@ type Everything struct {
 	Tree    *Tree             `wire:"21"`
 	Index   `wire:"22"`
 	_       struct{} `wire:"23"`
+	Extra   []Cell   `wire:"24,since5"`
+	Asked   []Cell   `wire:"25,needs5"`
+	Cells   []Cell   `wire:"26,columns"`
 	Scratch int      `wire:"-"`
+}
+
+// Cell has gained a field.
+type Cell struct {
+	Old int32 `wire:"1"`
+	New int32 `wire:"2,since5"`
 }
 
 // Tree nests without limit.
@@ -71,5 +80,11 @@ type Dot struct{}
 //wire:kind 2
 type Line []int32
 
+// Ring is a kind of a later format.
+//
+//wire:kind 4 needs5
+type Ring struct{}
+
+func (*Ring) isShape() {}
 func (*Dot) isShape()  {}
 func (*Line) isShape() {}

@@ -10,10 +10,12 @@ import (
 // WireMessages returns a blank of each of this package's messages, for tests.
 func WireMessages() []wire.Message {
 	return []wire.Message{
+		new(Cell),
 		new(Dot),
 		new(Everything),
 		new(Index),
 		new(Line),
+		new(Ring),
 		new(Tree),
 	}
 }
@@ -29,6 +31,12 @@ func WriteWireShape(w *wire.Writer, v Shape) {
 		at := w.Begin(2)
 		v.WriteWire(w)
 		w.End(at)
+	case *Ring:
+		w.Needs(5, "Ring", func() {
+			at := w.Begin(4)
+			v.WriteWire(w)
+			w.End(at)
+		})
 	case nil:
 	default:
 		panic("a Shape has no kind")
@@ -47,10 +55,46 @@ func ReadWireShape(r *wire.Reader, v *Shape) {
 			m := new(Line)
 			*v = m
 			r.Member(m)
+		case 4:
+			m := new(Ring)
+			*v = m
+			r.Member(m)
 		default:
 			r.Member(nil)
 		}
 	}
+}
+
+// WriteWire is for package wire.
+func (m *Cell) WriteWire(w *wire.Writer) {
+	if m.Old != 0 {
+		w.Int(1, int64(m.Old))
+	}
+	if w.Has(5) {
+		if m.New != 0 {
+			w.Int(2, int64(m.New))
+		}
+	}
+}
+
+// ReadWire is for package wire.
+func (m *Cell) ReadWire(r *wire.Reader) {
+	for r.More() {
+		switch r.Field() {
+		case 1:
+			wire.ReadInt(r, &m.Old)
+		case 2:
+			wire.ReadInt(r, &m.New)
+		default:
+			r.Skip()
+		}
+	}
+}
+
+// ClearWire is for package wire.
+func (m *Cell) ClearWire() {
+	wire.Zero(&m.Old)
+	wire.Zero(&m.New)
 }
 
 // WriteWire is for package wire.
@@ -73,7 +117,7 @@ func (m *Dot) ClearWire() {
 
 // WriteWire is for package wire.
 func (m *Everything) WriteWire(w *wire.Writer) {
-	w.Stamp()
+	defer w.LeaveLevel(w.EnterLevel(m.Level))
 	if m.Watts != 0 {
 		w.Int(2, int64(m.Watts))
 	}
@@ -184,11 +228,51 @@ func (m *Everything) WriteWire(w *wire.Writer) {
 		m.Index.WriteWire(w)
 		w.Leave(22, at)
 	}
+	if w.Has(5) {
+		if len(m.Extra) > 0 {
+			for i := range m.Extra {
+				at := w.Begin(24)
+				m.Extra[i].WriteWire(w)
+				w.End(at)
+				w.Break()
+			}
+		}
+	}
+	w.Needs(5, "Everything.Asked", func() {
+		if len(m.Asked) > 0 {
+			for i := range m.Asked {
+				at := w.Begin(25)
+				m.Asked[i].WriteWire(w)
+				w.End(at)
+				w.Break()
+			}
+		}
+	})
+	if len(m.Cells) > 0 {
+		at := w.Begin(26)
+		{
+			at := w.Begin(1)
+			for i := range m.Cells {
+				w.PutInt(int64(m.Cells[i].Old))
+			}
+			w.End(at)
+		}
+		{
+			if w.Has(5) {
+				at := w.Begin(2)
+				for i := range m.Cells {
+					w.PutInt(int64(m.Cells[i].New))
+				}
+				w.End(at)
+			}
+		}
+		w.End(at)
+	}
 }
 
 // ReadWire is for package wire.
 func (m *Everything) ReadWire(r *wire.Reader) {
-	r.Stamp()
+	r.Level(&m.Level)
 	var used11 int
 	var used12 int
 	for r.More() {
@@ -278,6 +362,35 @@ func (m *Everything) ReadWire(r *wire.Reader) {
 			end := r.Enter()
 			m.Index.ReadWire(r)
 			r.Leave(end)
+		case 24:
+			next := wire.Next(r, &m.Extra)
+			end := r.Enter()
+			next.ReadWire(r)
+			r.Leave(end)
+		case 25:
+			next := wire.Next(r, &m.Asked)
+			end := r.Enter()
+			next.ReadWire(r)
+			r.Leave(end)
+		case 26:
+			end := r.Enter()
+			for r.More() {
+				switch r.Field() {
+				case 1:
+					rows := wire.Column(&m.Cells, r.Packed(wire.Varint))
+					for i := range rows {
+						wire.ReadInt(r, &rows[i].Old)
+					}
+				case 2:
+					rows := wire.Column(&m.Cells, r.Packed(wire.Varint))
+					for i := range rows {
+						wire.ReadInt(r, &rows[i].New)
+					}
+				default:
+					r.Skip()
+				}
+			}
+			r.Leave(end)
 		default:
 			r.Skip()
 		}
@@ -286,6 +399,7 @@ func (m *Everything) ReadWire(r *wire.Reader) {
 
 // ClearWire is for package wire.
 func (m *Everything) ClearWire() {
+	m.Level = 0
 	wire.Zero(&m.Watts)
 	wire.Zero(&m.Version)
 	wire.Zero(&m.Flag)
@@ -307,6 +421,9 @@ func (m *Everything) ClearWire() {
 	wire.Zero(&m.Shape)
 	wire.Zero(&m.Tree)
 	m.Index.ClearWire()
+	wire.Zero(&m.Extra)
+	wire.Zero(&m.Asked)
+	wire.Zero(&m.Cells)
 }
 
 // FinishWire is for package wire.
@@ -378,6 +495,24 @@ func (m *Line) ReadWire(r *wire.Reader) {
 // ClearWire is for package wire.
 func (m *Line) ClearWire() {
 	wire.Zero(m)
+}
+
+// WriteWire is for package wire.
+func (m *Ring) WriteWire(w *wire.Writer) {
+}
+
+// ReadWire is for package wire.
+func (m *Ring) ReadWire(r *wire.Reader) {
+	for r.More() {
+		switch r.Field() {
+		default:
+			r.Skip()
+		}
+	}
+}
+
+// ClearWire is for package wire.
+func (m *Ring) ClearWire() {
 }
 
 // WriteWire is for package wire.
