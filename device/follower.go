@@ -35,6 +35,8 @@ type Boot struct {
 	DriftPPM int
 	// PowerLost, if not zero, is when the mains failed before this start.
 	PowerLost protocol.Instant
+	// Without lists the abilities that the device is neither to use nor to declare, as where its equipment cannot honour them.
+	Without protocol.Abilities
 }
 
 // Follower is the part that every kind of device shares: which plan it holds,
@@ -49,6 +51,7 @@ type Follower struct {
 	unsaved      bool // memory is ahead of the store
 	askedForPlan bool // the next report carries it
 	reports      uint32
+	abilities    protocol.Abilities
 	memory       Memory
 	store        Store
 	offered      *protocol.Plan // arrived before the dispatcher confirmed the time
@@ -196,7 +199,7 @@ func (f *Follower) FillReport(timer protocol.Millis, r *protocol.Report) {
 	r.Sequence = uint64(f.memory.Boots)<<32 | uint64(f.reports)
 	r.At, r.Uptime = f.clock.now(timer), timer-f.clock.booted
 	r.Held, r.Declined, r.Mode, r.Fault = f.memory.Held, f.memory.Declined, f.mode, f.Fault()
-	r.AskTime = f.clock.ask(timer, f.memory.Boots)
+	r.AskTime, r.Abilities = f.clock.ask(timer, f.memory.Boots), f.abilities
 	r.Notes, r.Plan = f.reportableNotes(), nil
 	if f.askedForPlan {
 		// One with no caps says that it has ended.

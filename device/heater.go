@@ -15,6 +15,7 @@ const (
 type Heater struct {
 	Thermostat Thermostat
 	floor      floorRun
+	own        ownCall
 	demand     Demand
 	Follower
 }
@@ -35,6 +36,9 @@ type floorRun struct {
 	warmest        protocol.CentiC // since the compressor started
 }
 
+// ownCall is the thermostat's call for heat as the room alone has set it, kept while a cap applies.
+type ownCall struct{ kept, calling bool }
+
 // NewHeater starts a heating device. Unless it is surely new it rests first, as it may just have been running.
 func NewHeater(spec HeaterSpec, boot Boot) (Heater, error) {
 	follower, err := newFollower(boot)
@@ -42,6 +46,7 @@ func NewHeater(spec HeaterSpec, boot Boot) (Heater, error) {
 	if boot.Memory.Boots > 0 || boot.PowerLost != 0 || follower.Fault() != 0 {
 		thermostat.settles += spec.MinRest
 	}
+	follower.abilities = protocol.Resumes &^ boot.Without
 	if spec.MinRun > 0 {
 		follower.runNeeds = spec.MinRest + spec.MinRun + protocol.OneMinute
 	}
@@ -54,6 +59,9 @@ func (h *Heater) Step(timer protocol.Millis, room Room) Stages {
 	t.followUnit(timer)
 	limit := h.govern(timer, max(t.Spec.Rated, t.Unit.Least))
 	h.demand = Demand{Target: room.Setpoint, Limit: limit}
+	if h.abilities.Has(protocol.Resumes) {
+		h.keepOwnCall(room, limit != unlimited)
+	}
 	if limit == unlimited {
 		h.floor = floorRun{}
 		if !t.Running && !h.runFits(timer) {
@@ -85,6 +93,23 @@ func (h *Heater) Step(timer protocol.Millis, room Room) Stages {
 		h.noteRestart(timer)
 	}
 	return t.stages(t.Running && h.mayUseStrips(room, limit))
+}
+
+// keepOwnCall gives the thermostat its own call back when the caps end. Holds and boosts leave every thermostat
+// calling, so homes that were freed together would all start at once, and run in step for hours.
+func (h *Heater) keepOwnCall(room Room, capped bool) {
+	t := &h.Thermostat
+	switch {
+	case capped:
+		if !h.own.kept {
+			h.own = ownCall{kept: true, calling: t.Calling}
+		}
+		h.own.calling = t.Spec.calls(h.own.calling, room.Indoor, room.Setpoint)
+	case h.mode == protocol.ModeOverride:
+		h.own = ownCall{} // a resident who overrides expects heat
+	case h.own.kept:
+		t.Calling, h.own = h.own.calling, ownCall{}
+	}
 }
 
 // runFits reports whether a minimum run that starts now stays within the caps.

@@ -98,12 +98,13 @@ func (t *Thermostat) Needs() protocol.Watts {
 }
 
 func (t *Thermostat) sense(indoor, setpoint protocol.CentiC) {
-	switch twice := 2 * (indoor - setpoint); {
-	case twice <= -t.Spec.Deadband:
-		t.Calling = true
-	case twice >= t.Spec.Deadband:
-		t.Calling = false
-	}
+	t.Calling = t.Spec.calls(t.Calling, indoor, setpoint)
+}
+
+// calls reports whether a thermostat calls for heat, given whether it did.
+func (spec *HeaterSpec) calls(did bool, indoor, setpoint protocol.CentiC) bool {
+	twice := 2 * (indoor - setpoint)
+	return twice <= -spec.Deadband || did && twice < spec.Deadband
 }
 
 func (t *Thermostat) wantsStrips(room Room) bool {

@@ -58,6 +58,8 @@ type Report struct {
 	Fault Fault `json:"fault,omitempty"`
 	// Uptime, if not zero, is how long ago the device started. It dates a reboot that came while the link was down.
 	Uptime Millis `json:"uptime,omitempty"`
+	// Abilities are what it can do beyond version 1.
+	Abilities Abilities `json:"abilities,omitempty"`
 }
 
 // Fault is a failure of a device's storage. Such a device goes on heating.

@@ -22,9 +22,10 @@ const (
 type contact struct {
 	heard protocol.Instant
 	gap   protocol.Millis // between its last two reports, or zero
-	// reserve, which is a battery's, and fault are as last reported.
-	reserve protocol.WattHours
-	fault   protocol.Fault
+	// reserve, which is a battery's, fault and abilities are as last reported.
+	reserve   protocol.WattHours
+	fault     protocol.Fault
+	abilities protocol.Abilities
 	// A report that names these versions tells the state nothing new.
 	held, declined protocol.Version
 	// offered is the released plan that the device has yet to answer, or nil.
@@ -73,8 +74,8 @@ func (o *Owner) Report(now protocol.Instant, slot grid.Slot, r *protocol.Report)
 	o.stats.Reports++
 	c := &o.contacts[slot]
 	gap := now.Sub(c.heard)
-	if gap >= o.silentAfter() || r.Reserve != c.reserve || r.Fault != c.fault {
-		c.reserve, c.fault = r.Reserve, r.Fault
+	if gap >= o.silentAfter() || r.Reserve != c.reserve || r.Fault != c.fault || r.Abilities != c.abilities {
+		c.reserve, c.fault, c.abilities = r.Reserve, r.Fault, r.Abilities
 		o.touch(o.state.Devices[slot].Transformer)
 	}
 	if c.heard != 0 && c.offered == nil {

@@ -51,6 +51,8 @@ type rig struct {
 
 // home is a heat pump in a house.
 type home struct {
+	abilities protocol.Abilities // from its next boot
+
 	id, device string
 	heater     device.Heater
 	store      device.RAMStore
@@ -131,8 +133,16 @@ func newSilentRig(t testing.TB, transformers, homesEach int) *rig {
 	return r
 }
 
+// upgrade gives a home's thermostat the newest firmware, in mid-cycle. Homes start on version 1.
+func (r *rig) upgrade(h *home) {
+	thermostat := h.heater.Thermostat
+	h.abilities = protocol.AllAbilities
+	r.boot(h)
+	h.heater.Thermostat = thermostat
+}
+
 func (r *rig) boot(h *home) {
-	boot := device.Boot{Timer: r.timer(), Tick: tick, Store: &h.store, Memory: h.store.Memory, Clock: r.now, ClockError: protocol.Second}
+	boot := device.Boot{Timer: r.timer(), Tick: tick, Store: &h.store, Memory: h.store.Memory, Clock: r.now, ClockError: protocol.Second, Without: protocol.AllAbilities &^ h.abilities}
 	var err error
 	if h.heater, err = device.NewHeater(device.HeaterSpec{Rated: cmp.Or(h.strips, pump), Deadband: 100, MinRun: h.minRun}, boot); err != nil {
 		r.Fatal(err)

@@ -97,7 +97,7 @@ func (o *Owner) readDevice(slot grid.Slot, barred bool) planner.Device {
 	}
 	return planner.Device{
 		Nameplate: &d.Device, Account: int(d.Account), Silent: barred || o.unavailable(slot), Unanswering: o.unanswering(slot), OverriddenUntil: d.OverriddenUntil,
-		Heard: latest.Heard, Mode: latest.Mode, Power: latest.Power, HomeLoad: latest.HomeLoad,
+		Heard: latest.Heard, Mode: latest.Mode, Power: latest.Power, HomeLoad: latest.HomeLoad, Abilities: o.contacts[slot].abilities,
 		Indoor: latest.Indoor, Setpoint: latest.Setpoint, Stored: latest.Stored, Reserve: latest.Reserve,
 	}
 }

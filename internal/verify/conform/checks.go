@@ -28,6 +28,7 @@ var checks = []struct {
 	{"reconnects, still holding", false, (*exam).reconnects},
 	{"keeps its plan through a power cut", true, (*exam).survivesReboot},
 	{"ends a hold on its own timer, and not early", false, (*exam).endsOnTime},
+	{"resumes its own call for heat, if it says so", true, (*exam).resumes},
 	{"obeys and reports an override", true, (*exam).obeysOverride},
 }
 
@@ -233,6 +234,42 @@ func (e *exam) endsOnTime() error {
 		return err
 	}
 	return e.await(2*reportGap, "in normal mode", func(r *protocol.Report) bool { return r.Mode == protocol.ModeNormal })
+}
+
+// resumes holds and frees a thermostat that is at rest inside its deadband. One that the hold left calling then heats.
+func (e *exam) resumes() error {
+	if !e.last.Abilities.Has(protocol.Resumes) {
+		return errNotApplicable("it does not declare that ability")
+	}
+	const longestRest = 10 * protocol.OneMinute // a compressor that draws nothing may only be resting
+	atRest := func(r *protocol.Report) bool { return r.Power <= 0 && r.Indoor >= r.Setpoint }
+	restless := errNotApplicable("needs a thermostat that stays off, in a room just above its setpoint")
+	e.ask("turn the thermostat well down until it stops, then set it just under the room's temperature")
+	by := e.Now().Add(byHand)
+	if err := e.await(byHand+reportGap, "at all", func(r *protocol.Report) bool { return atRest(r) || e.Now() >= by }); err != nil {
+		return err
+	}
+	err := e.watch(e.Now().Add(longestRest), func(r *protocol.Report) error {
+		if !atRest(r) {
+			return restless
+		}
+		return nil
+	})
+	if err != nil {
+		return err
+	}
+	if err := e.endsOnTime(); err != nil {
+		return err
+	}
+	return e.watch(e.Now().Add(2*reportGap), func(r *protocol.Report) error {
+		switch {
+		case r.Indoor < r.Setpoint:
+			return restless
+		case r.Power > 0:
+			return fmt.Errorf("it was at rest before a hold, and drew %d W after it, with the room no colder than its setpoint", r.Power)
+		}
+		return nil
+	})
 }
 
 func (e *exam) obeysOverride() error {

@@ -14,26 +14,43 @@ type fault struct {
 	downlink func(*thermostat, *protocol.Downlink)
 	report   func(*protocol.Report)
 	reboot   func(*device.Memory)
+	without  protocol.Abilities
 }
 
-// thermostat is a Subject in virtual time, in a cold room.
+// thermostat is a Subject in virtual time.
 type thermostat struct {
 	fault
 	heater     device.Heater
 	store      device.RAMStore
 	timer, due protocol.Millis
 	power      protocol.Watts
+	turnedDown protocol.Millis // when, or zero
+}
+
+// room is well under its setpoint, until that is turned down and then set just under the room.
+func (d *thermostat) room() device.Room {
+	switch {
+	case d.turnedDown == 0:
+		return device.Room{Indoor: 1900, Setpoint: 2100}
+	case d.timer < d.turnedDown+protocol.OneMinute:
+		return device.Room{Indoor: 1900, Setpoint: 1600}
+	}
+	return device.Room{Indoor: 1900, Setpoint: 1880}
 }
 
 var spec = device.HeaterSpec{Rated: 3000, Deadband: 100}
 
 func (d *thermostat) boot() {
-	d.heater, _ = device.NewHeater(spec, device.Boot{Timer: d.timer, Tick: protocol.Second, Store: &d.store, Memory: d.store.Memory})
+	d.heater, _ = device.NewHeater(spec, device.Boot{Timer: d.timer, Tick: protocol.Second, Store: &d.store, Memory: d.store.Memory, Without: d.without})
 }
 
 func (d *thermostat) byHand(action string) {
 	if strings.Contains(action, "override") {
 		d.heater.Override(d.timer, 0)
+		return
+	}
+	if strings.Contains(action, "down") {
+		d.turnedDown = d.timer
 		return
 	}
 	if d.reboot != nil {
@@ -49,10 +66,11 @@ func (d *thermostat) Disconnect()                             {}
 func (d *thermostat) Next(by protocol.Instant) *protocol.Report {
 	for d.Now() < by {
 		d.timer += protocol.Second
-		d.power = spec.Draw(d.heater.Step(d.timer, device.Room{Indoor: 1900, Setpoint: 2100}))
+		room := d.room()
+		d.power = spec.Draw(d.heater.Step(d.timer, room))
 		if d.timer >= d.due {
 			d.due = d.timer + 10*protocol.Second
-			r := &protocol.Report{Power: d.power, Indoor: 1900, Setpoint: 2100}
+			r := &protocol.Report{Power: d.power, Indoor: room.Indoor, Setpoint: room.Setpoint}
 			d.heater.FillReport(d.timer, r)
 			r.Notes = slices.Clone(r.Notes)
 			if d.report != nil {
@@ -120,6 +138,7 @@ func TestEachPlantedBugFailsItsCheck(t *testing.T) {
 				p.Caps[1].From--
 			}
 		}),
+		"resumes its own call for heat, if it says so": {without: protocol.Resumes, report: func(r *protocol.Report) { r.Abilities = protocol.Resumes }},
 		"obeys and reports an override": {report: func(r *protocol.Report) {
 			if r.Mode == protocol.ModeOverride {
 				r.Mode = protocol.ModePlan

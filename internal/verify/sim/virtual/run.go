@@ -83,7 +83,7 @@ func Run(ctx context.Context, w *world.World, options Options) (_ *judge.Run, _ 
 	case judge.StrategyLedger:
 		s.strategy = newProduct(s)
 	case AllAtOnce, RandomDelay:
-		s.strategy = &yardstick{simulation: s}
+		s.strategy, w.Version1 = &yardstick{simulation: s}, true // abilities are part of the product, and not of its rivals
 	default:
 		return nil, nil, fmt.Errorf("there is no strategy %q; use %s, %s or %s", options.Strategy, judge.StrategyLedger, AllAtOnce, RandomDelay)
 	}

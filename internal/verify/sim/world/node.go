@@ -96,6 +96,9 @@ func (p *Partition) boot(n *node) {
 	f, h := n.store, n.home
 	boot := device.Boot{Timer: p.timerOf(n), Tick: tick, Store: f, Memory: f.Memory, PowerLost: f.mainsLost}
 	boot.DriftPPM = int(math.Ceil(math.Abs(n.timer.drift) * 1e6 * driftMargin))
+	if firmware := p.world.deviceChance(n.id).Named("firmware"); p.world.Version1 || firmware.Percent(p.world.Devices.Version1Pct) {
+		boot.Without = protocol.AllAbilities
+	}
 	if !f.clockLost {
 		boot.Clock, boot.ClockError = p.world.Start.Add(boot.Timer+f.clockOffset), f.clockError
 	}

@@ -24,6 +24,8 @@ type World struct {
 	Transformers []Transformer
 	// Homes counts the enrolled homes, which are numbered from 0 in the order of their transformers.
 	Homes int
+	// Version1 puts every device on version 1 of the protocol, whatever the scenario says.
+	Version1 bool
 
 	chance   chance.Stream
 	calendar calendar
