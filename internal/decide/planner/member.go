@@ -25,7 +25,7 @@ type member struct {
 	stale bool
 	// normal is its mean draw with no event.
 	normal protocol.Watts
-	// own is what its plans serve, if its home has opted out of some of the transformer's orders and not all.
+	// own is what its plans serve, if its mandate leaves out some of the transformer's orders.
 	own *served
 }
 
@@ -36,7 +36,7 @@ func (s *site) servedBy(i int) *served { return cmp.Or(s.members[i].own, &s.serv
 func (r *round) addUnit(s *site, index int, d *Device, burden float32, describe func(resource.Reading) resource.Store) {
 	account, now, enrolment := &s.view.Ledger.Accounts[d.Account], r.now.Minute(), s.view.Homes[index].Enrolment
 	m := member{account: d.Account, plan: r.expected(d, account)}
-	s.Units = append(s.Units, allocate.Unit{Home: index, Overriding: d.overriding(now), Silent: d.Silent})
+	s.Units = append(s.Units, allocate.Unit{Home: index, Overriding: d.overriding(now), Silent: d.Silent || d.Fixed})
 	u := &s.Units[len(s.Units)-1]
 	reading := resource.Reading{
 		Fresh: d.Heard != 0 && r.now.Sub(d.Heard) < recent, Overriding: u.Overriding,
@@ -74,13 +74,8 @@ func (r *round) addUnit(s *site, index int, d *Device, burden float32, describe 
 	}
 	acknowledged := account.Acknowledged()
 	u.Unplanned = acknowledged == nil || acknowledged.End() <= now
-	own := s.within(enrolment)
-	if u.Excluded = !own.enrolled(enrolment, d, r.Origin()); own.claim != s.claim {
-		m.own, u.Only = new(own), commitment.Span{From: own.claim.From, Until: own.cutEnd}
-		// Neighbours that must all be free by then leave at different times.
-		u.FreeBy = own.claim.Until - constraint.LeavingTime*protocol.Minute(index)/protocol.Minute(s.Homes)
-	}
-	m.stale = s.outdates(m.plan, enrolment, d, r.Origin())
+	r.applyMandate(s, u, &m, enrolment, d)
+	m.stale = d.Recalled || s.outdates(m.plan, enrolment, d, r.Origin())
 	// A resident may turn the heat down so far that the plan's floor is too low.
 	m.stale = m.stale || m.plan != nil && m.plan.FloorBelow > u.FloorBelow
 	// It may have shown since that it needs more than its turns give.
@@ -91,7 +86,7 @@ func (r *round) addUnit(s *site, index int, d *Device, burden float32, describe 
 	s.members = append(s.members, m)
 	last := len(s.members) - 1
 	s.members[last].stale = m.stale || s.slotInCut(last, r.Origin())
-	u.Movable = d.reachable(account, now) && (account.Pending() == 0 || s.members[last].stale)
+	u.Movable = d.reachable(account, now) && (m.plan != nil || !d.RecoverOnly) && (account.Pending() == 0 || s.members[last].stale)
 }
 
 // idleUntil returns the step in which homes may first be warmed for a cut, if that is the first and is still far off, and otherwise zero.
@@ -134,6 +129,6 @@ func (d *Device) overriding(now protocol.Minute) bool {
 
 // reachable reports whether a new plan could be booked for the device, and would be followed.
 func (d *Device) reachable(account *ledger.Account, now protocol.Minute) bool {
-	return !d.Silent && !d.overriding(now) && d.Mode != protocol.ModeFallback &&
+	return !d.Silent && !d.Fixed && !d.overriding(now) && d.Mode != protocol.ModeFallback &&
 		!account.Reserved && !account.Departed && account.Pending() < maxPending
 }

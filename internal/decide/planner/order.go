@@ -104,8 +104,11 @@ func servedBy(orders []Order, position int, now protocol.Minute) (s served) {
 
 // outdates reports whether the orders have changed since a plan was made. The plan may be nil.
 func (s served) outdates(plan *protocol.Plan, home *grid.Home, d *Device, origin protocol.Minute) bool {
-	if s = s.within(home); s.cutEnd <= origin || !s.enrolled(home, d, origin) {
+	if s = s.under(home, d); s.cutEnd <= origin || !s.enrolled(home, d, origin) {
 		return plan != nil && plan.CutEnd > origin
+	}
+	if d.RecoverOnly {
+		return plan != nil && plan.CutEnd > s.cutEnd
 	}
 	return plan == nil || plan.CutEnd != s.cutEnd ||
 		slices.ContainsFunc(plan.Events, func(id protocol.EventID) bool { return !slices.Contains(s.standing, id) }) ||
@@ -127,6 +130,7 @@ func (s served) lot(slot grid.Slot) float32 {
 
 func (s *site) applyOrders(r *round) {
 	s.served, s.InScope, s.Shed = servedBy(r.orders, s.position, r.now.Minute()), allocate.Steps{}, allocate.Steps{}
+	s.dismissed = r.unclaimed(&s.served)
 	for i := range r.orders {
 		o := &r.orders[i]
 		if !o.covers(s.position) {

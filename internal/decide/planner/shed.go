@@ -86,7 +86,7 @@ func (p part) has(position int) bool { return slices.Contains(p.positions, posit
 func (p part) Read(position int, into *Transformer) {
 	if p.Section.Read(position, into); !p.has(position) {
 		for _, d := range into.devices {
-			d.Silent = true
+			d.Fixed = true
 		}
 	}
 }

@@ -29,6 +29,8 @@ type site struct {
 	view     Transformer
 	position int
 	served
+	// dismissed has the steps in which no order gives any reason to hold its homes.
+	dismissed allocate.Steps
 	// members has an entry for each of Units.
 	members []member
 	// unitOf has, for each account with a unit, its place among them.
@@ -198,6 +200,9 @@ func (r *round) wishes(s *site, all bool) []compile.Wish {
 			if u.KeptUntil > 0 {
 				wish.From = r.Boundary(u.KeptUntil, s.Phase)
 			}
+			if u.RecoverOnly {
+				confine(&wish, m.plan, u.FreeBy, r.now.Minute())
+			}
 			wishes = append(wishes, wish)
 		}
 	}
@@ -213,7 +218,7 @@ func (r *round) book(s *site, wishes []compile.Wish) (proposal Proposal, left []
 		h.Other, h.Reserve = append(h.Other, h.Other[len(h.Other)-1]), append(h.Reserve, h.Reserve[len(h.Reserve)-1])
 	}
 	if len(wishes) > 0 {
-		booking.Grants, left = compile.Fit(&r.draft, s.view.Ledger, &booking, wishes, r.now.Minute())
+		booking.Grants, left = compile.NextWave(&r.draft, s.view.Ledger, &booking, wishes, r.now.Minute())
 	}
 	return Proposal{Transformer: s.position, Booking: booking}, left
 }

@@ -92,7 +92,7 @@ func (p *Planner) wave(now protocol.Instant, position int) (proposal Proposal, s
 	r := rounds.Get().(*round)
 	defer r.close()
 	var booking ledger.Booking
-	booking.Grants, ready = compile.Fit(&r.draft, l, &booking, ready, now.Minute())
+	booking.Grants, ready = compile.NextWave(&r.draft, l, &booking, ready, now.Minute())
 	if n.left = append(n.left, ready...); len(booking.Grants) == 0 {
 		return Proposal{}, false
 	}

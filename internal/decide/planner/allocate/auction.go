@@ -132,6 +132,9 @@ func (x *Section) admitBids(s *Site, k int) {
 		if b.rescue {
 			room, leeway = s.lifeline, s.lifeline
 		}
+		if b.leaves {
+			leeway = max(leeway, s.Ceiling-s.Other[k]-s.drawn)
+		}
 		if b.claim < patientClaim {
 			room -= s.doubt
 		}
@@ -142,7 +145,7 @@ func (x *Section) admitBids(s *Site, k int) {
 		case drawn+b.drawn <= room && (b.booked == 0 || booked+b.booked <= min(s.bookable, s.underCeiling-leaving)):
 			drawn, booked = drawn+b.drawn, booked+b.booked
 		case b.mayLeave && drawn+u.FreeDraw()-u.idle <= leeway && (!u.held || booked+leaving+u.charged(&b) <= s.underCeiling) &&
-			(!u.held || b.rescue || !x.fallsInStep(s, s.circleOf(int(b.unit)), u, k, elapsed)):
+			(!u.held || b.rescue || b.leaves || !x.fallsInStep(s, s.circleOf(int(b.unit)), u, k, elapsed)):
 			if u.held {
 				leaving, u.rhythm = leaving+u.charged(&b), u.rhythmFrom(k, elapsed)
 			}

@@ -246,11 +246,6 @@ func (u *Unit) available(c *constraint.Cut) bool {
 	return !u.Overriding && !u.Excluded && !u.OptsOut(c) && u.Unfit == resource.Fit && (u.Movable || u.Following.Holds(c.Last))
 }
 
-// OptsOut reports whether a unit's home has opted out of a cut, though not of every one.
-func (u *Unit) OptsOut(c *constraint.Cut) bool {
-	return u.FreeBy != 0 && (c.End <= u.Only.From || c.End > u.Only.Until)
-}
-
 // calledOn reports whether a unit is among those needed for a cut. One that is already deeper than any plan would take it is not.
 func (x *Section) calledOn(s *Site, u *Unit, c *constraint.Cut) bool {
 	if u.Following.Holds(c.First) || u.Following.Holds(c.Last) || u.held {

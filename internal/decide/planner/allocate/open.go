@@ -1,7 +1,6 @@
 package allocate
 
 import (
-	"northmere.example/rebound/internal/decide/planner/constraint"
 	"northmere.example/rebound/internal/decide/planner/measure"
 	"northmere.example/rebound/internal/decide/planner/risk"
 )
@@ -37,7 +36,7 @@ func (x *Section) openStep(s *Site, k int, deciding bool) float32 {
 	x.setRoom(s, k, &use)
 	if deciding {
 		for i := range s.Units {
-			if s.Units[i].deciding {
+			if s.Units[i].deciding && !x.bidToLeave(s, i, k) {
 				x.bidToDraw(s, i, k)
 			}
 		}
@@ -68,6 +67,7 @@ func (x *Section) setRoom(s *Site, k int, use *usage) {
 	}
 	kept := max(0, margin-play)
 	s.room, s.doubt = available-use.drawn-min(kept, most), min(max(0, free-max(0, play-margin))+max(0, kept-most), most)
+	s.drawn = use.drawn
 	s.bookable, s.underCeiling = grantable-use.booked, s.Ceiling-s.Other[k]-use.booked-use.catchUp
 	underLimit := min(s.Harmless[k], s.Limit) - s.Withheld[k] - s.Other[k] - max(use.drawn, use.lasting)
 	s.lifeline = max(s.room, underLimit-risk.Likely*min(free, most))
@@ -93,9 +93,7 @@ func (x *Section) setRoom(s *Site, k int, use *usage) {
 func (x *Section) openUnit(s *Site, u *Unit, k int, movable bool, use *usage) {
 	step := &x.Steps[k]
 	u.Begin(k)
-	if movable && u.held && u.FreeBy != 0 && step.Until+constraint.Phases > u.FreeBy {
-		u.release()
-	}
+	movable = movable && x.obey(s, u, k)
 	warming := u.enlisted && u.Felt && x.preheats(s, k)
 	u.deciding = movable && k >= u.heldFrom && (u.held || warming || u.enlisted && s.InScope.Has(k))
 	u.refused, u.leaves, u.won, u.forgone, u.Lift = false, false, 0, 0, 0

@@ -51,6 +51,8 @@ type progress struct {
 	overdue float32
 	// room and bookable are what is left for new turns, as they would be drawn and as the ledger counts.
 	room, bookable float32
+	// drawn is what its devices draw before any of those.
+	drawn float32
 	// leeway is what is left for devices that leave, and underCeiling for both under the ledger's ceiling.
 	leeway, underCeiling float32
 	// lifeline is the leeway of a home that is nearing its floor.

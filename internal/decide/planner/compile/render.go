@@ -19,7 +19,7 @@ const (
 	fallbackPeriod protocol.Minute = 60
 	// leastFallback is the shortest time for which it keeps to that cycle.
 	leastFallback protocol.Minute = 4 * 60
-	// mostSteps leaves some of a plan's steps in hand for Fit, which adds the present and may split turns.
+	// mostSteps leaves some of a plan's steps in hand for NextWave, which adds the present and may split turns.
 	mostSteps = protocol.MaxSteps * 3 / 4
 )
 
@@ -69,7 +69,7 @@ func Sample(f *constraint.Frame, schedule protocol.Schedule, phase protocol.Minu
 	return series
 }
 
-// Render completes a plan with a unit's ideal. It leaves the time before the origin to Fit. Old is the plan that the device follows, or nil.
+// Render completes a plan with a unit's ideal. It leaves the time before the origin to NextWave. Old is the plan that the device follows, or nil.
 func Render(plan, old *protocol.Plan, t *constraint.Timeline, s *allocate.Site, u *allocate.Unit) {
 	plan.Caps = renderCaps(plan.CutEnd, old != nil && old.Restart < t.Origin() && old.CutEnd >= plan.CutEnd, t, s.Phase, u)
 	plan.FloorBelow, plan.Reserve = u.FloorBelow, u.Reserve

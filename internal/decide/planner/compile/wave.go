@@ -41,8 +41,9 @@ type attempt struct {
 	bare bool
 }
 
-// Fit returns the grants that come closest to the wishes under the booking's forecast, and the wishes not fully met.
-func Fit(draft *ledger.Draft, l *ledger.Ledger, b *ledger.Booking, wishes []Wish, now protocol.Minute) (grants []ledger.Grant, left []Wish) {
+// NextWave returns the grants that come closest to the wishes under the booking's forecast, and the wishes not fully met.
+// A wave is safe if it turns out to be the last, and its answers make room for the next.
+func NextWave(draft *ledger.Draft, l *ledger.Ledger, b *ledger.Booking, wishes []Wish, now protocol.Minute) (grants []ledger.Grant, left []Wish) {
 	grants, left, kept := fit(draft, l, b, wishes, now, true)
 	if kept && len(grants) == 0 {
 		// No slot can move, so the room that was kept for them goes to turns.
@@ -51,7 +52,7 @@ func Fit(draft *ledger.Draft, l *ledger.Ledger, b *ledger.Booking, wishes []Wish
 	return grants, left
 }
 
-// fit is Fit, with or without room kept for slots that are waiting to move. It also reports whether any is waiting.
+// fit is NextWave, with or without room kept for slots that are waiting to move. It also reports whether any is waiting.
 func fit(draft *ledger.Draft, l *ledger.Ledger, b *ledger.Booking, wishes []Wish, now protocol.Minute, keepRoom bool) (grants []ledger.Grant, left []Wish, kept bool) {
 	draft.Open(l, l.ForecastOf(b), b.Normal, now, max(now+protocol.Horizon, min(now+ledger.Reach, l.End()))+ledger.LongestCatchUp)
 	f := fitter{Draft: draft, accounts: l.Accounts, now: now, origin: now + constraint.Lead, keptFrom: ledger.Never}

@@ -1,0 +1,79 @@
+package allocate
+
+import (
+	"slices"
+
+	"northmere.example/rebound/internal/decide/planner/constraint"
+	"northmere.example/rebound/internal/model/commitment"
+	"northmere.example/rebound/protocol"
+)
+
+// Mandate says what a device's next plan may do. The zero value allows all that the orders ask.
+type Mandate struct {
+	// MayCut, unless it is nil, lists the only cuts that the device may be held for.
+	MayCut []commitment.Span
+	// RecoverOnly forbids a new cut, and holding a home that is free. The cuts in MayCut stay as they are planned, and a nil one has none.
+	RecoverOnly bool
+	// Fixed means that it can be given no plan, so the one that it has is taken as given.
+	Fixed bool
+	// FreeBy, unless zero, is when its plan must end.
+	FreeBy protocol.Minute
+	// GivenUp has the minutes that cancels and shortenings have taken from its cuts. Recalled means that its plan has yet to be made again for that.
+	GivenUp  []commitment.Span
+	Recalled bool
+}
+
+func anyHas(spans []commitment.Span, m protocol.Minute) bool {
+	return slices.ContainsFunc(spans, func(s commitment.Span) bool { return s.Has(m) })
+}
+
+// OptsOut reports whether the mandate keeps its device out of a cut.
+func (m *Mandate) OptsOut(c *constraint.Cut) bool {
+	return (m.MayCut != nil || m.RecoverOnly) && !anyHas(m.MayCut, c.End-1)
+}
+
+// obey applies a movable unit's mandate as step k begins, and reports whether its cap may then be decided.
+func (x *Section) obey(s *Site, u *Unit, k int) bool {
+	step := &x.Steps[k]
+	if u.held && u.FreeBy != 0 && step.Until+constraint.Phases > u.FreeBy {
+		u.release()
+	}
+	if !u.RecoverOnly {
+		return true
+	}
+	if !u.held && !u.Following.Holds(k) {
+		return false
+	}
+	// The transformer and comfort come before a cut, once it is too near for them to mend in time.
+	unbearable := step.Cut == x.Steps[1].Cut && step.Cutting && step.Cut.Start-commitment.Preheat <= x.Origin() && (!s.repays || x.nearsFloor(u, k))
+	if unbearable || !anyHas(u.MayCut, step.From) || anyHas(u.GivenUp, step.From) {
+		return true
+	}
+	if u.Ideal.Caps[k] = u.Following.Caps[k]; u.Supply != nil {
+		u.Ideal.Supply[k] = u.Following.Supply[k]
+	}
+	return false
+}
+
+// bidToLeave enters the claim of a unit that no cut gives any reason to hold, and that has nothing to make up. It reports whether the unit is such a one.
+// A thermostat that has been held runs to the top of its swing, so even it must wait for room.
+func (x *Section) bidToLeave(s *Site, i, k int) bool {
+	u := &s.Units[i]
+	if !u.Dismissed.Has(k) || u.Debt(k) > max(u.Band, caughtUp) {
+		return false
+	}
+	b := bid{
+		claim: min(u.Lack, strongest), unit: int32(i), mayLeave: true, leaves: true, cap: u.Turn, booked: max(u.Turn, u.FreeDraw()),
+		expected: min(u.FreeDraw(), u.UntilFull(u.Drain[k], s.hours)), drawn: u.FreeDraw(),
+	}
+	if u.Satisfied {
+		b.expected, b.drawn = 0, 0
+	}
+	// The peak of a few dozen homes is a matter of which happen to be on together, with no event too.
+	const fewHomes = 50
+	if b.expected == 0 || x.Guide.Homes < fewHomes {
+		b.claim = 2*mustRun + u.Lack
+	}
+	s.bids = append(s.bids, b)
+	return true
+}
