@@ -1,11 +1,8 @@
 package host
 
 import (
-	"context"
 	"time"
 
-	"northmere.example/rebound/internal/base/sched"
-	"northmere.example/rebound/internal/decide/owner"
 	"northmere.example/rebound/schema"
 )
 
@@ -43,28 +40,6 @@ func (h *Host) AdmitPreview() (done func(), err error) {
 		return h.previews.free, nil
 	default:
 		return nil, errTooManyPreviews
-	}
-}
-
-// aside returns the owner's owner.Aside. The work holds no lock, and shares a few processors with that of all other shards.
-func (g *Shard) aside(of *owner.Owner) owner.Aside {
-	h, ctx := g.host, context.Background()
-	return func(work, then func()) {
-		h.Go(func() {
-			_ = h.await(ctx, h.workers) // ctx never ends
-			if fail := g.try(work); fail != nil {
-				then = fail
-			}
-			h.Worked(ctx, sched.Bulk)
-			h.workers.free()
-			g.mu.Lock()
-			defer g.mu.Unlock()
-			defer g.survive()
-			if g.owner == of {
-				then()
-				signal(g.wake)
-			}
-		})
 	}
 }
 

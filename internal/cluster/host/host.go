@@ -23,6 +23,7 @@ import (
 	"northmere.example/rebound/internal/cluster/identity"
 	"northmere.example/rebound/internal/cluster/replica"
 	"northmere.example/rebound/internal/cluster/timekeeper"
+	"northmere.example/rebound/internal/decide/owner"
 	"northmere.example/rebound/internal/model/grid"
 	"northmere.example/rebound/internal/state/control"
 	"northmere.example/rebound/internal/state/shard"
@@ -94,10 +95,12 @@ type Surroundings struct {
 	Propose func(group replica.GroupID, term uint64, command any, done func(result any, err error))
 	// ShardClock is for shards that each run in a time of their own. Their caller gives them their turns, and calls Prompt.
 	ShardClock func(grid.Shard) Clock
+	// ShardErrand goes with it, and takes their owners' errands to run.
+	ShardErrand func(grid.Shard, *owner.Errand)
 	// SurvivePanics drops an owner that panics, and not the process. Simulators leave it off, so that they fail.
 	SurvivePanics bool
-	// PreviewWorkers is how many processors previews may take. The default is one.
-	PreviewWorkers int
+	// Processors is how many sections may be planned at once. The default is one.
+	Processors int
 }
 
 // Host is one server's running state machines. It is safe for concurrent use.
@@ -113,8 +116,9 @@ type Host struct {
 	levels  []atomic.Uint32 // by group
 	peers   peers
 	pauses  pauses
-	// previews are the places for those that operators ask of this server, and workers work out its owners' parts.
-	previews, workers slots
+	// previews are the places for those that operators ask of this server.
+	previews   slots
+	processors processors
 
 	// opened is closed once Node is set, and synced once the control state has first caught up.
 	opened, synced chan struct{}
@@ -124,7 +128,7 @@ type Host struct {
 func New(with Surroundings) *Host {
 	h := &Host{Scheduler: with.Scheduler, Clock: with.Clock, with: with, log: with.Log, opened: make(chan struct{}), synced: make(chan struct{})}
 	h.levels = make([]atomic.Uint32, 1+with.Shards)
-	h.control, h.previews, h.workers = newControlGroup(h), newSlots(previewsAtOnce), newSlots(max(1, with.PreviewWorkers))
+	h.control, h.previews, h.processors.free = newControlGroup(h), newSlots(previewsAtOnce), max(1, with.Processors)
 	for id := range grid.Shard(with.Shards) {
 		h.shards = append(h.shards, newShard(h, id+1))
 	}

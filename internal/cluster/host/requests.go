@@ -60,6 +60,7 @@ func (g *Shard) request(ctx context.Context, request owner.Request) (*owner.Repl
 				o.Abandon(request.ID)
 			}
 		})
+		signal(g.wake)
 	}
 	switch {
 	case err != nil:

@@ -17,7 +17,7 @@ import (
 
 // Shard is one shard as a replica.StateMachine, and its owner while this server leads.
 //
-// The replica calls it on a goroutine of the group's own, so a long plan delays
+// The replica calls it on a goroutine of the group's own, so a long turn delays
 // only this shard's entries, and never an election or a heartbeat. A second
 // goroutine feeds the owner. They take turns under mu.
 type Shard struct {
@@ -26,7 +26,7 @@ type Shard struct {
 	clock Clock
 
 	// state is written with both locks held, so either is enough to read it.
-	// Logins take only stateMu, and so never wait for the planner.
+	// Logins take only stateMu, and so never wait for the owner.
 	stateMu sync.RWMutex
 	state   *shard.State
 
@@ -40,6 +40,9 @@ type Shard struct {
 	failedAt atomic.Int64
 	// turn holds the inputs of the present turn that have yet to be passed on.
 	turn []input
+	// errands holds the steps of errands that wait for the next turn. endErrands ends those of the present owner.
+	errands    []input
+	endErrands func()
 	// open holds the requests that the owner has yet to answer.
 	open   map[uint64]*openRequest
 	lastID uint64
@@ -66,7 +69,7 @@ func newShard(h *Host, id grid.Shard) *Shard {
 	state := shard.New()
 	state.Level = firstLevel
 	return &Shard{
-		host: h, id: id, clock: clock, state: state, open: map[uint64]*openRequest{},
+		host: h, id: id, clock: clock, state: state, open: map[uint64]*openRequest{}, endErrands: func() {},
 		urgent: backlog{limit: urgentBytes}, telemetry: backlog{limit: telemetryBytes},
 		inputs: make(chan input, inputDepth), optional: optional{queue: make(chan input, inputDepth)},
 		wake: make(chan struct{}, 1), hurry: make(chan struct{}, 1),
@@ -148,6 +151,7 @@ func (g *Shard) Follow() {
 
 // retire drops the owner, if there is one.
 func (g *Shard) retire() {
+	g.endErrands()
 	g.retired, g.owner = g.stats(), nil
 	for _, open := range g.open {
 		open.answer(owner.Reply{Err: errNotOwner})

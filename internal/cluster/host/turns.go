@@ -85,9 +85,7 @@ func (g *Shard) Turn(onBeat bool) (owned, worked bool) {
 	} else if g.owner == nil && g.term != 0 {
 		g.jumps, g.lastNow = g.host.clockJumps(), g.clock.Now()
 		g.owner = owner.New(g.state, g.term, g.now())
-		if g.host.with.ShardClock == nil { // or the shard has no scheduler to put work aside on
-			g.owner.SetAside(g.aside(g.owner))
-		}
+		g.runErrands()
 		g.host.with.Link.Own(g.id, g.term)
 	}
 	if g.owner != nil {
@@ -129,6 +127,7 @@ func (g *Shard) waiting(onBeat bool) (inputs []input) {
 	for range len(g.inputs) {
 		inputs = append(inputs, <-g.inputs)
 	}
+	inputs, g.errands = append(inputs, g.errands...), nil
 	if onBeat {
 		inputs = append(inputs, g.telemetry.take()...)
 	}

@@ -1,6 +1,9 @@
 package owner
 
-import "northmere.example/rebound/internal/state/shard"
+import (
+	"northmere.example/rebound/internal/decide/planner"
+	"northmere.example/rebound/internal/state/shard"
+)
 
 // Nothing is promised on a device that is out of touch, but it is cut once it is back. So a section that
 // answers an admitted event while many are away, as after a restart, answers again as they return.
@@ -22,8 +25,8 @@ func (s *section) manyAway() int {
 	return 0
 }
 
-// answerAgain books a new answer for one event's open minutes if enough homes have returned, and reports whether it did.
-func (s *section) answerAgain() bool {
+// nextAnswer returns the promise, as yet of nothing, for an event's open minutes if enough homes have returned. Otherwise it returns nil.
+func (s *section) nextAnswer() *shard.Promise {
 	o := s.owner
 	for _, e := range o.active {
 		c := e.Commitment(s.index)
@@ -31,21 +34,28 @@ func (s *section) answerAgain() bool {
 			continue
 		}
 		promise := &shard.Promise{Order: e.Order, Again: true}
-		open := promise.Span(o.state, s.index, o.now.Minute())
-		if open.Empty() {
+		if promise.Span(o.state, s.index, o.now.Minute()).Empty() {
 			continue
 		}
-		away, homes := s.away()
-		if (c.Away-away)*manyAtOnce <= homes && away > 0 {
-			continue
+		if away, homes := s.away(); (c.Away-away)*manyAtOnce > homes || away == 0 {
+			promise.Away = away
+			return promise
 		}
-		planned, _ := s.order(&e.Order)
-		setPromise(&planned, e.Promised(s.index), open)
-		offer := s.offerFor(planned, *promise)
-		promise.Firm, promise.Beside, promise.Capped, promise.Away = offer.Firm, offer.Beside, offer.Capped, away
-		s.book(s.admitted(0), nil, promise, nil)
-		*s.expectation(e.Event) = expectation{event: e.Event, due: o.now.Add(expectAfter)} // the last was without these homes
-		return true
 	}
-	return false
+	return nil
+}
+
+// answerAgain works out such a promise, and books it.
+func (s *section) answerAgain(errand *Errand, from *footing, promise *shard.Promise) (work, then func()) {
+	o, id := s.owner, promise.Order.Event
+	planned, _ := s.order(&promise.Order)
+	setPromise(&planned, o.state.Event(id).Promised(s.index), promise.Span(o.state, s.index, o.now.Minute()))
+	problem := s.problemFor(errand, planned)
+	var offer planner.Offer
+	return func() { offer = planner.Propose(problem, planned) }, func() {
+		s.pledge(promise, &offer)
+		s.book(from, s.admitted(0), nil, promise, nil)
+		*s.expectation(id) = expectation{event: id, due: o.now.Add(expectAfter)} // the last was without these homes
+		s.pause = 0                                                              // its plans come next
+	}
 }

@@ -54,7 +54,7 @@ func (s *section) expectation(id protocol.EventID) *expectation {
 
 // expect works out one expectation that is due, unless a call is waiting.
 func (o *Owner) expect() {
-	if len(o.jobs) > 0 || o.timeInDoubt() {
+	if len(o.jobs) > 0 || o.timeInDoubt() || o.expecting.open() {
 		return
 	}
 	now := o.now.Minute()
@@ -68,27 +68,38 @@ func (o *Owner) expect() {
 				continue
 			}
 			if x := s.expectation(e.Event); o.now >= x.due || x.due.Sub(o.now) > expectEvery {
-				*x = s.expect(e)
+				o.expecting = o.start(Routine, &Errand{begin: func(errand *Errand) (work, then func()) { return s.expect(errand, e) }})
 				return
 			}
 		}
 	}
 }
 
-func (s *section) expect(e *shard.Event) expectation {
+func (s *section) expect(errand *Errand, e *shard.Event) (work, then func()) {
 	o, orders := s.owner, s.admitted(0)
-	x := expectation{event: e.Event, due: o.now.Add(expectEvery), revision: e.Commitment(s.index).Revision}
+	if e.Commitment(s.index) == nil {
+		return nil, nil
+	}
+	s.expectation(e.Event).due = o.now.Add(expectEvery)
+	x := expectation{event: e.Event, revision: e.Commitment(s.index).Revision, changes: s.changes(e)}
+	frozen, promised := o.state.Frozen, e.Promised(s.index)
 	if i := slices.IndexFunc(orders, func(order planner.Order) bool { return order.Event == e.Event }); i >= 0 && len(s.members) > 0 {
 		order := orders[i]
-		gives, seen, _ := planner.Expect(planner.Problem{Now: o.now, Section: s, Asks: slices.Delete(orders, i, i+1)}, order, o.state.Frozen)
-		// Where the planner cannot see, nothing speaks against the promise.
-		promised := e.Promised(s.index)
-		x.gives = promised.Over(promised.Within(seen)).Plus(gives)
+		problem := s.problemFor(errand, order)
+		work = func() {
+			gives, seen, _ := planner.Expect(problem, order, frozen)
+			// Where the planner cannot see, nothing speaks against the promise.
+			x.gives = promised.Over(promised.Within(seen)).Plus(gives)
+		}
 	}
-	if x.changes = s.changes(e); len(e.Promised(s.index).Over(x.gives)) > 0 {
-		x.causes = Blame(x.changes)
+	return work, func() {
+		if len(promised.Over(x.gives)) > 0 {
+			x.causes = Blame(x.changes)
+		}
+		kept := s.expectation(x.event)
+		x.due = kept.due // which a change meanwhile has brought forward
+		*kept = x
 	}
-	return x
 }
 
 // Blame returns the causes of a shortfall. With no change to blame, it is the forecast.

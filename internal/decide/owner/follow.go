@@ -17,6 +17,8 @@ type transformer struct {
 	position int     // in its section
 	homes    []int32 // positions in State.Homes, of all but the Gone
 	enrolled int
+	// changes counts those to its ledger, so that plans made aside can tell whether there has been one.
+	changes uint64
 	// trace holds as far as tracedUntil, which a change to the ledger resets.
 	tracedUntil protocol.Minute
 	trace       trace
@@ -86,7 +88,7 @@ func (o *Owner) followFleet(result *shard.Result) {
 	for _, t := range result.Transformers {
 		moved := o.models.SetTransformer(s.Transformers[t].Transformer)
 		o.touch(t)
-		o.transformers[t].tracedUntil = 0
+		o.transformers[t].changed()
 		// Both ends of a move are saved soon, so that a new owner finds the home's stays joined up.
 		section := o.sections[s.Transformers[t].Section]
 		section.urgent, section.totalledAt = true, 0
@@ -148,7 +150,7 @@ func (o *Owner) listHomes(result *shard.Result) {
 func (o *Owner) followDevices(slots []grid.Slot) {
 	for _, slot := range slots {
 		o.offer(slot)
-		o.transformers[o.state.Devices[slot].Transformer].tracedUntil = 0
+		o.transformers[o.state.Devices[slot].Transformer].changed()
 	}
 }
 
@@ -170,7 +172,14 @@ func (o *Owner) followEvents() {
 
 // touch asks the planner to look at a transformer again.
 func (o *Owner) touch(transformer int32) {
-	if len(o.active) > 0 {
-		o.sections[o.state.Transformers[transformer].Section].planner.Touch(o.transformers[transformer].position)
+	switch s := o.sections[o.state.Transformers[transformer].Section]; {
+	case len(o.active) == 0:
+	case !s.replanning.open():
+		s.planner.Touch(o.transformers[transformer].position)
+	case !slices.Contains(s.touched, transformer):
+		s.touched = append(s.touched, transformer)
 	}
 }
+
+// changed notes that something in the transformer's ledger has.
+func (t *transformer) changed() { t.tracedUntil, t.changes = 0, t.changes+1 }

@@ -17,6 +17,8 @@ type job struct {
 	// step does the next piece. It reports whether that was heavy work, and returns the reply once there is one.
 	step func() (worked bool, reply *Reply)
 	id   uint64
+	// errands are those of a preview, which end with it.
+	errands []*Errand
 }
 
 // Request takes a request, which must stay as it is until it is answered. Every request gets one reply.
@@ -39,11 +41,11 @@ func (o *Owner) Request(now protocol.Instant, r *Request) {
 			o.reply(r.ID, Reply{}, errors.New("this owner has yet to hear of the revision"))
 			return
 		}
-		o.jobs = append(o.jobs, &job{o.revised(r.Revised), r.ID})
+		o.jobs = append(o.jobs, &job{step: o.revised(r.Revised), id: r.ID})
 	case r.Reserve != nil:
-		o.calledAt, o.jobs = now, append(o.jobs, &job{o.reserve(r.Reserve), r.ID})
+		o.calledAt, o.jobs = now, append(o.jobs, &job{step: o.reserve(r.Reserve), id: r.ID})
 	case r.Preview != nil:
-		o.previews = append(o.previews, &job{o.preview(r.Preview), r.ID})
+		o.previews = append(o.previews, o.preview(r.ID, r.Preview))
 	default:
 		o.learnHistory(r.ID, r.History)
 	}

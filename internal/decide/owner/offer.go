@@ -116,17 +116,22 @@ func (o *Owner) reserve(order *shard.Order) func() (bool, *Reply) {
 			if e != nil && e.Commitment(s.index) != nil {
 				continue
 			}
-			if s.ready() && (order.Shed != "" || !s.changing(askedAt)) {
-				if s.outdated() != nil {
-					s.plan() // an extension that came first is served first
-				} else {
-					s.promise(order, true)
-				}
+			if s.replanning.open() {
+				s.replanning.hasten(Call)
+			}
+			switch {
+			case s.offering.open() || !s.ready() || order.Shed == "" && s.changing(askedAt):
+			case s.outdated() == nil:
+				s.reserve(order)
+				return true, nil
+			case !s.replanning.open():
+				s.plan() // an extension that came first is served first
 				return true, nil
 			}
 			waiting = true
 		}
 		if waiting {
+			o.calledAt = o.now
 			return false, nil
 		}
 		return false, o.reserved(order)

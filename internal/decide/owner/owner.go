@@ -13,6 +13,7 @@
 //   - passes in each Report, Meter reading and Request, and the result of each Apply;
 //   - calls Tick after each batch of inputs and at least once a second;
 //   - carries out what Take returns, and proposes the commands in order;
+//   - runs each Errand that it is handed, side by side with the owner and with other errands;
 //   - drops the Owner when the term ends, and fails its open requests.
 package owner
 
@@ -64,10 +65,11 @@ type Owner struct {
 
 	ahead generationsAhead
 	mail  mailbag
-	// Previews wait apart from other jobs, and come after all else. previewing means that a section is aside.
+	// Previews wait apart from other jobs, and come after all else.
 	jobs, previews []*job
-	previewing     bool
-	aside          Aside
+	aside          func(*Errand)
+	expecting      *Errand
+	bookkeeper     ledger.Bookkeeper
 	proposals      []proposal // in flight, in order
 	proposed       uint64
 	views          *views.Reader
@@ -82,7 +84,7 @@ type Owner struct {
 	// absencesAt is when it last compared who is unavailable with what the state says.
 	absencesAt protocol.Instant
 
-	// calledAt is when it was last asked to reserve.
+	// calledAt is when it was last at work on a call.
 	calledAt protocol.Instant
 
 	secondAt, learnedAt, sweptAt protocol.Instant
@@ -130,10 +132,7 @@ func New(state *shard.State, term uint64, now protocol.Instant) *Owner {
 	o.unlogged = max(0, now.Sub(state.Clock))
 	o.book, o.reportGap = settle.New(o.models, roll{o}), max(state.ReportGap, usualReportGap)
 	o.views = views.New(state, o.models, viewed{o})
-	o.aside = func(work, then func()) {
-		work()
-		then()
-	}
+	o.aside = o.runAtOnce
 	o.setWeather()
 	all := shard.Result{Transformers: make([]int32, len(state.Transformers)), Devices: make([]grid.Slot, len(state.Devices))}
 	for i := range all.Transformers {
@@ -177,8 +176,8 @@ func (o *Owner) Meter(now protocol.Instant, reading grid.MeterReading) {
 	o.models.ObserveMeter(now, reading)
 }
 
-// Tick does what is due, but plans at most one section, so that one booking
-// replicates while the next is planned. It reports whether more is due now.
+// Tick does what is due, but books at most one section, so that one booking
+// replicates while the next is made. It reports whether more is due now.
 // Withdrawals come first, then calls, then replanning, and previews last.
 func (o *Owner) Tick(now protocol.Instant) (more bool) {
 	o.now = now
@@ -189,7 +188,7 @@ func (o *Owner) Tick(now protocol.Instant) (more bool) {
 		o.reviewBacklog()
 		o.upkeep()
 	}
-	return o.reconcile() || o.advance(&o.jobs) || o.replan() || o.advance(&o.previews)
+	return slices.ContainsFunc(o.sections, (*section).collect) || o.reconcile() || o.advance(&o.jobs) || o.replan() || o.advance(&o.previews)
 }
 
 // elapsed reports whether d has passed since t. If the clock has been set back by that much, so it has.

@@ -16,7 +16,7 @@ func (s *section) changing(askedAt protocol.Instant) bool {
 	if o.elapsed(askedAt, offerPatience) {
 		return false
 	}
-	return o.state.ReservedFor(s.index) != 0 || slices.ContainsFunc(s.members, func(index int32) bool {
+	return o.state.ReservedFor(s.index) != 0 || s.replanning.open() || slices.ContainsFunc(s.members, func(index int32) bool {
 		t := &o.transformers[index]
 		return t.listed && t.waves > 0 && !o.elapsed(t.wavedAt, offerPatience) && (s.booking || t.due || o.awaitsAnswers(index))
 	})

@@ -34,13 +34,14 @@ func (s *section) ready() bool {
 	return !s.booking && s.owner.elapsed(s.failedAt, protocol.Second) && !s.barred()
 }
 
-// replan plans one section that is due, and reports whether there was one.
+// replan gives a turn to one section that is due, and reports whether there was one.
 func (o *Owner) replan() bool {
 	if len(o.active) == 0 {
 		return false
 	}
 	for _, s := range o.sections {
-		if (s.urgent || o.elapsed(s.plannedAt, s.pause) || s.outdated() != nil) && s.ready() {
+		routine := o.elapsed(s.plannedAt, s.pause) && !s.offering.open() // it would only change the ledgers under the offer
+		if !s.replanning.open() && (s.urgent || routine || s.outdated() != nil) && s.ready() {
 			s.plan()
 			return true
 		}
@@ -48,25 +49,94 @@ func (o *Owner) replan() bool {
 	return false
 }
 
-// plan gives the planner a turn.
+// plan gives the planner a turn, which is over once s.replanning is no longer open.
 func (s *section) plan() {
-	s.pause = replanEvery
-	if e := s.outdated(); e != nil {
-		s.catchUp(e)
-	} else if s.answerAgain() {
-		s.pause = 0 // its plans come next
-	} else if orders := s.admitted(0); len(orders) > 0 {
-		s.book(orders, s.planner.Replan(s.owner.now, s, orders), nil, nil)
+	rank := s.rank()
+	if s.replanning.open() {
+		s.replanning.hasten(rank)
+		return
 	}
-	s.plannedAt, s.urgent = s.owner.now, false
+	if s.outdated() == nil && s.nextAnswer() == nil && !s.due(s.admitted(0)).Any() {
+		s.plannedAt, s.pause, s.urgent = s.owner.now, replanEvery, false
+		return
+	}
+	s.replanning = &Errand{books: s, wanted: func() bool { return !s.barred() }, begin: s.beginTurn, dropped: s.passOnTouches}
+	s.owner.start(rank, s.replanning)
+}
+
+// rank says how pressing the planner's next turn is.
+func (s *section) rank() Rank {
+	e := s.outdated()
+	switch {
+	case e != nil && !s.reconcileDue && !s.owner.state.Unanswered(&e.Order, s.index).Empty():
+		return Call
+	case e != nil || s.reconcileDue || s.urgent:
+		return Safety
+	}
+	return Routine
+}
+
+// due returns what the planner would read, to carry out some orders now.
+func (s *section) due(orders []planner.Order) planner.Reading {
+	if len(orders) == 0 {
+		return planner.Reading{}
+	}
+	return s.planner.Due(s.problem(nil, orders))
+}
+
+func (s *section) beginTurn(errand *Errand) (work, then func()) {
+	s.passOnTouches()
+	from := s.footing()
+	s.plannedAt, s.pause, s.urgent = s.owner.now, replanEvery, false
+	errand.wanted = func() bool { return !s.barred() && s.standsOn(from) }
+	errand.dropped = func() {
+		s.passOnTouches()
+		s.planner.Retry()
+		s.urgent = true
+	}
+	var book func()
+	if e := s.outdated(); e != nil {
+		work, book = s.catchUp(errand, from, e)
+	} else if promise := s.nextAnswer(); promise != nil {
+		work, book = s.answerAgain(errand, from, promise)
+	} else {
+		work, book = s.replan(errand, from, nil)
+	}
+	return work, func() {
+		s.passOnTouches()
+		s.plannedAt = s.owner.now
+		book()
+	}
+}
+
+// passOnTouches tells the planner what it could not be told while it was away.
+func (s *section) passOnTouches() {
+	for _, t := range s.touched {
+		if position := slices.Index(s.members, t); position >= 0 {
+			s.planner.Touch(position)
+		}
+	}
+	s.touched = s.touched[:0]
+}
+
+// replan has the planner carry out the admitted orders. The promise may be nil.
+func (s *section) replan(errand *Errand, from *footing, promise *shard.Promise) (work, then func()) {
+	orders, crew := s.admitted(0), s.planner
+	var proposals []planner.Proposal
+	if due := s.due(orders); due.Any() {
+		problem := s.problem(errand, orders)
+		problem.Section = due.Snapshot(problem.Section)
+		work = func() { proposals = planner.Solve(problem, crew).Proposals }
+	}
+	return work, func() { s.book(from, orders, proposals, promise, nil) }
 }
 
 // book proposes what the planner did, unless that is nothing.
-func (s *section) book(orders []planner.Order, proposals []planner.Proposal, promise *shard.Promise, shares []planner.Share) {
+func (s *section) book(from *footing, orders []planner.Order, proposals []planner.Proposal, promise *shard.Promise, shares []planner.Share) {
 	if len(proposals) == 0 && promise == nil {
 		return
 	}
-	book := &shard.Book{Section: s.index, Basis: s.stored().Basis, Promise: promise, Parts: make([]shard.Part, len(proposals))}
+	book := &shard.Book{Section: s.index, Basis: from.basis, Promise: promise, Parts: make([]shard.Part, len(proposals))}
 	var cutEnd protocol.Minute
 	for _, order := range orders {
 		book.Events, cutEnd = append(book.Events, order.Event), max(cutEnd, order.End)
@@ -75,19 +145,29 @@ func (s *section) book(orders []planner.Order, proposals []planner.Proposal, pro
 	for _, share := range shares {
 		offered[share.Transformer] = share
 	}
+	urgent := s.urgent
+	s.urgent = from.urgent // for mayIssue
 	for i, p := range proposals {
 		part := &book.Parts[i]
 		*part = shard.Part{Transformer: s.members[p.Transformer], Asked: offered[p.Transformer].Asked, Firm: offered[p.Transformer].Firm, Booking: p.Booking}
-		part.Booking.Grants = s.issue(book, part.Transformer, p.Booking.Grants, cutEnd)
+		if part.Basis, part.Booking.Grants = from.transformers[p.Transformer].basis, nil; part.Basis == s.owner.state.Transformers[part.Transformer].Basis {
+			part.Booking.Grants = s.issue(book, part.Transformer, p.Booking.Grants, cutEnd)
+		} // or else its accounts may have moved, and the log will refuse the part
 	}
-	s.submit(book)
+	s.urgent = urgent
+	s.propose(book)
 }
 
-// submit proposes a booking. The planner's and the reconciler's both pass here, one at a time.
+// submit proposes a booking that was made on the state as it is now.
 func (s *section) submit(book *shard.Book) {
 	for i := range book.Parts {
 		book.Parts[i].Basis = s.owner.state.Transformers[book.Parts[i].Transformer].Basis
 	}
+	s.propose(book)
+}
+
+// propose puts a booking to the log. The planner's and the reconciler's both pass here, one at a time.
+func (s *section) propose(book *shard.Book) {
 	slices.SortFunc(book.Parts, func(a, b shard.Part) int { return cmp.Compare(a.Transformer, b.Transformer) })
 	s.booking = true
 	s.owner.propose(book, func(result *shard.Result) { s.booked(book, result) })
@@ -151,7 +231,7 @@ func (s *section) booked(book *shard.Book, result *shard.Result) {
 	if result.Err == nil {
 		for i := range book.Parts {
 			part := &book.Parts[i]
-			if o.transformers[part.Transformer].tracedUntil = 0; book.Withdrawal && part.Booking.Running != nil {
+			if o.transformers[part.Transformer].changed(); book.Withdrawal && part.Booking.Running != nil {
 				o.list(part.Transformer, false) // turns may no longer fit under the new forecast
 			}
 		}

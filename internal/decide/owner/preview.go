@@ -2,6 +2,7 @@ package owner
 
 import (
 	"slices"
+	"sync"
 
 	"northmere.example/rebound/internal/decide/planner"
 	"northmere.example/rebound/internal/model/commitment"
@@ -11,59 +12,75 @@ import (
 	"northmere.example/rebound/schema"
 )
 
-// Aside has work done away from the owner, which goes on with other things meanwhile. work touches
-// nothing of the owner's. then must be called after it, as one of the owner's inputs, unless the term ends first.
-type Aside func(work, then func())
-
-// SetAside says where previews are worked out. Until it is called, they are worked out within Tick.
-func (o *Owner) SetAside(aside Aside) { o.aside = aside }
-
 // Abandon ends a preview that nobody waits for any more. Any other request runs to its end.
 func (o *Owner) Abandon(id uint64) {
 	if at := slices.IndexFunc(o.previews, func(j *job) bool { return j.id == id }); at >= 0 {
+		for _, e := range o.previews[at].errands {
+			e.stop()
+		}
 		o.previews = slices.Delete(o.previews, at, at+1)
 		o.reply(id, Reply{}, schema.Errorf(schema.Unavailable, "the preview was abandoned"))
 	}
 }
 
-// preview works out an offer section by section, and books nothing. The owner only takes
-// a snapshot of each section, and holds one at a time however many previews are open.
-func (o *Owner) preview(order *shard.Order) func() (bool, *Reply) {
-	sections, reply := o.covered(order), &Reply{Offer: new(commitment.Offer)}
-	var withdrawal *rehearsal
+// preview works out an offer with an errand for each section, and books nothing.
+func (o *Owner) preview(id uint64, order *shard.Order) *job {
+	j, sections := &job{id: id}, o.covered(order)
+	parts := make([]Reply, len(sections)) // added up in order, so that the sum does not depend on which is done first
 	askedAt, isCall := o.now, o.state.Event(order.Event) == nil && order.Shed == ""
-	return func() (bool, *Reply) {
-		switch {
-		case o.previewing:
-			return false, nil
-		case len(sections) == 0:
-			return false, reply
-		case isCall && sections[0].changing(askedAt):
-			return false, nil
-		}
-		s := sections[0]
-		sections = sections[1:]
-		switch e := o.state.Event(order.Event); {
-		case len(s.members) == 0 || !o.state.Covers(order, s.index):
-		case e != nil && e.Stage == shard.Admitted && order.End < e.End && (o.state.Frozen || order.Cut().Empty()):
-			if withdrawal == nil {
-				withdrawal = o.newRehearsal(order)
+	withdrawal := sync.OnceValue(func() *rehearsal { return o.newRehearsal(order) })
+	j.step = func() (bool, *Reply) {
+		if next := len(j.errands); next < len(sections) {
+			s, part := sections[next], &parts[next]
+			if isCall && s.changing(askedAt) {
+				return false, nil
 			}
-			s.previewWithdrawal(withdrawal, reply)
-		case e != nil && e.Stage == shard.Admitted:
-			s.previewRevision(order, reply)
-		default:
-			s.preview(order, reply)
+			part.Offer = new(commitment.Offer)
+			j.errands = append(j.errands, o.start(Preview, &Errand{begin: func(e *Errand) (work, then func()) { return s.preview(e, order, withdrawal, part) }}))
+			return true, nil
 		}
-		return true, nil
+		if slices.ContainsFunc(j.errands, (*Errand).open) {
+			return false, nil
+		}
+		total := &Reply{Offer: new(commitment.Offer)}
+		for i := range parts {
+			total.Add(&parts[i])
+		}
+		return false, total
+	}
+	return j
+}
+
+// Add takes in the offer of other sections, with its limits and load.
+func (r *Reply) Add(other *Reply) {
+	r.Offer.Add(*other.Offer)
+	r.Limits = append(r.Limits, other.Limits...)
+	for i, point := range other.Load {
+		if i == len(r.Load) {
+			r.Load = append(r.Load, schema.LoadPoint{At: point.At})
+		}
+		r.Load[i].BaselineKW += point.BaselineKW
+		r.Load[i].PredictedKW += point.PredictedKW
 	}
 }
 
-func (s *section) preview(order *shard.Order, total *Reply) {
+func (s *section) preview(errand *Errand, order *shard.Order, withdrawal func() *rehearsal, total *Reply) (work, then func()) {
+	o := s.owner
+	switch e := o.state.Event(order.Event); {
+	case len(s.members) == 0 || !o.state.Covers(order, s.index):
+		return nil, nil
+	case e != nil && e.Stage == shard.Admitted && order.End < e.End && (o.state.Frozen || order.Cut().Empty()):
+		return s.previewWithdrawal(new(*withdrawal()), total) // each copy decodes a state of its own
+	case e != nil && e.Stage == shard.Admitted:
+		return s.previewRevision(errand, order, total)
+	}
+	return s.previewCall(errand, order, total)
+}
+
+func (s *section) previewCall(errand *Errand, order *shard.Order, total *Reply) (work, then func()) {
 	o := s.owner
 	asked, homes := s.order(order)
-	now, admitted := o.now, s.admitted(order.Event)
-	snapshot := planner.NewSnapshot(now, s, admitted, asked)
+	now, problem := o.now, s.problemFor(errand, asked)
 	// The section may have other members by the time that the offer is there.
 	was := &section{owner: o, index: s.index, members: slices.Clone(s.members)}
 	var beside []protocol.EventID
@@ -73,26 +90,25 @@ func (s *section) preview(order *shard.Order, total *Reply) {
 		}
 	}
 	var offer planner.Offer
-	o.previewing = true
-	o.aside(func() {
-		if offer = snapshot.Offer(); offer.Firm == 0 && len(admitted) > 0 {
+	work = func() {
+		if offer = planner.Propose(problem, asked); offer.Firm == 0 && len(problem.Asks) > 0 {
 			// An offer of nothing leaves the other events out of its load. A shed of no transformer has just theirs.
 			idle := planner.Order{Start: asked.Start, End: asked.Start + 1, Shed: true, Only: []int{}}
-			offer.Load = new(planner.Planner).Offer(now, snapshot, admitted, idle).Load
+			offer.Load = planner.Propose(problem, idle).Load
 		}
-	}, func() {
-		o.previewing = false
+	}
+	return work, func() {
 		if !offer.Capped && roomy(asked.Ask, offer.Firm) {
 			total.Offer.RoomyHomes += homes
 		}
 		total.Limits = o.appendLimits(total.Limits, was.limits(&offer))
 		total.Offer.Add(commitment.Offer{Firm: commitment.Watts(offer.Firm), From: now.Minute() + shard.Notice, Beside: beside})
 		for _, p := range offer.Proposals {
-			addPlans(total.Offer, snapshot.Transformers[p.Transformer].Homes, p.Booking.Grants)
+			addPlans(total.Offer, problem.Section.(*planner.Snapshot).Transformers[p.Transformer].Homes, p.Booking.Grants)
 		}
 		total.Offer.Add(commitment.Offer{PlannedHomes: offer.Later.Homes, RecoveredBy: offer.Later.RecoveredBy})
 		total.addLoad(order, &offer)
-	})
+	}
 }
 
 // addPlans counts those of a transformer's homes that would get a plan.

@@ -16,23 +16,19 @@ func TestAPreviewIsOfASnapshotAndHoldsUpNothing(t *testing.T) {
 	order := r.order(2)
 	atOnce := r.ask(owner.Request{Preview: &order})
 
-	var aside []func()
-	r.owner.SetAside(func(work, then func()) { aside = append(aside, work, then) })
+	slow := r.holdErrands(owner.Preview)
 	id, abandoned := r.send(owner.Request{Preview: &order}), r.send(owner.Request{Preview: &order})
 	r.call(1)
-	if r.run(30); r.armed() == 0 || len(aside) != 2 {
-		t.Fatalf("with two previews open, %d homes were armed and %d sections put aside; want some, and one", r.armed(), len(aside)/2)
+	if r.run(30); r.armed() == 0 || len(slow.held) != 2 {
+		t.Fatalf("with two previews open, %d homes were armed and %d sections put aside; want some, and two", r.armed(), len(slow.held))
 	}
 
 	r.owner.Abandon(abandoned)
-	for _, step := range aside {
-		step()
-	}
-	r.settle()
+	slow.finish(1)
 	if late := r.replies[id]; !reflect.DeepEqual(late.Offer, atOnce.Offer) || !reflect.DeepEqual(late.Load, atOnce.Load) {
 		t.Errorf("worked out after an event had begun, the preview is %+v; want %+v", late.Offer, atOnce.Offer)
 	}
-	if r.replies[abandoned].Err == nil || len(aside) != 2 {
+	if r.replies[abandoned].Err == nil || slow.finish(1) > 0 {
 		t.Error("an abandoned preview was worked out")
 	}
 }
@@ -43,11 +39,12 @@ func BenchmarkPreview(b *testing.B) {
 	order := r.order(1)
 	var aside time.Duration
 	sections := 0
-	r.owner.SetAside(func(work, then func()) {
+	r.owner.SetAside(func(e *owner.Errand) {
+		e.Begin(r.now)
 		began := time.Now()
-		work()
+		e.Work(func(int) bool { return true })
 		aside, sections = aside+time.Since(began), sections+1
-		then()
+		e.End(r.now)
 	})
 	for b.Loop() {
 		r.ask(owner.Request{Preview: &order})

@@ -123,23 +123,22 @@ func (s *section) roomy(e *shard.Event, homes int) bool {
 	return c.Whole || roomy(askOf(0, e.AskPerHome, homes), narrow(promised))
 }
 
-// offer asks the planner what the section can give to an order's unanswered minutes, on top of all that it has promised.
-func (s *section) offer(order *shard.Order) planner.Offer {
-	planned, _ := s.order(order)
-	return s.offerFor(planned, shard.Promise{Order: *order})
+// problemFor copies what is needed to work out an offer to an order, on top of all that the section has promised.
+func (s *section) problemFor(errand *Errand, planned planner.Order) planner.Problem {
+	return s.problem(errand, s.admitted(planned.Event)).Snapshot(planned)
 }
 
-// offerFor returns the planner's offer, if it may be promised.
-func (s *section) offerFor(planned planner.Order, promise shard.Promise) planner.Offer {
+// pledge puts an offer in a promise, and reports whether it may be made. If not, it makes both a promise of nothing:
+// replicas would refuse the offer as often as it was made, and the section would get no further.
+func (s *section) pledge(promise *shard.Promise, offer *planner.Offer) bool {
 	o := s.owner
-	offer := s.planner.Offer(o.now, s, s.admitted(planned.Event), planned)
-	promise.Firm, promise.Beside = offer.Firm, offer.Beside
-	// Replicas would refuse such an offer as often as it was made, and the section would get no further.
-	if o.state.Allows(&promise, s.index, o.now.Minute()) != nil {
-		o.stats.BookingsRefused++
-		return planner.Offer{Capped: true}
+	promise.Firm, promise.Beside, promise.Capped = offer.Firm, offer.Beside, offer.Capped
+	if o.state.Allows(promise, s.index, o.now.Minute()) == nil {
+		return true
 	}
-	return offer
+	o.stats.BookingsRefused++
+	*offer, promise.Firm, promise.Beside, promise.Capped = planner.Offer{Capped: true}, 0, nil, true
+	return false
 }
 
 // owes reports whether the section has yet to answer an event's latest revision.
@@ -159,43 +158,83 @@ func (s *section) outdated() *shard.Event {
 }
 
 // catchUp makes a section's promise and first plans for an order that is new to it, or has been revised.
-func (s *section) catchUp(e *shard.Event) {
+func (s *section) catchUp(errand *Errand, from *footing, e *shard.Event) (work, then func()) {
 	o := s.owner
 	if e.Commitment(s.index) == nil {
-		s.promise(&e.Order, false)
-		return
+		return s.promise(errand, from, e.Order, false)
 	}
-	promise, orders := &shard.Promise{Order: e.Order}, s.admitted(0)
-	if !o.state.Unanswered(&e.Order, s.index).Empty() {
-		offer := s.offer(&e.Order)
-		promise.Firm, promise.Beside, promise.Capped, promise.Away = offer.Firm, offer.Beside, offer.Capped, s.manyAway()
-		if i := slices.IndexFunc(orders, func(order planner.Order) bool { return order.Event == e.Event }); i >= 0 {
+	promise := &shard.Promise{Order: e.Order}
+	if from.urgent = true; o.state.Unanswered(&e.Order, s.index).Empty() {
+		return s.replan(errand, from, promise)
+	}
+	planned, _ := s.order(&e.Order)
+	problem, orders, crew := s.problemFor(errand, planned), s.admitted(0), s.planner
+	promise.Away = s.manyAway()
+	var offer planner.Offer
+	var proposals []planner.Proposal
+	work = func() {
+		offer = planner.Propose(problem, planned)
+		if i := slices.IndexFunc(orders, func(order planner.Order) bool { return order.Event == planned.Event }); i >= 0 {
 			if orders[i].Promised = offer.Firm; offer.Capped {
 				orders[i].Ask = offer.Firm
 			}
 		}
+		problem.Asks = orders
+		proposals = planner.Solve(problem, crew).Proposals
 	}
-	s.urgent = true
-	s.book(orders, s.planner.Replan(o.now, s, orders), promise, nil)
+	return work, func() {
+		if !s.pledge(promise, &offer) {
+			proposals, s.urgent = nil, true
+			crew.Retry()
+		}
+		s.book(from, orders, proposals, promise, nil)
+	}
 }
 
 // promise books a section's first plans for an order, with the offer that they make good.
-func (s *section) promise(order *shard.Order, reserve bool) {
-	offer := s.offer(order)
-	promise := &shard.Promise{Order: *order, Firm: offer.Firm, Beside: offer.Beside, Capped: offer.Capped, Reserve: reserve}
-	if reserve {
-		asked, _ := s.order(order)
-		promise.Limits, promise.Whole = s.limits(&offer), roomy(asked.Ask, offer.Firm)
-	} else {
+func (s *section) promise(errand *Errand, from *footing, order shard.Order, reserve bool) (work, then func()) {
+	asked, _ := s.order(&order)
+	promise, problem := &shard.Promise{Order: order, Reserve: reserve}, s.problemFor(errand, asked)
+	if from.urgent = true; !reserve {
 		promise.Away = s.manyAway()
 	}
-	orders := append(s.admitted(order.Event), planner.Order{Event: order.Event, End: order.End})
-	s.urgent = true
-	s.book(orders, offer.Proposals, promise, offer.Shares)
-	s.plannedAt, s.totalledAt, s.urgent = s.owner.now, 0, false
-	if s.owner.arming() {
-		s.pause = protocol.Millis(crc32.ChecksumIEEE([]byte(s.stored().Feeder))) % replanSpread
+	var offer planner.Offer
+	return func() { offer = planner.Propose(problem, asked) }, func() {
+		// Whoever asked does so again. The second time, a section that never rests loses only the transformers that have changed.
+		if s.redone != order.Event && !s.fits(from, offer.Proposals) {
+			s.redone = order.Event
+			return
+		}
+		if s.pledge(promise, &offer); reserve {
+			promise.Limits, promise.Whole = s.limits(&offer), roomy(asked.Ask, offer.Firm)
+		}
+		orders := append(s.admitted(order.Event), planner.Order{Event: order.Event, End: order.End})
+		s.book(from, orders, offer.Proposals, promise, offer.Shares)
+		s.plannedAt, s.totalledAt, s.urgent = s.owner.now, 0, s.urgent && len(orders) > 1
+		if s.owner.arming() {
+			s.pause = protocol.Millis(crc32.ChecksumIEEE([]byte(s.stored().Feeder))) % replanSpread
+		}
 	}
+}
+
+// reserve has first plans made and booked for an undecided event.
+func (s *section) reserve(order *shard.Order) {
+	o, rank := s.owner, Call
+	if order.Shed != "" {
+		rank = Safety
+	}
+	var from *footing
+	s.offering = &Errand{books: s}
+	s.offering.wanted = func() bool {
+		e := o.state.Event(order.Event)
+		undecided := e == nil || e.Stage == shard.Reserving && e.AskPerHome == order.AskPerHome && e.Commitment(s.index) == nil
+		return undecided && !s.barred() && s.outdated() == nil && (from == nil || s.standsOn(from))
+	}
+	s.offering.begin = func(errand *Errand) (work, then func()) {
+		from = s.footing()
+		return s.promise(errand, from, *order, true)
+	}
+	o.start(rank, s.offering)
 }
 
 // limits lists the transformers that give less than they were asked for.

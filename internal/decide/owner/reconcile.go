@@ -156,6 +156,10 @@ func (o *Owner) reconcile() bool {
 		if !s.reconcileDue || s.booking || o.timeInDoubt() || !o.elapsed(s.failedAt, protocol.Second) {
 			continue
 		}
+		if s.replanning.open() {
+			s.replanning.hasten(Safety)
+			continue
+		}
 		// A planner knows the houses and the feeder, and so brings homes back better. It gets one try, if it can run at all.
 		if s.yielded = !s.yielded && s.ready() && len(o.active) > 0 && (s.urgent || s.outdated() != nil); s.yielded {
 			s.plan()

@@ -11,17 +11,16 @@ import (
 )
 
 // previewRevision works out what catchUp would do if an admitted event were changed to order.
-func (s *section) previewRevision(order *shard.Order, total *Reply) {
+func (s *section) previewRevision(errand *Errand, order *shard.Order, total *Reply) (work, then func()) {
 	o, members := s.owner, slices.Clone(s.members)
 	now, before, others := o.now, s.admitted(0), s.admitted(order.Event)
 	revised, _ := s.order(order)
-	snapshot, extends := planner.NewSnapshot(now, s, others, revised), !o.state.Unanswered(order, s.index).Empty()
+	problem, extends := s.problemFor(errand, revised), !o.state.Unanswered(order, s.index).Empty()
 	var offer planner.Offer
 	var proposals []planner.Proposal
-	o.previewing = true
-	o.aside(func() {
+	work = func() {
 		if extends {
-			offer = snapshot.Offer()
+			offer = planner.Propose(problem, revised)
 			if revised.Promised = offer.Firm; offer.Capped {
 				revised.Ask = offer.Firm
 			}
@@ -29,32 +28,32 @@ func (s *section) previewRevision(order *shard.Order, total *Reply) {
 		if order.Start < order.End {
 			// A planner plans afresh when the orders that it knows have changed.
 			p := new(planner.Crew)
-			p.Replan(now, snapshot, before)
-			proposals = p.Replan(now, snapshot, append(slices.Clip(others), revised))
+			problem.Asks = before
+			planner.Solve(problem, p)
+			problem.Asks = append(slices.Clip(others), revised)
+			proposals = planner.Solve(problem, p).Proposals
 		}
-	}, func() {
-		o.previewing = false
+	}
+	return work, func() {
 		total.Offer.Add(commitment.Offer{Moving: commitment.Watts(offer.Firm), From: now.Minute() + shard.Notice})
 		plans := map[grid.Slot]*protocol.Plan{}
 		for _, p := range proposals {
 			for _, g := range p.Booking.Grants {
-				plans[snapshot.Transformers[p.Transformer].Ledger.Accounts[g.Account].Slot] = g.Plan
+				plans[problem.Section.(*planner.Snapshot).Transformers[p.Transformer].Ledger.Accounts[g.Account].Slot] = g.Plan
 			}
 		}
 		o.addReplanned(total.Offer, order, members, plans)
-	})
+	}
 }
 
 // previewWithdrawal is previewRevision for what no planner carries out: a change in a freeze, or a cancel before the start.
-func (s *section) previewWithdrawal(r *rehearsal, total *Reply) {
+func (s *section) previewWithdrawal(r *rehearsal, total *Reply) (work, then func()) {
 	o, members, outlook := s.owner, slices.Clone(s.members), s.Outlook()
 	var plans map[grid.Slot]*protocol.Plan
-	o.previewing = true
-	o.aside(func() { plans = r.run(s.index, outlook) }, func() {
-		o.previewing = false
+	return func() { plans = r.run(s.index, outlook) }, func() {
 		total.Offer.Add(commitment.Offer{From: r.now.Minute() + shard.Notice})
 		o.addReplanned(total.Offer, &r.order, members, plans)
-	})
+	}
 }
 
 // addReplanned adds what a change to an event does to some transformers, if it gives their devices these plans.

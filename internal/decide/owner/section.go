@@ -19,7 +19,15 @@ type section struct {
 	members []int32 // its transformers
 	planner *planner.Crew
 
-	// booking is true while one is in flight. Plans are made only on applied state.
+	// replanning is the errand that has the planner, and touched the transformers to tell that of once it is back.
+	replanning *Errand
+	touched    []int32
+	// offering makes first plans for a call. It needs no planner, so a cancel can be planned beside it.
+	offering *Errand
+	// redone is the last event whose offer was made again, because the section had changed under it.
+	redone protocol.EventID
+
+	// booking is true while one is in flight. Plans are issued only on applied state.
 	booking bool
 	// urgent asks for a replan without waiting for its turn.
 	urgent                         bool
@@ -57,6 +65,19 @@ func (s *section) stored() *shard.Section { return s.owner.state.Sections[s.inde
 
 // Len implements planner.Section.
 func (s *section) Len() int { return len(s.members) }
+
+// problem poses the section with some orders, for an errand to take a snapshot of.
+func (s *section) problem(e *Errand, orders []planner.Order) planner.Problem {
+	return planner.Problem{Now: s.owner.now, Section: onErrand{s, e}, Asks: orders}
+}
+
+// onErrand completes planner.Section, so that nothing can be simulated but on an errand.
+type onErrand struct {
+	*section
+	errand *Errand
+}
+
+func (s onErrand) Simulating(devices int) { s.errand.simulating(devices) }
 
 // Outlook implements planner.Section.
 func (s *section) Outlook() *forecast.Outlook {

@@ -107,26 +107,44 @@ func (p *Planner) Touch(transformer int) {
 }
 
 // replan returns the bookings that would improve on the plans now held. It returns quickly if there is nothing to do.
-func (p *Planner) replan(problem Problem) []Proposal {
+func (p *Planner) replan(problem Problem) (proposals []Proposal) {
+	due := p.due(problem)
+	if due.Whole {
+		return p.replanSection(problem)
+	}
+	for _, position := range due.Positions {
+		proposals = p.attend(proposals, problem, position)
+	}
+	return proposals
+}
+
+// due takes note of the orders, and returns all that replan would read.
+func (p *Planner) due(problem Problem) (due Reading) {
 	now, section := problem.Now, problem.Section
 	p.noteOrders(now, inReach(now.Minute(), problem.Asks))
 	if len(p.orders) == 0 {
 		*p = Planner{}
-		return nil
+		return due
 	}
 	if missing := section.Len() - len(p.notes); missing > 0 {
 		p.notes = append(p.notes, make([]notes, missing)...)
 	}
 	if now >= p.nextRound || p.crowded() && now.Sub(p.lastRound) >= settling || p.alarmed() && now.Sub(p.lastRound) >= alarmInterval {
-		return p.replanSection(problem)
+		return Reading{Whole: true}
 	}
-	var proposals []Proposal
 	for position := range section.Len() {
 		if p.notes[position].touched && p.outlook != nil {
-			proposals = p.attend(proposals, problem, position)
+			due.Positions = append(due.Positions, position)
 		}
 	}
-	return proposals
+	return due
+}
+
+// Retry says that the last Replan was broken off, or that its proposals were dropped. The next makes a whole round.
+func (p *Planner) Retry() {
+	if p.outlook != nil {
+		p.nextRound, p.outlook = p.lastRound, nil
+	}
 }
 
 // alarmed reports whether so many residents have overridden that the section cannot wait for its next round.

@@ -34,7 +34,7 @@ type round struct {
 	wary bool
 }
 
-// Rounds are pooled because one holds megabytes, and a shard has many sections but plans one at a time.
+// Rounds are pooled because one holds megabytes, and a server has many sections but plans only a few at a time.
 var rounds = sync.Pool{New: func() any { return new(round) }}
 
 // newRound returns a round that can make plans, and so looks no further than a plan may last.
@@ -46,6 +46,7 @@ func newRound(p Problem, forecast *forecast.Outlook) *round {
 func newRoundOver(length protocol.Minute, p Problem, forecast *forecast.Outlook) *round {
 	r, now, orders := rounds.Get().(*round), p.Now, p.Asks
 	*r = round{Section: r.Reuse(), now: now, section: p.Section, problem: p, orders: orders, sites: r.sites[:0], draft: r.draft}
+	r.Simulating = p.Section.Simulating
 	asks := make([]constraint.Ask, len(orders))
 	for i := range orders {
 		if !orders[i].apart {

@@ -24,34 +24,58 @@ func (c *Crew) Touch(transformer int) {
 	}
 }
 
+// Retry is Planner.Retry.
+func (c *Crew) Retry() {
+	c.Planner.Retry()
+	for _, p := range c.sheds {
+		p.Retry()
+	}
+}
+
+// Due takes note of a problem's orders, and returns all that Solve would read of its section. It simulates nothing.
+func (c *Crew) Due(problem Problem) (due Reading) {
+	c.each(problem, func(p *Planner, _ part, own Problem) {
+		reads := p.due(own)
+		due = Reading{due.Whole || reads.Whole, append(due.Positions, reads.Positions...)}
+	})
+	return due
+}
+
 // Replan is Solve, with no limits.
 func (c *Crew) Replan(now protocol.Instant, section Section, admitted []Order) []Proposal {
 	return Solve(Problem{Now: now, Section: section, Asks: admitted}, c).Proposals
 }
 
 func (c *Crew) replan(problem Problem) (proposals []Proposal) {
-	section, admitted := problem.Section, problem.Asks
-	replan := func(p *Planner, part part) {
-		own := part.of(problem)
-		if !slices.ContainsFunc(own.Asks, func(o Order) bool { return !o.apart }) {
-			own.Asks = nil
-		}
+	c.each(problem, func(p *Planner, part part, own Problem) {
 		for _, proposal := range p.replan(own) {
 			if part.has(proposal.Transformer) {
 				proposals = append(proposals, proposal)
 			}
 		}
+	})
+	return proposals
+}
+
+// each gives every planner that the orders call for its part of the section, and its orders.
+func (c *Crew) each(problem Problem, do func(*Planner, part, Problem)) {
+	section, admitted := problem.Section, problem.Asks
+	give := func(p *Planner, part part) {
+		own := part.of(problem)
+		if !slices.ContainsFunc(own.Asks, func(o Order) bool { return !o.apart }) {
+			own.Asks = nil
+		}
+		do(p, part, own)
 	}
 	shed, planners := shedAfter(0, admitted), c.sheds
-	replan(&c.Planner, part{Section: section, positions: shed, rest: true})
+	give(&c.Planner, part{Section: section, positions: shed, rest: true})
 	c.sheds = make(map[int]*Planner, len(shed))
 	for i, position := range shed {
 		if c.sheds[position] = planners[position]; planners[position] == nil {
 			c.sheds[position] = new(Planner)
 		}
-		replan(c.sheds[position], part{Section: section, positions: shed[i : i+1]})
+		give(c.sheds[position], part{Section: section, positions: shed[i : i+1]})
 	}
-	return proposals
 }
 
 // shedAfter returns, in rising order, the positions of the transformers whose shed lasts beyond a minute.

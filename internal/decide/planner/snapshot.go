@@ -12,6 +12,7 @@ import (
 type Snapshot struct {
 	Transformers   []Transformer
 	outlook, later *forecast.Outlook
+	simulating     func(devices int)
 
 	now      protocol.Instant
 	admitted []Order
@@ -20,24 +21,35 @@ type Snapshot struct {
 
 // NewSnapshot copies all that Planner.Offer would need of a section, given the same arguments.
 func NewSnapshot(now protocol.Instant, section Section, admitted []Order, order Order) *Snapshot {
-	s := &Snapshot{Transformers: make([]Transformer, section.Len()), outlook: section.Outlook(), now: now, admitted: admitted, order: order}
+	s := &Snapshot{Transformers: make([]Transformer, section.Len()), outlook: section.Outlook(), simulating: section.Simulating, now: now, admitted: admitted, order: order}
 	if at, _ := vantage(now, admitted, order); at > now {
 		s.later = section.LaterOutlook(at)
 	}
 	for position := range s.Transformers {
-		t := &s.Transformers[position]
-		section.Read(position, t)
-		t.Ledger = new(*t.Ledger)
-		t.Ledger.Accounts = slices.Clone(t.Ledger.Accounts)
-		for i := range t.Ledger.Accounts {
-			t.Ledger.Accounts[i].Plans = slices.Clone(t.Ledger.Accounts[i].Plans) // a plan itself never changes
-		}
-		for i := range t.Homes {
-			home := &t.Homes[i]
-			home.Enrolment = new(*home.Enrolment)
-			for j := range home.Devices {
-				home.Devices[j].Nameplate = new(*home.Devices[j].Nameplate)
-			}
+		s.copy(section, position)
+	}
+	return s
+}
+
+// Reading is what a planner is about to read of its section. The zero value is nothing.
+type Reading struct {
+	// Whole is every transformer, and a fresh forecast.
+	Whole     bool
+	Positions []int
+}
+
+// Any reports whether there is anything to read, and so any planning to do.
+func (r Reading) Any() bool { return r.Whole || len(r.Positions) > 0 }
+
+// Snapshot copies just that much of a section. It serves for Solve alone.
+func (r Reading) Snapshot(section Section) *Snapshot {
+	s := &Snapshot{Transformers: make([]Transformer, section.Len()), simulating: section.Simulating}
+	if r.Whole {
+		s.outlook = section.Outlook()
+	}
+	for position := range s.Transformers {
+		if r.Whole || slices.Contains(r.Positions, position) {
+			s.copy(section, position)
 		}
 	}
 	return s
@@ -49,6 +61,26 @@ func (p Problem) Snapshot(order Ask) Problem {
 	p.Section = NewSnapshot(p.Now, p.Section, p.Asks, order)
 	return p
 }
+
+func (s *Snapshot) copy(section Section, position int) {
+	t := &s.Transformers[position]
+	section.Read(position, t)
+	t.Ledger = new(*t.Ledger)
+	t.Ledger.Accounts = slices.Clone(t.Ledger.Accounts)
+	for i := range t.Ledger.Accounts {
+		t.Ledger.Accounts[i].Plans = slices.Clone(t.Ledger.Accounts[i].Plans) // a plan itself never changes
+	}
+	for i := range t.Homes {
+		home := &t.Homes[i]
+		home.Enrolment = new(*home.Enrolment)
+		for j := range home.Devices {
+			home.Devices[j].Nameplate = new(*home.Devices[j].Nameplate)
+		}
+	}
+}
+
+// Simulating implements Section, as the section does of which this is a copy.
+func (s *Snapshot) Simulating(devices int) { s.simulating(devices) }
 
 // Offer is Planner.Offer, as of the snapshot.
 func (s *Snapshot) Offer() Offer { return new(Planner).Offer(s.now, s, s.admitted, s.order) }

@@ -390,3 +390,5 @@ func (s *street) wantRecovered() {
 		}
 	}
 }
+
+func (*street) Simulating(int) {}

@@ -83,6 +83,13 @@ type usage struct {
 // question, and keeps those bids of the others that fit its transformer. The
 // auction picks the winners for the whole section. Then the bidders advance too.
 func (x *Section) Simulate(mode Mode, rate float32) {
+	if x.Simulating != nil {
+		units := 0
+		for i := range x.Sites {
+			units += len(x.Sites[i].Units)
+		}
+		x.Simulating(units)
+	}
 	x.begin(mode, rate)
 	x.Simulations++
 	for k := range x.Steps {

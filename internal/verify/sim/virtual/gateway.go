@@ -1,6 +1,8 @@
 package virtual
 
 import (
+	"time"
+
 	"northmere.example/rebound/internal/model/grid"
 	"northmere.example/rebound/internal/verify/judge"
 	"northmere.example/rebound/internal/verify/sim/timed"
@@ -13,8 +15,10 @@ type gateway struct {
 	*cell
 	shards []*shardSeat
 	routes []route // by port
-	// pace is how long an owner takes over one piece of work, such as planning a section.
+	// pace is how long an owner takes over one piece of work, such as booking a section.
 	pace protocol.Millis
+	// simulatingAll is how long a shard takes to simulate all its devices once.
+	simulatingAll time.Duration
 }
 
 type route struct {

@@ -7,6 +7,7 @@ import (
 
 	"northmere.example/rebound/internal/cluster/host"
 	"northmere.example/rebound/internal/cluster/setup"
+	"northmere.example/rebound/internal/decide/owner"
 	"northmere.example/rebound/internal/model/grid"
 	"northmere.example/rebound/internal/operate/backend"
 	"northmere.example/rebound/internal/state/control"
@@ -63,6 +64,7 @@ func newProduct(s *simulation) *product {
 		Shards: shardCount, Scheduler: &s.tasks, Clock: m, Link: m, Log: log, Propose: m.propose,
 		Found:        &control.Found{TimeZone: s.world.Run.TimeZone},
 		ShardClock:   func(id grid.Shard) host.Clock { return p.shards[id-1] },
+		ShardErrand:  func(id grid.Shard, e *owner.Errand) { p.shards[id-1].errands.add(e) },
 		ShardApplied: func(id grid.Shard, state *shard.State, result *shard.Result) { p.shards[id-1].applied(state, result) },
 	})
 	p.host.Attach(m)
@@ -116,9 +118,9 @@ func (p *product) next() protocol.Instant {
 
 // followCluster passes on changes of owner, and breaks off the exchanges with servers that have stopped working.
 func (p *product) followCluster() {
-	delay, pace := p.cluster.commitDelay(), hop
+	delay, pace, simulating := p.cluster.commitDelay(), hop, simulatingAll(p.world.Homes)
 	if p.stopped {
-		delay, pace = 0, 0
+		delay, pace, simulating = 0, 0, 0
 	}
 	was := p.lead.term
 	p.log.delay, p.lead = delay, p.cluster.seats[0].lead()
@@ -129,7 +131,7 @@ func (p *product) followCluster() {
 	}
 	for _, h := range p.shards {
 		was := h.lead
-		h.log.delay, h.gateway.pace, h.lead = delay, pace, p.cluster.seats[h.number].lead()
+		h.log.delay, h.gateway.pace, h.gateway.simulatingAll, h.lead = delay, pace, simulating, p.cluster.seats[h.number].lead()
 		if h.lead != was {
 			h.wake(p.now)
 			changed = true

@@ -2,6 +2,7 @@ package virtual
 
 import (
 	"slices"
+	"time"
 
 	"northmere.example/rebound/internal/cluster/host"
 	"northmere.example/rebound/internal/model/grid"
@@ -19,12 +20,13 @@ const holdFor = 10 * protocol.Second
 
 // shardSeat is one shard's surroundings in its cell: its clock, its log and its way to devices.
 type shardSeat struct {
-	number grid.Shard
-	hosted *host.Shard
-	state  *shard.State
-	now    protocol.Instant
-	index  uint64
-	log    commitLog
+	number  grid.Shard
+	hosted  *host.Shard
+	state   *shard.State
+	now     protocol.Instant
+	index   uint64
+	log     commitLog
+	errands errands
 	// rows keeps only the record's settlements. The judge sees the rest as it is written.
 	rows   rows
 	record func(grid.Shard, *record.Writes) // Options.Record
@@ -62,7 +64,7 @@ func (h *shardSeat) Trusted() bool { return !h.lead.doubted }
 // wake has the shard work at the given moment, or sooner.
 func (h *shardSeat) wake(at protocol.Instant) { h.tickAt = min(h.tickAt, at) }
 
-func (h *shardSeat) next() protocol.Instant { return min(h.tickAt, h.log.next()) }
+func (h *shardSeat) next() protocol.Instant { return min(h.tickAt, h.log.next(), h.errands.next()) }
 
 func (h *shardSeat) work(now protocol.Instant) {
 	if !h.poked && h.next() > now {
@@ -82,6 +84,9 @@ func (h *shardSeat) turn() {
 	} else if owned {
 		h.wake(h.now.Add(protocol.Second))
 	}
+	if h.errands.advance(h.now, h.Now(), h.gateway.simulatingAll/time.Duration(max(1, len(h.state.Devices)))) {
+		h.wake(h.now)
+	}
 }
 
 // changeOwner drops the owner with all its soft state, so that the next is built from the replicated state alone.
@@ -89,7 +94,7 @@ func (h *shardSeat) changeOwner() {
 	if h.term != 0 {
 		h.hosted.Follow()
 		h.log.interrupt(h.apply)
-		h.ownerless = h.now
+		h.ownerless, h.errands = h.now, errands{simulated: h.errands.simulated}
 	}
 	if h.term = h.lead.term; h.term == 0 {
 		return

@@ -1,0 +1,119 @@
+package host
+
+import (
+	"context"
+	"slices"
+	"sync"
+
+	"northmere.example/rebound/internal/base/sched"
+	"northmere.example/rebound/internal/decide/owner"
+	"northmere.example/rebound/protocol"
+)
+
+// processors shares those of a server among the errands of all its shards: by rank, and then in the order of arrival.
+type processors struct {
+	mu      sync.Mutex
+	free    int
+	waiting []*claim
+}
+
+// claim is one errand's on a processor. It gets a token each time that it is given one.
+type claim struct {
+	rank    func() owner.Rank
+	granted chan struct{}
+}
+
+func (p *processors) claim(rank func() owner.Rank) *claim {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	c := &claim{rank, make(chan struct{}, 1)}
+	p.waiting = append(p.waiting, c)
+	p.grant()
+	return c
+}
+
+// giveWay passes a claim's processor to a more pressing one, if any is waiting, and reports whether it did.
+func (p *processors) giveWay(c *claim) bool {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if !slices.ContainsFunc(p.waiting, func(other *claim) bool { return other.rank() < c.rank() }) {
+		return false
+	}
+	p.free, p.waiting = p.free+1, slices.Insert(p.waiting, 0, c)
+	p.grant()
+	return true
+}
+
+// release ends a claim, whether or not it has a processor.
+func (p *processors) release(c *claim) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if at := slices.Index(p.waiting, c); at >= 0 {
+		p.waiting = slices.Delete(p.waiting, at, at+1)
+		return
+	}
+	p.free++
+	p.grant()
+}
+
+func (p *processors) grant() {
+	if p.free == 0 || len(p.waiting) == 0 {
+		return
+	}
+	next := slices.MinFunc(p.waiting, func(a, b *claim) int { return int(a.rank() - b.rank()) })
+	p.free, p.waiting = p.free-1, slices.DeleteFunc(p.waiting, func(c *claim) bool { return c == next })
+	signal(next.granted)
+}
+
+// runErrands has a new owner's errands run until it is retired. The caller holds mu.
+func (g *Shard) runErrands() {
+	h, of := g.host, g.owner
+	if h.with.ShardErrand != nil {
+		of.SetAside(func(e *owner.Errand) { h.with.ShardErrand(g.id, e) })
+		return
+	}
+	ctx, cancel := context.WithCancel(context.Background())
+	g.endErrands = cancel
+	of.SetAside(func(e *owner.Errand) {
+		c := h.processors.claim(e.Rank)
+		h.Go(func() {
+			end := g.work(ctx, e, c)
+			h.processors.release(c)
+			g.handIn(ctx, end)
+		})
+	})
+}
+
+// work does an errand once it has a processor, and returns how to end it.
+func (g *Shard) work(ctx context.Context, e *owner.Errand, c *claim) (end func(protocol.Instant)) {
+	h := g.host
+	if h.await(ctx, c.granted) != nil || h.await(ctx, g.handIn(ctx, e.Begin)) != nil || ctx.Err() != nil {
+		return e.End
+	}
+	pause := func(int) bool {
+		h.Worked(ctx, sched.Step)
+		return ctx.Err() == nil && (!h.processors.giveWay(c) || h.await(ctx, c.granted) == nil)
+	}
+	if fail := g.try(func() { e.Work(pause) }); fail != nil {
+		return func(protocol.Instant) { fail() }
+	}
+	if e.Rank() == owner.Preview {
+		h.Worked(ctx, sched.Bulk)
+	}
+	return e.End
+}
+
+// handIn has the next turn take a step of an errand, unless its owner has gone by then.
+func (g *Shard) handIn(ctx context.Context, step func(protocol.Instant)) (taken <-chan struct{}) {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	done := make(chan struct{})
+	g.errands = append(g.errands, func(_ *owner.Owner, now protocol.Instant) {
+		if ctx.Err() == nil {
+			step(now)
+			close(done)
+		}
+	})
+	signal(g.wake)
+	return done
+}
