@@ -36,9 +36,10 @@ type Offer struct {
 	Reason   string   `json:"reason,omitempty"`
 	Beside   []Event  `json:"beside,omitempty" doc:"The admitted events that draw on the same homes. The offer is on top of them, and the predicted load includes them."`
 
-	Load    []LoadPoint    `json:"load,omitempty" doc:"Every 15 minutes, through recovery."`
-	Limited map[string]int `json:"limited,omitempty" doc:"Transformers by the reason that bound."`
-	Limits  []Limit        `json:"limits,omitempty" doc:"The transformers that fall shortest, at most 100."`
+	Load           []LoadPoint       `json:"load,omitempty" doc:"Every 15 minutes, through recovery."`
+	Limited        map[string]int    `json:"limited,omitempty" doc:"Transformers by the reason that bound."`
+	LimitedBecause map[string]string `json:"limited_because,omitempty" doc:"Each of those reasons in words."`
+	Limits         []Limit           `json:"limits,omitempty" doc:"The transformers that fall shortest, at most 100."`
 }
 
 // LoadPoint is the forecast mean load of a scope in the 15 minutes from At.

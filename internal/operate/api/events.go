@@ -40,7 +40,10 @@ func (s *service) routeEvents() {
 		func(ctx context.Context, in *body[schema.PreviewRequest]) (schema.Preview, error) {
 			preview, err := s.backend.Preview(ctx, in.Body)
 			for i, offer := range preview.Offers {
-				preview.Offers[i].Limits = explained(offer.Limits)
+				preview.Offers[i].Limits, preview.Offers[i].LimitedBecause = explained(offer.Limits), map[string]string{}
+				for reason := range offer.Limited {
+					preview.Offers[i].LimitedBecause[reason] = schema.ExplainReason(reason)
+				}
 			}
 			return preview, err
 		})

@@ -198,7 +198,7 @@ func correctTheHome(b browser, town apitest.Town) {
 	confirm("Exclude", "yes, by an operator")
 	b.click("main button", "Add an opt-out")
 	b.await("dialog", "Until")
-	b.evaluate(`(input => (input.value = '2027-02-01T00:00', input.dispatchEvent(new Event('change', {bubbles: true}))))(document.querySelector('[name=until]'))`)
+	b.evaluate(`(input => (input.value = '2027-01-31', input.dispatchEvent(new Event('change', {bubbles: true}))))(document.querySelector('[name=until]'))`)
 	b.click("dialog button", "Add an opt-out")
 	b.await("h1", "until Feb 1, 00:00 EST")
 	confirm("End this opt-out", "no longer opted out from")

@@ -113,9 +113,9 @@ func TestOnlyWhatWasConfirmedIsDone(t *testing.T) {
 	})
 	b.step("an opt-out's dates are whole, ahead, and of a plain year", func(_ *testing.T, b browser) {
 		b.click("main button", "Add an opt-out")
-		b.fill("[name=until]", "2026-02-01T00:00")
+		b.fill("[name=until]", "2026-01-31")
 		b.await("dialog:has(.confirm:disabled) .problem", "already over")
-		b.fill("[name=until]", "2028-02-01T00:00")
+		b.fill("[name=until]", "2028-01-31")
 		b.await("dialog:has(.confirm:enabled)", "Feb 1, 2028")
 		b.do(chromedp.SendKeys(chromedp.CSS("[name=from]"), "0125"))
 		b.await("dialog:has(.confirm:disabled) .problem", "only partly filled in")

@@ -39,15 +39,17 @@ func TestAPartlyTypedFieldIsNeverTakenForABlankOne(t *testing.T) {
 		b.click("button", "Call this event")
 		b.await("dialog", "Jan 19, 07:00 EST")
 	})
-	b.step("an opt-out's start", func(_ *testing.T, b browser) {
+	b.step("an opt-out's start and times", func(_ *testing.T, b browser) {
 		b.visit("/homes/h1")
 		b.click("button", "Add an opt-out")
-		b.fill("[name=until]", "2027-02-01T00:00")
+		b.fill("[name=until]", "2027-01-31")
 		b.await("dialog .confirm:enabled", "Add an opt-out")
-		b.press("dialog [name=from]", "01")
-		b.await("dialog:has(.confirm:disabled) .problem", "is only partly filled in")
-		b.press("dialog [name=from]", kb.Backspace)
-		b.await("dialog .confirm:enabled", "Add an opt-out")
+		for _, field := range []string{"dialog [name=from]", "[name=from_time]", "[name=until_time]"} {
+			b.press(field, "01")
+			b.await("dialog:has(.confirm:disabled) .problem", "is only partly filled in")
+			b.press(field, kb.Backspace)
+			b.await("dialog .confirm:enabled", "Add an opt-out")
+		}
 	})
 	b.step("a limit", func(_ *testing.T, b browser) {
 		b.visit("/transformers/t1")

@@ -74,8 +74,9 @@ func TestHomesTransformersAndAlarmsInTheBrowser(t *testing.T) {
 		b.visit("/homes/h50")
 		for _, week := range [][3]string{{"2027-01-25", "2027-02-01", "from Jan 25, 00:00 EST until Feb 1, 00:00 EST"}, {"2027-02-08", "2027-02-15", "from Feb 8, 00:00 EST"}} {
 			b.click("body:not(:has(dialog)) main button", "Add an opt-out")
-			b.fill("[name=from]", week[0]+"T00:00")
-			b.fill("[name=until]", week[1]+"T00:00")
+			b.fill("[name=from]", week[0])
+			b.fill("[name=until]", week[1])
+			b.fill("[name=until_time]", "00:00")
 			b.await("dialog .consequences p", week[2])
 			b.click("dialog button", "Add an opt-out")
 			b.await("body:not(:has(dialog)) dd", week[2])
@@ -183,7 +184,7 @@ func TestHomesTransformersAndAlarmsInTheBrowser(t *testing.T) {
 
 // overflowing lists what runs off the side of the page. On a wide screen, a table that scrolls sideways counts too.
 const overflowing = `[...document.querySelectorAll('body *')].filter(each => {
-	if (each.matches('.scroll')) return innerWidth >= 1280 && each.scrollWidth > each.clientWidth + 1;
+	if (each.matches('.scroll')) return innerWidth >= 1200 && each.scrollWidth > each.clientWidth + 1;
 	return !each.closest('svg, .scroll') && each.getBoundingClientRect().right > document.documentElement.clientWidth + 1;
 }).map(each => each.tagName + '.' + each.className + ' ' + each.textContent.slice(0, 60)).slice(0, 3).join('; ')`
 
@@ -223,7 +224,7 @@ func TestTheFrameInTheBrowser(t *testing.T) {
 		must(t, town.Admin.OptOut(t.Context(), "h1", schema.OptOut{From: status.Now.Add(7 * 24 * time.Hour), Until: status.Now.Add(14 * 24 * time.Hour)}))
 		_, err = town.Admin.Call(t.Context(), schema.Call{Name: long + long, Scope: schema.Scope{"east"}, Start: status.Now.Add(time.Hour), DurationMin: 60, AskKWPerHome: 0.2})
 		must(t, err)
-		for _, width := range []int64{1280, 360} {
+		for _, width := range []int64{1400, 1280, 1200, 360} {
 			b.do(chromedp.EmulateViewport(width, 800))
 			fits := func(where string) {
 				if wide := b.text(overflowing); wide != "" {
@@ -241,7 +242,7 @@ func TestTheFrameInTheBrowser(t *testing.T) {
 			b.click("button", "Extend")
 			b.await("dialog button:enabled", "Extend by")
 			fits("a dialog")
-			if width == 1280 && !b.evaluate(`document.querySelector('header').scrollHeight < 60`) {
+			if width >= 1200 && !b.evaluate(`document.querySelector('header').scrollHeight < 60`) {
 				t.Error("the header wraps")
 			}
 		}

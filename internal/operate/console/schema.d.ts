@@ -59,7 +59,7 @@ declare namespace API {
   interface NeedsConfirming { reasons: string[] | null; rows?: RowError[] | null }
   interface NewMember { address?: string; gateway?: boolean; name: string }
   interface Note { at: number; kind: number; number: number; plan: number; until?: number }
-  interface Offer { beside?: Event[] | null; decision: 'admitted' | 'scaled_down' | 'refused'; duration_min: number; firm_kw: number; firm_kw_per_home: number; limited?: Record<string, number>; limits?: Limit[] | null; load?: LoadPoint[] | null; planned_homes: number; reason?: string; recovered_by?: string }
+  interface Offer { beside?: Event[] | null; decision: 'admitted' | 'scaled_down' | 'refused'; duration_min: number; firm_kw: number; firm_kw_per_home: number; limited?: Record<string, number>; limited_because?: Record<string, string>; limits?: Limit[] | null; load?: LoadPoint[] | null; planned_homes: number; reason?: string; recovered_by?: string }
   interface Operator { expires?: string; name: string; role: 'metrics' | 'viewer' | 'operator' | 'admin'; version?: number }
   interface OperatorToken { expires?: string; name: string; role: 'metrics' | 'viewer' | 'operator' | 'admin'; token: string; version?: number }
   interface OptOut { from?: string; until?: string }

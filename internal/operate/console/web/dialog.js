@@ -3,7 +3,7 @@
 import { Refusal } from './api.js';
 import { h, update } from './dom.js';
 import { clockToSecond } from './format.js';
-import { now, refresh, session } from './session.js';
+import { now, refresh, session, zone } from './session.js';
 import { empty, explain, fieldsOf, unfinished } from './widgets.js';
 
 /** @typedef {import('./dom.js').Content} Content */
@@ -25,6 +25,11 @@ const unanswered = error => error instanceof Refusal && error.code === 'unavaila
 /** Closes every dialog but one whose outcome has yet to be shown. */
 export function closeDialogs() {
   document.querySelectorAll('dialog').forEach(dialog => dialog.ariaBusy !== 'true' && dialog.close());
+}
+
+/** Tells dialogs that a new status has come. */
+export function reviewDialogs() {
+  document.querySelectorAll('dialog').forEach(dialog => dialog.dispatchEvent(new Event('review')));
 }
 
 /**
@@ -126,6 +131,18 @@ export function confirmAction({ title, fields, grave, prepare }) {
     refresh();
   }
 
+  let seen = { zone: zone(), freeze: session.status?.freeze.version, at: performance.now() };
+
+  /** Times must be shown as they are read. And nobody can click a change that is barred, to learn that it no longer is. */
+  function review() {
+    const present = { zone: zone(), freeze: session.status?.freeze.version, at: performance.now() };
+    const barred = go.hasAttribute('disabled') && asOf.hasChildNodes();
+    if (form.inert || !(present.zone !== seen.zone || (barred && (present.freeze !== seen.freeze || present.at - seen.at > freshMs)))) return;
+    seen = present;
+    consider(barred ? problem.textContent ?? '' : '');
+  }
+
+  dialog.addEventListener('review', review);
   document.body.append(dialog);
   dialog.showModal();
   consider();

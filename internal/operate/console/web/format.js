@@ -77,11 +77,22 @@ export function offsetAt(at) {
   return (sign === '-' ? -1 : 1) * (Number(hours) * 60 + Number(minutes)) * minuteMs;
 }
 
+/** The offsets that a wall-clock time may have. @param {number} wall */
+function offsetsAround(wall) {
+  if (Number.isNaN(wall)) throw new Error('that is not a date; a year has four digits');
+  return [...new Set([offsetAt(wall - dayMs), offsetAt(wall + dayMs)])];
+}
+
+/** When a day begins, which is not at midnight where a change of clocks skips that. @param {string} date */
+export function startOfDay(date, daysLater = 0) {
+  const wall = Date.parse(`${date}T00:00Z`) + daysLater * dayMs;
+  return Math.min(...offsetsAround(wall).map(offset => wall - offset).filter(at => at + offsetAt(at) >= wall));
+}
+
 /** Reads a wall-clock time, and refuses one that a change of clocks skips or repeats. @param {string} typed */
 export function parseLocal(typed) {
   const wall = Date.parse(`${typed}Z`);
-  const offsets = new Set([offsetAt(wall - dayMs), offsetAt(wall + dayMs)]);
-  const found = [...offsets].filter(offset => offsetAt(wall - offset) === offset);
-  if (found.length !== 1) throw new Error(`the clocks in ${zone()} change then; choose another start, or give its offset on the command line`);
+  const found = offsetsAround(wall).filter(offset => offsetAt(wall - offset) === offset);
+  if (found.length !== 1) throw new Error(`the clocks in ${zone()} change then; choose another time, or give its offset on the command line`);
   return wall - found[0];
 }

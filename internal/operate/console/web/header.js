@@ -16,9 +16,10 @@ const tabs = /** @type {const} */ ([
 
 const healthTones = { healthy: 'good', degraded: 'warning', down: 'critical' };
 const staleDataMs = 5 * 60_000;
-const lostContactMs = 10_000;
+/** A status is asked for every two seconds, so this allows for one slow answer. */
+const lostContactMs = 5000;
 
-const lostContact = () => performance.now() - session.statusAt > lostContactMs;
+export const lostContact = () => session.status !== undefined && (session.statusFailed || performance.now() - session.statusAt > lostContactMs);
 
 /** @param {string} label @param {string} value */
 const readout = (label, value, tone = '') => h(`div.readout.${tone}`, {}, h('div.label', {}, label), h('div', {}, value));
@@ -26,6 +27,11 @@ const readout = (label, value, tone = '') => h(`div.readout.${tone}`, {}, h('div
 function signOut() {
   token.forget();
   location.reload();
+}
+
+function dismiss() {
+  session.notice = '';
+  document.querySelector('.notice')?.remove();
 }
 
 export function header() {
@@ -36,7 +42,7 @@ export function header() {
   return [
     brand,
     h('nav', {}, tabs.map(([route, text, pattern]) => h('a', { href: `#${route}`, 'aria-current': pattern.test(location.hash) && 'page' }, text))),
-    readout('Fleet load', status.as_of ? mw(status.load_kw) : 'unknown'),
+    readout('Fleet load', status.as_of && !lostContact() ? mw(status.load_kw) : 'unknown'),
     readout(`${day(now())}${status.speed ? ` · simulated ×${status.speed}` : ''}`, clockToSecond(now())),
     readout('Data from', status.as_of ? age(status.as_of) : 'none',
       status.as_of && now() - Date.parse(status.as_of) > staleDataMs ? 'warning' : ''),
@@ -58,8 +64,9 @@ function otherServers() {
 export function banners(failure) {
   const { status } = session;
   return [
-    (failure || (status && lostContact())) && h('div.banner.critical', {}, h('b', {}, 'What you see is not current. '), failure,
+    (failure || lostContact()) && h('div.banner.critical', {}, h('b', {}, 'What you see is not current. '), failure,
       ' Devices go on following their plans. ', otherServers()),
+    session.notice !== '' && h('div.banner.warning.notice', {}, session.notice, ' ', h('button.small', { onclick: dismiss }, 'Dismiss')),
     status?.freeze.frozen && h('div.banner.warning', {}, h('b', {}, 'New plans are frozen. '), status.freeze.reason),
     status?.health.problems?.length ? h('div.banner.warning', {}, status.health.problems.join(' · ')) : null,
   ];

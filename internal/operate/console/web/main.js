@@ -1,9 +1,9 @@
 // The frame around every screen: signing in, routes, and refreshing.
 
 import * as api from './api.js';
-import { closeDialogs } from './dialog.js';
+import { closeDialogs, reviewDialogs } from './dialog.js';
 import { byID, h, update } from './dom.js';
-import { banners, header } from './header.js';
+import { banners, header, lostContact } from './header.js';
 import { alarms } from './screens/alarms.js';
 import { cluster } from './screens/cluster.js';
 import { event } from './screens/event.js';
@@ -15,7 +15,7 @@ import { quality } from './screens/quality.js';
 import { record } from './screens/record.js';
 import { transformers } from './screens/transformers.js';
 import { session } from './session.js';
-import { empty, explain, field, reportPartialEdit } from './widgets.js';
+import { empty, explain, field, keepCurrent, reportPartialEdit } from './widgets.js';
 
 /** @typedef {(query: URLSearchParams, id: string) => Promise<import('./dom.js').Content>} Screen */
 
@@ -44,6 +44,8 @@ let serversAt = -Infinity;
 function drawFrame() {
   update(byID('header'), header());
   update(byID('banners'), banners(failures.status || failures.screen));
+  byID('screen').classList.toggle('old', lostContact() || failures.screen !== '');
+  keepCurrent();
 }
 
 async function readStatus() {
@@ -52,11 +54,18 @@ async function readStatus() {
     const status = await api.status();
     new Intl.DateTimeFormat('en-US', { timeZone: status.time_zone || 'UTC' }); // it throws here, not in every screen
     if (status.health.servers_up !== session.status?.health.servers_up) serversAt = -Infinity;
-    Object.assign(session, { status, statusAt: performance.now() });
+    const former = session.status?.time_zone;
+    Object.assign(session, { status, statusAt: performance.now(), statusFailed: false });
     failures.status = '';
+    if (former && status.time_zone && status.time_zone !== former) {
+      session.notice = `The cluster’s time zone has changed from ${former} to ${status.time_zone}. Any time that you have typed is now read in the new one.`;
+      drawScreen();
+    }
+    reviewDialogs();
     noteServers();
   } catch (error) {
     failures.status = explain(error);
+    session.statusFailed = true;
     if (error instanceof api.Refusal && error.code === 'unauthenticated') signIn(failures.status);
     else noteServers(refreshMs);
   }
@@ -107,12 +116,13 @@ async function navigate() {
     const ticket = location.hash.slice('#ticket='.length);
     history.replaceState(null, '', '#/');
     await api.redeem(ticket).catch(error => { problem = explain(error); });
-    session.operator = undefined;
+    Object.assign(session, { operator: undefined, notice: '' });
   }
   if (!api.token.get()) return signIn(problem);
   drawing++;
   byID('screen').replaceChildren(empty('Loading…'));
   if (!session.operator) await readStatus();
+  if (problem && api.token.get()) session.notice = `That link did not sign you in. ${problem} This tab is still signed in as ${session.operator?.name ?? 'it was'}.`;
   drawFrame();
   drawScreen();
 }
@@ -123,7 +133,7 @@ function signIn(problem) {
   drawing++;
   api.token.forget();
   session.operator = session.status = undefined;
-  failures.status = failures.screen = '';
+  failures.status = failures.screen = session.notice = '';
   const input = /** @type {HTMLInputElement} */ (h('input', { type: 'password', name: 'token', required: true, autocomplete: 'one-time-code' }));
   const onsubmit = (/** @type {Event} */ event) => {
     event.preventDefault();

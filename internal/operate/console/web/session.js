@@ -7,6 +7,10 @@ export const session = {
   status: undefined,
   /** When status arrived, by performance.now(). */
   statusAt: 0,
+  /** Whether the last request for it failed. */
+  statusFailed: false,
+  /** Something that the operator must know, until they dismiss it. */
+  notice: '',
   /** @type {API.Member[]} */
   servers: [],
 };

@@ -1,8 +1,9 @@
 // The parts that screens are made of.
 
 import * as api from './api.js';
-import { h, svg } from './dom.js';
-import { mayOperate, refresh } from './session.js';
+import { h, svg, update } from './dom.js';
+import { age } from './format.js';
+import { mayOperate, refresh, zone } from './session.js';
 
 /** @typedef {import('./dom.js').Content} Content */
 /** @typedef {'' | 'good' | 'warning' | 'critical' | 'active'} Tone */
@@ -32,8 +33,19 @@ export const link = (route, text) => h('a', { href: `#${route}` }, text);
 export const transformerLink = id => link(api.path`/transformers/${id}`, id);
 /** @param {string} id */
 export const homeLink = id => link(api.path`/homes/${id}`, id);
-/** @param {string} label @param {Content} control */
+/** @param {Content} label @param {Content} control */
 export const field = (label, control) => h('label', {}, h('span.label', {}, label), control);
+
+/** How old something is. It goes on ageing when its screen is not drawn again. @param {string | undefined} at */
+export const ago = at => h('span', { 'data-since': at }, age(at));
+/** The label of a time to be typed, which names the zone that it will be read in. @param {string} label */
+export const inZone = label => [`${label}, in `, h('span.zone', {}, zone())];
+
+/** Brings every age and zone on the page up to date. */
+export function keepCurrent() {
+  document.querySelectorAll('[data-since]').forEach(span => update(span, age(span.getAttribute('data-since') ?? '')));
+  document.querySelectorAll('.zone').forEach(span => update(span, zone()));
+}
 
 /** @param {string} name @param {[string | number, string][]} choices @param {string | number} chosen */
 export function select(name, choices, chosen) {
@@ -107,7 +119,7 @@ export function facts(pairs) {
 /** A small bar, with a mark at 1. @param {number} share @param {Tone} tone */
 export function gauge(share, tone) {
   const full = 56;
-  return svg('svg.gauge', { viewBox: '0 0 80 10', 'aria-hidden': 'true' },
+  return svg('svg.gauge', { viewBox: '0 0 80 10', preserveAspectRatio: 'none', 'aria-hidden': 'true' },
     svg('rect.track', { width: 80, height: 6, y: 2, rx: 3 }),
     svg(`rect.level.${tone}`, { width: Math.max(0, Math.min(80, share * full)), height: 6, y: 2, rx: 3 }),
     svg('rect.mark', { x: full, width: 1, height: 10 }));
@@ -116,7 +128,8 @@ export function gauge(share, tone) {
 /** @param {unknown} error */
 export function explain(error) {
   const message = error instanceof Error ? error.message : String(error);
-  return `${message[0].toUpperCase()}${message.slice(1).replace(/\.$/, '')}.`;
+  // A field's name keeps its spelling.
+  return `${/^\S*_/.test(message) ? message[0] : message[0].toUpperCase()}${message.slice(1).replace(/\.$/, '')}.`;
 }
 
 /** Buttons that save an export in each format. @param {string} target ends in ? or & @param {string} name */

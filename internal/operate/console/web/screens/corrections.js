@@ -3,9 +3,9 @@
 import * as api from '../api.js';
 import { confirmAction } from '../dialog.js';
 import { h } from '../dom.js';
-import { moment, parseLocal } from '../format.js';
-import { now, zone } from '../session.js';
-import { control, facts, field, panel, transformerLink } from '../widgets.js';
+import { moment, parseLocal, startOfDay } from '../format.js';
+import { now } from '../session.js';
+import { control, facts, field, inZone, panel, transformerLink } from '../widgets.js';
 
 /** @typedef {import('../dom.js').Content} Content */
 
@@ -45,8 +45,9 @@ export function enrolment(home) {
   const optOuts = optOutsOf(home);
   /** @param {Content[]} content */
   const row = (...content) => h('div.actions', {}, ...content);
-  /** @param {string} label @param {string} name */
-  const time = (label, name) => field(`${label}, in ${zone()}`, h('input', { name, type: 'datetime-local' }));
+  /** @param {string} day @param {string} time @param {string} name */
+  const time = (day, time, name) => h('div.pair', {}, field(day, h('input', { name, type: 'date' })), field(inZone(time), h('input', { name: `${name}_time`, type: 'time' })));
+  const spanFields = () => [time('First day, or blank for now', 'From', 'from'), time('Last day', 'Until', 'until'), h('p.muted', {}, 'A day with no time is taken whole.')];
   return panel('Enrolment',
     button('Unenrol', 'It will be in no further event, whatever is imported. Its record stays.', conditions => api.unenrol(home.id, conditions)),
     facts({
@@ -63,7 +64,7 @@ export function enrolment(home) {
             (conditions, _, fresh) => api.endOptOut(home.id, ending(fresh, optOut).at, conditions)))),
         row(optOuts.length === 0 && h('span', {}, 'no'),
           button('Add an opt-out', values => `No event that overlaps the time ${values.from ? during(typedSpan(values)) : `from now until ${moment(typedSpan(values).until)}`} cuts the home. Its other opt-outs stay.`,
-            (conditions, values) => api.optOut(home.id, typedSpan(values), conditions), () => [time('From, or blank for now', 'from'), time('Until', 'until')]),
+            (conditions, values) => api.optOut(home.id, typedSpan(values), conditions), spanFields),
           optOuts.length > 1 && button('End all opt-outs', (_, fresh) => (fresh.medical ? 'It stays medically excluded, so it takes part in no event.' : 'It takes part in every event again.'),
             conditions => api.optOut(home.id, {}, conditions)))],
     }));
@@ -88,8 +89,12 @@ const spans = new WeakMap();
 /** @param {Record<string, string>} values */
 function typedSpan(values) {
   if (!values.until) throw new Error('say when the opt-out ends');
-  const [from, until] = [values.from ? parseLocal(values.from) : now(), parseLocal(values.until)].map(at => new Date(at).toISOString());
+  if (values.from_time && !values.from) throw new Error('give the first day as well as its time');
+  /** @param {'from' | 'until'} name */
+  const read = name => (values[`${name}_time`] ? parseLocal(`${values[name]}T${values[`${name}_time`]}`) : startOfDay(values[name], name === 'until' ? 1 : 0));
+  const [from, until] = [values.from ? read('from') : now(), read('until')].map(at => new Date(at).toISOString());
   if (Date.parse(until) <= now()) throw new Error('that time is already over');
+  if (until <= from) throw new Error('it would end before it begins');
   const span = spans.get(values) ?? { from, until };
   spans.set(values, span);
   return span;

@@ -3,9 +3,9 @@
 import * as api from '../api.js';
 import { legend, timeChart } from '../chart.js';
 import { h } from '../dom.js';
-import { age, clock, count, inOneUnit, length, minuteMs, moment, mw, number, percent, perHome, power } from '../format.js';
+import { clock, count, inOneUnit, length, minuteMs, moment, mw, number, percent, perHome, power } from '../format.js';
 import { now } from '../session.js';
-import { control, empty, heading, link, panel, table, tile } from '../widgets.js';
+import { ago, control, empty, heading, link, panel, table, tile } from '../widgets.js';
 import { cancel, changeName, confirmEvent, move } from './changes.js';
 import { admittedBetween, promises, promiseText } from './promises.js';
 import { settlementPanel } from './settlement.js';
@@ -18,6 +18,7 @@ const promisedShare = 0.9;
 
 /** @param {URLSearchParams} _ @param {string} id */
 export async function event(_, id) {
+  if (!/^\d+$/.test(id)) return openNamed(id);
   const [status, reduction, worst, alarms] = await Promise.all([
     api.eventStatus(id), api.reduction(id), api.transformers({ event: id, limit: 8 }), api.alarmSummary()]);
   const { event } = status;
@@ -47,6 +48,16 @@ export async function event(_, id) {
   ];
 }
 
+/** Goes to the latest event, or the latest with a name, by its number, so that a newer one cannot take its place under the buttons. @param {string} name */
+async function openNamed(name) {
+  const asked = location.hash;
+  const named = (await api.events()).filter(each => name === 'latest' || each.call.name === name);
+  const found = (name !== 'latest' && named.find(each => each.decision !== 'refused')) || named[0];
+  if (!found) throw new Error(name === 'latest' ? 'no event has been called' : `no event is named “${name}”`);
+  if (location.hash === asked) location.replace(`#/events/${found.id}`);
+  return [];
+}
+
 /** @param {API.Event} event @param {API.Reduction} reduction */
 const isMeasured = (event, reduction) => Boolean(reduction.points?.some(point => Date.parse(point.at) >= Date.parse(event.call.start)));
 
@@ -65,7 +76,7 @@ function powerTiles({ event, as_of, at_risk_kw }, reduction) {
         parts.length > 1 ? parts.map(part => h('div', {}, promiseText(part))) : perHome(admitted / event.homes)),
     event.shortfall && tile('Expected', mw(event.shortfall.expected_kw), `at ${clock(event.shortfall.at)}, its worst`, 'critical'),
     cutting && isMeasured(event, reduction)
-      && tile('Delivered now', mw(reduction.latest_kw), `last ${latestMin} minutes, ${age(reduction.as_of)}`, toneOf(reduction.latest_kw, measuredAt - latestMin * minuteMs)),
+      && tile('Delivered now', mw(reduction.latest_kw), [`last ${latestMin} minutes, `, ago(reduction.as_of)], toneOf(reduction.latest_kw, measuredAt - latestMin * minuteMs)),
     isMeasured(event, reduction)
       ? tile(cutting ? 'Delivered, mean so far' : 'Delivered, mean', mw(reduction.mean_kw), `worst 15 minutes ${mw(reduction.firm_kw)}`, toneOf(reduction.mean_kw, 0))
       : tile('Delivered', '–', parts.length ? 'not measured yet' : 'there is no cut'),
@@ -74,7 +85,11 @@ function powerTiles({ event, as_of, at_risk_kw }, reduction) {
 }
 
 /** @param {API.EventStatus} status */
-function homeTiles({ event, homes }) {
+function homeTiles({ event, homes, missing_shards }) {
+  if (homes.planned === 0 && missing_shards) return tile('Armed homes', 'unknown');
+  if (homes.planned === 0) {
+    return event.phase === 'scheduled' ? tile('Armed homes', 'not yet', 'Its homes are chosen, and sent their plans, nearer the time.') : tile('Armed homes', 'none', 'No home was given a plan for it.');
+  }
   return [
     tile('Armed homes', number(homes.armed), `${percent(homes.armed, homes.planned)} of ${number(homes.planned)}`),
     tile('Silent', number(homes.silent), 'follow their plans'),
@@ -122,7 +137,7 @@ function charts({ event, recovered_by }, reduction) {
 /** @param {API.Event} event @param {API.Reduction} reduction */
 function feederPanel(event, reduction) {
   const write = inOneUnit((reduction.parts ?? []).map(part => part.mean_kw));
-  return panel('By feeder', isMeasured(event, reduction) && `measured ${age(reduction.as_of)}`, h('div.scroll.short', {}, table(isMeasured(event, reduction) ? reduction.parts : [], {
+  return panel('By feeder', isMeasured(event, reduction) && h('span', {}, 'measured ', ago(reduction.as_of)), h('div.scroll.short', {}, table(isMeasured(event, reduction) ? reduction.parts : [], {
     Feeder: part => link(api.path`/transformers?feeder=${part.name}`, part.name),
     '#Homes': part => number(part.homes),
     '#Delivered, mean': part => write(part.mean_kw),

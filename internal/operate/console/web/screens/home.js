@@ -3,9 +3,9 @@
 import * as api from '../api.js';
 import { confirmAction } from '../dialog.js';
 import { h } from '../dom.js';
-import { age, count, kw, minuteMs, moment, number, words } from '../format.js';
+import { count, kw, minuteMs, moment, number, words } from '../format.js';
 import { now } from '../session.js';
-import { badge, control, empty, exportButtons, field, heading, link, panel, table, transformerLink } from '../widgets.js';
+import { ago, badge, control, empty, exportButtons, field, heading, link, panel, table, transformerLink } from '../widgets.js';
 import { during, enrolment, optOutsOf } from './corrections.js';
 import { outstanding } from './shared.js';
 
@@ -31,13 +31,13 @@ export async function home(query, id) {
       Device: device => device.id,
       Kind: device => words(device.kind),
       State: device => [badge(...(device.last_report && modes[device.mode]) || ['unknown', '']), device.silent && badge('silent', 'warning')],
-      Heard: device => age(device.last_report),
+      Heard: device => ago(device.last_report),
       '#Power': device => (device.last_report ? kw(device.power_kw) : '–'),
       '#Reading': reading,
     }, 'No devices are enrolled.')),
     enrolment(home),
     panel(event ? `Its story in event ${event}` : 'Its story',
-      [event !== '' && link(api.path`/homes/${id}`, 'All events'), ...exportButtons(api.path`/record?home=${id}&event=${event}&`, 'record-home')],
+      [event !== '' && link(api.path`/homes/${id}`, 'All events'), ...exportButtons(api.path`/record?home=${id}&event=${event}&`, `record-home-${id}${event && `-event-${event}`}`)],
       story(lines ?? [], absent, query.has('all'), api.path`/homes/${id}?event=${event}`)),
   ];
 }

@@ -4,9 +4,9 @@ import * as api from '../api.js';
 import { laneMargin, lanes, legend, timeChart } from '../chart.js';
 import { confirmAction } from '../dialog.js';
 import { h } from '../dom.js';
-import { age, clock, kw, length, minuteMs, moment, number, offsetAt, parseLocal, percent } from '../format.js';
-import { now, zone } from '../session.js';
-import { control, empty, explain, field, heading, homeLink, link, panel, search, select, table, tile } from '../widgets.js';
+import { clock, count, kw, length, minuteMs, moment, number, offsetAt, parseLocal, percent } from '../format.js';
+import { now } from '../session.js';
+import { ago, control, empty, explain, field, heading, homeLink, inZone, link, panel, search, select, table, tile } from '../widgets.js';
 import { transformerBadges } from './shared.js';
 
 const overridden = 3;
@@ -23,7 +23,7 @@ export async function ledger(query, id) {
   const t = ledger.transformer;
   return [
     heading([`Transformer ${t.id}`, ...transformerBadges(t)],
-      ['Feeder ', link(api.path`/transformers?feeder=${t.feeder}`, t.feeder), ` · ${t.homes} enrolled homes · shard ${t.shard}`],
+      ['Feeder ', link(api.path`/transformers?feeder=${t.feeder}`, t.feeder), ` · ${count(t.homes, 'enrolled home')} · shard ${t.shard}`],
       t.derated && control('button', 'Use the imported limit…', () => useImportedLimit(t.id)),
       control('button', 'Change limit…', () => derate(t)), control('button.grave', 'Shed now…', () => shed(t))),
     h('div.tiles', {},
@@ -42,7 +42,7 @@ const read = async (id, { from, until }) => api.ledger(id, ...[from, until].map(
 /** @param {API.Transformer} t */
 function loadSource({ meter_at, meter_stale }) {
   if (!meter_at) return 'estimated, with no meter';
-  return meter_stale ? `estimated; the meter was last read ${age(meter_at)}` : `metered ${age(meter_at)}`;
+  return meter_stale ? ['estimated; the meter was last read ', ago(meter_at)] : ['metered ', ago(meter_at)];
 }
 
 /** @param {string} id @param {{from: string, until: string}} typed */
@@ -51,7 +51,7 @@ function spanForm(id, typed) {
   /** A night runs from noon to noon. The last one is that which began yesterday. @param {number} daysAgo */
   const noon = daysAgo => `${new Date(now() + offsetAt(now()) - daysAgo * 24 * 60 * minuteMs).toISOString().slice(0, 10)}T12:00`;
   /** @param {string} label @param {'from' | 'until'} name */
-  const time = (label, name) => field(`${label}, in ${zone()}`, h('input', { name, type: 'datetime-local', value: typed[name] }));
+  const time = (label, name) => field(inZone(label), h('input', { name, type: 'datetime-local', value: typed[name] }));
   return search('form.panel.row', route, time('From', 'from'), time('Until', 'until'), h('button', {}, 'Show'),
     h('a.button', { href: `#${route}?from=${noon(1)}&until=${noon(0)}` }, 'Last night'), h('a.button', { href: `#${route}` }, 'Now'));
 }
@@ -195,7 +195,7 @@ function shed(t) {
       return {
         consequences: [
           running.map(each => h('p.problem', {}, `${t.id} is already being shed until ${clock(each.end)}, as event ${each.id}.`)),
-          h('p', {}, frozen ? 'New plans are frozen, so a shed would be refused. Unfreeze first.' : `Up to ${t.homes} homes are held back, and then recover in turns.`)],
+          h('p', {}, frozen ? 'New plans are frozen, so a shed would be refused. Unfreeze first.' : `It holds back up to ${count(t.homes, 'home')}, and recovery is in turns.`)],
         verb: `Shed for ${length(Number(minutes))}`,
         act: !frozen && act,
       };

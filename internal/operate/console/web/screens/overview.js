@@ -3,7 +3,7 @@
 import * as api from '../api.js';
 import { confirmAction } from '../dialog.js';
 import { h } from '../dom.js';
-import { clock, moment, mw, number, percent, power } from '../format.js';
+import { clock, count, moment, mw, number, percent, power } from '../format.js';
 import { now, session } from '../session.js';
 import { control, field, heading, link, panel, table, tile } from '../widgets.js';
 import { admittedRange, promises } from './promises.js';
@@ -18,7 +18,7 @@ export async function overview() {
   const promised = events.flatMap(promises).filter(step => step.from <= now() && now() < step.until);
   const { frozen } = status.freeze;
   return [
-    heading('Events', `${number(status.homes)} homes behind ${number(status.transformers)} transformers`,
+    heading('Events', `${count(status.homes, 'home')} behind ${count(status.transformers, 'transformer')}`,
       control('button', frozen ? 'Unfreeze' : 'Freeze new plans', () => freeze(!frozen)),
       h('a.button.primary', { href: '#/plan' }, 'Plan an event')),
     h('div.tiles', {},
@@ -28,14 +28,14 @@ export async function overview() {
     outstanding(status.outstanding),
     panel('Latest events', '', table(events.slice(0, mostEvents), {
       Event: event => link(`/events/${event.id}`, eventName(event)),
-      State: eventBadges,
+      State: event => h('span.wraps', {}, eventBadges(event)),
       Scope: event => h('span.prose', {}, event.shed ?? scopeName(event.call.scope)),
       Cut: event => `${moment(event.call.start)} to ${clock(event.end)}`,
       '#Homes': event => number(event.homes),
       '#Asked': event => (event.shed ? 'all' : mw(event.asked_kw)),
-      '#Admitted': admittedRange,
+      '#Admitted': event => h('span.wraps', {}, admittedRange(event)),
       '#Expected now': event => (event.phase === 'scheduled' || event.phase === 'cutting' ? mw(event.expected_kw) : '–'),
-      'Called by': event => event.called_by,
+      'Called by': event => h('span.wraps', {}, event.called_by),
     }, status.homes ? 'No event has been called.' : ['No homes are enrolled. Load them with ', h('code', {}, 'rebound fleet import'), '.'])),
     h('div.columns', {}, panel('Worst transformers', link('/transformers', 'More'), transformerTable(worst)), alarmPanel(alarms)),
   ];

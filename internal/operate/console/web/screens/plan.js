@@ -4,12 +4,13 @@ import * as api from '../api.js';
 import { columnChart, legend, timeChart } from '../chart.js';
 import { confirmAction } from '../dialog.js';
 import { byID, h, update } from '../dom.js';
-import { age, clock, clockToSecond, day, inOneUnit, kw, length, minuteMs, moment, mw, number, parseLocal, perHome, words } from '../format.js';
-import { now, zone } from '../session.js';
-import { control, empty, explain, facts, field, heading, link, panel, queryOf, table, tile, transformerLink, unfinished } from '../widgets.js';
+import { clock, clockToSecond, count, day, inOneUnit, kw, length, minuteMs, moment, mw, number, parseLocal, perHome, words } from '../format.js';
+import { now } from '../session.js';
+import { ago, control, empty, explain, facts, field, heading, inZone, link, panel, queryOf, table, tile, transformerLink, unfinished } from '../widgets.js';
 import { eventName, incomplete, scopeName } from './shared.js';
 
 const noticeMin = 10;
+const mostMW = 1_000_000;
 const usualLengths = [60, 120, 180, 240];
 
 /** The form's fields. @param {URLSearchParams} query */
@@ -71,9 +72,11 @@ async function showOutlook() {
 }
 
 /** @param {number} minutes */
-function chooseLength(minutes) {
+async function chooseLength(minutes) {
   /** @type {HTMLInputElement} */ (formNow().elements.namedItem('minutes')).value = String(minutes);
-  formNow().requestSubmit();
+  await showOutlook();
+  // The column that had the focus went with the old preview.
+  if (document.activeElement === document.body) /** @type {SVGElement | null} */ (document.querySelector('#outlook a:has(.chosen)'))?.focus();
 }
 
 /** @param {URLSearchParams} query @param {API.Fleet} fleet */
@@ -81,21 +84,28 @@ function formOf(query, fleet) {
   /** @param {string} name @param {import('../dom.js').Attributes} attributes */
   const input = (name, attributes) => h('input', { name, value: query.get(name) ?? undefined, ...attributes });
   const feeders = fleet.feeders ?? [];
+  const regions = Map.groupBy(feeders, feeder => feeder.region ?? '');
   // A scope that the fleet lacks keeps its box, so that it is refused and not taken for the whole fleet.
-  const names = new Set([...feeders.flatMap(feeder => feeder.region || []), ...feeders.map(feeder => feeder.name), ...query.getAll('scope')]);
+  const unknown = query.getAll('scope').filter(name => !regions.has(name) && !feeders.some(feeder => feeder.name === name));
+  /** @param {string} name @param {string} kind */
+  const choice = (name, kind, look = '') => h(`label.${look}`, {},
+    h('input', { type: 'checkbox', name: 'scope', value: name, checked: query.getAll('scope').includes(name) }), name, h('span.muted', {}, kind));
   const onsubmit = (/** @type {Event} */ event) => {
     event.preventDefault();
     showOutlook();
   };
   return h('form.panel.stack', { id: 'plan', onsubmit, oninput: () => withdrawOutlook('Update the preview to call.') },
     field('Name', input('name', { maxlength: 128, placeholder: 'optional' })),
-    field(`Start, in ${zone()}`, [input('start', { type: 'datetime-local' }), h('span.muted', {}, `Blank is ${noticeMin} minutes after the call.`)]),
+    field(inZone('Start'), [input('start', { type: 'datetime-local' }), h('span.muted', {}, `Blank is ${noticeMin} minutes after the call.`)]),
     field('Length, minutes', input('minutes', { type: 'number', min: 1, max: 720, value: readForm(query).minutes, required: true })),
-    field('Ask, MW', input('mw', { type: 'number', min: 0.001, step: 'any', placeholder: 'all that is available' })),
-    field('Refuse below, MW', input('least_mw', { type: 'number', min: 0, step: 'any', placeholder: 'no minimum' })),
+    field('Ask, MW', input('mw', { type: 'number', min: 0.001, max: mostMW, step: 'any', placeholder: 'all that is available' })),
+    field('Refuse below, MW', input('least_mw', { type: 'number', min: 0, max: mostMW, step: 'any', placeholder: 'no minimum' })),
     field('Feeder ceiling in recovery, %', input('ceiling', { type: 'number', min: 1, max: 1000, placeholder: '100' })),
-    h('fieldset', {}, h('legend.label', {}, 'Scope: none ticked is the whole fleet'), h('div.choices', {}, [...names].map(name =>
-      h('label', {}, h('input', { type: 'checkbox', name: 'scope', value: name, checked: query.getAll('scope').includes(name) }), name)))),
+    h('fieldset', {}, h('legend.label', {}, 'Scope: none ticked is the whole fleet'), h('div.choices', {},
+      [...regions].map(([region, its]) => [
+        region !== '' && choice(region, `region of ${count(its.length, 'feeder')}`, 'region'),
+        ...its.map(feeder => feeder.name !== region && choice(feeder.name, 'feeder', region && 'within'))]),
+      unknown.map(name => choice(name, 'not in the fleet')))),
     h('button', { id: 'preview' }, 'Update the preview'));
 }
 
@@ -110,7 +120,7 @@ async function outlook(form) {
   const write = inOneUnit(available.offers.map(each => each.firm_kw));
   return [
     incomplete(available.missing_shards),
-    ageMark(available.as_of),
+    h('p.muted', { id: 'preview-age' }, 'This preview was worked out ', ago(available.as_of), '.'),
     ...remarks(offer),
     h('div.tiles', {},
       tile(`Firm for ${length(form.minutes)}`, mw(offer.firm_kw), `${perHome(offer.firm_kw_per_home)}, as of ${clockToSecond(available.as_of)}`, offer.decision === 'admitted' ? 'active' : 'warning'),
@@ -124,19 +134,6 @@ async function outlook(form) {
       loadPanel(offer, Date.parse(available.start))),
     limitPanel(offer),
   ];
-}
-
-/** A preview is drawn once, so its age keeps itself up to date. @param {string} at */
-function ageMark(at) {
-  const text = () => `This preview was worked out ${age(at)}.`;
-  const mark = h('p.muted', { id: 'preview-age' }, text());
-  const timer = setInterval(() => {
-    const shown = document.getElementById('preview-age');
-    if (shown?.dataset.at === at) update(shown, text());
-    else clearInterval(timer);
-  }, 1000);
-  mark.dataset.at = at;
-  return mark;
 }
 
 /** How a call would be answered, unless in full, and the events that it comes on top of. @param {API.Offer} offer */
@@ -165,8 +162,9 @@ function loadPanel(offer, start) {
 
 /** @param {API.Offer} offer */
 function limitPanel(offer) {
-  const reasons = Object.entries(offer.limited ?? {}).sort(([, a], [, b]) => b - a).map(([reason, count]) => `${words(reason)}: ${number(count)}`);
-  return panel('Limiting transformers', reasons.join(' · '), h('div.scroll.short', {}, table(offer.limits, {
+  const reasons = Object.entries(offer.limited ?? {}).sort(([, a], [, b]) => b - a)
+    .map(([reason, n]) => h('li', {}, `On ${count(n, 'transformer')}, ${offer.limited_because?.[reason] ?? words(reason)}.`));
+  return panel('Limiting transformers', '', h('ul.reasons', {}, reasons), h('div.scroll.short', {}, table(offer.limits, {
     Transformer: limit => transformerLink(limit.transformer),
     Feeder: limit => limit.feeder,
     '#Offers': limit => kw(limit.offered_kw),
@@ -191,7 +189,7 @@ function call(form) {
         consequences: [
           facts({
             Name: form.name !== '' && form.name,
-            Scope: `${scopeName(terms.scope)}, ${number(homes)} homes`,
+            Scope: `${scopeName(terms.scope)}, ${count(homes, 'home')}`,
             Cut: `${moment(start)} to ${clock(Date.parse(start) + form.minutes * minuteMs)}`,
             Asked: form.askKW ? mw(askKW) : 'all that is available',
             'Refused below': terms.min_kw > 0 && mw(terms.min_kw),
@@ -201,7 +199,7 @@ function call(form) {
           }),
           Boolean(missing_shards) && incomplete(missing_shards),
           ...remarks(chosen)],
-        verb: refused ? 'Call' : `Call ${mw(chosen.firm_kw)} from ${plannedHomes(chosen) === 'later' ? 'some' : plannedHomes(chosen)} of ${number(homes)} homes`,
+        verb: refused ? 'Call' : `Call ${mw(chosen.firm_kw)} from ${plannedHomes(chosen) === 'later' ? 'some' : plannedHomes(chosen)} of ${count(homes, 'home')}`,
         act: !refused && (async () => {
           const event = await api.callEvent(request);
           if (event.decision === 'refused') throw new Error(`nothing was called. ${event.reason?.replace(/\.$/, '')}`);

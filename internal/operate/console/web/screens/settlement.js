@@ -2,8 +2,8 @@
 
 import * as api from '../api.js';
 import { h } from '../dom.js';
-import { age, count, minuteMs, number } from '../format.js';
-import { empty, explain, exportButtons, facts, panel, table } from '../widgets.js';
+import { count, minuteMs, number } from '../format.js';
+import { ago, empty, explain, exportButtons, facts, panel, table } from '../widgets.js';
 
 /** Adding up every home of a large event is costly. So the screen does not wait for it, and asks again only after this many times as long as it took. */
 const restFactor = 30;
@@ -30,7 +30,7 @@ const kwh = value => `${number(value, 1)} kWh`;
 /** @param {API.Event} event one whose cut has been measured */
 export function settlementPanel({ id }) {
   const { total, problem } = totalOf(id);
-  return panel('Settlement', [total && h('span', {}, `added up ${age(total.as_of)}`), ...exportButtons(api.path`/events/${id}/settlement?`, `settlement-event-${id}`)],
+  return panel('Settlement', [total && h('span', {}, 'added up ', ago(total.as_of)), ...exportButtons(api.path`/events/${id}/settlement?`, `settlement-event-${id}`)],
     h('p.problem', {}, problem),
     !total ? empty('Not added up yet.') : h('div.columns.even.settlement', {},
       facts({

@@ -2,9 +2,9 @@
 
 import * as api from '../api.js';
 import { h } from '../dom.js';
-import { age, clock, count, kw, moment, number, percent, words } from '../format.js';
+import { clock, count, kw, moment, number, percent, words } from '../format.js';
 import { refresh } from '../session.js';
-import { badge, busyWith, control, empty, gauge, link, panel, table, transformerLink } from '../widgets.js';
+import { ago, badge, busyWith, control, empty, gauge, link, panel, table, transformerLink } from '../widgets.js';
 
 /** @typedef {import('../dom.js').Content} Content */
 
@@ -29,7 +29,7 @@ export function eventBadges(event) {
 
 /** @param {number | undefined} shards */
 export function incomplete(shards) {
-  return h('p.problem', {}, shards ? `Incomplete: ${shards} shards did not answer, and their transformers are left out.` : '');
+  return h('p.problem', {}, shards ? `Incomplete: ${count(shards, 'shard')} did not answer, so some transformers are left out.` : '');
 }
 
 /** What confirmed changes have yet to reach. @param {API.Outstanding | undefined} left */
@@ -62,7 +62,7 @@ export function transformerTable(transformers, detailed = false) {
   return table(transformers, {
     Transformer: t => transformerLink(t.id),
     Feeder: t => t.feeder,
-    ...(detailed && { '#Homes': t => t.homes, Meter: t => age(t.meter_at) }),
+    ...(detailed && { '#Homes': t => t.homes, Meter: t => ago(t.meter_at) }),
     '#Limit': t => kw(t.limit_kw),
     '#Load now': t => loading(t.load_kw, t.limit_kw),
     '#Peak ahead': t => loading(t.peak_kw, t.limit_kw),
