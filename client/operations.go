@@ -117,6 +117,11 @@ func (c *Client) SafeToStop(ctx context.Context, name string) (schema.SafeToStop
 	return fetch[schema.SafeToStop](ctx, c, get(pathOf("cluster", "members", name, "safe-to-stop"), nil))
 }
 
+// FinishUpgrade raises the cluster's format level, after which no server can go back to an earlier release.
+func (c *Client) FinishUpgrade(ctx context.Context, finish schema.FinishUpgrade) (schema.Upgrade, error) {
+	return fetch[schema.Upgrade](ctx, c, post(pathOf("cluster", "finish-upgrade"), finish))
+}
+
 // ForceGate lets the answering server, and those that it reaches, start without missing ones. Without AcceptLoss it only reports.
 func (c *Client) ForceGate(ctx context.Context, force schema.ForceGate) (schema.Gate, error) {
 	return fetch[schema.Gate](ctx, c, post(pathOf("cluster", "force-gate"), force))

@@ -32,6 +32,21 @@ type Cluster struct {
 	GatewayLinks []GatewayLinks `json:"gateway_links,omitempty" doc:"The state of each of the gateways."`
 
 	LastBackup time.Time `json:"last_backup,omitzero" doc:"When the latest backup that was sent whole was taken."`
+
+	Upgrade Upgrade `json:"upgrade"`
+}
+
+// Upgrade says where an upgrade stands. None is under way if Level is Latest.
+type Upgrade struct {
+	Level  int      `json:"level" doc:"The format that the cluster works at. Until it is raised, any node can go back to a release of that format. Zero if this server has no data yet."`
+	Latest int      `json:"latest" doc:"The highest that the answering server can work at."`
+	Behind []string `json:"behind,omitempty" doc:"The servers and gateways that cannot work at the latest."`
+	Absent []string `json:"absent,omitempty" doc:"Those that do not answer, while an upgrade is under way."`
+}
+
+// FinishUpgrade raises the format level to the latest. It cannot be undone.
+type FinishUpgrade struct {
+	WithoutAbsent bool `json:"without_absent,omitempty" doc:"Go on although some nodes do not answer. A server among them then runs only on the new release."`
 }
 
 // GatewayLinks says whether a gateway is connected to the servers.
@@ -39,6 +54,8 @@ type GatewayLinks struct {
 	Name    string   `json:"name"`
 	Up      bool     `json:"up" doc:"It is connected to at least one."`
 	Missing []string `json:"missing,omitempty" doc:"The servers that are up, and that it is not connected to."`
+	Version string   `json:"version,omitempty" doc:"Absent if it is down, or of format 4."`
+	Format  int      `json:"format,omitempty" doc:"The highest level that it can work at."`
 }
 
 // Member is one server.
@@ -47,6 +64,7 @@ type Member struct {
 	Address string `json:"address" doc:"For other servers."`
 	URL     string `json:"url,omitempty" doc:"For operators. Absent until it has been heard."`
 	Version string `json:"version,omitempty"`
+	Format  int    `json:"format,omitempty" doc:"The highest level that it can work at."`
 
 	Up       bool `json:"up"`
 	Voter    bool `json:"voter" doc:"False while it catches up as a learner."`

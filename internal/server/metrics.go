@@ -9,6 +9,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus/collectors"
 	"github.com/prometheus/client_golang/prometheus/promhttp"
 
+	"northmere.example/rebound/internal/base/build"
 	"northmere.example/rebound/internal/edge/gateway"
 	"northmere.example/rebound/internal/edge/relay"
 	"northmere.example/rebound/internal/operate/backend"
@@ -64,7 +65,7 @@ func (nodeCollector) Describe(chan<- *prometheus.Desc) {}
 
 func (c nodeCollector) Collect(out chan<- prometheus.Metric) {
 	s, stats := samples(out), c.devices.Stats()
-	s.add(prometheus.GaugeValue, "build_info", "The node's release and role.", 1, prometheus.Labels{"version": Version(), "role": string(c.config.Role)})
+	s.add(prometheus.GaugeValue, "build_info", "The node's release and role.", 1, prometheus.Labels{"version": build.This().Version, "role": string(c.config.Role)})
 	s.gauge("certificate_expiry_timestamp_seconds", "When the node's certificate runs out.", float64(c.credentials.Expires().Unix()))
 	s.gauge("gateway_connections", "Devices connected.", float64(stats.Connections))
 	s.gauge("gateway_max_connections", "The most devices that it can hold.", float64(stats.MaxConnections))

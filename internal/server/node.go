@@ -8,6 +8,7 @@ import (
 	"runtime/debug"
 	"sync"
 
+	"northmere.example/rebound/internal/base/build"
 	"northmere.example/rebound/internal/cluster/identity"
 	"northmere.example/rebound/internal/cluster/setup"
 	"northmere.example/rebound/internal/edge/gateway"
@@ -51,17 +52,9 @@ func loadNode(dir string, role identity.NodeRole, log *slog.Logger) (*node, erro
 		return nil, fmt.Errorf("%w; if it is damaged, invite this node again with 'rebound cluster add'", err)
 	}
 	log = log.With("node", config.Name)
-	log.Info("starting", "role", role, "version", Version(), "simulation", config.Cluster.Clock.Simulated())
+	log.Info("starting", "role", role, "version", build.This().Version, "format", build.This().Format, "simulation", config.Cluster.Clock.Simulated())
 	revoked := make(chan struct{})
 	return &node{dir: dir, config: config, credentials: credentials, log: log, revoked: revoked, closeRevoked: sync.OnceFunc(func() { close(revoked) })}, nil
-}
-
-// Version names this build.
-func Version() string {
-	if info, ok := debug.ReadBuildInfo(); ok {
-		return info.Main.Version
-	}
-	return "unknown"
 }
 
 func (n *node) relays() []string { return relaysIn(n.config) }

@@ -18,6 +18,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"northmere.example/rebound/internal/base/build"
 	"northmere.example/rebound/internal/base/quiet"
 	"northmere.example/rebound/internal/cluster/host"
 	"northmere.example/rebound/internal/cluster/identity"
@@ -141,7 +142,7 @@ func (n *node) openHost(secrets setup.Secrets, faults *backend.Faults) (*host.Se
 		Restore:     host.Restore{At: secrets.RestoredAt, Taken: secrets.BackupTaken, Latest: secrets.BackupLatest, Salvaged: secrets.Salvaged, AdminHash: secrets.FirstAdmin},
 		Revocations: &n.revocations,
 		Describe: func() host.Description {
-			return host.Description{Relay: n.config.Relay, API: n.config.API, Version: Version(), CertificateExpires: protocol.InstantOf(n.credentials.Expires())}
+			return host.Description{Relay: n.config.Relay, API: n.config.API, Version: build.This().Version, CertificateExpires: protocol.InstantOf(n.credentials.Expires())}
 		},
 		RenewCertificate: n.certificates.renew,
 	}

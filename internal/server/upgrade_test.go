@@ -34,16 +34,30 @@ import (
 // releasesDir names the setting that gives a directory of released programs, each named after its commit.
 const releasesDir = "REBOUND_TEST_RELEASES"
 
-func eachRelease(t *testing.T, test func(t *testing.T, program string)) {
+// lastRelease can run beside this one, and stoppedReleases cannot.
+const lastRelease = "982751f3"
+
+var stoppedReleases = []string{"f10456f", "4558ad1", "1bad0f5", "83ba994"}
+
+func releasedProgram(t *testing.T, commit string) string {
 	dir := os.Getenv(releasesDir)
 	if dir == "" {
 		t.Skipf("set %s to a directory of the released programs", releasesDir)
 	}
+	return filepath.Join(dir, commit)
+}
+
+func eachRelease(t *testing.T, test func(t *testing.T, program string)) {
+	eachOf(t, append(slices.Clip(stoppedReleases), lastRelease), test)
+}
+
+func eachOf(t *testing.T, commits []string, test func(t *testing.T, program string)) {
 	t.Parallel()
-	for _, commit := range []string{"f10456f", "4558ad1", "1bad0f5", "83ba994"} {
+	for _, commit := range commits {
+		program := releasedProgram(t, commit)
 		t.Run(commit, func(t *testing.T) {
 			t.Parallel()
-			test(t, filepath.Join(dir, commit))
+			test(t, program)
 		})
 	}
 }
@@ -66,7 +80,11 @@ func startEarlier(t *testing.T, options local.Options) *utility {
 			holder.setClock(filepath.Join(options.Dir, server.Name), options.Clock)
 		}
 	}
-	return start(t, options)
+	u := start(t, options)
+	for i := range options.Gateways {
+		u.check(must(u.Add(u.ctx, fmt.Sprint("gateway", i+1), identity.Gateway))(t).WaitReady(u.ctx))
+	}
+	return u
 }
 
 // editJSON changes the fields of a file without adding any that an earlier release does not know.
@@ -155,7 +173,7 @@ const (
 
 func TestServersKilledInMidEventWithUnequalLogsAreUpgraded(t *testing.T) {
 	eachRelease(t, func(t *testing.T, released string) {
-		u := beginUpgrade(t, released, 3)
+		u := beginUpgrade(t, local.Options{Servers: 3, Binary: released})
 		leader, second, behind := u.Servers()[0], u.Servers()[1], u.Servers()[2]
 		u.gatherGroupsOn(leader)
 		behind.Kill()
@@ -186,6 +204,7 @@ func TestServersKilledInMidEventWithUnequalLogsAreUpgraded(t *testing.T) {
 		if repeated := must(u.admin.Change(u.ctx, u.cutting.ID, longer))(t).Event; !repeated.End.Equal(u.cutting.End) {
 			t.Errorf("a repeated request moved the event's end from %v to %v", u.cutting.End, repeated.End)
 		}
+		must(u.admin.FinishUpgrade(u.ctx, schema.FinishUpgrade{}))(t)
 		u.finishEvent()
 
 		behind.Kill()
@@ -195,7 +214,7 @@ func TestServersKilledInMidEventWithUnequalLogsAreUpgraded(t *testing.T) {
 		putBack() // so that only the store can stop it
 		u.check(behind.Start())
 		u.awaitExit(behind, 1)
-		u.awaitLogged(behind, "it is version 4 and this release reads version")
+		u.awaitLogged(behind, "it is version 5 and this release reads version")
 	})
 }
 
@@ -222,7 +241,7 @@ func TestTheGateCanBeForcedWhenAServerIsLostInAnUpgrade(t *testing.T) {
 
 func TestABackupOfAnEarlierReleaseIsRestored(t *testing.T) {
 	eachRelease(t, func(t *testing.T, released string) {
-		u := beginUpgrade(t, released, 1)
+		u := beginUpgrade(t, local.Options{Servers: 1, Binary: released})
 		before := u.kept()
 		backup := must(os.Create(filepath.Join(t.TempDir(), "backup")))(t)
 		u.check(errors.Join(u.admin.Backup(u.ctx, backup), backup.Close()))
@@ -252,7 +271,7 @@ func TestABackupOfAnEarlierReleaseIsRestored(t *testing.T) {
 }
 
 func TestNodesOfTwoFormatsRefuseEachOther(t *testing.T) {
-	eachRelease(t, func(t *testing.T, released string) {
+	eachOf(t, stoppedReleases, func(t *testing.T, released string) {
 		u := startEarlier(t, local.Options{Servers: 3, Binary: released})
 		u.admin = u.viaEarlier(u.Servers()[1:]...)
 		u.load()
@@ -283,13 +302,13 @@ func TestNodesOfTwoFormatsRefuseEachOther(t *testing.T) {
 	})
 }
 
-func beginUpgrade(t *testing.T, released string, servers int) *upgrade {
-	running := clock.Clock{Origin: time.Now(), Start: protocol.InstantOf(evening), Speed: 60}
-	u := &upgrade{utility: startEarlier(t, local.Options{Servers: servers, Binary: released, Clock: running})}
+func beginUpgrade(t *testing.T, options local.Options) *upgrade {
+	options.Clock = clock.Clock{Origin: time.Now(), Start: protocol.InstantOf(evening), Speed: 60}
+	u := &upgrade{utility: startEarlier(t, options)}
 	u.admin = u.viaEarlier(u.Servers()...)
 	u.load()
 	u.ana = must(u.admin.PutOperator(u.ctx, schema.Operator{Name: "ana", Role: schema.RoleOperator}))(t).Token
-	u.devices = u.connect(u.Servers()...)
+	u.devices = u.connect(u.Nodes()...)
 	go keepReporting(t.Context(), u.devices)
 	u.settled = u.cutSoon("settled", 15)
 	u.settle(u.settled)
@@ -376,11 +395,7 @@ func (u *upgrade) kept() kept {
 // expectKept lets the new owners replan, and so add to the record.
 func (u *upgrade) expectKept(want kept) {
 	got := u.kept()
-	for _, entry := range want.Record {
-		if !slices.ContainsFunc(got.Record, func(e schema.Entry) bool { return lacks(e, entry) == "" }) {
-			u.Fatalf("the record has lost %+v", entry)
-		}
-	}
+	u.expectRecorded(got.Record, want.Record)
 	for id, was := range want.Holdings {
 		if is := got.Holdings[id]; is.Version < was.Version || is.Version == was.Version && !reflect.DeepEqual(is, was) {
 			u.Errorf("the ledger has %s holding %+v, and it held %+v", id, is, was)
@@ -396,6 +411,14 @@ func (u *upgrade) expectKept(want kept) {
 	ana := must(client.New(client.Config{Servers: []string{u.Servers()[0].URL()}, Token: u.ana, CAPEM: u.Profile.CAPEM}))(u)
 	defer ana.Close()
 	must(ana.Me(u.ctx))(u)
+}
+
+func (u *upgrade) expectRecorded(got, want []schema.Entry) {
+	for _, entry := range want {
+		if !slices.ContainsFunc(got, func(e schema.Entry) bool { return lacks(e, entry) == "" }) {
+			u.Fatalf("the record has lost %+v", entry)
+		}
+	}
 }
 
 // lacks names the first thing that want has and got has not. Got may have more, where this release fills a field that the earlier one lacks.
@@ -484,15 +507,21 @@ func TestAHomeThatIsStillSilentKeepsItsCreditThroughAnUpgrade(t *testing.T) {
 				return len(must(u.admin.Home(u.ctx, e.Home))(t).Devices[0].Plans) > 0
 			})
 		})
+		credit := func() (kWh float64) {
+			for _, row := range u.settlement(event.ID) {
+				kWh += row.ReductionKWh
+			}
+			return kWh
+		}
+		owed := event.AdmittedKW * float64(call.DurationMin) / 60
+		if strings.HasSuffix(released, lastRelease) {
+			owed = 0.999 * credit() // that release has booked the energy already, by a forecast that varies from run to run
+		}
 		u.Servers()[0].Kill()
 		u.run(must(os.Executable())(t))
 		u.admin = u.via(u.Servers()...)
-		var kWh float64
-		for _, row := range u.settlement(event.ID) {
-			kWh += row.ReductionKWh
-		}
-		if promised := event.AdmittedKW * float64(call.DurationMin) / 60; kWh < promised {
-			t.Errorf("the homes hold plans for %.1f kWh, and are credited %.1f", promised, kWh)
+		if kWh := credit(); kWh < owed || kWh <= 0 {
+			t.Errorf("the homes are owed %.1f kWh, and are credited %.1f", owed, kWh)
 		}
 	})
 }

@@ -6,7 +6,9 @@ import (
 	"sync"
 	"time"
 
+	"northmere.example/rebound/internal/base/build"
 	"northmere.example/rebound/internal/base/sched"
+	"northmere.example/rebound/internal/base/wire"
 	"northmere.example/rebound/internal/cluster/replica"
 	"northmere.example/rebound/internal/model/grid"
 	"northmere.example/rebound/protocol"
@@ -34,6 +36,10 @@ type Description struct {
 	Index    uint64   `wire:"32"`
 	// Failed are the shards whose owners have lately panicked on it.
 	Failed []grid.Shard `wire:"360"`
+
+	// Format is the highest level that it can work at. GatewayBuilds goes with Gateways.
+	Format        wire.Level    `wire:"900,since5"`
+	GatewayBuilds []build.Build `wire:"901,since5"`
 }
 
 // peers holds the latest description of each member.
@@ -42,10 +48,19 @@ type peers struct {
 	known map[replica.ServerID]Description
 }
 
+func (p *peers) note(id replica.ServerID, d Description) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if p.known == nil {
+		p.known = map[replica.ServerID]Description{}
+	}
+	p.known[id] = d
+}
+
 func (h *Host) describe() *Description {
 	d := h.with.Describe()
 	d.ClockDoubted, d.ClockAhead = h.Ready() && !h.Clock.Trusted(), h.WallError()
-	d.DiskFree = h.Node.Status().DiskFree
+	d.DiskFree, d.Format = h.Node.Status().DiskFree, wire.CurrentFormat
 	d.Index, d.Failed = h.control.index.Load(), h.failedShards()
 	return &d
 }
@@ -102,6 +117,7 @@ func (h *Host) DescribeAll(ctx context.Context) (relays []string, complete bool)
 }
 
 // RollCall returns the status with only those members ready that answer now. One that has just stopped would still seem to be.
+// Their descriptions are then fresh too.
 func (h *Host) RollCall(ctx context.Context) replica.Status {
 	ctx, cancel := h.WithTimeout(ctx, rollCallTimeout)
 	defer cancel()
@@ -109,8 +125,10 @@ func (h *Host) RollCall(ctx context.Context) replica.Status {
 	status.Members = slices.Clone(status.Members)
 	sched.Each(h, len(status.Members), func(i int) {
 		if m := &status.Members[i]; m.Ready {
-			_, err := h.call(ctx, m.ID, &call{})
-			m.Ready = err == nil
+			a, err := h.call(ctx, m.ID, &call{})
+			if m.Ready = err == nil; m.Ready {
+				h.peers.note(m.ID, *a.Description)
+			}
 		}
 	})
 	return status

@@ -75,7 +75,7 @@ func Open(config Config) (*Server, error) {
 	s.Attach(s.Node)
 	var ctx context.Context
 	ctx, s.stop = context.WithCancel(context.Background())
-	for _, work := range []func(context.Context){s.Run, s.watchPeers, s.tellReadiness} {
+	for _, work := range []func(context.Context){s.Run, s.watchPeers, s.tellReadiness, s.markDisk} {
 		s.running.Go(func() { work(ctx) })
 	}
 	return s, nil
@@ -107,6 +107,16 @@ func (s *Server) tellReadiness(ctx context.Context) {
 	}
 }
 
+// markDisk keeps the disk's version at the cluster's level, so that an earlier release refuses it at once, and says why.
+func (s *Server) markDisk(ctx context.Context) {
+	for marked := firstLevel; s.AwaitControl(ctx, func(state *control.State) bool { return state.Level > marked }) == nil; {
+		marked = s.Level()
+		if err := s.Node.RaiseVersion(int64(marked)); err != nil && ctx.Err() == nil {
+			s.log.Warn("could not mark the data directory with the format level", "error", err)
+		}
+	}
+}
+
 func (s *Server) refreshControl() error {
 	ctx, cancel := s.WithTimeout(context.Background(), Patience)
 	defer cancel()
@@ -116,6 +126,7 @@ func (s *Server) refreshControl() error {
 func (s *Server) describeMachine() Description {
 	d := s.config.Describe()
 	d.Gateways = s.Hub.Connected()
+	d.GatewayBuilds = s.Hub.Builds(d.Gateways)
 	return d
 }
 

@@ -59,6 +59,21 @@ func (m *Description) WriteWire(w *wire.Writer) {
 		}
 		w.End(at)
 	}
+	if w.Has(5) {
+		if m.Format != 0 {
+			w.Uint(900, uint64(m.Format))
+		}
+	}
+	if w.Has(5) {
+		if len(m.GatewayBuilds) > 0 {
+			for i := range m.GatewayBuilds {
+				at := w.Begin(901)
+				m.GatewayBuilds[i].WriteWire(w)
+				w.End(at)
+				w.Break()
+			}
+		}
+	}
 }
 
 // ReadWire is for package wire.
@@ -89,6 +104,13 @@ func (m *Description) ReadWire(r *wire.Reader) {
 			for i := range rows {
 				wire.ReadUint(r, &rows[i])
 			}
+		case 900:
+			wire.ReadUint(r, &m.Format)
+		case 901:
+			next := wire.Next(r, &m.GatewayBuilds)
+			end := r.Enter()
+			next.ReadWire(r)
+			r.Leave(end)
 		default:
 			r.Skip()
 		}
@@ -107,6 +129,8 @@ func (m *Description) ClearWire() {
 	wire.Zero(&m.Gateways)
 	wire.Zero(&m.Index)
 	wire.Zero(&m.Failed)
+	wire.Zero(&m.Format)
+	wire.Zero(&m.GatewayBuilds)
 }
 
 // WriteWire is for package wire.

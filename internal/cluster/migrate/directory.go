@@ -21,7 +21,7 @@ import (
 func (c converter) Directory(version int64, kv store.KV, room func() error) error {
 	if version == thirdFormat {
 		c.log.Info("taking over the data directory of an earlier release, which can no longer read it")
-		return store.New(kv).RaiseVersion()
+		return store.New(kv).RaiseVersion(store.FormatVersion)
 	}
 	if version != oldreplica.Version {
 		return store.CheckFormat(version)

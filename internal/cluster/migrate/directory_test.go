@@ -161,7 +161,7 @@ func TestAMissingMarkOfTheFirstReleaseIsDamage(t *testing.T) {
 }
 
 func TestALaterFormatIsRefused(t *testing.T) {
-	const later = store.FormatVersion + 1
+	const later = store.LatestVersion + 1
 	for _, err := range []error{oneShard.Directory(later, nil, roomy), errOf(oneShard.Image(later, 0, nil))} {
 		if !errors.Is(err, store.ErrFormat) {
 			t.Errorf("got %v", err)

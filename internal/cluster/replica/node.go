@@ -131,13 +131,23 @@ func (n *Node) openDisk() (c *core.Core, err error) {
 // convertDisk brings the disk to this release's format, and returns its identity if it has one.
 func (n *Node) convertDisk() (*store.Identity, error) {
 	version, err := n.disk.Version()
-	if err == nil && version != 0 && version != store.FormatVersion && n.config.Converter != nil {
+	if err == nil && version != 0 && version < store.FormatVersion && n.config.Converter != nil {
 		err = n.config.Converter.Directory(version, n.database, n.checkRoom)
 	}
 	if err != nil {
 		return nil, err
 	}
 	return n.disk.Identity()
+}
+
+// RaiseVersion makes releases of an earlier format refuse this server's disk.
+func (n *Node) RaiseVersion(to int64) error {
+	release, err := n.keepOpen()
+	if err != nil {
+		return err
+	}
+	defer release()
+	return n.disk.RaiseVersion(to)
 }
 
 func (n *Node) startCore(identity store.Identity) (*core.Core, error) {

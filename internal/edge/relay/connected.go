@@ -3,11 +3,16 @@ package relay
 import (
 	"crypto/tls"
 	"slices"
+
+	"northmere.example/rebound/internal/base/build"
 )
 
 // identify notes the name in the gateway's certificate. It must follow a read, which completes the handshake.
-func (g *gatewayStream) identify() {
+func (g *gatewayStream) identify(told *build.Build) {
 	if conn, secure := g.conn.(*tls.Conn); secure && g.name.Load() == nil {
+		if told != nil {
+			g.build = *told
+		}
 		if chain := conn.ConnectionState().PeerCertificates; len(chain) > 0 {
 			g.name.Store(&chain[0].Subject.CommonName)
 		}
@@ -25,4 +30,24 @@ func (h *Hub) Connected() (names []string) {
 	}
 	slices.Sort(names)
 	return slices.Compact(names)
+}
+
+// Builds returns what each of some gateways runs. That is zero for one that has not said, or is not connected.
+func (h *Hub) Builds(names []string) []build.Build {
+	h.mu.RLock()
+	defer h.mu.RUnlock()
+	told := map[string]build.Build{}
+	for gateway := range h.gateways {
+		// One that has just gone back to an earlier release may still have a stream from before.
+		if name := gateway.name.Load(); name != nil {
+			if other, twice := told[*name]; !twice || gateway.build.Format < other.Format {
+				told[*name] = gateway.build
+			}
+		}
+	}
+	builds := make([]build.Build, len(names))
+	for i, name := range names {
+		builds[i] = told[name]
+	}
+	return builds
 }

@@ -5,6 +5,7 @@ import (
 	"sync"
 	"sync/atomic"
 
+	"northmere.example/rebound/internal/base/build"
 	"northmere.example/rebound/internal/base/wire"
 	"northmere.example/rebound/internal/model/grid"
 )
@@ -22,6 +23,7 @@ type gatewayStream struct {
 	*stream
 	hub      *Hub
 	name     atomic.Pointer[string] // nil until it has been heard over a link of its own
+	build    build.Build            // is set before name
 	detoured bool
 
 	hasDownlinks atomic.Bool
@@ -85,7 +87,7 @@ func (g *gatewayStream) receive(frame []byte) error {
 	g.renew(message.Certificate)
 	g.detoured = g.detoured || message.Detoured
 	if !g.detoured {
-		g.identify()
+		g.identify(message.Build)
 	}
 	g.authenticate(message.Logins)
 	directory := g.hub.directory(message.Shard)

@@ -3,6 +3,7 @@ package relay
 import (
 	"encoding/binary"
 
+	"northmere.example/rebound/internal/base/build"
 	"northmere.example/rebound/internal/model/grid"
 )
 
@@ -16,6 +17,8 @@ type upward struct {
 	Certificate *term      `wire:"20"`
 	// Detoured means that the stream passes through another server.
 	Detoured bool `wire:"160"`
+	// Build is in a stream's first frame.
+	Build *build.Build `wire:"900,since5"`
 }
 
 // downward is one frame from a server. An empty one is a heartbeat.

@@ -4,6 +4,7 @@ import (
 	"math/rand/v2"
 	"time"
 
+	"northmere.example/rebound/internal/base/build"
 	"northmere.example/rebound/internal/base/wire"
 )
 
@@ -23,6 +24,7 @@ type serverStream struct {
 	hasUrgent, hasRoutine bool
 	logins                []login                 // not yet sent
 	waiting               map[uint64]chan verdict // not yet answered
+	toldBuild             bool
 	toldTerm              time.Time
 }
 
@@ -96,7 +98,11 @@ func (s *serverStream) abandonLogins() {
 func (s *serverStream) collect(b []byte) []byte {
 	s.client.mu.Lock()
 	defer s.client.mu.Unlock()
-	b = appendFrame(b, &upward{Logins: s.logins, Certificate: s.termDue(), Detoured: s.detoured})
+	first := upward{Logins: s.logins, Certificate: s.termDue(), Detoured: s.detoured}
+	if !s.toldBuild {
+		first.Build, s.toldBuild = new(build.This()), true
+	}
+	b = appendFrame(b, &first)
 	s.logins, s.hasUrgent, s.hasRoutine = nil, false, false
 	for _, claim := range s.status.Claims {
 		if queue := s.client.shards[claim.Shard]; queue.owner.server == s {

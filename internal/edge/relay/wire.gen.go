@@ -363,6 +363,13 @@ func (m *upward) WriteWire(w *wire.Writer) {
 	if m.Detoured {
 		w.Bool(160, bool(m.Detoured))
 	}
+	if w.Has(5) {
+		if m.Build != nil {
+			at := w.Begin(900)
+			m.Build.WriteWire(w)
+			w.End(at)
+		}
+	}
 }
 
 // ReadWire is for package wire.
@@ -392,6 +399,11 @@ func (m *upward) ReadWire(r *wire.Reader) {
 			r.Leave(end)
 		case 160:
 			wire.ReadBool(r, &m.Detoured)
+		case 900:
+			wire.New(&m.Build)
+			end := r.Enter()
+			m.Build.ReadWire(r)
+			r.Leave(end)
 		default:
 			r.Skip()
 		}
@@ -407,6 +419,7 @@ func (m *upward) ClearWire() {
 	wire.Zero(&m.Routine)
 	wire.Zero(&m.Certificate)
 	wire.Zero(&m.Detoured)
+	wire.Zero(&m.Build)
 }
 
 // WriteWire is for package wire.

@@ -150,6 +150,8 @@ type Cluster interface {
 	Backup(ctx context.Context, by string, tentative bool, to io.Writer) error
 	BackupSaved(ctx context.Context, by string, saved schema.BackupSaved) error
 	RotateCertificates(ctx context.Context, by string) error
+	// FinishUpgrade does nothing if the level is the latest already.
+	FinishUpgrade(ctx context.Context, by string, finish schema.FinishUpgrade) (schema.Upgrade, error)
 
 	// StartClock and InjectFault are Forbidden unless the cluster was founded for simulation.
 	StartClock(ctx context.Context, by string, start schema.ClockStart) error

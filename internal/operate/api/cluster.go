@@ -46,6 +46,10 @@ func (s *service) routeCluster() {
 		})
 	act(s, operation("POST /v1/cluster/rotate-certificates", schema.RoleAdmin, "rotate-certificates", "Give every server a fresh certificate"),
 		func(ctx context.Context, _ *nothing) error { return s.backend.RotateCertificates(ctx, caller(ctx)) })
+	answer(s, operation("POST /v1/cluster/finish-upgrade", schema.RoleAdmin, "finish-upgrade", "Raise the format level, once every node runs the new release"),
+		func(ctx context.Context, in *body[schema.FinishUpgrade]) (schema.Upgrade, error) {
+			return s.backend.FinishUpgrade(ctx, caller(ctx), in.Body)
+		})
 	answer(s, operation("POST /v1/cluster/force-gate", schema.RoleAdmin, "force-gate", "Let a gated majority start without missing servers"),
 		func(ctx context.Context, in *body[schema.ForceGate]) (schema.Gate, error) {
 			return s.backend.ForceGate(ctx, caller(ctx), in.Body.AcceptLoss)

@@ -16,10 +16,15 @@ func (b *Backend) GatewayLinks() (gateways []schema.GatewayLinks) {
 	for _, name := range names {
 		gateway := schema.GatewayLinks{Name: name}
 		for _, m := range members {
-			switch said := b.Host.Description(m.ID); {
+			said := b.Host.Description(m.ID)
+			switch at := slices.Index(said.Gateways, name); {
 			case !m.Ready || said.Relay == "":
-			case slices.Contains(said.Gateways, name):
+			case at >= 0:
 				gateway.Up = true
+				// A server of format 4 does not pass a gateway's build on.
+				if at < len(said.GatewayBuilds) && (gateway.Format == 0 || formatOf(said.GatewayBuilds[at].Format) < gateway.Format) {
+					gateway.Version, gateway.Format = said.GatewayBuilds[at].Version, formatOf(said.GatewayBuilds[at].Format)
+				}
 			default:
 				gateway.Missing = append(gateway.Missing, m.Name)
 			}

@@ -165,7 +165,7 @@ func (b *Backend) Cluster(context.Context) (schema.Cluster, error) {
 		}
 		cluster.Shards = s.Directory.Placement()
 	})
-	cluster.GatewayLinks = b.GatewayLinks()
+	cluster.GatewayLinks, cluster.Upgrade = b.GatewayLinks(), b.upgrade(status.Members)
 	for _, m := range status.Members {
 		said := b.Host.Description(m.ID)
 		row := schema.Member{
@@ -176,7 +176,7 @@ func (b *Backend) Cluster(context.Context) (schema.Cluster, error) {
 		clock := b.clockOf(m)
 		row.ClockAheadS, row.ClockDoubted = clock.ahead.Duration().Round(time.Second).Seconds(), clock.doubted
 		if said.API != "" {
-			row.URL = "https://" + said.API
+			row.URL, row.Format = "https://"+said.API, formatOf(said.Format)
 		}
 		if said.CertificateExpires != 0 {
 			row.CertificateExpires = said.CertificateExpires.Time()
@@ -203,7 +203,7 @@ func (b *Backend) serverAlarms() (alarms []schema.Alarm) {
 			alarms = append(alarms, s.BackupAlarms(now)...)
 		}
 	})
-	alarms = append(alarms, b.gatewayCertificateAlarms()...)
+	alarms = slices.Concat(alarms, b.gatewayCertificateAlarms(), b.upgradeAlarms())
 	for _, link := range linksDown(b.Host.Node.Status()) {
 		alarms = append(alarms, schema.Alarm{
 			ID: "link_down:" + link.from + ":" + link.to, Code: "link_down", Severity: schema.Warning,

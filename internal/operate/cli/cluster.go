@@ -25,7 +25,7 @@ func newClusterCommand() *cobra.Command {
 			return s.done(s.DrainMember(s.ctx, name, false), "%s may own shards again.", name)
 		}),
 		confirming(onMember("remove", "Remove a server or a gateway, and revoke its certificate", removeMember)),
-		newAddMemberCommand(), newMoveShardsCommand(), newForceGateCommand(),
+		newAddMemberCommand(), newMoveShardsCommand(), newForceGateCommand(), newFinishUpgradeCommand(),
 		remote(&cobra.Command{Use: "backup FILE", Short: "Save a backup, which holds the cluster's secrets"}, backUp),
 		remote(&cobra.Command{Use: "rotate-certificates", Short: "Give every server a fresh certificate"}, func(s *session, _ []string) error {
 			return s.done(s.RotateCertificates(s.ctx), "Every server has a fresh certificate.")
@@ -68,13 +68,14 @@ func showCluster(s *session, _ []string) error {
 		}
 		p.gap()
 		p.line("Last backup: %s", s.local(cluster.LastBackup))
+		writeUpgrade(p, cluster.Upgrade)
 		if len(cluster.GatewayLinks) > 0 {
 			p.gap()
-			p.heading("GATEWAY", "STATE")
+			p.heading("GATEWAY", "STATE", "VERSION")
 		}
 		for _, g := range cluster.GatewayLinks {
 			state := marks(map[string]bool{"down": !g.Up, "cannot reach " + strings.Join(g.Missing, ", "): g.Up && len(g.Missing) > 0})
-			p.row(g.Name, cmp.Or(state, "up"))
+			p.row(g.Name, cmp.Or(state, "up"), cmp.Or(g.Version, "-"))
 		}
 	})
 }

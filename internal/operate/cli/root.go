@@ -9,7 +9,8 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"northmere.example/rebound/internal/server"
+	"northmere.example/rebound/internal/base/build"
+	"northmere.example/rebound/internal/base/wire"
 )
 
 // exitError is an error that ends the program with a status of its own. Any other gives 1.
@@ -45,7 +46,7 @@ func newRoot() *cobra.Command {
 	root := &cobra.Command{
 		Use:           "rebound",
 		Short:         "Cut peaks with heat pumps, thermostats and batteries, without overloading a transformer afterwards",
-		Version:       server.Version(),
+		Version:       fmt.Sprintf("%s (formats %d to %d)", build.This().Version, wire.Format4, build.This().Format),
 		SilenceUsage:  true,
 		SilenceErrors: true,
 	}

@@ -13,7 +13,7 @@ declare namespace API {
   interface ChangeRequest { by_min?: number; cancel?: boolean; confirm?: boolean; dry_run?: boolean; request_id: string; shown_kw?: number }
   interface ChangeResult { booked_kw: number; dry_run?: boolean; event: Event; former_end?: string; former_revision?: number; given_up?: Promise[] | null; homes: number; moving_kw: number; outstanding: Outstanding; recovered_by?: string; unchanged?: boolean }
   interface ClockStart { origin: string }
-  interface Cluster { gateway_links?: GatewayLinks[] | null; gateways?: string[] | null; generation: number; health: Health; last_backup?: string; members: Member[] | null; shards: Shard[] | null }
+  interface Cluster { gateway_links?: GatewayLinks[] | null; gateways?: string[] | null; generation: number; health: Health; last_backup?: string; members: Member[] | null; shards: Shard[] | null; upgrade: Upgrade }
   interface Confirmation { outstanding: Outstanding }
   interface Course { free_from: string; held: boolean; next_hold?: string; next_turn?: string; overridden_until?: string; turn_until?: string }
   interface Credential { device: string; password: string }
@@ -32,12 +32,13 @@ declare namespace API {
   interface Feeder { homes: number; name: string; region?: string; transformers: number }
   interface FeederSettlement { feeder: string; homes: number; provisional: number; settled_kwh: number }
   interface FieldChange { field: string; new: string; old: string }
+  interface FinishUpgrade { without_absent?: boolean }
   interface Fleet { devices: number; feeders: Feeder[] | null; homes: number; transformers: number }
   interface ForceGate { accept_loss?: boolean }
   interface Freeze { frozen: boolean; reason?: string; unknown?: boolean; version?: number }
   interface Gap { from: string; until: string }
   interface Gate { missing?: string[] | null; open: boolean; server: string }
-  interface GatewayLinks { missing?: string[] | null; name: string; up: boolean }
+  interface GatewayLinks { format?: number; missing?: string[] | null; name: string; up: boolean; version?: string }
   interface Health { problems?: string[] | null; server: string; servers: number; servers_up: number; state: 'healthy' | 'degraded' | 'down' }
   interface Heating { from?: string; limit_kw: number; loss_of_life_min: number; nameplate_kw: number; peak_hot_spot_c: number; proposed_limit_kw: number; transformer: string; until?: string }
   interface Home { corrections?: HomeCorrections; devices: DeviceState[] | null; feeder: string; floor_below_c: number; id: string; medical?: boolean; opt_out_from?: string; opt_out_until?: string; opt_outs?: OptOut[] | null; outstanding?: Outstanding; transformer: string; unenrolled?: boolean; version?: number }
@@ -53,7 +54,7 @@ declare namespace API {
   interface LedgerMinute { allowance_kw: number; at: string; at_risk_kw?: number; booked: boolean; granted_kw: number; headroom_kw: number; limit_kw: number; meter_kw?: number; other_kw: number; reserve_kw: number }
   interface Limit { asked_kw: number; detail?: string; feeder: string; offered_kw: number; reason: string; transformer: string }
   interface LoadPoint { at: string; baseline_kw: number; predicted_kw: number }
-  interface Member { address: string; certificate_expires?: string; clock_ahead_s?: number; clock_doubted?: boolean; control?: boolean; disk_hung?: boolean; draining?: boolean; gated?: boolean; name: string; shards: number; transformers: number; up: boolean; url?: string; version?: string; voter: boolean }
+  interface Member { address: string; certificate_expires?: string; clock_ahead_s?: number; clock_doubted?: boolean; control?: boolean; disk_hung?: boolean; draining?: boolean; format?: number; gated?: boolean; name: string; shards: number; transformers: number; up: boolean; url?: string; version?: string; voter: boolean }
   interface MeterReading { end: string; interval_s: number; load_kw: number; transformer: string }
   interface Move { transformer: string }
   interface NeedsConfirming { reasons: string[] | null; rows?: RowError[] | null }
@@ -95,5 +96,6 @@ declare namespace API {
   interface Ticket { ticket: string }
   interface Transformer { at_risk_kw: number; at_risk_min: number; derated?: boolean; feeder: string; homes: number; id: string; imported_limit_kw?: number; limit_kw: number; load_kw: number; meter_at?: string; meter_stale?: boolean; nameplate_kw: number; over_without_event?: boolean; peak_kw: number; region?: string; shard: number; version?: number; weather_zone?: string }
   interface Unused { id: string; message: string; readings: number; reason: string }
+  interface Upgrade { absent?: string[] | null; behind?: string[] | null; latest: number; level: number }
   interface Weather { points: Temperature[] | null; zone: string }
 }

@@ -3,6 +3,7 @@
 package messages
 
 import (
+	"northmere.example/rebound/internal/base/build"
 	"northmere.example/rebound/internal/base/wire"
 	"northmere.example/rebound/internal/cluster/host"
 	"northmere.example/rebound/internal/cluster/replica"
@@ -28,6 +29,7 @@ import (
 
 // ByFolder has a blank of every message, under its package's folder.
 var ByFolder = map[string][]wire.Message{
+	"internal/base/build":              build.WireMessages(),
 	"internal/cluster/host":            host.WireMessages(),
 	"internal/cluster/replica":         replica.WireMessages(),
 	"internal/cluster/replica/core":    core.WireMessages(),

@@ -10,8 +10,9 @@ import (
 	"northmere.example/rebound/internal/cluster/replica/store"
 )
 
-// Every stream begins with a greeting, and every call has a path, that names the
-// format. So neither of two servers of different formats acts on what the other sends.
+// Every stream begins with a greeting, and every call has a path, that names the oldest format level that the
+// server can work at. So two that have no level in common never act on what the other sends. It does
+// not follow the cluster's level, which a server that was down as that rose has yet to learn.
 var (
 	greeting = fmt.Sprintf("rebound format %d\n", store.FormatVersion)
 	callPath = fmt.Sprintf("/%d/call/", store.FormatVersion)

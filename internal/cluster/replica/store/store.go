@@ -31,6 +31,9 @@ import (
 // stored as a signed varint, in every release, so that any can say what it has met.
 const FormatVersion = 4
 
+// LatestVersion is what a disk is raised to along with its cluster's level. The layout stays the same.
+const LatestVersion = int64(wire.CurrentFormat)
+
 var (
 	// ErrDamaged means that the stored data cannot be what was written.
 	ErrDamaged = errors.New("the stored data is damaged")
@@ -163,11 +166,11 @@ func (s *Store) Identity() (*Identity, error) {
 	return &identity, err
 }
 
-// CheckFormat refuses data of any version but this release's.
+// CheckFormat refuses data of a version that this release does not read as it is.
 func CheckFormat(version int64) error {
-	if version != FormatVersion {
+	if version < FormatVersion || version > LatestVersion {
 		return fmt.Errorf("%w: it is version %d and this release reads version %d; run the release that wrote it",
-			ErrFormat, version, FormatVersion)
+			ErrFormat, version, LatestVersion)
 	}
 	return nil
 }
@@ -175,7 +178,7 @@ func CheckFormat(version int64) error {
 // Create durably gives a disk its identity and this release's format, together with its groups' first contents.
 func (s *Store) Create(identity Identity, changes []Change) error {
 	batch := s.kv.NewBatch()
-	putVersion(batch)
+	putVersion(batch, FormatVersion)
 	put(batch, []byte{tagIdentity}, &identity)
 	for i := range changes {
 		changes[i].addTo(batch)
@@ -183,14 +186,19 @@ func (s *Store) Create(identity Identity, changes []Change) error {
 	return batch.Commit(true)
 }
 
-// RaiseVersion durably gives a disk this release's format, so that earlier releases refuse it.
-func (s *Store) RaiseVersion() error {
+// RaiseVersion durably gives a disk at least a version, so that earlier releases refuse it.
+func (s *Store) RaiseVersion(to int64) error {
+	if version, err := s.Version(); err != nil || version >= to {
+		return err
+	}
 	batch := s.kv.NewBatch()
-	putVersion(batch)
+	putVersion(batch, to)
 	return batch.Commit(true)
 }
 
-func putVersion(w Writer) { w.Put([]byte{tagVersion}, binary.AppendVarint(nil, FormatVersion)) }
+func putVersion(w Writer, version int64) {
+	w.Put([]byte{tagVersion}, binary.AppendVarint(nil, version))
+}
 
 func put(w Writer, key []byte, v wire.Message) { w.Put(key, wire.Append(nil, v)) }
 

@@ -82,7 +82,7 @@ func TestAnotherFormatIsRefused(t *testing.T) {
 	s := open(t)
 	must(t, s.Create(Identity{Server: 1}, nil))
 	batch := s.kv.NewBatch()
-	batch.Put([]byte{tagVersion}, binary.AppendVarint(nil, FormatVersion+1))
+	batch.Put([]byte{tagVersion}, binary.AppendVarint(nil, LatestVersion+1))
 	must(t, batch.Commit(true))
 	if _, err := s.Identity(); !errors.Is(err, ErrFormat) {
 		t.Errorf("got %v", err)
