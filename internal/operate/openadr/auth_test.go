@@ -47,9 +47,10 @@ func (*oneOperator) Explain(err error) (int, string) {
 	}[schema.CodeOf(err)], err.Error()
 }
 
-func (o *oneOperator) Reduction(_ context.Context, id protocol.EventID, _ schema.ReductionQuery) (schema.Reduction, error) {
+func (o *oneOperator) Reduction(_ context.Context, id protocol.EventID, query schema.ReductionQuery) (schema.Reduction, error) {
 	o.reportedOn = id
-	return schema.Reduction{Points: []schema.ReductionPoint{{Minutes: 60, BaselineKW: 5, ActualKW: -3, ReductionKW: 8}}}, nil
+	baseline := map[string]float64{"": 5, "elm": 2, "oak": 3}[query.Feeder]
+	return schema.Reduction{Points: []schema.ReductionPoint{{Minutes: 60, BaselineKW: baseline, ActualKW: -3, ReductionKW: 8}}}, nil
 }
 
 func TestATokenHasOnlyTheScopesAskedFor(t *testing.T) {

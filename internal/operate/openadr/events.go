@@ -155,8 +155,8 @@ func (st stored) callFor(sent eventRequest, fleet schema.Fleet, now time.Time) (
 	if err != nil {
 		return schema.Call{}, invalid("programID: %v", err)
 	}
-	call := schema.Call{Name: sent.Name, Scope: scopeOf(sent.Targets, program.Targets), Start: asked.start, DurationMin: int(asked.end.Sub(asked.start).Minutes())}
-	if err := checkTargets(fleet, call.Scope); err != nil {
+	call := schema.Call{Name: fmt.Sprintf("%.*s", maxNameLength, sent.Name), Scope: scopeOf(sent.Targets, program.Targets), Start: asked.start, DurationMin: int(asked.end.Sub(asked.start).Minutes())}
+	if err := cmp.Or(checkTargets(fleet, call.Scope), checkReports(sent, call.Scope, fleet)); err != nil {
 		return call, err
 	}
 	switch {
@@ -200,6 +200,12 @@ func (s *server) updateEvent(ctx context.Context, r request) (event, error) {
 		}
 		if change.Cancel {
 			sent = l.sent // it keeps its level, and its span then ends at the cancel
+		}
+		if !sameDocument(sent.ReportDescriptors, l.sent.ReportDescriptors) {
+			fleet, err := s.backend.Fleet(ctx)
+			if err := cmp.Or(err, checkReports(sent, l.first().Call.Scope, fleet)); err != nil {
+				return event{}, err
+			}
 		}
 		write := control.DocumentWrite{Value: encode(sent)}
 		if change.ByMin > 0 || !samePriority(sent.Priority, l.sent.Priority) {

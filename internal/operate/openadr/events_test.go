@@ -232,7 +232,7 @@ func TestWhatIsNotUnderstoodChangesNothing(t *testing.T) {
 		d.expect(400, "POST /programs", `{"programName": "odd", `+part+`}`)
 	}
 	d.expect(400, "PUT /events/1", d.part(`"intervalPeriod": {"randomizeStart": "a bit"}`))
-	d.expect(400, "PUT /events/1", d.event(evening, 30, `"eventName": "`+strings.Repeat("n", maxNameLength+1)+`"`))
+	d.expect(400, "PUT /events/1", d.event(evening, 30, `"eventName": 7`))
 	d.expect(400, "DELETE /events/1?dry_run=true", "")
 	d.expect(400, "GET /events?program=none", "")
 	if d.state.Index() != before {

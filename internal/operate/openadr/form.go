@@ -3,6 +3,7 @@ package openadr
 import (
 	"cmp"
 	"encoding/json"
+	"net/url"
 	"regexp"
 	"slices"
 	"strconv"
@@ -26,21 +27,17 @@ func (p programRequest) checkForm() error {
 	return cmp.Or(
 		p.Period.checkForm(),
 		checkValues("attributes", p.Attributes),
-		checkEach("programDescriptions", "a URL", p.Descriptions, func(d description) bool { return len(d.URL) >= 2 }),
+		checkEach("programDescriptions", "a URL, such as https://utility.example/terms", p.Descriptions, func(d description) bool { return isURI(d.URL) }),
 		checkEach("payloadDescriptors", descriptorNeeds, p.PayloadDescriptors, func(d anyDescriptor) bool {
-			return descriptor(d.plainDescriptor).sound(eventDescriptor, reportDescriptor) && 0 <= d.Confidence && d.Confidence <= 100
+			named := func(given *string) bool { return given == nil || isName(*given) }
+			return descriptor{ObjectType: d.ObjectType, PayloadType: d.PayloadType}.sound(eventDescriptor, reportDescriptor) &&
+				named(d.Units) && named(d.ReadingType) && 0 <= d.Confidence && d.Confidence <= 100
 		}),
 	)
 }
 
 func (e eventRequest) checkForm() error {
-	if e.Name != "" && !isName(e.Name) {
-		return invalid("eventName may have %d characters", maxNameLength)
-	}
-	err := cmp.Or(
-		e.Period.checkForm(),
-		checkEach("reportDescriptors", descriptorNeeds, e.ReportDescriptors, func(d anyDescriptor) bool { return descriptor(d.plainDescriptor).sound(d.ObjectType) }),
-	)
+	err := e.Period.checkForm()
 	if slices.ContainsFunc(e.PayloadDescriptors, func(d descriptor) bool { return !d.sound(eventDescriptor) }) {
 		return invalid("each of payloadDescriptors needs %s", descriptorNeeds)
 	}
@@ -61,7 +58,7 @@ func (d descriptor) sound(objectTypes ...string) bool {
 		(d.ObjectType == "" || slices.Contains(objectTypes, d.ObjectType))
 }
 
-// plainDescriptor has no methods, so that it can be embedded.
+// plainDescriptor has no methods.
 type plainDescriptor descriptor
 
 // MarshalJSON fills the objectType in, so that a descriptor is the same document as sent, stored and shown.
@@ -81,19 +78,21 @@ func (p programRequest) typeDescriptors() {
 	}
 }
 
-// anyDescriptor has the types of the properties of the standard's payload and report descriptors.
+// anyDescriptor has the properties of an event's and of a report's payload descriptor.
 type anyDescriptor struct {
-	plainDescriptor
-	Currency      string   `json:"currency"`
-	Accuracy      float64  `json:"accuracy"`
-	Confidence    int32    `json:"confidence"`
-	Targets       []string `json:"targets"`
-	Aggregate     bool     `json:"aggregate"`
-	Historical    bool     `json:"historical"`
-	StartInterval int32    `json:"startInterval"`
-	NumIntervals  int32    `json:"numIntervals"`
-	Frequency     int32    `json:"frequency"`
-	Repeat        int32    `json:"repeat"`
+	ObjectType  string  `json:"objectType"`
+	PayloadType string  `json:"payloadType"`
+	ReadingType *string `json:"readingType"`
+	Units       *string `json:"units"`
+	Currency    string  `json:"currency"`
+	Accuracy    float64 `json:"accuracy"`
+	Confidence  int32   `json:"confidence"`
+}
+
+func isURI(text string) bool {
+	const maxLength = 8000
+	parsed, err := url.Parse(text)
+	return err == nil && parsed.IsAbs() && len(text) <= maxLength && !strings.Contains(text, " ")
 }
 
 func isName(text string) bool { return text != "" && utf8.RuneCountInString(text) <= maxNameLength }

@@ -67,6 +67,7 @@ type descriptor struct {
 	PayloadType string `json:"payloadType"`
 	ReadingType string `json:"readingType,omitempty"`
 	Units       string `json:"units,omitempty"`
+	Currency    string `json:"currency,omitempty"`
 }
 
 type period struct {

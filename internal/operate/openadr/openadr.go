@@ -19,6 +19,7 @@ import (
 	"time"
 
 	jsonv2 "github.com/go-json-experiment/json"
+	jsonv1 "github.com/go-json-experiment/json/v1"
 
 	"northmere.example/rebound/protocol"
 	"northmere.example/rebound/schema"
@@ -148,10 +149,12 @@ func write(w http.ResponseWriter, status int, value any) {
 
 func invalid(format string, args ...any) error { return schema.Errorf(schema.Invalid, format, args...) }
 
+// anyCase heeds a property however it is capitalised, since to drop "Targets" would cut the whole fleet. But event_name is not eventName.
+var anyCase = jsonv2.JoinOptions(jsonv2.MatchCaseInsensitiveNames(true), jsonv1.MatchCaseSensitiveDelimiter(true))
+
 // decode reads the body. It ignores unknown properties, with which the standard lets clients extend it.
-// A known one is heeded however it is capitalised, since to drop "Targets" would cut the whole fleet.
 func (r request) decode(into any) error {
-	if err := jsonv2.UnmarshalRead(r.Body, into, jsonv2.MatchCaseInsensitiveNames(true)); err != nil {
+	if err := jsonv2.UnmarshalRead(r.Body, into, anyCase); err != nil {
 		return invalid("the body does not match the standard: %.300v", err)
 	}
 	return nil

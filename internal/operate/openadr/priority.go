@@ -45,11 +45,6 @@ func overlap(a, b control.ScopedEvent, fleet schema.Fleet) bool {
 
 // foreseen returns the homes and minutes that a call would take.
 func foreseen(call schema.Call, fleet schema.Fleet) control.ScopedEvent {
-	e := control.ScopedEvent{Event: schema.Event{Call: call, End: call.Start.Add(time.Duration(call.DurationMin) * time.Minute)}}
-	for _, feeder := range fleet.Feeders {
-		if (schema.Fleet{Feeders: []schema.Feeder{feeder}}).HomesIn(call.Scope) > 0 {
-			e.Feeders = append(e.Feeders, feeder.Name)
-		}
-	}
-	return e
+	end := call.Start.Add(time.Duration(call.DurationMin) * time.Minute)
+	return control.ScopedEvent{Event: schema.Event{Call: call, End: end}, Feeders: feedersIn(fleet, call.Scope)}
 }

@@ -14,9 +14,9 @@ const reporter = "rebound"
 
 // reported describes the payloads of each interval of a report.
 var reported = []descriptor{
-	{reportDescriptor, "BASELINE", "ESTIMATED", "KW"},
-	{reportDescriptor, "DEMAND", "MEAN", "KW"},
-	{reportDescriptor, "DELTA_USAGE", "ESTIMATED", "KWH"},
+	{ObjectType: reportDescriptor, PayloadType: "BASELINE", ReadingType: "ESTIMATED", Units: "KW"},
+	{ObjectType: reportDescriptor, PayloadType: "DEMAND", ReadingType: "MEAN", Units: "KW"},
+	{ObjectType: reportDescriptor, PayloadType: "DELTA_USAGE", ReadingType: "ESTIMATED", Units: "KWH"},
 }
 
 func (s *server) searchReports(ctx context.Context, r request) ([]report, error) {
@@ -43,10 +43,10 @@ func (s *server) readReport(ctx context.Context, r request) (report, error) {
 	return s.reportOn(ctx, found)
 }
 
-// reduction returns what an event has given. One that was confirmed after a restore goes on in its successor.
-func (s *server) reduction(ctx context.Context, l linked) (whole schema.Reduction, _ error) {
+// reduction returns what an event has given, on one feeder or on all. One that was confirmed after a restore goes on in its successor.
+func (s *server) reduction(ctx context.Context, l linked, feeder string) (whole schema.Reduction, _ error) {
 	for _, e := range l.line {
-		part, err := s.backend.Reduction(ctx, e.ID, schema.ReductionQuery{})
+		part, err := s.backend.Reduction(ctx, e.ID, schema.ReductionQuery{Feeder: feeder})
 		if err != nil {
 			return whole, err
 		}
@@ -62,13 +62,57 @@ func (s *server) reduction(ctx context.Context, l linked) (whole schema.Reductio
 	return whole, nil
 }
 
-func (s *server) reportOn(ctx context.Context, l linked) (report, error) {
-	reduction, err := s.reduction(ctx, l)
-	if err != nil {
-		return report{}, err
+// sumOver adds up, minute by minute, what an event has given on the feeders that some targets name.
+func (s *server) sumOver(ctx context.Context, l linked, targets schema.Scope) (sum schema.Reduction, _ error) {
+	if len(targets) == 0 {
+		return s.reduction(ctx, l, "")
 	}
-	intervals := make([]interval, len(reduction.Points))
-	for i, point := range reduction.Points {
+	fleet, err := s.backend.Fleet(ctx)
+	if err != nil {
+		return sum, err
+	}
+	for _, feeder := range feedersIn(fleet, targets) {
+		own, err := s.reduction(ctx, l, feeder)
+		if err != nil {
+			return sum, err
+		}
+		sum.AsOf = earlier(cmp.Or(sum.AsOf, own.AsOf), own.AsOf)
+		for _, p := range own.Points {
+			at, found := slices.BinarySearchFunc(sum.Points, p.At, func(q schema.ReductionPoint, at time.Time) int { return q.At.Compare(at) })
+			if !found {
+				sum.Points = slices.Insert(sum.Points, at, schema.ReductionPoint{At: p.At, Minutes: p.Minutes})
+			}
+			q := &sum.Points[at]
+			q.BaselineKW, q.ActualKW, q.ReductionKW = q.BaselineKW+p.BaselineKW, q.ActualKW+p.ActualKW, q.ReductionKW+p.ReductionKW
+		}
+	}
+	return sum, nil
+}
+
+func (s *server) reportOn(ctx context.Context, l linked) (report, error) {
+	var resources []resource
+	var asOf time.Time
+	for _, part := range partsOfReport(l.sent) {
+		if slices.ContainsFunc(resources, func(r resource) bool { return r.Name == part.name }) {
+			continue
+		}
+		reduction, err := s.sumOver(ctx, l, part.targets)
+		if err != nil {
+			return report{}, err
+		}
+		resources, asOf = append(resources, resource{part.name, intervalsOf(reduction.Points)}), cmp.Or(asOf, reduction.AsOf)
+	}
+	id, called := l.id(), l.first().CalledAt
+	return report{
+		metadata: metadata{id, called, cmp.Or(asOf, called), "REPORT"},
+		EventID:  id, ClientID: reporter, ClientName: reporter, Name: "reduction",
+		PayloadDescriptors: reported, Resources: resources,
+	}, nil
+}
+
+func intervalsOf(points []schema.ReductionPoint) []interval {
+	intervals := make([]interval, len(points))
+	for i, point := range points {
 		length := time.Duration(point.Minutes) * time.Minute
 		intervals[i] = interval{ID: int32(i), Period: periodOf(point.At, length), Payloads: []valuesMap{
 			payloadOf("BASELINE", point.BaselineKW),
@@ -76,11 +120,5 @@ func (s *server) reportOn(ctx context.Context, l linked) (report, error) {
 			payloadOf("DELTA_USAGE", -point.ReductionKW*length.Hours()),
 		}}
 	}
-	id, called := l.id(), l.first().CalledAt
-	return report{
-		metadata: metadata{id, called, cmp.Or(reduction.AsOf, called), "REPORT"},
-		EventID:  id, ClientID: reporter, ClientName: reporter, Name: "reduction",
-		PayloadDescriptors: reported,
-		Resources:          []resource{{"AGGREGATED_REPORT", intervals}},
-	}, nil
+	return intervals
 }

@@ -2,7 +2,6 @@ package openadr
 
 import (
 	"cmp"
-	"encoding/json"
 	"math"
 	"regexp"
 	"slices"
@@ -173,16 +172,6 @@ func check(e eventRequest, asked signal) error {
 	inKW := func(d descriptor) bool { return d.PayloadType == payloadRelative && d.Units == "KW" }
 	if asked.payload == payloadRelative && !slices.ContainsFunc(e.PayloadDescriptors, inKW) {
 		return invalid("%s needs a payload descriptor with the units KW", payloadRelative)
-	}
-	for _, raw := range e.ReportDescriptors {
-		var wanted descriptor
-		err := json.Unmarshal(raw, &wanted)
-		offered := func(d descriptor) bool {
-			return d.PayloadType == wanted.PayloadType && cmp.Or(wanted.Units, d.Units) == d.Units
-		}
-		if err != nil || !slices.ContainsFunc(reported, offered) {
-			return invalid("reports hold BASELINE and DEMAND in KW, and DELTA_USAGE in KWH; no other can be asked for")
-		}
 	}
 	return nil
 }

@@ -62,7 +62,6 @@ func TestWhatCanBeHonoured(t *testing.T) {
 		{start, "P1M", []float64{1}, "", "12 hours at most"},
 		{start, "PT90S", []float64{1}, "", "1 from 17:30 to 17:32"},
 		{"2027-01-18T17:30:00", "PT1H", []float64{1}, "", "start must be"},
-		{start, "PT1H", []float64{1}, `"reportDescriptors": [{"payloadType": "STORAGE_CHARGE_LEVEL"}]`, "no other can be asked for"},
 	} {
 		now := halfPastFive.Add(-30 * time.Minute)
 		asked, err := signalOf(body(t, c.start, c.each, c.levels, c.more), now)
