@@ -16,8 +16,8 @@ import (
 // Meters write a code where they have no reading, and now and then a wild value. That costs only its own reading.
 // But many wild values mean a wrong unit or column, and what is left of such a file would be a false history.
 
-// errorCode matches text with no digit, a run of nines, and the ends of the ranges of integers.
-var errorCode = regexp.MustCompile(`^\D*$|^-?(9{3,}([.,](9+|0+))?|3276[78]|6553[45]|214748364[78]|429496729[45])$`)
+// errorCode matches text with no digit, a spreadsheet's error, a run of nines, and the ends of the ranges of integers.
+var errorCode = regexp.MustCompile(`^\D*$|^#|^Err:|^-99([.,](9+|0+))?$|^-?(9{3,}([.,](9+|0+))?|99[.,]9+|3276[78]|6553[45]|214748364[78]|429496729[45])$`)
 
 // plainCode matches those that are taken for codes even where they could be readings, as in a column of watts.
 var plainCode = regexp.MustCompile(`^(-9{4,}|9{5,}|-?(3276[78]|6553[45]))([.,]0+)?$`)
@@ -25,9 +25,13 @@ var plainCode = regexp.MustCompile(`^(-9{4,}|9{5,}|-?(3276[78]|6553[45]))([.,]0+
 // readingsPerWildValue is how many good readings a column needs for each wild value that is passed over.
 const readingsPerWildValue = 100
 
+const hottestF = 140
+
 // misses counts the cells of one column of readings.
 type misses struct {
 	good, codes, wild int
+	// fahrenheit says that a wild temperature could be in that unit. One may be all that shows it of a forecast.
+	fahrenheit bool
 	// Only the first faults of each kind are kept. first is the line of the very first, and example its text.
 	wildFaults, codeFaults []schema.RowError
 	first                  int
@@ -53,7 +57,7 @@ func (r *row) reading(column string, within bounds, factor float64) int32 {
 	case err == nil:
 		m.good++
 		return scaled[int32](number, factor)
-	case errors.Is(err, errAmbiguousNumber):
+	case errors.Is(err, errAmbiguousNumber), errors.Is(err, errUnitInDoubt):
 		r.fail("%v", err)
 		return grid.Missing
 	}
@@ -61,6 +65,7 @@ func (r *row) reading(column string, within bounds, factor float64) int32 {
 	if errorCode.MatchString(text) || plainCode.MatchString(text) {
 		count, faults = &m.codes, &m.codeFaults
 	}
+	m.fahrenheit = m.fahrenheit || count == &m.wild && r.table == schema.TableWeather && number > 0 && number <= hottestF
 	if *count++; len(*faults) < schema.MaxRowErrors {
 		*faults = append(*faults, schema.RowError{Line: r.line, ID: r.shownID(), Message: err.Error()})
 	}
@@ -73,8 +78,7 @@ func (r *row) checkMisses(required []string) {
 	for _, column := range slices.Sorted(maps.Keys(r.misses)) {
 		m := r.misses[column]
 		switch {
-		// One wild temperature may be all that shows a forecast to be in Fahrenheit.
-		case m.wild*readingsPerWildValue > m.good, m.wild > 0 && r.table == schema.TableWeather:
+		case m.wild*readingsPerWildValue > m.good, m.fahrenheit:
 			r.reader.faultAll(r.table, m.wildFaults, m.wild)
 		case m.good == 0 && slices.Contains(required, column):
 			r.reader.faultAll(r.table, m.codeFaults, m.codes)

@@ -271,3 +271,16 @@ func BenchmarkRead600000Homes(b *testing.B) {
 		}
 	}
 }
+
+func BenchmarkReadAWeekOf500Meters(b *testing.B) {
+	file := []byte("transformer_id,interval_end,load_kw\n")
+	for i := range 500 * 672 {
+		file = fmt.Appendf(file, "t%d,%s,%d.%d\n", i/672, (minute("2027-01-01 00:00") + protocol.Minute(i%672*15)).Start().Time().Format(time.RFC3339), i%50, i%10)
+	}
+	b.SetBytes(int64(len(file)))
+	for b.Loop() {
+		if _, err := readHistory(fleetcsv.Files{schema.TableMeterHistory: file}); err != nil {
+			b.Fatal(err)
+		}
+	}
+}

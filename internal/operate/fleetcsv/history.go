@@ -1,6 +1,7 @@
 package fleetcsv
 
 import (
+	"cmp"
 	"maps"
 	"slices"
 
@@ -22,21 +23,19 @@ var HistoryTables = []string{schema.TableMeterHistory, schema.TableDeviceHistory
 
 // A history needs interval_end, or else interval_start. Either may be a time of day, with the date in a column of its own.
 var meterTable = table{
-	columns:  []string{"transformer_id", "interval_end", "load_kw", "interval_start", "date"},
+	columns:  []string{"transformer_id", "interval_end", "load_kw", "interval_start", "date", "unit", "time_zone"},
 	required: []string{"transformer_id", "interval_end", "load_kw"},
 	add: func(r *Reader, row *row) {
 		id, _ := row.id()
-		r.meters.starts, r.meters.energy = row.starts, row.sources["load_kw"].unit.energy
 		r.meters.add(id, row, sample{power: row.reading("load_kw", bounds{-100_000, 100_000}, 1000), temperature: grid.Missing})
 	},
 }
 
 var deviceHistoryTable = table{
-	columns:  []string{"device_id", "interval_end", "power_kw", "indoor_c", "interval_start", "date"},
+	columns:  []string{"device_id", "interval_end", "power_kw", "indoor_c", "interval_start", "date", "unit", "time_zone"},
 	required: []string{"device_id", "interval_end", "power_kw"},
 	add: func(r *Reader, row *row) {
 		id, _ := row.id()
-		r.devices.starts, r.devices.energy = row.starts, row.sources["power_kw"].unit.energy
 		r.devices.add(id, row, sample{
 			power:       row.reading("power_kw", bounds{-400, 400}, 1000),
 			temperature: row.reading("indoor_c", bounds{-30, 45}, 100),
@@ -60,6 +59,7 @@ func (r *Reader) Readings() int {
 func (r *Reader) History(transformersOf func(devices []string) ([]string, error)) (grid.Histories, error) {
 	devicesOn := map[string][]string{}
 	metered, devices := r.order(r.meters), r.order(r.devices)
+	metered, devices = r.dropBlank(r.meters, metered), r.dropBlank(r.devices, devices)
 	r.toMeans(r.meters, metered)
 	r.toMeans(r.devices, devices)
 	for _, transformer := range metered {
@@ -85,7 +85,27 @@ func (r *Reader) History(transformersOf func(devices []string) ([]string, error)
 	if err := r.err(); err != nil {
 		return grid.Histories{}, err
 	}
+	if len(devicesOn) == 0 {
+		return grid.Histories{}, schema.Errorf(schema.Invalid, "no row of the history has a reading; check that the right column is mapped")
+	}
 	return r.histories(devicesOn)
+}
+
+// dropBlank forgets the series that have no reading at all, and returns the ids of the rest.
+func (r *Reader) dropBlank(all *series, ids []string) (kept []string) {
+	first := ""
+	for _, id := range ids {
+		if all.samples[id].valued > 0 {
+			kept = append(kept, id)
+			continue
+		}
+		first = cmp.Or(first, id)
+		delete(all.samples, id)
+	}
+	if blank := len(ids) - len(kept); blank > 0 {
+		r.note("In %s, every reading is blank for %s, such as %s. Those rows were skipped.", all.table, schema.Count(blank, "id"), first)
+	}
+	return kept
 }
 
 func (r *Reader) histories(devicesOn map[string][]string) (grid.Histories, error) {

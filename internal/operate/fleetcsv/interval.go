@@ -18,8 +18,12 @@ const (
 // toMeans makes ordered samples the mean power of intervals that end at their times, and faults those that cannot be.
 func (r *Reader) toMeans(all *series, ids []string) {
 	finest := protocol.Minute(math.MaxInt32)
-	for _, samples := range all.samples {
-		finest = min(finest, shortestGap(samples.unpack()))
+	for _, id := range ids {
+		samples := all.samples[id].unpack()
+		if snapToBeat(samples) {
+			all.samples[id] = pack(samples)
+		}
+		finest = min(finest, shortestGap(samples))
 	}
 	for _, id := range ids {
 		samples := all.samples[id].unpack()
@@ -34,7 +38,11 @@ func (r *Reader) toMeans(all *series, ids []string) {
 			}
 			all.samples[id] = pack(samples)
 		}
-		switch last := samples[len(samples)-1]; {
+		near, last := nearReadings(samples)
+		if len(near) < len(samples) {
+			samples, all.samples[id] = near, pack(near)
+		}
+		switch {
 		case r.now != 0 && last.at > r.now+mostAhead:
 			fault(last, "it is dated %s, which has yet to come; check the year, and the option date_order", stamp(last.at))
 		case interval > hour && len(samples) > 2:
@@ -50,6 +58,65 @@ func (r *Reader) toMeans(all *series, ids []string) {
 			all.samples[id] = pack(samples)
 		}
 	}
+}
+
+// nearReadings drops the blank rows that are over an hour before the first reading, or after the last. Nearer ones show how long an interval is.
+func nearReadings(samples []sample) (near []sample, last sample) {
+	first := samples[slices.IndexFunc(samples, func(s sample) bool { return !s.blank() })]
+	for _, s := range samples {
+		if !s.blank() {
+			last = s
+		}
+	}
+	return slices.DeleteFunc(samples, func(s sample) bool { return s.at < first.at-hour || s.at > last.at+hour }), last
+}
+
+// snapToBeat moves the stamps of a logger that reads its meter a little early or late, and reports whether it moved any.
+// It leaves a series alone unless nearly all of it keeps one beat.
+func snapToBeat(samples []sample) (moved bool) {
+	beat := usualBeat(samples)
+	if beat == 0 {
+		return false
+	}
+	anchor := onTheBeat(samples, beat) % beat
+	nearest := func(s sample) (protocol.Minute, bool) {
+		off := (s.at-anchor+beat/2)%beat - beat/2
+		return s.at - off, max(off, -off) <= leeway(beat)
+	}
+	strays := 0
+	for _, s := range samples {
+		if _, near := nearest(s); !near {
+			strays++
+		}
+	}
+	if 10*strays > len(samples) {
+		return false
+	}
+	for i, s := range samples {
+		if at, near := nearest(s); near && at != s.at && (i == 0 || samples[i-1].at < at) && (i+1 == len(samples) || at < samples[i+1].at) {
+			samples[i].at, moved = at, true
+		}
+	}
+	return moved
+}
+
+// leeway is how far from its beat a stamp may be.
+func leeway(beat protocol.Minute) protocol.Minute { return min(max(beat/7, 1), 4) }
+
+// usualBeat returns the meters' interval that most gaps are near, or zero.
+func usualBeat(samples []sample) protocol.Minute {
+	for _, beat := range []protocol.Minute{15, 60, 30, 5, 10, 20} {
+		near := 0
+		for i := 1; i < len(samples); i++ {
+			if off := samples[i].at - samples[i-1].at - beat; max(off, -off) <= leeway(beat) {
+				near++
+			}
+		}
+		if near >= steadyGaps && 2*near > len(samples) {
+			return beat
+		}
+	}
+	return 0
 }
 
 // endsAMinuteShort reports whether every interval is labelled with its last minute, such as 00:59 or 00:14.

@@ -47,7 +47,7 @@ type columnKey struct{ table, column string }
 func NewReader(options schema.ImportOptions) (*Reader, error) {
 	r := &Reader{
 		decimal:   options.Decimal,
-		times:     timeParser{order: options.DateOrder, seen: map[string]moment{}, dotted: new(dottedDates)},
+		times:     timeParser{order: options.DateOrder, seen: map[zonedText]moment{}, dotted: new(dottedDates)},
 		read:      map[string]bool{},
 		lines:     map[string]map[string]int{},
 		spellings: map[[2]string]string{},

@@ -1,6 +1,7 @@
 package fleetcsv
 
 import (
+	"errors"
 	"fmt"
 	"math"
 	"regexp"
@@ -29,6 +30,14 @@ type row struct {
 	// timeColumn has a reading's time, which starts its interval or else ends it.
 	timeColumn string
 	starts     bool
+	times      timeParser
+	// zoned says that the file names the zone of all its times.
+	zoned bool
+	// measured says that a power or an energy has been read, and energy which.
+	measured, energy bool
+	lastUnit         struct{ cell, name string }
+	// unitless refuses the whole file, since not even its first reading has a unit.
+	unitless error
 	// width is how many cells each row must have, once the first is read.
 	width  int
 	marks  marks
@@ -43,8 +52,10 @@ type row struct {
 type source struct {
 	position int
 	fill     string
-	unit     unit
 	cell     grid.Cells
+	headedUnit
+	// unitAt is the position of the cell that gives its unit in each row, or -1.
+	unitAt int
 	// named says that it holds a name, which may be spelt like a word for no value, such as NA.
 	named bool
 }
@@ -80,7 +91,7 @@ func (r *row) text(column string) string {
 // textAt returns a cell, or its fill, or "" for any way of writing a blank.
 func (r *row) textAt(source source) string {
 	if source.position >= 0 && source.position < len(r.cells) {
-		if cell := strings.TrimSpace(r.cells[source.position]); !source.blank(cell) {
+		if cell := formulaText(strings.TrimSpace(r.cells[source.position])); !source.blank(cell) {
 			return cell
 		}
 	}
@@ -184,12 +195,21 @@ func (r *row) optionalNumber(column string, within bounds, otherwise float64) fl
 
 // parse reads a cell that is not blank.
 func (r *row) parse(column, text string, within bounds) (float64, error) {
-	digits := r.withoutUnit(column, text)
+	digits, unit, doubt := r.ownUnit(column, text)
 	number, err := parseNumber(digits, r.reader.decimal, r.separator)
-	number = r.sources[column].unit.convert(number)
-	switch _, measured := quantities[column]; {
+	number = unit.convert(number)
+	q, measured := quantities[column]
+	if q.metered && err == nil && doubt == nil {
+		doubt = r.keepToOneMeasure(column, unit)
+	}
+	switch {
 	case err != nil:
 		return number, fmt.Errorf("%s %.40q %w", column, text, err)
+	case doubt != nil:
+		if !r.measured && errors.Is(doubt, r.sources[column].doubt) {
+			r.unitless = doubt
+		}
+		return number, doubt
 	case number >= within.least && number <= within.most:
 	case measured:
 		return number, fmt.Errorf("%s is %.6g; it must be from %g to %g. If the file has another unit, give the option unit %s.%[1]s=UNIT", column, number, within.least, within.most, r.table)
@@ -200,18 +220,6 @@ func (r *row) parse(column, text string, within bounds) (float64, error) {
 		r.noteMark(column, digits)
 	}
 	return number, nil
-}
-
-// withoutUnit takes a unit off the end of a cell, if it is the one that the column is read in.
-func (r *row) withoutUnit(column, text string) string {
-	if text[len(text)-1] <= '9' {
-		return text
-	}
-	digits := strings.TrimRightFunc(text, func(c rune) bool { return unicode.IsLetter(c) || unicode.IsSpace(c) || c == '°' })
-	if u, known := quantities[column].units[unitWords[fold(text[len(digits):])]]; known && u == r.sources[column].unit {
-		return digits
-	}
-	return text
 }
 
 // number returns zero for a blank.
@@ -281,7 +289,11 @@ func (r *row) moment() (moment, error) {
 	if text == "" {
 		return moment{}, errNoTime
 	}
-	when, err := r.reader.times.parse(text)
+	zoned := zonedText{time: text}
+	if !r.zoned { // beside a header in UTC, that column says where the meter is
+		zoned.zone = r.text("time_zone")
+	}
+	when, err := r.times.parse(zoned)
 	if when.dayEnd != 0 && text == r.text(r.timeColumn) {
 		when.dayEnd = 0 // only a date in its own column can be that of the interval's start
 	}

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"maps"
 	"slices"
+	"time"
 
 	"northmere.example/rebound/internal/model/grid"
 	"northmere.example/rebound/protocol"
@@ -30,6 +31,8 @@ type series struct {
 	dayEnds map[protocol.Minute]protocol.Minute
 	// starts and energy say that its times begin their intervals, and that its power is in watt-hours.
 	starts, energy bool
+	// zone is that of the last time in twice.
+	zone *time.Location
 	// rows counts all its samples, and longest those of the id that has most.
 	rows, longest int
 }
@@ -42,7 +45,7 @@ func newSeries(table string) *series {
 const MaxZones = 50_000
 
 var weatherTable = table{
-	columns:  []string{"zone", "time", "temp_c", "date"},
+	columns:  []string{"zone", "time", "temp_c", "date", "unit", "time_zone"},
 	required: []string{"time", "temp_c"},
 	add: func(r *Reader, row *row) {
 		zone := row.optionalName("zone", grid.DefaultZone)
@@ -56,6 +59,7 @@ var weatherTable = table{
 
 // add gives a sample its row's time.
 func (all *series) add(id string, row *row, s sample) {
+	all.starts, all.energy = row.starts, row.energy
 	when, err := row.moment()
 	if err != nil && !s.blank() { // exports fill the hour that the clocks skip with blank rows
 		row.fail("%s %.60q %v", row.timeColumn, row.timeText(), err)
@@ -73,7 +77,7 @@ func (all *series) add(id string, row *row, s sample) {
 		all.dayEnds[when.at] = when.dayEnd
 	}
 	if when.other != 0 {
-		all.twice[s.line] = when.other
+		all.twice[s.line], all.zone = when.other, when.zone
 	}
 	earlier.add(s)
 	all.rows, all.longest = all.rows+1, max(all.longest, earlier.count)
@@ -159,7 +163,7 @@ func (r *Reader) unfold(all *series, id string, samples []sample) {
 			}
 		case len(samples) == 1 && shown == first:
 			r.fault(all.table, int(s.line), id, "its time happens twice in %s, whose clocks go back then; add its offset, %s or %s",
-				r.times.zone, r.times.offsetAt(first), r.times.offsetAt(second))
+				all.zone, offsetAt(first, all.zone), offsetAt(second, all.zone))
 		case previous >= first && previous < second:
 			s.at = second
 		}
@@ -180,7 +184,7 @@ func (r *Reader) Weather() ([]grid.Weather, error) {
 		if len(weather.Points) == 0 {
 			r.fault(schema.TableWeather, int(samples[0].line), zone, "this zone has no temperatures")
 		}
-		r.checkEnds(zone, samples)
+		r.checkEnds(zone, slices.DeleteFunc(samples, sample.blank))
 		zones = append(zones, weather)
 	}
 	if err := r.err(); err != nil || len(zones) > 0 {

@@ -68,7 +68,7 @@ var (
 // isData tells a row from a title, which may be padded to the header's width.
 func (r *row) isData(table table, width int) bool {
 	if r.timeColumn != "" {
-		reading := r.own(table.required[len(table.required)-1])
+		reading := r.own(table.reading())
 		return len(r.cells) == width && strings.ContainsAny(r.own(r.timeColumn), "0123456789") && numberLike.MatchString(reading) && !dateLike.MatchString(reading)
 	}
 	enrolled := func(column string) bool { return r.reader.known != nil && r.reader.known(column, r.own(column)) }

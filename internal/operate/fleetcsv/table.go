@@ -25,6 +25,9 @@ type table struct {
 	add      func(*Reader, *row)
 }
 
+// reading returns the column that a series is of.
+func (t table) reading() string { return t.required[len(t.required)-1] }
+
 var tables = map[string]table{
 	schema.TableTransformers:  transformerTable,
 	schema.TableHomes:         homeTable,
@@ -151,7 +154,23 @@ func (r *Reader) positions(key columnKey, cells []string) []int {
 		return found
 	}
 	if name, mapped := r.headers[key]; mapped {
-		return where(func(cell string) bool { return name != "" && fold(cell) == fold(name) })
+		named := func(name string) []int {
+			return where(func(cell string) bool { return name != "" && fold(cell) == fold(name) })
+		}
+		found := named(name)
+		if nth := nthHeader.FindStringSubmatch(name); found == nil && nth != nil {
+			if alike, n := named(nth[1]), integer(nth[2]); n <= len(alike) {
+				return alike[n-1 : n]
+			}
+		}
+		return found
+	}
+	if names, describes := describingHeaders[key.column]; describes {
+		// With several, it is not known which reading each describes.
+		if found := where(func(cell string) bool { return slices.Contains(names, fold(cell)) }); len(found) == 1 {
+			return found
+		}
+		return nil
 	}
 	if found := where(func(cell string) bool { return fold(cell) == fold(key.column) }); found != nil {
 		return found
@@ -172,6 +191,12 @@ func fold(name string) string {
 var (
 	timeColumns = []string{"time", "interval_end", "interval_start"}
 	nameColumns = []string{"transformer_id", "home_id", "device_id", "feeder", "region", "weather_zone", "zone"}
+	// describingHeaders are the usual names, folded, of columns that say how to read others.
+	describingHeaders = map[string][]string{
+		"unit":      {"unit", "units", "uom", "unitofmeasure", "unitofmeasurement", "eenheid", "einheit", "unité", "unite", "unidad", "unità", "enhet", "yksikkö"},
+		"time_zone": {"timezone", "tz", "utcoffset"},
+	}
+	nthHeader   = regexp.MustCompile(`^(.+)#([1-9]\d?)$`)
 	startHeader = regexp.MustCompile(`(?i)start|begin`)
 	// A list of medical homes must not pass for one that changes nothing.
 	medicalHeader = regexp.MustCompile(`(?i)medic|life.?support|critical.?care|vulnerab`)
@@ -179,20 +204,20 @@ var (
 
 // layOut returns a row that knows where each column is.
 func (r *Reader) layOut(tableName string, table table, header header) (*row, error) {
-	row := &row{reader: r, table: tableName, key: table.columns[0], separator: header.separator, sources: map[string]source{}}
+	row := &row{reader: r, table: tableName, key: table.columns[0], separator: header.separator, times: r.times, sources: map[string]source{}}
 	used := make([]bool, len(header.cells))
 	for _, column := range table.columns {
 		key := columnKey{tableName, column}
-		source, heading := source{position: -1, fill: r.fills[key], cell: cellsByColumn[column], named: slices.Contains(nameColumns, column)}, ""
+		source, heading := source{position: -1, unitAt: -1, fill: r.fills[key], cell: cellsByColumn[column], named: slices.Contains(nameColumns, column)}, ""
 		switch found := r.positions(key, header.cells); len(found) {
 		case 0:
 		case 1:
 			source.position, used[found[0]], heading = found[0], true, header.cells[found[0]]
 		default:
-			return nil, schema.Errorf(schema.Invalid, "%s, line %d: column %s appears twice; remove one, or choose with map %[1]s.%[3]s=HEADER", tableName, header.line, column)
+			return nil, schema.Errorf(schema.Invalid, "%s, line %d: column %s appears twice; remove one, or choose with map %[1]s.%[3]s=HEADER, where HEADER#2 is the second of that name", tableName, header.line, column)
 		}
 		var err error
-		if source.unit, err = r.unitOf(key, heading); err != nil {
+		if source.headedUnit, err = r.unitOf(key, heading, header.above); err != nil {
 			return nil, schema.Errorf(schema.Invalid, "%s, line %d: %v", tableName, header.line, err)
 		}
 		row.sources[column] = source
@@ -202,6 +227,12 @@ func (r *Reader) layOut(tableName string, table table, header header) (*row, err
 		if row.timeColumn == "" && slices.Contains(timeColumns, column) && row.has(column) {
 			row.timeColumn, row.starts = column, column == "interval_start" || column == "interval_end" && startHeader.MatchString(heading)
 		}
+	}
+	if row.timeColumn != "" {
+		row.findZone(header)
+		reading := row.sources[table.reading()]
+		reading.unitAt = row.sources["unit"].position
+		row.sources[table.reading()] = reading
 	}
 	_, leftOut := r.headers[columnKey{tableName, "medical"}]
 	for i, cell := range header.cells {
@@ -260,11 +291,14 @@ func (r *Reader) readRows(table table, header header, row *row, text io.Reader) 
 		rows++
 		row.checkShape(header)
 		table.add(r, row) // even if it is faulty, so that the rows which name it are not
+		if row.unitless != nil {
+			return schema.Errorf(schema.Invalid, "%s, line %d: %v", row.table, header.line, row.unitless)
+		}
 	}
 }
 
 func newCSV(text io.Reader, separator rune) *csv.Reader {
-	records := csv.NewReader(text)
+	records := csv.NewReader(transform.NewReader(text, &textFormulas{separator: byte(separator)}))
 	records.Comma = separator
 	records.FieldsPerRecord = -1
 	records.TrimLeadingSpace = separator != '\t'

@@ -12,7 +12,6 @@ import (
 
 	"northmere.example/rebound/internal/base/localtime"
 	"northmere.example/rebound/protocol"
-	"northmere.example/rebound/schema"
 )
 
 // maxRemembered bounds the cache. A history repeats the same few thousand times for every meter.
@@ -25,25 +24,20 @@ var (
 	errAmbiguousDate = errors.New("could be month first or day first; give the option date_order as mdy or dmy")
 	errMixedDates    = errors.New("is among dates of which some are month first, and some could be either; give the option date_order as mdy or dmy")
 	errYear          = fmt.Errorf("is not in the years 1971 to %d", lastYear)
-	errSeconds       = errors.New("is not on a whole minute")
 
 	namedMonth     = regexp.MustCompile(`^(\d{1,2}[- ][A-Za-z]{3,9}[- ]\d{2,4}|[A-Za-z]{3,9}\.? \d{1,2},? \d{4})(.*)`)
 	timeOfDayAlone = regexp.MustCompile(`^(\d{1,4}$|\d{1,2}:\d\d)`)
 	// midnightSuffix is what databases add to a date.
 	midnightSuffix = regexp.MustCompile(`[T ](0?0:00(:00(\.0+)?)?|12:00(:00)? AM)$`)
 	timePattern    = regexp.MustCompile(`(?i)^(\d{1,4})([-/.])(\d{1,2})[-/.](\d{1,4})(?:T|,? +)` +
-		`(\d{1,2}):(\d\d)(?::(\d\d(?:[.,]\d+)?))?[\s\x{202f}]*([AP]M)? *(Z|[A-Z]{3,4}|[-+]\d\d(?::?\d\d)?)?$`)
+		`(\d{1,2}):(\d\d)(?::(\d\d(?:[.,]\d+)?))?[\s\x{202f}]*([AP]M)? *` +
+		`(?:(Z|[A-Z]{3,4})|((?:UTC|GMT)?[-+]\d\d?(?::?\d\d)?)(?: [A-Z]{3,4})?)?$`)
 )
-
-// zoneOffsets gives the hours from UTC of the abbreviations that North American and European exports write.
-var zoneOffsets = map[string]float64{
-	"NST": -3.5, "NDT": -2.5, "AST": -4, "ADT": -3, "EST": -5, "EDT": -4, "CST": -6, "CDT": -5, "MST": -7, "MDT": -6,
-	"PST": -8, "PDT": -7, "AKST": -9, "AKDT": -8, "BST": 1, "CET": 1, "CEST": 2, "EET": 2, "EEST": 3,
-}
 
 // moment is a time that was read.
 type moment struct {
-	at protocol.Minute
+	at   protocol.Minute
+	zone *time.Location
 	// other, unless zero, is how far off another moment is at which the clocks showed the same.
 	other protocol.Minute
 	// dayEnd, for a time of 00:00, is the next midnight.
@@ -55,9 +49,12 @@ type timeParser struct {
 	zone   *time.Location // nil if times must carry their own offset
 	local  *time.Location // the cluster's, or nil
 	order  string
-	seen   map[string]moment
+	seen   map[zonedText]moment
 	dotted *dottedDates // may be nil
 }
+
+// zonedText is a time, and what its row has in the column time_zone.
+type zonedText struct{ time, zone string }
 
 // dottedDates says how dates such as 01.02.2027 have been read. They are day first by custom, unless another cannot be.
 type dottedDates struct{ byCustom, monthFirst bool }
@@ -67,24 +64,27 @@ var noEnd = regexp.MustCompile(`^(9999-12-31|12/31/9999|31[./]12[./]9999)`)
 
 const lastYear = 2200
 
-// ParseTime reads a time that carries its own offset, as a file may write it. One whose date is in order from the year may have seconds.
+// ParseTime reads a time that carries its own offset, as a file may write it.
 // Letters such as CST mean what they do in the zone local, if that is not nil and uses them.
 func ParseTime(text string, local *time.Location) (time.Time, error) {
 	if at, err := time.Parse(time.RFC3339, strings.Replace(text, " ", "T", 1)); err == nil {
 		return at, nil
 	}
-	wall, zone, err := timeParser{local: local}.wallClock(strings.TrimSpace(text))
+	wall, zone, err := timeParser{local: local}.wallClock(zonedText{time: strings.TrimSpace(text)})
 	if errors.Is(err, errNoZone) || errors.Is(err, errAmbiguousDate) {
 		err = errors.New("needs its year first and its offset, as in 2027-01-18T17:30:00-05:00")
 	}
 	if err != nil {
 		return time.Time{}, err
 	}
+	if wall.Second() == 59 { // the last second of an interval
+		wall = wall.Add(time.Second)
+	}
 	return localtime.Resolve(wall, zone)
 }
 
-func (p timeParser) offsetAt(m protocol.Minute) string {
-	return m.Start().Time().In(p.zone).Format("-07:00")
+func offsetAt(m protocol.Minute, zone *time.Location) string {
+	return m.Start().Time().In(zone).Format("-07:00")
 }
 
 // joinDate puts a date before a time of day, which may be a bare hour or lack its colon. Any other time is left as it is.
@@ -109,8 +109,8 @@ func (p timeParser) parseOne(text string) (protocol.Minute, error) {
 	if dateAlone {
 		text, p.zone = text+" 00:00", cmp.Or(p.zone, p.local)
 	}
-	wall, zone, err := p.wallClock(text)
-	switch {
+	wall, zone, err := p.wallClock(zonedText{time: text})
+	switch wall = wall.Round(time.Minute); {
 	case err != nil:
 		return 0, err
 	case dateAlone:
@@ -121,7 +121,7 @@ func (p timeParser) parseOne(text string) (protocol.Minute, error) {
 }
 
 // parse reads the time of a reading.
-func (p timeParser) parse(text string) (moment, error) {
+func (p timeParser) parse(text zonedText) (moment, error) {
 	if when, ok := p.seen[text]; ok {
 		return when, nil
 	}
@@ -129,6 +129,7 @@ func (p timeParser) parse(text string) (moment, error) {
 	if err != nil {
 		return moment{}, err
 	}
+	wall = wall.Round(time.Minute)
 	// An interval that ends as the clocks change may be labelled by the time that it ran in.
 	found := localtime.Moments(wall, zone)
 	for _, before := range localtime.Moments(wall.Add(-time.Minute), zone) {
@@ -140,8 +141,8 @@ func (p timeParser) parse(text string) (moment, error) {
 		_, err := localtime.Resolve(wall, zone)
 		return moment{}, err
 	}
-	when := moment{at: protocol.InstantOf(found[0]).Minute()}
-	if wall.Hour() == 0 && wall.Minute() == 0 && !strings.Contains(text, "24:00") {
+	when := moment{at: protocol.InstantOf(found[0]).Minute(), zone: zone}
+	if wall.Hour() == 0 && wall.Minute() == 0 && !strings.Contains(text.time, "24:00") && !strings.Contains(text.time, ":59") {
 		when.dayEnd = protocol.InstantOf(localtime.StartOfDay(wall.AddDate(0, 0, 1), zone)).Minute()
 	}
 	if len(found) > 1 {
@@ -154,8 +155,11 @@ func (p timeParser) parse(text string) (moment, error) {
 }
 
 // wallClock returns the date and time that a text shows, as if in UTC, and the zone of its clock.
-func (p timeParser) wallClock(text string) (time.Time, *time.Location, error) {
-	parts := timePattern.FindStringSubmatch(numberMonth(text))
+func (p timeParser) wallClock(text zonedText) (time.Time, *time.Location, error) {
+	parts := timePattern.FindStringSubmatch(text.time)
+	if parts == nil {
+		parts = timePattern.FindStringSubmatch(spellDigits(numberMonth(text.time)))
+	}
 	if parts == nil {
 		return time.Time{}, nil, errNotTime
 	}
@@ -164,39 +168,22 @@ func (p timeParser) wallClock(text string) (time.Time, *time.Location, error) {
 		return time.Time{}, nil, err
 	}
 	sinceMidnight, err := timeOfDay(integer(parts[5]), integer(parts[6]), strings.ToUpper(parts[8]))
-	switch {
-	case err != nil:
-		return time.Time{}, nil, err
-	case strings.HasPrefix(parts[7], "59"): // the last second of an interval
-		sinceMidnight += time.Minute
-	case strings.Trim(parts[7], "0.,") != "":
-		return time.Time{}, nil, errSeconds
+	seconds := integer(parts[7][:min(len(parts[7]), 2)])
+	if err != nil || seconds > 60 {
+		return time.Time{}, nil, errNotTime
 	}
-	ownZone, err := p.zoneOf(parts[9], day)
+	ownZone, err := p.zoneOf(parts[9]+parts[10], day)
 	if err != nil {
 		return time.Time{}, nil, errNotTime
+	}
+	if ownZone == nil {
+		ownZone, _ = p.zoneOf(text.zone, day) // the option serves where that column means something else
 	}
 	zone := cmp.Or(ownZone, p.zone)
 	if zone == nil {
 		return time.Time{}, nil, errNoZone
 	}
-	return day.Add(sinceMidnight), zone, nil
-}
-
-// zoneOf reads the offset or letters after a time, and returns nil for none. Letters mean what they do in the import's zone, or else in the cluster's.
-func (p timeParser) zoneOf(mark string, day time.Time) (*time.Location, error) {
-	for _, zone := range []*time.Location{p.zone, p.local} {
-		if zone == nil || mark < "A" {
-			continue
-		}
-		if own := localtime.Lettered(mark, day, zone); own != nil {
-			return own, nil
-		}
-	}
-	if hours, known := zoneOffsets[strings.ToUpper(mark)]; known {
-		return time.FixedZone(mark, int(hours*3600)), nil
-	}
-	return parseZone(mark)
+	return day.Add(sinceMidnight + time.Duration(seconds)*time.Second), zone, nil
 }
 
 // numberMonth rewrites a date that names its month as year, month and day.
@@ -262,25 +249,4 @@ func timeOfDay(hour, minute int, half string) (time.Duration, error) {
 func integer(digits string) int {
 	number, _ := strconv.Atoi(digits)
 	return number
-}
-
-// parseZone reads an offset or an IANA name. It returns nil for none.
-func parseZone(name string) (*time.Location, error) {
-	switch strings.ToUpper(name) {
-	case "":
-		return nil, nil
-	case "Z", "UTC", "GMT":
-		return time.UTC, nil
-	}
-	for _, layout := range []string{"-07:00", "-0700", "-07"} {
-		if at, err := time.Parse(layout, name); err == nil {
-			_, offset := at.Zone()
-			return time.FixedZone(name, offset), nil
-		}
-	}
-	zone, err := localtime.Zone(name)
-	if err != nil {
-		return nil, schema.Errorf(schema.Invalid, "%v, or an offset such as -05:00", err)
-	}
-	return zone, nil
 }

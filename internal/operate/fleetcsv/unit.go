@@ -28,6 +28,8 @@ type quantity struct {
 	units map[string]unit
 	// stems may come before a unit, to make a header that needs no map.
 	stems []string
+	// metered says that it may be given as power or as energy.
+	metered bool
 }
 
 var (
@@ -42,17 +44,17 @@ var (
 )
 
 var quantities = map[string]quantity{
-	"kva":           {map[string]unit{"kVA": sameUnit, "VA": {scale: 0.001}, "MVA": {scale: 1000}}, []string{""}},
-	"limit_kw":      {powerUnits, []string{"limit"}},
-	"rated_kw":      {powerUnits, []string{"rated"}},
-	"strips_kw":     {powerUnits, []string{"strips"}},
-	"capacity_kwh":  {energyUnits, []string{"capacity"}},
-	"reserve_kwh":   {energyUnits, []string{"reserve"}},
-	"floor_below_c": {map[string]unit{"C": sameUnit, "F": {scale: 5.0 / 9}}, []string{"floorbelow"}},
-	"load_kw":       {meteredUnits, meteredStems},
-	"power_kw":      {meteredUnits, meteredStems},
-	"indoor_c":      {temperatureUnits, []string{"indoor", "indoortemp"}},
-	"temp_c":        {temperatureUnits, []string{"temp", "temperature"}},
+	"kva":           {units: map[string]unit{"kVA": sameUnit, "VA": {scale: 0.001}, "MVA": {scale: 1000}}, stems: []string{""}},
+	"limit_kw":      {units: powerUnits, stems: []string{"limit"}},
+	"rated_kw":      {units: powerUnits, stems: []string{"rated"}},
+	"strips_kw":     {units: powerUnits, stems: []string{"strips"}},
+	"capacity_kwh":  {units: energyUnits, stems: []string{"capacity"}},
+	"reserve_kwh":   {units: energyUnits, stems: []string{"reserve"}},
+	"floor_below_c": {units: map[string]unit{"C": sameUnit, "F": {scale: 5.0 / 9}}, stems: []string{"floorbelow"}},
+	"load_kw":       {units: meteredUnits, stems: meteredStems, metered: true},
+	"power_kw":      {units: meteredUnits, stems: meteredStems, metered: true},
+	"indoor_c":      {units: temperatureUnits, stems: []string{"indoor", "indoortemp"}},
+	"temp_c":        {units: temperatureUnits, stems: []string{"temp", "temperature"}},
 }
 
 // unitWords gives the usual spelling of each unit that a header may name, even those that no column takes.
@@ -68,6 +70,7 @@ var (
 	headerWord = regexp.MustCompile(`(?i:kva(?:rh?|h)?|[km]wh|kw)|[A-Z]+[a-z]*|[a-z]+`)
 	// meterWords are in headers of energy as often as of power.
 	meterWords = regexp.MustCompile(`(?i)usage|consum|energy|deliver|regist|reading|cumul|total`)
+	powerWords = regexp.MustCompile(`(?i)load|power|demand|draw`)
 	// scaledUnit finds a factor, or a unit that is divided by time.
 	scaledUnit = regexp.MustCompile(`(?i)(^|[^a-z]|wh?)[x×*/] ?10+\b|0[.,]0*1\b|tenth|thousand|\b000s?\b|wh? ?/ ?(h|hr|hour|day)\b`)
 	// joinedUnit finds one that is run together with a word, and mayEndInUnit a word whose last letters could be one.
@@ -130,31 +133,48 @@ func (q quantity) unitsIn(header string) (usable []string, other bool) {
 	return slices.Compact(usable), other
 }
 
+// headedUnit is what a header and the options say of a column's unit.
+type headedUnit struct {
+	unit unit
+	// stated says that one of them names it.
+	stated bool
+	// doubt, if not nil, faults each row that does not name a unit itself.
+	doubt error
+}
+
 // unitOf returns the unit of the column under a header: the option's, or else the header's own, or else the column's.
-func (r *Reader) unitOf(key columnKey, header string) (unit, error) {
+// A load is taken for kW only under a word for power, and where no title speaks of another unit.
+func (r *Reader) unitOf(key columnKey, header string, titles []string) (headedUnit, error) {
 	q, measured := quantities[key.column]
 	if !measured {
 		if strings.HasSuffix(key.column, "_s") && notSeconds.MatchString(header) {
-			return unit{}, fmt.Errorf("the column %.60q is not in seconds, which %s must be; convert it", header, key.column)
+			return headedUnit{}, fmt.Errorf("the column %.60q is not in seconds, which %s must be; convert it", header, key.column)
 		}
-		return sameUnit, nil
+		return headedUnit{unit: sameUnit}, nil
 	}
 	choices := strings.Join(slices.Sorted(maps.Keys(q.units)), ", ")
 	if option, given := r.units[key]; given {
 		if u, known := q.units[unitWords[fold(option)]]; known {
-			return u, nil
+			return headedUnit{unit: u, stated: true}, nil
 		}
-		return unit{}, fmt.Errorf("the unit of %s cannot be %.20q; give one of %s", key.column, option, choices)
+		return headedUnit{}, fmt.Errorf("the unit of %s cannot be %.20q; give one of %s", key.column, option, choices)
 	}
+	doubt := fmt.Errorf("the unit of the column %.60q %w; give the option unit %s.%s=UNIT, with one of %s", header, errUnitInDoubt, key.table, key.column, choices)
 	usable, other := q.unitsIn(header)
-	_, metered := q.units["MWh"]
 	switch scaled := scaledUnit.MatchString(header); {
 	case len(usable) == 1 && !scaled:
-		return q.units[usable[0]], nil
-	case len(usable) > 1 || other || scaled || metered && meterWords.MatchString(header):
-		return unit{}, fmt.Errorf("the unit of the column %.60q is in doubt; give the option unit %s.%s=UNIT, with one of %s", header, key.table, key.column, choices)
+		return headedUnit{unit: q.units[usable[0]], stated: true}, nil
+	case len(usable) > 1 || other || scaled:
+		return headedUnit{}, doubt
+	case q.metered && header != "" && (meterWords.MatchString(header) || !powerWords.MatchString(header) || slices.ContainsFunc(titles, q.namesAnotherUnit)):
+		return headedUnit{unit: sameUnit, doubt: doubt}, nil
 	}
-	return sameUnit, nil
+	return headedUnit{unit: sameUnit}, nil
+}
+
+func (q quantity) namesAnotherUnit(title string) bool {
+	named, _ := q.unitsIn(title)
+	return slices.ContainsFunc(named, func(name string) bool { return q.units[name] != sameUnit })
 }
 
 // takeUnits reads a row of units as part of the header above it.
@@ -164,9 +184,12 @@ func (r *Reader) takeUnits(row *row, header header) (err error) {
 		if row.own(column) == "" {
 			continue
 		}
+		if column == row.timeColumn {
+			row.takeZone(row.own(column))
+		}
 		key, below := columnKey{row.table, column}, " ("+row.own(column)+")"
-		if _, err = r.unitOf(key, below); err == nil {
-			source.unit, err = r.unitOf(key, header.cells[source.position]+below)
+		if _, err = r.unitOf(key, below, nil); err == nil {
+			source.headedUnit, err = r.unitOf(key, header.cells[source.position]+below, nil)
 		}
 		if err != nil {
 			return schema.Errorf(schema.Invalid, "%s, line %d: %v", row.table, row.line, err)

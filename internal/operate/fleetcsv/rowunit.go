@@ -1,0 +1,56 @@
+package fleetcsv
+
+import (
+	"errors"
+	"fmt"
+	"strings"
+	"unicode"
+)
+
+// errUnitInDoubt faults a row, where a wild value would only be passed over.
+var errUnitInDoubt = errors.New("is in doubt")
+
+// ownUnit returns a cell's digits and its unit, which the end of the cell or the row's column unit may give.
+// A unit that the header or an option states must agree with the row's.
+func (r *row) ownUnit(column, text string) (string, unit, error) {
+	s := r.sources[column]
+	digits, name := text, ""
+	if s.unitAt >= 0 && s.unitAt < len(r.cells) {
+		name = r.unitWord(r.cells[s.unitAt])
+	}
+	if text[len(text)-1] > '9' {
+		bare := strings.TrimRightFunc(text, func(c rune) bool { return unicode.IsLetter(c) || unicode.IsSpace(c) || c == '°' })
+		suffix := unitWords[fold(text[len(bare):])]
+		if u, known := quantities[column].units[suffix]; known && bare != "" && (u == s.unit || !s.stated) {
+			digits, name = bare, suffix
+		}
+	}
+	if name == "" {
+		return digits, s.unit, s.doubt
+	}
+	switch u, known := quantities[column].units[name]; {
+	case !known:
+		return digits, s.unit, fmt.Errorf("%s %w: its row is in %s; leave out such rows", column, errUnitInDoubt, name)
+	case s.stated && u != s.unit:
+		return digits, s.unit, fmt.Errorf("the unit of %s %w: its row says %s, unlike the header or the option; make them agree, or leave the row's out with map %s.unit=", column, errUnitInDoubt, name, r.table)
+	default:
+		return digits, u, nil
+	}
+}
+
+// unitWord returns the usual spelling of the unit in a cell, or "". Rows repeat it, so the last is remembered.
+func (r *row) unitWord(cell string) string {
+	if cell != r.lastUnit.cell {
+		r.lastUnit.cell, r.lastUnit.name = cell, unitWords[fold(cell)]
+	}
+	return r.lastUnit.name
+}
+
+// keepToOneMeasure refuses energy among powers, or the reverse, since a whole series is converted alike.
+func (r *row) keepToOneMeasure(column string, u unit) error {
+	if r.measured && r.energy != u.energy {
+		return fmt.Errorf("the unit of %s %w: some rows have power and some energy; import one kind", column, errUnitInDoubt)
+	}
+	r.measured, r.energy = true, u.energy
+	return nil
+}
