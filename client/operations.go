@@ -151,6 +151,16 @@ func (c *Client) RotateCertificates(ctx context.Context) error {
 	return c.do(ctx, post(pathOf("cluster", "rotate-certificates"), nil))
 }
 
+// SetTime gives an administrator's word on what time it is.
+func (c *Client) SetTime(ctx context.Context, word schema.TimeWord) error {
+	return c.do(ctx, put(pathOf("cluster", "time"), word))
+}
+
+// TrustClocks chooses which clocks can give the time after all servers restart.
+func (c *Client) TrustClocks(ctx context.Context, trust schema.TimeTrust) error {
+	return c.do(ctx, put(pathOf("cluster", "time", "trust"), trust))
+}
+
 // StartClock starts the clock of a cluster that was founded for simulation.
 func (c *Client) StartClock(ctx context.Context, start schema.ClockStart) error {
 	return c.do(ctx, put(pathOf("simulation", "clock"), start))

@@ -1,5 +1,7 @@
 # A clock is a witness, not the time
 
+The timers and the unproven gap remain. [Synchronised clocks](time-from-synchronised-clocks.md) have replaced the vote.
+
 ## The problem
 
 At 1bad0f5 a server trusted its wall clock from its first instruction, and followed any jump that most of its peers shared.

@@ -6,7 +6,7 @@ After all servers restart with the links down, clocks that are an hour ahead loo
 |---|---|
 | Refuse every change until a device speaks | Not built. Clocks are nearly always right, and an operator must be able to cancel while links are down |
 | Date a cancel by the time that has surely passed | Not built. The log records that hourly, so on right clocks homes would lose up to an hour's pay, and a cut under way could count as never begun |
-| Book nothing, judge by the earliest possible time, and date a cancel again if the clocks were ahead (chosen) | [The rules](../docs/time.md#until-devices-speak) |
+| Book nothing, judge by the earliest possible time, and date a cancel again if the clocks were ahead (chosen) | [The rules](../docs/time.md) |
 
 Waiting costs little, since no plan could be delivered anyway. It is also what makes the second date true: homes follow the cut until the time is found, so that is when it ends.
 A release is judged and charged at the earliest possible time, and settled from the clocks' time, which is corrected in the same way.

@@ -29,6 +29,8 @@ type Cluster struct {
 	Gateways   []string `json:"gateways,omitempty" doc:"Those invited and not removed, running or not."`
 	Shards     []Shard  `json:"shards"`
 
+	Time TimeStatus `json:"time"`
+
 	GatewayLinks []GatewayLinks `json:"gateway_links,omitempty" doc:"The state of each of the gateways."`
 
 	LastBackup time.Time `json:"last_backup,omitzero" doc:"When the latest backup that was sent whole was taken."`
@@ -80,6 +82,8 @@ type Member struct {
 
 	ClockAheadS  float64 `json:"clock_ahead_s,omitempty" doc:"How far its wall clock is ahead of the cluster's time, if it is over 2 s off. Negative means behind."`
 	ClockDoubted bool    `json:"clock_doubted,omitempty" doc:"It is not sure of the time, so it grants nothing."`
+
+	ClockUnsynchronised bool `json:"clock_unsynchronised,omitempty" doc:"No time service keeps its clock within 2 s."`
 }
 
 // Shard is a set of transformers with one owner.
@@ -146,6 +150,8 @@ type Fault struct {
 	ClockStepS float64  `json:"clock_step_s,omitempty" doc:"Steps its clock."`
 	FsyncMs    *float64 `json:"fsync_ms,omitempty" doc:"Delays each sync; 0 ends that."`
 	DiskFull   bool     `json:"disk_full,omitempty" doc:"Its disk has no room, until it is restarted."`
+
+	ClockSynchronised *bool `json:"clock_synchronised,omitempty" doc:"What its clock claims, until it is restarted. It starts unsynchronised."`
 
 	Block *[]string `json:"block,omitempty" doc:"The servers to which it stops sending. An empty list heals."`
 }

@@ -86,6 +86,8 @@ var everyChange = []struct {
 	{route: "DELETE /v1/cluster/members/{name}/drain", path: "/v1/cluster/members/server3/drain"},
 	{route: "POST /v1/cluster/backup/saved", body: `{"age_s":1}`, guard: undoesNothing},
 	{route: "PUT /v1/simulation/clock", body: `{"origin":"2027-01-01T00:00:00Z"}`, guard: undoesNothing},
+	{route: "PUT /v1/cluster/time/trust", body: `{"trust":"hosts"}`},
+	{route: "PUT /v1/cluster/time", body: `{"server":"server2"}`},
 }
 
 // keepNothing are the routes that are no GET, and yet have no first answer to give again.

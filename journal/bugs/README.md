@@ -17,12 +17,9 @@ One entry for each bug: who found it, how it showed, its cause, the fix and the 
 - [Hours after a cancel in preheating, homes run in step](homes_in_step_after_cancel_in_preheating.md)
 - [Hours after many overrides in a freeze, homes overload their transformer](late_overload_after_overrides_in_a_freeze.md)
 - [Some scenarios still recover late, or above a limit](late_recoveries.md)
-- [After a power cut, one wrong device clock keeps a cluster with right clocks unsure of the time](one_slow_clock_stops_cluster_after_power_cut.md)
 - [On some seeds the report is still 0.1 kW a home too high](report_off_on_some_seeds.md)
-- [Where no device has a clock, a right meter feed does not stop servers that are all slow](right_meters_do_not_deny_slow_servers.md)
 - [A meter that reads a few percent low can raise headroom by more than the reserve](slightly_low_meter_raises_headroom.md)
 - [A suspended event still cuts homes in touch beside many silent ones](suspended_event_cuts_beside_many_silent.md)
-- [A home that is unenrolled or released on clocks that are behind can lose minutes that it gave](unenrolment_on_slow_clock_loses_pay.md)
 - [A wind that rose in a deep cut was only partly found in heavy houses](wind_in_a_cut_hidden_by_walls.md)
 
 ## Fixed
@@ -324,6 +321,7 @@ One entry for each bug: who found it, how it showed, its cause, the fix and the 
 - [After one device had denied the time and dropped out, withdrawals freed every home at once](one_brief_witness_frees_all_homes.md)
 - [A history of some of a transformer's devices erased the draw of the others](one_devices_history_erases_the_others.md)
 - [One phase rerated a whole bank](one_phase_row_rerates_bank.md)
+- [After a power cut, one wrong device clock keeps a cluster with right clocks unsure of the time](one_slow_clock_stops_cluster_after_power_cut.md)
 - [After one slow failure, the webhook posted a whole batch singly](one_slow_failure_makes_webhook_crawl.md)
 - [One zone in Fahrenheit had a whole batch of weather refused](one_zone_refuses_all_weather.md)
 - [One client's program made every list unreadable](openadr_bad_bytes_break_others.md)
@@ -476,6 +474,7 @@ One entry for each bug: who found it, how it showed, its cause, the fix and the 
 - [A refused meter's history came back with its error codes, spikes and frozen hours](returning_meter_history_keeps_error_codes.md)
 - [A server from before a forced gate made a member exit as removed](returning_server_ends_reinvited_node.md)
 - [A server at another's old address opened the gate over an old disk](reused_address_opens_gate.md)
+- [Where no device has a clock, a right meter feed does not stop servers that are all slow](right_meters_do_not_deny_slow_servers.md)
 - [rough-night failed its guards on some seeds](rough_night_fails_guards.md)
 - [The runbook for a restore did not say whose the restored files must be](runbook_restore_omits_chown.md)
 - [The runbook preferred a salvage that was older than the backup](runbook_salvage_older_than_backup.md)
@@ -569,6 +568,7 @@ One entry for each bug: who found it, how it showed, its cause, the fix and the 
 - [A home that overrode offline and was then unenrolled was paid as if it had obeyed](unenrolled_offline_overrider_paid.md)
 - [Unenrolling a home that an import had removed was not recorded](unenrolling_removed_home_unrecorded.md)
 - [Unenrolling changed a past event's counts](unenrolling_rewrites_past_counts.md)
+- [A home that is unenrolled or released on clocks that are behind can lose minutes that it gave](unenrolment_on_slow_clock_loses_pay.md)
 - [A home that kept its plan unheard had no row](unheard_home_gets_no_row.md)
 - [`--unit` was ignored for a column that takes none](unit_option_ignored.md)
 - [Weather for zones with no transformer filled every server](unknown_weather_zones_kill_all.md)

@@ -18,16 +18,16 @@ import (
 )
 
 const (
-	// Servers vote on the time at every clockCheck while something is amiss, and otherwise at every clockRest.
+	// Servers compare their clocks at every clockCheck while something is amiss, and otherwise at every clockRest.
 	clockCheck = 200 * time.Millisecond
 	clockRest  = 2 * time.Second
 	// clockTimeout bounds the wait for a peer's reading, and for the trust that a call needs.
 	clockTimeout = time.Second
-	// witnessesInABatch is how many of a batch's reports or readings are heard on the time.
-	witnessesInABatch = 8
+	// heardInABatch is how many of a batch's reports or readings are heard on the time.
+	heardInABatch = 8
 )
 
-var errClockDoubted = schema.Errorf(schema.Unavailable, "the leader is not sure of the time; see 'rebound cluster show', and correct the clocks that it names")
+var errClockDoubted = schema.Errorf(schema.Unavailable, "the leader is not sure of the time; 'rebound cluster show' says why, and what to do")
 
 var errUnwitnessed = schema.Errorf(schema.Unavailable, "plans may be in force, and no device has spoken for the time since the servers restarted; try again once devices report")
 
@@ -37,12 +37,15 @@ type MachineClock struct {
 	base   clock.Clock
 	origin atomic.Int64 // protocol.Instant at which a simulation's clock started, or zero
 	step   atomic.Int64 // time.Duration added to the wall clock by an injected fault
+	// Claims is whether a simulation's clock claims to be synchronised. The host's time service knows nothing of that clock.
+	Claims atomic.Bool
 }
 
 func newClock(base clock.Clock) *MachineClock {
 	c := &MachineClock{base: base}
 	c.Keeper = timekeeper.New(timekeeper.Machine{
-		Wall: c.wall, Timer: sched.Machine{}.Elapsed, Calendar: func() clock.Clock { return startedAt(base, protocol.Instant(c.origin.Load())) },
+		Wall: c.wall, Synchronised: c.synchronised, Timer: sched.Machine{}.Elapsed,
+		Calendar: func() clock.Clock { return startedAt(base, protocol.Instant(c.origin.Load())) },
 	})
 	return c
 }
@@ -51,6 +54,13 @@ func newClock(base clock.Clock) *MachineClock {
 func (c *MachineClock) Step(d protocol.Millis) { c.step.Add(int64(c.base.Real(d))) }
 
 func (c *MachineClock) wall() time.Time { return time.Now().Round(0).Add(time.Duration(c.step.Load())) }
+
+func (c *MachineClock) synchronised() (bound time.Duration, ok bool) {
+	if c.base.Simulated() {
+		return 0, c.Claims.Load()
+	}
+	return clock.Synchronised()
+}
 
 func startedAt(base clock.Clock, origin protocol.Instant) clock.Clock {
 	if origin != 0 {
@@ -67,15 +77,15 @@ func (h *Host) Unproven() protocol.Millis {
 	return h.with.Keeper.Unproven()
 }
 
-// wary reports whether plans may be in force, and no device has borne the time out.
+// wary reports whether plans may be in force, and devices have not had their chance to veto the time.
 func (h *Host) wary() bool { return h.with.Keeper != nil && h.with.Keeper.Wary() }
 
-// Unwitnessed is Unproven while the server is wary, and otherwise zero.
+// Unwitnessed is zero if the time is good enough to date a change by. Otherwise it is Unproven, and above zero.
 func (h *Host) Unwitnessed() protocol.Millis {
-	if !h.wary() {
+	if !h.wary() && h.Clock.Trusted() {
 		return 0
 	}
-	return h.Unproven()
+	return max(1, h.Unproven())
 }
 
 // WallError returns how far this server's wall clock is ahead of the cluster's time, or zero if it is within tolerance.
@@ -104,16 +114,17 @@ func (h *Host) clockJumps() uint64 {
 	return h.with.Keeper.Jumps()
 }
 
-// keepTime votes until ctx ends. A server that stays unsure of the time hands its shards to the others.
+// keepTime checks the time until ctx ends. A server that stays unsure of the time hands its shards to the others.
 func (h *Host) keepTime(ctx context.Context) {
 	if h.AwaitReady(ctx) != nil {
 		return
 	}
-	willing, votedAt, trustedAt := true, h.Elapsed(), h.Elapsed()
+	willing, checkedAt, trustedAt := true, h.Elapsed(), h.Elapsed()
 	for h.pause(ctx, h.UntilBeat(clockCheck), nil) {
-		if !h.Clock.Trusted() || h.WallError() != 0 || h.Elapsed()-votedAt >= clockRest {
-			votedAt = h.Elapsed()
-			h.voteOnTime(ctx)
+		if !h.Clock.Trusted() || h.WallError() != 0 || h.with.Keeper.Hearing() || h.Elapsed()-checkedAt >= clockRest {
+			checkedAt = h.Elapsed()
+			h.checkTime(ctx)
+			h.requireSynchronised(ctx)
 		}
 		if h.Clock.Trusted() {
 			trustedAt = h.Elapsed()
@@ -125,12 +136,12 @@ func (h *Host) keepTime(ctx context.Context) {
 		if h.with.SetWilling(willing); willing {
 			h.log.Info("this server is sure of the time again")
 		} else {
-			h.log.Warn("this server is not sure of the time, so it grants nothing and tells no device the time")
+			h.log.Warn("this server is not sure of the time, so it grants nothing and tells no device the time", "why", doubts[h.with.Keeper.Doubt()])
 		}
 	}
 }
 
-func (h *Host) voteOnTime(ctx context.Context) {
+func (h *Host) checkTime(ctx context.Context) {
 	ctx, cancel := h.WithTimeout(ctx, clockTimeout)
 	defer cancel()
 	members, k := h.Node.Status().Members, h.with.Keeper
@@ -147,9 +158,7 @@ func (h *Host) voteOnTime(ctx context.Context) {
 	peers = slices.DeleteFunc(peers, func(p timekeeper.Peer) bool { return p.Reading == nil })
 	voters, _ := CountVoters(h.Node.Status(), "")
 	jumps, before := k.Jumps(), k.Now()
-	h.PeekControl(func(s *control.State) {
-		k.Vote(peers, voters, timekeeper.Log{At: s.Swept(), Passed: s.Passed(), Devices: s.DeviceCount(), Events: s.HasEvents(), Busy: s.Busy, BusyUntil: s.BusyUntil()})
-	})
+	h.PeekControl(func(s *control.State) { k.Check(peers, voters, h.timeLog(s)) })
 	h.control.timers.noteSpread(spreadOf(peers, k.MachineTime().Add(-h.Elapsed())))
 	if k.Jumps() != jumps {
 		h.log.Warn("this server's time has moved", "from", before.Time(), "to", k.Now().Time(), "unproven", k.Unproven().Duration())
@@ -186,20 +195,30 @@ func (h *Host) checkClock(command *control.Command) (err error) {
 	return err
 }
 
-// hearDevice lets a report bear witness to the time, before the owner answers it.
-func (g *Shard) hearDevice(slot grid.Slot, report *protocol.Report) {
-	if k := g.host.with.Keeper; k != nil && k.HearDevice(witnessNumber(g.id, slot), report.At) {
-		g.owner.TrustClock(false)
+// report gives the owner a report. The keeper hears it first if it is sampled, and says whether it may be told the time.
+func (g *Shard) report(now protocol.Instant, slot grid.Slot, report *protocol.Report, sampled bool) {
+	if k := g.host.with.Keeper; k != nil && (sampled || report.AskTime != 0) {
+		// The shard is in the number's high bits, and in its low ones too, which choose the device's seat.
+		who := uint32(slot) + (1<<21+7)*uint32(g.id)
+		if sampled {
+			k.HearDevice(who, report.At)
+		}
+		switch {
+		case report.AskTime == 0:
+		case !k.Trusted() || g.jumps != k.Jumps(): // since this turn began
+			g.owner.TrustClock(false)
+		case k.Withholds(who, report.At):
+			unasked := *report // it asks again in its next
+			unasked.AskTime, report = 0, &unasked
+		}
 	}
+	g.owner.Report(now, slot, report)
 }
 
-// witnessNumber has the shard in its high bits, and in its low ones too, which choose the witness's seat.
-func witnessNumber(id grid.Shard, slot grid.Slot) uint32 { return uint32(slot) + (1<<21+7)*uint32(id) }
-
-// hearMeters lets the last of some readings, which are most likely the latest, bear witness to the time.
+// hearMeters notes the times of the last of some readings, which are most likely the latest.
 func (g *Shard) hearMeters(readings []grid.MeterReading) {
 	if k := g.host.with.Keeper; k != nil {
-		for _, r := range readings[max(0, len(readings)-witnessesInABatch):] {
+		for _, r := range readings[max(0, len(readings)-heardInABatch):] {
 			k.HearMeter(crc32.ChecksumIEEE([]byte(r.Transformer)), r.End)
 		}
 	}

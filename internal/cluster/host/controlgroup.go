@@ -141,8 +141,8 @@ func (g *controlGroup) changed(command *control.Command) {
 	if before := g.index.Swap(g.state.Index()); command == nil || g.state.Index() > before {
 		g.timers.note(g.state.Index(), command)
 	}
-	g.timers.noteUndated(g.state.UndatedTimers())
 	g.host.noteLevel(ControlGroup, g.state.Level)
+	g.timers.noteUndated(ControlGroup, g.state.UndatedTimers(), g.host.Elapsed)
 	g.overruled.Store(g.state.Overruled())
 	g.undated.Store(g.state.SuspensionsUndated())
 	g.forcedTerm.Store(g.state.ForcedTerm())

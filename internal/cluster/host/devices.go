@@ -23,8 +23,7 @@ func (h *Host) Report(from relay.Grant, report *protocol.Report) bool {
 	g := h.Shard(from.Shard)
 	return g.hear(&g.urgent, func(o *owner.Owner, now protocol.Instant) {
 		if o != nil && g.valid(from) {
-			g.hearDevice(from.Slot, report)
-			o.Report(now, from.Slot, report)
+			g.report(now, from.Slot, report, true)
 		}
 	}, slotBytes)
 }

@@ -1,9 +1,12 @@
 package host
 
 import (
+	"slices"
 	"time"
 
+	"northmere.example/rebound/internal/cluster/replica"
 	"northmere.example/rebound/internal/state/control"
+	"northmere.example/rebound/internal/state/shard"
 	"northmere.example/rebound/protocol"
 )
 
@@ -19,13 +22,44 @@ type agedTimer struct {
 	Age     time.Duration `wire:"2"`
 }
 
+// undatedChange is the reading at which a change was proposed, and this server's own when it first saw the change.
+type undatedChange struct {
+	group    replica.GroupID
+	proposed control.Timer
+	seen     time.Duration
+}
+
 // ageOf implements control.Ages.
 func (h *Host) ageOf(reading control.Timer) (protocol.Millis, bool) {
 	t := &h.control.timers
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	earliest, _, known := t.recall(reading)
-	return h.with.Pace.Scaled(h.Elapsed() - earliest), known
+	if earliest, _, known := t.recall(reading); known {
+		return h.with.Pace.Scaled(h.Elapsed() - earliest), true
+	}
+	if i := slices.IndexFunc(t.undated, func(u undatedChange) bool { return u.proposed == reading }); i >= 0 {
+		return h.with.Pace.Scaled(h.Elapsed() - t.undated[i].seen), false
+	}
+	return 0, false
+}
+
+// ownersTimers implements owner.Timers.
+type ownersTimers struct{ *Host }
+
+func (h ownersTimers) Timer() shard.Timer { return shard.Timer(h.readTimer()) }
+
+func (h ownersTimers) Age(reading shard.Timer) protocol.Millis {
+	age, _ := h.ageOf(control.Timer(reading))
+	return age
+}
+
+// noteUndated keeps track of the shard's undated changes. The caller holds mu.
+func (g *Shard) noteUndated() {
+	var readings []control.Timer
+	for _, reading := range g.state.Undated {
+		readings = append(readings, control.Timer(reading))
+	}
+	g.host.control.timers.noteUndated(replica.GroupID(g.id), readings, g.host.Elapsed)
 }
 
 // recall is convert, but takes the others' word for a run that this server has not heard.
@@ -37,20 +71,25 @@ func (t *peerTimers) recall(reading control.Timer) (earliest, latest time.Durati
 	return earliest, latest, known && reading.Run != 0
 }
 
-// noteUndated takes the readings at which the undated changes were proposed.
-func (t *peerTimers) noteUndated(readings []control.Timer) {
+// noteUndated takes the readings at which a group's undated changes were proposed.
+func (t *peerTimers) noteUndated(group replica.GroupID, readings []control.Timer, now func() time.Duration) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	t.undated = readings
+	t.undated = slices.DeleteFunc(t.undated, func(u undatedChange) bool { return u.group == group && !slices.Contains(readings, u.proposed) })
+	for _, reading := range readings {
+		if !slices.ContainsFunc(t.undated, func(u undatedChange) bool { return u.group == group && u.proposed == reading }) {
+			t.undated = append(t.undated, undatedChange{group, reading, now()})
+		}
+	}
 }
 
 // tell returns the ages of the undated changes, as far as they are known.
 func (t *peerTimers) tell(now time.Duration) (ages []agedTimer) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	for _, reading := range t.undated {
-		if _, latest, known := t.recall(reading); known {
-			ages = append(ages, agedTimer{reading, now - latest})
+	for _, u := range t.undated {
+		if _, latest, known := t.recall(u.proposed); known {
+			ages = append(ages, agedTimer{u.proposed, now - latest})
 		}
 	}
 	return ages

@@ -18,7 +18,7 @@ func TestAnUndatedChangeKeepsItsAgeThroughRestartsWhileAnyServerRuns(t *testing.
 		if _, _, known := started.recall(made); known {
 			t.Fatal("a server that has heard nobody knows the age")
 		}
-		running.noteUndated([]control.Timer{made, {Run: 8}, {}})
+		running.noteUndated(ControlGroup, []control.Timer{made, {Run: 8}, {}}, func() time.Duration { return 0 })
 		ages := running.tell(time.Minute)
 		if len(ages) != 1 {
 			t.Fatalf("run %d tells %v", running.run, ages)

@@ -77,7 +77,7 @@ type Surroundings struct {
 	// Found, on a founding server, gives a new cluster its first admin.
 	Found *control.Found
 
-	// Keeper is what Clock reads, unless that is always right. The host gives it witnesses and holds its votes.
+	// Keeper is what Clock reads, unless that is always right. The host tells it what peers, devices and meters say.
 	// SetWilling goes with it, and is described on replica.Node.
 	Keeper     *timekeeper.Keeper
 	SetWilling func(bool)
@@ -177,7 +177,7 @@ func (h *Host) synchronize(ctx context.Context) {
 		return
 	}
 	if h.with.Keeper != nil {
-		h.voteOnTime(ctx)
+		h.checkTime(ctx)
 	}
 	close(h.synced)
 }

@@ -28,7 +28,8 @@ type Description struct {
 	ClockDoubted       bool             `wire:"4"`
 	DiskFree           uint64           `wire:"5"` // bytes
 	// ClockAhead is the Host's WallError.
-	ClockAhead protocol.Millis `wire:"20"`
+	ClockAhead          protocol.Millis `wire:"20"`
+	ClockUnsynchronised bool            `wire:"700,since5"`
 
 	API string `wire:"30"`
 	// Gateways are those connected to it, and Index is how far its control state has got.
@@ -60,6 +61,7 @@ func (p *peers) note(id replica.ServerID, d Description) {
 func (h *Host) describe() *Description {
 	d := h.with.Describe()
 	d.ClockDoubted, d.ClockAhead = h.Ready() && !h.Clock.Trusted(), h.WallError()
+	d.ClockUnsynchronised = h.ClockUnsynchronised()
 	d.DiskFree, d.Format = h.Node.Status().DiskFree, wire.CurrentFormat
 	d.Index, d.Failed = h.control.index.Load(), h.failedShards()
 	return &d

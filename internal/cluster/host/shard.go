@@ -95,6 +95,9 @@ func (g *Shard) ApplyCommand(command *shard.Command, term, index uint64) *shard.
 	result := g.state.Apply(command, term, index)
 	g.stateMu.Unlock()
 	g.host.noteLevel(replica.GroupID(g.id), g.state.Level)
+	if command.Undated != nil || is[*shard.Date](command.Change) {
+		g.noteUndated()
+	}
 	if observe := g.host.with.ShardApplied; observe != nil {
 		observe(g.id, g.state, result)
 	}
@@ -129,6 +132,7 @@ func (g *Shard) Restore(pieces replica.Pieces) error {
 	defer g.stateMu.Unlock()
 	g.state = state
 	g.host.noteLevel(replica.GroupID(g.id), state.Level)
+	g.noteUndated()
 	return nil
 }
 
@@ -173,10 +177,8 @@ func (g *Shard) reports(batch relay.Reports) input {
 		}
 		heard := 0
 		batch.Each(g.valid, func(slot grid.Slot, report *protocol.Report) {
-			if heard++; heard <= witnessesInABatch {
-				g.hearDevice(slot, report)
-			}
-			o.Report(now, slot, report)
+			heard++
+			g.report(now, slot, report, heard <= heardInABatch)
 		})
 	}
 }

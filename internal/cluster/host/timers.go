@@ -42,8 +42,8 @@ type peerTimers struct {
 	proposals []proposal          // oldest first, with none left out
 	// behind and ahead are how far the other servers' times surely are from this one's, at the most.
 	behind, ahead time.Duration
-	// undated is when the state's undated changes were proposed, and hearsay when that was by this timer, as others have told.
-	undated []control.Timer
+	// undated has every group's undated changes, and hearsay when they were proposed by this timer, as others have told.
+	undated []undatedChange
 	hearsay map[control.Timer]time.Duration
 }
 

@@ -86,6 +86,7 @@ func (g *Shard) Turn(onBeat bool) (owned, worked bool) {
 		g.jumps, g.lastNow = g.host.clockJumps(), g.clock.Now()
 		g.owner = owner.New(g.state, g.term, g.now())
 		g.runErrands()
+		g.owner.SetTimers(ownersTimers{g.host})
 		g.host.with.Link.Own(g.id, g.term)
 	}
 	if g.owner != nil {

@@ -60,6 +60,11 @@ func (m *Description) WriteWire(w *wire.Writer) {
 		w.End(at)
 	}
 	if w.Has(5) {
+		if m.ClockUnsynchronised {
+			w.Bool(700, bool(m.ClockUnsynchronised))
+		}
+	}
+	if w.Has(5) {
 		if m.Format != 0 {
 			w.Uint(900, uint64(m.Format))
 		}
@@ -104,6 +109,8 @@ func (m *Description) ReadWire(r *wire.Reader) {
 			for i := range rows {
 				wire.ReadUint(r, &rows[i])
 			}
+		case 700:
+			wire.ReadBool(r, &m.ClockUnsynchronised)
 		case 900:
 			wire.ReadUint(r, &m.Format)
 		case 901:
@@ -129,6 +136,7 @@ func (m *Description) ClearWire() {
 	wire.Zero(&m.Gateways)
 	wire.Zero(&m.Index)
 	wire.Zero(&m.Failed)
+	wire.Zero(&m.ClockUnsynchronised)
 	wire.Zero(&m.Format)
 	wire.Zero(&m.GatewayBuilds)
 }

@@ -1,12 +1,11 @@
-// Package timekeeper decides what time it is on one server, and how much of that time has surely passed.
+// Package timekeeper decides whether one server knows the time, what it is, and how much of it has surely passed.
 //
-// The cluster's time runs on the servers' monotonic timers. Wall clocks only trim it, and a server that
-// starts takes it from those that are running. A wall clock that disagrees is therefore an alarm, and moves
-// nothing. Wall clocks are believed afresh only when every server has restarted, or when most have jumped,
-// and then devices, meters and the log are heard too (ballot.go).
+// The time is known from a server that is running, from a majority of synchronised clocks that agree, or from an
+// administrator's word (sources.go). It then runs on the monotonic timer, so a wall clock that goes wrong moves nothing.
+// Devices have their time from the cluster, so they never supply it. Most of them together can veto the clocks (devices.go).
 //
-// Sometimes nobody can tell a week without power from clocks that are a week ahead. The cluster then goes by
-// the clocks, and counts the gap as unproven. Whatever cannot be undone waits for [Keeper.Passed], which leaves that gap out.
+// Clocks that are a week ahead look like a week without power. So a gap that no timer has counted is unproven,
+// and whatever cannot be undone waits for [Keeper.Passed], which leaves it out.
 //
 // The package has no goroutines or I/O, and is given its clocks.
 package timekeeper
@@ -23,63 +22,36 @@ import (
 // Machine is one server's clocks.
 type Machine struct {
 	Wall func() time.Time
+	// Synchronised reports whether the host keeps Wall by an outside source, and how far off it may then be.
+	Synchronised func() (bound time.Duration, ok bool)
 	// Timer never goes back, and may stand still while the machine is suspended.
 	Timer func() time.Duration
 	// Calendar maps the machine's time to the cluster's.
 	Calendar func() clock.Clock
 }
 
+// Doubt is why a server does not know the time.
+type Doubt uint8
+
+// The doubts.
+const (
+	NoDoubt Doubt = iota
+	// Unchecked lasts until the next Check, or until a peer answers quickly enough to give the time exactly.
+	Unchecked
+	// Unsynchronised means that too few of the servers' clocks count to make a majority.
+	Unsynchronised
+	// Split means that enough count, and no majority agrees.
+	Split
+	// BeforeLog means that the clocks show a time that has surely passed.
+	BeforeLog
+	// Vetoed means that most devices disagree with the clocks.
+	Vetoed
+	// Stalled means that every clock has run ahead of the timers, as after a suspension.
+	Stalled
+)
+
 // epoch is what a clock read when this server's timer read zero, counted from 1970. It changes only if that clock jumps or drifts.
 type epoch = time.Duration
-
-// Keeper is the cluster's time on one server. It is safe for concurrent use.
-type Keeper struct {
-	machine   Machine
-	witnesses witnesses
-	verdict   atomic.Pointer[verdict]
-
-	mu sync.Mutex // held through a vote
-	// challenger is the wall time that has been waiting to be believed since the timer read challenged.
-	challenger epoch
-	challenged time.Duration
-	// favoured is since when the promptest devices have been nearer to it.
-	favoured time.Duration
-	// deniedUntil is until when the devices' word against it stands, though they fall silent.
-	deniedUntil time.Duration
-	// firstSpoke is when a device first spoke to a wary server, or zero.
-	firstSpoke time.Duration
-	// trimmed is how far wall clocks have lately moved the time, beyond a timer's drift, as of the timer's reading trimmedAt.
-	trimmed, trimmedAt time.Duration
-	// setAt is the timer's reading when the time last leapt.
-	setAt time.Duration
-}
-
-// verdict is the outcome of a vote.
-type verdict struct {
-	timeline
-	// set is false while the timeline is only the best guess.
-	set, trusted bool
-	// wary means that plans may be in force, and no witness has yet spoken for the time.
-	wary bool
-	// waited means that devices have borne the time out, or too few have spoken for that and the others have had their chance.
-	waited bool
-	// denied means that the last devices to speak were against the time, and allowed that, after the wait, they were not.
-	denied, allowed bool
-	// vouched means that those who allowed it were enough to book plans on.
-	vouched bool
-	// wall is this server's wall clock at the vote.
-	wall  epoch
-	jumps uint64
-}
-
-// timeline is a time that servers keep.
-type timeline struct {
-	estimate
-	// unproven is how far ahead it would be, if no time had passed beyond what timers have counted.
-	unproven time.Duration
-	// echoed means that devices may be repeating a wrong time which this cluster told them.
-	echoed bool
-}
 
 // estimate is a clock as this server knows it.
 type estimate struct {
@@ -88,11 +60,58 @@ type estimate struct {
 	margin time.Duration
 }
 
-// New returns a keeper that guesses by the wall clock, and is not trusted until a Vote says so.
+// timeline is a time that servers keep.
+type timeline struct {
+	estimate
+	stage stage
+	// unproven is how far ahead it would be, if no time had passed beyond what timers have counted.
+	// Of that, gap was added since devices were last told the time, so their own timers can prove it.
+	unproven, gap time.Duration
+	// word is the number of the last administrator's word that it follows, or that came before it.
+	word uint64
+}
+
+// finding is the outcome of a Check.
+type finding struct {
+	timeline
+	doubt Doubt
+	// wary means that plans may be in force, and devices have not had their chance to veto the time.
+	wary bool
+	// opposed means that most of the devices heard disagree, however few they are.
+	opposed bool
+	// synchronised means that most servers have synchronised clocks that show this time.
+	synchronised bool
+	metersAhead  time.Duration
+	// wall is this server's wall clock.
+	wall  epoch
+	jumps uint64
+}
+
+// Keeper is the cluster's time on one server. It is safe for concurrent use.
+type Keeper struct {
+	machine         Machine
+	devices, meters sample
+	// dissent is the devices that have lately asked for the time, with clocks that disagree.
+	dissent spell
+	found   atomic.Pointer[finding]
+
+	mu sync.Mutex // held through a Check
+	// rival is the time that most clocks have shown, in place of the kept one, since the timer read rivalSince.
+	rival      epoch
+	rivalSince time.Duration
+	// firstSpoke is when a device was first heard on a time that waits for them, or zero.
+	firstSpoke time.Duration
+	// trimmed is how far wall clocks have lately moved the time, beyond a timer's drift, as of the timer's reading trimmedAt.
+	trimmed, trimmedAt time.Duration
+	// setAt is the timer's reading when the time last leapt.
+	setAt time.Duration
+}
+
+// New returns a keeper that guesses by the wall clock, and is not trusted until a Check says so.
 func New(machine Machine) *Keeper {
 	k := &Keeper{machine: machine}
 	wall := k.wall()
-	k.verdict.Store(&verdict{timeline: timeline{estimate: estimate{epoch: wall}, unproven: wall}, wall: wall})
+	k.found.Store(&finding{timeline: timeline{estimate: estimate{epoch: wall}, unproven: wall}, doubt: Unchecked, wall: wall})
 	return k
 }
 
@@ -110,72 +129,103 @@ func (k *Keeper) read(e epoch) protocol.Instant {
 	return k.machine.Calendar().At(time.Unix(0, int64(e+k.machine.Timer())))
 }
 
-// Now returns the present moment.
-func (k *Keeper) Now() protocol.Instant { return k.read(k.verdict.Load().epoch) }
+// Now returns the present moment. Unless the keeper is Trusted, that is a guess.
+func (k *Keeper) Now() protocol.Instant { return k.read(k.found.Load().epoch) }
 
 // MachineTime returns Now as a right wall clock would show it, which differs only in a simulation.
 func (k *Keeper) MachineTime() time.Time {
-	return time.Unix(0, int64(k.verdict.Load().epoch+k.machine.Timer()))
+	return time.Unix(0, int64(k.found.Load().epoch+k.machine.Timer()))
 }
 
 // Passed returns a moment that has surely come, however wrong the wall clocks are. It is never after Now.
 func (k *Keeper) Passed() protocol.Instant {
-	v := k.verdict.Load()
-	return k.read(v.epoch - v.unproven)
+	f := k.found.Load()
+	return k.read(f.epoch - f.unproven)
 }
 
 // Unproven returns how far Passed is behind Now.
 func (k *Keeper) Unproven() protocol.Millis {
-	return k.machine.Calendar().Scaled(k.verdict.Load().unproven)
+	return k.machine.Calendar().Scaled(k.found.Load().unproven)
 }
 
-// Trusted reports whether this server may grant, and tell devices the time. A wall clock that has
-// jumped since the last vote may mean that the timer stood still, so it ends the trust until the next.
-func (k *Keeper) Trusted() bool {
-	v := k.verdict.Load()
-	return v.trusted && !k.jumpedSince(v) && (!v.wary || !k.witnesses.spoke.Load())
+// Doubt returns why this server does not know the time. A wall clock that has jumped
+// since the last Check may mean that the timer stood still, so it is a doubt until the next.
+func (k *Keeper) Doubt() Doubt {
+	f := k.found.Load()
+	if f.doubt == NoDoubt && k.jumpedSince(f) {
+		return Unchecked
+	}
+	return f.doubt
 }
 
-// Wary reports whether plans may be in force, and devices have neither borne out nor vouched for a time that is unproven.
-func (k *Keeper) Wary() bool {
-	v := k.verdict.Load()
-	return v.wary && !v.vouched
+// Trusted reports whether this server knows the time, and so may grant, and tell it to devices.
+func (k *Keeper) Trusted() bool { return k.Doubt() == NoDoubt }
+
+// Wary reports whether plans may be in force, and devices have not had their chance to veto the time.
+func (k *Keeper) Wary() bool { return k.found.Load().wary }
+
+// Synchronised reports whether most servers have synchronised clocks that show the cluster's time.
+func (k *Keeper) Synchronised() bool { return k.found.Load().synchronised }
+
+// Given reports whether the time rests on an administrator's word alone.
+func (k *Keeper) Given() bool { return k.found.Load().stage == given }
+
+// MetersAhead returns how far most meters' readings are ahead of a time that no devices have borne out, or zero if they fit it.
+func (k *Keeper) MetersAhead() protocol.Millis {
+	return k.machine.Calendar().Scaled(k.found.Load().metersAhead)
 }
 
-func (k *Keeper) jumpedSince(v *verdict) bool {
-	return (k.wall() - v.wall).Abs() > k.machine.Calendar().Real(protocol.ClockTolerance)
+func (k *Keeper) jumpedSince(f *finding) bool {
+	return (k.wall() - f.wall).Abs() > k.machine.Calendar().Real(protocol.ClockTolerance)
 }
 
 // WallError returns how far this server's wall clock is ahead of Now.
 func (k *Keeper) WallError() protocol.Millis {
-	return k.machine.Calendar().Scaled(k.wall() - k.verdict.Load().epoch)
+	return k.machine.Calendar().Scaled(k.wall() - k.found.Load().epoch)
+}
+
+// WallSynchronised reports whether this server's wall clock is synchronised closely enough to go by.
+func (k *Keeper) WallSynchronised() bool { return k.bound() > 0 }
+
+// bound returns how far off the wall clock may be, or zero if that is not known or is too far.
+func (k *Keeper) bound() time.Duration {
+	if bound, ok := k.machine.Synchronised(); ok && bound <= protocol.ClockTolerance.Duration() {
+		return max(bound, 1)
+	}
+	return 0
 }
 
 // Jumps counts the times that Now has leapt. What was worked out before a leap does not hold after it.
-func (k *Keeper) Jumps() uint64 { return k.verdict.Load().jumps }
+func (k *Keeper) Jumps() uint64 { return k.found.Load().jumps }
 
 // Reading is what a server tells the others of the time. Its moments are nanoseconds from 1970, on the machines' time.
+// A server of format 4 sends no field above 11, and needs none.
 type Reading struct {
 	Wall int64 `wire:"1"`
-	// Kept is zero while the server has only a guess. The next three describe it as a timeline does.
-	Kept     int64 `wire:"2"`
-	Margin   int64 `wire:"9"`
-	Unproven int64 `wire:"4"`
-	Echoed   bool  `wire:"5"`
-	// Devices and Meters are what a few of each have lately said.
+	// Bound is how far off Wall may be, or zero unless it is synchronised.
+	Bound int64 `wire:"12,since5"`
+	// Kept is zero while the server has only a guess. The next five describe it as a timeline does.
+	Kept     int64    `wire:"2"`
+	Margin   int64    `wire:"9"`
+	Stage    uint8    `wire:"13,since5"`
+	Unproven int64    `wire:"4"`
+	Gap      int64    `wire:"14,since5"`
+	Word     uint64   `wire:"15,since5"`
+	_        struct{} `wire:"5"`
+	// Devices and Meters are what a few of each last said.
 	Devices []Statement `wire:"10"`
 	Meters  []Statement `wire:"11"`
 }
 
-// Reading returns this server's, for another's Vote.
+// Reading returns this server's, for another's Check.
 func (k *Keeper) Reading() *Reading {
-	v, wall, timer := k.verdict.Load(), k.wall(), k.machine.Timer()
-	r := &Reading{Wall: int64(wall + timer)}
-	if v.set {
-		r.Kept, r.Margin, r.Unproven, r.Echoed = int64(v.epoch+timer), int64(v.margin), int64(v.unproven), v.echoed
+	f, wall, timer := k.found.Load(), k.wall(), k.machine.Timer()
+	r := &Reading{Wall: int64(wall + timer), Bound: int64(k.bound()), Word: f.word}
+	if f.stage != guessed {
+		r.Kept, r.Margin, r.Stage, r.Unproven, r.Gap = int64(f.epoch+timer), int64(f.margin), uint8(f.stage), int64(f.unproven), int64(f.gap)
 	}
-	if !k.jumpedSince(v) {
-		k.witnesses.testify(r, timer, k.machine.Calendar())
+	if !k.jumpedSince(f) {
+		r.Devices, r.Meters = k.statements(timer)
 	}
 	return r
 }
@@ -190,6 +240,13 @@ type Peer struct {
 type Log struct {
 	// At was the cluster's time when it last recorded it, and Passed had then surely come. Both are zero in a new cluster.
 	At, Passed protocol.Instant
+	// SynchronisedOnly means that no other clock counts.
+	SynchronisedOnly bool
+	// Word is the number of an administrator's last word, or zero. ByWord is what the time now is by that, if any timer knows its age.
+	Word   uint64
+	ByWord protocol.Instant
+	// WordMargin is how far off that age may be, on the machines' time.
+	WordMargin time.Duration
 	// Devices is how many are enrolled, and Events whether any event is on record.
 	Devices int
 	Events  bool
@@ -199,19 +256,19 @@ type Log struct {
 	BusyUntil protocol.Instant
 }
 
-// Vote settles the time afresh, from the other servers that have just answered. servers counts all, this one included.
-func (k *Keeper) Vote(peers []Peer, servers int, log Log) {
+// Check settles the time afresh, from the other servers that have just answered. servers counts all, this one included.
+func (k *Keeper) Check(peers []Peer, servers int, log Log) {
 	k.mu.Lock()
 	defer k.mu.Unlock()
-	last := k.verdict.Load()
-	if k.jumpedSince(last) {
-		k.witnesses.forget() // the timer by which they were dated may have stood still
+	last := k.found.Load()
+	if k.jumpedSince(last) { // the timer by which they were dated may have stood still
+		k.devices.forget()
+		k.meters.forget()
 	}
-	k.witnesses.spoke.Store(false)
-	b := k.newBallot(last, peers, servers, log)
-	next := b.count()
-	if next.jumps = last.jumps; (next.epoch - last.epoch).Abs() > b.real(protocol.OneMinute) {
+	c := k.newCheck(last, peers, servers, log)
+	next := c.find()
+	if next.jumps = last.jumps; (next.epoch - last.epoch).Abs() > c.real(protocol.OneMinute) {
 		next.jumps++
 	}
-	k.verdict.Store(&next)
+	k.found.Store(&next)
 }

@@ -17,12 +17,17 @@ const (
 
 var evening = time.Date(2027, time.January, 18, 18, 0, 0, 0, time.UTC)
 
-// room is some servers and their witnesses, on a real cluster's time.
+// room is some servers and their devices, on a real cluster's time.
 type room struct {
 	*testing.T
-	now     time.Time
-	timer   time.Duration
-	ahead   []time.Duration
+	now   time.Time
+	timer time.Duration
+	ahead []time.Duration
+	// synchronised is what each clock claims, and bound how far off it says that it may be.
+	synchronised []bool
+	bound        time.Duration
+	// word is how far ahead an administrator has said that it is, while any server remembers when.
+	word    *time.Duration
 	keepers []*timekeeper.Keeper
 	log     timekeeper.Log
 	// devices is how far ahead the devices' clocks are, or nil if none speaks.
@@ -30,13 +35,13 @@ type room struct {
 	meters  bool
 	// metersLate is how much later than usual their readings come.
 	metersLate time.Duration
-	// speaking is how many witnesses speak, if not all.
+	// speaking is how many devices and meters speak, if not all.
 	speaking int
 }
 
 // newRoom has a cluster that is running. If busy, plans are in force for the next eight hours.
 func newRoom(t *testing.T, servers int, busy bool) *room {
-	r := &room{T: t, now: evening, ahead: make([]time.Duration, servers), keepers: make([]*timekeeper.Keeper, servers)}
+	r := &room{T: t, now: evening, synchronised: make([]bool, servers), ahead: make([]time.Duration, servers), keepers: make([]*timekeeper.Keeper, servers)}
 	r.log = timekeeper.Log{Devices: 20, Events: true, Busy: func(at protocol.Instant) bool {
 		return busy && at.Time().Sub(evening).Abs() < 8*time.Hour
 	}}
@@ -54,10 +59,12 @@ func (r *room) record() { r.log.At, r.log.Passed = r.keepers[0].Now(), r.keepers
 func (r *room) start(i int) {
 	r.keepers[i] = timekeeper.New(timekeeper.Machine{
 		Wall: func() time.Time { return r.now.Add(r.ahead[i]) }, Timer: func() time.Duration { return r.timer }, Calendar: func() clock.Clock { return clock.Clock{} },
+		Synchronised: func() (time.Duration, bool) { return r.bound, r.synchronised[i] },
 	})
 }
 
 func (r *room) restart() {
+	r.word = nil
 	for i := range r.keepers {
 		r.start(i)
 	}
@@ -78,7 +85,7 @@ func (r *room) outage(d time.Duration) {
 	r.run(time.Minute)
 }
 
-// run takes a hundred votes.
+// run takes a hundred checks.
 func (r *room) run(d time.Duration) {
 	for range 100 {
 		r.now, r.timer = r.now.Add(d/100), r.timer+d/100
@@ -90,6 +97,9 @@ func (r *room) run(d time.Duration) {
 				r.keepers[0].HearMeter(who, protocol.InstantOf(r.now.Add(-time.Minute-r.metersLate)))
 			}
 		}
+		if r.log.ByWord = 0; r.word != nil {
+			r.log.ByWord = protocol.InstantOf(r.now.Add(*r.word))
+		}
 		for _, k := range r.keepers {
 			var peers []timekeeper.Peer
 			for _, other := range r.keepers {
@@ -97,7 +107,7 @@ func (r *room) run(d time.Duration) {
 					peers = append(peers, timekeeper.Peer{Reading: other.Reading(), Asked: r.timer, Answered: r.timer})
 				}
 			}
-			k.Vote(peers, len(r.keepers), r.log)
+			k.Check(peers, len(r.keepers), r.log)
 		}
 	}
 }
@@ -152,24 +162,28 @@ func TestATimeThatCameOverASlowLinkMovesNoOtherServers(t *testing.T) {
 	r := newRoom(t, 3, true)
 	r.ahead[0], r.ahead[1], r.ahead[2] = day, -day, year
 	r.start(1)
-	vote := func(k, from int, delay time.Duration) {
+	check := func(k, from int, delay time.Duration) {
 		peer := timekeeper.Peer{Reading: r.keepers[from].Reading(), Asked: r.timer}
 		r.now, r.timer = r.now.Add(delay), r.timer+delay
 		peer.Answered = r.timer
-		r.keepers[k].Vote([]timekeeper.Peer{peer}, 3, r.log)
+		r.keepers[k].Check([]timekeeper.Peer{peer}, 3, r.log)
 	}
-	vote(1, 0, 10*time.Second)
-	vote(0, 1, 0)
+	check(1, 0, 10*time.Second)
+	check(0, 1, 0)
 	if off := r.keepers[0].Now().Time().Sub(r.now); off != 0 {
 		t.Errorf("the server that had the time is now %v off", off)
 	}
 }
 
-func TestDevicesPickTheRightClockAfterABlackOut(t *testing.T) {
-	for _, by := range []time.Duration{30 * time.Second, year, -year} {
+func TestDevicesVetoAWrongMajorityAndPickNoOtherClock(t *testing.T) {
+	for _, by := range []time.Duration{4 * time.Minute, -2 * time.Minute, year, -year} {
 		r := newRoom(t, 3, true)
 		r.ahead[0], r.ahead[1], r.devices = by, by, new(time.Duration)
 		r.restart()
+		if r.run(time.Hour); r.keepers[0].Trusted() || r.keepers[2].Trusted() {
+			t.Errorf("clocks %v ahead give a time", by)
+		}
+		r.ahead[1] = 0
 		r.run(time.Second)
 		r.expect(0, true)
 		r.expectProven(true)
@@ -182,10 +196,10 @@ func TestServersThatAllStartWrongInAnEventWaitForACorrection(t *testing.T) {
 	r.devices = new(time.Duration)
 	r.restart()
 	r.run(time.Hour)
-	r.expect(0, false)
+	r.expect(year, false)
 	r.devices = nil
 	r.run(5 * time.Minute)
-	r.expect(0, false)
+	r.expect(year, false)
 	r.devices = new(time.Duration)
 	r.setAll(0)
 	r.run(time.Second)
@@ -198,27 +212,29 @@ func TestADeviceWithNoClockIsNotToldAnUnprovenTimeBeforeOthersCanSpeak(t *testin
 		r.setAll(year)
 		r.restart()
 		r.run(time.Minute)
-		r.expect(year, true)
-		r.keepers[0].HearDevice(1, 0)
-		r.expect(year, false)
+		expectTold := func(who uint32, want bool) {
+			t.Helper()
+			if r.keepers[0].HearDevice(who, 0); r.keepers[0].Withholds(who, 0) == want {
+				t.Errorf("device %d is told: %v", who, !want)
+			}
+		}
+		expectTold(1, false)
 		r.run(20 * time.Second)
-		r.expect(year, false)
-		if othersSpeak {
+		if expectTold(1, false); othersSpeak {
 			r.devices = new(time.Duration)
-			r.run(15 * time.Second)
-			r.expect(0, false)
-			continue
 		}
 		r.run(15 * time.Second)
-		r.keepers[0].HearDevice(1, 0)
-		r.expect(year, true)
+		expectTold(1, !othersSpeak)
+		expectTold(2, false)
+		r.expect(year, !othersSpeak)
 	}
 }
 
 func TestAWeekOffWorksAtOnceAndIsProvenLater(t *testing.T) {
 	for name, prove := range map[string]func(*room){
-		"by witnesses": func(r *room) {
-			r.meters, r.devices = true, new(time.Duration)
+		"by a word": func(r *room) { r.giveWord(0) },
+		"by devices": func(r *room) {
+			r.devices = new(time.Duration)
 			r.run(time.Minute)
 		},
 		"by standing": func(r *room) { r.run(8 * day) },
@@ -251,6 +267,7 @@ func TestDevicesThatWereToldAWrongTimeProveNothing(t *testing.T) {
 			r.restart()
 		}
 		r.run(10 * time.Second)
+		r.giveWord(0)
 		r.expect(0, true)
 	}
 }
@@ -267,26 +284,24 @@ func TestTimersThatStoodStillAreCaughtUp(t *testing.T) {
 	r.expectProven(true)
 }
 
-func TestAClusterFoundedOnAWrongClockComesRight(t *testing.T) {
-	for name, test := range map[string]struct {
-		by, within time.Duration
-		meters     bool
-	}{
-		"ahead, with meters": {year, time.Minute, true},
-		"ahead":              {year, 25 * time.Hour, false},
-		"in 1970":            {-57 * year, 16 * time.Minute, false},
-	} {
-		t.Run(name, func(t *testing.T) {
+func TestAClusterFoundedOnAWrongClockNeedsAWordOnceDevicesHaveItsTime(t *testing.T) {
+	for _, by := range []time.Duration{year, -57 * year} {
+		for _, devices := range []int{0, 20} {
 			r := newRoom(t, 3, false)
-			r.setAll(test.by)
-			r.log.At, r.log.Passed, r.devices, r.meters = 0, 0, &test.by, test.meters
+			r.setAll(by)
+			r.log.At, r.log.Passed, r.log.Events, r.log.Devices, r.devices = 0, 0, false, devices, &by
 			r.restart()
 			r.run(time.Minute)
 			r.record()
 			r.setAll(0)
-			r.run(test.within)
+			if r.run(time.Minute); devices > 0 {
+				if off := r.keepers[0].WallError().Duration(); off != -by {
+					t.Errorf("it has left its devices' time by %v", off+by)
+				}
+				r.giveWord(0)
+			}
 			r.expect(0, true)
-		})
+		}
 	}
 }
 
@@ -307,7 +322,9 @@ func TestAFewDevicesWithTheRightTimeStopNothing(t *testing.T) {
 			r.restart()
 			r.run(65 * time.Second)
 			r.keepers[0].HearDevice(0, protocol.InstantOf(r.now))
-			r.expect(ahead, ahead == 0)
+			if k := r.keepers[0]; k.Wary() != (ahead != 0) || k.Withholds(0, protocol.InstantOf(r.now)) != (ahead != 0) {
+				t.Errorf("%v ahead, beside %d right devices, it is wary: %v", ahead, speaking, k.Wary())
+			}
 		}
 	}
 }
@@ -364,7 +381,7 @@ func TestAnOldOutageDoesNotSilenceDevices(t *testing.T) {
 		}
 		r.restart()
 		r.run(time.Minute)
-		r.expect(0, wrong == 2)
+		r.expect(time.Hour, false)
 	}
 }
 
@@ -388,7 +405,7 @@ func TestWarinessEndsOnceTheDevicesThatThereAreAllowTheTime(t *testing.T) {
 			at = protocol.InstantOf(r.now)
 		}
 		r.keepers[0].HearDevice(1, at)
-		r.keepers[0].HearDevice(2, 0)
+		r.keepers[0].HearDevice(2, at)
 		r.keepers[0].HearDevice(3, 0)
 		r.run(20 * time.Second)
 		expectWary(r, true, "while others may speak")
@@ -418,8 +435,9 @@ func TestDevicesThatReturnAfterADenialGetAHearingOfTheirOwn(t *testing.T) {
 	r.devices = nil
 	r.run(5 * time.Minute)
 	r.keepers[0].HearDevice(1, 0)
-	r.run(10 * time.Second)
-	r.expect(time.Hour, false)
+	if r.run(10 * time.Second); !r.keepers[0].Wary() || !r.keepers[0].Withholds(1, 0) {
+		t.Error("it goes on")
+	}
 }
 
 func TestAnOldUnprovenGapHidesNoEventFromARestart(t *testing.T) {
@@ -470,8 +488,9 @@ func TestASimulationsRestartIsUnprovenFromWhenItsClockRuns(t *testing.T) {
 		calendar := clock.Clock{Origin: origin, Start: protocol.InstantOf(evening), Speed: 60}
 		k := timekeeper.New(timekeeper.Machine{
 			Wall: func() time.Time { return evening }, Timer: func() time.Duration { return 0 }, Calendar: func() clock.Clock { return calendar },
+			Synchronised: func() (time.Duration, bool) { return 0, false },
 		})
-		k.Vote(nil, 1, timekeeper.Log{At: calendar.Start, Passed: calendar.Start, Events: true, Busy: func(protocol.Instant) bool { return false }})
+		k.Check(nil, 1, timekeeper.Log{At: calendar.Start, Passed: calendar.Start, Events: true, Busy: func(protocol.Instant) bool { return false }})
 		if got := k.Unproven(); got != want || !k.Trusted() {
 			t.Errorf("with its origin at %v, %v is unproven, and trusted is %v", origin, got.Duration(), k.Trusted())
 		}

@@ -25,9 +25,6 @@ func (m *Reading) WriteWire(w *wire.Writer) {
 	if m.Unproven != 0 {
 		w.Int(4, int64(m.Unproven))
 	}
-	if m.Echoed {
-		w.Bool(5, bool(m.Echoed))
-	}
 	if m.Margin != 0 {
 		w.Int(9, int64(m.Margin))
 	}
@@ -47,6 +44,26 @@ func (m *Reading) WriteWire(w *wire.Writer) {
 			w.Break()
 		}
 	}
+	if w.Has(5) {
+		if m.Bound != 0 {
+			w.Int(12, int64(m.Bound))
+		}
+	}
+	if w.Has(5) {
+		if m.Stage != 0 {
+			w.Uint(13, uint64(m.Stage))
+		}
+	}
+	if w.Has(5) {
+		if m.Gap != 0 {
+			w.Int(14, int64(m.Gap))
+		}
+	}
+	if w.Has(5) {
+		if m.Word != 0 {
+			w.Uint(15, uint64(m.Word))
+		}
+	}
 }
 
 // ReadWire is for package wire.
@@ -59,8 +76,6 @@ func (m *Reading) ReadWire(r *wire.Reader) {
 			wire.ReadInt(r, &m.Kept)
 		case 4:
 			wire.ReadInt(r, &m.Unproven)
-		case 5:
-			wire.ReadBool(r, &m.Echoed)
 		case 9:
 			wire.ReadInt(r, &m.Margin)
 		case 10:
@@ -73,6 +88,14 @@ func (m *Reading) ReadWire(r *wire.Reader) {
 			end := r.Enter()
 			next.ReadWire(r)
 			r.Leave(end)
+		case 12:
+			wire.ReadInt(r, &m.Bound)
+		case 13:
+			wire.ReadUint(r, &m.Stage)
+		case 14:
+			wire.ReadInt(r, &m.Gap)
+		case 15:
+			wire.ReadUint(r, &m.Word)
 		default:
 			r.Skip()
 		}
@@ -84,10 +107,13 @@ func (m *Reading) ClearWire() {
 	wire.Zero(&m.Wall)
 	wire.Zero(&m.Kept)
 	wire.Zero(&m.Unproven)
-	wire.Zero(&m.Echoed)
 	wire.Zero(&m.Margin)
 	wire.Zero(&m.Devices)
 	wire.Zero(&m.Meters)
+	wire.Zero(&m.Bound)
+	wire.Zero(&m.Stage)
+	wire.Zero(&m.Gap)
+	wire.Zero(&m.Word)
 }
 
 // WriteWire is for package wire.

@@ -3,6 +3,7 @@ package owner
 import (
 	"time"
 
+	"northmere.example/rebound/internal/base/wire"
 	"northmere.example/rebound/internal/state/shard"
 	"northmere.example/rebound/protocol"
 )
@@ -46,8 +47,44 @@ func (o *Owner) commandTime() protocol.Instant {
 // SetTimeZone says when the homes' clocks change.
 func (o *Owner) SetTimeZone(zone *time.Location) { o.models.SetTimeZone(zone) }
 
+// Timers is what the host knows of the servers' monotonic timers.
+type Timers interface {
+	// Timer reads this server's.
+	Timer() shard.Timer
+	// Age returns how long ago one had a reading. If that has been lost, it is the least that it can be.
+	Age(shard.Timer) protocol.Millis
+}
+
+// SetTimers lets the owner leave commands undated while the time is in doubt.
+func (o *Owner) SetTimers(timers Timers) { o.timers = timers }
+
+// undatedAt returns what a command is to be dated by later, or nil if its own time will do.
+func (o *Owner) undatedAt() *shard.Timer {
+	if !o.timeInDoubt() || o.timers == nil || !o.state.Level.Has(wire.Format5) {
+		return nil
+	}
+	return new(o.timers.Timer())
+}
+
+// date gives undated releases and unenrolments their dates. Where a timer has been lost, they err late, in the resident's favour.
+func (o *Owner) date() {
+	if o.timeInDoubt() || o.dating {
+		return
+	}
+	date := new(shard.Date)
+	for _, made := range o.state.Undated {
+		date.Dates = append(date.Dates, shard.Dated{Made: made, At: o.now.Add(-o.timers.Age(made))})
+	}
+	o.dating = true
+	o.propose(date, func(*shard.Result) { o.dating = false })
+}
+
 // redate corrects the dates that clocks which were ahead gave to releases, unenrolments and lost events, once the time is known.
 func (o *Owner) redate() {
+	if len(o.state.Undated) > 0 && o.timers != nil {
+		o.date()
+		return
+	}
 	checked := o.datesChecked
 	if o.datesChecked = !o.timeInDoubt(); o.datesChecked && !checked && o.state.Misdated(o.now.Minute()) {
 		o.propose(&shard.Redate{}, func(result *shard.Result) { o.datesChecked = o.datesChecked && result.Err == nil })

@@ -5,6 +5,7 @@ import (
 	"testing"
 
 	"northmere.example/rebound/internal/decide/owner"
+	"northmere.example/rebound/internal/decide/settle"
 	"northmere.example/rebound/internal/state/shard"
 	"northmere.example/rebound/protocol"
 	"northmere.example/rebound/schema"
@@ -257,19 +258,74 @@ func TestACancelOnClocksThatWereBehindPaysWhatOneOnTheRightTimeDoes(t *testing.T
 	}
 }
 
-// This shows a fault that is open, and fails once it is fixed. See journal/bugs/unenrolment_on_slow_clock_loses_pay.md.
-func TestAHomeThatIsUnenrolledOnClocksThatAreBehindIsStillSettledTooEarly(t *testing.T) {
-	r := newRig(t, 1, 20)
-	r.call(1)
-	r.run(20)
-	h := r.held()
-	slot := r.slot(h)
-	r.now = r.now.Add(15 * protocol.OneMinute) // the outage
-	correct := r.restartAhead(-9 * protocol.OneMinute)
-	r.change(&shard.Unenrol{Home: h.id})
-	correct()
-	if r.settle(); r.state.Devices[slot].Retired >= r.now {
-		t.Error("it is settled until it left,", mended)
+// trueTimers is a host's timer, which goes on evenly whatever the rig's clock does.
+type trueTimers struct {
+	*rig
+	ahead protocol.Millis
+	lost  bool
+}
+
+func (t trueTimers) Timer() shard.Timer {
+	return shard.Timer{Run: 1, Elapsed: protocol.Millis(t.now.Add(-t.ahead)).Duration()}
+}
+
+func (t trueTimers) Age(made shard.Timer) protocol.Millis {
+	if t.lost {
+		return 0
+	}
+	return protocol.Millis((t.Timer().Elapsed - made.Elapsed).Milliseconds())
+}
+
+func TestAHomeThatLeavesWhileTheTimeIsInDoubtIsPaidAsOnAKnownTime(t *testing.T) {
+	for name, leave := range map[string]func(home string) shard.Change{
+		"unenrolled": func(home string) shard.Change { return &shard.Unenrol{Home: home} },
+		"released":   func(home string) shard.Change { return &shard.FreeHome{Home: home, Force: true} },
+	} {
+		// Links are down, and all servers restart, 40 minutes into the cut. Devices return, and the time is found, later.
+		paid := func(doubted bool, ahead protocol.Millis, later int, lost bool) (kWh float64) {
+			r := newRig(t, 1, 20)
+			r.run(60)
+			r.admit(1, 10, 120, 1000)
+			r.run(20)
+			h := r.held()
+			cutOff(r.homes, true)
+			r.run(30)
+			truth := r.now
+			correct := r.restartAhead(ahead)
+			r.owner.SetUnproven(max(ahead, 0) + protocol.Second)
+			r.owner.SetWary(doubted)
+			r.owner.SetTimers(trueTimers{r, ahead, false})
+			r.change(leave(h.id))
+			correct()
+			r.owner.TrustClock(!doubted)
+			r.run(later)
+			cutOff(r.homes, false)
+			r.run(2)
+			r.owner.TrustClock(true)
+			r.owner.SetTimers(trueTimers{r, 0, lost})
+			r.run(10)
+			if d := r.state.Devices[r.slot(h)]; d.Undated != nil || len(r.state.Undated) > 0 || !lost && d.Retired != 0 && d.Retired != truth {
+				t.Errorf("%s at %v, it has %+v", name, truth, d)
+			}
+			view := r.view(owner.Query{Settlement: 1})
+			for _, row := range append(view.Settlement, settle.Join(view.Moved)...) {
+				if row.Home == h.id {
+					kWh += row.ReductionKWh
+				}
+			}
+			return kWh
+		}
+		for _, later := range []int{0, 30} {
+			want := paid(false, 0, later, false)
+			for _, ahead := range []protocol.Millis{-9 * protocol.OneMinute, -45 * protocol.OneMinute, 12 * protocol.Hour} {
+				if got := paid(true, ahead, later, false); want < 0.1 || math.Abs(got-want) > 0.03*want {
+					t.Errorf("%s on clocks %v ahead, and dated %d minutes later, it is paid %.2f kWh, and on a known time %.2f", name, ahead.Duration(), later, got, want)
+				}
+			}
+			if got := paid(true, -45*protocol.OneMinute, later, true); got < 0.97*want {
+				t.Errorf("%s by a timer that is lost, it is paid %.2f kWh, and on a known time %.2f", name, got, want)
+			}
+		}
 	}
 }
 

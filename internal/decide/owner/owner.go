@@ -38,6 +38,9 @@ type Owner struct {
 	started protocol.Instant
 	now     protocol.Instant // of the call in progress
 	suspect bool             // the host doubts its clock
+	timers  Timers
+	// dating means that a Date is on its way.
+	dating bool
 	// unproven is how much of now may not have passed.
 	unproven protocol.Millis
 	// unwitnessed means that no device, in any shard, has spoken for that part, and that plans may be in force here.
@@ -203,6 +206,7 @@ func (o *Owner) propose(change shard.Change, done func(*shard.Result)) *shard.Co
 	if command.At != o.now {
 		command.ByClocks = o.now
 	}
+	command.Undated = o.undatedAt()
 	o.effects.Proposals = append(o.effects.Proposals, command)
 	o.proposals = append(o.proposals, proposal{o.proposed, done})
 	return command

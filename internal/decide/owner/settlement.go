@@ -53,8 +53,8 @@ type roll struct{ *Owner }
 
 func (r roll) Facts(slot grid.Slot) settle.Facts {
 	d := &r.state.Devices[slot]
-	facts := settle.Facts{Episodes: d.Episodes, Untold: r.contacts[slot].untold, Arrived: d.Arrived, Unbooked: d.Unbooked, Rejoined: d.Rejoined}
-	if d.Standing == shard.Leaving {
+	facts := settle.Facts{Episodes: d.Episodes, Untold: r.contacts[slot].untold, Arrived: d.Arrived, Unbooked: d.Unbooked, Rejoined: d.Rejoined, Undated: d.Undated != nil}
+	if d.Standing == shard.Leaving && !facts.Undated {
 		facts.Retired = cmp.Or(d.Retired, r.now)
 	}
 	return facts

@@ -117,6 +117,8 @@ type Facts struct {
 	Unbooked []byte
 	// Retired is when it or its home was taken out of the programme, or zero, and Rejoined when that was last undone.
 	Retired, Rejoined protocol.Instant
+	// Undated means that it has been unenrolled or released, and nobody can yet say when. It waits as if it were silent, with no Retired.
+	Undated bool
 }
 
 // Role says whether a device was given a plan for an event, acknowledged one, and overrode one.
@@ -235,7 +237,7 @@ func (b *Book) tickSheet(s *sheet, since protocol.Minute, held forecast.Held) {
 			return
 		}
 		e := b.entry(s, sample, &facts, since, opening)
-		if facts.Retired == 0 {
+		if facts.Retired == 0 && !facts.Undated {
 			e.rejoin(min(facts.Rejoined.Minute(), s.through))
 		}
 		// One that was silent by then stays connected for some hours, and may yet say what it drew.
@@ -243,8 +245,10 @@ func (b *Book) tickSheet(s *sheet, since protocol.Minute, held forecast.Held) {
 			b.leave(e, sample, max(e.retired, e.at), held)
 			return
 		}
-		e.watch(sample, &facts, b.roll, held)
-		if !undated && e.ready(sample, b.now) {
+		if e.seen = s.through; !facts.Undated {
+			e.watch(sample, &facts, b.roll, held)
+		}
+		if !undated && !facts.Undated && e.ready(sample, b.now) {
 			p.begin(e, sample)
 			e.advance(sample, held, &p)
 		} else {

@@ -150,6 +150,8 @@ type Cluster interface {
 	Backup(ctx context.Context, by string, tentative bool, to io.Writer) error
 	BackupSaved(ctx context.Context, by string, saved schema.BackupSaved) error
 	RotateCertificates(ctx context.Context, by string) error
+	SetTime(ctx context.Context, by string, word schema.TimeWord) error
+	TrustClocks(ctx context.Context, by string, trust schema.TimeTrust) error
 	// FinishUpgrade does nothing if the level is the latest already.
 	FinishUpgrade(ctx context.Context, by string, finish schema.FinishUpgrade) (schema.Upgrade, error)
 

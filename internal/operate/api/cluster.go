@@ -54,6 +54,8 @@ func (s *service) routeCluster() {
 		func(ctx context.Context, in *body[schema.ForceGate]) (schema.Gate, error) {
 			return s.backend.ForceGate(ctx, caller(ctx), in.Body.AcceptLoss)
 		})
+	act(s, operation("PUT /v1/cluster/time", schema.RoleAdmin, "set-time", "Give an administrator's word on the time"), onBehalf(s.backend.SetTime))
+	act(s, operation("PUT /v1/cluster/time/trust", schema.RoleAdmin, "trust-clocks", "Choose which clocks can give the time"), onBehalf(s.backend.TrustClocks))
 
 	backup := operation("POST /v1/cluster/backup", schema.RoleAdmin, "backup", "Download a backup")
 	backup.Responses = streamed(map[string]*huma.MediaType{typeBinary: {}})

@@ -216,6 +216,9 @@ func (b *Backend) InjectFault(_ context.Context, by string, fault schema.Fault) 
 	if fault.DiskFull {
 		b.Faults.Disk.SetFull(true)
 	}
+	if fault.ClockSynchronised != nil {
+		b.Server.Clock.Claims.Store(*fault.ClockSynchronised)
+	}
 	b.Server.Clock.Step(protocol.Millis(fault.ClockStepS * float64(protocol.Second)))
 	b.Log.Warn("injected a fault", "by", by, "block", fault.Block, "clock_step_s", fault.ClockStepS, "slow_disk", fault.FsyncMs != nil && *fault.FsyncMs > 0)
 	return nil

@@ -166,6 +166,7 @@ func (b *Backend) Cluster(context.Context) (schema.Cluster, error) {
 		cluster.Shards = s.Directory.Placement()
 	})
 	cluster.GatewayLinks, cluster.Upgrade = b.GatewayLinks(), b.upgrade(status.Members)
+	cluster.Time = b.Host.TimeStatus()
 	for _, m := range status.Members {
 		said := b.Host.Description(m.ID)
 		row := schema.Member{
@@ -175,6 +176,7 @@ func (b *Backend) Cluster(context.Context) (schema.Cluster, error) {
 		}
 		clock := b.clockOf(m)
 		row.ClockAheadS, row.ClockDoubted = clock.ahead.Duration().Round(time.Second).Seconds(), clock.doubted
+		row.ClockUnsynchronised = clock.unsynchronised
 		if said.API != "" {
 			row.URL, row.Format = "https://"+said.API, formatOf(said.Format)
 		}
@@ -203,7 +205,7 @@ func (b *Backend) serverAlarms() (alarms []schema.Alarm) {
 			alarms = append(alarms, s.BackupAlarms(now)...)
 		}
 	})
-	alarms = slices.Concat(alarms, b.gatewayCertificateAlarms(), b.upgradeAlarms())
+	alarms = slices.Concat(alarms, b.gatewayCertificateAlarms(), b.upgradeAlarms(), b.meterClockAlarms())
 	for _, link := range linksDown(b.Host.Node.Status()) {
 		alarms = append(alarms, schema.Alarm{
 			ID: "link_down:" + link.from + ":" + link.to, Code: "link_down", Severity: schema.Warning,

@@ -26,6 +26,7 @@ func newClusterCommand() *cobra.Command {
 		}),
 		confirming(onMember("remove", "Remove a server or a gateway, and revoke its certificate", removeMember)),
 		newAddMemberCommand(), newMoveShardsCommand(), newForceGateCommand(), newFinishUpgradeCommand(),
+		newSetTimeCommand(), newTrustClocksCommand(),
 		remote(&cobra.Command{Use: "backup FILE", Short: "Save a backup, which holds the cluster's secrets"}, backUp),
 		remote(&cobra.Command{Use: "rotate-certificates", Short: "Give every server a fresh certificate"}, func(s *session, _ []string) error {
 			return s.done(s.RotateCertificates(s.ctx), "Every server has a fresh certificate.")
@@ -63,10 +64,12 @@ func showCluster(s *session, _ []string) error {
 			state := marks(map[string]bool{
 				"down": !m.Up, "learner": !m.Voter, "gated": m.Gated, "disk hung": m.DiskHung, "draining": m.Draining, "leads control": m.Control,
 				fmt.Sprintf("clock %+.0f s", m.ClockAheadS): m.ClockAheadS != 0, "unsure of the time": m.ClockDoubted,
+				"clock unsynchronised": m.ClockUnsynchronised && cluster.Time.Trust == schema.TrustSynchronised,
 			})
 			p.row(m.Name, m.Address, m.Shards, m.Transformers, cmp.Or(m.Version, "-"), s.format(m.CertificateExpires, "2 Jan 2006"), cmp.Or(state, "up"))
 		}
 		p.gap()
+		writeTimeStatus(p, cluster.Time)
 		p.line("Last backup: %s", s.local(cluster.LastBackup))
 		writeUpgrade(p, cluster.Upgrade)
 		if len(cluster.GatewayLinks) > 0 {

@@ -13,7 +13,7 @@ declare namespace API {
   interface ChangeRequest { by_min?: number; cancel?: boolean; confirm?: boolean; dry_run?: boolean; request_id: string; shown_kw?: number }
   interface ChangeResult { booked_kw: number; dry_run?: boolean; event: Event; former_end?: string; former_revision?: number; given_up?: Promise[] | null; homes: number; moving_kw: number; outstanding: Outstanding; recovered_by?: string; unchanged?: boolean }
   interface ClockStart { origin: string }
-  interface Cluster { gateway_links?: GatewayLinks[] | null; gateways?: string[] | null; generation: number; health: Health; last_backup?: string; members: Member[] | null; shards: Shard[] | null; upgrade: Upgrade }
+  interface Cluster { gateway_links?: GatewayLinks[] | null; gateways?: string[] | null; generation: number; health: Health; last_backup?: string; members: Member[] | null; shards: Shard[] | null; time: TimeStatus; upgrade: Upgrade }
   interface Confirmation { outstanding: Outstanding }
   interface Course { free_from: string; held: boolean; next_hold?: string; next_turn?: string; overridden_until?: string; turn_until?: string }
   interface Credential { device: string; password: string }
@@ -28,7 +28,7 @@ declare namespace API {
   interface Event { admitted_kw: number; admitted_kw_per_home: number; asked_kw: number; call: Call; called_at: string; called_by: string; cancelled?: boolean; changes?: Change[] | null; continued_as?: number; decision: 'pending' | 'admitted' | 'scaled_down' | 'refused'; end: string; expected_kw: number; homes: number; id: number; limits?: Limit[] | null; phase: 'reserving' | 'scheduled' | 'cutting' | 'recovering' | 'ended'; promises?: Promise[] | null; reason?: string; revision: number; shed?: string; shortfall?: Shortfall; unconfirmed?: boolean; unconfirmed_end?: string }
   interface EventStatus { as_of: string; at_risk_kw: number; booked_kw: number; devices: DeviceCounts; event: Event; homes: HomeCounts; missing_shards?: number; moving_kw: number; outstanding?: Outstanding; recovered_by?: string }
   interface Fallback { on: number; period: number; until: number; wait: number }
-  interface Fault { block?: string[] | null; clock_step_s?: number; disk_full?: boolean; fsync_ms?: number }
+  interface Fault { block?: string[] | null; clock_step_s?: number; clock_synchronised?: boolean; disk_full?: boolean; fsync_ms?: number }
   interface Feeder { homes: number; name: string; region?: string; transformers: number }
   interface FeederSettlement { feeder: string; homes: number; provisional: number; settled_kwh: number }
   interface FieldChange { field: string; new: string; old: string }
@@ -54,7 +54,7 @@ declare namespace API {
   interface LedgerMinute { allowance_kw: number; at: string; at_risk_kw?: number; booked: boolean; granted_kw: number; headroom_kw: number; limit_kw: number; meter_kw?: number; other_kw: number; reserve_kw: number }
   interface Limit { asked_kw: number; detail?: string; feeder: string; offered_kw: number; reason: string; transformer: string }
   interface LoadPoint { at: string; baseline_kw: number; predicted_kw: number }
-  interface Member { address: string; certificate_expires?: string; clock_ahead_s?: number; clock_doubted?: boolean; control?: boolean; disk_hung?: boolean; draining?: boolean; format?: number; gated?: boolean; name: string; shards: number; transformers: number; up: boolean; url?: string; version?: string; voter: boolean }
+  interface Member { address: string; certificate_expires?: string; clock_ahead_s?: number; clock_doubted?: boolean; clock_unsynchronised?: boolean; control?: boolean; disk_hung?: boolean; draining?: boolean; format?: number; gated?: boolean; name: string; shards: number; transformers: number; up: boolean; url?: string; version?: string; voter: boolean }
   interface MeterReading { end: string; interval_s: number; load_kw: number; transformer: string }
   interface Move { transformer: string }
   interface NeedsConfirming { reasons: string[] | null; rows?: RowError[] | null }
@@ -94,6 +94,9 @@ declare namespace API {
   interface StoryLine { at: string; kind: string; override?: boolean; replaced?: boolean; text: string }
   interface Temperature { at: string; outdoor_c: number }
   interface Ticket { ticket: string }
+  interface TimeStatus { by_word?: boolean; doubt?: string; known: boolean; trust: 'hosts' | 'synchronised'; unproven_s?: number }
+  interface TimeTrust { trust: 'hosts' | 'synchronised' }
+  interface TimeWord { force?: boolean; now?: string; server?: string }
   interface Transformer { at_risk_kw: number; at_risk_min: number; derated?: boolean; feeder: string; homes: number; id: string; imported_limit_kw?: number; limit_kw: number; load_kw: number; meter_at?: string; meter_stale?: boolean; nameplate_kw: number; over_without_event?: boolean; peak_kw: number; region?: string; shard: number; version?: number; weather_zone?: string }
   interface Unused { id: string; message: string; readings: number; reason: string }
   interface Upgrade { absent?: string[] | null; behind?: string[] | null; latest: number; level: number }

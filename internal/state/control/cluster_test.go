@@ -56,7 +56,10 @@ func newCluster(t *testing.T, shards int) *cluster {
 }
 
 func (c *cluster) ageOf(reading control.Timer) (protocol.Millis, bool) {
-	return c.timer - protocol.Millis(reading.Elapsed.Milliseconds()), reading.Run == c.restarts
+	if reading.Run != c.restarts {
+		return 0, false
+	}
+	return c.timer - protocol.Millis(reading.Elapsed.Milliseconds()), true
 }
 
 // loaded returns a cluster with a feeder in each of three shards, on a cold day.

@@ -54,8 +54,8 @@ type Command struct {
 	// Proposed is for a later leader, which must place retries among this one's commands, and find a Lag.
 	Proposed Timer `wire:"360"`
 
-	// Unproven is how much of At may not have passed. Unwitnessed is the same if plans may
-	// be in force and devices have yet to speak for it, and otherwise zero. See unwitnessed.go.
+	// Unproven is how much of At may not have passed. Unwitnessed is the same
+	// if At is not good enough to date a change by, and otherwise zero. See unwitnessed.go.
 	Unproven    protocol.Millis `wire:"560"`
 	Unwitnessed protocol.Millis `wire:"561"`
 }
@@ -66,11 +66,14 @@ type Timer struct {
 	Elapsed time.Duration `wire:"2"`
 }
 
-// NeedsTrustedClock reports whether a leader must refuse the command while its peers doubt its clock.
+// NeedsTrustedClock reports whether a leader must refuse the command while it does not know the time.
+// A change that ends a cut sooner is taken, and dated later.
 func (c *Command) NeedsTrustedClock() bool {
-	switch c.Change.(type) {
-	case *Call, *Revise, *Confirm:
+	switch change := c.Change.(type) {
+	case *Call, *Confirm:
 		return true
+	case *Revise:
+		return change.ByMin > 0
 	}
 	return false
 }

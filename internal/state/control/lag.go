@@ -65,18 +65,20 @@ func (l *Lag) apply(s *State, _ *Command) (Outcome, error) {
 	return Outcome{}, nil
 }
 
-// Ages says how long ago a server's timer had a reading, if that is known.
-type Ages func(Timer) (age protocol.Millis, known bool)
+// Ages says how long ago a server's timer had a reading. If that has been lost, it gives the least that it can be.
+type Ages func(Timer) (age protocol.Millis, exact bool)
 
-// Lags returns what timers show of the undated revisions, where that is news.
-func (s *State) Lags(now protocol.Instant, ages Ages) (lags []*Lag) {
+// Lags returns what timers show of the undated revisions, where that is news. Once the time is found, a revision
+// that no timer has dated is taken to have been made as late as it can have been, which is in the residents' favour.
+func (s *State) Lags(now protocol.Instant, found bool, ages Ages) (lags []*Lag) {
 	for _, e := range s.events {
 		for i := range e.revisions {
 			r := &e.revisions[i]
 			if !r.undated() {
 				continue
 			}
-			age, known := ages(r.dating.proposed)
+			age, exact := ages(r.dating.proposed)
+			known := exact || found && r.dating.lag == 0
 			// Servers' right clocks differ a little too.
 			if lag := max(0, now.Add(-age).Sub(r.at)); known && max(lag-r.dating.lag, r.dating.lag-lag) > protocol.OneMinute {
 				lags = append(lags, &Lag{Event: e.order.Event, Revision: int32(i + 1), By: lag})

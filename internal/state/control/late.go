@@ -32,6 +32,8 @@ const (
 	eventSubject       = "event"
 	freezeSubject      = "the freeze"
 	settingsSubject    = "the settings"
+	timeSubject        = "the time"
+	trustSubject       = "the trust in clocks"
 	operatorSubject    = "operator"
 	credentialSubject  = "the credential of device"
 )
@@ -89,6 +91,10 @@ func subjectOf(change Change) (_ subject, changes bool) {
 		return subject{kind: freezeSubject}, true
 	case *SetSettings:
 		return subject{kind: settingsSubject}, true
+	case *GiveTime:
+		return subject{kind: timeSubject}, true
+	case *TrustClocks:
+		return subject{kind: trustSubject}, true
 	case *PutOperator:
 		return subject{operatorSubject, change.Name}, true
 	case *RemoveOperator:

@@ -52,6 +52,9 @@ type State struct {
 	unproven   protocol.Millis `wire:"80"`
 	shortening shortening      `wire:"81"`
 	freeze     SetFreeze       `wire:"7"`
+	// word and trust are nil until there has been one.
+	word  *Word        `wire:"700,since5"`
+	trust *TrustClocks `wire:"701,since5"`
 
 	events    []*event         `wire:"8"` // in rising order of id
 	lastEvent protocol.EventID `wire:"9"`

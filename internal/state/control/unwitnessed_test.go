@@ -134,7 +134,8 @@ func TestAChangeOnClocksThatAreBehindEndsTheCutAsOneOnTheRightTimeDoes(t *testin
 	}
 }
 
-func TestAChangeOnRightClocksKeepsItsDateHoweverLateDevicesReturn(t *testing.T) {
+// If every timer has been lost, nothing shows that the clocks were right. Homes have followed the cut all along, and are paid for it.
+func TestAChangeOnRightClocksKeepsItsDateOrElseGetsTheLatestThatItCanHave(t *testing.T) {
 	for _, restarts := range []bool{false, true} {
 		c := loaded(t)
 		c.call(smallCall("first"))
@@ -153,6 +154,7 @@ func TestAChangeOnRightClocksKeepsItsDateHoweverLateDevicesReturn(t *testing.T) 
 		}
 		if c.now, c.timer = c.now.Add(20*protocol.OneMinute), c.timer+20*protocol.OneMinute; restarts {
 			c.restarts, c.timer = c.restarts+1, 0
+			want.End, want.Revision = c.now.Time(), want.Revision+1
 		}
 		c.failOver()
 		c.step()

@@ -26,6 +26,7 @@ func WireMessages() []wire.Message {
 		new(Forced),
 		new(Found),
 		new(FreeHome),
+		new(GiveTime),
 		new(Grade),
 		new(HurryImport),
 		new(Import),
@@ -69,7 +70,9 @@ func WireMessages() []wire.Message {
 		new(Tally),
 		new(Timer),
 		new(TrackAlarms),
+		new(TrustClocks),
 		new(Unenrol),
+		new(Word),
 		new(Worsening),
 		new(YieldWanted),
 		new(Yielded),
@@ -293,6 +296,18 @@ func WriteWireChange(w *wire.Writer, v Change) {
 		at := w.Begin(630)
 		v.WriteWire(w)
 		w.End(at)
+	case *GiveTime:
+		w.Needs(5, "GiveTime", func() {
+			at := w.Begin(700)
+			v.WriteWire(w)
+			w.End(at)
+		})
+	case *TrustClocks:
+		w.Needs(5, "TrustClocks", func() {
+			at := w.Begin(701)
+			v.WriteWire(w)
+			w.End(at)
+		})
 	case *RaiseLevel:
 		w.Needs(5, "RaiseLevel", func() {
 			at := w.Begin(900)
@@ -483,6 +498,14 @@ func ReadWireChange(r *wire.Reader, v *Change) {
 			r.Member(m)
 		case 630:
 			m := new(Lag)
+			*v = m
+			r.Member(m)
+		case 700:
+			m := new(GiveTime)
+			*v = m
+			r.Member(m)
+		case 701:
+			m := new(TrustClocks)
 			*v = m
 			r.Member(m)
 		case 900:
@@ -1262,6 +1285,40 @@ func (m *FreeHome) ClearWire() {
 	wire.Zero(&m.Home)
 	wire.Zero(&m.Reason)
 	wire.Zero(&m.Force)
+}
+
+// WriteWire is for package wire.
+func (m *GiveTime) WriteWire(w *wire.Writer) {
+	if m.Time != 0 {
+		w.Int(1, int64(m.Time))
+	}
+	{
+		at := w.Enter(2)
+		m.When.WriteWire(w)
+		w.Leave(2, at)
+	}
+}
+
+// ReadWire is for package wire.
+func (m *GiveTime) ReadWire(r *wire.Reader) {
+	for r.More() {
+		switch r.Field() {
+		case 1:
+			wire.ReadInt(r, &m.Time)
+		case 2:
+			end := r.Enter()
+			m.When.ReadWire(r)
+			r.Leave(end)
+		default:
+			r.Skip()
+		}
+	}
+}
+
+// ClearWire is for package wire.
+func (m *GiveTime) ClearWire() {
+	wire.Zero(&m.Time)
+	m.When.ClearWire()
 }
 
 // WriteWire is for package wire.
@@ -2881,6 +2938,20 @@ func (m *State) WriteWire(w *wire.Writer) {
 			w.Break()
 		}
 	}
+	if w.Has(5) {
+		if m.word != nil {
+			at := w.Begin(700)
+			m.word.WriteWire(w)
+			w.End(at)
+		}
+	}
+	if w.Has(5) {
+		if m.trust != nil {
+			at := w.Begin(701)
+			m.trust.WriteWire(w)
+			w.End(at)
+		}
+	}
 }
 
 // ReadWire is for package wire.
@@ -3031,6 +3102,16 @@ func (m *State) ReadWire(r *wire.Reader) {
 			end := r.Enter()
 			next.ReadWire(r)
 			r.Leave(end)
+		case 700:
+			wire.New(&m.word)
+			end := r.Enter()
+			m.word.ReadWire(r)
+			r.Leave(end)
+		case 701:
+			wire.New(&m.trust)
+			end := r.Enter()
+			m.trust.ReadWire(r)
+			r.Leave(end)
 		default:
 			r.Skip()
 		}
@@ -3074,6 +3155,8 @@ func (m *State) ClearWire() {
 	wire.Zero(&m.firstAct)
 	wire.Zero(&m.sparedUntil)
 	wire.Zero(&m.undated)
+	wire.Zero(&m.word)
+	wire.Zero(&m.trust)
 }
 
 // FinishWire is for package wire.
@@ -3295,6 +3378,30 @@ func (m *TrackAlarms) ClearWire() {
 }
 
 // WriteWire is for package wire.
+func (m *TrustClocks) WriteWire(w *wire.Writer) {
+	if m.SynchronisedOnly {
+		w.Bool(1, bool(m.SynchronisedOnly))
+	}
+}
+
+// ReadWire is for package wire.
+func (m *TrustClocks) ReadWire(r *wire.Reader) {
+	for r.More() {
+		switch r.Field() {
+		case 1:
+			wire.ReadBool(r, &m.SynchronisedOnly)
+		default:
+			r.Skip()
+		}
+	}
+}
+
+// ClearWire is for package wire.
+func (m *TrustClocks) ClearWire() {
+	wire.Zero(&m.SynchronisedOnly)
+}
+
+// WriteWire is for package wire.
 func (m *Unenrol) WriteWire(w *wire.Writer) {
 	if m.Home != "" {
 		w.String(1, string(m.Home))
@@ -3316,6 +3423,40 @@ func (m *Unenrol) ReadWire(r *wire.Reader) {
 // ClearWire is for package wire.
 func (m *Unenrol) ClearWire() {
 	wire.Zero(&m.Home)
+}
+
+// WriteWire is for package wire.
+func (m *Word) WriteWire(w *wire.Writer) {
+	{
+		at := w.Enter(1)
+		m.GiveTime.WriteWire(w)
+		w.Leave(1, at)
+	}
+	if m.Number != 0 {
+		w.Uint(2, uint64(m.Number))
+	}
+}
+
+// ReadWire is for package wire.
+func (m *Word) ReadWire(r *wire.Reader) {
+	for r.More() {
+		switch r.Field() {
+		case 1:
+			end := r.Enter()
+			m.GiveTime.ReadWire(r)
+			r.Leave(end)
+		case 2:
+			wire.ReadUint(r, &m.Number)
+		default:
+			r.Skip()
+		}
+	}
+}
+
+// ClearWire is for package wire.
+func (m *Word) ClearWire() {
+	m.GiveTime.ClearWire()
+	wire.Zero(&m.Number)
 }
 
 // WriteWire is for package wire.

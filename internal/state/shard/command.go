@@ -27,6 +27,8 @@ type Command struct {
 	At protocol.Instant `wire:"5"`
 	// ByClocks, unless zero, is the time that an owner in doubt has. At is then the earliest possible. See redate.go.
 	ByClocks protocol.Instant `wire:"570"`
+	// Undated is the timer of an owner in doubt. See undated.go.
+	Undated *Timer `wire:"700,since5"`
 	// OrdersOnly marks an Update that has no rows, so that a reader of the log need not decode it to know.
 	OrdersOnly bool   `wire:"4"`
 	Change     Change `wire:"6"`

@@ -247,6 +247,7 @@ func (u *Unenrol) apply(a *applier) error {
 func (a *applier) retire(slot grid.Slot) {
 	if d := &a.Devices[slot]; d.Standing != Leaving {
 		d.Standing, d.Retired = Leaving, a.dated()
+		a.awaitDate(d, func(u *Undated, made Timer) { u.Retired = made })
 	}
 	a.changed(a.Devices[slot].Transformer)
 	if a.holdsNothing(slot) {

@@ -1,6 +1,7 @@
 package shard
 
 import (
+	"cmp"
 	"math"
 	"slices"
 
@@ -59,6 +60,7 @@ func (f *FreeHome) apply(a *applier) error {
 			account.Abort()
 			d := &a.Devices[slot]
 			d.enter(grid.Episode{Kind: grid.Released, From: made, By: made, Until: until})
+			a.awaitDate(d, func(u *Undated, timer Timer) { u.Released, u.Guess = cmp.Or(u.Released, timer), cmp.Or(u.Guess, made) })
 			d.ReleasedUntil, d.OverriddenUntil = max(d.ReleasedUntil, until), max(d.OverriddenUntil, until)
 		}
 	}

@@ -31,6 +31,8 @@ type State struct {
 	// Overruled is the Generation of the last Overrule, and DoubtUndated lasts from that until a DateDoubt.
 	Overruled    uint32 `wire:"160"`
 	DoubtUndated bool   `wire:"161"`
+	// Undated has the timers of the commands that wait for a Date.
+	Undated []Timer `wire:"700,since5"`
 	// UnbarredFrom, unless zero, is when all doubt that is left comes from forced gates. See Barred.
 	UnbarredFrom protocol.Minute `wire:"360"`
 	// Reminded means that it has had its Remind.
@@ -143,7 +145,9 @@ type Device struct {
 	Retired protocol.Instant `wire:"200"`
 	// Rejoined is when it was last enrolled again before it had left.
 	Rejoined protocol.Instant `wire:"683"`
-	home     int32            `wire:"-"` // the position of its home, rebuilt after a snapshot
+	// Undated is nil unless its pay waits for a Date. It is never changed in place.
+	Undated *Undated `wire:"700,since5"`
+	home    int32    `wire:"-"` // the position of its home, rebuilt after a snapshot
 }
 
 // Papers is what goes with a device wherever it is enrolled.

@@ -17,7 +17,9 @@ func WireMessages() []wire.Message {
 		new(Book),
 		new(Command),
 		new(Commitment),
+		new(Date),
 		new(DateDoubt),
+		new(Dated),
 		new(Departure),
 		new(Device),
 		new(DevicePlan),
@@ -69,7 +71,9 @@ func WireMessages() []wire.Message {
 		new(Stray),
 		new(Sweep),
 		new(Tally),
+		new(Timer),
 		new(Transformer),
+		new(Undated),
 		new(Unenrol),
 		new(Update),
 		new(Verdict),
@@ -166,6 +170,12 @@ func WriteWireChange(w *wire.Writer, v Change) {
 		at := w.Begin(570)
 		v.WriteWire(w)
 		w.End(at)
+	case *Date:
+		w.Needs(5, "Date", func() {
+			at := w.Begin(700)
+			v.WriteWire(w)
+			w.End(at)
+		})
 	case nil:
 	default:
 		panic("a Change has no kind")
@@ -258,6 +268,10 @@ func ReadWireChange(r *wire.Reader, v *Change) {
 			r.Member(m)
 		case 570:
 			m := new(Redate)
+			*v = m
+			r.Member(m)
+		case 700:
+			m := new(Date)
 			*v = m
 			r.Member(m)
 		default:
@@ -548,6 +562,13 @@ func (m *Command) WriteWire(w *wire.Writer) {
 	if m.ByClocks != 0 {
 		w.Int(570, int64(m.ByClocks))
 	}
+	if w.Has(5) {
+		if m.Undated != nil {
+			at := w.Begin(700)
+			m.Undated.WriteWire(w)
+			w.End(at)
+		}
+	}
 }
 
 // ReadWire is for package wire.
@@ -569,6 +590,11 @@ func (m *Command) ReadWire(r *wire.Reader) {
 			r.Leave(end)
 		case 570:
 			wire.ReadInt(r, &m.ByClocks)
+		case 700:
+			wire.New(&m.Undated)
+			end := r.Enter()
+			m.Undated.ReadWire(r)
+			r.Leave(end)
 		default:
 			r.Skip()
 		}
@@ -584,6 +610,7 @@ func (m *Command) ClearWire() {
 	wire.Zero(&m.At)
 	wire.Zero(&m.Change)
 	wire.Zero(&m.ByClocks)
+	wire.Zero(&m.Undated)
 }
 
 // WriteWire is for package wire.
@@ -689,6 +716,38 @@ func (m *Commitment) ClearWire() {
 }
 
 // WriteWire is for package wire.
+func (m *Date) WriteWire(w *wire.Writer) {
+	if len(m.Dates) > 0 {
+		for i := range m.Dates {
+			at := w.Begin(1)
+			m.Dates[i].WriteWire(w)
+			w.End(at)
+			w.Break()
+		}
+	}
+}
+
+// ReadWire is for package wire.
+func (m *Date) ReadWire(r *wire.Reader) {
+	for r.More() {
+		switch r.Field() {
+		case 1:
+			next := wire.Next(r, &m.Dates)
+			end := r.Enter()
+			next.ReadWire(r)
+			r.Leave(end)
+		default:
+			r.Skip()
+		}
+	}
+}
+
+// ClearWire is for package wire.
+func (m *Date) ClearWire() {
+	wire.Zero(&m.Dates)
+}
+
+// WriteWire is for package wire.
 func (m *DateDoubt) WriteWire(w *wire.Writer) {
 	if len(m.Suspended) > 0 {
 		for i := range m.Suspended {
@@ -718,6 +777,40 @@ func (m *DateDoubt) ReadWire(r *wire.Reader) {
 // ClearWire is for package wire.
 func (m *DateDoubt) ClearWire() {
 	wire.Zero(&m.Suspended)
+}
+
+// WriteWire is for package wire.
+func (m *Dated) WriteWire(w *wire.Writer) {
+	{
+		at := w.Enter(1)
+		m.Made.WriteWire(w)
+		w.Leave(1, at)
+	}
+	if m.At != 0 {
+		w.Int(2, int64(m.At))
+	}
+}
+
+// ReadWire is for package wire.
+func (m *Dated) ReadWire(r *wire.Reader) {
+	for r.More() {
+		switch r.Field() {
+		case 1:
+			end := r.Enter()
+			m.Made.ReadWire(r)
+			r.Leave(end)
+		case 2:
+			wire.ReadInt(r, &m.At)
+		default:
+			r.Skip()
+		}
+	}
+}
+
+// ClearWire is for package wire.
+func (m *Dated) ClearWire() {
+	m.Made.ClearWire()
+	wire.Zero(&m.At)
 }
 
 // WriteWire is for package wire.
@@ -786,6 +879,13 @@ func (m *Device) WriteWire(w *wire.Writer) {
 	if m.Rejoined != 0 {
 		w.Int(683, int64(m.Rejoined))
 	}
+	if w.Has(5) {
+		if m.Undated != nil {
+			at := w.Begin(700)
+			m.Undated.WriteWire(w)
+			w.End(at)
+		}
+	}
 }
 
 // ReadWire is for package wire.
@@ -812,6 +912,11 @@ func (m *Device) ReadWire(r *wire.Reader) {
 			wire.ReadInt(r, &m.Retired)
 		case 683:
 			wire.ReadInt(r, &m.Rejoined)
+		case 700:
+			wire.New(&m.Undated)
+			end := r.Enter()
+			m.Undated.ReadWire(r)
+			r.Leave(end)
 		default:
 			r.Skip()
 		}
@@ -828,6 +933,7 @@ func (m *Device) ClearWire() {
 	wire.Zero(&m.Arrived)
 	wire.Zero(&m.Retired)
 	wire.Zero(&m.Rejoined)
+	wire.Zero(&m.Undated)
 }
 
 // WriteWire is for package wire.
@@ -3436,6 +3542,16 @@ func (m *State) WriteWire(w *wire.Writer) {
 	if m.Reminded {
 		w.Bool(361, bool(m.Reminded))
 	}
+	if w.Has(5) {
+		if len(m.Undated) > 0 {
+			for i := range m.Undated {
+				at := w.Begin(700)
+				m.Undated[i].WriteWire(w)
+				w.End(at)
+				w.Break()
+			}
+		}
+	}
 }
 
 // ReadWire is for package wire.
@@ -3544,6 +3660,11 @@ func (m *State) ReadWire(r *wire.Reader) {
 			wire.ReadInt(r, &m.UnbarredFrom)
 		case 361:
 			wire.ReadBool(r, &m.Reminded)
+		case 700:
+			next := wire.Next(r, &m.Undated)
+			end := r.Enter()
+			next.ReadWire(r)
+			r.Leave(end)
 		default:
 			r.Skip()
 		}
@@ -3575,6 +3696,7 @@ func (m *State) ClearWire() {
 	wire.Zero(&m.Recent)
 	wire.Zero(&m.UnbarredFrom)
 	wire.Zero(&m.Reminded)
+	wire.Zero(&m.Undated)
 }
 
 // FinishWire is for package wire.
@@ -3769,6 +3891,36 @@ func (m *Tally) ClearWire() {
 }
 
 // WriteWire is for package wire.
+func (m *Timer) WriteWire(w *wire.Writer) {
+	if m.Run != 0 {
+		w.Uint(1, uint64(m.Run))
+	}
+	if m.Elapsed != 0 {
+		w.Int(2, int64(m.Elapsed))
+	}
+}
+
+// ReadWire is for package wire.
+func (m *Timer) ReadWire(r *wire.Reader) {
+	for r.More() {
+		switch r.Field() {
+		case 1:
+			wire.ReadUint(r, &m.Run)
+		case 2:
+			wire.ReadInt(r, &m.Elapsed)
+		default:
+			r.Skip()
+		}
+	}
+}
+
+// ClearWire is for package wire.
+func (m *Timer) ClearWire() {
+	wire.Zero(&m.Run)
+	wire.Zero(&m.Elapsed)
+}
+
+// WriteWire is for package wire.
 func (m *Transformer) WriteWire(w *wire.Writer) {
 	{
 		at := w.Enter(1)
@@ -3854,6 +4006,50 @@ func (m *Transformer) ClearWire() {
 	wire.Zero(&m.Basis)
 	wire.Zero(&m.BookedLimit)
 	wire.Zero(&m.UnbookedUntil)
+}
+
+// WriteWire is for package wire.
+func (m *Undated) WriteWire(w *wire.Writer) {
+	{
+		at := w.Enter(1)
+		m.Retired.WriteWire(w)
+		w.Leave(1, at)
+	}
+	{
+		at := w.Enter(2)
+		m.Released.WriteWire(w)
+		w.Leave(2, at)
+	}
+	if m.Guess != 0 {
+		w.Int(3, int64(m.Guess))
+	}
+}
+
+// ReadWire is for package wire.
+func (m *Undated) ReadWire(r *wire.Reader) {
+	for r.More() {
+		switch r.Field() {
+		case 1:
+			end := r.Enter()
+			m.Retired.ReadWire(r)
+			r.Leave(end)
+		case 2:
+			end := r.Enter()
+			m.Released.ReadWire(r)
+			r.Leave(end)
+		case 3:
+			wire.ReadInt(r, &m.Guess)
+		default:
+			r.Skip()
+		}
+	}
+}
+
+// ClearWire is for package wire.
+func (m *Undated) ClearWire() {
+	m.Retired.ClearWire()
+	m.Released.ClearWire()
+	wire.Zero(&m.Guess)
 }
 
 // WriteWire is for package wire.

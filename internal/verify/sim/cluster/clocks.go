@@ -29,12 +29,16 @@ type clocks struct {
 	*fleet
 	// ahead is each wall clock's error.
 	ahead map[*machine]millis
+	// services is nil if the hosts have none, and their clocks are trusted as they are.
+	services *timeServices
 	// deafUntil is when the servers hear from devices and meters again, and unmetered means that there is no meter feed.
 	deafUntil millis
 	unmetered bool
 	// heard, unless nil, is the one device that gets through all the same.
 	heard *world.Port
 	harm  harm
+	// runs counts the starts of servers.
+	runs uint64
 	// asked means that the office has made its call after the correction.
 	asked bool
 }
@@ -43,7 +47,7 @@ type clocks struct {
 // while the servers run, or while they are off. harm.go says what must hold.
 func RunClocks(seed uint64, trace io.Writer) (Result, error) {
 	return run(seed, trace, func(s *simulation) {
-		c := newClocks(s)
+		c := newClocks(s, fleetScenario)
 		end := c.start()
 		s.runUntil(func() bool { return s.now >= end })
 		s.note("clocks corrected")
@@ -54,8 +58,8 @@ func RunClocks(seed uint64, trace io.Writer) (Result, error) {
 	})
 }
 
-func newClocks(s *simulation) *clocks {
-	c := &clocks{fleet: newFleet(s, fleetScenario), ahead: map[*machine]millis{}, unmetered: s.chance(0.4)}
+func newClocks(s *simulation, file []byte) *clocks {
+	c := &clocks{fleet: newFleet(s, file), ahead: map[*machine]millis{}, unmetered: s.chance(0.4)}
 	c.harm = newHarm(c)
 	c.homes = c.world.NewPartition(c.world.TransformersIn(nil), world.Host{Network: field{&c.gateway, c}, Log: c.harm.see, Grain: protocol.Second})
 	s.assemble(c, pick(s, 1, 3, 3, 3, 5))
@@ -67,8 +71,11 @@ func (c *clocks) stateMachines(p *process) []core.StateMachine {
 	p.server = newServer(c.fleet, p, func(s *server, with *host.Surroundings) {
 		with.Keeper = timekeeper.New(timekeeper.Machine{
 			Wall: func() time.Time { return c.wall(p.machine) }, Timer: s.tasks.Timer, Calendar: c.calendar,
+			Synchronised: func() (time.Duration, bool) { return c.synchronised(p.machine) },
 		})
 		with.Clock, with.SetWilling = with.Keeper, func(willing bool) { p.later(0, func() { p.core.SetWilling(willing) }) }
+		c.runs++
+		with.Run = c.runs
 		c.harm.watch(s, with)
 	})
 	return p.server.host.Machines()

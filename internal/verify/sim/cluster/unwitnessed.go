@@ -17,7 +17,7 @@ import (
 // When the clocks are corrected and the devices return, the cut must end at once. harm.go says what else must hold.
 func RunUnwitnessed(seed uint64, trace io.Writer) (Result, error) {
 	return run(seed, trace, func(s *simulation) {
-		c := newClocks(s)
+		c := newClocks(s, fleetScenario)
 		c.beat()
 		c.office.load()
 		c.origin = c.now

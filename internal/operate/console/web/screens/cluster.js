@@ -6,10 +6,10 @@ import { number } from '../format.js';
 import { badge, heading, panel, table } from '../widgets.js';
 
 export async function cluster() {
-  const { health, members, shards, generation, gateway_links: gateways } = await api.cluster();
+  const { health, members, shards, generation, time, gateway_links: gateways } = await api.cluster();
   return [
     heading('Cluster', `As ${health.server} sees it · generation ${generation}`),
-    panel('Servers', `${health.servers_up} of ${health.servers} up`, table(members, {
+    panel('Servers', `${health.servers_up} of ${health.servers} up${time.doubt ? ` · the time is not known, since ${time.doubt}` : ''}`, table(members, {
       Server: member => member.name,
       State: member => [
         member.up ? badge('up', 'good') : badge('down', 'critical'),
@@ -17,6 +17,7 @@ export async function cluster() {
         member.gated && badge('gated', 'warning'),
         member.draining && badge('draining', 'warning'),
         !!member.clock_ahead_s && badge(`clock ${number(Math.abs(member.clock_ahead_s))} s ${member.clock_ahead_s > 0 ? 'ahead' : 'behind'}`, 'warning'),
+        member.clock_unsynchronised && time.trust === 'synchronised' && badge('clock unsynchronised', 'warning'),
         member.clock_doubted && badge('unsure of the time', 'critical'),
         member.control && badge('leads control')],
       Address: member => member.address,

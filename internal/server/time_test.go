@@ -1,0 +1,45 @@
+package server_test
+
+import (
+	"strings"
+	"testing"
+	"time"
+
+	"northmere.example/rebound/schema"
+)
+
+func TestUnsynchronisedServersTakeACancelAndWaitForAWord(t *testing.T) {
+	t.Parallel()
+	u := simulated(t, 3)
+	u.load()
+	u.connect(u.Servers()...)
+	event := u.call(u.admin, smallCall("first"))
+	late := schema.TimeWord{Now: event.Call.Start.Add(20 * time.Minute)}
+	if err := u.admin.SetTime(u.ctx, late); schema.CodeOf(err) != schema.Conflict {
+		t.Fatalf("a word that moves a known time in an event got %v", err)
+	}
+	status := func() schema.TimeStatus { return must(u.admin.Cluster(u.ctx))(t).Time }
+	for _, m := range u.Servers() {
+		u.check(u.via(m).InjectFault(u.ctx, schema.Fault{ClockSynchronised: new(true)}))
+	}
+	u.eventually("only synchronised clocks count", func() bool { return status().Trust == schema.TrustSynchronised })
+
+	for _, server := range u.Servers() {
+		server.Kill()
+	}
+	for _, server := range u.Servers() {
+		u.check(server.Start())
+	}
+	u.eventually("they wait for their time service", func() bool { return strings.Contains(status().Doubt, "synchronised") })
+	must(u.admin.Change(u.ctx, event.ID, schema.ChangeRequest{RequestID: "cancel", Cancel: true}))(t)
+	u.check(u.admin.SetTime(u.ctx, late))
+	u.eventually("the cancel is dated in the cut", func() bool {
+		return must(u.admin.Events(u.ctx))(t)[0].End.Sub(late.Now).Abs() <= 2*time.Minute
+	})
+	for _, m := range u.Servers() {
+		u.eventually(m.Name+" goes by the word", func() bool {
+			got := must(u.via(m).Status(u.ctx))(t)
+			return !got.TimeUnsure && got.Now.After(late.Now)
+		})
+	}
+}

@@ -1,0 +1,33 @@
+package schema
+
+import "time"
+
+// ClockTrust says which of the servers' clocks can give the time when no server is keeping it.
+type ClockTrust string
+
+// The kinds of trust.
+const (
+	TrustHosts        ClockTrust = "hosts"
+	TrustSynchronised ClockTrust = "synchronised"
+)
+
+// TimeStatus is how the answering server stands on the time.
+type TimeStatus struct {
+	Known     bool       `json:"known"`
+	Doubt     string     `json:"doubt,omitempty" doc:"Why it is not known, and what to do."`
+	ByWord    bool       `json:"by_word,omitempty" doc:"It rests on an administrator's word, which the clocks do not bear out yet."`
+	Trust     ClockTrust `json:"trust" enum:"hosts,synchronised" doc:"Which clocks can give the time after all servers restart."`
+	UnprovenS float64    `json:"unproven_s,omitempty" doc:"How much of it no timer has counted. Settlement and retention wait for that."`
+}
+
+// TimeWord is an administrator's word on the time. It has either Now or Server.
+type TimeWord struct {
+	Now    time.Time `json:"now,omitzero" doc:"What the time was as the request was first sent."`
+	Server string    `json:"server,omitempty" maxLength:"64" doc:"A server whose clock is right."`
+	Force  bool      `json:"force,omitempty" doc:"Needed to move a known time by over a minute while plans are in force."`
+}
+
+// TimeTrust chooses which clocks are trusted.
+type TimeTrust struct {
+	Trust ClockTrust `json:"trust" enum:"hosts,synchronised" doc:"With hosts, a clock counts even if no time service keeps it."`
+}
